@@ -29,7 +29,7 @@ import (
 // namespaces, so that a test can act from inside several at once.
 
 const (
-	secret         = "the secret of the lab's tests"
+	secret         = "5a5a5a5a5a5a5a5a5a5a5a5a5a5a5a5a5a5a5a5a5a5a5a5a5a5a5a5a5a5a5a5a"
 	socketVariable = "PUPPET_STRINGS"
 
 	soon  = 20 * time.Second       // for what must happen, on a busy machine

@@ -8,12 +8,15 @@ import (
 	"os"
 	"os/exec"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"lockstep/test/command"
 	"lockstep/test/s3server"
 )
+
+var secretSetting = "LOCKSTEP_SECRET=" + strings.Repeat("5a", 32)
 
 // deployment is that of docs/production.md on loopback, with a lab host for
 // Lambda. The first rendezvous that its jobs name is down throughout.
@@ -28,7 +31,7 @@ type deployment struct {
 func deploy(t *testing.T) *deployment {
 	ctx, cancel := context.WithTimeout(t.Context(), command.Timeout)
 	t.Cleanup(cancel)
-	d := &deployment{t: t, ctx: ctx, env: []string{"LOCKSTEP_SECRET=the secret of this deployment"}, standby: freeAddress(t)}
+	d := &deployment{t: t, ctx: ctx, env: []string{secretSetting}, standby: freeAddress(t)}
 	host, down, rendezvous, relay := freeAddress(t), freeAddress(t), freeAddress(t), freeAddress(t)
 	d.start("lab-host", "--no-namespaces", "--listen", host, "--events", t.TempDir()+"/workers")
 	d.start("relay", "--listen", relay)
@@ -91,7 +94,7 @@ func TestAStandbyFinishesAJobWhoseSubmitterIsLost(t *testing.T) {
 
 func TestALabHostInTheCloudServesOneJobAfterAnother(t *testing.T) {
 	t.Parallel()
-	env := append(s3server.Env(s3server.ForTest(t).Endpoint), "LOCKSTEP_SECRET=the secret of this deployment")
+	env := append(s3server.Env(s3server.ForTest(t).Endpoint), secretSetting)
 	address, bucket := freeAddress(t), "s3://"+s3server.Bucket
 	host := command.New(t.Context(), command.Binary(t), env,
 		"lab-host", "--no-namespaces", "--listen", address, "--cloud", "aws", "--concurrency", "3", "--host-count", "2")
@@ -108,6 +111,29 @@ func TestALabHostInTheCloudServesOneJobAfterAnother(t *testing.T) {
 		expect(t, command.Run(t, env, line("join", flags, "--workers", "3", "--hosts", address, "--cloud", "aws")...), 0, "models Lambda, and S3")
 		expect(t, command.Run(t, env, line("verify", flags)...), 0)
 	}
+}
+
+func TestIdleConnectionsCannotLockALabHostOut(t *testing.T) {
+	t.Parallel()
+	flags, _ := tables(t)
+	env, address := []string{secretSetting}, freeAddress(t)
+	host := command.New(t.Context(), "sh", env, "-c", `ulimit -n 256 && exec "$@"`, "sh",
+		command.Binary(t), "lab-host", "--no-namespaces", "--listen", address)
+	host.Stderr = t.Output()
+	if err := host.Start(); err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { host.Wait() })
+	join := line("join", flags, "--workers", "3", "--hosts", address, "--overwrite")
+	command.Succeed(t, env, join...) // after which the host is known to listen
+	for range 2000 {
+		idle, err := net.Dial("tcp4", address)
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer idle.Close()
+	}
+	expect(t, command.Run(t, env, join...), 0, "Committed")
 }
 
 func freeAddress(t *testing.T) string {

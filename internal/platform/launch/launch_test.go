@@ -16,7 +16,7 @@ import (
 	"lockstep/internal/proto/wire"
 )
 
-const secret = "the secret of the launcher's tests"
+var secret = identity.NewSecret()
 
 // host is a lab host that throttles its first calls and then gives one answer.
 type host struct {
@@ -82,7 +82,7 @@ func TestARefusalIsNotRetried(t *testing.T) {
 }
 
 func TestAHostWithAnotherSecretIsNamed(t *testing.T) {
-	h := newHost(t, "some other deployment's secret", 0, http.StatusAccepted)
+	h := newHost(t, identity.NewSecret(), 0, http.StatusAccepted)
 	if err := launchOn(t, 1, h); err == nil || !strings.Contains(err.Error(), identity.SecretVariable) || h.calls.Load() != 0 {
 		t.Errorf("after %d calls: %v", h.calls.Load(), err)
 	}

@@ -17,6 +17,7 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"crypto/x509/pkix"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"math/big"
@@ -29,7 +30,9 @@ import (
 // SecretVariable is the environment variable that holds the secret.
 const SecretVariable = "LOCKSTEP_SECRET"
 
-const minSecret = 16
+// secretSize is the bytes of a secret, which is written in hex. Anyone can get a service's
+// certificate and try guesses against it offline, so words that a person chose will not do.
+const secretSize = 32
 
 // Role is what a process is for.
 type Role string
@@ -68,12 +71,13 @@ const (
 type Authority struct{ key ed25519.PrivateKey }
 
 // NewSecret returns a secret for a new deployment.
-func NewSecret() string { return rand.Text() }
+func NewSecret() string { return hex.EncodeToString(randomBytes(secretSize)) }
 
 // NewAuthority returns the authority whose key is derived from secret.
 func NewAuthority(secret string) (*Authority, error) {
-	if len(secret) < minSecret {
-		return nil, fmt.Errorf("the secret is missing or too short: set %s to %d or more random characters", SecretVariable, minSecret)
+	if key, err := hex.DecodeString(secret); err != nil || len(key) < secretSize {
+		return nil, fmt.Errorf("the secret is missing, or is not %d hex digits: set %s to the output of `openssl rand -hex %d`",
+			2*secretSize, SecretVariable, secretSize)
 	}
 	seed := sha256.Sum256([]byte("lockstep authority " + secret))
 	return &Authority{ed25519.NewKeyFromSeed(seed[:])}, nil
@@ -108,10 +112,12 @@ func (a *Authority) Issue(name Name) (*Credential, error) {
 }
 
 // NewKey returns a new private key.
-func NewKey() ed25519.PrivateKey {
-	seed := make([]byte, ed25519.SeedSize)
-	rand.Read(seed)
-	return ed25519.NewKeyFromSeed(seed)
+func NewKey() ed25519.PrivateKey { return ed25519.NewKeyFromSeed(randomBytes(ed25519.SeedSize)) }
+
+func randomBytes(n int) []byte {
+	b := make([]byte, n)
+	rand.Read(b)
+	return b
 }
 
 // NewApplicant returns the credential of a worker that has no rank yet. Its
