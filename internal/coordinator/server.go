@@ -32,8 +32,6 @@ const (
 	lingerTimeout = 5 * time.Second
 	// clockSkew is how far a shared service's clock may be ahead of ours.
 	clockSkew = 3 * time.Hour
-	// longestLife bounds the lifetime that a worker may claim, unless the job's own setting is longer.
-	longestLife = 24 * time.Hour
 )
 
 // workerConn is one authenticated connection from a worker.
@@ -76,19 +74,19 @@ func (s *server) serve(ctx context.Context, l net.Listener) error {
 
 	var ids atomic.Uint64
 	acceptor := listener.NewAcceptor(2*s.ranks + spareUnauthenticated)
-	return acceptor.Serve(ctx, []net.Listener{l}, func(ctx context.Context, c net.Conn, authenticated func()) {
-		s.handle(ctx, Conn(ids.Add(1)), c.(*net.TCPConn), config, authenticated)
+	return acceptor.Serve(ctx, []net.Listener{l}, func(ctx context.Context, raw *listener.Conn) {
+		s.handle(ctx, Conn(ids.Add(1)), raw, config)
 	})
 }
 
-func (s *server) handle(ctx context.Context, id Conn, tcp *net.TCPConn, config *tls.Config, authenticated func()) {
-	conn := tls.Server(tcp, config)
+func (s *server) handle(ctx context.Context, id Conn, raw *listener.Conn, config *tls.Config) {
+	conn, tcp := tls.Server(raw, config), raw.Conn.(*net.TCPConn)
 	_ = tcp.SetDeadline(time.Now().Add(helloTimeout))
-	hello, caller, err := s.readHello(conn)
-	authenticated()
+	hello, caller, err := s.readHello(raw, conn)
 	if err != nil {
 		return
 	}
+	raw.Authenticated()
 	_ = tcp.SetDeadline(time.Time{})
 
 	d, outbox := s.driver, make(chan control.Down, outboxSize)
@@ -98,8 +96,7 @@ func (s *server) handle(ctx context.Context, id Conn, tcp *net.TCPConn, config *
 	})
 	var wg sync.WaitGroup
 	defer wg.Wait()
-	life := max(d.Config.Lifetime, min(hello.Lifetime, longestLife))
-	subject := certificateSubject{key: caller.Key, expires: time.Now().Add(life + clockSkew)}
+	subject := certificateSubject{key: caller.Key, expires: time.Now().Add(d.Config.Lifetime + clockSkew)}
 	wg.Go(func() { s.write(ctx, conn, subject, outbox) })
 	for {
 		var up control.Up
@@ -112,8 +109,22 @@ func (s *server) handle(ctx context.Context, id Conn, tcp *net.TCPConn, config *
 }
 
 // readHello reads a Hello, and checks all that it and the handshake claim.
-func (s *server) readHello(conn *tls.Conn) (hello control.Hello, caller Caller, err error) {
-	if err := wire.ReadMessage(conn, control.MaxHello(s.ranks), &hello); err != nil {
+func (s *server) readHello(raw *listener.Conn, conn *tls.Conn) (hello control.Hello, caller Caller, err error) {
+	if err := conn.Handshake(); err != nil {
+		return hello, caller, err
+	}
+	state := conn.ConnectionState()
+	name, err := identity.NameOf(state)
+	if err != nil {
+		return hello, caller, err
+	}
+	// Anyone can be an applicant, and an applicant has been sent no revocations.
+	certified, limit := name.Role == identity.Worker, control.MaxHello(0)
+	if certified {
+		limit = control.MaxHello(s.ranks)
+		raw.Allow(limit)
+	}
+	if err := wire.ReadMessage(conn, limit, &hello); err != nil {
 		return hello, caller, err
 	}
 	if hello.Job != s.job || !hmac.Equal(hello.Signature, ticketSignature(s.authority, hello.Ticket)) {
@@ -124,11 +135,8 @@ func (s *server) readHello(conn *tls.Conn) (hello control.Hello, caller Caller, 
 			return hello, caller, errors.New("not a revocation of this job")
 		}
 	}
-	state := conn.ConnectionState()
-	name, err := identity.NameOf(state)
 	key, usable := state.PeerCertificates[0].PublicKey.(ed25519.PublicKey)
-	certified := name.Role == identity.Worker
-	if err != nil || !usable || certified && (name.Job != s.job || name.Peer != hello.Peer) {
+	if !usable || certified && (name.Job != s.job || name.Peer != hello.Peer) {
 		return hello, caller, errors.New("not the certificate of this ticket")
 	}
 	return hello, Caller{Key: key, Certified: certified}, nil

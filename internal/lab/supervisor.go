@@ -5,7 +5,6 @@ package lab
 import (
 	"cmp"
 	"context"
-	"crypto/tls"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -26,6 +25,7 @@ import (
 	"lockstep/internal/lab/fault"
 	"lockstep/internal/lab/function"
 	"lockstep/internal/lab/network"
+	"lockstep/internal/net/listener"
 	"lockstep/internal/platform/launch"
 	"lockstep/internal/proto/identity"
 	"lockstep/internal/proto/wire"
@@ -205,7 +205,7 @@ func (sv *supervisor) open(ctx context.Context, c Config) (r reply, err error) {
 		return r, err
 	}
 	sv.faults = fault.Run(ctx, c.Faults, sv)
-	serve(tls.NewListener(l, credential.TLS(identity.Only(identity.Coordinator))), function.Invoker(Function, sv))
+	serve(listener.TLS(l, credential.TLS(identity.Only(identity.Coordinator))), function.Invoker(Function, sv))
 	return reply{Endpoint: l.Addr().String()}, nil
 }
 

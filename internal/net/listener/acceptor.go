@@ -32,10 +32,9 @@ func NewAcceptor(capacity int) *Acceptor {
 	return &Acceptor{pace: rate.NewLimiter(acceptRate, capacity), queue: newQueue(min(capacity, affordable))}
 }
 
-// ConnHandler serves one connection, and calls dequeue once authentication has
-// succeeded or failed. Its context ends, and conn is closed, when it returns or
-// the service stops.
-type ConnHandler func(ctx context.Context, conn net.Conn, dequeue func())
+// ConnHandler serves one connection. Its context ends, and conn is closed, when it
+// returns or the service stops.
+type ConnHandler func(ctx context.Context, conn *Conn)
 
 // Serve runs handle for each connection. When ctx ends it closes the listeners,
 // waits for the handlers and returns nil.
@@ -53,8 +52,9 @@ func (a *Acceptor) Serve(ctx context.Context, listeners []net.Listener, handle C
 					group.Go(func() error {
 						ctx, cancel := context.WithCancel(ctx)
 						defer cancel()
+						defer dequeue()
 						context.AfterFunc(ctx, func() { _ = conn.Close() })
-						handle(ctx, conn, dequeue)
+						handle(ctx, &Conn{Conn: conn, dequeue: dequeue, allowance: maxUnauthenticatedBytes})
 						return nil
 					})
 				case !errors.Is(err, net.ErrClosed):

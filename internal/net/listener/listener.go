@@ -1,6 +1,6 @@
 // Package listener accepts and authenticates workers for a public service. Until
 // a connection has shown a worker's certificate it gets a handshake and nothing
-// else, and the number, rate and age of such connections are bounded. A
+// else, and the number, rate, age and size of such connections are bounded. A
 // certificate is good for a few connections at a time, and until it expires.
 package listener
 
@@ -17,10 +17,7 @@ import (
 	"lockstep/internal/proto/wire"
 )
 
-const (
-	maxUnauthenticated = 4096
-	handshakeTimeout   = 30 * time.Second
-)
+const maxUnauthenticated = 4096
 
 // Listener admits workers to one service.
 type Listener struct {
@@ -59,13 +56,9 @@ type Handler func(ctx context.Context, conn *tls.Conn, name identity.Name)
 // Serve runs handle for each worker that connects. When ctx ends it closes the
 // listeners, waits for the handlers and returns nil.
 func (l *Listener) Serve(ctx context.Context, listeners []net.Listener, handle Handler) error {
-	return l.acceptor.Serve(ctx, listeners, func(ctx context.Context, raw net.Conn, dequeue func()) {
+	return l.acceptor.Serve(ctx, listeners, func(ctx context.Context, raw *Conn) {
 		conn := tls.Server(raw, l.config)
-		_ = raw.SetDeadline(time.Now().Add(handshakeTimeout))
-		err := conn.Handshake()
-		_ = raw.SetDeadline(time.Time{})
-		dequeue()
-
+		err := raw.handshake(conn)
 		var name identity.Name
 		if err == nil {
 			name, err = identity.NameOf(conn.ConnectionState())

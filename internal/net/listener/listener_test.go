@@ -61,6 +61,13 @@ func TestUnauthorizedClientsAreToldNothing(t *testing.T) {
 	}
 }
 
+func TestAStrangerCannotMakeAServiceHoldALargeCertificate(t *testing.T) {
+	deployment := it.New()
+	if welcomed(it.DialWithLongChain(t, serve(t, deployment, maxUnauthenticated), deployment.Worker(1, 0, 1))) {
+		t.Error("it was read to its end")
+	}
+}
+
 func TestIdleUnauthenticatedConnectionsCannotKeepAWorkerOut(t *testing.T) {
 	deployment := it.New()
 	address := serve(t, deployment, 4)

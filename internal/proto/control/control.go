@@ -41,8 +41,8 @@ func Write(w io.Writer, message any) error {
 	return err
 }
 
-// MaxHello limits a Hello, which may have a revocation for every rank.
-func MaxHello(ranks int) int { return 4<<10 + 128*ranks }
+// MaxHello limits a Hello that may have so many revocations.
+func MaxHello(revocations int) int { return 4<<10 + 128*revocations }
 
 // Ticket entitles one worker to become one incarnation of a rank. Only the
 // coordinator that issued it honours it, and only once.

@@ -6,6 +6,7 @@ import (
 	"context"
 	"crypto/tls"
 	"net"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -95,8 +96,21 @@ func Serve(t testing.TB, service func(context.Context, ...net.Listener) error, a
 
 // Dial connects with a credential, to anyone of its deployment.
 func Dial(t testing.TB, address string, credential *identity.Credential) *tls.Conn {
+	return dial(t, address, credential.TLS(anyone))
+}
+
+// DialWithLongChain is like Dial, but repeats the certificate to a length of 200 kB, which TLS allows.
+func DialWithLongChain(t testing.TB, address string, credential *identity.Credential) *tls.Conn {
+	config := credential.TLS(anyone)
+	config.Certificates[0].Certificate = slices.Repeat([][]byte{credential.Certificate}, 200_000/len(credential.Certificate))
+	return dial(t, address, config)
+}
+
+func anyone(identity.Name) error { return nil }
+
+func dial(t testing.TB, address string, config *tls.Config) *tls.Conn {
 	raw := Must(net.Dial("tcp4", address))
 	t.Cleanup(func() { _ = raw.Close() })
 	_ = raw.SetDeadline(time.Now().Add(Timeout))
-	return tls.Client(raw, credential.TLS(func(identity.Name) error { return nil }))
+	return tls.Client(raw, config)
 }
