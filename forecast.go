@@ -3,6 +3,7 @@ package lockstep
 import (
 	"context"
 	"errors"
+	"fmt"
 	"time"
 
 	"lockstep/internal/coordinator"
@@ -72,14 +73,14 @@ func (s *submission) dryRun(ctx context.Context) (*report.Report, error) {
 // begun with one.
 func (s *submission) settleWorkers(ctx context.Context) error {
 	if s.Workers > 0 {
-		return nil
+		return s.checkQuota(ctx)
 	}
 	if s.Program.Forecast == nil {
 		return errors.New("the program has no Forecast to choose the number of workers by: give one")
 	}
 	s.Workers = coordinator.EarlierRanks(ctx, s.config(), s.Program.inputs)
 	if s.Workers > 0 {
-		return nil
+		return s.checkQuota(ctx)
 	}
 	err := s.inspect(ctx)
 	if err != nil {
@@ -90,6 +91,14 @@ func (s *submission) settleWorkers(ctx context.Context) error {
 		return e, err
 	})
 	return err
+}
+
+// checkQuota refuses a job whose workers could not all run at once, and would wait for each other.
+func (s *submission) checkQuota(ctx context.Context) error {
+	if quota, known := s.Platform.quota(ctx); known && s.Workers > quota {
+		return fmt.Errorf("the job has %d workers, but the platform's concurrency quota is %d: raise it, or run fewer workers", s.Workers, quota)
+	}
+	return nil
 }
 
 // inspect looks at the platform and the inputs, the first time that it is called.

@@ -55,6 +55,8 @@ func (p *InProcess) remember(r Rank, kill context.CancelFunc) {
 func (*InProcess) check(Job) error               { return socket.Supported() }
 func (*InProcess) configure(*coordinator.Config) {}
 
+func (*InProcess) quota(context.Context) (int, bool) { return 0, false }
+
 func (*InProcess) describe(_ context.Context, s *submission) (estimate.Platform, error) {
 	p := estimate.ThisMachine()
 	p.Memory = s.Memory

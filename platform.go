@@ -33,6 +33,8 @@ type Platform interface {
 	check(Job) error
 	// configure adds what the coordinator needs to know of the platform.
 	configure(*coordinator.Config)
+	// quota returns the most workers that may run at once, if there is a limit and it is known.
+	quota(context.Context) (workers int, known bool)
 	// describe returns the platform as the model of a job's time sees it.
 	// MostWorkers is needed only if the job names no number of workers.
 	describe(context.Context, *submission) (estimate.Platform, error)
@@ -90,6 +92,8 @@ func (l Lab) config(j Job) (c lab.Config, err error) {
 
 func (Lab) configure(c *coordinator.Config) { c.SharedCores = runtime.NumCPU() }
 
+func (l Lab) quota(context.Context) (int, bool) { return l.Concurrency, l.Concurrency > 0 }
+
 func (l Lab) describe(_ context.Context, s *submission) (estimate.Platform, error) {
 	p := estimate.ThisMachine()
 	p.Memory, p.LinkRate, p.Lambda = s.Memory, s.LinkRate, l.ModelAWS
@@ -128,8 +132,8 @@ func (l Lab) run(ctx context.Context, s *submission) (*report.Report, error) {
 type Lambda struct {
 	// Function is its name or ARN.
 	Function string
-	// Concurrency, if not zero, is the most workers that are chosen for a job that
-	// names no number. Otherwise Lambda is asked for the function's quota.
+	// Concurrency, if not zero, is the most workers that a job may have. Otherwise
+	// Lambda is asked for the function's quota.
 	Concurrency int
 	Services
 }
@@ -148,6 +152,12 @@ func (l Lambda) check(j Job) error {
 
 func (l Lambda) platform() launch.Config { return launch.Config{Function: l.Function} }
 
+// A submitter that may not read the quota can still run a job, which ends soon if it does not fit.
+func (l Lambda) quota(ctx context.Context) (int, bool) {
+	workers, err := l.capacity(ctx, l.platform(), l.Concurrency)
+	return workers, err == nil || errors.Is(err, errNoPlace)
+}
+
 func (l Lambda) describe(ctx context.Context, s *submission) (p estimate.Platform, err error) {
 	p = estimate.Platform{Memory: s.Memory, LinkRate: cmp.Or(s.LinkRate, estimate.LambdaLinkRate), Lambda: true, SlowStore: true}
 	p.MostWorkers, err = l.capacity(ctx, l.platform(), cmp.Or(s.Workers, l.Concurrency))
@@ -163,8 +173,8 @@ func (l Lambda) run(ctx context.Context, s *submission) (*report.Report, error) 
 type Hosts struct {
 	// Addresses are the hosts', each as host:port.
 	Addresses []string
-	// Concurrency, if not zero, is the most workers that are chosen for a job that
-	// names no number. Otherwise the hosts are asked how many they expect.
+	// Concurrency, if not zero, is the most workers that a job may have. Otherwise
+	// a job that names no number gets at most as many as the hosts expect.
 	Concurrency int
 	// ModelAWS gives the coordinator the slow store of hosts that model AWS.
 	ModelAWS bool
@@ -181,6 +191,9 @@ func (h Hosts) check(j Job) error {
 func (h Hosts) platform() launch.Config {
 	return launch.Config{Function: lab.Function, Endpoints: h.Addresses}
 }
+
+// The hosts are not asked, since they run more workers than they expect.
+func (h Hosts) quota(context.Context) (int, bool) { return h.Concurrency, h.Concurrency > 0 }
 
 func (h Hosts) describe(ctx context.Context, s *submission) (p estimate.Platform, err error) {
 	p = estimate.Platform{Memory: s.Memory, LinkRate: s.LinkRate, Lambda: h.ModelAWS}
@@ -268,6 +281,8 @@ func (v Services) secretFor(platform launch.Config) (string, error) {
 	return secret(v.Secret, len(platform.Endpoints) > 0 || len(v.Rendezvous) > 0)
 }
 
+var errNoPlace = errors.New("the platform's concurrency quota allows no worker")
+
 // capacity returns the most workers that a platform runs at once, unless that is known.
 func (v Services) capacity(ctx context.Context, platform launch.Config, known int) (int, error) {
 	if known > 0 {
@@ -290,7 +305,7 @@ func (v Services) capacity(ctx context.Context, platform launch.Config, known in
 		return 0, fmt.Errorf("cannot find out how many workers the platform allows, so give --workers or --concurrency: %w", err)
 	}
 	if capacity == 0 {
-		return 0, errors.New("the platform's concurrency quota allows no worker")
+		return 0, errNoPlace
 	}
 	return capacity, nil
 }

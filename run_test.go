@@ -5,6 +5,8 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"net/http"
+	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"strings"
@@ -12,6 +14,7 @@ import (
 	"time"
 
 	"lockstep"
+	"lockstep/internal/proto/identity"
 )
 
 // TestMain lets the test binary be the processes of its own jobs.
@@ -75,6 +78,35 @@ func TestAJobThatMakesNoSenseIsRefused(t *testing.T) {
 		result, err := lockstep.Run(t.Context(), job)
 		if !errors.Is(err, lockstep.ErrRefused) || result.Status != lockstep.Refused || !strings.Contains(result.Reason, reason) {
 			t.Errorf("the job %s with %v, where it should be refused for %q", result.Status, err, reason)
+		}
+	}
+}
+
+func TestMoreWorkersThanTheQuotaAllowsAreRefused(t *testing.T) {
+	aws := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if !strings.HasSuffix(r.URL.Path, "/concurrency") {
+			t.Errorf("a job that should be refused called %s", r.URL)
+			w.WriteHeader(http.StatusForbidden)
+		}
+		fmt.Fprint(w, `{"ReservedConcurrentExecutions": 2}`)
+	}))
+	defer aws.Close()
+	for name, value := range map[string]string{"ENDPOINT_URL": aws.URL, "REGION": "here", "ACCESS_KEY_ID": "key", "SECRET_ACCESS_KEY": "secret"} {
+		t.Setenv("AWS_"+name, value)
+	}
+	services := lockstep.Services{Advertise: "127.0.0.1", Secret: identity.NewSecret()}
+	for _, platform := range []lockstep.Platform{
+		lockstep.Lambda{Function: "f", Services: services},
+		lockstep.Lambda{Function: "f", Concurrency: 1, Services: services},
+		lockstep.Hosts{Addresses: []string{"127.0.0.1:1"}, Concurrency: 2, Services: services},
+		lockstep.Lab{Concurrency: 2},
+	} {
+		job := needing(3, "s3://bucket/out", 0)
+		job.Workers, job.Platform = 3, platform
+		for _, do := range []func(context.Context, lockstep.Job) (lockstep.Result, error){lockstep.DryRun, lockstep.Run} {
+			if result, err := do(t.Context(), job); !errors.Is(err, lockstep.ErrRefused) || !strings.Contains(result.Reason, "quota") {
+				t.Fatalf("on %T the job %s with %v", platform, result.Status, err)
+			}
 		}
 	}
 }

@@ -22,6 +22,13 @@ dropped the queued invocation or be minutes from trying it. That it answers so i
 A launch used to be repeated after 2 s, which one cold start in fifty exceeds. It is now 5 s, so an invocation that is
 really lost costs 3 s more.
 
+## A job that cannot start
+
+That patience is right for a replacement, whose job has work to lose. At the start it was wrong: with one place missing,
+999 workers waited for 20 minutes, which is about $160. A number over the quota is now refused. Since other functions
+may use the quota too, a job also fails if its first roster has not grown for a minute. A fixed minute from the launch would
+not do: Lambda needs 90 s to start 10,000 workers. A coordinator that takes over stays patient, as it cannot tell whether the roster was ever full.
+
 ## A process that is used again
 
 A worker whose step ignored its cancellation returned from the handler with the step still running, and its

@@ -14,7 +14,7 @@ import (
 // Lambda accepts an invocation that is over the quota and queues it, so a launch
 // that brings no worker may be lost or only waiting. Before a launch is repeated,
 // the platform is asked. While it is at its quota nothing more is launched, and
-// only the round's timeout ends the wait.
+// only a timeout ends the wait: the roster's at the start, and the round's after that.
 
 const (
 	// arrivalGrace is how long a launch may take before it is repeated: the slowest

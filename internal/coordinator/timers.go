@@ -20,6 +20,9 @@ const (
 	// After that, no launch is repeated while more of the first workers keep arriving.
 	firstArrivalGrace = 10 * time.Second
 	maxLaunches       = 6
+	// rosterTimeout is how long a command's first workers may wait, at a cost, for the
+	// next of them. It counts from the last arrival, as Lambda starts only 100 a second.
+	rosterTimeout = time.Minute
 
 	never = time.Duration(math.MaxInt64)
 )
@@ -58,6 +61,10 @@ func (m *Machine) Tick() {
 		m.fail(fmt.Sprintf("round %d was not saved within %v: %s", m.log.Attempt.Round, m.config.RoundTimeout, m.waitingFor()))
 		return
 	}
+	if !m.config.Takeover && !m.allArrived() && m.now-m.arrivedAt > rosterTimeout {
+		m.noWorker(m.whyRosterIsShort())
+		return
+	}
 	m.replanIfTooLong()
 	m.replaceFailed()
 	m.replaceStragglers()
@@ -94,6 +101,14 @@ func (m *Machine) waitingFor() string {
 	}
 	return fmt.Sprintf("of %d ranks, %d have a worker, %d have reached the rendezvous and %d have finished",
 		len(m.ranks), len(m.conns), registered, m.finished)
+}
+
+func (m *Machine) whyRosterIsShort() string {
+	if m.throttled() > 0 {
+		return fmt.Sprintf("no worker came for %v: %s", rosterTimeout, m.waitingFor())
+	}
+	return fmt.Sprintf("no worker came for %v, and %d of %d ranks have had none: check that workers can reach %v",
+		rosterTimeout, len(m.ranks)-m.arrivals, len(m.ranks), m.config.Coordinators)
 }
 
 func (m *Machine) launchDue(s *rankState) bool {

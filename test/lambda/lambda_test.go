@@ -59,6 +59,10 @@ type platform struct {
 }
 
 func (p *platform) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	if r.Method == http.MethodGet { // The quota may not be read, which must not stop a job.
+		w.WriteHeader(http.StatusForbidden)
+		return
+	}
 	payload, _ := io.ReadAll(r.Body)
 	select {
 	case sandbox := <-p.idle:
