@@ -49,6 +49,13 @@ One thing was lost with the roster. A worker can learn of a replacement from its
 coordinator both die, and the replaced worker is adopted, the first worker would wait for ever for a peer that nobody else
 knows. It has no proof, so it is the one that is replaced: a claim without proof costs only its maker.
 
+## A resume
+
+A command that is run again has only new workers, so nobody brings it revocations. With the same secret it adopted a worker
+that had been evicted since the last save, and took its checkpoint. Now the log entry of a resume bars every earlier
+incarnation, under later coordinators too. The resumed round also waits for a full roster, as after a takeover: until a worker
+is told who holds a rank, it takes frames from any incarnation of it. That costs a resume its slowest cold start.
+
 ## What is left open
 
 - If the coordinator dies before any surviving worker has heard of an eviction, the next one may adopt the evicted worker.

@@ -206,6 +206,9 @@ func (c *Coordinator) prepare(ctx context.Context, launch func(wire.Job)) (*loca
 }
 
 func (c *Coordinator) takeOver(ctx context.Context, found *location.Found, submission location.Submission) error {
+	if c.Config.Job == 0 {
+		c.Config.Takeover = false // Whoever this command started before was never in charge.
+	}
 	config, err := json.Marshal(c.Config)
 	if err != nil {
 		return err
@@ -215,7 +218,6 @@ func (c *Coordinator) takeOver(ctx context.Context, found *location.Found, submi
 		Spec: submission.Spec, Nonce: rand.Text(), Address: c.Address, Resumed: !c.Config.Takeover, Config: config,
 	}}
 	if log.Leader == nil {
-		c.Config.Takeover = false // Whoever came before admitted nobody.
 		err := found.Begin(ctx, func(ctx context.Context) (err error) {
 			// The inputs are named before the plan looks at them. If they change in
 			// between, a later command is refused; the other way round, it would take

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"lockstep/internal/platform/launch"
+	"lockstep/internal/proto/wire"
 )
 
 // wait lets time go by on a platform that brings no worker for rank 1, and
@@ -52,6 +53,41 @@ func TestAJobWaitsForTheQuotaUntilItsTimeoutAndSaysSo(t *testing.T) {
 		if _, reason := s.wait(2*time.Minute, true, answer); !strings.Contains(reason, "quota") {
 			t.Errorf("%s: ended for %q", name, reason)
 		}
+	}
+}
+
+func TestAJobWhoseFirstRosterNeverFillsEndsAfterAMinute(t *testing.T) {
+	for name, answer := range map[string]error{"queued": nil, "throttled": launch.ErrThrottled} {
+		for _, s := range []harness{newEmptyHarness(t, 2), newHarness(t, 2).resume()} {
+			s.Actions = nil
+			s.arrive(1, 0)
+			s.Launched(1, answer)
+			if _, reason := s.wait(59*time.Second, true, answer); reason != "" {
+				t.Errorf("%s: ended early for %q", name, reason)
+			}
+			if _, reason := s.wait(2*time.Second, true, answer); !strings.Contains(reason, "1 of 2 ranks") || !strings.Contains(reason, "quota") {
+				t.Errorf("%s: ended for %q", name, reason)
+			}
+		}
+	}
+}
+
+func TestAJobWaitsForItsFirstRosterWhileWorkersKeepComing(t *testing.T) {
+	s := newEmptyHarness(t, 3)
+	var conns []Conn
+	for r := range wire.Rank(3) {
+		s.pass(25*time.Second, conns, nil)
+		conns = append(conns, Conn(r+1))
+		s.arrive(conns[r], r)
+	}
+	s.expect("start 1.0 on 1, start 1.0 on 2, start 1.0 on 3")
+}
+
+func TestATakeoverDoesNotShortenTheWaitForTheQuota(t *testing.T) {
+	s := newHarness(t, 2).takeOver()
+	s.reconnect(1, 0, first(0))
+	if _, reason := s.wait(10*time.Minute, true, launch.ErrThrottled); reason != "" {
+		t.Errorf("ended for %q", reason)
 	}
 }
 

@@ -72,7 +72,7 @@ type (
 type phase int
 
 const (
-	gathering phase = iota // until the first worker arrives; after a takeover, until every rank has had one
+	gathering phase = iota // until the first worker arrives; after a takeover or a resume, until every rank has had one
 	running
 	writing // a Save or a Redo
 	over
@@ -129,7 +129,7 @@ func NewMachine(c Config, log *joblog.History) *Machine {
 		saved = log.Saved.Attempt
 	}
 	for r := range m.ranks {
-		m.ranks[r].floor = log.Holder(wire.Rank(r))
+		m.ranks[r].floor = log.Floor(wire.Rank(r))
 	}
 	m.recordAt(saved, event.Event{Kind: event.TookOver, Rank: event.NoRank, Entry: uint32(log.Epoch)})
 	if log.Committed() {

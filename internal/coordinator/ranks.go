@@ -145,8 +145,9 @@ func (m *Machine) welcome(r wire.Rank, c Conn) {
 	case s.leaving:
 		m.send(r, control.Down{Dismiss: handingOver})
 	case m.phase == gathering:
-		// After a takeover, wait for all survivors: they bring revocations and checkpoints.
-		if !m.config.Takeover || m.allArrived() {
+		// An earlier coordinator's workers may be alive. Only a full roster fences those
+		// that were replaced, and the others bring revocations and checkpoints.
+		if m.isFirst() || m.allArrived() {
 			m.open()
 		}
 	case m.phase == running:
@@ -156,6 +157,9 @@ func (m *Machine) welcome(r wire.Rank, c Conn) {
 	}
 }
 
+// isFirst reports whether the job has had no other coordinator.
+func (m *Machine) isFirst() bool { return m.log.Epoch == 1 }
+
 // allArrived reports whether every rank has had a holder.
 func (m *Machine) allArrived() bool { return m.arrivals == len(m.ranks) }
 
@@ -163,7 +167,7 @@ func (m *Machine) allArrived() bool { return m.arrivals == len(m.ranks) }
 // by one: those who can reach them have heard of them from the rendezvous.
 func (m *Machine) onLastArrival() {
 	m.meter.launchTime = m.now - m.began
-	if m.config.Takeover {
+	if !m.isFirst() {
 		return // The roster came with the round's Start.
 	}
 	roster := m.roster()

@@ -34,11 +34,11 @@ func (m *Machine) announceRevocations() {
 	m.revocations = nil
 }
 
-// unloggedRevocations returns the revocations that cannot be inferred from the last saved round.
+// unloggedRevocations returns the revocations that cannot be inferred from the log.
 func (m *Machine) unloggedRevocations() []control.Revocation {
 	var list []control.Revocation
 	for r := range m.ranks {
-		if m.ranks[r].revoked > m.log.Holder(wire.Rank(r)) {
+		if m.ranks[r].revoked > m.log.Floor(wire.Rank(r)) {
 			list = append(list, m.revocation(wire.Rank(r)))
 		}
 	}

@@ -15,13 +15,19 @@ import (
 func first(r wire.Rank) wire.Incarnation { return wire.NewIncarnation(1, uint32(r)+1) }
 
 // takeOver returns the harness of the next coordinator, which has no workers yet.
-func (s harness) takeOver() harness {
+func (s harness) takeOver() harness { return s.next(false) }
+
+// resume is takeOver for the coordinator of a command that is run again.
+func (s harness) resume() harness { return s.next(true) }
+
+func (s harness) next(resumed bool) harness {
 	s.t.Helper()
-	if err := s.log.Apply(joblog.Entry{Number: s.log.Next(), Takeover: s.log.Leader}); err != nil {
+	takeover := &joblog.Takeover{Spec: s.log.Leader.Spec, Resumed: resumed}
+	if err := s.log.Apply(joblog.Entry{Number: s.log.Next(), Takeover: takeover}); err != nil {
 		s.t.Fatal(err)
 	}
 	config := s.config
-	config.Takeover = true
+	config.Takeover = !resumed
 	return harness{NewMachine(config, s.log), s.t}
 }
 
@@ -134,4 +140,30 @@ func TestAClaimWithoutProofCostsOnlyItsMaker(t *testing.T) {
 		s.pass(TickInterval, nil, nil)
 	}
 	s.expect("evicted 1, launched 1")
+}
+
+func TestNoWorkerFromBeforeAResumeIsAdopted(t *testing.T) {
+	for name, next := range map[string]func(harness) harness{
+		"by the coordinator that resumes": harness.resume,
+		"by its successor":                func(s harness) harness { return s.resume().takeOver() },
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newHarness(t, 1)
+			s.Closed(1, true)
+			s = next(s)
+			s.Actions = nil
+			s.reconnect(1, 0, first(0))
+			s.finish(1)
+			s.expect("rejected 0")
+		})
+	}
+}
+
+// A worker takes frames from any incarnation of a rank whose holder it has not been told.
+func TestAResumedRoundOpensOnlyOnceEveryEarlierWorkerIsFenced(t *testing.T) {
+	s := newHarness(t, 2).resume()
+	s.arrive(1, 0)
+	s.expect("launched 0, launched 1")
+	s.arrive(2, 1)
+	s.expect("start 1.0 on 1, start 1.0 on 2")
 }

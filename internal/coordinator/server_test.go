@@ -5,8 +5,10 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"encoding/json"
+	"errors"
 	"io"
 	"net"
+	"os"
 	"slices"
 	"strings"
 	"testing"
@@ -27,6 +29,7 @@ type liveJob struct {
 	t        *testing.T
 	out      string
 	plan     joblog.Plan
+	job      wire.Job // zero until a worker is launched
 	address  string
 	launched chan control.Invocation
 	reports  chan *report.Report
@@ -41,7 +44,7 @@ func (g *liveJob) startCoordinator() *liveJob {
 	listener := it.Must(net.Listen("tcp4", it.AnyPort))
 	launched, reports := make(chan control.Invocation, 100), make(chan *report.Report, 1)
 	c := Coordinator{
-		Config:    Config{Settings: control.Settings{Out: g.out, Ranks: 2}, Takeover: g.address != ""},
+		Config:    Config{Settings: control.Settings{Out: g.out, Ranks: 2}, Takeover: g.address != "", Job: g.job},
 		Authority: g.Authority, Events: event.NewRecorder(io.Discard, ""), Listener: listener,
 		Plan: func(context.Context, Config, *joblog.Plan, *joblog.Save) (*joblog.Plan, error) {
 			return &g.plan, nil
@@ -74,6 +77,7 @@ type fakeWorker struct {
 // applicant returns the next worker that is launched.
 func (g *liveJob) applicant() fakeWorker {
 	in := it.Await(g.t, g.launched)
+	g.job = in.Job
 	return fakeWorker{hello: control.Hello{Ticket: in.Ticket, Version: wire.Version}, credential: it.Must(identity.NewApplicant(in.Root))}
 }
 
@@ -203,13 +207,60 @@ func TestAWorkerOfAnotherVersionIsRefusedByName(t *testing.T) {
 	}
 }
 
+func TestAnEvictedWorkerCannotReturnToAResumedJob(t *testing.T) {
+	for name, address := range map[string]string{"first": "", "second": "that of a first, which died before it took over"} {
+		g := newLiveJob(t).startCoordinator()
+		evicted, survivor := g.admit(), g.admit()
+		_ = evicted.conn.CloseWrite()
+		survivor.await(t, func(down control.Down) bool { return down.Revocations != nil })
+		g.job, g.address = 0, address
+		if g.startCoordinator().welcomed(&evicted) {
+			t.Errorf("the %s coordinator of the new command gave it its rank back", name)
+		}
+	}
+}
+
+func TestAStrangerCannotMakeTheCoordinatorHoldALargeCertificate(t *testing.T) {
+	g := newLiveJob(t).startCoordinator()
+	p := g.applicant()
+	conn := it.DialWithLongChain(t, g.address, p.credential)
+	_ = wire.WriteMessage(conn, p.hello)
+	if wire.ReadMessage(conn, control.MaxMessage, new(control.Down)) == nil {
+		t.Error("it was read to its end")
+	}
+}
+
+func TestOnlyAWorkerWithACertificateMaySendALongHello(t *testing.T) {
+	const ranks = 1000
+	d := it.New()
+	s := &server{job: 1, ranks: ranks, authority: d.Authority, driver: &driver{Coordinator: &Coordinator{}, calls: make(chan func(), 1)}}
+	address, _ := it.Serve(t, func(ctx context.Context, l ...net.Listener) error { return s.serve(ctx, l[0]) }, it.AnyPort)
+	hello := control.Hello{Ticket: control.Ticket{Job: s.job, Peer: firstHolder(0)}}
+	hello.Signature = ticketSignature(d.Authority, hello.Ticket)
+	for r := range wire.Rank(ranks) {
+		revocation := control.Revocation{Rank: r, Floor: first(r), Epoch: 1}
+		revocation.Signature = s.revocationSignature(revocation)
+		hello.Revocations = append(hello.Revocations, revocation)
+	}
+
+	// The length alone must end the connection, since it sets the size of a buffer.
+	stranger := it.Dial(t, address, it.Must(identity.NewApplicant(d.Root())))
+	_, _ = stranger.Write(it.Must(wire.EncodeMessage(hello))[:4])
+	_ = stranger.SetDeadline(time.Now().Add(helloTimeout / 2))
+	if _, err := stranger.Read(make([]byte, 1)); errors.Is(err, os.ErrDeadlineExceeded) {
+		t.Error("the coordinator waits for the rest of a stranger's hello")
+	}
+	_ = wire.WriteMessage(it.Dial(t, address, d.Worker(s.job, 0, first(0))), hello)
+	it.Await(t, s.driver.calls)
+}
+
 func TestACertificateExpiresWhateverLifeItsWorkerClaims(t *testing.T) {
 	g := newLiveJob(t).startCoordinator()
 	p := g.applicant()
 	p.hello.Lifetime = 1000 * time.Hour
 	g.welcomed(&p)
 	left := time.Until(it.Must(x509.ParseCertificate(p.credential.Certificate)).NotAfter)
-	if left < clockSkew || left > longestLife+clockSkew {
+	if left < clockSkew || left > (Config{}).WithDefaults().Lifetime+clockSkew {
 		t.Errorf("it is good for %v", left)
 	}
 }

@@ -35,6 +35,8 @@ type History struct {
 
 	// newest is the last save in the log, which may have been withdrawn.
 	newest *Save
+	// resumed is the epoch in which a person last resumed the job, or zero.
+	resumed wire.Epoch
 }
 
 // SavedRound is a round's save, with its plan and the time of its entry.
@@ -70,12 +72,15 @@ func filesOf(rounds []SavedRound) (files []File) {
 	return files
 }
 
-// Holder returns the last incarnation that the log shows to have held a rank, or zero.
-func (h *History) Holder(r wire.Rank) wire.Incarnation {
+// Floor returns the lowest incarnation that the log allows to hold a rank. That is
+// its holder at the last save, unless the job has been resumed since. A resume bars
+// every earlier worker, because nobody is left who knows which had been replaced.
+func (h *History) Floor(r wire.Rank) wire.Incarnation {
+	floor := wire.NewIncarnation(h.resumed, 0)
 	if h.newest == nil {
-		return 0
+		return floor
 	}
-	return h.newest.Checkpoints[r].Incarnation
+	return max(floor, h.newest.Checkpoints[r].Incarnation)
 }
 
 // MadeIn returns the saved round that made the object with some key, or zero.
@@ -128,9 +133,8 @@ func (h *History) Apply(e Entry) error {
 		h.Leader, h.Epoch = e.Takeover, wire.Epoch(e.Number)
 		if first {
 			h.Job, h.Attempt, h.Plan = e.Job, wire.Attempt{Round: 1}, e.Next
-		}
-		if e.Takeover.Resumed {
-			h.Advanced = e.At
+		} else if e.Takeover.Resumed {
+			h.Advanced, h.resumed = e.At, h.Epoch
 		}
 	case running && e.Save != nil && e.Next != nil && e.Save.Attempt == h.Attempt && len(e.Save.Checkpoints) == h.Leader.Ranks:
 		h.Rounds = append(h.Rounds, SavedRound{e.Save, h.Plan, e.At})

@@ -28,7 +28,7 @@ type leader struct {
 
 func (w *world) startCoordinator(takeover bool) {
 	e := joblog.Entry{Number: w.log.Next(), Job: job, At: w.log.Clock(), Takeover: &joblog.Takeover{
-		Spec: joblog.Spec{Ranks: w.config.Ranks}, Resumed: true,
+		Spec: joblog.Spec{Ranks: w.config.Ranks}, Resumed: !takeover,
 	}}
 	if e.Number == 1 {
 		e.Next = w.plan(nil)
