@@ -59,7 +59,7 @@ func (t *table) declare(columns []string) error {
 		case !t.holds(declared, c, fromPath[at]):
 			return fmt.Errorf("the column %q of %s has values that are not %s", c.Name, t.Name, typeName)
 		default:
-			c = node{Name: c.Name, valueType: declared}
+			c = node{Name: c.Name, valueType: declared, annotations: c.annotations}
 		}
 		t.Columns = append(t.Columns, c)
 	}

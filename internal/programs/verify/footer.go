@@ -16,9 +16,13 @@ const magic, encryptedMagic = "PAR1", "PARE"
 // A footer is the part of Parquet's FileMetaData that a check needs. The rest
 // is skipped, so a writer's quirks there cannot make a file unreadable.
 type footer struct {
-	Schema []format.SchemaElement `thrift:"2,required"`
-	Rows   int64                  `thrift:"3,required"`
-	Groups []rowGroup             `thrift:"4,required"`
+	Schema   []format.SchemaElement `thrift:"2,required"`
+	Rows     int64                  `thrift:"3,required"`
+	Groups   []rowGroup             `thrift:"4,required"`
+	Metadata []struct {
+		Key   string `thrift:"1,optional"`
+		Value string `thrift:"2,optional"`
+	} `thrift:"5,optional"`
 }
 
 type rowGroup struct {

@@ -3,6 +3,7 @@ package verify
 import (
 	"encoding/binary"
 	"fmt"
+	"math"
 	"math/big"
 	"strings"
 
@@ -61,8 +62,8 @@ func matchKeys(on []string, left, right *table, salt uint64) (keys [2][]keyColum
 			positions[side] = at
 		}
 		l, r := left.Columns[positions[0]], right.Columns[positions[1]]
-		if l.Family == "" || r.Family == "" || l.Family != r.Family && !l.isNull() && !r.isNull() {
-			return keys, fmt.Errorf("key %q is %s on the left and %s on the right, which cannot be compared", name, l, r)
+		if l.Family == "" || r.Family == "" || l.Family != r.Family && !l.isNull() && !r.isNull() || !l.meansAs(r) {
+			return keys, fmt.Errorf("key %q is %s on the left and %s on the right, which cannot be compared", name, l.withMeaning(), r.withMeaning())
 		}
 		salts := [3]uint64{mix(salt, uint64(3*i)), mix(salt, uint64(3*i+1)), mix(salt, uint64(3*i+2))}
 		for side, at := range positions {
@@ -108,6 +109,8 @@ func (k keyColumn) hasher(t valueType, salt uint64) hashFunc {
 		var n big.Int
 		for i, word := range v.words {
 			switch {
+			case t.Family == familyTimestamp && (int64(word) == math.MaxInt64 || int64(word) == -math.MaxInt64):
+				hashes[i] = mix(^salt, word) // DuckDB's infinities are the same in every unit, and equal no other time
 			case t.Unsigned && int64(word) < 0:
 				hashes[i] = hashNumber(n.Mul(n.SetUint64(word), factor), salt)
 			case k.scale != t.Scale:

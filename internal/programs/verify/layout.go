@@ -125,6 +125,8 @@ func (c *check) checkColumns(got []node) error {
 			return fmt.Errorf("two columns are named %q", g.Name)
 		case w.key != nil && !holdsBoth(g, w.node, w.other):
 			return fmt.Errorf("column %q is %s, which is not the type for %s and %s together", g.Name, g, w.node, w.other)
+		case w.key != nil && !c.RowsOnly && g.Bits > 0 && !g.IsMasked && (w.IsMasked || w.other.IsMasked):
+			return fmt.Errorf("column %q has lost its pandas dtype, without which pandas rounds large integers", g.Name)
 		case w.key == nil && g.String() != w.String() && !w.isNull(): // NULLs may be given any type
 			return fmt.Errorf("column %q is %s, not %s", g.Name, g, w.node)
 		}

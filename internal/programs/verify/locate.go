@@ -11,7 +11,7 @@ import (
 )
 
 // locate returns every object that a URL or glob reaches, whatever its name,
-// with the partition values of its path.
+// with the partition values of its path below the root.
 func (s *stores) locate(ctx context.Context, url string) ([]inputFile, error) {
 	var glob string
 	sources, err := s.list(ctx, url)
@@ -33,7 +33,7 @@ func (s *stores) locate(ctx context.Context, url string) ([]inputFile, error) {
 		return sources, nil // one file, which its name vouches for
 	}
 	for i, f := range sources {
-		sources[i].Partition = parsePartition(strings.Split(path.Dir(f.below), "/"))
+		sources[i].Partition, sources[i].isMatch = parsePartition(strings.Split(path.Dir(f.below), "/")), glob != ""
 		for _, log := range logs {
 			if strings.HasPrefix(f.url, log.root) && !isSetAside(f.below) {
 				return nil, log
@@ -41,6 +41,30 @@ func (s *stores) locate(ctx context.Context, url string) ([]inputFile, error) {
 		}
 	}
 	return sources, s.checkAncestors(ctx, strings.TrimSuffix(sources[0].url, "/"+sources[0].below))
+}
+
+// locateTable is locate for a URL that names a whole table. A glob, unlike a plain
+// directory or file, picks files out of a table that may begin above its root.
+func (s *stores) locateTable(ctx context.Context, url string) ([]inputFile, error) {
+	sources, err := s.locate(ctx, url)
+	for i, f := range sources {
+		if f.isMatch {
+			sources[i].Partition = slices.Concat(f.partitionAbove(), f.Partition)
+		}
+	}
+	return sources, err
+}
+
+// partitionAbove returns the values of the name=value directories in which the
+// file's root ends. The root of a file that was named itself is its directory.
+func (f inputFile) partitionAbove() []partitionValue {
+	steps := strings.Split(f.url, "/")
+	steps = steps[:len(steps)-1-strings.Count(f.below, "/")]
+	first := len(steps)
+	for first > 0 && strings.Index(steps[first-1], "=") > 0 {
+		first--
+	}
+	return parsePartition(steps[first:])
 }
 
 var innermostBraces = regexp.MustCompile(`\{[^{}]*\}`)
@@ -122,7 +146,7 @@ func (s *stores) checkAncestors(ctx context.Context, directory string) error {
 }
 
 // locateList is locate for the lines of an @FILE.
-func (s *stores) locateList(ctx context.Context, lines []string) ([]inputFile, error) {
+func (s *stores) locateList(ctx context.Context, lines []string, isDeclared bool) ([]inputFile, error) {
 	found := make([][]inputFile, len(lines))
 	err := each(ctx, len(lines), requestsAtOnce, func(ctx context.Context, _ *scanner, i int) (err error) {
 		fields := strings.Split(lines[i], "\t")
@@ -131,8 +155,11 @@ func (s *stores) locateList(ctx context.Context, lines []string) ([]inputFile, e
 			return fmt.Errorf("the line %q has something other than name=value after a tab", lines[i])
 		}
 		found[i], err = s.locate(ctx, fields[0])
-		for j := range found[i] {
-			found[i][j].Partition = slices.Concat(partition, found[i][j].Partition)
+		for j, f := range found[i] {
+			if !isDeclared {
+				f.Partition = slices.Concat(f.partitionAbove(), f.Partition)
+			}
+			found[i][j].Partition = overrule(f.Partition, partition)
 		}
 		return err
 	})

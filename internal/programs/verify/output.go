@@ -103,7 +103,7 @@ func readManifest(ctx context.Context, s store.Store, files []outputFile) error 
 func (c *check) scanOutput(ctx context.Context, s *scanner, o outputFile) (digest, error) {
 	var total digest
 	err := s.withFile(ctx, c.out, o.Object, func() error {
-		if err := c.checkColumns(s.fields); err != nil {
+		if err := c.checkColumns(s.annotatedFields()); err != nil {
 			return err
 		}
 		s.hash = xxh3.New()

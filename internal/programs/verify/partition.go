@@ -3,6 +3,7 @@ package verify
 import (
 	"encoding/hex"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -41,6 +42,25 @@ func parsePartition(steps []string) []partitionValue {
 	return partition
 }
 
+// overrule returns a path's values with a line's own in their place, or after them.
+func overrule(inPath, own []partitionValue) []partitionValue {
+	for _, p := range own {
+		if at := slices.IndexFunc(inPath, func(q partitionValue) bool { return strings.EqualFold(p.Name, q.Name) }); at >= 0 {
+			inPath[at] = p
+		} else {
+			inPath = append(inPath, p)
+		}
+	}
+	return inPath
+}
+
+// nullWord is NULL to some writers, and a string to others. So it is NULL in a column of any other type.
+const nullWord = "NULL"
+
+func (p partitionValue) isNullIn(t valueType) bool {
+	return p.Text == nil || string(p.Text) == nullWord && t != stringType()
+}
+
 func dateType() valueType {
 	return valueType{Physical: format.Int32, Width: 4, Logical: "DATE", Family: familyDate}
 }
@@ -53,7 +73,7 @@ func stringType() valueType {
 // as a word. A number or date counts as one only if it would be printed back the same.
 func (p partitionValue) parse() (valueType, uint64) {
 	text := string(p.Text)
-	if p.Text == nil {
+	if p.Text == nil || text == nullWord {
 		return valueType{Family: familyNull}, 0
 	}
 	if n, err := strconv.ParseInt(text, 10, 64); err == nil && strconv.FormatInt(n, 10) == text {
@@ -69,7 +89,7 @@ func (p partitionValue) parse() (valueType, uint64) {
 func (p partitionValue) isOf(t valueType) bool {
 	own, word := p.parse()
 	switch {
-	case p.Text == nil, t == stringType():
+	case p.isNullIn(t), t == stringType():
 		return true
 	case t.Physical == format.Boolean:
 		return string(p.Text) == "true" || string(p.Text) == "false"
@@ -82,7 +102,7 @@ func (p partitionValue) isOf(t valueType) bool {
 
 // addTo adds the value, read as type t, to every row.
 func (p partitionValue) addTo(into []accumulator, t valueType) {
-	if p.Text == nil {
+	if p.isNullIn(t) {
 		return
 	}
 	v := values{data: p.Text, spans: []span{{0, uint32(len(p.Text))}}}

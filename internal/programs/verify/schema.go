@@ -3,6 +3,7 @@ package verify
 import (
 	"errors"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/parquet-go/parquet-go/format"
@@ -15,6 +16,7 @@ type node struct {
 	Repeated bool   `json:"repeated,omitempty"`
 	Children []node `json:"children,omitempty"`
 	valueType
+	annotations
 }
 
 // parseSchema returns the top-level columns of a schema in Parquet's form.
@@ -86,7 +88,7 @@ func unite(a, b node) (_ node, ok bool) {
 	case a.isNull():
 		b.Name = a.Name
 		return b, true
-	case a.Repeated != b.Repeated || a.isGroup() != b.isGroup():
+	case a.Repeated != b.Repeated || a.isGroup() != b.isGroup() || !slices.Equal(a.shredded(), b.shredded()):
 		return a, false
 	}
 	a.valueType, ok = uniteTypes(a.valueType, b.valueType)
@@ -99,6 +101,25 @@ func unite(a, b node) (_ node, ok bool) {
 		}
 	}
 	return a, ok
+}
+
+// shredded returns the typed leaves of a variant, each as its path and type. Their
+// names are a part of the values, so files must agree on them to the letter.
+func (n node) shredded() (leaves []string) {
+	var walk func(n node, path string)
+	walk = func(n node, path string) {
+		for _, child := range n.Children {
+			walk(child, path+strconv.Quote(child.Name))
+		}
+		if !n.isGroup() {
+			leaves = append(leaves, path+n.String())
+		}
+	}
+	if typed := findColumn(n.Children, "typed_value"); typed >= 0 && findColumn(n.Children, "metadata") >= 0 {
+		walk(n.Children[typed], "")
+	}
+	slices.Sort(leaves)
+	return leaves
 }
 
 // counterpart returns the position in among of the node that goes with siblings[i],

@@ -38,8 +38,9 @@ type inputFile struct {
 	Object    store.Object     `json:"object"`
 	Partition []partitionValue `json:"partition,omitempty"`
 
-	url   string
-	below string // its path below what was listed; empty if it is that itself
+	url     string
+	below   string // its path below what was listed; empty if it is that itself
+	isMatch bool   // of a glob
 }
 
 // list returns everything at or below a URL.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"path/filepath"
 	"regexp"
 	"slices"
 	"strings"
@@ -32,9 +33,9 @@ type table struct {
 func (s *stores) inspectTable(ctx context.Context, side, url string, list []string) (*table, error) {
 	t := &table{Name: "the " + side + " table"}
 	declared, list := cutDeclaration(list)
-	locate := func() ([]inputFile, error) { return s.locate(ctx, url) }
+	locate := func() ([]inputFile, error) { return s.locateTable(ctx, url) }
 	if len(list) > 0 {
-		locate = func() ([]inputFile, error) { return s.locateList(ctx, list) }
+		locate = func() ([]inputFile, error) { return s.locateList(ctx, list, len(declared) > 0) }
 	}
 	sources, err := locate()
 	if err != nil {
@@ -66,12 +67,47 @@ func (s *stores) inspectTable(ctx context.Context, side, url string, list []stri
 	if len(aside) > 0 {
 		t.Remarks = []string{fmt.Sprintf("Parquet files that are left out of %s for their hidden names: %d, such as %s.", t.Name, len(aside), aside[0])}
 	}
+	if err := t.checkEachOnce(); err != nil {
+		return nil, err
+	}
 	t.Columns, err = uniteFiles(counted)
 	if err != nil {
 		return nil, err
 	}
 	t.addPartitionColumns(counted)
+	if len(declared) == 0 {
+		return t, t.checkNullWord()
+	}
 	return t, t.declare(declared)
+}
+
+// checkEachOnce refuses a table in which two names lead to one file.
+func (t *table) checkEachOnce() error {
+	names := map[string]string{}
+	for _, f := range t.files {
+		target, err := filepath.EvalSymlinks(f.url)
+		if err != nil { // it is in a bucket
+			target = f.url
+		}
+		if other, taken := names[target]; taken {
+			return fmt.Errorf("%s has one file twice, as %s and as %s", t.Name, other, f.url)
+		}
+		names[target] = f.url
+	}
+	return nil
+}
+
+// checkNullWord refuses a partition value that could be NULL or a string.
+func (t *table) checkNullWord() error {
+	for _, f := range t.files {
+		for _, p := range f.Partition {
+			at := findColumn(t.Columns, p.Name)
+			if string(p.Text) == nullWord && slices.Contains(t.FromPath, at) && t.Columns[at].valueType == stringType() {
+				return fmt.Errorf("%s=NULL of %s may be NULL or a string: declare the column in an @FILE", p.Name, f.url)
+			}
+		}
+	}
+	return nil
 }
 
 var (
@@ -101,7 +137,7 @@ func (s *stores) describe(ctx context.Context, sc *scanner, f inputFile) (*descr
 	}
 	var d *description
 	err = sc.withFile(ctx, opened, f.Object, func() error {
-		d = &description{f.url, sc.fields, sc.Rows, sc.emptyFields()}
+		d = &description{f.url, sc.annotatedFields(), sc.Rows, sc.emptyFields()}
 		return nil
 	})
 	switch {
@@ -135,17 +171,20 @@ func uniteFiles(files []*description) ([]node, error) {
 				continue
 			}
 			united, ok := unite(columns[at], f)
-			if !ok {
-				return nil, fmt.Errorf("column %q is %s in %s, but %s in %s", f.Name, columns[at], origins[at], f, d.url)
+			if !ok || !columns[at].meansAs(f) {
+				return nil, fmt.Errorf("column %q is %s in %s, but %s in %s", f.Name, columns[at].withMeaning(), origins[at], f.withMeaning(), d.url)
 			}
 			if united.String() != columns[at].String() {
-				columns[at], origins[at] = united, d.url
+				origins[at] = d.url
 			}
+			united.IsMasked = united.IsMasked || f.IsMasked
+			columns[at] = united
 		}
 	}
 	for _, d := range files {
 		for i, f := range d.fields {
 			at := counterpart(columns, d.fields, i)
+			f.IsMasked = false // it counts only in a file with values, and those have been seen
 			if united, ok := unite(columns[at], f); ok {
 				columns[at] = united
 			}

@@ -3,11 +3,14 @@ package verify_test
 import (
 	"encoding/json"
 	"errors"
+	"math"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
+
+	"github.com/parquet-go/parquet-go"
 
 	"lockstep/internal/programs/verify"
 	"lockstep/locksteptest"
@@ -205,7 +208,53 @@ func TestAGlobIsRootedAtItsFixedPrefix(t *testing.T) {
 		wantRight(t, job, rows)
 	}
 	job.Left = root + "/lane=1/?.parquet"
-	wantRight(t, job, []keyRow{{1}, {2}})
+	wantRight(t, job, []lanedRow{{1, 1}, {2, 1}})
+}
+
+func TestAnOutputThatLostThePartitionsOfListedFilesIsWrong(t *testing.T) {
+	job := newJob(t)
+	root := job.Left
+	write(t, root+"/lane=1/a.parquet", []keyRow{{1}})
+	write(t, root+"/lane=2/a.parquet", []keyRow{{2}})
+	job.Left, job.LeftList = "", []string{root + "/lane=1", root + "/lane=2/a.parquet"}
+	wantWrong(t, job, []keyRow{{1}, {2}})
+	wantRight(t, job, []lanedRow{{1, 1}, {2, 2}})
+}
+
+func TestAnOutputThatHasTheWordNULLAmongIntegersIsWrong(t *testing.T) {
+	type row[T any] struct {
+		Key  int64 `parquet:"key"`
+		Lane *T    `parquet:"lane"`
+	}
+	job := newJob(t)
+	write(t, job.Left+"/lane=1/a.parquet", []keyRow{{1}})
+	write(t, job.Left+"/lane=NULL/a.parquet", []keyRow{{2}})
+	wantWrong(t, job, []row[string]{{1, new("1")}, {2, new("NULL")}})
+	wantRight(t, job, []row[int64]{{1, new(int64(1))}, {2, nil}})
+}
+
+func TestAnOutputThatLostAnInfiniteTimestampIsWrong(t *testing.T) {
+	type micros struct {
+		Key int64 `parquet:"key,timestamp(microsecond)"`
+	}
+	type nanos struct {
+		Key int64 `parquet:"key,timestamp(nanosecond)"`
+	}
+	job, rows := newJob(t), []micros{{1}, {math.MaxInt64}, {-math.MaxInt64}}
+	write(t, job.Left+"/a.parquet", rows)
+	write(t, job.Right+"/keys.parquet", []nanos{{1000}, {math.MaxInt64}, {-math.MaxInt64}})
+	wantWrong(t, job, rows[:1])
+	wantRight(t, job, rows)
+}
+
+func TestAFullJoinThatLostThePandasDtypeOfItsKeyIsWrong(t *testing.T) {
+	job, rows := newJob(t), []keyRow{{1}}
+	job.How = "full"
+	write(t, job.Left+"/a.parquet", rows)
+	write(t, job.Right+"/keys.parquet", rows, parquet.KeyValueMetadata("pandas", `{"columns": [{"field_name": "key", "numpy_type": "Int64"}]}`))
+	wantWrong(t, job, rows)
+	job.RowsOnly = true // another engine need not keep it
+	wantRight(t, job, rows)
 }
 
 func TestATableWithALogIsRefusedUnlessItsLiveFilesAreListed(t *testing.T) {
@@ -220,7 +269,7 @@ func TestATableWithALogIsRefusedUnlessItsLiveFilesAreListed(t *testing.T) {
 			wantRefusal(t, job, format, "@FILE")
 		}
 		job.Left, job.LeftList = "", []string{root + "/data/lane=1/live.parquet"}
-		wantRight(t, job, []keyRow{{1}})
+		wantRight(t, job, []lanedRow{{1, 1}})
 		job.LeftList[0] += "\tlane=7"
 		wantRight(t, job, []lanedRow{{1, 7}})
 	}

@@ -70,6 +70,7 @@ type setup struct {
 	How       Kind        `json:"how"`
 	Chosen    [2][]string `json:"chosen"`
 	Out       string      `json:"out"`
+	RowsOnly  bool        `json:"rows_only"`
 	Left      *table      `json:"left"`
 	Right     *table      `json:"right"`
 	BuildLeft bool        `json:"build_left"`
@@ -97,7 +98,7 @@ func begin(ctx context.Context, job Job) (*check, []outputFile, error) {
 		return nil, nil, err
 	}
 	s := setup{
-		On: job.On, How: cmp.Or(job.How, inner), Chosen: [2][]string{job.LeftColumns, job.RightColumns}, Out: job.Out,
+		On: job.On, How: cmp.Or(job.How, inner), Chosen: [2][]string{job.LeftColumns, job.RightColumns}, Out: job.Out, RowsOnly: job.RowsOnly,
 		Left: left, Right: right, BuildLeft: left.Rows < right.Rows, Salts: [3]uint64{rand.Uint64(), rand.Uint64(), rand.Uint64()},
 	}
 	c, err := s.open(ctx, &from)

@@ -72,10 +72,10 @@ func fixture(t *testing.T) (verify.Job, []outRow) {
 	return job, rows
 }
 
-func write[T any](t *testing.T, path string, rows []T) []byte {
+func write[T any](t *testing.T, path string, rows []T, options ...parquet.WriterOption) []byte {
 	t.Helper()
 	var data bytes.Buffer
-	if err := parquet.Write(&data, rows, parquet.MaxRowsPerRowGroup(64)); err != nil {
+	if err := parquet.Write(&data, rows, append(options, parquet.MaxRowsPerRowGroup(64))...); err != nil {
 		t.Fatal(err)
 	}
 	put(t, path, data.Bytes())

@@ -1,0 +1,143 @@
+package verify
+
+import (
+	"encoding/base64"
+	"encoding/json"
+	"fmt"
+	"regexp"
+	"slices"
+	"strings"
+
+	flatbuffers "github.com/google/flatbuffers/go"
+)
+
+// annotations are what a footer's metadata says of a top-level column.
+type annotations struct {
+	// Meaning names an Arrow type whose values are not those that Parquet's type suggests,
+	// as a month of pandas is stored as an integer.
+	Meaning string `json:"meaning,omitempty"`
+	// IsMasked says that pandas reads it as integers even if some are NULL.
+	IsMasked bool `json:"masked,omitempty"`
+}
+
+// meansAs reports whether equal stored values of two columns stand for the same thing.
+func (n node) meansAs(other node) bool {
+	return n.Meaning == other.Meaning || n.isNull() || other.isNull()
+}
+
+func (n node) withMeaning() string {
+	if n.Meaning == "" {
+		return n.String()
+	}
+	return fmt.Sprintf("%s (%s)", n, n.Meaning)
+}
+
+var maskedDtype = regexp.MustCompile(`^(U?Int\d+|u?int\d+\[pyarrow\])$`)
+
+// annotatedFields returns the file's columns with their annotations. Metadata that
+// cannot be parsed says nothing, as to most readers.
+func (s *scanner) annotatedFields() []node {
+	var (
+		meanings []string
+		pandas   struct {
+			Columns []struct {
+				Name  string `json:"field_name"`
+				Dtype string `json:"numpy_type"`
+			}
+		}
+	)
+	for _, entry := range s.Metadata {
+		switch entry.Key {
+		case "ARROW:schema":
+			meanings = arrowMeanings(entry.Value)
+		case "pandas":
+			_ = json.Unmarshal([]byte(entry.Value), &pandas)
+		}
+	}
+	masked := map[string]bool{}
+	for _, c := range pandas.Columns {
+		masked[c.Name] = maskedDtype.MatchString(c.Dtype)
+	}
+	fields := slices.Clone(s.fields)
+	for i, f := range fields {
+		fields[i].IsMasked = masked[f.Name]
+		if len(meanings) == len(fields) {
+			fields[i].Meaning = meanings[i]
+		}
+	}
+	return fields
+}
+
+// The places of members in the tables of Arrow's Message.fbs and Schema.fbs, and two values of its union of types.
+const (
+	messageSchema, schemaFields            = 2, 1
+	fieldTypeTag, fieldType, fieldMetadata = 2, 3, 6
+	intBits, intIsSigned, durationUnit     = 0, 1, 0
+	pairKey, pairValue                     = 0, 1
+	tagInt, tagDuration                    = 2, 18
+)
+
+// arrowMeanings returns the Meaning of each field of an Arrow schema in base64.
+func arrowMeanings(text string) (meanings []string) {
+	defer func() {
+		if recover() != nil { // an offset is out of range
+			meanings = nil
+		}
+	}()
+	data, _ := base64.StdEncoding.DecodeString(text)
+	if string(data[:4]) == "\xff\xff\xff\xff" { // newer writers put this before the length
+		data = data[4:]
+	}
+	message := flatbuffers.Table{Bytes: data, Pos: 4 + flatbuffers.GetUOffsetT(data[4:])}
+	for _, field := range members(member(message, messageSchema), schemaFields) {
+		meanings = append(meanings, arrowMeaning(field))
+	}
+	return meanings
+}
+
+func arrowMeaning(field flatbuffers.Table) (meaning string) {
+	switch t := member(field, fieldType); field.GetByteSlot(vtableSlot(fieldTypeTag), 0) {
+	case tagDuration:
+		meaning = "duration in " + []string{"s", "ms", "us", "ns"}[t.GetInt16Slot(vtableSlot(durationUnit), 1)]
+	case tagInt:
+		if bits := t.GetInt32Slot(vtableSlot(intBits), 0); bits > 64 {
+			meaning = fmt.Sprint(map[bool]string{true: "Int", false: "UInt"}[t.GetBoolSlot(vtableSlot(intIsSigned), false)], bits)
+		}
+	}
+	metadata := map[string]string{}
+	for _, pair := range members(field, fieldMetadata) {
+		metadata[textOf(pair, pairKey)] = textOf(pair, pairValue)
+	}
+	// Parquet has types of its own for UUIDs and JSON.
+	if name := metadata["ARROW:extension:name"]; name != "" && name != "arrow.uuid" && name != "arrow.json" {
+		meaning += " " + name + metadata["ARROW:extension:metadata"]
+	}
+	return strings.TrimSpace(meaning)
+}
+
+// vtableSlot returns the offset in a vtable of a table's nth member.
+func vtableSlot(n int) flatbuffers.VOffsetT { return flatbuffers.VOffsetT(4 + 2*n) }
+
+func offsetOf(t flatbuffers.Table, n int) flatbuffers.UOffsetT {
+	return flatbuffers.UOffsetT(t.Offset(vtableSlot(n)))
+}
+
+func member(t flatbuffers.Table, n int) (child flatbuffers.Table) {
+	t.Union(&child, offsetOf(t, n))
+	return child
+}
+
+func members(t flatbuffers.Table, n int) (children []flatbuffers.Table) {
+	at := offsetOf(t, n)
+	for i := 0; at != 0 && i < t.VectorLen(at); i++ {
+		children = append(children, flatbuffers.Table{Bytes: t.Bytes, Pos: t.Indirect(t.Vector(at) + flatbuffers.UOffsetT(4*i))})
+	}
+	return children
+}
+
+func textOf(t flatbuffers.Table, n int) string {
+	if at := offsetOf(t, n); at != 0 {
+		return string(t.ByteVector(t.Pos + at))
+	}
+	return ""
+}
