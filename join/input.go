@@ -88,6 +88,8 @@ type inputNote struct {
 	Read    int    `json:"files_read"`
 	Skipped int    `json:"files_skipped"`
 	Rows    int64  `json:"rows"`
+	// NotColumns are name=value directories that the table's root ends in.
+	NotColumns []string `json:"not_columns,omitempty"`
 }
 
 // skipNote is a line of the report's note "skipped": a file, or a hidden
@@ -105,7 +107,7 @@ const listedSkips = 1000
 func inputNotes(tables [2]*table.Table) map[string]any {
 	inputs, skipped := []inputNote{}, []skipNote{}
 	for i, t := range tables {
-		in := inputNote{Table: tableNames[i], Source: t.Source.String(), Read: len(t.Files), Rows: t.Rows}
+		in := inputNote{Table: tableNames[i], Source: t.Source.String(), Read: len(t.Files), Rows: t.Rows, NotColumns: t.NotColumns}
 		for n, s := range t.Skipped {
 			in.Skipped += s.Files
 			if n < listedSkips {

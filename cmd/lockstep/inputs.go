@@ -20,10 +20,11 @@ const shownSkips = 5
 func summarizeInputs(w io.Writer, r *report.Report) {
 	var notes struct {
 		Inputs []struct {
-			Table   string
-			Rows    int64
-			Read    int `json:"files_read"`
-			Skipped int `json:"files_skipped"`
+			Table      string
+			Rows       int64
+			Read       int      `json:"files_read"`
+			Skipped    int      `json:"files_skipped"`
+			NotColumns []string `json:"not_columns"`
 		}
 		Skipped []struct {
 			Table, URL, Reason string
@@ -49,6 +50,9 @@ func summarizeInputs(w io.Writer, r *report.Report) {
 			fmt.Fprintf(w, "  %-8s  %s\n", in.Table, size)
 		} else {
 			fmt.Fprintf(w, "  %-8s  read %s; %s found no partner\n", in.Table, size, display.Count(notes.Unmatched[in.Table], "row"))
+		}
+		for _, directory := range in.NotColumns {
+			fmt.Fprintf(w, "            %s in its path is not a column: to make it one, give the table as a glob, such as DIRECTORY/*, or in an @FILE\n", directory)
 		}
 		lines, unnamed := 0, in.Skipped
 		for _, s := range notes.Skipped {

@@ -1,8 +1,10 @@
 package columnar
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/parquet-go/parquet-go/deprecated"
 	"github.com/parquet-go/parquet-go/format"
@@ -87,6 +89,9 @@ func unite(a, b *node, path string) (*node, error) {
 	case !ok, a.null, b.null:
 	case a.form() == Value && b.form() == Value:
 		ok = n.widen(b)
+	case a.shredding() != b.shredding():
+		return nil, fmt.Errorf("the variant %q is shredded as %.200s in one and as %.200s in the other: write the files again together",
+			path, cmp.Or(a.shredding(), "nothing"), cmp.Or(b.shredding(), "nothing"))
 	case a.wrapper == b.wrapper && a.groupType() == b.groupType():
 		return &n, n.uniteChildren(b, path)
 	default:
@@ -96,6 +101,31 @@ func unite(a, b *node, path string) (*node, error) {
 		return nil, fmt.Errorf("column %q is %v in one and %v in the other", path, a, b)
 	}
 	return &n, nil
+}
+
+// shredding spells the part of a variant that is stored in typed columns, if n has one.
+// Two that differ cannot be united as structs are: their names are data, in which
+// case matters, and a file keeps among its untyped bytes what it did not shred.
+// Variants are known by their members, since Spark 4.0 does not annotate them.
+func (n *node) shredding() string {
+	typed := slices.IndexFunc(n.children, func(c *node) bool { return c.Name == "typed_value" })
+	if typed < 0 || !slices.ContainsFunc(n.children, func(c *node) bool { return c.Name == "metadata" }) {
+		return ""
+	}
+	return n.children[typed].spell()
+}
+
+// spell is String with all that is below n, in any order.
+func (n *node) spell() string {
+	if n.form() == Value {
+		return n.String()
+	}
+	var members []string
+	for _, child := range n.children {
+		members = append(members, fmt.Sprintf("%q: %s", child.Name, child.spell()))
+	}
+	slices.Sort(members)
+	return n.String() + "{" + strings.Join(members, ", ") + "}"
 }
 
 // uniteChildren replaces n's children with their union with b's.

@@ -25,6 +25,12 @@ def test_a_dataset_that_ignores_its_paths_has_no_partition_columns(joins_as, tmp
     joins_as(dataset, dataset.to_table())
 
 
+def test_a_partition_of_strings_may_hold_the_word_null(joins_as):
+    rows = pa.table({"k": [1, 2, 3], "batch": ["12", "NULL", None]})
+    pq.write_to_dataset(rows, "t", partition_cols=["batch"])
+    joins_as(ds.dataset("t", partitioning="hive"), rows)
+
+
 def test_a_schema_may_reorder_widen_and_add(joins_as):
     pq.write_table(ROWS, "t.parquet")
     added = [pa.bool_(), pa.int8(), pa.float32(), pa.float64(), pa.binary(), pa.date32(), pa.timestamp("us", "UTC")]

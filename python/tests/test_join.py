@@ -84,6 +84,12 @@ def test_a_list_of_files_with_keys_of_other_names_and_chosen_columns(keys):
     assert result.dataset().to_table().sort_by("x,y").to_pydict() == {"x,y": ["a", "b"], "id": [200, 200]}
 
 
+def test_a_list_of_partitions_keeps_their_column(joins_as):
+    rows = pa.table({"k": [1, 2], "chrom": ["chr21", "chr22"]})
+    pq.write_to_dataset(rows, "t", partition_cols=["chrom"])
+    joins_as(["t/chrom=chr21", *pathlib.Path("t/chrom=chr22").iterdir()], rows)
+
+
 def test_a_dry_run_describes_the_job_and_writes_nothing(keys):
     assert "100 rows" in lockstep.dry_run(keys, keys, on="k", out="out")
     assert not os.path.exists("out")

@@ -90,6 +90,23 @@ func TestAFullJoinGivesItsKeyATypeThatHoldsBoth(t *testing.T) {
 	j.run(t, 2)
 }
 
+func TestAnInfiniteTimestampMatchesItselfInAnyUnit(t *testing.T) {
+	parallel(t)
+	j := newJob(t, false)
+	j.On = []string{"k"}
+	const times = "SELECT k::%s AS k, k AS spelled FROM unnest(['infinity', '-infinity', '2024-02-29']) t(k)"
+	write(t, j.Left+"/a.parquet", fmt.Sprintf(times, "TIMESTAMP_MS"))
+	write(t, j.Right+"/a.parquet", fmt.Sprintf(times, "TIMESTAMP_NS"))
+	for _, j.How = range []string{"inner", "full"} {
+		for range 2 {
+			if r := j.run(t, 2, "--overwrite"); r.RowsOut != 3 {
+				t.Errorf("the %s join has %d rows", j.How, r.RowsOut)
+			}
+			j.Left, j.Right = j.Right, j.Left
+		}
+	}
+}
+
 func TestTheSummaryCountsRowsWithNoPartner(t *testing.T) {
 	parallel(t)
 	j := newJob(t, false)

@@ -26,10 +26,12 @@ func footer(pairs ...string) string {
 // output's footers, which must all agree.
 func (c tableTrial) joinsAll() (lookUp func(key string) string) {
 	_, out := c.joins(c.at(""), c.read("hive_partitioning = false", "*.parquet"))
-	return func(key string) string {
-		return value[string](c.T, fmt.Sprintf(`SELECT coalesce(string_agg(DISTINCT decode(value)), 'absent')
-			FROM parquet_kv_metadata(%s) WHERE decode(key) = %s`, duck.Quote(out+"/*.parquet"), duck.Quote(key)))
-	}
+	return func(key string) string { return footerOf(c.T, out, key) }
+}
+
+func footerOf(t *testing.T, out, key string) string {
+	return value[string](t, fmt.Sprintf(`SELECT coalesce(string_agg(DISTINCT decode(value)), 'absent')
+		FROM parquet_kv_metadata(%s) WHERE decode(key) = %s`, duck.Quote(out+"/*.parquet"), duck.Quote(key)))
 }
 
 func TestSparksCalendarIsCarriedOverOrRefused(t *testing.T) {
@@ -98,6 +100,53 @@ func TestArrowAndPandasTypesAreCarriedOverOrRefused(t *testing.T) {
 	write(t, c.Right+"/a.parquet", "SELECT 1::BIGINT AS k", footer("ARROW:schema", arrowSchema(t, field("k", arrow.FixedWidthTypes.Duration_s))))
 	c.put("c.parquet", "i AS k", footer("ARROW:schema", arrowSchema(t, field("k", arrow.FixedWidthTypes.Duration_ms))))
 	c.refuses(c.at("c.parquet"), "a duration in ms", "a duration in s")
+}
+
+func TestKeysOfDifferentExtensionTypesAreRefused(t *testing.T) {
+	period := func(frequency string) string {
+		return footer("ARROW:schema", arrowSchema(t, arrow.Field{Name: "k", Type: arrow.PrimitiveTypes.Int64, Metadata: arrow.MetadataFrom(
+			map[string]string{"ARROW:extension:name": "pandas.period", "ARROW:extension:metadata": `{"freq": "` + frequency + `"}`})}))
+	}
+	c := newTableTrial(t, false)
+	c.put("a.parquet", "i AS k", period("M"))
+	c.bothRefuse(c.at(""), "cannot be compared", `"M"`)
+	write(t, c.Right+"/a.parquet", "SELECT 1::BIGINT AS k", period("D"))
+	c.bothRefuse(c.at(""), "cannot be compared", `"M"`, `"D"`)
+	write(t, c.Right+"/a.parquet", "SELECT 1::BIGINT AS k", period("M"))
+	c.joinsAll()
+}
+
+func TestSignedAndUnsignedIntegersOf128BitsAreNotMixed(t *testing.T) {
+	// Arrow's library has no such integers. These schemas are from Polars, for one column k.
+	const (
+		signed   = "/////3YAAAAEAAAA8v///xQAAAAEAAEAAAAKAAsACAAKAAQA+P///wwAAAAIAAgAAAAEAAEAAAAEAAAA7P///zgAAAAgAAAAGAAAAAECAAAQABIABAAQABEACAAAAAwAAAAAAPT///+AAAAAAQAAAAgACQAEAAgAAQAAAGsA"
+		unsigned = "/////3IAAAAEAAAA8v///xQAAAAEAAEAAAAKAAsACAAKAAQA+P///wwAAAAIAAgAAAAEAAEAAAAEAAAA7P///zQAAAAgAAAAGAAAAAECAAAQABIABAAQABEACAAAAAwAAAAAAPb///+AAAAAAAAGAAgABAABAAAAawA="
+		allOnes  = "unhex(repeat('ff', 16)) AS k"
+	)
+	c := newTableTrial(t, false)
+	c.put("a.parquet", allOnes, footer("ARROW:schema", signed))
+	write(t, c.Right+"/a.parquet", "SELECT "+allOnes, footer("ARROW:schema", unsigned))
+	c.bothRefuse(c.at(""), "cannot be compared", "128")
+	write(t, c.Right+"/a.parquet", "SELECT "+allOnes, footer("ARROW:schema", signed))
+	c.joinsAll()
+	c.put("b.parquet", allOnes, footer("ARROW:schema", unsigned))
+	c.bothRefuse(c.at(""), "128", "a.parquet", "b.parquet")
+}
+
+func TestAFullJoinKeepsThePandasDtypeOfItsKey(t *testing.T) {
+	dtype := func(name string) string {
+		return footer("pandas", `{"columns": [{"field_name": "k", "numpy_type": "`+name+`"}]}`)
+	}
+	c := newTableTrial(t, false)
+	c.How = "full"
+	for _, keys := range []struct{ left, leftDtype, right, want string }{
+		{"INT", "Int32", "BIGINT", "Int64"}, {"BIGINT", "object", "BIGINT", "Int64"}, {"UBIGINT", "UInt64", "BIGINT", "absent"},
+	} {
+		c.put("a.parquet", "nullif(i, 0)::"+keys.left+" AS k", dtype(keys.leftDtype))
+		write(t, c.Right+"/a.parquet", "SELECT 9007199254740993::"+keys.right+" AS k", dtype("Int64"))
+		c.run(t, 2, "--overwrite")
+		c.mentions(footerOf(t, c.out, "pandas"), keys.want)
+	}
 }
 
 func TestSparksIntervalsAndGeometriesAreCarriedOver(t *testing.T) {

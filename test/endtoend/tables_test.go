@@ -54,6 +54,15 @@ func (c tableTrial) list(lines ...string) string {
 	return "@" + path
 }
 
+// declared is list with a line of columns, which are separated by spaces here.
+func (c tableTrial) declared(columns string, lines ...string) string {
+	list := c.list(lines...)
+	text, err := os.ReadFile(list[1:])
+	must(c.T, err)
+	must(c.T, os.WriteFile(list[1:], fmt.Appendf(nil, "#columns\t%s\n%s", strings.ReplaceAll(columns, " ", "\t"), text), 0o644))
+	return list
+}
+
 // at returns the URL of a name in the left table.
 func (c tableTrial) at(name string) string { return c.url(c.Left) + "/" + name }
 
@@ -109,6 +118,18 @@ func (c tableTrial) refuses(left string, phrases ...string) {
 		c.Errorf("want a refusal in one line from %s", result)
 	}
 	c.mentions(result.Stderr, phrases...)
+}
+
+// bothRefuse checks that verify, too, refuses the table left, whatever the output.
+func (c tableTrial) bothRefuse(left string, phrases ...string) {
+	c.Helper()
+	c.refuses(left, phrases...)
+	right := c.url(c.Right)
+	verified := command.Run(c.T, c.env(), "verify", "--left", left, "--right", right, "--on", strings.Join(c.On, ","), "--out", right, "--rows-only")
+	if verified.Status != 2 {
+		c.Errorf("want a refusal from %s", verified)
+	}
+	c.mentions(verified.Stderr, phrases...)
 }
 
 func (c tableTrial) mentions(text string, phrases ...string) {
@@ -171,12 +192,12 @@ func TestAGlobOrAListChoosesFiles(t *testing.T) {
 		c.joins(c.at("chrom=[12]/a*.parquet"), c.read(hive, "chrom=[12]/a*.parquet"))
 		c.joins(c.at("**/a.parquet"), c.read(hive, "**/a.parquet"))
 		c.joins(c.at("chrom=*"), c.read(hive, "chrom=*/*"))
-		c.joins(c.at("chrom=1/*.parquet"), c.read("hive_partitioning = false", "chrom=1/*"))
+		c.joins(c.at("chrom=1/*.parquet"), c.read(hive, "chrom=1/*"))
 		c.refuses(c.at("*.orc"), "*.orc", "no Parquet files")
 
-		lines := []string{"odd[1]/_c\tlane=2\tsite=a%09b", "chrom=X/a.parquet\tlane=-1\tsite=__HIVE_DEFAULT_PARTITION__"}
+		lines := []string{"odd[1]/_c\tchrom=Y\tlane=2\tsite=a%09b", "chrom=X/a.parquet\tlane=-1\tsite=__HIVE_DEFAULT_PARTITION__"}
 		_, out := c.joins(c.list(lines...), `FROM range(50) t(k),
-			(VALUES ('odd[1]/_c', 2::BIGINT, 'a' || chr(9) || 'b'), ('chrom=X/a.parquet', -1, NULL)) v(origin, lane, site)`)
+			(VALUES ('odd[1]/_c', 'Y', 2::BIGINT, 'a' || chr(9) || 'b'), ('chrom=X/a.parquet', 'X', -1, NULL)) v(origin, chrom, lane, site)`)
 		// The lines make the job, and not the name of the file that has them.
 		c.mentions(c.join(c.list(lines...), out).Stdout, "finished already")
 		if result := c.join(c.list(lines[0]), out); result.Status != 2 {
@@ -185,6 +206,78 @@ func TestAGlobOrAListChoosesFiles(t *testing.T) {
 		c.refuses(c.list("chrom=1/a.parquet", "chrom=1/a"), "chrom=1/a does not exist")
 		c.refuses(c.list("chrom=1/a.parquet", "chrom=1"), "listed twice")
 	})
+}
+
+func TestFilesThatArePickedOutOfATableKeepItsPartitions(t *testing.T) {
+	onBothStores(t, func(c tableTrial) {
+		const a, b = "run=7/v/year=2024/chrom=chr21", "run=7/v/year=2024/chrom=chr22"
+		c.put(a+"/lane=1/p.parquet", "i AS k")
+		c.put(b+"/lane=2/p.parquet", "i AS k")
+		rows := func(values string) string {
+			return "SELECT k, 2024::BIGINT AS year, chrom, lane::BIGINT AS lane FROM range(50) t(k), (VALUES " + values + ") v(chrom, lane)"
+		}
+		c.joins(c.list(a, b+"/lane=2/p.parquet"), rows("('chr21', 1), ('chr22', 2)"))
+		c.joins(c.at(a+"/lane=1/*.parquet"), rows("('chr21', 1)"))
+		// A line's own values win, and a list that declares its columns takes none from its paths.
+		c.joins(c.list(a+"\tlane=5\tchrom=X", b+"/*/p*"), rows("('X', 5), ('chr22', 2)"))
+		c.joins(c.declared("k", a+"/lane=1/p.parquet", b+"/lane=2"), "SELECT k FROM range(50) t(k), range(2)")
+	})
+}
+
+func TestTheSummarySaysThatARootIsNotAColumn(t *testing.T) {
+	c := newTableTrial(t, false)
+	c.put("chrom=chr21/p.parquet", "i AS k")
+	for _, name := range []string{"chrom=chr21", "chrom=chr21/p.parquet"} {
+		result, _ := c.joins(c.at(name), "FROM range(50) t(k)")
+		c.mentions(result.Stdout, "chrom=chr21 in its path is not a column", "glob", "@FILE")
+	}
+	if result := c.join(c.at("chrom=chr21/*"), c.newOut()); result.Status != 0 || strings.Contains(result.Stdout, "not a column") {
+		t.Error(result)
+	}
+}
+
+func TestThePartitionNULLIsNullUnlessItIsAmongStrings(t *testing.T) {
+	c := newTableTrial(t, false)
+	c.put("k=1/day=NULL/p.parquet", "i AS pos")
+	c.put("k=NULL/day=2024-02-29/p.parquet", "i AS pos")
+	write(t, c.Right+"/a.parquet", "SELECT unnest([1, NULL])::BIGINT AS k")
+	const rows = "SELECT pos, 1::BIGINT AS k, %s AS day FROM range(50) t(pos)"
+	c.joins(c.at(""), fmt.Sprintf(rows, "NULL::DATE"))
+	c.joins(c.declared("pos k:int64 day:date", ""), fmt.Sprintf(rows, "NULL::DATE"))
+	c.joins(c.at("k=1/*"), fmt.Sprintf(rows, "NULL::VARCHAR"))
+	c.joins(c.declared("pos k day", "k=1\tk=1"), fmt.Sprintf(rows, "NULL::VARCHAR"))
+	c.joins(c.declared("pos k day:string", "k=1\tk=1"), fmt.Sprintf(rows, "'NULL'"))
+
+	c.put("k=2/day=Monday/p.parquet", "i AS pos")
+	c.bothRefuse(c.at(""), "day=NULL", "declare")
+	c.joins(c.declared("pos k day", ""), fmt.Sprintf(rows, "'NULL'"))
+
+	// A file that stores the column shows which is meant.
+	c.put("stored/day=NULL/p.parquet", "1::BIGINT AS k, NULL::VARCHAR AS day")
+	c.put("stored/day=Monday/p.parquet", "1::BIGINT AS k, 'Monday' AS day")
+	c.joins(c.at("stored"), c.read("hive_partitioning = false", "stored/*/*"))
+}
+
+func TestAFileThatALinkListsTwiceIsRefused(t *testing.T) {
+	c := newTableTrial(t, false)
+	c.put("v1/a.parquet", "i AS k")
+	must(t, os.Symlink("v1", c.Left+"/latest"))
+	must(t, os.Symlink("v1/a.parquet", c.Left+"/b.parquet"))
+	for _, left := range []string{c.list("v1", "latest"), c.list("v1/a.parquet", "b.parquet"), c.at("*/a.parquet")} {
+		c.bothRefuse(left, "twice", "v1/a.parquet")
+	}
+	c.joins(c.list("latest"), "FROM range(50) t(k)")
+}
+
+func TestVariantsThatAreShreddedDifferentlyAreRefused(t *testing.T) {
+	c := newTableTrial(t, false)
+	c.put("a.parquet", "i AS k, {'AF': i, 'DP': 1}::VARIANT AS info")
+	c.put("b.parquet", "i AS k, {'DP': 2, 'AF': -i}::VARIANT AS info")
+	c.joins(c.at(""), c.read("hive_partitioning = false", "*.parquet"))
+	for _, other := range []string{"{'af': i, 'DP': 1}", "{'DP': 1}"} {
+		c.put("b.parquet", "i AS k, "+other+"::VARIANT AS info")
+		c.bothRefuse(c.at(""), `"info"`, "AF", "a.parquet", "b.parquet")
+	}
 }
 
 func TestSparkMaySpellItsURLsItsOwnWay(t *testing.T) {
@@ -208,23 +301,13 @@ func TestSparkMaySpellItsURLsItsOwnWay(t *testing.T) {
 func TestAListMayDeclareItsColumns(t *testing.T) {
 	c := newTableTrial(t, false)
 	c.put("a", "i AS k, i::INTEGER AS depth")
-	declare := func(columns, partition string) string {
-		path := filepath.Join(t.TempDir(), "files.txt")
-		must(t, os.WriteFile(path, []byte(strings.ReplaceAll("#columns "+columns+"\n"+c.at("a")+" "+partition, " ", "\t")), 0o644))
-		return "@" + path
-	}
-	c.joins(declare("batch:string k a%3Ab:double depth:int64 lane:int8 ok:boolean", "batch=12 lane=-3 ok=true"),
+	c.joins(c.declared("batch:string k a%3Ab:double depth:int64 lane:int8 ok:boolean", "a\tbatch=12\tlane=-3\tok=true"),
 		`SELECT '12' AS batch, k, NULL::DOUBLE AS "a:b", k AS depth, (-3)::TINYINT AS lane, true AS ok FROM range(50) t(k)`)
 	for columns, phrase := range map[string]string{
 		"k lane": `"depth"`, "k depth lane more": `"more"`, "k depth:int16 lane": `"depth"`, "k depth:date lane": `"depth"`,
 		"k depth lane:int8": "lane", "k depth lane:double": "lane", "k depth lane:long": "long",
 	} {
-		list := declare(columns, "lane=128")
-		c.refuses(list, phrase)
-		verified := command.Run(t, nil, "verify", "--left", list, "--right", c.Right, "--on", "k", "--out", c.Right, "--rows-only")
-		if verified.Status != 2 || !strings.Contains(verified.Stderr, phrase) {
-			t.Errorf("with the columns %s, verify gave %s", columns, verified)
-		}
+		c.bothRefuse(c.declared(columns, "a\tlane=128"), phrase)
 	}
 }
 

@@ -64,6 +64,8 @@ def test_padded_columns_stay_exact(lockstep, table, keys, how):
     rows = frame().assign(large=[2**62 + 1, 2, 3], byte=pd.array([1, 2, 3], "uint8"), done=[True, False, True], kind=pd.Categorical(list("aba")))
     rows.to_parquet(table / "a.parquet")
     want = pd.DataFrame({"k": range(100)}).merge(rows.astype({"large": "Int64", "byte": "UInt8", "done": "boolean"}), on="k", how="left")
+    if how == "full":  # the key may be NULL, too
+        want = want.astype({"k": "Int64"})
     got = pd.read_parquet(lockstep.join(keys, table, how=how), partitioning=None).sort_values("k").reset_index(drop=True)
     pd.testing.assert_frame_equal(got.drop(columns="span"), want.drop(columns="span"), check_categorical=False)
 
@@ -74,6 +76,20 @@ def test_integers_stay_exact_where_a_file_lacks_them(lockstep, table, keys, firs
     pd.DataFrame({"k": [1], "n": pd.array([2**62 + 1], second)}).to_parquet(table / "b.parquet")
     pd.DataFrame({"k": [2]}).to_parquet(table / "c.parquet")
     assert_same(lockstep.join(table, keys), pd.DataFrame({"k": range(3), "n": pd.array([1, 2**62 + 1, None], "Int64")}))
+
+
+def test_a_full_join_of_two_widths_keeps_its_key_exact(lockstep, table):
+    pd.DataFrame({"k": pd.array([1, None], "Int32")}).to_parquet(table / "a.parquet")
+    pd.DataFrame({"k": pd.array([2**53 + 1], "Int64")}).to_parquet(table / "b.parquet")
+    files = lockstep.join(table / "a.parquet", table / "b.parquet", how="full")
+    assert_same(files, pd.DataFrame({"k": pd.array([1, 2**53 + 1, None], "Int64")}))
+
+
+def test_months_do_not_match_days(lockstep, table):
+    for unit in "MD":
+        pd.DataFrame({"k": pd.period_range("1970-01-01", periods=3, freq=unit)}).to_parquet(table / unit)
+    lockstep.refuses(table / "M", table / "D", "cannot be compared", "pandas.period")
+    assert_same(lockstep.join(table / "M", table / "M", how="full"), pd.read_parquet(table / "M"))
 
 
 def test_partitions(lockstep, table, keys):

@@ -66,7 +66,8 @@ def test_partitions_with_awkward_values_and_summary_files(lockstep, table, keys)
     footers = []
     pq.write_to_dataset(want, table, partition_cols=["site", "day", "lane"], metadata_collector=footers)
     pq.write_metadata(want.select(["k", "wait"]).schema, table / "_metadata", metadata_collector=footers)
-    assert_same(lockstep.join(table, keys), want)
+    lockstep.refuses(table, keys, "site=NULL", "#columns")
+    assert_same(lockstep.join(lockstep.listed(["#columns\tk\twait\tsite:string\tday\tlane", str(table)]), keys), want)
 
 
 def test_a_schema_that_evolved(lockstep, table, keys):

@@ -55,7 +55,8 @@ def iceberg(table, tmp_path):
 
 
 def live_files(lockstep, iceberg):
-    return lockstep.listed(task.file.file_path for task in iceberg.scan().plan_files())
+    columns = "\t".join(["#columns", *iceberg.schema().as_arrow().names])
+    return lockstep.listed([columns, *(task.file.file_path for task in iceberg.scan().plan_files())])
 
 
 def test_iceberg(lockstep, table, keys, iceberg):

@@ -47,7 +47,9 @@ type caster struct {
 // convert returns a value as another type stores it. The bytes last until the next call.
 func (c *caster) convert(to *columnar.Leaf, value []byte) (_ []byte, fits bool) {
 	v := c.number.set(c.from, value)
-	v.Mul(v, c.factor)
+	if !isInfinite(c.from, v.Int64()) {
+		v.Mul(v, c.factor)
+	}
 	if bigEndian(to) {
 		if v.BitLen() >= 8*to.Width {
 			return nil, false

@@ -2,6 +2,7 @@ package key
 
 import (
 	"encoding/binary"
+	"math"
 	"math/big"
 
 	"github.com/parquet-go/parquet-go/format"
@@ -118,6 +119,12 @@ func decimals(l *columnar.Leaf) int {
 	return 0
 }
 
+// isInfinite reports whether a stored value is a timestamp's infinity or minus
+// infinity, which DuckDB writes as the same number in every unit.
+func isInfinite(l *columnar.Leaf, stored int64) bool {
+	return (stored == math.MaxInt64 || stored == -math.MaxInt64) && l.Kind == columnar.Timestamp
+}
+
 func fitsWord(l *columnar.Leaf) bool { return l.Width > 0 && l.Width <= 8 }
 
 func bigEndian(l *columnar.Leaf) bool {
@@ -192,8 +199,10 @@ func (p *component) readWords(c *columnar.Column, words []uint64, null []bool) {
 	}
 	if d := p.divisor.Int64(); d > 1 {
 		for row, w := range words {
-			words[row] = uint64(int64(w) / d)
-			null[row] = null[row] || int64(w)%d != 0
+			if !isInfinite(p.leaf, int64(w)) {
+				words[row] = uint64(int64(w) / d)
+				null[row] = null[row] || int64(w)%d != 0
+			}
 		}
 	}
 	if p.mixedSigns {

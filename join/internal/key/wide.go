@@ -52,6 +52,9 @@ func (w *wideNumber) set(l *columnar.Leaf, stored []byte) *big.Int {
 // bytes last until the next call.
 func (w *wideNumber) canonical(p *component, stored []byte) ([]byte, bool) {
 	v := w.set(p.leaf, stored)
+	if isInfinite(p.leaf, v.Int64()) {
+		return nil, false // the other table has INT96, which has no infinity
+	}
 	if p.divisor.Cmp(one) > 0 {
 		if v.QuoRem(v, p.divisor, &w.scratch); w.scratch.Sign() != 0 {
 			return nil, false

@@ -84,23 +84,29 @@ func childPath(path string, parent columnar.Type, i int) string {
 
 // arrowMeaning spells what a reader would get wrong without the Arrow type.
 func arrowMeaning(f arrow.Field) string {
-	var parts []string
-	switch t := f.Type; {
-	case t.ID == arrow.Duration:
-		parts = append(parts, "a duration in "+map[int32]string{arrow.Second: "s", arrow.Millisecond: "ms", arrow.Microsecond: "us", arrow.Nanosecond: "ns"}[t.Params[0]])
-	case t.ID == arrow.Int && t.Params[0] > 64:
-		parts = append(parts, fmt.Sprintf("an integer of %d bits", t.Params[0]))
-	case !slices.Contains([]string{"", "UTC", "Etc/UTC", "+00:00"}, t.Zone):
-		parts = append(parts, "a timestamp in "+t.Zone)
-	}
-	// These two extensions only repeat a Parquet type.
-	if name := f.Metadata["ARROW:extension:name"]; !slices.Contains([]string{"", "arrow.uuid", "arrow.json"}, name) {
-		parts = append(parts, "the extension "+name+f.Metadata["ARROW:extension:metadata"])
+	parts := storedAs(f)
+	if !slices.Contains([]string{"", "UTC", "Etc/UTC", "+00:00"}, f.Type.Zone) {
+		parts = append(parts, "a timestamp in "+f.Type.Zone)
 	}
 	if values := enumValues(f); values != "" {
 		parts = append(parts, "an enum of "+values)
 	}
 	return strings.Join(parts, " and ")
+}
+
+// storedAs is the part of arrowMeaning that changes which value the stored bytes stand for.
+func storedAs(f arrow.Field) (parts []string) {
+	switch t := f.Type; {
+	case t.ID == arrow.Duration:
+		parts = append(parts, "a duration in "+map[int32]string{arrow.Second: "s", arrow.Millisecond: "ms", arrow.Microsecond: "us", arrow.Nanosecond: "ns"}[t.Params[0]])
+	case t.ID == arrow.Int && t.Params[0] > 64:
+		parts = append(parts, fmt.Sprintf("%s integer of %d bits", map[int32]string{0: "an unsigned", 1: "a signed"}[t.Params[1]], t.Params[0]))
+	}
+	// These two extensions only repeat a Parquet type.
+	if name := f.Metadata["ARROW:extension:name"]; !slices.Contains([]string{"", "arrow.uuid", "arrow.json"}, name) {
+		parts = append(parts, "the extension "+name+f.Metadata["ARROW:extension:metadata"])
+	}
+	return parts
 }
 
 // enumValues returns those of a Polars enum, in order, or nothing for any other field.

@@ -34,8 +34,8 @@ func formats() []tableFormat {
 
 func (f tableFormat) refuse(dir string) error {
 	return fmt.Errorf("%s is %s, whose directory also holds files that are no longer a part of it: "+
-		"write its live files, as %s gives them, into a file, one a line with any partition values as tab-separated name=value, and pass @FILE "+
-		"(if rows were deleted without rewriting their files, compact the table first)", dir, f.name, f.live)
+		"write its live files, as %s gives them, into a file, one a line with any partition values as tab-separated name=value, "+
+		"after a line of %s and the columns' names, also tab-separated, and pass @FILE (if rows were deleted without rewriting their files, compact the table first)", dir, f.name, f.live, columnsMark)
 }
 
 // tableOf returns the directory whose log holds url, if url is in such a log.

@@ -1,6 +1,7 @@
 package table
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -25,7 +26,9 @@ type Table struct {
 	// Files are the Parquet files, in the order of their rows.
 	Files   []DataFile
 	Skipped []Skipped
-	Rows    int64
+	// NotColumns are the name=value directories that the root ends in, unless the table has such a column.
+	NotColumns []string
+	Rows       int64
 	// Bytes is an estimate of the rows' size in memory, which Peek may raise.
 	Bytes float64
 	// SortedBy names a column by which Peek found the rows in order, if any.
@@ -70,10 +73,10 @@ func Inspect(ctx context.Context, l *Listing) (*Table, error) {
 		return nil, noFiles(l.Source.String())
 	}
 
-	if err := leaveStoredPartitions(files, footers); err != nil {
+	if err := cmp.Or(checkDistinct(files), leaveStoredPartitions(files, footers)); err != nil {
 		return nil, err
 	}
-	partitions, err := partitionColumns(files)
+	partitions, err := partitionColumns(files, l.declared)
 	if err != nil {
 		return nil, err
 	}
@@ -96,7 +99,25 @@ func Inspect(ctx context.Context, l *Listing) (*Table, error) {
 		t.add(f, footers[i])
 		opener.footers[f.URL] = &footer{file: footers[i]}
 	}
+	for _, p := range l.above {
+		if t.Schema.Find(p.Name) < 0 {
+			t.NotColumns = append(t.NotColumns, p.Name+"="+p.Value)
+		}
+	}
 	return t, nil
+}
+
+// checkDistinct refuses a file that is reached twice, by one name or through a symbolic link.
+func checkDistinct(files []File) error {
+	seen := map[string]string{}
+	for _, f := range files {
+		target := canonical(f.URL)
+		if first, twice := seen[target]; twice {
+			return fmt.Errorf("one file is listed twice, as %s and as %s, which would double its rows", first, f.URL)
+		}
+		seen[target] = f.URL
+	}
+	return nil
 }
 
 func (t *Table) add(f File, footer *parquet.File) {

@@ -76,6 +76,9 @@ type Listing struct {
 	Skipped []Skipped
 
 	declared declaration
+	// above are the name=value directories that the root ends in. They are not yet in Files.
+	above  []PartitionValue
+	isGlob bool
 }
 
 // List finds a table's files. It refuses a directory that belongs to a table
@@ -88,6 +91,9 @@ func List(ctx context.Context, source Source) (*Listing, error) {
 			return nil, err
 		}
 		l.Source = source
+		if l.isGlob {
+			l.addPartitions(nil)
+		}
 		return l, nil
 	}
 	columns, lines := source.parts()
@@ -103,7 +109,7 @@ func List(ctx context.Context, source Source) (*Listing, error) {
 	lookups.SetLimit(requestsAtOnce)
 	for i, line := range lines {
 		lookups.Go(func() (err error) {
-			parts[i], err = finder.findLine(ctx, line)
+			parts[i], err = finder.findLine(ctx, line, len(columns) > 0)
 			return err
 		})
 	}
@@ -115,12 +121,23 @@ func List(ctx context.Context, source Source) (*Listing, error) {
 		l.Files, l.Skipped = append(l.Files, part.Files...), append(l.Skipped, part.Skipped...)
 	}
 	slices.SortFunc(l.Files, func(a, b File) int { return cmp.Compare(a.URL, b.URL) })
-	for i := 1; i < len(l.Files); i++ {
-		if l.Files[i].URL == l.Files[i-1].URL {
-			return nil, fmt.Errorf("%s is listed twice, which would double its rows", l.Files[i].URL)
-		}
-	}
 	return l, nil
+}
+
+// addPartitions is for files that were picked out of a table, whose partitions
+// begin above the root. A line's own values replace those of the path.
+func (l *Listing) addPartitions(own []PartitionValue) {
+	for i, f := range l.Files {
+		values, rest := slices.Concat(l.above, f.Partition), slices.Clone(own)
+		for j, p := range values {
+			if at := slices.IndexFunc(rest, p.sameColumn); at >= 0 {
+				values[j] = rest[at]
+				rest = slices.Delete(rest, at, at+1)
+			}
+		}
+		l.Files[i].Partition = append(values, rest...)
+	}
+	l.above = nil
 }
 
 // Covers reports whether Parquet files in the directory at url would be found
@@ -207,7 +224,7 @@ func (f *fileFinder) listSharedDirectories(ctx context.Context, lines []string) 
 }
 
 // findLine finds the files that a line of a list names.
-func (f *fileFinder) findLine(ctx context.Context, line string) (*Listing, error) {
+func (f *fileFinder) findLine(ctx context.Context, line string, declared bool) (*Listing, error) {
 	fields := strings.Split(line, "\t")
 	var values []PartitionValue
 	for _, field := range fields[1:] {
@@ -226,9 +243,10 @@ func (f *fileFinder) findLine(ctx context.Context, line string) (*Listing, error
 	if err != nil {
 		return nil, err
 	}
-	for i := range l.Files {
-		l.Files[i].Partition = slices.Concat(values, l.Files[i].Partition)
+	if declared {
+		l.above = nil
 	}
+	l.addPartitions(values)
 	return l, nil
 }
 
@@ -265,7 +283,7 @@ func (f *fileFinder) findFile(ctx context.Context, url string) (_ *Listing, err 
 	if o == nil {
 		return nil, err
 	}
-	return &Listing{Files: []File{{URL: url, Size: o.Size, Version: o.Version, named: true}}}, nil
+	return &Listing{Files: []File{{URL: url, Size: o.Size, Version: o.Version, named: true}}, above: partitionsAtEnd(path.Dir(url))}, nil
 }
 
 // search returns nil unless there are files at a location.
@@ -279,7 +297,7 @@ func (f *fileFinder) search(ctx context.Context, at searchPath) (*Listing, error
 		return nil, err
 	}
 
-	l := &Listing{}
+	l := &Listing{above: partitionsAtEnd(at.root), isGlob: at.glob != ""}
 	for _, o := range objects {
 		switch hidden := hiddenPart(o.Key); {
 		case !at.matches(o.Key):

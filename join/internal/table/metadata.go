@@ -147,13 +147,23 @@ func Comparable(left, right *Column) error {
 		if err := c.checkSparkKey(both); err != nil {
 			return err
 		}
-		if hint := c.arrow[""]; hint != nil && hint.Type.ID == arrow.Duration {
-			if err := both.add("the type of the key", c.assertions[arrowTopic("")]); err != nil {
-				return err
-			}
-		}
+	}
+	if ours, theirs := left.keyType(), right.keyType(); ours != theirs && ours != "" && theirs != "" {
+		return fmt.Errorf("the keys cannot be compared: %q is %.100s on the left and %q is %.100s on the right: write both with one type",
+			left.name, ours, right.name, theirs)
 	}
 	return nil
+}
+
+// keyType spells what the column's stored values stand for. It is empty for the null type, which goes with any.
+func (c *Column) keyType() string {
+	switch hint := c.arrow[""]; {
+	case hint != nil:
+		return cmp.Or(strings.Join(storedAs(hint.Field), " and "), "plain")
+	case c.files == 0: // a partition column
+		return "plain"
+	}
+	return ""
 }
 
 func (all assertions) addAll(other assertions) error {
@@ -185,6 +195,12 @@ func Coalesced(left, right *Column, sameType bool) *Column {
 	ours, theirs := left.arrow[""], right.arrow[""]
 	if !sameType || ours == nil || theirs == nil || theirs.disputed || !ours.equals(theirs.Field) || ours.Index != theirs.Index {
 		both.arrow, both.pandas = nil, nil
+	}
+	// Without a dtype that holds NULLs, pandas would round large integers.
+	for _, c := range []*Column{right.Padded(), left.Padded()} {
+		if c.pandas != nil && c.pandas.isNullableInteger() {
+			both.pandas = c.pandas
+		}
 	}
 	if left.assertions[sparkTopic].value != right.assertions[sparkTopic].value {
 		both.spark = nil

@@ -44,6 +44,10 @@ func (p *pandasColumn) isOneOf(families ...string) bool {
 	return slices.Contains(families, strings.Join(strings.FieldsFunc(p.NumpyType, unicode.IsDigit), ""))
 }
 
+func (p *pandasColumn) isNullableInteger() bool {
+	return p.isOneOf("Int", "UInt", "int[pyarrow]", "uint[pyarrow]")
+}
+
 // nullable returns the dtype that holds NULLs as well. With NumPy's, pandas
 // would turn integers into floats, and round the large ones.
 func (p *pandasColumn) nullable() *pandasColumn {
@@ -102,7 +106,10 @@ func pandasMetadata(types []columnar.Type, columns []*Column) map[string]any {
 		}
 		entry := *columns[i].pandas
 		entry.Name, entry.FieldName = t.Name, t.Name
-		if t.Form == columnar.Value && t.Leaf.Bits > 0 && entry.isOneOf("Int", "UInt", "int[pyarrow]", "uint[pyarrow]") {
+		if entry.isNullableInteger() {
+			if t.Form != columnar.Value || t.Leaf.Bits == 0 {
+				continue // a full join's key may have become a decimal, which pandas reads exactly
+			}
 			// The table's integers may be wider than this file's.
 			dtype := fmt.Sprint(map[columnar.Kind]string{columnar.Int: "Int", columnar.Uint: "UInt"}[t.Leaf.Kind], t.Leaf.Bits)
 			entry.PandasType = strings.ToLower(dtype)

@@ -20,8 +20,16 @@ type PartitionValue struct {
 	Value string `json:"value"`
 }
 
-// nullPartition is how Hive, and everyone since, spells NULL.
-const nullPartition = "__HIVE_DEFAULT_PARTITION__"
+func (p PartitionValue) sameColumn(other PartitionValue) bool {
+	return strings.EqualFold(p.Name, other.Name)
+}
+
+const (
+	// nullPartition is how Hive, and nearly everyone since, spells NULL.
+	nullPartition = "__HIVE_DEFAULT_PARTITION__"
+	// nullWord is how DuckDB 1.3 spells NULL, and how all writers spell the string.
+	nullWord = "NULL"
+)
 
 // partitionsOf returns the values in the directories of a path.
 func partitionsOf(key string) (values []PartitionValue) {
@@ -31,6 +39,15 @@ func partitionsOf(key string) (values []PartitionValue) {
 		}
 	}
 	return values
+}
+
+// partitionsAtEnd returns the values in the name=value directories that dir ends in.
+func partitionsAtEnd(dir string) []PartitionValue {
+	parent, name, _ := cutLast(dir, "/")
+	if value, ok := parsePartition(name); ok {
+		return append(partitionsAtEnd(parent), value)
+	}
+	return nil
 }
 
 func parsePartition(text string) (_ PartitionValue, ok bool) {
@@ -50,11 +67,15 @@ func unescape(text string) string {
 	return strings.Join(parts, "")
 }
 
+func (p PartitionValue) isNull(in columnar.Kind) bool {
+	return p.Value == nullPartition || p.Value == nullWord && in != columnar.String
+}
+
 // encode returns the value as a column of some kind holds it, or nil for NULL.
 // A number or a date must have its usual spelling, so that nothing is lost.
 func (p PartitionValue) encode(kind columnar.Kind) (value []byte, ok bool) {
 	switch {
-	case p.Value == nullPartition:
+	case p.isNull(kind):
 		return nil, true
 	case kind == columnar.Int:
 		n, err := strconv.ParseInt(p.Value, 10, 64)
@@ -71,7 +92,7 @@ func (p PartitionValue) encode(kind columnar.Kind) (value []byte, ok bool) {
 // encodeAs is encode for a column of any type that a list may declare.
 func (p PartitionValue) encodeAs(leaf *columnar.Leaf) (value []byte, ok bool) {
 	switch {
-	case p.Value == nullPartition:
+	case p.isNull(leaf.Kind):
 		return nil, true
 	case leaf.Kind == columnar.Bool && p.Value == "true":
 		return []byte{1}, true
@@ -96,13 +117,12 @@ func leaveStoredPartitions(files []File, footers []*parquet.File) error {
 		if slices.ContainsFunc(footers, func(f *parquet.File) bool { return f.Schema.Find(first.Name) < 0 }) {
 			continue
 		}
-		named := func(p PartitionValue) bool { return strings.EqualFold(p.Name, first.Name) }
 		for i, f := range files {
-			if at := slices.IndexFunc(f.Partition, named); at >= 0 && f.Partition[at].contradicts(footers[i]) {
-				return fmt.Errorf("the partition value of %s is not what its column %q holds: correct one, or list the files in an @FILE without that partition value",
+			if at := slices.IndexFunc(f.Partition, first.sameColumn); at >= 0 && f.Partition[at].contradicts(footers[i]) {
+				return fmt.Errorf("the partition value of %s is not what its column %q holds: correct one, or give the right value in an @FILE",
 					f.URL, first.Name)
 			}
-			files[i].Partition = slices.DeleteFunc(slices.Clone(f.Partition), named)
+			files[i].Partition = slices.DeleteFunc(slices.Clone(f.Partition), first.sameColumn)
 		}
 	}
 	return nil
@@ -113,7 +133,7 @@ func leaveStoredPartitions(files []File, footers []*parquet.File) error {
 func (p PartitionValue) contradicts(footer *parquet.File) bool {
 	field := footer.Schema.Find(p.Name)
 	kind := footer.Schema.Leaves[footer.Schema.Fields[field].First].Kind
-	if !slices.Contains([]columnar.Kind{columnar.String, columnar.Int, columnar.Date}, kind) {
+	if p.Value == nullWord && footer.AllNull(field) || !slices.Contains([]columnar.Kind{columnar.String, columnar.Int, columnar.Date}, kind) {
 		return false
 	}
 	value, ok := p.encode(kind)
@@ -121,20 +141,19 @@ func (p PartitionValue) contradicts(footer *parquet.File) bool {
 }
 
 // partitionColumns returns the columns that the files' partition values make.
-func partitionColumns(files []File) (*columnar.Schema, error) {
+func partitionColumns(files []File, declared declaration) (*columnar.Schema, error) {
 	first := files[0]
-	values := make([][]PartitionValue, len(first.Partition))
+	values := make([][]*PartitionValue, len(first.Partition))
 	for _, f := range files {
 		for i, p := range f.Partition {
-			named := func(other PartitionValue) bool { return strings.EqualFold(other.Name, p.Name) }
-			if slices.IndexFunc(f.Partition, named) != i {
+			if slices.IndexFunc(f.Partition, p.sameColumn) != i {
 				return nil, fmt.Errorf("%s has two values for the partition column %q", f.URL, p.Name)
 			}
-			column := slices.IndexFunc(first.Partition, named)
+			column := slices.IndexFunc(first.Partition, p.sameColumn)
 			if column < 0 {
 				return nil, unevenPartitions(first, f)
 			}
-			values[column] = append(values[column], p)
+			values[column] = append(values[column], &f.Partition[i])
 		}
 		if len(f.Partition) != len(first.Partition) {
 			return nil, unevenPartitions(first, f)
@@ -143,9 +162,33 @@ func partitionColumns(files []File) (*columnar.Schema, error) {
 	specs := make([]columnar.Spec, len(values))
 	for i, column := range values {
 		specs[i] = columnar.Spec{Name: column[0].Name, Kind: partitionKind(column), Width: 8, Nullable: true}
+		if specs[i].Kind == columnar.String && columnar.Flat(declared.typed...).Find(specs[i].Name) < 0 {
+			if err := settleNullWord(column, len(declared.names) > 0); err != nil {
+				return nil, err
+			}
+		}
 	}
 	return columnar.Flat(specs...), nil
 }
+
+// settleNullWord decides what nullWord means in a column of strings that was given no type.
+// With no other value beside it, it is NULL. Among strings, only a declaration makes it the word.
+func settleNullWord(column []*PartitionValue, declared bool) error {
+	amongStrings := slices.ContainsFunc(column, isKnown)
+	for _, p := range column {
+		switch {
+		case p.Value != nullWord:
+		case !amongStrings:
+			p.Value = nullPartition
+		case !declared:
+			return fmt.Errorf("the partition %s=NULL is among strings, where some writers mean NULL by it and others the word: "+
+				"for NULL, rename it to %[1]s=%s, and for the word, declare %[1]s:string in the %[3]s line of an @FILE", p.Name, nullPartition, columnsMark)
+		}
+	}
+	return nil
+}
+
+func isKnown(p *PartitionValue) bool { return p.Value != nullPartition && p.Value != nullWord }
 
 func unevenPartitions(a, b File) error {
 	names := func(f File) (names []string) {
@@ -159,11 +202,10 @@ func unevenPartitions(a, b File) error {
 }
 
 // partitionKind returns the type of a column with these values.
-func partitionKind(values []PartitionValue) columnar.Kind {
-	known := slices.ContainsFunc(values, func(p PartitionValue) bool { return p.Value != nullPartition })
+func partitionKind(values []*PartitionValue) columnar.Kind {
 	for _, kind := range []columnar.Kind{columnar.Int, columnar.Date} {
-		misfit := func(p PartitionValue) bool { _, ok := p.encode(kind); return !ok }
-		if known && !slices.ContainsFunc(values, misfit) {
+		misfit := func(p *PartitionValue) bool { _, ok := p.encode(kind); return !ok }
+		if slices.ContainsFunc(values, isKnown) && !slices.ContainsFunc(values, misfit) {
 			return kind
 		}
 	}
