@@ -23,6 +23,11 @@ They come from a sibling, cut off at the parent's depth.
 The null type was not enough for "a column with no values". pandas writes one as doubles and DuckDB as integers, so
 the footer's count of NULLs decides.
 
+A shredded variant looks like a struct, and uniting it as one was wrong: `{"af":2}` came out as `{"AF":2}` beside a file
+with that name. Comparing names exactly would not be enough, since a file keeps the members that it did not shred among its
+untyped bytes, where the format forbids them once they have a column. Shredding again needs a variant codec, so files
+that are shredded differently are refused.
+
 ## Metadata
 
 Copying a footer's entries cannot work: they describe all of one file's columns, and the output has those of two
