@@ -6,23 +6,25 @@ import (
 	"io"
 
 	"lockstep/internal/exchange"
+	"lockstep/internal/proto/control"
 	"lockstep/internal/proto/wire"
 )
 
 // Barrier returns once every rank has called it.
 //
 // Like all collectives, it must be called by every rank, in the same order, and
-// one at a time. If one returns an error, the step must return too.
-func (r *Round) Barrier(ctx context.Context) error { return r.r.Exchange.Barrier(ctx) }
+// one at a time. Ranks that differ in that, or in a root, fail the job, which names
+// two of them. If a collective returns an error, the step must return too.
+func (r *Round) Barrier(ctx context.Context) error { return r.r.Enter(control.Barrier).Barrier(ctx) }
 
 // Broadcast returns root's data at every rank.
 func (r *Round) Broadcast(ctx context.Context, root Rank, data []byte) ([]byte, error) {
-	return r.r.Exchange.Broadcast(ctx, wire.Rank(root), data)
+	return r.r.Enter(control.Broadcast.WithRoot(wire.Rank(root))).Broadcast(ctx, wire.Rank(root), data)
 }
 
 // Gather returns every rank's data, by rank, at root, and nil at the others.
 func (r *Round) Gather(ctx context.Context, root Rank, data []byte) ([][]byte, error) {
-	return r.r.Exchange.Gather(ctx, wire.Rank(root), data)
+	return r.r.Enter(control.Gather.WithRoot(wire.Rank(root))).Gather(ctx, wire.Rank(root), data)
 }
 
 // GatherEach is several gathers at once, of parts[i] at roots[i]. All ranks name
@@ -33,24 +35,24 @@ func (r *Round) GatherEach(ctx context.Context, roots []Rank, parts [][]byte) ([
 	for i, root := range roots {
 		wireRoots[i] = wire.Rank(root)
 	}
-	return r.r.Exchange.GatherEach(ctx, wireRoots, parts)
+	return r.r.Enter(control.GatherEach.WithRoots(wireRoots)).GatherEach(ctx, wireRoots, parts)
 }
 
 // AllGather returns every rank's data, by rank, at every rank.
 func (r *Round) AllGather(ctx context.Context, data []byte) ([][]byte, error) {
-	return r.r.Exchange.AllGather(ctx, data)
+	return r.r.Enter(control.AllGather).AllGather(ctx, data)
 }
 
 // Reduce returns every rank's data combined into one at root, and nil at the
 // others. combine must be associative, and may change and return a. Ranks are
 // combined in order from root on, and in the same groups on every run.
 func (r *Round) Reduce(ctx context.Context, root Rank, data []byte, combine func(a, b []byte) []byte) ([]byte, error) {
-	return r.r.Exchange.Reduce(ctx, wire.Rank(root), data, combine)
+	return r.r.Enter(control.Reduce.WithRoot(wire.Rank(root))).Reduce(ctx, wire.Rank(root), data, combine)
 }
 
 // AllReduce is Reduce with the result at every rank.
 func (r *Round) AllReduce(ctx context.Context, data []byte, combine func(a, b []byte) []byte) ([]byte, error) {
-	return r.r.Exchange.AllReduce(ctx, data, combine)
+	return r.r.Enter(control.AllReduce).AllReduce(ctx, data, combine)
 }
 
 // AllToAll streams batches from every rank to every rank. It runs send and

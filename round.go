@@ -40,7 +40,8 @@ func (r *Round) LinkRate() int64 { return r.r.Settings.LinkRate }
 
 // Replaying reports whether an earlier worker finished this round for this
 // rank. The step then runs only because others may need its sends again: what
-// it saves, writes and reports is ignored, so it may skip that work.
+// it saves, writes and reports is ignored, so it may skip that work. It must
+// still call the same collectives.
 func (r *Round) Replaying() bool { return r.r.Replay }
 
 // Save sets this rank's state under a name, for all later rounds. It is written to

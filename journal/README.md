@@ -31,6 +31,7 @@ Each says what was true when it was written. [docs/](../docs) says what is true 
 - [stragglers](stragglers.md): workers report what they get of CPU and link, and one far below the median is replaced; what a late death costs.
 - [quota](quota.md): a synchronous call tells a queued invocation from a lost one, and a failed worker's process exits.
 - [supervision](supervision.md): the submitter starts the next coordinator, with a longer timeout each time.
+- [mismatched-collectives](mismatched-collectives.md): a stream's digest begins with its collective, and the coordinator compares the calls that heartbeats list.
 - [public-api](public-api.md): a plan ends a job, values travel as CBOR, and the command is a user of `Run`.
 
 ## The store

@@ -103,6 +103,7 @@ type Machine struct {
 	opened      time.Duration
 	checkpoints []*joblog.Checkpoint
 	finished    int
+	calls       callOrder
 	diverged    int          // attempts at this round that did not add up
 	errors      int          // of all ranks in this round
 	saving      *joblog.Save // the round to log, while the program plans the next
@@ -156,6 +157,7 @@ func (m *Machine) Message(c Conn, up control.Up) {
 	switch {
 	case up.Heartbeat != nil:
 		m.onHeartbeat(r, up.Attempt, up.Heartbeat)
+		m.onCalls(r, up.Attempt, up.Heartbeat.Calls)
 	case m.phase == over:
 	case up.Done != nil:
 		m.onDone(r, up.Attempt, up.Done)

@@ -159,7 +159,7 @@ func (m *Machine) Appended(e joblog.Entry) {
 		m.fail(fmt.Sprintf("the coordinator wrote a bad log entry %d: %v", e.Number, err))
 		return
 	}
-	m.finished = 0
+	m.finished, m.calls = 0, callOrder{}
 	clear(m.checkpoints)
 	switch {
 	case e.Save != nil:

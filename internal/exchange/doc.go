@@ -14,6 +14,8 @@
 //   - A batch is accepted only if it is the next of its stream and the stream's
 //     digest up to it is the sender's. So a replacement can continue its
 //     predecessor's stream only by producing the same bytes.
+//   - A stream's digest begins with its operation's tag, so no batch of one
+//     collective is ever accepted in another.
 //   - Memory is bounded whatever the other ranks do: by ReplayBuffer for what is
 //     sent, and for what is received by ReceiveBuffer each for initial credit and
 //     for operations that the rank has not reached, and half of it for grants.

@@ -71,6 +71,7 @@ type endpoint struct {
 
 	now    time.Duration
 	here   position           // the open operation
+	tag    uint64             // what its streams' digests begin with
 	roster []wire.Incarnation // each rank's holder, or zero before one is known
 	failed *Failure
 	audit  auditFilter

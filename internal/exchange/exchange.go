@@ -134,6 +134,14 @@ func (x *Exchange) Begin(attempt wire.Attempt) {
 	})
 }
 
+// SetTag names the collective that the attempt's next operations belong to. They
+// accept no stream with another tag, and so wait until the attempt is given up.
+func (x *Exchange) SetTag(tag uint64) {
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	x.m.tag = tag
+}
+
 // Status is where a rank's streams stand.
 type Status struct {
 	Attempt        wire.Attempt

@@ -34,6 +34,7 @@ func NewMachine(c Config) *Machine {
 // known of the link, in the pacer and the round-trip times, stays.
 func (m *Machine) Begin(attempt wire.Attempt) {
 	m.here, m.failed, m.audit.recorded = position{attempt: attempt}, nil, map[auditKey]bool{}
+	m.tag = 0
 	topology := route.NewTopology(m.Ranks, m.Grid)
 	m.out = newSender(&m.endpoint, topology, m.out.pacer)
 	m.in = newReceiver(&m.endpoint, topology, m.in.flow.rtt)

@@ -37,7 +37,7 @@ func newReceiver(e *endpoint, t route.Topology, rtt rttEstimate) receiver {
 func (in *receiver) open(from []wire.Rank) {
 	streams := make([]receiveStream, len(from))
 	for i, r := range from {
-		streams[i].from = r
+		streams[i].from, streams[i].digest = r, in.tag
 		in.streams[r] = &streams[i]
 	}
 	in.unfinished, in.recovery.heardAt = len(from), in.now
@@ -97,7 +97,7 @@ func (in *receiver) onData(f *wire.Frame, sum uint64) {
 	case d.Seq > s.accepted:
 		in.recovery.onGap(s)
 	case mix(s.digest, sum) != d.Digest:
-		in.diverged(f)
+		in.onWrongDigest(f, s)
 	case s.credit.granted == 0 && !in.withinInitialCredit(s.accepted+1, s.bytes+int64(len(d.Batch))):
 		in.drop(f, "no credit")
 	default:
@@ -137,7 +137,7 @@ func (in *receiver) onDuplicate(f *wire.Frame, s *receiveStream) {
 // digest. A replacement's word may contradict what its predecessor delivered.
 func (in *receiver) onFin(f *wire.Frame, s *receiveStream, end uint32, digest uint64) {
 	if end < s.accepted || end == s.accepted && digest != s.digest {
-		in.diverged(f)
+		in.onWrongDigest(f, s)
 		return
 	}
 	s.endKnown, s.end = true, end
@@ -155,7 +155,11 @@ func (in *receiver) finishIfComplete(s *receiveStream) {
 	in.sendGrantIfDue(s) // By the next flush, another operation may be open.
 }
 
-func (in *receiver) diverged(f *wire.Frame) {
+func (in *receiver) onWrongDigest(f *wire.Frame, s *receiveStream) {
+	if s.accepted == 0 { // Only the tags can differ. The coordinator will say who called what.
+		in.drop(f, "another collective")
+		return
+	}
 	in.fail(&Failure{Diverged: true, Reason: fmt.Sprintf(
 		"%v did not send rank %d the same batches as its predecessor", f.From, in.Self.Rank)})
 }

@@ -59,7 +59,7 @@ func (out *sender) find(to wire.Rank, at position) *sendStream {
 func (out *sender) open(to wire.Rank) *sendStream {
 	s := out.find(to, out.here)
 	if s == nil {
-		s = &sendStream{to: to, at: out.here, mergeable: out.schedule.corked}
+		s = &sendStream{to: to, at: out.here, mergeable: out.schedule.corked, replayLog: replayLog{digest: out.tag}}
 		out.streams[to] = append(out.streams[to], s)
 	}
 	return s

@@ -25,6 +25,8 @@ func (w *worker) sendHeartbeats(ctx context.Context) {
 func (w *worker) heartbeat() { w.heartbeatWith(control.Sample{}) }
 
 func (w *worker) heartbeatWith(sample control.Sample) {
+	w.heartbeating.Lock()
+	defer w.heartbeating.Unlock()
 	status := w.exchange.Status()
 	if status.Failed != nil {
 		// If the step has returned already, nothing else would report this.
@@ -39,7 +41,7 @@ func (w *worker) heartbeatWith(sample control.Sample) {
 		u.Frames = s.Frames
 	}
 	if r := w.round.Load(); r != nil && r.Attempt == status.Attempt {
-		heartbeat.Rows = r.rows.Load()
+		heartbeat.Rows, heartbeat.Calls = r.rows.Load(), r.calls.take(w.client.current())
 	}
 	w.client.send(control.Up{Attempt: status.Attempt, Heartbeat: heartbeat})
 }

@@ -36,6 +36,7 @@ type Round struct {
 	rows     atomic.Int64
 	shuffled atomic.Bool
 	uploads  errgroup.Group
+	calls    callLog
 
 	mu         sync.Mutex
 	checkpoint joblog.Checkpoint
@@ -89,7 +90,7 @@ func (r *Round) run() {
 		c.Sent, c.Received, c.Local, c.Took = status.Sent, status.Received, status.Local, time.Since(began)
 		r.finished = true
 		r.record(event.Event{Kind: event.Finished, Checkpoint: c.Objects()})
-		r.w.heartbeat() // so that the usage in the log covers all of the round
+		r.w.heartbeat() // so that the usage in the log covers all of the round, and its calls are compared
 		r.w.client.sendOutcome(control.Up{Attempt: r.Attempt, Done: c})
 	}
 }
@@ -124,6 +125,7 @@ func (r *Round) runProgram() error {
 	if err := w.step(r.ctx, r); err != nil {
 		return err
 	}
+	r.noteCall(control.Return)
 	r.record(event.Event{Kind: event.Stepped})
 	return nil
 }
@@ -195,11 +197,12 @@ func (r *Round) AllToAll(ctx context.Context, s exchange.Shuffle) error {
 			})
 		}
 	}
+	x := r.Enter(control.AllToAll)
 	if r.Settings.Exchange == control.ViaStore {
 		wrote := func(n int64) { r.w.meter.stored.Add(n) }
-		return r.Exchange.AllToAllVia(ctx, exchange.ShuffleStore{Store: r.w.out, Prefix: joblog.StatePrefix(r.w.job), Wrote: wrote}, s)
+		return x.AllToAllVia(ctx, exchange.ShuffleStore{Store: r.w.out, Prefix: joblog.StatePrefix(r.w.job), Wrote: wrote}, s)
 	}
-	return r.Exchange.AllToAll(ctx, s)
+	return x.AllToAll(ctx, s)
 }
 
 // Advance counts rows towards the job's progress.

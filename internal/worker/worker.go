@@ -73,6 +73,8 @@ type worker struct {
 	registered chan struct{}
 	mesh       atomic.Pointer[mesh.Mesh]
 	meshed     atomic.Bool
+	// heartbeating keeps heartbeats, and so the calls in them, in order.
+	heartbeating sync.Mutex
 
 	round atomic.Pointer[Round]
 	// step may have cached what the rounds up to the last one built.

@@ -91,6 +91,7 @@ type Heartbeat struct {
 	Routes     route.Report `json:"routes,omitzero"`
 	NAT        string       `json:"nat,omitempty"`
 	Usage      report.Usage `json:"usage"`
+	Calls      Calls        `json:"calls,omitzero"`
 	// Sample is set only in periodic heartbeats, not in the extra ones that a
 	// worker sends when its state changes.
 	Sample Sample `json:"sample,omitzero"`

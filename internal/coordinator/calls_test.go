@@ -1,0 +1,51 @@
+package coordinator
+
+import (
+	"testing"
+
+	"lockstep/internal/proto/control"
+)
+
+func (s harness) call(c Conn, first int, calls ...control.Call) {
+	s.Message(c, control.Up{Attempt: s.log.Attempt, Heartbeat: &control.Heartbeat{Calls: control.Calls{First: first, List: calls}}})
+}
+
+func TestCallsMayBeReportedAgainOrAfterAGap(t *testing.T) {
+	s := newHarness(t, 2)
+	s.call(1, 1, control.AllToAll)
+	s.call(2, 0, control.Barrier)
+	s.call(1, 0, control.Barrier, control.AllToAll)
+	s.call(2, 0, control.Barrier)
+	s.expect("")
+	s.call(2, 1, control.Return)
+	s.expect("End")
+}
+
+func TestCallsAreComparedWithinOneAttempt(t *testing.T) {
+	s := newHarness(t, 2)
+	first := s.log.Attempt
+	s.call(1, 0, control.Barrier)
+	s.finish(1, 2)
+	s.save()
+	s.Actions = nil
+	s.call(1, 0, control.AllToAll)
+	s.Message(2, control.Up{Attempt: first, Heartbeat: &control.Heartbeat{Calls: control.Calls{List: []control.Call{control.Barrier}}}})
+	s.expect("")
+}
+
+func TestAMismatchAfterATakeoverWaitsForTheRoundToOpenAndCostsOneRedo(t *testing.T) {
+	s := newHarness(t, 2)
+	s.config.Takeover, s.phase = true, gathering
+	s.call(1, 0, control.Barrier)
+	s.call(2, 0, control.Return)
+	s.expect("")
+	s.phase = running
+	s.call(1, 0)
+	redo := s.Actions[len(s.Actions)-1]
+	s.expect("redo")
+	s.Appended(redo.(Append).Entry)
+	s.Actions = nil
+	s.call(1, 0, control.Barrier)
+	s.call(2, 0, control.Return)
+	s.expect("End")
+}

@@ -1,0 +1,71 @@
+package control
+
+import (
+	"encoding/binary"
+	"fmt"
+	"slices"
+
+	"github.com/zeebo/xxh3"
+
+	"lockstep/internal/proto/wire"
+)
+
+// Call is one of the things that every rank's step must do in the same order: a
+// collective, with its roots, or at last the return. Its low byte says which, and
+// the rest is the root, or a hash of the roots.
+type Call uint32
+
+// The calls. Those that have roots are completed by WithRoot or WithRoots.
+const (
+	Return Call = iota + 1
+	Barrier
+	Broadcast
+	Gather
+	GatherEach
+	AllGather
+	Reduce
+	AllReduce
+	AllToAll
+)
+
+const rootShift = 8
+
+var callNames = map[Call]string{
+	Barrier: "Barrier", Broadcast: "Broadcast", Gather: "Gather", GatherEach: "GatherEach",
+	AllGather: "AllGather", Reduce: "Reduce", AllReduce: "AllReduce", AllToAll: "AllToAll",
+}
+
+// WithRoot returns the call of a collective with one root.
+func (c Call) WithRoot(root wire.Rank) Call { return c | Call(root)<<rootShift }
+
+// WithRoots returns the call of a collective with several roots, in any order.
+func (c Call) WithRoots(roots []wire.Rank) Call {
+	var b []byte
+	for _, root := range slices.Sorted(slices.Values(roots)) {
+		b = binary.LittleEndian.AppendUint32(b, uint32(root))
+	}
+	return c | Call(xxh3.Hash(b))<<rootShift
+}
+
+// String says what a rank that made the call did.
+func (c Call) String() string {
+	kind, root := c&(1<<rootShift-1), int32(c)>>rootShift
+	switch kind {
+	case Return:
+		return "returned from its step"
+	case Broadcast, Gather, Reduce:
+		return fmt.Sprintf("called %s with root %d", callNames[kind], root)
+	case GatherEach:
+		return fmt.Sprintf("called %s with roots whose hash is %06x", callNames[kind], uint32(c)>>rootShift)
+	default:
+		return "called " + callNames[kind]
+	}
+}
+
+// Calls is a run of a step's calls. A worker's heartbeats list each call once on
+// each connection, in order.
+type Calls struct {
+	// First is how many calls came before these in the attempt.
+	First int    `json:"first"`
+	List  []Call `json:"list"`
+}

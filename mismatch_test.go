@@ -1,0 +1,138 @@
+package lockstep_test
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"lockstep"
+	"lockstep/locksteptest"
+)
+
+func barrier(ctx context.Context, r *lockstep.Round) error { return r.Barrier(ctx) }
+
+func returnEarly(context.Context, *lockstep.Round) error { return nil }
+
+func allToAll(ctx context.Context, r *lockstep.Round) error {
+	return shuffle(ctx, r, 4, 100_000, nil)
+}
+
+func emptyAllToAll(ctx context.Context, r *lockstep.Round) error {
+	return shuffle(ctx, r, 0, 0, nil)
+}
+
+func minimum(ctx context.Context, r *lockstep.Round) error {
+	least, err := lockstep.AllReduce(ctx, r, 101+int(r.Rank()), func(a, b int) int { return min(a, b) })
+	if err == nil && least != 101 {
+		return lockstep.Fatal(fmt.Errorf("the step was given the minimum %d", least))
+	}
+	return err
+}
+
+func broadcastFrom(root lockstep.Rank) lockstep.Step {
+	return func(ctx context.Context, r *lockstep.Round) error {
+		_, err := r.Broadcast(ctx, root, []byte("data"))
+		return err
+	}
+}
+
+func gatherEach(roots ...lockstep.Rank) lockstep.Step {
+	return func(ctx context.Context, r *lockstep.Round) error {
+		_, err := r.GatherEach(ctx, roots, make([][]byte, len(roots)))
+		return err
+	}
+}
+
+// oddOneOut returns a program in which rank 2 runs odd, and every other rank usual.
+func oddOneOut(odd, usual lockstep.Step) lockstep.Program {
+	return once(func(ctx context.Context, r *lockstep.Round) error {
+		if r.Rank() == 2 {
+			return odd(ctx, r)
+		}
+		return usual(ctx, r)
+	})
+}
+
+// runBounded is locksteptest.Run for a program that would hang the job if its mistake went unnoticed.
+func runBounded(t *testing.T, program lockstep.Program, o locksteptest.Options) *locksteptest.Job {
+	job := locksteptest.Run(t, program, o)
+	watchdog := time.AfterFunc(30*time.Second, job.Interrupt)
+	t.Cleanup(func() { watchdog.Stop() })
+	return job
+}
+
+func TestRanksThatCallDifferentCollectivesFailTheJobAndAreNamed(t *testing.T) {
+	for name, test := range map[string]struct {
+		odd, usual       lockstep.Step
+		oddDid, usualDid string
+	}{
+		"the same tree":            {barrier, minimum, "called Barrier", "called AllReduce"},
+		"a tree and an all-to-all": {barrier, allToAll, "called Barrier", "called AllToAll"},
+		"an all-to-all and a tree": {allToAll, minimum, "called AllToAll", "called AllReduce"},
+		"an empty all-to-all":      {emptyAllToAll, minimum, "called AllToAll", "called AllReduce"},
+		"another root":             {broadcastFrom(2), broadcastFrom(0), "called Broadcast with root 2", "called Broadcast with root 0"},
+		"other roots":              {gatherEach(0, 2), gatherEach(0, 1), "called GatherEach", "called GatherEach"},
+		"no barrier":               {returnEarly, barrier, "returned from its step", "called Barrier"},
+		"no all-to-all":            {returnEarly, allToAll, "returned from its step", "called AllToAll"},
+		"one barrier too many":     {barrier, returnEarly, "called Barrier", "returned from its step"},
+		"nobody waits":             {broadcastFrom(2), returnEarly, "called Broadcast with root 2", "returned from its step"},
+	} {
+		for way, o := range map[string]locksteptest.Options{
+			"full mesh": {Ranks: 5, Topology: "full"},
+			"grid":      {Ranks: 5, Topology: "grid"},
+			"store":     {Ranks: 5, Exchange: "store"},
+		} {
+			t.Run(name+"/"+way, func(t *testing.T) {
+				t.Parallel()
+				result := failWith(t, runBounded(t, oddOneOut(test.odd, test.usual), o), "failed", "rank 2 "+test.oddDid)
+				if !strings.Contains(result.Reason, test.usualDid) || result.RoundsRedone > 0 {
+					t.Errorf("after %d redos it failed with %q, which should say that a rank %s", result.RoundsRedone, result.Reason, test.usualDid)
+				}
+			})
+		}
+	}
+}
+
+func TestAMismatchIsFoundHoweverFarOneRankIsAhead(t *testing.T) {
+	t.Parallel()
+	broadcasts := func(n int) lockstep.Step {
+		return func(ctx context.Context, r *lockstep.Round) error {
+			for range n {
+				if err := broadcastFrom(2)(ctx, r); err != nil {
+					return err
+				}
+			}
+			return r.Barrier(ctx)
+		}
+	}
+	job := runBounded(t, oddOneOut(broadcasts(5000), broadcasts(1000)), locksteptest.Options{Ranks: 3})
+	failWith(t, job, "failed", "after 1000 collectives in round 1")
+}
+
+func TestRanksMayNameTheRootsOfGatherEachInAnyOrder(t *testing.T) {
+	succeed(t, runBounded(t, oddOneOut(gatherEach(1, 0), gatherEach(0, 1)), locksteptest.Options{Ranks: 3}))
+}
+
+func TestAReplacementThatCallsOtherCollectivesCostsOnlyTheRound(t *testing.T) {
+	t.Parallel()
+	var runs atomic.Int64
+	job := make(chan *locksteptest.Job, 1)
+	odd := func(ctx context.Context, r *lockstep.Round) error {
+		switch runs.Add(1) {
+		case 1:
+			(<-job).Kill(2)
+			return ctx.Err()
+		case 2:
+			return nil
+		}
+		return r.Barrier(ctx)
+	}
+	started := runBounded(t, oddOneOut(odd, barrier), locksteptest.Options{Ranks: 3})
+	job <- started
+	if result := succeed(t, started); result.RoundsRedone != 1 {
+		t.Errorf("%d rounds were redone", result.RoundsRedone)
+	}
+}
