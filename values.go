@@ -1,9 +1,13 @@
 package lockstep
 
 import (
+	"cmp"
 	"context"
+	"encoding"
 	"fmt"
 	"math"
+	"math/big"
+	"reflect"
 
 	"github.com/fxamacker/cbor/v2"
 )
@@ -11,16 +15,76 @@ import (
 // Encode returns the bytes of a value, for a plan, a report, a batch or saved
 // state. Equal values give equal bytes, also if they hold maps, which is what a
 // step's sends need. As with encoding/json, only exported fields are kept.
-// Encode panics if the type cannot be encoded, as a channel or a function cannot.
+// Encode panics if the type cannot be encoded, as a channel or a function cannot,
+// or if it has a struct in it of which no field would be kept.
 func Encode(value any) []byte {
+	data, err := encode(value)
+	if err != nil {
+		panic(err)
+	}
+	return data
+}
+
+func encode(value any) ([]byte, error) {
 	options := cbor.CoreDetEncOptions()
 	options.Time = cbor.TimeRFC3339Nano
 	mode, _ := options.EncMode() // the options are valid
 	data, err := mode.Marshal(value)
-	if err != nil {
-		panic(fmt.Errorf("lockstep: encoding a value of type %T: %w", value, err))
+	if err == nil && value != nil {
+		err = checkExported(reflect.TypeOf(value), map[reflect.Type]bool{})
 	}
-	return data
+	if err != nil {
+		return nil, Fatal(fmt.Errorf("encoding a value of type %T: %w", value, err))
+	}
+	return data, nil
+}
+
+// checkExported refuses a type that has a struct in it of which the encoding keeps nothing.
+func checkExported(t reflect.Type, seen map[reflect.Type]bool) error {
+	if seen[t] {
+		return nil
+	}
+	seen[t] = true
+	switch reflect.New(t).Interface().(type) {
+	case cbor.Marshaler, encoding.BinaryMarshaler, *big.Int:
+		return nil // Its fields are not what is encoded.
+	}
+	switch t.Kind() {
+	case reflect.Pointer, reflect.Slice, reflect.Array:
+		return checkExported(t.Elem(), seen)
+	case reflect.Map:
+		return cmp.Or(checkExported(t.Key(), seen), checkExported(t.Elem(), seen))
+	case reflect.Struct:
+		return checkFields(t, seen)
+	default:
+		return nil
+	}
+}
+
+func checkFields(t reflect.Type, seen map[reflect.Type]bool) error {
+	kept := false
+	for _, f := range reflect.VisibleFields(t) {
+		if !f.IsExported() || isFlattened(f) || cmp.Or(f.Tag.Get("cbor"), f.Tag.Get("json")) == "-" {
+			continue
+		}
+		kept = true
+		if err := checkExported(f.Type, seen); err != nil {
+			return err
+		}
+	}
+	if !kept && t.Size() > 0 {
+		return fmt.Errorf("%v has no exported fields, so its value would be lost: begin their names with capitals", t)
+	}
+	return nil
+}
+
+// isFlattened reports whether f is an embedded struct, whose fields count in its place.
+func isFlattened(f reflect.StructField) bool {
+	t := f.Type
+	if t.Kind() == reflect.Pointer {
+		t = t.Elem()
+	}
+	return f.Anonymous && t.Kind() == reflect.Struct
 }
 
 // Decode returns the value that [Encode] was given. No bytes at all, as from a
@@ -53,29 +117,29 @@ func DecodeAll[T any](all [][]byte) ([]T, error) {
 
 // Broadcast returns root's value at every rank.
 func Broadcast[T any](ctx context.Context, r *Round, root Rank, value T) (T, error) {
-	return decoded[T](r.Broadcast(ctx, root, Encode(value)))
+	return onValue(value, Decode[T], func(data []byte) ([]byte, error) { return r.Broadcast(ctx, root, data) })
 }
 
 // Gather returns every rank's value, by rank, at root, and nil at the others.
 func Gather[T any](ctx context.Context, r *Round, root Rank, value T) ([]T, error) {
-	return allDecoded[T](r.Gather(ctx, root, Encode(value)))
+	return onValue(value, DecodeAll[T], func(data []byte) ([][]byte, error) { return r.Gather(ctx, root, data) })
 }
 
 // AllGather returns every rank's value, by rank, at every rank.
 func AllGather[T any](ctx context.Context, r *Round, value T) ([]T, error) {
-	return allDecoded[T](r.AllGather(ctx, Encode(value)))
+	return onValue(value, DecodeAll[T], func(data []byte) ([][]byte, error) { return r.AllGather(ctx, data) })
 }
 
 // Reduce returns every rank's value combined into one at root, and the zero
 // value at the others. combine must be associative. Ranks are combined in the
 // same groups on every run, so a sum of floats comes out the same too.
 func Reduce[T any](ctx context.Context, r *Round, root Rank, value T, combine func(a, b T) T) (T, error) {
-	return decoded[T](r.Reduce(ctx, root, Encode(value), onBytes(combine)))
+	return onValue(value, Decode[T], func(data []byte) ([]byte, error) { return r.Reduce(ctx, root, data, onBytes(combine)) })
 }
 
 // AllReduce is [Reduce] with the result at every rank.
 func AllReduce[T any](ctx context.Context, r *Round, value T, combine func(a, b T) T) (T, error) {
-	return decoded[T](r.AllReduce(ctx, Encode(value), onBytes(combine)))
+	return onValue(value, Decode[T], func(data []byte) ([]byte, error) { return r.AllReduce(ctx, data, onBytes(combine)) })
 }
 
 // Number is any type of integer or float.
@@ -102,16 +166,15 @@ func onBytes[T any](combine func(a, b T) T) func(a, b []byte) []byte {
 	}
 }
 
-func decoded[T any](data []byte, err error) (zero T, _ error) {
+// onValue makes a collective work on a value. One that cannot be encoded fails the job.
+func onValue[Encoded, Result any](value any, decode func(Encoded) (Result, error), collective func([]byte) (Encoded, error)) (zero Result, _ error) {
+	data, err := encode(value)
 	if err != nil {
 		return zero, err
 	}
-	return Decode[T](data)
-}
-
-func allDecoded[T any](all [][]byte, err error) ([]T, error) {
+	result, err := collective(data)
 	if err != nil {
-		return nil, err
+		return zero, err
 	}
-	return DecodeAll[T](all)
+	return decode(result)
 }

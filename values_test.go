@@ -6,8 +6,10 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"math/big"
 	"reflect"
 	"strconv"
+	"sync"
 	"testing"
 	"time"
 
@@ -88,4 +90,55 @@ func TestANilPlanDoesNotCommit(t *testing.T) {
 		return nil, nil
 	}
 	failWith(t, locksteptest.Run(t, program, locksteptest.Options{Ranks: 1}), "failed", "return a plan with Commit set")
+}
+
+func TestAReduceThatWouldLoseItsValuesFailsTheJob(t *testing.T) {
+	type count struct{ n int }
+	failWith(t, locksteptest.Run(t, once(func(ctx context.Context, r *lockstep.Round) error {
+		_, err := lockstep.AllReduce(ctx, r, count{1}, func(a, b count) count { return count{a.n + b.n} })
+		return err
+	}), locksteptest.Options{Ranks: 2}), "failed", "count has no exported fields")
+}
+
+func TestEncodeRefusesAStructOfWhichNothingWouldBeKept(t *testing.T) {
+	type (
+		hidden struct{ n int }
+		shown  struct{ N int }
+		tree   struct{ Children []*tree }
+	)
+	for _, test := range []struct {
+		value   any
+		refused bool
+	}{
+		{hidden{1}, true},
+		{&hidden{1}, true},
+		{[]hidden{}, true},
+		{map[hidden]int{}, true},
+		{map[int][1]hidden{}, true},
+		{struct{ Inner hidden }{}, true},
+		{&struct {
+			sync.Mutex
+			hidden
+		}{}, true},
+		{nil, false},
+		{map[int]struct{}{}, false},
+		{time.Now(), false},
+		{big.NewInt(1), false},
+		{tree{}, false},
+		{struct{ shown }{}, false},
+		{struct {
+			N       int
+			cache   hidden
+			Omitted hidden `json:"-"`
+		}{}, false},
+	} {
+		func() {
+			defer func() {
+				if p := recover(); (p != nil) != test.refused {
+					t.Errorf("encoding a %T panicked with %v", test.value, p)
+				}
+			}()
+			lockstep.Encode(test.value)
+		}()
+	}
 }
