@@ -176,3 +176,30 @@ func TestAllToAll(t *testing.T) {
 		})
 	}
 }
+
+func TestAFileThatIsDiscardedOrCommittedTakesNothingMore(t *testing.T) {
+	job := locksteptest.Run(t, once(func(ctx context.Context, r *lockstep.Round) error {
+		for _, text := range []string{"discarded", "committed"} {
+			f, err := r.Output(ctx, ".txt")
+			if err != nil {
+				return err
+			}
+			fmt.Fprint(f, text)
+			if text == "committed" {
+				if err := f.Commit(1); err != nil {
+					return err
+				}
+			}
+			f.Discard() // as a deferred call would
+			_, writeErr := f.Write([]byte("more"))
+			for _, err := range []error{writeErr, f.Commit(2)} {
+				if err == nil || !strings.Contains(err.Error(), text) {
+					return lockstep.Fatal(fmt.Errorf("using a file that was %s gave %v", text, err))
+				}
+			}
+		}
+		return nil
+	}), locksteptest.Options{Ranks: 1})
+	succeed(t, job)
+	checkHolds(t, job.Out, "committed")
+}

@@ -84,6 +84,7 @@ func Cached[T any](r *Round) *T {
 }
 
 // File is one file of a job's output. The step must commit or discard it.
+// After either, Write and Commit return an error, and Discard does nothing.
 type File struct{ f *worker.File }
 
 // Write appends to the file.

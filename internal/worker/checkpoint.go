@@ -131,7 +131,14 @@ func (r *Round) fetch(ctx context.Context, blob joblog.Blob) ([]byte, error) {
 type File struct {
 	upload store.Upload // nil in a replay
 	done   *joblog.File
+	// ended, once set, is why the file takes nothing more.
+	ended error
 }
+
+var (
+	errCommitted = errors.New("the output file is committed already")
+	errDiscarded = errors.New("the output file was discarded")
+)
 
 // Output begins a file. Its name has no incarnation in it, because only what
 // the log names is ever published.
@@ -152,7 +159,10 @@ func (r *Round) Output(ctx context.Context, suffix string) (*File, error) {
 }
 
 func (f *File) Write(p []byte) (int, error) {
-	if f.upload == nil {
+	switch {
+	case f.ended != nil:
+		return 0, f.ended
+	case f.upload == nil:
 		return len(p), nil
 	}
 	return f.upload.Write(p)
@@ -160,21 +170,28 @@ func (f *File) Write(p []byte) (int, error) {
 
 // Close returns once the file is durable.
 func (f *File) Close(rows int64) error {
-	if f.upload == nil {
-		return nil
+	if f.ended != nil {
+		return f.ended
 	}
-	staged, err := f.upload.Finish()
-	if err == nil {
+	if f.upload != nil {
+		staged, err := f.upload.Finish()
+		if err != nil {
+			return err
+		}
 		f.done = &joblog.File{Staged: staged, Rows: rows}
 	}
-	return err
+	f.ended = errCommitted
+	return nil
 }
 
 // Discard gives up a file that is not closed.
 func (f *File) Discard() {
+	if f.ended != nil {
+		return
+	}
+	f.ended = errDiscarded
 	if f.upload != nil {
 		f.upload.Abort()
-		f.upload = nil
 	}
 }
 
@@ -185,7 +202,7 @@ func (r *Round) collectFiles() (err error) {
 		switch {
 		case f.done != nil:
 			r.checkpoint.Files = append(r.checkpoint.Files, *f.done)
-		case f.upload != nil:
+		case f.upload != nil && f.ended == nil:
 			f.upload.Abort()
 			err = errors.New("the step left an output file open")
 		}
