@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"io"
 	"net"
 	"sync"
@@ -52,7 +53,16 @@ func (p *InProcess) remember(r Rank, kill context.CancelFunc) {
 	p.kills[r] = append(p.kills[r], kill)
 }
 
-func (*InProcess) check(Job) error               { return socket.Supported() }
+// leastInProcessMemory leaves the buffers that are cut from it room for some batches.
+const leastInProcessMemory = 1 << 20
+
+func (*InProcess) check(j Job) error {
+	if j.Executable != "" {
+		return errors.New("a job that runs in this process can have no Executable")
+	}
+	return cmp.Or(checkMemory(j, leastInProcessMemory), socket.Supported())
+}
+
 func (*InProcess) configure(*coordinator.Config) {}
 
 func (*InProcess) describe(_ context.Context, s *submission) (estimate.Platform, error) {

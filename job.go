@@ -70,14 +70,25 @@ func (j Job) check() error {
 		return fmt.Errorf("--workers must be from 1 to %d", wire.MaxRanks)
 	case j.Relays < NoRelays || j.Relays > mostRelays:
 		return fmt.Errorf("--relay-count must be from 0 to %d", mostRelays)
+	case j.Window > j.Memory && j.Memory > 0:
+		return errors.New("--window cannot be more than --memory")
 	case j.RequireDirect && (j.Topology == TopologyGrid || j.Exchange == ExchangeStore):
 		return errors.New("--require-direct rules out --topology grid and --exchange store")
 	}
 	return errors.Join(
+		checkSign("memory", j.Memory), checkSign("lifetime", j.Lifetime), checkSign("link-rate", j.LinkRate),
+		checkSign("round-timeout", j.RoundTimeout), checkSign("window", j.Window),
 		checkChoice("topology", j.Topology, TopologyAuto, TopologyFull, TopologyGrid),
 		checkChoice("exchange", j.Exchange, ExchangeDirect, ExchangeStore),
 		checkChoice("recovery", j.Recovery, RecoveryConfined, RecoveryRound),
 	)
+}
+
+func checkSign[T ~int64](setting string, value T) error {
+	if value < 0 {
+		return fmt.Errorf("--%s cannot be negative", setting)
+	}
+	return nil
 }
 
 func checkChoice[T ~string](setting string, value T, choices ...T) error {

@@ -66,7 +66,7 @@ type Lab struct {
 
 func (l Lab) check(j Job) error {
 	config, err := l.config(j)
-	return cmp.Or(checkMemory(j), err, config.Check())
+	return cmp.Or(checkMemory(j, leastMemory), err, config.Check())
 }
 
 func (l Lab) config(j Job) (c lab.Config, err error) {
@@ -204,9 +204,9 @@ func (h Hosts) run(ctx context.Context, s *submission) (*report.Report, error) {
 // leastMemory is what a worker's process needs before it holds any data.
 const leastMemory = 64 << 20
 
-func checkMemory(j Job) error {
-	if j.Memory < leastMemory {
-		return fmt.Errorf("--memory must be at least %s", humanize.IBytes(leastMemory))
+func checkMemory(j Job, least int64) error {
+	if j.Memory < least {
+		return fmt.Errorf("--memory must be at least %s", humanize.IBytes(uint64(least)))
 	}
 	return nil
 }
@@ -261,7 +261,7 @@ func (v Services) checkFor(j Job, platform launch.Config) error {
 		return errors.New("--standbys needs --rendezvous: one that this command starts would not outlive it")
 	}
 	_, err := v.secretFor(platform)
-	return cmp.Or(checkMemory(j), err)
+	return cmp.Or(checkMemory(j, leastMemory), err)
 }
 
 func (v Services) secretFor(platform launch.Config) (string, error) {

@@ -144,3 +144,29 @@ func TestBytesAndCostCoverEveryRunOfAJob(t *testing.T) {
 		}
 	}
 }
+
+func TestLimitsThatMakeNoSenseAreRefused(t *testing.T) {
+	for reason, job := range map[string]lockstep.Job{
+		"--window cannot be negative":        {Window: -1},
+		"--window cannot be more":            {Window: 1 << 62},
+		"at least 1.0 MiB":                   {Memory: 1},
+		"--memory cannot be negative":        {Memory: -1},
+		"--lifetime cannot be negative":      {Lifetime: -1},
+		"--link-rate cannot be negative":     {LinkRate: -1},
+		"--round-timeout cannot be negative": {RoundTimeout: -1},
+		"no Executable":                      {Executable: "/bin/true"},
+	} {
+		t.Run(reason, func(t *testing.T) {
+			t.Parallel()
+			job.Program, job.Out, job.Workers = processIDs, t.TempDir(), 2
+			if job.Platform == nil {
+				job.Platform = new(lockstep.InProcess)
+			}
+			ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+			defer cancel()
+			if _, err := lockstep.Run(ctx, job); !errors.Is(err, lockstep.ErrRefused) || !strings.Contains(err.Error(), reason) {
+				t.Errorf("the job ended with %v", err)
+			}
+		})
+	}
+}
