@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
+	"os/exec"
 	"sync"
 	"time"
 
@@ -12,6 +14,7 @@ import (
 	"lockstep/internal/joblog"
 	"lockstep/internal/platform/role"
 	"lockstep/internal/worker"
+	"lockstep/store"
 )
 
 // adapt puts a program in the terms of the worker and the coordinator.
@@ -20,19 +23,43 @@ func (p Program) adapt() role.Program {
 		cache := new(sync.Map)
 		return func(ctx context.Context, r *worker.Round) error { return p.Step(ctx, &Round{r, cache}) }
 	}
-	return role.Program{Name: p.Name, Inputs: p.inputs, Plan: p.plan, OnlyPlanReadsArgs: p.OnlyPlanReadsArgs, Start: start}
+	return role.Program{Name: p.Name, Inputs: p.inputs(""), Plan: p.plan, OnlyPlanReadsArgs: p.OnlyPlanReadsArgs, Start: start}
 }
 
-func (p Program) inputs(ctx context.Context, c coordinator.Config) ([]joblog.Input, error) {
-	if p.Inputs == nil {
-		return nil, nil
+// inputs lists what a job's result depends on: the program itself, and what it reads.
+// The program is in executable or, if that is empty, in this process's own.
+func (p Program) inputs(executable string) coordinator.Lister {
+	return func(ctx context.Context, c coordinator.Config) ([]joblog.Input, error) {
+		version, err := p.version(executable)
+		if err != nil {
+			return nil, fmt.Errorf("the program has no Version, and its executable cannot be read: %w", err)
+		}
+		logged := []joblog.Input{{Name: "the program", Version: version}}
+		if p.Inputs == nil {
+			return logged, nil
+		}
+		inputs, err := p.Inputs(ctx, c.Args)
+		for _, in := range inputs {
+			logged = append(logged, joblog.Input(in))
+		}
+		return logged, err
 	}
-	inputs, err := p.Inputs(ctx, c.Args)
-	logged := make([]joblog.Input, len(inputs))
-	for i, in := range inputs {
-		logged[i] = joblog.Input(in)
+}
+
+func (p Program) version(executable string) (_ string, err error) {
+	if p.Version != "" {
+		return p.Version, nil
 	}
-	return logged, err
+	if executable == "" {
+		executable, err = os.Executable()
+	} else {
+		executable, err = exec.LookPath(executable)
+	}
+	if err != nil {
+		return "", err
+	}
+	code, err := os.ReadFile(executable)
+	return store.Hash(code), err
 }
 
 // plan is a coordinator.Planner. It is given a last plan but no save when that

@@ -53,7 +53,7 @@ func (s *submission) dryRun(ctx context.Context) (*report.Report, error) {
 		return nil, err
 	}
 	config := s.config().WithDefaults()
-	found, err := coordinator.Preview(ctx, config, s.Program.inputs)
+	found, err := coordinator.Preview(ctx, config, s.Program.inputs(s.Executable))
 	if err != nil {
 		return nil, control.FailureOf(err, control.Fail) // as the coordinator takes it
 	}
@@ -77,7 +77,7 @@ func (s *submission) settleWorkers(ctx context.Context) error {
 	if s.Program.Forecast == nil {
 		return errors.New("the program has no Forecast to choose the number of workers by: give one")
 	}
-	s.Workers = coordinator.EarlierRanks(ctx, s.config(), s.Program.inputs)
+	s.Workers = coordinator.EarlierRanks(ctx, s.config(), s.Program.inputs(s.Executable))
 	if s.Workers > 0 {
 		return nil
 	}

@@ -76,6 +76,20 @@ func TestAJobWhoseInputsHaveChangedIsRefused(t *testing.T) {
 	}
 }
 
+func TestAJobIsContinuedOnlyByTheVersionThatBeganIt(t *testing.T) {
+	t.Parallel()
+	o := locksteptest.Options{Ranks: 1, Out: t.TempDir()}
+	run := func(version string, end error) *locksteptest.Job {
+		program := writing(version, func() error { return end })
+		program.Version = version
+		return locksteptest.Run(t, program, o)
+	}
+	failWith(t, run("1", os.ErrClosed), "failed", os.ErrClosed.Error())
+	failWith(t, run("2", nil), "refused", "(the program was changed)")
+	succeed(t, run("1", nil))
+	checkHolds(t, o.Out, "1")
+}
+
 // overwriting returns the options to overwrite a job that wrote "old".
 func overwriting(t *testing.T) locksteptest.Options {
 	t.Parallel()

@@ -20,6 +20,12 @@ type Program struct {
 	// Name tells the program from others in the same executable.
 	Name string
 
+	// Version names the program's code. A job is resumed, or reported as finished,
+	// only by the version that began it. The default is a hash of the executable, so
+	// any edit makes another job. Set it to let a new build carry on an old one's jobs,
+	// and change it whenever the program's results, plans or state do.
+	Version string
+
 	// Step runs on every rank in every round.
 	Step Step
 
@@ -38,7 +44,7 @@ type Program struct {
 	// the coordinator each time that the job is submitted, before any Plan. A job
 	// is resumed, or reported as finished, only if the answer is what it was when
 	// the job began. An error refuses the job. Without Inputs, a job is known by
-	// its arguments alone.
+	// its Version and its arguments alone.
 	Inputs func(ctx context.Context, args []byte) ([]Input, error)
 
 	// Forecast looks at what a job would read, without running it. It runs in the

@@ -20,7 +20,10 @@ import (
 
 // Program is the join. Its argument is an Args as JSON.
 var Program = lockstep.Program{
-	Name:   "join",
+	Name: "join",
+	// Any build may resume or report a join. Raise this when one would misread another's plans or checkpoints.
+	Version: "1",
+
 	Inputs: inputs,
 	Plan:   plan,
 	Replan: replan,

@@ -23,6 +23,7 @@ func runCommand() *cobra.Command {
 		Short: "Run a program of your own",
 		Long: `Run runs a Go program whose main calls lockstep.Main, with the same rounds,
 recovery and commit as a join. Given the directory of its source, it builds it first.
+The same command resumes the job, unless the program has changed since.
 
 The lab runs that executable as its workers. On Lambda, or on lab hosts, the
 function must have been set up with the same one.`,
@@ -45,7 +46,8 @@ function must have been set up with the same one.`,
 				}
 				defer os.RemoveAll(scratch)
 				job.Executable = filepath.Join(scratch, "program")
-				build := exec.CommandContext(cmd.Context(), "go", "build", "-C", paths[0], "-o", job.Executable)
+				// A job is known by its executable's hash, which a commit or an untracked file must not change.
+				build := exec.CommandContext(cmd.Context(), "go", "build", "-C", paths[0], "-buildvcs=false", "-o", job.Executable)
 				build.Stderr = os.Stderr
 				if err := build.Run(); err != nil {
 					return refusal{fmt.Errorf("building %s: %w", paths[0], err)}

@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"regexp"
 	"strconv"
@@ -171,8 +172,8 @@ func TestSIGTERMEndsACoordinatorAndNotItsJob(t *testing.T) {
 	expect(t, command.Run(t, nil, line("verify", flags)...), 0)
 }
 
-func TestAProgramInAModuleOfItsOwn(t *testing.T) {
-	t.Parallel()
+// copyOfPrimes returns the directory of a module that has that example in it.
+func copyOfPrimes(t *testing.T) string {
 	root, _ := filepath.Abs("../..")
 	module := t.TempDir()
 	if err := os.CopyFS(module, os.DirFS(root+"/examples/primes")); err != nil {
@@ -181,13 +182,58 @@ func TestAProgramInAModuleOfItsOwn(t *testing.T) {
 	sums, _ := os.ReadFile(root + "/go.sum")
 	os.WriteFile(module+"/go.sum", sums, 0o666)
 	os.WriteFile(module+"/go.mod", fmt.Appendf(nil, "module example.com/mine\ngo 1.26\nrequire lockstep v0.0.0\nreplace lockstep => %s\n", root), 0o666)
+	return module
+}
 
-	out := t.TempDir()
+func TestAProgramInAModuleOfItsOwn(t *testing.T) {
+	t.Parallel()
+	module, out := copyOfPrimes(t), t.TempDir()
 	expect(t, command.Run(t, []string{"GOFLAGS=-mod=mod"}, "run", module, "--out", out, "--workers", "3"), 0, "1 row in 1 file")
 	files, _ := filepath.Glob(out + "/*.txt")
 	if count, _ := os.ReadFile(files[0]); string(count) != "78498\n" {
 		t.Errorf("it counted %q", count)
 	}
+}
+
+func TestAnEditedProgramIsNotReportedAsFinished(t *testing.T) {
+	t.Parallel()
+	module, out := copyOfPrimes(t), t.TempDir()
+	run := func(more ...string) command.Result {
+		return command.Run(t, []string{"GOFLAGS=-mod=mod"}, append([]string{"run", module, "--out", out, "--workers", "1"}, more...)...)
+	}
+	expect(t, run(), 0)
+	// Go would stamp the executable with the state of the repository, which is no edit.
+	if text, err := exec.Command("git", "init", module).CombinedOutput(); err != nil {
+		t.Fatalf("%v: %s", err, text)
+	}
+	expect(t, run(), 0, "finished already")
+
+	source, _ := os.ReadFile(module + "/main.go")
+	os.WriteFile(module+"/main.go", bytes.Replace(source, []byte("1_000_000"), []byte("100"), 1), 0o666)
+	expect(t, run(), 2, "the program was changed", "--overwrite")
+	expect(t, run("--overwrite"), 0)
+	files, _ := filepath.Glob(out + "/*.txt")
+	if count, _ := os.ReadFile(files[0]); string(count) != "25\n" {
+		t.Errorf("it counted %q", count)
+	}
+}
+
+func TestAnotherBuildReportsAFinishedJoin(t *testing.T) {
+	t.Parallel()
+	flags, _ := tables(t)
+	join := line("join", flags, "--workers", "2")
+	expect(t, command.Run(t, nil, join...), 0)
+
+	other := filepath.Join(t.TempDir(), "lockstep")
+	// Another process writes it: one that forked from this one meanwhile would keep it busy.
+	if text, err := exec.Command("sh", "-c", `cp "$0" "$1" && echo >>"$1"`, command.Binary(t), other).CombinedOutput(); err != nil {
+		t.Fatalf("%v: %s", err, text)
+	}
+	r, err := command.Wait(command.New(t.Context(), other, nil, join...))
+	if err != nil {
+		t.Fatal(err)
+	}
+	expect(t, r, 0, "finished already")
 }
 
 func TestAnExecutableThatIsNoProgramIsNotRunForEver(t *testing.T) {
