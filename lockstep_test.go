@@ -194,7 +194,7 @@ func TestAFileThatIsDiscardedOrCommittedTakesNothingMore(t *testing.T) {
 			_, writeErr := f.Write([]byte("more"))
 			for _, err := range []error{writeErr, f.Commit(2)} {
 				if err == nil || !strings.Contains(err.Error(), text) {
-					return lockstep.Fatal(fmt.Errorf("using a file that was %s gave %v", text, err))
+					return lockstep.Fatal(fmt.Errorf("using a file that was %s gave: %w", text, err))
 				}
 			}
 		}
