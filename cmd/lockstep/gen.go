@@ -61,6 +61,8 @@ same rows. With --workers, they do the writing. The workloads are:
 	flags.Uint64Var(&spec.Seed, "seed", 0, "seed (default: a new one)")
 	flags.StringVar((*string)(&spec.Keys), "keys", "", fmt.Sprintf("how keys are spread, one of %v (default: zipf for nightly, otherwise uniform)", workload.Shapes))
 	flags.Int64Var(&spec.FileRows, "file-rows", 0, "rows in a file (default: a million, or more for a huge table)")
+	flags.Int64Var(&spec.VariantFiles, "variant-files", 0, "files of the large table, equal in rows (default: by --file-rows)")
+	flags.Int64Var(&spec.SampleFiles, "sample-files", 0, "files of the small table, likewise")
 	flags.IntVar(&spec.GroupBytes, "group-bytes", 0, "bytes in a row group, roughly (default 8 MiB)")
 	flags.StringVar((*string)(&spec.Codec), "codec", "snappy", "snappy, zstd or none")
 	job.add(cmd)

@@ -64,6 +64,9 @@ type Spec struct {
 	// FileRows is the most rows in a file. Zero means a million, or as many as
 	// keep a table to 4,096 files.
 	FileRows int64 `json:"file_rows,omitempty"`
+	// VariantFiles and SampleFiles, if not zero, are how many files each table has, whatever FileRows is.
+	VariantFiles int64 `json:"variant_files,omitempty"`
+	SampleFiles  int64 `json:"sample_files,omitempty"`
 	// GroupBytes is about the size of a row group. Zero means 8 MiB.
 	GroupBytes int           `json:"group_bytes,omitempty"`
 	Codec      parquet.Codec `json:"codec,omitempty"`
@@ -71,8 +74,11 @@ type Spec struct {
 
 // Check reports whether the tables can be made, and whether their place is free.
 func (s Spec) Check(ctx context.Context) error {
-	if s.Variants < 0 || s.Samples < 0 || s.FileRows < 0 || s.GroupBytes < 0 {
-		return errors.New("a count of rows or bytes cannot be negative")
+	if s.Variants < 0 || s.Samples < 0 || s.FileRows < 0 || s.VariantFiles < 0 || s.SampleFiles < 0 || s.GroupBytes < 0 {
+		return errors.New("a count of rows, files or bytes cannot be negative")
+	}
+	if s.VariantFiles > max(s.Variants, 1) || s.SampleFiles > max(s.Samples, 1) {
+		return errors.New("a table cannot have more files than rows")
 	}
 	if s.Workload != "" && !slices.Contains(Names, s.Workload) {
 		return fmt.Errorf("there is no workload %q: choose from %v", s.Workload, Names)
@@ -130,13 +136,22 @@ type file struct {
 func (s Spec) files() []file {
 	var files []file
 	for _, t := range s.tables() {
-		size := cmp.Or(s.FileRows, max(1_000_000, t.rows/4096+1))
-		for from := int64(0); from == 0 || from < t.rows; from += size {
-			key := fmt.Sprintf("%s/part-%05d.parquet", t.name, from/size)
-			files = append(files, file{t, key, from, min(from+size, t.rows)})
+		count, firstRow := s.cut(t)
+		for i := range count {
+			key := fmt.Sprintf("%s/part-%05d.parquet", t.name, i)
+			files = append(files, file{t, key, firstRow(i), firstRow(i + 1)})
 		}
 	}
 	return files
+}
+
+// cut returns how many files a table has, and the row at which each begins.
+func (s Spec) cut(t table) (count int64, firstRow func(file int64) int64) {
+	if count := map[string]int64{"variants": s.VariantFiles, "samples": s.SampleFiles}[t.name]; count > 0 {
+		return count, func(file int64) int64 { return file*(t.rows/count) + min(file, t.rows%count) }
+	}
+	size := cmp.Or(s.FileRows, max(1_000_000, t.rows/4096+1))
+	return (max(t.rows, 1)-1)/size + 1, func(file int64) int64 { return min(file*size, t.rows) }
 }
 
 func (s Spec) write(ctx context.Context, out store.Store, files []file, advance func(rows int64)) error {

@@ -1,6 +1,7 @@
 package workload_test
 
 import (
+	"bytes"
 	"encoding/json"
 	"maps"
 	"os"
@@ -129,5 +130,46 @@ func TestWorkersWriteTheSameTables(t *testing.T) {
 func TestAPlaceInUseIsRefused(t *testing.T) {
 	if spec := generate(t, workload.Spec{}); spec.Check(t.Context()) == nil {
 		t.Error("the tables would have been mixed with those already there")
+	}
+}
+
+// rowGroups returns how many row groups each of a table's files has.
+func rowGroups(t *testing.T, spec workload.Spec, table string) (counts []int) {
+	t.Helper()
+	paths, _ := filepath.Glob(filepath.Join(spec.Out, table, "*.parquet"))
+	for _, path := range paths {
+		data, _ := os.ReadFile(path)
+		file, err := parquet.OpenFile(bytes.NewReader(data), int64(len(data)))
+		if err != nil {
+			t.Fatal(err)
+		}
+		counts = append(counts, len(file.RowGroups()))
+	}
+	return counts
+}
+
+func TestEachTableHasTheFilesThatAreAskedForAndTheSameRows(t *testing.T) {
+	spec := workload.Spec{Variants: 1000, Samples: 150, Seed: 1}
+	whole := generate(t, spec)
+	spec.VariantFiles, spec.SampleFiles = 41, 9
+	cut := generate(t, spec)
+	for table, want := range map[string]int{"variants": 41, "samples": 9} {
+		before, _ := read(t, whole, table)
+		after, _ := read(t, cut, table)
+		if files := len(rowGroups(t, cut, table)); files != want || !reflect.DeepEqual(before, after) {
+			t.Errorf("%s has %d rows in %d files, which are not its %d rows in %d", table, len(after), files, len(before), want)
+		}
+	}
+}
+
+// The scale model rests on this. The sizes are those of a file of each table of the main job.
+func TestASixteenthOfAFileHasAsManyRowGroupsAtASixteenthOfTheirSize(t *testing.T) {
+	const variants, samples = 6_000_000_000 / 4096, 1_000_000
+	whole := generate(t, workload.Spec{Variants: variants, Samples: samples, VariantFiles: 1})
+	small := generate(t, workload.Spec{Variants: variants / 16, Samples: samples / 16, GroupBytes: 8 << 20 / 16})
+	for _, table := range []string{"variants", "samples"} {
+		if want, got := rowGroups(t, whole, table), rowGroups(t, small, table); !slices.Equal(got, want) {
+			t.Errorf("%s has %v row groups, not %v", table, got, want)
+		}
 	}
 }
