@@ -28,10 +28,12 @@ type Job struct {
 	Workers int
 	// Memory is a worker's limit in bytes, by default 8 GiB. Lifetime is how long
 	// it lives, by default 15 minutes. LinkRate is its bytes a second each way, or
-	// zero if that is not known. A Lab enforces these; of other platforms they are a description.
-	Memory   int64
-	Lifetime time.Duration
-	LinkRate int64
+	// zero if that is not known, and LinkBurst the bytes that it may move each way before
+	// that rate holds. A Lab enforces these; of other platforms they are a description.
+	Memory    int64
+	Lifetime  time.Duration
+	LinkRate  int64
+	LinkBurst int64
 
 	Topology Topology
 	Exchange Exchange

@@ -53,6 +53,8 @@ type Lab struct {
 	NATTimeout time.Duration
 	// Concurrency, if not zero, is the most workers that run at once.
 	Concurrency int
+	// Cores, if not zero, is the CPU that a worker is held to, whatever its memory.
+	Cores float64
 	// ModelAWS adds Lambda's cold starts and share of the CPU, and makes an
 	// http:// server in AWS_ENDPOINT_URL_S3 as slow as S3.
 	ModelAWS bool
@@ -71,7 +73,7 @@ func (l Lab) check(j Job) error {
 
 func (l Lab) config(j Job) (c lab.Config, err error) {
 	c = lab.Config{
-		Workers: j.Workers, Memory: j.Memory, Lifetime: j.Lifetime, LinkRate: j.LinkRate,
+		Workers: j.Workers, Memory: j.Memory, Lifetime: j.Lifetime, LinkRate: j.LinkRate, LinkBurst: j.LinkBurst, Cores: l.Cores,
 		NAT: l.NAT, WorkersPerNAT: l.WorkersPerNAT, NATTimeout: l.NATTimeout, Concurrency: l.Concurrency, Cloud: l.ModelAWS, Plain: l.NoNamespaces,
 		Worker: lab.Command{Path: j.Executable, Args: []string{string(identity.Worker)}},
 	}

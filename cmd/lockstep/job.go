@@ -54,7 +54,8 @@ func (j *jobFlags) complete() (closeEvents func(), err error) {
 	if err := j.check(); err != nil {
 		return nil, err
 	}
-	j.Platform, j.Lifetime, j.LinkRate, j.Relays = j.platform(), j.lab.Lifetime, j.lab.LinkRate, j.relays
+	j.Platform, j.Lifetime, j.Relays = j.platform(), j.lab.Lifetime, j.relays
+	j.LinkRate, j.LinkBurst = j.lab.LinkRate, j.lab.LinkBurst
 	if j.relays == 0 {
 		j.Relays = lockstep.NoRelays
 	}
@@ -80,7 +81,7 @@ func (j *jobFlags) platform() lockstep.Platform {
 	}
 	return lockstep.Lab{
 		NAT: l.NAT, WorkersPerNAT: l.WorkersPerNAT, NATTimeout: l.NATTimeout, Concurrency: l.Concurrency,
-		ModelAWS: l.Cloud, NoNamespaces: l.Plain, Faults: l.faults, Profile: j.profile,
+		Cores: l.Cores, ModelAWS: l.Cloud, NoNamespaces: l.Plain, Faults: l.faults, Profile: j.profile,
 	}
 }
 

@@ -50,7 +50,7 @@ func (j *jobFlags) add(cmd *cobra.Command) {
 		flags.StringVar(&j.profile, "profile", "", "write each lab worker's CPU profile to this `directory`")
 	})
 	section(flags, "The lab, which is started unless another platform is named", func() { j.lab.add(flags) })
-	section(flags, "Other platforms, whose limits --memory, --lifetime, --link-rate and --concurrency then describe", func() {
+	section(flags, "Other platforms, whose limits --memory, --lifetime, --link-rate, --link-burst and --concurrency then describe", func() {
 		flags.StringVar(&j.function, "lambda", "", "run workers as this AWS Lambda `function`")
 		flags.StringSliceVar(&j.hosts, "hosts", nil, "run workers on these lab hosts, each `host:port`, which share LOCKSTEP_SECRET")
 		flags.StringVar(&j.services.Advertise, "advertise", "", "this machine's `address` as workers reach it (default: the one facing --hosts)")

@@ -32,5 +32,7 @@ func (c *labFlags) add(flags *pflag.FlagSet) {
 	flags.Func("link-rate", "cap each worker's link at this `rate` each way, as in 625mbit (default no cap)", func(text string) error {
 		return (*fault.Rate)(&c.LinkRate).UnmarshalText([]byte(text))
 	})
+	flags.Var((*size)(&c.LinkBurst), "link-burst", "what a worker may move each way before --link-rate holds, as in 300MiB (default none)")
+	flags.Float64Var(&c.Cores, "cores", 0, "hold each worker to this much CPU (default: no limit, or under --cloud by its memory)")
 	flags.StringVar(&c.faults, "faults", "", "a `file` with a schedule of faults; see docs/lab.md")
 }

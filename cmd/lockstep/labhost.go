@@ -49,7 +49,7 @@ environment, so that is where the AWS settings for the store go.`,
 				c.Events = file
 			}
 			if c.Cloud {
-				env, stop, err := site.ModelStore(lab.StoreModelConfig{Workers: c.Workers, Hosts: hosts}, c.Stderr)
+				env, stop, err := site.ModelStore(lab.StoreModelConfig{Workers: c.Workers, LimitShare: 1 / float64(max(hosts, 1))}, c.Stderr)
 				if err != nil {
 					return refusal{err}
 				}

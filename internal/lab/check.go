@@ -33,8 +33,10 @@ func (c *Config) complete() error {
 	switch {
 	case c.WorkersPerNAT < 1 || c.WorkersPerNAT > network.MaxWorkersPerNAT:
 		return fmt.Errorf("a gateway takes 1 to %d workers, not %d", network.MaxWorkersPerNAT, c.WorkersPerNAT)
-	case c.NATTimeout < 0 || c.Lifetime < 0 || c.Memory < 0 || c.LinkRate < 0 || c.Concurrency < 0:
+	case c.NATTimeout < 0 || c.Lifetime < 0 || c.Memory < 0 || c.LinkRate < 0 || c.LinkBurst < 0 || c.Cores < 0 || c.Concurrency < 0:
 		return errors.New("the lab's limits cannot be negative")
+	case float64(c.LinkBurst) > float64(c.LinkRate)*network.LongestBurst.Seconds():
+		return fmt.Errorf("--link-burst needs a --link-rate that would carry it within %s", network.LongestBurst)
 	case c.MultiHost != nil && c.MultiHost.FirstPort <= c.MultiHost.Listen.Port() && c.MultiHost.Listen.Port() <= c.MultiHost.LastPort:
 		return fmt.Errorf("the lab host cannot listen on %s, which is one of its gateways' ports", c.MultiHost.Listen)
 	case c.Plain && (c.NAT != DefaultNAT || c.WorkersPerNAT != 1 || c.NATTimeout != DefaultNATTimeout || c.LinkRate != 0):

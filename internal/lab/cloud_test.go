@@ -62,6 +62,13 @@ func TestInTheCloudCPUIsInProportionToMemory(t *testing.T) {
 	}
 }
 
+func TestCPUCanBeLimitedWithoutTheCloud(t *testing.T) {
+	t.Parallel()
+	if cores := start(t, lab.Config{Plain: true, Cores: 0.25}).worker().spin(); cores > 0.3 {
+		t.Errorf("a worker that is held to a quarter of a core had %.2f", cores)
+	}
+}
+
 func TestAThrottledWorkerIsSlowAndCanStillBeFrozenFromOutside(t *testing.T) {
 	t.Parallel()
 	s := start(t, lab.Config{Plain: true})

@@ -39,6 +39,8 @@ type Config struct {
 	Lifetime      time.Duration // at which a worker is killed
 	Memory        int64         // resident bytes above which a worker is killed
 	LinkRate      int64         // a worker's bytes a second, each way; 0 for no cap
+	LinkBurst     int64         // bytes that it may move each way before that cap holds
+	Cores         float64       // a worker's CPU; 0 for no limit, or under Cloud for Lambda's
 	Concurrency   int           // workers at once, beyond which Invoke is throttled; 0 for no quota
 	Faults        fault.Schedule
 	// Cloud models Lambda: cold starts, CPU in proportion to memory, a queue in
@@ -82,8 +84,8 @@ type StoreModelConfig struct {
 	Listen  netip.AddrPort
 	Server  string // the S3 server's URL
 	Workers int    // how many are expected at once
-	// Hosts is how many proxies stand in front of the server. Each takes an equal share of a bucket's requests.
-	Hosts int
+	// LimitShare is the share of a prefix's requests that a bucket takes. Zero means all of them.
+	LimitShare float64
 }
 
 // Service is a process on the lab's public network.

@@ -100,9 +100,9 @@ func (sv *supervisor) workerThreads() int {
 // workerCores returns how much CPU time a worker may use in a second.
 func (sv *supervisor) workerCores() float64 {
 	if !sv.config.Cloud {
-		return math.Inf(1)
+		return cmp.Or(sv.config.Cores, math.Inf(1))
 	}
-	return min(float64(sv.config.Memory)/memoryPerCPU, maxCPUs)
+	return cmp.Or(sv.config.Cores, min(float64(sv.config.Memory)/memoryPerCPU, maxCPUs))
 }
 
 func isLoopback(host string) bool {

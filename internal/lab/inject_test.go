@@ -5,6 +5,7 @@ import (
 	"io"
 	"net"
 	"net/netip"
+	"strings"
 	"testing"
 	"time"
 
@@ -112,6 +113,34 @@ func TestASlowLinkIsSlowAndHeals(t *testing.T) {
 	}
 	s.await("heal")
 	pour(t, far, near, 32<<20) // more than a slow link would carry before pour gave up
+}
+
+func TestASlowLinkHasNoBurstUntilItHeals(t *testing.T) {
+	t.Parallel()
+	s := start(t, lab.Config{LinkRate: 1 << 20, LinkBurst: 64 << 20})
+	near, far := s.worker().call(0, s.server(identity.Relay, 0))
+	check(t, s.Inject(fault.Fault{Do: fault.Slow, Rate: 512 << 10, For: fault.Duration(3 * time.Second)}))
+	if took := pour(t, far, near, 640<<10); took < 800*time.Millisecond {
+		t.Errorf("a second's worth took %s", took)
+	}
+	s.await("heal")
+	pour(t, far, near, 32<<20) // more than the cap would carry before pour gave up
+}
+
+func TestAWorkerCanLoseTheStoreAlone(t *testing.T) {
+	t.Parallel()
+	server, err := net.Listen("tcp4", "127.0.0.1:0")
+	check(t, err)
+	defer server.Close()
+	s := start(t, lab.Config{Worker: lab.Command{Env: []string{"AWS_ENDPOINT_URL_S3=http://" + server.Addr().String()}}})
+	victim, bystander := s.worker(), s.worker()
+	store := netip.MustParseAddrPort(strings.TrimPrefix(victim.do("getenv AWS_ENDPOINT_URL_S3"), "http://"))
+	check(t, s.Inject(fault.Fault{Do: fault.CutOff, Ranks: rank0, From: []string{fault.Store}}))
+	_, err = victim.dial(0, store, never, nil)
+	silent(t, "the store", err)
+	victim.call(0, s.server(identity.Coordinator, 0))
+	_, err = bystander.dial(0, store, soon, nil)
+	check(t, err)
 }
 
 func TestAFlushKillsMappingsSilently(t *testing.T) {

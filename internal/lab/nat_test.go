@@ -183,3 +183,31 @@ func TestALinkIsCappedEachWay(t *testing.T) {
 		}
 	}
 }
+
+func TestALinkCarriesItsBurstEachWayBeforeItsCapHolds(t *testing.T) {
+	t.Parallel()
+	// At the cap, the burst would take twice as long as pour waits.
+	const rate, burst = 256 << 10, 10 << 20
+	s := start(t, lab.Config{LinkRate: rate, LinkBurst: burst})
+	near, far := s.worker().call(0, s.server(identity.Relay, 0))
+	for _, ends := range [][2]net.Conn{{near, far}, {far, near}} {
+		took := pour(t, ends[0], ends[1], burst)
+		if took < 2*time.Second {
+			t.Errorf("the burst took %s, which is more than 16 times the rate", took)
+		}
+		// The bucket has been filling meanwhile.
+		more := int64(rate * (took.Seconds() + 1))
+		if took := pour(t, ends[0], ends[1], more); took < 800*time.Millisecond {
+			t.Errorf("a second's worth beyond the burst took %s", took)
+		}
+	}
+}
+
+func TestABurstNeedsARate(t *testing.T) {
+	t.Parallel()
+	for _, rate := range []int64{0, 1000} {
+		if (lab.Config{LinkRate: rate, LinkBurst: 300 << 20}).Check() == nil {
+			t.Errorf("a burst was allowed at %d bytes a second", rate)
+		}
+	}
+}

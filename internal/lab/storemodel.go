@@ -4,6 +4,7 @@ package lab
 
 import (
 	"cmp"
+	"encoding/json"
 	"fmt"
 	"io"
 	"net"
@@ -30,6 +31,7 @@ type StoreModel struct {
 	Endpoint string
 
 	processes []*exec.Cmd
+	counts    *s3model.Counts
 }
 
 // StartStoreModel starts a proxy, which runs until Close. Like Start, it needs Init.
@@ -38,6 +40,7 @@ func StartStoreModel(c StoreModelConfig) (*StoreModel, error) {
 	if err != nil || server.Scheme != "http" || server.Host == "" {
 		return nil, fmt.Errorf("the model of S3 stands only before a server at an http:// URL, which %q is not", c.Server)
 	}
+	share := cmp.Or(c.LimitShare, 1)
 	l, err := network.Listen(c.Listen)
 	if err != nil {
 		return nil, err
@@ -54,8 +57,12 @@ func StartStoreModel(c StoreModelConfig) (*StoreModel, error) {
 	}
 	defer counts.Close()
 	m := &StoreModel{Endpoint: "http://" + l.Addr().String()}
+	m.counts, err = s3model.ShareCounts(counts)
+	if err != nil {
+		return nil, err
+	}
 	for range 1 + c.Workers/workersPerModelProcess {
-		if err := m.startProcess(net.JoinHostPort(server.Hostname(), cmp.Or(server.Port(), "80")), max(c.Hosts, 1), socket, counts); err != nil {
+		if err := m.startProcess(net.JoinHostPort(server.Hostname(), cmp.Or(server.Port(), "80")), share, socket, counts); err != nil {
 			m.Close()
 			return nil, fmt.Errorf("cannot start the model of S3: %w", err)
 		}
@@ -63,13 +70,13 @@ func StartStoreModel(c StoreModelConfig) (*StoreModel, error) {
 	return m, nil
 }
 
-func (m *StoreModel) startProcess(server string, hosts int, files ...*os.File) error {
+func (m *StoreModel) startProcess(server string, share float64, files ...*os.File) error {
 	self, err := os.Executable()
 	if err != nil {
 		return err
 	}
 	cmd := &exec.Cmd{
-		Path: self, Args: []string{processName, "lab", storeModelPart, server, "1/" + strconv.Itoa(hosts)},
+		Path: self, Args: []string{processName, "lab", storeModelPart, server, strconv.FormatFloat(share, 'g', -1, 64)},
 		Env: append(os.Environ(), partVariable+"="+storeModelPart), Stderr: os.Stderr, ExtraFiles: files,
 		// An interrupted job still needs its store, so the terminal's Ctrl-C must not reach this.
 		SysProcAttr: &syscall.SysProcAttr{Setpgid: true},
@@ -84,6 +91,11 @@ func (m *StoreModel) startProcess(server string, hosts int, files ...*os.File) e
 	return nil
 }
 
+// WriteTotals writes how many requests the proxy has had, as a line of JSON.
+func (m *StoreModel) WriteTotals(w io.Writer) error {
+	return json.NewEncoder(w).Encode(m.counts.Totals())
+}
+
 // Close ends the proxy. Requests that are still waiting never take effect.
 func (m *StoreModel) Close() {
 	for _, cmd := range m.processes {
@@ -92,9 +104,9 @@ func (m *StoreModel) Close() {
 }
 
 // serveStoreModel is one process of a StoreModel. It ends when its standard input does.
-func serveStoreModel(server, share string) error {
-	var hosts int
-	if _, err := fmt.Sscanf(share, "1/%d", &hosts); err != nil {
+func serveStoreModel(server, limitShare string) error {
+	share, err := strconv.ParseFloat(limitShare, 64)
+	if err != nil {
 		return err
 	}
 	l, err := net.FileListener(os.NewFile(3, "listener"))
@@ -109,8 +121,6 @@ func serveStoreModel(server, share string) error {
 		_, _ = io.Copy(io.Discard, os.Stdin)
 		os.Exit(0)
 	}()
-	proxy := s3model.Proxy{Model: s3model.AWS(), Server: server, Counts: counts}
-	proxy.Model.Reads.PerSecond /= hosts
-	proxy.Model.Writes.PerSecond /= hosts
+	proxy := s3model.Proxy{Model: s3model.AWS().WithLimitShare(share), Server: server, Counts: counts}
 	return proxy.Serve(l)
 }

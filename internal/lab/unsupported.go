@@ -4,6 +4,7 @@ package lab
 
 import (
 	"context"
+	"io"
 	"net/netip"
 	"syscall"
 
@@ -35,4 +36,5 @@ func (*Process) Wait(context.Context) (int, error) { return 0, socket.Supported(
 type StoreModel struct{ Endpoint string }
 
 func StartStoreModel(StoreModelConfig) (*StoreModel, error) { return nil, socket.Supported() }
+func (*StoreModel) WriteTotals(io.Writer) error             { return socket.Supported() }
 func (*StoreModel) Close()                                  {}

@@ -35,7 +35,7 @@ var (
 	mib     = flag.Int("mib", 304, "MiB that each reads and writes")
 	mbit    = flag.Int("mbit", 625, "Mbit/s of each link, each way")
 	slower  = flag.Float64("slower", 1, "multiply the model's usual waits by this")
-	tail    = flag.Float64("tail", s3model.AWS().TailShare, "the share of requests that wait for seconds")
+	tail    = flag.Float64("tail", s3model.AWS().StallsPerRequest, "the share of requests that stall for seconds, whatever their size")
 	standIn = flag.Int("stand-in-for", 0, "cut the prefix's limits to these workers' share in a job of so many")
 	scratch = flag.String("dir", os.TempDir(), "where the server keeps its files")
 )
@@ -79,11 +79,10 @@ func limitLinks() error {
 }
 
 func model() s3model.Model {
-	m := s3model.AWS()
-	m.TailShare = *tail
+	m := s3model.AWS().WithLimitShare(float64(*workers) / float64(max(*standIn, *workers)))
+	m.StallsPerRequest = *tail
 	for _, class := range []*s3model.MethodClass{&m.Reads, &m.Writes} {
 		class.Median = time.Duration(float64(class.Median) * *slower)
-		class.PerSecond = class.PerSecond * *workers / max(*standIn, *workers)
 	}
 	return m
 }

@@ -60,13 +60,13 @@ func (l *Attachment) Unplug() error {
 	return l.veth.upper.do(func() error { return netlink.LinkSetDown(device(l.veth.upperIndex)) })
 }
 
-// Slow caps the link at rate bytes a second.
+// Slow caps the link at rate bytes a second, with no burst.
 func (l *Attachment) Slow(rate int64) (Undo, error) {
-	usual := l.network.config.LinkRate
+	usual := l.network.config.Link
 	if l.gateway == nil {
-		usual = 0
+		usual = Cap{}
 	}
-	return func() error { return l.veth.limit(usual) }, l.veth.limit(rate)
+	return func() error { return l.veth.limit(usual) }, l.veth.limit(Cap{Rate: rate})
 }
 
 // Flush makes a worker's gateway forget its mappings.

@@ -57,7 +57,7 @@ type Config struct {
 	NAT           Mix
 	WorkersPerNAT int
 	NATTimeout    time.Duration
-	LinkRate      int64          // of a worker, in bytes a second; 0 for no cap
+	Link          Cap            // of a worker
 	SharedAddress *SharedAddress // nil unless the lab spans machines
 }
 
@@ -176,8 +176,8 @@ func (n *Network) AddWorker(rank wire.Rank) (*Attachment, error) {
 	if err == nil {
 		l.veth, err = n.connect(gns.ns, ns, []netip.Addr{l.private})
 	}
-	if err == nil && n.config.LinkRate > 0 {
-		err = l.veth.limit(n.config.LinkRate)
+	if err == nil && n.config.Link.Rate > 0 {
+		err = l.veth.limit(n.config.Link)
 	}
 	if err != nil {
 		n.leave(l.gateway)

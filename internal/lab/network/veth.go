@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"net"
 	"net/netip"
-	"time"
 
 	"github.com/vishvananda/netlink"
 	"github.com/vishvananda/netlink/nl"
@@ -20,14 +19,6 @@ var (
 	hardwareAddress = net.HardwareAddr{2, 0, 0, 0, 0, 1}
 	farEnd          = net.IP{169, 254, 0, 1}
 	everywhere      = netip.MustParsePrefix("0.0.0.0/0")
-)
-
-// A capped link holds this much before it drops packets, and after a pause
-// may send this much at once.
-const (
-	queueTime     = 100 * time.Millisecond
-	burstTime     = 10 * time.Millisecond
-	minQueueBytes = 128 << 10 // two of the largest packets
 )
 
 // vethPair joins two namespaces. It is the lower one's default route.
@@ -80,30 +71,6 @@ func (n *Network) connect(upper, lower *namespace, addresses []netip.Addr, behin
 		}
 		return route(end, behind...)
 	})
-}
-
-// limit caps the pair at rate bytes a second each way, or lifts the cap if rate is 0.
-func (c *vethPair) limit(rate int64) error {
-	at := func(index int) func() error {
-		return func() error {
-			worth := func(d time.Duration) uint32 { return uint32(min(max(float64(rate)*d.Seconds(), minQueueBytes), 1<<30)) }
-			bucket := &netlink.Tbf{QdiscAttrs: netlink.QdiscAttrs{LinkIndex: index, Handle: netlink.MakeHandle(1, 0), Parent: netlink.HANDLE_ROOT}}
-			if rate == 0 {
-				// Of two faults that overlap, the first to end has lifted it.
-				if err := netlink.QdiscDel(bucket); !errors.Is(err, unix.ENOENT) && !errors.Is(err, unix.EINVAL) {
-					return err
-				}
-				return nil
-			}
-			bucket.Rate, bucket.Limit = uint64(rate), worth(queueTime)
-			bucket.Buffer = netlink.Xmittime(bucket.Rate, worth(burstTime))
-			return netlink.QdiscReplace(bucket)
-		}
-	}
-	if err := errors.Join(c.upper.do(at(c.upperIndex)), c.lower.do(at(c.lowerIndex))); err != nil {
-		return fmt.Errorf("capping a link: %w", err)
-	}
-	return nil
 }
 
 func assign(to netlink.Link, addresses ...netip.Addr) error {

@@ -13,10 +13,25 @@ import (
 // countedBuckets is how many buckets are counted apart. More share their counts, by a hash of the name.
 const countedBuckets = 256
 
-// Counts is how many requests each bucket has had in the current second. It has
-// no pointers, so that the processes of one proxy can share it. The zero value is ready.
+// Counts is how many requests each bucket has had in the current second, and the totals.
+// It has no pointers, so that the processes of one proxy can share it. The zero value is ready.
 type Counts struct {
 	reads, writes [countedBuckets]secondCount
+
+	servedReads, servedWrites, refused, stalled atomic.Int64
+}
+
+// Totals returns the counts of all requests so far.
+func (c *Counts) Totals() Totals {
+	return Totals{Reads: c.servedReads.Load(), Writes: c.servedWrites.Load(), Refused: c.refused.Load(), Stalled: c.stalled.Load()}
+}
+
+// Totals is how many requests a proxy has had. Each is a read or a write that was served, or was refused.
+type Totals struct {
+	Reads   int64 `json:"reads"`
+	Writes  int64 `json:"writes"`
+	Refused int64 `json:"refused"`
+	Stalled int64 `json:"stalled"` // of those that were served
 }
 
 // NewCountsFile returns a file in memory for ShareCounts.
@@ -40,6 +55,20 @@ func ShareCounts(file *os.File) (*Counts, error) {
 		return nil, err
 	}
 	return (*Counts)(unsafe.Pointer(&memory[0])), nil
+}
+
+// admit counts a request, and reports whether it is within its bucket's limit for this second.
+func (c *Counts) admit(bucket, method string, limit int) bool {
+	switch {
+	case c.add(bucket, method, time.Now()) > limit:
+		c.refused.Add(1)
+		return false
+	case isWrite(method):
+		c.servedWrites.Add(1)
+	default:
+		c.servedReads.Add(1)
+	}
+	return true
 }
 
 // add counts a request, and returns how many of its class its bucket has had in this second.

@@ -14,9 +14,10 @@ import (
 // Model is how a store behaves.
 type Model struct {
 	Reads, Writes MethodClass
-	// TailShare of all requests wait from TailLeast to TailMost instead, whatever other tries did.
-	TailShare           float64
-	TailLeast, TailMost time.Duration
+	// A request that stalls waits from ShortestStall to LongestStall longer. Its chance of that is
+	// StallsPerRequest, and StallsPerByte for each byte that it moves, whatever other tries did.
+	StallsPerRequest, StallsPerByte float64
+	ShortestStall, LongestStall     time.Duration
 	// ConnectionRate is the bytes a second of one body.
 	ConnectionRate float64
 }
@@ -33,11 +34,20 @@ type MethodClass struct {
 // AWS returns the model of S3 Standard, for a bucket that is still one prefix.
 func AWS() Model {
 	return Model{
-		Reads:     MethodClass{Median: 27 * time.Millisecond, Sigma: 0.62, PerSecond: 5500},
-		Writes:    MethodClass{Median: 60 * time.Millisecond, Sigma: 0.29, PerSecond: 3500},
-		TailShare: 1.0 / 500, TailLeast: time.Second, TailMost: 8 * time.Second,
+		Reads:  MethodClass{Median: 27 * time.Millisecond, Sigma: 0.6, PerSecond: 5500},
+		Writes: MethodClass{Median: 40 * time.Millisecond, Sigma: 0.49, PerSecond: 3500},
+
+		StallsPerRequest: 1 / 100e3, StallsPerByte: 1 / 10e9, ShortestStall: time.Second, LongestStall: 8 * time.Second,
 		ConnectionRate: 80e6,
 	}
+}
+
+// WithLimitShare returns m with a share of its limits on requests. An infinite share lifts them.
+func (m Model) WithLimitShare(share float64) Model {
+	for _, c := range []*MethodClass{&m.Reads, &m.Writes} {
+		c.PerSecond = int(min(math.Round(float64(c.PerSecond)*share), math.MaxInt32))
+	}
+	return m
 }
 
 func isWrite(method string) bool { return method != http.MethodGet && method != http.MethodHead }
@@ -49,13 +59,18 @@ func (m Model) class(method string) MethodClass {
 	return m.Reads
 }
 
-// wait draws the time from the end of a request to the start of its answer.
+// wait draws the time from the end of a request to the start of its answer, unless it stalls.
 func (m Model) wait(method string) time.Duration {
-	if rand.Float64() < m.TailShare {
-		return m.TailLeast + rand.N(m.TailMost-m.TailLeast+1)
-	}
 	c := m.class(method)
 	return time.Duration(float64(c.Median) * math.Exp(c.Sigma*rand.NormFloat64()))
+}
+
+// stall draws how much longer a request waits that moves so many bytes, which is seldom more than zero.
+func (m Model) stall(bytes int64) time.Duration {
+	if rand.Float64() >= m.StallsPerRequest+m.StallsPerByte*float64(bytes) {
+		return 0
+	}
+	return m.ShortestStall + rand.N(m.LongestStall-m.ShortestStall+1)
 }
 
 // pacerSlack is how far a transfer may catch up, so that timers that fire late do not lower its rate.

@@ -62,7 +62,7 @@ func (s *connPair) serveRequest() error {
 		}
 	}
 	bucket, _, _ := strings.Cut(strings.TrimPrefix(request.URL.Path, "/"), "/")
-	if s.Counts.add(bucket, request.Method, time.Now()) > s.Model.class(request.Method).PerSecond {
+	if !s.Counts.admit(bucket, request.Method, s.Model.class(request.Method).PerSecond) {
 		return s.slowDown(request)
 	}
 	rest, err := s.receive(request)
@@ -72,7 +72,9 @@ func (s *connPair) serveRequest() error {
 	wait := s.Model.wait(request.Method)
 	answerAt := time.Now().Add(wait)
 	if isWrite(request.Method) {
-		time.Sleep(rand.N(wait + 1))
+		stall := s.stall(request.ContentLength)
+		answerAt = answerAt.Add(stall)
+		time.Sleep(rand.N(wait + stall + 1))
 	}
 	if !isStreamed(request) {
 		if err := s.connect(); err != nil {
@@ -83,6 +85,15 @@ func (s *connPair) serveRequest() error {
 		return s.answerEarly(request, err)
 	}
 	return s.answer(request, answerAt)
+}
+
+// stall draws and counts a stall for a body of some length, which is -1 if it is not known.
+func (p *Proxy) stall(length int64) time.Duration {
+	stall := p.Model.stall(max(length, 0))
+	if stall > 0 {
+		p.Counts.stalled.Add(1)
+	}
+	return stall
 }
 
 // isStreamed reports whether a request's body goes to the server as it comes.
@@ -112,6 +123,13 @@ func (s *connPair) answer(request *http.Request, at time.Time) error {
 	response, err := s.readResponse(request) //nolint:bodyclose // Close would read the body again
 	if err != nil {
 		return err
+	}
+	// Only now is it known how much a read moves.
+	switch request.Method {
+	case http.MethodGet:
+		at = at.Add(s.stall(response.ContentLength))
+	case http.MethodHead:
+		at = at.Add(s.stall(0))
 	}
 	time.Sleep(time.Until(at))
 	switch {

@@ -25,13 +25,24 @@ func instant() Model {
 func before(t *testing.T, m Model, h http.HandlerFunc) (string, *httptest.Server) {
 	server := httptest.NewServer(h)
 	t.Cleanup(server.Close)
+	return serve(t, &Proxy{m, server.Listener.Addr().String(), new(Counts)}), server
+}
+
+// counted is before for a test that looks at the proxy's counts.
+func counted(t *testing.T, m Model, h http.HandlerFunc) (string, *Counts) {
+	server, counts := httptest.NewServer(h), new(Counts)
+	t.Cleanup(server.Close)
+	return serve(t, &Proxy{m, server.Listener.Addr().String(), counts}), counts
+}
+
+func serve(t *testing.T, p *Proxy) (url string) {
 	l, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)
 	}
 	t.Cleanup(func() { l.Close() })
-	go (&Proxy{m, server.Listener.Addr().String(), new(Counts)}).Serve(l)
-	return "http://" + l.Addr().String(), server
+	go p.Serve(l)
+	return "http://" + l.Addr().String()
 }
 
 func echo(w http.ResponseWriter, r *http.Request) {
@@ -80,21 +91,62 @@ func TestMessagesPassUnchanged(t *testing.T) {
 	}
 }
 
-func TestWaitsHaveTheModelsShape(t *testing.T) {
-	for method, want := range map[string][2]float64{"GET": {27, 50.2}, "PUT": {60, 80.2}} {
+func TestWaitsHaveTheMeasuredShape(t *testing.T) {
+	// A lognormal curve fits the last of these only roughly.
+	percentiles := []struct{ place, tolerance float64 }{{0.5, 0.03}, {0.99, 0.05}, {0.999, 0.15}}
+	for method, measured := range map[string][3]float64{"GET": {27, 106, 178}, "PUT": {40, 123, 205}} {
 		waits := make([]time.Duration, 1_000_000)
 		for i := range waits {
 			waits[i] = AWS().wait(method)
 		}
 		slices.Sort(waits)
-		// One sigma above the median is the 84th percentile.
-		for i, got := range []time.Duration{waits[500_000], waits[841_345]} {
-			if ms := 1e3 * got.Seconds(); math.Abs(ms/want[i]-1) > 0.03 {
-				t.Errorf("%s: a percentile is %.1f ms, not %.1f", method, ms, want[i])
+		for i, p := range percentiles {
+			if ms := 1e3 * waits[int(p.place*1e6)].Seconds(); math.Abs(ms/measured[i]-1) > p.tolerance {
+				t.Errorf("%s: %v of the waits are under %.1f ms, not %v", method, p.place, ms, measured[i])
 			}
 		}
-		if tail, _ := slices.BinarySearch(waits, time.Second); tail < 997_600 || tail > 998_400 || slices.Max(waits) > 8*time.Second {
-			t.Errorf("%s: %d in a million wait a second or more, the longest %s", method, len(waits)-tail, slices.Max(waits))
+	}
+}
+
+func TestOneRequestIn100000StallsAndOneMoreInEvery10GB(t *testing.T) {
+	const expected = 400
+	for bytes, requests := range map[int64]int{0: expected * 100_000, 100e6: expected * 100} {
+		m, stalls := AWS(), 0
+		for range requests {
+			stall := m.stall(bytes)
+			if stall == 0 {
+				continue
+			}
+			stalls++
+			if stall < time.Second || stall > 8*time.Second {
+				t.Errorf("a stall lasted %s", stall)
+			}
+		}
+		if stalls < expected-100 || stalls > expected+100 { // five standard deviations
+			t.Errorf("%d of %d requests of %d bytes stalled", stalls, requests, bytes)
+		}
+	}
+}
+
+func TestTheBytesOfAReadOrAWriteMakeItStall(t *testing.T) {
+	m := instant()
+	m.StallsPerByte, m.ShortestStall, m.LongestStall = 1, 100*time.Millisecond, 100*time.Millisecond
+	url, counts := counted(t, m, func(w http.ResponseWriter, r *http.Request) { io.WriteString(w, r.URL.Query().Get("body")) })
+	call(t, "GET", url, nil)
+	call(t, "HEAD", url+"?body=x", nil)
+	call(t, "PUT", url, nil)
+	began := time.Now()
+	call(t, "GET", url+"?body=x", nil)
+	call(t, "PUT", url, strings.NewReader("x"))
+	if took, stalled := time.Since(began), counts.Totals().Stalled; stalled != 2 || took < 2*m.ShortestStall {
+		t.Errorf("%d requests stalled, and the two with a body took %s", stalled, took)
+	}
+}
+
+func TestAShareOfTheLimitsScalesBoth(t *testing.T) {
+	for share, want := range map[float64][2]int{1: {5500, 3500}, 0.016: {88, 56}, math.Inf(1): {math.MaxInt32, math.MaxInt32}} {
+		if m := AWS().WithLimitShare(share); [2]int{m.Reads.PerSecond, m.Writes.PerSecond} != want {
+			t.Errorf("a share of %v allows %d reads and %d writes", share, m.Reads.PerSecond, m.Writes.PerSecond)
 		}
 	}
 }
@@ -166,12 +218,15 @@ func TestAReadReachesTheServerBeforeItsWait(t *testing.T) {
 func TestABucketOverItsLimitIsToldToSlowDown(t *testing.T) {
 	m := instant()
 	m.Writes.PerSecond = 0
-	url, _ := before(t, m, echo)
+	url, counts := counted(t, m, echo)
 	if status, body := call(t, "PUT", url+"/b/key", strings.NewReader("x")); status != http.StatusServiceUnavailable || !bytes.Contains(body, []byte("SlowDown")) {
 		t.Errorf("a write got %d %s", status, body)
 	}
 	if status, _ := call(t, "GET", url+"/b/key", nil); status != http.StatusOK {
 		t.Errorf("a read got %d", status)
+	}
+	if got := counts.Totals(); got != (Totals{Reads: 1, Refused: 1}) {
+		t.Errorf("counted %+v", got)
 	}
 }
 
