@@ -4,6 +4,7 @@ import concurrent.futures
 import contextlib
 import dataclasses
 import functools
+import json
 import os
 import pathlib
 import random
@@ -22,6 +23,8 @@ TICKS = os.sysconf("SC_CLK_TCK")
 
 # How much of the model of AWS a run has. The proxy alone can stand before any version of lockstep.
 CLOUD, STORE, NONE = MODELS = "cloud", "store", "none"
+
+OLD = "@old"  # ends the name of a side that --against ran
 
 
 class Failure(Exception):
@@ -54,6 +57,11 @@ def build_commit(commit):
         archive = subprocess.run(["git", "archive", commit], cwd=ROOT, stdout=subprocess.PIPE, check=True)
         subprocess.run(["tar", "-x", "-C", source], input=archive.stdout, check=True)
         return go_build(BUILD / f"lockstep-{commit}", "./cmd/lockstep", source)
+
+
+def dollars(gb_seconds, reads, writes):
+    """At list prices: a GB-second of Lambda, a read from S3 and a write."""
+    return gb_seconds * 0.0000166667 + reads * 0.0000004 + writes * 0.000005
 
 
 def busy_seconds():
@@ -92,6 +100,8 @@ class Bench(contextlib.ExitStack):
         self.server = None
         self.proxy = None
         self.clean_reports = {}  # the last of each join without faults
+        self.clean_seconds = {}  # the same for the yardsticks: how long its workers worked
+        self.running = set()  # commands, each in a process group of its own
         self.old = False  # whether it is the turn of --against
         self.data = None
         self.seed = None
@@ -151,19 +161,23 @@ class Bench(contextlib.ExitStack):
         raise Failure("the S3 server does not listen")
 
     @contextlib.contextmanager
-    def modelled_store(self):
+    def modelled_store(self, limit_share=1, totals=None):
         """Gives the settings that lead to the S3 server through the model of S3. Each run has
-        a proxy of its own, so that a write which one gave up cannot land in the next."""
-        command = [self.lockstep, "store-model", "--server", self.env["AWS_ENDPOINT_URL_S3"]]
-        with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as self.proxy:
+        a proxy of its own, so that a write which one gave up cannot land in the next.
+        Afterwards totals has the model's counts of requests."""
+        command = [self.lockstep, "store-model", "--server", self.env["AWS_ENDPOINT_URL_S3"], "--limit-share", str(limit_share)]
+        with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as proxy:
+            self.proxy = proxy
             try:
-                endpoint = self.proxy.stdout.readline().strip()
+                endpoint = proxy.stdout.readline().strip()
                 if not endpoint:
                     raise Failure("the model of S3 did not start")
                 yield {"AWS_ENDPOINT_URL_S3": endpoint}
             finally:
-                self.proxy.terminate()
+                proxy.terminate()
                 self.proxy = None
+            if totals is not None:
+                totals.update(json.load(proxy.stdout))
 
     def model(self, wanted):
         """The model for a side that wants one. Another version may have no --cloud, so then neither side gets it."""
@@ -181,9 +195,9 @@ class Bench(contextlib.ExitStack):
             self.start_s3()
         return f"s3://bench/{name}"
 
-    def tables(self, s3=False):
+    def tables(self, s3=False, out="out"):
         return ["--left", self.url("data/variants", s3), "--right", self.url("data/samples", s3),
-                "--on", self.data.on, "--out", self.url("out", s3)]
+                "--on", self.data.on, "--out", self.url(out, s3)]
 
     def rows(self, data):
         return int(data.variants / self.options.shrink)
@@ -203,10 +217,10 @@ class Bench(contextlib.ExitStack):
                   "--keys", data.keys, "--seed", self.seed])
         self.data = data
 
-    def verify(self, *flags):
+    def verify(self, *flags, out="out"):
         """Checks the output, and returns the seconds that took."""
         began = time.monotonic()
-        self.run([self.lockstep, "verify", *self.tables(), *flags])
+        self.run([self.lockstep, "verify", *self.tables(out=out), *flags])
         return time.monotonic() - began
 
     def run(self, command, env=None):
@@ -214,17 +228,24 @@ class Bench(contextlib.ExitStack):
         with subprocess.Popen([str(word) for word in command], env=self.env | (env or {}), text=True,
                               stdin=subprocess.DEVNULL, stdout=subprocess.PIPE, stderr=subprocess.PIPE,
                               start_new_session=True) as process:
+            self.running.add(process)
             try:
                 output, errors = process.communicate(timeout=self.options.timeout)
-            except (subprocess.TimeoutExpired, KeyboardInterrupt) as cause:
+            except subprocess.TimeoutExpired:
                 os.killpg(process.pid, signal.SIGKILL)
-                if isinstance(cause, KeyboardInterrupt):
-                    raise
                 raise Failure(f"after {self.options.timeout:g} s: {last_line(process.communicate()[1])}") from None
+            finally:
+                self.running.discard(process)
         if process.returncode != 0:
             print(errors[-4000:], file=sys.stderr)
             raise Failure(last_line(errors))
         return output
+
+    def interrupt(self):
+        """Ends the commands that other threads are waiting for."""
+        for process in list(self.running):
+            with contextlib.suppress(ProcessLookupError):
+                os.killpg(process.pid, signal.SIGKILL)
 
     def time(self, command, env=None):
         """Returns a command's output, and its seconds on the clock and on the CPUs.

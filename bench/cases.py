@@ -2,13 +2,17 @@
 
 import collections
 import dataclasses
+import fnmatch
+import math
 
 from bench import NONE, STORE, Data
 from sides import (balance, bill, collectives, estimated, frames, join, late_deaths, layout, link_budget, mpi, phases,
                    redone, rival, routes, stages, tenth_of_cpu)
+from yardsticks import BURST, GIGABYTE, SLICE, clean, fault_sides, fault_table, with_memory
 
-# The summary compares the other sides with one named "clean".
-Case = collections.namedtuple("Case", "about sides repeats", defaults=[3])
+# The summary compares the other sides with one named "clean". A table takes the summary's place.
+# If a case is light, --labs of its sides may run at once, after the first.
+Case = collections.namedtuple("Case", "about sides repeats table light", defaults=[3, None, False])
 
 M = 1_000_000
 MAIN = Data(200 * M)
@@ -61,6 +65,17 @@ def engines(data):
 
 
 ALL = {
+    "slice": Case("16 of the main job's 1,000 workers, with their rows, links and share of S3's requests", {
+        "flat": clean(SLICE),
+        "burst": clean(BURST),
+        "unlimited": clean(dataclasses.replace(SLICE, limit_share=math.inf)),
+        "2GiB": clean(with_memory(SLICE, 2)),
+        "2GiB-burst": clean(with_memory(BURST, 2)),
+    }),
+    "faults": Case("what one fault costs, early, half way and late: 1 GB on 16 workers at 120 Mbit/s",
+                   fault_sides(GIGABYTE), table=fault_table, light=True),
+    "slice-faults": Case("the same on the slice, with a flat link", fault_sides(SLICE), table=fault_table),
+    "burst-faults": Case("the same with the burst", fault_sides(BURST), table=fault_table),
     "share": Case("the main job's share on 16 workers, with the modelled store and one that answers at once", {
         f"{rate}{name}": share(rate=f"{rate}mbit", model=model)
         for rate in (625, 2400) for name, model in (("", STORE), ("-instant", NONE))
@@ -203,7 +218,10 @@ ALL = {
 
 
 def choose(text):
-    """Turns CASE or CASE:SIDE,SIDE into a name and a case."""
+    """Turns CASE or CASE:SIDE,SIDE into a name and a case. A side may be a pattern. A table needs the clean side."""
     name, _, chosen = text.partition(":")
     case = ALL[name]
-    return name, case._replace(sides={side: case.sides[side] for side in chosen.split(",")}) if chosen else case
+    sides = ["clean"] if case.table else []
+    for pattern in (chosen or "*").split(","):
+        sides += fnmatch.filter(case.sides, pattern) or [pattern]
+    return name, case._replace(sides={side: case.sides[side] for side in sides})

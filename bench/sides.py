@@ -6,7 +6,7 @@ import json
 import os
 import statistics
 
-from bench import CLOUD, HERE, NONE, STORE, Failure, size_of
+from bench import CLOUD, HERE, NONE, STORE, Failure, dollars, size_of
 
 
 def faults_flag(bench, faults):
@@ -134,10 +134,9 @@ def frames(_, report):
 
 
 def bill(_, report):
-    """At list prices: a GB-second of Lambda, a write to S3 and a read."""
-    lambda_cost = report["worker_seconds"] * report["memory_bytes"] / 2**30 * 0.0000166667
+    gb_seconds = report["worker_seconds"] * report["memory_bytes"] / 2**30
     return {"reads": report["store_reads"], "writes": report["store_writes"],
-            "usd": lambda_cost + report["store_writes"] * 0.000005 + report["store_reads"] * 0.0000004}
+            "usd": dollars(gb_seconds, report["store_reads"], report["store_writes"])}
 
 
 def redone(_, report):
