@@ -67,6 +67,7 @@ Each says what was true when it was written. [docs/](../docs) says what is true 
 - [lab-processes](lab-processes.md): a supervisor process and parent-death signals leave nothing behind, even after SIGKILL.
 - [lab-faults](lab-faults.md): faults wait for events, not for times.
 - [cloud-model](cloud-model.md): a splicing proxy for S3, and signals, not cgroups, for a share of the CPU.
+- [yardsticks](yardsticks.md): a slice of the main job and a scale model of it stand in for a thousand functions.
 - [lab-machines](lab-machines.md): on many machines each gateway gets a block of its machine's ports.
 
 ## Checking
