@@ -3,7 +3,9 @@ package lockstep
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
+	"slices"
 
 	"lockstep/internal/exchange"
 	"lockstep/internal/proto/control"
@@ -62,28 +64,81 @@ func (r *Round) AllReduce(ctx context.Context, data []byte, combine func(a, b []
 // Each pair of ranks costs a frame however little it exchanges, so large jobs do
 // best with few AllToAlls and few, large batches.
 func (r *Round) AllToAll(ctx context.Context, send func(context.Context, *Sender) error, receive func(context.Context, *Receiver) error) error {
-	s := exchange.Shuffle{Send: func(ctx context.Context, out exchange.Outlet) error { return send(ctx, &Sender{out}) }}
+	return r.ManyToMany(ctx, nil, nil, send, receive)
+}
+
+// ManyToMany is AllToAll from some ranks to some ranks, and costs frames only for those
+// pairs. Every rank calls it with the same lists, of which a nil one means all ranks.
+// send is called only at the senders, and at a rank that is no receiver, receive gets no batch.
+func (r *Round) ManyToMany(ctx context.Context, senders, receivers []Rank, send func(context.Context, *Sender) error, receive func(context.Context, *Receiver) error) error {
+	from, to, self := r.setOf(senders), r.setOf(receivers), r.r.Self.Rank
+	s := exchange.Shuffle{Send: func(context.Context, exchange.Outlet) error { return nil }}
+	if from[self] {
+		s.To, s.Send = to.inRotation(self), func(ctx context.Context, out exchange.Outlet) error { return send(ctx, &Sender{out, to}) }
+	}
+	if to[self] {
+		s.From = from.inRotation(self)
+	}
 	if receive != nil {
 		s.Receive = func(ctx context.Context, in exchange.Inlet) error { return receive(ctx, &Receiver{in}) }
 	}
-	return r.r.AllToAll(ctx, s)
+	return r.r.AllToAll(ctx, control.AllToAll.WithRoots(append(from.inRotation(0), to.inRotation(0)...)), s)
+}
+
+// Abandon is a send function that sends nothing, even if an earlier worker of this rank
+// sent something. Each receiver keeps what it has had from that worker, which is the
+// beginning of its batches or all of them, and must be able to tell which. In a round
+// in which a rank abandons its sends, nobody checks that all that was sent was received.
+// With [ExchangeStore], the round is redone if the earlier worker had sent anything.
+func Abandon(context.Context, *Sender) error { return exchange.ErrAbandoned }
+
+// A rankSet has a flag for each rank.
+type rankSet []bool
+
+// setOf returns the set of some ranks, or of all for nil.
+func (r *Round) setOf(ranks []Rank) rankSet {
+	set := slices.Repeat([]bool{ranks == nil}, r.Ranks())
+	for _, rank := range ranks {
+		set[rank] = true
+	}
+	return set
+}
+
+// inRotation lists the set in a circle that ends at a rank.
+func (s rankSet) inRotation(last wire.Rank) (ranks []wire.Rank) {
+	for i := range s {
+		if rank := (int(last) + 1 + i) % len(s); s[rank] {
+			ranks = append(ranks, wire.Rank(rank))
+		}
+	}
+	return ranks
 }
 
 // Sender is the sending side of an all-to-all. It is safe for concurrent use.
-type Sender struct{ out exchange.Outlet }
+type Sender struct {
+	out       exchange.Outlet
+	receivers rankSet
+}
+
+func (s *Sender) send(ctx context.Context, to Rank, batch []byte, last bool) error {
+	if uint(to) < uint(len(s.receivers)) && !s.receivers[to] {
+		return fmt.Errorf("rank %d is not among the receivers", to)
+	}
+	return s.out(ctx, wire.Rank(to), batch, last)
+}
 
 // Send sends a batch to a rank, which may be this one. The caller must not change
 // batch afterwards: it is kept until the round is saved, in case that rank's worker
 // dies. Send waits only while the link is busy, or the replay buffer is full of
 // undelivered batches.
 func (s *Sender) Send(ctx context.Context, to Rank, batch []byte) error {
-	return s.out(ctx, wire.Rank(to), batch, false)
+	return s.send(ctx, to, batch, false)
 }
 
 // SendLast is Send for the last batch to a rank in this all-to-all. It spares
 // the extra frame that would otherwise mark the end.
 func (s *Sender) SendLast(ctx context.Context, to Rank, batch []byte) error {
-	return s.out(ctx, wire.Rank(to), batch, true)
+	return s.send(ctx, to, batch, true)
 }
 
 // Receiver is the receiving side of an all-to-all. It is safe for concurrent use.

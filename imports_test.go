@@ -20,7 +20,7 @@ var layers = [][]string{
 	{"internal/platform/submit", "internal/platform/estimate", "internal/report/display"},
 	{"internal/platform/role"},
 	{"internal/coordinator", "internal/worker"},
-	{"internal/location", "internal/coordinator/detector", "internal/coordinator/straggler", "internal/worker/gauge"},
+	{"internal/location", "internal/coordinator/detector", "internal/coordinator/straggler"},
 	{"internal/exchange", "internal/platform/launch", "internal/proto/control"},
 	{"internal/net/mesh", "internal/joblog"},
 	{"internal/net/rendezvous", "internal/net/relay", "internal/net/heal", "internal/report"},

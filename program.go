@@ -113,6 +113,9 @@ type Plan struct {
 	Left time.Duration
 	// Notes go into the job's report, as JSON.
 	Notes map[string]any
+	// ReplaceSlow has a worker replaced while most ranks wait for it, and it sends and
+	// receives far fewer bytes than they did. It suits a round whose ranks have equal work.
+	ReplaceSlow bool
 	// Commit ends the job: there is no such round, and the output is published.
 	// Of the other fields, only Notes is then used.
 	Commit bool

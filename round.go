@@ -4,7 +4,9 @@ import (
 	"context"
 	"reflect"
 	"sync"
+	"time"
 
+	"lockstep/internal/joblog"
 	"lockstep/internal/worker"
 )
 
@@ -44,6 +46,16 @@ func (r *Round) LinkRate() int64 { return r.r.Settings.LinkRate }
 // still call the same collectives.
 func (r *Round) Replaying() bool { return r.r.Replay }
 
+// Lost returns how long the round had run when this rank last lost a worker in it, or
+// zero. If that is long, the step may do better to [Abandon] its work than to redo it.
+// In a replay it is zero, unless the worker that finished had abandoned its work too.
+func (r *Round) Lost() time.Duration { return r.r.Lost }
+
+// Unfinished returns how many ranks have yet to finish the round, this one included.
+// It is zero until they are only a third. A step that is late can then report what
+// it has not done, so that the next round's plan spreads that over the others.
+func (r *Round) Unfinished() int { return r.r.Unfinished() }
+
 // Save sets this rank's state under a name, for all later rounds. It is written to
 // the store while the step goes on, so the caller must not change data afterwards.
 func (r *Round) Save(name string, data []byte) { r.r.Save(name, true, data) }
@@ -61,7 +73,13 @@ func (r *Round) Load(ctx context.Context, name string) ([]byte, error) { return 
 // Output begins a file, which appears in the job's output location if and when
 // the job commits. Lockstep chooses its name, up to the suffix.
 func (r *Round) Output(ctx context.Context, suffix string) (*File, error) {
-	f, err := r.r.Output(ctx, suffix)
+	return r.OutputAt(ctx, joblog.NoPosition, suffix)
+}
+
+// OutputAt is Output for a job whose files have an order. Their names sort by
+// position, whichever rank writes them and in whichever round. A negative one is none.
+func (r *Round) OutputAt(ctx context.Context, position int64, suffix string) (*File, error) {
+	f, err := r.r.Output(ctx, position, suffix)
 	if err != nil {
 		return nil, err
 	}

@@ -64,10 +64,6 @@ const gridFrom = 100
 // longer to punch, while rows compete with its handshakes, than a second hop costs.
 const gridAlwaysFrom = 500
 
-// crowdedFrom is the number of workers per core above which gauges sample less
-// often. At their full rate they would take a twentieth of the machine's CPU.
-const crowdedFrom = 8
-
 // coreRate is the bytes a second that one core can exchange.
 const coreRate = 150e6
 
@@ -84,7 +80,6 @@ func (c Config) WithDefaults() Config {
 	c.RoundTimeout = cmp.Or(c.RoundTimeout, 20*time.Minute)
 	c.Recovery = cmp.Or(c.Recovery, Confined)
 	c.Exchange = cmp.Or(c.Exchange, control.Direct)
-	c.Crowded = c.SharedCores > 0 && c.Ranks > crowdedFrom*c.SharedCores
 	switch {
 	case c.RequireDirect:
 		c.Topology = control.FullMesh

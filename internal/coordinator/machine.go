@@ -5,7 +5,8 @@
 //
 //   - A rank has at most one holder, and only the holder's checkpoint is taken.
 //   - A round is saved by one log entry, written once every rank's checkpoint
-//     is durable and what the ranks sent adds up to what they received.
+//     is durable and what the ranks sent adds up to what they received,
+//     unless one has abandoned its sends.
 //   - A round is opened only after the entry that saved the one before.
 //   - A saved round is withdrawn only if the store has lost something that it, or
 //     a round before it, made.
@@ -121,7 +122,7 @@ type Machine struct {
 func NewMachine(c Config, log *joblog.History) *Machine {
 	m := &Machine{
 		config: c.WithDefaults(), log: log, now: log.Clock(), began: log.Clock(),
-		ranks: make([]rankState, c.Ranks), conns: map[Conn]wire.Rank{}, stragglers: straggler.New(c.Ranks),
+		ranks: make([]rankState, c.Ranks), conns: map[Conn]wire.Rank{}, stragglers: straggler.New(c.Ranks, c.LinkRate, 0),
 	}
 	m.checkpoints = make([]*joblog.Checkpoint, c.Ranks)
 	m.arrivedAt, m.detector = m.now, detector.New(c.Ranks, m.now)
@@ -157,6 +158,7 @@ func (m *Machine) Message(c Conn, up control.Up) {
 	switch {
 	case up.Heartbeat != nil:
 		m.onHeartbeat(r, up.Attempt, up.Heartbeat)
+		m.replaceIfSlow(r, up.Attempt, up.Heartbeat)
 		m.onCalls(r, up.Attempt, up.Heartbeat.Calls)
 	case m.phase == over:
 	case up.Done != nil:

@@ -34,8 +34,6 @@ func (s *milestone) reach(r wire.Rank, now time.Duration) {
 func (m *Machine) onHeartbeat(r wire.Rank, attempt wire.Attempt, heartbeat *control.Heartbeat) {
 	s := &m.ranks[r]
 	m.detector.Routes(r, heartbeat.Registered, heartbeat.Routes)
-	sample := heartbeat.Sample
-	m.stragglers.Observe(r, sample)
 	s.heartbeat, s.heartbeatAttempt = *heartbeat, attempt
 	if heartbeat.Registered {
 		s.nat = heartbeat.NAT

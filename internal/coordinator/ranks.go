@@ -31,8 +31,10 @@ type rankState struct {
 	backupDue     time.Duration
 
 	deaths, errors int // in this round
-	pastUsage      report.Usage
-	nat            string
+	// lost is how long the attempt had run when the rank last lost a worker in it.
+	lost      time.Duration
+	pastUsage report.Usage
+	nat       string
 }
 
 // holder is the worker that holds a rank. The zero value is nobody.
@@ -43,6 +45,9 @@ type holder struct {
 	leaving     bool
 
 	admittedAt, deadline, sentAt time.Duration
+
+	// toldUnfinished is the last Down.Unfinished that it was sent.
+	toldUnfinished int
 
 	heartbeat        control.Heartbeat
 	heartbeatAttempt wire.Attempt
@@ -119,7 +124,6 @@ func (m *Machine) assign(hello control.Hello, caller Caller, how event.Kind) {
 	s, incarnation := &m.ranks[hello.Rank], hello.Incarnation
 	s.holder = holder{incarnation: incarnation, key: caller.Key, admittedAt: m.now}
 	m.detector.Watch(hello.Peer)
-	m.stragglers.Watch(hello.Rank)
 	s.deadline = m.now + cmp.Or(hello.Lifetime, m.config.Lifetime)
 	if s.latest == 0 {
 		m.arrivedAt = m.now
@@ -216,7 +220,7 @@ func (m *Machine) vacate(r wire.Rank, reason string) {
 	m.hangUp(s)
 	s.pastUsage.Add(s.heartbeat.Usage)
 	m.revoke(r, s.incarnation+1)
-	s.holder = holder{}
+	s.holder, s.lost = holder{}, m.now-m.opened
 	m.detector.Forget(r)
 	m.stragglers.Forget(r)
 }

@@ -3,6 +3,7 @@ package coordinator
 import (
 	"fmt"
 
+	"lockstep/internal/coordinator/straggler"
 	"lockstep/internal/joblog"
 	"lockstep/internal/proto/control"
 	"lockstep/internal/proto/wire"
@@ -24,9 +25,13 @@ func (m *Machine) open() {
 		roster, m.changes = m.roster(), nil
 	}
 	m.phase, m.opened = running, m.now
-	m.stragglers.Opened()
+	m.stragglers = straggler.New(len(m.ranks), m.config.LinkRate, m.now)
 	m.record(event.Event{Kind: event.Opened, Rank: event.NoRank})
 	for r := range m.ranks {
+		m.ranks[r].lost = 0
+		if m.checkpoints[r] != nil {
+			m.stragglers.Finished(wire.Rank(r))
+		}
 		if !m.ranks[r].leaving {
 			m.send(wire.Rank(r), control.Down{Roster: roster, Changes: m.changes, Start: m.start(wire.Rank(r))})
 		}
@@ -37,6 +42,10 @@ func (m *Machine) open() {
 func (m *Machine) start(r wire.Rank) *control.Start {
 	plan := m.log.Plan
 	start := &control.Start{Attempt: m.log.Attempt, Common: plan.Common, Replay: m.checkpoints[r] != nil}
+	// A replay must send all that the accepted checkpoint's worker did.
+	if !start.Replay || m.checkpoints[r].Abandoned {
+		start.Lost = m.ranks[r].lost
+	}
 	if int(r) < len(plan.Shares) {
 		start.Share = plan.Shares[r]
 	}
@@ -66,12 +75,14 @@ func (m *Machine) onDone(r wire.Rank, attempt wire.Attempt, done *joblog.Checkpo
 
 	save := &joblog.Save{Attempt: attempt, Opened: m.opened}
 	var sent, received wire.Totals
+	var abandoned bool
 	for _, c := range m.checkpoints {
+		abandoned = abandoned || c.Abandoned
 		sent.Add(c.Sent)
 		received.Add(c.Received)
 		save.Checkpoints = append(save.Checkpoints, *c)
 	}
-	if sent != received {
+	if sent != received && !abandoned {
 		m.onDivergence(fmt.Sprintf("what the ranks sent (%+v) is not what they received (%+v)", sent, received))
 		return
 	}

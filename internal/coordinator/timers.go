@@ -5,6 +5,7 @@ import (
 	"math"
 	"time"
 
+	"lockstep/internal/coordinator/straggler"
 	"lockstep/internal/proto/control"
 	"lockstep/internal/proto/wire"
 )
@@ -49,7 +50,6 @@ func (m *Machine) Late() []Conn {
 func (m *Machine) SetClock(now time.Duration) {
 	m.now = now
 	m.detector.SetClock(now)
-	m.stragglers.SetClock(now)
 }
 
 // Tick does whatever is due.
@@ -67,7 +67,6 @@ func (m *Machine) Tick() {
 	}
 	m.replanIfTooLong()
 	m.replaceFailed()
-	m.replaceStragglers()
 	m.announceRevocations()
 	changes := m.changes
 	m.changes = nil
@@ -81,8 +80,9 @@ func (m *Machine) Tick() {
 			return
 		case s.incarnation == 0 && m.launchDue(s):
 			m.launch(r)
-		case len(changes) > 0 || m.now-s.sentAt >= control.HeartbeatInterval:
-			m.send(r, control.Down{Changes: changes})
+		case len(changes) > 0 || m.now-s.sentAt >= control.HeartbeatInterval || m.unfinishedFor(r) != s.toldUnfinished:
+			s.toldUnfinished = m.unfinishedFor(r)
+			m.send(r, control.Down{Changes: changes, Unfinished: s.toldUnfinished})
 		}
 	}
 }
@@ -136,9 +136,18 @@ func (m *Machine) replaceFailed() {
 	}
 }
 
-// replaceStragglers treats a worker that is too slow to wait for as a dead one.
-func (m *Machine) replaceStragglers() {
-	for _, s := range m.stragglers.Judge() {
-		m.evict(s.Rank, s.Reason)
+// replaceIfSlow treats a worker that is too slow to wait for as a dead one.
+func (m *Machine) replaceIfSlow(r wire.Rank, attempt wire.Attempt, heartbeat *control.Heartbeat) {
+	if m.phase == running && attempt == m.log.Attempt && m.log.Plan.ReplaceSlow && m.stragglers.Observe(r, m.now, heartbeat) {
+		m.evict(r, straggler.Reason)
 	}
+}
+
+// unfinishedFor returns how many ranks have yet to finish the round, if r is one of a few such.
+func (m *Machine) unfinishedFor(r wire.Rank) int {
+	unfinished := len(m.ranks) - m.finished
+	if m.phase != running || m.checkpoints[r] != nil || m.finished == 0 || unfinished > wire.Few(len(m.ranks)) {
+		return 0
+	}
+	return unfinished
 }

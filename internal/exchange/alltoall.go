@@ -23,7 +23,12 @@ type Shuffle struct {
 	Send func(context.Context, Outlet) error
 	// Receive is nil at a rank that only replays its sends.
 	Receive func(context.Context, Inlet) error
+	// From are the ranks that may send to this one, and To those that it may send to.
+	From, To []wire.Rank
 }
+
+// ErrAbandoned is what a Send returns to abandon its streams.
+var ErrAbandoned = errors.New("the rank has abandoned its sends")
 
 // errUnread is the error of a Receive that returns before io.EOF.
 var errUnread = errors.New("the all-to-all's receive function returned before it had read every batch")
@@ -31,24 +36,22 @@ var errUnread = errors.New("the all-to-all's receive function returned before it
 // AllToAll runs s over the links. It returns when the rank has sent and
 // received everything; its own batches may still be on their way.
 func (x *Exchange) AllToAll(ctx context.Context, s Shuffle) error {
-	all := make([]wire.Rank, x.ranks)
-	for i := range all {
-		all[i] = wire.Rank((int(x.self) + 1 + i) % x.ranks)
-	}
 	g, ctx := errgroup.WithContext(ctx)
 	if s.Receive == nil {
 		x.open(nil)
 	} else {
-		x.open(all)
+		x.open(s.From)
 		g.Go(func() error { return s.receiveAll(ctx, x.nextWithRelease) })
 	}
 	g.Go(func() error {
 		x.do(x.m.Cork)
 		err := s.Send(ctx, x.put)
-		if err == nil {
-			x.end(all)
+		abandon := errors.Is(err, ErrAbandoned)
+		if err != nil && !abandon {
+			return err
 		}
-		return err
+		x.end(s.To, abandon)
+		return nil
 	})
 	return g.Wait()
 }

@@ -26,6 +26,8 @@ type Exchange struct {
 	m       *Machine
 	inbox   []Batch
 	local   loopback
+	// abandoned is set once the rank has abandoned an operation of this attempt.
+	abandoned bool
 }
 
 // loopback is a rank's stream to itself. Its batches go straight to the inbox, and
@@ -130,7 +132,7 @@ func (x *Exchange) Meet(p wire.Peer) { x.do(func() { x.m.Meet(p) }) }
 func (x *Exchange) Begin(attempt wire.Attempt) {
 	x.do(func() {
 		x.m.Begin(attempt)
-		x.inbox, x.local = nil, loopback{}
+		x.inbox, x.local, x.abandoned = nil, loopback{}, false
 	})
 }
 
@@ -147,7 +149,11 @@ type Status struct {
 	Attempt        wire.Attempt
 	Sent, Received wire.Totals
 	Local          int64
+	Abandoned      bool
 	Failed         *Failure
+	WaitsFor       []wire.Rank
+	// BytesSent counts from the worker's start, and not the attempt's.
+	BytesSent int64
 }
 
 // Status returns where the attempt's streams stand.
@@ -155,7 +161,7 @@ func (x *Exchange) Status() Status {
 	x.mu.Lock()
 	defer x.mu.Unlock()
 	sent, received := x.m.Totals()
-	return Status{x.m.here.attempt, sent, received, x.local.total, x.m.Failed()}
+	return Status{x.m.here.attempt, sent, received, x.local.total, x.abandoned, x.m.Failed(), x.m.WaitsFor(), x.m.out.pacer.sent}
 }
 
 // open starts an operation that takes a stream from each of from.
@@ -222,13 +228,17 @@ func (x *Exchange) putLocal(ctx context.Context, data []byte) error {
 	return err
 }
 
-// end ends the open operation's streams to some ranks.
-func (x *Exchange) end(to []wire.Rank) {
+// end ends the open operation's streams to some ranks, or abandons them.
+func (x *Exchange) end(to []wire.Rank, abandon bool) {
 	x.do(func() {
+		x.abandoned = x.abandoned || abandon
 		for _, r := range to {
-			if r == x.self {
+			switch {
+			case r == x.self:
 				x.local.open = false
-			} else {
+			case abandon:
+				x.m.Abandon(r)
+			default:
 				x.m.End(r)
 			}
 		}

@@ -164,6 +164,10 @@ func (m *Machine) Send(to wire.Rank, data []byte, sum uint64, fin bool) {
 // End ends the open operation's stream to a rank.
 func (m *Machine) End(to wire.Rank) { m.out.end(to) }
 
+// Abandon is End for a stream that has no batches. Its receiver keeps those that it
+// has had from this rank's earlier workers, and expects no more.
+func (m *Machine) Abandon(to wire.Rank) { m.out.abandon(to) }
+
 // Ended reports whether the open operation's stream to a rank has been ended.
 func (m *Machine) Ended(to wire.Rank) bool {
 	s := m.out.find(to, m.here)
@@ -180,6 +184,21 @@ func (m *Machine) Uncork() { m.out.schedule.uncork() }
 
 // Expecting reports whether any stream of the open operation has yet to end.
 func (m *Machine) Expecting() bool { return m.in.unfinished > 0 }
+
+// WaitsFor returns the senders of the open operation's unfinished streams, if they are
+// few, and if this rank has few streams of its own left to send. Otherwise it is nil.
+func (m *Machine) WaitsFor() (ranks []wire.Rank) {
+	few := wire.Few(m.Ranks)
+	if m.in.unfinished > few || m.out.backlog.streams > few || m.out.schedule.corked {
+		return nil
+	}
+	for _, s := range m.in.streams {
+		if s != nil {
+			ranks = append(ranks, s.from)
+		}
+	}
+	return ranks
+}
 
 // Release returns the credit of a batch of n bytes that has been used.
 func (m *Machine) Release(n int) { m.in.flow.release(n) }

@@ -201,7 +201,7 @@ func (w *objectWriter) finish(produced error) error {
 	if err := cmp.Or(w.uploads.Wait(), produced); err != nil {
 		return err
 	}
-	w.x.end(w.hop.to)
+	w.x.end(w.hop.to, false)
 	return nil
 }
 

@@ -68,6 +68,9 @@ func (in *receiver) onOffer(f *wire.Frame) {
 	case o.Flags.Has(wire.AckRequest):
 		in.grants.add(s, 0)
 		return
+	case o.Flags.Has(wire.Abandon) && o.Digest == in.tag:
+		in.onFin(f, s, s.accepted, s.digest)
+		return
 	case o.First > s.known() || o.Sent > s.accepted:
 		in.recovery.onGap(s)
 		return

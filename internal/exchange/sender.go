@@ -124,6 +124,12 @@ func (out *sender) end(to wire.Rank) {
 	}
 }
 
+func (out *sender) abandon(to wire.Rank) {
+	s := out.open(to)
+	s.abandoned = s.count() == 0
+	out.end(to)
+}
+
 func (out *sender) close(s *sendStream) {
 	s.closed = true
 	out.totals.Add(totalsOf(out.Self.Rank, s.to, s.at.op, s.count(), s.bytes, s.digest))

@@ -2,6 +2,7 @@ package exchange
 
 import (
 	"context"
+	"errors"
 	"io"
 	"math"
 
@@ -129,12 +130,18 @@ func (x *Exchange) runHops(ctx context.Context, via ShuffleStore, s Shuffle, del
 		last.from = nil
 	}
 	fromProgram := func(ctx context.Context, w *objectWriter) error {
-		return s.Send(ctx, func(_ context.Context, to wire.Rank, batch []byte, fin bool) error {
+		err := s.Send(ctx, func(_ context.Context, to wire.Rank, batch []byte, fin bool) error {
 			if err := x.checkRank(to); err != nil {
 				return err
 			}
 			return w.send(message{x.self, to, batch}, fin)
 		})
+		if errors.Is(err, ErrAbandoned) {
+			// Objects mix several ranks' batches, so if a predecessor sent any, the round is redone.
+			x.do(func() { x.abandoned = true })
+			return nil
+		}
+		return err
 	}
 	if len(levels) == 1 {
 		return x.runHop(ctx, via, last, fromProgram, deliver)

@@ -96,6 +96,8 @@ type Plan struct {
 	Takes  time.Duration  `json:"takes,omitempty"`
 	Left   time.Duration  `json:"left,omitempty"`
 	Notes  map[string]any `json:"notes,omitempty"`
+	// ReplaceSlow has a worker replaced if it holds the others up.
+	ReplaceSlow bool `json:"replace_slow,omitempty"`
 	// Commit means that there is no such round. The job's output is the files
 	// that its Saves name, unless a rollback has withdrawn them.
 	Commit bool `json:"commit,omitempty"`
@@ -111,6 +113,8 @@ type Checkpoint struct {
 
 	Sent     wire.Totals `json:"sent"`
 	Received wire.Totals `json:"received"`
+	// Abandoned says that the rank abandoned some streams, so the round's totals may differ.
+	Abandoned bool `json:"abandoned,omitempty"`
 	// Local is the bytes that the rank sent itself.
 	Local int64         `json:"local,omitempty"`
 	Took  time.Duration `json:"took"`

@@ -28,17 +28,25 @@ func StatePrefix(job wire.Job) string { return JobPrefix(job) + "state/" }
 // ReportKey returns where a job that has ended keeps its report.
 func ReportKey(job wire.Job) string { return JobPrefix(job) + "report.json" }
 
+// NoPosition is the position of a file that is in no order.
+const NoPosition = -1
+
 // FileKey returns the name of the nth file that a rank writes in an attempt. A
 // later attempt has other names, so a withdrawn file can be removed at any time.
-func FileKey(job wire.Job, rank wire.Rank, attempt wire.Attempt, n int, suffix string) string {
-	name := fmt.Sprintf("part-%05d-%04d-%d-", rank, attempt.Round, n)
+// Files that have positions sort by those.
+func FileKey(job wire.Job, position int64, rank wire.Rank, attempt wire.Attempt, n int, suffix string) string {
+	name := "part-"
+	if position >= 0 {
+		name += fmt.Sprintf("at%019d-", position)
+	}
+	name += fmt.Sprintf("%05d-%04d-%d-", rank, attempt.Round, n)
 	if attempt.Number > 0 {
 		name += fmt.Sprintf("%d-", attempt.Number)
 	}
 	return name + job.String() + suffix
 }
 
-var jobInKey = regexp.MustCompile(`^(?:` + WorkPrefix + `([0-9a-f]{16})/|part-(?:\d+-){3,4}([0-9a-f]{16})[^/]*$)`)
+var jobInKey = regexp.MustCompile(`^(?:` + WorkPrefix + `([0-9a-f]{16})/|part-(?:at\d+-)?(?:\d+-){3,4}([0-9a-f]{16})[^/]*$)`)
 
 // JobOf returns the job that a key is named for, or zero if it is none of the above.
 func JobOf(key string) (job wire.Job) {

@@ -8,7 +8,7 @@ import (
 // version is that of the log's format. Raise it with any change that another
 // release would misread. Every version must keep an entry's hash and this number
 // where they are, so that an entry of another can be told from a damaged one.
-const version = 3
+const version = 4
 
 // versionError is a sound entry of another version.
 type versionError int

@@ -142,7 +142,7 @@ var (
 
 // Output begins a file. Its name has no incarnation in it, because only what
 // the log names is ever published.
-func (r *Round) Output(ctx context.Context, suffix string) (*File, error) {
+func (r *Round) Output(ctx context.Context, position int64, suffix string) (*File, error) {
 	if strings.Contains(suffix, "/") {
 		return nil, fmt.Errorf("the suffix %q of an output file has a slash in it", suffix)
 	}
@@ -154,7 +154,7 @@ func (r *Round) Output(ctx context.Context, suffix string) (*File, error) {
 	r.files = append(r.files, f)
 	r.mu.Unlock()
 	var err error
-	f.upload, err = r.w.out.Stage(ctx, joblog.FileKey(r.w.job, r.Self.Rank, r.Attempt, n, suffix))
+	f.upload, err = r.w.out.Stage(ctx, joblog.FileKey(r.w.job, position, r.Self.Rank, r.Attempt, n, suffix))
 	return f, err
 }
 

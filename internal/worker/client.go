@@ -13,7 +13,6 @@ import (
 	"lockstep/internal/proto/control"
 	"lockstep/internal/proto/identity"
 	"lockstep/internal/proto/wire"
-	"lockstep/internal/worker/gauge"
 )
 
 const (
@@ -220,15 +219,6 @@ func (c *coordinatorClient) current() *controlConn {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	return c.conn
-}
-
-// descriptor returns the current connection's file descriptor, or gauge.NoSocket.
-func (c *coordinatorClient) descriptor() int {
-	descriptor := gauge.NoSocket
-	if raw, err := c.current().tcp.SyscallConn(); err == nil {
-		_ = raw.Control(func(fd uintptr) { descriptor = int(fd) })
-	}
-	return descriptor
 }
 
 // state reports whether messages are arriving from the coordinator, and whether its

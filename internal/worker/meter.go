@@ -7,8 +7,9 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"lockstep/internal/report"
-	"lockstep/internal/worker/gauge"
 	"lockstep/store"
 )
 
@@ -22,7 +23,7 @@ type meter struct {
 }
 
 func newMeter(stores *store.Client) meter {
-	return meter{began: time.Now(), cpu: gauge.CPUTime(), stores: stores, requests: stores.Requests()}
+	return meter{began: time.Now(), cpu: cpuTime(), stores: stores, requests: stores.Requests()}
 }
 
 // notePeakMemory records the peak so far. That costs as much as all the rest of a
@@ -39,9 +40,16 @@ func (m *meter) usage() report.Usage {
 		StoreBytesRead:    now.BytesRead - then.BytesRead,
 		StoreBytesWritten: now.BytesWritten - then.BytesWritten,
 		WorkerSeconds:     time.Since(m.began).Seconds(),
-		CPUSeconds:        (gauge.CPUTime() - m.cpu).Seconds(),
+		CPUSeconds:        (cpuTime() - m.cpu).Seconds(),
 		PeakRSS:           m.peak.Load(),
 	}
+}
+
+// cpuTime returns what all of the process's threads have used.
+func cpuTime() time.Duration {
+	var t unix.Timespec
+	_ = unix.ClockGettime(unix.CLOCK_PROCESS_CPUTIME_ID, &t) // Linux always has this clock.
+	return time.Duration(t.Nano())
 }
 
 // peakRSS does not come from getrusage, which counts the parent's memory at

@@ -33,10 +33,10 @@ type Round struct {
 	// stop cancels the round and reports whether it stopped in time. Only the first call waits.
 	stop func() bool
 
-	rows     atomic.Int64
-	shuffled atomic.Bool
-	uploads  errgroup.Group
-	calls    callLog
+	rows, unfinished atomic.Int64
+	shuffled         atomic.Bool
+	uploads          errgroup.Group
+	calls            callLog
 
 	mu         sync.Mutex
 	checkpoint joblog.Checkpoint
@@ -88,7 +88,7 @@ func (r *Round) run() {
 	case !r.Replay:
 		c := &r.checkpoint
 		c.Sent, c.Received, c.Local, c.Took = status.Sent, status.Received, status.Local, time.Since(began)
-		r.finished = true
+		c.Abandoned, r.finished = status.Abandoned, true
 		r.record(event.Event{Kind: event.Finished, Checkpoint: c.Objects()})
 		r.w.heartbeat() // so that the usage in the log covers all of the round, and its calls are compared
 		r.w.client.sendOutcome(control.Up{Attempt: r.Attempt, Done: c})
@@ -185,7 +185,7 @@ func (r *Round) awaitRoutes(ctx context.Context) error {
 }
 
 // AllToAll runs s over the links or through the store, as the job was told to.
-func (r *Round) AllToAll(ctx context.Context, s exchange.Shuffle) error {
+func (r *Round) AllToAll(ctx context.Context, call control.Call, s exchange.Shuffle) error {
 	if receive := s.Receive; receive != nil {
 		s.Receive = func(ctx context.Context, in exchange.Inlet) error {
 			return receive(ctx, func(ctx context.Context) (exchange.Batch, func(), error) {
@@ -197,7 +197,7 @@ func (r *Round) AllToAll(ctx context.Context, s exchange.Shuffle) error {
 			})
 		}
 	}
-	x := r.Enter(control.AllToAll)
+	x := r.Enter(call)
 	if r.Settings.Exchange == control.ViaStore {
 		wrote := func(n int64) { r.w.meter.stored.Add(n) }
 		return x.AllToAllVia(ctx, exchange.ShuffleStore{Store: r.w.out, Prefix: joblog.StatePrefix(r.w.job), Wrote: wrote}, s)
@@ -207,6 +207,9 @@ func (r *Round) AllToAll(ctx context.Context, s exchange.Shuffle) error {
 
 // Advance counts rows towards the job's progress.
 func (r *Round) Advance(rows int64) { r.rows.Add(rows) }
+
+// Unfinished returns how many ranks have yet to finish the round, or zero while they are many.
+func (r *Round) Unfinished() int { return int(r.unfinished.Load()) }
 
 // Report sets what the rank tells the planner.
 func (r *Round) Report(data []byte) {

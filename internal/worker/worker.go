@@ -39,9 +39,6 @@ type Host struct {
 	// Exit, if not nil, ends the process. An evicted worker calls it at once, since
 	// its replacement may need its place in the quota, and it may be very slow.
 	Exit func()
-	// NewGauge, if not nil, returns the gauge whose samples go into the heartbeats.
-	// A worker without one is never replaced for being slow.
-	NewGauge func(*control.Settings) Gauge
 }
 
 // window returns how many bytes a rank may have in flight. The default is what its
@@ -65,7 +62,6 @@ type worker struct {
 	client   *coordinatorClient
 	exchange *exchange.Exchange
 	meter    meter
-	gauge    Gauge
 
 	// roster is the incarnation that a coordinator last named for each rank.
 	roster []atomic.Uint64
@@ -135,10 +131,6 @@ func (w *worker) admit(welcome *control.Welcome) {
 	if w.Prepare != nil {
 		w.Prepare(w.settings)
 	}
-	w.gauge = noGauge{}
-	if w.NewGauge != nil {
-		w.gauge = w.NewGauge(w.settings)
-	}
 	memory := budget.Of(w.settings.Memory)
 	w.exchange = exchange.New(exchange.Config{
 		Job: w.job, Self: w.self, Ranks: w.settings.Ranks, Grid: w.settings.Topology == control.Grid, Audit: w.settings.Audit,
@@ -162,7 +154,6 @@ func (w *worker) serve(ctx context.Context, end context.CancelCauseFunc) {
 	defer w.stopRound()
 	wg.Go(func() { w.exchange.Run(ctx) })
 	wg.Go(func() { end(w.client.stayConnected(ctx)) })
-	wg.Go(func() { w.gauge.Run(ctx) })
 	wg.Go(func() { w.sendHeartbeats(ctx) })
 	wg.Go(func() {
 		switch err := w.joinMesh(ctx); {
@@ -229,6 +220,9 @@ func (w *worker) handle(ctx context.Context, down control.Down) error {
 	}
 	for _, p := range down.Changes {
 		w.setHolder(p)
+	}
+	if r := w.round.Load(); r != nil && down.Unfinished > 0 {
+		r.unfinished.Store(int64(down.Unfinished))
 	}
 	if down.Start == nil {
 		return nil

@@ -179,20 +179,3 @@ func (s Socket) TCPInfo() TCPInfo {
 		Silent:    time.Duration(info.Last_ack_recv) * time.Millisecond,
 	}
 }
-
-// Counters fails if s is not a TCP socket.
-func (s Socket) Counters() (Counters, error) {
-	info, err := option[unix.TCPInfo](s, unix.IPPROTO_TCP, unix.TCP_INFO)
-	return Counters{
-		Received:       info.Bytes_received,
-		Sent:           info.Bytes_acked,
-		Sends:          info.Data_segs_out,
-		Receives:       info.Data_segs_in,
-		Retransmits:    info.Total_retrans,
-		OutOfOrder:     info.Rcv_ooopack,
-		Unacknowledged: time.Duration(info.Busy_time-info.Rwnd_limited) * time.Microsecond,
-		Backlog:        info.Notsent_bytes > 0,
-		RoundTrip:      time.Duration(info.Rtt) * time.Microsecond,
-		LeastRoundTrip: time.Duration(info.Min_rtt) * time.Microsecond,
-	}, err
-}

@@ -22,7 +22,6 @@ func Dialer(uint16, time.Duration) *net.Dialer         { return &net.Dialer{} }
 func (Socket) Accept() (Socket, netip.AddrPort, error) { return None, netip.AddrPort{}, errNeedsLinux }
 func (Socket) Err() error                              { return errNeedsLinux }
 func (Socket) Write([]byte) (int, error)               { return 0, errNeedsLinux }
-func (Socket) Counters() (Counters, error)             { return Counters{}, errNeedsLinux }
 func (Socket) TCPInfo() TCPInfo                        { return TCPInfo{} }
 func (Socket) KeepAlive(time.Duration)                 {}
 func (Socket) ResendSoon()                             {}

@@ -44,7 +44,6 @@ func work(programs []Program) int {
 		Events:   event.NewRecorder(os.Stdout, string(identity.Worker)),
 		Programs: map[string]func() worker.Step{},
 		Prepare:  func(s *control.Settings) { prepare(s, stores) },
-		NewGauge: worker.NewProcessGauge,
 		Exit:     func() { os.Exit(exitUnfit) },
 	}
 	for _, p := range programs {

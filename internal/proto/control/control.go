@@ -92,28 +92,10 @@ type Heartbeat struct {
 	NAT        string       `json:"nat,omitempty"`
 	Usage      report.Usage `json:"usage"`
 	Calls      Calls        `json:"calls,omitzero"`
-	// Sample is set only in periodic heartbeats, not in the extra ones that a
-	// worker sends when its state changes.
-	Sample Sample `json:"sample,omitzero"`
-}
-
-// Sample is how much CPU and bandwidth a worker has had since its last sample.
-// The coordinator compares the workers' samples to find stragglers.
-type Sample struct {
-	Span time.Duration `json:"span"`
-	// CPU's rate is the share of the time that a thread with work to do ran.
-	CPU Reading `json:"cpu"`
-	// Link's rate is in bytes a second, in the busier direction.
-	Link Reading `json:"link"`
-	// Lossy says that the link lost many packets, in both directions and on most connections.
-	Lossy bool `json:"lossy,omitempty"`
-}
-
-// Reading is a sample's measurement of one resource.
-type Reading struct {
-	Rate float64 `json:"rate"`
-	// Limited says that the worker would have used more if it could.
-	Limited bool `json:"limited,omitempty"`
+	// Moved is the bytes that it has sent and received, to and from peers and the store.
+	Moved int64 `json:"moved,omitempty"`
+	// WaitsFor has the ranks that its collective is waiting for, if they are few.
+	WaitsFor []wire.Rank `json:"waits_for,omitempty"`
 }
 
 // RecoveryAction is what the coordinator should do about a failure.
@@ -161,6 +143,8 @@ type Down struct {
 	// Revocations are for the worker to keep, and to show in every Hello.
 	Revocations []Revocation `json:"revocations,omitempty"`
 	Start       *Start       `json:"start,omitempty"`
+	// Unfinished is how many ranks have yet to finish the round. It is sent to those, once they are few.
+	Unfinished int `json:"unfinished,omitempty"`
 	// Dismiss is the reason why the worker must end.
 	Dismiss string `json:"dismiss,omitempty"`
 	// Evicted is set with Dismiss if the worker is dismissed because it seems to have failed.
@@ -183,6 +167,8 @@ type Start struct {
 	// Replay is set if the rank's checkpoint for this attempt is accepted
 	// already. It then runs the step only to send its batches again.
 	Replay bool `json:"replay,omitempty"`
+	// Lost is how long the attempt had run when the rank last lost a worker in it.
+	Lost time.Duration `json:"lost,omitempty"`
 }
 
 // Settings are what every worker of a job is told.
@@ -201,8 +187,6 @@ type Settings struct {
 	Exchange      ExchangeMode `json:"exchange"`
 	RequireDirect bool         `json:"require_direct"`
 	Rendezvous    []string     `json:"rendezvous"`
-	// Crowded says that many workers share each core of one machine.
-	Crowded bool `json:"crowded,omitempty"`
 	// Audit makes workers record an event for each sender whose batches they use.
 	Audit bool `json:"audit"`
 }

@@ -21,7 +21,7 @@ import (
 //	Kind      51          55       59                 Payload    Flags
 //
 //	Of a stream, in stream.go:
-//	Offer     First       Sent     Digest             sizes      Fin, AckRequest, Merge
+//	Offer     First       Sent     Digest             sizes      Fin, AckRequest, Merge, Abandon
 //	Grant     Acked       Limit                                  AckRequest, Retransmit
 //	Data      Seq         Marker   Digest             the batch  Fin, AckRequest, Merge
 //	Echo                  Marker
@@ -102,6 +102,7 @@ const (
 	// Merge says that the frame is part of an all-to-all, and nobody waits for it
 	// alone. A corner of the grid may hold it for others to the same receiver.
 	Merge
+	Abandon
 )
 
 // Has reports whether flag is set.

@@ -79,3 +79,6 @@ func (a Attempt) Before(b Attempt) bool {
 
 // Next returns the attempt that follows when a is saved.
 func (a Attempt) Next() Attempt { return Attempt{Round: a.Round + 1, Number: a.Number} }
+
+// Few returns how many of a job's ranks are few enough for the others to be waiting for them.
+func Few(ranks int) int { return (ranks + 2) / 3 }
