@@ -212,7 +212,7 @@ func (b *bucket) head(ctx context.Context, key string) (*s3.HeadObjectOutput, er
 }
 
 func (b *bucket) Put(ctx context.Context, key string, parts ...[]byte) error {
-	if totalSize(parts) > max(2*smallestPart, b.partSize()) {
+	if totalSize(parts) > 2*b.client.budget.Load().partSize {
 		return b.putInParts(ctx, key, parts)
 	}
 	return b.put(ctx, key, parts, nil)

@@ -17,9 +17,6 @@ import (
 // particular upload, once that upload has been completed and forgotten.
 const markName = "lockstep-upload"
 
-// S3 takes prefixWrites a second under one prefix, and a function's link carries usualLinkRate bytes.
-const prefixWrites, usualLinkRate = 3500, 625e6 / 8
-
 // multipart is a multipart upload under its final name. S3 has no rename, but
 // shows nothing of such an upload until somebody completes it.
 type multipart struct {
@@ -79,19 +76,6 @@ func (m *multipart) abortTwin(answer <-chan outcome[string]) {
 func (b *bucket) Stage(ctx context.Context, key string) (Upload, error) {
 	return newUpload(ctx, b.client, key, b.begin(ctx, key)), nil
 }
-
-// partSize is as small as requests allow, since a part is not sent until it
-// is full, and is sent whole again by a hedge. The process must keep to its share
-// of the prefix's writes, and a connection must not spend most of its time waiting.
-func (b *bucket) partSize() int64 {
-	if b.client.uploading.isThrottled() {
-		return largestPart
-	}
-	share := int64(b.client.budget.Load().Writers) * usualLinkRate / prefixWrites
-	return min(max(share, b.client.uploading.bytesPerWait(), smallestPart), largestPart)
-}
-
-func (m *multipart) nextPartSize() int64 { return m.bucket.partSize() }
 
 func (m *multipart) write(ctx context.Context, p part) error {
 	b, number, sum := m.bucket, new(int32(p.index+1)), checksum(p.data)
@@ -158,7 +142,7 @@ func (b *bucket) Publish(ctx context.Context, s Staged) error {
 // caller's memory.
 func (b *bucket) putInParts(ctx context.Context, key string, parts [][]byte) error {
 	m, size := b.begin(ctx, key), totalSize(parts)
-	each := b.partSize()
+	each := b.client.budget.Load().partSize
 	sending, sendCtx := errgroup.WithContext(ctx)
 	sending.SetLimit(b.client.budget.Load().parts.size())
 	for offset := int64(0); offset < size; offset += each {

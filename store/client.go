@@ -6,8 +6,6 @@ import (
 	"net/http"
 	"sync/atomic"
 	"time"
-
-	"golang.org/x/sync/semaphore"
 )
 
 // A Client is what the stores of one process share: a budget of connections and
@@ -35,22 +33,28 @@ type Limits struct {
 	// Connections is the most connections or open files, hedges included. Uploads
 	// get half of them, so that reads are never starved. The default is 32.
 	Connections int
-	// UploadMemory is the most bytes of parts that are being sent, though one part
-	// always may be. The default, and the most, is 128 MiB. Each open Upload also
-	// holds the part that it is filling.
+	// UploadMemory is the most bytes in the parts that are being sent and one that is
+	// being filled. Each further open Upload fills a part too. The default is 128 MiB.
 	UploadMemory int64
-	// LinkRate, if not zero, keeps the bytes in flight near what a link of so many
-	// bytes a second can queue. More would be dropped, and a connection that loses
-	// its packets several times in a row stands still for seconds.
+	// LinkRate is the bytes a second of the process's link, or zero if that is not known.
+	// It decides the size of parts. It also keeps the bytes in flight near what the link can
+	// queue: more would be dropped, and a connection that loses its packets several times in
+	// a row stands still for seconds.
 	LinkRate int64
-	// Writers is how many processes write under one prefix at once. This one then
-	// uploads parts large enough to stay within its share of S3's requests.
-	Writers int
 }
 
 const (
-	defaultConnections = 32
-	mostUploadMemory   = 4 * largestPart
+	defaultConnections  = 32
+	defaultUploadMemory = 128 << 20
+	// A part is what the link carries in partTime. Shorter parts would take more than a worker's
+	// share of S3's 3,500 writes a second, and longer ones would cost more to send again.
+	partTime = 650 * time.Millisecond
+	// smallestPart is S3's least. With its most of 10,000 parts, an object can have 48 GiB.
+	smallestPart = 5 << 20
+	// largestPart is what one connection to S3 carries in partTime, however fast the link.
+	largestPart = 48 << 20
+	// defaultPart is for a link whose rate is not known.
+	defaultPart = 16 << 20
 	// linkQueue is how much of its rate a link is taken to queue before it drops packets.
 	linkQueue = 100 * time.Millisecond
 	// slowLinkBuffer is one of the largest packets. The kernel doubles it.
@@ -61,10 +65,9 @@ const (
 
 // budget enforces Limits.
 type budget struct {
-	Limits
 	connections prioritySemaphore
 	parts       prioritySemaphore // of uploads, that are being sent
-	partBytes   *semaphore.Weighted
+	partSize    int64             // a multiple of chunkSize
 	// On a slow link, downloads limits the ranged reads that run at once, and
 	// receiveBuffer, unless it is zero, what each has in flight.
 	downloads     prioritySemaphore
@@ -90,10 +93,13 @@ func NewClient(l Limits) *Client {
 // that are running still count against the old ones.
 func (c *Client) SetLimits(l Limits) {
 	l.Connections = cmp.Or(l.Connections, defaultConnections)
-	l.UploadMemory = min(cmp.Or(l.UploadMemory, mostUploadMemory), mostUploadMemory)
+	l.UploadMemory = cmp.Or(l.UploadMemory, defaultUploadMemory)
+	// There is memory for two parts to be sent while a third is filled.
+	size := min(cmp.Or(int64(float64(l.LinkRate)*partTime.Seconds()), defaultPart), l.UploadMemory/3, largestPart)
+	size = max(size-size%chunkSize, smallestPart)
 	b := &budget{
-		Limits: l, connections: newPrioritySemaphore(l.Connections), downloads: newPrioritySemaphore(l.Connections),
-		parts: newPrioritySemaphore(l.Connections / 2), partBytes: semaphore.NewWeighted(l.UploadMemory),
+		connections: newPrioritySemaphore(l.Connections), downloads: newPrioritySemaphore(l.Connections),
+		parts: newPrioritySemaphore(min(l.Connections/2, int(l.UploadMemory/size)-1)), partSize: size,
 	}
 	downloads := int(float64(l.LinkRate) * linkQueue.Seconds() / (2 * slowLinkBuffer))
 	if l.LinkRate > 0 && downloads < b.connections.size() {

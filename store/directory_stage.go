@@ -45,8 +45,6 @@ func (d directory) Stage(ctx context.Context, key string) (Upload, error) {
 	return newUpload(ctx, d.client, key, stagedFile{d, name}), nil
 }
 
-func (f stagedFile) nextPartSize() int64 { return smallestPart }
-
 func (f stagedFile) write(ctx context.Context, p part) error {
 	d := f.directory
 	return d.client.withFile(ctx, &d.client.writes, func() error {

@@ -97,13 +97,6 @@ func (k *kind) pace() float64 {
 	return paceShare * min(k.rates.median, k.totals.median/float64(max(k.running.Load(), 1)))
 }
 
-// bytesPerWait is what a connection could move in the time that a request usually waits.
-func (k *kind) bytesPerWait() int64 {
-	k.mu.Lock()
-	defer k.mu.Unlock()
-	return int64(k.rates.median * time.Duration(k.lags.median).Seconds())
-}
-
 // takeHedge reports whether the ration has room for a hedge, and counts it if so.
 func (k *kind) takeHedge() bool {
 	allowance := max(leastHedgeAllowance, k.client.budget.Load().connections.size()/connectionsPerHedge)

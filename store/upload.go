@@ -8,15 +8,8 @@ import (
 	"github.com/zeebo/xxh3"
 )
 
-const (
-	// smallestPart is above S3's least of 5 MiB. With its most of 10,000 parts,
-	// an object can have 78 GiB.
-	smallestPart = 8 << 20
-	// largestPart lets a prefix take over 100 GB a second.
-	largestPart = 32 << 20
-	// A part is buffered in chunks, so that a small file takes little memory.
-	chunkSize = 256 << 10
-)
+// A part is buffered in chunks, so that a small file takes little memory.
+const chunkSize = 256 << 10
 
 var chunks = sync.Pool{New: func() any { return new([chunkSize]byte) }}
 
@@ -29,8 +22,6 @@ type part struct {
 
 // A sink is where the parts of one upload go.
 type sink interface {
-	// nextPartSize is the size at which the part that is being filled should be sent.
-	nextPartSize() int64
 	// write makes a part durable. Calls run concurrently, in any order.
 	write(ctx context.Context, p part) error
 	// handle names the parts written, for Publish.
@@ -45,7 +36,7 @@ type upload struct {
 	ctx     context.Context
 	cancel  context.CancelCauseFunc
 	hurry   context.CancelFunc
-	client  *Client
+	budget  *budget
 	sink    sink
 	key     string
 	hash    *xxh3.Hasher
@@ -60,7 +51,7 @@ var errUploadEnded = errors.New("the upload has ended")
 func newUpload(ctx context.Context, c *Client, key string, to sink) *upload {
 	ctx, cancel := context.WithCancelCause(ctx)
 	finishing, hurry := context.WithCancel(ctx)
-	return &upload{ctx: context.WithValue(ctx, hurryKey{}, finishing), cancel: cancel, hurry: hurry, client: c, sink: to, key: key, hash: xxh3.New()}
+	return &upload{ctx: context.WithValue(ctx, hurryKey{}, finishing), cancel: cancel, hurry: hurry, budget: c.budget.Load(), sink: to, key: key, hash: xxh3.New()}
 }
 
 func (u *upload) Write(p []byte) (int, error) {
@@ -76,7 +67,7 @@ func (u *upload) Write(p []byte) (int, error) {
 		_, _ = u.hash.Write(piece) // never fails
 		written += len(piece)
 		u.size += int64(len(piece))
-		if u.size%chunkSize == 0 && u.size-u.filling.offset >= u.sink.nextPartSize() {
+		if u.size-u.filling.offset == u.budget.partSize {
 			u.send()
 		}
 	}
@@ -85,19 +76,13 @@ func (u *upload) Write(p []byte) (int, error) {
 
 // send hands the current part over, once the client has room for it.
 func (u *upload) send() {
-	p, room := u.filling, u.client.budget.Load()
-	size := min(u.size-p.offset, room.UploadMemory)
+	p := u.filling
 	u.filling = part{index: p.index + 1, offset: u.size}
-	if room.parts.take(u.ctx, false) != nil {
-		return
-	}
-	if room.partBytes.Acquire(u.ctx, size) != nil {
-		room.parts.give()
+	if u.budget.parts.take(u.ctx, false) != nil {
 		return
 	}
 	u.sending.Go(func() {
-		defer room.parts.give()
-		defer room.partBytes.Release(size)
+		defer u.budget.parts.give()
 		if err := u.sink.write(u.ctx, p); err != nil {
 			u.cancel(err)
 		}

@@ -30,12 +30,13 @@ var (
 	source      = flag.String("copy", "", "instead, copy the first -mib of the object at this `URL` to a staged file")
 	readers     = flag.Int("readers", 3, "reads at once, for -copy")
 	connections = flag.Int("connections", 32, "the most connections to the store")
-	processes   = flag.Int("processes", 1, "how many processes write to the bucket at once")
+	mbit        = flag.Int64("mbit", 0, "the link's Mbit/s, if the client is to know them")
+	memory      = flag.Int64("upload-mib", 512, "MiB of memory for uploads")
 )
 
 func main() {
 	flag.Parse()
-	client := store.NewClient(store.Limits{Connections: *connections, Writers: *processes})
+	client := store.NewClient(store.Limits{Connections: *connections, LinkRate: *mbit * 1e6 / 8, UploadMemory: *memory << 20})
 	ctx, began := store.WithClient(context.Background(), client), time.Now()
 	s, err := store.Open(ctx, *url)
 	if err != nil {

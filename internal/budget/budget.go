@@ -23,13 +23,11 @@ type Memory struct {
 
 // Of divides a worker's limit.
 func Of(limit int64) Memory {
-	// Either queue only has to keep a link busy, so more memory does not make it longer.
-	queue := min(limit/16, 128*mib)
 	return Memory{
 		Program:       limit / 2,
 		ReplayBuffer:  limit * 3 / 10,
-		ReceiveBuffer: queue,
-		Uploads:       queue,
+		ReceiveBuffer: min(limit/16, 128*mib), // it only has to keep a link busy
+		Uploads:       min(limit/8, 512*mib),  // several large parts at once, since one connection does not fill a fast link
 		Heap:          limit*85/100 - 24*mib,
 	}
 }

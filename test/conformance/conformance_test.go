@@ -206,7 +206,7 @@ func changeIsNoticed(p testStore) {
 
 func largePut(p testStore) {
 	p.put("large", []byte("old"))
-	data := random(17<<20 + 3)
+	data := random(33<<20 + 3)
 	p.put("large", data[:5], data[5:9<<20], data[9<<20:])
 	p.holds("large", data)
 }
@@ -228,7 +228,7 @@ func oneCreateWins(p testStore) {
 }
 
 func invisibleUntilPublished(p testStore) {
-	for _, size := range []int{0, 1, 8 << 20, 17 << 20} {
+	for _, size := range []int{0, 1, 16 << 20, 33 << 20} {
 		key, data := fmt.Sprintf("%d.parquet", size), random(size)
 		staged := p.stage(key, data)
 		p.lists("")
@@ -312,7 +312,7 @@ func otherVersionStays(p testStore) {
 }
 
 func publishAtOnce(p testStore) {
-	data := random(9 << 20)
+	data := random(17 << 20)
 	staged := p.stage("k", data)
 	p.expect(nil, errors.Join(together(6, func(int) error { return p.Publish(p.Context(), staged) })...))
 	p.holds("k", data)

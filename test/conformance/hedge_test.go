@@ -134,7 +134,7 @@ func TestAHedgeThatIsToldDoneWaitsForItsTwin(t *testing.T) {
 	p, proxy := proxied(t)
 	p.put("k", []byte("old"))
 	delayed(p, proxy, "complete", s3proxy.FalseCompletion)
-	data := random(17 << 20)
+	data := random(33 << 20)
 	p.put("k", data)
 	p.holds("k", data)
 }
@@ -157,13 +157,24 @@ func TestAPartThatHasOtherBytesIsNotPublished(t *testing.T) {
 	p.refusesAsDamaged(staged)
 }
 
-func TestPartsGrowWhenRequestsAreScarce(t *testing.T) {
-	p, proxy := proxied(t)
-	p.shared.SetLimits(store.Limits{Writers: 1000})
-	data := random(40 << 20)
-	p.expect(nil, p.Publish(t.Context(), p.stage("k", data)))
-	p.holds("k", data)
-	if slices.ContainsFunc(proxy.Records(), func(r s3proxy.Record) bool { return r.Part > 2 }) {
-		t.Error("a thousand workers would send too many parts")
+func TestThePartSizeFollowsFromTheLinkAndFitsTheMemory(t *testing.T) {
+	data := random(50 << 20)
+	for limits, want := range map[store.Limits]int{
+		{}:                   4,
+		{LinkRate: 39e6 / 8}: 10,
+		{LinkRate: 625e6 / 8, UploadMemory: 256 << 20}: 2,
+		{LinkRate: 625e6 / 8, UploadMemory: 64 << 20}:  3,
+	} {
+		p, proxy := proxied(t)
+		p.shared.SetLimits(limits)
+		p.expect(nil, p.Publish(t.Context(), p.stage("k", data)))
+		p.holds("k", data)
+		parts := 0
+		for _, r := range proxy.Records() {
+			parts = max(parts, r.Part)
+		}
+		if parts != want {
+			t.Errorf("with %+v the file has %d parts, not %d", limits, parts, want)
+		}
 	}
 }

@@ -75,7 +75,7 @@ func prepare(s *control.Settings, stores *store.Client) {
 		conns = min(conns, descriptors.ForStore(s.Ranks-1))
 	}
 	memory := budget.Of(s.Memory)
-	stores.SetLimits(store.Limits{Connections: conns, UploadMemory: memory.Uploads, LinkRate: s.LinkRate, Writers: s.Ranks})
+	stores.SetLimits(store.Limits{Connections: conns, UploadMemory: memory.Uploads, LinkRate: s.LinkRate})
 	useHugePages(s.Memory)
 	debug.SetMemoryLimit(memory.Heap)
 }
