@@ -40,6 +40,9 @@ func (r *Round) Memory() int64 { return r.r.Settings.Memory }
 // LinkRate returns the worker's bytes a second each way, or zero if not known.
 func (r *Round) LinkRate() int64 { return r.r.Settings.LinkRate }
 
+// LinkBurst returns the bytes that it may move each way before that rate holds.
+func (r *Round) LinkBurst() int64 { return r.r.Settings.LinkBurst }
+
 // Replaying reports whether an earlier worker finished this round for this
 // rank. The step then runs only because others may need its sends again: what
 // it saves, writes and reports is ignored, so it may skip that work. It must

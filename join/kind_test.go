@@ -8,7 +8,7 @@ import (
 	"lockstep"
 	"lockstep/internal/columnar"
 	"lockstep/join/internal/key"
-	"lockstep/join/internal/route"
+	"lockstep/join/internal/skew"
 	"lockstep/locksteptest"
 )
 
@@ -59,22 +59,22 @@ func withRandomGrids(t *testing.T, c trial) lockstep.Program {
 		c.left.appendKey(&all.Columns[0], k)
 	}
 	return altered(func(o *orders) {
-		if !o.Phase.reads(route.Build) {
+		if !o.Phase.reads(skew.Build) {
 			return
 		}
 		formats, err := key.Pair(schema, schema, []string{"key"}, o.Job.Seed)
 		must(t, err)
 		var keys key.Keys
 		formats[0].Read(all, &keys)
-		var grids []route.Grid
+		var grids []skew.Grid
 		ranks, random := c.options.Ranks, rand.New(rand.NewPCG(1, 2))
 		for _, hash := range keys.Hashes {
 			lines := 1 + random.IntN(ranks)
-			g := route.Grid{Class: route.ClassOf(hash), First: uint16(random.IntN(ranks)), Lines: uint16(lines), Columns: uint16(1 + random.IntN(ranks/lines))}
+			g := skew.Grid{Class: skew.ClassOf(hash), First: uint16(random.IntN(ranks)), Lines: uint16(lines), Columns: uint16(1 + random.IntN(ranks/lines))}
 			g.Stay = int(g.Columns) == ranks
 			grids = append(grids, g)
 		}
-		o.Grids = route.Marshal(grids)
+		o.Grids = skew.Marshal(grids)
 		o.Job.Sizes.Pending, o.Job.Sizes.Message = kib, 64
 	})
 }

@@ -9,7 +9,7 @@ import (
 	"testing"
 
 	"lockstep"
-	"lockstep/join/internal/route"
+	"lockstep/join/internal/skew"
 	"lockstep/locksteptest"
 )
 
@@ -82,7 +82,7 @@ func TestAWeighingFindsHeavyKeysAmongManyLightOnes(t *testing.T) {
 		w.add((i+2)<<32, 100)
 		w.add(i%2<<32, 100+float64(i%2)*10_000)
 	}
-	routes, err := route.NewRouter(ranks, nil)
+	routes, err := skew.NewRouter(ranks, nil)
 	must(t, err)
 	lines := w.lines(routes, ranks, room)
 	if len(lines) != 2 || !slices.Equal([]int{lines[0], lines[1]}, []int{10, ranks}) || len(w) > 2*weighedKeys {

@@ -14,7 +14,7 @@ import (
 	"lockstep"
 	"lockstep/internal/budget"
 	"lockstep/internal/columnar"
-	"lockstep/join/internal/route"
+	"lockstep/join/internal/skew"
 	"lockstep/join/internal/split"
 	"lockstep/join/internal/table"
 	"lockstep/store"
@@ -50,7 +50,7 @@ func rehearse(t testing.TB, ranks int, memory int64, files [2]int) *rehearsal {
 	if err != nil {
 		t.Fatal(err)
 	}
-	estimates, _ := json.Marshal(receipt{Estimates: &estimates{Output: 2e6 * float64(files[route.Probe])}})
+	estimates, _ := json.Marshal(receipt{Estimates: &estimates{Output: 2e6 * float64(files[skew.Probe])}})
 	h.saved.Reports, h.saved.Took = slices.Repeat([][]byte{estimates}, ranks), make([]time.Duration, ranks)
 	return h
 }
@@ -200,7 +200,7 @@ func TestASampleThatIsTooLongShrinksAndIsThenLeftOut(t *testing.T) {
 		var o orders
 		var mine share
 		must(t, errors.Join(json.Unmarshal(s.Plan.Common, &o), json.Unmarshal(s.Plan.Shares[0], &mine)))
-		parts, _ := o.sampledParts(mine[route.Probe])
+		parts, _ := o.sampledParts(mine[skew.Probe])
 		var rows int64
 		for _, p := range parts {
 			rows += p.Rows()
@@ -284,7 +284,7 @@ func TestNoCommitUnlessEveryRowIsAccountedFor(t *testing.T) {
 		h := rehearse(t, 3, gib, [2]int{1, 20})
 		h.alter = func(rank int, r *receipt) {
 			if rank == 1 && h.saved.Round == 2 {
-				alter(r, &r.Tables[route.Probe])
+				alter(r, &r.Tables[skew.Probe])
 			}
 		}
 		if _, err := h.finish(t); err == nil || !strings.Contains(err.Error(), want) {

@@ -61,6 +61,7 @@ type File struct {
 // Group describes a row group.
 type Group struct {
 	First, Rows int64 // of the file's rows
+	Offset      int64 // of its first byte in the file
 	Bytes       int64 // in the file
 	Size        int64 // in batches: an estimate, which can be low for strings in a dictionary
 
@@ -199,7 +200,7 @@ func (f *File) addGroup(rg *meta.RowGroup, body span) error {
 	if rg.NumRows < 0 || rg.NumRows > 1<<40 || len(rg.Columns) != len(f.Schema.Leaves) {
 		return fmt.Errorf("there are %d rows of %d columns", rg.NumRows, len(rg.Columns))
 	}
-	g := Group{First: f.Rows, Rows: rg.NumRows, chunks: make([]chunk, len(rg.Columns))}
+	g := Group{First: f.Rows, Rows: rg.NumRows, Offset: body.to, chunks: make([]chunk, len(rg.Columns))}
 	for i := range rg.Columns {
 		leaf := &f.Schema.Leaves[i]
 		c, err := newChunk(&rg.Columns[i], leaf, g.Rows, body)
@@ -208,6 +209,7 @@ func (f *File) addGroup(rg *meta.RowGroup, body span) error {
 		}
 		f.extents[i].add(&rg.Columns[i].MetaData)
 		c.summary = summarize(&rg.Columns[i].MetaData, leaf)
+		g.Offset = min(g.Offset, c.from)
 		g.chunks[i], g.Bytes, g.Size = c, g.Bytes+c.size(), g.Size+c.summary.Size
 	}
 	f.Groups, f.Rows = append(f.Groups, g), f.Rows+g.Rows

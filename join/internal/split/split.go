@@ -82,45 +82,31 @@ func (o *Offsets) cut(s Span, bytes, tolerance float64) int64 {
 	return min(max(row, s.From), s.To)
 }
 
-// Head splits off about one nth of s, and at least one row if it has any.
-func (o *Offsets) Head(s Span, n int) (head, rest Span) {
-	row := s.To
+// Head returns about the first nth of s, and at least one row if it has any.
+func (o *Offsets) Head(s Span, n int) Span {
 	if n > 1 && s.Rows() > 1 {
 		bytes := o.Bytes(s) / float64(n)
-		row = max(o.cut(s, bytes, bytes*Slack), s.From+1)
+		s.To = max(o.cut(s, bytes, bytes*Slack), s.From+1)
 	}
-	return Span{s.From, row}, Span{row, s.To}
+	return s
 }
 
-// Divide cuts spans, taken in order, into shares in proportion to weights.
-func (o *Offsets) Divide(spans []Span, weights []float64) [][]Span {
-	var total float64
-	for _, w := range weights {
-		total += w
+// Divide cuts s into n spans of about equal bytes, some of which may be empty. A cut
+// moves by up to slack times that size to reach the edge of a row group.
+func (o *Offsets) Divide(s Span, n int, slack float64) []Span {
+	spans, size, from := make([]Span, n), o.Bytes(s)/float64(n), s.From
+	for i := range n - 1 {
+		to := max(o.cut(s, float64(i+1)*size, size*slack), from)
+		spans[i], from = Span{from, to}, to
 	}
-	unit := o.Bytes(spans...) / total
-	rest := slices.Clone(spans)
-	shares := make([][]Span, len(weights))
-	var owed float64 // carries each cut's error to the next, so that errors do not add up
-	for i, w := range weights {
-		owed += w * unit
-		for len(rest) > 0 {
-			s := rest[0]
-			if i < len(weights)-1 && o.Bytes(s) > owed+w*unit*Slack {
-				s.To = o.cut(s, owed, w*unit*Slack)
-			}
-			if s.Rows() > 0 {
-				shares[i] = append(shares[i], s)
-				owed -= o.Bytes(s)
-			}
-			rest[0].From = s.To
-			if rest[0].Rows() > 0 {
-				break
-			}
-			rest = rest[1:]
-		}
-	}
-	return shares
+	spans[n-1] = Span{from, s.To}
+	return spans
+}
+
+// Group returns the number and the rows of the row group that has a row.
+func (o *Offsets) Group(row int64) (int, Span) {
+	i, _ := slices.BinarySearch(o.rows, row+1)
+	return i - 1, Span{o.rows[i-1], o.rows[i]}
 }
 
 // Union returns spans in order with neighbours merged, or an error if a row is

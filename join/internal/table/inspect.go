@@ -46,6 +46,7 @@ type DataFile struct {
 // Group is a row group.
 type Group struct {
 	Rows  int64
+	Offset int64 // of its first byte in the file
 	Bytes int64 // in the file
 	Size  int64 // in memory: an estimate, which can be low
 }
@@ -123,7 +124,7 @@ func checkDistinct(files []File) error {
 func (t *Table) add(f File, footer *parquet.File) {
 	part := DataFile{File: f}
 	for _, g := range footer.Groups {
-		part.Groups = append(part.Groups, Group{g.Rows, g.Bytes, g.Size})
+		part.Groups = append(part.Groups, Group{g.Rows, g.Offset, g.Bytes, g.Size})
 		t.Bytes += float64(g.Size)
 	}
 	t.Files, t.files, t.Rows = append(t.Files, part), append(t.files, footer), t.Rows+footer.Rows

@@ -1,12 +1,17 @@
 package table
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"sync"
 
+	"golang.org/x/sync/errgroup"
+
 	"lockstep/internal/columnar"
 	"lockstep/internal/parquet"
+	"lockstep/join/internal/huge"
+	"lockstep/store"
 )
 
 // Opener opens the files of a table. Goroutines may share it.
@@ -60,6 +65,41 @@ func (o *Opener) Open(ctx context.Context, f File) (*parquet.View, error) {
 		}
 	}
 	return o.view(known.file, f)
+}
+
+// Load is Open for a view that reads the bytes from to to out of memory. It fetches them
+// in one request, which also brings the footer if they end where the file does.
+func (o *Opener) Load(ctx context.Context, f File, from, to int64) (*parquet.View, error) {
+	holder, object, err := o.stores.object(ctx, f)
+	if err != nil {
+		return nil, err
+	}
+	loaded := &loadedRange{Store: holder, from: from, data: huge.Make[byte](int(to-from), int(to-from))}
+	loaded.fill = sync.OnceValue(func() error { return holder.ReadAt(ctx, object, loaded.data, from) })
+	var filling errgroup.Group
+	filling.Go(loaded.fill)
+	footer, err := parquet.Open(ctx, loaded, object)
+	if err := cmp.Or(filling.Wait(), err); err != nil {
+		return nil, err
+	}
+	return o.view(footer, f)
+}
+
+// A loadedRange stands before the store for one range of one object.
+type loadedRange struct {
+	store.Store
+	from int64
+	data []byte
+	fill func() error
+}
+
+func (l *loadedRange) ReadAt(ctx context.Context, o store.Object, p []byte, offset int64) error {
+	if offset < l.from || offset+int64(len(p)) > l.from+int64(len(l.data)) {
+		return l.Store.ReadAt(ctx, o, p, offset)
+	}
+	err := l.fill()
+	copy(p, l.data[offset-l.from:])
+	return err
 }
 
 func (o *Opener) footerOf(url string) *footer {

@@ -1,0 +1,155 @@
+package exec
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/binary"
+	"maps"
+	"math/rand/v2"
+	"slices"
+
+	"lockstep/join/internal/key"
+	"lockstep/join/internal/skew"
+)
+
+// namedByRank is how many of its commonest keys a rank sends as text, for the report.
+const namedByRank = 20
+
+// drawnKeys are what one rank drew from one table, or a part of that.
+type drawnKeys struct {
+	// Classes holds a varint for each key class, in ascending order: twice its difference from
+	// the class before, plus 1 if a count follows. Without counts, the aggregator of a hot key
+	// would receive as much as all others together.
+	Classes []byte                    `json:",omitempty"`
+	Names   map[skew.KeyClass]string `json:",omitempty"`
+
+	last skew.KeyClass
+}
+
+func (s *drawnKeys) add(class skew.KeyClass, count int) {
+	step := uint64(class-s.last) << 1
+	s.last = class
+	if count == 1 {
+		s.Classes = binary.AppendUvarint(s.Classes, step)
+	} else {
+		s.Classes = binary.AppendUvarint(binary.AppendUvarint(s.Classes, step|1), uint64(count))
+	}
+}
+
+// classes returns each class as often as it was drawn.
+func (s *drawnKeys) classes() (classes []skew.KeyClass) {
+	var class skew.KeyClass
+	for in := bytes.NewReader(s.Classes); ; {
+		step, err := binary.ReadUvarint(in)
+		if err != nil {
+			return classes
+		}
+		count := uint64(1)
+		if step&1 != 0 {
+			count, _ = binary.ReadUvarint(in) // add wrote one
+		}
+		class += skew.KeyClass(step >> 1)
+		for range count {
+			classes = append(classes, class)
+		}
+	}
+}
+
+// sampledParts returns the parts of a split to read, and how much of it they are.
+func sampledParts(o *spec.Task, pieces []scan.Piece) ([]scan.Piece, float64) {
+	whole, n := int64(spec.WholeSample), int64(spec.SampleWindows)
+	if o.SmallSample {
+		whole, n = spec.WindowRows, 1
+	}
+	if len(pieces) == 0 || pieces[len(pieces)-1].To-pieces[0].From <= whole {
+		return pieces, 1
+	}
+	from := pieces[0].From
+	slot := (pieces[len(pieces)-1].To - from) / n
+	random := rand.New(rand.NewPCG(o.Job.Seed, uint64(from)))
+	var parts []scan.Piece
+	for i := range n {
+		// At a random place, since every file or row group may be sorted.
+		start := from + i*slot + random.Int64N(slot-spec.WindowRows)
+		for _, p := range pieces {
+			p.From, p.To = max(p.From, start), min(p.To, start+spec.WindowRows)
+			if p.Rows() > 0 {
+				parts = append(parts, p)
+			}
+		}
+	}
+	return parts, float64(spec.WindowRows) / float64(slot)
+}
+
+// draw samples the rows of a split, so that each row drawn stands for weight rows. What it
+// returns depends only on the plan.
+func (s *step) draw(ctx context.Context, t *scan.Table, pieces []scan.Piece, weight float64) (*keyCounts, error) {
+	parts, fraction := sampledParts(&s.Task, pieces)
+	counts := &keyCounts{counts: map[skew.KeyClass]int{}, names: map[skew.KeyClass]string{}}
+	keys := t.Keys(ctx, t.Inputs(parts), s.keyOptions(len(s.tables)))
+	defer keys.Close()
+	return counts, keys.EachSegment(func(part *scan.Segment) error { return counts.draw(ctx, t, part, max(weight*fraction, 1), s.Job.Seed) })
+}
+
+// draw takes one row at random from every gap rows. A fixed step would
+// see only some of the keys that come in a fixed pattern.
+func (t *keyCounts) draw(ctx context.Context, s *scan.Table, part *scan.Segment, gap float64, seed uint64) error {
+	random := rand.New(rand.NewPCG(seed, uint64(part.From)))
+	stratum := float64(part.From)
+	next := int64(stratum + gap*random.Float64())
+
+	batch, format := s.KeyBatch()
+	drawn, _ := s.KeyBatch()
+	var rows []int32
+	var keys key.Keys
+	return part.Read(ctx, batch, func(first int64) error {
+		for rows = rows[:0]; next < first+int64(batch.Rows()); next = int64(stratum + gap*random.Float64()) {
+			rows = append(rows, int32(next-first))
+			stratum += gap
+		}
+		drawn.Reset()
+		drawn.Gather(batch, rows)
+		format.Read(drawn, &keys)
+		t.add(&keys, func(row int) string { return format.Text(drawn, row) })
+		return nil
+	})
+}
+
+// keyCounts counts the keys that a rank draws from a table.
+type keyCounts struct {
+	counts map[skew.KeyClass]int
+	names  map[skew.KeyClass]string // of those drawn twice
+}
+
+func (t *keyCounts) add(keys *key.Keys, name func(row int) string) {
+	for row, hash := range keys.Hashes {
+		if keys.Null[row] {
+			continue
+		}
+		class := skew.ClassOf(hash)
+		t.counts[class]++
+		if t.counts[class] == 2 {
+			t.names[class] = name(row)
+		}
+	}
+}
+
+// parts divides what was drawn by class.
+func (t *keyCounts) parts(n int) []drawnKeys {
+	parts := make([]drawnKeys, n)
+	for _, class := range slices.Sorted(maps.Keys(t.counts)) {
+		parts[class.Part(n)].add(class, t.counts[class])
+	}
+	commonest := slices.SortedFunc(maps.Keys(t.names), func(a, b skew.KeyClass) int {
+		return cmp.Or(t.counts[b]-t.counts[a], cmp.Compare(a, b))
+	})
+	for _, class := range commonest[:min(len(commonest), namedByRank)] {
+		part := &parts[class.Part(n)]
+		if part.Names == nil {
+			part.Names = map[skew.KeyClass]string{}
+		}
+		part.Names[class] = t.names[class]
+	}
+	return parts
+}

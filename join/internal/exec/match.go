@@ -1,0 +1,235 @@
+package exec
+
+import (
+	"context"
+	"runtime"
+
+	"golang.org/x/sync/errgroup"
+
+	"lockstep"
+	"lockstep/internal/columnar"
+	"lockstep/internal/parquet"
+	"lockstep/join/internal/index"
+	"lockstep/join/internal/key"
+	"lockstep/join/internal/skew"
+)
+
+// partners are build rows that probe rows can be matched with: a rank's own
+// partition, or the answers to its lookups.
+type partners struct {
+	rows   *columnar.RowStore // only the columns that the output has
+	widest int                // no row is larger
+	groups *index.Groups      // nil until all rows are in
+	// padding is the number of a made-up key whose one row is all NULL. A probe row
+	// that goes to the output by itself is matched with that, like any other pair.
+	padding int32
+}
+
+func (p *partners) append(b *columnar.Batch) error {
+	p.widest = max(p.widest, b.Widest())
+	return p.rows.Append(b)
+}
+
+// nullRow returns a batch of one row in which every field is NULL.
+func nullRow(s *columnar.Schema) *columnar.Batch {
+	b := columnar.NewBatch(s)
+	for i := range b.Columns {
+		b.Columns[i].AppendNull()
+	}
+	return b
+}
+
+// A matcher turns probe rows into encoded row groups of the output. One goroutine owns it.
+type matcher struct {
+	out      *output
+	partners *partners
+	// masks are for the probe rows with no partner, and for those with one.
+	masks [2]keyMask
+	// keySide is the table from which a full join takes its key: the probe table, unless the
+	// probe row is the padding.
+	keySide skew.Side
+	// regroup lets it change the order of a batch's rows.
+	regroup bool
+	// wait, if not nil, holds each row group back until it is due.
+	wait func() error
+
+	batch        *columnar.Batch // of probe rows, for the caller to fill
+	pairs        index.Pairs     // room for rows of the batch, and their partners
+	regrouper    regrouper
+	joined       *columnar.Batch
+	held         *columnar.Batch         // the partners of joined's rows
+	distinct     *columnar.Batch         // the partner of each run
+	runOf, heads []int32                 // each row's run of one partner, and each run's partner
+	groupWriter  *parquet.RowGroupWriter // nil until there is a row to write
+	received     int64                   // probe rows, in a shuffle
+	joinedRows   int64
+}
+
+func newMatcher(out *output, probe *columnar.Schema) *matcher {
+	c := out.columns
+	return &matcher{
+		out: out, keySide: skew.Probe, regroup: out.job.How.Pairs() && !out.job.KeepsOrder(),
+		batch: columnar.NewBatch(probe), joined: columnar.NewBatch(c.output), held: columnar.NewBatch(c.held), distinct: columnar.NewBatch(c.held),
+	}
+}
+
+// A keyMask says what becomes of the probe rows that have a partner, or of those that have
+// none. decide computes number&own | other, which gives the key to match such a row with:
+// its own, the padding's, or None. The processor would often mispredict a branch.
+type keyMask struct {
+	own, other int32
+	rows       int64 // so far
+}
+
+// use sets the rows to match with.
+func (m *matcher) use(p *partners) {
+	m.partners = p
+	for i, hasPartner := range []bool{false, true} {
+		switch {
+		case hasPartner && m.out.job.How.Pairs():
+			m.masks[i].own = -1
+		case m.out.job.Unpaired(skew.Probe).Include(hasPartner):
+			m.masks[i].other = p.padding
+		default:
+			m.masks[i].other = index.None
+		}
+	}
+}
+
+// decide counts a probe row as having a partner or not, and returns the key to match it with.
+func (m *matcher) decide(number int32, hasPartner bool) int32 {
+	i := 0
+	if hasPartner {
+		i = 1
+	}
+	v := &m.masks[i]
+	v.rows++
+	return number&v.own | v.other
+}
+
+// match writes all the matches of the batch, whose rows have the keys with
+// these numbers.
+func (m *matcher) match(ctx context.Context, keys []int32) error {
+	most := max(len(keys)+len(keys)/2, spec.ChunkRows)
+	return m.partners.groups.Match(keys, most, &m.pairs, func(p index.Pairs) error { return m.writePairs(ctx, p) })
+}
+
+func (m *matcher) writePairs(ctx context.Context, all index.Pairs) error {
+	m.joinedRows += int64(all.Len())
+	repeated := all.Len()
+	if m.regroup {
+		repeated = m.regrouper.regroup(all)
+	}
+	bound := m.batch.Widest() + m.partners.widest
+	for _, part := range []index.Pairs{all.Slice(0, repeated), all.Slice(repeated, all.Len())} {
+		for part.Len() > 0 {
+			n := m.fit(part, bound)
+			if err := m.write(ctx, part.Slice(0, n)); err != nil {
+				return err
+			}
+			part = part.Slice(n, part.Len())
+		}
+	}
+	// The writer may have stopped using a column's dictionary for the partners that came only
+	// once. It cannot start again within a row group, so the next batch gets a new one.
+	if m.regroup && all.Len() >= spec.ChunkRows && repeated >= all.Len()/4 {
+		return m.endGroup()
+	}
+	return nil
+}
+
+// fit returns how many of p make a chunk. No pair is larger than bound. They are
+// measured one by one only if assuming the worst would make chunks short.
+func (m *matcher) fit(p index.Pairs, bound int) int {
+	const short = 512
+	most, room := min(p.Len(), spec.ChunkRows), m.out.sizes.BatchBytes
+	if bound <= room/short {
+		return min(most, room/bound)
+	}
+	for i := range most {
+		room -= m.batch.RowSize(int(p.Places[i])) + m.partners.rows.RowSize(int(p.Rows[i]))
+		if room <= 0 {
+			return i + 1
+		}
+	}
+	return most
+}
+
+func (m *matcher) write(ctx context.Context, p index.Pairs) error {
+	if err := ctx.Err(); err != nil {
+		return err
+	}
+	if m.groupWriter == nil {
+		writer, err := m.out.open()
+		if err != nil {
+			return err
+		}
+		m.groupWriter = writer.NewRowGroupWriter()
+	}
+	m.groupWriter.Wait = m.wait
+	if err := m.join(p); err != nil {
+		return lockstep.Fatal(err)
+	}
+	return m.groupWriter.Write(m.joined)
+}
+
+// join fills joined with some pairs.
+func (m *matcher) join(p index.Pairs) error {
+	m.joined.Reset()
+	m.gatherPartners(p.Rows)
+	for i, from := range m.out.columns.from {
+		var err error
+		switch c, build, probe := &m.joined.Columns[i], from[skew.Build], from[skew.Probe]; {
+		case build == spec.NoField:
+			c.Gather(&m.batch.Columns[probe], p.Places)
+		case probe == spec.NoField: // The two have one type, so they can trade memory.
+			*c, m.held.Columns[build] = m.held.Columns[build], *c
+		case m.keySide == skew.Probe:
+			err = key.Cast(c, &m.batch.Columns[probe], p.Places)
+		default:
+			err = key.Cast(c, &m.held.Columns[build], upTo(p.Len()))
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func upTo(n int) []int32 {
+	numbers := make([]int32, n)
+	for i := range numbers {
+		numbers[i] = int32(i)
+	}
+	return numbers
+}
+
+// gatherPartners fills held. A partner on a run of rows is fetched once.
+func (m *matcher) gatherPartners(partners []int32) {
+	runOf, heads, last := m.runOf[:0], m.heads[:0], int32(index.None)
+	for _, partner := range partners {
+		if partner != last {
+			heads, last = append(heads, partner), partner
+		}
+		runOf = append(runOf, int32(len(heads)-1))
+	}
+	m.runOf, m.heads = runOf, heads
+	m.held.Reset()
+	if 4*len(heads) > 3*len(partners) {
+		m.partners.rows.Gather(m.held.Columns, partners)
+		return
+	}
+	m.distinct.Reset()
+	m.partners.rows.Gather(m.distinct.Columns, heads)
+	for i := range m.held.Columns {
+		m.held.Columns[i].Refer(&m.distinct.Columns[i], runOf)
+	}
+}
+
+// endGroup ends the row group in hand.
+func (m *matcher) endGroup() error {
+	if m.groupWriter == nil {
+		return nil
+	}
+	return m.groupWriter.Flush()
+}

@@ -1,0 +1,147 @@
+package exec
+
+import (
+	"context"
+	"slices"
+	"sync"
+
+	"lockstep"
+	"lockstep/internal/columnar"
+	"lockstep/internal/parquet"
+	"lockstep/join/internal/skew"
+)
+
+// A columnMap is the layout in terms of leaf columns, as a worker needs it.
+type columnMap struct {
+	output *columnar.Schema
+	// held is the build columns that the output has, which are all that a partition
+	// stores, and heldColumns are their places among those read.
+	held        *columnar.Schema
+	heldColumns []int
+	// from has, for each output column and by skew.Side, its place among the
+	// held columns and among the probe table's, or spec.NoField.
+	from [][2]int
+}
+
+func newColumnMap(j *spec.Job, sources [2]*scan.Table) (*columnMap, error) {
+	schema, err := columnar.ParseSchema(j.Layout.Output)
+	if err != nil {
+		return nil, err
+	}
+	build, heldFields := sources[skew.Build].Schema, j.Layout.Given(j.Which(skew.Build))
+	w := &columnMap{output: schema, held: build.Select(heldFields...)}
+	for _, field := range heldFields {
+		for column := build.Fields[field].First; column < build.Fields[field].End; column++ {
+			w.heldColumns = append(w.heldColumns, column)
+		}
+	}
+	for i, field := range schema.Fields {
+		origins := spec.LeftRight(j, j.Layout.Origins[i])
+		for leaf := range field.End - field.First {
+			from := [2]int{spec.NoField, spec.NoField}
+			if origins[skew.Build] != spec.NoField {
+				from[skew.Build] = w.held.Fields[slices.Index(heldFields, origins[skew.Build])].First + leaf
+			}
+			if origins[skew.Probe] != spec.NoField {
+				from[skew.Probe] = sources[skew.Probe].Schema.Fields[origins[skew.Probe]].First + leaf
+			}
+			w.from = append(w.from, from)
+		}
+	}
+	return w, nil
+}
+
+// An output is a file that a rank writes, and the matchers that fill it. The file is
+// begun only when there is a row for it.
+type output struct {
+	job      *spec.Job
+	sizes    *spec.Sizes
+	columns  *columnMap
+	matchers []*matcher
+
+	open   func() (*parquet.Writer, error)
+	file   *lockstep.File
+	writer *parquet.Writer
+	bytes  atomic.Int64 // given to the file
+}
+
+// newOutput returns an output that lasts as long as ctx. If the probe table's order is
+// kept, firstRow is where the file belongs in it.
+func (s *step) newOutput(ctx context.Context, firstRow int64) *output {
+	o := &output{job: &s.Job, sizes: &s.Sizes, columns: s.columns}
+	for range s.matchers() {
+		o.matchers = append(o.matchers, newMatcher(o, s.tables[skew.Probe].Schema))
+	}
+	if !s.Job.KeepsOrder() || s.Plan != spec.PlanLookup {
+		firstRow = -1
+	}
+	o.open = sync.OnceValues(func() (_ *parquet.Writer, err error) {
+		o.file, err = s.round.OutputAt(ctx, firstRow, ".parquet")
+		if err != nil {
+			return nil, err
+		}
+		o.writer, err = parquet.NewWriter(o, s.columns.output, parquet.WriteOptions{
+			Codec: parquet.Codec(s.Job.Codec), GroupBytes: s.Sizes.GroupBytes, Metadata: s.Job.Layout.Metadata,
+		})
+		return o.writer, err
+	})
+	return o
+}
+
+func (o *output) Write(p []byte) (int, error) {
+	o.bytes.Add(int64(len(p)))
+	return o.file.Write(p)
+}
+
+// match runs feed on all matchers at once, with some partners.
+func (o *output) match(ctx context.Context, p *partners, feed func(context.Context, *matcher) error) error {
+	running, ctx := errgroup.WithContext(ctx)
+	for _, m := range o.matchers {
+		m.use(p)
+		running.Go(func() error {
+			defer func() { m.partners = nil }()
+			if err := feed(ctx, m); err != nil {
+				return err
+			}
+			return m.endGroup()
+		})
+	}
+	return running.Wait()
+}
+
+// discard gives up the file, if it was begun.
+func (o *output) discard() {
+	if o.file != nil {
+		o.file.Discard()
+	}
+}
+
+// commit finishes an output's file, if it was begun, and only then counts its rows.
+func (s *step) commit(o *output) error {
+	s.mark(spec.Matched)
+	if o.writer != nil {
+		if err := o.writer.Close(); err != nil {
+			return err
+		}
+		rows, _ := o.writer.Written()
+		if err := o.file.Commit(rows); err != nil {
+			return err
+		}
+		s.result.Written += rows
+	}
+	for _, m := range o.matchers {
+		s.result.Tables[skew.Probe].Add(&spec.RowCount{Received: m.received, Outcomes: spec.Outcomes{Unmatched: m.masks[0].rows, Matched: m.masks[1].rows}})
+		s.result.Joined += m.joinedRows
+	}
+	s.mark(spec.Written)
+	return nil
+}
+
+// writeEmpty writes the file that gives an empty result its schema.
+func (s *step) writeEmpty(ctx context.Context) error {
+	o := s.newOutput(ctx, 0)
+	if _, err := o.open(); err != nil {
+		return err
+	}
+	return s.commit(o)
+}

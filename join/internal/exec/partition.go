@@ -1,0 +1,144 @@
+package exec
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"lockstep"
+	"lockstep/internal/columnar"
+	"lockstep/join/internal/huge"
+	"lockstep/join/internal/index"
+	"lockstep/join/internal/key"
+	"lockstep/join/internal/scan"
+	"lockstep/join/internal/skew"
+	"lockstep/join/internal/spec"
+)
+
+// A partition is the build rows that a rank holds, heavy keys' copies included.
+// They lie in order of arrival, which differs from one incarnation to the next.
+// But each key's rows are grouped by round and sender, so that every incarnation
+// gives a lookup the same answer.
+type partition struct {
+	partners
+	table *scan.Table
+	// keysInRows says that the rows have a key column, which is then held twice.
+	keysInRows bool
+	// keys includes the bare ones.
+	keys   *index.Set
+	rounds int // the build rounds whose rows are in
+	// footprint counts all rows that came, also those that did not fit in room.
+	footprint, room float64
+	// weights takes the place of the rows and keys once they have outgrown their room.
+	weights keyWeights
+
+	// These are set once the rows are grouped.
+	order   []index.Range // of the rows, by round and sender
+	matched index.Bitset  // by key: whether the probe table has it
+
+	// These last only until the rows are grouped.
+	keyOf               []int32 // by row; None for a NULL key
+	arrivals            []arrival
+	batch               *columnar.Batch
+	batchKeys, bareKeys key.Keys
+}
+
+// An arrival is the rows of one frame.
+type arrival struct {
+	index.Range
+	round  int
+	sender lockstep.Rank
+}
+
+func newPartition(j *spec.Job, t *scan.Table, heldColumns []int, ranks int, memory int64) *partition {
+	// Memory that is reserved and never touched costs nothing, whereas growing step by step copies.
+	const margin = 1.1
+	rows, room := int(margin*float64(j.Rows[skew.Build])/float64(ranks)), spec.PartitionRoom(memory)
+	store := columnar.NewRowStore(t.Schema, heldColumns, huge.Make[byte](0, int(float64(rows)*j.RowBytes[skew.Build])))
+	store.Limit(int(room / 2))
+	return &partition{
+		partners: partners{rows: store}, table: t, room: room,
+		keysInRows: slices.ContainsFunc(t.Format.Fields, func(field int) bool { return slices.Contains(heldColumns, t.Schema.Fields[field].First) }),
+		keys:       index.NewSet(rows), keyOf: make([]int32, 0, rows), batch: columnar.NewBatch(t.Schema),
+	}
+}
+
+// overflowed reports whether the rows have outgrown their room, and are gone.
+func (p *partition) overflowed() bool { return p.weights != nil }
+
+// nullKey is the number under which the rows with a NULL key are grouped.
+func (p *partition) nullKey() int32 { return int32(p.keys.Len()) }
+
+// add adds a message's rows and bare keys.
+func (p *partition) add(sender lockstep.Rank, message []byte) error {
+	p.batch.Reset()
+	frame, err := cutKeys(message, p.table.Format, &p.bareKeys)
+	if err == nil {
+		err = p.batch.AppendFrame(frame)
+	}
+	if err != nil {
+		return fmt.Errorf("reading build rows: %w", err)
+	}
+	p.table.Format.Read(p.batch, &p.batchKeys)
+	p.footprint += spec.Footprint(float64(p.batch.Rows()), float64(p.batch.Size()))
+	if p.keysInRows {
+		p.footprint += float64(p.batchKeys.Size())
+	}
+	// Batches come in any order, but only their sum is tested, so a replacement decides the same.
+	if !p.overflowed() && (p.footprint > p.room || len(p.keyOf)+p.batch.Rows() > spec.MaxPartitionRows) {
+		p.weighInstead()
+	}
+	if p.overflowed() {
+		p.weighBatch()
+		return nil
+	}
+	p.keys.Add(nil, &p.bareKeys)
+	first := len(p.keyOf)
+	p.keyOf = p.keys.Add(p.keyOf, &p.batchKeys)
+	p.arrivals = append(p.arrivals, arrival{index.Range{From: int32(first), To: int32(len(p.keyOf))}, p.rounds, sender})
+	return lockstep.Fatal(p.append(p.batch))
+}
+
+// weighInstead drops the rows, and keeps only the bytes of each key.
+func (p *partition) weighInstead() {
+	p.weights = keyWeights{}
+	keyBytes := p.keys.Keys.Size() / max(len(p.keyOf), 1)
+	for row, number := range p.keyOf {
+		if number != index.None {
+			p.weights.add(p.keys.Keys.Hashes[number], spec.Footprint(1, float64(p.rows.RowSize(row)+keyBytes)))
+		}
+	}
+	p.partners, p.keys, p.keyOf, p.arrivals = partners{}, nil, nil, nil
+}
+
+func (p *partition) weighBatch() {
+	for row, hash := range p.batchKeys.Hashes {
+		if !p.batchKeys.Null[row] {
+			p.weights.add(hash, spec.Footprint(1, float64(p.batch.RowSize(row))))
+		}
+	}
+}
+
+// group groups the rows of a complete partition by key. With padded, it adds the padding's row.
+func (p *partition) group(padded bool) error {
+	slices.SortStableFunc(p.arrivals, func(a, b arrival) int { return cmp.Or(a.round-b.round, cmp.Compare(a.sender, b.sender)) })
+	for _, a := range p.arrivals {
+		p.order = append(p.order, a.Range)
+	}
+	for row, number := range p.keyOf {
+		if number == index.None {
+			p.keyOf[row] = p.nullKey()
+		}
+	}
+	p.padding = p.nullKey() + 1
+	if padded {
+		p.order = append(p.order, index.Range{From: int32(len(p.keyOf)), To: int32(len(p.keyOf) + 1)})
+		p.keyOf = append(p.keyOf, p.padding)
+		if err := p.append(nullRow(p.table.Schema)); err != nil {
+			return lockstep.Fatal(err)
+		}
+	}
+	p.groups, p.matched = index.NewGroups(p.keyOf, int(p.padding)+1, p.order), index.NewBitset(p.keys.Len())
+	p.keyOf, p.arrivals, p.batch, p.batchKeys = nil, nil, nil, key.Keys{}
+	return nil
+}

@@ -1,0 +1,46 @@
+package exec
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+
+	"lockstep"
+	"lockstep/join/internal/skew"
+)
+
+// keyWeights finds the heaviest keys of a partition in little memory, by the
+// method of Misra and Gries. A key's weight is too low by at most 1/weighedKeys
+// of the total.
+type keyWeights map[skew.KeyClass]float64
+
+const weighedKeys = 4096
+
+func (w keyWeights) add(hash uint64, weight float64) {
+	w[skew.ClassOf(hash)] += weight
+	if len(w) < 2*weighedKeys {
+		return
+	}
+	median := slices.Sorted(maps.Values(w))[weighedKeys]
+	for class := range w {
+		w[class] -= median
+	}
+	maps.DeleteFunc(w, func(_ skew.KeyClass, weight float64) bool { return weight <= 0 })
+}
+
+// lines asks for so many lines that no key takes more than a small part of
+// the room on any rank. Keys that small even out, wherever they fall.
+func (w keyWeights) lines(routes *skew.Router, ranks int, room float64) map[skew.KeyClass]int {
+	const keysToARoom = 64
+	wanted := map[skew.KeyClass]int{}
+	for class, weight := range w {
+		now := routes.Lines(class)
+		if lines := min(now*int(math.Ceil(weight*keysToARoom/room)), ranks); lines > now {
+			wanted[class] = lines
+		}
+	}
+	return wanted
+}
+

@@ -1,0 +1,107 @@
+package planner
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"lockstep"
+	"lockstep/internal/parquet"
+	"lockstep/join/internal/key"
+	"lockstep/join/internal/scan"
+	"lockstep/join/internal/skew"
+	"lockstep/join/internal/spec"
+	"lockstep/join/internal/table"
+)
+
+// A sampler learns what the sizes in the footers do not show of a table.
+type sampler func(ctx context.Context, in *table.Table, format *key.Format, t *tableState) error
+
+// readSample is the sampler that reads a few rows.
+func readSample(ctx context.Context, in *table.Table, format *key.Format, t *tableState) error {
+	looks, ctx := errgroup.WithContext(ctx)
+	looks.Go(func() error { return in.Peek(ctx) })
+	looks.Go(func() (err error) {
+		t.Pilot, err = drawPilot(ctx, &scan.Table{Opener: in.Opener, Format: format}, &t.Catalog, len(t.Splits))
+		return err
+	})
+	return looks.Wait()
+}
+
+// begin checks the arguments and the inputs, and chooses the build side and the plan.
+func begin(ctx context.Context, s *lockstep.Saved, sample sampler) (*planner, error) {
+	p := &planner{saved: s, Ranks: make([]rankState, s.Ranks), Pace: pace{Slowdown: firstSlowdown}}
+	j := &p.Job
+	if err := json.Unmarshal(s.Args, &j.Args); err != nil {
+		return nil, fmt.Errorf("reading the join's arguments: %w", err)
+	}
+	if err := checkArgs(&j.Args, s.Ranks); err != nil {
+		return nil, err
+	}
+	names := sources(&j.Args)
+	inputs, err := inspect(ctx, names, s.Out)
+	if err != nil {
+		return nil, err
+	}
+	p.notes = inputNotes(inputs)
+	// Every rank gets the job in every round, and none needs the lists.
+	j.Left, j.Right, j.LeftList, j.RightList, j.Seed = names[left].String(), names[right].String(), nil, nil, rand.Uint64()
+	j.Layout, err = newLayout(ctx, &j.Args, inputs)
+	if err != nil {
+		return nil, err
+	}
+	if _, err := parquet.NewWriter(io.Discard, inputs[left].Schema, parquet.WriteOptions{Codec: parquet.Codec(j.Codec)}); err != nil {
+		return nil, err
+	}
+	if err := p.sampleTables(ctx, inputs, sample); err != nil {
+		return nil, err
+	}
+
+	size := func(in *table.Table) float64 { return spec.Footprint(float64(in.Rows), in.Bytes) }
+	j.BuildIsLeft = size(inputs[left]) < size(inputs[right])
+	inputs, p.Tables = spec.LeftRight(j, inputs), spec.LeftRight(j, p.Tables)
+	for side, in := range inputs {
+		j.Rows[side], j.RowBytes[side] = in.Rows, in.Bytes/float64(max(in.Rows, 1))
+	}
+	if j.Writes(skew.Probe) {
+		j.SortedBy = inputs[skew.Probe].SortedBy
+	}
+	p.Estimates, p.NeedsSampling = spec.Estimates{Output: float64(j.Rows[skew.Probe])}, s.Ranks > 1 && p.canMatch()
+	p.choosePlan()
+	return p, p.checkFit()
+}
+
+func checkArgs(a *spec.Args, ranks int) error {
+	switch {
+	case !slices.Contains([]spec.Compression{"", spec.CompressAuto, spec.CompressOn, spec.CompressOff}, a.Compress):
+		return fmt.Errorf("%q is no choice of shuffle compression: use auto, on or off", a.Compress)
+	case !slices.Contains([]spec.PlanKind{"", spec.PlanAuto, spec.PlanShuffle, spec.PlanLookup}, a.Plan):
+		return fmt.Errorf("there is no plan %q: use auto, shuffle or lookup", a.Plan)
+	case !slices.Contains([]spec.Kind{"", spec.Inner, spec.Left, spec.Right, spec.Full, spec.Semi, spec.Anti}, a.How):
+		return fmt.Errorf("there is no %q join: use inner, left, right, full, semi or anti", a.How)
+	case ranks > skew.MaxRanks:
+		return fmt.Errorf("a join can use at most %d workers", skew.MaxRanks)
+	}
+	return nil
+}
+
+// sampleTables sets Tables to the left and the right table, unread but for what sample learns of them.
+func (p *planner) sampleTables(ctx context.Context, inputs [2]*table.Table, sample sampler) error {
+	formats, err := key.Pair(inputs[left].Schema, inputs[right].Schema, p.Job.On, p.Job.Seed)
+	if err != nil {
+		return err
+	}
+	looks, ctx := errgroup.WithContext(ctx)
+	for i, in := range inputs {
+		looks.Go(func() error {
+			p.Tables[i] = newTableState(in, formats[i].Fields, len(p.Ranks))
+			return sample(ctx, in, formats[i], &p.Tables[i])
+		})
+	}
+	return looks.Wait()
+}

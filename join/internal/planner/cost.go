@@ -1,0 +1,275 @@
+package planner
+
+import (
+	"fmt"
+	"math"
+	"time"
+
+	"lockstep"
+	"lockstep/join/internal/skew"
+	"lockstep/join/internal/spec"
+	"lockstep/join/internal/split"
+)
+
+// A work is what the busiest rank does in one round.
+type work struct {
+	plan  spec.PlanKind
+	phase spec.Phase
+	rows  [2]float64 // by skew.Side
+	waves int
+}
+
+func (w work) part(n int) work {
+	w.rows = [2]float64{w.rows[0] / float64(n), w.rows[1] / float64(n)}
+	return w
+}
+
+func (w work) waveRows() float64 { return w.rows[skew.Probe] / float64(max(w.waves, 1)) }
+
+// rest returns all that is left for rounds of some phase, as if it were one round of one wave.
+func (p *planner) rest(phase spec.Phase) work {
+	w := work{plan: p.Plan, phase: phase, waves: 1}
+	for side := range p.Tables {
+		if t := &p.Tables[side]; phase.Reads(skew.Side(side)) {
+			offsets := t.Catalog.offsets()
+			rowsPerByte := float64(p.Job.Rows[side]) / max(offsets.Bytes(offsets.All()), 1)
+			for _, s := range t.Splits {
+				w.rows[side] = max(w.rows[side], rowsPerByte*offsets.Bytes(s))
+			}
+		}
+	}
+	return w
+}
+
+// Decoding a value, moving it to its place and encoding it again each take a core
+// about secondsPerValue. Unpacking or compressing a stored byte takes secondsPerByte.
+const secondsPerValue, secondsPerByte = 25e-9, 2e-9
+
+// cost is the join's one cost function. It returns the phases of a round, which
+// lockstep.Saved.Takes turns into time on the job's platform.
+func (p *planner) cost(w work) (phases []lockstep.Phase) {
+	build, probe := &p.Tables[skew.Build], &p.Tables[skew.Probe]
+	add := func(allToAlls int, read, exchanged, written, values float64) {
+		exchanged *= 1 - 1/float64(len(p.Ranks)) // The rest goes to the rank itself.
+		phases = append(phases, lockstep.Phase{
+			AllToAlls: allToAlls, Read: int64(read), Exchanged: int64(exchanged), Written: int64(written),
+			CPU: duration(values*secondsPerValue + (read+2*exchanged+written)*secondsPerByte),
+		})
+	}
+	if rows := w.rows[skew.Build]; w.phase.Reads(skew.Build) {
+		const steps = 3 // decode, partition, append
+		sent, checkpoint := rows*p.sentBytes(skew.Build), 0.0
+		if w.phase == spec.Building { // In a joining round it is written while the link has nothing else to send.
+			checkpoint = sent
+		}
+		add(1, rows*build.RowBytes, sent, checkpoint, steps*rows*build.Columns)
+	}
+	if !w.phase.Reads(skew.Probe) {
+		return phases
+	}
+	rows, matches := w.rows[skew.Probe], p.outputRows(w)
+	read, written := rows*probe.RowBytes, matches*p.outputRowBytes(w.plan)
+	// A probe row's values are decoded and encoded, and a partner's only encoded.
+	values := rows*probe.Columns + matches*(probe.Columns+build.Columns)
+	if w.plan == spec.PlanShuffle {
+		add(1, read, p.probeBytesSent(w), written, values+2*rows*probe.Columns)
+		return phases
+	}
+	// The first wave is only asked for, and the last only written.
+	part, asked := 1/float64(w.waves), p.probeBytesSent(w)
+	asking := 2*rows + 2*float64(w.waves)*p.answers(w.waveRows())*build.Columns
+	add(2, read*part, asked*part, 0, asking*part)
+	add(2*(w.waves-1), read*(1-part), asked*(1-part), written*(1-part), (asking+values)*(1-part))
+	add(0, 0, 0, written*part, values*part)
+	return phases
+}
+
+// takes returns how long a round takes on workers that have their partitions.
+func (p *planner) takes(w work) time.Duration { return p.saved.Takes(p.cost(w)...) }
+
+// workSeconds returns the part of that which shrinks with the round.
+func (p *planner) workSeconds(w work) float64 {
+	return max((p.takes(w) - p.takes(work{plan: w.plan, phase: w.phase, waves: w.waves})).Seconds(), 1e-6)
+}
+
+// loading is what a new worker does first.
+func (p *planner) loading() lockstep.Phase {
+	var rows int64
+	for _, s := range p.Tables[skew.Build].Covered {
+		rows += s.Rows()
+	}
+	return lockstep.Phase{Read: int64(float64(rows) / float64(len(p.Ranks)) * p.sentBytes(skew.Build))}
+}
+
+func (p *planner) storedBytes(w work) float64 {
+	return w.rows[skew.Build]*p.Tables[skew.Build].RowBytes + w.rows[skew.Probe]*p.Tables[skew.Probe].RowBytes
+}
+
+// sentBytes returns the size of a row between workers.
+func (p *planner) sentBytes(side skew.Side) float64 {
+	if p.compresses() {
+		return p.Tables[side].RowBytes
+	}
+	return p.Job.RowBytes[side]
+}
+
+// probeBytesSent returns what a rank sends for probe rows: the rows, or keys and answers.
+func (p *planner) probeBytesSent(w work) float64 {
+	probe := &p.Tables[skew.Probe]
+	if w.plan == spec.PlanShuffle {
+		return w.rows[skew.Probe] * (1 - probe.Pilot.Hot) * p.sentBytes(skew.Probe)
+	}
+	// A key and its answer together are about as large as a build row.
+	keys, rows := probe.Pilot.KeyBytes, w.waveRows()
+	return float64(w.waves) * (probe.Pilot.distinct(rows)*keys + p.answers(rows)*max(p.sentBytes(skew.Build)-keys, 1))
+}
+
+// answers estimates the build rows that come back for so many probe rows.
+func (p *planner) answers(rows float64) float64 {
+	j, e := &p.Job, &p.Estimates
+	if !j.How.Pairs() || !p.canMatch() || rows == 0 {
+		return 0
+	}
+	held := float64(j.Rows[skew.Build])
+	fanOut := max(e.Output-e.HeavyOutput, 0) / max(float64(j.Rows[skew.Probe])-e.HeavyRows[skew.Probe], 1)
+	// No spread of keys hits more build rows than an even one does.
+	light := min(p.Tables[skew.Probe].Pilot.distinct(rows)*fanOut, -held*math.Expm1(-rows*fanOut/held))
+	// Some rank may ask for all heavy keys, and the round ends with the last rank.
+	return min(light+e.HeavyRows[skew.Build], held)
+}
+
+// outputRows estimates the rows that a rank writes. The job's are the pairs, or all the rows
+// of a table if those are more and the join gives that table's rows by themselves too.
+func (p *planner) outputRows(w work) (rows float64) {
+	j := &p.Job
+	if j.How.Pairs() {
+		rows = p.Estimates.Output
+	}
+	for side, inTable := range j.Rows {
+		if j.Unpaired(skew.Side(side)).Any() {
+			rows = max(rows, float64(inTable))
+		}
+	}
+	rows *= w.rows[skew.Probe] / float64(max(j.Rows[skew.Probe], 1))
+	// A shuffle spreads a heavy key's output, and a lookup leaves it to the rank that asked.
+	if w.plan == spec.PlanLookup && j.How.Pairs() && rows > 0 {
+		rows += p.Estimates.HeavyRows[skew.Build]
+	}
+	return rows
+}
+
+// outputRowBytes returns the stored size of a joined row. A row group holds each
+// partner's values once, and for each row an index into them for each column.
+func (p *planner) outputRowBytes(plan spec.PlanKind) float64 {
+	if !p.Job.How.Pairs() {
+		return spec.LeftRight(&p.Job, p.Tables)[left].RowBytes
+	}
+	build, probe := &p.Tables[skew.Build], &p.Tables[skew.Probe]
+	partner, partners, indices := max(build.RowBytes-build.KeyBytes, 0), probe.Pilot.distinct(groupRows), 0.0
+	if plan == spec.PlanLookup && p.Job.KeepsOrder() && !probe.Clustered { // otherwise a partner's rows lie together
+		indices = build.Columns * math.Log2(partners+1) / 8
+	}
+	return probe.RowBytes + min(partner*partners/groupRows+indices, partner)
+}
+
+// groupRows is the usual size of an output row group.
+const groupRows = 1 << 17
+
+// orderWorth is how many times a shuffle's time a lookup may take and still be
+// chosen for a sorted table. Shuffled, such a table's output is several times
+// as large, and its statistics are of no use.
+const orderWorth = 3
+
+// choosePlan takes the plan that should be faster.
+func (p *planner) choosePlan() {
+	j := &p.Job
+	switch {
+	case j.Plan == spec.PlanLookup || j.Plan == spec.PlanShuffle:
+		p.Plan, p.Reason = j.Plan, "it was asked for"
+		return
+	case !p.canMatch():
+		p.Plan, p.Reason = spec.PlanLookup, "a table is empty, so no row has to move"
+		return
+	}
+	seconds := func(plan spec.PlanKind) float64 {
+		w := p.rest(spec.Joining)
+		w.plan = plan
+		return p.workSeconds(p.inWaves(w))
+	}
+	lookup, shuffle := seconds(spec.PlanLookup), seconds(spec.PlanShuffle)
+	p.Plan, p.Reason = spec.PlanShuffle, fmt.Sprintf("a worker's rows would take about %.2g s by lookup and %.2g s by shuffle", lookup, shuffle)
+	if j.KeepsOrder() && lookup <= orderWorth*shuffle {
+		p.Plan, p.Reason = spec.PlanLookup, fmt.Sprintf("it keeps the larger table's order by %s; %s", j.SortedBy, p.Reason)
+	} else if lookup <= shuffle {
+		p.Plan = spec.PlanLookup
+	}
+}
+
+// inWaves returns w in as many waves as memory needs, and more as long as each saves a twentieth of the time.
+// A key is asked for again in each wave, and each wave waits for the last rank.
+func (p *planner) inWaves(w work) work {
+	if w.plan != spec.PlanLookup || !w.phase.Reads(skew.Probe) {
+		return w
+	}
+	const worthwhile = 0.95
+	for ; ; w.waves++ {
+		more := w
+		more.waves++
+		if p.hasRoomFor(w) && p.takes(more).Seconds() >= worthwhile*p.takes(w).Seconds() {
+			return w
+		}
+	}
+}
+
+// A round costs a barrier, a log entry, a file for each rank and a stream for each pair, so
+// rounds are few. A job has more than one only because of a worker's lifetime and of these
+// limits, which are in bytes for one rank.
+const (
+	// roundInput bounds what a death can make others do again.
+	roundInput = 512 * spec.MiB
+	// roundOutput bounds the size of an output file.
+	roundOutput = 2 * spec.GiB
+	// replayUsed is the part of the replay buffer that a round is planned to fill. The rest is for shares above the mean.
+	replayUsed = 0.7
+	// leastSent is what a round may send however small the replay buffer is.
+	leastSent = 256 * spec.KiB
+)
+
+// rounds returns how many it should take to do some work.
+func (p *planner) rounds(w work) int {
+	n := max(p.outputRows(w)*p.outputRowBytes(w.plan)/roundOutput, p.Pace.rounds(p.saved.Lifetime, p.workSeconds(w)), 1)
+	if p.Job.MinRounds == 0 || !w.phase.Reads(skew.Probe) {
+		n = max(n, p.storedBytes(w)/roundInput)
+	} else if !p.Leftover {
+		n = max(n, float64(p.Job.MinRounds-p.Tables[skew.Probe].Rounds))
+	}
+	if p.saved.ReplayBuffer > 0 {
+		// Heavy keys' rows are left out: every round may send them again, so more rounds would not help.
+		light := *p
+		light.Estimates.HeavyRows[skew.Build] = 0
+		sent := w.rows[skew.Build]*p.sentBytes(skew.Build) + light.probeBytesSent(w)
+		n = max(n, sent/max(replayUsed*float64(p.saved.ReplayBuffer), leastSent))
+	}
+	return int(math.Ceil(n))
+}
+
+// leavingLimits returns a Task's LostLimit and LeftoverCost. Rows that were left
+// once cannot be left again for time, so every job ends.
+func (p *planner) leavingLimits(w work) (lost, leftover time.Duration) {
+	if w.plan != spec.PlanLookup || !w.phase.Reads(skew.Probe) || p.Leftover {
+		return 0, 0
+	}
+	// The model is of a quiet machine, and no round that follows a fault is shorter than this.
+	const leastRound = 500 * time.Millisecond
+	one := work{plan: w.plan, phase: spec.Probing, waves: 1}
+	one.rows[skew.Probe] = w.rows[skew.Probe] / helpersToAShare
+	leftover = max(p.takes(one), leastRound)
+	// A replacement must get its partition in any case. Through the store, it cannot abandon what was sent.
+	lost = leftover + p.takes(work{phase: spec.Building, rows: [2]float64{skew.Build: w.rows[skew.Build]}})
+	if p.takes(w) < 2*lost || p.saved.Exchange == lockstep.ExchangeStore {
+		lost = 0
+	}
+	return lost, leftover
+}
+
+func duration(seconds float64) time.Duration { return time.Duration(seconds * float64(time.Second)) }

@@ -1,0 +1,112 @@
+package planner
+
+import (
+	"context"
+	"maps"
+	"math"
+
+	"lockstep"
+	"lockstep/internal/columnar"
+	"lockstep/join/internal/index"
+	"lockstep/join/internal/key"
+	"lockstep/join/internal/skew"
+	"lockstep/join/internal/spec"
+	"lockstep/join/internal/table"
+)
+
+// columnNote is a line of a dry run's note "schema", which lists the output's columns.
+type columnNote struct {
+	Name string `json:"name"`
+	Type string `json:"type"`
+}
+
+// Forecast is the join's lockstep.Program.Forecast. It is the planner, with a guess from
+// the footers in place of the sample of rows, and takes every probe row to have one partner.
+func Forecast(ctx context.Context, s *lockstep.Saved) (lockstep.Forecast, error) {
+	p, err := begin(ctx, s, func(_ context.Context, in *table.Table, _ *key.Format, _ *tableState) error {
+		in.GuessOrder()
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	schema, err := columnar.ParseSchema(p.Job.Layout.Output)
+	if err != nil {
+		return nil, err
+	}
+	var columns []columnNote
+	for _, field := range schema.Fields {
+		columns = append(columns, columnNote{field.Name, field.Type})
+	}
+	p.notes["schema"] = columns
+	return p.forecast, nil
+}
+
+func (p *planner) forecast(ranks int) (*lockstep.Work, error) {
+	p.saved.Ranks, p.Ranks, p.NeedsSampling = ranks, make([]rankState, ranks), ranks > 1 && p.canMatch()
+	if err := p.checkFit(); err != nil {
+		return nil, err
+	}
+	for side := range p.Tables {
+		p.Tables[side].restart(ranks)
+	}
+	p.guessPilot()
+	p.choosePlan()
+	work := &lockstep.Work{Memory: p.memoryNeeded(), Notes: map[string]any{"plan": p.Plan, "plan_reason": p.Reason}}
+	maps.Copy(work.Notes, p.notes)
+	phases := []spec.Phase{spec.Joining}
+	if p.rounds(p.rest(spec.Joining)) > 1 {
+		phases = []spec.Phase{spec.Building, spec.Probing}
+	}
+	if p.nextPhase() == spec.Sampling {
+		work.Rounds++
+	}
+	for _, phase := range phases {
+		all := p.rest(phase)
+		rounds := p.rounds(all)
+		work.Rounds += rounds
+		for i := 0; i < rounds && p.mustRead(); i++ {
+			work.Phases = append(work.Phases, p.cost(p.inWaves(all.part(rounds)))...)
+		}
+	}
+	return work, nil
+}
+
+// memoryNeeded returns the memory in which the partition fits, and a worker's buffers have
+// their full size. With less of the second it runs too, but in more and smaller steps.
+func (p *planner) memoryNeeded() int64 {
+	// headroom allows for rows that turn out larger than the footers suggest, so that
+	// a run does not refuse the number of workers that was chosen for it.
+	const headroom, least, most = 1.5, 128 * spec.MiB, spec.GiB
+	ranks := float64(len(p.Ranks))
+	buffers := min(least+float64(p.Job.Rows[skew.Probe])/ranks*(p.Job.RowBytes[skew.Probe]+index.KeyBytes), most)
+	return max(2*int64(headroom*p.buildMemory()/ranks+spec.FixedBytes), min(int64(buffers), p.saved.Memory))
+}
+
+// guessPilot makes up the pilot sample of the probe table that a rank's share would give.
+func (p *planner) guessPilot() {
+	pilot, share := &p.Tables[skew.Probe].Pilot, max(float64(p.Job.Rows[skew.Probe])/float64(len(p.Ranks)), 1)
+	rows := min(share, groupRows)
+	*pilot = pilotSample{Rows: rows, Distinct: p.guessDistinct(rows), KeyBytes: max(pilot.KeyBytes, 8)}
+	pilot.Singles = (p.guessDistinct(share) - pilot.Distinct) / max(share-rows, 1) * rows
+}
+
+// guessDistinct estimates the keys among so many consecutive probe rows, as if they
+// were drawn evenly from the build table's. If the probe table is in the order of
+// its key, they come from only as large a part of the build table.
+//
+// The build table's keys are taken to be unique. So if the probe table stores its own
+// in fewer bytes, that is because they repeat.
+func (p *planner) guessDistinct(rows float64) float64 {
+	// A repeat is stored as an index or a reference back, of about repeatBytes. Where
+	// that is nearly all of a key's size, the sizes say only that new keys are few.
+	const repeatBytes, few = 2.5, 0.1
+	build, probe := &p.Tables[skew.Build], &p.Tables[skew.Probe]
+	candidates, newKeys := max(float64(p.Job.Rows[skew.Build]), 1), 1.0
+	if probe.Clustered {
+		candidates = max(candidates*rows/float64(max(p.Job.Rows[skew.Probe], 1)), 1)
+	} else if probe.KeyBytes < build.KeyBytes && build.KeyBytes > repeatBytes {
+		newKeys = max((probe.KeyBytes-repeatBytes)/(build.KeyBytes-repeatBytes), few)
+	}
+	return min(-candidates*math.Expm1(-rows/candidates), rows*newKeys)
+}

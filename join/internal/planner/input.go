@@ -1,0 +1,99 @@
+package planner
+
+import (
+	"context"
+	"fmt"
+	"sort"
+
+	"golang.org/x/sync/errgroup"
+
+	"lockstep/join/internal/split"
+	"lockstep/join/internal/table"
+)
+
+// Inputs is the join's lockstep.Program.Inputs. It names the files of both tables.
+func Inputs(ctx context.Context, encoded []byte) ([]lockstep.Input, error) {
+	var args spec.Args
+	if err := json.Unmarshal(encoded, &args); err != nil {
+		return nil, fmt.Errorf("reading the join's arguments: %w", err)
+	}
+	var files [2][]lockstep.Input
+	listings, ctx := errgroup.WithContext(ctx)
+	for i, source := range sources(&args) {
+		listings.Go(func() error {
+			listing, err := table.List(ctx, source)
+			if err != nil {
+				return err
+			}
+			for _, f := range listing.Files {
+				files[i] = append(files[i], lockstep.Input{Name: f.URL, Version: f.Version})
+			}
+			return nil
+		})
+	}
+	err := listings.Wait()
+	return append(files[left], files[right]...), err
+}
+
+// sources returns the left and the right table's names.
+func sources(a *spec.Args) [2]table.Source {
+	return [2]table.Source{{URL: a.Left, List: a.LeftList}, {URL: a.Right, List: a.RightList}}
+}
+
+// inspect lists the left and the right table and reads their footers.
+func inspect(ctx context.Context, sources [2]table.Source, out string) (tables [2]*table.Table, err error) {
+	looks, ctx := errgroup.WithContext(ctx)
+	for i, source := range sources {
+		looks.Go(func() error {
+			if source.Covers(out) {
+				return fmt.Errorf("the output location %s is inside the input %s, and inputs are never written to", out, source)
+			}
+			listing, err := table.List(ctx, source)
+			if err != nil {
+				return err
+			}
+			tables[i], err = table.Inspect(ctx, listing)
+			return err
+		})
+	}
+	err = looks.Wait()
+	return tables, err
+}
+
+// inputNote is what the report's note "inputs" says of a table.
+type inputNote struct {
+	Table   string `json:"table"`  // left or right
+	Source  string `json:"source"` // its URL, or how its list begins
+	Read    int    `json:"files_read"`
+	Skipped int    `json:"files_skipped"`
+	Rows    int64  `json:"rows"`
+	// NotColumns are name=value directories that the table's root ends in.
+	NotColumns []string `json:"not_columns,omitempty"`
+}
+
+// skipNote is a line of the report's note "skipped": a file, or a hidden
+// directory with all its files.
+type skipNote struct {
+	Table string `json:"table"`
+	table.Skipped
+}
+
+// listedSkips is how many skipped files of a table the report names. Those that
+// are not Parquet come first: Spark leaves a hidden checksum beside every file.
+const listedSkips = 1000
+
+// inputNotes says which files of the left and the right table are read.
+func inputNotes(tables [2]*table.Table) map[string]any {
+	inputs, skipped := []inputNote{}, []skipNote{}
+	for i, t := range tables {
+		in := inputNote{Table: tableNames[i], Source: t.Source.String(), Read: len(t.Files), Rows: t.Rows, NotColumns: t.NotColumns}
+		for n, s := range t.Skipped {
+			in.Skipped += s.Files
+			if n < listedSkips {
+				skipped = append(skipped, skipNote{in.Table, s})
+			}
+		}
+		inputs = append(inputs, in)
+	}
+	return map[string]any{"inputs": inputs, "skipped": skipped}
+}

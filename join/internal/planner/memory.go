@@ -1,0 +1,117 @@
+package planner
+
+import (
+	"fmt"
+	"math"
+
+	"lockstep"
+	"lockstep/join/internal/index"
+	"lockstep/join/internal/skew"
+	"lockstep/join/internal/spec"
+)
+
+// compressBelow is the link rate, in bytes a second, under which compressing
+// the shuffle saves more time than it takes.
+const compressBelow = 200e6
+
+func (p *planner) slowLink() bool { return p.saved.LinkRate > 0 && p.saved.LinkRate < compressBelow }
+
+func (p *planner) compresses() bool {
+	return p.Job.Compress == spec.CompressOn || p.Job.Compress != spec.CompressOff && p.slowLink()
+}
+
+// regroupRows is how many rows are regrouped at a time. The more there are, the
+// more of them share a partner, and the fewer are in the processor's cache.
+const regroupRows = 1 << 19
+
+// sizes goes by the memory, and by the bytes of rows that a rank will read or write.
+// Touching fresh memory costs about as much as joining rows of the same size,
+// so a small share gets small buffers however much memory there is.
+func (p *planner) sizes(w work) spec.Sizes {
+	memory, written := p.saved.Memory, p.outputRows(w)*p.outputRowBytes(w.plan)
+	share := max(p.storedBytes(w), written)
+	scaled := func(divisor float64, least, most int64) int64 { return min(max(int64(share/divisor), least), most) }
+	part := func(divisor, most int64) int { return int(max(min(memory/divisor, most), 1)) }
+	// Messages should be this large, since between machines even a small one costs several packets.
+	const message = 256 * spec.KiB
+	// Large batches and row groups make the output smaller, which is worth their memory if the link is slow.
+	groupsToAShare := 16.0
+	if p.slowLink() {
+		groupsToAShare = 2
+	}
+	z := spec.Sizes{
+		Window:     part(96, scaled(32, spec.MiB, 8*spec.MiB)),
+		BatchRows:  max(4096, 16*len(p.Ranks)),
+		BatchBytes: part(256, scaled(64, 512*spec.KiB, 4*spec.MiB)),
+		Pending:    part(24, int64(len(p.Ranks))*message),
+		Message:    part(256, message),
+		Matchers:   min(part(512*spec.MiB, 8), p.matchers(w, written)),
+		GroupBytes: part(32, scaled(groupsToAShare, 2*spec.MiB, 16*spec.MiB)),
+		Compress:   p.compresses(),
+	}
+	z.Prefetch, z.Lookup = p.rooms()
+	z.MatchRows, z.MatchBytes = spec.ChunkRows, z.BatchBytes
+	if !p.Job.KeepsOrder() {
+		z.MatchRows, z.MatchBytes = regroupRows, part(64, scaled(groupsToAShare, 512*spec.KiB, 32*spec.MiB))
+	}
+	return z
+}
+
+// rooms divides what the partition, the pipeline and the copies of a joined row leave. The limit
+// keeps the numbers of keys and answers within 32 bits.
+func (p *planner) rooms() (prefetch, lookup int64) {
+	memory, j := p.saved.Memory, &p.Job
+	copies := int64((j.RowBytes[skew.Build] + j.RowBytes[skew.Probe]) * spec.ExchangeCopies)
+	room := min(max(j.SpareRoom(len(p.Ranks), memory)-lockstep.ProgramMemory(memory)/4-copies, memory/16), 16*spec.GiB)
+	return room / 2, room / 2
+}
+
+// hasRoomFor reports whether two of a lookup's waves fit at once, or more waves would not help.
+func (p *planner) hasRoomFor(w work) bool {
+	// Each wave costs two all-to-alls. Input that is still too large with so many is read as it is needed.
+	const mostWaves, mostWavesToPrefetch = 64, 8
+	// The estimates are trusted this much less once they have proved too low.
+	const distrust = 4
+	probe, rows := &p.Tables[skew.Probe], w.waveRows()
+	keys, answers := probe.Pilot.distinct(rows)*(index.KeyBytes+probe.Pilot.KeyBytes), p.answers(rows)*(p.Job.RowBytes[skew.Build]+index.KeyBytes)
+	need := (4*rows + max(keys, answers)) * math.Pow(distrust, float64(p.FailedLookups))
+	prefetch, lookup := p.rooms()
+	return w.waves >= mostWaves || rows <= 1 ||
+		2*need <= float64(lookup) && (2*rows*probe.RowBytes <= float64(prefetch) || !p.prefetches(skew.Probe) || w.waves >= mostWavesToPrefetch)
+}
+
+// matchers returns how many goroutines are worth putting on some work. Each
+// touches tens of megabytes of fresh memory, which costs more than it saves when
+// the work is small, or the link is full without it.
+func (p *planner) matchers(w work, written float64) int {
+	// A matcher needs least bytes of rows to be worth starting, and does coreRate bytes a
+	// second on a slow core. A fast core does twice that.
+	const least, coreRate = 128 * spec.MiB, 150e6
+	j, s := &p.Job, p.saved
+	decoded := w.rows[skew.Probe]*j.RowBytes[skew.Probe] + p.outputRows(w)*(j.RowBytes[skew.Build]+j.RowBytes[skew.Probe])
+	n := 1 + decoded/least
+	if capped := written - float64(s.LinkBurst); s.LinkRate > 0 && capped > 0 {
+		n = min(n, 1+decoded/coreRate/(capped/float64(s.LinkRate)))
+	}
+	return int(n + 0.5)
+}
+
+// margin is what planning leaves for partitions above the mean, and for copies.
+const margin = 1.2
+
+// buildMemory returns what all ranks' partitions need together.
+func (p *planner) buildMemory() float64 {
+	rows := float64(p.Job.Rows[skew.Build])
+	return margin * spec.Footprint(rows, rows*p.Job.RowBytes[skew.Build])
+}
+
+// checkFit says why the build table cannot be held, if it cannot.
+func (p *planner) checkFit() error {
+	need, memory := p.buildMemory(), p.saved.Memory
+	enough := math.Ceil(max(need/spec.PartitionRoom(memory), margin*float64(p.Job.Rows[skew.Build])/spec.MaxPartitionRows))
+	if enough <= float64(len(p.Ranks)) {
+		return nil
+	}
+	return fmt.Errorf("the smaller table, %s, needs about %.0f MiB of memory and does not fit in %d workers of %d MiB: use at least %.0f workers, or more memory",
+		p.Job.URL(skew.Build), need/spec.MiB, len(p.Ranks), memory/spec.MiB, enough)
+}

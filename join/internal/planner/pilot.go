@@ -1,0 +1,92 @@
+package planner
+
+import (
+	"context"
+	"fmt"
+	"math"
+
+	"lockstep/internal/parquet"
+	"lockstep/join/internal/index"
+	"lockstep/join/internal/key"
+	"lockstep/join/internal/skew"
+	"lockstep/join/internal/split"
+)
+
+// The pilot sample of a table is pilotRows rows, from the starts of pilotWindows row groups.
+// The planner draws it while the workers start, so it costs no time.
+const (
+	pilotRows    = 1 << 18
+	pilotWindows = 16
+)
+
+// A pilotSample is what that sample shows of a table's keys.
+type pilotSample struct {
+	Rows     float64
+	Distinct float64
+	Singles  float64 // keys that were drawn once
+	// Hot is the part of the rows whose keys a shuffle would leave where they are.
+	Hot      float64
+	KeyBytes float64
+}
+
+func drawPilot(ctx context.Context, s *scan.Table, c *catalog, ranks int) (pilotSample, error) {
+	reading := s.Keys(ctx, s.Inputs(c.pieces(pilotSpans(c.Groups)...)), parquet.ReadOptions{Window: 4 * spec.MiB})
+	defer reading.Close()
+	batch, format := s.KeyBatch()
+	rows := c.offsets().All().Rows()
+	set := index.NewSet(int(min(rows, pilotRows)))
+	var keys key.Keys
+	var numbers []int32
+	_, err := reading.EachBatch(ctx, batch, func(int64) error {
+		if set.Size() < 64*spec.MiB { // which only keys of kilobytes reach
+			format.Read(batch, &keys)
+			numbers = set.Add(numbers, &keys)
+		}
+		return nil
+	})
+
+	counts := make([]float64, set.Len())
+	for _, number := range numbers {
+		if number != index.None {
+			counts[number]++
+		}
+	}
+	sample := pilotSample{Rows: float64(max(len(numbers), 1)), Distinct: float64(set.Len())}
+	sample.KeyBytes = max(8, float64(set.Keys.Size())/max(sample.Distinct, 1))
+	// A shuffle leaves a key's probe rows where they are if the key is common enough for the
+	// sampling round to see it, and for copying its build row to every rank to pay.
+	hot := max(4, float64(ranks*ranks)*sample.Rows/float64(rows))
+	for _, count := range counts {
+		if count == 1 {
+			sample.Singles++
+		} else if count >= hot {
+			sample.Hot += count / sample.Rows
+		}
+	}
+	return sample, err
+}
+
+// pilotSpans returns the first rows of row groups that are spread over a table.
+func pilotSpans(groups []split.Group) (spans []split.Span) {
+	starts := make([]int64, len(groups)+1)
+	for i, g := range groups {
+		starts[i+1] = starts[i] + g.Rows
+	}
+	n := min(len(groups), pilotWindows)
+	for i := range n {
+		from, next := starts[i*len(groups)/n], starts[(i+1)*len(groups)/n]
+		spans = append(spans, split.Span{From: from, To: min(from+int64(pilotRows/n), next)})
+	}
+	return spans
+}
+
+// repeats reports whether any key was drawn twice.
+func (s pilotSample) repeats() bool { return s.Singles < s.Distinct }
+
+// distinct estimates the keys among so many rows. Beyond the sample, it lets
+// new keys come as often as they did at its end (Good and Turing), which errs
+// on the high side.
+func (s pilotSample) distinct(rows float64) float64 {
+	return (min(rows, s.Rows)*s.Distinct + max(rows-s.Rows, 0)*s.Singles) / max(s.Rows, 1)
+}
+

@@ -1,0 +1,195 @@
+package planner
+
+import (
+	"encoding/json"
+	"fmt"
+	"slices"
+	"time"
+
+	"lockstep/join/internal/skew"
+	"lockstep/join/internal/spec"
+	"lockstep/join/internal/split"
+)
+
+// takeResults takes in the results of the round just saved.
+func (p *planner) takeResults() error {
+	results := make([]spec.Result, len(p.Ranks))
+	for rank, report := range p.saved.Reports {
+		if err := json.Unmarshal(report, &results[rank]); err != nil {
+			return fmt.Errorf("rank %d's report: %w", rank, err)
+		}
+	}
+	total := sum(results)
+	switch {
+	case p.Phase == spec.Sampling:
+		p.Estimates, p.NeedsSampling = *results[spec.SamplingRoot].Estimates, false
+		p.choosePlan()
+		return nil
+	case p.Phase == spec.Finishing:
+		return nil
+	case total.Overflow.Any() && total.Written == 0:
+		return p.buildAgain(total.Overflow)
+	}
+	if err := p.accept(results, &total); err != nil {
+		return fmt.Errorf("round %d of the join does not add up: %w", p.saved.Round, err)
+	}
+	p.Pace.observe(p.saved.Lifetime, p.slowestIfNew(results))
+	if !p.Leftover {
+		p.notes["stages"] = stageTimes(results)
+	}
+	p.NeedsSampling = false // The routes are fixed now.
+	if !p.Tables[skew.Build].unread() {
+		p.Estimates.Grids, p.Spread = nil, skew.Spread{} // The ranks have saved them.
+	}
+	if slices.ContainsFunc(results, func(r spec.Result) bool { return r.Left == spec.NoRoom }) {
+		p.lookUpLess()
+	}
+	return nil
+}
+
+// sum adds up the counts. Overflows add up to the worst of each.
+func sum(results []spec.Result) (total spec.Result) {
+	o := &total.Overflow
+	o.Lines = map[skew.KeyClass]int{}
+	for _, r := range results {
+		for side := range total.Tables {
+			total.Tables[side].Add(&r.Tables[side])
+		}
+		total.Joined, total.Written = total.Joined+r.Joined, total.Written+r.Written
+		o.Footprint, o.Memory = max(o.Footprint, r.Overflow.Footprint), max(o.Memory, r.Overflow.Memory)
+		for class, lines := range r.Overflow.Lines {
+			o.Lines[class] = max(o.Lines[class], lines)
+		}
+	}
+	return total
+}
+
+// check returns an error unless the sum of all ranks' results accounts for every row, also
+// for those that never left their rank. Each pair of ranks has checked its own keys and answers.
+func check(total *spec.Result) error {
+	if total.Overflow.Any() {
+		return fmt.Errorf("it was given up, but %d rows were written", total.Written)
+	}
+	for _, t := range total.Tables {
+		var read int64
+		for _, span := range t.Read {
+			read += span.Rows()
+		}
+		if read != t.Null+t.Keyed {
+			return fmt.Errorf("%d rows were read, but %d had no key and %d were routed", read, t.Null, t.Keyed)
+		}
+		if t.Sent != t.Received {
+			return fmt.Errorf("%d rows were sent, but %d were received", t.Sent, t.Received)
+		}
+	}
+	if total.Joined != total.Written {
+		return fmt.Errorf("%d rows were joined, but %d were written", total.Joined, total.Written)
+	}
+	return nil
+}
+
+// accept checks a round's results, and counts its rows as done or as left.
+func (p *planner) accept(results []spec.Result, total *spec.Result) (err error) {
+	if err := check(total); err != nil {
+		return err
+	}
+	p.Written += total.Written
+	for side := range p.Tables {
+		t := &p.Tables[side]
+		t.Outcomes.Add(total.Tables[side].Outcomes)
+		if !p.Phase.Reads(skew.Side(side)) {
+			continue
+		}
+		for rank, given := range t.Given {
+			t.Splits[rank].From = given.To
+		}
+		t.Rounds++
+		t.Covered, err = split.Union(append(t.Covered, total.Tables[side].Read...))
+		if err != nil {
+			return err
+		}
+	}
+	probe := &p.Tables[skew.Probe]
+	for rank, r := range results {
+		p.Ranks[rank] = rankState{Decided: p.Ranks[rank].Decided || r.Decided, Late: r.Left == spec.Late}
+		if r.Left != "" && probe.Given[rank].Rows() > 0 {
+			probe.Left = append(probe.Left, probe.Given[rank])
+		}
+	}
+	return nil
+}
+
+// lookUpLess answers a lookup that had no room. The first time, waves become smaller. A single
+// row may have more partners than fit, though, so the second time the rest is shuffled.
+func (p *planner) lookUpLess() {
+	p.FailedLookups++
+	if p.FailedLookups > 1 {
+		p.Plan, p.Reason = spec.PlanShuffle, "the answers to a lookup did not fit in memory, so the rows that remained were shuffled, and lost their order"
+	}
+}
+
+// mostBuilds bounds the tries at a build table. The second usually succeeds.
+const mostBuilds = 4
+
+// buildAgain answers a partition that had no room, by spreading the keys that took most of it.
+func (p *planner) buildAgain(o spec.Overflow) error {
+	p.FailedBuilds++
+	hopeful := p.Spread.Widen(o.Lines, p.Estimates.Grids) && p.FailedBuilds < mostBuilds
+	// It may fit after all if the job has been resumed with more memory.
+	if !hopeful && p.saved.Memory <= o.Memory {
+		return p.Job.PartitionError(o.Footprint, p.saved.Memory)
+	}
+	p.Tables[skew.Build].restart(len(p.Ranks))
+	return nil
+}
+
+// slowestIfNew returns how long the round would have taken if every worker had been new.
+func (p *planner) slowestIfNew(results []spec.Result) (slowest time.Duration) {
+	load := p.saved.Takes(p.loading()) - p.saved.Takes()
+	for rank, took := range p.saved.Took {
+		if !results[rank].Loaded {
+			took += load
+		}
+		slowest = max(slowest, took)
+	}
+	return slowest
+}
+
+// checkCovered is the last check before the commit. What the ranks say that they read, which
+// accept found free of overlaps, must be all of both tables, and they must have decided for
+// as many rows whether each has a partner.
+func (p *planner) checkCovered() error {
+	for side, t := range p.Tables {
+		rows, url := p.Job.Rows[side], p.Job.URL(skew.Side(side))
+		switch decided := t.Outcomes.Matched + t.Outcomes.Unmatched; {
+		case rows == 0 || !p.mustRead():
+		case !slices.Equal(t.Covered, []split.Span{{To: rows}}):
+			return fmt.Errorf("the saved rounds do not cover all %d rows of %s", rows, url)
+		case decided != rows:
+			return fmt.Errorf("%d rows were found to have a partner or none, but %s has %d", decided, url, rows)
+		}
+	}
+	return nil
+}
+
+// stageTime is a line of the report's note "stages", which is of the last round but for
+// leftovers: the seconds into it by which the median rank and the last one ended a stage.
+type stageTime struct {
+	Stage  string  `json:"stage"`
+	Median float64 `json:"median"`
+	Last   float64 `json:"last"`
+}
+
+func stageTimes(results []spec.Result) (times []stageTime) {
+	for stage := range spec.Stages {
+		seconds := make([]float64, len(results))
+		for rank, r := range results {
+			seconds[rank] = r.Stages[stage].Round(time.Millisecond).Seconds()
+		}
+		slices.Sort(seconds)
+		if last := seconds[len(seconds)-1]; last > 0 {
+			times = append(times, stageTime{stage.String(), seconds[len(seconds)/2], last})
+		}
+	}
+	return times
+}

@@ -1,0 +1,217 @@
+package planner
+
+import (
+	"math"
+	"slices"
+	"sort"
+	"strings"
+
+	"lockstep"
+	"lockstep/join/internal/scan"
+	"lockstep/join/internal/skew"
+	"lockstep/join/internal/spec"
+	"lockstep/join/internal/split"
+	"lockstep/join/internal/table"
+)
+
+// tableState is an input and how far the job has got with it.
+type tableState struct {
+	Catalog catalog
+	Pilot   pilotSample
+	// RowBytes and KeyBytes are the means in the files.
+	RowBytes, KeyBytes float64
+	Columns            float64
+	// Clustered says that row groups hold different ranges of keys.
+	Clustered bool
+
+	// Splits has what remains of each rank's part of the table. Every round takes a slice
+	// of every split, so that each round is like the whole table even if that is sorted.
+	// Given has the slices of the round last planned, which are still in the splits.
+	Splits, Given []split.Span
+	Left          []split.Span // what ranks have left to a later round
+	Covered       []split.Span // what ranks have reported reading
+	Outcomes      spec.Outcomes
+	Rounds        int
+}
+
+func newTableState(in *table.Table, keys []int, ranks int) tableState {
+	t := tableState{Columns: float64(len(in.Schema.Leaves)), Clustered: slices.ContainsFunc(keys, in.Clustered)}
+	t.Pilot.KeyBytes, t.KeyBytes = in.RowBytes(keys)
+	c, rows := &t.Catalog, int64(0)
+	for _, file := range in.Files {
+		for _, g := range file.Groups {
+			// Bytes in the file cost link time, and bytes in memory CPU time.
+			c.Groups, c.Starts = append(c.Groups, split.Group{Rows: g.Rows, Bytes: (g.Bytes + g.Size) / 2}), append(c.Starts, g.Offset)
+			rows, t.RowBytes = rows+g.Rows, t.RowBytes+float64(g.Bytes)/float64(in.Rows)
+		}
+		if len(file.Groups) > 0 {
+			c.Files, c.Ends = append(c.Files, file.File), append(c.Ends, rows)
+		}
+	}
+	t.restart(ranks)
+	return t
+}
+
+// restart makes all of the table unread.
+func (t *tableState) restart(ranks int) {
+	rows := t.Catalog.offsets()
+	t.Splits, t.Covered, t.Rounds, t.Outcomes = rows.Divide(rows.All(), ranks, split.Slack), nil, 0, spec.Outcomes{}
+}
+
+func (t *tableState) unread() bool { return hasRows(t.Splits) || len(t.Left) > 0 }
+
+func hasRows(spans []split.Span) bool {
+	return slices.ContainsFunc(spans, func(s split.Span) bool { return s.Rows() > 0 })
+}
+
+// helpersToAShare is the most ranks that one rank's rows are spread over. Each costs a
+// frame to and from every rank, and more would save less time than those take.
+const helpersToAShare = 16
+
+// nearestEdge is the slack with which any cut moves to the edge of a row group, unless those are too few.
+const nearestEdge = 0.5
+
+// dealLeftover makes splits of the rows that were left, for ranks that have not been late.
+func (t *tableState) dealLeftover(ranks []rankState) {
+	var helpers []int
+	for rank, r := range ranks {
+		if !r.Late {
+			helpers = append(helpers, rank)
+		}
+	}
+	var parts []split.Span
+	n := min(len(t.Left), len(helpers))
+	for _, s := range t.Left[:n] {
+		parts = append(parts, t.Catalog.offsets().Divide(s, min(len(helpers)/n, helpersToAShare), nearestEdge)...)
+	}
+	for i, part := range parts {
+		t.Splits[helpers[i*len(helpers)/len(parts)]] = part
+	}
+	t.Left = t.Left[n:]
+}
+
+// giveOut returns each rank's share of the first of so many rounds.
+func (p *planner) giveOut(w work, rounds int) []spec.Share {
+	shares := make([]spec.Share, len(p.Ranks))
+	for side := range p.Tables {
+		t := &p.Tables[side]
+		t.Given = make([]split.Span, len(p.Ranks))
+		for rank := 0; rank < len(p.Ranks) && p.Phase.Reads(skew.Side(side)); rank++ {
+			t.Given[rank] = t.Catalog.offsets().Head(t.Splits[rank], rounds)
+		}
+	}
+	askers := []lockstep.Rank{}
+	for rank, r := range p.Ranks {
+		shares[rank] = spec.Share{Build: p.waves(skew.Build, rank, w)[0], Probe: p.waves(skew.Probe, rank, w), Decided: r.Decided}
+		if p.Tables[skew.Probe].Given[rank].Rows() > 0 {
+			askers = append(askers, lockstep.Rank(rank))
+		}
+	}
+	// While the partitions are built all ranks ask, since that is how one that overflows stops the others.
+	if p.Phase == spec.Probing && len(askers) < len(p.Ranks) {
+		p.Askers = askers
+	}
+	return shares
+}
+
+const (
+	// largestFetch keeps the wait for a rank's first rows short.
+	largestFetch = 128 * spec.MiB
+	// A file that is up to waveSlack larger than a wave is not cut.
+	waveSlack = 1.25
+	// A row group that a rank shares is fetched whole if that wastes at most wasteShare of the
+	// rank's bytes. Otherwise its pages are read one column at a time, which takes more requests.
+	wasteShare, leastWaste = 1.0 / 16, 256 * spec.KiB
+)
+
+// waves cuts what a rank is given of a table into pieces of one request each, and those into waves.
+func (p *planner) waves(side skew.Side, rank int, w work) [][]scan.Piece {
+	t, n := &p.Tables[side], 1
+	if side == skew.Probe {
+		n = w.waves
+	}
+	given, offsets, waves := t.Given[rank], t.Catalog.offsets(), make([][]scan.Piece, n)
+	waste := max(wasteShare*p.storedBytes(w), leastWaste)
+	largest := min(waveSlack*float64(given.Rows())*t.RowBytes/float64(n), float64(min(p.Sizes.Prefetch/2, largestFetch)))
+	held := make([]int64, n)
+	for _, whole := range t.Catalog.pieces(given) {
+		parts := max(math.Ceil(float64(whole.Rows())*t.RowBytes/largest), math.Round(offsets.Bytes(whole.Span)/offsets.Bytes(given)*float64(n)), 1)
+		for _, part := range offsets.Divide(whole.Span, int(parts), nearestEdge) {
+			middle := offsets.Bytes(split.Span{From: given.From, To: part.From}) + offsets.Bytes(part)/2
+			i := min(int(middle/offsets.Bytes(given)*float64(n)), n-1)
+			for _, piece := range t.Catalog.fetches(whole, part, int64(waste)) {
+				// A lookup holds all of a wave at once.
+				if !p.prefetches(side) || held[i]+piece.Bytes > p.Sizes.Prefetch {
+					piece.Offset, piece.Bytes = 0, 0
+				} else if side == skew.Probe && p.Plan == spec.PlanLookup {
+					held[i] += piece.Bytes
+				}
+				waves[i] = append(waves[i], piece)
+			}
+		}
+	}
+	return waves
+}
+
+// prefetches reports whether a table's pieces are fetched whole. They are not if that
+// would fetch other columns too, and local files are in the kernel's cache as it is.
+func (p *planner) prefetches(side skew.Side) bool {
+	files := p.Tables[side].Catalog.Files
+	return !p.Job.Layout.Partial[p.Job.Which(side)] && len(files) > 0 && strings.HasPrefix(files[0].URL, "s3://")
+}
+
+// catalog is an input table, pinned to the versions that its files had when
+// the job began.
+type catalog struct {
+	Files  []table.File // those with rows
+	Ends   []int64      // by file: the table's rows up to its end
+	Groups []split.Group
+	Starts []int64 // by group: its offset in its file
+
+	sums *split.Offsets
+}
+
+func (c *catalog) offsets() *split.Offsets {
+	if c.sums == nil {
+		c.sums = split.NewOffsets(c.Groups)
+	}
+	return c.sums
+}
+
+// pieces returns the parts of files that spans stand for.
+func (c *catalog) pieces(spans ...split.Span) (pieces []scan.Piece) {
+	for _, s := range spans {
+		for i := sort.Search(len(c.Ends), func(i int) bool { return c.Ends[i] > s.From }); s.Rows() > 0; i++ {
+			p := scan.Piece{File: c.Files[i], Span: split.Span{From: s.From, To: min(s.To, c.Ends[i])}}
+			if i > 0 {
+				p.Base = c.Ends[i-1]
+			}
+			pieces = append(pieces, p)
+			s.From = p.To
+		}
+	}
+	return pieces
+}
+
+// fetches returns some rows of a file as one piece with its bytes. A row group at either end
+// becomes a piece without bytes if fetching it would waste more than so many.
+func (c *catalog) fetches(file scan.Piece, rows split.Span, waste int64) (pieces []scan.Piece) {
+	for rows.Rows() > 0 {
+		i, group := c.offsets().Group(rows.From)
+		piece, end := file, file.Size
+		if _, last := slices.BinarySearch(c.Ends, group.To); !last {
+			end = c.Starts[i+1]
+		}
+		piece.Span = split.Span{From: rows.From, To: min(rows.To, group.To)}
+		if bytes := end - c.Starts[i]; float64(bytes)*(1-float64(piece.Rows())/float64(group.Rows())) <= float64(waste) {
+			piece.Offset, piece.Bytes = c.Starts[i], max(bytes, 0)
+		}
+		if n := len(pieces) - 1; n >= 0 && piece.Bytes > 0 && pieces[n].Bytes > 0 {
+			pieces[n].To, pieces[n].Bytes = piece.To, pieces[n].Bytes+piece.Bytes
+		} else {
+			pieces = append(pieces, piece)
+		}
+		rows.From = piece.To
+	}
+	return pieces
+}

@@ -1,0 +1,100 @@
+// Package spec is all that the planner and the executor say to each other: the Job, each
+// round's Task with a Share for each rank, and the Result that a rank sends back.
+package spec
+
+import (
+	"slices"
+
+	"lockstep/internal/columnar"
+	"lockstep/join/internal/key"
+	"lockstep/join/internal/scan"
+	"lockstep/join/internal/skew"
+	"lockstep/join/internal/table"
+)
+
+// The tables, where a pair is in the order of the command and not by skew.Side.
+const LeftTable, RightTable = 0, 1
+
+// Job is what the planner decides once, from the arguments and the footers. Arrays are by skew.Side.
+type Job struct {
+	Args
+	Seed        uint64
+	BuildIsLeft bool
+	Layout      Layout
+	Rows        [2]int64
+	RowBytes    [2]float64 // in memory: an estimate
+	// SortedBy names a column by which the probe table is sorted, if any.
+	SortedBy string
+}
+
+// LeftRight turns a pair by skew.Side into left and right, and back.
+func LeftRight[T any](j *Job, pair [2]T) [2]T {
+	if j.BuildIsLeft {
+		return pair
+	}
+	return [2]T{pair[1], pair[0]}
+}
+
+// Which returns LeftTable or RightTable for a side.
+func (j *Job) Which(side skew.Side) int { return LeftRight(j, [2]int{LeftTable, RightTable})[side] }
+
+// Unpaired returns the rows of a side that go to the output by themselves.
+func (j *Job) Unpaired(side skew.Side) Unpaired { return j.How.Unpaired()[j.Which(side)] }
+
+// Writes reports whether any of a side's rows can be in the output.
+func (j *Job) Writes(side skew.Side) bool { return j.How.Pairs() || j.Unpaired(side).Any() }
+
+// KeepsOrder reports whether the order of the probe table's rows is worth keeping.
+func (j *Job) KeepsOrder() bool { return j.SortedBy != "" }
+
+// URL names a side's table for people.
+func (j *Job) URL(side skew.Side) string { return LeftRight(j, [2]string{j.Left, j.Right})[side] }
+
+// Open returns both sides' tables, ready to be read.
+func (j *Job) Open() (tables [2]*scan.Table, err error) {
+	var openers [2]*table.Opener
+	for i, data := range j.Layout.Tables {
+		whole, err := columnar.ParseSchema(data)
+		if err != nil {
+			return tables, err
+		}
+		openers[i] = table.NewOpener(whole, j.Layout.Read[i])
+	}
+	formats, err := key.Pair(openers[LeftTable].Schema, openers[RightTable].Schema, j.On, j.Seed)
+	for i, format := range formats {
+		tables[i] = &scan.Table{Opener: openers[i], Format: format}
+	}
+	return LeftRight(j, tables), err
+}
+
+// A Layout says which fields of the left and the right table are read, and what the output makes of them.
+type Layout struct {
+	// Tables are the whole tables' schemas, with NULL allowed where the join pads a row.
+	Tables [2][]byte
+	Read   [2][]int
+	// Partial says that a table has other fields too, which must not be fetched.
+	Partial [2]bool
+	// Output is the output's schema. Origins has, for each of its fields, the one
+	// among Read that it comes from.
+	Output   []byte
+	Origins  []Origin
+	Metadata map[string]string `json:",omitempty"` // for the footer of every output file
+}
+
+// An Origin is a field of the left table and one of the right, or NoField. Only
+// the key of a full join has both.
+type Origin [2]int
+
+// NoField is the part of an Origin for a table that does not give the field.
+const NoField = -1
+
+// Given returns the fields of one table that the output has, in the table's order.
+func (l *Layout) Given(which int) (fields []int) {
+	for _, from := range l.Origins {
+		if from[which] != NoField {
+			fields = append(fields, from[which])
+		}
+	}
+	slices.Sort(fields)
+	return fields
+}

@@ -1,0 +1,70 @@
+package spec
+
+import (
+	"fmt"
+
+	"lockstep"
+	"lockstep/join/internal/index"
+	"lockstep/join/internal/skew"
+)
+
+// Units of bytes.
+const KiB, MiB, GiB = 1 << 10, 1 << 20, 1 << 30
+
+// Sizes divide a worker's memory. Those that shape what is sent are fixed in the plan, never
+// taken from a worker's cores, so that a replacement on another machine sends the same bytes.
+//
+// Of lockstep.ProgramMemory, the partition takes what it needs, which is counted as its rows
+// arrive. The pipeline's buffers have about a quarter. Prefetch and Lookup share the rest.
+type Sizes struct {
+	// Prefetch is the bytes of input that may be held as they are stored.
+	Prefetch int64
+	// Lookup is the bytes for the keys and the answers of all waves that are under way.
+	Lookup int64
+
+	Window     int // bytes that a reader takes at a time
+	BatchRows  int
+	BatchBytes int
+	Pending    int // bytes that a shuffle holds for all ranks before it sends
+	Message    int // bytes of a request or an answer
+	Matchers   int // at most
+	// MatchRows and MatchBytes bound the probe rows that are matched together.
+	MatchRows, MatchBytes int
+	GroupBytes            int // of the output row group that each matcher holds
+	Compress              bool
+}
+
+// ChunkRows is how many rows are gathered and encoded at a time: few enough to
+// stay near a core's cache.
+const ChunkRows = 16384
+
+// Footprint is the memory that a build partition needs at its peak, when it is
+// held both as the frames that are being saved and as a table.
+func Footprint(rows, bytes float64) float64 { return 2*bytes + rows*index.RowBytes }
+
+// FixedBytes is taken off the partition's room, for what does not shrink with a worker.
+const FixedBytes = 16 * MiB
+
+// PartitionRoom is the largest footprint that a worker has room for.
+func PartitionRoom(memory int64) float64 {
+	return float64(max(lockstep.ProgramMemory(memory)-FixedBytes, MiB))
+}
+
+// MaxPartitionRows keeps row numbers, and the slots for them, within 32 bits.
+const MaxPartitionRows = 1 << 30
+
+// SpareRoom returns what a partition of the planned size leaves of its room.
+func (j *Job) SpareRoom(ranks int, memory int64) int64 {
+	rows := float64(j.Rows[skew.Build]) / float64(ranks)
+	return int64(max(PartitionRoom(memory)-Footprint(rows, rows*j.RowBytes[skew.Build]), 0))
+}
+
+// A row is held about so many times on its way to another rank, and by each matcher
+// on its way to the store. Each of those buffers grows to hold the largest row.
+const ExchangeCopies, MatcherCopies = 17, 7
+
+// PartitionError says that a partition with some footprint does not fit.
+func (j *Job) PartitionError(footprint float64, memory int64) error {
+	return fmt.Errorf("a worker's part of the smaller table, %s, needs %.0f MiB of memory, and a worker of %d MiB has %.0f MiB for it: use more workers or more memory",
+		j.URL(skew.Build), footprint/MiB, memory/MiB, PartitionRoom(memory)/MiB)
+}
