@@ -64,7 +64,7 @@ func (s *submission) dryRun(ctx context.Context) (*report.Report, error) {
 	r := found.Log.Report()
 	r.Estimate, r.Notes, err = s.estimate(s.Workers)
 	r.Status, r.DryRun, r.AlreadyFinished = report.Succeeded, true, found.Published
-	r.Program, r.Workers, r.Memory = config.Program, config.Ranks, config.Memory
+	r.Program, r.Workers, r.Spares, r.Memory = config.Program, config.Ranks, config.Spares, config.Memory
 	r.Topology, r.Exchange = string(config.Topology), string(config.Exchange)
 	return r, err
 }
@@ -78,8 +78,10 @@ func (s *submission) settleWorkers(ctx context.Context) error {
 	if s.Program.Forecast == nil {
 		return errors.New("the program has no Forecast to choose the number of workers by: give one")
 	}
-	s.Workers = coordinator.EarlierRanks(ctx, s.config(), s.Program.inputs)
-	if s.Workers > 0 {
+	if ranks := coordinator.EarlierRanks(ctx, s.config(), s.Program.inputs); ranks > 0 {
+		for s.ranks() < ranks {
+			s.Workers++
+		}
 		return s.checkQuota(ctx)
 	}
 	err := s.inspect(ctx)
@@ -121,7 +123,12 @@ func (s *submission) inspect(ctx context.Context) (err error) {
 
 // estimate returns what the model makes of the forecast for so many workers, and the forecast's notes.
 func (s *submission) estimate(workers int) (*report.Estimate, map[string]any, error) {
-	work, err := s.forecast(workers)
+	job := s.Job
+	job.Workers = workers
+	if err := job.check(); err != nil {
+		return nil, nil, err
+	}
+	work, err := s.forecast(job.ranks())
 	if err != nil {
 		return nil, nil, err
 	}
@@ -132,7 +139,5 @@ func (s *submission) estimate(workers int) (*report.Estimate, map[string]any, er
 		}
 		modelled.Phases = append(modelled.Phases, estimate.Phase(phase))
 	}
-	config := s.config()
-	config.Ranks = workers
-	return s.model.Job(modelled, workers, config.WithDefaults().Topology == control.Grid), work.Notes, nil
+	return s.model.Job(modelled, workers, job.config().WithDefaults().Topology == control.Grid), work.Notes, nil
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"io"
 	"net"
 	"sync"
@@ -52,8 +53,16 @@ func (p *InProcess) remember(r Rank, kill context.CancelFunc) {
 	p.kills[r] = append(p.kills[r], kill)
 }
 
-func (*InProcess) check(Job) error               { return socket.Supported() }
+func (*InProcess) check(j Job) error {
+	if j.Spares > 0 {
+		return errors.New("InProcess has no spares: its workers start at once")
+	}
+	return socket.Supported()
+}
+
 func (*InProcess) configure(*coordinator.Config) {}
+
+func (*InProcess) hasColdStarts() bool { return false }
 
 func (*InProcess) quota(context.Context) (int, bool) { return 0, false }
 

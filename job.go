@@ -23,9 +23,12 @@ type Job struct {
 
 	// Platform is where the workers run. The default is a [Lab].
 	Platform Platform
-	// Workers is the number of ranks. If it is zero, it is chosen by the program's
-	// Forecast and the platform's size, and a job that is resumed keeps its number.
+	// Workers is the number of ranks and spares. If it is zero, it is chosen by the
+	// program's Forecast and the platform's size, and a job that is resumed keeps its ranks.
 	Workers int
+	// Spares is how many of the workers wait without a rank, or AutoSpares. Ranks go
+	// to the first workers that start, and a spare takes a dead worker's at once.
+	Spares int
 	// Memory is a worker's limit in bytes, by default 8 GiB. Lifetime is how long
 	// it lives, by default 15 minutes. LinkRate is its bytes a second each way, or
 	// zero if that is not known, and LinkBurst the bytes that it may move each way before
@@ -65,11 +68,33 @@ const (
 	mostRelays    = 64
 )
 
+// AutoSpares, as Job.Spares, gives a large job a few spares if its platform has cold starts.
+const AutoSpares = -1
+
+// One cold start in fifty is slow, so a job has a few more spares than that. A small
+// job will probably meet none. journal/spares.md has the figures.
+const workersPerSpare, sparesFrom = 40, 64
+
+func (j Job) spares() int {
+	switch {
+	case j.Spares != AutoSpares:
+		return j.Spares
+	case j.Workers < sparesFrom || !j.Platform.hasColdStarts():
+		return 0
+	}
+	return (j.Workers + workersPerSpare - 1) / workersPerSpare
+}
+
+// ranks is zero while the number of workers is not known.
+func (j Job) ranks() int { return max(j.Workers-j.spares(), 0) }
+
 // check refuses settings that make no sense on any platform.
 func (j Job) check() error {
 	switch {
 	case j.Workers < 0 || j.Workers > wire.MaxRanks:
 		return fmt.Errorf("--workers must be from 1 to %d", wire.MaxRanks)
+	case j.Spares < AutoSpares || j.Workers > 0 && j.Spares >= j.Workers:
+		return errors.New("--spares must be from 0 to one less than --workers")
 	case j.Relays < NoRelays || j.Relays > mostRelays:
 		return fmt.Errorf("--relay-count must be from 0 to %d", mostRelays)
 	case j.RequireDirect && (j.Topology == TopologyGrid || j.Exchange == ExchangeStore):

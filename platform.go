@@ -33,6 +33,8 @@ type Platform interface {
 	check(Job) error
 	// configure adds what the coordinator needs to know of the platform.
 	configure(*coordinator.Config)
+	// hasColdStarts reports whether a new worker may take seconds to start.
+	hasColdStarts() bool
 	// quota returns the most workers that may run at once, if there is a limit and it is known.
 	quota(context.Context) (workers int, known bool)
 	// describe returns the platform as the model of a job's time sees it.
@@ -94,6 +96,8 @@ func (l Lab) config(j Job) (c lab.Config, err error) {
 
 func (Lab) configure(c *coordinator.Config) { c.SharedCores = runtime.NumCPU() }
 
+func (l Lab) hasColdStarts() bool { return l.ModelAWS }
+
 func (l Lab) quota(context.Context) (int, bool) { return l.Concurrency, l.Concurrency > 0 }
 
 func (l Lab) describe(_ context.Context, s *submission) (estimate.Platform, error) {
@@ -154,6 +158,8 @@ func (l Lambda) check(j Job) error {
 
 func (l Lambda) platform() launch.Config { return launch.Config{Function: l.Function} }
 
+func (Lambda) hasColdStarts() bool { return true }
+
 // A submitter that may not read the quota can still run a job, which ends soon if it does not fit.
 func (l Lambda) quota(ctx context.Context) (int, bool) {
 	workers, err := l.capacity(ctx, l.platform(), l.Concurrency)
@@ -193,6 +199,8 @@ func (h Hosts) check(j Job) error {
 func (h Hosts) platform() launch.Config {
 	return launch.Config{Function: lab.Function, Endpoints: h.Addresses}
 }
+
+func (h Hosts) hasColdStarts() bool { return h.ModelAWS }
 
 // The hosts are not asked, since they run more workers than they expect.
 func (h Hosts) quota(context.Context) (int, bool) { return h.Concurrency, h.Concurrency > 0 }

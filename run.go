@@ -82,10 +82,11 @@ func (j Job) do(ctx context.Context, action func(*submission, context.Context) (
 func (j Job) config() coordinator.Config {
 	c := coordinator.Config{
 		Settings: control.Settings{
-			Out: j.Out, Program: j.Program.Name, Args: j.Args, Ranks: j.Workers, Memory: j.Memory, LinkRate: j.LinkRate, Window: j.Window,
+			Out: j.Out, Program: j.Program.Name, Args: j.Args, Ranks: j.ranks(), Memory: j.Memory, LinkRate: j.LinkRate, Window: j.Window,
 			Topology: control.Topology(j.Topology), Exchange: control.ExchangeMode(j.Exchange), RequireDirect: j.RequireDirect,
 		},
 		Lifetime: j.Lifetime, Recovery: coordinator.RecoveryMode(j.Recovery), RoundTimeout: j.RoundTimeout, Overwrite: j.Overwrite,
+		Spares: j.spares(),
 	}
 	j.Platform.configure(&c)
 	return c

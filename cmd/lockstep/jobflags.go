@@ -115,6 +115,31 @@ func (w *workerCount) Set(text string) error {
 	return nil
 }
 
+// spareCount is a flag for a number of spares, or for auto.
+type spareCount int
+
+func (s *spareCount) Type() string { return "auto|N" }
+
+func (s *spareCount) String() string {
+	if *s == lockstep.AutoSpares {
+		return "auto"
+	}
+	return strconv.Itoa(int(*s))
+}
+
+func (s *spareCount) Set(text string) error {
+	if text == "auto" {
+		*s = lockstep.AutoSpares
+		return nil
+	}
+	n, err := strconv.ParseUint(text, 10, 16)
+	if err != nil {
+		return errors.New("give auto, or a number of spares")
+	}
+	*s = spareCount(n)
+	return nil
+}
+
 // size is a flag for a number of bytes.
 type size int64
 

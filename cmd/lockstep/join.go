@@ -5,6 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"lockstep"
 	"lockstep/internal/report/display"
 	"lockstep/join"
 )
@@ -76,6 +77,8 @@ unless an input file has been added, changed or removed since.`,
 	job.add(cmd)
 	section(flags, "Tuning", func() {
 		flags.IntVar(&args.MinRounds, "rounds", 0, "probe in this many rounds, or more if memory or lifetime need it (default: one for each 512 MiB that a worker reads)")
+		job.Spares = lockstep.AutoSpares
+		flags.Var((*spareCount)(&job.Spares), "spares", "how many of the workers wait to take a slow starter's or a dead worker's rank; auto is 1 in 40, from 64 workers with cold starts")
 		flags.StringVar(&args.Codec, "codec", "", "compress the output with snappy, zstd or none (default snappy)")
 		choiceFlag(cmd, (*string)(&args.Compress), "compress", "compress rows between workers", "auto", "on", "off")
 	})

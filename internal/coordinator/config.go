@@ -13,6 +13,8 @@ import (
 // Config is a job and the way to run it.
 type Config struct {
 	control.Settings
+	// Spares is how many workers to launch beyond one for each rank.
+	Spares int `json:"spares,omitempty"`
 	// Lifetime is how long the platform lets a worker live.
 	Lifetime time.Duration `json:"lifetime"`
 	// SharedCores is how many cores all workers have between them, if they are

@@ -24,14 +24,14 @@ type earlyTicket struct {
 	peer wire.Peer
 }
 
-// start launches every rank with the ticket that the job's first Machine will
+// start launches every rank and spare with the ticket that the job's first Machine will
 // give it. It does so only once, however often a race for the location is lost.
 func (e *earlyLaunches) start(ctx context.Context, c *Coordinator, job wire.Job) {
 	if e.answers != nil {
 		return
 	}
 	e.answers = map[earlyTicket]chan error{}
-	for r := range wire.Rank(c.Config.Ranks) {
+	for r := range wire.Rank(c.Config.Ranks + c.Config.Spares) {
 		ticket, answer := control.Ticket{Job: job, Peer: firstHolder(r)}, make(chan error, 1)
 		e.answers[earlyTicket{job, ticket.Peer}] = answer
 		e.launching.Go(func() { answer <- c.launch(ctx, ticket) })

@@ -28,6 +28,10 @@ const (
 func (m *Machine) launch(r wire.Rank) {
 	s := &m.ranks[r]
 	s.launchAt = never
+	if len(m.spares) > 0 {
+		m.promoteSpare(r)
+		return
+	}
 	if s.launches == 0 && s.backupPending && m.now < s.backupDue {
 		s.launches, s.launchAt = 1, s.backupDue
 		return
@@ -40,11 +44,11 @@ func (m *Machine) launch(r wire.Rank) {
 }
 
 // launchBackup launches a worker for a rank whose holder may be gone, so that its
-// cold start overlaps the detector's timeout. If the rank is still held when the
-// backup arrives, it is rejected, and leaves a warm process for the next launch.
+// cold start overlaps the detector's timeout. If the job has no use for it when it
+// arrives, it is rejected, and leaves a warm process for the next launch.
 func (m *Machine) launchBackup(r wire.Rank) {
 	s := &m.ranks[r]
-	if m.phase == over || s.incarnation == 0 || m.now < s.backupDue {
+	if m.phase == over || s.incarnation == 0 || m.now < s.backupDue || len(m.spares) > 0 {
 		return
 	}
 	s.backupPending, s.backupDue = true, m.now+arrivalGrace
@@ -76,20 +80,34 @@ func (m *Machine) invoke(r wire.Rank) {
 func (m *Machine) issueLaunch(r wire.Rank) {
 	s := &m.ranks[r]
 	// Launches for one vacancy share a ticket, since any of them may come first.
-	if s.ticket <= s.latest {
-		m.issued++
-		s.ticket = wire.NewIncarnation(m.log.Epoch, m.issued)
+	if s.ticket <= s.latest || !m.unused[s.ticket] {
+		s.ticket = m.issueTicket()
 	}
 	m.record(event.Event{Kind: event.Launched, Rank: r})
 	m.do(Launch{Rank: r, Incarnation: s.ticket})
 }
 
+func (m *Machine) issueTicket() wire.Incarnation {
+	ticket := m.newIncarnation()
+	m.unused[ticket] = true
+	return ticket
+}
+
+func (m *Machine) newIncarnation() wire.Incarnation {
+	m.issued++
+	return wire.NewIncarnation(m.log.Epoch, m.issued)
+}
+
 // Launched handles the platform's answer to a Launch.
 func (m *Machine) Launched(r wire.Rank, err error) {
-	s := &m.ranks[r]
 	if err == nil {
 		m.meter.invocations++
-	} else {
+	}
+	if !m.isRank(r) {
+		return
+	}
+	s := &m.ranks[r]
+	if err != nil {
 		s.backupPending = false
 	}
 	switch {

@@ -18,6 +18,7 @@ import (
 
 const (
 	handingOver = "it is handing over before its deadline"
+	tooOld      = "it has too little life left for a spare"
 	tooLong     = "it is too long for a worker's life"
 
 	// maxReplans is how often in a row a round is planned again. Each costs a lifetime.
@@ -26,7 +27,9 @@ const (
 
 func (h *holder) active() bool { return h.incarnation != 0 && !h.leaving }
 
-func (h *holder) life() time.Duration { return h.deadline - h.admittedAt }
+func (h *holder) life() time.Duration { return h.deadline - h.arrivedAt }
+
+func (m *Machine) pastHalfLife(h holder) bool { return h.deadline-m.now < h.life()/2 }
 
 // retire asks workers to hand over, between two rounds. Each is replaced once it
 // has gone, so a handover needs no spare concurrency.
@@ -36,16 +39,16 @@ func (h *holder) life() time.Duration { return h.deadline - h.admittedAt }
 func (m *Machine) retire() {
 	// A round may take half as long again as expected, and a second to open.
 	needed := cmp.Or(m.log.Plan.Takes, m.now-m.opened)*3/2 + time.Second
-	mustGo := func(s rankState) bool {
-		// One with nine tenths of its life left is as good as a new one.
-		return s.active() && s.deadline-m.now < min(needed, s.life()*9/10)
-	}
+	// One with nine tenths of its life left is as good as a new one.
+	mightNotLast := func(h holder) bool { return h.deadline-m.now < min(needed, h.life()*9/10) }
+	mustGo := func(s rankState) bool { return s.active() && mightNotLast(s.holder) }
+	m.dismissSpares(tooOld, mightNotLast)
 	if !slices.ContainsFunc(m.ranks, mustGo) {
 		return
 	}
 	for r := range wire.Rank(len(m.ranks)) {
 		s := &m.ranks[r]
-		if mustGo(*s) || s.active() && s.deadline-m.now < s.life()/2 {
+		if mustGo(*s) || s.active() && m.pastHalfLife(s.holder) {
 			s.leaving = true
 			m.record(event.Event{Kind: event.Retired, Rank: r, Incarnation: s.incarnation})
 			m.noteIncident(report.Handover, r, "")

@@ -45,7 +45,7 @@ type (
 	}
 	// Hangup closes a connection, after what was sent on it.
 	Hangup struct{ Conn Conn }
-	// Launch starts a worker for a rank.
+	// Launch starts a worker for a rank, or a spare if the job has no such rank.
 	Launch struct {
 		Rank wire.Rank
 		// Incarnation is the one to name in its ticket.
@@ -92,6 +92,11 @@ type Machine struct {
 	ranks  []rankState
 	conns  map[Conn]wire.Rank
 	issued uint32
+	// unused has the incarnations named in this coordinator's tickets that are still good.
+	unused map[wire.Incarnation]bool
+	// spares wait for a rank, in the order of their arrival.
+	spares        []holder
+	spareLaunches int
 	// changes and revocations have yet to be sent to the workers.
 	changes     []wire.Peer
 	revocations []control.Revocation
@@ -120,7 +125,8 @@ type Machine struct {
 func NewMachine(c Config, log *joblog.History) *Machine {
 	m := &Machine{
 		config: c.WithDefaults(), log: log, now: log.Clock(), began: log.Clock(),
-		ranks: make([]rankState, c.Ranks), conns: map[Conn]wire.Rank{}, stragglers: straggler.New(c.Ranks),
+		ranks: make([]rankState, c.Ranks), conns: map[Conn]wire.Rank{}, unused: map[wire.Incarnation]bool{},
+		stragglers: straggler.New(c.Ranks),
 	}
 	m.checkpoints = make([]*joblog.Checkpoint, c.Ranks)
 	m.arrivedAt, m.detector = m.now, detector.New(c.Ranks, m.now)
@@ -143,6 +149,7 @@ func NewMachine(c Config, log *joblog.History) *Machine {
 			m.launch(wire.Rank(r))
 		}
 	}
+	m.launchSpares()
 	return m
 }
 
@@ -198,6 +205,7 @@ func (m *Machine) dismissAll(reason string) {
 	for r := range m.ranks {
 		m.send(wire.Rank(r), control.Down{Dismiss: reason})
 	}
+	m.dismissSpares(reason, func(holder) bool { return true })
 }
 
 // Connected returns how many workers hold a rank and have a connection.
@@ -205,10 +213,12 @@ func (m *Machine) Connected() int { return len(m.conns) }
 
 func (m *Machine) do(a Action) { m.Actions = append(m.Actions, a) }
 
-func (m *Machine) send(r wire.Rank, down control.Down) {
-	if s := &m.ranks[r]; s.conn != 0 {
-		down.Epoch, s.sentAt = m.log.Epoch, m.now
-		m.do(Send{s.conn, down})
+func (m *Machine) send(r wire.Rank, down control.Down) { m.sendTo(&m.ranks[r].holder, down) }
+
+func (m *Machine) sendTo(h *holder, down control.Down) {
+	if h.conn != 0 {
+		down.Epoch, h.sentAt = m.log.Epoch, m.now
+		m.do(Send{h.conn, down})
 	}
 }
 

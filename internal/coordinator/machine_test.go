@@ -33,13 +33,19 @@ func newHarness(t *testing.T, ranks int) harness {
 // newEmptyHarness returns a machine that has launched its workers, of which none has come.
 func newEmptyHarness(t *testing.T, ranks int) harness {
 	t.Helper()
+	s := launchHarness(t, ranks, 0)
+	s.Actions = nil
+	return s
+}
+
+// launchHarness returns a new machine, with the actions that it began with.
+func launchHarness(t *testing.T, ranks, spares int) harness {
+	t.Helper()
 	log := &joblog.History{}
 	if err := log.Apply(joblog.Entry{Number: 1, Takeover: &joblog.Takeover{Spec: joblog.Spec{Ranks: ranks}}, Next: &joblog.Plan{}}); err != nil {
 		t.Fatal(err)
 	}
-	s := harness{NewMachine(Config{Settings: control.Settings{Ranks: ranks}, Lifetime: time.Minute}, log), t}
-	s.Actions = nil
-	return s
+	return harness{NewMachine(Config{Settings: control.Settings{Ranks: ranks}, Spares: spares, Lifetime: time.Minute}, log), t}
 }
 
 func helloOf(r wire.Rank, i wire.Incarnation, revocations ...control.Revocation) control.Hello {
@@ -84,6 +90,9 @@ func (s harness) expect(want string) {
 	for _, action := range s.Actions {
 		switch a := action.(type) {
 		case Send:
+			if a.Message.Wait {
+				got = append(got, fmt.Sprint("wait on ", a.To))
+			}
 			if start := a.Message.Start; start != nil {
 				got = append(got, fmt.Sprintf("%s %d.%d on %d",
 					map[bool]string{false: "start", true: "replay"}[start.Replay], start.Attempt.Round, start.Attempt.Number, a.To))
@@ -108,12 +117,12 @@ func TestTheFirstTicketsAreThoseThatAreLaunchedEarly(t *testing.T) {
 	var log joblog.History
 	log.Apply(joblog.Entry{Number: 1, Takeover: &joblog.Takeover{}, Next: &joblog.Plan{}})
 	var got []wire.Peer
-	for _, action := range NewMachine(Config{Settings: control.Settings{Ranks: 2}}, &log).Actions {
+	for _, action := range NewMachine(Config{Settings: control.Settings{Ranks: 2}, Spares: 1}, &log).Actions {
 		if l, ok := action.(Launch); ok {
 			got = append(got, wire.Peer(l))
 		}
 	}
-	if want := []wire.Peer{firstHolder(0), firstHolder(1)}; !slices.Equal(got, want) {
+	if want := []wire.Peer{firstHolder(0), firstHolder(1), firstHolder(2)}; !slices.Equal(got, want) {
 		t.Errorf("it launches %v, not %v", got, want)
 	}
 }

@@ -13,6 +13,7 @@ import (
 type meter struct {
 	invocations        int
 	launchTime         time.Duration
+	spareTime          time.Duration // of the spares that have ended without a rank
 	registered, meshed milestone
 }
 
@@ -75,7 +76,7 @@ func (m *Machine) Progress() report.Progress {
 func (m *Machine) Report() *report.Report {
 	r := m.log.Report()
 	joblog.AddIncidents(r, m.incidents)
-	r.Memory, r.Topology, r.Exchange = m.config.Memory, string(m.config.Topology), string(m.config.Exchange)
+	r.Spares, r.Memory, r.Topology, r.Exchange = m.config.Spares, m.config.Memory, string(m.config.Topology), string(m.config.Exchange)
 	r.WallSeconds, r.LaunchSeconds, r.Usage = m.now.Seconds(), m.meter.launchTime.Seconds(), m.usage()
 	r.MeshSeconds = max(m.meter.meshed.at-m.meter.registered.at, 0).Seconds()
 	for i := range m.ranks {
@@ -86,7 +87,10 @@ func (m *Machine) Report() *report.Report {
 
 // usage returns what the whole job has used, also before it was last resumed.
 func (m *Machine) usage() report.Usage {
-	u := report.Usage{Invocations: m.meter.invocations}
+	u := report.Usage{Invocations: m.meter.invocations, WorkerSeconds: m.meter.spareTime.Seconds()}
+	for _, spare := range m.spares {
+		u.WorkerSeconds += (m.now - spare.arrivedAt).Seconds()
+	}
 	for i := range m.ranks {
 		u.Add(m.rankUsage(i))
 	}

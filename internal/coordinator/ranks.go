@@ -35,14 +35,17 @@ type rankState struct {
 	nat            string
 }
 
-// holder is the worker that holds a rank. The zero value is nobody.
+// awaitsWorker reports whether the rank is vacant, and nobody is expected back for it.
+func (s *rankState) awaitsWorker() bool { return s.incarnation == 0 && (s.launches > 0 || s.throttled) }
+
+// holder is the worker that holds a rank, or a spare, which has no incarnation. The zero value is nobody.
 type holder struct {
 	incarnation wire.Incarnation
 	key         []byte
 	conn        Conn
 	leaving     bool
 
-	admittedAt, deadline, sentAt time.Duration
+	arrivedAt, deadline, sentAt time.Duration
 
 	heartbeat        control.Heartbeat
 	heartbeatAttempt wire.Attempt
@@ -59,87 +62,131 @@ type Caller struct {
 // Hello handles the first message of a connection. The driver has checked the
 // signatures of its ticket and revocations.
 func (m *Machine) Hello(c Conn, hello control.Hello, caller Caller) {
-	r, s, claimed := hello.Rank, &m.ranks[hello.Rank], hello.Incarnation
-	if claimed.Epoch() > m.log.Epoch {
+	if hello.Incarnation.Epoch() > m.log.Epoch {
 		m.do(Hangup{c}) // We are the stale one, and will soon read so in the log.
 		return
 	}
 	m.inheritRevocations(hello.Revocations)
-	wasMissing := s.latest == 0
-	if claimed == s.ticket && claimed != s.incarnation {
-		s.backupPending = false
-	}
+	worker := holder{key: caller.Key, conn: c, arrivedAt: m.now, deadline: m.now + cmp.Or(hello.Lifetime, m.config.Lifetime)}
 	var refusal string
 	switch {
 	case m.phase == over:
 		refusal = "the job is over"
-	case claimed == s.incarnation && bytes.Equal(s.key, caller.Key):
-	case claimed < s.floor:
-		refusal = "it has been replaced"
 	case hello.Version != wire.Version:
 		refusal = identity.Name{Role: identity.Worker, Version: hello.Version}.CheckVersion().Error()
-		if claimed == s.ticket && s.incarnation == 0 {
+		if m.isExpected(hello.Peer) {
 			m.cannotRun(refusal) // Every worker that we launch will be the same.
 		}
-	case caller.Certified && claimed > s.incarnation:
-		m.dropStaleCheckpoint(r, claimed)
-		m.vacate(r, "a later incarnation holds its rank")
-		m.assign(hello, caller, event.Adopted)
-	case s.incarnation != 0:
-		refusal = "its rank has a holder"
-	case claimed != s.ticket:
-		// The coordinator that issued the ticket may have honoured it already, and we could not tell.
-		refusal = "its ticket is from an earlier coordinator"
+	case m.unused[hello.Incarnation]:
+		refusal = m.redeemTicket(hello.Peer, worker)
+	case m.isRank(hello.Rank):
+		refusal = m.readmit(hello.Peer, worker, caller.Certified)
 	default:
-		if s.latest != 0 || m.config.Takeover && s.floor != 0 {
-			m.noteIncident(report.Replacement, r, "")
-		}
-		if m.config.Takeover && s.floor.Epoch() < m.log.Epoch {
-			m.revoke(r, claimed) // The earlier holder may be alive, and connect later.
-		}
-		m.assign(hello, caller, event.Admitted)
+		refusal = ticketSpent
 	}
 	if refusal == "" {
-		m.welcome(r, c)
-		if wasMissing && m.allArrived() {
-			m.onLastArrival()
-		}
 		return
 	}
-	e := event.Event{Kind: event.Rejected, Rank: r, Reason: refusal}
+	e := event.Event{Kind: event.Rejected, Rank: event.NoRank, Reason: refusal}
+	if m.isRank(hello.Rank) {
+		e.Rank = hello.Rank
+	}
 	if caller.Certified {
-		e.Incarnation = claimed
+		e.Incarnation = hello.Incarnation
 	}
 	m.record(e)
 	m.do(Send{c, control.Down{Epoch: m.log.Epoch, Dismiss: refusal, Evicted: caller.Certified && m.phase != over}})
 	m.do(Hangup{c})
 }
 
-func (m *Machine) assign(hello control.Hello, caller Caller, how event.Kind) {
-	s, incarnation := &m.ranks[hello.Rank], hello.Incarnation
-	s.holder = holder{incarnation: incarnation, key: caller.Key, admittedAt: m.now}
-	m.detector.Watch(hello.Peer)
-	m.stragglers.Watch(hello.Rank)
-	s.deadline = m.now + cmp.Or(hello.Lifetime, m.config.Lifetime)
-	if s.latest == 0 {
+// An earlier coordinator may have honoured its own ticket already, and we could not tell.
+const ticketSpent = "its ticket has been used, or is from an earlier coordinator"
+
+func (m *Machine) isRank(r wire.Rank) bool { return int(r) < len(m.ranks) }
+
+// isExpected reports whether a ticket is that of the launch for a vacant rank.
+func (m *Machine) isExpected(ticket wire.Peer) bool {
+	if !m.isRank(ticket.Rank) || !m.unused[ticket.Incarnation] {
+		return false
+	}
+	s := &m.ranks[ticket.Rank]
+	return s.incarnation == 0 && ticket.Incarnation == s.ticket && s.ticket >= s.floor
+}
+
+// redeemTicket takes in a new worker, or says why not. The ticket of one that is
+// rejected stays good, since the next launch for its rank has it too.
+func (m *Machine) redeemTicket(ticket wire.Peer, worker holder) (refusal string) {
+	if m.isRank(ticket.Rank) && m.ranks[ticket.Rank].ticket == ticket.Incarnation {
+		m.ranks[ticket.Rank].backupPending = false
+	}
+	if m.isExpected(ticket) {
+		m.admit(ticket.Rank, ticket.Incarnation, worker)
+	} else if m.config.Spares == 0 || !m.offerSpare(worker) {
+		return "its rank has a holder"
+	}
+	delete(m.unused, ticket.Incarnation)
+	return ""
+}
+
+// readmit takes back a worker that has had a rank, from this coordinator or an earlier one, or says why not.
+func (m *Machine) readmit(claim wire.Peer, worker holder, certified bool) (refusal string) {
+	r, s := claim.Rank, &m.ranks[claim.Rank]
+	switch {
+	case claim.Incarnation == s.incarnation && bytes.Equal(s.key, worker.key):
+		m.hangUp(s)
+		m.welcome(r, worker.conn)
+	case !certified:
+		return ticketSpent
+	case claim.Incarnation < s.floor || claim.Incarnation <= s.incarnation:
+		return "it has been replaced"
+	default:
+		m.dropStaleCheckpoint(r, claim.Incarnation)
+		m.vacate(r, "a later incarnation holds its rank")
+		m.assign(claim, worker, event.Adopted)
+	}
+	return ""
+}
+
+// admit gives a vacant rank to a worker that has never had one.
+func (m *Machine) admit(r wire.Rank, incarnation wire.Incarnation, worker holder) {
+	s := &m.ranks[r]
+	if s.latest != 0 || m.config.Takeover && s.floor != 0 {
+		m.noteIncident(report.Replacement, r, "")
+	}
+	if m.config.Takeover && s.floor.Epoch() < m.log.Epoch {
+		m.revoke(r, incarnation) // The earlier holder may be alive, and connect later.
+	}
+	m.assign(wire.Peer{Rank: r, Incarnation: incarnation}, worker, event.Admitted)
+}
+
+func (m *Machine) assign(p wire.Peer, worker holder, how event.Kind) {
+	s := &m.ranks[p.Rank]
+	s.holder = worker
+	m.detector.Watch(p)
+	m.stragglers.Watch(p.Rank)
+	wasMissing := s.latest == 0
+	if wasMissing {
 		m.arrivedAt = m.now
 		m.arrivals++
 	} else {
-		m.changes = append(m.changes, hello.Peer)
+		m.changes = append(m.changes, p)
 	}
-	s.floor, s.latest, s.launches, s.throttled = incarnation, incarnation, 0, false
-	s.backupPending, s.backupDue = false, 0
-	m.record(event.Event{Kind: how, Rank: hello.Rank, Incarnation: incarnation})
+	s.incarnation, s.floor, s.latest = p.Incarnation, p.Incarnation, p.Incarnation
+	s.launches, s.throttled, s.backupPending, s.backupDue = 0, false, false, 0
+	m.record(event.Event{Kind: how, Rank: p.Rank, Incarnation: p.Incarnation})
+	m.welcome(p.Rank, worker.conn)
+	if wasMissing && m.allArrived() {
+		m.onLastArrival()
+	}
 }
 
 // welcome binds a holder to a connection, and sends it all that it may have missed.
 func (m *Machine) welcome(r wire.Rank, c Conn) {
 	s := &m.ranks[r]
-	m.hangUp(s)
 	s.conn, m.conns[c] = c, r
 	m.detector.Heard(r)
 	m.send(r, control.Down{Welcome: &control.Welcome{
-		Self: wire.Peer{Rank: r, Incarnation: s.incarnation}, Settings: m.config.forWorkers(),
+		Ticket: control.Ticket{Job: m.log.Job, Peer: wire.Peer{Rank: r, Incarnation: s.incarnation}}, Settings: m.config.forWorkers(),
 	}, Revocations: m.unloggedRevocations()})
 	switch {
 	case s.leaving:
@@ -197,6 +244,7 @@ func (m *Machine) hangUp(s *rankState) {
 func (m *Machine) Closed(c Conn, orderly bool) {
 	r, ok := m.conns[c]
 	if !ok {
+		m.loseSpare(c)
 		return
 	}
 	m.hangUp(&m.ranks[r])

@@ -46,4 +46,5 @@ func (m *Machine) FileLost(loss *control.Failure) {
 		m.vacate(r, "it was dismissed at the commit")
 		m.launch(r)
 	}
+	m.launchSpares()
 }

@@ -155,7 +155,8 @@ func (s *server) sign(down *control.Down, subject certificateSubject) (err error
 		down.Revocations[i].Signature = s.revocationSignature(r)
 	}
 	if w := down.Welcome; w != nil {
-		name := identity.Name{Role: identity.Worker, Job: s.job, Peer: w.Self, Ranks: s.ranks, Expires: subject.expires}
+		name := identity.Name{Role: identity.Worker, Job: s.job, Peer: w.Peer, Ranks: s.ranks, Expires: subject.expires}
+		w.Signature = ticketSignature(s.authority, w.Ticket)
 		w.Certificate, err = s.authority.Sign(name, subject.key)
 	}
 	return err

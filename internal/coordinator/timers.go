@@ -31,16 +31,22 @@ const (
 func (m *Machine) Probed(c Conn, data, unanswered time.Duration) {
 	if r, ok := m.conns[c]; ok {
 		m.detector.Probed(r, data, unanswered)
+	} else if unanswered > spareAckTimeout {
+		m.loseSpare(c)
 	}
 }
 
-// Late returns the connections whose heartbeats are late, which the driver should probe.
+// Late returns the connections that the driver should probe: those whose
+// heartbeats are late, and those of spares, which send none.
 func (m *Machine) Late() []Conn {
 	var conns []Conn
 	for r := range m.ranks {
 		if c := m.ranks[r].conn; c != 0 && m.detector.Late(wire.Rank(r)) {
 			conns = append(conns, c)
 		}
+	}
+	for _, spare := range m.spares {
+		conns = append(conns, spare.conn)
 	}
 	return conns
 }
@@ -65,6 +71,7 @@ func (m *Machine) Tick() {
 		m.noWorker(m.whyRosterIsShort())
 		return
 	}
+	m.tendSpares()
 	m.replanIfTooLong()
 	m.replaceFailed()
 	m.replaceStragglers()

@@ -34,7 +34,7 @@ type process struct {
 
 	mu         sync.Mutex
 	invocation function.Invocation // a worker's latest
-	began      time.Time           // when it was started, or got that invocation
+	began      time.Time           // when it was started, got that invocation, or got a rank
 	idle       bool                // between two invocations
 	frozen     bool
 	last       event.Event // who it is and what it was last seen to do
@@ -151,8 +151,9 @@ func (p *process) note(e event.Event) {
 	default:
 	}
 	p.last.Kind, p.last.Job, p.last.Round, p.last.Attempt, p.last.Epoch = e.Kind, e.Job, e.Round, e.Attempt, e.Epoch
-	if e.Kind == event.Started {
-		p.last.Rank, p.last.Incarnation = e.Rank, e.Incarnation
+	if e.Kind == event.Started || e.Kind == event.Waiting {
+		// A fault hits the newest worker of a rank. That is now p, and not one whose rank it has taken.
+		p.last.Rank, p.last.Incarnation, p.began = e.Rank, e.Incarnation, time.Now()
 	}
 }
 
@@ -169,11 +170,11 @@ func (p *process) alive() bool {
 	return !p.ended && !p.killed
 }
 
-// serving reports whether p is alive and has work.
+// serving reports whether p is alive and has work, which a spare has not.
 func (p *process) serving() bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return !p.ended && !p.killed && !p.idle
+	return !p.ended && !p.killed && !p.idle && p.last.Kind != event.Waiting
 }
 
 // freezeIdle stops a worker whose handler has returned.
@@ -195,7 +196,7 @@ func (p *process) assign(call function.Invocation) {
 	}
 }
 
-// assignment returns p's invocation, and since when it has had it.
+// assignment returns p's invocation, and when it began.
 func (p *process) assignment() (function.Invocation, time.Time) {
 	p.mu.Lock()
 	defer p.mu.Unlock()

@@ -39,7 +39,8 @@ type Report struct {
 	DryRun   bool      `json:"dry_run,omitempty"`
 	Estimate *Estimate `json:"estimate,omitempty"`
 
-	Workers  int    `json:"workers"`
+	Workers  int    `json:"workers"` // one for each rank
+	Spares   int    `json:"spares"`  // more workers, which waited for a rank
 	Memory   int64  `json:"memory_bytes"`
 	Topology string `json:"topology"`
 	Exchange string `json:"exchange"`

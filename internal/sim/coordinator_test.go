@@ -79,6 +79,8 @@ func (b *leader) tick() {
 	for _, c := range b.m.Late() {
 		if l := b.conns[c-1]; !l.cut && !l.worker.dead {
 			b.m.Probed(c, time.Hour, 0)
+		} else if l.worker.waiting {
+			b.m.Probed(c, time.Hour, b.w.now-l.worker.heardAt)
 		}
 	}
 	b.m.Tick()
@@ -109,7 +111,7 @@ func (b *leader) perform(action coordinator.Action) {
 		l := b.conns[a.To-1]
 		w.transmit(l, &l.down, &l.worker.process, func() { l.worker.handle(l, a.Message) })
 	case coordinator.Launch:
-		w.after(w.delay(), func() { w.startWorker(a.Rank, a.Incarnation) })
+		w.after(w.startTime(), func() { w.startWorker(wire.Peer(a)) })
 		b.later(func() { b.m.Launched(a.Rank, nil) })
 	case coordinator.CheckQuota:
 		b.later(func() { b.m.QuotaChecked(a.Rank, false) })

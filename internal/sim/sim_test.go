@@ -27,9 +27,16 @@ func ranksOf(seed uint64) int {
 	return 1 + int(seed%9)
 }
 
-func TestSeeds(t *testing.T) {
+func TestSeeds(t *testing.T) { runSeeds(t, func(uint64) int { return 0 }) }
+
+func TestSeedsWithSpares(t *testing.T) {
+	runSeeds(t, func(seed uint64) int { return 1 + int(seed/9%3) + ranksOf(seed)/40 }, event.Waiting, rebound)
+}
+
+// runSeeds requires that some run has each of the usual kinds of event, and of those given.
+func runSeeds(t *testing.T, sparesOf func(seed uint64) int, kinds ...event.Kind) {
 	if *seed != 0 {
-		if w := simulate(*seed, ranksOf(*seed), t.Logf); w.violation != nil {
+		if w := simulate(*seed, ranksOf(*seed), sparesOf(*seed), t.Logf); w.violation != nil {
 			t.Fatal(w.violation)
 		}
 		return
@@ -43,7 +50,7 @@ func TestSeeds(t *testing.T) {
 	g.SetLimit(runtime.GOMAXPROCS(0))
 	for seed := *first; seed < *first+*seeds && !t.Failed(); seed++ {
 		g.Go(func() error {
-			w := simulate(seed, ranksOf(seed), nil)
+			w := simulate(seed, ranksOf(seed), sparesOf(seed), nil)
 			if w.violation != nil {
 				t.Errorf("seed %d, %d ranks: %v", seed, ranksOf(seed), w.violation)
 			}
@@ -61,7 +68,7 @@ func TestSeeds(t *testing.T) {
 	if forwarded == 0 {
 		t.Error("no frame was forwarded")
 	}
-	for _, kind := range []event.Kind{event.Adopted, event.Evicted, event.Rejected, event.Redone, event.RolledBack, event.Retired, slowEvicted} {
+	for _, kind := range append(kinds, event.Adopted, event.Evicted, event.Rejected, event.Redone, event.RolledBack, event.Retired, slowEvicted) {
 		if seen[kind] == 0 && !t.Failed() {
 			t.Errorf("no run had an event %q, so the faults are too mild", kind)
 		}
@@ -70,9 +77,11 @@ func TestSeeds(t *testing.T) {
 
 func TestASeedDecidesTheWholeRun(t *testing.T) {
 	for seed := range uint64(30) {
-		a, b := simulate(seed, 5, nil), simulate(seed, 5, nil)
-		if a.steps != b.steps || a.now != b.now {
-			t.Errorf("seed %d took %d steps to %v, and then %d to %v", seed, a.steps, a.now, b.steps, b.now)
+		for spares := range 2 {
+			a, b := simulate(seed, 5, spares, nil), simulate(seed, 5, spares, nil)
+			if a.steps != b.steps || a.now != b.now {
+				t.Errorf("seed %d took %d steps to %v, and then %d to %v", seed, a.steps, a.now, b.steps, b.now)
+			}
 		}
 	}
 }

@@ -10,8 +10,12 @@ import (
 	"lockstep/internal/joblog"
 	"lockstep/internal/proto/control"
 	"lockstep/internal/proto/wire"
+	"lockstep/internal/report/event"
 	"lockstep/store"
 )
+
+// rebound counts, among a world's events, the workers that got another place than their ticket named.
+const rebound event.Kind = "rebound"
 
 // worker is the real exchange machine under a model of package worker.
 type worker struct {
@@ -20,8 +24,10 @@ type worker struct {
 	w    *world
 	rank wire.Rank
 	key  []byte
-	// ticket is the incarnation that it was launched to be.
-	ticket wire.Incarnation
+	// launchedAs is what its first ticket names, and ticket what it shows now.
+	launchedAs, ticket wire.Peer
+	// waiting says that it is a spare.
+	waiting bool
 	// salt is not zero if this worker's step is not deterministic.
 	salt byte
 	// slow says that it gets a tenth of the CPU time that the others do.
@@ -45,9 +51,9 @@ type worker struct {
 	finished map[wire.Attempt]bool
 }
 
-func (w *world) startWorker(r wire.Rank, ticket wire.Incarnation) {
+func (w *world) startWorker(ticket wire.Peer) {
 	v := &worker{
-		w: w, rank: r, ticket: ticket, key: fmt.Append(nil, len(w.workers)), deadline: w.now + w.config.Lifetime,
+		w: w, launchedAs: ticket, ticket: ticket, key: fmt.Append(nil, len(w.workers)), deadline: w.now + w.config.Lifetime,
 		stamps: map[*byte]wire.Frame{}, finished: map[wire.Attempt]bool{}, revocations: control.Revocations{},
 	}
 	if w.unrepeatable && w.now < faultsEndAt && w.rng.IntN(2) == 0 {
@@ -74,7 +80,7 @@ func (v *worker) dial() {
 	l := &controlConn{id: coordinator.Conn(len(b.conns) + 1), worker: v, leader: b}
 	b.conns, v.conn = append(b.conns, l), l
 	hello := control.Hello{Version: wire.Version, Lifetime: v.deadline - w.now, Revocations: v.revocations.List()}
-	hello.Rank, hello.Incarnation = v.rank, v.ticket
+	hello.Peer = v.ticket
 	caller := coordinator.Caller{Key: v.key, Certified: v.m != nil}
 	v.toCoordinator(func(m *coordinator.Machine) { m.Hello(l.id, hello, caller) })
 }
@@ -103,7 +109,10 @@ func (v *worker) exit() {
 }
 
 func (v *worker) tick() {
-	if v.w.now-v.heardAt > time.Second {
+	switch silence := v.w.now - v.heardAt; {
+	case v.waiting && silence > 5*time.Second:
+		v.exit()
+	case !v.waiting && silence > time.Second:
 		v.dial()
 	}
 	if v.m == nil {
@@ -136,8 +145,13 @@ func (v *worker) handle(l *controlConn, down control.Down) {
 		return
 	}
 	v.revocations.Add(down.Revocations)
+	if down.Wait {
+		v.spendTicket()
+		v.waiting = true
+		v.w.seen[event.Waiting]++
+	}
 	if down.Welcome != nil {
-		v.welcome(down.Welcome.Self)
+		v.welcome(down.Welcome.Peer)
 	}
 	for r, incarnation := range down.Roster {
 		v.meet(wire.Peer{Rank: wire.Rank(r), Incarnation: incarnation})
@@ -155,9 +169,21 @@ func (v *worker) handle(l *controlConn, down control.Down) {
 	v.flush()
 }
 
+func (v *worker) spendTicket() {
+	if other := v.w.spent[v.launchedAs]; other != nil && other != v {
+		v.w.violate("the ticket of %v was honoured twice", v.launchedAs)
+	}
+	v.w.spent[v.launchedAs] = v
+}
+
 func (v *worker) welcome(self wire.Peer) {
 	w := v.w
 	if v.m == nil {
+		v.spendTicket()
+		if self != v.launchedAs {
+			w.seen[rebound]++
+		}
+		v.rank, v.ticket, v.waiting = self.Rank, self, false
 		v.self, v.known, w.byPeer[self] = self, make([]wire.Incarnation, w.config.Ranks), v
 		v.m = exchange.NewMachine(exchange.Config{
 			Job: job, Self: self, Ranks: w.config.Ranks, Grid: w.topology.Columns < w.topology.Ranks,
@@ -165,7 +191,7 @@ func (v *worker) welcome(self wire.Peer) {
 		})
 		w.after(w.delay(), func() { v.run(v.register) })
 	}
-	if self != v.self || self.Incarnation != v.ticket {
+	if self != v.self || w.config.Spares == 0 && self != v.launchedAs {
 		w.violate("%v was welcomed as %v", v.self, self)
 	}
 	if v.outcome != nil {

@@ -50,6 +50,7 @@ type world struct {
 	leaders []*leader
 	workers []*worker
 	byPeer  map[wire.Peer]*worker
+	spent   map[wire.Peer]*worker // by the ticket that was honoured
 	// registered is the rendezvous's roster, by rank.
 	registered []*worker
 
@@ -92,6 +93,14 @@ func (w *world) delay() time.Duration {
 		return w.upTo(2 * time.Second)
 	}
 	return w.upTo(40 * time.Millisecond)
+}
+
+// startTime is how long a launch takes. A job has spares where that varies widely.
+func (w *world) startTime() time.Duration {
+	if w.config.Spares == 0 {
+		return w.delay()
+	}
+	return w.upTo(pick(w, 100*time.Millisecond, time.Second, 4*time.Second))
 }
 
 func (w *world) violate(format string, args ...any) {
@@ -163,13 +172,15 @@ func (w *world) transmit(l *controlConn, last *time.Duration, to *process, do fu
 }
 
 // simulate runs one seed, and returns the world as it ended.
-func simulate(seed uint64, ranks int, trace func(string, ...any)) *world {
+func simulate(seed uint64, ranks, spares int, trace func(string, ...any)) *world {
 	w := &world{
 		rng: rand.New(rand.NewPCG(seed, 0)), trace: trace,
 		durable: map[string]uint64{}, opened: map[wire.Attempt]bool{}, lost: map[string]bool{}, byPeer: map[wire.Peer]*worker{}, seen: map[event.Kind]int{},
+		spent: map[wire.Peer]*worker{},
 	}
 	w.config = coordinator.Config{
 		Settings: control.Settings{Ranks: ranks},
+		Spares:   spares,
 		Lifetime: pick(w, time.Hour, time.Hour, 20*time.Second),
 		Recovery: pick(w, coordinator.Confined, coordinator.Confined, coordinator.Confined, coordinator.RedoRound),
 	}
@@ -227,7 +238,7 @@ func (w *world) fault() {
 	if len(w.workers) == 0 {
 		return
 	}
-	recent := w.workers[max(len(w.workers)-w.config.Ranks, 0):]
+	recent := w.workers[max(len(w.workers)-w.config.Ranks-w.config.Spares, 0):]
 	v, b := pick(w, recent...), w.leaders[len(w.leaders)-1]
 	pick(w,
 		v.exit,
@@ -247,10 +258,10 @@ func (w *world) fault() {
 			v.exit()
 			w.after(w.upTo(100*time.Millisecond), func() { w.workers[len(w.workers)-1].noRendezvous = true })
 		},
-		func() { w.startWorker(v.rank, v.ticket) },
+		func() { w.startWorker(v.launchedAs) },
 		func() { // It shows its ticket again, with a new key, before its replacement can come.
 			v.exit()
-			w.after(w.upTo(50*time.Millisecond), func() { w.startWorker(v.rank, v.ticket) })
+			w.after(w.upTo(50*time.Millisecond), func() { w.startWorker(v.ticket) })
 		},
 		func() {
 			if v.conn != nil {

@@ -27,6 +27,8 @@ const (
 	welcomeTimeout = 10 * time.Second
 	// orphanedAfter is how long a worker goes on running, at a cost, without a coordinator.
 	orphanedAfter = 30 * time.Second
+	// spareTimeout is how long a spare waits on a silent coordinator. The next one may need its place in the quota.
+	spareTimeout = 5 * time.Second
 	// maxRefusals is how often a new worker may find nobody listening where the
 	// coordinator that launched it was. No other would honour its ticket.
 	maxRefusals = 3
@@ -40,6 +42,8 @@ var errLauncherGone = errors.New("the coordinator that launched it has gone")
 type dismissal string
 
 func (d dismissal) Error() string { return string(d) }
+
+const errNotNeeded = dismissal("it was a spare, and has lost its coordinator")
 
 // dismissed returns the reason in a message that ends the worker.
 func dismissed(down control.Down) error {
@@ -76,8 +80,8 @@ type controlConn struct {
 	broken  chan struct{}
 }
 
-// connect finds a coordinator, and returns its welcome. It returns nil if a message
-// arrives on the existing connection first.
+// connect finds a coordinator, and returns its welcome. It returns nil if the worker is
+// to wait as a spare, or if a message arrives on the existing connection first.
 func (c *coordinatorClient) connect(ctx context.Context) (*control.Welcome, error) {
 	search, cancel := context.WithTimeoutCause(ctx, orphanedAfter, errOrphaned)
 	search, giveUp := context.WithCancelCause(search)
@@ -100,7 +104,7 @@ func (c *coordinatorClient) connect(ctx context.Context) (*control.Welcome, erro
 		case conn := <-dialed:
 			down, err := c.sendHello(search, conn)
 			inCharge := err == nil && down.Epoch >= c.epoch
-			if inCharge && down.Welcome != nil {
+			if inCharge && (down.Welcome != nil || down.Wait) {
 				c.epoch = down.Epoch
 				c.remember(down.Revocations)
 				c.use(ctx, conn)
@@ -108,6 +112,27 @@ func (c *coordinatorClient) connect(ctx context.Context) (*control.Welcome, erro
 			}
 			control.Reset(conn.tcp)
 			if inCharge {
+				return nil, dismissed(down)
+			}
+		}
+	}
+}
+
+// awaitRank waits as a spare. Its ticket is spent, so it cannot connect again.
+func (c *coordinatorClient) awaitRank(ctx context.Context) (*control.Welcome, error) {
+	for {
+		select {
+		case <-ctx.Done():
+			return nil, context.Cause(ctx)
+		case <-c.current().broken:
+			return nil, errNotNeeded
+		case <-time.After(spareTimeout):
+			return nil, errNotNeeded
+		case down := <-c.inbox:
+			if down.Welcome != nil {
+				return down.Welcome, nil
+			}
+			if down.Dismiss != "" {
 				return nil, dismissed(down)
 			}
 		}
@@ -289,6 +314,8 @@ func (c *coordinatorClient) sendOutcome(up control.Up) {
 
 // close tells the coordinator that the worker has ended.
 func (c *coordinatorClient) close() {
-	_ = c.conn.tls.Close()
+	if c.conn != nil {
+		_ = c.conn.tls.Close()
+	}
 	c.readers.Wait()
 }

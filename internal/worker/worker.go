@@ -98,16 +98,21 @@ func (h Host) Run(ctx context.Context, invocation control.Invocation) error {
 		credential: *credential, revocations: control.Revocations{},
 	}
 	w.client.deadline, _ = ctx.Deadline()
+	defer w.client.close()
 	ctx, end := context.WithCancelCause(ctx)
 	defer end(nil)
 
 	welcome, err := w.client.connect(ctx)
+	if err == nil && welcome == nil {
+		w.self.Rank = event.NoRank
+		w.record(wire.Attempt{}, event.Event{Kind: event.Waiting})
+		welcome, err = w.client.awaitRank(ctx)
+	}
 	if err == nil {
 		w.admit(welcome)
 		w.serve(ctx, end)
 		w.meter.notePeakMemory()
 		w.heartbeat()
-		defer w.client.close()
 		err = context.Cause(ctx)
 		if !w.stopRound() {
 			err = errStepGoesOn
@@ -126,7 +131,7 @@ func Reusable(err error) bool {
 }
 
 func (w *worker) admit(welcome *control.Welcome) {
-	w.self, w.settings = welcome.Self, welcome.Settings
+	w.self, w.settings, w.client.invocation.Ticket = welcome.Peer, welcome.Settings, welcome.Ticket
 	w.roster = make([]atomic.Uint64, w.settings.Ranks)
 	w.client.credential.Name = identity.Name{Role: identity.Worker, Job: w.job, Peer: w.self, Ranks: w.settings.Ranks}
 	w.client.credential.Certificate = welcome.Certificate

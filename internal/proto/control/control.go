@@ -44,8 +44,9 @@ func Write(w io.Writer, message any) error {
 // MaxHello limits a Hello that may have so many revocations.
 func MaxHello(revocations int) int { return 4<<10 + 128*revocations }
 
-// Ticket entitles one worker to become one incarnation of a rank. Only the
-// coordinator that issued it honours it, and only once.
+// Ticket entitles one worker to become one incarnation of a rank or, in a job
+// with spares, to be given another. Only the coordinator that issued it honours
+// it, and only once.
 type Ticket struct {
 	Job wire.Job `json:"job"`
 	wire.Peer
@@ -154,6 +155,8 @@ type Down struct {
 	Epoch wire.Epoch `json:"epoch"`
 
 	Welcome *Welcome `json:"welcome,omitempty"`
+	// Wait answers the Hello of a worker that is to be a spare. A Welcome may follow.
+	Wait bool `json:"wait,omitempty"`
 	// Roster is every rank's incarnation, and Changes the replacements since the last message.
 	Roster  []wire.Incarnation `json:"roster,omitempty"`
 	Changes []wire.Peer        `json:"changes,omitempty"`
@@ -166,9 +169,10 @@ type Down struct {
 	Evicted bool `json:"evicted,omitempty"`
 }
 
-// Welcome answers a Hello.
+// Welcome gives a worker a rank, or confirms the one that it has.
 type Welcome struct {
-	Self        wire.Peer `json:"self"`
+	// Ticket names the worker, which shows it in every later Hello.
+	Ticket
 	Certificate []byte    `json:"certificate"`
 	Settings    *Settings `json:"settings"`
 }

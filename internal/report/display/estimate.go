@@ -21,7 +21,7 @@ func Estimate(w io.Writer, r *report.Report, out string) {
 		fmt.Fprintf(w, "Dry run: nothing was started, and nothing written to %s. These are estimates.\n", out)
 	}
 	fmt.Fprintf(w, "  workers   %s; each needs about %s of memory, and has %s\n",
-		humanize.Comma(int64(r.Workers)), humanize.IBytes(uint64(e.MemoryNeeded)), humanize.IBytes(uint64(r.Memory)))
+		humanize.Comma(int64(r.Workers))+andSpares(r), humanize.IBytes(uint64(e.MemoryNeeded)), humanize.IBytes(uint64(r.Memory)))
 	fmt.Fprintf(w, "  time      about %.1f s: %.1f to launch, %.1f of work in %s, %.1f waiting for the store\n",
 		e.Seconds, e.LaunchSeconds, e.WorkSeconds, Count(int64(e.Rounds), "round"), e.WaitSeconds)
 	fmt.Fprintf(w, "  bytes     %s read, %s exchanged, %s written\n", Bytes(e.BytesRead), Bytes(e.BytesExchanged), Bytes(e.BytesWritten))

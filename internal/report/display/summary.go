@@ -19,11 +19,18 @@ func Summary(w io.Writer, r *report.Report, out string) {
 	}
 	fmt.Fprintf(w, "Committed %s to %s.\n", output(r), out)
 	fmt.Fprintf(w, "  time      %.2f s: %s on %s, %s\n", r.WallSeconds,
-		Count(int64(r.RoundsSaved), "round"), Count(int64(r.Workers), "worker"), Count(int64(r.Replacements), "replacement"))
+		Count(int64(r.RoundsSaved), "round"), Count(int64(r.Workers), "worker")+andSpares(r), Count(int64(r.Replacements), "replacement"))
 	if r.BytesExchanged() > 0 {
 		fmt.Fprintf(w, "  exchange  %s\n", Routes(r.Usage))
 	}
 	cost(w, r.Cost())
+}
+
+func andSpares(r *report.Report) string {
+	if r.Spares == 0 {
+		return ""
+	}
+	return " and " + Count(int64(r.Spares), "spare")
 }
 
 func output(r *report.Report) string {

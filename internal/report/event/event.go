@@ -20,7 +20,7 @@ type Kind string
 // concerned, and Epoch is the coordinator's own.
 const (
 	TookOver   Kind = "took_over"   // Entry fenced all earlier coordinators; Round is the last one saved
-	Launched   Kind = "launched"    // the platform was asked for a worker
+	Launched   Kind = "launched"    // the platform was asked for a worker, or with no Rank for a spare
 	Throttled  Kind = "throttled"   // a rank's worker has to wait for a place in the platform's quota
 	Admitted   Kind = "admitted"    // a worker got a new incarnation
 	Adopted    Kind = "adopted"     // a worker kept the incarnation that an earlier coordinator gave it
@@ -41,6 +41,7 @@ const (
 
 // What a worker records. Rank and Incarnation are its own.
 const (
+	Waiting  Kind = "waiting"  // it is a spare, and has no rank
 	Started  Kind = "started"  // it holds a rank
 	Meshed   Kind = "meshed"   // in round 1, it has a route to every neighbour
 	Began    Kind = "began"    // it is about to run a round's step; Reason is "replay" if only to send again
