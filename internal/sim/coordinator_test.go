@@ -79,7 +79,7 @@ func (b *leader) tick() {
 	for _, c := range b.m.Late() {
 		if l := b.conns[c-1]; !l.cut && !l.worker.dead {
 			b.m.Probed(c, time.Hour, 0)
-		} else if l.worker.waiting {
+		} else if l.worker.spare {
 			b.m.Probed(c, time.Hour, b.w.now-l.worker.heardAt)
 		}
 	}

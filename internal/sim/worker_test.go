@@ -26,8 +26,8 @@ type worker struct {
 	key  []byte
 	// launchedAs is what its first ticket names, and ticket what it shows now.
 	launchedAs, ticket wire.Peer
-	// waiting says that it is a spare.
-	waiting bool
+	// spare says that it waits for a rank.
+	spare bool
 	// salt is not zero if this worker's step is not deterministic.
 	salt byte
 	// slow says that it gets a tenth of the CPU time that the others do.
@@ -110,9 +110,9 @@ func (v *worker) exit() {
 
 func (v *worker) tick() {
 	switch silence := v.w.now - v.heardAt; {
-	case v.waiting && silence > 5*time.Second:
+	case v.spare && silence > 5*time.Second:
 		v.exit()
-	case !v.waiting && silence > time.Second:
+	case !v.spare && silence > time.Second:
 		v.dial()
 	}
 	if v.m == nil {
@@ -147,7 +147,7 @@ func (v *worker) handle(l *controlConn, down control.Down) {
 	v.revocations.Add(down.Revocations)
 	if down.Wait {
 		v.spendTicket()
-		v.waiting = true
+		v.spare = true
 		v.w.seen[event.Waiting]++
 	}
 	if down.Welcome != nil {
@@ -183,7 +183,7 @@ func (v *worker) welcome(self wire.Peer) {
 		if self != v.launchedAs {
 			w.seen[rebound]++
 		}
-		v.rank, v.ticket, v.waiting = self.Rank, self, false
+		v.rank, v.ticket, v.spare = self.Rank, self, false
 		v.self, v.known, w.byPeer[self] = self, make([]wire.Incarnation, w.config.Ranks), v
 		v.m = exchange.NewMachine(exchange.Config{
 			Job: job, Self: self, Ranks: w.config.Ranks, Grid: w.topology.Columns < w.topology.Ranks,
