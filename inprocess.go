@@ -53,11 +53,14 @@ func (p *InProcess) remember(r Rank, kill context.CancelFunc) {
 	p.kills[r] = append(p.kills[r], kill)
 }
 
+// leastInProcessMemory leaves the buffers that are cut from it room for some batches.
+const leastInProcessMemory = 1 << 20
+
 func (*InProcess) check(j Job) error {
-	if j.Spares > 0 {
-		return errors.New("InProcess has no spares: its workers start at once")
+	if j.Executable != "" || j.Spares > 0 {
+		return errors.New("a job that runs in this process can have no Executable and no Spares")
 	}
-	return socket.Supported()
+	return cmp.Or(checkMemory(j, leastInProcessMemory), socket.Supported())
 }
 
 func (*InProcess) configure(*coordinator.Config) {}
