@@ -125,7 +125,8 @@ var (
 
 // classify shortens an SDK error, and marks it final unless it may be transient.
 func classify(err error) error {
-	if _, ok := errors.AsType[*smithy.OperationError](err); !ok {
+	operation, ok := errors.AsType[*smithy.OperationError](err)
+	if !ok {
 		return err
 	}
 	reply, ok := errors.AsType[*awshttp.ResponseError](err)
@@ -143,6 +144,8 @@ func classify(err error) error {
 		return final{errors.New("the bucket does not exist")}
 	case status == http.StatusNotFound:
 		return final{ErrNotFound}
+	case code == "ConditionalRequestConflict" && operation.OperationName == "CompleteMultipartUpload":
+		return final{ErrNotFound} // The key has held an object since the upload began, and S3 will never complete it.
 	case status == http.StatusPreconditionFailed:
 		return final{errPrecondition}
 	case status == http.StatusRequestedRangeNotSatisfiable:

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -37,7 +38,11 @@ func (m *multipart) complete(ctx context.Context, size int64, ifNoneMatch *strin
 			if pause > completingPause {
 				return fmt.Errorf("publishing %w: %w", refusal, ErrDamaged)
 			}
-			if m.refreshETags(ctx) {
+			stored, err := m.listParts(ctx)
+			if unlessNotFound(err) != nil {
+				return fmt.Errorf("listing the parts of %w", err)
+			}
+			if m.refreshETags(stored) {
 				continue
 			}
 		case refusal != nil && !errors.Is(refusal, ErrNotFound):
@@ -72,7 +77,7 @@ func (m *multipart) checkObject(ctx context.Context, size int64) error {
 	switch {
 	case err != nil:
 		return err
-	case head.Metadata[markName] != m.mark:
+	case m.mark != "" && head.Metadata[markName] != m.mark:
 		return fmt.Errorf("publishing %s: %w", m.bucket.URL(m.key), ErrExists)
 	case aws.ToInt64(head.ContentLength) != size:
 		return fmt.Errorf("publishing %s: %w: it has %d bytes, not %d", m.bucket.URL(m.key), ErrDamaged, aws.ToInt64(head.ContentLength), size)
@@ -83,7 +88,17 @@ func (m *multipart) checkObject(ctx context.Context, size int64) error {
 // refreshETags takes the ETags that the parts have now, and reports whether any
 // has changed. A try that lost can still replace its part with the same bytes, and
 // a store that encrypts gives those a new ETag. The checksum shows that they are the same.
-func (m *multipart) refreshETags(ctx context.Context) (changed bool) {
+func (m *multipart) refreshETags(stored []types.Part) (changed bool) {
+	for _, now := range stored {
+		i := int(aws.ToInt32(now.PartNumber)) - 1
+		if i >= 0 && i < len(m.parts) && aws.ToString(now.ChecksumCRC32) == aws.ToString(m.parts[i].ChecksumCRC32) && etag(now.ETag) != etag(m.parts[i].ETag) {
+			m.parts[i].ETag, changed = now.ETag, true
+		}
+	}
+	return changed
+}
+
+func (m *multipart) listParts(ctx context.Context) (stored []types.Part, _ error) {
 	b := m.bucket
 	in := s3.ListPartsInput{Bucket: &b.name, Key: b.object(m.key), UploadId: &m.id}
 	for more := true; more; {
@@ -91,15 +106,24 @@ func (m *multipart) refreshETags(ctx context.Context) (changed bool) {
 			return b.api.ListParts(ctx, &in)
 		}})
 		if err != nil {
-			return changed // completing will say what is wrong
+			return nil, err
 		}
-		for _, now := range page.Parts {
-			i := int(aws.ToInt32(now.PartNumber)) - 1
-			if i >= 0 && i < len(m.parts) && aws.ToString(now.ChecksumCRC32) == *m.parts[i].ChecksumCRC32 && etag(now.ETag) != etag(m.parts[i].ETag) {
-				m.parts[i].ETag, changed = now.ETag, true
-			}
-		}
+		stored = append(stored, page.Parts...)
 		in.PartNumberMarker, more = page.NextPartNumberMarker, aws.ToBool(page.IsTruncated)
 	}
-	return changed
+	return stored, nil
+}
+
+// completeAsStored completes an upload of which only the id is known.
+func (m *multipart) completeAsStored(ctx context.Context) error {
+	stored, err := m.listParts(ctx)
+	if len(stored) == 0 {
+		return cmp.Or(err, errStagedGone)
+	}
+	var size int64
+	for _, p := range stored {
+		m.parts = append(m.parts, types.CompletedPart{PartNumber: p.PartNumber, ETag: p.ETag, ChecksumCRC32: p.ChecksumCRC32})
+		size += aws.ToInt64(p.Size)
+	}
+	return m.complete(ctx, size, new("*"))
 }

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -59,7 +60,11 @@ func (b *bucket) removeBatch(ctx context.Context, keys []string) error {
 	})
 }
 
+// RemoveVersion looks first, since MinIO ignores the condition and LocalStack refuses it.
 func (b *bucket) RemoveVersion(ctx context.Context, o Object) error {
+	if err := b.checkVersion(ctx, o); err != nil {
+		return unlessNotFound(err)
+	}
 	err := b.remove(ctx, b.client.writing, []string{o.Key}, func(ctx context.Context, _ *watch) error {
 		_, err := b.api.DeleteObject(ctx, &s3.DeleteObjectInput{Bucket: &b.name, Key: b.object(o.Key), IfMatch: new(`"` + o.Version + `"`)})
 		return err
@@ -67,24 +72,29 @@ func (b *bucket) RemoveVersion(ctx context.Context, o Object) error {
 	switch {
 	case errors.Is(err, errPrecondition):
 		// SeaweedFS says the same of an object that is gone, as it is once another try has removed it.
-		if _, err := b.head(ctx, o.Key); err != nil {
-			return unlessNotFound(err)
-		}
-		return fmt.Errorf("%s: %w", b.URL(o.Key), ErrChanged)
+		err = cmp.Or(b.checkVersion(ctx, o), err)
 	case errors.Is(err, errors.ErrUnsupported):
 		return b.Remove(ctx, []string{o.Key})
 	}
 	return unlessNotFound(err)
 }
 
-func (b *bucket) ListStaged(ctx context.Context) ([]Staged, error) {
+func (b *bucket) checkVersion(ctx context.Context, o Object) error {
+	head, err := b.head(ctx, o.Key)
+	if err == nil && etag(head.ETag) != o.Version {
+		return fmt.Errorf("%s: %w", b.URL(o.Key), ErrChanged)
+	}
+	return err
+}
+
+func (b *bucket) ListStaged(ctx context.Context, prefix string) ([]Staged, error) {
 	if err := b.beginnings.await(ctx, anyName); err != nil {
 		return nil, err
 	}
 	var uploads []Staged
-	in := s3.ListMultipartUploadsInput{Bucket: &b.name, Prefix: new(b.under(""))}
+	in := s3.ListMultipartUploadsInput{Bucket: &b.name, Prefix: new(b.under(prefix))}
 	for more := true; more; {
-		page, err := ask(ctx, b, "", call[*s3.ListMultipartUploadsOutput]{kind: b.client.listing, try: func(ctx context.Context, _ *watch) (*s3.ListMultipartUploadsOutput, error) {
+		page, err := ask(ctx, b, prefix, call[*s3.ListMultipartUploadsOutput]{kind: b.client.listing, try: func(ctx context.Context, _ *watch) (*s3.ListMultipartUploadsOutput, error) {
 			return b.api.ListMultipartUploads(ctx, &in)
 		}})
 		if err != nil {
@@ -92,8 +102,8 @@ func (b *bucket) ListStaged(ctx context.Context) ([]Staged, error) {
 		}
 		for _, u := range page.Uploads {
 			// Another job's uploads are at stake, so the store's filter is not relied on.
-			if key, ours := strings.CutPrefix(aws.ToString(u.Key), *in.Prefix); ours {
-				uploads = append(uploads, Staged{Key: key, Handle: aws.ToString(u.UploadId)})
+			if key := aws.ToString(u.Key); strings.HasPrefix(key, *in.Prefix) {
+				uploads = append(uploads, Staged{Key: key[len(b.under("")):], Handle: aws.ToString(u.UploadId)})
 			}
 		}
 		in.KeyMarker, in.UploadIdMarker, more = page.NextKeyMarker, page.NextUploadIdMarker, aws.ToBool(page.IsTruncated)
@@ -105,8 +115,7 @@ func (b *bucket) Discard(ctx context.Context, uploads []Staged) error {
 	aborting, ctx := errgroup.WithContext(ctx)
 	aborting.SetLimit(b.client.budget.Load().connections.size())
 	for _, u := range uploads {
-		id, _, _ := strings.Cut(u.Handle, " ")
-		aborting.Go(func() error { return b.abort(ctx, u.Key, id) })
+		aborting.Go(func() error { return b.abort(ctx, u.Key, u.ID()) })
 	}
 	return aborting.Wait()
 }

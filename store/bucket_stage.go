@@ -144,10 +144,14 @@ func (b *bucket) abort(ctx context.Context, key, id string) error {
 
 func (b *bucket) Publish(ctx context.Context, s Staged) error {
 	fields := strings.Split(s.Handle, " ")
+	m := &multipart{bucket: b, key: s.Key, id: s.ID()}
+	if s.Hash == "" {
+		return m.completeAsStored(ctx)
+	}
 	if len(fields) < 4 || len(fields)%2 != 0 {
 		return fmt.Errorf("publishing %s: %q is not an upload to S3", b.URL(s.Key), s.Handle)
 	}
-	m := &multipart{bucket: b, key: s.Key, id: fields[0], mark: fields[1]}
+	m.mark = fields[1]
 	for i := 2; i < len(fields); i += 2 {
 		m.parts = append(m.parts, types.CompletedPart{PartNumber: new(int32(i / 2)), ETag: new(`"` + fields[i] + `"`), ChecksumCRC32: &fields[i+1]})
 	}

@@ -92,7 +92,7 @@ func (d directory) Publish(ctx context.Context, s Staged) error {
 
 var errStagedGone = fmt.Errorf("its staged upload is gone: %w", ErrNotFound)
 
-// checkFile returns mismatch unless the file holds what s describes.
+// checkFile returns mismatch unless the file holds what s describes. A listed upload describes nothing.
 func checkFile(name string, s Staged, mismatch error) error {
 	f, err := os.Open(name)
 	if err != nil {
@@ -104,17 +104,19 @@ func checkFile(name string, s Staged, mismatch error) error {
 	h := xxh3.New()
 	// Hiding the file's WriteTo makes CopyBuffer use the buffer.
 	size, err := io.CopyBuffer(h, struct{ io.Reader }{f}, chunk[:])
-	if err == nil && (size != s.Size || hashText(h) != s.Hash) {
+	if err == nil && s.Hash != "" && (size != s.Size || hashText(h) != s.Hash) {
 		return mismatch
 	}
 	return err
 }
 
-func (d directory) ListStaged(ctx context.Context) (uploads []Staged, err error) {
+func (d directory) ListStaged(ctx context.Context, prefix string) (uploads []Staged, err error) {
 	err = d.client.withFile(ctx, &d.client.lists, func() error {
 		entries, err := os.ReadDir(d.URL(stagedDir))
 		for _, entry := range entries {
-			uploads = append(uploads, Staged{Key: stagedKey(entry.Name()), Handle: entry.Name()})
+			if key := stagedKey(entry.Name()); strings.HasPrefix(key, prefix) {
+				uploads = append(uploads, Staged{Key: key, Handle: entry.Name()})
+			}
 		}
 		return unlessMissing(err)
 	})

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
-	"slices"
 	"strings"
 
 	"github.com/zeebo/xxh3"
@@ -85,15 +84,13 @@ func CheckCreateOnce(ctx context.Context, s Store, key string) error {
 	return nil
 }
 
-// DiscardUnder destroys the uploads whose keys begin with one of prefixes.
-func DiscardUnder(ctx context.Context, s Store, prefixes ...string) error {
-	uploads, err := s.ListStaged(ctx)
+// DiscardUnder destroys the uploads that ListStaged returns for prefix.
+func DiscardUnder(ctx context.Context, s Store, prefix string) error {
+	uploads, err := s.ListStaged(ctx, prefix)
 	if err != nil {
 		return err
 	}
-	return s.Discard(ctx, slices.DeleteFunc(uploads, func(u Staged) bool {
-		return !slices.ContainsFunc(prefixes, func(prefix string) bool { return strings.HasPrefix(u.Key, prefix) })
-	}))
+	return s.Discard(ctx, uploads)
 }
 
 // sameAs settles a Create that found key taken: the writer may have been an

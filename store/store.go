@@ -13,6 +13,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"strings"
 )
 
 // The errors that callers tell apart, with errors.Is.
@@ -57,20 +58,23 @@ type Store interface {
 	// Publish makes a staged object appear, or returns ErrNotFound if it is gone,
 	// and ErrDamaged if it is seen to be damaged: a directory hashes its bytes,
 	// and S3 compares sizes and checksums.
-	// It may be repeated, also by several callers at once.
+	// It may be repeated, also by several callers at once. An upload that was
+	// begun while key held an object may count as gone. One that ListStaged
+	// returned is published as it stands.
 	Publish(ctx context.Context, s Staged) error
 	// ListStaged returns the uploads, finished or not, that are neither
-	// published nor discarded. Only their Key and Handle are set. In a bucket
+	// published nor discarded, and whose keys begin with prefix. MinIO returns
+	// only those whose key is prefix. Only their Key and ID are set. In a bucket
 	// they include those of every store whose URL lies below this one's.
-	ListStaged(ctx context.Context) ([]Staged, error)
+	ListStaged(ctx context.Context, prefix string) ([]Staged, error)
 	// Discard destroys uploads, so that nobody can publish them afterwards.
 	// One that is published or gone already is passed over.
 	Discard(ctx context.Context, uploads []Staged) error
 	// Remove removes the objects with these keys, as far as they exist.
 	Remove(ctx context.Context, keys []string) error
 	// RemoveVersion removes an object if it exists, and returns ErrChanged
-	// instead if the store holds another version. In a directory, looking and
-	// removing are two steps, and some S3 services ignore the condition.
+	// instead if the store holds another version. In a directory and in some
+	// S3 services, looking and removing are two steps.
 	RemoveVersion(ctx context.Context, o Object) error
 	// Delete removes the objects whose keys begin with prefix.
 	Delete(ctx context.Context, prefix string) error
@@ -92,4 +96,10 @@ type Staged struct {
 	Size   int64  `json:"size"`
 	Hash   string `json:"hash"`   // as Hash returns it
 	Handle string `json:"handle"` // where it waits, in the store's own terms
+}
+
+// ID tells an upload from every other. It is the first word of its Handle.
+func (s Staged) ID() string {
+	id, _, _ := strings.Cut(s.Handle, " ")
+	return id
 }

@@ -181,6 +181,11 @@ Resources:
             Effect: Allow
             Action: s3:DeleteObject
             Resource: !Sub "arn:${AWS::Partition}:s3:::${OutputBucket}/${OutputPrefix}*"
+          # Under KMS, a part that is sent twice gets a new ETag, which publishing must look up.
+          - Sid: FindTheETagsOfParts
+            Effect: Allow
+            Action: s3:ListMultipartUploadParts
+            Resource: !Sub "arn:${AWS::Partition}:s3:::${OutputBucket}/${OutputPrefix}*"
           - Sid: FindAbandonedUploads
             Effect: Allow
             Action: s3:ListBucketMultipartUploads

@@ -46,6 +46,12 @@ func (f *Found) Begin(ctx context.Context, plan func(context.Context) error) err
 				return err
 			}
 		}
+		if f.Follows != 0 {
+			// The sweep fences earlier jobs only if the claim counts already.
+			if err := f.Check(ctx); err != nil {
+				return err
+			}
+		}
 		return f.sweep(ctx, f.checkNotBegun)
 	})
 	return claiming.Wait()
@@ -82,18 +88,43 @@ func (o *Owner) sweep(ctx context.Context, check func(context.Context) error) er
 // discardStaged destroys every job's uploads, if check then succeeds. It leaves
 // those of other programs, and of jobs in locations below this one.
 func (o *Owner) discardStaged(ctx context.Context, check func(context.Context) error) error {
-	uploads, err := o.Store.ListStaged(ctx)
-	if err != nil {
+	// Some stores list an upload only under its exact key.
+	var files, successes, markers []store.Staged
+	listing, listCtx := errgroup.WithContext(ctx)
+	listing.Go(func() (err error) {
+		files, err = o.Store.ListStaged(listCtx, "")
+		return err
+	})
+	listing.Go(func() (err error) {
+		successes, err = o.stagedAt(listCtx, SuccessKey)
+		return err
+	})
+	listing.Go(func() (err error) {
+		markers, err = o.stagedAt(listCtx, markerKey)
+		return err
+	})
+	if err := listing.Wait(); err != nil {
 		return err
 	}
-	uploads = slices.DeleteFunc(uploads, func(u store.Staged) bool { return u.Key != SuccessKey && joblog.JobOf(u.Key) == 0 })
-	if len(uploads) == 0 {
+	uploads := append(slices.DeleteFunc(files, func(u store.Staged) bool { return joblog.JobOf(u.Key) == 0 }), successes...)
+	if len(uploads)+len(markers) == 0 {
 		return nil
 	}
 	if err := check(ctx); err != nil {
 		return err
 	}
+	for _, marker := range markers {
+		if err := (inventory{o, marker}).discardFiles(ctx); err != nil {
+			return err
+		}
+	}
 	return o.Store.Discard(ctx, uploads)
+}
+
+// stagedAt returns the uploads of one key, which every store can list.
+func (o *Owner) stagedAt(ctx context.Context, key string) ([]store.Staged, error) {
+	uploads, err := o.Store.ListStaged(ctx, key)
+	return slices.DeleteFunc(uploads, func(u store.Staged) bool { return u.Key != key }), err
 }
 
 func (o *Owner) checkUnclaimed(ctx context.Context) error {

@@ -36,16 +36,21 @@ import (
 // ErrLost says that a job's claim is gone, or that a later one has been made.
 var ErrLost = errors.New("the output location was emptied, moved or given to another job")
 
+var errDamaged = errors.New("is damaged: empty the location, or choose another")
+
 const claimPrefix = joblog.WorkPrefix + "claims/"
 
 func claimKey(n uint32) string { return fmt.Sprintf("%s%08d.json", claimPrefix, n) }
 
 // Claim gives a location to a job. Claims are numbered and written with
-// create-once, and the highest counts. Numbers begin again in a location that
+// create-once, and the highest counts unless it is void. Numbers begin again in a location that
 // has been emptied, so it is the job's random id that tells claims apart.
 type Claim struct {
 	Number uint32   `json:"number"`
 	Job    wire.Job `json:"job"`
+	// Follows is the job of the claim before this one. Without that claim this one
+	// is void: it is a request that arrived after the location was emptied.
+	Follows wire.Job `json:"follows,omitempty"`
 	// Command is the hash of the job's Spec, which may be too long to read often.
 	Command string `json:"command"`
 	// Ranks lets a command that names no number of workers find its job.
@@ -70,33 +75,54 @@ func ReadOwner(ctx context.Context, s store.Store) (*Owner, error) {
 	if err != nil {
 		return nil, err
 	}
-	return readClaim(ctx, s, lastClaim(objects))
+	return ownerAbove(ctx, s, objects, 0)
 }
 
-// lastClaim returns the number of the highest claim in a listing, or zero.
-func lastClaim(objects []store.Object) (n uint32) {
-	for _, o := range slices.Backward(objects) {
-		if !strings.HasPrefix(o.Key, claimPrefix) {
+// ownerAbove returns the highest claim of a listing that is not void, or
+// store.ErrNotFound if there is none with a number above floor.
+func ownerAbove(ctx context.Context, s store.Store, objects []store.Object, floor uint32) (*Owner, error) {
+	for _, object := range slices.Backward(objects) {
+		n := claimNumber(object)
+		if n <= floor {
 			continue
 		}
-		if _, err := fmt.Sscanf(o.Key, claimPrefix+"%d.json", &n); err == nil {
-			break
+		o, err := readClaim(ctx, s, n)
+		if err != nil {
+			return nil, err
 		}
+		if err := o.checkNotVoid(ctx); !errors.Is(err, ErrLost) {
+			return o, err
+		}
+	}
+	return nil, store.ErrNotFound
+}
+
+// claimNumber returns zero for an object that is no claim.
+func claimNumber(o store.Object) (n uint32) {
+	if strings.HasPrefix(o.Key, claimPrefix) {
+		if _, err := fmt.Sscanf(o.Key, claimPrefix+"%d.json", &n); err == nil {
+			return n
+		}
+	}
+	return 0
+}
+
+// lastClaim returns the number of the highest claim in a listing, void or not, or zero.
+func lastClaim(objects []store.Object) (n uint32) {
+	for _, o := range objects {
+		n = max(n, claimNumber(o))
 	}
 	return n
 }
 
 func readClaim(ctx context.Context, s store.Store, n uint32) (*Owner, error) {
-	if n == 0 {
-		return nil, store.ErrNotFound
-	}
 	data, err := s.Get(ctx, claimKey(n))
 	if err != nil {
 		return nil, err
 	}
 	o := &Owner{Store: s}
 	if json.Unmarshal(data, &o.Claim) != nil || o.Number != n || o.Job == 0 {
-		return nil, fmt.Errorf("the claim %s is damaged: empty the location, or choose another", s.URL(claimKey(n)))
+		return nil, fmt.Errorf("the claim %s %w", s.URL(claimKey(n)), errDamaged)
 	}
 	return o, nil
 }
@@ -109,27 +135,45 @@ func (o *Owner) writeClaim(ctx context.Context) error {
 	return o.Store.Create(ctx, claimKey(o.Number), append(data, '\n'))
 }
 
-// Check returns ErrLost unless the location is still the job's. Its two
-// requests go out together.
+// Check returns ErrLost unless the location is still the job's. Its requests go out together.
 func (o *Owner) Check(ctx context.Context) error {
-	lost := fmt.Errorf("%s: %w", o.Store.URL(""), ErrLost)
 	g, ctx := errgroup.WithContext(ctx)
-	g.Go(func() error {
-		found, err := readClaim(ctx, o.Store, o.Number)
-		if errors.Is(err, store.ErrNotFound) || err == nil && found.Job != o.Job {
-			return lost
-		}
-		return err
-	})
+	g.Go(func() error { return o.checkClaim(ctx, o.Number, o.Job) })
+	g.Go(func() error { return o.checkNotVoid(ctx) })
 	g.Go(func() error {
 		claims, err := o.Store.List(ctx, claimPrefix)
-		if lastClaim(claims) > o.Number {
-			return lost
+		if err != nil {
+			return err
 		}
-		return err
+		switch _, err := ownerAbove(ctx, o.Store, claims, o.Number); {
+		case err == nil:
+			return lost(o.Store)
+		case errors.Is(err, store.ErrNotFound):
+			return nil
+		default:
+			return err
+		}
 	})
 	return g.Wait()
 }
+
+func (o *Owner) checkNotVoid(ctx context.Context) error {
+	if o.Follows == 0 {
+		return nil
+	}
+	return o.checkClaim(ctx, o.Number-1, o.Follows)
+}
+
+// checkClaim returns ErrLost unless claim n is there, and is job's.
+func (o *Owner) checkClaim(ctx context.Context, n uint32, job wire.Job) error {
+	found, err := readClaim(ctx, o.Store, n)
+	if errors.Is(err, store.ErrNotFound) || err == nil && found.Job != job {
+		return lost(o.Store)
+	}
+	return err
+}
+
+func lost(s store.Store) error { return fmt.Errorf("%s: %w", s.URL(""), ErrLost) }
 
 // ReadLog returns the job's log.
 func (o *Owner) ReadLog(ctx context.Context) (*joblog.History, error) {

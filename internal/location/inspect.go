@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 
 	"lockstep/internal/joblog"
@@ -46,18 +47,52 @@ func Submit(ctx context.Context, s store.Store, sub Submission) (*Found, error) 
 	if err != nil {
 		return nil, refusal("cannot use %s for the output: %v", s.URL(""), err)
 	}
-	last := lastClaim(c.objects)
-	if last > 0 {
-		found, err := c.resume(ctx, sub)
-		if !sub.Overwrite || err == nil && !found.Published {
+	owner, err := ownerAbove(ctx, s, c.objects, 0)
+	if !errors.Is(err, store.ErrNotFound) {
+		var found *Found
+		if err == nil {
+			found, err = c.resume(ctx, owner, sub)
+		}
+		replaceable := sub.Overwrite || c.onlyClaims()
+		if !replaceable || err == nil && !found.Published {
 			return found, err
 		}
 	}
-	o := &Owner{s, Claim{Number: last + 1, Job: newJob(), Command: hashOf(sub.Spec), Ranks: sub.Ranks, Overwrite: sub.Overwrite}}
+	o := &Owner{s, Claim{Number: lastClaim(c.objects) + 1, Job: newJob(), Command: hashOf(sub.Spec), Ranks: sub.Ranks, Overwrite: sub.Overwrite}}
+	o.Follows, err = c.lastClaimant(ctx, owner)
+	if err != nil {
+		return nil, err
+	}
 	if err := c.admit(ctx, o.Claim, c.besides(o.Job, nil)); err != nil {
 		return nil, err
 	}
 	return &Found{Owner: o, Log: &joblog.History{Job: o.Job}, unclaimed: true}, nil
+}
+
+// onlyClaims reports whether no job has got any further than its claim. A first claim
+// that arrives after the location was emptied looks so, and must not keep the next job out.
+func (c *contents) onlyClaims() bool {
+	return !slices.ContainsFunc(c.objects, func(o store.Object) bool { return claimNumber(o) == 0 })
+}
+
+// lastClaimant returns the job of the highest claim, or zero if that is gone or
+// damaged. It is usually the owner, who is nil if there is none.
+func (c *contents) lastClaimant(ctx context.Context, owner *Owner) (wire.Job, error) {
+	last := lastClaim(c.objects)
+	if last == 0 {
+		return 0, nil
+	}
+	if owner != nil && owner.Number == last {
+		return owner.Job, nil
+	}
+	switch o, err := readClaim(ctx, c.store, last); {
+	case err == nil:
+		return o.Job, nil
+	case errors.Is(err, store.ErrNotFound), errors.Is(err, errDamaged):
+		return 0, nil
+	default:
+		return 0, err
+	}
 }
 
 // EarlierRanks returns the number of ranks of the job in s, if the submission
@@ -89,14 +124,13 @@ func newJob() wire.Job {
 
 // Continue returns a job that has begun, for a takeover, or else ErrLost.
 func Continue(ctx context.Context, s store.Store, job wire.Job) (*Found, error) {
-	lost := fmt.Errorf("%s: %w", s.URL(""), ErrLost)
 	c, err := list(ctx, s)
 	if err != nil {
 		return nil, err
 	}
-	o, err := readClaim(ctx, s, lastClaim(c.objects))
+	o, err := ownerAbove(ctx, s, c.objects, 0)
 	if errors.Is(err, store.ErrNotFound) || err == nil && o.Job != job {
-		return nil, lost
+		return nil, lost(s)
 	}
 	if err != nil {
 		return nil, err
@@ -106,17 +140,13 @@ func Continue(ctx context.Context, s store.Store, job wire.Job) (*Found, error) 
 		return nil, err
 	}
 	if log.Leader == nil {
-		return nil, lost
+		return nil, lost(s)
 	}
 	return c.progress(ctx, o, log)
 }
 
 // resume returns the location's job, if that is the one submitted.
-func (c *contents) resume(ctx context.Context, sub Submission) (*Found, error) {
-	o, err := readClaim(ctx, c.store, lastClaim(c.objects))
-	if err != nil {
-		return nil, err
-	}
+func (c *contents) resume(ctx context.Context, o *Owner, sub Submission) (*Found, error) {
 	log, err := o.ReadLog(ctx)
 	if err != nil {
 		return nil, err

@@ -21,6 +21,8 @@ type bucket struct {
 	objects map[string]*version
 	uploads map[string]*upload // by handle
 	writes  int
+	// exactKeys makes it list uploads as MinIO does.
+	exactKeys bool
 }
 
 type version struct {
@@ -102,12 +104,14 @@ type upload struct {
 	bytes.Buffer
 	in          *bucket
 	key, handle string
+	// conflicts is set once its key has held an object. S3 then never completes it.
+	conflicts bool
 }
 
 func (b *bucket) Stage(_ context.Context, key string) (store.Upload, error) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	u := &upload{in: b, key: key, handle: b.newName()}
+	u := &upload{in: b, key: key, handle: b.newName(), conflicts: b.objects[key] != nil}
 	b.uploads[u.handle] = u
 	return u, nil
 }
@@ -131,20 +135,25 @@ func (b *bucket) Publish(_ context.Context, s store.Staged) error {
 		return nil
 	case v != nil:
 		return store.ErrExists
-	case u == nil:
+	case u == nil, u.conflicts:
 		return store.ErrNotFound
 	default:
 		b.objects[s.Key] = &version{u.Bytes(), s.Handle}
 		delete(b.uploads, s.Handle)
+		for _, other := range b.uploads {
+			other.conflicts = other.conflicts || other.key == s.Key
+		}
 		return nil
 	}
 }
 
-func (b *bucket) ListStaged(context.Context) (uploads []store.Staged, _ error) {
+func (b *bucket) ListStaged(_ context.Context, prefix string) (uploads []store.Staged, _ error) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	for _, handle := range slices.Sorted(maps.Keys(b.uploads)) {
-		uploads = append(uploads, store.Staged{Key: b.uploads[handle].key, Handle: handle})
+		if key := b.uploads[handle].key; key == prefix || !b.exactKeys && strings.HasPrefix(key, prefix) {
+			uploads = append(uploads, store.Staged{Key: key, Handle: handle})
+		}
 	}
 	return uploads, nil
 }

@@ -103,16 +103,16 @@ func (u heldUpload) Finish() (store.Staged, error) {
 
 func (p *process) Publish(ctx context.Context, s store.Staged) error {
 	p.await("publish", s.Key)
-	if p.misses > 0 && s.Key != location.SuccessKey {
+	if p.misses > 0 && joblog.JobOf(s.Key) != 0 {
 		p.misses--
 		return store.ErrNotFound
 	}
 	return p.Store.Publish(sent(ctx), s)
 }
 
-func (p *process) ListStaged(ctx context.Context) ([]store.Staged, error) {
-	p.await("list-staged", "")
-	return p.Store.ListStaged(sent(ctx))
+func (p *process) ListStaged(ctx context.Context, prefix string) ([]store.Staged, error) {
+	p.await("list-staged", prefix)
+	return p.Store.ListStaged(sent(ctx), prefix)
 }
 
 func (p *process) Discard(ctx context.Context, uploads []store.Staged) (err error) {

@@ -28,6 +28,12 @@ func (o *Owner) Publish(ctx context.Context, log *joblog.History) error {
 	if err := o.withdraw(ctx, log); err != nil {
 		return fmt.Errorf("removing the files that were rolled back: %w", err)
 	}
+	// This precedes staging _SUCCESS: S3 does not complete an upload whose key held an object when it began.
+	if o.Overwrite {
+		if err := o.removeEarlierOutput(ctx, log); err != nil {
+			return fmt.Errorf("removing the earlier output: %w", err)
+		}
+	}
 	var deleting sync.WaitGroup
 	defer deleting.Wait()
 	ctx, cancel := context.WithCancel(ctx)
@@ -36,7 +42,7 @@ func (o *Owner) Publish(ctx context.Context, log *joblog.History) error {
 	var success store.Staged
 	var g errgroup.Group
 	g.Go(func() (err error) {
-		success, err = o.stageSuccess(ctx, log)
+		success, err = o.stage(ctx, SuccessKey, manifestOf(log))
 		return err
 	})
 	g.Go(func() error { return o.publishFiles(ctx, log) })
@@ -45,6 +51,18 @@ func (o *Owner) Publish(ctx context.Context, log *joblog.History) error {
 		// No round will be run again. Tidy removes what this does not get to.
 		deleting.Go(func() { _ = o.Store.Delete(ctx, joblog.StatePrefix(o.Job)) })
 		err = o.publishSuccess(ctx, log, success)
+		if errors.Is(err, store.ErrNotFound) {
+			// Someone else's _SUCCESS may have come and gone since this one was begun.
+			if success, err = o.stage(ctx, SuccessKey, manifestOf(log)); err == nil {
+				err = o.publishSuccess(ctx, log, success)
+			}
+		}
+	}
+	if errors.Is(err, store.ErrExists) || errors.Is(err, store.ErrNotFound) {
+		// Another of the job's coordinators may have been faster, and have tidied up.
+		if m, _ := readManifest(ctx, o.Store); m.describes(log) {
+			err = nil
+		}
 	}
 	if errors.Is(err, ErrLost) && success.Handle != "" {
 		_ = o.Store.Discard(ctx, []store.Staged{success})
@@ -58,34 +76,45 @@ func (o *Owner) Publish(ctx context.Context, log *joblog.History) error {
 	return nil
 }
 
-func (o *Owner) stageSuccess(ctx context.Context, log *joblog.History) (store.Staged, error) {
-	upload, err := o.Store.Stage(ctx, SuccessKey)
+// stage stages value as JSON.
+func (o *Owner) stage(ctx context.Context, key string, value any) (store.Staged, error) {
+	upload, err := o.Store.Stage(ctx, key)
 	if err != nil {
 		return store.Staged{}, err
 	}
 	defer upload.Abort()
 	encoder := json.NewEncoder(upload)
 	encoder.SetIndent("", " ")
-	if err := encoder.Encode(manifestOf(log)); err != nil {
+	if err := encoder.Encode(value); err != nil {
 		return store.Staged{}, err
 	}
 	return upload.Finish()
 }
 
 func (o *Owner) publishFiles(ctx context.Context, log *joblog.History) error {
-	if o.Overwrite {
-		if err := o.removeEarlierOutput(ctx, log); err != nil {
-			return err
-		}
-	}
-	if err := o.Check(ctx); err != nil {
+	files := log.Files()
+	var listable bool
+	var looking errgroup.Group
+	looking.Go(func() error { return o.Check(ctx) })
+	looking.Go(func() (err error) {
+		listable, err = o.canList(ctx, files)
 		return err
+	})
+	switch err := looking.Wait(); {
+	case err != nil:
+		return err
+	case listable:
+		return o.publishEach(ctx, files)
+	default:
+		return o.publishWithInventory(ctx, files)
 	}
+}
+
+func (o *Owner) publishEach(ctx context.Context, files []joblog.File) error {
 	g, publishing := errgroup.WithContext(ctx)
 	g.SetLimit(Publishers)
 	g.Go(func() error { return o.checkNoStrays(publishing) })
 	// Every file is tried, so that one rollback goes back far enough for all that are lost.
-	files := log.Files()
 	losses := make([]error, len(files))
 	for i, f := range files {
 		g.Go(func() error {
@@ -133,7 +162,7 @@ func (o *Owner) stray(object store.Object) error {
 
 // removeEarlierOutput removes an earlier job's _SUCCESS, and then its files.
 func (o *Owner) removeEarlierOutput(ctx context.Context, log *joblog.History) error {
-	uploads, err := o.Store.ListStaged(ctx)
+	uploads, err := o.Store.ListStaged(ctx, "")
 	if err != nil {
 		return err
 	}
@@ -156,7 +185,7 @@ func (o *Owner) removeEarlierOutput(ctx context.Context, log *joblog.History) er
 	if len(foreign) > 0 {
 		return o.stray(foreign[0])
 	}
-	if err := o.checkReady(log, uploads, c.objects); err != nil {
+	if err := o.checkReady(ctx, log, uploads, c.objects); err != nil {
 		return err
 	}
 	return c.remove(ctx, earlier)
@@ -164,7 +193,7 @@ func (o *Owner) removeEarlierOutput(ctx context.Context, log *joblog.History) er
 
 // checkReady fails if one of the job's files is neither staged nor published, so
 // that a good output is not given up for one that cannot be completed.
-func (o *Owner) checkReady(log *joblog.History, uploads []store.Staged, objects []store.Object) error {
+func (o *Owner) checkReady(ctx context.Context, log *joblog.History, uploads []store.Staged, objects []store.Object) error {
 	present := map[string]bool{}
 	for _, u := range uploads {
 		present[u.Key] = true
@@ -172,33 +201,38 @@ func (o *Owner) checkReady(log *joblog.History, uploads []store.Staged, objects 
 	for _, object := range objects {
 		present[object.Key] = true
 	}
-	for _, f := range log.Files() {
-		if !present[f.Key] {
-			return fileLost(f, fmt.Sprintf("the staged upload of %s is gone", o.Store.URL(f.Key)))
-		}
+	// Some stores list an upload only under its exact key.
+	unseen := slices.DeleteFunc(slices.Clone(log.Files()), func(f joblog.File) bool { return present[f.Key] })
+	losses := make([]error, len(unseen))
+	g, ctx := errgroup.WithContext(ctx)
+	g.SetLimit(Publishers)
+	for i, f := range unseen {
+		g.Go(func() error {
+			found, err := o.stagedAt(ctx, f.Key)
+			if len(found) == 0 {
+				losses[i] = fileLost(f, fmt.Sprintf("the staged upload of %s is gone", o.Store.URL(f.Key)))
+			}
+			return err
+		})
 	}
-	return nil
+	if err := g.Wait(); err != nil {
+		return err
+	}
+	return cmp.Or(losses...)
 }
 
 func (o *Owner) publishSuccess(ctx context.Context, log *joblog.History, success store.Staged) error {
 	if err := o.checkInCharge(ctx, log); err != nil {
 		return err
 	}
-	err := o.Store.Publish(ctx, success)
-	if errors.Is(err, store.ErrExists) || errors.Is(err, store.ErrNotFound) {
-		// Another of the job's coordinators may have been faster.
-		if m, _ := readManifest(ctx, o.Store); m.describes(log) {
-			return nil
-		}
-	}
-	return err
+	return o.Store.Publish(ctx, success)
 }
 
 // confirm takes _SUCCESS back if the location was emptied just before it
 // appeared. Only a new job's claim could have kept it from appearing.
 func (o *Owner) confirm(ctx context.Context) error {
-	lost := o.Check(ctx)
-	if !errors.Is(lost, ErrLost) {
+	loss := o.Check(ctx)
+	if !errors.Is(loss, ErrLost) {
 		return nil
 	}
 	c, err := list(ctx, o.Store)
@@ -206,5 +240,5 @@ func (o *Owner) confirm(ctx context.Context) error {
 		return err // The output was complete, whatever has become of it since.
 	}
 	success := c.objects[slices.IndexFunc(c.objects, isSuccess)]
-	return errors.Join(lost, o.Store.RemoveVersion(ctx, success))
+	return errors.Join(loss, o.Store.RemoveVersion(ctx, success))
 }

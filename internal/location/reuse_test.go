@@ -3,9 +3,12 @@ package location_test
 import (
 	"context"
 	"flag"
+	"fmt"
 	"math/rand/v2"
+	"strings"
 	"testing"
 
+	"lockstep/internal/location"
 	"lockstep/internal/proto/wire"
 )
 
@@ -112,7 +115,7 @@ func onlySuccessOf(w *world, p *process, emptied bool) func() {
 
 func TestAnOldJobPausedAtAnyStepCannotSpoilANewOne(t *testing.T) {
 	t.Parallel()
-	backends, stride := map[string]backend{"a model of S3": modelOfS3}, 7
+	backends, stride := map[string]backend{"a model of S3": modelOfS3, "a model of MinIO": modelOfMinIO}, 7
 	if *everyPair {
 		backends["a directory"], stride = realDirectory, 1
 	}
@@ -133,8 +136,9 @@ func TestAnOldJobPausedAtAnyStepCannotSpoilANewOne(t *testing.T) {
 	}
 }
 
-func TestNorCanItsSuccessorsAndWorkers(t *testing.T) {
-	t.Parallel()
+func TestNorCanItsSuccessorsAndWorkers(t *testing.T) { onEachModel(t, pauseAtRandom) }
+
+func pauseAtRandom(t *testing.T, b backend) {
 	for name, r := range reuses {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -144,7 +148,7 @@ func TestNorCanItsSuccessorsAndWorkers(t *testing.T) {
 					coordinator: random.IntN(mostSteps), successor: random.IntN(mostSteps / 2), worker: random.IntN(4),
 					new: random.IntN(mostSteps), slow: slowRequests[random.IntN(len(slowRequests))],
 				}
-				simulate(t, modelOfS3, seed, func(w *world) { r.play(w, at) })
+				simulate(t, b, seed, func(w *world) { r.play(w, at) })
 			}
 		})
 	}
@@ -175,11 +179,12 @@ func TestOfTwoSubmittersAtOnceOneSucceeds(t *testing.T) {
 	}
 }
 
-func TestAJobStoppedAtAnyStepIsResumedByTheSameCommand(t *testing.T) {
-	t.Parallel()
+func TestAJobStoppedAtAnyStepIsResumedByTheSameCommand(t *testing.T) { onEachModel(t, resumeAtEachStep) }
+
+func resumeAtEachStep(t *testing.T, b backend) {
 	for _, overwrite := range []bool{false, true} {
 		for steps := range mostSteps {
-			simulate(t, modelOfS3, uint64(steps), func(w *world) {
+			simulate(t, b, uint64(steps), func(w *world) {
 				if overwrite {
 					w.finish("earlier", false)
 				}
@@ -194,4 +199,87 @@ func TestAJobStoppedAtAnyStepIsResumedByTheSameCommand(t *testing.T) {
 			})
 		}
 	}
+}
+
+// A hedge's loser is a copy of the claim that arrives at any time, here after its job has ended.
+func TestAClaimThatLandsInAnEmptiedLocationDoesNotStopTheNextJob(t *testing.T) {
+	t.Parallel()
+	for number := 1; number <= 3; number++ {
+		for steps := range mostSteps {
+			if number == 1 && steps > 0 {
+				break // docs/location.md leaves open a first claim that lands while the next job plans.
+			}
+			simulate(t, modelOfS3, uint64(steps), func(w *world) {
+				for i := range number {
+					w.finish(fmt.Sprint("night ", i), i > 0)
+				}
+				key := fmt.Sprintf("_lockstep/claims/%08d.json", number)
+				claim, _ := w.store.Get(w.Context(), key)
+				w.empty()
+				next := w.submit("next", false, steps)
+				w.run()
+				w.note("the claim lands: ", w.store.Create(w.Context(), key, claim))
+				w.wakeAll()
+				if w.run(); next.err != nil || !w.succeeded(next) || w.claimant() != next.job {
+					w.violate("the next job has ended with %v", next.err)
+				}
+				if found, err := location.Submit(w.Context(), w.store, submission("next", false)); err != nil || !found.Published {
+					w.violate("the same command does not find it finished: %v", err)
+				}
+				w.finish("the night after", true)
+			})
+		}
+	}
+}
+
+// The job in between may have read the old job's inventory, which the second emptying then deletes.
+func TestALocationThatIsEmptiedTwiceIsRightOrRefused(t *testing.T) {
+	t.Parallel()
+	refusals := 0
+	for steps := range mostSteps / 2 {
+		simulate(t, modelOfMinIO, uint64(steps), func(w *world) {
+			w.submit("old", false, forever).slow = "publish part"
+			w.run()
+			w.empty()
+			w.submit("between", false, steps)
+			w.run()
+			if w.claimant() != 0 {
+				return
+			}
+			w.empty()
+			last := w.submit("last", false, forever)
+			if w.run(); last.err != nil && strings.Contains(last.err.Error(), "the list of them was deleted") {
+				refusals++
+			} else if !w.succeeded(last) {
+				w.violate("the last job has ended with %v", last.err)
+			}
+		})
+	}
+	if refusals == 0 {
+		t.Error("the list was never lost")
+	}
+}
+
+func TestSuccessIsStagedAgainIfAnotherHasComeAndGone(t *testing.T) {
+	simulate(t, modelOfS3, 0, func(w *world) {
+		p := w.submit("job", false, forever)
+		p.slow = "publish _SUCCESS"
+		w.run()
+		for _, u := range w.store.(*bucket).uploads {
+			u.conflicts = true
+		}
+		w.wakeAll()
+		if w.run(); p.err != nil || !w.succeeded(p) {
+			w.violate("the job has ended with %v", p.err)
+		}
+	})
+}
+
+func TestAStoreThatListsByPrefixNeedsNoInventory(t *testing.T) {
+	simulate(t, modelOfS3, 0, func(w *world) {
+		w.finish("job", false)
+		if strings.Contains(strings.Join(w.trace, "\n"), "stage _lockstep") {
+			w.violate("publishing has waited for an inventory")
+		}
+	})
 }

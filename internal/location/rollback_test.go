@@ -2,19 +2,21 @@ package location_test
 
 import (
 	"context"
+	"maps"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
-	"lockstep/internal/location"
+	"lockstep/internal/joblog"
 )
 
 // loseAFile destroys a staged file of the output, if there is one.
 func (w *world) loseAFile() {
-	uploads, _ := w.store.ListStaged(w.Context())
-	for i, u := range uploads {
-		if u.Key != location.SuccessKey {
-			w.note("the store loses ", u.Key)
-			w.store.Discard(w.Context(), uploads[i:i+1])
+	uploads := w.store.(*bucket).uploads
+	for _, handle := range slices.Sorted(maps.Keys(uploads)) {
+		if key := uploads[handle].key; joblog.JobOf(key) != 0 {
+			w.note("the store loses ", key)
+			delete(uploads, handle)
 			return
 		}
 	}
@@ -23,10 +25,13 @@ func (w *world) loseAFile() {
 // A file that only seems lost is the hard case: the coordinators before the
 // rollback can still publish all of theirs, and their _SUCCESS.
 func TestCoordinatorsThatWakeAfterARollbackCannotSpoilTheOutput(t *testing.T) {
-	t.Parallel()
+	onEachModel(t, wakeAfterARollback)
+}
+
+func wakeAfterARollback(t *testing.T, b backend) {
 	for seed := range 3 * *seeds {
 		random := rand.New(rand.NewPCG(seed, 2))
-		simulate(t, modelOfS3, seed, func(w *world) {
+		simulate(t, b, seed, func(w *world) {
 			overwrite := seed%3 == 0
 			if overwrite {
 				w.finish("earlier", false)
@@ -61,7 +66,11 @@ func TestCoordinatorsThatWakeAfterARollbackCannotSpoilTheOutput(t *testing.T) {
 }
 
 func TestAnEarlierOutputStaysWhileALostFileIsMadeAgain(t *testing.T) {
-	simulate(t, modelOfS3, 0, func(w *world) {
+	onEachModel(t, loseAFileWhileOverwriting)
+}
+
+func loseAFileWhileOverwriting(t *testing.T, b backend) {
+	simulate(t, b, 0, func(w *world) {
 		earlier := w.finish("earlier", false)
 		p := w.submit("job", true, 0)
 		for w.run(); w.commits < 2; w.run() {

@@ -52,7 +52,7 @@ func (o *Owner) deleteWorkingFiles(ctx context.Context) error {
 // Abandon removes the uploads and checkpoints of a job that has lost its
 // location. Its log stays, which tells a later job whose files it has found.
 func Abandon(ctx context.Context, s store.Store, job wire.Job) error {
-	uploads, err := s.ListStaged(ctx)
+	uploads, err := s.ListStaged(ctx, "")
 	uploads = slices.DeleteFunc(uploads, func(u store.Staged) bool { return joblog.JobOf(u.Key) != job })
 	return errors.Join(err, s.Discard(ctx, uploads), s.Delete(ctx, joblog.StatePrefix(job)))
 }

@@ -49,14 +49,16 @@ func (o *Owner) withdraw(ctx context.Context, log *joblog.History) error {
 		return nil
 	}
 	withdrawn := withdrawnFiles(log)
-	uploads, err := o.Store.ListStaged(ctx)
+	uploads, err := o.stagedAt(ctx, SuccessKey)
 	if err != nil {
 		return err
 	}
 	if err := o.checkInCharge(ctx, log); err != nil {
 		return err
 	}
-	uploads = slices.DeleteFunc(uploads, func(u store.Staged) bool { return u.Key != SuccessKey && !withdrawn.names(u.Key) })
+	for _, f := range log.Withdrawn {
+		uploads = append(uploads, f.Staged)
+	}
 	if err := o.Store.Discard(ctx, uploads); err != nil {
 		return err
 	}

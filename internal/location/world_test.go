@@ -47,6 +47,23 @@ func modelOfS3(*testing.T) (store.Store, func()) {
 	return b, func() { clear(b.objects) }
 }
 
+func modelOfMinIO(*testing.T) (store.Store, func()) {
+	b := newBucket()
+	b.exactKeys = true
+	return b, func() { clear(b.objects) }
+}
+
+// onEachModel runs a test on the models side by side.
+func onEachModel(t *testing.T, test func(*testing.T, backend)) {
+	t.Parallel()
+	for name, b := range map[string]backend{"S3": modelOfS3, "MinIO": modelOfMinIO} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			test(t, b)
+		})
+	}
+}
+
 func realDirectory(t *testing.T) (store.Store, func()) {
 	dir := t.TempDir()
 	s, err := store.Open(t.Context(), dir)

@@ -112,11 +112,11 @@ func Generate(ctx context.Context, s Spec) error {
 // discardStaged destroys the tables' unfinished uploads, and those of no job
 // that writes beside them.
 func (s Spec) discardStaged(ctx context.Context, out store.Store) error {
-	var prefixes []string
+	var err error
 	for _, t := range s.tables() {
-		prefixes = append(prefixes, t.name+"/")
+		err = errors.Join(err, store.DiscardUnder(ctx, out, t.name+"/"))
 	}
-	return store.DiscardUnder(ctx, out, prefixes...)
+	return err
 }
 
 // A file is a range of a table's rows.
