@@ -153,6 +153,24 @@ interop: build
 	build/interop/bin/python -m pytest -q -p no:cacheprovider test/interop
 	build/interop/bin/python internal/parquet/interop/check.py --spark
 
+# The store, the reuse of a location and the template's policies on two more S3 servers: see docs/store.md.
+.PHONY: stores
+MINIO := github.com/minio/minio@v0.0.0-20260212201848-7aac2a2c5b7c
+LOCALSTACK := build/localstack/bin
+
+stores: bin/minio $(LOCALSTACK)/installed
+	cd test && S3_SERVER=minio $(GO_TEST) ./conformance ./stores ./lambda
+	cd test && S3_SERVER=localstack $(GO_TEST) ./conformance ./stores
+
+bin/minio:
+	GOBIN=$(CURDIR)/bin CGO_ENABLED=0 go install $(MINIO)
+
+$(LOCALSTACK)/installed: test/s3server/localstack.txt
+	python3 -m venv build/localstack
+	$(LOCALSTACK)/pip install -q uv
+	$(LOCALSTACK)/uv pip install -q --python $(LOCALSTACK)/python -r $<
+	touch $@
+
 # Runs every fuzz target in turn. make test runs only their seeds.
 .PHONY: fuzz
 FUZZTIME := 1m

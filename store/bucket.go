@@ -167,7 +167,7 @@ func classify(err error) error {
 var (
 	transientStatuses = []int{http.StatusRequestTimeout, http.StatusConflict}
 	// The SDK corrects its clock by the reply that tells it of a skew.
-	transientCodes = []string{"RequestTimeout", "RequestTimeTooSkewed", "BadDigest", "IncompleteBody"}
+	transientCodes = []string{"RequestTimeout", "RequestTimeTooSkewed", "BadDigest", "XAmzContentChecksumMismatch", "IncompleteBody"}
 )
 
 func (b *bucket) List(ctx context.Context, prefix string) ([]Object, error) {

@@ -179,7 +179,9 @@ func TestOfTwoSubmittersAtOnceOneSucceeds(t *testing.T) {
 	}
 }
 
-func TestAJobStoppedAtAnyStepIsResumedByTheSameCommand(t *testing.T) { onEachModel(t, resumeAtEachStep) }
+func TestAJobStoppedAtAnyStepIsResumedByTheSameCommand(t *testing.T) {
+	onEachModel(t, resumeAtEachStep)
+}
 
 func resumeAtEachStep(t *testing.T, b backend) {
 	for _, overwrite := range []bool{false, true} {

@@ -40,6 +40,8 @@ var claims = map[string]func(testStore){
 	"a discarded upload cannot come back":        discardedStaysGone,
 	"Discard and Delete leave the siblings":      siblingsAreLeft,
 	"only the uploads named are discarded":       onlyNamedAreDiscarded,
+	"an upload is listed by its key or a prefix": listedByKeyOrPrefix,
+	"a listed upload is published as it stands":  listedIsPublished,
 	"only the objects named are removed":         onlyNamedAreRemoved,
 	"another version is not removed":             otherVersionStays,
 	"many callers may publish the same at once":  publishAtOnce,
@@ -253,7 +255,9 @@ func neverReplaced(p testStore) {
 
 func discardedStaysGone(p testStore) {
 	staged, frozen := p.stage("done", []byte("x")), p.begin("frozen")
-	p.expect(nil, store.DiscardUnder(p.Context(), p.Store, ""))
+	for _, key := range []string{"done", "frozen"} {
+		p.expect(nil, store.DiscardUnder(p.Context(), p.Store, key))
+	}
 	p.expect(store.ErrNotFound, p.Publish(p.Context(), staged))
 	_, _ = frozen.Write([]byte("woken"))
 	if _, err := frozen.Finish(); err == nil {
@@ -277,7 +281,7 @@ func siblingsAreLeft(p testStore) {
 func onlyNamedAreDiscarded(p testStore) {
 	const key = "odd/100% a.name"
 	early := p.stage(key, []byte("early"))
-	listed, err := p.ListStaged(p.Context())
+	listed, err := p.ListStaged(p.Context(), key)
 	// A request to begin an upload leaves a second one if its reply is lost.
 	if err != nil || len(listed) == 0 || slices.ContainsFunc(listed, func(u store.Staged) bool { return u.Key != key }) {
 		p.Fatalf("%v is staged (error %v)", listed, err)
@@ -290,6 +294,27 @@ func onlyNamedAreDiscarded(p testStore) {
 	p.expect(nil, p.Publish(p.Context(), late))
 	p.expect(nil, p.Discard(p.Context(), []store.Staged{late}))
 	p.holds(key, []byte("late"))
+}
+
+// Package location takes a store that finds an upload by one prefix to find it by all.
+func listedByKeyOrPrefix(p testStore) {
+	staged := p.stage("a/key", []byte("x"))
+	finds := func(prefix string) bool {
+		listed, err := p.ListStaged(p.Context(), prefix)
+		p.expect(nil, err)
+		return slices.ContainsFunc(listed, func(u store.Staged) bool { return u.Key == staged.Key && u.ID() == staged.ID() })
+	}
+	mustFindByPrefix := *given == "" && s3server.Kind() != s3server.MinIO
+	if !finds("a/key") || finds("b") || finds("a/ke") != finds("") || mustFindByPrefix && !finds("") {
+		p.Fatalf("it is found by its key: %t, by a part of that: %t, by none: %t, and by another: %t", finds("a/key"), finds("a/ke"), finds(""), finds("b"))
+	}
+}
+
+func listedIsPublished(p testStore) {
+	data := random(9 << 20)
+	staged := p.stage("k", data)
+	p.expect(nil, p.Publish(p.Context(), store.Staged{Key: "k", Handle: staged.ID()}))
+	p.holds("k", data)
 }
 
 func onlyNamedAreRemoved(p testStore) {
@@ -312,6 +337,9 @@ func otherVersionStays(p testStore) {
 }
 
 func publishAtOnce(p testStore) {
+	if s3server.Kind() == s3server.LocalStack {
+		p.Skip("LocalStack takes no lock to complete an upload, and leaves an empty object if two requests do so at once")
+	}
 	data := random(9 << 20)
 	staged := p.stage("k", data)
 	p.expect(nil, errors.Join(together(6, func(int) error { return p.Publish(p.Context(), staged) })...))

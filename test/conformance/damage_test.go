@@ -19,6 +19,9 @@ import (
 
 // stagedOnDisk stages data on a new server, and finds the file that holds it.
 func stagedOnDisk(t *testing.T, data []byte) (p testStore, staged store.Staged, file string) {
+	if s3server.Kind() != s3server.Versitygw {
+		t.Skip("only versitygw keeps a part as a plain file")
+	}
 	server := s3server.ForTest(t)
 	s3server.Setenv(t, server.Endpoint)
 	p = open(t, "s3://"+s3server.Bucket+"/out")

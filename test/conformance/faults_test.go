@@ -37,6 +37,15 @@ func firstOfEach(fault s3proxy.Fault, ops string) s3proxy.Rule {
 	}
 }
 
+func every(op string, fault s3proxy.Fault) s3proxy.Rule {
+	return func(r s3proxy.Record) s3proxy.Fault {
+		if r.Op != op {
+			return s3proxy.None
+		}
+		return fault
+	}
+}
+
 func TestALostReplyToEveryKindOfWriteIsHarmless(t *testing.T) {
 	p, proxy := proxied(t)
 	proxy.SetRule(firstOfEach(s3proxy.LostReply, "put begin part complete abort delete-many"))
@@ -74,6 +83,27 @@ func TestAStoreWithoutCreateOnceIsRefused(t *testing.T) {
 	for range 2 {
 		p.expect(store.ErrNoCreateOnce, store.CheckCreateOnce(t.Context(), p.Store, "probe"))
 	}
+}
+
+// S3 says so to the end of an upload whose key has held an object since it began.
+func TestAConflictEndsAnUploadButNotACreate(t *testing.T) {
+	p, proxy := proxied(t)
+	proxy.SetRule(firstOfEach(s3proxy.Conflict, "put"))
+	p.expect(nil, p.Create(t.Context(), "entry", []byte("mine")))
+	staged := p.stage("file", []byte("rows"))
+	proxy.SetRule(every("complete", s3proxy.Conflict))
+	p.expect(store.ErrNotFound, p.Publish(t.Context(), staged))
+}
+
+func TestPartsThatMayNotBeListedAreNotTakenForDamaged(t *testing.T) {
+	p, proxy := proxied(t)
+	staged := p.stage("file", []byte("rows"))
+	fields := strings.Fields(staged.Handle)
+	staged.Handle = strings.Replace(staged.Handle, fields[2], strings.Repeat("0", len(fields[2])), 1) // an earlier ETag
+	proxy.SetRule(every("list-parts", s3proxy.Forbidden))
+	p.expect(fs.ErrPermission, p.Publish(t.Context(), staged))
+	proxy.SetRule(nil)
+	p.expect(nil, p.Publish(t.Context(), staged))
 }
 
 func TestAMissingBucketIsNamed(t *testing.T) {

@@ -74,7 +74,7 @@ func TestEveryKindOfRequestMayBeOvertaken(t *testing.T) {
 			p.expect(nil, p.Publish(t.Context(), p.stage("file", data)))
 			p.expect(nil, p.ReadAt(t.Context(), p.lists("f", "file")[0], got, 0))
 			p.stage("unwanted", nil)
-			p.expect(nil, store.DiscardUnder(t.Context(), p.Store, ""))
+			p.expect(nil, store.DiscardUnder(t.Context(), p.Store, "unwanted"))
 			p.expect(nil, p.Delete(t.Context(), "entry"))
 			p.put("version")
 			p.expect(nil, p.RemoveVersion(t.Context(), p.lists("v", "version")[0]))

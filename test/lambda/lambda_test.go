@@ -13,6 +13,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"sync"
 	"syscall"
@@ -23,15 +24,40 @@ import (
 	"lockstep/test/s3server"
 )
 
+const (
+	workers = 3
+	bucket  = "s3://" + s3server.Bucket
+)
+
 func TestJoinsRunUnderTheEmulator(t *testing.T) {
-	const workers = 3
+	env := s3server.Env(s3server.ForTest(t).Endpoint)
+	env = append(env, startPlatform(t, env))
+	generate(t, env)
+	// The second job meets processes that have served the first, as on Lambda and never in the lab.
+	for _, out := range []string{"/first", "/second"} {
+		joinAndVerify(t, env, bucket+out)
+	}
+}
+
+func generate(t *testing.T, env []string) {
+	command.Succeed(t, env, "gen", "--out", bucket+"/data", "--variants", "100000", "--samples", "15000")
+}
+
+func joinAndVerify(t *testing.T, env []string, out string, flags ...string) {
+	job := []string{"--left", bucket + "/data/variants", "--right", bucket + "/data/samples", "--on", "sample_id", "--out", out}
+	join := []string{"join", "--lambda", "function", "--advertise", "127.0.0.1", "--workers", strconv.Itoa(workers), "--lifetime", "5m"}
+	command.Succeed(t, env, slices.Concat(join, job, flags)...)
+	command.Succeed(t, env, append([]string{"verify"}, job...)...)
+}
+
+// startPlatform gives env to the functions, and returns the setting by which a submitter finds them.
+func startPlatform(t *testing.T, env []string) (setting string) {
 	dir := t.TempDir()
 	emulator, packed := filepath.Join(dir, "emulator"), filepath.Join(dir, "function.zip")
 	run(t, "go", "-C", "../tools/emulator", "build", "-o", emulator, "github.com/aws/aws-lambda-runtime-interface-emulator/cmd/aws-lambda-rie")
 	run(t, "make", "-C", "../..", "lambda", "ZIP="+packed)
 	bootstrap := unpack(t, packed)
 
-	env := s3server.Env(s3server.ForTest(t).Endpoint)
 	p := &platform{idle: make(chan string, workers)}
 	t.Cleanup(p.calls.Wait)
 	for range workers {
@@ -39,16 +65,7 @@ func TestJoinsRunUnderTheEmulator(t *testing.T) {
 	}
 	front := httptest.NewServer(p)
 	t.Cleanup(front.Close)
-	env = append(env, "AWS_ENDPOINT_URL_LAMBDA="+front.URL)
-
-	bucket := "s3://" + s3server.Bucket
-	command.Succeed(t, env, "gen", "--out", bucket+"/data", "--variants", "100000", "--samples", "15000")
-	// The second job meets processes that have served the first, as on Lambda and never in the lab.
-	for _, out := range []string{"/first", "/second"} {
-		job := []string{"--left", bucket + "/data/variants", "--right", bucket + "/data/samples", "--on", "sample_id", "--out", bucket + out}
-		command.Succeed(t, env, append([]string{"join", "--lambda", "function", "--advertise", "127.0.0.1", "--workers", strconv.Itoa(workers), "--lifetime", "5m"}, job...)...)
-		command.Succeed(t, env, append([]string{"verify"}, job...)...)
-	}
+	return "AWS_ENDPOINT_URL_LAMBDA=" + front.URL
 }
 
 // platform adds what the emulator lacks: it has one sandbox, and makes even

@@ -59,7 +59,7 @@ func (sh jobRounds) steps() map[string]pausePoint {
 	last := int(sh.lastRound)
 	steps := map[string]pausePoint{
 		"s3/claim":             {op: "put", key: "/claims/"},
-		"s3/sweep":             {op: "list-uploads", nth: 2},
+		"s3/sweep":             {op: "list-uploads", key: "_SUCCESS", nth: 2},
 		"s3/first-entry":       {op: "put", key: "/log/"},
 		"s3/stage-file":        {op: "begin", key: "/part-"},
 		"s3/upload-file":       {op: "part", key: "/part-"},
@@ -70,7 +70,7 @@ func (sh jobRounds) steps() map[string]pausePoint {
 		"s3/publish-last-file": {op: "complete", key: "/part-", nth: sh.files},
 		"s3/publish-success":   {op: "complete", key: "_SUCCESS"},
 		"s3/report":            {op: "put", key: "report.json"},
-		"s3/tidy":              {op: "list-uploads", nth: 3},
+		"s3/tidy":              {op: "list-uploads", key: "_SUCCESS", nth: 3},
 
 		"directory/began":     {event: "took_over"},
 		"directory/finished":  {event: "finished", round: min(2, last)},

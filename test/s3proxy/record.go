@@ -12,7 +12,7 @@ type Record struct {
 	Start time.Time `json:"start"` // when it reached the proxy
 	End   time.Time `json:"end"`   // when the server had answered, or the proxy in its place
 	// Op is get, head, list, put, delete, delete-many, begin, part, complete,
-	// abort or list-uploads.
+	// abort, list-uploads or list-parts.
 	Op          string `json:"op"`
 	Bucket      string `json:"bucket"`
 	Key         string `json:"key"` // for a listing, the prefix
@@ -55,7 +55,7 @@ func describe(req *http.Request, body []byte) Record {
 	case query.Has("delete"):
 		r.Op, r.Body = "delete-many", string(body)
 	case r.UploadID != "":
-		r.Op = map[string]string{"put": "part", "post": "complete", "delete": "abort", "get": "list"}[r.Op]
+		r.Op = map[string]string{"put": "part", "post": "complete", "delete": "abort", "get": "list-parts"}[r.Op]
 	case r.Op == "put" && (strings.HasSuffix(r.Key, ".json") || strings.HasSuffix(r.Key, "_SUCCESS")):
 		r.Body = string(body)
 	}

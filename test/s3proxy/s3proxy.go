@@ -31,6 +31,8 @@ const (
 	None              Fault = ""
 	Unavailable       Fault = "503"                  // refused with SlowDown
 	FullDisk          Fault = "full-disk"            // refused with 507
+	Forbidden         Fault = "403"                  // refused with AccessDenied
+	Conflict          Fault = "409"                  // refused with ConditionalRequestConflict
 	Stall             Fault = "stall"                // never passed on, never answered
 	LostReply         Fault = "lost-reply"           // carried out, then the connection is closed
 	StalledReply      Fault = "stalled-reply"        // carried out, then silence after half of any body
@@ -140,6 +142,12 @@ func (p *Proxy) serve(w http.ResponseWriter, req *http.Request) {
 	case FullDisk:
 		p.record(r)
 		refuse(w, http.StatusInsufficientStorage, "InsufficientStorage", "No space left on device.")
+	case Forbidden:
+		p.record(r)
+		refuse(w, http.StatusForbidden, "AccessDenied", "Access Denied")
+	case Conflict:
+		p.record(r)
+		refuse(w, http.StatusConflict, "ConditionalRequestConflict", "The conditional request cannot succeed.")
 	case Stall:
 		p.record(r)
 		<-req.Context().Done()

@@ -1,9 +1,9 @@
 // Package s3server builds and starts a real S3 server, versitygw, for tests
 // and one-machine benchmarks. It keeps objects as plain files and never syncs.
+// Tests can also be run on MinIO and LocalStack: see ForTest.
 package s3server
 
 import (
-	"errors"
 	"fmt"
 	"net"
 	"os"
@@ -27,7 +27,7 @@ const (
 // Server is a running S3 server on the loopback interface.
 type Server struct {
 	Endpoint string // http://127.0.0.1:port
-	Dir      string // the object s3://bucket/key is the file Dir/bucket/key
+	Dir      string // in versitygw, the object s3://bucket/key is the file Dir/bucket/key
 
 	process *os.Process
 	ended   chan struct{}
@@ -36,16 +36,14 @@ type Server struct {
 // Program returns the path of the server in the repository's bin directory,
 // after building it if need be.
 var Program = sync.OnceValues(func() (string, error) {
-	_, source, _, _ := runtime.Caller(0)
-	root := filepath.Join(source, "..", "..", "..")
-	program := filepath.Join(root, "bin", "versitygw")
+	program := inRepository("bin/versitygw")
 	if _, err := os.Stat(program); err == nil {
 		return program, nil
 	}
 	// Other test processes may be building or running it at this moment.
 	temp := fmt.Sprintf("%s.%d", program, os.Getpid())
 	build := exec.Command("go", "build", "-o", temp, "github.com/versity/versitygw/cmd/versitygw")
-	build.Dir = filepath.Join(root, "test", "tools", "versitygw")
+	build.Dir = inRepository("test/tools/versitygw")
 	build.Env = append(os.Environ(), "CGO_ENABLED=0")
 	if out, err := build.CombinedOutput(); err != nil {
 		return "", fmt.Errorf("building versitygw: %w\n%s", err, out)
@@ -53,8 +51,13 @@ var Program = sync.OnceValues(func() (string, error) {
 	return program, os.Rename(temp, program)
 })
 
+func inRepository(name string) string {
+	_, source, _, _ := runtime.Caller(0)
+	return filepath.Join(source, "../../..", name)
+}
+
 // Start serves the buckets under dir until Close, or until this process dies.
-func Start(dir string) (s *Server, err error) {
+func Start(dir string) (*Server, error) {
 	program, err := Program()
 	if err != nil {
 		return nil, err
@@ -62,8 +65,15 @@ func Start(dir string) (s *Server, err error) {
 	if err := os.MkdirAll(filepath.Join(dir, Bucket), 0o777); err != nil {
 		return nil, err
 	}
+	return serve(dir, func(address string) *exec.Cmd {
+		return exec.Command(program, "--access", AccessKey, "--secret", SecretKey, "--port", address, "--quiet", "--keep-alive", "posix", dir)
+	})
+}
+
+// serve runs a server's command, and returns once it listens at the address that it is given.
+func serve(dir string, command func(address string) *exec.Cmd) (s *Server, err error) {
 	for range 3 { // somebody else may take the port first
-		s, err = start(program, dir)
+		s, err = start(dir, command)
 		if err == nil {
 			break
 		}
@@ -71,14 +81,14 @@ func Start(dir string) (s *Server, err error) {
 	return s, err
 }
 
-func start(program, dir string) (*Server, error) {
+func start(dir string, command func(address string) *exec.Cmd) (*Server, error) {
 	free, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		return nil, err
 	}
 	address := free.Addr().String()
 	_ = free.Close()
-	cmd := exec.Command(program, "--access", AccessKey, "--secret", SecretKey, "--port", address, "--quiet", "--keep-alive", "posix", dir)
+	cmd := command(address)
 	cmd.Stderr = os.Stderr
 	cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	s := &Server{Endpoint: "http://" + address, Dir: dir, ended: make(chan struct{})}
@@ -99,7 +109,7 @@ func start(program, dir string) (*Server, error) {
 	for range 3000 {
 		select {
 		case <-s.ended:
-			return nil, errors.New("versitygw ended as it started")
+			return nil, fmt.Errorf("%s ended as it started", cmd.Path)
 		case <-time.After(10 * time.Millisecond):
 		}
 		if c, err := net.Dial("tcp", address); err == nil {
@@ -107,7 +117,7 @@ func start(program, dir string) (*Server, error) {
 		}
 	}
 	s.Close()
-	return nil, errors.New("versitygw does not listen")
+	return nil, fmt.Errorf("%s does not listen", cmd.Path)
 }
 
 // Close ends the server. Its files stay.
@@ -117,9 +127,14 @@ func (s *Server) Close() {
 }
 
 // ForTest starts a server with an empty bucket, for as long as the test lasts.
+// It is of the Kind that the environment asks for.
 func ForTest(t testing.TB) *Server {
 	t.Helper()
-	s, err := Start(t.TempDir())
+	start, known := kinds[Kind()]
+	if !known {
+		t.Fatalf("S3_SERVER is %s, which is no kind of server", Kind())
+	}
+	s, err := start(t.TempDir())
 	if err != nil {
 		t.Fatal(err)
 	}

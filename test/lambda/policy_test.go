@@ -1,0 +1,162 @@
+package lambda_test
+
+import (
+	"encoding/json"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/aws/aws-sdk-go-v2/service/sts"
+	"gopkg.in/yaml.v3"
+
+	"lockstep/test/s3proxy"
+	"lockstep/test/s3server"
+)
+
+// parameters are the values of the template's, for tables under data/ and jobs under out/.
+var parameters = strings.NewReplacer(
+	"${AWS::Partition}", "aws", "${InputBucket}", s3server.Bucket, "${InputPrefix}", "data/", "${OutputBucket}", s3server.Bucket, "${OutputPrefix}", "out/",
+)
+
+type statement struct {
+	Effect           string
+	Action, Resource []string
+}
+
+// statementsOf returns what resources of the template say about S3, with every condition false.
+func statementsOf(t *testing.T, resources ...string) (statements []statement) {
+	text, err := os.ReadFile("../../deploy/lambda/template.yaml")
+	check(t, err)
+	var template struct {
+		Resources map[string]yaml.Node `yaml:"Resources"`
+	}
+	check(t, yaml.Unmarshal([]byte(parameters.Replace(string(text))), &template))
+	var visit func(*yaml.Node)
+	visit = func(n *yaml.Node) {
+		if n.Tag == "!If" {
+			return
+		}
+		var fields map[string]yaml.Node
+		if n.Kind == yaml.MappingNode && n.Decode(&fields) == nil {
+			s := statement{fields["Effect"].Value, values(fields["Action"]), values(fields["Resource"])}
+			if len(s.Action) > 0 && strings.HasPrefix(s.Action[0], "s3:") {
+				statements = append(statements, s)
+			}
+		}
+		for _, child := range n.Content {
+			visit(child)
+		}
+	}
+	for _, name := range resources {
+		visit(new(template.Resources[name]))
+	}
+	return statements
+}
+
+// values returns the strings of one value or of a list.
+func values(n yaml.Node) (all []string) {
+	for _, item := range append(n.Content, &n) {
+		if item.Kind == yaml.ScalarNode {
+			all = append(all, item.Value)
+		}
+	}
+	return all
+}
+
+func TestTheTemplateLetsTheSubmitterMakeEveryRequestOfTheStore(t *testing.T) {
+	const wholeBucket, output = "arn:aws:s3:::" + s3server.Bucket, "arn:aws:s3:::" + s3server.Bucket + "/out/*"
+	granted := statementsOf(t, "DataPolicy", "SubmitterPolicy")
+	for action, resource := range map[string]string{
+		"s3:ListBucket": wholeBucket, "s3:ListBucketMultipartUploads": wholeBucket, "s3:GetObject": output, "s3:PutObject": output,
+		"s3:DeleteObject": output, "s3:AbortMultipartUpload": output, "s3:ListMultipartUploadParts": output,
+	} {
+		if !slices.ContainsFunc(granted, func(s statement) bool {
+			return s.Effect == "Allow" && slices.Contains(s.Action, action) && slices.Contains(s.Resource, resource)
+		}) {
+			t.Errorf("%s is not allowed on %s", action, resource)
+		}
+	}
+}
+
+// assume returns the settings of a client of endpoint that may do only what resources of the template allow.
+func assume(t *testing.T, server *s3server.Server, endpoint string, resources ...string) []string {
+	policy, err := json.Marshal(map[string]any{"Version": "2012-10-17", "Statement": statementsOf(t, resources...)})
+	check(t, err)
+	client := sts.New(sts.Options{BaseEndpoint: &server.Endpoint, Region: "us-east-1", Credentials: s3server.Account})
+	role, err := client.AssumeRole(t.Context(), &sts.AssumeRoleInput{
+		RoleArn: new("arn:aws:iam::000000000000:role/ignored"), RoleSessionName: new("test"), Policy: new(string(policy)),
+	})
+	check(t, err)
+	c := role.Credentials
+	return append(s3server.Env(endpoint), "AWS_ACCESS_KEY_ID="+*c.AccessKeyId, "AWS_SECRET_ACCESS_KEY="+*c.SecretAccessKey, "AWS_SESSION_TOKEN="+*c.SessionToken)
+}
+
+// The first try of every part of the output lands after its hedge, and KMS gives the part a new ETag.
+func TestLateHedgesCostNoRoundUnderKMSAndTheTemplatesPolicies(t *testing.T) {
+	if s3server.Kind() != s3server.MinIO {
+		t.Skip("only MinIO enforces policies: run make stores")
+	}
+	server := s3server.ForTest(t)
+	generate(t, s3server.Env(server.Endpoint))
+	proxy, err := s3proxy.Start(server.Endpoint, nil)
+	check(t, err)
+	t.Cleanup(proxy.Close)
+	proxy.SetRule(lateParts(proxy))
+	functions := startPlatform(t, assume(t, server, proxy.Endpoint, "DataPolicy", "WorkerRole"))
+	submitter := append(assume(t, server, proxy.Endpoint, "DataPolicy", "SubmitterPolicy"), functions)
+
+	file := filepath.Join(t.TempDir(), "report.json")
+	for range 2 { // the second job replaces the first
+		joinAndVerify(t, submitter, bucket+"/out/joined", "--overwrite", "--report", file)
+		text, err := os.ReadFile(file)
+		check(t, err)
+		var report struct {
+			Redone int `json:"rounds_redone"`
+		}
+		if check(t, json.Unmarshal(text, &report)); report.Redone != 0 {
+			t.Errorf("%d rounds were redone", report.Redone)
+		}
+	}
+	refreshed := false
+	for _, r := range proxy.Records() {
+		refreshed = refreshed || r.Op == "list-parts" && strings.Contains(r.Key, "/part-")
+		if r.Status == 403 {
+			t.Errorf("%s of %s was forbidden", r.Op, r.Key)
+		}
+	}
+	if !refreshed {
+		t.Error("no part had a new ETag")
+	}
+}
+
+// lateParts holds the first try of each file's part until the file is to be completed, and that request until the try has landed.
+func lateParts(proxy *s3proxy.Proxy) s3proxy.Rule {
+	var first, completing sync.Map // by upload
+	await := func(holds func() bool) {
+		for giveUp := time.Now().Add(time.Minute); !holds() && time.Now().Before(giveUp); {
+			time.Sleep(10 * time.Millisecond)
+		}
+	}
+	return func(r s3proxy.Record) s3proxy.Fault {
+		if !strings.Contains(r.Key, "/part-") {
+			return s3proxy.None
+		}
+		switch r.Op {
+		case "part":
+			if _, again := first.LoadOrStore(r.UploadID, r.Start); !again {
+				await(func() bool { _, ok := completing.Load(r.UploadID); return ok })
+			}
+		case "complete":
+			completing.Store(r.UploadID, true)
+			start, _ := first.Load(r.UploadID)
+			await(func() bool {
+				return slices.ContainsFunc(proxy.Records(), func(landed s3proxy.Record) bool { return landed.Start == start })
+			})
+		}
+		return s3proxy.None
+	}
+}
