@@ -18,7 +18,7 @@ var (
 )
 
 // mostSteps is more requests than any simulated process makes.
-const mostSteps = 80
+const mostSteps = 100
 
 // A reuse is a way in which a location passes from an old job to a new one.
 type reuse struct {
