@@ -31,6 +31,7 @@ Each says what was true when it was written. [docs/](../docs) says what is true 
 - [stragglers](stragglers.md): workers report what they get of CPU and link, and one far below the median is replaced; what a late death costs.
 - [quota](quota.md): a synchronous call tells a queued invocation from a lost one, and a failed worker's process exits.
 - [supervision](supervision.md): the submitter starts the next coordinator, with a longer timeout each time.
+- [mismatched-collectives](mismatched-collectives.md): a stream's digest begins with its collective, and the coordinator compares the calls that heartbeats list.
 - [public-api](public-api.md): a plan ends a job, values travel as CBOR, and the command is a user of `Run`.
 
 ## The store
@@ -68,6 +69,7 @@ Each says what was true when it was written. [docs/](../docs) says what is true 
 - [lab-processes](lab-processes.md): a supervisor process and parent-death signals leave nothing behind, even after SIGKILL.
 - [lab-faults](lab-faults.md): faults wait for events, not for times.
 - [cloud-model](cloud-model.md): a splicing proxy for S3, and signals, not cgroups, for a share of the CPU.
+- [yardsticks](yardsticks.md): a slice of the main job and a scale model of it stand in for a thousand functions.
 - [lab-machines](lab-machines.md): on many machines each gateway gets a block of its machine's ports.
 
 ## Checking
