@@ -23,27 +23,43 @@ func (p Program) adapt() role.Program {
 		cache := new(sync.Map)
 		return func(ctx context.Context, r *worker.Round) error { return p.Step(ctx, &Round{r, cache}) }
 	}
-	return role.Program{Name: p.Name, Inputs: p.inputs(""), Plan: p.plan, OnlyPlanReadsArgs: p.OnlyPlanReadsArgs, Start: start}
-}
-
-// inputs lists what a job's result depends on: the program itself, and what it reads.
-// The program is in executable or, if that is empty, in this process's own.
-func (p Program) inputs(executable string) coordinator.Lister {
-	return func(ctx context.Context, c coordinator.Config) ([]joblog.Input, error) {
-		version, err := p.version(executable)
-		if err != nil {
-			return nil, fmt.Errorf("the program has no Version, and its executable cannot be read: %w", err)
-		}
-		logged := []joblog.Input{{Name: "the program", Version: version}}
-		if p.Inputs == nil {
-			return logged, nil
-		}
-		inputs, err := p.Inputs(ctx, c.Args)
-		for _, in := range inputs {
-			logged = append(logged, joblog.Input(in))
-		}
+	var listing any // A coordinator asks for the first plan only once it has the inputs.
+	inputs := func(ctx context.Context, c coordinator.Config) (logged []joblog.Input, err error) {
+		logged, listing, err = p.list(ctx, c, "")
 		return logged, err
 	}
+	plan := func(ctx context.Context, c coordinator.Config, last *joblog.Plan, save *joblog.Save) (*joblog.Plan, error) {
+		saved := newSaved(c, last, save)
+		if last == nil {
+			saved.Listing = listing
+		}
+		return p.plan(ctx, saved)
+	}
+	return role.Program{Name: p.Name, Inputs: inputs, Plan: plan, OnlyPlanReadsArgs: p.OnlyPlanReadsArgs, Start: start}
+}
+
+// list lists what a job's result depends on: the program itself, and what it reads.
+// The program is in executable or, if that is empty, in this process's own.
+func (p Program) list(ctx context.Context, c coordinator.Config, executable string) (logged []joblog.Input, listing any, err error) {
+	version, err := p.version(executable)
+	if err != nil {
+		return nil, nil, fmt.Errorf("the program has no Version, and its executable cannot be read: %w", err)
+	}
+	logged = []joblog.Input{{Name: "the program", Version: version}}
+	if p.Inputs == nil {
+		return logged, nil, nil
+	}
+	inputs, listing, err := p.Inputs(ctx, c.Args)
+	for _, in := range inputs {
+		logged = append(logged, joblog.Input(in))
+	}
+	return logged, listing, err
+}
+
+// inputs is the coordinator.Lister with which a submitter looks at its job.
+func (j Job) inputs(ctx context.Context, c coordinator.Config) ([]joblog.Input, error) {
+	logged, _, err := j.Program.list(ctx, c, j.Executable)
+	return logged, err
 }
 
 func (p Program) version(executable string) (_ string, err error) {
@@ -62,15 +78,14 @@ func (p Program) version(executable string) (_ string, err error) {
 	return store.Hash(code), err
 }
 
-// plan is a coordinator.Planner. It is given a last plan but no save when that
-// plan's round was too long.
-func (p Program) plan(ctx context.Context, c coordinator.Config, last *joblog.Plan, save *joblog.Save) (*joblog.Plan, error) {
+// plan is given a last plan but no saved round when that plan's round was too long.
+func (p Program) plan(ctx context.Context, saved *Saved) (*joblog.Plan, error) {
 	if p.Step == nil {
 		return nil, Refuse(errors.New("the program has no Step"))
 	}
-	saved, decide := newSaved(c, last, save), p.Plan
+	decide := p.Plan
 	switch {
-	case last != nil && save == nil:
+	case saved.Plan != nil && saved.Round == 0:
 		decide = p.replan
 	case decide == nil:
 		decide = oneRound
@@ -81,8 +96,8 @@ func (p Program) plan(ctx context.Context, c coordinator.Config, last *joblog.Pl
 		return nil, err
 	case next == nil:
 		return nil, errors.New("the program returned neither a plan nor an error: to end the job, return a plan with Commit set")
-	case next.Shares != nil && len(next.Shares) != c.Ranks:
-		return nil, fmt.Errorf("the plan has %d shares for %d ranks", len(next.Shares), c.Ranks)
+	case next.Shares != nil && len(next.Shares) != saved.Ranks:
+		return nil, fmt.Errorf("the plan has %d shares for %d ranks", len(next.Shares), saved.Ranks)
 	}
 	return (*joblog.Plan)(next), nil
 }

@@ -54,7 +54,7 @@ func (s *submission) dryRun(ctx context.Context) (*report.Report, error) {
 		return nil, err
 	}
 	config := s.config().WithDefaults()
-	found, err := coordinator.Preview(ctx, config, s.Program.inputs(s.Executable))
+	found, err := coordinator.Preview(ctx, config, s.inputs)
 	if err != nil {
 		return nil, control.FailureOf(err, control.Fail) // as the coordinator takes it
 	}
@@ -78,7 +78,7 @@ func (s *submission) settleWorkers(ctx context.Context) error {
 	if s.Program.Forecast == nil {
 		return errors.New("the program has no Forecast to choose the number of workers by: give one")
 	}
-	if ranks := coordinator.EarlierRanks(ctx, s.config(), s.Program.inputs(s.Executable)); ranks > 0 {
+	if ranks := coordinator.EarlierRanks(ctx, s.config(), s.inputs); ranks > 0 {
 		for s.ranks() < ranks {
 			s.Workers++
 		}

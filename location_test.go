@@ -5,6 +5,7 @@ import (
 	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -25,7 +26,7 @@ func writing(text string, after func() error, inputs ...lockstep.Input) lockstep
 		}
 		return lockstep.Fatal(after())
 	})
-	p.Inputs = func(context.Context, []byte) ([]lockstep.Input, error) { return inputs, nil }
+	p.Inputs = func(context.Context, []byte) ([]lockstep.Input, any, error) { return inputs, nil, nil }
 	return p
 }
 
@@ -148,4 +149,22 @@ func TestAJobWhoseLocationIsEmptiedFailsAndSaysSo(t *testing.T) {
 	failWith(t, locksteptest.Run(t, writing("old", func() error { return os.RemoveAll(o.Out) }), o), "failed", "was emptied")
 	succeed(t, locksteptest.Run(t, writing("new", nil), o))
 	checkHolds(t, o.Out, "new")
+}
+
+func TestOnlyTheFirstPlanGetsTheListingOfTheInputs(t *testing.T) {
+	var listings int
+	var got []any
+	p := writing("", nil)
+	p.Inputs = func(context.Context, []byte) ([]lockstep.Input, any, error) {
+		listings++
+		return nil, listings, nil
+	}
+	p.Plan = func(_ context.Context, saved *lockstep.Saved) (*lockstep.Plan, error) {
+		got = append(got, saved.Listing)
+		return &lockstep.Plan{Commit: saved.Round > 0}, nil
+	}
+	_, err := lockstep.Run(t.Context(), lockstep.Job{Program: p, Out: t.TempDir(), Workers: 1, Platform: new(lockstep.InProcess)})
+	if err != nil || listings != 1 || !slices.Equal(got, []any{1, nil}) {
+		t.Errorf("%d listings, and the plans got %v: %v", listings, got, err)
+	}
 }

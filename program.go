@@ -45,7 +45,10 @@ type Program struct {
 	// is resumed, or reported as finished, only if the answer is what it was when
 	// the job began. An error refuses the job. Without Inputs, a job is known by
 	// its Version and its arguments alone.
-	Inputs func(ctx context.Context, args []byte) ([]Input, error)
+	//
+	// listing is whatever the first Plan should know of them, and may be nil. That
+	// Plan gets it as Saved.Listing, so it need not list them again.
+	Inputs func(ctx context.Context, args []byte) (inputs []Input, listing any, err error)
 
 	// Forecast looks at what a job would read, without running it. It runs in the
 	// submitting process, for [DryRun] and for a job that names no number of workers,
@@ -81,6 +84,9 @@ type Saved struct {
 	Lifetime time.Duration
 	// LinkRate is a worker's bytes a second each way, or zero if not known.
 	LinkRate int64
+
+	// Listing is what Program.Inputs has just returned. Only the job's first Plan has it.
+	Listing any
 
 	// Round is how many rounds are finished, and Plan the plan of the last.
 	Round int

@@ -31,7 +31,9 @@ type Result struct {
 	BytesOut int64 `json:"bytes_out"`
 	Files    int   `json:"files"`
 
+	// Workers is the number of ranks. Spares come on top.
 	Workers      int     `json:"workers"`
+	Spares       int     `json:"spares"`
 	WallSeconds  float64 `json:"wall_seconds"`
 	RoundsSaved  int     `json:"rounds_saved"`
 	RoundsRedone int     `json:"rounds_redone"`

@@ -202,3 +202,43 @@ func TestLimitsThatMakeNoSenseAreRefused(t *testing.T) {
 		})
 	}
 }
+
+func TestOnlyALargeJobWithColdStartsHasSpares(t *testing.T) {
+	t.Parallel()
+	cloud := lockstep.Lab{ModelAWS: true}
+	for _, c := range []struct {
+		platform               lockstep.Platform
+		workers, asked, spares int
+	}{
+		{cloud, 1000, lockstep.AutoSpares, 25},
+		{cloud, 64, lockstep.AutoSpares, 2},
+		{cloud, 63, lockstep.AutoSpares, 0},
+		{cloud, 1000, 0, 0},
+		{lockstep.Lab{}, 1000, lockstep.AutoSpares, 0},
+		{lockstep.Lab{}, 4, 1, 1},
+	} {
+		job := needing(1, t.TempDir(), 0)
+		job.Platform, job.Workers, job.Spares = c.platform, c.workers, c.asked
+		if got, err := lockstep.DryRun(t.Context(), job); err != nil || got.Spares != c.spares || got.Workers != c.workers-c.spares {
+			t.Errorf("%+v: %d workers and %d spares, %v", c, got.Workers, got.Spares, err)
+		}
+	}
+}
+
+func TestSparesAreAddedToTheRanksThatAJobNeedsOrHas(t *testing.T) {
+	t.Parallel()
+	out := t.TempDir()
+	check := func(needed, quota, want int) {
+		t.Helper()
+		job := needing(needed, out, 0)
+		job.Platform, job.Spares = lockstep.Lab{Concurrency: quota}, 1
+		if got, err := lockstep.DryRun(t.Context(), job); (err == nil) != (want > 0) || err == nil && got.Workers != want {
+			t.Errorf("with a quota of %d: %d ranks, not %d: %v", quota, got.Workers, want, err)
+		}
+	}
+	check(1, 2, 1)
+	check(2, 2, 0)
+	_, _ = lockstep.Run(t.Context(), needing(2, out, 3))
+	check(1, 3, 2)
+	check(1, 2, 0)
+}

@@ -12,12 +12,13 @@ import (
 )
 
 // inputs names the files of both tables.
-func inputs(ctx context.Context, encoded []byte) ([]lockstep.Input, error) {
+func inputs(ctx context.Context, encoded []byte) ([]lockstep.Input, any, error) {
 	var args Args
 	if err := json.Unmarshal(encoded, &args); err != nil {
-		return nil, fmt.Errorf("reading the join's arguments: %w", err)
+		return nil, nil, fmt.Errorf("reading the join's arguments: %w", err)
 	}
 	var files [2][]lockstep.Input
+	var listed [2]*table.Listing
 	listings, ctx := errgroup.WithContext(ctx)
 	for i, source := range args.sources() {
 		listings.Go(func() error {
@@ -25,6 +26,7 @@ func inputs(ctx context.Context, encoded []byte) ([]lockstep.Input, error) {
 			if err != nil {
 				return err
 			}
+			listed[i] = listing
 			for _, f := range listing.Files {
 				files[i] = append(files[i], lockstep.Input{Name: f.URL, Version: f.Version})
 			}
@@ -32,5 +34,5 @@ func inputs(ctx context.Context, encoded []byte) ([]lockstep.Input, error) {
 		})
 	}
 	err := listings.Wait()
-	return append(files[0], files[1]...), err
+	return append(files[0], files[1]...), listed, err
 }

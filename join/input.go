@@ -7,6 +7,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"lockstep"
 	"lockstep/join/internal/split"
 	"lockstep/join/internal/table"
 )
@@ -61,19 +62,21 @@ func (a *Args) sources() [2]table.Source {
 	return [2]table.Source{{URL: a.Left, List: a.LeftList}, {URL: a.Right, List: a.RightList}}
 }
 
-// inspect lists the left and the right table and reads their footers.
-func inspect(ctx context.Context, sources [2]table.Source, out string) (tables [2]*table.Table, err error) {
+// inspect reads the footers of the left and the right table. It lists them first, unless inputs has.
+func inspect(ctx context.Context, sources [2]table.Source, s *lockstep.Saved) (tables [2]*table.Table, err error) {
+	listed, _ := s.Listing.([2]*table.Listing)
 	looks, ctx := errgroup.WithContext(ctx)
 	for i, source := range sources {
-		looks.Go(func() error {
-			if source.Covers(out) {
-				return fmt.Errorf("the output location %s is inside the input %s, and inputs are never written to", out, source)
+		looks.Go(func() (err error) {
+			if source.Covers(s.Out) {
+				return fmt.Errorf("the output location %s is inside the input %s, and inputs are never written to", s.Out, source)
 			}
-			listing, err := table.List(ctx, source)
-			if err != nil {
-				return err
+			if listed[i] == nil {
+				if listed[i], err = table.List(ctx, source); err != nil {
+					return err
+				}
 			}
-			tables[i], err = table.Inspect(ctx, listing)
+			tables[i], err = table.Inspect(ctx, listed[i])
 			return err
 		})
 	}

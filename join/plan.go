@@ -188,7 +188,7 @@ func (p *planner) begin(ctx context.Context, s *lockstep.Saved, sample sampler) 
 	if s.Ranks > route.MaxRanks {
 		return fmt.Errorf("a join can use at most %d workers", route.MaxRanks)
 	}
-	inputs, err := inspect(ctx, j.sources(), s.Out)
+	inputs, err := inspect(ctx, j.sources(), s)
 	if err != nil {
 		return err
 	}

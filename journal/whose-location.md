@@ -33,7 +33,7 @@ then reads its claim, and destroys only what it had listed. That also lets a fin
 - **The claim holds a hash of the command.** It first held the arguments, which can be a list of thousands of files and are read every second.
 - **A claim is known by its job's random id, and a takeover by its nonce**, so a write that loses to its own repeat is still a success.
 - **Inputs are listed before the plan lists them again.** If they change in between, a later command is refused needlessly. The
-  other order would report a file as joined that never was. The second listing is hidden behind the workers' start.
+  other order would report a file as joined that never was. The join now [lists them once](start-and-end.md).
 - **`--overwrite` runs a finished job again even if nothing has changed.** For a program that names no inputs it would otherwise do nothing.
 
 ## What the tests found

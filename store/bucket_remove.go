@@ -14,8 +14,9 @@ import (
 	"golang.org/x/sync/errgroup"
 )
 
-// keysPerDelete is the most that S3 takes in one request.
-const keysPerDelete = 1000
+// keysPerDelete is a tenth of what S3 takes in one request. A request takes longer
+// with each key, and a job does not end before its checkpoints are deleted.
+const keysPerDelete = 100
 
 // remove is like bucket.change, for a request that removes objects.
 func (b *bucket) remove(ctx context.Context, k *kind, keys []string, try func(context.Context, *watch) error) error {

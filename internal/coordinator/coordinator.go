@@ -219,9 +219,9 @@ func (c *Coordinator) takeOver(ctx context.Context, found *location.Found, submi
 	}}
 	if log.Leader == nil {
 		err := found.Begin(ctx, func(ctx context.Context) (err error) {
-			// The inputs are named before the plan looks at them. If they change in
-			// between, a later command is refused; the other way round, it would take
-			// a file that was never read for a part of the result.
+			// The inputs are named before the plan looks at them. If it lists them again
+			// and they have changed, a later command is refused; the other way round, it
+			// would take a file that was never read for a part of the result.
 			e.Inputs, err = submission.Inputs()
 			if err != nil {
 				return refusal("%v", err)

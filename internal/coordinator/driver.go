@@ -21,7 +21,9 @@ import (
 
 const (
 	progressInterval = 250 * time.Millisecond
-	fenceInterval    = time.Second
+	// A coordinator that has been replaced must let its workers go within its
+	// successor's reconnectGrace. Losing the location is rarer, and less urgent.
+	fenceInterval, claimInterval = time.Second, 5 * time.Second
 	// finalUsageTimeout is how long dismissed workers get to report their final usage.
 	finalUsageTimeout = time.Second
 )
@@ -94,20 +96,20 @@ func (d *driver) run(interrupted context.Context) error {
 		d.post(ctx, func() { d.fail(errors.New("the job was interrupted")) })
 	})()
 
-	ticks, progress, fence := time.NewTicker(TickInterval), time.NewTicker(progressInterval), time.NewTicker(fenceInterval)
-	defer ticks.Stop()
-	defer progress.Stop()
-	defer fence.Stop()
+	ticks, progress := time.Tick(TickInterval), time.Tick(progressInterval)
+	fence, claim := time.Tick(fenceInterval), time.Tick(claimInterval)
 	for d.act(ctx); !d.done(); d.act(ctx) {
 		var next func()
 		select {
 		case next = <-d.calls:
-		case <-ticks.C:
+		case <-ticks:
 			next = d.tick
-		case <-progress.C:
+		case <-progress:
 			next = func() { d.announce(d.log, event.Progress, d.machine.Progress()) }
-		case <-fence.C:
+		case <-fence:
 			next = func() { d.watchFence(ctx) }
+		case <-claim:
+			next = func() { d.watchClaim(ctx) }
 		}
 		// If this process was paused, another coordinator has probably taken over.
 		// Safety does not need this check, but it avoids launching a thousand workers.
@@ -186,6 +188,10 @@ func (d *driver) watchFence(ctx context.Context) {
 			}
 		}
 	})
+}
+
+// watchClaim does the same for a job that has lost its location.
+func (d *driver) watchClaim(ctx context.Context) {
 	d.spawn(ctx, func() func() {
 		err := locationLost(ctx, d.owner)
 		return func() { d.fail(err) }
