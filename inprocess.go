@@ -57,13 +57,15 @@ func (p *InProcess) remember(r Rank, kill context.CancelFunc) {
 const leastInProcessMemory = 1 << 20
 
 func (*InProcess) check(j Job) error {
-	if j.Executable != "" {
-		return errors.New("a job that runs in this process can have no Executable")
+	if j.Executable != "" || j.Spares > 0 {
+		return errors.New("a job that runs in this process can have no Executable and no Spares")
 	}
 	return cmp.Or(checkMemory(j, leastInProcessMemory), socket.Supported())
 }
 
 func (*InProcess) configure(*coordinator.Config) {}
+
+func (*InProcess) hasColdStarts() bool { return false }
 
 func (*InProcess) quota(context.Context) (int, bool) { return 0, false }
 

@@ -46,7 +46,7 @@ type (
 	}
 	// Hangup closes a connection, after what was sent on it.
 	Hangup struct{ Conn Conn }
-	// Launch starts a worker for a rank.
+	// Launch starts a worker for a rank, or a spare if the job has no such rank.
 	Launch struct {
 		Rank wire.Rank
 		// Incarnation is the one to name in its ticket.
@@ -93,6 +93,11 @@ type Machine struct {
 	ranks  []rankState
 	conns  map[Conn]wire.Rank
 	issued uint32
+	// unused has the incarnations named in this coordinator's tickets that are still good.
+	unused map[wire.Incarnation]bool
+	// spares wait for a rank, in the order of their arrival.
+	spares        []holder
+	spareLaunches int
 	// changes and revocations have yet to be sent to the workers.
 	changes     []wire.Peer
 	revocations []control.Revocation
@@ -122,7 +127,8 @@ type Machine struct {
 func NewMachine(c Config, log *joblog.History) *Machine {
 	m := &Machine{
 		config: c.WithDefaults(), log: log, now: log.Clock(), began: log.Clock(),
-		ranks: make([]rankState, c.Ranks), conns: map[Conn]wire.Rank{}, stragglers: straggler.New(c.Ranks, c.LinkRate, 0),
+		ranks: make([]rankState, c.Ranks), conns: map[Conn]wire.Rank{}, unused: map[wire.Incarnation]bool{},
+		stragglers: straggler.New(c.Ranks, c.LinkRate, 0),
 	}
 	m.checkpoints = make([]*joblog.Checkpoint, c.Ranks)
 	m.arrivedAt, m.detector = m.now, detector.New(c.Ranks, m.now)
@@ -145,6 +151,7 @@ func NewMachine(c Config, log *joblog.History) *Machine {
 			m.launch(wire.Rank(r))
 		}
 	}
+	m.launchSpares()
 	return m
 }
 
@@ -202,6 +209,7 @@ func (m *Machine) dismissAll(reason string) {
 	for r := range m.ranks {
 		m.send(wire.Rank(r), control.Down{Dismiss: reason})
 	}
+	m.dismissSpares(reason, func(holder) bool { return true })
 }
 
 // Connected returns how many workers hold a rank and have a connection.
@@ -209,10 +217,12 @@ func (m *Machine) Connected() int { return len(m.conns) }
 
 func (m *Machine) do(a Action) { m.Actions = append(m.Actions, a) }
 
-func (m *Machine) send(r wire.Rank, down control.Down) {
-	if s := &m.ranks[r]; s.conn != 0 {
-		down.Epoch, s.sentAt = m.log.Epoch, m.now
-		m.do(Send{s.conn, down})
+func (m *Machine) send(r wire.Rank, down control.Down) { m.sendTo(&m.ranks[r].holder, down) }
+
+func (m *Machine) sendTo(h *holder, down control.Down) {
+	if h.conn != 0 {
+		down.Epoch, h.sentAt = m.log.Epoch, m.now
+		m.do(Send{h.conn, down})
 	}
 }
 
