@@ -9,9 +9,9 @@ import (
 	"sync"
 	"time"
 
-	"lockstep/internal/budget"
 	"lockstep/internal/coordinator"
 	"lockstep/internal/joblog"
+	"lockstep/internal/limits"
 	"lockstep/internal/platform/role"
 	"lockstep/internal/worker"
 	"lockstep/store"
@@ -119,8 +119,8 @@ func (p Program) replan(ctx context.Context, saved *Saved) (*Plan, error) {
 
 func newSaved(c coordinator.Config, last *joblog.Plan, save *joblog.Save) *Saved {
 	saved := &Saved{
-		Args: c.Args, Out: c.Out, Ranks: c.Ranks, Memory: c.Memory, ReplayBuffer: budget.Of(c.Memory).ReplayBuffer,
-		Lifetime: c.Lifetime, LinkRate: c.LinkRate, Plan: (*Plan)(last),
+		Args: c.Args, Out: c.Out, Ranks: c.Ranks, Limits: c.Limits, Topology: Topology(c.Topology), Exchange: Exchange(c.Exchange),
+		ReplayBuffer: limits.BudgetOf(c.Memory).ReplayBuffer, Plan: (*Plan)(last),
 	}
 	if save == nil {
 		return saved

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"time"
 
 	"lockstep/internal/coordinator"
 	"lockstep/internal/platform/estimate"
@@ -16,26 +15,13 @@ import (
 // they are too few. It is called for many numbers, so it should read nothing.
 type Forecast func(ranks int) (*Work, error)
 
-// Work is what a program expects a job to take.
-type Work struct {
-	Rounds int
-	// Phases come one after another, and cover all rounds.
-	Phases []Phase
-	// Memory is what a worker should have, in bytes.
-	Memory int64
-	// Notes go into a dry run's report, as JSON.
-	Notes map[string]any
-}
-
-// Phase is a stretch of one rank's work in which reading, exchanging, computing
-// and writing overlap.
-type Phase struct {
-	// Read and Written are bytes from and to the store. Exchanged is the bytes sent
-	// to other ranks, from which the rank is taken to receive as many.
-	Read, Exchanged, Written int64
-	// CPU is the time that one core would need for the program's own code.
-	CPU time.Duration
-}
+type (
+	// Work is what a program expects a job to take: its Rounds, the Phases of all of those, the
+	// Memory that a worker should have, and Notes for a dry run's report.
+	Work = estimate.Work
+	// Phase is a stretch of one rank's work in which reading, exchanging, computing and writing overlap.
+	Phase = estimate.Phase
+)
 
 // DryRun says what [Run] would do. It starts no process and writes nothing. The
 // result has the number of workers, an Estimate, and the notes of the program's Forecast.
@@ -88,7 +74,7 @@ func (s *submission) settleWorkers(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	s.Workers, err = s.model.Workers(func(workers int) (*report.Estimate, error) {
+	s.Workers, err = estimate.Workers(s.limits, s.mostWorkers, func(workers int) (*report.Estimate, error) {
 		e, _, err := s.estimate(workers)
 		return e, err
 	})
@@ -108,16 +94,16 @@ func (s *submission) inspect(ctx context.Context) (err error) {
 	if s.forecast != nil {
 		return nil
 	}
-	s.model, err = s.Platform.describe(ctx, s)
+	s.mostWorkers, err = s.Platform.mostWorkers(ctx, s.Job)
 	if err != nil {
 		return err
 	}
 	config := s.config()
-	s.model.MostWorkers = min(s.model.MostWorkers, config.MostRanks())
+	s.mostWorkers = min(s.mostWorkers, config.MostRanks())
 	if config.Ranks == 0 {
-		config.Ranks = s.model.MostWorkers
+		config.Ranks = s.mostWorkers
 	}
-	s.forecast, err = s.Program.Forecast(ctx, newSaved(config.WithDefaults(), nil, nil))
+	s.forecast, err = s.Program.Forecast(ctx, newSaved(config, nil, nil))
 	return err
 }
 
@@ -132,12 +118,7 @@ func (s *submission) estimate(workers int) (*report.Estimate, map[string]any, er
 	if err != nil {
 		return nil, nil, err
 	}
-	modelled := estimate.Work{Rounds: work.Rounds, Memory: work.Memory}
-	for _, phase := range work.Phases {
-		if s.Exchange == ExchangeStore {
-			phase.Read, phase.Written, phase.Exchanged = phase.Read+phase.Exchanged, phase.Written+phase.Exchanged, 0
-		}
-		modelled.Phases = append(modelled.Phases, estimate.Phase(phase))
-	}
-	return s.model.Job(modelled, workers, job.config().WithDefaults().Topology == control.Grid), work.Notes, nil
+	model := newSaved(job.config().WithDefaults(), nil, nil).model()
+	model.Spares = job.spares()
+	return model.Job(*work), work.Notes, nil
 }

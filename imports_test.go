@@ -26,7 +26,7 @@ var layers = [][]string{
 	{"internal/net/rendezvous", "internal/net/relay", "internal/net/heal", "internal/report"},
 	{"internal/net/punch", "internal/net/listener", "internal/net/route"},
 	{"internal/proto/identity", "internal/report/event", "internal/net/socket", "store"},
-	{"internal/proto/wire", "internal/budget", "internal/net/descriptors"},
+	{"internal/proto/wire", "internal/limits", "internal/net/descriptors"},
 }
 
 // publicOnly are the programs that show the public API to be enough. Of the

@@ -12,7 +12,6 @@ import (
 	"lockstep/internal/coordinator"
 	"lockstep/internal/net/rendezvous"
 	"lockstep/internal/net/socket"
-	"lockstep/internal/platform/estimate"
 	"lockstep/internal/proto/control"
 	"lockstep/internal/proto/identity"
 	"lockstep/internal/proto/wire"
@@ -65,14 +64,12 @@ func (*InProcess) check(j Job) error {
 
 func (*InProcess) configure(*coordinator.Config) {}
 
-func (*InProcess) hasColdStarts() bool { return false }
+func (*InProcess) limits(j Job) Limits { return j.statedLimits().OnThisMachine() }
 
 func (*InProcess) quota(context.Context) (int, bool) { return 0, false }
 
-func (*InProcess) describe(_ context.Context, s *submission) (estimate.Platform, error) {
-	p := estimate.ThisMachine()
-	p.Memory = s.Memory
-	return p, nil
+func (*InProcess) mostWorkers(ctx context.Context, j Job) (int, error) {
+	return Lab{}.mostWorkers(ctx, j)
 }
 
 func (p *InProcess) run(ctx context.Context, job *submission) (*report.Report, error) {

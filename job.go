@@ -59,6 +59,13 @@ type Job struct {
 	Progress io.Writer
 	// Events, if not nil, gets every process's events as JSON, one line a call.
 	Events io.Writer
+
+	limits Limits // resolved when the job is submitted
+}
+
+// statedLimits returns what the job itself says of its workers.
+func (j Job) statedLimits() Limits {
+	return Limits{Memory: j.Memory, Lifetime: j.Lifetime, LinkRate: j.LinkRate, LinkBurst: j.LinkBurst}
 }
 
 // Values for Job.Relays.
@@ -79,7 +86,7 @@ func (j Job) spares() int {
 	switch {
 	case j.Spares != AutoSpares:
 		return j.Spares
-	case j.Workers < sparesFrom || !j.Platform.hasColdStarts():
+	case j.Workers < sparesFrom || !j.limits.Lambda:
 		return 0
 	}
 	return (j.Workers + workersPerSpare - 1) / workersPerSpare
@@ -103,7 +110,7 @@ func (j Job) check() error {
 		return errors.New("--require-direct rules out --topology grid and --exchange store")
 	}
 	return errors.Join(
-		checkSign("memory", j.Memory), checkSign("lifetime", j.Lifetime), checkSign("link-rate", j.LinkRate),
+		checkSign("memory", j.Memory), checkSign("lifetime", j.Lifetime), checkSign("link-rate", j.LinkRate), checkSign("link-burst", j.LinkBurst),
 		checkSign("round-timeout", j.RoundTimeout), checkSign("window", j.Window),
 		checkChoice("topology", j.Topology, TopologyAuto, TopologyFull, TopologyGrid),
 		checkChoice("exchange", j.Exchange, ExchangeDirect, ExchangeStore),

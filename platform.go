@@ -18,7 +18,7 @@ import (
 	"lockstep/internal/lab"
 	"lockstep/internal/lab/fault"
 	"lockstep/internal/lab/site"
-	"lockstep/internal/platform/estimate"
+	"lockstep/internal/limits"
 	"lockstep/internal/platform/launch"
 	"lockstep/internal/platform/role"
 	"lockstep/internal/platform/submit"
@@ -33,13 +33,12 @@ type Platform interface {
 	check(Job) error
 	// configure adds what the coordinator needs to know of the platform.
 	configure(*coordinator.Config)
-	// hasColdStarts reports whether a new worker may take seconds to start.
-	hasColdStarts() bool
+	// limits resolves what the job's workers have.
+	limits(Job) Limits
 	// quota returns the most workers that may run at once, if there is a limit and it is known.
 	quota(context.Context) (workers int, known bool)
-	// describe returns the platform as the model of a job's time sees it.
-	// MostWorkers is needed only if the job names no number of workers.
-	describe(context.Context, *submission) (estimate.Platform, error)
+	// mostWorkers returns how many a job may choose.
+	mostWorkers(context.Context, Job) (int, error)
 	// run returns an error only if no coordinator wrote a report.
 	run(context.Context, *submission) (*report.Report, error)
 }
@@ -94,20 +93,24 @@ func (l Lab) config(j Job) (c lab.Config, err error) {
 	return c, err
 }
 
-func (Lab) configure(c *coordinator.Config) { c.SharedCores = runtime.NumCPU() }
+func (Lab) configure(*coordinator.Config) {}
 
-func (l Lab) hasColdStarts() bool { return l.ModelAWS }
+func (l Lab) limits(j Job) Limits {
+	resolved := j.statedLimits().OnThisMachine()
+	resolved.Lambda = l.ModelAWS
+	resolved.SlowStore, resolved.SharedStore = describeStore(j.Out, l.ModelAWS)
+	return resolved
+}
 
 func (l Lab) quota(context.Context) (int, bool) { return l.Concurrency, l.Concurrency > 0 }
 
-func (l Lab) describe(_ context.Context, s *submission) (estimate.Platform, error) {
-	p := estimate.ThisMachine()
-	p.Memory, p.LinkRate, p.Lambda = s.Memory, s.LinkRate, l.ModelAWS
-	p.SlowStore, p.SharedStore = describeStore(s.Out, l.ModelAWS)
-	if l.Concurrency > 0 {
-		p.MostWorkers = min(p.MostWorkers, l.Concurrency)
-	}
-	return p, nil
+// workersPerCore bounds the workers on one machine. More than one helps only
+// while they wait for slow links.
+const workersPerCore = 4
+
+func (l Lab) mostWorkers(context.Context, Job) (int, error) {
+	most := workersPerCore * runtime.NumCPU()
+	return min(most, cmp.Or(l.Concurrency, most)), nil
 }
 
 func (l Lab) run(ctx context.Context, s *submission) (*report.Report, error) {
@@ -158,7 +161,14 @@ func (l Lambda) check(j Job) error {
 
 func (l Lambda) platform() launch.Config { return launch.Config{Function: l.Function} }
 
-func (Lambda) hasColdStarts() bool { return true }
+func (Lambda) limits(j Job) Limits {
+	resolved := j.statedLimits()
+	resolved.Lambda, resolved.SlowStore = true, true
+	if j.LinkRate == 0 {
+		resolved.LinkRate, resolved.LinkBurst = limits.LambdaLinkRate, cmp.Or(j.LinkBurst, limits.LambdaLinkBurst)
+	}
+	return resolved
+}
 
 // A submitter that may not read the quota can still run a job, which ends soon if it does not fit.
 func (l Lambda) quota(ctx context.Context) (int, bool) {
@@ -166,10 +176,8 @@ func (l Lambda) quota(ctx context.Context) (int, bool) {
 	return workers, err == nil || errors.Is(err, errNoPlace)
 }
 
-func (l Lambda) describe(ctx context.Context, s *submission) (p estimate.Platform, err error) {
-	p = estimate.Platform{Memory: s.Memory, LinkRate: cmp.Or(s.LinkRate, estimate.LambdaLinkRate), Lambda: true, SlowStore: true}
-	p.MostWorkers, err = l.capacity(ctx, l.platform(), cmp.Or(s.Workers, l.Concurrency))
-	return p, err
+func (l Lambda) mostWorkers(ctx context.Context, j Job) (int, error) {
+	return l.capacity(ctx, l.platform(), cmp.Or(j.Workers, l.Concurrency))
 }
 
 func (l Lambda) run(ctx context.Context, s *submission) (*report.Report, error) {
@@ -200,16 +208,18 @@ func (h Hosts) platform() launch.Config {
 	return launch.Config{Function: lab.Function, Endpoints: h.Addresses}
 }
 
-func (h Hosts) hasColdStarts() bool { return h.ModelAWS }
+func (h Hosts) limits(j Job) Limits {
+	resolved := j.statedLimits()
+	resolved.Lambda = h.ModelAWS
+	resolved.SlowStore, _ = describeStore(j.Out, h.ModelAWS)
+	return resolved
+}
 
 // The hosts are not asked, since they run more workers than they expect.
 func (h Hosts) quota(context.Context) (int, bool) { return h.Concurrency, h.Concurrency > 0 }
 
-func (h Hosts) describe(ctx context.Context, s *submission) (p estimate.Platform, err error) {
-	p = estimate.Platform{Memory: s.Memory, LinkRate: s.LinkRate, Lambda: h.ModelAWS}
-	p.SlowStore, _ = describeStore(s.Out, h.ModelAWS)
-	p.MostWorkers, err = h.capacity(ctx, h.platform(), cmp.Or(s.Workers, h.Concurrency))
-	return p, err
+func (h Hosts) mostWorkers(ctx context.Context, j Job) (int, error) {
+	return h.capacity(ctx, h.platform(), cmp.Or(j.Workers, h.Concurrency))
 }
 
 func (h Hosts) run(ctx context.Context, s *submission) (*report.Report, error) {

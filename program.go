@@ -4,6 +4,8 @@ import (
 	"context"
 	"time"
 
+	"lockstep/internal/limits"
+	"lockstep/internal/platform/estimate"
 	"lockstep/internal/proto/control"
 )
 
@@ -74,16 +76,14 @@ type Saved struct {
 	Args  []byte
 	Out   string
 	Ranks int
-	// Memory is each worker's limit in bytes.
-	Memory int64
+	Limits
+	// Topology and Exchange are the job's. In a Forecast the first may still be TopologyAuto.
+	Topology Topology
+	Exchange Exchange
 	// ReplayBuffer is how many bytes of its sends a rank keeps. A rank that sends
 	// more in a round cannot resend it to a replacement, so a death then restarts
 	// the round on every rank.
 	ReplayBuffer int64
-	// Lifetime is how long a worker lives. A round has to be shorter.
-	Lifetime time.Duration
-	// LinkRate is a worker's bytes a second each way, or zero if not known.
-	LinkRate int64
 
 	// Listing is what Program.Inputs has just returned. Only the job's first Plan has it.
 	Listing any
@@ -95,6 +95,20 @@ type Saved struct {
 	// round and how long that round took it.
 	Reports [][]byte
 	Took    []time.Duration
+}
+
+// Limits are what a job's workers have: Memory, Lifetime, LinkRate and LinkBurst as in a
+// [Job], with the platform's defaults filled in, and what else the model of time needs.
+type Limits = limits.Limits
+
+// Takes returns how long a round with these phases should take, by the model that
+// [DryRun] uses.
+func (s *Saved) Takes(phases ...Phase) time.Duration { return s.model().Round(phases) }
+
+func (s *Saved) model() estimate.Model {
+	viaStore := s.Exchange == ExchangeStore
+	grid := s.Topology == TopologyGrid || s.Topology != TopologyFull && s.PreferGrid(s.Ranks, viaStore)
+	return estimate.Model{Limits: s.Limits, Ranks: s.Ranks, Grid: grid, ViaStore: viaStore}
 }
 
 // Plan is one round's instructions, or the decision to commit. Every attempt at

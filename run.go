@@ -10,8 +10,7 @@ import (
 	"time"
 
 	"lockstep/internal/coordinator"
-	"lockstep/internal/lab"
-	"lockstep/internal/platform/estimate"
+	"lockstep/internal/limits"
 	"lockstep/internal/platform/role"
 	"lockstep/internal/platform/submit"
 	"lockstep/internal/proto/control"
@@ -48,18 +47,19 @@ type submission struct {
 	progress *display.Progress
 
 	// These are set by inspect.
-	model    estimate.Platform
-	forecast Forecast
+	mostWorkers int
+	forecast    Forecast
 }
 
 // do checks a job, has action run or estimate it, and returns the result. An
 // error from action refuses the job, unless it says itself that it fails it.
 func (j Job) do(ctx context.Context, action func(*submission, context.Context) (*report.Report, error)) (Result, error) {
 	j.Out = store.Absolute(j.Out)
-	j.Memory, j.Lifetime = cmp.Or(j.Memory, lab.DefaultMemory), cmp.Or(j.Lifetime, lab.DefaultLifetime)
+	j.Memory, j.Lifetime = cmp.Or(j.Memory, limits.DefaultMemory), cmp.Or(j.Lifetime, limits.DefaultLifetime)
 	if j.Platform == nil {
 		j.Platform = Lab{}
 	}
+	j.limits = j.Platform.limits(j)
 	s := &submission{Job: j, began: time.Now(), progress: display.NewProgress(cmp.Or(j.Progress, io.Discard))}
 	defer s.progress.Clear()
 
@@ -82,10 +82,10 @@ func (j Job) do(ctx context.Context, action func(*submission, context.Context) (
 func (j Job) config() coordinator.Config {
 	c := coordinator.Config{
 		Settings: control.Settings{
-			Out: j.Out, Program: j.Program.Name, Args: j.Args, Ranks: j.ranks(), Memory: j.Memory, LinkRate: j.LinkRate, Window: j.Window,
+			Out: j.Out, Program: j.Program.Name, Args: j.Args, Ranks: j.ranks(), Limits: j.limits, Window: j.Window,
 			Topology: control.Topology(j.Topology), Exchange: control.ExchangeMode(j.Exchange), RequireDirect: j.RequireDirect,
 		},
-		Lifetime: j.Lifetime, Recovery: coordinator.RecoveryMode(j.Recovery), RoundTimeout: j.RoundTimeout, Overwrite: j.Overwrite,
+		Recovery: coordinator.RecoveryMode(j.Recovery), RoundTimeout: j.RoundTimeout, Overwrite: j.Overwrite,
 		Spares: j.spares(),
 	}
 	j.Platform.configure(&c)

@@ -12,8 +12,8 @@ import (
 	"time"
 
 	"lockstep"
-	"lockstep/internal/budget"
 	"lockstep/internal/columnar"
+	"lockstep/internal/limits"
 	"lockstep/join/internal/skew"
 	"lockstep/join/internal/split"
 	"lockstep/join/internal/table"
@@ -44,7 +44,7 @@ func rehearse(t testing.TB, ranks int, memory int64, files [2]int) *rehearsal {
 		p.Tables[side] = tableState{Catalog: c, StoredBytes: 50, Splits: cutSplits(split.NewOffsets(c.Groups), ranks)}
 		p.Orders.Job.Rows[side] = 2e6 * int64(n)
 	}
-	h := &rehearsal{saved: lockstep.Saved{Ranks: ranks, Memory: memory, ReplayBuffer: budget.Of(memory).ReplayBuffer, Lifetime: 15 * time.Minute}}
+	h := &rehearsal{saved: lockstep.Saved{Ranks: ranks, Memory: memory, ReplayBuffer: limits.BudgetOf(memory).ReplayBuffer, Lifetime: 15 * time.Minute}}
 	var err error
 	h.saved.Plan, err = p.planSampling(&h.saved)
 	if err != nil {

@@ -14,6 +14,7 @@ import (
 	"lockstep/join/internal/exec"
 	"lockstep/join/internal/planner"
 	"lockstep/join/internal/spec"
+	"lockstep/store"
 )
 
 // Program is the join. An executable that runs joins must pass it to [lockstep.Serve].

@@ -32,4 +32,4 @@ allocations a batch to 4, and from 1.7-2.2 µs to 0.9 on a busy machine. No job 
 ## Memory
 
 The replay buffer was 30% in the worker and a quarter in the planner's tests, and the join knew the runtime's parts only from a comment.
-`internal/budget` now has the fractions, and the join takes its rooms out of `lockstep.ProgramMemory`. No size changed.
+`internal/limits` now has the fractions, and the join takes its rooms out of `lockstep.ProgramMemory`. No size changed.

@@ -7,11 +7,12 @@ import (
 	"strconv"
 	"strings"
 
+	"lockstep/internal/limits"
+
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
 	"lockstep"
-	"lockstep/internal/lab"
 )
 
 // jobFlags are the flags of every command that runs a program on workers.
@@ -30,7 +31,7 @@ type jobFlags struct {
 // add gives cmd the flags, after those that it has already. If those do not
 // include --workers, it is a number whose default is j.Workers.
 func (j *jobFlags) add(cmd *cobra.Command) {
-	j.Memory = lab.DefaultMemory
+	j.Memory = limits.DefaultMemory
 	flags := cmd.Flags()
 	if flags.Lookup("workers") == nil {
 		flags.IntVar(&j.Workers, "workers", j.Workers, "how many workers")

@@ -7,6 +7,7 @@ import (
 
 	"lockstep/internal/lab"
 	"lockstep/internal/lab/fault"
+	"lockstep/internal/limits"
 )
 
 // labFlags are the flags that shape a lab.
@@ -19,7 +20,7 @@ func (c *labFlags) add(flags *pflag.FlagSet) {
 	flags.StringVar(&c.NAT, "nat", lab.DefaultNAT, "the lab's gateways: preserving, cone or symmetric, each perhaps with +reset, or shares as in cone=90,symmetric=10")
 	flags.IntVar(&c.WorkersPerNAT, "workers-per-nat", 1, "workers that share a gateway")
 	flags.DurationVar(&c.NATTimeout, "nat-timeout", lab.DefaultNATTimeout, "idle mappings are dropped silently after this long")
-	flags.DurationVar(&c.Lifetime, "lifetime", lab.DefaultLifetime, "a worker is killed at this age")
+	flags.DurationVar(&c.Lifetime, "lifetime", limits.DefaultLifetime, "a worker is killed at this age")
 	flags.IntVar(&c.Concurrency, "concurrency", 0, "the platform's quota of workers at once (default none)")
 	flags.Func("cloud", "model this `cloud`, which must be aws: cold starts, CPU by memory, queued invocations, reused processes and a store as slow as S3", func(name string) error {
 		c.Cloud = name == "aws"

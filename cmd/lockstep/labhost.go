@@ -10,12 +10,13 @@ import (
 	"lockstep/internal/lab"
 	"lockstep/internal/lab/fault"
 	"lockstep/internal/lab/site"
+	"lockstep/internal/limits"
 	"lockstep/internal/platform/role"
 	"lockstep/internal/proto/identity"
 )
 
 func labHostCommand() *cobra.Command {
-	c := labFlags{Config: lab.Config{Memory: lab.DefaultMemory, Worker: lab.Command{Args: []string{string(identity.Worker)}}}}
+	c := labFlags{Config: lab.Config{Memory: limits.DefaultMemory, Worker: lab.Command{Args: []string{string(identity.Worker)}}}}
 	var listen, ports, events string
 	var hosts int
 	cmd := &cobra.Command{

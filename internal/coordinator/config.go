@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"lockstep/internal/joblog"
+	"lockstep/internal/limits"
 	"lockstep/internal/platform/launch"
 	"lockstep/internal/proto/control"
 	"lockstep/internal/proto/wire"
@@ -14,13 +15,8 @@ import (
 type Config struct {
 	control.Settings
 	// Spares is how many workers to launch beyond one for each rank.
-	Spares int `json:"spares,omitempty"`
-	// Lifetime is how long the platform lets a worker live.
-	Lifetime time.Duration `json:"lifetime"`
-	// SharedCores is how many cores all workers have between them, if they are
-	// on one machine.
-	SharedCores int          `json:"shared_cores,omitempty"`
-	Recovery    RecoveryMode `json:"recovery"`
+	Spares   int          `json:"spares,omitempty"`
+	Recovery RecoveryMode `json:"recovery"`
 	// RoundTimeout is how long the job may go without saving a round.
 	RoundTimeout time.Duration `json:"round_timeout"`
 	// Coordinators are all the addresses at which workers look for one.
@@ -58,27 +54,10 @@ func (c Config) spec() joblog.Spec {
 	return joblog.Spec{Program: c.Program, Args: c.Args, Ranks: c.Ranks}
 }
 
-// gridFrom is the number of ranks from which auto means the grid, unless links
-// are known to be the limit. journal/topology.md has the measurements.
-const gridFrom = 100
-
-// gridAlwaysFrom is where it means the grid in any case. A larger full mesh takes
-// longer to punch, while rows compete with its handshakes, than a second hop costs.
-const gridAlwaysFrom = 500
-
-// coreRate is the bytes a second that one core can exchange.
-const coreRate = 150e6
-
-// linkBound reports whether the links would fill before the cores do.
-func (c Config) linkBound() bool {
-	return c.LinkRate > 0 && c.Exchange != control.ViaStore &&
-		(c.SharedCores == 0 || int64(c.Ranks)*c.LinkRate <= int64(c.SharedCores)*coreRate)
-}
-
 // WithDefaults fills in what is not set, and chooses the topology.
 func (c Config) WithDefaults() Config {
-	c.Memory = cmp.Or(c.Memory, 8<<30)
-	c.Lifetime = cmp.Or(c.Lifetime, 15*time.Minute)
+	c.Memory = cmp.Or(c.Memory, limits.DefaultMemory)
+	c.Lifetime = cmp.Or(c.Lifetime, limits.DefaultLifetime)
 	c.RoundTimeout = cmp.Or(c.RoundTimeout, 20*time.Minute)
 	c.Recovery = cmp.Or(c.Recovery, Confined)
 	c.Exchange = cmp.Or(c.Exchange, control.Direct)
@@ -86,7 +65,7 @@ func (c Config) WithDefaults() Config {
 	case c.RequireDirect:
 		c.Topology = control.FullMesh
 	case c.Topology == control.FullMesh || c.Topology == control.Grid:
-	case c.Ranks >= gridAlwaysFrom, c.Ranks >= gridFrom && !c.linkBound():
+	case c.PreferGrid(c.Ranks, c.Exchange == control.ViaStore):
 		c.Topology = control.Grid
 	default:
 		c.Topology = control.FullMesh

@@ -12,6 +12,7 @@ import (
 
 	"lockstep/internal/lab/fault"
 	"lockstep/internal/lab/network"
+	"lockstep/internal/limits"
 )
 
 // Check refuses what Start would, without starting anything.
@@ -22,8 +23,8 @@ func (c *Config) complete() error {
 	c.NAT = cmp.Or(c.NAT, DefaultNAT)
 	c.WorkersPerNAT = cmp.Or(c.WorkersPerNAT, 1)
 	c.NATTimeout = cmp.Or(c.NATTimeout, DefaultNATTimeout)
-	c.Lifetime = cmp.Or(c.Lifetime, DefaultLifetime)
-	c.Memory = cmp.Or(c.Memory, DefaultMemory)
+	c.Lifetime = cmp.Or(c.Lifetime, limits.DefaultLifetime)
+	c.Memory = cmp.Or(c.Memory, limits.DefaultMemory)
 	if c.Events == nil {
 		c.Events = io.Discard
 	}

@@ -16,8 +16,6 @@ const Function = "lockstep-worker"
 const (
 	DefaultNAT        = "cone"
 	DefaultNATTimeout = 300 * time.Second
-	DefaultLifetime   = 15 * time.Minute
-	DefaultMemory     = 8 << 30
 )
 
 // Config shapes a lab. Only Secret and Worker are needed.

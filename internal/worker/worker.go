@@ -16,8 +16,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"lockstep/internal/budget"
 	"lockstep/internal/exchange"
+	"lockstep/internal/limits"
 	"lockstep/internal/net/mesh"
 	"lockstep/internal/proto/control"
 	"lockstep/internal/proto/identity"
@@ -136,7 +136,7 @@ func (w *worker) admit(welcome *control.Welcome) {
 	if w.Prepare != nil {
 		w.Prepare(w.settings)
 	}
-	memory := budget.Of(w.settings.Memory)
+	memory := limits.BudgetOf(w.settings.Memory)
 	w.exchange = exchange.New(exchange.Config{
 		Job: w.job, Self: w.self, Ranks: w.settings.Ranks, Grid: w.settings.Topology == control.Grid, Audit: w.settings.Audit,
 		Window:        window(w.settings),

@@ -6,6 +6,7 @@ import (
 
 	"github.com/dustin/go-humanize"
 
+	"lockstep/internal/limits"
 	"lockstep/internal/report"
 )
 
@@ -13,15 +14,15 @@ import (
 // and this part of the job's time.
 const leastSaving, leastSavingShare = 0.5, 0.05
 
-// Workers returns the fewest workers that are about as fast as any number that
-// the platform allows. estimate returns an error for a number that is too small.
-func (p Platform) Workers(estimate func(workers int) (*report.Estimate, error)) (int, error) {
+// Workers returns the fewest workers that are about as fast as any number up
+// to the most. estimate returns an error for a number that is too small.
+func Workers(p limits.Limits, most int, estimate func(workers int) (*report.Estimate, error)) (int, error) {
 	var (
 		numbers []int
 		seconds []float64
 		lastErr error
 	)
-	for _, n := range p.candidates() {
+	for _, n := range candidates(most) {
 		e, err := estimate(n)
 		switch {
 		case err != nil:
@@ -29,7 +30,7 @@ func (p Platform) Workers(estimate func(workers int) (*report.Estimate, error)) 
 		case p.SharedMemory > 0 && int64(n)*e.MemoryNeeded > p.SharedMemory:
 			lastErr = fmt.Errorf("the workers would need more than this machine's %s of memory: "+
 				"run them elsewhere, or give a number for --workers to try it here", humanize.IBytes(uint64(p.SharedMemory)))
-		case e.MemoryNeeded > p.Memory && n < p.MostWorkers:
+		case e.MemoryNeeded > p.Memory && n < most:
 			// It might fit, but more workers are safer.
 		default:
 			numbers, seconds = append(numbers, n), append(seconds, e.Seconds)
@@ -45,8 +46,8 @@ func (p Platform) Workers(estimate func(workers int) (*report.Estimate, error)) 
 
 // candidates returns numbers of workers up to the most, each about a quarter
 // above the one before. The model is not exact enough to tell closer ones apart.
-func (p Platform) candidates() (numbers []int) {
-	for n := p.MostWorkers; n > 0; n = n * 4 / 5 {
+func candidates(most int) (numbers []int) {
+	for n := most; n > 0; n = n * 4 / 5 {
 		numbers = append(numbers, n)
 	}
 	slices.Reverse(numbers)

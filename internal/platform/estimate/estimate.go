@@ -1,4 +1,4 @@
-// Package estimate is a model of how long a job takes and what it costs, and
+// Package estimate is a model of how long a round and a job take and what they cost, and
 // chooses a number of workers by it. It does no I/O.
 //
 // A job's time is its launch, then its phases one after another, then a wait for
@@ -11,185 +11,173 @@ import (
 	"math"
 	"time"
 
+	"lockstep/internal/limits"
 	"lockstep/internal/report"
 )
 
-// Work is what a program expects to do on some number of ranks.
+// Phase is a stretch of one rank's work in which reading, exchanging, computing
+// and writing overlap.
+type Phase struct {
+	// Read and Written are bytes from and to the store. Exchanged is the bytes sent
+	// to other ranks, from which the rank is taken to receive as many.
+	Read, Exchanged, Written int64
+	// AllToAlls is how many of those the exchange takes.
+	AllToAlls int
+	// CPU is the time that one core would need for the program's own code.
+	CPU time.Duration
+}
+
+// Work is what a program expects a job to take.
 type Work struct {
 	Rounds int
+	// Phases come one after another, and cover all rounds.
 	Phases []Phase
 	// Memory is what a worker should have, in bytes.
 	Memory int64
+	// Notes go into a dry run's report, as JSON.
+	Notes map[string]any
 }
 
-// Phase is one rank's share of work that can overlap.
-type Phase struct {
-	Read, Exchanged, Written int64
-	CPU                      time.Duration
+// Model is a job's workers.
+type Model struct {
+	limits.Limits
+	Ranks, Spares  int
+	Grid, ViaStore bool
 }
-
-// Platform is what the model knows of where a job runs.
-type Platform struct {
-	// MostWorkers is how many can run at once.
-	MostWorkers int
-	// Memory is a worker's limit in bytes, and LinkRate its bytes a second each
-	// way, or zero for no limit.
-	Memory, LinkRate int64
-	// SharedCores and SharedMemory are those of the one machine that all workers
-	// run on. They are zero if there is none, or if they are not known.
-	SharedCores  int
-	SharedMemory int64
-	// Lambda says that workers start cold, and get cores in proportion to their memory.
-	Lambda bool
-	// SlowStore says that the store makes requests wait as S3 does, and
-	// SharedStore that it is a server which uses the shared cores too.
-	SlowStore, SharedStore bool
-}
-
-// What others have measured of AWS. docs/lab.md has the sources.
-const (
-	// LambdaLinkRate is a function's bytes a second each way.
-	LambdaLinkRate = 625e6 / 8
-	memoryPerCore  = 1769 << 20
-
-	// Cold starts take seconds from fastestStart to usualStart, but for a slowShare
-	// that take up to slowestStart.
-	fastestStart, usualStart, slowestStart, slowShare = 0.2, 2.0, 4.0, 0.02
-	// Lambda starts startsAtOnce workers, and then startsPerSecond.
-	startsAtOnce, startsPerSecond = 1000, 100
-
-	// The waits of reads and writes are lognormal, with these medians in seconds.
-	readWait, readSigma   = 0.027, 0.62
-	writeWait, writeSigma = 0.060, 0.29
-	// A hangShare of all requests wait for seconds.
-	hangShare = 1.0 / 500
-	// connectionRate is the bytes a second of one request to the store.
-	connectionRate = 80e6
-)
 
 // What Lockstep itself does.
 const (
 	// linkUse is the part of a link's rate that is left after headers, and the
 	// moments when it waits for a window to open.
 	linkUse = 0.9
-	// busyCores is how many cores one worker's pipeline keeps busy.
-	busyCores = 2
+	// busyCores is how many cores one worker's pipeline keeps busy, and busyConnections how many to the store.
+	busyCores, busyConnections = 2, 4
 	// Moving a byte through TLS and the kernel costs cpuPerByte seconds at each end.
 	// An S3 server also hashes and stores it, which costs storeCPUPerByte.
 	cpuPerByte, storeCPUPerByte = 1e-9, 3e-9
-	// Starting a worker, and making one end of a link, cost so many seconds of CPU.
-	cpuPerStart, cpuPerLink = 0.05, 0.001
+	// Starting a worker, making one end of a link, and passing a frame on cost so many seconds of CPU.
+	cpuPerStart, cpuPerLink, cpuPerFrame = 0.05, 0.001, 20e-6
+	// An all-to-all waits hopSeconds at each hop for the last rank's frames, which have so many bytes of headers.
+	hopSeconds, frameBytes = 0.02, 150
 	// servicesStart is the seconds until a coordinator launches workers.
 	servicesStart = 0.15
 	// requestBytes is the size of a request for rows, and of a part of an upload.
-	requestBytes = 8 << 20
+	requestBytes = 48 << 20
 	// The coordinator plans a job and claims its location in so many requests, each
 	// of which waits for the one before. It publishes the output likewise.
 	planningSteps, publishSteps = 12, 6
-	// hedgeDelay is the seconds after which a request that hangs is sent again.
-	hedgeDelay = 0.3
 )
 
-// Job returns the estimate for some work on so many workers. grid says that they
-// are linked as a grid, and not as a full mesh.
-func (p Platform) Job(work Work, workers int, grid bool) *report.Estimate {
-	n := float64(workers)
-	links, hops := n-1, 1.0
-	if grid {
-		links, hops = 2*math.Sqrt(n), 2
+// Job returns the estimate for a whole job.
+func (m Model) Job(work Work) *report.Estimate {
+	n, links := float64(m.Ranks), float64(m.Ranks-1)
+	if m.Grid {
+		links = 2 * math.Sqrt(n)
 	}
-	e := &report.Estimate{Rounds: work.Rounds, MemoryNeeded: work.Memory}
-	e.LaunchSeconds = servicesStart + max(p.slowestStart(n)+(cpuPerStart+links*cpuPerLink)/p.cores(n), p.planningSeconds())
-	var read, exchanged, written float64
-	for _, phase := range work.Phases {
-		e.WorkSeconds += p.phaseSeconds(phase, n, hops)
-		read, exchanged, written = read+float64(phase.Read), exchanged+float64(phase.Exchanged), written+float64(phase.Written)
-	}
-	e.WaitSeconds = p.waitSeconds(work, n, read, written)
+	read, write := m.slowestRequests()
+	e := &report.Estimate{Rounds: work.Rounds, MemoryNeeded: work.Memory, WorkSeconds: m.workSeconds(work.Phases)}
+	e.LaunchSeconds = servicesStart + max(m.lastStart()+(cpuPerStart+links*cpuPerLink)/m.cores(), planningSteps*min(write, limits.WriteWait))
+	e.WaitSeconds = float64(work.Rounds)*(read+2*write) + publishSteps*write
 	e.Seconds = e.LaunchSeconds + e.WorkSeconds + e.WaitSeconds
 
-	e.BytesRead, e.BytesExchanged, e.BytesWritten = int64(n*read), int64(n*exchanged*hops), int64(n*written)
+	for _, phase := range work.Phases {
+		in, exchanged, out := m.traffic(phase)
+		e.BytesRead, e.BytesExchanged, e.BytesWritten = e.BytesRead+int64(n*in), e.BytesExchanged+int64(n*exchanged), e.BytesWritten+int64(n*out)
+	}
 	// A worker is billed from its own start, which is halfway through the launch on average.
-	billed := n * (e.Seconds - e.LaunchSeconds/2)
-	const requestsPerFile = 2 // to begin its upload, and to publish it
+	billed := float64(m.Ranks+m.Spares) * (e.Seconds - e.LaunchSeconds/2)
+	const requestsPerRound = 4 // for footers and a checkpoint, and to begin and publish a file
+	others := int64(m.Ranks * work.Rounds * requestsPerRound)
 	e.Cost = report.Usage{
-		Invocations: workers, GBSeconds: report.GBSeconds(billed, p.Memory), BytesDirect: e.BytesExchanged,
-		StoreReads:  int64(n * (math.Ceil(read/requestBytes) + float64(len(work.Phases)))),
-		StoreWrites: int64(n * (math.Ceil(written/requestBytes) + requestsPerFile*float64(work.Rounds))),
+		Invocations: m.Ranks + m.Spares, GBSeconds: report.GBSeconds(billed, m.Memory), BytesDirect: e.BytesExchanged,
+		StoreReads: e.BytesRead/requestBytes + others, StoreWrites: e.BytesWritten/requestBytes + others,
 	}.Cost()
 	return e
 }
 
-// cores returns how many each of n workers can use.
-func (p Platform) cores(n float64) float64 {
-	cores := float64(busyCores)
-	if p.Lambda {
-		cores = min(cores, float64(p.Memory)/memoryPerCore)
+// Round returns the time of one round. It begins with a read, and ends with every rank's
+// last write and an entry in the log.
+func (m Model) Round(phases []Phase) time.Duration {
+	read, write := m.slowestRequests()
+	return time.Duration((m.workSeconds(phases) + read + 2*write) * float64(time.Second))
+}
+
+func (m Model) hops() float64 {
+	if m.Grid {
+		return 2
 	}
-	if p.SharedCores > 0 {
-		cores = min(cores, float64(p.SharedCores)/n)
+	return 1
+}
+
+// traffic returns a phase's bytes from the store, to or from peers, and to the store.
+func (m Model) traffic(p Phase) (read, exchanged, written float64) {
+	if m.ViaStore {
+		return float64(p.Read + p.Exchanged), 0, float64(p.Written + p.Exchanged)
+	}
+	return float64(p.Read), m.hops() * float64(p.Exchanged), float64(p.Written)
+}
+
+// workSeconds adds up, for each phase, the time of whichever is busiest: the link, a
+// worker's cores, or those of the whole machine.
+func (m Model) workSeconds(phases []Phase) (total float64) {
+	n, rate, burst := float64(m.Ranks), linkUse*float64(m.LinkRate), float64(m.LinkBurst)
+	down, up := burst, burst // what is left of it
+	for _, p := range phases {
+		read, exchanged, written := m.traffic(p)
+		frames := float64(p.AllToAlls) * (n - 1) * m.hops()
+		cpu := p.CPU.Seconds() + (read+written+2*exchanged)*cpuPerByte + frames*cpuPerFrame
+		seconds := cpu / m.cores()
+		if m.SharedStore {
+			seconds = max(seconds, n*(cpu+(read+written)*storeCPUPerByte)/float64(m.SharedCores))
+		}
+		if m.SlowStore {
+			seconds = max(seconds, max(read, written)/(busyConnections*limits.ConnectionRate))
+		}
+		if rate > 0 {
+			down, up = down-read-exchanged-frames*frameBytes, up-written-exchanged-frames*frameBytes
+			seconds = max(seconds, -min(down, up)/rate)
+			down, up = min(down+seconds*rate, burst), min(up+seconds*rate, burst)
+		}
+		wait := hopSeconds
+		if slowRead, slowWrite := m.slowestRequests(); m.ViaStore {
+			wait += slowWrite + slowRead
+		}
+		total += seconds + float64(p.AllToAlls)*m.hops()*wait
+	}
+	return total
+}
+
+// cores returns how many each worker can use.
+func (m Model) cores() float64 {
+	cores := float64(busyCores)
+	if m.Lambda {
+		cores = min(cores, float64(m.Memory)/limits.MemoryPerCore)
+	}
+	if m.SharedCores > 0 {
+		cores = min(cores, float64(m.SharedCores)/float64(m.Ranks))
 	}
 	return cores
 }
 
-// slowestStart returns the seconds until the last of n workers runs. The
-// greatest of n samples is expected at the quantile n/(n+1).
-func (p Platform) slowestStart(n float64) float64 {
-	if !p.Lambda {
+// lastStart returns the seconds until the last rank has a worker. The kth greatest
+// of n samples is expected to have k/(n+1) of the distribution above it.
+func (m Model) lastStart() float64 {
+	if !m.Lambda {
 		return 0
 	}
-	queued, above := max(n-startsAtOnce, 0)/startsPerSecond, 1/(n+1)
-	if above < slowShare {
-		return queued + slowestStart - (slowestStart-usualStart)*above/slowShare
+	n := float64(m.Ranks + m.Spares)
+	queued, above := max(n-limits.StartsAtOnce, 0)/limits.StartsPerSecond, float64(m.Spares+1)/(n+1)
+	if above < limits.SlowShare {
+		return queued + limits.SlowestStart - (limits.SlowestStart-limits.UsualStart)*above/limits.SlowShare
 	}
-	return usualStart - (usualStart-fastestStart)*(above-slowShare)/(1-slowShare)
+	return queued + limits.UsualStart - (limits.UsualStart-limits.FastestStart)*(above-limits.SlowShare)/(1-limits.SlowShare)
 }
 
-// planningSeconds returns how long the coordinator plans, while the workers start.
-func (p Platform) planningSeconds() float64 {
-	if !p.SlowStore {
-		return 0
+// slowestRequests returns about the longest wait if every rank makes one read, or one write.
+func (m Model) slowestRequests() (read, write float64) {
+	if !m.SlowStore {
+		return 0, 0
 	}
-	return planningSteps * writeWait
-}
-
-// phaseSeconds returns the time of whichever is busiest: the link, a worker's
-// cores, or those of the whole machine.
-func (p Platform) phaseSeconds(phase Phase, n, hops float64) float64 {
-	stored, exchanged := float64(phase.Read+phase.Written), hops*float64(phase.Exchanged)
-	cpu := phase.CPU.Seconds() + (stored+2*exchanged)*cpuPerByte
-	seconds := cpu / p.cores(n)
-	if p.SharedStore {
-		seconds = max(seconds, n*(cpu+stored*storeCPUPerByte)/float64(p.SharedCores))
-	}
-	if p.LinkRate > 0 {
-		busierWay := float64(max(phase.Read, phase.Written)) + exchanged
-		seconds = max(seconds, busierWay/(linkUse*float64(p.LinkRate)))
-	}
-	return seconds
-}
-
-// waitSeconds returns the waits for the store that nothing overlaps. A phase
-// cannot start before its first request is answered and its bytes have come, and
-// is held up if any rank's request hangs. A round ends with every rank's last
-// part, and then an entry in the log.
-func (p Platform) waitSeconds(work Work, n, read, written float64) float64 {
-	if !p.SlowStore {
-		return 0
-	}
-	phases, rounds := float64(max(len(work.Phases), 1)), float64(max(work.Rounds, 1))
-	rate := connectionRate
-	if p.LinkRate > 0 {
-		rate = min(rate, linkUse*float64(p.LinkRate))
-	}
-	slowestWrite := slowestOf(n, writeWait, writeSigma)
-	firstRead := slowestOf(n, readWait, readSigma) + min(read/phases, requestBytes)/rate
-	lastWrite := slowestWrite + min(written/rounds, requestBytes)/rate
-	anyHangs := 1 - math.Pow(1-hangShare, n*(1+(read+written)/phases/requestBytes))
-	return phases*(firstRead+anyHangs*hedgeDelay) + rounds*(lastWrite+writeWait) + publishSteps*slowestWrite
-}
-
-// slowestOf returns about the greatest of n lognormal waits.
-func slowestOf(n, median, sigma float64) float64 {
-	return median * math.Exp(sigma*math.Sqrt(2*math.Log(n)))
+	sigmas := math.Sqrt(2 * math.Log(float64(m.Ranks)))
+	return limits.ReadWait * math.Exp(limits.ReadSigma*sigmas), limits.WriteWait * math.Exp(limits.WriteSigma*sigmas)
 }

@@ -9,7 +9,7 @@ import (
 	"runtime/debug"
 	"runtime/pprof"
 
-	"lockstep/internal/budget"
+	"lockstep/internal/limits"
 	"lockstep/internal/net/descriptors"
 	"lockstep/internal/platform/launch"
 	"lockstep/internal/proto/control"
@@ -73,7 +73,7 @@ func prepare(s *control.Settings, stores *store.Client) {
 	if s.Topology == control.FullMesh {
 		conns = min(conns, descriptors.ForStore(s.Ranks-1))
 	}
-	memory := budget.Of(s.Memory)
+	memory := limits.BudgetOf(s.Memory)
 	stores.SetLimits(store.Limits{Connections: conns, UploadMemory: memory.Uploads, LinkRate: s.LinkRate})
 	useHugePages(s.Memory)
 	debug.SetMemoryLimit(memory.Heap)

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"lockstep/internal/joblog"
+	"lockstep/internal/limits"
 	"lockstep/internal/net/route"
 	"lockstep/internal/proto/wire"
 	"lockstep/internal/report"
@@ -181,10 +182,7 @@ type Settings struct {
 	Program string `json:"program"`
 	Args    []byte `json:"args"`
 	Ranks   int    `json:"ranks"`
-	// Memory is a worker's limit in bytes, and LinkRate its bytes a second
-	// each way, or zero if that is not known.
-	Memory   int64 `json:"memory"`
-	LinkRate int64 `json:"link_rate"`
+	limits.Limits
 	// Window is the bytes that a rank may have in flight; zero is the default.
 	Window        int64        `json:"window"`
 	Topology      Topology     `json:"topology"`

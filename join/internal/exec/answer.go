@@ -1,6 +1,7 @@
 package exec
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"sync/atomic"
@@ -12,6 +13,7 @@ import (
 	"lockstep/join/internal/index"
 	"lockstep/join/internal/key"
 	"lockstep/join/internal/skew"
+	"lockstep/join/internal/spec"
 )
 
 // answerSchema is that of the rows that an owner sends back: the build columns

@@ -10,7 +10,9 @@ import (
 	"slices"
 
 	"lockstep/join/internal/key"
+	"lockstep/join/internal/scan"
 	"lockstep/join/internal/skew"
+	"lockstep/join/internal/spec"
 )
 
 // namedByRank is how many of its commonest keys a rank sends as text, for the report.
@@ -21,7 +23,7 @@ type drawnKeys struct {
 	// Classes holds a varint for each key class, in ascending order: twice its difference from
 	// the class before, plus 1 if a count follows. Without counts, the aggregator of a hot key
 	// would receive as much as all others together.
-	Classes []byte                    `json:",omitempty"`
+	Classes []byte                   `json:",omitempty"`
 	Names   map[skew.KeyClass]string `json:",omitempty"`
 
 	last skew.KeyClass

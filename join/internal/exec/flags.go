@@ -5,9 +5,9 @@ import (
 	"iter"
 	"sync/atomic"
 
-	"lockstep"
 	"lockstep/join/internal/index"
 	"lockstep/join/internal/skew"
+	"lockstep/join/internal/spec"
 )
 
 // Whether a build row has a partner is known only after the last probe row. Until then its

@@ -2,9 +2,6 @@ package exec
 
 import (
 	"context"
-	"runtime"
-
-	"golang.org/x/sync/errgroup"
 
 	"lockstep"
 	"lockstep/internal/columnar"
@@ -12,6 +9,7 @@ import (
 	"lockstep/join/internal/index"
 	"lockstep/join/internal/key"
 	"lockstep/join/internal/skew"
+	"lockstep/join/internal/spec"
 )
 
 // partners are build rows that probe rows can be matched with: a rank's own

@@ -4,11 +4,16 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
 
 	"lockstep"
 	"lockstep/internal/columnar"
 	"lockstep/internal/parquet"
+	"lockstep/join/internal/scan"
 	"lockstep/join/internal/skew"
+	"lockstep/join/internal/spec"
 )
 
 // A columnMap is the layout in terms of leaf columns, as a worker needs it.

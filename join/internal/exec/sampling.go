@@ -11,7 +11,9 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"lockstep"
+	"lockstep/join/internal/scan"
 	"lockstep/join/internal/skew"
+	"lockstep/join/internal/spec"
 )
 
 const (

@@ -2,11 +2,8 @@ package exec
 
 import (
 	"context"
-	"fmt"
 	"math"
 	"slices"
-	"sync/atomic"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -14,7 +11,9 @@ import (
 	"lockstep/internal/columnar"
 	"lockstep/join/internal/index"
 	"lockstep/join/internal/key"
+	"lockstep/join/internal/scan"
 	"lockstep/join/internal/skew"
+	"lockstep/join/internal/spec"
 )
 
 // A shuffle sends each row of a rank's share to the ranks that need it.
@@ -227,4 +226,3 @@ func (s *shuffle) send(ctx context.Context, out *lockstep.Sender) error {
 	}
 	return nil
 }
-

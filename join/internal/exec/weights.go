@@ -1,13 +1,10 @@
 package exec
 
 import (
-	"context"
-	"fmt"
 	"maps"
 	"math"
 	"slices"
 
-	"lockstep"
 	"lockstep/join/internal/skew"
 )
 
@@ -43,4 +40,3 @@ func (w keyWeights) lines(routes *skew.Router, ranks int, room float64) map[skew
 	}
 	return wanted
 }
-

@@ -8,7 +8,6 @@ import (
 	"lockstep"
 	"lockstep/join/internal/skew"
 	"lockstep/join/internal/spec"
-	"lockstep/join/internal/split"
 )
 
 // A work is what the busiest rank does in one round.

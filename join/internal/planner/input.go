@@ -2,23 +2,24 @@ package planner
 
 import (
 	"context"
+	"encoding/json"
 	"fmt"
-	"sort"
 
 	"golang.org/x/sync/errgroup"
 
 	"lockstep"
-	"lockstep/join/internal/split"
+	"lockstep/join/internal/spec"
 	"lockstep/join/internal/table"
 )
 
 // Inputs is the join's lockstep.Program.Inputs. It names the files of both tables.
-func Inputs(ctx context.Context, encoded []byte) ([]lockstep.Input, error) {
+func Inputs(ctx context.Context, encoded []byte) ([]lockstep.Input, any, error) {
 	var args spec.Args
 	if err := json.Unmarshal(encoded, &args); err != nil {
-		return nil, fmt.Errorf("reading the join's arguments: %w", err)
+		return nil, nil, fmt.Errorf("reading the join's arguments: %w", err)
 	}
 	var files [2][]lockstep.Input
+	var listed [2]*table.Listing
 	listings, ctx := errgroup.WithContext(ctx)
 	for i, source := range sources(&args) {
 		listings.Go(func() error {
@@ -26,6 +27,7 @@ func Inputs(ctx context.Context, encoded []byte) ([]lockstep.Input, error) {
 			if err != nil {
 				return err
 			}
+			listed[i] = listing
 			for _, f := range listing.Files {
 				files[i] = append(files[i], lockstep.Input{Name: f.URL, Version: f.Version})
 			}
@@ -33,7 +35,7 @@ func Inputs(ctx context.Context, encoded []byte) ([]lockstep.Input, error) {
 		})
 	}
 	err := listings.Wait()
-	return append(files[left], files[right]...), err
+	return append(files[left], files[right]...), listed, err
 }
 
 // sources returns the left and the right table's names.

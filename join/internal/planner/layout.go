@@ -8,6 +8,7 @@ import (
 
 	"lockstep/internal/columnar"
 	"lockstep/join/internal/key"
+	"lockstep/join/internal/spec"
 	"lockstep/join/internal/table"
 )
 

@@ -2,13 +2,12 @@ package planner
 
 import (
 	"context"
-	"fmt"
-	"math"
 
 	"lockstep/internal/parquet"
 	"lockstep/join/internal/index"
 	"lockstep/join/internal/key"
-	"lockstep/join/internal/skew"
+	"lockstep/join/internal/scan"
+	"lockstep/join/internal/spec"
 	"lockstep/join/internal/split"
 )
 
@@ -89,4 +88,3 @@ func (s pilotSample) repeats() bool { return s.Singles < s.Distinct }
 func (s pilotSample) distinct(rows float64) float64 {
 	return (min(rows, s.Rows)*s.Distinct + max(rows-s.Rows, 0)*s.Singles) / max(s.Rows, 1)
 }
-

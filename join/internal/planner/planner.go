@@ -18,6 +18,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"time"
 
 	"lockstep"
 	"lockstep/join/internal/skew"
@@ -185,7 +186,7 @@ func (p *planner) planRound() (*lockstep.Plan, error) {
 		p.Grids = skew.Marshal(p.Spread.Apply(p.Estimates.Grids, len(p.Ranks)))
 	}
 	shares := p.giveOut(w, rounds)
-	p.Probed, p.Last = probe.Rounds > 0, p.Phase.Reads(skew.Probe) && rounds == 1 && len(probe.Left) == 0
+	p.Probed, p.Last = probe.Rounds > 0, p.Phase.Reads(skew.Probe) && probe.allGiven()
 	plan, err := p.encode(shares)
 	if err != nil {
 		return nil, err

@@ -60,6 +60,9 @@ func (t *tableState) restart(ranks int) {
 
 func (t *tableState) unread() bool { return hasRows(t.Splits) || len(t.Left) > 0 }
 
+// allGiven reports whether the round last planned has all rows that remain.
+func (t *tableState) allGiven() bool { return len(t.Left) == 0 && slices.Equal(t.Given, t.Splits) }
+
 func hasRows(spans []split.Span) bool {
 	return slices.ContainsFunc(spans, func(s split.Span) bool { return s.Rows() > 0 })
 }
@@ -131,19 +134,25 @@ func (p *planner) waves(side skew.Side, rank int, w work) [][]scan.Piece {
 		n = w.waves
 	}
 	given, offsets, waves := t.Given[rank], t.Catalog.offsets(), make([][]scan.Piece, n)
-	waste := max(wasteShare*p.storedBytes(w), leastWaste)
-	largest := min(waveSlack*float64(given.Rows())*t.RowBytes/float64(n), float64(min(p.Sizes.Prefetch/2, largestFetch)))
-	held := make([]int64, n)
-	for _, whole := range t.Catalog.pieces(given) {
-		parts := max(math.Ceil(float64(whole.Rows())*t.RowBytes/largest), math.Round(offsets.Bytes(whole.Span)/offsets.Bytes(given)*float64(n)), 1)
-		for _, part := range offsets.Divide(whole.Span, int(parts), nearestEdge) {
+	waste, held := int64(max(wasteShare*p.storedBytes(w), leastWaste)), make([]int64, n)
+	for _, file := range t.Catalog.pieces(given) {
+		parts := offsets.Bytes(file.Span) / offsets.Bytes(given) * float64(n) / waveSlack
+		if p.prefetches(side) {
+			first, _ := offsets.Group(file.From)
+			last, _ := offsets.Group(file.To - 1)
+			parts = max(parts, min(float64(file.Rows())*t.RowBytes/float64(min(p.Sizes.Prefetch/2, largestFetch)), float64(1+last-first)))
+		}
+		for _, part := range offsets.Divide(file.Span, int(math.Ceil(parts)), nearestEdge) {
 			middle := offsets.Bytes(split.Span{From: given.From, To: part.From}) + offsets.Bytes(part)/2
 			i := min(int(middle/offsets.Bytes(given)*float64(n)), n-1)
-			for _, piece := range t.Catalog.fetches(whole, part, int64(waste)) {
-				// A lookup holds all of a wave at once.
-				if !p.prefetches(side) || held[i]+piece.Bytes > p.Sizes.Prefetch {
+			if !p.prefetches(side) {
+				waves[i] = append(waves[i], t.Catalog.pieces(part)...)
+				continue
+			}
+			for _, piece := range t.Catalog.fetches(file, part, waste) {
+				if held[i]+piece.Bytes > p.Sizes.Prefetch {
 					piece.Offset, piece.Bytes = 0, 0
-				} else if side == skew.Probe && p.Plan == spec.PlanLookup {
+				} else if side == skew.Probe && p.Plan == spec.PlanLookup { // which holds all of a wave at once
 					held[i] += piece.Bytes
 				}
 				waves[i] = append(waves[i], piece)

@@ -1,4 +1,4 @@
-package estimate
+package limits
 
 import (
 	"os"
@@ -9,13 +9,10 @@ import (
 	"github.com/prometheus/procfs"
 )
 
-// workersPerCore bounds the workers on one machine. More than one helps only
-// while they wait for slow links.
-const workersPerCore = 4
-
-// ThisMachine returns the platform of workers that share the caller's machine.
-func ThisMachine() Platform {
-	return Platform{MostWorkers: workersPerCore * runtime.NumCPU(), SharedCores: runtime.NumCPU(), SharedMemory: machineMemory()}
+// OnThisMachine returns l for workers that share the caller's machine.
+func (l Limits) OnThisMachine() Limits {
+	l.SharedCores, l.SharedMemory = runtime.NumCPU(), machineMemory()
+	return l
 }
 
 // machineMemory returns the machine's bytes, or its container's if those are

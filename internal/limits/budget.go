@@ -1,13 +1,11 @@
-// Package budget divides a worker's memory. It is the one place that has these
-// fractions: docs/protocol.md explains them, and a test holds its table to them.
-package budget
+package limits
 
 const mib = 1 << 20
 
-// Memory is the parts of a worker's memory, in bytes. The first four add up to
+// Budget is the parts of a worker's memory, in bytes. The first four add up to
 // more than Heap, since they are not full at once: what a program has sent and
 // uploaded, it has usually stopped holding.
-type Memory struct {
+type Budget struct {
 	// Program is what a step may plan to hold.
 	Program int64
 	// ReplayBuffer holds what a rank has sent in a round, for a receiver's replacement.
@@ -21,9 +19,9 @@ type Memory struct {
 	Heap int64
 }
 
-// Of divides a worker's limit.
-func Of(limit int64) Memory {
-	return Memory{
+// BudgetOf divides a worker's limit. A test holds the table in docs/protocol.md to it.
+func BudgetOf(limit int64) Budget {
+	return Budget{
 		Program:       limit / 2,
 		ReplayBuffer:  limit * 3 / 10,
 		ReceiveBuffer: min(limit/16, 128*mib), // it only has to keep a link busy

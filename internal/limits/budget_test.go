@@ -1,4 +1,4 @@
-package budget
+package limits
 
 import (
 	"fmt"
@@ -12,7 +12,7 @@ func TestTheDocumentHasTheSameFigures(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	small, large := Of(512*mib), Of(10240*mib)
+	small, large := BudgetOf(512*mib), BudgetOf(10240*mib)
 	for part, bytes := range map[string][2]int64{
 		"The program's share": {small.Program, large.Program},
 		"Replay buffer":       {small.ReplayBuffer, large.ReplayBuffer},

@@ -1,0 +1,66 @@
+// Package limits has every figure of the platform that a job runs on, and the division of a
+// worker's memory. A job's Limits are resolved once, when it is submitted. The estimate,
+// the coordinator, the program's planner and the workers all go by that one value.
+package limits
+
+import "time"
+
+// Limits are what a job's workers have.
+type Limits struct {
+	// Memory is a worker's limit in bytes, and Lifetime how long it lives.
+	Memory   int64         `json:"memory"`
+	Lifetime time.Duration `json:"lifetime"`
+	// LinkRate is its bytes a second each way, or zero if that is not known.
+	// LinkBurst is the bytes that it may move each way before that rate holds.
+	LinkRate  int64 `json:"link_rate"`
+	LinkBurst int64 `json:"link_burst,omitempty"`
+	// SharedCores and SharedMemory are those of the one machine that all workers
+	// run on. They are zero if there is none, or if they are not known.
+	SharedCores  int   `json:"shared_cores,omitempty"`
+	SharedMemory int64 `json:"shared_memory,omitempty"`
+	// Lambda says that workers start cold, and get cores in proportion to their memory.
+	Lambda bool `json:"lambda,omitempty"`
+	// SlowStore says that the store makes requests wait as S3 does, and
+	// SharedStore that it is a server which uses the shared cores too.
+	SlowStore   bool `json:"slow_store,omitempty"`
+	SharedStore bool `json:"shared_store,omitempty"`
+}
+
+// What a worker has unless the job says otherwise.
+const DefaultMemory, DefaultLifetime = 8 << 30, 15 * time.Minute
+
+// What others have measured of AWS. docs/lab.md has the sources.
+const (
+	LambdaLinkRate, LambdaLinkBurst = 625e6 / 8, 300 * mib
+	MemoryPerCore                   = 1769 * mib
+
+	// Cold starts take seconds from FastestStart to UsualStart, but for a SlowShare
+	// that take up to SlowestStart.
+	FastestStart, UsualStart, SlowestStart, SlowShare = 0.2, 2.0, 4.0, 0.02
+	// Lambda starts StartsAtOnce workers, and then StartsPerSecond.
+	StartsAtOnce, StartsPerSecond = 1000, 100
+
+	// The waits of S3's reads and writes are lognormal, with these medians in seconds.
+	ReadWait, ReadSigma   = 0.027, 0.62
+	WriteWait, WriteSigma = 0.040, 0.49
+	// ConnectionRate is the bytes a second of one request.
+	ConnectionRate = 80e6
+)
+
+const (
+	// gridFrom is the number of ranks from which the grid is better, unless links
+	// are known to be the limit. journal/topology.md has the measurements.
+	gridFrom = 100
+	// gridAlwaysFrom is where it is better in any case. A larger full mesh takes
+	// longer to punch, while rows compete with its handshakes, than a second hop costs.
+	gridAlwaysFrom = 500
+	// coreRate is the bytes a second that one core can exchange.
+	coreRate = 150e6
+)
+
+// PreferGrid reports whether so many ranks should be linked as a grid. Through the
+// store their links carry little, so those are then not the limit.
+func (l Limits) PreferGrid(ranks int, viaStore bool) bool {
+	linkBound := l.LinkRate > 0 && !viaStore && (l.SharedCores == 0 || int64(ranks)*l.LinkRate <= int64(l.SharedCores)*coreRate)
+	return ranks >= gridAlwaysFrom || ranks >= gridFrom && !linkBound
+}
