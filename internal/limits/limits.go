@@ -45,6 +45,8 @@ const (
 	WriteWait, WriteSigma = 0.040, 0.49
 	// ConnectionRate is the bytes a second of one request.
 	ConnectionRate = 80e6
+	// PrefixReads is how many S3 answers in a second under one prefix.
+	PrefixReads = 5500
 )
 
 const (

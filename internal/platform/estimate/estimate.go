@@ -21,8 +21,8 @@ type Phase struct {
 	// Read and Written are bytes from and to the store. Exchanged is the bytes sent
 	// to other ranks, from which the rank is taken to receive as many.
 	Read, Exchanged, Written int64
-	// AllToAlls is how many of those the exchange takes.
-	AllToAlls int
+	// AllToAlls is how many of those the exchange takes, and Requests how many small reads Read does.
+	AllToAlls, Requests int
 	// CPU is the time that one core would need for the program's own code.
 	CPU time.Duration
 }
@@ -131,7 +131,7 @@ func (m Model) workSeconds(phases []Phase) (total float64) {
 			seconds = max(seconds, n*(cpu+(read+written)*storeCPUPerByte)/float64(m.SharedCores))
 		}
 		if m.SlowStore {
-			seconds = max(seconds, max(read, written)/(busyConnections*limits.ConnectionRate))
+			seconds = max(seconds, max(read, written)/(busyConnections*limits.ConnectionRate), n*float64(p.Requests)/limits.PrefixReads)
 		}
 		if rate > 0 {
 			down, up = down-read-exchanged-frames*frameBytes, up-written-exchanged-frames*frameBytes

@@ -91,6 +91,17 @@ func (p *planner) workSeconds(w work) float64 {
 	return max((p.takes(w) - p.takes(work{plan: w.plan, phase: w.phase, waves: w.waves})).Seconds(), 1e-6)
 }
 
+// sampling is the sampling round, which reads some windows of keys from each table.
+func (p *planner) sampling() lockstep.Phase {
+	phase := lockstep.Phase{AllToAlls: 1}
+	for side, rows := range p.rest(spec.Joining).rows {
+		t := &p.Tables[side]
+		phase.Read += int64(min(rows, spec.WholeSample) * t.KeyBytes)
+		phase.Requests += 2 * min(len(t.Catalog.Groups)/len(p.Ranks)+1, spec.SampleWindows) // with their footers
+	}
+	return phase
+}
+
 // loading is what a new worker does first.
 func (p *planner) loading() lockstep.Phase {
 	var rows int64
@@ -193,6 +204,9 @@ func (p *planner) choosePlan() {
 	seconds := func(plan spec.PlanKind) float64 {
 		w := p.rest(spec.Joining)
 		w.plan = plan
+		if p.NeedsSampling && p.samplesFor(plan) {
+			return p.workSeconds(p.inWaves(w)) + p.saved.Takes(p.sampling()).Seconds()
+		}
 		return p.workSeconds(p.inWaves(w))
 	}
 	lookup, shuffle := seconds(spec.PlanLookup), seconds(spec.PlanShuffle)

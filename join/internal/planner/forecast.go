@@ -59,7 +59,7 @@ func (p *planner) forecast(ranks int) (*lockstep.Work, error) {
 		phases = []spec.Phase{spec.Building, spec.Probing}
 	}
 	if p.nextPhase() == spec.Sampling {
-		work.Rounds++
+		work.Rounds, work.Phases = 1, append(work.Phases, p.sampling())
 	}
 	for _, phase := range phases {
 		all := p.rest(phase)
@@ -88,7 +88,8 @@ func (p *planner) guessPilot() {
 	pilot, share := &p.Tables[skew.Probe].Pilot, max(float64(p.Job.Rows[skew.Probe])/float64(len(p.Ranks)), 1)
 	rows := min(share, groupRows)
 	*pilot = pilotSample{Rows: rows, Distinct: p.guessDistinct(rows), KeyBytes: max(pilot.KeyBytes, 8)}
-	pilot.Singles = (p.guessDistinct(share) - pilot.Distinct) / max(share-rows, 1) * rows
+	more := max(share, 2*rows)
+	pilot.Singles = pilot.Distinct * math.Log(p.guessDistinct(more)/pilot.Distinct) / math.Log(more/rows)
 }
 
 // guessDistinct estimates the keys among so many consecutive probe rows, as if they

@@ -2,6 +2,7 @@ package planner
 
 import (
 	"context"
+	"math"
 
 	"lockstep/internal/parquet"
 	"lockstep/join/internal/index"
@@ -82,9 +83,8 @@ func pilotSpans(groups []split.Group) (spans []split.Span) {
 // repeats reports whether any key was drawn twice.
 func (s pilotSample) repeats() bool { return s.Singles < s.Distinct }
 
-// distinct estimates the keys among so many rows. Beyond the sample, it lets
-// new keys come as often as they did at its end (Good and Turing), which errs
-// on the high side.
+// distinct estimates the keys among so many rows. They grow as a power of the rows (Heaps' law),
+// and the keys that were drawn once give the slope at the sample's end (Good and Turing).
 func (s pilotSample) distinct(rows float64) float64 {
-	return (min(rows, s.Rows)*s.Distinct + max(rows-s.Rows, 0)*s.Singles) / max(s.Rows, 1)
+	return min(s.Distinct*math.Pow(rows/max(s.Rows, 1), s.Singles/max(s.Distinct, 1)), rows)
 }
