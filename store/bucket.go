@@ -31,7 +31,7 @@ type bucket struct {
 	lateWrites      pending // losing tries that replace or remove objects, by key
 	lateCreates     pending // losing tries that can undo only a removal, by key
 	lateCompletions pending // losing tries that complete uploads, by id
-	beginnings      pending // uploads that Stage has asked for, by key
+	beginnings      pending // uploads that are being begun or given up, by key
 }
 
 func openBucket(ctx context.Context, location string) (Store, error) {

@@ -34,13 +34,10 @@ func (b *bucket) ReadAt(ctx context.Context, o Object, p []byte, offset int64) e
 	if len(p) == 0 {
 		return nil
 	}
-	downloads := b.client.budget.Load().downloads
-	if err := downloads.take(ctx, false); err != nil {
-		return fmt.Errorf("%s: %w", b.URL(o.Key), err)
-	}
-	defer downloads.give()
 	r := &rangedRead{bucket: b, object: o, offset: offset, p: p, version: o.Version}
-	err := b.call(ctx, b.client.reading, o.Key, r.try)
+	c := withoutValue(b.client.reading, r.try)
+	c.size = int64(len(p))
+	_, err := ask(ctx, b, o.Key, c)
 	switch {
 	case errors.Is(err, errPrecondition):
 		return fmt.Errorf("%s: %w", b.URL(o.Key), ErrChanged)
@@ -57,7 +54,8 @@ type rangedRead struct {
 	bucket *bucket
 	object Object
 	offset int64
-	filled atomic.Int64 // bytes at the start of p
+	filled atomic.Int64          // bytes at the start of p
+	reader atomic.Pointer[watch] // the try that was answered last
 
 	filling sync.Mutex
 	p       []byte
@@ -76,8 +74,8 @@ func (r *rangedRead) try(ctx context.Context, w *watch) error {
 		return err
 	}
 	defer out.Body.Close()
-	if err := w.lead(ctx); err != nil {
-		return err
+	if previous := r.reader.Swap(w); previous != nil {
+		previous.cancel(errLost)
 	}
 	r.filling.Lock()
 	defer r.filling.Unlock()

@@ -53,22 +53,11 @@ func (m *multipart) create(ctx context.Context, _ *watch) (id string, err error)
 	return aws.ToString(out.UploadId), nil
 }
 
-func (m *multipart) awaitID(ctx context.Context) error {
-	select {
-	case <-m.begun:
-		return m.beginErr
-	case <-ctx.Done():
-		return context.Cause(ctx)
-	}
-}
-
 // abortTwin removes the second upload that a losing try of create makes.
 func (m *multipart) abortTwin(answer <-chan outcome[string]) {
 	go func() { // ends with the try's timeout, or else the abort's
 		if twin := <-answer; twin.err == nil {
-			ctx, cancel := context.WithTimeout(context.Background(), abortTimeout)
-			defer cancel()
-			_ = m.bucket.abort(ctx, m.key, twin.value)
+			m.bucket.giveUp(m.key, twin.value)
 		}
 	}()
 }
@@ -79,8 +68,13 @@ func (b *bucket) Stage(ctx context.Context, key string) (Upload, error) {
 
 func (m *multipart) write(ctx context.Context, p part) error {
 	b, number, sum := m.bucket, new(int32(p.index+1)), checksum(p.data)
-	if err := m.awaitID(ctx); err != nil {
-		return err
+	select {
+	case <-m.begun:
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
+	if m.beginErr != nil {
+		return m.beginErr
 	}
 	tag, err := ask(ctx, b, m.key, call[*string]{kind: b.client.writingOf(p.data), size: totalSize(p.data), try: func(ctx context.Context, w *watch) (*string, error) {
 		out, err := b.api.UploadPart(ctx, &s3.UploadPartInput{
@@ -113,10 +107,18 @@ func (m *multipart) handle() string {
 	return strings.Join(fields, " ")
 }
 
-func (m *multipart) remove(ctx context.Context) {
-	if m.awaitID(ctx) == nil {
-		_ = m.bucket.abort(ctx, m.key, m.id)
-	}
+func (m *multipart) remove() {
+	m.bucket.beginnings.add([]string{m.key}, func() {
+		if <-m.begun; m.beginErr == nil {
+			m.bucket.giveUp(m.key, m.id)
+		}
+	})
+}
+
+func (b *bucket) giveUp(key, id string) {
+	ctx, cancel := context.WithTimeout(context.Background(), abortTimeout)
+	defer cancel()
+	_ = b.abort(ctx, key, id)
 }
 
 func (b *bucket) abort(ctx context.Context, key, id string) error {
@@ -155,7 +157,7 @@ func (b *bucket) putInParts(ctx context.Context, key string, parts [][]byte) err
 		err = m.complete(ctx, size, nil)
 	}
 	if err != nil {
-		giveUp(ctx, m)
+		m.remove()
 	}
 	return err
 }

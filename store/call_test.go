@@ -155,10 +155,10 @@ func TestTheDelayFollowsTheStore(t *testing.T) {
 	}
 }
 
-func TestHedgesThatHelpAreNotRationed(t *testing.T) {
+func TestAStuckRequestIsHedgedHoweverManyWereBeforeIt(t *testing.T) {
 	onFakeClock(t, 6, func(t caller) {
 		for range 50 {
-			t.within(250*time.Millisecond, inOrder(waiting(time.Hour), waiting(30*time.Millisecond)))
+			t.within(2*time.Second, inOrder(waiting(time.Hour), waiting(30*time.Millisecond)))
 		}
 	})
 }
@@ -223,21 +223,6 @@ func TestAHedgeGetsTheNextFreeConnectionAndNoMore(t *testing.T) {
 	})
 }
 
-func TestAStuckRequestIsSentAgainSoonerWhenItIsWaitedFor(t *testing.T) {
-	// Only uploads are waited for, and they leave half of the connections to others.
-	for _, connections := range []int{2, 6} {
-		onFakeClock(t, connections, func(t caller) {
-			t.kind.learn(10*time.Second, 0)
-			hurry, cancel := context.WithTimeout(t.Context(), 5*time.Second)
-			defer cancel()
-			took, err := t.run(context.WithValue(t.Context(), hurryKey{}, hurry), 1, inOrder(waiting(time.Hour), waiting(0)))
-			if err != nil || took < 5*time.Second || took > 6*time.Second {
-				t.Errorf("on %d connections: got %v after %s", connections, err, took)
-			}
-		})
-	}
-}
-
 func TestALoserIsFollowedOnlyIfTheStoreMayHaveAllOfIt(t *testing.T) {
 	for sent, want := range map[int]bool{99: false, 100: true} {
 		onFakeClock(t, 6, func(t caller) {
@@ -253,42 +238,9 @@ func TestALoserIsFollowedOnlyIfTheStoreMayHaveAllOfIt(t *testing.T) {
 	}
 }
 
-// queued hands over its body at once, and is answered after a time.
-func queued(size int, wait time.Duration) try {
-	return func(ctx context.Context, w *watch) error { return errors.Join(w.moved(size), sleep(ctx, wait)) }
-}
-
 func TestATryIsNotCutOffForASilenceThatHasMeanwhileBecomeUsual(t *testing.T) {
 	onFakeClock(t, 1, func(t caller) {
-		time.AfterFunc(time.Second, func() { t.kind.learn(time.Second, 0) })
+		time.AfterFunc(time.Second, func() { t.kind.learn(time.Second) })
 		t.within(5*time.Second, waiting(5*time.Second))
-	})
-}
-
-func TestABodyThatTheStoreHasIsNotSentAgainOnlyBecauseItIsWaitedFor(t *testing.T) {
-	onFakeClock(t, 6, func(t caller) {
-		t.kind.learn(3*time.Second, 0)
-		hurry, cancel := context.WithCancel(t.Context())
-		cancel()
-		c := withoutValue(t.kind, queued(100, 4*time.Second))
-		c.size = 100
-		if _, err := c.run(context.WithValue(t.Context(), hurryKey{}, hurry)); err != nil || t.tries() != 1 {
-			t.Errorf("got %v after %d tries", err, t.tries())
-		}
-	})
-}
-
-func TestAPartThatTheStoreHasIsHedgedOnlyOnceItIsWaitedFor(t *testing.T) {
-	onFakeClock(t, 6, func(t caller) {
-		t.kind.learn(time.Second, 0)
-		hurry, cancel := context.WithTimeout(t.Context(), 6*time.Second)
-		defer cancel()
-		c := withoutValue(t.kind, inOrder(queued(100, time.Hour), queued(100, 0)))
-		c.size = 100
-		start := time.Now()
-		_, err := c.run(context.WithValue(t.Context(), hurryKey{}, hurry))
-		if took := time.Since(start); err != nil || took < 6*time.Second || took > 7*time.Second {
-			t.Errorf("got %v after %s", err, took)
-		}
 	})
 }

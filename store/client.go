@@ -37,9 +37,7 @@ type Limits struct {
 	// being filled. Each further open Upload fills a part too. The default is 128 MiB.
 	UploadMemory int64
 	// LinkRate is the bytes a second of the process's link, or zero if that is not known.
-	// It decides the size of parts. It also keeps the bytes in flight near what the link can
-	// queue: more would be dropped, and a connection that loses its packets several times in
-	// a row stands still for seconds.
+	// It decides the size of parts, and how long a transfer may take before it is hedged.
 	LinkRate int64
 }
 
@@ -51,16 +49,12 @@ const (
 	partTime = 650 * time.Millisecond
 	// smallestPart is S3's least. With its most of 10,000 parts, an object can have 48 GiB.
 	smallestPart = 5 << 20
-	// largestPart is what one connection to S3 carries in partTime, however fast the link.
+	// connectionRate is the bytes a second of one connection to S3.
+	connectionRate = 80e6
+	// largestPart is what one connection carries in partTime, however fast the link.
 	largestPart = 48 << 20
 	// defaultPart is for a link whose rate is not known.
 	defaultPart = 16 << 20
-	// linkQueue is how much of its rate a link is taken to queue before it drops packets.
-	linkQueue = 100 * time.Millisecond
-	// slowLinkBuffer is one of the largest packets. The kernel doubles it.
-	slowLinkBuffer = 64 << 10
-	// leastDownloads lets one read fill the link while another waits for its first byte.
-	leastDownloads = 2
 )
 
 // budget enforces Limits.
@@ -68,23 +62,24 @@ type budget struct {
 	connections prioritySemaphore
 	parts       prioritySemaphore // of uploads, that are being sent
 	partSize    int64             // a multiple of chunkSize
-	// On a slow link, downloads limits the ranged reads that run at once, and
-	// receiveBuffer, unless it is zero, what each has in flight.
-	downloads     prioritySemaphore
-	receiveBuffer int
+	rate        float64           // of the link, or zero
 }
+
+// usableRate is the most bytes a second that one request can count on.
+func (b *budget) usableRate() float64 { return min(cmp.Or(b.rate, connectionRate), connectionRate) }
 
 // NewClient returns a Client that has sent no request.
 func NewClient(l Limits) *Client {
 	c := new(Client)
-	newKind := func(counter *atomic.Int64, firstDelay, leastSilence time.Duration) *kind {
-		return &kind{client: c, counter: counter, firstDelay: firstDelay, leastSilence: leastSilence}
+	reads, writes := newWindow(), newWindow()
+	newKind := func(w *window, counter *atomic.Int64, usualWait, leastSilence time.Duration, hedgeTokens float64) *kind {
+		return &kind{client: c, window: w, counter: counter, usualWait: usualWait, leastSilence: leastSilence, hedgeTokens: hedgeTokens}
 	}
-	c.reading = newKind(&c.reads, 200*time.Millisecond, 2*time.Second)
-	c.listing = newKind(&c.lists, 400*time.Millisecond, 4*time.Second)
-	c.writing = newKind(&c.writes, 300*time.Millisecond, 4*time.Second)
-	c.uploading = newKind(&c.writes, 500*time.Millisecond, 10*time.Second)
-	c.settling = newKind(&c.writes, 500*time.Millisecond, 10*time.Second)
+	c.reading = newKind(reads, &c.reads, 65*time.Millisecond, 4*time.Second, 1)
+	c.listing = newKind(reads, &c.lists, 130*time.Millisecond, 4*time.Second, 1)
+	c.writing = newKind(writes, &c.writes, 100*time.Millisecond, 4*time.Second, 1)
+	c.uploading = newKind(writes, &c.writes, 65*time.Millisecond, 10*time.Second, 2)
+	c.settling = newKind(writes, &c.writes, 165*time.Millisecond, 10*time.Second, 1)
 	c.SetLimits(l)
 	return c
 }
@@ -92,24 +87,30 @@ func NewClient(l Limits) *Client {
 // SetLimits replaces the limits, as when a process goes on to another job. Requests
 // that are running still count against the old ones.
 func (c *Client) SetLimits(l Limits) {
-	l.Connections = cmp.Or(l.Connections, defaultConnections)
-	l.UploadMemory = cmp.Or(l.UploadMemory, defaultUploadMemory)
+	connections, memory := cmp.Or(l.Connections, defaultConnections), cmp.Or(l.UploadMemory, defaultUploadMemory)
 	// There is memory for two parts to be sent while a third is filled.
-	size := min(cmp.Or(int64(float64(l.LinkRate)*partTime.Seconds()), defaultPart), l.UploadMemory/3, largestPart)
+	size := min(cmp.Or(int64(float64(l.LinkRate)*partTime.Seconds()), defaultPart), memory/3, largestPart)
 	size = max(size-size%chunkSize, smallestPart)
-	b := &budget{
-		connections: newPrioritySemaphore(l.Connections), downloads: newPrioritySemaphore(l.Connections),
-		parts: newPrioritySemaphore(min(l.Connections/2, int(l.UploadMemory/size)-1)), partSize: size,
-	}
-	downloads := int(float64(l.LinkRate) * linkQueue.Seconds() / (2 * slowLinkBuffer))
-	if l.LinkRate > 0 && downloads < b.connections.size() {
-		b.downloads, b.receiveBuffer = newPrioritySemaphore(max(downloads, leastDownloads)), slowLinkBuffer
-	}
-	c.budget.Store(b)
+	c.budget.Store(&budget{
+		connections: newPrioritySemaphore(connections),
+		parts:       newPrioritySemaphore(min(connections/2, int(memory/size)-1)), partSize: size,
+		rate: float64(l.LinkRate),
+	})
 }
 
 // ReadsAreThrottled reports whether a store has lately asked for fewer reads.
-func (c *Client) ReadsAreThrottled() bool { return c.reading.isThrottled() }
+func (c *Client) ReadsAreThrottled() (lately bool) {
+	c.reading.window.change(func() { lately = time.Since(c.reading.window.refused) < 10*time.Second })
+	return lately
+}
+
+// writingOf returns the kind of a request that sends body.
+func (c *Client) writingOf(body [][]byte) *kind {
+	if totalSize(body) > chunkSize {
+		return c.uploading
+	}
+	return c.writing
+}
 
 type clientKey struct{}
 

@@ -54,7 +54,7 @@ func (f stagedFile) write(ctx context.Context, p part) error {
 
 func (f stagedFile) handle() string { return filepath.Base(f.name) }
 
-func (f stagedFile) remove(context.Context) { _ = os.Remove(f.name) }
+func (f stagedFile) remove() { _ = os.Remove(f.name) }
 
 // Publish renames in two steps, link and remove, since a link never replaces
 // a file.

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"sync"
@@ -9,139 +10,80 @@ import (
 )
 
 const (
-	// A try is overdue when its lag is hedgeFactor times the 75th percentile of the worst lags
-	// of recent tries that succeeded. A higher quantile would need more requests than a worker
-	// makes, and would be spoilt by a fat tail.
+	// A try may lag hedgeFactor times the 75th percentile of recent waits. A higher
+	// quantile would need more requests than a worker makes, and a fat tail would spoil it.
 	hedgeFactor = 3
-	// A try is cut off when it has been silent for timeoutFactor times as long.
-	timeoutFactor = 8
-	// A try keeps pace if it moves bytes at this share of the usual rate. Fair
-	// TCP flows on one link differ by a factor of two or three.
-	paceShare = 0.25
-	// firstPace is the pace, in bytes a second, until a rate has been measured.
-	firstPace = 256 << 10
-	// A transfer shorter than this measures socket buffers, not a rate.
-	leastMeasuredBytes = 2 << 20
-
-	// Hedges that do not help are rationed: a kind may have leastHedgeAllowance counted against
-	// it, or one for every connectionsPerHedge connections if that is more. Every callsPerHedge
-	// calls take one off the count.
-	leastHedgeAllowance = 3
-	connectionsPerHedge = 8
-	callsPerHedge       = 20
+	// A try keeps pace if it moves a third of its share: fair TCP flows differ by about that much.
+	paceShare = 1.0 / 3
+	// throughputMemory is how long a throughput is remembered, in the time of all tries together.
+	// So one try that crawls is overdue before its rate has become usual, and many that slow down together are not.
+	throughputMemory = time.Second
+	// A hedge takes a token, or two if it copies a large body. The bucket fills with time, so that
+	// a try that is stuck always gets its hedge, and with answers, so that a caller of thousands has enough.
+	mostTokens, tokensPerSecond, tokensPerAnswer = 3, 0.5, 0.1
 )
 
-// A kind of request has its own counter, and its own statistics of what is slow.
+// A kind of request has its own counter, and its own measure of what is slow.
 type kind struct {
 	client       *Client
+	window       *window
 	counter      *atomic.Int64
-	firstDelay   time.Duration // before a hedge, until a request has been answered
-	leastSilence time.Duration // always allowed
+	hedgeTokens  float64
+	leastSilence time.Duration // before a try is cut off
 
 	running atomic.Int64 // tries
 
-	mu        sync.Mutex
-	lags      samples // the worst of each good try, in nanoseconds
-	rates     samples // of one try, in bytes a second
-	totals    samples // each rate, times the tries that were running
-	debt      float64 // hedges
-	throttled time.Time
+	mu         sync.Mutex
+	waits      []time.Duration // the last 24 that it has learned
+	usualWait  time.Duration   // a guess, until there are any
+	throughput float64         // of all tries together, in bytes a second
+	spent      float64         // tokens
+	refilled   time.Time
 }
 
-// writingOf returns the kind of a request that sends body.
-func (c *Client) writingOf(body [][]byte) *kind {
-	if totalSize(body) > chunkSize {
-		return c.uploading
-	}
-	return c.writing
-}
-
-// learn takes in a try that was answered. Its rate is zero if it has none.
-func (k *kind) learn(lag time.Duration, rate float64) {
+// learn takes in the longest silence of a try that came to a good end.
+func (k *kind) learn(wait time.Duration) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	k.lags.add(float64(lag))
-	if rate > 0 {
-		k.rates.add(rate)
-		k.totals.add(rate * float64(k.running.Load()))
-	}
-	k.debt = max(k.debt-1.0/callsPerHedge, 0)
+	k.waits = append(k.waits[max(len(k.waits)-23, 0):], wait)
+	k.usualWait = slices.Sorted(slices.Values(k.waits))[(3*len(k.waits)-1)/4]
+	k.spent -= tokensPerAnswer
 }
 
-// hedgeDelay is the lag at which a try is overdue.
-func (k *kind) hedgeDelay() time.Duration {
+// threshold is the lag at which a try with a body of this size is overdue. It includes half the time that a copy
+// would take at its share of the link, so a part is left alone for as long as others keep the link busy.
+func (k *kind) threshold(size int64) time.Duration {
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	if k.lags.count == 0 {
-		return k.firstDelay
-	}
-	return max(hedgeFactor*time.Duration(k.lags.upperQuartile), leastHedgeDelay)
+	copying := float64(size*k.running.Load()) / k.client.budget.Load().usableRate()
+	return max(hedgeFactor*k.usualWait, leastHedgeDelay) + seconds(copying/2)
 }
 
-// timeout is the silence at which a try is cut off. It doubles with each of the call's tries
-// that was cut off.
+// timeout is the silence at which a try is cut off. It doubles with each of the call's
+// tries that was cut off, or a store that had become slower than that would never be heard.
 func (k *kind) timeout(cuts int) time.Duration {
-	k.mu.Lock()
-	defer k.mu.Unlock()
-	return min(max(timeoutFactor*time.Duration(k.lags.upperQuartile), k.leastSilence)<<cuts, longestSilence)
+	return min(max(3*k.threshold(0), k.leastSilence)<<cuts, longestSilence)
 }
 
-// pace is the least rate at which a try does not fall behind. It drops when more
-// tries share the link than did when the rates were measured.
-func (k *kind) pace() float64 {
+// progress takes in that a try has moved n bytes in some time, and returns the time that it may take for them.
+func (k *kind) progress(n int64, took time.Duration) time.Duration {
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	if k.rates.count == 0 {
-		return firstPace
-	}
-	return paceShare * min(k.rates.median, k.totals.median/float64(max(k.running.Load(), 1)))
+	all, memory, link := float64(n*max(k.running.Load(), 1)), throughputMemory.Seconds(), k.client.budget.Load()
+	k.throughput = min(cmp.Or(k.throughput, link.rate)*math.Exp(-took.Seconds()/memory)+all/memory, link.usableRate())
+	return seconds(all / (paceShare * k.throughput))
 }
 
-// takeHedge reports whether the ration has room for a hedge, and counts it if so.
-func (k *kind) takeHedge() bool {
-	allowance := max(leastHedgeAllowance, k.client.budget.Load().connections.size()/connectionsPerHedge)
+// takeTokens reports whether a hedge may be sent.
+func (k *kind) takeTokens() bool {
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	if k.debt+1 > float64(allowance) {
+	k.spent, k.refilled = max(k.spent-tokensPerSecond*time.Since(k.refilled).Seconds(), 0), time.Now()
+	if k.spent+k.hedgeTokens > mostTokens {
 		return false
 	}
-	k.debt++
+	k.spent += k.hedgeTokens
 	return true
 }
 
-// refundHedge takes a hedge that helped off the ration.
-func (k *kind) refundHedge() {
-	k.mu.Lock()
-	defer k.mu.Unlock()
-	k.debt = max(k.debt-1, 0)
-}
-
-func (k *kind) noteThrottled() {
-	k.mu.Lock()
-	defer k.mu.Unlock()
-	k.throttled = time.Now()
-}
-
-// isThrottled reports whether the store has lately asked for fewer requests.
-func (k *kind) isThrottled() bool {
-	k.mu.Lock()
-	defer k.mu.Unlock()
-	return time.Since(k.throttled) < throttleMemory
-}
-
-// samples are the latest measurements of one quantity.
-type samples struct {
-	latest                [24]float64
-	count                 int
-	median, upperQuartile float64
-}
-
-func (s *samples) add(value float64) {
-	s.latest[s.count%len(s.latest)] = value
-	s.count++
-	all := s.latest
-	sorted := all[:min(s.count, len(all))]
-	slices.Sort(sorted)
-	quantile := func(q float64) float64 { return sorted[int(math.Ceil(q*float64(len(sorted))))-1] }
-	s.median, s.upperQuartile = quantile(0.5), quantile(0.75)
-}
+func seconds(s float64) time.Duration { return time.Duration(s * float64(time.Second)) }

@@ -82,7 +82,8 @@ type Upload interface {
 	io.Writer
 	// Finish returns once all that was written is durable.
 	Finish() (Staged, error)
-	// Abort gives the upload up. After Finish it does nothing.
+	// Abort gives the upload up, without waiting for S3 to remove its parts. If
+	// that fails, they stay until Discard. After Finish it does nothing.
 	Abort()
 }
 

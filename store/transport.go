@@ -52,11 +52,11 @@ func (c *Client) dial(ctx context.Context, network, address string) (net.Conn, e
 	for c.openConnections.Add(1) > int64(c.budget.Load().connections.size()) {
 		c.openConnections.Add(-1)
 		c.closeIdleConnections()
-		if err := sleep(ctx, dialPause); err != nil {
+		if err := sleep(ctx, pollInterval); err != nil {
 			return nil, err
 		}
 	}
-	conn, err := (&net.Dialer{Control: c.limitBuffers}).DialContext(ctx, network, address)
+	conn, err := (&net.Dialer{Control: limitBuffers}).DialContext(ctx, network, address)
 	if err != nil {
 		c.openConnections.Add(-1)
 		return nil, err
@@ -64,16 +64,15 @@ func (c *Client) dial(ctx context.Context, network, address string) (net.Conn, e
 	return &connection{Conn: conn, client: c}, nil
 }
 
-// limitBuffers keeps megabytes from queueing in a socket, where a watch would take
-// them for sent, and where they would go on using the link after a cancellation.
-// A kernel without the option only makes hedges later. On a slow link it also
-// limits what the store may have in flight towards us.
-func (c *Client) limitBuffers(_, _ string, socket syscall.RawConn) error {
+// unsentBytes is the most that waits in a socket, where a watch takes it for sent.
+const unsentBytes = 256 << 10
+
+// limitBuffers also has Close discard what is unsent, which would go on using the link after a
+// cancellation.
+func limitBuffers(_, _ string, socket syscall.RawConn) error {
 	return socket.Control(func(fd uintptr) {
-		_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, 2*chunkSize)
-		if size := c.budget.Load().receiveBuffer; size > 0 {
-			_ = unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_RCVBUF, size)
-		}
+		_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, unsentBytes)
+		_ = unix.SetsockoptLinger(int(fd), unix.SOL_SOCKET, unix.SO_LINGER, &unix.Linger{Onoff: 1})
 	})
 }
 
@@ -86,14 +85,6 @@ type connection struct {
 func (c *connection) Close() error {
 	defer c.closed.Do(func() { c.client.openConnections.Add(-1) })
 	return c.Conn.Close()
-}
-
-// ReadFrom sends a request's body in an eighth of the system calls that
-// net/http would use.
-func (c *connection) ReadFrom(r io.Reader) (int64, error) {
-	chunk := chunks.Get().(*[chunkSize]byte)
-	defer chunks.Put(chunk)
-	return io.CopyBuffer(struct{ io.Writer }{c.Conn}, r, chunk[:])
 }
 
 // body reads the concatenation of parts, and reports its progress.

@@ -26,8 +26,8 @@ type sink interface {
 	write(ctx context.Context, p part) error
 	// handle names the parts written, for Publish.
 	handle() string
-	// remove gives the parts up, as far as it can: Discard gets the rest.
-	remove(ctx context.Context)
+	// remove gives the parts up, as far as it can and without waiting for S3: Discard gets the rest.
+	remove()
 }
 
 // upload cuts what is written into parts and hands them to a sink in the
@@ -35,7 +35,6 @@ type sink interface {
 type upload struct {
 	ctx     context.Context
 	cancel  context.CancelCauseFunc
-	hurry   context.CancelFunc
 	budget  *budget
 	sink    sink
 	key     string
@@ -43,15 +42,14 @@ type upload struct {
 	size    int64
 	filling part
 	sending sync.WaitGroup
-	ended   bool
+	ended   sync.Once
 }
 
 var errUploadEnded = errors.New("the upload has ended")
 
 func newUpload(ctx context.Context, c *Client, key string, to sink) *upload {
 	ctx, cancel := context.WithCancelCause(ctx)
-	finishing, hurry := context.WithCancel(ctx)
-	return &upload{ctx: context.WithValue(ctx, hurryKey{}, finishing), cancel: cancel, hurry: hurry, budget: c.budget.Load(), sink: to, key: key, hash: xxh3.New()}
+	return &upload{ctx: ctx, cancel: cancel, budget: c.budget.Load(), sink: to, key: key, hash: xxh3.New()}
 }
 
 func (u *upload) Write(p []byte) (int, error) {
@@ -93,7 +91,6 @@ func (u *upload) send() {
 }
 
 func (u *upload) Finish() (Staged, error) {
-	u.hurry()
 	if len(u.filling.data) > 0 || u.size == 0 {
 		u.send()
 	}
@@ -102,26 +99,15 @@ func (u *upload) Finish() (Staged, error) {
 		u.Abort()
 		return Staged{}, err
 	}
-	u.ended = true
-	u.cancel(errUploadEnded)
+	u.ended.Do(func() { u.cancel(errUploadEnded) })
 	return Staged{Key: u.key, Size: u.size, Hash: hashText(u.hash), Handle: u.sink.handle()}, nil
 }
 
 func (u *upload) Abort() {
-	if u.ended {
-		return
-	}
-	u.ended = true
-	u.cancel(errUploadEnded)
-	u.sending.Wait()
-	u.filling.data = nil
-	giveUp(u.ctx, u.sink)
-}
-
-// giveUp removes a sink's parts even if ctx has ended, which is the usual
-// reason, but does not keep the caller waiting for a store that is failing.
-func giveUp(ctx context.Context, s sink) {
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), abortTimeout)
-	defer cancel()
-	s.remove(ctx)
+	u.ended.Do(func() {
+		u.cancel(errUploadEnded)
+		u.sending.Wait()
+		u.filling.data = nil
+		u.sink.remove()
+	})
 }

@@ -28,7 +28,8 @@ var (
 	piece   = flag.Int("range", 8, "MiB in each read")
 
 	source      = flag.String("copy", "", "instead, copy the first -mib of the object at this `URL` to a staged file")
-	readers     = flag.Int("readers", 3, "reads at once, for -copy")
+	footers     = flag.Int("footers", 0, "with -copy, only make so many small reads, all at once")
+	readers     = flag.Int("readers", 2, "reads at once, for -copy")
 	connections = flag.Int("connections", 32, "the most connections to the store")
 	mbit        = flag.Int64("mbit", 0, "the link's Mbit/s, if the client is to know them")
 	memory      = flag.Int64("upload-mib", 512, "MiB of memory for uploads")
@@ -43,7 +44,7 @@ func main() {
 		log.Fatal(err)
 	}
 	if *source != "" {
-		if err := copyObject(ctx, s, began); err != nil {
+		if err := imitate(ctx, s, began); err != nil {
 			log.Fatal(err)
 		}
 		return

@@ -12,6 +12,7 @@ import (
 	"flag"
 	"fmt"
 	"log"
+	"math/rand/v2"
 	"net"
 	"os"
 	"os/exec"
@@ -32,8 +33,10 @@ import (
 var (
 	workers = flag.Int("workers", 16, "probes at once, up to 250")
 	runs    = flag.Int("runs", 3, "runs of each probe, taken in turn")
-	mib     = flag.Int("mib", 304, "MiB that each reads and writes")
+	mib     = flag.Int("mib", 328, "MiB that each reads and writes")
 	mbit    = flag.Int("mbit", 625, "Mbit/s of each link, each way")
+	burst   = flag.Int("burst", 0, "MiB that a link carries at any speed before its rate applies")
+	flows   = flag.Int("flows", 0, "connections of an exchange that shares each link, and moves two thirds of -mib each way")
 	slower  = flag.Float64("slower", 1, "multiply the model's usual waits by this")
 	tail    = flag.Float64("tail", s3model.AWS().StallsPerRequest, "the share of requests that stall for seconds, whatever their size")
 	standIn = flag.Int("stand-in-for", 0, "cut the prefix's limits to these workers' share in a job of so many")
@@ -63,14 +66,14 @@ func enterNamespace() error {
 // address is where a worker reaches the store, and how its packets are told from the others'.
 func address(worker int) string { return fmt.Sprintf("127.0.1.%d", worker+1) }
 
-// limitLinks gives each direction of each worker's link a rate, and a queue of 100 ms.
+// limitLinks gives each direction of each worker's link a rate, a full burst, and a queue of 100 ms.
 func limitLinks() error {
-	script := "ip link set lo up; tc qdisc add dev lo root handle 1: htb\n"
+	script := "ip link set lo up; tc qdisc del dev lo root || true; tc qdisc add dev lo root handle 1: htb\n"
 	for i := range 2 * *workers {
-		script += fmt.Sprintf(`tc class add dev lo parent 1: classid 1:%[1]d htb rate %[2]dmbit burst 256k cburst 256k quantum 65536
+		script += fmt.Sprintf(`tc class add dev lo parent 1: classid 1:%[1]d htb rate %[2]dmbit burst %[6]dk cburst %[6]dk quantum 65536
 			tc qdisc add dev lo parent 1:%[1]d bfifo limit %[3]d
 			tc filter add dev lo parent 1: protocol ip prio 1 u32 match ip %[4]s %[5]s flowid 1:%[1]d
-			`, i+1, *mbit, *mbit*1e6/8/10, []string{"src", "dst"}[i%2], address(i/2))
+			`, i+1, *mbit, *mbit*1e6/8/10, []string{"src", "dst"}[i%2], address(i/2), max(*burst<<10, 256))
 	}
 	if out, err := exec.Command("sh", "-ec", script).CombinedOutput(); err != nil {
 		return fmt.Errorf("limiting the links: %w: %s", err, out)
@@ -91,6 +94,11 @@ func compare() error {
 	if err := limitLinks(); err != nil {
 		return err
 	}
+	peers, err := servePeers()
+	if err != nil {
+		return err
+	}
+	defer peers.Close()
 	dir, err := os.MkdirTemp(*scratch, "slowstore")
 	if err != nil {
 		return err
@@ -115,38 +123,51 @@ func compare() error {
 	results := map[string][]result{}
 	for range *runs {
 		for _, probe := range flag.Args() {
-			got, err := runProbes(probe, listener.Addr().(*net.TCPAddr).Port)
+			got, err := runProbes(probe, listener, peers)
 			if err != nil {
 				return fmt.Errorf("%s: %w", probe, err)
 			}
 			results[probe] = append(results[probe], got...)
 			_ = os.RemoveAll(filepath.Join(dir, s3server.Bucket, ".sgwtmp", "multipart")) // the staged files
+			_ = os.RemoveAll(filepath.Join(dir, s3server.Bucket, "out"))
 		}
 	}
-	fmt.Println("| Probe | Seconds: median / p99 / most | Finish | First byte | Requests | Repeats | Bytes sent | CPU-s |")
+	fmt.Println("| Probe | Seconds: median / p99 / most | Reading | Round trips, ms | Requests | Repeats | Bytes sent | CPU-s |")
 	for _, probe := range flag.Args() {
 		summarize(probe, results[probe])
 	}
 	return nil
 }
 
-// result is what storeprobe -copy prints.
+// result is what storeprobe -copy prints, and the round trips on its link meanwhile.
 type result struct {
-	Seconds   float64
-	FirstByte float64 `json:"first_byte_s"`
-	Finish    float64 `json:"finish_s"`
-	CPU       float64 `json:"cpu_s"`
-	Requests  store.Counts
+	Seconds    float64
+	Read       float64 `json:"read_s"`
+	CPU        float64 `json:"cpu_s"`
+	Requests   store.Counts
+	roundTrips []float64
 }
 
-func runProbes(probe string, port int) ([]result, error) {
+func runProbes(probe string, server, peers net.Listener) ([]result, error) {
+	if err := limitLinks(); err != nil {
+		return nil, err
+	}
+	time.Sleep(rand.N(time.Second)) // the model counts requests by the clock's seconds
 	results, words := make([]result, *workers), strings.Fields(probe)
 	running, ctx := errgroup.WithContext(context.Background())
 	for i := range results {
+		over := func(l net.Listener) string { return fmt.Sprintf("%s:%d", address(i), l.Addr().(*net.TCPAddr).Port) }
+		ctx, done := context.WithCancel(ctx)
+		for range *flows {
+			running.Go(func() error { return exchange(ctx, over(peers)) })
+		}
+		running.Go(func() error { return ping(ctx, over(peers), &results[i].roundTrips) })
 		running.Go(func() error {
+			defer done()
 			bucket := "s3://" + s3server.Bucket
-			cmd := exec.CommandContext(ctx, words[0], slices.Concat(words[1:], []string{"-copy", bucket + "/input", "-url", bucket + "/out", "-mib", strconv.Itoa(*mib)})...)
-			cmd.Env, cmd.Stderr = append(s3server.Env(fmt.Sprintf("http://%s:%d", address(i), port)), "GOMAXPROCS=4"), os.Stderr
+			job := []string{"-copy", bucket + "/input", "-url", bucket + "/out", "-mib", strconv.Itoa(*mib), "-mbit", strconv.Itoa(*mbit)}
+			cmd := exec.CommandContext(ctx, words[0], append(job, words[1:]...)...)
+			cmd.Env, cmd.Stderr = append(s3server.Env("http://"+over(server)), "GOMAXPROCS=4"), os.Stderr
 			out, err := cmd.Output()
 			if err != nil {
 				return err
@@ -159,18 +180,18 @@ func runProbes(probe string, port int) ([]result, error) {
 
 // summarize prints the spread of the times, and the means of the rest.
 func summarize(probe string, results []result) {
-	var seconds, finish, firstByte []float64
+	var seconds, read, roundTrips []float64
 	var requests, repeats, sent, cpu float64
 	n := float64(len(results))
 	for _, r := range results {
-		seconds, finish, firstByte = append(seconds, r.Seconds), append(finish, r.Finish), append(firstByte, r.FirstByte)
+		seconds, read, roundTrips = append(seconds, r.Seconds), append(read, r.Read), append(roundTrips, r.roundTrips...)
 		requests += float64(r.Requests.Reads+r.Requests.Writes) / n
 		repeats += float64(r.Requests.Retries) / n
-		sent += float64(r.Requests.BytesWritten) / float64(*mib<<20) / n
+		sent += float64(r.Requests.BytesWritten) / float64(*mib<<20*9/8) / n // with the checkpoint
 		cpu += r.CPU / n
 	}
 	fmt.Printf("| %s | %s | %s | %s | %.1f | %.1f | %.2f | %.2f |\n",
-		filepath.Base(probe), spread(seconds), spread(finish), spread(firstByte), requests, repeats, sent, cpu)
+		filepath.Base(probe), spread(seconds), spread(read), spread(roundTrips), requests, repeats, sent, cpu)
 }
 
 func spread(values []float64) string {

@@ -1,0 +1,67 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"math"
+	"sync"
+	"time"
+)
+
+// spareRoom cuts a window to about what is in use at a refusal, and what has been freed since the last poll.
+const spareRoom = 1.25
+
+// A window limits the requests that await the store's answer, as TCP's congestion window limits
+// packets. There is no limit until the store refuses one. From then on a refusal takes one off its
+// size and an answer adds a half, so it shrinks only while over a third is refused, and a store that
+// refuses at random does not close it. When it has closed, it lets one probe through at a time.
+type window struct {
+	turn prioritySemaphore // held by the request that is next
+
+	mu         sync.Mutex
+	size, held float64
+	refused    time.Time
+}
+
+func newWindow() *window { return &window{turn: newPrioritySemaphore(1), size: math.Inf(1)} }
+
+// enter waits for room in the window, and for a connection. The caller passes its result to leave, which frees both.
+func (w *window) enter(ctx context.Context, connections prioritySemaphore, isUrgent bool) (leave func(error), err error) {
+	if err := w.turn.take(ctx, isUrgent); err != nil {
+		return nil, err
+	}
+	defer w.turn.give()
+	for !w.hasRoom() && ctx.Err() == nil {
+		time.Sleep(pollInterval)
+	}
+	if err := connections.take(ctx, isUrgent); err != nil {
+		return nil, err
+	}
+	w.change(func() { w.held++ })
+	release := sync.OnceFunc(func() { w.change(func() { w.held-- }) })
+	expiry := time.AfterFunc(probeInterval, release) // a long transfer must not keep others out
+	return func(err error) {
+		expiry.Stop()
+		w.change(func() {
+			if errors.Is(err, errThrottled) {
+				w.size, w.refused = min(w.size, spareRoom*w.held)-1, time.Now()
+			} else if isAnswer(err) {
+				w.size = max(w.size, 1) + 0.5
+			}
+		})
+		release()
+		connections.give()
+	}, nil
+}
+
+func (w *window) hasRoom() bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.held < w.size || w.held == 0 && time.Since(w.refused) >= probeInterval
+}
+
+func (w *window) change(f func()) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	f()
+}

@@ -1,0 +1,92 @@
+package store
+
+import (
+	"context"
+	"math/rand/v2"
+	"sync"
+	"testing"
+	"time"
+)
+
+// refusing answers after about 30 ms, and refuses the requests that refuses says, which is not called concurrently.
+func refusing(refuses func(*rand.Rand) bool) try {
+	var mu sync.Mutex
+	random := rand.New(rand.NewPCG(1, 2))
+	return func(ctx context.Context, _ *watch) error {
+		mu.Lock()
+		isRefused, wait := refuses(random), time.Duration(10+random.IntN(40))*time.Millisecond
+		mu.Unlock()
+		if err := sleep(ctx, wait); err != nil || !isRefused {
+			return err
+		}
+		return errThrottled
+	}
+}
+
+// eachSecond takes so many requests in each second of the clock.
+func eachSecond(limit int) try {
+	counts := map[int64]int{}
+	return refusing(func(*rand.Rand) bool {
+		counts[time.Now().Unix()]++
+		return counts[time.Now().Unix()] > limit
+	})
+}
+
+// evenly takes so many requests a second, and no more than a tenth of them at once.
+func evenly(limit int) try {
+	var due time.Time
+	return refusing(func(*rand.Rand) bool {
+		if time.Until(due) > time.Second/10 {
+			return true
+		}
+		due = time.Now().Add(max(time.Until(due), 0) + time.Second/time.Duration(limit))
+		return false
+	})
+}
+
+func atRandom(share float64) try {
+	return refusing(func(r *rand.Rand) bool { return r.Float64() < share })
+}
+
+func TestRefusalsSlowTheSenderNoMoreThanTheyMust(t *testing.T) {
+	for name, c := range map[string]struct {
+		store         try
+		atOnce, calls int
+		seconds       float64
+		tries         float64
+	}{
+		"112 at 88 a second":     {eachSecond(88), 112, 1, 1.4, 1.45},
+		"1,000 at 88 a second":   {eachSecond(88), 100, 10, 11.5, 1.7},
+		"5,000 at 3,500":         {eachSecond(3500), 500, 10, 1.8, 1.2},
+		"5,000 at an even 5,500": {evenly(5500), 500, 10, 1.5, 1.6},
+		"5,000 with 2% refused":  {atRandom(0.02), 500, 10, 0.8, 1.03},
+		"5,000 with 20% refused": {atRandom(0.2), 500, 10, 2.5, 1.3},
+		"100 in a row, with 20%": {atRandom(0.2), 1, 100, 6, 1.3},
+	} {
+		onFakeClock(t, 512, func(t caller) {
+			start := time.Now()
+			tries := t.load(c.atOnce, c.calls, c.store)
+			if took := time.Since(start); took > seconds(c.seconds) || tries > c.tries {
+				t.Errorf("%s took %s, and %.2f tries each", name, took, tries)
+			}
+		})
+	}
+}
+
+func TestRefusedReadsDoNotHoldWritesBack(t *testing.T) {
+	onFakeClock(t, 6, func(t caller) {
+		ctx, cancel := context.WithCancel(t.Context())
+		var reads sync.WaitGroup
+		defer reads.Wait()
+		defer cancel()
+		refused := atRandom(1)
+		for range 20 {
+			reads.Go(func() { _, _ = t.run(ctx, 1, refused) })
+		}
+		time.Sleep(time.Second)
+		caller{t.T, t.kind.client.writing}.within(30*time.Millisecond, waiting(30*time.Millisecond))
+		if t.tries() > 20 {
+			t.Errorf("a store that refuses all was asked %d times in a second", t.tries())
+		}
+	})
+}
