@@ -100,12 +100,6 @@ func withoutValue(k *kind, try func(context.Context, *watch) error) call[struct{
 	return call[struct{}]{kind: k, try: func(ctx context.Context, w *watch) (struct{}, error) { return struct{}{}, try(ctx, w) }}
 }
 
-// call runs a request that returns nothing, and that is safe to take effect late.
-func (b *bucket) call(ctx context.Context, k *kind, key string, try func(context.Context, *watch) error) error {
-	_, err := ask(ctx, b, key, withoutValue(k, try))
-	return err
-}
-
 // change runs a call that writes or removes objects. A try that has lost can still
 // take effect seconds later, so it is added to late, and the next change to any of
 // the same keys waits for it.

@@ -122,10 +122,11 @@ func (b *bucket) giveUp(key, id string) {
 }
 
 func (b *bucket) abort(ctx context.Context, key, id string) error {
-	return unlessNotFound(b.call(ctx, b.client.settling, key, func(ctx context.Context, _ *watch) error {
+	_, err := ask(ctx, b, key, withoutValue(b.client.settling, func(ctx context.Context, _ *watch) error {
 		_, err := b.api.AbortMultipartUpload(ctx, &s3.AbortMultipartUploadInput{Bucket: &b.name, Key: b.object(key), UploadId: &id})
 		return err
 	}))
+	return unlessNotFound(err)
 }
 
 func (b *bucket) Publish(ctx context.Context, s Staged) error {

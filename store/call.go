@@ -131,7 +131,9 @@ func (r *race[T]) enter(ctx context.Context, pause time.Duration) {
 	r.tries = append(r.tries, e)
 	r.entered++
 	go func() {
-		_ = sleep(ctx, pause) // send sees whether ctx has ended
+		if pause > 0 {
+			_ = sleep(ctx, pause) // send sees whether ctx has ended
+		}
 		value, err := r.send(ctx, &e.watch, isRepeat)
 		e.answer <- outcome[T]{value, err}
 		cancel(nil)

@@ -64,14 +64,11 @@ func (c *Client) dial(ctx context.Context, network, address string) (net.Conn, e
 	return &connection{Conn: conn, client: c}, nil
 }
 
-// unsentBytes is the most that waits in a socket, where a watch takes it for sent.
-const unsentBytes = 256 << 10
-
-// limitBuffers also has Close discard what is unsent, which would go on using the link after a
-// cancellation.
+// limitBuffers keeps megabytes from queueing in a socket, where a watch would take them for sent.
+// It also has Close discard what is unsent, which would go on using the link after a cancellation.
 func limitBuffers(_, _ string, socket syscall.RawConn) error {
 	return socket.Control(func(fd uintptr) {
-		_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, unsentBytes)
+		_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, chunkSize)
 		_ = unix.SetsockoptLinger(int(fd), unix.SOL_SOCKET, unix.SO_LINGER, &unix.Linger{Onoff: 1})
 	})
 }

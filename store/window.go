@@ -5,6 +5,7 @@ import (
 	"errors"
 	"math"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -17,10 +18,11 @@ const spareRoom = 1.25
 // refuses at random does not close it. When it has closed, it lets one probe through at a time.
 type window struct {
 	turn prioritySemaphore // held by the request that is next
+	held atomic.Int64      // by requests that await an answer
 
-	mu         sync.Mutex
-	size, held float64
-	refused    time.Time
+	mu      sync.Mutex
+	size    float64
+	refused time.Time
 }
 
 func newWindow() *window { return &window{turn: newPrioritySemaphore(1), size: math.Inf(1)} }
@@ -37,18 +39,12 @@ func (w *window) enter(ctx context.Context, connections prioritySemaphore, isUrg
 	if err := connections.take(ctx, isUrgent); err != nil {
 		return nil, err
 	}
-	w.change(func() { w.held++ })
-	release := sync.OnceFunc(func() { w.change(func() { w.held-- }) })
+	w.held.Add(1)
+	release := sync.OnceFunc(func() { w.held.Add(-1) })
 	expiry := time.AfterFunc(probeInterval, release) // a long transfer must not keep others out
 	return func(err error) {
 		expiry.Stop()
-		w.change(func() {
-			if errors.Is(err, errThrottled) {
-				w.size, w.refused = min(w.size, spareRoom*w.held)-1, time.Now()
-			} else if isAnswer(err) {
-				w.size = max(w.size, 1) + 0.5
-			}
-		})
+		w.resize(err)
 		release()
 		connections.give()
 	}, nil
@@ -57,11 +53,16 @@ func (w *window) enter(ctx context.Context, connections prioritySemaphore, isUrg
 func (w *window) hasRoom() bool {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	return w.held < w.size || w.held == 0 && time.Since(w.refused) >= probeInterval
+	held := float64(w.held.Load())
+	return held < w.size || held == 0 && time.Since(w.refused) >= probeInterval
 }
 
-func (w *window) change(f func()) {
+func (w *window) resize(result error) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	f()
+	if errors.Is(result, errThrottled) {
+		w.size, w.refused = min(w.size, spareRoom*float64(w.held.Load()))-1, time.Now()
+	} else if isAnswer(result) {
+		w.size = max(w.size, 1) + 0.5
+	}
 }
