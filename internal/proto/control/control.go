@@ -41,8 +41,8 @@ func Write(w io.Writer, message any) error {
 	return err
 }
 
-// MaxHello limits a Hello, which may have a revocation for every rank.
-func MaxHello(ranks int) int { return 4<<10 + 128*ranks }
+// MaxHello limits a Hello that may have so many revocations.
+func MaxHello(revocations int) int { return 4<<10 + 128*revocations }
 
 // Ticket entitles one worker to become one incarnation of a rank. Only the
 // coordinator that issued it honours it, and only once.
@@ -91,6 +91,7 @@ type Heartbeat struct {
 	Routes     route.Report `json:"routes,omitzero"`
 	NAT        string       `json:"nat,omitempty"`
 	Usage      report.Usage `json:"usage"`
+	Calls      Calls        `json:"calls,omitzero"`
 	// Sample is set only in periodic heartbeats, not in the extra ones that a
 	// worker sends when its state changes.
 	Sample Sample `json:"sample,omitzero"`
