@@ -41,6 +41,7 @@ Each says what was true when it was written. [docs/](../docs) says what is true 
 - [store-requests](store-requests.md): a request is sent again when it stops moving, not at a deadline.
 - [slow links](slow-links.md): few downloads at once, and what a replacement does first in a lookup.
 - [hedging](hedging.md): a request that lags gets a twin, and parts grow until a prefix can take them.
+- [large requests](large-requests.md): one size of part, one threshold for hedges, a window for refusals, and what each deletion cost.
 - [distributed-store](distributed-store.md): SeaweedFS with a gateway on each machine, and one filer so that create-once holds.
 
 ## The join

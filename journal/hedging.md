@@ -2,7 +2,7 @@
 
 **Problem.** With a model of S3's waits, the main job's share took 20 s where it had taken 12. One request in 500 waits for
 seconds, and we gave a try up only after 2 to 4 s of silence. A thousand workers make a hundred thousand requests, so every
-round would meet one. [docs/store.md](../docs/store.md#slow-requests) says what was built.
+round would meet one. [Much of what follows has since been replaced](large-requests.md).
 
 ## What others do
 

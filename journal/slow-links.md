@@ -14,6 +14,8 @@ them, sat in TCP's back-off. We took no packet trace; the evidence is that the t
 
 ## Few downloads at once
 
+[This has since been removed](large-requests.md#slow-links).
+
 `store.FitLink` allows as many ranged reads as 100 ms of the link has room for at 128 KiB each, and at least two. It also holds each
 connection to that window. From 335 Mbit/s on, or if the link's rate is not known, it does nothing.
 

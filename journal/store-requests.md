@@ -3,7 +3,7 @@
 **Problem.** A round ends with its slowest request, and a thousand workers make tens of thousands. The SDK's retries
 cover a 503, but not a connection that a NAT dropped silently, nor a body that breaks half-way.
 
-This is the first design. [Hedging](hedging.md) has since been added, with the cut-off below as its last resort, and parts now vary in size.
+This is the first design. [Hedging](hedging.md) has since been added, with the cut-off below as its last resort, and [parts are larger](large-requests.md).
 
 ## One loop of our own
 
