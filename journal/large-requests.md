@@ -55,7 +55,7 @@ window to exactly what was in use, which threw away the room freed since the las
 On a fake clock, a part of 48 MiB that stalls costs 1.1 to 1.2 s, of which 0.65 is its copy, and one that crawls costs 0.5 to 0.9 s.
 
 Two first guesses were wrong. Large reads were hedged at 200 ms of lag whenever an exchange began, four times a worker, until they got
-the same allowance for their size as writes. And a hedge raised its own twin's threshold, which then looked healthy and ended the hedge.
+the same allowance for their size as writes, and the throughput a shorter memory. And a hedge raised its own twin's threshold, which then looked healthy and ended the hedge.
 
 ## Slow links
 
