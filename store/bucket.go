@@ -31,7 +31,7 @@ type bucket struct {
 	lateWrites      pending // losing tries that replace or remove objects, by key
 	lateCreates     pending // losing tries that can undo only a removal, by key
 	lateCompletions pending // losing tries that complete uploads, by id
-	beginnings      pending // uploads that Stage has asked for, by key
+	beginnings      pending // uploads that are being begun or given up, by key
 }
 
 func openBucket(ctx context.Context, location string) (Store, error) {
@@ -98,12 +98,6 @@ func ask[T any](ctx context.Context, b *bucket, key string, c call[T]) (T, error
 // withoutValue wraps a try that returns only an error in a call.
 func withoutValue(k *kind, try func(context.Context, *watch) error) call[struct{}] {
 	return call[struct{}]{kind: k, try: func(ctx context.Context, w *watch) (struct{}, error) { return struct{}{}, try(ctx, w) }}
-}
-
-// call runs a request that returns nothing, and that is safe to take effect late.
-func (b *bucket) call(ctx context.Context, k *kind, key string, try func(context.Context, *watch) error) error {
-	_, err := ask(ctx, b, key, withoutValue(k, try))
-	return err
 }
 
 // change runs a call that writes or removes objects. A try that has lost can still
