@@ -68,7 +68,7 @@ const (
 	mostRelays    = 64
 )
 
-// AutoSpares, as Job.Spares, gives a large job a few spares if its platform has cold starts.
+// AutoSpares is the value of Job.Spares that gives a large job a few, if its platform has cold starts.
 const AutoSpares = -1
 
 // One cold start in fifty is slow, so a job has a few more spares than that. A small

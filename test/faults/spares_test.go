@@ -12,15 +12,17 @@ const spares = 3
 // The job has as many ranks as in other scenarios, and no place in the quota beyond its spares.
 var withSpares = []string{
 	"--workers", strconv.Itoa(workers + spares), "--spares", strconv.Itoa(spares),
-	"--concurrency", strconv.Itoa(workers + spares), "--cloud", "aws",
+	"--concurrency", strconv.Itoa(workers + spares),
 }
 
 func spareFaults() map[string]scenario {
+	coldStarts := []string{"--cloud", "aws"}
 	all := map[string]scenario{
-		"spares-are-not-needed": {calm: true, script: func(s *harness) {
+		"spares-are-not-needed": {calm: true, flags: coldStarts, script: func(s *harness) {
 			s.succeed(s.start())
 			s.requireLaunches(workers + spares)
 		}},
+		// With no cold starts, every spare is waiting by the time of the deaths.
 		"spares-take-the-ranks-of-the-dead": {
 			faults: []string{on("saved", 4, `"do": "kill", "ranks": [2, 7]`), on("saved", 5, `"do": "kill-silently", "ranks": [2]`)},
 			script: func(s *harness) {
@@ -31,7 +33,7 @@ func spareFaults() map[string]scenario {
 					s.Errorf("%d workers were launched for a rank, though spares were waiting", n)
 				}
 			}},
-		"spares-die-and-freeze-as-they-wait": {faults: []string{
+		"spares-die-and-freeze-as-they-wait": {flags: coldStarts, faults: []string{
 			`{"on": {"event": "waiting"}, "do": "kill-silently", "self": true}`,
 			`{"on": {"event": "waiting", "nth": 2}, "do": "kill", "self": true}`,
 			`{"on": {"event": "waiting", "nth": 3}, ` + freezeSelf + `, "for": "12s"}`,
@@ -43,6 +45,7 @@ func spareFaults() map[string]scenario {
 		"invocations-delivered-twice":   workerFaults["invocations-delivered-twice"],
 		"coordinator-killed-in-rounds":  coordinatorFaults()["coordinator-killed-in-rounds"],
 	} {
+		sc.flags = slices.Concat(sc.flags, coldStarts)
 		all["spares-and-"+name] = sc
 	}
 	for name, sc := range all {

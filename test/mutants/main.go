@@ -61,10 +61,11 @@ var mutants = []mutant{
 	{4, "take a replaced worker's frames", admit, "case f.From.Incarnation < m.roster[f.From.Rank]:", "case false:", machines},
 	{4, "take an older round's frames", admit, "case f.Attempt.Before(m.here.attempt):", "case false:", machines},
 	{4, "take another job's frames", admit, "case f.Job != m.Job:", "case false:", machines},
-	{4, "let a replaced worker back in", ranks, "case claimed < s.floor:", "case false:", machines},
-	{4, "honour an earlier coordinator's ticket", ranks, "case claimed != s.ticket:", "case false:", machines},
+	{4, "let a replaced worker back in", ranks, "claim.Incarnation < s.floor ||", "", machines},
+	{4, "honour an earlier coordinator's ticket", ranks, "case !certified:", "case false:", machines},
+	{4, "honour a spare's ticket twice", ranks, "delete(m.unused, ticket.Incarnation)", "", machines},
 	{4, "believe any revocation", "internal/coordinator/server.go", "!hmac.Equal(r.Signature, s.revocationSignature(r))", "!hmac.Equal(r.Signature, r.Signature)", machines},
-	{4, "give a rank two holders", ranks, "case s.incarnation != 0:\n\t\trefusal", "case false:\n\t\trefusal", machines},
+	{4, "give a rank two holders", ranks, "return s.incarnation == 0 && ticket", "return ticket", machines},
 	{5, "finish without a missing rank's stream", "internal/exchange/receiver.go", "in.flow.revoke(&s.credit)\n\t\ts.endKnown, s.recovery.requested = false, false", "s.endKnown, s.end = true, s.accepted\nin.finishIfComplete(s)", machines},
 }
 
