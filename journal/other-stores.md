@@ -31,8 +31,9 @@ LocalStack follows a recording of AWS in this. `--overwrite` staged `_SUCCESS` w
 A hedge's loser for claim 2 outranked the next job's claim 1. Waiting for losers before exiting, or not hedging claims, would
 only make that rarer, since a request that timed out can land too. So a claim names the job of the one before it, and is void without it.
 
-A first claim has none to name. One that is alone in a location may be passed over, since a live job writes its test of
-create-once at the same time. Passing over every claim without a log would let the loser of two submitters displace the winner.
+A first claim has none to name. So a job writes an empty object before it, and a claim that is alone in a location may be passed over.
+That is one more request in a row before the first log entry. We first relied on the test of create-once, which is written beside the
+claim, and the simulator found two submitters that both failed: one had passed over the other's claim.
 
 ## Smaller differences
 

@@ -15,6 +15,10 @@ import (
 // probeKey is where a store is tested for create-once.
 const probeKey = joblog.WorkPrefix + "create-once"
 
+// inUseKey is written before a claim would stand alone. So one that does is a copy
+// that arrived after the location was emptied, and the next job may pass over it.
+const inUseKey = joblog.WorkPrefix + "in-use"
+
 // Begin makes the location the job's own, after which the first entry of its
 // log may be written. It returns store.ErrExists if someone else was faster, and
 // Submit should be called again.
@@ -41,6 +45,11 @@ func (f *Found) Begin(ctx context.Context, plan func(context.Context) error) err
 		return nil
 	})
 	claiming.Go(func() error {
+		if f.bare {
+			if err := f.Store.Put(ctx, inUseKey); err != nil {
+				return refusal("cannot use %s for the output: %v", f.Store.URL(""), err)
+			}
+		}
 		if f.unclaimed {
 			if err := f.writeClaim(ctx); err != nil {
 				return err
@@ -61,7 +70,7 @@ func (f *Found) Begin(ctx context.Context, plan func(context.Context) error) err
 // if one of them got as far as publishing. check must fail if anything in the
 // location might belong to a job that is entitled to it.
 func (o *Owner) sweep(ctx context.Context, check func(context.Context) error) error {
-	if err := o.discardStaged(ctx, check); err != nil {
+	if err := o.discardStaged(ctx, check, inventory.discardFiles); err != nil {
 		return err
 	}
 	c, err := list(ctx, o.Store)
@@ -86,8 +95,8 @@ func (o *Owner) sweep(ctx context.Context, check func(context.Context) error) er
 }
 
 // discardStaged destroys every job's uploads, if check then succeeds. It leaves
-// those of other programs, and of jobs in locations below this one.
-func (o *Owner) discardStaged(ctx context.Context, check func(context.Context) error) error {
+// those of other programs, and of jobs in locations below this one. Each inventory goes to dispose.
+func (o *Owner) discardStaged(ctx context.Context, check func(context.Context) error, dispose func(inventory, context.Context) error) error {
 	// Some stores list an upload only under its exact key.
 	var files, successes, markers []store.Staged
 	listing, listCtx := errgroup.WithContext(ctx)
@@ -114,7 +123,7 @@ func (o *Owner) discardStaged(ctx context.Context, check func(context.Context) e
 		return err
 	}
 	for _, marker := range markers {
-		if err := (inventory{o, marker}).discardFiles(ctx); err != nil {
+		if err := dispose(inventory{o, marker}, ctx); err != nil {
 			return err
 		}
 	}

@@ -32,6 +32,7 @@ type Found struct {
 	Published bool
 
 	unclaimed bool // its claim has yet to be written
+	bare      bool // and the location holds nothing but claims
 }
 
 func refusal(format string, args ...any) error {
@@ -66,11 +67,10 @@ func Submit(ctx context.Context, s store.Store, sub Submission) (*Found, error) 
 	if err := c.admit(ctx, o.Claim, c.besides(o.Job, nil)); err != nil {
 		return nil, err
 	}
-	return &Found{Owner: o, Log: &joblog.History{Job: o.Job}, unclaimed: true}, nil
+	return &Found{Owner: o, Log: &joblog.History{Job: o.Job}, unclaimed: true, bare: c.onlyClaims()}, nil
 }
 
-// onlyClaims reports whether no job has got any further than its claim. A first claim
-// that arrives after the location was emptied looks so, and must not keep the next job out.
+// onlyClaims reports whether the location is empty but for claims that arrived late. See inUseKey.
 func (c *contents) onlyClaims() bool {
 	return !slices.ContainsFunc(c.objects, func(o store.Object) bool { return claimNumber(o) == 0 })
 }

@@ -136,6 +136,19 @@ func (v inventory) checkRemoved(ctx context.Context) error {
 	return err
 }
 
+// removeIfPublished needs no list: once the owner's log is published, every file that an earlier
+// inventory names has appeared or been destroyed. Reading the list would expose it to an emptying.
+func (v inventory) removeIfPublished(ctx context.Context) error {
+	log, err := v.owner.ReadLog(ctx)
+	if err != nil {
+		return err
+	}
+	if m, err := readManifest(ctx, v.owner.Store); !m.describes(log) {
+		return err
+	}
+	return v.remove(ctx)
+}
+
 // remove takes the marker first, so that it never stands without its list.
 func (v inventory) remove(ctx context.Context) error {
 	s := v.owner.Store

@@ -17,7 +17,7 @@ import (
 // checkpoints, and the working files of earlier jobs. What it leaves is harmless.
 func (o *Owner) Tidy(ctx context.Context) error {
 	var g errgroup.Group
-	g.Go(func() error { return o.discardStaged(ctx, o.Check) })
+	g.Go(func() error { return o.discardStaged(ctx, o.Check, inventory.removeIfPublished) })
 	g.Go(func() error { return o.deleteWorkingFiles(ctx) })
 	return g.Wait()
 }
