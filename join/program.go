@@ -32,7 +32,8 @@ var Program = lockstep.Program{
 	OnlyPlanReadsArgs: true,
 }
 
-// Run is [lockstep.Run] for a join. It sets the job's Program and Args.
+// Run is [lockstep.Run] for a join. It sets the job's Program and Args. A large job
+// starts sooner with Spares set to [lockstep.AutoSpares].
 func Run(ctx context.Context, args Args, job lockstep.Job) (lockstep.Result, error) {
 	return lockstep.Run(ctx, withArgs(job, args))
 }

@@ -98,13 +98,6 @@ func (c *Client) SetLimits(l Limits) {
 	})
 }
 
-// ReadsAreThrottled reports whether a store has lately asked for fewer reads.
-func (c *Client) ReadsAreThrottled() bool {
-	c.reading.window.mu.Lock()
-	defer c.reading.window.mu.Unlock()
-	return time.Since(c.reading.window.refused) < 10*time.Second
-}
-
 // writingOf returns the kind of a request that sends body.
 func (c *Client) writingOf(body [][]byte) *kind {
 	if totalSize(body) > chunkSize {

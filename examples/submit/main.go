@@ -6,7 +6,6 @@ package main
 
 import (
 	"context"
-	"encoding/json"
 	"fmt"
 	"log"
 	"os"
@@ -14,7 +13,6 @@ import (
 
 	"lockstep"
 	"lockstep/join"
-	"lockstep/store"
 )
 
 const budget = 1.00 // dollars
@@ -36,21 +34,18 @@ func run(left, right, key, out string) error {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt)
 	defer stop()
 
-	args, err := json.Marshal(join.Args{Left: store.Absolute(left), Right: store.Absolute(right), On: []string{key}})
-	if err != nil {
-		return err
-	}
+	args := join.Args{Left: left, Right: right, On: []string{key}}
 	// For AWS, the platform is lockstep.Lambda{Function: "lockstep-worker", ...}.
-	job := lockstep.Job{Program: join.Program, Args: args, Out: out, Platform: lockstep.Lab{}, Progress: os.Stderr}
+	job := lockstep.Job{Out: out, Spares: lockstep.AutoSpares, Platform: lockstep.Lab{}, Progress: os.Stderr}
 
-	planned, err := lockstep.DryRun(ctx, job)
+	planned, err := join.DryRun(ctx, args, job)
 	if err != nil {
 		return err
 	}
 	if cost := planned.Estimate.LambdaDollars + planned.Estimate.S3Dollars; cost > budget {
 		return fmt.Errorf("the join would cost about $%.2f", cost)
 	}
-	result, err := lockstep.Run(ctx, job)
+	result, err := join.Run(ctx, args, job)
 	if err != nil {
 		return err
 	}

@@ -70,15 +70,15 @@ func (p *planner) cost(w work) (phases []lockstep.Phase) {
 	read, written := rows*probe.RowBytes, matches*p.outputRowBytes(w.plan)
 	// A probe row's values are decoded and encoded, and a partner's only encoded.
 	values := rows*probe.Columns + matches*(probe.Columns+build.Columns)
+	// A part is read before any of it is written. In a lookup that is a wave, and in a
+	// shuffle about as much as one request to the store.
+	part, exchanges, sent := 1/float64(w.waves), [2]int{2, 2 * (w.waves - 1)}, p.probeBytesSent(w)
+	sending := 2*rows + 2*float64(w.waves)*p.answers(w.waveRows())*build.Columns
 	if w.plan == spec.PlanShuffle {
-		add(1, read, p.probeBytesSent(w), written, values+2*rows*probe.Columns)
-		return phases
+		part, exchanges, sending = 1.0/8, [2]int{1, 0}, 2*rows*probe.Columns
 	}
-	// The first wave is only asked for, and the last only written.
-	part, asked := 1/float64(w.waves), p.probeBytesSent(w)
-	asking := 2*rows + 2*float64(w.waves)*p.answers(w.waveRows())*build.Columns
-	add(2, read*part, asked*part, 0, asking*part)
-	add(2*(w.waves-1), read*(1-part), asked*(1-part), written*(1-part), (asking+values)*(1-part))
+	add(exchanges[0], read*part, sent*part, 0, sending*part)
+	add(exchanges[1], read*(1-part), sent*(1-part), written*(1-part), (sending+values)*(1-part))
 	add(0, 0, 0, written*part, values*part)
 	return phases
 }
@@ -185,10 +185,10 @@ func (p *planner) outputRowBytes(plan spec.PlanKind) float64 {
 // groupRows is the usual size of an output row group.
 const groupRows = 1 << 17
 
-// orderWorth is how many times a shuffle's time a lookup may take and still be
-// chosen for a sorted table. Shuffled, such a table's output is several times
+// A lookup is chosen if it takes at most so many times a shuffle's time. Only in a lookup can
+// others finish a slow rank's rows. And shuffled, a sorted table's output is several times
 // as large, and its statistics are of no use.
-const orderWorth = 3
+const lookupWorth, orderWorth = 1.1, 3
 
 // choosePlan takes the plan that should be faster.
 func (p *planner) choosePlan() {
@@ -213,7 +213,7 @@ func (p *planner) choosePlan() {
 	p.Plan, p.Reason = spec.PlanShuffle, fmt.Sprintf("a worker's rows would take about %.2g s by lookup and %.2g s by shuffle", lookup, shuffle)
 	if j.KeepsOrder() && lookup <= orderWorth*shuffle {
 		p.Plan, p.Reason = spec.PlanLookup, fmt.Sprintf("it keeps the larger table's order by %s; %s", j.SortedBy, p.Reason)
-	} else if lookup <= shuffle {
+	} else if lookup <= lookupWorth*shuffle {
 		p.Plan = spec.PlanLookup
 	}
 }

@@ -12,11 +12,13 @@ import (
 	"lockstep/join/internal/split"
 )
 
-// The pilot sample of a table is pilotRows rows, from the starts of pilotWindows row groups.
+// The pilot sample of a table is pilotRows rows, in pilotWindows windows. Each begins with a
+// row group, and has at most windowGroups of those, since each takes a request.
 // The planner draws it while the workers start, so it costs no time.
 const (
 	pilotRows    = 1 << 18
 	pilotWindows = 16
+	windowGroups = 4
 )
 
 // A pilotSample is what that sample shows of a table's keys.
@@ -74,7 +76,8 @@ func pilotSpans(groups []split.Group) (spans []split.Span) {
 	}
 	n := min(len(groups), pilotWindows)
 	for i := range n {
-		from, next := starts[i*len(groups)/n], starts[(i+1)*len(groups)/n]
+		first := i * len(groups) / n
+		from, next := starts[first], starts[min((i+1)*len(groups)/n, first+windowGroups)]
 		spans = append(spans, split.Span{From: from, To: min(from+int64(pilotRows/n), next)})
 	}
 	return spans
