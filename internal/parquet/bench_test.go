@@ -3,6 +3,7 @@ package parquet
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"io"
 	"testing"
 
@@ -95,4 +96,17 @@ func BenchmarkRead(b *testing.B) {
 		}
 		return len(data)
 	})
+}
+
+// BenchmarkReadRareLongValues reads tables whose first column has a value of 80 kB in one row of 5,000.
+func BenchmarkReadRareLongValues(b *testing.B) {
+	for _, shape := range rareLongShapes {
+		for _, others := range []int{1, 20} {
+			data := rareLongFile(b, shape, others, ct.BenchRows)
+			ct.PerRow(b, fmt.Sprintf("%s+%d", shape.name, others), func() int {
+				ct.Check(b, eachBatch(open(b, data), 0, ct.BenchRows, ReadOptions{Encoded: true}, func(*columnar.Batch) {}))
+				return len(data)
+			})
+		}
+	}
 }

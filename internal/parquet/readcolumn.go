@@ -110,14 +110,56 @@ func (c *columnReader) ready(limit, bytes int) (int, error) {
 	if c.left == 0 {
 		return 0, errFewRows
 	}
-	rows := min(c.left, bytes/c.slotSize)
-	if c.leaf.MaxRep > 0 {
-		if c.nextReps[0] != 0 {
-			return 0, errors.New("a column starts in the middle of a row")
-		}
-		rows = mem.Count(c.nextReps[:min(rows, len(c.nextReps))], 0) - 1 // the last may go on
+	if c.leaf.MaxRep == 0 {
+		return max(1, c.slotsWithin(min(c.left, limit), bytes)), nil
 	}
+	if c.nextReps[0] != 0 {
+		return 0, errors.New("a column starts in the middle of a row")
+	}
+	rows := mem.Count(c.nextReps[:c.slotsWithin(len(c.nextReps), bytes)], 0) - 1 // the last may go on
 	return max(1, min(rows, limit)), nil
+}
+
+// slotsWithin returns how many of the open page's next slots, up to limit, fit in about so many bytes.
+func (c *columnReader) slotsWithin(limit, bytes int) int {
+	slots := min(limit, bytes/c.slotSize)
+	// Measuring decodes the indexes twice, so it is done only where it could make a step several times as long.
+	const worthwhile = 4
+	if slots < limit/worthwhile && c.leaf.Width == 0 && c.values == values(&c.dictionary) {
+		return c.measureEntries(limit, bytes)
+	}
+	return slots
+}
+
+// measureEntries is slotsWithin for a page of indexes, whose slotSize assumes the longest
+// entry in every slot. It looks ahead, and stops at any damage, which reading will report.
+func (c *columnReader) measureEntries(limit, bytes int) (slots int) {
+	const atOnce = 256
+	var levelBuffer [atOnce]byte
+	var indexBuffer [atOnce]int32
+	def, d := c.def.Clone(), dictionaryValues{entries: c.dictionary.entries, decoder: *c.dictionary.decoder.Clone()}
+	overhead, offsets := c.slotSize-c.dictionary.longest, d.entries.Offsets
+	for slots < limit {
+		levels := levelBuffer[:min(atOnce, limit-slots)]
+		if c.leaf.MaxDef > 0 && rle.Read(def, levels) != nil {
+			return slots
+		}
+		indexes := indexBuffer[:mem.Count(levels, c.leaf.MaxDef)]
+		if d.decode(indexes) != nil {
+			return slots
+		}
+		for _, level := range levels {
+			bytes -= overhead
+			if level == c.leaf.MaxDef {
+				bytes, indexes = bytes-(offsets[indexes[0]+1]-offsets[indexes[0]]), indexes[1:]
+			}
+			if bytes < 0 {
+				return slots
+			}
+			slots++
+		}
+	}
+	return slots
 }
 
 // advance opens a page if need be, and decodes repetition levels ahead.

@@ -133,9 +133,9 @@ func (r *Reader) fill(b *columnar.Batch) error {
 		if err != nil {
 			return err
 		}
-		first := rows == r.options.BatchRows
-		rows, bytes = rows-step, r.options.BatchBytes-b.Size()
-		if first && bytes > 0 {
+		before := r.options.BatchRows - rows
+		rows, bytes = rows-step, bytes-b.RangeSize(before, before+step)
+		if before == 0 && bytes > 0 {
 			r.reserve(b, r.options.BatchBytes-bytes)
 		}
 	}

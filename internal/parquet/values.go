@@ -267,8 +267,8 @@ func newDeltaStrings(data []byte, slots int) (values, int, error) {
 	if err != nil {
 		return nil, 0, err
 	}
-	suffixes, longestSuffix, data, err := openLengths(data, slots)
-	return &deltaStrings{prefixes: prefixes, suffixes: suffixes, in: mem.Cursor{Rest: data}}, longestPrefix + longestSuffix, err
+	suffixes, _, data, err := openLengths(data, slots)
+	return &deltaStrings{prefixes: prefixes, suffixes: suffixes, in: mem.Cursor{Rest: data}}, longestPrefix + len(data)/slots, err
 }
 
 func (v *deltaStrings) read(dst *columnar.Column, n int) error {
