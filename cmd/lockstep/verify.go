@@ -22,7 +22,7 @@ func verifyCommand() *cobra.Command {
 		Use:   "verify",
 		Short: "Check that an output is exactly the join of two tables",
 		Long: `Reads both inputs and every row of the output, with none of the join's code, and
-checks the rows, the schema, and the files, counts and hashes in _SUCCESS.
+checks the rows, the schema, the statistics, and the files, counts and hashes in _SUCCESS.
 It runs in this process, or with --workers as a job of its own.
 
 Exit status: 0 the output is right, 1 it is wrong, 2 it could not be checked.`,
@@ -51,7 +51,7 @@ Exit status: 0 the output is right, 1 it is wrong, 2 it could not be checked.`,
 	addTableFlag(flags, "right", &claim.Right, &claim.RightList)
 	addShapeFlags(cmd, &claim.On, (*string)(&claim.How), &claim.LeftColumns, &claim.RightColumns)
 	flags.StringVar(&claim.Out, "out", "", "the output to check")
-	flags.BoolVar(&claim.RowsOnly, "rows-only", false, "ignore _SUCCESS, for an output that another engine wrote")
+	flags.BoolVar(&claim.RowsOnly, "rows-only", false, "ignore _SUCCESS and the statistics, for an output that another engine wrote")
 	job.add(cmd)
 	require(cmd, "left", "right", "on", "out")
 	return cmd

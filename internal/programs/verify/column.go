@@ -16,10 +16,11 @@ type hashFunc func(v *values, hashes []uint64)
 
 // An accumulator adds one leaf's terms to the sums of a row group's rows.
 type accumulator struct {
-	sums []uint64
-	hash hashFunc
-	salt uint64 // for what nested columns have beside their values
-	gap  *gap   // if not nil, the leaf that is read only stands in for one that the file lacks
+	sums  []uint64
+	hash  hashFunc
+	salt  uint64 // for what nested columns have beside their values
+	gap   *gap   // if not nil, the leaf that is read only stands in for one that the file lacks
+	audit *audit // if not nil, it is shown every page
 
 	dictionary []uint64 // the terms of its entries
 	rows       int      // how many have begun
@@ -73,6 +74,9 @@ func (s *scanner) readChunk(g rowGroup, index int, into []accumulator) (err erro
 }
 
 func (a *accumulator) addPage(p *page, l leaf, buffer *[]uint64) {
+	if a.audit != nil {
+		a.audit.addPage(p)
+	}
 	if a.gap != nil {
 		a.addGap(p, l)
 		return

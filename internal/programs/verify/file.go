@@ -80,7 +80,7 @@ func (s *scanner) emptyFields() []bool {
 	isEmpty := slices.Repeat([]bool{true}, len(s.fields))
 	for _, g := range s.Groups {
 		for i := 0; i < min(len(g.Columns), len(s.leaves)) && g.Rows > 0; i++ {
-			if c, l := g.Columns[i].Chunk, s.leaves[i]; l.isNested || len(l.nullDepths) == 0 || c.Statistics.Nulls != c.Slots {
+			if c, l := g.Columns[i].Chunk, s.leaves[i]; l.isNested || len(l.nullDepths) == 0 || c.Statistics.Nulls.V != c.Slots {
 				isEmpty[l.field] = false
 			}
 		}

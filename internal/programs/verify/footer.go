@@ -37,9 +37,7 @@ type chunk struct {
 	Size         int64                   `thrift:"7,required"`
 	DataAt       int64                   `thrift:"9,required"`
 	DictionaryAt int64                   `thrift:"11,optional"`
-	Statistics   struct {
-		Nulls int64 `thrift:"3,optional"`
-	} `thrift:"12,optional"`
+	Statistics   statistics              `thrift:"12,optional"`
 }
 
 func (c chunk) start() int64 {

@@ -5,7 +5,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"strings"
 
 	"github.com/zeebo/xxh3"
 
@@ -35,8 +34,8 @@ func listOutput(ctx context.Context, job Job) ([]outputFile, error) {
 	}
 	var files []outputFile
 	for _, o := range objects {
-		// Whatever OUT/*.parquet would find counts, hidden or not.
-		if parquetName.MatchString(o.Key) && (!isSetAside(o.Key) || !strings.Contains(o.Key, "/")) {
+		// Spark and pyarrow read every file that is not hidden, and OUT/**/*.parquet finds hidden ones too.
+		if !isSetAside(o.Key) || parquetName.MatchString(o.Key) {
 			files = append(files, outputFile{Object: o})
 		}
 	}
@@ -108,7 +107,7 @@ func (c *check) scanOutput(ctx context.Context, s *scanner, o outputFile) (diges
 		}
 		s.hash = xxh3.New()
 		err := s.rowGroups(0, o.Object.Size, func(g rowGroup) error {
-			t, err := c.outputDigest(s, g)
+			t, err := c.outputDigest(s, g, o.Hash != "")
 			total = total.plus(t)
 			return err
 		})
@@ -134,8 +133,9 @@ func (c *check) scanOutput(ctx context.Context, s *scanner, o outputFile) (diges
 	return total, err
 }
 
-// outputDigest returns the digest of a row group of the output.
-func (c *check) outputDigest(s *scanner, g rowGroup) (digest, error) {
+// outputDigest returns the digest of a row group of the output. If that is the
+// join's own and not another engine's, its statistics must be true as well.
+func (c *check) outputDigest(s *scanner, g rowGroup, isOwn bool) (digest, error) {
 	left, right, keys := s.zeroed(0, g), s.zeroed(1, g), s.zeroed(2, g)
 	for i, l := range s.leaves {
 		var into accumulator
@@ -147,8 +147,16 @@ func (c *check) outputDigest(s *scanner, g rowGroup) (digest, error) {
 		default:
 			into = column.key.coalescedInto(keys, l.valueType)
 		}
+		var claimed statistics
+		if isOwn {
+			claimed = g.Columns[i].Chunk.Statistics
+		}
+		into.audit = newAudit(claimed, l.valueType)
 		if err := s.readChunk(g, i, []accumulator{into}); err != nil {
 			return digest{}, err
+		}
+		if err := into.audit.verdict(); err != nil {
+			return digest{}, fmt.Errorf("column %q: %w", s.fields[l.field].Name, err)
 		}
 	}
 	total := digest{Rows: g.Rows}

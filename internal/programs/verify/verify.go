@@ -52,7 +52,7 @@ type Job struct {
 	// LeftList and RightList hold the lines of an @FILE, in place of Left and Right.
 	LeftList  []string `json:"left_list,omitempty"`
 	RightList []string `json:"right_list,omitempty"`
-	// RowsOnly ignores _SUCCESS, for an output that another engine wrote.
+	// RowsOnly ignores _SUCCESS and the statistics, for an output that another engine wrote.
 	RowsOnly bool `json:"rows_only,omitempty"`
 }
 

@@ -193,6 +193,20 @@ func TestWrongFilesAreFound(t *testing.T) {
 	}
 }
 
+func TestAStrayCopyIsFoundWhereverAReaderWouldTakeIt(t *testing.T) {
+	for name, isRead := range map[string]bool{
+		"part-0.parquet.bak": true, "copy": true, "old/part-0": true, "_old/part-0.parquet": true, ".trash/part-0.parquet": true,
+		".part-0.parquet.crc": false, "_lockstep/job/state": false,
+	} {
+		job, rows := fixture(t)
+		commit(t, job.Out, rows)
+		write(t, filepath.Join(job.Out, name), rows[:len(rows)/3])
+		if _, err := verify.Check(t.Context(), job); errors.Is(err, verify.ErrWrong) != isRead || (err != nil) != isRead {
+			t.Errorf("with %s: %v", name, err)
+		}
+	}
+}
+
 func TestBadInputIsNotBlamedOnTheOutput(t *testing.T) {
 	for phrase, change := range map[string]func(*verify.Job){
 		"no column":          func(j *verify.Job) { j.On = []string{"absent"} },

@@ -1,0 +1,138 @@
+package verify
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/binary"
+	"fmt"
+	"math"
+	"slices"
+
+	"github.com/parquet-go/parquet-go/encoding/thrift"
+	"github.com/parquet-go/parquet-go/format"
+)
+
+// statistics are what a footer claims of a chunk. Readers skip row groups by
+// them, so false ones lose rows. A bound that is nil claims nothing.
+type statistics struct {
+	OldMax []byte             `thrift:"1,optional"`
+	OldMin []byte             `thrift:"2,optional"`
+	Nulls  thrift.Null[int64] `thrift:"3,optional"`
+	Max    []byte             `thrift:"5,optional"`
+	Min    []byte             `thrift:"6,optional"`
+}
+
+// An audit compares a chunk's statistics with its pages.
+type audit struct {
+	valueType
+	claimedNulls thrift.Null[int64]
+	nulls        int64
+	bounds       []bound
+	signs        []int8
+}
+
+// A bound is a claim that no value lies on one side of it.
+type bound struct {
+	value      []byte
+	side       int8   // -1 for a least value, 1 for a greatest
+	dictionary []int8 // how each entry compares with it
+	seen       [3]bool
+}
+
+// has reports whether some value was less than the bound, equal or greater, for a sign of -1, 0 or 1.
+func (b *bound) has(sign int8) bool { return b.seen[1+sign] }
+
+func newAudit(claimed statistics, t valueType) *audit {
+	a := &audit{valueType: t, claimedNulls: claimed.Nulls}
+	for _, b := range []bound{{value: claimed.Min, side: -1}, {value: claimed.OldMin, side: -1}, {value: claimed.Max, side: 1}, {value: claimed.OldMax, side: 1}} {
+		if b.value != nil {
+			a.bounds = append(a.bounds, b)
+		}
+	}
+	return a
+}
+
+func (a *audit) addPage(p *page) {
+	present := p.values.len()
+	if p.isIndexed {
+		present = len(p.indices)
+	}
+	if !p.isDictionary {
+		a.nulls += int64(p.slots - present)
+	}
+	for i := range a.bounds {
+		switch b := &a.bounds[i]; {
+		case a.Width > 0 && len(b.value) != a.Width: // it equals no value, which verdict reports
+		case p.isDictionary:
+			a.compare(&p.values, b.value, resize(&b.dictionary, present))
+		case p.isIndexed:
+			for _, index := range p.indices {
+				b.seen[1+b.dictionary[index]] = true
+			}
+		default:
+			a.compare(&p.values, b.value, resize(&a.signs, present))
+			for _, sign := range a.signs {
+				b.seen[1+sign] = true
+			}
+		}
+	}
+}
+
+func (a *audit) verdict() error {
+	if a.claimedNulls.Valid && a.claimedNulls.V != a.nulls {
+		return fmt.Errorf("its statistics count %d NULLs, but it has %d", a.claimedNulls.V, a.nulls)
+	}
+	// A string's bound may be cut short. Readers answer min() and max() from any other, so that must be one of the values.
+	mayBeCut := a.Family == familyBytes && a.Width == 0
+	for _, b := range a.bounds {
+		if b.has(b.side) || !b.has(0) && !mayBeCut {
+			return fmt.Errorf("the %s value in its statistics is false", map[int8]string{-1: "least", 1: "greatest"}[b.side])
+		}
+	}
+	return nil
+}
+
+// compare sets signs[i] to -1, 0 or 1 as v's ith value is less than a bound, equal to it or greater.
+func (t *valueType) compare(v *values, bound []byte, signs []int8) {
+	compareBytes := bytes.Compare
+	if t.Family == familyNumber {
+		compareBytes = compareDecimals
+	}
+	for i, s := range v.spans {
+		signs[i] = int8(compareBytes(v.data[s.from:s.to], bound))
+	}
+	if len(v.words) == 0 {
+		return
+	}
+	limit := t.ordinal(t.widen(binary.LittleEndian.Uint64(append(slices.Clip(bound), make([]byte, 8)...))))
+	for i, word := range v.words {
+		signs[i] = int8(cmp.Compare(t.ordinal(word), limit))
+	}
+}
+
+// ordinal returns a number that has the order of a word's value. The two zeros
+// are equal. A NaN lies beyond the infinities, since readers that put it there
+// would skip its row group by any other bound.
+func (t *valueType) ordinal(word uint64) int64 {
+	switch {
+	case t.Unsigned:
+		return int64(word) ^ math.MinInt64
+	case t.Physical == format.Float && int64(word) < 0:
+		return -int64(word & math.MaxInt32)
+	case t.Physical == format.Double && int64(word) < 0:
+		return -int64(word & math.MaxInt64)
+	}
+	return int64(word)
+}
+
+// compareDecimals compares big-endian two's complement numbers.
+func compareDecimals(a, b []byte) int {
+	for len(a) != len(b) {
+		if len(a) < len(b) {
+			a = slices.Concat([]byte{byte(int8(a[0]) >> 7)}, a)
+		} else {
+			b = slices.Concat([]byte{byte(int8(b[0]) >> 7)}, b)
+		}
+	}
+	return cmp.Or(cmp.Compare(int8(a[0]), int8(b[0])), bytes.Compare(a, b))
+}
