@@ -35,6 +35,7 @@ type Leaf struct {
 	Physical       format.Type
 	Width          int // bytes in a value, or 0 if that varies
 	MaxDef, MaxRep uint8
+	Optional       bool // the leaf itself can be NULL, and not only a struct or a list around it
 	Kind           Kind
 	Bits           int   // of an Int or Uint: how many of them its values may use
 	Precision      int   // of a Decimal
@@ -56,7 +57,7 @@ var physicals = [...]struct {
 
 // describe fills in what e says of the leaf's values.
 func (l *Leaf) describe(e *format.SchemaElement) error {
-	l.Physical = e.Type.V
+	l.Physical, l.Optional = e.Type.V, e.RepetitionType.V == format.Optional
 	if !e.Type.Valid || l.Physical < 0 || int(l.Physical) >= len(physicals) {
 		return fmt.Errorf("column %q has no known type", l.Name())
 	}

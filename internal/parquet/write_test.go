@@ -201,6 +201,25 @@ func TestIntegersThatLieCloseAreDeltaCoded(t *testing.T) {
 	}
 }
 
+// test/interop shows Polars failing on such pages.
+func TestARequiredMemberOfANullableStructIsNotDeltaCoded(t *testing.T) {
+	number := parquetgo.Leaf(parquetgo.Int64Type)
+	point := parquetgo.Optional(parquetgo.Group{"optional": parquetgo.Optional(number), "required": number})
+	var empty bytes.Buffer
+	ct.Check(t, parquetgo.NewWriter(&empty, parquetgo.NewSchema("", parquetgo.Group{"point": point})).Close())
+	s := open(t, empty.Bytes()).Schema
+	b := columnar.NewBatch(s)
+	for i := range int64(10_000) {
+		columnar.AppendValue(&b.Columns[0], i)
+		columnar.AppendValue(&b.Columns[1], i)
+	}
+	for i, c := range footer(t, write(t, s, WriteOptions{}, b)).RowGroups[0].Columns {
+		if is := slices.Contains(c.MetaData.Encoding, format.DeltaBinaryPacked); is != (i == 0) {
+			t.Errorf("%s is delta-coded: %v", s.Leaves[i].Name(), is)
+		}
+	}
+}
+
 func TestAVectorKeepsItsDictionaryWhileEntriesAreStillNew(t *testing.T) {
 	r := ct.Seeded(t)
 	s := columnar.Flat(columnar.Spec{Name: "n", Kind: columnar.Uint, Width: 8})

@@ -132,9 +132,9 @@ func (c *Column) arrowField(t columnar.Type, path string) arrow.Field {
 		if len(hint.Metadata) > 0 {
 			f.Metadata = hint.Metadata
 		}
-		// pandas sizes an index for one file's categories, and pyarrow cannot read
-		// a row group that has more.
-		if signed := f.Index.Params[1] == 1; signed && c.files > 1 {
+		// An index may be just wide enough for the categories of one row group, and
+		// ours mix the rows of many. Only an enum is known to have no more.
+		if f.Index.ID == arrow.Int && enumValues(f) == "" {
 			f.Index.Params[0] = max(f.Index.Params[0], 32)
 		}
 	}

@@ -49,7 +49,6 @@ func (p *pandasColumn) isOneOf(families ...string) bool {
 func (p *pandasColumn) nullable() *pandasColumn {
 	changed := *p
 	switch {
-	case p.PandasType == "categorical": // its dtype is that of its codes
 	case p.isOneOf("int", "uint"):
 		changed.NumpyType = strings.NewReplacer("uint", "UInt", "int", "Int").Replace(p.NumpyType)
 	case p.isOneOf("bool"):
@@ -97,7 +96,9 @@ func (c *Column) readPandas(w *parsedFooter, t columnar.Type) error {
 func pandasMetadata(types []columnar.Type, columns []*Column) map[string]any {
 	var entries []pandasColumn
 	for i, t := range types {
-		if columns[i].pandas == nil {
+		// Told that a column is a categorical, fastparquet reads every row group by the last
+		// one's dictionary. pyarrow learns it from the Arrow schema.
+		if columns[i].pandas == nil || columns[i].pandas.PandasType == "categorical" {
 			continue
 		}
 		entry := *columns[i].pandas
