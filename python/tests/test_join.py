@@ -53,6 +53,14 @@ print(result.rows, duckdb.sql("SELECT count(*) FROM 'annotated/*.parquet'").fetc
     assert (got.columns, got.types, got.fetchall()) == (want.columns, want.types, want.fetchall())
 
 
+@pytest.mark.parametrize("plain", [False, True])
+def test_plain_encoding_leaves_out_delta_coding(plain):
+    pq.write_table(pa.table({"k": range(10_000)}), "rising.parquet")
+    result = lockstep.join("rising.parquet", "rising.parquet", plain_encoding=plain, **SMALL)
+    encodings = {e for file in result.files() for e in pq.read_metadata(file).row_group(0).column(0).encodings}
+    assert ("DELTA_BINARY_PACKED" not in encodings) == plain
+
+
 def test_the_command_is_installed_with_the_package_s_version():
     command = pathlib.Path(sys.executable).with_name("lockstep")
     assert subprocess.check_output([command, "--version"], text=True).split()[2] == importlib.metadata.version("lockstep")
