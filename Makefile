@@ -5,6 +5,7 @@ LINTER := $(CURDIR)/bin/golangci-lint
 MODULES := . test
 # The limit is for a machine with two cores.
 GO_TEST := go test -count=1 -timeout 40m
+VENV := $(CURDIR)/build/python/bin
 
 .PHONY: build demo test test-go test-python lint unit system clean
 
@@ -23,7 +24,7 @@ demo: build
 test:
 	$(MAKE) -j2 test-go test-python
 
-test-go:
+test-go: $(VENV)/pytest
 	$(MAKE) -j1 lint unit system
 
 lint: $(LINTER)
@@ -51,13 +52,11 @@ unit:
 # The tests that start real servers, labs and DuckDB are a module of their own.
 # The fault runs have the machine to themselves: a worker that lives for 9 s gets
 # nothing done if it shares 32 cores with 500 others.
-system:
+system: $(VENV)/pytest
 	cd test && $(GO_TEST) $$(go list ./... | grep -v '/faults$$')
 	$(FAULTS)
 
 # The Python package is tested as pip installs it. uv fetches the tests' libraries several times as fast.
-VENV := $(CURDIR)/build/python/bin
-
 test-python: $(VENV)/pytest $(VENV)/versitygw
 	$(VENV)/pip install -q --force-reinstall --no-deps ./python
 	cd python && $(VENV)/ruff check --no-cache && $(VENV)/ruff format --no-cache --check
@@ -199,7 +198,7 @@ simulate:
 
 # Every kind of join on random schemas, by both plans on 1, 7 and 64 workers.
 .PHONY: kinds
-kinds:
+kinds: $(VENV)/pytest
 	cd test && $(GO_TEST) ./endtoend -run TestKindsOfJoin -every-kind -seeds 4 $(FLAGS)
 
 # Tables that are hard on a worker's memory, by both plans: see docs/join.md.

@@ -36,6 +36,7 @@ func TestKindsOfJoin(t *testing.T) {
 					for _, workers := range counts {
 						t.Log(j.Flags(), plan, workers)
 						j.run(t, workers, "--plan", plan, "--rounds", pick(d, "0", "0", "3"), "--overwrite")
+						j.readBack(t)
 					}
 				}
 			})

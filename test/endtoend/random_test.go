@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"os"
+	"os/exec"
 	"strings"
 	"testing"
 
@@ -32,8 +33,22 @@ func TestRandomTables(t *testing.T) {
 			j, _ := d.tables(t)
 			for _, plan := range []string{"shuffle", "lookup"} {
 				j.run(t, workers, "--plan", plan, "--overwrite")
+				j.readBack(t)
 			}
 		})
+	}
+}
+
+// readBack has pyarrow, pandas and Polars read the output. They must find in it what DuckDB does.
+func (j job) readBack(t *testing.T) {
+	t.Helper()
+	const python = "../../build/python/bin/python"
+	if _, err := os.Stat(python); err != nil && os.Getenv("CI") == "" {
+		t.Log("only DuckDB read the output: make system installs the other readers")
+		return
+	}
+	if output, err := exec.CommandContext(t.Context(), python, "../interop/readers.py", j.out).CombinedOutput(); err != nil {
+		t.Errorf("%v: %s", err, output)
 	}
 }
 

@@ -25,9 +25,9 @@ class Lockstep:
         out = tempfile.mkdtemp(dir=self.directory)
         return out, self.run("join", left, right, on, out, "--workers", "2", "--no-namespaces", *flags)
 
-    def join(self, left, right, on="k", how="inner"):
+    def join(self, left, right, on="k", how="inner", flags=()):
         """Returns the files of an output that lockstep verify has found right."""
-        out, joined = self.attempt(left, right, on, "--how", how)
+        out, joined = self.attempt(left, right, on, "--how", how, *flags)
         assert joined.returncode == 0, joined.stderr
         verified = self.run("verify", left, right, on, out, "--how", how)
         assert verified.returncode == 0, verified.stderr

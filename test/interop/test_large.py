@@ -1,6 +1,6 @@
 """Random tables that are large enough to fill row groups, dictionaries and a worker's memory.
 
-Each output is read by pyarrow, DuckDB and Polars, and its statistics are compared with its values.
+Each output is read by DuckDB, pyarrow, pandas and Polars, and its statistics are compared with its values.
 LARGE_SEEDS=FIRST:END chooses other seeds. One can take 5 GB of memory.
 """
 
@@ -9,11 +9,11 @@ import os
 
 import duckdb
 import numpy as np
-import polars as pl
 import pyarrow as pa
 import pyarrow.compute as pc
 import pyarrow.parquet as pq
 import pytest
+from readers import leaves, read_back, require_equal
 
 SEEDS = range(*map(int, os.environ.get("LARGE_SEEDS", "0:6").split(":")))
 
@@ -82,6 +82,8 @@ FLAT = [
     text,
     lambda c: text(scrambled(c), "é" * 14),
     lambda c: pc.binary_repeat(text(c % 1000), pa.array(np.where(c % 5003 == 17, 600, c % 4))),
+    lambda c: text(c).dictionary_encode(),
+    lambda c: pa.array(c).dictionary_encode(),
     lambda c: fixed(c, 7).cast(pa.binary()),
     lambda c: fixed(c, 1),
     lambda c: fixed(c, 4),
@@ -95,14 +97,20 @@ FLAT = [
 ]
 
 
+def member(name, values):
+    return pa.field(name, values.type, nullable=values.null_count > 0)
+
+
 def column(dice, n, depth=0):
     mask = pa.array(nulls(dice, n))
     shape = dice.integers(10 if depth < 2 else 8)
     if shape == 8:
         offsets = np.concatenate([[0], np.cumsum(dice.integers(0, 4, n) * ~np.asarray(mask))])
-        return pa.ListArray.from_arrays(pa.array(offsets, pa.int32()), column(dice, offsets[-1], depth + 1), mask=mask)
+        elements = column(dice, offsets[-1], depth + 1)
+        return pa.ListArray.from_arrays(pa.array(offsets, pa.int32()), elements, pa.list_(member("element", elements)), mask=mask)
     if shape == 9:
-        return pa.StructArray.from_arrays([column(dice, n, depth + 1) for _ in "ab"], names=["a", "b"], mask=mask)
+        members = [column(dice, n, depth + 1) for _ in "ab"]
+        return pa.StructArray.from_arrays(members, fields=list(map(member, "ab", members)), mask=mask)
     values = pick(dice, *FLAT)(codes(dice, n))
     return values.take(pa.array(np.arange(n), mask=np.asarray(mask)))
 
@@ -139,7 +147,7 @@ def vary(dice, piece):
 
 def write(dice, table, directory):
     """Writes a few files with different options. Returns the table as they have it: their schemas differ."""
-    written = []
+    written, store_schema = [], pick(dice, True, False)
     parts = [(table, directory)]
     if "part" in table.column_names:
         parts = [(table.filter(pc.equal(table["part"], v)), directory / f"part={v}") for v in range(3)]
@@ -155,7 +163,7 @@ def write(dice, table, directory):
                 row_group_size=pick(dice, 3000, 50_000, 1 << 20), use_dictionary=pick(dice, True, True, False),
                 dictionary_pagesize_limit=pick(dice, 2000, 1 << 20, 1 << 26), data_page_size=pick(dice, 4000, 1 << 20),
                 data_page_version=pick(dice, "1.0", "2.0"), write_page_index=pick(dice, True, False),
-                compression=pick(dice, "none", "snappy", "zstd"), store_schema=False)
+                compression=pick(dice, "none", "snappy", "zstd"), store_schema=store_schema)
     return pa.concat_tables(written, promote_options="permissive")
 
 
@@ -180,36 +188,9 @@ def tables(dice, directory):
     return *result, on
 
 
-def leaves(values):
-    """Yields arrays that are equal just if the values are bit for bit, and whether each is a leaf."""
-    if isinstance(values, pa.ChunkedArray):
-        values = values.combine_chunks()
-    if pa.types.is_struct(values.type):
-        yield values.is_valid(), False
-        for field in values.flatten():
-            yield from leaves(field)
-    elif pa.types.is_list(values.type):
-        yield values.value_lengths(), False
-        yield from leaves(values.flatten())
-    else:
-        yield values, True
-
-
-def bits(values):
-    return values.view({32: pa.int32(), 64: pa.int64()}[values.type.bit_width]) if pa.types.is_floating(values.type) else values
-
-
-def require_equal(got, want, reader):
-    assert sorted(got.column_names) == sorted(want.column_names) and len(got) == len(want), reader
-    got = got.sort_by([(name, "ascending") for name in ("l_row", "r_row") if name in got.column_names])
-    for name in want.column_names:
-        for (a, _), (b, _) in zip(leaves(got[name].cast(want[name].type)), leaves(want[name]), strict=True):
-            assert bits(a).equals(bits(b)), f"{reader} reads other values in {name}, of {want[name].type}"
-
-
 def require_true_statistics(file):
     for g in range(file.num_row_groups):
-        values = [leaf for c in file.read_row_group(g).columns for leaf, is_leaf in leaves(c) if is_leaf]
+        values = [leaf for c in file.read_row_group(g).columns for leaf in leaves(c)]
         for i, leaf in enumerate(values):
             chunk = file.metadata.row_group(g).column(i)
             stats = chunk.statistics
@@ -226,15 +207,17 @@ def test_large_random_tables(seed, lockstep, tmp_path):
     dice = np.random.default_rng(seed)
     left, right, on = tables(dice, tmp_path)
     l, r = (t.select(on).append_column("at", pa.array(np.arange(len(t)))) for t in (left, right))
-    pairs = duckdb.sql(f'select l."at" a, r."at" b from l join r using ({",".join(on)})').fetchnumpy()
+    how = pick(dice, "inner", "left")
+    pairs = duckdb.sql(f'select l."at" a, r."at" b from l {how} join r using ({",".join(on)})').to_arrow_table()
     want = left.take(pairs["a"])
     for name in right.drop_columns(on).column_names:
         want = want.append_column(name, right[name].take(pairs["b"]))
-    want = want.sort_by([(name, "ascending") for name in ("l_row", "r_row") if name in want.column_names])
+    order = [(name, "ascending") for name in ("l_row", "r_row") if name in want.column_names]
+    want = want.sort_by(order)
 
     for plan in ("lookup", "shuffle"):
         out = tmp_path / plan
-        flags = ["--plan", plan, "--workers", pick(dice, "1", "1", "2", "3", "5"), "--compress", pick(dice, "on", "off"),
+        flags = ["--how", how, "--plan", plan, "--workers", pick(dice, "1", "1", "2", "3", "5"), "--compress", pick(dice, "on", "off"),
                  "--codec", pick(dice, "snappy", "zstd", "none"), "--rounds", pick(dice, "0", "0", "3"), "--memory", pick(dice, "8GiB", "512MiB", "256MiB")]
         print(flags)
         join = functools.partial(lockstep.run, "join", tmp_path / "l", tmp_path / "r", ",".join(on), out, "--no-namespaces", *flags)
@@ -243,8 +226,8 @@ def test_large_random_tables(seed, lockstep, tmp_path):
             joined = join("--memory", "8GiB", "--overwrite")
         assert joined.returncode == 0, joined.stderr
         files = sorted(map(str, out.glob("*.parquet")))
-        require_equal(pa.concat_tables(pq.ParquetFile(f).read() for f in files), want, "pyarrow")
-        require_equal(pa.table(duckdb.read_parquet(files).arrow()), want, "DuckDB")
-        require_equal(pl.read_parquet(files).to_arrow(), want, "Polars")
+        require_equal(read_back(files).sort_by(order), want, "DuckDB")
+        verified = lockstep.run("verify", tmp_path / "l", tmp_path / "r", ",".join(on), out, "--how", how)
+        assert verified.returncode == 0, verified.stderr
         for f in files:
             require_true_statistics(pq.ParquetFile(f))

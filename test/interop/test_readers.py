@@ -1,0 +1,50 @@
+"""Outputs that are valid Parquet, and that a common reader once failed on."""
+
+import fastparquet
+import numpy as np
+import pandas as pd
+import polars as pl
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+from readers import read_back
+
+
+@pytest.mark.parametrize("index", [pa.int8(), pa.uint8()], ids=str)
+def test_the_row_groups_of_one_file_may_have_different_categories(lockstep, table, keys, index):
+    schema = pa.schema({"k": pa.int64(), "name": pa.dictionary(index, pa.string())})
+    with pq.ParquetWriter(table / "a.parquet", schema) as writer:
+        for group in range(8):
+            writer.write_table(pa.table({"k": [0] * 100, "name": [f"{group}-{n}" for n in range(100)]}, schema))
+    got = read_back(lockstep.join(table, keys))
+    assert sorted(got["name"].to_pylist()) == sorted(pq.read_table(table)["name"].to_pylist())
+
+
+def test_categories_of_polars_with_a_narrow_index_keep_their_type(lockstep, table, keys):
+    kind = pl.Categorical(pl.Categories("few", physical=pl.UInt8))
+    pl.DataFrame({"k": range(3), "name": pl.Series(["b", None, "a"], dtype=kind)}).write_parquet(table / "a.parquet")
+    files = lockstep.join(table, keys)
+    read_back(files)
+    assert pl.read_parquet(files).schema == pl.read_parquet(table).schema
+
+
+def test_a_required_member_of_a_struct_that_is_null_only_in_the_first_rows(lockstep, table):
+    k = np.arange(1_200_000)
+    pq.write_table(pa.table({"k": k}), table / "left.parquet")
+    point = pa.StructArray.from_arrays([pa.array(3 * k[300_000:])], fields=[pa.field("x", pa.int64(), nullable=False)])
+    pq.write_table(pa.table({"k": k[300_000:], "point": point}), table / "right.parquet")
+    read_back(lockstep.join(table / "left.parquet", table / "right.parquet", how="left", flags=["--plan", "lookup"]))
+
+
+def test_fastparquet_reads_an_output_in_plain_encoding(lockstep, table, keys):
+    dice, n = np.random.default_rng(0), 300_000
+    want = pd.DataFrame({
+        "k": np.arange(n) % 100, "row": np.arange(n), "wide": dice.integers(0, 1 << 40, n), "narrow": dice.integers(0, 1 << 29, n, np.int32),
+        "gaps": pd.Series(dice.integers(0, 1 << 40, n), dtype="Int64").mask(np.arange(n) % 7 == 0),
+        "at": pd.to_datetime(dice.integers(0, 1 << 50, n), unit="us"), "text": dice.integers(0, 1000, n).astype(str),
+        "kind": pd.Categorical(dice.integers(0, 50, n).astype(str)),
+    })
+    want.to_parquet(table / "a.parquet")
+    files = lockstep.join(table, keys, flags=["--plain-encoding", "--rounds", "3"])
+    got = fastparquet.ParquetFile(files).to_pandas().sort_values("row", ignore_index=True)
+    pd.testing.assert_frame_equal(got, want, check_dtype=False, check_categorical=False)
