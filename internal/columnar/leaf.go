@@ -35,7 +35,7 @@ type Leaf struct {
 	Physical       format.Type
 	Width          int // bytes in a value, or 0 if that varies
 	MaxDef, MaxRep uint8
-	Optional       bool // the leaf itself can be NULL, and not only a struct or a list around it
+	InheritsNulls  bool // it is required itself, but a struct or a list around it can be NULL
 	Kind           Kind
 	Bits           int   // of an Int or Uint: how many of them its values may use
 	Precision      int   // of a Decimal
@@ -57,7 +57,7 @@ var physicals = [...]struct {
 
 // describe fills in what e says of the leaf's values.
 func (l *Leaf) describe(e *format.SchemaElement) error {
-	l.Physical, l.Optional = e.Type.V, e.RepetitionType.V == format.Optional
+	l.Physical, l.InheritsNulls = e.Type.V, e.RepetitionType.V != format.Optional && l.MaxDef > l.MaxRep
 	if !e.Type.Valid || l.Physical < 0 || int(l.Physical) >= len(physicals) {
 		return fmt.Errorf("column %q has no known type", l.Name())
 	}

@@ -135,8 +135,7 @@ func (c *columnWriter) dictionaryPays(since mark) bool {
 
 func (c *columnWriter) mayUseDeltas() bool {
 	// Polars 2.2 panics on a required member of something nullable, if it is delta-coded and only some of its pages have NULLs.
-	inheritsNulls := !c.leaf.Optional && c.leaf.MaxDef > c.leaf.MaxRep
-	return !c.basic && !inheritsNulls && (c.leaf.Physical == format.Int32 || c.leaf.Physical == format.Int64)
+	return !c.basic && !c.leaf.InheritsNulls && (c.leaf.Physical == format.Int32 || c.leaf.Physical == format.Int64)
 }
 
 // deltaBytes returns the bytes that each of some integers takes when they are delta-coded.

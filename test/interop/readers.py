@@ -5,6 +5,7 @@ The Go tests on random schemas run it as `python readers.py DIRECTORY`.
 
 import os
 import pathlib
+import re
 import sys
 
 import duckdb
@@ -70,9 +71,9 @@ def read_back(files):
     require_equal(pq.read_table(files, partitioning=None), want, "pyarrow")
     if known := [f.name for f in want.schema if "interval" not in str(f.type)]:
         require_equal(pl.read_parquet(files, columns=known).to_arrow(), want.select(known), "Polars")
-    # NumPy's types round integers that have NULLs, and cannot hold every list. So values are compared in Arrow's.
-    if flat := [f.name for f in want.schema if not pa.types.is_nested(f.type)]:
-        assert len(pd.read_parquet(files, columns=flat, partitioning=None)) == len(want)
+    # pandas' default types round integers that have NULLs, and hold no list of fixed-size bytes. So values are compared in Arrow's.
+    if held := [f.name for f in pq.read_schema(files[0]) if not re.search("<.*(fixed_size_binary|uuid)", str(f.type))]:
+        assert len(pd.read_parquet(files, columns=held, partitioning=None)) == len(want)
     frame = pd.read_parquet(files, partitioning=None, dtype_backend="pyarrow")
     require_equal(pa.Table.from_pandas(frame), want, "pandas")
     return want

@@ -36,6 +36,13 @@ def test_a_required_member_of_a_struct_that_is_null_only_in_the_first_rows(locks
     read_back(lockstep.join(table / "left.parquet", table / "right.parquet", how="left", flags=["--plan", "lookup"]))
 
 
+def test_a_required_categorical_in_a_struct_that_is_always_null(lockstep, table, keys):
+    kinds = pa.array(["a"]).dictionary_encode()
+    record = pa.StructArray.from_arrays([kinds], fields=[pa.field("kind", kinds.type, nullable=False)])
+    pq.write_table(pa.table({"k": [100], "record": record}), table / "a.parquet")
+    read_back(lockstep.join(keys, table, how="left"))
+
+
 def test_fastparquet_reads_an_output_in_plain_encoding(lockstep, table, keys):
     dice, n = np.random.default_rng(0), 300_000
     want = pd.DataFrame({

@@ -128,7 +128,10 @@ func (c *Column) arrowField(t columnar.Type, path string) arrow.Field {
 		if f.Type.ID != arrow.Int || hint.Type.ID != arrow.Int {
 			f.Type = hint.Type
 		}
-		f.Index = hint.Index
+		// pandas fails on such a member's dictionary if it is empty, as in a row group of rows with no partner.
+		if t.Form != columnar.Value || !t.Leaf.InheritsNulls {
+			f.Index = hint.Index
+		}
 		if len(hint.Metadata) > 0 {
 			f.Metadata = hint.Metadata
 		}
