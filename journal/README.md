@@ -57,6 +57,8 @@ Each says what was true when it was written. [docs/](../docs) says what is true 
 - [tables-from-python](tables-from-python.md): a list declares what Delta and Iceberg keep apart from their files, and what it cannot declare is refused.
 - [parquet-pages](parquet-pages.md): our own page reader and writer, on the library's metadata.
 - [dictionary-vectors](dictionary-vectors.md): columns stay encoded from page to page, and a dictionary is kept for as long as it pays.
+- [reader-steps](reader-steps.md): a reader looks ahead at indexes, so that one long entry does not shorten every step.
+- [other-readers](other-readers.md): valid Parquet that pyarrow, pandas, Polars or fastparquet get wrong, and what the writer avoids.
 - [row-frames](row-frames.md): rows are sorted by destination into shared sheets, and compressed by column.
 - [estimate](estimate.md): footers and a model of links, cores and waits give a job's time, and its number of workers.
 - [output-order](output-order.md): a build row's matches go side by side, which makes the output smaller.
