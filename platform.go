@@ -33,6 +33,8 @@ type Platform interface {
 	check(Job) error
 	// configure adds what the coordinator needs to know of the platform.
 	configure(*coordinator.Config)
+	// quota returns the most workers that may run at once, if there is a limit and it is known.
+	quota(context.Context) (workers int, known bool)
 	// describe returns the platform as the model of a job's time sees it.
 	// MostWorkers is needed only if the job names no number of workers.
 	describe(context.Context, *submission) (estimate.Platform, error)
@@ -53,6 +55,8 @@ type Lab struct {
 	NATTimeout time.Duration
 	// Concurrency, if not zero, is the most workers that run at once.
 	Concurrency int
+	// Cores, if not zero, is the CPU that a worker is held to, whatever its memory.
+	Cores float64
 	// ModelAWS adds Lambda's cold starts and share of the CPU, and makes an
 	// http:// server in AWS_ENDPOINT_URL_S3 as slow as S3.
 	ModelAWS bool
@@ -66,12 +70,12 @@ type Lab struct {
 
 func (l Lab) check(j Job) error {
 	config, err := l.config(j)
-	return cmp.Or(checkMemory(j), err, config.Check())
+	return cmp.Or(checkMemory(j, leastMemory), err, config.Check())
 }
 
 func (l Lab) config(j Job) (c lab.Config, err error) {
 	c = lab.Config{
-		Workers: j.Workers, Memory: j.Memory, Lifetime: j.Lifetime, LinkRate: j.LinkRate,
+		Workers: j.Workers, Memory: j.Memory, Lifetime: j.Lifetime, LinkRate: j.LinkRate, LinkBurst: j.LinkBurst, Cores: l.Cores,
 		NAT: l.NAT, WorkersPerNAT: l.WorkersPerNAT, NATTimeout: l.NATTimeout, Concurrency: l.Concurrency, Cloud: l.ModelAWS, Plain: l.NoNamespaces,
 		Worker: lab.Command{Path: j.Executable, Args: []string{string(identity.Worker)}},
 	}
@@ -89,6 +93,8 @@ func (l Lab) config(j Job) (c lab.Config, err error) {
 }
 
 func (Lab) configure(c *coordinator.Config) { c.SharedCores = runtime.NumCPU() }
+
+func (l Lab) quota(context.Context) (int, bool) { return l.Concurrency, l.Concurrency > 0 }
 
 func (l Lab) describe(_ context.Context, s *submission) (estimate.Platform, error) {
 	p := estimate.ThisMachine()
@@ -128,8 +134,8 @@ func (l Lab) run(ctx context.Context, s *submission) (*report.Report, error) {
 type Lambda struct {
 	// Function is its name or ARN.
 	Function string
-	// Concurrency, if not zero, is the most workers that are chosen for a job that
-	// names no number. Otherwise Lambda is asked for the function's quota.
+	// Concurrency, if not zero, is the most workers that a job may have. Otherwise
+	// Lambda is asked for the function's quota.
 	Concurrency int
 	Services
 }
@@ -148,6 +154,12 @@ func (l Lambda) check(j Job) error {
 
 func (l Lambda) platform() launch.Config { return launch.Config{Function: l.Function} }
 
+// A submitter that may not read the quota can still run a job, which ends soon if it does not fit.
+func (l Lambda) quota(ctx context.Context) (int, bool) {
+	workers, err := l.capacity(ctx, l.platform(), l.Concurrency)
+	return workers, err == nil || errors.Is(err, errNoPlace)
+}
+
 func (l Lambda) describe(ctx context.Context, s *submission) (p estimate.Platform, err error) {
 	p = estimate.Platform{Memory: s.Memory, LinkRate: cmp.Or(s.LinkRate, estimate.LambdaLinkRate), Lambda: true, SlowStore: true}
 	p.MostWorkers, err = l.capacity(ctx, l.platform(), cmp.Or(s.Workers, l.Concurrency))
@@ -163,8 +175,8 @@ func (l Lambda) run(ctx context.Context, s *submission) (*report.Report, error) 
 type Hosts struct {
 	// Addresses are the hosts', each as host:port.
 	Addresses []string
-	// Concurrency, if not zero, is the most workers that are chosen for a job that
-	// names no number. Otherwise the hosts are asked how many they expect.
+	// Concurrency, if not zero, is the most workers that a job may have. Otherwise
+	// a job that names no number gets at most as many as the hosts expect.
 	Concurrency int
 	// ModelAWS gives the coordinator the slow store of hosts that model AWS.
 	ModelAWS bool
@@ -181,6 +193,9 @@ func (h Hosts) check(j Job) error {
 func (h Hosts) platform() launch.Config {
 	return launch.Config{Function: lab.Function, Endpoints: h.Addresses}
 }
+
+// The hosts are not asked, since they run more workers than they expect.
+func (h Hosts) quota(context.Context) (int, bool) { return h.Concurrency, h.Concurrency > 0 }
 
 func (h Hosts) describe(ctx context.Context, s *submission) (p estimate.Platform, err error) {
 	p = estimate.Platform{Memory: s.Memory, LinkRate: s.LinkRate, Lambda: h.ModelAWS}
@@ -204,9 +219,9 @@ func (h Hosts) run(ctx context.Context, s *submission) (*report.Report, error) {
 // leastMemory is what a worker's process needs before it holds any data.
 const leastMemory = 64 << 20
 
-func checkMemory(j Job) error {
-	if j.Memory < leastMemory {
-		return fmt.Errorf("--memory must be at least %s", humanize.IBytes(leastMemory))
+func checkMemory(j Job, least int64) error {
+	if j.Memory < least {
+		return fmt.Errorf("--memory must be at least %s", humanize.IBytes(uint64(least)))
 	}
 	return nil
 }
@@ -261,12 +276,14 @@ func (v Services) checkFor(j Job, platform launch.Config) error {
 		return errors.New("--standbys needs --rendezvous: one that this command starts would not outlive it")
 	}
 	_, err := v.secretFor(platform)
-	return cmp.Or(checkMemory(j), err)
+	return cmp.Or(checkMemory(j, leastMemory), err)
 }
 
 func (v Services) secretFor(platform launch.Config) (string, error) {
 	return secret(v.Secret, len(platform.Endpoints) > 0 || len(v.Rendezvous) > 0)
 }
+
+var errNoPlace = errors.New("the platform's concurrency quota allows no worker")
 
 // capacity returns the most workers that a platform runs at once, unless that is known.
 func (v Services) capacity(ctx context.Context, platform launch.Config, known int) (int, error) {
@@ -290,7 +307,7 @@ func (v Services) capacity(ctx context.Context, platform launch.Config, known in
 		return 0, fmt.Errorf("cannot find out how many workers the platform allows, so give --workers or --concurrency: %w", err)
 	}
 	if capacity == 0 {
-		return 0, errors.New("the platform's concurrency quota allows no worker")
+		return 0, errNoPlace
 	}
 	return capacity, nil
 }

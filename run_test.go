@@ -5,6 +5,8 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"net/http"
+	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"strings"
@@ -12,6 +14,7 @@ import (
 	"time"
 
 	"lockstep"
+	"lockstep/internal/proto/identity"
 )
 
 // TestMain lets the test binary be the processes of its own jobs.
@@ -79,6 +82,35 @@ func TestAJobThatMakesNoSenseIsRefused(t *testing.T) {
 	}
 }
 
+func TestMoreWorkersThanTheQuotaAllowsAreRefused(t *testing.T) {
+	aws := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if !strings.HasSuffix(r.URL.Path, "/concurrency") {
+			t.Errorf("a job that should be refused called %s", r.URL)
+			w.WriteHeader(http.StatusForbidden)
+		}
+		fmt.Fprint(w, `{"ReservedConcurrentExecutions": 2}`)
+	}))
+	defer aws.Close()
+	for name, value := range map[string]string{"ENDPOINT_URL": aws.URL, "REGION": "here", "ACCESS_KEY_ID": "key", "SECRET_ACCESS_KEY": "secret"} {
+		t.Setenv("AWS_"+name, value)
+	}
+	services := lockstep.Services{Advertise: "127.0.0.1", Secret: identity.NewSecret()}
+	for _, platform := range []lockstep.Platform{
+		lockstep.Lambda{Function: "f", Services: services},
+		lockstep.Lambda{Function: "f", Concurrency: 1, Services: services},
+		lockstep.Hosts{Addresses: []string{"127.0.0.1:1"}, Concurrency: 2, Services: services},
+		lockstep.Lab{Concurrency: 2},
+	} {
+		job := needing(3, "s3://bucket/out", 0)
+		job.Workers, job.Platform = 3, platform
+		for _, do := range []func(context.Context, lockstep.Job) (lockstep.Result, error){lockstep.DryRun, lockstep.Run} {
+			if result, err := do(t.Context(), job); !errors.Is(err, lockstep.ErrRefused) || !strings.Contains(result.Reason, "quota") {
+				t.Fatalf("on %T the job %s with %v", platform, result.Status, err)
+			}
+		}
+	}
+}
+
 // needing returns a job in this process that has three rounds and needs so many
 // ranks. Its step fails the job in round failIn.
 func needing(ranks int, out string, failIn int) lockstep.Job {
@@ -142,5 +174,31 @@ func TestBytesAndCostCoverEveryRunOfAJob(t *testing.T) {
 		if got := run(second); got.Bytes < whole.Bytes || got.Invocations < 4 || got.GBSeconds < first.GBSeconds/2 {
 			t.Errorf("a job that was %s used %+v, but %+v in its first run, and %+v in one piece", name, got, first, whole)
 		}
+	}
+}
+
+func TestLimitsThatMakeNoSenseAreRefused(t *testing.T) {
+	for reason, job := range map[string]lockstep.Job{
+		"--window cannot be negative":        {Window: -1},
+		"--window cannot be more":            {Window: 1 << 62},
+		"at least 1.0 MiB":                   {Memory: 1},
+		"--memory cannot be negative":        {Memory: -1},
+		"--lifetime cannot be negative":      {Lifetime: -1},
+		"--link-rate cannot be negative":     {LinkRate: -1},
+		"--round-timeout cannot be negative": {RoundTimeout: -1},
+		"no Executable":                      {Executable: "/bin/true"},
+	} {
+		t.Run(reason, func(t *testing.T) {
+			t.Parallel()
+			job.Program, job.Out, job.Workers = processIDs, t.TempDir(), 2
+			if job.Platform == nil {
+				job.Platform = new(lockstep.InProcess)
+			}
+			ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+			defer cancel()
+			if _, err := lockstep.Run(ctx, job); !errors.Is(err, lockstep.ErrRefused) || !strings.Contains(err.Error(), reason) {
+				t.Errorf("the job ended with %v", err)
+			}
+		})
 	}
 }

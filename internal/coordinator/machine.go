@@ -72,7 +72,7 @@ type (
 type phase int
 
 const (
-	gathering phase = iota // until the first worker arrives; after a takeover, until every rank has had one
+	gathering phase = iota // until the first worker arrives; after a takeover or a resume, until every rank has had one
 	running
 	writing // a Save or a Redo
 	over
@@ -103,6 +103,7 @@ type Machine struct {
 	opened      time.Duration
 	checkpoints []*joblog.Checkpoint
 	finished    int
+	calls       callOrder
 	diverged    int          // attempts at this round that did not add up
 	errors      int          // of all ranks in this round
 	saving      *joblog.Save // the round to log, while the program plans the next
@@ -129,7 +130,7 @@ func NewMachine(c Config, log *joblog.History) *Machine {
 		saved = log.Saved.Attempt
 	}
 	for r := range m.ranks {
-		m.ranks[r].floor = log.Holder(wire.Rank(r))
+		m.ranks[r].floor = log.Floor(wire.Rank(r))
 	}
 	m.recordAt(saved, event.Event{Kind: event.TookOver, Rank: event.NoRank, Entry: uint32(log.Epoch)})
 	if log.Committed() {
@@ -156,6 +157,7 @@ func (m *Machine) Message(c Conn, up control.Up) {
 	switch {
 	case up.Heartbeat != nil:
 		m.onHeartbeat(r, up.Attempt, up.Heartbeat)
+		m.onCalls(r, up.Attempt, up.Heartbeat.Calls)
 	case m.phase == over:
 	case up.Done != nil:
 		m.onDone(r, up.Attempt, up.Done)
