@@ -26,7 +26,7 @@ type Args struct {
 	Plan PlanKind `json:"plan,omitempty"`
 	// Codec compresses the output. Empty means the writer's default.
 	Codec string `json:"codec,omitempty"`
-	// PlainEncoding keeps delta-coded integers out of the output, for readers
+	// PlainEncoding keeps dictionaries and delta coding out of the output, for readers
 	// such as fastparquet that get them wrong. The output is larger.
 	PlainEncoding bool `json:"plain_encoding,omitempty"`
 	// MinRounds is the least number of probe rounds, if there are rows enough.

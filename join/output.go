@@ -66,7 +66,7 @@ func (w *worker) newOutput(ctx context.Context, r *lockstep.Round) *output {
 			return nil, err
 		}
 		o.writer, err = parquet.NewWriter(o.file, w.wiring.schema, parquet.WriteOptions{
-			Codec: parquet.Codec(w.Job.Codec), Basic: w.Job.PlainEncoding, GroupBytes: w.Job.Sizes.GroupBytes, Metadata: w.Job.Layout.Metadata,
+			Codec: parquet.Codec(w.Job.Codec), Plain: w.Job.PlainEncoding, GroupBytes: w.Job.Sizes.GroupBytes, Metadata: w.Job.Layout.Metadata,
 		})
 		return o.writer, err
 	})

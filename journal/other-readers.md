@@ -11,14 +11,17 @@ choose our users' readers, so the writer avoids what it cheaply can.
 | Polars 2.2 | A required, delta-coded member of a nullable struct or fixed-size list | Such a leaf is never delta-coded |
 | pandas | A required categorical in a struct that is NULL throughout a row group | It is declared as its values |
 | fastparquet | A categorical, silently: it reads all row groups by the last one's dictionary | pandas' metadata no longer names categoricals. pyarrow has them from the Arrow schema |
-| fastparquet | Delta-coded integers, silently | `--plain-encoding` |
+| fastparquet | Delta-coded integers: wrong values, or a crash. Strings with a dictionary for only some rows: NULLs, under pandas 3 | `--plain-encoding` |
 
-Plain encoding is not the default because the upload is the main job's longest step. It costs 3% on `nightly`: 270 MB for 262, at 5M rows.
+Plain encoding is not the default because the upload is the main job's longest step. It costs 12% on `nightly`: 294 MB for 263, at 5M rows.
 
-## A wrong guess
+## Wrong guesses
 
 We took Polars' panic to come from a chunk that goes from dictionary pages to delta pages. pyarrow's own files showed that delta pages
 alone cause it, if some have NULLs and others none. A rule against mixing encodings would have mended only the case that we had seen.
+
+The flag first kept small dictionaries, as most writers do. A small test passed, and on `nightly` fastparquet made NULLs of 87% of one
+column. It does the same to pyarrow's files.
 
 ## What is left
 

@@ -71,7 +71,7 @@ unless an input file has been added, changed or removed since.`,
 	addShapeFlags(cmd, &args.On, (*string)(&args.How), &args.LeftColumns, &args.RightColumns)
 	flags.StringVar(&out, "out", "", "the output's `URL`, which must hold nothing else")
 	choiceFlag(cmd, (*string)(&args.Plan), "plan", "how rows meet", "auto", "shuffle", "lookup")
-	flags.BoolVar(&args.PlainEncoding, "plain-encoding", false, "write only plain and dictionary pages; without it, fastparquet silently reads wrong integers")
+	flags.BoolVar(&args.PlainEncoding, "plain-encoding", false, "write a larger output of plain pages alone; without it, fastparquet silently reads wrong values")
 	job.addOverwrite(cmd)
 	job.addForecast(cmd)
 	job.add(cmd)

@@ -36,6 +36,7 @@ type columnWriter struct {
 	leaf      *columnar.Leaf
 	codec     format.CompressionCodec
 	basic     bool
+	mayIndex  bool // a chunk may have a dictionary
 	pageBytes int
 	scratch   *pageScratch
 	resting   int // chunks that will not try a dictionary
@@ -70,7 +71,7 @@ func (c *columnWriter) startChunk() {
 		mem.Put(page)
 	}
 	c.pages, c.locations, c.totals, c.rowsInPages, c.bounds = nil, nil, chunkTotals{}, 0, bounds{}
-	c.indexing, c.indexed, c.deltas = c.resting == 0 && c.leaf.Physical != format.Boolean, false, false
+	c.indexing, c.indexed, c.deltas = c.mayIndex && c.resting == 0, false, false
 	c.indexer.startChunk(c.leaf)
 }
 

@@ -34,6 +34,8 @@ type WriteOptions struct {
 	GroupBytes int   // a row group ends at about this many compressed bytes, which each RowGroupWriter holds; default 16 MiB
 	// Basic keeps to plain pages and small dictionaries, as most writers do by default. The file is larger.
 	Basic bool
+	// Plain keeps to plain pages alone, which every reader gets right. The file is larger still.
+	Plain bool
 	// Metadata goes into the footer.
 	Metadata map[string]string
 }
@@ -59,6 +61,7 @@ type Writer struct {
 	codec      format.CompressionCodec
 	groupBytes int
 	basic      bool
+	plain      bool
 	first      *RowGroupWriter
 
 	mu           sync.Mutex
@@ -79,7 +82,7 @@ func NewWriter(w io.Writer, s *columnar.Schema, o WriteOptions) (*Writer, error)
 	if len(s.Leaves) == 0 {
 		return nil, errors.New("a Parquet file needs a column")
 	}
-	writer := &Writer{schema: s, codec: codec, groupBytes: cmp.Or(o.GroupBytes, 16<<20), basic: o.Basic, out: w}
+	writer := &Writer{schema: s, codec: codec, groupBytes: cmp.Or(o.GroupBytes, 16<<20), basic: o.Basic || o.Plain, plain: o.Plain, out: w}
 	// Java's reader distrusts the statistics of a writer whose name is not in this form.
 	writer.footer = format.FileMetaData{Version: 1, Schema: s.Elements(), RowGroups: []format.RowGroup{}, CreatedBy: "lockstep version 1.0.0"}
 	for _, key := range slices.Sorted(maps.Keys(o.Metadata)) {
@@ -111,6 +114,7 @@ func (w *Writer) NewRowGroupWriter() *RowGroupWriter {
 	}
 	for i := range gw.columns {
 		gw.columns[i] = columnWriter{leaf: &w.schema.Leaves[i], codec: w.codec, basic: w.basic, pageBytes: pageBytes, scratch: &gw.scratch}
+		gw.columns[i].mayIndex = !w.plain && w.schema.Leaves[i].Physical != format.Boolean
 		gw.columns[i].indexer.Limits = limits
 		gw.columns[i].startChunk()
 	}

@@ -54,11 +54,12 @@ print(result.rows, duckdb.sql("SELECT count(*) FROM 'annotated/*.parquet'").fetc
 
 
 @pytest.mark.parametrize("plain", [False, True])
-def test_plain_encoding_leaves_out_delta_coding(plain):
-    pq.write_table(pa.table({"k": range(10_000)}), "rising.parquet")
+def test_plain_encoding_leaves_out_dictionaries_and_delta_coding(plain):
+    pq.write_table(pa.table({"k": range(10_000), "few": ["a"] * 10_000}), "rising.parquet")
     result = lockstep.join("rising.parquet", "rising.parquet", plain_encoding=plain, **SMALL)
-    encodings = {e for file in result.files() for e in pq.read_metadata(file).row_group(0).column(0).encodings}
-    assert ("DELTA_BINARY_PACKED" not in encodings) == plain
+    group = pq.read_metadata(result.files()[0]).row_group(0)
+    others = {*group.column(0).encodings, *group.column(1).encodings} - {"PLAIN", "RLE"}
+    assert others == (set() if plain else {"DELTA_BINARY_PACKED", "RLE_DICTIONARY"})
 
 
 def test_the_command_is_installed_with_the_package_s_version():

@@ -219,6 +219,7 @@ def test_large_random_tables(seed, lockstep, tmp_path):
         out = tmp_path / plan
         flags = ["--how", how, "--plan", plan, "--workers", pick(dice, "1", "1", "2", "3", "5"), "--compress", pick(dice, "on", "off"),
                  "--codec", pick(dice, "snappy", "zstd", "none"), "--rounds", pick(dice, "0", "0", "3"), "--memory", pick(dice, "8GiB", "512MiB", "256MiB")]
+        flags += pick(dice, [], [], [], ["--plain-encoding"])
         print(flags)
         join = functools.partial(lockstep.run, "join", tmp_path / "l", tmp_path / "r", ",".join(on), out, "--no-namespaces", *flags)
         joined = join()

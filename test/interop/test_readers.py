@@ -49,9 +49,11 @@ def test_fastparquet_reads_an_output_in_plain_encoding(lockstep, table, keys):
         "k": np.arange(n) % 100, "row": np.arange(n), "wide": dice.integers(0, 1 << 40, n), "narrow": dice.integers(0, 1 << 29, n, np.int32),
         "gaps": pd.Series(dice.integers(0, 1 << 40, n), dtype="Int64").mask(np.arange(n) % 7 == 0),
         "at": pd.to_datetime(dice.integers(0, 1 << 50, n), unit="us"), "text": dice.integers(0, 1000, n).astype(str),
+        "varied": np.maximum(np.arange(n), n // 2).astype(str),  # a dictionary would pay only at first
         "kind": pd.Categorical(dice.integers(0, 50, n).astype(str)),
     })
     want.to_parquet(table / "a.parquet")
     files = lockstep.join(table, keys, flags=["--plain-encoding", "--rounds", "3"])
+    read_back(files)
     got = fastparquet.ParquetFile(files).to_pandas().sort_values("row", ignore_index=True)
-    pd.testing.assert_frame_equal(got, want, check_dtype=False, check_categorical=False)
+    pd.testing.assert_frame_equal(got, want.astype({"kind": str}), check_dtype=False)
