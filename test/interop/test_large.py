@@ -82,8 +82,8 @@ FLAT = [
     text,
     lambda c: text(scrambled(c), "é" * 14),
     lambda c: pc.binary_repeat(text(c % 1000), pa.array(np.where(c % 5003 == 17, 600, c % 4))),
-    lambda c: text(c).dictionary_encode(),
-    lambda c: pa.array(c).dictionary_encode(),
+    lambda c: text(c % 20_000).dictionary_encode(),  # pyarrow writes all categories into every row group
+    lambda c: pa.array(c % 20_000).dictionary_encode(),
     lambda c: fixed(c, 7).cast(pa.binary()),
     lambda c: fixed(c, 1),
     lambda c: fixed(c, 4),
