@@ -86,7 +86,7 @@ func (s *step) newOutput(ctx context.Context, firstRow int64) *output {
 			return nil, err
 		}
 		o.writer, err = parquet.NewWriter(o, s.columns.output, parquet.WriteOptions{
-			Codec: parquet.Codec(s.Job.Codec), GroupBytes: s.Sizes.GroupBytes, Metadata: s.Job.Layout.Metadata,
+			Codec: parquet.Codec(s.Job.Codec), Plain: s.Job.PlainEncoding, GroupBytes: s.Sizes.GroupBytes, Metadata: s.Job.Layout.Metadata,
 		})
 		return o.writer, err
 	})
