@@ -22,11 +22,11 @@ type fetcher struct {
 	cancel  context.CancelFunc
 	running sync.WaitGroup
 
-	file     *File
-	from, to int64 // rows
-	leaves   []int
-	window   int64
-	exact    bool // see ReadOptions
+	file          *File
+	from, to      int64 // rows
+	leaves        []int
+	window, waste int64
+	exact         bool // see ReadOptions
 }
 
 const (
@@ -164,7 +164,7 @@ func (f *fetcher) wholeGroups(group int) (whole span, end int) {
 		if f.exact {
 			fetched = chosen
 		}
-		if fetched > f.window*3/2 || fetched > useful*3/2+cheapFetch {
+		if fetched > f.window*3/2 || fetched > useful*3/2+f.waste {
 			break
 		}
 		whole = wider
@@ -175,7 +175,7 @@ func (f *fetcher) wholeGroups(group int) (whole span, end int) {
 func (f *fetcher) streamGroup(group int) (*part, error) {
 	g := &f.file.Groups[group]
 	from, to, bytes := f.wanted(g)
-	indexes, err := f.pageIndexes(g, from)
+	indexes, err := f.pageIndexes(g, to-from)
 	if err != nil {
 		return nil, err
 	}
@@ -206,8 +206,8 @@ func (f *fetcher) streamGroup(group int) (*part, error) {
 	return p, columns.Wait()
 }
 
-// pageIndexes returns where each chosen column's pages are, if the file says and the first rows are not wanted.
-func (f *fetcher) pageIndexes(g *Group, from int64) ([][]format.PageLocation, error) {
+// pageIndexes returns where each chosen column's pages are, if the file says and only some rows are wanted.
+func (f *fetcher) pageIndexes(g *Group, rows int64) ([][]format.PageLocation, error) {
 	indexes := make([][]format.PageLocation, len(f.leaves))
 	var all span
 	for _, leaf := range f.leaves {
@@ -215,7 +215,7 @@ func (f *fetcher) pageIndexes(g *Group, from int64) ([][]format.PageLocation, er
 			all = all.cover(index)
 		}
 	}
-	if from == 0 || all.size() == 0 || all.size() > largestIndexes {
+	if rows == g.Rows || all.size() == 0 || all.size() > largestIndexes {
 		return indexes, nil
 	}
 	data, err := f.file.fetch(f.ctx, all)

@@ -20,6 +20,8 @@ type ReadOptions struct {
 	Window     int   // bytes to fetch at a time; default 16 MiB. A Reader holds three times that, and a page of each column
 	PageBytes  int   // for those pages. Past it, reading is slow; past 1.5 times it in one column, ErrLargePages. Default: no limit
 	RowBytes   int   // a larger row is ErrLargeRow. Default: no limit
+	// Waste is how many bytes that are not wanted may be fetched to save requests. Default: 512 KiB.
+	Waste int
 	// Encoded lets a batch have dictionary vectors, where the file has dictionary pages or a View a constant.
 	Encoded bool
 
@@ -57,7 +59,7 @@ func (f *File) Read(ctx context.Context, from, to int64, o ReadOptions) *Reader 
 
 func (f *File) read(ctx context.Context, from, to int64, leaves []int, o ReadOptions) *Reader {
 	r := &Reader{options: o.withDefaults(), row: from, stop: from}
-	r.fetcher = &fetcher{file: f, from: from, to: to, window: int64(cmp.Or(o.Window, 16<<20)), leaves: leaves, exact: o.exact}
+	r.fetcher = &fetcher{file: f, from: from, to: to, window: int64(cmp.Or(o.Window, 16<<20)), waste: int64(cmp.Or(o.Waste, cheapFetch)), leaves: leaves, exact: o.exact}
 	r.fetcher.ctx, r.fetcher.cancel = context.WithCancel(ctx)
 	r.columns = make([]columnReader, len(r.fetcher.leaves))
 	room := cmp.Or(o.PageBytes, math.MaxInt/2)

@@ -32,7 +32,7 @@ type pilotSample struct {
 }
 
 func drawPilot(ctx context.Context, s *scan.Table, c *catalog, ranks int) (pilotSample, error) {
-	reading := s.Keys(ctx, s.Inputs(c.pieces(pilotSpans(c.Groups)...)), parquet.ReadOptions{Window: 4 * spec.MiB})
+	reading := s.Keys(ctx, s.Inputs(c.pieces(pilotSpans(c.Groups)...)), parquet.ReadOptions{Window: 4 * spec.MiB, Waste: 2 * spec.MiB})
 	defer reading.Close()
 	batch, format := s.KeyBatch()
 	rows := c.offsets().All().Rows()

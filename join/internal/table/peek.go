@@ -39,12 +39,12 @@ func (t *Table) Peek(ctx context.Context) error {
 }
 
 func (t *Table) firstRows(ctx context.Context, f File) (*columnar.Batch, error) {
-	const wanted, window = 4096, 4 << 20
+	const wanted, window = 4096, 8 << 20
 	v, err := t.Open(ctx, f)
 	if err != nil {
 		return nil, err
 	}
-	reader := v.Read(ctx, 0, min(v.File.Rows, wanted), parquet.ReadOptions{Window: window})
+	reader := v.Read(ctx, 0, min(v.File.Rows, wanted), parquet.ReadOptions{Window: window, Waste: window})
 	defer reader.Close()
 	b := columnar.NewBatch(t.Schema)
 	return b, reader.Next(b)
