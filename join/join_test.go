@@ -17,6 +17,7 @@ import (
 
 	"lockstep"
 	"lockstep/internal/columnar"
+	"lockstep/join/internal/spec"
 	"lockstep/locksteptest"
 )
 
@@ -128,7 +129,7 @@ func TestSkewedKeysAreSpread(t *testing.T) {
 						t.Errorf("rank %d wrote %.2f times the mean", rank, share)
 					}
 				}
-				var listed []heavyKey
+				var listed []spec.HeavyKey
 				notes, _ := json.Marshal(result.Notes["heavy_keys"])
 				must(t, json.Unmarshal(notes, &listed))
 				if result.Notes["plan"] == string(PlanShuffle) && (len(listed) == 0 || strings.HasPrefix(c.name, "heavy on") && listed[0].Key != "5") {
@@ -152,8 +153,8 @@ func skewed() trial {
 // around returns the join with each step wrapped, and with several splits,
 // frames and matchers for a few rows, as a large job has.
 func around(wrap func(ctx context.Context, r *lockstep.Round, step lockstep.Step) error) lockstep.Program {
-	p := altered(func(o *orders) {
-		z := &o.Job.Sizes
+	p := altered(func(o *spec.Task) {
+		z := &o.Sizes
 		z.Matchers, z.Window = 2, 16*kib
 		z.BatchRows, z.MatchRows, z.Pending, z.Message = 100, 300, 8*kib, kib
 	})
@@ -161,15 +162,15 @@ func around(wrap func(ctx context.Context, r *lockstep.Round, step lockstep.Step
 	return p
 }
 
-// altered returns the join with each round's orders changed.
-func altered(alter func(*orders)) lockstep.Program {
+// altered returns the join with each round's task changed.
+func altered(alter func(*spec.Task)) lockstep.Program {
 	p := Program
 	p.Plan = func(ctx context.Context, s *lockstep.Saved) (*lockstep.Plan, error) {
 		next, err := Program.Plan(ctx, s)
 		if err != nil || next.Commit {
 			return next, err
 		}
-		var o orders
+		var o spec.Task
 		if err := json.Unmarshal(next.Common, &o); err != nil {
 			return nil, err
 		}

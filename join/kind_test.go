@@ -9,6 +9,7 @@ import (
 	"lockstep/internal/columnar"
 	"lockstep/join/internal/key"
 	"lockstep/join/internal/skew"
+	"lockstep/join/internal/spec"
 	"lockstep/locksteptest"
 )
 
@@ -58,8 +59,8 @@ func withRandomGrids(t *testing.T, c trial) lockstep.Program {
 	for k := range int64(1000) {
 		c.left.appendKey(&all.Columns[0], k)
 	}
-	return altered(func(o *orders) {
-		if !o.Phase.reads(skew.Build) {
+	return altered(func(o *spec.Task) {
+		if !o.Phase.Reads(skew.Build) {
 			return
 		}
 		formats, err := key.Pair(schema, schema, []string{"key"}, o.Job.Seed)
@@ -75,7 +76,7 @@ func withRandomGrids(t *testing.T, c trial) lockstep.Program {
 			grids = append(grids, g)
 		}
 		o.Grids = skew.Marshal(grids)
-		o.Job.Sizes.Pending, o.Job.Sizes.Message = kib, 64
+		o.Sizes.Pending, o.Sizes.Message = kib, 64
 	})
 }
 

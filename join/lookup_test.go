@@ -5,10 +5,10 @@ import (
 	"fmt"
 	"slices"
 	"strings"
-	"sync/atomic"
 	"testing"
 
 	"lockstep"
+	"lockstep/join/internal/spec"
 	"lockstep/locksteptest"
 )
 
@@ -33,51 +33,48 @@ func TestALookupOnUniqueKeysTakesOneRoundAndKeepsTheOrder(t *testing.T) {
 	}
 }
 
-func TestAnswersThatDoNotFitAreMatchedInSeveralPasses(t *testing.T) {
+func TestRowsWhoseAnswersNeverFitAreShuffled(t *testing.T) {
 	c := trial{
 		left: rowsOf(9000, sometimes(3000, 5, below(100))), right: rowsOf(6000, sometimes(2, 5, unique)),
 		args: Args{Plan: PlanLookup}, options: locksteptest.Options{Ranks: 3},
 	}
 	for _, c.args.How = range []Kind{Inner, Full} {
-		c.check(t, c.start(t, altered(func(o *orders) { o.Job.Sizes.Lookup, o.Job.Sizes.Message = 40*kib, kib })))
+		result := c.check(t, c.start(t, altered(func(o *spec.Task) { o.Sizes.Lookup, o.Sizes.Message = 40*kib, kib })))
+		if labels(result) != "sample join leftover leftover" || result.Notes["plan"] != string(PlanShuffle) {
+			t.Errorf("the rounds were %q, and the notes %v", labels(result), result.Notes)
+		}
 	}
 }
 
-func TestARoundWhoseKeysDoNotFitIsPlannedAgain(t *testing.T) {
+func TestRowsWhoseKeysDoNotFitAreLeftToALaterRound(t *testing.T) {
 	for _, exchange := range []lockstep.Exchange{lockstep.ExchangeDirect, lockstep.ExchangeStore} {
 		c := trial{left: rowsOf(60_000, unique), right: rowsOf(900, unique), args: Args{Plan: PlanLookup}}
 		c.options = locksteptest.Options{Ranks: 2, Exchange: exchange}
-		result := c.check(t, c.start(t, altered(func(o *orders) {
-			if o.Phase == joining {
-				o.Job.Sizes.Lookup = kib
+		result := c.check(t, c.start(t, altered(func(o *spec.Task) {
+			if o.Phase == spec.Joining {
+				o.Sizes.Lookup = kib
 			}
 		})))
-		if labels(result) != "join sample build probe" {
+		if labels(result) != "join leftover" {
 			t.Errorf("with the %s exchange, the rounds were %q", exchange, labels(result))
 		}
 	}
 }
 
 func TestAHeavyKeyThatThePlannersSampleMissedGetsASamplingRound(t *testing.T) {
-	const ranks = 6
-	right := rowsOf(30_000, sometimes(2, 5, unique))
-	right.padBytes = func(int) int { return 1000 }
+	// The sample is from the beginnings of 16 equal parts of the table.
+	const ranks, rows = 6, 32_000
+	right := rowsOf(rows, func(row int) int {
+		if row%(rows/16) >= rows/32 {
+			return 5
+		}
+		return rows + row
+	})
+	right.padBytes, right.fileRows = func(int) int { return 1000 }, 200
 	left := rowsOf(60_000, unique)
 	left.padBytes = right.padBytes
 	c := trial{left: left, right: right, args: Args{Plan: PlanLookup}, options: locksteptest.Options{Ranks: ranks, Memory: 70 * mib}}
-	program := Program
-	var planned atomic.Bool
-	program.Plan = func(ctx context.Context, s *lockstep.Saved) (*lockstep.Plan, error) {
-		if planned.Swap(true) {
-			return plan(ctx, s)
-		}
-		p := new(planner)
-		if err := p.begin(ctx, s, sampleFor(s.Ranks)); err != nil {
-			return nil, err
-		}
-		return p.planRound(s, joining)
-	}
-	if result := c.check(t, c.start(t, program)); !strings.HasPrefix(labels(result), "join sample ") || fmt.Sprint(result.Notes["builds_given_up"]) != "1" {
+	if result := c.check(t, c.start(t, Program)); !strings.HasPrefix(labels(result), "join sample ") || fmt.Sprint(result.Notes["builds_given_up"]) != "1" {
 		t.Errorf("the rounds were %q", labels(result))
 	}
 }

@@ -4,12 +4,10 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
-	"slices"
 	"strings"
 	"testing"
 
 	"lockstep"
-	"lockstep/join/internal/skew"
 	"lockstep/locksteptest"
 )
 
@@ -47,7 +45,7 @@ func misled() lockstep.Program {
 		if s.Plan == nil {
 			told.Memory, told.ReplayBuffer = gib, 0
 		}
-		return plan(ctx, &told)
+		return Program.Plan(ctx, &told)
 	}
 	return p
 }
@@ -68,25 +66,10 @@ func TestAPartitionThatNoKeyExplainsFailsTheJobUntilItHasMoreMemory(t *testing.T
 	}
 }
 
-func TestAnOwnerThatIsAskedForTooManyBytesFailsTheJobAtOnce(t *testing.T) {
+func TestAnOwnerThatIsAskedForTooManyBytesIsAskedForFewer(t *testing.T) {
 	c := trial{left: rowsOf(80_000, unique), right: rowsOf(100, unique), args: Args{Plan: PlanLookup}, options: locksteptest.Options{Ranks: 2, Memory: mib}}
-	if _, err := c.start(t, misled()).Wait(); !strings.Contains(fmt.Sprint(err), "use --plan shuffle") {
-		t.Errorf("got %v", err)
-	}
-}
-
-func TestAWeighingFindsHeavyKeysAmongManyLightOnes(t *testing.T) {
-	const ranks, room = 100, 64 * mib
-	w := keyWeights{}
-	for i := range uint64(200_000) {
-		w.add((i+2)<<32, 100)
-		w.add(i%2<<32, 100+float64(i%2)*10_000)
-	}
-	routes, err := skew.NewRouter(ranks, nil)
-	must(t, err)
-	lines := w.lines(routes, ranks, room)
-	if len(lines) != 2 || !slices.Equal([]int{lines[0], lines[1]}, []int{10, ranks}) || len(w) > 2*weighedKeys {
-		t.Errorf("got %v from %d weights", lines, len(w))
+	if result := c.check(t, c.start(t, misled())); !strings.HasPrefix(labels(result), "join leftover") {
+		t.Errorf("the rounds were %q", labels(result))
 	}
 }
 

@@ -14,8 +14,11 @@ import (
 
 	"lockstep/internal/columnar"
 	"lockstep/internal/parquet"
+	"lockstep/join/internal/spec"
 	"lockstep/store"
 )
+
+const kib, mib, gib = spec.KiB, spec.MiB, spec.GiB
 
 // null stands for a NULL key.
 const null = -1

@@ -3,6 +3,7 @@ package coordinator
 import (
 	"testing"
 
+	"lockstep/internal/limits"
 	"lockstep/internal/proto/control"
 )
 
@@ -21,7 +22,7 @@ func TestAutoTakesTheFullMeshWhereLinksAreTheLimit(t *testing.T) {
 		{1000, 0, function, "grid"},
 		{4000, 0, function, "grid"},
 	} {
-		c := Config{Settings: control.Settings{Ranks: test.ranks, LinkRate: test.rate}, SharedCores: test.cores}
+		c := Config{Settings: control.Settings{Ranks: test.ranks, Limits: limits.Limits{LinkRate: test.rate, SharedCores: test.cores}}}
 		if got := c.WithDefaults().Topology; got != test.want {
 			t.Errorf("%+v: %s", test, got)
 		}

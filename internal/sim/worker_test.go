@@ -272,7 +272,7 @@ func (v *worker) finish(state uint64) {
 	w, attempt := v.w, v.start.Attempt
 	key := fmt.Sprint(attempt, v.self)
 	c := &joblog.Checkpoint{State: map[string]joblog.Blob{"state": {Key: key}}, Report: []byte{v.salt}}
-	file := store.Staged{Key: joblog.FileKey(job, v.rank, attempt, 0, ""), Handle: key}
+	file := store.Staged{Key: joblog.FileKey(job, joblog.NoPosition, v.rank, attempt, 0, ""), Handle: key}
 	c.Files = []joblog.File{{Staged: file}}
 	c.Sent, c.Received = v.m.Totals()
 	w.after(v.workTime(300*time.Millisecond), func() {

@@ -44,8 +44,8 @@ type Host struct {
 // window returns how many bytes a rank may have in flight. The default is what its
 // link carries in 100 ms, which is the round-trip time between busy machines.
 func window(s *control.Settings) int64 {
-	const least, most = 32 << 10, 1 << 20
-	return cmp.Or(s.Window, min(max(cmp.Or(s.LinkRate/10, most), least), most))
+	const least, unknown, most = 32 << 10, 1 << 20, 4 << 20
+	return cmp.Or(s.Window, min(max(cmp.Or(s.LinkRate/10, unknown), least), most))
 }
 
 // stopTimeout is how long a step may take to notice that it is cancelled.

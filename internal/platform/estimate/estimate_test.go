@@ -5,43 +5,43 @@ import (
 	"testing"
 	"time"
 
+	"lockstep/internal/limits"
 	"lockstep/internal/report"
 )
 
 const gigabyte = 1 << 30
 
-func lambda(quota int) Platform {
-	return Platform{MostWorkers: quota, Memory: 8 * gigabyte, LinkRate: LambdaLinkRate, Lambda: true, SlowStore: true}
-}
+var lambda = limits.Limits{Memory: 8 * gigabyte, LinkRate: limits.LambdaLinkRate, Lambda: true, SlowStore: true}
 
 // copying returns the estimates for a job that reads and writes so many bytes, and
 // holds a tenth of them in memory.
-func copying(p Platform, bytes int64) func(int) (*report.Estimate, error) {
+func copying(p limits.Limits, bytes int64) func(int) (*report.Estimate, error) {
 	return func(workers int) (*report.Estimate, error) {
 		share := bytes / int64(workers)
 		if share/10 > p.Memory {
 			return nil, errors.New("it does not fit")
 		}
-		return p.Job(Work{Rounds: 1, Memory: share / 10, Phases: []Phase{{Read: share, Written: share, CPU: time.Duration(5 * share)}}}, workers, false), nil
+		return Model{Limits: p, Ranks: workers}.Job(Work{Rounds: 1, Memory: share / 10, Phases: []Phase{{Read: share, Written: share, CPU: time.Duration(5 * share)}}}), nil
 	}
 }
 
 func TestWorkersFollowTheDataAndThePlatform(t *testing.T) {
-	machine := Platform{MostWorkers: 128, Memory: 8 * gigabyte, SharedCores: 32, SharedMemory: 64 * gigabyte}
+	machine := limits.Limits{Memory: 8 * gigabyte, SharedCores: 32, SharedMemory: 64 * gigabyte}
 	for name, c := range map[string]struct {
-		Platform
+		limits.Limits
+		quota       int
 		bytes       int64
 		least, most int // zero for a refusal
 	}{
-		"a small job gets one":                {lambda(1000), 1 << 20, 1, 1},
-		"a gigabyte gets some":                {lambda(1000), gigabyte, 8, 50},
-		"a large job gets the quota":          {lambda(1000), 320 * gigabyte, 1000, 1000},
-		"but none that would start too late":  {lambda(4000), 320 * gigabyte, 800, 1400},
-		"one machine gets enough for its CPU": {machine, 100 * gigabyte, 13, 32},
-		"too much for the quota":              {lambda(10), 1000 * gigabyte, 0, 0},
-		"too much for the machine":            {machine, 1000 * gigabyte, 0, 0},
+		"a small job gets one":                {lambda, 1000, 1 << 20, 1, 1},
+		"a gigabyte gets some":                {lambda, 1000, gigabyte, 8, 50},
+		"a large job gets the quota":          {lambda, 1000, 320 * gigabyte, 1000, 1000},
+		"but none that would start too late":  {lambda, 4000, 320 * gigabyte, 800, 1400},
+		"one machine gets enough for its CPU": {machine, 128, 100 * gigabyte, 13, 32},
+		"too much for the quota":              {lambda, 10, 1000 * gigabyte, 0, 0},
+		"too much for the machine":            {machine, 128, 1000 * gigabyte, 0, 0},
 	} {
-		if n, err := c.Workers(copying(c.Platform, c.bytes)); n < c.least || n > c.most || (err != nil) != (n == 0) {
+		if n, err := Workers(c.Limits, c.quota, copying(c.Limits, c.bytes)); n < c.least || n > c.most || (err != nil) != (n == 0) {
 			t.Errorf("%s: got %d workers and %v", name, n, err)
 		}
 	}
@@ -49,9 +49,8 @@ func TestWorkersFollowTheDataAndThePlatform(t *testing.T) {
 
 func TestWorkersGetTheMemoryThatTheyShouldHaveIfTheQuotaAllows(t *testing.T) {
 	for quota, want := range map[int]int{10: 4, 3: 3} {
-		p := lambda(quota)
-		n, err := p.Workers(func(workers int) (*report.Estimate, error) {
-			return &report.Estimate{Seconds: 1, MemoryNeeded: 4 * p.Memory / int64(workers)}, nil
+		n, err := Workers(lambda, quota, func(workers int) (*report.Estimate, error) {
+			return &report.Estimate{Seconds: 1, MemoryNeeded: 4 * lambda.Memory / int64(workers)}, nil
 		})
 		if n != want {
 			t.Errorf("with a quota of %d: got %d workers and %v, not %d", quota, n, err, want)
@@ -60,7 +59,7 @@ func TestWorkersGetTheMemoryThatTheyShouldHaveIfTheQuotaAllows(t *testing.T) {
 }
 
 func TestTheBusiestResourceSetsAPhasesTime(t *testing.T) {
-	const second = int64(linkUse * LambdaLinkRate)
+	const second = int64(linkUse * limits.LambdaLinkRate)
 	for name, c := range map[string]struct {
 		phase Phase
 		grid  bool
@@ -70,8 +69,19 @@ func TestTheBusiestResourceSetsAPhasesTime(t *testing.T) {
 		"the grid has two hops":      {phase: Phase{Exchanged: 5 * second}, grid: true},
 		"cores":                      {phase: Phase{Read: 1, CPU: 10 * busyCores * time.Second}},
 	} {
-		if got := lambda(100).Job(Work{Phases: []Phase{c.phase}}, 100, c.grid).WorkSeconds; got < 9.99 || got > 10.01 {
+		if got := (Model{Limits: lambda, Ranks: 100, Grid: c.grid}).Job(Work{Phases: []Phase{c.phase}}).WorkSeconds; got < 9.99 || got > 10.01 {
 			t.Errorf("%s: %.2f s, not 10", name, got)
+		}
+	}
+}
+
+func TestTheBurstIsSpentOnceAndRefillsWhileTheLinkIsIdle(t *testing.T) {
+	const second = int64(linkUse * limits.LambdaLinkRate)
+	m := Model{Limits: limits.Limits{LinkRate: limits.LambdaLinkRate, LinkBurst: 4 * second}, Ranks: 1}
+	read, write := Phase{Read: 10 * second}, Phase{Written: 10 * second}
+	for want, phases := range map[float64][]Phase{6: {read}, 16: {read, read}, 18: {read, write, read}} {
+		if got := m.Job(Work{Phases: phases}).WorkSeconds; got < want-0.01 || got > want+0.01 {
+			t.Errorf("%.2f s, not %v", got, want)
 		}
 	}
 }

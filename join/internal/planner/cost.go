@@ -218,13 +218,13 @@ func (p *planner) choosePlan() {
 	}
 }
 
-// inWaves returns w in as many waves as memory needs, and more as long as each saves a twentieth of the time.
+// inWaves returns w in as many waves as memory needs, and more as long as each saves a fiftieth of the time.
 // A key is asked for again in each wave, and each wave waits for the last rank.
 func (p *planner) inWaves(w work) work {
 	if w.plan != spec.PlanLookup || !w.phase.Reads(skew.Probe) {
 		return w
 	}
-	const worthwhile = 0.95
+	const worthwhile = 0.98
 	for ; ; w.waves++ {
 		more := w
 		more.waves++

@@ -88,9 +88,9 @@ func Release(inputs ...*Input) {
 
 // A Fetcher fetches inputs in the order in which they were added.
 //
-// The first are needed first, so no more share the link than it takes to fill it. Two do on
-// a store like S3: one runs while the other waits for its first byte. If the store is
-// slower or the pieces are small, the link falls behind its rate, and more are started.
+// The first are needed first, and connections share a link unevenly. So a request starts
+// only when those before it would not keep the link busy: when they are small, or have
+// ended, or when the store is so slow that the link has been idle for half of the time.
 type Fetcher struct {
 	// Room is the bytes that may be held until they are released. No input may have more.
 	Room int64
@@ -98,10 +98,20 @@ type Fetcher struct {
 	LinkRate, LinkBurst int64
 
 	inputs []*Input
+	began  time.Time
+	ended  chan int64 // has the bytes of each request that has ended
+	// requests are in flight, for pending bytes. asked is the bytes of all so far.
+	requests       int
+	pending, asked int64
 }
 
-// leastFetches and mostFetches bound the requests in flight.
-const leastFetches, mostFetches = 2, 16
+const (
+	// busySeconds of the link's time are enough to have asked for. They are many times a request's wait.
+	busySeconds = 0.2
+	// leastLinkUse is the part of its rate below which the link is not what holds the requests back.
+	leastLinkUse = 0.5
+	mostFetches  = 16
+)
 
 // Add has some inputs fetched, unless ctx has ended by their turn.
 func (f *Fetcher) Add(ctx context.Context, inputs []*Input) {
@@ -116,38 +126,34 @@ func (f *Fetcher) Add(ctx context.Context, inputs []*Input) {
 func (f *Fetcher) Start() (wait func()) {
 	var running sync.WaitGroup
 	running.Go(func() {
-		room, ended := semaphore.NewWeighted(f.Room), make(chan struct{}, len(f.inputs))
-		began, inFlight, bytes := time.Now(), 0, -f.LinkBurst
+		f.ended, f.began = make(chan int64, len(f.inputs)), time.Now()
+		room := semaphore.NewWeighted(f.Room)
 		for _, in := range f.inputs {
-			due := began
-			if f.LinkRate > 0 {
-				due = began.Add(time.Duration(float64(bytes) / float64(f.LinkRate) * float64(time.Second)))
-			}
-			inFlight = awaitTurn(due, inFlight, ended) + 1
-			in.room, in.err, bytes = room, room.Acquire(in.ctx, in.Bytes), bytes+in.Bytes
+			f.awaitTurn()
+			in.room, in.err = room, room.Acquire(in.ctx, in.Bytes)
+			f.requests, f.pending, f.asked = f.requests+1, f.pending+in.Bytes, f.asked+in.Bytes
 			running.Go(func() {
 				in.fetch()
-				ended <- struct{}{}
+				f.ended <- in.Bytes
 			})
 		}
 	})
 	return running.Wait
 }
 
-// awaitTurn returns once another fetch may start, with the number that are still in flight.
-func awaitTurn(due time.Time, inFlight int, ended <-chan struct{}) int {
-	for ; inFlight >= leastFetches; inFlight-- {
-		var linkIsFree <-chan time.Time
-		if inFlight < mostFetches {
-			linkIsFree = time.After(time.Until(due))
+func (f *Fetcher) awaitTurn() {
+	for rate := float64(f.LinkRate); f.requests == mostFetches || rate > 0 && float64(f.pending) > busySeconds*rate; {
+		var overdue <-chan time.Time
+		if f.requests < mostFetches {
+			overdue = time.After(time.Duration(float64(f.asked-f.LinkBurst)/(leastLinkUse*rate)*float64(time.Second)) - time.Since(f.began))
 		}
 		select {
-		case <-ended:
-		case <-linkIsFree:
-			return inFlight
+		case bytes := <-f.ended:
+			f.requests, f.pending = f.requests-1, f.pending-bytes
+		case <-overdue:
+			return
 		}
 	}
-	return inFlight
 }
 
 func (in *Input) fetch() {

@@ -14,18 +14,13 @@ func TestRoundsAndSharesCoverEveryRowOnce(t *testing.T) {
 			groups[i] = Group{Rows: 1 + random.Int64N(1<<random.IntN(30)), Bytes: random.Int64N(1 << random.IntN(40))}
 		}
 		offsets := NewOffsets(groups)
-		weights := make([]float64, 1+random.IntN(100))
-		for i := range weights {
-			weights[i] = 0.05 + random.Float64()
-		}
-		splits := slices.Concat(offsets.Divide([]Span{offsets.All()}, weights)...)
+		splits := offsets.Divide(offsets.All(), 1+random.IntN(100), Slack)
 		var read []Span
 		for left := 1 + random.IntN(6); left > 0; left-- {
-			heads := make([]Span, len(splits))
 			for i := range splits {
-				heads[i], splits[i] = offsets.Head(splits[i], left)
+				head := offsets.Head(splits[i], left)
+				splits[i].From, read = head.To, append(read, offsets.Divide(head, 1+random.IntN(5), random.Float64())...)
 			}
-			read = append(read, slices.Concat(offsets.Divide(heads, weights)...)...)
 		}
 		if got, err := Union(read); err != nil || !slices.Equal(got, []Span{offsets.All()}) {
 			t.Fatalf("seed %d: covered %v of %v: %v", seed, got, offsets.All(), err)
@@ -42,8 +37,8 @@ func TestSharesAreEvenInBytesWhateverTheGroups(t *testing.T) {
 		const ranks = 256
 		offsets := NewOffsets(groups)
 		mean := offsets.Bytes(offsets.All()) / ranks
-		for rank, share := range offsets.Divide([]Span{offsets.All()}, slices.Repeat([]float64{1}, ranks)) {
-			if got := offsets.Bytes(share...) / mean; got < 0.88 || got > 1.12 {
+		for rank, share := range offsets.Divide(offsets.All(), ranks, Slack) {
+			if got := offsets.Bytes(share) / mean; got < 0.88 || got > 1.12 {
 				t.Errorf("%s: rank %d has %.2f of the mean", name, rank, got)
 			}
 		}
@@ -52,8 +47,8 @@ func TestSharesAreEvenInBytesWhateverTheGroups(t *testing.T) {
 
 func TestCutsMoveToNearbyEdgesOfGroups(t *testing.T) {
 	offsets := NewOffsets(slices.Repeat([]Group{{1000, 1e6}}, 100))
-	for _, share := range offsets.Divide([]Span{offsets.All()}, []float64{1, 1, 1}) {
-		if share[0].To%1000 != 0 {
+	for _, share := range offsets.Divide(offsets.All(), 3, Slack) {
+		if share.To%1000 != 0 {
 			t.Errorf("%v ends inside a group", share)
 		}
 	}

@@ -45,10 +45,10 @@ type DataFile struct {
 
 // Group is a row group.
 type Group struct {
-	Rows  int64
+	Rows   int64
 	Offset int64 // of its first byte in the file
-	Bytes int64 // in the file
-	Size  int64 // in memory: an estimate, which can be low
+	Bytes  int64 // in the file
+	Size   int64 // in memory: an estimate, which can be low
 }
 
 // Inspect reads the footers of the listed files, all at once and in one request

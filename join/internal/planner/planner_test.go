@@ -1,0 +1,326 @@
+package planner
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"lockstep"
+	"lockstep/internal/limits"
+	"lockstep/join/internal/scan"
+	"lockstep/join/internal/skew"
+	"lockstep/join/internal/spec"
+	"lockstep/join/internal/split"
+	"lockstep/join/internal/table"
+	"lockstep/store"
+)
+
+// A rehearsal drives the planner with made-up results and no workers.
+type rehearsal struct {
+	saved lockstep.Saved
+	alter func(rank int, r *spec.Result)
+	// fixed is the seconds that any round takes, and loading those that a probe round takes as well.
+	fixed, loading, slowdown float64
+	// overruns counts the rounds that outlasted a life.
+	overruns int
+}
+
+// rehearse begins at the end of the sampling round of two tables with files of 2M rows.
+func rehearse(t testing.TB, ranks int, memory int64, files [2]int) *rehearsal {
+	h := &rehearsal{saved: lockstep.Saved{
+		Ranks: ranks, ReplayBuffer: limits.BudgetOf(memory).ReplayBuffer, Limits: lockstep.Limits{Memory: memory, Lifetime: 15 * time.Minute},
+	}}
+	p := planner{saved: &h.saved, Ranks: make([]rankState, ranks), Pace: pace{Slowdown: firstSlowdown}, NeedsSampling: true}
+	p.Job = spec.Job{Args: spec.Args{Plan: spec.PlanShuffle}, RowBytes: [2]float64{70, 70}}
+	for side, n := range files {
+		var c catalog
+		for i := range int64(n) {
+			c.Files = append(c.Files, table.File{URL: fmt.Sprintf("s3://bucket/tables/variants/part-%05d.parquet", i), Size: 1e8 + i, Version: store.Hash(fmt.Append(nil, i))})
+			c.Ends = append(c.Ends, 2e6*(i+1))
+			for g := range int64(8) {
+				c.Groups, c.Starts = append(c.Groups, split.Group{Rows: 250e3, Bytes: 15e6 + (i*i*31+g*g*977)%50e3}), append(c.Starts, g*125e5)
+			}
+		}
+		p.Tables[side] = tableState{Catalog: c, RowBytes: 50, Columns: 7, Pilot: pilotSample{Rows: 100, Distinct: 40, Singles: 38, KeyBytes: 8}}
+		p.Tables[side].restart(ranks)
+		p.Job.Rows[side] = 2e6 * int64(n)
+	}
+	var err error
+	h.saved.Plan, err = p.planSampling()
+	if err != nil {
+		t.Fatal(err)
+	}
+	estimates, _ := json.Marshal(spec.Result{Estimates: &spec.Estimates{Output: 2e6 * float64(files[skew.Probe])}})
+	h.saved.Reports, h.saved.Took = slices.Repeat([][]byte{estimates}, ranks), make([]time.Duration, ranks)
+	return h
+}
+
+// change alters the planner's state.
+func (h *rehearsal) change(t testing.TB, alter func(*planner)) {
+	p, err := resume(&h.saved)
+	must(t, err)
+	alter(p)
+	plan, err := p.encode(nil)
+	must(t, err)
+	h.saved.Plan.State = plan.State
+}
+
+// next plans a round and answers as ranks would that read a million rows a
+// second. It returns the rows of each, or nil at the end.
+func (h *rehearsal) next(t testing.TB) (rows []int64, err error) {
+	s := &h.saved
+	s.Plan, err = Plan(t.Context(), s)
+	if err != nil || s.Plan.Commit {
+		return nil, err
+	}
+	s.Round++
+	for {
+		rows, err = h.answer()
+		if err != nil || slices.Max(s.Took) < s.Lifetime {
+			return rows, err
+		}
+		h.overruns++
+		if h.overruns > 3 {
+			return nil, errors.New("too many rounds were too long")
+		}
+		s.Plan, err = Replan(t.Context(), s)
+		if err != nil {
+			return nil, err
+		}
+	}
+}
+
+func (h *rehearsal) answer() (rows []int64, err error) {
+	s := &h.saved
+	s.Reports, s.Took = nil, nil
+	var task spec.Task
+	if err := json.Unmarshal(s.Plan.Common, &task); err != nil {
+		return nil, err
+	}
+	for rank, data := range s.Plan.Shares {
+		var mine spec.Share
+		if err := json.Unmarshal(data, &mine); err != nil {
+			return nil, err
+		}
+		r := spec.Result{Joined: 1, Written: 1, Decided: task.Last, Loaded: true}
+		var read int64
+		for side, pieces := range [2][]scan.Piece{mine.Build, slices.Concat(mine.Probe...)} {
+			c := &r.Tables[side]
+			for _, p := range pieces {
+				c.Read, c.Keyed = append(c.Read, p.Span), c.Keyed+p.Rows()
+			}
+			c.Sent, c.Received, c.Outcomes.Matched, read = c.Keyed, c.Keyed, c.Keyed, read+c.Keyed
+		}
+		rows = append(rows, read)
+		if h.alter != nil {
+			h.alter(rank, &r)
+		}
+		seconds := h.fixed + float64(read)/1e6*max(h.slowdown, 1)
+		if task.Phase == spec.Probing {
+			seconds += h.loading
+		}
+		report, _ := json.Marshal(r)
+		s.Reports, s.Took = append(s.Reports, report), append(s.Took, duration(seconds))
+	}
+	return rows, nil
+}
+
+// finish returns the rows of each rank in each remaining round.
+func (h *rehearsal) finish(t testing.TB) (rounds [][]int64, err error) {
+	for {
+		rows, err := h.next(t)
+		if rows == nil {
+			return rounds, err
+		}
+		rounds = append(rounds, rows)
+	}
+}
+
+func TestTheMainJobTakesFewRoundsWithSmallPlans(t *testing.T) {
+	for _, ranks := range []int{1000, 4000} {
+		h := rehearse(t, ranks, 1536*spec.MiB, [2]int{450, 3000})
+		h.alter = func(rank int, _ *spec.Result) {
+			p := h.saved.Plan
+			if len(p.State) > 400*spec.KiB || len(p.Common) > spec.KiB || len(p.Shares[rank]) > spec.KiB {
+				t.Fatalf("a plan has %d bytes of state, %d for all and %d for one", len(p.State), len(p.Common), len(p.Shares[rank]))
+			}
+		}
+		if rounds, err := h.finish(t); err != nil || len(rounds) > 4 {
+			t.Errorf("%d ranks: %d rounds: %v", ranks, len(rounds), err)
+		}
+	}
+}
+
+func BenchmarkPlanOneRoundOfTheMainJob(b *testing.B) {
+	h := rehearse(b, 1000, 8*spec.GiB, [2]int{450, 3000})
+	h.next(b)
+	for b.Loop() {
+		Plan(b.Context(), &h.saved)
+	}
+	b.ReportMetric(float64(len(h.saved.Plan.State)), "state-bytes")
+}
+
+func TestRoundsFitWithinAShortLifetime(t *testing.T) {
+	h := rehearse(t, 4, 8*spec.GiB, [2]int{10, 100})
+	h.saved.Lifetime = 5 * time.Second
+	rounds, err := h.finish(t)
+	must(t, err)
+	if longest := slices.Max(slices.Concat(rounds...)); longest > lifeUsed*5e6 || len(rounds) > 20 || h.overruns > 0 {
+		t.Errorf("%d rounds, the longest of %v s, and %d overruns", len(rounds), float64(longest)/1e6, h.overruns)
+	}
+}
+
+// withFixedCosts has 20 s of rows to probe, for workers that live 15 s.
+func withFixedCosts(t *testing.T, loading, fixed float64) *rehearsal {
+	h := rehearse(t, 4, 8*spec.GiB, [2]int{2, 40})
+	h.saved.Lifetime, h.fixed, h.loading = 15*time.Second, fixed, loading
+	return h
+}
+
+func TestFixedCostsDoNotShrinkRoundsToNothing(t *testing.T) {
+	for _, c := range []struct{ loading, fixed float64 }{{6, 0}, {0, 6}, {3, 3}, {4, 5}} {
+		h := withFixedCosts(t, c.loading, c.fixed)
+		rounds, err := h.finish(t)
+		const buildRounds = 2
+		if fewest := buildRounds + 20/(lifeUsed*15-c.loading-c.fixed); err != nil || float64(len(rounds)) > 1.75*fewest {
+			t.Errorf("%+v: %d rounds, where %.1f could do: %v", c, len(rounds), fewest, err)
+		}
+	}
+}
+
+func TestAJobWhoseFixedCostsFillALifeFailsSoon(t *testing.T) {
+	h := withFixedCosts(t, 6, 7)
+	rounds, err := h.finish(t)
+	if err == nil || !strings.Contains(err.Error(), "give them a lifetime of 45s") || len(rounds) > 12 {
+		t.Errorf("after %d rounds: %v", len(rounds), err)
+	}
+}
+
+func TestARoundThatIsTooLongIsPlannedAgainWithNoRowLost(t *testing.T) {
+	h := rehearse(t, 4, 8*spec.GiB, [2]int{2, 4})
+	h.saved.Lifetime = time.Minute
+	h.slowdown = 400
+	if rounds, err := h.finish(t); err != nil || h.overruns == 0 || len(rounds) > 40 {
+		t.Errorf("%d rounds and %d overruns: %v", len(rounds), h.overruns, err)
+	}
+}
+
+func TestASampleThatIsTooLongShrinksAndIsThenLeftOut(t *testing.T) {
+	h := rehearse(t, 4, 8*spec.GiB, [2]int{2, 4})
+	s := &h.saved
+	for _, small := range []bool{false, true} {
+		var task spec.Task
+		must(t, json.Unmarshal(s.Plan.Common, &task))
+		if task.Phase != spec.Sampling || task.SmallSample != small {
+			t.Fatalf("the task is %+v", task)
+		}
+		var err error
+		s.Plan, err = Replan(t.Context(), s)
+		must(t, err)
+	}
+	rows, err := h.answer()
+	must(t, err)
+	if s.Plan.Label != spec.Building.String() || slices.Max(rows) > spec.WindowRows {
+		t.Errorf("then a %s round reads %v rows", s.Plan.Label, rows)
+	}
+	if rounds, err := h.finish(t); err != nil || len(rounds) > 5 {
+		t.Errorf("%d more rounds: %v", len(rounds), err)
+	}
+}
+
+func TestTheTimeLeftIsNotGivenUntilItIsKnown(t *testing.T) {
+	h := withFixedCosts(t, 3, 1)
+	var promised, took []time.Duration
+	unknown := 1 // the first probe round, and those before it
+	for rows, _ := h.next(t); rows != nil; rows, _ = h.next(t) {
+		if h.saved.Plan.Label == spec.Building.String() {
+			unknown++
+		}
+		promised, took = append(promised, h.saved.Plan.Left), append(took, slices.Max(h.saved.Took))
+	}
+	var left time.Duration
+	for i := range slices.Backward(took) {
+		left += took[i]
+		if off := promised[i].Seconds() / left.Seconds(); (off == 0) != (i < unknown) || off != 0 && (off < 0.7 || off > 1.5) {
+			t.Errorf("round %d says that %v are left, and %v are", i+1, promised[i], left)
+		}
+	}
+}
+
+func TestTheFirstRoundFitsALifetimeOnASlowLink(t *testing.T) {
+	h := rehearse(t, 8, 8*spec.GiB, [2]int{2, 10})
+	h.saved.Lifetime = 9 * time.Second
+	h.saved.LinkRate = 500e3
+	rows, err := h.next(t)
+	must(t, err)
+	if seconds := 2 * 70 * float64(slices.Max(rows)) / 500e3; seconds > 4.5 {
+		t.Errorf("it would take %.1f s", seconds)
+	}
+}
+
+func TestRowsThatALateRankLeftGoToTheOthers(t *testing.T) {
+	const late = 3
+	h := rehearse(t, 8, 8*spec.GiB, [2]int{2, 16})
+	h.alter = func(rank int, r *spec.Result) {
+		if rank == late && h.saved.Round == 1 {
+			r.Tables[skew.Probe], r.Left = spec.RowCount{}, spec.Late
+		}
+	}
+	rounds, err := h.finish(t)
+	must(t, err)
+	if last := rounds[len(rounds)-1]; len(rounds) != 2 || last[late] > 0 || slices.Max(last) > rounds[0][late]/5 {
+		t.Errorf("the ranks read %v", rounds)
+	}
+}
+
+func TestAShareIsFetchedOnceAndInFewRequests(t *testing.T) {
+	h := rehearse(t, 1000, 2*spec.GiB, [2]int{450, 3000})
+	h.saved.LinkRate = limits.LambdaLinkRate
+	h.change(t, func(p *planner) { p.Job.Plan = spec.PlanLookup })
+	_, err := h.next(t)
+	must(t, err)
+	for _, data := range h.saved.Plan.Shares {
+		var share spec.Share
+		must(t, json.Unmarshal(data, &share))
+		pieces, bytes := slices.Concat(append(share.Probe, share.Build)...), int64(0)
+		for _, p := range pieces {
+			bytes += p.Bytes
+		}
+		if wanted := 50 * scan.Rows(pieces); len(pieces) > 12 || bytes < wanted || bytes > wanted*11/10 {
+			t.Fatalf("%d requests fetch %d bytes for %d", len(pieces), bytes, wanted)
+		}
+	}
+}
+
+func must(t testing.TB, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestNoCommitUnlessEveryRowIsAccountedFor(t *testing.T) {
+	for want, alter := range map[string]func(*spec.Result, *spec.RowCount){
+		"do not cover":    func(_ *spec.Result, c *spec.RowCount) { c.Read[0].To, c.Keyed = c.Read[0].To-1, c.Keyed-1 },
+		"read twice":      func(_ *spec.Result, c *spec.RowCount) { c.Read[0].From, c.Null = c.Read[0].From-1, 1 },
+		"were routed":     func(_ *spec.Result, c *spec.RowCount) { c.Keyed-- },
+		"rows were sent":  func(_ *spec.Result, c *spec.RowCount) { c.Received-- },
+		"were written":    func(r *spec.Result, _ *spec.RowCount) { r.Written++ },
+		"partner or none": func(_ *spec.Result, c *spec.RowCount) { c.Outcomes.Unmatched++ },
+		"given up":        func(r *spec.Result, _ *spec.RowCount) { r.Overflow.Footprint = 1 },
+	} {
+		h := rehearse(t, 3, spec.GiB, [2]int{1, 20})
+		h.alter = func(rank int, r *spec.Result) {
+			if rank == 1 && h.saved.Round == 2 {
+				alter(r, &r.Tables[skew.Probe])
+			}
+		}
+		if _, err := h.finish(t); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("got %v, want %q", err, want)
+		}
+	}
+}

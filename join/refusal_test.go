@@ -1,0 +1,67 @@
+package join
+
+import (
+	"encoding/json"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"lockstep"
+	"lockstep/internal/columnar"
+)
+
+func TestBadInputIsRefusedByName(t *testing.T) {
+	good := rowsOf(100, func(row int) int { return row })
+	strs := testTable{keys: good.keys, kind: columnar.String}
+	// with returns a good table with one more file.
+	with := func(name string, other testTable, cut int) string {
+		dir := good.write(t)
+		data, err := os.ReadFile(filepath.Join(other.write(t), "000000000.parquet"))
+		must(t, err)
+		must(t, os.WriteFile(filepath.Join(dir, name), data[:len(data)-cut], 0o600))
+		return dir
+	}
+	// Its strings are few, so the file and its footer show little of its size.
+	large := rowsOf(40_000, func(row int) int { return row })
+	large.padBytes = func(int) int { return 2000 }
+	dir, largeDir, dangling, links := good.write(t), large.write(t), good.write(t), t.TempDir()
+	must(t, os.Symlink("/nowhere", filepath.Join(dangling, "moved.parquet")))
+	must(t, os.Symlink("/", filepath.Join(links, "top")))
+	for _, c := range []struct {
+		Args
+		want string
+	}{
+		{Args{Left: filepath.Join(dir, "nowhere"), Right: dir}, "nowhere does not exist"},
+		{Args{Left: dir, Right: dir, On: []string{"nothing"}}, `no column "nothing"; it has id, key, pad`},
+		{Args{Left: dir, Right: dir, On: []string{"key = other"}}, `the right table has no column "other"`},
+		{Args{Left: dir, Right: dir, LeftColumns: []string{"other"}}, `the left table has no column "other"`},
+		{Args{Left: dir, Right: dir, RightColumns: []string{"id", "ID"}}, "chosen twice"},
+		{Args{Left: dir, Right: dir, LeftColumns: []string{}, RightColumns: []string{}}, "no column is chosen"},
+		{Args{Left: dir, Right: dir, How: Semi, RightColumns: []string{"id"}}, "no right columns"},
+		{Args{Left: dir, Right: dir, How: "cross"}, `"cross"`},
+		{Args{Left: dir, Right: strs.write(t)}, `"key" cannot be compared`},
+		{Args{Left: dir, Right: with("odd.parquet", strs, 0)}, "odd.parquet differ"},
+		{Args{Left: with("cut.parquet", good, 9), Right: dir}, "cut.parquet is not a readable"},
+		{Args{Left: dir, Right: "/elsewhere/"}, "is inside the input"},
+		{Args{Left: dir, Right: "file:///elsewhere"}, "is inside the input"},
+		{Args{Left: dir, Right: links + "/top/elsewhere"}, "is inside the input"},
+		{Args{Left: dangling, Right: dir}, "moved.parquet"},
+		{Args{Left: dir, Right: dir, Codec: "zip"}, `"zip"`},
+		{Args{Left: dir, Right: dir, Compress: "maybe"}, `"maybe"`},
+		{Args{Left: largeDir, Right: largeDir}, "use at least 4 workers"},
+		{Args{Left: with("_cut.parquet", good, 9), Right: with(".cut.parquet", good, 9)}, "<nil>"},
+		{Args{Left: with("cut", good, 9), Right: dir}, "cut is not a readable"},
+		{Args{Left: with("whole", good, 0), Right: filepath.Join(dir, "000000000.parquet")}, "<nil>"},
+	} {
+		if c.On == nil {
+			c.On = []string{"key"}
+		}
+		args, _ := json.Marshal(c.Args)
+		_, err := Program.Plan(t.Context(), &lockstep.Saved{Args: args, Out: "/elsewhere/out", Ranks: 2, Limits: lockstep.Limits{Memory: 128 * mib}})
+		if got := fmt.Sprint(err); !strings.Contains(got, c.want) || strings.Contains(got, "\n") {
+			t.Errorf("got %q, want %q", got, c.want)
+		}
+	}
+}
