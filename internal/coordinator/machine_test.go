@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"lockstep/internal/joblog"
+	"lockstep/internal/limits"
 	"lockstep/internal/net/route"
 	"lockstep/internal/proto/control"
 	"lockstep/internal/proto/wire"
@@ -45,7 +46,7 @@ func launchHarness(t *testing.T, ranks, spares int) harness {
 	if err := log.Apply(joblog.Entry{Number: 1, Takeover: &joblog.Takeover{Spec: joblog.Spec{Ranks: ranks}}, Next: &joblog.Plan{}}); err != nil {
 		t.Fatal(err)
 	}
-	return harness{NewMachine(Config{Settings: control.Settings{Ranks: ranks}, Spares: spares, Lifetime: time.Minute}, log), t}
+	return harness{NewMachine(Config{Settings: control.Settings{Ranks: ranks, Limits: limits.Limits{Lifetime: time.Minute}}, Spares: spares}, log), t}
 }
 
 func helloOf(r wire.Rank, i wire.Incarnation, revocations ...control.Revocation) control.Hello {
