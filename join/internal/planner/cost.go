@@ -188,7 +188,7 @@ const groupRows = 1 << 17
 // A lookup is chosen if it takes at most so many times a shuffle's time. Only in a lookup can
 // others finish a slow rank's rows. And shuffled, a sorted table's output is several times
 // as large, and its statistics are of no use.
-const lookupWorth, orderWorth = 1.1, 3
+const lookupWorth, orderWorth = 1.2, 3
 
 // choosePlan takes the plan that should be faster.
 func (p *planner) choosePlan() {
