@@ -30,7 +30,9 @@ func (w *worker) heartbeat() {
 		// If the step has returned already, nothing else would report this.
 		w.reportFailure(status.Attempt, status.Failed)
 	}
-	heartbeat := &control.Heartbeat{Meshed: w.meshed.Load(), Usage: w.meter.usage(), WaitsFor: status.WaitsFor}
+	heartbeat := &control.Heartbeat{
+		Meshed: w.meshed.Load(), Usage: w.meter.usage(), Transferring: w.meter.stores.IsTransferring(), WaitsFor: status.WaitsFor,
+	}
 	if m := w.mesh.Load(); m != nil {
 		s, u := m.Stats(), &heartbeat.Usage
 		heartbeat.Registered, heartbeat.NAT, heartbeat.Routes = true, s.NAT, m.Routes()

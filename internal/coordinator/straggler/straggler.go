@@ -1,14 +1,16 @@
 // Package straggler decides which workers hold a round up for so long that they should
 // be replaced. Like package detector, it has no socket, clock or goroutine.
 //
-// It does not ask why a worker is slow. It asks who is being waited for:
+// It does not ask why a worker is slow. It asks whether the worker has work in hand, and
+// how fast that goes:
 //
 //  1. A rank waits for the few ranks whose streams are all that its collective still
 //     lacks. One that has finished the round waits for all that have not.
-//  2. A worker is to blame while most ranks wait for it, and it waits for nobody itself.
-//  3. Its lag then grows by a second for each second, and each byte that it moves takes
-//     its worth off again. So one that started late, or has more to do, does not lag.
-//  4. It is replaced when its lag exceeds the patience.
+//  2. A worker has work in hand while it has a transfer with the store, or while most
+//     ranks wait for it and it waits for nobody.
+//  3. Its lag then grows by a second for each second. Each byte that it moves takes its
+//     worth off again, so one that started late, or has more to do, does not lag.
+//  4. It is replaced when its lag exceeds the patience, and is far above the median lag.
 //
 // A wrong verdict costs time and nothing else. journal/who-is-waited-for.md has the reasons.
 package straggler
@@ -22,7 +24,7 @@ import (
 )
 
 // Reason is why a straggler is replaced.
-const Reason = "most ranks wait for it, and it is far slower than they were"
+const Reason = "it is far slower than the other workers"
 
 const (
 	// The patience is about what a replacement takes to start. In a long round it is a
@@ -30,11 +32,13 @@ const (
 	leastPatience, patienceDivisor = 1500 * time.Millisecond, 6
 	// backoff multiplies a rank's patience each time that it has lost a worker this way.
 	backoff = 4
+	// unawaited multiplies the patience with a worker that no collective waits for.
+	// Its program may have a cheaper way out: see control.Down.Unfinished.
+	unawaited = 3
+	// farAbove multiplies the median lag. If all workers are slow, a new one would be too.
+	farAbove = 3
 	// paceShare is the part of the usual rate at which a worker's lag stands still.
 	paceShare = 0.5
-	// tailSpeed slows the lag of a worker that only finished ranks wait for. It has done most
-	// of its work, and its program may have a cheaper way out: see control.Down.Unfinished.
-	tailSpeed = 1.0 / 3
 	// longestSpan is the most that one heartbeat counts for. A worker that was paused is
 	// not slow now, and one that stays silent is the failure detector's.
 	longestSpan = 2 * control.HeartbeatInterval
@@ -46,6 +50,9 @@ type Finder struct {
 	opened   time.Duration
 	ranks    []rank
 	finished int
+	// pace is in bytes a second. It is found anew once for each heartbeat interval.
+	pace    float64
+	pacedAt time.Duration
 }
 
 type rank struct {
@@ -57,22 +64,23 @@ type rank struct {
 
 // worker is what is known of one incarnation. The zero value has not been heard from.
 type worker struct {
-	first, last sample
-	waitsFor    []wire.Rank
-	// lag is in seconds, and pace in bytes a second. The pace is fixed when a lag begins,
-	// since the others' rates fall while they wait.
-	lag, pace float64
+	// heard has its last heartbeat's time and count, and transfers the sum of the spans in which it had one.
+	heard, transfers tally
+	waitsFor         []wire.Rank
+	lag              float64 // seconds
 }
 
-// A sample is the bytes that a worker had moved at some time.
-type sample struct {
-	at    time.Duration
-	moved int64
+// A tally is the bytes moved in some time.
+type tally struct {
+	time  time.Duration
+	bytes int64
 }
+
+func (t tally) rate() float64 { return float64(t.bytes) / (t.time + 1).Seconds() }
 
 // New returns the finder for an attempt that opens now. linkRate may be zero.
 func New(ranks int, linkRate int64, now time.Duration) *Finder {
-	return &Finder{linkRate: float64(linkRate), opened: now, ranks: make([]rank, ranks)}
+	return &Finder{linkRate: float64(linkRate), opened: now, ranks: make([]rank, ranks), pace: 1}
 }
 
 // Forget notes that a rank has lost its worker.
@@ -85,49 +93,54 @@ func (f *Finder) Forget(r wire.Rank) {
 func (f *Finder) Finished(r wire.Rank) {
 	if !f.ranks[r].finished {
 		f.setWaits(r, nil)
-		f.ranks[r].finished = true
+		f.ranks[r].finished, f.ranks[r].lag = true, 0
 		f.finished++
 	}
 }
 
 // Observe takes a heartbeat from a rank's worker, and reports whether to replace that.
 func (f *Finder) Observe(r wire.Rank, now time.Duration, h *control.Heartbeat) (replace bool) {
-	k, before := &f.ranks[r], f.ranks[r].last
+	k, before := &f.ranks[r], f.ranks[r].heard
 	if k.finished {
 		return false
 	}
 	f.setWaits(r, h.WaitsFor)
-	k.last = sample{now, h.Moved}
-	if before == (sample{}) {
-		k.first = k.last
+	if k.heard = (tally{now, h.Moved}); before == (tally{}) {
 		return false
 	}
-	// One that lacks a route is waiting for the mesh, or else is the failure detector's.
-	if len(k.waitsFor) > 0 || !f.isMost(k.waiters+f.finished) || !h.Registered || h.Routes.Missing > 0 {
-		k.lag = max(k.lag-(now-before.at).Seconds(), 0)
-		return false
+	span := tally{now - before.time, h.Moved - before.bytes}
+	if h.Transferring {
+		k.transfers = tally{k.transfers.time + span.time, k.transfers.bytes + span.bytes}
 	}
-	if k.lag == 0 {
-		k.pace = f.pace()
-	}
-	span := min(now-before.at, longestSpan).Seconds()
-	lost := span * (1 - float64(h.Moved-before.moved)/(now-before.at+1).Seconds()/k.pace)
-	if !f.isMost(k.waiters) {
-		lost *= tailSpeed
+	f.updatePace(now)
+	lost := min(span.time, longestSpan).Seconds() * (1 - span.rate()/f.pace)
+	if !f.hasWorkInHand(k, h) {
+		lost = min(lost, 0)
 	}
 	k.lag = max(k.lag+lost, 0)
-	patience := max(leastPatience, (now-f.opened)/patienceDivisor)
-	for range k.backoffs {
-		patience *= backoff
-	}
-	if k.lag < patience.Seconds() {
+	if lost <= 0 || k.lag < f.patience(k, now).Seconds() || k.lag < farAbove*f.medianLag() {
 		return false
 	}
 	k.backoffs++
 	return true
 }
 
-func (f *Finder) isMost(ranks int) bool { return 2*ranks >= len(f.ranks) }
+func (f *Finder) hasWorkInHand(k *rank, h *control.Heartbeat) bool {
+	// One that lacks a route is waiting for the mesh, or else is the failure detector's.
+	waits := len(k.waitsFor) > 0 || !h.Registered || h.Routes.Missing > 0
+	return h.Transferring || !waits && 2*(k.waiters+f.finished) >= len(f.ranks)
+}
+
+func (f *Finder) patience(k *rank, now time.Duration) time.Duration {
+	patience := max(leastPatience, (now-f.opened)/patienceDivisor)
+	if k.waiters == 0 {
+		patience *= unawaited
+	}
+	for range k.backoffs {
+		patience *= backoff
+	}
+	return patience
+}
 
 func (f *Finder) setWaits(r wire.Rank, others []wire.Rank) {
 	for _, other := range f.ranks[r].waitsFor {
@@ -140,17 +153,34 @@ func (f *Finder) setWaits(r wire.Rank, others []wire.Rank) {
 	}
 }
 
-// pace returns a part of the median worker's mean rate. The link's rate bounds that,
-// since a worker that is late has used its burst, or moves bytes only one way.
-func (f *Finder) pace() float64 {
-	rates := make([]float64, len(f.ranks))
-	for r, k := range f.ranks {
-		rates[r] = float64(k.last.moved-k.first.moved) / (k.last.at - k.first.at + 1).Seconds()
+// updatePace takes a part of the median worker's rate while it had a transfer. The link's
+// rate bounds that, since a worker that is late has used its burst, or moves bytes only one way.
+func (f *Finder) updatePace(now time.Duration) {
+	if now-f.pacedAt < control.HeartbeatInterval {
+		return
 	}
-	slices.Sort(rates)
-	usual := rates[len(rates)/2]
+	usual := f.median(func(k *rank) (float64, bool) { return k.transfers.rate(), k.transfers.time > 0 })
 	if f.linkRate > 0 {
 		usual = min(usual, f.linkRate)
 	}
-	return max(paceShare*usual, 1)
+	f.pace, f.pacedAt = max(paceShare*usual, 1), now
+}
+
+func (f *Finder) medianLag() float64 {
+	return f.median(func(k *rank) (float64, bool) { return k.lag, true })
+}
+
+// median is over the ranks that have a value. It is zero if none has.
+func (f *Finder) median(of func(*rank) (value float64, ok bool)) float64 {
+	var values []float64
+	for r := range f.ranks {
+		if value, ok := of(&f.ranks[r]); ok {
+			values = append(values, value)
+		}
+	}
+	if len(values) == 0 {
+		return 0
+	}
+	slices.Sort(values)
+	return values[(len(values)-1)/2]
 }

@@ -96,6 +96,8 @@ type Heartbeat struct {
 	Calls      Calls        `json:"calls,omitzero"`
 	// Moved is the bytes that it has sent and received, to and from peers and the store.
 	Moved int64 `json:"moved,omitempty"`
+	// Transferring says that a download from the store, or an upload to it, is under way.
+	Transferring bool `json:"transferring,omitempty"`
 	// WaitsFor has the ranks that its collective is waiting for, if they are few.
 	WaitsFor []wire.Rank `json:"waits_for,omitempty"`
 }
