@@ -128,7 +128,7 @@ func NewMachine(c Config, log *joblog.History) *Machine {
 	m := &Machine{
 		config: c.WithDefaults(), log: log, now: log.Clock(), began: log.Clock(),
 		ranks: make([]rankState, c.Ranks), conns: map[Conn]wire.Rank{}, unused: map[wire.Incarnation]bool{},
-		stragglers: straggler.New(c.Ranks, c.LinkRate, 0),
+		stragglers: straggler.New(c.Ranks, c.LinkRate),
 	}
 	m.checkpoints = make([]*joblog.Checkpoint, c.Ranks)
 	m.arrivedAt, m.detector = m.now, detector.New(c.Ranks, m.now)

@@ -3,7 +3,6 @@ package coordinator
 import (
 	"fmt"
 
-	"lockstep/internal/coordinator/straggler"
 	"lockstep/internal/joblog"
 	"lockstep/internal/proto/control"
 	"lockstep/internal/proto/wire"
@@ -25,7 +24,7 @@ func (m *Machine) open() {
 		roster, m.changes = m.roster(), nil
 	}
 	m.phase, m.opened = running, m.now
-	m.stragglers = straggler.New(len(m.ranks), m.config.LinkRate, m.now)
+	m.stragglers.Open(m.now)
 	m.record(event.Event{Kind: event.Opened, Rank: event.NoRank})
 	for r := range m.ranks {
 		m.ranks[r].lost = 0

@@ -44,7 +44,7 @@ const (
 	longestSpan = 2 * control.HeartbeatInterval
 )
 
-// Finder watches the workers in one attempt at a round.
+// Finder watches a job's workers. A worker's lag lasts from one attempt at a round to the next.
 type Finder struct {
 	linkRate float64
 	opened   time.Duration
@@ -53,6 +53,11 @@ type Finder struct {
 	// pace is in bytes a second. It is found anew once for each heartbeat interval.
 	pace    float64
 	pacedAt time.Duration
+	// Waiting blames nobody before routedAt. A missing route is the mesh's business, or the failure
+	// detector's, and may hold up any rank: one that needs its ends, or whose frames it would carry.
+	routedAt time.Duration
+	// Until replacedAt the round is held up by a replacement, so another costs little.
+	replacedAt time.Duration
 }
 
 type rank struct {
@@ -78,9 +83,17 @@ type tally struct {
 
 func (t tally) rate() float64 { return float64(t.bytes) / (t.time + 1).Seconds() }
 
-// New returns the finder for an attempt that opens now. linkRate may be zero.
-func New(ranks int, linkRate int64, now time.Duration) *Finder {
-	return &Finder{linkRate: float64(linkRate), opened: now, ranks: make([]rank, ranks), pace: 1}
+// New returns a finder. linkRate may be zero.
+func New(ranks int, linkRate int64) *Finder {
+	return &Finder{linkRate: float64(linkRate), ranks: make([]rank, ranks), pace: 1}
+}
+
+// Open notes that an attempt opens now.
+func (f *Finder) Open(now time.Duration) {
+	f.opened, f.finished = now, 0
+	for r, k := range f.ranks {
+		f.ranks[r] = rank{worker: worker{transfers: k.transfers, lag: k.lag}, backoffs: k.backoffs}
+	}
 }
 
 // Forget notes that a rank has lost its worker.
@@ -93,7 +106,7 @@ func (f *Finder) Forget(r wire.Rank) {
 func (f *Finder) Finished(r wire.Rank) {
 	if !f.ranks[r].finished {
 		f.setWaits(r, nil)
-		f.ranks[r].finished, f.ranks[r].lag = true, 0
+		f.ranks[r].finished = true
 		f.finished++
 	}
 }
@@ -101,6 +114,9 @@ func (f *Finder) Finished(r wire.Rank) {
 // Observe takes a heartbeat from a rank's worker, and reports whether to replace that.
 func (f *Finder) Observe(r wire.Rank, now time.Duration, h *control.Heartbeat) (replace bool) {
 	k, before := &f.ranks[r], f.ranks[r].heard
+	if !h.Registered || h.Routes.Missing > 0 {
+		f.routedAt = now + longestSpan
+	}
 	if k.finished {
 		return false
 	}
@@ -114,7 +130,7 @@ func (f *Finder) Observe(r wire.Rank, now time.Duration, h *control.Heartbeat) (
 	}
 	f.updatePace(now)
 	lost := min(span.time, longestSpan).Seconds() * (1 - span.rate()/f.pace)
-	if !f.hasWorkInHand(k, h) {
+	if awaited := len(k.waitsFor) == 0 && 2*(k.waiters+f.finished) >= len(f.ranks) && now >= f.routedAt; !awaited && !h.Transferring {
 		lost = min(lost, 0)
 	}
 	k.lag = max(k.lag+lost, 0)
@@ -122,18 +138,13 @@ func (f *Finder) Observe(r wire.Rank, now time.Duration, h *control.Heartbeat) (
 		return false
 	}
 	k.backoffs++
+	f.replacedAt = now + leastPatience
 	return true
-}
-
-func (f *Finder) hasWorkInHand(k *rank, h *control.Heartbeat) bool {
-	// One that lacks a route is waiting for the mesh, or else is the failure detector's.
-	waits := len(k.waitsFor) > 0 || !h.Registered || h.Routes.Missing > 0
-	return h.Transferring || !waits && 2*(k.waiters+f.finished) >= len(f.ranks)
 }
 
 func (f *Finder) patience(k *rank, now time.Duration) time.Duration {
 	patience := max(leastPatience, (now-f.opened)/patienceDivisor)
-	if k.waiters == 0 {
+	if k.waiters == 0 && now >= f.replacedAt {
 		patience *= unawaited
 	}
 	for range k.backoffs {

@@ -53,7 +53,7 @@ func (o *owner) receive(ctx context.Context, in *lockstep.Receiver) error {
 		message, keys, err := cutNumber(data)
 		held += int64(len(data))
 		if held > lockstep.ProgramMemory(o.round.Memory())/2 {
-			o.requests, complete = make([]request, o.round.Ranks()), -1
+			o.requests, complete, o.result.Swamped = make([]request, o.round.Ranks()), -1, true
 			return err
 		}
 		o.requests[from] = request{append(o.requests[from].messages, bytes.Clone(message)), keys, keys != noNumber}

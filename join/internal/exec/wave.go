@@ -196,7 +196,7 @@ func (c *collector) add(ctx context.Context, owner lockstep.Rank, message []byte
 
 func (c *collector) finish() error {
 	if c.complete < len(c.asked) {
-		return leaving(spec.NoRoom)
+		return leaving(spec.Unanswered)
 	}
 	p := &c.answers
 	if c.Job.Unpaired(skew.Probe).Any() {

@@ -219,16 +219,18 @@ func (p *planner) choosePlan() {
 }
 
 // inWaves returns w in as many waves as memory needs, and more as long as each saves a fiftieth of the time.
-// A key is asked for again in each wave, and each wave waits for the last rank.
+// A key is asked for again in each wave, and each wave waits for the last rank. Only memory is
+// a reason to cut a row group, which then cannot be read in one request.
 func (p *planner) inWaves(w work) work {
 	if w.plan != spec.PlanLookup || !w.phase.Reads(skew.Probe) {
 		return w
 	}
 	const worthwhile = 0.98
+	groups := w.rows[skew.Probe] / float64(max(p.Job.Rows[skew.Probe], 1)) * float64(len(p.Tables[skew.Probe].Catalog.Groups))
 	for ; ; w.waves++ {
 		more := w
 		more.waves++
-		if p.hasRoomFor(w) && p.takes(more).Seconds() >= worthwhile*p.takes(w).Seconds() {
+		if p.hasRoomFor(w) && (float64(more.waves) > groups || p.takes(more).Seconds() >= worthwhile*p.takes(w).Seconds()) {
 			return w
 		}
 	}

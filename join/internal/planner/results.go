@@ -41,7 +41,7 @@ func (p *planner) takeResults() error {
 	if !p.Tables[skew.Build].unread() {
 		p.Estimates.Grids, p.Spread = nil, skew.Spread{} // The ranks have saved them.
 	}
-	if slices.ContainsFunc(results, func(r spec.Result) bool { return r.Left == spec.NoRoom }) {
+	if slices.ContainsFunc(results, func(r spec.Result) bool { return r.Left == spec.NoRoom || r.Swamped }) {
 		p.lookUpLess()
 	}
 	return nil

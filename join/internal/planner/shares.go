@@ -123,8 +123,9 @@ const (
 	// A file that is up to waveSlack larger than a wave is not cut.
 	waveSlack = 1.25
 	// A row group that a rank shares is fetched whole if that wastes at most wasteShare of the
-	// rank's bytes. Otherwise its pages are read one column at a time, which takes more requests.
-	wasteShare, leastWaste = 1.0 / 16, 256 * spec.KiB
+	// rank's bytes, or wasteSeconds of its link's time. Otherwise its pages are read one column
+	// at a time, which takes dozens of requests.
+	wasteShare, wasteSeconds, leastWaste = 1.0 / 16, 0.4, 256 * spec.KiB
 )
 
 // waves cuts what a rank is given of a table into pieces of one request each, and those into waves.
@@ -134,7 +135,7 @@ func (p *planner) waves(side skew.Side, rank int, w work) [][]scan.Piece {
 		n = w.waves
 	}
 	given, offsets, waves := t.Given[rank], t.Catalog.offsets(), make([][]scan.Piece, n)
-	waste, held := int64(max(wasteShare*p.storedBytes(w), leastWaste)), make([]int64, n)
+	waste, held := int64(max(wasteShare*p.storedBytes(w), wasteSeconds*float64(p.saved.LinkRate), leastWaste)), make([]int64, n)
 	for _, file := range t.Catalog.pieces(given) {
 		parts := offsets.Bytes(file.Span) / offsets.Bytes(given) * float64(n) / waveSlack
 		if p.prefetches(side) {

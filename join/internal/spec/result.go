@@ -18,6 +18,8 @@ type Result struct {
 	Decided bool `json:",omitempty"`
 	// Overflow, at any rank, means that all have given the round up.
 	Overflow Overflow `json:",omitzero"`
+	// Swamped says that it had no room for the requests that it got as an owner.
+	Swamped bool `json:",omitempty"`
 	// Loaded says that the worker was new, and loaded its partition from the store.
 	Loaded bool `json:",omitempty"`
 	// Stages has when each last ended, from the start of the step.
@@ -32,7 +34,9 @@ type Reason string
 const (
 	Replaced Reason = "replaced" // its predecessor took much of the round with it
 	Late     Reason = "late"     // others can do them sooner
-	NoRoom   Reason = "no room"  // its keys or their answers do not fit in memory, here or at an owner
+	NoRoom   Reason = "no room"  // its keys or their answers do not fit in memory
+	// Unanswered is for a rank whose predecessor abandoned its requests, or whose requests an owner had no room for.
+	Unanswered Reason = "unanswered"
 )
 
 // A Stage is a part of a round whose end the report shows.
