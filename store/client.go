@@ -19,6 +19,7 @@ type Client struct {
 	// transport is set by the first bucket that is opened.
 	transport       atomic.Pointer[http.Transport]
 	openConnections atomic.Int64
+	roundTrip       atomic.Int64 // the shortest that a handshake took, as a time.Duration
 
 	reads, writes, lists, retries, bytesRead, bytesWritten atomic.Int64
 

@@ -11,7 +11,6 @@ import (
 	"net"
 	"net/http"
 	"sync"
-	"syscall"
 
 	"golang.org/x/sys/unix"
 )
@@ -56,21 +55,23 @@ func (c *Client) dial(ctx context.Context, network, address string) (net.Conn, e
 			return nil, err
 		}
 	}
-	conn, err := (&net.Dialer{Control: limitBuffers}).DialContext(ctx, network, address)
+	conn, err := new(net.Dialer).DialContext(ctx, network, address)
 	if err != nil {
 		c.openConnections.Add(-1)
 		return nil, err
+	}
+	if socket, err := conn.(*net.TCPConn).SyscallConn(); err == nil {
+		_ = socket.Control(c.limitBuffers) // Without that it is only slower.
 	}
 	return &connection{Conn: conn, client: c}, nil
 }
 
 // limitBuffers keeps megabytes from queueing in a socket, where a watch would take them for sent.
 // It also has Close discard what is unsent, which would go on using the link after a cancellation.
-func limitBuffers(_, _ string, socket syscall.RawConn) error {
-	return socket.Control(func(fd uintptr) {
-		_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, chunkSize)
-		_ = unix.SetsockoptLinger(int(fd), unix.SOL_SOCKET, unix.SO_LINGER, &unix.Linger{Onoff: 1})
-	})
+func (c *Client) limitBuffers(fd uintptr) {
+	_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, chunkSize)
+	_ = unix.SetsockoptLinger(int(fd), unix.SOL_SOCKET, unix.SO_LINGER, &unix.Linger{Onoff: 1})
+	c.limitFlight(int(fd))
 }
 
 type connection struct {

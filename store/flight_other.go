@@ -1,0 +1,6 @@
+//go:build !linux
+
+package store
+
+// limitFlight has nothing to do where no worker runs.
+func (*Client) limitFlight(int) {}
