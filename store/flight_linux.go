@@ -11,7 +11,7 @@ import (
 
 const (
 	// queueShare is the time that one connection's bytes may take in the queue of a link.
-	queueShare = 20 * time.Millisecond
+	queueShare = 10 * time.Millisecond
 	// leastSocketBuffer lets a few packets be in flight on any link.
 	leastSocketBuffer = 32 << 10
 )
