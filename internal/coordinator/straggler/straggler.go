@@ -46,6 +46,9 @@ type Finder struct {
 	opened   time.Duration
 	ranks    []rank
 	finished int
+	// Nobody is blamed before routedAt. A missing route is the mesh's business, or the failure
+	// detector's, and may hold up any rank: one that needs its ends, or whose frames it would carry.
+	routedAt time.Duration
 }
 
 type rank struct {
@@ -93,6 +96,9 @@ func (f *Finder) Finished(r wire.Rank) {
 // Observe takes a heartbeat from a rank's worker, and reports whether to replace that.
 func (f *Finder) Observe(r wire.Rank, now time.Duration, h *control.Heartbeat) (replace bool) {
 	k, before := &f.ranks[r], f.ranks[r].last
+	if !h.Registered || h.Routes.Missing > 0 {
+		f.routedAt = now + longestSpan
+	}
 	if k.finished {
 		return false
 	}
@@ -102,8 +108,7 @@ func (f *Finder) Observe(r wire.Rank, now time.Duration, h *control.Heartbeat) (
 		k.first = k.last
 		return false
 	}
-	// One that lacks a route is waiting for the mesh, or else is the failure detector's.
-	if len(k.waitsFor) > 0 || !f.isMost(k.waiters+f.finished) || !h.Registered || h.Routes.Missing > 0 {
+	if len(k.waitsFor) > 0 || !f.isMost(k.waiters+f.finished) || now < f.routedAt {
 		k.lag = max(k.lag-(now-before.at).Seconds(), 0)
 		return false
 	}
