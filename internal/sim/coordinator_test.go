@@ -57,7 +57,7 @@ func (w *world) plan(save *joblog.Save) *joblog.Plan {
 	if next == w.tooLong {
 		return &joblog.Plan{Common: []byte("too long")}
 	}
-	return &joblog.Plan{Commit: next > w.rounds}
+	return &joblog.Plan{Commit: next > w.rounds, ReplaceSlow: true}
 }
 
 // write is the store's create-once.
@@ -116,7 +116,7 @@ func (b *leader) perform(action coordinator.Action) {
 	case coordinator.CheckQuota:
 		b.later(func() { b.m.QuotaChecked(a.Rank, false) })
 	case coordinator.Plan:
-		next := &joblog.Plan{} // which is short enough
+		next := &joblog.Plan{ReplaceSlow: true} // which is short enough
 		if a.Save != nil {
 			next = w.plan(a.Save)
 		}
@@ -188,8 +188,8 @@ func (b *leader) audit(e event.Event) {
 		if strings.HasPrefix(e.Reason, detector.CutOff) {
 			b.checkCutOff(wire.Peer{Rank: e.Rank, Incarnation: e.Incarnation})
 		}
-		if strings.HasPrefix(e.Reason, straggler.SlowCPU) {
-			b.w.checkStraggler(wire.Peer{Rank: e.Rank, Incarnation: e.Incarnation})
+		if strings.HasPrefix(e.Reason, straggler.Reason) {
+			b.checkStraggler(wire.Peer{Rank: e.Rank, Incarnation: e.Incarnation})
 		}
 		b.holders[e.Rank] = 0
 	case event.Accepted:

@@ -21,6 +21,7 @@ const rebound event.Kind = "rebound"
 type worker struct {
 	process
 	mesh
+	meter
 	w    *world
 	rank wire.Rank
 	key  []byte
@@ -30,7 +31,7 @@ type worker struct {
 	spare bool
 	// salt is not zero if this worker's step is not deterministic.
 	salt byte
-	// slow says that it gets a tenth of the CPU time that the others do.
+	// slow says that it gets a tenth of the speed that the others do.
 	slow bool
 
 	deadline, heardAt time.Duration
@@ -125,7 +126,7 @@ func (v *worker) tick() {
 	if v.ticks%int(control.HeartbeatInterval/exchange.TickEvery) != 0 {
 		return
 	}
-	v.send(control.Up{Attempt: v.start.Attempt, Heartbeat: &control.Heartbeat{Registered: v.table != nil, Routes: v.routes(), Sample: v.sample()}})
+	v.send(control.Up{Attempt: v.start.Attempt, Heartbeat: v.heartbeat()})
 	if f := v.m.Failed(); f != nil {
 		failure := &control.Failure{Recovery: control.Redo, Reason: f.Reason}
 		if f.Diverged {
@@ -213,18 +214,17 @@ func (v *worker) begin(start control.Start) {
 		w.violate("promise 3: %v began %v, which the log has never opened", v.self, start.Attempt)
 	}
 	v.start, v.step = start, nil
+	w.beganFast[start.Attempt] = w.beganFast[start.Attempt] || !v.slow
 	v.m.Begin(start.Attempt)
-	w.after(v.workTime(500*time.Millisecond), func() {
-		v.run(func() {
-			switch key := start.State["state"].Key; {
-			case v.start.Attempt != start.Attempt, start.Common != nil:
-			case w.lost[key]:
-				v.sendOutcome(control.Up{Attempt: start.Attempt, Failure: &control.Failure{Recovery: control.RollBack, Lost: key}})
-			default:
-				v.step = &step{state: w.durable[key]}
-				v.flush()
-			}
-		})
+	v.transfer(500*time.Millisecond, func() {
+		switch key := start.State["state"].Key; {
+		case v.start.Attempt != start.Attempt, start.Common != nil:
+		case w.lost[key]:
+			v.sendOutcome(control.Up{Attempt: start.Attempt, Failure: &control.Failure{Recovery: control.RollBack, Lost: key}})
+		default:
+			v.step = &step{state: w.durable[key]}
+			v.flush()
+		}
 	})
 }
 
@@ -275,13 +275,11 @@ func (v *worker) finish(state uint64) {
 	file := store.Staged{Key: joblog.FileKey(job, joblog.NoPosition, v.rank, attempt, 0, ""), Handle: key}
 	c.Files = []joblog.File{{Staged: file}}
 	c.Sent, c.Received = v.m.Totals()
-	w.after(v.workTime(300*time.Millisecond), func() {
-		v.run(func() {
-			w.durable[key] = state
-			if v.start.Attempt == attempt {
-				v.finished[attempt] = true
-				v.sendOutcome(control.Up{Attempt: attempt, Done: c})
-			}
-		})
+	v.transfer(300*time.Millisecond, func() {
+		w.durable[key] = state
+		if v.start.Attempt == attempt {
+			v.finished[attempt] = true
+			v.sendOutcome(control.Up{Attempt: attempt, Done: c})
+		}
 	})
 }

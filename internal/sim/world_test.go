@@ -8,6 +8,7 @@ import (
 
 	"lockstep/internal/coordinator"
 	"lockstep/internal/joblog"
+	"lockstep/internal/limits"
 	"lockstep/internal/net/route"
 	"lockstep/internal/proto/control"
 	"lockstep/internal/proto/wire"
@@ -21,6 +22,7 @@ const (
 	giveUpAt    = 10 * time.Minute
 	// Larger jobs always use the grid.
 	maxFullMesh = 100
+	heavyLoss   = 0.2
 )
 
 // world is everything in one run.
@@ -47,10 +49,12 @@ type world struct {
 	durable map[string]uint64     // every object that was ever written
 	lost    map[string]bool       // those that the store has lost since
 	opened  map[wire.Attempt]bool // by the log
-	leaders []*leader
-	workers []*worker
-	byPeer  map[wire.Peer]*worker
-	spent   map[wire.Peer]*worker // by the ticket that was honoured
+	// beganFast has the attempts that some worker began while it was not slow.
+	beganFast map[wire.Attempt]bool
+	leaders   []*leader
+	workers   []*worker
+	byPeer    map[wire.Peer]*worker
+	spent     map[wire.Peer]*worker // by the ticket that was honoured
 	// registered is the rendezvous's roster, by rank.
 	registered []*worker
 
@@ -176,18 +180,17 @@ func simulate(seed uint64, ranks, spares int, trace func(string, ...any)) *world
 	w := &world{
 		rng: rand.New(rand.NewPCG(seed, 0)), trace: trace,
 		durable: map[string]uint64{}, opened: map[wire.Attempt]bool{}, lost: map[string]bool{}, byPeer: map[wire.Peer]*worker{}, seen: map[event.Kind]int{},
-		spent: map[wire.Peer]*worker{},
+		spent: map[wire.Peer]*worker{}, beganFast: map[wire.Attempt]bool{},
 	}
 	w.config = coordinator.Config{
-		Settings: control.Settings{Ranks: ranks},
+		Settings: control.Settings{Ranks: ranks, Limits: limits.Limits{Lifetime: pick(w, time.Hour, time.Hour, 20*time.Second)}},
 		Spares:   spares,
-		Lifetime: pick(w, time.Hour, time.Hour, 20*time.Second),
 		Recovery: pick(w, coordinator.Confined, coordinator.Confined, coordinator.Confined, coordinator.RedoRound),
 	}
 	w.topology = route.NewTopology(ranks, ranks > maxFullMesh || pick(w, true, true, false))
 	w.registered = make([]*worker, ranks)
 	w.rounds = pick(w, wire.Round(1), 3, 5)
-	w.loss = pick(w, 0, 0.01, 0.2)
+	w.loss = pick(w, 0, 0.01, heavyLoss)
 	w.replayBuffer, w.receiveBuffer = pick(w, int64(1<<30), 1<<30, 40<<10), pick(w, int64(1<<20), 100<<10, 30<<10)
 	w.oneWay = pick(w, false, true)
 	w.unrepeatable = w.rng.IntN(5) == 0
