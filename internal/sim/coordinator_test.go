@@ -31,7 +31,7 @@ func (w *world) startCoordinator(takeover bool) {
 		Spec: joblog.Spec{Ranks: w.config.Ranks}, Resumed: !takeover,
 	}}
 	if e.Number == 1 {
-		e.Next = w.plan(nil)
+		e.Next = w.plan(nil, nil)
 	}
 	w.write(e)
 	b := &leader{w: w, origin: w.now - e.At, holders: make([]wire.Incarnation, w.config.Ranks)}
@@ -48,16 +48,19 @@ func (w *world) startCoordinator(takeover bool) {
 	w.every(&b.process, 2*time.Second, func() { b.dead = b.log.Epoch != w.log.Epoch })
 }
 
+// endless is the Common of a plan that no worker lives to finish.
+const endless = "endless"
+
 // plan returns the first plan for the round after a save.
-func (w *world) plan(save *joblog.Save) *joblog.Plan {
-	next := wire.Round(1)
+func (w *world) plan(last *joblog.Plan, save *joblog.Save) *joblog.Plan {
+	plan, next := w.program.plan(last, save), wire.Round(1)
 	if save != nil {
 		next += save.Round
 	}
 	if next == w.tooLong {
-		return &joblog.Plan{Common: []byte("too long")}
+		plan.Common = []byte(endless)
 	}
-	return &joblog.Plan{Commit: next > w.rounds, ReplaceSlow: true}
+	return plan
 }
 
 // write is the store's create-once.
@@ -116,15 +119,15 @@ func (b *leader) perform(action coordinator.Action) {
 	case coordinator.CheckQuota:
 		b.later(func() { b.m.QuotaChecked(a.Rank, false) })
 	case coordinator.Plan:
-		next := &joblog.Plan{ReplaceSlow: true} // which is short enough
+		next := &joblog.Plan{Common: a.Last.State, State: a.Last.State, ReplaceSlow: true} // which is short enough
 		if a.Save != nil {
-			next = w.plan(a.Save)
+			next = w.plan(a.Last, a.Save)
 		}
 		b.later(func() { b.m.Planned(next) })
 	case coordinator.Append:
 		w.after(w.delay(), func() { b.append(a.Entry) })
 	case coordinator.Publish:
-		if int(b.log.Next()) > len(w.log.Entries)+1 || !b.log.Committed() || b.log.Saved.Round != w.rounds {
+		if int(b.log.Next()) > len(w.log.Entries)+1 || !b.log.Committed() || b.log.Saved.Round < w.rounds {
 			w.violate("promise 1: the output was published before the commit was logged")
 		}
 		w.after(w.upTo(time.Second), func() { b.run(func() { b.do(b.publish) }) })
@@ -146,7 +149,7 @@ func (b *leader) publish() {
 	case i >= 0:
 		b.m.FileLost(&control.Failure{Recovery: control.RollBack, Lost: files[i].Key})
 	case b.log.Next() == w.log.Next():
-		w.checkOutput(files)
+		w.program.checkOutput(files)
 		w.published = true
 	}
 }
@@ -169,7 +172,7 @@ func (b *leader) append(e joblog.Entry) {
 		w.violate("promise 2: the coordinator of epoch %d wrote entry %d after it was replaced", b.log.Epoch, e.Number)
 	}
 	if e.Save != nil {
-		w.checkSave(before, e.Save)
+		w.program.checkSave(before, e.Save)
 	}
 	b.later(func() { b.m.Appended(e) })
 }

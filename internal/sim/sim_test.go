@@ -27,16 +27,28 @@ func ranksOf(seed uint64) int {
 	return 1 + int(seed%9)
 }
 
-func TestSeeds(t *testing.T) { runSeeds(t, func(uint64) int { return 0 }) }
+func sparesOf(seed uint64) int { return 1 + int(seed/9%3) + ranksOf(seed)/40 }
+
+func TestSeeds(t *testing.T) {
+	runSeeds(t, func(seed uint64) setup { return setup{newRing, ranksOf(seed), 0} })
+}
 
 func TestSeedsWithSpares(t *testing.T) {
-	runSeeds(t, func(seed uint64) int { return 1 + int(seed/9%3) + ranksOf(seed)/40 }, event.Waiting, rebound)
+	runSeeds(t, func(seed uint64) setup { return setup{newRing, ranksOf(seed), sparesOf(seed)} }, event.Waiting, rebound)
+}
+
+func TestSeedsWithWorkThatChangesRank(t *testing.T) {
+	// Every pair of ranks has streams, so a thousand would take too long.
+	const mostRanks = 25
+	runSeeds(t, func(seed uint64) setup {
+		return setup{newLookup, min(ranksOf(seed), mostRanks), int(seed/27%2) * sparesOf(seed)}
+	}, event.Waiting, rebound, leftReplaced, leftLate, putOff, sparseRound)
 }
 
 // runSeeds requires that some run has each of the usual kinds of event, and of those given.
-func runSeeds(t *testing.T, sparesOf func(seed uint64) int, kinds ...event.Kind) {
+func runSeeds(t *testing.T, setupOf func(seed uint64) setup, kinds ...event.Kind) {
 	if *seed != 0 {
-		if w := simulate(*seed, ranksOf(*seed), sparesOf(*seed), t.Logf); w.violation != nil {
+		if w := simulate(*seed, setupOf(*seed), t.Logf); w.violation != nil {
 			t.Fatal(w.violation)
 		}
 		return
@@ -50,9 +62,9 @@ func runSeeds(t *testing.T, sparesOf func(seed uint64) int, kinds ...event.Kind)
 	g.SetLimit(runtime.GOMAXPROCS(0))
 	for seed := *first; seed < *first+*seeds && !t.Failed(); seed++ {
 		g.Go(func() error {
-			w := simulate(seed, ranksOf(seed), sparesOf(seed), nil)
+			w := simulate(seed, setupOf(seed), nil)
 			if w.violation != nil {
-				t.Errorf("seed %d, %d ranks: %v", seed, ranksOf(seed), w.violation)
+				t.Errorf("seed %d, %d ranks: %v", seed, w.config.Ranks, w.violation)
 			}
 			mu.Lock()
 			defer mu.Unlock()
@@ -77,8 +89,8 @@ func runSeeds(t *testing.T, sparesOf func(seed uint64) int, kinds ...event.Kind)
 
 func TestASeedDecidesTheWholeRun(t *testing.T) {
 	for seed := range uint64(30) {
-		for spares := range 2 {
-			a, b := simulate(seed, 5, spares, nil), simulate(seed, 5, spares, nil)
+		for _, s := range []setup{{newRing, 5, 0}, {newRing, 5, 1}, {newLookup, 5, 1}} {
+			a, b := simulate(seed, s, nil), simulate(seed, s, nil)
 			if a.steps != b.steps || a.now != b.now {
 				t.Errorf("seed %d took %d steps to %v, and then %d to %v", seed, a.steps, a.now, b.steps, b.now)
 			}

@@ -46,10 +46,6 @@ func (v *worker) transfer(d time.Duration, done func()) {
 }
 
 func (v *worker) heartbeat() *control.Heartbeat {
-	// A step that stays corked is one that is still reading what it might send.
-	if s := v.step; s != nil && s.corking() == corkedThroughout && v.m.Expecting() {
-		v.rate, v.until = storeRate/float64(v.slowness()), v.w.now
-	}
 	v.count(v.w.now, 0.6+0.4*v.w.rng.Float64())
 	return &control.Heartbeat{Registered: v.table != nil, Routes: v.routes(), WaitsFor: v.m.WaitsFor(), Moved: v.moved}
 }

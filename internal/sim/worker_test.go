@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -47,9 +48,10 @@ type worker struct {
 	// stamps has the frame in which each batch came, by its first byte's address.
 	stamps map[*byte]wire.Frame
 
-	start    control.Start
-	step     *step
-	finished map[wire.Attempt]bool
+	start      control.Start
+	step       step
+	unfinished int // as the coordinator has last said in this attempt
+	finished   map[wire.Attempt]bool
 }
 
 func (w *world) startWorker(ticket wire.Peer) {
@@ -122,6 +124,9 @@ func (v *worker) tick() {
 	v.ticks++
 	v.maintainLinks()
 	v.m.Tick(time.Duration(v.ticks) * exchange.TickEvery)
+	if v.step != nil {
+		v.step.tick()
+	}
 	v.flush()
 	if v.ticks%int(control.HeartbeatInterval/exchange.TickEvery) != 0 {
 		return
@@ -160,6 +165,7 @@ func (v *worker) handle(l *controlConn, down control.Down) {
 	for _, p := range down.Changes {
 		v.meet(p)
 	}
+	v.unfinished = cmp.Or(down.Unfinished, v.unfinished)
 	switch s := down.Start; {
 	case s == nil:
 	case v.start.Attempt.Before(s.Attempt):
@@ -213,16 +219,16 @@ func (v *worker) begin(start control.Start) {
 	if !w.opened[start.Attempt] {
 		w.violate("promise 3: %v began %v, which the log has never opened", v.self, start.Attempt)
 	}
-	v.start, v.step = start, nil
+	v.start, v.step, v.unfinished = start, nil, 0
 	w.beganFast[start.Attempt] = w.beganFast[start.Attempt] || !v.slow
 	v.m.Begin(start.Attempt)
 	v.transfer(500*time.Millisecond, func() {
 		switch key := start.State["state"].Key; {
-		case v.start.Attempt != start.Attempt, start.Common != nil:
+		case v.start.Attempt != start.Attempt, string(start.Common) == endless:
 		case w.lost[key]:
 			v.sendOutcome(control.Up{Attempt: start.Attempt, Failure: &control.Failure{Recovery: control.RollBack, Lost: key}})
 		default:
-			v.step = &step{state: w.durable[key]}
+			v.step = w.program.begin(v, key)
 			v.flush()
 		}
 	})
@@ -240,7 +246,8 @@ func (v *worker) flush() {
 		for _, b := range batches {
 			v.use(b)
 		}
-		if !v.advance() && len(batches) == 0 {
+		advanced := v.step != nil && v.m.Failed() == nil && v.step.advance()
+		if !advanced && len(batches) == 0 {
 			return
 		}
 	}
@@ -252,7 +259,7 @@ func (v *worker) use(b exchange.Batch) {
 	if f.Job != job || f.To != v.self || f.Attempt != v.start.Attempt || f.From.Incarnation < v.known[f.From.Rank] {
 		v.w.violate("promise 4: %v in %v used a batch of %v in %v", v.self, v.start.Attempt, f.From, f.Attempt)
 	}
-	v.step.got += exchange.Sum(b.Data)
+	v.step.use(b)
 	v.m.Release(len(b.Data))
 	wire.Recycle(b.Data)
 }
@@ -267,11 +274,11 @@ func (v *worker) receive(f wire.Frame) {
 	v.flush()
 }
 
-// finish writes the checkpoint, which takes a while, and then says so.
-func (v *worker) finish(state uint64) {
+// finish writes the checkpoint, which takes a while, and then says so. It returns its key.
+func (v *worker) finish(state uint64, abandoned bool) string {
 	w, attempt := v.w, v.start.Attempt
 	key := fmt.Sprint(attempt, v.self)
-	c := &joblog.Checkpoint{State: map[string]joblog.Blob{"state": {Key: key}}, Report: []byte{v.salt}}
+	c := &joblog.Checkpoint{State: map[string]joblog.Blob{"state": {Key: key}}, Report: []byte{v.salt}, Abandoned: abandoned}
 	file := store.Staged{Key: joblog.FileKey(job, joblog.NoPosition, v.rank, attempt, 0, ""), Handle: key}
 	c.Files = []joblog.File{{Staged: file}}
 	c.Sent, c.Received = v.m.Totals()
@@ -282,4 +289,5 @@ func (v *worker) finish(state uint64) {
 			v.sendOutcome(control.Up{Attempt: attempt, Done: c})
 		}
 	})
+	return key
 }

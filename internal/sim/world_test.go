@@ -33,9 +33,10 @@ type world struct {
 	steps int
 	trace func(string, ...any)
 
+	program  program
 	config   coordinator.Config
 	topology route.Topology
-	rounds   wire.Round
+	rounds   wire.Round // which a program may follow with more, for work that was left
 	// loss is the share of frames lost, and the share repeated, until faultsEndAt.
 	loss                        float64
 	replayBuffer, receiveBuffer int64
@@ -175,8 +176,30 @@ func (w *world) transmit(l *controlConn, last *time.Duration, to *process, do fu
 	})
 }
 
+// A setup is what a seed does not decide.
+type setup struct {
+	program       func(*world) program
+	ranks, spares int
+}
+
 // simulate runs one seed, and returns the world as it ended.
-func simulate(seed uint64, ranks, spares int, trace func(string, ...any)) *world {
+func simulate(seed uint64, s setup, trace func(string, ...any)) *world {
+	w := newWorld(seed, s, trace)
+	w.startCoordinator(false)
+	for range w.rng.IntN(10) {
+		w.after(w.upTo(pick(w, faultsEndAt, faultsEndAt/4)), w.fault)
+	}
+	if seed%4 == 0 {
+		for range 1 + w.rng.IntN(3) {
+			w.after(w.upTo(faultsEndAt/2), w.loseObjects)
+		}
+	}
+	w.run()
+	return w
+}
+
+func newWorld(seed uint64, s setup, trace func(string, ...any)) *world {
+	ranks := s.ranks
 	w := &world{
 		rng: rand.New(rand.NewPCG(seed, 0)), trace: trace,
 		durable: map[string]uint64{}, opened: map[wire.Attempt]bool{}, lost: map[string]bool{}, byPeer: map[wire.Peer]*worker{}, seen: map[event.Kind]int{},
@@ -184,7 +207,7 @@ func simulate(seed uint64, ranks, spares int, trace func(string, ...any)) *world
 	}
 	w.config = coordinator.Config{
 		Settings: control.Settings{Ranks: ranks, Limits: limits.Limits{Lifetime: pick(w, time.Hour, time.Hour, 20*time.Second)}},
-		Spares:   spares,
+		Spares:   s.spares,
 		Recovery: pick(w, coordinator.Confined, coordinator.Confined, coordinator.Confined, coordinator.RedoRound),
 	}
 	w.topology = route.NewTopology(ranks, ranks > maxFullMesh || pick(w, true, true, false))
@@ -197,16 +220,12 @@ func simulate(seed uint64, ranks, spares int, trace func(string, ...any)) *world
 	if w.config.Lifetime < time.Minute && seed%3 == 0 {
 		w.tooLong = 1 + wire.Round(w.rng.IntN(int(w.rounds)))
 	}
+	w.program = s.program(w)
+	return w
+}
 
-	w.startCoordinator(false)
-	for range w.rng.IntN(10) {
-		w.after(w.upTo(pick(w, faultsEndAt, faultsEndAt/4)), w.fault)
-	}
-	if seed%4 == 0 {
-		for range 1 + w.rng.IntN(3) {
-			w.after(w.upTo(faultsEndAt/2), w.loseObjects)
-		}
-	}
+// run runs until the output is published, or a promise is broken.
+func (w *world) run() {
 	for !w.published && w.violation == nil {
 		t := heap.Pop(&w.queue).(task)
 		w.now = t.at
@@ -215,7 +234,6 @@ func simulate(seed uint64, ranks, spares int, trace func(string, ...any)) *world
 		}
 		t.do()
 	}
-	return w
 }
 
 func pick[T any](w *world, choices ...T) T { return choices[w.rng.IntN(len(choices))] }
