@@ -186,9 +186,13 @@ func (m *Machine) Uncork() { m.out.schedule.uncork() }
 func (m *Machine) Expecting() bool { return m.in.unfinished > 0 }
 
 // WaitsFor returns the senders of the open operation's unfinished streams, if they are
-// few, and if this rank has few streams of its own left to send. Otherwise it is nil.
+// few, and if this rank has few streams of its own left to send. While its replay buffer
+// is full, it returns the receivers that fill it, if those are few. Otherwise it is nil.
 func (m *Machine) WaitsFor() (ranks []wire.Rank) {
 	few := wire.Few(m.Ranks)
+	if blockers := m.out.blockers(); len(blockers) > 0 && len(blockers) <= few {
+		return blockers
+	}
 	if m.in.unfinished > few || m.out.backlog.streams > few || m.out.schedule.corked {
 		return nil
 	}

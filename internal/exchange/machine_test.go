@@ -291,3 +291,131 @@ func BenchmarkStream(b *testing.B) {
 		receiver.Batches = receiver.Batches[:0]
 	}
 }
+
+func abandoning(self wire.Peer) *Machine {
+	m := opened(self, 2)
+	m.Abandon(zero.Rank)
+	return m
+}
+
+func TestAnAbandonedStreamEndsWithWhatItsReceiverHas(t *testing.T) {
+	for _, sent := range []string{"", "a", "ab"} {
+		receiver, first := opened(zero, 2, 1), opened(one, 2)
+		send(first, false, bytes.Split([]byte(sent), nil)...)
+		settle(first, receiver)
+		settle(abandoning(newer), receiver)
+		send(first, true, []byte("c"))
+		settle(first, receiver)
+		if receiver.Failed() != nil || receiver.Expecting() || accepted(receiver) != sent {
+			t.Errorf("after %q it has %q, with failure %v", sent, accepted(receiver), receiver.Failed())
+		}
+	}
+}
+
+func TestAnAbandonmentThatIsLostOrEarlyStillEndsItsStream(t *testing.T) {
+	receiver, first, second := opened(zero, 2, 1), opened(one, 2), abandoning(newer)
+	send(first, false, []byte("a"))
+	settle(first, receiver)
+	second.Frames = nil
+	receiver.Meet(newer)
+	receiver.Lost(newer.Rank)
+	if settle(second, receiver); receiver.Expecting() || receiver.Failed() != nil {
+		t.Errorf("a lost one left the stream open, or failed it: %v", receiver.Failed())
+	}
+	second.Open(nil)
+	second.Abandon(zero.Rank)
+	settle(second, receiver)
+	if receiver.Open([]wire.Rank{1}); receiver.Expecting() {
+		t.Error("an early one left the stream open")
+	}
+}
+
+func TestAReceiversReplacementIsToldOfAnAbandonment(t *testing.T) {
+	sender := abandoning(one)
+	settle(sender, opened(zero, 2, 1))
+	replacement := opened(wire.Peer{Rank: 0, Incarnation: 13}, 2, 1)
+	sender.Meet(replacement.Self)
+	if settle(sender, replacement); replacement.Expecting() {
+		t.Error("the stream is still open")
+	}
+}
+
+func TestAStreamIsNotAbandonedByAnotherCollectiveOrOnceItHasBatches(t *testing.T) {
+	receiver, other := opened(zero, 2, 1), opened(one, 2)
+	other.tag++
+	other.Abandon(zero.Rank)
+	if settle(other, receiver); !receiver.Expecting() {
+		t.Error("another collective ended the stream")
+	}
+	sender := opened(newer, 2)
+	send(sender, false, make([]byte, 1<<18), []byte("b"))
+	sender.Abandon(zero.Rank)
+	if settle(sender, receiver); receiver.Expecting() || len(receiver.Batches) != 2 {
+		t.Errorf("%d of 2 batches came", len(receiver.Batches))
+	}
+}
+
+// sixRanks returns rank 0, which expects a stream from each of the others, and those.
+func sixRanks() (*Machine, []*Machine) {
+	var others []*Machine
+	m := opened(zero, 6, 1, 2, 3, 4, 5)
+	for r := range wire.Rank(5) {
+		others = append(others, opened(wire.Peer{Rank: r + 1, Incarnation: 20}, 6, 0))
+		m.Meet(others[r].Self)
+	}
+	return m, others
+}
+
+func TestARankWaitsForTheLastFewOfItsSenders(t *testing.T) {
+	m, others := sixRanks()
+	for i, sender := range others {
+		var want []wire.Rank
+		for _, rest := range others[i:] {
+			want = append(want, rest.Self.Rank)
+		}
+		if len(want) > wire.Few(6) {
+			want = nil
+		}
+		if got := m.WaitsFor(); !slices.Equal(got, want) {
+			t.Errorf("after %d streams it waits for %v, not %v", i, got, want)
+		}
+		sender.End(zero.Rank)
+		settle(sender, m)
+	}
+	if got := m.WaitsFor(); got != nil {
+		t.Errorf("in the end it waits for %v", got)
+	}
+}
+
+func TestARankThatHasMuchToSendWaitsForNobody(t *testing.T) {
+	m, others := sixRanks()
+	for _, sender := range others[1:] {
+		sender.End(zero.Rank)
+		settle(sender, m)
+	}
+	if m.Cork(); m.WaitsFor() != nil {
+		t.Error("it waits while it makes its batches")
+	}
+	m.Uncork()
+	batch := make([]byte, 1<<18)
+	for _, receiver := range others {
+		m.Send(receiver.Self.Rank, batch, Sum(batch), true)
+	}
+	if m.WaitsFor() != nil {
+		t.Error("it waits while it has batches for everybody")
+	}
+	if settle(append(others, m)...); !slices.Equal(m.WaitsFor(), []wire.Rank{1}) {
+		t.Errorf("having sent them, it waits for %v", m.WaitsFor())
+	}
+}
+
+func TestARankWithAFullReplayBufferWaitsForTheReceiverThatFillsIt(t *testing.T) {
+	m, _ := sixRanks()
+	m.out.replay.limit = 1 << 10
+	batch := make([]byte, 600)
+	m.Cork()
+	m.Send(3, batch, Sum(batch), false)
+	if m.MakeRoom(len(batch)) || !slices.Equal(m.WaitsFor(), []wire.Rank{3}) {
+		t.Errorf("it has room, or waits for %v", m.WaitsFor())
+	}
+}

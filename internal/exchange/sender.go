@@ -100,6 +100,19 @@ func (out *sender) makeRoom(size int) bool {
 	return !blocked
 }
 
+// blockers returns the receivers whose acknowledgements the program waits for.
+func (out *sender) blockers() (ranks []wire.Rank) {
+	if !out.ackTimer.blocked || !out.replay.overflowed {
+		return nil
+	}
+	for s := range out.all {
+		if len(s.batches) > 0 {
+			ranks = append(ranks, s.to)
+		}
+	}
+	return slices.Compact(ranks)
+}
+
 func (out *sender) send(to wire.Rank, data []byte, sum uint64, fin bool) {
 	s := out.open(to)
 	out.replay.add(&s.replayLog, data, sum)

@@ -1,6 +1,8 @@
 package sim
 
 import (
+	"slices"
+	"testing"
 	"time"
 
 	"lockstep/internal/proto/control"
@@ -50,16 +52,24 @@ func (v *worker) heartbeat() *control.Heartbeat {
 	return &control.Heartbeat{Registered: v.table != nil, Routes: v.routes(), WaitsFor: v.m.WaitsFor(), Moved: v.moved}
 }
 
-// isHeldUp reports whether a healthy worker may be slow through a fault that no heartbeat
-// shows: a fifth of its frames are lost, or a peer has stopped and still holds its rank.
+// lossLingers is how long streams may take to recover once frames are no longer lost.
+const lossLingers = 3 * time.Second
+
+// isHeldUp reports whether a healthy worker may be slow through a fault that no heartbeat shows:
+// a fifth of its frames are lost, a peer has stopped and still holds its rank, or a link has died unnoticed.
 func (b *leader) isHeldUp(p wire.Peer) bool {
 	w := b.w
 	for r, incarnation := range b.holders {
-		if v := w.byPeer[wire.Peer{Rank: wire.Rank(r), Incarnation: incarnation}]; v != nil && v.self != p && (v.frozen || v.dead) {
+		v := w.byPeer[wire.Peer{Rank: wire.Rank(r), Incarnation: incarnation}]
+		if v == nil {
+			continue
+		}
+		hasDied := func(l link) bool { return l.to != nil && !connected(v, l.to) }
+		if v.self != p && (v.frozen || v.dead) || slices.ContainsFunc(v.links, hasDied) {
 			return true
 		}
 	}
-	return w.loss == heavyLoss && w.now < faultsEndAt+time.Second
+	return w.loss == heavyLoss && w.now < faultsEndAt+lossLingers
 }
 
 // checkStraggler looks at a worker that was evicted for being slow.
@@ -73,5 +83,39 @@ func (b *leader) checkStraggler(p wire.Peer) {
 		w.violate("%v was replaced as a straggler, and is not slow", p)
 	case !w.beganFast[b.log.Attempt]:
 		w.violate("%v was replaced as a straggler, though all workers were as slow", p)
+	}
+}
+
+// slowJob runs a lookup whose only fault is that some of its first workers are slow,
+// and returns how many were replaced for that.
+func slowJob(t *testing.T, seed uint64, slow int) int {
+	const ranks = 7
+	w := newWorld(seed, setup{program: newLookup, ranks: ranks}, nil)
+	w.config.Lifetime, w.tooLong, w.loss, w.rounds = time.Hour, 0, 0, 5
+	w.now = faultsEndAt
+	w.startCoordinator(false)
+	w.after(time.Second, func() {
+		for _, v := range w.workers[:slow] {
+			v.slow = true
+		}
+	})
+	if w.run(); w.violation != nil {
+		t.Errorf("seed %d: %v", seed, w.violation)
+	}
+	return w.seen[slowEvicted]
+}
+
+func TestOnlyAWorkerThatIsSlowerThanTheOthersIsReplaced(t *testing.T) {
+	const seeds = 40
+	var replaced int
+	for seed := range uint64(seeds) {
+		replaced += slowJob(t, seed, 1)
+		if none, all := slowJob(t, seed, 0), slowJob(t, seed, 7); none+all > 0 {
+			t.Errorf("seed %d: %d were replaced though none was slow, and %d though all were", seed, none, all)
+		}
+	}
+	// Its work may happen to be so little that it holds nobody up for long.
+	if replaced < seeds/2 {
+		t.Errorf("the slow worker was replaced in %d jobs of %d", replaced, seeds)
 	}
 }

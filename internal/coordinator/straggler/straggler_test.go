@@ -1,0 +1,190 @@
+package straggler
+
+import (
+	"testing"
+	"time"
+
+	"lockstep/internal/proto/control"
+	"lockstep/internal/proto/wire"
+)
+
+const (
+	ranks, suspect = 8, wire.Rank(3)
+	// usual is the bytes that a healthy worker moves between two heartbeats.
+	usual = 10 << 20
+	never = time.Hour
+)
+
+// A round is a finder and its workers' heartbeats.
+type round struct {
+	*Finder
+	t     *testing.T
+	now   time.Duration
+	moved [ranks]int64
+}
+
+// A behaviour fills in a rank's heartbeat, with the bytes moved since the last one.
+type behaviour func(wire.Rank, *control.Heartbeat)
+
+// afterWork returns a round in which all ranks have worked alike for a while.
+func afterWork(t *testing.T, linkRate int64, d time.Duration) *round {
+	r := &round{Finder: New(ranks, linkRate, 0), t: t}
+	r.run(d, func(_ wire.Rank, h *control.Heartbeat) { h.Moved = usual })
+	return r
+}
+
+// run returns how long it takes until the suspect is replaced, or never if that is over a limit.
+func (r *round) run(limit time.Duration, b behaviour) time.Duration {
+	for began := r.now; r.now-began < limit; {
+		r.now += control.HeartbeatInterval
+		for rank := range wire.Rank(ranks) {
+			h := &control.Heartbeat{Registered: true}
+			b(rank, h)
+			r.moved[rank] += h.Moved
+			h.Moved = r.moved[rank]
+			if !r.Observe(rank, r.now, h) {
+				continue
+			}
+			if rank != suspect {
+				r.t.Errorf("rank %d was replaced", rank)
+			}
+			return r.now - began
+		}
+	}
+	return never
+}
+
+// awaited has all other ranks wait for the suspect, which moves so many bytes. Changes may amend that.
+func awaited(moves int64, changes ...behaviour) behaviour {
+	return func(r wire.Rank, h *control.Heartbeat) {
+		if r == suspect {
+			h.Moved = moves
+		} else {
+			h.WaitsFor = []wire.Rank{suspect}
+		}
+		for _, change := range changes {
+			change(r, h)
+		}
+	}
+}
+
+func at(rank wire.Rank, change func(*control.Heartbeat)) behaviour {
+	return func(r wire.Rank, h *control.Heartbeat) {
+		if r == rank {
+			change(h)
+		}
+	}
+}
+
+func verdict(t *testing.T, b behaviour) time.Duration {
+	return afterWork(t, 0, 4*time.Second).run(time.Minute, b)
+}
+
+func TestASlowWorkerThatMostWaitForIsReplacedAndAStalledOneSooner(t *testing.T) {
+	stalled, slow := verdict(t, awaited(0)), verdict(t, awaited(usual/10))
+	if stalled < leastPatience || stalled > slow || slow == never {
+		t.Errorf("a stalled one is replaced after %v, and a slow one after %v", stalled, slow)
+	}
+}
+
+func TestAWorkerIsNotToBlame(t *testing.T) {
+	for because, b := range map[string]behaviour{
+		"it only has more to do": awaited(usual),
+		"it waits too":           awaited(0, at(suspect, func(h *control.Heartbeat) { h.WaitsFor = []wire.Rank{0} })),
+		"it has not registered":  awaited(0, at(suspect, func(h *control.Heartbeat) { h.Registered = false })),
+		"it lacks a route":       awaited(0, at(suspect, func(h *control.Heartbeat) { h.Routes.Missing = 1 })),
+		"another lacks a route":  awaited(0, at(0, func(h *control.Heartbeat) { h.Routes.Missing = 1 })),
+		"nobody waits":           func(wire.Rank, *control.Heartbeat) {},
+		"one rank waits, however often it says so": at(0, func(h *control.Heartbeat) {
+			h.WaitsFor = []wire.Rank{suspect, suspect, suspect, suspect, suspect, -1, ranks}
+		}),
+	} {
+		if after := verdict(t, b); after != never {
+			t.Errorf("it was replaced after %v, although %s", after, because)
+		}
+	}
+}
+
+func TestNobodyIsReplacedIfAllAreSlowAlike(t *testing.T) {
+	r := &round{Finder: New(ranks, 100*usual, 0), t: t}
+	r.run(4*time.Second, func(_ wire.Rank, h *control.Heartbeat) { h.Moved = usual / 10 })
+	if after := r.run(time.Minute, awaited(usual/10)); after != never {
+		t.Errorf("it was replaced after %v", after)
+	}
+}
+
+func TestAWorkerNeedNotBeFasterThanItsLink(t *testing.T) {
+	const moves = usual / 10
+	linkRate := int64(moves / control.HeartbeatInterval.Seconds())
+	if after := afterWork(t, linkRate, 4*time.Second).run(time.Minute, awaited(moves)); after != never {
+		t.Errorf("it was replaced after %v", after)
+	}
+}
+
+func TestShortHoldUpsDoNotAddUp(t *testing.T) {
+	r := afterWork(t, 0, 4*time.Second)
+	for range 100 {
+		if r.run(leastPatience/3, awaited(0)) != never {
+			t.Fatalf("it was replaced at %v", r.now)
+		}
+		r.run(leastPatience, func(_ wire.Rank, h *control.Heartbeat) { h.Moved = usual })
+	}
+}
+
+func TestAPauseIsNotSlowness(t *testing.T) {
+	r := afterWork(t, 0, 4*time.Second)
+	r.now += 2 * leastPatience
+	if r.run(control.HeartbeatInterval, awaited(0)) != never {
+		t.Error("it was replaced at its first heartbeat after the pause")
+	}
+}
+
+func TestPatienceGrows(t *testing.T) {
+	first := verdict(t, awaited(0))
+	for with, prepare := range map[string]func(*round){
+		"the round's length": func(r *round) {
+			r.run(2*time.Minute, func(_ wire.Rank, h *control.Heartbeat) { h.Moved = usual })
+		},
+		"each replacement": func(r *round) {
+			r.run(time.Minute, awaited(0))
+			r.Forget(suspect)
+		},
+		"the others' having finished": func(r *round) {
+			for rank := range wire.Rank(ranks) {
+				if rank != suspect {
+					r.Finished(rank)
+				}
+			}
+		},
+	} {
+		r := afterWork(t, 0, 4*time.Second)
+		prepare(r)
+		if after := r.run(10*time.Minute, awaited(0)); after <= first+control.HeartbeatInterval || after == never {
+			t.Errorf("with %s it is replaced after %v, and without after %v", with, after, first)
+		}
+	}
+}
+
+func TestAFinishedRankIsNotReplaced(t *testing.T) {
+	r := afterWork(t, 0, 4*time.Second)
+	r.Finished(suspect)
+	if after := r.run(time.Minute, awaited(0)); after != never {
+		t.Errorf("it was replaced after %v", after)
+	}
+}
+
+func TestALostWorkerWaitsForNobody(t *testing.T) {
+	r := afterWork(t, 0, 4*time.Second)
+	r.run(control.HeartbeatInterval, awaited(usual))
+	for rank := range wire.Rank(ranks) {
+		if rank != suspect {
+			r.Forget(rank)
+		}
+	}
+	for range 100 {
+		r.now += control.HeartbeatInterval
+		if r.Observe(suspect, r.now, &control.Heartbeat{Registered: true, Moved: r.moved[suspect]}) {
+			t.Fatal("it was replaced")
+		}
+	}
+}
