@@ -2,7 +2,9 @@ package join
 
 import (
 	"context"
+	"encoding/json"
 	"fmt"
+	"net/http"
 	"slices"
 	"strings"
 	"sync"
@@ -11,6 +13,7 @@ import (
 	"time"
 
 	"lockstep"
+	"lockstep/join/internal/scan/scantest"
 	"lockstep/join/internal/spec"
 	"lockstep/locksteptest"
 )
@@ -40,9 +43,23 @@ func leaving(job <-chan *locksteptest.Job, kills map[int][]lockstep.Rank, after 
 	return p
 }
 
-func TestOthersFinishTheRowsOfADeadWorker(t *testing.T) {
-	left, right := rowsOf(30_000, sometimes(7, null, below(9000))), rowsOf(5000, sometimes(9, null, func(row int) int { return 6000 + row }))
+// sortedTables returns a large table in the order of its ids, and a small one. Each has keys that the other lacks.
+func sortedTables() (left, right testTable) {
+	left, right = rowsOf(30_000, sometimes(7, null, below(9000))), rowsOf(5000, sometimes(9, null, func(row int) int { return 6000 + row }))
 	left.fileRows = 1000
+	return left, right
+}
+
+// checkOrder requires the left table's rows in their order, and any others after those.
+func (c trial) checkOrder(t *testing.T, job *locksteptest.Job) {
+	t.Helper()
+	if !slices.IsSortedFunc(outputRows(t, job.Out, c.args.How, c.left, c.right), func(a, b int64) int { return int(a>>32 - b>>32) }) {
+		t.Error("the rows are out of order")
+	}
+}
+
+func TestOthersFinishTheRowsOfADeadWorker(t *testing.T) {
+	left, right := sortedTables()
 	for name, c := range map[string]struct {
 		rounds int
 		kills  map[int][]lockstep.Rank
@@ -64,12 +81,70 @@ func TestOthersFinishTheRowsOfADeadWorker(t *testing.T) {
 					if result := join.check(t, job); !strings.HasSuffix(labels(result), " leftover") || result.RoundsRedone > 0 {
 						t.Errorf("the rounds were %q, and %d were redone", labels(result), result.RoundsRedone)
 					}
-					rows := slices.DeleteFunc(outputRows(t, job.Out, how, left, right), func(row int64) bool { return row>>32 == absent })
-					if !slices.IsSorted(rows) {
-						t.Error("the rows are out of order")
-					}
+					join.checkOrder(t, job)
 				})
 			}
 		}
+	}
+}
+
+// stalling returns the join in which one rank reads its share of a round from scantest's bucket.
+func stalling(round int, rank lockstep.Rank) lockstep.Program {
+	p := Program
+	p.Plan = func(ctx context.Context, s *lockstep.Saved) (*lockstep.Plan, error) {
+		next, err := Program.Plan(ctx, s)
+		if err != nil || s.Round+1 != round {
+			return next, err
+		}
+		var share spec.Share
+		if err := json.Unmarshal(next.Shares[rank], &share); err != nil {
+			return nil, err
+		}
+		for _, wave := range share.Probe {
+			for i := range wave {
+				wave[i].URL = scantest.Bucket + wave[i].URL
+			}
+		}
+		next.Shares[rank], err = json.Marshal(share)
+		return next, err
+	}
+	return p
+}
+
+func TestOthersFinishTheRowsOfAWorkerThatIsLate(t *testing.T) {
+	// Footers and keys can be read, but not the first column, which follows 4 bytes.
+	scantest.Serve(t, func(_ string, r *http.Request) {
+		if strings.HasPrefix(r.Header.Get("Range"), "bytes=4-") {
+			<-r.Context().Done()
+		}
+	})
+	left, right := sortedTables()
+	for _, how := range append([]Kind{Inner}, kinds...) {
+		for rounds, lateIn := range map[int]int{1: 1, 3: 4} {
+			t.Run(fmt.Sprintf("%s in %d rounds", how, rounds), func(t *testing.T) {
+				t.Parallel()
+				join := trial{left: left, right: right, args: Args{How: how, Plan: PlanLookup, MinRounds: rounds}, options: locksteptest.Options{Ranks: 4}}
+				job := join.start(t, stalling(lateIn, 2))
+				if result := join.check(t, job); !strings.HasSuffix(labels(result), " leftover") || result.RoundsRedone+result.Replacements > 0 {
+					t.Errorf("the rounds were %q, with %d redone and %d replacements", labels(result), result.RoundsRedone, result.Replacements)
+				}
+				join.checkOrder(t, job)
+			})
+		}
+	}
+}
+
+func TestASortedTableKeepsItsOrderOverSeveralRounds(t *testing.T) {
+	left, right := sortedTables()
+	for _, how := range append([]Kind{Inner}, kinds...) {
+		t.Run(string(how), func(t *testing.T) {
+			t.Parallel()
+			join := trial{left: left, right: right, args: Args{How: how, MinRounds: 3}, options: locksteptest.Options{Ranks: 3}}
+			job := join.start(t, Program)
+			if result := join.check(t, job); strings.Count(labels(result), "probe") < 3 {
+				t.Errorf("the rounds were %q", labels(result))
+			}
+			join.checkOrder(t, job)
+		})
 	}
 }

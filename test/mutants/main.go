@@ -1,5 +1,6 @@
 // Command mutants breaks each promise on purpose, and checks that a test
 // notices. It changes no file: the go command is given an overlay.
+// An argument chooses the mutants whose descriptions match it.
 package main
 
 import (
@@ -29,15 +30,24 @@ const (
 	begin    = "internal/location/begin.go"
 	publish  = "internal/location/publish.go"
 	location = "./internal/location"
+	owner    = "join/internal/exec/answer.go"
+	shares   = "join/internal/planner/shares.go"
+	leftover = "./join -run TestOthersFinish|TestMatchFlags"
 	admit    = "internal/exchange/machine.go"
 )
 
 var mutants = []mutant{
-	{1, "skip the conservation check", rounds, "if sent != received {", "if false {", machines},
+	{1, "skip the conservation check", rounds, "if sent != received && !abandoned {", "if false && abandoned {", machines},
 	{1, "trust a replacement's stream", "internal/exchange/receiver.go", "case mix(s.digest, sum) != d.Digest:", "case false:", machines},
 	{1, "take a batch twice", "internal/exchange/receiver.go", "case d.Seq < s.accepted:", "case false:", machines},
 	{1, "leave out a file that was not closed", "internal/worker/checkpoint.go", `err = errors.New("the step left an output file open")`, "", "."},
-	{1, "commit without covering the input", "join/plan.go", "p.checkCovered(); err != nil", "p.checkCovered(); false", "./join"},
+	{1, "commit without covering the input", "join/internal/planner/planner.go", "p.checkCovered(); err != nil", "p.checkCovered(); false", "./join/internal/planner"},
+	{1, "take abandoned requests for complete", owner, "o.heardAll && complete == askers", "o.heardAll && complete <= askers", leftover},
+	{1, "decide before the last probe rows", "join/internal/exec/flags.go", "case !s.Last || !heardAll:", "case !heardAll:", leftover},
+	{1, "decide while rows are left", shares, "return len(t.Left) == 0 && slices.Equal", "return slices.Equal", leftover},
+	{1, "give left rows out to nobody", shares, "t.Splits[helpers[i*len(helpers)/len(parts)]] = part", "_, _ = i, part", leftover},
+	{1, "let a replay abandon what its rank had sent", rounds, "if !start.Replay || m.checkpoints[r].Abandoned {", "if true {", "./internal/sim"},
+	{1, "abandon another collective's stream", "internal/exchange/receiver.go", "o.Flags.Has(wire.Abandon) && o.Digest == in.tag:", "o.Flags.Has(wire.Abandon):", machines},
 	{1, "publish files without reading the claim", publish, "looking.Go(func() error { return o.Check(ctx) })", "", location},
 	{1, "publish files that no later job can find", publish, "case listable:", "case listable || true:", location},
 	{1, "read the claim only before the inventory", "internal/location/inventory.go", "cmp.Or(v.owner.Check(ctx), err)", "cmp.Or(err)", location},
@@ -72,9 +82,12 @@ var mutants = []mutant{
 var failure = regexp.MustCompile(`(?m)^--- FAIL: (\w+)|^(panic): `)
 
 func main() {
-	missed := 0
+	missed, chosen := 0, regexp.MustCompile(strings.Join(os.Args[1:], "|"))
 	fmt.Println("| Promise | Broken on purpose | Caught by |\n|---|---|---|")
 	for _, m := range mutants {
+		if !chosen.MatchString(m.what) {
+			continue
+		}
 		caught, err := m.run()
 		if err != nil {
 			caught = []string{"**" + err.Error() + "**"}

@@ -158,8 +158,12 @@ func (f *Fetcher) awaitTurn() {
 
 func (in *Input) fetch() {
 	defer close(in.ready)
-	if in.err == nil {
-		in.view, in.err = in.table.Load(in.ctx, in.File, in.Offset, in.Offset+in.Bytes)
+	if in.err != nil {
+		return
+	}
+	in.view, in.err = in.table.Load(in.ctx, in.File, in.Offset, in.Offset+in.Bytes)
+	if in.err != nil {
+		in.room.Release(in.Bytes)
 	}
 }
 

@@ -1,0 +1,38 @@
+package join
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"lockstep"
+)
+
+func TestRunJoinsWhatDryRunOnlyPlans(t *testing.T) {
+	left, right := overlapping()
+	args := Args{Left: left.write(t), Right: right.write(t), On: []string{"key"}, How: Full}
+	t.Chdir(filepath.Dir(args.Left))
+	args.Left = filepath.Base(args.Left)
+	job := lockstep.Job{Out: t.TempDir(), Workers: 2, Platform: new(lockstep.InProcess)}
+
+	planned, err := DryRun(t.Context(), args, job)
+	must(t, err)
+	if written, _ := os.ReadDir(job.Out); planned.Estimate == nil || len(written) > 0 {
+		t.Errorf("the dry run estimated %v, and wrote %v", planned.Estimate, written)
+	}
+	result, err := Run(t.Context(), args, job)
+	must(t, err)
+	want, _ := expected(Full, left, right)
+	if got := slices.Sorted(slices.Values(outputRows(t, job.Out, Full, left, right))); !slices.Equal(got, want) || result.RowsOut != int64(len(want)) {
+		t.Errorf("%d rows were written and %d reported, and the join has %d", len(got), result.RowsOut, len(want))
+	}
+}
+
+func TestRunRefusesAJoinWithoutATable(t *testing.T) {
+	job := lockstep.Job{Out: t.TempDir(), Workers: 1, Platform: new(lockstep.InProcess)}
+	if _, err := Run(t.Context(), Args{Left: rowsOf(1, unique).write(t), On: []string{"key"}}, job); !errors.Is(err, lockstep.ErrRefused) {
+		t.Errorf("got %v", err)
+	}
+}

@@ -1,0 +1,192 @@
+package lockstep_test
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"lockstep"
+	"lockstep/locksteptest"
+)
+
+// collect returns a receive function that appends all batches to one string.
+func collect(all *string) func(context.Context, *lockstep.Receiver) error {
+	return lockstep.EachBatch(func(_ lockstep.Rank, data []byte) error {
+		*all += string(data)
+		return nil
+	})
+}
+
+func TestManyToManyJoinsOnlyItsSendersAndReceivers(t *testing.T) {
+	all := []lockstep.Rank{0, 1, 2, 3, 4}
+	named := func(ranks []lockstep.Rank) []lockstep.Rank {
+		if ranks == nil {
+			return all
+		}
+		return ranks
+	}
+	check := func(ctx context.Context, r *lockstep.Round, senders, receivers []lockstep.Rank) error {
+		var got, want string
+		err := r.ManyToMany(ctx, senders, receivers, func(ctx context.Context, out *lockstep.Sender) error {
+			for _, to := range all {
+				allowed := slices.Contains(named(senders), r.Rank()) && slices.Contains(named(receivers), to)
+				if err := out.Send(ctx, to, []byte{byte(r.Rank())}); (err == nil) != allowed {
+					return fmt.Errorf("sending to rank %d gave %v", to, err) //nolint:errorlint // It may be nil.
+				}
+			}
+			return nil
+		}, collect(&got))
+		for _, from := range named(senders) {
+			if slices.Contains(named(receivers), r.Rank()) {
+				want += string(rune(from))
+			}
+		}
+		if got = string(slices.Sorted(slices.Values([]byte(got)))); err == nil && got != want {
+			return fmt.Errorf("rank %d heard from %q, not %q", r.Rank(), got, want)
+		}
+		return err
+	}
+	for _, exchange := range []lockstep.Exchange{lockstep.ExchangeDirect, lockstep.ExchangeStore} {
+		succeed(t, locksteptest.Run(t, once(func(ctx context.Context, r *lockstep.Round) error {
+			for _, c := range [][2][]lockstep.Rank{{{1, 3}, nil}, {nil, {2}}, {{0, 1}, {1, 4}}, {{}, nil}, {nil, {}}, {nil, nil}} {
+				if err := check(ctx, r, c[0], c[1]); err != nil {
+					return lockstep.Fatal(fmt.Errorf("from %v to %v: %w", c[0], c[1], err))
+				}
+			}
+			return nil
+		}), locksteptest.Options{Ranks: len(all), Exchange: exchange}))
+	}
+}
+
+func TestRanksThatNameOtherSendersFailTheJob(t *testing.T) {
+	job := locksteptest.Run(t, once(func(ctx context.Context, r *lockstep.Round) error {
+		return r.ManyToMany(ctx, []lockstep.Rank{r.Rank()}, nil, func(context.Context, *lockstep.Sender) error { return nil }, collect(new(string)))
+	}), locksteptest.Options{Ranks: 2})
+	failWith(t, job, "failed", "rank 1")
+}
+
+// killing runs a step that can kill workers.
+func killing(t *testing.T, p lockstep.Program, ranks int, step func(context.Context, *lockstep.Round, *locksteptest.Job) error) lockstep.Result {
+	t.Helper()
+	jobs := make(chan *locksteptest.Job, 1)
+	running := sync.OnceValue(func() *locksteptest.Job { return <-jobs })
+	p.Name, p.Step = "test", func(ctx context.Context, r *lockstep.Round) error { return step(ctx, r, running()) }
+	jobs <- locksteptest.Run(t, p, locksteptest.Options{Ranks: ranks})
+	return succeed(t, running())
+}
+
+func TestAReplacementKnowsWhatWasLostAndMayAbandonItsSends(t *testing.T) {
+	const worked = 50 * time.Millisecond
+	result := killing(t, lockstep.Program{Plan: rounds(2)}, 2, func(ctx context.Context, r *lockstep.Round, job *locksteptest.Job) error {
+		if lost := r.Lost(); lost > 0 && (lost < worked || r.Rank() != 1 || r.Number() != 1) {
+			return lockstep.Fatal(fmt.Errorf("rank %d has lost %v of round %d", r.Rank(), lost, r.Number()))
+		} else if r.Number() == 2 {
+			return nil
+		}
+		send := func(ctx context.Context, out *lockstep.Sender) error {
+			time.Sleep(worked)
+			_ = out.Send(ctx, 0, []byte("first"))
+			<-ctx.Done()
+			return ctx.Err()
+		}
+		if r.Lost() > 0 {
+			send = lockstep.Abandon
+		}
+		var batches int
+		err := r.ManyToMany(ctx, []lockstep.Rank{1}, nil, send, lockstep.EachBatch(func(lockstep.Rank, []byte) error {
+			if batches++; batches == 1 {
+				job.Kill(1)
+			}
+			return nil
+		}))
+		if err == nil && r.Rank() == 0 && batches != 1 {
+			return lockstep.Fatal(fmt.Errorf("%d batches came", batches))
+		}
+		return err
+	})
+	if result.Replacements != 1 || result.RoundsRedone > 0 {
+		t.Errorf("%d replacements and %d rounds redone", result.Replacements, result.RoundsRedone)
+	}
+}
+
+// await returns once a condition holds.
+func await(ctx context.Context, holds func() bool) error {
+	for !holds() && ctx.Err() == nil {
+		time.Sleep(time.Millisecond)
+	}
+	return ctx.Err()
+}
+
+func TestAReplayHasLostSomethingOnlyIfItsRankHadAbandoned(t *testing.T) {
+	for _, abandons := range []bool{false, true} {
+		lost := make(chan time.Duration, 1)
+		killing(t, lockstep.Program{}, 2, func(ctx context.Context, r *lockstep.Round, job *locksteptest.Job) error {
+			send := func(context.Context, *lockstep.Sender) error { return nil }
+			if abandons {
+				send = lockstep.Abandon
+			}
+			if r.Replaying() {
+				lost <- r.Lost()
+			}
+			if err := r.AllToAll(ctx, send, collect(new(string))); err != nil || r.Rank() == 1 {
+				return err
+			}
+			if err := await(ctx, func() bool { return r.Unfinished() == 1 }); err != nil {
+				return err
+			}
+			job.Kill(1)
+			return await(ctx, func() bool { return len(lost) > 0 })
+		})
+		if got := <-lost; got > 0 != abandons {
+			t.Errorf("it has lost %v, where its rank had abandoned: %v", got, abandons)
+		}
+	}
+}
+
+func TestTheLastFewRanksLearnHowManyTheyAre(t *testing.T) {
+	succeed(t, locksteptest.Run(t, lockstep.Program{Name: "test", Plan: rounds(2), Step: func(ctx context.Context, r *lockstep.Round) error {
+		early := r.Unfinished()
+		if err := r.Barrier(ctx); err != nil {
+			return err
+		}
+		if r.Rank() == 2 { // Half of the ranks are not yet few.
+			time.Sleep(200 * time.Millisecond)
+			early += r.Unfinished()
+		}
+		if early > 0 {
+			return lockstep.Fatal(fmt.Errorf("rank %d was told %d too early in round %d", r.Rank(), early, r.Number()))
+		}
+		return await(ctx, func() bool { return r.Rank() >= 2 || r.Unfinished() == int(r.Rank())+1 })
+	}}, locksteptest.Options{Ranks: 6}))
+}
+
+func TestFilesSortByPositionWhoeverWritesThemAndWhenever(t *testing.T) {
+	positions := [][]int64{{1 << 62, 10, 9}, {100, 0, 11}} // by round and rank
+	job := locksteptest.Run(t, lockstep.Program{Name: "test", Plan: rounds(2), Step: func(ctx context.Context, r *lockstep.Round) error {
+		position := positions[r.Number()-1][r.Rank()]
+		f, err := r.OutputAt(ctx, position, ".txt")
+		if err != nil {
+			return err
+		}
+		fmt.Fprint(f, position, " ")
+		return f.Commit(1)
+	}}, locksteptest.Options{Ranks: 3})
+	succeed(t, job)
+	if got, want := textIn(job.Out), fmt.Sprint("0 9 10 11 100 ", int64(1<<62), " "); got != want {
+		t.Errorf("the files have %q, not %q", got, want)
+	}
+}
+
+func textIn(out string) (text string) {
+	names, _ := filepath.Glob(filepath.Join(out, "*.txt"))
+	for _, name := range names {
+		data, _ := os.ReadFile(name)
+		text += string(data)
+	}
+	return text
+}
