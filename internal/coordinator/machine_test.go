@@ -154,6 +154,15 @@ func TestARoundThatDoesNotAddUpIsRedoneAndThenFailed(t *testing.T) {
 	s.expect("End")
 }
 
+func TestARoundIsSavedOnlyIfSenderAndReceiverAgreeThatSendsWereAbandoned(t *testing.T) {
+	for abandoned, want := range map[bool]string{true: "Plan", false: "redo"} {
+		s := newHarness(t, 2)
+		s.Message(1, control.Up{Attempt: s.log.Attempt, Done: &joblog.Checkpoint{Abandoned: true, Abandoners: []wire.Rank{1}}})
+		s.Message(2, control.Up{Attempt: s.log.Attempt, Done: &joblog.Checkpoint{Abandoned: abandoned, Sent: wire.Totals{Digest: 1}}})
+		s.expect(want)
+	}
+}
+
 func TestACheckpointOfAnOlderAttemptOrHolderIsIgnored(t *testing.T) {
 	s := newHarness(t, 2)
 	s.finish(1)

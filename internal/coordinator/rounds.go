@@ -81,12 +81,29 @@ func (m *Machine) onDone(r wire.Rank, attempt wire.Attempt, done *joblog.Checkpo
 		received.Add(c.Received)
 		save.Checkpoints = append(save.Checkpoints, *c)
 	}
+	if r, found := m.undoneAbandonment(); found {
+		m.redo(fmt.Sprintf("one of rank %d's workers abandoned its sends, and another made them", r), nil)
+		return
+	}
 	if sent != received && !abandoned {
 		m.onDivergence(fmt.Sprintf("what the ranks sent (%+v) is not what they received (%+v)", sent, received))
 		return
 	}
 	m.phase, m.saving = writing, save
 	m.do(Plan{Last: m.log.Plan, Save: save})
+}
+
+// undoneAbandonment finds a rank whose checkpoint says that it sent everything, although another's
+// was made without some of that. It could finish since that other rank's replay took its sends.
+func (m *Machine) undoneAbandonment() (_ wire.Rank, found bool) {
+	for _, c := range m.checkpoints {
+		for _, r := range c.Abandoners {
+			if uint(r) < uint(len(m.ranks)) && !m.checkpoints[r].Abandoned {
+				return r, true
+			}
+		}
+	}
+	return 0, false
 }
 
 func (m *Machine) onFailure(r wire.Rank, attempt wire.Attempt, f *control.Failure) {

@@ -150,6 +150,7 @@ type Status struct {
 	Sent, Received wire.Totals
 	Local          int64
 	Abandoned      bool
+	Abandoners     []wire.Rank
 	Failed         *Failure
 	WaitsFor       []wire.Rank
 	// BytesSent counts from the worker's start, and not the attempt's.
@@ -161,7 +162,7 @@ func (x *Exchange) Status() Status {
 	x.mu.Lock()
 	defer x.mu.Unlock()
 	sent, received := x.m.Totals()
-	return Status{x.m.here.attempt, sent, received, x.local.total, x.abandoned, x.m.Failed(), x.m.WaitsFor(), x.m.out.pacer.sent}
+	return Status{x.m.here.attempt, sent, received, x.local.total, x.abandoned, x.m.Abandoners(), x.m.Failed(), x.m.WaitsFor(), x.m.out.pacer.sent}
 }
 
 // open starts an operation that takes a stream from each of from.

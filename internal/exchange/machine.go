@@ -1,6 +1,7 @@
 package exchange
 
 import (
+	"slices"
 	"time"
 
 	"lockstep/internal/net/route"
@@ -209,6 +210,11 @@ func (m *Machine) Release(n int) { m.in.flow.release(n) }
 
 // Failed returns why the attempt cannot succeed, or nil.
 func (m *Machine) Failed() *Failure { return m.failed }
+
+// Abandoners returns the ranks that have abandoned a stream to this one in this attempt.
+func (m *Machine) Abandoners() []wire.Rank {
+	return slices.Compact(slices.Sorted(slices.Values(m.in.abandoners)))
+}
 
 // Totals sums up the streams that have ended in this attempt.
 func (m *Machine) Totals() (sent, received wire.Totals) { return m.out.totals, m.in.totals }

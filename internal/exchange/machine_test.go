@@ -306,7 +306,7 @@ func TestAnAbandonedStreamEndsWithWhatItsReceiverHas(t *testing.T) {
 		settle(abandoning(newer), receiver)
 		send(first, true, []byte("c"))
 		settle(first, receiver)
-		if receiver.Failed() != nil || receiver.Expecting() || accepted(receiver) != sent {
+		if receiver.Failed() != nil || receiver.Expecting() || accepted(receiver) != sent || !slices.Equal(receiver.Abandoners(), []wire.Rank{1}) {
 			t.Errorf("after %q it has %q, with failure %v", sent, accepted(receiver), receiver.Failed())
 		}
 	}

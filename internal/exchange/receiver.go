@@ -23,6 +23,7 @@ type receiver struct {
 	grants     *grantQueue
 	recovery   lossRecovery
 	totals     wire.Totals
+	abandoners []wire.Rank // the sender of each stream that was abandoned
 }
 
 func newReceiver(e *endpoint, t route.Topology, rtt rttEstimate) receiver {
@@ -69,6 +70,7 @@ func (in *receiver) onOffer(f *wire.Frame) {
 		in.grants.add(s, 0)
 		return
 	case o.Flags.Has(wire.Abandon) && o.Digest == in.tag:
+		in.abandoners = append(in.abandoners, s.from)
 		in.onFin(f, s, s.accepted, s.digest)
 		return
 	case o.First > s.known() || o.Sent > s.accepted:

@@ -115,6 +115,8 @@ type Checkpoint struct {
 	Received wire.Totals `json:"received"`
 	// Abandoned says that the rank abandoned some streams, so the round's totals may differ.
 	Abandoned bool `json:"abandoned,omitempty"`
+	// Abandoners are the ranks that abandoned a stream to this one.
+	Abandoners []wire.Rank `json:"abandoners,omitempty"`
 	// Local is the bytes that the rank sent itself.
 	Local int64         `json:"local,omitempty"`
 	Took  time.Duration `json:"took"`

@@ -37,12 +37,14 @@ func TestSeedsWithSpares(t *testing.T) {
 	runSeeds(t, func(seed uint64) setup { return setup{newRing, ranksOf(seed), sparesOf(seed)} }, event.Waiting, rebound)
 }
 
-func TestSeedsWithWorkThatChangesRank(t *testing.T) {
+func withLookup(seed uint64) setup {
 	// Every pair of ranks has streams, so a thousand would take too long.
 	const mostRanks = 25
-	runSeeds(t, func(seed uint64) setup {
-		return setup{newLookup, min(ranksOf(seed), mostRanks), int(seed/27%2) * sparesOf(seed)}
-	}, event.Waiting, rebound, leftReplaced, leftLate, putOff, sparseRound)
+	return setup{newLookup, min(ranksOf(seed), mostRanks), int(seed/27%2) * sparesOf(seed)}
+}
+
+func TestSeedsWithWorkThatChangesRank(t *testing.T) {
+	runSeeds(t, withLookup, event.Waiting, rebound, leftReplaced, leftLate, putOff, sparseRound)
 }
 
 // runSeeds requires that some run has each of the usual kinds of event, and of those given.

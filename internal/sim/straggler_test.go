@@ -49,7 +49,7 @@ func (v *worker) transfer(d time.Duration, done func()) {
 
 func (v *worker) heartbeat() *control.Heartbeat {
 	v.count(v.w.now, 0.6+0.4*v.w.rng.Float64())
-	return &control.Heartbeat{Registered: v.table != nil, Routes: v.routes(), WaitsFor: v.m.WaitsFor(), Moved: v.moved}
+	return &control.Heartbeat{Registered: v.table != nil, Routes: v.routes(), WaitsFor: v.m.WaitsFor(), Moved: v.moved, Transferring: v.until >= v.w.now}
 }
 
 // lossLingers is how long streams may take to recover once frames are no longer lost.

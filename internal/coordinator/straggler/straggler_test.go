@@ -28,8 +28,8 @@ type behaviour func(wire.Rank, *control.Heartbeat)
 
 // afterWork returns a round in which all ranks have worked alike for a while.
 func afterWork(t *testing.T, linkRate int64, d time.Duration) *round {
-	r := &round{Finder: New(ranks, linkRate, 0), t: t}
-	r.run(d, func(_ wire.Rank, h *control.Heartbeat) { h.Moved = usual })
+	r := &round{Finder: New(ranks, linkRate), t: t}
+	r.run(d, transferring(usual))
 	return r
 }
 
@@ -52,6 +52,11 @@ func (r *round) run(limit time.Duration, b behaviour) time.Duration {
 		}
 	}
 	return never
+}
+
+// transferring has every rank move so many bytes to or from the store.
+func transferring(moves int64) behaviour {
+	return func(_ wire.Rank, h *control.Heartbeat) { h.Moved, h.Transferring = moves, true }
 }
 
 // awaited has all other ranks wait for the suspect, which moves so many bytes. Changes may amend that.
@@ -87,6 +92,29 @@ func TestASlowWorkerThatMostWaitForIsReplacedAndAStalledOneSooner(t *testing.T) 
 	}
 }
 
+func TestASlowTransferCountsThoughNobodyWaitsYet(t *testing.T) {
+	after := verdict(t, at(suspect, func(h *control.Heartbeat) { h.Moved, h.Transferring = usual/10, true }))
+	if after <= verdict(t, awaited(usual/10)) || after == never {
+		t.Errorf("it is replaced after %v", after)
+	}
+}
+
+func TestNobodyIsReplacedIfTheStoreSlowsAllDown(t *testing.T) {
+	if after := verdict(t, transferring(0)); after != never {
+		t.Errorf("it was replaced after %v", after)
+	}
+}
+
+func TestALagOutlastsItsRound(t *testing.T) {
+	r := afterWork(t, 0, 4*time.Second)
+	for range 100 {
+		if r.Open(r.now); r.run(2*control.HeartbeatInterval, awaited(0)) != never {
+			return
+		}
+	}
+	t.Error("a worker that holds up every one of many short rounds is never replaced")
+}
+
 func TestAWorkerIsNotToBlame(t *testing.T) {
 	for because, b := range map[string]behaviour{
 		"it only has more to do": awaited(usual),
@@ -106,8 +134,8 @@ func TestAWorkerIsNotToBlame(t *testing.T) {
 }
 
 func TestNobodyIsReplacedIfAllAreSlowAlike(t *testing.T) {
-	r := &round{Finder: New(ranks, 100*usual, 0), t: t}
-	r.run(4*time.Second, func(_ wire.Rank, h *control.Heartbeat) { h.Moved = usual / 10 })
+	r := &round{Finder: New(ranks, 100*usual), t: t}
+	r.run(4*time.Second, transferring(usual/10))
 	if after := r.run(time.Minute, awaited(usual/10)); after != never {
 		t.Errorf("it was replaced after %v", after)
 	}
@@ -127,7 +155,7 @@ func TestShortHoldUpsDoNotAddUp(t *testing.T) {
 		if r.run(leastPatience/3, awaited(0)) != never {
 			t.Fatalf("it was replaced at %v", r.now)
 		}
-		r.run(leastPatience, func(_ wire.Rank, h *control.Heartbeat) { h.Moved = usual })
+		r.run(leastPatience, transferring(usual))
 	}
 }
 
@@ -142,9 +170,7 @@ func TestAPauseIsNotSlowness(t *testing.T) {
 func TestPatienceGrows(t *testing.T) {
 	first := verdict(t, awaited(0))
 	for with, prepare := range map[string]func(*round){
-		"the round's length": func(r *round) {
-			r.run(2*time.Minute, func(_ wire.Rank, h *control.Heartbeat) { h.Moved = usual })
-		},
+		"the round's length": func(r *round) { r.run(2*time.Minute, transferring(usual)) },
 		"each replacement": func(r *round) {
 			r.run(time.Minute, awaited(0))
 			r.Forget(suspect)

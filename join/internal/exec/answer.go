@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"slices"
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
@@ -32,8 +33,6 @@ type owner struct {
 	*step
 	// requests has, by rank, what that rank asks for in this wave.
 	requests []request
-	// heardAll is false once a rank's requests have gone unanswered.
-	heardAll bool
 }
 
 // A request is one rank's keys.
@@ -48,25 +47,21 @@ type request struct {
 func (o *owner) receive(ctx context.Context, in *lockstep.Receiver) error {
 	o.requests = make([]request, o.round.Ranks())
 	var held int64
-	var complete int
 	err := lockstep.EachBatch(func(from lockstep.Rank, data []byte) error {
 		message, keys, err := cutNumber(data)
 		held += int64(len(data))
 		if held > lockstep.ProgramMemory(o.round.Memory())/2 {
-			o.requests, complete, o.result.Swamped = make([]request, o.round.Ranks()), -1, true
+			o.requests, o.result.Swamped = make([]request, o.round.Ranks()), true
 			return err
 		}
 		o.requests[from] = request{append(o.requests[from].messages, bytes.Clone(message)), keys, keys != noNumber}
-		if keys != noNumber {
-			complete++
-		}
 		return err
 	})(ctx, in)
-	askers := len(o.Askers)
-	if o.Askers == nil {
-		askers = o.round.Ranks()
+	for rank := range lockstep.Rank(o.round.Ranks()) {
+		if !o.requests[rank].complete && (o.Askers == nil || slices.Contains(o.Askers, rank)) && !slices.Contains(o.result.Unheard, rank) {
+			o.result.Unheard = append(o.result.Unheard, rank)
+		}
 	}
-	o.heardAll = o.heardAll && complete == askers
 	return err
 }
 

@@ -43,7 +43,7 @@ type leaving spec.Reason
 func (l leaving) Error() string { return "the rank has left its rows: " + string(l) }
 
 func (s *step) newLookup(ctx context.Context, fetcher *scan.Fetcher) *lookup {
-	l := &lookup{step: s, owner: owner{step: s, heardAll: true}}
+	l := &lookup{step: s, owner: owner{step: s}}
 	l.mine, l.end = context.WithCancelCause(ctx)
 	memory := semaphore.NewWeighted(s.Sizes.Lookup)
 	for _, pieces := range s.share.Probe {
@@ -101,7 +101,7 @@ func (l *lookup) run(ctx context.Context, build func(context.Context) error) err
 	if err := running.Wait(); err != nil || l.result.Overflow.Any() {
 		return err
 	}
-	return l.endProbe(ctx, l.owner.heardAll)
+	return l.endProbe(ctx, len(l.result.Unheard) == 0)
 }
 
 // exchange is steps 2 and 3.

@@ -1,6 +1,7 @@
 package planner
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"slices"
@@ -88,9 +89,22 @@ func check(total *spec.Result) error {
 	return nil
 }
 
+// checkHeard returns an error if a rank has written rows whose keys an owner has not flagged.
+// The owner's replacement may have answered them, and what that flags in a replay is not saved.
+func checkHeard(results []spec.Result) error {
+	for owner, r := range results {
+		for _, asker := range r.Unheard {
+			if results[asker].Left == "" {
+				return fmt.Errorf("rank %d wrote its rows, but rank %d did not see their keys", asker, owner)
+			}
+		}
+	}
+	return nil
+}
+
 // accept checks a round's results, and counts its rows as done or as left.
 func (p *planner) accept(results []spec.Result, total *spec.Result) (err error) {
-	if err := check(total); err != nil {
+	if err := cmp.Or(check(total), checkHeard(results)); err != nil {
 		return err
 	}
 	p.Written += total.Written

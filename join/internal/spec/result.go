@@ -3,6 +3,7 @@ package spec
 import (
 	"time"
 
+	"lockstep"
 	"lockstep/join/internal/skew"
 	"lockstep/join/internal/split"
 )
@@ -18,6 +19,8 @@ type Result struct {
 	Decided bool `json:",omitempty"`
 	// Overflow, at any rank, means that all have given the round up.
 	Overflow Overflow `json:",omitzero"`
+	// Unheard are the ranks whose requests it has not answered, so that its match flags lack their keys.
+	Unheard []lockstep.Rank `json:",omitempty"`
 	// Swamped says that it had no room for the requests that it got as an owner.
 	Swamped bool `json:",omitempty"`
 	// Loaded says that the worker was new, and loaded its partition from the store.
