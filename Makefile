@@ -206,7 +206,7 @@ lambda-lint:
 nat-table:
 	cd test && go run ./links/measure table
 
-# The simulator on a million seeds: about 75 minutes of CPU.
+# The simulator on a million seeds of each setup: a few hours of CPU.
 .PHONY: simulate
 SEEDS := 1000000
 CORES := 12

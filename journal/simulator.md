@@ -48,3 +48,18 @@ up late and are found dead late. A worker can be cut off from all its peers, fro
 workers replaced, in 8 minutes on 12 cores of a busy machine. The seeds in the table above no longer give the same runs.
 
 At cbae6e7, after the exchange had been taken apart and the rule for stragglers changed, the million seeds passed again, in 564 s on 8 cores.
+
+## Work that changes rank
+
+A second model program follows the join's lookup: a build, waves of requests and answers, ranks that leave their rows,
+and owners that decide by their match flags. With heartbeats that say whom a rank waits for, it found these:
+
+| Bug | Fix |
+|---|---|
+| **A wrong answer**, in one seed of 20,000. A rank abandoned its requests, and an owner saved its flags without them. Both died, and a takeover forgot why the first had left. Its replacement asked in full, and the owner's replay answered, but saved nothing | A checkpoint names the ranks that abandoned streams to it, and the round is redone unless theirs agree. The planner checks the same of the join's results |
+| A third of the workers replaced as slow were held up by another rank's missing route | Waiting blames nobody while any route is missing |
+| A rank whose replay buffer was full of a slow peer's batches said that it waited for nobody | It names that peer |
+
+Two wrong verdicts remain, and cost only time. A healthy worker can be replaced when a fault that no heartbeat shows holds it
+up, such as a frozen peer. And when all workers slow down together in mid-job, the one with most to do can be. The
+simulator allows both.

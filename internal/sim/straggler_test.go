@@ -43,6 +43,7 @@ func (v *worker) slowness() time.Duration {
 func (v *worker) transfer(d time.Duration, done func()) {
 	w := v.w
 	v.count(w.now, 1)
+	w.wasFast = w.wasFast || !v.slow
 	v.rate, v.until = storeRate/float64(v.slowness()), w.now+w.upTo(d*v.slowness())
 	w.after(v.until-w.now, func() { v.run(done) })
 }
@@ -81,8 +82,8 @@ func (b *leader) checkStraggler(p wire.Peer) {
 		w.seen[heldUpEvicted]++
 	case !w.byPeer[p].slow:
 		w.violate("%v was replaced as a straggler, and is not slow", p)
-	case !w.beganFast[b.log.Attempt]:
-		w.violate("%v was replaced as a straggler, though all workers were as slow", p)
+	case !w.wasFast:
+		w.violate("%v was replaced as a straggler, though all workers have always been as slow", p)
 	}
 }
 

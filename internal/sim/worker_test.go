@@ -220,7 +220,6 @@ func (v *worker) begin(start control.Start) {
 		w.violate("promise 3: %v began %v, which the log has never opened", v.self, start.Attempt)
 	}
 	v.start, v.step, v.unfinished = start, nil, 0
-	w.beganFast[start.Attempt] = w.beganFast[start.Attempt] || !v.slow
 	v.m.Begin(start.Attempt)
 	v.transfer(500*time.Millisecond, func() {
 		switch key := start.State["state"].Key; {

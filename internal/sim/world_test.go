@@ -50,15 +50,14 @@ type world struct {
 	durable map[string]uint64     // every object that was ever written
 	lost    map[string]bool       // those that the store has lost since
 	opened  map[wire.Attempt]bool // by the log
-	// beganFast has the attempts that some worker began while it was not slow.
-	beganFast map[wire.Attempt]bool
-	leaders   []*leader
-	workers   []*worker
-	byPeer    map[wire.Peer]*worker
-	spent     map[wire.Peer]*worker // by the ticket that was honoured
+	leaders []*leader
+	workers []*worker
+	byPeer  map[wire.Peer]*worker
+	spent   map[wire.Peer]*worker // by the ticket that was honoured
 	// registered is the rendezvous's roster, by rank.
 	registered []*worker
 
+	wasFast   bool // some worker has used the store at full speed
 	published bool
 	violation error
 	seen      map[event.Kind]int
@@ -203,7 +202,7 @@ func newWorld(seed uint64, s setup, trace func(string, ...any)) *world {
 	w := &world{
 		rng: rand.New(rand.NewPCG(seed, 0)), trace: trace,
 		durable: map[string]uint64{}, opened: map[wire.Attempt]bool{}, lost: map[string]bool{}, byPeer: map[wire.Peer]*worker{}, seen: map[event.Kind]int{},
-		spent: map[wire.Peer]*worker{}, beganFast: map[wire.Attempt]bool{},
+		spent: map[wire.Peer]*worker{},
 	}
 	w.config = coordinator.Config{
 		Settings: control.Settings{Ranks: ranks, Limits: limits.Limits{Lifetime: pick(w, time.Hour, time.Hour, 20*time.Second)}},
