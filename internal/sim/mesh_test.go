@@ -190,12 +190,16 @@ func (v *worker) routes() route.Report {
 }
 
 // checkCutOff checks the detector's guarantee: a worker that it judges cut off
-// has a fault in its network, or one of its neighbours has.
+// has a fault in its network, or one of its neighbours has. Or else it has fenced a
+// holder, or been fenced by one, for a successor that a stale coordinator admitted.
 func (b *leader) checkCutOff(victim wire.Peer) {
 	w := b.w
 	for r, incarnation := range b.holders {
 		v := w.byPeer[wire.Peer{Rank: wire.Rank(r), Incarnation: incarnation}]
-		if v != nil && v.faulty() && w.topology.Shared(v.rank, victim.Rank) != route.Apart {
+		if v == nil || w.topology.Shared(v.rank, victim.Rank) == route.Apart {
+			continue
+		}
+		if v.faulty() || v.known[victim.Rank] > victim.Incarnation || w.byPeer[victim].known[r] > incarnation {
 			return
 		}
 	}

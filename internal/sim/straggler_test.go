@@ -32,7 +32,7 @@ func (m *meter) count(now time.Duration, noise float64) {
 	m.counted = now
 }
 
-func (v *worker) slowness() time.Duration {
+func (v *worker) slowness() int {
 	if v.slow {
 		return slowdown
 	}
@@ -44,7 +44,7 @@ func (v *worker) transfer(d time.Duration, done func()) {
 	w := v.w
 	v.count(w.now, 1)
 	w.wasFast = w.wasFast || !v.slow
-	v.rate, v.until = storeRate/float64(v.slowness()), w.now+w.upTo(d*v.slowness())
+	v.rate, v.until = storeRate/float64(v.slowness()), w.now+w.upTo(d*time.Duration(v.slowness()))
 	w.after(v.until-w.now, func() { v.run(done) })
 }
 
