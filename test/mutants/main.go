@@ -46,7 +46,7 @@ var mutants = []mutant{
 	{1, "decide before the last probe rows", "join/internal/exec/flags.go", "case !s.Last || !heardAll:", "case !heardAll:", leftover},
 	{1, "decide while rows are left", shares, "return len(t.Left) == 0 && slices.Equal", "return slices.Equal", leftover},
 	{1, "give left rows out to nobody", shares, "t.Splits[helpers[i*len(helpers)/len(parts)]] = part", "_, _ = i, part", leftover},
-	{1, "let a replay abandon what its rank had sent", rounds, "if !start.Replay || m.checkpoints[r].Abandoned {", "if true {", "./internal/sim"},
+	{1, "let a replay abandon what its rank had sent", rounds, "if !start.Replay || m.checkpoints[r].Abandoned {", "if true {", ". -run TestAReplayHasLost"},
 	{1, "save a round whose ranks disagree on what was abandoned", rounds, "m.undoneAbandonment(); found {", "m.undoneAbandonment(); found && false {", "./internal/coordinator"},
 	{1, "abandon another collective's stream", "internal/exchange/receiver.go", "o.Flags.Has(wire.Abandon) && o.Digest == in.tag:", "o.Flags.Has(wire.Abandon):", machines},
 	{1, "publish files without reading the claim", publish, "looking.Go(func() error { return o.Check(ctx) })", "", location},
