@@ -1,6 +1,7 @@
 package exchange
 
 import (
+	"slices"
 	"time"
 
 	"lockstep/internal/net/route"
@@ -186,9 +187,13 @@ func (m *Machine) Uncork() { m.out.schedule.uncork() }
 func (m *Machine) Expecting() bool { return m.in.unfinished > 0 }
 
 // WaitsFor returns the senders of the open operation's unfinished streams, if they are
-// few, and if this rank has few streams of its own left to send. Otherwise it is nil.
+// few, and if this rank has few streams of its own left to send. While its replay buffer
+// is full, it returns the receivers that fill it, if those are few. Otherwise it is nil.
 func (m *Machine) WaitsFor() (ranks []wire.Rank) {
 	few := wire.Few(m.Ranks)
+	if blockers := m.out.blockers(); len(blockers) > 0 && len(blockers) <= few {
+		return blockers
+	}
 	if m.in.unfinished > few || m.out.backlog.streams > few || m.out.schedule.corked {
 		return nil
 	}
@@ -205,6 +210,11 @@ func (m *Machine) Release(n int) { m.in.flow.release(n) }
 
 // Failed returns why the attempt cannot succeed, or nil.
 func (m *Machine) Failed() *Failure { return m.failed }
+
+// Abandoners returns the ranks that have abandoned a stream to this one in this attempt.
+func (m *Machine) Abandoners() []wire.Rank {
+	return slices.Compact(slices.Sorted(slices.Values(m.in.abandoners)))
+}
 
 // Totals sums up the streams that have ended in this attempt.
 func (m *Machine) Totals() (sent, received wire.Totals) { return m.out.totals, m.in.totals }

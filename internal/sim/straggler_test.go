@@ -1,6 +1,8 @@
 package sim
 
 import (
+	"slices"
+	"testing"
 	"time"
 
 	"lockstep/internal/proto/control"
@@ -10,31 +12,111 @@ import (
 
 const (
 	slowdown = 10
+	// storeRate is the bytes a second that a healthy worker moves to or from the store, at best.
+	storeRate = 10e6
 	// slowEvicted counts evictions of stragglers among a world's events.
-	slowEvicted event.Kind = "evicted as slow"
+	// heldUpEvicted counts those that were healthy, and only held up.
+	slowEvicted, heldUpEvicted event.Kind = "evicted as slow", "evicted though only held up"
 )
 
-// workTime returns how long v takes for work that takes a healthy worker up to d.
-func (v *worker) workTime(d time.Duration) time.Duration {
-	if v.slow {
-		d *= slowdown
-	}
-	return v.w.upTo(d)
+// meter counts the bytes that a worker moves, in frames and in its one transfer with the store.
+type meter struct {
+	moved int64
+	// The transfer lasts until a time, and its bytes have been counted up to another.
+	rate           float64
+	counted, until time.Duration
 }
 
-// sample is a gauge's reading, with noise.
-func (v *worker) sample() control.Sample {
-	rate := 0.6 + 0.4*v.w.rng.Float64()
+func (m *meter) count(now time.Duration, noise float64) {
+	m.moved += int64(noise * m.rate * max(min(now, m.until)-m.counted, 0).Seconds())
+	m.counted = now
+}
+
+func (v *worker) slowness() int {
 	if v.slow {
-		rate /= slowdown
+		return slowdown
 	}
-	return control.Sample{Span: control.HeartbeatInterval, CPU: control.Reading{Rate: rate, Limited: true}}
+	return 1
+}
+
+// transfer calls done after work with the store that takes a healthy worker up to d.
+func (v *worker) transfer(d time.Duration, done func()) {
+	w := v.w
+	v.count(w.now, 1)
+	w.wasFast = w.wasFast || !v.slow
+	v.rate, v.until = storeRate/float64(v.slowness()), w.now+w.upTo(d*time.Duration(v.slowness()))
+	w.after(v.until-w.now, func() { v.run(done) })
+}
+
+func (v *worker) heartbeat() *control.Heartbeat {
+	v.count(v.w.now, 0.6+0.4*v.w.rng.Float64())
+	return &control.Heartbeat{Registered: v.table != nil, Routes: v.routes(), WaitsFor: v.m.WaitsFor(), Moved: v.moved, Transferring: v.until >= v.w.now}
+}
+
+// lossLingers is how long streams may take to recover once frames are no longer lost.
+const lossLingers = 3 * time.Second
+
+// isHeldUp reports whether a healthy worker may be slow through a fault that no heartbeat shows:
+// a fifth of its frames are lost, a peer has stopped and still holds its rank, or a link has died unnoticed.
+func (b *leader) isHeldUp(p wire.Peer) bool {
+	w := b.w
+	for r, incarnation := range b.holders {
+		v := w.byPeer[wire.Peer{Rank: wire.Rank(r), Incarnation: incarnation}]
+		if v == nil {
+			continue
+		}
+		hasDied := func(l link) bool { return l.to != nil && !connected(v, l.to) }
+		if v.self != p && (v.frozen || v.dead) || slices.ContainsFunc(v.links, hasDied) {
+			return true
+		}
+	}
+	return w.loss == heavyLoss && w.now < faultsEndAt+lossLingers
 }
 
 // checkStraggler looks at a worker that was evicted for being slow.
-func (w *world) checkStraggler(p wire.Peer) {
+func (b *leader) checkStraggler(p wire.Peer) {
+	w := b.w
 	w.seen[slowEvicted]++
-	if !w.byPeer[p].slow {
+	switch {
+	case !w.byPeer[p].slow && b.isHeldUp(p):
+		w.seen[heldUpEvicted]++
+	case !w.byPeer[p].slow:
 		w.violate("%v was replaced as a straggler, and is not slow", p)
+	case !w.wasFast:
+		w.violate("%v was replaced as a straggler, though all workers have always been as slow", p)
+	}
+}
+
+// slowJob runs a lookup whose only fault is that some of its first workers are slow,
+// and returns how many were replaced for that.
+func slowJob(t *testing.T, seed uint64, slow int) int {
+	const ranks = 7
+	w := newWorld(seed, setup{program: newLookup, ranks: ranks}, nil)
+	w.config.Lifetime, w.tooLong, w.loss, w.rounds = time.Hour, 0, 0, 5
+	w.now = faultsEndAt
+	w.startCoordinator(false)
+	w.after(time.Second, func() {
+		for _, v := range w.workers[:slow] {
+			v.slow = true
+		}
+	})
+	if w.run(); w.violation != nil {
+		t.Errorf("seed %d: %v", seed, w.violation)
+	}
+	return w.seen[slowEvicted]
+}
+
+func TestOnlyAWorkerThatIsSlowerThanTheOthersIsReplaced(t *testing.T) {
+	const seeds = 40
+	var replaced int
+	for seed := range uint64(seeds) {
+		replaced += slowJob(t, seed, 1)
+		if none, all := slowJob(t, seed, 0), slowJob(t, seed, 7); none+all > 0 {
+			t.Errorf("seed %d: %d were replaced though none was slow, and %d though all were", seed, none, all)
+		}
+	}
+	// Its work may happen to be so little that it holds nobody up for long.
+	if replaced < seeds/2 {
+		t.Errorf("the slow worker was replaced in %d jobs of %d", replaced, seeds)
 	}
 }

@@ -8,6 +8,7 @@ import (
 
 	"lockstep/internal/coordinator"
 	"lockstep/internal/joblog"
+	"lockstep/internal/limits"
 	"lockstep/internal/net/route"
 	"lockstep/internal/proto/control"
 	"lockstep/internal/proto/wire"
@@ -21,6 +22,7 @@ const (
 	giveUpAt    = 10 * time.Minute
 	// Larger jobs always use the grid.
 	maxFullMesh = 100
+	heavyLoss   = 0.2
 )
 
 // world is everything in one run.
@@ -31,9 +33,10 @@ type world struct {
 	steps int
 	trace func(string, ...any)
 
+	program  program
 	config   coordinator.Config
 	topology route.Topology
-	rounds   wire.Round
+	rounds   wire.Round // which a program may follow with more, for work that was left
 	// loss is the share of frames lost, and the share repeated, until faultsEndAt.
 	loss                        float64
 	replayBuffer, receiveBuffer int64
@@ -54,6 +57,7 @@ type world struct {
 	// registered is the rendezvous's roster, by rank.
 	registered []*worker
 
+	wasFast   bool // some worker has used the store at full speed
 	published bool
 	violation error
 	seen      map[event.Kind]int
@@ -171,30 +175,15 @@ func (w *world) transmit(l *controlConn, last *time.Duration, to *process, do fu
 	})
 }
 
-// simulate runs one seed, and returns the world as it ended.
-func simulate(seed uint64, ranks, spares int, trace func(string, ...any)) *world {
-	w := &world{
-		rng: rand.New(rand.NewPCG(seed, 0)), trace: trace,
-		durable: map[string]uint64{}, opened: map[wire.Attempt]bool{}, lost: map[string]bool{}, byPeer: map[wire.Peer]*worker{}, seen: map[event.Kind]int{},
-		spent: map[wire.Peer]*worker{},
-	}
-	w.config = coordinator.Config{
-		Settings: control.Settings{Ranks: ranks},
-		Spares:   spares,
-		Lifetime: pick(w, time.Hour, time.Hour, 20*time.Second),
-		Recovery: pick(w, coordinator.Confined, coordinator.Confined, coordinator.Confined, coordinator.RedoRound),
-	}
-	w.topology = route.NewTopology(ranks, ranks > maxFullMesh || pick(w, true, true, false))
-	w.registered = make([]*worker, ranks)
-	w.rounds = pick(w, wire.Round(1), 3, 5)
-	w.loss = pick(w, 0, 0.01, 0.2)
-	w.replayBuffer, w.receiveBuffer = pick(w, int64(1<<30), 1<<30, 40<<10), pick(w, int64(1<<20), 100<<10, 30<<10)
-	w.oneWay = pick(w, false, true)
-	w.unrepeatable = w.rng.IntN(5) == 0
-	if w.config.Lifetime < time.Minute && seed%3 == 0 {
-		w.tooLong = 1 + wire.Round(w.rng.IntN(int(w.rounds)))
-	}
+// A setup is what a seed does not decide.
+type setup struct {
+	program       func(*world) program
+	ranks, spares int
+}
 
+// simulate runs one seed, and returns the world as it ended.
+func simulate(seed uint64, s setup, trace func(string, ...any)) *world {
+	w := newWorld(seed, s, trace)
 	w.startCoordinator(false)
 	for range w.rng.IntN(10) {
 		w.after(w.upTo(pick(w, faultsEndAt, faultsEndAt/4)), w.fault)
@@ -204,6 +193,38 @@ func simulate(seed uint64, ranks, spares int, trace func(string, ...any)) *world
 			w.after(w.upTo(faultsEndAt/2), w.loseObjects)
 		}
 	}
+	w.run()
+	return w
+}
+
+func newWorld(seed uint64, s setup, trace func(string, ...any)) *world {
+	ranks := s.ranks
+	w := &world{
+		rng: rand.New(rand.NewPCG(seed, 0)), trace: trace,
+		durable: map[string]uint64{}, opened: map[wire.Attempt]bool{}, lost: map[string]bool{}, byPeer: map[wire.Peer]*worker{}, seen: map[event.Kind]int{},
+		spent: map[wire.Peer]*worker{},
+	}
+	w.config = coordinator.Config{
+		Settings: control.Settings{Ranks: ranks, Limits: limits.Limits{Lifetime: pick(w, time.Hour, time.Hour, 20*time.Second)}},
+		Spares:   s.spares,
+		Recovery: pick(w, coordinator.Confined, coordinator.Confined, coordinator.Confined, coordinator.RedoRound),
+	}
+	w.topology = route.NewTopology(ranks, ranks > maxFullMesh || pick(w, true, true, false))
+	w.registered = make([]*worker, ranks)
+	w.rounds = pick(w, wire.Round(1), 3, 5)
+	w.loss = pick(w, 0, 0.01, heavyLoss)
+	w.replayBuffer, w.receiveBuffer = pick(w, int64(1<<30), 1<<30, 40<<10), pick(w, int64(1<<20), 100<<10, 30<<10)
+	w.oneWay = pick(w, false, true)
+	w.unrepeatable = w.rng.IntN(5) == 0
+	if w.config.Lifetime < time.Minute && seed%3 == 0 {
+		w.tooLong = 1 + wire.Round(w.rng.IntN(int(w.rounds)))
+	}
+	w.program = s.program(w)
+	return w
+}
+
+// run runs until the output is published, or a promise is broken.
+func (w *world) run() {
 	for !w.published && w.violation == nil {
 		t := heap.Pop(&w.queue).(task)
 		w.now = t.at
@@ -212,7 +233,6 @@ func simulate(seed uint64, ranks, spares int, trace func(string, ...any)) *world
 		}
 		t.do()
 	}
-	return w
 }
 
 func pick[T any](w *world, choices ...T) T { return choices[w.rng.IntN(len(choices))] }
