@@ -31,6 +31,7 @@ type observation struct {
 type eventIndex struct {
 	admitted map[Holder]bool
 	opened   map[Attempt]bool
+	workers  map[Attempt]map[int]int // by rank, how many began it
 	finished map[work]observation
 	accepted map[acceptance]observation
 	// allFinished is, by save entry and file, when its last checkpoint was made.
@@ -77,7 +78,7 @@ func (j *judge) indexEvents() {
 	s := &j.seen
 	*s = eventIndex{
 		admitted: map[Holder]bool{}, opened: map[Attempt]bool{}, finished: map[work]observation{},
-		accepted: map[acceptance]observation{}, allFinished: map[[2]int]time.Time{},
+		accepted: map[acceptance]observation{}, allFinished: map[[2]int]time.Time{}, workers: map[Attempt]map[int]int{},
 	}
 	issued := map[uint64]bool{}
 	j.each(func(e Event, at timestamp) {
@@ -87,6 +88,11 @@ func (j *judge) indexEvents() {
 			issued[e.Incarnation], s.admitted[e.Holder] = true, true
 		case "opened":
 			s.opened[e.Attempt] = true
+		case "began":
+			if s.workers[e.Attempt] == nil {
+				s.workers[e.Attempt] = map[int]int{}
+			}
+			s.workers[e.Attempt][e.Rank]++
 		case "finished":
 			s.finished[work{e.Holder, e.Attempt}] = observation{at, e.Checkpoint}
 		case "accepted":
@@ -105,7 +111,10 @@ func sameObjects(a, b []Object) bool {
 // checkSaves traces each checkpoint in the log back to the worker that made it.
 func (j *judge) checkSaves() {
 	for _, e := range j.log.everySave() {
+		// A rank with a single worker has sent what its checkpoint says, whatever it abandoned.
+		excused := false
 		for rank, c := range e.Save.Checkpoints {
+			excused = excused || c.Abandoned && j.seen.workers[e.Save.Attempt][rank] > 1
 			w := work{Holder{rank, c.Incarnation}, e.Save.Attempt}
 			made, ok := j.seen.finished[w]
 			if j.witness(Durability, ok, "%v is saved, but %v never finished it", w.Attempt, w.Holder) {
@@ -116,6 +125,9 @@ func (j *judge) checkSaves() {
 			}
 			_, ok = j.seen.accepted[acceptance{w, e.epoch}]
 			j.witness(Fence, ok, "entry %d has a checkpoint of %v that coordinator %d, then in charge, never accepted", e.Number, w.Holder, e.epoch)
+		}
+		if sent, received := e.totals(); sent != received {
+			j.witness(Conservation, excused, "the totals of %v differ, and no rank that abandoned its sends had two workers in it", e.Save.Attempt)
 		}
 	}
 }

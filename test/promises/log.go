@@ -33,8 +33,17 @@ type entry struct {
 	open  Attempt // the current attempt after it
 }
 
+// totals adds up a save's checkpoints.
+func (e *entry) totals() (sent, received totals) {
+	for _, c := range e.Save.Checkpoints {
+		sent, received = sent.plus(c.Sent), received.plus(c.Received)
+	}
+	return sent, received
+}
+
 type plan struct {
 	Label  string
+	Common []byte
 	Shares [][]byte
 	Commit bool
 }
@@ -44,6 +53,8 @@ type checkpoint struct {
 	State          map[string]Object
 	Files          []stagedFile
 	Sent, Received totals
+	Abandoned      bool
+	Report         []byte
 }
 
 func (c checkpoint) objects() []Object {
@@ -214,9 +225,7 @@ func (j *judge) takeSave(e *entry) bool {
 	if !j.require(EveryRankHere, len(save.Checkpoints) == h.ranks, "%v is saved with %d checkpoints for %d ranks", save.Attempt, len(save.Checkpoints), h.ranks) {
 		return false
 	}
-	var sent, received totals
 	for rank, c := range save.Checkpoints {
-		sent, received = sent.plus(c.Sent), received.plus(c.Received)
 		for _, f := range c.Files {
 			_, twice := h.files[f.Key]
 			j.require(Manifest, !twice && h.withdrawn[f.Key] == nil, "the log names %s twice", f.Key)
@@ -234,7 +243,9 @@ func (j *judge) takeSave(e *entry) bool {
 			}
 		}
 	}
-	j.require(Conservation, sent == received, "%v is saved with %+v sent and %+v received", save.Attempt, sent, received)
+	sent, received := e.totals()
+	abandoned := slices.ContainsFunc(save.Checkpoints, func(c checkpoint) bool { return c.Abandoned })
+	j.require(Conservation, sent == received || abandoned, "%v is saved with %+v sent and %+v received", save.Attempt, sent, received)
 	h.saves[save.Round], j.Saved = e, save.Round
 	return true
 }

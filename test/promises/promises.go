@@ -20,6 +20,7 @@ type Rule string
 const (
 	Manifest      Rule = "1 manifest"
 	Conservation  Rule = "1 conservation"
+	Coverage      Rule = "1 coverage"
 	Outcome       Rule = "1 outcome"
 	Publication   Rule = "1 publication"
 	LogOrder      Rule = "2 log"
@@ -35,7 +36,7 @@ const (
 
 // Rules lists every rule.
 var Rules = []Rule{
-	Manifest, Conservation, Outcome, Publication, LogOrder, Fence, Durability,
+	Manifest, Conservation, Coverage, Outcome, Publication, LogOrder, Fence, Durability,
 	Resumption, Barrier, ReadAhead, Staleness, SingleHolder, EveryRankHere,
 }
 
@@ -81,6 +82,8 @@ type Verdict struct {
 	// says how many of them are saved.
 	Labels []string
 	Saved  int
+	// Left has the ranks that left their rows in those.
+	Left []Leaving
 }
 
 // Err returns the first few violations as an error, or nil.
@@ -113,6 +116,7 @@ type judge struct {
 	objects map[string]int64
 	log     history
 	seen    eventIndex
+	shares  map[int][]share // by round, if the job is a join
 }
 
 // Judge checks a record. An error means that it could not be read.
@@ -132,6 +136,7 @@ func Judge(r Record) (*Verdict, error) {
 	if err := j.checkOutput(); err != nil {
 		return nil, err
 	}
+	j.checkCoverage()
 	j.checkEvents()
 	j.checkRequests()
 	return &j.Verdict, nil

@@ -75,6 +75,23 @@ func TestDoctoredRecordsAreCaught(t *testing.T) {
 		{"success reported without _SUCCESS", Outcome, func(s *fakeRecord) { delete(s.files, successKey) }},
 		{"failure without a reason", Outcome, func(s *fakeRecord) { s.event("ended").Detail = []byte(`{"status": "failed"}`) }},
 		{"a batch lost", Conservation, func(s *fakeRecord) { s.rewrite(2, `"Digest":"8"`, `"Digest":"9"`) }},
+		{"a batch lost where the rank that abandons had no predecessor", Conservation, func(s *fakeRecord) {
+			s.rewrite(2, `"Digest":"8"}`, `"Digest":"9"},"abandoned":true`)
+			s.rewrite(2, encode([]byte(`{}`)), encode([]byte(`{"Left": "late"}`)))
+		}},
+		{"sends abandoned and rows kept", Conservation, func(s *fakeRecord) { s.rewrite(lastSave, `"report"`, `"abandoned":true,"report"`) }},
+		{"the file of a rank that left its rows", Coverage, func(s *fakeRecord) {
+			s.report(lastSave, 1, strings.Replace(reportOf(1), "{", `{"Left": "late", `, 1))
+		}},
+		{"rows that are left and never done", Coverage, func(s *fakeRecord) {
+			s.report(lastSave, 1, `{"Left": "late"}`)
+			s.rewrite(lastSave, `"files"`, `"kept"`)
+			s.rewrite(lastSave, `"files"`, `"dropped"`)
+			s.rewrite(lastSave, `"kept"`, `"files"`)
+		}},
+		{"another rank's rows done", Coverage, func(s *fakeRecord) { s.report(lastSave, 1, reportOf(0)) }},
+		{"a file out of its place", Coverage, func(s *fakeRecord) { s.rewrite(lastSave, "5-00001", "4-00001") }},
+		{"a report that cannot be read", Coverage, func(s *fakeRecord) { s.report(lastSave, 1, "[]") }},
 		{"a worker publishes", Publication, func(s *fakeRecord) { s.find("complete", "part").Start = early }},
 		{"a dead worker's upload completed", Publication, func(s *fakeRecord) { s.request(Request{Op: "complete", Key: partName(0), UploadID: "other"}) }},
 		{"_SUCCESS before a file", Publication, func(s *fakeRecord) { s.find("complete", "part").End = s.tick() }},

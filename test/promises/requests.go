@@ -1,10 +1,10 @@
 package promises
 
 import (
-	"encoding/json"
 	"encoding/xml"
 	"fmt"
 	"path"
+	"slices"
 	"strings"
 	"time"
 )
@@ -160,6 +160,7 @@ func (j *judge) attemptOf(key string) (t Attempt) {
 	var rank, n int
 	if _, err := fmt.Sscanf(key, j.statePrefix+"%d/%d.%d", &rank, &t.Round, &t.Number); err != nil {
 		numbers, _, _ := strings.Cut(key, j.log.job)
+		numbers = position.ReplaceAllString(numbers, "part-")
 		_, _ = fmt.Sscanf(numbers, "part-%d-%d-%d-%d", &rank, &t.Round, &n, &t.Number) // It fills in those that are there.
 	}
 	return t
@@ -205,22 +206,16 @@ func (j *judge) checkReadAhead(l *storeTimeline, requests []Request) {
 	for _, r := range requests {
 		calm = calm && r.Fault == ""
 	}
-	if !calm {
+	if !calm || len(j.shares) == 0 {
 		return
 	}
 	named := map[int]map[string]bool{} // by round and key
-	for round, p := range j.log.plans {
+	for round := range j.shares {
 		named[round] = map[string]bool{}
-		for _, share := range p.Shares {
-			var tables [][]struct{ URL string }
-			if json.Unmarshal(share, &tables) != nil {
-				return // The program is not the join.
-			}
-			for _, pieces := range tables {
-				for _, piece := range pieces {
-					_, key, _ := strings.Cut(strings.TrimPrefix(piece.URL, "s3://"), "/")
-					named[round][key] = true
-				}
+		for _, share := range j.shares[round] {
+			for _, piece := range slices.Concat(share.Build, slices.Concat(share.Probe...)) {
+				_, key, _ := strings.Cut(strings.TrimPrefix(piece.URL, "s3://"), "/")
+				named[round][key] = true
 			}
 		}
 	}

@@ -81,14 +81,27 @@ func hash(text string) string {
 
 func withHash(entry string) string { return fmt.Sprintf(`{"hash":%q,"entry":%s}`, hash(entry), entry) }
 
-func partName(rank int) string { return fmt.Sprintf("part-%05d-0002-0-%s.parquet", rank, testJob) }
+func partName(rank int) string {
+	return fmt.Sprintf("part-at%019d-%05d-0002-0-%s.parquet", 5*rank, rank, testJob)
+}
 
 func deletion(key string) string {
 	return "<Delete><Object><Key>" + testPrefix + key + "</Key></Object></Delete>"
 }
 
 func planOf(input string) map[string]any {
-	return map[string]any{"shares": [][]byte{[]byte(`[[{"url": "s3://bucket/in/` + input + `"}], null]`)}}
+	shares := [][]byte{[]byte(`{"Build": [{"url": "s3://bucket/in/` + input + `"}]}`), []byte(`{}`)}
+	if input == "b.parquet" {
+		for rank := range shares {
+			shares[rank] = fmt.Appendf(nil, `{"Probe": [[{"url": "s3://bucket/in/b.parquet", "From": %d, "To": %d}]]}`, 5*rank, 5*rank+5)
+		}
+	}
+	return map[string]any{"common": []byte(`{"Job": {"Rows": [1, 10]}}`), "shares": shares}
+}
+
+// reportOf is a rank's report of round 2.
+func reportOf(rank int) string {
+	return fmt.Sprintf(`{"Written": 5, "Tables": [{}, {"Read": [{"From": %d, "To": %d}]}]}`, 5*rank, 5*rank+5)
 }
 
 func (s *fakeRecord) tick() time.Time {
@@ -169,9 +182,10 @@ func (s *fakeRecord) save(round int, next map[string]any) {
 	for rank, holder := range s.holders {
 		c := map[string]any{
 			"incarnation": holder.Incarnation, "state": map[string]Object{"table": s.state[rank]},
-			"sent": totals{1, 10, uint64(7 + rank)}, "received": totals{1, 10, uint64(8 - rank)},
+			"sent": totals{1, 10, uint64(7 + rank)}, "received": totals{1, 10, uint64(8 - rank)}, "report": []byte(`{}`),
 		}
 		if round == 2 {
+			c["report"] = []byte(reportOf(rank))
 			c["files"] = []stagedFile{{Object{partName(rank), 4, hash("rows")}, fmt.Sprint("upload", rank, " mark"), 5}}
 		}
 		checkpoints = append(checkpoints, c)
@@ -205,4 +219,9 @@ func (s *fakeRecord) rewrite(n int, old, changed string) {
 	_ = json.Unmarshal(s.files[logKey(n)].Data, &envelope)
 	text := withHash(strings.Replace(string(envelope.Entry), old, changed, 1))
 	s.files[logKey(n)].Data, s.find("put", logKey(n)).Body = []byte(text), text
+}
+
+// report changes a rank's report in the save that is entry n.
+func (s *fakeRecord) report(n, rank int, changed string) {
+	s.rewrite(n, encode([]byte(reportOf(rank))), encode([]byte(changed)))
 }
