@@ -157,8 +157,17 @@ func TestTheDelayFollowsTheStore(t *testing.T) {
 
 func TestAStuckRequestIsHedgedHoweverManyWereBeforeIt(t *testing.T) {
 	onFakeClock(t, 6, func(t caller) {
+		stuck := func(limit time.Duration) { t.within(limit, inOrder(waiting(time.Hour), waiting(30*time.Millisecond))) }
+		// Only hedges that follow each other at once wait for a token.
 		for range 50 {
-			t.within(2*time.Second, inOrder(waiting(time.Hour), waiting(30*time.Millisecond)))
+			stuck(250 * time.Millisecond)
+			time.Sleep(2 * time.Second)
+		}
+		for range mostTokens {
+			stuck(250 * time.Millisecond)
+		}
+		for range 50 {
+			stuck(2 * time.Second)
 		}
 	})
 }

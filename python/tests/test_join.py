@@ -141,7 +141,9 @@ def test_a_notebook_gets_a_bar_and_a_log_gets_lines(keys, slow, capsys, monkeypa
 
 def test_ctrl_c_at_a_terminal_leaves_a_job_that_resumes(keys, slow):
     job = slow | {"rounds": 4}
-    script = f"import lockstep; lockstep.join('wide.parquet', {str(keys)!r}, link_rate='1mbit', **{job})"
+    # A shell starts a background job with SIGINT ignored, and Python then leaves it so. At a terminal it is not.
+    script = "import signal; signal.signal(signal.SIGINT, signal.default_int_handler); "
+    script += f"import lockstep; lockstep.join('wide.parquet', {str(keys)!r}, link_rate='1mbit', **{job})"
     terminal, its_end = pty.openpty()
     termios.tcsetwinsize(its_end, (24, 120))
     with subprocess.Popen([sys.executable, "-c", script], stderr=its_end, start_new_session=True) as python:

@@ -18,7 +18,9 @@ func TestADryRunSaysWhatARunThenDoes(t *testing.T) {
 	join := line("join", flags, "--link-rate", "100mbit", "--concurrency", "3", "--report", dir+"/run.json", "--events", dir+"/events")
 	dryRun := append(join[:len(join):len(join)], "--dry-run")
 
-	expect(t, command.Run(t, nil, dryRun...), 0, "200,000 rows in 1 file", "provenance", "probably", "of memory", "on Lambda", "data transfer")
+	expect(t, command.Run(t, nil, dryRun...), 0, "200,000 rows in 1 file", "provenance", "probably", "of memory", "on Lambda")
+	// A single worker exchanges nothing, and auto may choose one.
+	expect(t, command.Run(t, nil, line("join", flags, "--workers", "3", "--dry-run")...), 0, "data transfer")
 	for _, path := range []string{out, dir + "/events"} {
 		if _, err := os.Stat(path); err == nil {
 			t.Errorf("the dry run made %s", path)

@@ -58,6 +58,10 @@ func replayRound5(s *harness) {
 
 func (s *harness) succeedWithAReplay() {
 	s.succeed(s.start())
+	s.requireReplay()
+}
+
+func (s *harness) requireReplay() {
 	if s.count(func(e promises.Event) bool { return e.Kind == "began" && e.Reason == "replay" }) == 0 {
 		s.Error("no rank replayed")
 	}

@@ -5,10 +5,8 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"strings"
 
 	"lockstep/test/promises"
-	"lockstep/test/s3proxy"
 )
 
 var plan = flag.String("plan", "lookup", "the plan of every scenario that names none")
@@ -85,10 +83,19 @@ func (j oneRound) kill(rank int, kind string) string {
 	return fmt.Sprintf(`{"on": {"event": %q, "round": %d, "rank": %d}, %s}`, kind, j.round, rank, killSelf)
 }
 
-// succeed requires that no rank's death made the others work again.
+// succeed requires that no rank's death made the others work again. One more round may
+// follow, for the rows of ranks that a fault has hit.
 func (j oneRound) succeed(s *harness) {
-	if result := s.succeed(s.start()); result.Saved != j.round || result.Redone > 0 {
-		s.Errorf("%d rounds were saved and %d redone", result.Saved, result.Redone)
+	result := s.succeed(s.start())
+	verdict, err := s.Judge()
+	s.check(err)
+	if result.Saved != j.round+min(len(verdict.Left), 1) || result.Redone > 0 {
+		s.Errorf("%d rounds were saved and %d redone, and rows were left by %v", result.Saved, result.Redone, verdict.Left)
+	}
+	for _, left := range verdict.Left {
+		if s.count(func(e promises.Event) bool { return e.Kind == "fault" && e.Rank == left.Rank }) == 0 {
+			s.Errorf("a healthy rank left its rows: %+v", left)
+		}
 	}
 }
 
@@ -97,18 +104,5 @@ func (j oneRound) succeed(s *harness) {
 func (j oneRound) finishedRanksReplay(s *harness) {
 	defer s.holdUploadsOfRank5("")()
 	j.succeed(s)
-}
-
-// holdUploadsOfRank5 stalls its output until its worker has been evicted.
-// Round is as in the names of files, or empty for any.
-func (s *harness) holdUploadsOfRank5(round string) (release func()) {
-	evicted := func(e promises.Event) bool { return e.Kind == "evicted" && e.Rank == 5 }
-	released := make(chan struct{})
-	s.Proxy.SetRule(func(r s3proxy.Record) s3proxy.Fault {
-		if r.Op == "part" && strings.Contains(r.Key, "part-00005-"+round) && s.count(evicted) == 0 {
-			<-released
-		}
-		return s3proxy.None
-	})
-	return func() { close(released) }
+	s.requireReplay()
 }

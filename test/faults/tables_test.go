@@ -9,7 +9,7 @@ import (
 	"lockstep/test/trial"
 )
 
-// Options for DuckDB's COPY. With small row groups, a lookup on S3 has a cache for its share.
+// Options for DuckDB's COPY.
 const (
 	largeGroups = "ROW_GROUP_SIZE_BYTES '8MB'"
 	smallGroups = "ROW_GROUP_SIZE 2048"

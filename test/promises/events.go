@@ -112,6 +112,7 @@ func sameObjects(a, b []Object) bool {
 func (j *judge) checkSaves() {
 	for _, e := range j.log.everySave() {
 		// A rank with a single worker has sent what its checkpoint says, whatever it abandoned.
+		// It only ignores the empty answers, which count in the digest alone.
 		excused := false
 		for rank, c := range e.Save.Checkpoints {
 			excused = excused || c.Abandoned && j.seen.workers[e.Save.Attempt][rank] > 1
@@ -126,8 +127,8 @@ func (j *judge) checkSaves() {
 			_, ok = j.seen.accepted[acceptance{w, e.epoch}]
 			j.witness(Fence, ok, "entry %d has a checkpoint of %v that coordinator %d, then in charge, never accepted", e.Number, w.Holder, e.epoch)
 		}
-		if sent, received := e.totals(); sent != received {
-			j.witness(Conservation, excused, "the totals of %v differ, and no rank that abandoned its sends had two workers in it", e.Save.Attempt)
+		if sent, received := e.totals(); sent.Batches != received.Batches || sent.Bytes != received.Bytes {
+			j.witness(Conservation, excused, "the batches or bytes of %v differ, and no rank that abandoned its sends had two workers in it", e.Save.Attempt)
 		}
 	}
 }

@@ -76,7 +76,7 @@ func TestDoctoredRecordsAreCaught(t *testing.T) {
 		{"failure without a reason", Outcome, func(s *fakeRecord) { s.event("ended").Detail = []byte(`{"status": "failed"}`) }},
 		{"a batch lost", Conservation, func(s *fakeRecord) { s.rewrite(2, `"Digest":"8"`, `"Digest":"9"`) }},
 		{"a batch lost where the rank that abandons had no predecessor", Conservation, func(s *fakeRecord) {
-			s.rewrite(2, `"Digest":"8"}`, `"Digest":"9"},"abandoned":true`)
+			s.rewrite(2, `"Bytes":10,"Digest":"8"}`, `"Bytes":9,"Digest":"8"},"abandoned":true`)
 			s.rewrite(2, encode([]byte(`{}`)), encode([]byte(`{"Left": "late"}`)))
 		}},
 		{"sends abandoned and rows kept", Conservation, func(s *fakeRecord) { s.rewrite(lastSave, `"report"`, `"abandoned":true,"report"`) }},

@@ -229,7 +229,11 @@ func pause(ctx context.Context, t *testing.T, job *trial.Job, at pausePoint, vic
 		held.everything.Store(true) // also what has been sent and has yet to arrive
 	}
 	resume := stop(pids)
-	time.Sleep(100 * time.Millisecond) // for what the store is carrying out
+	time.Sleep(100 * time.Millisecond) // for the signals, and the system calls that they find under way
+	// What the store has begun for a job that is stopped must end before the location is emptied.
+	for job.Proxy != nil && held.everything.Load() && job.Proxy.Busy() && ctx.Err() == nil {
+		time.Sleep(time.Millisecond)
+	}
 	return r, sync.OnceFunc(func() {
 		held.release()
 		resume()

@@ -1,0 +1,169 @@
+package faults
+
+import (
+	"flag"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"lockstep/test/duck"
+	"lockstep/test/promises"
+	"lockstep/test/s3proxy"
+)
+
+var everyLeftover = flag.Bool("every-leftover", false, "run each leftover-* scenario for every kind of join on both topologies, not only for one")
+
+// A leftoverJob is a lookup in one round whose links are so slow that a rank which loses a
+// few seconds does better to leave its rows to the others.
+type leftoverJob struct {
+	how, topology string
+	// A sorted job has unique build keys, and joins in round 1. Any other samples its heavy keys first.
+	sorted bool
+}
+
+var leftoverFlags = []string{"--plan", "lookup", "--rounds", "0", "--link-rate", "8mbit"}
+
+// leftoverFaults make rows change rank.
+func leftoverFaults() map[string]scenario {
+	var jobs []leftoverJob
+	for i := range 12 {
+		jobs = append(jobs, leftoverJob{[]string{"inner", "left", "right", "full", "semi", "anti"}[i%6], []string{"full", "grid"}[(i+i/6)%2], i%4 < 2 || i == 3})
+	}
+	all := map[string]scenario{}
+	for i, j := range jobs {
+		stories := j.stories()
+		for k, name := range slices.Sorted(maps.Keys(stories)) {
+			if *everyLeftover || k%len(jobs) == i {
+				all[fmt.Sprintf("leftover-%s-%s-join-on-the-%s", name, j.how, map[string]string{"full": "mesh", "grid": "grid"}[j.topology])] = j.scenario(stories[name])
+			}
+		}
+	}
+	return all
+}
+
+func (j leftoverJob) round() int {
+	if j.sorted {
+		return 1
+	}
+	return 2
+}
+
+func (j leftoverJob) stories() map[string]scenario {
+	round := j.round()
+	of5 := func(kind, what string) string {
+		return fmt.Sprintf(`{"on": {"event": %q, "round": %d, "rank": 5}, %s}`, kind, round, what)
+	}
+	afterAccepting := func(nth int, what string) string {
+		return fmt.Sprintf(`{"on": {"event": "accepted", "round": %d, "nth": %d}, %s}`, round, nth, what)
+	}
+	// Rank 5's first worker cannot finish in these, so it is sure to be late, or to die with its work undone.
+	stalled := func(faults ...string) scenario {
+		return scenario{faults: faults, script: func(s *harness) {
+			defer s.holdUploadsOfRank5(fmt.Sprintf("%04d-", round))()
+			s.succeed(s.start())
+		}}
+	}
+	killedLate, next := afterAccepting(1, `"do": "kill", "ranks": [5]`), oneRound{round: round + 1}
+	late := stalled()
+	late.calm = true
+	return map[string]scenario{
+		"a-worker-vanishes-early":   {faults: []string{of5("shuffled", vanishSelf)}},
+		"a-worker-is-killed-late":   stalled(killedLate),
+		"all-workers-killed-late":   stalled(afterAccepting(1, `"do": "kill", "share": 1`)),
+		"a-worker-is-late":          late,
+		"a-link-is-slow":            {faults: []string{of5("shuffled", `"do": "slow", "self": true, "rate": "800kbit"`)}},
+		"cut-off-from-the-store":    {faults: []string{of5("shuffled", `"do": "cut-off", "self": true, "from": ["store"]`)}},
+		"a-late-worker-wakes":       stalled(afterAccepting(1, `"do": "freeze", "ranks": [5], "for": "1500ms"`)),
+		"a-replaced-worker-wakes":   stalled(afterAccepting(1, `"do": "freeze", "ranks": [5], "for": "4s"`)),
+		"deaths-in-that-round":      stalled(killedLate, next.kill(1, "began"), next.kill(2, "shuffled"), next.kill(5, "stepped"), next.kill(4, "finished")),
+		"takeovers-in-that-round":   stalled(killedLate, on("opened", round+1, killSelf), on("accepted", round+1, killSelf)),
+		"owners-die-as-it-abandons": {faults: []string{of5("shuffled", vanishSelf), on("fencing", round, `"at": "300ms", "every": "700ms", "times": 5, "do": "kill"`)}},
+		"resumed-in-that-round": {faults: []string{killedLate}, script: func(s *harness) {
+			defer s.holdUploadsOfRank5(fmt.Sprintf("%04d-", round))()
+			s.killEverything(round + 1)
+			s.succeed(s.start())
+		}},
+	}
+}
+
+func (j leftoverJob) scenario(sc scenario) scenario {
+	tables := hardTables{
+		left: `SELECT i AS id, CASE WHEN hash(i, 1) % 10 = 0 THEN NULL WHEN hash(i, 1) % 10 = 1 THEN 30001 WHEN i % 50021 = 7 THEN 30002 + i % 3 ELSE hash(i) % 60000 END::BIGINT AS sample_id,
+			unhex(md5(i::VARCHAR) || md5((-i)::VARCHAR)) AS digest FROM range(600000) t(i) ORDER BY `,
+		right:   `SELECT nullif(%s, 30010) AS sample_id, left(md5(i::VARCHAR), 8) AS payload FROM range(30000, 70000) t(i) ORDER BY i`,
+		options: "ROW_GROUP_SIZE 10000", shape: duck.Join{How: j.how},
+	}
+	// A key that the probe table has in a few rows has its match flag set by few ranks.
+	order, key := "hash(i, 2)", "if(i % 5 = 0, 30003, i)"
+	if j.sorted {
+		order, key = "i", "i"
+	}
+	tables.left, tables.right = tables.left+order, fmt.Sprintf(tables.right, key)
+	play := sc.script
+	sc.s3, sc.tables, sc.flags = true, tables.make, slices.Concat(leftoverFlags, []string{"--topology", j.topology})
+	sc.script = func(s *harness) {
+		if play == nil {
+			s.succeed(s.start())
+		} else {
+			play(s)
+		}
+		result, _ := s.runs[len(s.runs)-1].Wait()
+		s.requireUnmatchedRows(result)
+		s.requireLeftover()
+		s.requireTidy()
+		if result.Redone > 0 {
+			s.Errorf("%d rounds were redone", result.Redone)
+		}
+		if j.sorted {
+			s.requireOrder()
+		}
+	}
+	return sc
+}
+
+// requireLeftover requires that a rank left its rows, and that a round was saved for them.
+func (s *harness) requireLeftover() {
+	s.Helper()
+	verdict, err := s.Judge()
+	s.check(err)
+	if len(verdict.Left) == 0 || !slices.Contains(verdict.Labels, "leftover") {
+		s.Errorf("no rows changed rank: the rounds were %q", verdict.Labels)
+	}
+	s.Logf("rounds %q, left by %v", verdict.Labels, verdict.Left)
+}
+
+// requireOrder requires that id never falls in the files, taken in order of name. Rows without one come last.
+func (s *harness) requireOrder() {
+	s.Helper()
+	falls, err := duck.Value[int64](fmt.Sprintf(`SELECT count(*) FILTER (place < before) FROM (
+		SELECT coalesce(id, 1e18) AS place, lag(place) OVER (ORDER BY filename, file_row_number) AS before
+		FROM read_parquet(%s, filename = true, file_row_number = true))`, duck.Quote(s.Out+"/*.parquet")))
+	s.check(err)
+	if falls > 0 {
+		s.Errorf("the output's order is broken in %d places", falls)
+	}
+}
+
+// holdUploadsOfRank5 stalls its output until its worker has been evicted.
+// Round is as in the names of files, or empty for any.
+func (s *harness) holdUploadsOfRank5(round string) (release func()) {
+	evicted := func(e promises.Event) bool { return e.Kind == "evicted" && e.Rank == 5 }
+	released := make(chan struct{})
+	s.Proxy.SetRule(func(r s3proxy.Record) s3proxy.Fault {
+		if r.Op == "part" && strings.Contains(withoutPosition(r.Key), "part-00005-"+round) && s.count(evicted) == 0 {
+			<-released
+		}
+		return s3proxy.None
+	})
+	return func() { close(released) }
+}
+
+// withoutPosition takes the first row out of the name of a sorted table's file.
+func withoutPosition(key string) string {
+	if before, after, ok := strings.Cut(key, "part-at"); ok {
+		_, rest, _ := strings.Cut(after, "-")
+		return before + "part-" + rest
+	}
+	return key
+}
