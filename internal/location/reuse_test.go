@@ -191,8 +191,10 @@ func resumeAtEachStep(t *testing.T, b backend) {
 					w.finish("earlier", false)
 				}
 				before := w.claimant()
-				w.submit("job", overwrite, steps)
-				w.run()
+				first := w.submit("job", overwrite, steps)
+				if w.run(); steps == mostSteps-1 && !first.done {
+					w.violate("a job makes more than mostSteps requests")
+				}
 				again := w.start("again", forever, func(p *process, ctx context.Context) error { return p.submit(ctx, submission("job", overwrite)) })
 				w.run()
 				if job, _ := w.success(); again.err != nil || job == before || job != w.claimant() {

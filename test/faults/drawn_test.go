@@ -5,9 +5,11 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"os"
+	"path"
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"lockstep/test/promises"
 	"lockstep/test/s3proxy"
@@ -24,6 +26,9 @@ func drawnFaults() map[string]scenario {
 	all := map[string]scenario{}
 	for seed := *firstSeed; seed < *firstSeed+*drawnRuns; seed++ {
 		all[fmt.Sprint("drawn-", seed)] = drawJob(seed)
+		if seed%2 == 0 {
+			all[fmt.Sprint("drawn-leftover-", seed)] = drawLeftover(seed)
+		}
 	}
 	return all
 }
@@ -83,6 +88,36 @@ func drawJob(seed uint64) scenario {
 			sc.s3, strings.Join(sc.flags, " "))
 	}
 	return sc
+}
+
+// drawLeftover makes a rank leave its rows among other faults, and may then lose a file.
+func drawLeftover(seed uint64) scenario {
+	d := draws{rand.New(rand.NewPCG(seed, 2))}
+	job := leftoverJob{how: d.pick(kinds...), topology: d.pick("full", "grid"), sorted: d.oneIn(2)}
+	j := drawnJob{draws: d, ranks: []int{6, 8, 13}[d.IntN(3)], probeRounds: []int{0, 0, 2, 3}[d.IntN(4)]}
+	faults, losesAFile := j.faults(), d.oneIn(3)
+	sc := job.scenario(scenario{script: func(s *harness) {
+		var stalledRound atomic.Int64
+		var lost atomic.Bool
+		released := make(chan struct{})
+		defer close(released)
+		s.Proxy.SetRule(func(r s3proxy.Record) s3proxy.Fault {
+			// The store never takes the first file of rank 5, whichever worker writes it.
+			var round int64
+			if _, err := fmt.Sscanf(path.Base(withoutPosition(r.Key)), "part-00005-%d-0-", &round); err == nil && r.Op == "part" {
+				if stalledRound.CompareAndSwap(0, round); stalledRound.Load() == round {
+					<-released
+				}
+			}
+			if losesAFile && r.Op == "complete" && strings.Contains(r.Key, "/part-") && !lost.Swap(true) {
+				s.LoseUpload(r)
+			}
+			return s3proxy.None
+		})
+		s.succeed(s.startWith(faults))
+	}})
+	return sc.with("--workers", strconv.Itoa(j.ranks), "--rounds", strconv.Itoa(j.probeRounds), "--compress", d.pick("on", "off"),
+		"--nat", d.pick("cone", "cone=70,symmetric=30"), "--exchange", d.pick("direct", "direct", "direct", "store"))
 }
 
 func (s *harness) requireUnmatchedRows(result trial.Result) {

@@ -112,7 +112,7 @@ func (j leftoverJob) scenario(sc scenario) scenario {
 		s.requireUnmatchedRows(result)
 		s.requireLeftover()
 		s.requireTidy()
-		if result.Redone > 0 {
+		if result.Redone > s.rollbacks() {
 			s.Errorf("%d rounds were redone", result.Redone)
 		}
 		if j.sorted {

@@ -24,7 +24,7 @@ func platformFaults() map[string]scenario {
 		}},
 		"handovers-to-reused-processes-in-the-cloud": {slow: true, s3: true,
 			// The first round takes half of the workers' lives, and the others more than the rest.
-			flags:  slices.Concat(cloud, []string{"--lifetime", "50s", "--link-rate", "4mbit", "--rounds", "16"}),
+			flags:  slices.Concat(cloud, []string{"--lifetime", "50s", "--link-rate", "10mbit", "--rounds", "16"}),
 			faults: []string{on("meshed", 0, `"do": "cut-off", "share": 1, "from": ["store"], "for": "25s"`)},
 			script: func(s *harness) {
 				if result := s.succeed(s.start()); result.Handovers == 0 {

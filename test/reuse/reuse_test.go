@@ -51,6 +51,8 @@ var (
 type pausePoint struct {
 	op, key string
 	nth     int32
+	// eachKey counts and holds the requests for each key apart, as a sweep lists several at once.
+	eachKey bool
 	event   string
 	round   int
 }
@@ -59,7 +61,7 @@ func (sh jobRounds) steps() map[string]pausePoint {
 	last := int(sh.lastRound)
 	steps := map[string]pausePoint{
 		"s3/claim":             {op: "put", key: "/claims/"},
-		"s3/sweep":             {op: "list-uploads", key: "_SUCCESS", nth: 2},
+		"s3/sweep":             {op: "list-uploads", nth: 2, eachKey: true},
 		"s3/first-entry":       {op: "put", key: "/log/"},
 		"s3/stage-file":        {op: "begin", key: "/part-"},
 		"s3/upload-file":       {op: "part", key: "/part-"},
@@ -70,7 +72,7 @@ func (sh jobRounds) steps() map[string]pausePoint {
 		"s3/publish-last-file": {op: "complete", key: "/part-", nth: sh.files},
 		"s3/publish-success":   {op: "complete", key: "_SUCCESS"},
 		"s3/report":            {op: "put", key: "report.json"},
-		"s3/tidy":              {op: "list-uploads", key: "_SUCCESS", nth: 3},
+		"s3/tidy":              {op: "list-uploads", nth: 3, eachKey: true},
 
 		"directory/began":     {event: "took_over"},
 		"directory/finished":  {event: "finished", round: min(2, last)},
@@ -262,9 +264,14 @@ func hold(job *trial.Job, at pausePoint) *gate {
 	if job.Proxy == nil {
 		return g
 	}
-	var seen atomic.Int32
+	var counts sync.Map
 	job.Proxy.SetRule(func(r s3proxy.Record) s3proxy.Fault {
-		chosen := r.Op == at.op && strings.Contains(r.Key, at.key) && seen.Add(1) == max(at.nth, 1)
+		var key string
+		if at.eachKey {
+			key = r.Key
+		}
+		seen, _ := counts.LoadOrStore(key, new(atomic.Int32))
+		chosen := r.Op == at.op && strings.Contains(r.Key, at.key) && seen.(*atomic.Int32).Add(1) == max(at.nth, 1)
 		if chosen {
 			g.reached.Store(true)
 		}
