@@ -60,7 +60,7 @@ func (j leftoverJob) stories() map[string]scenario {
 	// Rank 5's first worker cannot finish in these, so it is sure to be late, or to die with its work undone.
 	stalled := func(faults ...string) scenario {
 		return scenario{faults: faults, script: func(s *harness) {
-			defer s.holdUploadsOfRank5(fmt.Sprintf("%04d-", round))()
+			defer s.holdUploadsOfRank5(fmt.Sprintf("%04d-0-", round))()
 			s.succeed(s.start())
 		}}
 	}
@@ -80,7 +80,7 @@ func (j leftoverJob) stories() map[string]scenario {
 		"takeovers-in-that-round":   stalled(killedLate, on("opened", round+1, killSelf), on("accepted", round+1, killSelf)),
 		"owners-die-as-it-abandons": {faults: []string{of5("shuffled", vanishSelf), on("fencing", round, `"at": "300ms", "every": "700ms", "times": 5, "do": "kill"`)}},
 		"resumed-in-that-round": {faults: []string{killedLate}, script: func(s *harness) {
-			defer s.holdUploadsOfRank5(fmt.Sprintf("%04d-", round))()
+			defer s.holdUploadsOfRank5(fmt.Sprintf("%04d-0-", round))()
 			s.killEverything(round + 1)
 			s.succeed(s.start())
 		}},
