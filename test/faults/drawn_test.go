@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"os"
-	"path"
 	"strconv"
 	"strings"
 	"sync"
@@ -96,18 +95,18 @@ func drawLeftover(seed uint64) scenario {
 	job := leftoverJob{how: d.pick(kinds...), topology: d.pick("full", "grid"), sorted: d.oneIn(2)}
 	j := drawnJob{draws: d, ranks: []int{6, 8, 13}[d.IntN(3)], probeRounds: []int{0, 0, 2, 3}[d.IntN(4)]}
 	faults, losesAFile := j.faults(), d.oneIn(3)
+	// The store never takes rank 5's first file of probe rows, whichever worker writes it.
+	stalled := fmt.Sprintf("part-00005-%04d-0-", job.round())
+	if j.probeRounds > 0 {
+		stalled = "part-00005-0003-0-"
+	}
 	sc := job.scenario(scenario{script: func(s *harness) {
-		var stalledRound atomic.Int64
 		var lost atomic.Bool
 		released := make(chan struct{})
 		defer close(released)
 		s.Proxy.SetRule(func(r s3proxy.Record) s3proxy.Fault {
-			// The store never takes the first file of rank 5, whichever worker writes it.
-			var round int64
-			if _, err := fmt.Sscanf(path.Base(withoutPosition(r.Key)), "part-00005-%d-0-", &round); err == nil && r.Op == "part" {
-				if stalledRound.CompareAndSwap(0, round); stalledRound.Load() == round {
-					<-released
-				}
+			if r.Op == "part" && strings.Contains(withoutPosition(r.Key), stalled) {
+				<-released
 			}
 			if losesAFile && r.Op == "complete" && strings.Contains(r.Key, "/part-") && !lost.Swap(true) {
 				s.LoseUpload(r)
