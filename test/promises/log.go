@@ -54,6 +54,7 @@ type checkpoint struct {
 	Files          []stagedFile
 	Sent, Received totals
 	Abandoned      bool
+	Abandoners     []int // the ranks whose sends it did without
 	Report         []byte
 }
 
@@ -231,6 +232,9 @@ func (j *judge) takeSave(e *entry) bool {
 			j.require(Manifest, !twice && h.withdrawn[f.Key] == nil, "the log names %s twice", f.Key)
 			j.require(Manifest, j.attemptOf(f.Key) == save.Attempt, "%v saves %s, whose name is not of this job and round", save.Attempt, f.Key)
 			h.files[f.Key] = f
+		}
+		for _, other := range c.Abandoners {
+			j.require(Conservation, other < h.ranks && save.Checkpoints[other].Abandoned, "in %v, rank %d did without sends that rank %d says it made", save.Attempt, rank, other)
 		}
 		for _, state := range c.State {
 			j.require(Manifest, j.attemptOf(state.Key).Round > 0, "%v saves %s, which is not among this job's checkpoints", save.Attempt, state.Key)

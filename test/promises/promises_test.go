@@ -79,6 +79,7 @@ func TestDoctoredRecordsAreCaught(t *testing.T) {
 			s.rewrite(2, `"Bytes":10,"Digest":"8"}`, `"Bytes":9,"Digest":"8"},"abandoned":true`)
 			s.rewrite(2, encode([]byte(`{}`)), encode([]byte(`{"Left": "late"}`)))
 		}},
+		{"sends made that their receiver did without", Conservation, func(s *fakeRecord) { s.rewrite(lastSave, `"report"`, `"abandoners":[1],"report"`) }},
 		{"sends abandoned and rows kept", Conservation, func(s *fakeRecord) { s.rewrite(lastSave, `"report"`, `"abandoned":true,"report"`) }},
 		{"the file of a rank that left its rows", Coverage, func(s *fakeRecord) {
 			s.report(lastSave, 1, strings.Replace(reportOf(1), "{", `{"Left": "late", `, 1))
