@@ -344,3 +344,55 @@ empty tables, and datasets and Delta tables with odd partition values and file n
 | All else in `test/faults` since `6fb48c8` | Renames and new scenarios. No limit, time or seed has changed |
 
 The review's own additions need another reader. It changed no scenario, but gave `holdUploadsOfRank5` a parameter, and makes the shared tables only for those that join them.
+
+## A fifth review: rows that change rank
+
+**Problem.** A rank may now leave its probe rows, and abandon its sends. The totals of such a round need not agree, so the checker had to lose a rule or find a narrower one.
+
+| Option | |
+|---|---|
+| Skip the totals of a round with an abandoned checkpoint, as the coordinator does | Blind in every round in which a rank had no room |
+| Excuse them only if that rank had two workers | Our first try, and wrong: a rank that abandons ignores the empty answers, which count in the digest |
+| **Excuse the digest; and the batches and bytes only if it had two workers** | Holds in every run |
+
+The new rule *coverage* adds up the probe rows from the plans and reports in the log. The rule *read-ahead* had taken the new plans for another program's,
+and checked nothing; `nothing-goes-wrong` requires that every rule checks something.
+
+[The new scenarios](../docs/faults.md#rows-that-change-rank) were tried on a system broken on purpose. With owners that decide before they have heard every rank, 12 of 12 failed.
+With files not named by their first row, all 7 with a sorted table did.
+
+| | What happened | Outcome |
+|---|---|---|
+| 20 | `TestReuse` gave the store 100 ms | It now also waits until the store has answered all that it had begun |
+| 21 | `a-straggler-on-a-lossy-link`: nobody was replaced, and healthy ranks that waited for the lossy one's answers left their rows as late | **Open**: failed in 2 of 3 runs |
+| 22 | `mappings-flushed`: three or four healthy workers were replaced. A write on a dead idle connection took 6 s to be sent again, which is over the patience | **Open**: failed in 2 of 3 runs by shuffle |
+| 23 | In a right or full join, a late rank cannot leave its build rows without a partner. With its uploads stalled it held the job for 17 s | Exact, but slow |
+
+No run gave a wrong answer. These tests were changed by others:
+
+| Changed test | Verdict |
+|---|---|
+| The simulator's `Resumed`, and the coordinator's harnesses | As strict, and now as the coordinator writes it. With the old flag every simulated takeover would have barred the survivors |
+| `TestWaitsHaveTheMeasuredShape` | As strict: three measured percentiles for two of the model's own, and the stalls have their own test |
+| `TestAStuckRequestIsHedgedHoweverManyWereBeforeIt`, 2 s for 250 ms | Weaker, and partly mended: 250 ms holds again for a burst of three, and for any number 2 s apart. Beyond that the token bucket is the design |
+| The three tests of the hurry, and that of few downloads on a slow link | Their mechanisms are gone. No test now bounds the wait for a stuck last part on a store that is usually slow |
+| The conformance skips | Only on the new servers, so nothing is lost. Publishing at once is not judged on LocalStack, nor damage on either |
+| `mostSteps`, 80 to 100 | Needed: on MinIO a job makes over 80 requests. A test now holds it to its comment. A seed draws other pauses than before |
+| `s3/sweep` and `s3/tidy` | Weaker, and mended. Only the listing of `_SUCCESS` was held, so the old job no longer listed the new one's files. All three listings are held now |
+| The helpers of `test_large.py` | Stricter: four readers, in the files' order, and `verify`. Only DuckDB's reading is compared with the expected rows, and the others with DuckDB's. The seeds draw other tables |
+| The planner's cases "keys were sent" and "answers were sent" | Dropped when those checks moved to the executor. `TestALookupFailsUnlessEveryKeyAndAnswerArrives` restores them |
+| The sample's size, heavy keys' weights and refusals | Moved, and as strict |
+| The time left is unknown until the second probe round | As strict, but for the number of build rounds, which it no longer fixes at two |
+| A slow rank gets less; answers in several passes; the cache; an owner that is asked for too much | Their mechanisms are gone. The new tests want the exact rounds, the last only its first two. A job that used to fail must now be exact |
+| A heavy key that the pilot sample misses | Stricter: the real planner is misled by the data |
+
+The review's own changes need another reader:
+
+| Changed test | How |
+|---|---|
+| `*-in-one-round-*` | One leftover round may follow, only if a rank left its rows, and only ranks that a fault has hit may. Those that replay must now show it |
+| `a-straggler-*` | One reason for two. Still exactly one eviction, of that rank |
+| `handovers-to-reused-processes-in-the-cloud` | The job ended at 31 s of a life of 50, and rightly nobody handed over. It now has slower links and more rounds, so it outlives its workers |
+| `full-join-workers-killed-with-their-shares-*` | Renamed, since the cache is gone |
+| `TestADryRunSaysWhatARunThenDoes` | `auto` now chooses one worker, which transfers nothing. The cost of transfer is asked of three |
+| Ctrl-C from Python | The script restores the handler of SIGINT, as it is at a terminal |
