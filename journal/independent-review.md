@@ -364,8 +364,8 @@ With files not named by their first row, all 7 with a sorted table did.
 | | What happened | Outcome |
 |---|---|---|
 | 20 | `TestReuse` gave the store 100 ms | It now also waits until the store has answered all that it had begun |
-| 21 | `a-straggler-on-a-lossy-link`: nobody was replaced, and healthy ranks that waited for the lossy one's answers left their rows as late | **Open**: failed in 2 of 3 runs |
-| 22 | `mappings-flushed`: three or four healthy workers were replaced. A write on a dead idle connection took 6 s to be sent again, which is over the patience | **Open**: failed in 2 of 3 runs by shuffle |
+| 21 | `a-straggler-on-a-lossy-link`: nobody was replaced, and healthy ranks that waited for the lossy one's answers left their rows as late | **Open**: failed in 3 of 4 runs |
+| 22 | `mappings-flushed`: three or four healthy workers were replaced. A write on a dead idle connection took 6 s to be sent again, which is over the patience | **Open**: failed in 4 of 5 runs, by both plans |
 | 23 | In a right or full join, a late rank cannot leave its build rows without a partner. With its uploads stalled it held the job for 17 s | Exact, but slow |
 
 No run gave a wrong answer. These tests were changed by others:
