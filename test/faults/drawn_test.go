@@ -8,6 +8,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"lockstep/test/promises"
 	"lockstep/test/s3proxy"
@@ -24,6 +25,9 @@ func drawnFaults() map[string]scenario {
 	all := map[string]scenario{}
 	for seed := *firstSeed; seed < *firstSeed+*drawnRuns; seed++ {
 		all[fmt.Sprint("drawn-", seed)] = drawJob(seed)
+		if seed%2 == 0 {
+			all[fmt.Sprint("drawn-leftover-", seed)] = drawLeftover(seed)
+		}
 	}
 	return all
 }
@@ -83,6 +87,36 @@ func drawJob(seed uint64) scenario {
 			sc.s3, strings.Join(sc.flags, " "))
 	}
 	return sc
+}
+
+// drawLeftover makes a rank leave its rows among other faults, and may then lose a file.
+func drawLeftover(seed uint64) scenario {
+	d := draws{rand.New(rand.NewPCG(seed, 2))}
+	job := leftoverJob{how: d.pick(kinds...), topology: d.pick("full", "grid"), sorted: d.oneIn(2)}
+	j := drawnJob{draws: d, ranks: []int{6, 8, 13}[d.IntN(3)], probeRounds: []int{0, 0, 2, 3}[d.IntN(4)]}
+	faults, losesAFile := j.faults(), d.oneIn(3)
+	// The store never takes rank 5's first file of probe rows, whichever worker writes it.
+	stalled := fmt.Sprintf("part-00005-%04d-0-", job.round())
+	if j.probeRounds > 0 {
+		stalled = "part-00005-0003-0-"
+	}
+	sc := job.scenario(scenario{script: func(s *harness) {
+		var lost atomic.Bool
+		released := make(chan struct{})
+		defer close(released)
+		s.Proxy.SetRule(func(r s3proxy.Record) s3proxy.Fault {
+			if r.Op == "part" && strings.Contains(withoutPosition(r.Key), stalled) {
+				<-released
+			}
+			if losesAFile && r.Op == "complete" && strings.Contains(r.Key, "/part-") && !lost.Swap(true) {
+				s.LoseUpload(r)
+			}
+			return s3proxy.None
+		})
+		s.succeed(s.startWith(faults))
+	}})
+	return sc.with("--workers", strconv.Itoa(j.ranks), "--rounds", strconv.Itoa(j.probeRounds), "--compress", d.pick("on", "off"),
+		"--nat", d.pick("cone", "cone=70,symmetric=30"), "--exchange", d.pick("direct", "direct", "direct", "store"))
 }
 
 func (s *harness) requireUnmatchedRows(result trial.Result) {

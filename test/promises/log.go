@@ -33,8 +33,17 @@ type entry struct {
 	open  Attempt // the current attempt after it
 }
 
+// totals adds up a save's checkpoints.
+func (e *entry) totals() (sent, received totals) {
+	for _, c := range e.Save.Checkpoints {
+		sent, received = sent.plus(c.Sent), received.plus(c.Received)
+	}
+	return sent, received
+}
+
 type plan struct {
 	Label  string
+	Common []byte
 	Shares [][]byte
 	Commit bool
 }
@@ -44,6 +53,9 @@ type checkpoint struct {
 	State          map[string]Object
 	Files          []stagedFile
 	Sent, Received totals
+	Abandoned      bool
+	Abandoners     []int // the ranks whose sends it did without
+	Report         []byte
 }
 
 func (c checkpoint) objects() []Object {
@@ -214,14 +226,15 @@ func (j *judge) takeSave(e *entry) bool {
 	if !j.require(EveryRankHere, len(save.Checkpoints) == h.ranks, "%v is saved with %d checkpoints for %d ranks", save.Attempt, len(save.Checkpoints), h.ranks) {
 		return false
 	}
-	var sent, received totals
 	for rank, c := range save.Checkpoints {
-		sent, received = sent.plus(c.Sent), received.plus(c.Received)
 		for _, f := range c.Files {
 			_, twice := h.files[f.Key]
 			j.require(Manifest, !twice && h.withdrawn[f.Key] == nil, "the log names %s twice", f.Key)
 			j.require(Manifest, j.attemptOf(f.Key) == save.Attempt, "%v saves %s, whose name is not of this job and round", save.Attempt, f.Key)
 			h.files[f.Key] = f
+		}
+		for _, other := range c.Abandoners {
+			j.require(Conservation, other < h.ranks && save.Checkpoints[other].Abandoned, "in %v, rank %d did without sends that rank %d says it made", save.Attempt, rank, other)
 		}
 		for _, state := range c.State {
 			j.require(Manifest, j.attemptOf(state.Key).Round > 0, "%v saves %s, which is not among this job's checkpoints", save.Attempt, state.Key)
@@ -234,7 +247,9 @@ func (j *judge) takeSave(e *entry) bool {
 			}
 		}
 	}
-	j.require(Conservation, sent == received, "%v is saved with %+v sent and %+v received", save.Attempt, sent, received)
+	sent, received := e.totals()
+	abandoned := slices.ContainsFunc(save.Checkpoints, func(c checkpoint) bool { return c.Abandoned })
+	j.require(Conservation, sent == received || abandoned, "%v is saved with %+v sent and %+v received", save.Attempt, sent, received)
 	h.saves[save.Round], j.Saved = e, save.Round
 	return true
 }
