@@ -208,9 +208,7 @@ func (r *race[T]) review(ctx context.Context) {
 		r.kind.learn(best.longest) // a silence that it has come through
 	}
 	if best.lag >= r.kind.threshold(r.size) && len(r.tries) < mostTries && !r.isOutOfTime() && r.kind.takeTokens() {
-		if len(r.tries) > 1 {
-			r.kind.client.closeIdleConnections() // they may all be dead
-		}
+		r.kind.client.closeIdleConnections() // If a NAT has dropped this connection, it has dropped them too.
 		r.enter(ctx, 0)
 	}
 }

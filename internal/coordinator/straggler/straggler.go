@@ -7,7 +7,8 @@
 //  1. A rank waits for the few ranks whose streams are all that its collective still
 //     lacks. One that has finished the round waits for all that have not.
 //  2. A worker has work in hand while it has a transfer with the store, or while most
-//     ranks wait for it and it waits for nobody.
+//     ranks wait for it and it has not been waiting itself. Its own wait is an excuse only
+//     from the second heartbeat on, since a lossy link waits for one peer after another.
 //  3. Its lag then grows by a second for each second. Each byte that it moves takes its
 //     worth off again, so one that started late, or has more to do, does not lag.
 //  4. It is replaced when its lag exceeds the patience, and is far above the median lag.
@@ -39,6 +40,9 @@ const (
 	farAbove = 3
 	// paceShare is the part of the usual rate at which a worker's lag stands still.
 	paceShare = 0.5
+	// fading is the part of itself that a worker's past loses with each span, and the
+	// part of a second that its lag loses for each second without work in hand.
+	fading = 0.1
 	// longestSpan is the most that one heartbeat counts for. A worker that was paused is
 	// not slow now, and one that stays silent is the failure detector's.
 	longestSpan = 2 * control.HeartbeatInterval
@@ -81,6 +85,11 @@ type tally struct {
 	bytes int64
 }
 
+// followedBy returns the sum, in which t counts for a little less than before.
+func (t tally) followedBy(next tally) tally {
+	return tally{time.Duration(float64(t.time)*(1-fading)) + next.time, int64(float64(t.bytes)*(1-fading)) + next.bytes}
+}
+
 func (t tally) rate() float64 { return float64(t.bytes) / (t.time + 1).Seconds() }
 
 // New returns a finder. linkRate may be zero.
@@ -120,18 +129,22 @@ func (f *Finder) Observe(r wire.Rank, now time.Duration, h *control.Heartbeat) (
 	if k.finished {
 		return false
 	}
+	excused := slices.ContainsFunc(h.WaitsFor, func(other wire.Rank) bool {
+		_, found := slices.BinarySearch(k.waitsFor, other)
+		return found
+	})
 	f.setWaits(r, h.WaitsFor)
 	if k.heard = (tally{now, h.Moved}); before == (tally{}) {
 		return false
 	}
 	span := tally{now - before.time, h.Moved - before.bytes}
 	if h.Transferring {
-		k.transfers = tally{k.transfers.time + span.time, k.transfers.bytes + span.bytes}
+		k.transfers = k.transfers.followedBy(span)
 	}
 	f.updatePace(now)
 	lost := min(span.time, longestSpan).Seconds() * (1 - span.rate()/f.pace)
-	if awaited := len(k.waitsFor) == 0 && 2*(k.waiters+f.finished) >= len(f.ranks) && now >= f.routedAt; !awaited && !h.Transferring {
-		lost = min(lost, 0)
+	if awaited := !excused && 2*(k.waiters+f.finished) >= len(f.ranks) && now >= f.routedAt; !awaited && !h.Transferring {
+		lost = min(lost, -fading*span.time.Seconds())
 	}
 	k.lag = max(k.lag+lost, 0)
 	if lost <= 0 || k.lag < f.patience(k, now).Seconds() || k.lag < farAbove*f.medianLag() {

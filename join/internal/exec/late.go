@@ -56,9 +56,12 @@ func (l *lookup) watchForLateness(out *output) (stop func()) {
 			part := float64(l.matched.Load()) / float64(rows) * (1 + sent) / 2
 			now, late := time.Since(l.began), time.Duration(l.round.Unfinished())
 			history = append(history, progress{now, max(part, history[len(history)-1].part)})
+			if !l.answered.Load() {
+				history = history[len(history)-1:] // Leaving would not end its wait for an owner.
+			}
 			if late == 0 {
 				othersTook = now
-			} else if timeLeft(history) > l.LeftoverCost+othersTook*late/(time.Duration(l.round.Ranks())-late) {
+			} else if now-history[0].at >= leastWindow && timeLeft(history) > l.LeftoverCost+othersTook*late/(time.Duration(l.round.Ranks())-late) {
 				l.end(leaving(spec.Late))
 			}
 		}

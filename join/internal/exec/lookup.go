@@ -32,9 +32,10 @@ type lookup struct {
 	waves []*wave
 	owner owner
 	// mine ends when the rank leaves its rows, with a leaving as its cause.
-	mine    context.Context
-	end     context.CancelCauseFunc
-	matched atomic.Int64 // rows
+	mine     context.Context
+	end      context.CancelCauseFunc
+	matched  atomic.Int64 // rows
+	answered atomic.Bool  // its last wave
 }
 
 // leaving is a spec.Reason as an error.
@@ -95,6 +96,7 @@ func (l *lookup) run(ctx context.Context, build func(context.Context) error) err
 			}
 			answered <- w
 		}
+		l.answered.Store(true)
 		return nil
 	})
 	running.Go(func() error { return l.unlessLeft(l.write(answered)) })
