@@ -64,10 +64,16 @@ func (l *lookup) unlessLeft(err error) error {
 	if reason, ok := errors.AsType[leaving](err); ok {
 		l.end(reason)
 	}
-	if _, left := errors.AsType[leaving](context.Cause(l.mine)); left {
+	if l.left() != "" {
 		return nil
 	}
 	return err
+}
+
+// left returns why the rank has left its rows, if it has.
+func (l *lookup) left() spec.Reason {
+	reason, _ := errors.AsType[leaving](context.Cause(l.mine))
+	return spec.Reason(reason)
 }
 
 // run calls build while it reads the first keys.
@@ -118,7 +124,7 @@ func (l *lookup) exchange(ctx context.Context, w *wave) error {
 		}
 		return lockstep.EachBatch(func(lockstep.Rank, []byte) error { return nil })(ctx, in)
 	}
-	if l.mine.Err() != nil {
+	if l.left() != "" {
 		request, collect = lockstep.Abandon, nil
 	} else if l.round.Replaying() {
 		collect = nil
@@ -147,9 +153,9 @@ func (l *lookup) write(answered <-chan *wave) (err error) {
 	out := l.newOutput(l.mine, firstRow)
 	defer l.watchForLateness(out)()
 	defer func() {
-		if reason, left := errors.AsType[leaving](context.Cause(l.mine)); left && err != nil {
+		if l.left() != "" && err != nil {
 			out.discard()
-			l.result.Left = spec.Reason(reason)
+			l.result.Left = l.left()
 		}
 	}()
 	var count spec.RowCount
