@@ -115,5 +115,13 @@ func (f *File) Write(p []byte) (int, error) { return f.f.Write(p) }
 // commits, and _SUCCESS then says that it holds this many rows.
 func (f *File) Commit(rows int64) error { return f.f.Close(rows) }
 
+// Cut stops sending the file, and gives up what the store cannot have yet. Write and
+// Commit then fail, unless Commit had sent everything. Any goroutine may call it.
+func (f *File) Cut() { f.f.Cut() }
+
+// Resume cuts the file, and returns how many bytes are kept. The step may then write
+// a short ending, such as a footer, and commit the file.
+func (f *File) Resume() (kept int64, err error) { return f.f.Resume() }
+
 // Discard gives up a file that is not committed. It will not be in the output.
 func (f *File) Discard() { f.f.Discard() }

@@ -78,7 +78,7 @@ func (m *multipart) write(ctx context.Context, p part) error {
 	}
 	tag, err := ask(ctx, b, m.key, call[*string]{kind: b.client.writingOf(p.data), size: totalSize(p.data), try: func(ctx context.Context, w *watch) (*string, error) {
 		out, err := b.api.UploadPart(ctx, &s3.UploadPartInput{
-			Bucket: &b.name, Key: b.object(m.key), UploadId: &m.id, PartNumber: number, Body: body(w, p.data), ChecksumCRC32: sum,
+			Bucket: &b.name, Key: b.object(m.key), UploadId: &m.id, PartNumber: number, Body: p.body(w), ChecksumCRC32: sum,
 		}, unsigned)
 		if err != nil {
 			return nil, err
@@ -94,6 +94,11 @@ func (m *multipart) write(ctx context.Context, p part) error {
 		m.parts = append(m.parts, types.CompletedPart{})
 	}
 	m.parts[p.index] = types.CompletedPart{PartNumber: number, ETag: tag, ChecksumCRC32: sum}
+	return nil
+}
+
+func (m *multipart) truncate(parts int, _ int64) error {
+	m.parts = m.parts[:parts]
 	return nil
 }
 
@@ -154,7 +159,7 @@ func (b *bucket) putInParts(ctx context.Context, key string, parts [][]byte) err
 	sending.SetLimit(b.client.budget.Load().parts.size())
 	for offset := int64(0); offset < size; offset += each {
 		sending.Go(func() error {
-			return m.write(sendCtx, part{int(offset / each), offset, cut(parts, offset, each)})
+			return m.write(sendCtx, part{index: int(offset / each), offset: offset, data: cut(parts, offset, each)})
 		})
 	}
 	err := sending.Wait()

@@ -48,9 +48,15 @@ func (d directory) Stage(ctx context.Context, key string) (Upload, error) {
 func (f stagedFile) write(ctx context.Context, p part) error {
 	d := f.directory
 	return d.client.withFile(ctx, &d.client.writes, func() error {
+		if err := p.deliver(); err != nil {
+			return err
+		}
 		return d.writeSynced(f.name, p.offset, p.data)
 	})
 }
+
+// truncate leaves the sync to the write that follows.
+func (f stagedFile) truncate(_ int, size int64) error { return os.Truncate(f.name, size) }
 
 func (f stagedFile) handle() string { return filepath.Base(f.name) }
 

@@ -23,6 +23,7 @@ var (
 	ErrSilent   = errors.New("the store stopped answering")
 	ErrDamaged  = errors.New("the staged file is damaged")
 	ErrChanged  = errors.New("the object has changed")
+	ErrCut      = errors.New("the upload was cut short")
 )
 
 // Object describes one version of an object.
@@ -86,6 +87,13 @@ type Upload interface {
 	io.Writer
 	// Finish returns once all that was written is durable.
 	Finish() (Staged, error)
+	// Cut gives up the first part that has not been sent whole, and all after it. Write
+	// and Finish then return ErrCut, unless Finish had sent everything. Any goroutine
+	// may call it, and only the first call counts.
+	Cut()
+	// Resume cuts the upload, and returns the size of what is kept once that is durable.
+	// What is written afterwards follows that, and is held in memory until Finish.
+	Resume() (kept int64, err error)
 	// Abort gives the upload up, without waiting for S3 to remove its parts. If
 	// that fails, they stay until Discard. After Finish it does nothing.
 	Abort()

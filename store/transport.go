@@ -86,20 +86,30 @@ func (c *connection) Close() error {
 
 // body reads the concatenation of parts, and reports its progress.
 func body(w *watch, parts [][]byte) io.ReadSeeker {
-	return io.NewSectionReader(watchedParts{w, parts}, 0, totalSize(parts))
+	return part{data: parts}.body(w)
 }
 
-type watchedParts struct {
+func (p part) body(w *watch) io.ReadSeeker {
+	return io.NewSectionReader(watchedPart{w, p, totalSize(p.data)}, 0, totalSize(p.data))
+}
+
+type watchedPart struct {
 	watch *watch
-	parts [][]byte
+	part
+	size int64
 }
 
-func (b watchedParts) ReadAt(p []byte, offset int64) (n int, _ error) {
-	for _, piece := range cut(b.parts, offset, int64(len(p))) {
+func (b watchedPart) ReadAt(p []byte, offset int64) (n int, _ error) {
+	for _, piece := range cut(b.data, offset, int64(len(p))) {
 		n += copy(p[n:], piece)
 	}
 	if err := b.watch.moved(n); err != nil {
 		return 0, err
+	}
+	if b.deliver != nil && offset+int64(n) == b.size {
+		if err := b.deliver(); err != nil {
+			return 0, err
+		}
 	}
 	b.watch.kind.client.bytesWritten.Add(int64(n))
 	return n, nil

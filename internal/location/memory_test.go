@@ -101,6 +101,7 @@ func (b *bucket) RemoveVersion(_ context.Context, o store.Object) error {
 }
 
 type upload struct {
+	store.Upload // for the methods that a location does not call
 	bytes.Buffer
 	in          *bucket
 	key, handle string
@@ -115,6 +116,8 @@ func (b *bucket) Stage(_ context.Context, key string) (store.Upload, error) {
 	b.uploads[u.handle] = u
 	return u, nil
 }
+
+func (u *upload) Write(p []byte) (int, error) { return u.Buffer.Write(p) }
 
 func (u *upload) Abort() {}
 

@@ -127,6 +127,36 @@ func TestRowGroupWritersShareOneFile(t *testing.T) {
 	ct.SameRows(t, slices.Sorted(slices.Values(libraryRows(t, out.Bytes()))), slices.Sorted(slices.Values(want)))
 }
 
+func TestARewoundFileHasTheLabelsBeforeTheFirstThatWasLost(t *testing.T) {
+	r := ct.Seeded(t)
+	s := ct.RandomSchema(t, r)
+	labels := []int64{1, 3, 0, 1, 2, 4, 2}
+	// With so many whole groups and a byte of the next, the file has the labels below these.
+	for whole, want := range []int64{0, 0, 0, 1, 2, 2, 2, 4} {
+		var out bytes.Buffer
+		w, err := NewWriter(&out, s, WriteOptions{})
+		ct.Check(t, err)
+		var rows []string
+		gw, ends := w.NewRowGroupWriter(), []int{out.Len()}
+		for _, label := range labels {
+			b := ct.RandomBatch(r, s, 10)
+			gw.Label = label
+			ct.Check(t, errors.Join(gw.Write(b), gw.Flush()))
+			if ends = append(ends, out.Len()); label < want {
+				rows = append(rows, ct.Spell(b)...)
+			}
+		}
+		out.Truncate(min(ends[whole]+1, out.Len()))
+		if got := w.Rewind(int64(out.Len()), 4); got != want {
+			t.Errorf("with %d whole groups, the labels below %d were kept", whole, got)
+		}
+		ct.Check(t, w.Close())
+		ct.SameRows(t, libraryRows(t, out.Bytes()), rows)
+		f := open(t, out.Bytes())
+		ct.SameRows(t, readRows(t, f, 0, f.Rows, ReadOptions{}), rows)
+	}
+}
+
 func TestRowGroupsStayNearTheirSize(t *testing.T) {
 	r := ct.Seeded(t)
 	s := columnar.Flat(columnar.Spec{Name: "n", Kind: columnar.Uint, Width: 8})

@@ -69,6 +69,7 @@ type Writer struct {
 	groupWriters []*RowGroupWriter
 	footer       format.FileMetaData
 	indexes      []format.OffsetIndex // for each column of each group
+	labels       []int64              // of each group
 	written      int64
 	err          error
 }
@@ -154,6 +155,27 @@ func (w *Writer) Close() error {
 	return err
 }
 
+// Rewind is for when the io.Writer has kept only the first size bytes. It forgets the row
+// groups from a label on: from limit, or from the least label of a group that is not all there.
+// It returns that label. Only Close may follow, and its footer passes over those groups' bytes.
+func (w *Writer) Rewind(size, limit int64) int64 {
+	groups, indexes, columns := w.footer.RowGroups, w.indexes, len(w.schema.Leaves)
+	for i, g := range groups {
+		if g.FileOffset+g.TotalCompressedSize > size {
+			limit = min(limit, w.labels[i])
+		}
+	}
+	w.footer.RowGroups, w.footer.NumRows, w.indexes, w.groupWriters, w.written, w.err = groups[:0], 0, nil, nil, size, nil
+	for i, g := range groups {
+		if w.labels[i] < limit {
+			g.Ordinal = int16(len(w.footer.RowGroups))
+			w.footer.RowGroups, w.footer.NumRows = append(w.footer.RowGroups, g), w.footer.NumRows+g.NumRows
+			w.indexes = append(w.indexes, indexes[i*columns:][:columns]...)
+		}
+	}
+	return limit
+}
+
 func (w *Writer) put(b []byte) {
 	if w.err == nil && len(b) > 0 {
 		_, w.err = w.out.Write(b)
@@ -161,7 +183,7 @@ func (w *Writer) put(b []byte) {
 	}
 }
 
-func (w *Writer) putGroup(columns []columnWriter, rows int) error {
+func (w *Writer) putGroup(columns []columnWriter, rows int, label int64) error {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	g := format.RowGroup{NumRows: int64(rows), FileOffset: w.written, Ordinal: int16(len(w.footer.RowGroups))}
@@ -177,6 +199,7 @@ func (w *Writer) putGroup(columns []columnWriter, rows int) error {
 		w.indexes = append(w.indexes, format.OffsetIndex{PageLocations: pages})
 	}
 	w.footer.RowGroups, w.footer.NumRows = append(w.footer.RowGroups, g), w.footer.NumRows+int64(rows)
+	w.labels = append(w.labels, label)
 	return w.err
 }
 
@@ -185,6 +208,8 @@ type RowGroupWriter struct {
 	// Wait, if not nil, is called before each row group is passed on. By waiting
 	// there, several writers can put their row groups in an order.
 	Wait func() error
+	// Label is noted with each row group, for Writer.Rewind.
+	Label int64
 
 	writer  *Writer
 	columns []columnWriter
@@ -246,7 +271,7 @@ func (gw *RowGroupWriter) Flush() error {
 			return err
 		}
 	}
-	err := gw.writer.putGroup(gw.columns, gw.rows)
+	err := gw.writer.putGroup(gw.columns, gw.rows, gw.Label)
 	for i := range gw.columns {
 		gw.columns[i].startChunk()
 	}

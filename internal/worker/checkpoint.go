@@ -184,6 +184,21 @@ func (f *File) Close(rows int64) error {
 	return nil
 }
 
+// Cut gives up what the store cannot have yet.
+func (f *File) Cut() {
+	if f.upload != nil {
+		f.upload.Cut()
+	}
+}
+
+// Resume goes on after what a cut has kept, and returns the size of that.
+func (f *File) Resume() (int64, error) {
+	if f.ended != nil || f.upload == nil {
+		return 0, f.ended
+	}
+	return f.upload.Resume()
+}
+
 // Discard gives up a file that is not closed.
 func (f *File) Discard() {
 	if f.ended != nil {

@@ -68,3 +68,24 @@ func TestWhatACancelledRequestHasNotSentIsNeverSent(t *testing.T) {
 		t.Errorf("the connection delivered all of the %d bytes in it, and ended with %v", n, err)
 	}
 }
+
+func TestAPartThatMayStillLandIsNotReplacedAfterACut(t *testing.T) {
+	p, proxy := proxied(t)
+	arrived, cut := make(chan struct{}), make(chan struct{})
+	noteArrival := sync.OnceFunc(func() { close(arrived) })
+	proxy.SetRule(func(r s3proxy.Record) s3proxy.Fault {
+		if r.Op == "part" {
+			noteArrival()
+			<-cut
+		}
+		return s3proxy.None
+	})
+	upload := p.begin("k")
+	_, _ = upload.Write(random(17 << 20))
+	<-arrived
+	upload.Cut()
+	close(cut)
+	if kept, err := upload.Resume(); kept != 16<<20 || err != nil {
+		t.Errorf("%d bytes were kept (error %v), and not the whole part", kept, err)
+	}
+}

@@ -42,6 +42,7 @@ var claims = map[string]func(testStore){
 	"only the uploads named are discarded":       onlyNamedAreDiscarded,
 	"an upload is listed by its key or a prefix": listedByKeyOrPrefix,
 	"a listed upload is published as it stands":  listedIsPublished,
+	"a cut upload goes on from what it kept":     cutAndResumed,
 	"only the objects named are removed":         onlyNamedAreRemoved,
 	"another version is not removed":             otherVersionStays,
 	"many callers may publish the same at once":  publishAtOnce,
@@ -315,6 +316,23 @@ func listedIsPublished(p testStore) {
 	staged := p.stage("k", data)
 	p.expect(nil, p.Publish(p.Context(), store.Staged{Key: "k", Handle: staged.ID()}))
 	p.holds("k", data)
+}
+
+func cutAndResumed(p testStore) {
+	p.shared.SetLimits(store.Limits{UploadMemory: 15 << 20}) // so that Write waits for parts
+	data, tail, upload := random(27<<20), random(100), p.begin("k")
+	_, err := upload.Write(data)
+	p.expect(nil, err)
+	upload.Cut()
+	_, err = upload.Write(tail)
+	p.expect(store.ErrCut, err)
+	kept, err := upload.Resume()
+	p.expect(nil, err)
+	_, _ = upload.Write(tail)
+	staged, err := upload.Finish()
+	p.expect(nil, err)
+	p.expect(nil, p.Publish(p.Context(), staged))
+	p.holds("k", slices.Concat(data[:kept], tail))
 }
 
 func onlyNamedAreRemoved(p testStore) {

@@ -4,7 +4,9 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
@@ -25,8 +27,8 @@ import (
 //
 // While one wave is written the next is fetched and asked for, so the link is busy both ways.
 //
-// No rank depends on another's probe rows. So at any time a rank may leave all of its
-// own to a later round. It then abandons its remaining requests, and goes on only as an owner.
+// No rank depends on another's probe rows. So at any time a rank may leave its own to
+// a later round. It then abandons its remaining requests, and goes on only as an owner.
 type lookup struct {
 	*step
 	waves []*wave
@@ -35,6 +37,7 @@ type lookup struct {
 	mine    context.Context
 	end     context.CancelCauseFunc
 	matched atomic.Int64 // rows
+	asked   atomic.Int64 // waves whose requests were not abandoned
 }
 
 // leaving is a spec.Reason as an error.
@@ -97,7 +100,7 @@ func (l *lookup) run(ctx context.Context, build func(context.Context) error) err
 		}
 		return nil
 	})
-	running.Go(func() error { return l.unlessLeft(l.write(answered)) })
+	running.Go(func() error { return l.unlessLeft(l.write(runCtx, answered)) })
 	if err := running.Wait(); err != nil || l.result.Overflow.Any() {
 		return err
 	}
@@ -120,6 +123,8 @@ func (l *lookup) exchange(ctx context.Context, w *wave) error {
 		request, collect = lockstep.Abandon, nil
 	} else if l.round.Replaying() {
 		collect = nil
+	} else {
+		l.asked.Add(1)
 	}
 	// No owner answers before it has everybody's requests, so a replacement
 	// sends its own first, and loads its partition meanwhile.
@@ -136,17 +141,30 @@ func (l *lookup) exchange(ctx context.Context, w *wave) error {
 	return l.round.ManyToMany(ctx, nil, l.Askers, l.owner.answer, collect)
 }
 
-// write is step 4 for all waves. The rank's result has either all of its rows or none.
-func (l *lookup) write(answered <-chan *wave) (err error) {
+// write is step 4 for all waves. The rank's result has all of its rows, or none, or if it is late the first.
+func (l *lookup) write(ctx context.Context, answered <-chan *wave) (err error) {
 	var firstRow int64
 	if pieces := slices.Concat(l.share.Probe...); len(pieces) > 0 {
 		firstRow = pieces[0].From
 	}
-	out := l.newOutput(l.mine, firstRow)
-	defer l.watchForLateness(out)()
+	ctx, giveUp := context.WithCancel(ctx)
+	var watching sync.WaitGroup
+	defer watching.Wait()
+	defer giveUp()
+	out := l.newOutput(ctx, firstRow)
+	out.cutWhen = l.mine
+	watching.Go(func() {
+		defer giveUp()
+		select {
+		case <-time.After(l.watchForLateness(ctx, out)):
+		case <-ctx.Done():
+		}
+	})
 	defer func() {
 		if reason, left := errors.AsType[leaving](context.Cause(l.mine)); left && err != nil {
-			out.discard()
+			if reason != leaving(spec.Late) || !l.keepDurable(out, firstRow) {
+				out.discard()
+			}
 			l.result.Left = spec.Reason(reason)
 		}
 	}()

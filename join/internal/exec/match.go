@@ -50,6 +50,8 @@ type matcher struct {
 	regroup bool
 	// wait, if not nil, holds each row group back until it is due.
 	wait func() error
+	// segment is the first row of the segment in hand, and the label of its row groups.
+	segment int64
 
 	batch        *columnar.Batch // of probe rows, for the caller to fill
 	pairs        index.Pairs     // room for rows of the batch, and their partners
@@ -103,6 +105,11 @@ func (m *matcher) decide(number int32, hasPartner bool) int32 {
 	v := &m.masks[i]
 	v.rows++
 	return number&v.own | v.other
+}
+
+// outcomes counts the probe rows so far.
+func (m *matcher) outcomes() spec.Outcomes {
+	return spec.Outcomes{Unmatched: m.masks[0].rows, Matched: m.masks[1].rows}
 }
 
 // match writes all the matches of the batch, whose rows have the keys with
@@ -164,7 +171,7 @@ func (m *matcher) write(ctx context.Context, p index.Pairs) error {
 		}
 		m.groupWriter = writer.NewRowGroupWriter()
 	}
-	m.groupWriter.Wait = m.wait
+	m.groupWriter.Wait, m.groupWriter.Label = m.wait, m.segment
 	if err := m.join(p); err != nil {
 		return lockstep.Fatal(err)
 	}

@@ -68,12 +68,17 @@ type output struct {
 	file   *lockstep.File
 	writer *parquet.Writer
 	bytes  atomic.Int64 // given to the file
+
+	// The end of cutWhen cuts the file, which may then keep some of the finished segments.
+	cutWhen  context.Context
+	mu       sync.Mutex
+	finished map[int64]finishedSegment // by first row
 }
 
 // newOutput returns an output that lasts as long as ctx. If the probe table's order is
 // kept, firstRow is where the file belongs in it.
 func (s *step) newOutput(ctx context.Context, firstRow int64) *output {
-	o := &output{job: &s.Job, sizes: &s.Sizes, columns: s.columns}
+	o := &output{job: &s.Job, sizes: &s.Sizes, columns: s.columns, cutWhen: ctx, finished: map[int64]finishedSegment{}}
 	for range s.matchers() {
 		o.matchers = append(o.matchers, newMatcher(o, s.tables[skew.Probe].Schema))
 	}
@@ -85,6 +90,7 @@ func (s *step) newOutput(ctx context.Context, firstRow int64) *output {
 		if err != nil {
 			return nil, err
 		}
+		context.AfterFunc(o.cutWhen, o.file.Cut)
 		o.writer, err = parquet.NewWriter(o, s.columns.output, parquet.WriteOptions{
 			Codec: parquet.Codec(s.Job.Codec), Plain: s.Job.PlainEncoding, GroupBytes: s.Sizes.GroupBytes, Metadata: s.Job.Layout.Metadata,
 		})
@@ -121,21 +127,27 @@ func (o *output) discard() {
 	}
 }
 
+// close finishes the file, and returns its rows.
+func (o *output) close() (rows int64, err error) {
+	if err := o.writer.Close(); err != nil {
+		return 0, err
+	}
+	rows, _ = o.writer.Written()
+	return rows, o.file.Commit(rows)
+}
+
 // commit finishes an output's file, if it was begun, and only then counts its rows.
 func (s *step) commit(o *output) error {
 	s.mark(spec.Matched)
 	if o.writer != nil {
-		if err := o.writer.Close(); err != nil {
-			return err
-		}
-		rows, _ := o.writer.Written()
-		if err := o.file.Commit(rows); err != nil {
+		rows, err := o.close()
+		if err != nil {
 			return err
 		}
 		s.result.Written += rows
 	}
 	for _, m := range o.matchers {
-		s.result.Tables[skew.Probe].Add(&spec.RowCount{Received: m.received, Outcomes: spec.Outcomes{Unmatched: m.masks[0].rows, Matched: m.masks[1].rows}})
+		s.result.Tables[skew.Probe].Add(&spec.RowCount{Received: m.received, Outcomes: m.outcomes()})
 		s.result.Joined += m.joinedRows
 	}
 	s.mark(spec.Written)

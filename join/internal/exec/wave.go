@@ -231,8 +231,8 @@ func (w *wave) write(ctx context.Context, out *output, matched *atomic.Int64) er
 	})
 }
 
-// matchSegment writes the matches of one segment. If the table is sorted, the segment gets
-// row groups of its own, which are written only after those of the segment before.
+// matchSegment writes the matches of one segment, in row groups of its own, so that a late rank
+// can keep it. If the table is sorted, they are written only after those of the segment before.
 func (w *wave) matchSegment(ctx context.Context, m *matcher, s *scan.Segment, matched *atomic.Int64) error {
 	if w.Job.KeepsOrder() {
 		m.wait = func() error {
@@ -244,18 +244,31 @@ func (w *wave) matchSegment(ctx context.Context, m *matcher, s *scan.Segment, ma
 			}
 		}
 	}
+	m.segment = s.From
+	done, outcomes, joined := finishedSegment{end: s.To}, m.outcomes(), m.joinedRows
 	err := s.Read(ctx, m.batch, func(first int64) error {
 		numbers := w.keyOf[s.Offset+first-s.From:][:m.batch.Rows()]
 		for row, number := range numbers {
+			done.null += int64(uint32(number) >> 31) // index.None
 			numbers[row] = m.decide(number, w.answered.Has(number))
 		}
 		w.round.Advance(int64(len(numbers)))
 		defer matched.Add(int64(len(numbers)))
 		return m.match(ctx, numbers)
 	})
-	if err != nil || !w.Job.KeepsOrder() {
+	if err == nil {
+		err = m.endGroup()
+	}
+	if err != nil {
 		return err
 	}
+	done.matched, done.joined = m.outcomes().Matched-outcomes.Matched, m.joinedRows-joined
+	m.out.mu.Lock()
+	m.out.finished[s.From] = done
+	m.out.mu.Unlock()
+	if !w.Job.KeepsOrder() {
+		return nil
+	}
 	defer close(s.Done)
-	return errors.Join(m.endGroup(), m.wait())
+	return m.wait()
 }

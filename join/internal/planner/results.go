@@ -112,8 +112,9 @@ func (p *planner) accept(results []spec.Result, total *spec.Result) (err error) 
 	probe := &p.Tables[skew.Probe]
 	for rank, r := range results {
 		p.Ranks[rank] = rankState{Decided: p.Ranks[rank].Decided || r.Decided, Late: r.Left == spec.Late}
-		if r.Left != "" && probe.Given[rank].Rows() > 0 {
-			probe.Left = append(probe.Left, probe.Given[rank])
+		left, kept := probe.Given[rank], r.Tables[skew.Probe]
+		if left.From += kept.Null + kept.Keyed; r.Left != "" && left.Rows() > 0 {
+			probe.Left = append(probe.Left, left)
 		}
 	}
 	return nil

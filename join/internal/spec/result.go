@@ -12,7 +12,7 @@ type Result struct {
 	Tables  [2]RowCount // by skew.Side
 	Joined  int64       `json:",omitempty"` // rows made for the output
 	Written int64       `json:",omitempty"`
-	// Left is why the rank has left its probe rows to a later round, if it has.
+	// Left is why the rank has left probe rows to a later round, if it has: those after the ones read.
 	Left Reason `json:",omitempty"`
 	// Decided says that it has counted its build rows' outcomes in this round.
 	Decided bool `json:",omitempty"`
