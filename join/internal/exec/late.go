@@ -2,6 +2,7 @@ package exec
 
 import (
 	"context"
+	"math"
 	"slices"
 	"time"
 
@@ -59,13 +60,15 @@ func (l *lookup) watchForLateness(ctx context.Context, out *output) (grace time.
 		// Half of the work is to match the rows, and half to send the bytes.
 		sent := float64(stores.Requests().BytesWritten-sentBefore) / float64(out.bytes.Load()+l.savedBytes.Load()+1)
 		part := float64(l.matched.Load()) / float64(rows) * (1 + sent) / 2
-		now, late := time.Since(l.began), time.Duration(l.round.Unfinished())
+		now, late := time.Since(l.began), time.Duration(l.unfinished())
 		history = append(history, progress{now, max(part, history[len(history)-1].part)})
 		if late == 0 {
 			othersTook = now
 		} else if timeLeft(history) > l.LeftoverCost+othersTook*late/(time.Duration(l.round.Ranks())-late) {
 			l.end(leaving(spec.Late))
 			return footerTime
+		} else if timeLeft(history) < l.LeftoverCost {
+			l.makeOffer(false, math.MaxInt64)
 		}
 	}
 }
@@ -92,6 +95,7 @@ func (l *lookup) keepDurable(out *output, firstRow int64) bool {
 	if rows, _ := out.writer.Written(); rows == 0 {
 		return false
 	}
+	l.makeOffer(false, kept.To)
 	written, err := out.close()
 	if err != nil {
 		return false
@@ -102,7 +106,7 @@ func (l *lookup) keepDurable(out *output, firstRow int64) bool {
 			sum.null, sum.matched, sum.joined = sum.null+s.null, sum.matched+s.matched, sum.joined+s.joined
 		}
 	}
-	l.result.Joined, l.result.Written = sum.joined, written
+	l.result.Joined, l.result.Written, l.result.Kept = sum.joined, written, kept.Rows()
 	l.result.Tables[skew.Probe] = spec.RowCount{
 		Read: []split.Span{kept}, Null: sum.null, Keyed: kept.Rows() - sum.null,
 		Outcomes: spec.Outcomes{Matched: sum.matched, Unmatched: kept.Rows() - sum.matched},

@@ -3,6 +3,7 @@ package exec
 import (
 	"context"
 	"errors"
+	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -33,6 +34,7 @@ type lookup struct {
 	*step
 	waves []*wave
 	owner owner
+	stealing
 	// mine ends when the rank leaves its rows, with a leaving as its cause.
 	mine    context.Context
 	end     context.CancelCauseFunc
@@ -47,6 +49,7 @@ func (l leaving) Error() string { return "the rank has left its rows: " + string
 
 func (s *step) newLookup(ctx context.Context, fetcher *scan.Fetcher) *lookup {
 	l := &lookup{step: s, owner: owner{step: s, heardAll: true}}
+	l.offer = make(chan offer, 1)
 	l.mine, l.end = context.WithCancelCause(ctx)
 	memory := semaphore.NewWeighted(s.Sizes.Lookup)
 	for _, pieces := range s.share.Probe {
@@ -74,6 +77,14 @@ func (l *lookup) unlessLeft(err error) error {
 
 // run calls build while it reads the first keys.
 func (l *lookup) run(ctx context.Context, build func(context.Context) error) error {
+	if err := l.probe(ctx, build); err != nil || l.result.Overflow.Any() {
+		return err
+	}
+	l.countLoot()
+	return l.endProbe(ctx, l.owner.heardAll)
+}
+
+func (l *lookup) probe(ctx context.Context, build func(context.Context) error) error {
 	running, runCtx := errgroup.WithContext(ctx)
 	context.AfterFunc(runCtx, func() { l.end(context.Cause(runCtx)) })
 	answered, firstKeys := make(chan *wave, len(l.waves)), make(chan error, 1)
@@ -98,13 +109,16 @@ func (l *lookup) run(ctx context.Context, build func(context.Context) error) err
 			}
 			answered <- w
 		}
-		return nil
+		if l.LeftoverCost == 0 {
+			return nil
+		}
+		return l.steal(runCtx)
 	})
-	running.Go(func() error { return l.unlessLeft(l.write(runCtx, answered)) })
-	if err := running.Wait(); err != nil || l.result.Overflow.Any() {
-		return err
-	}
-	return l.endProbe(ctx, l.owner.heardAll)
+	running.Go(func() error {
+		defer l.makeOffer(true, math.MaxInt64)
+		return l.unlessLeft(l.write(runCtx, answered))
+	})
+	return running.Wait()
 }
 
 // exchange is steps 2 and 3.
@@ -164,6 +178,9 @@ func (l *lookup) write(ctx context.Context, answered <-chan *wave) (err error) {
 		if reason, left := errors.AsType[leaving](context.Cause(l.mine)); left && err != nil {
 			if reason != leaving(spec.Late) || !l.keepDurable(out, firstRow) {
 				out.discard()
+			}
+			if reason == leaving(spec.Late) {
+				l.makeOffer(false, firstRow)
 			}
 			l.result.Left = spec.Reason(reason)
 		}

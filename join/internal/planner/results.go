@@ -112,8 +112,8 @@ func (p *planner) accept(results []spec.Result, total *spec.Result) (err error) 
 	probe := &p.Tables[skew.Probe]
 	for rank, r := range results {
 		p.Ranks[rank] = rankState{Decided: p.Ranks[rank].Decided || r.Decided, Late: r.Left == spec.Late}
-		left, kept := probe.Given[rank], r.Tables[skew.Probe]
-		if left.From += kept.Null + kept.Keyed; r.Left != "" && left.Rows() > 0 {
+		left := split.Span{From: probe.Given[rank].From + r.Kept, To: probe.Given[rank].To - r.GivenAway}
+		if r.Left != "" && left.Rows() > 0 {
 			probe.Left = append(probe.Left, left)
 		}
 	}

@@ -14,6 +14,8 @@ type Result struct {
 	Written int64       `json:",omitempty"`
 	// Left is why the rank has left probe rows to a later round, if it has: those after the ones read.
 	Left Reason `json:",omitempty"`
+	// Kept and GivenAway are the first and the last of its rows, which are not left.
+	Kept, GivenAway int64 `json:",omitempty"`
 	// Decided says that it has counted its build rows' outcomes in this round.
 	Decided bool `json:",omitempty"`
 	// Overflow, at any rank, means that all have given the round up.
