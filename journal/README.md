@@ -50,6 +50,7 @@ Each says what was true when it was written. [docs/](../docs) says what is true 
 ## The join
 
 - [lookup](lookup.md): a rank reads its keys first and asks for their partners once, so the large table never moves.
+- [leftover-or-stealing](leftover-or-stealing.md): a late rank keeps what the store has, and stealing the rest within the round is no faster than another round.
 - [kinds-of-join](kinds-of-join.md): one copy of each row decides whether it has a partner, and readers tell that rank which keys exist.
 - [share-cache](share-cache.md): where a prefix's limit holds up the requests for keys, a rank fetches its share once and keeps it.
 - [join-heavy-keys](join-heavy-keys.md): a sampling round finds heavy keys before a row moves, and each gets a grid of ranks.
