@@ -45,7 +45,7 @@ type Job struct {
 	RequireDirect bool
 	// RoundTimeout fails the job after so long without a saved round. The default is 20 minutes.
 	RoundTimeout time.Duration
-	// Window is the bytes that a worker may have in flight. The default follows from LinkRate and Memory.
+	// Window is the bytes that a worker may have in flight. The default follows from LinkRate.
 	Window int64
 	// Relays is how many relays to start, for pairs of workers that nothing else
 	// connects. Zero means DefaultRelays.

@@ -133,8 +133,9 @@ type Plan struct {
 	Left time.Duration
 	// Notes go into the job's report, as JSON.
 	Notes map[string]any
-	// ReplaceSlow has a worker replaced while most ranks wait for it, and it sends and
-	// receives far fewer bytes than they did. It suits a round whose ranks have equal work.
+	// ReplaceSlow has a worker replaced if it moves far fewer bytes than the others do, while
+	// most ranks wait for it or it has a transfer with the store. It suits a round whose
+	// ranks have about equal work. Without it, no worker is replaced for being slow.
 	ReplaceSlow bool
 	// Commit ends the job: there is no such round, and the output is published.
 	// Of the other fields, only Notes is then used.

@@ -1,5 +1,7 @@
 # The join's rounds: how long, how compressed, and who reads what
 
+A slow reader no longer gets a smaller share: [others finish its rows](leftover-round.md). Rounds are now sized by [one cost function](planner-and-executor.md).
+
 Unless it says otherwise, a figure here is seconds for 20M x 3M `nightly` rows on 8 workers through S3, with new
 data for each run and every answer verified. The machine was shared and busy, so read the ratios.
 

@@ -1,5 +1,7 @@
 # Few, large requests
 
+One thing deleted here has come back in another form: [a bound on a connection's bytes in flight](bytes-in-flight.md).
+
 **Problem.** A prefix gives each of 1,000 workers 5.5 reads and 3.5 writes a second, so a worker should make about twenty large
 requests and not 150 small ones. [Hedging](hedging.md) was tuned for the small ones, and had grown a ration with refunds and an override,
 a doubling delay, a hurry for a file's last parts, and three rules for a part's size. Nothing slowed a sender that was refused.

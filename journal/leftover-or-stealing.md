@@ -1,5 +1,7 @@
 # A leftover round, or stealing
 
+Neither Keep nor Steal is in the code: a late rank [discards its file](leftover-round.md).
+
 **Problem.** In a lookup, a rank that is late can leave its probe rows to the others. In the simplest form it discards
 its file, and a leftover round does all of its rows again. With four links that turn slow late, that cost 7 s, and we wanted 5.
 

@@ -1,5 +1,7 @@
 # The large table stays where it is read
 
+Keys first has since given way to [waves](waves.md), and several passes over the answers to [a leftover round](leftover-round.md).
+
 ## The problem
 
 A shuffle sends every probe row to its key's owner. For the main job's share at 625 Mbit/s a worker then sent 550 to 580 MB, of

@@ -1,5 +1,7 @@
 # Read the share once, but only when the store says so
 
+The cache [has since been deleted](deletions.md): a rank now always [reads its share once](waves.md).
+
 ## The problem
 
 A [lookup](lookup.md) reads each row group's keys first, by a request of their own, and then everything. For the main job that is

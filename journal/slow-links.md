@@ -1,5 +1,7 @@
 # Ask a slow link for no more than it can queue
 
+The limit on downloads has since given way to [a bound on bytes in flight](bytes-in-flight.md), and the rows fetched ahead to [waves](waves.md).
+
 Other work kept the machine's load between 50 and 230, so the times are noisy. Each figure is one run, and every answer was verified.
 
 ## The problem

@@ -1,5 +1,7 @@
 # Ask a worker what it gets, not how far it has come
 
+This rule has since been replaced by [one that asks who is waited for](who-is-waited-for.md).
+
 Times are under the model of AWS, with no spare place in the quota. Those from traces were taken on a shared machine
 with a load of 35 to 1,000, so read their ratios.
 
