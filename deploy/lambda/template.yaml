@@ -212,7 +212,6 @@ Resources:
           LOCKSTEP_ADVERTISE=${Address}
           LOCKSTEP_FIRST_PORT=7410
           LOCKSTEP_MEMORY=${MemoryMiB}MiB
-          LOCKSTEP_LINK_RATE=625mbit
           END
 
           # The command is the function's own executable, so that both speak one version of the protocol.

@@ -11,12 +11,13 @@
 //     from the second heartbeat on, since a lossy link waits for one peer after another.
 //  3. Its lag then grows by a second for each second. Each byte that it moves takes its
 //     worth off again, so one that started late, or has more to do, does not lag.
-//  4. It is replaced when its lag exceeds the patience, and is far above the median lag.
+//  4. It is replaced when its lag exceeds the patience, unless many are as slow.
 //
 // A wrong verdict costs time and nothing else. journal/who-is-waited-for.md has the reasons.
 package straggler
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -36,13 +37,13 @@ const (
 	// unawaited multiplies the patience with a worker that no collective waits for.
 	// Its program may have a cheaper way out: see control.Down.Unfinished.
 	unawaited = 3
-	// farAbove multiplies the median lag. If all workers are slow, a new one would be too.
+	// farAbove multiplies the median lag.
 	farAbove = 3
 	// paceShare is the part of the usual rate at which a worker's lag stands still.
 	paceShare = 0.5
-	// fading is the part of itself that a worker's past loses with each span, and the
-	// part of a second that its lag loses for each second without work in hand.
-	fading = 0.1
+	// A worker's rate keeps pastWeight of its past with each span. Its lag loses
+	// idleFading for each second without work in hand.
+	pastWeight, idleFading = 0.75, 0.1
 	// longestSpan is the most that one heartbeat counts for. A worker that was paused is
 	// not slow now, and one that stays silent is the failure detector's.
 	longestSpan = 2 * control.HeartbeatInterval
@@ -57,11 +58,12 @@ type Finder struct {
 	// pace is in bytes a second. It is found anew once for each heartbeat interval.
 	pace    float64
 	pacedAt time.Duration
-	// Waiting blames nobody before routedAt. A missing route is the mesh's business, or the failure
-	// detector's, and may hold up any rank: one that needs its ends, or whose frames it would carry.
+	// Waiting blames nobody before routedAt, since a missing route may hold up any
+	// rank: one that needs its ends, or whose frames it would carry.
 	routedAt time.Duration
 	// Until replacedAt the round is held up by a replacement, so another costs little.
 	replacedAt time.Duration
+	replaced   int // in this attempt
 }
 
 type rank struct {
@@ -87,7 +89,7 @@ type tally struct {
 
 // followedBy returns the sum, in which t counts for a little less than before.
 func (t tally) followedBy(next tally) tally {
-	return tally{time.Duration(float64(t.time)*(1-fading)) + next.time, int64(float64(t.bytes)*(1-fading)) + next.bytes}
+	return tally{time.Duration(float64(t.time)*pastWeight) + next.time, int64(float64(t.bytes)*pastWeight) + next.bytes}
 }
 
 func (t tally) rate() float64 { return float64(t.bytes) / (t.time + 1).Seconds() }
@@ -99,7 +101,7 @@ func New(ranks int, linkRate int64) *Finder {
 
 // Open notes that an attempt opens now.
 func (f *Finder) Open(now time.Duration) {
-	f.opened, f.finished = now, 0
+	f.opened, f.finished, f.replaced = now, 0, 0
 	for r, k := range f.ranks {
 		f.ranks[r] = rank{worker: worker{transfers: k.transfers, lag: k.lag}, backoffs: k.backoffs}
 	}
@@ -122,17 +124,14 @@ func (f *Finder) Finished(r wire.Rank) {
 
 // Observe takes a heartbeat from a rank's worker, and reports whether to replace that.
 func (f *Finder) Observe(r wire.Rank, now time.Duration, h *control.Heartbeat) (replace bool) {
-	k, before := &f.ranks[r], f.ranks[r].heard
-	if !h.Registered || h.Routes.Missing > 0 {
+	if isLinking(h) {
 		f.routedAt = now + longestSpan
 	}
+	k, before := &f.ranks[r], f.ranks[r].heard
 	if k.finished {
 		return false
 	}
-	excused := slices.ContainsFunc(h.WaitsFor, func(other wire.Rank) bool {
-		_, found := slices.BinarySearch(k.waitsFor, other)
-		return found
-	})
+	hasWork := f.hasWorkInHand(k, now, h)
 	f.setWaits(r, h.WaitsFor)
 	if k.heard = (tally{now, h.Moved}); before == (tally{}) {
 		return false
@@ -143,16 +142,34 @@ func (f *Finder) Observe(r wire.Rank, now time.Duration, h *control.Heartbeat) (
 	}
 	f.updatePace(now)
 	lost := min(span.time, longestSpan).Seconds() * (1 - span.rate()/f.pace)
-	if awaited := !excused && 2*(k.waiters+f.finished) >= len(f.ranks) && now >= f.routedAt; !awaited && !h.Transferring {
-		lost = min(lost, -fading*span.time.Seconds())
+	if !hasWork {
+		lost = min(lost, -idleFading*span.time.Seconds())
 	}
 	k.lag = max(k.lag+lost, 0)
-	if lost <= 0 || k.lag < f.patience(k, now).Seconds() || k.lag < farAbove*f.medianLag() {
+	if lost <= 0 || k.lag < f.patience(k, now).Seconds() || f.isCommon(k.lag) {
 		return false
 	}
 	k.backoffs++
-	f.replacedAt = now + leastPatience
+	f.replaced, f.replacedAt = f.replaced+1, now+leastPatience
 	return true
+}
+
+// isLinking reports whether a worker lacks a route. That is the mesh's business, or the failure detector's.
+func isLinking(h *control.Heartbeat) bool { return !h.Registered || h.Routes.Missing > 0 }
+
+func (f *Finder) hasWorkInHand(k *rank, now time.Duration, h *control.Heartbeat) bool {
+	stillWaits := slices.ContainsFunc(h.WaitsFor, func(other wire.Rank) bool {
+		_, found := slices.BinarySearch(k.waitsFor, other)
+		return found
+	})
+	awaited := 2*(k.waiters+f.finished) >= len(f.ranks) && now >= f.routedAt
+	return h.Transferring && !isLinking(h) || awaited && !stillWaits
+}
+
+// isCommon reports whether so many workers are slow that a new one would be too.
+func (f *Finder) isCommon(lag float64) bool {
+	return float64(f.replaced) >= 2*math.Sqrt(float64(len(f.ranks))) ||
+		lag < farAbove*f.median(func(k *rank) (float64, bool) { return k.lag, true })
 }
 
 func (f *Finder) patience(k *rank, now time.Duration) time.Duration {
@@ -188,10 +205,6 @@ func (f *Finder) updatePace(now time.Duration) {
 		usual = min(usual, f.linkRate)
 	}
 	f.pace, f.pacedAt = max(paceShare*usual, 1), now
-}
-
-func (f *Finder) medianLag() float64 {
-	return f.median(func(k *rank) (float64, bool) { return k.lag, true })
 }
 
 // median is over the ranks that have a value. It is zero if none has.

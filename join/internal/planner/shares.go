@@ -74,7 +74,7 @@ const helpersToAShare = 16
 // nearestEdge is the slack with which any cut moves to the edge of a row group, unless those are too few.
 const nearestEdge = 0.5
 
-// dealLeftover makes splits of the rows that were left, for ranks that have not been late.
+// dealLeftover makes splits of the rows that were left, for the ranks that were not late in the last round.
 func (t *tableState) dealLeftover(ranks []rankState) {
 	var helpers []int
 	for rank, r := range ranks {
