@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"math"
 	"strings"
-	"sync/atomic"
 
 	"github.com/parquet-go/parquet-go/format"
 
@@ -23,9 +22,8 @@ const (
 	magic          = "PAR1"
 	encryptedMagic = "PARE"
 	trailerSize    = 8 // the footer's length, and the magic
+	footerGuess    = 64 << 10
 	maxFooter      = 256 << 20
-	// The first request for a footer asks for a guess at its size.
-	firstGuess, leastGuess, mostGuess = 64 << 10, 8 << 10, 512 << 10
 )
 
 // CorruptError says that a file is not valid Parquet, or uses a part of the
@@ -97,27 +95,11 @@ func (s span) holds(t span) bool { return s.from <= t.from && t.from < t.to && t
 
 // Open reads a file's footer, in one request unless it is large.
 func Open(ctx context.Context, s store.Store, o store.Object) (*File, error) {
-	return new(Siblings).Open(ctx, s, o)
-}
-
-// Siblings opens files whose footers are likely to be alike, and asks for about as many
-// bytes as the largest has had. Goroutines may share it.
-type Siblings struct{ largest atomic.Int64 }
-
-// Open is like the package's Open.
-func (b *Siblings) Open(ctx context.Context, s store.Store, o store.Object) (*File, error) {
 	f := &File{store: s, object: o}
-	if err := f.readFooter(ctx, b); err != nil {
+	if err := f.readFooter(ctx); err != nil {
 		return nil, f.explain(err)
 	}
 	return f, nil
-}
-
-func (b *Siblings) guess() int64 {
-	if largest := b.largest.Load(); largest > 0 {
-		return min(max(largest+largest/2, leastGuess), mostGuess)
-	}
-	return firstGuess
 }
 
 // URL returns the file's name for people.
@@ -164,12 +146,12 @@ func (f *File) fetch(ctx context.Context, s span) ([]byte, error) {
 	return b, nil
 }
 
-func (f *File) readFooter(ctx context.Context, siblings *Siblings) error {
+func (f *File) readFooter(ctx context.Context) error {
 	end := f.object.Size - trailerSize
 	if end <= int64(len(magic)) {
 		return fmt.Errorf("it has only %d bytes", f.object.Size)
 	}
-	tail, err := f.fetch(ctx, span{max(0, f.object.Size-siblings.guess()), f.object.Size})
+	tail, err := f.fetch(ctx, span{max(0, f.object.Size-footerGuess), f.object.Size})
 	if err != nil {
 		return err
 	}
@@ -188,7 +170,6 @@ func (f *File) readFooter(ctx context.Context, siblings *Siblings) error {
 			return err
 		}
 	}
-	siblings.largest.Store(max(siblings.largest.Load(), length)) // A race costs only a request.
 	var footer meta.Footer
 	if _, err := safethrift.Decode(tail[int64(len(tail))-length:], &footer); err != nil {
 		return fmt.Errorf("in its footer, %w", err)

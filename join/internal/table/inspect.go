@@ -161,12 +161,11 @@ func (t *Table) Choose(ctx context.Context, whole *columnar.Schema, fields []int
 func readFooters(ctx context.Context, s *stores, files []File) ([]*parquet.File, error) {
 	footers := make([]*parquet.File, len(files))
 	var schemas schemaPool
-	var siblings parquet.Siblings
 	reads, readCtx := errgroup.WithContext(ctx)
 	reads.SetLimit(requestsAtOnce)
 	for i := 0; i < len(files) && readCtx.Err() == nil; i++ {
 		reads.Go(func() (err error) {
-			footers[i], err = readFooter(readCtx, s, &siblings, files[i])
+			footers[i], err = readFooter(readCtx, s, files[i])
 			if footers[i] != nil {
 				footers[i].Schema = schemas.share(footers[i].Schema)
 			}
@@ -186,12 +185,12 @@ func (p *schemaPool) share(s *columnar.Schema) *columnar.Schema {
 
 // readFooter returns nil for a file that is plainly something other than
 // Parquet. One that was meant to be Parquet is an error, or its rows would be lost.
-func readFooter(ctx context.Context, s *stores, siblings *parquet.Siblings, f File) (*parquet.File, error) {
+func readFooter(ctx context.Context, s *stores, f File) (*parquet.File, error) {
 	holder, object, err := s.object(ctx, f)
 	if err != nil {
 		return nil, err
 	}
-	footer, unreadable := siblings.Open(ctx, holder, object)
+	footer, unreadable := parquet.Open(ctx, holder, object)
 	_, corrupt := errors.AsType[*parquet.CorruptError](unreadable)
 	if !corrupt || f.named || slices.Contains([]string{".parquet", ".parq", ".pq"}, strings.ToLower(path.Ext(f.URL))) {
 		return footer, unreadable
