@@ -165,7 +165,8 @@ func (s *step) largestRow(travels bool) int {
 func (s *step) rowOptions(batchRows, batchBytes, readers int, travels bool) scan.Options {
 	// One segment is decoded while the others wait for their first byte.
 	const ahead = 3
-	return scan.Options{SegmentBytes: s.Sizes.Window * 3 / 4, Ahead: ahead, Release: true, ReadOptions: parquet.ReadOptions{
+	// A batch does not span segments, and the more rows are regrouped at once, the smaller the output.
+	return scan.Options{SegmentBytes: max(s.Sizes.Window*3/4, batchBytes/2), Ahead: ahead, Release: true, ReadOptions: parquet.ReadOptions{
 		BatchRows: batchRows, BatchBytes: batchBytes, Window: s.Sizes.Window, PageBytes: s.pageBytes(readers), RowBytes: s.largestRow(travels), Encoded: true,
 	}}
 }

@@ -40,7 +40,7 @@ func (p *planner) sizes(w work) spec.Sizes {
 		groupsToAShare = 2
 	}
 	z := spec.Sizes{
-		Window:     part(96, scaled(32, spec.MiB, 8*spec.MiB)),
+		Window:     part(96, scaled(4, 2*spec.MiB, 8*spec.MiB)),
 		BatchRows:  max(4096, 16*len(p.Ranks)),
 		BatchBytes: part(256, scaled(64, 512*spec.KiB, 4*spec.MiB)),
 		Pending:    part(24, int64(len(p.Ranks))*message),
