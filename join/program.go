@@ -70,7 +70,16 @@ type (
 
 // The choices for the fields of Args. The zero values mean Inner, PlanAuto and CompressAuto.
 const (
-	Inner, Left, Right, Full, Semi, Anti  = spec.Inner, spec.Left, spec.Right, spec.Full, spec.Semi, spec.Anti
-	PlanAuto, PlanShuffle, PlanLookup     = spec.PlanAuto, spec.PlanShuffle, spec.PlanLookup
-	CompressAuto, CompressOn, CompressOff = spec.CompressAuto, spec.CompressOn, spec.CompressOff
+	Inner        = spec.Inner
+	Left         = spec.Left
+	Right        = spec.Right
+	Full         = spec.Full
+	Semi         = spec.Semi
+	Anti         = spec.Anti
+	PlanAuto     = spec.PlanAuto
+	PlanShuffle  = spec.PlanShuffle
+	PlanLookup   = spec.PlanLookup
+	CompressAuto = spec.CompressAuto
+	CompressOn   = spec.CompressOn
+	CompressOff  = spec.CompressOff
 )

@@ -155,4 +155,6 @@ func (c *Client) withFile(ctx context.Context, counter *atomic.Int64, f func() e
 
 // IsTransferring reports whether a download or an upload is on the wire. One that is
 // waiting for its turn, or after a refusal, is not.
-func (c *Client) IsTransferring() bool { return c.reading.running.Load()+c.uploading.running.Load() > 0 }
+func (c *Client) IsTransferring() bool {
+	return c.reading.running.Load()+c.uploading.running.Load() > 0
+}

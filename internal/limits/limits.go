@@ -27,22 +27,32 @@ type Limits struct {
 }
 
 // What a worker has unless the job says otherwise.
-const DefaultMemory, DefaultLifetime = 8 << 30, 15 * time.Minute
+const (
+	DefaultMemory   = 8 << 30
+	DefaultLifetime = 15 * time.Minute
+)
 
 // What others have measured of AWS. docs/lab.md has the sources.
 const (
-	LambdaLinkRate, LambdaLinkBurst = 625e6 / 8, 300 * mib
-	MemoryPerCore                   = 1769 * mib
+	LambdaLinkRate  = 625e6 / 8
+	LambdaLinkBurst = 300 * mib
+	MemoryPerCore   = 1769 * mib
 
 	// Cold starts take seconds from FastestStart to UsualStart, but for a SlowShare
 	// that take up to SlowestStart.
-	FastestStart, UsualStart, SlowestStart, SlowShare = 0.2, 2.0, 4.0, 0.02
+	FastestStart = 0.2
+	UsualStart   = 2.0
+	SlowestStart = 4.0
+	SlowShare    = 0.02
 	// Lambda starts StartsAtOnce workers, and then StartsPerSecond.
-	StartsAtOnce, StartsPerSecond = 1000, 100
+	StartsAtOnce    = 1000
+	StartsPerSecond = 100
 
 	// The waits of S3's reads and writes are lognormal, with these medians in seconds.
-	ReadWait, ReadSigma   = 0.027, 0.62
-	WriteWait, WriteSigma = 0.040, 0.49
+	ReadWait   = 0.027
+	ReadSigma  = 0.62
+	WriteWait  = 0.040
+	WriteSigma = 0.49
 	// ConnectionRate is the bytes a second of one request.
 	ConnectionRate = 80e6
 	// PrefixReads is how many S3 answers in a second under one prefix.

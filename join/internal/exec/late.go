@@ -54,14 +54,14 @@ func (l *lookup) watchForLateness(out *output) (stop func()) {
 			// Half of the work is to match the rows, and half to send the bytes.
 			sent := float64(stores.Requests().BytesWritten-sentBefore) / float64(out.bytes.Load()+l.savedBytes.Load()+1)
 			part := float64(l.matched.Load()) / float64(rows) * (1 + sent) / 2
-			now, late := time.Since(l.began), time.Duration(l.round.Unfinished())
+			now, late := time.Since(l.began), l.round.Unfinished()
 			history = append(history, progress{now, max(part, history[len(history)-1].part)})
 			if !l.answered.Load() {
 				history = history[len(history)-1:] // Leaving would not end its wait for an owner.
 			}
 			if late == 0 {
 				othersTook = now
-			} else if now-history[0].at >= leastWindow && timeLeft(history) > l.LeftoverCost+othersTook*late/(time.Duration(l.round.Ranks())-late) {
+			} else if now-history[0].at >= leastWindow && timeLeft(history) > l.LeftoverCost+othersTook*time.Duration(late)/time.Duration(l.round.Ranks()-late) {
 				l.end(leaving(spec.Late))
 			}
 		}

@@ -13,7 +13,10 @@ import (
 )
 
 // The tables, where a pair is in the order of the command and not by skew.Side.
-const LeftTable, RightTable = 0, 1
+const (
+	LeftTable  = 0
+	RightTable = 1
+)
 
 // Job is what the planner decides once, from the arguments and the footers. Arrays are by skew.Side.
 type Job struct {

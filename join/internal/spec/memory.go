@@ -9,7 +9,11 @@ import (
 )
 
 // Units of bytes.
-const KiB, MiB, GiB = 1 << 10, 1 << 20, 1 << 30
+const (
+	KiB = 1 << 10
+	MiB = 1 << 20
+	GiB = 1 << 30
+)
 
 // Sizes divide a worker's memory. Those that shape what is sent are fixed in the plan, never
 // taken from a worker's cores, so that a replacement on another machine sends the same bytes.
@@ -61,7 +65,10 @@ func (j *Job) SpareRoom(ranks int, memory int64) int64 {
 
 // A row is held about so many times on its way to another rank, and by each matcher
 // on its way to the store. Each of those buffers grows to hold the largest row.
-const ExchangeCopies, MatcherCopies = 17, 7
+const (
+	ExchangeCopies = 17
+	MatcherCopies  = 7
+)
 
 // PartitionError says that a partition with some footprint does not fit.
 func (j *Job) PartitionError(footprint float64, memory int64) error {

@@ -66,4 +66,8 @@ type Share struct {
 
 // A rank samples every key of a split of up to WholeSample rows, and of a longer one only
 // SampleWindows windows of WindowRows rows. A small sample is a single window.
-const WholeSample, SampleWindows, WindowRows = 1 << 20, 8, 1 << 14
+const (
+	WholeSample   = 1 << 20
+	SampleWindows = 8
+	WindowRows    = 1 << 14
+)
