@@ -18,7 +18,6 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/smithy-go"
 	"github.com/aws/smithy-go/logging"
-	"github.com/aws/smithy-go/middleware"
 )
 
 // bucket is a Store under one prefix of an S3 bucket.
@@ -59,9 +58,7 @@ func openBucket(ctx context.Context, location string) (Store, error) {
 }
 
 // unsigned leaves a body out of the request's signature. See checksum.
-var unsigned = s3.WithAPIOptions(func(stack *middleware.Stack) error {
-	return v4.SwapComputePayloadSHA256ForUnsignedPayloadMiddleware(stack)
-})
+var unsigned = s3.WithAPIOptions(v4.SwapComputePayloadSHA256ForUnsignedPayloadMiddleware)
 
 // under returns the bucket's prefix for keys that begin with prefix. Its slash
 // keeps the store out/ away from out2/.
@@ -93,6 +90,11 @@ func ask[T any](ctx context.Context, b *bucket, key string, c call[T]) (T, error
 		return value, fmt.Errorf("%s: %w", b.URL(key), err)
 	}
 	return value, nil
+}
+
+// request asks for an operation of the SDK that moves no body, and whose losing tries do not matter.
+func request[In, Out any](ctx context.Context, b *bucket, key string, k *kind, operation func(context.Context, *In, ...func(*s3.Options)) (Out, error), in In) (Out, error) {
+	return ask(ctx, b, key, call[Out]{kind: k, try: func(ctx context.Context, _ *watch) (Out, error) { return operation(ctx, &in) }})
 }
 
 // withoutValue wraps a try that returns only an error in a call.
@@ -168,9 +170,7 @@ func (b *bucket) List(ctx context.Context, prefix string) ([]Object, error) {
 	var objects []Object
 	in := s3.ListObjectsV2Input{Bucket: &b.name, Prefix: new(b.under(prefix))}
 	for more := true; more; {
-		page, err := ask(ctx, b, prefix, call[*s3.ListObjectsV2Output]{kind: b.client.listing, try: func(ctx context.Context, _ *watch) (*s3.ListObjectsV2Output, error) {
-			return b.api.ListObjectsV2(ctx, &in)
-		}})
+		page, err := request(ctx, b, prefix, b.client.listing, b.api.ListObjectsV2, in)
 		if err != nil {
 			return nil, err
 		}
@@ -203,9 +203,7 @@ func unlessNotFound(err error) error {
 }
 
 func (b *bucket) head(ctx context.Context, key string) (*s3.HeadObjectOutput, error) {
-	return ask(ctx, b, key, call[*s3.HeadObjectOutput]{kind: b.client.reading, try: func(ctx context.Context, _ *watch) (*s3.HeadObjectOutput, error) {
-		return b.api.HeadObject(ctx, &s3.HeadObjectInput{Bucket: &b.name, Key: b.object(key)})
-	}})
+	return request(ctx, b, key, b.client.reading, b.api.HeadObject, s3.HeadObjectInput{Bucket: &b.name, Key: b.object(key)})
 }
 
 func (b *bucket) Put(ctx context.Context, key string, parts ...[]byte) error {

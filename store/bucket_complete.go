@@ -102,9 +102,7 @@ func (m *multipart) listParts(ctx context.Context) (stored []types.Part, _ error
 	b := m.bucket
 	in := s3.ListPartsInput{Bucket: &b.name, Key: b.object(m.key), UploadId: &m.id}
 	for more := true; more; {
-		page, err := ask(ctx, b, m.key, call[*s3.ListPartsOutput]{kind: b.client.listing, try: func(ctx context.Context, _ *watch) (*s3.ListPartsOutput, error) {
-			return b.api.ListParts(ctx, &in)
-		}})
+		page, err := request(ctx, b, m.key, b.client.listing, b.api.ListParts, in)
 		if err != nil {
 			return nil, err
 		}

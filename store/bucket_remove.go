@@ -48,12 +48,12 @@ func (b *bucket) Remove(ctx context.Context, keys []string) error {
 }
 
 func (b *bucket) removeBatch(ctx context.Context, keys []string) error {
-	request := types.Delete{Quiet: new(true)}
+	batch := types.Delete{Quiet: new(true)}
 	for _, key := range keys {
-		request.Objects = append(request.Objects, types.ObjectIdentifier{Key: b.object(key)})
+		batch.Objects = append(batch.Objects, types.ObjectIdentifier{Key: b.object(key)})
 	}
 	return b.remove(ctx, b.client.settling, keys, func(ctx context.Context, _ *watch) error {
-		out, err := b.api.DeleteObjects(ctx, &s3.DeleteObjectsInput{Bucket: &b.name, Delete: &request})
+		out, err := b.api.DeleteObjects(ctx, &s3.DeleteObjectsInput{Bucket: &b.name, Delete: &batch})
 		if err == nil && len(out.Errors) > 0 {
 			return fmt.Errorf("deleting %s: %s", aws.ToString(out.Errors[0].Key), aws.ToString(out.Errors[0].Message))
 		}
@@ -95,9 +95,7 @@ func (b *bucket) ListStaged(ctx context.Context, prefix string) ([]Staged, error
 	var uploads []Staged
 	in := s3.ListMultipartUploadsInput{Bucket: &b.name, Prefix: new(b.under(prefix))}
 	for more := true; more; {
-		page, err := ask(ctx, b, prefix, call[*s3.ListMultipartUploadsOutput]{kind: b.client.listing, try: func(ctx context.Context, _ *watch) (*s3.ListMultipartUploadsOutput, error) {
-			return b.api.ListMultipartUploads(ctx, &in)
-		}})
+		page, err := request(ctx, b, prefix, b.client.listing, b.api.ListMultipartUploads, in)
 		if err != nil {
 			return nil, err
 		}

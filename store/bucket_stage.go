@@ -76,14 +76,10 @@ func (m *multipart) write(ctx context.Context, p part) error {
 	if m.beginErr != nil {
 		return m.beginErr
 	}
-	tag, err := ask(ctx, b, m.key, call[*string]{kind: b.client.writingOf(p.data), size: totalSize(p.data), try: func(ctx context.Context, w *watch) (*string, error) {
-		out, err := b.api.UploadPart(ctx, &s3.UploadPartInput{
+	out, err := ask(ctx, b, m.key, call[*s3.UploadPartOutput]{kind: b.client.writingOf(p.data), size: totalSize(p.data), try: func(ctx context.Context, w *watch) (*s3.UploadPartOutput, error) {
+		return b.api.UploadPart(ctx, &s3.UploadPartInput{
 			Bucket: &b.name, Key: b.object(m.key), UploadId: &m.id, PartNumber: number, Body: body(w, p.data), ChecksumCRC32: sum,
 		}, unsigned)
-		if err != nil {
-			return nil, err
-		}
-		return out.ETag, nil
 	}})
 	if err != nil {
 		return err
@@ -93,7 +89,7 @@ func (m *multipart) write(ctx context.Context, p part) error {
 	for len(m.parts) <= p.index {
 		m.parts = append(m.parts, types.CompletedPart{})
 	}
-	m.parts[p.index] = types.CompletedPart{PartNumber: number, ETag: tag, ChecksumCRC32: sum}
+	m.parts[p.index] = types.CompletedPart{PartNumber: number, ETag: out.ETag, ChecksumCRC32: sum}
 	return nil
 }
 
@@ -122,10 +118,7 @@ func (b *bucket) giveUp(key, id string) {
 }
 
 func (b *bucket) abort(ctx context.Context, key, id string) error {
-	_, err := ask(ctx, b, key, withoutValue(b.client.settling, func(ctx context.Context, _ *watch) error {
-		_, err := b.api.AbortMultipartUpload(ctx, &s3.AbortMultipartUploadInput{Bucket: &b.name, Key: b.object(key), UploadId: &id})
-		return err
-	}))
+	_, err := request(ctx, b, key, b.client.settling, b.api.AbortMultipartUpload, s3.AbortMultipartUploadInput{Bucket: &b.name, Key: b.object(key), UploadId: &id})
 	return unlessNotFound(err)
 }
 

@@ -9,35 +9,29 @@ import (
 // pending is a set of requests that nobody is waiting for, and that the store
 // may still carry out. A later request that one of them could undo waits for it.
 type pending struct {
-	mu       sync.Mutex
-	requests []*pendingRequest
-}
-
-type pendingRequest struct {
-	names []string // of what it changes
-	ended chan struct{}
+	// requests has the names of what each changes, by a channel that is closed when it ends.
+	requests sync.Map
 }
 
 // add runs f in the background. The request is pending until f returns.
 func (p *pending) add(names []string, f func()) {
-	r := &pendingRequest{names, make(chan struct{})}
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	p.requests = append(p.requests, r)
+	ended := make(chan struct{})
+	p.requests.Store(ended, names)
 	go func() {
-		defer close(r.ended)
 		f()
-		p.mu.Lock()
-		defer p.mu.Unlock()
-		p.requests = slices.DeleteFunc(p.requests, func(other *pendingRequest) bool { return other == r })
+		p.requests.Delete(ended)
+		close(ended)
 	}()
 }
 
-// matching returns the requests that are pending now, and have a name that matches.
-func (p *pending) matching(matches func(name string) bool) []*pendingRequest {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	return slices.DeleteFunc(slices.Clone(p.requests), func(r *pendingRequest) bool { return !slices.ContainsFunc(r.names, matches) })
+// matching returns the channels of the requests that are pending now, and have a name that matches.
+func (p *pending) matching(matches func(name string) bool) (requests []chan struct{}) {
+	for ended, names := range p.requests.Range {
+		if slices.ContainsFunc(names.([]string), matches) {
+			requests = append(requests, ended.(chan struct{}))
+		}
+	}
+	return requests
 }
 
 // await returns when the matching requests have ended.
@@ -45,10 +39,10 @@ func (p *pending) await(ctx context.Context, matches func(name string) bool) err
 	return awaitAll(ctx, p.matching(matches))
 }
 
-func awaitAll(ctx context.Context, requests []*pendingRequest) error {
-	for _, r := range requests {
+func awaitAll(ctx context.Context, requests []chan struct{}) error {
+	for _, ended := range requests {
 		select {
-		case <-r.ended:
+		case <-ended:
 		case <-ctx.Done():
 			return context.Cause(ctx)
 		}
