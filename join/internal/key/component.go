@@ -182,20 +182,20 @@ func shortValue(v []byte) uint64 {
 // readWords fills words from c, and marks the rows that can match nothing.
 func (p *component) readWords(c *columnar.Column, words []uint64, null []bool) {
 	switch l := p.leaf; {
-	case c.Dictionary != nil && !bigEndian(l):
-		gatherWords(words, l, &c.Dictionary.Entries, c.Indexes)
 	case bigEndian(l):
 		for row := range words {
 			words[row] = uint64(signExtend(c.Bytes(row)))
 		}
-	case l.Width == 8:
+	case l.Width == 8 && c.Dictionary == nil:
 		copy(words, columnar.Values[uint64](c))
+	case l.Width == 8:
+		widen[uint64](words, c)
 	case l.Width == 1:
-		widen(words, columnar.Values[uint8](c))
+		widen[uint8](words, c)
 	case l.Kind == columnar.Uint:
-		widen(words, columnar.Values[uint32](c))
+		widen[uint32](words, c)
 	default:
-		widen(words, columnar.Values[int32](c))
+		widen[int32](words, c)
 	}
 	if d := p.divisor.Int64(); d > 1 {
 		for row, w := range words {
@@ -212,27 +212,18 @@ func (p *component) readWords(c *columnar.Column, words []uint64, null []bool) {
 	}
 }
 
-func gatherWords(words []uint64, l *columnar.Leaf, entries *columnar.Column, indexes []int32) {
-	switch {
-	case l.Width == 8:
-		gather(words, columnar.Values[uint64](entries), indexes)
-	case l.Width == 1:
-		gather(words, columnar.Values[uint8](entries), indexes)
-	case l.Kind == columnar.Uint:
-		gather(words, columnar.Values[uint32](entries), indexes)
-	default:
-		gather(words, columnar.Values[int32](entries), indexes)
-	}
-}
-
 func gather[T uint8 | int32 | uint32 | uint64](words []uint64, values []T, indexes []int32) {
 	for row, entry := range indexes {
 		words[row] = uint64(values[entry])
 	}
 }
 
-func widen[T uint8 | int32 | uint32](words []uint64, values []T) {
-	for row, v := range values {
+func widen[T uint8 | int32 | uint32 | uint64](words []uint64, c *columnar.Column) {
+	if c.Dictionary != nil {
+		gather(words, columnar.Values[T](&c.Dictionary.Entries), c.Indexes)
+		return
+	}
+	for row, v := range columnar.Values[T](c) {
 		words[row] = uint64(v)
 	}
 }
