@@ -2,7 +2,6 @@ package exec
 
 import (
 	"context"
-	"iter"
 	"sync/atomic"
 
 	"lockstep/join/internal/index"
@@ -22,15 +21,9 @@ const flagsName = "matched"
 
 // flags returns the checkpoint of the match flags.
 func (p *partition) flags() []byte {
-	firsts := index.NewBitset(p.rows.Rows())
-	for number, row := range p.firstRows() {
-		if p.matched.Has(number) {
-			firsts.Set(row)
-		}
-	}
 	saved := make([]byte, p.rows.Rows()/8+1)
-	for place, row := range p.rowsInOrder() {
-		if firsts.Has(row) {
+	for number, place := range p.firstPlaces {
+		if p.matched.Has(number) {
 			saved[place/8] |= 1 << (place % 8)
 		}
 	}
@@ -39,42 +32,27 @@ func (p *partition) flags() []byte {
 
 // addFlags sets the flags that a checkpoint has.
 func (p *partition) addFlags(saved []byte) {
-	firsts := index.NewBitset(p.rows.Rows())
-	for place, row := range p.rowsInOrder() {
+	for number, place := range p.firstPlaces {
 		if saved[place/8]>>(place%8)&1 != 0 {
-			firsts.Set(row)
-		}
-	}
-	for number, row := range p.firstRows() {
-		if firsts.Has(row) {
 			p.matched.Set(number)
 		}
 	}
 }
 
-// firstRows yields the number of each key that has rows here, and its first row.
-func (p *partition) firstRows() iter.Seq2[int32, int32] {
-	return func(yield func(number, row int32) bool) {
-		for number := range int32(p.keys.Len()) {
-			rows := p.groups.Rows(number)
-			if len(rows) > 0 && !yield(number, rows[0]) {
-				return
-			}
+// firstPlaces yields the number of each key that has rows here, and the place of its
+// first row in the order that all incarnations share.
+func (p *partition) firstPlaces(yield func(number, place int32) bool) {
+	places, next := make([]int32, p.rows.Rows()), int32(0)
+	for _, r := range p.order {
+		for row := r.From; row < r.To; row++ {
+			places[row] = next
+			next++
 		}
 	}
-}
-
-// rowsInOrder yields each row's place in the order that all incarnations share, and the row.
-func (p *partition) rowsInOrder() iter.Seq2[int, int32] {
-	return func(yield func(place int, row int32) bool) {
-		place := 0
-		for _, r := range p.order {
-			for row := r.From; row < r.To; row++ {
-				if !yield(place, row) {
-					return
-				}
-				place++
-			}
+	for number := range int32(p.keys.Len()) {
+		rows := p.groups.Rows(number)
+		if len(rows) > 0 && !yield(number, places[rows[0]]) {
+			return
 		}
 	}
 }
