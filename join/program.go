@@ -45,13 +45,7 @@ func DryRun(ctx context.Context, args Args, job lockstep.Job) (lockstep.Result, 
 
 func withArgs(job lockstep.Job, args Args) lockstep.Job {
 	// Workers start in another directory.
-	absolute := func(url string) string {
-		if url == "" {
-			return ""
-		}
-		return store.Absolute(url)
-	}
-	args.Left, args.Right = absolute(args.Left), absolute(args.Right)
+	args.Left, args.Right = store.Absolute(args.Left), store.Absolute(args.Right)
 	job.Program = Program
 	job.Args, _ = json.Marshal(args) // It has only strings, numbers and flags.
 	return job

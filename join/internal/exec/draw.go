@@ -113,7 +113,16 @@ func (t *keyCounts) draw(ctx context.Context, s *scan.Table, part *scan.Segment,
 		drawn.Reset()
 		drawn.Gather(batch, rows)
 		format.Read(drawn, &keys)
-		t.add(&keys, func(row int) string { return format.Text(drawn, row) })
+		for row, hash := range keys.Hashes {
+			if keys.Null[row] {
+				continue
+			}
+			class := skew.ClassOf(hash)
+			t.counts[class]++
+			if t.counts[class] == 2 {
+				t.names[class] = format.Text(drawn, row)
+			}
+		}
 		return nil
 	})
 }
@@ -122,19 +131,6 @@ func (t *keyCounts) draw(ctx context.Context, s *scan.Table, part *scan.Segment,
 type keyCounts struct {
 	counts map[skew.KeyClass]int
 	names  map[skew.KeyClass]string // of those drawn twice
-}
-
-func (t *keyCounts) add(keys *key.Keys, name func(row int) string) {
-	for row, hash := range keys.Hashes {
-		if keys.Null[row] {
-			continue
-		}
-		class := skew.ClassOf(hash)
-		t.counts[class]++
-		if t.counts[class] == 2 {
-			t.names[class] = name(row)
-		}
-	}
 }
 
 // parts divides what was drawn by class.

@@ -185,7 +185,7 @@ func (m *matcher) join(p index.Pairs) error {
 		case m.keySide == skew.Probe:
 			err = key.Cast(c, &m.batch.Columns[probe], p.Places)
 		default:
-			err = key.Cast(c, &m.held.Columns[build], upTo(p.Len()))
+			err = key.Cast(c, &m.held.Columns[build], upTo[int32](p.Len()))
 		}
 		if err != nil {
 			return err
@@ -194,10 +194,10 @@ func (m *matcher) join(p index.Pairs) error {
 	return nil
 }
 
-func upTo(n int) []int32 {
-	numbers := make([]int32, n)
+func upTo[T int | int32](n int) []T {
+	numbers := make([]T, n)
 	for i := range numbers {
-		numbers[i] = int32(i)
+		numbers[i] = T(i)
 	}
 	return numbers
 }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"slices"
 	"sync/atomic"
 
@@ -129,28 +128,17 @@ func (w *wave) collect(ctx, mine context.Context, in *lockstep.Receiver) error {
 	}
 	const margin = 1.1
 	schema, limit := w.answerSchema(), int(w.Sizes.Lookup)
-	columns := make([]int, len(schema.Leaves)-1)
-	for i := range columns {
-		columns[i] = i
-	}
+	columns := upTo[int](len(schema.Leaves) - 1)
 	room := huge.Make[byte](0, min(int(margin*float64(w.distinct)*w.Job.RowBytes[skew.Build]), limit))
 	w.answers, w.answered = partners{rows: columnar.NewRowStore(schema, columns, room), padding: int32(w.distinct)}, index.NewBitset(w.distinct)
 	w.answers.rows.Limit(limit)
 
 	c := collector{wave: w, batch: columnar.NewBatch(schema), keyOf: make([]int32, 0, w.distinct+1), got: make([]int, len(w.asked))}
-	for {
-		b, err := in.Next(ctx)
-		if errors.Is(err, io.EOF) {
-			return c.finish()
-		} else if err != nil {
-			return err
-		}
-		err = c.add(mine, b.From, b.Data)
-		b.Release()
-		if err != nil {
-			return err
-		}
+	add := func(owner lockstep.Rank, message []byte) error { return c.add(mine, owner, message) }
+	if err := lockstep.EachBatch(add)(ctx, in); err != nil {
+		return err
 	}
+	return c.finish()
 }
 
 // A collector adds answers to a wave.

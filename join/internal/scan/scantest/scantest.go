@@ -4,10 +4,8 @@ package scantest
 import (
 	"net/http"
 	"net/http/httptest"
-	"os"
 	"strings"
 	"testing"
-	"time"
 )
 
 // Bucket followed by a file's absolute path is that file's URL.
@@ -15,18 +13,12 @@ const Bucket = "s3://files"
 
 // Serve serves Bucket until the test ends. It calls before with each read, which waits for that.
 func Serve(t *testing.T, before func(path string, r *http.Request)) {
+	files := http.StripPrefix("/files", http.FileServer(http.Dir("/")))
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		path := strings.TrimPrefix(r.URL.Path, "/files")
-		before(path, r)
-		f, err := os.Open(path)
-		if err != nil {
-			http.NotFound(w, r)
-			return
-		}
-		defer f.Close()
+		before(strings.TrimPrefix(r.URL.Path, "/files"), r)
 		w.Header().Set("ETag", r.Header.Get("If-Match")) // Any version will do.
 		r.Header.Del("If-Match")
-		http.ServeContent(w, r, "", time.Time{}, f)
+		files.ServeHTTP(w, r)
 	}))
 	t.Cleanup(server.Close)
 	for name, value := range map[string]string{"ENDPOINT_URL": server.URL, "REGION": "here", "ACCESS_KEY_ID": "key", "SECRET_ACCESS_KEY": "secret"} {
