@@ -2,7 +2,6 @@ package skew
 
 import (
 	"encoding/binary"
-	"math"
 	"slices"
 )
 
@@ -35,16 +34,19 @@ type Aggregate struct {
 }
 
 // Aggregate counts one part of a sample, given by Side and rank and without NULL keys.
-func (s Sampling) Aggregate(drawn [2][][]KeyClass) Aggregate {
-	all := [2][]uint64{sightings(drawn[Build]), sightings(drawn[Probe])}
-	sum := Aggregate{Draws: [2]int{len(all[Build]), len(all[Probe])}}
-	for len(all[Build])+len(all[Probe]) > 0 {
-		class, seen := nextClass(&all)
-		rows := s.rows([2]int{len(seen[Build]), len(seen[Probe])})
-		sum.Output += float64(len(seen[Probe])) * s.Weight[Probe] * rows[Build]
-		if len(seen[Build])+len(seen[Probe]) >= minHits && max(rows[Build], 1)*max(rows[Probe], 1) >= minRows {
-			sum.add(class, seen)
+func (s Sampling) Aggregate(drawn [2][][]KeyClass) (sum Aggregate) {
+	for rest := sightings(drawn); len(rest) > 0; {
+		class, draws, n := ClassOf(rest[0]), [2]int{}, 0
+		for ; n < len(rest) && ClassOf(rest[n]) == class; n++ {
+			draws[rest[n]>>sideBit&1]++
+			sum.Draws[rest[n]>>sideBit&1]++
 		}
+		rows := s.rows(draws)
+		sum.Output += float64(draws[Probe]) * s.Weight[Probe] * rows[Build]
+		if n >= minHits && max(rows[Build], 1)*max(rows[Probe], 1) >= minRows {
+			sum.add(class, draws[Build], rest[draws[Build]:n])
+		}
+		rest = rest[n:]
 	}
 	return sum
 }
@@ -61,41 +63,28 @@ func (s Sampling) rows(draws [2]int) (rows [2]float64) {
 	return rows
 }
 
-// A sighting is a class in the high half and the rank that saw it in the low.
-func sightings(byRank [][]KeyClass) []uint64 {
-	var all []uint64
-	for rank, classes := range byRank {
-		for _, c := range classes {
-			all = append(all, uint64(c)<<32|uint64(rank))
+// A sighting has a class in its high half, a Side in sideBit, and below that the rank that saw it.
+const sideBit = 31
+
+// sightings returns those of all draws, in order.
+func sightings(drawn [2][][]KeyClass) (all []uint64) {
+	for side, byRank := range drawn {
+		for rank, classes := range byRank {
+			for _, c := range classes {
+				all = append(all, uint64(c)<<32|uint64(side)<<sideBit|uint64(rank))
+			}
 		}
 	}
 	slices.Sort(all)
 	return all
 }
 
-// nextClass takes the sightings of the least class from both sides.
-func nextClass(all *[2][]uint64) (class KeyClass, seen [2][]uint64) {
-	class = math.MaxUint32
-	for _, rest := range all {
-		if len(rest) > 0 {
-			class = min(class, ClassOf(rest[0]))
-		}
-	}
-	for side, rest := range all {
-		n := 0
-		for n < len(rest) && ClassOf(rest[n]) == class {
-			n++
-		}
-		seen[side], all[side] = rest[:n], rest[n:]
-	}
-	return class, seen
-}
-
-func (s *Aggregate) add(class KeyClass, seen [2][]uint64) {
+// add takes a key's draws from the build table, and its sightings in the probe table.
+func (s *Aggregate) add(class KeyClass, buildDraws int, probed []uint64) {
 	s.Keys = binary.LittleEndian.AppendUint32(s.Keys, uint32(class))
-	s.Keys = binary.AppendUvarint(s.Keys, uint64(len(seen[Build])))
-	last := uint64(class) << 32
-	for rest := seen[Probe]; len(rest) > 0; {
+	s.Keys = binary.AppendUvarint(s.Keys, uint64(buildDraws))
+	last := uint64(class)<<32 | uint64(Probe)<<sideBit
+	for rest := probed; len(rest) > 0; {
 		n, _ := slices.BinarySearch(rest, rest[0]+1)
 		s.Keys = binary.AppendUvarint(binary.AppendUvarint(s.Keys, uint64(n)), rest[0]-last)
 		last, rest = rest[0], rest[n:]
