@@ -67,43 +67,30 @@ func unescape(text string) string {
 	return strings.Join(parts, "")
 }
 
-func (p PartitionValue) isNull(in columnar.Kind) bool {
-	return p.Value == nullPartition || p.Value == nullWord && in != columnar.String
-}
-
-// encode returns the value as a column of some kind holds it, or nil for NULL.
-// A number or a date must have its usual spelling, so that nothing is lost.
+// encode is encodeAs for the widest column of some kind.
 func (p PartitionValue) encode(kind columnar.Kind) (value []byte, ok bool) {
-	switch {
-	case p.isNull(kind):
-		return nil, true
-	case kind == columnar.Int:
-		n, err := strconv.ParseInt(p.Value, 10, 64)
-		return binary.LittleEndian.AppendUint64(nil, uint64(n)), err == nil && strconv.FormatInt(n, 10) == p.Value
-	case kind == columnar.Date:
-		const secondsInDay = 24 * 60 * 60
-		day, err := time.Parse(time.DateOnly, p.Value)
-		return binary.LittleEndian.AppendUint32(nil, uint32(day.Unix()/secondsInDay)), err == nil
-	default:
-		return append([]byte{}, p.Value...), true
-	}
+	return p.encodeAs(&columnar.Leaf{Kind: kind, Bits: 64, Width: 8})
 }
 
-// encodeAs is encode for a column of any type that a list may declare.
+// encodeAs returns the value as a column holds it, or nil for NULL.
+// A number or a date must have its usual spelling, so that nothing is lost.
 func (p PartitionValue) encodeAs(leaf *columnar.Leaf) (value []byte, ok bool) {
 	switch {
-	case p.isNull(leaf.Kind):
+	case p.Value == nullPartition, p.Value == nullWord && leaf.Kind != columnar.String:
 		return nil, true
 	case leaf.Kind == columnar.Bool && p.Value == "true":
 		return []byte{1}, true
 	case leaf.Kind == columnar.Bool:
 		return []byte{0}, p.Value == "false"
 	case leaf.Kind == columnar.Int:
-		_, outOfRange := strconv.ParseInt(p.Value, 10, leaf.Bits)
-		value, ok = p.encode(leaf.Kind)
-		return value[:leaf.Width], ok && outOfRange == nil
-	case leaf.Kind == columnar.String, leaf.Kind == columnar.Date:
-		return p.encode(leaf.Kind)
+		n, err := strconv.ParseInt(p.Value, 10, leaf.Bits)
+		return binary.LittleEndian.AppendUint64(nil, uint64(n))[:leaf.Width], err == nil && strconv.FormatInt(n, 10) == p.Value
+	case leaf.Kind == columnar.Date:
+		const secondsInDay = 24 * 60 * 60
+		day, err := time.Parse(time.DateOnly, p.Value)
+		return binary.LittleEndian.AppendUint32(nil, uint32(day.Unix()/secondsInDay)), err == nil
+	case leaf.Kind == columnar.String:
+		return append([]byte{}, p.Value...), true
 	default:
 		return nil, false
 	}
