@@ -21,14 +21,12 @@ type declaration struct {
 	typed []columnar.Spec // those that were given as name:type
 }
 
-func declarableTypes() map[string]columnar.Spec {
-	return map[string]columnar.Spec{
-		"boolean": {Kind: columnar.Bool}, "string": {Kind: columnar.String}, "binary": {Kind: columnar.Binary},
-		"int8": {Kind: columnar.Int, Width: 1}, "int16": {Kind: columnar.Int, Width: 2},
-		"int32": {Kind: columnar.Int, Width: 4}, "int64": {Kind: columnar.Int, Width: 8},
-		"float": {Kind: columnar.Float, Width: 4}, "double": {Kind: columnar.Float, Width: 8},
-		"date": {Kind: columnar.Date}, "timestamp": {Kind: columnar.Timestamp},
-	}
+var declarableTypes = map[string]columnar.Spec{
+	"boolean": {Kind: columnar.Bool}, "string": {Kind: columnar.String}, "binary": {Kind: columnar.Binary},
+	"int8": {Kind: columnar.Int, Width: 1}, "int16": {Kind: columnar.Int, Width: 2},
+	"int32": {Kind: columnar.Int, Width: 4}, "int64": {Kind: columnar.Int, Width: 8},
+	"float": {Kind: columnar.Float, Width: 4}, "double": {Kind: columnar.Float, Width: 8},
+	"date": {Kind: columnar.Date}, "timestamp": {Kind: columnar.Timestamp},
 }
 
 // parts returns the columns that a list declares, if it does, and its other lines.
@@ -40,7 +38,6 @@ func (s Source) parts() (columns, lines []string) {
 }
 
 func parseDeclaration(columns []string) (d declaration, err error) {
-	types := declarableTypes()
 	for _, column := range columns {
 		name, typeName, hasType := strings.Cut(column, ":")
 		name = unescape(name)
@@ -51,9 +48,9 @@ func parseDeclaration(columns []string) (d declaration, err error) {
 		if !hasType {
 			continue
 		}
-		spec, known := types[typeName]
+		spec, known := declarableTypes[typeName]
 		if !known {
-			return d, fmt.Errorf("%s gives the column %q the type %q: choose from %s", columnsMark, name, typeName, strings.Join(slices.Sorted(maps.Keys(types)), ", "))
+			return d, fmt.Errorf("%s gives the column %q the type %q: choose from %s", columnsMark, name, typeName, strings.Join(slices.Sorted(maps.Keys(declarableTypes)), ", "))
 		}
 		spec.Name, spec.Nullable = name, true
 		d.typed = append(d.typed, spec)

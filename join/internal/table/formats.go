@@ -23,13 +23,11 @@ type tableFormat struct {
 	live string
 }
 
-func formats() []tableFormat {
-	return []tableFormat{
-		{"a Delta table", "_delta_log", "", "DeltaTable.file_uris() of the deltalake package"},
-		{"an Iceberg table", "metadata", ".metadata.json", "Table.scan().plan_files() of pyiceberg"},
-		{"a Hudi table", ".hoodie", "hoodie.properties", "DataFrame.inputFiles() in Spark"},
-		{"the output of a Spark stream", "_spark_metadata", "", "DataFrame.inputFiles() in Spark"},
-	}
+var formats = []tableFormat{
+	{"a Delta table", "_delta_log", "", "DeltaTable.file_uris() of the deltalake package"},
+	{"an Iceberg table", "metadata", ".metadata.json", "Table.scan().plan_files() of pyiceberg"},
+	{"a Hudi table", ".hoodie", "hoodie.properties", "DataFrame.inputFiles() in Spark"},
+	{"the output of a Spark stream", "_spark_metadata", "", "DataFrame.inputFiles() in Spark"},
 }
 
 func (f tableFormat) refuse(dir string) error {
@@ -54,7 +52,7 @@ func cutLast(s, separator string) (before, after string, found bool) {
 
 // checkBelow refuses files that lie in a format's table whose log is among objects.
 func checkBelow(at searchPath, objects []store.Object, files []File) error {
-	for _, f := range formats() {
+	for _, f := range formats {
 		checked := map[string]bool{}
 		for _, o := range objects {
 			dir, ok := f.tableOf(at.root + "/" + o.Key)
@@ -75,7 +73,7 @@ func checkBelow(at searchPath, objects []store.Object, files []File) error {
 func (f *fileFinder) checkAbove(ctx context.Context, at searchPath) error {
 	var probes errgroup.Group
 	probe := func(dir, child string) {
-		for _, format := range formats() {
+		for _, format := range formats {
 			if format.log == "metadata" && child != "data" && !strings.ContainsAny(child, "="+globCharacters) {
 				// Any directory may be called metadata, and be large. Iceberg keeps
 				// its files under data, or where a partitioned table had them.

@@ -40,15 +40,8 @@ type Table struct {
 // DataFile is a file of a table.
 type DataFile struct {
 	File
-	Groups []Group // those that have rows
-}
-
-// Group is a row group.
-type Group struct {
-	Rows   int64
-	Offset int64 // of its first byte in the file
-	Bytes  int64 // in the file
-	Size   int64 // in memory: an estimate, which can be low
+	// Groups are those that have rows. Their sizes count only the chosen fields.
+	Groups []parquet.Group
 }
 
 // Inspect reads the footers of the listed files, all at once and in one request
@@ -90,14 +83,17 @@ func Inspect(ctx context.Context, l *Listing) (*Table, error) {
 	if err != nil {
 		return nil, err
 	}
-	opener.Schema = opener.whole
+	opener.Schema, t.files = opener.whole, footers
 	t.Columns, err = describe(t.Schema, partitions, files, footers)
 	if err != nil {
 		return nil, err
 	}
 
 	for i, f := range files {
-		t.add(f, footers[i])
+		t.Files, t.Rows = append(t.Files, DataFile{f, slices.Clone(footers[i].Groups)}), t.Rows+footers[i].Rows
+		for _, g := range footers[i].Groups {
+			t.Bytes += float64(g.Size)
+		}
 		opener.footers[f.URL] = &footer{file: footers[i]}
 	}
 	for _, p := range l.above {
@@ -119,15 +115,6 @@ func checkDistinct(files []File) error {
 		seen[target] = f.URL
 	}
 	return nil
-}
-
-func (t *Table) add(f File, footer *parquet.File) {
-	part := DataFile{File: f}
-	for _, g := range footer.Groups {
-		part.Groups = append(part.Groups, Group{g.Rows, g.Offset, g.Bytes, g.Size})
-		t.Bytes += float64(g.Size)
-	}
-	t.Files, t.files, t.Rows = append(t.Files, part), append(t.files, footer), t.Rows+footer.Rows
 }
 
 // Choose narrows t to some fields, given in order. Whole is its schema, in which
