@@ -34,7 +34,12 @@ func newColumnMap(j *spec.Job, sources [2]*scan.Table) (*columnMap, error) {
 		return nil, err
 	}
 	build, heldFields := sources[skew.Build].Schema, j.Layout.Given(j.Which(skew.Build))
-	w := &columnMap{output: schema, held: build.Select(heldFields...), heldColumns: build.LeavesOf(heldFields)}
+	w := &columnMap{output: schema, held: build.Select(heldFields...)}
+	for _, field := range heldFields {
+		for column := build.Fields[field].First; column < build.Fields[field].End; column++ {
+			w.heldColumns = append(w.heldColumns, column)
+		}
+	}
 	for i, field := range schema.Fields {
 		origins := spec.LeftRight(j, j.Layout.Origins[i])
 		for leaf := range field.End - field.First {
