@@ -174,7 +174,7 @@ func (a *answerer) confirm(ctx context.Context, to lockstep.Rank, position int32
 
 func (a *answerer) flush(ctx context.Context, to lockstep.Rank, last bool) error {
 	if len(a.positions) == 0 {
-		return send(ctx, a.out, to, appendCount(nil, a.sent, last), last)
+		return send(ctx, a.out, to, appendNumber(nil, a.sent, last), last)
 	}
 	a.batch.Reset()
 	a.partition.rows.Gather(a.batch.Columns, a.found)
@@ -184,5 +184,5 @@ func (a *answerer) flush(ctx context.Context, to lockstep.Rank, last bool) error
 	a.sent += len(a.positions)
 	a.found, a.positions, a.size = a.found[:0], a.positions[:0], 0
 	frame := a.packer.Frame(a.batch, a.Sizes.Compress && to != a.round.Rank())
-	return send(ctx, a.out, to, appendCount(frame, a.sent, last), last)
+	return send(ctx, a.out, to, appendNumber(frame, a.sent, last), last)
 }

@@ -18,7 +18,7 @@ func TestALookupFailsUnlessEveryKeyAndAnswerArrives(t *testing.T) {
 
 	position := columnar.Flat(columnar.Spec{Name: "position", Kind: columnar.Int, Width: 4})
 	c := collector{batch: columnar.NewBatch(position), got: []int{0, 2}}
-	if err := c.add(t.Context(), 1, appendCount(nil, 3, true)); !strings.Contains(fmt.Sprint(err), "3 answers were sent by rank 1, but 2") {
+	if err := c.add(t.Context(), 1, appendNumber(nil, 3, true)); !strings.Contains(fmt.Sprint(err), "3 answers were sent by rank 1, but 2") {
 		t.Errorf("with an answer missing: %v", err)
 	}
 }

@@ -37,8 +37,8 @@ func send(ctx context.Context, out *lockstep.Sender, to lockstep.Rank, batch []b
 
 const noNumber = -1
 
-func appendNumber(message []byte, n int) []byte {
-	if n == noNumber {
+func appendNumber(message []byte, n int, present bool) []byte {
+	if !present {
 		return append(message, 0)
 	}
 	return append(binary.LittleEndian.AppendUint32(message, uint32(n)), 1)
@@ -56,21 +56,8 @@ func cutNumber(message []byte) (rest []byte, n int, err error) {
 	return nil, 0, errTrailer
 }
 
-// appendCount ends a message with a stream's count if it is the last, and otherwise with none.
-func appendCount(message []byte, count int, last bool) []byte {
-	if !last {
-		count = noNumber
-	}
-	return appendNumber(message, count)
-}
-
 // keyTrailer returns the end of a message that carries some marshalled bare keys, or none.
-func keyTrailer(keys []byte) []byte {
-	if len(keys) == 0 {
-		return appendNumber(keys, noNumber)
-	}
-	return appendNumber(keys, len(keys))
-}
+func keyTrailer(keys []byte) []byte { return appendNumber(keys, len(keys), len(keys) > 0) }
 
 // cutKeys returns the body of a message, and puts its bare keys in keys.
 func cutKeys(message []byte, format *key.Format, keys *key.Keys) (body []byte, err error) {

@@ -113,7 +113,7 @@ func (w *wave) request(ctx context.Context, out *lockstep.Sender) error {
 			body, asked = keys.Marshal(body[:0], asked, w.Sizes.Message)
 			trailer, told = keys.Marshal(trailer[:0], told, w.Sizes.Message-len(body))
 			last = len(asked)+len(told) == 0
-			if err := send(ctx, out, owner, slices.Concat(body, appendCount(keyTrailer(trailer), len(w.asked[owner]), last)), last); err != nil {
+			if err := send(ctx, out, owner, slices.Concat(body, appendNumber(keyTrailer(trailer), len(w.asked[owner]), last)), last); err != nil {
 				return err
 			}
 		}
