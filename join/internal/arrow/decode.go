@@ -120,7 +120,7 @@ func (t flatTable) typeAt(slot int, id ID) Type {
 	if !ok {
 		panic(errDamaged)
 	}
-	for i, p := range id.params() {
+	for i, p := range params[id] {
 		result.Params[i] = details.number(i, p)
 	}
 	if id == Timestamp {

@@ -71,7 +71,7 @@ func (e *encoder) typeOf(t Type) offset {
 		references[timestampZone] = e.CreateString(t.Zone)
 	}
 	return e.table(references, func() {
-		for i, p := range t.ID.params() {
+		for i, p := range params[t.ID] {
 			switch p.bytes {
 			case 1:
 				e.PrependByteSlot(i, byte(t.Params[i]), byte(p.fallback))

@@ -68,25 +68,19 @@ type param struct {
 	fallback int32 // its value if the table leaves it out
 }
 
-func (id ID) params() []param {
-	switch id {
-	case Int:
-		return []param{{4, 0}, {1, 0}}
-	case Float, Timestamp, Interval:
-		return []param{{2, 0}}
-	case Decimal:
-		return []param{{4, 0}, {4, 0}, {4, 128}}
-	case Date, Duration:
-		return []param{{2, Millisecond}}
-	case Time:
-		return []param{{2, Millisecond}, {4, 32}}
-	case FixedSizeBinary, FixedSizeList:
-		return []param{{4, 0}}
-	case Map:
-		return []param{{1, 0}}
-	default:
-		return nil
-	}
+// params has those of each type that has any.
+var params = map[ID][]param{
+	Int:             {{4, 0}, {1, 0}},
+	Float:           {{2, 0}},
+	Decimal:         {{4, 0}, {4, 0}, {4, 128}},
+	Date:            {{2, Millisecond}},
+	Time:            {{2, Millisecond}, {4, 32}},
+	Timestamp:       {{2, 0}},
+	Interval:        {{2, 0}},
+	FixedSizeBinary: {{4, 0}},
+	FixedSizeList:   {{4, 0}},
+	Map:             {{1, 0}},
+	Duration:        {{2, Millisecond}},
 }
 
 // The slots of the tables that are used, and the values that mark a message.

@@ -169,10 +169,9 @@ func (in *Input) fetch() {
 
 // markFatal makes an error in reading input end the job, if another worker would meet it too.
 func markFatal(ctx context.Context, err error, url string) error {
-	var corrupt *parquet.CorruptError
-	switch {
+	switch corrupt, isCorrupt := errors.AsType[*parquet.CorruptError](err); {
 	case ctx.Err() != nil:
-	case errors.As(err, &corrupt):
+	case isCorrupt:
 		return lockstep.Fatal(corrupt)
 	case errors.Is(err, parquet.ErrLargePages):
 		return lockstep.Fatal(fmt.Errorf("%w: give the workers more memory, or write the file with smaller row groups", err))

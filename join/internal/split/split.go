@@ -49,13 +49,8 @@ func (o *Offsets) offset(row int64) float64 {
 	return o.bytes[i-1] + part*(o.bytes[i]-o.bytes[i-1])
 }
 
-// Bytes returns the size of spans.
-func (o *Offsets) Bytes(spans ...Span) (bytes float64) {
-	for _, s := range spans {
-		bytes += o.offset(s.To) - o.offset(s.From)
-	}
-	return bytes
-}
+// Bytes returns the size of a span.
+func (o *Offsets) Bytes(s Span) float64 { return o.offset(s.To) - o.offset(s.From) }
 
 // Slack is how far a cut moves to reach the edge of a row group, as a part of
 // the share that it ends. Both sides of a cut inside a group pay for the pages
