@@ -106,7 +106,7 @@ func withoutValue(k *kind, try func(context.Context, *watch) error) call[struct{
 // take effect seconds later, so it is added to late, and the next change to any of
 // the same keys waits for it.
 func (b *bucket) change(ctx context.Context, keys []string, late *pending, c call[struct{}]) error {
-	if err := b.lateWrites.await(ctx, oneOf(keys...)); err != nil {
+	if err := await(ctx, b.lateWrites.matching(keys...)); err != nil {
 		return err
 	}
 	c.follow = func(answer <-chan outcome[struct{}]) { late.add(keys, func() { <-answer }) }

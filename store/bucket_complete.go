@@ -18,15 +18,15 @@ import (
 // or whose key exists. So complete looks at the object.
 func (m *multipart) complete(ctx context.Context, size int64, ifNoneMatch *string) error {
 	b := m.bucket
-	if err := b.lateWrites.await(ctx, oneOf(m.key)); err != nil {
+	if err := await(ctx, b.lateWrites.matching(m.key)); err != nil {
 		return err
 	}
 	for pause := firstPause; ; pause *= 2 {
 		refusal := m.askToComplete(ctx, size, ifNoneMatch)
 		// A hedge may have been answered at once because its twin is doing the work.
-		twins := b.lateCompletions.matching(oneOf(m.id))
+		twins := b.lateCompletions.matching(m.id)
 		err := m.checkObject(ctx, size)
-		if err != nil && len(twins) > 0 && awaitAll(ctx, twins) == nil {
+		if err != nil && len(twins) > 0 && await(ctx, twins) == nil {
 			err = m.checkObject(ctx, size)
 		}
 		// Without a condition, another object under the key is only the one to be replaced.

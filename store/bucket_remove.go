@@ -20,7 +20,7 @@ const keysPerDelete = 100
 
 // remove is like bucket.change, for a request that removes objects.
 func (b *bucket) remove(ctx context.Context, k *kind, keys []string, try func(context.Context, *watch) error) error {
-	if err := b.lateCreates.await(ctx, oneOf(keys...)); err != nil {
+	if err := await(ctx, b.lateCreates.matching(keys...)); err != nil {
 		return err
 	}
 	return b.change(ctx, keys, &b.lateWrites, withoutValue(k, try))
@@ -89,7 +89,7 @@ func (b *bucket) checkVersion(ctx context.Context, o Object) error {
 }
 
 func (b *bucket) ListStaged(ctx context.Context, prefix string) ([]Staged, error) {
-	if err := b.beginnings.await(ctx, anyName); err != nil {
+	if err := await(ctx, b.beginnings.matching()); err != nil {
 		return nil, err
 	}
 	var uploads []Staged

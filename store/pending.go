@@ -24,22 +24,18 @@ func (p *pending) add(names []string, f func()) {
 	}()
 }
 
-// matching returns the channels of the requests that are pending now, and have a name that matches.
-func (p *pending) matching(matches func(name string) bool) (requests []chan struct{}) {
-	for ended, names := range p.requests.Range {
-		if slices.ContainsFunc(names.([]string), matches) {
+// matching returns the channels of the requests that are pending now, and have one of some names. No names match all.
+func (p *pending) matching(names ...string) (requests []chan struct{}) {
+	for ended, changes := range p.requests.Range {
+		if len(names) == 0 || slices.ContainsFunc(changes.([]string), func(name string) bool { return slices.Contains(names, name) }) {
 			requests = append(requests, ended.(chan struct{}))
 		}
 	}
 	return requests
 }
 
-// await returns when the matching requests have ended.
-func (p *pending) await(ctx context.Context, matches func(name string) bool) error {
-	return awaitAll(ctx, p.matching(matches))
-}
-
-func awaitAll(ctx context.Context, requests []chan struct{}) error {
+// await returns when some requests have ended.
+func await(ctx context.Context, requests []chan struct{}) error {
 	for _, ended := range requests {
 		select {
 		case <-ended:
@@ -49,9 +45,3 @@ func awaitAll(ctx context.Context, requests []chan struct{}) error {
 	}
 	return nil
 }
-
-func oneOf(names ...string) func(string) bool {
-	return func(name string) bool { return slices.Contains(names, name) }
-}
-
-func anyName(string) bool { return true }
