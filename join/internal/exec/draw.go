@@ -1,10 +1,8 @@
 package exec
 
 import (
-	"bytes"
 	"cmp"
 	"context"
-	"encoding/binary"
 	"maps"
 	"math/rand/v2"
 	"slices"
@@ -20,42 +18,11 @@ const namedByRank = 20
 
 // drawnKeys are what one rank drew from one table, or a part of that.
 type drawnKeys struct {
-	// Classes holds a varint for each key class, in ascending order: twice its difference from
-	// the class before, plus 1 if a count follows. Without counts, the aggregator of a hot key
-	// would receive as much as all others together.
-	Classes []byte                   `json:",omitempty"`
-	Names   map[skew.KeyClass]string `json:",omitempty"`
-
-	last skew.KeyClass
-}
-
-func (s *drawnKeys) add(class skew.KeyClass, count int) {
-	step := uint64(class-s.last) << 1
-	s.last = class
-	if count == 1 {
-		s.Classes = binary.AppendUvarint(s.Classes, step)
-	} else {
-		s.Classes = binary.AppendUvarint(binary.AppendUvarint(s.Classes, step|1), uint64(count))
-	}
-}
-
-// classes returns each class as often as it was drawn.
-func (s *drawnKeys) classes() (classes []skew.KeyClass) {
-	var class skew.KeyClass
-	for in := bytes.NewReader(s.Classes); ; {
-		step, err := binary.ReadUvarint(in)
-		if err != nil {
-			return classes
-		}
-		count := uint64(1)
-		if step&1 != 0 {
-			count, _ = binary.ReadUvarint(in) // add wrote one
-		}
-		class += skew.KeyClass(step >> 1)
-		for range count {
-			classes = append(classes, class)
-		}
-	}
+	// Counts says how often each of Classes was drawn. Without them, the aggregator of a
+	// hot key would receive as much as all others together.
+	Classes []skew.KeyClass
+	Counts  []int
+	Names   map[skew.KeyClass]string
 }
 
 // sampledParts returns the parts of a split to read, and how much of it they are.
@@ -137,7 +104,8 @@ type keyCounts struct {
 func (t *keyCounts) parts(n int) []drawnKeys {
 	parts := make([]drawnKeys, n)
 	for _, class := range slices.Sorted(maps.Keys(t.counts)) {
-		parts[class.Part(n)].add(class, t.counts[class])
+		part := &parts[class.Part(n)]
+		part.Classes, part.Counts = append(part.Classes, class), append(part.Counts, t.counts[class])
 	}
 	commonest := slices.SortedFunc(maps.Keys(t.names), func(a, b skew.KeyClass) int {
 		return cmp.Or(t.counts[b]-t.counts[a], cmp.Compare(a, b))

@@ -3,7 +3,6 @@ package exec
 import (
 	"cmp"
 	"context"
-	"encoding/json"
 	"fmt"
 	"maps"
 	"math"
@@ -65,60 +64,44 @@ func (s *step) sample(ctx context.Context) (*spec.Estimates, error) {
 
 	n := min(aggregators, r.Ranks())
 	build, probe := counts[skew.Build].parts(n), counts[skew.Probe].parts(n)
-	roots, parts := make([]lockstep.Rank, n), make([][2]drawnKeys, n)
+	roots, parts := make([]lockstep.Rank, n), make([][]byte, n)
 	for i := range n {
 		// The aggregators avoid the root, and on the grid they lie on a diagonal, to spread their
 		// traffic over rows and columns.
 		roots[i] = lockstep.Rank(r.Ranks() - 1 - i*r.Ranks()/n - i%(r.Ranks()/n))
-		parts[i] = [2]drawnKeys{skew.Build: build[i], skew.Probe: probe[i]}
+		parts[i] = lockstep.Encode([2]drawnKeys{skew.Build: build[i], skew.Probe: probe[i]})
 	}
-	received, err := gather(ctx, r, roots, parts)
+	received, err := r.GatherEach(ctx, roots, parts)
 	if err != nil {
 		return nil, err
 	}
-	var result *aggregate
-	if received != nil {
-		result = aggregateDraws(rates, received)
+	byRank, err := lockstep.DecodeAll[[2]drawnKeys](received) // none unless this rank is an aggregator
+	if err != nil {
+		return nil, err
 	}
-	results, err := gather(ctx, r, []lockstep.Rank{spec.SamplingRoot}, []*aggregate{result})
+	results, err := lockstep.Gather(ctx, r, spec.SamplingRoot, aggregateDraws(rates, byRank))
 	if results == nil {
 		return nil, err
 	}
 	return estimate(&s.Job, rates, results, r.Memory()), nil
 }
 
-// gather is GatherEach for values that are not bytes.
-func gather[T any](ctx context.Context, r *lockstep.Round, roots []lockstep.Rank, values []T) (_ []T, err error) {
-	parts := make([][]byte, len(values))
-	for i, value := range values {
-		parts[i], err = json.Marshal(value)
-		if err != nil {
-			return nil, err
-		}
-	}
-	parts, err = r.GatherEach(ctx, roots, parts)
-	if parts == nil {
-		return nil, err
-	}
-	values = make([]T, len(parts))
-	for rank, data := range parts {
-		if err := json.Unmarshal(data, &values[rank]); err != nil {
-			return nil, fmt.Errorf("rank %d's sample: %w", rank, err)
-		}
-	}
-	return values, nil
-}
-
-func aggregateDraws(rates skew.Sampling, byRank [][2]drawnKeys) *aggregate {
+func aggregateDraws(rates skew.Sampling, byRank [][2]drawnKeys) aggregate {
 	var drawn [2][][]skew.KeyClass
 	names := map[skew.KeyClass]string{}
 	for _, samples := range byRank {
 		for side, s := range samples {
-			drawn[side] = append(drawn[side], s.classes())
+			var classes []skew.KeyClass
+			for i, class := range s.Classes {
+				for range s.Counts[i] {
+					classes = append(classes, class)
+				}
+			}
+			drawn[side] = append(drawn[side], classes)
 			maps.Copy(names, s.Names)
 		}
 	}
-	result := &aggregate{rates.Aggregate(drawn), map[skew.KeyClass]string{}}
+	result := aggregate{rates.Aggregate(drawn), map[skew.KeyClass]string{}}
 	for class := range result.Classes {
 		if name, ok := names[class]; ok {
 			result.Names[class] = name
@@ -127,14 +110,12 @@ func aggregateDraws(rates skew.Sampling, byRank [][2]drawnKeys) *aggregate {
 	return result
 }
 
-func estimate(j *spec.Job, rates skew.Sampling, results []*aggregate, memory int64) *spec.Estimates {
+func estimate(j *spec.Job, rates skew.Sampling, results []aggregate, memory int64) *spec.Estimates {
 	var parts []skew.Aggregate
 	names := map[skew.KeyClass]string{}
 	for _, result := range results {
-		if result != nil {
-			parts = append(parts, result.Aggregate)
-			maps.Copy(names, result.Names)
-		}
+		parts = append(parts, result.Aggregate)
+		maps.Copy(names, result.Names)
 	}
 	heavy, output := rates.Plan(parts, spec.PartitionRoom(memory)/32)
 	f := &spec.Estimates{Heavy: len(heavy), Output: output}
