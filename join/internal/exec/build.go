@@ -64,7 +64,7 @@ func (s *step) collect(ctx context.Context, in *lockstep.Receiver) error {
 	if saves {
 		s.round.SaveLarge(partitionName(s.BuildRounds), checkpoint...)
 	}
-	p.rounds++
+	p.endRound()
 	s.mark(spec.Built)
 	return nil
 }
@@ -95,7 +95,7 @@ func (s *step) restore(ctx context.Context, n int) error {
 			}
 			rest = rest[end:]
 		}
-		p.rounds++
+		p.endRound()
 	}
 	if p.overflowed() { // The job has been resumed with less memory.
 		return lockstep.Fatal(s.Job.PartitionError(p.footprint, s.round.Memory()))

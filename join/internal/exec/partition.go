@@ -1,7 +1,6 @@
 package exec
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 
@@ -32,22 +31,16 @@ type partition struct {
 	// weights takes the place of the rows and keys once they have outgrown their room.
 	weights keyWeights
 
-	// These are set once the rows are grouped.
-	order   []index.Range // of the rows, by round and sender
-	matched index.Bitset  // by key: whether the probe table has it
+	// order has the frames of the rounds that are in, by round and sender.
+	order []index.Range
+	// matched says of each key whether the probe table has it, once the rows are grouped.
+	matched index.Bitset
 
 	// These last only until the rows are grouped.
-	keyOf               []int32 // by row; None for a NULL key
-	arrivals            []arrival
+	keyOf               []int32         // by row; None for a NULL key
+	arrivals            [][]index.Range // by sender: the frames of this round
 	batch               *columnar.Batch
 	batchKeys, bareKeys key.Keys
-}
-
-// An arrival is the rows of one frame.
-type arrival struct {
-	index.Range
-	round  int
-	sender lockstep.Rank
 }
 
 func newPartition(j *spec.Job, t *scan.Table, heldColumns []int, ranks int, memory int64) *partition {
@@ -59,7 +52,7 @@ func newPartition(j *spec.Job, t *scan.Table, heldColumns []int, ranks int, memo
 	return &partition{
 		partners: partners{rows: store}, table: t, room: room,
 		keysInRows: slices.ContainsFunc(t.Format.Fields, func(field int) bool { return slices.Contains(heldColumns, t.Schema.Fields[field].First) }),
-		keys:       index.NewSet(rows), keyOf: make([]int32, 0, rows), batch: columnar.NewBatch(t.Schema),
+		keys:       index.NewSet(rows), keyOf: make([]int32, 0, rows), arrivals: make([][]index.Range, ranks), batch: columnar.NewBatch(t.Schema),
 	}
 }
 
@@ -95,8 +88,15 @@ func (p *partition) add(sender lockstep.Rank, message []byte) error {
 	p.keys.Add(nil, &p.bareKeys)
 	first := len(p.keyOf)
 	p.keyOf = p.keys.Add(p.keyOf, &p.batchKeys)
-	p.arrivals = append(p.arrivals, arrival{index.Range{From: int32(first), To: int32(len(p.keyOf))}, p.rounds, sender})
+	p.arrivals[sender] = append(p.arrivals[sender], index.Range{From: int32(first), To: int32(len(p.keyOf))})
 	return lockstep.Fatal(p.append(p.batch))
+}
+
+// endRound is called when all rows of a build round are in.
+func (p *partition) endRound() {
+	p.order = append(p.order, slices.Concat(p.arrivals...)...)
+	clear(p.arrivals)
+	p.rounds++
 }
 
 // weighInstead drops the rows, and keeps only the bytes of each key.
@@ -121,10 +121,6 @@ func (p *partition) weighBatch() {
 
 // group groups the rows of a complete partition by key. With padded, it adds the padding's row.
 func (p *partition) group(padded bool) error {
-	slices.SortStableFunc(p.arrivals, func(a, b arrival) int { return cmp.Or(a.round-b.round, cmp.Compare(a.sender, b.sender)) })
-	for _, a := range p.arrivals {
-		p.order = append(p.order, a.Range)
-	}
 	for row, number := range p.keyOf {
 		if number == index.None {
 			p.keyOf[row] = p.nullKey()
