@@ -36,12 +36,6 @@ func (f tableFormat) refuse(dir string) error {
 		"after a line of %s and the columns' names, also tab-separated, and pass @FILE (if rows were deleted without rewriting their files, compact the table first)", dir, f.name, f.live, columnsMark)
 }
 
-// tableOf returns the directory whose log holds url, if url is in such a log.
-func (f tableFormat) tableOf(url string) (dir string, ok bool) {
-	dir, name, inLog := cutLast(url, "/"+f.log+"/")
-	return dir, inLog && strings.Contains(name, f.marker)
-}
-
 func cutLast(s, separator string) (before, after string, found bool) {
 	i := strings.LastIndex(s, separator)
 	if i < 0 {
@@ -55,8 +49,8 @@ func checkBelow(at searchPath, objects []store.Object, files []File) error {
 	for _, f := range formats {
 		checked := map[string]bool{}
 		for _, o := range objects {
-			dir, ok := f.tableOf(at.root + "/" + o.Key)
-			if !ok || checked[dir] {
+			dir, name, inLog := cutLast(at.root+"/"+o.Key, "/"+f.log+"/")
+			if !inLog || !strings.Contains(name, f.marker) || checked[dir] {
 				continue
 			}
 			checked[dir] = true

@@ -302,7 +302,7 @@ func (f *fileFinder) search(ctx context.Context, at searchPath) (*Listing, error
 		switch hidden := hiddenPart(o.Key); {
 		case !at.matches(o.Key):
 		case hidden != "":
-			l.skip(at.root+"/"+hidden, Hidden)
+			l.skipHidden(at.root + "/" + hidden)
 		default:
 			l.Files = append(l.Files, File{URL: at.root + "/" + o.Key, Size: o.Size, Version: o.Version, Partition: partitionsOf(o.Key)})
 		}
@@ -323,10 +323,10 @@ func hiddenPart(key string) string {
 	return ""
 }
 
-// skip counts a file. Those of one hidden directory come one after another.
-func (l *Listing) skip(url, reason string) {
+// skipHidden counts a file. Those of one hidden directory come one after another.
+func (l *Listing) skipHidden(url string) {
 	if n := len(l.Skipped); n == 0 || l.Skipped[n-1].URL != url {
-		l.Skipped = append(l.Skipped, Skipped{URL: url, Reason: reason})
+		l.Skipped = append(l.Skipped, Skipped{URL: url, Reason: Hidden})
 	}
 	l.Skipped[len(l.Skipped)-1].Files++
 }
