@@ -62,9 +62,8 @@ func Step(ctx context.Context, r *lockstep.Round) (err error) {
 	if err != nil {
 		return err
 	}
-	report, err := json.Marshal(s.result)
-	r.Report(report)
-	return err
+	r.Report(lockstep.Encode(s.result))
+	return nil
 }
 
 func (s *step) open() (err error) {

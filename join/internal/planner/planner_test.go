@@ -54,7 +54,7 @@ func rehearse(t testing.TB, ranks int, memory int64, files [2]int) *rehearsal {
 	if err != nil {
 		t.Fatal(err)
 	}
-	estimates, _ := json.Marshal(spec.Result{Estimates: &spec.Estimates{Output: 2e6 * float64(files[skew.Probe])}})
+	estimates := lockstep.Encode(spec.Result{Estimates: &spec.Estimates{Output: 2e6 * float64(files[skew.Probe])}})
 	h.saved.Reports, h.saved.Took = slices.Repeat([][]byte{estimates}, ranks), make([]time.Duration, ranks)
 	return h
 }
@@ -123,7 +123,7 @@ func (h *rehearsal) answer() (rows []int64, err error) {
 		if task.Phase == spec.Probing {
 			seconds += h.loading
 		}
-		report, _ := json.Marshal(r)
+		report := lockstep.Encode(r)
 		s.Reports, s.Took = append(s.Reports, report), append(s.Took, duration(seconds))
 	}
 	return rows, nil

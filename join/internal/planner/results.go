@@ -2,10 +2,11 @@ package planner
 
 import (
 	"cmp"
-	"encoding/json"
 	"fmt"
 	"slices"
 	"time"
+
+	"lockstep"
 
 	"lockstep/join/internal/skew"
 	"lockstep/join/internal/spec"
@@ -14,11 +15,9 @@ import (
 
 // takeResults takes in the results of the round just saved.
 func (p *planner) takeResults() error {
-	results := make([]spec.Result, len(p.Ranks))
-	for rank, report := range p.saved.Reports {
-		if err := json.Unmarshal(report, &results[rank]); err != nil {
-			return fmt.Errorf("rank %d's report: %w", rank, err)
-		}
+	results, err := lockstep.DecodeAll[spec.Result](p.saved.Reports)
+	if err != nil {
+		return fmt.Errorf("reading the ranks' reports: %w", err)
 	}
 	total := sum(results)
 	switch {

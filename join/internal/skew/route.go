@@ -9,7 +9,6 @@ package skew
 
 import (
 	"encoding/binary"
-	"encoding/json"
 	"errors"
 	"math/bits"
 	"slices"
@@ -35,6 +34,7 @@ func ClassOf(hash uint64) KeyClass { return KeyClass(hash >> 32) }
 
 // Grid is Lines x Columns consecutive ranks from First, wrapping around.
 type Grid struct {
+	_                     struct{} `cbor:",toarray"` // A result may have thousands.
 	Class                 KeyClass
 	First, Lines, Columns uint16
 	// Stay leaves probe rows on the rank that read them. It needs one line
@@ -51,32 +51,6 @@ func Marshal(grids []Grid) []byte {
 	return data
 }
 
-// Grids are as compact in JSON as in a plan.
-type Grids []Grid
-
-// MarshalJSON implements json.Marshaler.
-func (g Grids) MarshalJSON() ([]byte, error) { return json.Marshal(Marshal(g)) }
-
-// UnmarshalJSON implements json.Unmarshaler.
-func (g *Grids) UnmarshalJSON(text []byte) (err error) {
-	var data []byte
-	if err := json.Unmarshal(text, &data); err != nil {
-		return err
-	}
-	*g, err = unmarshal(data)
-	return err
-}
-
-var errDamaged = errors.New("the list of heavy keys is damaged")
-
-func unmarshal(data []byte) ([]Grid, error) {
-	grids := make([]Grid, len(data)/binary.Size(Grid{}))
-	if n, err := binary.Decode(data, binary.LittleEndian, grids); err != nil || n != len(data) {
-		return nil, errDamaged
-	}
-	return grids, nil
-}
-
 // Router routes rows. Goroutines may share it.
 type Router struct {
 	ranks int
@@ -89,10 +63,11 @@ type Router struct {
 
 // NewRouter returns the router for the grids that Marshal wrote.
 func NewRouter(ranks int, data []byte) (*Router, error) {
-	grids, err := unmarshal(data)
+	grids := make([]Grid, len(data)/binary.Size(Grid{}))
+	n, err := binary.Decode(data, binary.LittleEndian, grids)
 	unfit := func(g Grid) bool { return int(g.First) >= ranks || g.Ranks() < 1 || g.Ranks() > ranks }
-	if err != nil || slices.ContainsFunc(grids, unfit) {
-		return nil, errDamaged
+	if err != nil || n != len(data) || slices.ContainsFunc(grids, unfit) {
+		return nil, errors.New("the list of heavy keys is damaged")
 	}
 	r := &Router{ranks: ranks, slots: make([]Grid, 1<<bits.Len(uint(4*len(grids))))}
 	for _, g := range grids {

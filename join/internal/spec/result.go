@@ -8,7 +8,7 @@ import (
 	"lockstep/join/internal/split"
 )
 
-// A Result is a rank's report of a round.
+// A Result is a rank's report of a round, which it sends as lockstep.Encode writes it.
 type Result struct {
 	Tables  [2]RowCount // by skew.Side
 	Joined  int64       `json:",omitempty"` // rows made for the output
@@ -117,7 +117,7 @@ const SamplingRoot = 0
 
 // Estimates are what the sampling round tells the planner.
 type Estimates struct {
-	Grids    skew.Grids
+	Grids    []skew.Grid
 	Heavy    int
 	Heaviest []HeavyKey
 	// Output is the rows of the output. HeavyOutput is the part of those, and HeavyRows the rows
