@@ -64,26 +64,35 @@ func (s *step) sample(ctx context.Context) (*spec.Estimates, error) {
 
 	n := min(aggregators, r.Ranks())
 	build, probe := counts[skew.Build].parts(n), counts[skew.Probe].parts(n)
-	roots, parts := make([]lockstep.Rank, n), make([][]byte, n)
+	roots, parts := make([]lockstep.Rank, n), make([][2]drawnKeys, n)
 	for i := range n {
 		// The aggregators avoid the root, and on the grid they lie on a diagonal, to spread their
 		// traffic over rows and columns.
 		roots[i] = lockstep.Rank(r.Ranks() - 1 - i*r.Ranks()/n - i%(r.Ranks()/n))
-		parts[i] = lockstep.Encode([2]drawnKeys{skew.Build: build[i], skew.Probe: probe[i]})
+		parts[i] = [2]drawnKeys{skew.Build: build[i], skew.Probe: probe[i]}
 	}
-	received, err := r.GatherEach(ctx, roots, parts)
+	received, err := gather(ctx, r, roots, parts) // none unless this rank is an aggregator
 	if err != nil {
 		return nil, err
 	}
-	byRank, err := lockstep.DecodeAll[[2]drawnKeys](received) // none unless this rank is an aggregator
-	if err != nil {
-		return nil, err
-	}
-	results, err := lockstep.Gather(ctx, r, spec.SamplingRoot, aggregateDraws(rates, byRank))
+	results, err := gather(ctx, r, []lockstep.Rank{spec.SamplingRoot}, []aggregate{aggregateDraws(rates, received)})
 	if results == nil {
 		return nil, err
 	}
 	return estimate(&s.Job, rates, results, r.Memory()), nil
+}
+
+// gather is GatherEach for values that are not bytes.
+func gather[T any](ctx context.Context, r *lockstep.Round, roots []lockstep.Rank, values []T) ([]T, error) {
+	var parts [][]byte
+	for _, value := range values {
+		parts = append(parts, lockstep.Encode(value))
+	}
+	parts, err := r.GatherEach(ctx, roots, parts)
+	if err != nil {
+		return nil, err
+	}
+	return lockstep.DecodeAll[T](parts)
 }
 
 func aggregateDraws(rates skew.Sampling, byRank [][2]drawnKeys) aggregate {
