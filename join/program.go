@@ -45,13 +45,7 @@ func DryRun(ctx context.Context, args Args, job lockstep.Job) (lockstep.Result, 
 
 func withArgs(job lockstep.Job, args Args) lockstep.Job {
 	// Workers start in another directory.
-	absolute := func(url string) string {
-		if url == "" {
-			return ""
-		}
-		return store.Absolute(url)
-	}
-	args.Left, args.Right = absolute(args.Left), absolute(args.Right)
+	args.Left, args.Right = store.Absolute(args.Left), store.Absolute(args.Right)
 	job.Program = Program
 	job.Args, _ = json.Marshal(args) // It has only strings, numbers and flags.
 	return job
@@ -70,7 +64,16 @@ type (
 
 // The choices for the fields of Args. The zero values mean Inner, PlanAuto and CompressAuto.
 const (
-	Inner, Left, Right, Full, Semi, Anti  = spec.Inner, spec.Left, spec.Right, spec.Full, spec.Semi, spec.Anti
-	PlanAuto, PlanShuffle, PlanLookup     = spec.PlanAuto, spec.PlanShuffle, spec.PlanLookup
-	CompressAuto, CompressOn, CompressOff = spec.CompressAuto, spec.CompressOn, spec.CompressOff
+	Inner        = spec.Inner
+	Left         = spec.Left
+	Right        = spec.Right
+	Full         = spec.Full
+	Semi         = spec.Semi
+	Anti         = spec.Anti
+	PlanAuto     = spec.PlanAuto
+	PlanShuffle  = spec.PlanShuffle
+	PlanLookup   = spec.PlanLookup
+	CompressAuto = spec.CompressAuto
+	CompressOn   = spec.CompressOn
+	CompressOff  = spec.CompressOff
 )

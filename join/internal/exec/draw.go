@@ -1,10 +1,8 @@
 package exec
 
 import (
-	"bytes"
 	"cmp"
 	"context"
-	"encoding/binary"
 	"maps"
 	"math/rand/v2"
 	"slices"
@@ -20,42 +18,11 @@ const namedByRank = 20
 
 // drawnKeys are what one rank drew from one table, or a part of that.
 type drawnKeys struct {
-	// Classes holds a varint for each key class, in ascending order: twice its difference from
-	// the class before, plus 1 if a count follows. Without counts, the aggregator of a hot key
-	// would receive as much as all others together.
-	Classes []byte                   `json:",omitempty"`
-	Names   map[skew.KeyClass]string `json:",omitempty"`
-
-	last skew.KeyClass
-}
-
-func (s *drawnKeys) add(class skew.KeyClass, count int) {
-	step := uint64(class-s.last) << 1
-	s.last = class
-	if count == 1 {
-		s.Classes = binary.AppendUvarint(s.Classes, step)
-	} else {
-		s.Classes = binary.AppendUvarint(binary.AppendUvarint(s.Classes, step|1), uint64(count))
-	}
-}
-
-// classes returns each class as often as it was drawn.
-func (s *drawnKeys) classes() (classes []skew.KeyClass) {
-	var class skew.KeyClass
-	for in := bytes.NewReader(s.Classes); ; {
-		step, err := binary.ReadUvarint(in)
-		if err != nil {
-			return classes
-		}
-		count := uint64(1)
-		if step&1 != 0 {
-			count, _ = binary.ReadUvarint(in) // add wrote one
-		}
-		class += skew.KeyClass(step >> 1)
-		for range count {
-			classes = append(classes, class)
-		}
-	}
+	// Counts says how often each of Classes was drawn. Without them, the aggregator of a
+	// hot key would receive as much as all others together.
+	Classes []skew.KeyClass
+	Counts  []int
+	Names   map[skew.KeyClass]string
 }
 
 // sampledParts returns the parts of a split to read, and how much of it they are.
@@ -113,7 +80,16 @@ func (t *keyCounts) draw(ctx context.Context, s *scan.Table, part *scan.Segment,
 		drawn.Reset()
 		drawn.Gather(batch, rows)
 		format.Read(drawn, &keys)
-		t.add(&keys, func(row int) string { return format.Text(drawn, row) })
+		for row, hash := range keys.Hashes {
+			if keys.Null[row] {
+				continue
+			}
+			class := skew.ClassOf(hash)
+			t.counts[class]++
+			if t.counts[class] == 2 {
+				t.names[class] = format.Text(drawn, row)
+			}
+		}
 		return nil
 	})
 }
@@ -124,24 +100,12 @@ type keyCounts struct {
 	names  map[skew.KeyClass]string // of those drawn twice
 }
 
-func (t *keyCounts) add(keys *key.Keys, name func(row int) string) {
-	for row, hash := range keys.Hashes {
-		if keys.Null[row] {
-			continue
-		}
-		class := skew.ClassOf(hash)
-		t.counts[class]++
-		if t.counts[class] == 2 {
-			t.names[class] = name(row)
-		}
-	}
-}
-
 // parts divides what was drawn by class.
 func (t *keyCounts) parts(n int) []drawnKeys {
 	parts := make([]drawnKeys, n)
 	for _, class := range slices.Sorted(maps.Keys(t.counts)) {
-		parts[class.Part(n)].add(class, t.counts[class])
+		part := &parts[class.Part(n)]
+		part.Classes, part.Counts = append(part.Classes, class), append(part.Counts, t.counts[class])
 	}
 	commonest := slices.SortedFunc(maps.Keys(t.names), func(a, b skew.KeyClass) int {
 		return cmp.Or(t.counts[b]-t.counts[a], cmp.Compare(a, b))

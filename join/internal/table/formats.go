@@ -23,25 +23,17 @@ type tableFormat struct {
 	live string
 }
 
-func formats() []tableFormat {
-	return []tableFormat{
-		{"a Delta table", "_delta_log", "", "DeltaTable.file_uris() of the deltalake package"},
-		{"an Iceberg table", "metadata", ".metadata.json", "Table.scan().plan_files() of pyiceberg"},
-		{"a Hudi table", ".hoodie", "hoodie.properties", "DataFrame.inputFiles() in Spark"},
-		{"the output of a Spark stream", "_spark_metadata", "", "DataFrame.inputFiles() in Spark"},
-	}
+var formats = []tableFormat{
+	{"a Delta table", "_delta_log", "", "DeltaTable.file_uris() of the deltalake package"},
+	{"an Iceberg table", "metadata", ".metadata.json", "Table.scan().plan_files() of pyiceberg"},
+	{"a Hudi table", ".hoodie", "hoodie.properties", "DataFrame.inputFiles() in Spark"},
+	{"the output of a Spark stream", "_spark_metadata", "", "DataFrame.inputFiles() in Spark"},
 }
 
 func (f tableFormat) refuse(dir string) error {
 	return fmt.Errorf("%s is %s, whose directory also holds files that are no longer a part of it: "+
 		"write its live files, as %s gives them, into a file, one a line with any partition values as tab-separated name=value, "+
 		"after a line of %s and the columns' names, also tab-separated, and pass @FILE (if rows were deleted without rewriting their files, compact the table first)", dir, f.name, f.live, columnsMark)
-}
-
-// tableOf returns the directory whose log holds url, if url is in such a log.
-func (f tableFormat) tableOf(url string) (dir string, ok bool) {
-	dir, name, inLog := cutLast(url, "/"+f.log+"/")
-	return dir, inLog && strings.Contains(name, f.marker)
 }
 
 func cutLast(s, separator string) (before, after string, found bool) {
@@ -54,11 +46,11 @@ func cutLast(s, separator string) (before, after string, found bool) {
 
 // checkBelow refuses files that lie in a format's table whose log is among objects.
 func checkBelow(at searchPath, objects []store.Object, files []File) error {
-	for _, f := range formats() {
+	for _, f := range formats {
 		checked := map[string]bool{}
 		for _, o := range objects {
-			dir, ok := f.tableOf(at.root + "/" + o.Key)
-			if !ok || checked[dir] {
+			dir, name, inLog := cutLast(at.root+"/"+o.Key, "/"+f.log+"/")
+			if !inLog || !strings.Contains(name, f.marker) || checked[dir] {
 				continue
 			}
 			checked[dir] = true
@@ -75,7 +67,7 @@ func checkBelow(at searchPath, objects []store.Object, files []File) error {
 func (f *fileFinder) checkAbove(ctx context.Context, at searchPath) error {
 	var probes errgroup.Group
 	probe := func(dir, child string) {
-		for _, format := range formats() {
+		for _, format := range formats {
 			if format.log == "metadata" && child != "data" && !strings.ContainsAny(child, "="+globCharacters) {
 				// Any directory may be called metadata, and be large. Iceberg keeps
 				// its files under data, or where a partitioned table had them.
