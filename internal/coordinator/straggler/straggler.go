@@ -58,6 +58,8 @@ type Finder struct {
 	// pace is in bytes a second. It is found anew once for each heartbeat interval.
 	pace    float64
 	pacedAt time.Duration
+	// forming says that most workers then lacked a route, and handshakes competed with their work.
+	forming bool
 	// Waiting blames nobody before routedAt, since a missing route may hold up any
 	// rank: one that needs its ends, or whose frames it would carry.
 	routedAt time.Duration
@@ -79,6 +81,7 @@ type worker struct {
 	heard, transfers tally
 	waitsFor         []wire.Rank
 	lag              float64 // seconds
+	linking          bool    // lacks a route
 }
 
 // A tally is the bytes moved in some time.
@@ -124,10 +127,10 @@ func (f *Finder) Finished(r wire.Rank) {
 
 // Observe takes a heartbeat from a rank's worker, and reports whether to replace that.
 func (f *Finder) Observe(r wire.Rank, now time.Duration, h *control.Heartbeat) (replace bool) {
-	if isLinking(h) {
+	k, before := &f.ranks[r], f.ranks[r].heard
+	if k.linking = !h.Registered || h.Routes.Missing > 0; k.linking {
 		f.routedAt = now + longestSpan
 	}
-	k, before := &f.ranks[r], f.ranks[r].heard
 	if k.finished {
 		return false
 	}
@@ -142,7 +145,7 @@ func (f *Finder) Observe(r wire.Rank, now time.Duration, h *control.Heartbeat) (
 	}
 	f.updatePace(now)
 	lost := min(span.time, longestSpan).Seconds() * (1 - span.rate()/f.pace)
-	if !hasWork {
+	if !hasWork || f.forming {
 		lost = min(lost, -idleFading*span.time.Seconds())
 	}
 	k.lag = max(k.lag+lost, 0)
@@ -154,16 +157,13 @@ func (f *Finder) Observe(r wire.Rank, now time.Duration, h *control.Heartbeat) (
 	return true
 }
 
-// isLinking reports whether a worker lacks a route. That is the mesh's business, or the failure detector's.
-func isLinking(h *control.Heartbeat) bool { return !h.Registered || h.Routes.Missing > 0 }
-
 func (f *Finder) hasWorkInHand(k *rank, now time.Duration, h *control.Heartbeat) bool {
 	stillWaits := slices.ContainsFunc(h.WaitsFor, func(other wire.Rank) bool {
 		_, found := slices.BinarySearch(k.waitsFor, other)
 		return found
 	})
 	awaited := 2*(k.waiters+f.finished) >= len(f.ranks) && now >= f.routedAt
-	return h.Transferring && !isLinking(h) || awaited && !stillWaits
+	return h.Transferring || awaited && !stillWaits
 }
 
 // isCommon reports whether so many workers are slow that a new one would be too.
@@ -205,6 +205,8 @@ func (f *Finder) updatePace(now time.Duration) {
 		usual = min(usual, f.linkRate)
 	}
 	f.pace, f.pacedAt = max(paceShare*usual, 1), now
+	linked := slices.DeleteFunc(slices.Clone(f.ranks), func(k rank) bool { return k.linking })
+	f.forming = 2*len(linked) < len(f.ranks)
 }
 
 // median is over the ranks that have a value. It is zero if none has.

@@ -17,7 +17,7 @@ import (
 // The planner draws it while the workers start, so it costs no time.
 const (
 	pilotRows    = 1 << 18
-	pilotWindows = 16
+	pilotWindows = 8
 	windowGroups = 4
 )
 
