@@ -47,13 +47,13 @@ const (
 	defaultUploadMemory = 128 << 20
 	// A part is what the link carries in partTime. Shorter parts would take more than a worker's
 	// share of S3's 3,500 writes a second, and longer ones would cost more to send again.
-	partTime = 750 * time.Millisecond
+	partTime = 650 * time.Millisecond
 	// smallestPart is S3's least. With its most of 10,000 parts, an object can have 48 GiB.
 	smallestPart = 5 << 20
 	// connectionRate is the bytes a second of one connection to S3.
 	connectionRate = 80e6
 	// largestPart is what one connection carries in partTime, however fast the link.
-	largestPart = 56 << 20
+	largestPart = 48 << 20
 	// defaultPart is for a link whose rate is not known.
 	defaultPart = 16 << 20
 )
