@@ -31,6 +31,7 @@ Each says what was true when it was written. [docs/](../docs) says what is true 
 - [failure-detection](failure-detection.md): one detector for a worker that is gone, another for one that is frozen.
 - [who-is-cut-off](who-is-cut-off.md): the mesh reports the routes that it lacks, and one rule picks the end to replace.
 - [stragglers](stragglers.md): workers report what they get of CPU and link, and one far below the median is replaced; what a late death costs.
+- [who-is-waited-for](who-is-waited-for.md): a worker lags while it has work in hand and moves few bytes, whatever the cause.
 - [quota](quota.md): a synchronous call tells a queued invocation from a lost one, and a failed worker's process exits.
 - [supervision](supervision.md): the submitter starts the next coordinator, with a longer timeout each time.
 - [mismatched-collectives](mismatched-collectives.md): a stream's digest begins with its collective, and the coordinator compares the calls that heartbeats list.
@@ -45,11 +46,17 @@ Each says what was true when it was written. [docs/](../docs) says what is true 
 - [slow links](slow-links.md): few downloads at once, and what a replacement does first in a lookup.
 - [hedging](hedging.md): a request that lags gets a twin, and parts grow until a prefix can take them.
 - [large requests](large-requests.md): one size of part, one threshold for hedges, a window for refusals, and what each deletion cost.
+- [bytes-in-flight](bytes-in-flight.md): transfers with the store overflowed the link's queue, and every all-to-all waited for a lost packet.
 - [distributed-store](distributed-store.md): SeaweedFS with a gateway on each machine, and one filer so that create-once holds.
 
 ## The join
 
 - [lookup](lookup.md): a rank reads its keys first and asks for their partners once, so the large table never moves.
+- [waves](waves.md): each file is read once in one request, and one wave is written while the next comes in.
+- [leftover-round](leftover-round.md): a rank that is replaced, late or out of memory leaves its rows to the others.
+- [leftover-or-stealing](leftover-or-stealing.md): discarding a late rank's file, keeping a part of it, and stealing within the round, side by side.
+- [planner-and-executor](planner-and-executor.md): two packages and one cost function, and what was tried for a shorter start.
+- [deletions](deletions.md): the mechanisms that the redesign replaced, and what going without each costs.
 - [kinds-of-join](kinds-of-join.md): one copy of each row decides whether it has a partner, and readers tell that rank which keys exist.
 - [share-cache](share-cache.md): where a prefix's limit holds up the requests for keys, a rank fetches its share once and keeps it.
 - [join-heavy-keys](join-heavy-keys.md): a sampling round finds heavy keys before a row moves, and each gets a grid of ranks.

@@ -20,9 +20,9 @@ The first, second and fourth rows took turns, as did the last two, which ran few
 
 | | Clean | One link | Three | Four | Loss | No store |
 |---|---|---|---|---|---|---|
-| Discard | 10.5 | 1.6 (2.0) | 5.5 (5.8) | 6.9 (17.8) | 1.0 (1.6) | 1.2 (1.9) |
+| **Discard** | 10.5 | 1.6 (2.0) | 5.5 (5.8) | 6.9 (17.8) | 1.0 (1.6) | 1.2 (1.9) |
 | Keep, cutting the leftover's row groups | 10.6 | 3.3 (4.3) | 2.7 (4.2) | 6.2 (8.5) | 0.3 (1.7) | 2.1 (3.0) |
-| **Keep** | 10.2 | 2.4 (4.3) | 3.6 (5.2) | 5.0 (5.8) | 1.3 (1.4) | 2.4 (2.5) |
+| Keep | 10.2 | 2.4 (4.3) | 3.6 (5.2) | 5.0 (5.8) | 1.3 (1.4) | 2.4 (2.5) |
 | Steal | 10.4 | 1.2 (1.6) | 3.5 (3.6) | 5.1 (5.9) | 1.7 (2.2) | 1.5 (5.8) |
 | Keep, two parts in flight, a less hopeful estimate | 10.2 | 2.8 (3.4) | 3.2 (4.6) | 4.4 (4.9) | 1.6 (1.8) | 2.1 (2.6) |
 | The second row, with two parts in flight | 10.5 | | 3.4 (12.7) | 2.8 (3.0) | | |
@@ -32,12 +32,14 @@ On the slice, one run each:
 
 | | Clean | One link | Four |
 |---|---|---|---|
-| Discard | 12.7 | 6.5 | 10.6 |
+| **Discard** | 12.7 | 6.5 | 10.6 |
 | Keep, cutting the leftover's row groups | 12.7 | 10.6 | 5.2 |
-| **Keep** | 12.9 | -0.1 | 4.7 |
+| Keep | 12.9 | -0.1 | 4.7 |
 | Steal | 13.7 | 1.4 | 8.0 |
 
-## Why Keep
+These rows for Discard are from before the leftover round read its row groups whole, which was most of its loss on the slice.
+
+## Why not Steal
 
 Saving a round and opening the next takes under 0.1 s, and that wait is most of what stealing avoids. What costs is that slow
 ranks are slow owners: four of them took 3 s to answer for their own four shares. Both designs ask them, so only

@@ -1,0 +1,46 @@
+# Reading each byte once, in waves
+
+**Problem.** The lookup read a share's keys first, a column chunk at a time, and then its rows. That overlapped well, but took about 100 reads
+a worker. With only its part of a prefix's requests, the slice took 29 s in place of 10, and most of its 357 requests a worker were refused.
+The [share cache](share-cache.md) was a second design that a worker switched to after its first 503s.
+
+Reading every file once in one request has the opposite fault. No row can be written until the last file is in and its keys are answered,
+so the link works one way at a time.
+
+## Waves
+
+A share is cut into a few waves of whole files or row groups. Each wave is fetched once, asked for, and written while the next comes in.
+A key that is in several waves is asked for in each. That added 18% to the slice's exchange, which is 15 MB a worker.
+
+| Waves | 1 | 2 | 3 | 4 | 5 |
+|---|--:|--:|--:|--:|--:|
+| The slice, by the cost function: a model | 11.4 | 9.6 | 9.0 | 8.8 | 8.7 |
+| The scale model on 1,000 workers, whole job, one run each | 27.6* | 22.8, 23.2 | 23.2 | | 24.5 |
+
+\* Without a leftover round of 1.7 s, which one stalled upload caused.
+
+On 1,000 ranks a wave costs each of them 2,000 frames, which the grid sends twice. So the planner adds a wave only while its cost function says
+that saves a fiftieth. It chose five for the slice, three for 250 workers and two for 1,000. Only memory is a reason to cut a row group.
+
+With no limit on requests, reading keys first is still faster by about a second, since its first rows leave sooner. We pay that for having one design.
+
+## The order of the fetches
+
+| The slice with no limit: the round, in seconds | |
+|---|--:|
+| Two downloads at once, started at the link's rate | 10.5 |
+| **One at a time, unless they are small or the link is half idle** | 8.8 to 9.3 |
+| That, and the store's traffic yields to the exchange by a token bucket | 8.8, 8.9 |
+| That, with a first wave a third as large (under the limit, against 8.9 and 9.4) | 8.8, 8.9 |
+
+Connections share a link unevenly under BBR. A later file starved the build table's, which came in after 2.4 to 3.9 s where it needs 0.6.
+The last two rows gained nothing that we could tell from noise, and were not kept. An exchange window of 4 MiB in place of 1 gained 0.4 s.
+
+## Wrong guesses
+
+- **We shrank the read window**, since files now come whole. It also set the size of a segment, within which rows are [regrouped](output-order.md).
+  The scale model's output grew by 7%, and we noticed only on 64 machines. A segment now fills a batch, and the output is as small as before.
+- **The leftover round cut its small shares into waves too**, through row groups. Each cut cost dozens of requests for single columns.
+- **Skipping the page index** for the first rows of a group took more time, not less.
+- **A request takes the rows of a wave to every owner before any owner answers.** So a late rank sets the pace of every wave. Requests and answers
+  as two collectives that are open at once would end that, but the exchange has one open operation. We have not built it.

@@ -1,0 +1,49 @@
+# Who is too slow
+
+**Problem.** The [earlier rule](stragglers.md) had a gauge for each cause: CPU time, the kernel's counters for every socket, and retransmissions. It was 611 lines,
+and blind to the causes that it had not met. A worker that lost packets to the store, or could not reach it, cost 65 to 96 s. Four slow links cost 20.
+
+All figures are seconds over a clean run of 10 s on `bench/run faults`, for a fault that begins early, half way and late. The machine was busy.
+
+| Rule | One link | Three | Four | Loss | No store |
+|---|---|---|---|---|---|
+| Gauges | 4, 7, 21 | 7, 7, 23 | 20, 7, 24 | 87, 85, 96 | 65, 68, 79 |
+| Most ranks wait for it, and it waits for nobody | 19, 5, 1 | 15, 29, 5 | 24, 23, 7 | 3, 5, 2 | 3, 4, 2 |
+| That, or it has a transfer with the store | 5, 6, 2 | 7, 8, 6 | 6, 10, 10 | 4, 5, 2 | 3, 4, 2 |
+
+[docs/benchmarks.md](../docs/benchmarks.md) has the rule as it now is, on a quiet machine.
+
+## Waiting alone is not enough
+
+The exchange knows whose streams it lacks, and we hoped that would be the only signal. It finds a worker that has stopped. Heartbeats showed why it misses a slow link:
+
+- The slow rank's streams finish one by one, so its waiters fell from 14 to 6 within the patience. The others then wait for those six, in the next collective.
+- Slow ranks wait for each other, and for a replacement that waits for them. Each was excused, and they were found one at a time.
+
+Passing blame along the edges needs a rule for cycles, and still cannot tell a sender's uplink from a receiver's downlink.
+
+## Work in hand
+
+A low rate means nothing if a worker is idle. BBR has that problem too, and ignores the samples taken while the sender had nothing to send.
+So a heartbeat says whether a transfer with the store is on the wire. In waves, a slow worker nearly always has one. Its lag grows while it moves
+less than half of what the median worker does during its own transfers. All slow workers lag at once, whoever is waiting.
+
+## What had to be added, and what showed it
+
+This is more than we wanted: the package has 225 lines.
+
+| Seen | Now |
+|---|---|
+| A lossy link in short rounds was never replaced. It waits for one peer after another, and each round forgot its lag | Lag lasts across rounds, and a wait excuses only from its second heartbeat |
+| A fourth slow worker outlived the others by 1.7 s, since nobody waited for it just then | While one is being replaced, the patience is short for all |
+| In the simulator, a third of the verdicts hit a worker that was held up by another's missing route | Waiting blames nobody while a route is missing |
+| In the simulator, a store that slowed down for all cost workers | The pace follows recent transfers |
+| A NAT's flush cost up to four healthy workers, whose hedges took other dead connections | A hedge always takes a new connection |
+| A full mesh of 1,000 on machines short of CPU replaced 935 workers, whose replacements made more handshakes | Nobody lags while most are linking, and an attempt replaces at most twice the root of the ranks |
+
+The last row has not been run again at that size. Our first cure, to spare any worker that lacks a route, let a slow link live for 7 s on 1,000 workers, since its handshakes are slow too.
+
+## Still wrong
+
+A rank that waits for more than a third of the others names none, and looks like one that waits for nobody. If most wait for it in turn, it can be replaced
+though healthy. The simulator does that in about one seed of 50,000 (`-run WithSpares -seed 31612`). It costs time only.
