@@ -136,6 +136,9 @@ func (x *Exchange) Begin(attempt wire.Attempt) {
 	})
 }
 
+// Repeat is Machine.Repeat.
+func (x *Exchange) Repeat() { x.do(x.m.Repeat) }
+
 // SetTag names the collective that the attempt's next operations belong to. They
 // accept no stream with another tag, and so wait until the attempt is given up.
 func (x *Exchange) SetTag(tag uint64) {

@@ -42,6 +42,10 @@ func (m *Machine) Begin(attempt wire.Attempt) {
 	m.early.discardBefore(attempt)
 }
 
+// Repeat says that an earlier worker of this rank had a part in the attempt. Its
+// receivers may want little of what it sends, so it offers long streams first.
+func (m *Machine) Repeat() { m.out.repeating = true }
+
 // Open starts the attempt's next operation, in which the rank receives one stream
 // from each of from. The streams of the operation before must have ended.
 func (m *Machine) Open(from []wire.Rank) {

@@ -23,6 +23,8 @@ type sender struct {
 	backlog  backlog
 	ackTimer ackTimer
 	totals   wire.Totals
+	// repeating says that receivers may have had its streams from a predecessor.
+	repeating bool
 }
 
 // backlog is what the program has given and the sender has yet to send.
@@ -116,7 +118,7 @@ func (out *sender) blockers() (ranks []wire.Rank) {
 func (out *sender) send(to wire.Rank, data []byte, sum uint64, fin bool) {
 	s := out.open(to)
 	out.replay.add(&s.replayLog, data, sum)
-	if s.eager+1 == s.count() && out.withinInitialCredit(s.count(), s.bytes) {
+	if s.eager+1 == s.count() && out.withinInitialCredit(s.count(), s.bytes) && !(out.repeating && s.bytes > maxEagerReplay) {
 		s.eager++
 	}
 	out.replay.trim(&s.replayLog, s.acked)

@@ -5,8 +5,8 @@ import "lockstep/internal/proto/wire"
 const (
 	// maxOffer is the most batches that one frame offers.
 	maxOffer = 256
-	// maxEagerReplay is the longest stream that a replacement is sent without a
-	// grant. Every peer has all of the round's streams for it at the same moment.
+	// maxEagerReplay is the longest stream that a replacement is sent, or sends,
+	// without a grant. Every peer has all of the round's streams for it at the same moment.
 	maxEagerReplay = 4 << 10
 )
 

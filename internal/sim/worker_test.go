@@ -221,6 +221,9 @@ func (v *worker) begin(start control.Start) {
 	}
 	v.start, v.step, v.unfinished = start, nil, 0
 	v.m.Begin(start.Attempt)
+	if start.Lost > 0 || start.Replay {
+		v.m.Repeat()
+	}
 	v.transfer(500*time.Millisecond, func() {
 		switch key := start.State["state"].Key; {
 		case v.start.Attempt != start.Attempt, string(start.Common) == endless:

@@ -258,6 +258,9 @@ func (w *worker) startRound(ctx context.Context, start *control.Start) error {
 		w.step = nil
 	}
 	w.exchange.Begin(start.Attempt)
+	if start.Lost > 0 || start.Replay {
+		w.exchange.Repeat()
+	}
 	r := newRound(ctx, w, start)
 	w.round.Store(r)
 	go r.run()
