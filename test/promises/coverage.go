@@ -6,6 +6,8 @@ import (
 	"regexp"
 	"slices"
 	"strconv"
+
+	"github.com/fxamacker/cbor/v2"
 )
 
 // Leaving is a rank of a join that left its probe rows to a later round.
@@ -68,7 +70,7 @@ func (j *judge) checkCoverage() {
 		if json.Unmarshal(j.log.plans[round].Common, &task) != nil || task.Job == nil {
 			return // The program is not the join.
 		}
-		shares := decodeEach[share](j, j.log.plans[round].Shares)
+		shares := decodeEach[share](j, j.log.plans[round].Shares, json.Unmarshal)
 		j.shares[round] = shares
 		if round > j.Saved || j.Labels[round-1] == "sample" {
 			continue
@@ -78,7 +80,7 @@ func (j *judge) checkCoverage() {
 		for _, c := range checkpoints {
 			reports = append(reports, c.Report)
 		}
-		results := decodeEach[result](j, reports)
+		results := decodeEach[result](j, reports, cbor.Unmarshal)
 		givenUp := slices.ContainsFunc(results, func(r result) bool { return r.Overflow.Footprint > 0 })
 		for rank, r := range results {
 			var rows []span
@@ -128,10 +130,10 @@ func (j *judge) checkRank(at Leaving, c checkpoint, r result, given []span, end 
 	return done
 }
 
-func decodeEach[T any](j *judge, texts [][]byte) []T {
+func decodeEach[T any](j *judge, texts [][]byte, unmarshal func([]byte, any) error) []T {
 	all := make([]T, j.log.ranks)
 	for rank := range all {
-		j.require(Coverage, rank < len(texts) && json.Unmarshal(texts[rank], &all[rank]) == nil, "rank %d's share or report cannot be read", rank)
+		j.require(Coverage, rank < len(texts) && unmarshal(texts[rank], &all[rank]) == nil, "rank %d's share or report cannot be read", rank)
 	}
 	return all
 }

@@ -7,6 +7,8 @@ import (
 	"strings"
 	"testing/fstest"
 	"time"
+
+	"github.com/fxamacker/cbor/v2"
 )
 
 const (
@@ -104,6 +106,16 @@ func reportOf(rank int) string {
 	return fmt.Sprintf(`{"Written": 5, "Tables": [{}, {"Read": [{"From": %d, "To": %d}]}]}`, 5*rank, 5*rank+5)
 }
 
+// asCBOR encodes a report that is given as JSON. What is no report becomes an empty list.
+func asCBOR(report string) []byte {
+	var value any = []int{}
+	if r := new(result); json.Unmarshal([]byte(report), r) == nil {
+		value = r
+	}
+	data, _ := cbor.Marshal(value) // Both types can be encoded.
+	return data
+}
+
 func (s *fakeRecord) tick() time.Time {
 	s.now = s.now.Add(time.Second)
 	return s.now
@@ -182,10 +194,10 @@ func (s *fakeRecord) save(round int, next map[string]any) {
 	for rank, holder := range s.holders {
 		c := map[string]any{
 			"incarnation": holder.Incarnation, "state": map[string]Object{"table": s.state[rank]},
-			"sent": totals{1, 10, uint64(7 + rank)}, "received": totals{1, 10, uint64(8 - rank)}, "report": []byte(`{}`),
+			"sent": totals{1, 10, uint64(7 + rank)}, "received": totals{1, 10, uint64(8 - rank)}, "report": asCBOR(`{}`),
 		}
 		if round == 2 {
-			c["report"] = []byte(reportOf(rank))
+			c["report"] = asCBOR(reportOf(rank))
 			c["files"] = []stagedFile{{Object{partName(rank), 4, hash("rows")}, fmt.Sprint("upload", rank, " mark"), 5}}
 		}
 		checkpoints = append(checkpoints, c)
@@ -223,5 +235,5 @@ func (s *fakeRecord) rewrite(n int, old, changed string) {
 
 // report changes a rank's report in the save that is entry n.
 func (s *fakeRecord) report(n, rank int, changed string) {
-	s.rewrite(n, encode([]byte(reportOf(rank))), encode([]byte(changed)))
+	s.rewrite(n, encode(asCBOR(reportOf(rank))), encode(asCBOR(changed)))
 }
