@@ -3,6 +3,7 @@ package store
 import (
 	"context"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -60,7 +61,6 @@ func TestRefusalsSlowTheSenderNoMoreThanTheyMust(t *testing.T) {
 		"5,000 at 3,500":         {eachSecond(3500), 500, 10, 1.8, 1.2},
 		"5,000 at an even 5,500": {evenly(5500), 500, 10, 1.5, 1.6},
 		"5,000 with 2% refused":  {atRandom(0.02), 500, 10, 0.8, 1.03},
-		"5,000 with 20% refused": {atRandom(0.2), 500, 10, 2.5, 1.3},
 		"100 in a row, with 20%": {atRandom(0.2), 1, 100, 6, 1.3},
 	} {
 		onFakeClock(t, 512, func(t caller) {
@@ -70,6 +70,25 @@ func TestRefusalsSlowTheSenderNoMoreThanTheyMust(t *testing.T) {
 				t.Errorf("%s took %s, and %.2f tries each", name, took, tries)
 			}
 		})
+	}
+}
+
+// The last call to end was refused many times in a row, and its pauses are random. So one
+// run in sixty takes over 2.5 s, and only several runs say how fast the sender is.
+func TestAFifthRefusedSeldomSlowsTheSenderMuch(t *testing.T) {
+	took := make([]time.Duration, 15)
+	for i := range took {
+		onFakeClock(t, 512, func(t caller) {
+			start := time.Now()
+			if tries := t.load(500, 10, atRandom(0.2)); tries > 1.3 {
+				t.Errorf("%.2f tries each", tries)
+			}
+			took[i] = time.Since(start)
+		})
+	}
+	slices.Sort(took)
+	if median, fourthSlowest := took[len(took)/2], took[len(took)-4]; median > seconds(1.9) || fourthSlowest > seconds(2.5) {
+		t.Errorf("5,000 calls took %v", took)
 	}
 }
 
