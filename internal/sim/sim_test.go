@@ -82,6 +82,11 @@ func runSeeds(t *testing.T, setupOf func(seed uint64) setup, kinds ...event.Kind
 	if forwarded == 0 {
 		t.Error("no frame was forwarded")
 	}
+	for _, kind := range []event.Kind{heldUpEvicted, alikeEvicted} {
+		if n := seen[kind]; n > 1+int(*seeds/seedsToAWrongVerdict) {
+			t.Errorf("%d workers were %s", n, kind)
+		}
+	}
 	for _, kind := range append(kinds, event.Adopted, event.Evicted, event.Rejected, event.Redone, event.RolledBack, event.Retired, slowEvicted) {
 		if seen[kind] == 0 && !t.Failed() {
 			t.Errorf("no run had an event %q, so the faults are too mild", kind)

@@ -15,8 +15,13 @@ const (
 	// storeRate is the bytes a second that a healthy worker moves to or from the store, at best.
 	storeRate = 10e6
 	// slowEvicted counts evictions of stragglers among a world's events.
-	// heldUpEvicted counts those that were healthy, and only held up.
-	slowEvicted, heldUpEvicted event.Kind = "evicted as slow", "evicted though only held up"
+	// heldUpEvicted counts those that were healthy, and only held up, and alikeEvicted those
+	// that were slow when all had become so. Both verdicts are wrong, and must stay rare.
+	slowEvicted   event.Kind = "evicted as slow"
+	heldUpEvicted event.Kind = "evicted though only held up"
+	alikeEvicted  event.Kind = "evicted though all were as slow"
+	// seedsToAWrongVerdict is the fewest seeds for each eviction of either kind.
+	seedsToAWrongVerdict = 250
 )
 
 // meter counts the bytes that a worker moves, in frames and in its one transfer with the store.
@@ -84,7 +89,18 @@ func (b *leader) checkStraggler(p wire.Peer) {
 		w.violate("%v was replaced as a straggler, and is not slow", p)
 	case !w.wasFast:
 		w.violate("%v was replaced as a straggler, though all workers have always been as slow", p)
+	case b.areAllSlow():
+		w.seen[alikeEvicted]++
 	}
+}
+
+func (b *leader) areAllSlow() bool {
+	for r, incarnation := range b.holders {
+		if v := b.w.byPeer[wire.Peer{Rank: wire.Rank(r), Incarnation: incarnation}]; v == nil || !v.slow {
+			return false
+		}
+	}
+	return true
 }
 
 // slowJob runs a lookup whose only fault is that some of its first workers are slow,
