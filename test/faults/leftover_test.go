@@ -35,11 +35,18 @@ func leftoverFaults() map[string]scenario {
 		stories := j.stories()
 		for k, name := range slices.Sorted(maps.Keys(stories)) {
 			if *everyLeftover || k%len(jobs) == i {
-				all[fmt.Sprintf("leftover-%s-%s-join-on-the-%s", name, j.how, map[string]string{"full": "mesh", "grid": "grid"}[j.topology])] = j.scenario(stories[name])
+				all[j.name(name)] = j.scenario(stories[name])
 			}
 		}
 	}
+	for _, j := range []leftoverJob{{"right", "full", true}, {"full", "grid", false}} {
+		all[j.name("an-abandonment-is-forgotten")] = j.forgottenAbandonment()
+	}
 	return all
+}
+
+func (j leftoverJob) name(story string) string {
+	return fmt.Sprintf("leftover-%s-%s-join-on-the-%s", story, j.how, map[string]string{"full": "mesh", "grid": "grid"}[j.topology])
 }
 
 func (j leftoverJob) round() int {
@@ -87,7 +94,39 @@ func (j leftoverJob) stories() map[string]scenario {
 	}
 }
 
-func (j leftoverJob) scenario(sc scenario) scenario {
+// forgottenAbandonment has every owner finish without the keys of rank 5, whose second worker
+// abandons its requests. That one dies with the coordinator, and the owners once the next has their
+// checkpoints. The third worker asks in full, and replays answer it, but save no match flags.
+// Rank 6 abandons its requests for good, so that the round's totals are not compared.
+func (j leftoverJob) forgottenAbandonment() scenario {
+	round, others := j.round(), workers-1
+	accepted := func(nth int, what string) string {
+		return fmt.Sprintf(`{"on": {"event": "accepted", "round": %d, "nth": %d}, "do": "kill", %s}`, round, nth, what)
+	}
+	return j.withTables(scenario{faults: []string{
+		fmt.Sprintf(`{"on": {"event": "shuffled", "round": %d, "rank": 5}, "do": "kill-silently", "ranks": [5, 6]}`, round),
+		accepted(others, `"role": "coordinator"`), accepted(others, `"ranks": [5]`),
+		accepted(2*others, `"ranks": [0, 1, 2, 3, 4, 6, 7]`),
+	}, script: func(s *harness) {
+		released := make(chan struct{})
+		defer close(released)
+		s.Proxy.SetRule(func(r s3proxy.Record) s3proxy.Fault {
+			if r.Op == "put" && strings.Contains(r.Key, fmt.Sprintf("/state/5/%d.", round)) && s.count(func(e promises.Event) bool { return e.Kind == "took_over" }) < 2 {
+				<-released
+			}
+			return s3proxy.None
+		})
+		result := s.succeed(s.start())
+		s.requireUnmatchedRows(result)
+		s.requireReplay()
+		s.requireTidy()
+		if s.count(func(e promises.Event) bool { return e.Kind == "redone" && strings.Contains(e.Reason, "abandoned its sends") }) != 1 {
+			s.Errorf("%d rounds were redone, and not one for the keys that the owners did without", result.Redone)
+		}
+	}})
+}
+
+func (j leftoverJob) withTables(sc scenario) scenario {
 	tables := hardTables{
 		left: `SELECT i AS id, CASE WHEN hash(i, 1) % 10 = 0 THEN NULL WHEN hash(i, 1) % 10 = 1 THEN 30001 WHEN i % 50021 = 7 THEN 30002 + i % 3 ELSE hash(i) % 60000 END::BIGINT AS sample_id,
 			unhex(md5(i::VARCHAR) || md5((-i)::VARCHAR)) AS digest FROM range(600000) t(i) ORDER BY `,
@@ -100,8 +139,14 @@ func (j leftoverJob) scenario(sc scenario) scenario {
 		order, key = "i", "i"
 	}
 	tables.left, tables.right = tables.left+order, fmt.Sprintf(tables.right, key)
-	play := sc.script
 	sc.s3, sc.tables, sc.flags = true, tables.make, slices.Concat(leftoverFlags, []string{"--topology", j.topology})
+	return sc
+}
+
+// scenario requires of a story that rows change rank, and that no round is redone.
+func (j leftoverJob) scenario(sc scenario) scenario {
+	play := sc.script
+	sc = j.withTables(sc)
 	sc.script = func(s *harness) {
 		if play == nil {
 			s.succeed(s.start())
