@@ -9,8 +9,8 @@
 //  2. A worker has work in hand while it has a transfer with the store, or while most
 //     ranks wait for it and it has not been waiting itself. Its own wait is an excuse only
 //     from the second heartbeat on, since a lossy link waits for one peer after another.
-//  3. Its lag then grows by a second for each second. Each byte that it moves takes its
-//     worth off again, so one that started late, or has more to do, does not lag.
+//  3. Its lag then grows by up to a second for each second. The bytes that it moves take
+//     their worth off again, so one that started late, or has more to send, does not lag.
 //  4. It is replaced when its lag exceeds the patience, unless many are as slow.
 //
 // A wrong verdict costs time and nothing else. journal/who-is-waited-for.md has the reasons.
@@ -134,7 +134,7 @@ func (f *Finder) Observe(r wire.Rank, now time.Duration, h *control.Heartbeat) (
 	if k.finished {
 		return false
 	}
-	hasWork := f.hasWorkInHand(k, now, h)
+	work := f.workInHand(k, now, h)
 	f.setWaits(r, h.WaitsFor)
 	if k.heard = (tally{now, h.Moved}); before == (tally{}) {
 		return false
@@ -144,11 +144,11 @@ func (f *Finder) Observe(r wire.Rank, now time.Duration, h *control.Heartbeat) (
 		k.transfers = k.transfers.followedBy(span)
 	}
 	f.updatePace(now)
-	lost := min(span.time, longestSpan).Seconds() * (1 - span.rate()/f.pace)
-	if !hasWork || f.forming {
-		lost = min(lost, -idleFading*span.time.Seconds())
+	lost := max(1-span.rate()/f.pace, -1)
+	if lost = min(lost, lost*work); work == 0 || f.forming {
+		lost = min(lost, -idleFading)
 	}
-	k.lag = max(k.lag+lost, 0)
+	k.lag = max(k.lag+lost*min(span.time, longestSpan).Seconds(), 0)
 	if lost <= 0 || k.lag < f.patience(k, now).Seconds() || f.isCommon(k.lag) {
 		return false
 	}
@@ -157,13 +157,16 @@ func (f *Finder) Observe(r wire.Rank, now time.Duration, h *control.Heartbeat) (
 	return true
 }
 
-func (f *Finder) hasWorkInHand(k *rank, now time.Duration, h *control.Heartbeat) bool {
-	stillWaits := slices.ContainsFunc(h.WaitsFor, func(other wire.Rank) bool {
-		_, found := slices.BinarySearch(k.waitsFor, other)
-		return found
-	})
+// workInHand returns how much a span counts. One that is only waited for may have more to compute than others.
+func (f *Finder) workInHand(k *rank, now time.Duration, h *control.Heartbeat) float64 {
 	awaited := 2*(k.waiters+f.finished) >= len(f.ranks) && now >= f.routedAt
-	return h.Transferring || awaited && !stillWaits
+	switch isOld := func(other wire.Rank) bool { return slices.Contains(k.waitsFor, other) }; {
+	case h.Transferring, awaited && len(h.WaitsFor) > 0 && !slices.ContainsFunc(h.WaitsFor, isOld):
+		return 1
+	case awaited && len(h.WaitsFor) == 0:
+		return 0.5
+	}
+	return 0
 }
 
 // isCommon reports whether so many workers are slow that a new one would be too.
@@ -187,8 +190,7 @@ func (f *Finder) setWaits(r wire.Rank, others []wire.Rank) {
 	for _, other := range f.ranks[r].waitsFor {
 		f.ranks[other].waiters--
 	}
-	others = slices.Compact(slices.Sorted(slices.Values(others)))
-	f.ranks[r].waitsFor = slices.DeleteFunc(others, func(other wire.Rank) bool { return uint(other) >= uint(len(f.ranks)) })
+	f.ranks[r].waitsFor = slices.DeleteFunc(slices.Compact(slices.Sorted(slices.Values(others))), func(other wire.Rank) bool { return uint(other) >= uint(len(f.ranks)) })
 	for _, other := range f.ranks[r].waitsFor {
 		f.ranks[other].waiters++
 	}
