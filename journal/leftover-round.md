@@ -36,5 +36,8 @@ An owner is needed by everybody until the last wave is answered. If it dies befo
 partition, less the uploads that they still have in hand. With waves that time is longer than it was: the last answers come at three quarters of the round,
 where they came at two fifths. Several slow links half way through cost more than 5 s for this reason, and so do late deaths among 1,000.
 
-Two things might help, and we have tried neither. A replacement could load the partition that its predecessor saved, which the log does not yet name.
+A replacement used to send all of its streams again at once, though its receivers had most of them. It now offers the long ones first. From the eviction
+to the last answers that took 1.9 to 2.6 s in place of 2.7 to 3.9, in four pairs of runs.
+
+Two more things might help, and we have tried neither. A replacement could load the partition that its predecessor saved, which the log does not yet name.
 Or the others could pass over a missing owner, and leave only the rows with its keys. But those rows are in every file, so a sorted table would lose its order.

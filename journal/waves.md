@@ -20,9 +20,12 @@ A key that is in several waves is asked for in each. That added 18% to the slice
 \* Without a leftover round of 1.7 s, which one stalled upload caused.
 
 On 1,000 ranks a wave costs each of them 2,000 frames, which the grid sends twice. So the planner adds a wave only while its cost function says
-that saves a fiftieth. It chose five for the slice, three for 250 workers and two for 1,000. Only memory is a reason to cut a row group.
+that saves a fiftieth. Only memory is a reason to cut a row group.
 
-With no limit on requests, reading keys first is still faster by about a second, since its first rows leave sooner. We pay that for having one design.
+It first chose four for the slice's six files a rank, so two waves were twice as large as the others, and the uplink idled while they came in. With a
+file to a wave the round ended 0.9 to 2.2 s sooner, in three turns on a busy machine. The number is now raised until each wave has as many files.
+
+With no limit on requests, reading keys first is still faster, since its first rows leave sooner. We pay that for having one design.
 
 ## The order of the fetches
 

@@ -34,9 +34,9 @@ const (
 	leastPatience, patienceDivisor = 1500 * time.Millisecond, 6
 	// backoff multiplies a rank's patience each time that it has lost a worker this way.
 	backoff = 4
-	// unawaited multiplies the patience with a worker that no collective waits for.
-	// Its program may have a cheaper way out: see control.Down.Unfinished.
-	unawaited = 3
+	// The least patience is longer with a worker that may only have more to compute, and with one
+	// that no collective waits for, whose program may have a cheaper way out: see control.Down.Unfinished.
+	computing, unawaited = 2, 3
 	// farAbove multiplies the median lag.
 	farAbove = 3
 	// paceShare is the part of the usual rate at which a worker's lag stands still.
@@ -77,7 +77,7 @@ type rank struct {
 
 // worker is what is known of one incarnation. The zero value has not been heard from.
 type worker struct {
-	// heard has its last heartbeat's time and count, and transfers the sum of the spans in which it had one.
+	// heard has its last heartbeat's time and count, and transfers the spans in which it had one, or moved more than in those.
 	heard, transfers tally
 	waitsFor         []wire.Rank
 	lag              float64 // seconds
@@ -105,8 +105,8 @@ func New(ranks int, linkRate int64) *Finder {
 // Open notes that an attempt opens now.
 func (f *Finder) Open(now time.Duration) {
 	f.opened, f.finished, f.replaced = now, 0, 0
-	for r, k := range f.ranks {
-		f.ranks[r] = rank{worker: worker{transfers: k.transfers, lag: k.lag}, backoffs: k.backoffs}
+	for r := range f.ranks {
+		f.ranks[r].waitsFor, f.ranks[r].waiters, f.ranks[r].finished = nil, 0, false
 	}
 }
 
@@ -131,25 +131,22 @@ func (f *Finder) Observe(r wire.Rank, now time.Duration, h *control.Heartbeat) (
 	if k.linking = !h.Registered || h.Routes.Missing > 0; k.linking {
 		f.routedAt = now + longestSpan
 	}
-	if k.finished {
-		return false
-	}
-	work := f.workInHand(k, now, h)
+	hasWork := f.hasWorkInHand(k, now, h)
 	f.setWaits(r, h.WaitsFor)
 	if k.heard = (tally{now, h.Moved}); before == (tally{}) {
 		return false
 	}
 	span := tally{now - before.time, h.Moved - before.bytes}
-	if h.Transferring {
+	if h.Transferring || span.rate() > k.transfers.rate() {
 		k.transfers = k.transfers.followedBy(span)
 	}
 	f.updatePace(now)
 	lost := max(1-span.rate()/f.pace, -1)
-	if lost = min(lost, lost*work); work == 0 || f.forming {
+	if !hasWork || f.forming {
 		lost = min(lost, -idleFading)
 	}
 	k.lag = max(k.lag+lost*min(span.time, longestSpan).Seconds(), 0)
-	if lost <= 0 || k.lag < f.patience(k, now).Seconds() || f.isCommon(k.lag) {
+	if lost <= 0 || k.lag < f.patience(k, now, h).Seconds() || f.isCommon(k.lag) {
 		return false
 	}
 	k.backoffs++
@@ -157,16 +154,11 @@ func (f *Finder) Observe(r wire.Rank, now time.Duration, h *control.Heartbeat) (
 	return true
 }
 
-// workInHand returns how much a span counts. One that is only waited for may have more to compute than others.
-func (f *Finder) workInHand(k *rank, now time.Duration, h *control.Heartbeat) float64 {
-	awaited := 2*(k.waiters+f.finished) >= len(f.ranks) && now >= f.routedAt
-	switch isOld := func(other wire.Rank) bool { return slices.Contains(k.waitsFor, other) }; {
-	case h.Transferring, awaited && len(h.WaitsFor) > 0 && !slices.ContainsFunc(h.WaitsFor, isOld):
-		return 1
-	case awaited && len(h.WaitsFor) == 0:
-		return 0.5
-	}
-	return 0
+func (f *Finder) hasWorkInHand(k *rank, now time.Duration, h *control.Heartbeat) bool {
+	// One that has finished may still have streams to deliver.
+	awaited := 2*k.waiters >= len(f.ranks) || !k.finished && 2*(k.waiters+f.finished) >= len(f.ranks)
+	stillWaits := func(other wire.Rank) bool { return slices.Contains(k.waitsFor, other) }
+	return h.Transferring || awaited && now >= f.routedAt && !slices.ContainsFunc(h.WaitsFor, stillWaits)
 }
 
 // isCommon reports whether so many workers are slow that a new one would be too.
@@ -175,11 +167,14 @@ func (f *Finder) isCommon(lag float64) bool {
 		lag < farAbove*f.median(func(k *rank) (float64, bool) { return k.lag, true })
 }
 
-func (f *Finder) patience(k *rank, now time.Duration) time.Duration {
-	patience := max(leastPatience, (now-f.opened)/patienceDivisor)
+func (f *Finder) patience(k *rank, now time.Duration, h *control.Heartbeat) time.Duration {
+	patience := leastPatience
 	if k.waiters == 0 && now >= f.replacedAt {
 		patience *= unawaited
+	} else if !h.Transferring {
+		patience *= computing
 	}
+	patience = max(patience, (now-f.opened)/patienceDivisor)
 	for range k.backoffs {
 		patience *= backoff
 	}
@@ -190,7 +185,8 @@ func (f *Finder) setWaits(r wire.Rank, others []wire.Rank) {
 	for _, other := range f.ranks[r].waitsFor {
 		f.ranks[other].waiters--
 	}
-	f.ranks[r].waitsFor = slices.DeleteFunc(slices.Compact(slices.Sorted(slices.Values(others))), func(other wire.Rank) bool { return uint(other) >= uint(len(f.ranks)) })
+	others = slices.Compact(slices.Sorted(slices.Values(others)))
+	f.ranks[r].waitsFor = slices.DeleteFunc(others, func(other wire.Rank) bool { return uint(other) >= uint(len(f.ranks)) })
 	for _, other := range f.ranks[r].waitsFor {
 		f.ranks[other].waiters++
 	}
@@ -207,8 +203,7 @@ func (f *Finder) updatePace(now time.Duration) {
 		usual = min(usual, f.linkRate)
 	}
 	f.pace, f.pacedAt = max(paceShare*usual, 1), now
-	linked := slices.DeleteFunc(slices.Clone(f.ranks), func(k rank) bool { return k.linking })
-	f.forming = 2*len(linked) < len(f.ranks)
+	f.forming = 2*len(slices.DeleteFunc(slices.Clone(f.ranks), func(k rank) bool { return k.linking })) < len(f.ranks)
 }
 
 // median is over the ranks that have a value. It is zero if none has.

@@ -39,7 +39,9 @@ func (r *round) run(limit time.Duration, b behaviour) time.Duration {
 		r.now += control.HeartbeatInterval
 		for rank := range wire.Rank(ranks) {
 			h := &control.Heartbeat{Registered: true}
-			b(rank, h)
+			if b(rank, h); r.ranks[rank].finished {
+				h.WaitsFor = nil
+			}
 			r.moved[rank] += h.Moved
 			h.Moved = r.moved[rank]
 			if !r.Observe(rank, r.now, h) {
@@ -191,11 +193,15 @@ func TestPatienceGrows(t *testing.T) {
 	}
 }
 
-func TestAFinishedRankIsNotReplaced(t *testing.T) {
-	r := afterWork(t, 0, 4*time.Second)
-	r.Finished(suspect)
-	if after := r.run(time.Minute, awaited(0)); after != never {
-		t.Errorf("it was replaced after %v", after)
+func TestAFinishedRankIsReplacedOnlyIfMostWaitForItsStreams(t *testing.T) {
+	for finished, replaced := range map[wire.Rank]bool{suspect + 1: true, suspect + 2: false} {
+		r := afterWork(t, 0, 4*time.Second)
+		for rank := range finished {
+			r.Finished(rank)
+		}
+		if after := r.run(time.Minute, awaited(0)); (after != never) != replaced {
+			t.Errorf("with %d ranks waiting it was replaced after %v", ranks-finished, after)
+		}
 	}
 }
 

@@ -226,14 +226,19 @@ func (p *planner) inWaves(w work) work {
 		return w
 	}
 	const worthwhile = 0.98
-	groups := w.rows[skew.Probe] / float64(max(p.Job.Rows[skew.Probe], 1)) * float64(len(p.Tables[skew.Probe].Catalog.Groups))
-	for ; ; w.waves++ {
-		more := w
+	table, share := &p.Tables[skew.Probe].Catalog, w.rows[skew.Probe]/float64(max(p.Job.Rows[skew.Probe], 1))
+	files, groups := share*float64(len(table.Files)), share*float64(len(table.Groups))
+	for more := w; ; w.waves++ {
 		more.waves++
 		if p.hasRoomFor(w) && (float64(more.waves) > groups || p.takes(more).Seconds() >= worthwhile*p.takes(w).Seconds()) {
-			return w
+			break
 		}
 	}
+	// Files are not cut for waves that are larger, so the waves are even only if each has as many.
+	if each := math.Floor(files / float64(w.waves)); w.waves > 1 && each >= 1 {
+		w.waves = int(math.Round(files / each))
+	}
+	return w
 }
 
 // A round costs a barrier, a log entry, a file for each rank and a stream for each pair, so
