@@ -141,7 +141,7 @@ func (f *Finder) Observe(r wire.Rank, now time.Duration, h *control.Heartbeat) (
 		k.transfers = k.transfers.followedBy(span)
 	}
 	f.updatePace(now)
-	lost := max(1-span.rate()/f.pace, -1)
+	lost := 1 - span.rate()/f.pace
 	if !hasWork || f.forming {
 		lost = min(lost, -idleFading)
 	}
