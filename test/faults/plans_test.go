@@ -83,8 +83,8 @@ func (j oneRound) kill(rank int, kind string) string {
 	return fmt.Sprintf(`{"on": {"event": %q, "round": %d, "rank": %d}, %s}`, kind, j.round, rank, killSelf)
 }
 
-// succeed requires that no rank's death made the others work again. One more round may
-// follow, for the rows of ranks that a fault has hit.
+// succeed requires that no rank's death made the others work again. In a lookup one more round
+// may follow, for the rows of ranks that a fault has hit.
 func (j oneRound) succeed(s *harness) {
 	result := s.succeed(s.start())
 	verdict, err := s.Judge()
@@ -93,8 +93,9 @@ func (j oneRound) succeed(s *harness) {
 		s.Errorf("%d rounds were saved and %d redone, and rows were left by %v", result.Saved, result.Redone, verdict.Left)
 	}
 	for _, left := range verdict.Left {
-		if s.count(func(e promises.Event) bool { return e.Kind == "fault" && e.Rank == left.Rank }) == 0 {
-			s.Errorf("a healthy rank left its rows: %+v", left)
+		hit := s.count(func(e promises.Event) bool { return e.Kind == "fault" && e.Rank == left.Rank }) > 0
+		if !hit || slices.Contains(j.flags, "shuffle") {
+			s.Errorf("a healthy rank, or one in a shuffle, left its rows: %+v", left)
 		}
 	}
 }
