@@ -59,7 +59,7 @@ time, failed a job that could have finished, or misled.
 | 8 | After an address was reused, replacements were evicted as cut off, up to five in a row, which cost 40 s | The slowest of the random runs, seeds 1032 and 5022, both exact | Fixed. In part it was the lab, which gave one address to two heirs |
 | 9 | After a coordinator died during the launch, the report counted first workers as replacements: 201 for two deaths | Seed 9001, 200 workers | Fixed: the same seed on 32 workers counts 2 |
 | 10 | **A lifetime that is short for the work.** With 9 s lives on four loaded cores, the build round did not fit, and whole generations died at the cap: 144 and 160 s, against 63 s alone. Nothing shrinks a round once it is planned | `a-job-outlives-its-workers` | **Eased.** A smaller first round ended the deaths in the build, but the run then *failed* twice, unfinished at 180 s (`3abbdb5`, `2e6d35c`): 41 and 47 rounds, 272 and 312 handovers. A new worker's loading counted as slow work, which shrank the next round. With that left out (`06ba7d4`) it passed once, in 152 s, under less load. On all 32 cores it takes about 75 s |
-| 11 | On a full 2 Mbit/s link, a healthy worker is now and then taken for frozen | Once in each of two half-hour runs | **Perhaps fixed** by `62430ef`, which excuses four round trips of silence. It cost one replacement each time. See [the last check](#the-last-check) |
+| 11 | On a full 2 Mbit/s link, a healthy worker is now and then taken for frozen | Once in each of two half-hour runs | **Perhaps fixed** by `62430ef`, which excuses four round trips of silence. It cost one replacement each time. See [the last check](#the-check-before-the-redesign) |
 
 The fixed runs found seven of these, and the campaign found none by failing. Its faults all heal within
 6 s, so a system that merely waits will pass it. That is why there are also runs whose faults never heal,
@@ -302,7 +302,7 @@ it was replaced as frozen and not as a straggler. That is open.
 
 ## A fourth review: every kind of join
 
-The reviewer wrote none of the code under review, and changed none of it. [The counts](../docs/faults.md#the-last-check) are with the other runs.
+The reviewer wrote none of the code under review, and changed none of it. [The counts](../docs/faults.md#the-check-before-the-redesign) are with the other runs.
 
 **What no run reached.** The fault runs had gained the kinds of join, but only on the benchmark's tables, which have no NULL key and no heavy build key. So no worker had
 died with a notice in flight. No fault run had chosen columns, a key of two columns, a cached share or the new rule for lossy links.
@@ -396,3 +396,39 @@ The review's own changes need another reader:
 | `full-join-workers-killed-with-their-shares-*` | Renamed, since the cache is gone |
 | `TestADryRunSaysWhatARunThenDoes` | `auto` now chooses one worker, which transfers nothing. The cost of transfer is asked of three |
 | Ctrl-C from Python | The script restores the handler of SIGINT, as it is at a terminal |
+
+## A sixth review: the redesign's last fixes
+
+[The runs](../docs/faults.md#the-last-check) gave no wrong answer.
+
+| | What happened | Outcome |
+|---|---|---|
+| 24 | Every fault run failed: the ranks' reports had become CBOR, and the checker still read JSON | It reads CBOR. Its own tests had passed, since they make their own records |
+| 21 | `a-straggler-on-a-lossy-link`: nobody was replaced | **Open**: failed in 1 of 21 runs. The worker is excused while it waits for one peer, and has thrice the patience once the others have finished. Not excusing a wait for a finished rank still failed 1 of 16, and made the simulator replace healthy workers |
+| 22 | `mappings-flushed` | Passed by both plans |
+| 25 | `lasting-3` by shuffle took 126 s, and 12 by lookup. A rank that lost 40% of its packets finished at once, and the others waited for its sends | **Open**: exact, but slow. A finished rank is never judged slow |
+
+`leftover-an-abandonment-is-forgotten-*` stages [the simulator's wrong answer](simulator.md) on real processes. Without the coordinator's and the planner's
+checks, the right join has 24 rows too many and exits with 0, and the rule *conservation* fails both joins. Our first try had only one rank abandon its requests:
+the totals were then compared, and caught it without either check.
+
+These tests were changed by others:
+
+| Changed test | Verdict |
+|---|---|
+| The simulator lets a healthy worker be replaced if it is held up | Weaker: before, none could be. It happens in 4 to 15 seeds of 10,000, and the excuse covers every moment of heavy loss. More than one in 250 seeds now fails |
+| It checks workers that are slow alike only if none was ever fast | A new check, so nothing is lost. The strict one still fails in 2 to 8 seeds of 10,000, up to 5.6 s after all became slow. That has the same bound now |
+| Its check of who is cut off | Weaker by one narrow case, in which a worker has fenced the other, so the pair is truly broken |
+| Its check of the commit, at least the planned rounds for exactly those | As strict: the ring still wants one file of each rank and round, and the lookup each row once |
+| `*-in-one-round-*` | Weaker, as the design requires of a lookup. It allowed a leftover round after a shuffle too, and no longer does |
+| `a-straggler-*` | As strict. There is only one reason now |
+| `handovers-to-reused-processes-in-the-cloud` | As strict: the same lifetime, fault and assertion, and more work |
+| `TestADryRunSaysWhatARunThenDoes` | As strict. The second dry run also comes before the check that nothing was written |
+| `TestReuse` | As strict. It waits only for requests that the store has begun, and those held back still arrive late |
+| Ctrl-C from Python | As strict: the assertions are the same |
+
+The review's own change needs another reader:
+
+| Changed test | How |
+|---|---|
+| `TestRefusalsSlowTheSenderNoMoreThanTheyMust`, with 20% refused | One run had to take at most 2.5 s, and 4 of 236 did not, where the median is 1.46 s. Now 12 of 15 runs must, and their median at most 1.9 s. Seeding the pauses made it repeatable, but only picked one draw, and our first took 2.63 s |

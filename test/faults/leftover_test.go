@@ -120,7 +120,9 @@ func (j leftoverJob) forgottenAbandonment() scenario {
 		s.requireUnmatchedRows(result)
 		s.requireReplay()
 		s.requireTidy()
-		if s.count(func(e promises.Event) bool { return e.Kind == "redone" && strings.Contains(e.Reason, "abandoned its sends") }) != 1 {
+		if s.count(func(e promises.Event) bool {
+			return e.Kind == "redone" && strings.Contains(e.Reason, "abandoned its sends")
+		}) != 1 {
 			s.Errorf("%d rounds were redone, and not one for the keys that the owners did without", result.Redone)
 		}
 	}})
