@@ -404,9 +404,11 @@ The review's own changes need another reader:
 | | What happened | Outcome |
 |---|---|---|
 | 24 | Every fault run failed: the ranks' reports had become CBOR, and the checker still read JSON | It reads CBOR. Its own tests had passed, since they make their own records |
-| 21 | `a-straggler-on-a-lossy-link`: nobody was replaced | **Open**: failed in 1 of 21 runs. The worker is excused while it waits for one peer, and has thrice the patience once the others have finished. Not excusing a wait for a finished rank still failed 1 of 16, and made the simulator replace healthy workers |
+| 21 | `a-straggler-on-a-lossy-link`: nobody was replaced | Failed in 1 of 21 runs, and in none of four since the rule changed. The worker was excused while it waited for one peer, and a burst wiped its lag out. Not excusing a wait for a finished rank still failed 1 of 16, and made the simulator replace healthy workers |
 | 22 | `mappings-flushed` | Passed by both plans |
-| 25 | `lasting-3` by shuffle took 126 s, and 12 by lookup. A rank that lost 40% of its packets finished at once, and the others waited for its sends | **Open**: exact, but slow. A finished rank is never judged slow |
+| 25 | `lasting-3` by shuffle took 126 s, and 12 by lookup. A rank that lost 40% of its packets finished at once, and the others waited for its sends | A finished rank was never judged slow. It is now, and the run takes 24 s |
+| 26 | `combined-a-straggler-in-a-build-that-is-given-up`: nobody was replaced. No heartbeat had met a transfer, so any byte counted as full speed | The usual rate now counts other spans too. It passed by both plans |
+| 27 | Since then, `all-links-lossy-alike` and `links-too-slow-to-answer-on` can replace a healthy worker, within 2 s of a round's start | **Open**. Taking a quarter of the link as the usual rate failed the second too |
 
 `leftover-an-abandonment-is-forgotten-*` stages [the simulator's wrong answer](simulator.md) on real processes. Without the coordinator's and the planner's
 checks, the right join has 24 rows too many and exits with 0, and the rule *conservation* fails both joins. Our first try had only one rank abandon its requests:
