@@ -77,7 +77,7 @@ type rank struct {
 
 // worker is what is known of one incarnation. The zero value has not been heard from.
 type worker struct {
-	// heard has its last heartbeat's time and count, and transfers the spans in which it had one, or moved more than in those.
+	// heard has its last heartbeat's time and count, and transfers the spans in which it was at work, or moved more than in those.
 	heard, transfers tally
 	waitsFor         []wire.Rank
 	lag              float64 // seconds
@@ -137,7 +137,7 @@ func (f *Finder) Observe(r wire.Rank, now time.Duration, h *control.Heartbeat) (
 		return false
 	}
 	span := tally{now - before.time, h.Moved - before.bytes}
-	if h.Transferring || span.rate() > k.transfers.rate() {
+	if sending := span.bytes > 0 && len(h.WaitsFor) == 0 && !k.finished; h.Transferring || sending || span.rate() > k.transfers.rate() {
 		k.transfers = k.transfers.followedBy(span)
 	}
 	f.updatePace(now)
