@@ -35,9 +35,8 @@ This is more than we wanted. We set out to delete special cases, and the package
 | Seen | Now |
 |---|---|
 | A lossy link in short rounds was never replaced. It waits for one peer after another, and each round forgot its lag | Lag lasts across rounds, and a wait excuses only from its second heartbeat |
-| It still survived one run in 20, since bytes that drained in a burst wiped its lag out | A second repays at most a second |
 | A worker that had finished, with its streams still on a lossy link, held a round for 90 s | A finished rank is judged too, if most wait for its streams |
-| On a local directory nobody has a transfer, so there was no pace, and a worker with 1% of a core lived for 87 s | As in BBR, an idle span counts if it was faster than the others |
+| On a local directory nobody has a transfer, so there was no pace, and a worker with 1% of a core lived for 87 s | Sending to peers counts for the pace too. As in BBR, so does an idle span that was faster than the others |
 | In the simulator, a worker that lost two grants in a row was replaced | One that has no transfer gets twice the patience. So does one with more to compute |
 | A fourth slow worker outlived the others by 1.7 s, since nobody waited for it just then | While one is being replaced, the patience is short for all |
 | In the simulator, a third of the verdicts hit a worker that was held up by another's missing route | Waiting blames nobody while a route is missing |
@@ -45,6 +44,7 @@ This is more than we wanted. We set out to delete special cases, and the package
 | A NAT's flush cost up to four healthy workers, whose hedges took other dead connections | A hedge always takes a new connection |
 | A full mesh of 1,000 on machines short of CPU replaced 935 workers, whose replacements made more handshakes | Nobody lags while most are linking, and an attempt replaces at most twice the root of the ranks |
 
-We first halved the growth of that lag in place of doubling the patience. But the patience grows with the round, so a stalled worker was then never replaced.
+We also tried to let a second repay at most a second of lag. Bursts then counted for the pace and not for the lag, and links that were slow alike cost a worker in 4 runs of 10.
+And we first halved the growth of that lag in place of doubling the patience. But the patience grows with the round, so a stalled worker was then never replaced.
 
 The last row has not been run again at that size. Our first cure, to spare any worker that lacks a route, let a slow link live for 7 s on 1,000 workers, since its handshakes are slow too.
