@@ -29,7 +29,7 @@ const regroupRows = 1 << 19
 // so a small share gets small buffers however much memory there is.
 func (p *planner) sizes(w work) spec.Sizes {
 	memory, written := p.saved.Memory, p.outputRows(w)*p.outputRowBytes(w.plan)
-	share := max(p.storedBytes(w), written)
+	share := max(p.storedBytes(w), written, w.rows[skew.Probe]*p.Job.RowBytes[skew.Probe]/2)
 	scaled := func(divisor float64, least, most int64) int64 { return min(max(int64(share/divisor), least), most) }
 	part := func(divisor, most int64) int { return int(max(min(memory/divisor, most), 1)) }
 	// Messages should be this large, since between machines even a small one costs several packets.
