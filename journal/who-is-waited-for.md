@@ -30,7 +30,7 @@ less than half of what the median worker does during its own transfers. All slow
 
 ## What had to be added, and what showed it
 
-This is more than we wanted. We set out to delete special cases, and the package has 225 lines where it had 325.
+This is more than we wanted. We set out to delete special cases, and the package has 222 lines where it had 325.
 
 | Seen | Now |
 |---|---|

@@ -205,5 +205,9 @@ func (k *rank) shuffle(ctx context.Context, order Order) error {
 			release()
 		}
 	}
-	return k.exchange.AllToAll(ctx, exchange.Shuffle{Send: send, Receive: receive})
+	all := make([]wire.Rank, k.Ranks)
+	for r := range all {
+		all[r] = wire.Rank(r)
+	}
+	return k.exchange.AllToAll(ctx, exchange.Shuffle{Send: send, Receive: receive, From: all, To: all})
 }
