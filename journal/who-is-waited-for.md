@@ -35,6 +35,7 @@ This is more than we wanted. We set out to delete special cases, and the package
 | Seen | Now |
 |---|---|
 | A lossy link in short rounds was never replaced. It waits for one peer after another, and each round forgot its lag | Lag lasts across rounds, and a wait excuses only from its second heartbeat |
+| With all links lossy, one stall in the last round and a short one in this cost a healthy worker. Halving lags between rounds spared the lossy one too | The patience is doubled in a round's first 2 s |
 | A worker that had finished, with its streams still on a lossy link, held a round for 90 s | A finished rank is judged too, if most wait for its streams |
 | On a local directory nobody has a transfer, so there was no pace, and a worker with 1% of a core lived for 87 s | Sending to peers counts for the pace too. As in BBR, so does an idle span that was faster than the others |
 | In the simulator, a worker that lost two grants in a row was replaced | One that has no transfer gets twice the patience. So does one with more to compute |

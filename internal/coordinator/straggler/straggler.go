@@ -171,7 +171,7 @@ func (f *Finder) patience(k *rank, now time.Duration, h *control.Heartbeat) time
 	patience := leastPatience
 	if k.waiters == 0 && now >= f.replacedAt {
 		patience *= unawaited
-	} else if !h.Transferring {
+	} else if !h.Transferring || now-f.opened < leastPatience*4/3 { // Its lag may then be one old stall.
 		patience *= computing
 	}
 	patience = max(patience, (now-f.opened)/patienceDivisor)
