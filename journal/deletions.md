@@ -5,7 +5,7 @@ Each of these had been added for one finding. We took them out together with the
 
 | Deleted | In its place | Cost |
 |---|---|---|
-| Shares that shrank for a slow reader (`balance.go`) | A [leftover round](leftover-round.md), or a replacement | In a lookup a tenth of the CPU costs 1.0 to 2.5 s, where it cost 0 to 1. A shuffle no longer relieves a rank that is only somewhat slow. We have not measured that |
+| Shares that shrank for a slow reader (`balance.go`) | A [leftover round](leftover-round.md), or a replacement | In a lookup a tenth of the CPU costs 1.0 to 2.5 s, where it cost 0 to 1. On the slice it cost up to 11 s in single runs, so the gauge of CPU may be missed there. A shuffle no longer relieves a rank that is only somewhat slow. We have not measured that |
 | The share cache, and its switch on 503s | [Waves](waves.md), on every store | 0.7 s on the slice with no limit on requests. Before waves were even it was 1.5 s there, and 1.3 in `spread`. A worker's peak memory there is 1.4 GB, where it was 0.85 |
 | The pacer's fitted model | One factor on the [cost function](planner-and-executor.md) | The tests of short lives pass. We have not timed them |
 | Answers in several passes | Smaller waves, and then the shuffle | A round is spent on finding out. A row with more partners than fit costs a sorted table its order, and the report says so |
