@@ -87,7 +87,7 @@ func TestAFifthRefusedSeldomSlowsTheSenderMuch(t *testing.T) {
 		})
 	}
 	slices.Sort(took)
-	if median, fourthSlowest := took[len(took)/2], took[len(took)-4]; median > seconds(1.9) || fourthSlowest > seconds(2.5) {
+	if median, fourthSlowest := took[len(took)/2], took[len(took)-4]; median > seconds(1.9) || fourthSlowest > seconds(2.5) || slices.Max(took) > seconds(8) {
 		t.Errorf("5,000 calls took %v", took)
 	}
 }

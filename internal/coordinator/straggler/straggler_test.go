@@ -193,7 +193,20 @@ func TestPatienceGrows(t *testing.T) {
 	}
 }
 
-func TestAFinishedRankIsReplacedOnlyIfMostWaitForItsStreams(t *testing.T) {
+// A replacement for a finished rank loads its state, to send its streams again.
+func TestAFinishedRankIsJudgedByItsTransfers(t *testing.T) {
+	r := afterWork(t, 0, 4*time.Second)
+	r.Finished(suspect)
+	if r.run(time.Minute, func(rank wire.Rank, h *control.Heartbeat) {
+		if h.Transferring = true; rank != suspect {
+			h.Moved = usual
+		}
+	}) == never {
+		t.Error("it was never replaced")
+	}
+}
+
+func TestAFinishedRankWithNoTransferIsReplacedOnlyIfHalfWaitForItsStreams(t *testing.T) {
 	for finished, replaced := range map[wire.Rank]bool{suspect + 1: true, suspect + 2: false} {
 		r := afterWork(t, 0, 4*time.Second)
 		for rank := range finished {
