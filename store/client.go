@@ -3,6 +3,7 @@ package store
 import (
 	"cmp"
 	"context"
+	"math"
 	"net/http"
 	"sync/atomic"
 	"time"
@@ -40,6 +41,9 @@ type Limits struct {
 	// LinkRate is the bytes a second of the process's link, or zero if that is not known.
 	// It decides the size of parts, and how long a transfer may take before it is hedged.
 	LinkRate int64
+	// Window is how many reads, and how many writes, may await an answer before any has come.
+	// It should be small if many processes begin to use one prefix at once. The default is no limit.
+	Window int
 }
 
 const (
@@ -47,13 +51,13 @@ const (
 	defaultUploadMemory = 128 << 20
 	// A part is what the link carries in partTime. Shorter parts would take more than a worker's
 	// share of S3's 3,500 writes a second, and longer ones would cost more to send again.
-	partTime = 650 * time.Millisecond
+	partTime = 700 * time.Millisecond
 	// smallestPart is S3's least. With its most of 10,000 parts, an object can have 48 GiB.
 	smallestPart = 5 << 20
 	// connectionRate is the bytes a second of one connection to S3.
 	connectionRate = 80e6
 	// largestPart is what one connection carries in partTime, however fast the link.
-	largestPart = 48 << 20
+	largestPart = 52 << 20
 	// defaultPart is for a link whose rate is not known.
 	defaultPart = 16 << 20
 )
@@ -72,7 +76,7 @@ func (b *budget) usableRate() float64 { return min(cmp.Or(b.rate, connectionRate
 // NewClient returns a Client that has sent no request.
 func NewClient(l Limits) *Client {
 	c := new(Client)
-	reads, writes := newWindow(), newWindow()
+	reads, writes := &window{turn: newPrioritySemaphore(1)}, &window{turn: newPrioritySemaphore(1)}
 	newKind := func(w *window, counter *atomic.Int64, usualWait, leastSilence time.Duration, hedgeTokens float64) *kind {
 		return &kind{client: c, window: w, counter: counter, usualWait: usualWait, leastSilence: leastSilence, hedgeTokens: hedgeTokens}
 	}
@@ -92,6 +96,8 @@ func (c *Client) SetLimits(l Limits) {
 	// There is memory for two parts to be sent while a third is filled.
 	size := min(cmp.Or(int64(float64(l.LinkRate)*partTime.Seconds()), defaultPart), memory/3, largestPart)
 	size = max(size-size%chunkSize, smallestPart)
+	c.reading.window.open(cmp.Or(float64(l.Window), math.Inf(1)))
+	c.writing.window.open(cmp.Or(float64(l.Window), math.Inf(1)))
 	c.budget.Store(&budget{
 		connections: newPrioritySemaphore(connections),
 		parts:       newPrioritySemaphore(min(connections/2, int(memory/size)-1)), partSize: size,

@@ -3,7 +3,6 @@ package store
 import (
 	"context"
 	"errors"
-	"math"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -13,9 +12,9 @@ import (
 const spareRoom = 1.25
 
 // A window limits the requests that await the store's answer, as TCP's congestion window limits
-// packets. There is no limit until the store refuses one. From then on a refusal takes one off its
-// size and an answer adds a half, so it shrinks only while over a third is refused, and a store that
-// refuses at random does not close it. When it has closed, it lets one probe through at a time.
+// packets. A refusal takes one off its size and an answer adds a half, so it shrinks only while over
+// a third is refused, and a store that refuses at random does not close it. When it has closed, it
+// lets one probe through at a time.
 type window struct {
 	turn prioritySemaphore // held by the request that is next
 	held atomic.Int64      // by requests that await an answer
@@ -25,7 +24,11 @@ type window struct {
 	refused time.Time
 }
 
-func newWindow() *window { return &window{turn: newPrioritySemaphore(1), size: math.Inf(1)} }
+func (w *window) open(size float64) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.size = size
+}
 
 // enter waits for room in the window, and for a connection. The caller passes its result to leave, which frees both.
 func (w *window) enter(ctx context.Context, connections prioritySemaphore, isUrgent bool) (leave func(error), err error) {

@@ -1,12 +1,14 @@
 package parquet
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"math"
 	"strings"
+	"sync/atomic"
 
 	"github.com/parquet-go/parquet-go/format"
 
@@ -22,8 +24,9 @@ const (
 	magic          = "PAR1"
 	encryptedMagic = "PARE"
 	trailerSize    = 8 // the footer's length, and the magic
-	footerGuess    = 64 << 10
 	maxFooter      = 256 << 20
+	// The bytes that are fetched in the hope that they hold the footer.
+	leastGuess, firstGuess, mostGuess = 8 << 10, 64 << 10, 512 << 10
 )
 
 // CorruptError says that a file is not valid Parquet, or uses a part of the
@@ -95,11 +98,25 @@ func (s span) holds(t span) bool { return s.from <= t.from && t.from < t.to && t
 
 // Open reads a file's footer, in one request unless it is large.
 func Open(ctx context.Context, s store.Store, o store.Object) (*File, error) {
+	return new(Series).Open(ctx, s, o)
+}
+
+// A Series opens files that are alike. It fetches a little more of each than the largest footer so
+// far, so thousands of small footers take few bytes, and large ones one request each.
+// Goroutines may share it.
+type Series struct{ largest atomic.Int64 }
+
+// Open reads a file's footer.
+func (series *Series) Open(ctx context.Context, s store.Store, o store.Object) (*File, error) {
 	f := &File{store: s, object: o}
-	if err := f.readFooter(ctx); err != nil {
+	if err := f.readFooter(ctx, series); err != nil {
 		return nil, f.explain(err)
 	}
 	return f, nil
+}
+
+func (series *Series) guess() int64 {
+	return min(max(cmp.Or(series.largest.Load()*5/4, firstGuess), leastGuess), mostGuess)
 }
 
 // URL returns the file's name for people.
@@ -146,12 +163,12 @@ func (f *File) fetch(ctx context.Context, s span) ([]byte, error) {
 	return b, nil
 }
 
-func (f *File) readFooter(ctx context.Context) error {
+func (f *File) readFooter(ctx context.Context, series *Series) error {
 	end := f.object.Size - trailerSize
 	if end <= int64(len(magic)) {
 		return fmt.Errorf("it has only %d bytes", f.object.Size)
 	}
-	tail, err := f.fetch(ctx, span{max(0, f.object.Size-footerGuess), f.object.Size})
+	tail, err := f.fetch(ctx, span{max(0, f.object.Size-series.guess()), f.object.Size})
 	if err != nil {
 		return err
 	}
@@ -170,6 +187,7 @@ func (f *File) readFooter(ctx context.Context) error {
 			return err
 		}
 	}
+	series.largest.Store(max(series.largest.Load(), length)) // Losing a race costs only a request.
 	var footer meta.Footer
 	if _, err := safethrift.Decode(tail[int64(len(tail))-length:], &footer); err != nil {
 		return fmt.Errorf("in its footer, %w", err)

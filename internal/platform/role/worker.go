@@ -67,6 +67,10 @@ func work(programs []Program) int {
 	return 0
 }
 
+// firstRequests is how many a worker sends before the store has answered one. All workers begin
+// at once, and those that find the prefix's limit used up should be refused only a few times.
+const firstRequests = 2
+
 // prepare fits the process to a job.
 func prepare(s *control.Settings, stores *store.Client) {
 	conns := min(max(int(s.Memory/memoryPerStoreConn), minStoreConns), maxStoreConns)
@@ -74,7 +78,7 @@ func prepare(s *control.Settings, stores *store.Client) {
 		conns = min(conns, descriptors.ForStore(s.Ranks-1))
 	}
 	memory := limits.BudgetOf(s.Memory)
-	stores.SetLimits(store.Limits{Connections: conns, UploadMemory: memory.Uploads, LinkRate: s.LinkRate})
+	stores.SetLimits(store.Limits{Connections: conns, UploadMemory: memory.Uploads, LinkRate: s.LinkRate, Window: firstRequests})
 	useHugePages(s.Memory)
 	debug.SetMemoryLimit(memory.Heap)
 }

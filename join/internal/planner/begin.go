@@ -65,6 +65,7 @@ func begin(ctx context.Context, s *lockstep.Saved, sample sampler) (*planner, er
 	size := func(in *table.Table) float64 { return spec.Footprint(float64(in.Rows), in.Bytes) }
 	j.BuildIsLeft = size(inputs[left]) < size(inputs[right])
 	inputs, p.Tables = spec.LeftRight(j, inputs), spec.LeftRight(j, p.Tables)
+	p.Tables[skew.Build].keepFilesWhole()
 	for side, in := range inputs {
 		j.Rows[side], j.RowBytes[side] = in.Rows, in.Bytes/float64(max(in.Rows, 1))
 	}

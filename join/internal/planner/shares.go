@@ -58,6 +58,20 @@ func (t *tableState) restart(ranks int) {
 	t.Splits, t.Covered, t.Rounds, t.Outcomes = rows.Divide(rows.All(), ranks, split.Slack), nil, 0, spec.Outcomes{}
 }
 
+// keepFilesWhole gives each file to a rank of its own, if none is much larger than a share.
+// Half a file and half of the next would take two requests, and one more for a footer.
+func (t *tableState) keepFilesWhole() {
+	const mostLarger = 1.125
+	rows, splits := t.Catalog.offsets(), make([]split.Span, len(t.Splits))
+	for i, file := range t.Catalog.pieces(rows.All()) {
+		if i == len(splits) || rows.Bytes(file.Span) > mostLarger*rows.Bytes(rows.All())/float64(len(splits)) {
+			return
+		}
+		splits[i] = file.Span
+	}
+	t.Splits = splits
+}
+
 func (t *tableState) unread() bool { return hasRows(t.Splits) || len(t.Left) > 0 }
 
 // allGiven reports whether the round last planned has all rows that remain.

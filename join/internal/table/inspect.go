@@ -44,8 +44,7 @@ type DataFile struct {
 	Groups []parquet.Group
 }
 
-// Inspect reads the footers of the listed files, all at once and in one request
-// each unless they are large.
+// Inspect reads the footers of the listed files.
 func Inspect(ctx context.Context, l *Listing) (*Table, error) {
 	opener := &Opener{footers: map[string]*footer{}}
 	footers, err := readFooters(ctx, &opener.stores, l.Files)
@@ -148,11 +147,14 @@ func (t *Table) Choose(ctx context.Context, whole *columnar.Schema, fields []int
 func readFooters(ctx context.Context, s *stores, files []File) ([]*parquet.File, error) {
 	footers := make([]*parquet.File, len(files))
 	var schemas schemaPool
+	var series parquet.Series
+	// All that are under way are refused if the store's limit is reached, so no more are than it takes to be quick.
+	const turns = 8
 	reads, readCtx := errgroup.WithContext(ctx)
-	reads.SetLimit(requestsAtOnce)
+	reads.SetLimit(min(max(len(files)/turns, turns), requestsAtOnce))
 	for i := 0; i < len(files) && readCtx.Err() == nil; i++ {
 		reads.Go(func() (err error) {
-			footers[i], err = readFooter(readCtx, s, files[i])
+			footers[i], err = readFooter(readCtx, s, &series, files[i])
 			if footers[i] != nil {
 				footers[i].Schema = schemas.share(footers[i].Schema)
 			}
@@ -172,12 +174,12 @@ func (p *schemaPool) share(s *columnar.Schema) *columnar.Schema {
 
 // readFooter returns nil for a file that is plainly something other than
 // Parquet. One that was meant to be Parquet is an error, or its rows would be lost.
-func readFooter(ctx context.Context, s *stores, f File) (*parquet.File, error) {
+func readFooter(ctx context.Context, s *stores, series *parquet.Series, f File) (*parquet.File, error) {
 	holder, object, err := s.object(ctx, f)
 	if err != nil {
 		return nil, err
 	}
-	footer, unreadable := parquet.Open(ctx, holder, object)
+	footer, unreadable := series.Open(ctx, holder, object)
 	_, corrupt := errors.AsType[*parquet.CorruptError](unreadable)
 	if !corrupt || f.named || slices.Contains([]string{".parquet", ".parq", ".pq"}, strings.ToLower(path.Ext(f.URL))) {
 		return footer, unreadable
