@@ -27,6 +27,12 @@ func (c *Config) initialCredit() int64 {
 	return min(max(c.ReceiveBuffer/int64(c.Ranks), minInitialCredit), maxInitialCredit)
 }
 
+// longestEagerReplay is the longest stream that a replacement is sent, or sends, without
+// a grant. All peers have all of the round's streams for it at once, and it wants only some.
+func (c *Config) longestEagerReplay() int64 {
+	return min(max(c.Window/int64(c.Ranks), frameCost), 4<<10)
+}
+
 // withinInitialCredit reports whether a stream's first batches, of so many
 // bytes in all, need no grant.
 func (c *Config) withinInitialCredit(batches uint32, bytes int64) bool {

@@ -118,7 +118,7 @@ func (out *sender) blockers() (ranks []wire.Rank) {
 func (out *sender) send(to wire.Rank, data []byte, sum uint64, fin bool) {
 	s := out.open(to)
 	out.replay.add(&s.replayLog, data, sum)
-	if s.eager+1 == s.count() && out.withinInitialCredit(s.count(), s.bytes) && !(out.repeating && s.bytes > maxEagerReplay) {
+	if s.eager+1 == s.count() && out.withinInitialCredit(s.count(), s.bytes) && !(out.repeating && s.bytes > out.longestEagerReplay()) {
 		s.eager++
 	}
 	out.replay.trim(&s.replayLog, s.acked)
@@ -230,7 +230,7 @@ func (out *sender) onGrant(f *wire.Frame) {
 // restart begins every stream to a rank again, for its new holder.
 func (out *sender) restart(to wire.Rank, replaced bool) {
 	for _, s := range out.streams[to] {
-		s.rewind(replaced)
+		s.rewind(replaced, out.longestEagerReplay())
 		if replaced {
 			out.schedule.push()
 		}

@@ -2,13 +2,8 @@ package exchange
 
 import "lockstep/internal/proto/wire"
 
-const (
-	// maxOffer is the most batches that one frame offers.
-	maxOffer = 256
-	// maxEagerReplay is the longest stream that a replacement is sent, or sends,
-	// without a grant. Every peer has all of the round's streams for it at the same moment.
-	maxEagerReplay = 4 << 10
-)
+// maxOffer is the most batches that one frame offers.
+const maxOffer = 256
 
 // sendStream is one stream at its sender. Its cursors are batch numbers, and
 // each divides the stream into the batches before it and the rest. Usually:
@@ -107,12 +102,12 @@ func (s *sendStream) withdrawOffers() { s.offered, s.finSent = s.next, false }
 
 // rewind forgets all that a receiver was told and has said. A replacement gets a
 // long stream only by asking for it.
-func (s *sendStream) rewind(replaced bool) {
+func (s *sendStream) rewind(replaced bool, longestEager int64) {
 	s.acked, s.granted, s.next = 0, 0, s.first
 	s.withdrawOffers()
 	if replaced {
 		s.mergeable = false
-		if s.bytes > maxEagerReplay || s.first > 0 {
+		if s.bytes > longestEager || s.first > 0 {
 			s.eager = 0
 		}
 	}

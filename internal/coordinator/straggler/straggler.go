@@ -34,12 +34,12 @@ const (
 	leastPatience, patienceDivisor = 1500 * time.Millisecond, 6
 	// backoff multiplies a rank's patience each time that it has lost a worker this way.
 	backoff = 4
-	// The least patience is longer with a worker that may only have more to compute, and with one
-	// that no collective waits for, whose program may have a cheaper way out: see control.Down.Unfinished.
-	computing, unawaited = 2, 3
+	// The least patience is for a transfer that crawls. It is longer with a worker that may only have more
+	// to compute, and with a stall that no collective waits for, which a hedge is likely to end.
+	computing, stalling = 2, 3
 	// farAbove multiplies the median lag.
 	farAbove = 3
-	// paceShare is the part of the usual rate at which a worker's lag stands still.
+	// paceShare is the part of the usual rate at which a worker's lag stands still. At half of that it grows fully.
 	paceShare = 0.5
 	// A worker's rate keeps pastWeight of its past with each span. Its lag loses
 	// idleFading for each second without work in hand.
@@ -63,9 +63,7 @@ type Finder struct {
 	// Waiting blames nobody before routedAt, since a missing route may hold up any
 	// rank: one that needs its ends, or whose frames it would carry.
 	routedAt time.Duration
-	// Until replacedAt the round is held up by a replacement, so another costs little.
-	replacedAt time.Duration
-	replaced   int // in this attempt
+	replaced int // in this attempt
 }
 
 type rank struct {
@@ -80,8 +78,9 @@ type worker struct {
 	// heard has its last heartbeat's time and count, and transfers the spans in which it was at work, or moved more than in those.
 	heard, transfers tally
 	waitsFor         []wire.Rank
-	lag              float64 // seconds
-	linking          bool    // lacks a route
+	lag              float64       // seconds
+	stalledAt        time.Duration // the end of the last span in which it moved nothing
+	linking          bool          // lacks a route
 }
 
 // A tally is the bytes moved in some time.
@@ -141,7 +140,10 @@ func (f *Finder) Observe(r wire.Rank, now time.Duration, h *control.Heartbeat) (
 		k.transfers = k.transfers.followedBy(span)
 	}
 	f.updatePace(now)
-	lost := 1 - span.rate()/f.pace
+	if span.bytes == 0 {
+		k.stalledAt = now
+	}
+	lost := min(2*(1-span.rate()/f.pace), 1)
 	if !hasWork || f.forming {
 		lost = min(lost, -idleFading)
 	}
@@ -150,7 +152,7 @@ func (f *Finder) Observe(r wire.Rank, now time.Duration, h *control.Heartbeat) (
 		return false
 	}
 	k.backoffs++
-	f.replaced, f.replacedAt = f.replaced+1, now+leastPatience
+	f.replaced++
 	return true
 }
 
@@ -169,8 +171,8 @@ func (f *Finder) isCommon(lag float64) bool {
 
 func (f *Finder) patience(k *rank, now time.Duration, h *control.Heartbeat) time.Duration {
 	patience := leastPatience
-	if k.waiters == 0 && now >= f.replacedAt {
-		patience *= unawaited
+	if k.waiters == 0 && now-k.stalledAt < leastPatience {
+		patience *= stalling
 	} else if !h.Transferring || now-f.opened < leastPatience*4/3 { // Its lag may then be one old stall.
 		patience *= computing
 	}
@@ -203,7 +205,13 @@ func (f *Finder) updatePace(now time.Duration) {
 		usual = min(usual, f.linkRate)
 	}
 	f.pace, f.pacedAt = max(paceShare*usual, 1), now
-	f.forming = 2*len(slices.DeleteFunc(slices.Clone(f.ranks), func(k rank) bool { return k.linking })) < len(f.ranks)
+	linking := 0
+	for r := range f.ranks {
+		if f.ranks[r].linking {
+			linking++
+		}
+	}
+	f.forming = 2*linking > len(f.ranks)
 }
 
 // median is over the ranks that have a value. It is zero if none has.
