@@ -68,6 +68,18 @@ func (r *Round) Save(name string, data []byte) { r.r.Save(name, true, data) }
 // and always from the store.
 func (r *Round) SaveLarge(name string, parts ...[]byte) { r.r.Save(name, false, parts...) }
 
+// Milestone is SaveLarge for state from which the step can go on. It must be called between
+// two collectives, and before the step has begun a file. Once every rank's is durable, a
+// replacement need not repeat the collectives before it: see [Round.Resume].
+func (r *Round) Milestone(name string, parts ...[]byte) { r.r.Milestone(name, parts...) }
+
+// Resume reports whether this worker is a replacement that begins at a milestone, and returns
+// the state there. A step that has milestones must ask before its first collective. It then
+// leaves out those before the milestone, but must make its other Saves again.
+func (r *Round) Resume(ctx context.Context, name string) (state []byte, ok bool, err error) {
+	return r.r.Resume(ctx, name)
+}
+
 // Load returns this rank's state under a name as the last saved round left it,
 // or nil if there is none. The caller may change it. The first Load after a
 // Save costs nothing on the worker that saved.
@@ -110,6 +122,10 @@ type File struct{ f *worker.File }
 
 // Write appends to the file.
 func (f *File) Write(p []byte) (int, error) { return f.f.Write(p) }
+
+// Flush says that nothing more will be written for a while. What has been is then
+// sent to the store, unless it is too little for a request of its own.
+func (f *File) Flush() { f.f.Flush() }
 
 // Commit returns once the file is durable. It becomes visible when the job
 // commits, and _SUCCESS then says that it holds this many rows.

@@ -84,6 +84,8 @@ type Store interface {
 // the background with bounded memory.
 type Upload interface {
 	io.Writer
+	// Flush starts to send what is buffered, if that is at least half a part.
+	Flush()
 	// Finish returns once all that was written is durable.
 	Finish() (Staged, error)
 	// Abort gives the upload up, without waiting for S3 to remove its parts. If

@@ -55,7 +55,7 @@ func newUpload(ctx context.Context, c *Client, key string, to sink) *upload {
 func (u *upload) Write(p []byte) (int, error) {
 	written := 0
 	for written < len(p) && u.ctx.Err() == nil {
-		used := int(u.size % chunkSize)
+		used := int((u.size - u.filling.offset) % chunkSize)
 		if used == 0 {
 			u.filling.data = append(u.filling.data, chunks.Get().(*[chunkSize]byte)[:0])
 		}
@@ -70,6 +70,12 @@ func (u *upload) Write(p []byte) (int, error) {
 		}
 	}
 	return written, context.Cause(u.ctx)
+}
+
+func (u *upload) Flush() {
+	if u.size-u.filling.offset >= max(u.budget.partSize/2, smallestPart) {
+		u.send()
+	}
 }
 
 // send hands the current part over, once the client has room for it.

@@ -14,16 +14,16 @@ type meter struct {
 	invocations        int
 	launchTime         time.Duration
 	spareTime          time.Duration // of the spares that have ended without a rank
-	registered, meshed milestone
+	registered, meshed lastReached
 }
 
-// milestone is the time at which the last rank first reached some point.
-type milestone struct {
+// lastReached is the time at which the last rank first reached some point.
+type lastReached struct {
 	reached map[wire.Rank]bool
 	at      time.Duration
 }
 
-func (s *milestone) reach(r wire.Rank, now time.Duration) {
+func (s *lastReached) reach(r wire.Rank, now time.Duration) {
 	if s.reached == nil {
 		s.reached = map[wire.Rank]bool{}
 	}
@@ -36,6 +36,9 @@ func (m *Machine) onHeartbeat(r wire.Rank, attempt wire.Attempt, heartbeat *cont
 	s := &m.ranks[r]
 	m.detector.Routes(r, heartbeat.Registered, heartbeat.Routes)
 	s.heartbeat, s.heartbeatAttempt = *heartbeat, attempt
+	if attempt == m.log.Attempt {
+		s.milestone = heartbeat.Milestone
+	}
 	if heartbeat.Registered {
 		s.nat = heartbeat.NAT
 		m.meter.registered.reach(r, m.now)

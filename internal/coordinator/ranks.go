@@ -32,7 +32,9 @@ type rankState struct {
 
 	deaths, errors int // in this round
 	// lost is how long the attempt had run when the rank last lost a worker in it.
-	lost      time.Duration
+	lost time.Duration
+	// milestone is the last that it has passed in the attempt, unless its worker began before that.
+	milestone *control.Milestone
 	pastUsage report.Usage
 	nat       string
 }
@@ -166,7 +168,7 @@ func (m *Machine) admit(r wire.Rank, incarnation wire.Incarnation, worker holder
 
 func (m *Machine) assign(p wire.Peer, worker holder, how event.Kind) {
 	s := &m.ranks[p.Rank]
-	s.holder = worker
+	s.holder, s.milestone = worker, m.commonMilestone(p.Rank)
 	m.detector.Watch(p)
 	wasMissing := s.latest == 0
 	if wasMissing {

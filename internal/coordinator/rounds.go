@@ -40,7 +40,7 @@ func (m *Machine) open() {
 
 func (m *Machine) start(r wire.Rank) *control.Start {
 	plan := m.log.Plan
-	start := &control.Start{Attempt: m.log.Attempt, Common: plan.Common, Replay: m.checkpoints[r] != nil}
+	start := &control.Start{Attempt: m.log.Attempt, Common: plan.Common, Replay: m.checkpoints[r] != nil, Milestone: m.commonMilestone(r)}
 	// A replay must send all that the accepted checkpoint's worker did.
 	if !start.Replay || m.checkpoints[r].Abandoned {
 		start.Lost = m.ranks[r].lost
@@ -52,6 +52,18 @@ func (m *Machine) start(r wire.Rank) *control.Start {
 		start.State = m.log.Saved.Checkpoints[r].State
 	}
 	return start
+}
+
+// commonMilestone returns a rank's milestone if all ranks are at one of that name. Should
+// that prove untrue, the exchange finds a stream missing, and the round is redone.
+func (m *Machine) commonMilestone(r wire.Rank) *control.Milestone {
+	own := m.ranks[r].milestone
+	for i := 0; own != nil && i < len(m.ranks); i++ {
+		if other := m.ranks[i].milestone; other == nil || other.Name != own.Name {
+			return nil
+		}
+	}
+	return own
 }
 
 // onDone accepts a checkpoint. The rank then stays finished whatever becomes
@@ -188,6 +200,9 @@ func (m *Machine) Appended(e joblog.Entry) {
 	}
 	m.finished, m.calls = 0, callOrder{}
 	clear(m.checkpoints)
+	for r := range m.ranks {
+		m.ranks[r].milestone = nil
+	}
 	switch {
 	case e.Save != nil:
 		m.recordAt(attempt, event.Event{Kind: event.Saved, Rank: event.NoRank, Entry: e.Number})

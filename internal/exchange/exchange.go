@@ -139,6 +139,9 @@ func (x *Exchange) Begin(attempt wire.Attempt) {
 // Repeat is Machine.Repeat.
 func (x *Exchange) Repeat() { x.do(x.m.Repeat) }
 
+// Skip is Machine.Skip.
+func (x *Exchange) Skip(done wire.Streams) { x.do(func() { x.m.Skip(done) }) }
+
 // SetTag names the collective that the attempt's next operations belong to. They
 // accept no stream with another tag, and so wait until the attempt is given up.
 func (x *Exchange) SetTag(tag uint64) {
@@ -149,13 +152,13 @@ func (x *Exchange) SetTag(tag uint64) {
 
 // Status is where a rank's streams stand.
 type Status struct {
-	Attempt        wire.Attempt
-	Sent, Received wire.Totals
-	Local          int64
-	Abandoned      bool
-	Abandoners     []wire.Rank
-	Failed         *Failure
-	WaitsFor       []wire.Rank
+	Attempt wire.Attempt
+	wire.Streams
+	Local      int64
+	Abandoned  bool
+	Abandoners []wire.Rank
+	Failed     *Failure
+	WaitsFor   []wire.Rank
 	// BytesSent counts from the worker's start, and not the attempt's.
 	BytesSent int64
 }
@@ -164,8 +167,7 @@ type Status struct {
 func (x *Exchange) Status() Status {
 	x.mu.Lock()
 	defer x.mu.Unlock()
-	sent, received := x.m.Totals()
-	return Status{x.m.here.attempt, sent, received, x.local.total, x.abandoned, x.m.Abandoners(), x.m.Failed(), x.m.WaitsFor(), x.m.out.pacer.sent}
+	return Status{x.m.here.attempt, x.m.Streams(), x.local.total, x.abandoned, x.m.Abandoners(), x.m.Failed(), x.m.WaitsFor(), x.m.out.pacer.sent}
 }
 
 // open starts an operation that takes a stream from each of from.

@@ -46,6 +46,16 @@ func (m *Machine) Begin(attempt wire.Attempt) {
 // receivers may want little of what it sends, so it offers long streams first.
 func (m *Machine) Repeat() { m.out.repeating = true }
 
+// Skip goes on after operations that an earlier worker of this rank has done. If a
+// receiver still waits for one of their streams, the attempt fails.
+func (m *Machine) Skip(done wire.Streams) {
+	m.out.skipped = done.Ops
+	for m.here.op < done.Ops {
+		m.Open(nil)
+	}
+	m.out.totals, m.in.totals = done.Sent, done.Received
+}
+
 // Open starts the attempt's next operation, in which the rank receives one stream
 // from each of from. The streams of the operation before must have ended.
 func (m *Machine) Open(from []wire.Rank) {
@@ -220,5 +230,7 @@ func (m *Machine) Abandoners() []wire.Rank {
 	return slices.Compact(slices.Sorted(slices.Values(m.in.abandoners)))
 }
 
-// Totals sums up the streams that have ended in this attempt.
-func (m *Machine) Totals() (sent, received wire.Totals) { return m.out.totals, m.in.totals }
+// Streams sums up those that have ended in this attempt.
+func (m *Machine) Streams() wire.Streams {
+	return wire.Streams{Ops: m.here.op, Sent: m.out.totals, Received: m.in.totals}
+}

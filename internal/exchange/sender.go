@@ -25,6 +25,8 @@ type sender struct {
 	totals   wire.Totals
 	// repeating says that receivers may have had its streams from a predecessor.
 	repeating bool
+	// skipped is how many operations it has left to that predecessor.
+	skipped uint32
 }
 
 // backlog is what the program has given and the sender has yet to send.
@@ -197,7 +199,9 @@ func (out *sender) onGrant(f *wire.Frame) {
 	g, s := f.Grant(), out.find(f.From.Rank, positionOf(f))
 	wantsOffer, retransmit := g.Flags.Has(wire.AckRequest), g.Flags.Has(wire.Retransmit)
 	if s == nil {
-		if wantsOffer { // The receiver is ahead of us. Say that nothing has been sent.
+		if wantsOffer && f.Attempt == out.here.attempt && f.Op <= out.skipped {
+			out.fail(&Failure{Reason: fmt.Sprintf("rank %d began at a milestone, and rank %d needs what was sent before that", out.Self.Rank, f.From.Rank)})
+		} else if wantsOffer { // The receiver is ahead of us. Say that nothing has been sent.
 			out.emit(f.From.Rank, positionOf(f), wire.OfferFrame{}.Frame())
 		}
 		return

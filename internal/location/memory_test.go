@@ -116,6 +116,8 @@ func (b *bucket) Stage(_ context.Context, key string) (store.Upload, error) {
 	return u, nil
 }
 
+func (u *upload) Flush() {}
+
 func (u *upload) Abort() {}
 
 func (u *upload) Finish() (store.Staged, error) {

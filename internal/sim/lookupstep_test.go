@@ -55,8 +55,12 @@ func (l *lookup) begin(v *worker, key string) step {
 	s.result.written = map[row]uint64{}
 	if saved := l.results[key]; saved != nil {
 		s.result.partition, s.result.flags = saved.partition, saved.flags
+	} else if m := v.start.Milestone; m != nil {
+		v.m.Skip(m.Streams)
+		s.result.partition = l.w.durable[m.State.Key]
+		l.w.seen[event.Resumed]++
 	} else {
-		s.stages = append(s.stages, s.build)
+		s.stages = append(s.stages, s.build, func() { v.milestone(s.result.partition) })
 	}
 	if !s.leftover && v.start.Lost > l.lostLimit {
 		s.leave(leftReplaced)

@@ -44,7 +44,7 @@ func withLookup(seed uint64) setup {
 }
 
 func TestSeedsWithWorkThatChangesRank(t *testing.T) {
-	runSeeds(t, withLookup, event.Waiting, rebound, leftReplaced, leftLate, putOff, sparseRound)
+	runSeeds(t, withLookup, event.Waiting, rebound, leftReplaced, leftLate, putOff, sparseRound, event.Resumed)
 }
 
 // runSeeds requires that some run has each of the usual kinds of event, and of those given.

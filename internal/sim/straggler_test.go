@@ -30,6 +30,8 @@ type meter struct {
 	// The transfer lasts until a time, and its bytes have been counted up to another.
 	rate           float64
 	counted, until time.Duration
+	// samples is at how many ticks in a row there has been a transfer.
+	samples int
 }
 
 func (m *meter) count(now time.Duration, noise float64) {
@@ -55,7 +57,7 @@ func (v *worker) transfer(d time.Duration, done func()) {
 
 func (v *worker) heartbeat() *control.Heartbeat {
 	v.count(v.w.now, 0.6+0.4*v.w.rng.Float64())
-	return &control.Heartbeat{Registered: v.table != nil, Routes: v.routes(), WaitsFor: v.m.WaitsFor(), Moved: v.moved, Transferring: v.until >= v.w.now}
+	return &control.Heartbeat{Registered: v.table != nil, Routes: v.routes(), WaitsFor: v.m.WaitsFor(), Moved: v.moved, Transferring: v.samples >= control.TransferSamples, Milestone: v.passed}
 }
 
 // lossLingers is how long streams may take to recover once frames are no longer lost.

@@ -50,6 +50,7 @@ type worker struct {
 
 	start      control.Start
 	step       step
+	passed     *control.Milestone
 	unfinished int // as the coordinator has last said in this attempt
 	finished   map[wire.Attempt]bool
 }
@@ -122,6 +123,9 @@ func (v *worker) tick() {
 		return
 	}
 	v.ticks++
+	if v.samples++; v.until < v.w.now {
+		v.samples = 0
+	}
 	v.maintainLinks()
 	v.m.Tick(time.Duration(v.ticks) * exchange.TickEvery)
 	if v.step != nil {
@@ -219,9 +223,9 @@ func (v *worker) begin(start control.Start) {
 	if !w.opened[start.Attempt] {
 		w.violate("promise 3: %v began %v, which the log has never opened", v.self, start.Attempt)
 	}
-	v.start, v.step, v.unfinished = start, nil, 0
+	v.start, v.step, v.unfinished, v.passed = start, nil, 0, start.Milestone
 	v.m.Begin(start.Attempt)
-	if start.Lost > 0 || start.Replay {
+	if start.Repeats() {
 		v.m.Repeat()
 	}
 	v.transfer(500*time.Millisecond, func() {
@@ -276,6 +280,19 @@ func (v *worker) receive(f wire.Frame) {
 	v.flush()
 }
 
+// milestone saves some state in the background.
+func (v *worker) milestone(state uint64) {
+	attempt, m := v.start.Attempt, &control.Milestone{Name: "milestone", Streams: v.m.Streams()}
+	m.State.Key = fmt.Sprint("milestone", attempt, v.self)
+	v.w.after(v.w.upTo(300*time.Millisecond), func() {
+		v.run(func() {
+			if v.w.durable[m.State.Key] = state; v.start.Attempt == attempt && !v.start.Replay {
+				v.passed = m
+			}
+		})
+	})
+}
+
 // finish writes the checkpoint, which takes a while, and then says so. It returns its key.
 func (v *worker) finish(state uint64, abandoned bool) string {
 	w, attempt := v.w, v.start.Attempt
@@ -283,7 +300,7 @@ func (v *worker) finish(state uint64, abandoned bool) string {
 	c := &joblog.Checkpoint{State: map[string]joblog.Blob{"state": {Key: key}}, Report: []byte{v.salt}, Abandoned: abandoned, Abandoners: v.m.Abandoners()}
 	file := store.Staged{Key: joblog.FileKey(job, joblog.NoPosition, v.rank, attempt, 0, ""), Handle: key}
 	c.Files = []joblog.File{{Staged: file}}
-	c.Sent, c.Received = v.m.Totals()
+	c.Sent, c.Received = v.m.Streams().Sent, v.m.Streams().Received
 	v.transfer(300*time.Millisecond, func() {
 		w.durable[key] = state
 		if v.start.Attempt == attempt {

@@ -15,6 +15,8 @@ const callsPerHeartbeat = 1 << 15
 type callLog struct {
 	mu    sync.Mutex
 	calls []control.Call
+	// skipped is how many came before those, in an earlier worker.
+	skipped int
 	// The first so many calls were reported on conn.
 	reported int
 	conn     *controlConn
@@ -24,6 +26,18 @@ func (l *callLog) add(c control.Call) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.calls = append(l.calls, c)
+}
+
+func (l *callLog) count() int {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.skipped + len(l.calls)
+}
+
+func (l *callLog) skip(n int) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.skipped = n
 }
 
 // take returns the next calls to report on conn. A new connection gets them all
@@ -39,7 +53,7 @@ func (l *callLog) take(conn *controlConn) control.Calls {
 	if l.reported == first {
 		return control.Calls{}
 	}
-	return control.Calls{First: first, List: l.calls[first:l.reported]}
+	return control.Calls{First: l.skipped + first, List: l.calls[first:l.reported]}
 }
 
 // Enter notes that the step calls a collective, and returns the exchange to run it on.

@@ -51,6 +51,35 @@ func (s *stateCache) take(name, key string) ([]byte, bool) {
 // Save makes the concatenation of parts the rank's state under a name. With
 // remember, parts is one slice, which the next Load gets back from memory.
 func (r *Round) Save(name string, remember bool, parts ...[]byte) {
+	r.save(name, remember, parts, func(joblog.Blob) {})
+}
+
+// Milestone is a Save from which a replacement may go on: see control.Milestone.
+func (r *Round) Milestone(name string, parts ...[]byte) {
+	m := &control.Milestone{Name: name, Calls: r.calls.count(), Streams: r.Exchange.Status().Streams}
+	r.save(name, false, parts, func(state joblog.Blob) {
+		m.State = state
+		r.passed.Store(m)
+	})
+}
+
+// Resume returns the state at a milestone if the worker may begin there, and takes it as saved.
+func (r *Round) Resume(ctx context.Context, name string) (data []byte, ok bool, err error) {
+	m := r.Start.Milestone
+	if m == nil || m.Name != name {
+		return nil, false, nil
+	}
+	r.Exchange.Skip(m.Streams)
+	r.calls.skip(m.Calls)
+	r.mu.Lock()
+	r.checkpoint.State[name] = m.State
+	r.mu.Unlock()
+	r.record(event.Event{Kind: event.Resumed, Checkpoint: []event.Object{event.Object(m.State)}})
+	data, err = r.fetchIntact(ctx, m.State, control.Redo) // No saved round has made it.
+	return data, true, err
+}
+
+func (r *Round) save(name string, remember bool, parts [][]byte, durable func(joblog.Blob)) {
 	if r.Replay {
 		return
 	}
@@ -77,6 +106,7 @@ func (r *Round) Save(name string, remember bool, parts ...[]byte) {
 		defer r.mu.Unlock()
 		if r.checkpoint.State[name].Key == key {
 			r.checkpoint.State[name] = blob
+			durable(blob)
 		}
 		return nil
 	})
@@ -91,6 +121,15 @@ func (r *Round) Load(ctx context.Context, name string) ([]byte, error) {
 	if data, ok := r.w.cache.take(name, blob.Key); ok {
 		return data, nil
 	}
+	data, err := r.fetchIntact(ctx, blob, control.RollBack)
+	if err == nil {
+		r.record(event.Event{Kind: event.Restored, Checkpoint: []event.Object{event.Object(blob)}})
+	}
+	return data, err
+}
+
+// fetchIntact asks for a recovery if the blob is lost or damaged.
+func (r *Round) fetchIntact(ctx context.Context, blob joblog.Blob, recovery control.RecoveryAction) ([]byte, error) {
 	data, err := r.fetch(ctx, blob)
 	var damage string
 	switch {
@@ -103,11 +142,10 @@ func (r *Round) Load(ctx context.Context, name string) ([]byte, error) {
 	case store.Hash(data) != blob.Hash:
 		damage = "corrupt"
 	default:
-		r.record(event.Event{Kind: event.Restored, Checkpoint: []event.Object{event.Object(blob)}})
 		return data, nil
 	}
 	return nil, &control.Failure{
-		Recovery: control.RollBack, Lost: blob.Key, Reason: fmt.Sprintf("the checkpoint %s is %s", r.w.out.URL(blob.Key), damage),
+		Recovery: recovery, Lost: blob.Key, Reason: fmt.Sprintf("the checkpoint %s is %s", r.w.out.URL(blob.Key), damage),
 	}
 }
 
@@ -166,6 +204,13 @@ func (f *File) Write(p []byte) (int, error) {
 		return len(p), nil
 	}
 	return f.upload.Write(p)
+}
+
+// Flush starts to send what has been written, if that is worth a request.
+func (f *File) Flush() {
+	if f.ended == nil && f.upload != nil {
+		f.upload.Flush()
+	}
 }
 
 // Close returns once the file is durable.

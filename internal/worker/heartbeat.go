@@ -9,13 +9,19 @@ import (
 
 // sendHeartbeats sends the periodic heartbeats.
 func (w *worker) sendHeartbeats(ctx context.Context) {
-	ticker := time.NewTicker(control.HeartbeatInterval)
+	ticker := time.NewTicker(control.HeartbeatInterval / control.TransferSamples)
 	defer ticker.Stop()
-	for {
+	for tick, run := 1, 0; ; tick++ {
 		select {
 		case <-ctx.Done():
 			return
 		case <-ticker.C:
+		}
+		if run++; !w.meter.stores.IsTransferring() {
+			run = 0
+		}
+		w.transferring.Store(run >= control.TransferSamples)
+		if tick%control.TransferSamples == 0 {
 			w.heartbeat()
 		}
 	}
@@ -31,7 +37,7 @@ func (w *worker) heartbeat() {
 		w.reportFailure(status.Attempt, status.Failed)
 	}
 	heartbeat := &control.Heartbeat{
-		Meshed: w.meshed.Load(), Usage: w.meter.usage(), Transferring: w.meter.stores.IsTransferring(), WaitsFor: status.WaitsFor,
+		Meshed: w.meshed.Load(), Usage: w.meter.usage(), Transferring: w.transferring.Load(), WaitsFor: status.WaitsFor,
 	}
 	if m := w.mesh.Load(); m != nil {
 		s, u := m.Stats(), &heartbeat.Usage
@@ -42,7 +48,7 @@ func (w *worker) heartbeat() {
 		heartbeat.Moved = u.StoreBytesRead + u.StoreBytesWritten + s.Direct + s.Forwarded + s.Relayed + status.BytesSent
 	}
 	if r := w.round.Load(); r != nil && r.Attempt == status.Attempt {
-		heartbeat.Rows, heartbeat.Calls = r.rows.Load(), r.calls.take(w.client.current())
+		heartbeat.Rows, heartbeat.Calls, heartbeat.Milestone = r.rows.Load(), r.calls.take(w.client.current()), r.passed.Load()
 	}
 	w.client.send(control.Up{Attempt: status.Attempt, Heartbeat: heartbeat})
 }

@@ -37,6 +37,7 @@ type Round struct {
 	shuffled         atomic.Bool
 	uploads          errgroup.Group
 	calls            callLog
+	passed           atomic.Pointer[control.Milestone]
 
 	mu         sync.Mutex
 	checkpoint joblog.Checkpoint
@@ -56,6 +57,7 @@ func newRound(ctx context.Context, w *worker, start *control.Start) *Round {
 			return false
 		}
 	})
+	r.passed.Store(start.Milestone)
 	r.checkpoint.State = map[string]joblog.Blob{}
 	for name, blob := range start.State {
 		r.checkpoint.State[name] = blob

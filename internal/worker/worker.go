@@ -66,9 +66,10 @@ type worker struct {
 	// roster is the incarnation that a coordinator last named for each rank.
 	roster []atomic.Uint64
 	// registered is closed once mesh is set.
-	registered chan struct{}
-	mesh       atomic.Pointer[mesh.Mesh]
-	meshed     atomic.Bool
+	registered   chan struct{}
+	mesh         atomic.Pointer[mesh.Mesh]
+	meshed       atomic.Bool
+	transferring atomic.Bool // for the next heartbeat
 	// heartbeating keeps heartbeats, and so the calls in them, in order.
 	heartbeating sync.Mutex
 
@@ -258,7 +259,7 @@ func (w *worker) startRound(ctx context.Context, start *control.Start) error {
 		w.step = nil
 	}
 	w.exchange.Begin(start.Attempt)
-	if start.Lost > 0 || start.Replay {
+	if start.Repeats() {
 		w.exchange.Repeat()
 	}
 	r := newRound(ctx, w, start)

@@ -11,7 +11,8 @@
 //     from the second heartbeat on, since a lossy link waits for one peer after another.
 //  3. Its lag then grows by up to a second for each second. The bytes that it moves take
 //     their worth off again, so one that started late, or has more to send, does not lag.
-//  4. It is replaced when its lag exceeds the patience, unless many are as slow.
+//  4. It is replaced when its lag exceeds the patience, unless many are as slow. Half of
+//     that will do if its transfers have crawled all that time while most others kept pace.
 //
 // A wrong verdict costs time and nothing else. journal/who-is-waited-for.md has the reasons.
 package straggler
@@ -31,15 +32,15 @@ const Reason = "it is far slower than the other workers"
 const (
 	// The patience is about what a replacement takes to start. In a long round it is a
 	// part of the time so far, since more work is then at stake.
-	leastPatience, patienceDivisor = 1500 * time.Millisecond, 6
+	leastPatience, patienceDivisor = 1500 * time.Millisecond, 10
 	// backoff multiplies a rank's patience each time that it has lost a worker this way.
 	backoff = 4
-	// The least patience is for a transfer that crawls. It is longer with a worker that may only have more
-	// to compute, and with a stall that no collective waits for, which a hedge is likely to end.
-	computing, stalling = 2, 3
+	// The least patience is longer with a worker that may only have more to compute, and with one
+	// that no collective waits for, whose program may have a cheaper way out: see control.Down.Unfinished.
+	computing, unawaited = 2, 3
 	// farAbove multiplies the median lag.
 	farAbove = 3
-	// paceShare is the part of the usual rate at which a worker's lag stands still. At half of that it grows fully.
+	// paceShare is the part of the usual rate at which a worker's lag stands still.
 	paceShare = 0.5
 	// A worker's rate keeps pastWeight of its past with each span. Its lag loses
 	// idleFading for each second without work in hand.
@@ -63,7 +64,9 @@ type Finder struct {
 	// Waiting blames nobody before routedAt, since a missing route may hold up any
 	// rank: one that needs its ends, or whose frames it would carry.
 	routedAt time.Duration
-	replaced int // in this attempt
+	// keptPaceAt is when the median worker last did.
+	keptPaceAt time.Duration
+	replaced   int // in this attempt
 }
 
 type rank struct {
@@ -78,9 +81,10 @@ type worker struct {
 	// heard has its last heartbeat's time and count, and transfers the spans in which it was at work, or moved more than in those.
 	heard, transfers tally
 	waitsFor         []wire.Rank
-	lag              float64       // seconds
-	stalledAt        time.Duration // the end of the last span in which it moved nothing
-	linking          bool          // lacks a route
+	lag              float64 // seconds
+	missing          int     // routes
+	// Since crawlsFrom it has had a transfer, and has neither stalled nor kept pace.
+	crawlsFrom, keptPaceAt time.Duration
 }
 
 // A tally is the bytes moved in some time.
@@ -127,12 +131,16 @@ func (f *Finder) Finished(r wire.Rank) {
 // Observe takes a heartbeat from a rank's worker, and reports whether to replace that.
 func (f *Finder) Observe(r wire.Rank, now time.Duration, h *control.Heartbeat) (replace bool) {
 	k, before := &f.ranks[r], f.ranks[r].heard
-	if k.linking = !h.Registered || h.Routes.Missing > 0; k.linking {
+	if k.missing = h.Routes.Missing; !h.Registered {
+		k.missing = 1
+	}
+	if k.missing > 0 {
 		f.routedAt = now + longestSpan
 	}
 	hasWork := f.hasWorkInHand(k, now, h)
 	f.setWaits(r, h.WaitsFor)
 	if k.heard = (tally{now, h.Moved}); before == (tally{}) {
+		k.crawlsFrom = now
 		return false
 	}
 	span := tally{now - before.time, h.Moved - before.bytes}
@@ -140,15 +148,18 @@ func (f *Finder) Observe(r wire.Rank, now time.Duration, h *control.Heartbeat) (
 		k.transfers = k.transfers.followedBy(span)
 	}
 	f.updatePace(now)
-	if span.bytes == 0 {
-		k.stalledAt = now
+	lost := 1 - span.rate()/f.pace
+	if lost <= 0 {
+		k.keptPaceAt = now
 	}
-	lost := min(2*(1-span.rate()/f.pace), 1)
 	if !hasWork || f.forming {
 		lost = min(lost, -idleFading)
 	}
+	if lost <= 0 || span.bytes == 0 || !h.Transferring {
+		k.crawlsFrom = now
+	}
 	k.lag = max(k.lag+lost*min(span.time, longestSpan).Seconds(), 0)
-	if lost <= 0 || k.lag < f.patience(k, now, h).Seconds() || f.isCommon(k.lag) {
+	if lost <= 0 || !f.hasLaggedEnough(k, now, h) || f.isCommon(k.lag) {
 		return false
 	}
 	k.backoffs++
@@ -169,18 +180,19 @@ func (f *Finder) isCommon(lag float64) bool {
 		lag < farAbove*f.median(func(k *rank) (float64, bool) { return k.lag, true })
 }
 
-func (f *Finder) patience(k *rank, now time.Duration, h *control.Heartbeat) time.Duration {
-	patience := leastPatience
-	if k.waiters == 0 && now-k.stalledAt < leastPatience {
-		patience *= stalling
-	} else if !h.Transferring || now-f.opened < leastPatience*4/3 { // Its lag may then be one old stall.
-		patience *= computing
+func (f *Finder) hasLaggedEnough(k *rank, now time.Duration, h *control.Heartbeat) bool {
+	patience := func(factor time.Duration) float64 {
+		return max(factor*leastPatience, (now-f.opened)/patienceDivisor).Seconds() * math.Pow(backoff, float64(k.backoffs))
 	}
-	patience = max(patience, (now-f.opened)/patienceDivisor)
-	for range k.backoffs {
-		patience *= backoff
+	switch {
+	case (now-k.crawlsFrom).Seconds() >= patience(1) && f.keptPaceAt > k.crawlsFrom+control.HeartbeatInterval:
+		return k.lag >= patience(1)/2
+	case k.waiters == 0:
+		return k.lag >= patience(unawaited)
+	case !h.Transferring || now-f.opened < leastPatience*4/3: // Its lag may then be one old stall.
+		return k.lag >= patience(computing)
 	}
-	return patience
+	return k.lag >= patience(1)
 }
 
 func (f *Finder) setWaits(r wire.Rank, others []wire.Rank) {
@@ -205,13 +217,13 @@ func (f *Finder) updatePace(now time.Duration) {
 		usual = min(usual, f.linkRate)
 	}
 	f.pace, f.pacedAt = max(paceShare*usual, 1), now
-	linking := 0
 	for r := range f.ranks {
-		if f.ranks[r].linking {
-			linking++
+		if now-f.ranks[r].heard.time > longestSpan {
+			f.setWaits(wire.Rank(r), nil) // It may be dead.
 		}
 	}
-	f.forming = 2*linking > len(f.ranks)
+	f.keptPaceAt = time.Duration(f.median(func(k *rank) (float64, bool) { return float64(k.keptPaceAt), true }))
+	f.forming = f.median(func(k *rank) (float64, bool) { return float64(k.missing), true }) > 0
 }
 
 // median is over the ranks that have a value. It is zero if none has.

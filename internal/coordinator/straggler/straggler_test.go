@@ -101,6 +101,19 @@ func TestASlowTransferCountsThoughNobodyWaitsYet(t *testing.T) {
 	}
 }
 
+func TestATransferThatCrawlsWhileOthersKeepPaceGetsTheLeastPatience(t *testing.T) {
+	among := func(moves int64) behaviour {
+		return func(r wire.Rank, h *control.Heartbeat) {
+			transferring(usual)(r, h)
+			at(suspect, func(h *control.Heartbeat) { h.Moved = moves })(r, h)
+		}
+	}
+	crawling, stalled := verdict(t, among(usual/5)), verdict(t, among(0))
+	if crawling < leastPatience || crawling > leastPatience+control.HeartbeatInterval || stalled < unawaited*leastPatience {
+		t.Errorf("one that crawls is replaced after %v, and one that stalls after %v", crawling, stalled)
+	}
+}
+
 func TestNobodyIsReplacedIfTheStoreSlowsAllDown(t *testing.T) {
 	if after := verdict(t, transferring(0)); after != never {
 		t.Errorf("it was replaced after %v", after)

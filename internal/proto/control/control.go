@@ -19,6 +19,10 @@ import (
 // HeartbeatInterval is how often each end sends a message, even without news.
 const HeartbeatInterval = 400 * time.Millisecond
 
+// TransferSamples is how often in that time a worker looks whether it has a transfer with the
+// store. With one look, a few short transfers could be taken for a slow one.
+const TransferSamples = 4
+
 // MaxMessage limits a message on an authenticated connection.
 const MaxMessage = 64 << 20
 
@@ -96,10 +100,23 @@ type Heartbeat struct {
 	Calls      Calls        `json:"calls,omitzero"`
 	// Moved is the bytes that it has sent and received, to and from peers and the store.
 	Moved int64 `json:"moved,omitempty"`
-	// Transferring says that a download from the store, or an upload to it, is under way.
+	// Transferring says that a download from the store, or an upload to it, was under way
+	// at each of the worker's last TransferSamples looks.
 	Transferring bool `json:"transferring,omitempty"`
 	// WaitsFor has the ranks that its collective is waiting for, if they are few.
 	WaitsFor []wire.Rank `json:"waits_for,omitempty"`
+	// Milestone is the last that its rank has passed in this attempt.
+	Milestone *Milestone `json:"milestone,omitempty"`
+}
+
+// A Milestone is a point between two of a step's collectives, at which its state is durable. Once
+// all ranks have passed it, nobody needs what was sent before, and a replacement may begin there.
+type Milestone struct {
+	Name  string      `json:"name"`
+	State joblog.Blob `json:"state"`
+	// Calls is how many collectives came before it, and Streams what those have moved.
+	Calls   int          `json:"calls"`
+	Streams wire.Streams `json:"streams"`
 }
 
 // RecoveryAction is what the coordinator should do about a failure.
@@ -176,7 +193,12 @@ type Start struct {
 	Replay bool `json:"replay,omitempty"`
 	// Lost is how long the attempt had run when the rank last lost a worker in it.
 	Lost time.Duration `json:"lost,omitempty"`
+	// Milestone is the rank's, if all ranks have passed one of that name in this attempt.
+	Milestone *Milestone `json:"milestone,omitempty"`
 }
+
+// Repeats reports whether an earlier worker of the rank had a part in the attempt.
+func (s *Start) Repeats() bool { return s.Lost > 0 || s.Replay }
 
 // Settings are what every worker of a job is told.
 type Settings struct {

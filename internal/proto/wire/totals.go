@@ -15,3 +15,10 @@ func (t *Totals) Add(u Totals) {
 	t.Bytes += u.Bytes
 	t.Digest += u.Digest
 }
+
+// Streams sums up one rank's first operations of an attempt.
+type Streams struct {
+	Ops      uint32 `json:"ops"`
+	Sent     Totals `json:"sent"`
+	Received Totals `json:"received"`
+}

@@ -46,6 +46,7 @@ const (
 	Meshed   Kind = "meshed"   // in round 1, it has a route to every neighbour
 	Began    Kind = "began"    // it is about to run a round's step; Reason is "replay" if only to send again
 	Restored Kind = "restored" // it read Checkpoint back from the store and the hash matched
+	Resumed  Kind = "resumed"  // it begins at a milestone, whose state is Checkpoint
 	Shuffled Kind = "shuffled" // it took the first batch of an all-to-all
 	Fencing  Kind = "fencing"  // it learned of Peer, and takes nothing from that rank's earlier incarnations
 	Used     Kind = "used"     // it used its first batch of this attempt from Peer, whose frame named attempt Stamp (only when auditing)

@@ -1,6 +1,7 @@
 package exec
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"fmt"
@@ -16,14 +17,37 @@ import (
 // partitionName is the checkpoint of what the nth build round brought.
 func partitionName(n int) string { return fmt.Sprintf("partition-%d", n) }
 
-// In a checkpoint, each frame follows 4 bytes of its length and 4 of its sender.
+// In a checkpoint, each frame follows 4 bytes of its length and 4 of its sender. The
+// first is not rows, but the rank's count of the build rows that it read and received.
 const frameHeader = 8
 
-// build shuffles a share of the build table, if the round has one, and holds what it receives.
-func (s *step) build(ctx context.Context, inputs []*scan.Input) error {
-	if !s.Phase.Reads(skew.Build) {
-		return nil
+func savedFrame(from lockstep.Rank, data []byte) []byte {
+	saved := binary.LittleEndian.AppendUint32(make([]byte, 0, frameHeader+len(data)), uint32(len(data)))
+	return append(binary.LittleEndian.AppendUint32(saved, uint32(from)), data...)
+}
+
+func cutFrame(checkpoint []byte) (from lockstep.Rank, data, rest []byte) {
+	end := frameHeader + int(binary.LittleEndian.Uint32(checkpoint))
+	return lockstep.Rank(binary.LittleEndian.Uint32(checkpoint[4:])), checkpoint[frameHeader:end], checkpoint[end:]
+}
+
+// resume takes the place of build, and reports so, if every rank has saved the partition that this round builds.
+func (s *step) resume(ctx context.Context) (bool, error) {
+	checkpoint, ok, err := s.round.Resume(ctx, partitionName(s.BuildRounds))
+	if !ok || err != nil {
+		return false, err
 	}
+	if err := s.restore(ctx, s.BuildRounds-1); err != nil {
+		return false, err
+	}
+	_, count, _ := cutFrame(checkpoint)
+	s.result.Tables[skew.Build], err = lockstep.Decode[spec.RowCount](count)
+	return true, cmp.Or(err, s.partition.addRound(checkpoint))
+}
+
+// build shuffles a share of the build table, and holds what it receives. If a later
+// round may need those rows, the frames are its checkpoint as they came.
+func (s *step) build(ctx context.Context, inputs []*scan.Input) error {
 	sh := s.newShuffle(ctx, skew.Build, inputs)
 	defer sh.scan.Close()
 	// A rank that replays a build round only has to send. In a round that also probes it must
@@ -31,28 +55,20 @@ func (s *step) build(ctx context.Context, inputs []*scan.Input) error {
 	if s.round.Replaying() && s.Phase == spec.Building {
 		return sh.exchange(ctx, nil)
 	}
-	return sh.exchange(ctx, s.collect)
-}
-
-// collect receives build rows. If a later round may need them, the frames are its
-// checkpoint as they came.
-func (s *step) collect(ctx context.Context, in *lockstep.Receiver) error {
 	if err := s.restore(ctx, s.BuildRounds-1); err != nil {
 		return err
 	}
-	p, saves := s.partition, s.Phase == spec.Building || s.Plan == spec.PlanLookup
-	before := p.rows.Rows()
-	var checkpoint [][]byte
-	err := lockstep.EachBatch(func(from lockstep.Rank, data []byte) error {
+	p, saves, count := s.partition, s.Phase == spec.Building || s.Plan == spec.PlanLookup, &s.result.Tables[skew.Build]
+	before, checkpoint := p.rows.Rows(), make([][]byte, 1)
+	err := sh.exchange(ctx, lockstep.EachBatch(func(from lockstep.Rank, data []byte) error {
 		if p.overflowed() {
 			checkpoint = nil
 		} else if saves {
-			saved := binary.LittleEndian.AppendUint32(make([]byte, 0, frameHeader+len(data)), uint32(len(data)))
-			checkpoint = append(checkpoint, append(binary.LittleEndian.AppendUint32(saved, uint32(from)), data...))
+			checkpoint = append(checkpoint, savedFrame(from, data))
 			s.savedBytes.Add(int64(frameHeader + len(data)))
 		}
 		return p.add(from, data)
-	})(ctx, in)
+	}))
 	if err != nil {
 		return err
 	}
@@ -60,9 +76,9 @@ func (s *step) collect(ctx context.Context, in *lockstep.Receiver) error {
 		s.result.Overflow = spec.Overflow{Footprint: p.footprint, Memory: s.round.Memory(), Lines: p.weights.lines(s.routes, s.round.Ranks(), p.room)}
 		return nil
 	}
-	s.result.Tables[skew.Build].Received = int64(p.rows.Rows() - before)
-	if saves {
-		s.round.SaveLarge(partitionName(s.BuildRounds), checkpoint...)
+	count.Received = int64(p.rows.Rows() - before)
+	if checkpoint[0] = savedFrame(0, lockstep.Encode(count)); saves {
+		s.round.Milestone(partitionName(s.BuildRounds), checkpoint...)
 	}
 	p.endRound()
 	s.mark(spec.Built)
@@ -87,20 +103,25 @@ func (s *step) restore(ctx context.Context, n int) error {
 	if err := loads.Wait(); err != nil {
 		return err
 	}
-	for _, rest := range missed {
-		for len(rest) > 0 {
-			end, sender := frameHeader+int(binary.LittleEndian.Uint32(rest)), binary.LittleEndian.Uint32(rest[4:])
-			if err := p.add(lockstep.Rank(sender), rest[frameHeader:end]); err != nil {
-				return err
-			}
-			rest = rest[end:]
+	for _, checkpoint := range missed {
+		if err := p.addRound(checkpoint); err != nil {
+			return err
 		}
-		p.endRound()
 	}
 	if p.overflowed() { // The job has been resumed with less memory.
 		return lockstep.Fatal(s.Job.PartitionError(p.footprint, s.round.Memory()))
 	}
 	return nil
+}
+
+// addRound adds the rows of a checkpoint.
+func (p *partition) addRound(checkpoint []byte) (err error) {
+	for _, _, rest := cutFrame(checkpoint); len(rest) > 0 && err == nil; {
+		from, data, after := cutFrame(rest)
+		rest, err = after, p.add(from, data)
+	}
+	p.endRound()
+	return err
 }
 
 // readyPartition makes the partition fit for probing.

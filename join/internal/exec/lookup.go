@@ -173,6 +173,9 @@ func (l *lookup) write(answered <-chan *wave) (err error) {
 		}
 		count.Add(&w.count)
 		w.release()
+		if out.file != nil {
+			out.file.Flush()
+		}
 	}
 	if err := l.commit(out); err != nil {
 		return err

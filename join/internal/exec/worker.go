@@ -91,9 +91,14 @@ func (s *step) join(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	fetcher := scan.Fetcher{Room: s.Sizes.Prefetch, LinkRate: s.round.LinkRate(), LinkBurst: s.round.LinkBurst()}
-	buildInputs := s.tables[skew.Build].Inputs(s.share.Build)
-	fetcher.Add(ctx, buildInputs)
-	build := func(ctx context.Context) error { return s.build(ctx, buildInputs) }
+	build := func(context.Context) error { return nil }
+	if resumed, err := s.resume(ctx); err != nil {
+		return err
+	} else if s.Phase.Reads(skew.Build) && !resumed {
+		inputs := s.tables[skew.Build].Inputs(s.share.Build)
+		fetcher.Add(ctx, inputs)
+		build = func(ctx context.Context) error { return s.build(ctx, inputs) }
+	}
 
 	run := build
 	switch {
