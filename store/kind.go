@@ -50,12 +50,12 @@ func (k *kind) learn(wait time.Duration) {
 	k.spent -= tokensPerAnswer
 }
 
-// threshold is the lag at which a try with a body of this size is overdue. It includes half the time
-// that a copy would take from the other tries, so a part is left alone for as long as others keep the link busy.
+// threshold is the lag at which a try with a body of this size is overdue. It includes half the time that a copy
+// would take at its share of the link, so a part is left alone for as long as others keep the link busy.
 func (k *kind) threshold(size int64) time.Duration {
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	copying := float64(size*max(k.running.Load()-1, 0)) / k.client.budget.Load().usableRate()
+	copying := float64(size*k.running.Load()) / k.client.budget.Load().usableRate()
 	return max(hedgeFactor*k.usualWait, leastHedgeDelay) + seconds(copying/2)
 }
 

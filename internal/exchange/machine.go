@@ -1,6 +1,7 @@
 package exchange
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -149,7 +150,11 @@ func (m *Machine) onEarly(f *wire.Frame, sum uint64) {
 
 // Lost takes a hint from the links that frames to or from r may have been lost.
 func (m *Machine) Lost(r wire.Rank) {
-	m.hints.add(r, position{m.here.attempt, m.here.op + hintedOpsAhead})
+	until := position{m.here.attempt, m.here.op + hintedOpsAhead}
+	if m.out.repeating { // Its peers may be any number of operations ahead.
+		until.op = math.MaxUint32
+	}
+	m.hints.add(r, until)
 	m.in.probe(r)
 }
 

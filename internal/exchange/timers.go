@@ -19,8 +19,9 @@ const (
 	// sender. Everybody waits for the slowest rank, and probing it more often
 	// would take all of its network. Each stream that an operation waits for also
 	// adds this much to stallTimeout: when many are silent, their senders are only late.
-	probeGap      = 5 * time.Millisecond
-	probesPerTick = 4
+	probeGap = 5 * time.Millisecond
+	// probesPerTick is about the streams that one corner of a large grid carries to a rank.
+	probesPerTick = 32
 
 	// gridCorkTicks is how long a corked batch may wait on the grid, where every push
 	// costs a write for each column. The link loses no more than a burst by waiting.

@@ -155,7 +155,7 @@ func (f *Finder) Observe(r wire.Rank, now time.Duration, h *control.Heartbeat) (
 	if !hasWork || f.forming {
 		lost = min(lost, -idleFading)
 	}
-	if lost <= 0 || span.bytes == 0 || !h.Transferring {
+	if lost <= 0 || span.bytes == 0 || !h.Transferring || span.time > longestSpan {
 		k.crawlsFrom = now
 	}
 	k.lag = max(k.lag+lost*min(span.time, longestSpan).Seconds(), 0)

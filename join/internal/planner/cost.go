@@ -8,6 +8,7 @@ import (
 	"lockstep"
 	"lockstep/join/internal/skew"
 	"lockstep/join/internal/spec"
+	"lockstep/join/internal/split"
 )
 
 // A work is what the busiest rank does in one round.
@@ -234,8 +235,8 @@ func (p *planner) inWaves(w work) work {
 			break
 		}
 	}
-	// Files are not cut for waves that are larger, so the waves are even only if each has as many.
-	if each := math.Floor(files / float64(w.waves)); w.waves > 1 && each >= 1 {
+	// Cutting a file costs two requests, which a share of whole files is spared if each wave has as many.
+	if each := math.Floor(files/float64(w.waves) + split.Slack); w.waves > 1 && each >= 1 && math.Abs(files-math.Round(files)) < split.Slack {
 		w.waves = int(math.Round(files / each))
 	}
 	return w

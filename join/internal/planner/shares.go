@@ -134,47 +134,50 @@ func (p *planner) giveOut(w work, rounds int) []spec.Share {
 const (
 	// largestFetch keeps the wait for a rank's first rows short.
 	largestFetch = 128 * spec.MiB
-	// A file that is up to waveSlack larger than a wave is not cut.
-	waveSlack = 1.25
 	// A row group that a rank shares is fetched whole if that wastes at most wasteShare of the
 	// rank's bytes, or wasteSeconds of its link's time. Otherwise its pages are read one column
 	// at a time, which takes dozens of requests.
 	wasteShare, wasteSeconds, leastWaste = 1.0 / 16, 0.4, 256 * spec.KiB
 )
 
-// waves cuts what a rank is given of a table into pieces of one request each, and those into waves.
-func (p *planner) waves(side skew.Side, rank int, w work) [][]scan.Piece {
+// waves cuts what a rank is given of a table into waves, and those into pieces of one request each.
+// A wave waits for the rank that has most of it, so they are even although that cuts files.
+func (p *planner) waves(side skew.Side, rank int, w work) (waves [][]scan.Piece) {
 	t, n := &p.Tables[side], 1
 	if side == skew.Probe {
 		n = w.waves
 	}
-	given, offsets, waves := t.Given[rank], t.Catalog.offsets(), make([][]scan.Piece, n)
-	waste, held := int64(max(wasteShare*p.storedBytes(w), wasteSeconds*float64(p.saved.LinkRate), leastWaste)), make([]int64, n)
-	for _, file := range t.Catalog.pieces(given) {
-		parts := offsets.Bytes(file.Span) / offsets.Bytes(given) * float64(n) / waveSlack
+	waste := int64(max(wasteShare*p.storedBytes(w), wasteSeconds*float64(p.saved.LinkRate), leastWaste))
+	for _, wave := range t.Catalog.offsets().Divide(t.Given[rank], n, nearestEdge) {
+		pieces := t.Catalog.pieces(wave)
 		if p.prefetches(side) {
-			first, _ := offsets.Group(file.From)
-			last, _ := offsets.Group(file.To - 1)
-			parts = max(parts, min(float64(file.Rows())*t.RowBytes/float64(min(p.Sizes.Prefetch/2, largestFetch)), float64(1+last-first)))
+			pieces = p.fetches(side, pieces, waste)
 		}
-		for _, part := range offsets.Divide(file.Span, int(math.Ceil(parts)), nearestEdge) {
-			middle := offsets.Bytes(split.Span{From: given.From, To: part.From}) + offsets.Bytes(part)/2
-			i := min(int(middle/offsets.Bytes(given)*float64(n)), n-1)
-			if !p.prefetches(side) {
-				waves[i] = append(waves[i], t.Catalog.pieces(part)...)
-				continue
-			}
+		waves = append(waves, pieces)
+	}
+	return waves
+}
+
+// fetches says which bytes of one wave's files are fetched ahead.
+func (p *planner) fetches(side skew.Side, files []scan.Piece, waste int64) (pieces []scan.Piece) {
+	t, held := &p.Tables[side], int64(0)
+	offsets := t.Catalog.offsets()
+	for _, file := range files {
+		first, _ := offsets.Group(file.From)
+		last, _ := offsets.Group(file.To - 1)
+		parts := min(float64(file.Rows())*t.RowBytes/float64(min(p.Sizes.Prefetch/2, largestFetch)), float64(1+last-first))
+		for _, part := range offsets.Divide(file.Span, max(int(math.Ceil(parts)), 1), nearestEdge) {
 			for _, piece := range t.Catalog.fetches(file, part, waste) {
-				if held[i]+piece.Bytes > p.Sizes.Prefetch {
+				if held+piece.Bytes > p.Sizes.Prefetch {
 					piece.Offset, piece.Bytes = 0, 0
 				} else if side == skew.Probe && p.Plan == spec.PlanLookup { // which holds all of a wave at once
-					held[i] += piece.Bytes
+					held += piece.Bytes
 				}
-				waves[i] = append(waves[i], piece)
+				pieces = append(pieces, piece)
 			}
 		}
 	}
-	return waves
+	return pieces
 }
 
 // prefetches reports whether a table's pieces are fetched whole. They are not if that
