@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
-	"sync"
 	"time"
 
 	"lockstep/internal/coordinator"
@@ -19,10 +18,7 @@ import (
 
 // adapt puts a program in the terms of the worker and the coordinator.
 func (p Program) adapt() role.Program {
-	start := func() worker.Step {
-		cache := new(sync.Map)
-		return func(ctx context.Context, r *worker.Round) error { return p.Step(ctx, &Round{r, cache}) }
-	}
+	step := func(ctx context.Context, r *worker.Round) error { return p.Step(ctx, &Round{r}) }
 	var listing any // A coordinator asks for the first plan only once it has the inputs.
 	inputs := func(ctx context.Context, c coordinator.Config) (logged []joblog.Input, err error) {
 		logged, listing, err = p.list(ctx, c, "")
@@ -35,7 +31,7 @@ func (p Program) adapt() role.Program {
 		}
 		return p.plan(ctx, saved)
 	}
-	return role.Program{Name: p.Name, Inputs: inputs, Plan: plan, OnlyPlanReadsArgs: p.OnlyPlanReadsArgs, Start: start}
+	return role.Program{Name: p.Name, Inputs: inputs, Plan: plan, OnlyPlanReadsArgs: p.OnlyPlanReadsArgs, Step: step}
 }
 
 // list lists what a job's result depends on: the program itself, and what it reads.

@@ -95,7 +95,7 @@ func (p *InProcess) run(ctx context.Context, job *submission) (*report.Report, e
 	program, events := job.Program.adapt(), &lockedWriter{w: cmp.Or(job.Events, io.Discard)}
 	host := worker.Host{
 		Events:   event.NewRecorder(events, string(identity.Worker)),
-		Programs: map[string]func() worker.Step{program.Name: program.Start},
+		Programs: map[string]worker.Step{program.Name: program.Step},
 	}
 	c := coordinator.Coordinator{
 		Config: job.config(), Authority: authority, Events: event.NewRecorder(events, string(identity.Coordinator)),

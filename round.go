@@ -3,7 +3,6 @@ package lockstep
 import (
 	"context"
 	"reflect"
-	"sync"
 	"time"
 
 	"lockstep/internal/joblog"
@@ -11,10 +10,7 @@ import (
 )
 
 // Round is what a step works with. It is valid until the step returns.
-type Round struct {
-	r     *worker.Round
-	cache *sync.Map // by reflect.Type
-}
+type Round struct{ r *worker.Round }
 
 // Rank returns this rank.
 func (r *Round) Rank() Rank { return Rank(r.r.Self.Rank) }
@@ -98,9 +94,9 @@ func (r *Round) Advance(rows int64) { r.r.Advance(rows) }
 // Cached returns this worker's one value of type T, in which a step may keep what
 // it built in earlier rounds. The value is zero on a new worker, and whenever it
 // could be out of date, so the step must be able to build all of it from
-// [Round.Load].
+// [Round.Load]. If *T is an io.Closer, it is closed when it is out of date or the worker ends.
 func Cached[T any](r *Round) *T {
-	value, _ := r.cache.LoadOrStore(reflect.TypeFor[T](), new(T))
+	value, _ := r.r.Cache().LoadOrStore(reflect.TypeFor[T](), new(T))
 	return value.(*T)
 }
 

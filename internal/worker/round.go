@@ -113,16 +113,12 @@ func (r *Round) step() (err error) {
 }
 
 func (r *Round) runProgram() error {
-	w := r.w
-	if w.step == nil {
-		w.step = w.Programs[r.Settings.Program]()
-	}
 	began := event.Event{Kind: event.Began}
 	if r.Replay {
 		began.Reason = "replay"
 	}
 	r.record(began)
-	if err := w.step(r.ctx, r); err != nil {
+	if err := r.w.Programs[r.Settings.Program](r.ctx, r); err != nil {
 		return err
 	}
 	r.noteCall(control.Return)
@@ -204,6 +200,9 @@ func (r *Round) AllToAll(ctx context.Context, call control.Call, s exchange.Shuf
 	}
 	return x.AllToAll(ctx, s)
 }
+
+// Cache returns where a step keeps what it has built, for later rounds.
+func (r *Round) Cache() *sync.Map { return &r.w.built }
 
 // Advance counts rows towards the job's progress.
 func (r *Round) Advance(rows int64) { r.rows.Add(rows) }

@@ -12,6 +12,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -32,8 +33,8 @@ type Step func(context.Context, *Round) error
 // Host is what a worker needs from the process that it runs in.
 type Host struct {
 	Events *event.Recorder
-	// Programs has, by name, a function that returns a Step with nothing cached.
-	Programs map[string]func() Step
+	// Programs has each program's Step, by name.
+	Programs map[string]Step
 	// Prepare, if not nil, fits the process to the job.
 	Prepare func(*control.Settings)
 	// Exit, if not nil, ends the process. An evicted worker calls it at once, since
@@ -73,8 +74,8 @@ type worker struct {
 	heartbeating sync.Mutex
 
 	round atomic.Pointer[Round]
-	// step may have cached what the rounds up to the last one built.
-	step  Step
+	// built is what the step has cached in the rounds up to the last one.
+	built sync.Map
 	cache *stateCache
 }
 
@@ -115,6 +116,7 @@ func (h Host) Run(ctx context.Context, invocation control.Invocation) error {
 		if !w.stopRound() {
 			err = errStepGoesOn
 		}
+		w.dropBuilt()
 	}
 	w.record(w.attempt(), event.Event{Kind: event.Left, Reason: err.Error()})
 	return err
@@ -255,7 +257,7 @@ func (w *worker) startRound(ctx context.Context, start *control.Start) error {
 	}
 	// A step's cache is valid only if the attempt that was saved is the one that it ran.
 	if last := w.round.Load(); last == nil || !last.finished || last.Attempt.Next() != start.Attempt {
-		w.step = nil
+		w.dropBuilt()
 	}
 	w.exchange.Begin(start.Attempt)
 	if start.Lost > 0 || start.Replay {
@@ -265,6 +267,15 @@ func (w *worker) startRound(ctx context.Context, start *control.Start) error {
 	w.round.Store(r)
 	go r.run()
 	return nil
+}
+
+func (w *worker) dropBuilt() {
+	for _, value := range w.built.Range {
+		if closer, ok := value.(io.Closer); ok {
+			_ = closer.Close() // Nothing needs it any more.
+		}
+	}
+	w.built.Clear()
 }
 
 // stopRound cancels the current round, and reports whether it has stopped.

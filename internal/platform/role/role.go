@@ -29,7 +29,7 @@ type Program struct {
 	OnlyPlanReadsArgs bool
 
 	Name   string
-	Start  func() worker.Step
+	Step   worker.Step
 	Inputs func(context.Context, coordinator.Config) ([]joblog.Input, error)
 	Plan   func(context.Context, coordinator.Config, *joblog.Plan, *joblog.Save) (*joblog.Plan, error)
 }
