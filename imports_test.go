@@ -12,7 +12,7 @@ import (
 // its own directory tree and those of lower layers, never its neighbours.
 var layers = [][]string{
 	{"cmd", "bench", "deploy", "examples"},
-	{"join", "internal/programs", "internal/report/htmlreport", "internal/sim"},
+	{"join", "internal/programs", "internal/python", "internal/report/htmlreport", "internal/sim"},
 	{"locksteptest", "internal/parquet"},
 	{"internal/columnar"},
 	{""}, // package lockstep
@@ -26,7 +26,7 @@ var layers = [][]string{
 	{"internal/net/rendezvous", "internal/net/relay", "internal/net/heal", "internal/report"},
 	{"internal/net/punch", "internal/net/listener", "internal/net/route"},
 	{"internal/proto/identity", "internal/report/event", "internal/net/socket", "store"},
-	{"internal/proto/wire", "internal/limits", "internal/net/descriptors"},
+	{"internal/proto/wire", "internal/limits", "internal/net/descriptors", "internal/proc", "python"},
 }
 
 // publicOnly are the programs that show the public API to be enough. Of the

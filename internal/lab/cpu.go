@@ -4,12 +4,11 @@ package lab
 
 import (
 	"math"
-	"strings"
 	"sync/atomic"
 	"syscall"
 	"time"
 
-	"golang.org/x/sys/unix"
+	"lockstep/internal/proc"
 )
 
 // cpuPeriod is the time over which a worker's use of the CPU is evened out.
@@ -47,7 +46,7 @@ func (l *cpuLimit) enforce(p *process, ended <-chan struct{}) {
 	var credit time.Duration // of CPU time
 	for {
 		cores := math.Float64frombits(l.cores.Load())
-		began, used := time.Now(), cpuTime(p.pid)
+		began, used := time.Now(), p.tree().CPU()
 		if credit < 0 {
 			p.pause(min(time.Duration(float64(-credit)/cores), longestPause))
 		}
@@ -63,18 +62,10 @@ func (l *cpuLimit) enforce(p *process, ended <-chan struct{}) {
 			credit = 0
 		case <-poll:
 			earned := cores * float64(time.Since(began))
-			credit += time.Duration(earned) - (cpuTime(p.pid) - used)
+			credit += time.Duration(earned) - (p.tree().CPU() - used)
 			credit = min(credit, time.Duration(cores*float64(cpuPeriod)))
 		}
 	}
-}
-
-// cpuTime returns what all of a process's threads have used, or zero once it has gone.
-func cpuTime(pid int) time.Duration {
-	const scheduledTime = 2 // the low bits of clock_getcpuclockid's result
-	var t unix.Timespec
-	_ = unix.ClockGettime(int32(^pid<<3|scheduledTime), &t)
-	return time.Duration(t.Nano())
 }
 
 // pause stops p for a while, and does not wake it if anyone else has frozen it.
@@ -83,8 +74,8 @@ func (p *process) pause(d time.Duration) {
 	time.Sleep(d)
 	// A second SIGSTOP to a stopped process stays pending. If there is one, someone
 	// outside the lab has frozen the process.
-	status := readStatus(p.pid)
-	if !strings.HasPrefix(status.field("State"), "T") || !status.pending(syscall.SIGSTOP) {
+	status := proc.StatusOf(p.pid)
+	if !status.Stopped() || !status.Pending(syscall.SIGSTOP) {
 		p.signalUnlessFrozen(syscall.SIGCONT)
 	}
 }
@@ -93,6 +84,6 @@ func (p *process) signalUnlessFrozen(s syscall.Signal) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if !p.ended && !p.frozen {
-		_ = syscall.Kill(p.pid, s)
+		p.signalTree(s)
 	}
 }

@@ -17,6 +17,7 @@ import (
 
 	"lockstep/internal/lab/function"
 	"lockstep/internal/lab/network"
+	"lockstep/internal/proc"
 	"lockstep/internal/proto/identity"
 	"lockstep/internal/proto/wire"
 	"lockstep/internal/report/event"
@@ -31,6 +32,8 @@ type process struct {
 	cpu   *cpuLimit           // nil for a service
 	pid   int
 	lines *os.File
+	// listEvery is how long it is taken to have no children, after it was seen to have none.
+	listEvery time.Duration
 
 	mu         sync.Mutex
 	invocation function.Invocation // a worker's latest
@@ -38,6 +41,7 @@ type process struct {
 	idle       bool                // between two invocations
 	frozen     bool
 	last       event.Event // who it is and what it was last seen to do
+	childless  time.Time   // when it was last seen to be so
 	killed     bool
 	ended      bool // its pid may be someone else's
 }
@@ -218,8 +222,33 @@ func (p *process) signal(s syscall.Signal) {
 	if !p.ended {
 		p.killed = p.killed || s == syscall.SIGKILL
 		p.frozen = s == syscall.SIGSTOP || p.frozen && s != syscall.SIGCONT
-		_ = syscall.Kill(p.pid, s)
+		p.signalTree(s)
 	}
+}
+
+// signalTree signals p and its descendants, under the lock.
+func (p *process) signalTree(s syscall.Signal) {
+	for _, pid := range p.treeLocked() {
+		_ = syscall.Kill(pid, s)
+	}
+}
+
+// tree returns p and its descendants, which share its limits.
+func (p *process) tree() proc.Tree {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.treeLocked()
+}
+
+func (p *process) treeLocked() proc.Tree {
+	if time.Since(p.childless) < p.listEvery {
+		return proc.Tree{p.pid}
+	}
+	tree := proc.TreeOf(p.pid)
+	if len(tree) == 1 {
+		p.childless = time.Now()
+	}
+	return tree
 }
 
 // matching returns the processes that pass a test, newest first.

@@ -28,6 +28,9 @@ const (
 	fastestGrowth = 4 << 30 // bytes a second
 	minMemoryPoll = 50 * time.Millisecond
 	maxMemoryPoll = time.Second
+
+	// listingGap lets the whole lab look for new child processes a thousand times a second.
+	listingGap = time.Millisecond
 )
 
 // The reasons for which the platform itself kills a worker.
@@ -49,7 +52,7 @@ type sandbox struct {
 func (sv *supervisor) newSandbox(call function.Invocation) (*sandbox, error) {
 	s := &sandbox{gone: make(chan struct{}), process: &process{
 		role: identity.Worker, invocation: call, last: event.Event{Rank: call.Rank},
-		cpu: newCPULimit(sv.workerThreads(), sv.workerCores()),
+		cpu: newCPULimit(sv.workerThreads(), sv.workerCores()), listEvery: time.Duration(sv.config.Workers) * listingGap,
 	}}
 	sv.linkSlots <- struct{}{}
 	sv.starting <- struct{}{}
@@ -129,10 +132,10 @@ func (s *sandbox) destroy() {
 	<-s.gone
 }
 
-// enforceMemory kills s at its memory limit. A cgroup would be exact, but takes
-// privileges, and would hide the worker from whoever manages the one that the lab is in.
+// enforceMemory kills s once it and its children pass the memory limit. A cgroup would be exact,
+// but takes privileges, and would hide the worker from whoever manages the one that the lab is in.
 func (sv *supervisor) enforceMemory(s *sandbox) {
-	for room := sv.config.Memory; room >= 0; room = sv.config.Memory - readStatus(s.pid).peakResident() {
+	for room := sv.config.Memory; room >= 0; room = sv.config.Memory - s.tree().PeakMemory() {
 		wait := time.Duration(float64(room) / fastestGrowth * float64(time.Second))
 		select {
 		case <-s.gone:

@@ -1,14 +1,13 @@
 package worker
 
 import (
-	"bytes"
 	"os"
-	"strconv"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
 
+	"lockstep/internal/proc"
 	"lockstep/internal/report"
 	"lockstep/store"
 )
@@ -26,9 +25,11 @@ func newMeter(stores *store.Client) meter {
 	return meter{began: time.Now(), cpu: cpuTime(), stores: stores, requests: stores.Requests()}
 }
 
-// notePeakMemory records the peak so far. That costs as much as all the rest of a
-// heartbeat, so it is done once a round.
-func (m *meter) notePeakMemory() { m.peak.Store(max(m.peak.Load(), peakRSS())) }
+// notePeakMemory records the peak so far, child processes included. That costs more than
+// all the rest of a heartbeat, so it is done once a round.
+func (m *meter) notePeakMemory() {
+	m.peak.Store(max(m.peak.Load(), proc.TreeOf(os.Getpid()).PeakMemory()))
+}
 
 func (m *meter) usage() report.Usage {
 	now, then := m.stores.Requests(), m.requests
@@ -50,14 +51,4 @@ func cpuTime() time.Duration {
 	var t unix.Timespec
 	_ = unix.ClockGettime(unix.CLOCK_PROCESS_CPUTIME_ID, &t) // Linux always has this clock.
 	return time.Duration(t.Nano())
-}
-
-// peakRSS does not come from getrusage, which counts the parent's memory at
-// the fork too. It returns zero if no descriptor is free just now.
-func peakRSS() int64 {
-	status, _ := os.ReadFile("/proc/self/status")
-	_, rest, _ := bytes.Cut(status, []byte("VmHWM:"))
-	number, _, _ := bytes.Cut(rest, []byte("kB"))
-	kB, _ := strconv.ParseInt(string(bytes.TrimSpace(number)), 10, 64)
-	return kB << 10
 }
