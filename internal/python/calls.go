@@ -1,0 +1,81 @@
+package python
+
+import (
+	"context"
+	"fmt"
+
+	"lockstep"
+)
+
+// stateName is that of a rank's one value.
+const stateName = "state"
+
+// serve carries out a call. Values are bytes that only Python reads.
+func (s *session) serve(ctx context.Context, call message) (message, error) {
+	root, value := lockstep.Rank(call.number), call.first()
+	switch call.name {
+	case "barrier":
+		return answer(), s.Barrier(ctx)
+	case "broadcast":
+		return optional(s.Broadcast(ctx, root, value))
+	case "gather":
+		return several(s.Gather(ctx, root, value))
+	case "all_gather":
+		return several(s.AllGather(ctx, value))
+	case "reduce":
+		return optional(s.reduce(ctx, root, value))
+	case "all_reduce":
+		return optional(s.AllReduce(ctx, value, s.combine))
+	case "all_to_all":
+		return s.allToAll(ctx, call)
+	case "save":
+		s.Save(stateName, value)
+		return answer(), nil
+	case "load":
+		return optional(s.Load(ctx, stateName))
+	case "write":
+		return answer(), s.write(ctx, value, call.number)
+	}
+	return message{}, lockstep.Fatal(fmt.Errorf("rank %d made an unknown call %q", s.Rank(), call.name))
+}
+
+// optional answers with a value, if there is one. None is ever empty.
+func optional(value []byte, err error) (message, error) {
+	if len(value) == 0 {
+		return answer(), err
+	}
+	return answer(value), err
+}
+
+func several(values [][]byte, err error) (message, error) { return answer(values...), err }
+
+// combine has the child apply the op of its call. If that fails, nothing more is sent.
+func (s *session) combine(a, b []byte) []byte {
+	combined, err := s.askFor("combined", message{name: "combine", parts: [][]byte{a, b}})
+	if err != nil {
+		s.cancel(err)
+	}
+	return combined.first()
+}
+
+// reduce combines in the order of the ranks, where Reduce would begin at root.
+func (s *session) reduce(ctx context.Context, root lockstep.Rank, value []byte) ([]byte, error) {
+	value, err := s.Reduce(ctx, 0, value, s.combine)
+	if err != nil || root == 0 {
+		return value, err
+	}
+	values, err := s.Gather(ctx, root, value)
+	return answer(values...).first(), err
+}
+
+func (s *session) write(ctx context.Context, parquet []byte, rows int64) error {
+	file, err := s.Output(ctx, ".parquet")
+	if err != nil {
+		return err
+	}
+	defer file.Discard()
+	if _, err := file.Write(parquet); err != nil {
+		return err
+	}
+	return file.Commit(rows)
+}

@@ -1,0 +1,104 @@
+package python
+
+import (
+	"bufio"
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"runtime"
+	"slices"
+	"strconv"
+	"syscall"
+)
+
+// Variable names the Python that a worker runs. The default is python3.
+const Variable = "LOCKSTEP_PYTHON"
+
+// Interpreter returns that Python.
+func Interpreter() string { return cmp.Or(os.Getenv(Variable), "python3") }
+
+// child is a Python process. It leads a process group, which ends with it or with the worker.
+type child struct {
+	args    Args
+	process *os.Process
+	in      *bufio.Reader
+	out     *bufio.Writer
+	// life ends, with the reason, when the process has.
+	life context.Context
+	kill func()
+}
+
+func (c *child) start(args Args) error {
+	ends, err := syscall.Socketpair(syscall.AF_UNIX, syscall.SOCK_STREAM, 0)
+	if err != nil {
+		return err
+	}
+	syscall.CloseOnExec(ends[0])
+	syscall.CloseOnExec(ends[1])
+	_ = syscall.SetNonblock(ends[0], true) // It is a new socket.
+	ours, theirs := os.NewFile(uintptr(ends[0]), "Python"), os.NewFile(uintptr(ends[1]), "worker")
+	defer theirs.Close()
+	// Nothing is written to the lifeline. However the worker ends, that closes it, and see _start.py.
+	theirLifeline, lifeline, err := os.Pipe()
+	if err != nil {
+		return errors.Join(err, ours.Close())
+	}
+	defer theirLifeline.Close()
+
+	ctx, kill := context.WithCancel(context.Background())
+	cmd := command(ctx, args.Source)
+	cmd.ExtraFiles = []*os.File{theirs, theirLifeline}
+	if err := cmd.Start(); err != nil {
+		kill()
+		return errors.Join(fmt.Errorf("cannot start Python, which %s may name: %w", Variable, err), ours.Close(), lifeline.Close())
+	}
+	life, ended := context.WithCancelCause(context.Background())
+	go func() {
+		_ = cmd.Wait() // ProcessState says how it ended.
+		_ = syscall.Kill(-cmd.Process.Pid, syscall.SIGKILL)
+		_, _ = ours.Close(), lifeline.Close()
+		ended(fmt.Errorf("its Python process ended in the step (%v)", cmd.ProcessState))
+	}()
+	conn := watchedConn{ours, cmd.Process.Pid, args.HangTimeout}
+	*c = child{args: args, process: cmd.Process, in: bufio.NewReader(conn), out: bufio.NewWriter(conn), life: life, kill: kill}
+	return nil
+}
+
+func command(ctx context.Context, source Source) *exec.Cmd {
+	source.addOurs()
+	job, _ := json.Marshal(source) // It has only strings.
+	// The start-up code comes through the environment, so that ps shows the program instead.
+	cmd := exec.CommandContext(ctx, Interpreter(), "-u", "-c", "import os; exec(os.environ.pop('LOCKSTEP_START'))", source.Modules[source.Main].Path)
+	// With one seed, hash() agrees on all ranks. NumPy and pyarrow would otherwise start a thread for each core of the machine.
+	defaults := []string{"PYTHONHASHSEED=0", "OMP_NUM_THREADS=" + strconv.Itoa(runtime.GOMAXPROCS(0))}
+	cmd.Env = slices.Concat(defaults, os.Environ(), []string{"LOCKSTEP_START=" + string(source.Modules["lockstep._start"].Source)})
+	cmd.Stdin, cmd.Stdout, cmd.Stderr = bytes.NewReader(job), os.Stderr, os.Stderr // The worker's own output is its events.
+	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
+	return cmd
+}
+
+// ask sends a message, and returns the child's next.
+func (c *child) ask(m message) (next message, err error) {
+	if err = m.write(c.out); err == nil {
+		next, err = readMessage(c.in)
+	}
+	if err != nil && !errors.Is(err, errHangs) {
+		_ = c.Close()
+		err = context.Cause(c.life)
+	}
+	return next, err
+}
+
+// Close returns once the process has ended.
+func (c *child) Close() error {
+	if c.process != nil {
+		c.kill()
+		<-c.life.Done()
+	}
+	return nil
+}

@@ -1,0 +1,44 @@
+"""The connection to the worker that runs this process. internal/python/message.go has the format."""
+
+import socket
+import struct
+from collections.abc import Sequence
+from typing import Any, NamedTuple, TypeAlias
+
+# A part of a message, as buffers of bytes that need not be joined.
+Part: TypeAlias = Sequence[Any]
+
+HEADER = struct.Struct("<16sqq")
+
+
+class Message(NamedTuple):
+    name: str
+    number: int
+    parts: list[bytearray]
+
+
+class Worker:
+    def __init__(self, descriptor: int) -> None:
+        connection = socket.socket(fileno=descriptor)
+        connection.set_inheritable(False)
+        connection.setblocking(True)
+        self._in, self._out = connection.makefile("rb"), connection.makefile("wb")
+
+    def call(self, name: str, number: int = 0, parts: Sequence[Part] = ()) -> Message:
+        sizes = [sum(len(buffer) for buffer in part) for part in parts]
+        self._out.write(HEADER.pack(name.encode(), number, len(parts)) + struct.pack(f"<{len(parts)}q", *sizes))
+        for part in parts:
+            self._out.writelines(part)
+        self._out.flush()
+        return self.receive()
+
+    def receive(self) -> Message:
+        name, number, count = HEADER.unpack(self._read(HEADER.size))
+        sizes = struct.unpack(f"<{count}q", self._read(8 * count))
+        return Message(name.rstrip(b"\0").decode(), number, [self._read(size) for size in sizes])
+
+    def _read(self, size: int) -> bytearray:
+        data = bytearray(size)
+        if self._in.readinto(data) != size:
+            raise SystemExit("the worker has gone")
+        return data
