@@ -188,14 +188,11 @@ mutants:
 
 # The worker function for AWS Lambda: see docs/lambda.md. The template's linter needs Python.
 .PHONY: lambda lambda-lint
-PROGRAM := ./cmd/lockstep
 ARCH := amd64
-ZIP := build/lambda.zip
 
-lambda:
-	mkdir -p $(dir $(ZIP))
-	CGO_ENABLED=0 GOOS=linux GOARCH=$(ARCH) go build -tags lambda.norpc -ldflags=-s -o $(ZIP:.zip=) $(PROGRAM)
-	go run ./deploy/lambda/pack $(ZIP:.zip=) $(ZIP)
+lambda: build
+	mkdir -p build
+	bin/lockstep deploy ./cmd/lockstep --arch $(ARCH) --zip build/lambda.zip
 
 lambda-lint:
 	python3 -m venv build/cfn-lint

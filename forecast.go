@@ -83,7 +83,7 @@ func (s *submission) settleWorkers(ctx context.Context) error {
 
 // checkQuota refuses a job whose workers could not all run at once, and would wait for each other.
 func (s *submission) checkQuota(ctx context.Context) error {
-	if quota, known := s.Platform.quota(ctx); known && s.Workers > quota {
+	if quota, known := s.Platform.Quota(ctx); known && s.Workers > quota {
 		return fmt.Errorf("the job has %d workers, but the platform's concurrency quota is %d: raise it, or run fewer workers", s.Workers, quota)
 	}
 	return nil
@@ -94,7 +94,7 @@ func (s *submission) inspect(ctx context.Context) (err error) {
 	if s.forecast != nil {
 		return nil
 	}
-	s.mostWorkers, err = s.Platform.mostWorkers(ctx, s.Job)
+	s.mostWorkers, err = s.Platform.MostWorkers(ctx, s.Job)
 	if err != nil {
 		return err
 	}

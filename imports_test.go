@@ -11,13 +11,15 @@ import (
 // layers lists the packages from the top down. A package may import those in
 // its own directory tree and those of lower layers, never its neighbours.
 var layers = [][]string{
-	{"cmd", "bench", "deploy", "examples"},
+	{"cmd", "bench", "examples"},
 	{"join", "internal/programs", "internal/report/htmlreport", "internal/sim"},
-	{"locksteptest", "internal/parquet"},
+	{"internal/parquet"},
 	{"internal/columnar"},
-	{""}, // package lockstep
+	{"lab"},
 	{"internal/lab"},
-	{"internal/platform/submit", "internal/platform/estimate", "internal/report/display"},
+	{"locksteptest"},
+	{""}, // package lockstep
+	{"internal/platform/submit", "internal/platform/deploy", "internal/platform/estimate", "internal/report/display"},
 	{"internal/platform/role"},
 	{"internal/coordinator", "internal/worker"},
 	{"internal/location", "internal/coordinator/detector", "internal/coordinator/straggler"},
@@ -45,7 +47,7 @@ func TestImportsPointDown(t *testing.T) {
 			case otherTop == top:
 			case otherDepth <= depth:
 				t.Errorf("%q imports %q, which is not below it", from, to)
-			case otherTop == "internal/lab" && top != "cmd" && top != "":
+			case otherTop == "internal/lab" && top != "cmd" && top != "lab", otherTop == "lab" && top != "cmd" && from != "examples/submit":
 				t.Errorf("%q imports the lab, which only those that start jobs may", from)
 			case slices.Contains(publicOnly, top) && strings.HasPrefix(to, "internal/") && !slices.Contains(forTables, to):
 				t.Errorf("%q imports %q, but must do with the public API", from, to)

@@ -12,6 +12,7 @@ import (
 	"lockstep/internal/coordinator"
 	"lockstep/internal/net/rendezvous"
 	"lockstep/internal/net/socket"
+	"lockstep/internal/platform/submit"
 	"lockstep/internal/proto/control"
 	"lockstep/internal/proto/identity"
 	"lockstep/internal/proto/wire"
@@ -55,24 +56,22 @@ func (p *InProcess) remember(r Rank, kill context.CancelFunc) {
 // leastInProcessMemory leaves the buffers that are cut from it room for some batches.
 const leastInProcessMemory = 1 << 20
 
-func (*InProcess) check(j Job) error {
+func (*InProcess) Check(j Job) error {
 	if j.Executable != "" || j.Spares > 0 {
 		return errors.New("a job that runs in this process can have no Executable and no Spares")
 	}
-	return cmp.Or(checkMemory(j, leastInProcessMemory), socket.Supported())
+	return cmp.Or(submit.CheckMemory(j.Memory, leastInProcessMemory), socket.Supported())
 }
 
-func (*InProcess) configure(*coordinator.Config) {}
+func (*InProcess) Limits(j Job) Limits { return j.StatedLimits().OnThisMachine() }
 
-func (*InProcess) limits(j Job) Limits { return j.statedLimits().OnThisMachine() }
+func (*InProcess) Quota(context.Context) (int, bool) { return 0, false }
 
-func (*InProcess) quota(context.Context) (int, bool) { return 0, false }
-
-func (*InProcess) mostWorkers(ctx context.Context, j Job) (int, error) {
-	return Lab{}.mostWorkers(ctx, j)
+func (*InProcess) MostWorkers(context.Context, Job) (int, error) {
+	return submit.MostWorkersHere(), nil
 }
 
-func (p *InProcess) run(ctx context.Context, job *submission) (*report.Report, error) {
+func (p *InProcess) Run(ctx context.Context, job Job, s submit.Submission) (*report.Report, error) {
 	authority, err := identity.NewAuthority(identity.NewSecret())
 	if err != nil {
 		return nil, err
@@ -98,7 +97,7 @@ func (p *InProcess) run(ctx context.Context, job *submission) (*report.Report, e
 		Programs: map[string]func() worker.Step{program.Name: program.Start},
 	}
 	c := coordinator.Coordinator{
-		Config: job.config(), Authority: authority, Events: event.NewRecorder(events, string(identity.Coordinator)),
+		Config: s.Config, Authority: authority, Events: event.NewRecorder(events, string(identity.Coordinator)),
 		Listener: forCoordinator, Address: forCoordinator.Addr().String(), Inputs: program.Inputs, Plan: program.Plan,
 		Launch: func(_ context.Context, r wire.Rank, payload []byte) error {
 			var invocation control.Invocation

@@ -21,7 +21,7 @@ type Job struct {
 	// Overwrite replaces an earlier job's output, which stays whole until the new one is ready.
 	Overwrite bool
 
-	// Platform is where the workers run. The default is a [Lab].
+	// Platform is where the workers run.
 	Platform Platform
 	// Workers is the number of ranks and spares. If it is zero, it is chosen by the
 	// program's Forecast and the platform's size, and a job that is resumed keeps its ranks.
@@ -32,7 +32,7 @@ type Job struct {
 	// Memory is a worker's limit in bytes, by default 8 GiB. Lifetime is how long
 	// it lives, by default 15 minutes. LinkRate is its bytes a second each way, or
 	// zero if that is not known, and LinkBurst the bytes that it may move each way before
-	// that rate holds. A Lab enforces these; of other platforms they are a description.
+	// that rate holds. The lab enforces these; of other platforms they are a description.
 	Memory    int64
 	Lifetime  time.Duration
 	LinkRate  int64
@@ -50,7 +50,7 @@ type Job struct {
 	// Relays is how many relays to start, for pairs of workers that nothing else
 	// connects. Zero means DefaultRelays.
 	Relays int
-	// Executable, if set, is started as the coordinator and a Lab's workers in place
+	// Executable, if set, is started as the coordinator and the lab's workers in place
 	// of the caller's own. It must serve a program with the name of Program.
 	Executable string
 
@@ -63,8 +63,8 @@ type Job struct {
 	limits Limits // resolved when the job is submitted
 }
 
-// statedLimits returns what the job itself says of its workers.
-func (j Job) statedLimits() Limits {
+// StatedLimits returns what the job itself says of its workers.
+func (j Job) StatedLimits() Limits {
 	return Limits{Memory: j.Memory, Lifetime: j.Lifetime, LinkRate: j.LinkRate, LinkBurst: j.LinkBurst}
 }
 

@@ -4,9 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"io"
-	"os"
 	"time"
 
 	"lockstep/internal/coordinator"
@@ -36,7 +34,13 @@ func Run(ctx context.Context, job Job) (Result, error) {
 		if err := s.settleWorkers(ctx); err != nil {
 			return nil, err
 		}
-		return s.Platform.run(ctx, s)
+		return s.Platform.Run(ctx, s.Job, submit.Submission{
+			Job: submit.Job{
+				Config: s.config(), Executable: s.Executable, Relays: max(cmp.Or(s.Relays, DefaultRelays), 0),
+				Watch: s.progress.Show, Log: s.progress.Log,
+			},
+			Began: s.began, Progress: s.progress, Events: s.Events,
+		})
 	})
 }
 
@@ -57,13 +61,13 @@ func (j Job) do(ctx context.Context, action func(*submission, context.Context) (
 	j.Out = store.Absolute(j.Out)
 	j.Memory, j.Lifetime = cmp.Or(j.Memory, limits.DefaultMemory), cmp.Or(j.Lifetime, limits.DefaultLifetime)
 	if j.Platform == nil {
-		j.Platform = Lab{}
+		return newResult(submit.Stopped(j.config(), report.Refused, errors.New("the job names no Platform: for this machine, give a lab.Local")))
 	}
-	j.limits = j.Platform.limits(j)
+	j.limits = j.Platform.Limits(j)
 	s := &submission{Job: j, began: time.Now(), progress: display.NewProgress(cmp.Or(j.Progress, io.Discard))}
 	defer s.progress.Clear()
 
-	if err := cmp.Or(j.check(), j.Platform.check(j)); err != nil {
+	if err := cmp.Or(j.check(), j.Platform.Check(j)); err != nil {
 		return newResult(submit.Stopped(s.config(), report.Refused, err))
 	}
 	// A forecast reads as many footers as a coordinator does.
@@ -80,7 +84,7 @@ func (j Job) do(ctx context.Context, action func(*submission, context.Context) (
 }
 
 func (j Job) config() coordinator.Config {
-	c := coordinator.Config{
+	return coordinator.Config{
 		Settings: control.Settings{
 			Out: j.Out, Program: j.Program.Name, Args: j.Args, Ranks: j.ranks(), Limits: j.limits, Window: j.Window,
 			Topology: control.Topology(j.Topology), Exchange: control.ExchangeMode(j.Exchange), RequireDirect: j.RequireDirect,
@@ -88,42 +92,4 @@ func (j Job) config() coordinator.Config {
 		Recovery: coordinator.RecoveryMode(j.Recovery), RoundTimeout: j.RoundTimeout, Overwrite: j.Overwrite,
 		Spares: j.spares(),
 	}
-	j.Platform.configure(&c)
-	return c
-}
-
-// closingSite is a place for a job's services that must be taken down afterwards.
-type closingSite interface {
-	submit.Site
-	io.Closer
-}
-
-// supervise runs the job with its services as processes, at the site that start
-// makes. That is given where the processes' standard output should go.
-func (s *submission) supervise(ctx context.Context, start func(stdout io.Writer) (closingSite, error), awaitWorkers bool) (*report.Report, error) {
-	if os.Getenv(submit.ChildVariable) != "" {
-		// Otherwise each service would start services of its own, without end.
-		return nil, errors.New("this process was started as a part of a job: its main must call lockstep.Serve before lockstep.Run")
-	}
-	output := &submit.OutputMerger{Text: s.progress, Events: s.Events}
-	site, err := start(output)
-	if err != nil {
-		return nil, err
-	}
-	config := s.config()
-	config.Audit = s.Events != nil
-	r := submit.Run(ctx, site, submit.Job{
-		Config: config, Executable: s.Executable, Relays: max(cmp.Or(s.Relays, DefaultRelays), 0),
-		Watch: s.progress.Show, Log: s.progress.Log,
-	})
-	if !r.AlreadyFinished {
-		r.WallSeconds = r.EarlierSeconds + time.Since(s.began).Seconds()
-	}
-	if r.Status == report.Succeeded && (awaitWorkers || s.Events != nil) {
-		output.AwaitWorkers()
-	}
-	if err := errors.Join(site.Close(), output.Err()); err != nil {
-		fmt.Fprintln(s.progress, "lockstep:", err)
-	}
-	return r, nil
 }

@@ -15,11 +15,12 @@ import (
 
 	"lockstep"
 	"lockstep/internal/proto/identity"
+	"lockstep/lab"
 )
 
 // TestMain lets the test binary be the processes of its own jobs.
 func TestMain(m *testing.M) {
-	lockstep.Serve(processIDs)
+	lab.Serve(processIDs)
 	os.Exit(m.Run())
 }
 
@@ -55,8 +56,8 @@ func TestRunStartsALabOfRealProcesses(t *testing.T) {
 	t.Parallel()
 	job := lockstep.Job{
 		Program: processIDs, Args: []byte(filepath.Join(t.TempDir(), "crashed")), Out: t.TempDir(), Workers: 3, Progress: t.Output(),
-		Platform: lockstep.Lab{NAT: "symmetric"}, // so that the relays are needed too
-		Memory:   1 << 30,                        // a larger worker asks for huge pages, which takes seconds under the race detector
+		Platform: lab.Local{NAT: "symmetric"}, // so that the relays are needed too
+		Memory:   1 << 30,                     // a larger worker asks for huge pages, which takes seconds under the race detector
 	}
 	result, err := lockstep.Run(t.Context(), job)
 	if err != nil || result.Replacements == 0 {
@@ -67,12 +68,13 @@ func TestRunStartsALabOfRealProcesses(t *testing.T) {
 
 func TestAJobThatMakesNoSenseIsRefused(t *testing.T) {
 	for reason, job := range map[string]lockstep.Job{
-		"no Forecast":     {},
-		"no topology":     {Workers: 1, Topology: "ring"},
-		"funnel":          {Workers: 1, Platform: lockstep.Lab{NAT: "funnel"}},
+		"no Platform":     {Workers: 1},
+		"no Forecast":     {Platform: lab.Local{}},
+		"no topology":     {Workers: 1, Topology: "ring", Platform: lab.Local{}},
+		"funnel":          {Workers: 1, Platform: lab.Local{NAT: "funnel"}},
 		"an s3:// URL":    {Workers: 1, Platform: lockstep.Lambda{Function: "f"}},
-		"no lab host":     {Workers: 1, Platform: lockstep.Hosts{}},
-		"at least 64 MiB": {Workers: 1, Memory: 1},
+		"no lab host":     {Workers: 1, Platform: lab.Hosts{}},
+		"at least 64 MiB": {Workers: 1, Memory: 1, Platform: lab.Local{}},
 	} {
 		job.Program, job.Out = processIDs, t.TempDir()
 		result, err := lockstep.Run(t.Context(), job)
@@ -98,8 +100,8 @@ func TestMoreWorkersThanTheQuotaAllowsAreRefused(t *testing.T) {
 	for _, platform := range []lockstep.Platform{
 		lockstep.Lambda{Function: "f", Services: services},
 		lockstep.Lambda{Function: "f", Concurrency: 1, Services: services},
-		lockstep.Hosts{Addresses: []string{"127.0.0.1:1"}, Concurrency: 2, Services: services},
-		lockstep.Lab{Concurrency: 2},
+		lab.Hosts{Addresses: []string{"127.0.0.1:1"}, Concurrency: 2, Services: services},
+		lab.Local{Concurrency: 2},
 	} {
 		job := needing(3, "s3://bucket/out", 0)
 		job.Workers, job.Platform = 3, platform
@@ -205,7 +207,7 @@ func TestLimitsThatMakeNoSenseAreRefused(t *testing.T) {
 
 func TestOnlyALargeJobWithColdStartsHasSpares(t *testing.T) {
 	t.Parallel()
-	cloud := lockstep.Lab{ModelAWS: true}
+	cloud := lab.Local{ModelAWS: true}
 	for _, c := range []struct {
 		platform               lockstep.Platform
 		workers, asked, spares int
@@ -214,8 +216,8 @@ func TestOnlyALargeJobWithColdStartsHasSpares(t *testing.T) {
 		{cloud, 64, lockstep.AutoSpares, 2},
 		{cloud, 63, lockstep.AutoSpares, 0},
 		{cloud, 1000, 0, 0},
-		{lockstep.Lab{}, 1000, lockstep.AutoSpares, 0},
-		{lockstep.Lab{}, 4, 1, 1},
+		{lab.Local{}, 1000, lockstep.AutoSpares, 0},
+		{lab.Local{}, 4, 1, 1},
 	} {
 		job := needing(1, t.TempDir(), 0)
 		job.Platform, job.Workers, job.Spares = c.platform, c.workers, c.asked
@@ -231,7 +233,7 @@ func TestSparesAreAddedToTheRanksThatAJobNeedsOrHas(t *testing.T) {
 	check := func(needed, quota, want int) {
 		t.Helper()
 		job := needing(needed, out, 0)
-		job.Platform, job.Spares = lockstep.Lab{Concurrency: quota}, 1
+		job.Platform, job.Spares = lab.Local{Concurrency: quota}, 1
 		if got, err := lockstep.DryRun(t.Context(), job); (err == nil) != (want > 0) || err == nil && got.Workers != want {
 			t.Errorf("with a quota of %d: %d ranks, not %d: %v", quota, got.Workers, want, err)
 		}

@@ -4,19 +4,17 @@ import (
 	"fmt"
 	"os"
 
-	"lockstep/internal/lab"
 	"lockstep/internal/platform/role"
 )
 
 // Serve must come first in the main function, or the TestMain, of an executable
 // that calls [Run] on any platform but [InProcess]. A job starts that same
-// executable as its coordinator, its services and the lab's workers. In those
-// processes Serve plays the part, with these programs, and never returns. In any
-// other it returns at once.
+// executable as its coordinator and its services, and a function runs it as its workers.
+// In those processes Serve plays the part, with these programs, and never returns. In any other
+// it returns at once. For the platforms of package lab, call [lockstep/lab.Serve] instead.
 //
 // It takes the first arguments worker, coordinator, rendezvous and relay for its own.
 func Serve(programs ...Program) {
-	lab.Init()
 	if !role.Requested(os.Args[1:]) {
 		return
 	}

@@ -15,6 +15,7 @@ import (
 	"lockstep/internal/platform/submit"
 	"lockstep/internal/report"
 	"lockstep/internal/report/display"
+	"lockstep/lab"
 )
 
 // run runs a program, showing its progress, and writes --report however it ends.
@@ -75,11 +76,11 @@ func (j *jobFlags) platform() lockstep.Platform {
 	l := j.lab
 	switch {
 	case len(j.hosts) > 0:
-		return lockstep.Hosts{Addresses: j.hosts, Concurrency: l.Concurrency, ModelAWS: l.Cloud, Services: j.services}
+		return lab.Hosts{Addresses: j.hosts, Concurrency: l.Concurrency, ModelAWS: l.Cloud, Services: j.services}
 	case j.function != "":
 		return lockstep.Lambda{Function: j.function, Concurrency: l.Concurrency, Services: j.services}
 	}
-	return lockstep.Lab{
+	return lab.Local{
 		NAT: l.NAT, WorkersPerNAT: l.WorkersPerNAT, NATTimeout: l.NATTimeout, Concurrency: l.Concurrency,
 		Cores: l.Cores, ModelAWS: l.Cloud, NoNamespaces: l.Plain, Faults: l.faults, Profile: j.profile,
 	}

@@ -11,6 +11,7 @@ import (
 	"lockstep/internal/programs/verify"
 	"lockstep/internal/programs/workload"
 	"lockstep/join"
+	"lockstep/lab"
 )
 
 // programs are those that this executable's workers can run.
@@ -32,6 +33,6 @@ func roleCommands() []*cobra.Command {
 // rendezvous and the relay are commands here, which have more flags than lockstep.Serve gives them.
 func serveRole() {
 	if len(os.Args) == 1 || os.Args[1] != "rendezvous" && os.Args[1] != "relay" {
-		lockstep.Serve(programs...)
+		lab.Serve(programs...)
 	}
 }

@@ -25,7 +25,7 @@ Exit status: 0 done, 1 failed, 2 refused before it began.`,
 	useSections(root)
 
 	// Jobs.
-	root.AddCommand(joinCommand(), runCommand(), statusCommand(), reportCommand(), doctorCommand(), benchCommand())
+	root.AddCommand(joinCommand(), runCommand(), deployCommand(), statusCommand(), reportCommand(), doctorCommand(), benchCommand())
 
 	// Test data.
 	root.AddCommand(genCommand(), verifyCommand())

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"fmt"
 	"os"
 	"os/exec"
@@ -26,33 +27,17 @@ recovery and commit as a join. Given the directory of its source, it builds it f
 The same command resumes the job, unless the program has changed since.
 
 The lab runs that executable as its workers. On Lambda, or on lab hosts, the
-function must have been set up with the same one.`,
+function must have the same one: see lockstep deploy.`,
 		Example: `  lockstep run ./examples/primes --out count --workers 8
   lockstep run ./examples/pagerank --args 1000000 --out scores --workers 16 --nat symmetric`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, paths []string) error {
-			job.Executable = store.Absolute(paths[0])
-			info, err := os.Stat(job.Executable)
+			executable, remove, err := executableOf(cmd.Context(), paths[0])
 			if err != nil {
 				return refusal{err}
 			}
-			if !info.IsDir() && info.Mode()&0o111 == 0 {
-				return refusal{fmt.Errorf("%s is not an executable: give one, or the directory of its source", paths[0])}
-			}
-			if info.IsDir() {
-				scratch, err := os.MkdirTemp("", "lockstep-")
-				if err != nil {
-					return refusal{err}
-				}
-				defer os.RemoveAll(scratch)
-				job.Executable = filepath.Join(scratch, "program")
-				// A job is known by its executable's hash, which a commit or an untracked file must not change.
-				build := exec.CommandContext(cmd.Context(), "go", "build", "-C", paths[0], "-buildvcs=false", "-o", job.Executable)
-				build.Stderr = os.Stderr
-				if err := build.Run(); err != nil {
-					return refusal{fmt.Errorf("building %s: %w", paths[0], err)}
-				}
-			}
+			defer remove()
+			job.Executable = executable
 			r, err := job.run(cmd.Context(), lockstep.Program{Name: program}, []byte(args), out)
 			if err == nil {
 				display.Summary(cmd.OutOrStdout(), r, out)
@@ -68,4 +53,31 @@ function must have been set up with the same one.`,
 	job.add(cmd)
 	require(cmd, "out", "workers")
 	return cmd
+}
+
+// executableOf returns the executable at a path, or builds one from the Go source there,
+// with env added to the environment. remove removes what it built.
+func executableOf(ctx context.Context, path string, env ...string) (executable string, remove func(), err error) {
+	info, err := os.Stat(path)
+	switch {
+	case err != nil:
+		return "", nil, err
+	case !info.IsDir() && info.Mode()&0o111 == 0:
+		return "", nil, fmt.Errorf("%s is not an executable: give one, or the directory of its source", path)
+	case !info.IsDir():
+		return store.Absolute(path), func() {}, nil
+	}
+	scratch, err := os.MkdirTemp("", "lockstep-")
+	if err != nil {
+		return "", nil, err
+	}
+	executable, remove = filepath.Join(scratch, "program"), func() { os.RemoveAll(scratch) }
+	// A job is known by its executable's hash, which a commit or an untracked file must not change.
+	build := exec.CommandContext(ctx, "go", "build", "-C", path, "-buildvcs=false", "-o", executable)
+	build.Env, build.Stderr = append(os.Environ(), env...), os.Stderr
+	if err := build.Run(); err != nil {
+		remove()
+		return "", nil, fmt.Errorf("building %s: %w", path, err)
+	}
+	return executable, remove, nil
 }

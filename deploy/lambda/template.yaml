@@ -4,7 +4,7 @@ Description: Lockstep's worker function, the policies for whoever submits its jo
 Parameters:
   CodeBucket:
     Type: String
-    Description: The bucket that holds the zip from `make lambda`.
+    Description: The bucket that holds the zip from `make lambda` or `lockstep deploy`.
   CodeKey:
     Type: String
     Description: Its key. Give each build a new one, or the function keeps the old code.

@@ -13,13 +13,14 @@ import (
 
 	"lockstep"
 	"lockstep/join"
+	"lockstep/lab"
 )
 
 const budget = 1.00 // dollars
 
 func main() {
 	// The job starts this executable again, as its workers and its services.
-	lockstep.Serve(join.Program)
+	lab.Serve(join.Program)
 
 	if len(os.Args) != 5 {
 		log.Fatal("usage: submit LEFT RIGHT KEY OUT")
@@ -36,7 +37,7 @@ func run(left, right, key, out string) error {
 
 	args := join.Args{Left: left, Right: right, On: []string{key}}
 	// For AWS, the platform is lockstep.Lambda{Function: "lockstep-worker", ...}.
-	job := lockstep.Job{Out: out, Spares: lockstep.AutoSpares, Platform: lockstep.Lab{}, Progress: os.Stderr}
+	job := lockstep.Job{Out: out, Spares: lockstep.AutoSpares, Platform: lab.Local{}, Progress: os.Stderr}
 
 	planned, err := join.DryRun(ctx, args, job)
 	if err != nil {

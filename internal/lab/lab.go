@@ -64,7 +64,7 @@ type pendingRequest struct {
 // Start starts a lab, which runs until Close.
 func Start(c Config) (*Lab, error) {
 	if !initialised {
-		return nil, errors.New("this program cannot run a lab: call lockstep.Serve first in main or TestMain")
+		return nil, errors.New("this program cannot run a lab: call lab.Serve first in main or TestMain")
 	}
 	if err := c.complete(); err != nil {
 		return nil, err

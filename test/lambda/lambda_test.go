@@ -1,9 +1,11 @@
-// Package lambda_test runs the zip of `make lambda` under AWS's own emulator.
+// Package lambda_test runs what `lockstep deploy` uploads under AWS's own emulator.
 package lambda_test
 
 import (
 	"archive/zip"
 	"bytes"
+	"debug/buildinfo"
+	"encoding/json"
 	"errors"
 	"io"
 	"io/fs"
@@ -13,8 +15,10 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"strconv"
+	"strings"
 	"sync"
 	"syscall"
 	"testing"
@@ -27,16 +31,68 @@ import (
 const (
 	workers = 3
 	bucket  = "s3://" + s3server.Bucket
+
+	lockstepSource = "../../cmd/lockstep"
 )
 
 func TestJoinsRunUnderTheEmulator(t *testing.T) {
+	t.Parallel()
 	env := s3server.Env(s3server.ForTest(t).Endpoint)
-	env = append(env, startPlatform(t, env))
+	env = append(env, startPlatform(t, env, lockstepSource))
 	generate(t, env)
 	// The second job meets processes that have served the first, as on Lambda and never in the lab.
 	for _, out := range []string{"/first", "/second"} {
 		joinAndVerify(t, env, bucket+out)
 	}
+}
+
+func TestAProgramFromOutsideTheTreeRunsUnderTheEmulator(t *testing.T) {
+	t.Parallel()
+	server := s3server.ForTest(t)
+	env, program := s3server.Env(server.Endpoint), moduleOfItsOwn(t, "../../examples/primes")
+	env = append(env, startPlatform(t, env, program))
+	command.Succeed(t, env, "run", program, "--lambda", "function", "--advertise", "127.0.0.1", "--workers", strconv.Itoa(workers), "--lifetime", "5m", "--out", bucket+"/count")
+	files, _ := filepath.Glob(filepath.Join(server.Dir, s3server.Bucket, "count", "*.txt"))
+	if len(files) != 1 {
+		t.Fatalf("the output is %v", files)
+	}
+	if count, _ := os.ReadFile(files[0]); string(count) != "78498\n" {
+		t.Errorf("it counted %q primes", count)
+	}
+}
+
+func TestAProgramsFunctionDoesNotLinkTheLab(t *testing.T) {
+	t.Parallel()
+	path := filepath.Join(t.TempDir(), "function.zip")
+	command.Succeed(t, nil, "deploy", "../../examples/primes", "--zip", path)
+	packed, err := os.ReadFile(path)
+	check(t, err)
+	built, err := buildinfo.ReadFile(unpack(t, packed))
+	check(t, err)
+	for _, module := range built.Deps {
+		if strings.Contains(module.Path, "nftables") || strings.Contains(module.Path, "netlink") {
+			t.Errorf("the function links %s", module.Path)
+		}
+	}
+}
+
+func TestAnExecutableForAnotherProcessorIsRefused(t *testing.T) {
+	t.Parallel()
+	other := map[string]string{"amd64": "arm64", "arm64": "amd64"}[runtime.GOARCH]
+	if result := command.Run(t, nil, "deploy", command.Binary(t), "--arch", other, "--zip", filepath.Join(t.TempDir(), "function.zip")); result.Status != 2 {
+		t.Error(result)
+	}
+}
+
+// moduleOfItsOwn copies a program out of this tree.
+func moduleOfItsOwn(t *testing.T, program string) string {
+	dir := t.TempDir()
+	tree, err := filepath.Abs("../..")
+	check(t, errors.Join(err, os.CopyFS(dir, os.DirFS(program))))
+	// Starting from this tree's requirements spares the test a network.
+	run(t, "cp", tree+"/go.mod", tree+"/go.sum", dir)
+	run(t, "go", "-C", dir, "mod", "edit", "-module", "mine", "-require", "lockstep@v0.0.0", "-replace", "lockstep="+tree)
+	return dir
 }
 
 func generate(t *testing.T, env []string) {
@@ -50,36 +106,48 @@ func joinAndVerify(t *testing.T, env []string, out string, flags ...string) {
 	command.Succeed(t, env, append([]string{"verify"}, job...)...)
 }
 
-// startPlatform gives env to the functions, and returns the setting by which a submitter finds them.
-func startPlatform(t *testing.T, env []string) (setting string) {
-	dir := t.TempDir()
-	emulator, packed := filepath.Join(dir, "emulator"), filepath.Join(dir, "function.zip")
+// startPlatform deploys a program, gives env to the functions, and returns the setting by which a submitter finds them.
+func startPlatform(t *testing.T, env []string, program string) (setting string) {
+	emulator := filepath.Join(t.TempDir(), "emulator")
 	run(t, "go", "-C", "../tools/emulator", "build", "-o", emulator, "github.com/aws/aws-lambda-runtime-interface-emulator/cmd/aws-lambda-rie")
-	run(t, "make", "-C", "../..", "lambda", "ZIP="+packed)
-	bootstrap := unpack(t, packed)
-
-	p := &platform{idle: make(chan string, workers)}
+	p := &platform{code: make(chan []byte, 1), idle: make(chan string, workers)}
 	t.Cleanup(p.calls.Wait)
+	front := httptest.NewServer(p)
+	defer t.Cleanup(front.Close)
+	setting = "AWS_ENDPOINT_URL_LAMBDA=" + front.URL
+
+	command.Succeed(t, append(slices.Clone(env), setting), "deploy", program, "--lambda", "function", "--arch", runtime.GOARCH)
+	bootstrap := unpack(t, <-p.code)
 	for range workers {
 		p.idle <- startSandbox(t, emulator, bootstrap, env)
 	}
-	front := httptest.NewServer(p)
-	t.Cleanup(front.Close)
-	return "AWS_ENDPOINT_URL_LAMBDA=" + front.URL
+	return setting
 }
 
-// platform adds what the emulator lacks: it has one sandbox, and makes even
+// platform adds what the emulator lacks: it takes no code, has one sandbox, and makes even
 // an asynchronous call wait for the handler.
 type platform struct {
+	code  chan []byte
 	idle  chan string
 	calls sync.WaitGroup
 }
 
 func (p *platform) ServeHTTP(w http.ResponseWriter, r *http.Request) {
-	if r.Method == http.MethodGet { // The quota may not be read, which must not stop a job.
+	switch {
+	case r.Method == http.MethodPut && strings.HasSuffix(r.URL.Path, "/functions/function/code"):
+		var update struct{ ZipFile []byte }
+		_ = json.NewDecoder(r.Body).Decode(&update) // or else there is no zip to unpack
+		p.code <- update.ZipFile
+	case r.Method == http.MethodGet && strings.HasSuffix(r.URL.Path, "/functions/function"):
+		io.WriteString(w, `{"Configuration": {"LastUpdateStatus": "Successful"}}`)
+	case r.Method == http.MethodGet: // The quota may not be read, which must not stop a job.
 		w.WriteHeader(http.StatusForbidden)
-		return
+	default:
+		p.invoke(w, r)
 	}
+}
+
+func (p *platform) invoke(w http.ResponseWriter, r *http.Request) {
 	payload, _ := io.ReadAll(r.Body)
 	select {
 	case sandbox := <-p.idle:
@@ -127,15 +195,14 @@ func freeAddress(t *testing.T) string {
 }
 
 // unpack returns the path of the zip's bootstrap, with the mode that the zip gave it.
-func unpack(t *testing.T, packed string) string {
+func unpack(t *testing.T, packed []byte) string {
 	t.Helper()
-	archive, err := zip.OpenReader(packed)
+	archive, err := zip.NewReader(bytes.NewReader(packed), int64(len(packed)))
 	check(t, err)
-	defer archive.Close()
 	info, statErr := fs.Stat(archive, "bootstrap")
 	content, err := fs.ReadFile(archive, "bootstrap")
 	check(t, errors.Join(statErr, err))
-	path := filepath.Join(filepath.Dir(packed), "bootstrap")
+	path := filepath.Join(t.TempDir(), "bootstrap")
 	check(t, os.WriteFile(path, content, info.Mode()))
 	return path
 }

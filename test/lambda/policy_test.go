@@ -106,7 +106,7 @@ func TestLateHedgesCostNoRoundUnderKMSAndTheTemplatesPolicies(t *testing.T) {
 	check(t, err)
 	t.Cleanup(proxy.Close)
 	proxy.SetRule(lateParts(proxy))
-	functions := startPlatform(t, assume(t, server, proxy.Endpoint, "DataPolicy", "WorkerRole"))
+	functions := startPlatform(t, assume(t, server, proxy.Endpoint, "DataPolicy", "WorkerRole"), lockstepSource)
 	submitter := append(assume(t, server, proxy.Endpoint, "DataPolicy", "SubmitterPolicy"), functions)
 
 	file := filepath.Join(t.TempDir(), "report.json")

@@ -1,0 +1,71 @@
+package deploy
+
+import (
+	"context"
+	"fmt"
+	"path"
+	"strings"
+	"time"
+
+	"github.com/aws/aws-sdk-go-v2/config"
+	"github.com/aws/aws-sdk-go-v2/service/lambda"
+	"github.com/aws/aws-sdk-go-v2/service/lambda/types"
+
+	"lockstep/store"
+)
+
+// updateTimeout is far more than the seconds that Lambda takes to install new code.
+const updateTimeout = 5 * time.Minute
+
+var architectures = map[Arch]types.Architecture{AMD64: types.ArchitectureX8664, ARM64: types.ArchitectureArm64}
+
+// Target is where a function's code goes.
+type Target struct {
+	// Zip, if set, is the URL of the file to write.
+	Zip string
+	// Function, if set, is the name or ARN of the function whose code is replaced.
+	Function string
+	Arch     Arch
+}
+
+// Deploy returns the size of the zip, once new invocations would run it.
+func (t Target) Deploy(ctx context.Context, code *Code) (size int, err error) {
+	packed, err := code.zip()
+	if err == nil && t.Zip != "" {
+		err = t.write(ctx, packed)
+	}
+	if err == nil && t.Function != "" {
+		if err = t.update(ctx, packed); err != nil {
+			err = fmt.Errorf("replacing the code of function %q: %w", t.Function, err)
+		}
+	}
+	return len(packed), err
+}
+
+func (t Target) write(ctx context.Context, packed []byte) error {
+	directory, name := path.Split(store.Absolute(t.Zip))
+	s, err := store.Open(ctx, directory)
+	if err != nil {
+		return err
+	}
+	return s.Put(ctx, name, packed)
+}
+
+func (t Target) update(ctx context.Context, packed []byte) error {
+	settings, err := config.LoadDefaultConfig(ctx)
+	if err != nil {
+		return err
+	}
+	update := &lambda.UpdateFunctionCodeInput{FunctionName: &t.Function, Architectures: []types.Architecture{architectures[t.Arch]}}
+	if object, inS3 := strings.CutPrefix(t.Zip, "s3://"); inS3 {
+		bucket, key, _ := strings.Cut(object, "/")
+		update.S3Bucket, update.S3Key = &bucket, &key
+	} else {
+		update.ZipFile = packed
+	}
+	client := lambda.NewFromConfig(settings)
+	if _, err := client.UpdateFunctionCode(ctx, update); err != nil {
+		return err
+	}
+	return lambda.NewFunctionUpdatedV2Waiter(client).Wait(ctx, &lambda.GetFunctionInput{FunctionName: &t.Function}, updateTimeout)
+}

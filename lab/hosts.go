@@ -1,0 +1,64 @@
+package lab
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+
+	"lockstep"
+	"lockstep/internal/lab"
+	"lockstep/internal/platform/launch"
+	"lockstep/internal/platform/submit"
+	"lockstep/internal/report"
+)
+
+// Hosts is the [lockstep.Platform] of a lab that spans machines, each of which runs
+// `lockstep lab-host`. docs/machines.md says how to set them up.
+type Hosts struct {
+	// Addresses are the hosts', each as host:port.
+	Addresses []string
+	// Concurrency, if not zero, is the most workers that a job may have. Otherwise
+	// a job that names no number gets at most as many as the hosts expect.
+	Concurrency int
+	// ModelAWS gives the coordinator the slow store of hosts that model AWS.
+	ModelAWS bool
+	lockstep.Services
+}
+
+func (h Hosts) Check(j lockstep.Job) error {
+	if len(h.Addresses) == 0 {
+		return errors.New("no lab host is named")
+	}
+	return h.remote().Check(j.Memory)
+}
+
+func (h Hosts) remote() submit.Remote {
+	return submit.Remote{Services: h.Services, Workers: launch.Config{Function: lab.Function, Endpoints: h.Addresses}}
+}
+
+func (h Hosts) Limits(j lockstep.Job) lockstep.Limits {
+	resolved := j.StatedLimits()
+	resolved.Lambda = h.ModelAWS
+	resolved.SlowStore, _ = describeStore(j.Out, h.ModelAWS)
+	return resolved
+}
+
+// Quota does not ask the hosts, since they run more workers than they expect.
+func (h Hosts) Quota(context.Context) (int, bool) { return h.Concurrency, h.Concurrency > 0 }
+
+func (h Hosts) MostWorkers(ctx context.Context, j lockstep.Job) (int, error) {
+	return h.remote().Capacity(ctx, cmp.Or(j.Workers, h.Concurrency))
+}
+
+func (h Hosts) Run(ctx context.Context, j lockstep.Job, s submit.Submission) (*report.Report, error) {
+	env, stopModel, err := modelStore(j.Workers, s.Progress, h.ModelAWS)
+	if err != nil {
+		return nil, err
+	}
+	defer stopModel()
+	if h.ModelAWS {
+		fmt.Fprintln(s.Progress, "The workers meet the model only on lab hosts that have --cloud aws too.")
+	}
+	return h.remote().Run(ctx, s, env)
+}

@@ -1,0 +1,138 @@
+// Package lab has the platforms that stand in for Lambda: [Local] on this machine,
+// and [Hosts] on several. It is a package of its own so that a function need not link it.
+package lab
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+	"net/url"
+	"os"
+	"strings"
+	"time"
+
+	"lockstep"
+	"lockstep/internal/lab"
+	"lockstep/internal/lab/fault"
+	"lockstep/internal/lab/site"
+	"lockstep/internal/platform/role"
+	"lockstep/internal/platform/submit"
+	"lockstep/internal/proto/identity"
+	"lockstep/internal/report"
+	"lockstep/store"
+)
+
+// Serve is [lockstep.Serve] for an executable that runs jobs on these platforms,
+// which start it as their own processes too.
+func Serve(programs ...lockstep.Program) {
+	lab.Init()
+	lockstep.Serve(programs...)
+}
+
+// Local is the [lockstep.Platform] on this machine. Each worker is a process in a network
+// namespace of its own, behind NAT, and is held to the job's Memory, Lifetime and
+// LinkRate. It needs Linux, and root or user namespaces. docs/lab.md describes it.
+type Local struct {
+	// NAT is the kind of gateway: preserving, cone or symmetric, each perhaps
+	// ending in +reset, or shares of them, as in "cone=90,symmetric=10". The default is cone.
+	NAT string
+	// WorkersPerNAT share a gateway. The default is 1.
+	WorkersPerNAT int
+	// NATTimeout is how long a gateway keeps an idle mapping. The default is 300 s.
+	NATTimeout time.Duration
+	// Concurrency, if not zero, is the most workers that run at once.
+	Concurrency int
+	// Cores, if not zero, is the CPU that a worker is held to, whatever its memory.
+	Cores float64
+	// ModelAWS adds Lambda's cold starts and share of the CPU, and makes an
+	// http:// server in AWS_ENDPOINT_URL_S3 as slow as S3.
+	ModelAWS bool
+	// NoNamespaces runs plain processes with no NAT, where namespaces cannot be had.
+	NoNamespaces bool
+	// Faults is the path of a schedule of faults to inject.
+	Faults string
+	// Profile is a directory into which each worker writes a CPU profile.
+	Profile string
+}
+
+func (l Local) Check(j lockstep.Job) error {
+	config, err := l.config(j)
+	return cmp.Or(submit.CheckMemory(j.Memory, submit.LeastMemory), err, config.Check())
+}
+
+func (l Local) config(j lockstep.Job) (c lab.Config, err error) {
+	c = lab.Config{
+		Workers: j.Workers, Memory: j.Memory, Lifetime: j.Lifetime, LinkRate: j.LinkRate, LinkBurst: j.LinkBurst, Cores: l.Cores,
+		NAT: l.NAT, WorkersPerNAT: l.WorkersPerNAT, NATTimeout: l.NATTimeout, Concurrency: l.Concurrency, Cloud: l.ModelAWS, Plain: l.NoNamespaces,
+		Worker: lab.Command{Path: j.Executable, Args: []string{string(identity.Worker)}},
+	}
+	if l.Profile != "" {
+		c.Worker.Env = []string{role.ProfileVariable + "=" + store.Absolute(l.Profile)}
+	}
+	if l.Faults != "" {
+		c.Faults, err = fault.Load(l.Faults)
+	}
+	if err != nil {
+		return c, err
+	}
+	c.Secret, err = submit.Secret("", false)
+	return c, err
+}
+
+func (l Local) Limits(j lockstep.Job) lockstep.Limits {
+	resolved := j.StatedLimits().OnThisMachine()
+	resolved.Lambda = l.ModelAWS
+	resolved.SlowStore, resolved.SharedStore = describeStore(j.Out, l.ModelAWS)
+	return resolved
+}
+
+func (l Local) Quota(context.Context) (int, bool) { return l.Concurrency, l.Concurrency > 0 }
+
+func (l Local) MostWorkers(context.Context, lockstep.Job) (int, error) {
+	most := submit.MostWorkersHere()
+	return min(most, cmp.Or(l.Concurrency, most)), nil
+}
+
+func (l Local) Run(ctx context.Context, j lockstep.Job, s submit.Submission) (*report.Report, error) {
+	config, err := l.config(j)
+	if err != nil {
+		return nil, err
+	}
+	if l.Profile != "" {
+		if err := os.MkdirAll(l.Profile, 0o777); err != nil {
+			return nil, fmt.Errorf("--profile: %w", err)
+		}
+	}
+	env, stopModel, err := modelStore(j.Workers, s.Progress, l.ModelAWS)
+	if err != nil {
+		return nil, err
+	}
+	defer stopModel()
+	return s.Supervise(ctx, func(stdout io.Writer) (submit.ClosingSite, error) {
+		config.Events, config.Stderr, config.Worker.Env = stdout, s.Progress, append(config.Worker.Env, env...)
+		started, err := lab.Start(config)
+		return site.Lab{Lab: started, Env: env}, err
+	}, l.Profile != "")
+}
+
+// modelStore starts the model of S3 if it is wanted. env leads a process to it.
+func modelStore(workers int, user io.Writer, wanted bool) (env []string, stop func(), err error) {
+	if !wanted {
+		return nil, func() {}, nil
+	}
+	return site.ModelStore(lab.StoreModelConfig{Workers: workers}, user)
+}
+
+// describeStore reports whether requests to a location wait as they do at S3, and
+// whether its server is on this machine.
+func describeStore(location string, modelAWS bool) (slow, local bool) {
+	if !strings.HasPrefix(location, "s3://") {
+		return false, false
+	}
+	server, err := url.Parse(site.StoreServer())
+	if err != nil || server.Scheme != "http" {
+		return true, false
+	}
+	return modelAWS, server.Hostname() == "localhost" || strings.HasPrefix(server.Hostname(), "127.")
+}
