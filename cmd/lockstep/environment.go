@@ -13,6 +13,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"lockstep/internal/proto/identity"
+	"lockstep/internal/python"
 )
 
 const envFileFlag = "env-file"
@@ -74,7 +75,7 @@ func loadEnvironment(path string, known []string) error {
 // variablesOf returns those that cmd or any command below it reads, since one
 // file may serve them all.
 func variablesOf(cmd *cobra.Command) []string {
-	names := []string{identity.SecretVariable}
+	names := []string{identity.SecretVariable, python.Variable}
 	cmd.LocalFlags().VisitAll(func(f *pflag.Flag) { names = append(names, variableFor(f.Name)) })
 	for _, below := range cmd.Commands() {
 		names = append(names, variablesOf(below)...)

@@ -10,12 +10,13 @@ import (
 	"lockstep/internal/programs/benchmark"
 	"lockstep/internal/programs/verify"
 	"lockstep/internal/programs/workload"
+	"lockstep/internal/python"
 	"lockstep/join"
 	"lockstep/lab"
 )
 
 // programs are those that this executable's workers can run.
-var programs = []lockstep.Program{join.Program, workload.Program, verify.Program, benchmark.Collectives}
+var programs = []lockstep.Program{join.Program, workload.Program, verify.Program, benchmark.Collectives, python.Program}
 
 // roleCommands are in the help only. lockstep.Serve serves them, as it does in
 // anyone's own program.

@@ -6,39 +6,62 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"time"
 
 	"github.com/spf13/cobra"
 
 	"lockstep"
+	"lockstep/internal/python"
 	"lockstep/internal/report/display"
 	"lockstep/store"
 )
 
 func runCommand() *cobra.Command {
 	var (
-		job                jobFlags
-		program, args, out string
+		job             jobFlags
+		name, text, out string
+		hangTimeout     time.Duration
 	)
 	cmd := &cobra.Command{
-		Use:   "run EXECUTABLE|DIRECTORY",
+		Use:   "run DIRECTORY|EXECUTABLE|FILE.py",
 		Short: "Run a program of your own",
-		Long: `Run runs a Go program whose main calls lockstep.Main, with the same rounds,
-recovery and commit as a join. Given the directory of its source, it builds it first.
+		Long: `Run runs a program with the same rounds, recovery and commit as a join.
 The same command resumes the job, unless the program has changed since.
 
-The lab runs that executable as its workers. On Lambda, or on lab hosts, the
-function must have the same one: see lockstep deploy.`,
+A Go program's main calls lockstep.Main. Given the directory of its source, run builds
+it first. The lab runs that executable as its workers. On Lambda, or on lab hosts, the
+function must have the same one: see lockstep deploy.
+
+A Python program has a function step(r). It runs under the Python that this command
+was installed for, or LOCKSTEP_PYTHON, or python3. Its --recovery is round by default.`,
 		Example: `  lockstep run ./examples/primes --out count --workers 8
-  lockstep run ./examples/pagerank --args 1000000 --out scores --workers 16 --nat symmetric`,
+  lockstep run ./examples/pagerank --args 1000000 --out scores --workers 16 --nat symmetric
+  lockstep run examples/alleles/alleles.py --args data --out counts --workers 8`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, paths []string) error {
-			executable, remove, err := executableOf(cmd.Context(), paths[0])
+			program, args := lockstep.Program{Name: name}, []byte(text)
+			var err error
+			if isPython(paths[0]) {
+				program = python.Program
+				args, err = python.NewArgs(paths[0], text, hangTimeout)
+				if !cmd.Flags().Changed("recovery") {
+					job.Recovery = lockstep.RecoveryRound // Such steps are seldom deterministic.
+				}
+				if err == nil && !job.isRemote() {
+					_, err = exec.LookPath(python.Interpreter())
+				}
+			} else {
+				var remove func()
+				job.Executable, remove, err = executableOf(cmd.Context(), paths[0])
+				if err == nil {
+					defer remove()
+				}
+			}
 			if err != nil {
+				writeRefusal(job.report, err)
 				return refusal{err}
 			}
-			defer remove()
-			job.Executable = executable
-			r, err := job.run(cmd.Context(), lockstep.Program{Name: program}, []byte(args), out)
+			r, err := job.run(cmd.Context(), program, args, out)
 			if err == nil {
 				display.Summary(cmd.OutOrStdout(), r, out)
 			}
@@ -46,14 +69,17 @@ function must have the same one: see lockstep deploy.`,
 		},
 	}
 	flags := cmd.Flags()
-	flags.StringVar(&program, "program", "", "the `name` of the program, if the executable has several")
-	flags.StringVar(&args, "args", "", "`text` for the program, which it gets from Round.Args")
+	flags.StringVar(&name, "program", "", "the `name` of the program, if the executable has several")
+	flags.StringVar(&text, "args", "", "`text` for the program, which it gets from Round.Args or r.args")
+	flags.DurationVar(&hangTimeout, "hang-timeout", python.DefaultHangTimeout, "replace a worker whose Python step computes nothing for this long, outside a collective")
 	flags.StringVar(&out, "out", "", "the `URL` for the job's output and log, which must hold nothing else")
 	job.addOverwrite(cmd)
 	job.add(cmd)
 	require(cmd, "out", "workers")
 	return cmd
 }
+
+func isPython(path string) bool { return filepath.Ext(path) == ".py" }
 
 // executableOf returns the executable at a path, or builds one from the Go source there,
 // with env added to the environment. remove removes what it built.

@@ -38,6 +38,7 @@ func (s *session) allToAll(ctx context.Context, call message) (message, error) {
 		}
 	}, lockstep.EachBatch(in.add))
 	if err != nil {
+		s.cancel(err)
 		s.child.kill() // The relay may be waiting for it.
 	}
 	stop()

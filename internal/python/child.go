@@ -73,7 +73,7 @@ func command(ctx context.Context, source Source) *exec.Cmd {
 	source.addOurs()
 	job, _ := json.Marshal(source) // It has only strings.
 	// The start-up code comes through the environment, so that ps shows the program instead.
-	cmd := exec.CommandContext(ctx, Interpreter(), "-u", "-c", "import os; exec(os.environ.pop('LOCKSTEP_START'))", source.Modules[source.Main].Path)
+	cmd := exec.CommandContext(ctx, Interpreter(), "-u", "-P", "-c", "import os; exec(os.environ.pop('LOCKSTEP_START'))", source.Modules[source.Main].Path)
 	// With one seed, hash() agrees on all ranks. NumPy and pyarrow would otherwise start a thread for each core of the machine.
 	defaults := []string{"PYTHONHASHSEED=0", "OMP_NUM_THREADS=" + strconv.Itoa(runtime.GOMAXPROCS(0))}
 	cmd.Env = slices.Concat(defaults, os.Environ(), []string{"LOCKSTEP_START=" + string(source.Modules["lockstep._start"].Source)})

@@ -29,6 +29,18 @@ type Args struct {
 // DefaultHangTimeout outlasts the retries of a client of a store.
 const DefaultHangTimeout = time.Minute
 
+// NewArgs returns the arguments of a job that runs the program in a file.
+func NewArgs(file, text string, hangTimeout time.Duration) ([]byte, error) {
+	if hangTimeout < lookEvery {
+		return nil, fmt.Errorf("--hang-timeout must be at least %v", lookEvery)
+	}
+	source, err := readSource(file)
+	if err != nil {
+		return nil, err
+	}
+	return json.Marshal(Args{source, text, hangTimeout})
+}
+
 // last is what a rank reports if its step returned false.
 const last = 0
 

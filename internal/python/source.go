@@ -28,8 +28,8 @@ type Module struct {
 // Only what an import statement may name is looked for. To find too much does no harm.
 var importStatement = regexp.MustCompile(`(?m)(?:^|[;:])[ \t]*(?:from[ \t]+(\w+)|import[ \t]+([\w., \t]+))`)
 
-// Read returns a program, with the modules and packages beside it that it imports, directly or not.
-func Read(file string) (Source, error) {
+// readSource returns a program, with the modules and packages beside it that it imports, directly or not.
+func readSource(file string) (Source, error) {
 	file, err := filepath.Abs(file)
 	if err != nil {
 		return Source{}, err

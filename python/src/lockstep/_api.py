@@ -5,7 +5,7 @@ import io
 import json
 import os
 import tempfile
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, Literal, TypeAlias
@@ -76,10 +76,32 @@ def join(
     flags.update(how=how, left_columns=left_columns, right_columns=right_columns, workers=workers, overwrite=overwrite)
     if flags.get("dry_run"):
         raise TypeError("join() has no dry_run: call lockstep.dry_run() with the same arguments")
+    return _commit(out, flags, lambda job: _run("join", left, right, on, progress, job))
+
+
+def run(
+    program: Location,
+    *,
+    out: Location,
+    workers: int,
+    args: str = "",
+    overwrite: bool = False,
+    progress: bool = True,
+    **flags: Flag,
+) -> Result:
+    """Runs a Python file that has a function `step(r)`, or a Go program, on so many ranks.
+
+    Other keywords, exceptions and resuming are as for `join`. If a step raises an exception, Failed has its traceback.
+    """
+    flags.update(workers=workers, args=args, overwrite=overwrite)
+    return _commit(out, flags, lambda job: _command.run(["run", os.path.abspath(program), *_spell_all(job)], progress))
+
+
+def _commit(out: Location, flags: dict[str, Flag], command: Callable[[dict[str, Flag]], _command.Outcome]) -> Result:
     url = _urls.url(out)
     with tempfile.TemporaryDirectory(prefix="lockstep-") as scratch:
         report_file = Path(str(flags.get("report") or Path(scratch, "report.json")))
-        outcome = _run("join", left, right, on, url, progress, flags | {"report": report_file})
+        outcome = command(flags | {"out": url, "report": report_file})
         report = _read_report(report_file)
     _raise_unless_done(outcome, Failed, report)
     if report is None or report["status"] != "succeeded":
@@ -93,7 +115,7 @@ def dry_run(left: Table, right: Table, *, on: Keys, out: Location, **flags: Flag
     The text has the output's schema, the plan, the workers, and an estimated time and cost.
     Raises Refused where `join` would.
     """
-    outcome = _run("join", left, right, on, out, bool(flags.pop("progress", False)), flags | {"dry_run": True})
+    outcome = _run("join", left, right, on, bool(flags.pop("progress", False)), flags | {"out": out, "dry_run": True})
     _raise_unless_done(outcome, Failed)
     return outcome.stdout
 
@@ -114,23 +136,23 @@ def verify(
 
     Raises Wrong if it is not exactly their join, and Refused if it could not be checked.
     """
-    flags.update(how=how, left_columns=left_columns, right_columns=right_columns)
-    _raise_unless_done(_run("verify", left, right, on, out, progress, flags), Wrong)
+    flags.update(out=out, how=how, left_columns=left_columns, right_columns=right_columns)
+    _raise_unless_done(_run("verify", left, right, on, progress, flags), Wrong)
 
 
-def _run(
-    verb: str, left: Table, right: Table, on: Keys, out: Location, progress: bool, flags: dict[str, Flag]
-) -> _command.Outcome:
+def _run(verb: str, left: Table, right: Table, on: Keys, progress: bool, flags: dict[str, Flag]) -> _command.Outcome:
     keys = [a if a == b else f"{a}={b}" for a, b in on.items()] if isinstance(on, Mapping) else on
     with tempfile.TemporaryDirectory(prefix="lockstep-") as scratch:
         job: dict[str, Flag] = {
             "left": _tables.argument(left, Path(scratch, "left")),
             "right": _tables.argument(right, Path(scratch, "right")),
             "on": keys,
-            "out": out,
         }
-        arguments = [_spell(name, value) for name, value in (job | flags).items() if value is not None]
-        return _command.run([verb, *arguments], progress)
+        return _command.run([verb, *_spell_all(job | flags)], progress)
+
+
+def _spell_all(flags: dict[str, Flag]) -> list[str]:
+    return [_spell(name, value) for name, value in flags.items() if value is not None]
 
 
 def _spell(name: str, value: Flag) -> str:

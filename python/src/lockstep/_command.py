@@ -22,7 +22,12 @@ NOTEBOOK_COLUMNS = 110
 def main() -> NoReturn:
     """Is the `lockstep` on the PATH."""
     signal.signal(signal.SIGPIPE, signal.SIG_DFL)  # Python ignores it, and exec would keep that
-    os.execv(EXECUTABLE, ["lockstep", *sys.argv[1:]])
+    os.execve(EXECUTABLE, ["lockstep", *sys.argv[1:]], _environment())
+
+
+def _environment() -> dict[str, str]:
+    """Programs run under this Python, unless the user names another."""
+    return {"LOCKSTEP_PYTHON": sys.executable, **os.environ}
 
 
 @dataclass(frozen=True)
@@ -85,6 +90,7 @@ def run(arguments: Sequence[str], show_progress: bool) -> Outcome:
             process = subprocess.Popen(
                 ["lockstep", *arguments],
                 executable=EXECUTABLE,
+                env=_environment(),
                 stdin=subprocess.DEVNULL,
                 stdout=stdout,
                 stderr=theirs,

@@ -76,7 +76,9 @@ class Round:
         """
         from lockstep import _shuffle
 
-        return _shuffle.merge(self._exchange(_shuffle.split(self._worker, table, [by] if isinstance(by, str) else by, self.ranks)))
+        return _shuffle.merge(
+            self._exchange(_shuffle.split(self._worker, table, [by] if isinstance(by, str) else by, self.ranks))
+        )
 
     def save(self, v: object) -> None:
         """Sets this rank's state for all later rounds."""

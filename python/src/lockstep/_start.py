@@ -41,7 +41,7 @@ if __name__ == "__main__":
     end_with_the_worker()
     job = json.load(sys.stdin)
     modules = job["Modules"]
-    sys.path[0] = os.path.dirname(modules[job["Main"]]["Path"])
+    sys.path.insert(0, os.path.dirname(modules[job["Main"]]["Path"]))
     sys.meta_path.insert(0, Loader)
 
     from lockstep._round import serve

@@ -39,6 +39,8 @@ def locate(url: str) -> tuple[pyarrow.fs.FileSystem, str]:
 
 def dataset(urls: Sequence[str]) -> pyarrow.dataset.Dataset:
     """Returns a dataset of files in one directory."""
+    if not urls:
+        return pyarrow.dataset.dataset(pa.table({}))
     filesystem, _ = locate(urls[0])
     return pyarrow.dataset.dataset([split(url)[1] for url in urls], format="parquet", filesystem=filesystem)
 

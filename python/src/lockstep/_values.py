@@ -12,7 +12,7 @@ from lockstep._worker import Part
 ARRAY, TABLE, PICKLE = b"A", b"T", b"P"
 
 
-def is_array(value: object) -> bool:
+def is_array(value: Any) -> bool:
     """Reports whether a value is a NumPy array and nothing but its bytes. A program that has one has imported NumPy."""
     numpy = sys.modules.get("numpy")
     return numpy is not None and type(value) is numpy.ndarray and not value.dtype.hasobject and value.itemsize > 0
