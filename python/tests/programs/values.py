@@ -1,0 +1,42 @@
+"""Checks that values arrive as they were sent, and that arrays and tables are not pickled."""
+
+import copyreg
+import dataclasses
+
+import numpy as np
+import pyarrow as pa
+
+ARRAYS = [
+    np.arange(24.0).reshape(2, 3, 4),
+    np.arange(24, dtype=">i2").reshape(4, 6).T[::2],
+    np.arange(9)[::-3],
+    np.array(5),
+    np.zeros((0, 3), "f2"),
+    np.array([True, False]),
+    np.array(["a", "ñandú"]),
+    np.array(["2020-01-01", "NaT"], "M8[D]"),
+    np.array([(1, (2.5, 3.5))], np.dtype([("é", "i1"), ("b", "f8", 2)], align=True)),
+]
+TABLE = pa.concat_tables([pa.table({"k": pa.array([word, None]).dictionary_encode()}, metadata={"a": "b"}) for word in "xy"])
+
+
+@dataclasses.dataclass
+class Own:
+    members: dict
+
+
+def step(r):
+    for pickled in (np.array([{}, None]), np.ma.array([1, 2], mask=[0, 1]), np.array(["a"], "T")):
+        got = r.all_gather(pickled)[-1]
+        assert type(got) is type(pickled) and got.tolist() == pickled.tolist()
+    assert r.all_gather(None) == [None] * r.ranks and r.broadcast(b"") == b""
+
+    for kind in (np.ndarray, pa.Table):
+        copyreg.pickle(kind, lambda _: 1 / 0)
+    for array in ARRAYS:
+        for got in (*r.all_gather(array), *r.all_to_all([array] * r.ranks), r.broadcast(Own({"a": array})).members["a"]):
+            assert got.dtype == array.dtype and got.flags.writeable and got.flags.aligned
+            np.testing.assert_array_equal(got, array, strict=True)
+    for table in (TABLE, TABLE[1:3], TABLE[:0]):
+        for got in (*r.all_gather(table), r.broadcast([table])[0]):
+            assert got.equals(table, check_metadata=True)

@@ -1,0 +1,202 @@
+"""Programs in Python: what a step sees, and what becomes of a step that raises, dies or hangs."""
+
+import os
+import pathlib
+import signal
+import subprocess
+import sys
+import textwrap
+import time
+
+import pytest
+
+import lockstep
+
+PROGRAMS = pathlib.Path(__file__).parent / "programs"
+# Marks that outlast a worker: first() is true once in a job, and pids/ has every process that ran the program.
+PRELUDE = """
+import os, pathlib, signal, subprocess, time
+HERE = pathlib.Path(__file__).parent
+def note(pid): (HERE / "pids" / str(pid)).touch()
+def first(r, rank=1): return r.rank == rank and not (HERE / "mark").exists() and not (HERE / "mark").touch()
+note(os.getpid())
+"""
+
+
+def is_alive(pid):
+    try:
+        return pathlib.Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[0] != "Z"
+    except OSError:
+        return False
+
+
+def wait_until(condition):
+    for _ in range(6000):
+        if condition():
+            return
+        time.sleep(0.01)
+    pytest.fail("it never happened")
+
+
+@pytest.fixture
+def run():
+    """Runs a program's text on three ranks. No process that it has noted may outlive the job."""
+
+    def run(text, **flags):
+        pathlib.Path("program.py").write_text(PRELUDE + textwrap.dedent(text))
+        return lockstep.run("program.py", **{"out": "out", "workers": 3, "progress": False} | flags)
+
+    os.mkdir("pids")
+    yield run
+    wait_until(lambda: not any(map(is_alive, os.listdir("pids"))))
+
+
+@pytest.mark.parametrize(("ranks", "flags"), [(1, {}), (7, {}), (7, {"exchange": "store"}), (64, {"topology": "grid"})])
+def test_every_collective(ranks, flags):
+    result = lockstep.run(PROGRAMS / "collectives.py", out="out", workers=ranks, args="2", **flags)
+    assert sorted(result.dataset().to_table()["n"].to_pylist()) == list(range(2 * 100 * ranks))
+    assert result.report["rounds_saved"] == 2
+
+
+@pytest.mark.parametrize("program", ["keys.py", "values.py"])
+def test_what_checks_itself(program):
+    lockstep.run(PROGRAMS / program, out="out", workers=5)
+
+
+def test_rank_0_decides_on_another_round_and_one_process_runs_them_all(run):
+    result = run(
+        """
+        import sys
+        def step(r):
+            assert (r.ranks, r.args, sys.executable) == (3, "a, 'b'", os.environ["LOCKSTEP_PYTHON"])
+            assert r.load() == (None, "one", "one")[r.number - 1]
+            if r.number == 1:
+                r.save("overwritten"), r.save("one")
+                assert r.load() is None
+            assert len(set(r.all_gather(hash("text")))) == 1
+            print('{"event": "not one"}')
+            return r.number < 3 if r.rank == 0 else r.number == 3
+        """,
+        args="a, 'b'",
+        events="events",
+    )
+    assert result.report["rounds_saved"] == len(os.listdir("pids")) == 3
+    assert result.dataset().count_rows() == 0
+    assert "not one" not in pathlib.Path("events").read_text()
+
+
+def test_the_command_runs_a_program_under_the_python_that_it_was_installed_for():
+    pathlib.Path("my-program.py").write_text(f"import sys, lockstep\ndef step(r): assert sys.prefix == {sys.prefix!r}")
+    command = pathlib.Path(sys.executable).with_name("lockstep")
+    subprocess.run([command, "run", "my-program.py", "--out", "out", "--workers", "2"], env={"PATH": "/usr/bin:/bin"}, check=True)
+
+
+def test_a_job_keeps_the_source_that_it_was_submitted_with(run):
+    os.mkdir("tools")
+    pathlib.Path("tools/__init__.py").write_text("from .inner import ANSWER")
+    pathlib.Path("tools/inner.py").write_text("import sys, helper as h; ANSWER = h.ANSWER")
+    pathlib.Path("helper.py").write_text("ANSWER = 42")
+    program = """
+        from tools import ANSWER
+        def step(r):
+            assert ANSWER == 42
+            if first(r):
+                (HERE / "helper.py").write_text("ANSWER = 'edited'")
+                os._exit(0)
+        """
+    assert run(program).report["replacements"] == 1
+    with pytest.raises(lockstep.Refused, match="helper.py"):
+        run(program)
+    pathlib.Path("helper.py").write_text("ANSWER = 42")
+    assert run(program).report["already_finished"]
+
+
+@pytest.mark.parametrize(
+    ("statement", "message"),
+    [
+        ("{}['missing'] if r.rank == 2 else r.barrier()", r"(?s)rank 2 .*program.py\", line 8, in step.*KeyError: 'missing'"),
+        ("r.rank == 2 and exit(0)", "(?s)rank 2 .*SystemExit"),
+        ("r.all_reduce(1, lambda a, b: a / 0)", "(?s)rank 0 .*ZeroDivisionError"),
+        ("r.all_reduce(1, 'mean')", "op is 'mean'"),
+        ("r.broadcast(1, root=3)", "no rank 3"),
+        ("r.all_to_all([1, 2])", "2 values for 3 ranks"),
+        ("r.shuffle({'a': [1]}, by='k')", "cannot shuffle by"),
+        ("r.barrier() if r.rank else r.all_gather(1)", "same collectives"),
+        ("with __import__('contextlib').suppress(TypeError): r.all_reduce(None, 'sum')", "must not catch"),
+    ],
+)
+def test_a_mistake_fails_the_job_at_once(run, statement, message):
+    with pytest.raises(lockstep.Failed, match=message) as caught:
+        run(f"def step(r):\n    {statement}")
+    assert caught.value.report["replacements"] == 0 and not os.path.exists("out/_SUCCESS")
+
+
+def test_what_is_no_program(run):
+    with pytest.raises(lockstep.Refused, match="nowhere.py"):
+        lockstep.run("nowhere.py", out="out", workers=1)
+    with pytest.raises(lockstep.Refused, match="no function step"):
+        run("def main(r): pass")
+    with pytest.raises(lockstep.Failed, match="SyntaxError"):
+        run("def step(r:", overwrite=True)
+
+
+@pytest.mark.parametrize(
+    ("statement", "flags", "reason"),
+    [
+        ("os.kill(os.getpid(), signal.SIGSEGV)", {}, "segmentation fault"),
+        ("signal.alarm(1), r.barrier()", {}, "alarm"),
+        ("os.kill(os.getpid(), signal.SIGSTOP)", {}, "stopped"),
+        ("time.sleep(1000)", {"hang_timeout": "2s"}, "computed nothing"),
+        ("os.kill(os.getppid(), signal.SIGKILL), os.killpg(0, signal.SIGSTOP)", {}, ""),
+        ("held = b'x' * (300 << 20); time.sleep(1000)", {"memory": "256MiB"}, '"memory"'),
+    ],
+)
+def test_a_process_that_dies_or_hangs_costs_its_worker_and_the_round(run, statement, flags, reason):
+    result = run(
+        f"""
+        import random
+        def step(r):
+            drawn = r.all_gather(random.random())
+            if first(r):
+                note(subprocess.Popen(["sleep", "1000"]).pid)
+                {statement}
+            assert all(r.all_gather(drawn == r.broadcast(drawn))) if len(os.listdir(HERE / "pids")) > 4 else any(iter(int, 1))
+        """,
+        events="events",
+        **flags,
+    )
+    assert (result.report["replacements"], result.report["rounds_redone"]) == (1, 1)
+    assert reason in pathlib.Path("events").read_text()
+
+
+def test_a_process_that_always_dies_fails_the_job(run):
+    with pytest.raises(lockstep.Failed, match="exit status 7"):
+        run("def step(r): r.rank == 1 and os._exit(7)")
+
+
+def test_neither_computing_with_the_lock_held_nor_waiting_for_that_is_hanging(run):
+    program = """
+        import re
+        def step(r):
+            if r.rank == 0:
+                subprocess.run(["timeout", "3", "sh", "-c", "while :; do :; done"])
+            if r.rank == 1:
+                signal.signal(signal.SIGALRM, lambda *_: 1 / 0), signal.alarm(3)
+                try: re.match("(a*)*b", "a" * 100)
+                except ZeroDivisionError: pass
+            r.barrier()
+        """
+    assert run(program, hang_timeout="2s").report["replacements"] == 0
+
+
+def test_the_report_has_the_step_s_memory(run):
+    report = run("def step(r): b'x' * (200 << 20)", workers=1).report
+    assert report["ranks"][0]["peak_rss_bytes"] > 200 << 20
+
+
+def test_no_process_outlives_a_command_that_is_killed(run):
+    pathlib.Path("program.py").write_text(PRELUDE + "def step(r): note(subprocess.Popen(['sleep', '1000']).pid), time.sleep(1000)")
+    command = pathlib.Path(sys.executable).with_name("lockstep")
+    with subprocess.Popen([command, "run", "program.py", "--out", "out", "--workers", "2"]) as job:
+        wait_until(lambda: len(os.listdir("pids")) == 4)
+        job.send_signal(signal.SIGKILL)
