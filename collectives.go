@@ -19,7 +19,8 @@ import (
 // two of them. If a collective returns an error, the step must return too.
 func (r *Round) Barrier(ctx context.Context) error { return r.r.Enter(control.Barrier).Barrier(ctx) }
 
-// Broadcast returns root's data at every rank.
+// Broadcast returns root's data at every rank. However many ranks there are,
+// large data takes about as long as it does to cross one link.
 func (r *Round) Broadcast(ctx context.Context, root Rank, data []byte) ([]byte, error) {
 	return r.r.Enter(control.Broadcast.WithRoot(wire.Rank(root))).Broadcast(ctx, wire.Rank(root), data)
 }
@@ -27,6 +28,18 @@ func (r *Round) Broadcast(ctx context.Context, root Rank, data []byte) ([]byte, 
 // Gather returns every rank's data, by rank, at root, and nil at the others.
 func (r *Round) Gather(ctx context.Context, root Rank, data []byte) ([][]byte, error) {
 	return r.r.Enter(control.Gather.WithRoot(wire.Rank(root))).Gather(ctx, wire.Rank(root), data)
+}
+
+// Scatter returns, at each rank, its element of root's parts. The other ranks' parts are ignored.
+func (r *Round) Scatter(ctx context.Context, root Rank, parts [][]byte) ([]byte, error) {
+	if r.Rank() == root && len(parts) != r.Ranks() {
+		return nil, r.errNotOneEach("Scatter", len(parts))
+	}
+	return r.r.Enter(control.Scatter.WithRoot(wire.Rank(root))).Scatter(ctx, wire.Rank(root), parts)
+}
+
+func (r *Round) errNotOneEach(collective string, values int) error {
+	return Fatal(fmt.Errorf("%s needs a value for each of the %d ranks, and was given %d", collective, r.Ranks(), values))
 }
 
 // GatherEach is several gathers at once, of parts[i] at roots[i]. All ranks name
@@ -48,6 +61,9 @@ func (r *Round) AllGather(ctx context.Context, data []byte) ([][]byte, error) {
 // Reduce returns every rank's data combined into one at root, and nil at the
 // others. combine must be associative, and may change and return a. Ranks are
 // combined in order from root on, and in the same groups on every run.
+//
+// Every rank must pass a combine that computes the same. Each combines some of
+// the values with its own, so if they differ the result is wrong, and nothing can detect it.
 func (r *Round) Reduce(ctx context.Context, root Rank, data []byte, combine func(a, b []byte) []byte) ([]byte, error) {
 	return r.r.Enter(control.Reduce.WithRoot(wire.Rank(root))).Reduce(ctx, wire.Rank(root), data, combine)
 }
@@ -57,12 +73,18 @@ func (r *Round) AllReduce(ctx context.Context, data []byte, combine func(a, b []
 	return r.r.Enter(control.AllReduce).AllReduce(ctx, data, combine)
 }
 
+// Scan returns, at each rank, the data of the ranks from 0 up to and including
+// that one, combined in order. combine is as for [Round.Reduce].
+func (r *Round) Scan(ctx context.Context, data []byte, combine func(a, b []byte) []byte) ([]byte, error) {
+	return r.r.Enter(control.Scan).Scan(ctx, data, combine)
+}
+
 // AllToAll streams batches from every rank to every rank. It runs send and
 // receive at the same time; receive must read until io.EOF, and must not wait
 // for send. While Replaying, receive may be nil.
 //
 // Each pair of ranks costs a frame however little it exchanges, so large jobs do
-// best with few AllToAlls and few, large batches.
+// best with few AllToAlls and few, large batches. If few pairs have anything, see [Deliver].
 func (r *Round) AllToAll(ctx context.Context, send func(context.Context, *Sender) error, receive func(context.Context, *Receiver) error) error {
 	return r.ManyToMany(ctx, nil, nil, send, receive)
 }
@@ -82,7 +104,8 @@ func (r *Round) ManyToMany(ctx context.Context, senders, receivers []Rank, send 
 	if receive != nil {
 		s.Receive = func(ctx context.Context, in exchange.Inlet) error { return receive(ctx, &Receiver{in}) }
 	}
-	return r.r.AllToAll(ctx, control.AllToAll.WithRoots(append(from.inRotation(0), to.inRotation(0)...)), s)
+	r.r.Enter(control.AllToAll.WithRoots(append(from.inRotation(0), to.inRotation(0)...)))
+	return r.r.AllToAll(ctx, s)
 }
 
 // Abandon is a send function that sends nothing, even if an earlier worker of this rank

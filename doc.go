@@ -16,7 +16,9 @@
 // and leave its work to a later round.
 //
 // The collectives are methods of [Round], and move bytes. Functions of the same
-// names, such as [Reduce], move Go values.
+// names, such as [Reduce], move Go values, and so does [Deliver], which sends
+// messages to chosen ranks. [AllReduceArray], [ReduceScatter] and [BroadcastArray]
+// move long slices of numbers at the speed of the links.
 //
 // [Run] runs a job from Go, on this machine or on AWS Lambda, and [DryRun] says
 // what it would take. The command `lockstep run` runs one from an executable

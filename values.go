@@ -39,6 +39,14 @@ func encode(value any) ([]byte, error) {
 	return data, nil
 }
 
+func encodeAll[T any](values []T) (all [][]byte, err error) {
+	all = make([][]byte, len(values))
+	for i := 0; i < len(values) && err == nil; i++ {
+		all[i], err = encode(values[i])
+	}
+	return all, err
+}
+
 // checkExported refuses a type that has a struct in it of which the encoding keeps nothing.
 func checkExported(t reflect.Type, seen map[reflect.Type]bool) error {
 	if seen[t] {
@@ -115,7 +123,8 @@ func DecodeAll[T any](all [][]byte) ([]T, error) {
 	return values, nil
 }
 
-// Broadcast returns root's value at every rank.
+// Broadcast returns root's value at every rank. The other ranks' values are ignored.
+// [BroadcastArray] spares a long slice of numbers the encoding.
 func Broadcast[T any](ctx context.Context, r *Round, root Rank, value T) (T, error) {
 	return onValue(value, Decode[T], func(data []byte) ([]byte, error) { return r.Broadcast(ctx, root, data) })
 }
@@ -123,6 +132,19 @@ func Broadcast[T any](ctx context.Context, r *Round, root Rank, value T) (T, err
 // Gather returns every rank's value, by rank, at root, and nil at the others.
 func Gather[T any](ctx context.Context, r *Round, root Rank, value T) ([]T, error) {
 	return onValue(value, DecodeAll[T], func(data []byte) ([][]byte, error) { return r.Gather(ctx, root, data) })
+}
+
+// Scatter returns, at each rank, its element of root's values. The other ranks' values are ignored.
+func Scatter[T any](ctx context.Context, r *Round, root Rank, values []T) (zero T, _ error) {
+	parts, err := encodeAll(values)
+	if err != nil {
+		return zero, err
+	}
+	part, err := r.Scatter(ctx, root, parts)
+	if err != nil {
+		return zero, err
+	}
+	return Decode[T](part)
 }
 
 // AllGather returns every rank's value, by rank, at every rank.
@@ -133,13 +155,23 @@ func AllGather[T any](ctx context.Context, r *Round, value T) ([]T, error) {
 // Reduce returns every rank's value combined into one at root, and the zero
 // value at the others. combine must be associative. Ranks are combined in the
 // same groups on every run, so a sum of floats comes out the same too.
+//
+// Every rank must pass a combine that computes the same. Each combines some of
+// the values with its own, so if they differ the result is wrong, and nothing can detect it.
 func Reduce[T any](ctx context.Context, r *Round, root Rank, value T, combine func(a, b T) T) (T, error) {
 	return onValue(value, Decode[T], func(data []byte) ([]byte, error) { return r.Reduce(ctx, root, data, onBytes(combine)) })
 }
 
-// AllReduce is [Reduce] with the result at every rank.
+// AllReduce is [Reduce] with the result at every rank. It cannot divide a value
+// among the ranks, so for a long slice of numbers [AllReduceArray] is several times as fast.
 func AllReduce[T any](ctx context.Context, r *Round, value T, combine func(a, b T) T) (T, error) {
 	return onValue(value, Decode[T], func(data []byte) ([]byte, error) { return r.AllReduce(ctx, data, onBytes(combine)) })
+}
+
+// Scan returns, at each rank, the values of the ranks from 0 up to and including
+// that one, combined in order. combine is as for [Reduce].
+func Scan[T any](ctx context.Context, r *Round, value T, combine func(a, b T) T) (T, error) {
+	return onValue(value, Decode[T], func(data []byte) ([]byte, error) { return r.Scan(ctx, data, onBytes(combine)) })
 }
 
 // Number is any type of integer or float.

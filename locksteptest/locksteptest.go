@@ -1,10 +1,14 @@
 // Package locksteptest runs a program inside a test, on the
-// [lockstep.InProcess] platform, and lets the test kill its workers.
+// [lockstep.InProcess] platform, and lets the test kill its workers:
+//
+//	locksteptest.Run(t, program, locksteptest.Options{Ranks: 4, Kills: []locksteptest.Kill{{Rank: 1, Round: 2}}})
 package locksteptest
 
 import (
 	"bytes"
 	"context"
+	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -26,6 +30,17 @@ type Options struct {
 	Topology  lockstep.Topology
 	Exchange  lockstep.Exchange
 	Recovery  lockstep.Recovery
+	// Kills are the workers to kill. A job that ends before one of them fails the test.
+	Kills []Kill
+}
+
+// Kill kills a rank's worker in a round, once its step has run and before its checkpoint.
+// The replacement must then send all the same again, which tests that the step is deterministic.
+type Kill struct {
+	Rank  lockstep.Rank
+	Round int
+	// BeforeStep kills it before its step instead, while the other ranks wait for it.
+	BeforeStep bool
 }
 
 // Job is a running job.
@@ -33,6 +48,8 @@ type Job struct {
 	// Out is the job's output location.
 	Out string
 
+	mu       sync.Mutex
+	kills    []Kill // that are still to come
 	platform lockstep.InProcess
 	stop     context.CancelFunc
 	done     chan struct{}
@@ -48,7 +65,10 @@ func Run(t testing.TB, program lockstep.Program, o Options) *Job {
 		o.Out = t.TempDir()
 	}
 	ctx, stop := context.WithCancel(context.Background())
-	j := &Job{Out: o.Out, stop: stop, done: make(chan struct{})}
+	j := &Job{Out: o.Out, stop: stop, done: make(chan struct{}), kills: slices.Clone(o.Kills)}
+	if len(o.Kills) > 0 {
+		program.Step = j.withKills(program.Step)
+	}
 	var events eventLog
 	go func() {
 		defer close(j.done)
@@ -61,11 +81,37 @@ func Run(t testing.TB, program lockstep.Program, o Options) *Job {
 	t.Cleanup(func() {
 		j.Interrupt()
 		<-j.done
+		if len(j.kills) > 0 {
+			t.Errorf("the job ended before these kills: %+v", j.kills)
+		}
 		if t.Failed() {
 			t.Logf("the job's last events:\n%s", events.tail())
 		}
 	})
 	return j
+}
+
+func (j *Job) withKills(step lockstep.Step) lockstep.Step {
+	return func(ctx context.Context, r *lockstep.Round) error {
+		if err := j.killIfDue(ctx, Kill{Rank: r.Rank(), Round: r.Number(), BeforeStep: true}); err != nil {
+			return err
+		}
+		if err := step(ctx, r); err != nil {
+			return err
+		}
+		return j.killIfDue(ctx, Kill{Rank: r.Rank(), Round: r.Number()})
+	}
+}
+
+// killIfDue returns the error of the step's context, which a kill ends.
+func (j *Job) killIfDue(ctx context.Context, now Kill) error {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	if i := slices.Index(j.kills, now); i >= 0 && ctx.Err() == nil {
+		j.kills = slices.Delete(j.kills, i, i+1)
+		j.Kill(now.Rank)
+	}
+	return ctx.Err()
 }
 
 // Kill ends the worker that holds a rank. The job replaces it.

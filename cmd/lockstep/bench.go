@@ -38,7 +38,8 @@ func collectivesCommand() *cobra.Command {
 		Use:   "collectives",
 		Short: "Time each collective, checking every byte that it moves",
 		Long: `Collectives runs one round for each test. A call counts as long as it took on the
-rank where it was slowest, and making and checking its data are part of that.
+rank where it was slowest, and making and checking its data are part of that, except
+for an array. An array's bytes are the least that could be moved, as by a ring.
 
 In the incast every rank sends to rank 0. The silence says nothing for a while
 and then sends a word between every pair. --report has the figures as JSON.`,
@@ -61,6 +62,7 @@ and then sends a word between every pair. --report has the figures as JSON.`,
 	flags.Var((*size)(&args.Size), "size", "what a rank gives to a small collective")
 	flags.Var((*size)(&args.AllToAll), "all-to-all", "what each rank sends in the all-to-all")
 	flags.Var((*size)(&args.Incast), "incast", "what rank 0 receives in the incast")
+	flags.Var((*size)(&args.Array), "array", "the size of the array of floats that is broadcast or reduced")
 	flags.Var((*size)(&args.Batch), "batch", "the largest batch")
 	flags.DurationVar(&args.Silence, "silence", args.Silence, "how long the silence lasts")
 	job.add(cmd)

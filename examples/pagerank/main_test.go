@@ -1,52 +1,28 @@
 package main
 
 import (
-	"context"
 	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
-	"sync"
 	"testing"
 
-	"lockstep"
 	"lockstep/locksteptest"
 )
 
 const pages = 5000
 
 func TestKillsChangeNoDigit(t *testing.T) {
-	// Each victim is killed once in its round: before its step, or after its sends.
-	victims := map[int]lockstep.Rank{2: 1, 3: 4, 4: 0, 5: 4}
-	var killed sync.Map
-	jobs := make(chan *locksteptest.Job, 1)
-	kill := func(r *lockstep.Round) {
-		if victim, ok := victims[r.Number()]; ok && victim == r.Rank() {
-			if _, done := killed.LoadOrStore(r.Number(), true); !done {
-				job := <-jobs
-				job.Kill(victim)
-				jobs <- job
-			}
-		}
-	}
-	mortal := pagerank
-	mortal.Step = func(ctx context.Context, r *lockstep.Round) error {
-		if r.Number()%2 == 0 {
-			kill(r)
-		}
-		defer kill(r)
-		return step(ctx, r)
-	}
-	job := locksteptest.Run(t, mortal, locksteptest.Options{Ranks: 5, Args: []byte(strconv.Itoa(pages))})
-	jobs <- job
+	kills := []locksteptest.Kill{{Rank: 1, Round: 2, BeforeStep: true}, {Rank: 4, Round: 3}, {Rank: 0, Round: 4, BeforeStep: true}, {Rank: 4, Round: 5}}
+	job := locksteptest.Run(t, pagerank, locksteptest.Options{Ranks: 5, Args: []byte(strconv.Itoa(pages)), Kills: kills})
 	result, err := job.Wait()
 	if err != nil {
 		t.Fatal(err)
 	}
-	if result.Replacements < len(victims) {
-		t.Errorf("%d workers were replaced, want %d", result.Replacements, len(victims))
+	if result.Replacements < len(kills) {
+		t.Errorf("%d workers were replaced, want %d", result.Replacements, len(kills))
 	}
 	if !slices.Equal(read(t, job.Out), onOneCore()) {
 		t.Error("the scores differ from those worked out on one core")

@@ -25,6 +25,8 @@ type Shuffle struct {
 	Receive func(context.Context, Inlet) error
 	// From are the ranks that may send to this one, and To those that it may send to.
 	From, To []wire.Rank
+	// Sparse says that most pairs send nothing, so that a batch should not wait for others to join it.
+	Sparse bool
 }
 
 // ErrAbandoned is what a Send returns to abandon its streams.
@@ -44,7 +46,9 @@ func (x *Exchange) AllToAll(ctx context.Context, s Shuffle) error {
 		g.Go(func() error { return s.receiveAll(ctx, x.nextWithRelease) })
 	}
 	g.Go(func() error {
-		x.do(x.m.Cork)
+		if !s.Sparse {
+			x.do(x.m.Cork)
+		}
 		err := s.Send(ctx, x.put)
 		abandon := errors.Is(err, ErrAbandoned)
 		if err != nil && !abandon {

@@ -35,50 +35,104 @@ func tree(self, root wire.Rank, ranks int) (parent, children []wire.Rank) {
 	return nil, children
 }
 
-// pass is one operation on the tree: it takes a value from each of from, and
-// sends what combine makes of them to each of to.
-func (x *Exchange) pass(ctx context.Context, root wire.Rank, up bool, combine func([][]byte) []byte) ([]byte, error) {
-	if err := x.checkRank(root); err != nil {
-		return nil, err
-	}
-	from, to := tree(x.self, root, x.ranks)
-	if up {
-		from, to = to, from
-	}
+// pass is one operation on the tree. It takes a value from each of from, and
+// sends the values that split makes of them to each of to. They are kept for a
+// replacement, so nobody may change them.
+func (x *Exchange) pass(ctx context.Context, from, to []wire.Rank, split func([][]byte) ([][]byte, error)) error {
 	x.open(from)
 	got, err := x.drain(ctx)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	values := make([][]byte, len(from))
 	for i, r := range from {
 		values[i] = got[r]
 	}
-	value := combine(values)
-	// The caller may change value, and a replacement may need it again.
-	frozen := bytes.Clone(value)
-	for i := range to {
-		if err := x.put(ctx, to[len(to)-1-i], frozen, true); err != nil {
-			return nil, err
-		}
+	values, err = split(values)
+	// The last child has the largest subtree.
+	for i := len(to) - 1; i >= 0 && err == nil; i-- {
+		err = x.put(ctx, to[i], values[i], true)
 	}
-	return value, nil
+	return err
 }
 
-// Broadcast returns root's data at every rank.
-func (x *Exchange) Broadcast(ctx context.Context, root wire.Rank, data []byte) ([]byte, error) {
-	return x.pass(ctx, root, false, func(parent [][]byte) []byte {
-		if len(parent) == 0 {
-			return data
-		}
-		return parent[0]
+// up sends a rank's parent what combine makes of its children's values.
+func (x *Exchange) up(ctx context.Context, root wire.Rank, combine func(children [][]byte) []byte) (value []byte, err error) {
+	if err := x.checkRank(root); err != nil {
+		return nil, err
+	}
+	parent, children := tree(x.self, root, x.ranks)
+	err = x.pass(ctx, children, parent, func(values [][]byte) ([][]byte, error) {
+		value = combine(values)
+		return [][]byte{bytes.Clone(value)}, nil // combine may use its buffer again
 	})
+	return value, err
+}
+
+// down sends a rank's children what split makes of its parent's value, or of atRoot.
+func (x *Exchange) down(ctx context.Context, root wire.Rank, atRoot []byte, split func(value []byte, children []wire.Rank) ([][]byte, error)) error {
+	if err := x.checkRank(root); err != nil {
+		return err
+	}
+	parent, children := tree(x.self, root, x.ranks)
+	return x.pass(ctx, parent, children, func(values [][]byte) ([][]byte, error) {
+		return split(append(values, atRoot)[0], children)
+	})
+}
+
+// Broadcast returns root's data at every rank. Its size goes down the tree, and
+// the data with it, unless that is large enough for the chain.
+func (x *Exchange) Broadcast(ctx context.Context, root wire.Rank, data []byte) ([]byte, error) {
+	var message []byte
+	size := len(data)
+	if x.self == root {
+		message = binary.AppendUvarint(nil, uint64(size))
+		if !x.worthAChain(size) {
+			message = append(message, data...)
+		}
+	}
+	err := x.down(ctx, root, message, func(message []byte, children []wire.Rank) ([][]byte, error) {
+		stated, n := binary.Uvarint(message)
+		if n <= 0 {
+			return nil, errMixedCollectives
+		}
+		if x.self != root {
+			size, data = int(stated), bytes.Clone(message[n:])
+		}
+		return slices.Repeat([][]byte{message}, len(children)), nil
+	})
+	if err != nil || !x.worthAChain(size) {
+		return data, err
+	}
+	return x.broadcastByChain(ctx, root, data, size)
+}
+
+// Scatter returns each rank's element of root's parts.
+func (x *Exchange) Scatter(ctx context.Context, root wire.Rank, parts [][]byte) (own []byte, err error) {
+	var all []byte
+	for i := 0; x.self == root && i < x.ranks; i++ {
+		all = pack(all, parts[(i+int(root))%x.ranks])
+	}
+	err = x.down(ctx, root, all, func(subtree []byte, children []wire.Rank) ([][]byte, error) {
+		own, subtree, err = unpack(subtree)
+		shares, child := make([][]byte, len(children)), -1
+		for r := int(x.self) + 1; len(subtree) > 0; r++ {
+			if child+1 < len(children) && int(children[child+1]) == r%x.ranks {
+				child++
+			}
+			var part []byte
+			part, subtree, err = unpack(subtree)
+			shares[child] = pack(shares[child], part)
+		}
+		return shares, err
+	})
+	return bytes.Clone(own), err
 }
 
 // Reduce folds every rank's data in rank order, starting at root. Only root
 // gets the result.
 func (x *Exchange) Reduce(ctx context.Context, root wire.Rank, data []byte, combine func(a, b []byte) []byte) ([]byte, error) {
-	value, err := x.pass(ctx, root, true, func(children [][]byte) []byte {
+	value, err := x.up(ctx, root, func(children [][]byte) []byte {
 		value := bytes.Clone(data)
 		for _, c := range children {
 			value = combine(value, c)
@@ -89,6 +143,32 @@ func (x *Exchange) Reduce(ctx context.Context, root wire.Rank, data []byte, comb
 		return nil, err
 	}
 	return value, err
+}
+
+// Scan folds the data of the ranks from 0 to this one. Each subtree's total goes
+// up the tree, and the total of all the ranks before it comes down.
+func (x *Exchange) Scan(ctx context.Context, data []byte, combine func(a, b []byte) []byte) ([]byte, error) {
+	fold := func(a, b []byte) []byte { return bytes.Clone(combine(bytes.Clone(a), b)) } // all of them are kept
+	// These fold from this rank on: up to each child, and at last over its whole subtree.
+	totals := [][]byte{bytes.Clone(data)}
+	_, err := x.up(ctx, 0, func(children [][]byte) []byte {
+		for i, c := range children {
+			totals = append(totals, fold(totals[i], c))
+		}
+		return totals[len(children)]
+	})
+	if err != nil {
+		return nil, err
+	}
+	var own []byte
+	err = x.down(ctx, 0, nil, func(before []byte, children []wire.Rank) ([][]byte, error) {
+		for i := 0; x.self != 0 && i < max(len(children), 1); i++ {
+			totals[i] = fold(before, totals[i])
+		}
+		own = bytes.Clone(totals[0])
+		return totals, nil
+	})
+	return own, err
 }
 
 // AllReduce is Reduce with the result at every rank.

@@ -185,7 +185,8 @@ func (r *Round) awaitRoutes(ctx context.Context) error {
 }
 
 // AllToAll runs s over the links or through the store, as the job was told to.
-func (r *Round) AllToAll(ctx context.Context, call control.Call, s exchange.Shuffle) error {
+// It is a part of the collective that was last entered.
+func (r *Round) AllToAll(ctx context.Context, s exchange.Shuffle) error {
 	if receive := s.Receive; receive != nil {
 		s.Receive = func(ctx context.Context, in exchange.Inlet) error {
 			return receive(ctx, func(ctx context.Context) (exchange.Batch, func(), error) {
@@ -197,7 +198,7 @@ func (r *Round) AllToAll(ctx context.Context, call control.Call, s exchange.Shuf
 			})
 		}
 	}
-	x := r.Enter(call)
+	x := r.Exchange
 	if r.Settings.Exchange == control.ViaStore {
 		wrote := func(n int64) { r.w.meter.stored.Add(n) }
 		return x.AllToAllVia(ctx, exchange.ShuffleStore{Store: r.w.out, Prefix: joblog.StatePrefix(r.w.job), Wrote: wrote}, s)

@@ -49,6 +49,25 @@ func (t Topology) Shared(a, b wire.Rank) Axis {
 	return Apart
 }
 
+// Path returns all ranks in an order that begins at first, in which each is a neighbour
+// of the one before, unless the last row has a single rank.
+func (t Topology) Path(first wire.Rank) []wire.Rank {
+	path, column := make([]wire.Rank, 0, t.Ranks), first%t.Columns
+	for row := first - column; len(path) < int(t.Ranks); row = min(row+t.Columns, t.Ranks) % t.Ranks {
+		end := min(row+t.Columns, t.Ranks)
+		entry := min(row+column, end-1)
+		path = append(path, entry)
+		// Going backwards leaves a row by one of the first two columns, which the next row has too.
+		for r := end - 1; r >= row; r-- {
+			if r != entry {
+				path = append(path, r)
+			}
+		}
+		column = path[len(path)-1] - row
+	}
+	return path
+}
+
 // corners returns the two ranks that are neighbours of both from and to, which
 // are apart. The one in from's row is first. If one would lie beyond the end of
 // the last row, the other is returned twice.

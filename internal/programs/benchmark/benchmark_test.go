@@ -13,7 +13,7 @@ func TestEveryCollectiveMovesTheRightBytes(t *testing.T) {
 		t.Run(fmt.Sprint(o.Ranks, o.Topology), func(t *testing.T) {
 			t.Parallel()
 			args := Defaults()
-			args.Repeats, args.AllToAll, args.Incast, args.Batch, args.Silence = 8, 600_000, 600_000, 30_000, 0
+			args.Repeats, args.AllToAll, args.Incast, args.Array, args.Batch, args.Silence = 8, 600_000, 600_000, 600_000, 30_000, 0
 			o.Args, _ = json.Marshal(args)
 			report, err := locksteptest.Run(t, Collectives, o).Wait()
 			if err != nil {

@@ -26,6 +26,7 @@ type Args struct {
 	AllToAll int64         `json:"all_to_all"` // bytes that each rank sends in all
 	Incast   int64         `json:"incast"`     // bytes that rank 0 receives in all
 	Batch    int64         `json:"batch"`      // the most bytes in one batch
+	Array    int64         `json:"array"`      // bytes of floats in the tests of arrays
 	Silence  time.Duration `json:"silence"`
 }
 
@@ -38,6 +39,7 @@ type Result struct {
 	P99    float64 `json:"p99_seconds"`
 
 	// The rest is for the tests that stream, and leaves out what a rank sends itself.
+	// For an array, Bytes is the least that any algorithm moves, as a ring does.
 	Bytes   int64   `json:"bytes,omitempty"`
 	Rate    float64 `json:"receiver_bytes_per_second,omitempty"`
 	LinkUse float64 `json:"link_use,omitempty"` // Rate as a share of the link's, if that is known
@@ -49,8 +51,8 @@ type test func(context.Context, *lockstep.Round, Args) (Result, error)
 // Defaults returns arguments that run every test briefly.
 func Defaults() Args {
 	return Args{
-		Tests:   []string{"barrier", "broadcast", "gather", "all-gather", "reduce", "all-reduce", "all-to-all", "incast", "silence"},
-		Repeats: 100, Size: 64, AllToAll: 32 << 20, Incast: 128 << 20, Batch: 256 << 10, Silence: time.Second,
+		Tests:   []string{"barrier", "broadcast", "gather", "all-gather", "reduce", "all-reduce", "deliver", "array-broadcast", "array-all-reduce", "all-to-all", "incast", "silence"},
+		Repeats: 100, Size: 64, AllToAll: 32 << 20, Incast: 128 << 20, Array: 16 << 20, Batch: 256 << 10, Silence: time.Second,
 	}
 }
 
@@ -64,15 +66,18 @@ func Results(notes map[string]any) (results []Result, err error) {
 }
 
 var tests = map[string]test{
-	"barrier":    repeated(barrier),
-	"broadcast":  repeated(broadcast),
-	"gather":     repeated(gather),
-	"all-gather": repeated(allGather),
-	"reduce":     repeated(reduce),
-	"all-reduce": repeated(allReduce),
-	"all-to-all": allToAll,
-	"incast":     incast,
-	"silence":    silence,
+	"barrier":          repeated(barrier),
+	"broadcast":        repeated(broadcast),
+	"gather":           repeated(gather),
+	"all-gather":       repeated(allGather),
+	"reduce":           repeated(reduce),
+	"all-reduce":       repeated(allReduce),
+	"deliver":          repeated(deliver),
+	"array-broadcast":  broadcastArray,
+	"array-all-reduce": allReduceArray,
+	"all-to-all":       allToAll,
+	"incast":           incast,
+	"silence":          silence,
 }
 
 func (a Args) check() error {
@@ -81,7 +86,7 @@ func (a Args) check() error {
 			return fmt.Errorf("there is no test %q: choose from %s", name, strings.Join(Defaults().Tests, ", "))
 		}
 	}
-	if a.Repeats < 1 || min(a.Size, a.Batch) < wordSize {
+	if a.Repeats < 1 || min(a.Size, a.Array, a.Batch) < wordSize {
 		return fmt.Errorf("the benchmark needs at least one repeat, and sizes of at least %d bytes", wordSize)
 	}
 	return nil

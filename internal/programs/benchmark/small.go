@@ -64,6 +64,20 @@ func checkParts(r *lockstep.Round, parts [][]byte, n, size int) error {
 	return nil
 }
 
+// deliver sends a message to one other rank, a different one each time.
+func deliver(ctx context.Context, r *lockstep.Round, n, size int) error {
+	ranks := lockstep.Rank(r.Ranks())
+	to, from := (r.Rank()+rootOf(r, n))%ranks, (r.Rank()+ranks-rootOf(r, n))%ranks
+	inbox, err := lockstep.Deliver(ctx, r, []lockstep.Message[[]byte]{{To: to, Value: contribution(r, n, size)}})
+	if err != nil {
+		return err
+	}
+	if len(inbox) != 1 {
+		return lockstep.Fatal(fmt.Errorf("rank %d got %d messages, not one", r.Rank(), len(inbox)))
+	}
+	return patternOf(r, from, everyone, n).check(inbox[0].Value, size, from)
+}
+
 var sum = wordwise(func(a, b uint64) uint64 { return a + b })
 
 func reduce(ctx context.Context, r *lockstep.Round, n, size int) error {

@@ -52,13 +52,17 @@ func (t traffic) measure(ctx context.Context, r *lockstep.Round) (Result, error)
 	if err != nil {
 		return result, err
 	}
-	received := int64(r.Ranks()-1) * int64(t.batches) * int64(t.size)
-	result.Bytes = received * int64(t.receivers)
+	return result.moving(r, int64(r.Ranks()-1)*int64(t.batches)*int64(t.size), t.receivers), nil
+}
+
+// moving returns the result of a call that brings each of some receivers so many bytes.
+func (result Result) moving(r *lockstep.Round, received int64, receivers int) Result {
+	result.Bytes = received * int64(receivers)
 	result.Rate = float64(received) / result.Median
 	if r.LinkRate() > 0 {
 		result.LinkUse = result.Rate / float64(r.LinkRate())
 	}
-	return result, nil
+	return result
 }
 
 func (t traffic) move(ctx context.Context, r *lockstep.Round) error {

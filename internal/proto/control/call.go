@@ -12,10 +12,10 @@ import (
 
 // Call is one of the things that every rank's step must do in the same order: a
 // collective, with its roots, or at last the return. Its low byte says which, and
-// the rest is the root, or a hash of the roots.
+// the rest is the root, or a hash of what else the ranks must agree on.
 type Call uint32
 
-// The calls. Those that have roots are completed by WithRoot or WithRoots.
+// The calls. Those that have roots are completed by WithRoot or WithRoots, and those on arrays by WithArray.
 const (
 	Return Call = iota + 1
 	Barrier
@@ -26,6 +26,13 @@ const (
 	Reduce
 	AllReduce
 	AllToAll
+	Scatter
+	Scan
+	AllToAllOfValues
+	Deliver
+	BroadcastArray
+	AllReduceArray
+	ReduceScatter
 )
 
 const rootShift = 8
@@ -33,6 +40,8 @@ const rootShift = 8
 var callNames = map[Call]string{
 	Barrier: "Barrier", Broadcast: "Broadcast", Gather: "Gather", GatherEach: "GatherEach",
 	AllGather: "AllGather", Reduce: "Reduce", AllReduce: "AllReduce", AllToAll: "AllToAll",
+	Scatter: "Scatter", Scan: "Scan", AllToAllOfValues: "AllToAll of values", Deliver: "Deliver",
+	BroadcastArray: "BroadcastArray", AllReduceArray: "AllReduceArray", ReduceScatter: "ReduceScatter",
 }
 
 // WithRoot returns the call of a collective with one root.
@@ -47,16 +56,24 @@ func (c Call) WithRoots(roots []wire.Rank) Call {
 	return c | Call(xxh3.Hash(b))<<rootShift
 }
 
+// WithArray returns the call of a collective on arrays, with their type of element,
+// and their length or else their root.
+func (c Call) WithArray(element string, lengthOrRoot int) Call {
+	return c | Call(xxh3.HashStringSeed(element, uint64(lengthOrRoot)))<<rootShift
+}
+
 // String says what a rank that made the call did.
 func (c Call) String() string {
 	kind, root := c&(1<<rootShift-1), int32(c)>>rootShift
 	switch kind {
 	case Return:
 		return "returned from its step"
-	case Broadcast, Gather, Reduce:
+	case Broadcast, Gather, Reduce, Scatter:
 		return fmt.Sprintf("called %s with root %d", callNames[kind], root)
 	case GatherEach:
 		return fmt.Sprintf("called %s with roots whose hash is %06x", callNames[kind], uint32(c)>>rootShift)
+	case BroadcastArray, AllReduceArray, ReduceScatter:
+		return fmt.Sprintf("called %s with a type, and a length or root, whose hash is %06x", callNames[kind], uint32(c)>>rootShift)
 	default:
 		return "called " + callNames[kind]
 	}

@@ -1,0 +1,157 @@
+package lockstep
+
+import (
+	"context"
+	"encoding/binary"
+	"fmt"
+	"maps"
+	"net"
+	"slices"
+
+	"lockstep/internal/exchange"
+	"lockstep/internal/proto/control"
+	"lockstep/internal/proto/wire"
+)
+
+// AllToAll sends each rank its element of values, and returns what each sent this one.
+// It is [Round.AllToAll] for what fits in memory, and costs a frame for each pair of ranks too.
+func AllToAll[T any](ctx context.Context, r *Round, values []T) ([]T, error) {
+	if len(values) != r.Ranks() {
+		return nil, r.errNotOneEach("AllToAll", len(values))
+	}
+	r.r.Enter(control.AllToAllOfValues)
+	all := ranksBetween(0, r.Ranks())
+	return swapValues(ctx, r, all, values, all)
+}
+
+// Message is a value on its way from one rank to another. [Deliver] fills in From.
+type Message[T any] struct {
+	From, To Rank
+	Value    T
+}
+
+// Deliver sends messages to the ranks that they name, and returns those for this rank, which
+// need not know who writes to it. They are in order of sender, and then as they were given.
+//
+// It is a superstep of BSP: every rank calls it, if only with no messages. It costs as much
+// as a barrier, and a frame for each pair of ranks that has any.
+func Deliver[T any](ctx context.Context, r *Round, outbox []Message[T]) (inbox []Message[T], err error) {
+	byRank := map[wire.Rank][]T{}
+	for _, m := range outbox {
+		if uint(m.To) >= uint(r.Ranks()) {
+			return nil, Fatal(fmt.Errorf("a message is for rank %d, in a job of %d", m.To, r.Ranks()))
+		}
+		byRank[wire.Rank(m.To)] = append(byRank[wire.Rank(m.To)], m.Value)
+	}
+	to := slices.Sorted(maps.Keys(byRank))
+	byReceiver := make([][]T, len(to))
+	for i, rank := range to {
+		byReceiver[i] = byRank[rank]
+	}
+	from, err := sendersTo(ctx, r.r.Enter(control.Deliver), to)
+	if err != nil {
+		return nil, err
+	}
+	bySender, err := swapValues(ctx, r, to, byReceiver, from)
+	for i, values := range bySender {
+		for _, value := range values {
+			inbox = append(inbox, Message[T]{From: Rank(from[i]), To: r.Rank(), Value: value})
+		}
+	}
+	return inbox, err
+}
+
+// sendersTo returns, in order, the ranks that have this one among their receivers.
+// Rank 0 gathers the lists, transposes them and scatters them.
+func sendersTo(ctx context.Context, x *exchange.Exchange, receivers []wire.Rank) ([]wire.Rank, error) {
+	var list []byte
+	for _, to := range receivers {
+		list = appendRank(list, to)
+	}
+	lists, err := x.Gather(ctx, 0, list)
+	if err != nil {
+		return nil, err
+	}
+	transposed := make([][]byte, len(lists))
+	for from, list := range lists {
+		for _, to := range parseRanks(list) {
+			transposed[to] = appendRank(transposed[to], wire.Rank(from))
+		}
+	}
+	list, err = x.Scatter(ctx, 0, transposed)
+	return parseRanks(list), err
+}
+
+func appendRank(list []byte, r wire.Rank) []byte { return binary.AppendUvarint(list, uint64(r)) }
+
+func parseRanks(list []byte) (ranks []wire.Rank) {
+	for len(list) > 0 {
+		rank, n := binary.Uvarint(list)
+		ranks, list = append(ranks, wire.Rank(rank)), list[n:]
+	}
+	return ranks
+}
+
+func ranksBetween(first, end int) (ranks []wire.Rank) {
+	for rank := first; rank < end; rank++ {
+		ranks = append(ranks, wire.Rank(rank))
+	}
+	return ranks
+}
+
+// swapBatch is large enough that a frame's cost is small, and small enough that several
+// receivers share a window.
+const swapBatch = 256 << 10
+
+// swapValues sends values[i] to to[i], and returns the value of each of from.
+func swapValues[T any](ctx context.Context, r *Round, to []wire.Rank, values []T, from []wire.Rank) ([]T, error) {
+	encoded, err := encodeAll(values)
+	if err != nil {
+		return nil, err
+	}
+	parts, received := make([]net.Buffers, len(to)), make([][]byte, len(from))
+	for i := range parts {
+		parts[i] = encoded[i : i+1]
+	}
+	if err := r.swap(ctx, to, parts, from, func(i int, batch []byte) { received[i] = append(received[i], batch...) }); err != nil {
+		return nil, err
+	}
+	return DecodeAll[T](received)
+}
+
+// swap is an all-to-all that sends parts[i] to to[i], and uses it up. take gets the batches
+// of from[i], which is sorted. A part is copied batch by batch, while the link is busy with the last.
+func (r *Round) swap(ctx context.Context, to []wire.Rank, parts []net.Buffers, from []wire.Rank, take func(i int, batch []byte)) error {
+	left, longest := make([]int, len(parts)), 0
+	for i, part := range parts {
+		for _, piece := range part {
+			left[i] += len(piece)
+		}
+		longest = max(longest, left[i])
+	}
+	send := func(ctx context.Context, out exchange.Outlet) error {
+		for sent := 0; sent < longest; sent += swapBatch {
+			for i := range parts {
+				if left[i] == 0 {
+					continue
+				}
+				batch := make([]byte, min(left[i], swapBatch))
+				n, _ := parts[i].Read(batch) // it fills the batch
+				left[i] -= n
+				if err := out(ctx, to[i], batch, left[i] == 0); err != nil {
+					return err
+				}
+			}
+		}
+		return nil
+	}
+	receive := EachBatch(func(sender Rank, batch []byte) error {
+		i, _ := slices.BinarySearch(from, wire.Rank(sender))
+		take(i, batch)
+		return nil
+	})
+	return r.r.AllToAll(ctx, exchange.Shuffle{
+		To: to, From: from, Sparse: len(to) < r.Ranks(), Send: send,
+		Receive: func(ctx context.Context, in exchange.Inlet) error { return receive(ctx, &Receiver{in}) },
+	})
+}
