@@ -22,10 +22,18 @@ func (s *session) serve(ctx context.Context, call message) (message, error) {
 		return several(s.Gather(ctx, root, value))
 	case "all_gather":
 		return several(s.AllGather(ctx, value))
+	case "scatter":
+		return optional(s.Scatter(ctx, root, call.parts))
+	case "scan":
+		return optional(s.Scan(ctx, value, s.combine))
 	case "reduce":
 		return optional(s.reduce(ctx, root, value))
 	case "all_reduce":
 		return optional(s.AllReduce(ctx, value, s.combine))
+	case "all_reduce_array":
+		return optional(arrayReducers[string(call.parts[1])](ctx, s.Round, string(call.parts[2]), value))
+	case "deliver":
+		return several(s.deliver(ctx, call.parts))
 	case "all_to_all":
 		return s.allToAll(ctx, call)
 	case "save":
@@ -66,6 +74,22 @@ func (s *session) reduce(ctx context.Context, root lockstep.Rank, value []byte) 
 	}
 	values, err := s.Gather(ctx, root, value)
 	return answer(values...).first(), err
+}
+
+// deliver takes a value for each rank and returns one from each. An empty one is none.
+func (s *session) deliver(ctx context.Context, to [][]byte) ([][]byte, error) {
+	var outbox []lockstep.Message[[]byte]
+	for rank, value := range to {
+		if len(value) > 0 {
+			outbox = append(outbox, lockstep.Message[[]byte]{To: lockstep.Rank(rank), Value: value})
+		}
+	}
+	inbox, err := lockstep.Deliver(ctx, s.Round, outbox)
+	from := make([][]byte, s.Ranks())
+	for _, m := range inbox {
+		from[m.From] = m.Value
+	}
+	return from, err
 }
 
 func (s *session) write(ctx context.Context, parquet []byte, rows int64) error {

@@ -8,22 +8,25 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"maps"
 	"runtime/debug"
+	"slices"
 	"time"
 
 	"lockstep"
+	"lockstep/store"
 )
 
 // Program runs whatever source its Args carry.
-var Program = lockstep.Program{Name: "python", Plan: plan, Step: step}
+var Program = lockstep.Program{Name: "python", Inputs: inputs, Plan: plan, Step: step}
 
 // Args is a job of Program, as JSON.
 type Args struct {
-	Source
 	// Text is r.args.
 	Text string
 	// HangTimeout is how long a step may do nothing before its worker fails.
 	HangTimeout time.Duration
+	Source
 }
 
 // DefaultHangTimeout outlasts the retries of a client of a store.
@@ -38,7 +41,17 @@ func NewArgs(file, text string, hangTimeout time.Duration) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	return json.Marshal(Args{source, text, hangTimeout})
+	return json.Marshal(Args{text, hangTimeout, source})
+}
+
+// inputs lets a refusal name the file that was edited.
+func inputs(_ context.Context, encoded []byte) (files []lockstep.Input, _ any, err error) {
+	var args Args
+	err = json.Unmarshal(encoded, &args)
+	for _, name := range slices.Sorted(maps.Keys(args.Modules)) {
+		files = append(files, lockstep.Input{Name: args.Modules[name].Path, Version: store.Hash(args.Modules[name].Source)})
+	}
+	return files, nil, err
 }
 
 // last is what a rank reports if its step returned false.

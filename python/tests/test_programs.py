@@ -119,7 +119,7 @@ def test_a_job_keeps_the_source_that_it_was_submitted_with(run):
         ("r.all_reduce(1, lambda a, b: a / 0)", "(?s)rank 0 .*ZeroDivisionError"),
         ("r.all_reduce(1, 'mean')", "op is 'mean'"),
         ("r.broadcast(1, root=3)", "no rank 3"),
-        ("r.all_to_all([1, 2])", "2 values for 3 ranks"),
+        ("r.all_to_all([1, 2])", "each of the 3 ranks"),
         ("r.shuffle({'a': [1]}, by='k')", "cannot shuffle by"),
         ("r.barrier() if r.rank else r.all_gather(1)", "same collectives"),
         ("with __import__('contextlib').suppress(TypeError): r.all_reduce(None, 'sum')", "must not catch"),
@@ -195,7 +195,9 @@ def test_the_report_has_the_step_s_memory(run):
 
 
 def test_no_process_outlives_a_command_that_is_killed(run):
-    pathlib.Path("program.py").write_text(PRELUDE + "def step(r): note(subprocess.Popen(['sleep', '1000']).pid), time.sleep(1000)")
+    pathlib.Path("program.py").write_text(
+        PRELUDE + "def step(r): note(subprocess.Popen(['sleep', '1000']).pid), time.sleep(1000)"
+    )
     command = pathlib.Path(sys.executable).with_name("lockstep")
     with subprocess.Popen([command, "run", "program.py", "--out", "out", "--workers", "2"]) as job:
         wait_until(lambda: len(os.listdir("pids")) == 4)

@@ -49,6 +49,8 @@ def _unview(a: pa.Array) -> pa.Array | None:
     if types.is_run_end_encoded(a.type):
         runs = pa.RunEndEncodedArray.from_arrays(a.run_ends, pa.array(range(len(a.run_ends)), pa.int64()))
         return _rewrite(a.values, _unview).take(pc.run_end_decode(runs.slice(a.offset, len(a))))
+    if types.is_dictionary(a.type) and isinstance(a.type.value_type, pa.BaseExtensionType):
+        return a.dictionary.take(a.indices)  # Arrow cannot read such a stream back.
     return None
 
 

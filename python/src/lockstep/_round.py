@@ -2,16 +2,18 @@
 
 from __future__ import annotations
 
+import functools
 import importlib
 import json
 import operator
 import sys
 import threading
 import traceback
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
+from dataclasses import dataclass
 from typing import TYPE_CHECKING, Any, Literal, TypeAlias, TypeVar
 
-from lockstep._values import decode, encode
+from lockstep._values import decode, encode, is_array
 from lockstep._worker import Part, Worker
 
 if TYPE_CHECKING:
@@ -19,6 +21,8 @@ if TYPE_CHECKING:
 
 T = TypeVar("T")
 Op: TypeAlias = Literal["sum", "min", "max"] | Callable[[T, T], T]
+
+LARGE_ARRAY = 256 << 10  # bytes
 
 
 class Round:
@@ -52,6 +56,11 @@ class Round:
         """Returns every rank's value, by rank."""
         return self._call("all_gather", 0, [v])
 
+    def scatter(self, values: Sequence[T] | None, root: int = 0) -> T:
+        """Returns, at rank i, root's values[i]."""
+        value: T = self._call("scatter", root, self._one_each(values) if self.rank == root else [])[0]
+        return value
+
     def reduce(self, v: T, op: Op[T], root: int = 0) -> T | None:
         """Returns the ranks' values combined in the order of the ranks at root, and None at the others.
 
@@ -61,8 +70,32 @@ class Round:
 
     def all_reduce(self, v: T, op: Op[T]) -> T:
         """Is reduce with the result at every rank."""
-        value: T = self._call("all_reduce", 0, [v], op)[0]
+        combine = _function(op)
+        # The worker divides a large array among the ranks, if all have the same layout. So that goes first in its place.
+        layout = _Layout.of(v, op)
+        value: T = self._call("all_reduce", 0, [layout or v], lambda a, b: _Layout.combine(a, b) or combine(a, b))[0]
+        if isinstance(value, _Layout):
+            value = self._all_reduce_array(v, value) if value == layout else self._call("all_reduce", 0, [v], op)[0]
         return value
+
+    def scan(self, v: T, op: Op[T]) -> T:
+        """Returns the values of the ranks from 0 up to and including this one, combined as by reduce."""
+        value: T = self._call("scan", 0, [v], op)[0]
+        return value
+
+    def reduce_scatter(self, values: Sequence[T], op: Op[T]) -> T:
+        """Returns, at rank i, all ranks' values[i] combined as by reduce."""
+        return functools.reduce(_function(op), self.all_to_all(values))
+
+    def deliver(self, outbox: Mapping[int, T]) -> dict[int, T]:
+        """Sends values to the ranks that outbox names, and returns those for this rank, by sender.
+
+        It costs as much as a barrier and the messages, where all_to_all costs something for every pair of ranks.
+        """
+        parts = {self._checked(to): encode(v) for to, v in outbox.items()}
+        with self._turn:
+            inbox = self._worker.call("deliver", 0, [parts.get(to, []) for to in range(self.ranks)]).parts
+        return {sender: decode(data) for sender, data in enumerate(inbox) if data}
 
     def all_to_all(self, values: Sequence[T]) -> list[T]:
         """Sends values[i] to rank i, and returns what each rank sent to this one."""
@@ -98,9 +131,9 @@ class Round:
         with self._turn:
             self._worker.call("write", table.num_rows, [[file.getvalue()]])
 
-    def _one_each(self, values: Sequence[T]) -> Sequence[T]:
-        if len(values) != self.ranks:
-            raise ValueError(f"there are {len(values)} values for {self.ranks} ranks")
+    def _one_each(self, values: Sequence[T] | None) -> Sequence[T]:
+        if values is None or isinstance(values, Mapping) or len(values) != self.ranks:
+            raise ValueError(f"give a list with one value for each of the {self.ranks} ranks")
         return values
 
     def _checked(self, rank: int) -> int:
@@ -115,6 +148,12 @@ class Round:
             while reply.name == "combine":
                 reply = self._worker.call("combined", 0, [encode(combine(*map(decode, reply.parts)))])
         return [decode(part) for part in reply.parts]
+
+    def _all_reduce_array(self, array: Any, layout: _Layout) -> Any:
+        parts = [[array.ravel().view("u1").data], [layout.dtype.encode()], [layout.op.encode()]]
+        with self._turn:
+            (data,) = self._worker.call("all_reduce_array", 0, parts).parts
+        return sys.modules["numpy"].frombuffer(data, array.dtype).reshape(array.shape)
 
     def _exchange(self, pieces: Iterable[tuple[Sequence[Part], bool]]) -> list[bytearray]:
         """Streams bytes from every rank to every rank. A piece has a part for each, and says if it is the last."""
@@ -132,6 +171,32 @@ class Round:
             while not done:
                 done = call([], True)
         return received
+
+
+@dataclass(frozen=True)
+class _Layout:
+    """Stands for a large array that the worker can combine. With no fields set, it says that the ranks' values differ."""
+
+    op: str = ""
+    dtype: str = ""
+    shape: tuple[int, ...] = ()
+
+    @staticmethod
+    def of(v: Any, op: object) -> _Layout | None:
+        suits = (
+            isinstance(op, str)
+            and is_array(v)
+            and v.nbytes >= LARGE_ARRAY
+            and v.dtype.isnative
+            and v.dtype.char in "bhilqBHILQfd"
+        )
+        return _Layout(str(op), v.dtype.name, v.shape) if suits else None
+
+    @staticmethod
+    def combine(a: object, b: object) -> _Layout | None:
+        if isinstance(a, _Layout) and isinstance(b, _Layout) and a == b:
+            return a
+        return _Layout() if isinstance(a, _Layout) or isinstance(b, _Layout) else None
 
 
 def _function(op: Op[Any]) -> Callable[[Any, Any], Any]:

@@ -14,6 +14,7 @@ from lockstep._worker import Part, Worker
 
 # A table is divided a piece at a time, while the worker sends the piece before.
 LEAST_PIECE, PIECE_PER_RANK = 4 << 20, 64 << 10
+SMALL_DICTIONARY = 1024  # entries
 
 
 def split(worker: Worker, table: Any, by: Sequence[str], ranks: int) -> Iterator[tuple[Sequence[Part], bool]]:
@@ -45,8 +46,20 @@ def _divide(batch: pa.RecordBatch, hashes: pa.Array, ranks: int) -> Iterator[tup
     order = pc.sort_indices(owners)
     runs, start = pc.run_end_encode(owners.take(order), run_end_type=pa.int64()), 0
     for rank, end in zip(runs.values.to_pylist(), runs.run_ends.to_pylist(), strict=True):
-        yield rank, batch.take(order[start:end])
+        yield rank, _with_small_dictionaries(batch.take(order[start:end]))
         start = end
+
+
+def _with_small_dictionaries(batch: pa.RecordBatch) -> pa.RecordBatch:
+    """Leaves only the entries that the rows use in a large dictionary, of which every rank would otherwise get all."""
+    for i, field in enumerate(batch.schema):
+        if pa.types.is_dictionary(field.type) and not field.type.ordered and len(batch[i].dictionary) > SMALL_DICTIONARY:
+            used = batch[i].indices.dictionary_encode()
+            smaller = pa.DictionaryArray.from_arrays(
+                used.indices.cast(field.type.index_type), batch[i].dictionary.take(used.dictionary)
+            )
+            batch = batch.set_column(i, field, smaller)
+    return batch
 
 
 def _drain(sink: io.BytesIO) -> Part:

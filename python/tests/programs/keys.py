@@ -43,7 +43,10 @@ FAMILIES = [
     (LISTS, [kind(t) for kind, t in zip(LIST_KINDS, SMALL, strict=True)]),
     ([[n / 2, -0.0 if n % 2 else 0.0] for n in N], [pa.list_(pa.float32(), 2), pa.list_(pa.float64())]),
     ([[word, None] for word in WORDS], [pa.list_(t) for t in [*TEXT, pa.dictionary(pa.int8(), pa.string())]]),
-    ([{"a": word, "b": b} for word, b in zip(WORDS, LISTS, strict=True)], [pa.struct({"a": t, "b": pa.list_(pa.int8())}) for t in TEXT]),
+    (
+        [{"a": word, "b": b} for word, b in zip(WORDS, LISTS, strict=True)],
+        [pa.struct({"a": t, "b": pa.list_(pa.int8())}) for t in TEXT],
+    ),
     ([[(word, 1), ("z", None)] for word in WORDS], [pa.map_(t, v) for t, v in zip(TEXT, SMALL, strict=False)]),
 ]
 
@@ -88,17 +91,21 @@ def canonical(value):
     return "NaN" if value != value else value
 
 
+def rows_of(table):
+    return canonical(table.to_pylist())
+
+
 def check(r, table, by):
     """Returns each key's rank."""
     got = r.shuffle(table, by=by)
     got.validate(full=True)
-    sent, received, schemas = zip(*r.all_gather((table.to_pylist(), got.to_pylist(), got.schema)), strict=True)
-    assert collections.Counter(canonical(sum(sent, []))) == collections.Counter(canonical(sum(received, []))), table.schema
+    sent, received, schemas = zip(*r.all_gather((rows_of(table), rows_of(got), got.schema)), strict=True)
+    assert collections.Counter(sum(sent, ())) == collections.Counter(sum(received, ())), table.schema
     assert all(schema == got.schema for schema in schemas)
     owners = {}
     for rank, rows in enumerate(received):
         for row in rows:
-            assert owners.setdefault(canonical([row[key] for key in by]), rank) == rank, (table.schema, row)
+            assert owners.setdefault(tuple(dict(row)[key] for key in by), rank) == rank, (table.schema, row)
     assert len(owners) < 40 or len(set(owners.values())) > r.ranks // 2, table.schema
     return owners
 
@@ -120,7 +127,13 @@ def step(r):
         check(r, pa.table({"k": column(random.sample([*N, *WORDS, None], 70), mode, union)}), ["k"])
     pairs = random.sample([(a, b) for a in [*range(9), None] for b in ("x", "y", "", None, "z")], 50)
     first, second = map(list, zip(*pairs, strict=True))
-    check(r, pa.table({"a": column(first, SMALL[r.rank % 4], plain), "b": column(second, pa.string(), dictionary if r.rank else plain)}), ["b", "a"])
+    check(
+        r,
+        pa.table(
+            {"a": column(first, SMALL[r.rank % 4], plain), "b": column(second, pa.string(), dictionary if r.rank else plain)}
+        ),
+        ["b", "a"],
+    )
 
     # Several pieces, each with dictionaries of its own.
     keys = pa.array(range(600_000))
