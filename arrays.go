@@ -126,7 +126,7 @@ func (b blocks[T]) swapAndFold(ctx context.Context, to []wire.Rank, parts []net.
 		copies[i] = make([]T, size)
 		places[i] = net.Buffers{bytesOf(copies[i])}
 	}
-	if err := b.r.swap(ctx, to, parts, from, filling(places)); err != nil {
+	if err := b.pairwise(ctx, to, parts, from, filling(places)); err != nil {
 		return nil, err
 	}
 	return fold(combine, copies...), nil
@@ -151,7 +151,22 @@ func (b blocks[T]) allGather(ctx context.Context, own []T) ([]T, error) {
 			toRow[i], fromRow[i] = b.of(array, b.served()...), b.of(array, b.owners[i]...)
 		}
 	}
-	return array, b.r.swap(ctx, b.row, toRow, b.row, filling(fromRow))
+	return array, b.pairwise(ctx, b.row, toRow, b.row, filling(fromRow))
+}
+
+// pairwise is Round.swap with one peer at a time, if that is within the row.
+func (b blocks[T]) pairwise(ctx context.Context, to []wire.Rank, parts []net.Buffers, from []wire.Rank, take func(int, []byte)) error {
+	if &to[0] != &b.row[0] {
+		return b.r.swap(ctx, to, parts, from, take)
+	}
+	n, self := len(to), int(b.r.Rank())-int(to[0])
+	for step := range n {
+		i, j := (self+step)%n, (self+n-step)%n
+		if err := b.r.swap(ctx, to[i:i+1], parts[i:i+1], from[j:j+1], func(_ int, batch []byte) { take(j, batch) }); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // filling returns a receive function for Round.swap that fills each sender's places in turn.
