@@ -1,29 +1,43 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"os"
+	"path/filepath"
 
 	"github.com/spf13/cobra"
 
 	"lockstep/internal/platform/deploy"
+	"lockstep/internal/python"
 )
 
 func deployCommand() *cobra.Command {
-	var target deploy.Target
+	var (
+		target deploy.Target
+		py     pythonFlags
+	)
 	cmd := &cobra.Command{
-		Use:   "deploy EXECUTABLE|DIRECTORY",
+		Use:   "deploy DIRECTORY|EXECUTABLE|FILE.py",
 		Short: "Put a program of your own on Lambda",
 		Long: `Deploy packs a program as the code of a Lambda function, and gives it to a
 function that exists, or writes the zip, or both. Given the directory of a Go program's
-source, it builds it first. docs/lambda.md says how to make the function.`,
+source, it builds it first. docs/lambda.md says how to make the function.
+
+For a Python program it packs this command and the program's requirements, and changes the
+function's runtime to Python. The source itself travels with each job.`,
 		Example: `  lockstep deploy . --lambda lockstep-worker
-  lockstep deploy ./examples/primes --arch arm64 --zip s3://code/primes-1.zip`,
+  lockstep deploy ./examples/primes --arch arm64 --zip s3://code/primes-1.zip
+  lockstep deploy program.py --lambda lockstep-worker --zip s3://code/program-1.zip`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, paths []string) error {
 			var code deploy.Code
-			if err := addProgram(cmd.Context(), &code, paths[0], target.Arch); err != nil {
+			add := addProgram
+			if isPython(paths[0]) {
+				add = py.addProgram
+			}
+			if err := add(cmd.Context(), &code, paths[0], target.Arch); err != nil {
 				return refusal{err}
 			}
 			size, err := target.Deploy(cmd.Context(), &code)
@@ -37,6 +51,11 @@ source, it builds it first. docs/lambda.md says how to make the function.`,
 	flags.StringVar(&target.Function, "lambda", "", "replace the code of this `function`, and wait until it is ready")
 	flags.StringVar(&target.Zip, "zip", "", "write the zip to this `URL`; Lambda takes one of over 50 MB only from s3://")
 	choiceFlag(cmd, &target.Arch, "arch", "the function's processor", deploy.AMD64, deploy.ARM64)
+	section(flags, "For Python", func() {
+		flags.StringVar(&py.Requirements, "requirements", "", "the `file` that names its packages (default: requirements.txt beside it, if there is one)")
+		flags.StringVar(&py.Version, "python-version", "3.13", "the `version` of Lambda's Python, from 3.12")
+		flags.StringVar(&py.worker, "worker", "", "this release's `executable` for Linux on --arch (default: this one)")
+	})
 	cmd.MarkFlagsOneRequired("lambda", "zip")
 	return cmd
 }
@@ -51,4 +70,25 @@ func addProgram(ctx context.Context, code *deploy.Code, path string, arch deploy
 	}
 	defer remove()
 	return code.AddBootstrap(executable, arch)
+}
+
+type pythonFlags struct {
+	deploy.Python
+	worker string
+}
+
+func (p pythonFlags) addProgram(ctx context.Context, code *deploy.Code, path string, arch deploy.Arch) error {
+	self, err := os.Executable()
+	if _, missing := os.Stat(path); missing != nil || err != nil {
+		return cmp.Or(missing, err)
+	}
+	if err := code.AddBootstrap(cmp.Or(p.worker, self), arch); err != nil {
+		return fmt.Errorf("%w; for Python, name it with --worker", err)
+	}
+	beside := filepath.Join(filepath.Dir(path), "requirements.txt")
+	if _, err := os.Stat(beside); err == nil {
+		p.Requirements = cmp.Or(p.Requirements, beside)
+	}
+	p.Local = python.Interpreter()
+	return code.AddPython(ctx, p.Python, arch)
 }

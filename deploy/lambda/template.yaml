@@ -42,6 +42,10 @@ Parameters:
     Type: String
     Default: x86_64
     AllowedValues: [x86_64, arm64]
+  Runtime:
+    Type: String
+    Default: provided.al2023
+    Description: For the zip of a Python program, python3.13 or whichever it was made for.
   VpcId:
     Type: String
     Default: ""
@@ -75,8 +79,8 @@ Resources:
     Type: AWS::Lambda::Function
     Properties:
       FunctionName: !Sub "${AWS::StackName}-worker"
-      Runtime: provided.al2023
-      Handler: bootstrap
+      Runtime: !Ref Runtime
+      Handler: lockstep_start.handler
       Architectures: [!Ref Architecture]
       Code: {S3Bucket: !Ref CodeBucket, S3Key: !Ref CodeKey}
       MemorySize: !Ref MemoryMiB

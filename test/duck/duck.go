@@ -130,8 +130,10 @@ func Value[T any](query string) (value T, err error) {
 
 // Compare checks that out has the join's column types and exactly its rows,
 // each as often. It holds the rows in memory: for a large job, use Digest.
-func (j Join) Compare(out string) error {
-	want, got := j.Query(), "SELECT * FROM "+Table(out)
+func (j Join) Compare(out string) error { return compare(j.Query(), out) }
+
+func compare(want, out string) error {
+	got := "SELECT * FROM " + Table(out)
 	return with(func(db *sql.DB) error {
 		wantTypes, err := types(db, want)
 		if err != nil {

@@ -8,7 +8,6 @@ import (
 	"encoding/json"
 	"errors"
 	"io"
-	"io/fs"
 	"net"
 	"net/http"
 	"net/http/httptest"
@@ -108,36 +107,49 @@ func joinAndVerify(t *testing.T, env []string, out string, flags ...string) {
 
 // startPlatform deploys a program, gives env to the functions, and returns the setting by which a submitter finds them.
 func startPlatform(t *testing.T, env []string, program string) (setting string) {
-	emulator := filepath.Join(t.TempDir(), "emulator")
-	run(t, "go", "-C", "../tools/emulator", "build", "-o", emulator, "github.com/aws/aws-lambda-runtime-interface-emulator/cmd/aws-lambda-rie")
-	p := &platform{code: make(chan []byte, 1), idle: make(chan string, workers)}
-	t.Cleanup(p.calls.Wait)
-	front := httptest.NewServer(p)
-	defer t.Cleanup(front.Close)
-	setting = "AWS_ENDPOINT_URL_LAMBDA=" + front.URL
-
+	p, setting := newPlatform(t)
 	command.Succeed(t, append(slices.Clone(env), setting), "deploy", program, "--lambda", "function", "--arch", runtime.GOARCH)
-	bootstrap := unpack(t, <-p.code)
+	bootstrap := unpack(t, (<-p.code).ZipFile)
 	for range workers {
-		p.idle <- startSandbox(t, emulator, bootstrap, env)
+		p.idle <- startSandbox(t, p.emulator, env, bootstrap)
 	}
 	return setting
+}
+
+// newPlatform returns one with no sandboxes yet.
+func newPlatform(t *testing.T) (p *platform, setting string) {
+	p = &platform{emulator: filepath.Join(t.TempDir(), "emulator"), code: make(chan code, 1), idle: make(chan string, workers)}
+	run(t, "go", "-C", "../tools/emulator", "build", "-o", p.emulator, "github.com/aws/aws-lambda-runtime-interface-emulator/cmd/aws-lambda-rie")
+	front := httptest.NewServer(p)
+	t.Cleanup(p.calls.Wait)
+	t.Cleanup(front.Close)
+	return p, "AWS_ENDPOINT_URL_LAMBDA=" + front.URL
+}
+
+type code struct {
+	ZipFile         []byte
+	S3Bucket, S3Key string
 }
 
 // platform adds what the emulator lacks: it takes no code, has one sandbox, and makes even
 // an asynchronous call wait for the handler.
 type platform struct {
-	code  chan []byte
-	idle  chan string
-	calls sync.WaitGroup
+	emulator      string
+	configuration struct{ Runtime, Handler string }
+	code          chan code
+	idle          chan string
+	calls         sync.WaitGroup
 }
 
 func (p *platform) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	switch {
 	case r.Method == http.MethodPut && strings.HasSuffix(r.URL.Path, "/functions/function/code"):
-		var update struct{ ZipFile []byte }
+		var update code
 		_ = json.NewDecoder(r.Body).Decode(&update) // or else there is no zip to unpack
-		p.code <- update.ZipFile
+		p.code <- update
+		io.WriteString(w, `{"Runtime": "provided.al2023"}`)
+	case r.Method == http.MethodPut && strings.HasSuffix(r.URL.Path, "/functions/function/configuration"):
+		_ = json.NewDecoder(r.Body).Decode(&p.configuration)
 	case r.Method == http.MethodGet && strings.HasSuffix(r.URL.Path, "/functions/function"):
 		io.WriteString(w, `{"Configuration": {"LastUpdateStatus": "Successful"}}`)
 	case r.Method == http.MethodGet: // The quota may not be read, which must not stop a job.
@@ -164,10 +176,10 @@ func (p *platform) invoke(w http.ResponseWriter, r *http.Request) {
 	}
 }
 
-func startSandbox(t *testing.T, emulator, bootstrap string, env []string) (address string) {
+func startSandbox(t *testing.T, emulator string, env []string, bootstrap ...string) (address string) {
 	t.Helper()
 	address = freeAddress(t)
-	cmd := exec.Command(emulator, "--runtime-interface-emulator-address", address, "--runtime-api-address", freeAddress(t), bootstrap)
+	cmd := exec.Command(emulator, append([]string{"--runtime-interface-emulator-address", address, "--runtime-api-address", freeAddress(t)}, bootstrap...)...)
 	cmd.Env, cmd.SysProcAttr = env, &syscall.SysProcAttr{Pdeathsig: syscall.SIGTERM}
 	check(t, cmd.Start())
 	t.Cleanup(func() {
@@ -194,17 +206,14 @@ func freeAddress(t *testing.T) string {
 	return l.Addr().String()
 }
 
-// unpack returns the path of the zip's bootstrap, with the mode that the zip gave it.
+// unpack unpacks a zip, and returns the path of its bootstrap, which is executable if the zip says so.
 func unpack(t *testing.T, packed []byte) string {
 	t.Helper()
 	archive, err := zip.NewReader(bytes.NewReader(packed), int64(len(packed)))
 	check(t, err)
-	info, statErr := fs.Stat(archive, "bootstrap")
-	content, err := fs.ReadFile(archive, "bootstrap")
-	check(t, errors.Join(statErr, err))
-	path := filepath.Join(t.TempDir(), "bootstrap")
-	check(t, os.WriteFile(path, content, info.Mode()))
-	return path
+	dir := t.TempDir()
+	check(t, os.CopyFS(dir, archive))
+	return filepath.Join(dir, "bootstrap")
 }
 
 func run(t *testing.T, name string, args ...string) {

@@ -2,12 +2,13 @@
 package deploy
 
 import (
-	"archive/zip"
 	"bytes"
 	"debug/elf"
 	"fmt"
 	"io/fs"
 	"os"
+
+	"github.com/klauspost/compress/zip"
 )
 
 // Arch is a function's processor, by Go's name for it.
@@ -22,7 +23,11 @@ const (
 var machines = map[Arch]elf.Machine{AMD64: elf.EM_X86_64, ARM64: elf.EM_AARCH64}
 
 // Code is a function's files. The zero value has none.
-type Code struct{ files []file }
+type Code struct {
+	files []file
+	// python is the version of Python that they need, if any.
+	python string
+}
 
 type file struct {
 	name    string

@@ -35,7 +35,7 @@ func (t Target) Deploy(ctx context.Context, code *Code) (size int, err error) {
 		err = t.write(ctx, packed)
 	}
 	if err == nil && t.Function != "" {
-		if err = t.update(ctx, packed); err != nil {
+		if err = t.update(ctx, packed, code.runtime()); err != nil {
 			err = fmt.Errorf("replacing the code of function %q: %w", t.Function, err)
 		}
 	}
@@ -51,7 +51,7 @@ func (t Target) write(ctx context.Context, packed []byte) error {
 	return s.Put(ctx, name, packed)
 }
 
-func (t Target) update(ctx context.Context, packed []byte) error {
+func (t Target) update(ctx context.Context, packed []byte, runtime types.Runtime) error {
 	settings, err := config.LoadDefaultConfig(ctx)
 	if err != nil {
 		return err
@@ -64,8 +64,26 @@ func (t Target) update(ctx context.Context, packed []byte) error {
 		update.ZipFile = packed
 	}
 	client := lambda.NewFromConfig(settings)
-	if _, err := client.UpdateFunctionCode(ctx, update); err != nil {
+	wait := func() error {
+		return lambda.NewFunctionUpdatedV2Waiter(client).Wait(ctx, &lambda.GetFunctionInput{FunctionName: &t.Function}, updateTimeout)
+	}
+	function, err := client.UpdateFunctionCode(ctx, update)
+	if err == nil {
+		err = wait()
+	}
+	if err != nil || function.Runtime == runtime {
 		return err
 	}
-	return lambda.NewFunctionUpdatedV2Waiter(client).Wait(ctx, &lambda.GetFunctionInput{FunctionName: &t.Function}, updateTimeout)
+	change := &lambda.UpdateFunctionConfigurationInput{FunctionName: &t.Function, Runtime: runtime, Handler: new(handler)}
+	if _, err := client.UpdateFunctionConfiguration(ctx, change); err != nil {
+		return err
+	}
+	return wait()
+}
+
+func (c *Code) runtime() types.Runtime {
+	if c.python == "" {
+		return types.RuntimeProvidedal2023
+	}
+	return types.Runtime("python" + c.python)
 }
