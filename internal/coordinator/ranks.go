@@ -195,6 +195,10 @@ func (m *Machine) welcome(r wire.Rank, c Conn) {
 	switch {
 	case s.leaving:
 		m.send(r, control.Down{Dismiss: handingOver})
+	case m.phase == gathering && m.config.Takeover && m.allArrived() && m.config.Recovery == RedoRound && len(m.unloggedRevocations()) > 0:
+		// There may have been no coordinator to redo the round when that worker was lost.
+		m.sendRoster()
+		m.redo("a rank lost its worker around a takeover", nil)
 	case m.phase == gathering:
 		// An earlier coordinator's workers may be alive. Only a full roster fences those
 		// that were replaced, and the others bring revocations and checkpoints.
@@ -218,9 +222,12 @@ func (m *Machine) allArrived() bool { return m.arrivals == len(m.ranks) }
 // by one: those who can reach them have heard of them from the rendezvous.
 func (m *Machine) onLastArrival() {
 	m.meter.launchTime = m.now - m.began
-	if !m.isFirst() {
-		return // The roster came with the round's Start.
+	if m.isFirst() { // Otherwise the roster came with the round's Start.
+		m.sendRoster()
 	}
+}
+
+func (m *Machine) sendRoster() {
 	roster := m.roster()
 	for r := range m.ranks {
 		m.send(wire.Rank(r), control.Down{Roster: roster})

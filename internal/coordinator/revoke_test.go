@@ -89,6 +89,21 @@ func TestARevocationOutlivesItsCoordinator(t *testing.T) {
 	s.expect("rejected 0")
 }
 
+func TestADeathDuringATakeoverRedoesTheRoundIfDeathsDo(t *testing.T) {
+	s := newHarness(t, 2)
+	s.config.Recovery = RedoRound
+	s = s.takeOver()
+	s.reconnect(1, 0, first(0))
+	s.reconnect(2, 1, first(1))
+	s.expect("start 1.0 on 1, start 1.0 on 2")
+
+	s = s.takeOver()
+	s.reconnect(1, 0, first(0))
+	s.pass(reconnectGrace+TickInterval, []Conn{1}, nil)
+	s.arrive(2, 1)
+	s.expect("launched 1, redo")
+}
+
 func TestAReplacedWorkerThatIsFirstAfterATakeoverLosesItsRankAndCheckpoint(t *testing.T) {
 	for name, hangsUp := range map[string]bool{"it stays": false, "it hangs up": true} {
 		t.Run(name, func(t *testing.T) {

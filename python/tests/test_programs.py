@@ -53,7 +53,7 @@ def run():
 
 @pytest.mark.parametrize(("ranks", "flags"), [(1, {}), (7, {}), (7, {"exchange": "store"}), (64, {"topology": "grid"})])
 def test_every_collective(ranks, flags):
-    result = lockstep.run(PROGRAMS / "collectives.py", out="out", workers=ranks, args="2", **flags)
+    result = lockstep.run(PROGRAMS / "collectives.py", out="out", workers=ranks, args="2 0 0", **flags)
     assert sorted(result.dataset().to_table()["n"].to_pylist()) == list(range(2 * 100 * ranks))
     assert result.report["rounds_saved"] == 2
 

@@ -1,7 +1,7 @@
-"""Calls every collective with values that no replacement would draw again, and checks each result.
+"""Calls every collective with drawn values, and checks each result.
 
-The arguments are the number of rounds, and then the seconds to pause between calls, if any. The output has
-each number below rounds x ranks x 100 once.
+The arguments are the number of rounds, the seconds to pause between calls, and 1 if a replacement is to draw
+the same values as the worker before it. The output has each number below rounds x ranks x 100 once.
 """
 
 import functools
@@ -16,7 +16,8 @@ LONG = 70_000  # elements of an array that is divided among the ranks
 
 
 def step(r):
-    rounds, pause = map(float, f"{r.args} 0".split()[:2])
+    rounds, pause, deterministic = map(float, r.args.split())
+    random.seed(f"{r.number} {r.rank}" if deterministic else None)
     previous = r.load()
     assert (previous is None) == (r.number == 1)
     assert previous is None or r.all_gather(previous[r.rank]) == previous
@@ -75,9 +76,9 @@ def between_pairs(r, drawn, mine):
 
 
 def shuffle(r, drawn, mine):
-    """The keys are drawn anew, so a mix of two attempts would lose some rows and repeat others."""
+    """If the keys are drawn anew, a mix of two attempts would lose some rows and repeat others."""
     n = np.arange(ROWS) + ((r.number - 1) * r.ranks + r.rank) * ROWS
-    got = r.shuffle(pa.table({"k": np.random.randint(0, 300, ROWS), "n": n}), by=["k"])
+    got = r.shuffle(pa.table({"k": random.choices(range(300), k=ROWS), "n": n}), by=["k"])
     keys = r.all_reduce(list(set(got["k"].to_pylist())), "sum")
     assert len(keys) == len(set(keys))
     r.write(got.select(["n"]))

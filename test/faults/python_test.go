@@ -1,0 +1,86 @@
+package faults
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"lockstep/test/command"
+	"lockstep/test/duck"
+	"lockstep/test/promises"
+	"lockstep/test/trial"
+)
+
+func TestThePythonExampleEqualsDuckDBWhileWorkersAndTheCoordinatorAreKilled(t *testing.T) {
+	t.Parallel()
+	data := t.TempDir()
+	command.Succeed(t, nil, "gen", "--out", data, "--variants", "600000", "--samples", "90000", "--file-rows", "12000")
+	out := runPython(t, "../../examples/alleles/alleles.py", []string{"--args", data, "--workers", "5", "--link-rate", "40mbit", "--memory", "2GiB"},
+		on("shuffled", 1, `"do": "kill", "self": true`),
+		on("shuffled", 2, `"do": "kill", "role": "coordinator"`),
+		on("finished", 3, `"do": "kill-silently", "self": true`),
+		on("began", 4, `"do": "kill", "role": "coordinator"`), on("began", 4, `"do": "kill", "count": 2`),
+		on("stepped", 5, `"do": "kill", "self": true`),
+		on("committed", 0, `"do": "kill", "self": true`))
+	if err := duck.CompareAlleles(data, out); err != nil {
+		t.Error(err)
+	}
+}
+
+// The program checks each collective's result itself. Only for confined recovery is it deterministic.
+func TestEveryPythonCollectiveSurvivesFaults(t *testing.T) {
+	t.Parallel()
+	const ranks, rounds, rowsEach = 7, 4, 100
+	for recovery, deterministic := range map[string]int{"round": 0, "confined": 1} {
+		t.Run(recovery, func(t *testing.T) {
+			t.Parallel()
+			out := runPython(t, "../../python/tests/programs/collectives.py",
+				[]string{"--args", fmt.Sprint(rounds, 0.1, deterministic), "--workers", fmt.Sprint(ranks), "--recovery", recovery, "--link-rate", "200mbit"},
+				on("shuffled", 1, `"do": "kill", "self": true`),
+				on("began", 2, `"at": "150ms", "do": "kill-silently"`),
+				on("began", 3, `"at": "300ms", "do": "freeze", "for": "5s"`),
+				on("began", 4, `"at": "100ms", "do": "kill", "role": "coordinator"`), on("began", 4, `"at": "400ms", "do": "kill"`))
+			wrong, err := duck.Value[int64](fmt.Sprintf(`SELECT count(*) FROM range(%d) t(n)
+				FULL JOIN (SELECT n, count(*) AS times FROM %s GROUP BY n) USING (n) WHERE times IS DISTINCT FROM 1 OR t.n IS NULL`,
+				ranks*rounds*rowsEach, duck.Table(out)))
+			if wrong != 0 || err != nil {
+				t.Errorf("%d rows are missing, repeated or foreign: %v", wrong, err)
+			}
+		})
+	}
+}
+
+// runPython runs a program, requires that every fault is injected, judges the record, and returns the output.
+func runPython(t *testing.T, program string, flags []string, faults ...string) (out string) {
+	dir := t.TempDir()
+	out, schedule, record := filepath.Join(dir, "out"), filepath.Join(dir, "faults.json"), filepath.Join(dir, "events.jsonl")
+	if err := os.WriteFile(schedule, []byte(`{"faults": [`+strings.Join(faults, ",")+`]}`), 0o666); err != nil {
+		t.Fatal(err)
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), hangTimeout)
+	defer cancel()
+	args := append([]string{"run", program, "--out", out, "--faults", schedule, "--events", record}, flags...)
+	result, err := command.Wait(command.New(ctx, cmp.Or(*binary, command.Binary(t)), []string{"LOCKSTEP_PYTHON=" + command.Python(t)}, args...))
+	if err != nil || result.Status != 0 {
+		t.Fatal(err, result)
+	}
+	events, err := promises.ReadLines[promises.Event](record)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if injected := trial.Distinct(trial.Injections(events)); injected < len(faults) {
+		t.Errorf("only %d of the %d faults were injected", injected, len(faults))
+	}
+	verdict, err := promises.Judge(promises.Record{Events: [][]promises.Event{events}, Output: promises.Files{FS: os.DirFS(out)}})
+	if err == nil {
+		err = verdict.Err()
+	}
+	if err != nil {
+		t.Error(err)
+	}
+	return out
+}
