@@ -6,8 +6,8 @@ import fnmatch
 import math
 
 from bench import NONE, STORE, Data
-from sides import (balance, bill, collectives, estimated, frames, join, late_deaths, layout, link_budget, mpi, phases,
-                   redone, rival, routes, stages, tenth_of_cpu)
+from sides import (balance, bill, collectives, estimated, frames, from_python, join, late_deaths, layout, link_budget,
+                   mpi, phases, redone, rival, routes, stages, tenth_of_cpu)
 from yardsticks import BURST, GIGABYTE, SLICE, clean, fault_sides, fault_table, with_memory
 
 # The summary compares the other sides with one named "clean". A table takes the summary's place.
@@ -206,6 +206,12 @@ ALL = {
     "barrier": Case("barriers of 1,000 ranks", {
         "full": collectives(1000, "barrier", *FULL),
         "grid": collectives(1000, "barrier", *GRID),
+    }),
+    "python": Case("a Python program's barrier beside Go's, and its shuffle and all-reduce on capped links", {
+        **{f"barrier-{language}-{workers}": side for workers in (4, 16) for language, side in (
+            ("go", collectives(workers, "barrier", "--repeats", 1000)), ("python", from_python(workers, "barrier", 0)))},
+        **{f"{test}-{workers}": from_python(workers, test, 250, *CAPPED) for test in ("shuffle", "shuffle-by-text") for workers in (4, 16)},
+        "all-reduce-8": from_python(8, "all-reduce", 67, *CAPPED),
     }),
     "alltoall": Case("a bare all-to-all on 64 capped workers", {
         "64": collectives(64, "all-to-all", "--all-to-all", "384MiB", *CAPPED),

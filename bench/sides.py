@@ -6,7 +6,7 @@ import json
 import os
 import statistics
 
-from bench import CLOUD, HERE, NONE, STORE, Failure, dollars, size_of
+from bench import CLOUD, HERE, NONE, ROOT, STORE, Failure, dollars, remove, size_of
 
 
 def faults_flag(bench, faults):
@@ -164,6 +164,20 @@ def collectives(workers, test, *flags, faults=None):
             peaks = [rank["peak_rss_bytes"] / 1e6 for rank in report["ranks"]]
             figures.update(receiver_mb=peaks[0], median_sender_mb=statistics.median(peaks[1:]), worst_sender_mb=max(peaks[1:]))
         return figures
+
+    return side
+
+
+def from_python(workers, test, megabytes, *flags):
+    """A collective that a Python program calls, under the Python of the tests."""
+
+    def side(bench):
+        tools, path = ROOT / "build" / "python" / "bin", bench.dir / "figures.json"
+        bench.run(["make", "-C", ROOT, tools / "pytest"])
+        bench.run([bench.timed, "run", HERE / "python_program.py", "--workers", workers, "--args", f"{test} {megabytes} {path}",
+                   "--out", bench.url("python"), *flags, *bench.options.flags.split()], {"LOCKSTEP_PYTHON": str(tools / "python")})
+        remove(bench.bucket / "python")
+        return json.loads(path.read_text())
 
     return side
 
