@@ -22,8 +22,9 @@ const (
 var le = binary.LittleEndian
 
 // hashBytes is given int64 offsets, and the data from the first offset on.
-func hashBytes(call message) (hashes []byte) {
+func hashBytes(call message) []byte {
 	offsets, data := call.parts[0], call.parts[1]
+	hashes := make([]byte, 0, len(offsets))
 	for ; len(offsets) > 8; offsets = offsets[8:] {
 		size := le.Uint64(offsets[8:]) - le.Uint64(offsets)
 		hashes, data = le.AppendUint64(hashes, xxh3.Hash(data[:size])), data[size:]
@@ -32,8 +33,8 @@ func hashBytes(call message) (hashes []byte) {
 }
 
 // hashIntegers is given signed integers, as wide as its number says, and the residue of their unit.
-func hashIntegers(call message) (hashes []byte) {
-	unit := le.Uint64(call.parts[1])
+func hashIntegers(call message) []byte {
+	unit, hashes := le.Uint64(call.parts[1]), make([]byte, 0, 8*len(call.parts[0])/int(call.number))
 	for integer := range slices.Chunk(call.parts[0], int(call.number)) {
 		hashes = appendHash(hashes, times(residueOfInteger(integer), unit))
 	}
@@ -41,7 +42,8 @@ func hashIntegers(call message) (hashes []byte) {
 }
 
 // hashFloats is given float64s.
-func hashFloats(call message) (hashes []byte) {
+func hashFloats(call message) []byte {
+	hashes := make([]byte, 0, len(call.parts[0]))
 	for float := range slices.Chunk(call.parts[0], 8) {
 		hashes = appendHash(hashes, residueOfFloat(math.Float64frombits(le.Uint64(float))))
 	}
