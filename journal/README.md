@@ -36,6 +36,7 @@ Each says what was true when it was written. [docs/](../docs) says what is true 
 - [supervision](supervision.md): the submitter starts the next coordinator, with a longer timeout each time.
 - [mismatched-collectives](mismatched-collectives.md): a stream's digest begins with its collective, and the coordinator compares the calls that heartbeats list.
 - [public-api](public-api.md): a plan ends a job, values travel as CBOR, and the command is a user of `Run`.
+- [python-programs](python-programs.md): the step runs in a child that the worker watches by its CPU time, and a key is hashed by its value.
 
 ## The store
 
