@@ -145,8 +145,8 @@ const (
 	TopologyGrid Topology = "grid"
 )
 
-// Exchange says how an all-to-all moves its batches, and with it [Deliver], [ReduceScatter]
-// and a long [AllReduceArray]. The other collectives always use the links.
+// Exchange says how an all-to-all moves its batches, and [Deliver] its messages.
+// The other collectives always use the links.
 type Exchange string
 
 // The zero Exchange means ExchangeDirect.

@@ -5,7 +5,6 @@ import (
 	"encoding/binary"
 	"fmt"
 	"maps"
-	"net"
 	"slices"
 
 	"lockstep/internal/exchange"
@@ -20,8 +19,8 @@ func AllToAll[T any](ctx context.Context, r *Round, values []T) ([]T, error) {
 		return nil, r.errNotOneEach("AllToAll", len(values))
 	}
 	r.r.Enter(control.AllToAllOfValues)
-	all := ranksBetween(0, r.Ranks())
-	return swapValues(ctx, r, all, values, all)
+	all := r.setOf(nil).inRotation(wire.Rank(r.Ranks() - 1))
+	return swap(ctx, r, all, values, all)
 }
 
 // Message is a value on its way from one rank to another. [Deliver] fills in From.
@@ -52,7 +51,7 @@ func Deliver[T any](ctx context.Context, r *Round, outbox []Message[T]) (inbox [
 	if err != nil {
 		return nil, err
 	}
-	bySender, err := swapValues(ctx, r, to, byReceiver, from)
+	bySender, err := swap(ctx, r, to, byReceiver, from)
 	for i, values := range bySender {
 		for _, value := range values {
 			inbox = append(inbox, Message[T]{From: Rank(from[i]), To: r.Rank(), Value: value})
@@ -92,66 +91,42 @@ func parseRanks(list []byte) (ranks []wire.Rank) {
 	return ranks
 }
 
-func ranksBetween(first, end int) (ranks []wire.Rank) {
-	for rank := first; rank < end; rank++ {
-		ranks = append(ranks, wire.Rank(rank))
-	}
-	return ranks
-}
-
 // swapBatch is large enough that a frame's cost is small, and small enough that several
 // receivers share a window.
 const swapBatch = 256 << 10
 
-// swapValues sends values[i] to to[i], and returns the value of each of from.
-func swapValues[T any](ctx context.Context, r *Round, to []wire.Rank, values []T, from []wire.Rank) ([]T, error) {
-	encoded, err := encodeAll(values)
+// swap sends values[i] to to[i], and returns the value of each of from, which is sorted.
+func swap[T any](ctx context.Context, r *Round, to []wire.Rank, values []T, from []wire.Rank) ([]T, error) {
+	parts, err := encodeAll(values)
 	if err != nil {
 		return nil, err
 	}
-	parts, received := make([]net.Buffers, len(to)), make([][]byte, len(from))
-	for i := range parts {
-		parts[i] = encoded[i : i+1]
-	}
-	if err := r.swap(ctx, to, parts, from, func(i int, batch []byte) { received[i] = append(received[i], batch...) }); err != nil {
-		return nil, err
-	}
-	return DecodeAll[T](received)
-}
-
-// swap is an all-to-all that sends parts[i] to to[i], and uses it up. take gets the batches
-// of from[i], which is sorted. A part is copied batch by batch, while the link is busy with the last.
-func (r *Round) swap(ctx context.Context, to []wire.Rank, parts []net.Buffers, from []wire.Rank, take func(i int, batch []byte)) error {
-	left, longest := make([]int, len(parts)), 0
-	for i, part := range parts {
-		for _, piece := range part {
-			left[i] += len(piece)
-		}
-		longest = max(longest, left[i])
-	}
 	send := func(ctx context.Context, out exchange.Outlet) error {
-		for sent := 0; sent < longest; sent += swapBatch {
-			for i := range parts {
-				if left[i] == 0 {
-					continue
-				}
-				batch := make([]byte, min(left[i], swapBatch))
-				n, _ := parts[i].Read(batch) // it fills the batch
-				left[i] -= n
-				if err := out(ctx, to[i], batch, left[i] == 0); err != nil {
-					return err
+		for start, more := 0, true; more; start += swapBatch {
+			more = false
+			for i, part := range parts {
+				if end := min(start+swapBatch, len(part)); start < end {
+					if err := out(ctx, to[i], part[start:end], end == len(part)); err != nil {
+						return err
+					}
+					more = true
 				}
 			}
 		}
 		return nil
 	}
+	received := make([][]byte, len(from))
 	receive := EachBatch(func(sender Rank, batch []byte) error {
 		i, _ := slices.BinarySearch(from, wire.Rank(sender))
-		take(i, batch)
+		received[i] = append(received[i], batch...)
 		return nil
 	})
-	return r.r.AllToAll(ctx, exchange.Shuffle{
+	err = r.r.AllToAll(ctx, exchange.Shuffle{
 		To: to, From: from, Sparse: len(to) < r.Ranks(), Send: send,
 		Receive: func(ctx context.Context, in exchange.Inlet) error { return receive(ctx, &Receiver{in}) },
 	})
+	if err != nil {
+		return nil, err
+	}
+	return DecodeAll[T](received)
 }

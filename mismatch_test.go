@@ -46,6 +46,13 @@ func gatherEach(roots ...lockstep.Rank) lockstep.Step {
 	}
 }
 
+func sumOf[T lockstep.Number](length int) lockstep.Step {
+	return func(ctx context.Context, r *lockstep.Round) error {
+		_, err := lockstep.AllReduceArray(ctx, r, make([]T, length), lockstep.Sum)
+		return err
+	}
+}
+
 // oddOneOut returns a program in which rank 2 runs odd, and every other rank usual.
 func oddOneOut(odd, usual lockstep.Step) lockstep.Program {
 	return once(func(ctx context.Context, r *lockstep.Round) error {
@@ -75,6 +82,8 @@ func TestRanksThatCallDifferentCollectivesFailTheJobAndAreNamed(t *testing.T) {
 		"an empty all-to-all":      {emptyAllToAll, minimum, "called AllToAll", "called AllReduce"},
 		"another root":             {broadcastFrom(2), broadcastFrom(0), "called Broadcast with root 2", "called Broadcast with root 0"},
 		"other roots":              {gatherEach(0, 2), gatherEach(0, 1), "called GatherEach", "called GatherEach"},
+		"a shorter array":          {sumOf[int](10), sumOf[int](10_000), "called AllReduceArray", "called AllReduceArray"},
+		"another type of array":    {sumOf[int64](10_000), sumOf[float64](10_000), "called AllReduceArray", "called AllReduceArray"},
 		"no barrier":               {returnEarly, barrier, "returned from its step", "called Barrier"},
 		"no all-to-all":            {returnEarly, allToAll, "returned from its step", "called AllToAll"},
 		"one barrier too many":     {barrier, returnEarly, "called Barrier", "returned from its step"},

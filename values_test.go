@@ -3,6 +3,7 @@ package lockstep_test
 import (
 	"bytes"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"math"
@@ -56,6 +57,42 @@ func TestTypedCollectives(t *testing.T) {
 		}
 		return lockstep.Fatal(fmt.Errorf("rank %d got %s", r.Rank(), got))
 	}), locksteptest.Options{Ranks: 3}))
+}
+
+func TestTheFramesOfDeliverFollowTheMessagesAndNotThePairsOfRanks(t *testing.T) {
+	const ranks, calls = 20, 10
+	result := succeed(t, locksteptest.Run(t, once(func(ctx context.Context, r *lockstep.Round) (err error) {
+		for i := 0; i < calls && err == nil; i++ {
+			_, err = lockstep.Deliver(ctx, r, []lockstep.Message[int]{{To: (r.Rank() + 1) % ranks}})
+		}
+		return err
+	}), locksteptest.Options{Ranks: ranks}))
+	var report struct{ Frames struct{ Data int } }
+	json.Unmarshal(result.Report, &report)
+	got := report.Frames.Data
+	// A frame may be sent again, so this allows twice a barrier's and the messages'. One for each pair would be 380.
+	if want := 2*(ranks-1) + ranks; got == 0 || got > 2*want*calls {
+		t.Errorf("a call took %d frames, not %d", got/calls, want)
+	}
+}
+
+func TestValuesThatFitNoRankFailTheJob(t *testing.T) {
+	for reason, step := range map[string]lockstep.Step{
+		"Scatter needs a value for each of the 2 ranks": func(ctx context.Context, r *lockstep.Round) error {
+			_, err := lockstep.Scatter(ctx, r, 0, []int{1})
+			return err
+		},
+		"AllToAll needs a value for each of the 2 ranks": func(ctx context.Context, r *lockstep.Round) error {
+			_, err := lockstep.AllToAll(ctx, r, []int{1, 2, 3})
+			return err
+		},
+		"a message is for rank 2": func(ctx context.Context, r *lockstep.Round) error {
+			_, err := lockstep.Deliver(ctx, r, []lockstep.Message[int]{{To: 2}})
+			return err
+		},
+	} {
+		failWith(t, locksteptest.Run(t, once(step), locksteptest.Options{Ranks: 2}), "failed", reason)
+	}
 }
 
 func TestRanksThatReduceDifferentTypesFailTheJob(t *testing.T) {

@@ -81,13 +81,13 @@ func (x *Exchange) down(ctx context.Context, root wire.Rank, atRoot []byte, spli
 }
 
 // Broadcast returns root's data at every rank. Its size goes down the tree, and
-// the data with it, unless that is large enough for the chain.
+// the data with it, unless that is large enough for the ring.
 func (x *Exchange) Broadcast(ctx context.Context, root wire.Rank, data []byte) ([]byte, error) {
 	var message []byte
 	size := len(data)
 	if x.self == root {
 		message = binary.AppendUvarint(nil, uint64(size))
-		if !x.worthAChain(size) {
+		if !x.worthTheRing(size) {
 			message = append(message, data...)
 		}
 	}
@@ -101,10 +101,10 @@ func (x *Exchange) Broadcast(ctx context.Context, root wire.Rank, data []byte) (
 		}
 		return slices.Repeat([][]byte{message}, len(children)), nil
 	})
-	if err != nil || !x.worthAChain(size) {
+	if err != nil || !x.worthTheRing(size) {
 		return data, err
 	}
-	return x.broadcastByChain(ctx, root, data, size)
+	return x.broadcastOnRing(ctx, root, data, size)
 }
 
 // Scatter returns each rank's element of root's parts.

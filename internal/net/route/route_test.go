@@ -93,3 +93,20 @@ func TestAReplacementGetsTheWholeTimeout(t *testing.T) {
 	expectUnreachable(t, table, 9*time.Second)
 	expectUnreachable(t, table, 10*time.Second, 1)
 }
+
+func TestTheRingHasEveryRankAndOnlyNeighboursFollowEachOther(t *testing.T) {
+	for ranks := 1; ranks <= 200; ranks++ {
+		for _, grid := range []bool{false, true} {
+			topology := NewTopology(ranks, grid)
+			ring := topology.Ring()
+			if len(ring) != ranks || len(slices.Compact(slices.Sorted(slices.Values(ring)))) != ranks {
+				t.Fatalf("%+v has the ring %v", topology, ring)
+			}
+			for i, r := range ring {
+				if next := ring[(i+1)%ranks]; int(r) >= ranks || topology.Shared(r, next) == Apart && ranks != 3 {
+					t.Fatalf("in %+v, %d follows %d", topology, next, r)
+				}
+			}
+		}
+	}
+}

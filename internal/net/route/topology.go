@@ -7,6 +7,7 @@ package route
 
 import (
 	"math"
+	"slices"
 
 	"lockstep/internal/proto/wire"
 )
@@ -49,23 +50,27 @@ func (t Topology) Shared(a, b wire.Rank) Axis {
 	return Apart
 }
 
-// Path returns all ranks in an order that begins at first, in which each is a neighbour
-// of the one before, unless the last row has a single rank.
-func (t Topology) Path(first wire.Rank) []wire.Rank {
-	path, column := make([]wire.Rank, 0, t.Ranks), first%t.Columns
-	for row := first - column; len(path) < int(t.Ranks); row = min(row+t.Columns, t.Ranks) % t.Ranks {
-		end := min(row+t.Columns, t.Ranks)
-		entry := min(row+column, end-1)
-		path = append(path, entry)
-		// Going backwards leaves a row by one of the first two columns, which the next row has too.
-		for r := end - 1; r >= row; r-- {
-			if r != entry {
-				path = append(path, r)
-			}
+// Ring returns all ranks in a circle in which each is a neighbour of the next, except on a
+// grid of three, which has none. It snakes down all columns but the first, and comes back by that.
+func (t Topology) Ring() (ring []wire.Rank) {
+	// The snake's last row must go from left to right, since it may be short.
+	last := max(t.Ranks-2, 0) / t.Columns
+	for row := range last + 1 {
+		start := len(ring)
+		for r := row*t.Columns + 1; r < min((row+1)*t.Columns, t.Ranks); r++ {
+			ring = append(ring, r)
 		}
-		column = path[len(path)-1] - row
+		if (last-row)%2 == 1 {
+			slices.Reverse(ring[start:])
+		}
 	}
-	return path
+	for row := last; row >= 0; row-- {
+		ring = append(ring, row*t.Columns)
+		if alone := (last + 1) * t.Columns; row == last && alone < t.Ranks {
+			ring = append(ring, alone)
+		}
+	}
+	return ring
 }
 
 // corners returns the two ranks that are neighbours of both from and to, which

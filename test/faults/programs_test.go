@@ -1,0 +1,88 @@
+package faults
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"lockstep/test/command"
+	"lockstep/test/promises"
+	"lockstep/test/trial"
+)
+
+// The program has a round for each collective, and fails the job if a rank gets a wrong
+// result. Its links are capped, so that a fault soon after a round's start meets data on its way.
+func TestEveryCollectiveSurvivesFaults(t *testing.T) {
+	t.Parallel()
+	const ranks, rounds = 7, 13
+	inEveryRound := func(event, delay, what string) (faults []string) {
+		for round := 1; round <= rounds; round++ {
+			faults = append(faults, fmt.Sprintf(`{"on": {"event": %q, "round": %d, "rank": %d}, "at": %q, %s}`, event, round, round%ranks, delay, what))
+		}
+		return faults
+	}
+	midway := func(round int, what string) string { return on("began", round, `"at": "40ms", `+what) }
+	for name, s := range map[string]scenario{
+		"killed midway":                   {faults: inEveryRound("began", "40ms", killSelf)},
+		"killed midway on the grid":       {faults: inEveryRound("began", "40ms", killSelf), flags: []string{"--topology", "grid"}},
+		"killed midway through the store": {faults: inEveryRound("began", "40ms", killSelf), flags: []string{"--exchange", "store"}},
+		"killed once it has sent all":     {faults: inEveryRound("stepped", "0s", killSelf)},
+		"lost packets and mappings":       {faults: append(inEveryRound("began", "0s", `"do": "lose", "loss": 0.05, "for": "300ms", "self": true`), midway(12, `"do": "flush"`))},
+		"silent faults and a coordinator": {faults: []string{
+			midway(2, vanishSelf), midway(8, `"do": "kill", "role": "coordinator"`), midway(10, freezeSelf+`, "for": "12s"`),
+			midway(12, `"do": "cut-off", "self": true, "from": ["peers"]`),
+		}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			flags := []string{"--args", "1000000", "--workers", fmt.Sprint(ranks), "--link-rate", "80mbit", "--memory", "1GiB"}
+			right, events := runProgram(t, s.faults, "../../internal/programs/exercise", append(flags, s.flags...)...)
+			if different := len(slices.Compact(slices.Sorted(slices.Values(right)))); len(right) != ranks*rounds || different != rounds {
+				t.Errorf("%d results were right, of %d collectives", len(right), different)
+			}
+			if injected := trial.Distinct(trial.Injections(events)); injected < len(s.faults) {
+				t.Errorf("only %d of the %d faults were injected", injected, len(s.faults))
+			}
+		})
+	}
+}
+
+// runProgram runs a program that must succeed, and judges its record. It returns
+// the content of each text file of its output, and its events.
+func runProgram(t *testing.T, faults []string, program string, flags ...string) (texts []string, events []promises.Event) {
+	dir := t.TempDir()
+	out, schedule, record := filepath.Join(dir, "out"), filepath.Join(dir, "faults.json"), filepath.Join(dir, "events.jsonl")
+	if err := os.WriteFile(schedule, []byte(`{"faults": [`+strings.Join(faults, ",\n")+`]}`), 0o666); err != nil {
+		t.Fatal(err)
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), hangTimeout)
+	defer cancel()
+	args := append([]string{"run", program, "--out", out, "--faults", schedule, "--events", record}, flags...)
+	result, err := command.Wait(command.New(ctx, cmp.Or(*binary, command.Binary(t)), nil, args...))
+	if err != nil || result.Status != 0 {
+		t.Error(err, result)
+	}
+
+	files, _ := filepath.Glob(filepath.Join(out, "*.txt"))
+	for _, file := range files {
+		text, _ := os.ReadFile(file)
+		texts = append(texts, string(text))
+	}
+	events, err = promises.ReadLines[promises.Event](record)
+	if err != nil {
+		t.Fatal(err)
+	}
+	verdict, err := promises.Judge(promises.Record{Events: [][]promises.Event{events}, Output: promises.Files{FS: os.DirFS(out)}})
+	if err == nil {
+		err = verdict.Err()
+	}
+	if err != nil {
+		t.Error(err)
+	}
+	return texts, events
+}
