@@ -22,6 +22,9 @@ const Variable = "LOCKSTEP_PYTHON"
 // Interpreter returns that Python.
 func Interpreter() string { return cmp.Or(os.Getenv(Variable), "python3") }
 
+// socketBuffer lets a large value cross with few wake-ups.
+const socketBuffer = 2 << 20
+
 // child is a Python process. It leads a process group, which ends with it or with the worker.
 type child struct {
 	args    Args
@@ -38,8 +41,10 @@ func (c *child) start(args Args) error {
 	if err != nil {
 		return err
 	}
-	syscall.CloseOnExec(ends[0])
-	syscall.CloseOnExec(ends[1])
+	for _, end := range ends {
+		syscall.CloseOnExec(end)
+		_ = syscall.SetsockoptInt(end, syscall.SOL_SOCKET, syscall.SO_SNDBUF, socketBuffer) // The kernel grants what it may.
+	}
 	_ = syscall.SetNonblock(ends[0], true) // It is a new socket.
 	ours, theirs := os.NewFile(uintptr(ends[0]), "Python"), os.NewFile(uintptr(ends[1]), "worker")
 	defer theirs.Close()

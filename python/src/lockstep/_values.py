@@ -6,7 +6,7 @@ import pickle
 import sys
 from typing import Any
 
-from lockstep._worker import Part
+from lockstep._worker import Data, Part
 
 # A value's last byte says what it is. What describes it comes last too, so that its buffers stay aligned.
 ARRAY, TABLE, PICKLE = b"A", b"T", b"P"
@@ -40,7 +40,7 @@ def encode(value: Any) -> Part:
     return [pickled.getbuffer(), PICKLE]
 
 
-def decode(data: bytearray) -> Any:
+def decode(data: Data) -> Any:
     """An array or a table keeps data as its memory."""
     body, kind = memoryview(data)[:-1], data[-1:]
     if kind == ARRAY:

@@ -1,5 +1,7 @@
 """The connection to the worker that runs this process. internal/python/message.go has the format."""
 
+import contextlib
+import mmap
 import socket
 import struct
 from collections.abc import Sequence
@@ -7,14 +9,16 @@ from typing import Any, NamedTuple, TypeAlias
 
 # A part of a message, as buffers of bytes that need not be joined.
 Part: TypeAlias = Sequence[Any]
+Data: TypeAlias = bytearray | mmap.mmap
 
+LARGE = 8 << 20  # bytes
 HEADER = struct.Struct("<16sqq")
 
 
 class Message(NamedTuple):
     name: str
     number: int
-    parts: list[bytearray]
+    parts: list[Data]
 
 
 class Worker:
@@ -37,8 +41,18 @@ class Worker:
         sizes = struct.unpack(f"<{count}q", self._read(8 * count))
         return Message(name.rstrip(b"\0").decode(), number, [self._read(size) for size in sizes])
 
-    def _read(self, size: int) -> bytearray:
-        data = bytearray(size)
+    def _read(self, size: int) -> Data:
+        data = _allocate(size)
         if self._in.readinto(data) != size:
             raise SystemExit("the worker has gone")
         return data
+
+
+def _allocate(size: int) -> Data:
+    """Touching small pages for the first time takes longer than the transfer that fills them."""
+    if size < LARGE:
+        return bytearray(size)
+    data = mmap.mmap(-1, size, mmap.MAP_PRIVATE)
+    with contextlib.suppress(OSError):
+        data.madvise(mmap.MADV_HUGEPAGE)
+    return data
