@@ -55,6 +55,17 @@ func TestEveryCollectiveSurvivesFaults(t *testing.T) {
 // runProgram runs a program that must succeed, and judges its record. It returns
 // the content of each text file of its output, and its events.
 func runProgram(t *testing.T, faults []string, program string, flags ...string) (texts []string, events []promises.Event) {
+	out, events := runAndJudge(t, nil, faults, program, flags...)
+	files, _ := filepath.Glob(filepath.Join(out, "*.txt"))
+	for _, file := range files {
+		text, _ := os.ReadFile(file)
+		texts = append(texts, string(text))
+	}
+	return texts, events
+}
+
+// runAndJudge is runProgram with more of an environment, and returns the output location.
+func runAndJudge(t *testing.T, env, faults []string, program string, flags ...string) (out string, events []promises.Event) {
 	dir := t.TempDir()
 	out, schedule, record := filepath.Join(dir, "out"), filepath.Join(dir, "faults.json"), filepath.Join(dir, "events.jsonl")
 	if err := os.WriteFile(schedule, []byte(`{"faults": [`+strings.Join(faults, ",\n")+`]}`), 0o666); err != nil {
@@ -63,16 +74,11 @@ func runProgram(t *testing.T, faults []string, program string, flags ...string) 
 	ctx, cancel := context.WithTimeout(t.Context(), hangTimeout)
 	defer cancel()
 	args := append([]string{"run", program, "--out", out, "--faults", schedule, "--events", record}, flags...)
-	result, err := command.Wait(command.New(ctx, cmp.Or(*binary, command.Binary(t)), nil, args...))
+	result, err := command.Wait(command.New(ctx, cmp.Or(*binary, command.Binary(t)), env, args...))
 	if err != nil || result.Status != 0 {
 		t.Error(err, result)
 	}
 
-	files, _ := filepath.Glob(filepath.Join(out, "*.txt"))
-	for _, file := range files {
-		text, _ := os.ReadFile(file)
-		texts = append(texts, string(text))
-	}
 	events, err = promises.ReadLines[promises.Event](record)
 	if err != nil {
 		t.Fatal(err)
@@ -84,5 +90,5 @@ func runProgram(t *testing.T, faults []string, program string, flags ...string) 
 	if err != nil {
 		t.Error(err)
 	}
-	return texts, events
+	return out, events
 }

@@ -1,17 +1,11 @@
 package faults
 
 import (
-	"cmp"
-	"context"
 	"fmt"
-	"os"
-	"path/filepath"
-	"strings"
 	"testing"
 
 	"lockstep/test/command"
 	"lockstep/test/duck"
-	"lockstep/test/promises"
 	"lockstep/test/trial"
 )
 
@@ -56,31 +50,9 @@ func TestEveryPythonCollectiveSurvivesFaults(t *testing.T) {
 
 // runPython runs a program, requires that every fault is injected, judges the record, and returns the output.
 func runPython(t *testing.T, program string, flags []string, faults ...string) (out string) {
-	dir := t.TempDir()
-	out, schedule, record := filepath.Join(dir, "out"), filepath.Join(dir, "faults.json"), filepath.Join(dir, "events.jsonl")
-	if err := os.WriteFile(schedule, []byte(`{"faults": [`+strings.Join(faults, ",")+`]}`), 0o666); err != nil {
-		t.Fatal(err)
-	}
-	ctx, cancel := context.WithTimeout(t.Context(), hangTimeout)
-	defer cancel()
-	args := append([]string{"run", program, "--out", out, "--faults", schedule, "--events", record}, flags...)
-	result, err := command.Wait(command.New(ctx, cmp.Or(*binary, command.Binary(t)), []string{"LOCKSTEP_PYTHON=" + command.Python(t)}, args...))
-	if err != nil || result.Status != 0 {
-		t.Fatal(err, result)
-	}
-	events, err := promises.ReadLines[promises.Event](record)
-	if err != nil {
-		t.Fatal(err)
-	}
+	out, events := runAndJudge(t, []string{"LOCKSTEP_PYTHON=" + command.Python(t)}, faults, program, flags...)
 	if injected := trial.Distinct(trial.Injections(events)); injected < len(faults) {
 		t.Errorf("only %d of the %d faults were injected", injected, len(faults))
-	}
-	verdict, err := promises.Judge(promises.Record{Events: [][]promises.Event{events}, Output: promises.Files{FS: os.DirFS(out)}})
-	if err == nil {
-		err = verdict.Err()
-	}
-	if err != nil {
-		t.Error(err)
 	}
 	return out
 }
