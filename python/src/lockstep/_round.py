@@ -230,7 +230,7 @@ def serve(descriptor: int, program: str) -> None:
             worker.call("refused", 0, [[b"it has no function step(r)"]])
             return
         while True:
-            more = bool(step(Round(worker, **json.loads(start.parts[0]))))
+            more = bool(step(Round(worker, **json.loads(bytes(start.parts[0])))))
             start = worker.call("stepped", more)
     except BaseException as error:
         text = "".join(traceback.format_exception(error.with_traceback(error.__traceback__ and error.__traceback__.tb_next)))
