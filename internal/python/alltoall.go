@@ -7,8 +7,12 @@ import (
 	"lockstep"
 )
 
-// batchSize lets many receivers share a sender's window.
-const batchSize = 256 << 10
+const (
+	// batchSize lets many receivers share a sender's window.
+	batchSize = 64 << 10
+	// worthAnAnswer is how many bytes must have come before a child that has sent everything is woken.
+	worthAnAnswer = 256 << 10
+)
 
 // allToAll streams bytes from every rank to every rank. Each of the child's calls has
 // a part for each rank, and the number 1 if those are the last. Each answer has what
@@ -105,7 +109,7 @@ func (in *inbox) add(from lockstep.Rank, data []byte) error {
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	in.from[from], in.size = append(in.from[from], data...), in.size+len(data)
-	if in.size >= batchSize {
+	if in.size >= worthAnAnswer {
 		select {
 		case in.arrived <- struct{}{}:
 		default:
