@@ -7,7 +7,7 @@ import math
 
 from bench import NONE, STORE, Data
 from sides import (balance, bill, collectives, estimated, frames, join, late_deaths, layout, link_budget, mpi, phases,
-                   redone, rival, routes, stages, tenth_of_cpu)
+                   redone, relatives, rival, routes, stages, tenth_of_cpu)
 from yardsticks import BURST, GIGABYTE, SLICE, clean, fault_sides, fault_table, with_memory
 
 # The summary compares the other sides with one named "clean". A table takes the summary's place.
@@ -210,6 +210,16 @@ ALL = {
     "alltoall": Case("a bare all-to-all on 64 capped workers", {
         "64": collectives(64, "all-to-all", "--all-to-all", "384MiB", *CAPPED),
         "64-small": collectives(64, "all-to-all", "--all-to-all", "384MiB", *CAPPED, "--memory", "256MiB", "--window", "512KiB"),
+    }),
+    "arrays": Case("an all-reduce and a broadcast of floats on capped links, against a ring's bound", {
+        f"{test}-{name}": collectives(workers, f"array-{test}", "--array", size, "--link-rate", rate, *topology)
+        for name, workers, size, rate, topology in (("8", 8, "64MiB", "625mbit", FULL), ("64", 64, "16MiB", "100mbit", FULL),
+                                                    ("64-grid", 64, "16MiB", "100mbit", GRID))
+        for test in ("all-reduce", "broadcast")
+    }),
+    "relatives": Case("examples/relatives on 32 workers, direct and through the store, on compact families and on long chains", {
+        f"{name}-{exchange}": relatives(32, reach, *CAPPED, "--exchange", exchange)
+        for name, reach in (("compact", 2000), ("chains", 20)) for exchange in ("direct", "store")
     }),
     "incast": Case("999 ranks send to one whose link is capped, and then ten times as much", {
         volume: collectives(1000, "incast", "--incast", volume, *CAPPED) for volume in ("128MiB", "1280MiB")

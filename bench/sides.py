@@ -4,9 +4,10 @@ import contextlib
 import dataclasses
 import json
 import os
+import random
 import statistics
 
-from bench import CLOUD, HERE, NONE, STORE, Failure, dollars, size_of
+from bench import CLOUD, HERE, NONE, ROOT, STORE, Failure, dollars, remove, size_of
 
 
 def faults_flag(bench, faults):
@@ -155,6 +156,8 @@ def collectives(workers, test, *flags, faults=None):
         for result in report["notes"]["collectives"]:
             if result["test"] == "barrier":
                 figures.update(barrier_ms=1e3 * result["median_seconds"], p99_ms=1e3 * result["p99_seconds"])
+            elif result["test"].startswith("array-"):
+                figures.update(job=result["median_seconds"], over_bound=1 / result["link_use"])
             elif "link_use" in result:
                 figures["link_use"] = result["link_use"]
             else:
@@ -180,6 +183,27 @@ def rival(script, data, *flags, show=()):
         for more in show:
             figures.update(more(bench, None))
         return {"seed": bench.seed, "job": float(output.split()[-1]), **figures}
+
+    return side
+
+
+def relatives(workers, reach, *flags):
+    """The example of many small exchanges under the model of AWS, checked against union-find."""
+
+    def side(bench):
+        script, path = [bench.python, HERE / "pedigree.py"], bench.dir / "report.json"
+        remove(bench.bucket / "out")
+        if bench.data != ("pedigree", reach):
+            remove(bench.bucket / "data")
+            bench.data, bench.seed = ("pedigree", reach), random.randrange(10**6)
+            bench.run([*script, "make", bench.url("data"), 50_000, reach, bench.seed])
+        bench.run([bench.timed, "run", ROOT / "examples" / "relatives", "--args", bench.url("data", s3=True), "--out", bench.url("out", s3=True),
+                   "--workers", workers, "--cloud", "aws", "--report", path, *flags, *bench.options.flags.split()])
+        pairs = int(bench.run([*script, "check", bench.url("data"), bench.url("out")]))
+        report = json.loads(path.read_text())
+        (only,) = report["rounds"]
+        return {"seed": bench.seed, "pairs": pairs, "exchanges": report["notes"]["exchanges"], "job": report["wall_seconds"],
+                "round": only["saved"] - only["opened"], "requests": report["store_reads"] + report["store_writes"]}
 
     return side
 
