@@ -20,7 +20,7 @@ func AllToAll[T any](ctx context.Context, r *Round, values []T) ([]T, error) {
 	}
 	r.r.Enter(control.AllToAllOfValues)
 	all := r.setOf(nil).inRotation(wire.Rank(r.Ranks() - 1))
-	return swap(ctx, r, all, values, all)
+	return swap(ctx, r, exchange.Shuffle{To: all, From: all}, values)
 }
 
 // Message is a value on its way from one rank to another. [Deliver] fills in From.
@@ -51,7 +51,7 @@ func Deliver[T any](ctx context.Context, r *Round, outbox []Message[T]) (inbox [
 	if err != nil {
 		return nil, err
 	}
-	bySender, err := swap(ctx, r, to, byReceiver, from)
+	bySender, err := swap(ctx, r, exchange.Shuffle{To: to, From: from, Sparse: true}, byReceiver)
 	for i, values := range bySender {
 		for _, value := range values {
 			inbox = append(inbox, Message[T]{From: Rank(from[i]), To: r.Rank(), Value: value})
@@ -95,18 +95,18 @@ func parseRanks(list []byte) (ranks []wire.Rank) {
 // receivers share a window.
 const swapBatch = 256 << 10
 
-// swap sends values[i] to to[i], and returns the value of each of from, which is sorted.
-func swap[T any](ctx context.Context, r *Round, to []wire.Rank, values []T, from []wire.Rank) ([]T, error) {
+// swap sends values[i] to s.To[i], and returns the value of each of s.From, which is sorted.
+func swap[T any](ctx context.Context, r *Round, s exchange.Shuffle, values []T) ([]T, error) {
 	parts, err := encodeAll(values)
 	if err != nil {
 		return nil, err
 	}
-	send := func(ctx context.Context, out exchange.Outlet) error {
+	s.Send = func(ctx context.Context, out exchange.Outlet) error {
 		for start, more := 0, true; more; start += swapBatch {
 			more = false
 			for i, part := range parts {
 				if end := min(start+swapBatch, len(part)); start < end {
-					if err := out(ctx, to[i], part[start:end], end == len(part)); err != nil {
+					if err := out(ctx, s.To[i], part[start:end], end == len(part)); err != nil {
 						return err
 					}
 					more = true
@@ -115,17 +115,14 @@ func swap[T any](ctx context.Context, r *Round, to []wire.Rank, values []T, from
 		}
 		return nil
 	}
-	received := make([][]byte, len(from))
+	received := make([][]byte, len(s.From))
 	receive := EachBatch(func(sender Rank, batch []byte) error {
-		i, _ := slices.BinarySearch(from, wire.Rank(sender))
+		i, _ := slices.BinarySearch(s.From, wire.Rank(sender))
 		received[i] = append(received[i], batch...)
 		return nil
 	})
-	err = r.r.AllToAll(ctx, exchange.Shuffle{
-		To: to, From: from, Sparse: len(to) < r.Ranks(), Send: send,
-		Receive: func(ctx context.Context, in exchange.Inlet) error { return receive(ctx, &Receiver{in}) },
-	})
-	if err != nil {
+	s.Receive = func(ctx context.Context, in exchange.Inlet) error { return receive(ctx, &Receiver{in}) }
+	if err := r.r.AllToAll(ctx, s); err != nil {
 		return nil, err
 	}
 	return DecodeAll[T](received)

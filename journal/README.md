@@ -35,6 +35,8 @@ Each says what was true when it was written. [docs/](../docs) says what is true 
 - [quota](quota.md): a synchronous call tells a queued invocation from a lost one, and a failed worker's process exits.
 - [supervision](supervision.md): the submitter starts the next coordinator, with a longer timeout each time.
 - [mismatched-collectives](mismatched-collectives.md): a stream's digest begins with its collective, and the coordinator compares the calls that heartbeats list.
+- [collectives](collectives.md): a pipelined ring for large arrays, and messages whose senders a receiver learns through the tree.
+- [deploying](deploying.md): the lab is a package that a function does not link, and one command uploads a program.
 - [public-api](public-api.md): a plan ends a job, values travel as CBOR, and the command is a user of `Run`.
 
 ## The store
