@@ -1,7 +1,7 @@
 # Programs in Python: a child that asks, and a worker that answers
 
 **The problem.** The people we serve write Python, and the messaging layer was for Go alone. The worker has no cgo, so it cannot embed an interpreter.
-All figures are from a machine that was shared, with a load of 12 to 22.
+All figures are from a machine that was shared, with a load of 12 to 55 on 32 cores.
 
 ## Where the step runs
 
@@ -47,7 +47,21 @@ What the test of all types found:
 One worker divides, sends and takes in about 190 MB/s with no link in the way, so doing that first and sending afterwards would give 70% of 625 Mbit/s at best (a calculation). The table goes in pieces of 4 MiB, and
 the worker answers a piece before it sends it. `bench/run python` measures the result:
 
-FIGURES
+| On 12 shared cores, of which 1 to 7 were idle | Runs |
+|---|---|
+| Shuffle of 250 MB a rank at 625 Mbit/s, 4 ranks, share of the link | 0.75, 0.84, 0.90, 0.93, 0.95, 0.95 |
+| The same by a key of text | 0.79, 0.80, 0.86, 0.88, 0.91, 0.94 |
+| 8 ranks; 16 ranks | 0.61, 0.70, 0.90; 0.30, 0.38, 0.47 |
+| 16 ranks with a quarter of the link and of the rows; Go's bare all-to-all there | 0.71, 0.74, 0.76; 0.78, 0.79 |
+| Barrier of 4 ranks, ms; Go's | 0.52 to 1.03; 0.32 to 0.54 |
+| Barrier of 16 ranks, ms; Go's | 1.5 to 4.1; 1.0 to 1.9 |
+| All-reduce of 64 MiB on 8 ranks, times a ring's bound | 1.09 to 1.64, median 1.21 of nine |
+
+A gigabyte costs 3.4 s of CPU in Python and 5 in the worker, so a full link takes two thirds of a core, and the runs on 8 and 16 ranks were short of cores.
+
+- Huge pages for large values, and a larger socket buffer, cut what the bridge adds to 64 MiB from about 0.15 s to 0.09.
+- Reusing the worker's buffers, and sparing Python a copy, changed nothing that we could measure. Both were dropped.
+- Batches of 64 KiB for 256 used 2 to 3 points more of the link in Go's all-to-all, and a quarter more of the worker's CPU here. We kept 256.
 
 ## A death that redid nothing
 
