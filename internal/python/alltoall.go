@@ -7,12 +7,8 @@ import (
 	"lockstep"
 )
 
-const (
-	// batchSize lets many receivers share a sender's window.
-	batchSize = 64 << 10
-	// worthAnAnswer is how many bytes must have come before a child that has sent everything is woken.
-	worthAnAnswer = 256 << 10
-)
+// batchSize lets many receivers share a sender's window.
+const batchSize = 256 << 10
 
 // allToAll streams bytes from every rank to every rank. Each of the child's calls has
 // a part for each rank, and the number 1 if those are the last. Each answer has what
@@ -109,7 +105,7 @@ func (in *inbox) add(from lockstep.Rank, data []byte) error {
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	in.from[from], in.size = append(in.from[from], data...), in.size+len(data)
-	if in.size >= worthAnAnswer {
+	if in.size >= batchSize {
 		select {
 		case in.arrived <- struct{}{}:
 		default:
