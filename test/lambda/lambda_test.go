@@ -63,9 +63,9 @@ func TestAProgramFromOutsideTheTreeRunsUnderTheEmulator(t *testing.T) {
 
 func TestAProgramsFunctionDoesNotLinkTheLab(t *testing.T) {
 	t.Parallel()
-	path := filepath.Join(t.TempDir(), "function.zip")
-	command.Succeed(t, nil, "deploy", "../../examples/primes", "--zip", path)
-	packed, err := os.ReadFile(path)
+	server := s3server.ForTest(t)
+	command.Succeed(t, s3server.Env(server.Endpoint), "deploy", "../../examples/primes", "--zip", bucket+"/function.zip")
+	packed, err := os.ReadFile(filepath.Join(server.Dir, s3server.Bucket, "function.zip"))
 	check(t, err)
 	built, err := buildinfo.ReadFile(unpack(t, packed))
 	check(t, err)
