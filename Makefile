@@ -116,7 +116,7 @@ CAMPAIGN = mkdir -p build && cd test && go run ./faults/campaign --commit "$$(gi
 AT_ONCE := 24
 FAULTS = cd test && $(GO_TEST) ./faults -at-once $(AT_ONCE)
 
-faults:
+faults: $(VENV)/pytest
 	cd test && $(GO_TEST) ./promises/...
 	$(FAULTS)
 

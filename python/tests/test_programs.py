@@ -160,7 +160,9 @@ def test_a_process_that_dies_or_hangs_costs_its_worker_and_the_round(run, statem
             if first(r):
                 note(subprocess.Popen(["sleep", "1000"]).pid)
                 {statement}
-            assert all(r.all_gather(drawn == r.broadcast(drawn))) if len(os.listdir(HERE / "pids")) > 4 else any(iter(int, 1))
+            while len(os.listdir(HERE / "pids")) <= 4:
+                pass  # Only a redo gets the other ranks out of here.
+            assert drawn == r.broadcast(drawn)
         """,
         events="events",
         **flags,
