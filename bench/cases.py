@@ -6,8 +6,8 @@ import fnmatch
 import math
 
 from bench import NONE, STORE, Data
-from sides import (balance, bill, collectives, estimated, frames, join, late_deaths, layout, link_budget, mpi, phases,
-                   redone, rival, routes, stages, tenth_of_cpu)
+from sides import (balance, bill, collectives, estimated, frames, from_python, join, late_deaths, layout, link_budget,
+                   mpi, phases, redone, relatives, rival, routes, stages, tenth_of_cpu)
 from yardsticks import BURST, GIGABYTE, SLICE, clean, fault_sides, fault_table, with_memory
 
 # The summary compares the other sides with one named "clean". A table takes the summary's place.
@@ -207,9 +207,25 @@ ALL = {
         "full": collectives(1000, "barrier", *FULL),
         "grid": collectives(1000, "barrier", *GRID),
     }),
+    "python": Case("a Python program's barrier beside Go's, and its shuffle and all-reduce on capped links", {
+        **{f"barrier-{language}-{workers}": side for workers in (4, 16) for language, side in (
+            ("go", collectives(workers, "barrier", "--repeats", 1000)), ("python", from_python(workers, "barrier", 0)))},
+        **{f"{test}-{workers}": from_python(workers, test, 250, *CAPPED) for test in ("shuffle", "shuffle-by-text") for workers in (4, 16)},
+        "all-reduce-8": from_python(8, "all-reduce", 67, *CAPPED),
+    }),
     "alltoall": Case("a bare all-to-all on 64 capped workers", {
         "64": collectives(64, "all-to-all", "--all-to-all", "384MiB", *CAPPED),
         "64-small": collectives(64, "all-to-all", "--all-to-all", "384MiB", *CAPPED, "--memory", "256MiB", "--window", "512KiB"),
+    }),
+    "arrays": Case("an all-reduce and a broadcast of floats on capped links, against a ring's bound", {
+        f"{test}-{name}": collectives(workers, f"array-{test}", "--array", size, "--link-rate", rate, *topology)
+        for name, workers, size, rate, topology in (("8", 8, "64MiB", "625mbit", FULL), ("64", 64, "16MiB", "100mbit", FULL),
+                                                    ("64-grid", 64, "16MiB", "100mbit", GRID))
+        for test in ("all-reduce", "broadcast")
+    }),
+    "relatives": Case("examples/relatives on 32 workers, direct and through the store, on compact families and on long chains", {
+        f"{name}-{exchange}": relatives(32, reach, *CAPPED, "--exchange", exchange)
+        for name, reach in (("compact", 2000), ("chains", 20)) for exchange in ("direct", "store")
     }),
     "incast": Case("999 ranks send to one whose link is capped, and then ten times as much", {
         volume: collectives(1000, "incast", "--incast", volume, *CAPPED) for volume in ("128MiB", "1280MiB")

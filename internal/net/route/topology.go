@@ -7,6 +7,7 @@ package route
 
 import (
 	"math"
+	"slices"
 
 	"lockstep/internal/proto/wire"
 )
@@ -47,6 +48,29 @@ func (t Topology) Shared(a, b wire.Rank) Axis {
 		return Column
 	}
 	return Apart
+}
+
+// Ring returns all ranks in a circle in which each is a neighbour of the next, except on a
+// grid of three, which has none. It snakes down all columns but the first, and comes back by that.
+func (t Topology) Ring() (ring []wire.Rank) {
+	// The snake's last row must go from left to right, since it may be short.
+	last := max(t.Ranks-2, 0) / t.Columns
+	for row := range last + 1 {
+		start := len(ring)
+		for r := row*t.Columns + 1; r < min((row+1)*t.Columns, t.Ranks); r++ {
+			ring = append(ring, r)
+		}
+		if (last-row)%2 == 1 {
+			slices.Reverse(ring[start:])
+		}
+	}
+	for row := last; row >= 0; row-- {
+		ring = append(ring, row*t.Columns)
+		if alone := (last + 1) * t.Columns; row == last && alone < t.Ranks {
+			ring = append(ring, alone)
+		}
+	}
+	return ring
 }
 
 // corners returns the two ranks that are neighbours of both from and to, which
