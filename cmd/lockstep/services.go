@@ -14,6 +14,7 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
 
+	"lockstep/internal/net/listener"
 	"lockstep/internal/net/relay"
 	"lockstep/internal/net/rendezvous"
 	"lockstep/internal/net/socket"
@@ -149,9 +150,15 @@ func (s *service) serveMetrics(ctx context.Context) error {
 	registry.MustRegister(s.collectors...)
 	mux := http.NewServeMux()
 	mux.Handle("/metrics", promhttp.HandlerFor(registry, promhttp.HandlerOpts{}))
-	server := &http.Server{Addr: s.metrics, Handler: mux, ReadHeaderTimeout: 10 * time.Second}
+	port, err := net.Listen("tcp", s.metrics)
+	if err != nil {
+		return fmt.Errorf("--metrics: %w", err)
+	}
+	const timeout = 10 * time.Second
+	server := &http.Server{Handler: mux, ReadTimeout: timeout, WriteTimeout: timeout}
+	server.SetKeepAlivesEnabled(false)
 	context.AfterFunc(ctx, func() { _ = server.Close() })
-	if err := server.ListenAndServe(); !errors.Is(err, http.ErrServerClosed) {
+	if err := server.Serve(listener.Anonymous(port)); !errors.Is(err, http.ErrServerClosed) {
 		return fmt.Errorf("--metrics: %w", err)
 	}
 	return nil

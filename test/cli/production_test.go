@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"net"
+	"net/http"
 	"os"
 	"os/exec"
 	"slices"
@@ -143,4 +144,22 @@ func freeAddress(t *testing.T) string {
 	}
 	defer listener.Close()
 	return listener.Addr().String()
+}
+
+func TestTheMetricsPortAnswersShortRequestsOnly(t *testing.T) {
+	t.Parallel()
+	d, address := &deployment{t: t, ctx: t.Context(), env: []string{secretSetting}}, freeAddress(t)
+	d.start("relay", "--listen", freeAddress(t), "--metrics", address)
+	answered := func(padding int) bool {
+		answer, err := http.Get("http://" + address + "/metrics?" + strings.Repeat("x", padding))
+		return err == nil && answer.Body.Close() == nil && answer.StatusCode == http.StatusOK
+	}
+	for giveUp := time.Now().Add(command.Timeout); !answered(0); time.Sleep(10 * time.Millisecond) {
+		if time.Now().After(giveUp) {
+			t.Fatal("the metrics were never served")
+		}
+	}
+	if !answered(3<<10) || !answered(3<<10) || answered(4<<10) {
+		t.Error("the limit is not 4 KiB for each request")
+	}
 }

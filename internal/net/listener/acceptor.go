@@ -54,7 +54,7 @@ func (a *Acceptor) Serve(ctx context.Context, listeners []net.Listener, handle C
 						defer cancel()
 						defer dequeue()
 						context.AfterFunc(ctx, func() { _ = conn.Close() })
-						handle(ctx, &Conn{Conn: conn, dequeue: dequeue, allowance: maxUnauthenticatedBytes})
+						handle(ctx, &Conn{Conn: conn, dequeue: dequeue, allowance: MaxUnauthenticatedBytes})
 						return nil
 					})
 				case !errors.Is(err, net.ErrClosed):

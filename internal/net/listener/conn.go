@@ -8,9 +8,9 @@ import (
 )
 
 const (
-	// maxUnauthenticatedBytes is several times what our handshake and a first message
+	// MaxUnauthenticatedBytes is several times what our handshake and a first message
 	// take. TLS alone would buffer 256 kB of anybody's certificates.
-	maxUnauthenticatedBytes = 4 << 10
+	MaxUnauthenticatedBytes = 4 << 10
 	handshakeTimeout        = 30 * time.Second
 )
 

@@ -8,17 +8,14 @@ import (
 	"net"
 	"sync"
 
+	"lockstep/internal/net/listener"
 	"lockstep/internal/proto/wire"
 )
 
-const (
-	// maxHandshake bounds what an unauthenticated peer can send. Ours take under 1 kB.
-	maxHandshake = 16 << 10
-	// keyLimit is the plaintext that one key may protect: 2^24 full records, within
-	// the limit of RFC 8446, section 5.5. crypto/tls does not update keys by itself, so
-	// the link ends there and the next one has new keys.
-	keyLimit = 1 << 38
-)
+// keyLimit is the plaintext that one key may protect: 2^24 full records, within
+// the limit of RFC 8446, section 5.5. crypto/tls does not update keys by itself, so
+// the link ends there and the next one has new keys.
+const keyLimit = 1 << 38
 
 var errKeyLimit = errors.New("the link's keys have encrypted as much as TLS allows")
 
@@ -36,7 +33,7 @@ type session struct {
 // newSession returns a session that reads from in. It calls wrote, which must not
 // block, when takeOutput has something to return.
 func newSession(config *tls.Config, client bool, in io.Reader, wrote func()) *session {
-	s := &session{raw: rawConn{in: io.LimitedReader{R: in, N: maxHandshake}, wrote: wrote}}
+	s := &session{raw: rawConn{in: io.LimitedReader{R: in, N: listener.MaxUnauthenticatedBytes}, wrote: wrote}}
 	config.DynamicRecordSizingDisabled = true
 	if client {
 		s.conn = tls.Client(&s.raw, config)

@@ -18,7 +18,7 @@ func TestAnUnauthenticatedPeerCannotSendALongHandshake(t *testing.T) {
 	// Records of 1 kB, which begin a ClientHello of 60 kB.
 	record := append([]byte{22, 3, 1, 4, 0, 1, 0, 0xf0, 0}, make([]byte, 1020)...)
 	in := bytes.NewReader(bytes.Repeat(record, 50))
-	if newSession(workerTLS(), false, in, func() {}).handshake() == nil || in.Size()-int64(in.Len()) > maxHandshake {
+	if newSession(workerTLS(), false, in, func() {}).handshake() == nil || in.Size()-int64(in.Len()) > 4<<10 {
 		t.Errorf("the session read %d bytes", in.Size()-int64(in.Len()))
 	}
 }
