@@ -276,11 +276,14 @@ func readRange(ctx context.Context, via ShuffleStore, pointer []byte) ([]byte, e
 	}
 	le := binary.LittleEndian
 	key, data := string(pointer[pointerSize:]), make([]byte, le.Uint64(pointer[8:]))
-	if err := via.Store.ReadAt(ctx, store.Object{Key: key}, data, int64(le.Uint64(pointer))); err != nil {
-		return nil, fmt.Errorf("exchanging through the store: %w", err)
-	}
-	if Sum(data) != le.Uint64(pointer[16:]) {
+	// Only its writer can make an object again, so a loss is a Failure, which redoes the round.
+	switch err := via.Store.ReadAt(ctx, store.Object{Key: key}, data, int64(le.Uint64(pointer))); {
+	case errors.Is(err, store.ErrNotFound):
+		return nil, &Failure{Reason: via.Store.URL(key) + " is gone"}
+	case errors.Is(err, io.ErrUnexpectedEOF), err == nil && Sum(data) != le.Uint64(pointer[16:]):
 		return nil, &Failure{Reason: via.Store.URL(key) + " is corrupt"}
+	case err != nil:
+		return nil, fmt.Errorf("exchanging through the store: %w", err)
 	}
 	return data, nil
 }

@@ -102,6 +102,9 @@ var storeFaults = map[string]scenario{
 	"staged-file-corrupt": damaged(false, (*harness).staged, flipByte),
 	"staged-file-gone":    damaged(false, (*harness).staged, os.Remove),
 
+	"exchanged-object-gone":      exchangedObject(os.Remove),
+	"exchanged-object-cut-short": exchangedObject(func(path string) error { return os.Truncate(path, 1) }),
+
 	"staged-file-gone-when-most-are-visible": {s3: true, script: func(s *harness) {
 		s.Proxy.SetRule(s.loseUploads("part-00003-0005-0-" + firstAttempt))
 		s.succeed(s.start())
@@ -187,6 +190,27 @@ func damaged(s3 bool, files func(*harness) []string, fault func(string) error) s
 			s.Error("the damage was not noticed")
 		}
 		s.requireTidy()
+	}}
+}
+
+// exchangedObject returns a scenario that damages an object of an exchange through
+// the store, just before it is first read.
+func exchangedObject(fault func(string) error) scenario {
+	return scenario{s3: true, calm: true, flags: []string{"--exchange", "store"}, script: func(s *harness) {
+		var once sync.Once
+		s.Proxy.SetRule(func(r s3proxy.Record) s3proxy.Fault {
+			if r.Op == "get" && strings.Contains(r.Key, "/exchange-") {
+				once.Do(func() {
+					if err := fault(filepath.Join(s.Out, r.Key[strings.Index(r.Key, "_lockstep/"):])); err != nil {
+						s.Error(err)
+					}
+				})
+			}
+			return s3proxy.None
+		})
+		if s.succeed(s.start()).Redone == 0 {
+			s.Error("the damage was not noticed")
+		}
 	}}
 }
 
