@@ -231,9 +231,15 @@ func pause(ctx context.Context, t *testing.T, job *trial.Job, at pausePoint, vic
 		held.everything.Store(true) // also what has been sent and has yet to arrive
 	}
 	resume := stop(pids)
-	time.Sleep(100 * time.Millisecond) // for the signals, and the system calls that they find under way
-	// What the store has begun for a job that is stopped must end before the location is emptied.
-	for job.Proxy != nil && held.everything.Load() && job.Proxy.Busy() && ctx.Err() == nil {
+	// What the victims have begun, in the kernel or at the store, must end before the location is emptied.
+	// The lab writes nothing there, and cannot stop while it waits for a child that has been stopped.
+	lab := r.Processes("lab")
+	running := func(pid int) bool { return !trial.Stopped(pid) && !slices.Contains(lab, pid) }
+	for slices.ContainsFunc(pids, running) || held.everything.Load() && held.inFlight(job) {
+		if ctx.Err() != nil {
+			resume()
+			t.Fatal("the old job did not come to rest")
+		}
 		time.Sleep(time.Millisecond)
 	}
 	return r, sync.OnceFunc(func() {
@@ -255,7 +261,13 @@ func stop(pids []int) (resume func()) {
 // A gate keeps one of a job's requests from S3 until it is released.
 type gate struct {
 	reached, everything atomic.Bool
+	passed              atomic.Int64 // requests that were not held
 	release             func()
+}
+
+// inFlight reports whether S3 has yet to finish a request that the gate let pass.
+func (g *gate) inFlight(job *trial.Job) bool {
+	return job.Proxy != nil && int64(len(job.Proxy.Records())) != g.passed.Load()
 }
 
 func hold(job *trial.Job, at pausePoint) *gate {
@@ -275,7 +287,9 @@ func hold(job *trial.Job, at pausePoint) *gate {
 		if chosen {
 			g.reached.Store(true)
 		}
+		g.passed.Add(1) // first, so that whoever sets everything counts each request that missed it
 		if chosen || g.everything.Load() {
+			g.passed.Add(-1)
 			<-released
 		}
 		return s3proxy.None

@@ -15,7 +15,6 @@ import (
 	"net/http"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
@@ -73,8 +72,6 @@ type Proxy struct {
 	rule    Rule
 	log     io.Writer
 	records []Record
-
-	passing atomic.Int64
 }
 
 // Start passes requests on to the endpoint target. If log is not nil, it gets
@@ -113,9 +110,6 @@ func (p *Proxy) Records() []Record {
 	defer p.mu.Unlock()
 	return slices.Clone(p.records)
 }
-
-// Busy reports whether the server is carrying out a request.
-func (p *Proxy) Busy() bool { return p.passing.Load() > 0 }
 
 func (p *Proxy) record(r Record) {
 	p.mu.Lock()
@@ -208,8 +202,6 @@ func (p *Proxy) pass(w http.ResponseWriter, req *http.Request, body []byte, r Re
 
 // ask has the server carry a request out, whether or not its client still waits.
 func (p *Proxy) ask(req *http.Request, body []byte, fault Fault) (*http.Response, []byte, error) {
-	p.passing.Add(1)
-	defer p.passing.Add(-1)
 	ctx, cancel := context.WithTimeout(context.Background(), 2*time.Minute)
 	defer cancel()
 	out, err := http.NewRequestWithContext(ctx, req.Method, p.target+req.URL.RequestURI(), bytes.NewReader(body))

@@ -217,10 +217,19 @@ func hasRole(pid int, role string) bool {
 }
 
 // Alive reports whether a process has yet to exit.
-func Alive(pid int) bool {
-	stat, _ := os.ReadFile(fmt.Sprintf("/proc/%d/stat", pid))
-	after := strings.Fields(string(stat[bytes.LastIndexByte(stat, ')')+1:]))
-	return len(after) > 0 && after[0] != "Z"
+func Alive(pid int) bool { return state(fmt.Sprintf("/proc/%d/stat", pid)) != "Z" }
+
+// Stopped reports whether each thread of a process has been stopped by a signal, or has
+// exited. None is then in a system call.
+func Stopped(pid int) bool {
+	threads, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/stat", pid))
+	return !slices.ContainsFunc(threads, func(name string) bool { return !strings.Contains("TZ", state(name)) })
+}
+
+// state returns the letter in a stat file, or Z if that is gone.
+func state(name string) string {
+	stat, _ := os.ReadFile(name)
+	return append(strings.Fields(string(stat[bytes.LastIndexByte(stat, ')')+1:])), "Z")[0]
 }
 
 // Injection is one fault that the lab injected into one victim.
