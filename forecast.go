@@ -4,8 +4,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
 
 	"lockstep/internal/coordinator"
+	"lockstep/internal/location"
 	"lockstep/internal/platform/estimate"
 	"lockstep/internal/proto/control"
 	"lockstep/internal/report"
@@ -55,21 +57,43 @@ func (s *submission) dryRun(ctx context.Context) (*report.Report, error) {
 	return r, err
 }
 
-// settleWorkers chooses the number of workers, unless the job names it or was
-// begun with one.
+// settleWorkers decides how many ranks and spares the job has, and refuses it if they
+// could not all run at once, since they would wait for each other.
 func (s *submission) settleWorkers(ctx context.Context) error {
-	if s.Workers > 0 {
-		return s.checkQuota(ctx)
-	}
-	if s.Program.Forecast == nil {
+	if s.Workers == 0 && s.Program.Forecast == nil {
 		return errors.New("the program has no Forecast to choose the number of workers by: give one")
 	}
-	if ranks := coordinator.EarlierRanks(ctx, s.config(), s.inputs); ranks > 0 {
-		for s.ranks() < ranks {
+	var earlier location.Claim
+	var reading sync.WaitGroup
+	reading.Go(func() { earlier = coordinator.EarlierClaim(ctx, s.config(), s.inputs) })
+	quota, known := s.Platform.quota(ctx)
+	reading.Wait()
+
+	// A job keeps the ranks that it was begun with.
+	switch s.Workers {
+	case 0:
+		if earlier.Ranks == 0 {
+			return s.chooseWorkers(ctx)
+		}
+		for s.ranks() < earlier.Ranks {
 			s.Workers++
 		}
-		return s.checkQuota(ctx)
+	case earlier.Ranks + earlier.Spares:
+		s.Spares = earlier.Spares
 	}
+	if known && s.Workers > quota && (earlier.Ranks == 0 || !s.isFinished(ctx)) {
+		return fmt.Errorf("the job has %d workers, but the platform's concurrency quota is %d: raise it, or run fewer workers", s.Workers, quota)
+	}
+	return nil
+}
+
+// isFinished reports whether the job's output is there already, so that it needs no workers.
+func (s *submission) isFinished(ctx context.Context) bool {
+	found, err := coordinator.Preview(ctx, s.config(), s.inputs)
+	return err == nil && found.Published
+}
+
+func (s *submission) chooseWorkers(ctx context.Context) error {
 	err := s.inspect(ctx)
 	if err != nil {
 		return err
@@ -79,14 +103,6 @@ func (s *submission) settleWorkers(ctx context.Context) error {
 		return e, err
 	})
 	return err
-}
-
-// checkQuota refuses a job whose workers could not all run at once, and would wait for each other.
-func (s *submission) checkQuota(ctx context.Context) error {
-	if quota, known := s.Platform.quota(ctx); known && s.Workers > quota {
-		return fmt.Errorf("the job has %d workers, but the platform's concurrency quota is %d: raise it, or run fewer workers", s.Workers, quota)
-	}
-	return nil
 }
 
 // inspect looks at the platform and the inputs, the first time that it is called.

@@ -29,6 +29,11 @@ That patience is right for a replacement, whose job has work to lose. At the sta
 may use the quota too, a job also fails if its first roster has not grown for a minute. A fixed minute from the launch would
 not do: Lambda needs 90 s to start 10,000 workers. A coordinator that takes over stays patient, as it cannot tell whether the roster was ever full.
 
+A job that is finished needs no workers, so it is reported whatever the quota. And a job was known by its ranks alone, so the same
+`--workers` with other `--spares` was another job. Taking any job of fewer ranks for the same one would have made `run --workers 16`
+resume a job of 8. So the claim now has the spares too, and a command with the same total keeps the job's division. Both need
+one listing before the launch, which runs while Lambda is asked for the quota.
+
 ## A process that is used again
 
 A worker whose step ignored its cancellation returned from the handler with the step still running, and its

@@ -25,14 +25,14 @@ func Preview(ctx context.Context, c Config, inputs Lister) (*location.Found, err
 	return location.Submit(ctx, out, c.submission(ctx, inputs))
 }
 
-// EarlierRanks returns the number of ranks of the job in the output location, if
-// c with that number would resume or report it. Otherwise it returns zero.
-func EarlierRanks(ctx context.Context, c Config, inputs Lister) int {
+// EarlierClaim returns the claim of the job in the output location, if c with that
+// job's ranks would resume or report it. Otherwise it returns the zero Claim.
+func EarlierClaim(ctx context.Context, c Config, inputs Lister) location.Claim {
 	out, err := store.Open(ctx, c.Out)
 	if err != nil {
-		return 0 // the coordinator will say what is wrong
+		return location.Claim{} // the coordinator will say what is wrong
 	}
-	return location.EarlierRanks(ctx, out, c.submission(ctx, inputs))
+	return location.EarlierClaim(ctx, out, c.submission(ctx, inputs))
 }
 
 // open returns the output location, unless the job cannot be run at all.
@@ -54,7 +54,7 @@ func (c Config) open(ctx context.Context) (store.Store, error) {
 // submission returns the job as its location sees it. inputs may be nil.
 func (c Config) submission(ctx context.Context, inputs Lister) location.Submission {
 	return location.Submission{
-		Spec: c.spec(), Overwrite: c.Overwrite,
+		Spec: c.spec(), Spares: c.Spares, Overwrite: c.Overwrite,
 		Inputs: sync.OnceValues(func() ([]joblog.Input, error) {
 			if inputs == nil {
 				return nil, nil

@@ -53,8 +53,9 @@ type Claim struct {
 	Follows wire.Job `json:"follows,omitempty"`
 	// Command is the hash of the job's Spec, which may be too long to read often.
 	Command string `json:"command"`
-	// Ranks lets a command that names no number of workers find its job.
-	Ranks int `json:"ranks"`
+	// Ranks and Spares let a command find its job without naming both.
+	Ranks  int `json:"ranks"`
+	Spares int `json:"spares,omitempty"`
 	// Overwrite lets the job replace the output of earlier jobs.
 	Overwrite bool `json:"overwrite,omitempty"`
 }

@@ -18,6 +18,7 @@ import (
 // Submission is a command that asks for a job to be run in a location.
 type Submission struct {
 	joblog.Spec
+	Spares    int
 	Overwrite bool
 	// Inputs returns what the job would read if it began now. It is called only
 	// if there is a job to compare with.
@@ -59,7 +60,7 @@ func Submit(ctx context.Context, s store.Store, sub Submission) (*Found, error) 
 			return found, err
 		}
 	}
-	o := &Owner{s, Claim{Number: lastClaim(c.objects) + 1, Job: newJob(), Command: hashOf(sub.Spec), Ranks: sub.Ranks, Overwrite: sub.Overwrite}}
+	o := &Owner{s, Claim{Number: lastClaim(c.objects) + 1, Job: newJob(), Command: hashOf(sub.Spec), Ranks: sub.Ranks, Spares: sub.Spares, Overwrite: sub.Overwrite}}
 	o.Follows, err = c.lastClaimant(ctx, owner)
 	if err != nil {
 		return nil, err
@@ -95,25 +96,25 @@ func (c *contents) lastClaimant(ctx context.Context, owner *Owner) (wire.Job, er
 	}
 }
 
-// EarlierRanks returns the number of ranks of the job in s, if the submission
-// with that number is the same command and would not overwrite it. Otherwise, and
-// if s cannot be read, it returns zero. It writes nothing.
-func EarlierRanks(ctx context.Context, s store.Store, sub Submission) int {
+// EarlierClaim returns the claim of the job in s, if the submission with that job's
+// ranks is the same command and would not overwrite it. Otherwise, and if s cannot
+// be read, it returns the zero Claim. It writes nothing.
+func EarlierClaim(ctx context.Context, s store.Store, sub Submission) Claim {
 	o, err := ReadOwner(ctx, s)
 	if err != nil {
-		return 0
+		return Claim{}
 	}
 	sub.Ranks = o.Ranks
 	if hashOf(sub.Spec) != o.Command {
-		return 0
+		return Claim{}
 	}
 	if sub.Overwrite {
 		found, err := Submit(ctx, s, sub)
 		if err != nil || found.unclaimed {
-			return 0
+			return Claim{}
 		}
 	}
-	return o.Ranks
+	return o.Claim
 }
 
 func newJob() wire.Job {

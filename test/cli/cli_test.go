@@ -75,6 +75,8 @@ func TestAJoinFromStartToReport(t *testing.T) {
 	expect(t, command.Run(t, nil, "report", report), 0, "run.html")
 	expect(t, command.Run(t, nil, "status", "--out", out), 0, "succeeded")
 	expect(t, command.Run(t, env, line("join", flags)...), 0, "finished already")
+	expect(t, command.Run(t, env, line("join", flags, "--concurrency", "2")...), 0, "finished already")
+	expect(t, command.Run(t, nil, line("join", flags, "--concurrency", "2")...), 0, "finished already")
 	expect(t, command.Run(t, nil, line("verify", flags)...), 0)
 }
 

@@ -31,11 +31,11 @@ type hold struct {
 }
 
 // startHeld is start for a run that stops at h. Wait returns once it has.
-func (s *harness) startHeld(h hold) (r *trial.Run, wait func() (release func())) {
+func (s *harness) startHeld(h hold, flags ...string) (r *trial.Run, wait func() (release func())) {
 	s.Helper()
 	ranks, _ := json.Marshal([]int{0, 1, 2}[:h.spare+1])
 	freeze := on(h.event, h.round, fmt.Sprintf(`"do": "freeze", "ranks": %s, "for": "%s`, ranks, holdMark))
-	r = s.startWith([]string{freeze}, "--concurrency", strconv.Itoa(workers+h.spare))
+	r = s.startWith([]string{freeze}, append(flags, "--concurrency", strconv.Itoa(workers+h.spare))...)
 	s.frozen += h.spare + 1
 	return r, func() func() {
 		s.check(r.Until(func() bool {

@@ -3,6 +3,7 @@ package faults
 import (
 	"slices"
 	"strconv"
+	"syscall"
 
 	"lockstep/test/promises"
 )
@@ -52,5 +53,18 @@ func spareFaults() map[string]scenario {
 		sc.s3, sc.slow, sc.flags = true, true, slices.Concat(sc.flags, withSpares)
 		all[name] = sc
 	}
+	all["spares-need-not-be-named-again"] = scenario{flags: []string{"--workers", strconv.Itoa(workers + 1)}, script: resumeWithoutSpares}
 	return all
+}
+
+func resumeWithoutSpares(s *harness) {
+	r, wait := s.startHeld(hold{event: "shuffled", round: 4, spare: 1}, "--spares", "1")
+	wait()
+	r.Signal(syscall.SIGINT)
+	s.end(r, 1)
+	s.end(s.start("--concurrency", strconv.Itoa(workers)), 2)
+	s.succeed(s.start())
+	if n := s.count(func(e promises.Event) bool { return e.Kind == "opened" && e.Round == 2 }); n != 1 {
+		s.Errorf("the build round was opened %d times", n)
+	}
 }
