@@ -64,3 +64,20 @@ A pair costs about 500 sockets, so 100 symmetric ranks punching 900 cones would 
 and [they forward for it](detours.md). Cones are dealt out in turn, since by hash some would help five ranks and many none.
 
 Two symmetric ends are not punched. It would take tens of thousands of sockets held open for each pair.
+
+## One link-local address for all
+
+Users of Lambda report that every sandbox has the same address in 169.254.0.0/16. Two workers behind one public address
+use their private ones, so each dialled itself. The lab's gateways could not show it until they had `+link-local`. Such a worker swaps that
+address for an ordinary one inside its own namespace, which left the gateways, their zones and every fault as they were.
+
+| Median time to a route | With a third worker elsewhere | Alone, so by a relay |
+|---|--:|--:|
+| Dialling itself, and falling back (24 tries) | 401 ms | 1,504 ms |
+| Known from the roster to be impossible (24) | 251 ms | 4 ms |
+| And asking as soon as there is a first link to ask over (200) | 3 ms | 4 ms |
+
+We expected the second row to be enough. But a pair that falls back at once has nobody to ask yet, and looked again only after 250 ms.
+
+The rule is "link-local", not "the same private address": processes of one container share an address too, and do reach each other by it.
+Nor do these pairs try their public address. Lambda's gateway may turn such packets round, but nobody has shown it, and a gateway has few of a job's pairs.

@@ -17,7 +17,7 @@ type labFlags struct {
 }
 
 func (c *labFlags) add(flags *pflag.FlagSet) {
-	flags.StringVar(&c.NAT, "nat", lab.DefaultNAT, "the lab's gateways: preserving, cone or symmetric, each perhaps with +reset, or shares as in cone=90,symmetric=10")
+	flags.StringVar(&c.NAT, "nat", lab.DefaultNAT, "the lab's gateways: preserving, cone or symmetric, each perhaps with +reset or +link-local, or shares as in cone=90,symmetric=10")
 	flags.IntVar(&c.WorkersPerNAT, "workers-per-nat", 1, "workers that share a gateway")
 	flags.DurationVar(&c.NATTimeout, "nat-timeout", lab.DefaultNATTimeout, "idle mappings are dropped silently after this long")
 	flags.DurationVar(&c.Lifetime, "lifetime", limits.DefaultLifetime, "a worker is killed at this age")

@@ -211,3 +211,24 @@ func TestABurstNeedsARate(t *testing.T) {
 		}
 	}
 }
+
+func TestWorkersWithTheLinkLocalAddressReachOnlyThemselvesByIt(t *testing.T) {
+	t.Parallel()
+	s := start(t, lab.Config{NAT: "cone+link-local", WorkersPerNAT: 2})
+	rendezvous, a, b, c := s.server(identity.Rendezvous, 0), s.worker(), s.worker(), s.worker()
+	own := func(p *puppet) netip.Addr {
+		near, _ := p.call(0, rendezvous)
+		return near.LocalAddr().(*net.TCPAddr).AddrPort().Addr()
+	}
+	atA, atB, atC := a.register(rendezvous), b.register(rendezvous), c.register(rendezvous)
+	if !own(a).IsLinkLocalUnicast() || own(a) != own(b) || atA.Addr() != atB.Addr() {
+		t.Fatalf("two workers have %s at %s, and %s at %s", own(a), atA, own(b), atB)
+	}
+	b.listen(anyAddress)
+	if _, err := a.dial(0, netip.AddrPortFrom(own(b), punchPort), soon, nil); !errors.Is(err, syscall.ECONNREFUSED) {
+		t.Errorf("a connection to a neighbour's address got %v, want the worker's own refusal", err)
+	}
+	endA, endC, err := punch(a, c, atA, atC, soon)
+	check(t, err)
+	check(t, errors.Join(pass(endA, endC, soon), pass(endC, endA, soon)))
+}

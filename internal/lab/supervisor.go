@@ -178,6 +178,9 @@ func (sv *supervisor) open(ctx context.Context, c Config) (r reply, err error) {
 		if err != nil {
 			return r, err
 		}
+		if c.Cloud && c.WorkersPerNAT > 1 {
+			shape.NAT.MakeLinkLocal()
+		}
 		if m := c.MultiHost; m != nil {
 			shape.SharedAddress = &network.SharedAddress{Address: m.Listen.Addr(), FirstPort: m.FirstPort, LastPort: m.LastPort}
 		}

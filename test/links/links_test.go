@@ -123,6 +123,14 @@ func TestWorkersBehindOneGatewayReachEachOther(t *testing.T) {
 	start(t, lab.Config{NAT: "symmetric", WorkersPerNAT: 4}, 0, links.JobConfig{Ranks: 4}).settlesOn("direct")
 }
 
+func TestWorkersWithOneLinkLocalAddressAreForwardedOrElseRelayed(t *testing.T) {
+	for want, ranks := range map[string]int{"direct forwarded": 6, "relayed": 3} {
+		t.Run(want, func(t *testing.T) {
+			start(t, lab.Config{NAT: "cone+link-local", WorkersPerNAT: 3}, 1, links.JobConfig{Ranks: ranks}).settlesOn(want)
+		})
+	}
+}
+
 func TestSymmetricRanksAreForwardedByAFewHelpers(t *testing.T) {
 	for name, grid := range map[string]bool{"full": false, "grid": true} {
 		t.Run(name, func(t *testing.T) {

@@ -20,6 +20,9 @@ const (
 type Kind struct {
 	Mapping Mapping
 	Reset   bool // it answers an unsolicited SYN with a reset
+	// LinkLocal gives all of its workers the same address, as Lambda's sandboxes
+	// have, so that they cannot reach each other.
+	LinkLocal bool
 }
 
 // Mix is kinds of gateway with their shares.
@@ -35,10 +38,11 @@ func ParseMix(text string) (Mix, error) {
 	var mix Mix
 	for part := range strings.SplitSeq(text, ",") {
 		name, number, weighed := strings.Cut(strings.TrimSpace(part), "=")
+		name, linkLocal := strings.CutSuffix(name, "+link-local")
 		name, reset := strings.CutSuffix(name, "+reset")
-		s := weightedKind{Kind{Mapping(name), reset}, 1}
+		s := weightedKind{Kind{Mapping(name), reset, linkLocal}, 1}
 		if m := s.kind.Mapping; m != Preserving && m != Cone && m != Symmetric {
-			return nil, fmt.Errorf("%q is not a kind of NAT: use %s, %s or %s, with or without +reset", part, Preserving, Cone, Symmetric)
+			return nil, fmt.Errorf("%q is not a kind of NAT: use %s, %s or %s, perhaps with +reset and then +link-local", part, Preserving, Cone, Symmetric)
 		}
 		if weighed {
 			n, err := strconv.ParseUint(number, 10, 32)
@@ -55,6 +59,13 @@ func ParseMix(text string) (Mix, error) {
 		return nil, fmt.Errorf("the shares in %q are all zero", text)
 	}
 	return mix, nil
+}
+
+// MakeLinkLocal sets LinkLocal for every kind.
+func (m Mix) MakeLinkLocal() {
+	for i := range m {
+		m[i].kind.LinkLocal = true
+	}
 }
 
 // distribute returns the kinds of n gateways. Every prefix of the list keeps

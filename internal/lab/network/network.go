@@ -18,6 +18,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/google/nftables"
+
 	"lockstep/internal/proto/wire"
 )
 
@@ -30,6 +32,7 @@ var (
 
 	gatewayLoopback = within(Services, 0, 2)
 	public          = netip.MustParsePrefix("198.18.0.0/15")
+	linkLocal       = netip.MustParseAddr("169.254.100.6")
 )
 
 const (
@@ -174,7 +177,7 @@ func (n *Network) AddWorker(rank wire.Rank) (*Attachment, error) {
 		err = prepare()
 	}
 	if err == nil {
-		l.veth, err = n.connect(gns.ns, ns, []netip.Addr{l.private})
+		err = l.connectWorker(ns)
 	}
 	if err == nil && n.config.Link.Rate > 0 {
 		err = l.veth.limit(n.config.Link)
@@ -184,6 +187,25 @@ func (n *Network) AddWorker(rank wire.Rank) (*Attachment, error) {
 		return nil, errors.Join(err, ns.file.Close())
 	}
 	return l, nil
+}
+
+// connectWorker joins a worker's namespace to its gateway. One with the link-local address
+// swaps it for its private address as packets leave, and back as they come. That keeps
+// no state, and lets the gateway and the faults tell workers apart as usual.
+func (l *Attachment) connectWorker(ns *namespace) (err error) {
+	own := l.private
+	if l.gateway.kind.LinkLocal {
+		own = linkLocal
+	}
+	l.veth, err = l.network.connect(l.gateway.namespace.ns, ns, []netip.Addr{own}, single(l.private))
+	if err != nil || own == l.private {
+		return err
+	}
+	return ns.change(func(r *ruleset) {
+		t := r.conn.AddTable(table("link-local"))
+		r.add(r.rawChain(t, "out", nftables.ChainHookPostrouting), leaving(l.veth.lowerIndex), rewrite(sourceAt, l.private))
+		r.add(r.rawChain(t, "in", nftables.ChainHookPrerouting), entering(l.veth.lowerIndex), rewrite(destinationAt, own))
+	})
 }
 
 // assignGateway gives l a gateway and a private address, and returns what must be done

@@ -27,8 +27,8 @@ type vethPair struct {
 	upperIndex, lowerIndex int
 }
 
-// connect joins lower to upper, and gives lower the addresses. Upper routes those,
-// and the prefixes in behind, to lower.
+// connect joins lower to upper, and gives lower the addresses. Upper routes the prefixes
+// in behind to lower, or those addresses if there are none.
 func (n *Network) connect(upper, lower *namespace, addresses []netip.Addr, behind ...netip.Prefix) (*vethPair, error) {
 	c := &vethPair{upper: upper, lower: lower}
 	ends := netlink.NewLinkAttrs()
@@ -46,8 +46,10 @@ func (n *Network) connect(upper, lower *namespace, addresses []netip.Addr, behin
 		return nil, fmt.Errorf("making a veth pair: %w", err)
 	}
 	c.upperIndex = pair.Index
-	for _, a := range addresses {
-		behind = append(behind, single(a))
+	if behind == nil {
+		for _, a := range addresses {
+			behind = append(behind, single(a))
+		}
 	}
 	err := lower.do(func() error {
 		end, err := netlink.LinkByName(pair.PeerName)

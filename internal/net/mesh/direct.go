@@ -34,8 +34,8 @@ func (e *NotDirectError) Error() string {
 // checkDirectIsPossible needs only the roster, so a job is refused before any wait.
 func checkDirectIsPossible(r *roster) error {
 	for _, p := range r.neighbours {
-		if p.isRegistered() && r.plan(p).Method == punch.Impossible {
-			return notDirect(r, p, "both are behind symmetric NAT")
+		if obstacle := punch.Obstacle(r.self.address, p.address); p.isRegistered() && obstacle != "" {
+			return notDirect(r, p, obstacle)
 		}
 	}
 	return nil

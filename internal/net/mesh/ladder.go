@@ -95,8 +95,9 @@ func (l *ladder) tryTunnel(p *peer) {
 // tunnelDue returns when to use a relay for p: at once if nothing else could ever
 // work, and otherwise when nothing else has for a while.
 func (l *ladder) tunnelDue(p *peer) moment {
-	couldForward := func(q *peer) bool { return !q.isRegistered() || !q.isSymmetric() }
-	if l.roster.plan(p).Method == punch.Impossible && !slices.ContainsFunc(l.roster.axes[p.axis], couldForward) {
+	self := l.roster.self
+	couldForward := func(q *peer) bool { return !q.isRegistered() || self.couldLink(q) && q.couldLink(p) }
+	if !self.couldLink(p) && !slices.ContainsFunc(l.roster.axes[p.axis], couldForward) {
 		return l.now
 	}
 	since, activeAt := l.routes.waitingSince(p), l.routes.progressAt

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"lockstep/internal/net/heal"
+	"lockstep/internal/net/route"
 	"lockstep/internal/proto/wire"
 )
 
@@ -20,7 +21,8 @@ type pathFinder struct {
 	schedule *schedule
 	links    *transport
 
-	paths []paths // by peer.index
+	paths  []paths          // by peer.index
+	linked [route.Axes]bool // there has been a link along that axis
 }
 
 // paths is what is known and said of the multi-hop routes to one peer.
@@ -61,6 +63,21 @@ func (f *pathFinder) nextAsk(p *peer) moment { return f.to(p).askAt }
 
 // resetBackoff is for a peer that has just lost a route.
 func (f *pathFinder) resetBackoff(p *peer) { f.to(p).asks, f.to(p).askAt = 0, 0 }
+
+// linkedTo takes a new link to p. The first of an axis ends the wait of the
+// peers there, about whom there was nobody to ask.
+func (f *pathFinder) linkedTo(p *peer) {
+	if f.linked[p.axis] {
+		return
+	}
+	f.linked[p.axis] = true
+	for _, q := range f.roster.axes[p.axis] {
+		if f.nextAsk(q) != 0 {
+			f.resetBackoff(q)
+			f.schedule.wake(q)
+		}
+	}
+}
 
 // ask asks one more neighbour about p.
 func (f *pathFinder) ask(p *peer) {

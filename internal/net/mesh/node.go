@@ -133,6 +133,7 @@ func (n *node) onHandshake(l *link) {
 			n.links.close(old, errUnneeded)
 		}
 		n.routes.setDirect(p, l)
+		n.paths.linkedTo(p)
 		if n.roster.self.Rank < p.Rank {
 			n.routes.countLink(p)
 		}

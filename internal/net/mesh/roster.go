@@ -28,6 +28,8 @@ func (p *peer) isRegistered() bool { return p.version != 0 }
 
 func (p *peer) isSymmetric() bool { return p.address.NAT.Mapping == punch.Symmetric }
 
+func (p *peer) couldLink(q *peer) bool { return punch.Obstacle(p.address, q.address) == "" }
+
 // roster is who the job's workers are, as far as this one knows. Every part of
 // the mesh reads it, and only the node changes it.
 type roster struct {

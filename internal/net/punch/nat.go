@@ -58,3 +58,8 @@ func (a Address) Same(b Address) bool {
 	}
 	return a.Public == b.Public && a.Private == b.Private && a.NAT.Mapping == b.NAT.Mapping
 }
+
+// isLinkLocal reports whether the worker is behind a gateway, at an address that only that can reach.
+func (a Address) isLinkLocal() bool {
+	return a.NAT.Mapping != Open && a.Private.Addr().IsLinkLocalUnicast()
+}

@@ -11,7 +11,7 @@ type Method uint8
 // The methods. The two ends of a pair get Connect and Accept, Spray and Guess,
 // or both the same.
 const (
-	Impossible   Method = iota // both are behind symmetric gateways
+	Impossible   Method = iota // see Obstacle
 	Accept                     // wait for the other to connect
 	Connect                    // no gateway is in the way
 	Simultaneous               // connect, while the other does the same
@@ -39,6 +39,8 @@ func Choose(self, other Address, leads bool) Plan {
 		return Plan{Method: Accept}
 	}
 	switch {
+	case Obstacle(self, other) != "":
+		return Plan{Method: Impossible}
 	case mine == Open && theirs == Open:
 		return oneWay(leads, other.Public)
 	case mine == Open || theirs == Open:
@@ -46,8 +48,6 @@ func Choose(self, other Address, leads bool) Plan {
 	case self.Public.Addr() == other.Public.Addr():
 		// Few gateways support hairpinning: sending a packet for their own public address back inside.
 		return oneWay(leads, other.Private)
-	case mine == Symmetric && theirs == Symmetric:
-		return Plan{Method: Impossible}
 	case mine == Symmetric:
 		return Plan{Method: Spray, Target: other.Public}
 	case theirs == Symmetric:
@@ -59,6 +59,18 @@ func Choose(self, other Address, leads bool) Plan {
 		plan.Lag = crossingTime / 2
 	}
 	return plan
+}
+
+// Obstacle says why two workers can have no link, or returns "" if they may.
+func Obstacle(a, b Address) string {
+	switch together := a.Public.Addr() == b.Public.Addr(); {
+	case !together && a.NAT.Mapping == Symmetric && b.NAT.Mapping == Symmetric:
+		return "both are behind symmetric NAT"
+	case together && (a.isLinkLocal() || b.isLinkLocal()):
+		// Every sandbox of Lambda has the same one, so a worker would dial itself.
+		return "they share a public address, and a link-local address leads nowhere"
+	}
+	return ""
 }
 
 // A symmetric end holds Sprayed sockets open while the other tries at most

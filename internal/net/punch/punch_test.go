@@ -77,3 +77,17 @@ func TestASimultaneousOpenDoesNotSpinWhenNoTTLIsShortEnough(t *testing.T) {
 		t.Error("it would try again at once")
 	}
 }
+
+func TestNobodyDialsALinkLocalAddressBehindAGateway(t *testing.T) {
+	for mapping := Preserving; mapping <= Symmetric; mapping++ {
+		a := Address{at("192.0.2.1:6"), at("169.254.100.6:1"), NAT{Mapping: mapping}}
+		for gateway, possible := range map[string]bool{"192.0.2.1:7": false, "192.0.2.2:7": true} {
+			b := Address{at(gateway), at("169.254.100.6:2"), NAT{Mapping: Cone}}
+			for _, plan := range []Plan{Choose(a, b, true), Choose(b, a, false)} {
+				if (plan.Method != Impossible) != possible || plan.Target.Addr().IsLinkLocalUnicast() {
+					t.Errorf("between %v and %v, one plans %v", a, b, plan)
+				}
+			}
+		}
+	}
+}

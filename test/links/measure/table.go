@@ -19,8 +19,10 @@ import (
 // is about the first two.
 type natPair struct {
 	kinds  []string
-	shared bool // they are behind one gateway
+	shared bool // the first two are behind one gateway
 }
+
+const linkLocal = "cone+link-local"
 
 func table(args []string) error {
 	flags := flag.NewFlagSet("table", flag.ExitOnError)
@@ -36,7 +38,8 @@ func table(args []string) error {
 		}
 	}
 	rows = append(rows, natPair{kinds: []string{"symmetric", "symmetric", "cone"}},
-		natPair{[]string{"cone", "cone"}, true}, natPair{[]string{"symmetric", "symmetric"}, true})
+		natPair{[]string{"cone", "cone"}, true}, natPair{[]string{"symmetric", "symmetric"}, true},
+		natPair{[]string{linkLocal, linkLocal}, true}, natPair{[]string{linkLocal, linkLocal, linkLocal}, true})
 
 	fmt.Println("| Pair | Method | Connected | Median | 99th percentile |\n|---|---|---|---|---|")
 	for _, r := range rows {
@@ -52,6 +55,8 @@ func table(args []string) error {
 func (r natPair) name() string {
 	name := r.kinds[0] + ", " + r.kinds[1]
 	switch {
+	case r.shared && len(r.kinds) > 2:
+		return name + " (one gateway, and a third worker elsewhere)"
 	case r.shared:
 		return name + " (one gateway)"
 	case len(r.kinds) > 2:
@@ -63,7 +68,7 @@ func (r natPair) name() string {
 func (r natPair) print(tries int) error {
 	config := lab.Config{NAT: strings.Join(r.kinds, ","), WorkersPerNAT: 1}
 	if r.shared {
-		config.WorkersPerNAT = len(r.kinds)
+		config.WorkersPerNAT = 2
 	}
 	rig, err := links.Start(config, 1)
 	if err != nil {
@@ -123,7 +128,7 @@ func (r natPair) try(rig *links.Rig) (method string, took time.Duration, err err
 		return "", 0, err
 	}
 	for rank, report := range reports {
-		if report.NAT != r.kinds[rank] {
+		if report.NAT != strings.TrimSuffix(r.kinds[rank], "+link-local") {
 			return "", 0, fmt.Errorf("%s was taken for %s", r.kinds[rank], report.NAT)
 		}
 	}
