@@ -66,7 +66,7 @@ func (s *submission) settleWorkers(ctx context.Context) error {
 	var earlier location.Claim
 	var reading sync.WaitGroup
 	reading.Go(func() { earlier = coordinator.EarlierClaim(ctx, s.config(), s.inputs) })
-	quota, known := s.Platform.quota(ctx)
+	quota, known := s.Platform.Quota(ctx)
 	reading.Wait()
 
 	// A job keeps the ranks that it was begun with.
@@ -110,7 +110,7 @@ func (s *submission) inspect(ctx context.Context) (err error) {
 	if s.forecast != nil {
 		return nil
 	}
-	s.mostWorkers, err = s.Platform.mostWorkers(ctx, s.Job)
+	s.mostWorkers, err = s.Platform.MostWorkers(ctx, s.Job)
 	if err != nil {
 		return err
 	}
