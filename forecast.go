@@ -68,6 +68,9 @@ func (s *submission) settleWorkers(ctx context.Context) error {
 	reading.Go(func() { earlier = coordinator.EarlierClaim(ctx, s.config(), s.inputs) })
 	quota, known := s.Platform.Quota(ctx)
 	reading.Wait()
+	if known {
+		s.quota = quota
+	}
 
 	// A job keeps the ranks that it was begun with.
 	switch s.Workers {

@@ -50,6 +50,8 @@ type submission struct {
 	began    time.Time
 	progress *display.Progress
 
+	quota int // zero unless it is known
+
 	// These are set by inspect.
 	mostWorkers int
 	forecast    Forecast
@@ -80,6 +82,7 @@ func (j Job) do(ctx context.Context, action func(*submission, context.Context) (
 	default:
 		r = submit.Stopped(s.config(), report.Refused, err)
 	}
+	r.Quota = s.quota
 	return newResult(r)
 }
 

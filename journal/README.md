@@ -13,6 +13,7 @@ Each says what was true when it was written. [docs/](../docs) says what is true 
 - [detours](detours.md): a worker asks its neighbours for a way to a peer, and only once links have stopped coming.
 - [topology](topology.md): the full mesh where links are the limit, and the grid where cores are.
 - [healing-links](healing-links.md): the kernel's retransmissions, not pings, tell a dead link from a slow worker.
+- [doctor](doctor.md): counts and measurements in place of a table, and how to time a link that has a burst.
 - [shared-services](shared-services.md): what one certificate or one address can take from a service, and where versions go.
 
 ## Rounds and faults

@@ -40,8 +40,9 @@ func collectivesCommand() *cobra.Command {
 		Long: `Collectives runs one round for each test. A call counts as long as it took on the
 rank where it was slowest, and making and checking its data are part of that.
 
-In the incast every rank sends to rank 0. The silence says nothing for a while
-and then sends a word between every pair. --report has the figures as JSON.`,
+In the incast every rank sends to rank 0, and the test called link repeats that
+until any burst is used up. The silence says nothing for a while and then sends
+a word between every pair. --report has the figures as JSON.`,
 		Example: `  lockstep bench collectives --workers 32
   lockstep bench collectives --workers 1000 --topology full --tests barrier
   lockstep bench collectives --workers 64 --link-rate 625mbit --tests all-to-all --all-to-all 512MiB

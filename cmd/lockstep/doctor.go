@@ -1,10 +1,11 @@
 package main
 
 import (
-	"fmt"
+	"errors"
 
 	"github.com/spf13/cobra"
 
+	"lockstep"
 	"lockstep/internal/programs/benchmark"
 	"lockstep/internal/report/display"
 )
@@ -14,24 +15,27 @@ func doctorCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "doctor",
 		Short: "Find out whether a platform's workers can reach each other, and how",
-		Long: `Doctor starts a few workers and has them exchange a little checked data. It says
-what NAT they are behind, which way each kind of pair connects, and which way the
-data really went. That it ends well also shows that the store and the services work.`,
+		Long: `Doctor starts a few workers, has them exchange checked data, and says what it found:
+their NAT and public addresses, how many pairs got a direct link, the rate of a
+link, the platform's quota, and what the kernel lacks. It ends with advice.
+That it ends well also shows that the store and the services work.`,
 		Example: `  lockstep doctor --nat cone=50,symmetric=50
   lockstep doctor --lambda lockstep-worker --advertise 203.0.113.7 --first-port 7410 --scratch s3://bucket/out/doctor`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
+			if job.Workers < 2 {
+				return refusal{errors.New("--workers must be at least 2, or there is no pair to try")}
+			}
 			args := benchmark.Defaults()
 			// The silence gives slow punches time, so that the data shows the lasting routes.
-			args.Tests, args.Silence, args.AllToAll = []string{"silence", "barrier", "all-to-all"}, 3*args.Silence, 8<<20
+			args.Tests, args.Silence, args.AllToAll = []string{"silence", "barrier", "all-to-all", "link"}, 3*args.Silence, 8<<20
+			job.Exchange = lockstep.ExchangeDirect // whatever the settings for jobs say
 			r, results, err := job.measure(cmd.Context(), args)
 			if err != nil {
 				return err
 			}
-			w := cmd.OutOrStdout()
-			display.Diagnosis(w, r)
-			fmt.Fprintf(w, "Measured\n  Links: %d, and every worker had its routes %.2f s after the last worker registered.\n", r.Links, r.MeshSeconds)
-			fmt.Fprintf(w, "  A barrier takes %s.\n  Exchanged %s, and all of it arrived intact.\n", milliseconds(results[1].Median), display.Routes(r.Usage))
+			barrier, link := results[1], results[3]
+			display.Diagnosis{Report: r, BarrierSeconds: barrier.Median, Rate: link.Rate, PeakRate: link.PeakRate, OnLambda: job.function != ""}.Write(cmd.OutOrStdout())
 			return nil
 		},
 	}

@@ -34,10 +34,10 @@ Parameters:
     Description: The key, if the buckets encrypt with one of your own. Its policy must let this account's IAM policies grant its use.
   MemoryMiB:
     Type: Number
-    Default: 8192
+    Default: 2048
     MinValue: 128
     MaxValue: 10240
-    Description: Give jobs the same as --memory.
+    Description: Give jobs the same as --memory. A new account may have at most 3008.
   Architecture:
     Type: String
     Default: x86_64

@@ -37,7 +37,7 @@ func (m *Machine) onHeartbeat(r wire.Rank, attempt wire.Attempt, heartbeat *cont
 	m.detector.Routes(r, heartbeat.Registered, heartbeat.Routes)
 	s.heartbeat, s.heartbeatAttempt = *heartbeat, attempt
 	if heartbeat.Registered {
-		s.nat = heartbeat.NAT
+		s.sandbox = heartbeat.Sandbox
 		m.meter.registered.reach(r, m.now)
 	}
 	if heartbeat.Meshed {
@@ -78,7 +78,7 @@ func (m *Machine) Report() *report.Report {
 	r.WallSeconds, r.LaunchSeconds, r.Usage = m.now.Seconds(), m.meter.launchTime.Seconds(), m.usage()
 	r.MeshSeconds = max(m.meter.meshed.at-m.meter.registered.at, 0).Seconds()
 	for i := range m.ranks {
-		r.Ranks[i].NAT, r.Ranks[i].Usage = m.ranks[i].nat, m.rankUsage(i)
+		r.Ranks[i].Sandbox, r.Ranks[i].Usage = m.ranks[i].sandbox, m.rankUsage(i)
 	}
 	return r
 }

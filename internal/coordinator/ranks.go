@@ -34,7 +34,7 @@ type rankState struct {
 	// lost is how long the attempt had run when the rank last lost a worker in it.
 	lost      time.Duration
 	pastUsage report.Usage
-	nat       string
+	sandbox   report.Sandbox
 }
 
 // awaitsWorker reports whether the rank is vacant, and nobody is expected back for it.

@@ -39,8 +39,9 @@ type Report struct {
 	DryRun   bool      `json:"dry_run,omitempty"`
 	Estimate *Estimate `json:"estimate,omitempty"`
 
-	Workers  int    `json:"workers"` // one for each rank
-	Spares   int    `json:"spares"`  // more workers, which waited for a rank
+	Workers  int    `json:"workers"`         // one for each rank
+	Spares   int    `json:"spares"`          // more workers, which waited for a rank
+	Quota    int    `json:"quota,omitempty"` // the platform's, if it has one that is known
 	Memory   int64  `json:"memory_bytes"`
 	Topology string `json:"topology"`
 	Exchange string `json:"exchange"`
@@ -136,10 +137,21 @@ func (f *Frames) add(g Frames) {
 
 // Rank is one rank's part in a job, over all of its incarnations.
 type Rank struct {
-	NAT           string `json:"nat"`
-	ReceivedBytes int64  `json:"received_bytes"` // in saved rounds, from itself too
-	RowsOut       int64  `json:"rows_out"`
+	Sandbox
+	ReceivedBytes int64 `json:"received_bytes"` // in saved rounds, from itself too
+	RowsOut       int64 `json:"rows_out"`
 	Usage
+}
+
+// Sandbox is what a worker has found out about where it runs.
+type Sandbox struct {
+	NAT           string `json:"nat"`
+	PublicAddress string `json:"public_address,omitempty"`
+	// FunctionMemory is the bytes that the platform says that it has, or zero.
+	FunctionMemory int64 `json:"function_memory_bytes,omitempty"`
+	// Kernel is Linux's release, and KernelLacks names the features that we use and it does not have.
+	Kernel      string   `json:"kernel,omitempty"`
+	KernelLacks []string `json:"kernel_lacks,omitempty"`
 }
 
 // Round is one saved round.

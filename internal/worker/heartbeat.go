@@ -2,6 +2,8 @@ package worker
 
 import (
 	"context"
+	"os"
+	"strconv"
 	"time"
 
 	"lockstep/internal/proto/control"
@@ -35,7 +37,8 @@ func (w *worker) heartbeat() {
 	}
 	if m := w.mesh.Load(); m != nil {
 		s, u := m.Stats(), &heartbeat.Usage
-		heartbeat.Registered, heartbeat.NAT, heartbeat.Routes = true, s.NAT, m.Routes()
+		heartbeat.Registered, heartbeat.Sandbox, heartbeat.Routes = true, s.Sandbox, m.Routes()
+		heartbeat.FunctionMemory = functionMemory()
 		u.Links, u.RendezvousMessages = int64(s.Links), s.RendezvousMessages
 		u.BytesDirect, u.BytesForwarded, u.BytesRelayed = s.Direct, s.Forwarded, s.Relayed
 		u.Frames = s.Frames
@@ -45,4 +48,9 @@ func (w *worker) heartbeat() {
 		heartbeat.Rows, heartbeat.Calls = r.rows.Load(), r.calls.take(w.client.current())
 	}
 	w.client.send(control.Up{Attempt: status.Attempt, Heartbeat: heartbeat})
+}
+
+func functionMemory() int64 {
+	mebibytes, _ := strconv.ParseInt(os.Getenv("AWS_LAMBDA_FUNCTION_MEMORY_SIZE"), 10, 64)
+	return mebibytes << 20
 }

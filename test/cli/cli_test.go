@@ -249,6 +249,20 @@ func TestTheDoctorNamesEachKindOfNAT(t *testing.T) {
 		"cone (2 workers)", "symmetric (2 workers)", "guessing ports", "through another worker")
 }
 
+func TestTheDoctorSaysWhatItFound(t *testing.T) {
+	t.Parallel()
+	for flags, found := range map[string][]string{
+		"--nat cone+link-local --workers-per-nat 4":       {"addresses: 1 for 4", "link: 0 of 6", "100.0% relayed", "Use --exchange store"},
+		"--cloud aws --workers-per-nat 2 --concurrency 9": {"addresses: 2 for 4", "link: 4 of 6", "33.3% forwarded", "quota is 9", "Keep the default"},
+		"--link-rate 80mbit --exchange store":             {"addresses: 4 for 4", "link: 6 of 6", "100.0% direct", "Mbit/s", "Linux ", "Keep the default"},
+	} {
+		t.Run(flags, func(t *testing.T) {
+			t.Parallel()
+			expect(t, command.Run(t, nil, line("doctor", strings.Fields(flags), "--workers", "4")...), 0, found...)
+		})
+	}
+}
+
 func TestTheBenchmarkRunsEveryCollective(t *testing.T) {
 	t.Parallel()
 	expect(t, command.Run(t, nil, "bench", "collectives", "--workers", "5", "--repeats", "10", "--all-to-all", "2MiB", "--incast", "2MiB", "--link-rate", "625mbit"), 0,

@@ -9,6 +9,7 @@ import (
 	"lockstep/internal/net/route"
 	"lockstep/internal/net/socket"
 	"lockstep/internal/proto/wire"
+	"lockstep/internal/report"
 )
 
 // node holds one rank's parts together. Each of its methods takes one event, from
@@ -357,7 +358,8 @@ func (n *node) onOwnEntry(e rendezvous.Entry) {
 	if e.Address.Private.Port() == n.port.next.number {
 		n.port.finishMove()
 	}
-	n.status.nat.Store(new(e.Address.NAT.String()))
+	kernel, lacks := socket.Kernel()
+	n.status.sandbox.Store(&report.Sandbox{NAT: e.Address.NAT.String(), PublicAddress: e.Address.Public.Addr().String(), Kernel: kernel, KernelLacks: lacks})
 	if !was.isRegistered() {
 		close(n.status.registered)
 	}

@@ -10,7 +10,7 @@ import (
 
 // Stats are one rank's figures. Summed over the ranks they are the job's.
 type Stats struct {
-	NAT                string
+	report.Sandbox
 	Links              int   // neighbours of higher rank that it has had a direct link to
 	RendezvousMessages int64 // in and out
 	// Bytes of Data payload that arrived, by the worst leg of their route. They
@@ -23,7 +23,7 @@ type Stats struct {
 type status struct {
 	registered, ready chan struct{}
 
-	nat           atomic.Pointer[string]
+	sandbox       atomic.Pointer[report.Sandbox]
 	routes        atomic.Pointer[route.Report]
 	links, writes *atomic.Int64
 	traffic       *traffic
@@ -32,7 +32,7 @@ type status struct {
 func (s *status) stats() Stats {
 	t := s.traffic
 	return Stats{
-		NAT:       *s.nat.Load(),
+		Sandbox:   *s.sandbox.Load(),
 		Links:     int(s.links.Load()),
 		Direct:    t.directBytes.Load(),
 		Forwarded: t.forwardedBytes.Load(),

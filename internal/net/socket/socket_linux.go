@@ -158,10 +158,9 @@ func (s Socket) KeepAlive(idle time.Duration) {
 // ResendSoon caps the wait before a lost segment is sent again at a second,
 // from Linux 6.15. The kernel takes the time that a punched socket spent waiting
 // for the other end for a round trip, and would otherwise wait up to 3 s.
-func (s Socket) ResendSoon() {
-	const tcpRTOMaxMS = 44
-	s.set(unix.IPPROTO_TCP, tcpRTOMaxMS, 1000)
-}
+func (s Socket) ResendSoon() { s.set(unix.IPPROTO_TCP, tcpRTOMaxMS, 1000) }
+
+const tcpRTOMaxMS = 44
 
 // TCPInfo asks the kernel.
 func (s Socket) TCPInfo() TCPInfo {

@@ -15,6 +15,8 @@ var errNeedsLinux = errors.New("workers, coordinators and services need Linux: h
 
 func Supported() error { return errNeedsLinux }
 
+func Kernel() (release string, lacks []string) { return "", nil }
+
 func Listen() (Socket, uint16, error)                  { return None, 0, errNeedsLinux }
 func Dial(uint16, netip.AddrPort, int) (Socket, error) { return None, errNeedsLinux }
 func Dialer(uint16, time.Duration) *net.Dialer         { return &net.Dialer{} }

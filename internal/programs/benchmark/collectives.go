@@ -6,6 +6,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -38,15 +39,16 @@ type Result struct {
 	P99    float64 `json:"p99_seconds"`
 
 	// The rest is for the tests that stream, and leaves out what a rank sends itself.
-	Bytes   int64   `json:"bytes,omitempty"`
-	Rate    float64 `json:"receiver_bytes_per_second,omitempty"`
-	LinkUse float64 `json:"link_use,omitempty"` // Rate as a share of the link's, if that is known
+	Bytes    int64   `json:"bytes,omitempty"`
+	Rate     float64 `json:"receiver_bytes_per_second,omitempty"`
+	LinkUse  float64 `json:"link_use,omitempty"`              // Rate as a share of the link's, if that is known
+	PeakRate float64 `json:"peak_bytes_per_second,omitempty"` // in the link test
 }
 
 // test measures one thing. Every rank runs it, and gets the same result.
 type test func(context.Context, *lockstep.Round, Args) (Result, error)
 
-// Defaults returns arguments that run every test briefly.
+// Defaults returns arguments that run every test briefly, except for link, which cannot be brief.
 func Defaults() Args {
 	return Args{
 		Tests:   []string{"barrier", "broadcast", "gather", "all-gather", "reduce", "all-reduce", "all-to-all", "incast", "silence"},
@@ -72,13 +74,14 @@ var tests = map[string]test{
 	"all-reduce": repeated(allReduce),
 	"all-to-all": allToAll,
 	"incast":     incast,
+	"link":       link,
 	"silence":    silence,
 }
 
 func (a Args) check() error {
 	for _, name := range a.Tests {
 		if tests[name] == nil {
-			return fmt.Errorf("there is no test %q: choose from %s", name, strings.Join(Defaults().Tests, ", "))
+			return fmt.Errorf("there is no test %q: choose from %s", name, strings.Join(slices.Sorted(maps.Keys(tests)), ", "))
 		}
 	}
 	if a.Repeats < 1 || min(a.Size, a.Batch) < wordSize {

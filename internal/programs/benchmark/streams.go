@@ -32,6 +32,30 @@ func incast(ctx context.Context, r *lockstep.Round, args Args) (Result, error) {
 	return trafficOf(r, 1, args.Incast, args.Batch).measure(ctx, r)
 }
 
+// The link test ends after so long or so many bytes. Both are enough to use up the burst of
+// Lambda's link. Its calls grow until one lasts long enough to be timed well.
+const (
+	linkTime, linkBytes        = 5 * time.Second, 1 << 30
+	linkCallTime, linkCallMost = 250 * time.Millisecond, 128 << 20
+)
+
+// link repeats an incast. Its result is the last call's, and the rate of the fastest.
+func link(ctx context.Context, r *lockstep.Round, args Args) (last Result, err error) {
+	var seconds, fastest float64
+	for size, moved := args.Batch, int64(0); seconds < linkTime.Seconds() && moved < linkBytes; {
+		last, err = trafficOf(r, 1, size, args.Batch).measure(ctx, r)
+		if err != nil {
+			return last, err
+		}
+		seconds, moved, fastest = seconds+last.Median, moved+size, max(fastest, last.Rate)
+		if last.Median < linkCallTime.Seconds() {
+			size = min(2*size, linkCallMost)
+		}
+	}
+	last.PeakRate = fastest
+	return last, nil
+}
+
 // silence says nothing for a while, and then times a word between every pair,
 // which shows whether the links outlived the NAT's timeout.
 func silence(ctx context.Context, r *lockstep.Round, args Args) (Result, error) {

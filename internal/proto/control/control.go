@@ -91,9 +91,9 @@ type Heartbeat struct {
 	Meshed     bool         `json:"meshed,omitempty"`
 	Rows       int64        `json:"rows,omitempty"`
 	Routes     route.Report `json:"routes,omitzero"`
-	NAT        string       `json:"nat,omitempty"`
-	Usage      report.Usage `json:"usage"`
-	Calls      Calls        `json:"calls,omitzero"`
+	report.Sandbox
+	Usage report.Usage `json:"usage"`
+	Calls Calls        `json:"calls,omitzero"`
 	// Moved is the bytes that it has sent and received, to and from peers and the store.
 	Moved int64 `json:"moved,omitempty"`
 	// Transferring says that a download from the store, or an upload to it, is under way.

@@ -64,3 +64,14 @@ func TestTheSummaryGivesRowsTimeRoutesAndCost(t *testing.T) {
 		}
 	}
 }
+
+func TestADiagnosisOfLambdaNamesWhatItLacks(t *testing.T) {
+	rank := report.Rank{Sandbox: report.Sandbox{NAT: "cone", FunctionMemory: 2 << 30, Kernel: "5.10.1", KernelLacks: []string{"TCP_RTO_MAX_MS"}}}
+	var text strings.Builder
+	Diagnosis{Report: &report.Report{Workers: 2, Quota: 10, Ranks: []report.Rank{rank, rank}}, Rate: 40e6, PeakRate: 600e6, OnLambda: true}.Write(&text)
+	for _, want := range []string{"Linux 5.10.1 lacks TCP_RTO_MAX_MS, so a packet", "burst of up to 4800", "--link-rate 320mbit", "--memory 2048MiB", "more than 10 workers"} {
+		if !strings.Contains(text.String(), want) {
+			t.Errorf("%q is missing from:\n%s", want, &text)
+		}
+	}
+}
