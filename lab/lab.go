@@ -5,6 +5,7 @@ package lab
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net/url"
@@ -32,10 +33,11 @@ func Serve(programs ...lockstep.Program) {
 
 // Local is the [lockstep.Platform] on this machine. Each worker is a process in a network
 // namespace of its own, behind NAT, and is held to the job's Memory, Lifetime and
-// LinkRate. It needs Linux, and root or user namespaces. docs/lab.md describes it.
+// LinkRate. It needs Linux. Where namespaces cannot be had, the workers are plain processes,
+// unless the job or a field here shapes the network. docs/lab.md describes it.
 type Local struct {
 	// NAT is the kind of gateway: preserving, cone or symmetric, each perhaps
-	// ending in +reset, or shares of them, as in "cone=90,symmetric=10". The default is cone.
+	// ending in +reset or +link-local, or shares of them, as in "cone=90,symmetric=10". The default is cone.
 	NAT string
 	// WorkersPerNAT share a gateway. The default is 1.
 	WorkersPerNAT int
@@ -48,7 +50,7 @@ type Local struct {
 	// ModelAWS adds Lambda's cold starts and share of the CPU, and makes an
 	// http:// server in AWS_ENDPOINT_URL_S3 as slow as S3.
 	ModelAWS bool
-	// NoNamespaces runs plain processes with no NAT, where namespaces cannot be had.
+	// NoNamespaces runs plain processes with no NAT, even where namespaces can be had.
 	NoNamespaces bool
 	// Faults is the path of a schedule of faults to inject.
 	Faults string
@@ -112,6 +114,11 @@ func (l Local) Run(ctx context.Context, j lockstep.Job, s submit.Submission) (*r
 	return s.Supervise(ctx, func(stdout io.Writer) (submit.ClosingSite, error) {
 		config.Events, config.Stderr, config.Worker.Env = stdout, s.Progress, append(config.Worker.Env, env...)
 		started, err := lab.Start(config)
+		if denied, ok := errors.AsType[lab.NoNamespacesError](err); ok && !config.ShapesNetwork() {
+			fmt.Fprintf(s.Progress, "Namespaces cannot be had here (%v), so the workers are plain processes with no NAT.\n", denied.Cause)
+			config.Plain = true
+			started, err = lab.Start(config)
+		}
 		return site.Lab{Lab: started, Env: env}, err
 	}, l.Profile != "")
 }

@@ -17,9 +17,9 @@ type labFlags struct {
 }
 
 func (c *labFlags) add(flags *pflag.FlagSet) {
-	flags.StringVar(&c.NAT, "nat", lab.DefaultNAT, "the lab's gateways: preserving, cone or symmetric, each perhaps with +reset or +link-local, or shares as in cone=90,symmetric=10")
-	flags.IntVar(&c.WorkersPerNAT, "workers-per-nat", 1, "workers that share a gateway")
-	flags.DurationVar(&c.NATTimeout, "nat-timeout", lab.DefaultNATTimeout, "idle mappings are dropped silently after this long")
+	flags.StringVar(&c.NAT, "nat", "", "the lab's gateways: preserving, cone or symmetric, each perhaps with +reset or +link-local, or shares as in cone=90,symmetric=10 (default "+lab.DefaultNAT+")")
+	flags.IntVar(&c.WorkersPerNAT, "workers-per-nat", 0, "workers that share a gateway (default 1)")
+	flags.DurationVar(&c.NATTimeout, "nat-timeout", 0, "idle mappings are dropped silently after this long (default "+lab.DefaultNATTimeout.String()+")")
 	flags.DurationVar(&c.Lifetime, "lifetime", limits.DefaultLifetime, "a worker is killed at this age")
 	flags.IntVar(&c.Concurrency, "concurrency", 0, "the platform's quota of workers at once (default none)")
 	flags.Func("cloud", "model this `cloud`, which must be aws: cold starts, CPU by memory, queued invocations, reused processes and a store as slow as S3", func(name string) error {
@@ -29,7 +29,7 @@ func (c *labFlags) add(flags *pflag.FlagSet) {
 		}
 		return nil
 	})
-	flags.BoolVar(&c.Plain, "no-namespaces", false, "run plain local processes, with no NAT, where namespaces cannot be had")
+	flags.BoolVar(&c.Plain, "no-namespaces", false, "run plain local processes, with no NAT, as a job does by itself where namespaces cannot be had")
 	flags.Func("link-rate", "cap each worker's link at this `rate` each way, as in 625mbit (default no cap)", func(text string) error {
 		return (*fault.Rate)(&c.LinkRate).UnmarshalText([]byte(text))
 	})

@@ -1,8 +1,10 @@
 package lab
 
 import (
+	"fmt"
 	"io"
 	"net/netip"
+	"slices"
 	"time"
 
 	"lockstep/internal/lab/fault"
@@ -56,6 +58,21 @@ type Config struct {
 	Events io.Writer `json:"-"`
 	// Stderr gets what they write to their standard error.
 	Stderr io.Writer `json:"-"`
+}
+
+// ShapesNetwork reports whether c asks for anything that plain processes cannot give,
+// if only for a default by name.
+func (c Config) ShapesNetwork() bool {
+	return c.NAT != "" || c.WorkersPerNAT != 0 || c.NATTimeout != 0 || c.LinkRate != 0 ||
+		slices.ContainsFunc(c.Faults.All(), func(f fault.Fault) bool { return f.Do.NeedsNetwork() })
+}
+
+// NoNamespacesError is that of a lab that could start only if it were Plain.
+type NoNamespacesError struct{ Cause error }
+
+func (e NoNamespacesError) Error() string {
+	return fmt.Sprintf("NAT, caps on links and faults of the network need namespaces, which cannot be had here (%v): "+
+		"do without those, with --no-namespaces, or run where user namespaces are allowed", e.Cause)
 }
 
 // Command is a program to run. It shows in ps as "lockstep" followed by Args.

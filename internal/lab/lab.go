@@ -79,17 +79,12 @@ func Start(c Config) (*Lab, error) {
 	if err != nil {
 		_ = l.Close()
 		if r.NoNamespaces {
-			err = noNamespaces(err)
+			err = NoNamespacesError{err}
 		}
 		return nil, err
 	}
 	l.endpoint = r.Endpoint
 	return l, nil
-}
-
-func noNamespaces(cause error) error {
-	return fmt.Errorf("the lab cannot make its network namespaces here (%w): "+
-		"run as root or allow unprivileged user namespaces, or pass --no-namespaces for plain processes with no NAT", cause)
 }
 
 // runSupervisor starts the supervisor and handles its notices until it ends.
@@ -139,7 +134,7 @@ func (l *Lab) startSupervisor() (notices io.Reader, err error) {
 	}
 	err = l.supervisor.Start()
 	if err != nil && attributes.Cloneflags != 0 {
-		err = noNamespaces(fmt.Errorf("making a user namespace: %w", err))
+		err = NoNamespacesError{fmt.Errorf("making a user namespace: %w", err)}
 	}
 	return notices, err
 }
