@@ -14,6 +14,7 @@ Each says what was true when it was written. [docs/](../docs) says what is true 
 - [topology](topology.md): the full mesh where links are the limit, and the grid where cores are.
 - [healing-links](healing-links.md): the kernel's retransmissions, not pings, tell a dead link from a slow worker.
 - [doctor](doctor.md): counts and measurements in place of a table, and how to time a link that has a burst.
+- [other-places](other-places.md): plain processes where namespaces are forbidden, and services that need only POSIX, for a Mac.
 - [shared-services](shared-services.md): what one certificate or one address can take from a service, and where versions go.
 
 ## Rounds and faults

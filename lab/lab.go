@@ -114,8 +114,8 @@ func (l Local) Run(ctx context.Context, j lockstep.Job, s submit.Submission) (*r
 	return s.Supervise(ctx, func(stdout io.Writer) (submit.ClosingSite, error) {
 		config.Events, config.Stderr, config.Worker.Env = stdout, s.Progress, append(config.Worker.Env, env...)
 		started, err := lab.Start(config)
-		if denied, ok := errors.AsType[lab.NoNamespacesError](err); ok && !config.ShapesNetwork() {
-			fmt.Fprintf(s.Progress, "Namespaces cannot be had here (%v), so the workers are plain processes with no NAT.\n", denied.Cause)
+		if errors.Is(err, lab.ErrNoNamespaces) && !config.ShapesNetwork() {
+			fmt.Fprintln(s.Progress, "Namespaces cannot be had here, so the workers are plain processes with no NAT.")
 			config.Plain = true
 			started, err = lab.Start(config)
 		}

@@ -17,7 +17,6 @@ import (
 	"lockstep/internal/net/listener"
 	"lockstep/internal/net/relay"
 	"lockstep/internal/net/rendezvous"
-	"lockstep/internal/net/socket"
 	"lockstep/internal/platform/role"
 	"lockstep/internal/proto/identity"
 )
@@ -113,9 +112,6 @@ func (s *service) addFlags(cmd *cobra.Command) {
 	cmd.PreRunE = func(*cobra.Command, []string) error {
 		if len(s.listen) == 0 {
 			return refusal{errors.New("--listen is required")}
-		}
-		if err := socket.Supported(); err != nil {
-			return refusal{err}
 		}
 		return nil
 	}

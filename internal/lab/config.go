@@ -1,7 +1,7 @@
 package lab
 
 import (
-	"fmt"
+	"errors"
 	"io"
 	"net/netip"
 	"slices"
@@ -67,13 +67,8 @@ func (c Config) ShapesNetwork() bool {
 		slices.ContainsFunc(c.Faults.All(), func(f fault.Fault) bool { return f.Do.NeedsNetwork() })
 }
 
-// NoNamespacesError is that of a lab that could start only if it were Plain.
-type NoNamespacesError struct{ Cause error }
-
-func (e NoNamespacesError) Error() string {
-	return fmt.Sprintf("NAT, caps on links and faults of the network need namespaces, which cannot be had here (%v): "+
-		"do without those, with --no-namespaces, or run where user namespaces are allowed", e.Cause)
-}
+// ErrNoNamespaces is wrapped by the error of a lab that could start only if it were Plain.
+var ErrNoNamespaces = errors.New("NAT, caps on links and faults of the network need namespaces, which cannot be had here")
 
 // Command is a program to run. It shows in ps as "lockstep" followed by Args.
 type Command struct {

@@ -79,12 +79,16 @@ func Start(c Config) (*Lab, error) {
 	if err != nil {
 		_ = l.Close()
 		if r.NoNamespaces {
-			err = NoNamespacesError{err}
+			err = noNamespaces(err)
 		}
 		return nil, err
 	}
 	l.endpoint = r.Endpoint
 	return l, nil
+}
+
+func noNamespaces(cause error) error {
+	return fmt.Errorf("%w (%w): run where user namespaces are allowed, or do without those and give --no-namespaces", ErrNoNamespaces, cause)
 }
 
 // runSupervisor starts the supervisor and handles its notices until it ends.
@@ -134,7 +138,7 @@ func (l *Lab) startSupervisor() (notices io.Reader, err error) {
 	}
 	err = l.supervisor.Start()
 	if err != nil && attributes.Cloneflags != 0 {
-		err = NoNamespacesError{fmt.Errorf("making a user namespace: %w", err)}
+		err = noNamespaces(fmt.Errorf("making a user namespace: %w", err))
 	}
 	return notices, err
 }

@@ -154,11 +154,7 @@ func TestTheMetricsPortAnswersShortRequestsOnly(t *testing.T) {
 		answer, err := http.Get("http://" + address + "/metrics?" + strings.Repeat("x", padding))
 		return err == nil && answer.Body.Close() == nil && answer.StatusCode == http.StatusOK
 	}
-	for giveUp := time.Now().Add(command.Timeout); !answered(0); time.Sleep(10 * time.Millisecond) {
-		if time.Now().After(giveUp) {
-			t.Fatal("the metrics were never served")
-		}
-	}
+	await(t, "the metrics", func() bool { return answered(0) })
 	if !answered(3<<10) || !answered(3<<10) || answered(4<<10) {
 		t.Error("the limit is not 4 KiB for each request")
 	}

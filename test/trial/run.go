@@ -187,8 +187,8 @@ func (r *Run) Signal(s syscall.Signal) { _ = r.cmd.Process.Signal(s) }
 // Processes returns the command's descendants that show in ps as "lockstep
 // role", or all of them if role is empty.
 func (r *Run) Processes(role string) (pids []int) {
-	for queue := children(r.cmd.Process.Pid); len(queue) > 0; queue = queue[1:] {
-		queue = append(queue, children(queue[0])...)
+	for queue := Children(r.cmd.Process.Pid); len(queue) > 0; queue = queue[1:] {
+		queue = append(queue, Children(queue[0])...)
 		if role == "" || hasRole(queue[0], role) {
 			pids = append(pids, queue[0])
 		}
@@ -196,9 +196,9 @@ func (r *Run) Processes(role string) (pids []int) {
 	return pids
 }
 
-// children asks the kernel, since looking at every process of a busy machine
+// Children asks the kernel, since looking at every process of a busy machine
 // can take longer than the rest of the job.
-func children(parent int) (pids []int) {
+func Children(parent int) (pids []int) {
 	lists, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/children", parent))
 	for _, name := range lists {
 		list, _ := os.ReadFile(name)

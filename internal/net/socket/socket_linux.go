@@ -11,7 +11,7 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// Supported says why not, on a system where the package does not work.
+// Supported says why not, on a system where workers cannot run.
 func Supported() error { return nil }
 
 func open() (Socket, error) {

@@ -5,13 +5,10 @@ package role
 
 import (
 	"context"
-	"fmt"
-	"os"
 	"slices"
 
 	"lockstep/internal/coordinator"
 	"lockstep/internal/joblog"
-	"lockstep/internal/net/socket"
 	"lockstep/internal/proto/identity"
 	"lockstep/internal/worker"
 )
@@ -44,10 +41,6 @@ func Requested(args []string) bool {
 
 // Main serves the role that args request, and returns the exit status.
 func Main(args []string, programs []Program) int {
-	if err := socket.Supported(); err != nil {
-		fmt.Fprintln(os.Stderr, "lockstep:", err)
-		return exitUsage
-	}
 	switch {
 	case len(args) == 0 || args[0] == string(identity.Worker):
 		return work(programs)

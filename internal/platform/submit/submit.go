@@ -17,7 +17,6 @@ import (
 	"time"
 
 	"lockstep/internal/coordinator"
-	"lockstep/internal/net/socket"
 	"lockstep/internal/platform/launch"
 	"lockstep/internal/proto/identity"
 	"lockstep/internal/report"
@@ -78,9 +77,6 @@ type Job struct {
 // Run returns the job's report, whichever way it ends. If ctx ends first, the
 // coordinator is asked to dismiss the workers, and the job can be resumed.
 func Run(ctx context.Context, site Site, job Job) *report.Report {
-	if err := socket.Supported(); err != nil {
-		return Stopped(job.Config, report.Refused, err)
-	}
 	ctx, fail := context.WithCancelCause(ctx)
 	var supervisors sync.WaitGroup
 	defer supervisors.Wait()

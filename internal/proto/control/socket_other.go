@@ -1,0 +1,15 @@
+//go:build !linux
+
+package control
+
+import (
+	"math"
+	"net"
+	"time"
+)
+
+// Silence has no evidence to give on other systems: it knows of no data, and of
+// nothing unanswered. A coordinator there takes a dead worker for a frozen one, a little later.
+func Silence(*net.TCPConn) (data, unanswered time.Duration, err error) {
+	return math.MaxInt64, 0, nil
+}
