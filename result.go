@@ -3,6 +3,9 @@ package lockstep
 import (
 	"encoding/json"
 	"errors"
+	"reflect"
+	"regexp"
+	"strings"
 
 	"lockstep/internal/report"
 )
@@ -21,7 +24,7 @@ const (
 // if that was interrupted and resumed.
 type Result struct {
 	Status Status `json:"status"`
-	// Reason says why the job failed or was refused.
+	// Reason says why the job failed or was refused. It names settings as Go does.
 	Reason string `json:"reason"`
 	// AlreadyFinished is set if the output was committed before this run.
 	AlreadyFinished bool `json:"already_finished"`
@@ -87,6 +90,7 @@ func newResult(r *report.Report) (result Result, err error) {
 	if err := json.Unmarshal(result.Report, &result); err != nil {
 		return result, err
 	}
+	result.Reason = inTermsOfGo(result.Reason)
 	switch result.Status {
 	case Succeeded:
 		return result, nil
@@ -94,6 +98,30 @@ func newResult(r *report.Report) (result Result, err error) {
 		return result, refusal(result.Reason)
 	}
 	return result, errors.New(result.Reason)
+}
+
+var (
+	flagInReason = regexp.MustCompile(`(^|[ (])--([a-z]+(?:-[a-z]+)*)`)
+	// fieldsOfFlags has the fields whose names do not follow from their flags'.
+	fieldsOfFlags = map[string]string{"relay-count": "Relays", "rounds": "MinRounds", "cloud": "ModelAWS", "nat": "NAT"}
+)
+
+// inTermsOfGo gives the field for each flag that a reason names. A report names flags, since
+// it is kept in the store and read by the command, whoever submitted the job.
+func inTermsOfGo(reason string) string {
+	return flagInReason.ReplaceAllStringFunc(reason, func(match string) string {
+		before, flag, _ := strings.Cut(match, "--")
+		field, irregular := fieldsOfFlags[flag]
+		if !irregular {
+			for word := range strings.SplitSeq(flag, "-") {
+				field += strings.ToUpper(word[:1]) + word[1:]
+			}
+		}
+		if _, ofJob := reflect.TypeFor[Job]().FieldByName(field); ofJob {
+			field = "Job." + field
+		}
+		return before + field
+	})
 }
 
 // refusal is an error that matches ErrRefused, and says only its reason.

@@ -183,14 +183,15 @@ func TestBytesAndCostCoverEveryRunOfAJob(t *testing.T) {
 
 func TestLimitsThatMakeNoSenseAreRefused(t *testing.T) {
 	for reason, job := range map[string]lockstep.Job{
-		"--window cannot be negative":        {Window: -1},
-		"--window cannot be more":            {Window: 1 << 62},
-		"at least 1.0 MiB":                   {Memory: 1},
-		"--memory cannot be negative":        {Memory: -1},
-		"--lifetime cannot be negative":      {Lifetime: -1},
-		"--link-rate cannot be negative":     {LinkRate: -1},
-		"--round-timeout cannot be negative": {RoundTimeout: -1},
-		"no Executable":                      {Executable: "/bin/true"},
+		"Job.Window cannot be negative":       {Window: -1},
+		"Job.Window cannot be more":           {Window: 1 << 62},
+		"at least 1.0 MiB":                    {Memory: 1},
+		"Job.Memory cannot be negative":       {Memory: -1},
+		"Job.Lifetime cannot be negative":     {Lifetime: -1},
+		"Job.LinkRate cannot be negative":     {LinkRate: -1},
+		"Job.RoundTimeout cannot be negative": {RoundTimeout: -1},
+		"Job.Relays must be":                  {Relays: -2},
+		"no Executable":                       {Executable: "/bin/true"},
 	} {
 		t.Run(reason, func(t *testing.T) {
 			t.Parallel()

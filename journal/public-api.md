@@ -25,3 +25,9 @@ child would call `Run` and start children of its own; it finds a variable in its
 
 Every program now links the lab. The model of S3 used to be switched on by changing the process's environment, which a library
 must not do. It is now passed to the children only, so the submitter's own few requests are not slowed.
+
+## Errors that named flags
+
+`Run` told a Go caller to "give --overwrite". Naming fields at the source and having the command translate looked right, but a reason is made in a
+coordinator and kept in the store, where `status`, `report` and Python read it. A typed error would have had to cross all of that. So reasons go on naming
+flags, and the one place where they reach Go code rewrites them: `--link-rate` becomes `Job.LinkRate`. A new flag needs nothing if its field has its name.

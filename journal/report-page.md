@@ -31,3 +31,8 @@ checks that a single straggler among them is named. The traffic charts likewise 
 
 For the same reason as with a death, a rank whose *sending* is slow delays all ranks alike, and is not named as the
 last to finish. Naming it needs each receiver to record whose stream ended last, which the report does not have yet.
+
+## Words that broke
+
+Every cell could break anywhere, so that a long URL would fit. A browser then also narrows the other columns, down to one digit. Only
+cells of over 40 characters may break now. `lockstep report OUT` puts its page beside the location: inside, the next run would refuse it.

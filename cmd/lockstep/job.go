@@ -38,16 +38,20 @@ func (j *jobFlags) run(ctx context.Context, program lockstep.Program, args []byt
 	}
 	result, err := start(ctx, j.Job)
 	writeReport(j.report, result.Report)
+	// The report's reason names flags, where the error names fields.
+	r := new(report.Report)
+	if unread := json.Unmarshal(result.Report, r); unread != nil {
+		return nil, errors.Join(err, unread)
+	}
 	switch {
 	case errors.Is(err, lockstep.ErrRefused):
-		return nil, refusal{err}
+		return nil, refusal{errors.New(r.Reason)}
 	case err != nil && ctx.Err() != nil:
 		return nil, fmt.Errorf("interrupted with %s saved: run the same command again to resume", display.Count(int64(result.RoundsSaved), "round"))
 	case err != nil:
-		return nil, err
+		return nil, errors.New(r.Reason)
 	}
-	r := new(report.Report)
-	return r, json.Unmarshal(result.Report, r)
+	return r, nil
 }
 
 // complete sets the fields of the job that no one flag does.

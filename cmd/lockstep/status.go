@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -8,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"lockstep/internal/location"
+	"lockstep/internal/report"
 	"lockstep/internal/report/display"
 	"lockstep/store"
 )
@@ -25,14 +27,7 @@ job runs or after. It exits with 2 if there is no job there.`,
 		Example: "  lockstep status --out s3://bucket/joined",
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			s, err := store.Open(cmd.Context(), store.Absolute(out))
-			if err != nil {
-				return refusal{err}
-			}
-			status, err := location.ReadStatus(cmd.Context(), s)
-			if errors.Is(err, store.ErrNotFound) {
-				return refusal{fmt.Errorf("there is no job at %s", out)}
-			}
+			status, err := readStatus(cmd.Context(), out)
 			if err != nil {
 				return err
 			}
@@ -47,4 +42,16 @@ job runs or after. It exits with 2 if there is no job there.`,
 	cmd.Flags().BoolVar(&asJSON, "json", false, "print one JSON object")
 	require(cmd, "out")
 	return cmd
+}
+
+func readStatus(ctx context.Context, out string) (*report.Snapshot, error) {
+	s, err := store.Open(ctx, store.Absolute(out))
+	if err != nil {
+		return nil, refusal{err}
+	}
+	status, err := location.ReadStatus(ctx, s)
+	if errors.Is(err, store.ErrNotFound) {
+		return nil, refusal{fmt.Errorf("there is no job at %s", out)}
+	}
+	return status, err
 }

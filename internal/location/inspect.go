@@ -173,7 +173,7 @@ func (sub Submission) differsFrom(claim Claim, log *joblog.History) string {
 	case l == nil:
 		return "another job"
 	default:
-		return fmt.Sprintf("another job (%s on %d workers with %.300s)%s", l.Program, l.Ranks, l.Args, changes)
+		return fmt.Sprintf("another job (%s on %d workers%s)%s", l.Program, l.Ranks, describeArgs(l.Args, sub.Args), changes)
 	}
 }
 

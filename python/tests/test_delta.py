@@ -9,6 +9,8 @@ import pytest
 from deltalake import DeltaTable, Field, write_deltalake
 from deltalake.schema import ArrayType, PrimitiveType
 
+import lockstep
+
 ROWS = pa.table(
     {
         "batch": ["12", "12", "13", "13", None],
@@ -85,3 +87,20 @@ def test_on_s3(joins_as, start_s3):
     options = {"AWS_ENDPOINT_URL": start_s3(), "AWS_ALLOW_HTTP": "true"}
     write_deltalake("s3://test/t", ROWS, partition_by=["batch"], storage_options=options)
     joins_as(DeltaTable("s3a://test/t", storage_options=options), ROWS)
+    joins_as("s3://test/t/", ROWS)
+
+
+def test_a_path_is_read_as_its_table(joins_as):
+    write_deltalake("t", ROWS, partition_by=["batch"])
+    DeltaTable("t").delete("k = 2")
+    for path in "t", pathlib.Path("t"):
+        joins_as(path, DeltaTable("t").to_pyarrow_dataset().to_table())
+
+
+def test_a_table_that_has_changed_is_refused_in_one_sentence(keys):
+    write_deltalake("t", ROWS, partition_by=["batch"])
+    lockstep.join("t", keys, on="k", out="out", workers=2)
+    write_deltalake("t", ROWS, mode="append")
+    with pytest.raises(lockstep.Refused, match="parquet was added") as refusal:
+        lockstep.join("t", keys, on="k", out="out", workers=2)
+    assert not set(str(refusal.value)) & set('{["')

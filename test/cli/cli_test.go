@@ -73,6 +73,8 @@ func TestAJoinFromStartToReport(t *testing.T) {
 		t.Errorf("the report is %v", r)
 	}
 	expect(t, command.Run(t, nil, "report", report), 0, "run.html")
+	expect(t, command.Run(t, nil, "report", out+"/"), 0, out+".html")
+	expect(t, command.Run(t, nil, "report", out+"-not"), 2, "no job")
 	expect(t, command.Run(t, nil, "status", "--out", out), 0, "succeeded")
 	expect(t, command.Run(t, env, line("join", flags)...), 0, "finished already")
 	expect(t, command.Run(t, env, line("join", flags, "--concurrency", "2")...), 0, "finished already")

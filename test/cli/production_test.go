@@ -155,7 +155,7 @@ func TestTheMetricsPortAnswersShortRequestsOnly(t *testing.T) {
 		return err == nil && answer.Body.Close() == nil && answer.StatusCode == http.StatusOK
 	}
 	await(t, "the metrics", func() bool { return answered(0) })
-	if !answered(3<<10) || !answered(3<<10) || answered(4<<10) {
+	if !answered(2<<10) || !answered(3<<10) || answered(4<<10) {
 		t.Error("the limit is not 4 KiB for each request")
 	}
 }

@@ -41,6 +41,9 @@ var workerFaults = map[string]scenario{
 	"workers-killed-on-the-grid": {flags: []string{"--topology", "grid"}, faults: []string{
 		on("shuffled", 2, killSelf), on("shuffled", 4, vanishSelf), on("finished", 6, killSelf),
 	}},
+	"workers-killed-behind-link-local-gateways": {flags: []string{"--nat", "cone+link-local", "--workers-per-nat", "3"}, faults: []string{
+		on("shuffled", 2, killSelf), on("shuffled", 4, vanishSelf), on("began", 6, `"do": "flush"`),
+	}},
 	"workers-killed-exchanging-through-the-store": {s3: true, flags: []string{"--exchange", "store"}, faults: []string{
 		on("began", 2, killSelf), on("shuffled", 4, killSelf), on("finished", 6, killSelf),
 	}},

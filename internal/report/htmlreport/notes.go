@@ -26,7 +26,11 @@ func notesOf(r *report.Report) []programNote {
 	var notes []programNote
 	for _, name := range slices.Sorted(maps.Keys(r.Notes)) {
 		n := programNote{Title: words(name)}
-		if list, ok := r.Notes[name].([]any); !ok || !n.tabulate(list) {
+		format := cell
+		if name == "stages" {
+			n.Text, format = "How long into the last round the median rank, and the last one, ended each stage.", secondsCell
+		}
+		if list, ok := r.Notes[name].([]any); !ok || !n.tabulate(list, format) {
 			n.Text = cell(r.Notes[name])
 		}
 		notes = append(notes, n)
@@ -49,7 +53,7 @@ func inputsOf(r *report.Report) (inputs []input) {
 	return slices.DeleteFunc(inputs, func(in input) bool { return in.Source == "" })
 }
 
-func (n *programNote) tabulate(list []any) bool {
+func (n *programNote) tabulate(list []any, format func(any) string) bool {
 	var objects []map[string]any
 	fields := map[string]any{}
 	for _, item := range list {
@@ -62,16 +66,32 @@ func (n *programNote) tabulate(list []any) bool {
 	}
 	shown := min(len(objects), maxRows)
 	n.Rows, n.More = make([][]string, shown), len(objects)-shown
+	// What a row is about comes before its figures.
+	var names, figures []string
 	for _, field := range slices.Sorted(maps.Keys(fields)) {
+		if _, isNumber := fields[field].(float64); isNumber {
+			figures = append(figures, field)
+		} else {
+			names = append(names, field)
+		}
+	}
+	for _, field := range append(names, figures...) {
 		n.Columns = append(n.Columns, words(field))
 		for i := range n.Rows {
-			n.Rows[i] = append(n.Rows[i], cell(objects[i][field]))
+			n.Rows[i] = append(n.Rows[i], format(objects[i][field]))
 		}
 	}
 	return shown > 0
 }
 
 func words(name string) string { return strings.ReplaceAll(name, "_", " ") }
+
+func secondsCell(value any) string {
+	if s, ok := value.(float64); ok {
+		return seconds(s)
+	}
+	return cell(value)
+}
 
 func cell(value any) string {
 	switch value := value.(type) {

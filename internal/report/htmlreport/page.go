@@ -22,9 +22,11 @@ var page = template.Must(template.New("page").Funcs(template.FuncMap{
 	"routes":  display.Routes,
 	"count":   func(n int, noun string) string { return display.Count(int64(n), noun) },
 	"count64": display.Count,
-	"seconds": func(s float64) string { return fmt.Sprintf("%.2f s", s) },
+	"seconds": seconds,
 	"px":      func(x float64) string { return fmt.Sprintf("%.1f", x) },
 }).Parse(source))
+
+func seconds(s float64) string { return fmt.Sprintf("%.2f s", s) }
 
 // maxRows bounds every table. Each lists what matters most first.
 const maxRows = 25

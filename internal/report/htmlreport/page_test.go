@@ -82,3 +82,17 @@ func TestThePageBeginsWithTheInputs(t *testing.T) {
 		t.Error("the input is not named")
 	}
 }
+
+func TestStagesHaveUnitsAndOnlyLongTextMayBreak(t *testing.T) {
+	r, source := slowNight(1, 1), "s3://bucket/"+strings.Repeat("long/", 20)
+	r.Notes = map[string]any{
+		"stages": []any{map[string]any{"stage": "written", "median": 1.5, "last": 2.0}},
+		"inputs": []any{map[string]any{"table": "left", "source": source, "rows": 6e9}},
+	}
+	page := render(t, r)
+	for _, want := range []string{"<td>written<td>2.00 s<td>1.50 s", `<td class="long">` + source + "<td>left<td>6,000,000,000"} {
+		if !strings.Contains(page, want) {
+			t.Errorf("the page lacks %s", want)
+		}
+	}
+}

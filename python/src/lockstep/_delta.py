@@ -4,7 +4,9 @@ from urllib.parse import unquote
 
 import pyarrow as pa
 from deltalake import DeltaTable
+from deltalake.exceptions import DeltaError
 
+from lockstep import _storage
 from lockstep._errors import Refused
 from lockstep._snapshot import Snapshot, read_files
 
@@ -19,6 +21,15 @@ KNOWN_READER_FEATURES = {
     "variantType",
 }
 LATEST_READER_VERSION = 3
+
+
+def load(url: str) -> DeltaTable:
+    """Returns the latest version of the table at a URL."""
+    server = _storage.endpoint() if "://" in url else None
+    try:
+        return DeltaTable(url, storage_options={"AWS_ENDPOINT_URL": server, "AWS_ALLOW_HTTP": "true"} if server else None)
+    except (OSError, DeltaError) as error:
+        raise Refused(f"cannot load the Delta table {url}: {error}") from error
 
 
 def snapshot(table: DeltaTable) -> Snapshot:

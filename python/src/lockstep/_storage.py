@@ -31,10 +31,23 @@ def locate(url: str) -> tuple[pyarrow.fs.FileSystem, str]:
     bucket, path = split(url)
     if not bucket:
         return pyarrow.fs.LocalFileSystem(), path
-    endpoint = os.environ.get("AWS_ENDPOINT_URL_S3") or os.environ.get("AWS_ENDPOINT_URL")
-    if endpoint:
-        return pyarrow.fs.S3FileSystem(endpoint_override=endpoint), path
+    if endpoint():
+        return pyarrow.fs.S3FileSystem(endpoint_override=endpoint()), path
     return pyarrow.fs.S3FileSystem(region=pyarrow.fs.resolve_s3_region(bucket)), path
+
+
+def endpoint() -> str | None:
+    """Returns the S3 server that the settings name, unless it is AWS's."""
+    return os.environ.get("AWS_ENDPOINT_URL_S3") or os.environ.get("AWS_ENDPOINT_URL")
+
+
+def is_directory(url: str) -> bool:
+    """Reports whether anything is known to lie below a URL."""
+    try:
+        filesystem, path = locate(url)
+        return bool(filesystem.get_file_info(path).type == pyarrow.fs.FileType.Directory)
+    except (OSError, pa.ArrowException):
+        return False
 
 
 def dataset(urls: Sequence[str]) -> pyarrow.dataset.Dataset:

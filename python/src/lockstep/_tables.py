@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import importlib.util
 import os
 import sys
 from collections.abc import Iterable, Iterator
@@ -21,12 +22,28 @@ Table: TypeAlias = Union[Location, Iterable[Location], "pyarrow.dataset.Dataset"
 
 def argument(table: Table, list_file: Path) -> str:
     """Returns a URL or a glob as it is. For any other table it writes list_file, and returns @list_file."""
+    if isinstance(table, str | os.PathLike) and _is_delta(os.fspath(table)):
+        from lockstep import _delta
+
+        table = _delta.load(url(table))
     if isinstance(table, str):
         return table
     if isinstance(table, os.PathLike):
         return url(table)
     list_file.write_bytes(b"".join(os.fsencode(line) + b"\n" for line in _lines(table)))
     return f"@{list_file}"
+
+
+def _is_delta(location: str) -> bool:
+    """Reports whether a Delta table is there that can be loaded. If that cannot be told, the command will tell."""
+    if location.startswith("@") or importlib.util.find_spec("deltalake") is None:
+        return False
+    log = url(location) + "/_delta_log"
+    if not log.startswith("s3://"):
+        return os.path.isdir(log)
+    from lockstep import _storage
+
+    return _storage.is_directory(log)
 
 
 def _lines(table: Any) -> list[str]:
