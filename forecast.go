@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"time"
 
 	"lockstep/internal/coordinator"
 	"lockstep/internal/location"
@@ -65,7 +66,7 @@ func (s *submission) settleWorkers(ctx context.Context) error {
 	}
 	var earlier location.Claim
 	var reading sync.WaitGroup
-	reading.Go(func() { earlier = coordinator.EarlierClaim(ctx, s.config(), s.inputs) })
+	reading.Go(func() { earlier = s.earlierClaim(ctx) })
 	quota, known := s.Platform.Quota(ctx)
 	reading.Wait()
 	if known {
@@ -88,6 +89,18 @@ func (s *submission) settleWorkers(ctx context.Context) error {
 		return fmt.Errorf("the job has %d workers, but the platform's concurrency quota is %d: raise it, or run fewer workers", s.Workers, quota)
 	}
 	return nil
+}
+
+// earlierClaim does not wait long for a job that could start without the answer: if the
+// store is down, the coordinator will wait for it too.
+func (s *submission) earlierClaim(ctx context.Context) location.Claim {
+	const patience = 5 * time.Second
+	if s.Workers > 0 {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, patience)
+		defer cancel()
+	}
+	return coordinator.EarlierClaim(ctx, s.config(), s.inputs)
 }
 
 // isFinished reports whether the job's output is there already, so that it needs no workers.

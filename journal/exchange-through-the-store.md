@@ -59,3 +59,9 @@ We had expected the store's latency and request limits to decide it. Neither tes
 answer in milliseconds and never throttle. On one machine both sides pay the same for starting 1,000
 workers and for the join itself. Between machines the rival moves large pieces, which that network
 carried much better than our small frames. S3 itself may well be different, and we have not measured it.
+
+## An object that is lost
+
+A reader that found an object gone was replaced, as for any error of the store. Its replacement was sent the same pointer, and the third failed the job.
+Only the writer can make the object again, so a loss now redoes the round, as a wrong checksum did. Redoing had no limit but the round's timeout, so a store
+that loses everything would have kept all workers busy for 20 minutes. The fifth loss in a round now fails the job.

@@ -32,7 +32,7 @@ not do: Lambda needs 90 s to start 10,000 workers. A coordinator that takes over
 A job that is finished needs no workers, so it is reported whatever the quota. And a job was known by its ranks alone, so the same
 `--workers` with other `--spares` was another job. Taking any job of fewer ranks for the same one would have made `run --workers 16`
 resume a job of 8. So the claim now has the spares too, and a command with the same total keeps the job's division. Both need
-one listing before the launch, which runs while Lambda is asked for the quota.
+one listing before the launch, which runs while Lambda is asked for the quota. It gets 5 s: at first, a store that was down was reported after two minutes and not one.
 
 ## A process that is used again
 

@@ -15,6 +15,8 @@ const (
 	maxDeaths   = 10 // of one rank
 	maxErrors   = 3  // of one rank; or one for most ranks
 	maxDiverged = 3
+	// maxExchangeLosses attempts at a round may find an exchanged object gone or damaged.
+	maxExchangeLosses = 5
 )
 
 // open tells the ranks to start the log's current attempt.
@@ -121,7 +123,7 @@ func (m *Machine) onFailure(r wire.Rank, attempt wire.Attempt, f *control.Failur
 		}
 	case control.Redo:
 		if m.phase == running && attempt == m.log.Attempt {
-			m.redo(f.Reason, nil)
+			m.onRedo(f)
 		}
 	case control.Diverged:
 		if m.phase == running && attempt == m.log.Attempt {
@@ -143,6 +145,17 @@ func (m *Machine) onFailure(r wire.Rank, attempt wire.Attempt, f *control.Failur
 		}
 		m.evict(r, "it failed: "+f.Reason)
 	}
+}
+
+func (m *Machine) onRedo(f *control.Failure) {
+	if f.Lost != "" {
+		m.losses++
+	}
+	if m.losses >= maxExchangeLosses {
+		m.fail(fmt.Sprintf("in %d attempts at round %d, the store lost what the workers exchanged: %s", m.losses, m.log.Attempt.Round, f.Reason))
+		return
+	}
+	m.redo(f.Reason, nil)
 }
 
 func (m *Machine) onDivergence(reason string) {
@@ -213,7 +226,7 @@ func (m *Machine) Appended(e joblog.Entry) {
 
 // leaveRound resets the failure counts, which are per round.
 func (m *Machine) leaveRound() {
-	m.saving, m.diverged, m.errors = nil, 0, 0
+	m.saving, m.diverged, m.losses, m.errors = nil, 0, 0, 0
 	m.detector.Progress()
 	for r := range m.ranks {
 		m.ranks[r].deaths, m.ranks[r].errors = 0, 0

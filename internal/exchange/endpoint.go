@@ -45,7 +45,9 @@ type Effects struct {
 type Failure struct {
 	// Diverged is set if two runs of a step sent different batches.
 	Diverged bool
-	Reason   string
+	// Lost is the key of an object that the store has lost or damaged, if that is the cause.
+	Lost   string
+	Reason string
 }
 
 func (f *Failure) Error() string { return f.Reason }

@@ -276,7 +276,7 @@ func (w *worker) stopRound() bool {
 func (w *worker) reportFailure(attempt wire.Attempt, err error) {
 	failure := control.FailureOf(err, control.Replace)
 	if f, ok := errors.AsType[*exchange.Failure](err); ok {
-		failure.Recovery = control.Redo
+		failure.Recovery, failure.Lost = control.Redo, f.Lost
 		if f.Diverged {
 			failure.Recovery = control.Diverged
 		}

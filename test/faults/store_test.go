@@ -104,6 +104,12 @@ var storeFaults = map[string]scenario{
 
 	"exchanged-object-gone":      exchangedObject(os.Remove),
 	"exchanged-object-cut-short": exchangedObject(func(path string) error { return os.Truncate(path, 1) }),
+	"store-loses-every-exchanged-object": {s3: true, flags: []string{"--exchange", "store"}, script: func(s *harness) {
+		s.onExchangedObject(func(path string) { _ = os.Remove(path) }) // another reader may have been first
+		s.fail(s.start(), "the store lost")
+		s.Proxy.SetRule(nil)
+		s.succeed(s.start())
+	}},
 
 	"staged-file-gone-when-most-are-visible": {s3: true, script: func(s *harness) {
 		s.Proxy.SetRule(s.loseUploads("part-00003-0005-0-" + firstAttempt))
@@ -198,20 +204,27 @@ func damaged(s3 bool, files func(*harness) []string, fault func(string) error) s
 func exchangedObject(fault func(string) error) scenario {
 	return scenario{s3: true, calm: true, flags: []string{"--exchange", "store"}, script: func(s *harness) {
 		var once sync.Once
-		s.Proxy.SetRule(func(r s3proxy.Record) s3proxy.Fault {
-			if r.Op == "get" && strings.Contains(r.Key, "/exchange-") {
-				once.Do(func() {
-					if err := fault(filepath.Join(s.Out, r.Key[strings.Index(r.Key, "_lockstep/"):])); err != nil {
-						s.Error(err)
-					}
-				})
-			}
-			return s3proxy.None
+		s.onExchangedObject(func(path string) {
+			once.Do(func() {
+				if err := fault(path); err != nil {
+					s.Error(err)
+				}
+			})
 		})
 		if s.succeed(s.start()).Redone == 0 {
 			s.Error("the damage was not noticed")
 		}
 	}}
+}
+
+// onExchangedObject calls f before each read of one.
+func (s *harness) onExchangedObject(f func(path string)) {
+	s.Proxy.SetRule(func(r s3proxy.Record) s3proxy.Fault {
+		if r.Op == "get" && strings.Contains(r.Key, "/exchange-") {
+			f(filepath.Join(s.Out, r.Key[strings.Index(r.Key, "_lockstep/"):]))
+		}
+		return s3proxy.None
+	})
 }
 
 // keyOf returns the key of a checkpoint, or the one that a staged file waits for.
