@@ -4,8 +4,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
+	"time"
 
 	"lockstep/internal/coordinator"
+	"lockstep/internal/location"
 	"lockstep/internal/platform/estimate"
 	"lockstep/internal/proto/control"
 	"lockstep/internal/report"
@@ -55,21 +58,58 @@ func (s *submission) dryRun(ctx context.Context) (*report.Report, error) {
 	return r, err
 }
 
-// settleWorkers chooses the number of workers, unless the job names it or was
-// begun with one.
+// settleWorkers decides how many ranks and spares the job has, and refuses it if they
+// could not all run at once, since they would wait for each other.
 func (s *submission) settleWorkers(ctx context.Context) error {
-	if s.Workers > 0 {
-		return s.checkQuota(ctx)
-	}
-	if s.Program.Forecast == nil {
+	if s.Workers == 0 && s.Program.Forecast == nil {
 		return errors.New("the program has no Forecast to choose the number of workers by: give one")
 	}
-	if ranks := coordinator.EarlierRanks(ctx, s.config(), s.inputs); ranks > 0 {
-		for s.ranks() < ranks {
+	var earlier location.Claim
+	var reading sync.WaitGroup
+	reading.Go(func() { earlier = s.earlierClaim(ctx) })
+	quota, known := s.Platform.Quota(ctx)
+	reading.Wait()
+	if known {
+		s.quota = quota
+	}
+
+	// A job keeps the ranks that it was begun with.
+	switch s.Workers {
+	case 0:
+		if earlier.Ranks == 0 {
+			return s.chooseWorkers(ctx)
+		}
+		for s.ranks() < earlier.Ranks {
 			s.Workers++
 		}
-		return s.checkQuota(ctx)
+	case earlier.Ranks + earlier.Spares:
+		s.Spares = earlier.Spares
 	}
+	if known && s.Workers > quota && (earlier.Ranks == 0 || !s.isFinished(ctx)) {
+		return fmt.Errorf("the job has %d workers, but the platform's concurrency quota is %d: raise it, or run fewer workers", s.Workers, quota)
+	}
+	return nil
+}
+
+// earlierClaim does not wait long for a job that could start without the answer: if the
+// store is down, the coordinator will wait for it too.
+func (s *submission) earlierClaim(ctx context.Context) location.Claim {
+	const patience = 5 * time.Second
+	if s.Workers > 0 {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, patience)
+		defer cancel()
+	}
+	return coordinator.EarlierClaim(ctx, s.config(), s.inputs)
+}
+
+// isFinished reports whether the job's output is there already, so that it needs no workers.
+func (s *submission) isFinished(ctx context.Context) bool {
+	found, err := coordinator.Preview(ctx, s.config(), s.inputs)
+	return err == nil && found.Published
+}
+
+func (s *submission) chooseWorkers(ctx context.Context) error {
 	err := s.inspect(ctx)
 	if err != nil {
 		return err
@@ -79,14 +119,6 @@ func (s *submission) settleWorkers(ctx context.Context) error {
 		return e, err
 	})
 	return err
-}
-
-// checkQuota refuses a job whose workers could not all run at once, and would wait for each other.
-func (s *submission) checkQuota(ctx context.Context) error {
-	if quota, known := s.Platform.Quota(ctx); known && s.Workers > quota {
-		return fmt.Errorf("the job has %d workers, but the platform's concurrency quota is %d: raise it, or run fewer workers", s.Workers, quota)
-	}
-	return nil
 }
 
 // inspect looks at the platform and the inputs, the first time that it is called.

@@ -36,7 +36,7 @@ type rankState struct {
 	// milestone is the last that it has passed in the attempt, unless its worker began before that.
 	milestone *control.Milestone
 	pastUsage report.Usage
-	nat       string
+	sandbox   report.Sandbox
 }
 
 // awaitsWorker reports whether the rank is vacant, and nobody is expected back for it.

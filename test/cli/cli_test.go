@@ -73,8 +73,12 @@ func TestAJoinFromStartToReport(t *testing.T) {
 		t.Errorf("the report is %v", r)
 	}
 	expect(t, command.Run(t, nil, "report", report), 0, "run.html")
+	expect(t, command.Run(t, nil, "report", out+"/"), 0, out+".html")
+	expect(t, command.Run(t, nil, "report", out+"-not"), 2, "no job")
 	expect(t, command.Run(t, nil, "status", "--out", out), 0, "succeeded")
 	expect(t, command.Run(t, env, line("join", flags)...), 0, "finished already")
+	expect(t, command.Run(t, env, line("join", flags, "--concurrency", "2")...), 0, "finished already")
+	expect(t, command.Run(t, nil, line("join", flags, "--concurrency", "2")...), 0, "finished already")
 	expect(t, command.Run(t, nil, line("verify", flags)...), 0)
 }
 
@@ -245,6 +249,20 @@ func TestTheDoctorNamesEachKindOfNAT(t *testing.T) {
 	t.Parallel()
 	expect(t, command.Run(t, nil, "doctor", "--workers", "4", "--nat", "cone=50,symmetric=50"), 0,
 		"cone (2 workers)", "symmetric (2 workers)", "guessing ports", "through another worker")
+}
+
+func TestTheDoctorSaysWhatItFound(t *testing.T) {
+	t.Parallel()
+	for flags, found := range map[string][]string{
+		"--nat cone+link-local --workers-per-nat 4":       {"addresses: 1 for 4", "link: 0 of 6", "100.0% relayed", "Use --exchange store"},
+		"--cloud aws --workers-per-nat 2 --concurrency 9": {"addresses: 2 for 4", "link: 4 of 6", "33.3% forwarded", "quota is 9", "Keep the default"},
+		"--link-rate 80mbit --exchange store":             {"addresses: 4 for 4", "link: 6 of 6", "100.0% direct", "Mbit/s", "Linux ", "Keep the default"},
+	} {
+		t.Run(flags, func(t *testing.T) {
+			t.Parallel()
+			expect(t, command.Run(t, nil, line("doctor", strings.Fields(flags), "--workers", "4")...), 0, found...)
+		})
+	}
 }
 
 func TestTheBenchmarkRunsEveryCollective(t *testing.T) {

@@ -95,9 +95,9 @@ type Heartbeat struct {
 	Meshed     bool         `json:"meshed,omitempty"`
 	Rows       int64        `json:"rows,omitempty"`
 	Routes     route.Report `json:"routes,omitzero"`
-	NAT        string       `json:"nat,omitempty"`
-	Usage      report.Usage `json:"usage"`
-	Calls      Calls        `json:"calls,omitzero"`
+	report.Sandbox
+	Usage report.Usage `json:"usage"`
+	Calls Calls        `json:"calls,omitzero"`
 	// Moved is the bytes that it has sent and received, to and from peers and the store.
 	Moved int64 `json:"moved,omitempty"`
 	// Transferring says that a download from the store, or an upload to it, was under way
@@ -136,7 +136,7 @@ const (
 type Failure struct {
 	Recovery RecoveryAction `json:"recovery"`
 	Reason   string         `json:"reason"`
-	// Lost is the key of the object, for a RollBack.
+	// Lost is the key of the object, for a RollBack, or for a Redo that a loss has caused.
 	Lost  string `json:"lost,omitempty"`
 	Cause error  `json:"-"`
 }
