@@ -181,8 +181,8 @@ func (f *Finder) isCommon(lag float64) bool {
 }
 
 func (f *Finder) hasLaggedEnough(k *rank, now time.Duration, h *control.Heartbeat) bool {
-	patience := func(factor time.Duration) float64 {
-		return max(factor*leastPatience, (now-f.opened)/patienceDivisor).Seconds() * math.Pow(backoff, float64(k.backoffs))
+	patience := func(factor float64) float64 {
+		return max(factor*leastPatience.Seconds(), (now-f.opened).Seconds()/patienceDivisor) * math.Pow(backoff, float64(k.backoffs))
 	}
 	switch {
 	case (now-k.crawlsFrom).Seconds() >= patience(1) && f.keptPaceAt > k.crawlsFrom+control.HeartbeatInterval:

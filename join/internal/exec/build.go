@@ -59,7 +59,7 @@ func (s *step) build(ctx context.Context, inputs []*scan.Input) error {
 		return err
 	}
 	p, saves, count := s.partition, s.Phase == spec.Building || s.Plan == spec.PlanLookup, &s.result.Tables[skew.Build]
-	before, checkpoint := p.rows.Rows(), make([][]byte, 1)
+	before, checkpoint := p.rows.Rows(), [][]byte{nil}
 	err := sh.exchange(ctx, lockstep.EachBatch(func(from lockstep.Rank, data []byte) error {
 		if p.overflowed() {
 			checkpoint = nil
