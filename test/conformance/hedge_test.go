@@ -158,10 +158,10 @@ func TestAPartThatHasOtherBytesIsNotPublished(t *testing.T) {
 }
 
 func TestThePartSizeFollowsFromTheLinkAndFitsTheMemory(t *testing.T) {
-	data := random(50 << 20)
+	data := random(54 << 20)
 	for limits, want := range map[store.Limits]int{
 		{}:                   4,
-		{LinkRate: 39e6 / 8}: 10,
+		{LinkRate: 39e6 / 8}: 11,
 		{LinkRate: 625e6 / 8, UploadMemory: 256 << 20}: 2,
 		{LinkRate: 625e6 / 8, UploadMemory: 64 << 20}:  3,
 	} {
