@@ -10,9 +10,10 @@ from dataclasses import dataclass, field
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, Literal, TypeAlias
 
-from lockstep import _command, _tables
+from lockstep import _command, _tables, _urls
 from lockstep._errors import Error, Failed, Refused, Wrong
-from lockstep._tables import Location, Table
+from lockstep._tables import Table
+from lockstep._urls import Location
 
 if TYPE_CHECKING:
     import pyarrow.dataset
@@ -75,7 +76,7 @@ def join(
     flags.update(how=how, left_columns=left_columns, right_columns=right_columns, workers=workers, overwrite=overwrite)
     if flags.get("dry_run"):
         raise TypeError("join() has no dry_run: call lockstep.dry_run() with the same arguments")
-    url = _tables.url(out)
+    url = _urls.url(out)
     with tempfile.TemporaryDirectory(prefix="lockstep-") as scratch:
         report_file = Path(str(flags.get("report") or Path(scratch, "report.json")))
         outcome = _run("join", left, right, on, url, progress, flags | {"report": report_file})

@@ -10,7 +10,7 @@ from urllib.parse import quote
 
 import pyarrow as pa
 
-from lockstep import _storage, _tables
+from lockstep import _storage, _urls
 from lockstep._errors import Refused
 
 NULL = "__HIVE_DEFAULT_PARTITION__"
@@ -41,7 +41,7 @@ class File:
 
 def read_files(partitions: Sequence[tuple[str, Mapping[str, object]]]) -> list[File]:
     """Reads the footers of files, given as URLs with their partition values."""
-    urls = [_tables.url(url) for url, _ in partitions]
+    urls = [_urls.url(url) for url, _ in partitions]
     files = zip(urls, _storage.read_schemas(urls), partitions, strict=True)
     return sorted((File(url, schema, values) for url, schema, (_, values) in files), key=lambda file: file.url)
 
@@ -112,7 +112,7 @@ class Snapshot:
         return f"{name}:{declared}"
 
     def _line(self, file: File, partitions: Sequence[str]) -> str:
-        fields = [_tables.line(file.url)]
+        fields = [_urls.line(file.url)]
         for name in partitions:
             value = file.partition.get(name)
             if value == NULL:

@@ -9,13 +9,13 @@ from pathlib import Path
 from typing import TYPE_CHECKING, Any, TypeAlias, Union
 
 from lockstep._errors import Refused
+from lockstep._urls import Location, line, url
 
 if TYPE_CHECKING:
     import deltalake
     import pyarrow.dataset
     import pyiceberg.table
 
-Location: TypeAlias = str | os.PathLike[str]
 Table: TypeAlias = Union[Location, Iterable[Location], "pyarrow.dataset.Dataset", "deltalake.DeltaTable", "pyiceberg.table.Table"]
 
 
@@ -61,16 +61,3 @@ def _file_lines(files: object) -> list[str]:
     if not lines:
         raise Refused("the list of files is empty")
     return lines
-
-
-def url(location: Location) -> str:
-    """Returns an absolute path or a URL, without a slash at the end."""
-    text = os.fspath(location).removeprefix("file://")
-    return text.rstrip("/") if "://" in text else os.path.abspath(text)
-
-
-def line(file: str) -> str:
-    """Returns a file's URL, if a list can hold it."""
-    if any(character in file for character in "\t\r\n"):
-        raise Refused(f"{file!r} has a tab or a line break in its name, which a list of files cannot hold")
-    return file

@@ -1,0 +1,21 @@
+"""The names of files, as the command takes them."""
+
+import os
+from typing import TypeAlias
+
+from lockstep._errors import Refused
+
+Location: TypeAlias = str | os.PathLike[str]
+
+
+def url(location: Location) -> str:
+    """Returns an absolute path or a URL, without a slash at the end."""
+    text = os.fspath(location).removeprefix("file://")
+    return text.rstrip("/") if "://" in text else os.path.abspath(text)
+
+
+def line(file: str) -> str:
+    """Returns a file's URL, if a list can hold it."""
+    if any(character in file for character in "\t\r\n"):
+        raise Refused(f"{file!r} has a tab or a line break in its name, which a list of files cannot hold")
+    return file
