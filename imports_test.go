@@ -13,6 +13,7 @@ import (
 var layers = [][]string{
 	{"cmd", "bench", "deploy", "examples"},
 	{"join", "internal/programs", "internal/report/htmlreport", "internal/sim"},
+	{"internal/where", "internal/hive", "internal/cardinality"},
 	{"locksteptest", "internal/parquet"},
 	{"internal/columnar"},
 	{""}, // package lockstep
@@ -33,7 +34,7 @@ var layers = [][]string{
 // internal packages they use only those in forTables, which are no part of the messaging layer.
 var (
 	publicOnly = []string{"examples", "join", "internal/programs"}
-	forTables  = []string{"internal/parquet", "internal/columnar"}
+	forTables  = []string{"internal/parquet", "internal/columnar", "internal/where", "internal/hive", "internal/cardinality"}
 )
 
 func TestImportsPointDown(t *testing.T) {

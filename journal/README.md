@@ -57,6 +57,7 @@ Each says what was true when it was written. [docs/](../docs) says what is true 
 - [leftover-or-stealing](leftover-or-stealing.md): discarding a late rank's file, keeping a part of it, and stealing within the round, side by side.
 - [planner-and-executor](planner-and-executor.md): two packages and one cost function, and what was tried for a shorter start.
 - [deletions](deletions.md): the mechanisms that the redesign replaced, and what going without each costs.
+- [filters](filters.md): every comparison is ranges of sort keys, for rows and statistics alike, and a rejected row is one with no key.
 - [kinds-of-join](kinds-of-join.md): one copy of each row decides whether it has a partner, and readers tell that rank which keys exist.
 - [share-cache](share-cache.md): where a prefix's limit holds up the requests for keys, a rank fetches its share once and keeps it.
 - [join-heavy-keys](join-heavy-keys.md): a sampling round finds heavy keys before a row moves, and each gets a grid of ranks.

@@ -22,6 +22,7 @@ func summarizeInputs(w io.Writer, r *report.Report) {
 		Inputs []struct {
 			Table      string
 			Rows       int64
+			Pruned     int64    `json:"rows_pruned"`
 			Read       int      `json:"files_read"`
 			Skipped    int      `json:"files_skipped"`
 			NotColumns []string `json:"not_columns"`
@@ -34,14 +35,15 @@ func summarizeInputs(w io.Writer, r *report.Report) {
 		Plan      join.PlanKind
 		Reason    string           `json:"plan_reason"`
 		Unmatched map[string]int64 `json:"unmatched_rows"`
+		Passing   map[string]int64 `json:"passing_rows"`
 	}
 	data, _ := json.Marshal(r.Notes) // they were read from JSON
 	if json.Unmarshal(data, &notes) != nil {
 		return
 	}
-	likely := ""
+	likely, about := "", ""
 	if r.DryRun {
-		likely = "probably "
+		likely, about = "probably ", "about "
 	}
 	fmt.Fprintf(w, "  %-8s  %s%s: %s\n", "plan", likely, notes.Plan, notes.Reason)
 	for _, in := range notes.Inputs {
@@ -50,6 +52,9 @@ func summarizeInputs(w io.Writer, r *report.Report) {
 			fmt.Fprintf(w, "  %-8s  %s\n", in.Table, size)
 		} else {
 			fmt.Fprintf(w, "  %-8s  read %s; %s found no partner\n", in.Table, size, display.Count(notes.Unmatched[in.Table], "row"))
+		}
+		if passing := notes.Passing[in.Table]; passing < in.Rows {
+			fmt.Fprintf(w, "            the filter keeps %s%s, and rules out %s unread\n", about, display.Count(passing, "row"), display.Count(in.Pruned, "row"))
 		}
 		for _, directory := range in.NotColumns {
 			fmt.Fprintf(w, "            %s in its path is not a column: to make it one, give the table as a glob, such as DIRECTORY/*, or in an @FILE\n", directory)

@@ -70,6 +70,7 @@ unless an input file has been added, changed or removed since.`,
 	addTableFlag(flags, "left", &args.Left, &args.LeftList)
 	addTableFlag(flags, "right", &args.Right, &args.RightList)
 	addShapeFlags(cmd, &args.On, (*string)(&args.How), &args.LeftColumns, &args.RightColumns)
+	addFilterFlags(cmd, &args.LeftWhere, &args.RightWhere)
 	flags.StringVar(&out, "out", "", "the output's `URL`, which must hold nothing else")
 	choiceFlag(cmd, (*string)(&args.Plan), "plan", "how rows meet", "auto", "shuffle", "lookup")
 	flags.BoolVar(&args.PlainEncoding, "plain-encoding", false, "write a larger output of plain pages alone; without it, fastparquet silently reads wrong values")
@@ -94,4 +95,9 @@ func addShapeFlags(cmd *cobra.Command, on *[]string, how *string, leftColumns, r
 	choiceFlag(cmd, how, "how", "the kind of join", "inner", "left", "right", "full", "semi", "anti")
 	flags.StringSliceVar(leftColumns, "left-columns", nil, "the only `columns` that the left table gives, in order (default: all)")
 	flags.StringSliceVar(rightColumns, "right-columns", nil, "the only `columns` that the right table gives, in order (default: all)")
+}
+
+func addFilterFlags(cmd *cobra.Command, left, right *string) {
+	cmd.Flags().StringVar(left, "left-where", "", "join only the left rows for which this SQL `expression` is true, such as \"filter = 'PASS' AND qual > 30\"")
+	cmd.Flags().StringVar(right, "right-where", "", "the same `expression` for the right table")
 }

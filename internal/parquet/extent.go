@@ -15,7 +15,7 @@ type extent struct {
 }
 
 func (e *extent) add(m *meta.ColumnMetaData) {
-	if m.Statistics.NullCount == m.NumValues {
+	if m.Statistics.NullCount.V == m.NumValues {
 		return
 	}
 	bound := m.Statistics.MinValue

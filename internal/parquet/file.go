@@ -62,6 +62,7 @@ type File struct {
 type Group struct {
 	First, Rows int64 // of the file's rows
 	Offset      int64 // of its first byte in the file
+	End         int64 // the next one's Offset, or the file's size
 	Bytes       int64 // in the file
 	Size        int64 // in batches: an estimate, which can be low for strings in a dictionary
 
@@ -71,11 +72,12 @@ type Group struct {
 // chunk is one column of a row group.
 type chunk struct {
 	span
-	index    span // of the page offsets, if any
-	codec    format.CompressionCodec
-	slots    int64
-	expanded int64 // bytes in all its pages, at most
-	summary  ChunkSummary
+	index      span // of the page offsets, if any
+	codec      format.CompressionCodec
+	slots      int64
+	expanded   int64 // bytes in all its pages, at most
+	summary    ChunkSummary
+	statistics statistics
 }
 
 // span is a range of a file's bytes.
@@ -183,7 +185,7 @@ func (f *File) readFooter(ctx context.Context) error {
 		f.Metadata[strings.Clone(entry.Key)] = strings.Clone(entry.Value) // or they keep a whole footer alive
 	}
 	for i := range footer.RowGroups {
-		if err := f.addGroup(&footer.RowGroups[i], span{int64(len(magic)), end - length}); err != nil {
+		if err := f.addGroup(&footer.RowGroups[i], span{int64(len(magic)), end - length}, footer.CreatedBy); err != nil {
 			return fmt.Errorf("in row group %d, %w", i, err)
 		}
 	}
@@ -193,14 +195,14 @@ func (f *File) readFooter(ctx context.Context) error {
 	return nil
 }
 
-func (f *File) addGroup(rg *meta.RowGroup, body span) error {
+func (f *File) addGroup(rg *meta.RowGroup, body span, writer string) error {
 	if rg.NumRows == 0 {
 		return nil
 	}
 	if rg.NumRows < 0 || rg.NumRows > 1<<40 || len(rg.Columns) != len(f.Schema.Leaves) {
 		return fmt.Errorf("there are %d rows of %d columns", rg.NumRows, len(rg.Columns))
 	}
-	g := Group{First: f.Rows, Rows: rg.NumRows, Offset: body.to, chunks: make([]chunk, len(rg.Columns))}
+	g := Group{First: f.Rows, Rows: rg.NumRows, Offset: body.to, End: f.object.Size, chunks: make([]chunk, len(rg.Columns))}
 	for i := range rg.Columns {
 		leaf := &f.Schema.Leaves[i]
 		c, err := newChunk(&rg.Columns[i], leaf, g.Rows, body)
@@ -208,9 +210,12 @@ func (f *File) addGroup(rg *meta.RowGroup, body span) error {
 			return fmt.Errorf("column %q %w", leaf.Name(), err)
 		}
 		f.extents[i].add(&rg.Columns[i].MetaData)
-		c.summary = summarize(&rg.Columns[i].MetaData, leaf)
+		c.summary, c.statistics = summarize(&rg.Columns[i].MetaData, leaf), newStatistics(&rg.Columns[i].MetaData, leaf, writer)
 		g.Offset = min(g.Offset, c.from)
 		g.chunks[i], g.Bytes, g.Size = c, g.Bytes+c.size(), g.Size+c.summary.Size
+	}
+	if n := len(f.Groups); n > 0 {
+		f.Groups[n-1].End = g.Offset
 	}
 	f.Groups, f.Rows = append(f.Groups, g), f.Rows+g.Rows
 	return nil
@@ -256,7 +261,7 @@ func estimateSize(m *meta.ColumnMetaData, leaf *columnar.Leaf) int64 {
 	if data <= 0 {
 		// A dictionary hides the values' size, and the least and greatest are the only samples at hand.
 		typical := int64(len(m.Statistics.MinValue)+len(m.Statistics.MaxValue)) / 2
-		data = max(m.TotalUncompressedSize, m.TotalCompressedSize, typical*(m.NumValues-m.Statistics.NullCount))
+		data = max(m.TotalUncompressedSize, m.TotalCompressedSize, typical*(m.NumValues-m.Statistics.NullCount.V))
 	}
 	return m.NumValues*(slot+columnar.OffsetSize) + data
 }

@@ -13,6 +13,8 @@ from pyiceberg.transforms import BucketTransform
 from pyiceberg.typedef import Record
 from pyiceberg.types import DoubleType, LongType, StringType
 
+import lockstep
+
 ROWS = pa.table(
     {
         "batch": ["12", "12", "13", None],
@@ -123,3 +125,10 @@ def test_delete_files_are_refused(refuses, empty, monkeypatch, content):
         patch.setattr(ManifestWriterV2, "content", lambda _: ManifestContent.DELETES)
         append_file(empty, "deletes.parquet", content=content, partition=Record(), file_size_in_bytes=1, equality_ids=[2])
     refuses(empty, "delete")
+
+
+def test_a_scan_is_refused_and_its_filter_can_be_given_apart(table, keys, refuses):
+    refuses(table.scan(row_filter="batch = '12'"), "left_where")
+    result = lockstep.join(table, keys, on="k", out="out", left_where="batch = '12'", workers=2, no_namespaces=True)
+    lockstep.verify(table, keys, on="k", out="out", left_where="batch = '12'")
+    assert result.rows == 2

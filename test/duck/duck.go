@@ -27,6 +27,7 @@ type Join struct {
 	On                        []string
 	How                       string
 	LeftColumns, RightColumns []string
+	LeftWhere, RightWhere     string
 }
 
 // Flags returns those that say what the result is.
@@ -34,6 +35,7 @@ func (j Join) Flags() []string {
 	flags := []string{"--on", strings.Join(j.On, ",")}
 	for _, flag := range [][2]string{
 		{"--how", j.How}, {"--left-columns", strings.Join(j.LeftColumns, ",")}, {"--right-columns", strings.Join(j.RightColumns, ",")},
+		{"--left-where", j.LeftWhere}, {"--right-where", j.RightWhere},
 	} {
 		if flag[1] != "" {
 			flags = append(flags, flag[:]...)
@@ -52,7 +54,7 @@ func (j Join) Query() string {
 		}
 		conditions = append(conditions, fmt.Sprintf("l.%s = r.%s", identifier(left), identifier(right)))
 	}
-	from := fmt.Sprintf("%s l %s JOIN %s r", Table(j.Left), j.How, Table(j.Right))
+	from := fmt.Sprintf("%s l %s JOIN %s r", Filtered(j.Left, j.LeftWhere), j.How, Filtered(j.Right, j.RightWhere))
 	if len(using) == len(j.On) && j.LeftColumns == nil && j.RightColumns == nil {
 		return fmt.Sprintf("SELECT * FROM %s USING (%s)", from, strings.Join(using, ", "))
 	}
@@ -105,6 +107,15 @@ func Table(path string) string {
 		path = filepath.Join(path, "*.parquet")
 	}
 	return fmt.Sprintf("read_parquet(%s, hive_partitioning = false)", Quote(path))
+}
+
+// Filtered is Table for the rows that pass a filter, if there is one. The list keeps
+// DuckDB from skipping rows by statistics, which leave NaNs out.
+func Filtered(path, where string) string {
+	if where == "" {
+		return Table(path)
+	}
+	return fmt.Sprintf("(FROM %s WHERE [%s][1])", Table(path), where)
 }
 
 // Quote returns s as a string in SQL.

@@ -20,6 +20,8 @@ type leftoverJob struct {
 	how, topology string
 	// A sorted job has unique build keys, and joins in round 1. Any other samples its heavy keys first.
 	sorted bool
+	// A filtered one leaves out some row groups and some rows.
+	filtered bool
 }
 
 var leftoverFlags = []string{"--plan", "lookup", "--rounds", "0", "--link-rate", "8mbit"}
@@ -28,7 +30,7 @@ var leftoverFlags = []string{"--plan", "lookup", "--rounds", "0", "--link-rate",
 func leftoverFaults() map[string]scenario {
 	var jobs []leftoverJob
 	for i := range 12 {
-		jobs = append(jobs, leftoverJob{[]string{"inner", "left", "right", "full", "semi", "anti"}[i%6], []string{"full", "grid"}[(i+i/6)%2], i%4 < 2 || i == 3})
+		jobs = append(jobs, leftoverJob{how: []string{"inner", "left", "right", "full", "semi", "anti"}[i%6], topology: []string{"full", "grid"}[(i+i/6)%2], sorted: i%4 < 2 || i == 3})
 	}
 	all := map[string]scenario{}
 	for i, j := range jobs {
@@ -39,8 +41,12 @@ func leftoverFaults() map[string]scenario {
 			}
 		}
 	}
-	for _, j := range []leftoverJob{{"right", "full", true}, {"full", "grid", false}} {
+	for _, j := range []leftoverJob{{how: "right", topology: "full", sorted: true}, {how: "full", topology: "grid"}} {
 		all[j.name("an-abandonment-is-forgotten")] = j.forgottenAbandonment()
+	}
+	for i, story := range []string{"a-worker-is-killed-late", "deaths-in-that-round"} {
+		j := leftoverJob{how: []string{"full", "anti"}[i], topology: "grid", sorted: i == 0, filtered: true}
+		all[j.name("filtered-"+story)] = j.scenario(j.stories()[story])
 	}
 	return all
 }
@@ -134,6 +140,9 @@ func (j leftoverJob) withTables(sc scenario) scenario {
 			unhex(md5(i::VARCHAR) || md5((-i)::VARCHAR)) AS digest FROM range(600000) t(i) ORDER BY `,
 		right:   `SELECT nullif(%s, 30010) AS sample_id, left(md5(i::VARCHAR), 8) AS payload FROM range(30000, 70000) t(i) ORDER BY i`,
 		options: "ROW_GROUP_SIZE 10000", shape: duck.Join{How: j.how},
+	}
+	if j.filtered {
+		tables.shape.LeftWhere, tables.shape.RightWhere = `id NOT BETWEEN 95000 AND 125000 AND digest < '\xF0'`, "payload >= '1'"
 	}
 	// A key that the probe table has in a few rows has its match flag set by few ranks.
 	order, key := "hash(i, 2)", "if(i % 5 = 0, 30003, i)"

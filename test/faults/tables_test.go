@@ -98,6 +98,11 @@ func (d draws) shape() duck.Join {
 	return j
 }
 
+// filter returns none, or one that keeps most rows of either table. Some rule out row groups in the middle of a file.
+func (d draws) filter() string {
+	return d.pick("", "", "", "day <> 5 OR day IS NULL", "id NOT BETWEEN 50000 AND 95000", "NOT (list IS NULL AND payload < '8')", "day IN (0, 1, 2, 4) OR id > 100000")
+}
+
 // overflowingTables have a key that outgrows a worker of 128 MiB, so that a build is given up.
 // Keys with a single large row then get grids too, most of whose lines know them only by notice.
 func (d draws) overflowingTables() hardTables {

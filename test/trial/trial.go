@@ -149,7 +149,7 @@ func (d *Data) Unmatched() (u Unmatched, err error) {
 	count := func(of, without string) (int64, error) {
 		return duck.Value[int64](fmt.Sprintf("SELECT count(*) FROM %s ANTI JOIN %s ON %s", of, without, strings.Join(equal, " AND ")))
 	}
-	left, right := duck.Table(j.Left)+" l", duck.Table(j.Right)+" r"
+	left, right := duck.Filtered(j.Left, j.LeftWhere)+" l", duck.Filtered(j.Right, j.RightWhere)+" r"
 	u.Left, err = count(left, right)
 	if err == nil {
 		u.Right, err = count(right, left)

@@ -18,7 +18,7 @@ type scanner struct {
 
 	page    page
 	hashes  []uint64
-	arrays  [4][]uint64 // see zeroed
+	arrays  [][]uint64 // see zeroed
 	entries []entry
 	byShard shardLists
 }
@@ -90,6 +90,9 @@ func (s *scanner) emptyFields() []bool {
 
 // zeroed returns the ith of the scanner's arrays, with a zero for each row of g.
 func (s *scanner) zeroed(i int, g rowGroup) []uint64 {
+	for len(s.arrays) <= i {
+		s.arrays = append(s.arrays, nil)
+	}
 	clear(resize(&s.arrays[i], int(g.Rows)))
 	return s.arrays[i]
 }

@@ -14,6 +14,7 @@ type input struct {
 	// carried are the columns that go into the output, as positions among the table's.
 	carried []int
 	isBuild bool
+	filter  filter
 }
 
 // rowHash turns the sum of a row's terms into its hash. The sum itself would not
@@ -30,7 +31,10 @@ func (in *input) scan(ctx context.Context, s *scanner, p piece, use func([]entry
 	err = s.withFile(ctx, opened, p.Object, func() error {
 		bindings := bind(in.Columns, s.fields)
 		return s.rowGroups(p.From, p.To, func(g rowGroup) error {
-			sums := rowSums{s.zeroed(0, g), [2][]uint64{s.zeroed(1, g), s.zeroed(2, g)}, s.zeroed(3, g)}
+			sums := rowSums{s.zeroed(0, g), [2][]uint64{s.zeroed(1, g), s.zeroed(2, g)}, s.zeroed(3, g), nil}
+			for i := range in.filter.tests {
+				sums.tests = append(sums.tests, s.zeroed(4+i, g))
+			}
 			for i, l := range s.leaves {
 				var into []accumulator
 				for _, b := range bindings[i] {
@@ -61,6 +65,7 @@ type rowSums struct {
 	contents  []uint64
 	key       [2][]uint64
 	coalesced []uint64
+	tests     [][]uint64 // for each of the filter's
 }
 
 // accumulators returns all that a leaf of the table goes into, when it is stored as type t.
@@ -69,6 +74,11 @@ func (in *input) accumulators(sums rowSums, b binding, t valueType) []accumulato
 	if at := slices.Index(in.carried, b.column); at >= 0 {
 		into = append(into, contentsInto(sums.contents, in.salt, at, b.index))
 		into[0].gap = b.gap
+	}
+	for i, test := range in.filter.tests {
+		if test.column == b.column {
+			into = append(into, accumulator{sums: sums.tests[i], hash: test.hasher(t), gap: b.gap})
+		}
 	}
 	for _, k := range in.keys {
 		if k.position != b.column {
@@ -82,11 +92,14 @@ func (in *input) accumulators(sums rowSums, b binding, t valueType) []accumulato
 	return into
 }
 
-// entries returns rows by key, and the digest of all rows. Those with a NULL in
+// entries returns rows by key, and the digest of all rows that pass the filter. Those with a NULL in
 // their key match nothing, and have no entry.
 func (in *input) entries(buffer *[]entry, sums rowSums) (_ []entry, all digest) {
 	entries := resize(buffer, len(sums.contents))[:0]
 	for i, sum := range sums.contents {
+		if in.filter.root(sums.tests, i) != isTrue {
+			continue
+		}
 		hash := in.rowHash(sum)
 		e := entry{key: fingerprint{sums.key[0][i], sums.key[1][i]}, digest: digest{1, hash}, alone: withKey(hash, sums.coalesced[i])}
 		if in.isBuild { // A pair has its coalesced keys once, and takes them from this side.

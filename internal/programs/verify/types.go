@@ -21,6 +21,8 @@ type valueType struct {
 }
 
 const (
+	familyBoolean   = "boolean"
+	familyTime      = "time"
 	familyBytes     = "string"
 	familyDate      = "date"
 	familyNull      = "null" // has no values, so it goes with any other
@@ -55,7 +57,7 @@ func typeOf(e *format.SchemaElement) valueType {
 	case *format.DateType:
 		t.Family = familyDate
 	case *format.TimeType:
-		t.Family, t.Scale = "time", scaleOf(a.Unit)
+		t.Family, t.Scale = familyTime, scaleOf(a.Unit)
 	case *format.TimestampType:
 		t.Family, t.Scale = familyTimestamp, scaleOf(a.Unit)
 	}
@@ -66,7 +68,7 @@ func bareType(physical format.Type, length int) valueType {
 	t := valueType{Physical: physical}
 	switch physical {
 	case format.Boolean:
-		t.Family = "boolean"
+		t.Family = familyBoolean
 	case format.Int32:
 		return integerType(32, false)
 	case format.Int64:

@@ -49,6 +49,9 @@ type Job struct {
 	// LeftColumns and RightColumns, unless nil, are the only ones that a table gives.
 	LeftColumns  []string `json:"left_columns,omitzero"`
 	RightColumns []string `json:"right_columns,omitzero"`
+	// LeftWhere and RightWhere are the tables' filters, in SQL.
+	LeftWhere  string `json:"left_where,omitempty"`
+	RightWhere string `json:"right_where,omitempty"`
 	// LeftList and RightList hold the lines of an @FILE, in place of Left and Right.
 	LeftList  []string `json:"left_list,omitempty"`
 	RightList []string `json:"right_list,omitempty"`
@@ -69,6 +72,7 @@ type setup struct {
 	On        []string    `json:"on"`
 	How       Kind        `json:"how"`
 	Chosen    [2][]string `json:"chosen"`
+	Where     [2]string   `json:"where"`
 	Out       string      `json:"out"`
 	RowsOnly  bool        `json:"rows_only"`
 	Left      *table      `json:"left"`
@@ -99,7 +103,8 @@ func begin(ctx context.Context, job Job) (*check, []outputFile, error) {
 	}
 	s := setup{
 		On: job.On, How: cmp.Or(job.How, inner), Chosen: [2][]string{job.LeftColumns, job.RightColumns}, Out: job.Out, RowsOnly: job.RowsOnly,
-		Left: left, Right: right, BuildLeft: left.Rows < right.Rows, Salts: [3]uint64{rand.Uint64(), rand.Uint64(), rand.Uint64()},
+		Where: [2]string{job.LeftWhere, job.RightWhere},
+		Left:  left, Right: right, BuildLeft: left.Rows < right.Rows, Salts: [3]uint64{rand.Uint64(), rand.Uint64(), rand.Uint64()},
 	}
 	c, err := s.open(ctx, &from)
 	if err != nil {
@@ -116,6 +121,11 @@ func (s setup) open(ctx context.Context, from *stores) (*check, error) {
 	}
 	left := &input{table: s.Left, stores: from, keys: keys[0], salt: s.Salts[0]}
 	right := &input{table: s.Right, stores: from, keys: keys[1], salt: s.Salts[1]}
+	for side, in := range []*input{left, right} {
+		if in.filter, err = parseFilter(s.Where[side], in.table); err != nil {
+			return nil, err
+		}
+	}
 	c := &check{setup: s, left: left, right: right, build: right, probe: left}
 	if s.BuildLeft {
 		c.build, c.probe = left, right

@@ -123,8 +123,11 @@ func (s *shuffle) sort(ctx context.Context, b *columnar.Batch, first int64) erro
 			}
 		}
 	}
+	rejected := s.keys.Rejected
 	for row, null := range s.keys.Null {
-		if null {
+		if len(rejected) > 0 && int(rejected[0]) == row {
+			rejected, s.count.Null, s.count.Outcomes.Rejected = rejected[1:], s.count.Null+1, s.count.Outcomes.Rejected+1
+		} else if null {
 			s.routeKeyless(int32(row), first+int64(row))
 		} else {
 			s.count.Keyed++

@@ -37,6 +37,9 @@ type wave struct {
 	answered index.Bitset
 }
 
+// rejected stands for the key of a row that does not pass the filter.
+const rejected = index.None - 1
+
 // An account is one wave's part of the memory that all waves draw on.
 type account struct {
 	pool        *semaphore.Weighted
@@ -76,10 +79,14 @@ func (w *wave) readKeys(ctx context.Context) (err error) {
 	w.count.Read, err = reading.EachBatch(ctx, batch, func(int64) error {
 		format.Read(batch, &keys)
 		w.keyOf = w.keys.Add(w.keyOf, &keys)
+		for _, row := range keys.Rejected {
+			w.keyOf[len(w.keyOf)-batch.Rows()+int(row)] = rejected
+		}
+		w.count.Outcomes.Rejected += int64(len(keys.Rejected))
 		return w.memory.hold(ctx, 4*int(w.rows)+w.keys.Size())
 	})
 	for _, number := range w.keyOf {
-		w.count.Null += int64(uint32(number) >> 31) // index.None
+		w.count.Null += int64(uint32(number) >> 31) // index.None, or rejected
 	}
 	w.count.Keyed, w.distinct = int64(len(w.keyOf))-w.count.Null, w.keys.Len()
 	return err
@@ -205,7 +212,9 @@ func (w *wave) write(ctx context.Context, out *output, matched *atomic.Int64) er
 		return nil
 	case !w.Job.Writes(skew.Probe):
 		for _, number := range w.keyOf {
-			w.count.Outcomes.Count(w.answered.Has(number), 1)
+			if number != rejected {
+				w.count.Outcomes.Count(w.answered.Has(number), 1)
+			}
 		}
 		w.round.Advance(w.rows)
 		matched.Add(w.rows)
@@ -235,7 +244,10 @@ func (w *wave) matchSegment(ctx context.Context, m *matcher, s *scan.Segment, ma
 	err := s.Read(ctx, m.batch, func(first int64) error {
 		numbers := w.keyOf[s.Offset+first-s.From:][:m.batch.Rows()]
 		for row, number := range numbers {
-			numbers[row] = m.decide(number, w.answered.Has(number))
+			numbers[row] = index.None
+			if number != rejected {
+				numbers[row] = m.decide(number, w.answered.Has(number))
+			}
 		}
 		w.round.Advance(int64(len(numbers)))
 		defer matched.Add(int64(len(numbers)))

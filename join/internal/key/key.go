@@ -16,6 +16,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"lockstep/internal/columnar"
+	"lockstep/internal/where"
 )
 
 // Format says how to read one table's keys. Goroutines may share it.
@@ -27,6 +28,22 @@ type Format struct {
 
 	components []component
 	seed       uint64
+	filter     *where.Filter
+}
+
+// Filter makes Read reject the rows for which an expression is not true.
+func (f *Format) Filter(expression string, s *columnar.Schema) (err error) {
+	f.filter, err = where.Compile(expression, s)
+	return err
+}
+
+// Filters reports whether there is such an expression.
+func (f *Format) Filters() bool { return f.filter != nil }
+
+// Needs returns the fields that Read looks at. The keys come first.
+func (f *Format) Needs() []int {
+	others := slices.DeleteFunc(f.filter.Fields(), func(field int) bool { return slices.Contains(f.Fields, field) })
+	return slices.Concat(f.Fields, others)
 }
 
 // Pair returns the formats of two tables that are joined on some keys, or a
@@ -68,9 +85,9 @@ func Pair(left, right *columnar.Schema, on []string, seed uint64) ([2]*Format, e
 	return formats, nil
 }
 
-// KeysOnly returns the format of batches that hold the key columns and no others.
-func (f *Format) KeysOnly() *Format {
-	only := &Format{components: slices.Clone(f.components), seed: f.seed}
+// KeysOnly returns the format of batches that hold only the fields that it Needs, whose schema is s.
+func (f *Format) KeysOnly(s *columnar.Schema) *Format {
+	only := &Format{components: slices.Clone(f.components), seed: f.seed, filter: f.filter.On(s)}
 	for i := range only.components {
 		only.Fields = append(only.Fields, i)
 		only.components[i].column = i
@@ -84,6 +101,8 @@ type Keys struct {
 	// Null marks the rows that can match nothing: those with a NULL in the
 	// key, or with a value that the other table's type cannot hold.
 	Null []bool
+	// Rejected lists the rows that do not pass the filter. They are Null too.
+	Rejected []int32
 
 	data  []byte // the keys that are not words
 	ends  []int
@@ -122,6 +141,10 @@ func (f *Format) Read(b *columnar.Batch, k *Keys) {
 	k.Hashes, k.Null = resize(k.Hashes, n), resize(k.Null, n)
 	k.data, k.ends = k.data[:0], k.ends[:0]
 	clear(k.Null)
+	k.Rejected = f.filter.Reject(k.Rejected[:0], b)
+	for _, row := range k.Rejected {
+		k.Null[row] = true
+	}
 	for _, p := range f.components {
 		markNulls(&b.Columns[p.column], k.Null)
 	}

@@ -48,13 +48,13 @@ func begin(ctx context.Context, s *lockstep.Saved, sample sampler) (*planner, er
 	if err != nil {
 		return nil, err
 	}
-	p.notes = inputNotes(inputs)
 	// Every rank gets the job in every round, and none needs the lists.
 	j.Left, j.Right, j.LeftList, j.RightList, j.Seed = names[left].String(), names[right].String(), nil, nil, rand.Uint64()
 	j.Layout, err = newLayout(ctx, &j.Args, inputs)
 	if err != nil {
 		return nil, err
 	}
+	p.notes = inputNotes(inputs)
 	if _, err := parquet.NewWriter(io.Discard, inputs[left].Schema, parquet.WriteOptions{Codec: parquet.Codec(j.Codec)}); err != nil {
 		return nil, err
 	}
@@ -62,16 +62,18 @@ func begin(ctx context.Context, s *lockstep.Saved, sample sampler) (*planner, er
 		return nil, err
 	}
 
-	size := func(in *table.Table) float64 { return spec.Footprint(float64(in.Rows), in.Bytes) }
-	j.BuildIsLeft = size(inputs[left]) < size(inputs[right])
+	size := func(i int) float64 { // The rows between two of the pilot's windows may all pass.
+		return spec.Footprint(float64(inputs[i].Rows), inputs[i].Bytes) * min(p.Tables[i].Pilot.passing()+1.0/pilotWindows, 1)
+	}
+	j.BuildIsLeft = size(left) < size(right)
 	inputs, p.Tables = spec.LeftRight(j, inputs), spec.LeftRight(j, p.Tables)
 	for side, in := range inputs {
-		j.Rows[side], j.RowBytes[side] = in.Rows, in.Bytes/float64(max(in.Rows, 1))
+		j.Rows[side], j.RowBytes[side], j.Passing[side] = in.Rows, in.Bytes/float64(max(in.Rows, 1)), p.Tables[side].Pilot.passing()
 	}
 	if j.Writes(skew.Probe) {
 		j.SortedBy = inputs[skew.Probe].SortedBy
 	}
-	p.Estimates, p.NeedsSampling = spec.Estimates{Output: float64(j.Rows[skew.Probe])}, s.Ranks > 1 && p.canMatch()
+	p.Estimates, p.NeedsSampling = spec.Estimates{Output: j.Passed(skew.Probe) * j.Passing[skew.Build]}, s.Ranks > 1 && p.canMatch()
 	p.choosePlan()
 	return p, p.checkFit()
 }
@@ -92,7 +94,7 @@ func checkArgs(a *spec.Args, ranks int) error {
 
 // sampleTables sets Tables to the left and the right table, unread but for what sample learns of them.
 func (p *planner) sampleTables(ctx context.Context, inputs [2]*table.Table, sample sampler) error {
-	formats, err := key.Pair(inputs[left].Schema, inputs[right].Schema, p.Job.On, p.Job.Seed)
+	formats, err := p.Job.Formats(inputs[left].Schema, inputs[right].Schema)
 	if err != nil {
 		return err
 	}

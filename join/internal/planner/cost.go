@@ -57,7 +57,7 @@ func (p *planner) cost(w work) (phases []lockstep.Phase) {
 	}
 	if rows := w.rows[skew.Build]; w.phase.Reads(skew.Build) {
 		const steps = 3 // decode, partition, append
-		sent, checkpoint := rows*p.sentBytes(skew.Build), 0.0
+		sent, checkpoint := rows*p.shuffledBytes(skew.Build), 0.0
 		if w.phase == spec.Building { // In a joining round it is written while the link has nothing else to send.
 			checkpoint = sent
 		}
@@ -108,7 +108,7 @@ func (p *planner) loading() lockstep.Phase {
 	for _, s := range p.Tables[skew.Build].Covered {
 		rows += s.Rows()
 	}
-	return lockstep.Phase{Read: int64(float64(rows) / float64(len(p.Ranks)) * p.sentBytes(skew.Build))}
+	return lockstep.Phase{Read: int64(float64(rows) / float64(len(p.Ranks)) * p.shuffledBytes(skew.Build))}
 }
 
 func (p *planner) storedBytes(w work) float64 {
@@ -123,11 +123,16 @@ func (p *planner) sentBytes(side skew.Side) float64 {
 	return p.Job.RowBytes[side]
 }
 
+// shuffledBytes returns what a shuffle sends for each row that it reads.
+func (p *planner) shuffledBytes(side skew.Side) float64 {
+	return p.Job.Passing[side] * p.sentBytes(side)
+}
+
 // probeBytesSent returns what a rank sends for probe rows: the rows, or keys and answers.
 func (p *planner) probeBytesSent(w work) float64 {
 	probe := &p.Tables[skew.Probe]
 	if w.plan == spec.PlanShuffle {
-		return w.rows[skew.Probe] * (1 - probe.Pilot.Hot) * p.sentBytes(skew.Probe)
+		return w.rows[skew.Probe] * max(p.Job.Passing[skew.Probe]-probe.Pilot.Hot, 0) * p.sentBytes(skew.Probe)
 	}
 	// A key and its answer together are about as large as a build row.
 	keys, rows := probe.Pilot.KeyBytes, w.waveRows()
@@ -140,10 +145,10 @@ func (p *planner) answers(rows float64) float64 {
 	if !j.How.Pairs() || !p.canMatch() || rows == 0 {
 		return 0
 	}
-	held := float64(j.Rows[skew.Build])
-	fanOut := max(e.Output-e.HeavyOutput, 0) / max(float64(j.Rows[skew.Probe])-e.HeavyRows[skew.Probe], 1)
+	held := j.Passed(skew.Build)
+	fanOut := max(e.Output-e.HeavyOutput, 0) / max(j.Passed(skew.Probe)-e.HeavyRows[skew.Probe], 1)
 	// No spread of keys hits more build rows than an even one does.
-	light := min(p.Tables[skew.Probe].Pilot.distinct(rows)*fanOut, -held*math.Expm1(-rows*fanOut/held))
+	light := min(p.Tables[skew.Probe].Pilot.distinct(rows)*fanOut, -held*math.Expm1(-rows*j.Passing[skew.Probe]*fanOut/held))
 	// Some rank may ask for all heavy keys, and the round ends with the last rank.
 	return min(light+e.HeavyRows[skew.Build], held)
 }
@@ -155,9 +160,9 @@ func (p *planner) outputRows(w work) (rows float64) {
 	if j.How.Pairs() {
 		rows = p.Estimates.Output
 	}
-	for side, inTable := range j.Rows {
+	for side := range j.Rows {
 		if j.Unpaired(skew.Side(side)).Any() {
-			rows = max(rows, float64(inTable))
+			rows = max(rows, j.Passed(skew.Side(side)))
 		}
 	}
 	rows *= w.rows[skew.Probe] / float64(max(j.Rows[skew.Probe], 1))
@@ -267,7 +272,7 @@ func (p *planner) rounds(w work) int {
 		// Heavy keys' rows are left out: every round may send them again, so more rounds would not help.
 		light := *p
 		light.Estimates.HeavyRows[skew.Build] = 0
-		sent := w.rows[skew.Build]*p.sentBytes(skew.Build) + light.probeBytesSent(w)
+		sent := w.rows[skew.Build]*p.shuffledBytes(skew.Build) + light.probeBytesSent(w)
 		n = max(n, sent/max(replayUsed*float64(p.saved.ReplayBuffer), leastSent))
 	}
 	return int(math.Ceil(n))

@@ -21,9 +21,12 @@ type columnNote struct {
 }
 
 // Forecast is the join's lockstep.Program.Forecast. It is the planner, with a guess from
-// the footers in place of the sample of rows, and takes every probe row to have one partner.
+// the footers in place of the sample of rows. Only a sample can show what a filter leaves.
 func Forecast(ctx context.Context, s *lockstep.Saved) (lockstep.Forecast, error) {
-	p, err := begin(ctx, s, func(_ context.Context, in *table.Table, _ *key.Format, _ *tableState) error {
+	p, err := begin(ctx, s, func(ctx context.Context, in *table.Table, format *key.Format, t *tableState) error {
+		if format.Filters() {
+			return readSample(ctx, in, format, t)
+		}
 		in.GuessOrder()
 		return nil
 	})
@@ -39,10 +42,12 @@ func Forecast(ctx context.Context, s *lockstep.Saved) (lockstep.Forecast, error)
 		columns = append(columns, columnNote{field.Name, field.Type})
 	}
 	p.notes["schema"] = columns
-	return p.forecast, nil
+	p.noteRows("passing_rows", func(side skew.Side) int64 { return int64(p.Job.Passed(side)) })
+	guesses := p.Tables[skew.Probe].Pilot.Rows == 0
+	return func(ranks int) (*lockstep.Work, error) { return p.forecast(ranks, guesses) }, nil
 }
 
-func (p *planner) forecast(ranks int) (*lockstep.Work, error) {
+func (p *planner) forecast(ranks int, guesses bool) (*lockstep.Work, error) {
 	p.saved.Ranks, p.Ranks, p.NeedsSampling = ranks, make([]rankState, ranks), ranks > 1 && p.canMatch()
 	if err := p.checkFit(); err != nil {
 		return nil, err
@@ -50,7 +55,9 @@ func (p *planner) forecast(ranks int) (*lockstep.Work, error) {
 	for side := range p.Tables {
 		p.Tables[side].restart(ranks)
 	}
-	p.guessPilot()
+	if guesses {
+		p.guessPilot()
+	}
 	p.choosePlan()
 	work := &lockstep.Work{Memory: p.memoryNeeded(), Notes: map[string]any{"plan": p.Plan, "plan_reason": p.Reason}}
 	maps.Copy(work.Notes, p.notes)

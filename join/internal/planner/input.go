@@ -72,6 +72,7 @@ type inputNote struct {
 	Read    int    `json:"files_read"`
 	Skipped int    `json:"files_skipped"`
 	Rows    int64  `json:"rows"`
+	Pruned  int64  `json:"rows_pruned,omitempty"`
 	// NotColumns are name=value directories that the table's root ends in.
 	NotColumns []string `json:"not_columns,omitempty"`
 }
@@ -91,7 +92,7 @@ const listedSkips = 1000
 func inputNotes(tables [2]*table.Table) map[string]any {
 	inputs, skipped := []inputNote{}, []skipNote{}
 	for i, t := range tables {
-		in := inputNote{Table: tableNames[i], Source: t.Source.String(), Read: len(t.Files), Rows: t.Rows, NotColumns: t.NotColumns}
+		in := inputNote{Table: tableNames[i], Source: t.Source.String(), Read: len(t.Files), Rows: t.Rows + t.Pruned, Pruned: t.Pruned, NotColumns: t.NotColumns}
 		for n, s := range t.Skipped {
 			in.Skipped += s.Files
 			if n < listedSkips {

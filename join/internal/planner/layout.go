@@ -37,7 +37,11 @@ func newLayout(ctx context.Context, args *spec.Args, tables [2]*table.Table) (l 
 		return l, errors.New("no column is chosen for the output")
 	}
 	for i, t := range tables {
-		if err := narrow(ctx, &l, i, t, keys[i].Fields, isPadded(args.How, i)); err != nil {
+		filtered, err := t.Prune(ctx, args.Where(i))
+		if err != nil {
+			return l, fmt.Errorf("in the filter of the %s table, %w", tableNames[i], err)
+		}
+		if err := narrow(ctx, &l, i, t, slices.Concat(keys[i].Fields, filtered), isPadded(args.How, i)); err != nil {
 			return l, err
 		}
 	}
@@ -110,8 +114,8 @@ func chosenFields(s *columnar.Schema, tableName string, names []string) (fields 
 	return fields, nil
 }
 
-// narrow leaves a table only its keys and what the output has of it, and renumbers Origins to match.
-func narrow(ctx context.Context, l *spec.Layout, which int, t *table.Table, keys []int, padded bool) (err error) {
+// narrow leaves a table only the fields that are needed and what the output has of it, and renumbers Origins to match.
+func narrow(ctx context.Context, l *spec.Layout, which int, t *table.Table, needed []int, padded bool) (err error) {
 	whole, given := t.Schema, l.Given(which)
 	if padded {
 		whole, err = whole.Nullable(given...)
@@ -119,7 +123,7 @@ func narrow(ctx context.Context, l *spec.Layout, which int, t *table.Table, keys
 			return fmt.Errorf("in the %s table, %w, as this kind of join needs: leave it out, or write the table again", tableNames[which], err)
 		}
 	}
-	read := slices.Compact(slices.Sorted(slices.Values(slices.Concat(given, keys))))
+	read := slices.Compact(slices.Sorted(slices.Values(slices.Concat(given, needed))))
 	for i, from := range l.Origins {
 		l.Origins[i][which] = slices.Index(read, from[which]) // spec.NoField stays
 	}

@@ -101,14 +101,14 @@ const margin = 1.2
 
 // buildMemory returns what all ranks' partitions need together.
 func (p *planner) buildMemory() float64 {
-	rows := float64(p.Job.Rows[skew.Build])
+	rows := p.Job.Passed(skew.Build)
 	return margin * spec.Footprint(rows, rows*p.Job.RowBytes[skew.Build])
 }
 
 // checkFit says why the build table cannot be held, if it cannot.
 func (p *planner) checkFit() error {
 	need, memory := p.buildMemory(), p.saved.Memory
-	enough := math.Ceil(max(need/spec.PartitionRoom(memory), margin*float64(p.Job.Rows[skew.Build])/spec.MaxPartitionRows))
+	enough := math.Ceil(max(need/spec.PartitionRoom(memory), margin*p.Job.Passed(skew.Build)/spec.MaxPartitionRows))
 	if enough <= float64(len(p.Ranks)) {
 		return nil
 	}

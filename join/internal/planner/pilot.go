@@ -29,6 +29,7 @@ type pilotSample struct {
 	// Hot is the part of the rows whose keys a shuffle would leave where they are.
 	Hot      float64
 	KeyBytes float64
+	Rejected float64 // by the filter
 }
 
 func drawPilot(ctx context.Context, s *scan.Table, c *catalog, ranks int) (pilotSample, error) {
@@ -39,10 +40,11 @@ func drawPilot(ctx context.Context, s *scan.Table, c *catalog, ranks int) (pilot
 	set := index.NewSet(int(min(rows, pilotRows)))
 	var keys key.Keys
 	var numbers []int32
+	var rejected int
 	_, err := reading.EachBatch(ctx, batch, func(int64) error {
 		if set.Size() < 64*spec.MiB { // which only keys of kilobytes reach
 			format.Read(batch, &keys)
-			numbers = set.Add(numbers, &keys)
+			numbers, rejected = set.Add(numbers, &keys), rejected+len(keys.Rejected)
 		}
 		return nil
 	})
@@ -53,7 +55,7 @@ func drawPilot(ctx context.Context, s *scan.Table, c *catalog, ranks int) (pilot
 			counts[number]++
 		}
 	}
-	sample := pilotSample{Rows: float64(max(len(numbers), 1)), Distinct: float64(set.Len())}
+	sample := pilotSample{Rows: float64(max(len(numbers), 1)), Distinct: float64(set.Len()), Rejected: float64(rejected)}
 	sample.KeyBytes = max(8, float64(set.Keys.Size())/max(sample.Distinct, 1))
 	// A shuffle leaves a key's probe rows where they are if the key is common enough for the
 	// sampling round to see it, and for copying its build row to every rank to pay.
@@ -82,6 +84,9 @@ func pilotSpans(groups []split.Group) (spans []split.Span) {
 	}
 	return spans
 }
+
+// passing estimates the part of the rows that pass the filter. It is never zero.
+func (s pilotSample) passing() float64 { return 1 - s.Rejected/(s.Rows+1) }
 
 // repeats reports whether any key was drawn twice.
 func (s pilotSample) repeats() bool { return s.Singles < s.Distinct }

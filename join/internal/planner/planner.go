@@ -109,7 +109,10 @@ func (p *planner) next() (*lockstep.Plan, error) {
 		return nil, lockstep.Fatal(err)
 	}
 	if p.Written > 0 || p.Phase == spec.Finishing {
-		p.notes["unmatched_rows"] = p.unmatchedRows()
+		p.noteRows("passing_rows", func(side skew.Side) int64 { return p.Job.Rows[side] - p.Tables[side].Outcomes.Rejected })
+		p.noteRows("unmatched_rows", func(side skew.Side) int64 {
+			return p.Job.Rows[side] - p.Tables[side].Outcomes.Rejected - p.Tables[side].Outcomes.Matched
+		})
 		return &lockstep.Plan{Commit: true, Notes: p.notes}, nil
 	}
 	p.Phase, p.Sizes = spec.Finishing, p.sizes(work{})
@@ -140,18 +143,16 @@ func (p *planner) samplesFor(plan spec.PlanKind) bool {
 // canMatch is false if a table is empty. The build table then is, being the smaller.
 func (p *planner) canMatch() bool { return p.Job.Rows[skew.Build] > 0 }
 
-// mustRead is false if the footers show that the output is empty.
+// mustRead is false if the footers show that the output is empty, and how many rows have no partner.
 func (p *planner) mustRead() bool {
-	return p.canMatch() || p.Job.Unpaired(skew.Probe).Unmatched && p.Job.Rows[skew.Probe] > 0
+	j := &p.Job
+	return p.canMatch() || j.Rows[skew.Probe] > 0 && (j.Unpaired(skew.Probe).Unmatched || j.Where(j.Which(skew.Probe)) != "")
 }
 
-// unmatchedRows returns how many rows of each table have no partner, once the job is done.
-func (p *planner) unmatchedRows() map[string]int64 {
-	rows := map[string]int64{}
-	for side, t := range p.Tables {
-		rows[tableNames[p.Job.Which(skew.Side(side))]] = p.Job.Rows[side] - t.Outcomes.Matched
-	}
-	return rows
+// noteRows notes a count for each table.
+func (p *planner) noteRows(name string, count func(skew.Side) int64) {
+	rows := spec.LeftRight(&p.Job, [2]int64{count(skew.Build), count(skew.Probe)})
+	p.notes[name] = map[string]int64{tableNames[left]: rows[left], tableNames[right]: rows[right]}
 }
 
 func (p *planner) planSampling() (*lockstep.Plan, error) {

@@ -35,15 +35,17 @@ func rehearse(t testing.TB, ranks int, memory int64, files [2]int) *rehearsal {
 		Ranks: ranks, ReplayBuffer: limits.BudgetOf(memory).ReplayBuffer, Limits: lockstep.Limits{Memory: memory, Lifetime: 15 * time.Minute},
 	}}
 	p := planner{saved: &h.saved, Ranks: make([]rankState, ranks), Pace: pace{Slowdown: firstSlowdown}, NeedsSampling: true}
-	p.Job = spec.Job{Args: spec.Args{Plan: spec.PlanShuffle}, RowBytes: [2]float64{70, 70}}
+	p.Job = spec.Job{Args: spec.Args{Plan: spec.PlanShuffle}, RowBytes: [2]float64{70, 70}, Passing: [2]float64{1, 1}}
 	for side, n := range files {
 		var c catalog
 		for i := range int64(n) {
-			c.Files = append(c.Files, table.File{URL: fmt.Sprintf("s3://bucket/tables/variants/part-%05d.parquet", i), Size: 1e8 + i, Version: store.Hash(fmt.Append(nil, i))})
-			c.Ends = append(c.Ends, 2e6*(i+1))
+			file := table.File{URL: fmt.Sprintf("s3://bucket/tables/variants/part-%05d.parquet", i), Size: 1e8 + i, Version: store.Hash(fmt.Append(nil, i))}
+			c.Files = append(c.Files, scan.Piece{File: file, Span: split.Span{From: 2e6 * i, To: 2e6 * (i + 1)}, Base: 2e6 * i})
 			for g := range int64(8) {
 				c.Groups, c.Starts = append(c.Groups, split.Group{Rows: 250e3, Bytes: 15e6 + (i*i*31+g*g*977)%50e3}), append(c.Starts, g*125e5)
+				c.Ends = append(c.Ends, (g+1)*125e5)
 			}
+			c.Ends[len(c.Ends)-1] = file.Size
 		}
 		p.Tables[side] = tableState{Catalog: c, RowBytes: 50, Columns: 7, Pilot: pilotSample{Rows: 100, Distinct: 40, Singles: 38, KeyBytes: 8}}
 		p.Tables[side].restart(ranks)

@@ -174,7 +174,7 @@ func (p *planner) slowestIfNew(results []spec.Result) (slowest time.Duration) {
 func (p *planner) checkCovered() error {
 	for side, t := range p.Tables {
 		rows, url := p.Job.Rows[side], p.Job.URL(skew.Side(side))
-		switch decided := t.Outcomes.Matched + t.Outcomes.Unmatched; {
+		switch decided := t.Outcomes.Matched + t.Outcomes.Unmatched + t.Outcomes.Rejected; {
 		case rows == 0 || !p.mustRead():
 		case !slices.Equal(t.Covered, []split.Span{{To: rows}}):
 			return fmt.Errorf("the saved rounds do not cover all %d rows of %s", rows, url)

@@ -23,6 +23,8 @@ type tableState struct {
 	Columns            float64
 	// Clustered says that row groups hold different ranges of keys.
 	Clustered bool
+	// Pruned says that a filter has ruled out some row groups.
+	Pruned bool
 
 	// Splits has what remains of each rank's part of the table. Every round takes a slice
 	// of every split, so that each round is like the whole table even if that is sorted.
@@ -35,17 +37,18 @@ type tableState struct {
 }
 
 func newTableState(in *table.Table, keys []int, ranks int) tableState {
-	t := tableState{Columns: float64(len(in.Schema.Leaves)), Clustered: slices.ContainsFunc(keys, in.Clustered)}
+	t := tableState{Columns: float64(len(in.Schema.Leaves)), Clustered: slices.ContainsFunc(keys, in.Clustered), Pruned: in.Pruned > 0}
 	t.Pilot.KeyBytes, t.KeyBytes = in.RowBytes(keys)
 	c, rows := &t.Catalog, int64(0)
 	for _, file := range in.Files {
-		for _, g := range file.Groups {
+		for i, g := range file.Groups {
+			if i == 0 || g.First != file.Groups[i-1].First+file.Groups[i-1].Rows {
+				c.Files = append(c.Files, scan.Piece{File: file.File, Span: split.Span{From: rows}, Base: rows - g.First})
+			}
 			// Bytes in the file cost link time, and bytes in memory CPU time.
 			c.Groups, c.Starts = append(c.Groups, split.Group{Rows: g.Rows, Bytes: (g.Bytes + g.Size) / 2}), append(c.Starts, g.Offset)
 			rows, t.RowBytes = rows+g.Rows, t.RowBytes+float64(g.Bytes)/float64(in.Rows)
-		}
-		if len(file.Groups) > 0 {
-			c.Files, c.Ends = append(c.Files, file.File), append(c.Ends, rows)
+			c.Files[len(c.Files)-1].To, c.Ends = rows, append(c.Ends, g.End)
 		}
 	}
 	t.restart(ranks)
@@ -54,8 +57,12 @@ func newTableState(in *table.Table, keys []int, ranks int) tableState {
 
 // restart makes all of the table unread.
 func (t *tableState) restart(ranks int) {
-	rows := t.Catalog.offsets()
-	t.Splits, t.Covered, t.Rounds, t.Outcomes = rows.Divide(rows.All(), ranks, split.Slack), nil, 0, spec.Outcomes{}
+	rows, slack := t.Catalog.offsets(), split.Slack
+	if t.Pruned { // Few row groups may be left, and each rank that shares one may fetch all of it.
+		const unevenBytes = 16 * spec.MiB
+		slack = max(slack, unevenBytes*float64(ranks)/max(rows.Bytes(rows.All()), 1))
+	}
+	t.Splits, t.Covered, t.Rounds, t.Outcomes = rows.Divide(rows.All(), ranks, slack), nil, 0, spec.Outcomes{}
 }
 
 func (t *tableState) unread() bool { return hasRows(t.Splits) || len(t.Left) > 0 }
@@ -173,10 +180,10 @@ func (p *planner) prefetches(side skew.Side) bool {
 // catalog is an input table, pinned to the versions that its files had when
 // the job began.
 type catalog struct {
-	Files  []table.File // those with rows
-	Ends   []int64      // by file: the table's rows up to its end
-	Groups []split.Group
-	Starts []int64 // by group: its offset in its file
+	// Files are those with rows. One is there twice if row groups in its middle are pruned.
+	Files        []scan.Piece
+	Groups       []split.Group
+	Starts, Ends []int64 // by group: its offsets in its file
 
 	sums *split.Offsets
 }
@@ -191,11 +198,9 @@ func (c *catalog) offsets() *split.Offsets {
 // pieces returns the parts of files that spans stand for.
 func (c *catalog) pieces(spans ...split.Span) (pieces []scan.Piece) {
 	for _, s := range spans {
-		for i := sort.Search(len(c.Ends), func(i int) bool { return c.Ends[i] > s.From }); s.Rows() > 0; i++ {
-			p := scan.Piece{File: c.Files[i], Span: split.Span{From: s.From, To: min(s.To, c.Ends[i])}}
-			if i > 0 {
-				p.Base = c.Ends[i-1]
-			}
+		for i := sort.Search(len(c.Files), func(i int) bool { return c.Files[i].To > s.From }); s.Rows() > 0; i++ {
+			p := c.Files[i]
+			p.Span = split.Span{From: s.From, To: min(s.To, p.To)}
 			pieces = append(pieces, p)
 			s.From = p.To
 		}
@@ -208,12 +213,9 @@ func (c *catalog) pieces(spans ...split.Span) (pieces []scan.Piece) {
 func (c *catalog) fetches(file scan.Piece, rows split.Span, waste int64) (pieces []scan.Piece) {
 	for rows.Rows() > 0 {
 		i, group := c.offsets().Group(rows.From)
-		piece, end := file, file.Size
-		if _, last := slices.BinarySearch(c.Ends, group.To); !last {
-			end = c.Starts[i+1]
-		}
+		piece := file
 		piece.Span = split.Span{From: rows.From, To: min(rows.To, group.To)}
-		if bytes := end - c.Starts[i]; float64(bytes)*(1-float64(piece.Rows())/float64(group.Rows())) <= float64(waste) {
+		if bytes := c.Ends[i] - c.Starts[i]; float64(bytes)*(1-float64(piece.Rows())/float64(group.Rows())) <= float64(waste) {
 			piece.Offset, piece.Bytes = c.Starts[i], max(bytes, 0)
 		}
 		if n := len(pieces) - 1; n >= 0 && piece.Bytes > 0 && pieces[n].Bytes > 0 {

@@ -161,14 +161,15 @@ func (s *Segment) Read(ctx context.Context, b *columnar.Batch, do func(first int
 	}
 }
 
-// Keys starts a scan of the key columns alone.
+// Keys starts a scan of the key columns alone, and those of the filter.
 func (t *Table) Keys(ctx context.Context, inputs []*Input, o parquet.ReadOptions) *Scan {
-	o.Fields, o.Encoded = t.Format.Fields, true
+	o.Fields, o.Encoded = t.Format.Needs(), true
 	// Each row group's keys are a small read, and only segments are fetched side by side.
 	return Start(ctx, inputs, Options{ReadOptions: o, SegmentBytes: 1 << 20, Ahead: mostFetches})
 }
 
 // KeyBatch returns an empty batch for a scan of keys, and their format.
 func (t *Table) KeyBatch() (*columnar.Batch, *key.Format) {
-	return columnar.NewBatch(t.Schema.Select(t.Format.Fields...)), t.Format.KeysOnly()
+	schema := t.Schema.Select(t.Format.Needs()...)
+	return columnar.NewBatch(schema), t.Format.KeysOnly(schema)
 }

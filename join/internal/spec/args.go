@@ -20,6 +20,9 @@ type Args struct {
 	// gives to the output, in that order. A key need not be among them.
 	LeftColumns  []string `json:"left_columns,omitzero"`
 	RightColumns []string `json:"right_columns,omitzero"`
+	// LeftWhere and RightWhere are SQL expressions. Only the rows for which they are true take part.
+	LeftWhere  string `json:"left_where,omitempty"`
+	RightWhere string `json:"right_where,omitempty"`
 	// Plan says how the rows of the two tables meet.
 	Plan PlanKind `json:"plan,omitempty"`
 	// Codec compresses the output. Empty means the writer's default.
@@ -56,3 +59,6 @@ const (
 	CompressOn   Compression = "on"
 	CompressOff  Compression = "off"
 )
+
+// Where returns the filter of LeftTable or RightTable.
+func (a *Args) Where(which int) string { return [2]string{a.LeftWhere, a.RightWhere}[which] }

@@ -3,6 +3,7 @@
 package spec
 
 import (
+	"cmp"
 	"slices"
 
 	"lockstep/internal/columnar"
@@ -24,7 +25,8 @@ type Job struct {
 	Seed        uint64
 	BuildIsLeft bool
 	Layout      Layout
-	Rows        [2]int64
+	Rows        [2]int64   // in the row groups that are read
+	Passing     [2]float64 // the part of those that passes the filter: an estimate
 	RowBytes    [2]float64 // in memory: an estimate
 	// SortedBy names a column by which the probe table is sorted, if any.
 	SortedBy string
@@ -47,6 +49,9 @@ func (j *Job) Unpaired(side skew.Side) Unpaired { return j.How.Unpaired()[j.Whic
 // Writes reports whether any of a side's rows can be in the output.
 func (j *Job) Writes(side skew.Side) bool { return j.How.Pairs() || j.Unpaired(side).Any() }
 
+// Passed returns about how many rows of a side pass its filter.
+func (j *Job) Passed(side skew.Side) float64 { return float64(j.Rows[side]) * j.Passing[side] }
+
 // KeepsOrder reports whether the order of the probe table's rows is worth keeping.
 func (j *Job) KeepsOrder() bool { return j.SortedBy != "" }
 
@@ -63,11 +68,17 @@ func (j *Job) Open() (tables [2]*scan.Table, err error) {
 		}
 		openers[i] = table.NewOpener(whole, j.Layout.Read[i])
 	}
-	formats, err := key.Pair(openers[LeftTable].Schema, openers[RightTable].Schema, j.On, j.Seed)
+	formats, err := j.Formats(openers[LeftTable].Schema, openers[RightTable].Schema)
 	for i, format := range formats {
 		tables[i] = &scan.Table{Opener: openers[i], Format: format}
 	}
 	return LeftRight(j, tables), err
+}
+
+// Formats returns how to read the keys of the left and the right table.
+func (j *Job) Formats(left, right *columnar.Schema) ([2]*key.Format, error) {
+	formats, err := key.Pair(left, right, j.On, j.Seed)
+	return formats, cmp.Or(err, formats[LeftTable].Filter(j.LeftWhere, left), formats[RightTable].Filter(j.RightWhere, right))
 }
 
 // A Layout says which fields of the left and the right table are read, and what the output makes of them.

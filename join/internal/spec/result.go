@@ -82,8 +82,8 @@ func (c *RowCount) Add(other *RowCount) {
 	c.Outcomes.Add(other.Outcomes)
 }
 
-// Outcomes count the rows that have a partner, and those that have none.
-type Outcomes struct{ Matched, Unmatched int64 }
+// Outcomes count the rows that have a partner, those that have none, and those that a filter rejected.
+type Outcomes struct{ Matched, Unmatched, Rejected int64 }
 
 // Count adds some rows.
 func (o *Outcomes) Count(matched bool, rows int64) {
@@ -98,6 +98,7 @@ func (o *Outcomes) Count(matched bool, rows int64) {
 func (o *Outcomes) Add(other Outcomes) {
 	o.Matched += other.Matched
 	o.Unmatched += other.Unmatched
+	o.Rejected += other.Rejected
 }
 
 // An Overflow is a partition that did not fit.

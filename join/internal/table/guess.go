@@ -40,12 +40,13 @@ func (t *Table) RowBytes(fields []int) (inMemory, stored float64) {
 
 // chunks returns a flat field's chunks, in the files that store it.
 func (t *Table) chunks(field int) (chunks []parquet.ChunkSummary) {
-	for _, footer := range t.files {
+	for _, f := range t.Files {
+		footer := f.footer
 		own := footer.Schema.Find(t.Schema.Fields[field].Name)
 		if own < 0 || footer.Schema.Fields[own].Nested {
 			continue
 		}
-		for _, g := range footer.Groups {
+		for _, g := range f.Groups {
 			chunks = append(chunks, g.Summary(footer.Schema.Fields[own].First))
 		}
 	}

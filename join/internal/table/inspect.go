@@ -14,6 +14,7 @@ import (
 
 	"lockstep/internal/columnar"
 	"lockstep/internal/parquet"
+	"lockstep/internal/where"
 )
 
 // Table is what the footers of a table's files say.
@@ -29,19 +30,21 @@ type Table struct {
 	// NotColumns are the name=value directories that the root ends in, unless the table has such a column.
 	NotColumns []string
 	Rows       int64
+	// Pruned is the rows that Prune has left out, which Rows does not count.
+	Pruned int64
 	// Bytes is an estimate of the rows' size in memory, which Peek may raise.
 	Bytes float64
 	// SortedBy names a column by which Peek found the rows in order, if any.
 	SortedBy string
-
-	files []*parquet.File // the footers, by part
 }
 
 // DataFile is a file of a table.
 type DataFile struct {
 	File
-	// Groups are those that have rows. Their sizes count only the chosen fields.
+	// Groups are those that have rows, and are not pruned. Their sizes count only the chosen fields.
 	Groups []parquet.Group
+
+	footer *parquet.File
 }
 
 // Inspect reads the footers of the listed files, all at once and in one request
@@ -83,14 +86,14 @@ func Inspect(ctx context.Context, l *Listing) (*Table, error) {
 	if err != nil {
 		return nil, err
 	}
-	opener.Schema, t.files = opener.whole, footers
+	opener.Schema = opener.whole
 	t.Columns, err = describe(t.Schema, partitions, files, footers)
 	if err != nil {
 		return nil, err
 	}
 
 	for i, f := range files {
-		t.Files, t.Rows = append(t.Files, DataFile{f, slices.Clone(footers[i].Groups)}), t.Rows+footers[i].Rows
+		t.Files, t.Rows = append(t.Files, DataFile{f, slices.Clone(footers[i].Groups), footers[i]}), t.Rows+footers[i].Rows
 		for _, g := range footers[i].Groups {
 			t.Bytes += float64(g.Size)
 		}
@@ -117,6 +120,29 @@ func checkDistinct(files []File) error {
 	return nil
 }
 
+// Prune leaves out the row groups in which no row can pass a filter, and returns the fields that the filter reads.
+func (t *Table) Prune(ctx context.Context, expression string) ([]int, error) {
+	filter, err := where.Compile(expression, t.Schema)
+	if filter == nil {
+		return nil, err
+	}
+	for i, f := range t.Files {
+		v, err := t.Open(ctx, f.File)
+		if err != nil {
+			return nil, err
+		}
+		t.Files[i].Groups = nil
+		for n, mayPass := range filter.MayPass(v) {
+			if g := f.Groups[n]; mayPass {
+				t.Files[i].Groups = append(t.Files[i].Groups, g)
+			} else {
+				t.Rows, t.Pruned, t.Bytes = t.Rows-g.Rows, t.Pruned+g.Rows, t.Bytes-float64(g.Size)
+			}
+		}
+	}
+	return filter.Fields(), nil
+}
+
 // Choose narrows t to some fields, given in order. Whole is its schema, in which
 // more fields may have been made nullable.
 func (t *Table) Choose(ctx context.Context, whole *columnar.Schema, fields []int) error {
@@ -136,7 +162,7 @@ func (t *Table) Choose(ctx context.Context, whole *columnar.Schema, fields []int
 		}
 		for i := range part.Groups {
 			g := &part.Groups[i]
-			bytes, size := v.Weigh(&v.File.Groups[i])
+			bytes, size := v.Weigh(g)
 			g.Bytes, g.Size = bytes, max(size, g.Rows) // a partition column is in no file
 			t.Bytes += float64(g.Size)
 		}

@@ -16,6 +16,12 @@ import (
 // not show: how long the strings in a dictionary are, and the order of the rows.
 func (t *Table) Peek(ctx context.Context) error {
 	chosen := slices.DeleteFunc(slices.Clone(t.Files), func(p DataFile) bool { return len(p.Groups) == 0 })
+	// A table that could be pruned has an order. If little is left of it, a look would read much of that twice.
+	const fewGroups = 32
+	if t.Pruned > 0 && len(chosen) > 0 && t.Rows < fewGroups*chosen[0].Groups[0].Rows {
+		t.SortedBy = "its filter's columns"
+		return nil
+	}
 	if len(chosen) == 0 {
 		return nil
 	}
@@ -26,7 +32,7 @@ func (t *Table) Peek(ctx context.Context) error {
 	var reads errgroup.Group
 	for n, part := range chosen {
 		reads.Go(func() error {
-			b, err := t.firstRows(ctx, part.File)
+			b, err := t.firstRows(ctx, part)
 			if err == nil {
 				sizes[n], columns[n] = medianRow(b), sortedBy(t.Schema, b)
 			}
@@ -38,13 +44,14 @@ func (t *Table) Peek(ctx context.Context) error {
 	return err
 }
 
-func (t *Table) firstRows(ctx context.Context, f File) (*columnar.Batch, error) {
+func (t *Table) firstRows(ctx context.Context, f DataFile) (*columnar.Batch, error) {
 	const wanted, window = 4096, 8 << 20
-	v, err := t.Open(ctx, f)
+	v, err := t.Open(ctx, f.File)
 	if err != nil {
 		return nil, err
 	}
-	reader := v.Read(ctx, 0, min(v.File.Rows, wanted), parquet.ReadOptions{Window: window, Waste: window})
+	from := f.Groups[0].First
+	reader := v.Read(ctx, from, min(v.File.Rows, from+wanted), parquet.ReadOptions{Window: window, Waste: window})
 	defer reader.Close()
 	b := columnar.NewBatch(t.Schema)
 	return b, reader.Next(b)

@@ -62,6 +62,8 @@ def join(
     how: How = "inner",
     left_columns: Sequence[str] | None = None,
     right_columns: Sequence[str] | None = None,
+    left_where: str | None = None,
+    right_where: str | None = None,
     workers: int | Literal["auto"] | None = None,
     overwrite: bool = False,
     progress: bool = True,
@@ -74,6 +76,7 @@ def join(
     Ctrl-C, the same call resumes the job. If it had finished, the same call returns its result.
     """
     flags.update(how=how, left_columns=left_columns, right_columns=right_columns, workers=workers, overwrite=overwrite)
+    flags.update(left_where=left_where, right_where=right_where)
     if flags.get("dry_run"):
         raise TypeError("join() has no dry_run: call lockstep.dry_run() with the same arguments")
     url = _urls.url(out)
@@ -107,6 +110,8 @@ def verify(
     how: How = "inner",
     left_columns: Sequence[str] | None = None,
     right_columns: Sequence[str] | None = None,
+    left_where: str | None = None,
+    right_where: str | None = None,
     progress: bool = True,
     **flags: Flag,
 ) -> None:
@@ -115,6 +120,7 @@ def verify(
     Raises Wrong if it is not exactly their join, and Refused if it could not be checked.
     """
     flags.update(how=how, left_columns=left_columns, right_columns=right_columns)
+    flags.update(left_where=left_where, right_where=right_where)
     _raise_unless_done(_run("verify", left, right, on, out, progress, flags), Wrong)
 
 

@@ -17,7 +17,7 @@ def snapshot(dataset: ds.Dataset) -> Snapshot:
     try:
         fragments = list(dataset.get_fragments())
     except ValueError as error:
-        raise Refused("the dataset has a filter, which the join would ignore: write the filtered rows out first") from error
+        raise Refused("the dataset has a filter, which the join would ignore: give it as left_where or right_where") from error
     if not dataset.partition_expression.equals(ds.scalar(True)):
         raise Refused("the dataset has a root partition, which the join would ignore: give each fragment its values")
     with ThreadPoolExecutor(_storage.REQUESTS_AT_ONCE) as pool:

@@ -39,6 +39,11 @@ def _lines(table: Any) -> list[str]:
         from lockstep import _iceberg
 
         return _iceberg.snapshot(table).lines()
+    if _is(table, "pyiceberg.table", "TableScan"):
+        raise Refused(
+            "an Iceberg scan may have a filter, a limit or chosen columns, which the join would ignore: "
+            "give the table itself, with left_where or right_where, and left_columns or right_columns"
+        )
     if _is(table, "pyarrow.dataset", "Dataset"):
         from lockstep import _dataset
 

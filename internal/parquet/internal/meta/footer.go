@@ -13,6 +13,7 @@ type Footer struct {
 	NumRows   int64                              `thrift:"3,required"`
 	RowGroups thrift.Slice[RowGroup]             `thrift:"4,required"`
 	Metadata  thrift.Slice[KeyValue]             `thrift:"5,optional"`
+	CreatedBy string                             `thrift:"6,optional"`
 }
 
 // KeyValue is an entry of a file's metadata.
@@ -45,6 +46,15 @@ type ColumnMetaData struct {
 	TotalCompressedSize   int64                   `thrift:"7,required"`
 	DataPageOffset        int64                   `thrift:"9,required"`
 	DictionaryPageOffset  int64                   `thrift:"11,optional"`
-	Statistics            format.Statistics       `thrift:"12,optional"`
+	Statistics            Statistics              `thrift:"12,optional"`
 	SizeStatistics        format.SizeStatistics   `thrift:"16,optional"`
+}
+
+// Statistics is a part of format.Statistics, in which a count that is absent is not zero.
+type Statistics struct {
+	Max       []byte             `thrift:"1,optional"`
+	Min       []byte             `thrift:"2,optional"`
+	NullCount thrift.Null[int64] `thrift:"3,optional"`
+	MaxValue  []byte             `thrift:"5,optional"`
+	MinValue  []byte             `thrift:"6,optional"`
 }

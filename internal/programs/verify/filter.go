@@ -1,0 +1,260 @@
+package verify
+
+import (
+	"fmt"
+	"regexp"
+	"slices"
+	"strings"
+	"unicode/utf8"
+)
+
+// A truth is a value of SQL's logic. AND is the lesser of two, and OR the greater.
+type truth int
+
+const (
+	isFalse truth = iota - 1
+	isUnknown
+	isTrue
+)
+
+// A condition gives the truth of an expression in a row, from the outcomes of the filter's tests.
+type condition func(outcomes [][]uint64, row int) truth
+
+// A filter is evaluated for every row of every file, whatever their statistics say.
+type filter struct {
+	tests []test
+	root  condition
+}
+
+var (
+	lexeme      = regexp.MustCompile(`'(?:[^']|'')*'|"(?:[^"]|"")+"|[\d.]+(?:[eE][-+]?\d+)?|[\w$[:^ascii:]]+|[<>=!:]+|\S`)
+	plainName   = regexp.MustCompile(`^[A-Za-z_[:^ascii:]]`)
+	plainNumber = regexp.MustCompile(`^[-+]?(\d+\.?\d*|\.\d+)([eE][-+]?\d{1,3})?$`)
+	typeName    = regexp.MustCompile(`^(BLOB|BOOLEAN|DATE|DOUBLE|FLOAT|TIME|TIMESTAMP|TIMESTAMPTZ|UUID|VARCHAR)$`)
+
+	// relations say whether each holds of a value that is below a constant, equal to it, and above it.
+	relations = map[string][3]bool{
+		"=": {false, true, false}, "==": {false, true, false}, "<>": {true, false, true}, "!=": {true, false, true},
+		"<": {true, false, false}, "<=": {true, true, false}, ">": {false, false, true}, ">=": {false, true, true},
+	}
+)
+
+type filterParser struct {
+	filter
+	table *table
+	text  string
+	spans [][]int // of the lexemes that remain
+}
+
+// A filterError is what the parser panics with.
+type filterError struct{ error }
+
+func parseFilter(text string, t *table) (_ filter, err error) {
+	if text == "" {
+		return filter{root: func([][]uint64, int) truth { return isTrue }}, nil
+	}
+	defer func() {
+		if cause := recover(); cause != nil {
+			err = cause.(filterError)
+		}
+	}()
+	p := &filterParser{table: t, text: text, spans: lexeme.FindAllStringIndex(text, -1)}
+	p.root = p.disjunction()
+	p.require(len(p.spans) == 0, p.offset(), "expected AND or OR")
+	return p.filter, nil
+}
+
+func (p *filterParser) offset() int {
+	if len(p.spans) == 0 {
+		return len(p.text)
+	}
+	return p.spans[0][0]
+}
+
+func (p *filterParser) require(ok bool, offset int, problem any) {
+	if !ok {
+		panic(filterError{fmt.Errorf("in the filter of %s, at position %d, %v", p.table.Name, 1+utf8.RuneCountInString(p.text[:offset]), problem)})
+	}
+}
+
+// peek returns the nth lexeme from here, or "".
+func (p *filterParser) peek(n int) string {
+	if n >= len(p.spans) {
+		return ""
+	}
+	return p.text[p.spans[n][0]:p.spans[n][1]]
+}
+
+func (p *filterParser) take() string {
+	p.require(len(p.spans) > 0, p.offset(), "it ends too soon")
+	defer func() { p.spans = p.spans[1:] }()
+	return p.peek(0)
+}
+
+func (p *filterParser) skip(word string) bool {
+	return strings.EqualFold(p.peek(0), word) && p.take() != ""
+}
+
+func (p *filterParser) need(word string) { p.require(p.skip(word), p.offset(), "expected "+word) }
+
+func both(a, b condition) condition {
+	return func(o [][]uint64, row int) truth { return min(a(o, row), b(o, row)) }
+}
+
+func either(a, b condition) condition {
+	return func(o [][]uint64, row int) truth { return max(a(o, row), b(o, row)) }
+}
+
+func negatedIf(not bool, c condition) condition {
+	if !not {
+		return c
+	}
+	return func(o [][]uint64, row int) truth { return -c(o, row) }
+}
+
+func (p *filterParser) disjunction() condition {
+	c := p.conjunction()
+	for p.skip("OR") {
+		c = either(c, p.conjunction())
+	}
+	return c
+}
+
+func (p *filterParser) conjunction() condition {
+	c := p.term()
+	for p.skip("AND") {
+		c = both(c, p.term())
+	}
+	return c
+}
+
+func (p *filterParser) term() condition {
+	if p.skip("NOT") {
+		return negatedIf(true, p.term())
+	}
+	if p.skip("(") {
+		c := p.disjunction()
+		p.need(")")
+		return c
+	}
+	if value, ok := p.constant(); ok {
+		offset := p.offset()
+		holds, ok := relations[p.take()]
+		p.require(ok, offset, "expected a comparison")
+		slices.Reverse(holds[:])
+		return p.compare(p.column(), holds, value.isDouble(), value)
+	}
+	column := p.column()
+	if holds, ok := relations[p.peek(0)]; ok {
+		p.take()
+		value := p.needConstant()
+		return p.compare(column, holds, value.isDouble(), value)
+	}
+	if p.skip("IS") {
+		not := p.skip("NOT")
+		p.need("NULL")
+		i, isOldList := len(p.tests), p.table.Columns[column].Repeated
+		p.tests = append(p.tests, test{column: column})
+		return negatedIf(not, func(o [][]uint64, row int) truth { return truthOf(o[i][row] == 0 && !isOldList) })
+	}
+	switch not := p.skip("NOT"); {
+	case p.skip("BETWEEN"):
+		low := p.needConstant()
+		p.need("AND")
+		high := p.needConstant()
+		asDouble := low.isDouble() || high.isDouble()
+		return negatedIf(not, both(p.compare(column, relations[">="], asDouble, low), p.compare(column, relations["<="], asDouble, high)))
+	case p.skip("IN"):
+		p.need("(")
+		list := []constant{p.needConstant()}
+		for p.skip(",") {
+			list = append(list, p.needConstant())
+		}
+		p.need(")")
+		return negatedIf(not, p.compare(column, relations["="], slices.ContainsFunc(list, constant.isDouble), list...))
+	default:
+		p.require(!not && p.table.Columns[column].Family == familyBoolean, p.offset(), "expected a comparison")
+		return p.compare(column, relations["="], false, constant{typeName: "BOOLEAN", text: "true"})
+	}
+}
+
+func truthOf(b bool) truth {
+	if b {
+		return isTrue
+	}
+	return isFalse
+}
+
+// compare returns the condition that a column stands in some relation to any of the constants.
+func (p *filterParser) compare(column int, holds [3]bool, asDouble bool, constants ...constant) condition {
+	i, t, otherwise := len(p.tests), test{column: column, family: p.table.Columns[column].Family, holds: holds}, isFalse
+	for _, c := range constants {
+		if c.typeName == "NULL" || p.table.Columns[column].isNull() {
+			otherwise = isUnknown
+			continue
+		}
+		value, ok := c.valueFor(p.table.Columns[column], asDouble)
+		p.require(ok, c.offset, fmt.Sprintf("this cannot be compared with %s", p.table.Columns[column]))
+		t.constants = append(t.constants, value)
+	}
+	slices.SortFunc(t.constants, scalar.compare)
+	p.tests = append(p.tests, t)
+	return func(o [][]uint64, row int) truth {
+		switch {
+		case o[i][row] == 0 || t.constants == nil:
+			return isUnknown
+		case o[i][row] == passed:
+			return isTrue
+		}
+		return otherwise
+	}
+}
+
+func unquote(s string) string { return strings.ReplaceAll(s[1:len(s)-1], s[:1]+s[:1], s[:1]) }
+
+func isQuoted(s string, quote byte) bool { return len(s) > 1 && s[0] == quote }
+
+func (p *filterParser) column() int {
+	offset, name := p.offset(), p.take()
+	p.require(isQuoted(name, '"') || plainName.MatchString(name), offset, "expected a column")
+	if isQuoted(name, '"') {
+		name = unquote(name)
+	}
+	at, err := p.table.column(name)
+	p.require(err == nil, offset, err)
+	return at
+}
+
+func (p *filterParser) needConstant() constant {
+	c, ok := p.constant()
+	p.require(ok, p.offset(), "expected a literal")
+	return c
+}
+
+func (p *filterParser) constant() (c constant, ok bool) {
+	c.offset = p.offset()
+	switch first := strings.ToUpper(p.peek(0)); {
+	case first == "NULL":
+		c.typeName, c.text = first, p.take()
+	case first == "TRUE" || first == "FALSE":
+		c.typeName, c.text = "BOOLEAN", p.take()
+	case typeName.MatchString(first) && isQuoted(p.peek(1), '\''):
+		c.typeName, c.text = strings.ToUpper(p.take()), unquote(p.take())
+	case isQuoted(first, '\''):
+		c.text = unquote(p.take())
+		if p.skip("::") {
+			c.typeName = strings.ToUpper(p.take())
+			p.require(typeName.MatchString(c.typeName), c.offset, "that type is not supported")
+		}
+	case plainNumber.MatchString(first):
+		c.typeName, c.text = numberType, p.take()
+	case (first == "-" || first == "+") && plainNumber.MatchString(p.peek(1)):
+		c.typeName, c.text = numberType, p.take()+p.take()
+	default:
+		return c, false
+	}
+	if c.typeName == numberType && strings.ContainsAny(c.text, "eE") {
+		c.typeName = "DOUBLE"
+	}
+	return c, true
+}

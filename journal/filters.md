@@ -1,0 +1,46 @@
+# Filters
+
+Keeping only the PASS variants meant rewriting the table first. A filter has to mean what it does in DuckDB, leave out what
+statistics rule out, and cost a join without one nothing.
+
+## One form for rows and for statistics
+
+The usual design has an evaluator for each type and operator, and a second one for bounds. They must agree, and a slip in the second loses rows silently.
+Here each value has a sort key, and each comparison becomes a sorted list of cuts between the keys that pass and those that do not. A row passes by a
+binary search, and a row group is ruled out if both of its bounds fall in the same gap. `n < 9.5` on integers needs no cast: its cut lies between two keys.
+A dictionary's entries are tested once. Typed loops would be faster, and were not tried.
+
+A file's bounds go through the same conversion as its rows, so partition values, missing columns and widened types need no code.
+
+| Statistics | Are |
+|---|---|
+| Of floats | Silent on NaN, which DuckDB puts above infinity. So `qual > 30` rules nothing out, and `qual < 30` and `BETWEEN` do |
+| In the older fields | Used for signed numbers only |
+| Cut short | Still bounds, as the format says. Taking every maximum for a prefix was considered: `chr21` would then read `chr2` too |
+| Without a count of NULLs | Not a count of zero. The library's structure cannot tell the two apart, so the reader has its own |
+
+## A rejected row is a row with no key
+
+Taking rows out of each batch would have renumbered them, and a lookup finds a row's key by its number. So the code that reads keys marks them, and the
+pilot sample, the sampling round and both plans get the filter from there. The planner's sums have a third outcome, and still must cover every row.
+Row groups that are ruled out get no numbers at all, so shares stay even and a leftover round knows nothing of filters.
+
+## What DuckDB does that we did not expect
+
+- A `FLOAT` is compared with `0.1` as a float and with `1e-1` as a double. One exponent in an `IN` list changes what the others mean.
+- We expected a long decimal literal to have its whole part and its fraction rounded apart, and wrote that twice, for the join and for `verify`. Random filters
+  did not notice. A test of 2,000 literals did, in 67: DuckDB 2.0 takes the nearest float.
+- `n = '1.4'` is true of the integer 1, and a date equals any time of its day if that is in plain quotes. A zone is dropped if the column has none,
+  and the machine's is assumed if the literal has none. All of these are refused.
+
+## Reading a tenth
+
+One of 24 chromosomes is 4.2% of a 68 MB table that DuckDB wrote. These are the bytes asked of the store by 4 workers, footers included.
+
+| | Sorted, in groups of 8,192 rows | Partitioned, one group a file |
+|---|---|---|
+| Ruling out row groups | 10.2 to 10.5% | 24.0% |
+| And no cuts inside a small row group, and no look at the first rows | 6.5 to 7.8% | 6.6 to 6.7% |
+
+We had guessed that the first line would do. But a file with no page index is read from the start of the row group by every rank that shares it, and the
+planner's look for an order read one group more. Every footer is still read, 2.3% here, since a column that only a skipped file has is a column of the table.
