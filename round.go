@@ -82,7 +82,13 @@ func (r *Round) Output(ctx context.Context, suffix string) (*File, error) {
 // OutputAt is Output for a job whose files have an order. Their names sort by
 // position, whichever rank writes them and in whichever round. A negative one is none.
 func (r *Round) OutputAt(ctx context.Context, position int64, suffix string) (*File, error) {
-	f, err := r.r.Output(ctx, position, suffix)
+	return r.OutputIn(ctx, "", position, suffix)
+}
+
+// OutputIn is OutputAt for a file in a partition, such as "year=2024/month=2", or in none if that
+// is empty. The names of a step's files with one partition and position sort as they were begun.
+func (r *Round) OutputIn(ctx context.Context, partition string, position int64, suffix string) (*File, error) {
+	f, err := r.r.Output(ctx, partition, position, suffix)
 	if err != nil {
 		return nil, err
 	}
@@ -110,6 +116,10 @@ type File struct{ f *worker.File }
 
 // Write appends to the file.
 func (f *File) Write(p []byte) (int, error) { return f.f.Write(p) }
+
+// Finish ends the writing, and returns once the file is durable. It can still be discarded, and
+// Commit can then no longer fail. So a step can commit many files or none.
+func (f *File) Finish() error { return f.f.Finish() }
 
 // Commit returns once the file is durable. It becomes visible when the job
 // commits, and _SUCCESS then says that it holds this many rows.

@@ -210,6 +210,9 @@ func (d directory) Remove(ctx context.Context, keys []string) error {
 			if err := unlessMissing(syncDir(dir)); err != nil {
 				return err
 			}
+			for strings.Contains(filepath.Base(dir), "=") && len(dir) > len(d.URL("")) && syscall.Rmdir(dir) == nil { // an empty partition
+				dir = filepath.Dir(dir)
+			}
 		}
 		return nil
 	})

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -11,6 +12,7 @@ import (
 	"os"
 	"path"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"github.com/zeebo/xxh3"
@@ -24,10 +26,13 @@ type stagedFile struct {
 }
 
 // stagedName returns a new name for an upload of key, and stagedKey that key.
-func stagedName(key string) string { return url.PathEscape(key) + "." + rand.Text() }
+// A name that is too long for a file system is cut into directories.
+func stagedName(key string) string {
+	return string(bytes.Join(slices.Collect(slices.Chunk([]byte(url.PathEscape(key)), 200)), []byte("/"))) + "." + rand.Text()
+}
 
 func stagedKey(name string) string {
-	key, _ := url.PathUnescape(strings.TrimSuffix(name, path.Ext(name))) // empty if Stage did not name it
+	key, _ := url.PathUnescape(strings.ReplaceAll(strings.TrimSuffix(name, path.Ext(name)), "/", "")) // empty if Stage did not name it
 	return key
 }
 
@@ -52,14 +57,16 @@ func (f stagedFile) write(ctx context.Context, p part) error {
 	})
 }
 
-func (f stagedFile) handle() string { return filepath.Base(f.name) }
+func (f stagedFile) handle() string {
+	return strings.TrimPrefix(f.name, f.directory.URL(stagedDir)+"/")
+}
 
 func (f stagedFile) remove() { _ = os.Remove(f.name) }
 
 // Publish renames in two steps, link and remove, since a link never replaces
 // a file.
 func (d directory) Publish(ctx context.Context, s Staged) error {
-	staged, name := d.URL(path.Join(stagedDir, path.Base(s.Handle))), d.URL(s.Key)
+	staged, name := d.URL(stagedDir+path.Clean("/"+s.Handle)), d.URL(s.Key)
 	err := d.client.withFile(ctx, &d.client.writes, func() error {
 		err := checkFile(staged, s, ErrDamaged)
 		if err == nil {
@@ -110,13 +117,12 @@ func checkFile(name string, s Staged, mismatch error) error {
 
 func (d directory) ListStaged(ctx context.Context, prefix string) (uploads []Staged, err error) {
 	err = d.client.withFile(ctx, &d.client.lists, func() error {
-		entries, err := os.ReadDir(d.URL(stagedDir))
-		for _, entry := range entries {
-			if key := stagedKey(entry.Name()); strings.HasPrefix(key, prefix) {
-				uploads = append(uploads, Staged{Key: key, Handle: entry.Name()})
+		return d.walk(stagedDir, "", os.Lstat, func(name string, info fs.FileInfo) error {
+			if handle := strings.TrimPrefix(name, stagedDir+"/"); !info.IsDir() && strings.HasPrefix(stagedKey(handle), prefix) {
+				uploads = append(uploads, Staged{Key: stagedKey(handle), Handle: handle})
 			}
-		}
-		return unlessMissing(err)
+			return nil
+		})
 	})
 	return uploads, err
 }
@@ -124,7 +130,7 @@ func (d directory) ListStaged(ctx context.Context, prefix string) (uploads []Sta
 func (d directory) Discard(ctx context.Context, uploads []Staged) error {
 	var keys []string
 	for _, s := range uploads {
-		keys = append(keys, path.Join(stagedDir, path.Base(s.Handle)))
+		keys = append(keys, stagedDir+path.Clean("/"+s.Handle))
 	}
 	err := d.Remove(ctx, keys)
 	// These go only if they are empty.

@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"slices"
 	"text/tabwriter"
 
 	"lockstep/internal/report"
@@ -32,6 +33,7 @@ func summarizeInputs(w io.Writer, r *report.Report) {
 			Files              int
 		}
 		Schema    []struct{ Name, Type string }
+		InPath    []struct{ Name string } `json:"partition_columns"`
 		Plan      join.PlanKind
 		Reason    string           `json:"plan_reason"`
 		Unmatched map[string]int64 `json:"unmatched_rows"`
@@ -72,6 +74,9 @@ func summarizeInputs(w io.Writer, r *report.Report) {
 	}
 	table, heading := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0), "output"
 	for _, column := range notes.Schema {
+		if slices.ContainsFunc(notes.InPath, func(c struct{ Name string }) bool { return c.Name == column.Name }) {
+			column.Type += ", in the path"
+		}
 		fmt.Fprintf(table, "  %-8s  %s\t%s\n", heading, column.Name, column.Type)
 		heading = ""
 	}

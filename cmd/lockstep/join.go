@@ -70,7 +70,7 @@ unless an input file has been added, changed or removed since.`,
 	addTableFlag(flags, "left", &args.Left, &args.LeftList)
 	addTableFlag(flags, "right", &args.Right, &args.RightList)
 	addShapeFlags(cmd, &args.On, (*string)(&args.How), &args.LeftColumns, &args.RightColumns)
-	addFilterFlags(cmd, &args.LeftWhere, &args.RightWhere)
+	addAroundFlags(cmd, &args.LeftWhere, &args.RightWhere, &args.PartitionBy)
 	flags.StringVar(&out, "out", "", "the output's `URL`, which must hold nothing else")
 	choiceFlag(cmd, (*string)(&args.Plan), "plan", "how rows meet", "auto", "shuffle", "lookup")
 	flags.BoolVar(&args.PlainEncoding, "plain-encoding", false, "write a larger output of plain pages alone; without it, fastparquet silently reads wrong values")
@@ -97,7 +97,9 @@ func addShapeFlags(cmd *cobra.Command, on *[]string, how *string, leftColumns, r
 	flags.StringSliceVar(rightColumns, "right-columns", nil, "the only `columns` that the right table gives, in order (default: all)")
 }
 
-func addFilterFlags(cmd *cobra.Command, left, right *string) {
+// addAroundFlags adds those for what comes before and after the join, which the two share as well.
+func addAroundFlags(cmd *cobra.Command, left, right *string, partitionBy *[]string) {
 	cmd.Flags().StringVar(left, "left-where", "", "join only the left rows for which this SQL `expression` is true, such as \"filter = 'PASS' AND qual > 30\"")
 	cmd.Flags().StringVar(right, "right-where", "", "the same `expression` for the right table")
+	cmd.Flags().StringSliceVar(partitionBy, "partition-by", nil, "put the output in directories name=value, by these `columns` of it")
 }

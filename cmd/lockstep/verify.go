@@ -50,7 +50,7 @@ Exit status: 0 the output is right, 1 it is wrong, 2 it could not be checked.`,
 	addTableFlag(flags, "left", &claim.Left, &claim.LeftList)
 	addTableFlag(flags, "right", &claim.Right, &claim.RightList)
 	addShapeFlags(cmd, &claim.On, (*string)(&claim.How), &claim.LeftColumns, &claim.RightColumns)
-	addFilterFlags(cmd, &claim.LeftWhere, &claim.RightWhere)
+	addAroundFlags(cmd, &claim.LeftWhere, &claim.RightWhere, &claim.PartitionBy)
 	flags.StringVar(&claim.Out, "out", "", "the output to check")
 	flags.BoolVar(&claim.RowsOnly, "rows-only", false, "ignore _SUCCESS and the statistics, for an output that another engine wrote")
 	job.add(cmd)

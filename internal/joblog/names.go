@@ -1,8 +1,11 @@
 package joblog
 
 import (
+	"cmp"
 	"fmt"
 	"regexp"
+	"strconv"
+	"strings"
 
 	"lockstep/internal/proto/wire"
 )
@@ -34,24 +37,35 @@ const NoPosition = -1
 // FileKey returns the name of the nth file that a rank writes in an attempt. A
 // later attempt has other names, so a withdrawn file can be removed at any time.
 // Files that have positions sort by those.
-func FileKey(job wire.Job, position int64, rank wire.Rank, attempt wire.Attempt, n int, suffix string) string {
-	name := "part-"
+//
+// A file in a partition says how deep that lies. Otherwise it could be taken for a file of a
+// job whose location is that directory, and the other way round.
+func FileKey(job wire.Job, partition string, position int64, rank wire.Rank, attempt wire.Attempt, n int, suffix string) string {
+	name, digits := "part-", 1
+	if partition != "" {
+		name, digits, suffix = partition+"/"+name, 6, fmt.Sprintf("-depth%d.%s", 1+strings.Count(partition, "/"), strings.TrimPrefix(suffix, "."))
+	}
 	if position >= 0 {
 		name += fmt.Sprintf("at%019d-", position)
 	}
-	name += fmt.Sprintf("%05d-%04d-%d-", rank, attempt.Round, n)
+	name += fmt.Sprintf("%05d-%04d-%0*d-", rank, attempt.Round, digits, n)
 	if attempt.Number > 0 {
 		name += fmt.Sprintf("%d-", attempt.Number)
 	}
 	return name + job.String() + suffix
 }
 
-var jobInKey = regexp.MustCompile(`^(?:` + WorkPrefix + `([0-9a-f]{16})/|part-(?:at\d+-)?(?:\d+-){3,4}([0-9a-f]{16})[^/]*$)`)
+const partitionName = `[^/=_.][^/=]*=[^/]*`
+
+// IsPartition reports whether a path is of directories called name=value, none of which is hidden.
+var IsPartition = regexp.MustCompile(`^` + partitionName + `(?:/` + partitionName + `)*$`).MatchString
+
+var jobInKey = regexp.MustCompile(`^(?:` + WorkPrefix + `([0-9a-f]{16})/|((?:` + partitionName + `/)*)part-(?:at\d+-)?(?:\d+-){3,4}([0-9a-f]{16})(?:-depth(\d+)\.)?[^/]*$)`)
 
 // JobOf returns the job that a key is named for, or zero if it is none of the above.
 func JobOf(key string) (job wire.Job) {
-	if m := jobInKey.FindStringSubmatch(key); m != nil {
-		_ = job.UnmarshalText([]byte(m[1] + m[2])) // one is empty, and the other 16 digits
+	if m := jobInKey.FindStringSubmatch(key); m != nil && strconv.Itoa(strings.Count(m[2], "/")) == cmp.Or(m[4], "0") {
+		_ = job.UnmarshalText([]byte(m[1] + m[3])) // one is empty, and the other 16 digits
 	}
 	return job
 }

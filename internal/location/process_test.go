@@ -246,7 +246,7 @@ func (p *process) runRound(ctx context.Context, attempt wire.Attempt) ([]joblog.
 
 // work is one worker's round. No two processes write the same rows.
 func (p *process) work(ctx context.Context, job wire.Job, rank wire.Rank, attempt wire.Attempt) (c joblog.Checkpoint, err error) {
-	upload, err := p.Stage(ctx, joblog.FileKey(job, joblog.NoPosition, rank, attempt, 0, ".parquet"))
+	upload, err := p.Stage(ctx, joblog.FileKey(job, "", joblog.NoPosition, rank, attempt, 0, ".parquet"))
 	if err != nil {
 		return c, err
 	}

@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"path"
 	"slices"
 	"strings"
 	"sync"
@@ -142,7 +143,9 @@ func fileLost(f joblog.File, reason string) error {
 
 // couldBeData reports whether a reader of the output might take o for a part of it.
 func couldBeData(o store.Object) bool {
-	return !strings.Contains(o.Key, "/") && !strings.HasPrefix(o.Key, "_") && !strings.HasPrefix(o.Key, ".")
+	directory, name := path.Split(o.Key)
+	inOutput := directory == "" || joblog.IsPartition(strings.TrimSuffix(directory, "/"))
+	return inOutput && !strings.HasPrefix(name, "_") && !strings.HasPrefix(name, ".")
 }
 
 // checkNoStrays fails if a file has been put in the location since the job began.

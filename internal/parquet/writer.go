@@ -182,9 +182,9 @@ func (w *Writer) putGroup(columns []columnWriter, rows int) error {
 
 // RowGroupWriter encodes row groups for a Writer.
 type RowGroupWriter struct {
-	// Wait, if not nil, is called before each row group is passed on. By waiting
-	// there, several writers can put their row groups in an order.
-	Wait func() error
+	// Deliver, if not nil, decides when each row group is passed on, and to which file. It must
+	// call put once, with a Writer of the same schema and options.
+	Deliver func(put func(*Writer) error) error
 
 	writer  *Writer
 	columns []columnWriter
@@ -241,12 +241,12 @@ func (gw *RowGroupWriter) Flush() error {
 	for i := range gw.columns {
 		gw.columns[i].endChunk()
 	}
-	if gw.Wait != nil {
-		if err := gw.Wait(); err != nil {
-			return err
-		}
+	var err error
+	if put := func(w *Writer) error { return w.putGroup(gw.columns, gw.rows) }; gw.Deliver != nil {
+		err = gw.Deliver(put)
+	} else {
+		err = put(gw.writer)
 	}
-	err := gw.writer.putGroup(gw.columns, gw.rows)
 	for i := range gw.columns {
 		gw.columns[i].startChunk()
 	}

@@ -281,7 +281,7 @@ func (v *worker) finish(state uint64, abandoned bool) string {
 	w, attempt := v.w, v.start.Attempt
 	key := fmt.Sprint(attempt, v.self)
 	c := &joblog.Checkpoint{State: map[string]joblog.Blob{"state": {Key: key}}, Report: []byte{v.salt}, Abandoned: abandoned, Abandoners: v.m.Abandoners()}
-	file := store.Staged{Key: joblog.FileKey(job, joblog.NoPosition, v.rank, attempt, 0, ""), Handle: key}
+	file := store.Staged{Key: joblog.FileKey(job, "", joblog.NoPosition, v.rank, attempt, 0, ""), Handle: key}
 	c.Files = []joblog.File{{Staged: file}}
 	c.Sent, c.Received = v.m.Totals()
 	v.transfer(300*time.Millisecond, func() {

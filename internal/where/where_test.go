@@ -13,7 +13,7 @@ import (
 	"lockstep/store"
 )
 
-// What a filter means is held to DuckDB by TestRandomFilters, in test/endtoend.
+// What a filter means is held to DuckDB by TestRandomFiltersAndPartitionings, in test/endtoend.
 
 var schema = columnar.Flat(
 	columnar.Spec{Name: "n", Kind: columnar.Int, Width: 8, Nullable: true}, columnar.Spec{Name: "f", Kind: columnar.Float, Width: 8},

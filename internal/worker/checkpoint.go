@@ -129,7 +129,8 @@ func (r *Round) fetch(ctx context.Context, blob joblog.Blob) ([]byte, error) {
 
 // File is one file of the output, being staged.
 type File struct {
-	upload store.Upload // nil in a replay
+	upload store.Upload  // nil in a replay
+	staged *store.Staged // once it is durable
 	done   *joblog.File
 	// ended, once set, is why the file takes nothing more.
 	ended error
@@ -142,7 +143,10 @@ var (
 
 // Output begins a file. Its name has no incarnation in it, because only what
 // the log names is ever published.
-func (r *Round) Output(ctx context.Context, position int64, suffix string) (*File, error) {
+func (r *Round) Output(ctx context.Context, partition string, position int64, suffix string) (*File, error) {
+	if partition != "" && !joblog.IsPartition(partition) {
+		return nil, fmt.Errorf("the partition %q of an output file is not name=value, or several of those with slashes between them", partition)
+	}
 	if strings.Contains(suffix, "/") {
 		return nil, fmt.Errorf("the suffix %q of an output file has a slash in it", suffix)
 	}
@@ -154,7 +158,7 @@ func (r *Round) Output(ctx context.Context, position int64, suffix string) (*Fil
 	r.files = append(r.files, f)
 	r.mu.Unlock()
 	var err error
-	f.upload, err = r.w.out.Stage(ctx, joblog.FileKey(r.w.job, position, r.Self.Rank, r.Attempt, n, suffix))
+	f.upload, err = r.w.out.Stage(ctx, joblog.FileKey(r.w.job, partition, position, r.Self.Rank, r.Attempt, n, suffix))
 	return f, err
 }
 
@@ -162,23 +166,33 @@ func (f *File) Write(p []byte) (int, error) {
 	switch {
 	case f.ended != nil:
 		return 0, f.ended
+	case f.staged != nil:
+		return 0, errors.New("the output file is finished already")
 	case f.upload == nil:
 		return len(p), nil
 	}
 	return f.upload.Write(p)
 }
 
-// Close returns once the file is durable.
-func (f *File) Close(rows int64) error {
-	if f.ended != nil {
+// Finish returns once the file is durable.
+func (f *File) Finish() error {
+	if f.ended != nil || f.upload == nil || f.staged != nil {
 		return f.ended
 	}
-	if f.upload != nil {
-		staged, err := f.upload.Finish()
-		if err != nil {
-			return err
-		}
-		f.done = &joblog.File{Staged: staged, Rows: rows}
+	staged, err := f.upload.Finish()
+	if err == nil {
+		f.staged = &staged
+	}
+	return err
+}
+
+// Close finishes the file, and makes it a part of the checkpoint.
+func (f *File) Close(rows int64) error {
+	if err := f.Finish(); err != nil {
+		return err
+	}
+	if f.staged != nil {
+		f.done = &joblog.File{Staged: *f.staged, Rows: rows}
 	}
 	f.ended = errCommitted
 	return nil

@@ -161,3 +161,12 @@ def test_ctrl_c_at_a_terminal_leaves_a_job_that_resumes(keys, slow):
     result = lockstep.join("wide.parquet", keys, **job)
     assert result.rows == 4000 and result.report["earlier_seconds"] > 0
     lockstep.verify("wide.parquet", keys, on="k", out="out")
+
+
+def test_a_partitioned_output_keeps_the_types_of_its_partition_columns(keys):
+    rows = pa.table({"k": range(4), "batch": ["12", "007", "a/b", None], "lane": pa.array([1, 1, None, 2], pa.int8())})
+    pq.write_table(rows, "rows.parquet")
+    job = {"on": "k", "out": "out", "partition_by": ["batch", "lane"]}
+    result = lockstep.join("rows.parquet", keys, workers=2, no_namespaces=True, **job)
+    lockstep.verify("rows.parquet", keys, **job)
+    assert result.dataset().to_table().sort_by("k").equals(rows)

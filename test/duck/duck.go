@@ -27,6 +27,7 @@ type Join struct {
 	On                        []string
 	How                       string
 	LeftColumns, RightColumns []string
+	PartitionBy               []string
 	LeftWhere, RightWhere     string
 }
 
@@ -35,7 +36,7 @@ func (j Join) Flags() []string {
 	flags := []string{"--on", strings.Join(j.On, ",")}
 	for _, flag := range [][2]string{
 		{"--how", j.How}, {"--left-columns", strings.Join(j.LeftColumns, ",")}, {"--right-columns", strings.Join(j.RightColumns, ",")},
-		{"--left-where", j.LeftWhere}, {"--right-where", j.RightWhere},
+		{"--left-where", j.LeftWhere}, {"--right-where", j.RightWhere}, {"--partition-by", strings.Join(j.PartitionBy, ",")},
 	} {
 		if flag[1] != "" {
 			flags = append(flags, flag[:]...)
@@ -139,10 +140,28 @@ func Value[T any](query string) (value T, err error) {
 	return value, err
 }
 
+// Output returns the query that reads the join's output. It gives partition columns the types and places that they have in the join.
+func (j Join) Output(out string) (string, error) {
+	if len(j.PartitionBy) == 0 {
+		return "SELECT * FROM " + Table(out), nil
+	}
+	path, inPath := out, []string{}
+	for _, name := range j.PartitionBy {
+		path, inPath = path+"/"+name+"=*", append(inPath, Quote(name))
+	}
+	return Value[string](fmt.Sprintf(`SELECT 'SELECT ' || string_agg('"' || column_name || '"', ', ') || ' FROM read_parquet(' || %s || ', hive_types = {' ||
+		string_agg('"' || column_name || '": ' || column_type, ', ') FILTER (column_name IN (%s)) || '})' FROM (DESCRIBE FROM (%s))`,
+		Quote(Quote(path+"/*.parquet")), strings.Join(inPath, ", "), j.Query()))
+}
+
 // Compare checks that out has the join's column types and exactly its rows,
 // each as often. It holds the rows in memory: for a large job, use Digest.
 func (j Join) Compare(out string) error {
-	want, got := j.Query(), "SELECT * FROM "+Table(out)
+	want := j.Query()
+	got, err := j.Output(out)
+	if err != nil {
+		return err
+	}
 	return with(func(db *sql.DB) error {
 		wantTypes, err := types(db, want)
 		if err != nil {
@@ -175,6 +194,15 @@ type Digest struct {
 
 // Digest returns the digest of DuckDB's own answer.
 func (j Join) Digest() (Digest, error) { return digest(j.Query()) }
+
+// DigestOfOutput returns the digest of what is meant to be the join's output.
+func (j Join) DigestOfOutput(out string) (Digest, error) {
+	query, err := j.Output(out)
+	if err != nil {
+		return Digest{}, err
+	}
+	return digest(query)
+}
 
 // DigestOf returns the digest of the table at a path.
 func DigestOf(out string) (Digest, error) { return digest("SELECT * FROM " + Table(out)) }

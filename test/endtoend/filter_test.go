@@ -27,7 +27,7 @@ import (
 	"lockstep/test/s3server"
 )
 
-var filters = flag.Int("filters", 16, "how many joins TestRandomFilters tries for each of a quarter of the seeds")
+var filters = flag.Int("filters", 16, "how many joins TestRandomFiltersAndPartitionings tries for each of a quarter of the seeds")
 
 // A filterColumn is a column as SQL over a number n from -50 to 50, and some literals in the
 // same terms, whose values DuckDB then spells. A # in a spelling stands for such a value.
@@ -193,7 +193,7 @@ func (g filterGenerator) expression(depth int) string {
 }
 
 // These joins run in the test's own process, so that there can be many.
-func TestRandomFilters(t *testing.T) {
+func TestRandomFiltersAndPartitionings(t *testing.T) {
 	t.Parallel()
 	for seed := *firstSeed; seed < *firstSeed+(*seeds+3)/4; seed++ {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
@@ -204,9 +204,16 @@ func TestRandomFilters(t *testing.T) {
 			for i := range *filters {
 				j.How, j.LeftWhere, j.RightWhere = kinds[(int(seed)+i/2)%len(kinds)], g.expression(d.IntN(3)), pick(d, "", g.expression(d.IntN(3)))
 				j.LeftColumns = pick(d, nil, []string{"text", "k"})
+				j.PartitionBy = nil
+				if j.LeftColumns == nil {
+					j.PartitionBy = pick(d, nil, []string{pick(d, "tiny", "u64", "u32", "big", "text", "date", "late")}, []string{"part", "flag"})
+				}
+				if j.How != "semi" && j.How != "anti" && j.LeftColumns == nil && d.IntN(4) == 0 {
+					j.PartitionBy = []string{"flag_1", "part_1"}
+				}
 				args, err := json.Marshal(join.Args{
 					Left: left, Right: right, On: j.On, How: join.Kind(j.How), LeftColumns: j.LeftColumns, LeftWhere: j.LeftWhere, RightWhere: j.RightWhere,
-					Plan: []join.PlanKind{join.PlanShuffle, join.PlanLookup}[i%2], MinRounds: pick(d, 0, 0, 2),
+					Plan: []join.PlanKind{join.PlanShuffle, join.PlanLookup}[i%2], MinRounds: pick(d, 0, 0, 2), PartitionBy: j.PartitionBy,
 				})
 				must(t, err)
 				run := locksteptest.Run(t, join.Program, locksteptest.Options{Args: args, Ranks: 1 + d.IntN(4)})
@@ -217,6 +224,7 @@ func TestRandomFilters(t *testing.T) {
 				if err == nil {
 					_, err = verify.Check(t.Context(), verify.Job{
 						Left: left, Right: right, Out: run.Out, On: j.On, How: verify.Kind(j.How), LeftColumns: j.LeftColumns, LeftWhere: j.LeftWhere, RightWhere: j.RightWhere,
+						PartitionBy: j.PartitionBy,
 					})
 				}
 				if err != nil {

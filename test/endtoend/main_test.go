@@ -121,7 +121,9 @@ func (j job) run(t *testing.T, workers int, flags ...string) report {
 		t.Fatal(result)
 	}
 	j.check(t)
-	if rows := value[int64](t, "SELECT count(*) FROM "+duck.Table(j.out)); rows != r.RowsOut {
+	output, err := j.Output(j.out)
+	must(t, err)
+	if rows := value[int64](t, "SELECT count(*) FROM ("+output+")"); rows != r.RowsOut {
 		t.Errorf("the report says %d rows, and there are %d", r.RowsOut, rows)
 	}
 	return r

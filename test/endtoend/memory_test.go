@@ -31,6 +31,7 @@ type hardTables struct {
 	// failure is part of the sentence, if the job cannot fit.
 	failure string
 	quick   bool
+	flags   []string
 }
 
 func shapes() []hardTables {
@@ -51,6 +52,8 @@ func shapes() []hardTables {
 		{name: "every key 100 times", left: probe, right: rowsOf(3_000_000, "i % 30000 * 267", noise(64)), workers: 16, memory: "128MiB"},
 		{name: "long keys", left: rowsOf(300_000, noise(2000), "i"), right: rowsOf(50_000, noise(2000), "i"), workers: 8, memory: "128MiB"},
 		{name: "wide probe rows", left: rowsOf(6000, "i", noise(100_000)), right: few, workers: 2, memory: "128MiB"},
+		{name: "1,500 partitions", left: rowsOf(3_000_000, "hash(i) % 1500", noise(96)), right: rowsOf(2000, "i", "i"), workers: 2, memory: "128MiB", flags: []string{"--partition-by", "k"}},
+		{name: "24 large partitions", left: rowsOf(8_000_000, "hash(i) % 24", "md5(i::VARCHAR) || md5((-i)::VARCHAR)"), right: few, workers: 2, memory: "128MiB", flags: []string{"--partition-by", "k"}},
 		{name: "one giant row group", left: probe, right: few, workers: 4, memory: "1GiB", groupBytes: "10GB"},
 		{name: "a partition near its limit", left: rowsOf(6_000_000, "i * 7 % 2400000", noise(96)), right: rowsOf(2_400_000, "i", noise(32)), workers: 10, memory: "128MiB"},
 	}
@@ -77,11 +80,11 @@ func (s hardTables) check(t *testing.T) {
 	}
 	for _, plan := range []string{"lookup", "shuffle"} {
 		j.out = t.TempDir()
-		result, r := j.attempt(t, s.workers, "--memory", s.memory, "--plan", plan)
+		result, r := j.attempt(t, s.workers, append([]string{"--memory", s.memory, "--plan", plan}, s.flags...)...)
 		if r.Replacements > 0 || (r.Status == "succeeded") != (s.failure == "") || !strings.Contains(r.Reason, s.failure) {
 			t.Errorf("by %s, with %d replacements: %s", plan, r.Replacements, result)
 		} else if s.failure == "" {
-			command.Succeed(t, nil, j.args("verify")...)
+			command.Succeed(t, nil, j.args("verify", s.flags...)...)
 		}
 	}
 }

@@ -49,6 +49,9 @@ func drawJob(seed uint64) scenario {
 	// These have draws of their own, so that a seed's other choices stay as they were.
 	around := draws{rand.New(rand.NewPCG(seed, 3))}
 	tables.shape.LeftWhere, tables.shape.RightWhere = around.filter(), around.filter()
+	if tables.shape.LeftColumns == nil && around.oneIn(3) {
+		tables.shape.PartitionBy = []string{"day"}
+	}
 	switch d.IntN(10) {
 	case 0:
 		tables, memory, linkRate, j.ranks = d.overflowingTables(), "128MiB", "400mbit", workers
@@ -95,7 +98,7 @@ func drawJob(seed uint64) scenario {
 // drawLeftover makes a rank leave its rows among other faults, and may then lose a file.
 func drawLeftover(seed uint64) scenario {
 	d := draws{rand.New(rand.NewPCG(seed, 2))}
-	job := leftoverJob{how: d.pick(kinds...), topology: d.pick("full", "grid"), sorted: d.oneIn(2), filtered: seed%4 == 0}
+	job := leftoverJob{how: d.pick(kinds...), topology: d.pick("full", "grid"), sorted: d.oneIn(2), around: seed%4 == 0}
 	j := drawnJob{draws: d, ranks: []int{6, 8, 13}[d.IntN(3)], probeRounds: []int{0, 0, 2, 3}[d.IntN(4)]}
 	faults, losesAFile := j.faults(), d.oneIn(3)
 	// The store never takes rank 5's first file of probe rows, whichever worker writes it.

@@ -20,8 +20,8 @@ type leftoverJob struct {
 	how, topology string
 	// A sorted job has unique build keys, and joins in round 1. Any other samples its heavy keys first.
 	sorted bool
-	// A filtered one leaves out some row groups and some rows.
-	filtered bool
+	// With around, filters leave out some row groups and some rows, and the output is partitioned.
+	around bool
 }
 
 var leftoverFlags = []string{"--plan", "lookup", "--rounds", "0", "--link-rate", "8mbit"}
@@ -44,9 +44,10 @@ func leftoverFaults() map[string]scenario {
 	for _, j := range []leftoverJob{{how: "right", topology: "full", sorted: true}, {how: "full", topology: "grid"}} {
 		all[j.name("an-abandonment-is-forgotten")] = j.forgottenAbandonment()
 	}
-	for i, story := range []string{"a-worker-is-killed-late", "deaths-in-that-round"} {
-		j := leftoverJob{how: []string{"full", "anti"}[i], topology: "grid", sorted: i == 0, filtered: true}
-		all[j.name("filtered-"+story)] = j.scenario(j.stories()[story])
+	// A worker that is late has other files that are durable already, and must give those up too.
+	for i, story := range []string{"a-worker-is-late", "deaths-in-that-round"} {
+		j := leftoverJob{how: []string{"full", "anti"}[i], topology: "grid", sorted: i == 0, around: true}
+		all[j.name("filtered-and-partitioned-"+story)] = j.scenario(j.stories()[story])
 	}
 	return all
 }
@@ -141,7 +142,9 @@ func (j leftoverJob) withTables(sc scenario) scenario {
 		right:   `SELECT nullif(%s, 30010) AS sample_id, left(md5(i::VARCHAR), 8) AS payload FROM range(30000, 70000) t(i) ORDER BY i`,
 		options: "ROW_GROUP_SIZE 10000", shape: duck.Join{How: j.how},
 	}
-	if j.filtered {
+	if j.around {
+		tables.left = strings.Replace(tables.left, "i AS id,", "i AS id, nullif(i // 25000 % 5, 3) AS lane,", 1)
+		tables.shape.PartitionBy = []string{"lane"}
 		tables.shape.LeftWhere, tables.shape.RightWhere = `id NOT BETWEEN 95000 AND 125000 AND digest < '\xF0'`, "payload >= '1'"
 	}
 	// A key that the probe table has in a few rows has its match flag set by few ranks.
@@ -189,12 +192,12 @@ func (s *harness) requireLeftover() {
 	s.Logf("rounds %q, left by %v", verdict.Labels, verdict.Left)
 }
 
-// requireOrder requires that id never falls in the files, taken in order of name. Rows without one come last.
+// requireOrder requires that id never falls in the files of a directory, taken in order of name. Rows without one come last.
 func (s *harness) requireOrder() {
 	s.Helper()
 	falls, err := duck.Value[int64](fmt.Sprintf(`SELECT count(*) FILTER (place < before) FROM (
-		SELECT coalesce(id, 1e18) AS place, lag(place) OVER (ORDER BY filename, file_row_number) AS before
-		FROM read_parquet(%s, filename = true, file_row_number = true))`, duck.Quote(s.Out+"/*.parquet")))
+		SELECT coalesce(id, 1e18) AS place, lag(place) OVER (PARTITION BY parse_dirpath(filename) ORDER BY filename, file_row_number) AS before
+		FROM read_parquet(%s, filename = true, file_row_number = true))`, duck.Quote(s.Out+"/**/*.parquet")))
 	s.check(err)
 	if falls > 0 {
 		s.Errorf("the output's order is broken in %d places", falls)
@@ -215,8 +218,10 @@ func (s *harness) holdUploadsOfRank5(round string) (release func()) {
 	return func() { close(released) }
 }
 
-// withoutPosition takes the first row out of the name of a sorted table's file.
+// withoutPosition takes the first row out of the name of a sorted table's file. It also writes the
+// number of a rank's first file in a partitioned output as that of its first file in any other.
 func withoutPosition(key string) string {
+	key = strings.Replace(key, "-000000-", "-0-", 1)
 	if before, after, ok := strings.Cut(key, "part-at"); ok {
 		_, rest, _ := strings.Cut(after, "-")
 		return before + "part-" + rest

@@ -2,6 +2,7 @@ package faults
 
 import (
 	"io/fs"
+	"net/url"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -193,7 +194,8 @@ func damaged(s3 bool, files func(*harness) []string, fault func(string) error) s
 // keyOf returns the key of a checkpoint, or the one that a staged file waits for.
 func (s *harness) keyOf(path string) string {
 	if filepath.Base(filepath.Dir(path)) == "staged" {
-		return strings.TrimSuffix(filepath.Base(path), filepath.Ext(path))
+		key, _ := url.PathUnescape(strings.TrimSuffix(filepath.Base(path), filepath.Ext(path)))
+		return key
 	}
 	return strings.TrimPrefix(path, s.Out+"/")
 }

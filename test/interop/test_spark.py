@@ -1,4 +1,9 @@
+import datetime
+
+import duckdb
+import polars
 import pyarrow as pa
+import pyarrow.dataset
 import pyarrow.parquet as pq
 import pytest
 from pyspark.sql import SparkSession
@@ -123,3 +128,22 @@ def test_a_timestamp_key_of_spark_meets_one_of_pyarrow(spark, lockstep, table):
     write(spark, table / "spark", ["timestamp_seconds(id) AS at"])
     pq.write_table(pa.table({"at": pa.array([1000, 1001], pa.timestamp("ms", "Asia/Tokyo"))}), table / "arrow.parquet")
     assert_same(spark, lockstep.join(table / "spark", table / "arrow.parquet", on="at"), read(spark, table / "spark").where("k = 1"))
+
+
+@pytest.mark.parametrize("flags", [(), ("--left-where", "k < 0")])
+def test_all_readers_find_the_same_table_in_a_partitioned_output(lockstep, spark, table, keys, flags):
+    words = ["chr1", "a b", "a/b=c", "100%", "é+ü", "x:y#?*", "NULL", None]
+    days = [datetime.date(2024, 2, 29), datetime.date(1969, 12, 31), None]
+    rows = [{"k": k, "word": words[k % 8], "day": days[k % 3], "lane": [-1, 7, None, 2**40][k % 4]} for k in range(48)]
+    pq.write_table(pa.Table.from_pylist(rows), table / "a.parquet")
+    out, joined = lockstep.attempt(table, keys, "k", "--partition-by", "word,day,lane", *flags)
+    assert joined.returncode == 0, joined.stderr
+    # pyarrow takes dates in paths for strings, and cannot guess a type from NULLs alone.
+    types = pa.schema({"word": pa.string(), "day": pa.date32(), "lane": pa.int64()})
+    for found in (
+        [row.asDict() for row in spark.read.parquet(out).collect()],
+        duckdb.sql(f"FROM '{out}/**/*.parquet'").to_arrow_table().to_pylist(),
+        polars.read_parquet(f"{out}/**/*.parquet", hive_partitioning=True).to_dicts(),
+        pq.read_table(out, partitioning=pyarrow.dataset.partitioning(types, flavor="hive")).to_pylist(),
+    ):
+        assert sorted(found, key=lambda row: row["k"]) == ([] if flags else rows)

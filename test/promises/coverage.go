@@ -43,7 +43,7 @@ type result struct {
 }
 
 // position finds the first row in the name of a file of a sorted table.
-var position = regexp.MustCompile(`^part-at(\d+)-`)
+var position = regexp.MustCompile(`(?:^|/)part-at(\d+)-`)
 
 // merged sorts spans, and joins those that touch. Those that overlap stay apart.
 func merged(spans []span) (all []span) {

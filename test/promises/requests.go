@@ -159,7 +159,7 @@ func (j *judge) attemptOf(key string) (t Attempt) {
 	}
 	var rank, n int
 	if _, err := fmt.Sscanf(key, j.statePrefix+"%d/%d.%d", &rank, &t.Round, &t.Number); err != nil {
-		numbers, _, _ := strings.Cut(key, j.log.job)
+		numbers, _, _ := strings.Cut(path.Base(key), j.log.job)
 		numbers = position.ReplaceAllString(numbers, "part-")
 		_, _ = fmt.Sscanf(numbers, "part-%d-%d-%d-%d", &rank, &t.Round, &n, &t.Number) // It fills in those that are there.
 	}

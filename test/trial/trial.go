@@ -301,12 +301,15 @@ func (j *Job) claimed() bool {
 // outputFiles returns each file's size and time, which a rewrite would change.
 func (j *Job) outputFiles() map[string]string {
 	files := map[string]string{}
-	entries, _ := os.ReadDir(j.Out)
-	for _, entry := range entries {
-		if info, err := entry.Info(); err == nil && !strings.HasPrefix(entry.Name(), "_") {
-			files[entry.Name()] = fmt.Sprint(info.Size(), info.ModTime())
+	_ = fs.WalkDir(os.DirFS(j.Out), ".", func(key string, entry fs.DirEntry, err error) error {
+		if err != nil || entry.IsDir() && strings.HasPrefix(key, "_") {
+			return fs.SkipDir
 		}
-	}
+		if info, err := entry.Info(); err == nil && !entry.IsDir() && !strings.HasPrefix(key, "_") {
+			files[key] = fmt.Sprint(info.Size(), info.ModTime())
+		}
+		return nil
+	})
 	return files
 }
 
@@ -341,7 +344,7 @@ func (j *Job) Judge() (*promises.Verdict, error) {
 		wrong = errors.Join(wrong, errors.New("the output's files changed after _SUCCESS appeared"))
 	}
 	if verdict.Published {
-		if got, err := duck.DigestOf(j.Out); err != nil || got != j.data.Want || got.Rows != verdict.Rows {
+		if got, err := j.data.join().DigestOfOutput(j.Out); err != nil || got != j.data.Want || got.Rows != verdict.Rows {
 			wrong = errors.Join(wrong, err, fmt.Errorf("the output is %+v, _SUCCESS says %d rows, and DuckDB's is %+v", got, verdict.Rows, j.data.Want))
 		}
 	}

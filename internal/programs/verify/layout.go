@@ -57,7 +57,69 @@ func (c *check) layOut() error {
 	if len(c.columns) == 0 {
 		return errors.New("no column is chosen")
 	}
+	return c.moveToPath()
+}
+
+// moveToPath takes the partition columns out of the files' columns.
+func (c *check) moveToPath() error {
+	if len(c.PartitionBy) == 0 {
+		return nil
+	}
+	// They are known by their names in the output, so the suffixes must be settled first.
+	var named []node
+	for i := range c.columns {
+		column := &c.columns[i]
+		for n, own := 1, column.Name; column.onRight && findColumn(named, column.Name) >= 0; n++ {
+			column.Name = fmt.Sprintf("%s_%d", own, n)
+		}
+		named = append(named, column.node)
+	}
+	for _, name := range c.PartitionBy {
+		at := findColumn(named, strings.TrimSpace(name))
+		if at < 0 {
+			return fmt.Errorf("the output has no column %q to partition by", name)
+		}
+		c.inPath = append(c.inPath, c.columns[at])
+		c.columns, named = slices.Delete(c.columns, at, at+1), slices.Delete(named, at, at+1)
+	}
 	return nil
+}
+
+// into returns the accumulator for a leaf of the column that is stored as type t.
+func (w outputColumn) into(c *check, sums [3][]uint64, index int, t valueType) accumulator {
+	switch w.from {
+	case c.left:
+		return contentsInto(sums[0], c.left.salt, w.slot, index)
+	case c.right:
+		return contentsInto(sums[1], c.right.salt, w.slot, index)
+	}
+	return w.key.coalescedInto(sums[2], t)
+}
+
+// pathType returns the type as which the column's values are read from a path.
+func (w outputColumn) pathType() valueType {
+	t := w.valueType
+	if w.key != nil {
+		t, _ = uniteTypes(t, w.other.valueType)
+	}
+	if t.Family == familyBytes {
+		return stringType()
+	}
+	return t
+}
+
+// pathValues returns the values that a file's path gives the partition columns.
+func (c *check) pathValues(key string) ([]partitionValue, error) {
+	if len(c.inPath) == 0 && c.RowsOnly {
+		return nil, nil
+	}
+	steps := strings.Split(key, "/")
+	values := parsePartition(steps[:len(steps)-1])
+	fits := func(p partitionValue, w outputColumn) bool { return p.Name == w.Name && p.isOf(w.pathType()) }
+	if len(values) != len(steps)-1 || !slices.EqualFunc(values, c.inPath, fits) {
+		return nil, fmt.Errorf("its directories are not name=value for the partition columns %q", c.PartitionBy)
+	}
+	return values, nil
 }
 
 // choose returns the positions of some columns, or of all if names is nil.

@@ -105,9 +105,13 @@ func (c *check) scanOutput(ctx context.Context, s *scanner, o outputFile) (diges
 		if err := c.checkColumns(s.annotatedFields()); err != nil {
 			return err
 		}
+		inPath, err := c.pathValues(o.Object.Key)
+		if err != nil {
+			return err
+		}
 		s.hash = xxh3.New()
-		err := s.rowGroups(0, o.Object.Size, func(g rowGroup) error {
-			t, err := c.outputDigest(s, g, o.Hash != "")
+		err = s.rowGroups(0, o.Object.Size, func(g rowGroup) error {
+			t, err := c.outputDigest(s, g, inPath, o.Hash != "")
 			total = total.plus(t)
 			return err
 		})
@@ -135,18 +139,15 @@ func (c *check) scanOutput(ctx context.Context, s *scanner, o outputFile) (diges
 
 // outputDigest returns the digest of a row group of the output. If that is the
 // join's own and not another engine's, its statistics must be true as well.
-func (c *check) outputDigest(s *scanner, g rowGroup, isOwn bool) (digest, error) {
+func (c *check) outputDigest(s *scanner, g rowGroup, inPath []partitionValue, isOwn bool) (digest, error) {
 	left, right, keys := s.zeroed(0, g), s.zeroed(1, g), s.zeroed(2, g)
+	sums := [3][]uint64{left, right, keys}
+	for i, value := range inPath {
+		t := c.inPath[i].pathType()
+		value.addTo([]accumulator{c.inPath[i].into(c, sums, 0, t)}, t)
+	}
 	for i, l := range s.leaves {
-		var into accumulator
-		switch column := c.columns[l.field]; column.from {
-		case c.left:
-			into = contentsInto(left, c.left.salt, column.slot, l.index)
-		case c.right:
-			into = contentsInto(right, c.right.salt, column.slot, l.index)
-		default:
-			into = column.key.coalescedInto(keys, l.valueType)
-		}
+		into := c.columns[l.field].into(c, sums, l.index, l.valueType)
 		var claimed statistics
 		if isOwn {
 			claimed = g.Columns[i].Chunk.Statistics

@@ -93,6 +93,9 @@ func (p partitionValue) isOf(t valueType) bool {
 		return true
 	case t.Physical == format.Boolean:
 		return string(p.Text) == "true" || string(p.Text) == "false"
+	case t.Unsigned:
+		n, err := strconv.ParseUint(string(p.Text), 10, t.Bits)
+		return err == nil && strconv.FormatUint(n, 10) == string(p.Text)
 	case t.Bits > 0:
 		sign := int64(word) >> (t.Bits - 1)
 		return own.Bits > 0 && (sign == 0 || sign == -1)
@@ -110,6 +113,8 @@ func (p partitionValue) addTo(into []accumulator, t valueType) {
 		_, word := p.parse()
 		if string(p.Text) == "true" {
 			word = 1
+		} else if t.Unsigned {
+			word, _ = strconv.ParseUint(string(p.Text), 10, 64) // isOf has checked it
 		}
 		v = values{words: []uint64{word}}
 	}

@@ -52,6 +52,8 @@ type Job struct {
 	// LeftWhere and RightWhere are the tables' filters, in SQL.
 	LeftWhere  string `json:"left_where,omitempty"`
 	RightWhere string `json:"right_where,omitempty"`
+	// PartitionBy names the output's columns that are in its paths.
+	PartitionBy []string `json:"partition_by,omitempty"`
 	// LeftList and RightList hold the lines of an @FILE, in place of Left and Right.
 	LeftList  []string `json:"left_list,omitempty"`
 	RightList []string `json:"right_list,omitempty"`
@@ -69,24 +71,26 @@ type Result struct {
 
 // A setup is what every process that takes part in a check must agree on.
 type setup struct {
-	On        []string    `json:"on"`
-	How       Kind        `json:"how"`
-	Chosen    [2][]string `json:"chosen"`
-	Where     [2]string   `json:"where"`
-	Out       string      `json:"out"`
-	RowsOnly  bool        `json:"rows_only"`
-	Left      *table      `json:"left"`
-	Right     *table      `json:"right"`
-	BuildLeft bool        `json:"build_left"`
-	Salts     [3]uint64   `json:"salts"` // for the left's rows, the right's and the keys
+	On          []string    `json:"on"`
+	How         Kind        `json:"how"`
+	Chosen      [2][]string `json:"chosen"`
+	Where       [2]string   `json:"where"`
+	PartitionBy []string    `json:"partition_by"`
+	Out         string      `json:"out"`
+	RowsOnly    bool        `json:"rows_only"`
+	Left        *table      `json:"left"`
+	Right       *table      `json:"right"`
+	BuildLeft   bool        `json:"build_left"`
+	Salts       [3]uint64   `json:"salts"` // for the left's rows, the right's and the keys
 }
 
 // A check holds the open stores and the schemas.
 type check struct {
 	setup
 	left, right  *input
-	build, probe *input // the same two, the one with fewer rows first
-	columns      []outputColumn
+	build, probe *input         // the same two, the one with fewer rows first
+	columns      []outputColumn // those in the files
+	inPath       []outputColumn
 	out          store.Store
 }
 
@@ -103,8 +107,8 @@ func begin(ctx context.Context, job Job) (*check, []outputFile, error) {
 	}
 	s := setup{
 		On: job.On, How: cmp.Or(job.How, inner), Chosen: [2][]string{job.LeftColumns, job.RightColumns}, Out: job.Out, RowsOnly: job.RowsOnly,
-		Where: [2]string{job.LeftWhere, job.RightWhere},
-		Left:  left, Right: right, BuildLeft: left.Rows < right.Rows, Salts: [3]uint64{rand.Uint64(), rand.Uint64(), rand.Uint64()},
+		Where: [2]string{job.LeftWhere, job.RightWhere}, PartitionBy: job.PartitionBy,
+		Left: left, Right: right, BuildLeft: left.Rows < right.Rows, Salts: [3]uint64{rand.Uint64(), rand.Uint64(), rand.Uint64()},
 	}
 	c, err := s.open(ctx, &from)
 	if err != nil {

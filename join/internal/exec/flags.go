@@ -112,6 +112,7 @@ func (s *step) writeBuildRows(ctx context.Context, numbers []int32) error {
 		return nil
 	})
 	if err != nil {
+		out.files.Discard()
 		return err
 	}
 	return s.commit(out)

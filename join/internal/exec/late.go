@@ -52,7 +52,7 @@ func (l *lookup) watchForLateness(out *output) (stop func()) {
 			case <-ticks:
 			}
 			// Half of the work is to match the rows, and half to send the bytes.
-			sent := float64(stores.Requests().BytesWritten-sentBefore) / float64(out.bytes.Load()+l.savedBytes.Load()+1)
+			sent := float64(stores.Requests().BytesWritten-sentBefore) / float64(out.files.Bytes()+l.savedBytes.Load()+1)
 			part := float64(l.matched.Load()) / float64(rows) * (1 + sent) / 2
 			now, late := time.Since(l.began), l.round.Unfinished()
 			history = append(history, progress{now, max(part, history[len(history)-1].part)})

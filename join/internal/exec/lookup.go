@@ -153,8 +153,8 @@ func (l *lookup) write(answered <-chan *wave) (err error) {
 	out := l.newOutput(l.mine, firstRow)
 	defer l.watchForLateness(out)()
 	defer func() {
-		if l.left() != "" && err != nil {
-			out.discard()
+		if err != nil {
+			out.files.Discard()
 			l.result.Left = l.left()
 		}
 	}()

@@ -5,7 +5,7 @@ import (
 
 	"lockstep"
 	"lockstep/internal/columnar"
-	"lockstep/internal/parquet"
+	"lockstep/internal/hive"
 	"lockstep/join/internal/index"
 	"lockstep/join/internal/key"
 	"lockstep/join/internal/skew"
@@ -48,25 +48,23 @@ type matcher struct {
 	keySide skew.Side
 	// regroup lets it change the order of a batch's rows.
 	regroup bool
-	// wait, if not nil, holds each row group back until it is due.
-	wait func() error
+	stream  *hive.Stream
 
 	batch        *columnar.Batch // of probe rows, for the caller to fill
 	pairs        index.Pairs     // room for rows of the batch, and their partners
 	regrouper    regrouper
 	joined       *columnar.Batch
-	held         *columnar.Batch         // the partners of joined's rows
-	distinct     *columnar.Batch         // the partner of each run
-	runOf, heads []int32                 // each row's run of one partner, and each run's partner
-	groupWriter  *parquet.RowGroupWriter // nil until there is a row to write
-	received     int64                   // probe rows, in a shuffle
+	held         *columnar.Batch // the partners of joined's rows
+	distinct     *columnar.Batch // the partner of each run
+	runOf, heads []int32         // each row's run of one partner, and each run's partner
+	received     int64           // probe rows, in a shuffle
 	joinedRows   int64
 }
 
 func newMatcher(out *output, probe *columnar.Schema) *matcher {
 	c := out.columns
 	return &matcher{
-		out: out, keySide: skew.Probe, regroup: out.job.How.Pairs() && !out.job.KeepsOrder(),
+		out: out, stream: out.files.NewStream(), keySide: skew.Probe, regroup: out.job.How.Pairs() && !out.job.KeepsOrder(),
 		batch: columnar.NewBatch(probe), joined: columnar.NewBatch(c.output), held: columnar.NewBatch(c.held), distinct: columnar.NewBatch(c.held),
 	}
 }
@@ -131,7 +129,7 @@ func (m *matcher) writePairs(ctx context.Context, all index.Pairs) error {
 	// The writer may have stopped using a column's dictionary for the partners that came only
 	// once. It cannot start again within a row group, so the next batch gets a new one.
 	if m.regroup && all.Len() >= spec.ChunkRows && repeated >= all.Len()/4 {
-		return m.endGroup()
+		return m.stream.EndGroup()
 	}
 	return nil
 }
@@ -157,18 +155,10 @@ func (m *matcher) write(ctx context.Context, p index.Pairs) error {
 	if err := ctx.Err(); err != nil {
 		return err
 	}
-	if m.groupWriter == nil {
-		writer, err := m.out.open()
-		if err != nil {
-			return err
-		}
-		m.groupWriter = writer.NewRowGroupWriter()
-	}
-	m.groupWriter.Wait = m.wait
 	if err := m.join(p); err != nil {
 		return lockstep.Fatal(err)
 	}
-	return m.groupWriter.Write(m.joined)
+	return m.stream.Write(m.joined)
 }
 
 // join fills joined with some pairs.
@@ -222,12 +212,4 @@ func (m *matcher) gatherPartners(partners []int32) {
 	for i := range m.held.Columns {
 		m.held.Columns[i].Refer(&m.distinct.Columns[i], runOf)
 	}
-}
-
-// endGroup ends the row group in hand.
-func (m *matcher) endGroup() error {
-	if m.groupWriter == nil {
-		return nil
-	}
-	return m.groupWriter.Flush()
 }

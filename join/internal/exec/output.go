@@ -3,13 +3,11 @@ package exec
 import (
 	"context"
 	"slices"
-	"sync"
-	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
-	"lockstep"
 	"lockstep/internal/columnar"
+	"lockstep/internal/hive"
 	"lockstep/internal/parquet"
 	"lockstep/join/internal/scan"
 	"lockstep/join/internal/skew"
@@ -19,6 +17,7 @@ import (
 // A columnMap is the layout in terms of leaf columns, as a worker needs it.
 type columnMap struct {
 	output *columnar.Schema
+	files  *hive.Layout
 	// held is the build columns that the output has, which are all that a partition
 	// stores, and heldColumns are their places among those read.
 	held        *columnar.Schema
@@ -53,49 +52,33 @@ func newColumnMap(j *spec.Job, sources [2]*scan.Table) (*columnMap, error) {
 			w.from = append(w.from, from)
 		}
 	}
-	return w, nil
+	w.files, err = hive.NewLayout(schema, j.PartitionBy)
+	return w, err
 }
 
-// An output is a file that a rank writes, and the matchers that fill it. The file is
-// begun only when there is a row for it.
+// An output is a file that a rank writes, or one for each directory, and the matchers that fill it.
 type output struct {
 	job      *spec.Job
 	sizes    *spec.Sizes
 	columns  *columnMap
 	matchers []*matcher
-
-	open   func() (*parquet.Writer, error)
-	file   *lockstep.File
-	writer *parquet.Writer
-	bytes  atomic.Int64 // given to the file
+	files    *hive.Writer
 }
 
 // newOutput returns an output that lasts as long as ctx. If the probe table's order is
 // kept, firstRow is where the file belongs in it.
 func (s *step) newOutput(ctx context.Context, firstRow int64) *output {
-	o := &output{job: &s.Job, sizes: &s.Sizes, columns: s.columns}
-	for range s.matchers() {
-		o.matchers = append(o.matchers, newMatcher(o, s.tables[skew.Probe].Schema))
-	}
 	if !s.Job.KeepsOrder() || s.Plan != spec.PlanLookup {
 		firstRow = -1
 	}
-	o.open = sync.OnceValues(func() (_ *parquet.Writer, err error) {
-		o.file, err = s.round.OutputAt(ctx, firstRow, ".parquet")
-		if err != nil {
-			return nil, err
-		}
-		o.writer, err = parquet.NewWriter(o, s.columns.output, parquet.WriteOptions{
-			Codec: parquet.Codec(s.Job.Codec), Plain: s.Job.PlainEncoding, GroupBytes: s.Sizes.GroupBytes, Metadata: s.Job.Layout.Metadata,
-		})
-		return o.writer, err
-	})
+	o := &output{job: &s.Job, sizes: &s.Sizes, columns: s.columns, files: hive.NewWriter(ctx, s.round, s.columns.files, hive.Options{
+		Position: firstRow, Room: int(s.Sizes.Directories), Streams: s.matchers(),
+		WriteOptions: parquet.WriteOptions{Codec: parquet.Codec(s.Job.Codec), Plain: s.Job.PlainEncoding, GroupBytes: s.Sizes.GroupBytes, Metadata: s.Job.Layout.Metadata},
+	})}
+	for range s.matchers() {
+		o.matchers = append(o.matchers, newMatcher(o, s.tables[skew.Probe].Schema))
+	}
 	return o
-}
-
-func (o *output) Write(p []byte) (int, error) {
-	o.bytes.Add(int64(len(p)))
-	return o.file.Write(p)
 }
 
 // match runs feed on all matchers at once, with some partners.
@@ -108,32 +91,20 @@ func (o *output) match(ctx context.Context, p *partners, feed func(context.Conte
 			if err := feed(ctx, m); err != nil {
 				return err
 			}
-			return m.endGroup()
+			return m.stream.Flush()
 		})
 	}
 	return running.Wait()
 }
 
-// discard gives up the file, if it was begun.
-func (o *output) discard() {
-	if o.file != nil {
-		o.file.Discard()
-	}
-}
-
-// commit finishes an output's file, if it was begun, and only then counts its rows.
+// commit finishes an output's files, and only then counts its rows.
 func (s *step) commit(o *output) error {
 	s.mark(spec.Matched)
-	if o.writer != nil {
-		if err := o.writer.Close(); err != nil {
-			return err
-		}
-		rows, _ := o.writer.Written()
-		if err := o.file.Commit(rows); err != nil {
-			return err
-		}
-		s.result.Written += rows
+	rows, err := o.files.Commit()
+	if err != nil {
+		return err
 	}
+	s.result.Written += rows
 	for _, m := range o.matchers {
 		s.result.Tables[skew.Probe].Add(&spec.RowCount{Received: m.received, Outcomes: spec.Outcomes{Unmatched: m.masks[0].rows, Matched: m.masks[1].rows}})
 		s.result.Joined += m.joinedRows
@@ -145,7 +116,7 @@ func (s *step) commit(o *output) error {
 // writeEmpty writes the file that gives an empty result its schema.
 func (s *step) writeEmpty(ctx context.Context) error {
 	o := s.newOutput(ctx, 0)
-	if _, err := o.open(); err != nil {
+	if err := o.files.WriteEmpty(); err != nil {
 		return err
 	}
 	return s.commit(o)

@@ -37,7 +37,7 @@ func (s *step) shuffleJoin(ctx context.Context, inputs []*scan.Input, build func
 		return out.match(ctx, &s.partition.partners, func(ctx context.Context, m *matcher) error { return s.matchArrivals(ctx, in, m, &givenUp) })
 	})
 	if err != nil || givenUp.Load() {
-		out.discard()
+		out.files.Discard()
 		return err
 	}
 	if err := s.commit(out); err != nil {

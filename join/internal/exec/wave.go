@@ -232,7 +232,7 @@ func (w *wave) write(ctx context.Context, out *output, matched *atomic.Int64) er
 // row groups of its own, which are written only after those of the segment before.
 func (w *wave) matchSegment(ctx context.Context, m *matcher, s *scan.Segment, matched *atomic.Int64) error {
 	if w.Job.KeepsOrder() {
-		m.wait = func() error {
+		m.stream.Wait = func() error {
 			select {
 			case <-s.Previous:
 				return nil
@@ -257,5 +257,5 @@ func (w *wave) matchSegment(ctx context.Context, m *matcher, s *scan.Segment, ma
 		return err
 	}
 	defer close(s.Done)
-	return errors.Join(m.endGroup(), m.wait())
+	return errors.Join(m.stream.Flush(), m.stream.Wait())
 }

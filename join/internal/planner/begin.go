@@ -55,6 +55,7 @@ func begin(ctx context.Context, s *lockstep.Saved, sample sampler) (*planner, er
 		return nil, err
 	}
 	p.notes = inputNotes(inputs)
+	p.notes["partition_columns"] = j.Layout.InPath
 	if _, err := parquet.NewWriter(io.Discard, inputs[left].Schema, parquet.WriteOptions{Codec: parquet.Codec(j.Codec)}); err != nil {
 		return nil, err
 	}

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"lockstep/internal/columnar"
+	"lockstep/internal/hive"
 	"lockstep/join/internal/key"
 	"lockstep/join/internal/spec"
 	"lockstep/join/internal/table"
@@ -45,7 +46,7 @@ func newLayout(ctx context.Context, args *spec.Args, tables [2]*table.Table) (l 
 			return l, err
 		}
 	}
-	err = describeOutput(&l, args.How, tables, len(parts[left]))
+	err = describeOutput(&l, args, tables, len(parts[left]))
 	return l, err
 }
 
@@ -133,17 +134,25 @@ func narrow(ctx context.Context, l *spec.Layout, which int, t *table.Table, need
 
 // describeOutput settles the output's schema, and the metadata under which its
 // values mean what they did. Fields after the first leftFields may get a suffix.
-func describeOutput(l *spec.Layout, how spec.Kind, tables [2]*table.Table, leftFields int) (err error) {
+func describeOutput(l *spec.Layout, args *spec.Args, tables [2]*table.Table, leftFields int) (err error) {
 	fields, columns := make([]columnar.Field, len(l.Origins)), make([]*table.Column, len(l.Origins))
 	for i, from := range l.Origins {
-		fields[i], columns[i], err = outputField(how, tables, from)
+		fields[i], columns[i], err = outputField(args.How, tables, from)
 		if err != nil {
 			return err
 		}
 	}
 	schema := columnar.SchemaOf(fields[:leftFields]...).Concat(columnar.SchemaOf(fields[leftFields:]...))
-	l.Output = schema.Marshal()
-	l.Metadata, err = table.Metadata(schema, columns)
+	files, err := hive.NewLayout(schema, args.PartitionBy)
+	if err != nil {
+		return err
+	}
+	var stored []*table.Column
+	for _, i := range files.InFiles {
+		stored = append(stored, columns[i])
+	}
+	l.Output, l.InPath = schema.Marshal(), files.Columns()
+	l.Metadata, err = table.Metadata(files.Stored, stored)
 	return err
 }
 

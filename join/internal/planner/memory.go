@@ -49,7 +49,7 @@ func (p *planner) sizes(w work) spec.Sizes {
 		GroupBytes: part(32, scaled(groupsToAShare, 2*spec.MiB, 16*spec.MiB)),
 		Compress:   p.compresses(),
 	}
-	z.Prefetch, z.Lookup = p.rooms()
+	z.Prefetch, z.Lookup, z.Directories = p.rooms()
 	z.MatchRows, z.MatchBytes = spec.ChunkRows, z.BatchBytes
 	if !p.Job.KeepsOrder() {
 		z.MatchRows, z.MatchBytes = regroupRows, part(64, scaled(groupsToAShare, 512*spec.KiB, 32*spec.MiB))
@@ -59,11 +59,14 @@ func (p *planner) sizes(w work) spec.Sizes {
 
 // rooms divides what the partition, the pipeline and the copies of a joined row leave. The limit
 // keeps the numbers of keys and answers within 32 bits.
-func (p *planner) rooms() (prefetch, lookup int64) {
+func (p *planner) rooms() (prefetch, lookup, directories int64) {
 	memory, j := p.saved.Memory, &p.Job
 	copies := int64((j.RowBytes[skew.Build] + j.RowBytes[skew.Probe]) * spec.ExchangeCopies)
 	room := min(max(j.SpareRoom(len(p.Ranks), memory)-lockstep.ProgramMemory(memory)/4-copies, memory/16), 16*spec.GiB)
-	return room / 2, room / 2
+	if len(j.PartitionBy) > 0 {
+		directories = min(room/3, 256*spec.MiB)
+	}
+	return (room - directories) / 2, (room - directories) / 2, directories
 }
 
 // hasRoomFor reports whether two of a lookup's waves fit at once, or more waves would not help.
@@ -75,7 +78,7 @@ func (p *planner) hasRoomFor(w work) bool {
 	probe, rows := &p.Tables[skew.Probe], w.waveRows()
 	keys, answers := probe.Pilot.distinct(rows)*(index.KeyBytes+probe.Pilot.KeyBytes), p.answers(rows)*(p.Job.RowBytes[skew.Build]+index.KeyBytes)
 	need := (4*rows + max(keys, answers)) * math.Pow(distrust, float64(p.FailedLookups))
-	prefetch, lookup := p.rooms()
+	prefetch, lookup, _ := p.rooms()
 	return w.waves >= mostWaves || rows <= 1 ||
 		2*need <= float64(lookup) && (2*rows*probe.RowBytes <= float64(prefetch) || !p.prefetches(skew.Probe) || w.waves >= mostWavesToPrefetch)
 }

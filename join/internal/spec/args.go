@@ -23,6 +23,8 @@ type Args struct {
 	// LeftWhere and RightWhere are SQL expressions. Only the rows for which they are true take part.
 	LeftWhere  string `json:"left_where,omitempty"`
 	RightWhere string `json:"right_where,omitempty"`
+	// PartitionBy names columns of the output that become directories, name=value, in place of columns of its files.
+	PartitionBy []string `json:"partition_by,omitempty"`
 	// Plan says how the rows of the two tables meet.
 	Plan PlanKind `json:"plan,omitempty"`
 	// Codec compresses the output. Empty means the writer's default.

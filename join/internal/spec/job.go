@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"lockstep/internal/columnar"
+	"lockstep/internal/hive"
 	"lockstep/join/internal/key"
 	"lockstep/join/internal/scan"
 	"lockstep/join/internal/skew"
@@ -92,6 +93,7 @@ type Layout struct {
 	// among Read that it comes from.
 	Output   []byte
 	Origins  []Origin
+	InPath   []hive.Column     `json:",omitempty"` // the partition columns among them
 	Metadata map[string]string `json:",omitempty"` // for the footer of every output file
 }
 

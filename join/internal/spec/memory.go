@@ -19,12 +19,14 @@ const (
 // taken from a worker's cores, so that a replacement on another machine sends the same bytes.
 //
 // Of lockstep.ProgramMemory, the partition takes what it needs, which is counted as its rows
-// arrive. The pipeline's buffers have about a quarter. Prefetch and Lookup share the rest.
+// arrive. The pipeline's buffers have about a quarter. Prefetch, Lookup and Directories share the rest.
 type Sizes struct {
 	// Prefetch is the bytes of input that may be held as they are stored.
 	Prefetch int64
 	// Lookup is the bytes for the keys and the answers of all waves that are under way.
 	Lookup int64
+	// Directories is the bytes for the rows and the files of a partitioned output.
+	Directories int64
 
 	Window     int // bytes that a reader takes at a time
 	BatchRows  int

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"lockstep/internal/columnar"
+	"lockstep/internal/hive"
 	"lockstep/internal/parquet"
 )
 
@@ -25,8 +26,7 @@ func (p PartitionValue) sameColumn(other PartitionValue) bool {
 }
 
 const (
-	// nullPartition is how Hive, and nearly everyone since, spells NULL.
-	nullPartition = "__HIVE_DEFAULT_PARTITION__"
+	nullPartition = hive.Null
 	// nullWord is how DuckDB 1.3 spells NULL, and how all writers spell the string.
 	nullWord = "NULL"
 )

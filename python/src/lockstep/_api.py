@@ -47,10 +47,10 @@ class Result:
         return [f"{self.out}/{file['name']}" for file in manifest["files"]]
 
     def dataset(self) -> pyarrow.dataset.Dataset:
-        """Returns a dataset of exactly the committed files."""
+        """Returns a dataset of exactly the committed files. Partition columns come last, with their own types."""
         from lockstep import _storage
 
-        return _storage.dataset(self.files())
+        return _storage.dataset(self.out, self.files(), self.report["notes"].get("partition_columns", []))
 
 
 def join(
@@ -64,6 +64,7 @@ def join(
     right_columns: Sequence[str] | None = None,
     left_where: str | None = None,
     right_where: str | None = None,
+    partition_by: str | Sequence[str] | None = None,
     workers: int | Literal["auto"] | None = None,
     overwrite: bool = False,
     progress: bool = True,
@@ -76,7 +77,7 @@ def join(
     Ctrl-C, the same call resumes the job. If it had finished, the same call returns its result.
     """
     flags.update(how=how, left_columns=left_columns, right_columns=right_columns, workers=workers, overwrite=overwrite)
-    flags.update(left_where=left_where, right_where=right_where)
+    flags.update(left_where=left_where, right_where=right_where, partition_by=partition_by)
     if flags.get("dry_run"):
         raise TypeError("join() has no dry_run: call lockstep.dry_run() with the same arguments")
     url = _urls.url(out)
@@ -112,6 +113,7 @@ def verify(
     right_columns: Sequence[str] | None = None,
     left_where: str | None = None,
     right_where: str | None = None,
+    partition_by: str | Sequence[str] | None = None,
     progress: bool = True,
     **flags: Flag,
 ) -> None:
@@ -120,7 +122,7 @@ def verify(
     Raises Wrong if it is not exactly their join, and Refused if it could not be checked.
     """
     flags.update(how=how, left_columns=left_columns, right_columns=right_columns)
-    flags.update(left_where=left_where, right_where=right_where)
+    flags.update(left_where=left_where, right_where=right_where, partition_by=partition_by)
     _raise_unless_done(_run("verify", left, right, on, out, progress, flags), Wrong)
 
 

@@ -1,7 +1,7 @@
 """Reaches files with pyarrow as the command does: on this machine, or on S3 with the usual AWS settings."""
 
 import os
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 
 import pyarrow as pa
@@ -37,10 +37,17 @@ def locate(url: str) -> tuple[pyarrow.fs.FileSystem, str]:
     return pyarrow.fs.S3FileSystem(region=pyarrow.fs.resolve_s3_region(bucket)), path
 
 
-def dataset(urls: Sequence[str]) -> pyarrow.dataset.Dataset:
-    """Returns a dataset of files in one directory."""
-    filesystem, _ = locate(urls[0])
-    return pyarrow.dataset.dataset([split(url)[1] for url in urls], format="parquet", filesystem=filesystem)
+def dataset(root: str, urls: Sequence[str], partition_columns: Sequence[Mapping[str, str]]) -> pyarrow.dataset.Dataset:
+    """Returns a dataset of files below a directory. Each partition column has a name and a type."""
+    filesystem, path = locate(root)
+    in_paths = pa.schema((column["name"], pa.type_for_alias(column["type"])) for column in partition_columns)
+    return pyarrow.dataset.dataset(
+        [split(url)[1] for url in urls],
+        format="parquet",
+        filesystem=filesystem,
+        partitioning=pyarrow.dataset.partitioning(in_paths, flavor="hive") if partition_columns else None,
+        partition_base_dir=path,
+    )
 
 
 def read_schemas(urls: Sequence[str]) -> list[pa.Schema]:

@@ -1,0 +1,19 @@
+package joblog
+
+import (
+	"strings"
+	"testing"
+
+	"lockstep/internal/proto/wire"
+)
+
+func TestAFileIsItsJobsOnlyAtItsOwnDepth(t *testing.T) {
+	const job = wire.Job(0xabc)
+	for _, partition := range []string{"", "a=1", "a=/b=x.y"} {
+		key := FileKey(job, partition, 7, 3, wire.Attempt{Round: 1}, 0, ".parquet")
+		_, fromBelow, _ := strings.Cut(key, "/")
+		if JobOf(key) != job || JobOf("above=1/"+key) != 0 || JobOf(fromBelow) != 0 {
+			t.Errorf("%s is of the jobs %v, %v from above and %v from below", key, JobOf(key), JobOf("above=1/"+key), JobOf(fromBelow))
+		}
+	}
+}
