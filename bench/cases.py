@@ -124,6 +124,11 @@ ALL = {
         plan: join(dataclasses.replace(WORKLOADS[name], s3=True), 32, *CAPPED, "--plan", plan, model=STORE, show=[stages])
         for plan in ("lookup", "shuffle", "auto")
     }) for name in ("nightly", "annotated", "alleles", "heavy")},
+    "partitioned": Case("output by chromosome against a flat one, on 8 workers", {
+        f"{order}-{name}": join(WORKLOADS[workload], 8, *CAPPED, model=STORE, shape=shape)
+        for order, workload, column in (("sorted", "annotated", "chrom"), ("unsorted", "nightly", "chromosome"))
+        for name, shape in (("flat", ()), ("partitioned", ("--partition-by", column)))
+    }),
     "estimate": Case("--dry-run's time against the measured one, on 16 workers and on as many as auto chooses", {
         f"{name}-{workers}": estimated(WORKLOADS[name], *CAPPED, "--workers", workers)
         for name in ("nightly", "annotated", "alleles") for workers in (16, "auto")

@@ -17,10 +17,11 @@ def faults_flag(bench, faults):
     return ["--faults", path]
 
 
-def join(data, workers, *flags, faults=None, baseline=False, model=CLOUD, show=()):
+def join(data, workers, *flags, faults=None, baseline=False, model=CLOUD, show=(), shape=()):
     """Lockstep's join. Wall is the whole command, with building the lab and taking it
     down. Job is from before the first worker is launched to the committed output.
-    Faults is a list, or a function from the report of a run without faults to one."""
+    Faults is a list, or a function from the report of a run without faults to one.
+    Shape is flags that change the result, and so go to verify too."""
 
     def side(bench):
         program, modelled = bench.baseline if baseline else bench.timed, bench.model(model)
@@ -32,10 +33,10 @@ def join(data, workers, *flags, faults=None, baseline=False, model=CLOUD, show=(
         bench.prepare(dataclasses.replace(data, s3=s3))
         path = bench.dir / "report.json"
         command = [program, "join", *bench.tables(s3), "--workers", workers, "--concurrency", workers, "--report", path,
-                   *(["--cloud", "aws"] if modelled == CLOUD else []), *flags, *faults_flag(bench, schedule)]
+                   *(["--cloud", "aws"] if modelled == CLOUD else []), *flags, *shape, *faults_flag(bench, schedule)]
         with bench.modelled_store() if modelled == STORE else contextlib.nullcontext() as env:
             _, figures = bench.time(command + bench.options.flags.split(), env)
-        figures["verify"] = bench.verify()
+        figures["verify"] = bench.verify(*shape)
         report = json.loads(path.read_text())
         if not schedule:
             bench.clean_reports[job] = report

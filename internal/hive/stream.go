@@ -57,10 +57,7 @@ func (s *Stream) Write(b *columnar.Batch) error {
 			return err
 		}
 		if to = s.endOfRun(b, from); to-from == rows {
-			if err := s.turnTo(q); err != nil {
-				return err
-			}
-			return s.encoder.Write(&s.stored)
+			return s.writeWhole(q)
 		}
 		if len(q.chosen) == 0 {
 			s.touched = append(s.touched, q)
@@ -80,6 +77,19 @@ func (s *Stream) Write(b *columnar.Batch) error {
 		}
 	}
 	return nil
+}
+
+// writeWhole takes a batch that is all of one partition.
+func (s *Stream) writeWhole(q *queue) error {
+	for !s.mixed && len(s.waiting) > 0 { // In a sorted table those rows are the last of their partition.
+		if err := s.turnTo(s.waiting[0]); err != nil {
+			return err
+		}
+	}
+	if err := s.turnTo(q); err != nil {
+		return err
+	}
+	return s.encoder.Write(&s.stored)
 }
 
 func (s *Stream) queueOf(b *columnar.Batch, row int) (*queue, error) {
