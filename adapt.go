@@ -120,7 +120,7 @@ func (p Program) replan(ctx context.Context, saved *Saved) (*Plan, error) {
 func newSaved(c coordinator.Config, last *joblog.Plan, save *joblog.Save) *Saved {
 	saved := &Saved{
 		Args: c.Args, Out: c.Out, Ranks: c.Ranks, Limits: c.Limits, Topology: Topology(c.Topology), Exchange: Exchange(c.Exchange),
-		ReplayBuffer: limits.BudgetOf(c.Memory).ReplayBuffer, Plan: (*Plan)(last),
+		ReplayBuffer: limits.BudgetOf(c.Memory).ReplayBuffer, Plan: (*Plan)(last), MaxRows: c.MaxRows,
 	}
 	if save == nil {
 		return saved

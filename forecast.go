@@ -9,6 +9,7 @@ import (
 	"lockstep/internal/platform/estimate"
 	"lockstep/internal/proto/control"
 	"lockstep/internal/report"
+	"lockstep/internal/report/display"
 )
 
 // Forecast returns the work that a job would be on so many ranks, or an error if
@@ -44,11 +45,8 @@ func (s *submission) dryRun(ctx context.Context) (*report.Report, error) {
 	if err != nil {
 		return nil, control.FailureOf(err, control.Fail) // as the coordinator takes it
 	}
-	if err := s.inspect(ctx); err != nil {
-		return nil, err
-	}
 	r := found.Log.Report()
-	r.Estimate, r.Notes, err = s.estimate(s.Workers)
+	r.Estimate, r.Notes, err = s.checkEstimate(ctx)
 	r.Status, r.DryRun, r.AlreadyFinished = report.Succeeded, true, found.Published
 	r.Program, r.Workers, r.Spares, r.Memory = config.Program, config.Ranks, config.Spares, config.Memory
 	r.Topology, r.Exchange = string(config.Topology), string(config.Exchange)
@@ -70,7 +68,8 @@ func (s *submission) settleWorkers(ctx context.Context) error {
 		}
 		return s.checkQuota(ctx)
 	}
-	err := s.inspect(ctx)
+	// A job with a limit of its own may well be much larger than its inputs suggest.
+	err := s.inspect(ctx, s.MaxRows > 0 || s.MaxCost > 0)
 	if err != nil {
 		return err
 	}
@@ -89,9 +88,21 @@ func (s *submission) checkQuota(ctx context.Context) error {
 	return nil
 }
 
-// inspect looks at the platform and the inputs, the first time that it is called.
-func (s *submission) inspect(ctx context.Context) (err error) {
-	if s.forecast != nil {
+// checkEstimate returns a thorough estimate, and refuses a job that would cost too much.
+func (s *submission) checkEstimate(ctx context.Context) (*report.Estimate, map[string]any, error) {
+	if err := s.inspect(ctx, true); err != nil {
+		return nil, nil, err
+	}
+	e, notes, err := s.estimate(s.Workers)
+	if err == nil && s.MaxCost > 0 && e.Dollars() > s.MaxCost {
+		err = fmt.Errorf("the job is expected to cost about %s, and --max-cost is $%g", display.Dollars(e.Dollars()), s.MaxCost)
+	}
+	return e, notes, err
+}
+
+// inspect looks at the platform and the inputs, unless it has done so thoroughly.
+func (s *submission) inspect(ctx context.Context, thorough bool) (err error) {
+	if s.thorough {
 		return nil
 	}
 	s.mostWorkers, err = s.Platform.mostWorkers(ctx, s.Job)
@@ -103,7 +114,9 @@ func (s *submission) inspect(ctx context.Context) (err error) {
 	if config.Ranks == 0 {
 		config.Ranks = s.mostWorkers
 	}
-	s.forecast, err = s.Program.Forecast(ctx, newSaved(config, nil, nil))
+	saved := newSaved(config, nil, nil)
+	saved.Thorough, s.thorough = thorough, thorough
+	s.forecast, err = s.Program.Forecast(ctx, saved)
 	return err
 }
 

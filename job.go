@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"slices"
 	"time"
 
@@ -45,6 +46,11 @@ type Job struct {
 	RequireDirect bool
 	// RoundTimeout fails the job after so long without a saved round. The default is 20 minutes.
 	RoundTimeout time.Duration
+	// MaxRows limits the rows of the output, and MaxCost the dollars for workers and requests at AWS's
+	// list prices. A job that is expected to pass one is refused, and one that does fails. With a higher
+	// limit it resumes. Zero means no limit, but for one on rows that the program may set, as the join does.
+	MaxRows int64
+	MaxCost float64
 	// Window is the bytes that a worker may have in flight. The default follows from LinkRate.
 	Window int64
 	// Relays is how many relays to start, for pairs of workers that nothing else
@@ -104,6 +110,8 @@ func (j Job) check() error {
 		return errors.New("--spares must be from 0 to one less than --workers")
 	case j.Relays < NoRelays || j.Relays > mostRelays:
 		return fmt.Errorf("--relay-count must be from 0 to %d", mostRelays)
+	case !(j.MaxCost >= 0) || math.IsInf(j.MaxCost, 0):
+		return errors.New("--max-cost must be a number of dollars")
 	case j.Window > j.Memory && j.Memory > 0:
 		return errors.New("--window cannot be more than --memory")
 	case j.RequireDirect && (j.Topology == TopologyGrid || j.Exchange == ExchangeStore):
@@ -111,7 +119,7 @@ func (j Job) check() error {
 	}
 	return errors.Join(
 		checkSign("memory", j.Memory), checkSign("lifetime", j.Lifetime), checkSign("link-rate", j.LinkRate), checkSign("link-burst", j.LinkBurst),
-		checkSign("round-timeout", j.RoundTimeout), checkSign("window", j.Window),
+		checkSign("round-timeout", j.RoundTimeout), checkSign("window", j.Window), checkSign("max-rows", j.MaxRows),
 		checkChoice("topology", j.Topology, TopologyAuto, TopologyFull, TopologyGrid),
 		checkChoice("exchange", j.Exchange, ExchangeDirect, ExchangeStore),
 		checkChoice("recovery", j.Recovery, RecoveryConfined, RecoveryRound),

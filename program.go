@@ -85,6 +85,12 @@ type Saved struct {
 	// the round on every rank.
 	ReplayBuffer int64
 
+	// MaxRows is the job's. A program that can foresee more should refuse the job.
+	MaxRows int64
+	// Thorough asks a Forecast for its best, even if that means reading a sample. It is
+	// set for a dry run, and for a job with MaxRows or MaxCost. Other runs should not wait for that.
+	Thorough bool
+
 	// Listing is what Program.Inputs has just returned. Only the job's first Plan has it.
 	Listing any
 
@@ -131,6 +137,8 @@ type Plan struct {
 	// Left is how long the job should take from the start of the round, for people
 	// to see, or zero if that is not known.
 	Left time.Duration
+	// MaxRows is the job's MaxRows, unless that is set.
+	MaxRows int64
 	// Notes go into the job's report, as JSON.
 	Notes map[string]any
 	// ReplaceSlow has a worker replaced if it moves far fewer bytes than the others do, while

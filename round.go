@@ -101,6 +101,10 @@ func (r *Round) Report(data []byte) { r.r.Report(data) }
 // Advance counts rows towards the progress that people see.
 func (r *Round) Advance(rows int64) { r.r.Advance(rows) }
 
+// Produce counts rows that are on their way to the output, so that a job which passes
+// its MaxRows is stopped at once, and not only when the round ends.
+func (r *Round) Produce(rows int64) { r.r.Produce(rows) }
+
 // Cached returns this worker's one value of type T, in which a step may keep what
 // it built in earlier rounds. The value is zero on a new worker, and whenever it
 // could be out of date, so the step must be able to build all of it from

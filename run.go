@@ -36,6 +36,11 @@ func Run(ctx context.Context, job Job) (Result, error) {
 		if err := s.settleWorkers(ctx); err != nil {
 			return nil, err
 		}
+		if s.MaxCost > 0 && s.Program.Forecast != nil {
+			if _, _, err := s.checkEstimate(ctx); err != nil {
+				return nil, err
+			}
+		}
 		return s.Platform.run(ctx, s)
 	})
 }
@@ -49,6 +54,7 @@ type submission struct {
 	// These are set by inspect.
 	mostWorkers int
 	forecast    Forecast
+	thorough    bool
 }
 
 // do checks a job, has action run or estimate it, and returns the result. An
@@ -86,7 +92,7 @@ func (j Job) config() coordinator.Config {
 			Topology: control.Topology(j.Topology), Exchange: control.ExchangeMode(j.Exchange), RequireDirect: j.RequireDirect,
 		},
 		Recovery: coordinator.RecoveryMode(j.Recovery), RoundTimeout: j.RoundTimeout, Overwrite: j.Overwrite,
-		Spares: j.spares(),
+		Spares: j.spares(), MaxRows: j.MaxRows, MaxCost: j.MaxCost,
 	}
 	j.Platform.configure(&c)
 	return c

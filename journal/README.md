@@ -58,6 +58,8 @@ Each says what was true when it was written. [docs/](../docs) says what is true 
 - [planner-and-executor](planner-and-executor.md): two packages and one cost function, and what was tried for a shorter start.
 - [deletions](deletions.md): the mechanisms that the redesign replaced, and what going without each costs.
 - [filters](filters.md): every comparison is ranges of sort keys, for rows and statistics alike, and a rejected row is one with no key.
+- [partitioned-output](partitioned-output.md): one encoder for all partitions, and a rank's files count together or not at all.
+- [runaway-jobs](runaway-jobs.md): the textbook's estimate is 1,700 times too high on the main job's keys; the coordinator enforces what no sample shows.
 - [kinds-of-join](kinds-of-join.md): one copy of each row decides whether it has a partner, and readers tell that rank which keys exist.
 - [share-cache](share-cache.md): where a prefix's limit holds up the requests for keys, a rank fetches its share once and keeps it.
 - [join-heavy-keys](join-heavy-keys.md): a sampling round finds heavy keys before a row moves, and each gets a grid of ranks.

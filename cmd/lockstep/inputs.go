@@ -7,6 +7,7 @@ import (
 	"slices"
 	"text/tabwriter"
 
+	"lockstep/internal/cardinality"
 	"lockstep/internal/report"
 	"lockstep/internal/report/display"
 	"lockstep/join"
@@ -34,6 +35,7 @@ func summarizeInputs(w io.Writer, r *report.Report) {
 		}
 		Schema    []struct{ Name, Type string }
 		InPath    []struct{ Name string } `json:"partition_columns"`
+		Expected  float64                 `json:"expected_rows"`
 		Plan      join.PlanKind
 		Reason    string           `json:"plan_reason"`
 		Unmatched map[string]int64 `json:"unmatched_rows"`
@@ -48,6 +50,9 @@ func summarizeInputs(w io.Writer, r *report.Report) {
 		likely, about = "probably ", "about "
 	}
 	fmt.Fprintf(w, "  %-8s  %s%s: %s\n", "plan", likely, notes.Plan, notes.Reason)
+	if r.DryRun {
+		fmt.Fprintf(w, "  %-8s  about %s, by a sample of the keys\n", "rows", cardinality.Spell(notes.Expected))
+	}
 	for _, in := range notes.Inputs {
 		size := display.Count(in.Rows, "row") + " in " + display.Count(int64(in.Read), "file")
 		if r.DryRun {

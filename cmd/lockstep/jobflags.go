@@ -40,6 +40,8 @@ func (j *jobFlags) add(cmd *cobra.Command) {
 	choiceFlag(cmd, &j.Topology, "topology", "which workers are linked", lockstep.TopologyAuto, lockstep.TopologyFull, lockstep.TopologyGrid)
 	choiceFlag(cmd, &j.Exchange, "exchange", "how rows move between workers", lockstep.ExchangeDirect, lockstep.ExchangeStore)
 	flags.BoolVar(&j.RequireDirect, "require-direct", false, "refuse unless every pair gets a direct link; implies the full mesh")
+	flags.Var((*rowCount)(&j.MaxRows), "max-rows", "refuse or stop a job whose output has more rows (a join's default: 100 times its inputs', or a billion)")
+	flags.Float64Var(&j.MaxCost, "max-cost", 0, "refuse or stop a job whose workers and requests cost more `dollars` at AWS's list prices")
 	flags.StringVar(&j.report, "report", "", "write the job's report to this `file` as JSON, also on failure")
 	flags.StringVar(&j.events, "events", "", "append every process's events to this `file` as JSON lines")
 
@@ -69,7 +71,7 @@ func (j *jobFlags) addOverwrite(cmd *cobra.Command) {
 // addForecast is for the commands whose program has a Forecast. It comes before add.
 func (j *jobFlags) addForecast(cmd *cobra.Command) {
 	cmd.Flags().Var((*workerCount)(&j.Workers), "workers", "how many workers; auto goes by the inputs and the platform, and a resumed job keeps its number")
-	cmd.Flags().BoolVar(&j.dryRun, "dry-run", false, "read only metadata, start and write nothing, and say what a run would do, take and cost")
+	cmd.Flags().BoolVar(&j.dryRun, "dry-run", false, "read only metadata and a sample, start and write nothing, and say what a run would do, take and cost")
 }
 
 func (j *jobFlags) isRemote() bool { return j.function != "" || len(j.hosts) > 0 }
@@ -138,6 +140,21 @@ func (s *spareCount) Set(text string) error {
 		return errors.New("give auto, or a number of spares")
 	}
 	*s = spareCount(n)
+	return nil
+}
+
+// rowCount is a flag for a number of rows, which may have an exponent.
+type rowCount int64
+
+func (r *rowCount) Type() string   { return "N" }
+func (r *rowCount) String() string { return strconv.FormatInt(int64(*r), 10) }
+
+func (r *rowCount) Set(text string) error {
+	n, err := strconv.ParseFloat(text, 64)
+	if err != nil || !(n >= 1) {
+		return errors.New("give a number of rows from 1, such as 5000000 or 2e12")
+	}
+	*r = rowCount(min(n, 1<<62))
 	return nil
 }
 

@@ -31,6 +31,9 @@ Exit status: 0 the output is right, 1 it is wrong, 2 it could not be checked.`,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			began := time.Now()
 			result, err := runCheck(cmd.Context(), claim, &job)
+			if err == nil && job.MaxRows > 0 && result.Rows > job.MaxRows {
+				return fmt.Errorf("%w: it has %d rows, and --max-rows is %d", verify.ErrWrong, result.Rows, job.MaxRows)
+			}
 			if err != nil {
 				// A job's reason comes back as text.
 				if strings.Contains(err.Error(), verify.ErrWrong.Error()) {

@@ -19,6 +19,9 @@ type Config struct {
 	Recovery RecoveryMode `json:"recovery"`
 	// RoundTimeout is how long the job may go without saving a round.
 	RoundTimeout time.Duration `json:"round_timeout"`
+	// MaxRows and MaxCost limit the output, and the dollars spent. Zero means no limit.
+	MaxRows int64   `json:"max_rows,omitempty"`
+	MaxCost float64 `json:"max_cost,omitempty"`
 	// Coordinators are all the addresses at which workers look for one.
 	Coordinators []string      `json:"coordinators"`
 	Platform     launch.Config `json:"platform"`

@@ -68,7 +68,7 @@ func (m *Machine) onDone(r wire.Rank, attempt wire.Attempt, done *joblog.Checkpo
 	m.stragglers.Finished(r)
 	m.record(event.Event{Kind: event.Accepted, Rank: r, Incarnation: c.Incarnation, Checkpoint: c.Objects()})
 	m.finished++
-	if m.finished < len(m.ranks) {
+	if m.finished < len(m.ranks) || m.enforceLimits() {
 		return
 	}
 

@@ -60,7 +60,7 @@ func (m *Machine) SetClock(now time.Duration) {
 
 // Tick does whatever is due.
 func (m *Machine) Tick() {
-	if m.phase == over {
+	if m.phase == over || m.enforceLimits() {
 		return
 	}
 	if waited := m.now - m.log.Advanced; waited > m.config.RoundTimeout {

@@ -87,15 +87,16 @@ type Redo struct {
 
 // Plan is what a program decided for one round.
 type Plan struct {
-	Label  string         `json:"label,omitempty"`
-	Common []byte         `json:"common,omitempty"`
-	Shares [][]byte       `json:"shares,omitempty"`
-	State  []byte         `json:"state,omitempty"`
-	Done   int64          `json:"done,omitempty"`
-	Total  int64          `json:"total,omitempty"`
-	Takes  time.Duration  `json:"takes,omitempty"`
-	Left   time.Duration  `json:"left,omitempty"`
-	Notes  map[string]any `json:"notes,omitempty"`
+	Label   string         `json:"label,omitempty"`
+	Common  []byte         `json:"common,omitempty"`
+	Shares  [][]byte       `json:"shares,omitempty"`
+	State   []byte         `json:"state,omitempty"`
+	Done    int64          `json:"done,omitempty"`
+	Total   int64          `json:"total,omitempty"`
+	Takes   time.Duration  `json:"takes,omitempty"`
+	Left    time.Duration  `json:"left,omitempty"`
+	MaxRows int64          `json:"max_rows,omitempty"`
+	Notes   map[string]any `json:"notes,omitempty"`
 	// ReplaceSlow has a worker replaced if it holds the others up.
 	ReplaceSlow bool `json:"replace_slow,omitempty"`
 	// Commit means that there is no such round. The job's output is the files

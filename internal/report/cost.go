@@ -19,6 +19,9 @@ type Cost struct {
 	Transfer float64 `json:"transfer_dollars"`
 }
 
+// Dollars returns what a limit on cost counts. It is not certain that AWS charges for the transfer.
+func (c Cost) Dollars() float64 { return c.Lambda + c.S3 }
+
 // Cost estimates what the usage would cost on AWS.
 func (u Usage) Cost() Cost {
 	return Cost{

@@ -42,7 +42,7 @@ func (w *worker) heartbeat() {
 		heartbeat.Moved = u.StoreBytesRead + u.StoreBytesWritten + s.Direct + s.Forwarded + s.Relayed + status.BytesSent
 	}
 	if r := w.round.Load(); r != nil && r.Attempt == status.Attempt {
-		heartbeat.Rows, heartbeat.Calls = r.rows.Load(), r.calls.take(w.client.current())
+		heartbeat.Rows, heartbeat.RowsOut, heartbeat.Calls = r.rows.Load(), r.rowsOut.Load(), r.calls.take(w.client.current())
 	}
 	w.client.send(control.Up{Attempt: status.Attempt, Heartbeat: heartbeat})
 }

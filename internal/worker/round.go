@@ -33,10 +33,10 @@ type Round struct {
 	// stop cancels the round and reports whether it stopped in time. Only the first call waits.
 	stop func() bool
 
-	rows, unfinished atomic.Int64
-	shuffled         atomic.Bool
-	uploads          errgroup.Group
-	calls            callLog
+	rows, rowsOut, unfinished atomic.Int64
+	shuffled                  atomic.Bool
+	uploads                   errgroup.Group
+	calls                     callLog
 
 	mu         sync.Mutex
 	checkpoint joblog.Checkpoint
@@ -204,6 +204,9 @@ func (r *Round) AllToAll(ctx context.Context, call control.Call, s exchange.Shuf
 	}
 	return x.AllToAll(ctx, s)
 }
+
+// Produce counts rows towards the job's limit on its output.
+func (r *Round) Produce(rows int64) { r.rowsOut.Add(rows) }
 
 // Advance counts rows towards the job's progress.
 func (r *Round) Advance(rows int64) { r.rows.Add(rows) }

@@ -35,7 +35,7 @@ func TestADryRunSaysWhatARunThenDoes(t *testing.T) {
 	expect(t, command.Run(t, nil, dryRun...), 0, "finished already")
 }
 
-func TestADryRunReadsOnlyFooters(t *testing.T) {
+func TestADryRunSamplesTheRowsThatARunDoes(t *testing.T) {
 	t.Parallel()
 	flags, out := tables(t)
 	files, _ := filepath.Glob(filepath.Dir(out) + "/data/*/*.parquet")
@@ -45,7 +45,7 @@ func TestADryRunReadsOnlyFooters(t *testing.T) {
 		clear(data[4:footer])
 		os.WriteFile(file, data, 0o666)
 	}
-	expect(t, command.Run(t, nil, line("join", flags, "--dry-run")...), 0, "30,000 rows")
+	expect(t, command.Run(t, nil, line("join", flags, "--dry-run")...), 2, ".parquet")
 	expect(t, command.Run(t, nil, line("join", flags)...), 2, ".parquet")
 }
 

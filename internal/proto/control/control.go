@@ -90,6 +90,7 @@ type Heartbeat struct {
 	Registered bool         `json:"registered,omitempty"`
 	Meshed     bool         `json:"meshed,omitempty"`
 	Rows       int64        `json:"rows,omitempty"`
+	RowsOut    int64        `json:"rows_out,omitempty"`
 	Routes     route.Report `json:"routes,omitzero"`
 	NAT        string       `json:"nat,omitempty"`
 	Usage      report.Usage `json:"usage"`

@@ -75,6 +75,9 @@ func begin(ctx context.Context, s *lockstep.Saved, sample sampler) (*planner, er
 		j.SortedBy = inputs[skew.Probe].SortedBy
 	}
 	p.Estimates, p.NeedsSampling = spec.Estimates{Output: j.Passed(skew.Probe) * j.Passing[skew.Build]}, s.Ranks > 1 && p.canMatch()
+	if err := p.limitOutput(inputs[0].Rows + inputs[0].Pruned + inputs[1].Rows + inputs[1].Pruned); err != nil {
+		return nil, err
+	}
 	p.choosePlan()
 	return p, p.checkFit()
 }

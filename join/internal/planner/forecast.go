@@ -21,17 +21,17 @@ type columnNote struct {
 }
 
 // Forecast is the join's lockstep.Program.Forecast. It is the planner, with a guess from
-// the footers in place of the sample of rows. Only a sample can show what a filter leaves.
+// the footers in place of the sample of rows, unless it is to be thorough. Only a sample can show what a filter leaves.
 func Forecast(ctx context.Context, s *lockstep.Saved) (lockstep.Forecast, error) {
 	p, err := begin(ctx, s, func(ctx context.Context, in *table.Table, format *key.Format, t *tableState) error {
-		if format.Filters() {
+		if s.Thorough || format.Filters() {
 			return readSample(ctx, in, format, t)
 		}
 		in.GuessOrder()
 		return nil
 	})
 	if err != nil {
-		return nil, err
+		return nil, lockstep.Refuse(err)
 	}
 	schema, err := columnar.ParseSchema(p.Job.Layout.Output)
 	if err != nil {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"math"
 
+	"lockstep/internal/cardinality"
 	"lockstep/internal/parquet"
 	"lockstep/join/internal/index"
 	"lockstep/join/internal/key"
@@ -30,6 +31,10 @@ type pilotSample struct {
 	Hot      float64
 	KeyBytes float64
 	Rejected float64 // by the filter
+
+	// These are for the first plan alone.
+	keys   *index.Set
+	sample *cardinality.Sample
 }
 
 func drawPilot(ctx context.Context, s *scan.Table, c *catalog, ranks int) (pilotSample, error) {
@@ -56,6 +61,7 @@ func drawPilot(ctx context.Context, s *scan.Table, c *catalog, ranks int) (pilot
 		}
 	}
 	sample := pilotSample{Rows: float64(max(len(numbers), 1)), Distinct: float64(set.Len()), Rejected: float64(rejected)}
+	sample.keys, sample.sample = set, cardinality.NewSample(numbers, set.Len(), rows)
 	sample.KeyBytes = max(8, float64(set.Keys.Size())/max(sample.Distinct, 1))
 	// A shuffle leaves a key's probe rows where they are if the key is common enough for the
 	// sampling round to see it, and for copying its build row to every rank to pay.

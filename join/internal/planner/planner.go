@@ -2,6 +2,7 @@
 // sample of rows it does no I/O: each plan follows from the last one and the ranks' results.
 //
 //	begin.go     checks the arguments and the inputs, and chooses the build side
+//	limit.go     estimates the output, and refuses a job that would run away
 //	planner.go   which round comes next, and when the job is done
 //	cost.go      what a round costs, and so which plan, how many waves and how many rounds
 //	shares.go    who reads which rows
@@ -45,6 +46,7 @@ type planner struct {
 	// Leftover is set once all probe rows have been given out, and the rounds are for those that were left.
 	Leftover bool
 	Written  int64
+	MaxRows  int64 // unless the job says otherwise
 
 	saved *lockstep.Saved
 	notes map[string]any // for the next plan alone
@@ -202,7 +204,7 @@ func (p *planner) planRound() (*lockstep.Plan, error) {
 
 func (p *planner) encode(shares []spec.Share) (plan *lockstep.Plan, err error) {
 	plan = &lockstep.Plan{
-		Label: p.Phase.String(),
+		Label: p.Phase.String(), MaxRows: p.MaxRows,
 		Total: p.Job.Rows[skew.Build] + p.Job.Rows[skew.Probe],
 		Notes: map[string]any{
 			"plan":               p.Plan,

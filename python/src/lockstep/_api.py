@@ -21,7 +21,7 @@ if TYPE_CHECKING:
 How: TypeAlias = Literal["inner", "left", "right", "full", "semi", "anti"]
 # A column of both tables, several, or the left table's names mapped to the right's.
 Keys: TypeAlias = str | Sequence[str] | Mapping[str, str]
-Flag: TypeAlias = Location | int | Sequence[str] | None
+Flag: TypeAlias = Location | float | Sequence[str] | None
 
 EXIT_REFUSED = 2
 
@@ -92,7 +92,7 @@ def join(
 
 
 def dry_run(left: Table, right: Table, *, on: Keys, out: Location, **flags: Flag) -> str:
-    """Describes what `join` would do with these arguments, from the tables' metadata alone.
+    """Describes what `join` would do with these arguments, from the tables' metadata and a sample of their keys.
 
     The text has the output's schema, the plan, the workers, and an estimated time and cost.
     Raises Refused where `join` would.

@@ -1,0 +1,46 @@
+package coordinator
+
+import (
+	"cmp"
+	"fmt"
+
+	"github.com/dustin/go-humanize"
+
+	"lockstep/internal/joblog"
+)
+
+// enforceLimits fails a job that has made too many rows or cost too much, and reports whether it did.
+// The limits are no part of what the job is, so the same command with higher ones resumes it.
+func (m *Machine) enforceLimits() (failed bool) {
+	if m.phase != running {
+		return false
+	}
+	if most := cmp.Or(m.config.MaxRows, m.log.Plan.MaxRows); most > 0 && m.rowsOut() > most {
+		m.fail(fmt.Sprintf("the job was stopped, since its output has passed %s rows: if that is meant, raise --max-rows, and it resumes", humanize.Comma(most)))
+	} else if most := m.config.MaxCost; most > 0 && m.usage().Cost().Dollars() > most {
+		m.fail(fmt.Sprintf("the job was stopped, since it has cost over $%g: raise --max-cost, and it resumes", most))
+	}
+	return m.phase == over
+}
+
+// rowsOut returns a number of rows that the output is sure to reach.
+func (m *Machine) rowsOut() (rows int64) {
+	add := func(files []joblog.File) {
+		for _, f := range files {
+			rows += f.Rows
+		}
+	}
+	for _, round := range m.log.Rounds {
+		for _, c := range round.Checkpoints {
+			add(c.Files)
+		}
+	}
+	for r, c := range m.checkpoints {
+		if c != nil {
+			add(c.Files)
+		} else if s := &m.ranks[r]; s.heartbeatAttempt == m.log.Attempt {
+			rows += s.heartbeat.RowsOut
+		}
+	}
+	return rows
+}
