@@ -1,0 +1,38 @@
+# Partitioned output
+
+Output by chromosome took 24 jobs. A rank must now write any number of partitions within its memory, and its files must still count all together or not at all.
+
+## Memory
+
+A Parquet writer for each partition, as DuckDB has, holds a row group and a page of every column for each, and an upload holds a part of up to 48 MiB. For 24 partitions and
+two matchers that is 2 GB. Sorting a rank's rows by partition first, as Spark does, needs a disk. Neither was built.
+
+Each matcher has one encoder instead, which serves one partition at a time. A batch that is all of one partition goes straight to it, so a sorted table is never copied, and
+a flat output is the case of no partition columns. Other rows wait unencoded, and when their room is full the partition with the most is encoded. A finished row group goes to its partition's open file.
+When open files hold too much, the fullest are ended. So too little memory gives smaller files, and no failure: 3 million rows in 1,500 partitions on two workers are
+3,000 files with 2 GiB each, and 23,777 with 128 MiB. No file holds a descriptor between writes.
+
+## Time
+
+These are medians of three runs of `bench/run --shrink 10 --flags '--link-rate 150mbit' partitioned`: 10 million rows on 8 workers, bound by their links, on a shared machine.
+
+| Input | Flat | By chromosome | Ratio |
+|---|---|---|---|
+| Sorted by chromosome | 5.75 s | 6.11 s | 1.06 |
+| In no order | 9.73 s | 12.08 s | 1.24 |
+
+A sorted table's partition is sent off as soon as the next begins, or its last part would wait for the end of the round. At first that made 46 files where 27 would do: the rows
+on either side of a boundary were still waiting when the next partition's were written. Rows in no order cost more, since they are copied once more, a partner's rows no longer lie together
+(the output is a sixth larger), and a file that is smaller than a part is sent only at the end.
+
+## All files or none
+
+A rank that leaves its rows discards its file. With many files, some are durable by then, and committing each as it ended would have written those rows twice. So a file can be *finished* without being committed.
+
+A job destroys the uploads of earlier jobs in its location, but not those of a job in a directory below it. `chrom=1/part-...` could now be either, and 24 jobs, one for each such directory, is just
+what people did before. So a partitioned file's name says how deep it lies.
+
+## Values
+
+Only strings, integers, dates and booleans can be in a path, since readers disagree on how to spell the rest. Characters are escaped as in Hive. A string that equals the name of the default partition fails the job:
+escaped or not, pyarrow and Polars read it as NULL.
