@@ -52,19 +52,20 @@ func (s *Stream) Write(b *columnar.Batch) error {
 		s.stored.Columns = append(s.stored.Columns, b.Columns[leaf])
 	}
 	s.touched = s.touched[:0]
-	for from, to, rows := 0, 0, b.Rows(); from < rows; from = to {
+	for from, rows := 0, b.Rows(); from < rows; {
 		q, err := s.queueOf(b, from)
 		if err != nil {
 			return err
 		}
-		if to = s.endOfRun(b, from); to-from == rows {
+		to := s.endOfRun(b, from)
+		if to-from == rows {
 			return s.writeWhole(q)
 		}
 		if len(q.chosen) == 0 {
 			s.touched = append(s.touched, q)
 		}
-		for row := from; row < to; row++ {
-			q.chosen = append(q.chosen, int32(row))
+		for ; from < to; from++ {
+			q.chosen = append(q.chosen, int32(from))
 		}
 	}
 	for _, q := range s.touched {
