@@ -29,7 +29,7 @@ Row groups that are ruled out get no numbers at all, so shares stay even and a l
 
 - A `FLOAT` is compared with `0.1` as a float and with `1e-1` as a double. One exponent in an `IN` list changes what the others mean.
 - We expected a long decimal literal to have its whole part and its fraction rounded apart, and wrote that twice, for the join and for `verify`. Random filters
-  did not notice. A test of 2,000 literals did, in 67: DuckDB 2.0 takes the nearest float.
+  did not notice. A test of 2,000 literals did, in 67: DuckDB 2.0 takes the nearest float. Another seed then found that 2.0.0 and 2.0.1 disagree on whole numbers of over 18 digits, so those are refused for floats.
 - `n = '1.4'` is true of the integer 1, and a date equals any time of its day if that is in plain quotes. A zone is dropped if the column has none,
   and the machine's is assumed if the literal has none. All of these are refused.
 

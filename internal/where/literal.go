@@ -73,8 +73,8 @@ func fromHex(digits string) []byte {
 	return decoded
 }
 
-// A decimal has at most mostDigits. No two numbers of doubleDigits are the same double.
-const mostDigits, doubleDigits = 38, 15
+// A decimal has at most mostDigits, of which 64 bits hold wordDigits. No two numbers of doubleDigits are the same double.
+const mostDigits, wordDigits, doubleDigits = 38, 18, 15
 
 var numberPattern = regexp.MustCompile(`^[-+]?(\d+\.?\d*|\.\d+)([eE][-+]?\d{1,3})?$`)
 
@@ -114,9 +114,9 @@ func (l literal) floatKey(asDouble bool) (key []byte, hint string) {
 		bits = 32
 	}
 	f, err := strconv.ParseFloat(l.value, bits)
-	// DuckDB takes a longer number through a double.
+	// DuckDB takes a longer decimal through a double, and its versions round a longer whole number differently.
 	whole, fraction, _ := strings.Cut(strings.TrimLeft(l.value, "+-"), ".")
-	direct := l.typeName != exact || len(whole+fraction) <= mostDigits && (strings.Contains(l.value, ".") || math.Abs(f) < 1<<63)
+	direct := l.typeName != exact || len(whole+fraction) <= mostDigits && (fraction != "" || len(whole) <= wordDigits)
 	return new(keyBuffer).float(f), unless(err == nil && direct, "write a smaller or shorter number, or one with an exponent")
 }
 

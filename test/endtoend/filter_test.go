@@ -304,10 +304,10 @@ func TestLiteralsAreRoundedAsDuckDBDoes(t *testing.T) {
 	parallel(t)
 	d, j := schemaGenerator{rand.New(rand.NewPCG(*firstSeed, 8))}, newJob(t, false)
 	// Rounded to a double first, each of these would become the float below it.
-	literals := []string{"16777217.0000000001", "1.00000005960464477539062500000001", "1152921573326323713", "1267650675786093127411026624513.0"}
+	literals := []string{"16777217.0000000001", "1.00000005960464477539062500000001", "144115196665790465", "1267650675786093127411026624513.0"}
 	for range 2000 {
 		digits := fmt.Sprintf("%018d%018d", d.Int64N(1e18)>>d.IntN(60), d.Int64N(1e18))[d.IntN(36):]
-		point := d.IntN(len(digits) + 1)
+		point := d.IntN(len(digits))
 		literals = append(literals, pick(d, "", "-")+digits[:point]+"."+digits[point:])
 	}
 	rows := "(" + strings.Join(literals, "::#), (") + "::#)"

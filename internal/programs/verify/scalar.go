@@ -120,7 +120,9 @@ func (c constant) valueFor(column node, asDouble bool) (_ scalar, ok bool) {
 			bits = 32
 		}
 		f, err := strconv.ParseFloat(c.text, bits)
-		return scalar{float: f}, err == nil && is(numberType, "DOUBLE", "FLOAT")
+		whole, fraction, _ := strings.Cut(strings.TrimLeft(c.text, "+-"), ".")
+		disputed := c.typeName == numberType && fraction == "" && len(whole) > 18 // among DuckDB's versions
+		return scalar{float: f}, err == nil && !disputed && is(numberType, "DOUBLE", "FLOAT")
 	case column.Family == familyBoolean:
 		text := map[string]string{"false": "0", "true": "1"}[strings.ToLower(c.text)]
 		return exactScalar(text, 0, is("BOOLEAN"))
