@@ -4,8 +4,10 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"slices"
 	"text/tabwriter"
 
+	"lockstep/internal/cardinality"
 	"lockstep/internal/report"
 	"lockstep/internal/report/display"
 	"lockstep/join"
@@ -22,6 +24,7 @@ func summarizeInputs(w io.Writer, r *report.Report) {
 		Inputs []struct {
 			Table      string
 			Rows       int64
+			Pruned     int64    `json:"rows_pruned"`
 			Read       int      `json:"files_read"`
 			Skipped    int      `json:"files_skipped"`
 			NotColumns []string `json:"not_columns"`
@@ -31,25 +34,34 @@ func summarizeInputs(w io.Writer, r *report.Report) {
 			Files              int
 		}
 		Schema    []struct{ Name, Type string }
+		InPath    []struct{ Name string } `json:"partition_columns"`
+		Expected  float64                 `json:"expected_rows"`
 		Plan      join.PlanKind
 		Reason    string           `json:"plan_reason"`
 		Unmatched map[string]int64 `json:"unmatched_rows"`
+		Passing   map[string]int64 `json:"passing_rows"`
 	}
 	data, _ := json.Marshal(r.Notes) // they were read from JSON
 	if json.Unmarshal(data, &notes) != nil {
 		return
 	}
-	likely := ""
+	likely, about := "", ""
 	if r.DryRun {
-		likely = "probably "
+		likely, about = "probably ", "about "
 	}
 	fmt.Fprintf(w, "  %-8s  %s%s: %s\n", "plan", likely, notes.Plan, notes.Reason)
+	if r.DryRun {
+		fmt.Fprintf(w, "  %-8s  about %s, by a sample of the keys\n", "rows", cardinality.Spell(notes.Expected))
+	}
 	for _, in := range notes.Inputs {
 		size := display.Count(in.Rows, "row") + " in " + display.Count(int64(in.Read), "file")
 		if r.DryRun {
 			fmt.Fprintf(w, "  %-8s  %s\n", in.Table, size)
 		} else {
 			fmt.Fprintf(w, "  %-8s  read %s; %s found no partner\n", in.Table, size, display.Count(notes.Unmatched[in.Table], "row"))
+		}
+		if passing := notes.Passing[in.Table]; passing < in.Rows {
+			fmt.Fprintf(w, "            the filter keeps %s%s, and rules out %s unread\n", about, display.Count(passing, "row"), display.Count(in.Pruned, "row"))
 		}
 		for _, directory := range in.NotColumns {
 			fmt.Fprintf(w, "            %s in its path is not a column: to make it one, give the table as a glob, such as DIRECTORY/*, or in an @FILE\n", directory)
@@ -67,6 +79,9 @@ func summarizeInputs(w io.Writer, r *report.Report) {
 	}
 	table, heading := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0), "output"
 	for _, column := range notes.Schema {
+		if slices.ContainsFunc(notes.InPath, func(c struct{ Name string }) bool { return c.Name == column.Name }) {
+			column.Type += ", in the path"
+		}
 		fmt.Fprintf(table, "  %-8s  %s\t%s\n", heading, column.Name, column.Type)
 		heading = ""
 	}

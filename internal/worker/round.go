@@ -33,11 +33,11 @@ type Round struct {
 	// stop cancels the round and reports whether it stopped in time. Only the first call waits.
 	stop func() bool
 
-	rows, unfinished atomic.Int64
-	shuffled         atomic.Bool
-	uploads          errgroup.Group
-	calls            callLog
-	passed           atomic.Pointer[control.Milestone]
+	rows, rowsOut, unfinished atomic.Int64
+	shuffled                  atomic.Bool
+	uploads                   errgroup.Group
+	calls                     callLog
+	passed                    atomic.Pointer[control.Milestone]
 
 	mu         sync.Mutex
 	checkpoint joblog.Checkpoint
@@ -206,6 +206,9 @@ func (r *Round) AllToAll(ctx context.Context, s exchange.Shuffle) error {
 
 // Cache returns where a step keeps what it has built, for later rounds.
 func (r *Round) Cache() *sync.Map { return &r.w.built }
+
+// Produce counts rows towards the job's limit on its output.
+func (r *Round) Produce(rows int64) { r.rowsOut.Add(rows) }
 
 // Advance counts rows towards the job's progress.
 func (r *Round) Advance(rows int64) { r.rows.Add(rows) }

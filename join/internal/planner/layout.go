@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"lockstep/internal/columnar"
+	"lockstep/internal/hive"
 	"lockstep/join/internal/key"
 	"lockstep/join/internal/spec"
 	"lockstep/join/internal/table"
@@ -37,11 +38,15 @@ func newLayout(ctx context.Context, args *spec.Args, tables [2]*table.Table) (l 
 		return l, errors.New("no column is chosen for the output")
 	}
 	for i, t := range tables {
-		if err := narrow(ctx, &l, i, t, keys[i].Fields, isPadded(args.How, i)); err != nil {
+		filtered, err := t.Prune(ctx, args.Where(i))
+		if err != nil {
+			return l, fmt.Errorf("in the filter of the %s table, %w", tableNames[i], err)
+		}
+		if err := narrow(ctx, &l, i, t, slices.Concat(keys[i].Fields, filtered), isPadded(args.How, i)); err != nil {
 			return l, err
 		}
 	}
-	err = describeOutput(&l, args.How, tables, len(parts[left]))
+	err = describeOutput(&l, args, tables, len(parts[left]))
 	return l, err
 }
 
@@ -110,8 +115,8 @@ func chosenFields(s *columnar.Schema, tableName string, names []string) (fields 
 	return fields, nil
 }
 
-// narrow leaves a table only its keys and what the output has of it, and renumbers Origins to match.
-func narrow(ctx context.Context, l *spec.Layout, which int, t *table.Table, keys []int, padded bool) (err error) {
+// narrow leaves a table only the fields that are needed and what the output has of it, and renumbers Origins to match.
+func narrow(ctx context.Context, l *spec.Layout, which int, t *table.Table, needed []int, padded bool) (err error) {
 	whole, given := t.Schema, l.Given(which)
 	if padded {
 		whole, err = whole.Nullable(given...)
@@ -119,7 +124,7 @@ func narrow(ctx context.Context, l *spec.Layout, which int, t *table.Table, keys
 			return fmt.Errorf("in the %s table, %w, as this kind of join needs: leave it out, or write the table again", tableNames[which], err)
 		}
 	}
-	read := slices.Compact(slices.Sorted(slices.Values(slices.Concat(given, keys))))
+	read := slices.Compact(slices.Sorted(slices.Values(slices.Concat(given, needed))))
 	for i, from := range l.Origins {
 		l.Origins[i][which] = slices.Index(read, from[which]) // spec.NoField stays
 	}
@@ -129,17 +134,25 @@ func narrow(ctx context.Context, l *spec.Layout, which int, t *table.Table, keys
 
 // describeOutput settles the output's schema, and the metadata under which its
 // values mean what they did. Fields after the first leftFields may get a suffix.
-func describeOutput(l *spec.Layout, how spec.Kind, tables [2]*table.Table, leftFields int) (err error) {
+func describeOutput(l *spec.Layout, args *spec.Args, tables [2]*table.Table, leftFields int) (err error) {
 	fields, columns := make([]columnar.Field, len(l.Origins)), make([]*table.Column, len(l.Origins))
 	for i, from := range l.Origins {
-		fields[i], columns[i], err = outputField(how, tables, from)
+		fields[i], columns[i], err = outputField(args.How, tables, from)
 		if err != nil {
 			return err
 		}
 	}
 	schema := columnar.SchemaOf(fields[:leftFields]...).Concat(columnar.SchemaOf(fields[leftFields:]...))
-	l.Output = schema.Marshal()
-	l.Metadata, err = table.Metadata(schema, columns)
+	files, err := hive.NewLayout(schema, args.PartitionBy)
+	if err != nil {
+		return err
+	}
+	var stored []*table.Column
+	for _, i := range files.InFiles {
+		stored = append(stored, columns[i])
+	}
+	l.Output, l.InPath = schema.Marshal(), files.Columns()
+	l.Metadata, err = table.Metadata(files.Stored, stored)
 	return err
 }
 

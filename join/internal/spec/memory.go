@@ -19,12 +19,14 @@ const (
 // taken from a worker's cores, so that a replacement on another machine sends the same bytes.
 //
 // Of lockstep.ProgramMemory, the partition takes what it needs, which is counted as its rows
-// arrive. The pipeline's buffers have about a quarter. Prefetch and Lookup share the rest.
+// arrive. The pipeline's buffers have about a quarter. Prefetch, Lookup and Directories share the rest.
 type Sizes struct {
 	// Prefetch is the bytes of input that may be held as they are stored.
 	Prefetch int64
 	// Lookup is the bytes for the keys and the answers of all waves that are under way.
 	Lookup int64
+	// Directories is the bytes for the rows and the files of a partitioned output.
+	Directories int64
 
 	Window     int // bytes that a reader takes at a time
 	BatchRows  int
@@ -59,7 +61,7 @@ const MaxPartitionRows = 1 << 30
 
 // SpareRoom returns what a partition of the planned size leaves of its room.
 func (j *Job) SpareRoom(ranks int, memory int64) int64 {
-	rows := float64(j.Rows[skew.Build]) / float64(ranks)
+	rows := j.Passed(skew.Build) / float64(ranks)
 	return int64(max(PartitionRoom(memory)-Footprint(rows, rows*j.RowBytes[skew.Build]), 0))
 }
 
