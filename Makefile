@@ -224,3 +224,8 @@ kinds: $(VENV)/pytest
 .PHONY: memory
 memory:
 	cd test && $(GO_TEST) ./endtoend -run TestNoWorkerIsKilledForItsMemory -parallel 2 -all-shapes
+
+# Drawn tables, joined by Lockstep and by DuckDB, with the worst ratios last: FLAGS=--help says more.
+.PHONY: cliffs
+cliffs: build $(VENV)/pytest
+	$(VENV)/python bench/cliffs.py $(FLAGS)
