@@ -72,3 +72,14 @@ func (b *Batch) Flatten() {
 		b.Columns[i].Flatten()
 	}
 }
+
+// Take returns the given rows as a new, flat batch.
+func (b *Batch) Take(rows []int32) *Batch {
+	taken := &Batch{Columns: make([]Column, len(b.Columns))}
+	for i := range b.Columns {
+		taken.Columns[i].Reset(b.Columns[i].Leaf)
+	}
+	taken.Gather(b, rows)
+	taken.Flatten()
+	return taken
+}

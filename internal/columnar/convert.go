@@ -2,6 +2,7 @@ package columnar
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -83,7 +84,7 @@ func (v *Conversion) trace(t, own *node, below []byte) error {
 	for i, child := range t.children {
 		switch place := places[i]; {
 		case v.origins[child.leaf].absent: // a constant
-		case place < 0 || own.children[place].null && !sameLeaf(child, own.children[place]):
+		case place < 0 || (child.null || own.children[place].null) && !sameLeaf(child, own.children[place]):
 			missing := origin{leaf: own.leaf, levels: levels, absent: true, rep: own.rep}
 			if own.def == 0 {
 				missing.leaf = -1
@@ -105,10 +106,8 @@ func (v *Conversion) trace(t, own *node, below []byte) error {
 func sameLeaf(t, own *node) bool { return t.form() == Value && t.String() == own.String() }
 
 func (v *Conversion) traceLeaf(t, own *node, levels []byte) error {
-	to, from := &v.table.Leaves[t.leaf], &v.file.Leaves[own.leaf]
-	widened := from.Bits > 0 && to.Bits >= from.Bits && to.Width >= from.Width
-	if t.form() != own.form() || t.rep != own.rep || t.def < own.def || !widened && !sameLeaf(t, own) {
-		return fmt.Errorf("column %q is %v, not %v", from.Name(), own, t)
+	if t.form() != own.form() || t.rep != own.rep || t.def < own.def || !t.holds(own) {
+		return fmt.Errorf("column %q is %v, not %v", v.file.Leaves[own.leaf].Name(), own, t)
 	}
 	if t.def == own.def {
 		levels = nil
@@ -160,6 +159,9 @@ func (v *Conversion) Converter(fields []int, encoded bool) *Converter {
 	return r
 }
 
+// ErrMisfit is for a time that is too far from 1970.
+var ErrMisfit = errors.New("a value that does not fit in the finer unit of its table's other files")
+
 // Convert replaces b's rows with those that read puts in a batch of the file's
 // Leaves. Read says how many there are, since that batch may have no column.
 func (r *Converter) Convert(b *Batch, read func(*Batch) (rows int, err error)) error {
@@ -180,7 +182,9 @@ func (r *Converter) Convert(b *Batch, read func(*Batch) (rows int, err error)) e
 		case source.leaf < 0:
 			c.appendConstant(source, rows)
 		default:
-			c.convert(source, &own[0])
+			if !c.convert(source, &own[0]) {
+				return fmt.Errorf("column %q has %w", c.Leaf.Name(), ErrMisfit)
+			}
 			own = own[1:]
 		}
 	}
@@ -196,7 +200,7 @@ func (r *Converter) swap(b *Batch) {
 			continue
 		}
 		c, d := &b.Columns[i], &own[0]
-		if !source.absent && c.Leaf.Width == d.Leaf.Width {
+		if !source.absent && c.Leaf.StoresLike(d.Leaf) {
 			*c, *d = *d, *c
 			c.Leaf, d.Leaf = d.Leaf, c.Leaf
 		}
@@ -204,22 +208,17 @@ func (r *Converter) swap(b *Batch) {
 	}
 }
 
-// convert completes c from the file's column, unless that was read into c's own memory.
-func (c *Column) convert(source origin, own *Column) {
+// convert completes c from the file's column, unless that was read into c's own memory. It reports whether all values fit.
+func (c *Column) convert(source origin, own *Column) bool {
 	switch {
 	case source.absent:
 		for slot := range own.Slots() {
 			c.appendAbsent(source, own, slot)
 		}
-		return
-	case c.Leaf.Width != own.Leaf.Width:
-		own.Flatten()
-		c.Def, c.Rep, c.Starts = append(c.Def, own.Def...), append(c.Rep, own.Rep...), append(c.Starts[:0], own.Starts...)
-		wide := mem.View[int64](mem.Extend(&c.Data, 2*len(own.Data)))
-		if own.Leaf.Kind == Uint {
-			widenValues(wide, Values[uint32](own))
-		} else {
-			widenValues(wide, Values[int32](own))
+		return true
+	case !c.Leaf.StoresLike(own.Leaf):
+		if _, ok := c.Cast(own); !ok {
+			return false
 		}
 	}
 	if source.levels != nil {
@@ -227,12 +226,7 @@ func (c *Column) convert(source origin, own *Column) {
 			c.Def[i] = source.levels[level]
 		}
 	}
-}
-
-func widenValues[T int32 | uint32](wide []int64, narrow []T) {
-	for i, v := range narrow {
-		wide[i] = int64(v)
-	}
+	return true
 }
 
 // appendAbsent appends a NULL if a slot of the sibling begins a new parent.

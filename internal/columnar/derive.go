@@ -51,8 +51,7 @@ func commonType(a, b format.SchemaElement) (_ format.SchemaElement, ok bool) {
 	case y.Kind == Null:
 		return a, true
 	case x.wholeDigits() >= 0 && y.wholeDigits() >= 0:
-		scale := max(x.Scale, y.Scale)
-		return decimalType(max(x.wholeDigits(), y.wholeDigits())+scale, scale)
+		return commonDecimal(&x, &y)
 	case x.Kind != y.Kind:
 		return a, false
 	case x.Kind == String, x.Kind == Binary:
@@ -76,9 +75,11 @@ func (l *Leaf) wholeDigits() int {
 	return -1
 }
 
-// decimalType is not ok for more digits than DuckDB and Spark can read.
-func decimalType(precision, scale int) (e format.SchemaElement, ok bool) {
+// commonDecimal is not ok for more digits than DuckDB and Spark can read.
+func commonDecimal(x, y *Leaf) (e format.SchemaElement, ok bool) {
 	const digitsIn4Bytes, digitsIn8Bytes, digitsIn16Bytes = 9, 18, 38
+	scale := max(x.Scale, y.Scale)
+	precision := max(x.wholeDigits(), y.wholeDigits()) + scale
 	e = format.SchemaElement{ConvertedType: thrift.New(deprecated.Decimal), Precision: thrift.New(int32(precision)), Scale: thrift.New(int32(scale))}
 	e.LogicalType.Value = &format.DecimalType{Precision: int32(precision), Scale: int32(scale)}
 	switch {

@@ -30,6 +30,11 @@ type Field struct {
 	elements []format.SchemaElement // as the file had them
 }
 
+// SameType reports whether two fields have one type, whether or not both may be NULL.
+func (f Field) SameType(other Field) bool {
+	return strings.TrimPrefix(f.Type, "required ") == strings.TrimPrefix(other.Type, "required ")
+}
+
 // Levels are kept in bytes.
 const maxNesting = 250
 

@@ -44,6 +44,8 @@ type node struct {
 	wrapper bool
 	// null marks a node that has no values, and so fits any type.
 	null bool
+	// conflict says why a column has no type. It is then null.
+	conflict error
 
 	leaf     int   // the first at or below it
 	def, rep uint8 // its levels

@@ -29,17 +29,22 @@ func (f TablePart) valued() *node {
 
 // Unite returns the schema of files that are read as one table. It has all
 // their columns, and all members of their structs, in order of first appearance.
-// What a file lacks may be NULL, and an integer is wide enough for every file.
-// A column that a file shows to hold only NULLs fits any type, since writers
-// have to guess the type of such a column. Any other difference is an error that
-// names the column and two files.
-func Unite(files []TablePart) (*Schema, error) {
+// What a file lacks may be NULL, and a number or a time is wide and fine enough for
+// every file. A column that a file shows to hold only NULLs fits any type, since writers
+// have to guess the type of such a column. After any other difference the column cannot
+// be read: it gets the null type, and conflicts has, by field, an error that names two files.
+func Unite(files []TablePart) (_ *Schema, conflicts []error, err error) {
 	table := files[0].valued()
 	for i, f := range files[1:] {
-		var err error
 		table, err = unite(table, f.valued(), "")
 		if err != nil {
-			return nil, conflict(files[:i+1], f, err)
+			return nil, nil, blame(files[:i+1], f, "", err)
+		}
+		conflicts = append(conflicts, make([]error, len(table.children)-len(conflicts))...)
+		for field, n := range table.children {
+			if n.conflict != nil && conflicts[field] == nil {
+				conflicts[field] = blame(files[:i+1], f, n.Name, n.conflict)
+			}
 		}
 	}
 	// The types of columns without values count too, wherever they can.
@@ -47,7 +52,7 @@ func Unite(files []TablePart) (*Schema, error) {
 		own := f.Schema.tree()
 		places, err := match(table, own)
 		if err != nil {
-			return nil, err
+			return nil, nil, err
 		}
 		for field, place := range places {
 			if !f.AllNull(field) {
@@ -58,17 +63,24 @@ func Unite(files []TablePart) (*Schema, error) {
 			}
 		}
 	}
-	return NewSchema(table.flatten(nil))
+	s, err := NewSchema(table.flatten(nil))
+	return s, conflicts, err
 }
 
 // PlacesIn returns, for each field of s, its place in a schema that Unite made of s and others.
 func (s *Schema) PlacesIn(union *Schema) ([]int, error) { return match(union.tree(), s.tree()) }
 
-// conflict names the first of the earlier files that does not go with f.
-func conflict(earlier []TablePart, f TablePart, withAll error) error {
+// blame names the first of the earlier files that does not go with f, as a whole or in a column.
+func blame(earlier []TablePart, f TablePart, column string, withAll error) error {
 	own := f.valued()
 	for _, other := range earlier {
-		if _, err := unite(other.valued(), own, ""); err != nil {
+		both, err := unite(other.valued(), own, "")
+		for i := 0; err == nil && i < len(both.children); i++ {
+			if strings.EqualFold(both.children[i].Name, column) {
+				err = both.children[i].conflict
+			}
+		}
+		if err != nil {
 			return fmt.Errorf("the schemas of %s and %s differ: %w", other.Name, f.Name, err)
 		}
 	}
@@ -78,6 +90,9 @@ func conflict(earlier []TablePart, f TablePart, withAll error) error {
 // unite returns a node that can hold the values of both. It changes neither.
 func unite(a, b *node, path string) (*node, error) {
 	n := *a
+	if a.conflict != nil {
+		return a, nil
+	}
 	if a.null && !b.null {
 		n, n.Name = *b, a.Name
 	}
@@ -151,23 +166,36 @@ func (n *node) uniteChildren(b *node, path string) error {
 			continue
 		}
 		shared[place] = true
-		n.children[place], err = unite(n.children[place], child, path+child.Name)
+		united, err := unite(n.children[place], child, path+child.Name)
 		if err != nil {
+			united = n.children[place].conflicted(err)
+		}
+		n.children[place] = united
+	}
+	for i, child := range n.children {
+		switch {
+		case shared[i]:
+		case child.is(format.Repeated):
+			n.children[i] = child.conflicted(fmt.Errorf("column %q is in only one, and is a list of a form that cannot be NULL", path+child.Name))
+		default:
+			optional := *child
+			optional.RepetitionType.Set(format.Optional)
+			n.children[i] = &optional
+		}
+		if err := n.children[i].conflict; err != nil && path != "" { // A member's conflict is the whole column's.
 			return err
 		}
 	}
-	for i, child := range n.children {
-		if shared[i] {
-			continue
-		}
-		if child.is(format.Repeated) {
-			return fmt.Errorf("column %q is in only one, and is a list of a form that cannot be NULL", path+child.Name)
-		}
-		optional := *child
-		optional.RepetitionType.Set(format.Optional)
-		n.children[i] = &optional
-	}
 	return nil
+}
+
+// conflicted returns what takes the place of a node that cannot be united.
+func (n *node) conflicted(err error) *node {
+	c := &node{SchemaElement: format.SchemaElement{Name: n.Name, FieldID: n.FieldID}, null: true, conflict: err}
+	c.Type.Set(format.Int32)
+	c.RepetitionType.Set(format.Optional)
+	c.LogicalType.Value = &format.NullType{}
+	return c
 }
 
 // checkFieldIDs refuses files whose columns pair off differently by number than
@@ -199,9 +227,41 @@ func (n *node) widen(b *node) bool {
 		return true
 	}
 	var ours, theirs Leaf
-	if ours.describe(&n.SchemaElement) != nil || theirs.describe(&b.SchemaElement) != nil || ours.Bits == 0 || theirs.Bits == 0 {
+	switch {
+	case ours.describe(&n.SchemaElement) != nil || theirs.describe(&b.SchemaElement) != nil:
 		return false
+	case ours.Bits > 0 && theirs.Bits > 0:
+		return n.widenInteger(ours, theirs)
+	case ours.Kind != theirs.Kind || ours.UTC != theirs.UTC:
+		return false
+	case ours.Kind == Decimal:
+		e, ok := commonDecimal(&ours, &theirs)
+		n.setType(e)
+		return ok
+	case theirs.Unit < ours.Unit, ours.Kind == Float && theirs.Width > ours.Width:
+		n.setType(b.SchemaElement)
 	}
+	return ours.Unit > 0 || ours.Kind == Float
+}
+
+// setType gives n the type of e, and keeps its name and place.
+func (n *node) setType(e format.SchemaElement) {
+	e.Name, e.FieldID, e.RepetitionType = n.Name, n.FieldID, n.RepetitionType
+	n.SchemaElement = e
+}
+
+// holds reports whether the leaf n is what uniting it with b would give, or wider.
+func (n *node) holds(b *node) bool {
+	wider := *n
+	return wider.widen(b) && leafType(&wider.SchemaElement) == leafType(&n.SchemaElement)
+}
+
+// Holds reports whether a table whose flat column is f can have a file in which it is other.
+func (f Field) Holds(other Field) bool {
+	return !other.Nested && (&node{SchemaElement: f.elements[0]}).holds(&node{SchemaElement: other.elements[0]})
+}
+
+func (n *node) widenInteger(ours, theirs Leaf) bool {
 	signed, bits := ours.Kind == Int || theirs.Kind == Int, 8
 	for _, leaf := range []Leaf{ours, theirs} {
 		if signed && leaf.Kind == Uint {
@@ -220,7 +280,7 @@ func (n *node) widen(b *node) bool {
 	}
 	n.ConvertedType.Set(older)
 	n.LogicalType.Value = &format.IntType{BitWidth: int8(bits), IsSigned: signed}
-	return ok && (n.Type.V == format.Int64) == (bits == 64) && (bits == 64 || b.Type.V == format.Int32)
+	return ok && (n.Type.V == format.Int64) == (bits == 64) && (bits == 64 || theirs.Physical == format.Int32)
 }
 
 // groupType names the kind of a group, and is empty for a leaf.

@@ -208,7 +208,7 @@ func (f *File) addGroup(rg *meta.RowGroup, body span) error {
 			return fmt.Errorf("column %q %w", leaf.Name(), err)
 		}
 		f.extents[i].add(&rg.Columns[i].MetaData)
-		c.summary = summarize(&rg.Columns[i].MetaData, leaf)
+		c.summary = summarize(&rg.Columns[i].MetaData, leaf, g.Rows)
 		g.Offset = min(g.Offset, c.from)
 		g.chunks[i], g.Bytes, g.Size = c, g.Bytes+c.size(), g.Size+c.summary.Size
 	}
@@ -247,10 +247,13 @@ func newChunk(cc *meta.ColumnChunk, leaf *columnar.Leaf, rows int64, body span) 
 	return c, nil
 }
 
-func estimateSize(m *meta.ColumnMetaData, leaf *columnar.Leaf) int64 {
-	slot := int64(leaf.Width) + int64(min(leaf.MaxDef, 1)) + int64(min(leaf.MaxRep, 1))*(1+columnar.OffsetSize)
+func estimateSize(m *meta.ColumnMetaData, leaf *columnar.Leaf, rows int64) int64 {
+	slot, starts := int64(leaf.Width)+int64(min(leaf.MaxDef, 1)), int64(0)
+	if leaf.MaxRep > 0 { // which has definition levels only if some list is empty or has a NULL
+		slot, starts = int64(leaf.Width)+1+min(max(m.Statistics.NullCount, 0), 1), rows*columnar.OffsetSize
+	}
 	if leaf.Width > 0 {
-		return m.NumValues * slot
+		return m.NumValues*slot + starts
 	}
 	data := m.SizeStatistics.UnencodedByteArrayDataBytes
 	if data <= 0 {
@@ -258,5 +261,5 @@ func estimateSize(m *meta.ColumnMetaData, leaf *columnar.Leaf) int64 {
 		typical := int64(len(m.Statistics.MinValue)+len(m.Statistics.MaxValue)) / 2
 		data = max(m.TotalUncompressedSize, m.TotalCompressedSize, typical*(m.NumValues-m.Statistics.NullCount))
 	}
-	return m.NumValues*(slot+columnar.OffsetSize) + data
+	return m.NumValues*(slot+columnar.OffsetSize) + starts + data
 }

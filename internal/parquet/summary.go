@@ -28,9 +28,9 @@ func (c ChunkSummary) Apart(other ChunkSummary) bool {
 	return c.greatest < other.least || other.greatest < c.least
 }
 
-func summarize(m *meta.ColumnMetaData, leaf *columnar.Leaf) ChunkSummary {
+func summarize(m *meta.ColumnMetaData, leaf *columnar.Leaf, rows int64) ChunkSummary {
 	return ChunkSummary{
-		Bytes: m.TotalCompressedSize, Size: estimateSize(m, leaf),
+		Bytes: m.TotalCompressedSize, Size: estimateSize(m, leaf, rows),
 		least: orderOf(m.Statistics.MinValue, m.Type, math.MinInt64), greatest: orderOf(m.Statistics.MaxValue, m.Type, math.MaxInt64),
 	}
 }

@@ -57,7 +57,7 @@ func TestAFileIsReadIntoASchemaThatAllowsMoreNulls(t *testing.T) {
 		strict, lax = append(strict, s), append(lax, l)
 	}
 	f, want := fileOf(t, strict), fileOf(t, lax)
-	merged, err := Union([]*File{f, want})
+	merged, _, err := Union([]*File{f, want})
 	ct.Check(t, err)
 	ct.Check(t, merged.Differs(want.Schema))
 
@@ -133,7 +133,7 @@ func TestAnOlderFileIsReadAsIfItHadTheNewerSchema(t *testing.T) {
 		}
 	}
 	f, want := fileOf(t, older), fileOf(t, newer)
-	s, err := Union([]*File{want, f})
+	s, _, err := Union([]*File{want, f})
 	ct.Check(t, err)
 	ct.Check(t, s.Differs(want.Schema))
 	for _, fields := range [][]int{nil, {1}, {3, 0}} {
@@ -154,9 +154,10 @@ func TestIntegersWidenUntilNoTypeHoldsBoth(t *testing.T) {
 		`"n" is INT32 in one and INT(64,`: {file(columnar.Int, 4), file(columnar.Uint, 4), file(columnar.Uint, 8)},
 		`"n" is INT64 in one and DOUBLE`:  {file(columnar.Int, 8), file(columnar.Float, 8)},
 	} {
-		s, err := Union(files)
-		got := fmt.Sprint(err)
-		if err == nil {
+		s, conflicts, err := Union(files)
+		ct.Check(t, err)
+		got := fmt.Sprint(conflicts[0])
+		if conflicts[0] == nil {
 			got = s.Fields[0].Type
 		}
 		if !strings.Contains(got, want) {

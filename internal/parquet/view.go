@@ -2,13 +2,14 @@ package parquet
 
 import (
 	"context"
+	"errors"
 	"io"
 
 	"lockstep/internal/columnar"
 )
 
 // Union returns the schema of files that are read as one table. columnar.Unite has the rules.
-func Union(files []*File) (*columnar.Schema, error) {
+func Union(files []*File) (_ *columnar.Schema, conflicts []error, err error) {
 	parts := make([]columnar.TablePart, len(files))
 	for i, f := range files {
 		parts[i] = f.tablePart()
@@ -58,6 +59,7 @@ func (v *View) Weigh(g *Group) (bytes, size int64) {
 
 // ViewReader is a Reader whose batches are in a table's schema.
 type ViewReader struct {
+	source    *File
 	converter *columnar.Converter
 	file      *Reader // nil if no chosen column needs the file
 	// Without a file, rows are counted here.
@@ -70,7 +72,7 @@ func (v *View) Read(ctx context.Context, from, to int64, o ReadOptions) *ViewRea
 	o = o.withDefaults()
 	o.exact = v.partial
 	o.BatchRows = max(1, min(o.BatchRows, o.BatchBytes/(1+converter.AddedBytes)))
-	r := &ViewReader{converter: converter, left: to - from, batchRows: int64(o.BatchRows)}
+	r := &ViewReader{source: v.File, converter: converter, left: to - from, batchRows: int64(o.BatchRows)}
 	if len(converter.Leaves) > 0 {
 		r.file = v.File.read(ctx, from, to, converter.Leaves, o)
 	}
@@ -78,7 +80,13 @@ func (v *View) Read(ctx context.Context, from, to int64, o ReadOptions) *ViewRea
 }
 
 // Next replaces b's rows with the next ones, or returns io.EOF.
-func (r *ViewReader) Next(b *columnar.Batch) error { return r.converter.Convert(b, r.advance) }
+func (r *ViewReader) Next(b *columnar.Batch) error {
+	err := r.converter.Convert(b, r.advance)
+	if errors.Is(err, columnar.ErrMisfit) {
+		return r.source.explain(err)
+	}
+	return err
+}
 
 // advance reads one batch in the file's schema, and returns its rows.
 func (r *ViewReader) advance(b *columnar.Batch) (int, error) {

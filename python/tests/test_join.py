@@ -13,6 +13,8 @@ import termios
 import types
 
 import duckdb
+import pandas as pd
+import polars as pl
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
@@ -161,3 +163,16 @@ def test_ctrl_c_at_a_terminal_leaves_a_job_that_resumes(keys, slow):
     result = lockstep.join("wide.parquet", keys, **job)
     assert result.rows == 4000 and result.report["earlier_seconds"] > 0
     lockstep.verify("wide.parquet", keys, on="k", out="out")
+
+
+def test_files_of_two_writers_are_read_back_in_the_wider_types():
+    os.mkdir("mixed")
+    query = "SELECT i AS k, (-i / 4)::DECIMAL(10, 2) AS d, (i / 3)::{} AS x, make_timestamp_ns(i * {})::{} AS t FROM range(5) t(i)"
+    frame = duckdb.sql(query.format("FLOAT", 1000, "TIMESTAMP")).to_arrow_table().to_pandas(types_mapper=pd.ArrowDtype)
+    frame.to_parquet("mixed/a.parquet")
+    duckdb.sql(query.format("DOUBLE", 1001, "TIMESTAMP_NS")).to_parquet("mixed/b.parquet")
+    pq.write_table(pa.table({"k": range(5)}), "keys.parquet")
+    files = lockstep.join("mixed", "keys.parquet", **SMALL).dataset().files
+    want = pa.concat_tables(map(pq.read_table, ["mixed/a.parquet", "mixed/b.parquet"]), promote_options="permissive")
+    for got in pa.Table.from_pandas(pd.read_parquet(files)), pl.read_parquet(files).to_arrow():
+        assert got.sort_by([("t", "ascending"), ("x", "ascending")]).to_pydict() == want.sort_by("t").to_pydict()

@@ -24,6 +24,7 @@ func rowsOf(n int, key, payload string) string {
 type hardTables struct {
 	name        string
 	left, right string
+	how         string
 	workers     int
 	memory      string
 	// groupBytes limits row groups, and so DuckDB's pages. The default is 8MB.
@@ -42,6 +43,9 @@ func shapes() []hardTables {
 	return []hardTables{
 		{name: "a key heavy in bytes", left: rowsOf(2_000_000, "i", noise(64)), right: among(400_000, 200), workers: 8, memory: "128MiB", quick: true},
 		{name: "cells of 19 MB", left: rowsOf(12, "i", noise(19e6)), right: rowsOf(10, "i", noise(19e6)), workers: 8, memory: "256MiB", failure: "more memory", quick: true},
+		{name: "a semi join with each key 400 times", left: rowsOf(1_500_000, "i", noise(96)), right: rowsOf(8_000_000, "nullif(hash(i) % 20000 * 100, 0)::BIGINT", "1"),
+			how: "semi", workers: 2, memory: "128MiB", quick: true},
+		{name: "99 MiB of embeddings", left: probe, right: rowsOf(200_000, "i", "[(hash(i, e) % 999983)::FLOAT for e in range(128)]"), workers: 4, memory: "256MiB"},
 		{name: "cells of 19 MB with room", left: probe, right: rowsOf(20, "i", noise(19e6)), workers: 32, memory: "1GiB"},
 		{name: "one key of 385 MB", left: probe, right: rowsOf(1000, "7", noise(384_000)), workers: 32, memory: "256MiB"},
 		{name: "one key of 385 MB among small rows", left: probe, right: among(2_000_000, 1000), workers: 32, memory: "256MiB"},
@@ -70,7 +74,7 @@ func TestNoWorkerIsKilledForItsMemory(t *testing.T) {
 
 func (s hardTables) check(t *testing.T) {
 	j := newJob(t, false)
-	j.On = []string{"k"}
+	j.On, j.How = []string{"k"}, s.how
 	for path, query := range map[string]string{j.Left: s.left, j.Right: s.right} {
 		groups := fmt.Sprintf("ROW_GROUP_SIZE 100000000, ROW_GROUP_SIZE_BYTES '%s'", cmp.Or(s.groupBytes, "8MB"))
 		must(t, duck.Exec("SET preserve_insertion_order = false", copyTo(path, query, groups)))

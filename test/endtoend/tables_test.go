@@ -357,6 +357,58 @@ func TestFilesAreReadByColumnName(t *testing.T) {
 	c.refuses(c.at(""), `column "added" is DOUBLE in one and STRING`, "b.parquet and", "e.parquet")
 }
 
+func TestNumbersAndTimesTakeTheWidestTypeOfTheirFiles(t *testing.T) {
+	c := newTableTrial(t, false)
+	const when = "if(i = 7, 'infinity', TIMESTAMP '1960-01-01' + to_microseconds(i * 1001))"
+	c.put("a.parquet", "i AS k, (i / 7)::FLOAT AS x, (-i / 8)::DECIMAL(5, 2) AS d, [nullif(-i, -3)::DECIMAL(18, 0)] AS ds, "+when+" AS at")
+	c.put("b.parquet", "i AS k, i / 7 AS x, (i / 8)::DECIMAL(12, 3) AS d, [(-i / 4)::DECIMAL(30, 19)] AS ds, "+when+"::TIMESTAMP_NS AS at")
+	c.put("c.parquet", "i AS k, "+when+"::TIMESTAMP_MS AS at")
+	c.joins(c.at(""), fmt.Sprintf(`SELECT k, x::DOUBLE AS x, d::DECIMAL(12, 3) AS d, ds::DECIMAL(37, 19)[] AS ds, "at"::TIMESTAMP_NS AS "at" FROM '%s/a.parquet'
+		UNION ALL BY NAME FROM '%[1]s/b.parquet' UNION ALL BY NAME SELECT k, "at"::TIMESTAMP_NS AS "at" FROM '%[1]s/c.parquet'`, c.Left))
+
+	c.put("c.parquet", "i AS k, TIMESTAMP '9999-12-31' AS at")
+	if result := c.join(c.at(""), c.newOut()); result.Status == 0 || !strings.Contains(result.Stderr, "finer unit") {
+		t.Error(result)
+	}
+	c.put("c.parquet", "i AS k, TIMESTAMPTZ '2000-01-01' AS at")
+	c.bothRefuse(c.at(""), `"at"`, "c.parquet")
+}
+
+func TestFilesMayDisagreeInAColumnThatIsNotRead(t *testing.T) {
+	c := newTableTrial(t, false)
+	c.put("a.parquet", "i AS note, i AS k, {x: i} AS s, -i AS n")
+	c.put("b.parquet", "[i] AS note, i AS k, {x: 'x'} AS s, i AS n")
+	c.put("c.parquet", "'c' AS note, i AS k")
+	run := func(flags ...string) (joined, verified command.Result) {
+		out := c.newOut()
+		return c.join(c.at(""), out, flags...), command.Run(t, nil, append([]string{"verify", "--left", c.Left, "--right", c.Right, "--on", "k", "--out", out}, flags...)...)
+	}
+	if joined, verified := run("--left-columns", "n,k"); !strings.Contains(joined.Stdout, "Committed 150 rows") || verified.Status != 0 {
+		t.Error(joined, verified)
+	}
+	if joined, verified := run("--left-columns", "s"); joined.Status != 2 || verified.Status != 2 {
+		t.Error(joined, verified)
+	}
+	c.bothRefuse(c.at(""), `"note"`, "a.parquet", "b.parquet")
+	c.On = []string{"note=k"}
+	c.bothRefuse(c.at(""), `"note"`, "a.parquet", "b.parquet")
+}
+
+func TestAPartitionColumnThatIsAKeyTakesTheOtherTablesType(t *testing.T) {
+	c := newTableTrial(t, false)
+	for _, k := range []string{"1", "2", "NULL"} {
+		c.put("k="+k+"/p.parquet", "i AS pos")
+	}
+	for _, kind := range []string{"VARCHAR", "SMALLINT"} {
+		write(t, c.Right+"/a.parquet", "SELECT unnest(['1', '2', '3'])::"+kind+" AS k UNION ALL SELECT TRY_CAST('NULL' AS "+kind+")")
+		c.joins(c.at(""), "SELECT pos, unnest([1, 2, NULL])::"+kind+" AS k FROM range(50) t(pos)")
+	}
+	c.put("k=70000/p.parquet", "i AS pos")
+	c.joins(c.at(""), "SELECT pos, unnest([1, 2, NULL, 70000])::BIGINT AS k FROM range(50) t(pos)")
+	write(t, c.Right+"/a.parquet", "SELECT '1' AS k")
+	c.bothRefuse(c.declared("pos k:int64", ""), "cannot be compared")
+}
+
 func TestARenamedColumnIsNotSplitInTwo(t *testing.T) {
 	c := newTableTrial(t, false)
 	c.put("a.parquet", "i AS k, i AS depth", "FIELD_IDS {k: 1, depth: 2}")

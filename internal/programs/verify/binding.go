@@ -3,6 +3,7 @@ package verify
 // A binding ties a leaf of a table's column to the leaf of a file from which it is read.
 type binding struct {
 	column, index int // the table's column, and which of its leaves
+	scale         int // of that leaf
 	gap           *gap
 }
 
@@ -44,6 +45,7 @@ type binder struct {
 // walk binds the leaves of a table's node to those of a file's, which begin at first.
 func (b *binder) walk(ours, theirs node, first int, here gap) {
 	if !ours.isGroup() {
+		b.next.scale = ours.Scale
 		b.add(first, nil)
 		return
 	}

@@ -2,7 +2,9 @@ package verify
 
 import (
 	"fmt"
+	"math"
 
+	"github.com/parquet-go/parquet-go/format"
 	"github.com/zeebo/xxh3"
 )
 
@@ -39,10 +41,26 @@ func contents(salt uint64) hashFunc {
 	}
 }
 
-func contentsInto(sums []uint64, salt uint64, field, leaf int) accumulator {
+// contentsInto returns the accumulator for a leaf that is stored as type t, and whose table has it at some scale.
+// Files may store one number in different ways, so those are hashed by their values.
+func contentsInto(sums []uint64, salt uint64, field, leaf int, t valueType, scale int) accumulator {
 	salt = mix(mix(salt, uint64(field)), uint64(leaf))
-	return accumulator{sums: sums, hash: contents(salt), salt: mix(salt, salt>>32)}
+	a := accumulator{sums: sums, hash: contents(salt), salt: mix(salt, salt>>32)}
+	switch {
+	case t.Digits > 0 || t.hasUnit():
+		a.hash = keyColumn{scale: scale}.hasher(t, salt)
+	case t.Physical == format.Float:
+		a.hash = func(v *values, hashes []uint64) {
+			for i, word := range v.words {
+				hashes[i] = mix(salt, asDouble(uint32(word)))
+			}
+		}
+	}
+	return a
 }
+
+// asDouble returns the bits of a float as a double.
+func asDouble(bits uint32) uint64 { return math.Float64bits(float64(math.Float32frombits(bits))) }
 
 // readChunk decodes one leaf of a row group once, for any number of accumulators.
 func (s *scanner) readChunk(g rowGroup, index int, into []accumulator) (err error) {

@@ -2,6 +2,7 @@ package verify
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/parquet-go/parquet-go/deprecated"
@@ -59,7 +60,8 @@ func (t *table) declare(columns []string) error {
 		case !t.holds(declared, c, fromPath[at]):
 			return fmt.Errorf("the column %q of %s has values that are not %s", c.Name, t.Name, typeName)
 		default:
-			c = node{Name: c.Name, valueType: declared, annotations: c.annotations}
+			c = node{Name: c.Name, Conflict: c.Conflict, valueType: declared, annotations: c.annotations}
+			t.guessed = slices.DeleteFunc(t.guessed, func(name string) bool { return name == c.Name })
 		}
 		t.Columns = append(t.Columns, c)
 	}

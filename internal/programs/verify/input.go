@@ -67,7 +67,7 @@ type rowSums struct {
 func (in *input) accumulators(sums rowSums, b binding, t valueType) []accumulator {
 	var into []accumulator
 	if at := slices.Index(in.carried, b.column); at >= 0 {
-		into = append(into, contentsInto(sums.contents, in.salt, at, b.index))
+		into = append(into, contentsInto(sums.contents, in.salt, at, b.index, t, b.scale))
 		into[0].gap = b.gap
 	}
 	for _, k := range in.keys {

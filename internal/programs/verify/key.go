@@ -43,6 +43,18 @@ func keyNames(key string, left, right *table) (names [2]string, isUsing bool) {
 	return [2]string{key, key}, true
 }
 
+// adoptKeyTypes lets each partition column that is a key take the other table's type, the left one first.
+func adoptKeyTypes(on []string, left, right *table) {
+	for _, key := range on {
+		names, _ := keyNames(key, left, right)
+		l, notLeft := left.column(names[0])
+		r, notRight := right.column(names[1])
+		if notLeft == nil && notRight == nil && !left.adoptType(l, right.Columns[r]) {
+			right.adoptType(r, left.Columns[l])
+		}
+	}
+}
+
 // matchKeys finds the key columns of two tables.
 func matchKeys(on []string, left, right *table, salt uint64) (keys [2][]keyColumn, err error) {
 	if len(on) == 0 || len(on) > countMask {

@@ -63,6 +63,9 @@ func (c *check) layOut() error {
 // choose returns the positions of some columns, or of all if names is nil.
 func (t *table) choose(names []string) (positions []int, err error) {
 	for at := 0; names == nil && at < len(t.Columns); at++ {
+		if err := t.Columns[at].readable(); err != nil {
+			return nil, err
+		}
 		positions = append(positions, at)
 	}
 	for _, name := range names {
@@ -82,7 +85,7 @@ func (t *table) choose(names []string) (positions []int, err error) {
 func (t *table) column(name string) (int, error) {
 	for _, spelling := range []string{name, strings.TrimSpace(name)} {
 		if at := findColumn(t.Columns, spelling); at >= 0 {
-			return at, nil
+			return at, t.Columns[at].readable()
 		}
 	}
 	var names []string

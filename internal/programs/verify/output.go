@@ -141,9 +141,9 @@ func (c *check) outputDigest(s *scanner, g rowGroup, isOwn bool) (digest, error)
 		var into accumulator
 		switch column := c.columns[l.field]; column.from {
 		case c.left:
-			into = contentsInto(left, c.left.salt, column.slot, l.index)
+			into = contentsInto(left, c.left.salt, column.slot, l.index, l.valueType, l.Scale)
 		case c.right:
-			into = contentsInto(right, c.right.salt, column.slot, l.index)
+			into = contentsInto(right, c.right.salt, column.slot, l.index, l.valueType, l.Scale)
 		default:
 			into = column.key.coalescedInto(keys, l.valueType)
 		}

@@ -14,6 +14,8 @@ type node struct {
 	Name     string `json:"name"`
 	Optional bool   `json:"optional,omitempty"`
 	Repeated bool   `json:"repeated,omitempty"`
+	// Conflict says how the files disagree on a column, which then has the null type and cannot be read.
+	Conflict string `json:"conflict,omitempty"`
 	Children []node `json:"children,omitempty"`
 	valueType
 	annotations
@@ -64,6 +66,13 @@ func (n node) String() string {
 		return "repeated " + text
 	}
 	return text
+}
+
+func (n node) readable() error {
+	if n.Conflict != "" {
+		return errors.New(n.Conflict)
+	}
+	return nil
 }
 
 func (n node) isGroup() bool { return len(n.Children) > 0 }

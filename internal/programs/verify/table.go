@@ -8,6 +8,8 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+
+	"github.com/parquet-go/parquet-go/format"
 )
 
 // requestsAtOnce is for work that waits on the store and not on a core.
@@ -23,7 +25,8 @@ type table struct {
 	// Remarks name the Parquet files that lie among the table's own and are not counted.
 	Remarks []string `json:"remarks,omitempty"`
 
-	files []inputFile
+	files   []inputFile
+	guessed []string // the partition columns that were not given a type
 }
 
 // inspectTable finds a table's files. It does not pick them out by name, as a
@@ -70,10 +73,7 @@ func (s *stores) inspectTable(ctx context.Context, side, url string, list []stri
 	if err := t.checkEachOnce(); err != nil {
 		return nil, err
 	}
-	t.Columns, err = uniteFiles(counted)
-	if err != nil {
-		return nil, err
-	}
+	t.Columns = uniteFiles(counted)
 	t.addPartitionColumns(counted)
 	if len(declared) == 0 {
 		return t, t.checkNullWord()
@@ -157,7 +157,7 @@ func (s *stores) describe(ctx context.Context, sc *scanner, f inputFile) (*descr
 
 // uniteFiles returns the columns of some files, matched by name. A writer has to
 // guess the type of a column with no values, so that counts only where it agrees.
-func uniteFiles(files []*description) ([]node, error) {
+func uniteFiles(files []*description) []node {
 	var columns []node
 	var origins []string // the file that gave each column its type
 	for _, d := range files {
@@ -170,9 +170,13 @@ func uniteFiles(files []*description) ([]node, error) {
 				columns, origins = append(columns, f), append(origins, d.url)
 				continue
 			}
+			if columns[at].Conflict != "" {
+				continue
+			}
 			united, ok := unite(columns[at], f)
 			if !ok || !columns[at].meansAs(f) {
-				return nil, fmt.Errorf("column %q is %s in %s, but %s in %s", f.Name, columns[at].withMeaning(), origins[at], f.withMeaning(), d.url)
+				united = node{Name: columns[at].Name, valueType: valueType{Family: familyNull}}
+				united.Conflict = fmt.Sprintf("column %q is %s in %s, but %s in %s", f.Name, columns[at].withMeaning(), origins[at], f.withMeaning(), d.url)
 			}
 			if united.String() != columns[at].String() {
 				origins[at] = d.url
@@ -185,12 +189,12 @@ func uniteFiles(files []*description) ([]node, error) {
 		for i, f := range d.fields {
 			at := counterpart(columns, d.fields, i)
 			f.IsMasked = false // it counts only in a file with values, and those have been seen
-			if united, ok := unite(columns[at], f); ok {
+			if united, ok := unite(columns[at], f); ok && columns[at].Conflict == "" {
 				columns[at] = united
 			}
 		}
 	}
-	return columns, nil
+	return columns
 }
 
 // addPartitionColumns adds the columns that the files' paths have. One that every
@@ -205,6 +209,24 @@ func (t *table) addPartitionColumns(files []*description) {
 			at, t.Columns = len(t.Columns), append(t.Columns, c)
 		}
 		t.Columns[at] = node{Name: t.Columns[at].Name, valueType: c.valueType}
-		t.FromPath = append(t.FromPath, at)
+		t.FromPath, t.guessed = append(t.FromPath, at), append(t.guessed, t.Columns[at].Name)
 	}
+}
+
+// adoptType gives a partition column the type of the other table's key, if that holds its values.
+func (t *table) adoptType(at int, other node) bool {
+	c, to := &t.Columns[at], other.valueType
+	known := to == stringType() || to == dateType() || to == bareType(format.Boolean, 0) || to.Bits > 0 && !to.Unsigned
+	if !slices.Contains(t.guessed, c.Name) || !known || !t.holds(to, *c, true) {
+		return false
+	}
+	for _, f := range t.files {
+		for i, p := range f.Partition {
+			if strings.EqualFold(p.Name, c.Name) && p.isNullIn(c.valueType) {
+				f.Partition[i].Text = nil
+			}
+		}
+	}
+	c.valueType = to
+	return true
 }

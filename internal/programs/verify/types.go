@@ -18,6 +18,8 @@ type valueType struct {
 	// of ten to the minus Scale.
 	Family string `json:"family,omitempty"`
 	Scale  int    `json:"scale,omitempty"`
+	Digits int    `json:"digits,omitempty"` // of a decimal
+	IsUTC  bool   `json:"utc,omitempty"`
 }
 
 const (
@@ -25,6 +27,7 @@ const (
 	familyDate      = "date"
 	familyNull      = "null" // has no values, so it goes with any other
 	familyNumber    = "number"
+	familyTime      = "time"
 	familyTimestamp = "timestamp"
 )
 
@@ -49,15 +52,15 @@ func typeOf(e *format.SchemaElement) valueType {
 	case *format.IntType:
 		t.Logical, t.Bits, t.Unsigned = "", int(a.BitWidth), !a.IsSigned
 	case *format.DecimalType:
-		t.Family, t.Scale = familyNumber, int(a.Scale)
+		t.Family, t.Scale, t.Digits = familyNumber, int(a.Scale), int(a.Precision)
 	case *format.NullType:
 		t.Family = familyNull
 	case *format.DateType:
 		t.Family = familyDate
 	case *format.TimeType:
-		t.Family, t.Scale = "time", scaleOf(a.Unit)
+		t.Family, t.Scale, t.IsUTC = familyTime, scaleOf(a.Unit), a.IsAdjustedToUTC
 	case *format.TimestampType:
-		t.Family, t.Scale = familyTimestamp, scaleOf(a.Unit)
+		t.Family, t.Scale, t.IsUTC = familyTimestamp, scaleOf(a.Unit), a.IsAdjustedToUTC
 	}
 	return t
 }
@@ -154,6 +157,24 @@ func (t *valueType) widen(word uint64) uint64 {
 	return uint64(int32(word))
 }
 
+func (t valueType) isFloat() bool { return t.Physical == format.Float || t.Physical == format.Double }
+
+func (t valueType) hasUnit() bool {
+	return (t.Family == familyTime || t.Family == familyTimestamp) && t.Physical != format.Int96
+}
+
+// decimalType is stored as DuckDB would, which has none of over 38 digits.
+func decimalType(digits, scale int) (_ valueType, ok bool) {
+	e := format.SchemaElement{LogicalType: format.LogicalType{Value: &format.DecimalType{Precision: int32(digits), Scale: int32(scale)}}}
+	e.Type.V, e.TypeLength.V = format.FixedLenByteArray, 16
+	if digits <= 9 {
+		e.Type.V = format.Int32
+	} else if digits <= 18 {
+		e.Type.V = format.Int64
+	}
+	return typeOf(&e), digits <= 38
+}
+
 // uniteTypes returns the narrowest type that holds the values of both, if there is one.
 func uniteTypes(a, b valueType) (valueType, bool) {
 	switch {
@@ -161,6 +182,16 @@ func uniteTypes(a, b valueType) (valueType, bool) {
 		return a, true
 	case a.Family == familyNull:
 		return b, true
+	case a.isFloat() && b.isFloat():
+		return bareType(format.Double, 0), true
+	case a.Digits > 0 && b.Digits > 0:
+		scale := max(a.Scale, b.Scale)
+		return decimalType(max(a.Digits-a.Scale, b.Digits-b.Scale)+scale, scale)
+	case a.hasUnit() && b.hasUnit():
+		if b.Scale > a.Scale {
+			a, b = b, a
+		}
+		return a, a.Family == b.Family && a.IsUTC == b.IsUTC
 	case a.Bits == 0 || b.Bits == 0:
 		return a, false
 	case a.Unsigned == b.Unsigned:

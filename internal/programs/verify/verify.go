@@ -97,6 +97,7 @@ func begin(ctx context.Context, job Job) (*check, []outputFile, error) {
 	if err != nil {
 		return nil, nil, err
 	}
+	adoptKeyTypes(job.On, left, right)
 	s := setup{
 		On: job.On, How: cmp.Or(job.How, inner), Chosen: [2][]string{job.LeftColumns, job.RightColumns}, Out: job.Out, RowsOnly: job.RowsOnly,
 		Left: left, Right: right, BuildLeft: left.Rows < right.Rows, Salts: [3]uint64{rand.Uint64(), rand.Uint64(), rand.Uint64()},

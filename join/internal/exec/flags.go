@@ -71,7 +71,7 @@ func (s *step) endProbe(ctx context.Context, heardAll bool) error {
 	p, unpaired := s.partition, s.Job.Unpaired(skew.Build)
 	var numbers []int32
 	decide := func(number int32, matched bool) {
-		s.result.Tables[skew.Build].Outcomes.Count(matched, int64(len(p.groups.Rows(number))))
+		s.result.Tables[skew.Build].Outcomes.Count(matched, p.tableRows(number))
 		if unpaired.Include(matched) {
 			numbers = append(numbers, number)
 		}

@@ -31,6 +31,8 @@ type partition struct {
 	// weights takes the place of the rows and keys once they have outgrown their room.
 	weights keyWeights
 
+	// counts is nil unless the job combines rows. It has how many each stands for.
+	counts []int64
 	// order has the frames of the rounds that are in, by round and sender.
 	order []index.Range
 	// matched says of each key whether the probe table has it, once the rows are grouped.
@@ -46,13 +48,17 @@ type partition struct {
 func newPartition(j *spec.Job, t *scan.Table, heldColumns []int, ranks int, memory int64) *partition {
 	// Memory that is reserved and never touched costs nothing, whereas growing step by step copies.
 	const margin = 1.1
-	rows, room := int(margin*float64(j.Rows[skew.Build])/float64(ranks)), spec.PartitionRoom(memory)
+	rows, room := int(margin*j.Held/float64(ranks)), spec.PartitionRoom(memory)
 	store := columnar.NewRowStore(t.Schema, heldColumns, huge.Make[byte](0, int(float64(rows)*j.RowBytes[skew.Build])))
 	store.Limit(int(room / 2))
+	schema, counts := t.Schema, []int64(nil)
+	if j.Combines {
+		schema, counts = schema.Concat(countColumn), []int64{}
+	}
 	return &partition{
-		partners: partners{rows: store}, table: t, room: room,
+		partners: partners{rows: store}, table: t, room: room, counts: counts,
 		keysInRows: slices.ContainsFunc(t.Format.Fields, func(field int) bool { return slices.Contains(heldColumns, t.Schema.Fields[field].First) }),
-		keys:       index.NewSet(rows), keyOf: make([]int32, 0, rows), arrivals: make([][]index.Range, ranks), batch: columnar.NewBatch(t.Schema),
+		keys:       index.NewSet(rows), keyOf: make([]int32, 0, rows), arrivals: make([][]index.Range, ranks), batch: columnar.NewBatch(schema),
 	}
 }
 
@@ -89,7 +95,21 @@ func (p *partition) add(sender lockstep.Rank, message []byte) error {
 	first := len(p.keyOf)
 	p.keyOf = p.keys.Add(p.keyOf, &p.batchKeys)
 	p.arrivals[sender] = append(p.arrivals[sender], index.Range{From: int32(first), To: int32(len(p.keyOf))})
+	if p.counts != nil {
+		p.counts = append(p.counts, columnar.Values[int64](&p.batch.Columns[len(p.batch.Columns)-1])...)
+	}
 	return lockstep.Fatal(p.append(p.batch))
+}
+
+// tableRows returns how many rows of the build table a key has here.
+func (p *partition) tableRows(number int32) (n int64) {
+	if p.counts == nil {
+		return int64(len(p.groups.Rows(number)))
+	}
+	for _, row := range p.groups.Rows(number) {
+		n += p.counts[row]
+	}
+	return n
 }
 
 // endRound is called when all rows of a build round are in.

@@ -90,10 +90,21 @@ func (s *shuffle) exchange(ctx context.Context, receive receiveFunc) error {
 func (s *shuffle) read(ctx context.Context) (err error) {
 	defer close(s.full)
 	batch := columnar.NewBatch(s.tables[s.side].Schema)
+	combined, sortCombined := combiner{seen: index.NewSet(0)}, func(b *columnar.Batch) error { return s.sort(ctx, b, s.count.Sent) }
 	s.count.Read, err = s.scan.EachBatch(ctx, batch, func(first int64) error {
 		s.round.Advance(int64(batch.Rows()))
-		return s.sort(ctx, batch, first)
+		if s.side != skew.Build || !s.Job.Combines {
+			return s.sort(ctx, batch, first)
+		}
+		s.tables[s.side].Format.Read(batch, &s.keys)
+		if combined.add(batch, &s.keys, &s.count); combined.size() < s.Sizes.Lookup/2 {
+			return nil
+		}
+		return combined.drain(sortCombined)
 	})
+	if err == nil {
+		err = combined.drain(sortCombined)
+	}
 	if err != nil {
 		return err
 	}

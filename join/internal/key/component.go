@@ -2,7 +2,6 @@ package key
 
 import (
 	"encoding/binary"
-	"math"
 	"math/big"
 
 	"github.com/parquet-go/parquet-go/format"
@@ -88,7 +87,7 @@ func newComponent(column int, own, other *columnar.Leaf) component {
 		p.form = raw
 		return p
 	}
-	digits := decimals(own) - decimals(other)
+	digits := own.Decimals() - other.Decimals()
 	if digits > 0 {
 		p.divisor = powerOfTen(digits)
 	}
@@ -100,36 +99,9 @@ func newComponent(column int, own, other *columnar.Leaf) component {
 	return p
 }
 
-// decimals returns how many of a value's digits come after the point, for a
-// time that of seconds.
-func decimals(l *columnar.Leaf) int {
-	const ofNanoseconds = 9
-	switch {
-	case l.Kind == columnar.Decimal:
-		return l.Scale
-	case l.Physical == format.Int96:
-		return ofNanoseconds
-	case l.Kind == columnar.Time || l.Kind == columnar.Timestamp:
-		n := ofNanoseconds
-		for unit := l.Unit; unit > 1; unit /= 10 {
-			n--
-		}
-		return n
-	}
-	return 0
-}
-
-// isInfinite reports whether a stored value is a timestamp's infinity or minus
-// infinity, which DuckDB writes as the same number in every unit.
-func isInfinite(l *columnar.Leaf, stored int64) bool {
-	return (stored == math.MaxInt64 || stored == -math.MaxInt64) && l.Kind == columnar.Timestamp
-}
+func powerOfTen(n int) *big.Int { return new(big.Int).Exp(big.NewInt(10), big.NewInt(int64(n)), nil) }
 
 func fitsWord(l *columnar.Leaf) bool { return l.Width > 0 && l.Width <= 8 }
-
-func bigEndian(l *columnar.Leaf) bool {
-	return l.Physical == format.ByteArray || l.Physical == format.FixedLenByteArray
-}
 
 // long stands for a value that shortValue cannot hold.
 const long = 8
@@ -182,7 +154,7 @@ func shortValue(v []byte) uint64 {
 // readWords fills words from c, and marks the rows that can match nothing.
 func (p *component) readWords(c *columnar.Column, words []uint64, null []bool) {
 	switch l := p.leaf; {
-	case bigEndian(l):
+	case l.BigEndian():
 		for row := range words {
 			words[row] = uint64(signExtend(c.Bytes(row)))
 		}
@@ -199,7 +171,7 @@ func (p *component) readWords(c *columnar.Column, words []uint64, null []bool) {
 	}
 	if d := p.divisor.Int64(); d > 1 {
 		for row, w := range words {
-			if !isInfinite(p.leaf, int64(w)) {
+			if !p.leaf.IsInfinite(int64(w)) {
 				words[row] = uint64(int64(w) / d)
 				null[row] = null[row] || int64(w)%d != 0
 			}

@@ -41,7 +41,7 @@ var (
 
 // stored returns a value as a leaf holds it, or nil if it cannot.
 func stored(l *columnar.Leaf, value *big.Rat) []byte {
-	unit := new(big.Int).Exp(big.NewInt(10), big.NewInt(int64(decimals(l))), nil)
+	unit := new(big.Int).Exp(big.NewInt(10), big.NewInt(int64(l.Decimals())), nil)
 	scaled := new(big.Rat).Mul(value, new(big.Rat).SetInt(unit))
 	if !scaled.IsInt() {
 		return nil
@@ -66,7 +66,7 @@ func stored(l *columnar.Leaf, value *big.Rat) []byte {
 		return nil
 	}
 	b := new(big.Int).Mod(n, size).FillBytes(make([]byte, width))
-	if !bigEndian(l) {
+	if !l.BigEndian() {
 		slices.Reverse(b)
 	}
 	return b

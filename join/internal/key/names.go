@@ -17,6 +17,12 @@ func columnNames(key string, left, right *columnar.Schema) (names [2]string, usi
 	return [2]string{leftName, rightName}, false
 }
 
+// Fields returns a key's field in the left and the right table, or -1.
+func Fields(key string, left, right *columnar.Schema) [2]int {
+	names, _ := columnNames(key, left, right)
+	return [2]int{find(left, names[0]), find(right, names[1])}
+}
+
 // find ignores spaces around a name, unless a column has them too.
 func find(s *columnar.Schema, name string) int {
 	if i := s.Find(name); i >= 0 {

@@ -35,9 +35,9 @@ func text(l *columnar.Leaf, stored []byte) string {
 	if family == dates {
 		return time.Unix(0, 0).UTC().AddDate(0, 0, int(count.Int64())).Format(time.DateOnly)
 	}
-	unit := powerOfTen(decimals(l))
+	unit := powerOfTen(l.Decimals())
 	if family == numbers {
-		return new(big.Rat).SetFrac(count, unit).FloatString(decimals(l))
+		return new(big.Rat).SetFrac(count, unit).FloatString(l.Decimals())
 	}
 	seconds, ticks := new(big.Int).DivMod(count, unit, new(big.Int))
 	t := time.Unix(seconds.Int64(), ticks.Int64()*(1e9/unit.Int64())).UTC()

@@ -25,7 +25,7 @@ type wideNumber struct {
 func (w *wideNumber) set(l *columnar.Leaf, stored []byte) *big.Int {
 	v := &w.value
 	switch {
-	case bigEndian(l):
+	case l.BigEndian():
 		v.SetBytes(stored)
 		if len(stored) > 0 && int8(stored[0]) < 0 {
 			v.Sub(v, w.scratch.Lsh(one, uint(8*len(stored))))
@@ -52,7 +52,7 @@ func (w *wideNumber) set(l *columnar.Leaf, stored []byte) *big.Int {
 // bytes last until the next call.
 func (w *wideNumber) canonical(p *component, stored []byte) ([]byte, bool) {
 	v := w.set(p.leaf, stored)
-	if isInfinite(p.leaf, v.Int64()) {
+	if p.leaf.IsInfinite(v.Int64()) {
 		return nil, false // the other table has INT96, which has no infinity
 	}
 	if p.divisor.Cmp(one) > 0 {

@@ -62,8 +62,15 @@ func begin(ctx context.Context, s *lockstep.Saved, sample sampler) (*planner, er
 		return nil, err
 	}
 
-	size := func(in *table.Table) float64 { return spec.Footprint(float64(in.Rows), in.Bytes) }
-	j.BuildIsLeft = size(inputs[left]) < size(inputs[right])
+	held, ranks := [2]float64{float64(inputs[left].Rows), float64(inputs[right].Rows)}, float64(s.Ranks)
+	if pilot := p.Tables[right].Pilot; !j.How.Pairs() && pilot.repeats() {
+		held[right], j.Combines = ranks*pilot.distinct(held[right]/ranks), true
+	}
+	size := func(i int) float64 {
+		return spec.Footprint(held[i], inputs[i].Bytes*held[i]/float64(max(inputs[i].Rows, 1)))
+	}
+	j.BuildIsLeft = size(left) < size(right)
+	j.Combines, j.Held = j.Combines && !j.BuildIsLeft, spec.LeftRight(j, held)[skew.Build]
 	inputs, p.Tables = spec.LeftRight(j, inputs), spec.LeftRight(j, p.Tables)
 	for side, in := range inputs {
 		j.Rows[side], j.RowBytes[side] = in.Rows, in.Bytes/float64(max(in.Rows, 1))

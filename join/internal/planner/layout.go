@@ -19,6 +19,9 @@ var tableNames = [2]string{left: "left", right: "right"}
 
 // newLayout checks the keys and the chosen columns, and narrows the tables to what has to be read.
 func newLayout(ctx context.Context, args *spec.Args, tables [2]*table.Table) (l spec.Layout, err error) {
+	for _, name := range args.On {
+		table.MatchTypes(tables, key.Fields(name, tables[left].Schema, tables[right].Schema))
+	}
 	keys, err := key.Pair(tables[left].Schema, tables[right].Schema, args.On, 0)
 	if err != nil {
 		return l, err

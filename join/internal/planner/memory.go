@@ -101,14 +101,13 @@ const margin = 1.2
 
 // buildMemory returns what all ranks' partitions need together.
 func (p *planner) buildMemory() float64 {
-	rows := float64(p.Job.Rows[skew.Build])
-	return margin * spec.Footprint(rows, rows*p.Job.RowBytes[skew.Build])
+	return margin * spec.Footprint(p.Job.Held, p.Job.Held*p.Job.RowBytes[skew.Build])
 }
 
 // checkFit says why the build table cannot be held, if it cannot.
 func (p *planner) checkFit() error {
 	need, memory := p.buildMemory(), p.saved.Memory
-	enough := math.Ceil(max(need/spec.PartitionRoom(memory), margin*float64(p.Job.Rows[skew.Build])/spec.MaxPartitionRows))
+	enough := math.Ceil(max(need/spec.PartitionRoom(memory), margin*p.Job.Held/spec.MaxPartitionRows))
 	if enough <= float64(len(p.Ranks)) {
 		return nil
 	}

@@ -26,6 +26,11 @@ type Job struct {
 	Layout      Layout
 	Rows        [2]int64
 	RowBytes    [2]float64 // in memory: an estimate
+	// Combines says that a rank sends one row for each build key that it reads, with a count of the
+	// rows that it stands for. That is all that a semi or anti join needs of its right table.
+	Combines bool
+	// Held is the build rows that all partitions will hold: an estimate if the job combines them.
+	Held float64
 	// SortedBy names a column by which the probe table is sorted, if any.
 	SortedBy string
 }

@@ -59,7 +59,7 @@ const MaxPartitionRows = 1 << 30
 
 // SpareRoom returns what a partition of the planned size leaves of its room.
 func (j *Job) SpareRoom(ranks int, memory int64) int64 {
-	rows := float64(j.Rows[skew.Build]) / float64(ranks)
+	rows := j.Held / float64(ranks)
 	return int64(max(PartitionRoom(memory)-Footprint(rows, rows*j.RowBytes[skew.Build]), 0))
 }
 

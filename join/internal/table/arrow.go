@@ -1,6 +1,7 @@
 package table
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -14,7 +15,8 @@ import (
 
 // An arrowHint is the Arrow type that the first file gave a part of a column.
 type arrowHint struct {
-	arrow.Field // without children
+	arrow.Field            // without children
+	plain       arrow.Type // for that file's Parquet type, which may be narrower than the table's
 	// disputed says that another file has the same meaning in another form,
 	// such as large strings for strings, or no dictionary.
 	disputed bool
@@ -58,7 +60,7 @@ func (c *Column) readArrow(w *parsedFooter, t columnar.Type, stated *arrow.Field
 		return err
 	}
 	if hint := c.arrow[path]; hint == nil {
-		c.arrow[path] = &arrowHint{Field: own}
+		c.arrow[path] = &arrowHint{Field: own, plain: plainArrowType(t)}
 	} else if !hint.equals(own) {
 		hint.disputed = true
 	}
@@ -131,9 +133,10 @@ func arrowFields(types []columnar.Type, columns []*Column) (fields []arrow.Field
 func (c *Column) arrowField(t columnar.Type, path string) arrow.Field {
 	f := arrow.Field{Name: t.Name, Nullable: t.Nullable, Type: plainArrowType(t)}
 	if hint := c.arrow[path]; hint != nil && (!hint.disputed || arrowMeaning(hint.Field) != "") {
-		if f.Type.ID != arrow.Int || hint.Type.ID != arrow.Int {
+		if f.Type == hint.plain && (f.Type.ID != arrow.Int || hint.Type.ID != arrow.Int) {
 			f.Type = hint.Type
 		}
+		f.Type.Zone = cmp.Or(hint.Type.Zone, f.Type.Zone)
 		// pandas fails on such a member's dictionary if it is empty, as in a row group of rows with no partner.
 		if t.Form != columnar.Value || !t.Leaf.InheritsNulls {
 			f.Index = hint.Index

@@ -102,10 +102,7 @@ func checkType(declared columnar.Field, leaf *columnar.Leaf, f File, footer *par
 	if field < 0 || footer.AllNull(field) {
 		return nil
 	}
-	stored := footer.Schema.Fields[field]
-	own := footer.Schema.Leaves[stored.First]
-	widens := !stored.Nested && own.Kind == columnar.Int && leaf.Kind == columnar.Int && own.Bits <= leaf.Bits
-	if !widens && strings.TrimPrefix(stored.Type, "required ") != declared.Type {
+	if stored := footer.Schema.Fields[field]; !declared.Holds(stored) {
 		return fmt.Errorf("column %q is %s in %s, but %s in %s", declared.Name, stored.Type, f.URL, declared.Type, columnsMark)
 	}
 	return nil

@@ -74,7 +74,7 @@ func Inspect(ctx context.Context, l *Listing) (*Table, error) {
 	if err != nil {
 		return nil, err
 	}
-	stored, err := parquet.Union(footers)
+	stored, conflicts, err := parquet.Union(footers)
 	if err != nil {
 		return nil, err
 	}
@@ -87,6 +87,14 @@ func Inspect(ctx context.Context, l *Listing) (*Table, error) {
 	t.Columns, err = describe(t.Schema, partitions, files, footers)
 	if err != nil {
 		return nil, err
+	}
+	for field, conflict := range conflicts {
+		if name := stored.Fields[field].Name; conflict != nil && partitions.Find(name) < 0 {
+			t.Columns[t.Schema.Find(name)].conflict = conflict
+		}
+	}
+	for _, field := range partitions.Fields {
+		t.Columns[t.Schema.Find(field.Name)].guessed = columnar.Flat(l.declared.typed...).Find(field.Name) < 0
 	}
 
 	for i, f := range files {
@@ -120,6 +128,11 @@ func checkDistinct(files []File) error {
 // Choose narrows t to some fields, given in order. Whole is its schema, in which
 // more fields may have been made nullable.
 func (t *Table) Choose(ctx context.Context, whole *columnar.Schema, fields []int) error {
+	for _, field := range fields {
+		if err := t.Columns[field].conflict; err != nil {
+			return err
+		}
+	}
 	t.choose(whole, fields)
 	if t.readsAll() {
 		return nil

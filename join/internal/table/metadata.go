@@ -17,6 +17,10 @@ import (
 // their Parquet type. Each kind of writer has its own way to say so.
 type Column struct {
 	name string
+	// conflict is how the files disagree on it, which matters only to a job that reads it.
+	conflict error
+	guessed  bool // it is a partition column, whose type follows from its values alone
+	widened  bool // some file has it in another type than the table
 	// assertions are what all files must agree on. calendar holds those that also
 	// bind the other columns of an output, since a footer states them only once.
 	assertions, calendar assertions
@@ -100,10 +104,8 @@ func describe(schema, partitions *columnar.Schema, files []File, footers []*parq
 			switch {
 			case partitions.Find(own.Name) >= 0:
 			case !footer.AllNull(field):
-				if err := c.read(w, field); err != nil {
-					return nil, err
-				}
-			case !hasFallback && strings.TrimPrefix(own.Type, "required ") == strings.TrimPrefix(schema.Fields[place].Type, "required "):
+				c.conflict, c.widened = cmp.Or(c.conflict, c.read(w, field)), c.widened || !own.Nested && !own.SameType(schema.Fields[place])
+			case !hasFallback && own.SameType(schema.Fields[place]):
 				fallbacks[c] = statement{w, field}
 			}
 		}
@@ -141,10 +143,7 @@ func (c *Column) assert(w *parsedFooter, topic, value string) error {
 func Comparable(left, right *Column) error {
 	both := assertions{}
 	for _, c := range []*Column{left, right} {
-		if err := both.addAll(c.calendar); err != nil {
-			return err
-		}
-		if err := c.checkSparkKey(both); err != nil {
+		if err := cmp.Or(c.conflict, both.addAll(c.calendar), c.checkSparkKey(both)); err != nil {
 			return err
 		}
 	}

@@ -118,6 +118,8 @@ func pandasMetadata(types []columnar.Type, columns []*Column) map[string]any {
 				dtype = entry.PandasType + "[pyarrow]"
 			}
 			entry.NumpyType = dtype
+		} else if columns[i].widened {
+			continue // or pandas would narrow it again
 		}
 		entries = append(entries, entry)
 	}

@@ -149,8 +149,8 @@ func partitionColumns(files []File, declared declaration) (*columnar.Schema, err
 	specs := make([]columnar.Spec, len(values))
 	for i, column := range values {
 		specs[i] = columnar.Spec{Name: column[0].Name, Kind: partitionKind(column), Width: 8, Nullable: true}
-		if specs[i].Kind == columnar.String && columnar.Flat(declared.typed...).Find(specs[i].Name) < 0 {
-			if err := settleNullWord(column, len(declared.names) > 0); err != nil {
+		if columnar.Flat(declared.typed...).Find(specs[i].Name) < 0 {
+			if err := settleNullWord(column, specs[i].Kind, len(declared.names) > 0); err != nil {
 				return nil, err
 			}
 		}
@@ -158,10 +158,10 @@ func partitionColumns(files []File, declared declaration) (*columnar.Schema, err
 	return columnar.Flat(specs...), nil
 }
 
-// settleNullWord decides what nullWord means in a column of strings that was given no type.
-// With no other value beside it, it is NULL. Among strings, only a declaration makes it the word.
-func settleNullWord(column []*PartitionValue, declared bool) error {
-	amongStrings := slices.ContainsFunc(column, isKnown)
+// settleNullWord decides what nullWord means in a column that was given no type.
+// It is NULL, except among strings, where only a declaration makes it the word.
+func settleNullWord(column []*PartitionValue, kind columnar.Kind, declared bool) error {
+	amongStrings := kind == columnar.String && slices.ContainsFunc(column, isKnown)
 	for _, p := range column {
 		switch {
 		case p.Value != nullWord:
@@ -197,4 +197,34 @@ func partitionKind(values []*PartitionValue) columnar.Kind {
 		}
 	}
 	return columnar.String
+}
+
+// MatchTypes gives a key that is a partition column the other table's type, if that holds its
+// values. Strings hold anything, so they are the last resort. A field of -1 does not exist.
+func MatchTypes(tables [2]*Table, fields [2]int) {
+	if min(fields[0], fields[1]) < 0 {
+		return
+	}
+	a, b := tables[0].Schema.Fields[fields[0]], tables[1].Schema.Fields[fields[1]]
+	if tables[1].Schema.Leaves[b.First].Kind == columnar.String {
+		_ = tables[1].adoptType(fields[1], a) || tables[0].adoptType(fields[0], b)
+	} else {
+		_ = tables[0].adoptType(fields[0], b) || tables[1].adoptType(fields[1], a)
+	}
+}
+
+func (t *Table) adoptType(field int, other columnar.Field) bool {
+	for _, spec := range declarableTypes {
+		spec.Name, spec.Nullable = t.Schema.Fields[field].Name, true
+		typed, fits := columnar.Flat(spec), t.Columns[field].guessed
+		for i := 0; i < len(t.Files) && fits; i++ {
+			fits = typed.Fields[0].SameType(other) && checkType(typed.Fields[0], &typed.Leaves[0], t.Files[i].File, t.files[i]) == nil
+		}
+		if fits {
+			t.whole = t.whole.With(typed)
+			t.Schema = t.whole
+			return true
+		}
+	}
+	return false
 }
