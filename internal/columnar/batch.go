@@ -27,6 +27,14 @@ func (b *Batch) Size() int { return b.RangeSize(0, b.Rows()) }
 // RowSize returns one row's share of Size.
 func (b *Batch) RowSize(row int) int { return b.RangeSize(row, row+1) }
 
+// SizeOf returns the sum of the RowSizes of some rows, which may repeat.
+func (b *Batch) SizeOf(rows []int32) (n int) {
+	for i := range b.Columns {
+		n += b.Columns[i].sizeOf(rows)
+	}
+	return n
+}
+
 // Widest returns a size that no RowSize exceeds: the sum of each column's largest cell.
 func (b *Batch) Widest() (size int) {
 	for i := range b.Columns {

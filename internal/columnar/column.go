@@ -1,6 +1,7 @@
 package columnar
 
 import (
+	"bytes"
 	"unsafe"
 
 	"lockstep/internal/columnar/mem"
@@ -151,6 +152,37 @@ func (c *Column) RangeSize(from, to int) (n int) {
 	return n
 }
 
+func (c *Column) sizeOf(rows []int32) (n int) {
+	slots, perSlot := len(rows), c.Leaf.Width+mem.Bit(len(c.Def) > 0)+OffsetSize*mem.Bit(c.Leaf.Width == 0)
+	if c.Leaf.MaxRep > 0 {
+		slots, perSlot, n = spans(c.Starts, rows), perSlot+1, OffsetSize*len(rows)
+	}
+	switch d := c.Dictionary; {
+	case c.Leaf.Width > 0:
+	case c.Leaf.MaxRep > 0:
+		for _, row := range rows {
+			n += c.Offsets[c.Starts[row+1]] - c.Offsets[c.Starts[row]]
+		}
+	case d == nil:
+		n = spans(c.Offsets, rows)
+	case d.Longest <= shortEntry:
+		perSlot += d.Longest
+	default:
+		for _, row := range rows {
+			n += d.Entries.Offsets[c.Indexes[row]+1] - d.Entries.Offsets[c.Indexes[row]]
+		}
+	}
+	return n + slots*perSlot
+}
+
+// spans returns the sum of the distances from the chosen offsets to the next ones.
+func spans(offsets []int, chosen []int32) (n int) {
+	for _, i := range chosen {
+		n += offsets[i+1] - offsets[i]
+	}
+	return n
+}
+
 func (c *Column) widest() (size int) {
 	const perSlot = OffsetSize + 1
 	switch {
@@ -193,15 +225,27 @@ func (c *Column) AppendDef(levels []byte, n int) {
 
 // AppendRep adds repetition levels, which may go on with the last row.
 func (c *Column) AppendRep(levels []byte) {
-	starts := c.Starts[:len(c.Starts)-1]
-	for i, level := range levels {
-		if level == 0 {
-			starts = append(starts, len(c.Rep)+i)
+	at, rows := len(c.Rep), mem.Count(levels, 0)
+	mem.Extend(&c.Starts, rows)
+	starts := c.Starts[len(c.Starts)-rows-1:]
+	if len(levels) > longList*rows {
+		for i, next := 0, 0; i < rows; i, next = i+1, next+1 {
+			next += bytes.IndexByte(levels[next:], 0)
+			starts[i] = at + next
+		}
+	} else {
+		row := 0
+		for i, level := range levels {
+			starts[row] = at + i
+			row += mem.Bit(level == 0)
 		}
 	}
-	c.Rep = append(c.Rep, levels...)
-	c.Starts = append(starts, len(c.Rep))
+	copy(mem.Extend(&c.Rep, len(levels)), levels)
+	starts[rows] = len(c.Rep)
 }
+
+// Lists of up to this length are handled slot by slot, with no branch at their ends, and longer ones list by list.
+const longList = 16
 
 // AppendSlots appends a range of src's slots, with their levels.
 func (c *Column) AppendSlots(src *Column, first, end int) {
@@ -222,7 +266,8 @@ func (c *Column) AppendSlots(src *Column, first, end int) {
 			offsets[i] = offset + shift
 		}
 	}
-	c.Data = append(c.Data, src.SlotData(first, end)...)
+	data := src.SlotData(first, end)
+	copy(mem.Extend(&c.Data, len(data)), data)
 }
 
 // Reserve makes room for the column to become so many times as long as it is.
@@ -253,7 +298,7 @@ func (c *Column) VariableBytes() int {
 	case c.Leaf.Width > 0:
 		return 0
 	case c.Dictionary != nil:
-		return c.Dictionary.Entries.lengths(c.Indexes)
+		return spans(c.Dictionary.Entries.Offsets, c.Indexes)
 	}
 	return len(c.SlotData(0, c.Slots()))
 }

@@ -1,6 +1,7 @@
 package columnar
 
 import (
+	"math"
 	"slices"
 
 	"lockstep/internal/columnar/mem"
@@ -10,22 +11,51 @@ import (
 // it moves only the indexes, unless c already has flat rows.
 func (c *Column) Gather(src *Column, rows []int32) {
 	if c.Leaf.MaxRep > 0 {
+		c.gatherLists(src, rows)
+	} else {
+		c.gatherSlots(src, rows)
+	}
+}
+
+func (c *Column) gatherLists(src *Column, rows []int32) {
+	total := spans(src.Starts, rows)
+	if total > longList*len(rows) || len(src.Rep) > math.MaxInt32 {
 		for _, row := range rows {
 			c.AppendSlots(src, src.Starts[row], src.Starts[row+1])
 		}
 		return
 	}
+	// Each slot follows the one before, except that the first of a list jumps. A list has no indexes, so their room is free.
+	slots, ends := mem.Resize(&c.Indexes, total), mem.Extend(&c.Starts, len(rows))
+	clear(slots)
+	at, next := 0, 0
+	for i, row := range rows {
+		first, end := src.Starts[row], src.Starts[row+1]
+		slots[at], at, next = int32(first-next), at+end-first, end
+		ends[i] = len(c.Rep) + at
+	}
+	slot := int32(-1)
+	for i, jump := range slots {
+		slot += 1 + jump
+		slots[i] = slot
+	}
+	c.Indexes = c.Indexes[:0]
+	gatherFixed(mem.Extend(&c.Rep, total), src.Rep, slots)
+	c.gatherSlots(src, slots)
+}
+
+func (c *Column) gatherSlots(src *Column, slots []int32) {
 	if len(src.Def) > 0 {
-		gatherFixed(c.extendDef(len(rows)), src.Def, rows)
+		gatherFixed(c.extendDef(len(slots)), src.Def, slots)
 	} else {
-		c.AppendDef(nil, len(rows))
+		c.AppendDef(nil, len(slots))
 	}
 	if src.Dictionary != nil {
-		gatherFixed(mem.Extend(&c.Indexes, len(rows)), src.Indexes, rows)
-		c.SettleIndexes(src.Dictionary, len(rows))
-	} else if len(rows) > 0 {
+		gatherFixed(mem.Extend(&c.Indexes, len(slots)), src.Indexes, slots)
+		c.SettleIndexes(src.Dictionary, len(slots))
+	} else if len(slots) > 0 {
 		c.Flatten()
-		c.GatherValues(src, rows)
+		c.GatherValues(src, slots)
 	}
 }
 

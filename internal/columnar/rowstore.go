@@ -86,6 +86,11 @@ func (r *RowStore) RowSize(row int) int {
 	return r.starts[row+1] - r.starts[row] + endSize*len(r.cells) + r.repeated.RowSize(row)
 }
 
+// SizeOf returns the sum of the RowSizes of some rows, which may repeat.
+func (r *RowStore) SizeOf(rows []int32) int {
+	return spans(r.starts, rows) + endSize*len(r.cells)*len(rows) + r.repeated.SizeOf(rows)
+}
+
 // Append appends all of b's rows. After an error r is of no use.
 func (r *RowStore) Append(b *Batch) error {
 	n, first := b.Rows(), r.Rows()
@@ -197,11 +202,14 @@ func (r *RowStore) Gather(dst []Column, rows []int32) {
 		starts := buffer[:len(stretch)]
 		r.fetch(starts, stretch)
 		for i := range r.cells {
-			if c := &r.cells[i]; c.leaf.MaxRep > 0 {
-				dst[i].Gather(&r.repeated.Columns[c.at], stretch)
-			} else {
+			if c := &r.cells[i]; c.leaf.MaxRep == 0 {
 				r.take(&dst[i], c, starts)
 			}
+		}
+	}
+	for i, c := range r.cells {
+		if c.leaf.MaxRep > 0 {
+			dst[i].Gather(&r.repeated.Columns[c.at], rows)
 		}
 	}
 }

@@ -80,16 +80,7 @@ func (c *Column) expandedSize(from, to int) int {
 	if c.Leaf.Width > 0 || d.Longest <= shortEntry {
 		return max(c.Leaf.Width, d.Longest) * (to - from)
 	}
-	return c.Dictionary.Entries.lengths(c.Indexes[from:to])
-}
-
-// lengths returns the bytes in the given slots of a flat column whose values vary.
-func (c *Column) lengths(slots []int32) (n int) {
-	offsets := c.Offsets
-	for _, slot := range slots {
-		n += offsets[slot+1] - offsets[slot]
-	}
-	return n
+	return spans(d.Entries.Offsets, c.Indexes[from:to])
 }
 
 // appendEntries appends the given entries of d, and no levels. A column that has flat rows stays flat.

@@ -15,9 +15,10 @@ type columnReader struct {
 	in          *pageStream
 	unopened    int64 // slots in later pages, at most
 	dictionary  dictionaryValues
-	sharedBytes int  // the pages of a smaller dictionary become dictionary vectors
-	room        *int // bytes left for the pages of all the Reader's columns
-	holding     int  // this one's part of what is taken
+	sharedBytes int     // the pages of a smaller dictionary become dictionary vectors
+	room        *int    // bytes left for the pages of all the Reader's columns
+	share       float64 // of a step's bytes
+	holding     int     // this one's part of what is taken
 
 	// The open page.
 	left     int // slots
@@ -31,7 +32,7 @@ type columnReader struct {
 }
 
 const (
-	repsAhead = 4096
+	repsAhead = 16 << 10
 	// Runs let a few damaged bytes describe a list of any length.
 	largestRow = 1 << 30
 )
@@ -63,7 +64,7 @@ func (c *columnReader) skip(rows int64) error {
 		return err
 	}
 	for rows > 0 {
-		step, err := c.ready(int(min(rows, repsAhead)), 1<<20)
+		step, err := c.ready(int(min(rows, 4096)), 1<<20)
 		if err != nil {
 			return err
 		}
@@ -167,14 +168,18 @@ func (c *columnReader) advance() error {
 	if err := c.nextPage(new(int64)); err != nil {
 		return err
 	}
-	if c.leaf.MaxRep == 0 || len(c.nextReps) > 0 {
+	kept := len(c.nextReps)
+	if c.leaf.MaxRep == 0 || kept >= min(c.left, repsAhead/2) {
 		return nil
 	}
-	c.nextReps = mem.Resize(&c.reps, min(c.left, repsAhead))
-	if err := rle.Read(&c.rep, c.nextReps); err != nil {
+	if c.reps == nil {
+		c.reps = make([]byte, repsAhead)
+	}
+	c.nextReps = append(c.reps[:0], c.nextReps...)[:min(c.left, repsAhead)]
+	if err := rle.Read(&c.rep, c.nextReps[kept:]); err != nil {
 		return err
 	}
-	if !mem.AllAtMost(c.nextReps, c.leaf.MaxRep) {
+	if !mem.AllAtMost(c.nextReps[kept:], c.leaf.MaxRep) {
 		return errLevel
 	}
 	return nil
@@ -187,12 +192,8 @@ func (c *columnReader) read(dst *columnar.Column, rows int) error {
 	}
 	// Only the start of the next row, perhaps pages later, shows where the last one ends.
 	for size := 0; c.left > 0; {
-		n := 0
-		for ; n < len(c.nextReps) && (rows > 0 || c.nextReps[n] != 0); n++ {
-			if c.nextReps[n] == 0 {
-				rows--
-			}
-		}
+		n, begun := mem.Pass(c.nextReps, 0, rows)
+		rows -= begun
 		size += n * (max(c.leaf.Width, columnar.OffsetSize) + 2)
 		if size > largestRow || len(dst.Data) > 4*largestRow {
 			return errors.New("a row is too large to hold")

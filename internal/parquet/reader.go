@@ -119,9 +119,9 @@ func (r *Reader) fill(b *columnar.Batch) error {
 				return err
 			}
 		}
-		step, share := int(min(int64(rows), r.stop-r.row)), max(bytes, r.options.BatchBytes/4)/len(r.columns)
+		step, room := int(min(int64(rows), r.stop-r.row)), float64(max(bytes, r.options.BatchBytes/4))
 		err := r.each(func(c *columnReader, _ int) (err error) {
-			step, err = c.ready(step, share)
+			step, err = c.ready(step, int(room*c.share))
 			return err
 		})
 		if err == nil {
@@ -191,8 +191,14 @@ func (r *Reader) enterGroup() (err error) {
 	}
 	g := &groups[r.group]
 	r.stop = min(r.fetcher.to, g.First+g.Rows)
+	size := 1.0
+	for _, leaf := range r.fetcher.leaves {
+		size += float64(max(g.chunks[leaf].summary.Size, 0))
+	}
 	return r.each(func(c *columnReader, i int) error {
 		chunk := &g.chunks[r.fetcher.leaves[i]]
+		// Half goes by the footer's estimates, which may be far off, and half is even.
+		c.share = (float64(max(chunk.summary.Size, 0))/size + 1/float64(len(r.columns))) / 2
 		in := r.part.stream(i, chunk)
 		c.start(chunk, in)
 		return c.skip(r.row - g.First - in.firstRow)

@@ -167,7 +167,7 @@ def test_ctrl_c_at_a_terminal_leaves_a_job_that_resumes(keys, slow):
 
 def test_files_of_two_writers_are_read_back_in_the_wider_types():
     os.mkdir("mixed")
-    query = "SELECT i AS k, (-i / 4)::DECIMAL(10, 2) AS d, (i / 3)::{} AS x, make_timestamp_ns(i * {})::{} AS t FROM range(5) t(i)"
+    query = "SELECT i AS k, (-i / 4)::DECIMAL(9, 2) AS d, (i / 3)::{} AS x, make_timestamp_ns(i * {})::{} AS t FROM range(5) t(i)"
     frame = duckdb.sql(query.format("FLOAT", 1000, "TIMESTAMP")).to_arrow_table().to_pandas(types_mapper=pd.ArrowDtype)
     frame.to_parquet("mixed/a.parquet")
     duckdb.sql(query.format("DOUBLE", 1001, "TIMESTAMP_NS")).to_parquet("mixed/b.parquet")

@@ -52,6 +52,21 @@ func Fill(b []byte, v byte) {
 // Count returns how many bytes of b are v.
 func Count(b []byte, v byte) int { return bytes.Count(b, []byte{v}) }
 
+// Pass returns the length of the longest start of b that has no more than n bytes that are v, and how many it has.
+func Pass(b []byte, v byte, n int) (length, count int) {
+	for block := 1 << 12; block > 0; block >>= 3 {
+		for length < len(b) {
+			end := min(length+block, len(b))
+			more := Count(b[length:end], v)
+			if count+more > n {
+				break
+			}
+			length, count = end, count+more
+		}
+	}
+	return length, count
+}
+
 // AllAtMost reports whether no level is above limit.
 func AllAtMost(levels []byte, limit byte) bool {
 	// Counting is vectorised, and limits are small.

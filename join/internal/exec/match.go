@@ -54,6 +54,7 @@ type matcher struct {
 	batch        *columnar.Batch // of probe rows, for the caller to fill
 	pairs        index.Pairs     // room for rows of the batch, and their partners
 	regrouper    regrouper
+	chunkRows    int
 	joined       *columnar.Batch
 	held         *columnar.Batch         // the partners of joined's rows
 	distinct     *columnar.Batch         // the partner of each run
@@ -66,7 +67,7 @@ type matcher struct {
 func newMatcher(out *output, probe *columnar.Schema) *matcher {
 	c := out.columns
 	return &matcher{
-		out: out, keySide: skew.Probe, regroup: out.job.How.Pairs() && !out.job.KeepsOrder(),
+		out: out, chunkRows: spec.ChunkRows, keySide: skew.Probe, regroup: out.job.How.Pairs() && !out.job.KeepsOrder(),
 		batch: columnar.NewBatch(probe), joined: columnar.NewBatch(c.output), held: columnar.NewBatch(c.held), distinct: columnar.NewBatch(c.held),
 	}
 }
@@ -118,10 +119,9 @@ func (m *matcher) writePairs(ctx context.Context, all index.Pairs) error {
 	if m.regroup {
 		repeated = m.regrouper.regroup(all)
 	}
-	bound := m.batch.Widest() + m.partners.widest
 	for _, part := range []index.Pairs{all.Slice(0, repeated), all.Slice(repeated, all.Len())} {
 		for part.Len() > 0 {
-			n := m.fit(part, bound)
+			n := m.fit(part)
 			if err := m.write(ctx, part.Slice(0, n)); err != nil {
 				return err
 			}
@@ -136,21 +136,16 @@ func (m *matcher) writePairs(ctx context.Context, all index.Pairs) error {
 	return nil
 }
 
-// fit returns how many of p make a chunk. No pair is larger than bound. They are
-// measured one by one only if assuming the worst would make chunks short.
-func (m *matcher) fit(p index.Pairs, bound int) int {
-	const short = 512
-	most, room := min(p.Len(), spec.ChunkRows), m.out.sizes.BatchBytes
-	if bound <= room/short {
-		return min(most, room/bound)
-	}
-	for i := range most {
-		room -= m.batch.RowSize(int(p.Places[i])) + m.partners.rows.RowSize(int(p.Rows[i]))
-		if room <= 0 {
-			return i + 1
+// fit returns how many of p make a chunk. Each try shows how many to try next.
+func (m *matcher) fit(p index.Pairs) int {
+	for {
+		n := min(p.Len(), m.chunkRows)
+		size, room := m.batch.SizeOf(p.Places[:n])+m.partners.rows.SizeOf(p.Rows[:n]), m.out.sizes.BatchBytes
+		m.chunkRows = min(max(n*room/max(size+size/8, 1), 1), 2*m.chunkRows, spec.ChunkRows)
+		if size <= room || n == 1 {
+			return n
 		}
 	}
-	return most
 }
 
 func (m *matcher) write(ctx context.Context, p index.Pairs) error {

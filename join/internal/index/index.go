@@ -4,6 +4,7 @@ package index
 
 import (
 	"bytes"
+	"math/bits"
 	"slices"
 
 	"lockstep/join/internal/huge"
@@ -13,14 +14,14 @@ import (
 // None is the number of a key that is Null, or not in the Set.
 const None = -1
 
-// What a Set takes for each key beside the key's bytes, and what it and Groups
+// What a Set that has grown takes for each key beside the key's bytes, and what it and Groups
 // take for each row of a table whose keys are unique.
 const (
 	KeyBytes = 28
 	RowBytes = KeyBytes + 8
 )
 
-// blockKeys is how many keys are looked up together: few enough for their slots
+// blockKeys is how many keys are looked up together: few enough for their buckets
 // to stay in the nearest cache.
 const blockKeys = 256
 
@@ -28,19 +29,33 @@ const blockKeys = 256
 // Goroutines may share a Set that none of them adds to.
 type Set struct {
 	// Keys has them all, by number.
-	Keys  key.Keys
-	slots []slot
+	Keys    key.Keys
+	buckets []bucket
 }
 
-// A slot has a hash in two halves, so that it takes 12 bytes and not 16.
-type slot struct {
-	low, high uint32
-	next      int32 // the key's number plus 1, or 0 if the slot is free
+// A bucket is half a cache line. Its low six bytes of tags have a byte of each key's hash, or 0,
+// so that one comparison tests all. The rest has a bit for keys that found the bucket full.
+type bucket struct {
+	tags    uint64
+	numbers [6]int32
+}
+
+const lowBits, highBits, allTags = 0x010101010101, 0x808080808080, 1<<48 - 1
+
+// The top of a hash chose the rank, so it is much the same for all the keys of a partition.
+func (s *Set) home(hash uint64) int { return int(uint64(uint32(hash)) * uint64(len(s.buckets)) >> 32) }
+func tag(hash uint64) uint64        { return max(hash>>32&0xff, 1) }
+func overflow(hash uint64) uint64   { return 1 << (48 + hash>>40&15) }
+
+// matches has a bit in the byte of each tag that is the hash's, and seldom in a later one.
+func (b *bucket) matches(hash uint64) uint64 {
+	x := b.tags ^ tag(hash)*lowBits
+	return (x - lowBits) &^ x & highBits
 }
 
 // NewSet returns a Set that has to grow only if it gets more keys than expected.
 func NewSet(expected int) *Set {
-	s := &Set{Keys: key.Keys{Hashes: make([]uint64, 0, expected), Null: make([]bool, 0, expected)}}
+	s := &Set{Keys: key.Keys{Hashes: huge.Make[uint64](0, expected+1), Null: make([]bool, 0, expected)}}
 	s.resize(expected + blockKeys)
 	return s
 }
@@ -51,62 +66,75 @@ func (s *Set) Len() int { return len(s.Keys.Hashes) }
 // Size returns about how many bytes the keys take.
 func (s *Set) Size() int { return s.Len()*KeyBytes + s.Keys.Size() }
 
-// slotsFor keeps the table at most three fifths full, so that searches are short.
-func slotsFor(keys int) int { return keys*5/3 + 1 }
+// keysToABucket leaves a third of the places free, so that few keys overflow.
+const keysToABucket = 4
 
 func (s *Set) resize(keys int) {
-	old := s.slots
-	s.slots = huge.Make[slot](slotsFor(keys), slotsFor(keys))
-	for _, taken := range old {
-		if taken.next == 0 {
-			continue
-		}
-		i := s.home(taken.low)
-		for s.slots[i].next != 0 {
-			i = s.after(i)
-		}
-		s.slots[i] = taken
+	s.buckets = huge.Make[bucket](keys/keysToABucket+1, keys/keysToABucket+1)
+	for number, hash := range s.Keys.Hashes {
+		s.place(hash, int32(number))
 	}
 }
 
-// home uses the low half of a hash. The high half chose the rank, so it is
-// much the same for all the keys of a partition.
-func (s *Set) home(low uint32) int { return int(uint64(low) * uint64(len(s.slots)) >> 32) }
-
-func (s *Set) after(i int) int {
-	if i+1 == len(s.slots) {
-		return 0
+func (s *Set) place(hash uint64, number int32) {
+	for i := s.home(hash); ; i = (i + 1) % len(s.buckets) {
+		b := &s.buckets[i]
+		if used := (bits.Len64(b.tags&allTags) + 7) / 8; used < len(b.numbers) {
+			b.tags, b.numbers[used] = b.tags|tag(hash)<<(8*used), number
+			return
+		}
+		b.tags |= overflow(hash)
 	}
-	return i + 1
 }
 
-// search returns the slot of a row's key, or the free one where it would go.
-func (s *Set) search(keys *key.Keys, row int) *slot {
-	low, high := uint32(keys.Hashes[row]), uint32(keys.Hashes[row]>>32)
-	for i := s.home(low); ; i = s.after(i) {
-		at := &s.slots[i]
-		if at.next == 0 || at.low == low && at.high == high && (keys.Words() || bytes.Equal(s.Keys.Bytes(int(at.next-1)), keys.Bytes(row))) {
-			return at
+// search returns the number of a row's key, which with add it adds if it is new.
+func (s *Set) search(keys *key.Keys, row int, add bool) int32 {
+	hash := keys.Hashes[row]
+	for i := s.home(hash); ; i = (i + 1) % len(s.buckets) {
+		b := &s.buckets[i]
+		for m := b.matches(hash); m != 0; m &= m - 1 {
+			n := b.numbers[bits.TrailingZeros64(m)/8]
+			if s.Keys.Hashes[n] == hash && (keys.Words() || bytes.Equal(s.Keys.Bytes(int(n)), keys.Bytes(row))) {
+				return n
+			}
+		}
+		if b.tags&overflow(hash) == 0 {
+			break
 		}
 	}
+	if !add {
+		return None
+	}
+	s.place(hash, int32(s.Len()))
+	s.Keys.AppendRow(keys, row)
+	return int32(s.Len() - 1)
 }
 
-// findAtHome numbers the keys of one word that are in the first slot searched. It returns
-// the other rows, using the memory of room. Most of a search goes in waiting for a slot to
-// come from memory. The first loop has many of them under way at once, because no branch in
-// it, and no address that it writes to, depends on what it loads.
-func (s *Set) findAtHome(found []int32, keys *key.Keys, first, end int, room *[blockKeys]int32) []int32 {
-	for row := first; row < end; row++ {
-		hash := keys.Hashes[row]
-		at := &s.slots[s.home(uint32(hash))]
-		found[row] = at.next&-int32(bit(uint64(at.high)<<32|uint64(at.low) == hash)) - 1
+// guess numbers the rows from first on by the first tag that matches, and checks those numbers.
+// It sets doubts for the rows that it leaves at None though they may be in the Set. Most of a search
+// goes in waiting for memory. Here many loads are under way at once, since no branch depends on one.
+func (s *Set) guess(found []int32, keys *key.Keys, first int, doubts *[blockKeys]uint64) {
+	hashes, held := keys.Hashes[first:][:len(found)], s.Keys.Hashes[:max(s.Len(), 1)]
+	for i, hash := range hashes {
+		doubts[i%blockKeys] = s.buckets[s.home(hash)].tags
 	}
-	n, unsure := 0, bit(!keys.Words())
-	for row := first; row < end; row++ {
-		room[n%blockKeys] = int32(row)
-		n += unsure | bit(keys.Null[row]) | bit(found[row] == None)
+	for i, hash := range hashes {
+		b := &s.buckets[s.home(hash)]
+		m := b.matches(hash)
+		found[i], doubts[i%blockKeys] = b.numbers[bits.TrailingZeros64(m|1<<47)/8]|-int32(bit(m == 0)), m|b.tags&overflow(hash)
 	}
-	return room[:n]
+	if keys.Words() {
+		for i, n := range found {
+			found[i] |= -int32(bit(held[n&^(n>>31)] != hashes[i]))
+		}
+		return
+	}
+	s.Keys.Prefetch(found)
+	for i, n := range found {
+		if n != None && !bytes.Equal(s.Keys.Bytes(int(n)), keys.Bytes(first+i)) {
+			found[i] = None
+		}
+	}
 }
 
 func bit(b bool) int {
@@ -122,24 +150,16 @@ func (s *Set) Add(numbers []int32, keys *key.Keys) []int32 { return s.number(num
 // AddRow adds the key of one row, which is not Null, and reports whether it was new.
 func (s *Set) AddRow(keys *key.Keys, row int) bool {
 	s.reserve(1)
-	at := s.search(keys, row)
-	if at.next != 0 {
-		return false
-	}
-	s.Keys.AppendRow(keys, row)
-	*at = s.newest(keys.Hashes[row])
-	return true
+	before := s.Len()
+	return int(s.search(keys, row, true)) == before
 }
 
 // reserve makes room for n more keys.
 func (s *Set) reserve(n int) {
-	if slotsFor(s.Len()+n) > len(s.slots) {
+	if s.Len()+n > keysToABucket*len(s.buckets) {
 		s.resize(2 * (s.Len() + n))
 	}
 }
-
-// newest returns the slot for the key that was added last.
-func (s *Set) newest(hash uint64) slot { return slot{uint32(hash), uint32(hash >> 32), int32(s.Len())} }
 
 // Find appends the number of each of keys to numbers.
 func (s *Set) Find(numbers []int32, keys *key.Keys) []int32 { return s.number(numbers, keys, false) }
@@ -147,25 +167,21 @@ func (s *Set) Find(numbers []int32, keys *key.Keys) []int32 { return s.number(nu
 func (s *Set) number(numbers []int32, keys *key.Keys, add bool) []int32 {
 	before, n := len(numbers), len(keys.Hashes)
 	numbers = slices.Grow(numbers, n)[:before+n]
-	found := numbers[before:]
-	var room [blockKeys]int32
+	var doubts [blockKeys]uint64
+	var rest [blockKeys]uint8
 	for first := 0; first < n; first += blockKeys {
-		end := min(first+blockKeys, n)
+		found, left := numbers[before+first:before+min(first+blockKeys, n)], 0
 		if add {
 			s.reserve(blockKeys)
 		}
-		for _, other := range s.findAtHome(found, keys, first, end, &room) {
-			row := int(other)
-			if keys.Null[row] {
-				found[row] = None
-				continue
-			}
-			at := s.search(keys, row)
-			if add && at.next == 0 {
-				s.Keys.AppendRow(keys, row)
-				*at = s.newest(keys.Hashes[row])
-			}
-			found[row] = at.next - 1
+		s.guess(found, keys, first, &doubts)
+		for i, null := range keys.Null[first:][:len(found)] {
+			found[i] |= -int32(bit(null))
+			rest[left%blockKeys] = uint8(i)
+			left += bit(found[i] == None) & bit(!null) & (bit(add) | bit(doubts[i%blockKeys] != 0))
+		}
+		for _, i := range rest[:left] {
+			found[i] = s.search(keys, first+int(i), add)
 		}
 	}
 	return numbers

@@ -94,18 +94,33 @@ func TestAKeysRowsComeInTheOrderGiven(t *testing.T) {
 	}
 }
 
-// BenchmarkFind probes a table the size of one rank's in the main job.
-func BenchmarkFind(b *testing.B) {
+// BenchmarkSet numbers the keys of a table the size of one rank's in the main job, and then probes it.
+func BenchmarkSet(b *testing.B) {
 	const rows, chunk = 900_000, 4096
-	x := NewSet(rows)
-	x.Add(nil, keysOf(b, columnar.Int, draw(rows, rows)))
-	var chunks []*key.Keys
-	for numbers := range slices.Chunk(draw(512*chunk, rows), chunk) {
-		chunks = append(chunks, keysOf(b, columnar.Int, numbers))
+	for name, kind := range map[string]columnar.Kind{"words": columnar.Int, "strings": columnar.String} {
+		chunks := func(below int64) (all []*key.Keys) {
+			for numbers := range slices.Chunk(draw(rows, below), chunk) {
+				all = append(all, keysOf(b, kind, numbers))
+			}
+			return all
+		}
+		var x *Set
+		var numbers []int32
+		run := func(what string, all []*key.Keys, add bool) {
+			b.Run(name+"/"+what, func(b *testing.B) {
+				for b.Loop() {
+					if add {
+						x = NewSet(rows)
+					}
+					for _, keys := range all {
+						numbers = x.number(numbers[:0], keys, add)
+					}
+				}
+				b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*rows), "ns/key")
+			})
+		}
+		run("add", chunks(8*rows), true)
+		run("present", chunks(8*rows), false)
+		run("absent", chunks(1000*rows), false)
 	}
-	var matches []int32
-	for i := 0; b.Loop(); i++ {
-		matches = x.Find(matches[:0], chunks[i%len(chunks)])
-	}
-	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*chunk), "ns/key")
 }

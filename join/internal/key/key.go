@@ -110,8 +110,24 @@ func (k *Keys) AppendRow(other *Keys, row int) {
 	if len(k.ends) == 0 {
 		k.ends = append(make([]int, 0, cap(k.Hashes)+1), 0)
 	}
-	k.data = append(k.data, other.Bytes(row)...)
+	key := other.Bytes(row)
+	if need := len(k.data) + len(key); need > cap(k.data) { // Each step touches all of it again, so there are few.
+		k.data = append(make([]byte, 0, max(need+need/4, min(8*need, need/len(k.Hashes)*cap(k.Hashes)))), k.data...)
+	}
+	k.data = append(k.data, key...)
 	k.ends = append(k.ends, len(k.data))
+}
+
+// Prefetch reads both ends of some rows' keys, which are not words. A row may be negative.
+// The result is only there so that the reads are not optimised away.
+//
+//go:noinline
+func (k *Keys) Prefetch(rows []int32) (sum byte) {
+	for i := 0; i < len(rows) && len(k.data) > 0; i++ {
+		row := rows[i] &^ (rows[i] >> 31) // max would be a branch
+		sum += k.data[k.ends[row]] + k.data[k.ends[row+1]-1]
+	}
+	return sum
 }
 
 func (f *Format) isWord() bool { return len(f.components) == 1 && f.components[0].form == word }

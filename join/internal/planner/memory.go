@@ -39,20 +39,23 @@ func (p *planner) sizes(w work) spec.Sizes {
 	if p.slowLink() {
 		groupsToAShare = 2
 	}
+	// A batch has a cost for each column, and a row group a dictionary and statistics.
+	columns := int64(p.Tables[skew.Build].Columns + p.Tables[skew.Probe].Columns)
+	leastBatch, leastGroup := columns*16*spec.KiB, columns*128*spec.KiB
 	z := spec.Sizes{
 		Window:     part(96, scaled(4, 2*spec.MiB, 8*spec.MiB)),
 		BatchRows:  max(4096, 16*len(p.Ranks)),
-		BatchBytes: part(256, scaled(64, 512*spec.KiB, 4*spec.MiB)),
+		BatchBytes: part(256, max(scaled(64, 512*spec.KiB, 4*spec.MiB), leastBatch)),
 		Pending:    part(24, int64(len(p.Ranks))*message),
 		Message:    part(256, message),
 		Matchers:   min(part(512*spec.MiB, 8), p.matchers(w, written)),
-		GroupBytes: part(32, scaled(groupsToAShare, 2*spec.MiB, 16*spec.MiB)),
+		GroupBytes: part(32, max(scaled(groupsToAShare, 2*spec.MiB, 16*spec.MiB), leastGroup)),
 		Compress:   p.compresses(),
 	}
 	z.Prefetch, z.Lookup = p.rooms()
 	z.MatchRows, z.MatchBytes = spec.ChunkRows, z.BatchBytes
 	if !p.Job.KeepsOrder() {
-		z.MatchRows, z.MatchBytes = regroupRows, part(64, scaled(groupsToAShare, 512*spec.KiB, 32*spec.MiB))
+		z.MatchRows, z.MatchBytes = regroupRows, part(64, max(scaled(groupsToAShare, 512*spec.KiB, 32*spec.MiB), leastBatch))
 	}
 	return z
 }

@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"io"
+	"slices"
+	"strings"
 	"sync"
 
 	"lockstep/internal/columnar"
@@ -50,6 +52,9 @@ type Segment struct {
 // Start starts a scan, which the caller must close.
 func Start(ctx context.Context, inputs []*Input, o Options) *Scan {
 	ctx, cancel := context.WithCancel(ctx)
+	if !slices.ContainsFunc(inputs, func(in *Input) bool { return in.Bytes == 0 && strings.HasPrefix(in.URL, "s3://") }) {
+		o.Ahead = 1 // There is no wait to hide, and each segment that is begun touches fresh memory.
+	}
 	sc := &Scan{segments: make(chan *Segment, o.Ahead-1), Cancel: cancel}
 	sc.running.Go(func() {
 		defer close(sc.segments)
