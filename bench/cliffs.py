@@ -92,7 +92,12 @@ class Trial:
 
     def against_duckdb(self):
         rows, memory = self.grow(self.duckdb, DUCKDB_SECONDS), self.rng.choice(["2GiB", "8GiB"])
-        report = self.lockstep("--workers", WORKERS, "--memory", memory)
+        # Whatever else the machine does only adds CPU time, so the two take turns and the least of each counts.
+        least, reports = self.rival["cpu"], []
+        for turn in range(self.bench.options.repeats):
+            least = min(least, self.duckdb()) if turn else least
+            reports.append(self.lockstep("--workers", WORKERS, "--memory", memory))
+        report, self.rival["cpu"] = min(reports, key=lambda report: report["cpu"]), least
         if report["rows_out"] != self.rival["rows"]:
             raise Failure(f"{report['rows_out']} rows, where DuckDB has {self.rival['rows']}")
         # A footer for each worker is no cliff, however small the result.
@@ -135,6 +140,7 @@ def parse():
     parser.add_argument("--count", type=int, default=100)
     parser.add_argument("--at-once", type=int, default=1, help="tables; each may take 6 GB of memory")
     parser.add_argument("--scale", type=float, default=1, help="multiplies the size that tables grow to")
+    parser.add_argument("--repeats", type=int, default=2, help="turns of DuckDB and Lockstep")
     parser.add_argument("--plans", action="store_true", help="time auto, lookup and shuffle on capped links")
     parser.add_argument("--binary", type=os.path.abspath, default="bin/lockstep")
     parser.add_argument("--flags", default="", help="more flags for every join")

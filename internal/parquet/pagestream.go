@@ -1,6 +1,7 @@
 package parquet
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"sort"
@@ -26,6 +27,7 @@ type pageStream struct {
 	rest   []byte // those after them, in held
 	held   []byte // the latest window
 	joined []byte // for what straddles two windows
+	err    error  // of Read, which a codec may hide
 }
 
 // Statistics in a header can hold two whole cells.
@@ -194,6 +196,18 @@ func (s *pageStream) header() (h format.PageHeader, n int, err error) {
 	}
 	s.view = s.view[n:]
 	return h, n, nil
+}
+
+func (s *pageStream) Read(p []byte) (int, error) {
+	if s.err == nil {
+		s.err = s.need(1)
+	}
+	if s.err != nil || len(s.view) == 0 {
+		return 0, cmp.Or(s.err, errCutPage)
+	}
+	n := copy(p, s.view)
+	s.view = s.view[n:]
+	return n, nil
 }
 
 // take returns the next n bytes, which stay valid until the next call.

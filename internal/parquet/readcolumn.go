@@ -16,6 +16,7 @@ type columnReader struct {
 	unopened    int64 // slots in later pages, at most
 	dictionary  dictionaryValues
 	sharedBytes int     // the pages of a smaller dictionary become dictionary vectors
+	wholePages  bool    // see errNotStreamed
 	room        *int    // bytes left for the pages of all the Reader's columns
 	share       float64 // of a step's bytes
 	holding     int     // this one's part of what is taken
@@ -41,6 +42,7 @@ var errLevel = errors.New("a nesting level is out of range")
 
 func (c *columnReader) start(chunk *chunk, in *pageStream) {
 	c.chunk, c.in, c.unopened, c.left, c.nextReps = chunk, in, chunk.slots, 0, nil
+	c.values = nil
 	c.dictionary.release(c.leaf)
 }
 
@@ -69,13 +71,31 @@ func (c *columnReader) skip(rows int64) error {
 			return err
 		}
 		c.skipped.Reset(c.leaf)
-		if err := c.read(&c.skipped, step); err != nil {
+		if v, ok := c.values.(*streamedValues); ok && c.leaf.MaxRep == 0 && c.leaf.Width > 0 {
+			step = int(min(rows, int64(c.left)))
+			err = c.skipStreamed(v, step)
+		} else {
+			err = c.read(&c.skipped, step)
+		}
+		if err != nil {
 			return err
 		}
 		rows -= int64(step)
 	}
 	c.skipped = columnar.Column{}
 	return nil
+}
+
+func (c *columnReader) skipStreamed(v *streamedValues, slots int) error {
+	values := 0
+	for ; slots > 0; slots -= repsAhead {
+		_, present, err := c.readLevels(min(slots, repsAhead))
+		if err != nil {
+			return err
+		}
+		values += present
+	}
+	return v.skip(values)
 }
 
 // skipLists passes over pages of a repeated column by their repetition levels
@@ -210,22 +230,29 @@ func (c *columnReader) read(dst *columnar.Column, rows int) error {
 	return nil
 }
 
-func (c *columnReader) readSlots(dst *columnar.Column, n int) error {
+// readLevels returns the definition levels of n slots, if any is null, and how many are not.
+func (c *columnReader) readLevels(n int) (nulls []byte, present int, err error) {
 	c.left -= n
-	present := n
-	var nulls []byte
-	if c.leaf.MaxDef > 0 && n > 0 && !c.def.SkipRun(int32(c.leaf.MaxDef), n) {
-		levels := mem.Resize(&c.defs, n)
-		if err := rle.Read(&c.def, levels); err != nil {
-			return err
-		}
-		if !mem.AllAtMost(levels, c.leaf.MaxDef) {
-			return errLevel
-		}
-		present = mem.Count(levels, c.leaf.MaxDef)
-		if present < n {
-			nulls = levels
-		}
+	if c.leaf.MaxDef == 0 || n == 0 || c.def.SkipRun(int32(c.leaf.MaxDef), n) {
+		return nil, n, nil
+	}
+	levels := mem.Resize(&c.defs, n)
+	if err := rle.Read(&c.def, levels); err != nil {
+		return nil, 0, err
+	}
+	if !mem.AllAtMost(levels, c.leaf.MaxDef) {
+		return nil, 0, errLevel
+	}
+	if present = mem.Count(levels, c.leaf.MaxDef); present == n {
+		return nil, n, nil
+	}
+	return levels, present, nil
+}
+
+func (c *columnReader) readSlots(dst *columnar.Column, n int) error {
+	nulls, present, err := c.readLevels(n)
+	if err != nil {
+		return err
 	}
 	dst.AppendDef(nulls, n)
 	if c.values == values(&c.dictionary) && len(c.dictionary.entries.Data) < c.sharedBytes {
@@ -239,6 +266,9 @@ func (c *columnReader) readSlots(dst *columnar.Column, n int) error {
 	}
 	if nulls != nil {
 		dst.Spread(nulls, present)
+	}
+	if v, ok := c.values.(*streamedValues); ok && c.left == 0 { // Whoever has the next rows may never see this page.
+		return v.close()
 	}
 	return nil
 }

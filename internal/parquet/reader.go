@@ -58,25 +58,30 @@ func (f *File) Read(ctx context.Context, from, to int64, o ReadOptions) *Reader 
 }
 
 func (f *File) read(ctx context.Context, from, to int64, leaves []int, o ReadOptions) *Reader {
-	r := &Reader{options: o.withDefaults(), row: from, stop: from}
-	r.fetcher = &fetcher{file: f, from: from, to: to, window: int64(cmp.Or(o.Window, 16<<20)), waste: int64(cmp.Or(o.Waste, cheapFetch)), leaves: leaves, exact: o.exact}
+	r := &Reader{options: o.withDefaults(), row: from}
+	r.fetcher = &fetcher{file: f, to: to, window: int64(cmp.Or(o.Window, 16<<20)), waste: int64(cmp.Or(o.Waste, cheapFetch)), leaves: leaves, exact: o.exact}
 	r.fetcher.ctx, r.fetcher.cancel = context.WithCancel(ctx)
-	r.columns = make([]columnReader, len(r.fetcher.leaves))
-	room := cmp.Or(o.PageBytes, math.MaxInt/2)
-	for i, leaf := range r.fetcher.leaves {
-		r.columns[i].leaf, r.columns[i].room = &f.Schema.Leaves[leaf], &room
-		if o.Encoded && f.Schema.Leaves[leaf].MaxRep == 0 {
-			r.columns[i].sharedBytes = sharedBatches * r.options.BatchBytes
-		}
-	}
-	switch {
-	case from < 0 || from > to || to > f.Rows:
+	if from < 0 || from > to || to > f.Rows {
 		r.err = fmt.Errorf("%s has no rows %d to %d", f.URL(), from, to)
-	case from < to:
-		r.group = f.groupOf(from)
-		r.ahead = r.fetcher.startPart(r.group)
+	} else if from < to {
+		r.begin(false)
 	}
 	return r
+}
+
+// begin starts to read at r.row.
+func (r *Reader) begin(wholePages bool) {
+	f, room := r.fetcher.file, cmp.Or(r.options.PageBytes, math.MaxInt/2)
+	r.columns = make([]columnReader, len(r.fetcher.leaves))
+	for i, leaf := range r.fetcher.leaves {
+		c := &r.columns[i]
+		c.leaf, c.room, c.wholePages = &f.Schema.Leaves[leaf], &room, wholePages
+		if r.options.Encoded && c.leaf.MaxRep == 0 {
+			c.sharedBytes = sharedBatches * r.options.BatchBytes
+		}
+	}
+	r.fetcher.from, r.stop, r.group = r.row, r.row, f.groupOf(r.row)
+	r.ahead = r.fetcher.startPart(r.group)
 }
 
 // Next replaces b's rows with the next ones, or returns io.EOF. Where batches
@@ -110,8 +115,20 @@ func (r *Reader) next(b *columnar.Batch) error {
 	return r.fillFromSlab(b)
 }
 
-// fill moves all columns on together, in steps that are sure to stay near the batch's size.
 func (r *Reader) fill(b *columnar.Batch) error {
+	row := r.row
+	if err := r.fillInSteps(b); !errors.Is(err, errNotStreamed) {
+		return err
+	}
+	r.release()
+	b.Reset()
+	r.row = row
+	r.begin(true)
+	return r.fillInSteps(b)
+}
+
+// fillInSteps moves all columns on together, in steps that are sure to stay near the batch's size.
+func (r *Reader) fillInSteps(b *columnar.Batch) error {
 	rows, bytes := r.options.BatchRows, r.options.BatchBytes
 	for rows > 0 && bytes > 0 && r.row < r.fetcher.to {
 		if r.row == r.stop {

@@ -1,6 +1,7 @@
 package parquet
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"hash/crc32"
@@ -22,6 +23,11 @@ var (
 // nextPage opens the next data page that has values, unless the column has
 // ended. It passes over pages of up to *skip slots in all without expanding them.
 func (c *columnReader) nextPage(skip *int64) error {
+	if v, ok := c.values.(*streamedValues); ok && c.left == 0 {
+		if err := v.close(); err != nil {
+			return err
+		}
+	}
 	for c.left == 0 && c.unopened > 0 && !c.in.ended() {
 		h, _, err := c.in.header()
 		if err != nil {
@@ -37,14 +43,18 @@ func (c *columnReader) nextPage(skip *int64) error {
 			}
 			c.in.promised = c.in.promised[1:]
 		}
-		if err := c.reserve(&h); err != nil {
+		c.unopened -= int64(slots)
+		if int64(slots) > *skip && c.streams(&h) {
+			c.left = slots
+			return cmp.Or(c.reserve(largePage, 0), c.openStreamed(&h))
+		}
+		if err := c.reserve(int(h.UncompressedPageSize), int(h.CompressedPageSize)); err != nil {
 			return err
 		}
 		body, err := c.in.take(int(h.CompressedPageSize))
 		if err != nil {
 			return err
 		}
-		c.unopened -= int64(slots)
 		switch {
 		case h.CRC != 0 && uint32(h.CRC) != crc32.ChecksumIEEE(body):
 			err = errors.New("a page does not match its checksum")
@@ -66,10 +76,10 @@ func (c *columnReader) nextPage(skip *int64) error {
 
 // reserve makes sure that the reader has room for a page once it is expanded, and
 // until then for its compressed bytes too.
-func (c *columnReader) reserve(h *format.PageHeader) error {
-	holding := len(c.dictionary.entries.Data) + int(h.UncompressedPageSize)
+func (c *columnReader) reserve(expanded, compressed int) error {
+	holding := len(c.dictionary.entries.Data) + expanded
 	*c.room, c.holding = *c.room+c.holding-holding, holding
-	if *c.room < int(h.CompressedPageSize)*mem.Bit(c.chunk.codec != format.Uncompressed) {
+	if *c.room < compressed*mem.Bit(c.chunk.codec != format.Uncompressed) {
 		return ErrLargePages
 	}
 	return nil
@@ -79,7 +89,7 @@ func (c *columnReader) expand(body []byte, size int) (_ []byte, err error) {
 	if c.chunk.codec == format.Uncompressed {
 		return body, nil
 	}
-	if size > cap(c.expanded) && size <= 16*len(body) { // for a higher ratio, the codec allocates only as it goes
+	if size > cap(c.expanded) && size <= 32*len(body) { // for a higher ratio, the codec allocates only as it goes
 		mem.Put(c.expanded)
 		c.expanded = mem.Get(size)
 	}

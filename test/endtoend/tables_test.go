@@ -409,6 +409,14 @@ func TestAPartitionColumnThatIsAKeyTakesTheOtherTablesType(t *testing.T) {
 	c.bothRefuse(c.declared("pos k:int64", ""), "cannot be compared")
 }
 
+func TestWorkersShareARowGroupOfLargePages(t *testing.T) {
+	c := newTableTrial(t, false)
+	write(t, c.Right+"/a.parquet", "SELECT i * 97 AS k FROM range(9000) t(i)")
+	const rows = "SELECT i AS k, nullif(hash(i) >> 1, hash(i - i % 2) >> 1)::HUGEINT::DECIMAL(30) AS d, md5(i::VARCHAR) AS s, [i, i % 3] AS l FROM range(700000) t(i)"
+	write(t, c.Left+"/a.parquet", rows, "ROW_GROUP_SIZE 1000000")
+	c.joins(c.at(""), rows, "--workers", "3")
+}
+
 func TestARenamedColumnIsNotSplitInTwo(t *testing.T) {
 	c := newTableTrial(t, false)
 	c.put("a.parquet", "i AS k, i AS depth", "FIELD_IDS {k: 1, depth: 2}")

@@ -22,8 +22,10 @@ func bufferClass(n int) (class, size int) {
 // Get returns n bytes that are not zeroed.
 func Get(n int) []byte {
 	class, size := bufferClass(n)
-	if b, ok := buffers[class].Get().(*[]byte); ok {
-		return (*b)[:n]
+	for larger := range 4 { // Up to twice the size is better than fresh memory.
+		if b, ok := buffers[class+larger].Get().(*[]byte); ok {
+			return (*b)[:n]
+		}
 	}
 	return make([]byte, n, size)
 }

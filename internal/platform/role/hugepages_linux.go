@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"os"
 	"runtime"
+	"strings"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -23,6 +25,9 @@ func useHugePages(memory int64) {
 	if memory < 2*hugeHeap || !bytes.Contains(mode, []byte("[madvise]")) {
 		return
 	}
-	_ = unix.Madvise(make([]byte, hugeHeap), unix.MADV_HUGEPAGE) // It is only advice.
+	var block strings.Builder // make would clear it, and so touch all of it, if its first page had been used before
+	block.Grow(hugeHeap)
+	block.WriteByte(0)
+	_ = unix.Madvise(unsafe.Slice(unsafe.StringData(block.String()), hugeHeap), unix.MADV_HUGEPAGE) // It is only advice.
 	runtime.GC()
 }
