@@ -11,7 +11,6 @@ is 3 seconds of its link. Every answer is verified. The exit status is 1 if a go
 
 import argparse
 import concurrent.futures
-import functools
 import json
 import math
 import os
@@ -19,6 +18,7 @@ import pathlib
 import random
 import resource
 import shutil
+import signal
 import statistics
 import sys
 
@@ -121,6 +121,7 @@ class Trial:
 
 def attempt(options, name):
     """Returns a table's ratios, or None if it failed, and a line about it."""
+    signal.signal(signal.SIGTERM, signal.default_int_handler)  # so that the data is removed
     with Bench(options) as bench:
         trial = Trial(bench, name)
         try:
@@ -154,8 +155,9 @@ def main():
     options, results = parse(), {}
     names = options.names or [str(options.first + i) for i in range(options.count)]
     with concurrent.futures.ProcessPoolExecutor(options.at_once, max_tasks_per_child=1) as pool:
-        for name, (ratios, line) in zip(names, pool.map(functools.partial(attempt, options), names)):
-            results[name] = ratios
+        tried = {pool.submit(attempt, options, name): name for name in names}
+        for done in concurrent.futures.as_completed(tried):
+            results[tried[done]], line = done.result()
             print(line, flush=True)
     missed = [name for name, ratios in results.items() if not ratios]
     print(f"# {len(names)} tables, {len(missed)} failed", *missed)

@@ -14,7 +14,8 @@ import pyarrow
 import pyarrow.compute
 import pyarrow.parquet
 
-WORDS = "['the','of','sample','variant','reads','were','aligned','to','quality','filter','passed','low','depth','in','exon','gene']"
+WORDS = "the of sample variant reads were aligned to quality filter passed low depth in exon gene".split()
+PROSE = " ".join(random.Random(0).choices(WORDS, k=300))
 VALUES = {
     "int": "({n} % 2000000000)::int",
     "long": "({r} >> 1)::bigint",
@@ -29,7 +30,7 @@ VALUES = {
     "name": "'name-' || {n} % 100000000",
     "hex": "hex({r}) || hex(hash({r}))",
     "uuid": "md5({r}::varchar)::uuid",
-    "text": f"array_to_string([{WORDS}[(1 + hash({{r}} >> 1, w) % 16)::int] for w in range((3 + {{r}} % 20)::int)], ' ')",
+    "text": f"substr('{PROSE}', ({{r}} % 1000)::int, 20) || substr('{PROSE}', ({{r}} % 997)::int, ({{r}} % 101)::int)",
     "long-tail": "repeat(hex({r}), (2000 / (1 + {r} % 2000))::int)",
     "rare-long": "if(hash(i) % 5000 = 0, repeat('ACGT', 20000), 'A' || {n} % 50)",
     "ints": "[(hash({r}, e) % 1000)::int for e in range(({r} % 9)::int)]",
