@@ -29,7 +29,7 @@ VALUES = {
     "wide-decimal": "({r} % 1000000000000)::decimal(30, 6)",
     "name": "'name-' || {n} % 100000000",
     "hex": "hex({r}) || hex(hash({r}))",
-    "uuid": "md5({r}::varchar)::uuid",
+    "digest": "unhex(md5({r}::varchar))",
     "text": f"substr('{PROSE}', ({{r}} % 1000)::int, 20) || substr('{PROSE}', ({{r}} % 997)::int, ({{r}} % 101)::int)",
     "long-tail": "repeat(hex({r}), (2000 / (1 + {r} % 2000))::int)",
     "rare-long": "if(hash(i) % 5000 = 0, repeat('ACGT', 20000), 'A' || {n} % 50)",
@@ -40,6 +40,8 @@ VALUES = {
     "structs": "[{{'at': (hash({r}, e) % 100000)::bigint, 'what': 'e' || hash(e, {r}) % 40}} for e in range(({r} % 4)::int)]",
     "map": "map(['a', 'b' || {r} % 20], [({n} % 100)::int, ({r} % 100000)::int])",
 }
+# A file is made in memory, so it has at most FILE_VALUES, of which most kinds count as 2.
+FILE_VALUES, WEIGHTS = 200e6, {"embedding": 70, "long-tail": 20, "text": 10, "structs": 8, "map": 8, "hex": 5}
 # The columns of a key, from its number k.
 KEYS = {
     "int": ["k::int"],
@@ -59,13 +61,14 @@ KEYS = {
 @dataclasses.dataclass(frozen=True)
 class Column:
     kind: str
-    distinct: int = 1 << 62
+    distinct: int = 0  # no limit
     nulls: float = 0
 
     def sql(self, salt):
-        n = f"(hash(hash(i) >> 1, {salt}) % {self.distinct})"
-        value = VALUES[self.kind].format(n=n, r=f"hash({n} + {salt})")
-        return f"if(hash(hash(i) >> 2, {salt}) % 1000 < {self.nulls * 1000}, NULL, {value})" if self.nulls else value
+        own = f"hash(xor(h, {salt}::ubigint))"
+        n = f"({own} % {self.distinct}::ubigint)" if self.distinct else f"({own} >> 2)"
+        value = VALUES[self.kind].format(n=n, r=f"hash({n} + {salt})" if self.distinct else own)
+        return f"if({own} >> 54 < {round(self.nulls * 1024)}, NULL, {value})" if self.nulls else value
 
 
 @dataclasses.dataclass(frozen=True)
@@ -126,7 +129,7 @@ def draw(name):
     def table():
         kinds = rng.sample(list(VALUES), pick([1, 2, 4, 8]))
         width = round(2 * 500 ** (rng.random() ** 2))
-        columns = tuple(Column(pick(kinds), pick([3, 100, 10_000, 500_000, 1 << 62, 1 << 62]), pick([0, 0, 0, 0.01, 0.3, 0.95])) for _ in range(width - 1))
+        columns = tuple(Column(pick(kinds), pick([3, 100, 10_000, 500_000, 0, 0]), pick([0, 0, 0, 0.01, 0.3, 0.95])) for _ in range(width - 1))
         return Table(columns, pick(list(WRITERS)), pick(["snappy", "snappy", "zstd", "zstd", "gzip", "lz4", "uncompressed"]),
                      pick([1, 1, 3, 16, 200]), pick([4096, 30_000, 122_880, 122_880, 1 << 20, 1 << 30]))
 
@@ -159,11 +162,12 @@ def write(join, rows, directory):
         columns = [f"{sql} AS k{n}" for n, sql in enumerate(KEYS[join.key])]
         columns += [f"{c.sql(2 * n + (name == 'small'))} AS {name}{n}" for n, c in enumerate(table.columns)] + extra
         (directory / name).mkdir(parents=True)
-        files = min(table.files, math.ceil(count / 1000))
+        values = count * (len(KEYS[join.key]) + sum(WEIGHTS.get(c.kind, 2) for c in table.columns))
+        files = max(min(table.files, math.ceil(count / 1000)), math.ceil(values / FILE_VALUES))
         with duckdb.connect(config={"threads": 2}) as db:
             db.execute("SET enable_progress_bar = false")
             for n in range(files):
-                query = f"SELECT {', '.join(columns)} FROM (SELECT i, {key} AS k FROM range({count * n // files}, {count * (n + 1) // files}) t(i))"
+                query = f"SELECT {', '.join(columns)} FROM (SELECT i, hash(hash(i), 4) AS h, {key} AS k FROM range({count * n // files}, {count * (n + 1) // files}) t(i))"
                 WRITERS[table.writer](db, query, directory / name / f"{n:04}.parquet", table)
 
 
@@ -182,7 +186,7 @@ def by_pyarrow(prepare=lambda rows: rows, encodings=None, **options):
     def write_file(db, query, path, table):
         rows = prepare(arrow_table(db, query))
         chosen = encodings and {f.name: encodings[str(f.type)] for f in rows.schema if str(f.type) in encodings}
-        pyarrow.parquet.write_table(rows, path, row_group_size=table.group_rows, column_encoding=chosen,
+        pyarrow.parquet.write_table(rows, path, row_group_size=table.group_rows, column_encoding=chosen, compression_level=LEVELS.get(table.codec),
                                     compression=table.codec.replace("uncompressed", "none"), **options)
     return write_file
 
@@ -198,9 +202,10 @@ def categorical(rows):
 
 
 def by_polars(db, query, path, table):
-    polars.from_arrow(arrow_table(db, query)).write_parquet(path, compression=table.codec, row_group_size=table.group_rows)
+    polars.from_arrow(arrow_table(db, query)).write_parquet(path, compression=table.codec, compression_level=LEVELS.get(table.codec), row_group_size=table.group_rows)
 
 
+LEVELS = {"gzip": 1}  # its default takes minutes
 DELTAS = {"int32": "DELTA_BINARY_PACKED", "int64": "DELTA_BINARY_PACKED", "large_string": "DELTA_BYTE_ARRAY",
           "float": "BYTE_STREAM_SPLIT", "double": "BYTE_STREAM_SPLIT"}
 WRITERS = {

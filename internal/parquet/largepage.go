@@ -15,15 +15,24 @@ import (
 )
 
 // DuckDB puts up to 100 MB in a page. Expanded whole, that is all fresh memory, in each rank
-// that wants some of its rows. So plain pages of over largePage bytes are expanded as they are read.
+// that wants some of its rows. So plain pages of over largePage bytes are expanded as they are read,
+// and so are smaller ones if there are too many columns to hold them.
 const largePage = 4 << 20
+
+// streamBytes returns about what such a page takes. Zstandard and Brotli keep a window of megabytes.
+func streamBytes(c format.CompressionCodec) int {
+	if c == format.Zstd || c == format.Brotli {
+		return largePage
+	}
+	return 256 << 10
+}
 
 // errNotStreamed makes a Reader start again, with whole pages. Those also show what damage there is.
 var errNotStreamed = errors.New("a page could not be expanded as it was read")
 
 func (c *columnReader) streams(h *format.PageHeader) bool {
 	page := &h.DataPageHeader.V
-	return !c.wholePages && h.UncompressedPageSize > largePage && codec.Streams(c.chunk.codec) && h.CRC == 0 && // which only all of it could match
+	return int(h.UncompressedPageSize) > max(c.wholePage, streamBytes(c.chunk.codec)) && codec.Streams(c.chunk.codec) && h.CRC == 0 && // which only all of it could match
 		h.Type == format.DataPage && page.Encoding == format.Plain && c.leaf.Physical != format.Boolean &&
 		(c.leaf.MaxRep == 0 || page.RepetitionLevelEncoding == format.RLE) && (c.leaf.MaxDef == 0 || page.DefinitionLevelEncoding == format.RLE)
 }
@@ -49,7 +58,7 @@ func (c *columnReader) openStreamed(h *format.PageHeader) (err error) {
 		return v.explain(err)
 	}
 	if c.leaf.Width == 0 {
-		v.strings, c.slotSize = bufio.NewReaderSize(&v.expanded, 128<<10), c.slotSize+int(v.expanded.N)/slots
+		v.strings, c.slotSize = bufio.NewReaderSize(&v.expanded, 32<<10), c.slotSize+int(v.expanded.N)/slots
 	}
 	c.values = v
 	return nil

@@ -16,7 +16,7 @@ type columnReader struct {
 	unopened    int64 // slots in later pages, at most
 	dictionary  dictionaryValues
 	sharedBytes int     // the pages of a smaller dictionary become dictionary vectors
-	wholePages  bool    // see errNotStreamed
+	wholePage   int     // a larger one is expanded as it is read, if it can be
 	room        *int    // bytes left for the pages of all the Reader's columns
 	share       float64 // of a step's bytes
 	holding     int     // this one's part of what is taken

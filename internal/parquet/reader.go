@@ -75,7 +75,10 @@ func (r *Reader) begin(wholePages bool) {
 	r.columns = make([]columnReader, len(r.fetcher.leaves))
 	for i, leaf := range r.fetcher.leaves {
 		c := &r.columns[i]
-		c.leaf, c.room, c.wholePages = &f.Schema.Leaves[leaf], &room, wholePages
+		c.leaf, c.room, c.wholePage = &f.Schema.Leaves[leaf], &room, min(largePage, room/len(r.columns)/2)
+		if wholePages {
+			c.wholePage = math.MaxInt
+		}
 		if r.options.Encoded && c.leaf.MaxRep == 0 {
 			c.sharedBytes = sharedBatches * r.options.BatchBytes
 		}

@@ -46,7 +46,7 @@ func (c *columnReader) nextPage(skip *int64) error {
 		c.unopened -= int64(slots)
 		if int64(slots) > *skip && c.streams(&h) {
 			c.left = slots
-			return cmp.Or(c.reserve(largePage, 0), c.openStreamed(&h))
+			return cmp.Or(c.reserve(streamBytes(c.chunk.codec), 0), c.openStreamed(&h))
 		}
 		if err := c.reserve(int(h.UncompressedPageSize), int(h.CompressedPageSize)); err != nil {
 			return err

@@ -25,7 +25,7 @@ type Stream struct {
 func NewStream(c format.CompressionCodec, src io.Reader) (s Stream, err error) {
 	switch c {
 	case format.Snappy:
-		blocks := &snappyBlocks{in: bufio.NewReaderSize(src, 4*snappyBlock)}
+		blocks := &snappyBlocks{in: bufio.NewReaderSize(src, 2*snappyBlock)}
 		s.Reader = blocks
 		_, err = binary.ReadUvarint(blocks.in)
 	case format.Zstd:

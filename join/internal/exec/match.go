@@ -5,6 +5,7 @@ import (
 
 	"lockstep"
 	"lockstep/internal/columnar"
+	"lockstep/internal/columnar/mem"
 	"lockstep/internal/parquet"
 	"lockstep/join/internal/index"
 	"lockstep/join/internal/key"
@@ -97,11 +98,7 @@ func (m *matcher) use(p *partners) {
 
 // decide counts a probe row as having a partner or not, and returns the key to match it with.
 func (m *matcher) decide(number int32, hasPartner bool) int32 {
-	i := 0
-	if hasPartner {
-		i = 1
-	}
-	v := &m.masks[i]
+	v := &m.masks[mem.Bit(hasPartner)]
 	v.rows++
 	return number&v.own | v.other
 }

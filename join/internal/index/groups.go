@@ -1,6 +1,10 @@
 package index
 
-import "slices"
+import (
+	"slices"
+
+	"lockstep/internal/columnar/mem"
+)
 
 // Groups has the rows of each key, by the key's number. Goroutines may share it.
 type Groups struct {
@@ -51,7 +55,7 @@ func (g *Groups) Rows(key int32) []int32 {
 	if g.starts != nil {
 		return g.rows[g.starts[key]:g.starts[key+1]]
 	}
-	return g.rows[key+1:][:bit(g.rows[key+1] != None)]
+	return g.rows[key+1:][:mem.Bit(g.rows[key+1] != None)]
 }
 
 // Pairs are matches: each is a place in a list of keys, and a row of that key.
@@ -98,7 +102,7 @@ func (g *Groups) matchUnique(keys []int32, p Pairs) (n int) {
 	}
 	for place, row := range p.Rows[:len(keys)] {
 		p.Places[n], p.Rows[n] = int32(place), row
-		n += bit(row != None)
+		n += mem.Bit(row != None)
 	}
 	return n
 }

@@ -1,12 +1,13 @@
 package key
 
 import (
-	"encoding/binary"
 	"math/big"
+	"math/bits"
 
 	"github.com/parquet-go/parquet-go/format"
 
 	"lockstep/internal/columnar"
+	"lockstep/internal/columnar/mem"
 )
 
 // A family is a set of types whose values can be compared with each other.
@@ -28,25 +29,12 @@ func familyOf(l *columnar.Leaf) family {
 	if l.Physical == format.Int96 {
 		return timestamps
 	}
-	switch l.Kind {
-	case columnar.Bool:
-		return booleans
-	case columnar.Int, columnar.Uint, columnar.Decimal:
-		return numbers
-	case columnar.String, columnar.Binary:
-		return texts
-	case columnar.UUID:
-		return uuids
-	case columnar.Date:
-		return dates
-	case columnar.Time:
-		return times
-	case columnar.Timestamp:
-		return timestamps
-	case columnar.Null:
-		return nulls
-	}
-	return unusable
+	return families[l.Kind]
+}
+
+var families = [...]family{
+	columnar.Bool: booleans, columnar.Int: numbers, columnar.Uint: numbers, columnar.Decimal: numbers, columnar.String: texts, columnar.Binary: texts,
+	columnar.UUID: uuids, columnar.Date: dates, columnar.Time: times, columnar.Timestamp: timestamps, columnar.Null: nulls,
 }
 
 func matchable(a, b *columnar.Leaf) bool {
@@ -116,12 +104,16 @@ func (p *component) read(c *columnar.Column, words []uint64, null []bool) {
 			words[row] = long
 		}
 	case c.Dictionary == nil:
-		shortValues(c, words)
+		for row := range words {
+			words[row] = shortValue(c.Data[c.Offsets[row]:c.Offsets[row+1]])
+		}
 	case c.Dictionary.Len() <= len(words)/2:
 		var room [256]uint64
 		entries := resize(room[:], c.Dictionary.Len())
-		shortValues(&c.Dictionary.Entries, entries)
-		gather(words, entries, c.Indexes)
+		p.read(&c.Dictionary.Entries, entries, nil)
+		for row, entry := range c.Indexes {
+			words[row] = entries[entry]
+		}
 	default:
 		data, offsets := c.Dictionary.Entries.Data, c.Dictionary.Entries.Offsets
 		for row, entry := range c.Indexes {
@@ -130,25 +122,12 @@ func (p *component) read(c *columnar.Column, words []uint64, null []bool) {
 	}
 }
 
-func shortValues(c *columnar.Column, words []uint64) {
-	data, offsets := c.Data, c.Offsets
-	for slot := range words {
-		words[slot] = shortValue(data[offsets[slot]:offsets[slot+1]])
-	}
-}
-
 // shortValue returns a value's length and then its bytes as a little-endian word, or long.
 func shortValue(v []byte) uint64 {
 	if len(v) >= long {
 		return long
 	}
-	var padded [8]byte
-	if cap(v) >= 8 {
-		padded = [8]byte(v[:8])
-	} else {
-		copy(padded[:], v)
-	}
-	return binary.LittleEndian.Uint64(padded[:])&(1<<(8*len(v))-1)<<8 | uint64(len(v))
+	return bits.ReverseBytes64(mem.Head(v))<<8 | uint64(len(v))
 }
 
 // readWords fills words from c, and marks the rows that can match nothing.
@@ -156,7 +135,7 @@ func (p *component) readWords(c *columnar.Column, words []uint64, null []bool) {
 	switch l := p.leaf; {
 	case l.BigEndian():
 		for row := range words {
-			words[row] = uint64(signExtend(c.Bytes(row)))
+			words[row] = uint64(int64(mem.Head(c.Bytes(row))) >> (64 - 8*l.Width))
 		}
 	case l.Width == 8 && c.Dictionary == nil:
 		copy(words, columnar.Values[uint64](c))
@@ -184,30 +163,15 @@ func (p *component) readWords(c *columnar.Column, words []uint64, null []bool) {
 	}
 }
 
-func gather[T uint8 | int32 | uint32 | uint64](words []uint64, values []T, indexes []int32) {
-	for row, entry := range indexes {
-		words[row] = uint64(values[entry])
-	}
-}
-
 func widen[T uint8 | int32 | uint32 | uint64](words []uint64, c *columnar.Column) {
 	if c.Dictionary != nil {
-		gather(words, columnar.Values[T](&c.Dictionary.Entries), c.Indexes)
+		values := columnar.Values[T](&c.Dictionary.Entries)
+		for row, entry := range c.Indexes {
+			words[row] = uint64(values[entry])
+		}
 		return
 	}
 	for row, v := range columnar.Values[T](c) {
 		words[row] = uint64(v)
 	}
-}
-
-// signExtend reads at most 8 bytes of big-endian two's complement.
-func signExtend(b []byte) int64 {
-	if len(b) == 0 {
-		return 0
-	}
-	v := int64(int8(b[0]))
-	for _, next := range b[1:] {
-		v = v<<8 | int64(next)
-	}
-	return v
 }

@@ -43,7 +43,7 @@ func (p *planner) sizes(w work) spec.Sizes {
 	columns := int64(p.Tables[skew.Build].Columns + p.Tables[skew.Probe].Columns)
 	leastBatch, leastGroup := columns*16*spec.KiB, columns*128*spec.KiB
 	z := spec.Sizes{
-		Window:     part(96, scaled(4, 2*spec.MiB, 8*spec.MiB)),
+		Window:     part(96, max(scaled(4, 2*spec.MiB, 8*spec.MiB), 2*leastBatch)),
 		BatchRows:  max(4096, 16*len(p.Ranks)),
 		BatchBytes: part(256, max(scaled(64, 512*spec.KiB, 4*spec.MiB), leastBatch)),
 		Pending:    part(24, int64(len(p.Ranks))*message),
@@ -95,6 +95,9 @@ func (p *planner) matchers(w work, written float64) int {
 	n := 1 + decoded/least
 	if capped := written - float64(s.LinkBurst); s.LinkRate > 0 && capped > 0 {
 		n = min(n, 1+decoded/coreRate/(capped/float64(s.LinkRate)))
+	}
+	if w.plan == spec.PlanLookup { // where a matcher takes whole row groups, and has its part of the room for pages
+		n = min(n, 1+math.Floor(w.waveRows()/float64(max(j.Rows[skew.Probe], 1))*float64(len(p.Tables[skew.Probe].Catalog.Groups))))
 	}
 	return int(n + 0.5)
 }
