@@ -149,7 +149,7 @@ class Bench(contextlib.ExitStack):
             port = free.getsockname()[1]
         self.server = subprocess.Popen(
             [program, "--access", "bench", "--secret", "bench-secret", "--port", f"127.0.0.1:{port}",
-             "--quiet", "--keep-alive", "posix", self.bucket.parent])
+             "--quiet", "--keep-alive", "posix", self.bucket.parent], stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
         self.callback(self.server.wait)
         self.callback(self.server.kill)
         self.env.update(AWS_ENDPOINT_URL_S3=f"http://127.0.0.1:{port}", AWS_REGION="us-east-1", AWS_SESSION_TOKEN="",

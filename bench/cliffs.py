@@ -50,12 +50,13 @@ class Trial:
 
     def grow(self, measure, goal):
         """Writes ever larger tables until they measure up to the goal, and returns the rows of the last."""
-        rows = 1 << round(math.log2(2e5 * self.bench.options.scale / (len(self.join.large.columns) + self.join.fan_out * len(self.join.small.columns)) + 1000))
+        options, width = self.bench.options, len(self.join.large.columns) + self.join.fan_out * len(self.join.small.columns)
+        rows = options.rows or 1 << round(math.log2(2e5 * options.scale / width + 1000))
         while True:
             remove(self.data)
             drawn.write(self.join, rows, self.data)
-            short = goal * self.bench.options.scale / measure()
-            if short <= 1:
+            short = goal * options.scale / measure()
+            if short <= 1 or options.rows:
                 return rows
             # In whole steps, so that a seed nearly always gives the same table again.
             rows = round(rows * 2 ** (math.ceil(2 * math.log2(min(1.1 * short, 16))) / 2))
@@ -141,6 +142,7 @@ def parse():
     parser.add_argument("--count", type=int, default=100)
     parser.add_argument("--at-once", type=int, default=1, help="tables; each may take 6 GB of memory")
     parser.add_argument("--scale", type=float, default=1, help="multiplies the size that tables grow to")
+    parser.add_argument("--rows", type=int, help="of the large table, which then does not grow")
     parser.add_argument("--repeats", type=int, default=2, help="turns of DuckDB and Lockstep")
     parser.add_argument("--plans", action="store_true", help="time auto, lookup and shuffle on capped links")
     parser.add_argument("--binary", type=os.path.abspath, default="bin/lockstep")

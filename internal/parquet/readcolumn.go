@@ -29,6 +29,7 @@ type columnReader struct {
 	nextReps []byte // decoded, not yet used
 
 	expanded, reps, defs []byte
+	ahead                *lookAhead
 	skipped              columnar.Column
 }
 
@@ -106,7 +107,8 @@ func (c *columnReader) skipLists(rows *int64) error {
 		if err := c.advance(); err != nil || c.left == 0 {
 			return err
 		}
-		starts, rep := mem.Count(c.nextReps, 0), c.rep.Clone()
+		starts, rep := mem.Count(c.nextReps, 0), new(rle.Decoder)
+		rep.Follow(&c.rep)
 		for left := c.left - len(c.nextReps); left > 0 && int64(starts) < *rows; left -= len(levels) {
 			some := levels[:min(left, len(levels))]
 			if err := rle.Read(rep, some); err != nil {
@@ -152,13 +154,25 @@ func (c *columnReader) slotsWithin(limit, bytes int) int {
 	return slots
 }
 
+type lookAhead struct {
+	def        rle.Decoder
+	dictionary dictionaryValues
+}
+
 // measureEntries is slotsWithin for a page of indexes, whose slotSize assumes the longest
 // entry in every slot. It looks ahead, and stops at any damage, which reading will report.
 func (c *columnReader) measureEntries(limit, bytes int) (slots int) {
 	const atOnce = 256
 	var levelBuffer [atOnce]byte
 	var indexBuffer [atOnce]int32
-	def, d := c.def.Clone(), dictionaryValues{entries: c.dictionary.entries, decoder: *c.dictionary.decoder.Clone()}
+	if c.ahead == nil {
+		c.ahead = new(lookAhead)
+	}
+	def, d := &c.ahead.def, &c.ahead.dictionary
+	def.Follow(&c.def)
+	d.decoder.Follow(&c.dictionary.decoder)
+	d.entries = c.dictionary.entries
+	defer func() { d.entries = columnar.Column{} }()
 	overhead, offsets := c.slotSize-c.dictionary.longest, d.entries.Offsets
 	for slots < limit {
 		levels := levelBuffer[:min(atOnce, limit-slots)]

@@ -30,11 +30,10 @@ func (d *Decoder) Reset(data []byte, width int) {
 	d.data, d.width, d.repeats, d.packed, d.unpacked = data, width, 0, 0, nil
 }
 
-// Clone returns a decoder that goes on from here independently.
-func (d *Decoder) Clone() *Decoder {
-	clone := *d
-	clone.unpacked = append(clone.buffer[:0], d.unpacked...)
-	return &clone
+// Follow makes d go on from where other is, independently.
+func (d *Decoder) Follow(other *Decoder) {
+	*d = *other
+	d.unpacked = append(d.buffer[:0], other.unpacked...)
 }
 
 // SkipRun passes over the next n values if it is plain that they all equal value.
@@ -55,9 +54,12 @@ func Read[T byte | int32](d *Decoder, dst []T) error {
 		switch {
 		case d.repeats > 0:
 			run := dst[:min(len(dst), d.repeats)]
-			value := T(d.value)
-			for i := range run {
+			value, n := T(d.value), min(len(run), 16)
+			for i := range run[:n] {
 				run[i] = value
+			}
+			for ; n < len(run); n *= 2 {
+				copy(run[n:], run[:n])
 			}
 			d.repeats -= len(run)
 			dst = dst[len(run):]
