@@ -61,6 +61,7 @@ func (f *future[T]) wait() (T, error) {
 type part struct {
 	end     int        // the group after it
 	blocks  []response // in the order of the file
+	held    bool       // its one block is the File's
 	streams []*pageStream
 }
 
@@ -79,7 +80,7 @@ func (p *part) stream(column int, c *chunk) *pageStream {
 }
 
 func (p *part) release() {
-	if p == nil {
+	if p == nil || p.held {
 		return
 	}
 	for _, b := range p.blocks {
@@ -93,6 +94,10 @@ func (p *part) release() {
 
 func (f *fetcher) startPart(group int) *future[*part] {
 	return start(&f.running, func() (*part, error) {
+		chunks := f.file.Groups[group].chunks
+		if !slices.ContainsFunc(f.leaves, func(leaf int) bool { return !f.file.held.holds(chunks[leaf].span) }) {
+			return &part{end: group + 1, blocks: []response{f.file.held}, held: true}, nil
+		}
 		whole, end := f.wholeGroups(group)
 		if end == group {
 			return f.streamGroup(group)

@@ -54,6 +54,7 @@ type File struct {
 	Metadata map[string]string
 
 	extents []extent // by leaf
+	held    response // see Hold
 	store   store.Store
 	object  store.Object
 }
@@ -100,6 +101,11 @@ func Open(ctx context.Context, s store.Store, o store.Object) (*File, error) {
 		return nil, f.explain(err)
 	}
 	return f, nil
+}
+
+// Hold gives f its bytes from an offset on, before it is read. Readers decode the row groups that lie there in place.
+func (f *File) Hold(offset int64, data []byte) {
+	f.held = response{span{offset, offset + int64(len(data))}, data}
 }
 
 // URL returns the file's name for people.

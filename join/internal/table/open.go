@@ -82,6 +82,7 @@ func (o *Opener) Load(ctx context.Context, f File, from, to int64) (*parquet.Vie
 	if err := cmp.Or(filling.Wait(), err); err != nil {
 		return nil, err
 	}
+	footer.Hold(from, loaded.data)
 	return o.view(footer, f)
 }
 
