@@ -70,6 +70,9 @@ Each says what was true when it was written. [docs/](../docs) says what is true 
 - [parquet-pages](parquet-pages.md): our own page reader and writer, on the library's metadata.
 - [dictionary-vectors](dictionary-vectors.md): columns stay encoded from page to page, and a dictionary is kept for as long as it pays.
 - [reader-steps](reader-steps.md): a reader looks ahead at indexes, so that one long entry does not shorten every step.
+- [cliffs](cliffs.md): drawn tables against DuckDB, the causes of the slow ones, and those that are still slow.
+- [large-pages](large-pages.md): a page of many megabytes is expanded as it is read, and Snappy is cut where its encoders cut it.
+- [ordinary-tables](ordinary-tables.md): a disagreement belongs to a column, and a semi join counts duplicates instead of holding them.
 - [other-readers](other-readers.md): valid Parquet that pyarrow, pandas, Polars or fastparquet get wrong, and what the writer avoids.
 - [row-frames](row-frames.md): rows are sorted by destination into shared sheets, and compressed by column.
 - [estimate](estimate.md): footers and a model of links, cores and waits give a job's time, and its number of workers.

@@ -32,3 +32,18 @@ runs each on a shared machine.
 
 Go has no prefetch instruction, but a loop of loads that no branch depends on does the same. A key's duplicates
 are laid out side by side once the table is built, so a key with a million matches is read in order.
+
+## Tags
+
+[Drawn tables](cliffs.md) showed that a key which is absent cost twice one that is present, since each went on to a search with branches that
+cannot be predicted, and that strings were compared one cache miss at a time. Now six keys share a bucket of 32 bytes, with a byte of each
+hash to compare at once, and bits that say which keys overflowed. `go test ./join/internal/index -bench Set`, two runs each, on a busy machine:
+
+| ns a key | Words: add | present | absent | Strings: add | present | absent |
+|---|---|---|---|---|---|---|
+| Slots of 12 bytes | 61, 47 | 28, 31 | 57, 73 | 95, 93 | 73, 73 | 71, 62 |
+| Buckets, first try | 99, 89 | 65, 72 | 51, 65 | 137, 124 | 87, 93 | 67, 50 |
+| **Buckets** | 63, 50 | 31, 25 | 26, 27 | 76, 93 | 49, 63 | 32, 41 |
+
+The first try had no pass that only loads, and indexed by `max(n, 0)`, which Go compiles to a branch when it feeds an address. The table takes 8 bytes a key
+and not 20, but a word that is present now takes two misses, so `nightly` gained nothing.
