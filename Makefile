@@ -116,7 +116,7 @@ CAMPAIGN = mkdir -p build && cd test && go run ./faults/campaign --commit "$$(gi
 AT_ONCE := 24
 FAULTS = cd test && $(GO_TEST) ./faults -at-once $(AT_ONCE)
 
-faults:
+faults: $(VENV)/pytest
 	cd test && $(GO_TEST) ./promises/...
 	$(FAULTS)
 
@@ -188,14 +188,11 @@ mutants:
 
 # The worker function for AWS Lambda: see docs/lambda.md. The template's linter needs Python.
 .PHONY: lambda lambda-lint
-PROGRAM := ./cmd/lockstep
 ARCH := amd64
-ZIP := build/lambda.zip
 
-lambda:
-	mkdir -p $(dir $(ZIP))
-	CGO_ENABLED=0 GOOS=linux GOARCH=$(ARCH) go build -tags lambda.norpc -ldflags=-s -o $(ZIP:.zip=) $(PROGRAM)
-	go run ./deploy/lambda/pack $(ZIP:.zip=) $(ZIP)
+lambda: build
+	mkdir -p build
+	bin/lockstep deploy ./cmd/lockstep --arch $(ARCH) --zip build/lambda.zip
 
 lambda-lint:
 	python3 -m venv build/cfn-lint

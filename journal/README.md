@@ -13,6 +13,8 @@ Each says what was true when it was written. [docs/](../docs) says what is true 
 - [detours](detours.md): a worker asks its neighbours for a way to a peer, and only once links have stopped coming.
 - [topology](topology.md): the full mesh where links are the limit, and the grid where cores are.
 - [healing-links](healing-links.md): the kernel's retransmissions, not pings, tell a dead link from a slow worker.
+- [doctor](doctor.md): counts and measurements in place of a table, and how to time a link that has a burst.
+- [other-places](other-places.md): plain processes where namespaces are forbidden, and services that need only POSIX, for a Mac.
 - [shared-services](shared-services.md): what one certificate or one address can take from a service, and where versions go.
 
 ## Rounds and faults
@@ -35,7 +37,10 @@ Each says what was true when it was written. [docs/](../docs) says what is true 
 - [quota](quota.md): a synchronous call tells a queued invocation from a lost one, and a failed worker's process exits.
 - [supervision](supervision.md): the submitter starts the next coordinator, with a longer timeout each time.
 - [mismatched-collectives](mismatched-collectives.md): a stream's digest begins with its collective, and the coordinator compares the calls that heartbeats list.
+- [collectives](collectives.md): a pipelined ring for large arrays, and messages whose senders a receiver learns through the tree.
+- [deploying](deploying.md): the lab is a package that a function does not link, and one command uploads a program.
 - [public-api](public-api.md): a plan ends a job, values travel as CBOR, and the command is a user of `Run`.
+- [python-programs](python-programs.md): the step runs in a child that the worker watches by its CPU time, and a key is hashed by its value.
 
 ## The store
 

@@ -15,6 +15,7 @@ import (
 	"lockstep/internal/platform/submit"
 	"lockstep/internal/report"
 	"lockstep/internal/report/display"
+	"lockstep/lab"
 )
 
 // run runs a program, showing its progress, and writes --report however it ends.
@@ -37,16 +38,20 @@ func (j *jobFlags) run(ctx context.Context, program lockstep.Program, args []byt
 	}
 	result, err := start(ctx, j.Job)
 	writeReport(j.report, result.Report)
+	// The report's reason names flags, where the error names fields.
+	r := new(report.Report)
+	if unread := json.Unmarshal(result.Report, r); unread != nil {
+		return nil, errors.Join(err, unread)
+	}
 	switch {
 	case errors.Is(err, lockstep.ErrRefused):
-		return nil, refusal{err}
+		return nil, refusal{errors.New(r.Reason)}
 	case err != nil && ctx.Err() != nil:
 		return nil, fmt.Errorf("interrupted with %s saved: run the same command again to resume", display.Count(int64(result.RoundsSaved), "round"))
 	case err != nil:
-		return nil, err
+		return nil, errors.New(r.Reason)
 	}
-	r := new(report.Report)
-	return r, json.Unmarshal(result.Report, r)
+	return r, nil
 }
 
 // complete sets the fields of the job that no one flag does.
@@ -75,11 +80,11 @@ func (j *jobFlags) platform() lockstep.Platform {
 	l := j.lab
 	switch {
 	case len(j.hosts) > 0:
-		return lockstep.Hosts{Addresses: j.hosts, Concurrency: l.Concurrency, ModelAWS: l.Cloud, Services: j.services}
+		return lab.Hosts{Addresses: j.hosts, Concurrency: l.Concurrency, ModelAWS: l.Cloud, Services: j.services}
 	case j.function != "":
 		return lockstep.Lambda{Function: j.function, Concurrency: l.Concurrency, Services: j.services}
 	}
-	return lockstep.Lab{
+	return lab.Local{
 		NAT: l.NAT, WorkersPerNAT: l.WorkersPerNAT, NATTimeout: l.NATTimeout, Concurrency: l.Concurrency,
 		Cores: l.Cores, ModelAWS: l.Cloud, NoNamespaces: l.Plain, Faults: l.faults, Profile: j.profile,
 	}

@@ -1,59 +1,67 @@
 package main
 
 import (
+	"context"
 	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"time"
 
 	"github.com/spf13/cobra"
 
 	"lockstep"
+	"lockstep/internal/python"
 	"lockstep/internal/report/display"
 	"lockstep/store"
 )
 
 func runCommand() *cobra.Command {
 	var (
-		job                jobFlags
-		program, args, out string
+		job             jobFlags
+		name, text, out string
+		hangTimeout     time.Duration
 	)
 	cmd := &cobra.Command{
-		Use:   "run EXECUTABLE|DIRECTORY",
+		Use:   "run DIRECTORY|EXECUTABLE|FILE.py",
 		Short: "Run a program of your own",
-		Long: `Run runs a Go program whose main calls lockstep.Main, with the same rounds,
-recovery and commit as a join. Given the directory of its source, it builds it first.
+		Long: `Run runs a program with the same rounds, recovery and commit as a join.
 The same command resumes the job, unless the program has changed since.
 
-The lab runs that executable as its workers. On Lambda, or on lab hosts, the
-function must have been set up with the same one.`,
+A Go program's main calls lockstep.Main. Given the directory of its source, run builds
+it first. The lab runs that executable as its workers. On Lambda, or on lab hosts, the
+function must have the same one: see lockstep deploy.
+
+A Python program has a function step(r). It runs under the Python that this command
+was installed for, or LOCKSTEP_PYTHON, or python3. Its --recovery is round by default.`,
 		Example: `  lockstep run ./examples/primes --out count --workers 8
-  lockstep run ./examples/pagerank --args 1000000 --out scores --workers 16 --nat symmetric`,
+  lockstep run ./examples/pagerank --args 1000000 --out scores --workers 16 --nat symmetric
+  lockstep run examples/alleles/alleles.py --args data --out counts --workers 8`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, paths []string) error {
-			job.Executable = store.Absolute(paths[0])
-			info, err := os.Stat(job.Executable)
+			program, args := lockstep.Program{Name: name}, []byte(text)
+			var err error
+			if isPython(paths[0]) {
+				program = python.Program
+				args, err = python.NewArgs(paths[0], text, hangTimeout)
+				if !cmd.Flags().Changed("recovery") {
+					job.Recovery = lockstep.RecoveryRound // Such steps are seldom deterministic.
+				}
+				if err == nil && !job.isRemote() {
+					_, err = exec.LookPath(python.Interpreter())
+				}
+			} else {
+				var remove func()
+				job.Executable, remove, err = executableOf(cmd.Context(), paths[0])
+				if err == nil {
+					defer remove()
+				}
+			}
 			if err != nil {
+				writeRefusal(job.report, err)
 				return refusal{err}
 			}
-			if !info.IsDir() && info.Mode()&0o111 == 0 {
-				return refusal{fmt.Errorf("%s is not an executable: give one, or the directory of its source", paths[0])}
-			}
-			if info.IsDir() {
-				scratch, err := os.MkdirTemp("", "lockstep-")
-				if err != nil {
-					return refusal{err}
-				}
-				defer os.RemoveAll(scratch)
-				job.Executable = filepath.Join(scratch, "program")
-				// A job is known by its executable's hash, which a commit or an untracked file must not change.
-				build := exec.CommandContext(cmd.Context(), "go", "build", "-C", paths[0], "-buildvcs=false", "-o", job.Executable)
-				build.Stderr = os.Stderr
-				if err := build.Run(); err != nil {
-					return refusal{fmt.Errorf("building %s: %w", paths[0], err)}
-				}
-			}
-			r, err := job.run(cmd.Context(), lockstep.Program{Name: program}, []byte(args), out)
+			r, err := job.run(cmd.Context(), program, args, out)
 			if err == nil {
 				display.Summary(cmd.OutOrStdout(), r, out)
 			}
@@ -61,11 +69,41 @@ function must have been set up with the same one.`,
 		},
 	}
 	flags := cmd.Flags()
-	flags.StringVar(&program, "program", "", "the `name` of the program, if the executable has several")
-	flags.StringVar(&args, "args", "", "`text` for the program, which it gets from Round.Args")
+	flags.StringVar(&name, "program", "", "the `name` of the program, if the executable has several")
+	flags.StringVar(&text, "args", "", "`text` for the program, which it gets from Round.Args or r.args")
+	flags.DurationVar(&hangTimeout, "hang-timeout", python.DefaultHangTimeout, "replace a worker whose Python step computes nothing for this long, outside a collective")
 	flags.StringVar(&out, "out", "", "the `URL` for the job's output and log, which must hold nothing else")
 	job.addOverwrite(cmd)
 	job.add(cmd)
 	require(cmd, "out", "workers")
 	return cmd
+}
+
+func isPython(path string) bool { return filepath.Ext(path) == ".py" }
+
+// executableOf returns the executable at a path, or builds one from the Go source there,
+// with env added to the environment. remove removes what it built.
+func executableOf(ctx context.Context, path string, env ...string) (executable string, remove func(), err error) {
+	info, err := os.Stat(path)
+	switch {
+	case err != nil:
+		return "", nil, err
+	case !info.IsDir() && info.Mode()&0o111 == 0:
+		return "", nil, fmt.Errorf("%s is not an executable: give one, or the directory of its source", path)
+	case !info.IsDir():
+		return store.Absolute(path), func() {}, nil
+	}
+	scratch, err := os.MkdirTemp("", "lockstep-")
+	if err != nil {
+		return "", nil, err
+	}
+	executable, remove = filepath.Join(scratch, "program"), func() { os.RemoveAll(scratch) }
+	// A job is known by its executable's hash, which a commit or an untracked file must not change.
+	build := exec.CommandContext(ctx, "go", "build", "-C", path, "-buildvcs=false", "-o", executable)
+	build.Env, build.Stderr = append(os.Environ(), env...), os.Stderr
+	if err := build.Run(); err != nil {
+		remove()
+		return "", nil, fmt.Errorf("building %s: %w", path, err)
+	}
+	return executable, remove, nil
 }

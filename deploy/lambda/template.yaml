@@ -4,7 +4,7 @@ Description: Lockstep's worker function, the policies for whoever submits its jo
 Parameters:
   CodeBucket:
     Type: String
-    Description: The bucket that holds the zip from `make lambda`.
+    Description: The bucket that holds the zip from `make lambda` or `lockstep deploy`.
   CodeKey:
     Type: String
     Description: Its key. Give each build a new one, or the function keeps the old code.
@@ -34,14 +34,18 @@ Parameters:
     Description: The key, if the buckets encrypt with one of your own. Its policy must let this account's IAM policies grant its use.
   MemoryMiB:
     Type: Number
-    Default: 8192
+    Default: 2048
     MinValue: 128
     MaxValue: 10240
-    Description: Give jobs the same as --memory.
+    Description: Give jobs the same as --memory. A new account may have at most 3008.
   Architecture:
     Type: String
     Default: x86_64
     AllowedValues: [x86_64, arm64]
+  Runtime:
+    Type: String
+    Default: provided.al2023
+    Description: For the zip of a Python program, python3.13 or whichever it was made for.
   VpcId:
     Type: String
     Default: ""
@@ -75,8 +79,8 @@ Resources:
     Type: AWS::Lambda::Function
     Properties:
       FunctionName: !Sub "${AWS::StackName}-worker"
-      Runtime: provided.al2023
-      Handler: bootstrap
+      Runtime: !Ref Runtime
+      Handler: lockstep_start.handler
       Architectures: [!Ref Architecture]
       Code: {S3Bucket: !Ref CodeBucket, S3Key: !Ref CodeKey}
       MemorySize: !Ref MemoryMiB

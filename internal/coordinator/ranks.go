@@ -32,9 +32,11 @@ type rankState struct {
 
 	deaths, errors int // in this round
 	// lost is how long the attempt had run when the rank last lost a worker in it.
-	lost      time.Duration
+	lost time.Duration
+	// milestone is the last that it has passed in the attempt, unless its worker began before that.
+	milestone *control.Milestone
 	pastUsage report.Usage
-	nat       string
+	sandbox   report.Sandbox
 }
 
 // awaitsWorker reports whether the rank is vacant, and nobody is expected back for it.
@@ -166,7 +168,7 @@ func (m *Machine) admit(r wire.Rank, incarnation wire.Incarnation, worker holder
 
 func (m *Machine) assign(p wire.Peer, worker holder, how event.Kind) {
 	s := &m.ranks[p.Rank]
-	s.holder = worker
+	s.holder, s.milestone = worker, m.commonMilestone(p.Rank)
 	m.detector.Watch(p)
 	wasMissing := s.latest == 0
 	if wasMissing {
@@ -195,6 +197,10 @@ func (m *Machine) welcome(r wire.Rank, c Conn) {
 	switch {
 	case s.leaving:
 		m.send(r, control.Down{Dismiss: handingOver})
+	case m.phase == gathering && m.config.Takeover && m.allArrived() && m.config.Recovery == RedoRound && len(m.unloggedRevocations()) > 0:
+		// There may have been no coordinator to redo the round when that worker was lost.
+		m.sendRoster()
+		m.redo("a rank lost its worker around a takeover", nil)
 	case m.phase == gathering:
 		// An earlier coordinator's workers may be alive. Only a full roster fences those
 		// that were replaced, and the others bring revocations and checkpoints.
@@ -218,9 +224,12 @@ func (m *Machine) allArrived() bool { return m.arrivals == len(m.ranks) }
 // by one: those who can reach them have heard of them from the rendezvous.
 func (m *Machine) onLastArrival() {
 	m.meter.launchTime = m.now - m.began
-	if !m.isFirst() {
-		return // The roster came with the round's Start.
+	if m.isFirst() { // Otherwise the roster came with the round's Start.
+		m.sendRoster()
 	}
+}
+
+func (m *Machine) sendRoster() {
 	roster := m.roster()
 	for r := range m.ranks {
 		m.send(wire.Rank(r), control.Down{Roster: roster})

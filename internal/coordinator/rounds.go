@@ -15,6 +15,8 @@ const (
 	maxDeaths   = 10 // of one rank
 	maxErrors   = 3  // of one rank; or one for most ranks
 	maxDiverged = 3
+	// maxExchangeLosses attempts at a round may find an exchanged object gone or damaged.
+	maxExchangeLosses = 5
 )
 
 // open tells the ranks to start the log's current attempt.
@@ -40,7 +42,7 @@ func (m *Machine) open() {
 
 func (m *Machine) start(r wire.Rank) *control.Start {
 	plan := m.log.Plan
-	start := &control.Start{Attempt: m.log.Attempt, Common: plan.Common, Replay: m.checkpoints[r] != nil}
+	start := &control.Start{Attempt: m.log.Attempt, Common: plan.Common, Replay: m.checkpoints[r] != nil, Milestone: m.commonMilestone(r)}
 	// A replay must send all that the accepted checkpoint's worker did.
 	if !start.Replay || m.checkpoints[r].Abandoned {
 		start.Lost = m.ranks[r].lost
@@ -52,6 +54,18 @@ func (m *Machine) start(r wire.Rank) *control.Start {
 		start.State = m.log.Saved.Checkpoints[r].State
 	}
 	return start
+}
+
+// commonMilestone returns a rank's milestone if all ranks are at one of that name. Should
+// that prove untrue, the exchange finds a stream missing, and the round is redone.
+func (m *Machine) commonMilestone(r wire.Rank) *control.Milestone {
+	own := m.ranks[r].milestone
+	for i := 0; own != nil && i < len(m.ranks); i++ {
+		if other := m.ranks[i].milestone; other == nil || other.Name != own.Name {
+			return nil
+		}
+	}
+	return own
 }
 
 // onDone accepts a checkpoint. The rank then stays finished whatever becomes
@@ -121,7 +135,7 @@ func (m *Machine) onFailure(r wire.Rank, attempt wire.Attempt, f *control.Failur
 		}
 	case control.Redo:
 		if m.phase == running && attempt == m.log.Attempt {
-			m.redo(f.Reason, nil)
+			m.onRedo(f)
 		}
 	case control.Diverged:
 		if m.phase == running && attempt == m.log.Attempt {
@@ -143,6 +157,17 @@ func (m *Machine) onFailure(r wire.Rank, attempt wire.Attempt, f *control.Failur
 		}
 		m.evict(r, "it failed: "+f.Reason)
 	}
+}
+
+func (m *Machine) onRedo(f *control.Failure) {
+	if f.Lost != "" {
+		m.losses++
+	}
+	if m.losses >= maxExchangeLosses {
+		m.fail(fmt.Sprintf("in %d attempts at round %d, the store lost what the workers exchanged: %s", m.losses, m.log.Attempt.Round, f.Reason))
+		return
+	}
+	m.redo(f.Reason, nil)
 }
 
 func (m *Machine) onDivergence(reason string) {
@@ -188,6 +213,9 @@ func (m *Machine) Appended(e joblog.Entry) {
 	}
 	m.finished, m.calls = 0, callOrder{}
 	clear(m.checkpoints)
+	for r := range m.ranks {
+		m.ranks[r].milestone = nil
+	}
 	switch {
 	case e.Save != nil:
 		m.recordAt(attempt, event.Event{Kind: event.Saved, Rank: event.NoRank, Entry: e.Number})
@@ -213,7 +241,7 @@ func (m *Machine) Appended(e joblog.Entry) {
 
 // leaveRound resets the failure counts, which are per round.
 func (m *Machine) leaveRound() {
-	m.saving, m.diverged, m.errors = nil, 0, 0
+	m.saving, m.diverged, m.losses, m.errors = nil, 0, 0, 0
 	m.detector.Progress()
 	for r := range m.ranks {
 		m.ranks[r].deaths, m.ranks[r].errors = 0, 0

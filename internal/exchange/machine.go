@@ -1,6 +1,7 @@
 package exchange
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -45,6 +46,16 @@ func (m *Machine) Begin(attempt wire.Attempt) {
 // Repeat says that an earlier worker of this rank had a part in the attempt. Its
 // receivers may want little of what it sends, so it offers long streams first.
 func (m *Machine) Repeat() { m.out.repeating = true }
+
+// Skip goes on after operations that an earlier worker of this rank has done. If a
+// receiver still waits for one of their streams, the attempt fails.
+func (m *Machine) Skip(done wire.Streams) {
+	m.out.skipped = done.Ops
+	for m.here.op < done.Ops {
+		m.Open(nil)
+	}
+	m.out.totals, m.in.totals = done.Sent, done.Received
+}
 
 // Open starts the attempt's next operation, in which the rank receives one stream
 // from each of from. The streams of the operation before must have ended.
@@ -139,7 +150,11 @@ func (m *Machine) onEarly(f *wire.Frame, sum uint64) {
 
 // Lost takes a hint from the links that frames to or from r may have been lost.
 func (m *Machine) Lost(r wire.Rank) {
-	m.hints.add(r, position{m.here.attempt, m.here.op + hintedOpsAhead})
+	until := position{m.here.attempt, m.here.op + hintedOpsAhead}
+	if m.out.repeating { // Its peers may be any number of operations ahead.
+		until.op = math.MaxUint32
+	}
+	m.hints.add(r, until)
 	m.in.probe(r)
 }
 
@@ -220,5 +235,7 @@ func (m *Machine) Abandoners() []wire.Rank {
 	return slices.Compact(slices.Sorted(slices.Values(m.in.abandoners)))
 }
 
-// Totals sums up the streams that have ended in this attempt.
-func (m *Machine) Totals() (sent, received wire.Totals) { return m.out.totals, m.in.totals }
+// Streams sums up those that have ended in this attempt.
+func (m *Machine) Streams() wire.Streams {
+	return wire.Streams{Ops: m.here.op, Sent: m.out.totals, Received: m.in.totals}
+}

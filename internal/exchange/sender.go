@@ -25,6 +25,8 @@ type sender struct {
 	totals   wire.Totals
 	// repeating says that receivers may have had its streams from a predecessor.
 	repeating bool
+	// skipped is how many operations it has left to that predecessor.
+	skipped uint32
 }
 
 // backlog is what the program has given and the sender has yet to send.
@@ -118,7 +120,7 @@ func (out *sender) blockers() (ranks []wire.Rank) {
 func (out *sender) send(to wire.Rank, data []byte, sum uint64, fin bool) {
 	s := out.open(to)
 	out.replay.add(&s.replayLog, data, sum)
-	if s.eager+1 == s.count() && out.withinInitialCredit(s.count(), s.bytes) && !(out.repeating && s.bytes > maxEagerReplay) {
+	if s.eager+1 == s.count() && out.withinInitialCredit(s.count(), s.bytes) && !(out.repeating && s.bytes > out.longestEagerReplay()) {
 		s.eager++
 	}
 	out.replay.trim(&s.replayLog, s.acked)
@@ -197,7 +199,9 @@ func (out *sender) onGrant(f *wire.Frame) {
 	g, s := f.Grant(), out.find(f.From.Rank, positionOf(f))
 	wantsOffer, retransmit := g.Flags.Has(wire.AckRequest), g.Flags.Has(wire.Retransmit)
 	if s == nil {
-		if wantsOffer { // The receiver is ahead of us. Say that nothing has been sent.
+		if wantsOffer && f.Attempt == out.here.attempt && f.Op <= out.skipped {
+			out.fail(&Failure{Reason: fmt.Sprintf("rank %d began at a milestone, and rank %d needs what was sent before that", out.Self.Rank, f.From.Rank)})
+		} else if wantsOffer { // The receiver is ahead of us. Say that nothing has been sent.
 			out.emit(f.From.Rank, positionOf(f), wire.OfferFrame{}.Frame())
 		}
 		return
@@ -230,7 +234,7 @@ func (out *sender) onGrant(f *wire.Frame) {
 // restart begins every stream to a rank again, for its new holder.
 func (out *sender) restart(to wire.Rank, replaced bool) {
 	for _, s := range out.streams[to] {
-		s.rewind(replaced)
+		s.rewind(replaced, out.longestEagerReplay())
 		if replaced {
 			out.schedule.push()
 		}

@@ -1,8 +1,10 @@
 package lab
 
 import (
+	"errors"
 	"io"
 	"net/netip"
+	"slices"
 	"time"
 
 	"lockstep/internal/lab/fault"
@@ -57,6 +59,16 @@ type Config struct {
 	// Stderr gets what they write to their standard error.
 	Stderr io.Writer `json:"-"`
 }
+
+// ShapesNetwork reports whether c asks for anything that plain processes cannot give,
+// if only for a default by name.
+func (c Config) ShapesNetwork() bool {
+	return c.NAT != "" || c.WorkersPerNAT != 0 || c.NATTimeout != 0 || c.LinkRate != 0 ||
+		slices.ContainsFunc(c.Faults.All(), func(f fault.Fault) bool { return f.Do.NeedsNetwork() })
+}
+
+// ErrNoNamespaces is wrapped by the error of a lab that could start only if it were Plain.
+var ErrNoNamespaces = errors.New("NAT, caps on links and faults of the network need namespaces, which cannot be had here")
 
 // Command is a program to run. It shows in ps as "lockstep" followed by Args.
 type Command struct {

@@ -64,7 +64,7 @@ type pendingRequest struct {
 // Start starts a lab, which runs until Close.
 func Start(c Config) (*Lab, error) {
 	if !initialised {
-		return nil, errors.New("this program cannot run a lab: call lockstep.Serve first in main or TestMain")
+		return nil, errors.New("this program cannot run a lab: call lab.Serve first in main or TestMain")
 	}
 	if err := c.complete(); err != nil {
 		return nil, err
@@ -88,8 +88,7 @@ func Start(c Config) (*Lab, error) {
 }
 
 func noNamespaces(cause error) error {
-	return fmt.Errorf("the lab cannot make its network namespaces here (%w): "+
-		"run as root or allow unprivileged user namespaces, or pass --no-namespaces for plain processes with no NAT", cause)
+	return fmt.Errorf("%w (%w): run where user namespaces are allowed, or do without those and give --no-namespaces", ErrNoNamespaces, cause)
 }
 
 // runSupervisor starts the supervisor and handles its notices until it ends.

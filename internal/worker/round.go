@@ -37,6 +37,7 @@ type Round struct {
 	shuffled         atomic.Bool
 	uploads          errgroup.Group
 	calls            callLog
+	passed           atomic.Pointer[control.Milestone]
 
 	mu         sync.Mutex
 	checkpoint joblog.Checkpoint
@@ -56,6 +57,7 @@ func newRound(ctx context.Context, w *worker, start *control.Start) *Round {
 			return false
 		}
 	})
+	r.passed.Store(start.Milestone)
 	r.checkpoint.State = map[string]joblog.Blob{}
 	for name, blob := range start.State {
 		r.checkpoint.State[name] = blob
@@ -113,16 +115,12 @@ func (r *Round) step() (err error) {
 }
 
 func (r *Round) runProgram() error {
-	w := r.w
-	if w.step == nil {
-		w.step = w.Programs[r.Settings.Program]()
-	}
 	began := event.Event{Kind: event.Began}
 	if r.Replay {
 		began.Reason = "replay"
 	}
 	r.record(began)
-	if err := w.step(r.ctx, r); err != nil {
+	if err := r.w.Programs[r.Settings.Program](r.ctx, r); err != nil {
 		return err
 	}
 	r.noteCall(control.Return)
@@ -185,7 +183,8 @@ func (r *Round) awaitRoutes(ctx context.Context) error {
 }
 
 // AllToAll runs s over the links or through the store, as the job was told to.
-func (r *Round) AllToAll(ctx context.Context, call control.Call, s exchange.Shuffle) error {
+// It is a part of the collective that was last entered.
+func (r *Round) AllToAll(ctx context.Context, s exchange.Shuffle) error {
 	if receive := s.Receive; receive != nil {
 		s.Receive = func(ctx context.Context, in exchange.Inlet) error {
 			return receive(ctx, func(ctx context.Context) (exchange.Batch, func(), error) {
@@ -197,13 +196,16 @@ func (r *Round) AllToAll(ctx context.Context, call control.Call, s exchange.Shuf
 			})
 		}
 	}
-	x := r.Enter(call)
+	x := r.Exchange
 	if r.Settings.Exchange == control.ViaStore {
 		wrote := func(n int64) { r.w.meter.stored.Add(n) }
 		return x.AllToAllVia(ctx, exchange.ShuffleStore{Store: r.w.out, Prefix: joblog.StatePrefix(r.w.job), Wrote: wrote}, s)
 	}
 	return x.AllToAll(ctx, s)
 }
+
+// Cache returns where a step keeps what it has built, for later rounds.
+func (r *Round) Cache() *sync.Map { return &r.w.built }
 
 // Advance counts rows towards the job's progress.
 func (r *Round) Advance(rows int64) { r.rows.Add(rows) }

@@ -45,6 +45,8 @@ func shapes() []hardTables {
 		{name: "cells of 19 MB", left: rowsOf(12, "i", noise(19e6)), right: rowsOf(10, "i", noise(19e6)), workers: 8, memory: "256MiB", failure: "more memory", quick: true},
 		{name: "a semi join with each key 400 times", left: rowsOf(1_500_000, "i", noise(96)), right: rowsOf(8_000_000, "nullif(hash(i) % 20000 * 100, 0)::BIGINT", "1"),
 			how: "semi", workers: 2, memory: "128MiB", quick: true},
+		{name: "a semi join whose right keys come in pairs", left: rowsOf(100_000, "i * 7", "i"), right: rowsOf(20_000_000, "i // 2", "1"),
+			how: "semi", workers: 2, memory: "128MiB"},
 		{name: "99 MiB of embeddings", left: probe, right: rowsOf(200_000, "i", "[(hash(i, e) % 999983)::FLOAT for e in range(128)]"), workers: 4, memory: "256MiB"},
 		{name: "cells of 19 MB with room", left: probe, right: rowsOf(20, "i", noise(19e6)), workers: 32, memory: "1GiB"},
 		{name: "one key of 385 MB", left: probe, right: rowsOf(1000, "7", noise(384_000)), workers: 32, memory: "256MiB"},
