@@ -57,6 +57,7 @@ type File struct {
 	Metadata map[string]string
 
 	extents []extent // by leaf
+	held    response // see Hold
 	store   store.Store
 	object  store.Object
 }
@@ -115,6 +116,11 @@ func (series *Series) Open(ctx context.Context, s store.Store, o store.Object) (
 		return nil, f.explain(err)
 	}
 	return f, nil
+}
+
+// Hold gives f its bytes from an offset on, before it is read. Readers decode the row groups that lie there in place.
+func (f *File) Hold(offset int64, data []byte) {
+	f.held = response{span{offset, offset + int64(len(data))}, data}
 }
 
 func (series *Series) guess() int64 {
@@ -228,7 +234,7 @@ func (f *File) addGroup(rg *meta.RowGroup, body span, writer string) error {
 			return fmt.Errorf("column %q %w", leaf.Name(), err)
 		}
 		f.extents[i].add(&rg.Columns[i].MetaData)
-		c.summary, c.statistics = summarize(&rg.Columns[i].MetaData, leaf), newStatistics(&rg.Columns[i].MetaData, leaf, writer)
+		c.summary, c.statistics = summarize(&rg.Columns[i].MetaData, leaf, g.Rows), newStatistics(&rg.Columns[i].MetaData, leaf, writer)
 		g.Offset = min(g.Offset, c.from)
 		g.chunks[i], g.Bytes, g.Size = c, g.Bytes+c.size(), g.Size+c.summary.Size
 	}
@@ -270,10 +276,13 @@ func newChunk(cc *meta.ColumnChunk, leaf *columnar.Leaf, rows int64, body span) 
 	return c, nil
 }
 
-func estimateSize(m *meta.ColumnMetaData, leaf *columnar.Leaf) int64 {
-	slot := int64(leaf.Width) + int64(min(leaf.MaxDef, 1)) + int64(min(leaf.MaxRep, 1))*(1+columnar.OffsetSize)
+func estimateSize(m *meta.ColumnMetaData, leaf *columnar.Leaf, rows int64) int64 {
+	slot, starts := int64(leaf.Width)+int64(min(leaf.MaxDef, 1)), int64(0)
+	if leaf.MaxRep > 0 { // which has definition levels only if some list is empty or has a NULL
+		slot, starts = int64(leaf.Width)+1+min(max(m.Statistics.NullCount.V, 0), 1), rows*columnar.OffsetSize
+	}
 	if leaf.Width > 0 {
-		return m.NumValues * slot
+		return m.NumValues*slot + starts
 	}
 	data := m.SizeStatistics.UnencodedByteArrayDataBytes
 	if data <= 0 {
@@ -281,5 +290,5 @@ func estimateSize(m *meta.ColumnMetaData, leaf *columnar.Leaf) int64 {
 		typical := int64(len(m.Statistics.MinValue)+len(m.Statistics.MaxValue)) / 2
 		data = max(m.TotalUncompressedSize, m.TotalCompressedSize, typical*(m.NumValues-m.Statistics.NullCount.V))
 	}
-	return m.NumValues*(slot+columnar.OffsetSize) + data
+	return m.NumValues*(slot+columnar.OffsetSize) + starts + data
 }

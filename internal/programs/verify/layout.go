@@ -89,9 +89,9 @@ func (c *check) moveToPath() error {
 func (w outputColumn) into(c *check, sums [3][]uint64, index int, t valueType) accumulator {
 	switch w.from {
 	case c.left:
-		return contentsInto(sums[0], c.left.salt, w.slot, index)
+		return contentsInto(sums[0], c.left.salt, w.slot, index, t, t.Scale)
 	case c.right:
-		return contentsInto(sums[1], c.right.salt, w.slot, index)
+		return contentsInto(sums[1], c.right.salt, w.slot, index, t, t.Scale)
 	}
 	return w.key.coalescedInto(sums[2], t)
 }
@@ -125,6 +125,9 @@ func (c *check) pathValues(key string) ([]partitionValue, error) {
 // choose returns the positions of some columns, or of all if names is nil.
 func (t *table) choose(names []string) (positions []int, err error) {
 	for at := 0; names == nil && at < len(t.Columns); at++ {
+		if err := t.Columns[at].readable(); err != nil {
+			return nil, err
+		}
 		positions = append(positions, at)
 	}
 	for _, name := range names {
@@ -144,7 +147,7 @@ func (t *table) choose(names []string) (positions []int, err error) {
 func (t *table) column(name string) (int, error) {
 	for _, spelling := range []string{name, strings.TrimSpace(name)} {
 		if at := findColumn(t.Columns, spelling); at >= 0 {
-			return at, nil
+			return at, t.Columns[at].readable()
 		}
 	}
 	var names []string

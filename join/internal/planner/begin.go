@@ -63,10 +63,7 @@ func begin(ctx context.Context, s *lockstep.Saved, sample sampler) (*planner, er
 		return nil, err
 	}
 
-	size := func(i int) float64 { // The rows between two of the pilot's windows may all pass.
-		return spec.Footprint(float64(inputs[i].Rows), inputs[i].Bytes) * min(p.Tables[i].Pilot.passing()+1.0/pilotWindows, 1)
-	}
-	j.BuildIsLeft = size(left) < size(right)
+	p.chooseBuildSide(inputs)
 	inputs, p.Tables = spec.LeftRight(j, inputs), spec.LeftRight(j, p.Tables)
 	p.Tables[skew.Build].keepFilesWhole()
 	for side, in := range inputs {
@@ -81,6 +78,25 @@ func begin(ctx context.Context, s *lockstep.Saved, sample sampler) (*planner, er
 	}
 	p.choosePlan()
 	return p, p.checkFit()
+}
+
+// chooseBuildSide chooses the table that takes less memory to hold.
+func (p *planner) chooseBuildSide(inputs [2]*table.Table) {
+	j, ranks := &p.Job, float64(len(p.Ranks))
+	combines := !j.How.Pairs() && p.Tables[right].Pilot.repeats()
+	var held, size [2]float64
+	for i, in := range inputs {
+		pilot, rows := p.Tables[i].Pilot, float64(in.Rows)
+		most := rows
+		if i == right && combines {
+			most = ranks * pilot.mostDistinct(rows/ranks)
+		}
+		held[i] = min(rows*pilot.passing(), most)
+		most = min(rows*(pilot.passing()+1.0/pilotWindows), most) // The rows between two of the pilot's windows may all pass.
+		size[i] = spec.Footprint(most, in.Bytes*most/max(rows, 1))
+	}
+	j.BuildIsLeft = size[left] < size[right]
+	j.Combines, j.Held = combines && !j.BuildIsLeft, spec.LeftRight(j, held)[skew.Build]
 }
 
 func checkArgs(a *spec.Args, ranks int) error {

@@ -3,6 +3,7 @@ package planner
 import (
 	"context"
 	"math"
+	"slices"
 
 	"lockstep/internal/cardinality"
 	"lockstep/internal/parquet"
@@ -27,6 +28,7 @@ type pilotSample struct {
 	Rows     float64
 	Distinct float64
 	Singles  float64 // keys that were drawn once
+	Early    float64 // keys in the first half of the rows
 	// Hot is the part of the rows whose keys a shuffle would leave where they are.
 	Hot      float64
 	KeyBytes float64
@@ -62,6 +64,7 @@ func drawPilot(ctx context.Context, s *scan.Table, c *catalog, ranks int) (pilot
 	}
 	sample := pilotSample{Rows: float64(max(len(numbers), 1)), Distinct: float64(set.Len()), Rejected: float64(rejected)}
 	sample.keys, sample.sample = set, cardinality.NewSample(numbers, set.Len(), rows)
+	sample.Early = float64(slices.Max(append(slices.Clip(numbers[:len(numbers)/2]), 0)) + 1)
 	sample.KeyBytes = max(8, float64(set.Keys.Size())/max(sample.Distinct, 1))
 	// A shuffle leaves a key's probe rows where they are if the key is common enough for the
 	// sampling round to see it, and for copying its build row to every rank to pay.
@@ -101,4 +104,9 @@ func (s pilotSample) repeats() bool { return s.Singles < s.Distinct }
 // and the keys that were drawn once give the slope at the sample's end (Good and Turing).
 func (s pilotSample) distinct(rows float64) float64 {
 	return min(s.Distinct*math.Pow(rows/max(s.Rows, 1), s.Singles/max(s.Distinct, 1)), rows)
+}
+
+// mostDistinct takes the slope from the sample's halves, which holds too if equal keys lie together.
+func (s pilotSample) mostDistinct(rows float64) float64 {
+	return min(s.Distinct*math.Pow(max(rows/s.Rows, 1), math.Log2(s.Distinct/s.Early)), rows)
 }
