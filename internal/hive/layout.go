@@ -105,7 +105,7 @@ func (l *Layout) directory(b *columnar.Batch, row int) (string, error) {
 func spell(leaf *columnar.Leaf, value []byte) (text string, ok bool) {
 	switch leaf.Kind {
 	case columnar.String:
-		return string(value), utf8.Valid(value) && string(value) != Null
+		return string(value), utf8.Valid(value) && string(value) != Null && len(value) > 0 // Spark refuses a table that has "a="
 	case columnar.Bool:
 		return strconv.FormatBool(value[0] != 0), true
 	}

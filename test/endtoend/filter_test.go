@@ -9,6 +9,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -57,6 +58,10 @@ var filterColumns = []filterColumn{
 	{"late", "n::INTEGER", []string{"#"}},                // which the first file lacks
 	{"wide", "n::BIGINT", []string{"#", "#.5"}},          // which is narrower in the first file
 	{"part", "nullif(file, 2)", []string{"0", "1", "3"}}, // which is in the paths
+	// These have a narrower type or a coarser unit in the first file.
+	{"scaled", "(n * 0.25)::DECIMAL(20,4)", []string{"#", "#1", "'#'", "3", "-3"}},
+	{"doubled", "if(n = 3, 'nan', n / 7)::FLOAT::DOUBLE", []string{"#", "#e0", "'#'::FLOAT", "0.14285715", "'NaN'"}},
+	{"finer", "make_timestamp(n * 1500000)", []string{"TIMESTAMP '#'", "'#'", "'1970-01-01 00:00:01.5001'"}},
 	{"list", "[n, NULL]", nil},
 }
 
@@ -85,7 +90,7 @@ func (d schemaGenerator) filterTable(t *testing.T, dir string, rows int) (plain 
 		must(t, os.MkdirAll(filepath.Dir(paths[file]), 0o755))
 		own := "* EXCLUDE (file, part)"
 		if file == 0 {
-			own = "* EXCLUDE (file, part, late) REPLACE (wide::SMALLINT AS wide)"
+			own = "* EXCLUDE (file, part, late) REPLACE (wide::SMALLINT AS wide, scaled::DECIMAL(6,2) AS scaled, doubled::FLOAT AS doubled, finer::TIMESTAMP_MS AS finer)"
 		}
 		statements = append(statements, copyTo(paths[file], fmt.Sprintf("SELECT %s FROM t WHERE file = %d", own, file)))
 	}
@@ -211,6 +216,9 @@ func TestRandomFiltersAndPartitionings(t *testing.T) {
 				if j.How != "semi" && j.How != "anti" && j.LeftColumns == nil && d.IntN(4) == 0 {
 					j.PartitionBy = []string{"flag_1", "part_1"}
 				}
+				if slices.Contains(j.PartitionBy, "text") {
+					j.LeftWhere = "(" + j.LeftWhere + ") AND (text <> '' OR text IS NULL)"
+				}
 				args, err := json.Marshal(join.Args{
 					Left: left, Right: right, On: j.On, How: join.Kind(j.How), LeftColumns: j.LeftColumns, LeftWhere: j.LeftWhere, RightWhere: j.RightWhere,
 					Plan: []join.PlanKind{join.PlanShuffle, join.PlanLookup}[i%2], MinRounds: pick(d, 0, 0, 2), PartitionBy: j.PartitionBy,
@@ -296,6 +304,35 @@ func TestAFilterIsPartOfTheJob(t *testing.T) {
 	for _, args := range [][]string{j.args("join", "--overwrite"), j.args("join", "--overwrite", "--dry-run"), j.args("verify")} {
 		if result := command.Run(t, nil, args...); result.Status != 2 || !strings.Contains(result.Stderr, "right table, at position 12") {
 			t.Error(result)
+		}
+	}
+}
+
+func TestAFilterCannotReadAColumnOnWhoseTypeTheFilesDisagree(t *testing.T) {
+	parallel(t)
+	j := newJob(t, false)
+	write(t, j.Left+"/a.parquet", "SELECT i AS k, i AS odd FROM range(10) t(i)")
+	write(t, j.Left+"/b.parquet", "SELECT i AS k, 'x' AS odd FROM range(10) t(i)")
+	write(t, j.Right+"/a.parquet", "SELECT i AS k FROM range(10) t(i)")
+	j.On, j.LeftColumns = []string{"k"}, []string{"k"}
+	for _, j.LeftWhere = range []string{"odd = 1", "odd IS NULL", "odd IS NOT NULL"} {
+		for _, args := range [][]string{j.args("join", "--workers", "2"), j.args("join", "--dry-run"), j.args("verify")} {
+			if result := command.Run(t, nil, args...); result.Status != 2 || !strings.Contains(result.Stderr, "b.parquet") {
+				t.Error(result)
+			}
+		}
+	}
+}
+
+func TestRowsThatAreCombinedAreFilteredFirst(t *testing.T) {
+	parallel(t)
+	j := newJob(t, false)
+	write(t, j.Left+"/a.parquet", "SELECT i % 500 AS k, i FROM range(20000) t(i)")
+	write(t, j.Right+"/a.parquet", "SELECT nullif(i % 300, 7) AS k, hash(i) % 100 AS score FROM range(30000) t(i)")
+	j.On, j.RightWhere = []string{"k"}, "score = 0"
+	for _, j.How = range []string{"semi", "anti"} {
+		for _, plan := range []string{"shuffle", "lookup"} {
+			j.run(t, 3, "--overwrite", "--plan", plan)
 		}
 	}
 }

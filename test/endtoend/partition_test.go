@@ -16,7 +16,7 @@ func TestAPartitionedOutputIsReplacedWhole(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			parallel(t)
 			j := newJob(t, onS3)
-			write(t, j.Left+"/a.parquet", `SELECT i AS k, ['', 'a b+c', '1/2=50%', 'NULL', NULL, repeat('é', 100), '..'][1 + i % 7] AS word, i % 2 AS lane FROM range(1000) t(i)`)
+			write(t, j.Left+"/a.parquet", `SELECT i AS k, [' ', 'a b+c', '1/2=50%', 'NULL', NULL, repeat('é', 100), '..'][1 + i % 7] AS word, i % 2 AS lane FROM range(1000) t(i)`)
 			write(t, j.Right+"/a.parquet", "SELECT i AS k FROM range(900) t(i)")
 			j.On, j.PartitionBy = []string{"k"}, []string{"word", "lane"}
 			if dry := command.Succeed(t, j.env(), j.args("join", "--dry-run")...); strings.Count(dry.Stdout, "in the path") != 2 {
@@ -61,13 +61,13 @@ func TestVerifyChecksWhichPartitionARowIsIn(t *testing.T) {
 func TestWhatCannotBePartitionedEndsWithASentence(t *testing.T) {
 	parallel(t)
 	j := newJob(t, false)
-	write(t, j.Left+"/a.parquet", "SELECT i AS k, i / 2 AS half, repeat('x', 300) AS long, 'infinity'::DATE AS never, 1 AS _hidden FROM range(20000) t(i)")
+	write(t, j.Left+"/a.parquet", "SELECT i AS k, i / 2 AS half, repeat('x', 300) AS long, 'infinity'::DATE AS never, '' AS blank, 1 AS _hidden FROM range(20000) t(i)")
 	j.Right, j.On, j.How = j.Left, []string{"k"}, "semi"
 	for by, want := range map[string]struct {
 		status int
 		phrase string
 	}{
-		"k": {1, "too many values"}, "long": {1, "cannot hold"}, "never": {1, "cannot hold"},
+		"k": {1, "too many values"}, "long": {1, "cannot hold"}, "never": {1, "cannot hold"}, "blank": {1, "cannot hold"},
 		"half": {2, "only strings"}, "colour": {2, "no column"}, "k,K": {2, "twice"}, "_hidden": {2, "skip"},
 	} {
 		j.out = t.TempDir()

@@ -36,7 +36,9 @@ def split(values):
     """Returns the shape of a struct's or a list's rows, and the arrays within it."""
     if pa.types.is_struct(values.type):
         return values.is_valid(), values.flatten()
-    return values.value_lengths().cast(pa.int64()), [values.flatten()]
+    lengths = values.value_lengths().cast(pa.int64())
+    # flatten() cannot make an empty array of an extension type, such as DuckDB's booleans.
+    return lengths, [values.flatten() if lengths.sum().as_py() else values.values[:0]]
 
 
 def leaves(values):
