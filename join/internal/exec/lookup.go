@@ -160,6 +160,9 @@ func (l *lookup) write(answered <-chan *wave) (err error) {
 	}()
 	var count spec.RowCount
 	for range l.waves {
+		if out.file != nil && len(answered) == 0 {
+			out.file.Flush()
+		}
 		var w *wave
 		select {
 		case w = <-answered:
@@ -173,9 +176,6 @@ func (l *lookup) write(answered <-chan *wave) (err error) {
 		}
 		count.Add(&w.count)
 		w.release()
-		if out.file != nil {
-			out.file.Flush()
-		}
 	}
 	if err := l.commit(out); err != nil {
 		return err
