@@ -160,6 +160,9 @@ func (l *lookup) write(answered <-chan *wave) (err error) {
 	}()
 	var count spec.RowCount
 	for range l.waves {
+		if len(answered) == 0 {
+			out.files.Flush()
+		}
 		var w *wave
 		select {
 		case w = <-answered:
@@ -173,7 +176,6 @@ func (l *lookup) write(answered <-chan *wave) (err error) {
 		}
 		count.Add(&w.count)
 		w.release()
-		out.files.Flush()
 	}
 	if err := l.commit(out); err != nil {
 		return err
