@@ -15,11 +15,10 @@ type columnReader struct {
 	in          *pageStream
 	unopened    int64 // slots in later pages, at most
 	dictionary  dictionaryValues
-	sharedBytes int     // the pages of a smaller dictionary become dictionary vectors
-	wholePage   int     // a larger one is expanded as it is read, if it can be
-	room        *int    // bytes left for the pages of all the Reader's columns
-	share       float64 // of a step's bytes
-	holding     int     // this one's part of what is taken
+	sharedBytes int  // the pages of a smaller dictionary become dictionary vectors
+	wholePage   int  // a larger one is expanded as it is read, if it can be
+	room        *int // bytes left for the pages of all the Reader's columns
+	holding     int  // this one's part of what is taken
 
 	// The open page.
 	left     int // slots
@@ -67,10 +66,12 @@ func (c *columnReader) skip(rows int64) error {
 		return err
 	}
 	for rows > 0 {
-		step, err := c.ready(int(min(rows, 4096)), 1<<20)
+		step, err := c.ready(int(min(rows, 4096)))
 		if err != nil {
 			return err
 		}
+		const room = 1 << 20
+		step, _ = fit(func(_, rows int) int { return c.sizeOf(rows, room) }, 0, step, room)
 		c.skipped.Reset(c.leaf)
 		if v, ok := c.values.(*streamedValues); ok && c.leaf.MaxRep == 0 && c.leaf.Width > 0 {
 			step = int(min(rows, int64(c.left)))
@@ -125,8 +126,8 @@ func (c *columnReader) skipLists(rows *int64) error {
 	}
 }
 
-// ready returns how many rows, from 1 to limit, the open page has that fit in about so many bytes.
-func (c *columnReader) ready(limit, bytes int) (int, error) {
+// ready returns how many rows, from 1 to limit, the open page has.
+func (c *columnReader) ready(limit int) (int, error) {
 	if err := c.advance(); err != nil {
 		return 0, err
 	}
@@ -134,24 +135,26 @@ func (c *columnReader) ready(limit, bytes int) (int, error) {
 		return 0, errFewRows
 	}
 	if c.leaf.MaxRep == 0 {
-		return max(1, c.slotsWithin(min(c.left, limit), bytes)), nil
+		return min(c.left, limit), nil
 	}
 	if c.nextReps[0] != 0 {
 		return 0, errors.New("a column starts in the middle of a row")
 	}
-	rows := mem.Count(c.nextReps[:c.slotsWithin(len(c.nextReps), bytes)], 0) - 1 // the last may go on
-	return max(1, min(rows, limit)), nil
+	_, begun := mem.Pass(c.nextReps, 0, limit+1)
+	return max(1, begun-1), nil // the last may go on
 }
 
-// slotsWithin returns how many of the open page's next slots, up to limit, fit in about so many bytes.
-func (c *columnReader) slotsWithin(limit, bytes int) int {
-	slots := min(limit, bytes/c.slotSize)
-	// Measuring decodes the indexes twice, so it is done only where it could make a step several times as long.
-	const worthwhile = 4
-	if slots < limit/worthwhile && c.leaf.Width == 0 && c.values == values(&c.dictionary) {
-		return c.measureEntries(limit, bytes)
+// sizeOf returns about the bytes that some ready rows take. A page of indexes has no useful average, so it
+// assumes the longest entry in every slot. Only if that makes more than enough does it decode them twice.
+func (c *columnReader) sizeOf(rows, enough int) int {
+	slots := rows
+	if c.leaf.MaxRep > 0 {
+		slots, _ = mem.Pass(c.nextReps, 0, rows)
 	}
-	return slots
+	if slots*c.slotSize > enough && c.leaf.Width == 0 && c.values == values(&c.dictionary) {
+		return slots*(c.slotSize-c.dictionary.longest) + c.measureEntries(slots)
+	}
+	return slots * c.slotSize
 }
 
 type lookAhead struct {
@@ -159,9 +162,8 @@ type lookAhead struct {
 	dictionary dictionaryValues
 }
 
-// measureEntries is slotsWithin for a page of indexes, whose slotSize assumes the longest
-// entry in every slot. It looks ahead, and stops at any damage, which reading will report.
-func (c *columnReader) measureEntries(limit, bytes int) (slots int) {
+// measureEntries returns the length of the values in the next slots. It stops at any damage, which reading will report.
+func (c *columnReader) measureEntries(slots int) (bytes int) {
 	const atOnce = 256
 	var levelBuffer [atOnce]byte
 	var indexBuffer [atOnce]int32
@@ -173,28 +175,20 @@ func (c *columnReader) measureEntries(limit, bytes int) (slots int) {
 	d.decoder.Follow(&c.dictionary.decoder)
 	d.entries = c.dictionary.entries
 	defer func() { d.entries = columnar.Column{} }()
-	overhead, offsets := c.slotSize-c.dictionary.longest, d.entries.Offsets
-	for slots < limit {
-		levels := levelBuffer[:min(atOnce, limit-slots)]
+	for offsets := d.entries.Offsets; slots > 0; slots -= atOnce {
+		levels := levelBuffer[:min(atOnce, slots)]
 		if c.leaf.MaxDef > 0 && rle.Read(def, levels) != nil {
-			return slots
+			break
 		}
 		indexes := indexBuffer[:mem.Count(levels, c.leaf.MaxDef)]
 		if d.decode(indexes) != nil {
-			return slots
+			break
 		}
-		for _, level := range levels {
-			bytes -= overhead
-			if level == c.leaf.MaxDef {
-				bytes, indexes = bytes-(offsets[indexes[0]+1]-offsets[indexes[0]]), indexes[1:]
-			}
-			if bytes < 0 {
-				return slots
-			}
-			slots++
+		for _, i := range indexes {
+			bytes += offsets[i+1] - offsets[i]
 		}
 	}
-	return slots
+	return bytes
 }
 
 // advance opens a page if need be, and decodes repetition levels ahead.

@@ -46,6 +46,7 @@ type Reader struct {
 
 	row, stop int64 // the next row, and where to leave its group
 	group     int
+	rowBytes  int // in the last step
 	part      *part
 	ahead     *future[*part]
 	slab      *slab // in place of columns, once their pages have proved too large
@@ -139,11 +140,7 @@ func (r *Reader) fillInSteps(b *columnar.Batch) error {
 				return err
 			}
 		}
-		step, room := int(min(int64(rows), r.stop-r.row)), float64(max(bytes, r.options.BatchBytes/4))
-		err := r.each(func(c *columnReader, _ int) (err error) {
-			step, err = c.ready(step, int(room*c.share))
-			return err
-		})
+		step, err := r.nextStep(int(min(int64(rows), r.stop-r.row)), max(bytes, r.options.BatchBytes/4))
 		if err == nil {
 			err = r.each(func(c *columnReader, i int) error { return c.read(&b.Columns[i], step) })
 		}
@@ -162,6 +159,28 @@ func (r *Reader) fillInSteps(b *columnar.Batch) error {
 		}
 	}
 	return r.checkRows(b, r.options.BatchBytes-bytes)
+}
+
+// nextStep returns how many rows, up to limit, all columns have ready that fit in room. The columns share
+// that, since among hundreds there is always one whose next value is long.
+func (r *Reader) nextStep(limit, room int) (step int, err error) {
+	guess := func() int { return min(max(room/(r.rowBytes+r.rowBytes/8+1), 1), limit) }
+	step = guess()
+	err = r.each(func(c *columnReader, _ int) (err error) {
+		step, err = c.ready(step)
+		return err
+	})
+	for err == nil {
+		size := 0
+		for i := range r.columns {
+			size += r.columns[i].sizeOf(step, room/len(r.columns))
+		}
+		if r.rowBytes = size / step; size <= room || step == 1 {
+			break
+		}
+		step = min(guess(), step-1)
+	}
+	return step, err
 }
 
 // checkRows measures the rows of a batch of some size, if one could be too large.
@@ -211,14 +230,8 @@ func (r *Reader) enterGroup() (err error) {
 	}
 	g := &groups[r.group]
 	r.stop = min(r.fetcher.to, g.First+g.Rows)
-	size := 1.0
-	for _, leaf := range r.fetcher.leaves {
-		size += float64(max(g.chunks[leaf].summary.Size, 0))
-	}
 	return r.each(func(c *columnReader, i int) error {
 		chunk := &g.chunks[r.fetcher.leaves[i]]
-		// Half goes by the footer's estimates, which may be far off, and half is even.
-		c.share = (float64(max(chunk.summary.Size, 0))/size + 1/float64(len(r.columns))) / 2
 		in := r.part.stream(i, chunk)
 		c.start(chunk, in)
 		return c.skip(r.row - g.First - in.firstRow)

@@ -66,7 +66,7 @@ func TestARareLongValueDoesNotShortenEveryStep(t *testing.T) {
 		ct.Check(t, r.enterGroup())
 		b, steps := columnar.NewBatch(f.Schema), 0
 		for ; b.Rows() < rows; steps++ {
-			step, err := r.columns[0].ready(8192, share)
+			step, err := r.nextStep(8192, share)
 			ct.Check(t, errors.Join(err, r.columns[0].read(&b.Columns[0], step)))
 			if size := b.RangeSize(b.Rows()-step, b.Rows()); size > 2*share {
 				t.Errorf("%s: a step of %d bytes", shape.name, size)
