@@ -36,3 +36,10 @@ what people did before. So a partitioned file's name says how deep it lies.
 
 Only strings, integers, dates and booleans can be in a path, since readers disagree on how to spell the rest. Characters are escaped as in Hive. A string that equals the name of the default partition fails the job:
 escaped or not, pyarrow and Polars read it as NULL.
+
+## What an independent review found
+
+- `--overwrite` removed the job's own input if that was one partition of the earlier output. The check asked only whether the output lay inside an
+  input. Such a job is now refused.
+- An empty string has no spelling that all readers take. Spark refuses `a=`, and writes the default partition itself, which comes back as NULL.
+  So the job fails with a sentence.

@@ -105,7 +105,9 @@ func (l *Layout) directory(b *columnar.Batch, row int) (string, error) {
 func spell(leaf *columnar.Leaf, value []byte) (text string, ok bool) {
 	switch leaf.Kind {
 	case columnar.String:
-		return string(value), utf8.Valid(value) && string(value) != Null && len(value) > 0 // Spark refuses a table that has "a="
+		// Spark refuses a table that has "a=". S3 lists and deletes keys in XML, which lacks two characters.
+		text = string(value)
+		return text, utf8.Valid(value) && text != Null && text != "" && !strings.ContainsAny(text, "\uFFFE\uFFFF")
 	case columnar.Bool:
 		return strconv.FormatBool(value[0] != 0), true
 	}

@@ -356,3 +356,15 @@ func TestLiteralsAreRoundedAsDuckDBDoes(t *testing.T) {
 		t.Errorf("%d of %d literals equal themselves", r.RowsOut, len(literals))
 	}
 }
+
+// The runs of row groups that are left are fetched ahead, and in the build table each goes to one rank.
+func TestFilesWhoseMiddleIsPruned(t *testing.T) {
+	parallel(t)
+	j := newJob(t, true)
+	write(t, j.Left+"/a.parquet", "SELECT i % 50000 AS k, i // 2048 % 3 AS lane, md5(i::VARCHAR) AS p FROM range(200000) t(i)", "ROW_GROUP_SIZE 2048")
+	write(t, j.Right+"/a.parquet", "SELECT i AS k, i // 4096 % 2 AS odd FROM range(24576) t(i)", "ROW_GROUP_SIZE 2048")
+	j.On, j.How, j.LeftWhere, j.RightWhere = []string{"k"}, "full", "lane <> 1", "odd = 1 AND k <> 5000"
+	for _, plan := range []string{"shuffle", "lookup"} {
+		j.run(t, 3, "--overwrite", "--plan", plan)
+	}
+}

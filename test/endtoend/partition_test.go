@@ -45,6 +45,21 @@ func TestAPartitionedOutputIsReplacedWhole(t *testing.T) {
 	}
 }
 
+func TestAJobDoesNotReplaceThePartitionThatItReads(t *testing.T) {
+	parallel(t)
+	j := newJob(t, false)
+	write(t, j.Left+"/a.parquet", "SELECT i AS k, i % 2 AS lane FROM range(100) t(i)")
+	write(t, j.Right+"/a.parquet", "SELECT i AS k FROM range(90) t(i)")
+	j.On, j.PartitionBy = []string{"k"}, []string{"lane"}
+	j.run(t, 2)
+	check := j.args("verify")
+	j.Left, j.PartitionBy = j.out+"/lane=1", nil
+	if result, _ := j.attempt(t, 2, "--overwrite"); result.Status != 2 || !strings.Contains(result.Stderr, "would replace") {
+		t.Error(result)
+	}
+	command.Succeed(t, nil, check...)
+}
+
 func TestVerifyChecksWhichPartitionARowIsIn(t *testing.T) {
 	parallel(t)
 	j := newJob(t, false)
@@ -61,13 +76,13 @@ func TestVerifyChecksWhichPartitionARowIsIn(t *testing.T) {
 func TestWhatCannotBePartitionedEndsWithASentence(t *testing.T) {
 	parallel(t)
 	j := newJob(t, false)
-	write(t, j.Left+"/a.parquet", "SELECT i AS k, i / 2 AS half, repeat('x', 300) AS long, 'infinity'::DATE AS never, '' AS blank, 1 AS _hidden FROM range(20000) t(i)")
+	write(t, j.Left+"/a.parquet", "SELECT i AS k, i / 2 AS half, repeat('x', 300) AS long, 'infinity'::DATE AS never, '' AS blank, chr(65535) AS odd, 1 AS _hidden FROM range(20000) t(i)")
 	j.Right, j.On, j.How = j.Left, []string{"k"}, "semi"
 	for by, want := range map[string]struct {
 		status int
 		phrase string
 	}{
-		"k": {1, "too many values"}, "long": {1, "cannot hold"}, "never": {1, "cannot hold"}, "blank": {1, "cannot hold"},
+		"k": {1, "too many values"}, "long": {1, "cannot hold"}, "never": {1, "cannot hold"}, "blank": {1, "cannot hold"}, "odd": {1, "cannot hold"},
 		"half": {2, "only strings"}, "colour": {2, "no column"}, "k,K": {2, "twice"}, "_hidden": {2, "skip"},
 	} {
 		j.out = t.TempDir()

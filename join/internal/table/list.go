@@ -20,6 +20,7 @@ import (
 	"github.com/bmatcuk/doublestar/v4"
 	"golang.org/x/sync/errgroup"
 
+	"lockstep/internal/joblog"
 	"lockstep/store"
 )
 
@@ -157,6 +158,17 @@ func (s Source) Covers(url string) bool {
 		glob, isGlob := asGlob(normal(input))
 		return holds(searchPath{root: input}) || isGlob && holds(glob)
 	})
+}
+
+// CheckNotReplaced refuses a file that is a job's output in the location out, which the next job there would remove.
+func (l *Listing) CheckNotReplaced(out string) error {
+	dir := canonical(out) + "/"
+	for _, f := range l.Files {
+		if key, below := strings.CutPrefix(canonical(f.URL), dir); below && joblog.JobOf(key) != 0 {
+			return fmt.Errorf("the input %s is a part of the output in %s, which this job would replace: choose another output location", f.URL, out)
+		}
+	}
+	return nil
 }
 
 // A searchPath is a directory, and perhaps a glob for the names below it.
