@@ -36,7 +36,7 @@ var layers = [][]string{
 // internal packages they use only those in forTables, which are no part of the messaging layer.
 var (
 	publicOnly = []string{"examples", "join", "internal/programs"}
-	forTables  = []string{"internal/parquet", "internal/columnar", "internal/where", "internal/hive", "internal/cardinality"}
+	forTables  = []string{"internal/parquet", "internal/columnar", "internal/columnar/mem", "internal/where", "internal/hive", "internal/cardinality"}
 )
 
 func TestImportsPointDown(t *testing.T) {

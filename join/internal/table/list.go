@@ -20,7 +20,6 @@ import (
 	"github.com/bmatcuk/doublestar/v4"
 	"golang.org/x/sync/errgroup"
 
-	"lockstep/internal/joblog"
 	"lockstep/store"
 )
 
@@ -160,12 +159,12 @@ func (s Source) Covers(url string) bool {
 	})
 }
 
-// CheckNotReplaced refuses a file that is a job's output in the location out, which the next job there would remove.
+// CheckNotReplaced refuses a file that lies where a job's output does in the location out, since a job there would remove it.
 func (l *Listing) CheckNotReplaced(out string) error {
 	dir := canonical(out) + "/"
 	for _, f := range l.Files {
-		if key, below := strings.CutPrefix(canonical(f.URL), dir); below && joblog.JobOf(key) != 0 {
-			return fmt.Errorf("the input %s is a part of the output in %s, which this job would replace: choose another output location", f.URL, out)
+		if key, below := strings.CutPrefix(canonical(f.URL), dir); below && len(partitionsOf(key)) == strings.Count(key, "/") {
+			return fmt.Errorf("the input %s is in the output location %s, whose files this job would replace: choose another output location", f.URL, out)
 		}
 	}
 	return nil
