@@ -151,8 +151,7 @@ func (c *columnReader) sizeOf(rows, enough int) int {
 	if c.leaf.MaxRep > 0 {
 		slots, _ = mem.Pass(c.nextReps, 0, rows)
 	}
-	const fewSlots = 256 // The next step goes by this one's size, so a short one would otherwise stay short.
-	if max(slots, fewSlots)*c.slotSize > enough && c.leaf.Width == 0 && c.values == values(&c.dictionary) {
+	if slots*c.slotSize > enough && c.leaf.Width == 0 && c.values == values(&c.dictionary) {
 		return slots*(c.slotSize-c.dictionary.longest) + c.measureEntries(slots)
 	}
 	return slots * c.slotSize
