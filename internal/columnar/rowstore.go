@@ -208,7 +208,7 @@ func (r *RowStore) Gather(dst []Column, rows []int32) {
 		}
 	}
 	for i, c := range r.cells {
-		if c.leaf.MaxRep > 0 {
+		if c.leaf.MaxRep > 0 && len(rows) > 0 {
 			dst[i].Gather(&r.repeated.Columns[c.at], rows)
 		}
 	}

@@ -173,7 +173,7 @@ func (r *Reader) nextStep(limit, room int) (step int, err error) {
 	for err == nil {
 		size := 0
 		for i := range r.columns {
-			size += r.columns[i].sizeOf(step, room/len(r.columns))
+			size += r.columns[i].sizeOf(step, room/len(r.columns)/4) // so that worst cases alone never keep steps short
 		}
 		if r.rowBytes = size / step; size <= room || step == 1 {
 			break

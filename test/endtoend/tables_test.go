@@ -417,6 +417,14 @@ func TestWorkersShareARowGroupOfLargePages(t *testing.T) {
 	c.joins(c.at(""), rows, "--workers", "3")
 }
 
+func TestASemiJoinMayHoldLeftRowsWithLists(t *testing.T) {
+	c := newTableTrial(t, false)
+	c.put("a.parquet", "i * 3 AS k, [i] AS l, [i / 2] AS m")
+	write(t, c.Right+"/a.parquet", "SELECT i AS k FROM range(10000) t(i)")
+	c.How = "semi"
+	c.run(t, 2, "--plan", "lookup")
+}
+
 func TestARenamedColumnIsNotSplitInTwo(t *testing.T) {
 	c := newTableTrial(t, false)
 	c.put("a.parquet", "i AS k, i AS depth", "FIELD_IDS {k: 1, depth: 2}")
