@@ -36,3 +36,5 @@ Whole joins of 10M x 1M rows on 8 workers, in CPU-seconds, the median of three:
 |---|---|---|---|
 | Such a column as payload | 83.4 | 5.0 | 2.8 |
 | A key of four columns, with rare insertions of 75 kB | 114.1 | 7.2 | 3.7 |
+
+Columns have since come to [share a step's room](cliffs.md).
