@@ -58,6 +58,7 @@ func (l *callLog) take(conn *controlConn) control.Calls {
 
 // Enter notes that the step calls a collective, and returns the exchange to run it on.
 func (r *Round) Enter(c control.Call) *exchange.Exchange {
+	_ = r.await(r.w.registered) // If the round is cancelled, so is the collective.
 	r.noteCall(c)
 	r.Exchange.SetTag(uint64(c))
 	return r.Exchange

@@ -103,10 +103,8 @@ func (r *Round) step() (err error) {
 			err = fmt.Errorf("the step panicked: %v\n%s", p, debug.Stack())
 		}
 	}()
-	select {
-	case <-r.w.registered:
-	case <-r.ctx.Done():
-		return r.ctx.Err()
+	if err := r.await(r.w.storeOpen); err != nil {
+		return err
 	}
 	if r.Attempt.Round != 1 {
 		return r.runProgram()
@@ -114,6 +112,16 @@ func (r *Round) step() (err error) {
 	return r.runWhileLinking()
 }
 
+func (r *Round) await(closed <-chan struct{}) error {
+	select {
+	case <-closed:
+		return nil
+	case <-r.ctx.Done():
+		return r.ctx.Err()
+	}
+}
+
+// runProgram lets the step read its input while the worker registers, but not end before that.
 func (r *Round) runProgram() error {
 	began := event.Event{Kind: event.Began}
 	if r.Replay {
@@ -125,7 +133,7 @@ func (r *Round) runProgram() error {
 	}
 	r.noteCall(control.Return)
 	r.record(event.Event{Kind: event.Stepped})
-	return nil
+	return r.await(r.w.registered)
 }
 
 const (
@@ -145,6 +153,9 @@ func (r *Round) runWhileLinking() error {
 	}()
 	linker.Go(func() error { return r.awaitRoutes(linking) })
 	awaitLinks := func() error {
+		if err := r.await(r.w.registered); err != nil {
+			return err
+		}
 		// A peer to which there is no route by then is left to the failure detector.
 		timeout := meshTimeout
 		if r.Settings.Topology == control.FullMesh {
@@ -170,6 +181,11 @@ func (r *Round) runWhileLinking() error {
 
 // awaitRoutes waits until the rank has a route to every neighbour, or ctx ends.
 func (r *Round) awaitRoutes(ctx context.Context) error {
+	select {
+	case <-r.w.registered:
+	case <-ctx.Done():
+		return r.ctx.Err()
+	}
 	if err := r.w.mesh.Load().Ready(ctx); err != nil {
 		if ctx.Err() != nil {
 			return r.ctx.Err()

@@ -66,11 +66,11 @@ type worker struct {
 
 	// roster is the incarnation that a coordinator last named for each rank.
 	roster []atomic.Uint64
-	// registered is closed once mesh is set.
-	registered   chan struct{}
-	mesh         atomic.Pointer[mesh.Mesh]
-	meshed       atomic.Bool
-	transferring atomic.Bool // for the next heartbeat
+	// storeOpen is closed once out is set, and registered once mesh is.
+	storeOpen, registered chan struct{}
+	mesh                  atomic.Pointer[mesh.Mesh]
+	meshed                atomic.Bool
+	transferring          atomic.Bool // for the next heartbeat
 	// heartbeating keeps heartbeats, and so the calls in them, in order.
 	heartbeating sync.Mutex
 
@@ -91,7 +91,7 @@ func (h Host) Run(ctx context.Context, invocation control.Invocation) error {
 	if err != nil {
 		return err
 	}
-	w := &worker{Host: h, job: invocation.Job, meter: newMeter(store.ClientOf(ctx)), registered: make(chan struct{}), cache: newStateCache()}
+	w := &worker{Host: h, job: invocation.Job, meter: newMeter(store.ClientOf(ctx)), storeOpen: make(chan struct{}), registered: make(chan struct{}), cache: newStateCache()}
 	w.self.Rank = invocation.Rank
 	w.client = &coordinatorClient{
 		invocation: invocation, inbox: make(chan control.Down, 1),
@@ -193,6 +193,7 @@ func (w *worker) joinMesh(ctx context.Context) error {
 		return err
 	}
 	w.out = out
+	close(w.storeOpen)
 	m, err := mesh.Start(ctx, mesh.Config{
 		Credential: &w.client.credential, Ranks: w.settings.Ranks, Rendezvous: w.settings.Rendezvous,
 		Grid: w.settings.Topology == control.Grid, RequireDirect: w.settings.RequireDirect,

@@ -224,14 +224,14 @@ func (p *planner) choosePlan() {
 	}
 }
 
-// inWaves returns w in as many waves as memory needs, and more as long as each saves a fiftieth of the time.
+// inWaves returns w in as many waves as memory needs, and more as long as each saves 1.5% of the time.
 // A key is asked for again in each wave, and each wave waits for the last rank. Only memory is
 // a reason to cut a row group, which then cannot be read in one request.
 func (p *planner) inWaves(w work) work {
 	if w.plan != spec.PlanLookup || !w.phase.Reads(skew.Probe) {
 		return w
 	}
-	const worthwhile = 0.98
+	const worthwhile = 0.985
 	table, share := &p.Tables[skew.Probe].Catalog, w.rows[skew.Probe]/float64(max(p.Job.Rows[skew.Probe], 1))
 	files, groups := share*float64(len(table.Files)), share*float64(len(table.Groups))
 	for more := w; ; w.waves++ {
