@@ -74,3 +74,17 @@ the same allowance for their size as writes, and the throughput a shorter memory
 
 A small buffer shortens the queue by 20 to 60 ms, but only by leaving a third of the link idle while parts go the other way. The limit on
 downloads matters only to a caller who starts five on the slower link. Both went. Packets here have 64 KiB, and the kernel uses BBR.
+
+## From 38 and 52 requests a worker to 31 and 34
+
+A trace of every request in the slice showed that all refusals were of reads, in the one second in which planning ends and the workers begin.
+
+| Change | Requests fewer, of about 600 and 830 |
+|---|--:|
+| A build file goes whole to one rank, if none is over an eighth larger than a share | 32 |
+| Parts of 52 MiB, not 48: six for the real share | 16 |
+| The planner reads an eighth of a table's footers at a time, not all | About 70 refusals |
+| A worker's window starts at two requests | About 160 refusals, with the burst |
+
+Two changes lost. Keeping a closed window closed for 250 ms, not 100, saved about 15 refusals with the burst, and made 112 reads at 88 a second take over the 1.4 s that a test allows.
+Hedging a part that is alone on the link half a second sooner hedged 440 of 975 checkpoints in the scale model, which were only sharing the link with the exchange.

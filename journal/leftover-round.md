@@ -39,8 +39,7 @@ where they came at two fifths. Several slow links half way through cost more tha
 A replacement used to send all of its streams again at once, though its receivers had most of them. It now offers the long ones first. From the eviction
 to the last answers that took 1.9 to 2.6 s in place of 2.7 to 3.9, in four pairs of runs.
 
-On 1,000 workers the last answers came 5 to 15 s after ten replacements were admitted, and we do not know all of why. A stream is probed at most every 5 s there,
-and a probe can be lost with the dead. But probing again after each replacement gave 36.4 and 37.1 s against 34.0, so we dropped that. Trace this first.
+On 1,000 workers the last answers still came 5 to 15 s after ten replacements were admitted. Probing again after each replacement gave 36.4 and 37.1 s against 34.0.
+[A later trace](milestones.md) found the causes, and a replacement now loads the partition that its predecessor saved.
 
-Two more things might help, and we have tried neither. A replacement could load the partition that its predecessor saved, which the log does not yet name.
-Or the others could pass over a missing owner, and leave only the rows with its keys. But those rows are in every file, so a sorted table would lose its order.
+We have not tried to let the others pass over a missing owner, and leave only the rows with its keys. Those rows are in every file, so a sorted table would lose its order.

@@ -28,3 +28,21 @@ must let its workers go before its successor launches others, after 3 s. A job o
 - **Reading the claim for `_SUCCESS` while the files are published** would keep the rules and save one request's time. But it would stretch the moment in which
   an emptied location can get a `_SUCCESS` from one request to all of publishing. Not built.
 - **Not looking at each published file.** That look is how a damaged file, or a store that answers "done" too early, is noticed. Not built.
+
+## Footers, and the first download
+
+Planning 5,000 files took 3.5 s on 64 test machines. We had blamed the store's one machine for metadata. But each footer was fetched as the last 64 KiB of its file,
+which is 320 MB through one machine's network. A table's files are alike, so each read now asks for a little more than the largest footer so far.
+
+| 5,000 files | Until the round opens |
+|---|--:|
+| 17 machines, 64 KiB each: from the job's time, 16.5 s against 14.9 | About 3.6 s |
+| 17 machines, 11 KiB each | 2.0 s |
+| 64 machines, 11 KiB each, four runs | 3.2 to 3.9 s |
+
+So on 64 machines it gained little: the store answers 2,300 to 3,000 of these reads a second there, and answered 2,000 of the larger. A footer of over 64 KiB now takes one request too.
+
+**Footers read by the workers** would end that wait, and is not built. Shares, checkpoints, file names and the final check are all in rows of the table, which only the footers give.
+And the union of the schemas would be known only after the job had begun to write. It needs a second way to plan, for the tables whose files are not alike.
+
+A worker also waited 0.5 s for the rendezvous before its first download, since 1,000 register at once. Now only its first collective waits.

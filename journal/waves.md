@@ -47,3 +47,22 @@ The last two rows gained nothing that we could tell from noise, and were not kep
 - **Skipping the page index** for the first rows of a group took more time, not less.
 - **A request takes the rows of a wave to every owner before any owner answers.** So a late rank sets the pace of every wave. Requests and answers
   as two collectives that are open at once would end that, but the exchange has one open operation. We have not built it.
+
+## Even waves, and a wave's output sent at its end
+
+On 1,000 workers a rank has 4.2 files. Whole files made first waves of 6 to 11 MB, and all ranks waited for the largest. A rank with a small first wave
+filled only one part, and so ended a second after the median. Waves are now cut at row groups, for two requests a cut, unless each can have as many whole files.
+
+| The scale model on 1,000 workers, one run each | The median rank has written | The last | The job |
+|---|--:|--:|--:|
+| Two waves of whole files, on other machines | 14.3, 14.4 | 16.6, 16.5 | 23.1, 23.3 |
+| Two even waves | 14.7, 14.2 | 15.6, 16.9 | 24.0 for the second |
+| **Three** | 14.2 | 15.3 | 22.2 |
+| Four | 14.2 | 15.4 | 22.4 |
+
+So a wave is now added if the cost function says that it saves 1.5%, not 2%. The gain is in the tail, and about as large as the noise.
+
+What a wave had written beyond a whole part stayed in memory until the next was answered, and the uplink idled. A rank that has to wait for its next wave now sends
+that rest, if it is half a part. We did not measure this alone; in the traces it takes about 0.6 s off a leftover round of two waves.
+
+We did not carry answers over from one wave to the next. On 1,000 workers the second wave repeats only 10 MB of 149.

@@ -49,3 +49,24 @@ We also tried to let a second repay at most a second of lag. Bursts then counted
 And we first halved the growth of that lag in place of doubling the patience. But the patience grows with the round, so a stalled worker was then never replaced.
 
 The last row has not been run again at that size. Our first cure, to spare any worker that lacks a route, let a slow link live for 7 s on 1,000 workers, since its handshakes are slow too.
+
+## A crawl is better evidence than a stall
+
+A link at a tenth was found later than one that had stopped, since its bytes took some of its lag off. On 250 workers one that was slow from its start lived for 4.4 s,
+because nobody waits for a few ranks until the others are through. Yet a stall may end at any moment, and a steady crawl seldom does.
+
+| Tried | Four links: seconds to the verdicts | Result |
+|---|---|---|
+| The rule above | 2.2 to 3.1, and sometimes one was missed | |
+| Lag grows fully at half the pace, and only a stall gets the long patience | 2.0 to 2.5 | The simulator replaced healthy workers, and some when all were slow |
+| Half the lag will do after an unbroken crawl, if most others kept pace meanwhile | 1.4 to 3.4 | Fewer, but still some. A worker with a short transfer at each heartbeat seemed to crawl |
+| **That, and a transfer counts only if it was there at four looks in a row** | 1.4 to 2.4; once 3.5 | The simulator's 10,000 seeds pass |
+
+This took the place of the short patience during a replacement. The patience now grows by a tenth of the round and not a sixth, since [a replacement costs less](milestones.md).
+The simulator also showed that a dead rank's last heartbeat went on blaming whoever it had waited for. A wait now expires.
+
+We looked for a simpler rule and found none. "The one worker that is still busy" waits until the others have run dry, and those seconds are what hides a replacement.
+"Behind the median's bytes" blames every rank with a small share. Both need the work in hand again.
+
+**Still wrong:** about one seed in 15,000 replaces a healthy worker that the last unfinished rank waits for. It did before these changes too (seed 26165 at 3f1ecaf).
+A slow link that has only peers' traffic left is still found late, and then costs up to 9 s.
