@@ -63,10 +63,9 @@ because nobody waits for a few ranks until the others are through. Yet a stall m
 | **That, and a transfer counts only if it was there at four looks in a row** | 1.4 to 2.4; once 3.5 | The simulator's 10,000 seeds pass |
 
 This took the place of the short patience during a replacement. The patience now grows by a tenth of the round and not a sixth, since [a replacement costs less](milestones.md).
-The simulator also showed that a dead rank's last heartbeat went on blaming whoever it had waited for. A wait now expires.
+The simulator also blamed ranks that were held up by a frozen one, about once in 15,000 seeds, and had done so before. Waiting now blames nobody else while a worker is silent, and 40,000 seeds pass.
 
 We looked for a simpler rule and found none. "The one worker that is still busy" waits until the others have run dry, and those seconds are what hides a replacement.
 "Behind the median's bytes" blames every rank with a small share. Both need the work in hand again.
 
-**Still wrong:** about one seed in 15,000 replaces a healthy worker that the last unfinished rank waits for. It did before these changes too (seed 26165 at 3f1ecaf).
-A slow link that has only peers' traffic left is still found late, and then costs up to 9 s.
+**Still wrong:** a slow link that has only peers' traffic left is found late, and then costs up to 9 s.

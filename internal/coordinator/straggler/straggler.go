@@ -61,9 +61,9 @@ type Finder struct {
 	pacedAt time.Duration
 	// forming says that most workers then lacked a route, and handshakes competed with their work.
 	forming bool
-	// Waiting blames nobody before routedAt, since a missing route may hold up any
-	// rank: one that needs its ends, or whose frames it would carry.
-	routedAt time.Duration
+	// A missing route may hold up any rank: one that needs its ends, or whose frames it would carry.
+	// So may a silent worker. Before blockedUntil, waiting blames only one that was silent itself.
+	blockedUntil time.Duration
 	// keptPaceAt is when the median worker last did.
 	keptPaceAt time.Duration
 	replaced   int // in this attempt
@@ -86,6 +86,8 @@ type worker struct {
 	// Since crawlsFrom it has had a transfer, and has neither stalled nor kept pace.
 	crawlsFrom, keptPaceAt time.Duration
 }
+
+func (w *worker) isSilent(now time.Duration) bool { return now-w.heard.time > longestSpan }
 
 // A tally is the bytes moved in some time.
 type tally struct {
@@ -135,7 +137,7 @@ func (f *Finder) Observe(r wire.Rank, now time.Duration, h *control.Heartbeat) (
 		k.missing = 1
 	}
 	if k.missing > 0 {
-		f.routedAt = now + longestSpan
+		f.blockedUntil = now + longestSpan
 	}
 	hasWork := f.hasWorkInHand(k, now, h)
 	f.setWaits(r, h.WaitsFor)
@@ -171,7 +173,7 @@ func (f *Finder) hasWorkInHand(k *rank, now time.Duration, h *control.Heartbeat)
 	// One that has finished may still have streams to deliver.
 	awaited := 2*k.waiters >= len(f.ranks) || !k.finished && 2*(k.waiters+f.finished) >= len(f.ranks)
 	stillWaits := func(other wire.Rank) bool { return slices.Contains(k.waitsFor, other) }
-	return h.Transferring || awaited && now >= f.routedAt && !slices.ContainsFunc(h.WaitsFor, stillWaits)
+	return h.Transferring || awaited && (now >= f.blockedUntil || k.isSilent(now)) && !slices.ContainsFunc(h.WaitsFor, stillWaits)
 }
 
 // isCommon reports whether so many workers are slow that a new one would be too.
@@ -218,8 +220,8 @@ func (f *Finder) updatePace(now time.Duration) {
 	}
 	f.pace, f.pacedAt = max(paceShare*usual, 1), now
 	for r := range f.ranks {
-		if now-f.ranks[r].heard.time > longestSpan {
-			f.setWaits(wire.Rank(r), nil) // It may be dead.
+		if f.ranks[r].isSilent(now) {
+			f.blockedUntil = now + longestSpan
 		}
 	}
 	f.keptPaceAt = time.Duration(f.median(func(k *rank) (float64, bool) { return float64(k.keptPaceAt), true }))
