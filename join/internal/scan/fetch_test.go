@@ -21,6 +21,7 @@ import (
 	"lockstep/join/internal/scan/scantest"
 	"lockstep/join/internal/split"
 	"lockstep/join/internal/table"
+	"lockstep/store"
 )
 
 const fileRows = 50_000
@@ -28,6 +29,7 @@ const fileRows = 50_000
 // A bucket has a table of equal files, each of which is one input.
 type bucket struct {
 	t      *testing.T
+	client *store.Client
 	table  *Table
 	inputs []*Input
 	values []int64 // of each file
@@ -42,7 +44,7 @@ type bucket struct {
 
 func newBucket(t *testing.T, files int) *bucket {
 	schema := columnar.Flat(columnar.Spec{Name: "value", Kind: columnar.Int, Width: 8})
-	b := &bucket{t: t, table: &Table{Opener: table.NewOpener(schema, []int{0})}, arrived: make(chan int, files)}
+	b := &bucket{t: t, client: store.NewClient(store.Limits{}), table: &Table{Opener: table.NewOpener(schema, []int{0})}, arrived: make(chan int, files)}
 	batch := columnar.NewBatch(schema)
 	for range fileRows {
 		columnar.AppendValue(&batch.Columns[0], rand.Int64())
@@ -89,7 +91,7 @@ func (b *bucket) open() {
 
 // fetch starts f on all inputs. It is stopped when the test ends.
 func (b *bucket) fetch(f Fetcher) {
-	f.Add(b.t.Context(), b.inputs)
+	f.Add(store.WithClient(b.t.Context(), b.client), b.inputs)
 	b.t.Cleanup(f.Start())
 }
 
@@ -108,12 +110,6 @@ func (b *bucket) expect(files ...int) {
 	if slices.Sort(got); !slices.Equal(got, files) {
 		b.t.Fatalf("the files %v were asked for, not %v", got, files)
 	}
-}
-
-func (b *bucket) requests() int {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	return len(b.asked)
 }
 
 // scan requires that some inputs have the right rows.
@@ -146,8 +142,8 @@ func TestAFileIsOneRequestWithItsFooterHoweverOftenItIsScanned(t *testing.T) {
 	b.fetch(Fetcher{Room: 3 * b.size})
 	b.mustScan(false, b.inputs...)
 	b.mustScan(true, b.inputs...)
-	if b.requests() != 3 {
-		t.Errorf("3 files took %d requests", b.requests())
+	if n := b.client.Requests(); n.Reads-n.Retries != 3 { // On a busy machine a request may be hedged.
+		t.Errorf("3 files took %+v", n)
 	}
 }
 
