@@ -5,7 +5,6 @@ import (
 
 	"lockstep"
 	"lockstep/internal/columnar"
-	"lockstep/internal/columnar/mem"
 	"lockstep/internal/parquet"
 	"lockstep/join/internal/index"
 	"lockstep/join/internal/key"
@@ -98,7 +97,11 @@ func (m *matcher) use(p *partners) {
 
 // decide counts a probe row as having a partner or not, and returns the key to match it with.
 func (m *matcher) decide(number int32, hasPartner bool) int32 {
-	v := &m.masks[mem.Bit(hasPartner)]
+	i := 0
+	if hasPartner {
+		i = 1
+	}
+	v := &m.masks[i]
 	v.rows++
 	return number&v.own | v.other
 }

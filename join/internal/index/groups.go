@@ -1,10 +1,6 @@
 package index
 
-import (
-	"slices"
-
-	"lockstep/internal/columnar/mem"
-)
+import "slices"
 
 // Groups has the rows of each key, by the key's number. Goroutines may share it.
 type Groups struct {
@@ -55,7 +51,7 @@ func (g *Groups) Rows(key int32) []int32 {
 	if g.starts != nil {
 		return g.rows[g.starts[key]:g.starts[key+1]]
 	}
-	return g.rows[key+1:][:mem.Bit(g.rows[key+1] != None)]
+	return g.rows[key+1:][:bit(g.rows[key+1] != None)]
 }
 
 // Pairs are matches: each is a place in a list of keys, and a row of that key.
@@ -102,7 +98,7 @@ func (g *Groups) matchUnique(keys []int32, p Pairs) (n int) {
 	}
 	for place, row := range p.Rows[:len(keys)] {
 		p.Places[n], p.Rows[n] = int32(place), row
-		n += mem.Bit(row != None)
+		n += bit(row != None)
 	}
 	return n
 }

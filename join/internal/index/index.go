@@ -5,8 +5,8 @@ package index
 import (
 	"bytes"
 	"math/bits"
+	"slices"
 
-	"lockstep/internal/columnar/mem"
 	"lockstep/join/internal/huge"
 	"lockstep/join/internal/key"
 )
@@ -122,11 +122,11 @@ func (s *Set) guess(found []int32, keys *key.Keys, first int, doubts *[blockKeys
 	for i, hash := range hashes {
 		b := &s.buckets[s.home(hash)]
 		m := b.matches(hash)
-		found[i], doubts[i%blockKeys] = b.numbers[bits.TrailingZeros64(m|1<<47)/8]|-int32(mem.Bit(m == 0)), m|b.tags&overflow(hash)
+		found[i], doubts[i%blockKeys] = b.numbers[bits.TrailingZeros64(m|1<<47)/8]|-int32(bit(m == 0)), m|b.tags&overflow(hash)
 	}
 	if keys.Words() {
 		for i, n := range found {
-			found[i] |= -int32(mem.Bit(held[n&^(n>>31)] != hashes[i]))
+			found[i] |= -int32(bit(held[n&^(n>>31)] != hashes[i]))
 		}
 		return
 	}
@@ -136,6 +136,13 @@ func (s *Set) guess(found []int32, keys *key.Keys, first int, doubts *[blockKeys
 			found[i] = None
 		}
 	}
+}
+
+func bit(b bool) int {
+	if b {
+		return 1
+	}
+	return 0
 }
 
 // Add appends the number of each of keys to numbers, and adds those that are new.
@@ -159,19 +166,20 @@ func (s *Set) reserve(n int) {
 func (s *Set) Find(numbers []int32, keys *key.Keys) []int32 { return s.number(numbers, keys, false) }
 
 func (s *Set) number(numbers []int32, keys *key.Keys, add bool) []int32 {
-	all, n := mem.Extend(&numbers, len(keys.Hashes)), len(keys.Hashes)
+	before, n := len(numbers), len(keys.Hashes)
+	numbers = slices.Grow(numbers, n)[:before+n]
 	var doubts [blockKeys]uint64
 	var rest [blockKeys]uint8
 	for first := 0; first < n; first += blockKeys {
-		found, left := all[first:min(first+blockKeys, n)], 0
+		found, left := numbers[before:][first:min(first+blockKeys, n)], 0
 		if add {
 			s.reserve(blockKeys)
 		}
 		s.guess(found, keys, first, &doubts)
 		for i, null := range keys.Null[first:][:len(found)] {
-			found[i] |= -int32(mem.Bit(null))
+			found[i] |= -int32(bit(null))
 			rest[left%blockKeys] = uint8(i)
-			left += mem.Bit(found[i] == None) & mem.Bit(!null) & (mem.Bit(add) | mem.Bit(doubts[i%blockKeys] != 0))
+			left += bit(found[i] == None) & bit(!null) & (bit(add) | bit(doubts[i%blockKeys] != 0))
 		}
 		for _, i := range rest[:left] {
 			found[i] = s.search(keys, first+int(i), add)
