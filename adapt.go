@@ -31,7 +31,7 @@ func (p Program) adapt() role.Program {
 		}
 		return p.plan(ctx, saved)
 	}
-	return role.Program{Name: p.Name, Inputs: inputs, Plan: plan, OnlyPlanReadsArgs: p.OnlyPlanReadsArgs, Step: step}
+	return role.Program{Name: p.Name, Version: p.Version, Inputs: inputs, Plan: plan, OnlyPlanReadsArgs: p.OnlyPlanReadsArgs, Step: step}
 }
 
 // list lists what a job's result depends on: the program itself, and what it reads.

@@ -94,7 +94,7 @@ func (p *InProcess) Run(ctx context.Context, job Job, s submit.Submission) (*rep
 	program, events := job.Program.adapt(), &lockedWriter{w: cmp.Or(job.Events, io.Discard)}
 	host := worker.Host{
 		Events:   event.NewRecorder(events, string(identity.Worker)),
-		Programs: map[string]worker.Step{program.Name: program.Step},
+		Programs: map[string]worker.Program{program.Name: {Step: program.Step}},
 	}
 	c := coordinator.Coordinator{
 		Config: s.Config, Authority: authority, Events: event.NewRecorder(events, string(identity.Coordinator)),

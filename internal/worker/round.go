@@ -128,7 +128,7 @@ func (r *Round) runProgram() error {
 		began.Reason = "replay"
 	}
 	r.record(began)
-	if err := r.w.Programs[r.Settings.Program](r.ctx, r); err != nil {
+	if err := r.w.Programs[r.Settings.Program].Step(r.ctx, r); err != nil {
 		return err
 	}
 	r.noteCall(control.Return)

@@ -30,11 +30,17 @@ import (
 // Step runs one rank's share of one round.
 type Step func(context.Context, *Round) error
 
+// Program is a worker's part of a program. Its Version may be empty.
+type Program struct {
+	Version string
+	Step    Step
+}
+
 // Host is what a worker needs from the process that it runs in.
 type Host struct {
 	Events *event.Recorder
-	// Programs has each program's Step, by name.
-	Programs map[string]Step
+	// Programs are by name.
+	Programs map[string]Program
 	// Prepare, if not nil, fits the process to the job.
 	Prepare func(*control.Settings)
 	// Exit, if not nil, ends the process. An evicted worker calls it at once, since
@@ -185,8 +191,12 @@ func (w *worker) serve(ctx context.Context, end context.CancelCauseFunc) {
 
 // joinMesh starts the worker's part of the mesh, and returns why that stopped.
 func (w *worker) joinMesh(ctx context.Context) error {
-	if w.Programs[w.settings.Program] == nil {
-		return &control.Failure{Recovery: control.Refuse, Reason: fmt.Sprintf("the worker has no program named %q", w.settings.Program)}
+	switch p, name := w.Programs[w.settings.Program], w.settings.Program; {
+	case p.Step == nil:
+		return &control.Failure{Recovery: control.Refuse, Reason: fmt.Sprintf("the worker has no program named %q", name)}
+	case p.Version != w.settings.Version:
+		return &control.Failure{Recovery: control.Refuse, Reason: fmt.Sprintf(
+			"the worker has version %q of %s, and the coordinator %q: deploy the program again", p.Version, name, w.settings.Version)}
 	}
 	out, err := store.Open(ctx, w.settings.Out)
 	if err != nil {

@@ -116,7 +116,7 @@ func (f coordinatorFlags) lead(ctx context.Context, config coordinator.Config, a
 	if i < 0 {
 		return nil, fmt.Errorf("this executable has no program named %q", config.Program)
 	}
-	config.WithholdArgs = programs[i].OnlyPlanReadsArgs
+	config.WithholdArgs, config.Version = programs[i].OnlyPlanReadsArgs, programs[i].Version
 	launcher, err := launch.New(ctx, config.Platform, authority)
 	if err != nil {
 		return nil, err

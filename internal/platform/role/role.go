@@ -25,10 +25,10 @@ const exitUsage = 2
 type Program struct {
 	OnlyPlanReadsArgs bool
 
-	Name   string
-	Step   worker.Step
-	Inputs func(context.Context, coordinator.Config) ([]joblog.Input, error)
-	Plan   func(context.Context, coordinator.Config, *joblog.Plan, *joblog.Save) (*joblog.Plan, error)
+	Name, Version string
+	Step          worker.Step
+	Inputs        func(context.Context, coordinator.Config) ([]joblog.Input, error)
+	Plan          func(context.Context, coordinator.Config, *joblog.Plan, *joblog.Save) (*joblog.Plan, error)
 }
 
 // Requested reports whether a process with these arguments was started as a part of a job.

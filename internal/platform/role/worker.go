@@ -42,12 +42,12 @@ func work(programs []Program) int {
 	stores := store.NewClient(store.Limits{})
 	host := worker.Host{
 		Events:   event.NewRecorder(os.Stdout, string(identity.Worker)),
-		Programs: map[string]worker.Step{},
+		Programs: map[string]worker.Program{},
 		Prepare:  func(s *control.Settings) { prepare(s, stores) },
 		Exit:     func() { os.Exit(exitUnfit) },
 	}
 	for _, p := range programs {
-		host.Programs[p.Name] = p.Step
+		host.Programs[p.Name] = worker.Program{Version: p.Version, Step: p.Step}
 	}
 	launch.Serve(func(ctx context.Context, payload []byte) error {
 		var invocation control.Invocation

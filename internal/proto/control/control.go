@@ -205,6 +205,8 @@ func (s *Start) Repeats() bool { return s.Lost > 0 || s.Replay }
 type Settings struct {
 	Out     string `json:"out"`
 	Program string `json:"program"`
+	// Version is the one that the program declares in the coordinator, if any.
+	Version string `json:"program_version,omitempty"`
 	Args    []byte `json:"args"`
 	Ranks   int    `json:"ranks"`
 	limits.Limits
