@@ -86,5 +86,7 @@ A trace of every request in the slice showed that all refusals were of reads, in
 | The planner reads an eighth of a table's footers at a time, not all | About 70 refusals |
 | A worker's window starts at two requests | About 160 refusals, with the burst |
 
+An eighth at a time costs every job on S3 about 0.3 s, by our count of the waits.
+
 Two changes lost. Keeping a closed window closed for 250 ms, not 100, saved about 15 refusals with the burst, and made 112 reads at 88 a second take over the 1.4 s that a test allows.
 Hedging a part that is alone on the link half a second sooner hedged 440 of 975 checkpoints in the scale model, which were only sharing the link with the exchange.

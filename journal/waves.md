@@ -56,11 +56,12 @@ filled only one part, and so ended a second after the median. Waves are now cut 
 | The scale model on 1,000 workers, one run each | The median rank has written | The last | The job |
 |---|--:|--:|--:|
 | Two waves of whole files, on other machines | 14.3, 14.4 | 16.6, 16.5 | 23.1, 23.3 |
-| Two even waves | 14.7, 14.2 | 15.6, 16.9 | 24.0 for the second |
+| Two even waves | 14.7, 14.2 | 15.6, 16.9 | 23.7, 24.0 |
 | **Three** | 14.2 | 15.3 | 22.2 |
 | Four | 14.2 | 15.4 | 22.4 |
 
-So a wave is now added if the cost function says that it saves 1.5%, not 2%. The gain is in the tail, and about as large as the noise.
+So a wave is now added if the cost function says that it saves 1.5%, not 2%. The gain is in the tail, and about as large as the noise. On 16 to 250 workers we could not tell one,
+and the output grew by 2%.
 
 What a wave had written beyond a whole part stayed in memory until the next was answered, and the uplink idled. A rank that has to wait for its next wave now sends
 that rest, if it is half a part. We did not measure this alone; in the traces it takes about 0.6 s off a leftover round of two waves.

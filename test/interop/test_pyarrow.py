@@ -84,13 +84,19 @@ def test_a_schema_that_evolved(lockstep, table, keys):
     (pa.duration("s"), pa.int64()),
     (pa.int32(), pa.duration("s")),
     (pa.timestamp("ms"), pa.timestamp("ms", "UTC")),
-    (pa.timestamp("ms"), pa.timestamp("us")),
     (pa.int64(), pa.uint64()),
 ], ids=str)
 def test_numbers_that_mean_different_things_are_refused(lockstep, table, keys, one, other):
     write(table / "a.parquet", x=pa.array([1], one))
     write(table / "b.parquet", 1, x=pa.array([1], other))
     lockstep.refuses(table, keys, '"x"', "a.parquet", "b.parquet")
+
+
+def test_timestamps_take_the_finer_unit(lockstep, table, keys):
+    write(table / "a.parquet", x=pa.array([1], pa.timestamp("ms")))
+    write(table / "b.parquet", 1, x=pa.array([1], pa.timestamp("us")))
+    schema = pq.read_schema(table / "b.parquet")
+    assert_same(lockstep.join(table, keys), ds.dataset(table, schema=schema).to_table())
 
 
 def test_files_that_differ_only_in_memory_layout_are_read(lockstep, table, keys):
