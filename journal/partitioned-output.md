@@ -21,6 +21,8 @@ These are medians of three runs of `bench/run --shrink 10 --flags '--link-rate 1
 | Sorted by chromosome | 5.75 s | 6.11 s | 1.06 |
 | In no order | 9.73 s | 12.08 s | 1.24 |
 
+At full size and 625 Mbit/s (`bench/run partitioned`, a9b1498, three runs), sorted took 9.0 to 10.6 s against 9.4 to 10.3 flat, which is 0.89 to 1.02 run by run. Unsorted took 1.31 to 1.41 times as long.
+
 A sorted table's partition is sent off as soon as the next begins, or its last part would wait for the end of the round. At first that made 46 files where 27 would do: the rows
 on either side of a boundary were still waiting when the next partition's were written. Rows in no order cost more, since they are copied once more, a partner's rows no longer lie together
 (the output is a sixth larger), and a file that is smaller than a part is sent only at the end.
