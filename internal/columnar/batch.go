@@ -27,6 +27,14 @@ func (b *Batch) Size() int { return b.RangeSize(0, b.Rows()) }
 // RowSize returns one row's share of Size.
 func (b *Batch) RowSize(row int) int { return b.RangeSize(row, row+1) }
 
+// SizeOf returns the sum of the RowSizes of some rows, which may repeat.
+func (b *Batch) SizeOf(rows []int32) (n int) {
+	for i := range b.Columns {
+		n += b.Columns[i].sizeOf(rows)
+	}
+	return n
+}
+
 // Widest returns a size that no RowSize exceeds: the sum of each column's largest cell.
 func (b *Batch) Widest() (size int) {
 	for i := range b.Columns {
@@ -71,4 +79,15 @@ func (b *Batch) Flatten() {
 	for i := range b.Columns {
 		b.Columns[i].Flatten()
 	}
+}
+
+// Take returns the given rows as a new, flat batch.
+func (b *Batch) Take(rows []int32) *Batch {
+	taken := &Batch{Columns: make([]Column, len(b.Columns))}
+	for i := range b.Columns {
+		taken.Columns[i].Reset(b.Columns[i].Leaf)
+	}
+	taken.Gather(b, rows)
+	taken.Flatten()
+	return taken
 }

@@ -15,9 +15,11 @@ type columnReader struct {
 	in          *pageStream
 	unopened    int64 // slots in later pages, at most
 	dictionary  dictionaryValues
-	sharedBytes int  // the pages of a smaller dictionary become dictionary vectors
-	room        *int // bytes left for the pages of all the Reader's columns
-	holding     int  // this one's part of what is taken
+	sharedBytes int     // the pages of a smaller dictionary become dictionary vectors
+	wholePage   int     // a larger one is expanded as it is read, if it can be
+	room        *int    // bytes left for the pages of all the Reader's columns
+	share       float64 // of a step's bytes
+	holding     int     // this one's part of what is taken
 
 	// The open page.
 	left     int // slots
@@ -27,11 +29,12 @@ type columnReader struct {
 	nextReps []byte // decoded, not yet used
 
 	expanded, reps, defs []byte
+	ahead                *lookAhead
 	skipped              columnar.Column
 }
 
 const (
-	repsAhead = 4096
+	repsAhead = 16 << 10
 	// Runs let a few damaged bytes describe a list of any length.
 	largestRow = 1 << 30
 )
@@ -40,6 +43,7 @@ var errLevel = errors.New("a nesting level is out of range")
 
 func (c *columnReader) start(chunk *chunk, in *pageStream) {
 	c.chunk, c.in, c.unopened, c.left, c.nextReps = chunk, in, chunk.slots, 0, nil
+	c.values = nil
 	c.dictionary.release(c.leaf)
 }
 
@@ -63,18 +67,36 @@ func (c *columnReader) skip(rows int64) error {
 		return err
 	}
 	for rows > 0 {
-		step, err := c.ready(int(min(rows, repsAhead)), 1<<20)
+		step, err := c.ready(int(min(rows, 4096)), 1<<20)
 		if err != nil {
 			return err
 		}
 		c.skipped.Reset(c.leaf)
-		if err := c.read(&c.skipped, step); err != nil {
+		if v, ok := c.values.(*streamedValues); ok && c.leaf.MaxRep == 0 && c.leaf.Width > 0 {
+			step = int(min(rows, int64(c.left)))
+			err = c.skipStreamed(v, step)
+		} else {
+			err = c.read(&c.skipped, step)
+		}
+		if err != nil {
 			return err
 		}
 		rows -= int64(step)
 	}
 	c.skipped = columnar.Column{}
 	return nil
+}
+
+func (c *columnReader) skipStreamed(v *streamedValues, slots int) error {
+	values := 0
+	for ; slots > 0; slots -= repsAhead {
+		_, present, err := c.readLevels(min(slots, repsAhead))
+		if err != nil {
+			return err
+		}
+		values += present
+	}
+	return v.skip(values)
 }
 
 // skipLists passes over pages of a repeated column by their repetition levels
@@ -85,7 +107,8 @@ func (c *columnReader) skipLists(rows *int64) error {
 		if err := c.advance(); err != nil || c.left == 0 {
 			return err
 		}
-		starts, rep := mem.Count(c.nextReps, 0), c.rep.Clone()
+		starts, rep := mem.Count(c.nextReps, 0), new(rle.Decoder)
+		rep.Follow(&c.rep)
 		for left := c.left - len(c.nextReps); left > 0 && int64(starts) < *rows; left -= len(levels) {
 			some := levels[:min(left, len(levels))]
 			if err := rle.Read(rep, some); err != nil {
@@ -131,13 +154,25 @@ func (c *columnReader) slotsWithin(limit, bytes int) int {
 	return slots
 }
 
+type lookAhead struct {
+	def        rle.Decoder
+	dictionary dictionaryValues
+}
+
 // measureEntries is slotsWithin for a page of indexes, whose slotSize assumes the longest
 // entry in every slot. It looks ahead, and stops at any damage, which reading will report.
 func (c *columnReader) measureEntries(limit, bytes int) (slots int) {
 	const atOnce = 256
 	var levelBuffer [atOnce]byte
 	var indexBuffer [atOnce]int32
-	def, d := c.def.Clone(), dictionaryValues{entries: c.dictionary.entries, decoder: *c.dictionary.decoder.Clone()}
+	if c.ahead == nil {
+		c.ahead = new(lookAhead)
+	}
+	def, d := &c.ahead.def, &c.ahead.dictionary
+	def.Follow(&c.def)
+	d.decoder.Follow(&c.dictionary.decoder)
+	d.entries = c.dictionary.entries
+	defer func() { d.entries = columnar.Column{} }()
 	overhead, offsets := c.slotSize-c.dictionary.longest, d.entries.Offsets
 	for slots < limit {
 		levels := levelBuffer[:min(atOnce, limit-slots)]
@@ -167,14 +202,18 @@ func (c *columnReader) advance() error {
 	if err := c.nextPage(new(int64)); err != nil {
 		return err
 	}
-	if c.leaf.MaxRep == 0 || len(c.nextReps) > 0 {
+	kept := len(c.nextReps)
+	if c.leaf.MaxRep == 0 || kept >= min(c.left, repsAhead/2) {
 		return nil
 	}
-	c.nextReps = mem.Resize(&c.reps, min(c.left, repsAhead))
-	if err := rle.Read(&c.rep, c.nextReps); err != nil {
+	if c.reps == nil {
+		c.reps = make([]byte, repsAhead)
+	}
+	c.nextReps = append(c.reps[:0], c.nextReps...)[:min(c.left, repsAhead)]
+	if err := rle.Read(&c.rep, c.nextReps[kept:]); err != nil {
 		return err
 	}
-	if !mem.AllAtMost(c.nextReps, c.leaf.MaxRep) {
+	if !mem.AllAtMost(c.nextReps[kept:], c.leaf.MaxRep) {
 		return errLevel
 	}
 	return nil
@@ -187,12 +226,8 @@ func (c *columnReader) read(dst *columnar.Column, rows int) error {
 	}
 	// Only the start of the next row, perhaps pages later, shows where the last one ends.
 	for size := 0; c.left > 0; {
-		n := 0
-		for ; n < len(c.nextReps) && (rows > 0 || c.nextReps[n] != 0); n++ {
-			if c.nextReps[n] == 0 {
-				rows--
-			}
-		}
+		n, begun := mem.Pass(c.nextReps, 0, rows)
+		rows -= begun
 		size += n * (max(c.leaf.Width, columnar.OffsetSize) + 2)
 		if size > largestRow || len(dst.Data) > 4*largestRow {
 			return errors.New("a row is too large to hold")
@@ -209,22 +244,29 @@ func (c *columnReader) read(dst *columnar.Column, rows int) error {
 	return nil
 }
 
-func (c *columnReader) readSlots(dst *columnar.Column, n int) error {
+// readLevels returns the definition levels of n slots, if any is null, and how many are not.
+func (c *columnReader) readLevels(n int) (nulls []byte, present int, err error) {
 	c.left -= n
-	present := n
-	var nulls []byte
-	if c.leaf.MaxDef > 0 && n > 0 && !c.def.SkipRun(int32(c.leaf.MaxDef), n) {
-		levels := mem.Resize(&c.defs, n)
-		if err := rle.Read(&c.def, levels); err != nil {
-			return err
-		}
-		if !mem.AllAtMost(levels, c.leaf.MaxDef) {
-			return errLevel
-		}
-		present = mem.Count(levels, c.leaf.MaxDef)
-		if present < n {
-			nulls = levels
-		}
+	if c.leaf.MaxDef == 0 || n == 0 || c.def.SkipRun(int32(c.leaf.MaxDef), n) {
+		return nil, n, nil
+	}
+	levels := mem.Resize(&c.defs, n)
+	if err := rle.Read(&c.def, levels); err != nil {
+		return nil, 0, err
+	}
+	if !mem.AllAtMost(levels, c.leaf.MaxDef) {
+		return nil, 0, errLevel
+	}
+	if present = mem.Count(levels, c.leaf.MaxDef); present == n {
+		return nil, n, nil
+	}
+	return levels, present, nil
+}
+
+func (c *columnReader) readSlots(dst *columnar.Column, n int) error {
+	nulls, present, err := c.readLevels(n)
+	if err != nil {
+		return err
 	}
 	dst.AppendDef(nulls, n)
 	if c.values == values(&c.dictionary) && len(c.dictionary.entries.Data) < c.sharedBytes {
@@ -238,6 +280,9 @@ func (c *columnReader) readSlots(dst *columnar.Column, n int) error {
 	}
 	if nulls != nil {
 		dst.Spread(nulls, present)
+	}
+	if v, ok := c.values.(*streamedValues); ok && c.left == 0 { // Whoever has the next rows may never see this page.
+		return v.close()
 	}
 	return nil
 }

@@ -39,20 +39,23 @@ func (p *planner) sizes(w work) spec.Sizes {
 	if p.slowLink() {
 		groupsToAShare = 2
 	}
+	// A batch has a cost for each column, and a row group a dictionary and statistics.
+	columns := int64(p.Tables[skew.Build].Columns + p.Tables[skew.Probe].Columns)
+	leastBatch, leastGroup := columns*16*spec.KiB, columns*128*spec.KiB
 	z := spec.Sizes{
-		Window:     part(96, scaled(4, 2*spec.MiB, 8*spec.MiB)),
+		Window:     part(96, max(scaled(4, 2*spec.MiB, 8*spec.MiB), 2*leastBatch)),
 		BatchRows:  max(4096, 16*len(p.Ranks)),
-		BatchBytes: part(256, scaled(64, 512*spec.KiB, 4*spec.MiB)),
+		BatchBytes: part(256, max(scaled(64, 512*spec.KiB, 4*spec.MiB), leastBatch)),
 		Pending:    part(24, int64(len(p.Ranks))*message),
 		Message:    part(256, message),
 		Matchers:   min(part(512*spec.MiB, 8), p.matchers(w, written)),
-		GroupBytes: part(32, scaled(groupsToAShare, 2*spec.MiB, 16*spec.MiB)),
+		GroupBytes: part(32, max(scaled(groupsToAShare, 2*spec.MiB, 16*spec.MiB), leastGroup)),
 		Compress:   p.compresses(),
 	}
 	z.Prefetch, z.Lookup = p.rooms()
 	z.MatchRows, z.MatchBytes = spec.ChunkRows, z.BatchBytes
 	if !p.Job.KeepsOrder() {
-		z.MatchRows, z.MatchBytes = regroupRows, part(64, scaled(groupsToAShare, 512*spec.KiB, 32*spec.MiB))
+		z.MatchRows, z.MatchBytes = regroupRows, part(64, max(scaled(groupsToAShare, 512*spec.KiB, 32*spec.MiB), leastBatch))
 	}
 	return z
 }
@@ -93,6 +96,9 @@ func (p *planner) matchers(w work, written float64) int {
 	if capped := written - float64(s.LinkBurst); s.LinkRate > 0 && capped > 0 {
 		n = min(n, 1+decoded/coreRate/(capped/float64(s.LinkRate)))
 	}
+	if w.plan == spec.PlanLookup { // where a matcher takes whole row groups, and has its part of the room for pages
+		n = min(n, 1+math.Floor(w.waveRows()/float64(max(j.Rows[skew.Probe], 1))*float64(len(p.Tables[skew.Probe].Catalog.Groups))))
+	}
 	return int(n + 0.5)
 }
 
@@ -101,14 +107,13 @@ const margin = 1.2
 
 // buildMemory returns what all ranks' partitions need together.
 func (p *planner) buildMemory() float64 {
-	rows := float64(p.Job.Rows[skew.Build])
-	return margin * spec.Footprint(rows, rows*p.Job.RowBytes[skew.Build])
+	return margin * spec.Footprint(p.Job.Held, p.Job.Held*p.Job.RowBytes[skew.Build])
 }
 
 // checkFit says why the build table cannot be held, if it cannot.
 func (p *planner) checkFit() error {
 	need, memory := p.buildMemory(), p.saved.Memory
-	enough := math.Ceil(max(need/spec.PartitionRoom(memory), margin*float64(p.Job.Rows[skew.Build])/spec.MaxPartitionRows))
+	enough := math.Ceil(max(need/spec.PartitionRoom(memory), margin*p.Job.Held/spec.MaxPartitionRows))
 	if enough <= float64(len(p.Ranks)) {
 		return nil
 	}
