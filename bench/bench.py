@@ -71,12 +71,14 @@ def busy_seconds():
     return (user + nice + system + irq + softirq) / TICKS
 
 
+def children_of(pid):
+    return [int(child) for path in pathlib.Path(f"/proc/{pid}").glob("task/*/children") for child in path.read_text().split()]
+
+
 def process_seconds(pid):
     """The CPU time of a process and its living children."""
-    proc = pathlib.Path(f"/proc/{pid}")
-    fields = (proc / "stat").read_text().rpartition(")")[2].split()
-    children = [child for path in proc.glob("task/*/children") for child in path.read_text().split()]
-    return (int(fields[11]) + int(fields[12])) / TICKS + sum(map(process_seconds, children))
+    fields = pathlib.Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()
+    return (int(fields[11]) + int(fields[12])) / TICKS + sum(map(process_seconds, children_of(pid)))
 
 
 def size_of(directory):
@@ -161,11 +163,12 @@ class Bench(contextlib.ExitStack):
         raise Failure("the S3 server does not listen")
 
     @contextlib.contextmanager
-    def modelled_store(self, limit_share=1, totals=None):
+    def modelled_store(self, limit_share=1, totals=None, refuse=0):
         """Gives the settings that lead to the S3 server through the model of S3. Each run has
         a proxy of its own, so that a write which one gave up cannot land in the next.
         Afterwards totals has the model's counts of requests."""
-        command = [self.lockstep, "store-model", "--server", self.env["AWS_ENDPOINT_URL_S3"], "--limit-share", str(limit_share)]
+        command = [self.lockstep, "store-model", "--server", self.env["AWS_ENDPOINT_URL_S3"], "--limit-share", str(limit_share),
+                   "--refuse", str(refuse)]
         with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as proxy:
             self.proxy = proxy
             try:

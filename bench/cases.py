@@ -6,6 +6,7 @@ import fnmatch
 import math
 
 from bench import NONE, STORE, Data
+from lives import short_lives
 from sides import (balance, bill, collectives, estimated, frames, from_python, join, late_deaths, layout, link_budget,
                    mpi, phases, redone, relatives, rival, routes, stages, tenth_of_cpu)
 from yardsticks import BURST, GIGABYTE, SLICE, clean, fault_sides, fault_table, with_memory
@@ -76,6 +77,9 @@ ALL = {
                    fault_sides(GIGABYTE), table=fault_table, light=True),
     "slice-faults": Case("the same on the slice, with a flat link", fault_sides(SLICE), table=fault_table),
     "burst-faults": Case("the same with the burst", fault_sides(BURST), table=fault_table),
+    "lives": Case("20M x 3M rows with wide, nested build rows on 32 workers at 8 Mbit/s: lives of 60 s, and a bad store too",
+                  short_lives(32, 1), repeats=1),
+    "lives-small": Case("the same on 8 workers, with a third of the rows for each, of the life and of the stall", short_lives(8, 1 / 3)),
     "share": Case("the main job's share on 16 workers, with the modelled store and one that answers at once", {
         f"{rate}{name}": share(rate=f"{rate}mbit", model=model)
         for rate in (625, 2400) for name, model in (("", STORE), ("-instant", NONE))

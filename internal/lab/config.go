@@ -96,6 +96,8 @@ type StoreModelConfig struct {
 	Workers int    // how many are expected at once
 	// LimitShare is the share of a prefix's requests that a bucket takes. Zero means all of them.
 	LimitShare float64
+	// RefusedShare is the share of all requests that are answered 503, however few there are.
+	RefusedShare float64
 }
 
 // Service is a process on the lab's public network.

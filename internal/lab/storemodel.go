@@ -11,7 +11,6 @@ import (
 	"net/url"
 	"os"
 	"os/exec"
-	"strconv"
 	"syscall"
 
 	"lockstep/internal/lab/network"
@@ -40,7 +39,8 @@ func StartStoreModel(c StoreModelConfig) (*StoreModel, error) {
 	if err != nil || server.Scheme != "http" || server.Host == "" {
 		return nil, fmt.Errorf("the model of S3 stands only before a server at an http:// URL, which %q is not", c.Server)
 	}
-	share := cmp.Or(c.LimitShare, 1)
+	model := s3model.AWS().WithLimitShare(cmp.Or(c.LimitShare, 1))
+	model.RefusedShare = c.RefusedShare
 	l, err := network.Listen(c.Listen)
 	if err != nil {
 		return nil, err
@@ -62,7 +62,7 @@ func StartStoreModel(c StoreModelConfig) (*StoreModel, error) {
 		return nil, err
 	}
 	for range 1 + c.Workers/workersPerModelProcess {
-		if err := m.startProcess(net.JoinHostPort(server.Hostname(), cmp.Or(server.Port(), "80")), share, socket, counts); err != nil {
+		if err := m.startProcess(net.JoinHostPort(server.Hostname(), cmp.Or(server.Port(), "80")), model, socket, counts); err != nil {
 			m.Close()
 			return nil, fmt.Errorf("cannot start the model of S3: %w", err)
 		}
@@ -70,13 +70,17 @@ func StartStoreModel(c StoreModelConfig) (*StoreModel, error) {
 	return m, nil
 }
 
-func (m *StoreModel) startProcess(server string, share float64, files ...*os.File) error {
+func (m *StoreModel) startProcess(server string, model s3model.Model, files ...*os.File) error {
 	self, err := os.Executable()
 	if err != nil {
 		return err
 	}
+	figures, err := json.Marshal(model)
+	if err != nil {
+		return err
+	}
 	cmd := &exec.Cmd{
-		Path: self, Args: []string{processName, "lab", storeModelPart, server, strconv.FormatFloat(share, 'g', -1, 64)},
+		Path: self, Args: []string{processName, "lab", storeModelPart, server, string(figures)},
 		Env: append(os.Environ(), partVariable+"="+storeModelPart), Stderr: os.Stderr, ExtraFiles: files,
 		// An interrupted job still needs its store, so the terminal's Ctrl-C must not reach this.
 		SysProcAttr: &syscall.SysProcAttr{Setpgid: true},
@@ -104,9 +108,9 @@ func (m *StoreModel) Close() {
 }
 
 // serveStoreModel is one process of a StoreModel. It ends when its standard input does.
-func serveStoreModel(server, limitShare string) error {
-	share, err := strconv.ParseFloat(limitShare, 64)
-	if err != nil {
+func serveStoreModel(server, figures string) error {
+	var model s3model.Model
+	if err := json.Unmarshal([]byte(figures), &model); err != nil {
 		return err
 	}
 	l, err := net.FileListener(os.NewFile(3, "listener"))
@@ -121,6 +125,6 @@ func serveStoreModel(server, limitShare string) error {
 		_, _ = io.Copy(io.Discard, os.Stdin)
 		os.Exit(0)
 	}()
-	proxy := s3model.Proxy{Model: s3model.AWS().WithLimitShare(share), Server: server, Counts: counts}
+	proxy := s3model.Proxy{Model: model, Server: server, Counts: counts}
 	return proxy.Serve(l)
 }

@@ -20,6 +20,8 @@ type Model struct {
 	ShortestStall, LongestStall     time.Duration
 	// ConnectionRate is the bytes a second of one body.
 	ConnectionRate float64
+	// RefusedShare is the share of requests that find no room even in an idle bucket.
+	RefusedShare float64
 }
 
 // MethodClass is how the requests of some methods are served.
@@ -57,6 +59,14 @@ func (m Model) class(method string) MethodClass {
 		return m.Writes
 	}
 	return m.Reads
+}
+
+// limit draws how many requests a second the bucket takes, as one request finds it.
+func (m Model) limit(method string) int {
+	if rand.Float64() < m.RefusedShare {
+		return 0
+	}
+	return m.class(method).PerSecond
 }
 
 // wait draws the time from the end of a request to the start of its answer, unless it stalls.

@@ -62,7 +62,7 @@ func (s *connPair) serveRequest() error {
 		}
 	}
 	bucket, _, _ := strings.Cut(strings.TrimPrefix(request.URL.Path, "/"), "/")
-	if !s.Counts.admit(bucket, request.Method, s.Model.class(request.Method).PerSecond) {
+	if !s.Counts.admit(bucket, request.Method, s.Model.limit(request.Method)) {
 		return s.slowDown(request)
 	}
 	rest, err := s.receive(request)
