@@ -1,6 +1,7 @@
 package faults
 
 import (
+	"fmt"
 	"syscall"
 	"time"
 
@@ -182,6 +183,9 @@ var networkFaults = map[string]scenario{
 		on("shuffled", 5, `"do": "freeze", "role": "rendezvous", "for": "4s"`), on("shuffled", 5, killSelf),
 	}},
 	"rendezvous-unreachable-at-first": {faults: []string{`{"do": "cut-off", "role": "rendezvous", "for": "6s"}`}},
+	// Half of the workers have registered by then, and report the others.
+	"rendezvous-cut-off-as-workers-start": {slow: true, calm: true, faults: outageAtTheStart("cut-off")},
+	"rendezvous-frozen-as-workers-start":  {slow: true, calm: true, faults: outageAtTheStart("freeze")},
 	"relays-killed": {flags: []string{"--nat", "symmetric"}, faults: []string{
 		on("shuffled", 2, `"do": "kill", "role": "relay", "share": 1`),
 		on("shuffled", 4, `"do": "kill-silently", "role": "relay"`),
@@ -190,4 +194,12 @@ var networkFaults = map[string]scenario{
 	"mixed-gateways": {flags: []string{"--nat", "cone+reset=40,preserving=30,symmetric=30"}, faults: []string{
 		on("shuffled", 2, `"do": "kill", "count": 3`), on("shuffled", 5, `"do": "kill-silently", "count": 2`),
 	}},
+}
+
+// outageAtTheStart takes the rendezvous away for 20 s, before half of the workers have reached it.
+func outageAtTheStart(action string) []string {
+	return []string{
+		`{"do": "cut-off", "count": 4, "from": ["rendezvous"], "for": "5s"}`,
+		on("started", 0, fmt.Sprintf(`"at": "2s", "do": %q, "role": "rendezvous", "for": "20s"`, action)),
+	}
 }

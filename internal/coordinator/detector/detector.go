@@ -56,12 +56,13 @@ type Detector struct {
 	// replaced counts, by rank, the workers found cut off since the job last
 	// made progress.
 	replaced []int
+	// outageAt is when no worker last heard the rendezvous.
+	outageAt time.Duration
 }
 
 // worker is what is known of one incarnation. The zero value is nobody.
 type worker struct {
 	incarnation wire.Incarnation
-	watchedAt   time.Duration
 	// spokeAt is when its process last sent something, and ackedAt when its
 	// kernel had last acknowledged all that was sent to it.
 	spokeAt, ackedAt time.Duration
@@ -69,11 +70,16 @@ type worker struct {
 	registered bool
 	missing    int // neighbours that it has no route to
 	reports    []unreachableReport
+	// hearsRendezvous is false before it has registered, too.
+	hearsRendezvous bool
+	// fewestMissing is the least that missing has been, and linkedAt when that last fell, or when it was first watched.
+	fewestMissing int
+	linkedAt      time.Duration
 }
 
 // New returns a detector that watches nobody yet.
 func New(ranks int, now time.Duration) *Detector {
-	return &Detector{now: now, workers: make([]worker, ranks), replaced: make([]int, ranks)}
+	return &Detector{now: now, outageAt: -rejoinTime, workers: make([]worker, ranks), replaced: make([]int, ranks)}
 }
 
 // SetClock tells the detector the time.
@@ -82,7 +88,7 @@ func (d *Detector) SetClock(now time.Duration) {
 	if gap := now - d.now; gap > Overdue {
 		for r := range d.workers {
 			w := &d.workers[r]
-			w.watchedAt += gap
+			w.linkedAt += gap
 			w.spokeAt += gap
 			w.ackedAt += gap
 			for i := range w.reports {
@@ -96,7 +102,7 @@ func (d *Detector) SetClock(now time.Duration) {
 
 // Watch starts to watch a rank's new worker.
 func (d *Detector) Watch(p wire.Peer) {
-	d.workers[p.Rank] = worker{incarnation: p.Incarnation, watchedAt: d.now, spokeAt: d.now, ackedAt: d.now}
+	d.workers[p.Rank] = worker{incarnation: p.Incarnation, fewestMissing: len(d.workers), linkedAt: d.now, spokeAt: d.now, ackedAt: d.now}
 }
 
 // Forget stops watching a rank's worker.

@@ -148,3 +148,45 @@ func TestAWorkerThatFrozeBeforeItRegisteredIsNotCalledCutOff(t *testing.T) {
 		}
 	}
 }
+
+// firstFailure returns when a worker is first found failed, if each reports what routes gives it.
+func (j *job) firstFailure(routes func(wire.Rank) (registered bool, _ route.Report)) time.Duration {
+	for j.now < time.Hour && len(j.Judge().Failures) == 0 {
+		j.SetClock(j.now + control.HeartbeatInterval)
+		for _, p := range j.holders {
+			registered, report := routes(p.Rank)
+			j.Heard(p.Rank)
+			j.Routes(p.Rank, registered, report)
+		}
+	}
+	return j.now
+}
+
+func TestAWorkerThatHasNotRegisteredIsSparedWhileTheRendezvousIsDown(t *testing.T) {
+	for _, outage := range []time.Duration{20 * time.Second, time.Hour} {
+		j := newJob(t, 4, false)
+		at := j.firstFailure(func(r wire.Rank) (bool, route.Report) {
+			if r == 3 {
+				return false, route.Report{}
+			}
+			return true, route.Report{Missing: 1, Unreachable: j.holders[3:], NoRendezvous: j.now < outage}
+		})
+		if least := min(outage+rejoinTime, longestOutage); at < least || at > least+2*minLease {
+			t.Errorf("with an outage of %v, it is replaced after %v", outage, at)
+		}
+	}
+}
+
+func TestAWorkerIsSparedUntilItStopsGainingLinks(t *testing.T) {
+	const linking = 100 * time.Second
+	j := newJob(t, 200, false)
+	at := j.firstFailure(func(r wire.Rank) (bool, route.Report) {
+		if r == 0 {
+			return true, route.Report{Missing: 199 - int(min(j.now, linking).Seconds())}
+		}
+		return true, route.Report{Missing: 1, Unreachable: j.holders[:1]}
+	})
+	if at < linking || at > linking+(oneSidedLeases+1)*minLease {
+		t.Errorf("it is replaced after %v", at)
+	}
+}

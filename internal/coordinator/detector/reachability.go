@@ -26,6 +26,9 @@ import (
 // A worker that has not reached the rendezvous has no routes, and so agrees with
 // every report about it. It alone is suspected: the other end has links, which a
 // replacement might not get.
+//
+// No pair is broken while its link may only be slow to come: while either end is still
+// making its first links, or while the rendezvous is down. A replacement would have to wait as well.
 
 const (
 	// discount is the 4 in the formula for suspicion. A rank that is cut off from 999 neighbours
@@ -35,6 +38,10 @@ const (
 	// make one too. That end is most likely slow, and still making its links. But a
 	// route through other workers can also work in one direction only.
 	oneSidedLeases = 4
+	// rejoinTime is what a worker needs to find that the rendezvous is back, and to register.
+	rejoinTime = 5 * time.Second
+	// longestOutage bounds that excuse, since it may be the workers that have all lost their way to it.
+	longestOutage = time.Minute
 )
 
 // unreachableReport is one worker's claim that it cannot reach another.
@@ -53,6 +60,10 @@ func (d *Detector) Routes(r wire.Rank, registered bool, routes route.Report) {
 		}
 	}
 	w.registered, w.missing, w.reports = registered, max(routes.Missing, len(reports)), reports
+	w.hearsRendezvous = registered && !routes.NoRendezvous
+	if registered && w.missing < w.fewestMissing {
+		w.fewestMissing, w.linkedAt = w.missing, d.now
+	}
 }
 
 // age returns for how long a rank's worker has reported p, or zero.
@@ -69,6 +80,9 @@ func (d *Detector) age(r wire.Rank, p wire.Peer) time.Duration {
 func (d *Detector) judgeRoutes() (failed []Failure) {
 	type pair struct{ suspect, reporter, reported wire.Rank }
 	var pairs []pair
+	if !slices.ContainsFunc(d.workers, func(w worker) bool { return w.hearsRendezvous }) {
+		d.outageAt = d.now
+	}
 	for r, w := range d.watched {
 		for _, report := range w.reports {
 			if d.broken(r, report) {
@@ -113,7 +127,8 @@ func (d *Detector) broken(r wire.Rank, report unreachableReport) bool {
 		wait *= oneSidedLeases
 	}
 	// A survivor that a new coordinator has only just adopted gets the whole wait too.
-	return d.now-max(report.since, other.watchedAt) > wait
+	since := max(report.since, other.linkedAt, d.workers[r].linkedAt, min(d.outageAt+rejoinTime, report.since+longestOutage))
+	return d.now-since > wait
 }
 
 // suspect returns the end of a broken pair that is to be replaced.

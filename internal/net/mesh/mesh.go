@@ -144,7 +144,11 @@ func (m *Mesh) Wait() error {
 }
 
 // Routes returns which neighbours are out of reach, as the loop last saw it.
-func (m *Mesh) Routes() route.Report { return *m.status.routes.Load() }
+func (m *Mesh) Routes() route.Report {
+	routes := *m.status.routes.Load()
+	routes.NoRendezvous = !m.client.HearsServer()
+	return routes
+}
 
 // Stats returns the figures so far.
 func (m *Mesh) Stats() Stats {

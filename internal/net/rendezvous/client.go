@@ -56,6 +56,7 @@ type Client struct {
 
 	messages atomic.Int64
 	version  atomic.Uint32
+	heardAt  atomic.Pointer[time.Time]
 
 	mu       sync.Mutex
 	sessions map[string]*session // by server id, as two addresses may be one server
@@ -72,6 +73,12 @@ type session struct {
 
 // Messages counts those sent and received.
 func (c *Client) Messages() int64 { return c.messages.Load() }
+
+// HearsServer reports whether any server has lately shown that it is running.
+func (c *Client) HearsServer() bool {
+	at := c.heardAt.Load()
+	return at != nil && time.Since(*at) < 2*heartbeatInterval
+}
 
 // Failure returns why a connection last failed.
 func (c *Client) Failure() error {
@@ -274,14 +281,17 @@ func (c *connector) register(ctx context.Context, conn net.Conn, hello greeting)
 	}})
 }
 
-func (c *Client) read(conn net.Conn, news *News) error {
+func (c *Client) read(conn net.Conn, news *News) (err error) {
 	var u update
 	ranks := c.Credential.Name.Ranks
-	err := wire.ReadMessage(conn, maxUpdate, &u)
-	if err == nil {
-		c.messages.Add(1)
-		news.Entries, err = u.Entries.parse(ranks)
+	for u.isEmpty() {
+		if err := wire.ReadMessage(conn, maxUpdate, &u); err != nil {
+			return err
+		}
+		c.heardAt.Store(new(time.Now()))
 	}
+	c.messages.Add(1)
+	news.Entries, err = u.Entries.parse(ranks)
 	if err == nil {
 		news.Callers, err = u.Callers.parse(ranks)
 	}

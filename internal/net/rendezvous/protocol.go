@@ -8,9 +8,10 @@
 //	worker: request    register me
 //	server: update     your own entry
 //	server: update     the entries that you have not had yet, again and again
+//	                   (or none, once a second, to show that it is running)
 //	worker: request    call these ranks, when a link needs their attention
 //
-// The server keeps nothing that workers cannot tell it again, and its messages
+// The server keeps nothing that workers cannot tell it again, and its other messages
 // number a few for each rank, whatever the number of pairs.
 package rendezvous
 
@@ -74,6 +75,10 @@ type update struct {
 	Entries entries `json:"entries,omitempty"`
 	Callers entries `json:"callers,omitempty"`
 }
+
+func (u update) isEmpty() bool { return len(u.Entries)+len(u.Callers) == 0 }
+
+const heartbeatInterval = time.Second
 
 const (
 	maxGreeting = 16 << 10

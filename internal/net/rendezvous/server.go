@@ -172,13 +172,18 @@ func (s *Server) greet(conn *tls.Conn, other netip.AddrPort) (punch.Address, *re
 }
 
 func (s *Server) sendUpdates(ctx context.Context, conn *tls.Conn, roster *roster, m *member) {
-	for {
+	for heartbeats := time.Tick(heartbeatInterval); ; {
 		select {
 		case <-ctx.Done():
 			return
+		case <-heartbeats:
+			if write(conn, update{}) != nil {
+				return
+			}
+			continue
 		case <-m.wake:
 		}
-		if u := roster.news(m); len(u.Entries)+len(u.Callers) > 0 && s.send(conn, u) != nil {
+		if u := roster.news(m); !u.isEmpty() && s.send(conn, u) != nil {
 			return
 		}
 		pause(ctx, runningGap/2) // so that a burst of calls makes few messages
@@ -201,6 +206,10 @@ func (s *Server) receiveCalls(ctx context.Context, conn *tls.Conn, roster *roste
 
 func (s *Server) send(conn *tls.Conn, message any) error {
 	s.messages.Add(1)
+	return write(conn, message)
+}
+
+func write(conn *tls.Conn, message any) error {
 	_ = conn.SetWriteDeadline(time.Now().Add(writeTimeout))
 	return wire.WriteMessage(conn, message)
 }

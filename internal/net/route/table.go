@@ -37,6 +37,8 @@ type Report struct {
 	Missing int `json:"missing,omitempty"`
 	// Unreachable are those of them that it has tried for long enough.
 	Unreachable []wire.Peer `json:"unreachable,omitempty"`
+	// NoRendezvous says that it has not lately heard from a rendezvous, which new routes need.
+	NoRendezvous bool `json:"no_rendezvous,omitempty"`
 }
 
 // NewTable returns the table of a rank that has no route yet.
