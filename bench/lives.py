@@ -18,21 +18,21 @@ LIFE, STALL, REFUSED = 60, 25, 0.02
 # A sample has about 350 bytes in its file. Nine variants in ten have one, and low keys are asked for most.
 TABLES = """
 import duckdb, sys
-where, (rows, seed) = sys.argv[1], map(int, sys.argv[2:])
+where, (rows, group_rows, seed) = sys.argv[1], map(int, sys.argv[2:])
 keys = rows * 3 // 20
 db = duckdb.connect(config={'threads': 4})
 for name, count, columns in (
-    ('variants', rows, f'''if(h % 10 = 0, -i, floor(pow({keys}, hash(h) / 2 ** 64))::bigint - 1) AS sample_id, i AS variant_id,
+    ('variants', rows, f'''if(h % 10 = 0, -i, floor(pow({keys}, hash(h) / 2 ** 64))::bigint - 1) AS sample_id, hash(h, 2) % 1000000000 AS position,
         (h >> 8) / 7 AS quality, hex(hash(h, 1)) AS allele, 'chr' || h % 23 AS chromosome'''),
     ('samples', keys, f'''i * 2147483647 % {keys} AS sample_id, {{'site': 'site ' || h % 300, 'consent': md5(h::varchar)}} AS origin,
         [{{'day': hash(h, v) % 9000, 'assay': md5((h // 2 + v::ubigint)::varchar), 'value': hash(v, h) / 3}} for v in range(1, 2 + (h % 13)::int)] AS visits''')):
     for n in range(8):
         db.execute(f'''COPY (SELECT {columns} FROM (SELECT i, hash(i, {seed}) AS h FROM range({count * n // 8}, {count * (n + 1) // 8}) t(i)))
-            TO '{where}/{name}/{n}.parquet' ''')
+            TO '{where}/{name}/{n}.parquet' (ROW_GROUP_SIZE {group_rows})''')
 """
 
 
-def prepare(bench, rows):
+def prepare(bench, rows, group_rows):
     data = types.SimpleNamespace(lives=rows, on="sample_id")
     if bench.data == data:
         return
@@ -42,7 +42,7 @@ def prepare(bench, rows):
     for table in ("variants", "samples"):
         (bench.bucket / "data" / table).mkdir(parents=True)
     bench.data, bench.seed = data, random.randrange(10**6)
-    bench.run([tools / "python", "-c", TABLES, bench.url("data"), rows, bench.seed])
+    bench.run([tools / "python", "-c", TABLES, bench.url("data"), rows, group_rows, bench.seed])
     bench.url("data", s3=True)  # starts the server
 
 
@@ -65,11 +65,11 @@ def stalled(group, at, seconds):
 
 
 def short_lives(workers, scale):
-    """Scale multiplies a worker's rows, its life and the stall, which begins in its second, third or fourth life."""
+    """Scale multiplies a worker's rows, the row groups, its life and the stall, which begins in its second, third or fourth life."""
 
     def job(*flags, bad_store=False):
         def side(bench):
-            prepare(bench, int(625_000 * workers * scale / bench.options.shrink))
+            prepare(bench, int(625_000 * workers * scale / bench.options.shrink), int(122_880 * scale))
             files = pathlib.Path(tempfile.mkdtemp(prefix=f"{bench.seed}-", dir=bench.options.keep or bench.dir))
             out, figures = f"out-{files.name}", {"seed": bench.seed}
             with contextlib.ExitStack() as stack:

@@ -86,6 +86,7 @@ func (l Local) Limits(j lockstep.Job) lockstep.Limits {
 	resolved := j.StatedLimits().OnThisMachine()
 	resolved.Lambda = l.ModelAWS
 	resolved.SlowStore, resolved.SharedStore = describeStore(j.Out, l.ModelAWS)
+	resolved.Directory = !strings.HasPrefix(j.Out, "s3://")
 	return resolved
 }
 

@@ -24,6 +24,8 @@ type Limits struct {
 	// SharedStore that it is a server which uses the shared cores too.
 	SlowStore   bool `json:"slow_store,omitempty"`
 	SharedStore bool `json:"shared_store,omitempty"`
+	// Directory says that the store is one, whose bytes do not cross a worker's link.
+	Directory bool `json:"directory,omitempty"`
 }
 
 // What a worker has unless the job says otherwise.

@@ -133,6 +133,9 @@ func (m Model) workSeconds(phases []Phase) (total float64) {
 		if m.SlowStore {
 			seconds = max(seconds, max(read, written)/(busyConnections*limits.ConnectionRate), n*float64(p.Requests)/limits.PrefixReads)
 		}
+		if m.Directory {
+			read, written = 0, 0
+		}
 		if rate > 0 {
 			down, up = down-read-exchanged-frames*frameBytes, up-written-exchanged-frames*frameBytes
 			seconds = max(seconds, -min(down, up)/rate)

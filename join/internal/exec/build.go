@@ -1,10 +1,10 @@
 package exec
 
 import (
-	"cmp"
 	"context"
 	"encoding/binary"
 	"fmt"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -18,7 +18,7 @@ import (
 func partitionName(n int) string { return fmt.Sprintf("partition-%d", n) }
 
 // In a checkpoint, each frame follows 4 bytes of its length and 4 of its sender. The
-// first is not rows, but the rank's count of the build rows that it read and received.
+// first is not rows, but the rank's result as far as the build goes.
 const frameHeader = 8
 
 func savedFrame(from lockstep.Rank, data []byte) []byte {
@@ -37,12 +37,11 @@ func (s *step) resume(ctx context.Context) (bool, error) {
 	if !ok || err != nil {
 		return false, err
 	}
-	if err := s.restore(ctx, s.BuildRounds-1); err != nil {
-		return false, err
+	_, result, _ := cutFrame(checkpoint)
+	if s.result, err = lockstep.Decode[spec.Result](result); err != nil || s.Phase == spec.Building {
+		return true, err
 	}
-	_, count, _ := cutFrame(checkpoint)
-	s.result.Tables[skew.Build], err = lockstep.Decode[spec.RowCount](count)
-	return true, cmp.Or(err, s.partition.addRound(checkpoint))
+	return true, s.holdPartition().addRound(checkpoint)
 }
 
 // build shuffles a share of the build table, and holds what it receives. If a later
@@ -55,10 +54,11 @@ func (s *step) build(ctx context.Context, inputs []*scan.Input) error {
 	if s.round.Replaying() && s.Phase == spec.Building {
 		return sh.exchange(ctx, nil)
 	}
-	if err := s.restore(ctx, s.BuildRounds-1); err != nil {
-		return err
+	p, saves, count := s.holdPartition(), s.Phase == spec.Building || s.Plan == spec.PlanLookup, &s.result.Tables[skew.Build]
+	// Only probing needs the rows of earlier rounds. A new worker, which may not live to probe, goes on from their size.
+	if p.rounds < s.BuildRounds-1 {
+		s.partition, p.footprint = nil, s.share.Footprint
 	}
-	p, saves, count := s.partition, s.Phase == spec.Building || s.Plan == spec.PlanLookup, &s.result.Tables[skew.Build]
 	before, checkpoint := p.rows.Rows(), [][]byte{nil}
 	err := sh.exchange(ctx, lockstep.EachBatch(func(from lockstep.Rank, data []byte) error {
 		if p.overflowed() {
@@ -72,12 +72,13 @@ func (s *step) build(ctx context.Context, inputs []*scan.Input) error {
 	if err != nil {
 		return err
 	}
-	if p.overflowed() {
-		s.result.Overflow = spec.Overflow{Footprint: p.footprint, Memory: s.round.Memory(), Lines: p.weights.lines(s.routes, s.round.Ranks(), p.room)}
-		return nil
+	if footprint := p.footprint; p.overflowed() {
+		err := s.load(ctx, p, s.BuildRounds-1) // to weigh those rows too
+		s.result.Overflow = spec.Overflow{Footprint: footprint, Memory: s.round.Memory(), Lines: p.weights.lines(s.routes, s.round.Ranks(), p.room)}
+		return err
 	}
-	count.Received = int64(p.rows.Rows() - before)
-	if checkpoint[0] = savedFrame(0, lockstep.Encode(count)); saves {
+	count.Received, s.result.Footprint = int64(p.rows.Rows()-before), p.footprint
+	if checkpoint[0] = savedFrame(0, lockstep.Encode(spec.Result{Tables: [2]spec.RowCount{skew.Build: *count}, Footprint: p.footprint})); saves {
 		s.round.Milestone(partitionName(s.BuildRounds), checkpoint...)
 	}
 	p.endRound()
@@ -85,16 +86,19 @@ func (s *step) build(ctx context.Context, inputs []*scan.Input) error {
 	return nil
 }
 
-// restore loads what this incarnation missed of the first n build rounds.
-func (s *step) restore(ctx context.Context, n int) error {
+// holdPartition returns the worker's partition, which is empty if it had none.
+func (s *step) holdPartition() *partition {
 	if s.partition == nil {
 		s.partition = newPartition(&s.Job, s.tables[skew.Build], s.columns.heldColumns, s.round.Ranks(), s.round.Memory())
 	}
-	p := s.partition
-	missed := make([][]byte, n-p.rounds)
+	return s.partition
+}
+
+// load adds what p lacks of the first n build rounds.
+func (s *step) load(ctx context.Context, p *partition, n int) error {
+	began, missed := time.Now(), make([][]byte, n-p.rounds)
 	loads, ctx := errgroup.WithContext(ctx)
 	for i := range missed {
-		s.result.Loaded = true
 		loads.Go(func() (err error) {
 			missed[i], err = s.round.Load(ctx, partitionName(p.rounds+1+i))
 			return err
@@ -107,9 +111,7 @@ func (s *step) restore(ctx context.Context, n int) error {
 		if err := p.addRound(checkpoint); err != nil {
 			return err
 		}
-	}
-	if p.overflowed() { // The job has been resumed with less memory.
-		return lockstep.Fatal(s.Job.PartitionError(p.footprint, s.round.Memory()))
+		s.result.Loading = time.Since(began)
 	}
 	return nil
 }
@@ -126,10 +128,14 @@ func (p *partition) addRound(checkpoint []byte) (err error) {
 
 // readyPartition makes the partition fit for probing.
 func (s *step) readyPartition(ctx context.Context) error {
-	if err := s.restore(ctx, s.BuildRounds); err != nil || s.partition.groups != nil {
+	p := s.holdPartition()
+	if err := s.load(ctx, p, s.BuildRounds); err != nil || p.groups != nil {
 		return err
 	}
-	if err := s.partition.group(s.Job.Unpaired(skew.Probe).Any()); err != nil {
+	if p.overflowed() { // The job has been resumed with less memory.
+		return lockstep.Fatal(s.Job.PartitionError(p.footprint, s.round.Memory()))
+	}
+	if err := p.group(s.Job.Unpaired(skew.Probe).Any()); err != nil {
 		return err
 	}
 	if !s.Probed || s.share.Decided || s.round.Replaying() {
@@ -137,7 +143,7 @@ func (s *step) readyPartition(ctx context.Context) error {
 	}
 	saved, err := s.round.Load(ctx, flagsName)
 	if err == nil {
-		s.partition.addFlags(saved)
+		p.addFlags(saved)
 	}
 	return err
 }

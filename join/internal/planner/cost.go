@@ -103,15 +103,6 @@ func (p *planner) sampling() lockstep.Phase {
 	return phase
 }
 
-// loading is what a new worker does first.
-func (p *planner) loading() lockstep.Phase {
-	var rows int64
-	for _, s := range p.Tables[skew.Build].Covered {
-		rows += s.Rows()
-	}
-	return lockstep.Phase{Read: int64(float64(rows) / float64(len(p.Ranks)) * p.sentBytes(skew.Build))}
-}
-
 func (p *planner) storedBytes(w work) float64 {
 	return w.rows[skew.Build]*p.Tables[skew.Build].RowBytes + w.rows[skew.Probe]*p.Tables[skew.Probe].RowBytes
 }
@@ -258,7 +249,11 @@ const (
 
 // rounds returns how many it should take to do some work.
 func (p *planner) rounds(w work) int {
-	n := max(p.outputRows(w)*p.outputRowBytes(w.plan)/roundOutput, p.Pace.rounds(p.saved.Lifetime, p.workSeconds(w)), 1)
+	n := max(p.outputRows(w)*p.outputRowBytes(w.plan)/roundOutput, 1)
+	// Each round asks for its keys again, so a part of the rows costs more than its part of the time.
+	lives := p.Pace.Slowdown / p.aim(w.phase)
+	parts := max(math.Ceil(lives*p.workSeconds(w)), 1)
+	n = max(n, lives*parts*p.workSeconds(w.part(int(parts))))
 	if p.Job.MinRounds == 0 || !w.phase.Reads(skew.Probe) {
 		n = max(n, p.storedBytes(w)/roundInput)
 	} else if !p.Leftover {

@@ -1,67 +1,80 @@
 package planner
 
 import (
+	"cmp"
 	"fmt"
 	"math"
-	"time"
+
+	"lockstep"
+	"lockstep/join/internal/skew"
+	"lockstep/join/internal/spec"
 )
 
 const (
-	// lifeUsed is the part of a worker's life that a round is planned to take.
-	lifeUsed = 0.7
+	// lifeUsed is the part of a worker's life, after it has loaded its partition, that a round is planned to take.
+	lifeUsed = 0.75
+	// Loading counts for at most mostLoading of a life. Any more makes the round too long.
+	mostLoading = 0.8
 	// firstSlowdown is assumed until a round has been timed.
 	firstSlowdown = 3
-	// A round that outlasted its workers is divided by mostChange, and one that was quick
-	// grows by no more. One that was saved has shown that it fits, and shrinks at most to leastShrink.
-	mostChange, leastShrink = 4, 0.8
-	// The job fails if mostTight rounds in a row were too long, and over mostRounds would still follow.
-	mostTight, mostRounds = 4, 20
+	// A round that was quick grows at most by mostGrowth. One that was saved has shown that it fits, and shrinks at most to leastShrink.
+	mostGrowth, leastShrink = 4, 0.85
+	// The job fails if rounds have become smaller by mostHalvings and are still too long, and over mostRounds would follow.
+	mostHalvings, mostRounds = 0.9, 20
 )
 
-// pace keeps rounds within a worker's life. It corrects the cost function by one factor,
-// whatever makes that wrong: each round is as much larger than the last as that was too short.
+// pace keeps rounds within a worker's life. Loading takes as long however small a round is, so it is counted apart. For the
+// rest it corrects the cost function by one factor: each round is as much larger than the last as that was too short.
 type pace struct {
-	// Planned is the seconds of work that the cost function gave the round last planned.
-	Planned float64
+	// Loading is the seconds that the slowest new worker last needed for its partition, if any has.
+	Loading float64
+	// Planned is the seconds of work that the cost function gave the round last planned, and Aim those that it had.
+	Planned, Aim float64
 	// Slowdown is the real seconds for each of those.
 	Slowdown float64
-	// Tight counts the rounds in a row that took more than their part of a life.
-	Tight int
+	// Halvings is how far rounds have shrunk since one last met its aim, and Overruns the tries at this one that outlasted their workers.
+	Halvings, Overruns float64
 }
 
-// rounds returns how many it takes to do so many seconds of work.
-func (p *pace) rounds(life time.Duration, work float64) float64 {
-	if life == 0 {
+func (p *planner) life() float64 { return cmp.Or(p.saved.Lifetime.Seconds(), math.Inf(1)) }
+
+// loading returns the seconds that a new worker needs before it can start on a round's rows.
+func (p *planner) loading(phase spec.Phase) float64 {
+	if phase != spec.Probing {
 		return 0
 	}
-	return work * p.Slowdown / (lifeUsed * life.Seconds())
+	partition := lockstep.Phase{Read: int64(float64(p.Job.Rows[skew.Build]) / float64(len(p.Ranks)) * p.sentBytes(skew.Build))}
+	return min(cmp.Or(p.Pace.Loading, (p.saved.Takes(partition)-p.saved.Takes()).Seconds()), mostLoading*p.life())
 }
+
+// aim returns the seconds that a round has for its rows.
+func (p *planner) aim(phase spec.Phase) float64 { return lifeUsed * (p.life() - p.loading(phase)) }
 
 // begin notes that the next round is the first of so many. It fails if smaller rounds have
 // not become shorter: workers then die too young for the job to finish.
-func (p *pace) begin(life time.Duration, work float64, rounds int) error {
-	p.Planned = work
-	if p.Tight < mostTight || rounds <= mostRounds {
+func (p *pace) begin(life, work, aim float64, rounds int) error {
+	p.Planned, p.Aim = work, aim
+	if p.Halvings < mostHalvings || rounds <= mostRounds {
 		return nil
 	}
 	return fmt.Errorf("workers that live for %v spend most of it on starting and on loading the smaller table, so each rank would need "+
 		"at least %d more of them: give them a lifetime of %v or more, or use more workers or faster links",
-		life, rounds, duration(math.Ceil(3*life.Seconds())))
+		duration(life), rounds, duration(math.Ceil(3*life)))
 }
 
-// observe takes the time of the round just saved.
-func (p *pace) observe(life, took time.Duration) {
-	seconds, aim := took.Seconds(), lifeUsed*life.Seconds()
-	p.Tight++
-	if life == 0 || seconds <= aim/leastShrink {
-		p.Tight = 0
-	} else {
-		seconds = aim / leastShrink
+// observe takes the seconds of the round just saved, and those of them that went on loading.
+func (p *pace) observe(life, took, loading float64) {
+	seconds := min(took-min(loading, mostLoading*life), p.Aim/leastShrink)
+	if p.Halvings += math.Log2(seconds / p.Aim); seconds <= p.Aim {
+		p.Halvings = 0
 	}
-	p.Slowdown = max(seconds/p.Planned, p.Slowdown/mostChange)
+	p.Slowdown, p.Overruns = max(seconds/p.Planned, p.Slowdown/mostGrowth), 0
+	p.Loading = cmp.Or(loading, p.Loading)
 }
 
-// overran records that the round last planned outlasted its workers.
-func (p *pace) overran(life time.Duration) {
-	p.Slowdown = mostChange * lifeUsed * life.Seconds() / p.Planned
+// overran records that the round last planned outlasted its workers. The first time the cause may well
+// have passed, so the next try has half of its rows. The one after has a quarter of those, and so on.
+func (p *pace) overran() {
+	p.Overruns++
+	p.Slowdown = math.Exp2(p.Overruns) * p.Aim / p.Planned
 }

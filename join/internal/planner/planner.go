@@ -55,6 +55,8 @@ type rankState struct {
 	Decided bool
 	// Late says that it has left rows for that reason, and so should be given no others.
 	Late bool
+	// Footprint is its partition's, after the last round that built.
+	Footprint float64
 }
 
 // Plan is the join's lockstep.Program.Plan.
@@ -86,14 +88,15 @@ func Replan(_ context.Context, s *lockstep.Saved) (*lockstep.Plan, error) {
 	case p.Phase == spec.Finishing:
 		return s.Plan, nil // It has only one size.
 	case p.Phase != spec.Sampling:
-		p.Pace.overran(s.Lifetime)
+		p.Pace.overran()
 	case !p.SmallSample:
 		p.SmallSample = true
 	default:
 		// Not knowing the heavy keys costs only balance. The next round must be smaller than the sample was.
 		all := p.rest(spec.Joining)
 		p.NeedsSampling, p.Pace.Planned = false, p.workSeconds(all)*min(spec.WindowRows/all.rows[skew.Probe], 1)
-		p.Pace.overran(s.Lifetime)
+		p.Pace.Aim, p.Pace.Overruns = p.aim(spec.Joining), 1
+		p.Pace.overran()
 	}
 	return p.next()
 }
@@ -174,7 +177,7 @@ func (p *planner) planRound() (*lockstep.Plan, error) {
 	all := p.rest(p.Phase)
 	rounds := p.rounds(all)
 	w := p.inWaves(all.part(rounds))
-	if err := p.Pace.begin(p.saved.Lifetime, p.workSeconds(w), rounds); err != nil {
+	if err := p.Pace.begin(p.life(), p.workSeconds(w), p.aim(p.Phase), rounds); err != nil {
 		return nil, lockstep.Fatal(err)
 	}
 	p.Sizes, p.Distinct = p.sizes(w), int(probe.Pilot.distinct(w.waveRows()))
@@ -191,7 +194,9 @@ func (p *planner) planRound() (*lockstep.Plan, error) {
 	if err != nil {
 		return nil, err
 	}
-	plan.ReplaceSlow, plan.Takes = true, duration(p.Pace.Planned*p.Pace.Slowdown)
+	// In a round that takes most of a life, the others would die before a slow worker's replacement had caught up.
+	takes := p.loading(p.Phase) + p.Pace.Planned*p.Pace.Slowdown
+	plan.ReplaceSlow, plan.Takes = takes < p.life()/2, duration(takes)
 	// A build round's speed says too little about a probe round's to show a time left.
 	if p.Phase == spec.Probing && p.Probed {
 		plan.Left = plan.Takes * time.Duration(rounds)

@@ -106,7 +106,7 @@ func (h *rehearsal) answer() (rows []int64, err error) {
 		if err := json.Unmarshal(data, &mine); err != nil {
 			return nil, err
 		}
-		r := spec.Result{Joined: 1, Written: 1, Decided: task.Last, Loaded: true}
+		r := spec.Result{Joined: 1, Written: 1, Decided: task.Last}
 		var read int64
 		for side, pieces := range [2][]scan.Piece{mine.Build, slices.Concat(mine.Probe...)} {
 			c := &r.Tables[side]
@@ -121,7 +121,7 @@ func (h *rehearsal) answer() (rows []int64, err error) {
 		}
 		seconds := h.fixed + float64(read)/1e6*max(h.slowdown, 1)
 		if task.Phase == spec.Probing {
-			seconds += h.loading
+			seconds, r.Loading = seconds+h.loading, duration(h.loading)
 		}
 		report := lockstep.Encode(r)
 		s.Reports, s.Took = append(s.Reports, report), append(s.Took, duration(seconds))

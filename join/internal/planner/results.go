@@ -33,7 +33,7 @@ func (p *planner) takeResults() error {
 	if err := p.accept(results, &total); err != nil {
 		return fmt.Errorf("round %d of the join does not add up: %w", p.saved.Round, err)
 	}
-	p.Pace.observe(p.saved.Lifetime, p.slowestIfNew(results))
+	p.Pace.observe(p.life(), slices.Max(p.saved.Took).Seconds(), total.Loading.Seconds())
 	if !p.Leftover {
 		p.notes["stages"] = stageTimes(results)
 	}
@@ -47,7 +47,7 @@ func (p *planner) takeResults() error {
 	return nil
 }
 
-// sum adds up the counts. Overflows add up to the worst of each.
+// sum adds up the counts. Overflows and times add up to the worst of each.
 func sum(results []spec.Result) (total spec.Result) {
 	o := &total.Overflow
 	o.Lines = map[skew.KeyClass]int{}
@@ -55,7 +55,7 @@ func sum(results []spec.Result) (total spec.Result) {
 		for side := range total.Tables {
 			total.Tables[side].Add(&r.Tables[side])
 		}
-		total.Joined, total.Written = total.Joined+r.Joined, total.Written+r.Written
+		total.Joined, total.Written, total.Loading = total.Joined+r.Joined, total.Written+r.Written, max(total.Loading, r.Loading)
 		o.Footprint, o.Memory = max(o.Footprint, r.Overflow.Footprint), max(o.Memory, r.Overflow.Memory)
 		for class, lines := range r.Overflow.Lines {
 			o.Lines[class] = max(o.Lines[class], lines)
@@ -124,7 +124,7 @@ func (p *planner) accept(results []spec.Result, total *spec.Result) (err error) 
 	}
 	probe := &p.Tables[skew.Probe]
 	for rank, r := range results {
-		p.Ranks[rank] = rankState{Decided: p.Ranks[rank].Decided || r.Decided, Late: r.Left == spec.Late}
+		p.Ranks[rank] = rankState{Decided: p.Ranks[rank].Decided || r.Decided, Late: r.Left == spec.Late, Footprint: r.Footprint}
 		if r.Left != "" && probe.Given[rank].Rows() > 0 {
 			probe.Left = append(probe.Left, probe.Given[rank])
 		}
@@ -153,19 +153,8 @@ func (p *planner) buildAgain(o spec.Overflow) error {
 		return p.Job.PartitionError(o.Footprint, p.saved.Memory)
 	}
 	p.Tables[skew.Build].restart(len(p.Ranks))
+	clear(p.Ranks)
 	return nil
-}
-
-// slowestIfNew returns how long the round would have taken if every worker had been new.
-func (p *planner) slowestIfNew(results []spec.Result) (slowest time.Duration) {
-	load := p.saved.Takes(p.loading()) - p.saved.Takes()
-	for rank, took := range p.saved.Took {
-		if !results[rank].Loaded {
-			took += load
-		}
-		slowest = max(slowest, took)
-	}
-	return slowest
 }
 
 // checkCovered is the last check before the commit. What the ranks say that they read, which

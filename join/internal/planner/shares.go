@@ -119,7 +119,7 @@ func (p *planner) giveOut(w work, rounds int) []spec.Share {
 	}
 	askers := []lockstep.Rank{}
 	for rank, r := range p.Ranks {
-		shares[rank] = spec.Share{Build: p.waves(skew.Build, rank, w)[0], Probe: p.waves(skew.Probe, rank, w), Decided: r.Decided}
+		shares[rank] = spec.Share{Build: p.waves(skew.Build, rank, w)[0], Probe: p.waves(skew.Probe, rank, w), Decided: r.Decided, Footprint: r.Footprint}
 		if p.Tables[skew.Probe].Given[rank].Rows() > 0 {
 			askers = append(askers, lockstep.Rank(rank))
 		}

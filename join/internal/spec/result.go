@@ -23,8 +23,10 @@ type Result struct {
 	Unheard []lockstep.Rank `json:",omitempty"`
 	// Swamped says that it had no room for the requests that it got as an owner.
 	Swamped bool `json:",omitempty"`
-	// Loaded says that the worker was new, and loaded its partition from the store.
-	Loaded bool `json:",omitempty"`
+	// Footprint is its partition's, if the round has built.
+	Footprint float64 `json:",omitempty"`
+	// Loading is how long a new worker took to load its partition from the store.
+	Loading time.Duration `json:",omitempty"`
 	// Stages has when each last ended, from the start of the step.
 	Stages    [Stages]time.Duration `json:",omitzero"`
 	Estimates *Estimates            `json:",omitempty"` // of the sampling round, from its root

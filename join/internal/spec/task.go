@@ -62,6 +62,8 @@ type Share struct {
 	Probe [][]scan.Piece
 	// Decided says that the rank has counted its build rows' outcomes in an earlier round.
 	Decided bool `json:",omitempty"`
+	// Footprint is that of its Result in the last round, if that built.
+	Footprint float64 `json:",omitempty"`
 }
 
 // A rank samples every key of a split of up to WholeSample rows, and of a longer one only
