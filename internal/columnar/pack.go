@@ -15,7 +15,7 @@ import (
 // A general compressor finds little in a few hundred rows, so a compressed
 // block treats each column by itself.
 //
-//	packed:  uvarint rows, then each column
+//	packed:  uvarint rows, then each column, then any number of zeros
 //	column:  if repeated: uvarint slots, numbers (repetition levels)
 //	         numbers (definition levels)
 //	         uvarint 0, values (those that are not null)
@@ -26,7 +26,7 @@ import (
 
 const (
 	// A block expands to this many times its size at most, which limits what a
-	// damaged one can allocate. One that would do better goes uncompressed.
+	// damaged one can allocate. One that would do better is padded.
 	maxExpansion = 1 << 10
 	// So many values are tried in a dictionary before the rest.
 	dictionaryTrial = 64
@@ -58,7 +58,8 @@ func (p *Packer) pack(b *Batch, plainSize int) []byte {
 	for i := range b.Columns {
 		p.column(&b.Columns[i])
 	}
-	if len(p.block) > plainSize-plainSize/16 || 2*b.Size() > len(p.block)*maxExpansion {
+	p.block = append(p.block, make([]byte, max(2*b.Size()/maxExpansion+1-len(p.block), 0))...)
+	if len(p.block) > plainSize-plainSize/16 {
 		return nil
 	}
 	frame := make([]byte, 1, 1+binary.MaxVarintLen32+len(p.block))

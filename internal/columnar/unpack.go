@@ -1,6 +1,7 @@
 package columnar
 
 import (
+	"bytes"
 	"encoding/binary"
 	"sync"
 
@@ -35,7 +36,7 @@ func (b *Batch) appendPacked(block []byte) bool {
 			return false
 		}
 	}
-	return len(u.Rest) == 0 && !u.Failed
+	return len(bytes.TrimLeft(u.Rest, "\x00")) == 0 && !u.Failed
 }
 
 // quantity takes a number of things that each need a byte or more of room.

@@ -72,9 +72,11 @@ func (o *owner) answer(ctx context.Context, out *lockstep.Sender) error {
 	}
 	const most = 2 // fill a link, and leave cores for the answers that come in
 	var next atomic.Int32
+	var refused atomic.Bool
+	defer func() { o.result.Refused = o.result.Refused || refused.Load() }()
 	running, ctx := errgroup.WithContext(ctx)
 	for range min(o.matchers(), most) {
-		a := &answerer{step: o.step, out: out, batch: columnar.NewBatch(o.answerSchema())}
+		a := &answerer{step: o.step, out: out, refused: &refused, batch: columnar.NewBatch(o.answerSchema())}
 		running.Go(func() error {
 			for i := int(next.Add(1)) - 1; i < o.round.Ranks(); i = int(next.Add(1)) - 1 {
 				to := rotation(o.round, i)
@@ -94,7 +96,8 @@ func (o *owner) answer(ctx context.Context, out *lockstep.Sender) error {
 // replacement sends the same.
 type answerer struct {
 	*step
-	out *lockstep.Sender
+	out     *lockstep.Sender
+	refused *atomic.Bool
 
 	wanted, bare     key.Keys
 	numbers          []int32
@@ -123,7 +126,11 @@ func (a *answerer) answer(ctx context.Context, to lockstep.Rank, r request) erro
 		p.matched.Set(p.keys.Find(a.numbers[:0], &a.bare)...)
 		a.numbers = p.keys.Find(a.numbers[:0], &a.wanted)
 		p.matched.Set(a.numbers...)
-		if a.Job.How.Pairs() {
+		if a.Job.How.Pairs() && p.anyExceeds(a.numbers, int(a.Sizes.Lookup)) {
+			a.found, a.positions, a.size = a.found[:0], a.positions[:0], 0
+			a.refused.Store(true) // The rank could not hold the answer, however small its wave.
+			return nil
+		} else if a.Job.How.Pairs() {
 			err = p.groups.Match(a.numbers, spec.ChunkRows, &a.pairs, func(found index.Pairs) error { return a.add(ctx, to, found, position) })
 		} else {
 			err = a.confirm(ctx, to, position)

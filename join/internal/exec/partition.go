@@ -112,6 +112,19 @@ func (p *partition) tableRows(number int32) (n int64) {
 	return n
 }
 
+// anyExceeds reports whether the rows of one of some keys have more than so many bytes.
+func (p *partition) anyExceeds(numbers []int32, bytes int) bool {
+	return p.rows.Size() > bytes && slices.ContainsFunc(numbers, func(number int32) bool {
+		size := 0
+		if number != index.None && len(p.groups.Rows(number))*p.widest > bytes {
+			for _, row := range p.groups.Rows(number) {
+				size += p.rows.RowSize(int(row))
+			}
+		}
+		return size > bytes
+	})
+}
+
 // endRound is called when all rows of a build round are in.
 func (p *partition) endRound() {
 	p.order = append(p.order, slices.Concat(p.arrivals...)...)

@@ -42,7 +42,10 @@ func (p *planner) takeResults() error {
 		p.Estimates.Grids, p.Spread = nil, skew.Spread{} // The ranks have saved them.
 	}
 	if slices.ContainsFunc(results, func(r spec.Result) bool { return r.Left == spec.NoRoom || r.Swamped }) {
-		p.lookUpLess()
+		p.FailedLookups++ // which makes waves smaller
+	}
+	if p.FailedLookups > 1 || total.Refused {
+		p.Plan, p.Reason = spec.PlanShuffle, "the answers to a lookup did not fit in memory, so the rows that remained were shuffled, and lost their order"
 	}
 	return nil
 }
@@ -56,6 +59,7 @@ func sum(results []spec.Result) (total spec.Result) {
 			total.Tables[side].Add(&r.Tables[side])
 		}
 		total.Joined, total.Written, total.Loading = total.Joined+r.Joined, total.Written+r.Written, max(total.Loading, r.Loading)
+		total.Refused = total.Refused || r.Refused
 		o.Footprint, o.Memory = max(o.Footprint, r.Overflow.Footprint), max(o.Memory, r.Overflow.Memory)
 		for class, lines := range r.Overflow.Lines {
 			o.Lines[class] = max(o.Lines[class], lines)
@@ -130,15 +134,6 @@ func (p *planner) accept(results []spec.Result, total *spec.Result) (err error) 
 		}
 	}
 	return nil
-}
-
-// lookUpLess answers a lookup that had no room. The first time, waves become smaller. A single
-// row may have more partners than fit, though, so the second time the rest is shuffled.
-func (p *planner) lookUpLess() {
-	p.FailedLookups++
-	if p.FailedLookups > 1 {
-		p.Plan, p.Reason = spec.PlanShuffle, "the answers to a lookup did not fit in memory, so the rows that remained were shuffled, and lost their order"
-	}
 }
 
 // mostBuilds bounds the tries at a build table. The second usually succeeds.

@@ -23,6 +23,8 @@ type Result struct {
 	Unheard []lockstep.Rank `json:",omitempty"`
 	// Swamped says that it had no room for the requests that it got as an owner.
 	Swamped bool `json:",omitempty"`
+	// Refused says that it was asked for a key with more rows than any rank has room for.
+	Refused bool `json:",omitempty"`
 	// Footprint is its partition's, if the round has built.
 	Footprint float64 `json:",omitempty"`
 	// Loading is how long a new worker took to load its partition from the store.
