@@ -4,6 +4,7 @@ import (
 	"context"
 	"math"
 	"slices"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -25,6 +26,8 @@ type shuffle struct {
 	*step
 	side skew.Side
 	scan *scan.Scan
+	// seeks is the first row, or -1 if that is fetched with all that follow it.
+	seeks int64
 
 	outbox      *outbox
 	full, empty chan *outbox
@@ -67,8 +70,11 @@ func (o *outbox) take(to int, compress bool) []byte {
 // newShuffle begins to scan some inputs. The caller must close its scan.
 func (s *step) newShuffle(ctx context.Context, side skew.Side, inputs []*scan.Input) *shuffle {
 	sh := &shuffle{
-		step: s, side: side, scan: scan.Start(ctx, inputs, s.rowOptions(s.Sizes.BatchRows, s.Sizes.BatchBytes, 1, true)),
+		step: s, side: side, seeks: -1, scan: scan.Start(ctx, inputs, s.rowOptions(s.Sizes.BatchRows, s.Sizes.BatchBytes, 1, true)),
 		outbox: newOutbox(s.round.Ranks()), full: make(chan *outbox), empty: make(chan *outbox, 2),
+	}
+	if len(inputs) > 0 && inputs[0].Bytes == 0 && s.Phase != spec.Joining {
+		sh.seeks = inputs[0].From
 	}
 	sh.empty <- newOutbox(s.round.Ranks())
 	return sh
@@ -92,6 +98,9 @@ func (s *shuffle) read(ctx context.Context) (err error) {
 	batch := columnar.NewBatch(s.tables[s.side].Schema)
 	combined, sortCombined := combiner{seen: index.NewSet(0)}, func(b *columnar.Batch) error { return s.sort(ctx, b, s.count.Sent) }
 	s.count.Read, err = s.scan.EachBatch(ctx, batch, func(first int64) error {
+		if first == s.seeks {
+			s.result.Seeking = time.Since(s.began)
+		}
 		s.round.Advance(int64(batch.Rows()))
 		if s.side != skew.Build || !s.Job.Combines {
 			return s.sort(ctx, batch, first)

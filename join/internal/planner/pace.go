@@ -11,14 +11,15 @@ import (
 )
 
 const (
-	// lifeUsed is the part of a worker's life, after it has loaded its partition, that a round is planned to take.
+	// lifeUsed is the part of a worker's life, after loading, that a round is planned to take.
 	lifeUsed = 0.75
 	// Loading counts for at most mostLoading of a life. Any more makes the round too long.
 	mostLoading = 0.8
 	// firstSlowdown is assumed until a round has been timed.
 	firstSlowdown = 3
-	// A round that was quick grows at most by mostGrowth. One that was saved has shown that it fits, and shrinks at most to leastShrink.
-	mostGrowth, leastShrink = 4, 0.85
+	// A round that was saved has shown that it fits, and shrinks at most to leastShrink. One that beat the
+	// cost function may have hidden its work in its loading, and grows by as little.
+	leastShrink = 0.85
 	// The job fails if rounds have become smaller by mostHalvings and are still too long, and over mostRounds would follow.
 	mostHalvings, mostRounds = 0.9, 20
 )
@@ -26,7 +27,7 @@ const (
 // pace keeps rounds within a worker's life. Loading takes as long however small a round is, so it is counted apart. For the
 // rest it corrects the cost function by one factor: each round is as much larger than the last as that was too short.
 type pace struct {
-	// Loading is the seconds that the slowest new worker last needed for its partition, if any has.
+	// Loading is the seconds that the slowest worker needed to get its partition and to reach its first row.
 	Loading float64
 	// Planned is the seconds of work that the cost function gave the round last planned, and Aim those that it had.
 	Planned, Aim float64
@@ -40,11 +41,12 @@ func (p *planner) life() float64 { return cmp.Or(p.saved.Lifetime.Seconds(), mat
 
 // loading returns the seconds that a new worker needs before it can start on a round's rows.
 func (p *planner) loading(phase spec.Phase) float64 {
-	if phase != spec.Probing {
-		return 0
+	seconds := p.Pace.Loading
+	if phase == spec.Probing && p.Tables[skew.Probe].Rounds == 0 {
+		partition := lockstep.Phase{Read: int64(float64(p.Job.Rows[skew.Build]) / float64(len(p.Ranks)) * p.sentBytes(skew.Build))}
+		seconds = (p.saved.Takes(partition) - p.saved.Takes()).Seconds()
 	}
-	partition := lockstep.Phase{Read: int64(float64(p.Job.Rows[skew.Build]) / float64(len(p.Ranks)) * p.sentBytes(skew.Build))}
-	return min(cmp.Or(p.Pace.Loading, (p.saved.Takes(partition)-p.saved.Takes()).Seconds()), mostLoading*p.life())
+	return min(seconds, mostLoading*p.life())
 }
 
 // aim returns the seconds that a round has for its rows.
@@ -68,8 +70,8 @@ func (p *pace) observe(life, took, loading float64) {
 	if p.Halvings += math.Log2(seconds / p.Aim); seconds <= p.Aim {
 		p.Halvings = 0
 	}
-	p.Slowdown, p.Overruns = max(seconds/p.Planned, p.Slowdown/mostGrowth), 0
-	p.Loading = cmp.Or(loading, p.Loading)
+	p.Slowdown, p.Overruns = max(seconds/p.Planned, min(leastShrink*p.Slowdown, 1)), 0
+	p.Loading = max(loading, p.Loading/2) // Its workers may not have been new.
 }
 
 // overran records that the round last planned outlasted its workers. The first time the cause may well

@@ -58,7 +58,7 @@ func sum(results []spec.Result) (total spec.Result) {
 		for side := range total.Tables {
 			total.Tables[side].Add(&r.Tables[side])
 		}
-		total.Joined, total.Written, total.Loading = total.Joined+r.Joined, total.Written+r.Written, max(total.Loading, r.Loading)
+		total.Joined, total.Written, total.Loading = total.Joined+r.Joined, total.Written+r.Written, max(total.Loading, r.Loading, r.Seeking)
 		total.Refused = total.Refused || r.Refused
 		o.Footprint, o.Memory = max(o.Footprint, r.Overflow.Footprint), max(o.Memory, r.Overflow.Memory)
 		for class, lines := range r.Overflow.Lines {

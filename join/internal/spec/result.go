@@ -27,8 +27,9 @@ type Result struct {
 	Refused bool `json:",omitempty"`
 	// Footprint is its partition's, if the round has built.
 	Footprint float64 `json:",omitempty"`
-	// Loading is how long a new worker took to load its partition from the store.
-	Loading time.Duration `json:",omitempty"`
+	// Loading is how long a new worker took to load its partition from the store. Seeking is how long a
+	// shuffle waited for its first row, which may lie at the end of a row group that it had to read in full.
+	Loading, Seeking time.Duration `json:",omitempty"`
 	// Stages has when each last ended, from the start of the step.
 	Stages    [Stages]time.Duration `json:",omitzero"`
 	Estimates *Estimates            `json:",omitempty"` // of the sampling round, from its root
