@@ -39,10 +39,22 @@ func TestRowsWhoseAnswersNeverFitAreShuffled(t *testing.T) {
 		args: Args{Plan: PlanLookup}, options: locksteptest.Options{Ranks: 3},
 	}
 	for _, c.args.How = range []Kind{Inner, Full} {
-		result := c.check(t, c.start(t, altered(func(o *spec.Task) { o.Sizes.Lookup, o.Sizes.Message = 40*kib, kib })))
+		result := c.check(t, c.start(t, altered(func(o *spec.Task) { o.Sizes.Lookup, o.Sizes.Message = 64*kib, kib })))
 		if labels(result) != "sample join leftover leftover" || result.Notes["plan"] != string(PlanShuffle) {
 			t.Errorf("the rounds were %q, and the notes %v", labels(result), result.Notes)
 		}
+	}
+}
+
+func TestAKeyThatNoRankCouldHoldIsShuffledAtOnce(t *testing.T) {
+	c := trial{
+		left: rowsOf(9000, sometimes(3000, 5, below(100))), right: rowsOf(6000, sometimes(100, 5, unique)),
+		args: Args{Plan: PlanLookup, How: Full}, options: locksteptest.Options{Ranks: 1},
+	}
+	c.left.padBytes, c.right.padBytes = func(int) int { return 1000 }, sometimes(100, 20*kib, func(int) int { return 0 })
+	result := c.check(t, c.start(t, altered(func(o *spec.Task) { o.Sizes.Lookup = mib })))
+	if labels(result) != "join leftover" || result.Notes["plan"] != string(PlanShuffle) {
+		t.Errorf("the rounds were %q, and the notes %v", labels(result), result.Notes)
 	}
 }
 

@@ -5,9 +5,11 @@ import (
 	"encoding/json"
 	"fmt"
 	"strings"
+	"sync"
 	"testing"
 
 	"lockstep"
+	"lockstep/join/internal/spec"
 	"lockstep/locksteptest"
 )
 
@@ -33,6 +35,32 @@ func TestAKeyThatIsHeavyInBytesIsSpread(t *testing.T) {
 				}
 			})
 		}
+	}
+}
+
+func TestWorkersThatAreNewInEveryBuildRoundStillFindAHeavyKey(t *testing.T) {
+	c, program, job := heavyInBytes(), Program, make(chan *locksteptest.Job, 1)
+	c.args.Plan = PlanShuffle
+	program.Plan = func(ctx context.Context, s *lockstep.Saved) (*lockstep.Plan, error) {
+		told := *s
+		told.ReplayBuffer = mib // for several build rounds
+		return Program.Plan(ctx, &told)
+	}
+	var killed sync.Map
+	running := sync.OnceValue(func() *locksteptest.Job { return <-job })
+	program.Step = func(ctx context.Context, r *lockstep.Round) error {
+		var task spec.Task
+		_ = json.Unmarshal(r.Common(), &task) // The step does so too.
+		if _, done := killed.LoadOrStore([2]int{r.Number(), int(r.Rank())}, true); done || task.Phase != spec.Building {
+			return Program.Step(ctx, r)
+		}
+		go running().Kill(r.Rank())
+		<-ctx.Done()
+		return ctx.Err()
+	}
+	job <- c.start(t, program)
+	if result := c.check(t, running()); fmt.Sprint(result.Notes["builds_given_up"]) != "1" || strings.Count(labels(result), "build") < 6 {
+		t.Errorf("the rounds were %q, and the notes %v", labels(result), result.Notes)
 	}
 }
 

@@ -122,7 +122,7 @@ func TestCompressionForgetsEarlierFrames(t *testing.T) {
 	}
 }
 
-func TestAFrameThatCompressesTooWellStillArrives(t *testing.T) {
+func TestAFrameThatCompressesVeryWellArrivesAndIsSmall(t *testing.T) {
 	s := columnar.Flat(columnar.Spec{Name: "zero", Kind: columnar.Int, Width: 8}, columnar.Spec{Name: "cell", Kind: columnar.Binary})
 	for _, cell := range []int{0, 9, 3000} {
 		b, scatter := columnar.NewBatch(s), columnar.NewScatter(1)
@@ -131,8 +131,9 @@ func TestAFrameThatCompressesTooWellStillArrives(t *testing.T) {
 		for rows := 1; rows < 5000; rows += 1 + rows/4 {
 			got := columnar.NewBatch(s)
 			scatter.Add(b, make([]int32, rows), make([]int32, rows))
-			if err := got.AppendFrame(scatter.Take(0, true)); err != nil || got.Size() != rows*b.Size() {
-				t.Fatalf("%d rows with cells of %d bytes: %v", rows, cell, err)
+			frame := scatter.Take(0, true)
+			if err := got.AppendFrame(frame); err != nil || got.Size() != rows*b.Size() || len(frame) > 100+got.Size()/100 {
+				t.Fatalf("%d rows with cells of %d bytes, in a frame of %d: %v", rows, cell, len(frame), err)
 			}
 		}
 	}

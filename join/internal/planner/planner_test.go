@@ -192,6 +192,24 @@ func TestFixedCostsDoNotShrinkRoundsToNothing(t *testing.T) {
 	}
 }
 
+func TestOneOverrunShrinksOnlyTheRoundThatItHit(t *testing.T) {
+	h := withFixedCosts(t, 9, 0)
+	var sizes []int64
+	for rows, _ := h.next(t); rows != nil; rows, _ = h.next(t) {
+		sizes = append(sizes, rows[0])
+		if len(sizes) == 4 {
+			var err error
+			h.saved.Plan, err = Replan(t.Context(), &h.saved)
+			must(t, err)
+			_, err = h.answer()
+			must(t, err)
+		}
+	}
+	if len(sizes) < 5 || sizes[4] < sizes[3]*3/4 {
+		t.Errorf("the rounds had %v rows", sizes)
+	}
+}
+
 func TestAJobWhoseFixedCostsFillALifeFailsSoon(t *testing.T) {
 	h := withFixedCosts(t, 6, 7)
 	rounds, err := h.finish(t)
