@@ -78,7 +78,8 @@ ALL = {
     "slice-faults": Case("the same on the slice, with a flat link", fault_sides(SLICE), table=fault_table),
     "burst-faults": Case("the same with the burst", fault_sides(BURST), table=fault_table),
     "lives": Case("20M x 3M rows with wide, nested build rows on 32 workers at 8 Mbit/s: lives of 60 s, and a bad store too",
-                  short_lives(32, 1), repeats=1),
+                  short_lives(32), repeats=1),
+    "lives-groups": Case("the same with row groups that take most of a life to read", short_lives(32, group_rows=122_880), repeats=1),
     "lives-small": Case("the same on 8 workers, with a third of the rows for each, of the life and of the stall", short_lives(8, 1 / 3)),
     "share": Case("the main job's share on 16 workers, with the modelled store and one that answers at once", {
         f"{rate}{name}": share(rate=f"{rate}mbit", model=model)

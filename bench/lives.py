@@ -64,12 +64,12 @@ def stalled(group, at, seconds):
         send(signal.SIGCONT)
 
 
-def short_lives(workers, scale):
+def short_lives(workers, scale=1, group_rows=61_440):
     """Scale multiplies a worker's rows, the row groups, its life and the stall, which begins in its second, third or fourth life."""
 
     def job(*flags, bad_store=False):
         def side(bench):
-            prepare(bench, int(625_000 * workers * scale / bench.options.shrink), int(122_880 * scale))
+            prepare(bench, int(625_000 * workers * scale / bench.options.shrink), int(group_rows * scale))
             files = pathlib.Path(tempfile.mkdtemp(prefix=f"{bench.seed}-", dir=bench.options.keep or bench.dir))
             out, figures = f"out-{files.name}", {"seed": bench.seed}
             with contextlib.ExitStack() as stack:
