@@ -90,7 +90,13 @@ func (r *Round) Output(ctx context.Context, suffix string) (*File, error) {
 // OutputAt is Output for a job whose files have an order. Their names sort by
 // position, whichever rank writes them and in whichever round. A negative one is none.
 func (r *Round) OutputAt(ctx context.Context, position int64, suffix string) (*File, error) {
-	f, err := r.r.Output(ctx, position, suffix)
+	return r.OutputIn(ctx, "", position, suffix)
+}
+
+// OutputIn is OutputAt for a file in a partition, such as "year=2024/month=2", or in none if that
+// is empty. The names of a step's files with one partition and position sort as they were begun.
+func (r *Round) OutputIn(ctx context.Context, partition string, position int64, suffix string) (*File, error) {
+	f, err := r.r.Output(ctx, partition, position, suffix)
 	if err != nil {
 		return nil, err
 	}
@@ -102,6 +108,10 @@ func (r *Round) Report(data []byte) { r.r.Report(data) }
 
 // Advance counts rows towards the progress that people see.
 func (r *Round) Advance(rows int64) { r.r.Advance(rows) }
+
+// Produce counts rows that are on their way to the output, so that a job which passes
+// its MaxRows is stopped at once, and not only when the round ends.
+func (r *Round) Produce(rows int64) { r.r.Produce(rows) }
 
 // Cached returns this worker's one value of type T, in which a step may keep what
 // it built in earlier rounds. The value is zero on a new worker, and whenever it
@@ -122,6 +132,10 @@ func (f *File) Write(p []byte) (int, error) { return f.f.Write(p) }
 // Flush says that nothing more will be written for a while. What has been is then
 // sent to the store, unless it is too little for a request of its own.
 func (f *File) Flush() { f.f.Flush() }
+
+// Finish ends the writing, and returns once the file is durable. It can still be discarded, and
+// Commit can then no longer fail. So a step can commit many files or none.
+func (f *File) Finish() error { return f.f.Finish() }
 
 // Commit returns once the file is durable. It becomes visible when the job
 // commits, and _SUCCESS then says that it holds this many rows.

@@ -31,6 +31,9 @@ Exit status: 0 the output is right, 1 it is wrong, 2 it could not be checked.`,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			began := time.Now()
 			result, err := runCheck(cmd.Context(), claim, &job)
+			if err == nil && job.MaxRows > 0 && result.Rows > job.MaxRows {
+				return fmt.Errorf("%w: it has %d rows, and --max-rows is %d", verify.ErrWrong, result.Rows, job.MaxRows)
+			}
 			if err != nil {
 				// A job's reason comes back as text.
 				if strings.Contains(err.Error(), verify.ErrWrong.Error()) {
@@ -50,6 +53,7 @@ Exit status: 0 the output is right, 1 it is wrong, 2 it could not be checked.`,
 	addTableFlag(flags, "left", &claim.Left, &claim.LeftList)
 	addTableFlag(flags, "right", &claim.Right, &claim.RightList)
 	addShapeFlags(cmd, &claim.On, (*string)(&claim.How), &claim.LeftColumns, &claim.RightColumns)
+	addAroundFlags(cmd, &claim.LeftWhere, &claim.RightWhere, &claim.PartitionBy)
 	flags.StringVar(&claim.Out, "out", "", "the output to check")
 	flags.BoolVar(&claim.RowsOnly, "rows-only", false, "ignore _SUCCESS and the statistics, for an output that another engine wrote")
 	job.add(cmd)

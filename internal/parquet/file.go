@@ -66,6 +66,7 @@ type File struct {
 type Group struct {
 	First, Rows int64 // of the file's rows
 	Offset      int64 // of its first byte in the file
+	End         int64 // the next one's Offset, or the file's size
 	Bytes       int64 // in the file
 	Size        int64 // in batches: an estimate, which can be low for strings in a dictionary
 
@@ -75,11 +76,12 @@ type Group struct {
 // chunk is one column of a row group.
 type chunk struct {
 	span
-	index    span // of the page offsets, if any
-	codec    format.CompressionCodec
-	slots    int64
-	expanded int64 // bytes in all its pages, at most
-	summary  ChunkSummary
+	index      span // of the page offsets, if any
+	codec      format.CompressionCodec
+	slots      int64
+	expanded   int64 // bytes in all its pages, at most
+	summary    ChunkSummary
+	statistics statistics
 }
 
 // span is a range of a file's bytes.
@@ -116,13 +118,13 @@ func (series *Series) Open(ctx context.Context, s store.Store, o store.Object) (
 	return f, nil
 }
 
-func (series *Series) guess() int64 {
-	return min(max(cmp.Or(series.largest.Load()*5/4, firstGuess), leastGuess), mostGuess)
-}
-
 // Hold gives f its bytes from an offset on, before it is read. Readers decode the row groups that lie there in place.
 func (f *File) Hold(offset int64, data []byte) {
 	f.held = response{span{offset, offset + int64(len(data))}, data}
+}
+
+func (series *Series) guess() int64 {
+	return min(max(cmp.Or(series.largest.Load()*5/4, firstGuess), leastGuess), mostGuess)
 }
 
 // URL returns the file's name for people.
@@ -207,7 +209,7 @@ func (f *File) readFooter(ctx context.Context, series *Series) error {
 		f.Metadata[strings.Clone(entry.Key)] = strings.Clone(entry.Value) // or they keep a whole footer alive
 	}
 	for i := range footer.RowGroups {
-		if err := f.addGroup(&footer.RowGroups[i], span{int64(len(magic)), end - length}); err != nil {
+		if err := f.addGroup(&footer.RowGroups[i], span{int64(len(magic)), end - length}, footer.CreatedBy); err != nil {
 			return fmt.Errorf("in row group %d, %w", i, err)
 		}
 	}
@@ -217,14 +219,14 @@ func (f *File) readFooter(ctx context.Context, series *Series) error {
 	return nil
 }
 
-func (f *File) addGroup(rg *meta.RowGroup, body span) error {
+func (f *File) addGroup(rg *meta.RowGroup, body span, writer string) error {
 	if rg.NumRows == 0 {
 		return nil
 	}
 	if rg.NumRows < 0 || rg.NumRows > 1<<40 || len(rg.Columns) != len(f.Schema.Leaves) {
 		return fmt.Errorf("there are %d rows of %d columns", rg.NumRows, len(rg.Columns))
 	}
-	g := Group{First: f.Rows, Rows: rg.NumRows, Offset: body.to, chunks: make([]chunk, len(rg.Columns))}
+	g := Group{First: f.Rows, Rows: rg.NumRows, Offset: body.to, End: f.object.Size, chunks: make([]chunk, len(rg.Columns))}
 	for i := range rg.Columns {
 		leaf := &f.Schema.Leaves[i]
 		c, err := newChunk(&rg.Columns[i], leaf, g.Rows, body)
@@ -232,9 +234,12 @@ func (f *File) addGroup(rg *meta.RowGroup, body span) error {
 			return fmt.Errorf("column %q %w", leaf.Name(), err)
 		}
 		f.extents[i].add(&rg.Columns[i].MetaData)
-		c.summary = summarize(&rg.Columns[i].MetaData, leaf, g.Rows)
+		c.summary, c.statistics = summarize(&rg.Columns[i].MetaData, leaf, g.Rows), newStatistics(&rg.Columns[i].MetaData, leaf, writer)
 		g.Offset = min(g.Offset, c.from)
 		g.chunks[i], g.Bytes, g.Size = c, g.Bytes+c.size(), g.Size+c.summary.Size
+	}
+	if n := len(f.Groups); n > 0 {
+		f.Groups[n-1].End = g.Offset
 	}
 	f.Groups, f.Rows = append(f.Groups, g), f.Rows+g.Rows
 	return nil
@@ -274,7 +279,7 @@ func newChunk(cc *meta.ColumnChunk, leaf *columnar.Leaf, rows int64, body span) 
 func estimateSize(m *meta.ColumnMetaData, leaf *columnar.Leaf, rows int64) int64 {
 	slot, starts := int64(leaf.Width)+int64(min(leaf.MaxDef, 1)), int64(0)
 	if leaf.MaxRep > 0 { // which has definition levels only if some list is empty or has a NULL
-		slot, starts = int64(leaf.Width)+1+min(max(m.Statistics.NullCount, 0), 1), rows*columnar.OffsetSize
+		slot, starts = int64(leaf.Width)+1+min(max(m.Statistics.NullCount.V, 0), 1), rows*columnar.OffsetSize
 	}
 	if leaf.Width > 0 {
 		return m.NumValues*slot + starts
@@ -283,7 +288,7 @@ func estimateSize(m *meta.ColumnMetaData, leaf *columnar.Leaf, rows int64) int64
 	if data <= 0 {
 		// A dictionary hides the values' size, and the least and greatest are the only samples at hand.
 		typical := int64(len(m.Statistics.MinValue)+len(m.Statistics.MaxValue)) / 2
-		data = max(m.TotalUncompressedSize, m.TotalCompressedSize, typical*(m.NumValues-m.Statistics.NullCount))
+		data = max(m.TotalUncompressedSize, m.TotalCompressedSize, typical*(m.NumValues-m.Statistics.NullCount.V))
 	}
 	return m.NumValues*(slot+columnar.OffsetSize) + starts + data
 }

@@ -51,7 +51,8 @@ func (w *worker) heartbeat() {
 		heartbeat.Moved = u.StoreBytesRead + u.StoreBytesWritten + s.Direct + s.Forwarded + s.Relayed + status.BytesSent
 	}
 	if r := w.round.Load(); r != nil && r.Attempt == status.Attempt {
-		heartbeat.Rows, heartbeat.Calls, heartbeat.Milestone = r.rows.Load(), r.calls.take(w.client.current()), r.passed.Load()
+		heartbeat.Rows, heartbeat.RowsOut = r.rows.Load(), r.rowsOut.Load()
+		heartbeat.Calls, heartbeat.Milestone = r.calls.take(w.client.current()), r.passed.Load()
 	}
 	w.client.send(control.Up{Attempt: status.Attempt, Heartbeat: heartbeat})
 }

@@ -165,6 +165,15 @@ def test_ctrl_c_at_a_terminal_leaves_a_job_that_resumes(keys, slow):
     lockstep.verify("wide.parquet", keys, on="k", out="out")
 
 
+def test_a_partitioned_output_keeps_the_types_of_its_partition_columns(keys):
+    rows = pa.table({"k": range(4), "batch": ["12", "007", "a/b", None], "lane": pa.array([1, 1, None, 2], pa.int8())})
+    pq.write_table(rows, "rows.parquet")
+    job = {"on": "k", "out": "out", "partition_by": ["batch", "lane"]}
+    result = lockstep.join("rows.parquet", keys, workers=2, no_namespaces=True, **job)
+    lockstep.verify("rows.parquet", keys, **job)
+    assert result.dataset().to_table().sort_by("k").equals(rows)
+
+
 def test_files_of_two_writers_are_read_back_in_the_wider_types():
     os.mkdir("mixed")
     query = "SELECT i AS k, (-i / 4)::DECIMAL(9, 2) AS d, (i / 3)::{} AS x, make_timestamp_ns(i * {})::{} AS t FROM range(5) t(i)"

@@ -32,6 +32,7 @@ type hardTables struct {
 	// failure is part of the sentence, if the job cannot fit.
 	failure string
 	quick   bool
+	flags   []string
 }
 
 func shapes() []hardTables {
@@ -45,6 +46,8 @@ func shapes() []hardTables {
 		{name: "cells of 19 MB", left: rowsOf(12, "i", noise(19e6)), right: rowsOf(10, "i", noise(19e6)), workers: 8, memory: "256MiB", failure: "more memory", quick: true},
 		{name: "a semi join with each key 400 times", left: rowsOf(1_500_000, "i", noise(96)), right: rowsOf(8_000_000, "nullif(hash(i) % 20000 * 100, 0)::BIGINT", "1"),
 			how: "semi", workers: 2, memory: "128MiB", quick: true},
+		{name: "a semi join whose right keys come in pairs", left: rowsOf(100_000, "i * 7", "i"), right: rowsOf(20_000_000, "i // 2", "1"),
+			how: "semi", workers: 2, memory: "128MiB"},
 		{name: "99 MiB of embeddings", left: probe, right: rowsOf(200_000, "i", "[(hash(i, e) % 999983)::FLOAT for e in range(128)]"), workers: 4, memory: "256MiB"},
 		{name: "cells of 19 MB with room", left: probe, right: rowsOf(20, "i", noise(19e6)), workers: 32, memory: "1GiB"},
 		{name: "one key of 385 MB", left: probe, right: rowsOf(1000, "7", noise(384_000)), workers: 32, memory: "256MiB"},
@@ -55,6 +58,8 @@ func shapes() []hardTables {
 		{name: "every key 100 times", left: probe, right: rowsOf(3_000_000, "i % 30000 * 267", noise(64)), workers: 16, memory: "128MiB"},
 		{name: "long keys", left: rowsOf(300_000, noise(2000), "i"), right: rowsOf(50_000, noise(2000), "i"), workers: 8, memory: "128MiB"},
 		{name: "wide probe rows", left: rowsOf(6000, "i", noise(100_000)), right: few, workers: 2, memory: "128MiB"},
+		{name: "1,500 partitions", left: rowsOf(3_000_000, "hash(i) % 1500", noise(96)), right: rowsOf(2000, "i", "i"), workers: 2, memory: "128MiB", flags: []string{"--partition-by", "k"}},
+		{name: "24 large partitions", left: rowsOf(8_000_000, "hash(i) % 24", "md5(i::VARCHAR) || md5((-i)::VARCHAR)"), right: few, workers: 2, memory: "128MiB", flags: []string{"--partition-by", "k"}},
 		{name: "one giant row group", left: probe, right: few, workers: 4, memory: "1GiB", groupBytes: "10GB"},
 		{name: "a partition near its limit", left: rowsOf(6_000_000, "i * 7 % 2400000", noise(96)), right: rowsOf(2_400_000, "i", noise(32)), workers: 10, memory: "128MiB"},
 	}
@@ -81,11 +86,11 @@ func (s hardTables) check(t *testing.T) {
 	}
 	for _, plan := range []string{"lookup", "shuffle"} {
 		j.out = t.TempDir()
-		result, r := j.attempt(t, s.workers, "--memory", s.memory, "--plan", plan)
+		result, r := j.attempt(t, s.workers, append([]string{"--memory", s.memory, "--plan", plan}, s.flags...)...)
 		if r.Replacements > 0 || (r.Status == "succeeded") != (s.failure == "") || !strings.Contains(r.Reason, s.failure) {
 			t.Errorf("by %s, with %d replacements: %s", plan, r.Replacements, result)
 		} else if s.failure == "" {
-			command.Succeed(t, nil, j.args("verify")...)
+			command.Succeed(t, nil, j.args("verify", s.flags...)...)
 		}
 	}
 }

@@ -23,6 +23,7 @@ type valueType struct {
 }
 
 const (
+	familyBoolean   = "boolean"
 	familyBytes     = "string"
 	familyDate      = "date"
 	familyNull      = "null" // has no values, so it goes with any other
@@ -69,7 +70,7 @@ func bareType(physical format.Type, length int) valueType {
 	t := valueType{Physical: physical}
 	switch physical {
 	case format.Boolean:
-		t.Family = "boolean"
+		t.Family = familyBoolean
 	case format.Int32:
 		return integerType(32, false)
 	case format.Int64:

@@ -94,6 +94,7 @@ type Heartbeat struct {
 	Registered bool         `json:"registered,omitempty"`
 	Meshed     bool         `json:"meshed,omitempty"`
 	Rows       int64        `json:"rows,omitempty"`
+	RowsOut    int64        `json:"rows_out,omitempty"`
 	Routes     route.Report `json:"routes,omitzero"`
 	report.Sandbox
 	Usage report.Usage `json:"usage"`

@@ -40,6 +40,8 @@ func (c *combiner) add(b *columnar.Batch, keys *key.Keys, count *spec.RowCount) 
 			count.Keyed++
 		}
 	}
+	rejected := int64(len(keys.Rejected)) // which have no key either
+	count.Outcomes.Add(spec.Outcomes{Unmatched: -rejected, Rejected: rejected})
 	if len(firsts) > 0 {
 		kept := b.Take(firsts)
 		c.kept, c.bytes = append(c.kept, kept), c.bytes+kept.Size()

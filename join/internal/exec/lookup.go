@@ -153,15 +153,15 @@ func (l *lookup) write(answered <-chan *wave) (err error) {
 	out := l.newOutput(l.mine, firstRow)
 	defer l.watchForLateness(out)()
 	defer func() {
-		if l.left() != "" && err != nil {
-			out.discard()
+		if err != nil {
+			out.files.Discard()
 			l.result.Left = l.left()
 		}
 	}()
 	var count spec.RowCount
 	for range l.waves {
-		if out.file != nil && len(answered) == 0 {
-			out.file.Flush()
+		if len(answered) == 0 {
+			out.files.Flush()
 		}
 		var w *wave
 		select {

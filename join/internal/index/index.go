@@ -55,7 +55,7 @@ func (b *bucket) matches(hash uint64) uint64 {
 
 // NewSet returns a Set that has to grow only if it gets more keys than expected.
 func NewSet(expected int) *Set {
-	s := &Set{Keys: key.Keys{Hashes: huge.Make[uint64](0, expected+1), Null: make([]bool, 0, expected)}}
+	s := &Set{Keys: key.Keys{Null: make([]bool, 0, expected)}}
 	s.resize(expected + blockKeys)
 	return s
 }
@@ -71,6 +71,7 @@ const keysToABucket = 4
 
 func (s *Set) resize(keys int) {
 	s.buckets = huge.Make[bucket](keys/keysToABucket+1, keys/keysToABucket+1)
+	s.Keys.Hashes = append(huge.Make[uint64](0, keys), s.Keys.Hashes...)
 	for number, hash := range s.Keys.Hashes {
 		s.place(hash, int32(number))
 	}

@@ -48,13 +48,14 @@ func begin(ctx context.Context, s *lockstep.Saved, sample sampler) (*planner, er
 	if err != nil {
 		return nil, err
 	}
-	p.notes = inputNotes(inputs)
 	// Every rank gets the job in every round, and none needs the lists.
 	j.Left, j.Right, j.LeftList, j.RightList, j.Seed = names[left].String(), names[right].String(), nil, nil, rand.Uint64()
 	j.Layout, err = newLayout(ctx, &j.Args, inputs)
 	if err != nil {
 		return nil, err
 	}
+	p.notes = inputNotes(inputs)
+	p.notes["partition_columns"] = j.Layout.InPath
 	if _, err := parquet.NewWriter(io.Discard, inputs[left].Schema, parquet.WriteOptions{Codec: parquet.Codec(j.Codec)}); err != nil {
 		return nil, err
 	}
@@ -62,26 +63,40 @@ func begin(ctx context.Context, s *lockstep.Saved, sample sampler) (*planner, er
 		return nil, err
 	}
 
-	held, ranks := [2]float64{float64(inputs[left].Rows), float64(inputs[right].Rows)}, float64(s.Ranks)
-	if pilot := p.Tables[right].Pilot; !j.How.Pairs() && pilot.repeats() {
-		held[right], j.Combines = ranks*pilot.distinct(held[right]/ranks), true
-	}
-	size := func(i int) float64 {
-		return spec.Footprint(held[i], inputs[i].Bytes*held[i]/float64(max(inputs[i].Rows, 1)))
-	}
-	j.BuildIsLeft = size(left) < size(right)
-	j.Combines, j.Held = j.Combines && !j.BuildIsLeft, spec.LeftRight(j, held)[skew.Build]
+	p.chooseBuildSide(inputs)
 	inputs, p.Tables = spec.LeftRight(j, inputs), spec.LeftRight(j, p.Tables)
 	p.Tables[skew.Build].keepFilesWhole()
 	for side, in := range inputs {
-		j.Rows[side], j.RowBytes[side] = in.Rows, in.Bytes/float64(max(in.Rows, 1))
+		j.Rows[side], j.RowBytes[side], j.Passing[side] = in.Rows, in.Bytes/float64(max(in.Rows, 1)), p.Tables[side].Pilot.passing()
 	}
 	if j.Writes(skew.Probe) {
 		j.SortedBy = inputs[skew.Probe].SortedBy
 	}
-	p.Estimates, p.NeedsSampling = spec.Estimates{Output: float64(j.Rows[skew.Probe])}, s.Ranks > 1 && p.canMatch()
+	p.Estimates, p.NeedsSampling = spec.Estimates{Output: j.Passed(skew.Probe) * j.Passing[skew.Build]}, s.Ranks > 1 && p.canMatch()
+	if err := p.limitOutput(inputs[0].Rows + inputs[0].Pruned + inputs[1].Rows + inputs[1].Pruned); err != nil {
+		return nil, err
+	}
 	p.choosePlan()
 	return p, p.checkFit()
+}
+
+// chooseBuildSide chooses the table that takes less memory to hold.
+func (p *planner) chooseBuildSide(inputs [2]*table.Table) {
+	j, ranks := &p.Job, float64(len(p.Ranks))
+	combines := !j.How.Pairs() && p.Tables[right].Pilot.repeats()
+	var held, size [2]float64
+	for i, in := range inputs {
+		pilot, rows := p.Tables[i].Pilot, float64(in.Rows)
+		most := rows
+		if i == right && combines {
+			most = ranks * pilot.mostDistinct(rows/ranks)
+		}
+		held[i] = min(rows*pilot.passing(), most)
+		most = min(rows*(pilot.passing()+1.0/pilotWindows), most) // The rows between two of the pilot's windows may all pass.
+		size[i] = spec.Footprint(most, in.Bytes*most/max(rows, 1))
+	}
+	j.BuildIsLeft = size[left] < size[right]
+	j.Combines, j.Held = combines && !j.BuildIsLeft, spec.LeftRight(j, held)[skew.Build]
 }
 
 func checkArgs(a *spec.Args, ranks int) error {
@@ -100,7 +115,7 @@ func checkArgs(a *spec.Args, ranks int) error {
 
 // sampleTables sets Tables to the left and the right table, unread but for what sample learns of them.
 func (p *planner) sampleTables(ctx context.Context, inputs [2]*table.Table, sample sampler) error {
-	formats, err := key.Pair(inputs[left].Schema, inputs[right].Schema, p.Job.On, p.Job.Seed)
+	formats, err := p.Job.Formats(inputs[left].Schema, inputs[right].Schema)
 	if err != nil {
 		return err
 	}

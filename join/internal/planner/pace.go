@@ -43,7 +43,7 @@ func (p *planner) life() float64 { return cmp.Or(p.saved.Lifetime.Seconds(), mat
 func (p *planner) loading(phase spec.Phase) float64 {
 	seconds := p.Pace.Loading
 	if phase == spec.Probing && p.Tables[skew.Probe].Rounds == 0 {
-		partition := lockstep.Phase{Read: int64(float64(p.Job.Rows[skew.Build]) / float64(len(p.Ranks)) * p.sentBytes(skew.Build))}
+		partition := lockstep.Phase{Read: int64(float64(p.Job.Rows[skew.Build]) / float64(len(p.Ranks)) * p.shuffledBytes(skew.Build))}
 		seconds = (p.saved.Takes(partition) - p.saved.Takes()).Seconds()
 	}
 	return min(seconds, mostLoading*p.life())

@@ -2,6 +2,7 @@
 // sample of rows it does no I/O: each plan follows from the last one and the ranks' results.
 //
 //	begin.go     checks the arguments and the inputs, and chooses the build side
+//	limit.go     estimates the output, and refuses a job that would run away
 //	planner.go   which round comes next, and when the job is done
 //	cost.go      what a round costs, and so which plan, how many waves and how many rounds
 //	shares.go    who reads which rows
@@ -45,6 +46,7 @@ type planner struct {
 	// Leftover is set once all probe rows have been given out, and the rounds are for those that were left.
 	Leftover bool
 	Written  int64
+	MaxRows  int64 // unless the job says otherwise
 
 	saved *lockstep.Saved
 	notes map[string]any // for the next plan alone
@@ -112,7 +114,10 @@ func (p *planner) next() (*lockstep.Plan, error) {
 		return nil, lockstep.Fatal(err)
 	}
 	if p.Written > 0 || p.Phase == spec.Finishing {
-		p.notes["unmatched_rows"] = p.unmatchedRows()
+		p.noteRows("passing_rows", func(side skew.Side) int64 { return p.Job.Rows[side] - p.Tables[side].Outcomes.Rejected })
+		p.noteRows("unmatched_rows", func(side skew.Side) int64 {
+			return p.Job.Rows[side] - p.Tables[side].Outcomes.Rejected - p.Tables[side].Outcomes.Matched
+		})
 		return &lockstep.Plan{Commit: true, Notes: p.notes}, nil
 	}
 	p.Phase, p.Sizes = spec.Finishing, p.sizes(work{})
@@ -143,18 +148,16 @@ func (p *planner) samplesFor(plan spec.PlanKind) bool {
 // canMatch is false if a table is empty. The build table then is, being the smaller.
 func (p *planner) canMatch() bool { return p.Job.Rows[skew.Build] > 0 }
 
-// mustRead is false if the footers show that the output is empty.
+// mustRead is false if the footers show that the output is empty, and how many rows have no partner.
 func (p *planner) mustRead() bool {
-	return p.canMatch() || p.Job.Unpaired(skew.Probe).Unmatched && p.Job.Rows[skew.Probe] > 0
+	j := &p.Job
+	return p.canMatch() || j.Rows[skew.Probe] > 0 && (j.Unpaired(skew.Probe).Unmatched || j.Where(j.Which(skew.Probe)) != "")
 }
 
-// unmatchedRows returns how many rows of each table have no partner, once the job is done.
-func (p *planner) unmatchedRows() map[string]int64 {
-	rows := map[string]int64{}
-	for side, t := range p.Tables {
-		rows[tableNames[p.Job.Which(skew.Side(side))]] = p.Job.Rows[side] - t.Outcomes.Matched
-	}
-	return rows
+// noteRows notes a count for each table.
+func (p *planner) noteRows(name string, count func(skew.Side) int64) {
+	rows := spec.LeftRight(&p.Job, [2]int64{count(skew.Build), count(skew.Probe)})
+	p.notes[name] = map[string]int64{tableNames[left]: rows[left], tableNames[right]: rows[right]}
 }
 
 func (p *planner) planSampling() (*lockstep.Plan, error) {
@@ -206,7 +209,7 @@ func (p *planner) planRound() (*lockstep.Plan, error) {
 
 func (p *planner) encode(shares []spec.Share) (plan *lockstep.Plan, err error) {
 	plan = &lockstep.Plan{
-		Label: p.Phase.String(),
+		Label: p.Phase.String(), MaxRows: p.MaxRows,
 		Total: p.Job.Rows[skew.Build] + p.Job.Rows[skew.Probe],
 		Notes: map[string]any{
 			"plan":               p.Plan,

@@ -159,6 +159,17 @@ func (s Source) Covers(url string) bool {
 	})
 }
 
+// CheckNotReplaced refuses a file that lies where a job's output does in the location out, since a job there would remove it.
+func (l *Listing) CheckNotReplaced(out string) error {
+	dir := canonical(out) + "/"
+	for _, f := range l.Files {
+		if key, below := strings.CutPrefix(canonical(f.URL), dir); below && len(partitionsOf(key)) == strings.Count(key, "/") {
+			return fmt.Errorf("the input %s is in the output location %s, whose files this job would replace: choose another output location", f.URL, out)
+		}
+	}
+	return nil
+}
+
 // A searchPath is a directory, and perhaps a glob for the names below it.
 type searchPath struct{ root, glob string }
 

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"lockstep/internal/columnar"
+	"lockstep/internal/hive"
 	"lockstep/internal/parquet"
 )
 
@@ -25,8 +26,7 @@ func (p PartitionValue) sameColumn(other PartitionValue) bool {
 }
 
 const (
-	// nullPartition is how Hive, and nearly everyone since, spells NULL.
-	nullPartition = "__HIVE_DEFAULT_PARTITION__"
+	nullPartition = hive.Null
 	// nullWord is how DuckDB 1.3 spells NULL, and how all writers spell the string.
 	nullWord = "NULL"
 )
@@ -218,7 +218,7 @@ func (t *Table) adoptType(field int, other columnar.Field) bool {
 		spec.Name, spec.Nullable = t.Schema.Fields[field].Name, true
 		typed, fits := columnar.Flat(spec), t.Columns[field].guessed
 		for i := 0; i < len(t.Files) && fits; i++ {
-			fits = typed.Fields[0].SameType(other) && checkType(typed.Fields[0], &typed.Leaves[0], t.Files[i].File, t.files[i]) == nil
+			fits = typed.Fields[0].SameType(other) && checkType(typed.Fields[0], &typed.Leaves[0], t.Files[i].File, t.Files[i].footer) == nil
 		}
 		if fits {
 			t.whole = t.whole.With(typed)

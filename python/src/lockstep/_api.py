@@ -21,7 +21,7 @@ if TYPE_CHECKING:
 How: TypeAlias = Literal["inner", "left", "right", "full", "semi", "anti"]
 # A column of both tables, several, or the left table's names mapped to the right's.
 Keys: TypeAlias = str | Sequence[str] | Mapping[str, str]
-Flag: TypeAlias = Location | int | Sequence[str] | None
+Flag: TypeAlias = Location | float | Sequence[str] | None
 
 EXIT_REFUSED = 2
 
@@ -47,10 +47,10 @@ class Result:
         return [f"{self.out}/{file['name']}" for file in manifest["files"]]
 
     def dataset(self) -> pyarrow.dataset.Dataset:
-        """Returns a dataset of exactly the committed files."""
+        """Returns a dataset of exactly the committed files. Partition columns come last, with their own types."""
         from lockstep import _storage
 
-        return _storage.dataset(self.files())
+        return _storage.dataset(self.out, self.files(), self.report.get("notes", {}).get("partition_columns", []))
 
 
 def join(
@@ -62,6 +62,9 @@ def join(
     how: How = "inner",
     left_columns: Sequence[str] | None = None,
     right_columns: Sequence[str] | None = None,
+    left_where: str | None = None,
+    right_where: str | None = None,
+    partition_by: str | Sequence[str] | None = None,
     workers: int | Literal["auto"] | None = None,
     overwrite: bool = False,
     progress: bool = True,
@@ -74,6 +77,7 @@ def join(
     Ctrl-C, the same call resumes the job. If it had finished, the same call returns its result.
     """
     flags.update(how=how, left_columns=left_columns, right_columns=right_columns, workers=workers, overwrite=overwrite)
+    flags.update(left_where=left_where, right_where=right_where, partition_by=partition_by)
     if flags.get("dry_run"):
         raise TypeError("join() has no dry_run: call lockstep.dry_run() with the same arguments")
     return _commit(out, flags, lambda job: _run("join", left, right, on, progress, job))
@@ -110,7 +114,7 @@ def _commit(out: Location, flags: dict[str, Flag], command: Callable[[dict[str, 
 
 
 def dry_run(left: Table, right: Table, *, on: Keys, out: Location, **flags: Flag) -> str:
-    """Describes what `join` would do with these arguments, from the tables' metadata alone.
+    """Describes what `join` would do with these arguments, from the tables' metadata and a sample of their keys.
 
     The text has the output's schema, the plan, the workers, and an estimated time and cost.
     Raises Refused where `join` would.
@@ -129,6 +133,9 @@ def verify(
     how: How = "inner",
     left_columns: Sequence[str] | None = None,
     right_columns: Sequence[str] | None = None,
+    left_where: str | None = None,
+    right_where: str | None = None,
+    partition_by: str | Sequence[str] | None = None,
     progress: bool = True,
     **flags: Flag,
 ) -> None:
@@ -137,6 +144,7 @@ def verify(
     Raises Wrong if it is not exactly their join, and Refused if it could not be checked.
     """
     flags.update(out=out, how=how, left_columns=left_columns, right_columns=right_columns)
+    flags.update(left_where=left_where, right_where=right_where, partition_by=partition_by)
     _raise_unless_done(_run("verify", left, right, on, progress, flags), Wrong)
 
 

@@ -1,7 +1,7 @@
 """Reaches files with pyarrow as the command does: on this machine, or on S3 with the usual AWS settings."""
 
 import os
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 
 import pyarrow as pa
@@ -50,12 +50,19 @@ def is_directory(url: str) -> bool:
         return False
 
 
-def dataset(urls: Sequence[str]) -> pyarrow.dataset.Dataset:
-    """Returns a dataset of files in one directory."""
+def dataset(root: str, urls: Sequence[str], partition_columns: Sequence[Mapping[str, str]]) -> pyarrow.dataset.Dataset:
+    """Returns a dataset of files below a directory. Each partition column has a name and a type."""
     if not urls:
         return pyarrow.dataset.dataset(pa.table({}))
-    filesystem, _ = locate(urls[0])
-    return pyarrow.dataset.dataset([split(url)[1] for url in urls], format="parquet", filesystem=filesystem)
+    filesystem, path = locate(root)
+    in_paths = pa.schema((column["name"], pa.type_for_alias(column["type"])) for column in partition_columns)
+    return pyarrow.dataset.dataset(
+        [split(url)[1] for url in urls],
+        format="parquet",
+        filesystem=filesystem,
+        partitioning=pyarrow.dataset.partitioning(in_paths, flavor="hive") if partition_columns else None,
+        partition_base_dir=path,
+    )
 
 
 def read_schemas(urls: Sequence[str]) -> list[pa.Schema]:
