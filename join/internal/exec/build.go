@@ -6,8 +6,6 @@ import (
 	"fmt"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"lockstep"
 	"lockstep/join/internal/scan"
 	"lockstep/join/internal/skew"
@@ -94,24 +92,17 @@ func (s *step) holdPartition() *partition {
 	return s.partition
 }
 
-// load adds what p lacks of the first n build rounds.
+// load adds what p lacks of the first n build rounds. Side by side, they would share a slow link unevenly.
 func (s *step) load(ctx context.Context, p *partition, n int) error {
-	began, missed := time.Now(), make([][]byte, n-p.rounds)
-	loads, ctx := errgroup.WithContext(ctx)
-	for i := range missed {
-		loads.Go(func() (err error) {
-			missed[i], err = s.round.Load(ctx, partitionName(p.rounds+1+i))
-			return err
-		})
-	}
-	if err := loads.Wait(); err != nil {
-		return err
-	}
-	for _, checkpoint := range missed {
-		if err := p.addRound(checkpoint); err != nil {
+	for p.rounds < n {
+		checkpoint, err := s.round.Load(ctx, partitionName(p.rounds+1))
+		if err == nil {
+			err = p.addRound(checkpoint)
+		}
+		if err != nil {
 			return err
 		}
-		s.result.Loading = time.Since(began)
+		s.result.Loading = time.Since(s.began)
 	}
 	return nil
 }
