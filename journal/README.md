@@ -27,10 +27,12 @@ Each says what was true when it was written. [docs/](../docs) says what is true 
 - [exchange-types](exchange-types.md): named fields for frames without an allocation, and a hash of every frame to show that a refactoring changed nothing.
 - [recovery](recovery.md): a death redoes one rank's share, measured against redoing the round.
 - [short lives](short-lives.md): sizing rounds and handovers when workers do not live much longer than a round.
+- [loading](loading.md): what a new worker does first is counted apart, so that rounds do not shrink to nothing.
 - [rollback](rollback.md): what the store loses is computed again, from the round that made it.
 - [log-and-takeover](log-and-takeover.md): the log holds rounds alone; who has a rank is learned again from the workers.
 - [tickets-and-revocations](tickets-and-revocations.md): a ticket is good once, and workers carry signed evictions across a takeover.
 - [failure-detection](failure-detection.md): one detector for a worker that is gone, another for one that is frozen.
+- [late-links](late-links.md): nobody is cut off while the rendezvous is down, or while it still gains links.
 - [who-is-cut-off](who-is-cut-off.md): the mesh reports the routes that it lacks, and one rule picks the end to replace.
 - [stragglers](stragglers.md): workers report what they get of CPU and link, and one far below the median is replaced; what a late death costs.
 - [who-is-waited-for](who-is-waited-for.md): a worker lags while it has work in hand and moves few bytes, whatever the cause.
@@ -57,6 +59,7 @@ Each says what was true when it was written. [docs/](../docs) says what is true 
 ## The join
 
 - [lookup](lookup.md): a rank reads its keys first and asks for their partners once, so the large table never moves.
+- [wrong-plan](wrong-plan.md): the lookup that took 20 times a shuffle was a frame that compressed too well.
 - [waves](waves.md): each file is read once in one request, and one wave is written while the next comes in.
 - [leftover-round](leftover-round.md): a rank that is replaced, late or out of memory leaves its rows to the others.
 - [leftover-or-stealing](leftover-or-stealing.md): discarding a late rank's file, keeping a part of it, and stealing within the round, side by side.
