@@ -30,15 +30,20 @@ func (w work) waveRows() float64 { return w.rows[skew.Probe] / float64(max(w.wav
 func (p *planner) rest(phase spec.Phase) work {
 	w := work{plan: p.Plan, phase: phase, waves: 1}
 	for side := range p.Tables {
-		if t := &p.Tables[side]; phase.Reads(skew.Side(side)) {
-			offsets := t.Catalog.offsets()
-			rowsPerByte := float64(p.Job.Rows[side]) / max(offsets.Bytes(offsets.All()), 1)
-			for _, s := range t.Splits {
-				w.rows[side] = max(w.rows[side], rowsPerByte*offsets.Bytes(s))
-			}
+		if phase.Reads(skew.Side(side)) {
+			w.rows[side] = p.mostRows(skew.Side(side), p.Tables[side].Splits)
 		}
 	}
 	return w
+}
+
+// mostRows returns the size of the largest span, in rows of the table's mean size.
+func (p *planner) mostRows(side skew.Side, spans []split.Span) (rows float64) {
+	offsets := p.Tables[side].Catalog.offsets()
+	for _, s := range spans {
+		rows = max(rows, float64(p.Job.Rows[side])/max(offsets.Bytes(offsets.All()), 1)*offsets.Bytes(s))
+	}
+	return rows
 }
 
 // Decoding a value, moving it to its place and encoding it again each take a core

@@ -180,9 +180,6 @@ func (p *planner) planRound() (*lockstep.Plan, error) {
 	all := p.rest(p.Phase)
 	rounds := p.rounds(all)
 	w := p.inWaves(all.part(rounds))
-	if err := p.Pace.begin(p.life(), p.workSeconds(w), p.aim(p.Phase), rounds); err != nil {
-		return nil, lockstep.Fatal(err)
-	}
 	p.Sizes, p.Distinct = p.sizes(w), int(probe.Pilot.distinct(w.waveRows()))
 	p.LostLimit, p.LeftoverCost = p.leavingLimits(w)
 	if p.Phase.Reads(skew.Build) {
@@ -192,6 +189,12 @@ func (p *planner) planRound() (*lockstep.Plan, error) {
 		p.Grids = skew.Marshal(p.Spread.Apply(p.Estimates.Grids, len(p.Ranks)))
 	}
 	shares := p.giveOut(w, rounds)
+	if p.Phase == spec.Building { // whose slices may have been cut short
+		w.rows[skew.Build] = p.mostRows(skew.Build, build.Given)
+	}
+	if err := p.Pace.begin(p.life(), p.workSeconds(w), p.aim(p.Phase), rounds); err != nil {
+		return nil, lockstep.Fatal(err)
+	}
 	p.Probed, p.Last = probe.Rounds > 0, p.Phase.Reads(skew.Probe) && probe.allGiven()
 	plan, err := p.encode(shares)
 	if err != nil {

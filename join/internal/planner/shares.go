@@ -121,7 +121,14 @@ func (p *planner) giveOut(w work, rounds int) []spec.Share {
 		t := &p.Tables[side]
 		t.Given = make([]split.Span, len(p.Ranks))
 		for rank := 0; rank < len(p.Ranks) && p.Phase.Reads(skew.Side(side)); rank++ {
-			t.Given[rank] = t.Catalog.offsets().Head(t.Splits[rank], rounds)
+			given := t.Catalog.offsets().Head(t.Splits[rank], rounds)
+			// A few rows of a large row group can cost as much as all, so a slice of build rows is not to pay for two.
+			if skew.Side(side) == skew.Build && given.To < t.Splits[rank].To {
+				if _, next := t.Catalog.offsets().Group(given.To); next.From > given.From && next.Rows() > given.Rows() {
+					given.To = next.From
+				}
+			}
+			t.Given[rank] = given
 		}
 	}
 	askers := []lockstep.Rank{}
