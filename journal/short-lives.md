@@ -1,6 +1,6 @@
 # Rounds for workers that do not live much longer than a round
 
-The model with three terms has since been replaced by [one cost function](planner-and-executor.md) and one factor that corrects it.
+The model with three terms has since been replaced by [one cost function](planner-and-executor.md) and one factor that corrects it, with [loading](loading.md) counted apart.
 
 The job here is an independent review's: 20M rows of three integers against 3M rows with 384 bytes of text, written by
 DuckDB, through S3 on 32 workers. Each figure is one run, and each finished output had the same digest as a clean run's.
