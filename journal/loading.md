@@ -23,6 +23,7 @@ The machine's load average was 50 to 130. Each figure is one run on a new seed, 
 | `lives-small`, before slices stopped at the edge | 48 | 154, 159 | 3.2, 3.3 |
 | `lives`, likewise | 234 | 787 | 3.4 |
 | `lives`, with the slices of both tables stopping at the edge | not run again | 519 | 2.2 |
+| `lives`, as it is now | not run again | 504 | 2.2 |
 
 **`lives-groups` is not met, as far as we know.** Its row groups have 41 MB, which take three quarters of a life to read. It is clean in 284 s, and was still building
 when we stopped it after 550, before slices stopped at the edge. Giving out row groups whole, so that all ranks are equally deep in theirs, is untried.
