@@ -30,15 +30,20 @@ func (w work) waveRows() float64 { return w.rows[skew.Probe] / float64(max(w.wav
 func (p *planner) rest(phase spec.Phase) work {
 	w := work{plan: p.Plan, phase: phase, waves: 1}
 	for side := range p.Tables {
-		if t := &p.Tables[side]; phase.Reads(skew.Side(side)) {
-			offsets := t.Catalog.offsets()
-			rowsPerByte := float64(p.Job.Rows[side]) / max(offsets.Bytes(offsets.All()), 1)
-			for _, s := range t.Splits {
-				w.rows[side] = max(w.rows[side], rowsPerByte*offsets.Bytes(s))
-			}
+		if phase.Reads(skew.Side(side)) {
+			w.rows[side] = p.mostRows(skew.Side(side), p.Tables[side].Splits)
 		}
 	}
 	return w
+}
+
+// mostRows returns the size of the largest span, in rows of the table's mean size.
+func (p *planner) mostRows(side skew.Side, spans []split.Span) (rows float64) {
+	offsets := p.Tables[side].Catalog.offsets()
+	for _, s := range spans {
+		rows = max(rows, float64(p.Job.Rows[side])/max(offsets.Bytes(offsets.All()), 1)*offsets.Bytes(s))
+	}
+	return rows
 }
 
 // Decoding a value, moving it to its place and encoding it again each take a core
@@ -101,15 +106,6 @@ func (p *planner) sampling() lockstep.Phase {
 		phase.Requests += 2 * min(len(t.Catalog.Groups)/len(p.Ranks)+1, spec.SampleWindows) // with their footers
 	}
 	return phase
-}
-
-// loading is what a new worker does first.
-func (p *planner) loading() lockstep.Phase {
-	var rows int64
-	for _, s := range p.Tables[skew.Build].Covered {
-		rows += s.Rows()
-	}
-	return lockstep.Phase{Read: int64(float64(rows) / float64(len(p.Ranks)) * p.shuffledBytes(skew.Build))}
 }
 
 func (p *planner) storedBytes(w work) float64 {
@@ -263,7 +259,11 @@ const (
 
 // rounds returns how many it should take to do some work.
 func (p *planner) rounds(w work) int {
-	n := max(p.outputRows(w)*p.outputRowBytes(w.plan)/roundOutput, p.Pace.rounds(p.saved.Lifetime, p.workSeconds(w)), 1)
+	n := max(p.outputRows(w)*p.outputRowBytes(w.plan)/roundOutput, 1)
+	// Each round asks for its keys again, so a part of the rows costs more than its part of the time.
+	lives := p.Pace.Slowdown / p.aim(w.phase)
+	parts := max(math.Ceil(lives*p.workSeconds(w)), 1)
+	n = max(n, lives*parts*p.workSeconds(w.part(int(parts))))
 	if p.Job.MinRounds == 0 || !w.phase.Reads(skew.Probe) {
 		n = max(n, p.storedBytes(w)/roundInput)
 	} else if !p.Leftover {

@@ -108,7 +108,7 @@ func (h *rehearsal) answer() (rows []int64, err error) {
 		if err := json.Unmarshal(data, &mine); err != nil {
 			return nil, err
 		}
-		r := spec.Result{Joined: 1, Written: 1, Decided: task.Last, Loaded: true}
+		r := spec.Result{Joined: 1, Written: 1, Decided: task.Last}
 		var read int64
 		for side, pieces := range [2][]scan.Piece{mine.Build, slices.Concat(mine.Probe...)} {
 			c := &r.Tables[side]
@@ -123,7 +123,7 @@ func (h *rehearsal) answer() (rows []int64, err error) {
 		}
 		seconds := h.fixed + float64(read)/1e6*max(h.slowdown, 1)
 		if task.Phase == spec.Probing {
-			seconds += h.loading
+			seconds, r.Loading = seconds+h.loading, duration(h.loading)
 		}
 		report := lockstep.Encode(r)
 		s.Reports, s.Took = append(s.Reports, report), append(s.Took, duration(seconds))
@@ -191,6 +191,24 @@ func TestFixedCostsDoNotShrinkRoundsToNothing(t *testing.T) {
 		if fewest := buildRounds + 20/(lifeUsed*15-c.loading-c.fixed); err != nil || float64(len(rounds)) > 1.75*fewest {
 			t.Errorf("%+v: %d rounds, where %.1f could do: %v", c, len(rounds), fewest, err)
 		}
+	}
+}
+
+func TestOneOverrunShrinksOnlyTheRoundThatItHit(t *testing.T) {
+	h := withFixedCosts(t, 9, 0)
+	var sizes []int64
+	for rows, _ := h.next(t); rows != nil; rows, _ = h.next(t) {
+		sizes = append(sizes, rows[0])
+		if len(sizes) == 4 {
+			var err error
+			h.saved.Plan, err = Replan(t.Context(), &h.saved)
+			must(t, err)
+			_, err = h.answer()
+			must(t, err)
+		}
+	}
+	if len(sizes) < 5 || sizes[4] < sizes[3]*3/4 {
+		t.Errorf("the rounds had %v rows", sizes)
 	}
 }
 

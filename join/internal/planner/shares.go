@@ -121,12 +121,19 @@ func (p *planner) giveOut(w work, rounds int) []spec.Share {
 		t := &p.Tables[side]
 		t.Given = make([]split.Span, len(p.Ranks))
 		for rank := 0; rank < len(p.Ranks) && p.Phase.Reads(skew.Side(side)); rank++ {
-			t.Given[rank] = t.Catalog.offsets().Head(t.Splits[rank], rounds)
+			given := t.Catalog.offsets().Head(t.Splits[rank], rounds)
+			// A few rows of a large row group can cost as much as all, so a slice of build rows is not to pay for two.
+			if skew.Side(side) == skew.Build && given.To < t.Splits[rank].To {
+				if _, next := t.Catalog.offsets().Group(given.To); next.From > given.From && next.Rows() > given.Rows() {
+					given.To = next.From
+				}
+			}
+			t.Given[rank] = given
 		}
 	}
 	askers := []lockstep.Rank{}
 	for rank, r := range p.Ranks {
-		shares[rank] = spec.Share{Build: p.waves(skew.Build, rank, w)[0], Probe: p.waves(skew.Probe, rank, w), Decided: r.Decided}
+		shares[rank] = spec.Share{Build: p.waves(skew.Build, rank, w)[0], Probe: p.waves(skew.Probe, rank, w), Decided: r.Decided, Footprint: r.Footprint}
 		if p.Tables[skew.Probe].Given[rank].Rows() > 0 {
 			askers = append(askers, lockstep.Rank(rank))
 		}
