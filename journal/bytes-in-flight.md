@@ -35,3 +35,18 @@ known, the kernel's own tuning stays.
 We had [deleted small receive buffers](large-requests.md#slow-links) just before, having measured that they left a third of the link idle. That was with only
 receiving bounded: uploads filled the queue, and the downloads' acknowledgements waited in it. And that test timed the store's client, where the harm
 is done to others. On one machine with 16 ranks the loss was hidden too, since 240 streams seldom lose a last packet.
+
+## Connections on a slow link
+
+A drawn table (`make cliffs FLAGS="--plans 12"`) replaced healthy workers in clean runs at 20 Mbit/s. They read columns over 32 connections, each with the least
+buffer, which together is eight times the link's queue. When the last few reads had the link to themselves they got a tenth of it, for up to 3 s; we suspect the
+senders' estimates of the bandwidth. [The rule for a crawl](who-is-waited-for.md#a-crawl-is-better-evidence-than-a-stall) cannot tell that from a slow link.
+
+| Four runs each, on a busy machine | Workers replaced | Seconds |
+|---|---|---|
+| 32 connections, before that rule | 0, 0, 0, 1 | 18.5 to 24.7 |
+| 32 | 1, 2, 2, 4 | 19.7 to 22.5 |
+| 16 | 0, 1, 4, 5 | 15.6 to 24.4 |
+| **One for each 400 KiB/s of the link, and at least six** | 0, 0, 0, 1 | 16.4 to 22.8 |
+
+So this is no worse than it was, and not cured. Fewer than six would leave the link idle on a slow store.

@@ -67,6 +67,10 @@ func work(programs []Program) int {
 	return 0
 }
 
+// A worker has a connection to the store for each ratePerStoreConn of its link, and at least slowLinkConns.
+// More overflow a slow link's queue, and some then crawl for seconds after it has drained.
+const ratePerStoreConn, slowLinkConns = 400 << 10, 6
+
 // firstRequests is how many a worker sends before the store has answered one. All workers begin
 // at once, and those that find the prefix's limit used up should be refused only a few times.
 const firstRequests = 2
@@ -74,6 +78,9 @@ const firstRequests = 2
 // prepare fits the process to a job.
 func prepare(s *control.Settings, stores *store.Client) {
 	conns := min(max(int(s.Memory/memoryPerStoreConn), minStoreConns), maxStoreConns)
+	if s.LinkRate > 0 {
+		conns = min(conns, max(int(s.LinkRate/ratePerStoreConn), slowLinkConns))
+	}
 	if s.Topology == control.FullMesh {
 		conns = min(conns, descriptors.ForStore(s.Ranks-1))
 	}
