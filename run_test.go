@@ -87,7 +87,7 @@ func TestAJobThatMakesNoSenseIsRefused(t *testing.T) {
 func TestMoreWorkersThanTheQuotaAllowsAreRefused(t *testing.T) {
 	aws := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if !strings.HasSuffix(r.URL.Path, "/concurrency") {
-			if r.Method != http.MethodGet { // it may look whether it is finished
+			if r.Method != http.MethodGet || !strings.HasPrefix(r.URL.Path+"/"+r.FormValue("prefix"), "/bucket/out") { // it may look whether it is finished
 				t.Errorf("a job that should be refused called %s", r.URL)
 			}
 			w.WriteHeader(http.StatusForbidden)

@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 )
@@ -89,6 +90,27 @@ func TestAFifthRefusedSeldomSlowsTheSenderMuch(t *testing.T) {
 	slices.Sort(took)
 	if median, fourthSlowest := took[len(took)/2], took[len(took)-4]; median > seconds(1.9) || fourthSlowest > seconds(2.5) || slices.Max(took) > seconds(8) {
 		t.Errorf("5,000 calls took %v", took)
+	}
+}
+
+func TestAFirstWindowHoldsRequestsBackUntilAnswersWidenIt(t *testing.T) {
+	const calls, wait = 40, 30 * time.Millisecond
+	for window, first := range map[int]int64{0: calls, 4: 4} {
+		onFakeClock(t, calls, func(t caller) {
+			t.kind.client.SetLimits(Limits{Connections: calls, Window: window})
+			start := time.Now()
+			var unanswered atomic.Int64
+			t.load(calls, 1, func(ctx context.Context, _ *watch) error {
+				if time.Since(start) < wait {
+					unanswered.Add(1)
+				}
+				return sleep(ctx, wait)
+			})
+			// A window that stayed at 4 would take ten waits.
+			if took := time.Since(start); unanswered.Load() != first || took > 7*wait {
+				t.Errorf("with a window of %d, %d were sent before any answer, and all took %v", window, unanswered.Load(), took)
+			}
+		})
 	}
 }
 

@@ -37,7 +37,7 @@ func (m *Machine) onHeartbeat(r wire.Rank, attempt wire.Attempt, heartbeat *cont
 	m.detector.Routes(r, heartbeat.Registered, heartbeat.Routes)
 	s.heartbeat, s.heartbeatAttempt = *heartbeat, attempt
 	if attempt == m.log.Attempt {
-		s.milestone = heartbeat.Milestone
+		m.onMilestone(r, heartbeat.Milestone)
 	}
 	if heartbeat.Registered {
 		s.sandbox = heartbeat.Sandbox

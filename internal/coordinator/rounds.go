@@ -56,6 +56,14 @@ func (m *Machine) start(r wire.Rank) *control.Start {
 	return start
 }
 
+func (m *Machine) onMilestone(r wire.Rank, passed *control.Milestone) {
+	s := &m.ranks[r]
+	if passed != nil && (s.milestone == nil || *s.milestone != *passed) {
+		m.record(event.Event{Kind: event.Passed, Rank: r, Incarnation: s.incarnation, Checkpoint: []event.Object{event.Object(passed.State)}})
+	}
+	s.milestone = passed
+}
+
 // commonMilestone returns a rank's milestone if all ranks are at one of that name. Should
 // that prove untrue, the exchange finds a stream missing, and the round is redone.
 func (m *Machine) commonMilestone(r wire.Rank) *control.Milestone {

@@ -101,6 +101,65 @@ func TestAReplacementContinuesOnlyTheSameStream(t *testing.T) {
 	}
 }
 
+// skipping returns a replacement of rank 1 that leaves out what its predecessor has done.
+func skipping(done wire.Streams) *Machine {
+	m := NewMachine(opened(newer, 2).Config)
+	m.Meet(zero)
+	m.Begin(attempt)
+	m.Repeat()
+	m.Skip(done)
+	return m
+}
+
+func TestAReplacementThatSkipsGoesOnWithItsPredecessorsTotals(t *testing.T) {
+	receiver, first := opened(zero, 2, 1), opened(one, 2)
+	send(first, true, []byte("a"))
+	settle(first, receiver)
+	second := skipping(first.Streams())
+	receiver.Open([]wire.Rank{1})
+	second.Open(nil)
+	send(second, true, []byte("b"))
+	settle(second, receiver)
+	sent, received := second.Streams(), receiver.Streams()
+	if accepted(receiver) != "ab" || receiver.Expecting() || sent.Ops != 2 || sent.Sent != received.Received || second.Failed() != nil {
+		t.Errorf("took %q, with %+v at the sender and %+v at the receiver", accepted(receiver), sent, received)
+	}
+}
+
+func TestAnAttemptFailsOnlyIfAStreamThatWasSkippedIsNeeded(t *testing.T) {
+	for op, fails := range map[int]bool{1: true, 2: true, 3: false} {
+		receiver, second := opened(zero, 2), skipping(wire.Streams{Ops: 2})
+		receiver.Begin(attempt)
+		receiver.Meet(newer)
+		for range op - 1 {
+			receiver.Open(nil)
+		}
+		receiver.Open([]wire.Rank{1})
+		receiver.Lost(1)
+		settle(receiver, second)
+		if failure := second.Failed(); (failure != nil) != fails || fails && failure.Diverged || !receiver.Expecting() {
+			t.Errorf("asked for operation %d, the replacement has the failure %v", op, failure)
+		}
+	}
+}
+
+func TestAfterALossOnlyAReplacementProbesFarAhead(t *testing.T) {
+	for _, replacement := range []bool{false, true} {
+		m := opened(zero, 2)
+		m.Meet(one)
+		if replacement {
+			m.Repeat()
+		}
+		m.Lost(1)
+		for ahead := 1; ahead <= hintedOpsAhead+5; ahead++ {
+			m.Open([]wire.Rank{1})
+			if probed := settle(m) > 0; probed != (replacement || ahead <= hintedOpsAhead) {
+				t.Errorf("%d operations after the loss, probed: %t, as a replacement: %t", ahead, probed, replacement)
+			}
+		}
+	}
+}
+
 func TestASmallMessageIsOneFrame(t *testing.T) {
 	receiver, sender := opened(zero, 2, 1), opened(one, 2)
 	send(sender, true, []byte("a"))

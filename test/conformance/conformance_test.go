@@ -36,6 +36,7 @@ var claims = map[string]func(testStore){
 	"a large Put is whole":                       largePut,
 	"one Create of many wins":                    oneCreateWins,
 	"an upload is invisible until published":     invisibleUntilPublished,
+	"Flush changes no byte of an upload":         flushedAnywhere,
 	"a published object is never replaced":       neverReplaced,
 	"a discarded upload cannot come back":        discardedStaysGone,
 	"Discard and Delete leave the siblings":      siblingsAreLeft,
@@ -242,6 +243,26 @@ func invisibleUntilPublished(p testStore) {
 		p.lists("", key)
 		p.expect(nil, p.Delete(p.Context(), key))
 	}
+}
+
+// The pieces end in the middle of a buffer, and are too short for a part, long enough, and more than one.
+func flushedAnywhere(p testStore) {
+	const mib = 1 << 20
+	data, upload := random(36*mib), p.begin("k")
+	rest := data
+	for _, size := range []int{0, 1, 9*mib + 7, 0, mib, 26*mib - 8} {
+		_, err := upload.Write(rest[:size])
+		p.expect(nil, err)
+		upload.Flush()
+		rest = rest[size:]
+	}
+	staged, err := upload.Finish()
+	p.expect(nil, err)
+	if staged.Size != int64(len(data)) || staged.Hash != store.Hash(data) {
+		p.Fatalf("%+v does not describe what was written", staged)
+	}
+	p.expect(nil, p.Publish(p.Context(), staged))
+	p.holds("k", data)
 }
 
 func neverReplaced(p testStore) {

@@ -157,6 +157,28 @@ func TestAPartThatHasOtherBytesIsNotPublished(t *testing.T) {
 	p.refusesAsDamaged(staged)
 }
 
+func TestFlushSendsHalfAPartAndNeverLessThanS3Takes(t *testing.T) {
+	const mib = 1 << 20
+	for limits, least := range map[store.Limits]int{{}: 8 * mib, {LinkRate: 39e6 / 8}: 5 * mib} {
+		p, proxy := proxied(t)
+		p.shared.SetLimits(limits)
+		upload := p.begin("k")
+		for _, size := range []int{least - 1, 1} {
+			_, err := upload.Write(random(size))
+			p.expect(nil, err)
+			upload.Flush()
+		}
+		var first s3proxy.Record
+		eventually(func() bool {
+			return slices.ContainsFunc(proxy.Records(), func(r s3proxy.Record) bool { first = r; return r.Op == "part" })
+		})
+		if first.Op != "part" || first.Sent != int64(least) {
+			t.Errorf("with %+v the last request is a %s of %d bytes", limits, first.Op, first.Sent)
+		}
+		upload.Abort()
+	}
+}
+
 func TestThePartSizeFollowsFromTheLinkAndFitsTheMemory(t *testing.T) {
 	data := random(54 << 20)
 	for limits, want := range map[store.Limits]int{

@@ -34,6 +34,7 @@ type eventIndex struct {
 	workers  map[Attempt]map[int]int // by rank, how many began it
 	finished map[work]observation
 	accepted map[acceptance]observation
+	passed   map[rankIn][]observation
 	// allFinished is, by save entry and file, when its last checkpoint was made.
 	allFinished map[[2]int]time.Time
 	// disturbed is set if there was any fault or replacement.
@@ -79,6 +80,7 @@ func (j *judge) indexEvents() {
 	*s = eventIndex{
 		admitted: map[Holder]bool{}, opened: map[Attempt]bool{}, finished: map[work]observation{},
 		accepted: map[acceptance]observation{}, allFinished: map[[2]int]time.Time{}, workers: map[Attempt]map[int]int{},
+		passed: map[rankIn][]observation{},
 	}
 	issued := map[uint64]bool{}
 	j.each(func(e Event, at timestamp) {
@@ -97,6 +99,9 @@ func (j *judge) indexEvents() {
 			s.finished[work{e.Holder, e.Attempt}] = observation{at, e.Checkpoint}
 		case "accepted":
 			s.accepted[acceptance{work{e.Holder, e.Attempt}, e.Epoch}] = observation{at, e.Checkpoint}
+		case "passed":
+			part := rankIn{e.Rank, e.Attempt}
+			s.passed[part] = append(s.passed[part], observation{at, e.Checkpoint})
 		case "fault", "evicted", "redone", "rolled_back":
 			s.disturbed = true
 		}
@@ -175,6 +180,8 @@ func (j *judge) checkCoordinator(c *coordinatorState, e Event, at timestamp) {
 				"the checkpoint of %v in %v is accepted before it is finished, or is another", e.Holder, e.Attempt)
 		}
 		c.accepted[e.Rank] = e.Incarnation
+	case "passed":
+		j.require(Staleness, c.holders[e.Rank] == e.Incarnation && e.Attempt == c.due, "coordinator %d takes a milestone of %v in %v", e.Epoch, e.Holder, e.Attempt)
 	case "saved":
 		j.require(EveryRankHere, len(c.accepted) == j.log.ranks, "coordinator %d saves %v with %d of %d ranks finished", e.Epoch, e.Attempt, len(c.accepted), j.log.ranks)
 		j.require(Resumption, logged.Save != nil && logged.Save.Attempt == e.Attempt, "%v was saved as entry %d, and the log does not have it", e.Attempt, e.Entry)
@@ -227,6 +234,9 @@ func (j *judge) checkWorker(w *workerState, e Event, at timestamp) {
 		for _, o := range e.Checkpoint {
 			j.require(Resumption, slices.Contains(saved, o), "%v restores %s in %v, which the round before did not save for it", e.Holder, o.Key, e.Attempt)
 		}
+	case "resumed":
+		j.require(Milestone, e.Attempt == w.attempt, "%v resumes %v, having begun %v", e.Holder, e.Attempt, w.attempt)
+		j.checkResume(e, at)
 	case "fencing":
 		w.known[e.Peer.Rank] = max(w.known[e.Peer.Rank], e.Peer.Incarnation)
 	case "used":

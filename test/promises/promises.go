@@ -27,6 +27,7 @@ const (
 	Fence         Rule = "2 fence"
 	Durability    Rule = "2 durability"
 	Resumption    Rule = "2 resumption"
+	Milestone     Rule = "2 milestone"
 	Barrier       Rule = "3 barrier"
 	ReadAhead     Rule = "3 read-ahead"
 	Staleness     Rule = "4 staleness"
@@ -37,7 +38,7 @@ const (
 // Rules lists every rule.
 var Rules = []Rule{
 	Manifest, Conservation, Coverage, Outcome, Publication, LogOrder, Fence, Durability,
-	Resumption, Barrier, ReadAhead, Staleness, SingleHolder, EveryRankHere,
+	Resumption, Milestone, Barrier, ReadAhead, Staleness, SingleHolder, EveryRankHere,
 }
 
 // Record is all that is known of one job, over all the commands that ran it.

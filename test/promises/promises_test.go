@@ -2,6 +2,7 @@ package promises
 
 import (
 	"bytes"
+	"fmt"
 	"os/exec"
 	"slices"
 	"strings"
@@ -163,6 +164,35 @@ func TestDoctoredRecordsAreCaught(t *testing.T) {
 				t.Errorf("the rule %q holds; the verdict is %v", c.rule, v.Err())
 			}
 		})
+	}
+}
+
+func TestAResumeNeedsItsOwnStateAndEveryRanksMilestone(t *testing.T) {
+	for name, doctor := range map[string]func(s *fakeRecord, resumed *Event){
+		"":                           func(*fakeRecord, *Event) {},
+		"another rank's state":       func(s *fakeRecord, e *Event) { e.Checkpoint[0].Key = statePrefix + "0/2.0-1-1" },
+		"an earlier round's state":   func(s *fakeRecord, e *Event) { e.Checkpoint[0].Key = s.state[1].Key },
+		"other bytes":                func(s *fakeRecord, _ *Event) { s.event("passed").Checkpoint = []Object{{}} },
+		"a rank has not passed":      func(s *fakeRecord, _ *Event) { s.event("passed").Kind = "progress" },
+		"a rank passes later":        func(s *fakeRecord, _ *Event) { s.event("passed").Time = s.tick() },
+		"a state that is not stored": func(s *fakeRecord, _ *Event) { s.find("put", "/1/2.0-").Status = 500 },
+		"a state that is dropped":    func(s *fakeRecord, _ *Event) { s.event("finished").Checkpoint = nil },
+	} {
+		s := sound(true)
+		round := Attempt{Round: 2}
+		for rank, holder := range s.holders {
+			state := Object{Key: fmt.Sprintf("%s%d/2.0-1-1", statePrefix, rank)}
+			s.request(Request{Op: "put", Key: state.Key})
+			s.coordinator(Event{Kind: "passed", Attempt: round, Holder: holder, Checkpoint: []Object{state}})
+		}
+		state := s.event("passed").Checkpoint
+		s.event("finished").Checkpoint = append(s.event("finished").Checkpoint, state...)
+		s.worker(1, 2, Event{Kind: "resumed", Checkpoint: state})
+		doctor(s, s.event("resumed"))
+		v := judged(t, s.record())
+		if broken := slices.ContainsFunc(v.Violations, func(v Violation) bool { return v.Rule == Milestone }); broken != (name != "") {
+			t.Errorf("%q: the verdict is %v", name, v.Err())
+		}
 	}
 }
 

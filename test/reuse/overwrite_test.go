@@ -57,7 +57,9 @@ func overwrite(t *testing.T, job *trial.Job, at pausePoint, loss bool) {
 	var (
 		running atomic.Pointer[trial.Run]
 		frozen  atomic.Pointer[func()]
-		woken   = make(chan struct{})
+		// Until then, a request at the step is the first coordinator's, or one of its hedges.
+		succeeded atomic.Bool
+		woken     = make(chan struct{})
 	)
 	wake := sync.OnceFunc(func() {
 		close(woken)
@@ -69,11 +71,13 @@ func overwrite(t *testing.T, job *trial.Job, at pausePoint, loss bool) {
 	defer wake()
 	freeze := sync.OnceFunc(func() {
 		resume := stop(running.Load().Processes("coordinator"))
-		time.Sleep(100 * time.Millisecond) // for the hedges that it had sent, which are held too
 		frozen.Store(&resume)
 	})
 	job.Proxy.SetRule(func(r s3proxy.Record) s3proxy.Fault {
-		if r.Op == at.op && strings.Contains(r.Key+r.Body, at.key) && frozen.Load() == nil {
+		if r.Op == "put" && strings.Contains(r.Body, `"takeover":`) && frozen.Load() != nil {
+			succeeded.Store(true)
+		}
+		if r.Op == at.op && strings.Contains(r.Key+r.Body, at.key) && !succeeded.Load() {
 			freeze()
 			<-woken
 		}

@@ -28,6 +28,7 @@ const (
 	Evicted    Kind = "evicted"     // a worker lost its rank, for Reason
 	Retired    Kind = "retired"     // a worker was asked to hand over before its deadline
 	Opened     Kind = "opened"      // the ranks were told to start a round
+	Passed     Kind = "passed"      // a rank is known to be past a milestone, whose state is Checkpoint
 	Accepted   Kind = "accepted"    // a rank's Checkpoint was accepted
 	Saved      Kind = "saved"       // Entry saved the round
 	Redone     Kind = "redone"      // Entry gave up an attempt, for Reason
