@@ -9,6 +9,8 @@ import (
 	"testing"
 
 	"lockstep/test/command"
+	"lockstep/test/s3proxy"
+	"lockstep/test/s3server"
 )
 
 func TestADryRunSaysWhatARunThenDoes(t *testing.T) {
@@ -49,6 +51,31 @@ func TestADryRunSamplesTheRowsThatARunDoes(t *testing.T) {
 	expect(t, command.Run(t, nil, line("join", flags)...), 2, ".parquet")
 }
 
+func TestADryRunReadsLittleOfALargeTableAndWritesNothing(t *testing.T) {
+	t.Parallel()
+	const data = "s3://" + s3server.Bucket + "/data"
+	proxy, err := s3proxy.Start(s3server.ForTest(t).Endpoint, nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer proxy.Close()
+	env := s3server.Env(proxy.Endpoint)
+	command.Succeed(t, env, "gen", "--out", data, "--variants", "12000000", "--samples", "1800000")
+	generating := proxy.Records()
+	command.Succeed(t, env, "join", "--left", data+"/variants", "--right", data+"/samples", "--on", "sample_id", "--out", data+"-joined", "--dry-run")
+	var stored, read int64
+	for i, r := range proxy.Records() {
+		if i < len(generating) {
+			stored += r.Sent
+		} else if read += r.Received; r.Op != "get" && r.Op != "head" && !strings.HasPrefix(r.Op, "list") {
+			t.Errorf("a %s of %s", r.Op, r.Key)
+		}
+	}
+	if read > stored/6 { // The sample takes about 55 MB, with what lies between its pages.
+		t.Errorf("it read %d bytes of %d", read, stored)
+	}
+}
+
 func TestADryRunRefusesAsARunDoes(t *testing.T) {
 	t.Parallel()
 	flags, out := tables(t)
@@ -57,14 +84,16 @@ func TestADryRunRefusesAsARunDoes(t *testing.T) {
 	flags[5] = "variant_id"
 	command.Succeed(t, nil, line("join", flags)...)
 	for phrase, wrong := range map[string][]string{
-		"another job":      {"--rounds", "2"},
-		"colour":           {"--out", out + "2", "--on", "colour"},
-		"inside the input": {"--out", data + "/variants/joined"},
-		"part-":            {"--out", data + "/samples/..", "--overwrite"},
-		"full mesh":        {"--workers", "1001", "--topology", "full"},
-		"does not fit":     {"--out", out + "2", "--workers", "1", "--memory", "64MiB"},
-		"funnel":           {"--nat", "funnel"},
-		"s3://":            {"--lambda", "worker"},
+		"another job":                           {"--rounds", "2"},
+		"colour":                                {"--out", out + "2", "--on", "colour"},
+		"inside the input":                      {"--out", data + "/variants/joined"},
+		"part-":                                 {"--out", data + "/samples/..", "--overwrite"},
+		"full mesh":                             {"--workers", "1001", "--topology", "full"},
+		"does not fit":                          {"--out", out + "2", "--workers", "1", "--memory", "64MiB"},
+		"--lifetime cannot be negative":         {"--lifetime", "-1s"},
+		"--window cannot be more than --memory": {"--window", "1TiB"},
+		"funnel":                                {"--nat", "funnel"},
+		"s3://":                                 {"--lambda", "worker"},
 	} {
 		run := command.Run(t, nil, line("join", flags, wrong...)...)
 		expect(t, run, 2, phrase)

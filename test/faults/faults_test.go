@@ -79,7 +79,7 @@ func TestFaults(t *testing.T) {
 	heavy := sync.OnceValues(func() (*trial.Data, error) { return fixture.FromSQL("heavy", lightVariants, heavySamples, largeGroups) })
 
 	all := map[string]scenario{}
-	for _, group := range []map[string]scenario{workerFaults, networkFaults, coordinatorFaults(), wholeJobFaults, storeFaults, stragglerFaults, platformFaults(), planFaults(), combinedFaults(), lastingFaults(), kindFaults(), fetchFaults(), drawnFaults(), spareFaults(), leftoverFaults(), milestoneFaults()} {
+	for _, group := range []map[string]scenario{workerFaults, networkFaults, coordinatorFaults(), wholeJobFaults, storeFaults, stragglerFaults, platformFaults(), planFaults(), combinedFaults(), lastingFaults(), kindFaults(), fetchFaults(), drawnFaults(), spareFaults(), leftoverFaults(), milestoneFaults(), limitFaults()} {
 		maps.Copy(all, group)
 	}
 	// They spend most of their time waiting for a timeout or a link.

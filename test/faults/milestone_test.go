@@ -59,6 +59,7 @@ func milestoneStories(round int) map[string]milestoneStory {
 		"several-deaths":                {resumes: 3, faults: []string{at("passed", workers, kill("0, 4, 7"))}},
 		"all-workers-killed":            {resumes: workers, faults: []string{at("passed", workers, `"do": "kill", "share": 1`)}},
 		"deaths-through-the-store":      {resumes: 2, faults: []string{at("passed", workers, kill("1, 6"))}, flags: viaStore},
+		"before-it-has-registered":      {resumes: 1, faults: []string{at("passed", workers, `"do": "freeze", "role": "rendezvous", "for": "3s"`), death}},
 		"corrupt":                       {resumes: 1, faults: []string{death}, damage: flipByte, redone: "is corrupt"},
 		"gone":                          {resumes: 1, faults: []string{death}, damage: os.Remove, redone: "is gone"},
 		"known-after-a-takeover":        {resumes: 2, faults: []string{death, takeover, at("passed", 2*workers, kill("2"))}},
