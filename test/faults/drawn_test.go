@@ -27,6 +27,8 @@ func drawnFaults() map[string]scenario {
 		all[fmt.Sprint("drawn-", seed)] = drawJob(seed)
 		if seed%2 == 0 {
 			all[fmt.Sprint("drawn-leftover-", seed)] = drawLeftover(seed)
+		} else {
+			all[fmt.Sprint("drawn-milestone-", seed)] = drawMilestone(seed)
 		}
 	}
 	return all

@@ -3,9 +3,11 @@ package faults
 import (
 	"fmt"
 	"maps"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 
@@ -32,6 +34,30 @@ func milestoneFaults() map[string]scenario {
 		}
 	}
 	return all
+}
+
+// drawMilestone has faults fall around the milestone of a lookup of hard tables. Nothing holds the job, so few may resume.
+func drawMilestone(seed uint64) scenario {
+	d := draws{rand.New(rand.NewPCG(seed, 4))}
+	tables, ranks := d.tables(), []int{3, 8, 13}[d.IntN(3)]
+	tables.shape.LeftWhere, tables.shape.RightWhere = d.filter(), d.filter()
+	fault := func(kind string, nth, within int) string {
+		what := d.pick(`"do": "kill"`, `"do": "kill", "count": 2`, `"do": "kill-silently"`, `"do": "kill", "role": "coordinator"`, `"do": "freeze", "for": "4s"`)
+		return fmt.Sprintf(`{"on": {"event": %q, "nth": %d}, "at": "%dms", %s}`, kind, nth, d.IntN(within), what)
+	}
+	faults := []string{
+		fmt.Sprintf(`{"on": {"event": "passed", "nth": %d}, "do": "kill"}`, ranks-d.IntN(4)/3),
+		fault("passed", ranks, 500), fault("resumed", 1, 50), fault("resumed", 1, 1000), fault("resumed", 2, 300), fault("accepted", ranks+1, 100),
+	}
+	return scenario{tables: tables.make, s3: d.oneIn(2), flags: []string{
+		"--workers", strconv.Itoa(ranks), "--plan", "lookup", "--rounds", d.pick("0", "0", "0", "2"), "--memory", d.pick("256MiB", "1GiB"), "--link-rate", "10mbit",
+		"--topology", d.pick("full", "grid"), "--exchange", d.pick("direct", "direct", "store"),
+	}, script: func(s *harness) {
+		result := s.succeed(s.startWith(faults))
+		s.requireUnmatchedRows(result)
+		s.Logf("%s: %d replacements, %d resumes, %d redone", tables.shape.How, result.Replacements,
+			s.count(func(e promises.Event) bool { return e.Kind == "resumed" }), result.Redone)
+	}}
 }
 
 // In a milestoneStory the store takes no output until enough workers have resumed, so the round cannot end before.

@@ -181,7 +181,7 @@ func (j *judge) checkCoordinator(c *coordinatorState, e Event, at timestamp) {
 		}
 		c.accepted[e.Rank] = e.Incarnation
 	case "passed":
-		j.require(Staleness, c.holders[e.Rank] == e.Incarnation && e.Attempt == c.due, "coordinator %d takes a milestone of %v in %v", e.Epoch, e.Holder, e.Attempt)
+		j.require(Milestone, c.holders[e.Rank] == e.Incarnation && e.Attempt == c.due, "coordinator %d takes a milestone of %v in %v", e.Epoch, e.Holder, e.Attempt)
 	case "saved":
 		j.require(EveryRankHere, len(c.accepted) == j.log.ranks, "coordinator %d saves %v with %d of %d ranks finished", e.Epoch, e.Attempt, len(c.accepted), j.log.ranks)
 		j.require(Resumption, logged.Save != nil && logged.Save.Attempt == e.Attempt, "%v was saved as entry %d, and the log does not have it", e.Attempt, e.Entry)

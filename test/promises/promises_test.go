@@ -174,12 +174,14 @@ func TestAResumeNeedsItsOwnStateAndEveryRanksMilestone(t *testing.T) {
 		"an earlier round's state":   func(s *fakeRecord, e *Event) { e.Checkpoint[0].Key = s.state[1].Key },
 		"other bytes":                func(s *fakeRecord, _ *Event) { s.event("passed").Checkpoint = []Object{{}} },
 		"a rank has not passed":      func(s *fakeRecord, _ *Event) { s.event("passed").Kind = "progress" },
+		"a replaced worker passes":   func(s *fakeRecord, _ *Event) { s.event("passed").Incarnation = 1<<32 | 2 },
 		"a rank passes later":        func(s *fakeRecord, _ *Event) { s.event("passed").Time = s.tick() },
 		"a state that is not stored": func(s *fakeRecord, _ *Event) { s.find("put", "/1/2.0-").Status = 500 },
 		"a state that is dropped":    func(s *fakeRecord, _ *Event) { s.event("finished").Checkpoint = nil },
 	} {
 		s := sound(true)
 		round := Attempt{Round: 2}
+		s.events = s.events[:slices.IndexFunc(s.events, func(e Event) bool { return e.Kind == "saved" && e.Round == 2 })]
 		for rank, holder := range s.holders {
 			state := Object{Key: fmt.Sprintf("%s%d/2.0-1-1", statePrefix, rank)}
 			s.request(Request{Op: "put", Key: state.Key})
