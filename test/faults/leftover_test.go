@@ -12,7 +12,7 @@ import (
 	"lockstep/test/s3proxy"
 )
 
-var everyLeftover = flag.Bool("every-leftover", false, "run each leftover-* scenario for every kind of join on both topologies, not only for one")
+var everyLeftover = flag.Bool("every-leftover", false, "run each leftover-* and milestone-* scenario for each of its joins, not only for one")
 
 // A leftoverJob is a lookup in one round whose links are so slow that a rank which loses a
 // few seconds does better to leave its rows to the others.
