@@ -5,6 +5,7 @@ package s3server
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"net"
 	"os"
 	"os/exec"
@@ -82,7 +83,9 @@ func serve(dir string, command func(address string) *exec.Cmd) (s *Server, err e
 }
 
 func start(dir string, command func(address string) *exec.Cmd) (*Server, error) {
-	free, err := net.Listen("tcp", "127.0.0.1:0")
+	// The kernel hands out no port below 32768 by itself. One of its own could go to
+	// another process before the server has it, and that would be taken for the server.
+	free, err := net.Listen("tcp", fmt.Sprint("127.0.0.1:", 10000+rand.IntN(22768)))
 	if err != nil {
 		return nil, err
 	}
