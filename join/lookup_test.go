@@ -58,6 +58,21 @@ func TestAKeyThatNoRankCouldHoldIsShuffledAtOnce(t *testing.T) {
 	}
 }
 
+// The request has many messages, and the first has the key that is refused.
+func TestAnOwnerThatRefusesARequestStillKnowsWhichRowsHaveAPartner(t *testing.T) {
+	for _, how := range []Kind{Right, Full} {
+		c := trial{
+			left: rowsOf(9000, sometimes(3000, 5, unique)), right: rowsOf(6000, sometimes(100, 5, unique)),
+			args: Args{Plan: PlanLookup, How: how}, options: locksteptest.Options{Ranks: 1},
+		}
+		c.left.padBytes, c.right.padBytes = func(int) int { return 1000 }, sometimes(100, 40*kib, func(int) int { return 0 })
+		result := c.check(t, c.start(t, altered(func(o *spec.Task) { o.Sizes.Lookup, o.Sizes.Message = 2*mib, kib })))
+		if labels(result) != "join leftover" || result.Notes["plan"] != string(PlanShuffle) {
+			t.Errorf("the rounds were %q, and the notes %v", labels(result), result.Notes)
+		}
+	}
+}
+
 func TestRowsWhoseKeysDoNotFitAreLeftToALaterRound(t *testing.T) {
 	for _, exchange := range []lockstep.Exchange{lockstep.ExchangeDirect, lockstep.ExchangeStore} {
 		c := trial{left: rowsOf(60_000, unique), right: rowsOf(900, unique), args: Args{Plan: PlanLookup}}

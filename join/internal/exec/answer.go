@@ -114,6 +114,7 @@ func (a *answerer) answer(ctx context.Context, to lockstep.Rank, r request) erro
 		return nil
 	}
 	p, format, position := a.partition, a.tables[skew.Build].Format, int32(0)
+	refused := false
 	a.sent = 0
 	for _, message := range r.messages {
 		body, err := cutKeys(message, format, &a.bare)
@@ -126,14 +127,14 @@ func (a *answerer) answer(ctx context.Context, to lockstep.Rank, r request) erro
 		p.matched.Set(p.keys.Find(a.numbers[:0], &a.bare)...)
 		a.numbers = p.keys.Find(a.numbers[:0], &a.wanted)
 		p.matched.Set(a.numbers...)
-		if a.Job.How.Pairs() && p.anyExceeds(a.numbers, int(a.Sizes.Lookup)) {
-			a.found, a.positions, a.size = a.found[:0], a.positions[:0], 0
-			a.refused.Store(true) // The rank could not hold the answer, however small its wave.
-			return nil
-		} else if a.Job.How.Pairs() {
-			err = p.groups.Match(a.numbers, spec.ChunkRows, &a.pairs, func(found index.Pairs) error { return a.add(ctx, to, found, position) })
-		} else {
+		switch {
+		case !a.Job.How.Pairs():
 			err = a.confirm(ctx, to, position)
+		case refused || p.anyExceeds(a.numbers, int(a.Sizes.Lookup)):
+			// The rank could not hold the answer, however small its wave. Its other keys still set their flags.
+			refused = true
+		default:
+			err = p.groups.Match(a.numbers, spec.ChunkRows, &a.pairs, func(found index.Pairs) error { return a.add(ctx, to, found, position) })
 		}
 		if err != nil {
 			return err
@@ -142,6 +143,11 @@ func (a *answerer) answer(ctx context.Context, to lockstep.Rank, r request) erro
 	}
 	if int(position) != r.keys {
 		return lockstep.Fatal(fmt.Errorf("%d keys were sent by rank %d, but %d were received", r.keys, to, position))
+	}
+	if refused {
+		a.found, a.positions, a.size = a.found[:0], a.positions[:0], 0
+		a.refused.Store(true)
+		return nil
 	}
 	return a.flush(ctx, to, true)
 }
