@@ -434,3 +434,39 @@ The review's own change needs another reader:
 | Changed test | How |
 |---|---|
 | `TestRefusalsSlowTheSenderNoMoreThanTheyMust`, with 20% refused | One run had to take at most 2.5 s, and 4 of 236 did not, where the median is 1.46 s. Now 12 of 15 runs must, and their median at most 1.9 s. Seeding the pauses made it repeatable, but only picked one draw, and our first took 2.63 s |
+
+## A seventh review: milestones, filters and limits
+
+[The runs](../docs/faults.md#the-last-check) gave no wrong answer. Reading the code gave one.
+
+| | What happened | Outcome |
+|---|---|---|
+| 28 | **A wrong answer, with no fault.** An owner that refused a request, for a key too large to answer, stopped reading it. The keys in its later messages set no match flags, so a right or full join also wrote those rows as unmatched: 11,996 rows for 6,183, and it succeeded | The owner reads the request to its end. The test of refusals had a request of one message. The totals cannot see this, since each build row is still counted once |
+| 29 | Drawn seed 1799135824039, with lives of 15 s, ran out of its 3 minutes. Run again without its filters, its build rounds shrank to 300 rows, since loading filled each life. Both times a healthy worker had been replaced as slow | [Counting loading apart](loading.md) came meanwhile. The seed now takes 157 s for its two jobs, which is near the limit |
+| 30 | Two suites side by side failed: one's S3 server lost its port to the other's proxy, and took that for itself | The server's port is now outside the kernel's own range |
+
+Nothing showed from outside when a milestone could be used, so a test could only have slept. The coordinator now writes the event `passed`.
+The rule *milestone* and the `milestone-*` scenarios go by it.
+
+These tests were changed by others:
+
+| Changed test | Verdict |
+|---|---|
+| `TestADryRunReadsOnlyFooters`, replaced since a dry run now samples | Weaker: nothing bounded what it reads. A new test does, and sees every request. It reads 37 MB of 154, and 55 of 617 |
+| `TestMoreWorkersThanTheQuota…` | Weaker: it allowed any GET. Now only those of the output location |
+| `TestLimitsThatMakeNoSense…`, which names Go's fields | Weaker: nothing checked that the command names its flags. `test/cli` now does |
+| `TestReuse` | Stricter: it waits until each thread has stopped, and the store has ended what it began |
+| `TestThePartSizeFollows…` | As strict: each count of parts allows about as wide a range of sizes |
+| The simulator's `Transferring` | As strict: no assertion changed, and it takes four samples 100 ms apart, as the worker does |
+| The checker's and the trials' partition directories | As strict for other outputs. A sorted table's order is now required in each directory |
+| Drawn jobs | Most seeds now filter. Their other draws are the same |
+| The Python run of confined recovery, with seeded values | Right: that recovery is promised only for a step that repeats itself. The other run still draws |
+| `TestAFileIsOneRequest…` | It excuses hedges, and nothing else |
+| `TestRowsWhoseAnswersNeverFit…`, with more room | As strict: it still needs two failed lookups. Its old size now takes the refusal's path, which has its own tests |
+| The Lambda tests | They deploy as a user does, and no longer run `make lambda`, which is one such command |
+
+The review's own change needs another reader:
+
+| Changed test | How |
+|---|---|
+| `TestOverwriteWithAFrozenCoordinator` | It held the frozen coordinator's hedges for 100 ms. It now holds them until its successor writes to the log |
