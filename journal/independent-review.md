@@ -399,7 +399,7 @@ The review's own changes need another reader:
 
 ## A sixth review: the redesign's last fixes
 
-[The runs](../docs/faults.md#the-last-check) gave no wrong answer.
+[The runs](../docs/faults.md#the-check-after-the-redesign) gave no wrong answer.
 
 | | What happened | Outcome |
 |---|---|---|
@@ -444,6 +444,8 @@ The review's own change needs another reader:
 | 28 | **A wrong answer, with no fault.** An owner that refused a request, for a key too large to answer, stopped reading it. The keys in its later messages set no match flags, so a right or full join also wrote those rows as unmatched: 11,996 rows for 6,183, and it succeeded | The owner reads the request to its end. The test of refusals had a request of one message. The totals cannot see this, since each build row is still counted once |
 | 29 | Drawn seed 1799135824039, with lives of 15 s, ran out of its 3 minutes. Run again without its filters, its build rounds shrank to 300 rows, since loading filled each life. Both times a healthy worker had been replaced as slow | [Counting loading apart](loading.md) came meanwhile. The seed now takes 157 s for its two jobs, which is near the limit |
 | 30 | Two suites side by side failed: one's S3 server lost its port to the other's proxy, and took that for itself | The server's port is now outside the kernel's own range |
+| 31 | `TestReuse/four-rounds/s3/claim/submitter/in-mid-job`: a hedge of the old job's claim landed after the emptying. The new job superseded it with claim 2, fenced the old one and was exact | The test was wrong: it compared `_SUCCESS` with claim 1 |
+| 27 | `all-links-lossy-alike` again replaced a healthy worker, by both plans, at a load average of about 190 | **Still open.** It passed in three other runs of the suite |
 
 Nothing showed from outside when a milestone could be used, so a test could only have slept. The coordinator now writes the event `passed`.
 The rule *milestone* and the `milestone-*` scenarios go by it.
@@ -470,3 +472,4 @@ The review's own change needs another reader:
 | Changed test | How |
 |---|---|
 | `TestOverwriteWithAFrozenCoordinator` | It held the frozen coordinator's hedges for 100 ms. It now holds them until its successor writes to the log |
+| `TestReuse`'s watch on `_SUCCESS` | It compares it with the latest claim, and not the first |

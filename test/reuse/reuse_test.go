@@ -4,6 +4,7 @@
 package reuse
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"flag"
@@ -319,7 +320,8 @@ func watchSuccess(t *testing.T, out string) (stop func()) {
 	watching.Go(func() {
 		for last := false; !last; time.Sleep(time.Millisecond) {
 			last = stopped.Load()
-			claimant, succeeded := jobIn("_lockstep/claims/00000001.json"), jobIn("_SUCCESS")
+			// The new job supersedes a claim that the old one made after the emptying, if that has no log yet.
+			claimant, succeeded := cmp.Or(jobIn("_lockstep/claims/00000002.json"), jobIn("_lockstep/claims/00000001.json")), jobIn("_SUCCESS")
 			if claimant != "" && succeeded != "" && claimant != succeeded {
 				t.Errorf("job %s has claimed the location, and _SUCCESS is job %s's", claimant, succeeded)
 				return
