@@ -68,4 +68,7 @@ The simulator also blamed ranks that were held up by a frozen one, about once in
 We looked for a simpler rule and found none. "The one worker that is still busy" waits until the others have run dry, and those seconds are what hides a replacement.
 "Behind the median's bytes" blames every rank with a small share. Both need the work in hand again.
 
-**Still wrong:** a slow link that has only peers' traffic left is found late, and then costs up to 9 s.
+With 10% loss on all links and 80 jobs at once on one machine, 3 replaced a worker that all the others waited for. Two were crawls that had begun in the round before,
+so the rule for a crawl now spares a round's first 2 s, as the others do. The third had lagged for 1.9 s on one lossy connection, which no heartbeat tells from a slow link.
+
+**Still wrong:** that. And a slow link that has only peers' traffic left is found late, and then costs up to 9 s.

@@ -85,7 +85,13 @@ func serve(dir string, command func(address string) *exec.Cmd) (s *Server, err e
 func start(dir string, command func(address string) *exec.Cmd) (*Server, error) {
 	// The kernel hands out no port below 32768 by itself. One of its own could go to
 	// another process before the server has it, and that would be taken for the server.
-	free, err := net.Listen("tcp", fmt.Sprint("127.0.0.1:", 10000+rand.IntN(22768)))
+	listen := func() (net.Listener, error) {
+		return net.Listen("tcp", fmt.Sprint("127.0.0.1:", 16384+rand.IntN(16384)))
+	}
+	free, err := listen()
+	for try := 0; err != nil && try < 20; try++ {
+		free, err = listen()
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -186,12 +186,13 @@ func (f *Finder) hasLaggedEnough(k *rank, now time.Duration, h *control.Heartbea
 	patience := func(factor float64) float64 {
 		return max(factor*leastPatience.Seconds(), (now-f.opened).Seconds()/patienceDivisor) * math.Pow(backoff, float64(k.backoffs))
 	}
+	early := now-f.opened < leastPatience*4/3 // Its lag may then be one old stall.
 	switch {
-	case (now-k.crawlsFrom).Seconds() >= patience(1) && f.keptPaceAt > k.crawlsFrom+control.HeartbeatInterval:
+	case !early && (now-k.crawlsFrom).Seconds() >= patience(1) && f.keptPaceAt > k.crawlsFrom+control.HeartbeatInterval:
 		return k.lag >= patience(1)/2
 	case k.waiters == 0:
 		return k.lag >= patience(unawaited)
-	case !h.Transferring || now-f.opened < leastPatience*4/3: // Its lag may then be one old stall.
+	case !h.Transferring || early:
 		return k.lag >= patience(computing)
 	}
 	return k.lag >= patience(1)
