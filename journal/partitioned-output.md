@@ -45,3 +45,9 @@ escaped or not, pyarrow and Polars read it as NULL.
   input. Such a job is now refused.
 - An empty string has no spelling that all readers take. Spark refuses `a=`, and writes the default partition itself, which comes back as NULL.
   So the job fails with a sentence.
+
+## An output inside another
+
+A job with `--out OUT/x=1` added its files to a finished output in `OUT`, whose readers took them for a partition. Only `verify` noticed. A location that
+ends in `name=value` directories is now refused if one above them holds a job's claim. That costs one listing for each such directory, and nothing otherwise.
+Refusing all such locations would need no request, but one output for each night in a table of the user's own is a fair use.

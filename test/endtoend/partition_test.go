@@ -107,3 +107,20 @@ func TestEachPartitionKeepsASortedTablesOrder(t *testing.T) {
 		t.Errorf("the order is broken in %d places, and the first partition has %d files", falls, len(files))
 	}
 }
+
+func TestAJobCannotWriteIntoAnotherJobsPartitions(t *testing.T) {
+	parallel(t)
+	j := newJob(t, false)
+	write(t, j.Left+"/a.parquet", "SELECT i AS k FROM range(10) t(i)")
+	write(t, j.Right+"/a.parquet", "SELECT i AS k FROM range(10) t(i)")
+	j.On = []string{"k"}
+	table := j.out
+	// A table of the user's own may have an output for each of its partitions.
+	for out, status := range []int{0, 0, 2, 2} {
+		j.out = table + []string{"/night=1", "/night=2", "/night=1/x=1", "/night=1/x=1/y=2/"}[out]
+		result := command.Run(t, nil, j.args("join", "--workers", "2")...)
+		if result.Status != status || status == 2 && !strings.Contains(result.Stderr, "would be a partition") {
+			t.Error(j.out, result)
+		}
+	}
+}
