@@ -254,6 +254,12 @@ func (c trial) checkResume(t *testing.T) {
 	c.check(t, locksteptest.Run(t, Program, c.options))
 }
 
+func TestAShuffleSendsAFullOutboxInSeveralMessages(t *testing.T) {
+	c := skewed()
+	c.args.Plan, c.args.How = PlanShuffle, Full
+	c.check(t, c.start(t, altered(func(o *spec.Task) { o.Sizes.BatchRows, o.Sizes.BatchBytes, o.Sizes.Pending = 100, kib, gib })))
+}
+
 func TestAJobThatAsksForMoreMemoryResumesWithIt(t *testing.T) {
 	c := trial{left: rowsOf(1, unique), right: rowsOf(1, unique), options: locksteptest.Options{Ranks: 1, Out: t.TempDir(), Memory: 64 * mib}}
 	c.left.padBytes = func(int) int { return 33 * mib }

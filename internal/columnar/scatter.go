@@ -3,6 +3,7 @@ package columnar
 import (
 	"bytes"
 	"encoding/binary"
+	"slices"
 
 	"lockstep/internal/columnar/mem"
 )
@@ -11,7 +12,11 @@ import (
 // function of the calls made and nothing else. Memory is freed when every
 // destination's frame has been taken.
 type Scatter struct {
-	waiting []pendingFrame
+	// FrameBytes, unless it is zero, ends a frame with the first Add that brings it to so many
+	// bytes. The destination's other rows wait for the next Take.
+	FrameBytes int
+
+	waiting [][][]byte // by destination: blocks of rows, in arenas
 	size    int
 	// Blocks are written one after another, whoever they are for. A growing
 	// buffer for each destination took twice as long with a thousand of them.
@@ -23,15 +28,9 @@ type Scatter struct {
 	packer Packer
 }
 
-// pendingFrame is what waits for one destination.
-type pendingFrame struct {
-	blocks      [][]byte // in arenas
-	rows, bytes int
-}
-
 // NewScatter returns a Scatter to destinations 0 to n-1.
 func NewScatter(n int) *Scatter {
-	return &Scatter{waiting: make([]pendingFrame, n), ends: make([]int32, n)}
+	return &Scatter{waiting: make([][][]byte, n), ends: make([]int32, n)}
 }
 
 // Add appends row rows[i] of b to the frame of to[i], for each i, in order.
@@ -48,12 +47,11 @@ func (s *Scatter) Add(b *Batch, rows, to []int32) {
 	arena := s.arena(s.sorted.Size() + min(len(rows), len(s.ends))*(len(b.Columns)+1)*(binary.MaxVarintLen32+1))
 	from := 0
 	for i, end := range s.ends {
-		w, end := &s.waiting[i], int(end)
-		if end > from {
+		if end := int(end); end > from {
 			at := len(*arena)
 			*arena = s.sorted.Frame(*arena, from, end)
 			block := (*arena)[at:]
-			w.blocks, w.rows, w.bytes = append(w.blocks, block), w.rows+end-from, w.bytes+len(block)
+			s.waiting[i] = append(s.waiting[i], block)
 			s.size, from = s.size+len(block), end
 		}
 	}
@@ -87,26 +85,30 @@ func (s *Scatter) sort(rows, to []int32) {
 // Size returns the bytes waiting for all destinations.
 func (s *Scatter) Size() int { return s.size }
 
-// Take returns the frame waiting for a destination, or nil. It is the
+// Waits reports whether any rows wait for a destination.
+func (s *Scatter) Waits(to int) bool { return len(s.waiting[to]) > 0 }
+
+// Take returns the next frame for a destination, or nil. It is the
 // caller's to keep. Compressing pays where the link is slower than the cores.
 // A trailer is put after the frame, which spares copying it to add one.
 func (s *Scatter) Take(to int, compress bool, trailer ...byte) (frame []byte) {
-	w := &s.waiting[to]
-	if w.rows == 0 {
+	blocks, n, size := s.waiting[to], 0, 0
+	for ; n < len(blocks) && (s.FrameBytes == 0 || size < s.FrameBytes); n++ {
+		size += len(blocks[n])
+	}
+	if n == 0 {
 		return nil
 	}
 	if compress {
-		frame = s.pack(w)
+		frame = s.pack(blocks[:n], size)
 	}
 	if frame == nil {
-		w.blocks = append(w.blocks, trailer)
-		frame = bytes.Join(w.blocks, nil)
+		blocks, n = slices.Insert(blocks, n, trailer), n+1
+		frame = bytes.Join(blocks[:n], nil)
 	} else {
 		frame = append(frame, trailer...)
 	}
-	s.size -= w.bytes
-	clear(w.blocks)
-	*w = pendingFrame{blocks: w.blocks[:0]}
+	s.size, s.waiting[to] = s.size-size, slices.Delete(blocks, 0, n)
 	if s.size == 0 {
 		for _, arena := range s.arenas {
 			mem.Put(arena)
@@ -118,12 +120,12 @@ func (s *Scatter) Take(to int, compress bool, trailer ...byte) (frame []byte) {
 }
 
 // pack makes one block of many, which would each compress badly.
-func (s *Scatter) pack(w *pendingFrame) []byte {
+func (s *Scatter) pack(blocks [][]byte, size int) []byte {
 	s.sorted.Reset()
-	for _, block := range w.blocks {
+	for _, block := range blocks {
 		if s.sorted.AppendFrame(block) != nil {
 			return nil // the receiver will say so
 		}
 	}
-	return s.packer.pack(&s.sorted, w.bytes)
+	return s.packer.pack(&s.sorted, size)
 }

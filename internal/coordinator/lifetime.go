@@ -14,7 +14,7 @@ import (
 
 // Workers live for a limited time, and two rules keep rounds within it. Before a
 // round, workers that might reach their deadline during it are replaced: a handover.
-// And a round that outlasts a worker which was new when it began is planned again smaller.
+// And a round that outlasts its workers all the same is planned again smaller.
 
 const (
 	handingOver = "it is handing over before its deadline"
@@ -57,12 +57,14 @@ func (m *Machine) retire() {
 	}
 }
 
-// outlasted reports whether a rank's worker is about to end without finishing
-// the round, although it has spent nearly all of its life on it.
+// outlasted reports whether a rank's worker is about to end without finishing the round, although it has
+// spent nearly all of its life on it. Less will do if the round would time out before a replacement had shown as much.
 func (m *Machine) outlasted(r wire.Rank) bool {
 	s := &m.ranks[r]
 	ending := s.deadline-m.now < min(s.life()/20, time.Second)
-	return s.active() && ending && m.checkpoints[r] == nil && s.deadline-m.opened > s.life()*4/5
+	wholeLife := s.deadline-m.opened > s.life()*4/5
+	lastChance := s.deadline+s.life() > m.log.Advanced+m.config.RoundTimeout
+	return s.active() && ending && m.checkpoints[r] == nil && (wholeLife || lastChance)
 }
 
 func (m *Machine) replanIfTooLong() {

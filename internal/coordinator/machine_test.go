@@ -262,6 +262,19 @@ func TestARoundThatOutlastsNewWorkersIsPlannedAgainAndThenFailed(t *testing.T) {
 	s.expect("End")
 }
 
+func TestARoundThatOutlastsUsedWorkersIsPlannedAgainIfItWouldTimeOutOtherwise(t *testing.T) {
+	for timeout, want := range map[time.Duration]string{80 * time.Second: "Plan", 2 * time.Minute: ""} {
+		s := newHarness(t, 1)
+		s.config.RoundTimeout = timeout
+		s.pass(20*time.Second, []Conn{1}, nil)
+		s.finish(1)
+		s.save()
+		s.Actions = nil
+		s.pass(40*time.Second-time.Second/2, []Conn{1}, nil)
+		s.expect(want)
+	}
+}
+
 func TestAnInterruptDuringPublishingStopsARollback(t *testing.T) {
 	s := newHarness(t, 1)
 	s.Message(1, control.Up{Attempt: s.log.Attempt, Done: &joblog.Checkpoint{State: map[string]joblog.Blob{"": {Key: "lost"}}}})

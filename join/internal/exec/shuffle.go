@@ -41,42 +41,58 @@ type shuffle struct {
 	count            spec.RowCount
 }
 
-// An outbox holds the rows and the bare keys that wait to be sent to each rank.
+// An outbox holds the rows and the bare keys that wait to be sent to each rank. Its size grows
+// with the ranks, and a hot key can fill it for one of them, so that may take many messages.
 type outbox struct {
 	rows     *columnar.Scatter
-	keys     [][]byte
+	keys     [][][]byte // by rank and message
 	keyBytes int
 	last     bool
 }
 
-func newOutbox(ranks int) *outbox {
-	return &outbox{rows: columnar.NewScatter(ranks), keys: make([][]byte, ranks)}
+// newOutbox returns one whose messages have about so many bytes of rows at most, and as many of keys.
+func newOutbox(ranks, messageBytes int) *outbox {
+	o := &outbox{rows: columnar.NewScatter(ranks), keys: make([][][]byte, ranks)}
+	o.rows.FrameBytes = messageBytes
+	return o
 }
 
 func (o *outbox) size() int { return o.rows.Size() + o.keyBytes }
 
-// take returns the message that waits for a rank, or nil.
-func (o *outbox) take(to int, compress bool) []byte {
+func (o *outbox) waits(to int) bool { return o.rows.Waits(to) || len(o.keys[to]) > 0 }
+
+func (o *outbox) addKey(to int, bare []byte) {
 	keys := o.keys[to]
-	o.keys[to], o.keyBytes = nil, o.keyBytes-len(keys)
-	end := keyTrailer(keys)
-	message := o.rows.Take(to, compress, end...)
-	if message == nil && len(keys) > 0 {
-		return end
+	if len(keys) == 0 || len(keys[len(keys)-1]) >= o.rows.FrameBytes {
+		keys = append(keys, nil)
 	}
-	return message
+	keys[len(keys)-1] = append(keys[len(keys)-1], bare...)
+	o.keys[to], o.keyBytes = keys, o.keyBytes+len(bare)
+}
+
+// take returns the next message that waits for a rank.
+func (o *outbox) take(to int, compress bool) []byte {
+	var keys []byte
+	if len(o.keys[to]) > 0 {
+		keys = o.keys[to][0]
+		o.keys[to], o.keyBytes = slices.Delete(o.keys[to], 0, 1), o.keyBytes-len(keys)
+	}
+	if !o.rows.Waits(to) {
+		return keyTrailer(keys)
+	}
+	return o.rows.Take(to, compress, keyTrailer(keys)...)
 }
 
 // newShuffle begins to scan some inputs. The caller must close its scan.
 func (s *step) newShuffle(ctx context.Context, side skew.Side, inputs []*scan.Input) *shuffle {
 	sh := &shuffle{
 		step: s, side: side, seeks: -1, scan: scan.Start(ctx, inputs, s.rowOptions(s.Sizes.BatchRows, s.Sizes.BatchBytes, 1, true)),
-		outbox: newOutbox(s.round.Ranks()), full: make(chan *outbox), empty: make(chan *outbox, 2),
+		outbox: newOutbox(s.round.Ranks(), s.Sizes.BatchBytes), full: make(chan *outbox), empty: make(chan *outbox, 2),
 	}
 	if len(inputs) > 0 && inputs[0].Bytes == 0 && s.Phase != spec.Joining {
 		sh.seeks = inputs[0].From
 	}
-	sh.empty <- newOutbox(s.round.Ranks())
+	sh.empty <- newOutbox(s.round.Ranks(), s.Sizes.BatchBytes)
 	return sh
 }
 
@@ -184,8 +200,7 @@ func (s *shuffle) tell(ctx context.Context, row int32, deciders skew.Targets) er
 	}
 	bare, _ := s.keys.Marshal(nil, []int32{row}, math.MaxInt)
 	for i := range deciders.Count {
-		o, to := s.outbox, s.routes.Nth(deciders, i)
-		o.keys[to], o.keyBytes = append(o.keys[to], bare...), o.keyBytes+len(bare)
+		s.outbox.addKey(s.routes.Nth(deciders, i), bare)
 		if err := s.handOverIfFull(ctx); err != nil {
 			return err
 		}
@@ -238,9 +253,9 @@ func (s *shuffle) handOver(ctx context.Context, last bool) error {
 func (s *shuffle) send(ctx context.Context, out *lockstep.Sender) error {
 	for o := range s.full {
 		for i := range s.round.Ranks() {
-			to := rotation(s.round, i)
-			if message := o.take(int(to), s.Sizes.Compress && to != s.round.Rank()); message != nil {
-				if err := send(ctx, out, to, message, o.last); err != nil {
+			for to := rotation(s.round, i); o.waits(int(to)); {
+				message := o.take(int(to), s.Sizes.Compress && to != s.round.Rank())
+				if err := send(ctx, out, to, message, o.last && !o.waits(int(to))); err != nil {
 					return err
 				}
 			}

@@ -20,8 +20,9 @@ const (
 	// A round that was saved has shown that it fits, and shrinks at most to leastShrink. One that beat the
 	// cost function may have hidden its work in its loading, and grows by as little.
 	leastShrink = 0.85
-	// The job fails if rounds have become smaller by mostHalvings and are still too long, and over mostRounds would follow.
-	mostHalvings, mostRounds = 0.9, 20
+	// The job fails if over mostRounds would follow, and rounds have become smaller without becoming short enough:
+	// by mostHalvings with none that met its aim, or by mostNetHalvings with some that did.
+	mostHalvings, mostNetHalvings, mostRounds = 0.9, 4, 20
 )
 
 // pace keeps rounds within a worker's life. Loading takes as long however small a round is, so it is counted apart. For the
@@ -29,12 +30,15 @@ const (
 type pace struct {
 	// Loading is the seconds that the slowest worker needed to get its partition and to reach its first row.
 	Loading float64
-	// Planned is the seconds of work that the cost function gave the round last planned, and Aim those that it had.
-	Planned, Aim float64
+	// Planned is the seconds of work that the cost function gave the round last planned.
+	Planned float64
 	// Slowdown is the real seconds for each of those.
 	Slowdown float64
 	// Halvings is how far rounds have shrunk since one last met its aim, and Overruns the tries at this one that outlasted their workers.
 	Halvings, Overruns float64
+	// NetHalvings is how far rounds have shrunk and not grown again. A round that overran counts
+	// once, however many tries it took: one bad estimate does not show that shrinking is of no use.
+	NetHalvings float64
 }
 
 func (p *planner) life() float64 { return cmp.Or(p.saved.Lifetime.Seconds(), math.Inf(1)) }
@@ -49,14 +53,14 @@ func (p *planner) loading(phase spec.Phase) float64 {
 	return min(seconds, mostLoading*p.life())
 }
 
-// aim returns the seconds that a round has for its rows.
+// aim returns the seconds that a round has for its rows. It is not kept, since a job may be resumed with another lifetime.
 func (p *planner) aim(phase spec.Phase) float64 { return lifeUsed * (p.life() - p.loading(phase)) }
 
 // begin notes that the next round is the first of so many. It fails if smaller rounds have
 // not become shorter: workers then die too young for the job to finish.
-func (p *pace) begin(life, work, aim float64, rounds int) error {
-	p.Planned, p.Aim = work, aim
-	if p.Halvings < mostHalvings || rounds <= mostRounds {
+func (p *pace) begin(life, work float64, rounds int) error {
+	p.Planned = work
+	if p.Halvings < mostHalvings && p.NetHalvings < mostNetHalvings || rounds <= mostRounds {
 		return nil
 	}
 	return fmt.Errorf("workers that live for %v spend most of it on starting and on loading the smaller table, so each rank would need "+
@@ -65,18 +69,20 @@ func (p *pace) begin(life, work, aim float64, rounds int) error {
 }
 
 // observe takes the seconds of the round just saved, and those of them that went on loading.
-func (p *pace) observe(life, took, loading float64) {
-	seconds := min(took-min(loading, mostLoading*life), p.Aim/leastShrink)
-	if p.Halvings += math.Log2(seconds / p.Aim); seconds <= p.Aim {
+func (p *pace) observe(life, aim, took, loading float64) {
+	seconds := min(max(took-min(loading, mostLoading*life), 0), aim/leastShrink)
+	halvings := math.Log2(seconds / aim)
+	if p.Halvings += halvings; seconds <= aim {
 		p.Halvings = 0
 	}
+	p.NetHalvings = max(p.NetHalvings+min(p.Overruns, 1)+halvings, 0)
 	p.Slowdown, p.Overruns = max(seconds/p.Planned, min(leastShrink*p.Slowdown, 1)), 0
 	p.Loading = max(loading, p.Loading/2) // Its workers may not have been new.
 }
 
 // overran records that the round last planned outlasted its workers. The first time the cause may well
 // have passed, so the next try has half of its rows. The one after has a quarter of those, and so on.
-func (p *pace) overran() {
+func (p *pace) overran(aim float64) {
 	p.Overruns++
-	p.Slowdown = math.Exp2(p.Overruns) * p.Aim / p.Planned
+	p.Slowdown = math.Exp2(p.Overruns) * aim / p.Planned
 }

@@ -90,15 +90,15 @@ func Replan(_ context.Context, s *lockstep.Saved) (*lockstep.Plan, error) {
 	case p.Phase == spec.Finishing:
 		return s.Plan, nil // It has only one size.
 	case p.Phase != spec.Sampling:
-		p.Pace.overran()
+		p.Pace.overran(p.aim(p.Phase))
 	case !p.SmallSample:
 		p.SmallSample = true
 	default:
 		// Not knowing the heavy keys costs only balance. The next round must be smaller than the sample was.
 		all := p.rest(spec.Joining)
 		p.NeedsSampling, p.Pace.Planned = false, p.workSeconds(all)*min(spec.WindowRows/all.rows[skew.Probe], 1)
-		p.Pace.Aim, p.Pace.Overruns = p.aim(spec.Joining), 1
-		p.Pace.overran()
+		p.Pace.Overruns = 1
+		p.Pace.overran(p.aim(spec.Joining))
 	}
 	return p.next()
 }
@@ -182,8 +182,9 @@ func (p *planner) planRound() (*lockstep.Plan, error) {
 	w := p.inWaves(all.part(rounds))
 	p.Sizes, p.Distinct = p.sizes(w), int(probe.Pilot.distinct(w.waveRows()))
 	p.LostLimit, p.LeftoverCost = p.leavingLimits(w)
+	p.BuildRounds = build.Rounds
 	if p.Phase.Reads(skew.Build) {
-		p.BuildRounds = build.Rounds + 1
+		p.BuildRounds++
 	}
 	if build.Rounds == 0 {
 		p.Grids = skew.Marshal(p.Spread.Apply(p.Estimates.Grids, len(p.Ranks)))
@@ -192,7 +193,7 @@ func (p *planner) planRound() (*lockstep.Plan, error) {
 	if p.Phase == spec.Building { // whose slices may have been cut short
 		w.rows[skew.Build] = p.mostRows(skew.Build, build.Given)
 	}
-	if err := p.Pace.begin(p.life(), p.workSeconds(w), p.aim(p.Phase), rounds); err != nil {
+	if err := p.Pace.begin(p.life(), p.workSeconds(w), rounds); err != nil {
 		return nil, lockstep.Fatal(err)
 	}
 	p.Probed, p.Last = probe.Rounds > 0, p.Phase.Reads(skew.Probe) && probe.allGiven()

@@ -220,6 +220,73 @@ func TestAJobWhoseFixedCostsFillALifeFailsSoon(t *testing.T) {
 	}
 }
 
+func TestRoundsThatShrinkByOverrunsDoNotShrinkToNothing(t *testing.T) {
+	h := withFixedCosts(t, 14, 0)
+	var err error
+	for round := 1; round <= 20 && err == nil; round++ {
+		if _, err = h.next(t); err == nil && round%2 == 0 {
+			if h.saved.Plan, err = Replan(t.Context(), &h.saved); err == nil {
+				_, err = h.answer()
+			}
+		}
+	}
+	if !strings.Contains(fmt.Sprint(err), "give them a lifetime of 45s") {
+		t.Errorf("after 20 rounds: %v", err)
+	}
+}
+
+func TestALongJobOutlivesManyOverrunsIfItsRoundsGrowAgain(t *testing.T) {
+	h := rehearse(t, 4, 8*spec.GiB, [2]int{2, 600})
+	h.saved.Lifetime, h.loading = 15*time.Second, 6
+	for round := 1; ; round++ {
+		rows, err := h.next(t)
+		must(t, err)
+		if rows == nil {
+			break
+		}
+		if round%3 == 0 {
+			h.saved.Plan, err = Replan(t.Context(), &h.saved)
+			must(t, err)
+			_, err = h.answer()
+			must(t, err)
+		}
+	}
+}
+
+func TestTheLifetimeThatAJobAsksForLetsItResume(t *testing.T) {
+	h := rehearse(t, 4, 8*spec.GiB, [2]int{2, 600})
+	h.saved.Lifetime, h.fixed, h.loading = 15*time.Second, 7, 6
+	var logged *lockstep.Plan
+	var err error
+	for rows := []int64{}; rows != nil; rows, err = h.next(t) {
+		logged = h.saved.Plan
+	}
+	if !strings.Contains(fmt.Sprint(err), "give them a lifetime of 45s") {
+		t.Fatal(err)
+	}
+	h.saved.Plan, h.saved.Lifetime = logged, 45*time.Second // The round that failed the job was not saved.
+	_, err = h.answer()
+	must(t, err)
+	_, err = h.finish(t)
+	must(t, err)
+}
+
+func TestARoundThatIsPlannedAgainCountsNoBuildThatWasGivenUp(t *testing.T) {
+	h := rehearse(t, 1, 8*spec.GiB, [2]int{0, 1})
+	h.change(t, func(p *planner) { p.Job.How = spec.Anti })
+	_, err := h.next(t)
+	must(t, err)
+	for _, want := range []spec.Task{{Phase: spec.Joining, BuildRounds: 1}, {Phase: spec.Probing}} {
+		var got spec.Task
+		must(t, json.Unmarshal(h.saved.Plan.Common, &got))
+		if got.Phase != want.Phase || got.BuildRounds != want.BuildRounds {
+			t.Fatalf("a %s round counts %d that build", got.Phase, got.BuildRounds)
+		}
+		h.saved.Plan, err = Replan(t.Context(), &h.saved)
+		must(t, err)
+	}
+}
+
 func TestARoundThatIsTooLongIsPlannedAgainWithNoRowLost(t *testing.T) {
 	h := rehearse(t, 4, 8*spec.GiB, [2]int{2, 4})
 	h.saved.Lifetime = time.Minute

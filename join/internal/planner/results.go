@@ -30,10 +30,11 @@ func (p *planner) takeResults() error {
 	case total.Overflow.Any() && total.Written == 0:
 		return p.buildAgain(total.Overflow)
 	}
+	aim := p.aim(p.Phase)
 	if err := p.accept(results, &total); err != nil {
 		return fmt.Errorf("round %d of the join does not add up: %w", p.saved.Round, err)
 	}
-	p.Pace.observe(p.life(), slices.Max(p.saved.Took).Seconds(), total.Loading.Seconds())
+	p.Pace.observe(p.life(), aim, slices.Max(p.saved.Took).Seconds(), total.Loading.Seconds())
 	if !p.Leftover {
 		p.notes["stages"] = stageTimes(results)
 	}
