@@ -9,6 +9,7 @@ import (
 	"lockstep/internal/net/heal"
 	"lockstep/internal/net/punch"
 	"lockstep/internal/net/rendezvous"
+	"lockstep/internal/proto/wire"
 )
 
 // dialer gets direct links. For each neighbour without one it carries out the plan
@@ -270,7 +271,9 @@ func (d *dialer) keepWaiting(l *link) bool {
 // gone out: the connection that we meant to make has come to the listener.
 func (d *dialer) claimAccepted(p *peer, plan punch.Plan) bool {
 	l := d.port.acceptedFrom(plan.Target)
-	if l == nil {
+	// The address may be another worker's by now. A handshake that has yet to name
+	// anybody will refuse that one, but one that has is past the check.
+	if l == nil || l.claimed != (wire.Peer{}) && l.claimed != p.Peer {
 		return false
 	}
 	d.addCandidate(p, l, plan.Client && l.state == connected)

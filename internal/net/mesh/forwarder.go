@@ -109,6 +109,9 @@ func (fw *forwarder) route(f routedFrame) {
 		return
 	}
 	next := fw.nextHop(f.To.Rank)
+	if f.source != nil {
+		next = fw.roster.peers[fw.routes.NextAlong(f.source.peer.axis, f.To.Rank)]
+	}
 	l := fw.routes.best(next)
 	if l == nil {
 		b := &fw.backlogs[next.index]
@@ -119,7 +122,9 @@ func (fw *forwarder) route(f routedFrame) {
 	if !lastHop && f.trail.Hops() >= maxHops {
 		// Multi-hop routes can form a loop for a moment while they change.
 		fw.release(&f)
-		fw.reportLoss(flow{f.From.Rank, f.To.Rank})
+		if f.Kind != wire.Loss { // Its report would be answered with another, which would go the same way.
+			fw.reportLoss(flow{f.From.Rank, f.To.Rank})
+		}
 		return
 	}
 	if !lastHop || f.source != nil {

@@ -40,6 +40,9 @@ func (l *ladder) advance(p *peer) error {
 		return nil
 	}
 	l.dialer.advance(p)
+	if l.paths.mayBeOneWay(p) {
+		l.tunnels.awaitInvitation(p)
+	}
 	if l.routes.multiHop(p) != nil || l.awaitHandshake(p) {
 		return nil
 	}

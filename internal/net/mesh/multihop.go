@@ -61,6 +61,10 @@ func (f *pathFinder) forget(p *peer) { *f.to(p) = paths{} }
 // nextAsk returns the earliest time for ask.
 func (f *pathFinder) nextAsk(p *peer) moment { return f.to(p).askAt }
 
+// mayBeOneWay reports whether p may lack the way back of this rank's multi-hop route
+// to it. Only a route with one forwarder is sure to be offered to both ends.
+func (f *pathFinder) mayBeOneWay(p *peer) bool { return f.to(p).length > 2 }
+
 // resetBackoff is for a peer that has just lost a route.
 func (f *pathFinder) resetBackoff(p *peer) { f.to(p).asks, f.to(p).askAt = 0, 0 }
 

@@ -16,9 +16,9 @@ import (
 
 // tunneler makes tunnels through the relays.
 //
-// A rank connects to the relays only when it needs one, and then invites the peer
-// through it. An invitation to a rank that is not connected is lost, so it is the
-// later of the two that gets through. The rank that leads then opens the tunnel.
+// A rank connects to the relays only when it needs one, or a peer may. One that needs it
+// invites the peer through it. An invitation to a rank that is not connected is lost, and
+// is sent again. The rank that leads then opens the tunnel.
 type tunneler struct {
 	*clock
 	roster   *roster
@@ -79,6 +79,14 @@ func (t *tunneler) invite(p *peer) {
 	t.schedule.wakeAt(p, in.nextAt)
 }
 
+// awaitInvitation stays connected to the relays, where p will look for this rank if it has no route.
+func (t *tunneler) awaitInvitation(p *peer) {
+	for _, c := range t.relays {
+		t.dial(c)
+	}
+	t.schedule.wakeAt(p, t.now+relayAfter)
+}
+
 // limitHandshake closes a tunnel whose handshake has taken too long.
 func (t *tunneler) limitHandshake(tunnel *link) {
 	if tunnel.state != established && !t.schedule.postpone(tunnel.peer, tunnel.since+handshakeTimeout) {
@@ -129,11 +137,11 @@ func (t *tunneler) relayEstablished(c *relayConn) {
 	}
 }
 
-// relayClosed returns an error if the mesh can work with none of its relays.
+// relayClosed returns an error if the mesh lacks a route, and can work with none of its relays.
 func (t *tunneler) relayClosed(c *relayConn, why error) error {
 	t.disconnect(c)
 	_, c.refused = errors.AsType[identity.Refusal](why)
-	if slices.ContainsFunc(t.relays, func(c *relayConn) bool { return !c.refused }) {
+	if t.routes.Missing() == 0 || slices.ContainsFunc(t.relays, func(c *relayConn) bool { return !c.refused }) {
 		return nil
 	}
 	return fmt.Errorf("the relay at %s: %w", c.address, why)

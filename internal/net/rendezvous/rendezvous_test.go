@@ -123,6 +123,18 @@ func TestAFullServerSaysWhenToComeBack(t *testing.T) {
 	late.roster(t)
 }
 
+func TestAServerTakesAsManyWorkersAsItIsAllowedAndTheirReplacements(t *testing.T) {
+	f := start(t, Options{MaxWorkers: 2})
+	first, second := f.join(1, 0, 2), f.join(1, 1, 2)
+	first.roster(t)
+	second.roster(t)
+	var hello greeting
+	err := wire.ReadMessage(it.Dial(t, f.address, f.WithRanks(2).Worker(1, 0, 2)), maxGreeting, &hello)
+	if err != nil || hello.RetryIn != 0 {
+		t.Errorf("a replacement was told %+v, error %v", hello, err)
+	}
+}
+
 func TestOneCertificateOpensOneRoster(t *testing.T) {
 	f := start(t, Options{})
 	credential := f.WithRanks(2).Worker(1, 0, 1)

@@ -32,7 +32,7 @@ const (
 // Options are a server's settings, all optional.
 type Options struct {
 	Relays     []netip.AddrPort // passed on to workers
-	MaxWorkers int              // connections; more are told to come back later
+	MaxWorkers int              // more are told to come back later
 }
 
 // Server is a rendezvous for any number of jobs.
@@ -41,10 +41,18 @@ type Server struct {
 	listener *listener.Listener
 	options  Options
 
-	workers, messages, shed atomic.Int64
+	messages, shed atomic.Int64
 
-	mu   sync.Mutex
-	jobs map[jobKey]*roster
+	mu     sync.Mutex
+	jobs   map[jobKey]*roster
+	places map[place]int // how many connections each has
+}
+
+// place is what MaxWorkers counts. A worker needs a second connection while it
+// registers, and a replacement must not wait for its predecessor's to end.
+type place struct {
+	job  wire.Job
+	rank wire.Rank
 }
 
 type jobKey struct {
@@ -61,7 +69,7 @@ func New(authority *identity.Authority, options Options) (*Server, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &Server{id: rand.Text(), listener: l, options: options, jobs: map[jobKey]*roster{}}
+	s := &Server{id: rand.Text(), listener: l, options: options, jobs: map[jobKey]*roster{}, places: map[place]int{}}
 	l.Explain = func(conn *tls.Conn, refusal error) { _ = s.send(conn, greeting{Refusal: refusal.Error()}) }
 	return s, nil
 }
@@ -73,22 +81,42 @@ type Stats struct{ Jobs, Workers, Messages, Shed, Refused int64 }
 func (s *Server) Stats() Stats {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return Stats{int64(len(s.jobs)), s.workers.Load(), s.messages.Load(), s.shed.Load(), s.listener.Refused()}
+	return Stats{int64(len(s.jobs)), int64(len(s.places)), s.messages.Load(), s.shed.Load(), s.listener.Refused()}
 }
 
 // Serve answers on the listeners until ctx ends, and closes them. It takes two
 // for workers to tell a symmetric gateway from a cone.
 func (s *Server) Serve(ctx context.Context, listeners ...net.Listener) error {
 	return s.listener.Serve(ctx, listeners, func(ctx context.Context, conn *tls.Conn, name identity.Name) {
-		defer s.workers.Add(-1)
-		if s.workers.Add(1) > int64(s.options.MaxWorkers) {
+		p := place{name.Job, name.Peer.Rank}
+		if !s.enter(p) {
 			s.shed.Add(1)
 			_ = s.send(conn, greeting{RetryIn: retryIn})
 			return
 		}
+		defer s.leave(p)
 		// Whatever the error, the worker will connect again.
 		_ = s.serveWorker(ctx, conn, name, otherThan(addrPort(conn.LocalAddr()), listeners))
 	})
+}
+
+// enter counts a connection, unless it needs a new place and there is none.
+func (s *Server) enter(p place) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.places[p] == 0 && len(s.places) >= s.options.MaxWorkers {
+		return false
+	}
+	s.places[p]++
+	return true
+}
+
+func (s *Server) leave(p place) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.places[p]--; s.places[p] == 0 {
+		delete(s.places, p)
+	}
 }
 
 func addrPort(a net.Addr) netip.AddrPort {

@@ -98,11 +98,18 @@ func (t *Table) Up(r wire.Rank, now time.Duration) {
 // Next returns the neighbour that takes a frame towards another rank: that rank
 // itself, or a corner of the grid. It is the second corner only while there is a
 // route to that one and none to the first.
-func (t *Table) Next(to wire.Rank) wire.Rank {
+func (t *Table) Next(to wire.Rank) wire.Rank { return t.NextAlong(Row, to) }
+
+// NextAlong is Next for a frame that has come along an axis, whose corner is then the first.
+// A forwarder that chose another corner than the sender did would begin a third leg.
+func (t *Table) NextAlong(axis Axis, to wire.Rank) wire.Rank {
 	if t.Shared(t.self, to) != Apart {
 		return to
 	}
 	first, second := t.corners(t.self, to)
+	if axis == Column {
+		first, second = second, first
+	}
 	if !t.Has(first) && t.Has(second) {
 		return second
 	}

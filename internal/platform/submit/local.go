@@ -45,6 +45,7 @@ type Local struct {
 	Events, Stderr io.Writer
 
 	mu       sync.Mutex
+	given    []string // ports
 	children []*child
 	running  sync.WaitGroup
 }
@@ -61,15 +62,29 @@ func (l *Local) Address(identity.Role, int) (Address, error) {
 			return Address{}, err
 		}
 	}
-	listener, err := net.Listen("tcp4", ":"+strconv.Itoa(l.Port))
+	port, err := l.freePort()
 	if err != nil {
 		return Address{}, err
 	}
 	if l.Port != 0 {
 		l.Port++
 	}
-	port := strconv.Itoa(listener.Addr().(*net.TCPAddr).Port)
-	return Address{Listen: "0.0.0.0:" + port, Public: net.JoinHostPort(l.Host, port)}, listener.Close()
+	l.given = append(l.given, port)
+	return Address{Listen: "0.0.0.0:" + port, Public: net.JoinHostPort(l.Host, port)}, nil
+}
+
+// freePort returns a port that has not been given out. One that has is free until its
+// service listens, so the kernel may offer it again. It is then held while we ask for another.
+func (l *Local) freePort() (string, error) {
+	listener, err := net.Listen("tcp4", ":"+strconv.Itoa(l.Port))
+	if err != nil {
+		return "", err
+	}
+	defer listener.Close()
+	if port := strconv.Itoa(listener.Addr().(*net.TCPAddr).Port); !slices.Contains(l.given, port) {
+		return port, nil
+	}
+	return l.freePort()
 }
 
 func (l *Local) findHost() error {

@@ -38,3 +38,15 @@ func TestWorkersAreToldAnAddressThatTheyCanReach(t *testing.T) {
 		t.Errorf("on Lambda: error %v", err)
 	}
 }
+
+func TestNoPortIsGivenOutTwice(t *testing.T) {
+	site, given := &Local{Host: "127.0.0.1"}, map[Address]bool{}
+	// Among so many, the kernel is all but sure to offer one twice.
+	for range 1000 {
+		a, err := site.Address(identity.Relay, 0)
+		if err != nil || given[a] {
+			t.Fatalf("after %d ports: address %v, error %v", len(given), a, err)
+		}
+		given[a] = true
+	}
+}
