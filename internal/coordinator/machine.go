@@ -11,8 +11,9 @@
 //   - A round is opened only after the entry that saved the one before.
 //   - A saved round is withdrawn only if the store has lost something that it, or
 //     a round before it, made.
+//   - A rank gets a new holder only once the log bars its earlier ones.
 //   - Nothing but the log needs to survive. Who holds which rank is learned
-//     again from the workers, as far as certificates and revocations prove it.
+//     again from the workers, as far as their certificates prove it.
 //
 // Suspecting a worker wrongly costs time and nothing else, so no timer here
 // matters to correctness.
@@ -61,7 +62,7 @@ type (
 		Last *joblog.Plan
 		Save *joblog.Save
 	}
-	// Append writes the next log entry. The answer is Appended.
+	// Append writes the next log entry. The answer is Appended, and no other comes before that.
 	Append struct{ Entry joblog.Entry }
 	// Publish makes the committed files appear. If one is lost, the answer is FileLost.
 	Publish struct{}
@@ -99,6 +100,11 @@ type Machine struct {
 	// spares wait for a rank, in the order of their arrival.
 	spares        []holder
 	spareLaunches int
+	// waiting are the new workers whose ranks are not free yet.
+	waiting []waitingHello
+	// appending is set while an entry is being written, and queued is a Save or a Redo that must follow it.
+	appending bool
+	queued    *joblog.Entry
 	// changes and revocations have yet to be sent to the workers.
 	changes     []wire.Peer
 	revocations []control.Revocation
@@ -139,7 +145,8 @@ func NewMachine(c Config, log *joblog.History) *Machine {
 		saved = log.Saved.Attempt
 	}
 	for r := range m.ranks {
-		m.ranks[r].floor = log.Floor(wire.Rank(r))
+		floor := log.Floor(wire.Rank(r))
+		m.ranks[r].floor, m.ranks[r].revoked, m.ranks[r].inherited = floor, floor, floor != 0
 	}
 	m.recordAt(saved, event.Event{Kind: event.TookOver, Rank: event.NoRank, Entry: uint32(log.Epoch)})
 	if log.Committed() {
@@ -212,6 +219,7 @@ func (m *Machine) dismissAll(reason string) {
 		m.send(wire.Rank(r), control.Down{Dismiss: reason})
 	}
 	m.dismissSpares(reason, func(holder) bool { return true })
+	m.answerWaiting()
 }
 
 // Connected returns how many workers hold a rank and have a connection.

@@ -58,6 +58,34 @@ func (s harness) arrive(c Conn, r wire.Rank) {
 	s.Hello(c, helloOf(r, s.ranks[r].ticket), Caller{Key: fmt.Append(nil, c)})
 }
 
+// The harness's store takes no time over an entry that only bars workers. A test
+// for which that time matters gives its inputs to s.Machine.
+
+func (s harness) Hello(c Conn, hello control.Hello, caller Caller) {
+	s.Machine.Hello(c, hello, caller)
+	s.storeFloors()
+}
+
+func (s harness) Closed(c Conn, orderly bool) {
+	s.Machine.Closed(c, orderly)
+	s.storeFloors()
+}
+
+func (s harness) Tick() {
+	s.Machine.Tick()
+	s.storeFloors()
+}
+
+func (s harness) storeFloors() {
+	for i := 0; i < len(s.Actions); i++ {
+		if a, ok := s.Actions[i].(Append); ok && a.Entry.OnlyBars() {
+			s.Actions = slices.Delete(s.Actions, i, i+1)
+			s.Appended(a.Entry)
+			i--
+		}
+	}
+}
+
 func (s harness) finish(conns ...Conn) {
 	for _, c := range conns {
 		s.Message(c, control.Up{Attempt: s.log.Attempt, Done: &joblog.Checkpoint{}})
@@ -103,7 +131,11 @@ func (s harness) expect(want string) {
 				got = append(got, fmt.Sprint(a.Kind, " ", a.Rank))
 			}
 		case Append:
-			got = append(got, map[bool]string{false: "save", true: "redo"}[a.Entry.Redo != nil])
+			if a.Entry.OnlyBars() {
+				got = append(got, "bar")
+			} else {
+				got = append(got, map[bool]string{false: "save", true: "redo"}[a.Entry.Redo != nil])
+			}
 		case Plan, End, Resign:
 			got = append(got, strings.TrimPrefix(fmt.Sprintf("%T", a), "coordinator."))
 		}

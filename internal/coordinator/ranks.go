@@ -19,9 +19,11 @@ type rankState struct {
 	// floor is the lowest incarnation that may still hold the rank, and latest
 	// the highest that has held it under this coordinator.
 	floor, latest wire.Incarnation
-	// revoked is the highest floor that workers have been told of, and ticket
+	// revoked is the highest floor that the log has or is to get, and ticket
 	// the incarnation that the last launch was for.
 	revoked, ticket wire.Incarnation
+	// inherited says that it is known to have had a holder under an earlier coordinator.
+	inherited bool
 
 	launchAt  time.Duration // when to launch next, while vacant
 	launches  int           // since it was last held
@@ -85,7 +87,9 @@ func (m *Machine) Hello(c Conn, hello control.Hello, caller Caller) {
 			m.cannotRun(refusal) // Every worker that we launch will be the same.
 		}
 	case m.unused[hello.Incarnation]:
-		refusal = m.redeemTicket(hello.Peer, worker)
+		if !m.holdBack(c, hello, caller) {
+			refusal = m.redeemTicket(hello.Peer, worker)
+		}
 	case m.isRank(hello.Rank):
 		refusal = m.readmit(hello.Peer, worker, caller.Certified)
 	default:
@@ -154,14 +158,11 @@ func (m *Machine) readmit(claim wire.Peer, worker holder, certified bool) (refus
 	return ""
 }
 
-// admit gives a vacant rank to a worker that has never had one.
+// admit gives a vacant rank, whose earlier holders are barred, to a worker that has never had one.
 func (m *Machine) admit(r wire.Rank, incarnation wire.Incarnation, worker holder) {
 	s := &m.ranks[r]
-	if s.latest != 0 || m.config.Takeover && s.floor != 0 {
+	if s.latest != 0 || m.config.Takeover && s.inherited {
 		m.noteIncident(report.Replacement, r, "")
-	}
-	if m.config.Takeover && s.floor.Epoch() < m.log.Epoch {
-		m.revoke(r, incarnation) // The earlier holder may be alive, and connect later.
 	}
 	m.assign(wire.Peer{Rank: r, Incarnation: incarnation}, worker, event.Admitted)
 }
@@ -193,11 +194,11 @@ func (m *Machine) welcome(r wire.Rank, c Conn) {
 	m.detector.Heard(r)
 	m.send(r, control.Down{Welcome: &control.Welcome{
 		Ticket: control.Ticket{Job: m.log.Job, Peer: wire.Peer{Rank: r, Incarnation: s.incarnation}}, Settings: m.config.forWorkers(),
-	}, Revocations: m.unloggedRevocations()})
+	}, Revocations: m.unsavedRevocations()})
 	switch {
 	case s.leaving:
 		m.send(r, control.Down{Dismiss: handingOver})
-	case m.phase == gathering && m.config.Takeover && m.allArrived() && m.config.Recovery == RedoRound && len(m.unloggedRevocations()) > 0:
+	case m.phase == gathering && m.config.Takeover && m.allArrived() && m.config.Recovery == RedoRound && len(m.unsavedRevocations()) > 0:
 		// There may have been no coordinator to redo the round when that worker was lost.
 		m.sendRoster()
 		m.redo("a rank lost its worker around a takeover", nil)
@@ -258,6 +259,7 @@ func (m *Machine) Closed(c Conn, orderly bool) {
 	r, ok := m.conns[c]
 	if !ok {
 		m.loseSpare(c)
+		m.forgetWaiting(c)
 		return
 	}
 	m.hangUp(&m.ranks[r])

@@ -5,8 +5,8 @@ import (
 	"lockstep/internal/proto/wire"
 )
 
-// The log names a rank's holder only when a round is saved. The next coordinator
-// learns of later replacements from signed revocations, which every worker carries.
+// An eviction goes into the log, and to every worker as a signed revocation. From those
+// the next coordinator learns of it even if the entry was never written, or has been lost.
 // Without such a signature, nothing in a hello can cost another worker its rank.
 
 // revoke bars the incarnations below floor from a rank for good.
@@ -34,11 +34,11 @@ func (m *Machine) announceRevocations() {
 	m.revocations = nil
 }
 
-// unloggedRevocations returns the revocations that cannot be inferred from the log.
-func (m *Machine) unloggedRevocations() []control.Revocation {
+// unsavedRevocations returns the revocations that cannot be inferred from the last save.
+func (m *Machine) unsavedRevocations() []control.Revocation {
 	var list []control.Revocation
 	for r := range m.ranks {
-		if m.ranks[r].revoked > m.log.Floor(wire.Rank(r)) {
+		if m.ranks[r].revoked > m.log.SavedFloor(wire.Rank(r)) {
 			list = append(list, m.revocation(wire.Rank(r)))
 		}
 	}
@@ -53,6 +53,7 @@ func (m *Machine) inheritRevocations(list []control.Revocation) {
 		}
 		m.revoke(v.Rank, v.Floor)
 		s, dropped := &m.ranks[v.Rank], m.dropStaleCheckpoint(v.Rank, v.Floor)
+		s.inherited = true
 		switch {
 		case s.incarnation < v.Floor:
 			m.evict(v.Rank, "an earlier coordinator replaced it")

@@ -38,7 +38,7 @@ func (s harness) reconnect(c Conn, r wire.Rank, i wire.Incarnation, revocations 
 
 // revocationsOn returns the revocations that have been sent on c.
 func (s harness) revocationsOn(c Conn) (all []control.Revocation) {
-	s.Tick()
+	s.Machine.Tick() // The log has yet to get them.
 	for _, action := range s.Actions {
 		if send, ok := action.(Send); ok && send.To == c {
 			all = append(all, send.Message.Revocations...)

@@ -205,10 +205,21 @@ func (m *Machine) Planned(next *joblog.Plan) {
 	}
 }
 
+// append logs a Save or a Redo, which ends the attempt.
 func (m *Machine) append(e joblog.Entry) {
-	e.Number, e.Job, e.At, e.Incidents = m.log.Next(), m.log.Job, m.now, m.incidents
-	e.Usage = new(m.usage())
-	m.phase, m.incidents = writing, nil
+	m.phase = writing
+	if m.appending {
+		m.queued = &e
+		return
+	}
+	e.Incidents, m.incidents = m.incidents, nil
+	m.write(e)
+}
+
+func (m *Machine) write(e joblog.Entry) {
+	e.Number, e.Job, e.At = m.log.Next(), m.log.Job, m.now
+	e.Usage, e.Floors = new(m.usage()), m.unloggedFloors()
+	m.appending = true
 	m.do(Append{e})
 }
 
@@ -219,6 +230,18 @@ func (m *Machine) Appended(e joblog.Entry) {
 		m.fail(fmt.Sprintf("the coordinator wrote a bad log entry %d: %v", e.Number, err))
 		return
 	}
+	queued := m.queued
+	m.appending, m.queued = false, nil
+	if !e.OnlyBars() {
+		m.leaveAttempt(attempt, e)
+	} else if queued != nil && m.phase != over {
+		m.append(*queued)
+	}
+	m.fillFreedRanks(e.Floors)
+}
+
+// leaveAttempt goes on from the attempt that a Save or a Redo has ended.
+func (m *Machine) leaveAttempt(attempt wire.Attempt, e joblog.Entry) {
 	m.finished, m.calls = 0, callOrder{}
 	clear(m.checkpoints)
 	for r := range m.ranks {

@@ -40,12 +40,9 @@ func (m *Machine) launchSpare() {
 // offerSpare takes in a new worker that cannot have the rank of its ticket, and
 // reports whether the job has a use for it.
 func (m *Machine) offerSpare(worker holder) bool {
-	// The last ranks are launched last, so their own workers are the furthest away.
-	for r := wire.Rank(len(m.ranks) - 1); r >= 0; r-- {
-		if m.ranks[r].awaitsWorker() {
-			m.admit(r, m.newIncarnation(), worker)
-			return true
-		}
+	if r, found := m.lastVacancy(); found {
+		m.admit(r, m.newIncarnation(), worker)
+		return true
 	}
 	if len(m.spares) == m.config.Spares {
 		return false
@@ -55,8 +52,23 @@ func (m *Machine) offerSpare(worker holder) bool {
 	return true
 }
 
+// lastVacancy returns the last rank that awaits a worker. The last ranks are
+// launched last, so their own workers are the furthest away.
+func (m *Machine) lastVacancy() (_ wire.Rank, found bool) {
+	for r := wire.Rank(len(m.ranks) - 1); r >= 0; r-- {
+		if m.ranks[r].awaitsWorker() {
+			return r, true
+		}
+	}
+	return 0, false
+}
+
 // promoteSpare gives a vacant rank to the newest spare, which has the most life left.
 func (m *Machine) promoteSpare(r wire.Rank) {
+	if !m.barEarlierHolders(r) {
+		m.ranks[r].launchAt = m.now // to be tried again
+		return
+	}
 	m.admit(r, m.newIncarnation(), m.spares[len(m.spares)-1])
 	m.spares = m.spares[:len(m.spares)-1]
 	m.launchSpare()

@@ -75,6 +75,7 @@ func (m *Machine) Tick() {
 	m.replanIfTooLong()
 	m.replaceFailed()
 	m.announceRevocations()
+	m.logFloors()
 	changes := m.changes
 	m.changes = nil
 	if m.phase == gathering {
@@ -85,7 +86,7 @@ func (m *Machine) Tick() {
 		switch {
 		case m.phase == over:
 			return
-		case s.incarnation == 0 && m.launchDue(s):
+		case m.launchDue(r):
 			m.launch(r)
 		case len(changes) > 0 || m.now-s.sentAt >= control.HeartbeatInterval || m.unfinishedFor(r) != s.toldUnfinished:
 			s.toldUnfinished = m.unfinishedFor(r)
@@ -118,15 +119,16 @@ func (m *Machine) whyRosterIsShort() string {
 		rosterTimeout, len(m.ranks)-m.arrivals, len(m.ranks), m.config.Coordinators)
 }
 
-func (m *Machine) launchDue(s *rankState) bool {
-	if s.launches == 0 {
-		return m.now >= s.launchAt
+func (m *Machine) launchDue(r wire.Rank) bool {
+	s := &m.ranks[r]
+	if s.incarnation != 0 || m.now < s.launchAt || m.isAwaited(r) {
+		return false
 	}
 	grace := arrivalGrace
 	if m.arrivedAt == m.began {
 		grace = firstArrivalGrace
 	}
-	return m.now >= s.launchAt && m.now >= m.arrivedAt+grace
+	return s.launches == 0 || m.now >= m.arrivedAt+grace
 }
 
 // replaceFailed acts on the failure detector's verdict.

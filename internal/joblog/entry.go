@@ -16,7 +16,7 @@ import (
 	"lockstep/store"
 )
 
-// Entry is one step in a job's history. It holds one of Takeover, Save and Redo.
+// Entry is one step in a job's history. It holds one of Takeover, Save and Redo, or else only Floors.
 type Entry struct {
 	Number uint32   `json:"number"`
 	Job    wire.Job `json:"job"`
@@ -30,12 +30,20 @@ type Entry struct {
 	// Next is the plan of the round that a Save, or the first entry, opens. A Redo
 	// has one if its round was too long for a worker's life.
 	Next *Plan `json:"next,omitempty"`
+	// Floors bar the incarnations below them from their ranks. A rank gets a new
+	// holder only once its earlier ones are barred.
+	Floors []wire.Peer `json:"floors,omitempty"`
 	// Inputs, in the first entry, are what the job reads.
 	Inputs []Input `json:"inputs,omitempty"`
 	// Incidents are those since the entry before.
 	Incidents []report.Incident `json:"incidents,omitempty"`
 	// Usage is what the whole job has used so far. Of the takeovers, only those that resume a job have it.
 	Usage *report.Usage `json:"usage,omitempty"`
+}
+
+// OnlyBars reports whether e was written for its Floors alone.
+func (e *Entry) OnlyBars() bool {
+	return len(e.Floors) > 0 && e.Takeover == nil && e.Save == nil && e.Redo == nil && e.Next == nil
 }
 
 // Input is one thing that a job reads, as it was when the job began.

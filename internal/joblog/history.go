@@ -37,6 +37,8 @@ type History struct {
 	newest *Save
 	// resumed is the epoch in which a person last resumed the job, or zero.
 	resumed wire.Epoch
+	// floors has the highest that any entry names for a rank.
+	floors map[wire.Rank]wire.Incarnation
 }
 
 // SavedRound is a round's save, with its plan and the time of its entry.
@@ -72,10 +74,12 @@ func filesOf(rounds []SavedRound) (files []File) {
 	return files
 }
 
-// Floor returns the lowest incarnation that the log allows to hold a rank. That is
-// its holder at the last save, unless the job has been resumed since. A resume bars
-// every earlier worker, because nobody is left who knows which had been replaced.
-func (h *History) Floor(r wire.Rank) wire.Incarnation {
+// Floor returns the lowest incarnation that the log allows to hold a rank.
+func (h *History) Floor(r wire.Rank) wire.Incarnation { return max(h.SavedFloor(r), h.floors[r]) }
+
+// SavedFloor is Floor without the replacements since the last save. That is the rank's
+// holder at that save, unless the job has been resumed since, which bars every earlier worker.
+func (h *History) SavedFloor(r wire.Rank) wire.Incarnation {
 	floor := wire.NewIncarnation(h.resumed, 0)
 	if h.newest == nil {
 		return floor
@@ -147,8 +151,15 @@ func (h *History) Apply(e Entry) error {
 	case e.Redo != nil && e.Redo.Attempt == h.Attempt && e.Redo.From > 0 && e.Redo.From == h.MadeIn(e.Redo.Lost):
 		h.rollBack(e.Redo.From)
 		h.Advanced = e.At
+	case running && e.OnlyBars():
 	default:
 		return errors.New("it does not follow from the entries before it")
+	}
+	if h.floors == nil {
+		h.floors = map[wire.Rank]wire.Incarnation{}
+	}
+	for _, floor := range e.Floors {
+		h.floors[floor.Rank] = max(h.floors[floor.Rank], floor.Incarnation)
 	}
 	h.Entries = append(h.Entries, e)
 	return nil

@@ -8,7 +8,10 @@ import (
 // version is that of the log's format. Raise it with any change that another
 // release would misread. Every version must keep an entry's hash and this number
 // where they are, so that an entry of another can be told from a damaged one.
-const version = 4
+const version = 5
+
+// oldestVersion is the first whose entries mean the same in this one.
+const oldestVersion = 4
 
 // versionError is a sound entry of another version.
 type versionError int
@@ -27,7 +30,7 @@ type versioned struct {
 func decode(body []byte) (Entry, error) {
 	var v versioned
 	err := json.Unmarshal(body, &v) // It fills in what it can, also when it fails.
-	if v.Version != version {
+	if v.Version < oldestVersion || v.Version > version {
 		return Entry{}, versionError(v.Version)
 	}
 	return v.Entry, err

@@ -24,6 +24,8 @@ type leader struct {
 	conns  []*controlConn // by Conn, from 1
 	// holders is who holds each rank, by this coordinator's own events.
 	holders []wire.Incarnation
+	// barred is, by rank, the newest worker that any coordinator had admitted when this one took over.
+	barred []wire.Incarnation
 }
 
 func (w *world) startCoordinator(takeover bool) {
@@ -34,7 +36,7 @@ func (w *world) startCoordinator(takeover bool) {
 		e.Next = w.plan(nil, nil)
 	}
 	w.write(e)
-	b := &leader{w: w, origin: w.now - e.At, holders: make([]wire.Incarnation, w.config.Ranks)}
+	b := &leader{w: w, origin: w.now - e.At, holders: make([]wire.Incarnation, w.config.Ranks), barred: slices.Clone(w.newest)}
 	for _, e := range w.log.Entries {
 		_ = b.log.Apply(e)
 	}
@@ -186,7 +188,10 @@ func (b *leader) audit(e event.Event) {
 		if e.Kind == event.Admitted && b.w.byPeer[wire.Peer{Rank: e.Rank, Incarnation: e.Incarnation}] != nil {
 			b.w.violate("incarnation %d was issued twice", e.Incarnation)
 		}
-		b.holders[e.Rank] = e.Incarnation
+		if e.Incarnation < b.barred[e.Rank] {
+			b.w.violate("promise 4: rank %d goes back to a worker that had been replaced before the takeover", e.Rank)
+		}
+		b.holders[e.Rank], b.w.newest[e.Rank] = e.Incarnation, max(b.w.newest[e.Rank], e.Incarnation)
 	case event.Evicted:
 		if strings.HasPrefix(e.Reason, detector.CutOff) {
 			b.checkCutOff(wire.Peer{Rank: e.Rank, Incarnation: e.Incarnation})

@@ -54,6 +54,8 @@ type world struct {
 	workers []*worker
 	byPeer  map[wire.Peer]*worker
 	spent   map[wire.Peer]*worker // by the ticket that was honoured
+	// newest is the highest incarnation that has held each rank.
+	newest []wire.Incarnation
 	// registered is the rendezvous's roster, by rank.
 	registered []*worker
 
@@ -210,7 +212,7 @@ func newWorld(seed uint64, s setup, trace func(string, ...any)) *world {
 		Recovery: pick(w, coordinator.Confined, coordinator.Confined, coordinator.Confined, coordinator.RedoRound),
 	}
 	w.topology = route.NewTopology(ranks, ranks > maxFullMesh || pick(w, true, true, false))
-	w.registered = make([]*worker, ranks)
+	w.registered, w.newest = make([]*worker, ranks), make([]wire.Incarnation, ranks)
 	w.rounds = pick(w, wire.Round(1), 3, 5)
 	w.loss = pick(w, 0, 0.01, heavyLoss)
 	w.replayBuffer, w.receiveBuffer = pick(w, int64(1<<30), 1<<30, 40<<10), pick(w, int64(1<<20), 100<<10, 30<<10)

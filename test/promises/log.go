@@ -26,7 +26,8 @@ type entry struct {
 		From int
 		Lost string
 	}
-	Next *plan
+	Next   *plan
+	Floors []Holder
 
 	text  string  // as stored
 	epoch int     // of the last takeover up to here
@@ -182,6 +183,8 @@ func (j *judge) follow(e *entry) bool {
 		sound, e.open = e.Redo.Attempt == last.open && (again && (e.Next == nil || !e.Next.Commit) || back && e.Next == nil), Attempt{e.Redo.From, last.open.Number + 1}
 	case e.Save != nil:
 		sound, e.open = h.commit == nil && e.Save.Attempt == last.open && e.Next != nil, Attempt{last.open.Round + 1, last.open.Number}
+	default:
+		sound = len(e.Floors) > 0 && e.Next == nil && h.commit == nil
 	}
 	if !j.require(LogOrder, sound && e.Job == h.job, "entry %d cannot follow a log that is in %v", e.Number, last.open) {
 		return false

@@ -1,0 +1,101 @@
+package coordinator
+
+import (
+	"slices"
+	"time"
+
+	"lockstep/internal/joblog"
+	"lockstep/internal/proto/control"
+	"lockstep/internal/proto/wire"
+)
+
+// A rank gets a new holder only once the log bars its earlier ones, since everybody who
+// knew of the replacement may die. The entry is written while the new worker starts. A
+// worker that is faster than the store waits for the answer to its hello.
+
+// waitingHello is that of a new worker whose rank is not free yet.
+type waitingHello struct {
+	conn   Conn
+	hello  control.Hello
+	caller Caller
+	rank   wire.Rank
+	since  time.Duration
+}
+
+// barEarlierHolders has the log bar all who have held a vacant rank, and reports whether it does already.
+func (m *Machine) barEarlierHolders(r wire.Rank) (barred bool) {
+	s := &m.ranks[r]
+	if m.config.Takeover && s.floor.Epoch() < m.log.Epoch {
+		m.revoke(r, wire.NewIncarnation(m.log.Epoch, 0)) // The earlier holder may be alive, and connect later.
+	}
+	if s.revoked <= m.log.Floor(r) {
+		return true
+	}
+	m.logFloors()
+	return false
+}
+
+// unloggedFloors returns the floors that the log lacks.
+func (m *Machine) unloggedFloors() (floors []wire.Peer) {
+	for r := range wire.Rank(len(m.ranks)) {
+		if floor := m.ranks[r].revoked; floor > m.log.Floor(r) {
+			floors = append(floors, wire.Peer{Rank: r, Incarnation: floor})
+		}
+	}
+	return floors
+}
+
+// logFloors writes an entry for those alone, unless another entry is being written.
+func (m *Machine) logFloors() {
+	if m.phase != over && !m.appending && len(m.unloggedFloors()) > 0 {
+		m.write(joblog.Entry{})
+	}
+}
+
+// holdBack keeps a new worker's hello for later if the rank that it would get is not free yet, and reports whether it did.
+func (m *Machine) holdBack(c Conn, hello control.Hello, caller Caller) bool {
+	r, found := hello.Rank, m.isExpected(hello.Peer)
+	if !found && m.config.Spares > 0 {
+		r, found = m.lastVacancy()
+	}
+	if !found || m.barEarlierHolders(r) {
+		return false
+	}
+	m.waiting = append(m.waiting, waitingHello{c, hello, caller, r, m.now})
+	return true
+}
+
+// isAwaited reports whether a worker is waiting for a rank to be free.
+func (m *Machine) isAwaited(r wire.Rank) bool {
+	return slices.ContainsFunc(m.waiting, func(w waitingHello) bool { return w.rank == r })
+}
+
+// forgetWaiting drops the hello that waits on a connection, if one does.
+func (m *Machine) forgetWaiting(c Conn) {
+	if i := slices.IndexFunc(m.waiting, func(w waitingHello) bool { return w.conn == c }); i >= 0 {
+		m.waiting = slices.Delete(m.waiting, i, i+1)
+		m.do(Hangup{c})
+	}
+}
+
+// answerWaiting takes up the hellos that were held back.
+func (m *Machine) answerWaiting() {
+	waiting := m.waiting
+	m.waiting = nil
+	for _, w := range waiting {
+		if w.hello.Lifetime != 0 {
+			w.hello.Lifetime = max(w.hello.Lifetime-(m.now-w.since), 1)
+		}
+		m.Hello(w.conn, w.hello, w.caller)
+	}
+}
+
+// fillFreedRanks gives out the ranks that an entry has made free.
+func (m *Machine) fillFreedRanks(floors []wire.Peer) {
+	m.answerWaiting()
+	for _, floor := range floors {
+		if m.phase != over && m.launchDue(floor.Rank) {
+			m.launch(floor.Rank)
+		}
+	}
+}
