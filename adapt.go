@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"os/exec"
 	"time"
 
 	"lockstep/internal/coordinator"
@@ -62,11 +61,7 @@ func (p Program) version(executable string) (_ string, err error) {
 	if p.Version != "" {
 		return p.Version, nil
 	}
-	if executable == "" {
-		executable, err = os.Executable()
-	} else {
-		executable, err = exec.LookPath(executable)
-	}
+	executable, err = findExecutable(executable)
 	if err != nil {
 		return "", err
 	}

@@ -94,10 +94,11 @@ func (p *InProcess) Run(ctx context.Context, job Job, s submit.Submission) (*rep
 	program, events := job.Program.adapt(), &lockedWriter{w: cmp.Or(job.Events, io.Discard)}
 	host := worker.Host{
 		Events:   event.NewRecorder(events, string(identity.Worker)),
+		Build:    s.Config.Build,
 		Programs: map[string]worker.Program{program.Name: {Step: program.Step}},
 	}
 	c := coordinator.Coordinator{
-		Config: s.Config, Authority: authority, Events: event.NewRecorder(events, string(identity.Coordinator)),
+		Config: s.Config, Build: s.Config.Build, Authority: authority, Events: event.NewRecorder(events, string(identity.Coordinator)),
 		Listener: forCoordinator, Address: forCoordinator.Addr().String(), Inputs: program.Inputs, Plan: program.Plan,
 		Launch: func(_ context.Context, r wire.Rank, payload []byte) error {
 			var invocation control.Invocation

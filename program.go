@@ -26,7 +26,7 @@ type Program struct {
 	// only by the version that began it. The default is a hash of the executable, so
 	// any edit makes another job. Set it to let a new build carry on an old one's jobs,
 	// and change it whenever the program's results, plans or state do.
-	// A worker whose program declares another one refuses the job.
+	// Whatever it says, all workers and coordinators of one run must be the submitter's build.
 	Version string
 
 	// Step runs on every rank in every round.

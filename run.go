@@ -39,9 +39,14 @@ func Run(ctx context.Context, job Job) (Result, error) {
 				return nil, err
 			}
 		}
+		config := s.config()
+		var err error
+		if config.Build, err = s.build(); err != nil {
+			return nil, err
+		}
 		return s.Platform.Run(ctx, s.Job, submit.Submission{
 			Job: submit.Job{
-				Config: s.config(), Executable: s.Executable, Relays: max(cmp.Or(s.Relays, DefaultRelays), 0),
+				Config: config, Executable: s.Executable, Relays: max(cmp.Or(s.Relays, DefaultRelays), 0),
 				Watch: s.progress.Show, Log: s.progress.Log,
 			},
 			Began: s.began, Progress: s.progress, Events: s.Events,

@@ -22,7 +22,7 @@ func Serve(programs ...Program) {
 	for i, p := range programs {
 		adapted[i] = p.adapt()
 	}
-	os.Exit(role.Main(os.Args[1:], adapted))
+	os.Exit(role.Main(os.Args[1:], adapted, ownBuild(programs)))
 }
 
 // Main is the whole main function of an executable that leaves starting its jobs

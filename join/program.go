@@ -20,8 +20,9 @@ import (
 // Program is the join. An executable that runs joins must pass it to [lockstep.Serve].
 var Program = lockstep.Program{
 	Name: "join",
-	// Any build may resume or report a join. Raise this when one would misread another's plans or checkpoints.
-	Version: "5",
+	// Any build may resume or report a join, though each run has only one. Raise this when one
+	// would misread another's plans or checkpoints, or an earlier one may have saved a wrong answer.
+	Version: "6",
 
 	Inputs:   planner.Inputs,
 	Plan:     planner.Plan,

@@ -9,6 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"lockstep/internal/build"
 	"lockstep/internal/platform/deploy"
 	"lockstep/internal/python"
 )
@@ -62,14 +63,20 @@ function's runtime to Python. The source itself travels with each job.`,
 
 // addProgram adds the files of the program at path to a function's code.
 func addProgram(ctx context.Context, code *deploy.Code, path string, arch deploy.Arch) error {
+	// The variable hides what go env -w has set, so Go is asked. An executable needs no Go.
+	standing, _ := build.Go{}.Run(ctx, "env", "GOFLAGS")
 	// Without symbols, and Lambda's obsolete RPC interface, a cold start has less to load.
-	small := "GOFLAGS=-ldflags=-s -tags=lambda.norpc " + os.Getenv("GOFLAGS")
+	small := "GOFLAGS=-ldflags=-s -tags=lambda.norpc " + standing
 	executable, remove, err := executableOf(ctx, path, "CGO_ENABLED=0", "GOOS=linux", "GOARCH="+string(arch), small)
 	if err != nil {
 		return err
 	}
 	defer remove()
-	return code.AddBootstrap(executable, arch)
+	if err := code.AddBootstrap(executable, arch); err != nil {
+		return err
+	}
+	code.Stamp(build.FindSource(ctx, executable))
+	return nil
 }
 
 type pythonFlags struct {

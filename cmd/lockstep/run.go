@@ -1,16 +1,21 @@
 package main
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"lockstep"
+	"lockstep/internal/build"
 	"lockstep/internal/python"
 	"lockstep/internal/report/display"
 	"lockstep/store"
@@ -30,7 +35,7 @@ The same command resumes the job, unless the program has changed since.
 
 A Go program's main calls lockstep.Main. Given the directory of its source, run builds
 it first. The lab runs that executable as its workers. On Lambda, or on lab hosts, the
-function must have the same one: see lockstep deploy.
+function must have one of the same source, or the job is refused: see lockstep deploy.
 
 A Python program has a function step(r). It runs under the Python that this command
 was installed for, or LOCKSTEP_PYTHON, or python3. Its --recovery is round by default.`,
@@ -98,12 +103,33 @@ func executableOf(ctx context.Context, path string, env ...string) (executable s
 		return "", nil, err
 	}
 	executable, remove = filepath.Join(scratch, "program"), func() { os.RemoveAll(scratch) }
-	// A job is known by its executable's hash, which a commit or an untracked file must not change.
-	build := exec.CommandContext(ctx, "go", "build", "-C", path, "-buildvcs=false", "-o", executable)
-	build.Env, build.Stderr = append(os.Environ(), env...), os.Stderr
-	if err := build.Run(); err != nil {
+	if err := compile(ctx, path, executable, env); err != nil {
 		remove()
 		return "", nil, fmt.Errorf("building %s: %w", path, err)
 	}
 	return executable, remove, nil
+}
+
+// compile builds the source in a directory, and stamps an executable for Linux with its hash.
+func compile(ctx context.Context, directory, executable string, env []string) error {
+	plain := build.Go{Directory: directory}
+	source, err := plain.Source(ctx, ".")
+	if err != nil {
+		return err
+	}
+	// A job is known by its executable's hash, which a commit or an untracked file must not change.
+	cmd := exec.CommandContext(ctx, "go", "build", "-C", directory, "-buildvcs=false", "-o", executable)
+	cmd.Env, cmd.Stderr = append(os.Environ(), env...), os.Stderr
+	if err := cmd.Run(); err != nil || runtime.GOOS != "linux" && !slices.Contains(env, "GOOS=linux") {
+		return err
+	}
+	if now, err := plain.Source(ctx, "."); err != nil || now != source {
+		return cmp.Or(err, errors.New("it was edited meanwhile: try again"))
+	}
+	file, err := os.OpenFile(executable, os.O_WRONLY|os.O_APPEND, 0)
+	if err != nil {
+		return err
+	}
+	_, err = file.Write(build.Stamp(source))
+	return errors.Join(err, file.Close())
 }

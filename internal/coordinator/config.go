@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"time"
 
+	"lockstep/internal/build"
 	"lockstep/internal/joblog"
 	"lockstep/internal/limits"
 	"lockstep/internal/platform/launch"
@@ -14,6 +15,8 @@ import (
 // Config is a job and the way to run it.
 type Config struct {
 	control.Settings
+	// Build is the code that the run's workers and coordinators must have. A job that is resumed may get another.
+	Build build.ID `json:"build,omitzero"`
 	// Spares is how many workers to launch beyond one for each rank.
 	Spares   int          `json:"spares,omitempty"`
 	Recovery RecoveryMode `json:"recovery"`

@@ -11,6 +11,7 @@ import (
 	"sync"
 	"time"
 
+	"lockstep/internal/build"
 	"lockstep/internal/coordinator/detector"
 	"lockstep/internal/joblog"
 	"lockstep/internal/location"
@@ -35,6 +36,7 @@ const (
 // Coordinator holds everything that is needed to run one job.
 type Coordinator struct {
 	Config    Config
+	Build     build.ID // this process's
 	Authority *identity.Authority
 	Events    *event.Recorder
 	// Listener takes the connections that workers make to Address.
@@ -175,6 +177,9 @@ func (c *Coordinator) keepAnnouncing(label string) (stop func()) {
 // knows that a job is about to begin.
 func (c *Coordinator) prepare(ctx context.Context, launch func(wire.Job)) (*location.Found, error) {
 	defer c.keepAnnouncing("planning")()
+	if !c.Config.Build.Accepts(c.Build) {
+		return nil, refusal("%v", ErrOtherBuild)
+	}
 	out, err := c.Config.open(ctx)
 	if err != nil {
 		return nil, err

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"lockstep/internal/proto/control"
-	"lockstep/internal/proto/identity"
 	"lockstep/internal/proto/wire"
 	"lockstep/internal/report"
 	"lockstep/internal/report/event"
@@ -79,8 +78,8 @@ func (m *Machine) Hello(c Conn, hello control.Hello, caller Caller) {
 	switch {
 	case m.phase == over:
 		refusal = "the job is over"
-	case hello.Version != wire.Version:
-		refusal = identity.Name{Role: identity.Worker, Version: hello.Version}.CheckVersion().Error()
+	case m.config.otherCode(hello) != "":
+		refusal = m.config.otherCode(hello)
 		if m.isExpected(hello.Peer) {
 			m.cannotRun(refusal) // Every worker that we launch will be the same.
 		}

@@ -54,17 +54,17 @@ func (sv *supervisor) newSandbox(call function.Invocation) (*sandbox, error) {
 		role: identity.Worker, invocation: call, last: event.Event{Rank: call.Rank},
 		cpu: newCPULimit(sv.workerThreads(), sv.workerCores()), listEvery: time.Duration(sv.config.Workers) * listingGap,
 	}}
+	// Go raises its descriptor limit as it starts, which as root can undo ours. So the
+	// limit is set again whenever the worker asks for an invocation.
+	s.runtime = function.NewRuntime(s.limitDescriptors)
 	sv.linkSlots <- struct{}{}
 	sv.starting <- struct{}{}
-	l, err := sv.startWorker(s.process)
+	l, err := sv.startWorker(s.process, s.runtime.Path)
 	<-sv.starting
 	if err != nil {
 		sv.releaseLink(s.process)
 		return nil, err
 	}
-	// Go raises its descriptor limit as it starts, which as root can undo ours. So the
-	// limit is set again whenever the worker asks for an invocation.
-	s.runtime = function.NewRuntime(s.limitDescriptors)
 	runtimeAPI := serve(l, s.runtime)
 	go sv.enforceMemory(s)
 	go s.cpu.enforce(s.process, s.gone)
@@ -77,8 +77,8 @@ func (sv *supervisor) newSandbox(call function.Invocation) (*sandbox, error) {
 	return s, nil
 }
 
-// startWorker returns the listener at which p will look for the runtime API.
-func (sv *supervisor) startWorker(p *process) (l net.Listener, err error) {
+// startWorker returns the listener at which p will look for the runtime API, under path.
+func (sv *supervisor) startWorker(p *process, path string) (l net.Listener, err error) {
 	if sv.network != nil {
 		p.link, err = sv.network.AddWorker(p.invocation.Rank)
 		if err != nil {
@@ -89,7 +89,7 @@ func (sv *supervisor) startWorker(p *process) (l net.Listener, err error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := sv.start(p, sv.config.Worker, append(sv.workerEnv.list(), launch.RuntimeVariable+"="+l.Addr().String())); err != nil {
+	if err := sv.start(p, sv.config.Worker, append(sv.workerEnv.list(), launch.RuntimeVariable+"="+l.Addr().String()+path)); err != nil {
 		_ = l.Close()
 		return nil, err
 	}

@@ -10,6 +10,7 @@ import (
 	"syscall"
 	"time"
 
+	"lockstep/internal/build"
 	"lockstep/internal/proto/control"
 	"lockstep/internal/proto/identity"
 	"lockstep/internal/proto/wire"
@@ -55,6 +56,7 @@ func dismissed(down control.Down) error {
 // coordinatorClient is a worker's connection to whichever coordinator is in charge.
 type coordinatorClient struct {
 	invocation control.Invocation
+	build      build.ID
 	credential identity.Credential
 	deadline   time.Time
 	epoch      wire.Epoch
@@ -190,7 +192,7 @@ func (c *coordinatorClient) dial(ctx context.Context, address string) (*controlC
 func (c *coordinatorClient) sendHello(ctx context.Context, conn *controlConn) (down control.Down, err error) {
 	defer context.AfterFunc(ctx, func() { control.Reset(conn.tcp) })()
 	c.mu.Lock()
-	hello := control.Hello{Ticket: c.invocation.Ticket, Version: wire.Version, Revocations: c.revocations.List()}
+	hello := control.Hello{Ticket: c.invocation.Ticket, Version: wire.Version, Build: c.build, Revocations: c.revocations.List()}
 	c.mu.Unlock()
 	if !c.deadline.IsZero() {
 		hello.Lifetime = time.Until(c.deadline)

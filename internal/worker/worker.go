@@ -17,6 +17,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"lockstep/internal/build"
 	"lockstep/internal/exchange"
 	"lockstep/internal/limits"
 	"lockstep/internal/net/mesh"
@@ -39,6 +40,8 @@ type Program struct {
 // Host is what a worker needs from the process that it runs in.
 type Host struct {
 	Events *event.Recorder
+	// Build is the code that the process has.
+	Build build.ID
 	// Programs are by name.
 	Programs map[string]Program
 	// Prepare, if not nil, fits the process to the job.
@@ -100,7 +103,7 @@ func (h Host) Run(ctx context.Context, invocation control.Invocation) error {
 	w := &worker{Host: h, job: invocation.Job, meter: newMeter(store.ClientOf(ctx)), storeOpen: make(chan struct{}), registered: make(chan struct{}), cache: newStateCache()}
 	w.self.Rank = invocation.Rank
 	w.client = &coordinatorClient{
-		invocation: invocation, inbox: make(chan control.Down, 1),
+		invocation: invocation, build: h.Build, inbox: make(chan control.Down, 1),
 		credential: *credential, revocations: control.Revocations{},
 	}
 	w.client.deadline, _ = ctx.Deadline()

@@ -1,6 +1,8 @@
 package function
 
 import (
+	"crypto/rand"
+	"crypto/subtle"
 	"net/http"
 	"strconv"
 	"sync"
@@ -16,7 +18,11 @@ type Delivery struct {
 
 // Runtime is the runtime API of one sandbox.
 type Runtime struct {
-	http.Handler
+	// Path follows the host and port in the worker's address of the API. It is a secret: a plain
+	// process shares loopback with every user of the machine, and an invocation is good for a rank.
+	Path string
+
+	api        http.Handler
 	asked      func()
 	deliveries chan pendingDelivery
 
@@ -33,12 +39,22 @@ type pendingDelivery struct {
 func NewRuntime(asked func()) *Runtime {
 	const base = "/2018-06-01/runtime/"
 	mux := http.NewServeMux()
-	rt := &Runtime{Handler: mux, asked: asked, deliveries: make(chan pendingDelivery, 1)}
+	rt := &Runtime{Path: "/" + rand.Text(), api: mux, asked: asked, deliveries: make(chan pendingDelivery, 1)}
 	mux.HandleFunc("GET "+base+"invocation/next", rt.next)
 	for _, answer := range []string{"invocation/{id}/response", "invocation/{id}/error", "init/error"} {
 		mux.HandleFunc("POST "+base+answer, func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusAccepted) })
 	}
 	return rt
+}
+
+func (rt *Runtime) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	shown := r.URL.Path[:min(len(r.URL.Path), len(rt.Path))]
+	if subtle.ConstantTimeCompare([]byte(shown), []byte(rt.Path)) == 0 {
+		w.Header().Set("Connection", "close")
+		http.NotFound(w, r)
+		return
+	}
+	http.StripPrefix(rt.Path, rt.api).ServeHTTP(w, r)
 }
 
 // Deliver gives the worker an invocation, after it has returned from any earlier

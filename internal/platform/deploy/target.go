@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/aws/aws-sdk-go-v2/config"
 	"github.com/aws/aws-sdk-go-v2/service/lambda"
 	"github.com/aws/aws-sdk-go-v2/service/lambda/types"
@@ -71,7 +72,7 @@ func (t Target) update(ctx context.Context, packed []byte, runtime types.Runtime
 	if err == nil {
 		err = wait()
 	}
-	if err != nil || function.Runtime == runtime {
+	if err != nil || function.Runtime == runtime && (runtime == types.RuntimeProvidedal2023 || aws.ToString(function.Handler) == handler) {
 		return err
 	}
 	change := &lambda.UpdateFunctionConfigurationInput{FunctionName: &t.Function, Runtime: runtime, Handler: new(handler)}

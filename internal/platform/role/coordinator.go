@@ -13,6 +13,7 @@ import (
 	"os/signal"
 	"slices"
 
+	"lockstep/internal/build"
 	"lockstep/internal/coordinator"
 	"lockstep/internal/location"
 	"lockstep/internal/platform/launch"
@@ -40,10 +41,11 @@ and the AWS settings from the environment, and writes events to standard output.
 type coordinatorFlags struct {
 	listen, advertise, config, out string
 	standby                        bool
+	build                          build.ID // this process's
 }
 
-func coordinate(args []string, programs []Program) int {
-	var f coordinatorFlags
+func coordinate(args []string, programs []Program, own build.ID) int {
+	f := coordinatorFlags{build: own}
 	flags := flag.NewFlagSet("coordinator", flag.ContinueOnError)
 	flags.StringVar(&f.listen, "listen", "", "the `address` to listen on")
 	flags.StringVar(&f.advertise, "advertise", "", "the `address` that workers dial, if it is another")
@@ -100,6 +102,9 @@ func (f coordinatorFlags) run(ctx context.Context, programs []Program) (r *repor
 		if err != nil {
 			break
 		}
+		if config.Build.IsZero() || !config.Build.Accepts(f.build) { // The zero is an earlier release's.
+			return nil, coordinator.ErrOtherBuild
+		}
 		r, err = f.lead(ctx, config, authority, programs)
 		if !errors.Is(err, coordinator.ErrFenced) && !errors.Is(err, coordinator.ErrResigned) {
 			break
@@ -126,7 +131,7 @@ func (f coordinatorFlags) lead(ctx context.Context, config coordinator.Config, a
 		return nil, err
 	}
 	c := coordinator.Coordinator{
-		Config: config, Authority: authority, Events: event.NewRecorder(os.Stdout, string(identity.Coordinator)),
+		Config: config, Build: f.build, Authority: authority, Events: event.NewRecorder(os.Stdout, string(identity.Coordinator)),
 		Listener: listener, Address: cmp.Or(f.advertise, listener.Addr().String()),
 		Launch: launcher.Launch, AtQuota: launcher.AtQuota, Inputs: programs[i].Inputs, Plan: programs[i].Plan,
 	}

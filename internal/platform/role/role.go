@@ -7,6 +7,7 @@ import (
 	"context"
 	"slices"
 
+	"lockstep/internal/build"
 	"lockstep/internal/coordinator"
 	"lockstep/internal/joblog"
 	"lockstep/internal/proto/identity"
@@ -40,12 +41,12 @@ func Requested(args []string) bool {
 }
 
 // Main serves the role that args request, and returns the exit status.
-func Main(args []string, programs []Program) int {
+func Main(args []string, programs []Program, own build.ID) int {
 	switch {
 	case len(args) == 0 || args[0] == string(identity.Worker):
-		return work(programs)
+		return work(programs, own)
 	case args[0] == string(identity.Coordinator):
-		return coordinate(args[1:], programs)
+		return coordinate(args[1:], programs, own)
 	}
 	return serve(identity.Role(args[0]), args[1:])
 }

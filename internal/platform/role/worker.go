@@ -9,6 +9,7 @@ import (
 	"runtime/debug"
 	"runtime/pprof"
 
+	"lockstep/internal/build"
 	"lockstep/internal/limits"
 	"lockstep/internal/net/descriptors"
 	"lockstep/internal/platform/launch"
@@ -33,7 +34,7 @@ const exitUnfit = 1
 
 func onPlatform() bool { return os.Getenv(launch.RuntimeVariable) != "" }
 
-func work(programs []Program) int {
+func work(programs []Program, own build.ID) int {
 	if !onPlatform() {
 		fmt.Fprintf(os.Stderr, "A worker is started by a function platform or the lab, which sets %s.\n", launch.RuntimeVariable)
 		return exitUsage
@@ -42,6 +43,7 @@ func work(programs []Program) int {
 	stores := store.NewClient(store.Limits{})
 	host := worker.Host{
 		Events:   event.NewRecorder(os.Stdout, string(identity.Worker)),
+		Build:    own,
 		Programs: map[string]worker.Program{},
 		Prepare:  func(s *control.Settings) { prepare(s, stores) },
 		Exit:     func() { os.Exit(exitUnfit) },

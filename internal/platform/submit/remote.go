@@ -8,6 +8,7 @@ import (
 	"io"
 	"os"
 
+	"lockstep/internal/build"
 	"lockstep/internal/platform/launch"
 	"lockstep/internal/proto/identity"
 	"lockstep/internal/report"
@@ -85,6 +86,10 @@ func (r Remote) Capacity(ctx context.Context, known int) (int, error) {
 // Run runs a job, with env added to its services' environment.
 func (r Remote) Run(ctx context.Context, s Submission, env []string) (*report.Report, error) {
 	s.Config.Rendezvous, s.Config.Coordinators = r.Rendezvous, r.Standbys
+	if b := &s.Config.Build; b.Library == "" && b.Source == "" {
+		// Workers elsewhere may have another executable of the same source, as for another processor.
+		b.Source = build.FindSource(ctx, cmp.Or(s.Executable, build.Self()))
+	}
 	return s.Supervise(ctx, func(stdout io.Writer) (ClosingSite, error) {
 		secret, err := r.secret()
 		return &Local{Workers: r.Workers, Secret: secret, Host: r.Advertise, Port: r.FirstPort, Env: env, Events: stdout, Stderr: s.Progress}, err

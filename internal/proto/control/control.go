@@ -9,6 +9,7 @@ import (
 	"io"
 	"time"
 
+	"lockstep/internal/build"
 	"lockstep/internal/joblog"
 	"lockstep/internal/limits"
 	"lockstep/internal/net/route"
@@ -74,6 +75,8 @@ type Hello struct {
 	// coordinator can tell its own worker of another release from an intruder.
 	Ticket
 	Version int `json:"version"`
+	// Build is the code that the worker has.
+	Build build.ID `json:"build,omitzero"`
 	// Lifetime is the time until the worker's deadline, or zero if it has none.
 	Lifetime time.Duration `json:"lifetime"`
 	// Revocations tell a new coordinator whom the ones before it replaced.

@@ -1,0 +1,76 @@
+package lockstep
+
+import (
+	"embed"
+	"fmt"
+	"os/exec"
+	"reflect"
+	"runtime"
+	"strings"
+	"sync"
+
+	"lockstep/internal/build"
+)
+
+// source is what Lockstep is built from. An executable carries it only to hash it: no other
+// mark is the same for every processor and every way of building, and changes with every edit.
+//
+//go:embed go.mod *.go cmd/lockstep/*.go lab/*.go store/*.go join/*.go join/internal/*/*.go
+//go:embed internal/*/*.go internal/*/*/*.go internal/parquet/internal/*/*.go
+//go:embed python/*.go python/src/lockstep/*.py internal/platform/deploy/*.py internal/report/htmlreport/*.html
+var source embed.FS
+
+var library = sync.OnceValue(func() string {
+	hash, _ := build.OfLibrary(source) // It is embedded, so nothing fails.
+	return hash
+})
+
+// ownBuild is what a process with these programs shows to a run.
+func ownBuild(programs []Program) build.ID {
+	id, _ := build.Of(build.Self()) // What it cannot read, it cannot show.
+	id.Library = library()
+	for _, p := range programs {
+		if p.isOurs() {
+			id.Programs = append(id.Programs, p.Name)
+		}
+	}
+	return id
+}
+
+// build returns the code that all of a run's workers and coordinators must have.
+func (j Job) build() (build.ID, error) {
+	if j.Executable == "" && j.Program.isOurs() {
+		// So a program of one's own can submit a join to the function that the command uses.
+		return build.ID{Library: library(), Programs: []string{j.Program.Name}}, nil
+	}
+	executable, err := findExecutable(j.Executable)
+	if err != nil {
+		return build.ID{}, err
+	}
+	id, err := build.Of(executable)
+	if err != nil {
+		return id, fmt.Errorf("the job's executable cannot be read: %w", err)
+	}
+	return id, nil
+}
+
+// findExecutable returns the path of a Job's Executable, or of this process's own if that is empty.
+func findExecutable(name string) (string, error) {
+	if name == "" {
+		return build.Self(), nil
+	}
+	return exec.LookPath(name)
+}
+
+// isOurs reports whether all of a program that runs in workers and coordinators is a part of Lockstep.
+func (p Program) isOurs() bool {
+	for _, part := range []any{p.Step, p.Plan, p.Replan, p.Inputs} {
+		if f := reflect.ValueOf(part); !f.IsNil() {
+			name := runtime.FuncForPC(f.Pointer()).Name()
+			if !strings.HasPrefix(name, "lockstep/join/internal/") && !strings.HasPrefix(name, "lockstep/internal/") {
+				return false
+			}
+		}
+	}
+	return p.Step != nil
+}

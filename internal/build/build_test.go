@@ -1,0 +1,128 @@
+package build_test
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"testing"
+	"testing/fstest"
+
+	"lockstep/internal/build"
+)
+
+func must[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
+
+func write(t *testing.T, directory string, files map[string]string) {
+	t.Helper()
+	for name, text := range files {
+		path := filepath.Join(directory, name)
+		if err := errors.Join(os.MkdirAll(filepath.Dir(path), 0o777), os.WriteFile(path, []byte(text), 0o666)); err != nil {
+			t.Fatal(err)
+		}
+	}
+}
+
+// module returns a program that imports nothing but its own, so that it is built quickly in any way.
+func module(t *testing.T) build.Go {
+	g := build.Go{Directory: t.TempDir(), Env: []string{"CGO_ENABLED=0"}}
+	write(t, g.Directory, map[string]string{
+		"go.mod":         "module mine\n\ngo 1.26\n",
+		"main.go":        "package main\n\nimport \"mine/limit\"\n\nvar genome string\n\nfunc main() { println(limit.Most, genome) }\n",
+		"limit/limit.go": "package limit\n\nconst Most = 100\n",
+		"limit/new.go":   "//go:build grch38\n\npackage limit\n",
+	})
+	return g
+}
+
+func TestARunAcceptsOnlyAProcessThatSharesANameWithIt(t *testing.T) {
+	process := build.ID{Library: "library", Programs: []string{"join"}, Executable: "executable"}
+	for _, c := range []struct {
+		run  build.ID
+		want bool
+	}{
+		{build.ID{Library: "library", Programs: []string{"join"}}, true},
+		{build.ID{Library: "library", Programs: []string{"verify"}}, false},
+		{build.ID{Library: "another", Programs: []string{"join"}}, false},
+		{build.ID{Executable: "executable", Source: "source"}, true},
+		{build.ID{Executable: "another"}, false},
+	} {
+		if got := c.run.Accepts(process); got != c.want {
+			t.Errorf("%+v accepts it: %v", c.run, got)
+		}
+	}
+}
+
+func TestTheLibraryChangesWithItsCodeAndNotWithItsTests(t *testing.T) {
+	of := func(code, test string) string {
+		return must(build.OfLibrary(fstest.MapFS{"a/a.go": {Data: []byte(code)}, "a/a_test.go": {Data: []byte(test)}}))
+	}
+	if of("1", "1") == of("2", "1") || of("1", "1") != of("1", "2") {
+		t.Error(of("1", "1"), of("2", "1"), of("1", "2"))
+	}
+}
+
+func TestSourceChangesWithWhatIsBuiltAndNotWithWhereOrForWhat(t *testing.T) {
+	g := module(t)
+	source := must(g.Source(t.Context(), "."))
+	elsewhere := module(t)
+	elsewhere.Env = []string{"GOOS=darwin", "GOARCH=arm64", "GOFLAGS=-trimpath -ldflags=-s -tags=unused"}
+	write(t, elsewhere.Directory, map[string]string{"notes.txt": "", "main_test.go": "package main\n"})
+	if got := must(elsewhere.Source(t.Context(), ".")); got != source {
+		t.Errorf("the same source is %s and %s", source, got)
+	}
+	for _, flag := range []string{"-tags=grch38", "-ldflags=-X=main.genome=38"} {
+		if must(g.Source(t.Context(), ".", flag)) == source {
+			t.Errorf("%s changes nothing", flag)
+		}
+	}
+	write(t, g.Directory, map[string]string{"limit/limit.go": "package limit\n\nconst Most = 101\n"})
+	if must(g.Source(t.Context(), ".")) == source {
+		t.Error("an edit changes nothing")
+	}
+}
+
+func TestAStampNamesTheSourceAndLeavesTheExecutableItsName(t *testing.T) {
+	g := module(t)
+	source, executable := must(g.Source(t.Context(), ".")), filepath.Join(t.TempDir(), "program")
+	for _, flag := range []string{"-ldflags=", "-ldflags=-buildid="} {
+		must(g.Run(t.Context(), "build", flag, "-o", executable))
+		plain := must(build.Of(executable))
+		write(t, filepath.Dir(executable), map[string]string{"stamped": string(append(must(os.ReadFile(executable)), build.Stamp(source)...))})
+		stamped := must(build.Of(filepath.Join(filepath.Dir(executable), "stamped")))
+		if plain.Executable == "" || plain.Source != "" || stamped.Executable != plain.Executable || stamped.Source != source {
+			t.Errorf("with %s it is %+v, and then %+v", flag, plain, stamped)
+		}
+	}
+}
+
+func TestAnExecutablesSourceIsFoundUntilThatIsEdited(t *testing.T) {
+	for name, flags := range map[string][]string{
+		"go build": {"build"}, "go run": {"run"}, "with a tag": {"build", "-tags=grch38"},
+		"with a value": {"build", "-ldflags=-X main.genome=38"}, "as a release": {"build", "-trimpath", "-ldflags=-s"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			g, executable := module(t), filepath.Join(t.TempDir(), "program")
+			if name == "as a release" { // It names no directory.
+				executable = filepath.Join(g.Directory, "program")
+			}
+			if flags[0] == "run" {
+				must(g.Run(t.Context(), "run", "-exec", `sh -c 'cp "$0" `+executable+`'`, "."))
+			} else {
+				must(g.Run(t.Context(), append(flags, "-o", executable)...))
+			}
+			if got, want := build.FindSource(t.Context(), executable), must(g.Source(t.Context(), ".", flags[1:]...)); got != want {
+				t.Errorf("found %q, not %q", got, want)
+			}
+			write(t, g.Directory, map[string]string{"limit/limit.go": "package limit\n\nconst Most = 101\n"})
+			if got := build.FindSource(t.Context(), executable); got != "" {
+				t.Errorf("it is taken for the edited source, %s", got)
+			}
+		})
+	}
+}

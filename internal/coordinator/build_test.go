@@ -1,0 +1,65 @@
+package coordinator
+
+import (
+	"context"
+	"errors"
+	"io"
+	"net"
+	"slices"
+	"strings"
+	"testing"
+
+	"lockstep/internal/build"
+	"lockstep/internal/joblog"
+	"lockstep/internal/proto/control"
+	it "lockstep/internal/proto/identity/identitytest"
+	"lockstep/internal/proto/wire"
+	"lockstep/internal/report"
+	"lockstep/internal/report/event"
+)
+
+var submitted, edited = build.ID{Source: "submitted"}, build.ID{Source: "edited"}
+
+func TestAWorkerOfAnotherBuildGetsNoRankAndEndsTheRun(t *testing.T) {
+	s := newEmptyHarness(t, 2)
+	s.config.Build = submitted
+	for r, shown := range []build.ID{submitted, edited} {
+		hello := helloOf(wire.Rank(r), s.ranks[r].ticket)
+		hello.Build = shown
+		s.Hello(Conn(r+1), hello, Caller{})
+		if admitted := s.ranks[r].latest != 0; admitted != (r == 0) {
+			t.Errorf("a worker of the %s source was admitted: %v", shown.Source, admitted)
+		}
+	}
+	i := slices.IndexFunc(s.Actions, func(a Action) bool { _, ends := a.(End); return ends })
+	if i < 0 {
+		t.Fatal("the run goes on")
+	}
+	if f := control.FailureOf(s.Actions[i].(End).Err, control.Fail); f.Recovery != control.Refuse || !strings.Contains(f.Reason, "lockstep deploy") {
+		t.Errorf("it ended with %+v", f)
+	}
+}
+
+func TestAnEarlierRunsWorkerOfAnotherBuildIsNotAdopted(t *testing.T) {
+	s := newEmptyHarness(t, 1)
+	s.config.Build = submitted
+	hello := helloOf(0, s.newIncarnation())
+	hello.Build = edited
+	s.Hello(1, hello, Caller{Certified: true})
+	s.expect("rejected 0")
+}
+
+func TestACoordinatorOfAnotherBuildLeadsNothing(t *testing.T) {
+	out := t.TempDir()
+	c := Coordinator{
+		Config: Config{Settings: control.Settings{Out: out, Ranks: 1}, Build: submitted}, Build: edited,
+		Events: event.NewRecorder(io.Discard, ""), Listener: it.Must(net.Listen("tcp4", it.AnyPort)),
+		Plan: func(context.Context, Config, *joblog.Plan, *joblog.Save) (*joblog.Plan, error) {
+			return nil, errors.New("it planned")
+		},
+		Authority: it.New().Authority, Launch: func(context.Context, wire.Rank, []byte) error { return nil },
+	}
+	if r, err := c.Run(t.Context()); err != nil || r.Status != report.Refused || r.Reason != ErrOtherBuild.Error() {
+		t.Errorf("it ended with %+v and %v", r, err)
+	}
+}

@@ -1,0 +1,54 @@
+package lambda_test
+
+import (
+	"bytes"
+	"errors"
+	"os"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"testing"
+
+	"lockstep/test/command"
+	"lockstep/test/s3server"
+)
+
+func TestAFunctionRunsOnlyTheSourceThatWasSubmitted(t *testing.T) {
+	t.Parallel()
+	env, program := s3server.Env(s3server.ForTest(t).Endpoint), moduleOfItsOwn(t, "../../examples/primes")
+	env = append(env, startPlatform(t, env, program))
+	submit := func(what, out string) command.Result {
+		return command.Run(t, env, "run", what, "--lambda", "function", "--advertise", "127.0.0.1", "--workers", strconv.Itoa(workers), "--lifetime", "5m", "--out", bucket+out)
+	}
+	// This executable is not the function's, and has no stamp.
+	executable := filepath.Join(t.TempDir(), "program")
+	run(t, "go", "build", "-C", program, "-o", executable)
+	if result := submit(executable, "/same"); result.Status != 0 {
+		t.Fatal(result)
+	}
+
+	text, err := os.ReadFile(program + "/main.go")
+	check(t, errors.Join(err, os.WriteFile(program+"/main.go", bytes.ReplaceAll(text, []byte("1_000_000"), []byte("100")), 0o666)))
+	if result := submit(program, "/edited"); result.Status != 2 || !strings.Contains(result.Stderr, "lockstep deploy") {
+		t.Error(result)
+	}
+}
+
+func TestAFunctionIsBuiltWithGosOwnSettings(t *testing.T) {
+	t.Parallel()
+	program := t.TempDir()
+	for name, text := range map[string]string{
+		"go.mod":   "module mine\n\ngo 1.26\n",
+		"new.go":   "//go:build grch38\n\npackage main\n\nfunc main() { println(\"GRCh38\") }\n",
+		"old.go":   "//go:build !grch38\n\npackage main\n\nfunc main() { println(\"GRCh37\") }\n",
+		"settings": "GOFLAGS=-tags=grch38\n",
+	} {
+		check(t, os.WriteFile(filepath.Join(program, name), []byte(text), 0o666))
+	}
+	command.Succeed(t, []string{"GOFLAGS=", "GOENV=" + program + "/settings"}, "deploy", program, "--zip", program+"/function.zip")
+	packed, err := os.ReadFile(program + "/function.zip")
+	check(t, err)
+	if bootstrap, _ := os.ReadFile(unpack(t, packed)); !bytes.Contains(bootstrap, []byte("GRCh38")) {
+		t.Error("the function was built without the tag")
+	}
+}
