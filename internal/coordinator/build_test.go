@@ -35,7 +35,7 @@ func TestAWorkerOfAnotherBuildGetsNoRankAndEndsTheRun(t *testing.T) {
 	if i < 0 {
 		t.Fatal("the run goes on")
 	}
-	if f := control.FailureOf(s.Actions[i].(End).Err, control.Fail); f.Recovery != control.Refuse || !strings.Contains(f.Reason, "lockstep deploy") {
+	if f := control.FailureOf(s.Actions[i].(End).Failure, control.Fail); f.Recovery != control.Refuse || !strings.Contains(f.Reason, "lockstep deploy") {
 		t.Errorf("it ended with %+v", f)
 	}
 }
