@@ -140,6 +140,7 @@ func NewMachine(c Config, log *joblog.History) *Machine {
 	}
 	m.checkpoints = make([]*joblog.Checkpoint, c.Ranks)
 	m.arrivedAt, m.detector = m.now, detector.New(c.Ranks, m.now)
+	m.detector.LinkRate = c.LinkRate
 	var saved wire.Attempt
 	if log.Saved != nil {
 		saved = log.Saved.Attempt
@@ -172,6 +173,8 @@ func (m *Machine) Message(c Conn, up control.Up) {
 	}
 	m.detector.Heard(r)
 	switch {
+	case up.Receiving:
+		m.detector.Receiving(r)
 	case up.Heartbeat != nil:
 		m.onHeartbeat(r, up.Attempt, up.Heartbeat)
 		m.replaceIfSlow(r, up.Attempt, up.Heartbeat)

@@ -137,6 +137,10 @@ func (m *Machine) replaceFailed() {
 	if verdict.Isolated {
 		m.Resign()
 	}
+	if verdict.Hopeless {
+		m.fail("links between the workers come up but deliver nothing, and replacing workers has not helped: " +
+			"check their network for heavy loss, and for a path that drops large packets (its MTU)")
+	}
 	for _, f := range verdict.Failures {
 		m.evict(f.Rank, f.Reason)
 	}

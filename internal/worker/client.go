@@ -23,8 +23,9 @@ const (
 	redialAfter  = 5 * control.HeartbeatInterval / 2
 	pollInterval = 200 * time.Millisecond
 	dialTimeout  = 2 * time.Second
-	// welcomeTimeout is generous, since a thousand workers may connect at once.
-	welcomeTimeout = 10 * time.Second
+	// stallTimeout is how long a handshake may take, and how long a message of any size may
+	// make no progress. It is generous, since a thousand workers may connect at once.
+	stallTimeout = 10 * time.Second
 	// orphanedAfter is how long a worker goes on running, at a cost, without a coordinator.
 	orphanedAfter = 30 * time.Second
 	// spareTimeout is how long a spare waits on a silent coordinator. The next one may need its place in the quota.
@@ -73,14 +74,6 @@ type coordinatorClient struct {
 	revocations control.Revocations
 }
 
-// controlConn is one connection to a coordinator.
-type controlConn struct {
-	address string
-	tcp     *net.TCPConn
-	tls     *tls.Conn
-	broken  chan struct{}
-}
-
 // connect finds a coordinator, and returns its welcome. It returns nil if the worker is
 // to wait as a spare, or if a message arrives on the existing connection first.
 func (c *coordinatorClient) connect(ctx context.Context) (*control.Welcome, error) {
@@ -103,7 +96,8 @@ func (c *coordinatorClient) connect(ctx context.Context) (*control.Welcome, erro
 				return nil, nil
 			}
 		case conn := <-dialed:
-			down, err := c.sendHello(search, conn)
+			// An answer that is arriving may outlast the search.
+			down, err := c.sendHello(ctx, conn)
 			inCharge := err == nil && down.Epoch >= c.epoch
 			if inCharge && (down.Welcome != nil || down.Wait) {
 				c.epoch = down.Epoch
@@ -127,8 +121,10 @@ func (c *coordinatorClient) awaitRank(ctx context.Context) (*control.Welcome, er
 			return nil, context.Cause(ctx)
 		case <-c.current().broken:
 			return nil, errNotNeeded
-		case <-time.After(spareTimeout):
-			return nil, errNotNeeded
+		case <-time.After(pollInterval):
+			if data, _, err := control.Silence(c.current().tcp); err != nil || data > spareTimeout {
+				return nil, errNotNeeded
+			}
 		case down := <-c.inbox:
 			if down.Welcome != nil {
 				return down.Welcome, nil
@@ -179,8 +175,8 @@ func (c *coordinatorClient) dial(ctx context.Context, address string) (*controlC
 		return nil, err
 	}
 	conn := &controlConn{address: address, tcp: tcp.(*net.TCPConn), broken: make(chan struct{})}
-	conn.tls = tls.Client(tcp, c.credential.TLS(identity.Only(identity.Coordinator)))
-	ctx, cancel := context.WithTimeout(ctx, welcomeTimeout)
+	conn.tls = tls.Client(patientWriter{tcp, stallTimeout}, c.credential.TLS(identity.Only(identity.Coordinator)))
+	ctx, cancel := context.WithTimeout(ctx, stallTimeout)
 	defer cancel()
 	if err := conn.tls.HandshakeContext(ctx); err != nil {
 		control.Reset(conn.tcp)
@@ -197,13 +193,10 @@ func (c *coordinatorClient) sendHello(ctx context.Context, conn *controlConn) (d
 	if !c.deadline.IsZero() {
 		hello.Lifetime = time.Until(c.deadline)
 	}
-	_ = conn.tcp.SetDeadline(time.Now().Add(welcomeTimeout))
-	err = wire.WriteMessage(conn.tls, hello)
-	if err == nil {
-		err = wire.ReadMessage(conn.tls, control.MaxMessage, &down)
+	if err := wire.WriteMessage(conn.tls, hello); err != nil {
+		return down, err
 	}
-	_ = conn.tcp.SetDeadline(time.Time{})
-	return down, err
+	return conn.receive(patientReader{conn.tls, stallTimeout})
 }
 
 // use makes conn the current connection.
@@ -219,8 +212,8 @@ func (c *coordinatorClient) use(ctx context.Context, conn *controlConn) {
 	c.readers.Go(func() {
 		defer close(conn.broken)
 		for {
-			var down control.Down
-			if wire.ReadMessage(conn.tls, control.MaxMessage, &down) != nil {
+			down, err := conn.receive(conn.tls)
+			if err != nil {
 				return
 			}
 			c.remember(down.Revocations)
@@ -286,7 +279,6 @@ func (c *coordinatorClient) stayConnected(ctx context.Context) error {
 // send sends a message that may be lost. One that is too large to send fails the job.
 func (c *coordinatorClient) send(up control.Up) {
 	conn := c.current()
-	_ = conn.tcp.SetWriteDeadline(time.Now().Add(welcomeTimeout))
 	switch err := control.Write(conn.tls, up); {
 	case errors.Is(err, control.ErrTooLarge):
 		reason := fmt.Sprintf("rank %d's checkpoint, with its report, is %v: report less, and save the rest as state", c.invocation.Rank, err)

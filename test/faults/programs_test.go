@@ -52,6 +52,16 @@ func TestEveryCollectiveSurvivesFaults(t *testing.T) {
 	}
 }
 
+// The program does not ask for slow workers to be replaced, and the lossy one's links keep coming up.
+func TestALossyWorkerOfAnyProgramIsReplaced(t *testing.T) {
+	t.Parallel()
+	lossy := on("saved", 1, `"do": "lose", "loss": 0.5, "ranks": [1], "from": ["peers"]`)
+	_, events := runProgram(t, []string{lossy}, "../../internal/programs/exercise", "--args", "1000000", "--workers", "4", "--link-rate", "80mbit", "--memory", "1GiB")
+	if !slices.ContainsFunc(events, func(e promises.Event) bool { return e.Kind == "evicted" && e.Rank == 1 }) {
+		t.Error("it was not replaced")
+	}
+}
+
 // runProgram runs a program that must succeed, and judges its record. It returns
 // the content of each text file of its output, and its events.
 func runProgram(t *testing.T, faults []string, program string, flags ...string) (texts []string, events []promises.Event) {

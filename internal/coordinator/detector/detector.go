@@ -10,6 +10,8 @@
 //  3. Cut off: it is the more suspect end of a broken pair. A pair is broken if
 //     each has reported the other unreachable for a lease, or one has for four.
 //     reachability.go says which end is the more suspect.
+//  4. Starved: its links are up but stuck, and the job stands still for them.
+//     starvation.go has the rule.
 //
 // If every worker falls silent at once, the coordinator suspects itself instead.
 //
@@ -29,6 +31,8 @@ const (
 	Gone   = "it stopped answering"
 	Frozen = "it stopped running"
 	CutOff = "it is cut off from its peers"
+	// Starved is the same to a user, but for the hint at the cause.
+	Starved = CutOff + " by links that deliver next to nothing"
 )
 
 // Failure is one rank's worker that should be replaced.
@@ -46,10 +50,15 @@ type Verdict struct {
 	// Isolated says that it may be the coordinator that is cut off. There are
 	// then no Failures.
 	Isolated bool
+	// Hopeless says that links deliver nothing, and that replacing workers has not cured that.
+	Hopeless bool
 }
 
 // Detector watches the worker of each rank.
 type Detector struct {
+	// LinkRate is the bytes a second that a worker's link carries, or zero if that is not known.
+	LinkRate int64
+
 	now     time.Duration
 	workers []worker // by rank
 	delays  delays
@@ -57,7 +66,8 @@ type Detector struct {
 	// made progress.
 	replaced []int
 	// outageAt is when no worker last heard the rendezvous.
-	outageAt time.Duration
+	outageAt   time.Duration
+	starvation starvation
 }
 
 // worker is what is known of one incarnation. The zero value is nobody.
@@ -75,11 +85,16 @@ type worker struct {
 	// fewestMissing is the least that missing has been, and linkedAt when that last fell, or when it was first watched.
 	fewestMissing int
 	linkedAt      time.Duration
+
+	// stuck has the neighbours to which its links were stuck at routesAt, its last report.
+	stuck     []wire.Peer
+	routesAt  time.Duration
+	delivered int64
 }
 
 // New returns a detector that watches nobody yet.
 func New(ranks int, now time.Duration) *Detector {
-	return &Detector{now: now, outageAt: -rejoinTime, workers: make([]worker, ranks), replaced: make([]int, ranks)}
+	return &Detector{now: now, outageAt: -rejoinTime, workers: make([]worker, ranks), replaced: make([]int, ranks), starvation: newStarvation(ranks, now)}
 }
 
 // SetClock tells the detector the time.
@@ -109,7 +124,10 @@ func (d *Detector) Watch(p wire.Peer) {
 func (d *Detector) Forget(r wire.Rank) { d.workers[r] = worker{} }
 
 // Progress notes that the job has advanced, and resets the counts of replaced workers.
-func (d *Detector) Progress() { clear(d.replaced) }
+func (d *Detector) Progress() {
+	clear(d.replaced)
+	d.starvation = newStarvation(len(d.workers), d.now)
+}
 
 // Judge applies the rules, and forgets the workers that it finds failed.
 func (d *Detector) Judge() Verdict {
@@ -121,5 +139,7 @@ func (d *Detector) Judge() Verdict {
 		d.Forget(f.Rank)
 	}
 	verdict.Failures = append(verdict.Failures, d.judgeRoutes()...)
+	starved, hopeless := d.judgeStarvation()
+	verdict.Failures, verdict.Hopeless = append(verdict.Failures, starved...), hopeless
 	return verdict
 }

@@ -60,9 +60,18 @@ func (d *Detector) Routes(r wire.Rank, registered bool, routes route.Report) {
 		}
 	}
 	w.registered, w.missing, w.reports = registered, max(routes.Missing, len(reports)), reports
+	w.stuck, w.routesAt = routes.Stuck, d.now
 	w.hearsRendezvous = registered && !routes.NoRendezvous
 	if registered && w.missing < w.fewestMissing {
 		w.fewestMissing, w.linkedAt = w.missing, d.now
+	}
+}
+
+// Receiving notes that a long message to a rank's worker is still arriving. If that is
+// its Welcome, it cannot have begun to make links, so the wait for them starts again.
+func (d *Detector) Receiving(r wire.Rank) {
+	if w := &d.workers[r]; !w.registered {
+		w.linkedAt = d.now
 	}
 }
 

@@ -158,3 +158,16 @@ func TestAWorkerMovesPortOnlyForEnoughPeers(t *testing.T) {
 		t.Error("a move should be worth it from one link in 200")
 	}
 }
+
+func TestALinkIsStuckOnlyWhileItOwesBytesAndDeliversNone(t *testing.T) {
+	var d Delivery
+	for i, step := range []struct {
+		owed  bool
+		acked uint64
+		stuck bool
+	}{{true, 0, false}, {true, 0, true}, {true, 1, false}, {true, 1, true}, {false, 1, false}, {false, 1, false}, {true, 1, false}} {
+		if d.Check(step.owed, step.acked, time.Duration(i+1)*stuckAfter) != step.stuck {
+			t.Errorf("step %d should be %+v", i, step)
+		}
+	}
+}

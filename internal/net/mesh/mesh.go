@@ -143,9 +143,10 @@ func (m *Mesh) Wait() error {
 	return m.err
 }
 
-// Routes returns which neighbours are out of reach, as the loop last saw it.
+// Routes returns which neighbours are out of reach or behind a stuck link, as the loop last saw it.
 func (m *Mesh) Routes() route.Report {
 	routes := *m.status.routes.Load()
+	routes.Stuck, routes.Arrived = *m.status.stuck.Load(), m.status.arrived.Load()
 	routes.NoRendezvous = !m.client.HearsServer()
 	return routes
 }

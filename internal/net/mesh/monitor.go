@@ -2,15 +2,19 @@ package mesh
 
 import (
 	"math/rand/v2"
+	"sync/atomic"
 
 	"lockstep/internal/net/heal"
+	"lockstep/internal/net/relay"
+	"lockstep/internal/net/route"
 	"lockstep/internal/proto/wire"
 )
 
 // monitor finds the links that a gateway has forgotten, which it does without
 // telling either end. A busy link shows that by not being acknowledged, and an idle
 // one by the kernel's keep-alives. The monitor asks the kernel, and closes or probes
-// links as package heal decides.
+// links as package heal decides. It also lists the links that are stuck, for the coordinator
+// to judge, since a new link over the same path may be no better.
 type monitor struct {
 	*clock
 	roster *roster
@@ -24,12 +28,14 @@ type monitor struct {
 	heardAt     moment         // the last arrival that shows the gateway to have its mappings
 	checkTimer  *timer
 	reviewTimer *timer
+	stuck       atomic.Pointer[[]wire.Peer] // for Report.Stuck
 }
 
 // linkHealth is the monitor's state for one link.
 type linkHealth struct {
 	heal.Link
-	watched bool // in monitor.watched
+	delivery heal.Delivery
+	watched  bool // in monitor.watched
 }
 
 func newMonitor(c *clock, r *roster, routes *routeTable, links *transport) *monitor {
@@ -38,6 +44,7 @@ func newMonitor(c *clock, r *roster, routes *routeTable, links *transport) *moni
 		keepAlive: heal.NewKeepAlive(len(r.neighbours)), histories: make([]heal.History, len(r.neighbours)),
 	}
 	m.checkTimer, m.reviewTimer = newTimer(m.check), newTimer(m.reviewKeepAlive)
+	m.stuck.Store(new([]wire.Peer))
 	return m
 }
 
@@ -70,6 +77,7 @@ func (m *monitor) watch(l *link) {
 func (m *monitor) check() {
 	watched := m.watched
 	m.watched = nil
+	var stuck []wire.Peer
 	for _, l := range watched {
 		l.health.watched = false
 		if l.state == closed {
@@ -81,14 +89,40 @@ func (m *monitor) check() {
 		}
 		info := l.socket.TCPInfo()
 		sample := heal.Sample{Unacknowledged: info.Waiting, Retransmitting: info.TimedOut, Silence: info.Silent}
+		// A relay is always to be heard from, and it alone would know of bytes that are stuck on their way here.
+		awaited := l.isToRelay() && l.state == established
+		if l.health.delivery.Check(info.Owed, info.Acked, m.now) || awaited && info.SinceData > 2*relay.Heartbeat {
+			stuck = append(stuck, m.dependants(l)...)
+		}
 		switch m.stalls.Check(&l.health.Link, history, sample, m.now) {
 		case heal.Acknowledged:
+			if awaited {
+				m.watch(l)
+			}
 		case heal.Waiting:
 			m.watch(l)
 		case heal.Stalled:
 			m.links.close(l, errStalled)
 		}
 	}
+	if len(stuck) > 0 {
+		m.checkTimer.setBy(m.now + checkInterval)
+	}
+	m.stuck.Store(new(stuck[:min(len(stuck), route.MaxReported)]))
+}
+
+// dependants returns the neighbours that l carries frames to, or that have no route until it does.
+func (m *monitor) dependants(l *link) (peers []wire.Peer) {
+	if l.isToRelay() {
+		for _, p := range m.roster.neighbours {
+			if best := m.routes.best(p); best == nil || best.relay == l.relay {
+				peers = append(peers, p.Peer)
+			}
+		}
+	} else if l.peer != nil && (l.state == established || !m.routes.Has(l.peer.Rank)) {
+		peers = append(peers, l.peer.Peer)
+	}
+	return peers
 }
 
 // heard notes that bytes have arrived on l. A new link proves nothing, since it may

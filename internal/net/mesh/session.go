@@ -7,6 +7,7 @@ import (
 	"math"
 	"net"
 	"sync"
+	"sync/atomic"
 
 	"lockstep/internal/net/listener"
 	"lockstep/internal/proto/wire"
@@ -51,18 +52,36 @@ func (s *session) handshake() error {
 	return nil
 }
 
-func (s *session) readFrame() (routedFrame, error) { return readFrame(s.conn, &s.envelope) }
+func (s *session) readFrame(arrived *atomic.Int64) (routedFrame, error) {
+	return readFrame(s.conn, &s.envelope, arrived)
+}
 
-func readFrame(r io.Reader, envelope *[wire.EnvelopeSize]byte) (routedFrame, error) {
+// readFrame adds the bytes of a Data frame to arrived as they come, since a large one may take long.
+func readFrame(r io.Reader, envelope *[wire.EnvelopeSize]byte, arrived *atomic.Int64) (routedFrame, error) {
 	if _, err := io.ReadFull(r, envelope[:]); err != nil {
 		return routedFrame{}, err
 	}
 	f, trail, size, err := wire.ParseEnvelope(envelope)
+	if err == nil && f.Kind == wire.Data {
+		arrived.Add(wire.EnvelopeSize)
+		r = countingReader{r, arrived}
+	}
 	if err == nil && size > 0 {
 		f.Payload = wire.Buffer(size)
 		_, err = io.ReadFull(r, f.Payload)
 	}
 	return routedFrame{Frame: f, trail: trail}, err
+}
+
+type countingReader struct {
+	io.Reader
+	count *atomic.Int64
+}
+
+func (r countingReader) Read(b []byte) (int, error) {
+	n, err := r.Reader.Read(b)
+	r.count.Add(int64(n))
+	return n, err
 }
 
 // takeOutput returns what TLS has written of its own accord, such as the handshake.

@@ -4,10 +4,12 @@ import (
 	"bytes"
 	"crypto/tls"
 	"errors"
+	"sync/atomic"
 	"testing"
 
 	"lockstep/internal/proto/identity"
 	it "lockstep/internal/proto/identity/identitytest"
+	"lockstep/internal/proto/wire"
 )
 
 func workerTLS() *tls.Config {
@@ -28,5 +30,16 @@ func TestTheKeyLimitEndsTheSession(t *testing.T) {
 	s.encrypted = keyLimit
 	if _, err := s.encrypt(nil, []byte{1}); !errors.Is(err, errKeyLimit) {
 		t.Errorf("a key at its limit gave %v", err)
+	}
+}
+
+func TestDataCountsAsArrivedBeforeItsFrameIsWhole(t *testing.T) {
+	var arrived atomic.Int64
+	in := bytes.NewReader(append(encode(wire.Frame{Kind: wire.Ping}, 0), encode(data(wire.Peer{}, wire.Peer{}, 0, 1000), 0)[:500]...))
+	for range 2 {
+		readFrame(in, new([wire.EnvelopeSize]byte), &arrived)
+	}
+	if arrived.Load() != 500 {
+		t.Errorf("%d bytes have arrived", arrived.Load())
 	}
 }

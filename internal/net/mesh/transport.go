@@ -27,6 +27,7 @@ type transport struct {
 	pending    int     // links for which isPending holds
 	dirty      []*link // with something to write
 	writes     atomic.Int64
+	arrived    atomic.Int64   // for Report.Arrived
 	goroutines sync.WaitGroup // that wait for a socket or read from it
 }
 
@@ -152,14 +153,14 @@ func (t *transport) tlsConfig(l *link) *tls.Config {
 	return t.roster.credential.TLSKnowing(known, accept)
 }
 
-// readFrames is l's goroutine. It touches nothing but s and the inbox.
+// readFrames is l's goroutine. It touches nothing but s, the inbox and a counter.
 func (t *transport) readFrames(l *link, s *session) error {
 	if err := s.handshake(); err != nil {
 		return err
 	}
 	t.postIfOpen(l, t.events.onHandshake)
 	for {
-		f, err := s.readFrame()
+		f, err := s.readFrame(&t.arrived)
 		if err != nil {
 			return err
 		}

@@ -27,9 +27,9 @@ type entry struct {
 // still count as lost together. Links are found dead only as they are used.
 const sameOutage = 5 * time.Second
 
-// maxReported keeps the heartbeats of a large job small when it is split in
+// MaxReported keeps the heartbeats of a large job small when it is split in
 // two. Every worker names its lowest ranks, so some pair still names each other.
-const maxReported = 32
+const MaxReported = 32
 
 // Report is what a worker tells the coordinator of its routes.
 type Report struct {
@@ -37,6 +37,10 @@ type Report struct {
 	Missing int `json:"missing,omitempty"`
 	// Unreachable are those of them that it has tried for long enough.
 	Unreachable []wire.Peer `json:"unreachable,omitempty"`
+	// Stuck are neighbours for which bytes wait on a link that has lately delivered none.
+	Stuck []wire.Peer `json:"stuck,omitempty"`
+	// Arrived is the bytes of Data frames that its links have brought, whether or not the frame is whole yet.
+	Arrived int64 `json:"arrived,omitempty"`
 	// NoRendezvous says that it has not lately heard from a rendezvous, which new routes need.
 	NoRendezvous bool `json:"no_rendezvous,omitempty"`
 }
@@ -122,7 +126,7 @@ func (t *Table) Report(now time.Duration, timeout func(wire.Rank) time.Duration)
 	report := Report{Missing: t.missing}
 	for _, r := range t.neighbours {
 		e := &t.entries[r]
-		if !e.up && e.incarnation != 0 && len(report.Unreachable) < maxReported && now-e.waitingSince > timeout(r) {
+		if !e.up && e.incarnation != 0 && len(report.Unreachable) < MaxReported && now-e.waitingSince > timeout(r) {
 			report.Unreachable = append(report.Unreachable, wire.Peer{Rank: r, Incarnation: e.incarnation})
 		}
 	}

@@ -174,6 +174,8 @@ func (s Socket) TCPInfo() TCPInfo {
 		Resent:    info.Total_retrans > 0,
 		Waiting:   info.Unacked > 0 || info.Notsent_bytes > 0,
 		TimedOut:  info.Retransmits > 0 || info.Probes > 1,
+		Owed:      info.Unacked > 0 || info.Notsent_bytes > 0 && info.Snd_wnd >= info.Snd_mss,
+		Acked:     info.Bytes_acked,
 		SinceData: time.Duration(info.Last_data_recv) * time.Millisecond,
 		Silent:    time.Duration(info.Last_ack_recv) * time.Millisecond,
 	}

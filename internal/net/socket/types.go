@@ -24,6 +24,8 @@ type TCPInfo struct {
 	Resent    bool          // some segment, if only the SYN, has been sent twice
 	Waiting   bool          // something written has not been acknowledged
 	TimedOut  bool          // and the kernel has had to ask again
+	Owed      bool          // something written is unacknowledged, and not for want of room at the other end
+	Acked     uint64        // bytes so far
 	Silent    time.Duration // since the last acknowledgement
 	SinceData time.Duration // since data last arrived, whether or not it has been read
 }

@@ -90,6 +90,8 @@ type Up struct {
 	Heartbeat *Heartbeat         `json:"heartbeat,omitempty"`
 	Done      *joblog.Checkpoint `json:"done,omitempty"`
 	Failure   *Failure           `json:"failure,omitempty"`
+	// Receiving says that a long message to the worker is still arriving.
+	Receiving bool `json:"receiving,omitempty"`
 }
 
 // Heartbeat says that a worker is running, and how far it has come.

@@ -1,0 +1,108 @@
+package detector
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"lockstep/internal/net/route"
+	"lockstep/internal/proto/control"
+	"lockstep/internal/proto/wire"
+)
+
+// expectStarved lets time pass, in which each worker reports the neighbours to which it is stuck, and the
+// job delivers so many bytes a second. It checks which ranks lose their workers, and whether that is hopeless.
+func (j *job) expectStarved(d time.Duration, rate int64, stuck func(from, to wire.Peer) bool, want string) {
+	j.t.Helper()
+	var got []string
+	for end := j.now + d; j.now < end && !slices.Contains(got, "hopeless"); {
+		j.SetClock(j.now + control.HeartbeatInterval)
+		for _, from := range j.holders {
+			var routes route.Report
+			for _, to := range j.holders {
+				if to != from && stuck(from, to) {
+					routes.Stuck = append(routes.Stuck, to)
+				}
+			}
+			j.Heard(from.Rank)
+			j.Routes(from.Rank, true, routes)
+		}
+		j.Delivered(0, j.workers[0].delivered+rate*control.HeartbeatInterval.Milliseconds()/1000)
+		verdict := j.Judge()
+		for _, f := range verdict.Failures {
+			got = append(got, fmt.Sprint(f.Rank))
+			j.admit(f.Rank)
+		}
+		if verdict.Hopeless {
+			got = append(got, "hopeless")
+		}
+	}
+	if strings.Join(got, " ") != want {
+		j.t.Fatalf("the ranks replaced by %v are %v, not [%s]", j.now, got, want)
+	}
+}
+
+const trickle = 5000 // bytes a second
+
+func everyLink(_, _ wire.Peer) bool { return true }
+
+func TestTheWorkerWhoseLinksAreStuckIsReplaced(t *testing.T) {
+	for _, rate := range []int64{0, trickle} {
+		j := newJob(t, 6, false)
+		sender, receiver := j.holders[4], j.holders[2]
+		j.expectStarved(time.Minute, rate, func(from, _ wire.Peer) bool { return from == sender }, "4")
+		j.expectStarved(time.Minute, rate, func(_, to wire.Peer) bool { return to == receiver }, "2")
+		j.expectStarved(time.Minute, rate, cutOff(j.holders[1], j.holders[5]), "1 5")
+	}
+}
+
+func TestALinkThatKeepsComingUpIsStuckAllTheSame(t *testing.T) {
+	j := newJob(t, 4, false)
+	bad := cutOff(j.holders[3])
+	j.expectStarved(time.Minute, 0, func(from, to wire.Peer) bool { return bad(from, to) && j.now%(4*time.Second) < 2*time.Second }, "3")
+}
+
+func TestBothEndsOfOneStuckLinkGetTheirTurn(t *testing.T) {
+	j := newJob(t, 4, false)
+	receiver := j.holders[3]
+	j.expectStarved(time.Minute, 0, func(from, to wire.Peer) bool { return from.Rank == 1 && to == receiver }, "1 3")
+}
+
+func TestStuckLinksCostNoWorkerOfAJobThatMoves(t *testing.T) {
+	// Congestion at one rank, on a fast link and on a slow one.
+	j := newJob(t, 6, false)
+	j.expectStarved(10*time.Minute, 1<<20, cutOff(j.holders[2]), "")
+	j.LinkRate = 2 * trickle
+	j.expectStarved(10*time.Minute, trickle, cutOff(j.holders[2]), "")
+
+	// A network that is poor for all, even when the round waits for one link at last.
+	j = newJob(t, 6, false)
+	j.expectStarved(10*time.Minute, trickle, everyLink, "")
+	j.expectStarved(time.Minute, trickle, func(from, to wire.Peer) bool { return from.Rank == 1 && to.Rank == 2 }, "")
+
+	// A fault that heals.
+	j = newJob(t, 6, false)
+	j.expectStarved(time.Minute, 0, cutOff(), "")
+	j.expectStarved(10*time.Second, 0, cutOff(j.holders[2]), "")
+	j.expectStarved(time.Minute, 0, cutOff(), "")
+}
+
+func TestANetworkThatDeliversNothingIsHopelessWithinMinutes(t *testing.T) {
+	newJob(t, 2, false).expectStarved(3*time.Minute, 0, everyLink, "0 1 0 1 hopeless")
+}
+
+func TestAWorkerThatIsStillReadingItsWelcomeIsNotCutOff(t *testing.T) {
+	j := newJob(t, 2, false)
+	for j.now < time.Minute {
+		j.SetClock(j.now + control.HeartbeatInterval)
+		j.Heard(0)
+		j.Routes(0, true, route.Report{Missing: 1, Unreachable: j.holders[1:]})
+		j.Heard(1)
+		j.Receiving(1)
+		if failures := j.Judge().Failures; len(failures) > 0 {
+			t.Fatalf("at %v: %+v", j.now, failures)
+		}
+	}
+}
