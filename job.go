@@ -46,6 +46,9 @@ type Job struct {
 	RequireDirect bool
 	// RoundTimeout fails the job after so long without a saved round. The default is 20 minutes.
 	RoundTimeout time.Duration
+	// HangTimeout is how long a step in Python may do nothing before its worker is replaced.
+	// Unlike Args, it may be changed when the job is resumed.
+	HangTimeout time.Duration
 	// MaxRows limits the rows of the output, and MaxCost the dollars for workers and requests at AWS's
 	// list prices. A job that is expected to pass one is refused, and one that does fails. With a higher
 	// limit it resumes. Zero means no limit, but for one on rows that the program may set, as the join does.

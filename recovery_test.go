@@ -211,6 +211,23 @@ func TestAStoreThatKeepsLosingFilesFailsTheJobWhichCanBeResumed(t *testing.T) {
 	checkCounted(t, o.Out, 3)
 }
 
+func TestAJobResumesAfterARollbackThatLeftFilesVisible(t *testing.T) {
+	t.Parallel()
+	o := locksteptest.Options{Ranks: 3, Out: interrupted(t)}
+	damage(t, o.Out, "staged/part-00001-0002-*", os.Remove)
+	var c counter
+	c.midway = func(r *lockstep.Round) {
+		if r.Number() == 2 { // It has published round 1, and gone back.
+			c.job.Load().Interrupt()
+			time.Sleep(time.Second)
+		}
+	}
+	failWith(t, c.run(t, o), "failed", "interrupted")
+	healthy := counter{midway: func(*lockstep.Round) {}}
+	succeed(t, healthy.run(t, o))
+	checkCounted(t, o.Out, 3)
+}
+
 func TestADamagedLogIsNeverUsed(t *testing.T) {
 	for _, test := range []struct {
 		files  string

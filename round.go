@@ -39,6 +39,9 @@ func (r *Round) LinkRate() int64 { return r.r.Settings.LinkRate }
 // LinkBurst returns the bytes that it may move each way before that rate holds.
 func (r *Round) LinkBurst() int64 { return r.r.Settings.LinkBurst }
 
+// HangTimeout returns the job's, for a step that watches a process of its own.
+func (r *Round) HangTimeout() time.Duration { return r.r.Settings.HangTimeout }
+
 // Replaying reports whether an earlier worker finished this round for this
 // rank. The step then runs only because others may need its sends again: what
 // it saves, writes and reports is ignored, so it may skip that work. It must

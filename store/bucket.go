@@ -86,6 +86,10 @@ func ask[T any](ctx context.Context, b *bucket, key string, c call[T]) (T, error
 		return value, classify(err)
 	}
 	value, err := c.run(ctx)
+	if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) && !errors.Is(err, ErrShort) {
+		// It is a connection that has ended, which no reader may take for the end of the data.
+		err = fmt.Errorf("%w: %s", ErrSilent, err.Error())
+	}
 	if err != nil {
 		return value, fmt.Errorf("%s: %w", b.URL(key), err)
 	}
@@ -95,6 +99,23 @@ func ask[T any](ctx context.Context, b *bucket, key string, c call[T]) (T, error
 // request asks for an operation of the SDK that moves no body, and whose losing tries do not matter.
 func request[In, Out any](ctx context.Context, b *bucket, key string, k *kind, operation func(context.Context, *In, ...func(*s3.Options)) (Out, error), in In) (Out, error) {
 	return ask(ctx, b, key, call[Out]{kind: k, try: func(ctx context.Context, _ *watch) (Out, error) { return operation(ctx, &in) }})
+}
+
+// requestPage is request for one page of a listing. The SDK reads a reply that was cut before
+// its body, or a gateway's own page, as a page with nothing in it, so isWhole must vouch for it.
+func requestPage[In, Out any](ctx context.Context, b *bucket, key string, operation func(context.Context, *In, ...func(*s3.Options)) (Out, error), in In, isWhole func(Out) bool) (Out, error) {
+	return ask(ctx, b, key, call[Out]{kind: b.client.listing, try: func(ctx context.Context, _ *watch) (Out, error) {
+		page, err := operation(ctx, &in)
+		if err == nil && !isWhole(page) {
+			err = errNoAnswer
+		}
+		return page, err
+	}})
+}
+
+// saysWhatFollows reports whether a page says that it is the last, or else where the next begins.
+func saysWhatFollows(isTruncated *bool, next *string) bool {
+	return isTruncated != nil && (!*isTruncated || aws.ToString(next) != "")
 }
 
 // withoutValue wraps a try that returns only an error in a call.
@@ -117,6 +138,8 @@ func (b *bucket) change(ctx context.Context, keys []string, late *pending, c cal
 var (
 	errPrecondition = errors.New("the request's condition does not hold")
 	errInvalid      = errors.New("the request was refused")
+	errInternal     = errors.New("the upload cannot be completed")
+	errNoAnswer     = errors.New("the reply is incomplete, or is not the store's")
 )
 
 // classify shortens an SDK error, and marks it final unless it may be transient.
@@ -138,14 +161,20 @@ func classify(err error) error {
 	switch {
 	case code == "NoSuchBucket":
 		return final{errors.New("the bucket does not exist")}
+	case status == http.StatusNotFound && code == "NotFound" && reply.RequestID == "" && operation.OperationName != "HeadObject":
+		// It has neither S3's body, for want of which the SDK made that code up, nor S3's
+		// header. A gateway with no server behind it says the same of every key.
+		return fmt.Errorf("%w: %w", errNoAnswer, err)
 	case status == http.StatusNotFound:
 		return final{ErrNotFound}
 	case code == "ConditionalRequestConflict" && operation.OperationName == "CompleteMultipartUpload":
 		return final{ErrNotFound} // The key has held an object since the upload began, and S3 will never complete it.
+	case status == http.StatusInternalServerError && operation.OperationName == "CompleteMultipartUpload":
+		return final{fmt.Errorf("%w: %w", errInternal, err)}
 	case status == http.StatusPreconditionFailed:
 		return final{errPrecondition}
 	case status == http.StatusRequestedRangeNotSatisfiable:
-		return final{io.ErrUnexpectedEOF}
+		return final{ErrShort}
 	case code == "InvalidPart", code == "InvalidRequest", code == "EntityTooSmall":
 		return final{fmt.Errorf("%w: %w", errInvalid, err)}
 	case status == http.StatusNotImplemented:
@@ -170,7 +199,9 @@ func (b *bucket) List(ctx context.Context, prefix string) ([]Object, error) {
 	var objects []Object
 	in := s3.ListObjectsV2Input{Bucket: &b.name, Prefix: new(b.under(prefix))}
 	for more := true; more; {
-		page, err := request(ctx, b, prefix, b.client.listing, b.api.ListObjectsV2, in)
+		page, err := requestPage(ctx, b, prefix, b.api.ListObjectsV2, in, func(page *s3.ListObjectsV2Output) bool {
+			return saysWhatFollows(page.IsTruncated, page.NextContinuationToken)
+		})
 		if err != nil {
 			return nil, err
 		}

@@ -3,9 +3,13 @@ package store
 import (
 	"cmp"
 	"context"
+	"crypto/md5"
+	"crypto/rand"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
@@ -16,13 +20,26 @@ import (
 // word: a refusal may mean that another try or another caller has done it or is
 // doing it, and some stores answer "done" to any upload that is being completed
 // or whose key exists. So complete looks at the object.
+//
+// A job makes an upload again, under another name, if it is gone or damaged. So complete
+// says that only of one that the store has refused, and never of one that may still land.
 func (m *multipart) complete(ctx context.Context, size int64, ifNoneMatch *string) error {
 	b := m.bucket
 	if err := await(ctx, b.lateWrites.matching(m.key)); err != nil {
 		return err
 	}
-	for pause := firstPause; ; pause *= 2 {
+	began := time.Now()
+	for pause := firstPause; ; pause = min(2*pause, 2*completingPause) {
 		refusal := m.askToComplete(ctx, size, ifNoneMatch)
+		waited, isRepeated := time.Since(began), pause > completingPause
+		switch busy := m.whileBusy(); {
+		case refusal == nil && waited > stuckCompletion && busy.mayExist(ctx):
+			// A server that died while it completed the upload says "done" for ever, just as a slow one
+			// does. Beginning again is right for both: whichever request lands, it is the same object.
+			_ = busy.askToComplete(ctx, size, ifNoneMatch)
+		case errors.Is(refusal, ErrNotFound) && isRepeated && busy.whileBusy().mayExist(ctx):
+			refusal = nil // It has been begun again.
+		}
 		// A hedge may have been answered at once because its twin is doing the work.
 		twins := b.lateCompletions.matching(m.id)
 		err := m.checkObject(ctx, size)
@@ -34,8 +51,16 @@ func (m *multipart) complete(ctx context.Context, size int64, ifNoneMatch *strin
 		switch {
 		case !isAbsent:
 			return err
+		case refusal == nil:
+			if waited > retryTimeout {
+				return fmt.Errorf("publishing %s: %w: it is still completing the upload after %s", b.URL(m.key), ErrSilent, waited.Round(time.Second))
+			}
+		case errors.Is(refusal, errInternal):
+			if isRepeated && waited > retryTimeout {
+				return m.destroyIfBroken(ctx, size, ifNoneMatch, refusal)
+			}
 		case errors.Is(refusal, errInvalid):
-			if pause > completingPause {
+			if isRepeated {
 				return fmt.Errorf("publishing %w: %w", refusal, ErrDamaged)
 			}
 			stored, err := m.listParts(ctx)
@@ -45,9 +70,9 @@ func (m *multipart) complete(ctx context.Context, size int64, ifNoneMatch *strin
 			if m.refreshETags(stored) {
 				continue
 			}
-		case refusal != nil && !errors.Is(refusal, ErrNotFound):
+		case !errors.Is(refusal, ErrNotFound):
 			return fmt.Errorf("publishing %w", refusal)
-		case pause > completingPause:
+		case isRepeated:
 			return fmt.Errorf("publishing %s: %w", b.URL(m.key), errStagedGone)
 		}
 		// Another caller may be in the middle of completing it, or a late try of replacing a part.
@@ -57,6 +82,7 @@ func (m *multipart) complete(ctx context.Context, size int64, ifNoneMatch *strin
 	}
 }
 
+// askToComplete leaves it to its caller to ask again after errInternal.
 func (m *multipart) askToComplete(ctx context.Context, size int64, ifNoneMatch *string) error {
 	b, parts := m.bucket, slices.Clone(m.parts) // a loser may still read them
 	c := withoutValue(b.client.settling, func(ctx context.Context, _ *watch) error {
@@ -69,6 +95,46 @@ func (m *multipart) askToComplete(ctx context.Context, size int64, ifNoneMatch *
 	c.follow = func(answer <-chan outcome[struct{}]) { b.lateCompletions.add([]string{m.id}, func() { <-answer }) }
 	_, err := ask(ctx, b, m.key, c)
 	return err
+}
+
+// whileBusy returns the upload under the id that versitygw gives it while it is being completed.
+func (m *multipart) whileBusy() *multipart {
+	sum := md5.New()
+	for _, p := range m.parts {
+		digest, _ := hex.DecodeString(etag(p.ETag)) // Where that fails, the store is another.
+		sum.Write(digest)
+	}
+	return &multipart{bucket: m.bucket, key: m.key, parts: m.parts, id: fmt.Sprintf("%s.%x-%d.inprogress", m.id, sum.Sum(nil), len(m.parts))}
+}
+
+// mayExist is false if the store refuses to list the upload's parts, in whatever words.
+func (m *multipart) mayExist(ctx context.Context) bool {
+	_, err := m.listParts(ctx)
+	return err == nil || errors.Is(err, ErrSilent)
+}
+
+// destroyIfBroken ends an upload whose completion keeps failing inside the store. It is damaged only if
+// the store completes another and still fails on this one, and cannot land only if the store has aborted it.
+func (m *multipart) destroyIfBroken(ctx context.Context, size int64, ifNoneMatch *string, refusal error) error {
+	b := m.bucket
+	isBroken := b.canComplete(ctx) && errors.Is(m.askToComplete(ctx, size, ifNoneMatch), errInternal) && b.askToAbort(ctx, m.key, m.id) == nil
+	switch err := m.checkObject(ctx, size); {
+	case !errors.Is(err, ErrNotFound):
+		return err
+	case isBroken:
+		return fmt.Errorf("publishing %w: %w", refusal, ErrDamaged)
+	}
+	return fmt.Errorf("publishing %w", refusal)
+}
+
+// canComplete reports whether the store completes a new upload of one byte.
+func (b *bucket) canComplete(ctx context.Context) bool {
+	probe := b.begin(ctx, stagedDir+"/"+rand.Text())
+	if probe.write(ctx, part{data: [][]byte{{0}}}) != nil || probe.askToComplete(ctx, 1, nil) != nil {
+		probe.remove()
+		return false
+	}
+	return b.Remove(ctx, []string{probe.key}) == nil
 }
 
 // checkObject returns nil if the key holds this upload.
@@ -102,7 +168,9 @@ func (m *multipart) listParts(ctx context.Context) (stored []types.Part, _ error
 	b := m.bucket
 	in := s3.ListPartsInput{Bucket: &b.name, Key: b.object(m.key), UploadId: &m.id}
 	for more := true; more; {
-		page, err := request(ctx, b, m.key, b.client.listing, b.api.ListParts, in)
+		page, err := requestPage(ctx, b, m.key, b.api.ListParts, in, func(page *s3.ListPartsOutput) bool {
+			return saysWhatFollows(page.IsTruncated, page.NextPartNumberMarker)
+		})
 		if err != nil {
 			return nil, err
 		}

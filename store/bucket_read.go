@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"strconv"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -21,13 +22,44 @@ func (b *bucket) Get(ctx context.Context, key string) ([]byte, error) {
 			return nil, err
 		}
 		defer out.Body.Close()
+		if !isObject(out) {
+			return nil, errNoAnswer
+		}
 		if out.ContentLength == nil {
-			return io.ReadAll(watchedReader{w, out.Body})
+			return b.readUnsized(ctx, key, watchedReader{w, out.Body})
 		}
 		data := make([]byte, *out.ContentLength)
 		_, err = io.ReadFull(watchedReader{w, out.Body}, data)
 		return data, err
 	}})
+}
+
+// isObject tells an object's bytes from a page that a gateway has sent in their place.
+func isObject(out *s3.GetObjectOutput) bool {
+	return out.ETag != nil || out.LastModified != nil || out.ContentRange != nil
+}
+
+// readUnsized reads an object whose reply has no length, and so may end early without an error.
+func (b *bucket) readUnsized(ctx context.Context, key string, body io.Reader) ([]byte, error) {
+	data, err := io.ReadAll(body)
+	if err != nil {
+		return nil, err
+	}
+	head, err := b.api.HeadObject(ctx, &s3.HeadObjectInput{Bucket: &b.name, Key: b.object(key)})
+	if err == nil && head.ContentLength != nil && *head.ContentLength != int64(len(data)) {
+		err = errNoAnswer
+	}
+	return data, err
+}
+
+// endsBefore reports whether a reply to a ranged read says that the object has fewer bytes than end.
+func endsBefore(out *s3.GetObjectOutput, end int64) bool {
+	if out.ContentRange == nil { // It has the whole object.
+		return out.ContentLength != nil && *out.ContentLength < end
+	}
+	_, total, _ := strings.Cut(*out.ContentRange, "/")
+	size, err := strconv.ParseInt(total, 10, 64)
+	return err == nil && size < end
 }
 
 func (b *bucket) ReadAt(ctx context.Context, o Object, p []byte, offset int64) error {
@@ -74,6 +106,9 @@ func (r *rangedRead) try(ctx context.Context, w *watch) error {
 		return err
 	}
 	defer out.Body.Close()
+	if !isObject(out) {
+		return errNoAnswer
+	}
 	if previous := r.reader.Swap(w); previous != nil {
 		previous.cancel(errLost)
 	}
@@ -84,8 +119,8 @@ func (r *rangedRead) try(ctx context.Context, w *watch) error {
 	switch {
 	case r.version != etag(out.ETag):
 		return final{errPrecondition}
-	case out.ContentLength != nil && *out.ContentLength < size-from:
-		return final{io.ErrUnexpectedEOF}
+	case endsBefore(out, r.offset+size):
+		return final{ErrShort}
 	case r.offset+from > 0 && !strings.HasPrefix(aws.ToString(out.ContentRange), fmt.Sprintf("bytes %d-", r.offset+from)):
 		return final{errors.New("the store does not honour ranged reads")}
 	}

@@ -95,17 +95,26 @@ func (b *bucket) ListStaged(ctx context.Context, prefix string) ([]Staged, error
 	var uploads []Staged
 	in := s3.ListMultipartUploadsInput{Bucket: &b.name, Prefix: new(b.under(prefix))}
 	for more := true; more; {
-		page, err := request(ctx, b, prefix, b.client.listing, b.api.ListMultipartUploads, in)
+		page, err := requestPage(ctx, b, prefix, b.api.ListMultipartUploads, in, func(page *s3.ListMultipartUploadsOutput) bool {
+			return saysWhatFollows(page.IsTruncated, page.NextKeyMarker)
+		})
 		if err != nil {
 			return nil, err
 		}
-		for _, u := range page.Uploads {
+		listed := page.Uploads
+		in.KeyMarker, in.UploadIdMarker, more = page.NextKeyMarker, page.NextUploadIdMarker, *page.IsTruncated
+		// versitygw refuses an upload's id as a marker. So the last key, which may
+		// have more uploads, is left to the next page, and that begins after the key before.
+		last := slices.IndexFunc(listed, func(u types.MultipartUpload) bool { return aws.ToString(u.Key) == aws.ToString(page.NextKeyMarker) })
+		if more && last > 0 {
+			listed, in.KeyMarker, in.UploadIdMarker = listed[:last], listed[last-1].Key, nil
+		}
+		for _, u := range listed {
 			// Another job's uploads are at stake, so the store's filter is not relied on.
 			if key := aws.ToString(u.Key); strings.HasPrefix(key, *in.Prefix) {
 				uploads = append(uploads, Staged{Key: key[len(b.under("")):], Handle: aws.ToString(u.UploadId)})
 			}
 		}
-		in.KeyMarker, in.UploadIdMarker, more = page.NextKeyMarker, page.NextUploadIdMarker, aws.ToBool(page.IsTruncated)
 	}
 	return uploads, nil
 }

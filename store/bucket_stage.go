@@ -7,7 +7,6 @@ import (
 	"strings"
 	"sync"
 
-	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 	"golang.org/x/sync/errgroup"
@@ -50,7 +49,10 @@ func (m *multipart) create(ctx context.Context, _ *watch) (id string, err error)
 	if err != nil {
 		return "", err
 	}
-	return aws.ToString(out.UploadId), nil
+	if out.UploadId == nil {
+		return "", errNoAnswer
+	}
+	return *out.UploadId, nil
 }
 
 // abortTwin removes the second upload that a losing try of create makes.
@@ -118,8 +120,13 @@ func (b *bucket) giveUp(key, id string) {
 }
 
 func (b *bucket) abort(ctx context.Context, key, id string) error {
+	return unlessNotFound(b.askToAbort(ctx, key, id))
+}
+
+// askToAbort may return ErrNotFound for an upload that is being completed.
+func (b *bucket) askToAbort(ctx context.Context, key, id string) error {
 	_, err := request(ctx, b, key, b.client.settling, b.api.AbortMultipartUpload, s3.AbortMultipartUploadInput{Bucket: &b.name, Key: b.object(key), UploadId: &id})
-	return unlessNotFound(err)
+	return err
 }
 
 func (b *bucket) Publish(ctx context.Context, s Staged) error {

@@ -20,6 +20,8 @@ const (
 	firstPause, longestPause = 50 * time.Millisecond, time.Second
 	// completingPause is the longest pause while waiting for another caller's Publish.
 	completingPause = time.Second
+	// stuckCompletion is how long the store may be at work on a completion before it is asked to begin again.
+	stuckCompletion = retryTimeout / 2
 	// longestSilence is the most that a try is ever allowed without progress.
 	longestSilence = 30 * time.Second
 	// leastHedgeDelay keeps a fast store's jitter, and our own scheduler's, from causing hedges.

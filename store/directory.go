@@ -140,7 +140,7 @@ func (d directory) ReadAt(ctx context.Context, o Object, p []byte, offset int64)
 		case o.Version != "" && o.Version != version(info):
 			return fmt.Errorf("%s: %w", name, ErrChanged)
 		case errors.Is(readErr, io.EOF):
-			return fmt.Errorf("%s: %w", name, io.ErrUnexpectedEOF)
+			return fmt.Errorf("%s: %w", name, ErrShort)
 		}
 		return readErr
 	})

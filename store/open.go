@@ -3,6 +3,7 @@ package store
 import (
 	"bytes"
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"path/filepath"
@@ -70,7 +71,8 @@ func hashText(h *xxh3.Hasher) string {
 // ErrNoCreateOnce if the store lets it. The key stays, and any number of
 // callers may use it again.
 func CheckCreateOnce(ctx context.Context, s Store, key string) error {
-	first, second := []byte("first\n"), []byte("second\n")
+	// Create succeeds if it finds the same bytes, so the second are ones that no earlier test has left.
+	first, second := []byte("first\n"), []byte(rand.Text()+"\n")
 	if err := s.Create(ctx, key, first); err != nil && !errors.Is(err, ErrExists) {
 		return err
 	}

@@ -12,6 +12,7 @@ package store
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"strings"
 )
@@ -23,6 +24,9 @@ var (
 	ErrSilent   = errors.New("the store stopped answering")
 	ErrDamaged  = errors.New("the staged file is damaged")
 	ErrChanged  = errors.New("the object has changed")
+	// ErrShort is the store's word that an object ends before a range does. A
+	// reply that breaks off is ErrSilent, and never wraps either of io's EOFs.
+	ErrShort = fmt.Errorf("the object is short: %w", io.ErrUnexpectedEOF)
 )
 
 // Object describes one version of an object.
@@ -43,7 +47,7 @@ type Store interface {
 	// Get returns a whole object.
 	Get(ctx context.Context, key string) ([]byte, error)
 	// ReadAt fills p from an offset of o. It returns ErrChanged if o has a
-	// Version and the store holds another.
+	// Version and the store holds another, and ErrShort if o ends too early.
 	ReadAt(ctx context.Context, o Object, p []byte, offset int64) error
 	// Put writes the concatenation of parts as an object, whole or not at all.
 	Put(ctx context.Context, key string, parts ...[]byte) error

@@ -1,12 +1,12 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
-	"time"
 
 	"github.com/spf13/cobra"
 
@@ -20,7 +20,6 @@ func runCommand() *cobra.Command {
 	var (
 		job             jobFlags
 		name, text, out string
-		hangTimeout     time.Duration
 	)
 	cmd := &cobra.Command{
 		Use:   "run DIRECTORY|EXECUTABLE|FILE.py",
@@ -43,7 +42,8 @@ was installed for, or LOCKSTEP_PYTHON, or python3. Its --recovery is round by de
 			var err error
 			if isPython(paths[0]) {
 				program = python.Program
-				args, err = python.NewArgs(paths[0], text, hangTimeout)
+				args, err = python.NewArgs(paths[0], text)
+				err = cmp.Or(python.CheckHangTimeout(job.HangTimeout), err)
 				if !cmd.Flags().Changed("recovery") {
 					job.Recovery = lockstep.RecoveryRound // Such steps are seldom deterministic.
 				}
@@ -71,7 +71,7 @@ was installed for, or LOCKSTEP_PYTHON, or python3. Its --recovery is round by de
 	flags := cmd.Flags()
 	flags.StringVar(&name, "program", "", "the `name` of the program, if the executable has several")
 	flags.StringVar(&text, "args", "", "`text` for the program, which it gets from Round.Args or r.args")
-	flags.DurationVar(&hangTimeout, "hang-timeout", python.DefaultHangTimeout, "replace a worker whose Python step computes nothing for this long, outside a collective")
+	flags.DurationVar(&job.HangTimeout, "hang-timeout", python.DefaultHangTimeout, "replace a worker whose Python step computes nothing for this long, outside a collective")
 	flags.StringVar(&out, "out", "", "the `URL` for the job's output and log, which must hold nothing else")
 	job.addOverwrite(cmd)
 	job.add(cmd)

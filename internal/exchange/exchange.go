@@ -95,8 +95,10 @@ func (x *Exchange) flush() {
 func (x *Exchange) wait(ctx context.Context, c *sync.Cond, ready func() bool) error {
 	watching := false
 	for {
-		if ctx.Err() != nil {
-			return context.Cause(ctx)
+		if cause := context.Cause(ctx); errors.Is(cause, io.EOF) {
+			return errors.New(cause.Error()) // From here, io.EOF says that all batches have come.
+		} else if cause != nil {
+			return cause
 		}
 		if f := x.m.Failed(); f != nil {
 			return f

@@ -280,7 +280,7 @@ func readRange(ctx context.Context, via ShuffleStore, pointer []byte) ([]byte, e
 	switch err := via.Store.ReadAt(ctx, store.Object{Key: key}, data, int64(le.Uint64(pointer))); {
 	case errors.Is(err, store.ErrNotFound):
 		return nil, &Failure{Lost: key, Reason: via.Store.URL(key) + " is gone"}
-	case errors.Is(err, io.ErrUnexpectedEOF), err == nil && Sum(data) != le.Uint64(pointer[16:]):
+	case errors.Is(err, store.ErrShort), err == nil && Sum(data) != le.Uint64(pointer[16:]):
 		return nil, &Failure{Lost: key, Reason: via.Store.URL(key) + " is corrupt"}
 	case err != nil:
 		return nil, fmt.Errorf("exchanging through the store: %w", err)

@@ -83,6 +83,12 @@ func withdrawnFiles(log *joblog.History) fileSet {
 // addLog adds the files that a job may have published.
 func (s fileSet) addLog(log *joblog.History) {
 	s.add(manifestOf(log))
+	if len(log.Withdrawn) > 0 {
+		// A rollback may have withdrawn a commit, under which the rounds that it kept were published.
+		for _, f := range log.Files() {
+			s[f.Key] = f.Size
+		}
+	}
 	maps.Copy(s, withdrawnFiles(log))
 }
 

@@ -14,6 +14,7 @@ import (
 	"slices"
 	"strconv"
 	"syscall"
+	"time"
 )
 
 // Variable names the Python that a worker runs. The default is python3.
@@ -36,7 +37,7 @@ type child struct {
 	kill func()
 }
 
-func (c *child) start(args Args) error {
+func (c *child) start(args Args, hangTimeout time.Duration) error {
 	ends, err := syscall.Socketpair(syscall.AF_UNIX, syscall.SOCK_STREAM, 0)
 	if err != nil {
 		return err
@@ -69,7 +70,7 @@ func (c *child) start(args Args) error {
 		_, _ = ours.Close(), lifeline.Close()
 		ended(fmt.Errorf("its Python process ended in the step (%v)", cmd.ProcessState))
 	}()
-	conn := watchedConn{ours, cmd.Process.Pid, args.HangTimeout}
+	conn := watchedConn{ours, cmd.Process.Pid, hangTimeout}
 	*c = child{args: args, process: cmd.Process, in: bufio.NewReader(conn), out: bufio.NewWriter(conn), life: life, kill: kill}
 	return nil
 }

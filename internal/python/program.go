@@ -24,24 +24,27 @@ var Program = lockstep.Program{Name: "python", Inputs: inputs, Plan: plan, Step:
 type Args struct {
 	// Text is r.args.
 	Text string
-	// HangTimeout is how long a step may do nothing before its worker fails.
-	HangTimeout time.Duration
 	Source
 }
 
 // DefaultHangTimeout outlasts the retries of a client of a store.
 const DefaultHangTimeout = time.Minute
 
-// NewArgs returns the arguments of a job that runs the program in a file.
-func NewArgs(file, text string, hangTimeout time.Duration) ([]byte, error) {
-	if hangTimeout < lookEvery {
-		return nil, fmt.Errorf("--hang-timeout must be at least %v", lookEvery)
+// CheckHangTimeout refuses a Job.HangTimeout that is too short to be measured.
+func CheckHangTimeout(d time.Duration) error {
+	if d < lookEvery {
+		return fmt.Errorf("--hang-timeout must be at least %v", lookEvery)
 	}
+	return nil
+}
+
+// NewArgs returns the arguments of a job that runs the program in a file.
+func NewArgs(file, text string) ([]byte, error) {
 	source, err := readSource(file)
 	if err != nil {
 		return nil, err
 	}
-	return json.Marshal(Args{text, hangTimeout, source})
+	return json.Marshal(Args{text, source})
 }
 
 // inputs lets a refusal name the file that was edited.
@@ -72,7 +75,7 @@ func step(ctx context.Context, r *lockstep.Round) error {
 		}
 		// The program's share of the memory is not in Go's heap.
 		debug.SetMemoryLimit(min(debug.SetMemoryLimit(-1), r.Memory()-lockstep.ProgramMemory(r.Memory())))
-		if err := c.start(args); err != nil {
+		if err := c.start(args, cmp.Or(r.HangTimeout(), DefaultHangTimeout)); err != nil {
 			return err
 		}
 	}

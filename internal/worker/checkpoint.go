@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"strings"
 	"sync"
 
@@ -135,7 +134,7 @@ func (r *Round) fetchIntact(ctx context.Context, blob joblog.Blob, recovery cont
 	switch {
 	case errors.Is(err, store.ErrNotFound):
 		damage = "gone"
-	case errors.Is(err, io.ErrUnexpectedEOF):
+	case errors.Is(err, store.ErrShort):
 		damage = "cut short"
 	case err != nil:
 		return nil, fmt.Errorf("reading a checkpoint: %w", err)

@@ -191,6 +191,18 @@ def test_neither_computing_with_the_lock_held_nor_waiting_for_that_is_hanging(ru
     assert run(program, hang_timeout="2s").report["replacements"] == 0
 
 
+def test_a_job_resumes_with_another_hang_timeout(run):
+    program = """
+        def step(r):
+            assert r.number == 1 or (HERE / "mended").exists()
+            return r.number < 2
+        """
+    with pytest.raises(lockstep.Failed):
+        run(program, hang_timeout="1m")
+    pathlib.Path("mended").touch()
+    run(program, hang_timeout="2m")
+
+
 def test_the_report_has_the_step_s_memory(run):
     report = run("def step(r): b'x' * (200 << 20)", workers=1).report
     assert report["ranks"][0]["peak_rss_bytes"] > 200 << 20

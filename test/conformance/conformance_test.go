@@ -179,6 +179,7 @@ func listedAndRead(p testStore) {
 			p.Fatalf("read %q from %s", tail, o.Key)
 		}
 		p.expect(io.ErrUnexpectedEOF, p.ReadAt(p.Context(), o, tail, 5))
+		p.expect(store.ErrShort, p.ReadAt(p.Context(), o, tail, 5))
 	}
 	p.lists("a", keys[:4]...)
 	p.lists("a/", keys[1:3]...)

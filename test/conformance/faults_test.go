@@ -10,6 +10,8 @@ import (
 	"sync"
 	"testing"
 
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+
 	"lockstep/store"
 	"lockstep/test/s3proxy"
 	"lockstep/test/s3server"
@@ -127,4 +129,34 @@ func TestADamagedFileIsNotPublished(t *testing.T) {
 		t.Fatalf("got %v", err)
 	}
 	p.lists("")
+}
+
+func TestAStoreThatHasLearnedCreateOnceIsAccepted(t *testing.T) {
+	p, proxy := proxied(t)
+	proxy.SetRule(func(s3proxy.Record) s3proxy.Fault { return s3proxy.IgnoreIfNoneMatch })
+	p.expect(store.ErrNoCreateOnce, store.CheckCreateOnce(t.Context(), p.Store, "probe"))
+	proxy.SetRule(nil)
+	p.expect(nil, store.CheckCreateOnce(t.Context(), p.Store, "probe"))
+}
+
+// Each key has three uploads, so a page of 1,000 ends in the middle of a key's.
+func TestUploadsAreListedBeyondTheFirstPage(t *testing.T) {
+	const keys, each = 340, 3
+	s3server.Setenv(t, s3server.ForTest(t).Endpoint)
+	p := open(t, "s3://"+s3server.Bucket+"/out")
+	other, want := p.client(), map[string]bool{}
+	for i := range keys * each {
+		begun, err := other.CreateMultipartUpload(t.Context(), &s3.CreateMultipartUploadInput{Bucket: new(s3server.Bucket), Key: new(fmt.Sprint("out/", i%keys))})
+		p.expect(nil, err)
+		want[*begun.UploadId] = true
+	}
+	listed, err := p.ListStaged(t.Context(), "")
+	p.expect(nil, err)
+	for _, u := range listed {
+		delete(want, u.ID())
+	}
+	// MinIO lists an upload only under its exact key.
+	if s3server.Kind() != s3server.MinIO && (len(listed) != keys*each || len(want) > 0) {
+		t.Errorf("%d of %d uploads are listed, and %d are missing", len(listed), keys*each, len(want))
+	}
 }

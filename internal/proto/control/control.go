@@ -218,6 +218,8 @@ type Settings struct {
 	Rendezvous    []string     `json:"rendezvous"`
 	// Audit makes workers record an event for each sender whose batches they use.
 	Audit bool `json:"audit"`
+	// HangTimeout is for a program that watches a process of its own.
+	HangTimeout time.Duration `json:"hang_timeout,omitempty"`
 }
 
 // Topology says which pairs of workers are linked.

@@ -70,6 +70,18 @@ func (l *lookup) unlessLeft(err error) error {
 	return err
 }
 
+// wroteOrLeft is unlessLeft for the error of write. One look decides both that the error
+// is dropped and that the result says why, since the rank may be found late at any moment.
+func (l *lookup) wroteOrLeft(err error) error {
+	if err == nil {
+		return nil
+	}
+	if err = l.unlessLeft(err); err == nil {
+		l.result.Left = l.left()
+	}
+	return err
+}
+
 // left returns why the rank has left its rows, if it has.
 func (l *lookup) left() spec.Reason {
 	reason, _ := errors.AsType[leaving](context.Cause(l.mine))
@@ -105,7 +117,7 @@ func (l *lookup) run(ctx context.Context, build func(context.Context) error) err
 		l.answered.Store(true)
 		return nil
 	})
-	running.Go(func() error { return l.unlessLeft(l.write(answered)) })
+	running.Go(func() error { return l.wroteOrLeft(l.write(answered)) })
 	if err := running.Wait(); err != nil || l.result.Overflow.Any() {
 		return err
 	}
@@ -155,7 +167,6 @@ func (l *lookup) write(answered <-chan *wave) (err error) {
 	defer func() {
 		if err != nil {
 			out.files.Discard()
-			l.result.Left = l.left()
 		}
 	}()
 	var count spec.RowCount

@@ -55,7 +55,9 @@ func Step(ctx context.Context, r *lockstep.Round) (err error) {
 	case s.Phase == spec.Sampling:
 		s.result.Estimates, err = s.sample(ctx)
 	case s.Phase != spec.Finishing:
-		err = s.join(ctx)
+		if err = s.join(ctx); err == nil && !r.Replaying() {
+			err = s.checkAccounted()
+		}
 	case r.Rank() == 0:
 		err = s.writeEmpty(ctx)
 	}
@@ -114,6 +116,33 @@ func (s *step) join(ctx context.Context) error {
 	defer fetcher.Start()()
 	defer cancel()
 	return run(ctx)
+}
+
+// checkAccounted fails unless the result accounts for all rows of the share. The planner checks
+// the whole job, but by then the round is saved, and every resume would fail in the same way.
+func (s *step) checkAccounted() error {
+	if s.result.Overflow.Any() {
+		return nil // The round is given up.
+	}
+	given := [2]int64{skew.Build: scan.Rows(s.share.Build)}
+	if s.result.Left == "" {
+		given[skew.Probe] = scan.Rows(slices.Concat(s.share.Probe...))
+	}
+	for side, count := range s.result.Tables {
+		var read int64
+		for _, span := range count.Read {
+			read += span.Rows()
+		}
+		if read != given[side] {
+			return fmt.Errorf("the rank was given %d rows of %s, but has read %d", given[side], s.Job.URL(skew.Side(side)), read)
+		}
+	}
+	// In a lookup, no other rank has a say in these rows.
+	o := s.result.Tables[skew.Probe].Outcomes
+	if decided := o.Matched + o.Unmatched + o.Rejected; s.Plan == spec.PlanLookup && decided != given[skew.Probe] {
+		return fmt.Errorf("the rank was given %d rows of %s, but has looked up %d", given[skew.Probe], s.Job.URL(skew.Probe), decided)
+	}
+	return nil
 }
 
 // gridsName is the checkpoint that holds the heavy keys' grids.

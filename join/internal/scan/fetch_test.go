@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"math/rand/v2"
 	"net/http"
 	"os"
@@ -221,5 +222,22 @@ func TestAFileThatIsGoneIsNamed(t *testing.T) {
 	b.fetch(Fetcher{Room: b.size})
 	if err := b.scan(true, b.inputs...); !strings.Contains(fmt.Sprint(err), "0-gone was changed or removed") {
 		t.Errorf("got %v", err)
+	}
+}
+
+func TestAnErrorThatWrapsEOFDoesNotEndASegment(t *testing.T) {
+	b := newBucket(t, 1)
+	b.open()
+	b.fetch(Fetcher{Room: b.size})
+	ctx, hangUp := context.WithCancelCause(t.Context())
+	defer hangUp(nil)
+	sc := Start(ctx, b.inputs, Options{Ahead: 1, ReadOptions: parquet.ReadOptions{BatchRows: 100}})
+	defer sc.Close()
+	read, err := sc.EachBatch(ctx, columnar.NewBatch(b.table.Schema), func(int64) error {
+		hangUp(fmt.Errorf("the store hung up: %w", io.EOF))
+		return nil
+	})
+	if err == nil {
+		t.Errorf("the scan of %d rows ended well after %v", fileRows, read)
 	}
 }

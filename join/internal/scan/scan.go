@@ -2,8 +2,6 @@ package scan
 
 import (
 	"context"
-	"errors"
-	"io"
 	"slices"
 	"strings"
 	"sync"
@@ -154,16 +152,16 @@ func (sc *Scan) Close() {
 // of each one's first row.
 func (s *Segment) Read(ctx context.Context, b *columnar.Batch, do func(first int64) error) error {
 	defer s.reader.Close()
-	for first := s.From; ; first += int64(b.Rows()) {
-		if err := s.reader.Next(b); errors.Is(err, io.EOF) {
-			return nil
-		} else if err != nil {
+	// Only the count of rows ends a segment. No error does, whatever it wraps.
+	for first := s.From; first < s.To; first += int64(b.Rows()) {
+		if err := s.reader.Next(b); err != nil {
 			return markFatal(ctx, err, s.url)
 		}
 		if err := do(first); err != nil {
 			return err
 		}
 	}
+	return nil
 }
 
 // Keys starts a scan of the key columns alone, and those of the filter.

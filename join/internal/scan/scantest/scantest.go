@@ -17,6 +17,7 @@ func Serve(t *testing.T, before func(path string, r *http.Request)) {
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		before(strings.TrimPrefix(r.URL.Path, "/files"), r)
 		w.Header().Set("ETag", r.Header.Get("If-Match")) // Any version will do.
+		w.Header().Set("X-Amz-Request-Id", "1")          // By this, a 404 is the store's own.
 		r.Header.Del("If-Match")
 		files.ServeHTTP(w, r)
 	}))

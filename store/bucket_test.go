@@ -1,0 +1,234 @@
+package store
+
+import (
+	"errors"
+	"io"
+	"maps"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"sync"
+	"testing"
+	"testing/iotest"
+	"testing/synctest"
+	"time"
+
+	"github.com/aws/aws-sdk-go-v2/aws"
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+)
+
+// A script stands in for the server. It gets one request at a time.
+type script struct {
+	mu     sync.Mutex
+	answer func(*http.Request) (*http.Response, error)
+}
+
+func (s *script) Do(r *http.Request) (*http.Response, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.answer(r)
+}
+
+// scripted tests a bucket on a fake clock.
+func scripted(t *testing.T, answer func(*http.Request) (*http.Response, error), test func(*testing.T, *bucket)) {
+	synctest.Test(t, func(t *testing.T) {
+		test(t, &bucket{client: NewClient(Limits{}), name: "test", api: s3.New(s3.Options{
+			Region: "here", BaseEndpoint: new("http://store"), UsePathStyle: true, RetryMaxAttempts: 1,
+			Credentials: aws.AnonymousCredentials{}, HTTPClient: &script{answer: answer},
+		})})
+	})
+}
+
+// replyOf takes the names and values of headers in turn.
+func replyOf(status int, body string, headers ...string) (*http.Response, error) {
+	w := httptest.NewRecorder()
+	for i := 0; i < len(headers); i += 2 {
+		w.Header().Set(headers[i], headers[i+1])
+	}
+	w.WriteHeader(status)
+	w.Body.WriteString(body)
+	return w.Result(), nil
+}
+
+func errorOf(status int, code string) (*http.Response, error) {
+	return replyOf(status, "<Error><Code>"+code+"</Code></Error>")
+}
+
+// nonAnswers are what a gateway may send in the place of the store's reply.
+var nonAnswers = map[string]func() (*http.Response, error){
+	"no body":           func() (*http.Response, error) { return replyOf(200, "", "Content-Length", "0") },
+	"only a first line": func() (*http.Response, error) { return replyOf(200, `<?xml version="1.0"?>`) },
+	"its own page":      func() (*http.Response, error) { return replyOf(200, "<html>Wait</html>", "Content-Length", "17") },
+	"its own 404":       func() (*http.Response, error) { return replyOf(404, "no such backend") },
+}
+
+func TestAListingEndsOnlyWhereTheStoreSaysSo(t *testing.T) {
+	const entries = "<Contents><Key>k</Key></Contents><Upload><Key>k</Key></Upload><Part><PartNumber>1</PartNumber></Part>"
+	const next = "<NextContinuationToken>2nd</NextContinuationToken><NextKeyMarker>2nd</NextKeyMarker><NextPartNumberMarker>2nd</NextPartNumberMarker>"
+	for name, nonAnswer := range nonAnswers {
+		asked := 0
+		scripted(t, func(r *http.Request) (*http.Response, error) {
+			if !strings.Contains(r.URL.RawQuery, "2nd") {
+				return replyOf(200, "<Page><IsTruncated>true</IsTruncated>"+next+entries+"</Page>")
+			}
+			if asked++; asked%2 == 1 {
+				return nonAnswer()
+			}
+			return replyOf(200, "<Page><IsTruncated>false</IsTruncated>"+entries+"</Page>")
+		}, func(t *testing.T, b *bucket) {
+			objects, err1 := b.List(t.Context(), "")
+			uploads, err2 := b.ListStaged(t.Context(), "")
+			parts, err3 := (&multipart{bucket: b, key: "k", id: "id"}).listParts(t.Context())
+			if err := errors.Join(err1, err2, err3); err != nil || len(objects) != 2 || len(uploads) != 2 || len(parts) != 2 {
+				t.Errorf("after %s, it has %d objects, %d uploads and %d parts of two each, and the error %v", name, len(objects), len(uploads), len(parts), err)
+			}
+		})
+	}
+}
+
+func TestOnlyTheStoresOwnWholeReplyIsAnObject(t *testing.T) {
+	const data = "the twenty bytes of "
+	cases := maps.Clone(nonAnswers)
+	cases["half, with no length"] = func() (*http.Response, error) { return replyOf(200, data[:10], "ETag", "v") }
+	for name, nonAnswer := range cases {
+		var isFirst bool
+		scripted(t, func(r *http.Request) (*http.Response, error) {
+			if isFirst {
+				isFirst = false
+				return nonAnswer()
+			}
+			if r.Header.Get("Range") == "bytes=10-19" {
+				return replyOf(206, data[10:], "ETag", "v", "Content-Range", "bytes 10-19/20")
+			}
+			return replyOf(200, data, "ETag", "v", "Content-Length", "20")
+		}, func(t *testing.T, b *bucket) {
+			isFirst = true
+			if got, err := b.Get(t.Context(), "k"); err != nil || string(got) != data {
+				t.Errorf("after %s, Get returned %q and %v", name, got, err)
+			}
+			isFirst = true
+			got := make([]byte, len(data))
+			if err := b.ReadAt(t.Context(), Object{Key: "k"}, got, 0); err != nil || string(got) != data {
+				t.Errorf("after %s, ReadAt returned %q and %v", name, got, err)
+			}
+		})
+	}
+}
+
+func TestAConnectionThatEndsIsNotTheEndOfTheData(t *testing.T) {
+	for name, answer := range map[string]func(*http.Request) (*http.Response, error){
+		"before the reply": func(*http.Request) (*http.Response, error) { return nil, io.EOF },
+		"after its headers": func(*http.Request) (*http.Response, error) {
+			reply, _ := replyOf(206, "", "ETag", "v", "Content-Length", "4", "Content-Range", "bytes 0-3/4")
+			reply.Body = io.NopCloser(iotest.ErrReader(io.ErrUnexpectedEOF))
+			return reply, nil
+		},
+	} {
+		scripted(t, answer, func(t *testing.T, b *bucket) {
+			err := b.ReadAt(t.Context(), Object{Key: "k"}, make([]byte, 4), 0)
+			if !errors.Is(err, ErrSilent) || errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
+				t.Errorf("a connection that ends %s gives %v", name, err)
+			}
+		})
+	}
+}
+
+// completions is a store that answers the completion of one upload as it is told to.
+type completions struct {
+	// of answers the completion of an id, which is "other" for any new upload.
+	of func(id string) (*http.Response, error)
+	// busy is how many completions versitygw is in the middle of, each begun on the id that the last gave the upload.
+	busy             int
+	abortStatus      int
+	aborted, visible bool
+}
+
+var stagedRows = Staged{Key: "file", Size: 4, Hash: Hash([]byte("rows")), Handle: "mine mark 00ff crc"}
+
+func completed() (*http.Response, error) { return replyOf(200, "<Result></Result>") }
+
+func (c *completions) answer(r *http.Request) (*http.Response, error) {
+	switch id := r.URL.Query().Get("uploadId"); {
+	case r.URL.Query().Has("uploads"):
+		return replyOf(200, "<Result><UploadId>other</UploadId></Result>")
+	case r.Method == http.MethodPost && id != "":
+		return c.of(id)
+	case r.Method == http.MethodGet && id != "":
+		if c.busy == 0 || strings.Count(id, "-1.inprogress") != c.busy {
+			return errorOf(404, "NoSuchUpload")
+		}
+		return replyOf(200, "<Page><IsTruncated>false</IsTruncated></Page>")
+	case r.Method == http.MethodDelete && id == "mine":
+		if c.aborted = true; c.abortStatus == 404 {
+			return errorOf(404, "NoSuchUpload")
+		}
+		return replyOf(204, "")
+	case r.Method != http.MethodHead && r.Method != http.MethodGet:
+		return replyOf(200, "")
+	case c.visible:
+		return replyOf(200, "rows", "ETag", "v", "Content-Length", "4", "x-amz-meta-"+markName, "mark")
+	}
+	return errorOf(404, "NoSuchKey")
+}
+
+func isLoss(err error) bool { return errors.Is(err, ErrNotFound) || errors.Is(err, ErrDamaged) }
+
+func TestAnUploadThatIsBeingCompletedIsNeverReportedLost(t *testing.T) {
+	for _, takes := range []time.Duration{20 * time.Second, time.Hour} {
+		for busy := range 3 {
+			var lands time.Time
+			c := &completions{busy: busy}
+			c.of = func(string) (*http.Response, error) {
+				if c.visible = time.Now().After(lands); busy < 2 {
+					return completed()
+				}
+				return errorOf(404, "NoSuchUpload")
+			}
+			scripted(t, c.answer, func(t *testing.T, b *bucket) {
+				lands = time.Now().Add(takes)
+				if err := b.Publish(t.Context(), stagedRows); isLoss(err) || (err == nil) != (takes < retryTimeout) {
+					t.Errorf("a completion that takes %s gives %v", takes, err)
+				}
+			})
+		}
+	}
+}
+
+func TestACompletionThatItsServerDidNotLiveToFinishIsBegunAgain(t *testing.T) {
+	c := &completions{busy: 1}
+	c.of = func(id string) (*http.Response, error) {
+		c.visible = c.visible || id != "mine"
+		return completed()
+	}
+	scripted(t, c.answer, func(t *testing.T, b *bucket) {
+		if err := b.Publish(t.Context(), stagedRows); err != nil {
+			t.Error(err)
+		}
+	})
+}
+
+func TestAnUploadThatAlwaysFailsInsideTheStoreIsLostOnlyOnceItCannotLand(t *testing.T) {
+	for name, test := range map[string]struct {
+		othersFail    bool
+		abortStatus   int
+		aborted, lost bool
+	}{
+		"it alone fails":          {false, 204, true, true},
+		"all uploads fail":        {true, 204, false, false},
+		"it could not be aborted": {false, 404, true, false},
+	} {
+		c := &completions{abortStatus: test.abortStatus, of: func(id string) (*http.Response, error) {
+			if id == "other" && !test.othersFail {
+				return completed()
+			}
+			return errorOf(500, "InternalError")
+		}}
+		scripted(t, c.answer, func(t *testing.T, b *bucket) {
+			began := time.Now()
+			err := b.Publish(t.Context(), stagedRows)
+			if synctest.Wait(); err == nil || isLoss(err) != test.lost || c.aborted != test.aborted || time.Since(began) < retryTimeout {
+				t.Errorf("when %s, it ends after %s with %v, and aborted is %t", name, time.Since(began), err, c.aborted)
+			}
+		})
+	}
+}
