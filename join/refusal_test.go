@@ -10,6 +10,7 @@ import (
 
 	"lockstep"
 	"lockstep/internal/columnar"
+	"lockstep/join/internal/table"
 )
 
 func TestBadInputIsRefusedByName(t *testing.T) {
@@ -47,6 +48,11 @@ func TestBadInputIsRefusedByName(t *testing.T) {
 		{Args{Left: dir, Right: "/elsewhere/"}, "is inside the input"},
 		{Args{Left: dir, Right: "file:///elsewhere"}, "is inside the input"},
 		{Args{Left: dir, Right: links + "/top/elsewhere"}, "is inside the input"},
+		{Args{Left: dir, Right: "/elsewhere/*/part-*.parquet"}, "is inside the input"},
+		{Args{Left: dir, Right: "/elsewhere/*/part-00001-*"}, "is inside the input"},
+		{Args{Left: dir, Right: "/elsewhere/*/key=[12]*/*.parquet", PartitionBy: []string{"key"}}, "is inside the input"},
+		{Args{Left: dir, Right: "/elsewhere/*/key=*/*.parquet"}, "does not exist"},
+		{Args{Left: dir, Right: "/elsewhere/*/night-*.parquet"}, "does not exist"},
 		{Args{Left: dangling, Right: dir}, "moved.parquet"},
 		{Args{Left: dir, Right: dir, Codec: "zip"}, `"zip"`},
 		{Args{Left: dir, Right: dir, Compress: "maybe"}, `"maybe"`},
@@ -62,6 +68,14 @@ func TestBadInputIsRefusedByName(t *testing.T) {
 		_, err := Program.Plan(t.Context(), &lockstep.Saved{Args: args, Out: "/elsewhere/out", Ranks: 2, Limits: lockstep.Limits{Memory: 128 * mib}})
 		if got := fmt.Sprint(err); !strings.Contains(got, c.want) || strings.Contains(got, "\n") {
 			t.Errorf("got %q, want %q", got, c.want)
+		}
+	}
+}
+
+func TestAnOutputInAnInputIsRefusedHoweverABucketsKeyIsSpelt(t *testing.T) {
+	for _, out := range []string{"s3://bucket//in/a", "s3a://bucket/in/a", "s3://bucket/in//a/", "s3://bucket/x/../in/a"} {
+		if !(table.Source{URL: "s3://bucket/in/a"}).Covers(table.Output{URL: out}) {
+			t.Errorf("%s is not seen to be the input", out)
 		}
 	}
 }

@@ -123,19 +123,28 @@ func (b *bucket) abort(ctx context.Context, key, id string) error {
 }
 
 func (b *bucket) Publish(ctx context.Context, s Staged) error {
-	fields := strings.Split(s.Handle, " ")
-	m := &multipart{bucket: b, key: s.Key, id: s.ID()}
 	if s.Hash == "" {
+		m := &multipart{bucket: b, key: s.Key, id: s.ID()}
 		return m.completeAsStored(ctx)
 	}
-	if len(fields) < 4 || len(fields)%2 != 0 {
-		return fmt.Errorf("publishing %s: %q is not an upload to S3", b.URL(s.Key), s.Handle)
+	m, err := b.resume(s)
+	if err != nil {
+		return err
 	}
-	m.mark = fields[1]
+	return m.complete(ctx, s.Size, new("*"))
+}
+
+// resume is the reverse of handle.
+func (b *bucket) resume(s Staged) (*multipart, error) {
+	fields := strings.Split(s.Handle, " ")
+	if len(fields) < 4 || len(fields)%2 != 0 {
+		return nil, fmt.Errorf("publishing %s: %q is not an upload to S3", b.URL(s.Key), s.Handle)
+	}
+	m := &multipart{bucket: b, key: s.Key, id: s.ID(), mark: fields[1]}
 	for i := 2; i < len(fields); i += 2 {
 		m.parts = append(m.parts, types.CompletedPart{PartNumber: new(int32(i / 2)), ETag: new(`"` + fields[i] + `"`), ChecksumCRC32: &fields[i+1]})
 	}
-	return m.complete(ctx, s.Size, new("*"))
+	return m, nil
 }
 
 // putInParts sends the parts of a large object side by side, straight from the

@@ -197,63 +197,20 @@ func (d directory) write(ctx context.Context, key string, parts [][]byte, place 
 	})
 }
 
-func (d directory) Remove(ctx context.Context, keys []string) error {
+func (d directory) Sync(ctx context.Context, key string) error {
 	return d.client.withFile(ctx, &d.client.writes, func() error {
-		dirs := map[string]bool{}
-		for _, key := range keys {
-			if err := unlessMissing(os.Remove(d.URL(key))); err != nil {
-				return err
-			}
-			dirs[filepath.Dir(d.URL(key))] = true
+		err := d.syncNames(d.URL(key))
+		if errors.Is(err, syscall.EROFS) || errors.Is(err, syscall.EINVAL) {
+			return nil // Nothing can have been written here.
 		}
-		for dir := range dirs {
-			if err := unlessMissing(syncDir(dir)); err != nil {
-				return err
-			}
-			for strings.Contains(filepath.Base(dir), "=") && len(dir) > len(d.URL("")) && syscall.Rmdir(dir) == nil { // an empty partition
-				dir = filepath.Dir(dir)
-			}
-		}
-		return nil
-	})
-}
-
-func (d directory) RemoveVersion(ctx context.Context, o Object) error {
-	name := d.URL(o.Key)
-	return d.client.withFile(ctx, &d.client.writes, func() error {
-		info, err := follow(name)
-		if err == nil && version(info) != o.Version {
-			return fmt.Errorf("%s: %w", name, ErrChanged)
-		}
-		if err == nil {
-			err = os.Remove(name)
-		}
-		if err == nil {
-			err = syncDir(filepath.Dir(name))
-		}
-		return unlessMissing(err)
-	})
-}
-
-func (d directory) Delete(ctx context.Context, prefix string) error {
-	return d.client.withFile(ctx, &d.client.writes, func() error {
-		return d.walk("", prefix, os.Lstat, func(key string, info fs.FileInfo) error {
-			if key == "/" {
-				return nil // the root is the user's
-			}
-			err := os.Remove(d.URL(key))
-			if info.IsDir() && errors.Is(err, fs.ErrExist) {
-				return nil // somebody has written to it since
-			}
-			return unlessMissing(err)
-		})
+		return err
 	})
 }
 
 // createEmpty makes a new file, and the directories above it.
 func createEmpty(name string) error {
 	// A Delete may remove an empty directory between the two steps.
-	for range 5 {
+	for range mostRaces {
 		f, err := os.OpenFile(name, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o666)
 		if err == nil {
 			return f.Close()

@@ -14,6 +14,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 
 	"github.com/zeebo/xxh3"
 )
@@ -66,11 +67,17 @@ func (f stagedFile) remove() { _ = os.Remove(f.name) }
 // Publish renames in two steps, link and remove, since a link never replaces
 // a file.
 func (d directory) Publish(ctx context.Context, s Staged) error {
-	staged, name := d.URL(stagedDir+path.Clean("/"+s.Handle)), d.URL(s.Key)
+	staged, name := d.URL(waitsAt(s)), d.URL(s.Key)
+	if link := d.linkAbove(s.Key); link != "" {
+		return errThroughLink(name, d.URL(link))
+	}
 	err := d.client.withFile(ctx, &d.client.writes, func() error {
 		err := checkFile(staged, s, ErrDamaged)
 		if err == nil {
 			err = os.MkdirAll(filepath.Dir(name), 0o777)
+		}
+		if err == nil {
+			err = destroyBins(name)
 		}
 		if err == nil {
 			err = os.Link(staged, name)
@@ -91,6 +98,26 @@ func (d directory) Publish(ctx context.Context, s Staged) error {
 	})
 	if err != nil {
 		return fmt.Errorf("publishing %s: %w", name, err)
+	}
+	return nil
+}
+
+// waitsAt returns the key of an upload's file.
+func waitsAt(s Staged) string { return stagedDir + path.Clean("/"+s.Handle) }
+
+func (d directory) CheckStaged(ctx context.Context, s Staged) error {
+	err := d.client.withFile(ctx, &d.client.reads, func() error {
+		err := checkFile(d.URL(waitsAt(s)), s, ErrDamaged)
+		if missing(err) {
+			err = checkFile(d.URL(s.Key), s, ErrExists)
+		}
+		if missing(err) {
+			return errStagedGone
+		}
+		return err
+	})
+	if err != nil {
+		return fmt.Errorf("checking %s: %w", d.URL(s.Key), err)
 	}
 	return nil
 }
@@ -130,11 +157,11 @@ func (d directory) ListStaged(ctx context.Context, prefix string) (uploads []Sta
 func (d directory) Discard(ctx context.Context, uploads []Staged) error {
 	var keys []string
 	for _, s := range uploads {
-		keys = append(keys, stagedDir+path.Clean("/"+s.Handle))
+		keys = append(keys, waitsAt(s))
 	}
 	err := d.Remove(ctx, keys)
 	// These go only if they are empty.
-	_ = os.Remove(d.URL(stagedDir))
-	_ = os.Remove(d.URL(path.Dir(stagedDir)))
+	_ = syscall.Rmdir(d.URL(stagedDir))
+	_ = syscall.Rmdir(d.URL(path.Dir(stagedDir)))
 	return err
 }

@@ -5,6 +5,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
+	"os"
+	"path"
 	"path/filepath"
 	"strings"
 
@@ -29,7 +32,7 @@ func Open(ctx context.Context, url string) (Store, error) {
 	case scheme != "file":
 		return nil, fmt.Errorf("%s is of an unknown kind: give a path or s3://bucket/prefix", url)
 	}
-	root, err := filepath.Abs(rest)
+	root, err := absolutePath(rest)
 	if err != nil {
 		return nil, err
 	}
@@ -39,17 +42,61 @@ func Open(ctx context.Context, url string) (Store, error) {
 // Absolute returns a URL that names the same store in every process, whatever
 // its working directory, and is spelt the same on every run.
 func Absolute(url string) string {
-	if rest, isHadoop := strings.CutPrefix(url, "s3a://"); isHadoop {
-		url = "s3://" + rest
-	}
-	if url == "" || strings.Contains(url, "://") {
+	switch scheme, rest, found := strings.Cut(url, "://"); {
+	case url == "":
+		return url
+	case found && (scheme == "s3" || scheme == "s3a"):
+		name, key, _ := strings.Cut(rest, "/")
+		return strings.TrimRight("s3://"+name+"/"+strings.TrimLeft(key, "/"), "/")
+	case found && scheme == "file":
+		url = rest
+	case found:
 		return strings.TrimRight(url, "/")
 	}
-	path, err := filepath.Abs(url)
+	name, err := absolutePath(url)
 	if err != nil {
 		return url
 	}
-	return path
+	return name
+}
+
+// absolutePath is filepath.Abs, but takes ".." as the operating system does: after a
+// symbolic link it is the directory above the link's target.
+func absolutePath(name string) (string, error) {
+	if !filepath.IsAbs(name) {
+		dir, err := os.Getwd()
+		if err != nil {
+			return "", err
+		}
+		name = dir + "/" + name
+	}
+	at := "/"
+	for step := range strings.SplitSeq(name, "/") {
+		if step == ".." {
+			if info, err := os.Lstat(at); err == nil && info.Mode()&fs.ModeSymlink != 0 {
+				at = Canonical(at)
+			}
+		}
+		at = filepath.Join(at, step)
+	}
+	return at, nil
+}
+
+// Canonical spells a location the same however it was reached, for comparing it with another.
+// It follows the symbolic links in as much of a path as exists. It also cleans a bucket's key,
+// as those S3 services do that keep their objects in a directory.
+func Canonical(url string) string {
+	url = Absolute(url)
+	if scheme, rest, found := strings.Cut(url, "://"); found {
+		return scheme + "://" + path.Clean(rest)
+	}
+	if target, err := filepath.EvalSymlinks(url); err == nil && url != "" {
+		return target
+	}
+	if filepath.IsAbs(url) && url != "/" {
+		return filepath.Join(Canonical(filepath.Dir(url)), filepath.Base(url))
+	}
+	return url
 }
 
 // Hash returns the hash of the concatenation of parts, as "xxh128:" and 32

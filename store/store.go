@@ -62,6 +62,12 @@ type Store interface {
 	// begun while key held an object may count as gone. One that ListStaged
 	// returned is published as it stands.
 	Publish(ctx context.Context, s Staged) error
+	// CheckStaged returns the error that Publish would for an upload that is gone
+	// or damaged, as far as the store can tell beforehand. It changes nothing.
+	CheckStaged(ctx context.Context, s Staged) error
+	// Sync makes an object that is visible durable too. In a directory, its
+	// writer may have died between the two.
+	Sync(ctx context.Context, key string) error
 	// ListStaged returns the uploads, finished or not, that are neither
 	// published nor discarded, and whose keys begin with prefix. MinIO returns
 	// only those whose key is prefix. Only their Key and ID are set. In a bucket
@@ -70,11 +76,12 @@ type Store interface {
 	// Discard destroys uploads, so that nobody can publish them afterwards.
 	// One that is published or gone already is passed over.
 	Discard(ctx context.Context, uploads []Staged) error
-	// Remove removes the objects with these keys, as far as they exist.
+	// Remove removes the objects with these keys, as far as they exist. No
+	// removal follows a symbolic link out of a directory.
 	Remove(ctx context.Context, keys []string) error
 	// RemoveVersion removes an object if it exists, and returns ErrChanged
-	// instead if the store holds another version. In a directory and in some
-	// S3 services, looking and removing are two steps.
+	// instead if the store holds another version. In some S3 services, looking
+	// and removing are two steps. In a directory they are safe against Publish only.
 	RemoveVersion(ctx context.Context, o Object) error
 	// Delete removes the objects whose keys begin with prefix.
 	Delete(ctx context.Context, prefix string) error

@@ -46,7 +46,7 @@ func TestNoWriteToADirectorySucceedsWithoutASync(t *testing.T) {
 	_, finishErr := unfinished.Finish()
 	for name, err := range map[string]error{
 		"Put": s.Put(ctx, "put", data), "Create": s.Create(ctx, "created", data),
-		"Finish": finishErr, "Publish": s.Publish(ctx, staged),
+		"Finish": finishErr, "Publish": s.Publish(ctx, staged), "Sync": s.Sync(ctx, "staged"),
 	} {
 		if !errors.Is(err, unix.EIO) {
 			t.Errorf("%s returned %v", name, err)

@@ -38,7 +38,7 @@ func EarlierClaim(ctx context.Context, c Config, inputs Lister) location.Claim {
 // open returns the output location, unless the job cannot be run at all.
 func (c Config) open(ctx context.Context) (store.Store, error) {
 	if err := location.CheckNotNested(ctx, c.Out); err != nil {
-		return nil, refusal("%v", err)
+		return nil, err
 	}
 	if c.Ranks < 1 || c.Ranks > wire.MaxRanks {
 		return nil, refusal("a job has from 1 to %d workers, not %d", wire.MaxRanks, c.Ranks)

@@ -169,6 +169,12 @@ type envelope struct {
 	Entry json.RawMessage `json:"entry"`
 }
 
+// UnusableError says that the store has answered, and that the job cannot go on from what it holds.
+type UnusableError struct{ Err error }
+
+func (e UnusableError) Error() string { return e.Err.Error() }
+func (e UnusableError) Unwrap() error { return e.Err }
+
 // CatchUp applies the entries in s that h does not have yet.
 func (h *History) CatchUp(ctx context.Context, s store.Store) error {
 	for {
@@ -182,13 +188,13 @@ func (h *History) CatchUp(ctx context.Context, s store.Store) error {
 		}
 		e, err := openEnvelope(data)
 		if _, other := errors.AsType[versionError](err); other {
-			return fmt.Errorf("cannot read the log entry %s: %w", s.URL(key), err)
+			return UnusableError{fmt.Errorf("cannot read the log entry %s: %w", s.URL(key), err)}
 		}
 		if err == nil {
 			err = h.Apply(e)
 		}
 		if err != nil {
-			return fmt.Errorf("the log entry %s is damaged: %w", s.URL(key), err)
+			return UnusableError{fmt.Errorf("the log entry %s is damaged: %w", s.URL(key), err)}
 		}
 	}
 }

@@ -31,6 +31,9 @@ func StatePrefix(job wire.Job) string { return JobPrefix(job) + "state/" }
 // ReportKey returns where a job that has ended keeps its report.
 func ReportKey(job wire.Job) string { return JobPrefix(job) + "report.json" }
 
+// ManifestKey returns where a job's _SUCCESS is kept while another job removes its files.
+func ManifestKey(job wire.Job) string { return JobPrefix(job) + "manifest.json" }
+
 // NoPosition is the position of a file that is in no order.
 const NoPosition = -1
 

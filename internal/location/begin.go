@@ -23,18 +23,21 @@ const inUseKey = joblog.WorkPrefix + "in-use"
 // log may be written. It returns store.ErrExists if someone else was faster, and
 // Submit should be called again.
 //
-// It runs plan, and writes nothing unless that succeeds, so that a job that is
+// It runs plan, and changes nothing unless that succeeds, so that a job that is
 // refused leaves nothing behind.
 func (f *Found) Begin(ctx context.Context, plan func(context.Context) error) error {
-	planning, planCtx := errgroup.WithContext(ctx)
-	planning.Go(func() error { return plan(planCtx) })
-	if f.unclaimed && f.Number == 1 {
-		// Safety needs only the sweep after the claim. This earlier one runs while the
-		// job is planned, and keeps an old job's _SUCCESS from appearing in the meantime.
-		planning.Go(func() error { return f.sweep(planCtx, f.checkUnclaimed) })
-	}
-	if err := planning.Wait(); err != nil {
+	if err := plan(ctx); err != nil {
 		return err
+	}
+	if err := f.checkNotNested(ctx); err != nil {
+		return err
+	}
+	if f.unclaimed && f.Number == 1 {
+		// Safety needs only the sweep after the claim. This one keeps the
+		// claim from standing beside a _SUCCESS that is known to be false.
+		if err := f.sweep(ctx, f.checkUnclaimed); err != nil {
+			return err
+		}
 	}
 
 	claiming, ctx := errgroup.WithContext(ctx)
@@ -61,6 +64,10 @@ func (f *Found) Begin(ctx context.Context, plan func(context.Context) error) err
 				return err
 			}
 		}
+		// A job above this one lists its location after its claim, so one of the two sees the other.
+		if err := f.checkNotNested(ctx); err != nil {
+			return err
+		}
 		return f.sweep(ctx, f.checkNotBegun)
 	})
 	return claiming.Wait()
@@ -80,7 +87,7 @@ func (o *Owner) sweep(ctx context.Context, check func(context.Context) error) er
 	others := c.besides(o.Job, nil)
 	refused := c.admit(ctx, o.Claim, others)
 	// A job that was publishing when its location was emptied may have left a
-	// _SUCCESS over a part of its files. That is no output to keep.
+	// _SUCCESS over a part of its files. The files stay until the commit, like any others.
 	remnant := lastClaim(c.objects) == 0 && !c.whole()
 	if refused == nil && !remnant {
 		return nil
@@ -88,7 +95,7 @@ func (o *Owner) sweep(ctx context.Context, check func(context.Context) error) er
 	if err := cmp.Or(check(ctx), refused); err != nil {
 		return err
 	}
-	if err := c.remove(ctx, others); !errors.Is(err, store.ErrChanged) {
+	if err := c.retire(ctx); !errors.Is(err, store.ErrChanged) {
 		return err
 	}
 	return store.ErrExists

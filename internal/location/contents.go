@@ -4,9 +4,10 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"maps"
+	"regexp"
 	"slices"
-	"strings"
 
 	"lockstep/internal/joblog"
 	"lockstep/internal/proto/wire"
@@ -49,8 +50,12 @@ func (m manifest) describes(log *joblog.History) bool {
 
 // readManifest returns an empty manifest if _SUCCESS is not Lockstep's, and
 // store.ErrNotFound as well if there is none.
-func readManifest(ctx context.Context, s store.Store) (m manifest, err error) {
-	data, err := s.Get(ctx, SuccessKey)
+func readManifest(ctx context.Context, s store.Store) (manifest, error) {
+	return readManifestAt(ctx, s, SuccessKey)
+}
+
+func readManifestAt(ctx context.Context, s store.Store, key string) (m manifest, err error) {
+	data, err := s.Get(ctx, key)
 	if err != nil {
 		return manifest{}, err
 	}
@@ -63,9 +68,12 @@ func readManifest(ctx context.Context, s store.Store) (m manifest, err error) {
 // fileSet has the sizes of files, by name.
 type fileSet map[string]int64
 
+// add passes over a name that the manifest's job cannot have given to a file.
 func (s fileSet) add(m manifest) {
 	for _, f := range m.Files {
-		s[f.Name] = f.Bytes
+		if joblog.JobOf(f.Name) == m.Job && m.Job != 0 {
+			s[f.Name] = f.Bytes
+		}
 	}
 }
 
@@ -122,13 +130,16 @@ func isSuccess(o store.Object) bool { return o.Key == SuccessKey }
 func (c *contents) succeeded(job wire.Job) bool { return c.success.Job == job }
 
 // whole reports whether every file that _SUCCESS lists is there.
-func (c *contents) whole() bool {
+func (c *contents) whole() bool { return len(c.missing()) == 0 }
+
+// missing returns the files that _SUCCESS lists, and that are not there.
+func (c *contents) missing() []string {
 	missing := fileSet{}
 	missing.add(c.success)
 	for _, o := range c.objects {
 		delete(missing, o.Key)
 	}
-	return len(missing) == 0
+	return slices.Sorted(maps.Keys(missing))
 }
 
 // remove removes objects, of which _SUCCESS goes first.
@@ -147,6 +158,26 @@ func (c *contents) remove(ctx context.Context, objects []store.Object) error {
 	return c.store.Remove(ctx, files)
 }
 
+// retire removes an earlier job's _SUCCESS, if there is one. That may be the only proof
+// that the files are a job's, so a copy is kept until Tidy.
+func (c *contents) retire(ctx context.Context) error {
+	at := slices.IndexFunc(c.objects, isSuccess)
+	if at < 0 {
+		return nil
+	}
+	data, err := json.Marshal(c.success)
+	if err != nil {
+		return err
+	}
+	if err := c.store.Put(ctx, joblog.ManifestKey(c.success.Job), data); err != nil {
+		return err
+	}
+	return c.store.RemoveVersion(ctx, c.objects[at])
+}
+
+// isWorkingFile matches what jobs keep beside their output, and the log of a job that checks it.
+var isWorkingFile = regexp.MustCompile(`^(?:` + joblog.WorkPrefix + `|_verify-[0-9a-f]{8}/)`).MatchString
+
 // besides returns the objects that are neither working files nor the output of
 // job, whose log is nil if it has none.
 func (c *contents) besides(job wire.Job, log *joblog.History) []store.Object {
@@ -155,7 +186,7 @@ func (c *contents) besides(job wire.Job, log *joblog.History) []store.Object {
 		own.addLog(log)
 	}
 	return slices.DeleteFunc(slices.Clone(c.objects), func(o store.Object) bool {
-		return strings.HasPrefix(o.Key, joblog.WorkPrefix) || own.has(o) || isSuccess(o) && c.succeeded(job)
+		return isWorkingFile(o.Key) || own.has(o) || isSuccess(o) && c.succeeded(job)
 	})
 }
 
@@ -185,11 +216,9 @@ func (c *contents) foreign(ctx context.Context, objects []store.Object) (foreign
 	published.add(c.success)
 	for _, o := range objects {
 		if job := joblog.JobOf(o.Key); job != 0 && !published.has(o) && !logRead[job] {
-			log := &joblog.History{Job: job}
-			if err := log.CatchUp(ctx, c.store); err != nil {
+			if err := c.addPublished(ctx, published, job); err != nil {
 				return nil, err
 			}
-			published.addLog(log)
 			logRead[job] = true
 		}
 		ours := published.has(o) || isSuccess(o) && c.success.Job != 0
@@ -198,4 +227,44 @@ func (c *contents) foreign(ctx context.Context, objects []store.Object) (foreign
 		}
 	}
 	return foreign, nil
+}
+
+// addPublished adds what a job has published, by the copy of its _SUCCESS and by its log.
+func (c *contents) addPublished(ctx context.Context, published fileSet, job wire.Job) error {
+	m, err := readManifestAt(ctx, c.store, joblog.ManifestKey(job))
+	if err != nil && !errors.Is(err, store.ErrNotFound) {
+		return err
+	}
+	published.add(m)
+	log := &joblog.History{Job: job}
+	if err := log.CatchUp(ctx, c.store); err != nil && (m.Job == 0 || !isUnusable(err)) {
+		return err
+	}
+	published.addLog(log)
+	return nil
+}
+
+func isUnusable(err error) bool {
+	_, unusable := errors.AsType[joblog.UnusableError](err)
+	return unusable
+}
+
+func unusable(format string, args ...any) error {
+	return joblog.UnusableError{Err: fmt.Errorf(format, args...)}
+}
+
+// outdated reports whether _SUCCESS is the job's, and lists a file that its log has withdrawn since.
+func (c *contents) outdated(log *joblog.History) bool {
+	withdrawn := withdrawnFiles(log)
+	return c.succeeded(log.Job) && slices.ContainsFunc(c.success.Files, func(f manifestFile) bool { return withdrawn.names(f.Name) })
+}
+
+// checkLogAgrees fails if _SUCCESS is the job's, and the log does not account for it. The log has
+// then lost its end, and going on from there would spoil an output that is complete.
+func (c *contents) checkLogAgrees(log *joblog.History) error {
+	if c.succeeded(log.Job) && !c.success.describes(log) && !c.outdated(log) {
+		return unusable("the job had finished, but the end of its log in %s is gone: its output has been left alone, and --overwrite runs it again",
+			c.store.URL(joblog.LogPrefix(log.Job)))
+	}
+	return nil
 }

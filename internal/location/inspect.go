@@ -56,7 +56,7 @@ func Submit(ctx context.Context, s store.Store, sub Submission) (*Found, error) 
 			found, err = c.resume(ctx, owner, sub)
 		}
 		replaceable := sub.Overwrite || c.onlyClaims()
-		if !replaceable || err == nil && !found.Published {
+		if !replaceable || err == nil && !found.Published || err != nil && !cannotResume(err) {
 			return found, err
 		}
 	}
@@ -69,6 +69,13 @@ func Submit(ctx context.Context, s store.Store, sub Submission) (*Found, error) 
 		return nil, err
 	}
 	return &Found{Owner: o, Log: &joblog.History{Job: o.Job}, unclaimed: true, bare: c.onlyClaims()}, nil
+}
+
+// cannotResume reports whether err is about what the location holds. Any other
+// may come from a store that did not answer, and must not cost a job its saved rounds.
+func cannotResume(err error) bool {
+	_, refused := errors.AsType[*control.Failure](err)
+	return refused || isUnusable(err) || errors.Is(err, errDamaged)
 }
 
 // onlyClaims reports whether the location is empty but for claims that arrived late. See inUseKey.
@@ -155,6 +162,9 @@ func (c *contents) resume(ctx context.Context, o *Owner, sub Submission) (*Found
 	if other := sub.differsFrom(o.Claim, log); other != "" {
 		return nil, refusal("%s holds %s: choose another output location, or give --overwrite", c.store.URL(""), other)
 	}
+	if log.Leader == nil && c.succeeded(o.Job) {
+		return nil, refusal("%s holds a job's output without its log: choose another output location, or give --overwrite", c.store.URL(""))
+	}
 	found, err := c.progress(ctx, o, log)
 	if err != nil {
 		return nil, err
@@ -195,29 +205,35 @@ func (sub Submission) changesSince(log *joblog.History) string {
 // progress returns how far a job has come, and fails if something of it has gone.
 func (c *contents) progress(ctx context.Context, o *Owner, log *joblog.History) (*Found, error) {
 	next := joblog.Key(o.Job, log.Next())
-	listed := map[string]bool{}
 	for _, object := range c.objects {
 		if strings.HasPrefix(object.Key, joblog.LogPrefix(o.Job)) && object.Key > next {
-			return nil, fmt.Errorf("the log entry %s is gone", c.store.URL(next))
+			return nil, unusable("the log entry %s is gone", c.store.URL(next))
 		}
-		listed[object.Key] = true
+	}
+	if err := c.checkLogAgrees(log); err != nil {
+		return nil, err
 	}
 	found := &Found{Owner: o, Log: log, Published: c.success.describes(log)}
 	if !found.Published {
 		return found, nil
 	}
-	for _, f := range log.Files() {
-		if listed[f.Key] {
-			continue
-		}
-		// The listing may have run while the files were being published.
-		again, err := c.store.List(ctx, f.Key)
-		if err != nil {
-			return nil, err
-		}
-		if len(again) == 0 {
-			return nil, fmt.Errorf("the job had finished, but its file %s is gone: give --overwrite to run it again", c.store.URL(f.Key))
-		}
+	if err := c.checkFinished(ctx); err != nil {
+		return nil, err
 	}
 	return found, nil
+}
+
+// checkFinished fails unless the files of _SUCCESS are there, and it is durable.
+func (c *contents) checkFinished(ctx context.Context) error {
+	for _, key := range c.missing() {
+		// The listing may have run while the files were being published.
+		again, err := c.store.List(ctx, key)
+		if err != nil {
+			return err
+		}
+		if !slices.ContainsFunc(again, func(o store.Object) bool { return o.Key == key }) {
+			return unusable("the job had finished, but its file %s is gone: give --overwrite to run it again", c.store.URL(key))
+		}
+	}
+	return c.store.Sync(ctx, SuccessKey)
 }

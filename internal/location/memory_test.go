@@ -168,3 +168,17 @@ func (b *bucket) Discard(_ context.Context, uploads []store.Staged) error {
 	}
 	return nil
 }
+
+func (b *bucket) CheckStaged(_ context.Context, s store.Staged) error {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	switch v, u := b.objects[s.Key], b.uploads[s.Handle]; {
+	case u != nil && store.Hash(u.Bytes()) != s.Hash:
+		return store.ErrDamaged
+	case u == nil && (v == nil || v.name != s.Handle):
+		return store.ErrNotFound
+	}
+	return nil
+}
+
+func (b *bucket) Sync(context.Context, string) error { return nil }

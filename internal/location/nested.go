@@ -2,27 +2,60 @@ package location
 
 import (
 	"context"
-	"fmt"
-	"path"
+	"errors"
+	"io/fs"
+	"slices"
 	"strings"
 
 	"lockstep/internal/joblog"
 	"lockstep/store"
 )
 
-// CheckNotNested refuses a location that is a partition's directory in another job's
-// location, whose readers would take its files for that job's. A directory above that
-// cannot be read is passed over, since access is often limited to the output.
+// CheckNotNested refuses a location that is in a partition of another job's
+// location, whose readers would take its files for that job's.
 func CheckNotNested(ctx context.Context, url string) error {
-	for dir := strings.TrimRight(store.Absolute(url), "/"); joblog.IsPartition(path.Base(dir)); {
-		dir = dir[:max(strings.LastIndex(dir, "/"), 0)]
-		above, err := store.Open(ctx, dir)
-		if err == nil {
-			_, err = ReadOwner(ctx, above)
-		}
-		if err == nil {
-			return fmt.Errorf("%s would be a partition of the output in %s, and add rows to it: choose another output location", url, dir)
+	for _, name := range slices.Compact([]string{store.Absolute(url), store.Canonical(url)}) {
+		for end := strings.LastIndex(name, "/"); end >= 0; end = strings.LastIndex(name, "/") {
+			child := name[end+1:]
+			name = name[:end]
+			if isHidden(child) || name == "s3:/" {
+				break
+			}
+			if !joblog.IsPartition(child) {
+				continue
+			}
+			switch held, err := holdsOutput(ctx, name+"/"); {
+			case err != nil:
+				return err
+			case held:
+				return refusal("%s would be a partition of the output in %s, and add rows to it: choose another output location", url, name)
+			}
 		}
 	}
 	return nil
+}
+
+func (o *Owner) checkNotNested(ctx context.Context) error {
+	return CheckNotNested(ctx, o.Store.URL(""))
+}
+
+// holdsOutput reports whether there is a claim or a job's _SUCCESS at url. What may
+// not be read is passed over, since access is often limited to the output.
+func holdsOutput(ctx context.Context, url string) (bool, error) {
+	s, err := store.Open(ctx, url)
+	if err != nil {
+		return false, refusal("%v", err)
+	}
+	absent := func(err error) bool { return errors.Is(err, store.ErrNotFound) || errors.Is(err, fs.ErrPermission) }
+	switch _, err := ReadOwner(ctx, s); {
+	case err == nil, errors.Is(err, errDamaged):
+		return true, nil
+	case !absent(err):
+		return false, err
+	}
+	m, err := readManifest(ctx, s)
+	if absent(err) {
+		return false, nil
+	}
+	return m.Job != 0, err
 }

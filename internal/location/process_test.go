@@ -35,6 +35,9 @@ type process struct {
 	// misses is how many more of the files that it publishes it wrongly finds gone.
 	misses int
 
+	// firstFile is the number in the names of its files.
+	firstFile int
+
 	job  wire.Job
 	done bool
 	err  error
@@ -108,6 +111,11 @@ func (p *process) Publish(ctx context.Context, s store.Staged) error {
 		return store.ErrNotFound
 	}
 	return p.Store.Publish(sent(ctx), s)
+}
+
+func (p *process) CheckStaged(ctx context.Context, s store.Staged) error {
+	p.await("check-staged", s.Key)
+	return p.Store.CheckStaged(sent(ctx), s)
 }
 
 func (p *process) ListStaged(ctx context.Context, prefix string) ([]store.Staged, error) {
@@ -246,7 +254,7 @@ func (p *process) runRound(ctx context.Context, attempt wire.Attempt) ([]joblog.
 
 // work is one worker's round. No two processes write the same rows.
 func (p *process) work(ctx context.Context, job wire.Job, rank wire.Rank, attempt wire.Attempt) (c joblog.Checkpoint, err error) {
-	upload, err := p.Stage(ctx, joblog.FileKey(job, "", joblog.NoPosition, rank, attempt, 0, ".parquet"))
+	upload, err := p.Stage(ctx, joblog.FileKey(job, "", joblog.NoPosition, rank, attempt, p.firstFile, ".parquet"))
 	if err != nil {
 		return c, err
 	}

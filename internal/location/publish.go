@@ -6,7 +6,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"path"
 	"slices"
 	"strings"
 	"sync"
@@ -49,6 +48,9 @@ func (o *Owner) Publish(ctx context.Context, log *joblog.History) error {
 	g.Go(func() error { return o.publishFiles(ctx, log) })
 	err := g.Wait()
 	if err == nil {
+		err = o.checkExact(ctx, log)
+	}
+	if err == nil {
 		// No round will be run again. Tidy removes what this does not get to.
 		deleting.Go(func() { _ = o.Store.Delete(ctx, joblog.StatePrefix(o.Job)) })
 		err = o.publishSuccess(ctx, log, success)
@@ -62,7 +64,7 @@ func (o *Owner) Publish(ctx context.Context, log *joblog.History) error {
 	if errors.Is(err, store.ErrExists) || errors.Is(err, store.ErrNotFound) {
 		// Another of the job's coordinators may have been faster, and have tidied up.
 		if m, _ := readManifest(ctx, o.Store); m.describes(log) {
-			err = nil
+			err = o.Store.Sync(ctx, SuccessKey)
 		}
 	}
 	if errors.Is(err, ErrLost) && success.Handle != "" {
@@ -112,14 +114,17 @@ func (o *Owner) publishFiles(ctx context.Context, log *joblog.History) error {
 }
 
 func (o *Owner) publishEach(ctx context.Context, files []joblog.File) error {
-	g, publishing := errgroup.WithContext(ctx)
+	return o.tryEach(ctx, files, o.Store.Publish)
+}
+
+// tryEach tries every file, so that one rollback goes back far enough for all that are lost.
+func (o *Owner) tryEach(ctx context.Context, files []joblog.File, try func(context.Context, store.Staged) error) error {
+	g, trying := errgroup.WithContext(ctx)
 	g.SetLimit(Publishers)
-	g.Go(func() error { return o.checkNoStrays(publishing) })
-	// Every file is tried, so that one rollback goes back far enough for all that are lost.
 	losses := make([]error, len(files))
 	for i, f := range files {
 		g.Go(func() error {
-			err := o.Store.Publish(publishing, f.Staged)
+			err := try(trying, f.Staged)
 			// Only this file can have its name, so anything else there is a damaged copy.
 			if errors.Is(err, store.ErrNotFound) || errors.Is(err, store.ErrDamaged) || errors.Is(err, store.ErrExists) {
 				losses[i], err = fileLost(f, err.Error()), nil
@@ -143,39 +148,65 @@ func fileLost(f joblog.File, reason string) error {
 
 // couldBeData reports whether a reader of the output might take o for a part of it.
 func couldBeData(o store.Object) bool {
-	directory, name := path.Split(o.Key)
-	inOutput := directory == "" || joblog.IsPartition(strings.TrimSuffix(directory, "/"))
-	return inOutput && !strings.HasPrefix(name, "_") && !strings.HasPrefix(name, ".")
+	names := strings.Split(o.Key, "/")
+	return (len(names) == 1 || joblog.IsPartition(names[0])) && !slices.ContainsFunc(names, isHidden)
 }
 
-// checkNoStrays fails if a file has been put in the location since the job began.
-func (o *Owner) checkNoStrays(ctx context.Context) error {
+func isHidden(name string) bool { return strings.HasPrefix(name, "_") || strings.HasPrefix(name, ".") }
+
+// checkExact fails unless the location has the files that the log commits, and no others that could be data.
+func (o *Owner) checkExact(ctx context.Context, log *joblog.History) error {
 	objects, err := o.Store.List(ctx, "")
+	if err != nil {
+		return err
+	}
+	if err := o.compare(objects, log); err != nil {
+		// A difference is only a symptom if somebody else is in charge.
+		return cmp.Or(o.checkInCharge(ctx, log), err)
+	}
+	return nil
+}
+
+func (o *Owner) compare(objects []store.Object, log *joblog.History) error {
+	committed, listed := fileSet{}, fileSet{}
+	committed.add(manifestOf(log))
 	for _, object := range objects {
-		if couldBeData(object) && joblog.JobOf(object.Key) != o.Job {
-			return o.stray(object)
+		if couldBeData(object) && !committed.names(object.Key) {
+			return o.stray(object, committed)
+		}
+		listed[object.Key] = object.Size
+	}
+	for _, f := range log.Files() {
+		if !listed.has(store.Object{Key: f.Key, Size: f.Size}) {
+			return fileLost(f, o.Store.URL(f.Key)+" is gone or has changed since it was published")
 		}
 	}
-	return err
+	return nil
 }
 
-func (o *Owner) stray(object store.Object) error {
+func (o *Owner) stray(object store.Object, committed fileSet) error {
+	for key := range committed {
+		if key != object.Key && strings.EqualFold(key, object.Key) {
+			return fmt.Errorf("%s was stored as %s, so its rows would be read with another value: "+
+				"choose an output location whose file system tells upper case from lower", o.Store.URL(key), object.Key)
+		}
+	}
 	return fmt.Errorf("%s is not of this job: remove it, and run the same command again", o.Store.URL(object.Key))
 }
 
-// removeEarlierOutput removes an earlier job's _SUCCESS, and then its files.
+// removeEarlierOutput removes an earlier job's _SUCCESS, and then its files. It checks the
+// job's own files first, so that a good output is not given up for one that cannot be completed.
 func (o *Owner) removeEarlierOutput(ctx context.Context, log *joblog.History) error {
-	uploads, err := o.Store.ListStaged(ctx, "")
-	if err != nil {
+	c, earlier, err := o.listEarlierOutput(ctx, log)
+	if err != nil || len(earlier) == 0 {
 		return err
 	}
-	c, err := list(ctx, o.Store)
-	if err != nil {
-		return err
-	}
-	earlier := slices.DeleteFunc(c.besides(o.Job, log), func(x store.Object) bool { return !isSuccess(x) && !couldBeData(x) })
-	if len(earlier) == 0 {
-		return nil
+	if loss := o.tryEach(ctx, log.Files(), o.Store.CheckStaged); loss != nil {
+		// An upload also seems gone while an earlier coordinator completes it, but that has removed the output first.
+		if _, earlier, err = o.listEarlierOutput(ctx, log); err != nil || len(earlier) == 0 {
+			return err
+		}
+		return loss
 	}
 	foreign, err := c.foreign(ctx, earlier)
 	if err == nil {
@@ -186,42 +217,22 @@ func (o *Owner) removeEarlierOutput(ctx context.Context, log *joblog.History) er
 		return err
 	}
 	if len(foreign) > 0 {
-		return o.stray(foreign[0])
+		return o.stray(foreign[0], nil)
 	}
-	if err := o.checkReady(ctx, log, uploads, c.objects); err != nil {
-		return err
+	if !c.succeeded(o.Job) {
+		if err := c.retire(ctx); err != nil {
+			return err
+		}
 	}
-	return c.remove(ctx, earlier)
+	return c.remove(ctx, slices.DeleteFunc(earlier, isSuccess))
 }
 
-// checkReady fails if one of the job's files is neither staged nor published, so
-// that a good output is not given up for one that cannot be completed.
-func (o *Owner) checkReady(ctx context.Context, log *joblog.History, uploads []store.Staged, objects []store.Object) error {
-	present := map[string]bool{}
-	for _, u := range uploads {
-		present[u.Key] = true
+func (o *Owner) listEarlierOutput(ctx context.Context, log *joblog.History) (*contents, []store.Object, error) {
+	c, err := list(ctx, o.Store)
+	if err != nil {
+		return nil, nil, err
 	}
-	for _, object := range objects {
-		present[object.Key] = true
-	}
-	// Some stores list an upload only under its exact key.
-	unseen := slices.DeleteFunc(slices.Clone(log.Files()), func(f joblog.File) bool { return present[f.Key] })
-	losses := make([]error, len(unseen))
-	g, ctx := errgroup.WithContext(ctx)
-	g.SetLimit(Publishers)
-	for i, f := range unseen {
-		g.Go(func() error {
-			found, err := o.stagedAt(ctx, f.Key)
-			if len(found) == 0 {
-				losses[i] = fileLost(f, fmt.Sprintf("the staged upload of %s is gone", o.Store.URL(f.Key)))
-			}
-			return err
-		})
-	}
-	if err := g.Wait(); err != nil {
-		return err
-	}
-	return cmp.Or(losses...)
+	return c, slices.DeleteFunc(c.besides(o.Job, log), func(x store.Object) bool { return !isSuccess(x) && !couldBeData(x) }), nil
 }
 
 func (o *Owner) publishSuccess(ctx context.Context, log *joblog.History, success store.Staged) error {

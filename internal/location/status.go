@@ -50,7 +50,22 @@ func ReadStatus(ctx context.Context, s store.Store) (*report.Snapshot, error) {
 	default:
 		snapshot.Status = report.Unfinished
 	}
-	return snapshot, nil
+	if !published {
+		return snapshot, nil
+	}
+	c, err := list(ctx, s)
+	if err != nil {
+		return nil, err
+	}
+	// If _SUCCESS has gone or changed since it was read, the files were there at that time.
+	if !c.success.describes(h) {
+		return snapshot, nil
+	}
+	err = c.checkFinished(ctx)
+	if isUnusable(err) {
+		snapshot.Status, snapshot.Reason, err = report.Failed, err.Error(), nil
+	}
+	return snapshot, err
 }
 
 // ReadReport returns the report that one of the job's coordinators left when it ended.

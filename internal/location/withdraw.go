@@ -1,6 +1,7 @@
 package location
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -42,35 +43,46 @@ func (o *Owner) checkNoEntry(ctx context.Context, n uint32, exists error) error 
 	return g.Wait()
 }
 
-// withdraw destroys the files of the rounds that were rolled back, whether they
-// are staged or visible, and any _SUCCESS that lists them.
+// withdraw destroys those of the job's files that its log does not commit, whether they are staged
+// or visible, and any _SUCCESS that lists them. They are of rounds that were rolled back, or
+// that an earlier coordinator saved in an entry which the store has lost.
 func (o *Owner) withdraw(ctx context.Context, log *joblog.History) error {
-	if len(log.Withdrawn) == 0 {
+	if len(log.Withdrawn) == 0 && log.Epoch == 1 {
 		return nil
 	}
-	withdrawn := withdrawnFiles(log)
-	uploads, err := o.stagedAt(ctx, SuccessKey)
+	committed := fileSet{}
+	committed.add(manifestOf(log))
+	isWithdrawn := func(key string) bool {
+		return joblog.JobOf(key) == o.Job && !isWorkingFile(key) && !committed.names(key)
+	}
+	uploads, err := o.Store.ListStaged(ctx, "")
+	if err != nil {
+		return err
+	}
+	successes, err := o.stagedAt(ctx, SuccessKey)
 	if err != nil {
 		return err
 	}
 	if err := o.checkInCharge(ctx, log); err != nil {
 		return err
 	}
+	// The log names its own, which not every store can list.
+	logged := withdrawnFiles(log)
+	uploads = slices.DeleteFunc(uploads, func(u store.Staged) bool { return !isWithdrawn(u.Key) || logged.names(u.Key) })
 	for _, f := range log.Withdrawn {
 		uploads = append(uploads, f.Staged)
 	}
-	if err := o.Store.Discard(ctx, uploads); err != nil {
+	if err := o.Store.Discard(ctx, append(uploads, successes...)); err != nil {
 		return err
 	}
 	c, err := list(ctx, o.Store)
 	if err != nil {
 		return err
 	}
-	if err := o.checkInCharge(ctx, log); err != nil {
+	outdated := c.outdated(log)
+	visible := slices.DeleteFunc(slices.Clone(c.objects), func(x store.Object) bool { return !isWithdrawn(x.Key) && (!isSuccess(x) || !outdated) })
+	if err := cmp.Or(o.checkInCharge(ctx, log), c.checkLogAgrees(log)); err != nil {
 		return err
 	}
-	outdated := c.succeeded(o.Job) && !c.success.describes(log)
-	return c.remove(ctx, slices.DeleteFunc(c.objects, func(x store.Object) bool {
-		return !withdrawn.names(x.Key) && (!isSuccess(x) || !outdated)
-	}))
+	return c.remove(ctx, visible)
 }

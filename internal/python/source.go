@@ -9,6 +9,8 @@ import (
 	"strings"
 
 	"lockstep/python"
+
+	"lockstep/store"
 )
 
 // Source is a program's code. It travels with the job, so every worker runs the same,
@@ -30,10 +32,7 @@ var importStatement = regexp.MustCompile(`(?m)(?:^|[;:])[ \t]*(?:from[ \t]+(\w+)
 
 // readSource returns a program, with the modules and packages beside it that it imports, directly or not.
 func readSource(file string) (Source, error) {
-	file, err := filepath.Abs(file)
-	if err != nil {
-		return Source{}, err
-	}
+	file = store.Absolute(file)
 	// It is not __main__, so it may submit itself. Under its file's name it could hide a library.
 	s := Source{Main: "__program__", Modules: map[string]Module{}}
 	return s, s.add(filepath.Dir(file), s.Main, file)

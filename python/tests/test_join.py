@@ -21,6 +21,7 @@ import pytest
 from deltalake import DeltaTable, write_deltalake
 
 import lockstep
+from lockstep import _urls
 
 SMALL = {"on": "k", "out": "out", "workers": 2}
 
@@ -185,3 +186,9 @@ def test_files_of_two_writers_are_read_back_in_the_wider_types():
     want = pa.concat_tables(map(pq.read_table, ["mixed/a.parquet", "mixed/b.parquet"]), promote_options="permissive")
     for got in pa.Table.from_pandas(pd.read_parquet(files)), pl.read_parquet(files).to_arrow():
         assert got.sort_by([("t", "ascending"), ("x", "ascending")]).to_pydict() == want.sort_by("t").to_pydict()
+
+
+def test_dot_dot_after_a_link_is_the_directory_above_its_target(tmp_path):
+    (tmp_path / "project/run").mkdir(parents=True)
+    (tmp_path / "run").symlink_to(tmp_path / "project/run")
+    assert _urls.url(tmp_path / "run/../out") == str(tmp_path.resolve() / "project/out")

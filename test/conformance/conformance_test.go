@@ -43,6 +43,7 @@ var claims = map[string]func(testStore){
 	"only the uploads named are discarded":       onlyNamedAreDiscarded,
 	"an upload is listed by its key or a prefix": listedByKeyOrPrefix,
 	"a listed upload is published as it stands":  listedIsPublished,
+	"an upload is checked without appearing":     checkedUnseen,
 	"only the objects named are removed":         onlyNamedAreRemoved,
 	"another version is not removed":             otherVersionStays,
 	"many callers may publish the same at once":  publishAtOnce,
@@ -336,6 +337,15 @@ func listedIsPublished(p testStore) {
 	staged := p.stage("k", data)
 	p.expect(nil, p.Publish(p.Context(), store.Staged{Key: "k", Handle: staged.ID()}))
 	p.holds("k", data)
+}
+
+func checkedUnseen(p testStore) {
+	kept, gone := p.stage("kept", random(17<<20)), p.stage("gone", nil)
+	p.expect(nil, errors.Join(p.CheckStaged(p.Context(), kept), p.CheckStaged(p.Context(), gone)))
+	p.lists("")
+	p.expect(nil, errors.Join(p.Publish(p.Context(), kept), p.Discard(p.Context(), []store.Staged{gone})))
+	p.expect(nil, p.CheckStaged(p.Context(), kept))
+	p.expect(store.ErrNotFound, p.CheckStaged(p.Context(), gone))
 }
 
 func onlyNamedAreRemoved(p testStore) {

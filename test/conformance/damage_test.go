@@ -44,6 +44,7 @@ func (p testStore) client() *s3.Client {
 
 func (p testStore) refusesAsDamaged(staged store.Staged) {
 	p.Helper()
+	p.expect(store.ErrDamaged, p.CheckStaged(p.Context(), staged))
 	if err := p.Publish(p.Context(), staged); err == nil || !strings.Contains(err.Error(), "damaged") {
 		p.Errorf("got %v", err)
 	}

@@ -123,6 +123,7 @@ func TestADamagedFileIsNotPublished(t *testing.T) {
 		}
 		return os.WriteFile(name, []byte("wrong"), 0o666)
 	}))
+	p.expect(store.ErrDamaged, p.CheckStaged(t.Context(), staged))
 	if err := p.Publish(t.Context(), staged); err == nil || !strings.Contains(err.Error(), "damaged") {
 		t.Fatalf("got %v", err)
 	}

@@ -44,7 +44,7 @@ func begin(ctx context.Context, s *lockstep.Saved, sample sampler) (*planner, er
 		return nil, err
 	}
 	names := sources(&j.Args)
-	inputs, err := inspect(ctx, names, s)
+	inputs, err := inspect(ctx, names, j.PartitionBy, s)
 	if err != nil {
 		return nil, err
 	}

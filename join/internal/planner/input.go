@@ -44,12 +44,12 @@ func sources(a *spec.Args) [2]table.Source {
 }
 
 // inspect reads the footers of the left and the right table. It lists them first, unless inputs has.
-func inspect(ctx context.Context, sources [2]table.Source, s *lockstep.Saved) (tables [2]*table.Table, err error) {
+func inspect(ctx context.Context, sources [2]table.Source, partitionBy []string, s *lockstep.Saved) (tables [2]*table.Table, err error) {
 	listed, _ := s.Listing.([2]*table.Listing)
 	looks, ctx := errgroup.WithContext(ctx)
 	for i, source := range sources {
 		looks.Go(func() (err error) {
-			if source.Covers(s.Out) {
+			if source.Covers(table.Output{URL: s.Out, Ranks: s.Ranks, PartitionBy: partitionBy}) {
 				return fmt.Errorf("the output location %s is inside the input %s, and inputs are never written to", s.Out, source)
 			}
 			if listed[i] == nil {

@@ -13,6 +13,7 @@ import (
 	"context"
 	"fmt"
 	"path"
+	"regexp"
 	"slices"
 	"strings"
 	"sync"
@@ -140,13 +141,19 @@ func (l *Listing) addPartitions(own []PartitionValue) {
 	l.above = nil
 }
 
-// Covers reports whether Parquet files in the directory at url would be found
-// as a part of the table, or would lie among its files.
-func (s Source) Covers(url string) bool {
-	dir := canonical(url) + "/"
+// Output is where a job writes, and what decides the names of its files there.
+type Output struct {
+	URL         string
+	Ranks       int
+	PartitionBy []string
+}
+
+// Covers reports whether the files of an output would be found as a part of
+// the table, or would lie among its files.
+func (s Source) Covers(out Output) bool {
 	holds := func(at searchPath) bool {
-		key, below := strings.CutPrefix(dir, canonical(at.root)+"/")
-		return below && at.matches(key+"part.parquet")
+		dir, below := keyIn(at.root, out.URL)
+		return below && slices.ContainsFunc(out.likelyKeys(at.glob), func(key string) bool { return at.matches(path.Join(dir, key)) })
 	}
 	_, lines := s.parts()
 	if len(lines) == 0 {
@@ -159,11 +166,52 @@ func (s Source) Covers(url string) bool {
 	})
 }
 
+// firstFew is how many of a job's ranks and rounds likelyKeys has names for.
+const firstFew = 10
+
+// wildcard matches a wildcard of a glob. Its groups are the first choice that it offers, if any.
+var wildcard = regexp.MustCompile(`\*|\[([^!^\]])[^\]]*\]|\{([^,}]*)[^}]*\}`)
+
+// likelyKeys returns names such as the output's files will have. The values of its partitions
+// are not known yet, so it takes those that a glob asks for.
+func (out Output) likelyKeys(glob string) []string {
+	dirs := []string{""}
+	for _, column := range out.PartitionBy {
+		names := []string{column + "=0"}
+		for name := range strings.SplitSeq(glob, "/") {
+			if _, value, ok := strings.Cut(name, "="); ok {
+				names = append(names, column+"="+wildcard.ReplaceAllString(value, "$1$2"))
+			}
+		}
+		var deeper []string
+		for _, dir := range dirs {
+			for _, name := range names {
+				deeper = append(deeper, dir+name+"/")
+			}
+		}
+		dirs = deeper
+	}
+	const job = "0123456789abcdef"
+	number, suffix := "0", ".parquet"
+	if depth := len(out.PartitionBy); depth > 0 {
+		number, suffix = "000000", fmt.Sprintf("-depth%d.parquet", depth)
+	}
+	keys := []string{"part.parquet"}
+	for _, dir := range dirs {
+		for round := 1; round <= firstFew; round++ {
+			for rank := range min(out.Ranks, firstFew) {
+				name := fmt.Sprintf("%05d-%04d-%s-%s%s", rank, round, number, job, suffix)
+				keys = append(keys, dir+"part-"+name, fmt.Sprintf("%spart-at%019d-%s", dir, 0, name))
+			}
+		}
+	}
+	return keys
+}
+
 // CheckNotReplaced refuses a file that lies where a job's output does in the location out, since a job there would remove it.
 func (l *Listing) CheckNotReplaced(out string) error {
-	dir := canonical(out) + "/"
 	for _, f := range l.Files {
-		if key, below := strings.CutPrefix(canonical(f.URL), dir); below && len(partitionsOf(key)) == strings.Count(key, "/") {
+		if key, below := keyIn(out, f.URL); below && len(partitionsOf(key)) == strings.Count(key, "/") {
 			return fmt.Errorf("the input %s is in the output location %s, whose files this job would replace: choose another output location", f.URL, out)
 		}
 	}

@@ -79,18 +79,22 @@ func normal(url string) string {
 	return strings.TrimRight(strings.TrimPrefix(url, "file://"), "/")
 }
 
-// canonical spells a location the same however it was reached: it follows the
-// symbolic links in as much of a path as exists.
-func canonical(url string) string {
-	url = normal(url)
-	if url == "" || strings.Contains(url, "://") {
-		return url
+// canonical is store.Canonical, without a slash at the end even of the root.
+func canonical(url string) string { return normal(store.Canonical(url)) }
+
+// keyIn returns the name that url has below dir, if it lies there.
+// A directory is also known by its inode: it may be mounted twice, or on a file system that ignores case.
+func keyIn(dir, url string) (key string, below bool) {
+	dir, url = canonical(dir), canonical(url)
+	if key, below := strings.CutPrefix(url+"/", dir+"/"); below {
+		return strings.TrimSuffix(key, "/"), true
 	}
-	if target, err := filepath.EvalSymlinks(url); err == nil {
-		return normal(target)
+	if want, err := os.Stat(dir); err == nil {
+		for at := url; filepath.IsAbs(at) && at != "/"; at = filepath.Dir(at) {
+			if info, err := os.Stat(at); err == nil && os.SameFile(info, want) {
+				return strings.TrimPrefix(url[len(at):], "/"), true
+			}
+		}
 	}
-	if parent := filepath.Dir(url); parent != url {
-		return canonical(parent) + "/" + filepath.Base(url)
-	}
-	return url
+	return "", false
 }

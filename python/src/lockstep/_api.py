@@ -98,7 +98,7 @@ def run(
     Other keywords, exceptions and resuming are as for `join`. If a step raises an exception, Failed has its traceback.
     """
     flags.update(workers=workers, args=args, overwrite=overwrite)
-    return _commit(out, flags, lambda job: _command.run(["run", os.path.abspath(program), *_spell_all(job)], progress))
+    return _commit(out, flags, lambda job: _command.run(["run", _urls.absolute(program), *_spell_all(job)], progress))
 
 
 def _commit(out: Location, flags: dict[str, Flag], command: Callable[[dict[str, Flag]], _command.Outcome]) -> Result:

@@ -11,7 +11,17 @@ Location: TypeAlias = str | os.PathLike[str]
 def url(location: Location) -> str:
     """Returns an absolute path or a URL, without a slash at the end."""
     text = os.fspath(location).removeprefix("file://")
-    return text.rstrip("/") if "://" in text else os.path.abspath(text)
+    return text.rstrip("/") if "://" in text else absolute(text)
+
+
+def absolute(path: Location) -> str:
+    """Is os.path.abspath, but after a symbolic link ".." is the directory above its target, as for the operating system."""
+    at = "/"
+    for step in (os.fspath(path) if os.path.isabs(path) else os.path.join(os.getcwd(), path)).split("/"):
+        if step == ".." and os.path.islink(at):
+            at = os.path.realpath(at)
+        at = os.path.normpath(os.path.join(at, step))
+    return at
 
 
 def line(file: str) -> str:

@@ -1,0 +1,77 @@
+package location_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"strings"
+	"testing"
+
+	"lockstep/internal/location"
+	"lockstep/store"
+)
+
+// beginIn begins a job in a directory.
+func beginIn(ctx context.Context, dir string, through func(store.Store) store.Store, plan func(context.Context) error) error {
+	s, err := store.Open(ctx, dir)
+	if err != nil {
+		return err
+	}
+	found, err := location.Submit(ctx, through(s), submission(dir, false))
+	if err != nil {
+		return err
+	}
+	return found.Begin(ctx, plan)
+}
+
+func directly(s store.Store) store.Store { return s }
+
+func noPlan(context.Context) error { return nil }
+
+func TestNoLocationLiesInAnotherOutputsPartition(t *testing.T) {
+	claimed, bare, theirs, links := t.TempDir(), t.TempDir(), t.TempDir(), t.TempDir()
+	if err := errors.Join(
+		beginIn(t.Context(), claimed, directly, noPlan),
+		os.WriteFile(bare+"/_SUCCESS", []byte(`{"job": "0000000000000001"}`), 0o666), os.WriteFile(theirs+"/_SUCCESS", nil, 0o666),
+		os.Mkdir(claimed+"/a=1", 0o777), os.Symlink(claimed+"/a=1", links+"/link"),
+	); err != nil {
+		t.Fatal(err)
+	}
+	for dir, nested := range map[string]bool{
+		claimed + "/a=1/extra": true, bare + "/a=1": true, links + "/link": true,
+		claimed + "/a=1/_hidden": false, claimed + "/extra/a=1": false, theirs + "/a=1": false,
+	} {
+		if err := location.CheckNotNested(t.Context(), dir); (err != nil) != nested {
+			t.Errorf("%s: %v", dir, err)
+		}
+	}
+}
+
+// lateClaims calls first before it writes a claim.
+type lateClaims struct {
+	store.Store
+	first func() error
+}
+
+func (s lateClaims) Create(ctx context.Context, key string, data []byte) error {
+	if strings.Contains(key, "claims") {
+		return errors.Join(s.first(), s.Store.Create(ctx, key, data))
+	}
+	return s.Store.Create(ctx, key, data)
+}
+
+func TestOfTwoNestedJobsThatBeginAtOnceTheInnerIsRefused(t *testing.T) {
+	ctx, out := t.Context(), t.TempDir()
+	err := beginIn(ctx, out+"/a=1", directly, func(context.Context) error { return beginIn(ctx, out, directly, noPlan) })
+	if _, statErr := os.Stat(out + "/a=1"); !strings.Contains(fmt.Sprint(err), "would be a partition") || statErr == nil {
+		t.Errorf("a job that was planning has ended with %v, and its directory with %v", err, statErr)
+	}
+
+	out = t.TempDir()
+	outerEnds := func() error { return os.WriteFile(out+"/_SUCCESS", []byte(`{"job": "0000000000000001"}`), 0o666) }
+	err = beginIn(ctx, out+"/a=1", func(s store.Store) store.Store { return lateClaims{s, outerEnds} }, noPlan)
+	if !strings.Contains(fmt.Sprint(err), "would be a partition") {
+		t.Errorf("a job that was writing its claim has ended with %v", err)
+	}
+}
