@@ -29,6 +29,7 @@ type testTable struct {
 	keys     []int64
 	kind     columnar.Kind // of the key; Int if not set
 	width    int           // of an Int key; 8 if not set
+	keyBytes int           // of a String key, which begins with zeros to reach them
 	padBytes func(id int) int
 	fileRows int // all in one file if not set
 	// shuffled writes a file's rows in a random order, and not by id.
@@ -58,7 +59,7 @@ func (table testTable) appendKey(c *columnar.Column, key int64) {
 	case key == null:
 		c.AppendNull()
 	case table.kind == columnar.String:
-		c.AppendBytes(fmt.Append(nil, key))
+		c.AppendBytes(fmt.Appendf(nil, "%0*d", table.keyBytes, key))
 	case table.width == 4:
 		columnar.AppendValue(c, int32(key))
 	default:

@@ -60,7 +60,7 @@ func NewSample(drawn []int32, keys int, tableRows int64) *Sample {
 
 // An Estimate is of a join of two tables.
 type Estimate struct {
-	// Pairs is the rows of the inner join, which is very unlikely to have fewer than LeastPairs.
+	// Pairs is the rows of the inner join. LeastPairs is those among the rows that were drawn, and so is certain.
 	Pairs, LeastPairs float64
 	// Partnered is the rows of each table that have a partner.
 	Partnered [2]float64
@@ -70,9 +70,6 @@ type Estimate struct {
 // first its number in the second, or a negative one. Sorted says that both are in the order of
 // their keys, so that it means nothing if their samples have none in common.
 func Join(large, small *Sample, match []int32, sorted bool) (e Estimate) {
-	// How far an estimate may be too high: for a key that is common in both tables, whose windows
-	// may all be on the first of some dozens of values, and for any other.
-	const commonDoubt, doubt = 32, 2
 	var shared float64
 	seen := make([]bool, len(small.counts))
 	for _, other := range match {
@@ -93,14 +90,13 @@ func Join(large, small *Sample, match []int32, sorted bool) (e Estimate) {
 			continue
 		}
 		partners := small.counts[other]
-		pairs, least := rows*(partners+small.elsewhere), rows*partners/doubt
+		pairs := rows * (partners + small.elsewhere)
 		if small.common[other] && large.common[key] {
 			pairs = rows * partners * small.weight
-			least = pairs / commonDoubt
 		} else if small.common[other] {
-			pairs, least = (count+large.elsewhere)*partners*small.weight, 0
+			pairs = (count + large.elsewhere) * partners * small.weight
 		}
-		e.Pairs, e.LeastPairs, e.Partnered[0] = e.Pairs+pairs, e.LeastPairs+max(least, count*partners), e.Partnered[0]+rows
+		e.Pairs, e.LeastPairs, e.Partnered[0] = e.Pairs+pairs, e.LeastPairs+count*partners, e.Partnered[0]+rows
 	}
 	for key, count := range small.counts {
 		if seen[key] {

@@ -75,6 +75,9 @@ func (s *step) build(ctx context.Context, inputs []*scan.Input) error {
 		s.result.Overflow = spec.Overflow{Footprint: footprint, Memory: s.round.Memory(), Lines: p.weights.lines(s.routes, s.round.Ranks(), p.room)}
 		return err
 	}
+	if s.Weighs {
+		s.result.Overflow.Lines = p.weigh().lines(s.routes, s.round.Ranks(), p.room)
+	}
 	count.Received, s.result.Footprint = int64(p.rows.Rows()-before), p.footprint
 	if checkpoint[0] = savedFrame(0, lockstep.Encode(spec.Result{Tables: [2]spec.RowCount{skew.Build: *count}, Footprint: p.footprint})); saves {
 		s.round.Milestone(partitionName(s.BuildRounds), checkpoint...)

@@ -134,14 +134,20 @@ func (p *partition) endRound() {
 
 // weighInstead drops the rows, and keeps only the bytes of each key.
 func (p *partition) weighInstead() {
-	p.weights = keyWeights{}
+	p.weights = p.weigh()
+	p.partners, p.keys, p.keyOf, p.arrivals = partners{}, nil, nil, nil
+}
+
+// weigh returns the bytes of each key, while the rows are not yet grouped.
+func (p *partition) weigh() keyWeights {
+	weights := keyWeights{}
 	keyBytes := p.keys.Keys.Size() / max(len(p.keyOf), 1)
 	for row, number := range p.keyOf {
 		if number != index.None {
-			p.weights.add(p.keys.Keys.Hashes[number], spec.Footprint(1, float64(p.rows.RowSize(row)+keyBytes)))
+			weights.add(p.keys.Keys.Hashes[number], spec.Footprint(1, float64(p.rows.RowSize(row)+keyBytes)))
 		}
 	}
-	p.partners, p.keys, p.keyOf, p.arrivals = partners{}, nil, nil, nil
+	return weights
 }
 
 func (p *partition) weighBatch() {

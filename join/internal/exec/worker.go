@@ -27,6 +27,9 @@ import (
 // A worker is what one incarnation of a rank keeps between rounds. All of it is a
 // cache: of the plan, of the inputs, or of checkpoints that a replacement loads.
 type worker struct {
+	// buildIsLeft is the Job's, which changes if the first choice did not fit. The rest is then of no use.
+	buildIsLeft bool
+
 	tables    [2]*scan.Table // by skew.Side
 	columns   *columnMap
 	routes    *skew.Router
@@ -69,6 +72,9 @@ func Step(ctx context.Context, r *lockstep.Round) (err error) {
 func (s *step) open() (err error) {
 	if err := json.Unmarshal(s.round.Common(), &s.Task); err != nil {
 		return err
+	}
+	if s.buildIsLeft != s.Job.BuildIsLeft {
+		*s.worker = worker{buildIsLeft: s.Job.BuildIsLeft}
 	}
 	if err := json.Unmarshal(s.round.Share(), &s.share); err != nil || s.columns != nil {
 		return err
@@ -123,8 +129,8 @@ func (s *step) loadRoutes(ctx context.Context) (err error) {
 	grids := s.Grids
 	switch {
 	case s.Phase.Reads(skew.Build) && s.BuildRounds == 1:
-		s.partition = nil // of a round that was given up
-		if len(grids) > 0 {
+		s.partition = nil               // of a round that was given up
+		if len(grids) > 0 || s.Weighs { // A build that was given up may have saved others.
 			s.round.Save(gridsName, grids)
 		}
 	case s.routes != nil:

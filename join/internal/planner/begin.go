@@ -20,14 +20,14 @@ import (
 )
 
 // A sampler learns what the sizes in the footers do not show of a table.
-type sampler func(ctx context.Context, in *table.Table, format *key.Format, t *tableState) error
+type sampler func(ctx context.Context, j *spec.Job, in *table.Table, format *key.Format, t *tableState) error
 
 // readSample is the sampler that reads a few rows.
-func readSample(ctx context.Context, in *table.Table, format *key.Format, t *tableState) error {
+func readSample(ctx context.Context, _ *spec.Job, in *table.Table, format *key.Format, t *tableState) error {
 	looks, ctx := errgroup.WithContext(ctx)
 	looks.Go(func() error { return in.Peek(ctx) })
 	looks.Go(func() (err error) {
-		t.Pilot, err = drawPilot(ctx, &scan.Table{Opener: in.Opener, Format: format}, &t.Catalog, len(t.Splits))
+		t.Pilot, err = drawPilot(ctx, &scan.Table{Opener: in.Opener, Format: format}, &t.Catalog, len(t.Splits), 1)
 		return err
 	})
 	return looks.Wait()
@@ -64,39 +64,56 @@ func begin(ctx context.Context, s *lockstep.Saved, sample sampler) (*planner, er
 	}
 
 	p.chooseBuildSide(inputs)
-	inputs, p.Tables = spec.LeftRight(j, inputs), spec.LeftRight(j, p.Tables)
-	p.Tables[skew.Build].keepFilesWhole()
-	for side, in := range inputs {
-		j.Rows[side], j.RowBytes[side], j.Passing[side] = in.Rows, in.Bytes/float64(max(in.Rows, 1)), p.Tables[side].Pilot.passing()
-	}
-	if j.Writes(skew.Probe) {
-		j.SortedBy = inputs[skew.Probe].SortedBy
-	}
-	p.Estimates, p.NeedsSampling = spec.Estimates{Output: j.Passed(skew.Probe) * j.Passing[skew.Build]}, s.Ranks > 1 && p.canMatch()
-	if err := p.limitOutput(inputs[0].Rows + inputs[0].Pruned + inputs[1].Rows + inputs[1].Pruned); err != nil {
+	if err := p.limitOutput(ctx, inputs[0].Rows+inputs[0].Pruned+inputs[1].Rows+inputs[1].Pruned); err != nil {
 		return nil, err
 	}
 	p.choosePlan()
 	return p, p.checkFit()
 }
 
-// chooseBuildSide chooses the table that takes less memory to hold.
+// chooseBuildSide chooses the table that takes less memory to hold. Until then Tables are the left and the right one.
 func (p *planner) chooseBuildSide(inputs [2]*table.Table) {
 	j, ranks := &p.Job, float64(len(p.Ranks))
-	combines := !j.How.Pairs() && p.Tables[right].Pilot.repeats()
-	var held, size [2]float64
+	var size [2]float64
 	for i, in := range inputs {
-		pilot, rows := p.Tables[i].Pilot, float64(in.Rows)
+		t, rows := &p.Tables[i], float64(in.Rows)
 		most := rows
-		if i == right && combines {
-			most = ranks * pilot.mostDistinct(rows/ranks)
+		t.SortedBy, t.Combines = in.SortedBy, i == right && !j.How.Pairs() && t.Pilot.repeats()
+		if t.Combines {
+			most = ranks * t.Pilot.mostDistinct(rows/ranks)
 		}
-		held[i] = min(rows*pilot.passing(), most)
-		most = min(rows*(pilot.passing()+1.0/pilotWindows), most) // The rows between two of the pilot's windows may all pass.
+		t.Held = min(rows*t.Pilot.passing(), most)
+		most = min(rows*(t.Pilot.passing()+1.0/pilotWindows), most) // The rows between two of the pilot's windows may all pass.
 		size[i] = spec.Footprint(most, in.Bytes*most/max(rows, 1))
+		j.Rows[i], j.RowBytes[i], j.Passing[i] = in.Rows, in.Bytes/max(rows, 1), t.Pilot.passing()
 	}
-	j.BuildIsLeft = size[left] < size[right]
-	j.Combines, j.Held = combines && !j.BuildIsLeft, spec.LeftRight(j, held)[skew.Build]
+	j.BuildIsLeft = true
+	if size[left] >= size[right] {
+		p.swapSides()
+	}
+	p.startBuild()
+}
+
+// swapSides makes the build table the probe table. startBuild must follow.
+func (p *planner) swapSides() {
+	j := &p.Job
+	j.BuildIsLeft = !j.BuildIsLeft
+	slices.Reverse(p.Tables[:])
+	slices.Reverse(j.Rows[:])
+	slices.Reverse(j.RowBytes[:])
+	slices.Reverse(j.Passing[:])
+}
+
+// startBuild sets all that follows from which table is held.
+func (p *planner) startBuild() {
+	j, build := &p.Job, &p.Tables[skew.Build]
+	build.keepFilesWhole()
+	j.Combines, j.Held, j.SortedBy = build.Combines, build.Held, ""
+	if j.Writes(skew.Probe) {
+		j.SortedBy = p.Tables[skew.Probe].SortedBy
+	}
+	p.Estimates, p.Spread = spec.Estimates{Output: j.Passed(skew.Probe) * j.Passing[skew.Build]}, skew.Spread{}
+	p.NeedsSampling = len(p.Ranks) > 1 && p.canMatch()
 }
 
 func checkArgs(a *spec.Args, ranks int) error {
@@ -123,7 +140,8 @@ func (p *planner) sampleTables(ctx context.Context, inputs [2]*table.Table, samp
 	for i, in := range inputs {
 		looks.Go(func() error {
 			p.Tables[i] = newTableState(in, formats[i].Fields, len(p.Ranks))
-			return sample(ctx, in, formats[i], &p.Tables[i])
+			p.Tables[i].KeyIsWritten = slices.ContainsFunc(p.Job.Layout.Given(i), func(field int) bool { return slices.Contains(formats[i].Fields, field) })
+			return sample(ctx, &p.Job, in, formats[i], &p.Tables[i])
 		})
 	}
 	return looks.Wait()

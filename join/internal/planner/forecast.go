@@ -20,15 +20,15 @@ type columnNote struct {
 	Type string `json:"type"`
 }
 
-// Forecast is the join's lockstep.Program.Forecast. It is the planner, with a guess from
-// the footers in place of the sample of rows, unless it is to be thorough. Only a sample can show what a filter leaves.
+// Forecast is the join's lockstep.Program.Forecast. It is the planner, with a guess from the footers in place of the
+// pilot sample, unless it is to be thorough. It must find the same size for the build table as the planner will, and
+// only a sample can show what is left of that by a filter, or by the combining of a semi or anti join.
 func Forecast(ctx context.Context, s *lockstep.Saved) (lockstep.Forecast, error) {
-	p, err := begin(ctx, s, func(ctx context.Context, in *table.Table, format *key.Format, t *tableState) error {
-		if s.Thorough || format.Filters() {
-			return readSample(ctx, in, format, t)
+	p, err := begin(ctx, s, func(ctx context.Context, j *spec.Job, in *table.Table, format *key.Format, t *tableState) error {
+		if s.Thorough || format.Filters() || !j.How.Pairs() {
+			return readSample(ctx, j, in, format, t)
 		}
-		in.GuessOrder()
-		return nil
+		return in.Peek(ctx)
 	})
 	if err != nil {
 		return nil, lockstep.Refuse(err)

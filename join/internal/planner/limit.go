@@ -1,7 +1,11 @@
 package planner
 
 import (
+	"cmp"
+	"context"
 	"fmt"
+
+	"golang.org/x/sync/errgroup"
 
 	"lockstep/internal/cardinality"
 	"lockstep/join/internal/skew"
@@ -10,20 +14,43 @@ import (
 // Unless a job has a limit of its own, it may give usualFanOut times the rows of its inputs, or usualRows.
 const usualFanOut, usualRows = 100, 1e9
 
-// limitOutput estimates the output from the pilot samples, if there are any, and refuses a job that would run away.
-func (p *planner) limitOutput(inputRows int64) error {
+// A doubtful sample is drawn again, scaleStep times as large, up to mostScale times the pilot sample.
+const scaleStep, mostScale = 8, 64
+
+// limitOutput estimates the output from the pilot samples, if there are any. The first rows of sorted files can mislead
+// that estimate by any factor, so it refuses a job only if the rows that it has read have too many pairs already. Pairs grow with
+// the square of a sample, so a small one convicts a wrong key. Any other job is stopped if its output does pass the limit.
+func (p *planner) limitOutput(ctx context.Context, inputRows int64) error {
 	p.MaxRows = max(usualFanOut*inputRows, usualRows)
-	j, build, probe := &p.Job, &p.Tables[skew.Build].Pilot, &p.Tables[skew.Probe].Pilot
+	j, limit := &p.Job, float64(cmp.Or(p.saved.MaxRows, p.MaxRows))
+	samples := [2]pilotSample{p.Tables[0].Pilot, p.Tables[1].Pilot}
+	build, probe := &samples[skew.Build], &samples[skew.Probe]
 	if build.keys == nil || probe.keys == nil {
 		return nil
 	}
-	e := cardinality.Join(probe.sample, build.sample, build.keys.Find(nil, &probe.keys.Keys), p.Tables[0].Clustered && p.Tables[1].Clustered)
+	var e cardinality.Estimate
+	for scale := scaleStep; ; scale *= scaleStep {
+		e = cardinality.Join(probe.sample, build.sample, build.keys.Find(nil, &probe.keys.Keys), p.Tables[0].Clustered && p.Tables[1].Clustered)
+		if !j.How.Pairs() || e.Pairs <= limit || e.LeastPairs > limit || scale > mostScale {
+			break
+		}
+		draws, ctx := errgroup.WithContext(ctx)
+		for side := range samples {
+			draws.Go(func() (err error) {
+				samples[side], err = drawPilot(ctx, samples[side].source, &p.Tables[side].Catalog, len(p.Ranks), scale)
+				return err
+			})
+		}
+		if err := draws.Wait(); err != nil {
+			return err
+		}
+	}
 	var rows, least float64
 	if j.How.Pairs() {
 		rows, least = e.Pairs, e.LeastPairs
 	}
 	if build.repeats() {
-		p.Estimates.Output = max(p.Estimates.Output, rows)
+		p.Estimates.Output = max(p.Estimates.Output, min(rows, limit))
 	}
 	for side, partnered := range map[skew.Side]float64{skew.Probe: e.Partnered[0], skew.Build: e.Partnered[1]} {
 		if j.Unpaired(side).Matched {
@@ -33,13 +60,12 @@ func (p *planner) limitOutput(inputRows int64) error {
 		}
 	}
 	p.notes["expected_rows"] = rows
-	// A limit that was given is also enforced as the job runs, so a doubt can wait until then.
-	switch given := p.saved.MaxRows; {
-	case given > 0 && least > float64(given):
-		return fmt.Errorf("the join is expected to give about %s rows, and --max-rows is %d", cardinality.Spell(rows), given)
-	case given == 0 && rows > float64(p.MaxRows):
-		return fmt.Errorf("the join is expected to give about %s rows from %s, since keys repeat in both tables: check --on, or allow it with --max-rows",
-			cardinality.Spell(rows), cardinality.Spell(float64(inputRows)))
+	switch {
+	case least <= limit:
+		return nil
+	case p.saved.MaxRows > 0:
+		return fmt.Errorf("the join is expected to give about %s rows, and --max-rows is %d", cardinality.Spell(rows), p.saved.MaxRows)
 	}
-	return nil
+	return fmt.Errorf("the join is expected to give about %s rows from %s, since keys repeat in both tables: check --on, or allow it with --max-rows",
+		cardinality.Spell(rows), cardinality.Spell(float64(inputRows)))
 }

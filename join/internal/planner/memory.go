@@ -105,12 +105,18 @@ func (p *planner) matchers(w work, written float64) int {
 	return int(n + 0.5)
 }
 
-// margin is what planning leaves for partitions above the mean, and for copies.
-const margin = 1.2
+// margin is what planning leaves for partitions above the mean, and for copies. Some keys are held
+// once more, which may use that up, but for leastMargin.
+const margin, leastMargin = 1.2, 1.05
 
 // buildMemory returns what all ranks' partitions need together.
 func (p *planner) buildMemory() float64 {
-	return margin * spec.Footprint(p.Job.Held, p.Job.Held*p.Job.RowBytes[skew.Build])
+	held, build := p.Job.Held, &p.Tables[skew.Build]
+	rows, keys := spec.Footprint(held, held*p.Job.RowBytes[skew.Build]), 0.0
+	if build.KeyIsWritten {
+		keys = held * build.Pilot.KeyBytes
+	}
+	return max(margin*rows, leastMargin*(rows+keys))
 }
 
 // checkFit says why the build table cannot be held, if it cannot.

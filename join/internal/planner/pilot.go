@@ -35,12 +35,14 @@ type pilotSample struct {
 	Rejected float64 // by the filter
 
 	// These are for the first plan alone.
+	source *scan.Table
 	keys   *index.Set
 	sample *cardinality.Sample
 }
 
-func drawPilot(ctx context.Context, s *scan.Table, c *catalog, ranks int) (pilotSample, error) {
-	reading := s.Keys(ctx, s.Inputs(c.pieces(pilotSpans(c.Groups)...)), parquet.ReadOptions{Window: 4 * spec.MiB, Waste: 2 * spec.MiB})
+// drawPilot draws scale times the usual windows.
+func drawPilot(ctx context.Context, s *scan.Table, c *catalog, ranks, scale int) (pilotSample, error) {
+	reading := s.Keys(ctx, s.Inputs(c.pieces(pilotSpans(c.Groups, scale)...)), parquet.ReadOptions{Window: 4 * spec.MiB, Waste: 2 * spec.MiB})
 	defer reading.Close()
 	batch, format := s.KeyBatch()
 	rows := c.offsets().All().Rows()
@@ -63,7 +65,7 @@ func drawPilot(ctx context.Context, s *scan.Table, c *catalog, ranks int) (pilot
 		}
 	}
 	sample := pilotSample{Rows: float64(max(len(numbers), 1)), Distinct: float64(set.Len()), Rejected: float64(rejected)}
-	sample.keys, sample.sample = set, cardinality.NewSample(numbers, set.Len(), rows)
+	sample.source, sample.keys, sample.sample = s, set, cardinality.NewSample(numbers, set.Len(), rows)
 	sample.Early = float64(slices.Max(append(slices.Clip(numbers[:len(numbers)/2]), 0)) + 1)
 	sample.KeyBytes = max(8, float64(set.Keys.Size())/max(sample.Distinct, 1))
 	// A shuffle leaves a key's probe rows where they are if the key is common enough for the
@@ -80,16 +82,16 @@ func drawPilot(ctx context.Context, s *scan.Table, c *catalog, ranks int) (pilot
 }
 
 // pilotSpans returns the first rows of row groups that are spread over a table.
-func pilotSpans(groups []split.Group) (spans []split.Span) {
+func pilotSpans(groups []split.Group, scale int) (spans []split.Span) {
 	starts := make([]int64, len(groups)+1)
 	for i, g := range groups {
 		starts[i+1] = starts[i] + g.Rows
 	}
-	n := min(len(groups), pilotWindows)
+	n := min(len(groups), scale*pilotWindows)
 	for i := range n {
 		first := i * len(groups) / n
 		from, next := starts[first], starts[min((i+1)*len(groups)/n, first+windowGroups)]
-		spans = append(spans, split.Span{From: from, To: min(from+int64(pilotRows/n), next)})
+		spans = append(spans, split.Span{From: from, To: min(from+int64(scale*pilotRows/n), next)})
 	}
 	return spans
 }

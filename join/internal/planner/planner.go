@@ -39,6 +39,8 @@ type planner struct {
 	// FailedBuilds counts the rounds that were given up for a partition, and Spread is the remedy.
 	FailedBuilds int
 	Spread       skew.Spread
+	// SwappedAfter is how many of those came before the tables last changed sides.
+	SwappedAfter int
 	// FailedLookups counts the rounds in which a rank had no room for its keys or their answers.
 	FailedLookups int
 	// Ranks has what is known of each.
@@ -182,7 +184,7 @@ func (p *planner) planRound() (*lockstep.Plan, error) {
 	w := p.inWaves(all.part(rounds))
 	p.Sizes, p.Distinct = p.sizes(w), int(probe.Pilot.distinct(w.waveRows()))
 	p.LostLimit, p.LeftoverCost = p.leavingLimits(w)
-	p.BuildRounds = build.Rounds
+	p.BuildRounds, p.Weighs = build.Rounds, p.FailedBuilds > 0
 	if p.Phase.Reads(skew.Build) {
 		p.BuildRounds++
 	}

@@ -141,15 +141,25 @@ func (p *planner) accept(results []spec.Result, total *spec.Result) (err error) 
 const mostBuilds = 4
 
 // buildAgain answers a partition that had no room, by spreading the keys that took most of it.
+// If that cannot help, the sample may have taken the larger table for the smaller.
 func (p *planner) buildAgain(o spec.Overflow) error {
 	p.FailedBuilds++
-	hopeful := p.Spread.Widen(o.Lines, p.Estimates.Grids) && p.FailedBuilds < mostBuilds
-	// It may fit after all if the job has been resumed with more memory.
-	if !hopeful && p.saved.Memory <= o.Memory {
-		return p.Job.PartitionError(o.Footprint, p.saved.Memory)
-	}
+	hopeful := p.Spread.Widen(o.Lines, p.Estimates.Grids) && p.FailedBuilds-p.SwappedAfter < mostBuilds
 	p.Tables[skew.Build].restart(len(p.Ranks))
 	clear(p.Ranks)
+	// It may fit after all if the job has been resumed with more memory.
+	if hopeful || p.saved.Memory > o.Memory {
+		return nil
+	}
+	err := p.Job.PartitionError(o.Footprint, p.saved.Memory)
+	p.Tables[skew.Build].TooLargeFor = p.saved.Memory
+	p.swapSides()
+	p.startBuild()
+	if p.Tables[skew.Build].TooLargeFor >= p.saved.Memory || p.checkFit() != nil {
+		return err
+	}
+	p.SwappedAfter = p.FailedBuilds
+	p.choosePlan()
 	return nil
 }
 

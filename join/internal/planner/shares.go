@@ -25,6 +25,14 @@ type tableState struct {
 	Clustered bool
 	// Pruned says that a filter has ruled out some row groups.
 	Pruned bool
+	// Combines and Held are the Job's if this is the build table, and SortedBy if it is the probe table.
+	Combines bool
+	Held     float64
+	SortedBy string
+	// TooLargeFor is the memory of the workers that could not hold it, if any have tried.
+	TooLargeFor int64
+	// KeyIsWritten says that the output has a key column of this table.
+	KeyIsWritten bool
 
 	// Splits has what remains of each rank's part of the table. Every round takes a slice
 	// of every split, so that each round is like the whole table even if that is sorted.

@@ -38,6 +38,9 @@ type Task struct {
 	SmallSample bool `json:",omitempty"`
 	// BuildRounds counts the rounds so far that build, this one included.
 	BuildRounds int
+	// Weighs is set once a partition has overflowed. All ranks then name their heavy keys: spreading
+	// only those of the fullest ranks would make the next ones overflow.
+	Weighs bool `json:",omitempty"`
 	// Grids come with the first of those only, and ranks save them.
 	Grids []byte
 	// Probed says that an earlier round has probed, and Last that this one is given all probe rows that remain.

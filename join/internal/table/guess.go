@@ -2,16 +2,6 @@ package table
 
 import "lockstep/internal/parquet"
 
-// GuessOrder sets SortedBy from the footers alone, for a caller that may not Peek.
-func (t *Table) GuessOrder() {
-	for i, field := range t.Schema.Fields {
-		if t.Clustered(i) {
-			t.SortedBy = field.Name
-			return
-		}
-	}
-}
-
 // Clustered reports whether the footers show row groups to hold different ranges
 // of a field's values. In a table that is in no order, nearly all ranges overlap.
 func (t *Table) Clustered(field int) bool {

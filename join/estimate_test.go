@@ -1,0 +1,125 @@
+package join
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"regexp"
+	"strconv"
+	"strings"
+	"testing"
+
+	"lockstep"
+	"lockstep/internal/columnar"
+	"lockstep/join/internal/spec"
+	"lockstep/locksteptest"
+)
+
+// placeholdersFirst returns eight files, of which each begins with more rows of the key 0 than the pilot sample reads.
+func placeholdersFirst(fileRows int) testTable {
+	const placeholders = 33_000
+	table := rowsOf(8*fileRows, func(row int) int { return row * min(row%fileRows/placeholders, 1) })
+	table.fileRows, table.padBytes = fileRows, func(int) int { return 0 }
+	return table
+}
+
+// saved returns what the first Plan of a trial is told.
+func (c trial) saved(t *testing.T) *lockstep.Saved {
+	c.args.Left, c.args.Right, c.args.On = c.left.write(t), c.right.write(t), []string{"key"}
+	args, err := json.Marshal(c.args)
+	must(t, err)
+	return &lockstep.Saved{Args: args, Out: t.TempDir(), Ranks: c.options.Ranks, Limits: lockstep.Limits{Memory: c.options.Memory}}
+}
+
+func TestTheOtherTableIsHeldIfTheOneThatSeemedSmallerDoesNotFit(t *testing.T) {
+	for _, plan := range plans {
+		c := trial{left: rowsOf(1000, func(row int) int { return row * 499 }), right: placeholdersFirst(66_000)}
+		c.args, c.options = Args{How: Semi, Plan: plan, MinRounds: 2}, locksteptest.Options{Ranks: 2, Memory: 40 * mib}
+		// A replacement in the last round takes its routes from the store.
+		c.options.Kills = []locksteptest.Kill{{Rank: 1, Round: 6, BeforeStep: true}}
+		result := c.check(t, c.start(t, Program))
+		if result.Notes["build_side"] != "left" || fmt.Sprint(result.Notes["builds_given_up"]) == "0" {
+			t.Errorf("the rounds were %q, and the notes %v", labels(result), result.Notes)
+		}
+	}
+}
+
+func TestAfterAnOverflowEveryRankNamesItsHeavyKeys(t *testing.T) {
+	c := heavyInBytes()
+	c.args.Plan, c.options.Memory = PlanShuffle, 100*mib
+	named := 0
+	program := altered(func(task *spec.Task) { task.Weighs = true })
+	plan := program.Plan
+	program.Plan = func(ctx context.Context, s *lockstep.Saved) (*lockstep.Plan, error) {
+		results, _ := lockstep.DecodeAll[spec.Result](s.Reports) // The planner does so too.
+		for _, r := range results {
+			if !r.Overflow.Any() {
+				named += len(r.Overflow.Lines)
+			}
+		}
+		return plan(ctx, s)
+	}
+	if c.check(t, c.start(t, program)); named == 0 {
+		t.Error("no rank that had room named the heavy key")
+	}
+}
+
+func TestOnlyPairsThatWereSeenRefuseAJob(t *testing.T) {
+	const rows = 1 << 20
+	firstOfFile := rowsOf(rows, func(row int) int { return row % (rows / 8) })
+	firstOfFile.fileRows = rows / 8
+	for name, c := range map[string]struct {
+		left, right testTable
+		pairs       int64
+	}{
+		"a hot key first":             {rowsOf(rows, func(row int) int { return row * min(row/4200, 1) }), rowsOf(rows, func(row int) int { return row * min(row/4200, 1) }), 4200*4200 + rows - 4200},
+		"the same keys in every file": {firstOfFile, firstOfFile, 8 * rows},
+		"only the first keys match":   {rowsOf(rows, unique), rowsOf(3000, unique), 3000},
+	} {
+		s := trial{left: c.left, right: c.right, options: locksteptest.Options{Ranks: 2, Memory: gib}}.saved(t)
+		for limit, refused := range map[int64]bool{c.pairs: false, c.pairs / 2: true} {
+			s.MaxRows = limit
+			if _, err := Program.Plan(t.Context(), s); (err != nil) != refused {
+				t.Errorf("%s: %d pairs and a limit of %d: %v", name, c.pairs, limit, err)
+			}
+		}
+	}
+}
+
+func TestAForecastNeedsTheWorkersThatThePlanDoes(t *testing.T) {
+	// The footers show little of the first one's strings, and nothing of the second one's few keys.
+	long := rowsOf(40_000, unique)
+	long.padBytes = func(id int) int { return 2000 * min(id%50, 1) }
+	for _, c := range []trial{
+		{left: long, right: long},
+		{left: rowsOf(600_000, unique), right: rowsOf(600_000, below(10)), args: Args{How: Semi}},
+	} {
+		c.options.Memory = 64 * mib
+		s := c.saved(t)
+		for _, s.Ranks = range []int{1, 4, 16} {
+			_, refusal := Program.Plan(t.Context(), s)
+			forecast, err := Program.Forecast(t.Context(), s)
+			if err == nil {
+				_, err = forecast(s.Ranks)
+			}
+			if (err == nil) != (refusal == nil) {
+				t.Errorf("on %d ranks the plan says %v, and the forecast %v", s.Ranks, refusal, err)
+			}
+		}
+	}
+}
+
+func TestTheWorkersThatARefusalAsksForHoldLongKeys(t *testing.T) {
+	table := rowsOf(60_000, unique)
+	table.kind, table.keyBytes, table.shuffled = columnar.String, 400, true
+	c := trial{left: table, right: table, args: Args{How: Full}, options: locksteptest.Options{Ranks: 1, Memory: 64 * mib}}
+	_, err := Program.Plan(t.Context(), c.saved(t))
+	advice := regexp.MustCompile(`at least (\d+) workers`).FindStringSubmatch(fmt.Sprint(err))
+	if advice == nil {
+		t.Fatal(err)
+	}
+	c.options.Ranks, _ = strconv.Atoi(advice[1])
+	if result, err := c.start(t, Program).Wait(); err != nil || result.RowsOut != 60_000 || strings.Count(labels(result), "sample") > 1 {
+		t.Errorf("%d workers gave %d rows in the rounds %q: %v", c.options.Ranks, result.RowsOut, labels(result), err)
+	}
+}
