@@ -27,6 +27,9 @@ import (
 // A worker is what one incarnation of a rank keeps between rounds. All of it is a
 // cache: of the plan, of the inputs, or of checkpoints that a replacement loads.
 type worker struct {
+	// buildIsLeft is the Job's, which changes if the first choice did not fit. The rest is then of no use.
+	buildIsLeft bool
+
 	tables    [2]*scan.Table // by skew.Side
 	columns   *columnMap
 	routes    *skew.Router
@@ -55,7 +58,9 @@ func Step(ctx context.Context, r *lockstep.Round) (err error) {
 	case s.Phase == spec.Sampling:
 		s.result.Estimates, err = s.sample(ctx)
 	case s.Phase != spec.Finishing:
-		err = s.join(ctx)
+		if err = s.join(ctx); err == nil && !r.Replaying() {
+			err = s.checkAccounted()
+		}
 	case r.Rank() == 0:
 		err = s.writeEmpty(ctx)
 	}
@@ -69,6 +74,9 @@ func Step(ctx context.Context, r *lockstep.Round) (err error) {
 func (s *step) open() (err error) {
 	if err := json.Unmarshal(s.round.Common(), &s.Task); err != nil {
 		return err
+	}
+	if s.buildIsLeft != s.Job.BuildIsLeft {
+		*s.worker = worker{buildIsLeft: s.Job.BuildIsLeft}
 	}
 	if err := json.Unmarshal(s.round.Share(), &s.share); err != nil || s.columns != nil {
 		return err
@@ -116,6 +124,33 @@ func (s *step) join(ctx context.Context) error {
 	return run(ctx)
 }
 
+// checkAccounted fails unless the result accounts for all rows of the share. The planner checks
+// the whole job, but by then the round is saved, and every resume would fail in the same way.
+func (s *step) checkAccounted() error {
+	if s.result.Overflow.Any() {
+		return nil // The round is given up.
+	}
+	given := [2]int64{skew.Build: scan.Rows(s.share.Build)}
+	if s.result.Left == "" {
+		given[skew.Probe] = scan.Rows(slices.Concat(s.share.Probe...))
+	}
+	for side, count := range s.result.Tables {
+		var read int64
+		for _, span := range count.Read {
+			read += span.Rows()
+		}
+		if read != given[side] {
+			return fmt.Errorf("the rank was given %d rows of %s, but has read %d", given[side], s.Job.URL(skew.Side(side)), read)
+		}
+	}
+	// In a lookup, no other rank has a say in these rows.
+	o := s.result.Tables[skew.Probe].Outcomes
+	if decided := o.Matched + o.Unmatched + o.Rejected; s.Plan == spec.PlanLookup && decided != given[skew.Probe] {
+		return fmt.Errorf("the rank was given %d rows of %s, but has looked up %d", given[skew.Probe], s.Job.URL(skew.Probe), decided)
+	}
+	return nil
+}
+
 // gridsName is the checkpoint that holds the heavy keys' grids.
 const gridsName = "grids"
 
@@ -123,8 +158,8 @@ func (s *step) loadRoutes(ctx context.Context) (err error) {
 	grids := s.Grids
 	switch {
 	case s.Phase.Reads(skew.Build) && s.BuildRounds == 1:
-		s.partition = nil // of a round that was given up
-		if len(grids) > 0 {
+		s.partition = nil               // of a round that was given up
+		if len(grids) > 0 || s.Weighs { // A build that was given up may have saved others.
 			s.round.Save(gridsName, grids)
 		}
 	case s.routes != nil:
