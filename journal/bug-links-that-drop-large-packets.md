@@ -8,4 +8,4 @@
 
 **Test.** `starvation_test.go` in `internal/coordinator/detector` has the rule, with the jobs that must keep their workers. `TestALinkIsStuckOnlyWhileItOwesBytesAndDeliversNone` in `heal` and `TestDataCountsAsArrivedBeforeItsFrameIsWhole` in `mesh` have its inputs. `TestALossyWorkerOfAnyProgramIsReplaced` in `test/faults` runs all of it.
 
-**Cost.** Heartbeats have two more fields. A worker that is connected to a relay asks the kernel about that connection four times a second. The review's job took about 20 s with the fault.
+**Cost.** Heartbeats have three more fields. A worker that is connected to a relay asks the kernel about that connection four times a second. The review's job took about 20 s with the fault.

@@ -4,8 +4,10 @@
 
 **Cause.** As with [a path that drops large packets](bug-links-that-drop-large-packets.md), its links kept coming up, so nothing was reported. Unlike those, they deliver a trickle, so "nothing has arrived" would not find them.
 
-**Fix.** The same rule, which compares what the job moves with a least rate. A trickle costs a worker only if a few workers account for nearly all of the time for which links were stuck. So a job whose network is poor everywhere is left to crawl. [The protocol](../docs/protocol.md#who-has-failed) has the rule.
+**Fix.** The same rule, which compares what the job moves with a least rate. A trickle costs a worker only if the suspects are few, and the links between the others are far better. So a job whose network is poor everywhere is left to crawl. [The protocol](../docs/protocol.md#who-has-failed) has the rule.
 
 **Test.** `TestALossyWorkerOfAnyProgramIsReplaced` in `test/faults`, and `starvation_test.go` in `internal/coordinator/detector`.
 
 **Cost.** With two workers, a bad worker cannot be told from a bad network, so the healthy one may be replaced first. The wait doubles each time. A job that crawls alike on all links ends only by finishing, or by `--round-timeout`.
+
+**Tries that failed.** Counting all bytes that arrive: a frame starts again on each new link, so a worker that lost 40% of its packets seemed to deliver well for over a minute. Asking that the suspects account for four fifths of the time stuck: two of any four workers do, and with 25% loss on all links two were replaced. Taking 12 s without a byte for a standstill: that job still lost a worker, though the mesh may wait 30 s before it tries a new link.

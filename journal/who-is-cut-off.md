@@ -73,8 +73,8 @@ A silent death costs what it did, 2.5 s and a launch. We looked for a safe way t
 whose NAT has dropped its control connection is just as silent, and needs 1.2 s to notice, and a second more if its
 SYN is lost. Peers cannot confirm a death sooner, since their kernels have the same evidence.
 
-Links that keep coming up and then carry nothing are not reported. The old rule would have found that worker. To the
-new one it is infinitely slow, which is a matter for whatever replaces stragglers.
+Links that keep coming up and then carry nothing are not reported as missing. The old rule would have found that worker. To the
+new one it is infinitely slow. That was left to the rule for stragglers, which [was not enough](bug-links-that-drop-large-packets.md).
 
 ## Clean runs
 

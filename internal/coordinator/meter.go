@@ -35,7 +35,7 @@ func (s *lastReached) reach(r wire.Rank, now time.Duration) {
 func (m *Machine) onHeartbeat(r wire.Rank, attempt wire.Attempt, heartbeat *control.Heartbeat) {
 	s := &m.ranks[r]
 	m.detector.Routes(r, heartbeat.Registered, heartbeat.Routes)
-	m.detector.Delivered(r, heartbeat.Routes.Arrived+heartbeat.Usage.StoreBytesRead+heartbeat.Usage.StoreBytesWritten)
+	m.detector.Delivered(r, heartbeat.Routes.Arrived+heartbeat.Usage.StoreBytesRead+heartbeat.Usage.StoreBytesWritten, heartbeat.Routes.Wasted)
 	s.heartbeat, s.heartbeatAttempt = *heartbeat, attempt
 	if attempt == m.log.Attempt {
 		m.onMilestone(r, heartbeat.Milestone)

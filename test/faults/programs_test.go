@@ -53,10 +53,11 @@ func TestEveryCollectiveSurvivesFaults(t *testing.T) {
 }
 
 // The program does not ask for slow workers to be replaced, and the lossy one's links keep coming up.
+// They could not carry its data in the time that the test allows.
 func TestALossyWorkerOfAnyProgramIsReplaced(t *testing.T) {
 	t.Parallel()
 	lossy := on("saved", 1, `"do": "lose", "loss": 0.5, "ranks": [1], "from": ["peers"]`)
-	_, events := runProgram(t, []string{lossy}, "../../internal/programs/exercise", "--args", "1000000", "--workers", "4", "--link-rate", "80mbit", "--memory", "1GiB")
+	_, events := runProgram(t, []string{lossy}, "../../internal/programs/exercise", "--args", "8000000", "--workers", "4", "--memory", "1GiB")
 	if !slices.ContainsFunc(events, func(e promises.Event) bool { return e.Kind == "evicted" && e.Rank == 1 }) {
 		t.Error("it was not replaced")
 	}

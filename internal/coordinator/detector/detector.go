@@ -87,9 +87,10 @@ type worker struct {
 	linkedAt      time.Duration
 
 	// stuck has the neighbours to which its links were stuck at routesAt, its last report.
-	stuck     []wire.Peer
-	routesAt  time.Duration
-	delivered int64
+	stuck    []wire.Peer
+	routesAt time.Duration
+	// delivered is the bytes that it has moved, and gained the most that those have been without the wasted ones.
+	delivered, gained int64
 }
 
 // New returns a detector that watches nobody yet.

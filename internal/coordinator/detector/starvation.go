@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"lockstep/internal/net/heal"
 	"lockstep/internal/proto/wire"
 )
 
@@ -15,12 +16,13 @@ import (
 // Each heartbeat names the neighbours to which a link is stuck just now. A worker's lag grows for as
 // long as it is at either end of such a link. Congestion makes links stick too, but some worker is
 // then moving many bytes. So every byte that the job moves, anywhere, takes its worth off every lag.
-// That only delays the verdict on a bad link, since in the end all ranks wait for it.
+// That only delays the verdict on a bad link, since in the end all ranks wait for it. The bytes of a
+// frame whose link breaks have to come again, and count only once.
 //
 // The suspect of a stuck link is the end whose links have been stuck for longer in this round. It is
-// replaced when its lag exceeds the patience, if a few suspects account for nearly all of that time.
-// If they do not, the whole network is poor and a new worker would fare no better, so the job is
-// left to crawl. But if nothing at all has been delivered for that long, all suspects are replaced.
+// replaced when its lag exceeds the patience, if the suspects are few and the others' links are far better.
+// Otherwise the whole network is poor and a new worker would fare no better, so the job is
+// left to crawl. But if nothing at all is delivered, all suspects are replaced.
 
 const (
 	// leastRate is the bytes a second at which the whole job's traffic keeps a lag from growing.
@@ -30,10 +32,12 @@ const (
 	patienceLeases = 4
 	// A lag fades so many times more slowly than it grows: a bad link is often down, and then not stuck.
 	fading = 4
-	// nearlyAll is the part of the time stuck that the suspects must account for.
-	nearlyAll = 0.8
-	// maxStarved is how many workers a rank may lose this way before it is hopeless that nothing is delivered.
-	maxStarved = 2
+	// farBetter is how many times less than the average the links between the others must have been stuck.
+	farBetter = 5
+	// standstill is how long nothing must be delivered. It is enough for the mesh to give up a link and try another.
+	standstill = heal.MaxBackoff + 5*time.Second
+	// maxRelapses is how often nothing may be delivered although the suspect is a replacement already.
+	maxRelapses = 1
 )
 
 // starvation is what is known of stuck links since the job last made progress.
@@ -41,9 +45,10 @@ type starvation struct {
 	lags     []time.Duration // by rank
 	replaced []int           // by rank
 	stuckFor map[link]time.Duration
+	relapses int
 
 	judgedAt, deliveredAt time.Duration
-	delivered             int64 // bytes since judgedAt
+	gained                int64 // bytes since judgedAt
 }
 
 // link is the worker that cannot send, and the one that it sends to.
@@ -56,12 +61,15 @@ func newStarvation(ranks int, now time.Duration) starvation {
 	}
 }
 
-// Delivered notes how many bytes a rank's worker has had from its links, and moved to and from the store.
-func (d *Detector) Delivered(r wire.Rank, total int64) {
-	if w := &d.workers[r]; total > w.delivered {
-		d.starvation.delivered += total - w.delivered
-		w.delivered, d.starvation.deliveredAt = total, d.now
+// Delivered notes how many bytes a rank's worker has had from its links and moved to and
+// from the store, and how many of those were wasted.
+func (d *Detector) Delivered(r wire.Rank, total, wasted int64) {
+	w, s := &d.workers[r], &d.starvation
+	if total > w.delivered {
+		w.delivered, s.deliveredAt = total, d.now
 	}
+	gain := max(total-wasted-w.gained, 0)
+	w.gained, s.gained = w.gained+gain, s.gained+gain
 }
 
 // judgeStarvation finds the workers that are starved, and forgets them.
@@ -72,22 +80,21 @@ func (d *Detector) judgeStarvation() (failed []Failure, hopeless bool) {
 		return nil, false
 	}
 	suspects, standOut := d.starvedSuspects(stuck)
-	for _, r := range suspects {
-		standsStill := d.now-s.deliveredAt > d.patience(r)
-		if standsStill && s.replaced[r] >= maxStarved {
+	standsStill := d.now-s.deliveredAt > standstill
+	if len(suspects) == 0 || !standOut && !standsStill {
+		return nil, false
+	}
+	if standsStill && slices.ContainsFunc(suspects, func(r wire.Rank) bool { return s.replaced[r] > 0 }) {
+		if s.relapses++; s.relapses > maxRelapses {
 			return nil, true
 		}
-		if standsStill || standOut {
-			failed = append(failed, Failure{r, Starved})
-		}
 	}
-	for _, f := range failed {
-		s.replaced[f.Rank]++
-		d.Forget(f.Rank)
+	for _, r := range suspects {
+		failed = append(failed, Failure{r, Starved})
+		s.replaced[r]++
+		d.Forget(r)
 	}
-	if len(failed) > 0 {
-		clear(s.lags) // The other ends may only have suffered from these.
-	}
+	clear(s.lags) // The other ends may only have suffered from these.
 	return failed, false
 }
 
@@ -122,8 +129,8 @@ func (d *Detector) updateLags(stuck []link) {
 	s := &d.starvation
 	span := min(d.now-s.judgedAt, Overdue) // Any more is a pause of the coordinator's.
 	rate := min(cmp.Or(d.LinkRate/linkParts, leastRate), leastRate)
-	worth := time.Duration(min(float64(s.delivered)/float64(rate), time.Hour.Seconds()) * float64(time.Second))
-	s.judgedAt, s.delivered = d.now, 0
+	worth := time.Duration(min(float64(s.gained)/float64(rate), time.Hour.Seconds()) * float64(time.Second))
+	s.judgedAt, s.gained = d.now, 0
 
 	isEnd := map[wire.Rank]bool{}
 	for _, l := range stuck {
@@ -140,7 +147,7 @@ func (d *Detector) updateLags(stuck []link) {
 }
 
 // starvedSuspects returns the suspects whose lag exceeds their patience, and whether
-// they are few, and account for nearly all of the time for which links have been stuck.
+// they are few, and the links between the other workers are far better.
 func (d *Detector) starvedSuspects(stuck []link) (suspects []wire.Rank, standOut bool) {
 	s := &d.starvation
 	maps.DeleteFunc(s.stuckFor, func(l link, _ time.Duration) bool { return !d.holds(l[0]) || !d.holds(l[1]) })
@@ -160,13 +167,14 @@ func (d *Detector) starvedSuspects(stuck []link) (suspects []wire.Rank, standOut
 			isSuspect[end.Rank] = true
 		}
 	}
-	var all, theirs time.Duration
+	var all, others float64
 	for l, t := range s.stuckFor {
-		all += t
-		if isSuspect[l[0].Rank] || isSuspect[l[1].Rank] {
-			theirs += t
+		all += t.Seconds()
+		if !isSuspect[l[0].Rank] && !isSuspect[l[1].Rank] {
+			others += t.Seconds()
 		}
 	}
-	suspects = slices.Sorted(maps.Keys(isSuspect))
-	return suspects, len(suspects) <= wire.Few(len(d.workers)) && theirs.Seconds() >= nearlyAll*all.Seconds()
+	pairs := func(ranks int) float64 { return float64(ranks * (ranks - 1)) }
+	ranks, few := len(d.workers), len(isSuspect)
+	return slices.Sorted(maps.Keys(isSuspect)), few <= wire.Few(ranks) && farBetter*others*pairs(ranks) <= all*pairs(ranks-few)
 }

@@ -29,7 +29,7 @@ func (j *job) expectStarved(d time.Duration, rate int64, stuck func(from, to wir
 			j.Heard(from.Rank)
 			j.Routes(from.Rank, true, routes)
 		}
-		j.Delivered(0, j.workers[0].delivered+rate*control.HeartbeatInterval.Milliseconds()/1000)
+		j.Delivered(0, j.workers[0].delivered+rate*control.HeartbeatInterval.Milliseconds()/1000, 0)
 		verdict := j.Judge()
 		for _, f := range verdict.Failures {
 			got = append(got, fmt.Sprint(f.Rank))
@@ -64,6 +64,16 @@ func TestALinkThatKeepsComingUpIsStuckAllTheSame(t *testing.T) {
 	j.expectStarved(time.Minute, 0, func(from, to wire.Peer) bool { return bad(from, to) && j.now%(4*time.Second) < 2*time.Second }, "3")
 }
 
+func TestBytesThatMustComeAgainExcuseNoLink(t *testing.T) {
+	j := newJob(t, 4, false)
+	bad, wasted := cutOff(j.holders[3]), int64(0)
+	j.expectStarved(time.Minute, 0, func(from, to wire.Peer) bool {
+		wasted += 1 << 20
+		j.Delivered(1, wasted, wasted)
+		return bad(from, to)
+	}, "3")
+}
+
 func TestBothEndsOfOneStuckLinkGetTheirTurn(t *testing.T) {
 	j := newJob(t, 4, false)
 	receiver := j.holders[3]
@@ -78,9 +88,12 @@ func TestStuckLinksCostNoWorkerOfAJobThatMoves(t *testing.T) {
 	j.expectStarved(10*time.Minute, trickle, cutOff(j.holders[2]), "")
 
 	// A network that is poor for all, even when the round waits for one link at last.
-	j = newJob(t, 6, false)
+	j = newJob(t, 4, false)
 	j.expectStarved(10*time.Minute, trickle, everyLink, "")
-	j.expectStarved(time.Minute, trickle, func(from, to wire.Peer) bool { return from.Rank == 1 && to.Rank == 2 }, "")
+	j.expectStarved(time.Minute, trickle, func(from, to wire.Peer) bool { return from.Rank%2 == 0 || to.Rank%2 == 0 }, "")
+	last := func(from, to wire.Peer) bool { return from.Rank == 1 && to.Rank == 2 }
+	j.expectStarved(time.Minute, trickle, last, "")
+	j.expectStarved(30*time.Second, 0, last, "")
 
 	// A fault that heals.
 	j = newJob(t, 6, false)
@@ -90,7 +103,7 @@ func TestStuckLinksCostNoWorkerOfAJobThatMoves(t *testing.T) {
 }
 
 func TestANetworkThatDeliversNothingIsHopelessWithinMinutes(t *testing.T) {
-	newJob(t, 2, false).expectStarved(3*time.Minute, 0, everyLink, "0 1 0 1 hopeless")
+	newJob(t, 2, false).expectStarved(3*time.Minute, 0, everyLink, "0 1 0 hopeless")
 }
 
 func TestAWorkerThatIsStillReadingItsWelcomeIsNotCutOff(t *testing.T) {

@@ -146,7 +146,8 @@ func (m *Mesh) Wait() error {
 // Routes returns which neighbours are out of reach or behind a stuck link, as the loop last saw it.
 func (m *Mesh) Routes() route.Report {
 	routes := *m.status.routes.Load()
-	routes.Stuck, routes.Arrived = *m.status.stuck.Load(), m.status.arrived.Load()
+	routes.Stuck = *m.status.stuck.Load()
+	routes.Arrived, routes.Wasted = m.status.arrivals.arrived.Load(), m.status.arrivals.wasted.Load()
 	routes.NoRendezvous = !m.client.HearsServer()
 	return routes
 }

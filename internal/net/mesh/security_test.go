@@ -10,7 +10,6 @@ import (
 	"os"
 	"slices"
 	"strings"
-	"sync/atomic"
 	"testing"
 
 	"lockstep/internal/net/rendezvous"
@@ -168,7 +167,7 @@ func FuzzFrames(f *testing.F) {
 		// A length in a header is an allocation, which a peer is trusted with.
 		if len(plain) >= wire.EnvelopeSize && plain[5]|plain[6] == 0 {
 			for in := bytes.NewReader(plain); ; {
-				frame, err := readFrame(in, new([wire.EnvelopeSize]byte), new(atomic.Int64))
+				frame, err := readFrame(in, new([wire.EnvelopeSize]byte), new(arrivals))
 				if err != nil {
 					break
 				}

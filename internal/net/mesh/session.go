@@ -52,23 +52,28 @@ func (s *session) handshake() error {
 	return nil
 }
 
-func (s *session) readFrame(arrived *atomic.Int64) (routedFrame, error) {
-	return readFrame(s.conn, &s.envelope, arrived)
+func (s *session) readFrame(count *arrivals) (routedFrame, error) {
+	return readFrame(s.conn, &s.envelope, count)
 }
 
-// readFrame adds the bytes of a Data frame to arrived as they come, since a large one may take long.
-func readFrame(r io.Reader, envelope *[wire.EnvelopeSize]byte, arrived *atomic.Int64) (routedFrame, error) {
+// arrivals has Report.Arrived and Report.Wasted.
+type arrivals struct{ arrived, wasted atomic.Int64 }
+
+// readFrame counts the bytes of a Data frame as they come, since a large one may take long.
+func readFrame(r io.Reader, envelope *[wire.EnvelopeSize]byte, count *arrivals) (routedFrame, error) {
 	if _, err := io.ReadFull(r, envelope[:]); err != nil {
 		return routedFrame{}, err
 	}
 	f, trail, size, err := wire.ParseEnvelope(envelope)
 	if err == nil && f.Kind == wire.Data {
-		arrived.Add(wire.EnvelopeSize)
-		r = countingReader{r, arrived}
+		count.arrived.Add(wire.EnvelopeSize)
+		r = countingReader{r, &count.arrived}
 	}
 	if err == nil && size > 0 {
 		f.Payload = wire.Buffer(size)
-		_, err = io.ReadFull(r, f.Payload)
+		if size, err = io.ReadFull(r, f.Payload); err != nil && f.Kind == wire.Data {
+			count.wasted.Add(int64(wire.EnvelopeSize + size))
+		}
 	}
 	return routedFrame{Frame: f, trail: trail}, err
 }

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"crypto/tls"
 	"errors"
-	"sync/atomic"
 	"testing"
 
 	"lockstep/internal/proto/identity"
@@ -34,12 +33,12 @@ func TestTheKeyLimitEndsTheSession(t *testing.T) {
 }
 
 func TestDataCountsAsArrivedBeforeItsFrameIsWhole(t *testing.T) {
-	var arrived atomic.Int64
+	var count arrivals
 	in := bytes.NewReader(append(encode(wire.Frame{Kind: wire.Ping}, 0), encode(data(wire.Peer{}, wire.Peer{}, 0, 1000), 0)[:500]...))
 	for range 2 {
-		readFrame(in, new([wire.EnvelopeSize]byte), &arrived)
+		readFrame(in, new([wire.EnvelopeSize]byte), &count)
 	}
-	if arrived.Load() != 500 {
-		t.Errorf("%d bytes have arrived", arrived.Load())
+	if count.arrived.Load() != 500 || count.wasted.Load() != 500 {
+		t.Errorf("of a frame that broke off, %d bytes have arrived and %d are wasted", count.arrived.Load(), count.wasted.Load())
 	}
 }

@@ -23,11 +23,12 @@ type Stats struct {
 type status struct {
 	registered, ready chan struct{}
 
-	sandbox                atomic.Pointer[report.Sandbox]
-	routes                 atomic.Pointer[route.Report]
-	stuck                  *atomic.Pointer[[]wire.Peer]
-	links, writes, arrived *atomic.Int64
-	traffic                *traffic
+	sandbox       atomic.Pointer[report.Sandbox]
+	routes        atomic.Pointer[route.Report]
+	stuck         *atomic.Pointer[[]wire.Peer]
+	links, writes *atomic.Int64
+	arrivals      *arrivals
+	traffic       *traffic
 }
 
 func (s *status) stats() Stats {

@@ -27,7 +27,7 @@ type transport struct {
 	pending    int     // links for which isPending holds
 	dirty      []*link // with something to write
 	writes     atomic.Int64
-	arrived    atomic.Int64   // for Report.Arrived
+	arrivals   arrivals
 	goroutines sync.WaitGroup // that wait for a socket or read from it
 }
 
@@ -153,14 +153,14 @@ func (t *transport) tlsConfig(l *link) *tls.Config {
 	return t.roster.credential.TLSKnowing(known, accept)
 }
 
-// readFrames is l's goroutine. It touches nothing but s, the inbox and a counter.
+// readFrames is l's goroutine. It touches nothing but s, the inbox and the arrivals.
 func (t *transport) readFrames(l *link, s *session) error {
 	if err := s.handshake(); err != nil {
 		return err
 	}
 	t.postIfOpen(l, t.events.onHandshake)
 	for {
-		f, err := s.readFrame(&t.arrived)
+		f, err := s.readFrame(&t.arrivals)
 		if err != nil {
 			return err
 		}

@@ -6,6 +6,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"net/netip"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -285,4 +286,16 @@ func FuzzMessages(f *testing.F) {
 			it.Must(r.news(m).Entries.parse(2))
 		}
 	})
+}
+
+func TestMessagesThatNameEveryRankFitTheirLimitsInTheLargestJob(t *testing.T) {
+	all := make(entries, entrySize*wire.MaxRanks)
+	for limit, message := range map[int]any{
+		maxUpdate:  update{Entries: all, Callers: all},
+		maxRequest: request{Call: slices.Repeat([]wire.Rank{wire.MaxRanks}, wire.MaxRanks)},
+	} {
+		if b := it.Must(wire.EncodeMessage(message)); len(b) > limit {
+			t.Errorf("a %T has %d bytes, and may have %d", message, len(b), limit)
+		}
+	}
 }

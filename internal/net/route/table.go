@@ -40,7 +40,9 @@ type Report struct {
 	// Stuck are neighbours for which bytes wait on a link that has lately delivered none.
 	Stuck []wire.Peer `json:"stuck,omitempty"`
 	// Arrived is the bytes of Data frames that its links have brought, whether or not the frame is whole yet.
+	// Wasted are those of frames that never will be, because their link has broken.
 	Arrived int64 `json:"arrived,omitempty"`
+	Wasted  int64 `json:"wasted,omitempty"`
 	// NoRendezvous says that it has not lately heard from a rendezvous, which new routes need.
 	NoRendezvous bool `json:"no_rendezvous,omitempty"`
 }

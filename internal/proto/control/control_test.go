@@ -2,6 +2,9 @@ package control
 
 import (
 	"bytes"
+	"io"
+	"math"
+	"slices"
 	"testing"
 
 	"lockstep/internal/proto/wire"
@@ -22,4 +25,20 @@ func FuzzMessages(f *testing.F) {
 			}
 		}
 	})
+}
+
+func TestMessagesThatNameEveryRankFitTheirLimitsInTheLargestJob(t *testing.T) {
+	const ranks, highest = wire.MaxRanks, math.MaxUint64
+	peers := slices.Repeat([]wire.Peer{{Rank: ranks, Incarnation: highest}}, ranks)
+	revocations := slices.Repeat([]Revocation{{Rank: ranks, Floor: highest, Epoch: math.MaxUint32, Signature: make([]byte, 16)}}, ranks)
+	if hello, _ := wire.EncodeMessage(Hello{Revocations: revocations}); len(hello) > MaxHello(ranks) {
+		t.Errorf("a hello has %d bytes, and may have %d", len(hello), MaxHello(ranks))
+	}
+	down := Down{
+		Roster: slices.Repeat([]wire.Incarnation{highest}, ranks), Changes: peers, Revocations: revocations,
+		Start: &Start{Common: make([]byte, MaxPlan)},
+	}
+	if err := Write(io.Discard, down); err != nil {
+		t.Error(err)
+	}
 }
