@@ -112,6 +112,8 @@ type Machine struct {
 	arrivedAt time.Duration
 	// arrivals is how many ranks have had one.
 	arrivals int
+	// wasFull says that every rank has had one under an earlier coordinator of the same command.
+	wasFull bool
 
 	opened      time.Duration
 	checkpoints []*joblog.Checkpoint
@@ -122,6 +124,8 @@ type Machine struct {
 	errors      int          // of all ranks in this round
 	saving      *joblog.Save // the round to log, while the program plans the next
 	incidents   []report.Incident
+	// earlyRedo is a survivor's call for a redo, which came before the round was opened again.
+	earlyRedo *control.Failure
 	// lateFailure came after the commit. It ends the job only if a rollback withdraws the commit.
 	lateFailure *control.Failure
 
@@ -138,7 +142,7 @@ func NewMachine(c Config, log *joblog.History) *Machine {
 		ranks: make([]rankState, c.Ranks), conns: map[Conn]wire.Rank{}, unused: map[wire.Incarnation]bool{},
 		stragglers: straggler.New(c.Ranks, c.LinkRate),
 	}
-	m.checkpoints = make([]*joblog.Checkpoint, c.Ranks)
+	m.checkpoints, m.wasFull = make([]*joblog.Checkpoint, c.Ranks), log.SavedSinceResume()
 	m.arrivedAt, m.detector = m.now, detector.New(c.Ranks, m.now)
 	var saved wire.Attempt
 	if log.Saved != nil {
@@ -172,6 +176,8 @@ func (m *Machine) Message(c Conn, up control.Up) {
 	}
 	m.detector.Heard(r)
 	switch {
+	case m.log.Attempt.Before(up.Attempt):
+		m.evict(r, aheadOfLog)
 	case up.Heartbeat != nil:
 		m.onHeartbeat(r, up.Attempt, up.Heartbeat)
 		m.replaceIfSlow(r, up.Attempt, up.Heartbeat)

@@ -76,7 +76,7 @@ func (m *Machine) Hello(c Conn, hello control.Hello, caller Caller) {
 		return
 	}
 	m.inheritRevocations(hello.Revocations)
-	worker := holder{key: caller.Key, conn: c, arrivedAt: m.now, deadline: m.now + cmp.Or(hello.Lifetime, m.config.Lifetime)}
+	worker := holder{key: caller.Key, conn: c, arrivedAt: m.now - hello.Age, deadline: m.now + cmp.Or(hello.Lifetime, m.config.Lifetime)}
 	var refusal string
 	switch {
 	case m.phase == over:
@@ -86,12 +86,12 @@ func (m *Machine) Hello(c Conn, hello control.Hello, caller Caller) {
 		if m.isExpected(hello.Peer) {
 			m.cannotRun(refusal) // Every worker that we launch will be the same.
 		}
-	case m.unused[hello.Incarnation]:
+	case m.unused[hello.Incarnation] && !caller.Certified:
 		if !m.holdBack(c, hello, caller) {
 			refusal = m.redeemTicket(hello.Peer, worker)
 		}
 	case m.isRank(hello.Rank):
-		refusal = m.readmit(hello.Peer, worker, caller.Certified)
+		refusal = m.readmit(hello, worker, caller.Certified)
 	default:
 		refusal = ticketSpent
 	}
@@ -112,6 +112,9 @@ func (m *Machine) Hello(c Conn, hello control.Hello, caller Caller) {
 
 // An earlier coordinator may have honoured its own ticket already, and we could not tell.
 const ticketSpent = "its ticket has been used, or is from an earlier coordinator"
+
+// A worker cannot go back, and its attempt may yet be opened with another plan.
+const aheadOfLog = "the store has lost the log entry that opened its round"
 
 func (m *Machine) isRank(r wire.Rank) bool { return int(r) < len(m.ranks) }
 
@@ -140,7 +143,8 @@ func (m *Machine) redeemTicket(ticket wire.Peer, worker holder) (refusal string)
 }
 
 // readmit takes back a worker that has had a rank, from this coordinator or an earlier one, or says why not.
-func (m *Machine) readmit(claim wire.Peer, worker holder, certified bool) (refusal string) {
+func (m *Machine) readmit(hello control.Hello, worker holder, certified bool) (refusal string) {
+	claim := hello.Peer
 	r, s := claim.Rank, &m.ranks[claim.Rank]
 	switch {
 	case claim.Incarnation == s.incarnation && bytes.Equal(s.key, worker.key):
@@ -150,7 +154,13 @@ func (m *Machine) readmit(claim wire.Peer, worker holder, certified bool) (refus
 		return ticketSpent
 	case claim.Incarnation < s.floor || claim.Incarnation <= s.incarnation:
 		return "it has been replaced"
+	case m.log.Attempt.Before(hello.Attempt):
+		return aheadOfLog
 	default:
+		if claim.Incarnation.Epoch() == m.log.Epoch { // The store has lost the takeover that had our number.
+			m.issued = max(m.issued, uint32(claim.Incarnation))
+		}
+		m.wasFull = m.wasFull || hello.FullRoster
 		m.dropStaleCheckpoint(r, claim.Incarnation)
 		m.vacate(r, "a later incarnation holds its rank")
 		m.assign(claim, worker, event.Adopted)
@@ -198,6 +208,9 @@ func (m *Machine) welcome(r wire.Rank, c Conn) {
 	switch {
 	case s.leaving:
 		m.send(r, control.Down{Dismiss: handingOver})
+	case m.phase == gathering && m.allArrived() && m.earlyRedo != nil:
+		m.sendRoster()
+		m.onRedo(m.earlyRedo)
 	case m.phase == gathering && m.config.Takeover && m.allArrived() && m.config.Recovery == RedoRound && len(m.unsavedRevocations()) > 0:
 		// There may have been no coordinator to redo the round when that worker was lost.
 		m.sendRoster()

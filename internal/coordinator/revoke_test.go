@@ -31,9 +31,15 @@ func (s harness) next(resumed bool) harness {
 	return harness{NewMachine(config, s.log), s.t}
 }
 
-// reconnect brings a worker that has a certificate.
+// reconnect brings a worker that has a certificate, and has seen a full roster.
 func (s harness) reconnect(c Conn, r wire.Rank, i wire.Incarnation, revocations ...control.Revocation) {
-	s.Hello(c, helloOf(r, i, revocations...), Caller{Key: fmt.Append(nil, i), Certified: true})
+	hello := helloOf(r, i, revocations...)
+	hello.FullRoster = true
+	s.comeBack(c, hello)
+}
+
+func (s harness) comeBack(c Conn, hello control.Hello) {
+	s.Hello(c, hello, Caller{Key: fmt.Append(nil, hello.Incarnation), Certified: true})
 }
 
 // revocationsOn returns the revocations that have been sent on c.

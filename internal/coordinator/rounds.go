@@ -141,13 +141,13 @@ func (m *Machine) onFailure(r wire.Rank, attempt wire.Attempt, f *control.Failur
 		} else {
 			m.evict(r, f.Reason)
 		}
-	case control.Redo:
-		if m.phase == running && attempt == m.log.Attempt {
+	case control.Redo, control.Diverged:
+		switch {
+		case attempt != m.log.Attempt || m.phase == writing: // The attempt is over anyway.
+		case m.phase == gathering:
+			m.earlyRedo = f // The worker will not say it again.
+		default:
 			m.onRedo(f)
-		}
-	case control.Diverged:
-		if m.phase == running && attempt == m.log.Attempt {
-			m.onDivergence(f.Reason)
 		}
 	case control.RollBack:
 		switch {
@@ -168,6 +168,10 @@ func (m *Machine) onFailure(r wire.Rank, attempt wire.Attempt, f *control.Failur
 }
 
 func (m *Machine) onRedo(f *control.Failure) {
+	if f.Recovery == control.Diverged {
+		m.onDivergence(f.Reason)
+		return
+	}
 	if f.Lost != "" {
 		m.losses++
 	}
@@ -242,7 +246,7 @@ func (m *Machine) Appended(e joblog.Entry) {
 
 // leaveAttempt goes on from the attempt that a Save or a Redo has ended.
 func (m *Machine) leaveAttempt(attempt wire.Attempt, e joblog.Entry) {
-	m.finished, m.calls = 0, callOrder{}
+	m.finished, m.calls, m.earlyRedo = 0, callOrder{}, nil
 	clear(m.checkpoints)
 	for r := range m.ranks {
 		m.ranks[r].milestone = nil

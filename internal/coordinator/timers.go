@@ -67,7 +67,7 @@ func (m *Machine) Tick() {
 		m.fail(fmt.Sprintf("round %d was not saved within %v: %s", m.log.Attempt.Round, m.config.RoundTimeout, m.waitingFor()))
 		return
 	}
-	if !m.config.Takeover && !m.allArrived() && m.now-m.arrivedAt > rosterTimeout {
+	if !m.wasFull && !m.allArrived() && m.now-m.arrivedAt > rosterTimeout {
 		m.noWorker(m.whyRosterIsShort())
 		return
 	}

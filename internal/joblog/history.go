@@ -87,6 +87,14 @@ func (h *History) SavedFloor(r wire.Rank) wire.Incarnation {
 	return max(floor, h.newest.Checkpoints[r].Incarnation)
 }
 
+// SavedSinceResume reports whether a round has been saved since a person last began or resumed the job.
+func (h *History) SavedSinceResume() (saved bool) {
+	for _, e := range h.Entries {
+		saved = e.Save != nil || saved && (e.Takeover == nil || !e.Takeover.Resumed)
+	}
+	return saved
+}
+
 // MadeIn returns the saved round that made the object with some key, or zero.
 func (h *History) MadeIn(key string) wire.Round {
 	for _, round := range h.Rounds {

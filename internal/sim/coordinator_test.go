@@ -116,7 +116,11 @@ func (b *leader) perform(action coordinator.Action) {
 		l := b.conns[a.To-1]
 		w.transmit(l, &l.down, &l.worker.process, func() { l.worker.handle(l, a.Message) })
 	case coordinator.Launch:
-		w.after(w.startTime(), func() { w.startWorker(wire.Peer(a)) })
+		if w.lostLaunches > 0 && w.now < faultsEndAt && w.rng.Float64() < w.lostLaunches {
+			w.seen[launchLost]++
+		} else {
+			w.after(w.startTime(), func() { w.startWorker(wire.Peer(a)) })
+		}
 		b.later(func() { b.m.Launched(a.Rank, nil) })
 	case coordinator.CheckQuota:
 		b.later(func() { b.m.QuotaChecked(a.Rank, false) })
@@ -127,6 +131,7 @@ func (b *leader) perform(action coordinator.Action) {
 		}
 		b.later(func() { b.m.Planned(next) })
 	case coordinator.Append:
+		w.appending++
 		w.after(w.delay(), func() { b.append(a.Entry) })
 	case coordinator.Publish:
 		if int(b.log.Next()) > len(w.log.Entries)+1 || !b.log.Committed() || b.log.Saved.Round < w.rounds {
@@ -166,6 +171,7 @@ func (b *leader) leave() {
 // append is a write that reaches the store, even if its writer has died since.
 func (b *leader) append(e joblog.Entry) {
 	w, before := b.w, b.w.log.Saved
+	w.appending--
 	if !w.write(e) {
 		b.dead = true
 		return

@@ -53,6 +53,8 @@ type worker struct {
 	passed     *control.Milestone
 	unfinished int // as the coordinator has last said in this attempt
 	finished   map[wire.Attempt]bool
+	// failedIn is an attempt in which it makes no checkpoint.
+	failedIn wire.Attempt
 }
 
 func (w *world) startWorker(ticket wire.Peer) {
@@ -84,7 +86,10 @@ func (v *worker) dial() {
 	l := &controlConn{id: coordinator.Conn(len(b.conns) + 1), worker: v, leader: b}
 	b.conns, v.conn = append(b.conns, l), l
 	hello := control.Hello{Version: wire.Version, Lifetime: v.deadline - w.now, Revocations: v.revocations.List()}
-	hello.Peer = v.ticket
+	hello.Peer, hello.Attempt, hello.FullRoster = v.ticket, v.start.Attempt, v.known != nil && !slices.Contains(v.known, 0)
+	if v.m != nil {
+		hello.Age = w.config.Lifetime - hello.Lifetime
+	}
 	caller := coordinator.Caller{Key: v.key, Certified: v.m != nil}
 	v.toCoordinator(func(m *coordinator.Machine) { m.Hello(l.id, hello, caller) })
 }
@@ -303,7 +308,7 @@ func (v *worker) finish(state uint64, abandoned bool) string {
 	c.Sent, c.Received = v.m.Streams().Sent, v.m.Streams().Received
 	v.transfer(300*time.Millisecond, func() {
 		w.durable[key] = state
-		if v.start.Attempt == attempt {
+		if v.start.Attempt == attempt && v.failedIn != attempt {
 			v.finished[attempt] = true
 			v.sendOutcome(control.Up{Attempt: attempt, Done: c})
 		}

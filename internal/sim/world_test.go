@@ -46,6 +46,9 @@ type world struct {
 	// tooLong, unless it is zero, is a round whose first plan no worker lives to finish.
 	tooLong wire.Round
 
+	// lostLaunches is the share of launches that bring no worker, until faultsEndAt.
+	lostLaunches float64
+
 	log     joblog.History
 	durable map[string]uint64     // every object that was ever written
 	lost    map[string]bool       // those that the store has lost since
@@ -54,6 +57,8 @@ type world struct {
 	workers []*worker
 	byPeer  map[wire.Peer]*worker
 	spent   map[wire.Peer]*worker // by the ticket that was honoured
+	// appending is how many entries are on their way to the store.
+	appending int
 	// newest is the highest incarnation that has held each rank.
 	newest []wire.Incarnation
 	// registered is the rendezvous's roster, by rank.

@@ -1,6 +1,7 @@
 package worker
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -58,6 +59,10 @@ type coordinatorClient struct {
 	credential identity.Credential
 	deadline   time.Time
 	epoch      wire.Epoch
+	// arrived is when a coordinator first took the worker in.
+	arrived time.Time
+	// standing returns what a Hello says of the worker's place in the job.
+	standing func() (_ wire.Attempt, fullRoster bool)
 
 	// inbox has what coordinators send, in order.
 	inbox   chan control.Down
@@ -104,7 +109,7 @@ func (c *coordinatorClient) connect(ctx context.Context) (*control.Welcome, erro
 			down, err := c.sendHello(search, conn)
 			inCharge := err == nil && down.Epoch >= c.epoch
 			if inCharge && (down.Welcome != nil || down.Wait) {
-				c.epoch = down.Epoch
+				c.epoch, c.arrived = down.Epoch, cmp.Or(c.arrived, time.Now())
 				c.remember(down.Revocations)
 				c.use(ctx, conn)
 				return down.Welcome, nil
@@ -192,6 +197,10 @@ func (c *coordinatorClient) sendHello(ctx context.Context, conn *controlConn) (d
 	c.mu.Lock()
 	hello := control.Hello{Ticket: c.invocation.Ticket, Version: wire.Version, Revocations: c.revocations.List()}
 	c.mu.Unlock()
+	if !c.arrived.IsZero() {
+		hello.Age = time.Since(c.arrived)
+		hello.Attempt, hello.FullRoster = c.standing()
+	}
 	if !c.deadline.IsZero() {
 		hello.Lifetime = time.Until(c.deadline)
 	}

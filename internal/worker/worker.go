@@ -101,7 +101,7 @@ func (h Host) Run(ctx context.Context, invocation control.Invocation) error {
 	w.self.Rank = invocation.Rank
 	w.client = &coordinatorClient{
 		invocation: invocation, inbox: make(chan control.Down, 1),
-		credential: *credential, revocations: control.Revocations{},
+		credential: *credential, revocations: control.Revocations{}, standing: w.standing,
 	}
 	w.client.deadline, _ = ctx.Deadline()
 	defer w.client.close()
@@ -312,6 +312,15 @@ func (w *worker) attempt() wire.Attempt {
 		return r.Attempt
 	}
 	return wire.Attempt{}
+}
+
+func (w *worker) standing() (_ wire.Attempt, fullRoster bool) {
+	for r := range w.roster {
+		if w.roster[r].Load() == 0 {
+			return w.attempt(), false
+		}
+	}
+	return w.attempt(), true
 }
 
 func (w *worker) record(attempt wire.Attempt, e event.Event) {

@@ -76,6 +76,12 @@ type Hello struct {
 	Version int `json:"version"`
 	// Lifetime is the time until the worker's deadline, or zero if it has none.
 	Lifetime time.Duration `json:"lifetime"`
+	// Age is how long ago a coordinator first took the worker in.
+	Age time.Duration `json:"age,omitempty"`
+	// Attempt is the last that it has begun.
+	Attempt wire.Attempt `json:"attempt,omitzero"`
+	// FullRoster says that it has been told of a holder for every rank.
+	FullRoster bool `json:"full_roster,omitempty"`
 	// Revocations tell a new coordinator whom the ones before it replaced.
 	Revocations []Revocation `json:"revocations,omitempty"`
 }

@@ -1,0 +1,84 @@
+package coordinator
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"lockstep/internal/joblog"
+	"lockstep/internal/platform/launch"
+	"lockstep/internal/proto/control"
+	"lockstep/internal/proto/wire"
+)
+
+func TestACallForARedoIsKeptUntilTheLastSurvivorIsBack(t *testing.T) {
+	for _, recovery := range []control.RecoveryAction{control.Redo, control.Diverged} {
+		s := newHarness(t, 2).takeOver()
+		s.reconnect(1, 0, first(0))
+		s.Message(1, control.Up{Attempt: s.log.Attempt, Failure: &control.Failure{Recovery: recovery}})
+		s.reconnect(2, 1, first(1))
+		last := s.Actions[len(s.Actions)-1]
+		s.expect("redo")
+		s.Appended(last.(Append).Entry)
+		s.expect("start 1.1 on 1, start 1.1 on 2")
+	}
+}
+
+func TestAWorkerInARoundThatTheLogLacksIsReplaced(t *testing.T) {
+	for _, ahead := range []wire.Attempt{{Round: 2}, {Round: 1, Number: 1}} {
+		s := newHarness(t, 2).takeOver()
+		hello := helloOf(0, first(0))
+		hello.Attempt = ahead
+		s.comeBack(1, hello)
+		s.expect("rejected 0")
+
+		// This one reads the last coordinator's Start only after its hello.
+		s.reconnect(2, 1, first(1))
+		s.Message(2, control.Up{Attempt: ahead, Heartbeat: &control.Heartbeat{}})
+		s.expect("evicted 1, launched 1")
+	}
+}
+
+func TestAWorkerOfALostTakeoverIsNotTakenForANewOne(t *testing.T) {
+	s := withSpare(t).takeOver()
+	ticket := s.lastTicket()
+	s.reconnect(1, 0, ticket.Incarnation)
+	if s.ranks[0].incarnation != ticket.Incarnation || len(s.spares) > 0 {
+		t.Errorf("rank 0 is held by %d, and %d spares wait", s.ranks[0].incarnation, len(s.spares))
+	}
+}
+
+func TestAnAdoptedWorkerHandsOverAsItWouldHaveWithoutTheTakeover(t *testing.T) {
+	s := newHarness(t, 1).takeOver()
+	hello := helloOf(0, first(0))
+	hello.Age, hello.Lifetime = 40*time.Second, 20*time.Second
+	s.comeBack(1, hello)
+	s.finish(1)
+	s.Actions = nil
+	s.Planned(&joblog.Plan{Takes: 30 * time.Second})
+	s.Appended(s.Actions[0].(Append).Entry)
+	s.expect("save, retired 0")
+}
+
+func TestATakeoverDoesNotLengthenTheWaitForTheFirstRoster(t *testing.T) {
+	saved := func() harness {
+		s := newHarness(t, 2)
+		s.finish(1, 2)
+		s.save()
+		return s
+	}
+	for name, c := range map[string]struct {
+		before harness
+		ends   bool
+	}{
+		"of a new job":                  {newEmptyHarness(t, 2), true},
+		"of a resumed one":              {saved().resume(), true},
+		"which a save shows to be full": {saved(), false},
+	} {
+		s := c.before.takeOver()
+		s.comeBack(1, helloOf(0, wire.NewIncarnation(s.log.Epoch-1, 1)))
+		if _, reason := s.wait(2*time.Minute, true, launch.ErrThrottled); strings.Contains(reason, "no worker came") != c.ends {
+			t.Errorf("%s: ended for %q", name, reason)
+		}
+	}
+}
