@@ -33,7 +33,9 @@ type (
 // It makes the refusals that Run makes before it begins, except for those that
 // take a write, such as that of a store which is read-only.
 func DryRun(ctx context.Context, job Job) (Result, error) {
-	return job.do(ctx, (*submission).dryRun)
+	return job.do(ctx, func(s *submission, ctx context.Context) (*report.Report, error) {
+		return s.watch(ctx, (*submission).dryRun)
+	})
 }
 
 func (s *submission) dryRun(ctx context.Context) (*report.Report, error) {

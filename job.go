@@ -44,7 +44,8 @@ type Job struct {
 	Recovery Recovery
 	// RequireDirect refuses the job unless every pair of workers gets a direct link.
 	RequireDirect bool
-	// RoundTimeout fails the job after so long without a saved round. The default is 20 minutes.
+	// RoundTimeout fails the job after so long without a saved round or, while it is first
+	// planned and while it is published, without an answer from the store. The default is 20 minutes.
 	RoundTimeout time.Duration
 	// HangTimeout is how long a step in Python may do nothing before its worker is replaced.
 	// Unlike Args, it may be changed when the job is resumed.

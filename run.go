@@ -14,6 +14,7 @@ import (
 	"lockstep/internal/proto/control"
 	"lockstep/internal/report"
 	"lockstep/internal/report/display"
+	"lockstep/internal/watchdog"
 	"lockstep/store"
 )
 
@@ -31,16 +32,11 @@ var ErrRefused = errors.New("the job was refused")
 // caller's own executable, whose main must begin with [Serve].
 func Run(ctx context.Context, job Job) (Result, error) {
 	return job.do(ctx, func(s *submission, ctx context.Context) (*report.Report, error) {
-		if err := s.settleWorkers(ctx); err != nil {
+		_, err := s.watch(ctx, (*submission).size)
+		if err != nil {
 			return nil, err
 		}
-		if s.MaxCost > 0 && s.Program.Forecast != nil {
-			if _, _, err := s.checkEstimate(ctx); err != nil {
-				return nil, err
-			}
-		}
 		config := s.config()
-		var err error
 		if config.Build, err = s.build(); err != nil {
 			return nil, err
 		}
@@ -52,6 +48,35 @@ func Run(ctx context.Context, job Job) (Result, error) {
 			Began: s.began, Progress: s.progress, Events: s.Events,
 		})
 	})
+}
+
+// size settles how many workers the job has, and refuses it if they would cost too much.
+func (s *submission) size(ctx context.Context) (*report.Report, error) {
+	err := s.settleWorkers(ctx)
+	if err == nil && s.MaxCost > 0 && s.Program.Forecast != nil {
+		_, _, err = s.checkEstimate(ctx)
+	}
+	return nil, err
+}
+
+// watch runs an action that looks at the job before it has a coordinator, and ends it if it gets nowhere.
+func (s *submission) watch(ctx context.Context, action func(*submission, context.Context) (*report.Report, error)) (*report.Report, error) {
+	var r *report.Report
+	own := *s // An action that is left behind must not change s.
+	after, err := watchdog.Run(ctx, "looking at the job's inputs and output", s.config().WithDefaults().RoundTimeout, func(ctx context.Context) (_ *submission, err error) {
+		r, err = action(&own, ctx)
+		return &own, err
+	})
+	if after != nil {
+		*s = *after
+	}
+	if errors.Is(err, watchdog.ErrStalled) {
+		err = Fatal(err) // It may well work the next time.
+	}
+	if err != nil {
+		return nil, err
+	}
+	return r, nil
 }
 
 // submission is a job on its way, with its defaults filled in.

@@ -8,6 +8,8 @@ import (
 	"math/rand/v2"
 	"slices"
 	"time"
+
+	"lockstep/internal/watchdog"
 )
 
 // All of the package's timers, but for those of each kind of request.
@@ -117,6 +119,7 @@ func (c call[T]) run(ctx context.Context) (value T, err error) {
 			r.tries = slices.Delete(r.tries, i, i+1)
 			o := <-e.answer
 			if o.err == nil {
+				watchdog.Feed(ctx)
 				return o.value, nil
 			}
 			if err := r.failed(ctx, o.err); err != nil {

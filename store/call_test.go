@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math"
@@ -10,6 +11,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"lockstep/internal/watchdog"
 )
 
 // A caller makes calls of one new kind, on a fake clock.
@@ -251,5 +254,22 @@ func TestATryIsNotCutOffForASilenceThatHasMeanwhileBecomeUsual(t *testing.T) {
 	onFakeClock(t, 1, func(t caller) {
 		time.AfterFunc(time.Second, func() { t.kind.learn(time.Second) })
 		t.within(5*time.Second, waiting(5*time.Second))
+	})
+}
+
+func TestEachAnswerKeepsAWatchdogQuiet(t *testing.T) {
+	onFakeClock(t, 1, func(c caller) {
+		dir := directory{c.kind.client, t.TempDir()}
+		_, err := watchdog.Run(c.Context(), "it", 3*time.Second, func(ctx context.Context) (any, error) {
+			_, err := c.run(ctx, 10, waiting(time.Second))
+			for i := 0; i < 10 && err == nil; i++ {
+				time.Sleep(time.Second)
+				err = dir.Put(ctx, "key")
+			}
+			return nil, cmp.Or(err, ctx.Err())
+		})
+		if err != nil {
+			c.Error(err)
+		}
 	})
 }

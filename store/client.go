@@ -7,6 +7,8 @@ import (
 	"net/http"
 	"sync/atomic"
 	"time"
+
+	"lockstep/internal/watchdog"
 )
 
 // A Client is what the stores of one process share: a budget of connections and
@@ -156,7 +158,11 @@ func (c *Client) withFile(ctx context.Context, counter *atomic.Int64, f func() e
 	}
 	defer connections.give()
 	counter.Add(1)
-	return f()
+	err := f()
+	if err == nil {
+		watchdog.Feed(ctx)
+	}
+	return err
 }
 
 // IsTransferring reports whether a download or an upload is on the wire. One that is

@@ -47,7 +47,7 @@ func (j *jobFlags) add(cmd *cobra.Command) {
 
 	section(flags, "Tuning", func() {
 		choiceFlag(cmd, &j.Recovery, "recovery", "what a death redoes", lockstep.RecoveryConfined, lockstep.RecoveryRound)
-		flags.DurationVar(&j.RoundTimeout, "round-timeout", 0, "fail after this long without a saved round (default 20m)")
+		flags.DurationVar(&j.RoundTimeout, "round-timeout", 0, "fail after this long without a saved round, or without progress in planning or publishing (default 20m)")
 		flags.Var((*size)(&j.Window), "window", "bytes that a worker may have in flight (default: by link rate)")
 		flags.IntVar(&j.relays, "relay-count", lockstep.DefaultRelays, "relays to start, for pairs that nothing else connects")
 		flags.StringVar(&j.profile, "profile", "", "write each lab worker's CPU profile to this `directory`")

@@ -20,7 +20,8 @@ type Config struct {
 	// Spares is how many workers to launch beyond one for each rank.
 	Spares   int          `json:"spares,omitempty"`
 	Recovery RecoveryMode `json:"recovery"`
-	// RoundTimeout is how long the job may go without saving a round.
+	// RoundTimeout is how long the job may go without saving a round or, before its
+	// first round and after its last, without an answer from the store.
 	RoundTimeout time.Duration `json:"round_timeout"`
 	// MaxRows and MaxCost limit the output, and the dollars spent. Zero means no limit.
 	MaxRows int64   `json:"max_rows,omitempty"`
@@ -33,6 +34,9 @@ type Config struct {
 	// Job is the job to continue. It is zero only for the coordinators that a
 	// submitter starts before its job has begun, and only those may begin a job.
 	Job wire.Job `json:"job,omitzero"`
+	// Succeeds, for a standby, is how many entries the log had when its leader fell silent. If there are
+	// more by now, somebody is in charge.
+	Succeeds int `json:"-"`
 	// Overwrite lets a new job replace an earlier one's output.
 	Overwrite bool `json:"overwrite,omitempty"`
 	// WithholdArgs keeps Args from the workers, whose program does not read them.

@@ -20,6 +20,7 @@ import (
 	"lockstep/internal/proto/wire"
 	"lockstep/internal/report"
 	"lockstep/internal/report/event"
+	"lockstep/internal/watchdog"
 	"lockstep/store"
 )
 
@@ -60,8 +61,14 @@ func (c *Coordinator) Run(ctx context.Context) (*report.Report, error) {
 	defer early.launching.Wait()
 	launchCtx, stopLaunching := context.WithCancel(ctx)
 	defer stopLaunching()
-	found, err := c.prepare(ctx, func(job wire.Job) { early.start(launchCtx, c, job) })
+	stopAnnouncing := c.keepAnnouncing("planning")
+	found, err := watchdog.Run(ctx, "planning the job", c.Config.RoundTimeout, func(ctx context.Context) (*location.Found, error) {
+		return c.prepare(ctx, func(job wire.Job) { early.start(launchCtx, c, job) })
+	})
+	stopAnnouncing()
 	switch {
+	case errors.Is(err, ErrFenced):
+		return nil, err
 	case err != nil:
 		return c.announceEnd(&joblog.History{}, (&joblog.History{}).Report(), err), nil
 	case found.Published:
@@ -81,22 +88,24 @@ func (c *Coordinator) Run(ctx context.Context) (*report.Report, error) {
 		err = cmp.Or(d.superseded(ctx), err)
 	}
 	if errors.Is(err, ErrFenced) {
-		c.announce(log, event.Fenced, nil)
+		c.announce(log, event.Fenced, d.successor(ctx))
 	}
 	if errors.Is(err, ErrFenced) || errors.Is(err, ErrResigned) {
 		return nil, err
 	}
 	r := d.report(ctx)
 	setStatus(r, err)
-	c.tidy(ctx, found.Owner, r, err)
+	stopAnnouncing = c.keepAnnouncing("tidying")
+	tidyCtx, cancel := context.WithTimeout(ctx, tidyTimeout)
+	defer cancel()
+	stored := *r // in case the tidying is left behind
+	watchdog.Wait(tidyCtx, func() { tidy(tidyCtx, found.Owner, &stored, err) })
+	stopAnnouncing()
 	return c.announceEnd(log, r, err), nil
 }
 
 // tidy stores the report of a job that has ended with result, and removes what is no longer needed.
-func (c *Coordinator) tidy(ctx context.Context, o *location.Owner, r *report.Report, result error) {
-	defer c.keepAnnouncing("tidying")()
-	ctx, cancel := context.WithTimeout(ctx, tidyTimeout)
-	defer cancel()
+func tidy(ctx context.Context, o *location.Owner, r *report.Report, result error) {
 	if errors.Is(result, location.ErrLost) {
 		_ = location.Abandon(ctx, o.Store, o.Job)
 		return
@@ -142,8 +151,10 @@ func (c *Coordinator) announce(log *joblog.History, kind event.Kind, detail any)
 // earlierReport returns the report of a job that an earlier coordinator published.
 func (c *Coordinator) earlierReport(ctx context.Context, found *location.Found) *report.Report {
 	defer c.keepAnnouncing("tidying")()
-	_ = found.Tidy(ctx) // in case it did not get to that
-	r, err := found.ReadReport(ctx)
+	r, err := watchdog.Run(ctx, "tidying", c.Config.RoundTimeout, func(ctx context.Context) (*report.Report, error) {
+		_ = found.Tidy(ctx) // in case it did not get to that
+		return found.ReadReport(ctx)
+	})
 	if err != nil || r.Status != report.Succeeded {
 		r = found.Log.Report()
 	}
@@ -176,7 +187,6 @@ func (c *Coordinator) keepAnnouncing(label string) (stop func()) {
 // charge of it by writing the log's next entry. It calls launch as soon as it
 // knows that a job is about to begin.
 func (c *Coordinator) prepare(ctx context.Context, launch func(wire.Job)) (*location.Found, error) {
-	defer c.keepAnnouncing("planning")()
 	if !c.Config.Build.Accepts(c.Build) {
 		return nil, refusal("%v", ErrOtherBuild)
 	}
@@ -199,6 +209,12 @@ func (c *Coordinator) prepare(ctx context.Context, launch func(wire.Job)) (*loca
 		found, err := find()
 		if err != nil || found.Published {
 			return found, err
+		}
+		if ctx.Err() != nil {
+			return nil, ctx.Err()
+		}
+		if config.Succeeds != 0 && len(found.Log.Entries) > config.Succeeds {
+			return nil, ErrFenced
 		}
 		if found.Log.Leader == nil {
 			launch(found.Job)
@@ -231,8 +247,9 @@ func (c *Coordinator) takeOver(ctx context.Context, found *location.Found, submi
 			if err != nil {
 				return refusal("%v", err)
 			}
+			watchdog.Feed(ctx)
 			e.Next, err = c.Plan(ctx, c.Config, nil, nil)
-			return err
+			return cmp.Or(err, ctx.Err()) // A plan that comes too late must not begin the job.
 		})
 		if err != nil {
 			return err

@@ -16,6 +16,7 @@ import (
 	"lockstep/internal/proto/wire"
 	"lockstep/internal/report"
 	"lockstep/internal/report/event"
+	"lockstep/internal/watchdog"
 	"lockstep/store"
 )
 
@@ -26,6 +27,8 @@ const (
 	fenceInterval, claimInterval = time.Second, 5 * time.Second
 	// finalUsageTimeout is how long dismissed workers get to report their final usage.
 	finalUsageTimeout = time.Second
+	// publishGrace is how long a job that is interrupted after its commit may still publish.
+	publishGrace = 5 * time.Second
 )
 
 // The reasons for which a coordinator stops although its job goes on.
@@ -42,8 +45,10 @@ type driver struct {
 	machine *Machine
 	early   *earlyLaunches
 	conns   map[Conn]workerConn
-	calls   chan func()
-	tasks   sync.WaitGroup
+	// standbys are told if the job ends.
+	standbys []net.Conn
+	calls    chan func()
+	tasks    sync.WaitGroup
 
 	origin     time.Time // at which the job's clock read zero
 	lastSeen   time.Time
@@ -71,6 +76,7 @@ func (d *driver) spawn(ctx context.Context, work func() func()) {
 func (d *driver) end(result error) {
 	if !d.ended {
 		d.ended, d.endedAt, d.result = true, time.Now(), result
+		d.tellStandbys()
 	}
 }
 
@@ -83,7 +89,7 @@ func (d *driver) steppedDown() bool {
 // interrupted is cancelled, it dismisses the workers before it returns.
 func (d *driver) run(interrupted context.Context) error {
 	ctx, cancel := context.WithCancel(context.WithoutCancel(interrupted))
-	defer d.tasks.Wait()
+	defer watchdog.Wait(ctx, d.tasks.Wait) // A Plan, or a read from a hung mount, may never return.
 	defer cancel()
 	d.lastSeen = time.Now()
 	d.origin = d.lastSeen.Add(-d.log.Clock())
@@ -93,7 +99,13 @@ func (d *driver) run(interrupted context.Context) error {
 		return func() { d.fail(err) }
 	})
 	defer context.AfterFunc(interrupted, func() {
-		d.post(ctx, func() { d.fail(errors.New("the job was interrupted")) })
+		err := errors.New("the job was interrupted")
+		d.post(ctx, func() { d.fail(err) })
+		select {
+		case <-ctx.Done():
+		case <-time.After(publishGrace):
+			d.post(ctx, func() { d.end(err) })
+		}
 	})()
 
 	ticks, progress := time.Tick(TickInterval), time.Tick(progressInterval)
@@ -174,6 +186,23 @@ func (d *driver) superseded(ctx context.Context) error {
 		return nil // Its successor will find out, and should not be kept waiting.
 	}
 	return locationLost(ctx, d.owner)
+}
+
+// A Successor is the detail of the event with which a coordinator says that it is fenced.
+type Successor struct {
+	// SameRun says that nobody is known to have run the command again.
+	SameRun bool `json:"same_run"`
+}
+
+// successor reads on in the log, to see who has taken the job.
+func (d *driver) successor(ctx context.Context) Successor {
+	ctx, cancel := context.WithTimeout(ctx, fenceInterval)
+	defer cancel()
+	for n := d.log.Next(); ; n++ {
+		if e, err := joblog.Read(ctx, d.owner.Store, d.log.Job, n); err != nil || e.Takeover != nil {
+			return Successor{SameRun: err != nil || !e.Takeover.Resumed}
+		}
+	}
 }
 
 // watchFence stops a coordinator that has been superseded, to avoid wasted work.
@@ -319,7 +348,9 @@ func (d *driver) publish(ctx context.Context) {
 	began := time.Now()
 	d.spawn(ctx, func() func() {
 		// The log is committed, so the loop does not change it until we answer.
-		err := d.owner.Publish(ctx, d.log)
+		_, err := watchdog.Run(ctx, "publishing the output", d.Config.RoundTimeout, func(ctx context.Context) (any, error) {
+			return nil, d.owner.Publish(ctx, d.log)
+		})
 		if err == nil {
 			d.Events.Record(event.Event{Kind: event.Published, Job: d.log.Job, Rank: event.NoRank, Epoch: d.log.Epoch})
 		}

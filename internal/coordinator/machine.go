@@ -144,6 +144,7 @@ func NewMachine(c Config, log *joblog.History) *Machine {
 	}
 	m.checkpoints, m.wasFull = make([]*joblog.Checkpoint, c.Ranks), log.SavedSinceResume()
 	m.arrivedAt, m.detector = m.now, detector.New(c.Ranks, m.now)
+	m.meter.ended, m.meter.living = log.Usage()
 	var saved wire.Attempt
 	if log.Saved != nil {
 		saved = log.Saved.Attempt

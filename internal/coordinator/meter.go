@@ -15,6 +15,9 @@ type meter struct {
 	launchTime         time.Duration
 	spareTime          time.Duration // of the spares that have ended without a rank
 	registered, meshed lastReached
+	// ended and living are the log's usage at the takeover. What an adopted worker has used is taken out of
+	// living, since its heartbeats count from its start. The rest is that of workers who have not come back.
+	ended, living report.Usage
 }
 
 // lastReached is the time at which the last rank first reached some point.
@@ -35,6 +38,9 @@ func (s *lastReached) reach(r wire.Rank, now time.Duration) {
 func (m *Machine) onHeartbeat(r wire.Rank, attempt wire.Attempt, heartbeat *control.Heartbeat) {
 	s := &m.ranks[r]
 	m.detector.Routes(r, heartbeat.Registered, heartbeat.Routes)
+	if s.uncounted {
+		s.uncounted, m.meter.living = false, m.meter.living.Beyond(m.charged(heartbeat.Usage))
+	}
 	s.heartbeat, s.heartbeatAttempt = *heartbeat, attempt
 	if attempt == m.log.Attempt {
 		m.onMilestone(r, heartbeat.Milestone)
@@ -86,7 +92,7 @@ func (m *Machine) Report() *report.Report {
 	return r
 }
 
-// usage returns what the whole job has used, also before it was last resumed.
+// usage returns what the whole job has used, also under earlier coordinators.
 func (m *Machine) usage() report.Usage {
 	u := report.Usage{Invocations: m.meter.invocations, WorkerSeconds: m.meter.spareTime.Seconds()}
 	for _, spare := range m.spares {
@@ -95,8 +101,26 @@ func (m *Machine) usage() report.Usage {
 	for i := range m.ranks {
 		u.Add(m.rankUsage(i))
 	}
+	u = m.charged(u)
+	u.Add(m.meter.ended)
+	u.Add(m.meter.living)
+	return u
+}
+
+// livingUsage returns the part of usage that a later coordinator may be told again by the workers.
+func (m *Machine) livingUsage() (u report.Usage) {
+	for i := range m.ranks {
+		u.Add(m.ranks[i].heartbeat.Usage)
+	}
+	if u = m.charged(u); !m.allArrived() {
+		u.Add(m.meter.living)
+	}
+	return u
+}
+
+// charged returns u with the memory that its workers' time is charged for.
+func (m *Machine) charged(u report.Usage) report.Usage {
 	u.GBSeconds = report.GBSeconds(u.WorkerSeconds, m.config.Memory)
-	u.Add(m.log.EarlierUsage())
 	return u
 }
 

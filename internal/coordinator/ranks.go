@@ -49,6 +49,8 @@ type holder struct {
 	key         []byte
 	conn        Conn
 	leaving     bool
+	// uncounted says that it was adopted, and has yet to say what it has used.
+	uncounted bool
 
 	arrivedAt, deadline, sentAt time.Duration
 
@@ -162,6 +164,7 @@ func (m *Machine) readmit(hello control.Hello, worker holder, certified bool) (r
 		m.wasFull = m.wasFull || hello.FullRoster
 		m.dropStaleCheckpoint(r, claim.Incarnation)
 		m.vacate(r, "a later incarnation holds its rank")
+		worker.uncounted = true
 		m.assign(claim, worker, event.Adopted)
 	}
 	return ""

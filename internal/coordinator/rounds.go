@@ -222,7 +222,7 @@ func (m *Machine) append(e joblog.Entry) {
 
 func (m *Machine) write(e joblog.Entry) {
 	e.Number, e.Job, e.At = m.log.Next(), m.log.Job, m.now
-	e.Usage, e.Floors = new(m.usage()), m.unloggedFloors()
+	e.Usage, e.Living, e.Floors = new(m.usage()), m.livingUsage(), m.unloggedFloors()
 	m.appending = true
 	m.do(Append{e})
 }

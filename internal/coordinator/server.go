@@ -63,7 +63,12 @@ func (s *server) serve(ctx context.Context, l net.Listener) error {
 	if err != nil {
 		return err
 	}
-	config := credential.TLS(identity.Only(identity.Worker))
+	config := credential.TLS(func(name identity.Name) error {
+		if name.Role == identity.Coordinator {
+			return nil // a standby
+		}
+		return identity.Only(identity.Worker)(name)
+	})
 	verify := config.VerifyConnection
 	config.VerifyConnection = func(state tls.ConnectionState) error {
 		if name, err := identity.NameOf(state); err == nil && name.Role == identity.Applicant {
@@ -82,6 +87,15 @@ func (s *server) serve(ctx context.Context, l net.Listener) error {
 func (s *server) handle(ctx context.Context, id Conn, raw *listener.Conn, config *tls.Config) {
 	conn, tcp := tls.Server(raw, config), raw.Conn.(*net.TCPConn)
 	_ = tcp.SetDeadline(time.Now().Add(helloTimeout))
+	if conn.Handshake() != nil {
+		return
+	}
+	if name, err := identity.NameOf(conn.ConnectionState()); err == nil && name.Role == identity.Coordinator {
+		raw.Authenticated()
+		_ = tcp.SetDeadline(time.Time{})
+		s.driver.holdStandby(ctx, conn)
+		return
+	}
 	hello, caller, err := s.readHello(raw, conn)
 	if err != nil {
 		return
@@ -110,9 +124,6 @@ func (s *server) handle(ctx context.Context, id Conn, raw *listener.Conn, config
 
 // readHello reads a Hello, and checks all that it and the handshake claim.
 func (s *server) readHello(raw *listener.Conn, conn *tls.Conn) (hello control.Hello, caller Caller, err error) {
-	if err := conn.Handshake(); err != nil {
-		return hello, caller, err
-	}
 	state := conn.ConnectionState()
 	name, err := identity.NameOf(state)
 	if err != nil {

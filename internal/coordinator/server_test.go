@@ -33,6 +33,9 @@ type liveJob struct {
 	address  string
 	launched chan control.Invocation
 	reports  chan *report.Report
+	// adjust, if set, changes each coordinator before it starts, and interrupt stops the last.
+	adjust    func(*Coordinator)
+	interrupt context.CancelFunc
 }
 
 func newLiveJob(t *testing.T) *liveJob {
@@ -57,10 +60,15 @@ func (g *liveJob) startCoordinator() *liveJob {
 		},
 	}
 	g.address, g.launched, g.reports = listener.Addr().String(), launched, reports
+	if g.adjust != nil {
+		g.adjust(&c)
+	}
+	ctx, interrupt := context.WithCancel(g.t.Context())
+	g.interrupt = interrupt
 	ended := make(chan struct{})
 	go func() {
 		defer close(ended)
-		r, _ := c.Run(g.t.Context())
+		r, _ := c.Run(ctx)
 		reports <- r
 	}()
 	g.t.Cleanup(func() { <-ended })

@@ -5,10 +5,13 @@ import (
 	"crypto/tls"
 	"encoding/json"
 	"errors"
+	"net"
+	"slices"
 	"time"
 
 	"lockstep/internal/joblog"
 	"lockstep/internal/location"
+	"lockstep/internal/proto/control"
 	"lockstep/internal/proto/identity"
 	"lockstep/internal/proto/wire"
 	"lockstep/store"
@@ -31,16 +34,12 @@ func Standby(ctx context.Context, url string, job wire.Job, authority *identity.
 	if err != nil {
 		return Config{}, err
 	}
-	dialer := tls.Dialer{Config: (&identity.Credential{Root: authority.Root()}).TLS(identity.Only(identity.Coordinator))}
-	answers := func(address string) bool {
-		ctx, cancel := context.WithTimeout(ctx, leaderTimeout)
-		defer cancel()
-		conn, err := dialer.DialContext(ctx, "tcp", address)
-		if err == nil {
-			_ = conn.Close()
-		}
-		return err == nil
+	credential, err := authority.Issue(identity.Name{Role: identity.Coordinator})
+	if err != nil {
+		return Config{}, err
 	}
+	leader := leaderWatch{dialer: tls.Dialer{Config: credential.TLS(identity.Only(identity.Coordinator))}}
+	defer leader.keep(0)
 
 	log := joblog.History{Job: job}
 	for seen := time.Now(); ; {
@@ -59,7 +58,7 @@ func Standby(ctx context.Context, url string, job wire.Job, authority *identity.
 			continue
 		}
 		log.Job = owner.Job
-		gone := log.Leader != nil && !answers(log.Leader.Address)
+		gone := log.Leader != nil && !leader.answers(ctx, log.Leader.Address)
 		next := log.Next()
 		err = log.CatchUp(ctx, out)
 		if err != nil || log.Next() != next || !gone {
@@ -68,12 +67,81 @@ func Standby(ctx context.Context, url string, job wire.Job, authority *identity.
 		if time.Since(seen) < leaderTimeout {
 			continue
 		}
-		if r, err := owner.ReadReport(ctx); err == nil && r.Epoch == log.Epoch {
+		if leader.said(ending{log.Job, log.Epoch}) {
 			return Config{}, ErrOver
+		}
+		switch r, err := owner.ReadReport(ctx); {
+		case err == nil && r.Epoch == log.Epoch:
+			return Config{}, ErrOver
+		case unreachable(err):
+			continue
 		}
 		var c Config
 		err = json.Unmarshal(log.Leader.Config, &c)
-		c.Takeover, c.Job = true, log.Job
+		c.Takeover, c.Job, c.Succeeds = true, log.Job, len(log.Entries)
 		return c, err
 	}
+}
+
+// ending is what a coordinator tells its standbys when the job has failed or been stopped.
+// Its report says so too, but the store may not take that in time.
+type ending struct {
+	Job   wire.Job   `json:"job"`
+	Epoch wire.Epoch `json:"epoch"`
+}
+
+// leaderWatch is a standby's view of the coordinator in charge.
+type leaderWatch struct {
+	dialer tls.Dialer
+	// conns are its last two connections. The last may have come too late to be told anything.
+	conns []net.Conn
+}
+
+func (l *leaderWatch) answers(ctx context.Context, address string) bool {
+	ctx, cancel := context.WithTimeout(ctx, leaderTimeout)
+	defer cancel()
+	conn, err := l.dialer.DialContext(ctx, "tcp", address)
+	if err == nil {
+		l.keep(1)
+		l.conns = append(l.conns, conn)
+	}
+	return err == nil
+}
+
+// keep closes all but the last n connections.
+func (l *leaderWatch) keep(n int) {
+	for len(l.conns) > n {
+		_ = l.conns[0].Close()
+		l.conns = l.conns[1:]
+	}
+}
+
+// said reports whether a coordinator that no longer answers has left word of an ending.
+func (l *leaderWatch) said(want ending) bool {
+	return slices.ContainsFunc(l.conns, func(conn net.Conn) bool {
+		var got ending
+		_ = conn.SetReadDeadline(time.Now().Add(TickInterval)) // It came seconds ago, or not at all.
+		return wire.ReadMessage(conn, control.MaxHello(0), &got) == nil && got == want
+	})
+}
+
+// holdStandby keeps a standby's connection until either end is done with it.
+func (d *driver) holdStandby(ctx context.Context, conn net.Conn) {
+	d.post(ctx, func() {
+		d.standbys = append(d.standbys, conn)
+		d.tellStandbys()
+	})
+	_, _ = conn.Read(make([]byte, 1))
+	d.post(ctx, func() { d.standbys = slices.DeleteFunc(d.standbys, func(c net.Conn) bool { return c == conn }) })
+}
+
+// tellStandbys tells them if the job has ended without success. Nothing else is written to them, so it does not block.
+func (d *driver) tellStandbys() {
+	if d.result == nil || d.steppedDown() {
+		return
+	}
+	for _, conn := range d.standbys {
+		_ = wire.WriteMessage(conn, ending{d.log.Job, d.log.Epoch})
+	}
+	d.standbys = nil
 }

@@ -9,6 +9,7 @@ import (
 	"lockstep/internal/platform/launch"
 	"lockstep/internal/proto/control"
 	"lockstep/internal/proto/wire"
+	"lockstep/internal/report"
 )
 
 func TestACallForARedoIsKeptUntilTheLastSurvivorIsBack(t *testing.T) {
@@ -80,5 +81,24 @@ func TestATakeoverDoesNotLengthenTheWaitForTheFirstRoster(t *testing.T) {
 		if _, reason := s.wait(2*time.Minute, true, launch.ErrThrottled); strings.Contains(reason, "no worker came") != c.ends {
 			t.Errorf("%s: ended for %q", name, reason)
 		}
+	}
+}
+
+func TestATakeoverCountsEachWorkersUsageOnce(t *testing.T) {
+	used := func(s harness, c Conn, seconds float64) {
+		s.Message(c, control.Up{Heartbeat: &control.Heartbeat{Usage: report.Usage{WorkerSeconds: seconds}}})
+	}
+	s := newHarness(t, 3)
+	used(s, 1, 1000) // It ends before the takeover,
+	used(s, 2, 100)  // this one during it,
+	used(s, 3, 10)   // and this one goes on.
+	s.Closed(1, true)
+	s.Tick()
+	s = s.takeOver()
+	s.reconnect(1, 2, first(2))
+	used(s, 1, 10)
+	used(s, 1, 11)
+	if r := s.Report(); r.WorkerSeconds != 1111 || r.GBSeconds != report.GBSeconds(1111, s.config.Memory) {
+		t.Errorf("%v s, and %v GB-s", r.WorkerSeconds, r.GBSeconds)
 	}
 }

@@ -97,6 +97,12 @@ func (m *Machine) Tick() {
 
 // waitingFor says what the round is waiting for.
 func (m *Machine) waitingFor() string {
+	if m.phase == writing && m.appending || len(m.waiting) > 0 {
+		return "the store has not taken the log's next entry"
+	}
+	if m.phase == writing {
+		return "the program's Plan has not returned"
+	}
 	if ranks := m.throttled(); ranks > 0 {
 		return fmt.Sprintf("%d of %d ranks have no worker, because the platform's concurrency quota is used up: "+
 			"raise it, or run fewer workers", ranks, len(m.ranks))

@@ -39,6 +39,8 @@ type Entry struct {
 	Incidents []report.Incident `json:"incidents,omitempty"`
 	// Usage is what the whole job has used so far. Of the takeovers, only those that resume a job have it.
 	Usage *report.Usage `json:"usage,omitempty"`
+	// Living is the part of Usage that workers who still hold a rank have used. They will tell the next coordinator too.
+	Living report.Usage `json:"living,omitzero"`
 }
 
 // OnlyBars reports whether e was written for its Floors alone.

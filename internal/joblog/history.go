@@ -218,6 +218,15 @@ func (h *History) CatchUp(ctx context.Context, s store.Store) error {
 	}
 }
 
+// Read returns a job's entry number n, whatever comes before it.
+func Read(ctx context.Context, s store.Store, job wire.Job, n uint32) (Entry, error) {
+	data, err := s.Get(ctx, Key(job, n))
+	if err != nil {
+		return Entry{}, err
+	}
+	return openEnvelope(data)
+}
+
 func openEnvelope(data []byte) (e Entry, err error) {
 	var s envelope
 	if err := json.Unmarshal(data, &s); err != nil {

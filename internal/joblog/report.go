@@ -42,14 +42,14 @@ func (h *History) Report() *report.Report {
 	return r
 }
 
-// EarlierUsage returns what the job had used when it was last resumed.
-func (h *History) EarlierUsage() (u report.Usage) {
+// Usage returns what the job is last known to have used, apart for the workers that had ended and those that had not.
+func (h *History) Usage() (ended, living report.Usage) {
 	for _, e := range h.Entries {
-		if e.Takeover != nil && e.Usage != nil {
-			u = *e.Usage
+		if e.Usage != nil {
+			ended, living = e.Usage.Beyond(e.Living), e.Living
 		}
 	}
-	return u
+	return ended, living
 }
 
 func addRound(r *report.Report, saved SavedRound, attempts int) {

@@ -112,6 +112,34 @@ func (u *Usage) Add(v Usage) {
 	u.PeakRSS = max(u.PeakRSS, v.PeakRSS)
 }
 
+// Beyond returns by how much each count of u exceeds that of v. The peak of memory stays.
+func (u *Usage) Beyond(v Usage) Usage {
+	w := *u
+	w.Links -= min(u.Links, v.Links)
+	w.RendezvousMessages -= min(u.RendezvousMessages, v.RendezvousMessages)
+	w.BytesDirect -= min(u.BytesDirect, v.BytesDirect)
+	w.BytesForwarded -= min(u.BytesForwarded, v.BytesForwarded)
+	w.BytesRelayed -= min(u.BytesRelayed, v.BytesRelayed)
+	w.BytesStored -= min(u.BytesStored, v.BytesStored)
+	w.StoreReads -= min(u.StoreReads, v.StoreReads)
+	w.StoreWrites -= min(u.StoreWrites, v.StoreWrites)
+	w.StoreRetries -= min(u.StoreRetries, v.StoreRetries)
+	w.StoreBytesRead -= min(u.StoreBytesRead, v.StoreBytesRead)
+	w.StoreBytesWritten -= min(u.StoreBytesWritten, v.StoreBytesWritten)
+	w.WorkerSeconds -= min(u.WorkerSeconds, v.WorkerSeconds)
+	w.CPUSeconds -= min(u.CPUSeconds, v.CPUSeconds)
+	w.Invocations -= min(u.Invocations, v.Invocations)
+	w.GBSeconds -= min(u.GBSeconds, v.GBSeconds)
+	w.Frames.Data -= min(u.Frames.Data, v.Frames.Data)
+	w.Frames.Offer -= min(u.Frames.Offer, v.Frames.Offer)
+	w.Frames.Grant -= min(u.Frames.Grant, v.Frames.Grant)
+	w.Frames.Echo -= min(u.Frames.Echo, v.Frames.Echo)
+	w.Frames.Link -= min(u.Frames.Link, v.Frames.Link)
+	w.Frames.Forwarded -= min(u.Frames.Forwarded, v.Frames.Forwarded)
+	w.Frames.Writes -= min(u.Frames.Writes, v.Frames.Writes)
+	return w
+}
+
 // Frames counts what workers put on their links. A frame is counted by its kind
 // where it begins, and as forwarded on each later hop.
 type Frames struct {

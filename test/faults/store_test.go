@@ -33,6 +33,18 @@ var storeFaults = map[string]scenario{
 		}
 	}),
 
+	"the-store-never-publishes": {slow: true, s3: true, script: func(s *harness) {
+		s.Proxy.SetRule(func(r s3proxy.Record) s3proxy.Fault {
+			if r.Op == "complete" && strings.Contains(r.Key, "part-") {
+				return s3proxy.Stall
+			}
+			return s3proxy.None
+		})
+		s.fail(s.start("--round-timeout", "25s"), "for 25s", "within 25s")
+		s.Proxy.SetRule(func(s3proxy.Record) s3proxy.Fault { return s3proxy.None })
+		s.succeed(s.start())
+	}},
+
 	// A coordinator's save, and a checkpoint and a piece of a file of every rank,
 	// reach the store long after their senders gave up on them.
 	"writes-arrive-after-the-clean-up": {slow: true, s3: true, script: func(s *harness) {

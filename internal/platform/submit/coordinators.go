@@ -1,6 +1,7 @@
 package submit
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -10,6 +11,7 @@ import (
 	"syscall"
 	"time"
 
+	"lockstep/internal/coordinator"
 	"lockstep/internal/platform/role"
 	"lockstep/internal/proto/identity"
 	"lockstep/internal/proto/wire"
@@ -33,31 +35,48 @@ const (
 
 	// mostTries is how many coordinators in a row may fail to save a round.
 	mostTries = 20
+	// mostTakeBacks is how often in a job a standby may have taken it from a coordinator that was alive.
+	// One that cannot reach them would do so without end.
+	mostTakeBacks = 3
 	// dismissTimeout is how long a coordinator is given to dismiss its workers.
 	dismissTimeout = 3 * time.Second
 )
 
+var errCannotStart = errors.New("starting a coordinator")
+
 // coordinatorProcess is one coordinator process.
 type coordinatorProcess struct {
-	Process
-	address    int
-	hasWritten bool
-	epoch      wire.Epoch
+	// started returns the process, once the site has started it.
+	started func() (Process, error)
+	// lostToStandby says that it was fenced, and not by another command.
+	lostToStandby bool
+	address       int
+	hasWritten    bool
+	epoch         wire.Epoch
 }
 
-// notice is an event from a coordinator, or its exit.
+func (l *coordinatorProcess) signal(s syscall.Signal) {
+	if process, err := l.started(); err == nil {
+		process.Signal(s)
+	}
+}
+
+// notice is an event from a coordinator, its exit, or why it could not be started.
 type notice struct {
 	from   *coordinatorProcess
 	event  event.Event
 	exited bool
 	status int
+	err    error
 }
 
-// supervisor keeps one coordinator running. One goroutine owns it.
+// supervisor keeps one coordinator running. One goroutine owns it. That never waits
+// for the site, whose answer may be behind events that only it can read.
 type supervisor struct {
-	site      Site
-	job       Job
-	addresses []Address
+	site        Site
+	job         Job
+	addresses   []Address
+	hasStandbys bool
 
 	notices chan notice
 	done    context.Context // ends when nobody reads notices any more
@@ -65,11 +84,14 @@ type supervisor struct {
 
 	live      []*coordinatorProcess // oldest first
 	started   int
-	tries     int         // coordinators since a round was saved
-	silences  int         // takeovers for silence since then
-	silentFor int         // ticks since any of them wrote an event
-	epoch     wire.Epoch  // the highest that any of them has held
-	saved     event.Event // the last event that named the job and its saved rounds
+	tries     int // coordinators since a round was saved
+	takeBacks int
+	// resignedAt is when one first resigned after the last round was saved or given up.
+	resignedAt time.Time
+	silences   int         // takeovers for silence since then
+	silentFor  int         // ticks since any of them wrote an event
+	epoch      wire.Epoch  // the highest that any of them has held
+	saved      event.Event // the last event that named the job and its saved rounds
 }
 
 func supervise(ctx context.Context, site Site, job Job) *report.Report {
@@ -80,7 +102,7 @@ func supervise(ctx context.Context, site Site, job Job) *report.Report {
 	job.Config.Coordinators = append(public(own), job.Config.Coordinators...)
 
 	done, finish := context.WithCancel(context.Background())
-	s := &supervisor{site: site, job: job, addresses: own, notices: make(chan notice, 1024), done: done}
+	s := &supervisor{site: site, job: job, addresses: own, hasStandbys: len(job.Config.Coordinators) > addressCount, notices: make(chan notice, 1024), done: done}
 	defer s.waiters.Wait()
 	defer finish()
 
@@ -90,6 +112,9 @@ func supervise(ctx context.Context, site Site, job Job) *report.Report {
 	r, err := s.follow(ctx)
 	if err == nil {
 		return r
+	}
+	if errors.Is(err, errCannotStart) && s.started == 1 {
+		return Stopped(job.Config, report.Refused, err)
 	}
 	r = s.dismiss()
 	if r == nil {
@@ -113,12 +138,11 @@ func (s *supervisor) replace(why string) error {
 
 func (s *supervisor) startNext() error {
 	l := &coordinatorProcess{address: s.started % addressCount}
-	s.live = slices.DeleteFunc(s.live, func(old *coordinatorProcess) bool {
-		if old.address == l.address {
-			old.Signal(syscall.SIGKILL)
-		}
-		return old.address == l.address
-	})
+	var old *coordinatorProcess
+	if i := slices.IndexFunc(s.live, func(c *coordinatorProcess) bool { return c.address == l.address }); i >= 0 {
+		old = s.live[i]
+		s.live = slices.Delete(s.live, i, i+1)
+	}
 	config := s.job.Config
 	config.Args = nil // they may be too long for a flag
 	// Once the job has begun, no coordinator may begin it again: the location may
@@ -129,7 +153,7 @@ func (s *supervisor) startNext() error {
 		return err
 	}
 	at := s.addresses[l.address]
-	l.Process, err = s.site.Start(Service{
+	service := Service{
 		Role: identity.Coordinator, Path: s.job.Executable, Addresses: []Address{at},
 		Flags: []string{"--listen", at.Listen, "--advertise", at.Public, "--config", string(encoded)},
 		Input: s.job.Config.Args,
@@ -139,12 +163,20 @@ func (s *supervisor) startNext() error {
 				s.notify(notice{from: l, event: e})
 			}
 		}),
-	})
-	if err != nil {
-		return fmt.Errorf("starting a coordinator: %w", err)
 	}
+	l.started = sync.OnceValues(func() (Process, error) {
+		if old != nil {
+			old.signal(syscall.SIGKILL)
+		}
+		return s.site.Start(service)
+	})
 	s.waiters.Go(func() {
-		status, err := l.Wait(s.done)
+		process, err := l.started()
+		if err != nil {
+			s.notify(notice{from: l, exited: true, err: fmt.Errorf("%w: %w", errCannotStart, err)})
+			return
+		}
+		status, err := process.Wait(s.done)
 		if err != nil {
 			status = signalled
 		}
@@ -177,7 +209,9 @@ func (s *supervisor) follow(ctx context.Context) (*report.Report, error) {
 				err = s.replace(fmt.Sprint("has been silent for ", time.Duration(s.silentFor)*tick))
 			}
 		case n := <-s.notices:
-			if n.exited {
+			if n.err != nil {
+				err = n.err
+			} else if n.exited {
 				err = s.onExit(n.from, n.status)
 			} else if r := s.onEvent(n.from, n.event); r != nil {
 				return r, nil
@@ -196,7 +230,12 @@ func (s *supervisor) onEvent(from *coordinatorProcess, e event.Event) *report.Re
 	case event.TookOver:
 		from.epoch, s.epoch = e.Epoch, max(s.epoch, e.Epoch)
 	case event.Saved:
-		s.tries, s.silences = 0, 0
+		s.tries, s.silences, s.resignedAt = 0, 0, time.Time{}
+	case event.Redone, event.RolledBack:
+		s.resignedAt = time.Time{}
+	case event.Fenced:
+		var successor coordinator.Successor
+		from.lostToStandby = s.hasStandbys && json.Unmarshal(e.Detail, &successor) == nil && successor.SameRun
 	case event.Ended:
 		var r report.Report
 		// A coordinator that was replaced may wake and find its workers gone, so only its success counts.
@@ -227,12 +266,20 @@ func (s *supervisor) onExit(l *coordinatorProcess, status int) error {
 	switch newest := i == len(s.live); {
 	case status == role.ExitFenced && len(s.live) > 0, !newest:
 		return nil
+	case status == role.ExitFenced && l.lostToStandby && s.takeBacks < mostTakeBacks:
+		s.takeBacks++ // The standby then stands by again.
+		return s.replace("lost the job to a standby")
 	case status == role.ExitFenced && l.epoch == s.epoch:
 		// Starting another would have the two coordinators take the job from each other without end.
 		return errors.New("a coordinator that this command did not start has taken the job over: follow it with lockstep status")
 	case status < signalled && !l.hasWritten && s.started == 1:
 		return fmt.Errorf("the coordinator ended at once with status %d: the executable must give the job's program to lockstep.Main or lockstep.Serve", status)
 	case status == role.ExitResigned:
+		// Each may resign before its own timeout, as the log does not show how long the others have waited.
+		s.resignedAt = cmp.Or(s.resignedAt, time.Now())
+		if timeout := s.job.Config.WithDefaults().RoundTimeout; time.Since(s.resignedAt) > timeout {
+			return fmt.Errorf("for over %v, one coordinator after another has lost touch with its workers or the store", timeout)
+		}
 		return s.replace("lost touch with its workers or the store")
 	default:
 		return s.replace(fmt.Sprint("ended with status ", status))
@@ -243,7 +290,7 @@ func (s *supervisor) onExit(l *coordinatorProcess, status int) error {
 // comes in time.
 func (s *supervisor) dismiss() *report.Report {
 	for _, l := range s.live {
-		l.Signal(syscall.SIGINT)
+		s.waiters.Go(func() { l.signal(syscall.SIGINT) })
 	}
 	timeout := time.After(dismissTimeout)
 	for len(s.live) > 0 {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync"
 	"syscall"
 	"testing"
 	"testing/synctest"
@@ -27,6 +28,9 @@ type scriptedSite struct {
 	started map[identity.Role]chan *actor
 	result  chan *report.Report
 	cancel  context.CancelFunc
+	// Start returns only once answer is closed, if there is one.
+	starting sync.Mutex
+	answer   chan struct{}
 }
 
 type actor struct {
@@ -44,7 +48,13 @@ func (s *scriptedSite) Address(role identity.Role, n int) (Address, error) {
 
 func (s *scriptedSite) Start(service Service) (Process, error) {
 	a := &actor{service, make(chan syscall.Signal, 4), make(chan int, 1)}
+	s.starting.Lock()
+	answer := s.answer
+	s.starting.Unlock()
 	s.started[service.Role] <- a
+	if answer != nil {
+		<-answer
+	}
 	return a, nil
 }
 
@@ -75,14 +85,17 @@ func (a *actor) config() (c coordinator.Config) {
 }
 
 // play submits a job on a fake clock, and gives script its first coordinator.
-func play(t *testing.T, script func(s *scriptedSite, first *actor)) {
+func play(t *testing.T, script func(s *scriptedSite, first *actor)) { playJob(t, Job{}, script) }
+
+func playJob(t *testing.T, job Job, script func(s *scriptedSite, first *actor)) {
+	job.Relays, job.Watch, job.Log = 1, func(event.Event) {}, func(string) {}
 	synctest.Test(t, func(t *testing.T) {
 		ctx, cancel := context.WithCancel(t.Context())
 		s := &scriptedSite{t: t, started: map[identity.Role]chan *actor{}, result: make(chan *report.Report, 1), cancel: cancel}
 		for _, r := range []identity.Role{identity.Coordinator, identity.Rendezvous, identity.Relay} {
 			s.started[r] = make(chan *actor, 100)
 		}
-		go func() { s.result <- Run(ctx, s, Job{Relays: 1, Watch: func(event.Event) {}, Log: func(string) {}}) }()
+		go func() { s.result <- Run(ctx, s, job) }()
 		first := s.next()
 		first.say(event.Event{Kind: event.TookOver, Epoch: 1})
 		script(s, first)
@@ -270,4 +283,56 @@ func TestTheRecordKeepsAProgramsPrintingOutOfTheEvents(t *testing.T) {
 	if strings.Count(events.String(), "\n") != 1 || text.String() != "hello\n" {
 		t.Errorf("events %q, text %q", events.String(), text.String())
 	}
+}
+
+func TestEventsAreReadWhileTheSiteStartsACoordinator(t *testing.T) {
+	play(t, func(s *scriptedSite, first *actor) {
+		// A lab's answer comes after the events that were written before it.
+		s.starting.Lock()
+		s.answer = make(chan struct{})
+		s.starting.Unlock()
+		second := s.next()
+		for range 2000 {
+			first.say(event.Event{Kind: event.Accepted})
+		}
+		close(s.answer)
+		second.end(report.Succeeded)
+		s.expect(report.Succeeded, "")
+	})
+}
+
+func TestAJobIsTakenBackFromAStandbyButNotWithoutEnd(t *testing.T) {
+	lose := func(a *actor, sameRun bool) {
+		detail, _ := json.Marshal(coordinator.Successor{SameRun: sameRun})
+		a.say(event.Event{Kind: event.Fenced, Detail: detail})
+		a.exit <- role.ExitFenced
+	}
+	job := Job{Config: coordinator.Config{Coordinators: []string{"standby"}}}
+	playJob(t, job, func(s *scriptedSite, current *actor) {
+		for range mostTakeBacks {
+			lose(current, true)
+			current = s.next()
+			current.say(event.Event{Kind: event.TookOver, Epoch: 9})
+		}
+		lose(current, true)
+		s.expect(report.Failed, "did not start")
+	})
+	playJob(t, job, func(s *scriptedSite, first *actor) {
+		lose(first, false)
+		s.expect(report.Failed, "did not start")
+	})
+}
+
+func TestCoordinatorsThatResignShareOneTimeout(t *testing.T) {
+	playJob(t, Job{Config: coordinator.Config{RoundTimeout: 3 * time.Second}}, func(s *scriptedSite, current *actor) {
+		for i, lastWord := range []event.Kind{event.Progress, event.Progress, event.Saved, event.Progress, event.Progress} {
+			if i > 0 {
+				current = s.next()
+			}
+			time.Sleep(2 * time.Second)
+			current.say(event.Event{Kind: lastWord})
+			current.exit <- role.ExitResigned
+		}
+		s.expect(report.Failed, "for over 3s")
+	})
 }

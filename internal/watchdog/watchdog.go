@@ -1,0 +1,93 @@
+// Package watchdog ends work that has stopped making progress, also if it is stuck
+// in a call that takes no context: a program's own code, or a read from a hung mount.
+package watchdog
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+)
+
+const (
+	// grace is how long work gets to notice that its context has ended.
+	grace = time.Second
+	// Work that polls for something which never comes would be fed for ever. So it
+	// gets mostTimeouts times its timeout in all, or leastLimit if that is more.
+	mostTimeouts, leastLimit = 10, time.Hour
+)
+
+// ErrStalled is the error of work that Run has given up.
+var ErrStalled = errors.New("got nowhere")
+
+type key struct{}
+
+// Feed says that the work which ctx belongs to has made progress. A store does so for each request that succeeds.
+func Feed(ctx context.Context) {
+	if fed, ok := ctx.Value(key{}).(chan struct{}); ok {
+		select {
+		case fed <- struct{}{}:
+		default:
+		}
+	}
+}
+
+// Run is Await, and ends the context of work that is not fed for so long. The error then begins with what.
+func Run[T any](ctx context.Context, what string, timeout time.Duration, work func(context.Context) (T, error)) (T, error) {
+	fed := make(chan struct{}, 1)
+	ctx, cancel := context.WithCancelCause(context.WithValue(ctx, key{}, fed))
+	defer cancel(nil)
+	stalled := func(d time.Duration) {
+		cancel(fmt.Errorf("%s %w for %v: check what it waits for, or raise --round-timeout, and run the same command again", what, ErrStalled, d))
+	}
+	go func() {
+		limit := max(mostTimeouts*timeout, timeout, leastLimit) // The product may overflow.
+		for end := time.After(limit); ctx.Err() == nil; {
+			select {
+			case <-fed:
+			case <-ctx.Done():
+			case <-time.After(timeout):
+				stalled(timeout)
+			case <-end:
+				stalled(limit)
+			}
+		}
+	}()
+	return Await(ctx, work)
+}
+
+// Await returns the result of work. If ctx ends, the error is its cause, unless the
+// work succeeds after all. Work that has not returned soon after that is left behind.
+func Await[T any](ctx context.Context, work func(context.Context) (T, error)) (T, error) {
+	type result struct {
+		value T
+		err   error
+	}
+	done := make(chan result, 1)
+	go func() {
+		value, err := work(ctx)
+		done <- result{value, err}
+	}()
+	var r result
+	select {
+	case r = <-done:
+	case <-ctx.Done():
+		select {
+		case r = <-done:
+		case <-time.After(grace):
+			r.err = ctx.Err()
+		}
+	}
+	if r.err != nil && ctx.Err() != nil {
+		r.err = context.Cause(ctx)
+	}
+	return r.value, r.err
+}
+
+// Wait is Await for work that has no result.
+func Wait(ctx context.Context, work func()) {
+	_, _ = Await(ctx, func(context.Context) (any, error) {
+		work()
+		return nil, nil
+	})
+}

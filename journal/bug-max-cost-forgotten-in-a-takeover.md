@@ -1,0 +1,17 @@
+# Each takeover forgot what the job had cost, so `--max-cost` did not stop it
+
+**How it showed.** An independent review killed the coordinator of a job with short-lived workers every 5 s. It was still running at several times its limit,
+and its report was short too.
+
+**Cause.** A new coordinator began with the usage at the last resume. It could not begin with the last entry's, since adopted workers report all that they have
+used, and would count twice.
+
+**Fix.** An entry also says which part of the usage is that of living workers. The next coordinator begins with all of it, and takes out of that part what each
+adopted worker reports. [Evictions are logged](bug-replaced-worker-gets-its-rank-back.md) now, so every worker that ends is soon in some entry.
+
+**Test.** `TestATakeoverCountsEachWorkersUsageOnce`.
+
+**Cost.** One more field in an entry.
+
+**What is left.** If a worker dies along with its coordinator, what the workers used between the last entry and the takeover may be missed, as may the
+coordinator's own requests.
