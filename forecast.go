@@ -65,8 +65,15 @@ func (s *submission) settleWorkers(ctx context.Context) error {
 	var earlier location.Claim
 	var reading sync.WaitGroup
 	reading.Go(func() { earlier = s.earlierClaim(ctx) })
+	var memory int64
+	if p, ok := s.Platform.(sizedPlatform); ok {
+		reading.Go(func() { memory = p.WorkerMemory(ctx) })
+	}
 	quota, known := s.Platform.Quota(ctx)
 	reading.Wait()
+	if memory > 0 && memory < s.Memory {
+		s.Memory, s.limits.Memory = memory, memory
+	}
 	if known {
 		s.quota = quota
 	}
@@ -117,6 +124,12 @@ func (s *submission) chooseWorkers(ctx context.Context) error {
 		e, _, err := s.estimate(workers)
 		return e, err
 	})
+	// A frozen worker keeps its place in the quota, so its replacement needs another, or a spare.
+	if err == nil && s.Workers == s.quota && s.Workers > 1 && s.spares() == 0 {
+		if e, _, err := s.estimate(s.Workers - 1); err == nil && e.MemoryNeeded <= s.Memory {
+			s.Workers--
+		}
+	}
 	return err
 }
 

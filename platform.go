@@ -28,6 +28,11 @@ type Platform interface {
 	Run(context.Context, Job, submit.Submission) (*report.Report, error)
 }
 
+// sizedPlatform is a Platform whose workers' memory is not the job's to set. A job plans for no more than that.
+type sizedPlatform interface {
+	WorkerMemory(context.Context) int64
+}
+
 // Services says how workers on other machines reach a job's coordinator, rendezvous and
 // relays, which [Run] starts on this one: the address to Advertise, the FirstPort to listen
 // on, a running Rendezvous to use instead, Standbys for the coordinator, and the Secret.
@@ -70,6 +75,9 @@ func (Lambda) Limits(j Job) Limits {
 	}
 	return resolved
 }
+
+// WorkerMemory returns the function's, or zero if the submitter may not read it.
+func (l Lambda) WorkerMemory(ctx context.Context) int64 { return l.remote().WorkerMemory(ctx) }
 
 // Quota is not known to a submitter that may not read it. Its job still runs, and ends soon if it does not fit.
 func (l Lambda) Quota(ctx context.Context) (int, bool) {

@@ -44,6 +44,9 @@ func (h Hosts) Limits(j lockstep.Job) lockstep.Limits {
 	return resolved
 }
 
+// WorkerMemory returns the least that a host gives a worker, or zero if none says.
+func (h Hosts) WorkerMemory(ctx context.Context) int64 { return h.remote().WorkerMemory(ctx) }
+
 // Quota does not ask the hosts, since they run more workers than they expect.
 func (h Hosts) Quota(context.Context) (int, bool) { return h.Concurrency, h.Concurrency > 0 }
 

@@ -177,7 +177,7 @@ func (b *bucket) List(ctx context.Context, prefix string) ([]Object, error) {
 		for _, o := range page.Contents {
 			// A key that ends in a slash stands for a folder.
 			if key := aws.ToString(o.Key); strings.HasPrefix(key, *in.Prefix) && !strings.HasSuffix(key, "/") {
-				objects = append(objects, Object{key[len(b.under("")):], aws.ToInt64(o.Size), etag(o.ETag)})
+				objects = append(objects, Object{key[len(b.under("")):], aws.ToInt64(o.Size), objectVersion(o.ETag, o.Size, o.LastModified)})
 			}
 		}
 		in.ContinuationToken, more = page.NextContinuationToken, aws.ToBool(page.IsTruncated)
@@ -187,7 +187,7 @@ func (b *bucket) List(ctx context.Context, prefix string) ([]Object, error) {
 		if err != nil {
 			return nil, unlessNotFound(err)
 		}
-		return []Object{{"", aws.ToInt64(head.ContentLength), etag(head.ETag)}}, nil
+		return []Object{{"", aws.ToInt64(head.ContentLength), objectVersion(head.ETag, head.ContentLength, head.LastModified)}}, nil
 	}
 	slices.SortFunc(objects, byKey) // stores built on directories have an order of their own
 	return objects, nil

@@ -66,9 +66,7 @@ func (r *rangedRead) try(ctx context.Context, w *watch) error {
 	b, size := r.bucket, int64(len(r.p))
 	from := min(r.filled.Load(), size-1) // a range cannot be empty
 	in := s3.GetObjectInput{Bucket: &b.name, Key: b.object(r.object.Key), Range: new(fmt.Sprintf("bytes=%d-%d", r.offset+from, r.offset+size-1))}
-	if r.object.Version != "" {
-		in.IfMatch = new(`"` + r.object.Version + `"`)
-	}
+	in.IfMatch = ifMatch(r.object.Version)
 	out, err := b.api.GetObject(ctx, &in)
 	if err != nil {
 		return err
@@ -80,9 +78,10 @@ func (r *rangedRead) try(ctx context.Context, w *watch) error {
 	r.filling.Lock()
 	defer r.filling.Unlock()
 	// Not every store honours If-Match, and two tries must not mix two versions.
-	r.version = cmp.Or(r.version, etag(out.ETag))
+	answered := versionLike(r.version, out.ETag, wholeSize(out), out.LastModified)
+	r.version = cmp.Or(r.version, answered)
 	switch {
-	case r.version != etag(out.ETag):
+	case r.version != answered:
 		return final{errPrecondition}
 	case out.ContentLength != nil && *out.ContentLength < size-from:
 		return final{io.ErrUnexpectedEOF}

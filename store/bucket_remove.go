@@ -67,7 +67,7 @@ func (b *bucket) RemoveVersion(ctx context.Context, o Object) error {
 		return unlessNotFound(err)
 	}
 	err := b.remove(ctx, b.client.writing, []string{o.Key}, func(ctx context.Context, _ *watch) error {
-		_, err := b.api.DeleteObject(ctx, &s3.DeleteObjectInput{Bucket: &b.name, Key: b.object(o.Key), IfMatch: new(`"` + o.Version + `"`)})
+		_, err := b.api.DeleteObject(ctx, &s3.DeleteObjectInput{Bucket: &b.name, Key: b.object(o.Key), IfMatch: ifMatch(o.Version)})
 		return err
 	})
 	switch {
@@ -82,7 +82,7 @@ func (b *bucket) RemoveVersion(ctx context.Context, o Object) error {
 
 func (b *bucket) checkVersion(ctx context.Context, o Object) error {
 	head, err := b.head(ctx, o.Key)
-	if err == nil && etag(head.ETag) != o.Version {
+	if err == nil && versionLike(o.Version, head.ETag, head.ContentLength, head.LastModified) != o.Version {
 		return fmt.Errorf("%s: %w", b.URL(o.Key), ErrChanged)
 	}
 	return err

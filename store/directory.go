@@ -93,9 +93,15 @@ func (d directory) walk(key, prefix string, stat func(string) (fs.FileInfo, erro
 	return visit(key, info)
 }
 
+// version ends in the inode's change time, since cp -p can rewrite a file and keep all the rest.
 func version(info fs.FileInfo) string {
-	return fmt.Sprintf("%x-%x-%x", info.Sys().(*syscall.Stat_t).Ino, info.Size(), info.ModTime().UnixNano())
+	stat := info.Sys().(*syscall.Stat_t)
+	return fmt.Sprintf("%x-%x-%x/%x", stat.Ino, info.Size(), info.ModTime().UnixNano(), changeTime(stat))
 }
+
+// sameFile compares versions without their change times. That is enough for a file that only we
+// write, which is never in place, and whose change time moves whenever it gains or loses a name.
+func sameFile(a, b string) bool { return path.Dir(a) == path.Dir(b) }
 
 func missing(err error) bool {
 	return errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.ENOTDIR)

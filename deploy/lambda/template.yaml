@@ -175,7 +175,7 @@ Resources:
         Statement:
           - Sid: StartWorkers
             Effect: Allow
-            Action: [lambda:InvokeFunction, lambda:GetFunctionConcurrency]
+            Action: [lambda:InvokeFunction, lambda:GetFunctionConcurrency, lambda:GetFunctionConfiguration]
             Resource: !GetAtt Worker.Arn
           - Sid: ReadTheQuota
             Effect: Allow

@@ -240,8 +240,10 @@ func (d *driver) perform(ctx context.Context, action Action) {
 			return func() { d.machine.QuotaChecked(a.Rank, atQuota) }
 		})
 	case Plan:
+		config := d.Config
+		config.Memory = d.machine.config.Memory
 		d.spawn(ctx, func() func() {
-			next, err := d.Plan(ctx, d.Config, a.Last, a.Save)
+			next, err := d.Plan(ctx, config, a.Last, a.Save)
 			if err != nil {
 				return func() { d.fail(err) }
 			}

@@ -109,6 +109,14 @@ func (m *Machine) Hello(c Conn, hello control.Hello, caller Caller) {
 	m.do(Hangup{c})
 }
 
+// learnMemory is for a submitter that may not ask Lambda for the function's size. The run goes on as if it had
+// been resumed with that much. All workers must be told the same, so only the first counts, and lab hosts, which may differ, do not.
+func (m *Machine) learnMemory(hello control.Hello) {
+	if m.arrivals == 0 && len(m.config.Platform.Endpoints) == 0 && hello.Memory > 0 {
+		m.config.Memory = min(m.config.Memory, hello.Memory)
+	}
+}
+
 // An earlier coordinator may have honoured its own ticket already, and we could not tell.
 const ticketSpent = "its ticket has been used, or is from an earlier coordinator"
 

@@ -192,7 +192,7 @@ func (c *coordinatorClient) dial(ctx context.Context, address string) (*controlC
 func (c *coordinatorClient) sendHello(ctx context.Context, conn *controlConn) (down control.Down, err error) {
 	defer context.AfterFunc(ctx, func() { control.Reset(conn.tcp) })()
 	c.mu.Lock()
-	hello := control.Hello{Ticket: c.invocation.Ticket, Version: wire.Version, Build: c.build, Revocations: c.revocations.List()}
+	hello := control.Hello{Ticket: c.invocation.Ticket, Version: wire.Version, Build: c.build, Memory: functionMemory(), Revocations: c.revocations.List()}
 	c.mu.Unlock()
 	if !c.deadline.IsZero() {
 		hello.Lifetime = time.Until(c.deadline)

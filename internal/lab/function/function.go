@@ -34,9 +34,11 @@ type Platform interface {
 	AtQuota() bool
 	// Capacity returns how many workers the function is set up to run at once.
 	Capacity() int
+	// Memory returns the bytes that a worker has.
+	Memory() int64
 }
 
-// Invoker answers Invoke and GetFunctionConcurrency for one function. A synchronous
+// Invoker answers Invoke, GetFunctionConcurrency and GetFunctionConfiguration for one function. A synchronous
 // call is throttled as on Lambda, but starts no worker: a launcher makes one only
 // to ask about the quota.
 func Invoker(name string, platform Platform) http.Handler {
@@ -65,6 +67,9 @@ func Invoker(name string, platform Platform) http.Handler {
 	})
 	mux.HandleFunc("GET /2019-09-30/functions/{name}/concurrency", func(w http.ResponseWriter, _ *http.Request) {
 		_ = json.NewEncoder(w).Encode(map[string]int{"ReservedConcurrentExecutions": platform.Capacity()})
+	})
+	mux.HandleFunc("GET /2015-03-31/functions/{name}/configuration", func(w http.ResponseWriter, _ *http.Request) {
+		_ = json.NewEncoder(w).Encode(map[string]int64{"MemorySize": platform.Memory() >> 20})
 	})
 	return mux
 }

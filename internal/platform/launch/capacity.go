@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
@@ -57,4 +58,30 @@ func (l *Launcher) hostsCapacity(ctx context.Context) (total int, _ error) {
 		return 0, errors.Join(errs...)
 	}
 	return total, nil
+}
+
+// Memory returns the bytes that the platform gives a worker, or zero if it does not say. Of lab hosts, the smallest counts.
+func (l *Launcher) Memory(ctx context.Context) int64 {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	ask := func(options ...func(*lambda.Options)) int64 {
+		function, err := l.client.GetFunctionConfiguration(ctx, &lambda.GetFunctionConfigurationInput{FunctionName: &l.function}, options...)
+		if err != nil {
+			return 0
+		}
+		return int64(aws.ToInt32(function.MemorySize)) << 20
+	}
+	if l.hosts == nil {
+		return ask()
+	}
+	sizes := make([]int64, len(l.hosts.all))
+	var asking sync.WaitGroup
+	for i, host := range l.hosts.all {
+		asking.Go(func() { sizes[i] = ask(at(host, 0)) })
+	}
+	asking.Wait()
+	if sizes = slices.DeleteFunc(sizes, func(size int64) bool { return size == 0 }); len(sizes) == 0 {
+		return 0
+	}
+	return slices.Min(sizes)
 }

@@ -68,15 +68,29 @@ type hosts struct {
 
 	mu      sync.Mutex
 	avoided map[string]time.Time // until when
+	next    map[wire.Rank]string // a host that had room, for the rank's next launch
 }
 
-func newHosts(all []string) *hosts { return &hosts{all: all, avoided: map[string]time.Time{}} }
+func newHosts(all []string) *hosts {
+	return &hosts{all: all, avoided: map[string]time.Time{}, next: map[wire.Rank]string{}}
+}
 
-// pick returns the rank's own host at the first try. The ranks of a host that
+// sendNext has a rank's next launch begin at a host. Its own might queue it, as Lambda does.
+func (h *hosts) sendNext(rank wire.Rank, host string) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.next[rank] = host
+}
+
+// pick returns the rank's own host at the first try, unless sendNext has named another. The ranks of a host that
 // is dead or full go to different others, so that none gets a double load.
 func (h *hosts) pick(rank wire.Rank, try int) string {
 	h.mu.Lock()
 	defer h.mu.Unlock()
+	if host, named := h.next[rank]; named && try == 0 {
+		delete(h.next, rank)
+		return host
+	}
 	now := time.Now()
 	if home := h.all[int(rank)%len(h.all)]; try == 0 && now.After(h.avoided[home]) {
 		return home

@@ -109,3 +109,27 @@ func TestLastingThrottlingIsNamed(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+func TestAPlaceOnAnyHostIsRoomInTheQuota(t *testing.T) {
+	for name, c := range map[string]struct {
+		throttles int32
+		full      bool
+	}{"free": {0, false}, "full": {1000, true}} {
+		home, dead, other := newHost(t, secret, 1000, http.StatusAccepted), newHost(t, secret, 0, 0), newHost(t, secret, c.throttles, http.StatusAccepted)
+		dead.Close()
+		config := launch.Config{Function: "f"}
+		for _, h := range []*host{home, dead, other} {
+			config.Endpoints = append(config.Endpoints, h.Listener.Addr().String())
+		}
+		l, err := launch.New(t.Context(), config, authority(t, secret))
+		if err != nil {
+			t.Fatal(err)
+		}
+		if got := l.AtQuota(t.Context(), 0); got != c.full {
+			t.Errorf("with the other host %s, the quota is used up: %v", name, got)
+		}
+		if asked := home.calls.Load(); !c.full && (l.Launch(t.Context(), 0, []byte("{}")) != nil || home.calls.Load() != asked) {
+			t.Error("the launch did not go to the host with room")
+		}
+	}
+}

@@ -25,21 +25,41 @@ const (
 // quota is what one platform, or one lab host, said last.
 type quota struct {
 	mu      sync.Mutex
-	full    bool
+	status  int
 	expires time.Time
 }
 
 // AtQuota reports whether an invocation for a rank would have to wait for a
-// place. Lambda tells only a synchronous caller, so this calls the function
-// with a payload that starts no worker. Any answer but throttling means no.
-func (l *Launcher) AtQuota(ctx context.Context, rank wire.Rank) bool {
-	host := l.host(rank, 0)
+// place. Of lab hosts, one with room is enough, and the rank's next launch goes there.
+func (l *Launcher) AtQuota(ctx context.Context, rank wire.Rank) (full bool) {
+	for try := range len(l.quotas) {
+		host := l.host(rank, try)
+		switch l.ask(ctx, host, rank) {
+		case http.StatusTooManyRequests:
+			full = true
+		case 0: // It did not answer, which leaves it to the others.
+		default:
+			if l.hosts != nil {
+				l.hosts.sendNext(rank, host)
+			}
+			return false
+		}
+	}
+	return full
+}
+
+// ask returns the status with which a platform answers a call, or 0. Lambda tells only
+// a synchronous caller of its quota, so this calls the function with a payload that starts no worker.
+func (l *Launcher) ask(ctx context.Context, host string, rank wire.Rank) int {
 	q := l.quotas[host]
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	if time.Now().After(q.expires) {
-		err := l.invoke(ctx, host, rank, types.InvocationTypeRequestResponse, []byte(probePayload))
-		q.full, q.expires = status(err) == http.StatusTooManyRequests, time.Now().Add(quotaLasts)
+		q.status = http.StatusOK
+		if err := l.invoke(ctx, host, rank, types.InvocationTypeRequestResponse, []byte(probePayload)); err != nil {
+			q.status = status(err)
+		}
+		q.expires = time.Now().Add(quotaLasts)
 	}
-	return q.full
+	return q.status
 }

@@ -61,15 +61,7 @@ func (r Remote) Capacity(ctx context.Context, known int) (int, error) {
 	if known > 0 {
 		return known, nil
 	}
-	secret, err := r.secret()
-	if err != nil {
-		return 0, err
-	}
-	authority, err := identity.NewAuthority(secret)
-	if err != nil {
-		return 0, err
-	}
-	launcher, err := launch.New(ctx, r.Workers, authority)
+	launcher, err := r.launcher(ctx)
 	if err != nil {
 		return 0, err
 	}
@@ -81,6 +73,27 @@ func (r Remote) Capacity(ctx context.Context, known int) (int, error) {
 		return 0, ErrNoPlace
 	}
 	return capacity, nil
+}
+
+// WorkerMemory returns the bytes that the platform gives a worker, or zero if it does not say.
+func (r Remote) WorkerMemory(ctx context.Context) int64 {
+	launcher, err := r.launcher(ctx)
+	if err != nil {
+		return 0 // The coordinator will say what is wrong.
+	}
+	return launcher.Memory(ctx)
+}
+
+func (r Remote) launcher(ctx context.Context) (*launch.Launcher, error) {
+	secret, err := r.secret()
+	if err != nil {
+		return nil, err
+	}
+	authority, err := identity.NewAuthority(secret)
+	if err != nil {
+		return nil, err
+	}
+	return launch.New(ctx, r.Workers, authority)
 }
 
 // Run runs a job, with env added to its services' environment.

@@ -77,6 +77,8 @@ type Hello struct {
 	Version int `json:"version"`
 	// Build is the code that the worker has.
 	Build build.ID `json:"build,omitzero"`
+	// Memory is the bytes that its platform says that it has, or zero.
+	Memory int64 `json:"memory,omitempty"`
 	// Lifetime is the time until the worker's deadline, or zero if it has none.
 	Lifetime time.Duration `json:"lifetime"`
 	// Revocations tell a new coordinator whom the ones before it replaced.

@@ -1,0 +1,47 @@
+package store
+
+import (
+	"cmp"
+	"fmt"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/aws/aws-sdk-go-v2/aws"
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+)
+
+// An object's Version is its ETag. A server in front of a file system has none for the files
+// that were put there behind its back, and their Version is their size and time, after this mark.
+const withoutETag = "no ETag: "
+
+func objectVersion(quotedETag *string, size *int64, modified *time.Time) string {
+	// A listing may have fractions of a second, but the header of a read has not.
+	return cmp.Or(etag(quotedETag), fmt.Sprintf("%s%d bytes at %d", withoutETag, aws.ToInt64(size), aws.ToTime(modified).Unix()))
+}
+
+// ifMatch returns the condition that asks for a version, if a store can be asked for it.
+func ifMatch(version string) *string {
+	if version == "" || strings.HasPrefix(version, withoutETag) {
+		return nil
+	}
+	return new(`"` + version + `"`)
+}
+
+// versionLike returns an object's Version in the terms of another, since a server may
+// have an ETag for a read and none for a listing.
+func versionLike(other string, quotedETag *string, size *int64, modified *time.Time) string {
+	if strings.HasPrefix(other, withoutETag) {
+		quotedETag = nil
+	}
+	return objectVersion(quotedETag, size, modified)
+}
+
+// wholeSize returns the size of the object that an answer has a range of.
+func wholeSize(out *s3.GetObjectOutput) *int64 {
+	_, total, _ := strings.Cut(aws.ToString(out.ContentRange), "/")
+	if size, err := strconv.ParseInt(total, 10, 64); err == nil {
+		return &size
+	}
+	return out.ContentLength
+}
