@@ -164,7 +164,7 @@ func moveToBin(name, version string) error {
 
 func checkVersion(name, want string) error {
 	info, err := follow(name)
-	if err == nil && version(info) != want {
+	if err == nil && !sameFile(version(info), want) {
 		return fmt.Errorf("%s: %w", name, ErrChanged)
 	}
 	return err

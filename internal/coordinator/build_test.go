@@ -63,3 +63,16 @@ func TestACoordinatorOfAnotherBuildLeadsNothing(t *testing.T) {
 		t.Errorf("it ended with %+v and %v", r, err)
 	}
 }
+
+func TestAllWorkersAreToldTheMemoryOfTheFirstIfThatIsLess(t *testing.T) {
+	s := newEmptyHarness(t, 2)
+	s.config.Memory = 8 << 30
+	for r, memory := range []int64{2 << 30, 1 << 30} {
+		hello := helloOf(wire.Rank(r), s.ranks[r].ticket)
+		hello.Memory = memory
+		s.Hello(Conn(r+1), hello, Caller{})
+		if told := s.config.forWorkers().Memory; told != 2<<30 {
+			t.Errorf("rank %d is told %d", r, told)
+		}
+	}
+}

@@ -86,10 +86,12 @@ func (m *Machine) Hello(c Conn, hello control.Hello, caller Caller) {
 			m.cannotRun(refusal) // Every worker that we launch will be the same.
 		}
 	case m.unused[hello.Incarnation]:
+		m.learnMemory(hello)
 		if !m.holdBack(c, hello, caller) {
 			refusal = m.redeemTicket(hello.Peer, worker)
 		}
 	case m.isRank(hello.Rank):
+		m.learnMemory(hello)
 		refusal = m.readmit(hello.Peer, worker, caller.Certified)
 	default:
 		refusal = ticketSpent

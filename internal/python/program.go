@@ -54,6 +54,7 @@ func inputs(_ context.Context, encoded []byte) (files []lockstep.Input, _ any, e
 	for _, name := range slices.Sorted(maps.Keys(args.Modules)) {
 		files = append(files, lockstep.Input{Name: args.Modules[name].Path, Version: store.Hash(args.Modules[name].Source)})
 	}
+	files = append(files, args.pinnedInputs()...)
 	return files, nil, err
 }
 

@@ -1,15 +1,21 @@
 package python
 
 import (
+	"cmp"
+	"crypto/sha256"
+	"fmt"
+	"io"
 	"io/fs"
+	"maps"
 	"os"
 	"path"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 
+	"lockstep"
 	"lockstep/python"
-
 	"lockstep/store"
 )
 
@@ -19,6 +25,9 @@ type Source struct {
 	// Main is the module that has the step.
 	Main    string
 	Modules map[string]Module
+	// Pinned has the SHA-256, by path, of the files that it may load and that do not travel, being
+	// data or only perhaps needed. They are a part of the job too, and a step cannot open one that has changed.
+	Pinned map[string]string `json:",omitempty"`
 }
 
 // Module is one file of a Source.
@@ -27,51 +36,197 @@ type Module struct {
 	Source []byte
 }
 
-// Only what an import statement may name is looked for. To find too much does no harm.
-var importStatement = regexp.MustCompile(`(?m)(?:^|[;:])[ \t]*(?:from[ \t]+(\w+)|import[ \t]+([\w., \t]+))`)
+// Python is not parsed. To find too much does little harm.
+var (
+	importStatement = regexp.MustCompile(`(?m)(?:^|[;:\x{feff}\r])[ \t\f]*(?:from[ \t]+([\pL\pN_]+)|import[ \t]+([\pL\pN_., \t]+))`)
+	importCall      = regexp.MustCompile(`(?:import_module|__import__|run_module|resources\.\w+|get_data)\(\s*['"]([\pL\pN_.]+)['"]\s*[,)]`)
+	lineJoin        = regexp.MustCompile(`\\\r?\n`)
+	// computedImport is looked for once the calls that name their module are taken out.
+	computedImport = regexp.MustCompile(`(?:import_module|__import__|run_module|run_path|spec_from_file_location|SourceFileLoader)(?:\(| +as )|\bexec\(`)
+	otherPath      = regexp.MustCompile(`sys\.path\b|addsitedir`)
+	packageData    = regexp.MustCompile(`resources|pkgutil|__file__|__path__`)
+	quoted         = regexp.MustCompile(`['"}]([\pL\pN_./-]+)['"]`)
+)
+
+// mostPinned bounds the job's arguments. More files are pinned as one, which tells two jobs apart but is not checked in a step.
+const mostPinned = 1000
 
 // readSource returns a program, with the modules and packages beside it that it imports, directly or not.
 func readSource(file string) (Source, error) {
 	file = store.Absolute(file)
 	// It is not __main__, so it may submit itself. Under its file's name it could hide a library.
-	s := Source{Main: "__program__", Modules: map[string]Module{}}
-	return s, s.add(filepath.Dir(file), s.Main, file)
+	f := finder{Source: Source{Main: "__program__", Modules: map[string]Module{}, Pinned: map[string]string{}}, home: filepath.Dir(file), seen: map[string]bool{}}
+	f.roots = []string{f.home}
+	f.add(file, f.Main)
+	// Only now is all that travels known, which must not be pinned instead.
+	for done := 0; done != len(f.seen)+len(f.roots); {
+		done = len(f.seen) + len(f.roots)
+		f.pinOthers()
+	}
+	if len(f.Pinned) > mostPinned {
+		f.Pinned = map[string]string{f.home: store.Hash(fmt.Append(nil, f.Pinned))}
+	}
+	return f.Source, f.err
 }
 
-func (s Source) add(directory, name, file string) error {
-	if _, known := s.Modules[name]; known {
-		return nil
+// finder gathers a Source.
+type finder struct {
+	Source
+	home string
+	// roots are the directories in which the program may look for modules, and wanted the names that it may look for.
+	roots, wanted       []string
+	seen                map[string]bool // by path, and by a root's path and a name
+	computes, readsData bool
+	err                 error
+}
+
+// add carries a file as a module, and what it imports. With no name for it, it only pins it.
+func (f *finder) add(file, name string) {
+	_, carried := f.Modules[name]
+	if carried || name == "" && f.seen[file] {
+		return
 	}
-	text, err := os.ReadFile(file)
-	if err != nil {
-		return err
+	f.seen[file] = true
+	if name == "" {
+		f.pin(file)
 	}
-	s.Modules[name] = Module{file, text}
-	for _, statement := range importStatement.FindAllStringSubmatch(string(text), -1) {
-		for imported := range strings.FieldsSeq(strings.ReplaceAll(statement[1]+statement[2], ",", " ")) {
-			top, _, _ := strings.Cut(imported, ".")
-			for _, found := range filesOf(os.DirFS(directory), top) {
-				if err := s.add(directory, moduleName(found), filepath.Join(directory, found)); err != nil {
-					return err
+	if name != f.Main && path.Ext(file) != ".py" {
+		return
+	}
+	content, err := os.ReadFile(file)
+	if name != "" {
+		f.Modules[name], f.err = Module{file, content}, cmp.Or(f.err, err)
+	}
+	imported := f.scan(lineJoin.ReplaceAllString(string(content), " "), filepath.Dir(file))
+	f.wanted = append(f.wanted, imported...)
+	for _, top := range imported {
+		if name == "" || f.seen[f.home+" "+top] {
+			continue
+		}
+		f.seen[f.home+" "+top] = true
+		for _, found := range filesOf(os.DirFS(f.home), top) {
+			if path.Ext(found) == ".py" {
+				f.add(filepath.Join(f.home, found), moduleName(found))
+			}
+		}
+	}
+}
+
+// scan returns the top-level names that a module in a directory imports, and notes its other ways to load files.
+func (f *finder) scan(text, directory string) (imported []string) {
+	for _, match := range append(importStatement.FindAllStringSubmatch(text, -1), importCall.FindAllStringSubmatch(text, -1)...) {
+		for name := range strings.FieldsSeq(strings.ReplaceAll(strings.Join(match[1:], ""), ",", " ")) {
+			if top, _, _ := strings.Cut(name, "."); top != "" {
+				imported = append(imported, top)
+			}
+		}
+	}
+	f.readsData = f.readsData || packageData.MatchString(text)
+	computes, movesPath := computedImport.MatchString(importCall.ReplaceAllString(text, "")), otherPath.MatchString(text)
+	f.computes = f.computes || computes
+	if movesPath {
+		f.addRoot(filepath.Dir(directory))
+	}
+	if computes || movesPath {
+		for _, match := range quoted.FindAllStringSubmatch(text, -1) {
+			top, _, _ := strings.Cut(match[1], ".")
+			f.wanted = append(f.wanted, strings.Split(top, "/")...)
+			if movesPath {
+				f.addRoot(match[1])
+				f.addRoot(filepath.Join(directory, match[1]))
+				f.addRoot(filepath.Join(directory, "..", match[1]))
+			}
+		}
+	}
+	return imported
+}
+
+func (f *finder) addRoot(directory string) {
+	directory = store.Absolute(directory)
+	if info, err := os.Stat(directory); err == nil && info.IsDir() && !slices.Contains(f.roots, directory) {
+		f.roots = append(f.roots, directory)
+	}
+}
+
+// pinOthers pins what the program may load in ways that do not say for certain what they load.
+func (f *finder) pinOthers() {
+	if f.computes {
+		entries, _ := os.ReadDir(f.home) // What cannot be read, cannot be imported.
+		for _, entry := range entries {
+			_, notPackage := os.Stat(filepath.Join(f.home, entry.Name(), "__init__.py"))
+			if name, isModule := strings.CutSuffix(entry.Name(), ".py"); isModule || notPackage == nil {
+				f.wanted = append(f.wanted, name)
+			}
+		}
+	}
+	slices.Sort(f.wanted)
+	f.wanted = slices.Compact(f.wanted)
+	for _, root := range f.roots {
+		for _, top := range f.wanted {
+			for _, found := range filesOf(os.DirFS(root), top) {
+				if f.readsData || isCode(found) {
+					f.add(filepath.Join(root, found), "")
 				}
 			}
 		}
 	}
-	return nil
 }
 
-// filesOf returns the files of a package, or of a module, if a directory has it.
-func filesOf(directory fs.FS, name string) (files []string) {
-	if _, err := fs.Stat(directory, name+"/__init__.py"); err != nil {
-		files, _ = fs.Glob(directory, name+".py") // The name has only letters and digits.
-		return files
+func (f *finder) pin(name string) {
+	file, err := os.Open(name)
+	if err != nil {
+		return // The step cannot read it either.
 	}
-	_ = fs.WalkDir(directory, name, func(file string, _ fs.DirEntry, _ error) error { // What cannot be read, cannot be imported.
-		if path.Ext(file) == ".py" {
+	defer file.Close()
+	sum := sha256.New()
+	_, err = io.Copy(sum, file)
+	f.Pinned[name], f.err = fmt.Sprintf("%x", sum.Sum(nil)), cmp.Or(f.err, err)
+}
+
+// pinnedInputs returns the pinned files as a job's inputs.
+func (s Source) pinnedInputs() (inputs []lockstep.Input) {
+	for _, name := range slices.Sorted(maps.Keys(s.Pinned)) {
+		inputs = append(inputs, lockstep.Input{Name: name, Version: s.Pinned[name]})
+	}
+	return inputs
+}
+
+func isCode(file string) bool { return path.Ext(file) == ".py" || path.Ext(file) == ".so" }
+
+// filesOf returns the files of a package, or of a module, if a directory has it. A folder
+// with no __init__.py is a package too, unless there is such a module or it holds no code.
+func filesOf(directory fs.FS, name string) (files []string) {
+	if name == "" {
+		return nil
+	}
+	if _, err := fs.Stat(directory, name+"/__init__.py"); err != nil {
+		for _, ending := range []string{".py", ".so", ".*.so"} {
+			found, _ := fs.Glob(directory, name+ending) // A name that is no pattern is no module.
+			files = append(files, found...)
+		}
+		if info, err := fs.Stat(directory, name); len(files) > 0 || err != nil || !info.IsDir() {
+			return files
+		}
+	}
+	_ = fs.WalkDir(directory, name, func(file string, entry fs.DirEntry, err error) error {
+		if err != nil {
+			return nil //nolint:nilerr // What cannot be read, cannot be imported.
+		}
+		hidden := strings.HasPrefix(entry.Name(), ".") || entry.Name() == "__pycache__"
+		if entry.IsDir() {
+			_, noOutput := fs.Stat(directory, file+"/_lockstep")
+			_, noEnvironment := fs.Stat(directory, file+"/pyvenv.cfg")
+			if hidden || noOutput == nil || noEnvironment == nil {
+				return fs.SkipDir
+			}
+		} else if info, err := fs.Stat(directory, file); err == nil && info.Mode().IsRegular() && !hidden {
 			files = append(files, file)
 		}
 		return nil
 	})
+	if !slices.ContainsFunc(files, isCode) {
+		return nil
+	}
 	return files
 }
 

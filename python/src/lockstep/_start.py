@@ -2,6 +2,7 @@
 
 import base64
 import fcntl
+import hashlib
 import importlib.machinery
 import importlib.util
 import json
@@ -24,10 +25,12 @@ class Loader(importlib.machinery.SourceFileLoader):
     """Loads a module as it was when the job was submitted, whatever its file holds now."""
 
     @classmethod
-    def find_spec(cls, name: str, *_: Any) -> importlib.machinery.ModuleSpec | None:
+    def find_spec(cls, name: str, parent: Any = None, *_: Any) -> importlib.machinery.ModuleSpec | None:
         if name not in modules:
             return None
         path = modules[name]["Path"]
+        if parent is not None and not any(path.startswith(folder + "/") for folder in parent):
+            return None  # It is in a mere folder, and an installed package has that folder's name.
         return importlib.util.spec_from_file_location(name, path, loader=cls(name, path))
 
     def get_code(self, name: str) -> Any:
@@ -37,12 +40,53 @@ class Loader(importlib.machinery.SourceFileLoader):
         return base64.b64decode(modules[self.name]["Source"]) if path == self.path else super().get_data(path)
 
 
+class Folders:
+    """Finds a package with no __init__.py, where the worker's disk does not have it."""
+
+    @staticmethod
+    def find_spec(name: str, *_: Any) -> importlib.machinery.ModuleSpec | None:
+        if not any(other.startswith(name + ".") for other in modules):
+            return None
+        spec = importlib.machinery.ModuleSpec(name, None)
+        spec.submodule_search_locations = [os.path.join(home, *name.split("."))]
+        return spec
+
+
+def check_pinned(event: str, args: tuple[Any, ...]) -> None:
+    """Keeps a step from loading a file of its program that has changed since the job was submitted."""
+    name = args[0] if event == "open" else args[1] if event == "import" else None
+    if not isinstance(name, str | os.PathLike):
+        return
+    path = os.path.abspath(os.fsdecode(name))
+    if path.endswith(".pyc"):  # It stands for its source.
+        folder, compiled = os.path.split(path)
+        path = os.path.join(os.path.dirname(folder), compiled.partition(".")[0] + ".py")
+    wanted = pinned.pop(path, None)  # Opening it here comes through here.
+    if wanted is None or event == "open" and args[2] & os.O_ACCMODE != os.O_RDONLY:
+        return
+    try:
+        stat = os.stat(path)
+        if checked.get(path) != (stat.st_ino, stat.st_ctime_ns):
+            with open(path, "rb") as file:
+                if hashlib.file_digest(file, "sha256").hexdigest() != wanted:
+                    raise RuntimeError(f"{path} has changed since the job was submitted")
+            checked[path] = stat.st_ino, stat.st_ctime_ns
+    finally:
+        pinned[path] = wanted
+
+
 if __name__ == "__main__":
     end_with_the_worker()
     job = json.load(sys.stdin)
     modules = job["Modules"]
-    sys.path.insert(0, os.path.dirname(modules[job["Main"]]["Path"]))
+    home = os.path.dirname(modules[job["Main"]]["Path"])
+    sys.path.insert(0, home)
     sys.meta_path.insert(0, Loader)
+    sys.meta_path.append(Folders)
+    pinned: dict[str, str] = job.get("Pinned", {})
+    checked: dict[str, tuple[int, int]] = {}
+    if pinned:
+        sys.addaudithook(check_pinned)
 
     from lockstep._round import serve
 
