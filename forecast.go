@@ -1,6 +1,7 @@
 package lockstep
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -65,15 +66,8 @@ func (s *submission) settleWorkers(ctx context.Context) error {
 	var earlier location.Claim
 	var reading sync.WaitGroup
 	reading.Go(func() { earlier = s.earlierClaim(ctx) })
-	var memory int64
-	if p, ok := s.Platform.(sizedPlatform); ok {
-		reading.Go(func() { memory = p.WorkerMemory(ctx) })
-	}
 	quota, known := s.Platform.Quota(ctx)
 	reading.Wait()
-	if memory > 0 && memory < s.Memory {
-		s.Memory, s.limits.Memory = memory, memory
-	}
 	if known {
 		s.quota = quota
 	}
@@ -82,6 +76,7 @@ func (s *submission) settleWorkers(ctx context.Context) error {
 	switch s.Workers {
 	case 0:
 		if earlier.Ranks == 0 {
+			s.settleMemory(ctx)
 			return s.chooseWorkers(ctx)
 		}
 		for s.ranks() < earlier.Ranks {
@@ -93,7 +88,16 @@ func (s *submission) settleWorkers(ctx context.Context) error {
 	if known && s.Workers > quota && (earlier.Ranks == 0 || !s.isFinished(ctx)) {
 		return fmt.Errorf("the job has %d workers, but the platform's concurrency quota is %d: raise it, or run fewer workers", s.Workers, quota)
 	}
+	s.settleMemory(ctx)
 	return nil
+}
+
+// settleMemory keeps the job from planning for more memory than its workers have.
+func (s *submission) settleMemory(ctx context.Context) {
+	if p, ok := s.Platform.(sizedPlatform); ok {
+		s.Memory = min(s.Memory, cmp.Or(p.WorkerMemory(ctx), s.Memory))
+		s.limits.Memory = s.Memory
+	}
 }
 
 // earlierClaim does not wait long for a job that could start without the answer: if the

@@ -28,7 +28,7 @@ type Platform interface {
 	Run(context.Context, Job, submit.Submission) (*report.Report, error)
 }
 
-// sizedPlatform is a Platform whose workers' memory is not the job's to set. A job plans for no more than that.
+// sizedPlatform is a Platform whose workers' memory is not the job's to set.
 type sizedPlatform interface {
 	WorkerMemory(context.Context) int64
 }
