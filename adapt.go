@@ -6,12 +6,14 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"slices"
 	"time"
 
 	"lockstep/internal/coordinator"
 	"lockstep/internal/joblog"
 	"lockstep/internal/limits"
 	"lockstep/internal/platform/role"
+	"lockstep/internal/proto/wire"
 	"lockstep/internal/worker"
 	"lockstep/store"
 )
@@ -25,13 +27,17 @@ func (p Program) adapt() role.Program {
 		return logged, err
 	}
 	plan := func(ctx context.Context, c coordinator.Config, last *joblog.Plan, save *joblog.Save) (*joblog.Plan, error) {
+		last, err := last.AsLogged()
+		if err != nil {
+			return nil, err
+		}
 		saved := newSaved(c, last, save)
 		if last == nil {
 			saved.Listing = listing
 		}
 		return p.plan(ctx, saved)
 	}
-	return role.Program{Name: p.Name, Version: p.Version, Inputs: inputs, Plan: plan, OnlyPlanReadsArgs: p.OnlyPlanReadsArgs, Step: step}
+	return role.Program{Name: p.Name, Version: wire.Escape(p.Version), Inputs: inputs, Plan: plan, OnlyPlanReadsArgs: p.OnlyPlanReadsArgs, Step: step}
 }
 
 // list lists what a job's result depends on: the program itself, and what it reads.
@@ -41,13 +47,13 @@ func (p Program) list(ctx context.Context, c coordinator.Config, executable stri
 	if err != nil {
 		return nil, nil, fmt.Errorf("the program has no Version, and its executable cannot be read: %w", err)
 	}
-	logged = []joblog.Input{{Name: "the program", Version: version}}
+	logged = []joblog.Input{{Name: "the program", Version: wire.Escape(version)}}
 	if p.Inputs == nil {
 		return logged, nil, nil
 	}
-	inputs, listing, err := p.Inputs(ctx, c.Args)
+	inputs, listing, err := p.Inputs(ctx, slices.Clone(c.Args))
 	for _, in := range inputs {
-		logged = append(logged, joblog.Input(in))
+		logged = append(logged, joblog.Input{Name: wire.Escape(in.Name), Version: wire.Escape(in.Version)})
 	}
 	return logged, listing, err
 }
@@ -95,7 +101,7 @@ func (p Program) plan(ctx context.Context, saved *Saved) (*joblog.Plan, error) {
 	case next.Shares != nil && len(next.Shares) != saved.Ranks:
 		return nil, fmt.Errorf("the plan has %d shares for %d ranks", len(next.Shares), saved.Ranks)
 	}
-	return (*joblog.Plan)(next), nil
+	return (*joblog.Plan)(next).AsLogged()
 }
 
 func oneRound(_ context.Context, saved *Saved) (*Plan, error) {
@@ -113,9 +119,10 @@ func (p Program) replan(ctx context.Context, saved *Saved) (*Plan, error) {
 	return next, err
 }
 
+// newSaved copies what it takes from c and save, since the program may change it.
 func newSaved(c coordinator.Config, last *joblog.Plan, save *joblog.Save) *Saved {
 	saved := &Saved{
-		Args: c.Args, Out: c.Out, Ranks: c.Ranks, Limits: c.Limits, Topology: Topology(c.Topology), Exchange: Exchange(c.Exchange),
+		Args: slices.Clone(c.Args), Out: c.Out, Ranks: c.Ranks, Limits: c.Limits, Topology: Topology(c.Topology), Exchange: Exchange(c.Exchange),
 		ReplayBuffer: limits.BudgetOf(c.Memory).ReplayBuffer, Plan: (*Plan)(last), MaxRows: c.MaxRows,
 	}
 	if save == nil {
@@ -124,7 +131,7 @@ func newSaved(c coordinator.Config, last *joblog.Plan, save *joblog.Save) *Saved
 	saved.Round = int(save.Round)
 	saved.Reports, saved.Took = make([][]byte, c.Ranks), make([]time.Duration, c.Ranks)
 	for rank, checkpoint := range save.Checkpoints {
-		saved.Reports[rank], saved.Took[rank] = checkpoint.Report, checkpoint.Took
+		saved.Reports[rank], saved.Took[rank] = slices.Clone(checkpoint.Report), checkpoint.Took
 	}
 	return saved
 }

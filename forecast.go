@@ -49,7 +49,11 @@ func (s *submission) dryRun(ctx context.Context) (*report.Report, error) {
 		return nil, control.FailureOf(err, control.Fail) // as the coordinator takes it
 	}
 	r := found.Log.Report()
-	r.Estimate, r.Notes, err = s.checkEstimate(ctx)
+	var notes map[string]any
+	r.Estimate, notes, err = s.checkEstimate(ctx)
+	if err == nil {
+		r.Notes, err = report.NotesOf(notes)
+	}
 	r.Status, r.DryRun, r.AlreadyFinished = report.Succeeded, true, found.Published
 	r.Program, r.Workers, r.Spares, r.Memory = config.Program, config.Ranks, config.Spares, config.Memory
 	r.Topology, r.Exchange = string(config.Topology), string(config.Exchange)

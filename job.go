@@ -17,7 +17,7 @@ type Job struct {
 	// Args is what the program gets from Saved.Args and Round.Args.
 	Args []byte
 	// Out is a directory or s3://bucket/prefix, for the job's output and its log.
-	// It must hold nothing else.
+	// It must hold nothing else, and its absolute name must be UTF-8.
 	Out string
 	// Overwrite replaces an earlier job's output, which stays whole until the new one is ready.
 	Overwrite bool
@@ -118,6 +118,7 @@ func (j Job) check() error {
 		return errors.New("--require-direct rules out --topology grid and --exchange store")
 	}
 	return errors.Join(
+		wire.CheckText("the output location", j.Out), wire.CheckText("the program's name", j.Program.Name),
 		checkSign("memory", j.Memory), checkSign("lifetime", j.Lifetime), checkSign("link-rate", j.LinkRate), checkSign("link-burst", j.LinkBurst),
 		checkSign("round-timeout", j.RoundTimeout), checkSign("window", j.Window), checkSign("max-rows", j.MaxRows),
 		checkChoice("topology", j.Topology, TopologyAuto, TopologyFull, TopologyGrid),

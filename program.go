@@ -72,7 +72,7 @@ type Input struct {
 	Version string
 }
 
-// Saved is what a program knows when it plans a round.
+// Saved is what a program knows when it plans a round. It is the program's own copy.
 type Saved struct {
 	Args  []byte
 	Out   string
@@ -140,7 +140,9 @@ type Plan struct {
 	Left time.Duration
 	// MaxRows is the job's MaxRows, unless that is set.
 	MaxRows int64
-	// Notes go into the job's report, as JSON.
+	// Notes go into the job's report, as JSON. In Saved.Plan they keep their types if those are
+	// basic ones, times, slices of the first or common maps of them by string, or are registered
+	// with encoding/gob. Any other note is there as encoding/json decodes it.
 	Notes map[string]any
 	// ReplaceSlow has a worker replaced if it moves far fewer bytes than the others do, while
 	// most ranks wait for it or it has a transfer with the store. It suits a round whose

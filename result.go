@@ -49,7 +49,8 @@ type Result struct {
 	Rounds []RoundResult `json:"rounds"`
 	// Estimate is set by a dry run.
 	Estimate *Estimate `json:"estimate"`
-	// Notes are those of the program's plans.
+	// Notes are those of the program's plans, as encoding/json decodes them. An integer
+	// that a float64 would round is a json.Number.
 	Notes map[string]any `json:"notes"`
 
 	// Report is the full report, as `--report` writes it and `lockstep report` reads it.
@@ -90,7 +91,7 @@ func newResult(r *report.Report) (result Result, err error) {
 	if err := json.Unmarshal(result.Report, &result); err != nil {
 		return result, err
 	}
-	result.Reason = inTermsOfGo(result.Reason)
+	result.Reason, result.Notes = inTermsOfGo(result.Reason), r.Notes // Decoded as they are above, large integers would be rounded.
 	switch result.Status {
 	case Succeeded:
 		return result, nil

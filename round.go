@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"lockstep/internal/joblog"
+	"lockstep/internal/proto/wire"
 	"lockstep/internal/worker"
 )
 
@@ -22,7 +23,7 @@ func (r *Round) Ranks() int { return r.r.Settings.Ranks }
 func (r *Round) Number() int { return int(r.r.Attempt.Round) }
 
 // Args returns the job's arguments.
-func (r *Round) Args() []byte { return r.r.Settings.Args }
+func (r *Round) Args() []byte { return r.r.Args }
 
 // Common returns the Common of the round's Plan.
 func (r *Round) Common() []byte { return r.r.Common }
@@ -57,29 +58,32 @@ func (r *Round) Unfinished() int { return r.r.Unfinished() }
 
 // Save sets this rank's state under a name, for all later rounds. It is written to
 // the store while the step goes on, so the caller must not change data afterwards.
-func (r *Round) Save(name string, data []byte) { r.r.Save(name, true, data) }
+func (r *Round) Save(name string, data []byte) { r.r.Save(wire.Escape(name), true, data) }
 
 // SaveLarge is Save for state that the program keeps in memory itself, in
 // pieces that it does not change during this round. Load returns them joined,
 // and always from the store.
-func (r *Round) SaveLarge(name string, parts ...[]byte) { r.r.Save(name, false, parts...) }
+func (r *Round) SaveLarge(name string, parts ...[]byte) { r.r.Save(wire.Escape(name), false, parts...) }
 
 // Milestone is SaveLarge for state from which the step can go on. It must be called between
-// two collectives, and before the step has begun a file. Once every rank's is durable, a
-// replacement need not repeat the collectives before it: see [Round.Resume].
-func (r *Round) Milestone(name string, parts ...[]byte) { r.r.Milestone(name, parts...) }
+// two collectives. Once every rank's is durable, a replacement need not repeat the collectives
+// before it: see [Round.Resume]. If the step has begun a file or made its Report already, which
+// that replacement would lack, it is only a SaveLarge.
+func (r *Round) Milestone(name string, parts ...[]byte) { r.r.Milestone(wire.Escape(name), parts...) }
 
 // Resume reports whether this worker is a replacement that begins at a milestone, and returns
 // the state there. A step that has milestones must ask before its first collective. It then
 // leaves out those before the milestone, but must make its other Saves again.
 func (r *Round) Resume(ctx context.Context, name string) (state []byte, ok bool, err error) {
-	return r.r.Resume(ctx, name)
+	return r.r.Resume(ctx, wire.Escape(name))
 }
 
 // Load returns this rank's state under a name as the last saved round left it,
 // or nil if there is none. The caller may change it. The first Load after a
-// Save costs nothing on the worker that saved.
-func (r *Round) Load(ctx context.Context, name string) ([]byte, error) { return r.r.Load(ctx, name) }
+// Save costs nothing on the worker that saved, for state of up to a sixteenth of its memory in all.
+func (r *Round) Load(ctx context.Context, name string) ([]byte, error) {
+	return r.r.Load(ctx, wire.Escape(name))
+}
 
 // Output begins a file, which appears in the job's output location if and when
 // the job commits. Lockstep chooses its name, up to the suffix.
@@ -95,6 +99,7 @@ func (r *Round) OutputAt(ctx context.Context, position int64, suffix string) (*F
 
 // OutputIn is OutputAt for a file in a partition, such as "year=2024/month=2", or in none if that
 // is empty. The names of a step's files with one partition and position sort as they were begun.
+// A partition or a suffix that is not UTF-8 fails the job, since _SUCCESS could not name the file.
 func (r *Round) OutputIn(ctx context.Context, partition string, position int64, suffix string) (*File, error) {
 	f, err := r.r.Output(ctx, partition, position, suffix)
 	if err != nil {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"slices"
 	"time"
 
 	"lockstep/internal/coordinator"
@@ -66,7 +67,7 @@ type submission struct {
 // do checks a job, has action run or estimate it, and returns the result. An
 // error from action refuses the job, unless it says itself that it fails it.
 func (j Job) do(ctx context.Context, action func(*submission, context.Context) (*report.Report, error)) (Result, error) {
-	j.Out = store.Absolute(j.Out)
+	j.Out, j.Args = store.Absolute(j.Out), slices.Clone(j.Args)
 	j.Memory, j.Lifetime = cmp.Or(j.Memory, limits.DefaultMemory), cmp.Or(j.Lifetime, limits.DefaultLifetime)
 	if j.Platform == nil {
 		return newResult(submit.Stopped(j.config(), report.Refused, errors.New("the job names no Platform: for this machine, give a lab.Local")))

@@ -1,22 +1,36 @@
 package lockstep
 
 import (
-	"cmp"
 	"context"
-	"encoding"
 	"fmt"
 	"math"
-	"math/big"
 	"reflect"
 
 	"github.com/fxamacker/cbor/v2"
 )
 
+// The options of both are valid.
+var (
+	encoder, _ = func() (cbor.EncMode, error) {
+		options := cbor.CoreDetEncOptions()
+		options.Time = cbor.TimeRFC3339Nano
+		return options.EncMode()
+	}()
+	decoder, _ = cbor.DecOptions{
+		MaxArrayElements: math.MaxInt32, MaxMapPairs: math.MaxInt32, MaxNestedLevels: math.MaxUint16, UTF8: cbor.UTF8DecodeInvalid,
+		DupMapKey: cbor.DupMapKeyEnforcedAPF, // Of keys that differ only in what is not kept, one would be lost.
+	}.DecMode()
+)
+
 // Encode returns the bytes of a value, for a plan, a report, a batch or saved
 // state. Equal values give equal bytes, also if they hold maps, which is what a
 // step's sends need. As with encoding/json, only exported fields are kept.
-// Encode panics if the type cannot be encoded, as a channel or a function cannot,
-// or if it has a struct in it of which no field would be kept.
+// A time keeps its instant and its offset from UTC, but not the name of its zone.
+//
+// Encode panics if the type cannot be encoded, as a channel or a function cannot, or if the
+// value would not come back: it has a struct of which no field would be kept, a field that
+// another of the same name or an embedded type's own encoding hides, or a time whose
+// offset is not whole minutes.
 func Encode(value any) []byte {
 	data, err := encode(value)
 	if err != nil {
@@ -26,12 +40,9 @@ func Encode(value any) []byte {
 }
 
 func encode(value any) ([]byte, error) {
-	options := cbor.CoreDetEncOptions()
-	options.Time = cbor.TimeRFC3339Nano
-	mode, _ := options.EncMode() // the options are valid
-	data, err := mode.Marshal(value)
-	if err == nil && value != nil {
-		err = checkExported(reflect.TypeOf(value), map[reflect.Type]bool{})
+	data, err := encoder.Marshal(value)
+	if err == nil {
+		err = checkKept(reflect.ValueOf(value))
 	}
 	if err != nil {
 		return nil, Fatal(fmt.Errorf("encoding a value of type %T: %w", value, err))
@@ -47,64 +58,17 @@ func encodeAll[T any](values []T) (all [][]byte, err error) {
 	return all, err
 }
 
-// checkExported refuses a type that has a struct in it of which the encoding keeps nothing.
-func checkExported(t reflect.Type, seen map[reflect.Type]bool) error {
-	if seen[t] {
-		return nil
-	}
-	seen[t] = true
-	switch reflect.New(t).Interface().(type) {
-	case cbor.Marshaler, encoding.BinaryMarshaler, *big.Int:
-		return nil // Its fields are not what is encoded.
-	}
-	switch t.Kind() {
-	case reflect.Pointer, reflect.Slice, reflect.Array:
-		return checkExported(t.Elem(), seen)
-	case reflect.Map:
-		return cmp.Or(checkExported(t.Key(), seen), checkExported(t.Elem(), seen))
-	case reflect.Struct:
-		return checkFields(t, seen)
-	default:
-		return nil
-	}
-}
-
-func checkFields(t reflect.Type, seen map[reflect.Type]bool) error {
-	kept := false
-	for _, f := range reflect.VisibleFields(t) {
-		if !f.IsExported() || isFlattened(f) || cmp.Or(f.Tag.Get("cbor"), f.Tag.Get("json")) == "-" {
-			continue
-		}
-		kept = true
-		if err := checkExported(f.Type, seen); err != nil {
-			return err
-		}
-	}
-	if !kept && t.Size() > 0 {
-		return fmt.Errorf("%v has no exported fields, so its value would be lost: begin their names with capitals", t)
-	}
-	return nil
-}
-
-// isFlattened reports whether f is an embedded struct, whose fields count in its place.
-func isFlattened(f reflect.StructField) bool {
-	t := f.Type
-	if t.Kind() == reflect.Pointer {
-		t = t.Elem()
-	}
-	return f.Anonymous && t.Kind() == reflect.Struct
-}
-
 // Decode returns the value that [Encode] was given. No bytes at all, as from a
 // Load before the first Save, are the zero value.
+//
+// The bytes do not name Go's types, so T must. What is decoded into an any has the encoding's
+// own: an integer is a uint64 or, if negative, an int64, a float is a float64, a time a string,
+// a slice a []any, and a map or a struct a map[any]any. The same holds for the collectives on values.
 func Decode[T any](data []byte) (value T, err error) {
 	if len(data) == 0 {
 		return value, nil
 	}
-	mode, _ := cbor.DecOptions{ // the options are valid
-		MaxArrayElements: math.MaxInt32, MaxMapPairs: math.MaxInt32, MaxNestedLevels: math.MaxUint16, UTF8: cbor.UTF8DecodeInvalid,
-	}.DecMode()
-	if err := mode.Unmarshal(data, &value); err != nil {
+	if err := decoder.Unmarshal(data, &value); err != nil {
 		return value, fmt.Errorf("decoding a value of type %T: %w", value, err)
 	}
 	return value, nil
@@ -153,8 +117,9 @@ func AllGather[T any](ctx context.Context, r *Round, value T) ([]T, error) {
 }
 
 // Reduce returns every rank's value combined into one at root, and the zero
-// value at the others. combine must be associative. Ranks are combined in the
-// same groups on every run, so a sum of floats comes out the same too.
+// value at the others. combine must be associative. Ranks are combined in order
+// from root on, so that with root 2 of 4 the order is 2, 3, 0, 1. The groups are the
+// same on every run, so a sum of floats comes out the same too.
 //
 // Every rank must pass a combine that computes the same. Each combines some of
 // the values with its own, so if they differ the result is wrong, and nothing can detect it.
@@ -162,8 +127,8 @@ func Reduce[T any](ctx context.Context, r *Round, root Rank, value T, combine fu
 	return onValue(value, Decode[T], func(data []byte) ([]byte, error) { return r.Reduce(ctx, root, data, onBytes(combine)) })
 }
 
-// AllReduce is [Reduce] with the result at every rank. It cannot divide a value
-// among the ranks, so for a long slice of numbers [AllReduceArray] is several times as fast.
+// AllReduce is [Reduce] from rank 0 on, with the result at every rank. It cannot divide
+// a value among the ranks, so for a long slice of numbers [AllReduceArray] is several times as fast.
 func AllReduce[T any](ctx context.Context, r *Round, value T, combine func(a, b T) T) (T, error) {
 	return onValue(value, Decode[T], func(data []byte) ([]byte, error) { return r.AllReduce(ctx, data, onBytes(combine)) })
 }

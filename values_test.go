@@ -157,6 +157,9 @@ func TestEncodeRefusesAStructOfWhichNothingWouldBeKept(t *testing.T) {
 			sync.Mutex
 			hidden
 		}{}, true},
+		{[]any{hidden{1}}, true},
+		{map[string]any{"a": &struct{ Inner any }{hidden{1}}}, true},
+		{[]any{shown{1}, nil}, false},
 		{nil, false},
 		{map[int]struct{}{}, false},
 		{time.Now(), false},
@@ -177,5 +180,79 @@ func TestEncodeRefusesAStructOfWhichNothingWouldBeKept(t *testing.T) {
 			}()
 			lockstep.Encode(test.value)
 		}()
+	}
+}
+
+// comesBack reports whether a value is decoded as it was encoded, and fails the test if it changes silently.
+func comesBack[T any](t *testing.T, value T) (back bool) {
+	t.Helper()
+	defer func() { _ = recover() }() // Encode has refused it.
+	got, err := lockstep.Decode[T](lockstep.Encode(value))
+	if err == nil && !reflect.DeepEqual(got, value) {
+		t.Errorf("%#v came back as %#v", value, got)
+	}
+	return err == nil
+}
+
+func TestAValueThatWouldChangeIsRefusedAndNoOther(t *testing.T) {
+	type (
+		Variant struct{ ID, Position int }
+		Sample  struct{ ID, Age int }
+		joined  struct {
+			Variant
+			*Sample
+		}
+		shadowing struct {
+			Variant
+			ID string
+		}
+		tagged struct {
+			A int `cbor:"n"`
+			B int `cbor:"n,omitempty"`
+		}
+		stamped struct {
+			time.Time
+			Count int
+		}
+		counted struct {
+			big.Int
+			Count int
+		}
+		key struct{ Shown, hidden int }
+	)
+	at := time.Unix(5, 0).UTC()
+	monrovia := at.In(time.FixedZone("", -(44*60 + 30)))
+	for i, back := range []bool{
+		comesBack(t, joined{Variant{7, 100}, &Sample{7, 30}}),
+		comesBack(t, []shadowing{{}, {Variant{7, 100}, "a"}}),
+		comesBack(t, map[int]*tagged{1: {1, 2}}),
+		comesBack(t, stamped{at, 3}),
+		comesBack(t, counted{*big.NewInt(9), 3}),
+		comesBack(t, map[key]int{{1, 1}: 1, {1, 2}: 2}),
+		comesBack(t, monrovia),
+		comesBack(t, struct{ Times []*time.Time }{[]*time.Time{nil, &monrovia}}),
+	} {
+		if back {
+			t.Errorf("value %d was not refused", i)
+		}
+	}
+	for i, back := range []bool{
+		comesBack(t, joined{Variant{0, 100}, &Sample{0, 30}}),
+		comesBack(t, joined{Variant{0, 100}, nil}),
+		comesBack(t, shadowing{Variant{0, 100}, "a"}),
+		comesBack(t, stamped{at, 0}),
+		comesBack(t, map[time.Time][]time.Time{at: {at, {}}}),
+	} {
+		if !back {
+			t.Errorf("value %d was refused", i)
+		}
+	}
+}
+
+func TestWhatIsDecodedIntoAnyHasTheTypesThatDecodeNames(t *testing.T) {
+	got, err := lockstep.Decode[any](lockstep.Encode([]any{1, -1, float32(0.5), time.Unix(0, 0).UTC(), []int{}, struct{ N int }{1}}))
+	want := []any{uint64(1), int64(-1), 0.5, "1970-01-01T00:00:00Z", []any{}, map[any]any{"N": uint64(1)}}
+	if err != nil || !reflect.DeepEqual(got, want) {
+		t.Errorf("got %#v, %v", got, err)
 	}
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/spf13/pflag"
 
+	"lockstep/internal/proto/wire"
 	"lockstep/store"
 )
 
@@ -41,7 +42,7 @@ func (t *tableFlag) Set(text string) (err error) {
 		return err
 	}
 	*t.url = store.Absolute(text)
-	return nil
+	return wire.CheckText("the table", *t.url)
 }
 
 // readList returns the lines of a file that are not blank, with the URL that
@@ -58,6 +59,9 @@ func readList(path string) (lines []string, err error) {
 		fields := strings.Split(strings.TrimRight(line, "\r\n"), "\t")
 		if fields[0] != "#columns" {
 			fields[0] = store.Absolute(fields[0])
+		}
+		if err := wire.CheckText("the file", fields[0]); err != nil {
+			return nil, err
 		}
 		lines = append(lines, strings.Join(fields, "\t"))
 	}

@@ -58,7 +58,7 @@ func (m *Machine) start(r wire.Rank) *control.Start {
 
 func (m *Machine) onMilestone(r wire.Rank, passed *control.Milestone) {
 	s := &m.ranks[r]
-	if passed != nil && (s.milestone == nil || *s.milestone != *passed) {
+	if passed != nil && (s.milestone == nil || s.milestone.State != passed.State) {
 		m.record(event.Event{Kind: event.Passed, Rank: r, Incarnation: s.incarnation, Checkpoint: []event.Object{event.Object(passed.State)}})
 	}
 	s.milestone = passed

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"sync"
 	"time"
 
@@ -139,8 +140,13 @@ func (x *Exchange) Begin(attempt wire.Attempt) {
 // Repeat is Machine.Repeat.
 func (x *Exchange) Repeat() { x.do(x.m.Repeat) }
 
-// Skip is Machine.Skip.
-func (x *Exchange) Skip(done wire.Streams) { x.do(func() { x.m.Skip(done) }) }
+// Skip is Machine.Skip, for a worker that had this Status after those operations.
+func (x *Exchange) Skip(done wire.Streams, abandoned bool, abandoners []wire.Rank) {
+	x.do(func() {
+		x.m.Skip(done)
+		x.abandoned, x.m.in.abandoners = abandoned, slices.Clone(abandoners)
+	})
+}
 
 // SetTag names the collective that the attempt's next operations belong to. They
 // accept no stream with another tag, and so wait until the attempt is given up.

@@ -33,7 +33,8 @@ func (h *History) Report() *report.Report {
 			}
 		}
 		if e.Next != nil {
-			maps.Copy(r.Notes, e.Next.Notes)
+			notes, _ := report.NotesOf(e.Next.Notes) // They were JSON when they were logged.
+			maps.Copy(r.Notes, notes)
 		}
 	}
 	for _, saved := range h.Rounds {

@@ -13,6 +13,7 @@ import (
 	"lockstep/internal/lab/fault"
 	"lockstep/internal/lab/network"
 	"lockstep/internal/limits"
+	"lockstep/internal/proto/wire"
 )
 
 // Check refuses what Start would, without starting anything.
@@ -51,7 +52,10 @@ func (c *Config) complete() error {
 			return err
 		}
 	}
-	return c.Worker.resolve()
+	if err := c.Worker.resolve(); err != nil {
+		return err
+	}
+	return wire.CheckText("the executable", c.Worker.Path)
 }
 
 func (c *Config) allows(f fault.Fault) error {

@@ -62,10 +62,10 @@ type Report struct {
 	Takeovers      int     `json:"takeovers"`
 
 	Usage
-	Ranks     []Rank         `json:"ranks"`
-	Rounds    []Round        `json:"rounds"`
-	Incidents []Incident     `json:"incidents"`
-	Notes     map[string]any `json:"notes,omitempty"`
+	Ranks     []Rank     `json:"ranks"`
+	Rounds    []Round    `json:"rounds"`
+	Incidents []Incident `json:"incidents"`
+	Notes     Notes      `json:"notes,omitempty"`
 }
 
 // Usage is what workers have used. A job's covers every run of it, and a rank's only

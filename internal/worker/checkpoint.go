@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 	"sync"
 
@@ -12,16 +13,22 @@ import (
 
 	"lockstep/internal/joblog"
 	"lockstep/internal/proto/control"
+	"lockstep/internal/proto/wire"
 	"lockstep/internal/report/event"
 	"lockstep/store"
 )
 
-// stateCache holds state that this worker wrote or read, by name. An
+// stateCache holds copies of state that this worker wrote, by name. An
 // entry is used only if the log names the same object.
 type stateCache struct {
 	mu    sync.Mutex
 	named map[string]cachedBlob
+	held  int64
 }
+
+// cachedPart is the part of a worker's memory that the copies may take. They come on
+// top of the program's share, which may have the originals.
+const cachedPart = 16
 
 type cachedBlob struct {
 	key  string
@@ -30,10 +37,22 @@ type cachedBlob struct {
 
 func newStateCache() *stateCache { return &stateCache{named: map[string]cachedBlob{}} }
 
-func (s *stateCache) put(name, key string, data []byte) {
+// put keeps a copy of data and returns it, unless the cache would then hold more than limit.
+func (s *stateCache) put(name, key string, data []byte, limit int64) []byte {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.named[name] = cachedBlob{key, data}
+	s.remove(name)
+	if s.held+int64(len(data)) > limit {
+		return data
+	}
+	data = append(make([]byte, 0, len(data)), data...) // never nil, as what is fetched is not
+	s.named[name], s.held = cachedBlob{key, data}, s.held+int64(len(data))
+	return data
+}
+
+func (s *stateCache) remove(name string) {
+	s.held -= int64(len(s.named[name].data))
+	delete(s.named, name)
 }
 
 // take removes the data that it returns, since the caller may change it.
@@ -44,22 +63,29 @@ func (s *stateCache) take(name, key string) ([]byte, bool) {
 	if !ok || r.key != key {
 		return nil, false
 	}
-	delete(s.named, name)
+	s.remove(name)
 	return r.data, true
 }
 
 // Save makes the concatenation of parts the rank's state under a name. With
-// remember, parts is one slice, which the next Load gets back from memory.
+// remember, parts is one slice, which the next Load may get back from memory.
 func (r *Round) Save(name string, remember bool, parts ...[]byte) {
 	r.save(name, remember, parts, func(joblog.Blob) {})
 }
 
 // Milestone is a Save from which a replacement may go on: see control.Milestone.
 func (r *Round) Milestone(name string, parts ...[]byte) {
-	m := &control.Milestone{Name: name, Calls: r.calls.count(), Streams: r.Exchange.Status().Streams}
+	status := r.Exchange.Status()
+	m := &control.Milestone{Name: name, Calls: r.calls.count(), Streams: status.Streams, Abandoned: status.Abandoned, Abandoners: status.Abandoners}
+	r.mu.Lock()
+	// A replacement that began here would leave out what the step has produced so far.
+	resumable := len(r.files) == 0 && len(r.checkpoint.Report) == 0
+	r.mu.Unlock()
 	r.save(name, false, parts, func(state joblog.Blob) {
-		m.State = state
-		r.passed.Store(m)
+		if resumable {
+			m.State = state
+			r.passed.Store(m)
+		}
 	})
 }
 
@@ -69,7 +95,7 @@ func (r *Round) Resume(ctx context.Context, name string) (data []byte, ok bool, 
 	if m == nil || m.Name != name {
 		return nil, false, nil
 	}
-	r.Exchange.Skip(m.Streams)
+	r.Exchange.Skip(m.Streams, m.Abandoned, m.Abandoners)
 	r.calls.skip(m.Calls)
 	r.mu.Lock()
 	r.checkpoint.State[name] = m.State
@@ -83,6 +109,8 @@ func (r *Round) save(name string, remember bool, parts [][]byte, durable func(jo
 	if r.Replay {
 		return
 	}
+	parts = slices.Clone(parts)
+	hash := store.Hash(parts...)
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.saves++
@@ -92,15 +120,19 @@ func (r *Round) save(name string, remember bool, parts [][]byte, durable func(jo
 		r.Self.Rank, r.Attempt.Round, r.Attempt.Number, uint64(r.Self.Incarnation), r.saves)
 	r.checkpoint.State[name] = joblog.Blob{Key: key}
 	if remember {
-		r.w.cache.put(name, key, parts[0])
+		parts[0] = r.w.cache.put(name, key, parts[0], r.Settings.Memory/cachedPart)
 	}
 	r.uploads.Go(func() error {
-		blob := joblog.Blob{Key: key, Hash: store.Hash(parts...)}
+		blob := joblog.Blob{Key: key, Hash: hash}
 		for _, p := range parts {
 			blob.Size += int64(len(p))
 		}
 		if err := r.w.out.Put(r.ctx, key, parts...); err != nil {
 			return fmt.Errorf("writing a checkpoint: %w", err)
+		}
+		if store.Hash(parts...) != hash {
+			return &control.Failure{Recovery: control.Fail, Reason: fmt.Sprintf(
+				"rank %d changed its state %q while that was being saved: give Save or Milestone a copy", r.Self.Rank, name)}
 		}
 		r.mu.Lock()
 		defer r.mu.Unlock()
@@ -187,6 +219,9 @@ func (r *Round) Output(ctx context.Context, partition string, position int64, su
 	}
 	if strings.Contains(suffix, "/") {
 		return nil, fmt.Errorf("the suffix %q of an output file has a slash in it", suffix)
+	}
+	if err := errors.Join(wire.CheckText("the partition", partition), wire.CheckText("the suffix", suffix)); err != nil {
+		return nil, control.FailureOf(err, control.Fail)
 	}
 	if r.Replay {
 		return &File{}, nil

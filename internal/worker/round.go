@@ -1,6 +1,7 @@
 package worker
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"runtime/debug"
@@ -23,6 +24,8 @@ type Round struct {
 	Self     wire.Peer
 	Settings *control.Settings
 	Exchange *exchange.Exchange
+	// Args is a copy of the job's, so that what a step does to them ends with its round.
+	Args []byte
 
 	w      *worker
 	ctx    context.Context
@@ -47,6 +50,7 @@ type Round struct {
 
 func newRound(ctx context.Context, w *worker, start *control.Start) *Round {
 	r := &Round{Start: *start, Self: w.self, Settings: w.settings, Exchange: w.exchange, w: w, stopped: make(chan struct{})}
+	r.Args = bytes.Clone(w.settings.Args)
 	r.ctx, r.cancel = context.WithCancel(ctx)
 	r.stop = sync.OnceValue(func() bool {
 		r.cancel()
@@ -236,7 +240,7 @@ func (r *Round) Unfinished() int { return int(r.unfinished.Load()) }
 func (r *Round) Report(data []byte) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.checkpoint.Report = data
+	r.checkpoint.Report = bytes.Clone(data)
 }
 
 func (r *Round) record(e event.Event) { r.w.record(r.Attempt, e) }

@@ -118,6 +118,9 @@ type Milestone struct {
 	// Calls is how many collectives came before it, and Streams what those have moved.
 	Calls   int          `json:"calls"`
 	Streams wire.Streams `json:"streams"`
+	// Abandoned and Abandoners are as in a checkpoint, for those collectives.
+	Abandoned  bool        `json:"abandoned,omitempty"`
+	Abandoners []wire.Rank `json:"abandoners,omitempty"`
 }
 
 // RecoveryAction is what the coordinator should do about a failure.

@@ -1,0 +1,164 @@
+package lockstep_test
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"math"
+	"os"
+	"reflect"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"lockstep"
+	"lockstep/locksteptest"
+)
+
+func TestWhatIsLoadedSharesNoMemoryWithWhatWasSaved(t *testing.T) {
+	for name, o := range map[string]locksteptest.Options{
+		"from memory":    {Ranks: 1},
+		"from the store": {Ranks: 1, Kills: []locksteptest.Kill{{Rank: 0, Round: 2, BeforeStep: true}}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			succeed(t, locksteptest.Run(t, lockstep.Program{Name: "test", Plan: rounds(2), Step: func(ctx context.Context, r *lockstep.Round) error {
+				if r.Number() == 1 {
+					both := []byte("headtail")
+					r.Save("current", both)
+					r.Save("previous", both)
+					r.Save("head", both[:4])
+					r.Save("tail", both[4:])
+					r.Save("empty", nil)
+					return nil
+				}
+				load := func(name string) []byte {
+					state, _ := r.Load(ctx, name)
+					return state
+				}
+				copy(load("current"), "11111111")
+				head := append(load("head"), "more"...)
+				if got := fmt.Sprintf("%s %s %s %t", load("previous"), head, load("tail"), load("empty") != nil); got != "headtail headmore tail true" {
+					return lockstep.Fatal(errors.New(got))
+				}
+				return nil
+			}}, o))
+		})
+	}
+}
+
+func TestStateIsLoadedAsItWasSavedAlsoIfTheStepReusesItsBuffer(t *testing.T) {
+	for _, memory := range []int64{1 << 30, 1 << 20} { // with room for a copy, and without
+		state := make([]byte, 1<<17)
+		_, err := locksteptest.Run(t, lockstep.Program{Name: "test", Plan: rounds(2), Step: func(ctx context.Context, r *lockstep.Round) error {
+			if r.Number() == 1 {
+				r.Save("state", state)
+				return nil
+			}
+			state[0] = 1
+			got, err := r.Load(ctx, "state")
+			if err == nil && got[0] != 0 {
+				return lockstep.Fatal(errors.New("it has changed"))
+			}
+			return err
+		}}, locksteptest.Options{Ranks: 1, Memory: memory}).Wait()
+		if err != nil {
+			t.Error(err)
+		}
+	}
+}
+
+// The program writes over all that it is given and all that it has returned, and the store then
+// loses a file of round 2, so that the job goes back to what the coordinator remembers.
+func TestAProgramCannotChangeWhatTheSystemRemembers(t *testing.T) {
+	out, buffer := t.TempDir(), []byte{0}
+	var lose sync.Once
+	spoilAll := func(all ...[]byte) {
+		for _, data := range all {
+			clear(data)
+		}
+	}
+	program := lockstep.Program{
+		Name: "test",
+		Inputs: func(_ context.Context, args []byte) ([]lockstep.Input, any, error) {
+			spoilAll(args)
+			return nil, nil, nil
+		},
+		Plan: func(_ context.Context, s *lockstep.Saved) (*lockstep.Plan, error) {
+			buffer[0] = '1'
+			if s.Plan != nil {
+				if string(s.Args) != "a" || s.Reports[0][0] != s.Plan.State[0] {
+					return nil, fmt.Errorf("the plan was given %+v", s)
+				}
+				buffer[0] = s.Plan.State[0] + 1
+				spoilAll(s.Args, s.Plan.State, s.Plan.Common, s.Plan.Shares[0], s.Reports[0])
+			}
+			return &lockstep.Plan{State: buffer, Common: buffer, Shares: [][]byte{buffer}, Commit: buffer[0] > '4'}, nil
+		},
+		Step: func(ctx context.Context, r *lockstep.Round) error {
+			if r.Number() == 4 {
+				lose.Do(func() { damage(t, out, "staged/part-00000-0002-*", os.Remove) })
+			}
+			f, err := r.Output(ctx, ".txt")
+			if err != nil {
+				return err
+			}
+			fmt.Fprintf(f, "%s%s%s ", r.Args(), r.Common(), r.Share())
+			r.Report(r.Common())
+			spoilAll(r.Args(), r.Common(), r.Share())
+			return f.Commit(1)
+		},
+	}
+	succeed(t, locksteptest.Run(t, program, locksteptest.Options{Ranks: 1, Out: out, Args: []byte("a")}))
+	if got := textIn(out); got != "a11 a22 a33 a44 " {
+		t.Errorf("the files have %q", got)
+	}
+}
+
+func TestAPlanIsGivenTheSameLastPlanWhetherOrNotItWasReadFromTheLog(t *testing.T) {
+	type custom struct{ N int }
+	first := lockstep.Plan{Label: "M\xfcller", State: []byte("state"), Notes: map[string]any{
+		"int": 5, "float": 5.0, "sum": int64(math.MaxInt64), "took": time.Second, "none": nil, "empty": []string{},
+		"M\xfcller": []string{"M\xf6ller"}, "nested": map[string]any{"n": uint8(1)}, "custom": custom{1},
+	}}
+	want := first
+	want.Notes = map[string]any{}
+	for name, note := range first.Notes {
+		want.Notes[name] = note
+	}
+	want.Notes["custom"] = map[string]any{"N": 1.0}
+
+	o, stop := locksteptest.Options{Ranks: 1, Out: t.TempDir()}, errors.New("stop")
+	program := once(returnEarly)
+	program.Plan = func(_ context.Context, s *lockstep.Saved) (*lockstep.Plan, error) {
+		if s.Plan == nil {
+			return &first, nil
+		}
+		if !reflect.DeepEqual(*s.Plan, want) {
+			t.Errorf("the plan was given\n%#v, not\n%#v", *s.Plan, want)
+		}
+		return &lockstep.Plan{Commit: true}, stop
+	}
+	failWith(t, locksteptest.Run(t, program, o), "failed", "stop")
+	stop = nil
+	for range 2 { // The second reads the stored report.
+		result := succeed(t, locksteptest.Run(t, program, o))
+		if result.Notes["sum"] != json.Number("9223372036854775807") || result.Notes["int"] != 5.0 {
+			t.Errorf("the result has the notes %#v", result.Notes)
+		}
+		for _, note := range []string{`"sum":9223372036854775807`, `"empty":[]`, `M\\xf6ller`} {
+			if !strings.Contains(string(result.Report), note) {
+				t.Errorf("the report lacks %s: %s", note, result.Report)
+			}
+		}
+	}
+}
+
+func TestNotesThatJSONCannotHoldFailTheJobAndSaySo(t *testing.T) {
+	program := once(returnEarly)
+	program.Plan = func(_ context.Context, s *lockstep.Saved) (*lockstep.Plan, error) {
+		return &lockstep.Plan{Commit: s.Round == 1, Notes: map[string]any{"mean": 0 / float64(1-s.Round)}}, nil
+	}
+	failWith(t, locksteptest.Run(t, program, locksteptest.Options{Ranks: 1}), "failed", "notes cannot be written as JSON")
+}

@@ -1,0 +1,109 @@
+package joblog
+
+import (
+	"bytes"
+	"encoding/gob"
+	"encoding/json"
+	"reflect"
+	"time"
+
+	"lockstep/internal/proto/wire"
+	"lockstep/internal/report"
+)
+
+// A program is handed its last plan, by the coordinator that logged it or by one that has read
+// the log. To give it the same either way, it always gets the plan as the log has it.
+
+// AsLogged returns what a reader of the log gets for p, which shares no memory with p. That of nil is nil.
+func (p *Plan) AsLogged() (*Plan, error) {
+	if p == nil {
+		return nil, nil
+	}
+	rest, logged := *p, new(Plan)
+	rest.Shares = nil // They are most of a plan, and JSON keeps them as they are.
+	data, err := rest.MarshalJSON()
+	if err != nil {
+		return nil, err
+	}
+	err = logged.UnmarshalJSON(data)
+	for _, share := range p.Shares {
+		logged.Shares = append(logged.Shares, bytes.Clone(share))
+	}
+	return logged, err
+}
+
+// storedPlan is a plan in the log.
+type storedPlan struct {
+	planFields
+	Notes report.Notes `json:"notes,omitempty"`
+	// TypedNotes has a gob of each note that JSON would change, as it makes a float64 of an int.
+	// A note that gob cannot keep either is read back as JSON has it.
+	TypedNotes map[string][]byte `json:"typed_notes,omitempty"`
+}
+
+// planFields is a Plan without its methods.
+type planFields Plan
+
+// Besides these, gob knows the basic types and slices of them.
+func init() {
+	for _, value := range []any{
+		time.Duration(0), time.Time{}, []any{}, map[string]any{}, map[string]string{}, map[string]bool{},
+		map[string]int{}, map[string]int64{}, map[string]uint64{}, map[string]float64{},
+	} {
+		gob.Register(value)
+	}
+}
+
+func (p Plan) MarshalJSON() ([]byte, error) {
+	stored := storedPlan{planFields: planFields(p), Notes: report.Notes{}, TypedNotes: map[string][]byte{}}
+	stored.Label = wire.Escape(p.Label)
+	for name, value := range p.Notes {
+		plain, err := asJSON(value)
+		if err != nil {
+			return nil, err
+		}
+		name = wire.Escape(name)
+		stored.Notes[name] = plain
+		var typed bytes.Buffer
+		if !reflect.DeepEqual(plain, value) && gob.NewEncoder(&typed).Encode(&value) == nil {
+			stored.TypedNotes[name] = typed.Bytes()
+		}
+	}
+	return json.Marshal(stored)
+}
+
+func (p *Plan) UnmarshalJSON(data []byte) error {
+	var stored storedPlan
+	if err := json.Unmarshal(data, &stored); err != nil {
+		return err
+	}
+	*p = Plan(stored.planFields)
+	p.Label = wire.Unescape(p.Label)
+	if len(stored.Notes) > 0 {
+		p.Notes = map[string]any{}
+	}
+	for name, plain := range stored.Notes {
+		p.Notes[wire.Unescape(name)] = withType(plain, stored.TypedNotes[name])
+	}
+	return nil
+}
+
+func asJSON(value any) (any, error) {
+	notes, err := report.NotesOf(map[string]any{"": value})
+	return notes[""], err
+}
+
+// withType returns the note in a gob, or else plain. A process that only reports may not know its type.
+func withType(plain any, typed []byte) (value any) {
+	if typed == nil || gob.NewDecoder(bytes.NewReader(typed)).Decode(&value) != nil {
+		return plain
+	}
+	if v := reflect.ValueOf(value); plain != nil && v.Kind() == reflect.Slice && v.IsNil() {
+		value = reflect.MakeSlice(v.Type(), 0, 0).Interface() // Gob makes an empty slice nil.
+	}
+	// The report is made from what this returns.
+	if again, err := asJSON(value); err != nil || !reflect.DeepEqual(again, plain) {
+		return plain
+	}
+	return value
+}

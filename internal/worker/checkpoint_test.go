@@ -1,0 +1,115 @@
+package worker
+
+import (
+	"context"
+	"io"
+	"slices"
+	"strings"
+	"testing"
+
+	"lockstep/internal/exchange"
+	"lockstep/internal/joblog"
+	"lockstep/internal/limits"
+	"lockstep/internal/proto/control"
+	"lockstep/internal/proto/wire"
+	"lockstep/internal/report/event"
+	"lockstep/store"
+)
+
+// roundOf returns a round of a new worker of rank 0.
+func roundOf(t *testing.T, out store.Store, start control.Start) *Round {
+	t.Helper()
+	w := &worker{
+		Host: Host{Events: event.NewRecorder(io.Discard, "worker")}, self: wire.Peer{Incarnation: 1}, out: out, cache: newStateCache(),
+		settings: &control.Settings{Ranks: 2, Limits: limits.Limits{Memory: 1 << 20}},
+	}
+	w.exchange = exchange.New(exchange.Config{Self: w.self, Ranks: 2, Window: 1 << 20, ReceiveBuffer: 1 << 20}, func([]wire.Frame) {}, w.Events.Record)
+	return newRound(t.Context(), w, &start)
+}
+
+func tempStore(t *testing.T) store.Store {
+	t.Helper()
+	out, err := store.Open(t.Context(), t.TempDir())
+	if err != nil {
+		t.Fatal(err)
+	}
+	return out
+}
+
+// pass returns the milestone that the round's heartbeats name once its state is durable.
+func pass(t *testing.T, r *Round) *control.Milestone {
+	t.Helper()
+	r.Milestone("half", []byte("state"))
+	if err := r.uploads.Wait(); err != nil || r.checkpoint.State["half"].Size == 0 {
+		t.Fatalf("the state was not saved: %v", err)
+	}
+	return r.passed.Load()
+}
+
+func TestNoReplacementBeginsAtAMilestoneThatFollowsAFileOrAReport(t *testing.T) {
+	for before, do := range map[string]func(*Round){
+		"nothing":  func(*Round) {},
+		"a report": func(r *Round) { r.Report([]byte("report")) },
+		"a file": func(r *Round) {
+			if f, err := r.Output(t.Context(), "", joblog.NoPosition, ".txt"); err != nil || f.Close(0) != nil {
+				t.Fatal("the file was not written")
+			}
+		},
+	} {
+		r := roundOf(t, tempStore(t), control.Start{})
+		do(r)
+		if m := pass(t, r); (m != nil) != (before == "nothing") {
+			t.Errorf("after %s, a replacement may begin at %+v", before, m)
+		}
+	}
+}
+
+func TestAReplacementAtAMilestoneKnowsWhoHadAbandonedSends(t *testing.T) {
+	out := tempStore(t)
+	first := roundOf(t, out, control.Start{})
+	first.Exchange.Deliver(abandonment(first.Self))
+	err := first.Exchange.AllToAll(t.Context(), exchange.Shuffle{
+		From: []wire.Rank{1}, To: []wire.Rank{1},
+		Send:    func(context.Context, exchange.Outlet) error { return exchange.ErrAbandoned },
+		Receive: func(context.Context, exchange.Inlet) error { return nil },
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	second := roundOf(t, out, control.Start{Milestone: pass(t, first)})
+	if _, ok, err := second.Resume(t.Context(), "half"); !ok || err != nil {
+		t.Fatal("it did not resume:", err)
+	}
+	if s := second.Exchange.Status(); !s.Abandoned || !slices.Equal(s.Abandoners, []wire.Rank{1}) {
+		t.Errorf("its checkpoint would say %+v", s)
+	}
+}
+
+// abandonment is the frame with which rank 1 abandons its first stream.
+func abandonment(to wire.Peer) wire.Frame {
+	f := wire.OfferFrame{Flags: wire.Fin | wire.Abandon}.Frame().Addressed(0, wire.Peer{Rank: 1, Incarnation: 1}, to)
+	f.Op = 1
+	return f
+}
+
+// meddlingStore changes what it is about to write, as a step would that used its buffer again.
+type meddlingStore struct {
+	store.Store
+	buffer []byte
+}
+
+func (s meddlingStore) Put(ctx context.Context, key string, parts ...[]byte) error {
+	s.buffer[0]++
+	return s.Store.Put(ctx, key, parts...)
+}
+
+func TestStateThatChangesDuringItsUploadFailsTheStepUnlessItWasCopied(t *testing.T) {
+	for size, copied := range map[int]bool{1 << 10: true, 1 << 19: false} {
+		state := make([]byte, size)
+		r := roundOf(t, meddlingStore{tempStore(t), state}, control.Start{})
+		r.Save("state", true, state)
+		if err := r.uploads.Wait(); (err == nil) != copied || !copied && !strings.Contains(err.Error(), "changed its state") {
+			t.Errorf("saving %d bytes gave %v", size, err)
+		}
+	}
+}

@@ -1,0 +1,11 @@
+# Encode dropped exported fields without a word
+
+**How it showed.** An independent review sent two embedded structs that share a field's name, a struct that embeds a time, and a struct with no exported field inside an interface. Fields arrived as zero.
+
+**Cause.** The check looked at the static type alone, and through `reflect.VisibleFields`, which leaves out just the fields that the encoding does.
+
+**Fix.** `checkKept` looks inside interfaces. A struct that has a name twice, or embeds a type with an encoding of its own, is encoded and decoded on trial, and refused if a field that was set comes back empty. So a program that hides a field which it never sets still runs. `Decode` refuses a map whose keys have become equal, and its comment says which types an `any` gets: the bytes name no Go type, and a new process could not make one from a name.
+
+**Test.** `TestAValueThatWouldChangeIsRefusedAndNoOther`, `TestEncodeRefusesAStructOfWhichNothingWouldBeKept`.
+
+**Cost.** A value with an interface or a time in it is walked once more, and one of those structs is encoded twice and decoded once. For other types the check is now made once, and not on every call.

@@ -1,0 +1,11 @@
+# A plan's notes had other types after a takeover, and the report rounded large integers
+
+**How it showed.** An independent review counted in an `int` note, which was a `float64` after a takeover, so the count began again. A 64-bit sum was rounded in `--report`.
+
+**Cause.** A live coordinator handed `Plan` the values that it had been given, and a new one what JSON made of them. Every reader of a report decoded numbers as `float64`.
+
+**Fix.** `Plan` always gets its last plan as the log has it. The log keeps a gob beside each note that JSON would change, so basic types, their slices and common maps come back as they were. Any other note comes back as JSON has it, with or without a fault. `report.Notes` decodes an integer that would be rounded as a `json.Number`. A label or a string in a note that is not UTF-8 is escaped, except in a struct. Notes that JSON cannot hold, such as NaN, fail the job with a sentence.
+
+**Test.** `TestAPlanIsGivenTheSameLastPlanWhetherOrNotItWasReadFromTheLog`, `TestNotesThatJSONCannotHoldFailTheJobAndSaySo`.
+
+**Cost.** A plan in the log has the new field `typed_notes`, which an older release ignores. A note that is a struct of the program's own no longer comes back as that struct before the first fault, unless the program registers it with `encoding/gob`.
