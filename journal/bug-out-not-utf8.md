@@ -4,7 +4,7 @@
 
 **Cause.** The location reaches the coordinator and the workers as JSON, which replaces such bytes without an error.
 
-**Fix.** `Job.check` refuses a location whose absolute name is not UTF-8, so a working directory of that kind counts too, and likewise a program's name. The command refuses such a table, and the lab such an executable. `wire.CheckText` is the one check.
+**Fix.** `Job.check` refuses a location whose absolute name is not UTF-8, so a working directory of that kind counts too, and likewise a program's name. The lab refuses such an executable. `wire.CheckText` is the one check.
 
 **Test.** `TestAnOutputLocationThatIsNotUTF8IsRefusedAndNothingIsWritten`.
 

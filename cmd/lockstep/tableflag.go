@@ -8,7 +8,6 @@ import (
 
 	"github.com/spf13/pflag"
 
-	"lockstep/internal/proto/wire"
 	"lockstep/store"
 )
 
@@ -42,7 +41,7 @@ func (t *tableFlag) Set(text string) (err error) {
 		return err
 	}
 	*t.url = store.Absolute(text)
-	return wire.CheckText("the table", *t.url)
+	return nil
 }
 
 // readList returns the lines of a file that are not blank, with the URL that
@@ -59,9 +58,6 @@ func readList(path string) (lines []string, err error) {
 		fields := strings.Split(strings.TrimRight(line, "\r\n"), "\t")
 		if fields[0] != "#columns" {
 			fields[0] = store.Absolute(fields[0])
-		}
-		if err := wire.CheckText("the file", fields[0]); err != nil {
-			return nil, err
 		}
 		lines = append(lines, strings.Join(fields, "\t"))
 	}

@@ -96,8 +96,10 @@ func (x *Exchange) flush() {
 func (x *Exchange) wait(ctx context.Context, c *sync.Cond, ready func() bool) error {
 	watching := false
 	for {
-		if ctx.Err() != nil {
-			return context.Cause(ctx)
+		if cause := context.Cause(ctx); errors.Is(cause, io.EOF) {
+			return errors.New(cause.Error()) // From here, io.EOF says that all batches have come.
+		} else if cause != nil {
+			return cause
 		}
 		if f := x.m.Failed(); f != nil {
 			return f
@@ -154,6 +156,13 @@ func (x *Exchange) SetTag(tag uint64) {
 	x.mu.Lock()
 	defer x.mu.Unlock()
 	x.m.tag = tag
+}
+
+// AwaitRoom waits, between two collectives, while the streams of earlier ones fill the replay buffer.
+func (x *Exchange) AwaitRoom(ctx context.Context) error {
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	return x.wait(ctx, &x.freed, x.m.MakeRoomForStreams)
 }
 
 // Status is where a rank's streams stand.
@@ -255,6 +264,7 @@ func (x *Exchange) end(to []wire.Rank, abandon bool) {
 			}
 		}
 		x.m.Uncork()
+		x.m.EndSends()
 	})
 }
 

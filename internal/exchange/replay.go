@@ -10,13 +10,32 @@ type replayBuffer struct {
 	// overflowed is set once a batch has not fitted. From then on batches are
 	// discarded as soon as they are acknowledged.
 	overflowed bool
+	// streams is how many the sender remembers. Those beyond freeStreams take room too, and
+	// after an overflow are forgotten as soon as their receivers have done with them.
+	streams, freeStreams int
 }
 
+const (
+	// streamCost is what remembering a stream takes, besides its batches.
+	streamCost = 256
+	// freeStreamsPerRank must cover the open operation, whose streams cannot be forgotten. With a
+	// few more, a round of a few all-to-alls forgets none, and can always repeat one that was empty.
+	freeStreamsPerRank = 8
+)
+
+func (b *replayBuffer) streamsCost() int64 {
+	return int64(max(b.streams-b.freeStreams, 0)) * streamCost
+}
+
+func (b *replayBuffer) mustForget() bool { return b.overflowed && b.streamsCost() > 0 }
+
+func (b *replayBuffer) used() int64 { return b.held + b.streamsCost() }
+
 // fits is true of any batch in an empty buffer, so that none waits for ever.
-func (b *replayBuffer) fits(size int) bool { return b.held == 0 || b.held+cost(size) <= b.limit }
+func (b *replayBuffer) fits(size int) bool { return b.used() == 0 || b.used()+cost(size) <= b.limit }
 
 // wantsAcks reports whether acknowledgements may soon be needed to make room.
-func (b *replayBuffer) wantsAcks() bool { return b.overflowed || b.held > b.limit/2 }
+func (b *replayBuffer) wantsAcks() bool { return b.overflowed || b.used() > b.limit/2 }
 
 // replayLog is one stream's part of the replay buffer.
 type replayLog struct {
