@@ -1,6 +1,7 @@
 // Relatives sorts samples into families, which are the connected components of a table of related
 // pairs. Its argument is the table: Parquet files with the columns sample_a, sample_b and kinship.
-// None may be NULL. It writes each sample that has a relative, with the lowest id in its family.
+// None may be NULL or a DECIMAL with a fraction.
+// It writes each sample that has a relative, with the lowest id in its family.
 //
 // Each sample tells its relatives the lowest id that it has heard of, until nobody hears a lower one.
 // That is many small exchanges, so they all happen in one round, which is saved only once.
@@ -9,7 +10,6 @@
 package main
 
 import (
-	"bytes"
 	"context"
 	"fmt"
 	"maps"
@@ -155,20 +155,6 @@ func readPairs(ctx context.Context, r *lockstep.Round) (outbox []lockstep.Messag
 		}
 	}
 	return outbox, nil
-}
-
-func decode(data []byte) ([]pair, error) {
-	file, err := parquet.OpenFile(bytes.NewReader(data), int64(len(data)))
-	if err != nil {
-		return nil, err
-	}
-	// The library would read a missing column as zeros.
-	for _, column := range parquet.SchemaOf(pair{}).Columns() {
-		if _, found := file.Schema().Lookup(column...); !found {
-			return nil, fmt.Errorf("there is no column %s", column[0])
-		}
-	}
-	return parquet.Read[pair](bytes.NewReader(data), int64(len(data)))
 }
 
 func write(ctx context.Context, r *lockstep.Round, family map[int64]int64) error {

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"bytes"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -50,6 +51,36 @@ func TestATableWithOtherColumnsFailsTheJob(t *testing.T) {
 	if _, err := locksteptest.Run(t, relatives, locksteptest.Options{Ranks: 2, Args: []byte(file)}).Wait(); err == nil || !strings.Contains(err.Error(), "no column") {
 		t.Errorf("the job ended with %v", err)
 	}
+}
+
+func TestAValueIsReadAsTheNumberThatItIsOrFailsTheFile(t *testing.T) {
+	type (
+		optional struct {
+			A       *uint32 `parquet:"sample_a"`
+			B       float64 `parquet:"sample_b"`
+			Kinship float32 `parquet:"kinship"`
+		}
+		decimal struct {
+			A       int64 `parquet:"sample_a"`
+			B       int64 `parquet:"sample_b"`
+			Kinship int32 `parquet:"kinship,decimal(2:4)"`
+		}
+	)
+	large := uint32(1 << 31)
+	if got, err := decodeRow(t, optional{&large, 2, 0.25}); err != nil || !slices.Equal(got, []pair{{1 << 31, 2, 0.25}}) {
+		t.Errorf("got %v, %v", got, err)
+	}
+	for _, row := range []any{optional{nil, 2, 0.25}, optional{&large, 2.5, 0.25}, decimal{1, 2, 1}} {
+		if got, err := decodeRow(t, row); err == nil {
+			t.Errorf("%+v was read as %v", row, got)
+		}
+	}
+}
+
+func decodeRow(t *testing.T, row any) ([]pair, error) {
+	var file bytes.Buffer
+	check(t, parquet.Write(&file, []any{row}, parquet.SchemaOf(row)))
+	return decode(file.Bytes())
 }
 
 func unionFind(pairs []pair) map[int64]int64 {

@@ -24,8 +24,17 @@ func FuzzWhatIsDecodedSurvivesEncoding(f *testing.F) {
 		if err != nil {
 			return
 		}
-		if again, err := Decode(Encode(fields, nil)); err != nil || !reflect.DeepEqual(again, fields) {
+		again, err := Decode(Encode(fields, nil))
+		if clearOrdered(fields); err != nil || !reflect.DeepEqual(again, fields) {
 			t.Errorf("%+v became %+v, %v", fields, again, err)
 		}
 	})
+}
+
+// clearOrdered removes the one thing that Encode must leave out.
+func clearOrdered(fields []Field) {
+	for i := range fields {
+		fields[i].Ordered = false
+		clearOrdered(fields[i].Children)
+	}
 }
