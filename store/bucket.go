@@ -18,6 +18,7 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/smithy-go"
 	"github.com/aws/smithy-go/logging"
+	"golang.org/x/sync/semaphore"
 )
 
 // bucket is a Store under one prefix of an S3 bucket.
@@ -31,6 +32,9 @@ type bucket struct {
 	lateCreates     pending // losing tries that can undo only a removal, by key
 	lateCompletions pending // losing tries that complete uploads, by id
 	beginnings      pending // uploads that are being begun or given up, by key
+
+	checksItsDisks bool                // and so what is published need not be read back
+	readingBack    *semaphore.Weighted // of bytes
 }
 
 func openBucket(ctx context.Context, location string) (Store, error) {
@@ -54,7 +58,14 @@ func openBucket(ctx context.Context, location string) (Store, error) {
 		o.ResponseChecksumValidation = aws.ResponseChecksumValidationWhenRequired
 		o.Logger = logging.Nop{}
 	})
-	return &bucket{client: client, api: api, name: name, root: strings.Trim(root, "/")}, nil
+	return newBucket(client, api, name, strings.Trim(root, "/")), nil
+}
+
+func newBucket(client *Client, api *s3.Client, name, root string) *bucket {
+	return &bucket{
+		client: client, api: api, name: name, root: root,
+		checksItsDisks: isAmazons(api.Options().BaseEndpoint), readingBack: semaphore.NewWeighted(readBackMemory),
+	}
 }
 
 // unsigned leaves a body out of the request's signature. See checksum.

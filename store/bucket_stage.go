@@ -138,7 +138,10 @@ func (b *bucket) Publish(ctx context.Context, s Staged) error {
 	if err != nil {
 		return err
 	}
-	return m.complete(ctx, s.Size, new("*"))
+	if err := m.complete(ctx, s.Size, new("*")); err != nil {
+		return err
+	}
+	return b.readBack(ctx, s)
 }
 
 // resume is the reverse of handle.

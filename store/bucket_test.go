@@ -32,10 +32,10 @@ func (s *script) Do(r *http.Request) (*http.Response, error) {
 // scripted tests a bucket on a fake clock.
 func scripted(t *testing.T, answer func(*http.Request) (*http.Response, error), test func(*testing.T, *bucket)) {
 	synctest.Test(t, func(t *testing.T) {
-		test(t, &bucket{client: NewClient(Limits{}), name: "test", api: s3.New(s3.Options{
+		test(t, newBucket(NewClient(Limits{}), s3.New(s3.Options{
 			Region: "here", BaseEndpoint: new("http://store"), UsePathStyle: true, RetryMaxAttempts: 1,
 			Credentials: aws.AnonymousCredentials{}, HTTPClient: &script{answer: answer},
-		})})
+		}), "test", ""))
 	})
 }
 
@@ -230,5 +230,13 @@ func TestAnUploadThatAlwaysFailsInsideTheStoreIsLostOnlyOnceItCannotLand(t *test
 				t.Errorf("when %s, it ends after %s with %v, and aborted is %t", name, time.Since(began), err, c.aborted)
 			}
 		})
+	}
+}
+
+func TestOnlyAmazonsOwnStoreIsTrustedWithItsDisks(t *testing.T) {
+	for endpoint, want := range map[string]bool{"https://s3.eu-west-1.amazonaws.com": true, "http://127.0.0.1:9000": false, "https://amazonaws.com.example": false} {
+		if isAmazons(&endpoint) != want {
+			t.Errorf("%s is trusted: %t", endpoint, !want)
+		}
 	}
 }

@@ -54,7 +54,11 @@ func (d directory) Stage(ctx context.Context, key string) (Upload, error) {
 func (f stagedFile) write(ctx context.Context, p part) error {
 	d := f.directory
 	return d.client.withFile(ctx, &d.client.writes, func() error {
-		return d.writeSynced(f.name, p.offset, p.data)
+		err := d.writeSynced(f.name, p.offset, p.data)
+		if missing(err) {
+			return fmt.Errorf("writing %s: %w", f.name, errStagedGone)
+		}
+		return err
 	})
 }
 

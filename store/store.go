@@ -60,8 +60,9 @@ type Store interface {
 	// store has answered, and leave a refusal for the Upload to report.
 	Stage(ctx context.Context, key string) (Upload, error)
 	// Publish makes a staged object appear, or returns ErrNotFound if it is gone,
-	// and ErrDamaged if it is seen to be damaged: a directory hashes its bytes,
-	// and S3 compares sizes and checksums.
+	// and ErrDamaged if it is damaged. After either, it can no longer appear. A
+	// directory hashes its bytes first. S3 compares sizes and checksums, and any
+	// but Amazon's is then read back and hashed, so a damaged object may be visible.
 	// It may be repeated, also by several callers at once. An upload that was
 	// begun while key held an object may count as gone. One that ListStaged
 	// returned is published as it stands.

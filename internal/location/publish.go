@@ -54,8 +54,8 @@ func (o *Owner) Publish(ctx context.Context, log *joblog.History) error {
 		// No round will be run again. Tidy removes what this does not get to.
 		deleting.Go(func() { _ = o.Store.Delete(ctx, joblog.StatePrefix(o.Job)) })
 		err = o.publishSuccess(ctx, log, success)
-		if errors.Is(err, store.ErrNotFound) {
-			// Someone else's _SUCCESS may have come and gone since this one was begun.
+		// The store may have lost it, or someone else's _SUCCESS may have come and gone since it was begun.
+		for tries := 1; tries < mostStagings && (errors.Is(err, store.ErrNotFound) || errors.Is(err, store.ErrDamaged)); tries++ {
 			if success, err = o.stage(ctx, SuccessKey, manifestOf(log)); err == nil {
 				err = o.publishSuccess(ctx, log, success)
 			}
@@ -79,8 +79,21 @@ func (o *Owner) Publish(ctx context.Context, log *joblog.History) error {
 	return nil
 }
 
-// stage stages value as JSON.
-func (o *Owner) stage(ctx context.Context, key string, value any) (store.Staged, error) {
+// mostStagings bounds the tries at an upload of the coordinator's own that the store keeps losing.
+const mostStagings = 4
+
+// stage stages value as JSON, and does so again if the upload is lost meanwhile. If a later
+// job or coordinator has destroyed it, the check that precedes all publishing will show that.
+func (o *Owner) stage(ctx context.Context, key string, value any) (staged store.Staged, err error) {
+	for range mostStagings {
+		if staged, err = o.stageOnce(ctx, key, value); !errors.Is(err, store.ErrNotFound) {
+			break
+		}
+	}
+	return staged, err
+}
+
+func (o *Owner) stageOnce(ctx context.Context, key string, value any) (store.Staged, error) {
 	upload, err := o.Store.Stage(ctx, key)
 	if err != nil {
 		return store.Staged{}, err
@@ -239,7 +252,27 @@ func (o *Owner) publishSuccess(ctx context.Context, log *joblog.History, success
 	if err := o.checkInCharge(ctx, log); err != nil {
 		return err
 	}
-	return o.Store.Publish(ctx, success)
+	err := o.Store.Publish(ctx, success)
+	if errors.Is(err, store.ErrDamaged) {
+		return cmp.Or(o.removeDamagedSuccess(ctx, log, success), err)
+	}
+	return err
+}
+
+// removeDamagedSuccess makes way for another _SUCCESS, in a store where damage shows only once it is visible.
+func (o *Owner) removeDamagedSuccess(ctx context.Context, log *joblog.History, success store.Staged) error {
+	objects, err := o.Store.List(ctx, SuccessKey)
+	if err != nil || len(objects) == 0 || !isSuccess(objects[0]) {
+		return err
+	}
+	data, err := o.Store.Get(ctx, SuccessKey)
+	if err != nil || store.Hash(data) == success.Hash {
+		return err
+	}
+	if err := o.checkInCharge(ctx, log); err != nil {
+		return err
+	}
+	return o.Store.RemoveVersion(ctx, objects[0])
 }
 
 // confirm takes _SUCCESS back if the location was emptied just before it

@@ -66,12 +66,22 @@ func TestAPartThatLostItsEndNeverBecomesVisible(t *testing.T) {
 	p.refusesAsDamaged(staged)
 }
 
-// The server does not look at the bytes on its disk, so it publishes them. The
-// writer's checksum goes with them, in the form that AWS's clients check.
-func TestAPartDamagedOnTheServersDiskFailsItsDownload(t *testing.T) {
+func TestAPublishedFileIsReadBackToItsLastByte(t *testing.T) {
+	data := random(9 << 20)
+	p, staged, file := stagedOnDisk(t, data)
+	data[len(data)-1] ^= 1
+	p.expect(nil, os.WriteFile(file, data, 0o666))
+	p.expect(store.ErrDamaged, p.Publish(t.Context(), staged))
+}
+
+// The server does not look at the bytes on its disk, so it publishes them, and only reading them
+// back shows the damage. The writer's checksum goes with them, in the form that AWS's clients check.
+func TestAPartDamagedOnTheServersDiskFailsItsPublishingAndItsDownload(t *testing.T) {
 	p, staged, file := stagedOnDisk(t, []byte("right"))
 	p.expect(nil, os.WriteFile(file, []byte("night"), 0o666))
-	p.expect(nil, p.Publish(t.Context(), staged))
+	for range 2 { // The second is a coordinator's that has taken over.
+		p.expect(store.ErrDamaged, p.Publish(t.Context(), staged))
+	}
 	download, err := p.client().GetObject(t.Context(), &s3.GetObjectInput{Bucket: new(s3server.Bucket), Key: new("out/file")})
 	p.expect(nil, err)
 	defer download.Body.Close()

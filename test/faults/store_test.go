@@ -118,6 +118,12 @@ var storeFaults = map[string]scenario{
 		s.requireRollbacks(1)
 		s.requireTidy()
 	}},
+	"staged-file-corrupt-on-s3": {s3: true, script: func(s *harness) {
+		s.Proxy.SetRule(s.damageUpload("part-00003-0005-0-" + firstAttempt))
+		s.succeed(s.start())
+		s.requireRollbacks(1)
+		s.requireTidy()
+	}},
 	"staged-file-gone-and-old-publishers-wake": {slow: true, s3: true, script: oldPublishersWake, faults: []string{
 		on("committed", 0, `"at": "100ms", `+freezeSelf), on("rolled_back", 0, killSelf),
 	}},
@@ -257,6 +263,22 @@ func (s *harness) loseUploads(pattern string) s3proxy.Rule {
 	return func(r s3proxy.Record) s3proxy.Fault {
 		if r.Op == "complete" && doomed.MatchString(r.Key) {
 			s.LoseUpload(r)
+		}
+		return s3proxy.None
+	}
+}
+
+// damageUpload flips a bit of an upload on the server's disk, just before it is completed.
+func (s *harness) damageUpload(pattern string) s3proxy.Rule {
+	doomed := regexp.MustCompile(pattern)
+	var once sync.Once
+	return func(r s3proxy.Record) s3proxy.Fault {
+		if r.Op == "complete" && doomed.MatchString(r.Key) {
+			once.Do(func() {
+				if err := flipByte(filepath.Join(s.DamagedUploads(r), r.UploadID, "1")); err != nil {
+					s.Error(err)
+				}
+			})
 		}
 		return s3proxy.None
 	}

@@ -268,11 +268,14 @@ func (j *Job) Events() ([]promises.Event, error) {
 func (j *Job) Damaged(key string) { j.damaged.Store(key, true) }
 
 // LoseUpload destroys the uploads that a request through Proxy is about, behind the server's back.
-func (j *Job) LoseUpload(r s3proxy.Record) {
+func (j *Job) LoseUpload(r s3proxy.Record) { _ = os.RemoveAll(j.DamagedUploads(r)) }
+
+// DamagedUploads notes that a request's key is damaged, and returns the server's directory of its uploads.
+func (j *Job) DamagedUploads(r s3proxy.Record) string {
 	key := strings.TrimPrefix(r.Key, j.prefix)
 	j.Damaged(key)
 	bucket := strings.TrimSuffix(j.Out+"/", j.prefix)
-	_ = os.RemoveAll(filepath.Join(bucket, ".sgwtmp", "multipart", fmt.Sprintf("%x", sha256.Sum256([]byte(r.Key)))))
+	return filepath.Join(bucket, ".sgwtmp", "multipart", fmt.Sprintf("%x", sha256.Sum256([]byte(r.Key))))
 }
 
 // Overwrite makes the job replace the output that is in its location now.

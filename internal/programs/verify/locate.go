@@ -3,7 +3,10 @@ package verify
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
+	"io/fs"
+	"os"
 	"path"
 	"regexp"
 	"slices"
@@ -134,12 +137,23 @@ func (s *stores) checkAncestors(ctx context.Context, directory string) error {
 		if cut < 0 || directory[:cut] == "s3:/" {
 			return ctx.Err()
 		}
+		// Any directory may be called metadata, but Iceberg's lies beside data or a partition.
+		couldBeIceberg := directory[cut+1:] == "data" || strings.Contains(directory[cut+1:], "=")
 		directory = directory[:cut]
 		for _, format := range logFormats {
-			// Someone who may read a table need not be allowed to list what is above it.
-			found, _ := s.list(ctx, directory+"/"+format.directory)
-			if log := (loggedTable{directory + "/", format.name}); slices.Contains(tablesWithLogs(found), log) {
+			log, url := loggedTable{directory + "/", format.name}, directory+"/"+format.directory
+			found, err := s.list(ctx, url)
+			switch {
+			case slices.Contains(tablesWithLogs(found), log):
 				return log
+			case err == nil, format.directory == "metadata" && !couldBeIceberg:
+			case !errors.Is(err, fs.ErrPermission):
+				return err
+			default:
+				// Someone who may read a table need not be allowed to list what is above it, so only a log that is seen counts.
+				if info, err := os.Stat(url); err == nil && info.IsDir() {
+					return log
+				}
 			}
 		}
 	}

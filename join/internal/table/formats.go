@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"os"
 	"slices"
 	"strings"
 
@@ -19,15 +20,17 @@ type tableFormat struct {
 	name string
 	// log is the directory of the log, and marker a part of a name in it.
 	log, marker string
+	// usual are names that such a log is likely to have.
+	usual []string
 	// live says how to learn the live files.
 	live string
 }
 
 var formats = []tableFormat{
-	{"a Delta table", "_delta_log", "", "DeltaTable.file_uris() of the deltalake package"},
-	{"an Iceberg table", "metadata", ".metadata.json", "Table.scan().plan_files() of pyiceberg"},
-	{"a Hudi table", ".hoodie", "hoodie.properties", "DataFrame.inputFiles() in Spark"},
-	{"the output of a Spark stream", "_spark_metadata", "", "DataFrame.inputFiles() in Spark"},
+	{"a Delta table", "_delta_log", "", []string{"00000000000000000000.json", "_last_checkpoint"}, "DeltaTable.file_uris() of the deltalake package"},
+	{"an Iceberg table", "metadata", ".metadata.json", []string{"version-hint.text"}, "Table.scan().plan_files() of pyiceberg"},
+	{"a Hudi table", ".hoodie", "hoodie.properties", []string{"hoodie.properties"}, "DataFrame.inputFiles() in Spark"},
+	{"the output of a Spark stream", "_spark_metadata", "", []string{"0"}, "DataFrame.inputFiles() in Spark"},
 }
 
 func (f tableFormat) refuse(dir string) error {
@@ -90,10 +93,32 @@ func (f *fileFinder) checkAbove(ctx context.Context, at searchPath) error {
 func (f *fileFinder) checkLog(ctx context.Context, dir string, of tableFormat) error {
 	objects, err := f.stores.list(ctx, dir+"/"+of.log, "")
 	if errors.Is(err, fs.ErrPermission) {
-		return nil // access is often limited to the table, and its owner's reader needs no more
+		return f.checkUnlistedLog(ctx, dir, of)
 	}
 	if slices.ContainsFunc(objects, func(o store.Object) bool { return strings.Contains(o.Key, of.marker) }) {
 		return of.refuse(dir)
 	}
 	return err
+}
+
+// checkUnlistedLog refuses a log that may not be listed, but is seen to exist. The refusal itself shows
+// nothing: access is often limited to the table, and S3 then refuses to list what does not exist too.
+func (f *fileFinder) checkUnlistedLog(ctx context.Context, dir string, of tableFormat) error {
+	log := dir + "/" + of.log
+	if info, err := os.Stat(log); err == nil && info.IsDir() {
+		return fmt.Errorf("%s may not be listed, so it must be assumed that %w", log, of.refuse(dir))
+	}
+	for _, name := range of.usual {
+		holder, key, err := f.stores.locate(ctx, log+"/"+name)
+		if err == nil {
+			err = holder.ReadAt(ctx, store.Object{Key: key}, make([]byte, 1), 0)
+		}
+		switch {
+		case err == nil, errors.Is(err, store.ErrShort):
+			return of.refuse(dir)
+		case !errors.Is(err, fs.ErrPermission) && !errors.Is(err, store.ErrNotFound):
+			return err
+		}
+	}
+	return nil
 }
