@@ -123,7 +123,27 @@ func (b *bucket) Discard(ctx context.Context, uploads []Staged) error {
 	aborting, ctx := errgroup.WithContext(ctx)
 	aborting.SetLimit(b.client.budget.Load().connections.size())
 	for _, u := range uploads {
-		aborting.Go(func() error { return b.abort(ctx, u.Key, u.ID()) })
+		aborting.Go(func() error { return b.discard(ctx, u) })
 	}
 	return aborting.Wait()
+}
+
+// discard sees an upload to its end if the store is completing it, since that cannot be aborted.
+func (b *bucket) discard(ctx context.Context, s Staged) error {
+	err := b.askToAbort(ctx, s.Key, s.ID())
+	if !errors.Is(err, ErrNotFound) || s.Hash == "" {
+		return unlessNotFound(err)
+	}
+	m, err := b.resume(s)
+	if err != nil {
+		return err
+	}
+	if busy := m.whileBusy(); !busy.mayExist(ctx) && !busy.whileBusy().mayExist(ctx) {
+		return ctx.Err()
+	}
+	err = m.complete(ctx, s.Size, new("*"))
+	if errors.Is(err, ErrNotFound) || errors.Is(err, ErrDamaged) || errors.Is(err, ErrExists) {
+		return b.abort(ctx, s.Key, s.ID())
+	}
+	return err
 }

@@ -240,3 +240,18 @@ func TestOnlyAmazonsOwnStoreIsTrustedWithItsDisks(t *testing.T) {
 		}
 	}
 }
+
+func TestDiscardDoesNotReturnWhileAnUploadMayStillLand(t *testing.T) {
+	var lands time.Time
+	c := &completions{busy: 1, abortStatus: 404}
+	c.of = func(string) (*http.Response, error) {
+		c.visible = time.Now().After(lands)
+		return completed()
+	}
+	scripted(t, c.answer, func(t *testing.T, b *bucket) {
+		lands = time.Now().Add(20 * time.Second)
+		if err := b.Discard(t.Context(), []Staged{stagedRows}); err != nil || !c.visible {
+			t.Errorf("it returned %v, %s before the upload lands", err, time.Until(lands))
+		}
+	})
+}

@@ -79,7 +79,8 @@ type Store interface {
 	// they include those of every store whose URL lies below this one's.
 	ListStaged(ctx context.Context, prefix string) ([]Staged, error)
 	// Discard destroys uploads, so that nobody can publish them afterwards.
-	// One that is published or gone already is passed over.
+	// One that is published or gone already is passed over. One that is being
+	// published is waited for, if it is given as Finish returned it.
 	Discard(ctx context.Context, uploads []Staged) error
 	// Remove removes the objects with these keys, as far as they exist. No
 	// removal follows a symbolic link out of a directory.

@@ -210,6 +210,9 @@ func (o *Owner) stray(object store.Object, committed fileSet) error {
 // removeEarlierOutput removes an earlier job's _SUCCESS, and then its files. It checks the
 // job's own files first, so that a good output is not given up for one that cannot be completed.
 func (o *Owner) removeEarlierOutput(ctx context.Context, log *joblog.History) error {
+	if err := o.discardCommitted(ctx); err != nil {
+		return err
+	}
 	c, earlier, err := o.listEarlierOutput(ctx, log)
 	if err != nil || len(earlier) == 0 {
 		return err
@@ -238,6 +241,37 @@ func (o *Owner) removeEarlierOutput(ctx context.Context, log *joblog.History) er
 		}
 	}
 	return c.remove(ctx, slices.DeleteFunc(earlier, isSuccess))
+}
+
+// discardCommitted destroys the uploads that earlier jobs have committed and not published. The sweep
+// after the claim misses one that the store is slow to complete, since that is in no listing.
+func (o *Owner) discardCommitted(ctx context.Context) error {
+	c, err := list(ctx, o.Store)
+	if err != nil {
+		return err
+	}
+	var uploads []store.Staged
+	for _, object := range c.objects {
+		log := &joblog.History{Job: joblog.JobOf(object.Key)}
+		if object.Key != joblog.Key(log.Job, 1) || log.Job == o.Job || c.succeeded(log.Job) {
+			continue
+		}
+		if err := log.CatchUp(ctx, o.Store); err != nil && !isUnusable(err) {
+			return err
+		}
+		if log.Committed() {
+			for _, f := range log.Files() {
+				uploads = append(uploads, f.Staged)
+			}
+		}
+	}
+	if len(uploads) == 0 {
+		return nil
+	}
+	if err := o.Check(ctx); err != nil {
+		return err
+	}
+	return o.Store.Discard(ctx, uploads)
 }
 
 func (o *Owner) listEarlierOutput(ctx context.Context, log *joblog.History) (*contents, []store.Object, error) {

@@ -277,11 +277,11 @@ func TestATableWithALogIsRefusedUnlessItsLiveFilesAreListed(t *testing.T) {
 
 func TestAFailureToLookForALogIsNotItsAbsence(t *testing.T) {
 	job := newJob(t)
+	write(t, job.Left+"/lane=1/a.parquet", []keyRow{{1}})
 	if err := os.Symlink("_delta_log", job.Left+"/_delta_log"); err != nil {
 		t.Fatal(err)
 	}
 	job.Left += "/lane=1"
-	write(t, job.Left+"/a.parquet", []keyRow{{1}})
 	wantRefusal(t, job, "_delta_log")
 }
 

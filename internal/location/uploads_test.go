@@ -2,6 +2,7 @@ package location_test
 
 import (
 	"context"
+	"slices"
 	"testing"
 
 	"lockstep/internal/location"
@@ -55,4 +56,41 @@ func TestASuccessThatIsLostOrDamagedIsStagedAgain(t *testing.T) {
 			})
 		}
 	}
+}
+
+// stalling is a store that is slow to complete the first file, and meanwhile does not list its upload.
+type stalling struct {
+	store.Store
+	busy store.Staged
+}
+
+func (s *stalling) Publish(ctx context.Context, staged store.Staged) error {
+	if s.busy.Key == "" && staged.Key != location.SuccessKey {
+		s.busy = staged
+		return store.ErrSilent
+	}
+	return s.Store.Publish(ctx, staged)
+}
+
+func (s *stalling) ListStaged(ctx context.Context, prefix string) ([]store.Staged, error) {
+	uploads, err := s.Store.ListStaged(ctx, prefix)
+	return slices.DeleteFunc(uploads, func(u store.Staged) bool { return u.Key == s.busy.Key }), err
+}
+
+func (s *stalling) Discard(ctx context.Context, uploads []store.Staged) error {
+	if slices.Contains(uploads, s.busy) {
+		s.Store.Publish(ctx, s.busy)
+	}
+	return s.Store.Discard(ctx, uploads)
+}
+
+func TestAnEarlierJobsSlowCompletionDoesNotLandUnderTheNextSuccess(t *testing.T) {
+	simulate(t, modelOfS3, 0, func(w *world) {
+		s := &stalling{Store: w.store}
+		w.store = s
+		w.submit("earlier", false, forever)
+		w.run()
+		w.finish("next", true)
+		s.Store.Publish(w.Context(), s.busy)
+	})
 }
