@@ -104,7 +104,7 @@ func (r *Round) ManyToMany(ctx context.Context, senders, receivers []Rank, send 
 	if receive != nil {
 		s.Receive = func(ctx context.Context, in exchange.Inlet) error { return receive(ctx, &Receiver{in}) }
 	}
-	r.r.Enter(control.AllToAll.WithRoots(append(from.inRotation(0), to.inRotation(0)...)))
+	r.r.Enter(control.AllToAll.WithPairs(from.inRotation(0), to.inRotation(0)))
 	return r.r.AllToAll(ctx, s)
 }
 

@@ -117,7 +117,10 @@ func swap[T any](ctx context.Context, r *Round, s exchange.Shuffle, values []T) 
 	}
 	received := make([][]byte, len(s.From))
 	receive := EachBatch(func(sender Rank, batch []byte) error {
-		i, _ := slices.BinarySearch(s.From, wire.Rank(sender))
+		i, expected := slices.BinarySearch(s.From, wire.Rank(sender))
+		if !expected { // Only the store brings these.
+			return &exchange.Failure{Diverged: true, Reason: fmt.Sprintf("rank %d has messages for rank %d, and its predecessor had none", sender, r.Rank())}
+		}
 		received[i] = append(received[i], batch...)
 		return nil
 	})

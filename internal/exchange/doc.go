@@ -18,8 +18,9 @@
 //   - A stream's digest begins with its operation's tag, so no batch of one
 //     collective is ever accepted in another.
 //   - Memory is bounded whatever the other ranks do: by ReplayBuffer for what is
-//     sent, and for what is received by ReceiveBuffer each for initial credit and
-//     for operations that the rank has not reached, and half of it for grants.
+//     sent, however many streams that is, and for what is received by
+//     ReceiveBuffer each for initial credit and for operations that the rank has not reached,
+//     and half of it for grants.
 //
 // Exchange has the lock and the clock, and the collectives are built on it. It
 // drives a Machine, which is the protocol, with no socket, clock or goroutine:

@@ -77,6 +77,9 @@ type endpoint struct {
 	roster []wire.Incarnation // each rank's holder, or zero before one is known
 	failed *Failure
 	audit  auditFilter
+	// disagreement, if not nil, is how the attempt will fail at failAt.
+	disagreement *Failure
+	failAt       time.Duration
 }
 
 // emit addresses f to r's holder. If there is none yet the frame is dropped, and
@@ -93,6 +96,13 @@ func (e *endpoint) emit(r wire.Rank, at position, f wire.Frame) {
 func (e *endpoint) fail(f *Failure) {
 	if e.failed == nil {
 		e.failed = f
+	}
+}
+
+// disagree notes that a receiver waits for a stream which its sender will never send.
+func (e *endpoint) disagree(reason string) {
+	if e.disagreement == nil {
+		e.disagreement, e.failAt = &Failure{Diverged: true, Reason: reason}, e.now+disagreementGrace
 	}
 }
 
