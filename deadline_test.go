@@ -14,7 +14,7 @@ import (
 func stuckPrograms(hang func()) map[string]lockstep.Job {
 	planAfter := func(round int) func(context.Context, *lockstep.Saved) (*lockstep.Plan, error) {
 		return func(_ context.Context, s *lockstep.Saved) (*lockstep.Plan, error) {
-			if int(s.Round) == round {
+			if s.Round == round {
 				hang()
 			}
 			return &lockstep.Plan{}, nil
