@@ -70,13 +70,13 @@ func (r *Round) SaveLarge(name string, parts ...[]byte) { r.r.Save(wire.Escape(n
 
 // Milestone is SaveLarge for state from which the step can go on. It must be called between
 // two collectives. Once every rank's is durable, a replacement need not repeat the collectives
-// before it: see [Round.Resume]. If the step has begun a file or made its Report already, which
-// that replacement would lack, it is only a SaveLarge.
+// before it: see [Round.Resume]. If the step has already begun a file, made its Report or saved
+// under more than 64 other names, it is only a SaveLarge, since that replacement would lack those.
 func (r *Round) Milestone(name string, parts ...[]byte) { r.r.Milestone(wire.Escape(name), parts...) }
 
 // Resume reports whether this worker is a replacement that begins at a milestone, and returns
 // the state there. A step that has milestones must ask before its first collective. It then
-// leaves out those before the milestone, but must make its other Saves again.
+// leaves out those before the milestone. What was saved before it counts as saved.
 func (r *Round) Resume(ctx context.Context, name string) (state []byte, ok bool, err error) {
 	return r.r.Resume(ctx, wire.Escape(name))
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"sync"
@@ -66,26 +67,37 @@ func (s *stateCache) take(name, key string) ([]byte, bool) {
 	return r.data, true
 }
 
-// Save makes the concatenation of parts the rank's state under a name. With
-// remember, parts is one slice, which the next Load may get back from memory.
-func (r *Round) Save(name string, remember bool, parts ...[]byte) {
-	r.save(name, remember, parts, func(joblog.Blob) {})
-}
+// maxEarlierSaves limits what a milestone names, since it is in every heartbeat.
+const maxEarlierSaves = 64
 
 // Milestone is a Save from which a replacement may go on: see control.Milestone.
 func (r *Round) Milestone(name string, parts ...[]byte) {
+	r.Save(name, false, parts...)
 	status := r.Exchange.Status()
-	m := &control.Milestone{Name: name, Calls: r.calls.count(), Streams: status.Streams, Abandoned: status.Abandoned, Abandoners: status.Abandoners}
+	m := &control.Milestone{
+		Name: name, Calls: r.calls.count(), Streams: status.Streams, Abandoned: status.Abandoned, Abandoners: status.Abandoners,
+	}
 	r.mu.Lock()
-	// A replacement that began here would leave out what the step has produced so far.
-	resumable := len(r.files) == 0 && len(r.checkpoint.Report) == 0
-	r.mu.Unlock()
-	r.save(name, false, parts, func(state joblog.Blob) {
-		if resumable {
-			m.State = state
-			r.passed.Store(m)
+	defer r.mu.Unlock()
+	m.State, m.Earlier = r.checkpoint.State[name], maps.Clone(r.checkpoint.State)
+	maps.DeleteFunc(m.Earlier, func(other string, b joblog.Blob) bool { return other == name || b == r.State[other] })
+	// A replacement that begins here must lack nothing that the step has produced so far.
+	if !r.Replay && len(r.files) == 0 && len(r.checkpoint.Report) == 0 && len(m.Earlier) <= maxEarlierSaves {
+		r.reached = append(r.reached, m)
+		r.passDurable()
+	}
+}
+
+// passDurable passes, in order, the milestones whose state is all in the store. It needs the lock.
+func (r *Round) passDurable() {
+	for len(r.reached) > 0 {
+		m := r.reached[0]
+		if slices.ContainsFunc(append(slices.Collect(maps.Values(m.Earlier)), m.State), func(b joblog.Blob) bool { return r.uploading[b.Key] }) {
+			return
 		}
-	})
+		r.passed.Store(m)
+		r.reached = r.reached[1:]
+	}
 }
 
 // Resume returns the state at a milestone if the worker may begin there, and takes it as saved.
@@ -97,6 +109,7 @@ func (r *Round) Resume(ctx context.Context, name string) (data []byte, ok bool, 
 	r.Exchange.Skip(m.Streams, m.Abandoned, m.Abandoners)
 	r.calls.skip(m.Calls)
 	r.mu.Lock()
+	maps.Copy(r.checkpoint.State, m.Earlier)
 	r.checkpoint.State[name] = m.State
 	r.mu.Unlock()
 	r.record(event.Event{Kind: event.Resumed, Checkpoint: []event.Object{event.Object(m.State)}})
@@ -104,41 +117,40 @@ func (r *Round) Resume(ctx context.Context, name string) (data []byte, ok bool, 
 	return data, true, err
 }
 
-func (r *Round) save(name string, remember bool, parts [][]byte, durable func(joblog.Blob)) {
+// Save makes the concatenation of parts the rank's state under a name. With
+// remember, parts is one slice, which the next Load may get back from memory.
+func (r *Round) Save(name string, remember bool, parts ...[]byte) {
 	if r.Replay {
 		return
 	}
 	parts = slices.Clone(parts)
-	hash := store.Hash(parts...)
+	blob := joblog.Blob{Hash: store.Hash(parts...)}
+	for _, p := range parts {
+		blob.Size += int64(len(p))
+	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.saves++
 	// No other writer can have this key. Rank comes first, so that a thousand
 	// uploads do not share one prefix's request rate.
-	key := fmt.Sprintf("%s%d/%d.%d-%x-%d", joblog.StatePrefix(r.w.job),
+	blob.Key = fmt.Sprintf("%s%d/%d.%d-%x-%d", joblog.StatePrefix(r.w.job),
 		r.Self.Rank, r.Attempt.Round, r.Attempt.Number, uint64(r.Self.Incarnation), r.saves)
-	r.checkpoint.State[name] = joblog.Blob{Key: key}
+	r.checkpoint.State[name], r.uploading[blob.Key] = blob, true
 	if remember {
-		parts[0] = r.w.cache.put(name, key, parts[0], r.Settings.Memory/cachedPart)
+		parts[0] = r.w.cache.put(name, blob.Key, parts[0], r.Settings.Memory/cachedPart)
 	}
 	r.uploads.Go(func() error {
-		blob := joblog.Blob{Key: key, Hash: hash}
-		for _, p := range parts {
-			blob.Size += int64(len(p))
-		}
-		if err := r.w.out.Put(r.ctx, key, parts...); err != nil {
+		if err := r.w.out.Put(r.ctx, blob.Key, parts...); err != nil {
 			return fmt.Errorf("writing a checkpoint: %w", err)
 		}
-		if store.Hash(parts...) != hash {
+		if store.Hash(parts...) != blob.Hash {
 			return &control.Failure{Recovery: control.Fail, Reason: fmt.Sprintf(
 				"rank %d changed its state %q while that was being saved: give Save or Milestone a copy", r.Self.Rank, name)}
 		}
 		r.mu.Lock()
 		defer r.mu.Unlock()
-		if r.checkpoint.State[name].Key == key {
-			r.checkpoint.State[name] = blob
-			durable(blob)
-		}
+		delete(r.uploading, blob.Key)
+		r.passDurable()
 		return nil
 	})
 }

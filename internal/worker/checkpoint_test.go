@@ -3,6 +3,8 @@ package worker
 import (
 	"context"
 	"io"
+	"maps"
+	"runtime"
 	"slices"
 	"strings"
 	"testing"
@@ -61,6 +63,44 @@ func TestNoReplacementBeginsAtAMilestoneThatFollowsAFileOrAReport(t *testing.T) 
 		if m := pass(t, r); (m != nil) != (before == "nothing") {
 			t.Errorf("after %s, a replacement may begin at %+v", before, m)
 		}
+	}
+}
+
+// heldStore lets a write of the state "held" end only once it is released.
+type heldStore struct {
+	store.Store
+	release chan struct{}
+}
+
+func (s heldStore) Put(ctx context.Context, key string, parts ...[]byte) error {
+	if string(parts[0]) == "held" {
+		<-s.release
+	}
+	return s.Store.Put(ctx, key, parts...)
+}
+
+func TestAReplacementAtAMilestoneHasWhatWasSavedBeforeIt(t *testing.T) {
+	out := heldStore{tempStore(t), make(chan struct{})}
+	first := roundOf(t, out, control.Start{})
+	first.Save("before", true, []byte("held"))
+	first.Milestone("half", []byte("state"))
+	first.Save("after", true, []byte("later"))
+	for waiting := 3; waiting > 1; runtime.Gosched() {
+		first.mu.Lock()
+		waiting = len(first.uploading)
+		first.mu.Unlock()
+	}
+	if first.passed.Load() != nil {
+		t.Error("it has passed the milestone while earlier state is not durable")
+	}
+	close(out.release)
+	if err := first.uploads.Wait(); err != nil {
+		t.Fatal(err)
+	}
+	second := roundOf(t, out, control.Start{Milestone: first.passed.Load()})
+	_, _, err := second.Resume(t.Context(), "half")
+	if delete(first.checkpoint.State, "after"); err != nil || !maps.Equal(second.checkpoint.State, first.checkpoint.State) {
+		t.Errorf("it has the state %v, not %v (%v)", second.checkpoint.State, first.checkpoint.State, err)
 	}
 }
 

@@ -46,6 +46,9 @@ type Round struct {
 	checkpoint joblog.Checkpoint
 	saves      int
 	files      []*File
+	// uploading has the keys of the state that is not yet durable, and reached the milestones that wait for some.
+	uploading map[string]bool
+	reached   []*control.Milestone
 }
 
 func newRound(ctx context.Context, w *worker, start *control.Start) *Round {
@@ -62,7 +65,7 @@ func newRound(ctx context.Context, w *worker, start *control.Start) *Round {
 		}
 	})
 	r.passed.Store(start.Milestone)
-	r.checkpoint.State = map[string]joblog.Blob{}
+	r.checkpoint.State, r.uploading = map[string]joblog.Blob{}, map[string]bool{}
 	for name, blob := range start.State {
 		r.checkpoint.State[name] = blob
 	}

@@ -124,6 +124,8 @@ type Heartbeat struct {
 type Milestone struct {
 	Name  string      `json:"name"`
 	State joblog.Blob `json:"state"`
+	// Earlier is the other state that the step had saved by then, by name.
+	Earlier map[string]joblog.Blob `json:"earlier,omitempty"`
 	// Calls is how many collectives came before it, and Streams what those have moved.
 	Calls   int          `json:"calls"`
 	Streams wire.Streams `json:"streams"`
