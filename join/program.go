@@ -21,7 +21,7 @@ import (
 var Program = lockstep.Program{
 	Name: "join",
 	// Any build may resume or report a join. Raise this when one would misread another's plans or checkpoints.
-	Version: "5",
+	Version: "6",
 
 	Inputs:   planner.Inputs,
 	Plan:     planner.Plan,

@@ -50,6 +50,7 @@ func loadEnvironment(path string, known []string) error {
 	if err != nil {
 		return err
 	}
+	values := map[string]string{}
 	for n, line := range strings.Split(string(text), "\n") {
 		line = strings.TrimPrefix(strings.TrimSpace(line), "export ")
 		if line == "" || strings.HasPrefix(line, "#") {
@@ -62,6 +63,10 @@ func loadEnvironment(path string, known []string) error {
 		if err := checkSpelling(name, known); err != nil {
 			return fmt.Errorf("line %d of %s: %w", n+1, path, err)
 		}
+		if first, twice := values[name]; twice && first != value && slices.Contains(known, name) {
+			return fmt.Errorf("line %d of %s gives %s a second value, and only one can count", n+1, path, name)
+		}
+		values[name] = value
 		if _, set := os.LookupEnv(name); set {
 			continue
 		}

@@ -99,7 +99,7 @@ func addShapeFlags(cmd *cobra.Command, on *[]string, how *string, leftColumns, r
 
 // addAroundFlags adds those for what comes before and after the join, which the two share as well.
 func addAroundFlags(cmd *cobra.Command, left, right *string, partitionBy *[]string) {
-	cmd.Flags().StringVar(left, "left-where", "", "join only the left rows for which this SQL `expression` is true, such as \"filter = 'PASS' AND qual > 30\"")
-	cmd.Flags().StringVar(right, "right-where", "", "the same `expression` for the right table")
+	cmd.Flags().Var((*filterFlag)(left), "left-where", "join only the left rows for which this SQL `expression` is true, such as \"filter = 'PASS' AND qual > 30\"; if repeated, all must be")
+	cmd.Flags().Var((*filterFlag)(right), "right-where", "the same `expression` for the right table")
 	cmd.Flags().StringSliceVar(partitionBy, "partition-by", nil, "put the output in directories name=value, by these `columns` of it")
 }

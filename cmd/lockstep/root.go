@@ -37,5 +37,6 @@ Exit status: 0 done, 1 failed, 2 refused before it began.`,
 	// The lab.
 	root.AddCommand(labHostCommand(), storeModelCommand())
 
+	refuseRepeats(root)
 	return root
 }

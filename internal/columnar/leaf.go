@@ -47,6 +47,9 @@ type Leaf struct {
 // A null takes a whole slot, so a damaged width could take all memory.
 const maxWidth = 16 << 20
 
+// No engine has decimals of more digits than PostgreSQL. Ten is raised to that power, so a damaged number could take for ever.
+const maxDigits = 1000
+
 var physicals = [...]struct {
 	width int
 	kind  Kind
@@ -101,6 +104,9 @@ func (l *Leaf) describe(e *format.SchemaElement) error {
 	}
 	if (annotated == Time || annotated == Timestamp) && l.Unit == 0 {
 		return fmt.Errorf("column %q has no known unit of time", l.Name())
+	}
+	if annotated == Decimal && (l.Precision < 0 || l.Precision > maxDigits || l.Scale < -maxDigits || l.Scale > maxDigits) {
+		return fmt.Errorf("column %q is a decimal of %d digits, with %d after its point", l.Name(), l.Precision, l.Scale)
 	}
 	l.Kind = annotated
 	if l.Kind == Int || l.Kind == Uint {

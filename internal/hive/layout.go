@@ -44,7 +44,7 @@ func NewLayout(s *columnar.Schema, partitionBy []string) (*Layout, error) {
 			return nil, fmt.Errorf("the partition column %q is named twice", f.Name)
 		case f.Nested || TypeName(&s.Leaves[f.First]) == "":
 			return nil, fmt.Errorf("column %q is %s, and only strings, integers, dates and booleans can be partition columns", f.Name, f.Type)
-		case escape(f.Name) != f.Name || strings.IndexAny(f.Name+"_", "_.") == 0:
+		case escape(f.Name) != f.Name || !utf8.ValidString(f.Name) || strings.IndexAny(f.Name+"_", "_.") == 0:
 			return nil, fmt.Errorf("column %q cannot be a partition column, since some readers would skip or misread a directory of that name", f.Name)
 		}
 		l.InPath = append(l.InPath, i)
@@ -93,7 +93,7 @@ func (l *Layout) directory(b *columnar.Batch, row int) (string, error) {
 		if b != nil && !b.Columns[f.First].Null(row) {
 			text, ok = spell(&l.schema.Leaves[f.First], b.Columns[f.First].Bytes(row))
 		}
-		name := f.Name + "=" + escape(text)
+		name := f.Name + "=" + escapeValue(text)
 		if names = append(names, name); !ok || len(name) > longestName || len(strings.Join(names, "/")) > longestPath {
 			return "", fmt.Errorf("column %q has the value %.300q, which a directory's name cannot hold: filter such rows out, or partition by another column", f.Name, text)
 		}
@@ -123,6 +123,19 @@ func spell(leaf *columnar.Leaf, value []byte) (text string, ok bool) {
 		return day.Format(time.DateOnly), day.Year() >= 1 && day.Year() <= 9999
 	}
 	return strconv.FormatInt(signed, 10), true
+}
+
+// escapeValue also escapes one character of a value that readers would take for something else:
+// DuckDB reads the word NULL, in any case, as NULL, and Spark skips what looks like a copy in progress.
+func escapeValue(text string) string {
+	switch escaped := escape(text); {
+	case strings.EqualFold(text, "NULL"):
+		return fmt.Sprintf("%%%02X%s", text[0], text[1:])
+	case strings.HasSuffix(escaped, "._COPYING_"):
+		return strings.TrimSuffix(escaped, "_") + "%5F"
+	default:
+		return escaped
+	}
 }
 
 // escape writes %XX for the characters that Hive does. Spark would misread that in place of one beyond ASCII.

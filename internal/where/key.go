@@ -4,6 +4,8 @@ import (
 	"encoding/binary"
 	"math"
 	"math/big"
+	"strconv"
+	"time"
 
 	"github.com/parquet-go/parquet-go/format"
 
@@ -44,6 +46,27 @@ func keyFuncOf(leaf *columnar.Leaf) keyFunc {
 		return (*keyBuffer).decimal
 	}
 	return func(_ *keyBuffer, v []byte) []byte { return v }
+}
+
+// keyFuncAs is keyFuncOf(own) for partition values that are held in another type, in which they are spelled the same.
+// Only the slot of a NULL can fail to parse, and its key is not used.
+func keyFuncAs(own, held *columnar.Leaf) keyFunc {
+	switch {
+	case held.Kind == columnar.Bool:
+		return func(b *keyBuffer, v []byte) []byte { return strconv.AppendBool(b[:0], v[0] != 0) }
+	case held.Kind == columnar.String && own.Kind == columnar.Int:
+		return func(b *keyBuffer, v []byte) []byte {
+			n, _ := strconv.ParseInt(string(v), 10, 64)
+			return b.signed(n)
+		}
+	case held.Kind == columnar.String && own.Kind == columnar.Date:
+		return func(b *keyBuffer, v []byte) []byte {
+			const secondsInDay = 24 * 60 * 60
+			day, _ := time.Parse(time.DateOnly, string(v))
+			return b.signed(day.Unix() / secondsInDay)
+		}
+	}
+	return keyFuncOf(held) // An integer has the same key in any width.
 }
 
 // integer returns the key of a number in 128 bits: big-endian two's complement with the sign inverted.

@@ -9,11 +9,13 @@ import (
 )
 
 // Compile returns the filter for an expression, or nil if that is empty. An error gives a position in it.
-func Compile(expression string, schema *columnar.Schema) (*Filter, error) {
+// Own, unless it is nil, has the types of partition columns that schema holds in another type, for the sake of a join.
+// The expression means what it does for those.
+func Compile(expression string, schema, own *columnar.Schema) (*Filter, error) {
 	if expression == "" {
 		return nil, nil
 	}
-	p := parser{expression: expression, tokens: scan(expression), schema: schema}
+	p := parser{expression: expression, tokens: scan(expression), schema: schema, own: own}
 	root := p.list("OR", false)
 	if p.tokens[0].kind != end {
 		p.fail(p.tokens[0], "expected AND, OR or the end")
@@ -22,16 +24,16 @@ func Compile(expression string, schema *columnar.Schema) (*Filter, error) {
 		return nil, p.err
 	}
 	slices.Sort(p.fields)
-	return &Filter{expression: expression, fields: slices.Compact(p.fields), root: root}, nil
+	return &Filter{expression: expression, own: own, fields: slices.Compact(p.fields), root: root}, nil
 }
 
 // A parser descends recursively. Each method that returns a node can return its negation instead.
 type parser struct {
-	expression string
-	tokens     []token // those that remain, of which the last is the end
-	schema     *columnar.Schema
-	fields     []int
-	err        error
+	expression  string
+	tokens      []token // those that remain, of which the last is the end
+	schema, own *columnar.Schema
+	fields      []int
+	err         error
 }
 
 // fail notes the first error, and skips to the end.
@@ -172,6 +174,11 @@ func (p *parser) column() column {
 			c.leaf = &p.schema.Leaves[field.First]
 			// DuckDB takes a time with only the older kind of annotation for one without a zone.
 			c.key, c.zoned = keyFuncOf(c.leaf), c.leaf.UTC && columnar.SchemaOf(field).Elements()[1].LogicalType.Value != nil
+		}
+		if p.own != nil && p.own.Find(field.Name) >= 0 {
+			own, held := p.own.Fields[p.own.Find(field.Name)], c.leaf
+			c.leaf, c.typeName = &p.own.Leaves[own.First], own.Type
+			c.key = keyFuncAs(c.leaf, held)
 		}
 	}
 	return c

@@ -19,6 +19,7 @@ import (
 // A Filter is an expression on the rows of one schema. Goroutines may share it. All rows pass the nil Filter.
 type Filter struct {
 	expression string
+	own        *columnar.Schema
 	fields     []int
 	root       *node
 }
@@ -36,7 +37,7 @@ func (f *Filter) On(s *columnar.Schema) *Filter {
 	if f == nil {
 		return nil
 	}
-	other, err := Compile(f.expression, s)
+	other, err := Compile(f.expression, s, f.own)
 	if err != nil {
 		panic("where: " + err.Error())
 	}

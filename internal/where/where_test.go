@@ -32,7 +32,7 @@ var refused = []string{
 func TestWhatIsRefusedHasItsPosition(t *testing.T) {
 	for _, marked := range refused {
 		before, after, _ := strings.Cut(marked, "^")
-		if _, err := Compile(before+after, schema); !strings.HasPrefix(fmt.Sprint(err), fmt.Sprintf("at position %d ", 1+len([]rune(before)))) {
+		if _, err := Compile(before+after, schema, nil); !strings.HasPrefix(fmt.Sprint(err), fmt.Sprintf("at position %d ", 1+len([]rune(before)))) {
 			t.Errorf("%s: %v", marked, err)
 		}
 	}
@@ -43,7 +43,7 @@ func FuzzCompile(f *testing.F) {
 		f.Add(strings.ReplaceAll(marked, "^", ""))
 	}
 	f.Fuzz(func(_ *testing.T, expression string) {
-		filter, _ := Compile(expression, schema)
+		filter, _ := Compile(expression, schema, nil)
 		filter.Reject(nil, columnar.NewBatch(schema))
 	})
 }
@@ -86,7 +86,7 @@ func TestRowGroupsThatCannotPassAreRuledOut(t *testing.T) {
 		"n IS NULL": {2}, "NOT (n IS NULL OR n < 10)": {1}, "n NOT IN (1, NULL)": nil, "f < 5": {0}, "f > 100": {0, 1, 2}, "f BETWEEN 15 AND 100": {1, 2},
 		"s = 'chr1'": {0, 1, 2}, "s <> 'chr1' OR n = 0": {0}, "day > '2024-02-29'": nil, "day IS NULL": {0, 1, 2},
 	} {
-		filter, err := Compile(expression, table)
+		filter, err := Compile(expression, table, nil)
 		if err != nil {
 			t.Fatal(err)
 		}

@@ -2,6 +2,7 @@ package verify
 
 import (
 	"fmt"
+	"math/bits"
 	"regexp"
 	"slices"
 	"strings"
@@ -17,13 +18,14 @@ const (
 	isTrue
 )
 
-// A condition gives the truth of an expression in a row, from the outcomes of the filter's tests.
-type condition func(outcomes [][]uint64, row int) truth
+// A condition gives the truth of an expression in a row, from the words that the filter's rulers have filled.
+type condition func(words [][]uint64, row int) truth
 
 // A filter is evaluated for every row of every file, whatever their statistics say.
 type filter struct {
-	tests []test
-	root  condition
+	rulers map[int]*ruler // by column
+	words  int            // in a row
+	root   condition
 }
 
 var (
@@ -44,6 +46,8 @@ type filterParser struct {
 	table *table
 	text  string
 	spans [][]int // of the lexemes that remain
+	// finish are called once the rulers have all their marks.
+	finish []func()
 }
 
 // A filterError is what the parser panics with.
@@ -58,10 +62,39 @@ func parseFilter(text string, t *table) (_ filter, err error) {
 			err = cause.(filterError)
 		}
 	}()
-	p := &filterParser{table: t, text: text, spans: lexeme.FindAllStringIndex(text, -1)}
+	p := &filterParser{filter: filter{rulers: map[int]*ruler{}}, table: t, text: text, spans: lexeme.FindAllStringIndex(text, -1)}
 	p.root = p.disjunction()
 	p.require(len(p.spans) == 0, p.offset(), "expected AND or OR")
+	p.packRulers()
+	for _, finish := range p.finish {
+		finish()
+	}
 	return p.filter, nil
+}
+
+func (p *filterParser) rulerOf(column int) *ruler {
+	if p.rulers[column] == nil {
+		p.rulers[column] = &ruler{family: p.table.asFiltered(column).Family}
+	}
+	return p.rulers[column]
+}
+
+// packRulers sorts each ruler's marks, and gives it as few bits of a row's words as its places need.
+func (p *filterParser) packRulers() {
+	free := 0
+	for column, r := range p.rulers {
+		slices.SortFunc(r.marks, scalar.compare)
+		r.marks = slices.CompactFunc(r.marks, func(a, b scalar) bool { return a.compare(b) == 0 })
+		width := bits.Len(uint(2*len(r.marks) + 1))
+		if c := p.table.Columns[column]; c.isGroup() || c.Repeated { // its sum is a hash
+			width = 64
+		}
+		if width > free {
+			p.words, free = p.words+1, 64
+		}
+		free -= width
+		r.word, r.shift, r.mask = p.words-1, free, ^uint64(0)>>(64-width)
+	}
 }
 
 func (p *filterParser) offset() int {
@@ -153,9 +186,8 @@ func (p *filterParser) term() condition {
 	if p.skip("IS") {
 		not := p.skip("NOT")
 		p.need("NULL")
-		i, isOldList := len(p.tests), p.table.Columns[column].Repeated
-		p.tests = append(p.tests, test{column: column})
-		return negatedIf(not, func(o [][]uint64, row int) truth { return truthOf(o[i][row] == 0 && !isOldList) })
+		r, isOldList := p.rulerOf(column), p.table.Columns[column].Repeated
+		return negatedIf(not, func(words [][]uint64, row int) truth { return truthOf(r.read(words, row) == 0 && !isOldList) })
 	}
 	switch not := p.skip("NOT"); {
 	case p.skip("BETWEEN"):
@@ -173,7 +205,7 @@ func (p *filterParser) term() condition {
 		p.need(")")
 		return negatedIf(not, p.compare(column, relations["="], slices.ContainsFunc(list, constant.isDouble), list...))
 	default:
-		p.require(!not && p.table.Columns[column].Family == familyBoolean, p.offset(), "expected a comparison")
+		p.require(!not && p.table.asFiltered(column).Family == familyBoolean, p.offset(), "expected a comparison")
 		return p.compare(column, relations["="], false, constant{typeName: "BOOLEAN", text: "true"})
 	}
 }
@@ -187,23 +219,32 @@ func truthOf(b bool) truth {
 
 // compare returns the condition that a column stands in some relation to any of the constants.
 func (p *filterParser) compare(column int, holds [3]bool, asDouble bool, constants ...constant) condition {
-	i, t, otherwise := len(p.tests), test{column: column, family: p.table.Columns[column].Family, holds: holds}, isFalse
+	r, compared, otherwise := p.rulerOf(column), p.table.asFiltered(column), isFalse
+	var values []scalar
 	for _, c := range constants {
-		if c.typeName == "NULL" || p.table.Columns[column].isNull() {
+		if c.typeName == "NULL" || compared.isNull() {
 			otherwise = isUnknown
 			continue
 		}
-		value, ok := c.valueFor(p.table.Columns[column], asDouble)
-		p.require(ok, c.offset, fmt.Sprintf("this cannot be compared with %s", p.table.Columns[column]))
-		t.constants = append(t.constants, value)
+		value, ok := c.valueFor(compared, asDouble)
+		p.require(ok, c.offset, fmt.Sprintf("this cannot be compared with %s", compared))
+		values = append(values, value)
 	}
-	slices.SortFunc(t.constants, scalar.compare)
-	p.tests = append(p.tests, t)
-	return func(o [][]uint64, row int) truth {
+	r.marks = append(r.marks, values...)
+	var places []uint64
+	p.finish = append(p.finish, func() {
+		for _, value := range values {
+			places = append(places, r.place(value))
+		}
+		slices.Sort(places)
+	})
+	return func(words [][]uint64, row int) truth {
+		place := r.read(words, row)
+		below, equal := slices.BinarySearch(places, place)
 		switch {
-		case o[i][row] == 0 || t.constants == nil:
+		case place == 0 || places == nil:
 			return isUnknown
-		case o[i][row] == passed:
+		case holds[0] && !equal && below == 0 || holds[1] && equal || holds[2] && !equal && below > 0:
 			return isTrue
 		}
 		return otherwise

@@ -32,14 +32,14 @@ func (in *input) scan(ctx context.Context, s *scanner, p piece, use func([]entry
 		bindings := bind(in.Columns, s.fields)
 		return s.rowGroups(p.From, p.To, func(g rowGroup) error {
 			sums := rowSums{s.zeroed(0, g), [2][]uint64{s.zeroed(1, g), s.zeroed(2, g)}, s.zeroed(3, g), nil}
-			for i := range in.filter.tests {
-				sums.tests = append(sums.tests, s.zeroed(4+i, g))
+			for i := range in.filter.words {
+				sums.places = append(sums.places, s.zeroed(4+i, g))
 			}
 			for i, l := range s.leaves {
 				var into []accumulator
 				for _, b := range bindings[i] {
 					if !slices.Contains(in.FromPath, b.column) {
-						into = append(into, in.accumulators(sums, b, l.valueType)...)
+						into = slices.Concat(into, in.accumulators(sums, b, l.valueType), in.rulers(sums, b, l.valueType))
 					}
 				}
 				if err := s.readChunk(g, i, into); err != nil {
@@ -48,8 +48,11 @@ func (in *input) scan(ctx context.Context, s *scanner, p piece, use func([]entry
 			}
 			for _, value := range p.Partition {
 				if at := findColumn(in.Columns, value.Name); slices.Contains(in.FromPath, at) {
-					t := in.Columns[at].valueType
+					t, own := in.Columns[at].valueType, in.asFiltered(at).valueType
 					value.addTo(in.accumulators(sums, binding{column: at}, t), t)
+					if !value.isNullIn(t) {
+						value.addTo(in.rulers(sums, binding{column: at}, own), own)
+					}
 				}
 			}
 			entries, inGroup := in.entries(&s.entries, sums)
@@ -65,20 +68,24 @@ type rowSums struct {
 	contents  []uint64
 	key       [2][]uint64
 	coalesced []uint64
-	tests     [][]uint64 // for each of the filter's
+	places    [][]uint64 // the filter's words
 }
 
-// accumulators returns all that a leaf of the table goes into, when it is stored as type t.
+// rulers returns the filter's accumulator for a leaf that is stored as type t, if it reads that column.
+func (in *input) rulers(sums rowSums, b binding, t valueType) []accumulator {
+	r := in.filter.rulers[b.column]
+	if r == nil {
+		return nil
+	}
+	return []accumulator{{sums: sums.places[r.word], hash: r.hasher(t), gap: b.gap}}
+}
+
+// accumulators returns all others that a leaf of the table goes into, when it is stored as type t.
 func (in *input) accumulators(sums rowSums, b binding, t valueType) []accumulator {
 	var into []accumulator
 	if at := slices.Index(in.carried, b.column); at >= 0 {
 		into = append(into, contentsInto(sums.contents, in.salt, at, b.index, t, b.scale))
 		into[0].gap = b.gap
-	}
-	for i, test := range in.filter.tests {
-		if test.column == b.column {
-			into = append(into, accumulator{sums: sums.tests[i], hash: test.hasher(t), gap: b.gap})
-		}
 	}
 	for _, k := range in.keys {
 		if k.position != b.column {
@@ -97,7 +104,7 @@ func (in *input) accumulators(sums rowSums, b binding, t valueType) []accumulato
 func (in *input) entries(buffer *[]entry, sums rowSums) (_ []entry, all digest) {
 	entries := resize(buffer, len(sums.contents))[:0]
 	for i, sum := range sums.contents {
-		if in.filter.root(sums.tests, i) != isTrue {
+		if in.filter.root(sums.places, i) != isTrue {
 			continue
 		}
 		hash := in.rowHash(sum)

@@ -79,6 +79,9 @@ func (c *check) moveToPath() error {
 		if at < 0 {
 			return fmt.Errorf("the output has no column %q to partition by", name)
 		}
+		if column := c.columns[at]; column.Meaning != "" && column.Family != familyBytes {
+			return fmt.Errorf("column %q is %s, which a path cannot hold", column.Name, column.withMeaning())
+		}
 		c.inPath = append(c.inPath, c.columns[at])
 		c.columns, named = slices.Delete(c.columns, at, at+1), slices.Delete(named, at, at+1)
 	}

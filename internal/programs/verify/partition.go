@@ -15,6 +15,8 @@ import (
 type partitionValue struct {
 	Name string `json:"name"`
 	Text []byte `json:"text"` // nil for NULL
+	// IsBare says that the path has nullWord without an escape, which would make it the word.
+	IsBare bool `json:"bare,omitempty"`
 }
 
 var escape = regexp.MustCompile(`%[[:xdigit:]]{2}`)
@@ -34,9 +36,9 @@ func parsePartition(steps []string) []partitionValue {
 		switch {
 		case name == step || name == "":
 		case text == "__HIVE_DEFAULT_PARTITION__":
-			partition = append(partition, partitionValue{unescape(name), nil})
+			partition = append(partition, partitionValue{Name: unescape(name)})
 		default:
-			partition = append(partition, partitionValue{unescape(name), append([]byte{}, unescape(text)...)})
+			partition = append(partition, partitionValue{unescape(name), append([]byte{}, unescape(text)...), text == nullWord})
 		}
 	}
 	return partition
@@ -58,7 +60,7 @@ func overrule(inPath, own []partitionValue) []partitionValue {
 const nullWord = "NULL"
 
 func (p partitionValue) isNullIn(t valueType) bool {
-	return p.Text == nil || string(p.Text) == nullWord && t != stringType()
+	return p.Text == nil || p.IsBare && t != stringType()
 }
 
 func dateType() valueType {
@@ -73,7 +75,7 @@ func stringType() valueType {
 // as a word. A number or date counts as one only if it would be printed back the same.
 func (p partitionValue) parse() (valueType, uint64) {
 	text := string(p.Text)
-	if p.Text == nil || text == nullWord {
+	if p.Text == nil || p.IsBare {
 		return valueType{Family: familyNull}, 0
 	}
 	if n, err := strconv.ParseInt(text, 10, 64); err == nil && strconv.FormatInt(n, 10) == text {

@@ -35,23 +35,34 @@ func (a scalar) compare(b scalar) int {
 
 func tenTo(n int) *big.Int { return new(big.Int).Exp(big.NewInt(10), big.NewInt(int64(n)), nil) }
 
-// A test compares a column's values with some constants. It is an accumulator, whose
-// term is failed or passed. So a row's sum is zero if the column is NULL there.
-type test struct {
-	column    int
-	family    string
-	holds     [3]bool  // as in relations
-	constants []scalar // in order
+// A ruler has a mark for each constant that a filter compares one column with. A value's place among
+// the marks decides all those comparisons, so a row needs only that, however long the filter is.
+// It is an accumulator, whose term is the place. So it reads zero in a row where the column is NULL.
+type ruler struct {
+	family string
+	marks  []scalar // in order
+	// The place is in these bits of one of a row's words.
+	word, shift int
+	mask        uint64
 }
 
-const failed, passed = 1, 2
+// place counts from 1. It is even on a mark, and odd beside the marks.
+func (r *ruler) place(v scalar) uint64 {
+	below, equal := slices.BinarySearchFunc(r.marks, v, scalar.compare)
+	if equal {
+		return uint64(2*below + 2)
+	}
+	return uint64(2*below + 1)
+}
+
+func (r *ruler) read(words [][]uint64, row int) uint64 { return words[r.word][row] >> r.shift & r.mask }
 
 // hasher returns the hashFunc for a leaf that is stored as type t.
-func (s test) hasher(t valueType) hashFunc {
-	if s.constants == nil || t.Family != s.family { // A file that has only NULLs may give them any type.
+func (r *ruler) hasher(t valueType) hashFunc {
+	if r.marks == nil || t.Family != r.family { // A file that has only NULLs may give them any type.
 		return func(_ *values, hashes []uint64) {
 			for i := range hashes {
-				hashes[i] = failed
+				hashes[i] = 1 << r.shift
 			}
 		}
 	}
@@ -59,13 +70,7 @@ func (s test) hasher(t valueType) hashFunc {
 	if t.Family == familyDate {
 		unit.Mul(unit, big.NewInt(86400))
 	}
-	outcome := func(v scalar) uint64 {
-		below, equal := slices.BinarySearchFunc(s.constants, v, scalar.compare)
-		if s.holds[0] && !equal && below == 0 || s.holds[1] && equal || s.holds[2] && !equal && below > 0 {
-			return passed
-		}
-		return failed
-	}
+	outcome := func(v scalar) uint64 { return r.place(v) << r.shift }
 	return func(v *values, hashes []uint64) {
 		var n, product big.Int
 		for i, word := range v.words {

@@ -22,6 +22,8 @@ type table struct {
 	Columns []node `json:"columns"`
 	// FromPath are the positions of those whose values are in the files' paths.
 	FromPath []int `json:"from_path,omitempty"`
+	// Own has, by position, the types that partition columns had before they took those of the other table's keys.
+	Own map[int]valueType `json:"own,omitempty"`
 	// Remarks name the Parquet files that lie among the table's own and are not counted.
 	Remarks []string `json:"remarks,omitempty"`
 
@@ -34,7 +36,7 @@ type table struct {
 // itself: it is Parquet and counts, it is Parquet and is reported as set aside,
 // or neither its name nor its bytes suggest Parquet. Anything else stops the check.
 func (s *stores) inspectTable(ctx context.Context, side, url string, list []string) (*table, error) {
-	t := &table{Name: "the " + side + " table"}
+	t := &table{Name: "the " + side + " table", Own: map[int]valueType{}}
 	declared, list := cutDeclaration(list)
 	locate := func() ([]inputFile, error) { return s.locateTable(ctx, url) }
 	if len(list) > 0 {
@@ -102,7 +104,7 @@ func (t *table) checkNullWord() error {
 	for _, f := range t.files {
 		for _, p := range f.Partition {
 			at := findColumn(t.Columns, p.Name)
-			if string(p.Text) == nullWord && slices.Contains(t.FromPath, at) && t.Columns[at].valueType == stringType() {
+			if p.IsBare && slices.Contains(t.FromPath, at) && t.Columns[at].valueType == stringType() {
 				return fmt.Errorf("%s=NULL of %s may be NULL or a string: declare the column in an @FILE", p.Name, f.url)
 			}
 		}
@@ -227,6 +229,18 @@ func (t *table) adoptType(at int, other node) bool {
 			}
 		}
 	}
+	if _, adopted := t.Own[at]; !adopted {
+		t.Own[at] = c.valueType
+	}
 	c.valueType = to
 	return true
+}
+
+// asFiltered returns a column as a filter sees it, which is not changed by what the table is joined with.
+func (t *table) asFiltered(at int) node {
+	c := t.Columns[at]
+	if own, adopted := t.Own[at]; adopted {
+		c.valueType = own
+	}
+	return c
 }

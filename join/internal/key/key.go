@@ -31,9 +31,9 @@ type Format struct {
 	filter     *where.Filter
 }
 
-// Filter makes Read reject the rows for which an expression is not true.
-func (f *Format) Filter(expression string, s *columnar.Schema) (err error) {
-	f.filter, err = where.Compile(expression, s)
+// Filter makes Read reject the rows for which an expression is not true. The arguments are those of where.Compile.
+func (f *Format) Filter(expression string, s, own *columnar.Schema) (err error) {
+	f.filter, err = where.Compile(expression, s, own)
 	return err
 }
 

@@ -70,7 +70,7 @@ func begin(ctx context.Context, s *lockstep.Saved, sample sampler) (*planner, er
 		j.Rows[side], j.RowBytes[side], j.Passing[side] = in.Rows, in.Bytes/float64(max(in.Rows, 1)), p.Tables[side].Pilot.passing()
 	}
 	if j.Writes(skew.Probe) {
-		j.SortedBy = inputs[skew.Probe].SortedBy
+		j.SortedBy, j.MayBeSorted = inputs[skew.Probe].SortedBy, inputs[skew.Probe].MayBeSorted
 	}
 	p.Estimates, p.NeedsSampling = spec.Estimates{Output: j.Passed(skew.Probe) * j.Passing[skew.Build]}, s.Ranks > 1 && p.canMatch()
 	if err := p.limitOutput(inputs[0].Rows + inputs[0].Pruned + inputs[1].Rows + inputs[1].Pruned); err != nil {

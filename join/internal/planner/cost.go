@@ -213,7 +213,7 @@ func (p *planner) choosePlan() {
 	}
 	lookup, shuffle := seconds(spec.PlanLookup), seconds(spec.PlanShuffle)
 	p.Plan, p.Reason = spec.PlanShuffle, fmt.Sprintf("a worker's rows would take about %.2g s by lookup and %.2g s by shuffle", lookup, shuffle)
-	if j.KeepsOrder() && lookup <= orderWorth*shuffle {
+	if j.SortedBy != "" && lookup <= orderWorth*shuffle {
 		p.Plan, p.Reason = spec.PlanLookup, fmt.Sprintf("it keeps the larger table's order by %s; %s", j.SortedBy, p.Reason)
 	} else if lookup <= lookupWorth*shuffle {
 		p.Plan = spec.PlanLookup

@@ -132,6 +132,9 @@ func narrow(ctx context.Context, l *spec.Layout, which int, t *table.Table, need
 		l.Origins[i][which] = slices.Index(read, from[which]) // spec.NoField stays
 	}
 	l.Tables[which], l.Read[which], l.Partial[which] = whole.Marshal(), read, len(read) < len(whole.Fields)
+	if t.Own != nil {
+		l.Own[which] = t.Own.Marshal()
+	}
 	return t.Choose(ctx, whole, read)
 }
 
@@ -149,6 +152,11 @@ func describeOutput(l *spec.Layout, args *spec.Args, tables [2]*table.Table, lef
 	files, err := hive.NewLayout(schema, args.PartitionBy)
 	if err != nil {
 		return err
+	}
+	for _, i := range files.InPath {
+		if err := columns[i].CheckInPath(&schema.Leaves[schema.Fields[i].First]); err != nil {
+			return err
+		}
 	}
 	var stored []*table.Column
 	for _, i := range files.InFiles {

@@ -36,6 +36,8 @@ type Job struct {
 	Held float64
 	// SortedBy names a column by which the probe table is sorted, if any.
 	SortedBy string
+	// MayBeSorted says that it has not been shown to be in no order.
+	MayBeSorted bool
 }
 
 // LeftRight turns a pair by skew.Side into left and right, and back.
@@ -58,8 +60,8 @@ func (j *Job) Writes(side skew.Side) bool { return j.How.Pairs() || j.Unpaired(s
 // Passed returns about how many rows of a side pass its filter.
 func (j *Job) Passed(side skew.Side) float64 { return float64(j.Rows[side]) * j.Passing[side] }
 
-// KeepsOrder reports whether the order of the probe table's rows is worth keeping.
-func (j *Job) KeepsOrder() bool { return j.SortedBy != "" }
+// KeepsOrder reports whether the order of the probe table's rows is kept by a lookup.
+func (j *Job) KeepsOrder() bool { return j.SortedBy != "" || j.MayBeSorted }
 
 // URL names a side's table for people.
 func (j *Job) URL(side skew.Side) string { return LeftRight(j, [2]string{j.Left, j.Right})[side] }
@@ -84,7 +86,14 @@ func (j *Job) Open() (tables [2]*scan.Table, err error) {
 // Formats returns how to read the keys of the left and the right table.
 func (j *Job) Formats(left, right *columnar.Schema) ([2]*key.Format, error) {
 	formats, err := key.Pair(left, right, j.On, j.Seed)
-	return formats, cmp.Or(err, formats[LeftTable].Filter(j.LeftWhere, left), formats[RightTable].Filter(j.RightWhere, right))
+	for i, s := range []*columnar.Schema{left, right} {
+		var own *columnar.Schema
+		if err == nil && j.Layout.Own[i] != nil {
+			own, err = columnar.ParseSchema(j.Layout.Own[i])
+		}
+		err = cmp.Or(err, formats[i].Filter(j.Where(i), s, own))
+	}
+	return formats, err
 }
 
 // A Layout says which fields of the left and the right table are read, and what the output makes of them.
@@ -92,6 +101,8 @@ type Layout struct {
 	// Tables are the whole tables' schemas, with NULL allowed where the join pads a row.
 	Tables [2][]byte
 	Read   [2][]int
+	// Own are the tables' table.Table.Own, which their filters go by.
+	Own [2][]byte `json:",omitzero"`
 	// Partial says that a table has other fields too, which must not be fetched.
 	Partial [2]bool
 	// Output is the output's schema. Origins has, for each of its fields, the one

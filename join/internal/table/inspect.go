@@ -24,6 +24,8 @@ type Table struct {
 	Source Source
 	// Columns says what the values of each field mean.
 	Columns []*Column
+	// Own has the partition columns as they were before MatchTypes gave them other types. It is nil if there are none.
+	Own *columnar.Schema
 	// Files are the Parquet files, in the order of their rows.
 	Files   []DataFile
 	Skipped []Skipped
@@ -36,6 +38,8 @@ type Table struct {
 	Bytes float64
 	// SortedBy names a column by which Peek found the rows in order, if any.
 	SortedBy string
+	// MayBeSorted says that Peek could not rule such a column out.
+	MayBeSorted bool
 }
 
 // DataFile is a file of a table.
@@ -129,7 +133,7 @@ func checkDistinct(files []File) error {
 
 // Prune leaves out the row groups in which no row can pass a filter, and returns the fields that the filter reads.
 func (t *Table) Prune(ctx context.Context, expression string) ([]int, error) {
-	filter, err := where.Compile(expression, t.Schema)
+	filter, err := where.Compile(expression, t.Schema, t.Own)
 	if filter == nil {
 		return nil, err
 	}

@@ -89,6 +89,7 @@ func describe(schema, partitions *columnar.Schema, files []File, footers []*parq
 		field int
 	}
 	fallbacks := map[*Column]statement{}
+	withRows, withoutNulls := 0, map[*Column]int{} // counts of files
 	for i, footer := range footers {
 		w := parseFooter(footer)
 		if err := checkPandasIndex(w); err != nil {
@@ -98,8 +99,14 @@ func describe(schema, partitions *columnar.Schema, files []File, footers []*parq
 		if err != nil {
 			return nil, err
 		}
+		if footer.Rows > 0 {
+			withRows++
+		}
 		for field, place := range places {
 			c, own := columns[place], footer.Schema.Fields[field]
+			if footer.Rows > 0 && !w.hasNulls(field) {
+				withoutNulls[c]++
+			}
 			_, hasFallback := fallbacks[c]
 			switch {
 			case partitions.Find(own.Name) >= 0:
@@ -120,7 +127,19 @@ func describe(schema, partitions *columnar.Schema, files []File, footers []*parq
 			_ = c.read(s.w, s.field) // with no other file, there can be no conflict
 		}
 	}
+	// One file's dtype need not allow for the NULLs of another, or of a file that lacks the column.
+	for i, c := range columns {
+		if withoutNulls[c] < withRows {
+			columns[i] = c.Padded()
+		}
+	}
 	return columns, nil
+}
+
+// hasNulls takes pandas' word that a field has none, if the file's statistics do not say.
+func (w *parsedFooter) hasNulls(field int) bool {
+	has, known := w.HasNulls(field)
+	return has || !known && w.pandas.Columns == nil
 }
 
 // read takes in what a file says of one of its fields.
@@ -163,6 +182,24 @@ func (c *Column) keyType() string {
 		return "plain"
 	}
 	return ""
+}
+
+// CheckInPath refuses a partition column for the output if its numbers stand for something else, as
+// a month of pandas does. Only a footer says for what, and the column would be in no footer.
+func (c *Column) CheckInPath(leaf *columnar.Leaf) error {
+	meaning := c.keyType()
+	switch {
+	case leaf.Kind == columnar.String:
+		return nil
+	case c.spark != nil:
+		meaning = fmt.Sprint("Spark's ", c.spark.Type)
+	case c.calendar[datesTopic].value == legacy:
+		meaning = "a date in Spark's LEGACY calendar"
+	case meaning == "" || meaning == "plain":
+		return nil
+	}
+	return fmt.Errorf("column %q is %.100s, and a directory's name would show only the number that stores it: "+
+		"only strings, integers, dates and booleans can be partition columns", c.name, meaning)
 }
 
 func (all assertions) addAll(other assertions) error {

@@ -1,6 +1,7 @@
 package table
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -99,6 +100,7 @@ func (c *Column) readPandas(w *parsedFooter, t columnar.Type) error {
 // join has no index: a column that was one is an ordinary column.
 func pandasMetadata(types []columnar.Type, columns []*Column) map[string]any {
 	var entries []pandasColumn
+	listed := map[string]bool{}
 	for i, t := range types {
 		// Told that a column is a categorical, fastparquet reads every row group by the last
 		// one's dictionary. pyarrow learns it from the Arrow schema.
@@ -119,12 +121,35 @@ func pandasMetadata(types []columnar.Type, columns []*Column) map[string]any {
 			}
 			entry.NumpyType = dtype
 		} else if columns[i].widened {
-			continue // or pandas would narrow it again
+			if entry.PandasType != "datetimetz" || t.Form != columnar.Value {
+				continue // or pandas would narrow it again
+			}
+			entry.NumpyType = timeDtype(t.Leaf)
 		}
-		entries = append(entries, entry)
+		entries, listed[t.Name] = append(entries, entry), true
 	}
 	if entries == nil {
 		return nil
 	}
+	// Once there is such metadata, fastparquet cannot open a file unless it lists every date and timestamp.
+	var list func(name string, t columnar.Type)
+	list = func(name string, t columnar.Type) {
+		switch {
+		case t.Form == columnar.Struct:
+			for _, member := range t.Children {
+				list(name+"."+member.Name, member)
+			}
+		case t.Form == columnar.Value && !listed[name] && (t.Leaf.Kind == columnar.Date || t.Leaf.Kind == columnar.Timestamp):
+			entries = append(entries, pandasColumn{Name: name, FieldName: name, PandasType: "datetime", NumpyType: timeDtype(t.Leaf)})
+		}
+	}
+	for _, t := range types {
+		list(t.Name, t)
+	}
 	return map[string]any{"columns": entries, "index_columns": []string{}, "column_indexes": []string{}}
+}
+
+// timeDtype returns the dtype that fastparquet gives to a date or a timestamp in a file that states none.
+func timeDtype(leaf *columnar.Leaf) string {
+	return "datetime64[" + cmp.Or(map[int64]string{1e6: "ms", 1e3: "us"}[leaf.Unit], "ns") + "]"
 }

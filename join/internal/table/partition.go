@@ -1,6 +1,7 @@
 package table
 
 import (
+	"cmp"
 	"encoding/binary"
 	"fmt"
 	"net/url"
@@ -17,7 +18,8 @@ import (
 
 // PartitionValue is the value that a column has in all rows of a file.
 type PartitionValue struct {
-	Name  string `json:"name"`
+	Name string `json:"name"`
+	// Value is spelled as in a path. Its escapes matter: a writer has them to tell a string from a spelling of NULL.
 	Value string `json:"value"`
 }
 
@@ -52,7 +54,7 @@ func partitionsAtEnd(dir string) []PartitionValue {
 
 func parsePartition(text string) (_ PartitionValue, ok bool) {
 	name, value, ok := strings.Cut(text, "=")
-	return PartitionValue{unescape(name), unescape(value)}, ok && name != ""
+	return PartitionValue{unescape(name), value}, ok && name != ""
 }
 
 // unescape undoes each %XX. Any other % stands for itself, as in Hive.
@@ -75,22 +77,22 @@ func (p PartitionValue) encode(kind columnar.Kind) (value []byte, ok bool) {
 // encodeAs returns the value as a column holds it, or nil for NULL.
 // A number or a date must have its usual spelling, so that nothing is lost.
 func (p PartitionValue) encodeAs(leaf *columnar.Leaf) (value []byte, ok bool) {
-	switch {
+	switch text := unescape(p.Value); {
 	case p.Value == nullPartition, p.Value == nullWord && leaf.Kind != columnar.String:
 		return nil, true
-	case leaf.Kind == columnar.Bool && p.Value == "true":
+	case leaf.Kind == columnar.Bool && text == "true":
 		return []byte{1}, true
 	case leaf.Kind == columnar.Bool:
-		return []byte{0}, p.Value == "false"
+		return []byte{0}, text == "false"
 	case leaf.Kind == columnar.Int:
-		n, err := strconv.ParseInt(p.Value, 10, leaf.Bits)
-		return binary.LittleEndian.AppendUint64(nil, uint64(n))[:leaf.Width], err == nil && strconv.FormatInt(n, 10) == p.Value
+		n, err := strconv.ParseInt(text, 10, leaf.Bits)
+		return binary.LittleEndian.AppendUint64(nil, uint64(n))[:leaf.Width], err == nil && strconv.FormatInt(n, 10) == text
 	case leaf.Kind == columnar.Date:
 		const secondsInDay = 24 * 60 * 60
-		day, err := time.Parse(time.DateOnly, p.Value)
+		day, err := time.Parse(time.DateOnly, text)
 		return binary.LittleEndian.AppendUint32(nil, uint32(day.Unix()/secondsInDay)), err == nil
 	case leaf.Kind == columnar.String:
-		return append([]byte{}, p.Value...), true
+		return append([]byte{}, text...), true
 	default:
 		return nil, false
 	}
@@ -120,8 +122,11 @@ func leaveStoredPartitions(files []File, footers []*parquet.File) error {
 func (p PartitionValue) contradicts(footer *parquet.File) bool {
 	field := footer.Schema.Find(p.Name)
 	kind := footer.Schema.Leaves[footer.Schema.Fields[field].First].Kind
-	if p.Value == nullWord && footer.AllNull(field) || !slices.Contains([]columnar.Kind{columnar.String, columnar.Int, columnar.Date}, kind) {
+	if isNull := p.Value == nullWord || p.Value == nullPartition; isNull && footer.AllNull(field) || !slices.Contains([]columnar.Kind{columnar.String, columnar.Int, columnar.Date}, kind) {
 		return false
+	}
+	if n, err := strconv.ParseInt(p.Value, 10, 64); err == nil && kind == columnar.Int {
+		p.Value = strconv.FormatInt(n, 10) // as in month=01
 	}
 	value, ok := p.encode(kind)
 	return ok && !footer.MayBeConstant(field, value)
@@ -221,6 +226,7 @@ func (t *Table) adoptType(field int, other columnar.Field) bool {
 			fits = typed.Fields[0].SameType(other) && checkType(typed.Fields[0], &typed.Leaves[0], t.Files[i].File, t.Files[i].footer) == nil
 		}
 		if fits {
+			t.Own = cmp.Or(t.Own, new(columnar.Schema)).With(t.whole.Select(field))
 			t.whole = t.whole.With(typed)
 			t.Schema = t.whole
 			return true

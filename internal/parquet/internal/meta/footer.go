@@ -57,4 +57,7 @@ type Statistics struct {
 	NullCount thrift.Null[int64] `thrift:"3,optional"`
 	MaxValue  []byte             `thrift:"5,optional"`
 	MinValue  []byte             `thrift:"6,optional"`
+	// MaxIsExact and MinIsExact are false for a bound that may have been cut short.
+	MaxIsExact bool `thrift:"7,optional"`
+	MinIsExact bool `thrift:"8,optional"`
 }
