@@ -13,7 +13,7 @@ import (
 var layers = [][]string{
 	{"cmd", "bench", "examples"},
 	{"join", "internal/programs", "internal/python", "internal/report/htmlreport", "internal/sim"},
-	{"internal/where", "internal/hive", "internal/cardinality"},
+	{"internal/where", "internal/hive", "internal/cardinality", "internal/exactjson"},
 	{"internal/parquet"},
 	{"internal/columnar"},
 	{"lab"},
@@ -36,7 +36,7 @@ var layers = [][]string{
 // internal packages they use only those in forTables, which are no part of the messaging layer.
 var (
 	publicOnly = []string{"examples", "join", "internal/programs"}
-	forTables  = []string{"internal/parquet", "internal/columnar", "internal/where", "internal/hive", "internal/cardinality"}
+	forTables  = []string{"internal/parquet", "internal/columnar", "internal/where", "internal/hive", "internal/cardinality", "internal/exactjson"}
 )
 
 func TestImportsPointDown(t *testing.T) {

@@ -8,9 +8,9 @@ package join
 
 import (
 	"context"
-	"encoding/json"
 
 	"lockstep"
+	"lockstep/internal/exactjson"
 	"lockstep/join/internal/exec"
 	"lockstep/join/internal/planner"
 	"lockstep/join/internal/spec"
@@ -47,7 +47,7 @@ func withArgs(job lockstep.Job, args Args) lockstep.Job {
 	// Workers start in another directory.
 	args.Left, args.Right = store.Absolute(args.Left), store.Absolute(args.Right)
 	job.Program = Program
-	job.Args, _ = json.Marshal(args) // It has only strings, numbers and flags.
+	job.Args, _ = exactjson.Marshal(args) // It has only strings, numbers and flags.
 	return job
 }
 

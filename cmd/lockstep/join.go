@@ -1,11 +1,10 @@
 package main
 
 import (
-	"encoding/json"
-
 	"github.com/spf13/cobra"
 
 	"lockstep"
+	"lockstep/internal/exactjson"
 	"lockstep/internal/report/display"
 	"lockstep/join"
 )
@@ -49,7 +48,7 @@ unless an input file has been added, changed or removed since.`,
       --lambda lockstep-worker --advertise 203.0.113.7 --first-port 7410`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			encoded, err := json.Marshal(args)
+			encoded, err := exactjson.Marshal(args)
 			if err != nil {
 				return err
 			}
@@ -73,7 +72,7 @@ unless an input file has been added, changed or removed since.`,
 	addAroundFlags(cmd, &args.LeftWhere, &args.RightWhere, &args.PartitionBy)
 	flags.StringVar(&out, "out", "", "the output's `URL`, which must hold nothing else")
 	choiceFlag(cmd, (*string)(&args.Plan), "plan", "how rows meet", "auto", "shuffle", "lookup")
-	flags.BoolVar(&args.PlainEncoding, "plain-encoding", false, "write a larger output of plain pages alone; without it, fastparquet silently reads wrong values")
+	flags.BoolVar(&args.PlainEncoding, "plain-encoding", false, "write a larger output of plain pages alone, for a reader that knows no other encoding")
 	job.addOverwrite(cmd)
 	job.addForecast(cmd)
 	job.add(cmd)

@@ -2,12 +2,12 @@ package main
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"math/rand/v2"
 
 	"lockstep"
+	"lockstep/internal/exactjson"
 	"lockstep/internal/report"
 	"lockstep/store"
 )
@@ -15,7 +15,7 @@ import (
 // runInScratch runs a program that has no output of its own. Its log goes
 // under a hidden name in place, and is removed afterwards.
 func (j *jobFlags) runInScratch(ctx context.Context, program lockstep.Program, args any, place string) (*report.Report, error) {
-	encoded, err := json.Marshal(args)
+	encoded, err := exactjson.Marshal(args)
 	if err != nil {
 		return nil, err
 	}

@@ -10,7 +10,11 @@ import (
 )
 
 // DictionaryLimits say when a dictionary is full.
-type DictionaryLimits struct{ Entries, Bytes int }
+type DictionaryLimits struct {
+	Entries, Bytes int
+	// Soft says that it is never full, and is only expected to stay within about Bytes.
+	Soft bool
+}
 
 // A dictionary within these limits stays in a core's cache.
 const (
@@ -143,13 +147,13 @@ func (d *dictionaryBuilder) find(key uint64, v []byte) int {
 			return entry
 		}
 	}
-	if len(d.keys) == d.limits.Entries || len(d.entries.Data)+len(v) > d.limits.Bytes {
+	if !d.limits.Soft && (len(d.keys) == d.limits.Entries || len(d.entries.Data)+len(v) > d.limits.Bytes) {
 		return -1
 	}
 	data := d.entries.Data
-	if len(data)+len(v) > max(cap(data), CachedBytes) {
+	if n := len(data) + len(v); n > max(cap(data), CachedBytes) && n <= d.limits.Bytes {
 		// Large steps, because memory costs nothing until it is touched and each step touches all of it again.
-		d.entries.Data = append(make([]byte, 0, min(4*(len(data)+len(v)), d.limits.Bytes)), data...)
+		d.entries.Data = append(make([]byte, 0, min(4*n, d.limits.Bytes)), data...)
 	}
 	d.entries.AppendBytes(v)
 	d.keys = append(mem.Grow(d.keys, 1), key)

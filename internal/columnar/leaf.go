@@ -42,6 +42,9 @@ type Leaf struct {
 	Scale          int   // of a Decimal
 	Unit           int64 // nanoseconds in a tick of a Time or Timestamp
 	UTC            bool  // of a Time or Timestamp
+	Zoned          bool  // it is UTC by the newer kind of annotation. Readers take one with only the older kind to have no zone
+
+	steps []pathStep // one for each name in Path
 }
 
 // A null takes a whole slot, so a damaged width could take all memory.
@@ -105,10 +108,10 @@ func (l *Leaf) describe(e *format.SchemaElement) error {
 	if (annotated == Time || annotated == Timestamp) && l.Unit == 0 {
 		return fmt.Errorf("column %q has no known unit of time", l.Name())
 	}
-	if annotated == Decimal && (l.Precision < 0 || l.Precision > maxDigits || l.Scale < -maxDigits || l.Scale > maxDigits) {
+	if annotated == Decimal && (l.Scale < 0 || l.Scale > l.Precision || l.Precision > maxDigits) {
 		return fmt.Errorf("column %q is a decimal of %d digits, with %d after its point", l.Name(), l.Precision, l.Scale)
 	}
-	l.Kind = annotated
+	l.Kind, l.Zoned = annotated, l.UTC && e.LogicalType.Value != nil
 	if l.Kind == Int || l.Kind == Uint {
 		l.Bits = max(bits, 8)
 	}

@@ -94,7 +94,7 @@ func (p *Packer) index(values *Column) bool {
 	if n == 0 || values.Leaf.Width == 1 {
 		return false
 	}
-	d.dictionary.table, d.Limits = d.dictionary.table[:0], DictionaryLimits{CachedEntries, CachedBytes}
+	d.dictionary.table, d.Limits = d.dictionary.table[:0], DictionaryLimits{Entries: CachedEntries, Bytes: CachedBytes}
 	d.Reset(values.Leaf)
 	tried := min(n, dictionaryTrial)
 	trial, rest := values.Present(0, tried, nil), values.Present(tried, n, nil)

@@ -82,6 +82,7 @@ func (s *Schema) walk(rest *[]format.SchemaElement, at Leaf) (string, error) {
 	default:
 		return "", fmt.Errorf("column %q has no known repetition", at.Name())
 	}
+	at.steps = append(slices.Clip(at.steps), pathStep{len(*rest), at.MaxDef, at.MaxRep})
 	if e.NumChildren.V <= 0 {
 		if err := at.describe(e); err != nil {
 			return "", err
@@ -150,7 +151,7 @@ func (s *Schema) Find(name string) int {
 		if f.Name == name {
 			return i
 		}
-		if strings.EqualFold(f.Name, name) {
+		if SameName(f.Name, name) {
 			found, similar = i, similar+1
 		}
 	}
@@ -211,10 +212,10 @@ func (s *Schema) Concat(other *Schema) *Schema {
 	fields := slices.Concat(s.Fields, other.Fields)
 	taken, ids := map[string]bool{}, map[int32]bool{}
 	for i, f := range fields {
-		for n := 1; i >= len(s.Fields) && taken[strings.ToLower(fields[i].Name)]; n++ {
+		for n := 1; i >= len(s.Fields) && taken[LowerName(fields[i].Name)]; n++ {
 			fields[i].Name = fmt.Sprintf("%s_%d", f.Name, n)
 		}
-		taken[strings.ToLower(fields[i].Name)] = true
+		taken[LowerName(fields[i].Name)] = true
 		// Two tables number their fields independently, and a reader that goes by number would confuse them.
 		fields[i].elements = slices.Clone(f.elements)
 		for j, e := range f.elements {

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
 
 	"github.com/parquet-go/parquet-go/format"
 
@@ -146,7 +145,7 @@ func match(a, b *node) ([]int, error) {
 	}
 	inA, inB := a.byName(), b.byName()
 	for i, child := range b.children {
-		name := strings.ToLower(child.Name)
+		name := LowerName(child.Name)
 		theirs, ours := inA[name], inB[name]
 		sameSpelling := func(i, j int) bool { return a.children[i].Name == b.children[j].Name }
 		switch {
@@ -165,7 +164,7 @@ func match(a, b *node) ([]int, error) {
 func (n *node) byName() map[string][]int {
 	places := make(map[string][]int, len(n.children))
 	for i, child := range n.children {
-		name := strings.ToLower(child.Name)
+		name := LowerName(child.Name)
 		places[name] = append(places[name], i)
 	}
 	return places

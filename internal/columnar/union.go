@@ -47,7 +47,12 @@ func Unite(files []TablePart) (_ *Schema, conflicts []error, err error) {
 			}
 		}
 	}
-	// The types of columns without values count too, wherever they can.
+	// The types of columns without values count too, wherever they can, but never against the type of some
+	// file's values: a finer unit may not hold those. A file with no rows may still add members to a struct.
+	settled := make([]bool, len(table.children))
+	for place, n := range table.children {
+		settled[place] = !n.null && n.form() == Value
+	}
 	for _, f := range files {
 		own := f.Schema.tree()
 		places, err := match(table, own)
@@ -55,7 +60,7 @@ func Unite(files []TablePart) (_ *Schema, conflicts []error, err error) {
 			return nil, nil, err
 		}
 		for field, place := range places {
-			if !f.AllNull(field) {
+			if !f.AllNull(field) || settled[place] {
 				continue
 			}
 			if wider, err := unite(table.children[place], own.children[field], ""); err == nil {
@@ -76,7 +81,7 @@ func blame(earlier []TablePart, f TablePart, column string, withAll error) error
 	for _, other := range earlier {
 		both, err := unite(other.valued(), own, "")
 		for i := 0; err == nil && i < len(both.children); i++ {
-			if strings.EqualFold(both.children[i].Name, column) {
+			if SameName(both.children[i].Name, column) {
 				err = both.children[i].conflict
 			}
 		}

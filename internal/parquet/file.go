@@ -9,6 +9,7 @@ import (
 	"math"
 	"strings"
 	"sync/atomic"
+	"unsafe"
 
 	"github.com/parquet-go/parquet-go/format"
 
@@ -55,6 +56,8 @@ type File struct {
 	Groups []Group // those that have rows
 	// Metadata is what the writer added to the footer, by key.
 	Metadata map[string]string
+	// Footprint is about the memory that f holds. While it was opened, its footer's FooterBytes were held too.
+	Footprint, FooterBytes int64
 
 	extents []extent // by leaf
 	held    response // see Hold
@@ -196,8 +199,13 @@ func (f *File) readFooter(ctx context.Context, series *Series) error {
 		}
 	}
 	series.largest.Store(max(series.largest.Load(), length)) // Losing a race costs only a request.
+	// All row groups together would take several times the footer's length, so they are decoded one by one.
 	var footer meta.Footer
-	if _, err := safethrift.Decode(tail[int64(len(tail))-length:], &footer); err != nil {
+	rest, groups, err := safethrift.CutList(tail[int64(len(tail))-length:], meta.RowGroupsField)
+	if err == nil {
+		_, err = safethrift.Decode(rest, &footer)
+	}
+	if err != nil {
 		return fmt.Errorf("in its footer, %w", err)
 	}
 	f.Schema, err = columnar.NewSchema(footer.Schema)
@@ -208,8 +216,14 @@ func (f *File) readFooter(ctx context.Context, series *Series) error {
 	for _, entry := range footer.Metadata {
 		f.Metadata[strings.Clone(entry.Key)] = strings.Clone(entry.Value) // or they keep a whole footer alive
 	}
-	for i := range footer.RowGroups {
-		if err := f.addGroup(&footer.RowGroups[i], span{int64(len(magic)), end - length}, footer.CreatedBy); err != nil {
+	f.FooterBytes, f.Footprint = length, int64(len(rest))
+	for i, encoded := range groups {
+		var group meta.RowGroup
+		_, err := safethrift.Decode(encoded, &group)
+		if err == nil {
+			err = f.addGroup(&group, span{int64(len(magic)), end - length}, footer.CreatedBy)
+		}
+		if err != nil {
 			return fmt.Errorf("in row group %d, %w", i, err)
 		}
 	}
@@ -235,6 +249,7 @@ func (f *File) addGroup(rg *meta.RowGroup, body span, writer string) error {
 		}
 		f.extents[i].add(&rg.Columns[i].MetaData)
 		c.summary, c.statistics = summarize(&rg.Columns[i].MetaData, leaf, g.Rows), newStatistics(&rg.Columns[i].MetaData, leaf, writer)
+		f.Footprint += int64(unsafe.Sizeof(c)) + int64(len(c.statistics.bounds))
 		g.Offset = min(g.Offset, c.from)
 		g.chunks[i], g.Bytes, g.Size = c, g.Bytes+c.size(), g.Size+c.summary.Size
 	}

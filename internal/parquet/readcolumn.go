@@ -2,6 +2,7 @@ package parquet
 
 import (
 	"errors"
+	"fmt"
 
 	"lockstep/internal/columnar"
 	"lockstep/internal/columnar/mem"
@@ -18,7 +19,8 @@ type columnReader struct {
 	sharedBytes int  // the pages of a smaller dictionary become dictionary vectors
 	wholePage   int  // a larger one is expanded as it is read, if it can be
 	room        *int // bytes left for the pages of all the Reader's columns
-	holding     int  // this one's part of what is taken
+	row         *rowSize
+	holding     int // this one's part of what is taken
 
 	// The open page.
 	left     int // slots
@@ -37,6 +39,9 @@ const (
 	// Runs let a few damaged bytes describe a list of any length.
 	largestRow = 1 << 30
 )
+
+// A rowSize is what the columns of a Reader have decoded so far of one row that they read by itself.
+type rowSize struct{ taken, limit int }
 
 var errLevel = errors.New("a nesting level is out of range")
 
@@ -73,6 +78,7 @@ func (c *columnReader) skip(rows int64) error {
 		const room = 1 << 20
 		step, _ = fit(func(_, rows int) int { return c.sizeOf(rows, room) }, 0, step, room)
 		c.skipped.Reset(c.leaf)
+		c.row.taken = 0
 		if v, ok := c.values.(*streamedValues); ok && c.leaf.MaxRep == 0 && c.leaf.Width > 0 {
 			step = int(min(rows, int64(c.left)))
 			err = c.skipStreamed(v, step)
@@ -120,6 +126,7 @@ func (c *columnReader) skipLists(rows *int64) error {
 		if int64(starts) >= *rows {
 			// The last row of a skipped page may go on in this one.
 			c.skipped.Reset(c.leaf)
+			c.row.taken = 0
 			return c.read(&c.skipped, 0)
 		}
 		*rows, c.left, c.nextReps = *rows-int64(starts), 0, nil
@@ -218,6 +225,11 @@ func (c *columnReader) read(dst *columnar.Column, rows int) error {
 	if c.leaf.MaxRep == 0 {
 		return c.readSlots(dst, rows)
 	}
+	// Several rows have been seen to fit in a batch, but the end of a single one may not be in sight.
+	readSlots := c.readSlots
+	if rows <= 1 {
+		readSlots = c.readWithinRow
+	}
 	// Only the start of the next row, perhaps pages later, shows where the last one ends.
 	for size := 0; c.left > 0; {
 		n, begun := mem.Pass(c.nextReps, 0, rows)
@@ -228,11 +240,28 @@ func (c *columnReader) read(dst *columnar.Column, rows int) error {
 		}
 		dst.AppendRep(c.nextReps[:n])
 		c.nextReps = c.nextReps[n:]
-		if err := c.readSlots(dst, n); err != nil || len(c.nextReps) > 0 {
+		if err := readSlots(dst, n); err != nil || len(c.nextReps) > 0 {
 			return err
 		}
 		if err := c.advance(); err != nil {
 			return err
+		}
+	}
+	return nil
+}
+
+// readWithinRow is readSlots, but gives up on a row that is too large before that has taken the memory.
+func (c *columnReader) readWithinRow(dst *columnar.Column, n int) error {
+	const parts = 4
+	size := func() int { return len(dst.Data) + columnar.OffsetSize*len(dst.Offsets) }
+	for n > 0 {
+		some, before := min(n, max(c.row.limit/parts/max(c.slotSize, 1), 1)), size()
+		if err := c.readSlots(dst, some); err != nil {
+			return err
+		}
+		n, c.row.taken = n-some, c.row.taken+some+size()-before
+		if c.row.taken > c.row.limit {
+			return fmt.Errorf("%w (there is room for %d KiB)", ErrLargeRow, c.row.limit>>10)
 		}
 	}
 	return nil

@@ -47,6 +47,7 @@ type Reader struct {
 	row, stop int64 // the next row, and where to leave its group
 	group     int
 	rowBytes  int // in the last step
+	longRow   rowSize
 	part      *part
 	ahead     *future[*part]
 	slab      *slab // in place of columns, once their pages have proved too large
@@ -73,9 +74,11 @@ func (f *File) read(ctx context.Context, from, to int64, leaves []int, o ReadOpt
 // begin starts to read at r.row.
 func (r *Reader) begin(wholePages bool) {
 	f, room := r.fetcher.file, cmp.Or(r.options.PageBytes, math.MaxInt/2)
+	r.longRow = rowSize{limit: r.options.RowBytes}
 	r.columns = make([]columnReader, len(r.fetcher.leaves))
 	for i, leaf := range r.fetcher.leaves {
 		c := &r.columns[i]
+		c.row = &r.longRow
 		c.leaf, c.room, c.wholePage = &f.Schema.Leaves[leaf], &room, min(largePage, room/len(r.columns)/2)
 		if wholePages {
 			c.wholePage = math.MaxInt
@@ -99,7 +102,11 @@ func (r *Reader) Next(b *columnar.Batch) error {
 	case r.fetcher.ctx.Err() != nil:
 		r.err = context.Cause(r.fetcher.ctx)
 	default:
-		if err := r.next(b); err != nil {
+		err := r.next(b)
+		if err == nil {
+			err = columnar.CheckNesting(b, func(i int) *columnar.Leaf { return &r.fetcher.file.Schema.Leaves[r.fetcher.leaves[i]] })
+		}
+		if err != nil {
 			r.err = r.fetcher.file.explain(err)
 		}
 	}
@@ -142,6 +149,7 @@ func (r *Reader) fillInSteps(b *columnar.Batch) error {
 		}
 		step, err := r.nextStep(int(min(int64(rows), r.stop-r.row)), max(bytes, r.options.BatchBytes/4))
 		if err == nil {
+			r.longRow.taken = 0
 			err = r.each(func(c *columnReader, i int) error { return c.read(&b.Columns[i], step) })
 		}
 		r.row += int64(step)

@@ -7,6 +7,7 @@ import (
 	"io"
 	"math"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 	"testing"
@@ -17,6 +18,7 @@ import (
 	"lockstep/internal/columnar"
 	ct "lockstep/internal/columnar/columnartest"
 	"lockstep/internal/columnar/mem"
+	"lockstep/internal/columnar/safethrift"
 )
 
 func TestRandomTablesComeBackUnchanged(t *testing.T) {
@@ -179,24 +181,60 @@ func TestRowsThatShareAPartnerAreWrittenOnce(t *testing.T) {
 	}
 }
 
-func TestIntegersThatLieCloseAreDeltaCoded(t *testing.T) {
+// fastparquet misreads differences of over 28 bits, so a page that has one stays plain.
+func TestIntegersThatLieCloseAreDeltaCodedUnlessSomeJump(t *testing.T) {
 	r := ct.Seeded(t)
 	s := columnar.Flat(columnar.Spec{Name: "wraps", Kind: columnar.Int, Width: 4}, columnar.Spec{Name: "jumps", Kind: columnar.Uint, Width: 8, Nullable: true})
-	for _, rows := range []int{1, 2, 33, 129, 130, 257, 50_000} {
-		b, narrow, wide := columnar.NewBatch(s), int32(math.MaxInt32-999), r.Uint64()
-		for i := range rows {
-			narrow, wide = narrow+1+r.Int32N(50), wide-r.Uint64N(1<<20)
-			if i%1000 == 999 {
-				narrow, wide = narrow^math.MinInt32, wide^1<<63
+	for _, jump := range []int32{1 << 27, 1 << 28, math.MinInt32} {
+		for _, rows := range []int{1, 2, 33, 129, 130, 257, 50_000} {
+			b, narrow, wide := columnar.NewBatch(s), int32(math.MaxInt32-999), r.Uint64()
+			for i := range rows {
+				narrow, wide = narrow+1+r.Int32N(50), wide-r.Uint64N(1<<20)
+				if i%1000 == 999 {
+					narrow, wide = narrow+jump, wide+uint64(jump)
+				}
+				columnar.AppendValue(&b.Columns[0], narrow)
+				columnar.AppendValue(&b.Columns[1], wide)
 			}
-			columnar.AppendValue(&b.Columns[0], narrow)
-			columnar.AppendValue(&b.Columns[1], wide)
+			data := write(t, s, WriteOptions{Codec: Uncompressed}, b)
+			ct.SameRows(t, libraryRows(t, data), ct.Spell(b))
+			ct.SameRows(t, readRows(t, open(t, data), 0, int64(rows), ReadOptions{}), ct.Spell(b))
+			isSafe := jump == 1<<27 || rows < 1000
+			if isSafe && len(data) > 1000+5*rows {
+				t.Errorf("%d rows take %d bytes", rows, len(data))
+			}
+			for _, c := range footer(t, data).RowGroups[0].Columns {
+				if !isSafe && slices.Contains(c.MetaData.Encoding, format.DeltaBinaryPacked) {
+					t.Errorf("%s is delta-coded with jumps of %d", c.MetaData.PathInSchema, jump)
+				}
+			}
 		}
-		data := write(t, s, WriteOptions{Codec: Uncompressed}, b)
-		ct.SameRows(t, libraryRows(t, data), ct.Spell(b))
-		ct.SameRows(t, readRows(t, open(t, data), 0, int64(rows), ReadOptions{}), ct.Spell(b))
-		if len(data) > 1000+5*rows {
-			t.Errorf("%d rows take %d bytes", rows, len(data))
+	}
+}
+
+// test/interop shows fastparquet losing the strings of a column whose pages differ in this.
+func TestEveryPageOfStringsUsesADictionary(t *testing.T) {
+	s := columnar.Flat(columnar.Spec{Name: "unique", Kind: columnar.String}, columnar.Spec{Name: "turning", Kind: columnar.String})
+	b := columnar.NewBatch(s)
+	for i := range int64(300_000) {
+		b.Columns[0].AppendBytes(strconv.AppendInt(nil, i, 10))
+		b.Columns[1].AppendBytes(strconv.AppendInt(nil, max(i, 100_000), 10))
+	}
+	for _, groupBytes := range []int{64 << 10, 64 << 20} {
+		data := write(t, s, WriteOptions{GroupBytes: groupBytes}, b)
+		ct.SameRows(t, readRows(t, open(t, data), 0, int64(b.Rows()), ReadOptions{}), ct.Spell(b))
+		for _, g := range open(t, data).Groups {
+			for _, c := range g.chunks {
+				for pages := data[c.from:c.to]; len(pages) > 0; {
+					var h format.PageHeader
+					n, err := safethrift.Decode(pages, &h)
+					ct.Check(t, err)
+					if h.Type == format.DataPage && h.DataPageHeader.V.Encoding != format.RLEDictionary {
+						t.Fatalf("a page in the group from row %d is %v", g.First, h.DataPageHeader.V.Encoding)
+					}
+					pages = pages[n+int(h.CompressedPageSize):]
+				}
+			}
 		}
 	}
 }

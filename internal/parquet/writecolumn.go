@@ -32,11 +32,15 @@ const (
 // columnWriter makes one column's pages, which are of version 1. A chunk begins
 // with a dictionary, and goes on without once that stops paying. Integers are
 // then delta-coded where that is smaller.
+//
+// Strings keep their dictionary. fastparquet makes NULLs of a column's strings if some of its pages have one and
+// others not, even in different files, and the writers of an output's files do not hear from each other.
 type columnWriter struct {
 	leaf      *columnar.Leaf
 	codec     format.CompressionCodec
 	basic     bool
 	mayIndex  bool // a chunk may have a dictionary
+	mustIndex bool // and every page with values must use it
 	pageBytes int
 	scratch   *pageScratch
 	resting   int // chunks that will not try a dictionary
@@ -71,7 +75,7 @@ func (c *columnWriter) startChunk() {
 		mem.Put(page)
 	}
 	c.pages, c.locations, c.totals, c.rowsInPages, c.bounds = nil, nil, chunkTotals{}, 0, bounds{}
-	c.indexing, c.indexed, c.deltas = c.mayIndex && c.resting == 0, false, false
+	c.indexing, c.indexed, c.deltas = c.mustIndex || c.mayIndex && c.resting == 0, false, false
 	c.indexer.startChunk(c.leaf)
 }
 
@@ -83,8 +87,11 @@ func (c *columnWriter) release() {
 // held returns the bytes that the open chunk takes.
 func (c *columnWriter) held() int {
 	const perEntry = 16 // in the hash table
-	x := &c.indexer
-	return int(c.totals.compressed) + len(c.plain) + len(x.Indexes) + len(x.Entries().Data) + perEntry*max(x.Len()-columnar.CachedEntries, 0)
+	x, entries := &c.indexer, max(c.indexer.Len()-columnar.CachedEntries, 0)
+	if c.mustIndex { // A wide table may have hundreds of columns with an entry for each row.
+		entries = 2 * x.Len()
+	}
+	return int(c.totals.compressed) + len(c.plain) + len(x.Indexes) + len(x.Entries().Data) + perEntry*entries
 }
 
 func (c *columnWriter) write(src *columnar.Column, from, to int) {
@@ -124,6 +131,9 @@ func (c *columnWriter) endTrial() {
 
 func (c *columnWriter) dictionaryPays(since mark) bool {
 	x, plain := &c.indexer, float64(price(c.leaf))
+	if c.mustIndex && x.Len() > 0 {
+		return true
+	}
 	sample := x.Indexes[max(since.indexes, len(x.Indexes)-deltaSample):]
 	if c.mayUseDeltas() && len(sample) > 0 {
 		values := &c.scratch.flat
@@ -141,11 +151,14 @@ func (c *columnWriter) mayUseDeltas() bool {
 
 // deltaBytes returns the bytes that each of some integers takes when they are delta-coded.
 func (c *columnWriter) deltaBytes(integers []byte) float64 {
-	c.scratch.packed = c.appendDeltas(c.scratch.packed[:0], integers)
+	var safe bool
+	if c.scratch.packed, safe = c.appendDeltas(c.scratch.packed[:0], integers); !safe {
+		return float64(c.leaf.Width)
+	}
 	return float64(len(c.scratch.packed)*c.leaf.Width) / float64(len(integers))
 }
 
-func (c *columnWriter) appendDeltas(dst, integers []byte) []byte {
+func (c *columnWriter) appendDeltas(dst, integers []byte) (_ []byte, safe bool) {
 	if c.leaf.Width == 4 {
 		return delta.Append(dst, mem.View[int32](integers))
 	}
@@ -232,8 +245,10 @@ func (c *columnWriter) appendValues(body []byte) ([]byte, format.Encoding) {
 		}
 		return body, format.Plain
 	case c.mayUseDeltas() && len(c.plain) > 0 && c.deltaBytes(c.plain[:min(len(c.plain), deltaSample*width)]) < worthwhile*float64(width):
-		c.deltas = true
-		return c.appendDeltas(body, c.plain), format.DeltaBinaryPacked
+		if coded, safe := c.appendDeltas(body, c.plain); safe {
+			c.deltas = true
+			return coded, format.DeltaBinaryPacked
+		}
 	}
 	return append(body, c.plain...), format.Plain
 }

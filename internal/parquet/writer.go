@@ -116,6 +116,10 @@ func (w *Writer) NewRowGroupWriter() *RowGroupWriter {
 		gw.columns[i] = columnWriter{leaf: &w.schema.Leaves[i], codec: w.codec, basic: w.basic, pageBytes: pageBytes, scratch: &gw.scratch}
 		gw.columns[i].mayIndex = !w.plain && w.schema.Leaves[i].Physical != format.Boolean
 		gw.columns[i].indexer.Limits = limits
+		if !w.basic && w.schema.Leaves[i].Kind == columnar.String {
+			// The row group ends once such a dictionary has taken its room.
+			gw.columns[i].mustIndex, gw.columns[i].indexer.Limits.Soft = true, true
+		}
 		gw.columns[i].startChunk()
 	}
 	w.mu.Lock()

@@ -155,7 +155,7 @@ type column struct {
 func (p *parser) column() column {
 	isName := p.atColumn()
 	c := column{name: p.next(), leaf: new(columnar.Leaf)}
-	named := func(f columnar.Field) bool { return strings.EqualFold(f.Name, c.name.text) }
+	named := func(f columnar.Field) bool { return columnar.SameName(f.Name, c.name.text) }
 	c.field = slices.IndexFunc(p.schema.Fields, named)
 	switch {
 	case !isName:
@@ -172,8 +172,7 @@ func (p *parser) column() column {
 		c.nullable = !strings.HasPrefix(field.Type, "required ") && !strings.HasPrefix(field.Type, "repeated ")
 		if !field.Nested {
 			c.leaf = &p.schema.Leaves[field.First]
-			// DuckDB takes a time with only the older kind of annotation for one without a zone.
-			c.key, c.zoned = keyFuncOf(c.leaf), c.leaf.UTC && columnar.SchemaOf(field).Elements()[1].LogicalType.Value != nil
+			c.key, c.zoned = keyFuncOf(c.leaf), c.leaf.Zoned
 		}
 		if p.own != nil && p.own.Find(field.Name) >= 0 {
 			own, held := p.own.Fields[p.own.Find(field.Name)], c.leaf

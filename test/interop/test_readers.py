@@ -43,7 +43,8 @@ def test_a_required_categorical_in_a_struct_that_is_always_null(lockstep, table,
     read_back(lockstep.join(keys, table, how="left"))
 
 
-def test_fastparquet_reads_an_output_in_plain_encoding(lockstep, table, keys):
+@pytest.mark.parametrize("flags", [[], ["--plain-encoding"]], ids=str)
+def test_fastparquet_reads_an_output(lockstep, table, keys, flags):
     dice, n = np.random.default_rng(0), 300_000
     want = pd.DataFrame({
         "k": np.arange(n) % 100, "row": np.arange(n), "wide": dice.integers(0, 1 << 40, n), "narrow": dice.integers(0, 1 << 29, n, np.int32),
@@ -53,7 +54,21 @@ def test_fastparquet_reads_an_output_in_plain_encoding(lockstep, table, keys):
         "kind": pd.Categorical(dice.integers(0, 50, n).astype(str)),
     })
     want.to_parquet(table / "a.parquet")
-    files = lockstep.join(table, keys, flags=["--plain-encoding", "--rounds", "3"])
+    files = lockstep.join(table, keys, flags=[*flags, "--rounds", "3"])
     read_back(files)
     got = fastparquet.ParquetFile(files).to_pandas().sort_values("row", ignore_index=True)
     pd.testing.assert_frame_equal(got, want.astype({"kind": str}), check_dtype=False)
+
+
+@pytest.mark.parametrize("flags", [[], ["--plain-encoding"]], ids=str)
+def test_fastparquet_reads_the_times_and_lists_of_a_table_that_is_not_from_pandas(lockstep, table, flags):
+    n = 100_000
+    pd.DataFrame({"k": range(n)}).to_parquet(table / "left.parquet")
+    words = [[str(i), str(-i)] for i in range(n)]
+    right = pa.table({"k": range(n), "day": pa.array(np.full(n, 19_782, np.int32), pa.date32()), "at": pa.array(range(n), pa.timestamp("us", "Europe/Paris"))})
+    pq.write_table(right.append_column("words", pa.array(words)), table / "right.parquet")
+    files = lockstep.join(table / "left.parquet", table / "right.parquet", flags=flags)
+    read_back(files)
+    got = fastparquet.ParquetFile(files).to_pandas().sort_values("k", ignore_index=True)
+    assert (got["day"] == "2024-02-29").all() and got["at"].equals(right["at"].to_pandas())
+    assert got["words"].tolist() == words

@@ -132,9 +132,9 @@ def test_a_timestamp_key_of_spark_meets_one_of_pyarrow(spark, lockstep, table):
 
 @pytest.mark.parametrize("flags", [(), ("--left-where", "k < 0")])
 def test_all_readers_find_the_same_table_in_a_partitioned_output(lockstep, spark, table, keys, flags):
-    words = ["chr1", "a b", "a/b=c", "100%", "é+ü", "x:y#?*", "NULL", None]
+    words = ["chr1", "a b", "a/b=c", "100%", "é+ü", "x:y#?*", "NULL", None, "null", "a._COPYING_"]
     days = [datetime.date(2024, 2, 29), datetime.date(1969, 12, 31), None]
-    rows = [{"k": k, "word": words[k % 8], "day": days[k % 3], "lane": [-1, 7, None, 2**40][k % 4]} for k in range(48)]
+    rows = [{"k": k, "word": words[k % 10], "day": days[k % 3], "lane": [-1, 7, None, 2**40][k % 4]} for k in range(48)]
     pq.write_table(pa.Table.from_pylist(rows), table / "a.parquet")
     out, joined = lockstep.attempt(table, keys, "k", "--partition-by", "word,day,lane", *flags)
     assert joined.returncode == 0, joined.stderr

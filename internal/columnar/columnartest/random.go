@@ -90,6 +90,9 @@ func RandomSchema(t testing.TB, r *rand.Rand) *columnar.Schema {
 		if e.Type.V == format.Int64 && r.IntN(2) == 0 {
 			e.ConvertedType.Set(deprecated.Uint64)
 		}
+		if e.Type.V == format.ByteArray && r.IntN(2) == 0 {
+			e.ConvertedType.Set(deprecated.UTF8)
+		}
 		elements = append(elements, e)
 		for range e.NumChildren.V {
 			add(depth + 1)
@@ -103,32 +106,90 @@ func RandomSchema(t testing.TB, r *rand.Rand) *columnar.Schema {
 	return s
 }
 
-// RandomBatch makes each column's levels by themselves, as nothing in columnar relates one column's to another's.
+// RandomBatch returns rows in which the members of a struct agree on its NULLs and lists, as a reader demands.
 func RandomBatch(r *rand.Rand, s *columnar.Schema, rows int) *columnar.Batch {
 	b := columnar.NewBatch(s)
-	for i := range b.Columns {
-		c, leaf := &b.Columns[i], &s.Leaves[i]
-		nulls, variety := []int{0, 0, 1, 30, 100}[r.IntN(5)], []uint64{1, 7, 300, 1 << 60}[r.IntN(4)]
-		longest := []int{3, 12, 70, 400}[r.IntN(4)]
-		for row, rep := 0, 0; row < rows; row += mem.Bit(rep == 0) {
-			value, def := randomValue(leaf, r.Uint64N(variety), longest), leaf.MaxDef
-			if def > 0 && r.IntN(100) < nulls {
-				value, def = make([]byte, leaf.Width), byte(r.IntN(int(def)))
-				c.AppendDef([]byte{def}, 1)
-				c.Def = c.Def[:len(c.Def)-1]
-			}
-			levels := c.Def
-			c.AppendBytes(value)
-			if def != leaf.MaxDef {
-				c.Def = append(levels, def)
-			}
-			if leaf.MaxRep > 0 {
-				c.AppendRep([]byte{byte(rep)})
-				rep = r.IntN(int(leaf.MaxRep) + 1)
-			}
+	maker := nodeMaker{random: r, elements: s.Elements()[1:], columns: b.Columns}
+	for range s.Fields {
+		field := maker.next()
+		for range rows {
+			field.add(r, 0, 0, 0)
 		}
 	}
 	return b
+}
+
+// A randomNode makes the values of one element of a schema.
+type randomNode struct {
+	repetition format.FieldRepetitionType
+	absent     int // in a hundred
+	children   []*randomNode
+	column     *columnar.Column // of a leaf
+	variety    uint64
+	longest    int
+}
+
+// A nodeMaker has what remains of a schema and its batch.
+type nodeMaker struct {
+	random   *rand.Rand
+	elements []format.SchemaElement
+	columns  []columnar.Column
+}
+
+func (m *nodeMaker) next() *randomNode {
+	e, r := m.elements[0], m.random
+	m.elements = m.elements[1:]
+	n := &randomNode{
+		repetition: e.RepetitionType.V, absent: []int{0, 0, 1, 30, 100}[r.IntN(5)],
+		variety: []uint64{1, 7, 300, 1 << 60}[r.IntN(4)], longest: []int{3, 12, 70, 400}[r.IntN(4)],
+	}
+	for range e.NumChildren.V {
+		n.children = append(n.children, m.next())
+	}
+	if n.children == nil {
+		n.column, m.columns = &m.columns[0], m.columns[1:]
+	}
+	return n
+}
+
+// add appends one occurrence of n, which begins at a repetition level, to a parent that has the levels def and depth.
+func (n *randomNode) add(r *rand.Rand, rep, def, depth byte) {
+	if n.repetition != format.Required && r.IntN(100) < n.absent {
+		n.addSlots(nil, rep, def)
+		return
+	}
+	def, depth = def+byte(mem.Bit(n.repetition != format.Required)), depth+byte(mem.Bit(n.repetition == format.Repeated))
+	for more := true; more; more, rep = n.repetition == format.Repeated && r.IntN(2) == 0, depth {
+		for _, child := range n.children {
+			child.add(r, rep, def, depth)
+		}
+		if n.column != nil {
+			n.addSlots(randomValue(n.column.Leaf, r.Uint64N(n.variety), n.longest), rep, def)
+		}
+	}
+}
+
+// addSlots appends a slot to each leaf at or below n.
+func (n *randomNode) addSlots(value []byte, rep, def byte) {
+	for _, child := range n.children {
+		child.addSlots(nil, rep, def)
+	}
+	c := n.column
+	if c == nil {
+		return
+	}
+	if def == c.Leaf.MaxDef {
+		c.AppendBytes(value)
+	} else {
+		c.AppendDef([]byte{def}, 1)
+		levels := c.Def[:len(c.Def)-1]
+		c.Def = levels
+		c.AppendBytes(make([]byte, c.Leaf.Width))
+		c.Def = append(levels, def)
+	}
+	if c.Leaf.MaxRep > 0 {
+		c.AppendRep([]byte{rep})
+	}
 }
 
 func randomValue(leaf *columnar.Leaf, id uint64, longest int) []byte {

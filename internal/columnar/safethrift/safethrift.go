@@ -10,6 +10,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/parquet-go/parquet-go/encoding/thrift"
 )
@@ -34,6 +35,32 @@ func Decode(data []byte, v any) (int, error) {
 		return 0, fmt.Errorf("%w: %w", errInvalid, err)
 	}
 	return n, nil
+}
+
+// CutList returns a structure in which one field, a list of structures, is left empty, and that list's elements
+// as they are encoded. A long list can so be decoded one element at a time.
+func CutList(data []byte, field int64) (rest []byte, elements [][]byte, err error) {
+	w, id := walker{data: data}, int64(0)
+	passed := func(from []byte) []byte { return from[:len(from)-len(w.data)] }
+	for header := w.skip(1); header != 0; header = w.skip(1) {
+		id += int64(header >> 4)
+		if header>>4 == 0 {
+			id = int64(w.varint() >> 1)
+		}
+		switch t := thrift.Type(header & 15); {
+		case id == field && t == thrift.LIST:
+			before := passed(data)
+			for _, n := w.listHeader(); n > 0 && w.err == nil; n-- {
+				from := w.data
+				w.value(thrift.STRUCT, 1)
+				elements = append(elements, passed(from))
+			}
+			return slices.Concat(before, []byte{byte(thrift.STRUCT)}, w.data), elements, w.err
+		case t != thrift.TRUE && t != thrift.FALSE:
+			w.value(t, 1)
+		}
+	}
+	return data, nil, w.err
 }
 
 // Append appends v, which must be one of Parquet's structures, to dst.
@@ -79,6 +106,14 @@ func (w *walker) varint() uint64 {
 	return v
 }
 
+func (w *walker) listHeader() (element thrift.Type, n uint64) {
+	header := w.skip(1)
+	if n = uint64(header >> 4); n == 15 {
+		n = w.varint()
+	}
+	return thrift.Type(header & 15), n
+}
+
 func (w *walker) value(t thrift.Type, depth int) {
 	switch {
 	case t == thrift.I8:
@@ -90,13 +125,8 @@ func (w *walker) value(t thrift.Type, depth int) {
 	case t == thrift.BINARY:
 		w.skip(w.varint())
 	case t == thrift.LIST && depth < maxDepth:
-		header := w.skip(1)
-		n := uint64(header >> 4)
-		if n == 15 {
-			n = w.varint()
-		}
-		for ; n > 0 && w.err == nil; n-- {
-			w.value(thrift.Type(header&15), depth+1)
+		for element, n := w.listHeader(); n > 0 && w.err == nil; n-- {
+			w.value(element, depth+1)
 		}
 	case t == thrift.STRUCT && depth < maxDepth:
 		for header := w.skip(1); header != 0; header = w.skip(1) {

@@ -1,6 +1,7 @@
 package verify
 
 import (
+	"errors"
 	"fmt"
 	"math"
 
@@ -76,9 +77,14 @@ func (s *scanner) readChunk(g rowGroup, index int, into []accumulator) (err erro
 	if c.Physical != l.Physical {
 		return fmt.Errorf("a chunk is %v, but the schema says %v", c.Physical, l.Physical)
 	}
+	previous := s.shape
+	s.shape = shape{index: index, start: c.start()}
 	for offset, slots := c.start(), int64(0); slots < c.Slots; slots += int64(s.page.slots) {
 		offset, err = s.nextPage(offset, l, c.Codec)
 		if err != nil {
+			return err
+		}
+		if err := s.shape.addPage(&s.page, l); err != nil {
 			return err
 		}
 		for i := range into {
@@ -88,7 +94,41 @@ func (s *scanner) readChunk(g rowGroup, index int, into []accumulator) (err erro
 	if int64(into[0].rows) != g.Rows {
 		return fmt.Errorf("it has %d rows in a row group of %d", into[0].rows, g.Rows)
 	}
+	if l.index > 0 && previous.index == index-1 && previous.start == g.Columns[index-1].Chunk.start() && previous.withNext != s.shape.withPrevious {
+		return errors.New("its members disagree on their lists or NULLs")
+	}
 	return nil
+}
+
+// A shape has hashes of what a chunk's levels say of the groups that its leaf shares with its neighbours.
+type shape struct {
+	index                  int   // of the leaf
+	start                  int64 // of the chunk
+	withPrevious, withNext uint64
+	lastDefinition         int
+}
+
+func (h *shape) addPage(p *page, l leaf) error {
+	if !l.isNested || p.isDictionary {
+		return nil
+	}
+	for slot := range p.slots {
+		repetition, definition := p.levels(slot)
+		if repetition > 0 && min(definition, h.lastDefinition) < l.elementLevels[repetition-1] {
+			return errors.New("a list goes on although it is empty")
+		}
+		h.lastDefinition = definition
+		h.withPrevious, h.withNext = l.withPrevious.hash(h.withPrevious, repetition, definition), l.withNext.hash(h.withNext, repetition, definition)
+	}
+	return nil
+}
+
+// hash adds a slot to the hash for a group with these levels, unless it goes on with a list within that group.
+func (group levels) hash(sum uint64, repetition, definition int) uint64 {
+	if repetition > group.repetition {
+		return sum
+	}
+	return mix(sum+1, uint64(repetition<<8|min(definition, group.definition)))
 }
 
 func (a *accumulator) addPage(p *page, l leaf, buffer *[]uint64) {

@@ -81,7 +81,7 @@ func (t *table) holds(declared valueType, c node, isFromPath bool) bool {
 	}
 	for _, f := range t.files {
 		for _, p := range f.Partition {
-			if strings.EqualFold(p.Name, c.Name) && !p.isOf(declared) {
+			if sameName(p.Name, c.Name) && !p.isOf(declared) {
 				return false
 			}
 		}

@@ -13,10 +13,12 @@ import (
 type scanner struct {
 	readBuffer
 	footer
-	fields []node
-	leaves []leaf
+	footerBytes int64
+	fields      []node
+	leaves      []leaf
 
 	page    page
+	shape   shape // of the last leaf that was read
 	hashes  []uint64
 	arrays  [][]uint64 // see zeroed
 	entries []entry
@@ -43,7 +45,7 @@ func (s *scanner) withFile(ctx context.Context, from store.Store, o store.Object
 	if err != nil {
 		return err
 	}
-	s.leaves = leavesOf(s.fields)
+	s.leaves, s.shape = leavesOf(s.fields), shape{}
 	return use()
 }
 

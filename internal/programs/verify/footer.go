@@ -59,12 +59,12 @@ func (g rowGroup) extent() (start, end int64) {
 	return start, end
 }
 
-func (w *readBuffer) readFooter() (footer, error) {
+func (s *scanner) readFooter() (footer, error) {
 	// Most footers are within this much of the end, and then one request is enough.
 	const guess, trailer = 64 << 10, 8
 	var f footer
-	size := w.object.Size
-	tail, err := w.bytes(max(0, size-guess), min(size, guess))
+	size := s.object.Size
+	tail, err := s.bytes(max(0, size-guess), min(size, guess))
 	if err != nil {
 		return f, err
 	}
@@ -72,7 +72,8 @@ func (w *readBuffer) readFooter() (footer, error) {
 		return f, errors.New("it does not end in a Parquet footer, so it is cut short, encrypted or not Parquet")
 	}
 	length := int64(binary.LittleEndian.Uint32(tail[len(tail)-trailer:]))
-	data, err := w.bytes(size-trailer-length, length)
+	s.footerBytes = length
+	data, err := s.bytes(size-trailer-length, length)
 	if err != nil {
 		return f, err
 	}

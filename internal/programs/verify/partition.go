@@ -47,7 +47,7 @@ func parsePartition(steps []string) []partitionValue {
 // overrule returns a path's values with a line's own in their place, or after them.
 func overrule(inPath, own []partitionValue) []partitionValue {
 	for _, p := range own {
-		if at := slices.IndexFunc(inPath, func(q partitionValue) bool { return strings.EqualFold(p.Name, q.Name) }); at >= 0 {
+		if at := slices.IndexFunc(inPath, func(q partitionValue) bool { return sameName(p.Name, q.Name) }); at >= 0 {
 			inPath[at] = p
 		} else {
 			inPath = append(inPath, p)

@@ -3,14 +3,15 @@ package verify
 import (
 	"context"
 	"encoding/binary"
-	"encoding/json"
 	"errors"
+	"fmt"
 	"io"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
 
 	"lockstep"
+	"lockstep/internal/exactjson"
 	"lockstep/store"
 )
 
@@ -34,7 +35,7 @@ func plan(ctx context.Context, saved *lockstep.Saved) (*lockstep.Plan, error) {
 		return conclude(saved.Reports)
 	}
 	var job Job
-	if err := json.Unmarshal(saved.Args, &job); err != nil {
+	if err := exactjson.Unmarshal(saved.Args, &job); err != nil {
 		return nil, lockstep.Refuse(err)
 	}
 	c, files, err := begin(ctx, job)
@@ -44,18 +45,23 @@ func plan(ctx context.Context, saved *lockstep.Saved) (*lockstep.Plan, error) {
 	if err != nil {
 		return nil, lockstep.Refuse(err)
 	}
+	// A footer is held as it is read, as a copy, and decoded.
+	const footerCopies = 5
+	if need := footerCopies * max(c.Left.largestFooter, c.Right.largestFooter); saved.Memory > 0 && need > lockstep.ProgramMemory(saved.Memory) {
+		return nil, lockstep.Refuse(fmt.Errorf("an input's footer needs %d MiB of memory: give the workers more, or check without --workers", need>>20))
+	}
 	p := &lockstep.Plan{Label: "verify", Shares: make([][]byte, saved.Ranks)}
 	for _, o := range files {
 		p.Total += o.Rows
 	}
 	build, probe, output := c.build.split(saved.Ranks), c.probe.split(saved.Ranks), deal(files, saved.Ranks)
 	for rank := range p.Shares {
-		p.Shares[rank], err = json.Marshal(share{build[rank], probe[rank], output[rank]})
+		p.Shares[rank], err = exactjson.Marshal(share{build[rank], probe[rank], output[rank]})
 		if err != nil {
 			return nil, err
 		}
 	}
-	p.Common, err = json.Marshal(c.setup)
+	p.Common, err = exactjson.Marshal(c.setup)
 	return p, err
 }
 
@@ -74,7 +80,7 @@ func conclude(reports [][]byte) (*lockstep.Plan, error) {
 	var total totals
 	for _, report := range reports {
 		var f totals
-		if err := json.Unmarshal(report, &f); err != nil {
+		if err := exactjson.Unmarshal(report, &f); err != nil {
 			return nil, err
 		}
 		total = totals{total.Want.plus(f.Want), total.Got.plus(f.Got), total.Files + f.Files, append(total.Remarks, f.Remarks...)}
@@ -85,7 +91,7 @@ func conclude(reports [][]byte) (*lockstep.Plan, error) {
 func step(ctx context.Context, r *lockstep.Round) error {
 	var s setup
 	var mine share
-	if err := errors.Join(json.Unmarshal(r.Common(), &s), json.Unmarshal(r.Share(), &mine)); err != nil {
+	if err := errors.Join(exactjson.Unmarshal(r.Common(), &s), exactjson.Unmarshal(r.Share(), &mine)); err != nil {
 		return lockstep.Fatal(err)
 	}
 	c, err := s.open(ctx, new(stores))
@@ -122,7 +128,7 @@ func step(ctx context.Context, r *lockstep.Round) error {
 	if err := group.Wait(); err != nil {
 		return err
 	}
-	report, err := json.Marshal(found)
+	report, err := exactjson.Marshal(found)
 	r.Report(report)
 	return err
 }

@@ -2,9 +2,11 @@ package verify
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"strconv"
 	"strings"
+	"unicode/utf8"
 
 	"github.com/parquet-go/parquet-go/format"
 )
@@ -26,6 +28,12 @@ func parseSchema(elements []format.SchemaElement) ([]node, error) {
 	root, rest := parseNode(elements)
 	if len(rest) > 0 || len(root.Children) == 0 {
 		return nil, errors.New("its schema is damaged")
+	}
+	for _, l := range leavesOf(root.Children) {
+		const mostDigits = 1000 // in any engine
+		if isDecimal := strings.HasPrefix(l.Logical, "DECIMAL"); isDecimal && (l.Scale < 0 || l.Scale > l.Digits || l.Digits > mostDigits) {
+			return nil, fmt.Errorf("its schema is damaged: column %q is %s", root.Children[l.field].Name, l.Logical)
+		}
 	}
 	return root.Children, nil
 }
@@ -136,12 +144,12 @@ func (n node) shredded() (leaves []string) {
 func counterpart(among, siblings []node, i int) int {
 	earlier := 0
 	for _, sibling := range siblings[:i] {
-		if strings.EqualFold(sibling.Name, siblings[i].Name) {
+		if sameName(sibling.Name, siblings[i].Name) {
 			earlier++
 		}
 	}
 	for at, n := range among {
-		if !strings.EqualFold(n.Name, siblings[i].Name) {
+		if !sameName(n.Name, siblings[i].Name) {
 			continue
 		}
 		if earlier == 0 {
@@ -161,7 +169,13 @@ type leaf struct {
 	// For each definition level that has no value, how many steps of the leaf's path
 	// exist. Unlike the level, that does not depend on which steps were declared optional.
 	nullDepths []uint64
+	// elementLevels has, for each repetition level from 1, the definition level from which that list has an element.
+	elementLevels []int
+	// withPrevious and withNext are the levels of the innermost group that it shares with the leaf before, and after.
+	withPrevious, withNext levels
 }
+
+type levels struct{ repetition, definition int }
 
 func leavesOf(fields []node) []leaf {
 	var leaves []leaf
@@ -171,9 +185,13 @@ func leavesOf(fields []node) []leaf {
 			l.nullDepths = append(slices.Clip(l.nullDepths), depth)
 		}
 		if n.Repeated {
-			l.maxRepetition++
+			l.maxRepetition, l.elementLevels = l.maxRepetition+1, append(slices.Clip(l.elementLevels), len(l.nullDepths))
 		}
-		for _, child := range n.Children {
+		for i, child := range n.Children {
+			if i > 0 {
+				l.withPrevious = levels{l.maxRepetition, len(l.nullDepths)}
+				leaves[len(leaves)-1].withNext = l.withPrevious
+			}
 			walk(child, depth+1, l)
 		}
 		if !n.isGroup() {
@@ -193,5 +211,18 @@ func findColumn(columns []node, name string) int {
 	if at := slices.IndexFunc(columns, func(c node) bool { return c.Name == name }); at >= 0 {
 		return at
 	}
-	return slices.IndexFunc(columns, func(c node) bool { return strings.EqualFold(c.Name, name) })
+	return slices.IndexFunc(columns, func(c node) bool { return sameName(c.Name, name) })
+}
+
+// sameName compares in any case. To EqualFold alone, all bytes that are not UTF-8 are one character.
+func sameName(a, b string) bool {
+	others := func(name string) (found string) {
+		for at, r := range name {
+			if r == utf8.RuneError {
+				found += name[at : at+1]
+			}
+		}
+		return found
+	}
+	return strings.EqualFold(a, b) && others(a) == others(b)
 }

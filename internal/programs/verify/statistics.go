@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"strconv"
 
 	"github.com/parquet-go/parquet-go/encoding/thrift"
 	"github.com/parquet-go/parquet-go/format"
@@ -20,6 +21,55 @@ type statistics struct {
 	Nulls  thrift.Null[int64] `thrift:"3,optional"`
 	Max    []byte             `thrift:"5,optional"`
 	Min    []byte             `thrift:"6,optional"`
+	// A string's bound may be cut short unless these are set.
+	IsMaxExact bool `thrift:"7,optional"`
+	IsMinExact bool `thrift:"8,optional"`
+}
+
+// mayHoldOnly reports whether the file's statistics leave it open that a column has its partition's value in
+// every row. Writers agree only on how to spell strings, signed integers and dates.
+func (s *scanner) mayHoldOnly(p partitionValue) bool {
+	field := findColumn(s.fields, p.Name)
+	at := slices.IndexFunc(s.leaves, func(l leaf) bool { return l.field == field })
+	if at < 0 || s.leaves[at].isNested || (p.Text == nil || p.IsBare) && s.emptyFields()[field] {
+		return true
+	}
+	t := s.leaves[at].valueType
+	own, word := p.parse()
+	n, notInteger := strconv.ParseInt(string(p.Text), 10, 64)
+	isInteger, want := t.Bits > 0 && !t.Unsigned, p.Text
+	switch {
+	case t.Logical == "STRING", p.isNullIn(t) && (isInteger || t.Family == familyDate):
+	case isInteger && notInteger == nil:
+		if t.Width == 4 && n != int64(int32(n)) {
+			return s.Rows == 0
+		}
+		want = binary.LittleEndian.AppendUint64(nil, uint64(n))[:t.Width]
+	case t.Family == familyDate && own.Family == familyDate:
+		want = binary.LittleEndian.AppendUint32(nil, uint32(word))
+	default:
+		return true
+	}
+	return !slices.ContainsFunc(s.Groups, func(g rowGroup) bool {
+		if g.Rows == 0 || at >= len(g.Columns) {
+			return false
+		}
+		claimed := g.Columns[at].Chunk.Statistics
+		if p.isNullIn(t) {
+			return claimed.Nulls.Valid && claimed.Nulls.V < g.Rows
+		}
+		return claimed.Nulls.V > 0 || claimed.showsOtherThan(want, t.Width == 0)
+	})
+}
+
+// showsOtherThan reports whether the bounds are not those of one value alone.
+func (c statistics) showsOtherThan(value []byte, mayBeCut bool) bool {
+	if c.Min == nil {
+		c.Min, c.Max = c.OldMin, c.OldMax
+	}
+	isMinCut := mayBeCut && !c.IsMinExact && bytes.HasPrefix(value, c.Min)
+	isMaxCut := mayBeCut && !c.IsMaxExact && len(c.Max) <= len(value) && bytes.Compare(c.Max, value) > 0
+	return c.Min != nil && !bytes.Equal(c.Min, value) && !isMinCut || c.Max != nil && !bytes.Equal(c.Max, value) && !isMaxCut
 }
 
 // An audit compares a chunk's statistics with its pages.

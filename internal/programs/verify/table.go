@@ -27,8 +27,9 @@ type table struct {
 	// Remarks name the Parquet files that lie among the table's own and are not counted.
 	Remarks []string `json:"remarks,omitempty"`
 
-	files   []inputFile
-	guessed []string // the partition columns that were not given a type
+	files         []inputFile
+	largestFooter int64
+	guessed       []string // the partition columns that were not given a type
 }
 
 // inspectTable finds a table's files. It does not pick them out by name, as a
@@ -77,6 +78,14 @@ func (s *stores) inspectTable(ctx context.Context, side, url string, list []stri
 	}
 	t.Columns = uniteFiles(counted)
 	t.addPartitionColumns(counted)
+	for _, d := range counted {
+		t.largestFooter = max(t.largestFooter, d.footerBytes)
+		for _, p := range d.contradicted {
+			if !slices.Contains(t.FromPath, findColumn(t.Columns, p.Name)) {
+				return nil, fmt.Errorf("the partition value of %s is not what its column %q holds", d.url, p.Name)
+			}
+		}
+	}
 	if len(declared) == 0 {
 		return t, t.checkNullWord()
 	}
@@ -129,6 +138,9 @@ type description struct {
 	// By field: whether it is said to have only NULLs. That decides its type alone,
 	// and it is read all the same.
 	isEmpty []bool
+	// contradicted are the partition values for which the statistics show other values in a column of the same name.
+	contradicted []partitionValue
+	footerBytes  int64
 }
 
 // describe returns nil for an object that is not Parquet and makes no claim to be.
@@ -139,7 +151,7 @@ func (s *stores) describe(ctx context.Context, sc *scanner, f inputFile) (*descr
 	}
 	var d *description
 	err = sc.withFile(ctx, opened, f.Object, func() error {
-		d = &description{f.url, sc.annotatedFields(), sc.Rows, sc.emptyFields()}
+		d = &description{f.url, sc.annotatedFields(), sc.Rows, sc.emptyFields(), slices.DeleteFunc(slices.Clone(f.Partition), sc.mayHoldOnly), sc.footerBytes}
 		return nil
 	})
 	switch {
@@ -158,7 +170,8 @@ func (s *stores) describe(ctx context.Context, sc *scanner, f inputFile) (*descr
 }
 
 // uniteFiles returns the columns of some files, matched by name. A writer has to
-// guess the type of a column with no values, so that counts only where it agrees.
+// guess the type of a column with no values, so that counts only where it agrees,
+// and not at all for a flat column that has values in another file.
 func uniteFiles(files []*description) []node {
 	var columns []node
 	var origins []string // the file that gave each column its type
@@ -187,11 +200,12 @@ func uniteFiles(files []*description) []node {
 			columns[at] = united
 		}
 	}
+	valued := slices.Clone(columns)
 	for _, d := range files {
 		for i, f := range d.fields {
 			at := counterpart(columns, d.fields, i)
 			f.IsMasked = false // it counts only in a file with values, and those have been seen
-			if united, ok := unite(columns[at], f); ok && columns[at].Conflict == "" {
+			if united, ok := unite(columns[at], f); ok && columns[at].Conflict == "" && (valued[at].isNull() || f.isGroup()) {
 				columns[at] = united
 			}
 		}
@@ -224,7 +238,7 @@ func (t *table) adoptType(at int, other node) bool {
 	}
 	for _, f := range t.files {
 		for i, p := range f.Partition {
-			if strings.EqualFold(p.Name, c.Name) && p.isNullIn(c.valueType) {
+			if sameName(p.Name, c.Name) && p.isNullIn(c.valueType) {
 				f.Partition[i].Text = nil
 			}
 		}

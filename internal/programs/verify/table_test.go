@@ -1,6 +1,7 @@
 package verify_test
 
 import (
+	"bytes"
 	"encoding/json"
 	"errors"
 	"math"
@@ -283,4 +284,29 @@ func TestAFileLongerThanOneReadIsHashedWhole(t *testing.T) {
 	job, rows := newJob(t), slices.Repeat([]wideRow{{1, make([]byte, 30_000)}}, 600)
 	write(t, job.Left+"/a.parquet", rows)
 	wantRight(t, job, rows)
+}
+
+func TestMembersThatDisagreeOnTheirListStopTheCheck(t *testing.T) {
+	type entry struct {
+		A int32 `parquet:"a"`
+		B int32 `parquet:"b"`
+	}
+	type row struct {
+		Key     int64   `parquet:"key"`
+		Entries []entry `parquet:"entries,list"`
+	}
+	var file bytes.Buffer
+	w := parquet.NewWriter(&file, parquet.SchemaOf(row{}))
+	one := parquet.Int32Value(1)
+	_, err := w.WriteRows([]parquet.Row{{parquet.Int64Value(1).Level(0, 0, 0), one.Level(0, 1, 1), one.Level(1, 1, 1), one.Level(0, 1, 2)}})
+	if err := errors.Join(err, w.Close()); err != nil {
+		t.Fatal(err)
+	}
+	job := newJob(t)
+	put(t, job.Left+"/a.parquet", file.Bytes())
+	put(t, job.Out+"/a.parquet", file.Bytes())
+	job.RowsOnly = true
+	if _, err := verify.Check(t.Context(), job); err == nil || !strings.Contains(err.Error(), "disagree") {
+		t.Errorf("got %v", err)
+	}
 }

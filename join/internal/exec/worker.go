@@ -10,7 +10,6 @@ package exec
 
 import (
 	"context"
-	"encoding/json"
 	"fmt"
 	"runtime"
 	"slices"
@@ -18,6 +17,7 @@ import (
 	"time"
 
 	"lockstep"
+	"lockstep/internal/exactjson"
 	"lockstep/internal/parquet"
 	"lockstep/join/internal/scan"
 	"lockstep/join/internal/skew"
@@ -67,10 +67,10 @@ func Step(ctx context.Context, r *lockstep.Round) (err error) {
 }
 
 func (s *step) open() (err error) {
-	if err := json.Unmarshal(s.round.Common(), &s.Task); err != nil {
+	if err := exactjson.Unmarshal(s.round.Common(), &s.Task); err != nil {
 		return err
 	}
-	if err := json.Unmarshal(s.round.Share(), &s.share); err != nil || s.columns != nil {
+	if err := exactjson.Unmarshal(s.round.Share(), &s.share); err != nil || s.columns != nil {
 		return err
 	}
 	s.tables, err = s.Job.Open()
@@ -177,5 +177,5 @@ func (s *step) rowOptions(batchRows, batchBytes, readers int, travels bool) scan
 
 // keyOptions returns how some readers read the key columns, of which many segments are in flight.
 func (s *step) keyOptions(readers int) parquet.ReadOptions {
-	return parquet.ReadOptions{BatchBytes: s.Sizes.BatchBytes, Window: s.Sizes.Window / 4, PageBytes: s.pageBytes(readers)}
+	return parquet.ReadOptions{BatchBytes: s.Sizes.BatchBytes, Window: s.Sizes.Window / 4, PageBytes: s.pageBytes(readers), RowBytes: s.largestRow(false)}
 }

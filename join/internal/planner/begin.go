@@ -2,7 +2,6 @@ package planner
 
 import (
 	"context"
-	"encoding/json"
 	"fmt"
 	"io"
 	"math/rand/v2"
@@ -11,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"lockstep"
+	"lockstep/internal/exactjson"
 	"lockstep/internal/parquet"
 	"lockstep/join/internal/key"
 	"lockstep/join/internal/scan"
@@ -37,7 +37,7 @@ func readSample(ctx context.Context, in *table.Table, format *key.Format, t *tab
 func begin(ctx context.Context, s *lockstep.Saved, sample sampler) (*planner, error) {
 	p := &planner{saved: s, Ranks: make([]rankState, s.Ranks), Pace: pace{Slowdown: firstSlowdown}}
 	j := &p.Job
-	if err := json.Unmarshal(s.Args, &j.Args); err != nil {
+	if err := exactjson.Unmarshal(s.Args, &j.Args); err != nil {
 		return nil, fmt.Errorf("reading the join's arguments: %w", err)
 	}
 	if err := checkArgs(&j.Args, s.Ranks); err != nil {
@@ -52,6 +52,9 @@ func begin(ctx context.Context, s *lockstep.Saved, sample sampler) (*planner, er
 	j.Left, j.Right, j.LeftList, j.RightList, j.Seed = names[left].String(), names[right].String(), nil, nil, rand.Uint64()
 	j.Layout, err = newLayout(ctx, &j.Args, inputs)
 	if err != nil {
+		return nil, err
+	}
+	if err := fitFooters(inputs, s.Memory); err != nil {
 		return nil, err
 	}
 	p.notes = inputNotes(inputs)

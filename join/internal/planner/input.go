@@ -2,12 +2,12 @@ package planner
 
 import (
 	"context"
-	"encoding/json"
 	"fmt"
 
 	"golang.org/x/sync/errgroup"
 
 	"lockstep"
+	"lockstep/internal/exactjson"
 	"lockstep/join/internal/spec"
 	"lockstep/join/internal/table"
 )
@@ -15,7 +15,7 @@ import (
 // Inputs is the join's lockstep.Program.Inputs. It names the files of both tables.
 func Inputs(ctx context.Context, encoded []byte) ([]lockstep.Input, any, error) {
 	var args spec.Args
-	if err := json.Unmarshal(encoded, &args); err != nil {
+	if err := exactjson.Unmarshal(encoded, &args); err != nil {
 		return nil, nil, fmt.Errorf("reading the join's arguments: %w", err)
 	}
 	var files [2][]lockstep.Input
@@ -66,6 +66,21 @@ func inspect(ctx context.Context, sources [2]table.Source, s *lockstep.Saved) (t
 	}
 	err = looks.Wait()
 	return tables, err
+}
+
+// fitFooters refuses tables whose footers alone would fill a worker.
+func fitFooters(tables [2]*table.Table, memory int64) error {
+	leftKept, leftOpening := tables[left].FitFooters(memory)
+	rightKept, rightOpening := tables[right].FitFooters(memory)
+	need, room, larger := float64(leftKept+rightKept+max(leftOpening, rightOpening)), spec.PartitionRoom(memory), tables[left]
+	if need <= room {
+		return nil
+	}
+	if rightKept > leftKept {
+		larger = tables[right]
+	}
+	return fmt.Errorf("the footers of %s need about %.0f MiB of memory, and a worker of %d MiB has %.0f MiB for them: "+
+		"give the workers more memory, or write the table with fewer row groups in a file", larger.Source, need/spec.MiB, memory/spec.MiB, room/spec.MiB)
 }
 
 // inputNote is what the report's note "inputs" says of a table.

@@ -14,7 +14,6 @@ import (
 	"compress/flate"
 	"context"
 	"encoding/gob"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"maps"
@@ -22,6 +21,7 @@ import (
 	"time"
 
 	"lockstep"
+	"lockstep/internal/exactjson"
 	"lockstep/join/internal/skew"
 	"lockstep/join/internal/spec"
 )
@@ -234,9 +234,9 @@ func (p *planner) encode(shares []spec.Share) (plan *lockstep.Plan, err error) {
 			plan.Done += s.Rows()
 		}
 	}
-	plan.Common, err = json.Marshal(p.Task)
+	plan.Common, err = exactjson.Marshal(p.Task)
 	for _, share := range shares {
-		data, shareErr := json.Marshal(share)
+		data, shareErr := exactjson.Marshal(share)
 		plan.Shares, err = append(plan.Shares, data), errors.Join(err, shareErr)
 	}
 	// The state lists every input file and row group, and goes into the log with each round.

@@ -182,7 +182,7 @@ func (p *planner) fetches(side skew.Side, files []scan.Piece, waste int64) (piec
 		parts := min(float64(file.Rows())*t.RowBytes/float64(min(p.Sizes.Prefetch/2, largestFetch)), float64(1+last-first))
 		for _, part := range offsets.Divide(file.Span, max(int(math.Ceil(parts)), 1), nearestEdge) {
 			for _, piece := range t.Catalog.fetches(file, part, waste) {
-				if held+piece.Bytes > p.Sizes.Prefetch {
+				if held+piece.Bytes > p.Sizes.Prefetch || piece.LargeFooter { // of which each piece would have a copy
 					piece.Offset, piece.Bytes = 0, 0
 				} else if side == skew.Probe && p.Plan == spec.PlanLookup { // which holds all of a wave at once
 					held += piece.Bytes

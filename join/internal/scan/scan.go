@@ -55,6 +55,9 @@ func Start(ctx context.Context, inputs []*Input, o Options) *Scan {
 	if !slices.ContainsFunc(inputs, func(in *Input) bool { return in.Bytes == 0 && strings.HasPrefix(in.URL, "s3://") }) {
 		o.Ahead = 1 // There is no wait to hide, and each segment that is begun touches fresh memory.
 	}
+	if slices.ContainsFunc(inputs, func(in *Input) bool { return in.LargeFooter }) {
+		o.Ahead = 1 // A segment holds its file's footer.
+	}
 	sc := &Scan{segments: make(chan *Segment, o.Ahead-1), Cancel: cancel}
 	sc.running.Go(func() {
 		defer close(sc.segments)
@@ -69,7 +72,7 @@ func (sc *Scan) run(ctx context.Context, inputs []*Input, o Options) error {
 	for i, in := range inputs {
 		for ; opening < min(i+footersAhead, len(inputs)); opening++ {
 			later := inputs[opening]
-			if later.Bytes == 0 {
+			if later.Bytes == 0 && !later.LargeFooter {
 				sc.running.Go(func() { _, _ = later.open(ctx) }) // An error comes up again when it is due.
 			}
 		}

@@ -30,7 +30,7 @@ type Args struct {
 	// Codec compresses the output. Empty means the writer's default.
 	Codec string `json:"codec,omitempty"`
 	// PlainEncoding keeps dictionaries and delta coding out of the output, for readers
-	// such as fastparquet that get them wrong. The output is larger.
+	// that lack them. The output is larger.
 	PlainEncoding bool `json:"plain_encoding,omitempty"`
 	// MinRounds is the least number of probe rounds, if there are rows enough.
 	// Left at zero, rounds are some seconds each, so that a death costs little.

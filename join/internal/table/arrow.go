@@ -79,7 +79,7 @@ func (c *Column) readArrow(w *parsedFooter, t columnar.Type, stated *arrow.Field
 // childPath names a part of a column the same in every file.
 func childPath(path string, parent columnar.Type, i int) string {
 	if parent.Form == columnar.Struct {
-		return path + "." + strings.ToLower(parent.Children[i].Name)
+		return path + "." + columnar.LowerName(parent.Children[i].Name)
 	}
 	return fmt.Sprintf("%s[%d]", path, i)
 }

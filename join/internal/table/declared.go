@@ -41,7 +41,7 @@ func parseDeclaration(columns []string) (d declaration, err error) {
 	for _, column := range columns {
 		name, typeName, hasType := strings.Cut(column, ":")
 		name = unescape(name)
-		if slices.ContainsFunc(d.names, func(other string) bool { return strings.EqualFold(other, name) }) {
+		if slices.ContainsFunc(d.names, func(other string) bool { return columnar.SameName(other, name) }) {
 			return d, fmt.Errorf("%s has the column %q twice", columnsMark, name)
 		}
 		d.names = append(d.names, name)
@@ -90,7 +90,7 @@ func (d declaration) apply(found *columnar.Schema, files []File, footers []*parq
 // checkType refuses a file whose values in a column the declared type cannot hold.
 func checkType(declared columnar.Field, leaf *columnar.Leaf, f File, footer *parquet.File) error {
 	for _, p := range f.Partition {
-		if !strings.EqualFold(p.Name, declared.Name) {
+		if !columnar.SameName(p.Name, declared.Name) {
 			continue
 		}
 		if _, fits := p.encodeAs(leaf); !fits {

@@ -51,6 +51,8 @@ type File struct {
 	Size      int64            `json:"size"`
 	Version   string           `json:"version"`
 	Partition []PartitionValue `json:"partition,omitempty"`
+	// LargeFooter says that a worker has no room for many such footers, so none is read ahead or kept for long.
+	LargeFooter bool `json:"large_footer,omitempty"`
 
 	named bool // by the user, and not merely found in a directory
 }

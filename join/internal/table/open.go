@@ -51,7 +51,7 @@ type footer struct {
 // table's schema: a column that the file lacks is NULL, integers are widened, and
 // partition columns are constant. ReadOptions.Fields chooses among the table's columns.
 func (o *Opener) Open(ctx context.Context, f File) (*parquet.View, error) {
-	known := o.footerOf(f.URL)
+	known := o.footerOf(f)
 	known.mu.Lock()
 	defer known.mu.Unlock()
 	if known.file == nil {
@@ -103,16 +103,30 @@ func (l *loadedRange) ReadAt(ctx context.Context, o store.Object, p []byte, offs
 	return err
 }
 
-func (o *Opener) footerOf(url string) *footer {
+func (o *Opener) footerOf(f File) *footer {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	if o.footers[url] == nil {
-		if o.footers == nil || len(o.footers) >= keptFooters {
+	if o.footers[f.URL] == nil {
+		if o.footers == nil || len(o.footers) >= keptFooters || f.LargeFooter {
 			o.footers = map[string]*footer{}
 		}
-		o.footers[url] = new(footer)
+		o.footers[f.URL] = new(footer)
 	}
-	return o.footers[url]
+	return o.footers[f.URL]
+}
+
+// FitFooters marks the files whose footers are large for a worker with so much memory. It returns
+// what a worker needs for those: it may still read one file's rows while it opens the next.
+func (t *Table) FitFooters(memory int64) (kept, opening int64) {
+	const shareOfKept = 8 // of the memory, for all keptFooters
+	var largest, second int64
+	for i, f := range t.Files {
+		if size := f.footer.Footprint; len(f.Groups) > 0 && size > memory/shareOfKept/keptFooters {
+			t.Files[i].LargeFooter = true
+			largest, second, opening = max(largest, size), max(second, min(largest, size)), max(opening, f.footer.FooterBytes)
+		}
+	}
+	return largest + second, opening
 }
 
 func (o *Opener) view(footer *parquet.File, f File) (*parquet.View, error) {

@@ -10,7 +10,7 @@ import (
 	"lockstep/internal/columnar"
 )
 
-const pandasKey = "pandas"
+const pandasKey, pandasZoneTopic = "pandas", "the time zone in pandas"
 
 // pandasFrame is what pandas notes in a footer.
 type pandasFrame struct {
@@ -93,10 +93,10 @@ func (c *Column) readPandas(w *parsedFooter, t columnar.Type) error {
 		c.noteOrderedCategories(w, t)
 	}
 	zone, _ := stated.Metadata["timezone"].(string)
-	return c.assert(w, "the time zone in pandas", zone)
+	return c.assert(w, pandasZoneTopic, zone)
 }
 
-// pandasMetadata returns nil unless a column comes from pandas. The result of a
+// pandasMetadata returns nil unless a column comes from pandas or has a time zone. The result of a
 // join has no index: a column that was one is an ordinary column.
 func pandasMetadata(types []columnar.Type, columns []*Column) map[string]any {
 	var entries []pandasColumn
@@ -121,35 +121,39 @@ func pandasMetadata(types []columnar.Type, columns []*Column) map[string]any {
 			}
 			entry.NumpyType = dtype
 		} else if columns[i].widened {
-			if entry.PandasType != "datetimetz" || t.Form != columnar.Value {
-				continue // or pandas would narrow it again
-			}
-			entry.NumpyType = timeDtype(t.Leaf)
+			continue // or pandas would narrow it again
 		}
-		entries, listed[t.Name] = append(entries, entry), true
+		entries, listed[t.Name] = append(entries, entry), t.Form == columnar.Value
 	}
-	if entries == nil {
+	// fastparquet learns time zones from here alone, and cannot open a file whose list lacks a date or a timestamp.
+	isNeeded := entries != nil
+	for i, t := range types {
+		if !listed[t.Name] {
+			times := columns[i].pandasTimes(t, t.Name, "")
+			isNeeded = isNeeded || slices.ContainsFunc(times, func(p pandasColumn) bool { return p.Metadata != nil })
+			entries = append(entries, times...)
+		}
+	}
+	if !isNeeded {
 		return nil
-	}
-	// Once there is such metadata, fastparquet cannot open a file unless it lists every date and timestamp.
-	var list func(name string, t columnar.Type)
-	list = func(name string, t columnar.Type) {
-		switch {
-		case t.Form == columnar.Struct:
-			for _, member := range t.Children {
-				list(name+"."+member.Name, member)
-			}
-		case t.Form == columnar.Value && !listed[name] && (t.Leaf.Kind == columnar.Date || t.Leaf.Kind == columnar.Timestamp):
-			entries = append(entries, pandasColumn{Name: name, FieldName: name, PandasType: "datetime", NumpyType: timeDtype(t.Leaf)})
-		}
-	}
-	for _, t := range types {
-		list(t.Name, t)
 	}
 	return map[string]any{"columns": entries, "index_columns": []string{}, "column_indexes": []string{}}
 }
 
-// timeDtype returns the dtype that fastparquet gives to a date or a timestamp in a file that states none.
-func timeDtype(leaf *columnar.Leaf) string {
-	return "datetime64[" + cmp.Or(map[int64]string{1e6: "ms", 1e3: "us"}[leaf.Unit], "ns") + "]"
+// pandasTimes returns entries for the dates and timestamps in a part of the column. To fastparquet,
+// each member of a struct is a column with a dotted name.
+func (c *Column) pandasTimes(t columnar.Type, name, path string) (entries []pandasColumn) {
+	for i := 0; t.Form == columnar.Struct && i < len(t.Children); i++ {
+		entries = append(entries, c.pandasTimes(t.Children[i], name+"."+t.Children[i].Name, childPath(path, t, i))...)
+	}
+	if t.Form != columnar.Value || t.Leaf.Kind != columnar.Date && t.Leaf.Kind != columnar.Timestamp {
+		return entries
+	}
+	unit := cmp.Or(map[int64]string{1e6: "ms", 1e3: "us"}[t.Leaf.Unit], "ns")
+	entry := pandasColumn{Name: name, FieldName: name, PandasType: "datetime", NumpyType: "datetime64[" + unit + "]"}
+	if t.Leaf.Zoned {
+		zone := cmp.Or(c.assertions[pandasZoneTopic].value, c.arrowField(t, path).Type.Zone)
+		entry.PandasType, entry.Metadata = "datetimetz", map[string]any{"timezone": zone}
+	}
+	return []pandasColumn{entry}
 }

@@ -24,7 +24,7 @@ type PartitionValue struct {
 }
 
 func (p PartitionValue) sameColumn(other PartitionValue) bool {
-	return strings.EqualFold(p.Name, other.Name)
+	return columnar.SameName(p.Name, other.Name)
 }
 
 const (

@@ -15,8 +15,13 @@ const (
 	blockSize  = miniblocks * groupSize
 )
 
+// fastparquet reads other values than were written, or crashes, if differences take more bits than this.
+const widestSafe = 28
+
 // Append encodes values, of which there must be one at least. Differences wrap around in T.
-func Append[T int32 | int64](dst []byte, values []T) []byte {
+// It also reports whether all common readers would get the result right.
+func Append[T int32 | int64](dst []byte, values []T) (_ []byte, safe bool) {
+	safe = true
 	dst = binary.AppendUvarint(binary.AppendUvarint(dst, blockSize), miniblocks)
 	dst = binary.AppendVarint(binary.AppendUvarint(dst, uint64(len(values))), int64(values[0]))
 	var deltas [blockSize]T
@@ -29,9 +34,12 @@ func Append[T int32 | int64](dst []byte, values []T) []byte {
 		for i := n; i < blockSize; i++ {
 			deltas[i] = least
 		}
-		dst = appendBlock(binary.AppendVarint(dst, int64(least)), &deltas, least, n)
+		dst = binary.AppendVarint(dst, int64(least))
+		widths := len(dst)
+		dst = appendBlock(dst, &deltas, least, n)
+		safe = safe && slices.Max(dst[widths:][:miniblocks]) <= widestSafe
 	}
-	return dst
+	return dst, safe
 }
 
 func appendBlock[T int32 | int64](dst []byte, deltas *[blockSize]T, least T, n int) []byte {

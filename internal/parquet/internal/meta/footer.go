@@ -16,6 +16,9 @@ type Footer struct {
 	CreatedBy string                             `thrift:"6,optional"`
 }
 
+// RowGroupsField is the number of Footer.RowGroups.
+const RowGroupsField = 4
+
 // KeyValue is an entry of a file's metadata.
 type KeyValue struct {
 	Key   string `thrift:"1,required"`

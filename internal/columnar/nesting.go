@@ -1,0 +1,94 @@
+package columnar
+
+import (
+	"fmt"
+	"slices"
+)
+
+// A pathStep is a node of a schema, with its levels.
+type pathStep struct {
+	node     int // tells it from the others in its schema
+	def, rep uint8
+}
+
+// CheckNesting refuses levels that describe no rows, as damage can leave them: a list that goes on
+// although it is empty, or members of a struct or a map that disagree on where that is, or is NULL.
+// The columns of b were read from leaves of one schema, which leaf returns.
+func CheckNesting(b *Batch, leaf func(column int) *Leaf) error {
+	for i := range b.Columns {
+		c, own := &b.Columns[i], leaf(i)
+		if !c.listsAreWhole(own.steps) {
+			return fmt.Errorf("in column %q, a list goes on although it is empty", own.Name())
+		}
+		if i == 0 {
+			continue
+		}
+		before, shared := leaf(i-1), 0
+		for shared < min(len(own.steps), len(before.steps)) && own.steps[shared] == before.steps[shared] {
+			shared++
+		}
+		if shared > 0 && !c.agreesWith(&b.Columns[i-1], own.steps[shared-1]) {
+			return fmt.Errorf("columns %q and %q disagree on their lists or NULLs", before.Name(), own.Name())
+		}
+	}
+	return nil
+}
+
+// listsAreWhole reports whether each slot that goes on with a list, and the one before it, is an element of that list.
+func (c *Column) listsAreWhole(steps []pathStep) bool {
+	if len(c.Def) == 0 || len(c.Rep) == 0 {
+		return true
+	}
+	var element [maxNesting + 2]uint8 // by repetition level: the least definition level of an element
+	for _, step := range slices.Backward(steps) {
+		element[step.rep] = step.def
+	}
+	for slot, rep := range c.Rep {
+		if rep > 0 && (slot == 0 || min(c.Def[slot], c.Def[slot-1]) < element[rep]) {
+			return false
+		}
+	}
+	return true
+}
+
+// agreesWith reports whether two columns have the same levels, as far as a parent of both.
+func (c *Column) agreesWith(other *Column, parent pathStep) bool {
+	if parent.rep == 0 && len(c.Def) == 0 && len(other.Def) == 0 {
+		return true
+	}
+	ours, theirs := levelCursor{c, parent, 0, c.Slots()}, levelCursor{other, parent, 0, other.Slots()}
+	for {
+		if levels := ours.next(); levels != theirs.next() {
+			return false
+		} else if levels == noLevels {
+			return true
+		}
+	}
+}
+
+// A levelCursor goes through the levels that a column gives to one of its parents.
+type levelCursor struct {
+	*Column
+	parent    pathStep
+	slot, end int
+}
+
+const noLevels = -1
+
+// next returns both levels in one number.
+func (c *levelCursor) next() int {
+	for ; c.slot < c.end; c.slot++ {
+		rep, def := uint8(0), c.parent.def
+		if len(c.Rep) > 0 {
+			rep = c.Rep[c.slot]
+		}
+		if len(c.Def) > 0 {
+			def = min(def, c.Def[c.slot])
+		}
+		if rep <= c.parent.rep {
+			c.slot++
+			return int(rep)<<8 | int(def)
+		}
+	}
+	return noLevels
+}

@@ -1,0 +1,161 @@
+package endtoend
+
+import (
+	"bytes"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/apache/arrow-go/v18/arrow"
+
+	"lockstep/test/command"
+	"lockstep/test/duck"
+)
+
+// succeeds joins the whole left table, has verify agree with and without workers, and returns the output's location.
+func (c tableTrial) succeeds(flags ...string) (out string) {
+	c.Helper()
+	out = c.newOut()
+	if result := c.join(c.at(""), out, flags...); result.Status != 0 {
+		c.Fatal(result)
+	}
+	check := append([]string{"verify", "--left", c.at(""), "--right", c.Right, "--on", strings.Join(c.On, ","), "--out", out}, flags...)
+	command.Succeed(c.T, nil, check...)
+	command.Succeed(c.T, nil, append(check, "--workers", "2")...)
+	return out
+}
+
+// wantValues checks the distinct values of an expression in an output, in order and with commas between them.
+func (c tableTrial) wantValues(out, expression, want string) {
+	c.Helper()
+	query := fmt.Sprintf("SELECT string_agg(coalesce(v, '-'), ',' ORDER BY v) FROM (SELECT DISTINCT (%s)::VARCHAR AS v FROM %s)", expression, duck.Table(out))
+	if got := value[string](c.T, query); got != want {
+		c.Errorf("%s has the values %s, not %s", expression, got, want)
+	}
+}
+
+func TestAFilterSeesAPartitionKeyInItsOwnTablesType(t *testing.T) {
+	for _, test := range []struct{ values, rightType, where, want string }{
+		{"1 5 10 22", "VARCHAR", "k BETWEEN '1' AND '5'", "1,5"},
+		{"1 5 10 NULL", "VARCHAR", "k > 5 OR k IS NULL", "10"},
+		{"2024-02-29 2024-03-01", "VARCHAR", "k > DATE '2024-02-29'", "2024-03-01"},
+		{"true false", "BOOLEAN", "k > 'maybe'", "true"},
+	} {
+		t.Run(test.where, func(t *testing.T) {
+			c := newTableTrial(t, false)
+			for k := range strings.FieldsSeq(test.values) {
+				c.put("k="+k+"/p.parquet", "i AS pos")
+			}
+			write(t, c.Right+"/a.parquet", fmt.Sprintf("SELECT unnest(string_split('%s', ' '))::%s AS k", test.values, test.rightType))
+			c.wantValues(c.succeeds("--left-where", test.where), "k", test.want)
+		})
+	}
+}
+
+func TestAnEscapedSpellingOfNULLIsAString(t *testing.T) {
+	c := newTableTrial(t, false)
+	for _, site := range []string{"%5F_HIVE_DEFAULT_PARTITION__", "__HIVE_DEFAULT_PARTITION__", "%4EULL", "7"} {
+		c.put("site="+site+"/p.parquet", "i AS k")
+	}
+	c.wantValues(c.succeeds(), "site", "7,NULL,__HIVE_DEFAULT_PARTITION__,-")
+}
+
+func TestAPartitionIsNotNamedSoThatReadersTakeItForSomethingElse(t *testing.T) {
+	c := newTableTrial(t, false)
+	c.put("a.parquet", "i AS k, ['7', 'NULL', 'null', 'a._COPYING_', NULL][1 + i % 5] AS code")
+	c.Left = c.succeeds("--partition-by", "code")
+	for _, name := range []string{"%4EULL", "%6Eull", "a._COPYING%5F"} {
+		if _, err := os.Stat(c.Left + "/code=" + name); err != nil {
+			t.Error(err)
+		}
+	}
+	c.wantValues(c.succeeds(), "code", "7,NULL,a._COPYING_,null,-")
+}
+
+func TestNumbersThatStandForSomethingElseCannotBePartitionColumns(t *testing.T) {
+	c := newTableTrial(t, false)
+	month := arrow.Field{Name: "v", Type: arrow.PrimitiveTypes.Int64, Metadata: arrow.MetadataFrom(map[string]string{"ARROW:extension:name": "pandas.period"})}
+	k := arrow.Field{Name: "k", Type: arrow.PrimitiveTypes.Int64}
+	for phrase, metadata := range map[string]string{
+		"pandas.period": footer("ARROW:schema", arrowSchema(t, k, month)),
+		"a duration":    footer("ARROW:schema", arrowSchema(t, k, arrow.Field{Name: "v", Type: arrow.FixedWidthTypes.Duration_ms})),
+		"interval day":  footer("org.apache.spark.sql.parquet.row.metadata", `{"fields": [{"name": "v", "type": "interval day"}]}`),
+	} {
+		c.put("a.parquet", "i AS k, i % 2 AS v", metadata)
+		if result := c.join(c.at(""), c.newOut(), "--partition-by", "v"); result.Status != 2 || !strings.Contains(result.Stderr, phrase) {
+			t.Error(result)
+		}
+	}
+}
+
+func TestAPathThatAnyStatisticContradictsIsRefused(t *testing.T) {
+	c := newTableTrial(t, false)
+	for path, stored := range map[string]string{
+		"v=2024-01-01": "DATE '2024-01-01' + (i // 4999)::INT", "v=chr12": "'chr1'", "v=chr1": "if(i = 4999, 'chr12', 'chr1')",
+		"v=7": "nullif(7, i)", "v=01": "2", "v=4294967297": "1::INT",
+	} {
+		write(t, c.Left+"/"+path+"/a.parquet", "SELECT i AS k, "+stored+" AS v FROM range(5000) t(i)", "ROW_GROUP_SIZE 2048")
+		c.bothRefuse(c.at(path+"/*"), `"v"`, path)
+	}
+	c.put("right/v=01/a.parquet", "i AS k, 1 AS v")
+	c.joins(c.at("right"), c.read("hive_partitioning = false", "right/*/*"))
+}
+
+func TestPandasIsToldOfTheNullsThatOtherFilesBringAndOfEveryTime(t *testing.T) {
+	c := newTableTrial(t, false)
+	entry := func(name string) string {
+		return fmt.Sprintf(`{"name": %q, "field_name": %[1]q, "pandas_type": "int64", "numpy_type": "int64"}`, name)
+	}
+	c.put("a.parquet", "i AS k, i AS lacking, i AS gaps", footer("pandas", `{"columns": [`+entry("k")+","+entry("lacking")+","+entry("gaps")+"]}"))
+	c.put("b.parquet", "i AS k, nullif(i, 3) AS gaps, DATE '2024-02-29' AS day, {seen: TIMESTAMPTZ '2024-02-29'} AS s")
+	c.mentions(c.joinsAll()("pandas"), `"k","pandas_type":"int64","numpy_type":"int64"`,
+		`"lacking","pandas_type":"int64","numpy_type":"Int64"`, `"gaps","pandas_type":"int64","numpy_type":"Int64"`,
+		`"day","pandas_type":"datetime"`, `"s.seen","pandas_type":"datetimetz","numpy_type":"datetime64[us]","metadata":{"timezone":"UTC"}`)
+}
+
+func TestAColumnThatIsAllNullInAFileTakesTheOthersType(t *testing.T) {
+	c := newTableTrial(t, false)
+	c.put("a.parquet", "i AS k, TIMESTAMP '9999-12-31' AS valid_to, 1::INT AS n")
+	c.put("b.parquet", "i AS k, NULL::TIMESTAMP_NS AS valid_to, NULL::BIGINT AS n")
+	c.wantValues(c.succeeds(), "year(valid_to) || typeof(n)", "9999INTEGER,-")
+}
+
+// respell replaces some bytes of a file, as DuckDB writes only UTF-8.
+func respell(t *testing.T, path string, pairs ...string) {
+	data, err := os.ReadFile(path)
+	must(t, err)
+	must(t, os.WriteFile(path, []byte(strings.NewReplacer(pairs...).Replace(string(data))), 0o644))
+}
+
+func TestPartitionValuesAndFiltersKeepBytesThatAreNotUTF8(t *testing.T) {
+	c := newTableTrial(t, false)
+	c.put("name=M%FCller/p.parquet", "1 AS n")
+	c.put("name=M%F6ller/p.parquet", "2 AS n")
+	c.put("name=Meier/p.parquet", "3 AS n")
+	write(t, c.Right+"/a.parquet", `SELECT unnest(['M\xFCller'::BLOB, 'M\xF6ller'::BLOB, 'Meier'::BLOB]) AS name, unnest([10, 20, 30]) AS partner`)
+	c.On = []string{"name"}
+	c.wantValues(c.succeeds("--left-columns", "n"), "n + partner", "11,22,33")
+	c.wantValues(c.succeeds("--left-columns", "n", "--left-where", "name <> 'M\xfcller'"), "n + partner", "22,33")
+}
+
+func TestColumnNamesKeepBytesThatAreNotUTF8(t *testing.T) {
+	const size, greetings = "Gr\xf6\xdfe", "Gr\xfc\xdfe"
+	c := newTableTrial(t, false)
+	for file, name := range map[string]string{"a.parquet": size, "b.parquet": greetings} {
+		c.put(file, "i AS k, i AS placeholder")
+		respell(t, c.Left+"/"+file, "placeholder", name+"______")
+	}
+	for _, flags := range [][]string{nil, {"--left-columns", greetings + "______," + size + "______"}} {
+		files, _ := filepath.Glob(c.succeeds(flags...) + "/*.parquet")
+		data, err := os.ReadFile(files[0])
+		must(t, err)
+		if !bytes.Contains(data, []byte(size)) || !bytes.Contains(data, []byte(greetings)) {
+			t.Errorf("with %q, a column is gone", flags)
+		}
+	}
+	if result := c.join(c.at(""), c.newOut(), "--partition-by", size+"______"); result.Status != 2 {
+		t.Error(result)
+	}
+}
