@@ -17,7 +17,7 @@ type Job struct {
 	// Args is what the program gets from Saved.Args and Round.Args.
 	Args []byte
 	// Out is a directory or s3://bucket/prefix, for the job's output and its log.
-	// It must hold nothing else.
+	// It must hold nothing else, and its absolute name must be UTF-8.
 	Out string
 	// Overwrite replaces an earlier job's output, which stays whole until the new one is ready.
 	Overwrite bool
@@ -46,6 +46,9 @@ type Job struct {
 	RequireDirect bool
 	// RoundTimeout fails the job after so long without a saved round. The default is 20 minutes.
 	RoundTimeout time.Duration
+	// HangTimeout is how long a step in Python may do nothing before its worker is replaced.
+	// Unlike Args, it may be changed when the job is resumed.
+	HangTimeout time.Duration
 	// MaxRows limits the rows of the output, and MaxCost the dollars for workers and requests at AWS's
 	// list prices. A job that is expected to pass one is refused, and one that does fails. With a higher
 	// limit it resumes. Zero means no limit, but for one on rows that the program may set, as the join does.
@@ -118,6 +121,7 @@ func (j Job) check() error {
 		return errors.New("--require-direct rules out --topology grid and --exchange store")
 	}
 	return errors.Join(
+		wire.CheckText("the output location", j.Out), wire.CheckText("the program's name", j.Program.Name),
 		checkSign("memory", j.Memory), checkSign("lifetime", j.Lifetime), checkSign("link-rate", j.LinkRate), checkSign("link-burst", j.LinkBurst),
 		checkSign("round-timeout", j.RoundTimeout), checkSign("window", j.Window), checkSign("max-rows", j.MaxRows),
 		checkChoice("topology", j.Topology, TopologyAuto, TopologyFull, TopologyGrid),

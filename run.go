@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"slices"
 	"time"
 
 	"lockstep/internal/coordinator"
@@ -39,9 +40,14 @@ func Run(ctx context.Context, job Job) (Result, error) {
 				return nil, err
 			}
 		}
+		config := s.config()
+		var err error
+		if config.Build, err = s.build(); err != nil {
+			return nil, err
+		}
 		return s.Platform.Run(ctx, s.Job, submit.Submission{
 			Job: submit.Job{
-				Config: s.config(), Executable: s.Executable, Relays: max(cmp.Or(s.Relays, DefaultRelays), 0),
+				Config: config, Executable: s.Executable, Relays: max(cmp.Or(s.Relays, DefaultRelays), 0),
 				Watch: s.progress.Show, Log: s.progress.Log,
 			},
 			Began: s.began, Progress: s.progress, Events: s.Events,
@@ -66,7 +72,7 @@ type submission struct {
 // do checks a job, has action run or estimate it, and returns the result. An
 // error from action refuses the job, unless it says itself that it fails it.
 func (j Job) do(ctx context.Context, action func(*submission, context.Context) (*report.Report, error)) (Result, error) {
-	j.Out = store.Absolute(j.Out)
+	j.Out, j.Args = store.Absolute(j.Out), slices.Clone(j.Args)
 	j.Memory, j.Lifetime = cmp.Or(j.Memory, limits.DefaultMemory), cmp.Or(j.Lifetime, limits.DefaultLifetime)
 	if j.Platform == nil {
 		return newResult(submit.Stopped(j.config(), report.Refused, errors.New("the job names no Platform: for this machine, give a lab.Local")))
@@ -95,7 +101,7 @@ func (j Job) do(ctx context.Context, action func(*submission, context.Context) (
 func (j Job) config() coordinator.Config {
 	return coordinator.Config{
 		Settings: control.Settings{
-			Out: j.Out, Program: j.Program.Name, Args: j.Args, Ranks: j.ranks(), Limits: j.limits, Window: j.Window,
+			Out: j.Out, Program: j.Program.Name, Args: j.Args, Ranks: j.ranks(), Limits: j.limits, Window: j.Window, HangTimeout: j.HangTimeout,
 			Topology: control.Topology(j.Topology), Exchange: control.ExchangeMode(j.Exchange), RequireDirect: j.RequireDirect,
 		},
 		Recovery: coordinator.RecoveryMode(j.Recovery), RoundTimeout: j.RoundTimeout, Overwrite: j.Overwrite,

@@ -1,16 +1,20 @@
 package main
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
-	"time"
+	"runtime"
+	"slices"
 
 	"github.com/spf13/cobra"
 
 	"lockstep"
+	"lockstep/internal/build"
 	"lockstep/internal/python"
 	"lockstep/internal/report/display"
 	"lockstep/store"
@@ -20,7 +24,6 @@ func runCommand() *cobra.Command {
 	var (
 		job             jobFlags
 		name, text, out string
-		hangTimeout     time.Duration
 	)
 	cmd := &cobra.Command{
 		Use:   "run DIRECTORY|EXECUTABLE|FILE.py",
@@ -30,7 +33,7 @@ The same command resumes the job, unless the program has changed since.
 
 A Go program's main calls lockstep.Main. Given the directory of its source, run builds
 it first. The lab runs that executable as its workers. On Lambda, or on lab hosts, the
-function must have the same one: see lockstep deploy.
+function must have one of the same source, or the job is refused: see lockstep deploy.
 
 A Python program has a function step(r). It runs under the Python that this command
 was installed for, or LOCKSTEP_PYTHON, or python3. Its --recovery is round by default.`,
@@ -43,7 +46,8 @@ was installed for, or LOCKSTEP_PYTHON, or python3. Its --recovery is round by de
 			var err error
 			if isPython(paths[0]) {
 				program = python.Program
-				args, err = python.NewArgs(paths[0], text, hangTimeout)
+				args, err = python.NewArgs(paths[0], text)
+				err = cmp.Or(python.CheckHangTimeout(job.HangTimeout), err)
 				if !cmd.Flags().Changed("recovery") {
 					job.Recovery = lockstep.RecoveryRound // Such steps are seldom deterministic.
 				}
@@ -71,7 +75,7 @@ was installed for, or LOCKSTEP_PYTHON, or python3. Its --recovery is round by de
 	flags := cmd.Flags()
 	flags.StringVar(&name, "program", "", "the `name` of the program, if the executable has several")
 	flags.StringVar(&text, "args", "", "`text` for the program, which it gets from Round.Args or r.args")
-	flags.DurationVar(&hangTimeout, "hang-timeout", python.DefaultHangTimeout, "replace a worker whose Python step computes nothing for this long, outside a collective")
+	flags.DurationVar(&job.HangTimeout, "hang-timeout", python.DefaultHangTimeout, "replace a worker whose Python step computes nothing for this long, outside a collective")
 	flags.StringVar(&out, "out", "", "the `URL` for the job's output and log, which must hold nothing else")
 	job.addOverwrite(cmd)
 	job.add(cmd)
@@ -98,12 +102,33 @@ func executableOf(ctx context.Context, path string, env ...string) (executable s
 		return "", nil, err
 	}
 	executable, remove = filepath.Join(scratch, "program"), func() { os.RemoveAll(scratch) }
-	// A job is known by its executable's hash, which a commit or an untracked file must not change.
-	build := exec.CommandContext(ctx, "go", "build", "-C", path, "-buildvcs=false", "-o", executable)
-	build.Env, build.Stderr = append(os.Environ(), env...), os.Stderr
-	if err := build.Run(); err != nil {
+	if err := compile(ctx, path, executable, env); err != nil {
 		remove()
 		return "", nil, fmt.Errorf("building %s: %w", path, err)
 	}
 	return executable, remove, nil
+}
+
+// compile builds the source in a directory, and stamps an executable for Linux with its hash.
+func compile(ctx context.Context, directory, executable string, env []string) error {
+	plain := build.Go{Directory: directory}
+	source, err := plain.Source(ctx, ".")
+	if err != nil {
+		return err
+	}
+	// A job is known by its executable's hash, which a commit or an untracked file must not change.
+	cmd := exec.CommandContext(ctx, "go", "build", "-C", directory, "-buildvcs=false", "-o", executable)
+	cmd.Env, cmd.Stderr = append(os.Environ(), env...), os.Stderr
+	if err := cmd.Run(); err != nil || runtime.GOOS != "linux" && !slices.Contains(env, "GOOS=linux") {
+		return err
+	}
+	if now, err := plain.Source(ctx, "."); err != nil || now != source {
+		return cmp.Or(err, errors.New("it was edited meanwhile: try again"))
+	}
+	file, err := os.OpenFile(executable, os.O_WRONLY|os.O_APPEND, 0)
+	if err != nil {
+		return err
+	}
+	_, err = file.Write(build.Stamp(source))
+	return errors.Join(err, file.Close())
 }

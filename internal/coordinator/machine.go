@@ -11,8 +11,9 @@
 //   - A round is opened only after the entry that saved the one before.
 //   - A saved round is withdrawn only if the store has lost something that it, or
 //     a round before it, made.
+//   - A rank gets a new holder only once the log bars its earlier ones.
 //   - Nothing but the log needs to survive. Who holds which rank is learned
-//     again from the workers, as far as certificates and revocations prove it.
+//     again from the workers, as far as their certificates prove it.
 //
 // Suspecting a worker wrongly costs time and nothing else, so no timer here
 // matters to correctness.
@@ -61,7 +62,7 @@ type (
 		Last *joblog.Plan
 		Save *joblog.Save
 	}
-	// Append writes the next log entry. The answer is Appended.
+	// Append writes the next log entry. The answer is Appended, and no other comes before that.
 	Append struct{ Entry joblog.Entry }
 	// Publish makes the committed files appear. If one is lost, the answer is FileLost.
 	Publish struct{}
@@ -99,6 +100,11 @@ type Machine struct {
 	// spares wait for a rank, in the order of their arrival.
 	spares        []holder
 	spareLaunches int
+	// waiting are the new workers whose ranks are not free yet.
+	waiting []waitingHello
+	// appending is set while an entry is being written, and queued is a Save or a Redo that must follow it.
+	appending bool
+	queued    *joblog.Entry
 	// changes and revocations have yet to be sent to the workers.
 	changes     []wire.Peer
 	revocations []control.Revocation
@@ -106,6 +112,8 @@ type Machine struct {
 	arrivedAt time.Duration
 	// arrivals is how many ranks have had one.
 	arrivals int
+	// wasFull says that every rank has had one under an earlier coordinator of the same command.
+	wasFull bool
 
 	opened      time.Duration
 	checkpoints []*joblog.Checkpoint
@@ -116,6 +124,8 @@ type Machine struct {
 	errors      int          // of all ranks in this round
 	saving      *joblog.Save // the round to log, while the program plans the next
 	incidents   []report.Incident
+	// earlyRedo is a survivor's call for a redo, which came before the round was opened again.
+	earlyRedo *control.Failure
 	// lateFailure came after the commit. It ends the job only if a rollback withdraws the commit.
 	lateFailure *control.Failure
 
@@ -132,14 +142,15 @@ func NewMachine(c Config, log *joblog.History) *Machine {
 		ranks: make([]rankState, c.Ranks), conns: map[Conn]wire.Rank{}, unused: map[wire.Incarnation]bool{},
 		stragglers: straggler.New(c.Ranks, c.LinkRate),
 	}
-	m.checkpoints = make([]*joblog.Checkpoint, c.Ranks)
+	m.checkpoints, m.wasFull = make([]*joblog.Checkpoint, c.Ranks), log.SavedSinceResume()
 	m.arrivedAt, m.detector = m.now, detector.New(c.Ranks, m.now)
 	var saved wire.Attempt
 	if log.Saved != nil {
 		saved = log.Saved.Attempt
 	}
 	for r := range m.ranks {
-		m.ranks[r].floor = log.Floor(wire.Rank(r))
+		floor := log.Floor(wire.Rank(r))
+		m.ranks[r].floor, m.ranks[r].revoked, m.ranks[r].inherited = floor, floor, floor != 0
 	}
 	m.recordAt(saved, event.Event{Kind: event.TookOver, Rank: event.NoRank, Entry: uint32(log.Epoch)})
 	if log.Committed() {
@@ -165,6 +176,8 @@ func (m *Machine) Message(c Conn, up control.Up) {
 	}
 	m.detector.Heard(r)
 	switch {
+	case m.log.Attempt.Before(up.Attempt):
+		m.evict(r, aheadOfLog)
 	case up.Heartbeat != nil:
 		m.onHeartbeat(r, up.Attempt, up.Heartbeat)
 		m.replaceIfSlow(r, up.Attempt, up.Heartbeat)
@@ -212,6 +225,7 @@ func (m *Machine) dismissAll(reason string) {
 		m.send(wire.Rank(r), control.Down{Dismiss: reason})
 	}
 	m.dismissSpares(reason, func(holder) bool { return true })
+	m.answerWaiting()
 }
 
 // Connected returns how many workers hold a rank and have a connection.

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"lockstep/internal/proto/control"
-	"lockstep/internal/proto/identity"
 	"lockstep/internal/proto/wire"
 	"lockstep/internal/report"
 	"lockstep/internal/report/event"
@@ -19,9 +18,11 @@ type rankState struct {
 	// floor is the lowest incarnation that may still hold the rank, and latest
 	// the highest that has held it under this coordinator.
 	floor, latest wire.Incarnation
-	// revoked is the highest floor that workers have been told of, and ticket
+	// revoked is the highest floor that the log has or is to get, and ticket
 	// the incarnation that the last launch was for.
 	revoked, ticket wire.Incarnation
+	// inherited says that it is known to have had a holder under an earlier coordinator.
+	inherited bool
 
 	launchAt  time.Duration // when to launch next, while vacant
 	launches  int           // since it was last held
@@ -74,20 +75,22 @@ func (m *Machine) Hello(c Conn, hello control.Hello, caller Caller) {
 		return
 	}
 	m.inheritRevocations(hello.Revocations)
-	worker := holder{key: caller.Key, conn: c, arrivedAt: m.now, deadline: m.now + cmp.Or(hello.Lifetime, m.config.Lifetime)}
+	worker := holder{key: caller.Key, conn: c, arrivedAt: m.now - hello.Age, deadline: m.now + cmp.Or(hello.Lifetime, m.config.Lifetime)}
 	var refusal string
 	switch {
 	case m.phase == over:
 		refusal = "the job is over"
-	case hello.Version != wire.Version:
-		refusal = identity.Name{Role: identity.Worker, Version: hello.Version}.CheckVersion().Error()
+	case m.config.otherCode(hello) != "":
+		refusal = m.config.otherCode(hello)
 		if m.isExpected(hello.Peer) {
 			m.cannotRun(refusal) // Every worker that we launch will be the same.
 		}
-	case m.unused[hello.Incarnation]:
-		refusal = m.redeemTicket(hello.Peer, worker)
+	case m.unused[hello.Incarnation] && !caller.Certified:
+		if !m.holdBack(c, hello, caller) {
+			refusal = m.redeemTicket(hello.Peer, worker)
+		}
 	case m.isRank(hello.Rank):
-		refusal = m.readmit(hello.Peer, worker, caller.Certified)
+		refusal = m.readmit(hello, worker, caller.Certified)
 	default:
 		refusal = ticketSpent
 	}
@@ -108,6 +111,9 @@ func (m *Machine) Hello(c Conn, hello control.Hello, caller Caller) {
 
 // An earlier coordinator may have honoured its own ticket already, and we could not tell.
 const ticketSpent = "its ticket has been used, or is from an earlier coordinator"
+
+// A worker cannot go back, and its attempt may yet be opened with another plan.
+const aheadOfLog = "the store has lost the log entry that opened its round"
 
 func (m *Machine) isRank(r wire.Rank) bool { return int(r) < len(m.ranks) }
 
@@ -136,7 +142,8 @@ func (m *Machine) redeemTicket(ticket wire.Peer, worker holder) (refusal string)
 }
 
 // readmit takes back a worker that has had a rank, from this coordinator or an earlier one, or says why not.
-func (m *Machine) readmit(claim wire.Peer, worker holder, certified bool) (refusal string) {
+func (m *Machine) readmit(hello control.Hello, worker holder, certified bool) (refusal string) {
+	claim := hello.Peer
 	r, s := claim.Rank, &m.ranks[claim.Rank]
 	switch {
 	case claim.Incarnation == s.incarnation && bytes.Equal(s.key, worker.key):
@@ -146,7 +153,13 @@ func (m *Machine) readmit(claim wire.Peer, worker holder, certified bool) (refus
 		return ticketSpent
 	case claim.Incarnation < s.floor || claim.Incarnation <= s.incarnation:
 		return "it has been replaced"
+	case m.log.Attempt.Before(hello.Attempt):
+		return aheadOfLog
 	default:
+		if claim.Incarnation.Epoch() == m.log.Epoch { // The store has lost the takeover that had our number.
+			m.issued = max(m.issued, uint32(claim.Incarnation))
+		}
+		m.wasFull = m.wasFull || hello.FullRoster
 		m.dropStaleCheckpoint(r, claim.Incarnation)
 		m.vacate(r, "a later incarnation holds its rank")
 		m.assign(claim, worker, event.Adopted)
@@ -154,14 +167,11 @@ func (m *Machine) readmit(claim wire.Peer, worker holder, certified bool) (refus
 	return ""
 }
 
-// admit gives a vacant rank to a worker that has never had one.
+// admit gives a vacant rank, whose earlier holders are barred, to a worker that has never had one.
 func (m *Machine) admit(r wire.Rank, incarnation wire.Incarnation, worker holder) {
 	s := &m.ranks[r]
-	if s.latest != 0 || m.config.Takeover && s.floor != 0 {
+	if s.latest != 0 || m.config.Takeover && s.inherited {
 		m.noteIncident(report.Replacement, r, "")
-	}
-	if m.config.Takeover && s.floor.Epoch() < m.log.Epoch {
-		m.revoke(r, incarnation) // The earlier holder may be alive, and connect later.
 	}
 	m.assign(wire.Peer{Rank: r, Incarnation: incarnation}, worker, event.Admitted)
 }
@@ -193,11 +203,14 @@ func (m *Machine) welcome(r wire.Rank, c Conn) {
 	m.detector.Heard(r)
 	m.send(r, control.Down{Welcome: &control.Welcome{
 		Ticket: control.Ticket{Job: m.log.Job, Peer: wire.Peer{Rank: r, Incarnation: s.incarnation}}, Settings: m.config.forWorkers(),
-	}, Revocations: m.unloggedRevocations()})
+	}, Revocations: m.unsavedRevocations()})
 	switch {
 	case s.leaving:
 		m.send(r, control.Down{Dismiss: handingOver})
-	case m.phase == gathering && m.config.Takeover && m.allArrived() && m.config.Recovery == RedoRound && len(m.unloggedRevocations()) > 0:
+	case m.phase == gathering && m.allArrived() && m.earlyRedo != nil:
+		m.sendRoster()
+		m.onRedo(m.earlyRedo)
+	case m.phase == gathering && m.config.Takeover && m.allArrived() && m.config.Recovery == RedoRound && len(m.unsavedRevocations()) > 0:
 		// There may have been no coordinator to redo the round when that worker was lost.
 		m.sendRoster()
 		m.redo("a rank lost its worker around a takeover", nil)
@@ -258,6 +271,7 @@ func (m *Machine) Closed(c Conn, orderly bool) {
 	r, ok := m.conns[c]
 	if !ok {
 		m.loseSpare(c)
+		m.forgetWaiting(c)
 		return
 	}
 	m.hangUp(&m.ranks[r])

@@ -58,7 +58,7 @@ func (m *Machine) start(r wire.Rank) *control.Start {
 
 func (m *Machine) onMilestone(r wire.Rank, passed *control.Milestone) {
 	s := &m.ranks[r]
-	if passed != nil && (s.milestone == nil || *s.milestone != *passed) {
+	if passed != nil && (s.milestone == nil || s.milestone.State != passed.State) {
 		m.record(event.Event{Kind: event.Passed, Rank: r, Incarnation: s.incarnation, Checkpoint: []event.Object{event.Object(passed.State)}})
 	}
 	s.milestone = passed
@@ -141,13 +141,13 @@ func (m *Machine) onFailure(r wire.Rank, attempt wire.Attempt, f *control.Failur
 		} else {
 			m.evict(r, f.Reason)
 		}
-	case control.Redo:
-		if m.phase == running && attempt == m.log.Attempt {
+	case control.Redo, control.Diverged:
+		switch {
+		case attempt != m.log.Attempt || m.phase == writing: // The attempt is over anyway.
+		case m.phase == gathering:
+			m.earlyRedo = f // The worker will not say it again.
+		default:
 			m.onRedo(f)
-		}
-	case control.Diverged:
-		if m.phase == running && attempt == m.log.Attempt {
-			m.onDivergence(f.Reason)
 		}
 	case control.RollBack:
 		switch {
@@ -168,6 +168,10 @@ func (m *Machine) onFailure(r wire.Rank, attempt wire.Attempt, f *control.Failur
 }
 
 func (m *Machine) onRedo(f *control.Failure) {
+	if f.Recovery == control.Diverged {
+		m.onDivergence(f.Reason)
+		return
+	}
 	if f.Lost != "" {
 		m.losses++
 	}
@@ -205,10 +209,21 @@ func (m *Machine) Planned(next *joblog.Plan) {
 	}
 }
 
+// append logs a Save or a Redo, which ends the attempt.
 func (m *Machine) append(e joblog.Entry) {
-	e.Number, e.Job, e.At, e.Incidents = m.log.Next(), m.log.Job, m.now, m.incidents
-	e.Usage = new(m.usage())
-	m.phase, m.incidents = writing, nil
+	m.phase = writing
+	if m.appending {
+		m.queued = &e
+		return
+	}
+	e.Incidents, m.incidents = m.incidents, nil
+	m.write(e)
+}
+
+func (m *Machine) write(e joblog.Entry) {
+	e.Number, e.Job, e.At = m.log.Next(), m.log.Job, m.now
+	e.Usage, e.Floors = new(m.usage()), m.unloggedFloors()
+	m.appending = true
 	m.do(Append{e})
 }
 
@@ -219,7 +234,19 @@ func (m *Machine) Appended(e joblog.Entry) {
 		m.fail(fmt.Sprintf("the coordinator wrote a bad log entry %d: %v", e.Number, err))
 		return
 	}
-	m.finished, m.calls = 0, callOrder{}
+	queued := m.queued
+	m.appending, m.queued = false, nil
+	if !e.OnlyBars() {
+		m.leaveAttempt(attempt, e)
+	} else if queued != nil && m.phase != over {
+		m.append(*queued)
+	}
+	m.fillFreedRanks(e.Floors)
+}
+
+// leaveAttempt goes on from the attempt that a Save or a Redo has ended.
+func (m *Machine) leaveAttempt(attempt wire.Attempt, e joblog.Entry) {
+	m.finished, m.calls, m.earlyRedo = 0, callOrder{}, nil
 	clear(m.checkpoints)
 	for r := range m.ranks {
 		m.ranks[r].milestone = nil

@@ -101,10 +101,17 @@ func (x *Exchange) Broadcast(ctx context.Context, root wire.Rank, data []byte) (
 		}
 		return slices.Repeat([][]byte{message}, len(children)), nil
 	})
-	if err != nil || !x.worthTheRing(size) {
+	if err != nil {
 		return data, err
 	}
-	return x.broadcastOnRing(ctx, root, data, size)
+	if x.worthTheRing(size) {
+		return x.broadcastOnRing(ctx, root, data, size)
+	}
+	// The ring's operation is counted anyway. Otherwise ranks that had different
+	// sizes from two of root's workers would number all later ones differently.
+	x.open(nil)
+	x.end(nil, false)
+	return data, nil
 }
 
 // Scatter returns each rank's element of root's parts.

@@ -23,6 +23,10 @@ const (
 	// probesPerTick is about the streams that one corner of a large grid carries to a rank.
 	probesPerTick = 32
 
+	// disagreementGrace is how long a stream that can never come is left to the coordinator. Most
+	// often the ranks have called different collectives, which it can name and a redo cannot cure.
+	disagreementGrace = 5 * time.Second
+
 	// gridCorkTicks is how long a corked batch may wait on the grid, where every push
 	// costs a write for each column. The link loses no more than a burst by waiting.
 	gridCorkTicks = 10

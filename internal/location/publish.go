@@ -6,7 +6,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"path"
 	"slices"
 	"strings"
 	"sync"
@@ -49,11 +48,14 @@ func (o *Owner) Publish(ctx context.Context, log *joblog.History) error {
 	g.Go(func() error { return o.publishFiles(ctx, log) })
 	err := g.Wait()
 	if err == nil {
+		err = o.checkExact(ctx, log)
+	}
+	if err == nil {
 		// No round will be run again. Tidy removes what this does not get to.
 		deleting.Go(func() { _ = o.Store.Delete(ctx, joblog.StatePrefix(o.Job)) })
 		err = o.publishSuccess(ctx, log, success)
-		if errors.Is(err, store.ErrNotFound) {
-			// Someone else's _SUCCESS may have come and gone since this one was begun.
+		// The store may have lost it, or someone else's _SUCCESS may have come and gone since it was begun.
+		for tries := 1; tries < mostStagings && (errors.Is(err, store.ErrNotFound) || errors.Is(err, store.ErrDamaged)); tries++ {
 			if success, err = o.stage(ctx, SuccessKey, manifestOf(log)); err == nil {
 				err = o.publishSuccess(ctx, log, success)
 			}
@@ -62,7 +64,7 @@ func (o *Owner) Publish(ctx context.Context, log *joblog.History) error {
 	if errors.Is(err, store.ErrExists) || errors.Is(err, store.ErrNotFound) {
 		// Another of the job's coordinators may have been faster, and have tidied up.
 		if m, _ := readManifest(ctx, o.Store); m.describes(log) {
-			err = nil
+			err = o.Store.Sync(ctx, SuccessKey)
 		}
 	}
 	if errors.Is(err, ErrLost) && success.Handle != "" {
@@ -77,8 +79,21 @@ func (o *Owner) Publish(ctx context.Context, log *joblog.History) error {
 	return nil
 }
 
-// stage stages value as JSON.
-func (o *Owner) stage(ctx context.Context, key string, value any) (store.Staged, error) {
+// mostStagings bounds the tries at an upload of the coordinator's own that the store keeps losing.
+const mostStagings = 4
+
+// stage stages value as JSON, and does so again if the upload is lost meanwhile. If a later
+// job or coordinator has destroyed it, the check that precedes all publishing will show that.
+func (o *Owner) stage(ctx context.Context, key string, value any) (staged store.Staged, err error) {
+	for range mostStagings {
+		if staged, err = o.stageOnce(ctx, key, value); !errors.Is(err, store.ErrNotFound) {
+			break
+		}
+	}
+	return staged, err
+}
+
+func (o *Owner) stageOnce(ctx context.Context, key string, value any) (store.Staged, error) {
 	upload, err := o.Store.Stage(ctx, key)
 	if err != nil {
 		return store.Staged{}, err
@@ -112,14 +127,17 @@ func (o *Owner) publishFiles(ctx context.Context, log *joblog.History) error {
 }
 
 func (o *Owner) publishEach(ctx context.Context, files []joblog.File) error {
-	g, publishing := errgroup.WithContext(ctx)
+	return o.tryEach(ctx, files, o.Store.Publish)
+}
+
+// tryEach tries every file, so that one rollback goes back far enough for all that are lost.
+func (o *Owner) tryEach(ctx context.Context, files []joblog.File, try func(context.Context, store.Staged) error) error {
+	g, trying := errgroup.WithContext(ctx)
 	g.SetLimit(Publishers)
-	g.Go(func() error { return o.checkNoStrays(publishing) })
-	// Every file is tried, so that one rollback goes back far enough for all that are lost.
 	losses := make([]error, len(files))
 	for i, f := range files {
 		g.Go(func() error {
-			err := o.Store.Publish(publishing, f.Staged)
+			err := try(trying, f.Staged)
 			// Only this file can have its name, so anything else there is a damaged copy.
 			if errors.Is(err, store.ErrNotFound) || errors.Is(err, store.ErrDamaged) || errors.Is(err, store.ErrExists) {
 				losses[i], err = fileLost(f, err.Error()), nil
@@ -143,39 +161,68 @@ func fileLost(f joblog.File, reason string) error {
 
 // couldBeData reports whether a reader of the output might take o for a part of it.
 func couldBeData(o store.Object) bool {
-	directory, name := path.Split(o.Key)
-	inOutput := directory == "" || joblog.IsPartition(strings.TrimSuffix(directory, "/"))
-	return inOutput && !strings.HasPrefix(name, "_") && !strings.HasPrefix(name, ".")
+	names := strings.Split(o.Key, "/")
+	return (len(names) == 1 || joblog.IsPartition(names[0])) && !slices.ContainsFunc(names, isHidden)
 }
 
-// checkNoStrays fails if a file has been put in the location since the job began.
-func (o *Owner) checkNoStrays(ctx context.Context) error {
+func isHidden(name string) bool { return strings.HasPrefix(name, "_") || strings.HasPrefix(name, ".") }
+
+// checkExact fails unless the location has the files that the log commits, and no others that could be data.
+func (o *Owner) checkExact(ctx context.Context, log *joblog.History) error {
 	objects, err := o.Store.List(ctx, "")
+	if err != nil {
+		return err
+	}
+	if err := o.compare(objects, log); err != nil {
+		// A difference is only a symptom if somebody else is in charge.
+		return cmp.Or(o.checkInCharge(ctx, log), err)
+	}
+	return nil
+}
+
+func (o *Owner) compare(objects []store.Object, log *joblog.History) error {
+	committed, listed := fileSet{}, fileSet{}
+	committed.add(manifestOf(log))
 	for _, object := range objects {
-		if couldBeData(object) && joblog.JobOf(object.Key) != o.Job {
-			return o.stray(object)
+		if couldBeData(object) && !committed.names(object.Key) {
+			return o.stray(object, committed)
+		}
+		listed[object.Key] = object.Size
+	}
+	for _, f := range log.Files() {
+		if !listed.has(store.Object{Key: f.Key, Size: f.Size}) {
+			return fileLost(f, o.Store.URL(f.Key)+" is gone or has changed since it was published")
 		}
 	}
-	return err
+	return nil
 }
 
-func (o *Owner) stray(object store.Object) error {
+func (o *Owner) stray(object store.Object, committed fileSet) error {
+	for key := range committed {
+		if key != object.Key && strings.EqualFold(key, object.Key) {
+			return fmt.Errorf("%s was stored as %s, so its rows would be read with another value: "+
+				"choose an output location whose file system tells upper case from lower", o.Store.URL(key), object.Key)
+		}
+	}
 	return fmt.Errorf("%s is not of this job: remove it, and run the same command again", o.Store.URL(object.Key))
 }
 
-// removeEarlierOutput removes an earlier job's _SUCCESS, and then its files.
+// removeEarlierOutput removes an earlier job's _SUCCESS, and then its files. It checks the
+// job's own files first, so that a good output is not given up for one that cannot be completed.
 func (o *Owner) removeEarlierOutput(ctx context.Context, log *joblog.History) error {
-	uploads, err := o.Store.ListStaged(ctx, "")
-	if err != nil {
+	if err := o.discardCommitted(ctx); err != nil {
 		return err
 	}
-	c, err := list(ctx, o.Store)
-	if err != nil {
+	c, earlier, err := o.listEarlierOutput(ctx, log)
+	if err != nil || len(earlier) == 0 {
 		return err
 	}
-	earlier := slices.DeleteFunc(c.besides(o.Job, log), func(x store.Object) bool { return !isSuccess(x) && !couldBeData(x) })
-	if len(earlier) == 0 {
-		return nil
+	if loss := o.tryEach(ctx, log.Files(), o.Store.CheckStaged); loss != nil {
+		// An upload also seems gone while an earlier coordinator completes it, but that has removed the output first.
+		if _, earlier, err = o.listEarlierOutput(ctx, log); err != nil || len(earlier) == 0 {
+			return err
+		}
+		return loss
 	}
 	foreign, err := c.foreign(ctx, earlier)
 	if err == nil {
@@ -186,49 +233,80 @@ func (o *Owner) removeEarlierOutput(ctx context.Context, log *joblog.History) er
 		return err
 	}
 	if len(foreign) > 0 {
-		return o.stray(foreign[0])
+		return o.stray(foreign[0], nil)
 	}
-	if err := o.checkReady(ctx, log, uploads, c.objects); err != nil {
-		return err
+	if !c.succeeded(o.Job) {
+		if err := c.retire(ctx); err != nil {
+			return err
+		}
 	}
-	return c.remove(ctx, earlier)
+	return c.remove(ctx, slices.DeleteFunc(earlier, isSuccess))
 }
 
-// checkReady fails if one of the job's files is neither staged nor published, so
-// that a good output is not given up for one that cannot be completed.
-func (o *Owner) checkReady(ctx context.Context, log *joblog.History, uploads []store.Staged, objects []store.Object) error {
-	present := map[string]bool{}
-	for _, u := range uploads {
-		present[u.Key] = true
-	}
-	for _, object := range objects {
-		present[object.Key] = true
-	}
-	// Some stores list an upload only under its exact key.
-	unseen := slices.DeleteFunc(slices.Clone(log.Files()), func(f joblog.File) bool { return present[f.Key] })
-	losses := make([]error, len(unseen))
-	g, ctx := errgroup.WithContext(ctx)
-	g.SetLimit(Publishers)
-	for i, f := range unseen {
-		g.Go(func() error {
-			found, err := o.stagedAt(ctx, f.Key)
-			if len(found) == 0 {
-				losses[i] = fileLost(f, fmt.Sprintf("the staged upload of %s is gone", o.Store.URL(f.Key)))
-			}
-			return err
-		})
-	}
-	if err := g.Wait(); err != nil {
+// discardCommitted destroys the uploads that earlier jobs have committed and not published. The sweep
+// after the claim misses one that the store is slow to complete, since that is in no listing.
+func (o *Owner) discardCommitted(ctx context.Context) error {
+	c, err := list(ctx, o.Store)
+	if err != nil {
 		return err
 	}
-	return cmp.Or(losses...)
+	var uploads []store.Staged
+	for _, object := range c.objects {
+		log := &joblog.History{Job: joblog.JobOf(object.Key)}
+		if object.Key != joblog.Key(log.Job, 1) || log.Job == o.Job || c.succeeded(log.Job) {
+			continue
+		}
+		if err := log.CatchUp(ctx, o.Store); err != nil && !isUnusable(err) {
+			return err
+		}
+		if log.Committed() {
+			for _, f := range log.Files() {
+				uploads = append(uploads, f.Staged)
+			}
+		}
+	}
+	if len(uploads) == 0 {
+		return nil
+	}
+	if err := o.Check(ctx); err != nil {
+		return err
+	}
+	return o.Store.Discard(ctx, uploads)
+}
+
+func (o *Owner) listEarlierOutput(ctx context.Context, log *joblog.History) (*contents, []store.Object, error) {
+	c, err := list(ctx, o.Store)
+	if err != nil {
+		return nil, nil, err
+	}
+	return c, slices.DeleteFunc(c.besides(o.Job, log), func(x store.Object) bool { return !isSuccess(x) && !couldBeData(x) }), nil
 }
 
 func (o *Owner) publishSuccess(ctx context.Context, log *joblog.History, success store.Staged) error {
 	if err := o.checkInCharge(ctx, log); err != nil {
 		return err
 	}
-	return o.Store.Publish(ctx, success)
+	err := o.Store.Publish(ctx, success)
+	if errors.Is(err, store.ErrDamaged) {
+		return cmp.Or(o.removeDamagedSuccess(ctx, log, success), err)
+	}
+	return err
+}
+
+// removeDamagedSuccess makes way for another _SUCCESS, in a store where damage shows only once it is visible.
+func (o *Owner) removeDamagedSuccess(ctx context.Context, log *joblog.History, success store.Staged) error {
+	objects, err := o.Store.List(ctx, SuccessKey)
+	if err != nil || len(objects) == 0 || !isSuccess(objects[0]) {
+		return err
+	}
+	data, err := o.Store.Get(ctx, SuccessKey)
+	if err != nil || store.Hash(data) == success.Hash {
+		return err
+	}
+	if err := o.checkInCharge(ctx, log); err != nil {
+		return err
+	}
+	return o.Store.RemoveVersion(ctx, objects[0])
 }
 
 // confirm takes _SUCCESS back if the location was emptied just before it

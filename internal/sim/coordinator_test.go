@@ -24,6 +24,8 @@ type leader struct {
 	conns  []*controlConn // by Conn, from 1
 	// holders is who holds each rank, by this coordinator's own events.
 	holders []wire.Incarnation
+	// barred is, by rank, the newest worker that any coordinator had admitted when this one took over.
+	barred []wire.Incarnation
 }
 
 func (w *world) startCoordinator(takeover bool) {
@@ -34,7 +36,7 @@ func (w *world) startCoordinator(takeover bool) {
 		e.Next = w.plan(nil, nil)
 	}
 	w.write(e)
-	b := &leader{w: w, origin: w.now - e.At, holders: make([]wire.Incarnation, w.config.Ranks)}
+	b := &leader{w: w, origin: w.now - e.At, holders: make([]wire.Incarnation, w.config.Ranks), barred: slices.Clone(w.newest)}
 	for _, e := range w.log.Entries {
 		_ = b.log.Apply(e)
 	}
@@ -114,7 +116,11 @@ func (b *leader) perform(action coordinator.Action) {
 		l := b.conns[a.To-1]
 		w.transmit(l, &l.down, &l.worker.process, func() { l.worker.handle(l, a.Message) })
 	case coordinator.Launch:
-		w.after(w.startTime(), func() { w.startWorker(wire.Peer(a)) })
+		if w.lostLaunches > 0 && w.now < faultsEndAt && w.rng.Float64() < w.lostLaunches {
+			w.seen[launchLost]++
+		} else {
+			w.after(w.startTime(), func() { w.startWorker(wire.Peer(a)) })
+		}
 		b.later(func() { b.m.Launched(a.Rank, nil) })
 	case coordinator.CheckQuota:
 		b.later(func() { b.m.QuotaChecked(a.Rank, false) })
@@ -125,6 +131,7 @@ func (b *leader) perform(action coordinator.Action) {
 		}
 		b.later(func() { b.m.Planned(next) })
 	case coordinator.Append:
+		w.appending++
 		w.after(w.delay(), func() { b.append(a.Entry) })
 	case coordinator.Publish:
 		if int(b.log.Next()) > len(w.log.Entries)+1 || !b.log.Committed() || b.log.Saved.Round < w.rounds {
@@ -164,6 +171,7 @@ func (b *leader) leave() {
 // append is a write that reaches the store, even if its writer has died since.
 func (b *leader) append(e joblog.Entry) {
 	w, before := b.w, b.w.log.Saved
+	w.appending--
 	if !w.write(e) {
 		b.dead = true
 		return
@@ -186,7 +194,10 @@ func (b *leader) audit(e event.Event) {
 		if e.Kind == event.Admitted && b.w.byPeer[wire.Peer{Rank: e.Rank, Incarnation: e.Incarnation}] != nil {
 			b.w.violate("incarnation %d was issued twice", e.Incarnation)
 		}
-		b.holders[e.Rank] = e.Incarnation
+		if e.Incarnation < b.barred[e.Rank] {
+			b.w.violate("promise 4: rank %d goes back to a worker that had been replaced before the takeover", e.Rank)
+		}
+		b.holders[e.Rank], b.w.newest[e.Rank] = e.Incarnation, max(b.w.newest[e.Rank], e.Incarnation)
 	case event.Evicted:
 		if strings.HasPrefix(e.Reason, detector.CutOff) {
 			b.checkCutOff(wire.Peer{Rank: e.Rank, Incarnation: e.Incarnation})

@@ -9,6 +9,7 @@ import (
 	"io"
 	"time"
 
+	"lockstep/internal/build"
 	"lockstep/internal/joblog"
 	"lockstep/internal/limits"
 	"lockstep/internal/net/route"
@@ -74,8 +75,16 @@ type Hello struct {
 	// coordinator can tell its own worker of another release from an intruder.
 	Ticket
 	Version int `json:"version"`
+	// Build is the code that the worker has.
+	Build build.ID `json:"build,omitzero"`
 	// Lifetime is the time until the worker's deadline, or zero if it has none.
 	Lifetime time.Duration `json:"lifetime"`
+	// Age is how long ago a coordinator first took the worker in.
+	Age time.Duration `json:"age,omitempty"`
+	// Attempt is the last that it has begun.
+	Attempt wire.Attempt `json:"attempt,omitzero"`
+	// FullRoster says that it has been told of a holder for every rank.
+	FullRoster bool `json:"full_roster,omitempty"`
 	// Revocations tell a new coordinator whom the ones before it replaced.
 	Revocations []Revocation `json:"revocations,omitempty"`
 }
@@ -118,6 +127,9 @@ type Milestone struct {
 	// Calls is how many collectives came before it, and Streams what those have moved.
 	Calls   int          `json:"calls"`
 	Streams wire.Streams `json:"streams"`
+	// Abandoned and Abandoners are as in a checkpoint, for those collectives.
+	Abandoned  bool        `json:"abandoned,omitempty"`
+	Abandoners []wire.Rank `json:"abandoners,omitempty"`
 }
 
 // RecoveryAction is what the coordinator should do about a failure.
@@ -218,6 +230,8 @@ type Settings struct {
 	Rendezvous    []string     `json:"rendezvous"`
 	// Audit makes workers record an event for each sender whose batches they use.
 	Audit bool `json:"audit"`
+	// HangTimeout is for a program that watches a process of its own.
+	HangTimeout time.Duration `json:"hang_timeout,omitempty"`
 }
 
 // Topology says which pairs of workers are linked.
