@@ -51,8 +51,10 @@ func (t *Table) Peek(ctx context.Context) error {
 	for leaf := range t.Schema.Leaves {
 		t.MayBeSorted = t.MayBeSorted || !slices.ContainsFunc(disorder, func(unordered []bool) bool { return unordered[leaf] })
 	}
-	if t.MayBeSorted && t.SortedBy == "" {
-		t.GuessOrder()
+	for i, field := range t.Schema.Fields {
+		if t.MayBeSorted && t.SortedBy == "" && t.Clustered(i) {
+			t.SortedBy = field.Name
+		}
 	}
 	return nil
 }
