@@ -1,6 +1,7 @@
 package lockstep
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -79,6 +80,7 @@ func (s *submission) settleWorkers(ctx context.Context) error {
 	switch s.Workers {
 	case 0:
 		if earlier.Ranks == 0 {
+			s.settleMemory(ctx)
 			return s.chooseWorkers(ctx)
 		}
 		for s.ranks() < earlier.Ranks {
@@ -90,7 +92,16 @@ func (s *submission) settleWorkers(ctx context.Context) error {
 	if known && s.Workers > quota && (earlier.Ranks == 0 || !s.isFinished(ctx)) {
 		return fmt.Errorf("the job has %d workers, but the platform's concurrency quota is %d: raise it, or run fewer workers", s.Workers, quota)
 	}
+	s.settleMemory(ctx)
 	return nil
+}
+
+// settleMemory keeps the job from planning for more memory than its workers have.
+func (s *submission) settleMemory(ctx context.Context) {
+	if p, ok := s.Platform.(sizedPlatform); ok {
+		s.Memory = min(s.Memory, cmp.Or(p.WorkerMemory(ctx), s.Memory))
+		s.limits.Memory = s.Memory
+	}
 }
 
 // earlierClaim does not wait long for a job that could start without the answer: if the
@@ -121,6 +132,12 @@ func (s *submission) chooseWorkers(ctx context.Context) error {
 		e, _, err := s.estimate(workers)
 		return e, err
 	})
+	// A frozen worker keeps its place in the quota, so its replacement needs another, or a spare.
+	if err == nil && s.Workers == s.quota && s.Workers > 1 && s.spares() == 0 {
+		if e, _, err := s.estimate(s.Workers - 1); err == nil && e.MemoryNeeded <= s.Memory {
+			s.Workers--
+		}
+	}
 	return err
 }
 

@@ -124,6 +124,8 @@ type Machine struct {
 	errors      int          // of all ranks in this round
 	saving      *joblog.Save // the round to log, while the program plans the next
 	incidents   []report.Incident
+	// replanning is why the current round was last planned again.
+	replanning string
 	// earlyRedo is a survivor's call for a redo, which came before the round was opened again.
 	earlyRedo *control.Failure
 	// lateFailure came after the commit. It ends the job only if a rollback withdraws the commit.
