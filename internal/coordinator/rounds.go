@@ -205,7 +205,7 @@ func (m *Machine) Planned(next *joblog.Plan) {
 	case m.saving != nil:
 		m.append(joblog.Entry{Save: m.saving, Next: next})
 	default:
-		m.redo(tooLong, next)
+		m.redo(m.replanning, next)
 	}
 }
 
