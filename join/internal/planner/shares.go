@@ -25,10 +25,11 @@ type tableState struct {
 	Clustered bool
 	// Pruned says that a filter has ruled out some row groups.
 	Pruned bool
-	// Combines and Held are the Job's if this is the build table, and SortedBy if it is the probe table.
-	Combines bool
-	Held     float64
-	SortedBy string
+	// Combines and Held are the Job's if this is the build table, and the next two if it is the probe table.
+	Combines    bool
+	Held        float64
+	SortedBy    string
+	MayBeSorted bool
 	// TooLargeFor is the memory of the workers that could not hold it, if any have tried.
 	TooLargeFor int64
 	// KeyIsWritten says that the output has a key column of this table.
@@ -190,7 +191,7 @@ func (p *planner) fetches(side skew.Side, files []scan.Piece, waste int64) (piec
 		parts := min(float64(file.Rows())*t.RowBytes/float64(min(p.Sizes.Prefetch/2, largestFetch)), float64(1+last-first))
 		for _, part := range offsets.Divide(file.Span, max(int(math.Ceil(parts)), 1), nearestEdge) {
 			for _, piece := range t.Catalog.fetches(file, part, waste) {
-				if held+piece.Bytes > p.Sizes.Prefetch {
+				if held+piece.Bytes > p.Sizes.Prefetch || piece.LargeFooter { // of which each piece would have a copy
 					piece.Offset, piece.Bytes = 0, 0
 				} else if side == skew.Probe && p.Plan == spec.PlanLookup { // which holds all of a wave at once
 					held += piece.Bytes

@@ -16,6 +16,9 @@ type Footer struct {
 	CreatedBy string                             `thrift:"6,optional"`
 }
 
+// RowGroupsField is the number of Footer.RowGroups.
+const RowGroupsField = 4
+
 // KeyValue is an entry of a file's metadata.
 type KeyValue struct {
 	Key   string `thrift:"1,required"`
@@ -57,4 +60,7 @@ type Statistics struct {
 	NullCount thrift.Null[int64] `thrift:"3,optional"`
 	MaxValue  []byte             `thrift:"5,optional"`
 	MinValue  []byte             `thrift:"6,optional"`
+	// MaxIsExact and MinIsExact are false for a bound that may have been cut short.
+	MaxIsExact bool `thrift:"7,optional"`
+	MinIsExact bool `thrift:"8,optional"`
 }
