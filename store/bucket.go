@@ -18,6 +18,7 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/smithy-go"
 	"github.com/aws/smithy-go/logging"
+	"golang.org/x/sync/semaphore"
 )
 
 // bucket is a Store under one prefix of an S3 bucket.
@@ -31,6 +32,9 @@ type bucket struct {
 	lateCreates     pending // losing tries that can undo only a removal, by key
 	lateCompletions pending // losing tries that complete uploads, by id
 	beginnings      pending // uploads that are being begun or given up, by key
+
+	checksItsDisks bool                // and so what is published need not be read back
+	readingBack    *semaphore.Weighted // of bytes
 }
 
 func openBucket(ctx context.Context, location string) (Store, error) {
@@ -54,7 +58,14 @@ func openBucket(ctx context.Context, location string) (Store, error) {
 		o.ResponseChecksumValidation = aws.ResponseChecksumValidationWhenRequired
 		o.Logger = logging.Nop{}
 	})
-	return &bucket{client: client, api: api, name: name, root: strings.Trim(root, "/")}, nil
+	return newBucket(client, api, name, strings.Trim(root, "/")), nil
+}
+
+func newBucket(client *Client, api *s3.Client, name, root string) *bucket {
+	return &bucket{
+		client: client, api: api, name: name, root: root,
+		checksItsDisks: isAmazons(api.Options().BaseEndpoint), readingBack: semaphore.NewWeighted(readBackMemory),
+	}
 }
 
 // unsigned leaves a body out of the request's signature. See checksum.
@@ -208,7 +219,7 @@ func (b *bucket) List(ctx context.Context, prefix string) ([]Object, error) {
 		for _, o := range page.Contents {
 			// A key that ends in a slash stands for a folder.
 			if key := aws.ToString(o.Key); strings.HasPrefix(key, *in.Prefix) && !strings.HasSuffix(key, "/") {
-				objects = append(objects, Object{key[len(b.under("")):], aws.ToInt64(o.Size), etag(o.ETag)})
+				objects = append(objects, Object{key[len(b.under("")):], aws.ToInt64(o.Size), objectVersion(o.ETag, o.Size, o.LastModified)})
 			}
 		}
 		in.ContinuationToken, more = page.NextContinuationToken, aws.ToBool(page.IsTruncated)
@@ -218,7 +229,7 @@ func (b *bucket) List(ctx context.Context, prefix string) ([]Object, error) {
 		if err != nil {
 			return nil, unlessNotFound(err)
 		}
-		return []Object{{"", aws.ToInt64(head.ContentLength), etag(head.ETag)}}, nil
+		return []Object{{"", aws.ToInt64(head.ContentLength), objectVersion(head.ETag, head.ContentLength, head.LastModified)}}, nil
 	}
 	slices.SortFunc(objects, byKey) // stores built on directories have an order of their own
 	return objects, nil

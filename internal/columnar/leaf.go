@@ -42,10 +42,16 @@ type Leaf struct {
 	Scale          int   // of a Decimal
 	Unit           int64 // nanoseconds in a tick of a Time or Timestamp
 	UTC            bool  // of a Time or Timestamp
+	Zoned          bool  // it is UTC by the newer kind of annotation. Readers take one with only the older kind to have no zone
+
+	steps []pathStep // one for each name in Path
 }
 
 // A null takes a whole slot, so a damaged width could take all memory.
 const maxWidth = 16 << 20
+
+// No engine has decimals of more digits than PostgreSQL. Ten is raised to that power, so a damaged number could take for ever.
+const maxDigits = 1000
 
 var physicals = [...]struct {
 	width int
@@ -102,7 +108,10 @@ func (l *Leaf) describe(e *format.SchemaElement) error {
 	if (annotated == Time || annotated == Timestamp) && l.Unit == 0 {
 		return fmt.Errorf("column %q has no known unit of time", l.Name())
 	}
-	l.Kind = annotated
+	if annotated == Decimal && (l.Scale < 0 || l.Scale > l.Precision || l.Precision > maxDigits) {
+		return fmt.Errorf("column %q is a decimal of %d digits, with %d after its point", l.Name(), l.Precision, l.Scale)
+	}
+	l.Kind, l.Zoned = annotated, l.UTC && e.LogicalType.Value != nil
 	if l.Kind == Int || l.Kind == Uint {
 		l.Bits = max(bits, 8)
 	}

@@ -77,7 +77,7 @@ func (m *Machine) replanIfTooLong() {
 		case !m.outlasted(r):
 			continue
 		case m.log.Replans() < maxReplans:
-			m.phase = writing
+			m.phase, m.replanning = writing, tooLong
 			m.do(Plan{Last: m.log.Plan})
 		default:
 			m.fail(fmt.Sprintf("round %d outlasted its workers %d times, as they live for only %v: give them a longer lifetime, "+

@@ -2,8 +2,10 @@ package exchange
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 	"testing"
+	"time"
 
 	"lockstep/internal/net/route"
 	"lockstep/internal/proto/wire"
@@ -476,5 +478,97 @@ func TestARankWithAFullReplayBufferWaitsForTheReceiverThatFillsIt(t *testing.T) 
 	m.Send(3, batch, Sum(batch), false)
 	if m.MakeRoom(len(batch)) || !slices.Equal(m.WaitsFor(), []wire.Rank{3}) {
 		t.Errorf("it has room, or waits for %v", m.WaitsFor())
+	}
+}
+
+// passTime lets the machines' timers run, and carries their frames.
+func passTime(d time.Duration, machines ...*Machine) {
+	for range d / TickEvery {
+		for _, m := range machines {
+			m.Tick(m.now + TickEvery)
+		}
+		settle(machines...)
+	}
+}
+
+func TestAnAttemptFailsOnlyIfAStreamThatIsAwaitedCanNeverCome(t *testing.T) {
+	for name, test := range map[string]struct {
+		do    func(sender *Machine)
+		fails bool
+	}{
+		"the sender is late":         {func(*Machine) {}, false},
+		"it has ended its sends":     {(*Machine).EndSends, true},
+		"it is in a later operation": {func(m *Machine) { m.Open(nil) }, true},
+		"it has changed its batch":   {func(m *Machine) { m.Send(zero.Rank, []byte("b"), Sum([]byte("a")), true) }, true},
+	} {
+		receiver, sender := opened(zero, 2, 1), opened(one, 2)
+		receiver.Meet(one)
+		test.do(sender)
+		if passTime(disagreementGrace-TickEvery, receiver, sender); cmp.Or(receiver.Failed(), sender.Failed()) != nil {
+			t.Errorf("%s: the coordinator had no time to name the ranks' calls", name)
+		}
+		passTime(disagreementGrace, receiver, sender)
+		if failure := cmp.Or(receiver.Failed(), sender.Failed()); (failure != nil) != test.fails || test.fails && !failure.Diverged {
+			t.Errorf("%s: the failure is %v", name, failure)
+		}
+	}
+}
+
+// runMany has the sender end one stream in each of many operations, with these batches in it.
+func runMany(t *testing.T, sender, receiver *Machine, batches ...[]byte) {
+	t.Helper()
+	for range 2000 {
+		for waited := 0; !sender.MakeRoomForStreams() || len(batches) > 0 && !sender.MakeRoom(1); waited++ {
+			if passTime(stallTimeout, sender, receiver); waited > 3 {
+				t.Fatal("the sender is blocked for good")
+			}
+		}
+		sender.Open(nil)
+		receiver.Open([]wire.Rank{1})
+		send(sender, true, batches...)
+		sender.End(zero.Rank)
+		if settle(sender, receiver); receiver.Expecting() || sender.Failed() != nil {
+			t.Fatalf("a stream has not ended: %v", sender.Failed())
+		}
+	}
+}
+
+func TestASenderRemembersNoMoreStreamsThanItsReplayBufferHolds(t *testing.T) {
+	for _, batches := range [][][]byte{nil, {{1}}} {
+		receiver, sender := opened(zero, 2), opened(one, 2)
+		sender.out.replay.limit = 100 * streamCost
+		runMany(t, sender, receiver, batches...)
+		if n := len(sender.out.streams[0]); n > 101+2*freeStreamsPerRank {
+			t.Errorf("it remembers %d streams of %d batches", n, len(batches))
+		}
+
+		late := wire.GrantFrame{Flags: wire.AckRequest}.Frame().Addressed(sender.Job, zero, one)
+		late.Attempt, late.Op = attempt, 2
+		sender.Receive(late, 0)
+		if passTime(2*disagreementGrace, sender); sender.Failed() != nil {
+			t.Errorf("a probe that was overtaken failed the attempt: %v", sender.Failed())
+		}
+
+		replacement := opened(wire.Peer{Rank: 0, Incarnation: 13}, 2)
+		replacement.Meet(one)
+		replacement.Open([]wire.Rank{1})
+		if passTime(2*stallTimeout, sender, replacement); sender.Failed() == nil || sender.Failed().Diverged {
+			t.Errorf("a replacement needs a stream that was forgotten, and the failure is %v", sender.Failed())
+		}
+	}
+}
+
+func TestALargeBatchDoesNotWaitForEverForEarlierStreamsToBeForgotten(t *testing.T) {
+	receiver, sender := opened(zero, 2), opened(one, 2)
+	runMany(t, sender, receiver)
+	sender.out.replay.limit = 1 << 20
+	sender.Open(nil)
+	receiver.Open([]wire.Rank{1})
+	send(sender, false, []byte("a"))
+	if sender.MakeRoom(2 << 20) {
+		t.Fatal("there is room")
+	}
+	if passTime(2*stallTimeout, sender, receiver); !sender.MakeRoom(2 << 20) {
+		t.Error("there is still no room")
 	}
 }

@@ -9,7 +9,8 @@ import (
 	"lockstep/internal/report/event"
 )
 
-// ackAll acknowledges all of a stream that is no longer wanted.
+// ackAll acknowledges all of a stream that has ended or is no longer wanted. The receiver has then
+// done with that sender's earlier streams too.
 const ackAll = math.MaxUint32
 
 // receiver is the receiving half of a Machine, in one attempt. It has the streams
@@ -161,8 +162,9 @@ func (in *receiver) finishIfComplete(s *receiveStream) {
 }
 
 func (in *receiver) onWrongDigest(f *wire.Frame, s *receiveStream) {
-	if s.accepted == 0 { // Only the tags can differ. The coordinator will say who called what.
+	if s.accepted == 0 { // No predecessor has a part in it.
 		in.drop(f, "another collective")
+		in.disagree(fmt.Sprintf("%v sent rank %d a batch of another collective, or changed one after it had sent it", f.From, in.Self.Rank))
 		return
 	}
 	in.fail(&Failure{Diverged: true, Reason: fmt.Sprintf(

@@ -87,6 +87,14 @@ func (h *History) SavedFloor(r wire.Rank) wire.Incarnation {
 	return max(floor, h.newest.Checkpoints[r].Incarnation)
 }
 
+// SavedSinceResume reports whether a round has been saved since a person last began or resumed the job.
+func (h *History) SavedSinceResume() (saved bool) {
+	for _, e := range h.Entries {
+		saved = e.Save != nil || saved && (e.Takeover == nil || !e.Takeover.Resumed)
+	}
+	return saved
+}
+
 // MadeIn returns the saved round that made the object with some key, or zero.
 func (h *History) MadeIn(key string) wire.Round {
 	for _, round := range h.Rounds {
@@ -208,6 +216,15 @@ func (h *History) CatchUp(ctx context.Context, s store.Store) error {
 			return UnusableError{fmt.Errorf("the log entry %s is damaged: %w", s.URL(key), err)}
 		}
 	}
+}
+
+// Read returns a job's entry number n, whatever comes before it.
+func Read(ctx context.Context, s store.Store, job wire.Job, n uint32) (Entry, error) {
+	data, err := s.Get(ctx, Key(job, n))
+	if err != nil {
+		return Entry{}, err
+	}
+	return openEnvelope(data)
 }
 
 func openEnvelope(data []byte) (e Entry, err error) {

@@ -60,6 +60,7 @@ func (l *callLog) take(conn *controlConn) control.Calls {
 func (r *Round) Enter(c control.Call) *exchange.Exchange {
 	_ = r.await(r.w.registered) // If the round is cancelled, so is the collective.
 	r.noteCall(c)
+	_ = r.Exchange.AwaitRoom(r.ctx) // The collective meets the same error.
 	r.Exchange.SetTag(uint64(c))
 	return r.Exchange
 }

@@ -33,6 +33,18 @@ var storeFaults = map[string]scenario{
 		}
 	}),
 
+	"the-store-never-publishes": {slow: true, s3: true, script: func(s *harness) {
+		s.Proxy.SetRule(func(r s3proxy.Record) s3proxy.Fault {
+			if r.Op == "complete" && strings.Contains(r.Key, "part-") {
+				return s3proxy.Stall
+			}
+			return s3proxy.None
+		})
+		s.fail(s.start("--round-timeout", "25s"), "for 25s", "within 25s")
+		s.Proxy.SetRule(func(s3proxy.Record) s3proxy.Fault { return s3proxy.None })
+		s.succeed(s.start())
+	}},
+
 	// A coordinator's save, and a checkpoint and a piece of a file of every rank,
 	// reach the store long after their senders gave up on them.
 	"writes-arrive-after-the-clean-up": {slow: true, s3: true, script: func(s *harness) {
@@ -114,6 +126,12 @@ var storeFaults = map[string]scenario{
 
 	"staged-file-gone-when-most-are-visible": {s3: true, script: func(s *harness) {
 		s.Proxy.SetRule(s.loseUploads("part-00003-0005-0-" + firstAttempt))
+		s.succeed(s.start())
+		s.requireRollbacks(1)
+		s.requireTidy()
+	}},
+	"staged-file-corrupt-on-s3": {s3: true, script: func(s *harness) {
+		s.Proxy.SetRule(s.damageUpload("part-00003-0005-0-" + firstAttempt))
 		s.succeed(s.start())
 		s.requireRollbacks(1)
 		s.requireTidy()
@@ -257,6 +275,22 @@ func (s *harness) loseUploads(pattern string) s3proxy.Rule {
 	return func(r s3proxy.Record) s3proxy.Fault {
 		if r.Op == "complete" && doomed.MatchString(r.Key) {
 			s.LoseUpload(r)
+		}
+		return s3proxy.None
+	}
+}
+
+// damageUpload flips a bit of an upload on the server's disk, just before it is completed.
+func (s *harness) damageUpload(pattern string) s3proxy.Rule {
+	doomed := regexp.MustCompile(pattern)
+	var once sync.Once
+	return func(r s3proxy.Record) s3proxy.Fault {
+		if r.Op == "complete" && doomed.MatchString(r.Key) {
+			once.Do(func() {
+				if err := flipByte(filepath.Join(s.DamagedUploads(r), r.UploadID, "1")); err != nil {
+					s.Error(err)
+				}
+			})
 		}
 		return s3proxy.None
 	}

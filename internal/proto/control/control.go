@@ -77,8 +77,16 @@ type Hello struct {
 	Version int `json:"version"`
 	// Build is the code that the worker has.
 	Build build.ID `json:"build,omitzero"`
+	// Memory is the bytes that its platform says that it has, or zero.
+	Memory int64 `json:"memory,omitempty"`
 	// Lifetime is the time until the worker's deadline, or zero if it has none.
 	Lifetime time.Duration `json:"lifetime"`
+	// Age is how long ago a coordinator first took the worker in.
+	Age time.Duration `json:"age,omitempty"`
+	// Attempt is the last that it has begun.
+	Attempt wire.Attempt `json:"attempt,omitzero"`
+	// FullRoster says that it has been told of a holder for every rank.
+	FullRoster bool `json:"full_roster,omitempty"`
 	// Revocations tell a new coordinator whom the ones before it replaced.
 	Revocations []Revocation `json:"revocations,omitempty"`
 }
@@ -120,9 +128,14 @@ type Heartbeat struct {
 type Milestone struct {
 	Name  string      `json:"name"`
 	State joblog.Blob `json:"state"`
+	// Earlier is the other state that the step had saved by then, by name.
+	Earlier map[string]joblog.Blob `json:"earlier,omitempty"`
 	// Calls is how many collectives came before it, and Streams what those have moved.
 	Calls   int          `json:"calls"`
 	Streams wire.Streams `json:"streams"`
+	// Abandoned and Abandoners are as in a checkpoint, for those collectives.
+	Abandoned  bool        `json:"abandoned,omitempty"`
+	Abandoners []wire.Rank `json:"abandoners,omitempty"`
 }
 
 // RecoveryAction is what the coordinator should do about a failure.

@@ -1,6 +1,7 @@
 package table
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -9,7 +10,7 @@ import (
 	"lockstep/internal/columnar"
 )
 
-const pandasKey = "pandas"
+const pandasKey, pandasZoneTopic = "pandas", "the time zone in pandas"
 
 // pandasFrame is what pandas notes in a footer.
 type pandasFrame struct {
@@ -92,13 +93,14 @@ func (c *Column) readPandas(w *parsedFooter, t columnar.Type) error {
 		c.noteOrderedCategories(w, t)
 	}
 	zone, _ := stated.Metadata["timezone"].(string)
-	return c.assert(w, "the time zone in pandas", zone)
+	return c.assert(w, pandasZoneTopic, zone)
 }
 
-// pandasMetadata returns nil unless a column comes from pandas. The result of a
+// pandasMetadata returns nil unless a column comes from pandas or has a time zone. The result of a
 // join has no index: a column that was one is an ordinary column.
 func pandasMetadata(types []columnar.Type, columns []*Column) map[string]any {
 	var entries []pandasColumn
+	listed := map[string]bool{}
 	for i, t := range types {
 		// Told that a column is a categorical, fastparquet reads every row group by the last
 		// one's dictionary. pyarrow learns it from the Arrow schema.
@@ -121,10 +123,37 @@ func pandasMetadata(types []columnar.Type, columns []*Column) map[string]any {
 		} else if columns[i].widened {
 			continue // or pandas would narrow it again
 		}
-		entries = append(entries, entry)
+		entries, listed[t.Name] = append(entries, entry), t.Form == columnar.Value
 	}
-	if entries == nil {
+	// fastparquet learns time zones from here alone, and cannot open a file whose list lacks a date or a timestamp.
+	isNeeded := entries != nil
+	for i, t := range types {
+		if !listed[t.Name] {
+			times := columns[i].pandasTimes(t, t.Name, "")
+			isNeeded = isNeeded || slices.ContainsFunc(times, func(p pandasColumn) bool { return p.Metadata != nil })
+			entries = append(entries, times...)
+		}
+	}
+	if !isNeeded {
 		return nil
 	}
 	return map[string]any{"columns": entries, "index_columns": []string{}, "column_indexes": []string{}}
+}
+
+// pandasTimes returns entries for the dates and timestamps in a part of the column. To fastparquet,
+// each member of a struct is a column with a dotted name.
+func (c *Column) pandasTimes(t columnar.Type, name, path string) (entries []pandasColumn) {
+	for i := 0; t.Form == columnar.Struct && i < len(t.Children); i++ {
+		entries = append(entries, c.pandasTimes(t.Children[i], name+"."+t.Children[i].Name, childPath(path, t, i))...)
+	}
+	if t.Form != columnar.Value || t.Leaf.Kind != columnar.Date && t.Leaf.Kind != columnar.Timestamp {
+		return entries
+	}
+	unit := cmp.Or(map[int64]string{1e6: "ms", 1e3: "us"}[t.Leaf.Unit], "ns")
+	entry := pandasColumn{Name: name, FieldName: name, PandasType: "datetime", NumpyType: "datetime64[" + unit + "]"}
+	if t.Leaf.Zoned {
+		zone := cmp.Or(c.assertions[pandasZoneTopic].value, c.arrowField(t, path).Type.Zone)
+		entry.PandasType, entry.Metadata = "datetimetz", map[string]any{"timezone": zone}
+	}
+	return []pandasColumn{entry}
 }
