@@ -4,6 +4,7 @@ package lambda_test
 import (
 	"archive/zip"
 	"bytes"
+	"context"
 	"debug/buildinfo"
 	"encoding/json"
 	"errors"
@@ -22,6 +23,9 @@ import (
 	"syscall"
 	"testing"
 	"time"
+
+	"github.com/aws/aws-sdk-go-v2/aws"
+	"github.com/aws/aws-sdk-go-v2/service/s3"
 
 	"lockstep/test/command"
 	"lockstep/test/s3server"
@@ -51,22 +55,44 @@ func TestAProgramFromOutsideTheTreeRunsUnderTheEmulator(t *testing.T) {
 	env, program := s3server.Env(server.Endpoint), moduleOfItsOwn(t, "../../examples/primes")
 	env = append(env, startPlatform(t, env, program))
 	command.Succeed(t, env, "run", program, "--lambda", "function", "--advertise", "127.0.0.1", "--workers", strconv.Itoa(workers), "--lifetime", "5m", "--out", bucket+"/count")
-	files, _ := filepath.Glob(filepath.Join(server.Dir, s3server.Bucket, "count", "*.txt"))
+	listing, err := clientOf(server).ListObjectsV2(t.Context(), &s3.ListObjectsV2Input{Bucket: new(s3server.Bucket), Prefix: new("count/"), Delimiter: new("/")})
+	check(t, err)
+	var files []string
+	for _, o := range listing.Contents {
+		if strings.HasSuffix(*o.Key, ".txt") {
+			files = append(files, *o.Key)
+		}
+	}
 	if len(files) != 1 {
 		t.Fatalf("the output is %v", files)
 	}
-	if count, _ := os.ReadFile(files[0]); string(count) != "78498\n" {
+	if count := download(t, server, files[0]); string(count) != "78498\n" {
 		t.Errorf("it counted %q primes", count)
 	}
+}
+
+// clientOf is for reading what a command has written, since only versitygw keeps objects as plain files.
+func clientOf(server *s3server.Server) *s3.Client {
+	account := aws.CredentialsProviderFunc(func(context.Context) (aws.Credentials, error) {
+		return aws.Credentials{AccessKeyID: s3server.AccessKey, SecretAccessKey: s3server.SecretKey}, nil
+	})
+	return s3.New(s3.Options{BaseEndpoint: &server.Endpoint, UsePathStyle: true, Region: "us-east-1", Credentials: account})
+}
+
+func download(t *testing.T, server *s3server.Server, key string) []byte {
+	object, err := clientOf(server).GetObject(t.Context(), &s3.GetObjectInput{Bucket: new(s3server.Bucket), Key: &key})
+	check(t, err)
+	defer object.Body.Close()
+	data, err := io.ReadAll(object.Body)
+	check(t, err)
+	return data
 }
 
 func TestAProgramsFunctionDoesNotLinkTheLab(t *testing.T) {
 	t.Parallel()
 	server := s3server.ForTest(t)
 	command.Succeed(t, s3server.Env(server.Endpoint), "deploy", "../../examples/primes", "--zip", bucket+"/function.zip")
-	packed, err := os.ReadFile(filepath.Join(server.Dir, s3server.Bucket, "function.zip"))
-	check(t, err)
-	built, err := buildinfo.ReadFile(unpack(t, packed))
+	built, err := buildinfo.ReadFile(unpack(t, download(t, server, "function.zip")))
 	check(t, err)
 	for _, module := range built.Deps {
 		if strings.Contains(module.Path, "nftables") || strings.Contains(module.Path, "netlink") {
