@@ -8,6 +8,6 @@
 
 **Test.** `TestAPublishedFileIsReadBackToItsLastByte` and `TestAPartDamagedOnTheServersDiskFailsItsPublishingAndItsDownload` in `test/conformance`, and the fault scenario `staged-file-corrupt-on-s3`.
 
-**Cost.** The coordinator reads the whole output once, in 64 MiB of memory, and again after a takeover or a rollback. Over a network its link is the limit: 100 GB at 10 Gbit/s would take at least 80 s.
+**Cost.** The coordinator reads the whole output once, in 64 MiB of memory, and again after a takeover or a rollback. Reading 1 GiB back from versitygw over loopback took 0.5 to 0.6 s on a busy machine. Over a network its link is the limit: 100 GB at 10 Gbit/s would take at least 80 s.
 
 **Tries that failed.** A checksum of the whole object with the completion: [the servers compare it with the recorded ones](staging-output.md#what-s3-does-not-check). A copy inside the store was not tried: it would write the output a second time, and whether a copy computes its checksum from the bytes is up to the server.

@@ -38,10 +38,13 @@ func (b *bucket) readBack(ctx context.Context, s Staged) error {
 	h, buffer := xxh3.New(), make([]byte, room)
 	for offset := int64(0); offset < s.Size; offset += room {
 		piece := buffer[:min(room, s.Size-offset)]
-		if err := b.ReadAt(ctx, Object{Key: s.Key}, piece, offset); errors.Is(err, ErrShort) {
-			break
-		} else if err != nil {
+		switch err := b.ReadAt(ctx, Object{Key: s.Key}, piece, offset); {
+		case errors.Is(err, ErrShort):
+			return fmt.Errorf("publishing %s: %w: it is cut short", b.URL(s.Key), ErrDamaged)
+		case errors.Is(err, ErrNotFound):
 			return fmt.Errorf("reading back %w", err)
+		case err != nil:
+			return fmt.Errorf("reading back %w; if the store cannot return that file, remove it and resume", err)
 		}
 		_, _ = h.Write(piece) // never fails
 	}
