@@ -13,7 +13,7 @@ import (
 var layers = [][]string{
 	{"cmd", "bench", "examples"},
 	{"join", "internal/programs", "internal/python", "internal/report/htmlreport", "internal/sim"},
-	{"internal/where", "internal/hive", "internal/cardinality"},
+	{"internal/where", "internal/hive", "internal/cardinality", "internal/exactjson"},
 	{"internal/parquet"},
 	{"internal/columnar"},
 	{"lab"},
@@ -29,14 +29,14 @@ var layers = [][]string{
 	{"internal/net/rendezvous", "internal/net/relay", "internal/net/heal", "internal/report"},
 	{"internal/net/punch", "internal/net/listener", "internal/net/route"},
 	{"internal/proto/identity", "internal/report/event", "internal/net/socket", "store"},
-	{"internal/proto/wire", "internal/build", "internal/limits", "internal/net/descriptors", "internal/proc", "python"},
+	{"internal/proto/wire", "internal/build", "internal/limits", "internal/net/descriptors", "internal/proc", "internal/watchdog", "python"},
 }
 
 // publicOnly are the programs that show the public API to be enough. Of the
 // internal packages they use only those in forTables, which are no part of the messaging layer.
 var (
 	publicOnly = []string{"examples", "join", "internal/programs"}
-	forTables  = []string{"internal/parquet", "internal/columnar", "internal/where", "internal/hive", "internal/cardinality"}
+	forTables  = []string{"internal/parquet", "internal/columnar", "internal/where", "internal/hive", "internal/cardinality", "internal/exactjson"}
 )
 
 func TestImportsPointDown(t *testing.T) {

@@ -124,6 +124,8 @@ type Machine struct {
 	errors      int          // of all ranks in this round
 	saving      *joblog.Save // the round to log, while the program plans the next
 	incidents   []report.Incident
+	// replanning is why the current round was last planned again.
+	replanning string
 	// earlyRedo is a survivor's call for a redo, which came before the round was opened again.
 	earlyRedo *control.Failure
 	// lateFailure came after the commit. It ends the job only if a rollback withdraws the commit.
@@ -144,6 +146,7 @@ func NewMachine(c Config, log *joblog.History) *Machine {
 	}
 	m.checkpoints, m.wasFull = make([]*joblog.Checkpoint, c.Ranks), log.SavedSinceResume()
 	m.arrivedAt, m.detector = m.now, detector.New(c.Ranks, m.now)
+	m.meter.ended, m.meter.living = log.Usage()
 	var saved wire.Attempt
 	if log.Saved != nil {
 		saved = log.Saved.Attempt

@@ -49,6 +49,8 @@ type holder struct {
 	key         []byte
 	conn        Conn
 	leaving     bool
+	// uncounted says that it was adopted, and has yet to say what it has used.
+	uncounted bool
 
 	arrivedAt, deadline, sentAt time.Duration
 
@@ -86,10 +88,12 @@ func (m *Machine) Hello(c Conn, hello control.Hello, caller Caller) {
 			m.cannotRun(refusal) // Every worker that we launch will be the same.
 		}
 	case m.unused[hello.Incarnation] && !caller.Certified:
+		m.learnMemory(hello)
 		if !m.holdBack(c, hello, caller) {
 			refusal = m.redeemTicket(hello.Peer, worker)
 		}
 	case m.isRank(hello.Rank):
+		m.learnMemory(hello)
 		refusal = m.readmit(hello, worker, caller.Certified)
 	default:
 		refusal = ticketSpent
@@ -162,6 +166,7 @@ func (m *Machine) readmit(hello control.Hello, worker holder, certified bool) (r
 		m.wasFull = m.wasFull || hello.FullRoster
 		m.dropStaleCheckpoint(r, claim.Incarnation)
 		m.vacate(r, "a later incarnation holds its rank")
+		worker.uncounted = true
 		m.assign(claim, worker, event.Adopted)
 	}
 	return ""

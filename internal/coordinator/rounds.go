@@ -58,7 +58,7 @@ func (m *Machine) start(r wire.Rank) *control.Start {
 
 func (m *Machine) onMilestone(r wire.Rank, passed *control.Milestone) {
 	s := &m.ranks[r]
-	if passed != nil && (s.milestone == nil || *s.milestone != *passed) {
+	if passed != nil && (s.milestone == nil || s.milestone.State != passed.State) {
 		m.record(event.Event{Kind: event.Passed, Rank: r, Incarnation: s.incarnation, Checkpoint: []event.Object{event.Object(passed.State)}})
 	}
 	s.milestone = passed
@@ -205,7 +205,7 @@ func (m *Machine) Planned(next *joblog.Plan) {
 	case m.saving != nil:
 		m.append(joblog.Entry{Save: m.saving, Next: next})
 	default:
-		m.redo(tooLong, next)
+		m.redo(m.replanning, next)
 	}
 }
 
@@ -222,7 +222,7 @@ func (m *Machine) append(e joblog.Entry) {
 
 func (m *Machine) write(e joblog.Entry) {
 	e.Number, e.Job, e.At = m.log.Next(), m.log.Job, m.now
-	e.Usage, e.Floors = new(m.usage()), m.unloggedFloors()
+	e.Usage, e.Living, e.Floors = new(m.usage()), m.livingUsage(), m.unloggedFloors()
 	m.appending = true
 	m.do(Append{e})
 }

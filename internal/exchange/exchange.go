@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"sync"
 	"time"
 
@@ -141,8 +142,13 @@ func (x *Exchange) Begin(attempt wire.Attempt) {
 // Repeat is Machine.Repeat.
 func (x *Exchange) Repeat() { x.do(x.m.Repeat) }
 
-// Skip is Machine.Skip.
-func (x *Exchange) Skip(done wire.Streams) { x.do(func() { x.m.Skip(done) }) }
+// Skip is Machine.Skip, for a worker that had this Status after those operations.
+func (x *Exchange) Skip(done wire.Streams, abandoned bool, abandoners []wire.Rank) {
+	x.do(func() {
+		x.m.Skip(done)
+		x.abandoned, x.m.in.abandoners = abandoned, slices.Clone(abandoners)
+	})
+}
 
 // SetTag names the collective that the attempt's next operations belong to. They
 // accept no stream with another tag, and so wait until the attempt is given up.
@@ -150,6 +156,13 @@ func (x *Exchange) SetTag(tag uint64) {
 	x.mu.Lock()
 	defer x.mu.Unlock()
 	x.m.tag = tag
+}
+
+// AwaitRoom waits, between two collectives, while the streams of earlier ones fill the replay buffer.
+func (x *Exchange) AwaitRoom(ctx context.Context) error {
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	return x.wait(ctx, &x.freed, x.m.MakeRoomForStreams)
 }
 
 // Status is where a rank's streams stand.
@@ -251,6 +264,7 @@ func (x *Exchange) end(to []wire.Rank, abandon bool) {
 			}
 		}
 		x.m.Uncork()
+		x.m.EndSends()
 	})
 }
 

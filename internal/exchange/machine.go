@@ -36,7 +36,7 @@ func NewMachine(c Config) *Machine {
 // known of the link, in the pacer and the round-trip times, stays.
 func (m *Machine) Begin(attempt wire.Attempt) {
 	m.here, m.failed, m.audit.recorded = position{attempt: attempt}, nil, map[auditKey]bool{}
-	m.tag = 0
+	m.tag, m.disagreement = 0, nil
 	topology := route.NewTopology(m.Ranks, m.Grid)
 	m.out = newSender(&m.endpoint, topology, m.out.pacer)
 	m.in = newReceiver(&m.endpoint, topology, m.in.flow.rtt)
@@ -54,12 +54,14 @@ func (m *Machine) Skip(done wire.Streams) {
 	for m.here.op < done.Ops {
 		m.Open(nil)
 	}
+	m.EndSends()
 	m.out.totals, m.in.totals = done.Sent, done.Received
 }
 
 // Open starts the attempt's next operation, in which the rank receives one stream
 // from each of from. The streams of the operation before must have ended.
 func (m *Machine) Open(from []wire.Rank) {
+	m.EndSends()
 	m.here.op++
 	m.in.open(from)
 	for _, f := range m.early.take(m.here) {
@@ -161,6 +163,9 @@ func (m *Machine) Lost(r wire.Rank) {
 // Tick tells the machine the time, and lets it follow up on what is overdue.
 func (m *Machine) Tick(now time.Duration) {
 	m.now = now
+	if m.disagreement != nil && now >= m.failAt {
+		m.fail(m.disagreement)
+	}
 	m.out.tick()
 	m.in.tick()
 }
@@ -175,6 +180,12 @@ func (m *Machine) Flush() {
 // the replay buffer, and reports whether Send may be given it now.
 func (m *Machine) MakeRoom(n int) bool { return m.out.makeRoom(n) }
 
+// MakeRoomForStreams is MakeRoom for an operation that may send no batch at all.
+func (m *Machine) MakeRoomForStreams() bool {
+	m.out.ackTimer.blocked = false
+	return m.out.replay.streamsCost() == 0 || m.MakeRoom(0)
+}
+
 // Send adds a batch, whose Sum is sum, to the open operation's stream to a
 // rank. With fin, it also ends the stream.
 func (m *Machine) Send(to wire.Rank, data []byte, sum uint64, fin bool) {
@@ -187,6 +198,10 @@ func (m *Machine) End(to wire.Rank) { m.out.end(to) }
 // Abandon is End for a stream that has no batches. Its receiver keeps those that it
 // has had from this rank's earlier workers, and expects no more.
 func (m *Machine) Abandon(to wire.Rank) { m.out.abandon(to) }
+
+// EndSends says that the open operation will have no more streams. If another rank waits
+// for one, the attempt fails.
+func (m *Machine) EndSends() { m.out.ended = m.here.op }
 
 // Ended reports whether the open operation's stream to a rank has been ended.
 func (m *Machine) Ended(to wire.Rank) bool {

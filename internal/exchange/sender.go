@@ -17,6 +17,7 @@ const backlogWindows = 16
 type sender struct {
 	*endpoint
 	streams  [][]*sendStream // by receiver, in order of operation
+	past     []pastStreams   // by receiver
 	replay   replayBuffer
 	schedule schedule
 	pacer    pacer
@@ -27,6 +28,16 @@ type sender struct {
 	repeating bool
 	// skipped is how many operations it has left to that predecessor.
 	skipped uint32
+	// ended is how many operations have all the streams that they ever will.
+	ended uint32
+}
+
+// pastStreams has two operations' numbers. Each stands for one receiver's streams up to and including it.
+type pastStreams struct {
+	// done: the receiver wants no more of them. It is zero again when the receiver is replaced.
+	done uint32
+	// forgotten: they cannot be sent again. It never falls.
+	forgotten uint32
 }
 
 // backlog is what the program has given and the sender has yet to send.
@@ -44,8 +55,8 @@ func (b *backlog) update(s *sendStream) {
 
 func newSender(e *endpoint, t route.Topology, p pacer) sender {
 	return sender{
-		endpoint: e, streams: make([][]*sendStream, e.Ranks),
-		replay: replayBuffer{limit: e.ReplayBuffer}, schedule: newSchedule(e.Self.Rank, t), pacer: p,
+		endpoint: e, streams: make([][]*sendStream, e.Ranks), past: make([]pastStreams, e.Ranks),
+		replay: replayBuffer{limit: e.ReplayBuffer, freeStreams: freeStreamsPerRank * e.Ranks}, schedule: newSchedule(e.Self.Rank, t), pacer: p,
 	}
 }
 
@@ -65,8 +76,25 @@ func (out *sender) open(to wire.Rank) *sendStream {
 	if s == nil {
 		s = &sendStream{to: to, at: out.here, mergeable: out.schedule.corked, replayLog: replayLog{digest: out.tag}}
 		out.streams[to] = append(out.streams[to], s)
+		out.replay.streams++
 	}
 	return s
+}
+
+// forget drops the streams that a receiver has done with, if they take room that is needed.
+func (out *sender) forget(to wire.Rank) {
+	for len(out.streams[to]) > 0 && out.replay.mustForget() {
+		s := out.streams[to][0]
+		if s.at.op > out.past[to].done || s.at == out.here {
+			return
+		}
+		s.seek(ackAll)
+		out.backlog.update(s)
+		out.replay.trim(&s.replayLog, ackAll)
+		out.streams[to][0], out.streams[to] = nil, out.streams[to][1:]
+		out.past[to].forgotten = s.at.op
+		out.replay.streams--
+	}
 }
 
 func (out *sender) all(yield func(*sendStream) bool) {
@@ -199,12 +227,14 @@ func (out *sender) onGrant(f *wire.Frame) {
 	g, s := f.Grant(), out.find(f.From.Rank, positionOf(f))
 	wantsOffer, retransmit := g.Flags.Has(wire.AckRequest), g.Flags.Has(wire.Retransmit)
 	if s == nil {
-		if wantsOffer && f.Attempt == out.here.attempt && f.Op <= out.skipped {
-			out.fail(&Failure{Reason: fmt.Sprintf("rank %d began at a milestone, and rank %d needs what was sent before that", out.Self.Rank, f.From.Rank)})
-		} else if wantsOffer { // The receiver is ahead of us. Say that nothing has been sent.
-			out.emit(f.From.Rank, positionOf(f), wire.OfferFrame{}.Frame())
+		if wantsOffer {
+			out.onMissing(f.From.Rank, positionOf(f))
 		}
 		return
+	}
+	if g.Acked == ackAll {
+		out.past[s.to].done = max(out.past[s.to].done, s.at.op)
+		defer out.forget(s.to)
 	}
 	s.mergeable, s.granted = false, max(s.granted, g.Limit)
 	if g.Acked > s.acked {
@@ -213,8 +243,7 @@ func (out *sender) onGrant(f *wire.Frame) {
 	}
 	if s.acked < s.first { // The receiver may lack batches that have been discarded.
 		if retransmit {
-			out.fail(&Failure{Reason: fmt.Sprintf(
-				"rank %d sent more than its replay buffer holds, and cannot send it again to the replacement of rank %d", out.Self.Rank, s.to)})
+			out.failToReplay(s.to)
 		} else if wantsOffer {
 			out.offer(s) // It shows the gap, to a receiver that may not have seen it.
 		}
@@ -231,8 +260,29 @@ func (out *sender) onGrant(f *wire.Frame) {
 	out.advance(s)
 }
 
+// onMissing answers a receiver that waits for a stream which this rank does not have.
+func (out *sender) onMissing(to wire.Rank, at position) {
+	switch {
+	case at.attempt != out.here.attempt || at.op > out.ended: // The receiver is ahead of us. Say that nothing has been sent.
+		out.emit(to, at, wire.OfferFrame{}.Frame())
+	case at.op <= out.past[to].done: // Its question was overtaken.
+	case at.op <= out.skipped:
+		out.fail(&Failure{Reason: fmt.Sprintf("rank %d began at a milestone, and rank %d needs what was sent before that", out.Self.Rank, to)})
+	case at.op <= out.past[to].forgotten:
+		out.failToReplay(to)
+	default:
+		out.disagree(fmt.Sprintf("rank %d waits for batches that %v, unlike its predecessor, has not sent", to, out.Self))
+	}
+}
+
+func (out *sender) failToReplay(to wire.Rank) {
+	out.fail(&Failure{Reason: fmt.Sprintf(
+		"rank %d sent more than its replay buffer holds, and cannot send it again to the replacement of rank %d", out.Self.Rank, to)})
+}
+
 // restart begins every stream to a rank again, for its new holder.
 func (out *sender) restart(to wire.Rank, replaced bool) {
+	out.past[to].done = 0
 	for _, s := range out.streams[to] {
 		s.rewind(replaced, out.longestEagerReplay())
 		if replaced {
@@ -254,13 +304,23 @@ func (out *sender) tick() {
 	}
 }
 
+// lastPast returns a receiver's last stream before the open operation. An answer about it covers all the others.
+func (out *sender) lastPast(to wire.Rank) *sendStream {
+	for _, s := range slices.Backward(out.streams[to]) {
+		if s.at != out.here {
+			return s
+		}
+	}
+	return nil
+}
+
 // requestAcks asks for a Grant on every stream that could be what blocks the
-// program: it waits for credit, or fills the replay buffer unacknowledged.
+// program: it waits for credit, or it or those before it fill the replay buffer unacknowledged.
 func (out *sender) requestAcks() {
 	for s := range out.all {
 		needsAck := out.replay.overflowed && s.acked < s.count() && len(s.batches) > 0
 		needsCredit := s.backlog > 0 && !s.sendable()
-		if needsAck || needsCredit {
+		if needsAck || needsCredit || out.replay.mustForget() && s == out.lastPast(s.to) {
 			out.emit(s.to, s.at, wire.OfferFrame{Flags: wire.AckRequest, First: s.first}.Frame())
 		}
 	}

@@ -33,7 +33,8 @@ func (h *History) Report() *report.Report {
 			}
 		}
 		if e.Next != nil {
-			maps.Copy(r.Notes, e.Next.Notes)
+			notes, _ := report.NotesOf(e.Next.Notes) // They were JSON when they were logged.
+			maps.Copy(r.Notes, notes)
 		}
 	}
 	for _, saved := range h.Rounds {
@@ -42,14 +43,14 @@ func (h *History) Report() *report.Report {
 	return r
 }
 
-// EarlierUsage returns what the job had used when it was last resumed.
-func (h *History) EarlierUsage() (u report.Usage) {
+// Usage returns what the job is last known to have used, apart for the workers that had ended and those that had not.
+func (h *History) Usage() (ended, living report.Usage) {
 	for _, e := range h.Entries {
-		if e.Takeover != nil && e.Usage != nil {
-			u = *e.Usage
+		if e.Usage != nil {
+			ended, living = e.Usage.Beyond(e.Living), e.Living
 		}
 	}
-	return u
+	return ended, living
 }
 
 func addRound(r *report.Report, saved SavedRound, attempts int) {

@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
 	"strings"
 	"sync"
 
@@ -11,16 +13,22 @@ import (
 
 	"lockstep/internal/joblog"
 	"lockstep/internal/proto/control"
+	"lockstep/internal/proto/wire"
 	"lockstep/internal/report/event"
 	"lockstep/store"
 )
 
-// stateCache holds state that this worker wrote or read, by name. An
+// stateCache holds copies of state that this worker wrote, by name. An
 // entry is used only if the log names the same object.
 type stateCache struct {
 	mu    sync.Mutex
 	named map[string]cachedBlob
+	held  int64
 }
+
+// cachedPart is the part of a worker's memory that the copies may take. They come on
+// top of the program's share, which may have the originals.
+const cachedPart = 16
 
 type cachedBlob struct {
 	key  string
@@ -29,10 +37,22 @@ type cachedBlob struct {
 
 func newStateCache() *stateCache { return &stateCache{named: map[string]cachedBlob{}} }
 
-func (s *stateCache) put(name, key string, data []byte) {
+// put keeps a copy of data and returns it, unless the cache would then hold more than limit.
+func (s *stateCache) put(name, key string, data []byte, limit int64) []byte {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.named[name] = cachedBlob{key, data}
+	s.remove(name)
+	if s.held+int64(len(data)) > limit {
+		return data
+	}
+	data = append(make([]byte, 0, len(data)), data...) // never nil, as what is fetched is not
+	s.named[name], s.held = cachedBlob{key, data}, s.held+int64(len(data))
+	return data
+}
+
+func (s *stateCache) remove(name string) {
+	s.held -= int64(len(s.named[name].data))
+	delete(s.named, name)
 }
 
 // take removes the data that it returns, since the caller may change it.
@@ -43,23 +63,41 @@ func (s *stateCache) take(name, key string) ([]byte, bool) {
 	if !ok || r.key != key {
 		return nil, false
 	}
-	delete(s.named, name)
+	s.remove(name)
 	return r.data, true
 }
 
-// Save makes the concatenation of parts the rank's state under a name. With
-// remember, parts is one slice, which the next Load gets back from memory.
-func (r *Round) Save(name string, remember bool, parts ...[]byte) {
-	r.save(name, remember, parts, func(joblog.Blob) {})
-}
+// maxEarlierSaves limits what a milestone names, since it is in every heartbeat.
+const maxEarlierSaves = 64
 
 // Milestone is a Save from which a replacement may go on: see control.Milestone.
 func (r *Round) Milestone(name string, parts ...[]byte) {
-	m := &control.Milestone{Name: name, Calls: r.calls.count(), Streams: r.Exchange.Status().Streams}
-	r.save(name, false, parts, func(state joblog.Blob) {
-		m.State = state
+	r.Save(name, false, parts...)
+	status := r.Exchange.Status()
+	m := &control.Milestone{
+		Name: name, Calls: r.calls.count(), Streams: status.Streams, Abandoned: status.Abandoned, Abandoners: status.Abandoners,
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	m.State, m.Earlier = r.checkpoint.State[name], maps.Clone(r.checkpoint.State)
+	maps.DeleteFunc(m.Earlier, func(other string, b joblog.Blob) bool { return other == name || b == r.State[other] })
+	// A replacement that begins here must lack nothing that the step has produced so far.
+	if !r.Replay && len(r.files) == 0 && len(r.checkpoint.Report) == 0 && len(m.Earlier) <= maxEarlierSaves {
+		r.reached = append(r.reached, m)
+		r.passDurable()
+	}
+}
+
+// passDurable passes, in order, the milestones whose state is all in the store. It needs the lock.
+func (r *Round) passDurable() {
+	for len(r.reached) > 0 {
+		m := r.reached[0]
+		if slices.ContainsFunc(append(slices.Collect(maps.Values(m.Earlier)), m.State), func(b joblog.Blob) bool { return r.uploading[b.Key] }) {
+			return
+		}
 		r.passed.Store(m)
-	})
+		r.reached = r.reached[1:]
+	}
 }
 
 // Resume returns the state at a milestone if the worker may begin there, and takes it as saved.
@@ -68,9 +106,10 @@ func (r *Round) Resume(ctx context.Context, name string) (data []byte, ok bool, 
 	if m == nil || m.Name != name {
 		return nil, false, nil
 	}
-	r.Exchange.Skip(m.Streams)
+	r.Exchange.Skip(m.Streams, m.Abandoned, m.Abandoners)
 	r.calls.skip(m.Calls)
 	r.mu.Lock()
+	maps.Copy(r.checkpoint.State, m.Earlier)
 	r.checkpoint.State[name] = m.State
 	r.mu.Unlock()
 	r.record(event.Event{Kind: event.Resumed, Checkpoint: []event.Object{event.Object(m.State)}})
@@ -78,35 +117,40 @@ func (r *Round) Resume(ctx context.Context, name string) (data []byte, ok bool, 
 	return data, true, err
 }
 
-func (r *Round) save(name string, remember bool, parts [][]byte, durable func(joblog.Blob)) {
+// Save makes the concatenation of parts the rank's state under a name. With
+// remember, parts is one slice, which the next Load may get back from memory.
+func (r *Round) Save(name string, remember bool, parts ...[]byte) {
 	if r.Replay {
 		return
+	}
+	parts = slices.Clone(parts)
+	blob := joblog.Blob{Hash: store.Hash(parts...)}
+	for _, p := range parts {
+		blob.Size += int64(len(p))
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.saves++
 	// No other writer can have this key. Rank comes first, so that a thousand
 	// uploads do not share one prefix's request rate.
-	key := fmt.Sprintf("%s%d/%d.%d-%x-%d", joblog.StatePrefix(r.w.job),
+	blob.Key = fmt.Sprintf("%s%d/%d.%d-%x-%d", joblog.StatePrefix(r.w.job),
 		r.Self.Rank, r.Attempt.Round, r.Attempt.Number, uint64(r.Self.Incarnation), r.saves)
-	r.checkpoint.State[name] = joblog.Blob{Key: key}
+	r.checkpoint.State[name], r.uploading[blob.Key] = blob, true
 	if remember {
-		r.w.cache.put(name, key, parts[0])
+		parts[0] = r.w.cache.put(name, blob.Key, parts[0], r.Settings.Memory/cachedPart)
 	}
 	r.uploads.Go(func() error {
-		blob := joblog.Blob{Key: key, Hash: store.Hash(parts...)}
-		for _, p := range parts {
-			blob.Size += int64(len(p))
-		}
-		if err := r.w.out.Put(r.ctx, key, parts...); err != nil {
+		if err := r.w.out.Put(r.ctx, blob.Key, parts...); err != nil {
 			return fmt.Errorf("writing a checkpoint: %w", err)
+		}
+		if store.Hash(parts...) != blob.Hash {
+			return &control.Failure{Recovery: control.Fail, Reason: fmt.Sprintf(
+				"rank %d changed its state %q while that was being saved: give Save or Milestone a copy", r.Self.Rank, name)}
 		}
 		r.mu.Lock()
 		defer r.mu.Unlock()
-		if r.checkpoint.State[name].Key == key {
-			r.checkpoint.State[name] = blob
-			durable(blob)
-		}
+		delete(r.uploading, blob.Key)
+		r.passDurable()
 		return nil
 	})
 }
@@ -186,6 +230,9 @@ func (r *Round) Output(ctx context.Context, partition string, position int64, su
 	}
 	if strings.Contains(suffix, "/") {
 		return nil, fmt.Errorf("the suffix %q of an output file has a slash in it", suffix)
+	}
+	if err := errors.Join(wire.CheckText("the partition", partition), wire.CheckText("the suffix", suffix)); err != nil {
+		return nil, control.FailureOf(err, control.Fail)
 	}
 	if r.Replay {
 		return &File{}, nil

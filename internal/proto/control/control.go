@@ -77,6 +77,8 @@ type Hello struct {
 	Version int `json:"version"`
 	// Build is the code that the worker has.
 	Build build.ID `json:"build,omitzero"`
+	// Memory is the bytes that its platform says that it has, or zero.
+	Memory int64 `json:"memory,omitempty"`
 	// Lifetime is the time until the worker's deadline, or zero if it has none.
 	Lifetime time.Duration `json:"lifetime"`
 	// Age is how long ago a coordinator first took the worker in.
@@ -124,9 +126,14 @@ type Heartbeat struct {
 type Milestone struct {
 	Name  string      `json:"name"`
 	State joblog.Blob `json:"state"`
+	// Earlier is the other state that the step had saved by then, by name.
+	Earlier map[string]joblog.Blob `json:"earlier,omitempty"`
 	// Calls is how many collectives came before it, and Streams what those have moved.
 	Calls   int          `json:"calls"`
 	Streams wire.Streams `json:"streams"`
+	// Abandoned and Abandoners are as in a checkpoint, for those collectives.
+	Abandoned  bool        `json:"abandoned,omitempty"`
+	Abandoners []wire.Rank `json:"abandoners,omitempty"`
 }
 
 // RecoveryAction is what the coordinator should do about a failure.
