@@ -118,3 +118,102 @@ Each says what was true when it was written. [docs/](../docs) says what is true 
 - [exchange-through-the-store](exchange-through-the-store.md): the rival, made fair, ties on 16 workers.
 - [distributed-rivals](distributed-rivals.md): how Spark and Daft are tuned and timed; Daft builds on whichever table is named first.
 - [report-page](report-page.md): at most 125 lines, each with its fastest and slowest rank, and no script.
+
+## Bugs
+
+An entry for each bug that was found after b816a44, most of them by an independent review. Those still open are among the [known issues](../README.md#known-issues).
+
+- [adopted-workers-do-not-hand-over](bug-adopted-workers-do-not-hand-over.md): Workers that a new coordinator had adopted did not hand over before their deadline.
+- [advised_lifetime_fails_again](bug-advised_lifetime_fails_again.md): A job that was resumed with the lifetime that it had asked for failed again, and asked for more.
+- [advised-workers-do-not-do](bug-advised-workers-do-not-do.md): A join ran out of memory with the number of workers that its refusal had asked for.
+- [all-null-file-changes-the-type](bug-all-null-file-changes-the-type.md): A column that was all NULL in one file gave the table a type that could not hold the others' values.
+- [auto-chooses-workers-that-are-refused](bug-auto-chooses-workers-that-are-refused.md): `--workers auto` chose a number that the job then refused as too few.
+- [auto-refuses-a-semi-join-that-fits](bug-auto-refuses-a-semi-join-that-fits.md): `--workers auto` refused a semi join that ran when the number was given.
+- [bit-flipped-in-a-staged-part](bug-bit-flipped-in-a-staged-part.md): A bit that changed in a staged part on the server's disk was committed with status 0.
+- [column-names-that-are-not-utf8](bug-column-names-that-are-not-utf8.md): Two columns whose names differed only in bytes that are not UTF-8 became one.
+- [completion-fails-for-good](bug-completion-fails-for-good.md): An upload whose completion the store always answered with 500 failed every resume.
+- [cut-replies-withdraw-saved-rounds](bug-cut-replies-withdraw-saved-rounds.md): A reply that broke off was taken for a checkpoint that was cut short, and a saved round was withdrawn.
+- [damaged-decimal-scale](bug-damaged-decimal-scale.md): A decimal with a damaged scale crashed the coordinator or hung the command.
+- [damaged-map-is-passed-on](bug-damaged-map-is-passed-on.md): A map with more keys than values went through the join into an output that pyarrow could not read.
+- [decoded_time_differs](bug-decoded_time_differs.md): A time in a zone with seconds in its offset was decoded as another instant.
+- [deliver_to_other_ranks_hangs](bug-deliver_to_other_ranks_hangs.md): A rank waited until the round timed out for a stream that a replacement would never send.
+- [delta-log-that-cannot-be-listed](bug-delta-log-that-cannot-be-listed.md): A Delta table whose log could not be listed was joined as plain files, with its dead ones.
+- [deploy-drops-build-tags](bug-deploy-drops-build-tags.md): deploy built a program without the tags that go env -w had set.
+- [deploy_keeps_the_handler](bug-deploy_keeps_the_handler.md): deploy left a Python function with a handler that the zip does not have.
+- [edited-module-not-noticed](bug-edited-module-not-noticed.md): After an edit of a Python program's module, the old answer was reported as the new job's.
+- [empty-table-replanned](bug-empty-table-replanned.md): A join against an empty table crashed every worker once its round was planned again.
+- [encode_loses_fields](bug-encode_loses_fields.md): Encode dropped exported fields without a word.
+- [escaped-default-partition](bug-escaped-default-partition.md): An escaped `__HIVE_DEFAULT_PARTITION__` was read as NULL, although the escape marks it as a string.
+- [estimate-refuses-a-join-within-its-limit](bug-estimate-refuses-a-join-within-its-limit.md): Daily snapshots with the same keys were refused for an estimate 60 times too high.
+- [executable-rebuilt-in-mid-job](bug-executable-rebuilt-in-mid-job.md): In the lab, a replacement ran an executable that had been built again while the job ran.
+- [fastparquet-cannot-open-plain-output](bug-fastparquet-cannot-open-plain-output.md): fastparquet could not open an output that had columns from pandas and a date from elsewhere.
+- [fastparquet-misreads-the-default-output](bug-fastparquet-misreads-the-default-output.md): fastparquet silently read wrong values from the default output.
+- [file_before_milestone](bug-file_before_milestone.md): A file that a step wrote before a milestone was lost if its worker died.
+- [filter-makes-the-larger-table-the-build](bug-filter-makes-the-larger-table-the-build.md): A join that worked failed for want of memory once a filter dropped 5% of it.
+- [filter-that-is-not-utf8](bug-filter-that-is-not-utf8.md): A filter in Latin-1 was silently changed on its way to the workers.
+- [frozen-worker-with-auto-workers](bug-frozen-worker-with-auto-workers.md): With --workers auto, one frozen worker stalled a small job for its whole lifetime.
+- [grid_short_row_hop_limit](bug-grid_short_row_hop_limit.md): On a grid with a short last row, some frames were dropped every time although every route was up.
+- [hang-timeout-forbids-resume](bug-hang-timeout-forbids-resume.md): A Python job that failed for its `--hang-timeout` could not be resumed with a longer one.
+- [hot_key_batch_over_limit](bug-hot_key_batch_over_limit.md): A hot key failed every attempt of a shuffle from about 1,008 ranks.
+- [hot-key-first-is-refused](bug-hot-key-first-is-refused.md): A join of 37.6 million rows was refused as one of tens of billions.
+- [input-rewritten-same-time](bug-input-rewritten-same-time.md): An input that was rewritten in place with the same size and time passed for the old one.
+- [input-without-etag](bug-input-without-etag.md): An input that its server lists without an ETag could be replaced unnoticed.
+- [join-function-of-older-build](bug-join-function-of-older-build.md): A function with an older build of the join committed a wrong answer that had been mended.
+- [lambda-memory-is-not-the-functions](bug-lambda-memory-is-not-the-functions.md): A job on Lambda planned for 8 GiB whatever its function had, and its workers were killed.
+- [lambda-runs-old-code](bug-lambda-runs-old-code.md): A function that was not deployed again ran its old code, and the result was logged as the edited program's.
+- [large-footer-kills-workers](bug-large-footer-kills-workers.md): Workers were killed for their memory while they decoded a large footer.
+- [lateness-swallows-a-write-error](bug-lateness-swallows-a-write-error.md): A rank that was found late just after its upload had failed reported neither its rows nor that it had left them.
+- [link-claimed-for-a-dead-worker](bug-link-claimed-for-a-dead-worker.md): A live link from a reused address was closed with the dead worker that had had the address, and stayed in the routes.
+- [listing-cut-before-its-body](bug-listing-cut-before-its-body.md): A page of a listing that had no body was taken for the last, and files were left out of the join.
+- [loaded_state_shares_memory](bug-loaded_state_shares_memory.md): Changing what one Load returned changed what another would.
+- [long-list-kills-workers](bug-long-list-kills-workers.md): Workers were killed for their memory while they decoded one very long list.
+- [long_round_times_out](bug-long_round_times_out.md): A round that was too long for any worker timed out instead of being planned again.
+- [many-collectives-exhaust-memory](bug-many-collectives-exhaust-memory.md): A round of very many collectives had its workers killed for their memory.
+- [max-cost-forgotten-in-a-takeover](bug-max-cost-forgotten-in-a-takeover.md): Each takeover forgot what the job had cost, so `--max-cost` did not stop it.
+- [max-rows-refuses-a-small-join](bug-max-rows-refuses-a-small-join.md): A join of 30,000 rows was refused under a limit of a million.
+- [milestone_forgets_abandoners](bug-milestone_forgets_abandoners.md): A replacement that began at a milestone forgot which sends had been abandoned before it.
+- [names_not_utf8](bug-names_not_utf8.md): Partitions, inputs and versions that were not UTF-8 were silently given other names.
+- [nat-timeout-of-one-second](bug-nat-timeout-of-one-second.md): Behind `--nat-timeout 1s`, healthy workers were replaced as cut off until the job failed.
+- [newest-entry-lost-in-a-takeover](bug-newest-entry-lost-in-a-takeover.md): After the loss of the log's newest entry, a new coordinator and its workers waited for each other.
+- [notes-change-on-the-way](bug-notes-change-on-the-way.md): A plan's notes had other types after a takeover, and the report rounded large integers.
+- [one_sided_route_never_gets_a_relay](bug-one_sided_route_never_gets_a_relay.md): A pair with a route in one direction only never got a tunnel for the other.
+- [opposite_directions](bug-opposite_directions.md): Ranks that disagreed on who sends and who receives waited until the round timed out.
+- [out-not-utf8](bug-out-not-utf8.md): A job whose output location was not UTF-8 wrote to another directory, and succeeded.
+- [over-1000-uploads](bug-over-1000-uploads.md): A location with over 1,000 uploads could not be listed on versitygw, so `--overwrite` failed after its commit.
+- [pandas-rounds-a-column-that-a-file-lacks](bug-pandas-rounds-a-column-that-a-file-lacks.md): pandas rounded large integers in a column that one of the table's files lacked.
+- [partition-by-a-period](bug-partition-by-a-period.md): `--partition-by` named a month of pandas by the integer that stores it.
+- [partition-by-writes-the-word-null](bug-partition-by-writes-the-word-null.md): `--partition-by` wrote the string NULL as `code=NULL/`, which readers take for NULL.
+- [partition-filter-compares-as-text](bug-partition-filter-compares-as-text.md): A filter compared a partition column's numbers as text when the other table's key was a string.
+- [partition-value-not-utf8](bug-partition-value-not-utf8.md): Partition values that are not UTF-8 all became one string.
+- [path-that-statistics-contradict](bug-path-that-statistics-contradict.md): A partition's path could contradict its file's statistics without the refusal that is promised.
+- [plain-lab-gives-tickets-to-other-users](bug-plain-lab-gives-tickets-to-other-users.md): Without namespaces, any user of the machine could take a worker's ticket and be sent a rank's data.
+- [plan-that-hangs-is-taken-over](bug-plan-that-hangs-is-taken-over.md): A plan that hung was run again by up to twenty coordinators.
+- [planning-never-times-out](bug-planning-never-times-out.md): A job whose first plan never returned waited for ever.
+- [probe-poisons-location](bug-probe-poisons-location.md): A location that was once refused for a store without create-once stayed refused when the store had it.
+- [publishing-ignores-the-round-timeout](bug-publishing-ignores-the-round-timeout.md): A job whose files the store would not publish went on for twenty coordinators, whatever its timeout.
+- [quota-asked-of-one-host](bug-quota-asked-of-one-host.md): A replacement waited for a place on its own lab host while another host had one.
+- [redeploy-in-mid-job](bug-redeploy-in-mid-job.md): After a deployment in mid-job, a replacement ran the new code beside the old workers.
+- [redo-forgotten-in-a-takeover](bug-redo-forgotten-in-a-takeover.md): A new coordinator dropped a worker's call for a redo, and the job stood still.
+- [relatives-misreads-its-table](bug-relatives-misreads-its-table.md): The example `relatives` read a DECIMAL kinship of 0.01 as 1, and a NULL as sample 0.
+- [rendezvous_max_workers](bug-rendezvous_max_workers.md): A rendezvous with `--max-workers 4` served only three workers.
+- [replaced-worker-gets-its-rank-back](bug-replaced-worker-gets-its-rank-back.md): A worker that had been replaced got its rank back from the next coordinator.
+- [resume-refused-after-a-rollback](bug-resume-refused-after-a-rollback.md): A job that was stopped after a rollback could not be resumed, since its own visible files were taken for a stranger's.
+- [rollback_with_a_changed_plan](bug-rollback_with_a_changed_plan.md): A Plan that changed what it was given changed the plan that a rollback ran.
+- [rounds_shrink_for_ever](bug-rounds_shrink_for_ever.md): Rounds shrank to one row a rank, and the job neither finished nor failed.
+- [saves-before-a-milestone](bug-saves-before-a-milestone.md): State that a step saved before a milestone was lost if its worker died.
+- [second-filter-drops-the-first](bug-second-filter-drops-the-first.md): A second `--left-where` silently replaced the first.
+- [semi-join-holds-the-larger-table](bug-semi-join-holds-the-larger-table.md): A semi join of a small table with a large one failed for want of memory.
+- [services_share_a_port](bug-services_share_a_port.md): Two of a job's services were now and then given the same port.
+- [slow-completion-lands-after-success](bug-slow-completion-lands-after-success.md): A file that the store was slow to complete was taken for lost, and appeared under the `_SUCCESS` of its replacement.
+- [sorted-by-day-loses-its-order](bug-sorted-by-day-loses-its-order.md): A lookup mixed the rows of a sorted table whose first rows did not show the order.
+- [spark-skips-a-copying-partition](bug-spark-skips-a-copying-partition.md): Spark skipped a partition whose value ends in `._COPYING_`.
+- [staged-success-is-lost](bug-staged-success-is-lost.md): A job failed if the store lost the staged upload of `_SUCCESS`.
+- [standby-restarts-a-stopped-job](bug-standby-restarts-a-stopped-job.md): A standby ran and committed a job that Ctrl-C had stopped.
+- [standby-takes-the-job-from-a-live-coordinator](bug-standby-takes-the-job-from-a-live-coordinator.md): A standby took the job from a coordinator that had just taken over, and the command reported a failure while the job committed.
+- [state_name_not_utf8](bug-state_name_not_utf8.md): State under a name that was not UTF-8 was saved, and then not found.
+- [store-hangs-up-rows-skipped](bug-store-hangs-up-rows-skipped.md): A connection that the store closed was taken for the end of the rows, and the round was saved without them.
+- [submitter-deadlocks-in-a-takeover](bug-submitter-deadlocks-in-a-takeover.md): The command hung for good, deaf to Ctrl-C, if many events came while it started a coordinator.
+- [takeover_before_roster](bug-takeover_before_roster.md): After a takeover, a first roster that could not fill kept its workers waiting for 20 minutes.
+- [takeover-by-another-version](bug-takeover-by-another-version.md): A coordinator of another version took a job over, and planned for the old version's workers.
+- [verify-memory-grows-with-the-filter](bug-verify-memory-grows-with-the-filter.md): `verify` needed 8 bytes a row for every comparison in a filter.
+- [wide-keys-overflow-four-times](bug-wide-keys-overflow-four-times.md): A job with many keys that were heavy in bytes failed at its fourth build.

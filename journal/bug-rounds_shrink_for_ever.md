@@ -11,3 +11,6 @@
 **Cost.** A long job that becomes 16 times as slow, step by step, now fails and must be resumed with a longer lifetime.
 
 **Rejected.** Adding overruns to the old count would fail a long job at its first overrun. A least size for rounds would fail a job whose store has really become slow.
+
+With this fix, the side `all` of `bench/run lives-groups`, unchanged, finished exactly in 954 s, with 17 rounds and 3 overruns. That is one run on a busy machine.
+It had never been run to its end before, so the run does not show that the fix was needed for it.
