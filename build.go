@@ -27,7 +27,7 @@ var library = sync.OnceValue(func() string {
 
 // ownBuild is what a process with these programs shows to a run.
 func ownBuild(programs []Program) build.ID {
-	id, _ := build.Of(build.Self()) // What it cannot read, it cannot show.
+	id := build.Own()
 	id.Library = library()
 	for _, p := range programs {
 		if p.isOurs() {

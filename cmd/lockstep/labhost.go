@@ -7,6 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"lockstep/internal/build"
 	"lockstep/internal/lab"
 	"lockstep/internal/lab/fault"
 	"lockstep/internal/lab/site"
@@ -56,6 +57,10 @@ environment, so that is where the AWS settings for the store go.`,
 				}
 				defer stop()
 				c.Worker.Env = env
+			}
+			if id, err := build.Of(c.Worker.Path); err == nil {
+				id.Source = build.FindSource(cmd.Context(), c.Worker.Path)
+				c.Worker.Env = append(c.Worker.Env, id.Setting())
 			}
 			l, err := lab.Start(c.Config)
 			if err != nil {

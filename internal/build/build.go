@@ -92,6 +92,21 @@ func Of(executable string) (ID, error) {
 	return id, err
 }
 
+// sourceVariable is how a lab host, which cannot stamp its workers' executable, tells them its Source.
+const sourceVariable = "LOCKSTEP_BUILD"
+
+// Setting returns the entry for an environment that gives this ID's Source to its Executable, and to no other.
+func (id ID) Setting() string { return sourceVariable + "=" + id.Executable + " " + id.Source }
+
+// Own returns the ID of this process's executable. What it cannot read, it cannot show.
+func Own() ID {
+	id, _ := Of(Self())
+	if source, told := strings.CutPrefix(os.Getenv(sourceVariable), id.Executable+" "); told && id.Source == "" {
+		id.Source = source
+	}
+	return id
+}
+
 // Stamp returns what to append to an executable for Linux, so that its ID has a Source.
 func Stamp(source string) []byte { return []byte(stampWords + source) }
 

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"testing/fstest"
 
@@ -124,5 +125,15 @@ func TestAnExecutablesSourceIsFoundUntilThatIsEdited(t *testing.T) {
 				t.Errorf("it is taken for the edited source, %s", got)
 			}
 		})
+	}
+}
+
+func TestASourceFromTheEnvironmentIsForOneExecutableOnly(t *testing.T) {
+	for executable, want := range map[string]string{build.Own().Executable: "source", "another": ""} {
+		name, value, _ := strings.Cut(build.ID{Executable: executable, Source: "source"}.Setting(), "=")
+		t.Setenv(name, value)
+		if got := build.Own().Source; got != want {
+			t.Errorf("told of %s, it has the source %q", executable, got)
+		}
 	}
 }

@@ -4,9 +4,11 @@ import (
 	"bytes"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 	"time"
@@ -33,6 +35,9 @@ func buildAsForMacOS(t *testing.T) string {
 			errs = append(errs, err, os.WriteFile(replace[path], bytes.TrimPrefix(code, []byte("//go:build !linux")), 0o666))
 		}
 	}
+	// A real build for macOS has the same source as the workers', which this one has not, and so it is given their name for it.
+	replace[filepath.Join(root, "named.go")] = scratch + "/named.go"
+	errs = append(errs, os.WriteFile(scratch+"/named.go", fmt.Appendf(nil, "package lockstep\nfunc init() { library = func() string { return %q } }\n", libraryOfTheCommand(t)), 0o666))
 	overlay, _ := json.Marshal(map[string]any{"Replace": replace})
 	errs = append(errs, os.WriteFile(scratch+"/overlay", overlay, 0o666))
 	build := exec.Command("go", "build", "-C", root, "-buildvcs=false", "-overlay", scratch+"/overlay", "-o", scratch+"/lockstep", "./cmd/lockstep")
@@ -41,6 +46,22 @@ func buildAsForMacOS(t *testing.T) string {
 		t.Fatalf("%v, %v: %s", errs, err, said)
 	}
 	return scratch + "/lockstep"
+}
+
+// libraryOfTheCommand returns the hash of its source, as a job's log has it.
+func libraryOfTheCommand(t *testing.T) []byte {
+	flags, out := tables(t)
+	command.Succeed(t, nil, line("join", flags, "--workers", "1")...)
+	first, _ := filepath.Glob(out + "/_lockstep/*/log/*1.json")
+	if len(first) == 0 {
+		t.Fatal("the job has no log")
+	}
+	entry, err := os.ReadFile(first[0])
+	found := regexp.MustCompile(`"library":"(\w+)"`).FindSubmatch(entry)
+	if found == nil {
+		t.Fatalf("the log names no build: %v", err)
+	}
+	return found[1]
 }
 
 func TestAJobIsSubmittedAndResumedWithNoneOfLinuxsOwnCalls(t *testing.T) {
