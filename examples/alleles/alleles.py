@@ -10,6 +10,10 @@ The result is that of
     WHERE quality >= 30 GROUP BY ALL
 """
 
+# If these files change, it is another job.
+# lockstep-input: {args}/variants
+# lockstep-input: {args}/samples
+
 import duckdb
 import pyarrow as pa
 import pyarrow.dataset

@@ -42,7 +42,7 @@ func (s *session) serve(ctx context.Context, call message) (message, error) {
 	case "load":
 		return optional(s.Load(ctx, stateName))
 	case "write":
-		return answer(), s.write(ctx, value, call.number)
+		return answer(), s.write(ctx, call)
 	}
 	return message{}, lockstep.Fatal(fmt.Errorf("rank %d made an unknown call %q", s.Rank(), call.name))
 }
@@ -90,16 +90,4 @@ func (s *session) deliver(ctx context.Context, to [][]byte) ([][]byte, error) {
 		from[m.From] = m.Value
 	}
 	return from, err
-}
-
-func (s *session) write(ctx context.Context, parquet []byte, rows int64) error {
-	file, err := s.Output(ctx, ".parquet")
-	if err != nil {
-		return err
-	}
-	defer file.Discard()
-	if _, err := file.Write(parquet); err != nil {
-		return err
-	}
-	return file.Commit(rows)
 }

@@ -7,10 +7,12 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"maps"
 	"runtime/debug"
 	"slices"
+	"strings"
 	"time"
 
 	"lockstep"
@@ -26,6 +28,8 @@ type Args struct {
 	Text string
 	// HangTimeout is how long a step may do nothing before its worker fails.
 	HangTimeout time.Duration
+	// Inputs are the URLs that the program names as what it reads.
+	Inputs []string
 	Source
 }
 
@@ -41,24 +45,77 @@ func NewArgs(file, text string, hangTimeout time.Duration) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	return json.Marshal(Args{text, hangTimeout, source})
+	return json.Marshal(Args{text, hangTimeout, namedInputs(source.Modules[source.Main].Source, text), source})
 }
 
-// inputs lets a refusal name the file that was edited.
-func inputs(_ context.Context, encoded []byte) (files []lockstep.Input, _ any, err error) {
+// inputs has the program's files, so that a refusal can name the one that was edited, and those that it reads.
+func inputs(ctx context.Context, encoded []byte) (files []lockstep.Input, _ any, err error) {
 	var args Args
-	err = json.Unmarshal(encoded, &args)
+	if err := json.Unmarshal(encoded, &args); err != nil {
+		return nil, nil, err
+	}
 	for _, name := range slices.Sorted(maps.Keys(args.Modules)) {
 		files = append(files, lockstep.Input{Name: args.Modules[name].Path, Version: store.Hash(args.Modules[name].Source)})
 	}
-	return files, nil, err
+	read, hash, err := listInputs(ctx, args.Inputs)
+	return append(files, read...), hash, err
 }
 
-// last is what a rank reports if its step returned false.
-const last = 0
+// stepReport is what a rank reports of its step.
+type stepReport struct {
+	More bool
+	// Types has a hash of the types of each file that it wrote.
+	Types []string
+}
 
-func plan(_ context.Context, saved *lockstep.Saved) (*lockstep.Plan, error) {
-	return &lockstep.Plan{Commit: saved.Round > 0 && saved.Reports[0][0] == last}, nil
+// planState is what one plan leaves for the next.
+type planState struct {
+	// Inputs are the program's, and Listed is the hash of their files when the job began.
+	Inputs []string
+	Listed string
+	// Types has those of the files so far, or two of them.
+	Types []string
+}
+
+// comparing is the Common of the round that compares the output's files.
+const comparing = "compare"
+
+func plan(ctx context.Context, saved *lockstep.Saved) (*lockstep.Plan, error) {
+	if saved.Round == 0 {
+		var args Args
+		err := json.Unmarshal(saved.Args, &args)
+		listed, _ := saved.Listing.(string)
+		return &lockstep.Plan{State: lockstep.Encode(planState{Inputs: args.Inputs, Listed: listed})}, err
+	}
+	if string(saved.Plan.Common) == comparing {
+		return &lockstep.Plan{Commit: true}, nil
+	}
+	state, stateErr := lockstep.Decode[planState](saved.Plan.State)
+	reports, reportsErr := lockstep.DecodeAll[stepReport](saved.Reports)
+	// A step opens files by itself, so nothing pins them. A round that may have read others is not saved.
+	_, listed, err := listInputs(ctx, state.Inputs)
+	if err := errors.Join(stateErr, reportsErr, err); err != nil {
+		return nil, lockstep.Fatal(err)
+	}
+	if listed != state.Listed {
+		return nil, fmt.Errorf("the files of %s changed while the job ran: to begin again on the new ones, give --overwrite", strings.Join(state.Inputs, " or "))
+	}
+	for _, report := range reports {
+		state.Types = unique(append(state.Types, report.Types...))
+	}
+	switch {
+	case reports[0].More:
+		return &lockstep.Plan{State: lockstep.Encode(state)}, nil
+	case len(state.Types) > 1:
+		return &lockstep.Plan{Label: "comparing the files' columns", Common: []byte(comparing)}, nil
+	}
+	return &lockstep.Plan{Commit: true}, nil
+}
+
+// unique returns two different hashes, if there are as many.
+func unique(hashes []string) []string {
+	hashes = slices.Compact(hashes)
+	return hashes[:min(len(hashes), 2)]
 }
 
 // step keeps one child for as long as its rounds are saved. After any other
@@ -80,7 +137,11 @@ func step(ctx context.Context, r *lockstep.Round) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	defer context.AfterFunc(c.life, func() { cancel(context.Cause(c.life)) })()
-	return (&session{Round: r, child: c, cancel: cancel}).run(ctx)
+	s := &session{Round: r, child: c, cancel: cancel}
+	if string(r.Common()) == comparing {
+		return s.compareFiles(ctx)
+	}
+	return s.run(ctx)
 }
 
 // session serves the calls of one step.
@@ -89,6 +150,10 @@ type session struct {
 	child *child
 	// cancel stops the collective that is under way, with the step's error.
 	cancel context.CancelCauseFunc
+	// writes counts the step's files. files and types describe those that have rows.
+	writes int
+	files  []writtenFile
+	types  []string
 }
 
 func (s *session) run(ctx context.Context) error {
@@ -101,8 +166,8 @@ func (s *session) run(ctx context.Context) error {
 			return err
 		}
 		if call.name == "stepped" {
-			s.Report([]byte{byte(call.number)})
-			return nil
+			s.Report(lockstep.Encode(stepReport{More: call.number == 1, Types: unique(s.types)}))
+			return s.saveFiles(ctx)
 		}
 		reply, err = s.serve(ctx, call)
 		if err := cmp.Or(context.Cause(ctx), err); err != nil {
@@ -119,7 +184,7 @@ func (s *session) ask(m message) (message, error) {
 		case err != nil:
 			return call, err
 		case call.name == "raised":
-			return call, lockstep.Fatal(fmt.Errorf("rank %d raised an exception in round %d:\n%s", s.Rank(), s.Number(), call.parts[0]))
+			return call, s.end(lockstep.Fatal(fmt.Errorf("rank %d raised an exception in round %d:\n%s", s.Rank(), s.Number(), call.parts[0])))
 		case call.name == "refused":
 			return call, lockstep.Refuse(fmt.Errorf("cannot run %s: %s", s.child.args.Modules[s.child.args.Main].Path, call.parts[0]))
 		case hashers[call.name] == nil:
@@ -127,6 +192,13 @@ func (s *session) ask(m message) (message, error) {
 		}
 		m = answer(hashers[call.name](call))
 	}
+}
+
+// end ends the step and its child, which answers nothing more, though a reduction may still ask.
+func (s *session) end(err error) error {
+	s.cancel(err)
+	_ = s.child.Close()
+	return err
 }
 
 // askFor is ask in the middle of a collective, where only one call can follow.

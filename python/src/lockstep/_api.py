@@ -110,6 +110,8 @@ def _commit(out: Location, flags: dict[str, Flag], command: Callable[[dict[str, 
     _raise_unless_done(outcome, Failed, report)
     if report is None or report["status"] != "succeeded":
         raise Failed(f"the command left no report of a finished job: {outcome.stderr}", report)
+    if report.get("dry_run"):
+        raise Refused("LOCKSTEP_DRY_RUN is set, so nothing was run: unset it, or call lockstep.dry_run()", report)
     return Result(url, report["rows_out"], report)
 
 

@@ -1,34 +1,61 @@
 """Puts Arrow's rarer layouts into ones from which pyarrow can take rows, and which it can concatenate."""
 
-from collections.abc import Callable, Sequence
+from collections.abc import Callable
 from typing import TypeAlias
 
 import pyarrow as pa
 import pyarrow.compute as pc
 from pyarrow import types
 
+# Where an array lies in a column: the names of the struct members on the way.
+Path: TypeAlias = tuple[str, ...]
 # Returns an array in another layout, or None if it has nothing against the array's outermost one.
-Rule: TypeAlias = Callable[[pa.Array], pa.Array | None]
+Rule: TypeAlias = Callable[[pa.Array, Path], pa.Array | None]
 
 
 def without_views(table: pa.Table) -> pa.Table:
     """Makes views and run-end encoded arrays plain, at any depth."""
-    for i in range(table.num_columns):
-        table = _rewrite_column(table, i, _unview)
+    for i, field in enumerate(table.schema):
+        if (plain := rewritten(field.type, _unview)) != field.type:
+            chunks = [rewrite(chunk, _unview) for chunk in table[i].chunks]
+            table = table.set_column(i, field.with_type(plain), pa.chunked_array(chunks, plain))
     return table
 
 
-def without_differing_dictionaries(tables: Sequence[pa.Table]) -> list[pa.Table]:
-    """Decodes the dictionaries in each column that does not have one type in all the tables."""
-    kinds = {(column.name, column.type) for table in tables for column in table.schema}
-    names = [name for name, _ in kinds]
-    result = []
-    for table in tables:
-        for i, name in enumerate(table.column_names):
-            if names.count(name) > 1:
-                table = _rewrite_column(table, i, _decode)
-        result.append(table)
-    return result
+def unsliced(a: pa.Array) -> pa.Array:
+    """Copies a nested array so that no part of it has an offset, which pyarrow's `take` counts twice in fixed-size lists."""
+    t = a.type.storage_type if isinstance(a, pa.ExtensionArray) else a.type
+    return pa.concat_arrays([a]) if t.num_fields else a
+
+
+def take(a: pa.Array, indices: pa.Array) -> pa.Array:
+    return unsliced(a).take(indices)
+
+
+def serialize(a: pa.Array) -> bytes:
+    sink, batch = pa.BufferOutputStream(), pa.record_batch({"": pa.concat_arrays([a])})
+    with pa.ipc.new_stream(sink, batch.schema) as writer:
+        writer.write_batch(batch)
+    return bytes(sink.getvalue())
+
+
+def deserialize(data: bytes) -> pa.Array:
+    return pa.ipc.open_stream(data).read_next_batch()[0]
+
+
+def is_text(t: pa.DataType) -> bool:
+    return bool(types.is_string(t) or types.is_large_string(t) or types.is_string_view(t))
+
+
+def leaves(t: pa.DataType, path: Path = ()) -> dict[Path, pa.DataType]:
+    """Returns the types of the single values in a type."""
+    if types.is_dictionary(t):
+        return leaves(t.value_type, path)
+    if types.is_map(t):
+        return leaves(t.key_type, (*path, "key")) | leaves(t.item_type, (*path, "value"))
+    if types.is_struct(t):
+        return {at: leaf for member in t for at, leaf in leaves(member.type, (*path, member.name)).items()}
+    return leaves(t.field(0).type, (*path, "element")) if t.num_fields == 1 else {path: t}
 
 
 def flatten(lists: pa.Array) -> tuple[pa.Array, pa.Array]:
@@ -39,7 +66,7 @@ def flatten(lists: pa.Array) -> tuple[pa.Array, pa.Array]:
     return pa.concat_arrays([pa.array([0]), pc.cumulative_sum(lengths)]), pc.list_flatten(lists)
 
 
-def _unview(a: pa.Array) -> pa.Array | None:
+def _unview(a: pa.Array, _: Path) -> pa.Array | None:
     if types.is_string_view(a.type):
         return a.cast(pa.large_string())
     if types.is_binary_view(a.type):
@@ -48,43 +75,42 @@ def _unview(a: pa.Array) -> pa.Array | None:
         return pa.LargeListArray.from_arrays(*flatten(a), mask=a.is_null())  # A cast loses elements.
     if types.is_run_end_encoded(a.type):
         runs = pa.RunEndEncodedArray.from_arrays(a.run_ends, pa.array(range(len(a.run_ends)), pa.int64()))
-        return _rewrite(a.values, _unview).take(pc.run_end_decode(runs.slice(a.offset, len(a))))
+        return take(rewrite(a.values, _unview), pc.run_end_decode(runs.slice(a.offset, len(a))))
     if types.is_dictionary(a.type) and isinstance(a.type.value_type, pa.BaseExtensionType):
-        return a.dictionary.take(a.indices)  # Arrow cannot read such a stream back.
+        return decode(a)  # Arrow cannot read such a stream back.
     return None
 
 
-def _decode(a: pa.Array) -> pa.Array | None:
-    return a.dictionary.take(a.indices) if types.is_dictionary(a.type) else None
+def decode(a: pa.Array, _: Path = ()) -> pa.Array | None:
+    return take(a.dictionary, a.indices) if types.is_dictionary(a.type) else None
 
 
-def _rewrite_column(table: pa.Table, i: int, rule: Rule) -> pa.Table:
-    field = table.field(i)
-    rewritten = _rewrite(pa.nulls(0, field.type), rule).type
-    if rewritten == field.type:
-        return table
-    chunks = [_rewrite(chunk, rule) for chunk in table[i].chunks]
-    return table.set_column(i, field.with_type(rewritten), pa.chunked_array(chunks, rewritten))
+def decode_unordered(a: pa.Array, _: Path) -> pa.Array | None:
+    return None if types.is_dictionary(a.type) and a.type.ordered else decode(a)
 
 
-def _rewrite(a: pa.Array, rule: Rule) -> pa.Array:
+def rewritten(t: pa.DataType, rule: Rule) -> pa.DataType:
+    return rewrite(pa.nulls(0, t), rule).type
+
+
+def rewrite(a: pa.Array, rule: Rule, path: Path = ()) -> pa.Array:
     """Applies a rule at every depth but inside a union."""
     t = a.type
-    if (changed := rule(a)) is not None:
-        return _rewrite(changed, rule)
+    if (changed := rule(a, path)) is not None:
+        return rewrite(changed, rule, path)
     if isinstance(a, pa.ExtensionArray):
-        storage = _rewrite(a.storage, rule)
+        storage = rewrite(a.storage, rule, path)
         return a if storage.type == t.storage_type else storage
     if types.is_dictionary(t):
-        return pa.DictionaryArray.from_arrays(a.indices, _rewrite(a.dictionary, rule), ordered=t.ordered)
+        return pa.DictionaryArray.from_arrays(a.indices, rewrite(a.dictionary, rule, path), ordered=t.ordered)
     if t.num_fields == 0 or types.is_union(t):
         return a
     if types.is_struct(t):
-        members = [_rewrite(a.field(i), rule) for i in range(t.num_fields)]
+        members = [rewrite(a.field(i), rule, (*path, t[i].name)) for i in range(t.num_fields)]
         fields = [field.with_type(member.type) for field, member in zip(t, members, strict=True)]
         return pa.StructArray.from_arrays(members, fields=fields, mask=a.is_null())
     offsets, old = flatten(a)
-    new = _rewrite(old, rule)
+    new = rewrite(old, rule, path)
     if new.type == old.type:
         return a
     if types.is_map(t):

@@ -1,5 +1,6 @@
 """Hashes of Arrow values. Equal values have equal hashes, whatever their types and their layout in memory."""
 
+import functools
 import itertools
 from collections.abc import Sequence
 
@@ -33,7 +34,7 @@ class Hasher:
             return self.of(a.storage)
         if types.is_dictionary(a.type):
             small = len(a.dictionary) <= len(a)
-            return self.of(a.dictionary).take(a.indices).fill_null(NULL) if small else self.of(a.dictionary.take(a.indices))
+            return self.of(a.dictionary).take(a.indices).fill_null(NULL) if small else self.of(_arrow.decode(a))
         if a.null_count == len(a) or types.is_struct(a.type) and a.type.num_fields == 0:
             return pa.repeat(NULL, len(a))
         hashes = self._of_present(a)
@@ -42,7 +43,8 @@ class Hasher:
     def _of_present(self, a: pa.Array) -> pa.Array:
         t = a.type
         if types.is_struct(t):
-            return self.of_rows(a.flatten())
+            # A sum, to which NULL adds nothing: structs are equal whatever the order of their members, and if one lacks a NULL.
+            return functools.reduce(pc.add, map(self.of, a.flatten()))
         if types.is_union(t):
             return self._of_union(a)
         if types.is_nested(t):

@@ -4,31 +4,37 @@ from __future__ import annotations
 
 import functools
 import importlib
+import inspect
 import json
 import operator
 import sys
-import threading
 import traceback
-from collections.abc import Callable, Iterable, Mapping, Sequence
+import weakref
+from collections.abc import Callable, Iterable, Mapping, Sequence, Set
 from dataclasses import dataclass
-from typing import TYPE_CHECKING, Any, Literal, TypeAlias, TypeVar
+from typing import TYPE_CHECKING, Any, TypeVar
 
-from lockstep._values import decode, encode, is_array
-from lockstep._worker import Part, Worker
+from lockstep import _ops
+from lockstep._ops import Op
+from lockstep._turns import Turns, await_threads
+from lockstep._values import decode, encode, is_array, trailer, without_trailer
+from lockstep._worker import Data, Part, Worker
 
 if TYPE_CHECKING:
     import pyarrow as pa
 
 T = TypeVar("T")
-Op: TypeAlias = Literal["sum", "min", "max"] | Callable[[T, T], T]
 
 LARGE_ARRAY = 256 << 10  # bytes
 
 
 class Round:
-    """One rank's share of one round. Every rank must call the same collectives, in the same order, with the same root."""
+    """One rank's share of one round. Every rank must call the same collectives, in the same order, with the same root and op.
 
-    def __init__(self, worker: Worker, rank: int, ranks: int, number: int, args: str, memory: int) -> None:
+    It is valid until the step returns. An exception that interrupts one of its calls fails the job, even if it is caught.
+    """
+
+    def __init__(self, turns: Turns, rank: int, ranks: int, number: int, args: str, memory: int) -> None:
         self.rank, self.ranks = rank, ranks
         #: The round's number, from 1.
         self.number = number
@@ -36,8 +42,7 @@ class Round:
         self.args = args
         #: The bytes that the step may plan to hold. The rest of --memory is the worker's.
         self.memory = memory
-        self._worker = worker
-        self._turn = threading.RLock()  # of the step's threads
+        self._turn = functools.partial(turns.take, number)
 
     def barrier(self) -> None:
         """Returns once every rank has called it."""
@@ -45,7 +50,7 @@ class Round:
 
     def broadcast(self, v: T | None, root: int = 0) -> T:
         """Returns root's value at every rank."""
-        value: T = self._call("broadcast", root, [v] if self.rank == root else [])[0]
+        value: T = self._call("broadcast", root, [v] if self.rank == self._checked(root) else [])[0]
         return value
 
     def gather(self, v: T, root: int = 0) -> list[T] | None:
@@ -58,7 +63,7 @@ class Round:
 
     def scatter(self, values: Sequence[T] | None, root: int = 0) -> T:
         """Returns, at rank i, root's values[i]."""
-        value: T = self._call("scatter", root, self._one_each(values) if self.rank == root else [])[0]
+        value: T = self._call("scatter", root, self._one_each(values) if self.rank == self._checked(root) else [])[0]
         return value
 
     def reduce(self, v: T, op: Op[T], root: int = 0) -> T | None:
@@ -66,26 +71,27 @@ class Round:
 
         op must be associative. "sum" is `+`, and all three names work on arrays element by element.
         """
-        return next(iter(self._call("reduce", root, [v], op)), None)
+        return next(iter(self._reduce("reduce", root, v, op)), None)
 
     def all_reduce(self, v: T, op: Op[T]) -> T:
         """Is reduce with the result at every rank."""
-        combine = _function(op)
+        combine = _ops.function(op)
         # The worker divides a large array among the ranks, if all have the same layout. So that goes first in its place.
         layout = _Layout.of(v, op)
-        value: T = self._call("all_reduce", 0, [layout or v], lambda a, b: _Layout.combine(a, b) or combine(a, b))[0]
+        value: T = self._reduce("all_reduce", 0, layout or v, op, lambda a, b: _Layout.combine(a, b) or combine(a, b))[0]
         if isinstance(value, _Layout):
-            value = self._all_reduce_array(v, value) if value == layout else self._call("all_reduce", 0, [v], op)[0]
+            value = self._all_reduce_array(v, value) if value == layout else self._reduce("all_reduce", 0, v, op)[0]
         return value
 
     def scan(self, v: T, op: Op[T]) -> T:
         """Returns the values of the ranks from 0 up to and including this one, combined as by reduce."""
-        value: T = self._call("scan", 0, [v], op)[0]
+        value: T = self._reduce("scan", 0, v, op)[0]
         return value
 
     def reduce_scatter(self, values: Sequence[T], op: Op[T]) -> T:
         """Returns, at rank i, all ranks' values[i] combined as by reduce."""
-        return functools.reduce(_function(op), self.all_to_all(values))
+        combine, purpose = _ops.function(op), f"reduce_scatter with {_ops.describe(op)}"
+        return functools.reduce(combine, self._swap(values, purpose))
 
     def deliver(self, outbox: Mapping[int, T]) -> dict[int, T]:
         """Sends values to the ranks that outbox names, and returns those for this rank, by sender.
@@ -93,13 +99,15 @@ class Round:
         It costs as much as a barrier and the messages, where all_to_all costs something for every pair of ranks.
         """
         parts = {self._checked(to): encode(v) for to, v in outbox.items()}
-        with self._turn:
-            inbox = self._worker.call("deliver", 0, [parts.get(to, []) for to in range(self.ranks)]).parts
+        if len(parts) < len(outbox):
+            raise ValueError("two keys of the outbox name the same rank")
+        with self._turn() as worker:
+            inbox = worker.call("deliver", 0, [parts.get(to, []) for to in range(self.ranks)]).parts
         return {sender: decode(data) for sender, data in enumerate(inbox) if data}
 
     def all_to_all(self, values: Sequence[T]) -> list[T]:
         """Sends values[i] to rank i, and returns what each rank sent to this one."""
-        return [decode(data) for data in self._exchange([([encode(v) for v in self._one_each(values)], True)])]
+        return self._swap(values, "all_to_all")
 
     def shuffle(self, table: Any, by: str | Sequence[str]) -> pa.Table:
         """Returns this rank's part of all ranks' rows. Rows with equal values in the columns `by` go to one rank.
@@ -107,11 +115,16 @@ class Round:
         That rank depends on those values and the number of ranks alone, so tables that are
         shuffled by the same key can be joined. The table may be anything that `pyarrow.table` takes.
         """
-        from lockstep import _shuffle
+        from lockstep import _keys, _shuffle
 
-        return _shuffle.merge(
-            self._exchange(_shuffle.split(self._worker, table, [by] if isinstance(by, str) else by, self.ranks))
-        )
+        keys = [by] if isinstance(by, str) else list(by)
+        table, purpose = _shuffle.prepare(table, keys), f"shuffle by {json.dumps(keys)}"
+        with self._turn() as worker:
+            hasher = _keys.Hasher(worker)
+            (described,) = self._combine(worker, "all_reduce", 0, {_shuffle.describe(table): None}, operator.or_, purpose)
+            table = _shuffle.agree(table, list(described), hasher)
+            streams = self._exchange(worker, _shuffle.split(table, keys, hasher, self.ranks))
+        return _shuffle.merge(streams)
 
     def save(self, v: object) -> None:
         """Sets this rank's state for all later rounds."""
@@ -123,53 +136,82 @@ class Round:
 
     def write(self, table: Any) -> None:
         """Adds a Parquet file to the job's output. The table may be anything that `pyarrow.table` takes."""
-        import pyarrow as pa
-        import pyarrow.parquet as pq
+        from lockstep import _output
 
-        table, file = table if isinstance(table, pa.Table) else pa.table(table), pa.BufferOutputStream()
-        pq.write_table(table, file)
-        with self._turn:
-            self._worker.call("write", table.num_rows, [[file.getvalue()]])
+        rows, parts = _output.file_of(table)
+        with self._turn() as worker:
+            worker.call("write", rows, parts)
 
     def _one_each(self, values: Sequence[T] | None) -> Sequence[T]:
-        if values is None or isinstance(values, Mapping) or len(values) != self.ranks:
+        if values is None or isinstance(values, Mapping | Set) or len(values) != self.ranks or len(list(values)) != self.ranks:
             raise ValueError(f"give a list with one value for each of the {self.ranks} ranks")
         return values
 
     def _checked(self, rank: int) -> int:
         if not 0 <= operator.index(rank) < self.ranks:
             raise ValueError(f"there is no rank {rank} in a job of {self.ranks}")
-        return rank
+        return operator.index(rank)
 
-    def _call(self, name: str, root: int = 0, values: Iterable[Any] = (), op: Op[Any] = "sum") -> list[Any]:
-        combine = _function(op)
-        with self._turn:
-            reply = self._worker.call(name, self._checked(root), [encode(v) for v in values])
-            while reply.name == "combine":
-                reply = self._worker.call("combined", 0, [encode(combine(*map(decode, reply.parts)))])
+    def _call(self, name: str, root: int = 0, values: Iterable[Any] = ()) -> list[Any]:
+        root, parts = self._checked(root), [encode(v) for v in values]
+        with self._turn() as worker:
+            reply = worker.call(name, root, parts)
         return [decode(part) for part in reply.parts]
+
+    def _reduce(self, name: str, root: int, v: Any, op: Op[Any], combine: Op[Any] | None = None) -> list[Any]:
+        root, combine, purpose = self._checked(root), _ops.function(combine or op), f"{name} with {_ops.describe(op)}"
+        with self._turn() as worker:
+            return self._combine(worker, name, root, v, combine, purpose)
+
+    def _combine(self, worker: Worker, name: str, root: int, v: Any, combine: Callable[..., Any], purpose: str) -> list[Any]:
+        reply = worker.call(name, root, [self._seal(v, purpose)])
+        while reply.name == "combine":
+            combined = combine(*[self._open(part, purpose) for part in reply.parts])
+            reply = worker.call("combined", 0, [self._seal(combined, purpose)])
+        return [self._open(part, purpose) for part in reply.parts]
+
+    def _swap(self, values: Sequence[Any], purpose: str) -> list[Any]:
+        parts = [self._seal(v, purpose) for v in self._one_each(values)]
+        with self._turn() as worker:
+            streams = self._exchange(worker, [(parts, True)])
+            for stream in streams:
+                self._check(stream, purpose)
+        return [decode(without_trailer(stream)[0]) for stream in streams]
+
+    def _seal(self, v: Any, purpose: str) -> Part:
+        """Encodes a value with the call that it is for. The workers compare only their own collectives, which have no ops or keys."""
+        return [*encode(v), *trailer(f"{self.rank} {purpose}")]
+
+    def _check(self, data: Data, purpose: str) -> None:
+        rank, _, theirs = without_trailer(data)[1].partition(" ")
+        if theirs != purpose:
+            rule = "every rank must call the same collectives in the same order"
+            raise ValueError(f"rank {self.rank} called {purpose}, but rank {rank} called {theirs}: {rule}")
+
+    def _open(self, data: Data, purpose: str) -> Any:
+        self._check(data, purpose)
+        return decode(without_trailer(data)[0])
 
     def _all_reduce_array(self, array: Any, layout: _Layout) -> Any:
         parts = [[array.ravel().view("u1").data], [layout.dtype.encode()], [layout.op.encode()]]
-        with self._turn:
-            (data,) = self._worker.call("all_reduce_array", 0, parts).parts
+        with self._turn() as worker:
+            (data,) = worker.call("all_reduce_array", 0, parts).parts
         return sys.modules["numpy"].frombuffer(data, array.dtype).reshape(array.shape)
 
-    def _exchange(self, pieces: Iterable[tuple[Sequence[Part], bool]]) -> list[bytearray]:
+    def _exchange(self, worker: Worker, pieces: Iterable[tuple[Sequence[Part], bool]]) -> list[bytearray]:
         """Streams bytes from every rank to every rank. A piece has a part for each, and says if it is the last."""
         received = [bytearray() for _ in range(self.ranks)]
 
         def call(parts: Sequence[Part], last: bool) -> bool:
-            _, done, arrived = self._worker.call("all_to_all", last, parts)
+            _, done, arrived = worker.call("all_to_all", last, parts)
             for stream, more in zip(received, arrived, strict=True):
                 stream += more
             return bool(done)
 
-        with self._turn:
-            for parts, last in pieces:
-                done = call(parts, last)
-            while not done:
-                done = call([], True)
+        for parts, last in pieces:
+            done = call(parts, last)
+        while not done:
+            done = call([], True)
         return received
 
 
@@ -199,39 +241,29 @@ class _Layout:
         return _Layout() if isinstance(a, _Layout) or isinstance(b, _Layout) else None
 
 
-def _function(op: Op[Any]) -> Callable[[Any, Any], Any]:
-    if callable(op):
-        return op
-    if op not in OPS:
-        raise ValueError(f'op is {op!r}: give "sum", "min", "max" or a function')
-    return OPS[op]
-
-
-def _either(of_values: Callable[[Any, Any], Any], of_arrays: str) -> Callable[[Any, Any], Any]:
-    def combine(a: Any, b: Any) -> Any:
-        numpy = sys.modules.get("numpy")
-        if numpy and (isinstance(a, numpy.ndarray) or isinstance(b, numpy.ndarray)):
-            return getattr(numpy, of_arrays)(a, b)
-        return of_values(a, b)
-
-    return combine
-
-
-OPS = {"sum": operator.add, "min": _either(min, "minimum"), "max": _either(max, "maximum")}
-
-
 def serve(descriptor: int, program: str) -> None:
     """Runs the program's step whenever the worker says so, until the worker ends this process."""
     worker = Worker(descriptor)
-    start = worker.receive()
+    turns, start = Turns(worker), worker.receive()
     try:
         step = getattr(importlib.import_module(program), "step", None)
         if not callable(step):
-            worker.call("refused", 0, [[b"it has no function step(r)"]])
-            return
-        while True:
-            more = bool(step(Round(worker, **json.loads(bytes(start.parts[0])))))
+            worker.fail("refused", "it has no function step(r)")
+        while start.name != "compare_files":
+            r = Round(turns, **json.loads(bytes(start.parts[0])))
+            turns.begin(r.number)
+            more = step(r)
+            if inspect.isawaitable(more) or inspect.isgenerator(more) or inspect.isasyncgen(more):
+                worker.fail("refused", "step(r) must be a plain function, not `async def` and with no `yield`")
+            more, held = bool(more), weakref.ref(r)
+            del r
+            await_threads(held)
+            turns.end()
             start = worker.call("stepped", more)
+        from lockstep import _output
+
+        worker.call("compared", 0, [[_output.misfit(start.parts).encode()]])
     except BaseException as error:
+        turns.abandon()
         text = "".join(traceback.format_exception(error.with_traceback(error.__traceback__ and error.__traceback__.tb_next)))
-        worker.call("raised", 0, [[text.strip().encode(errors="backslashreplace")]])
+        worker.fail("raised", text.strip())

@@ -3,26 +3,49 @@
 import contextlib
 import io
 from collections.abc import Iterator, Sequence
-from typing import Any
+from typing import Any, TypeAlias
 
 import pyarrow as pa
 import pyarrow.compute as pc
 
-from lockstep import _arrow
+from lockstep import _arrow, _columns, _frames
 from lockstep._keys import Hasher
-from lockstep._worker import Part, Worker
+from lockstep._worker import Part
 
 # A table is divided a piece at a time, while the worker sends the piece before.
 LEAST_PIECE, PIECE_PER_RANK = 4 << 20, 64 << 10
 SMALL_DICTIONARY = 1024  # entries
 
+Description: TypeAlias = tuple[_columns.Columns, tuple[tuple[_arrow.Path, bytes], ...]]
 
-def split(worker: Worker, table: Any, by: Sequence[str], ranks: int) -> Iterator[tuple[Sequence[Part], bool]]:
-    """Yields the next bytes of each rank's stream, and whether they are the last."""
-    table = _arrow.without_views(table if isinstance(table, pa.Table) else pa.table(table))
+
+def prepare(value: Any, by: Sequence[str]) -> pa.Table:
+    table = _arrow.without_views(_frames.as_table(value))
     if not by or any(table.column_names.count(key) != 1 for key in by):
         raise KeyError(f"cannot shuffle by {list(by)}: the table's columns are {table.column_names}")
-    hasher, sinks = Hasher(worker), [io.BytesIO() for _ in range(ranks)]
+    return table
+
+
+def describe(table: pa.Table) -> Description:
+    return _columns.Columns.of(table), _columns.orders_of(table)
+
+
+def agree(table: pa.Table, described: Sequence[Description], hasher: Hasher) -> pa.Table:
+    """Returns this rank's rows in a schema that all ranks share. Keys are hashed after that, as they will arrive."""
+    schema = _columns.widen(columns for columns, _ in described)
+    if (
+        _frames.index_of(schema) == [_frames.UNNAMED_INDEX]
+        and table.schema.pandas_metadata
+        and not _frames.index_of(table.schema)
+    ):
+        table = _frames.with_index(table, None, range(table.num_rows))  # Other ranks' rows have labels, so these keep theirs.
+    table = _columns.conform(table, schema, hasher.of)
+    return _columns.in_one_order(table, dict.fromkeys(order for _, orders in described for order in orders))
+
+
+def split(table: pa.Table, by: Sequence[str], hasher: Hasher, ranks: int) -> Iterator[tuple[Sequence[Part], bool]]:
+    """Yields the next bytes of each rank's stream, and whether they are the last."""
+    sinks = [io.BytesIO() for _ in range(ranks)]
     writers = [pa.ipc.new_stream(sink, table.schema) for sink in sinks]
     pieces = table.nbytes // max(LEAST_PIECE, PIECE_PER_RANK * ranks) + 1
     rows = table.num_rows // pieces + 1
@@ -33,6 +56,7 @@ def split(worker: Worker, table: Any, by: Sequence[str], ranks: int) -> Iterator
         with contextlib.suppress(pa.ArrowException):  # Some dictionaries cannot be merged.
             piece = piece.combine_chunks()
         for batch in piece.to_batches():
+            batch = pa.RecordBatch.from_arrays([_arrow.unsliced(column) for column in batch.columns], schema=batch.schema)
             for rank, part in _divide(batch, hasher.of_rows([batch[key] for key in by]), ranks):
                 writers[rank].write_batch(part)
     for writer in writers:
@@ -56,7 +80,7 @@ def _with_small_dictionaries(batch: pa.RecordBatch) -> pa.RecordBatch:
         if pa.types.is_dictionary(field.type) and not field.type.ordered and len(batch[i].dictionary) > SMALL_DICTIONARY:
             used = batch[i].indices.dictionary_encode()
             smaller = pa.DictionaryArray.from_arrays(
-                used.indices.cast(field.type.index_type), batch[i].dictionary.take(used.dictionary)
+                used.indices.cast(field.type.index_type), _arrow.take(batch[i].dictionary, used.dictionary)
             )
             batch = batch.set_column(i, field, smaller)
     return batch
@@ -70,12 +94,8 @@ def _drain(sink: io.BytesIO) -> Part:
 
 
 def merge(streams: Sequence[bytearray]) -> pa.Table:
-    """Joins every rank's stream. Each rank gets all of their schemas, so all widen a column alike."""
-    tables = [pa.ipc.open_stream(pa.py_buffer(stream)).read_all() for stream in streams]
-    if all(table.schema == tables[0].schema for table in tables):
-        merged = pa.concat_tables(tables)
-    else:
-        merged = pa.concat_tables(_arrow.without_differing_dictionaries(tables), promote_options="permissive")
+    """Joins every rank's stream."""
+    merged = pa.concat_tables([pa.ipc.open_stream(pa.py_buffer(stream)).read_all() for stream in streams])
     with contextlib.suppress(pa.ArrowException):
         merged = merged.unify_dictionaries()  # which pyarrow needs to group or sort
     return merged

@@ -2,10 +2,12 @@
 
 import contextlib
 import mmap
+import os
 import socket
 import struct
+import sys
 from collections.abc import Sequence
-from typing import Any, NamedTuple, TypeAlias
+from typing import Any, NamedTuple, NoReturn, TypeAlias
 
 # A part of a message, as buffers of bytes that need not be joined.
 Part: TypeAlias = Sequence[Any]
@@ -27,14 +29,30 @@ class Worker:
         connection.set_inheritable(False)
         connection.setblocking(True)
         self._in, self._out = connection.makefile("rb"), connection.makefile("wb")
+        self._sending = False
 
     def call(self, name: str, number: int = 0, parts: Sequence[Part] = ()) -> Message:
+        self._send(name, number, parts)
+        return self.receive()
+
+    def fail(self, name: str, reason: str) -> NoReturn:
+        """Ends the job, even in the middle of a call. The worker then ends this process."""
+        if self._sending:  # The worker would take it for the rest of a message. It takes this for a crash.
+            print(reason, file=sys.stderr, flush=True)
+            os._exit(1)
+        self._send(name, 0, [[reason.encode(errors="backslashreplace")]])
+        while self._in.read1():  # The worker reads again only once an earlier call's answer is taken.
+            pass
+        raise SystemExit("the worker has gone")
+
+    def _send(self, name: str, number: int, parts: Sequence[Part]) -> None:
         sizes = [sum(len(buffer) for buffer in part) for part in parts]
+        self._sending = True
         self._out.write(HEADER.pack(name.encode(), number, len(parts)) + struct.pack(f"<{len(parts)}q", *sizes))
         for part in parts:
             self._out.writelines(part)
         self._out.flush()
-        return self.receive()
+        self._sending = False
 
     def receive(self) -> Message:
         name, number, count = HEADER.unpack(self._read(HEADER.size))

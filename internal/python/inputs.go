@@ -1,0 +1,46 @@
+package python
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"regexp"
+	"strings"
+
+	"lockstep"
+	"lockstep/store"
+)
+
+// A program names what it reads in comments, and not in a function, since the machine
+// that submits a job need not have Python, nor the libraries that the program imports.
+var inputComment = regexp.MustCompile(`(?m)^\x{feff}?#[ \t]*lockstep-input:[ \t]*(\S.*?)[ \t\r]*$`)
+
+// namedInputs returns the URLs in a program's comments.
+func namedInputs(source []byte, args string) (urls []string) {
+	for _, comment := range inputComment.FindAllSubmatch(source, -1) {
+		urls = append(urls, strings.ReplaceAll(string(comment[1]), "{args}", args))
+	}
+	return urls
+}
+
+// listInputs returns the files at or below each URL, and a hash of their names and versions.
+func listInputs(ctx context.Context, urls []string) (files []lockstep.Input, hash string, _ error) {
+	for _, url := range urls {
+		place, err := store.Open(ctx, url)
+		if err != nil {
+			return nil, "", err
+		}
+		objects, err := place.List(ctx, "")
+		if err != nil {
+			return nil, "", err
+		}
+		if len(objects) == 0 {
+			return nil, "", lockstep.Refuse(fmt.Errorf("the program names %s as an input, which has no files", url))
+		}
+		for _, o := range objects {
+			files = append(files, lockstep.Input{Name: place.URL(o.Key), Version: fmt.Sprint(o.Size, " ", o.Version)})
+		}
+	}
+	listed, err := json.Marshal(files)
+	return files, store.Hash(listed), err
+}

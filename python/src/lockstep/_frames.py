@@ -1,0 +1,68 @@
+"""What pandas keeps in a table's metadata. That describes one table, and would be taken for that of all ranks' rows."""
+
+import json
+from collections.abc import Sequence
+from typing import Any
+
+import pyarrow as pa
+
+UNNAMED_INDEX = "__index_level_0__"
+
+
+def as_table(value: Any) -> pa.Table:
+    """Is `pyarrow.table`, but evenly spaced labels of rows are a column like any others, unless they are 0, 1, 2 and unnamed."""
+    table = value if isinstance(value, pa.Table) else pa.table(value)
+    described = table.schema.pandas_metadata or {}
+    ranges = [index for index in described.get("index_columns", []) if isinstance(index, dict)]
+    if not ranges:
+        return table
+    name, labels = ranges[0]["name"], range(ranges[0]["start"], ranges[0]["stop"], ranges[0]["step"])
+    table = table.replace_schema_metadata(_with(table.schema, described | {"index_columns": []}))
+    if len(labels) != table.num_rows:
+        return table  # The metadata is left from a table that this one was made of.
+    if name is None and (isinstance(value, pa.Table) or labels == range(len(labels))):
+        return table
+    return with_index(table, name, labels)
+
+
+def with_index(table: pa.Table, name: Any, labels: range) -> pa.Table:
+    """Adds the column that pyarrow makes of an index."""
+    column = UNNAMED_INDEX if name is None or str(name) in table.column_names else str(name)
+    described = table.schema.pandas_metadata
+    described["index_columns"] = [column]
+    described["columns"].append(
+        {"name": name, "field_name": column, "pandas_type": "int64", "numpy_type": "int64", "metadata": None}
+    )
+    return table.append_column(column, pa.array(labels, pa.int64())).replace_schema_metadata(_with(table.schema, described))
+
+
+def index_of(schema: pa.Schema) -> list[str]:
+    """Returns the columns that pandas makes the index of."""
+    return [name for name in (schema.pandas_metadata or {}).get("index_columns", []) if name in schema.names]
+
+
+def described_for_all(common: pa.Schema, schemas: Sequence[pa.Schema]) -> pa.Schema:
+    """Keeps for each column a description that fits its common type, since pandas casts it to what that says."""
+    framed = [(schema, schema.pandas_metadata) for schema in schemas if schema.pandas_metadata]
+    if not framed:
+        return common
+    entries: dict[str, dict[str, Any]] = {}
+    for schema, described in framed:
+        for entry in described["columns"]:
+            name = entry.get("field_name", entry["name"])
+            if name in schema.names and name in common.names:
+                fits = schema.field(name).type == common.field(name).type
+                entry = entry if fits else entry | {"pandas_type": "object", "numpy_type": "object", "metadata": None}
+                entries[name] = max(entries.get(name, entry), entry, key=_keeps_more)
+    index = next((index_of(schema) for schema, _ in framed if index_of(schema)), [])
+    described = framed[0][1] | {"columns": list(entries.values()), "index_columns": [n for n in index if n in common.names]}
+    return common.with_metadata(_with(common, described))
+
+
+def _keeps_more(entry: dict[str, Any]) -> tuple[bool, bool]:
+    """Told int64, pandas rounds a column with NULLs to floats. Told Int64, it does not."""
+    return entry["numpy_type"] != "object", entry["numpy_type"] != entry["pandas_type"]
+
+
+def _with(schema: pa.Schema, described: dict[str, Any]) -> dict[bytes, bytes]:
+    return (schema.metadata or {}) | {b"pandas": json.dumps(described).encode()}
