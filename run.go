@@ -39,9 +39,14 @@ func Run(ctx context.Context, job Job) (Result, error) {
 				return nil, err
 			}
 		}
+		config := s.config()
+		var err error
+		if config.Build, err = s.build(); err != nil {
+			return nil, err
+		}
 		return s.Platform.Run(ctx, s.Job, submit.Submission{
 			Job: submit.Job{
-				Config: s.config(), Executable: s.Executable, Relays: max(cmp.Or(s.Relays, DefaultRelays), 0),
+				Config: config, Executable: s.Executable, Relays: max(cmp.Or(s.Relays, DefaultRelays), 0),
 				Watch: s.progress.Show, Log: s.progress.Log,
 			},
 			Began: s.began, Progress: s.progress, Events: s.Events,
@@ -95,7 +100,7 @@ func (j Job) do(ctx context.Context, action func(*submission, context.Context) (
 func (j Job) config() coordinator.Config {
 	return coordinator.Config{
 		Settings: control.Settings{
-			Out: j.Out, Program: j.Program.Name, Args: j.Args, Ranks: j.ranks(), Limits: j.limits, Window: j.Window,
+			Out: j.Out, Program: j.Program.Name, Args: j.Args, Ranks: j.ranks(), Limits: j.limits, Window: j.Window, HangTimeout: j.HangTimeout,
 			Topology: control.Topology(j.Topology), Exchange: control.ExchangeMode(j.Exchange), RequireDirect: j.RequireDirect,
 		},
 		Recovery: coordinator.RecoveryMode(j.Recovery), RoundTimeout: j.RoundTimeout, Overwrite: j.Overwrite,

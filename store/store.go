@@ -12,6 +12,7 @@ package store
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"strings"
 )
@@ -23,6 +24,9 @@ var (
 	ErrSilent   = errors.New("the store stopped answering")
 	ErrDamaged  = errors.New("the staged file is damaged")
 	ErrChanged  = errors.New("the object has changed")
+	// ErrShort is the store's word that an object ends before a range does. A
+	// reply that breaks off is ErrSilent, and never wraps either of io's EOFs.
+	ErrShort = fmt.Errorf("the object is short: %w", io.ErrUnexpectedEOF)
 )
 
 // Object describes one version of an object.
@@ -43,7 +47,7 @@ type Store interface {
 	// Get returns a whole object.
 	Get(ctx context.Context, key string) ([]byte, error)
 	// ReadAt fills p from an offset of o. It returns ErrChanged if o has a
-	// Version and the store holds another.
+	// Version and the store holds another, and ErrShort if o ends too early.
 	ReadAt(ctx context.Context, o Object, p []byte, offset int64) error
 	// Put writes the concatenation of parts as an object, whole or not at all.
 	Put(ctx context.Context, key string, parts ...[]byte) error
@@ -62,6 +66,12 @@ type Store interface {
 	// begun while key held an object may count as gone. One that ListStaged
 	// returned is published as it stands.
 	Publish(ctx context.Context, s Staged) error
+	// CheckStaged returns the error that Publish would for an upload that is gone
+	// or damaged, as far as the store can tell beforehand. It changes nothing.
+	CheckStaged(ctx context.Context, s Staged) error
+	// Sync makes an object that is visible durable too. In a directory, its
+	// writer may have died between the two.
+	Sync(ctx context.Context, key string) error
 	// ListStaged returns the uploads, finished or not, that are neither
 	// published nor discarded, and whose keys begin with prefix. MinIO returns
 	// only those whose key is prefix. Only their Key and ID are set. In a bucket
@@ -70,11 +80,12 @@ type Store interface {
 	// Discard destroys uploads, so that nobody can publish them afterwards.
 	// One that is published or gone already is passed over.
 	Discard(ctx context.Context, uploads []Staged) error
-	// Remove removes the objects with these keys, as far as they exist.
+	// Remove removes the objects with these keys, as far as they exist. No
+	// removal follows a symbolic link out of a directory.
 	Remove(ctx context.Context, keys []string) error
 	// RemoveVersion removes an object if it exists, and returns ErrChanged
-	// instead if the store holds another version. In a directory and in some
-	// S3 services, looking and removing are two steps.
+	// instead if the store holds another version. In some S3 services, looking
+	// and removing are two steps. In a directory they are safe against Publish only.
 	RemoveVersion(ctx context.Context, o Object) error
 	// Delete removes the objects whose keys begin with prefix.
 	Delete(ctx context.Context, prefix string) error

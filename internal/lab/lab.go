@@ -110,7 +110,7 @@ func (l *Lab) runSupervisor(started chan<- error) {
 		l.handleNotice(n)
 	}
 	l.killAll()
-	if err := l.supervisor.Wait(); err != nil {
+	if err := l.supervisor.Wait(); err != nil && !errors.Is(err, exec.ErrWaitDelay) {
 		l.err = fmt.Errorf("the lab's supervisor ended early: %w", err)
 	}
 }
@@ -128,6 +128,7 @@ func (l *Lab) startSupervisor() (notices io.Reader, err error) {
 		attributes.GidMappings = []syscall.SysProcIDMap{{HostID: os.Getegid(), Size: 1}}
 	}
 	l.supervisor = &exec.Cmd{Path: self, Args: []string{processName, "lab"}, Env: append(os.Environ(), partVariable+"="+supervisorPart), Stderr: l.config.Stderr, SysProcAttr: attributes}
+	l.supervisor.WaitDelay = time.Second // A process that a step has detached may keep the standard error open for good.
 	l.requests, err = l.supervisor.StdinPipe()
 	if err != nil {
 		return nil, err

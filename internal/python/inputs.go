@@ -2,12 +2,12 @@ package python
 
 import (
 	"context"
-	"encoding/json"
 	"fmt"
 	"regexp"
 	"strings"
 
 	"lockstep"
+	"lockstep/internal/proto/wire"
 	"lockstep/store"
 )
 
@@ -18,7 +18,7 @@ var inputComment = regexp.MustCompile(`(?m)^\x{feff}?#[ \t]*lockstep-input:[ \t]
 // namedInputs returns the URLs in a program's comments.
 func namedInputs(source []byte, args string) (urls []string) {
 	for _, comment := range inputComment.FindAllSubmatch(source, -1) {
-		urls = append(urls, strings.ReplaceAll(string(comment[1]), "{args}", args))
+		urls = append(urls, wire.Escape(strings.ReplaceAll(string(comment[1]), "{args}", args)))
 	}
 	return urls
 }
@@ -26,7 +26,7 @@ func namedInputs(source []byte, args string) (urls []string) {
 // listInputs returns the files at or below each URL, and a hash of their names and versions.
 func listInputs(ctx context.Context, urls []string) (files []lockstep.Input, hash string, _ error) {
 	for _, url := range urls {
-		place, err := store.Open(ctx, url)
+		place, err := store.Open(ctx, wire.Unescape(url))
 		if err != nil {
 			return nil, "", err
 		}
@@ -41,6 +41,5 @@ func listInputs(ctx context.Context, urls []string) (files []lockstep.Input, has
 			files = append(files, lockstep.Input{Name: place.URL(o.Key), Version: fmt.Sprint(o.Size, " ", o.Version)})
 		}
 	}
-	listed, err := json.Marshal(files)
-	return files, store.Hash(listed), err
+	return files, store.Hash(lockstep.Encode(files)), nil
 }

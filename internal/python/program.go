@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"lockstep"
+	"lockstep/internal/proto/wire"
 	"lockstep/store"
 )
 
@@ -24,11 +25,9 @@ var Program = lockstep.Program{Name: "python", Inputs: inputs, Plan: plan, Step:
 
 // Args is a job of Program, as JSON.
 type Args struct {
-	// Text is r.args.
+	// Text is r.args, as wire.Escape gives it.
 	Text string
-	// HangTimeout is how long a step may do nothing before its worker fails.
-	HangTimeout time.Duration
-	// Inputs are the URLs that the program names as what it reads.
+	// Inputs are the URLs that the program names as what it reads, escaped likewise.
 	Inputs []string
 	Source
 }
@@ -36,16 +35,21 @@ type Args struct {
 // DefaultHangTimeout outlasts the retries of a client of a store.
 const DefaultHangTimeout = time.Minute
 
-// NewArgs returns the arguments of a job that runs the program in a file.
-func NewArgs(file, text string, hangTimeout time.Duration) ([]byte, error) {
-	if hangTimeout < lookEvery {
-		return nil, fmt.Errorf("--hang-timeout must be at least %v", lookEvery)
+// CheckHangTimeout refuses a Job.HangTimeout that is too short to be measured.
+func CheckHangTimeout(d time.Duration) error {
+	if d < lookEvery {
+		return fmt.Errorf("--hang-timeout must be at least %v", lookEvery)
 	}
+	return nil
+}
+
+// NewArgs returns the arguments of a job that runs the program in a file.
+func NewArgs(file, text string) ([]byte, error) {
 	source, err := readSource(file)
 	if err != nil {
 		return nil, err
 	}
-	return json.Marshal(Args{text, hangTimeout, namedInputs(source.Modules[source.Main].Source, text), source})
+	return json.Marshal(Args{wire.Escape(text), namedInputs(source.Modules[source.Main].Source, text), source})
 }
 
 // inputs has the program's files, so that a refusal can name the one that was edited, and those that it reads.
@@ -129,7 +133,7 @@ func step(ctx context.Context, r *lockstep.Round) error {
 		}
 		// The program's share of the memory is not in Go's heap.
 		debug.SetMemoryLimit(min(debug.SetMemoryLimit(-1), r.Memory()-lockstep.ProgramMemory(r.Memory())))
-		if err := c.start(args); err != nil {
+		if err := c.start(args, cmp.Or(r.HangTimeout(), DefaultHangTimeout)); err != nil {
 			return err
 		}
 	}
@@ -157,10 +161,10 @@ type session struct {
 }
 
 func (s *session) run(ctx context.Context) error {
-	round, _ := json.Marshal(map[string]any{ // It has only numbers and a string.
-		"rank": s.Rank(), "ranks": s.Ranks(), "number": s.Number(), "args": s.child.args.Text, "memory": lockstep.ProgramMemory(s.Memory()),
+	round, _ := json.Marshal(map[string]any{ // It has only numbers.
+		"rank": s.Rank(), "ranks": s.Ranks(), "number": s.Number(), "memory": lockstep.ProgramMemory(s.Memory()),
 	})
-	for reply := answer(round); ; {
+	for reply := answer(round, []byte(wire.Unescape(s.child.args.Text))); ; {
 		call, err := s.ask(reply)
 		if err != nil {
 			return err

@@ -5,8 +5,12 @@ package role
 
 import (
 	"context"
+	"fmt"
+	"io"
+	"os"
 	"slices"
 
+	"lockstep/internal/build"
 	"lockstep/internal/coordinator"
 	"lockstep/internal/joblog"
 	"lockstep/internal/proto/identity"
@@ -39,13 +43,23 @@ func Requested(args []string) bool {
 	return slices.Contains([]identity.Role{identity.Worker, identity.Coordinator, identity.Rendezvous, identity.Relay}, identity.Role(args[0]))
 }
 
+// claimStdout returns the standard output, for events alone: an event counts only if it begins
+// a line. What the program prints goes to the standard error from now on, also through
+// loggers that it has made already. A copy of the descriptor would cost a full mesh a link.
+func claimStdout() io.Writer {
+	events := *os.Stdout
+	*os.Stdout = *os.Stderr
+	fmt.Fprintln(&events) // The program may have begun a line.
+	return &events
+}
+
 // Main serves the role that args request, and returns the exit status.
-func Main(args []string, programs []Program) int {
+func Main(args []string, programs []Program, own build.ID) int {
 	switch {
 	case len(args) == 0 || args[0] == string(identity.Worker):
-		return work(programs)
+		return work(programs, own)
 	case args[0] == string(identity.Coordinator):
-		return coordinate(args[1:], programs)
+		return coordinate(args[1:], programs, own)
 	}
 	return serve(identity.Role(args[0]), args[1:])
 }

@@ -45,6 +45,7 @@ type Local struct {
 	Events, Stderr io.Writer
 
 	mu       sync.Mutex
+	given    []string // ports
 	children []*child
 	running  sync.WaitGroup
 }
@@ -61,15 +62,29 @@ func (l *Local) Address(identity.Role, int) (Address, error) {
 			return Address{}, err
 		}
 	}
-	listener, err := net.Listen("tcp4", ":"+strconv.Itoa(l.Port))
+	port, err := l.freePort()
 	if err != nil {
 		return Address{}, err
 	}
 	if l.Port != 0 {
 		l.Port++
 	}
-	port := strconv.Itoa(listener.Addr().(*net.TCPAddr).Port)
-	return Address{Listen: "0.0.0.0:" + port, Public: net.JoinHostPort(l.Host, port)}, listener.Close()
+	l.given = append(l.given, port)
+	return Address{Listen: "0.0.0.0:" + port, Public: net.JoinHostPort(l.Host, port)}, nil
+}
+
+// freePort returns a port that has not been given out. One that has is free until its
+// service listens, so the kernel may offer it again. It is then held while we ask for another.
+func (l *Local) freePort() (string, error) {
+	listener, err := net.Listen("tcp4", ":"+strconv.Itoa(l.Port))
+	if err != nil {
+		return "", err
+	}
+	defer listener.Close()
+	if port := strconv.Itoa(listener.Addr().(*net.TCPAddr).Port); !slices.Contains(l.given, port) {
+		return port, nil
+	}
+	return l.freePort()
 }
 
 func (l *Local) findHost() error {
@@ -98,6 +113,7 @@ func (l *Local) Start(s Service) (Process, error) {
 		Stdin:       bytes.NewReader(s.Input),
 		Stderr:      l.Stderr,
 		SysProcAttr: childAttributes(),
+		WaitDelay:   stderrDelay,
 	}}
 	events := l.Events
 	if s.Events != nil {
@@ -123,6 +139,10 @@ func (l *Local) Close() error {
 	return nil
 }
 
+// stderrDelay is how long a process's standard error is still read after it has ended.
+// A process that a program has started, and that outlives it, may keep that open for good.
+const stderrDelay = time.Second
+
 type child struct {
 	cmd   *exec.Cmd
 	ended chan struct{}
@@ -144,7 +164,9 @@ func (c *child) run(events io.Writer, started chan<- error) {
 		if err != nil {
 			break
 		}
-		_, _ = events.Write(line) // the job goes on even if its events cannot be written
+		if len(line) > 1 { // Every process begins with a newline.
+			_, _ = events.Write(line) // the job goes on even if its events cannot be written
+		}
 	}
 	_ = c.cmd.Wait() // the status is in ProcessState
 	close(c.ended)

@@ -9,6 +9,7 @@ import (
 	"io"
 	"time"
 
+	"lockstep/internal/build"
 	"lockstep/internal/joblog"
 	"lockstep/internal/limits"
 	"lockstep/internal/net/route"
@@ -74,6 +75,8 @@ type Hello struct {
 	// coordinator can tell its own worker of another release from an intruder.
 	Ticket
 	Version int `json:"version"`
+	// Build is the code that the worker has.
+	Build build.ID `json:"build,omitzero"`
 	// Lifetime is the time until the worker's deadline, or zero if it has none.
 	Lifetime time.Duration `json:"lifetime"`
 	// Revocations tell a new coordinator whom the ones before it replaced.
@@ -218,6 +221,8 @@ type Settings struct {
 	Rendezvous    []string     `json:"rendezvous"`
 	// Audit makes workers record an event for each sender whose batches they use.
 	Audit bool `json:"audit"`
+	// HangTimeout is for a program that watches a process of its own.
+	HangTimeout time.Duration `json:"hang_timeout,omitempty"`
 }
 
 // Topology says which pairs of workers are linked.

@@ -15,9 +15,13 @@ Rule: TypeAlias = Callable[[pa.Array, Path], pa.Array | None]
 
 def without_views(table: pa.Table) -> pa.Table:
     """Makes views and run-end encoded arrays plain, at any depth."""
+    return rewrite_table(table, _unview)
+
+
+def rewrite_table(table: pa.Table, rule: Rule) -> pa.Table:
     for i, field in enumerate(table.schema):
-        if (plain := rewritten(field.type, _unview)) != field.type:
-            chunks = [rewrite(chunk, _unview) for chunk in table[i].chunks]
+        if (plain := rewritten(field.type, rule)) != field.type:
+            chunks = [rewrite(chunk, rule) for chunk in table[i].chunks]
             table = table.set_column(i, field.with_type(plain), pa.chunked_array(chunks, plain))
     return table
 
@@ -61,7 +65,7 @@ def leaves(t: pa.DataType, path: Path = ()) -> dict[Path, pa.DataType]:
 def flatten(lists: pa.Array) -> tuple[pa.Array, pa.Array]:
     """Returns the offsets, from 0, and the elements of any kind of lists or of maps. A NULL has no elements."""
     if types.is_map(lists.type):
-        lists = lists.cast(pa.list_(lists.type.field(0)))
+        lists = pa.ListArray.from_buffers(pa.list_(lists.type.field(0)), len(lists), lists.buffers()[:2], offset=lists.offset, children=[lists.values])
     lengths = pc.list_value_length(lists).cast(pa.int64()).fill_null(0)
     return pa.concat_arrays([pa.array([0]), pc.cumulative_sum(lengths)]), pc.list_flatten(lists)
 
@@ -76,9 +80,20 @@ def _unview(a: pa.Array, _: Path) -> pa.Array | None:
     if types.is_run_end_encoded(a.type):
         runs = pa.RunEndEncodedArray.from_arrays(a.run_ends, pa.array(range(len(a.run_ends)), pa.int64()))
         return take(rewrite(a.values, _unview), pc.run_end_decode(runs.slice(a.offset, len(a))))
-    if types.is_dictionary(a.type) and isinstance(a.type.value_type, pa.BaseExtensionType):
-        return decode(a)  # Arrow cannot read such a stream back.
-    return None
+    return decode(a) if _breaks_a_stream(a.type) else None
+
+
+def _breaks_a_stream(t: pa.DataType) -> bool:
+    """Arrow writes a dictionary of an extension type, or of dictionaries, and then reads other values back or none."""
+    return bool(types.is_dictionary(t) and (isinstance(t.value_type, pa.BaseExtensionType) or types.is_dictionary(t.value_type)))
+
+
+def can_stream(t: pa.DataType) -> bool:
+    if isinstance(t, pa.BaseExtensionType):
+        return can_stream(t.storage_type)
+    if types.is_dictionary(t):
+        return not _breaks_a_stream(t) and can_stream(t.value_type)
+    return all(can_stream(t.field(i).type) for i in range(t.num_fields))
 
 
 def decode(a: pa.Array, _: Path = ()) -> pa.Array | None:

@@ -38,7 +38,7 @@ class Round:
         self.rank, self.ranks = rank, ranks
         #: The round's number, from 1.
         self.number = number
-        #: The job's --args.
+        #: The job's --args. Bytes that are not UTF-8 are escaped as in `sys.argv`.
         self.args = args
         #: The bytes that the step may plan to hold. The rest of --memory is the worker's.
         self.memory = memory
@@ -250,7 +250,7 @@ def serve(descriptor: int, program: str) -> None:
         if not callable(step):
             worker.fail("refused", "it has no function step(r)")
         while start.name != "compare_files":
-            r = Round(turns, **json.loads(bytes(start.parts[0])))
+            r = Round(turns, args=str(start.parts[1], "utf-8", "surrogateescape"), **json.loads(bytes(start.parts[0])))
             turns.begin(r.number)
             more = step(r)
             if inspect.isawaitable(more) or inspect.isgenerator(more) or inspect.isasyncgen(more):

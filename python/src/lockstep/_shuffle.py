@@ -23,6 +23,8 @@ def prepare(value: Any, by: Sequence[str]) -> pa.Table:
     table = _arrow.without_views(_frames.as_table(value))
     if not by or any(table.column_names.count(key) != 1 for key in by):
         raise KeyError(f"cannot shuffle by {list(by)}: the table's columns are {table.column_names}")
+    if not all(map(_arrow.can_stream, table.schema.types)):
+        raise TypeError("cannot shuffle a union that has a dictionary of dictionaries, or of an extension type")
     return table
 
 

@@ -18,8 +18,13 @@ def is_array(value: Any) -> bool:
     return numpy is not None and type(value) is numpy.ndarray and not value.dtype.hasobject and value.itemsize > 0
 
 
-def is_table(value: object) -> bool:
-    return "pyarrow" in sys.modules and isinstance(value, sys.modules["pyarrow"].Table)
+def is_table(value: Any) -> bool:
+    """Reports whether a value is an Arrow table that a stream keeps as it is."""
+    if "pyarrow" not in sys.modules or not isinstance(value, sys.modules["pyarrow"].Table):
+        return False
+    from lockstep._arrow import can_stream
+
+    return all(map(can_stream, value.schema.types))
 
 
 def encode(value: Any) -> Part:
