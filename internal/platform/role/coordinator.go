@@ -42,6 +42,7 @@ type coordinatorFlags struct {
 	listen, advertise, config, out string
 	standby                        bool
 	build                          build.ID // this process's
+	events                         io.Writer
 }
 
 func coordinate(args []string, programs []Program, own build.ID) int {
@@ -61,6 +62,7 @@ func coordinate(args []string, programs []Program, own build.ID) int {
 	} else if err != nil {
 		return exitUsage
 	}
+	f.events = claimStdout()
 	// An interrupt ends the job. SIGTERM is aimed at this process, as when its
 	// machine is drained, and is left to kill it so that another takes over.
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt)
@@ -131,7 +133,7 @@ func (f coordinatorFlags) lead(ctx context.Context, config coordinator.Config, a
 		return nil, err
 	}
 	c := coordinator.Coordinator{
-		Config: config, Build: f.build, Authority: authority, Events: event.NewRecorder(os.Stdout, string(identity.Coordinator)),
+		Config: config, Build: f.build, Authority: authority, Events: event.NewRecorder(f.events, string(identity.Coordinator)),
 		Listener: listener, Address: cmp.Or(f.advertise, listener.Addr().String()),
 		Launch: launcher.Launch, AtQuota: launcher.AtQuota, Inputs: programs[i].Inputs, Plan: programs[i].Plan,
 	}

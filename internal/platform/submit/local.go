@@ -16,6 +16,7 @@ import (
 	"strconv"
 	"sync"
 	"syscall"
+	"time"
 
 	"lockstep/internal/platform/launch"
 	"lockstep/internal/proto/identity"

@@ -53,7 +53,7 @@ def is_text(t: pa.DataType) -> bool:
 
 def leaves(t: pa.DataType, path: Path = ()) -> dict[Path, pa.DataType]:
     """Returns the types of the single values in a type."""
-    if types.is_dictionary(t):
+    if types.is_dictionary(t) or types.is_run_end_encoded(t):
         return leaves(t.value_type, path)
     if types.is_map(t):
         return leaves(t.key_type, (*path, "key")) | leaves(t.item_type, (*path, "value"))
@@ -65,7 +65,9 @@ def leaves(t: pa.DataType, path: Path = ()) -> dict[Path, pa.DataType]:
 def flatten(lists: pa.Array) -> tuple[pa.Array, pa.Array]:
     """Returns the offsets, from 0, and the elements of any kind of lists or of maps. A NULL has no elements."""
     if types.is_map(lists.type):
-        lists = pa.ListArray.from_buffers(pa.list_(lists.type.field(0)), len(lists), lists.buffers()[:2], offset=lists.offset, children=[lists.values])
+        lists = pa.ListArray.from_buffers(
+            pa.list_(lists.type.field(0)), len(lists), lists.buffers()[:2], offset=lists.offset, children=[lists.values]
+        )
     lengths = pc.list_value_length(lists).cast(pa.int64()).fill_null(0)
     return pa.concat_arrays([pa.array([0]), pc.cumulative_sum(lengths)]), pc.list_flatten(lists)
 
@@ -109,7 +111,7 @@ def rewritten(t: pa.DataType, rule: Rule) -> pa.DataType:
 
 
 def rewrite(a: pa.Array, rule: Rule, path: Path = ()) -> pa.Array:
-    """Applies a rule at every depth but inside a union."""
+    """Applies a rule at every depth but inside a union or a run-end encoding."""
     t = a.type
     if (changed := rule(a, path)) is not None:
         return rewrite(changed, rule, path)
@@ -118,7 +120,7 @@ def rewrite(a: pa.Array, rule: Rule, path: Path = ()) -> pa.Array:
         return a if storage.type == t.storage_type else storage
     if types.is_dictionary(t):
         return pa.DictionaryArray.from_arrays(a.indices, rewrite(a.dictionary, rule, path), ordered=t.ordered)
-    if t.num_fields == 0 or types.is_union(t):
+    if t.num_fields == 0 or types.is_union(t) or types.is_run_end_encoded(t):
         return a
     if types.is_struct(t):
         members = [rewrite(a.field(i), rule, (*path, t[i].name)) for i in range(t.num_fields)]

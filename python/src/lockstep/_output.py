@@ -30,7 +30,9 @@ class _Contents(NamedTuple):
 
 def file_of(value: Any) -> tuple[int, list[Part]]:
     """Returns a table's rows, and the parts of the call that writes it: the file, its types, and its contents."""
-    table, file = _arrow.rewrite_table(_frames.as_table(value), _decode_all_but_text), pa.BufferOutputStream()
+    table, file = _frames.as_table(value), pa.BufferOutputStream()
+    if any("values=duration" in str(t) for t in table.schema.types):
+        table = _arrow.rewrite_table(table, _decode_durations)
     pq.write_table(table, file)
     contents = _Contents({}, [], [])
     for name, column in zip(table.column_names, table.columns, strict=True):
@@ -43,9 +45,9 @@ def file_of(value: Any) -> tuple[int, list[Part]]:
     return table.num_rows, [[file.getvalue()], [kinds.encode()], [pickle.dumps(contents)]]
 
 
-def _decode_all_but_text(a: pa.Array, _: Path) -> pa.Array | None:
-    """Other dictionaries are read back as plain arrays anyway, and durations among them as bare numbers."""
-    return _arrow.decode(a) if types.is_dictionary(a.type) and _plain(a.type.value_type) not in (pa.string(), pa.binary()) else None
+def _decode_durations(a: pa.Array, _: Path) -> pa.Array | None:
+    """A dictionary of durations would be read back as bare numbers."""
+    return _arrow.decode(a) if types.is_dictionary(a.type) and types.is_duration(a.type.value_type) else None
 
 
 def _plain(t: pa.DataType) -> pa.DataType:
