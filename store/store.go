@@ -60,8 +60,9 @@ type Store interface {
 	// store has answered, and leave a refusal for the Upload to report.
 	Stage(ctx context.Context, key string) (Upload, error)
 	// Publish makes a staged object appear, or returns ErrNotFound if it is gone,
-	// and ErrDamaged if it is seen to be damaged: a directory hashes its bytes,
-	// and S3 compares sizes and checksums.
+	// and ErrDamaged if it is damaged. After either, it can no longer appear. A
+	// directory hashes its bytes first. S3 compares sizes and checksums, and any
+	// but Amazon's is then read back and hashed, so a damaged object may be visible.
 	// It may be repeated, also by several callers at once. An upload that was
 	// begun while key held an object may count as gone. One that ListStaged
 	// returned is published as it stands.
@@ -78,7 +79,8 @@ type Store interface {
 	// they include those of every store whose URL lies below this one's.
 	ListStaged(ctx context.Context, prefix string) ([]Staged, error)
 	// Discard destroys uploads, so that nobody can publish them afterwards.
-	// One that is published or gone already is passed over.
+	// One that is published or gone already is passed over. One that is being
+	// published is waited for, if it is given as Finish returned it.
 	Discard(ctx context.Context, uploads []Staged) error
 	// Remove removes the objects with these keys, as far as they exist. No
 	// removal follows a symbolic link out of a directory.
