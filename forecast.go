@@ -1,6 +1,7 @@
 package lockstep
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -49,7 +50,11 @@ func (s *submission) dryRun(ctx context.Context) (*report.Report, error) {
 		return nil, control.FailureOf(err, control.Fail) // as the coordinator takes it
 	}
 	r := found.Log.Report()
-	r.Estimate, r.Notes, err = s.checkEstimate(ctx)
+	var notes map[string]any
+	r.Estimate, notes, err = s.checkEstimate(ctx)
+	if err == nil {
+		r.Notes, err = report.NotesOf(notes)
+	}
 	r.Status, r.DryRun, r.AlreadyFinished = report.Succeeded, true, found.Published
 	r.Program, r.Workers, r.Spares, r.Memory = config.Program, config.Ranks, config.Spares, config.Memory
 	r.Topology, r.Exchange = string(config.Topology), string(config.Exchange)
@@ -75,6 +80,7 @@ func (s *submission) settleWorkers(ctx context.Context) error {
 	switch s.Workers {
 	case 0:
 		if earlier.Ranks == 0 {
+			s.settleMemory(ctx)
 			return s.chooseWorkers(ctx)
 		}
 		for s.ranks() < earlier.Ranks {
@@ -86,7 +92,16 @@ func (s *submission) settleWorkers(ctx context.Context) error {
 	if known && s.Workers > quota && (earlier.Ranks == 0 || !s.isFinished(ctx)) {
 		return fmt.Errorf("the job has %d workers, but the platform's concurrency quota is %d: raise it, or run fewer workers", s.Workers, quota)
 	}
+	s.settleMemory(ctx)
 	return nil
+}
+
+// settleMemory keeps the job from planning for more memory than its workers have.
+func (s *submission) settleMemory(ctx context.Context) {
+	if p, ok := s.Platform.(sizedPlatform); ok {
+		s.Memory = min(s.Memory, cmp.Or(p.WorkerMemory(ctx), s.Memory))
+		s.limits.Memory = s.Memory
+	}
 }
 
 // earlierClaim does not wait long for a job that could start without the answer: if the
@@ -117,6 +132,12 @@ func (s *submission) chooseWorkers(ctx context.Context) error {
 		e, _, err := s.estimate(workers)
 		return e, err
 	})
+	// A frozen worker keeps its place in the quota, so its replacement needs another, or a spare.
+	if err == nil && s.Workers == s.quota && s.Workers > 1 && s.spares() == 0 {
+		if e, _, err := s.estimate(s.Workers - 1); err == nil && e.MemoryNeeded <= s.Memory {
+			s.Workers--
+		}
+	}
 	return err
 }
 

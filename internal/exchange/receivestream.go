@@ -40,6 +40,9 @@ func (s *receiveStream) accept(d wire.DataFrame) {
 // takeGrant returns the Grant that is due.
 func (s *receiveStream) takeGrant() wire.GrantFrame {
 	g := wire.GrantFrame{Flags: s.grantFlags, Acked: s.accepted, Limit: s.accepted + s.credit.granted}
+	if s.complete() {
+		g.Acked = ackAll
+	}
 	s.grantDue, s.grantFlags = false, 0
 	return g
 }

@@ -192,3 +192,9 @@ def test_dot_dot_after_a_link_is_the_directory_above_its_target(tmp_path):
     (tmp_path / "project/run").mkdir(parents=True)
     (tmp_path / "run").symlink_to(tmp_path / "project/run")
     assert _urls.url(tmp_path / "run/../out") == str(tmp_path.resolve() / "project/out")
+
+
+def test_a_setting_that_asks_for_a_dry_run_does_not_pass_for_a_join(keys, monkeypatch):
+    monkeypatch.setenv("LOCKSTEP_DRY_RUN", "true")
+    with pytest.raises(lockstep.Refused, match="LOCKSTEP_DRY_RUN"):
+        lockstep.join(keys, keys, **SMALL)

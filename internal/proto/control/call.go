@@ -56,6 +56,15 @@ func (c Call) WithRoots(roots []wire.Rank) Call {
 	return c | Call(xxh3.Hash(b))<<rootShift
 }
 
+// WithPairs returns the call of an all-to-all from some ranks to some, each in a fixed order.
+func (c Call) WithPairs(senders, receivers []wire.Rank) Call {
+	b := binary.LittleEndian.AppendUint32(nil, uint32(len(senders)))
+	for _, r := range slices.Concat(senders, receivers) {
+		b = binary.LittleEndian.AppendUint32(b, uint32(r))
+	}
+	return c | Call(xxh3.Hash(b))<<rootShift
+}
+
 // WithArray returns the call of a collective on arrays, with their type of element,
 // and their length or else their root.
 func (c Call) WithArray(element string, lengthOrRoot int) Call {
@@ -72,6 +81,8 @@ func (c Call) String() string {
 		return fmt.Sprintf("called %s with root %d", callNames[kind], root)
 	case GatherEach:
 		return fmt.Sprintf("called %s with roots whose hash is %06x", callNames[kind], uint32(c)>>rootShift)
+	case AllToAll:
+		return fmt.Sprintf("called AllToAll or ManyToMany with senders and receivers whose hash is %06x", uint32(c)>>rootShift)
 	case BroadcastArray, AllReduceArray, ReduceScatter:
 		return fmt.Sprintf("called %s with a type, and a length or root, whose hash is %06x", callNames[kind], uint32(c)>>rootShift)
 	default:

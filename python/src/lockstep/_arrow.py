@@ -82,6 +82,8 @@ def _unview(a: pa.Array, _: Path) -> pa.Array | None:
     if types.is_run_end_encoded(a.type):
         runs = pa.RunEndEncodedArray.from_arrays(a.run_ends, pa.array(range(len(a.run_ends)), pa.int64()))
         return take(rewrite(a.values, _unview), pc.run_end_decode(runs.slice(a.offset, len(a))))
+    if types.is_dictionary(a.type) and types.is_float16(a.type.value_type):
+        return decode(a)  # Arrow changes the entries when it merges two of these.
     return decode(a) if _breaks_a_stream(a.type) else None
 
 
