@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"log/slog"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -20,7 +21,7 @@ import (
 
 // TestMain lets the test binary be the processes of its own jobs.
 func TestMain(m *testing.M) {
-	lab.Serve(processIDs)
+	lab.Serve(printing, processIDs)
 	os.Exit(m.Run())
 }
 
@@ -64,6 +65,36 @@ func TestRunStartsALabOfRealProcesses(t *testing.T) {
 		t.Fatalf("got %v after %d replacements", err, result.Replacements)
 	}
 	checkHolds(t, job.Out, "3")
+}
+
+// printing ends no line that it prints, and has a logger whose lines begin as events do.
+var (
+	printingLog = slog.New(slog.NewJSONHandler(os.Stdout, nil))
+	printing    = lockstep.Program{
+		Name: "printing",
+		Plan: func(_ context.Context, s *lockstep.Saved) (*lockstep.Plan, error) {
+			fmt.Print(".")
+			return &lockstep.Plan{Commit: s.Round == 3}, nil
+		},
+		Step: func(context.Context, *lockstep.Round) error {
+			printingLog.Info("no event")
+			fmt.Print("working ")
+			return nil
+		},
+	}
+)
+
+func TestWhatAProgramPrintsIsNoPartOfTheEvents(t *testing.T) {
+	t.Parallel()
+	var recorded strings.Builder
+	job := lockstep.Job{Program: printing, Out: t.TempDir(), Workers: 2, Memory: 1 << 30, Platform: lab.Local{}, Events: &recorded}
+	if _, err := lockstep.Run(t.Context(), job); err != nil {
+		t.Fatal(err)
+	}
+	count := func(text string) int { return strings.Count(recorded.String(), text) }
+	if count(`"event":"saved"`) != 3 || count(`"event":"stepped"`) < 6 || count("no event") > 0 {
+		t.Errorf("three rounds on two ranks left these events:\n%s", &recorded)
+	}
 }
 
 func TestAJobThatMakesNoSenseIsRefused(t *testing.T) {

@@ -61,13 +61,8 @@ func inputs(ctx context.Context, encoded []byte) (files []lockstep.Input, _ any,
 	for _, name := range slices.Sorted(maps.Keys(args.Modules)) {
 		files = append(files, lockstep.Input{Name: args.Modules[name].Path, Version: store.Hash(args.Modules[name].Source)})
 	}
-<<<<<<< HEAD
 	read, hash, err := listInputs(ctx, args.Inputs)
-	return append(files, read...), hash, err
-=======
-	files = append(files, args.pinnedInputs()...)
-	return files, nil, err
->>>>>>> main
+	return slices.Concat(files, args.pinnedInputs(), read), hash, err
 }
 
 // stepReport is what a rank reports of its step.

@@ -1,6 +1,7 @@
 """What a worker gives to `python -c`. It makes the job's modules importable, and then runs its steps."""
 
 import base64
+import contextlib
 import fcntl
 import hashlib
 import importlib.machinery
@@ -9,9 +10,13 @@ import json
 import os
 import signal
 import sys
+import zipfile
 from typing import Any
 
 WORKER, LIFELINE = 3, 4  # descriptors
+# What this file is called in a Python that a step starts, and what that finds under the name of each of the job's modules.
+SHARED = "_lockstep_start"
+STAND_IN = f"import {SHARED}, importlib, sys; del sys.modules[__name__]; importlib.import_module(__name__)"
 
 
 def end_with_the_worker() -> None:
@@ -75,9 +80,31 @@ def check_pinned(event: str, args: tuple[Any, ...]) -> None:
         pinned[path] = wanted
 
 
+class Nothing:
+    @staticmethod
+    def find_spec(*_: Any) -> None:
+        return None
+
+
+def share(job: dict[str, Any]) -> None:
+    """Lets a new Python import the job's modules. multiprocessing and joblib give it no more than sys.path, so a zip file goes there."""
+    descriptor = os.memfd_create("program")
+    job = job | {"Zip": f"/proc/{os.getpid()}/fd/{descriptor}"}
+    with open(descriptor, "wb", closefd=False) as file, zipfile.ZipFile(file, "w") as shared:
+        shared.writestr(f"{SHARED}.py", f"job = {job!r}\n".encode() + base64.b64decode(modules["lockstep._start"]["Source"]))
+        for name in {name.partition(".")[0] for name in modules}:
+            shared.writestr(f"{name}.py", STAND_IN)
+    sys.path_importer_cache[job["Zip"]] = Nothing
+    sys.path.insert(0, job["Zip"])
+
+
 if __name__ == "__main__":
     end_with_the_worker()
     job = json.load(sys.stdin)
+elif __name__ == SHARED:
+    sys.path_importer_cache[job["Zip"]] = Nothing  # The stand-ins have done their part.
+
+if __name__ in ("__main__", SHARED):
     modules = job["Modules"]
     home = os.path.dirname(modules[job["Main"]]["Path"])
     sys.path.insert(0, home)
@@ -87,6 +114,10 @@ if __name__ == "__main__":
     checked: dict[str, tuple[int, int]] = {}
     if pinned:
         sys.addaudithook(check_pinned)
+
+if __name__ == "__main__":
+    with contextlib.suppress(OSError):  # Only a step that starts a new Python needs it.
+        share(job)
 
     from lockstep._round import serve
 
