@@ -133,6 +133,7 @@ def test_a_job_keeps_the_source_that_it_was_submitted_with(run):
         ("r.all_reduce(__import__('pandas').Series({r.rank: 1}), 'sum')", "different labels"),
         ("r.all_reduce((1.0 if r.rank else float('nan'), r.rank), 'max')", "not defined"),
         ("r.shuffle({'k': [__import__('decimal').Decimal('0.1') if r.rank else 0.1]}, by='k')", "would change its values"),
+        ("import pandas; r.shuffle({'k': pandas.Categorical([1], [1, 2] if r.rank else [2, 1], True)}, 'k')", "ordered categ"),
         ("r.shuffle({'k': ['a' if r.rank else b'a']}, by='k')", "would change its values"),
         ("r.write({'total': [sum([0.4] * r.rank)]})", "rank 1 wrote the column total as double.* rank 0, has it as int64"),
         ("r.write({'a': [1]} | ({'b': [1]} if r.number == 2 else {})); return r.number < 2", "no such column"),
@@ -204,6 +205,14 @@ def test_a_frame_is_written_with_its_labels_however_they_are_spaced(run):
         def step(r): r.write(pd.DataFrame({"v": 7}, index=pd.RangeIndex(2 * r.rank, 2 * r.rank + 2, name="id")))
         """
     assert run(program).dataset().to_table().to_pydict() == {"v": [7] * 6, "id": list(range(6))}
+
+
+def test_a_dictionary_of_durations_is_written_as_durations(run):
+    program = """
+        import pyarrow as pa
+        def step(r): r.write({"v": pa.array([5], pa.duration("ms")).dictionary_encode()})
+        """
+    assert str(run(program, workers=1).dataset().schema.field("v").type) == "duration[ms]"
 
 
 def test_arguments_need_not_be_utf8(run):

@@ -91,7 +91,8 @@ class Round:
     def reduce_scatter(self, values: Sequence[T], op: Op[T]) -> T:
         """Returns, at rank i, all ranks' values[i] combined as by reduce."""
         combine, purpose = _ops.function(op), f"reduce_scatter with {_ops.describe(op)}"
-        return functools.reduce(combine, self._swap(values, purpose))
+        value: T = functools.reduce(combine, self._swap(values, purpose))
+        return value
 
     def deliver(self, outbox: Mapping[int, T]) -> dict[int, T]:
         """Sends values to the ranks that outbox names, and returns those for this rank, by sender.
@@ -179,7 +180,7 @@ class Round:
         return [decode(without_trailer(stream)[0]) for stream in streams]
 
     def _seal(self, v: Any, purpose: str) -> Part:
-        """Encodes a value with the call that it is for. The workers compare only their own collectives, which have no ops or keys."""
+        """Encodes a value with the call that it is for. The workers compare collectives, but know no ops or keys."""
         return [*encode(v), *trailer(f"{self.rank} {purpose}")]
 
     def _check(self, data: Data, purpose: str) -> None:

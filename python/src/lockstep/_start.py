@@ -87,7 +87,7 @@ class Nothing:
 
 
 def share(job: dict[str, Any]) -> None:
-    """Lets a new Python import the job's modules. multiprocessing and joblib give it no more than sys.path, so a zip file goes there."""
+    """Lets a new Python import the job's modules, through a zip file on sys.path: multiprocessing passes on nothing else."""
     descriptor = os.memfd_create("program")
     job = job | {"Zip": f"/proc/{os.getpid()}/fd/{descriptor}"}
     with open(descriptor, "wb", closefd=False) as file, zipfile.ZipFile(file, "w") as shared:
@@ -100,7 +100,7 @@ def share(job: dict[str, Any]) -> None:
 
 if __name__ == "__main__":
     end_with_the_worker()
-    job = json.load(sys.stdin)
+    job: dict[str, Any] = json.load(sys.stdin)
 elif __name__ == SHARED:
     sys.path_importer_cache[job["Zip"]] = Nothing  # The stand-ins have done their part.
 

@@ -57,7 +57,7 @@ def dataset(root: str, urls: Sequence[str], partition_columns: Sequence[Mapping[
     filesystem, path = locate(root)
     in_paths = pa.schema((column["name"], pa.type_for_alias(column["type"])) for column in partition_columns)
     return pyarrow.dataset.dataset(
-        [split(url)[1] for url in urls],
+        sorted(split(url)[1] for url in urls),  # As for other readers, the first by name gives the columns.
         format="parquet",
         filesystem=filesystem,
         partitioning=pyarrow.dataset.partitioning(in_paths, flavor="hive") if partition_columns else None,

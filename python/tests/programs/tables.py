@@ -6,7 +6,6 @@ import numpy as np
 import pandas as pd
 import polars as pl
 import pyarrow as pa
-import pytest
 
 
 def step(r):
@@ -56,8 +55,6 @@ def ordered_categories(r):
 
     assert order(list(range(r.rank, 200, r.ranks))) == list(range(200))
     assert order(["low", "mid", "high"] if r.rank == 2 else ["low", "high"]) == ["low", "mid", "high"]
-    with pytest.raises(TypeError, match="ordered categories"):
-        order(["low", "high"] if r.rank else ["high", "low"])
 
 
 def struct_keys(r):

@@ -1,0 +1,11 @@
+# A Python program committed files that readers then rounded or dropped columns of
+
+**How it showed.** In an independent review's job, rank 0's total was the integer 0 and the others' were floats. DuckDB read 0.4 as 0.
+
+**Cause.** Python infers each file's types from its values, readers take the first file's for all, and nothing compared them.
+
+**Fix.** Ranks report a hash of their files' types. If those differ, the job gets one more round, in which rank 0 fails it unless the first file's columns hold every other file's values. So a job whose later files are only narrower still runs. Files with no rows get names that sort last, and `dataset()` goes by the order of the names, as other readers do.
+
+**Test.** `test_a_mistake_fails_the_job_at_once`, and `test_files_that_differ_are_committed_if_they_read_back_as_they_were_written`.
+
+**Cost.** A rank saves a small description of its files in each round in which it writes, and reads the one before. A job whose files differ has one more round, and learns of a misfit only at its end. An output of two unrelated kinds of table is no longer committed.
