@@ -8,6 +8,7 @@ import (
 
 	"lockstep/internal/proto/identity"
 	it "lockstep/internal/proto/identity/identitytest"
+	"lockstep/internal/proto/wire"
 )
 
 func workerTLS() *tls.Config {
@@ -28,5 +29,16 @@ func TestTheKeyLimitEndsTheSession(t *testing.T) {
 	s.encrypted = keyLimit
 	if _, err := s.encrypt(nil, []byte{1}); !errors.Is(err, errKeyLimit) {
 		t.Errorf("a key at its limit gave %v", err)
+	}
+}
+
+func TestDataCountsAsArrivedBeforeItsFrameIsWhole(t *testing.T) {
+	var count arrivals
+	in := bytes.NewReader(append(encode(wire.Frame{Kind: wire.Ping}, 0), encode(data(wire.Peer{}, wire.Peer{}, 0, 1000), 0)[:500]...))
+	for range 2 {
+		readFrame(in, new([wire.EnvelopeSize]byte), &count)
+	}
+	if count.arrived.Load() != 500 || count.wasted.Load() != 500 {
+		t.Errorf("of a frame that broke off, %d bytes have arrived and %d are wasted", count.arrived.Load(), count.wasted.Load())
 	}
 }

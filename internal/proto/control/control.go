@@ -98,6 +98,8 @@ type Up struct {
 	Heartbeat *Heartbeat         `json:"heartbeat,omitempty"`
 	Done      *joblog.Checkpoint `json:"done,omitempty"`
 	Failure   *Failure           `json:"failure,omitempty"`
+	// Receiving says that a long message to the worker is still arriving.
+	Receiving bool `json:"receiving,omitempty"`
 }
 
 // Heartbeat says that a worker is running, and how far it has come.
@@ -126,6 +128,8 @@ type Heartbeat struct {
 type Milestone struct {
 	Name  string      `json:"name"`
 	State joblog.Blob `json:"state"`
+	// Earlier is the other state that the step had saved by then, by name.
+	Earlier map[string]joblog.Blob `json:"earlier,omitempty"`
 	// Calls is how many collectives came before it, and Streams what those have moved.
 	Calls   int          `json:"calls"`
 	Streams wire.Streams `json:"streams"`
