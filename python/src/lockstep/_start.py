@@ -91,7 +91,7 @@ def share(job: dict[str, Any]) -> None:
     descriptor = os.memfd_create("program")
     job = job | {"Zip": f"/proc/{os.getpid()}/fd/{descriptor}"}
     with open(descriptor, "wb", closefd=False) as file, zipfile.ZipFile(file, "w") as shared:
-        shared.writestr(f"{SHARED}.py", f"job = {job!r}\n".encode() + base64.b64decode(modules["lockstep._start"]["Source"]))
+        shared.writestr(f"{SHARED}.py", f"JOB = {job!r}\n".encode() + base64.b64decode(modules["lockstep._start"]["Source"]))
         for name in {name.partition(".")[0] for name in modules}:
             shared.writestr(f"{name}.py", STAND_IN)
     sys.path_importer_cache[job["Zip"]] = Nothing
@@ -102,6 +102,7 @@ if __name__ == "__main__":
     end_with_the_worker()
     job: dict[str, Any] = json.load(sys.stdin)
 elif __name__ == SHARED:
+    job = globals()["JOB"]
     sys.path_importer_cache[job["Zip"]] = Nothing  # The stand-ins have done their part.
 
 if __name__ in ("__main__", SHARED):
