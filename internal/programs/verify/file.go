@@ -11,6 +11,7 @@ import (
 
 // A scanner reads one Parquet file at a time, and keeps its buffers for the next.
 type scanner struct {
+	memory int64 // of the worker that it is in, if any
 	readBuffer
 	footer
 	footerBytes int64
@@ -23,6 +24,17 @@ type scanner struct {
 	arrays  [][]uint64 // see zeroed
 	entries []entry
 	byShard shardLists
+}
+
+// errMemory says nothing of the file, and another worker would meet it too.
+var errMemory = errors.New("give the workers more memory, or check without --workers")
+
+// fits refuses what is held whole, if that alone would take nearly all of a worker's memory.
+func (s *scanner) fits(what string, bytes int64) error {
+	if s.memory > 0 && bytes > s.memory*3/4 {
+		return fmt.Errorf("%s needs %d MiB, and a worker has %d: %w", what, bytes>>20, s.memory>>20, errMemory)
+	}
+	return nil
 }
 
 // withFile opens an object for use, and names it in any error.

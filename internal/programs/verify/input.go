@@ -31,6 +31,10 @@ func (in *input) scan(ctx context.Context, s *scanner, p piece, use func([]entry
 	err = s.withFile(ctx, opened, p.Object, func() error {
 		bindings := bind(in.Columns, s.fields)
 		return s.rowGroups(p.From, p.To, func(g rowGroup) error {
+			const rowBytes = 4*8 + 40 // for its sums and its entry
+			if err := s.fits("a row group", g.Rows*int64(rowBytes+8*in.filter.words)); err != nil {
+				return err
+			}
 			sums := rowSums{s.zeroed(0, g), [2][]uint64{s.zeroed(1, g), s.zeroed(2, g)}, s.zeroed(3, g), nil}
 			for i := range in.filter.words {
 				sums.places = append(sums.places, s.zeroed(4+i, g))

@@ -131,7 +131,7 @@ func (c *check) scanOutput(ctx context.Context, s *scanner, o outputFile) (diges
 		}
 		return nil
 	})
-	if err != nil && !errors.As(err, new(transientError)) {
+	if err != nil && !errors.As(err, new(transientError)) && !errors.Is(err, errMemory) {
 		err = wrong("%v", err)
 	}
 	return total, err

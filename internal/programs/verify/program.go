@@ -48,7 +48,7 @@ func plan(ctx context.Context, saved *lockstep.Saved) (*lockstep.Plan, error) {
 	// A footer is held as it is read, as a copy, and decoded.
 	const footerCopies = 5
 	if need := footerCopies * max(c.Left.largestFooter, c.Right.largestFooter); saved.Memory > 0 && need > lockstep.ProgramMemory(saved.Memory) {
-		return nil, lockstep.Refuse(fmt.Errorf("an input's footer needs %d MiB of memory: give the workers more, or check without --workers", need>>20))
+		return nil, lockstep.Refuse(fmt.Errorf("an input's footer needs %d MiB: %w", need>>20, errMemory))
 	}
 	p := &lockstep.Plan{Label: "verify", Shares: make([][]byte, saved.Ranks)}
 	for _, o := range files {
@@ -114,7 +114,7 @@ func step(ctx context.Context, r *lockstep.Round) error {
 		return err
 	})
 	group.Go(func() error {
-		var s scanner
+		s := scanner{memory: r.Memory()}
 		for i := 0; i < len(mine.Output) && !r.Replaying(); i++ {
 			t, err := c.scanOutput(ctx, &s, mine.Output[i])
 			if err != nil {
@@ -159,7 +159,7 @@ func shuffle(ctx context.Context, r *lockstep.Round, in *input, pieces []piece, 
 			}
 			return nil
 		}
-		var reader scanner
+		reader := scanner{memory: r.Memory()}
 		for _, p := range pieces {
 			all, err := in.scan(ctx, &reader, p, func(entries []entry) error {
 				for _, e := range entries {

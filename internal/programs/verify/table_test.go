@@ -320,3 +320,18 @@ func TestMembersThatDisagreeOnTheirListStopTheCheck(t *testing.T) {
 		t.Errorf("got %v", err)
 	}
 }
+
+func TestAPageThatNoWorkerCouldHoldStopsTheCheckAtOnce(t *testing.T) {
+	type row struct {
+		Key   int64  `parquet:"key"`
+		Flags []bool `parquet:"flags,list"`
+	}
+	job, rows := newJob(t), []row{{1, make([]bool, 2<<20)}}
+	write(t, job.Left+"/a.parquet", rows)
+	wantRight(t, job, rows)
+	args, _ := json.Marshal(job)
+	_, err := locksteptest.Run(t, verify.Program, locksteptest.Options{Ranks: 1, Args: args, Memory: 32 << 20}).Wait()
+	if err == nil || !strings.Contains(err.Error(), "more memory") || strings.Contains(err.Error(), verify.ErrWrong.Error()) {
+		t.Errorf("got %v", err)
+	}
+}
