@@ -63,8 +63,9 @@ func (s *submission) settleWorkers(ctx context.Context) error {
 		return errors.New("the program has no Forecast to choose the number of workers by: give one")
 	}
 	var earlier location.Claim
+	var err error
 	var reading sync.WaitGroup
-	reading.Go(func() { earlier = s.earlierClaim(ctx) })
+	reading.Go(func() { earlier, err = s.earlierClaim(ctx) })
 	quota, known := s.Platform.Quota(ctx)
 	reading.Wait()
 	if known {
@@ -74,6 +75,9 @@ func (s *submission) settleWorkers(ctx context.Context) error {
 	// A job keeps the ranks that it was begun with.
 	switch s.Workers {
 	case 0:
+		if err != nil {
+			return err
+		}
 		if earlier.Ranks == 0 {
 			return s.chooseWorkers(ctx)
 		}
@@ -91,7 +95,7 @@ func (s *submission) settleWorkers(ctx context.Context) error {
 
 // earlierClaim does not wait long for a job that could start without the answer: if the
 // store is down, the coordinator will wait for it too.
-func (s *submission) earlierClaim(ctx context.Context) location.Claim {
+func (s *submission) earlierClaim(ctx context.Context) (location.Claim, error) {
 	const patience = 5 * time.Second
 	if s.Workers > 0 {
 		var cancel context.CancelFunc

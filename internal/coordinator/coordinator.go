@@ -111,6 +111,13 @@ func (c *Coordinator) tidy(ctx context.Context, o *location.Owner, r *report.Rep
 	_ = o.WriteReport(reportCtx, r)
 }
 
+// abandon tidies for an earlier coordinator, which may have died before it saw that the location was lost.
+func abandon(ctx context.Context, out store.Store, job wire.Job) {
+	ctx, cancel := context.WithTimeout(ctx, tidyTimeout)
+	defer cancel()
+	_ = location.Abandon(ctx, out, job)
+}
+
 func refusal(format string, args ...any) error {
 	return &control.Failure{Recovery: control.Refuse, Reason: fmt.Sprintf(format, args...)}
 }
@@ -197,6 +204,9 @@ func (c *Coordinator) prepare(ctx context.Context, launch func(wire.Job)) (*loca
 	}
 	for range maxTakeovers {
 		found, err := find()
+		if errors.Is(err, location.ErrLost) && config.Job != 0 {
+			abandon(ctx, out, config.Job)
+		}
 		if err != nil || found.Published {
 			return found, err
 		}

@@ -27,10 +27,10 @@ func Preview(ctx context.Context, c Config, inputs Lister) (*location.Found, err
 
 // EarlierClaim returns the claim of the job in the output location, if c with that
 // job's ranks would resume or report it. Otherwise it returns the zero Claim.
-func EarlierClaim(ctx context.Context, c Config, inputs Lister) location.Claim {
+func EarlierClaim(ctx context.Context, c Config, inputs Lister) (location.Claim, error) {
 	out, err := store.Open(ctx, c.Out)
 	if err != nil {
-		return location.Claim{} // the coordinator will say what is wrong
+		return location.Claim{}, nil //nolint:nilerr // the coordinator will say what is wrong
 	}
 	return location.EarlierClaim(ctx, out, c.submission(ctx, inputs))
 }

@@ -9,15 +9,16 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"lockstep/internal/joblog"
+	"lockstep/internal/proto/wire"
 	"lockstep/store"
 )
 
 // probeKey is where a store is tested for create-once.
 const probeKey = joblog.WorkPrefix + "create-once"
 
-// inUseKey is written before a claim would stand alone. So one that does is a copy
-// that arrived after the location was emptied, and the next job may pass over it.
-const inUseKey = joblog.WorkPrefix + "in-use"
+// inUseKey is written before a job's claim. So a claim that has neither it nor a log is a
+// copy that arrived after the location was emptied, and the next job may pass over it.
+func inUseKey(job wire.Job) string { return joblog.WorkPrefix + "in-use-" + job.String() }
 
 // Begin makes the location the job's own, after which the first entry of its
 // log may be written. It returns store.ErrExists if someone else was faster, and
@@ -48,12 +49,10 @@ func (f *Found) Begin(ctx context.Context, plan func(context.Context) error) err
 		return nil
 	})
 	claiming.Go(func() error {
-		if f.bare {
-			if err := f.Store.Put(ctx, inUseKey); err != nil {
+		if f.unclaimed {
+			if err := f.Store.Put(ctx, inUseKey(f.Job)); err != nil {
 				return refusal("cannot use %s for the output: %v", f.Store.URL(""), err)
 			}
-		}
-		if f.unclaimed {
 			if err := f.writeClaim(ctx); err != nil {
 				return err
 			}
@@ -86,16 +85,16 @@ func (o *Owner) sweep(ctx context.Context, check func(context.Context) error) er
 	}
 	others := c.besides(o.Job, nil)
 	refused := c.admit(ctx, o.Claim, others)
-	// A job that was publishing when its location was emptied may have left a
-	// _SUCCESS over a part of its files. The files stay until the commit, like any others.
-	remnant := lastClaim(c.objects) == 0 && !c.whole()
+	// A job that was publishing when its location was emptied may have left
+	// a _SUCCESS over none of its files. That is no output to keep.
+	remnant := lastClaim(c.objects) == 0 && !c.whole() && len(c.missing()) == len(c.success.Files)
 	if refused == nil && !remnant {
 		return nil
 	}
 	if err := cmp.Or(check(ctx), refused); err != nil {
 		return err
 	}
-	if err := c.retire(ctx); !errors.Is(err, store.ErrChanged) {
+	if err := c.removeSuccess(ctx); !errors.Is(err, store.ErrChanged) {
 		return err
 	}
 	return store.ErrExists

@@ -164,21 +164,18 @@ func (c *contents) remove(ctx context.Context, objects []store.Object) error {
 	return c.store.Remove(ctx, files)
 }
 
-// retire removes an earlier job's _SUCCESS, if there is one. That may be the only proof
-// that the files are a job's, so a copy is kept until Tidy.
-func (c *contents) retire(ctx context.Context) error {
-	at := slices.IndexFunc(c.objects, isSuccess)
-	if at < 0 {
-		return nil
-	}
+func (c *contents) removeSuccess(ctx context.Context) error {
+	return c.store.RemoveVersion(ctx, c.objects[slices.IndexFunc(c.objects, isSuccess)])
+}
+
+// keepManifest copies _SUCCESS to where it stays until Tidy. It may be
+// the only proof that the files are a job's, and is removed before them.
+func (c *contents) keepManifest(ctx context.Context) error {
 	data, err := json.Marshal(c.success)
 	if err != nil {
 		return err
 	}
-	if err := c.store.Put(ctx, joblog.ManifestKey(c.success.Job), data); err != nil {
-		return err
-	}
-	return c.store.RemoveVersion(ctx, c.objects[at])
+	return c.store.Put(ctx, joblog.ManifestKey(c.success.Job), data)
 }
 
 // isWorkingFile matches what jobs keep beside their output, and the log of a job that checks it.

@@ -91,19 +91,72 @@ func TestACommandThatItsPlanRefusesChangesNothing(t *testing.T) {
 	})
 }
 
-func TestTheFilesOfAPrunedOutputStayUntilTheCommit(t *testing.T) {
+func TestAPrunedOutputStaysUntilTheCommit(t *testing.T) {
+	ctx, b := t.Context(), newBucket()
+	kept, pruned := "part-00000-0001-0-0000000000000001.parquet", "part-00001-0001-0-0000000000000001.parquet"
+	_ = b.Put(ctx, kept)
+	_ = b.Put(ctx, location.SuccessKey, fmt.Appendf(nil, `{"job": "0000000000000001", "files": [{"name": %q}, {"name": %q}]}`, kept, pruned))
+	found, err := location.Submit(ctx, b, submission("job", true))
+	if err == nil {
+		err = found.Begin(ctx, noPlan)
+	}
+	if err != nil || b.objects[kept] == nil || b.objects[location.SuccessKey] == nil {
+		t.Errorf("the location has %q: %v", slices.Collect(maps.Keys(b.objects)), err)
+	}
+}
+
+func TestNoProgramReplacesWhatItNamesAsAnInput(t *testing.T) {
 	simulate(t, modelOfS3, 0, func(w *world) {
 		w.finish("earlier", false)
-		files := w.keys("part-")
-		w.drop(append(w.keys(joblog.WorkPrefix), files[0])...)
-		p := w.untilCommit("job", true)
-		if !slices.Equal(w.keys("part-"), files[1:]) {
-			w.violate("%s has gone before the commit", files[1])
+		file := w.keys("part-")[0]
+		for name, refused := range map[string]bool{w.store.URL(file): true, w.store.URL(""): true, w.store.URL("_table"): false, file: false} {
+			sub := submission("job", true)
+			sub.Inputs = func() ([]joblog.Input, error) { return []joblog.Input{{Name: name}}, nil }
+			if _, err := location.Submit(w.Context(), w.store, sub); (err != nil) != refused {
+				w.violate("with the input %s: %v", name, err)
+			}
 		}
-		w.wakeAll()
-		if w.run(); !w.succeeded(p) {
-			w.violate("the job has ended with %v", p.err)
+	})
+}
+
+// refuseLate has a job refused after it has begun its log.
+func (w *world) refuseLate(name string, overwrite bool) {
+	p := w.submit(name, overwrite, 0)
+	for w.run(); p.job == 0; w.run() {
+		p.steps = 1
+	}
+	owner, _ := location.ReadOwner(w.Context(), w.store)
+	_ = owner.WriteReport(w.Context(), &report.Report{Status: report.Refused, Epoch: 1})
+}
+
+func TestAJobThatIsRefusedForItsLinksDoesNotKeepTheLocation(t *testing.T) {
+	simulate(t, modelOfS3, 0, func(w *world) {
+		w.refuseLate("refused", false)
+		finished := w.finish("job", false)
+		w.refuseLate("job", true)
+		w.refuseLate("refused", true)
+		if found, err := location.Submit(w.Context(), w.store, submission("job", false)); err != nil || !found.Published || found.Job != finished.job {
+			w.violate("the finished job's command does not find it: %v", err)
 		}
+		if status, err := location.ReadStatus(w.Context(), w.store); err != nil || status.Status != report.Succeeded {
+			w.violate("status does not find the finished job: %v", err)
+		}
+		if _, err := location.Submit(w.Context(), w.store, submission("refused", false)); err == nil {
+			w.violate("a command without --overwrite would replace the output")
+		}
+		w.finish("next", true)
+	})
+}
+
+func TestAbandoningAnEmptiedLocationStopsASuccessThatIsOnItsWay(t *testing.T) {
+	simulate(t, modelOfS3, 0, func(w *world) {
+		p := w.submit("job", false, forever)
+		p.slow = "publish _SUCCESS"
+		w.run()
+		w.empty()
+		w.start("successor", forever, func(by *process, ctx context.Context) error { return location.Abandon(ctx, by, p.job) })
+		w.run()
+		w.also = w.checkWhole
 	})
 }
 
@@ -158,6 +211,10 @@ func TestOverwriteDoesNotReplaceAJobThatItCouldNotRead(t *testing.T) {
 		if _, err := location.Submit(w.Context(), refusing(w.store, "get", "log/00000002"), submission("job", true)); !errors.Is(err, errExpired) {
 			w.violate("got %v", err)
 		}
+		// Without the claim, a command that chooses its number of workers would become another job.
+		if _, err := location.EarlierClaim(w.Context(), refusing(w.store, "get", "claims"), submission("job", true)); !errors.Is(err, errExpired) {
+			w.violate("got %v for the claim", err)
+		}
 	})
 }
 
@@ -185,11 +242,12 @@ func TestAFinishedOutputOutlivesItsLog(t *testing.T) {
 }
 
 // The round that is run again puts its rows in files of other names.
-func TestALostCommitEntryDoublesNoRows(t *testing.T) {
-	t.Parallel()
-	for first := range mostSteps / 4 {
+func TestALostCommitEntryDoublesNoRows(t *testing.T) { onEachModel(t, loseTheCommit) }
+
+func loseTheCommit(t *testing.T, b backend) {
+	for first := range mostSteps / 3 {
 		for second := 0; second < mostSteps/2; second += 3 {
-			simulate(t, modelOfS3, uint64(first+second), func(w *world) {
+			simulate(t, b, uint64(first+second), func(w *world) {
 				old := w.untilCommit("job", false)
 				old.steps = first
 				w.run()

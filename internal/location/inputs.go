@@ -5,10 +5,12 @@ import (
 	"encoding/json"
 	"fmt"
 	"maps"
+	"path"
 	"slices"
 	"strings"
 
 	"lockstep/internal/joblog"
+	"lockstep/store"
 )
 
 // A refusal names so many changed inputs, and quotes so many bytes of an argument.
@@ -69,4 +71,24 @@ func versions(inputs []joblog.Input) map[string][]string {
 		byName[in.Name] = append(byName[in.Name], in.Version)
 	}
 	return byName
+}
+
+// checkNotRead refuses to replace files that the job names as inputs, by themselves or by a directory of the location.
+func (sub Submission) checkNotRead(s store.Store, replaced []store.Object) error {
+	if len(replaced) == 0 {
+		return nil
+	}
+	root, names := store.Canonical(s.URL("")), map[string]bool{}
+	for _, o := range replaced {
+		for key := o.Key; !isHidden(key) && !names[root+"/"+key]; key = path.Dir(key) {
+			names[root], names[root+"/"+key] = true, true
+		}
+	}
+	inputs, _ := sub.Inputs() // If they cannot be listed, the job does not begin.
+	for _, in := range inputs {
+		if (path.IsAbs(in.Name) || strings.Contains(in.Name, "://")) && names[store.Canonical(in.Name)] {
+			return refusal("the input %s is in the output location %s, whose files this job would replace: choose another output location", in.Name, s.URL(""))
+		}
+	}
+	return nil
 }

@@ -1,6 +1,7 @@
 package location
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"encoding/binary"
@@ -12,6 +13,7 @@ import (
 	"lockstep/internal/joblog"
 	"lockstep/internal/proto/control"
 	"lockstep/internal/proto/wire"
+	"lockstep/internal/report"
 	"lockstep/store"
 )
 
@@ -21,7 +23,7 @@ type Submission struct {
 	Spares    int
 	Overwrite bool
 	// Inputs returns what the job would read if it began now. It is called only
-	// if there is a job to compare with.
+	// if there is a job to compare with, or an output to replace.
 	Inputs func() ([]joblog.Input, error)
 }
 
@@ -33,7 +35,6 @@ type Found struct {
 	Published bool
 
 	unclaimed bool // its claim has yet to be written
-	bare      bool // and the location holds nothing but claims
 }
 
 func refusal(format string, args ...any) error {
@@ -50,25 +51,81 @@ func Submit(ctx context.Context, s store.Store, sub Submission) (*Found, error) 
 		return nil, refusal("cannot use %s for the output: %v", s.URL(""), err)
 	}
 	owner, err := ownerAbove(ctx, s, c.objects, 0)
-	if !errors.Is(err, store.ErrNotFound) {
-		var found *Found
-		if err == nil {
-			found, err = c.resume(ctx, owner, sub)
-		}
-		replaceable := sub.Overwrite || c.onlyClaims()
-		if !replaceable || err == nil && !found.Published || err != nil && !cannotResume(err) {
-			return found, err
-		}
+	var found *Found
+	if err == nil {
+		found, err = c.find(ctx, owner, sub)
+	}
+	switch {
+	case errors.Is(err, store.ErrNotFound):
+	case sub.Overwrite && (err == nil && found.Published || cannotResume(err)):
+	case errors.Is(err, errDamaged) && c.onlyClaims():
+	default:
+		return found, err
 	}
 	o := &Owner{s, Claim{Number: lastClaim(c.objects) + 1, Job: newJob(), Command: hashOf(sub.Spec), Ranks: sub.Ranks, Spares: sub.Spares, Overwrite: sub.Overwrite}}
 	o.Follows, err = c.lastClaimant(ctx, owner)
 	if err != nil {
 		return nil, err
 	}
-	if err := c.admit(ctx, o.Claim, c.besides(o.Job, nil)); err != nil {
+	earlier := c.besides(o.Job, nil)
+	if err := c.admit(ctx, o.Claim, earlier); err != nil {
 		return nil, err
 	}
-	return &Found{Owner: o, Log: &joblog.History{Job: o.Job}, unclaimed: true, bare: c.onlyClaims()}, nil
+	if err := sub.checkNotRead(s, earlier); err != nil {
+		return nil, err
+	}
+	return &Found{Owner: o, Log: &joblog.History{Job: o.Job}, unclaimed: true}, nil
+}
+
+// find returns the job that a submission would resume or report, or store.ErrNotFound if the location is free for a new one.
+func (c *contents) find(ctx context.Context, owner *Owner, sub Submission) (*Found, error) {
+	if late, err := c.arrivedLate(ctx, owner.Job); late || err != nil {
+		return nil, cmp.Or(err, store.ErrNotFound)
+	}
+	standing, err := owner.unlessRefused(ctx)
+	if err != nil {
+		return nil, err
+	}
+	found, err := c.resume(ctx, standing, sub)
+	if err == nil && standing != owner && !found.Published {
+		return nil, store.ErrNotFound // The later claim has fenced it.
+	}
+	return found, err
+}
+
+// arrivedLate reports whether the location has nothing of a job but its claim. See inUseKey.
+func (c *contents) arrivedLate(ctx context.Context, job wire.Job) (bool, error) {
+	if slices.ContainsFunc(c.objects, func(o store.Object) bool { return o.Key == inUseKey(job) || joblog.JobOf(o.Key) == job }) {
+		return false, nil
+	}
+	// The listing may have run while the two were being written.
+	again, err := c.store.List(ctx, inUseKey(job))
+	return len(again) == 0, err
+}
+
+// unlessRefused returns o, unless its job was refused after it had claimed the location, as one is for
+// want of direct links. Such a job never began, and this returns the one whose output is there, or store.ErrNotFound.
+func (o *Owner) unlessRefused(ctx context.Context) (*Owner, error) {
+	// A report is optional, so one that cannot be read leaves the job as it stands.
+	r, _ := o.ReadReport(ctx)
+	if r == nil || r.Status != report.Refused {
+		return o, nil
+	}
+	log, err := o.ReadLog(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if log.Epoch != r.Epoch || slices.ContainsFunc(log.Entries, func(e joblog.Entry) bool { return e.Save != nil }) {
+		return o, nil
+	}
+	m, err := readManifest(ctx, o.Store)
+	for n := o.Number - 1; n > 0 && err == nil; n-- {
+		var earlier *Owner
+		if earlier, err = readClaim(ctx, o.Store, n); err == nil && earlier.Job == m.Job {
+			return earlier, nil
+		}
+	}
+	return nil, cmp.Or(err, store.ErrNotFound)
 }
 
 // cannotResume reports whether err is about what the location holds. Any other
@@ -103,25 +160,32 @@ func (c *contents) lastClaimant(ctx context.Context, owner *Owner) (wire.Job, er
 	}
 }
 
-// EarlierClaim returns the claim of the job in s, if the submission with that job's
-// ranks is the same command and would not overwrite it. Otherwise, and if s cannot
-// be read, it returns the zero Claim. It writes nothing.
-func EarlierClaim(ctx context.Context, s store.Store, sub Submission) Claim {
+// EarlierClaim returns the claim of the job in s, if the submission with that job's ranks is the
+// same command and would not overwrite it. Otherwise it returns the zero Claim. It writes nothing.
+//
+// It fails only if s cannot be read and the submission overwrites: with other ranks it would replace its own job.
+func EarlierClaim(ctx context.Context, s store.Store, sub Submission) (Claim, error) {
 	o, err := ReadOwner(ctx, s)
+	if err == nil {
+		o, err = o.unlessRefused(ctx)
+	}
 	if err != nil {
-		return Claim{}
+		if sub.Overwrite && !errors.Is(err, store.ErrNotFound) && !cannotResume(err) {
+			return Claim{}, fmt.Errorf("cannot use %s for the output: %w", s.URL(""), err)
+		}
+		return Claim{}, nil
 	}
 	sub.Ranks = o.Ranks
 	if hashOf(sub.Spec) != o.Command {
-		return Claim{}
+		return Claim{}, nil
 	}
 	if sub.Overwrite {
-		found, err := Submit(ctx, s, sub)
-		if err != nil || found.unclaimed {
-			return Claim{}
+		// After an error the job keeps its ranks, and its coordinator looks again.
+		if found, _ := Submit(ctx, s, sub); found != nil && found.unclaimed {
+			return Claim{}, nil
 		}
 	}
-	return o.Claim
+	return o.Claim, nil
 }
 
 func newJob() wire.Job {

@@ -47,26 +47,26 @@ func (o *Owner) canList(ctx context.Context, files []joblog.File) (bool, error) 
 }
 
 // publishWithInventory leaves an inventory for as long as a file might still appear.
-func (o *Owner) publishWithInventory(ctx context.Context, files []joblog.File) error {
+func (o *Owner) publishWithInventory(ctx context.Context, log *joblog.History) error {
 	marker, err := o.stage(ctx, markerKey, nil)
 	if err != nil {
 		return err
 	}
 	v := inventory{o, marker}
-	if err := v.write(ctx, files); err != nil {
+	if err := v.write(ctx, log); err != nil {
 		_ = v.remove(ctx)
 		return err
 	}
-	if err := o.publishEach(ctx, files); err != nil {
+	if err := o.publishEach(ctx, log.Files()); err != nil {
 		return err
 	}
 	return v.remove(ctx)
 }
 
-// write stages the list and the seal, and then checks the claim.
-func (v inventory) write(ctx context.Context, files []joblog.File) error {
+// write stages the list and the seal, and then checks the claim and the log.
+func (v inventory) write(ctx context.Context, log *joblog.History) error {
 	var uploads []store.Staged
-	for _, f := range files {
+	for _, f := range log.Files() {
 		uploads = append(uploads, store.Staged{Key: f.Key, Handle: f.ID()})
 	}
 	if _, err := v.owner.stage(ctx, v.listKey(), uploads); err != nil {
@@ -79,7 +79,7 @@ func (v inventory) write(ctx context.Context, files []joblog.File) error {
 	if err == nil && !marked {
 		err = fmt.Errorf("the store does not list the upload of %s: %w", v.owner.Store.URL(markerKey), store.ErrNotFound)
 	}
-	return cmp.Or(v.owner.Check(ctx), err)
+	return cmp.Or(v.owner.checkInCharge(ctx, log), err)
 }
 
 func (v inventory) isMarked(ctx context.Context) (bool, error) {

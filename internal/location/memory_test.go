@@ -39,7 +39,7 @@ func (b *bucket) newName() string {
 	return fmt.Sprintf("%06d", b.writes)
 }
 
-func (b *bucket) URL(key string) string { return "model://" + key }
+func (b *bucket) URL(key string) string { return "model://out/" + key }
 
 func (b *bucket) List(_ context.Context, prefix string) (objects []store.Object, _ error) {
 	b.mu.Lock()

@@ -14,6 +14,7 @@ import (
 
 	"lockstep/internal/joblog"
 	"lockstep/internal/proto/control"
+	"lockstep/internal/proto/wire"
 	"lockstep/store"
 )
 
@@ -109,7 +110,7 @@ func (o *Owner) publishFiles(ctx context.Context, log *joblog.History) error {
 	case listable:
 		return o.publishEach(ctx, files)
 	default:
-		return o.publishWithInventory(ctx, files)
+		return o.publishWithInventory(ctx, log)
 	}
 }
 
@@ -209,6 +210,9 @@ func (o *Owner) removeEarlierOutput(ctx context.Context, log *joblog.History) er
 		return loss
 	}
 	foreign, err := c.foreign(ctx, earlier)
+	if err == nil && len(foreign) == 0 && slices.ContainsFunc(earlier, isSuccess) {
+		err = c.keepManifest(ctx)
+	}
 	if err == nil {
 		// If a later coordinator has rolled the job back, these could be its new files.
 		err = o.checkInCharge(ctx, log)
@@ -219,12 +223,7 @@ func (o *Owner) removeEarlierOutput(ctx context.Context, log *joblog.History) er
 	if len(foreign) > 0 {
 		return o.stray(foreign[0], nil)
 	}
-	if !c.succeeded(o.Job) {
-		if err := c.retire(ctx); err != nil {
-			return err
-		}
-	}
-	return c.remove(ctx, slices.DeleteFunc(earlier, isSuccess))
+	return c.remove(ctx, earlier)
 }
 
 func (o *Owner) listEarlierOutput(ctx context.Context, log *joblog.History) (*contents, []store.Object, error) {
@@ -249,10 +248,19 @@ func (o *Owner) confirm(ctx context.Context) error {
 	if !errors.Is(loss, ErrLost) {
 		return nil
 	}
-	c, err := list(ctx, o.Store)
-	if err != nil || !c.succeeded(o.Job) || c.whole() {
-		return err // The output was complete, whatever has become of it since.
+	// If the output was complete, it has succeeded whatever has become of it since.
+	taken, err := takeSuccessBack(ctx, o.Store, o.Job)
+	if taken {
+		return errors.Join(loss, err)
 	}
-	success := c.objects[slices.IndexFunc(c.objects, isSuccess)]
-	return errors.Join(loss, o.Store.RemoveVersion(ctx, success))
+	return err
+}
+
+// takeSuccessBack removes a job's _SUCCESS if that stands without its files.
+func takeSuccessBack(ctx context.Context, s store.Store, job wire.Job) (taken bool, _ error) {
+	c, err := list(ctx, s)
+	if err != nil || !c.succeeded(job) || c.whole() {
+		return false, err
+	}
+	return true, c.removeSuccess(ctx)
 }

@@ -210,9 +210,6 @@ func TestAClaimThatLandsInAnEmptiedLocationDoesNotStopTheNextJob(t *testing.T) {
 	t.Parallel()
 	for number := 1; number <= 3; number++ {
 		for steps := range mostSteps {
-			if number == 1 && steps > 0 {
-				break // docs/location.md leaves open a first claim that lands while the next job plans.
-			}
 			simulate(t, modelOfS3, uint64(steps), func(w *world) {
 				for i := range number {
 					w.finish(fmt.Sprint("night ", i), i > 0)

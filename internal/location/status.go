@@ -18,6 +18,12 @@ func ReadStatus(ctx context.Context, s store.Store) (*report.Snapshot, error) {
 	if err != nil {
 		return nil, err
 	}
+	switch standing, err := o.unlessRefused(ctx); {
+	case err == nil:
+		o = standing
+	case !errors.Is(err, store.ErrNotFound):
+		return nil, err
+	}
 	// The log is read last, so that it is at least as new as the other two.
 	success, err := readManifest(ctx, s)
 	if err != nil && !errors.Is(err, store.ErrNotFound) {

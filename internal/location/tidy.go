@@ -49,10 +49,17 @@ func (o *Owner) deleteWorkingFiles(ctx context.Context) error {
 	return g.Wait()
 }
 
-// Abandon removes the uploads and checkpoints of a job that has lost its
-// location. Its log stays, which tells a later job whose files it has found.
+// Abandon removes the uploads and checkpoints of a job that has lost its location, and a
+// _SUCCESS that it has left without files. Its log stays, which tells a later job whose files it has found.
 func Abandon(ctx context.Context, s store.Store, job wire.Job) error {
-	uploads, err := s.ListStaged(ctx, "")
+	o := &Owner{Store: s}
+	// A request to publish _SUCCESS may be on its way. If there is a later job, that destroys the upload.
+	successes, err := o.stagedAt(ctx, SuccessKey)
+	if len(successes) > 0 && o.checkUnclaimed(ctx) == nil {
+		err = s.Discard(ctx, successes)
+	}
+	_, takeErr := takeSuccessBack(ctx, s, job)
+	uploads, listErr := s.ListStaged(ctx, "")
 	uploads = slices.DeleteFunc(uploads, func(u store.Staged) bool { return joblog.JobOf(u.Key) != job })
-	return errors.Join(err, s.Discard(ctx, uploads), s.Delete(ctx, joblog.StatePrefix(job)))
+	return errors.Join(err, takeErr, listErr, s.Discard(ctx, uploads), s.Delete(ctx, joblog.StatePrefix(job)))
 }

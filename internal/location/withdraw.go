@@ -63,8 +63,21 @@ func (o *Owner) withdraw(ctx context.Context, log *joblog.History) error {
 	if err != nil {
 		return err
 	}
+	var markers []store.Staged
+	if savedAfterATakeover(log) { // Otherwise an inventory has no file that the log lacks.
+		if markers, err = o.stagedAt(ctx, markerKey); err != nil {
+			return err
+		}
+	}
 	if err := o.checkInCharge(ctx, log); err != nil {
 		return err
+	}
+	for _, marker := range markers {
+		named, err := inventory{o, marker}.read(ctx)
+		if err != nil {
+			return err
+		}
+		uploads = append(uploads, named...)
 	}
 	// The log names its own, which not every store can list.
 	logged := withdrawnFiles(log)
@@ -85,4 +98,10 @@ func (o *Owner) withdraw(ctx context.Context, log *joblog.History) error {
 		return err
 	}
 	return c.remove(ctx, visible)
+}
+
+func savedAfterATakeover(log *joblog.History) bool {
+	later := log.Entries[1:]
+	at := slices.IndexFunc(later, func(e joblog.Entry) bool { return e.Takeover != nil })
+	return at >= 0 && slices.ContainsFunc(later[at:], func(e joblog.Entry) bool { return e.Save != nil })
 }

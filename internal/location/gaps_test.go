@@ -1,0 +1,89 @@
+package location_test
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"lockstep/internal/location"
+	"lockstep/store"
+)
+
+// These tests show what docs/location.md leaves open. Each is expected to fail.
+func expectGap(w *world, shows bool, what string) {
+	if !shows {
+		w.violate("this gap has closed, so make a promise of it: %s", what)
+	}
+	w.Log("expected failure:", what)
+}
+
+func TestGapSuccessOfADeadJobCanStandAloneInAnEmptiedBucket(t *testing.T) {
+	simulate(t, modelOfS3, 0, func(w *world) {
+		old := w.submit("old", false, forever)
+		old.slow = "publish _SUCCESS"
+		w.run()
+		w.empty()
+		old.steps, old.slow = 1, ""
+		w.run()
+		expectGap(w, w.succeeded(old) && len(w.keys("")) == 1, "_SUCCESS stands over no files")
+		next := w.submit("next", false, forever)
+		if w.run(); next.err == nil {
+			w.violate("the next job has not been refused")
+		}
+		w.finish("next", true)
+	})
+}
+
+// blindRemoves ignores the condition of a removal, as MinIO does once the request is on its way.
+type blindRemoves struct{ store.Store }
+
+func (s blindRemoves) RemoveVersion(ctx context.Context, o store.Object) error {
+	return s.Remove(ctx, []string{o.Key})
+}
+
+func TestGapALateRemovalCanTakeALaterSuccessOnMinIO(t *testing.T) {
+	simulate(t, modelOfMinIO, 0, func(w *world) {
+		w.finish("earlier", false)
+		old := w.submit("old", true, forever)
+		old.slow = "remove-version"
+		w.run()
+		old.Store = blindRemoves{w.store}
+		last := w.finish("last", true)
+		w.wakeAll()
+		w.run()
+		expectGap(w, !w.succeeded(last), "a job that has finished has lost its _SUCCESS")
+		if again := w.finish("last", false); again.job != last.job {
+			w.violate("its command has not put that back")
+		}
+	})
+}
+
+func TestGapAFileCanGoJustBeforeSuccessAppears(t *testing.T) {
+	simulate(t, modelOfS3, 0, func(w *world) {
+		b := w.store.(*bucket)
+		p := w.submit("job", false, forever)
+		p.slow = "publish _SUCCESS"
+		w.run()
+		file := w.keys("part-")[0]
+		// Only the job sees the loss, since the world would not let it pass.
+		p.Store = withoutFile{b, file}
+		w.wakeAll()
+		w.run()
+		expectGap(w, p.err == nil, "the job succeeds although a file has gone")
+		if _, err := location.Submit(w.Context(), p.Store, submission("job", false)); !strings.Contains(fmt.Sprint(err), file) {
+			w.violate("the same command does not name the file: %v", err)
+		}
+	})
+}
+
+type withoutFile struct {
+	store.Store
+	key string
+}
+
+func (s withoutFile) List(ctx context.Context, prefix string) ([]store.Object, error) {
+	objects, err := s.Store.List(ctx, prefix)
+	return slices.DeleteFunc(objects, func(o store.Object) bool { return o.Key == s.key }), err
+}
