@@ -188,6 +188,25 @@ func TestAnEarlierOutputStaysIfAStagedFileIsDamaged(t *testing.T) {
 	})
 }
 
+// S3 shows damage on its disk only in a file that has been published.
+func TestEarlierFilesStayUntilTheNewOnesHaveBeenPublished(t *testing.T) {
+	simulate(t, modelOfS3, 0, func(w *world) {
+		w.finish("earlier", false)
+		files := w.keys("part-")
+		p := w.untilCommit("job", true)
+		p.misses = 1
+		w.also = func() {
+			if w.commits == 2 && len(w.keys(files[0])) == 0 {
+				w.violate("%s went before the new files were known to be whole", files[0])
+			}
+		}
+		w.wakeAll()
+		if w.run(); !w.succeeded(p) || w.commits != 3 {
+			w.violate("the job has ended with %v", p.err)
+		}
+	})
+}
+
 func TestAnOverwriteThatStoppedAmongTheDeletionsNeedsNoEarlierLog(t *testing.T) {
 	simulate(t, modelOfS3, 0, func(w *world) {
 		w.finish("earlier", false)

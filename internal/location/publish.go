@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"path"
 	"slices"
 	"strings"
 	"sync"
@@ -30,10 +31,9 @@ func (o *Owner) Publish(ctx context.Context, log *joblog.History) error {
 		return fmt.Errorf("removing the files that were rolled back: %w", err)
 	}
 	// This precedes staging _SUCCESS: S3 does not complete an upload whose key held an object when it began.
-	if o.Overwrite {
-		if err := o.removeEarlierOutput(ctx, log); err != nil {
-			return fmt.Errorf("removing the earlier output: %w", err)
-		}
+	earlier, err := o.retireEarlierOutput(ctx, log)
+	if err != nil {
+		return fmt.Errorf("removing the earlier output: %w", err)
 	}
 	var deleting sync.WaitGroup
 	defer deleting.Wait()
@@ -47,7 +47,10 @@ func (o *Owner) Publish(ctx context.Context, log *joblog.History) error {
 		return err
 	})
 	g.Go(func() error { return o.publishFiles(ctx, log) })
-	err := g.Wait()
+	err = g.Wait()
+	if err == nil && len(earlier) > 0 {
+		err = o.Store.Remove(ctx, earlier)
+	}
 	if err == nil {
 		err = o.checkExact(ctx, log)
 	}
@@ -208,38 +211,57 @@ func (o *Owner) stray(object store.Object, committed fileSet) error {
 	return fmt.Errorf("%s is not of this job: remove it, and run the same command again", o.Store.URL(object.Key))
 }
 
-// removeEarlierOutput removes an earlier job's _SUCCESS, and then its files. It checks the
-// job's own files first, so that a good output is not given up for one that cannot be completed.
-func (o *Owner) removeEarlierOutput(ctx context.Context, log *joblog.History) error {
+// retireEarlierOutput removes the _SUCCESS of the output that the job overwrites. It checks the job's
+// own files first, so that a good output is not given up for one that cannot be completed.
+//
+// The earlier files go once the job's own have been hashed. In a directory that is now. S3 shows
+// no byte of an upload before it is published, so there they are returned, to be removed after that.
+func (o *Owner) retireEarlierOutput(ctx context.Context, log *joblog.History) (left []string, _ error) {
+	if !o.Overwrite {
+		return nil, nil
+	}
 	if err := o.discardCommitted(ctx); err != nil {
-		return err
+		return nil, err
 	}
-	c, earlier, err := o.listEarlierOutput(ctx, log)
-	if err != nil || len(earlier) == 0 {
-		return err
+	c, err := list(ctx, o.Store)
+	if err != nil {
+		return nil, err
 	}
-	if loss := o.tryEach(ctx, log.Files(), o.Store.CheckStaged); loss != nil {
-		// An upload also seems gone while an earlier coordinator completes it, but that has removed the output first.
-		if _, earlier, err = o.listEarlierOutput(ctx, log); err != nil || len(earlier) == 0 {
-			return err
+	earlier := slices.DeleteFunc(c.besides(o.Job, log), func(x store.Object) bool { return !isSuccess(x) && !couldBeData(x) })
+	if len(earlier) == 0 {
+		return nil, nil
+	}
+	inDirectory, marked := path.IsAbs(o.Store.URL("")), slices.ContainsFunc(earlier, isSuccess)
+	if inDirectory || marked {
+		if loss := o.tryEach(ctx, log.Files(), o.Store.CheckStaged); loss != nil {
+			// On S3 an upload also seems gone while an earlier coordinator completes it, but that has removed _SUCCESS first.
+			if m, err := readManifest(ctx, o.Store); inDirectory || m.Job == c.success.Job || err != nil && !errors.Is(err, store.ErrNotFound) {
+				return nil, loss
+			}
 		}
-		return loss
 	}
 	foreign, err := c.foreign(ctx, earlier)
-	if err == nil && len(foreign) == 0 && slices.ContainsFunc(earlier, isSuccess) {
+	if err == nil && len(foreign) == 0 && marked {
 		err = c.keepManifest(ctx)
 	}
 	if err == nil {
 		// If a later coordinator has rolled the job back, these could be its new files.
 		err = o.checkInCharge(ctx, log)
 	}
-	if err != nil {
-		return err
+	switch {
+	case err != nil:
+		return nil, err
+	case len(foreign) > 0:
+		return nil, o.stray(foreign[0], nil)
+	case inDirectory:
+		return nil, c.remove(ctx, earlier)
+	case marked:
+		err = c.removeSuccess(ctx)
 	}
-	if len(foreign) > 0 {
-		return o.stray(foreign[0], nil)
+	for _, x := range slices.DeleteFunc(earlier, isSuccess) {
+		left = append(left, x.Key)
 	}
-	return c.remove(ctx, earlier)
+	return left, err
 }
 
 // discardCommitted destroys the uploads that earlier jobs have committed and not published. The sweep
@@ -271,14 +293,6 @@ func (o *Owner) discardCommitted(ctx context.Context) error {
 		return err
 	}
 	return o.Store.Discard(ctx, uploads)
-}
-
-func (o *Owner) listEarlierOutput(ctx context.Context, log *joblog.History) (*contents, []store.Object, error) {
-	c, err := list(ctx, o.Store)
-	if err != nil {
-		return nil, nil, err
-	}
-	return c, slices.DeleteFunc(c.besides(o.Job, log), func(x store.Object) bool { return !isSuccess(x) && !couldBeData(x) }), nil
 }
 
 func (o *Owner) publishSuccess(ctx context.Context, log *joblog.History, success store.Staged) error {
