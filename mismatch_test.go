@@ -1,6 +1,7 @@
 package lockstep_test
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"strings"
@@ -46,6 +47,12 @@ func gatherEach(roots ...lockstep.Rank) lockstep.Step {
 	}
 }
 
+func fromTo(sender, receiver lockstep.Rank) lockstep.Step {
+	return func(ctx context.Context, r *lockstep.Round) error {
+		return r.ManyToMany(ctx, []lockstep.Rank{sender}, []lockstep.Rank{receiver}, func(context.Context, *lockstep.Sender) error { return nil }, collect(new(string)))
+	}
+}
+
 func sumOf[T lockstep.Number](length int) lockstep.Step {
 	return func(ctx context.Context, r *lockstep.Round) error {
 		_, err := lockstep.AllReduceArray(ctx, r, make([]T, length), lockstep.Sum)
@@ -82,6 +89,7 @@ func TestRanksThatCallDifferentCollectivesFailTheJobAndAreNamed(t *testing.T) {
 		"an empty all-to-all":      {emptyAllToAll, minimum, "called AllToAll", "called AllReduce"},
 		"another root":             {broadcastFrom(2), broadcastFrom(0), "called Broadcast with root 2", "called Broadcast with root 0"},
 		"other roots":              {gatherEach(0, 2), gatherEach(0, 1), "called GatherEach", "called GatherEach"},
+		"opposite directions":      {fromTo(0, 2), fromTo(2, 0), "called AllToAll", "called AllToAll"},
 		"a shorter array":          {sumOf[int](10), sumOf[int](10_000), "called AllReduceArray", "called AllReduceArray"},
 		"another type of array":    {sumOf[int64](10_000), sumOf[float64](10_000), "called AllReduceArray", "called AllReduceArray"},
 		"no barrier":               {returnEarly, barrier, "returned from its step", "called Barrier"},
@@ -143,5 +151,51 @@ func TestAReplacementThatCallsOtherCollectivesCostsOnlyTheRound(t *testing.T) {
 	job <- started
 	if result := succeed(t, started); result.RoundsRedone != 1 {
 		t.Errorf("%d rounds were redone", result.RoundsRedone)
+	}
+}
+
+// Rank 1's first worker decides one way and its later ones another. Rank 2 is replaced after it,
+// and so has its instructions from one and its batches from the other.
+func TestAStreamThatAReplacementNeverSendsCostsOnlyTheRound(t *testing.T) {
+	for name, decide := range map[string]func(context.Context, *lockstep.Round, bool) error{
+		"a message for another rank": func(ctx context.Context, r *lockstep.Round, first bool) error {
+			var outbox []lockstep.Message[int]
+			if r.Rank() == 1 {
+				outbox = append(outbox, lockstep.Message[int]{To: map[bool]lockstep.Rank{true: 2, false: 3}[first]})
+			}
+			_, err := lockstep.Deliver(ctx, r, outbox)
+			return err
+		},
+		"a broadcast that takes another way": func(ctx context.Context, r *lockstep.Round, first bool) error {
+			_, err := r.Broadcast(ctx, 1, make([]byte, map[bool]int{true: 1 << 20, false: 1}[first]))
+			return cmp.Or(err, r.Barrier(ctx))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			var runs, passed [4]atomic.Int32
+			result := killing(t, lockstep.Program{}, 4, func(ctx context.Context, r *lockstep.Round, job *locksteptest.Job) error {
+				rank := r.Rank()
+				run := runs[rank].Add(1)
+				if rank == 0 && run == 1 {
+					watchdog := time.AfterFunc(time.Minute, job.Interrupt)
+					t.Cleanup(func() { watchdog.Stop() })
+				}
+				if err := decide(ctx, r, run == 1); err != nil {
+					return err
+				}
+				passed[rank].Add(1)
+				if run == 1 && (rank == 1 || rank == 2) {
+					other, times := 3-rank, int32(rank)
+					if await(ctx, func() bool { return passed[other].Load() >= times }) == nil {
+						job.Kill(rank)
+					}
+				}
+				return ctx.Err()
+			})
+			if result.RoundsRedone == 0 {
+				t.Error("no round was redone")
+			}
+		})
 	}
 }

@@ -1,6 +1,7 @@
 package worker
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"runtime/debug"
@@ -23,6 +24,8 @@ type Round struct {
 	Self     wire.Peer
 	Settings *control.Settings
 	Exchange *exchange.Exchange
+	// Args is a copy of the job's, so that what a step does to them ends with its round.
+	Args []byte
 
 	w      *worker
 	ctx    context.Context
@@ -43,10 +46,14 @@ type Round struct {
 	checkpoint joblog.Checkpoint
 	saves      int
 	files      []*File
+	// uploading has the keys of the state that is not yet durable, and reached the milestones that wait for some.
+	uploading map[string]bool
+	reached   []*control.Milestone
 }
 
 func newRound(ctx context.Context, w *worker, start *control.Start) *Round {
 	r := &Round{Start: *start, Self: w.self, Settings: w.settings, Exchange: w.exchange, w: w, stopped: make(chan struct{})}
+	r.Args = bytes.Clone(w.settings.Args)
 	r.ctx, r.cancel = context.WithCancel(ctx)
 	r.stop = sync.OnceValue(func() bool {
 		r.cancel()
@@ -58,7 +65,7 @@ func newRound(ctx context.Context, w *worker, start *control.Start) *Round {
 		}
 	})
 	r.passed.Store(start.Milestone)
-	r.checkpoint.State = map[string]joblog.Blob{}
+	r.checkpoint.State, r.uploading = map[string]joblog.Blob{}, map[string]bool{}
 	for name, blob := range start.State {
 		r.checkpoint.State[name] = blob
 	}
@@ -236,7 +243,7 @@ func (r *Round) Unfinished() int { return int(r.unfinished.Load()) }
 func (r *Round) Report(data []byte) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.checkpoint.Report = data
+	r.checkpoint.Report = bytes.Clone(data)
 }
 
 func (r *Round) record(e event.Event) { r.w.record(r.Attempt, e) }

@@ -2,7 +2,6 @@ package planner
 
 import (
 	"context"
-	"encoding/json"
 	"fmt"
 	"io"
 	"math/rand/v2"
@@ -11,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"lockstep"
+	"lockstep/internal/exactjson"
 	"lockstep/internal/parquet"
 	"lockstep/join/internal/key"
 	"lockstep/join/internal/scan"
@@ -37,7 +37,7 @@ func readSample(ctx context.Context, _ *spec.Job, in *table.Table, format *key.F
 func begin(ctx context.Context, s *lockstep.Saved, sample sampler) (*planner, error) {
 	p := &planner{saved: s, Ranks: make([]rankState, s.Ranks), Pace: pace{Slowdown: firstSlowdown}}
 	j := &p.Job
-	if err := json.Unmarshal(s.Args, &j.Args); err != nil {
+	if err := exactjson.Unmarshal(s.Args, &j.Args); err != nil {
 		return nil, fmt.Errorf("reading the join's arguments: %w", err)
 	}
 	if err := checkArgs(&j.Args, s.Ranks); err != nil {
@@ -52,6 +52,9 @@ func begin(ctx context.Context, s *lockstep.Saved, sample sampler) (*planner, er
 	j.Left, j.Right, j.LeftList, j.RightList, j.Seed = names[left].String(), names[right].String(), nil, nil, rand.Uint64()
 	j.Layout, err = newLayout(ctx, &j.Args, inputs)
 	if err != nil {
+		return nil, err
+	}
+	if err := fitFooters(inputs, s.Memory); err != nil {
 		return nil, err
 	}
 	p.notes = inputNotes(inputs)
@@ -78,7 +81,7 @@ func (p *planner) chooseBuildSide(inputs [2]*table.Table) {
 	for i, in := range inputs {
 		t, rows := &p.Tables[i], float64(in.Rows)
 		most := rows
-		t.SortedBy, t.Combines = in.SortedBy, i == right && !j.How.Pairs() && t.Pilot.repeats()
+		t.SortedBy, t.MayBeSorted, t.Combines = in.SortedBy, in.MayBeSorted, i == right && !j.How.Pairs() && t.Pilot.repeats()
 		if t.Combines {
 			most = ranks * t.Pilot.mostDistinct(rows/ranks)
 		}
@@ -108,9 +111,9 @@ func (p *planner) swapSides() {
 func (p *planner) startBuild() {
 	j, build := &p.Job, &p.Tables[skew.Build]
 	build.keepFilesWhole()
-	j.Combines, j.Held, j.SortedBy = build.Combines, build.Held, ""
+	j.Combines, j.Held, j.SortedBy, j.MayBeSorted = build.Combines, build.Held, "", false
 	if j.Writes(skew.Probe) {
-		j.SortedBy = p.Tables[skew.Probe].SortedBy
+		j.SortedBy, j.MayBeSorted = p.Tables[skew.Probe].SortedBy, p.Tables[skew.Probe].MayBeSorted
 	}
 	p.Estimates, p.Spread = spec.Estimates{Output: j.Passed(skew.Probe) * j.Passing[skew.Build]}, skew.Spread{}
 	p.NeedsSampling = len(p.Ranks) > 1 && p.canMatch()
