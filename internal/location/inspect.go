@@ -131,8 +131,8 @@ func (o *Owner) unlessRefused(ctx context.Context) (*Owner, error) {
 // cannotResume reports whether err is about what the location holds. Any other
 // may come from a store that did not answer, and must not cost a job its saved rounds.
 func cannotResume(err error) bool {
-	_, refused := errors.AsType[*control.Failure](err)
-	return refused || isUnusable(err) || errors.Is(err, errDamaged)
+	failure, ok := errors.AsType[*control.Failure](err)
+	return ok && failure.Recovery == control.Refuse || isUnusable(err) || errors.Is(err, errDamaged)
 }
 
 // onlyClaims reports whether the location is empty but for claims that arrived late. See inUseKey.

@@ -1,0 +1,11 @@
+# What a killed `verify` left behind made the location refuse every command
+
+**How it showed.** An independent review killed `verify --workers` on a finished output. The join's own command was refused, with `--overwrite` too.
+
+**Cause.** The check keeps its log in `OUT/_verify-*`, which was taken for a user's files.
+
+**Fix.** Such a directory counts as working files.
+
+**Test.** `TestWhatAKilledCheckLeavesDoesNotBlockTheLocation` in `internal/location`.
+
+**Cost.** It is not removed, since its check may be running.

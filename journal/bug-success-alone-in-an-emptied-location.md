@@ -1,0 +1,13 @@
+# `_SUCCESS` can appear alone in an S3 location that has just been emptied
+
+**How it showed.** Our own documents admitted it, and an independent review reproduced it: a job reads its claim, the location is emptied, and its request to publish `_SUCCESS` arrives.
+
+**Cause.** Unfinished uploads outlive the emptying, and completing one depends on no other key.
+
+**Open.** It is narrower. Only the coordinator that had published it took it back; now its successor and a standby do too, and all of them abort a `_SUCCESS` that is still on its way. It stands until one of them does, and for good if all have died. The next job refuses the location, or with `--overwrite` removes it.
+
+**Test.** `TestGapSuccessOfADeadJobCanStandAloneInAnEmptiedBucket` in `internal/location` shows the gap. `TestAbandoningAnEmptiedLocationStopsASuccessThatIsOnItsWay` there, and `TestWhoeverFollowsACoordinatorTakesBackASuccessThatStandsAlone` in `internal/coordinator`, hold what was closed.
+
+**Cost.** A few requests for a job that has lost its location.
+
+**Tries that failed.** `CopyObject` is the one request that writes a key only if another exists, so we tried making `_SUCCESS` a copy of an object under `_lockstep`. On versitygw 1.8.0 and on MinIO a copy without its source does fail. But both ignore `If-None-Match` on a copy, and replaced a `_SUCCESS` that was there. We then stalled versitygw as it opened the source, removed the source and wrote a later job's `_SUCCESS`: the old job's replaced it. That would trade a false mark in a location that nobody has claimed for one over a finished job's output. Amazon's S3 is documented to honour the condition, but we cannot test there. A condition on `_SUCCESS` itself needs a placeholder under that name, which readers would take for success.
