@@ -146,6 +146,8 @@ func NewMachine(c Config, log *joblog.History) *Machine {
 	}
 	m.checkpoints, m.wasFull = make([]*joblog.Checkpoint, c.Ranks), log.SavedSinceResume()
 	m.arrivedAt, m.detector = m.now, detector.New(c.Ranks, m.now)
+	m.detector.LinkRate = c.LinkRate
+	m.meter.ended, m.meter.living = log.Usage()
 	var saved wire.Attempt
 	if log.Saved != nil {
 		saved = log.Saved.Attempt
@@ -178,6 +180,8 @@ func (m *Machine) Message(c Conn, up control.Up) {
 	}
 	m.detector.Heard(r)
 	switch {
+	case up.Receiving:
+		m.detector.Receiving(r)
 	case m.log.Attempt.Before(up.Attempt):
 		m.evict(r, aheadOfLog)
 	case up.Heartbeat != nil:

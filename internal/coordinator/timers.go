@@ -97,6 +97,12 @@ func (m *Machine) Tick() {
 
 // waitingFor says what the round is waiting for.
 func (m *Machine) waitingFor() string {
+	if m.phase == writing && m.appending || len(m.waiting) > 0 {
+		return "the store has not taken the log's next entry"
+	}
+	if m.phase == writing {
+		return "the program's Plan has not returned"
+	}
 	if ranks := m.throttled(); ranks > 0 {
 		return fmt.Sprintf("%d of %d ranks have no worker, because the platform's concurrency quota is used up: "+
 			"raise it, or run fewer workers", ranks, len(m.ranks))
@@ -136,6 +142,10 @@ func (m *Machine) replaceFailed() {
 	verdict := m.detector.Judge()
 	if verdict.Isolated {
 		m.Resign()
+	}
+	if verdict.Hopeless {
+		m.fail("links between the workers come up but deliver nothing, and replacing workers has not helped: " +
+			"check their network for heavy loss, and for a path that drops large packets (its MTU)")
 	}
 	for _, f := range verdict.Failures {
 		m.evict(f.Rank, f.Reason)

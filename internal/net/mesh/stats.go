@@ -25,7 +25,9 @@ type status struct {
 
 	sandbox       atomic.Pointer[report.Sandbox]
 	routes        atomic.Pointer[route.Report]
+	stuck         *atomic.Pointer[[]wire.Peer]
 	links, writes *atomic.Int64
+	arrivals      *arrivals
 	traffic       *traffic
 }
 

@@ -1,0 +1,180 @@
+package detector
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"lockstep/internal/net/heal"
+	"lockstep/internal/proto/wire"
+)
+
+// A path can carry handshakes and little else: it drops large packets, or half of all. Its
+// links then keep coming up, so no route is missing for long. They are judged by what they deliver.
+//
+// Each heartbeat names the neighbours to which a link is stuck just now. A worker's lag grows for as
+// long as it is at either end of such a link. Congestion makes links stick too, but some worker is
+// then moving many bytes. So every byte that the job moves, anywhere, takes its worth off every lag.
+// That only delays the verdict on a bad link, since in the end all ranks wait for it. The bytes of a
+// frame whose link breaks have to come again, and count only once.
+//
+// The suspect of a stuck link is the end whose links have been stuck for longer in this round. It is
+// replaced when its lag exceeds the patience, if the suspects are few and the others' links are far better.
+// Otherwise the whole network is poor and a new worker would fare no better, so the job is
+// left to crawl. But if nothing at all is delivered, all suspects are replaced.
+
+const (
+	// leastRate is the bytes a second at which the whole job's traffic keeps a lag from growing.
+	// It is lowered to a part of one link's rate, so that a link that is merely full never lags.
+	leastRate, linkParts = 64 << 10, 8
+	// patienceLeases is the patience with a rank's first worker. It doubles for each next one.
+	patienceLeases = 4
+	// A lag fades so many times more slowly than it grows: a bad link is often down, and then not stuck.
+	fading = 4
+	// farBetter is how many times less than the average the links between the others must have been stuck.
+	farBetter = 5
+	// standstill is how long nothing must be delivered. It is enough for the mesh to give up a link and try another.
+	standstill = heal.MaxBackoff + 5*time.Second
+	// maxRelapses is how often nothing may be delivered although the suspect is a replacement already.
+	maxRelapses = 1
+)
+
+// starvation is what is known of stuck links since the job last made progress.
+type starvation struct {
+	lags     []time.Duration // by rank
+	replaced []int           // by rank
+	stuckFor map[link]time.Duration
+	relapses int
+
+	judgedAt, deliveredAt time.Duration
+	gained                int64 // bytes since judgedAt
+}
+
+// link is the worker that cannot send, and the one that it sends to.
+type link [2]wire.Peer
+
+func newStarvation(ranks int, now time.Duration) starvation {
+	return starvation{
+		lags: make([]time.Duration, ranks), replaced: make([]int, ranks), stuckFor: map[link]time.Duration{},
+		judgedAt: now, deliveredAt: now,
+	}
+}
+
+// Delivered notes how many bytes a rank's worker has had from its links and moved to and
+// from the store, and how many of those were wasted.
+func (d *Detector) Delivered(r wire.Rank, total, wasted int64) {
+	w, s := &d.workers[r], &d.starvation
+	if total > w.delivered {
+		w.delivered, s.deliveredAt = total, d.now
+	}
+	gain := max(total-wasted-w.gained, 0)
+	w.gained, s.gained = w.gained+gain, s.gained+gain
+}
+
+// judgeStarvation finds the workers that are starved, and forgets them.
+func (d *Detector) judgeStarvation() (failed []Failure, hopeless bool) {
+	s, stuck := &d.starvation, d.stuckLinks()
+	d.updateLags(stuck)
+	if slices.Max(s.lags) <= patienceLeases*d.delays.lease() {
+		return nil, false
+	}
+	suspects, standOut := d.starvedSuspects(stuck)
+	standsStill := d.now-s.deliveredAt > standstill
+	if len(suspects) == 0 || !standOut && !standsStill {
+		return nil, false
+	}
+	if standsStill && slices.ContainsFunc(suspects, func(r wire.Rank) bool { return s.replaced[r] > 0 }) {
+		if s.relapses++; s.relapses > maxRelapses {
+			return nil, true
+		}
+	}
+	for _, r := range suspects {
+		failed = append(failed, Failure{r, Starved})
+		s.replaced[r]++
+		d.Forget(r)
+	}
+	clear(s.lags) // The other ends may only have suffered from these.
+	return failed, false
+}
+
+func (d *Detector) patience(r wire.Rank) time.Duration {
+	return patienceLeases * d.delays.lease() << d.starvation.replaced[r]
+}
+
+func (d *Detector) holds(p wire.Peer) bool {
+	return uint(p.Rank) < uint(len(d.workers)) && p.Incarnation != 0 && d.workers[p.Rank].incarnation == p.Incarnation
+}
+
+// stuckLinks returns those that count. As with a missing route, a link is excused while
+// either end is still making its first links, and for a while if the rendezvous is down.
+func (d *Detector) stuckLinks() (stuck []link) {
+	for r, w := range d.watched {
+		if d.now-w.routesAt > Overdue {
+			continue
+		}
+		for _, p := range w.stuck {
+			if d.holds(p) && d.now-max(w.linkedAt, d.workers[p.Rank].linkedAt) > d.delays.lease() {
+				stuck = append(stuck, link{{Rank: r, Incarnation: w.incarnation}, p})
+			}
+		}
+	}
+	if d.now-d.outageAt < rejoinTime && d.now-d.starvation.deliveredAt < longestOutage {
+		return nil
+	}
+	return stuck
+}
+
+func (d *Detector) updateLags(stuck []link) {
+	s := &d.starvation
+	span := min(d.now-s.judgedAt, Overdue) // Any more is a pause of the coordinator's.
+	rate := min(cmp.Or(d.LinkRate/linkParts, leastRate), leastRate)
+	worth := time.Duration(min(float64(s.gained)/float64(rate), time.Hour.Seconds()) * float64(time.Second))
+	s.judgedAt, s.gained = d.now, 0
+
+	isEnd := map[wire.Rank]bool{}
+	for _, l := range stuck {
+		s.stuckFor[l] += span
+		isEnd[l[0].Rank], isEnd[l[1].Rank] = true, true
+	}
+	for r := range s.lags {
+		change := -span / fading
+		if isEnd[wire.Rank(r)] {
+			change = span
+		}
+		s.lags[r] = max(s.lags[r]+change-worth, 0)
+	}
+}
+
+// starvedSuspects returns the suspects whose lag exceeds their patience, and whether
+// they are few, and the links between the other workers are far better.
+func (d *Detector) starvedSuspects(stuck []link) (suspects []wire.Rank, standOut bool) {
+	s := &d.starvation
+	maps.DeleteFunc(s.stuckFor, func(l link, _ time.Duration) bool { return !d.holds(l[0]) || !d.holds(l[1]) })
+	// Blame counts for half with each worker that the rank has lost, so the other end gets its turn.
+	blame := make([]time.Duration, len(d.workers))
+	for l, t := range s.stuckFor {
+		for _, end := range l {
+			blame[end.Rank] += t >> s.replaced[end.Rank]
+		}
+	}
+	isSuspect := map[wire.Rank]bool{}
+	for _, l := range stuck {
+		end := slices.MaxFunc(l[:], func(a, b wire.Peer) int {
+			return cmp.Or(cmp.Compare(blame[a.Rank], blame[b.Rank]), cmp.Compare(b.Incarnation, a.Incarnation))
+		})
+		if s.lags[end.Rank] > d.patience(end.Rank) {
+			isSuspect[end.Rank] = true
+		}
+	}
+	var all, others float64
+	for l, t := range s.stuckFor {
+		all += t.Seconds()
+		if !isSuspect[l[0].Rank] && !isSuspect[l[1].Rank] {
+			others += t.Seconds()
+		}
+	}
+	pairs := func(ranks int) float64 { return float64(ranks * (ranks - 1)) }
+	ranks, few := len(d.workers), len(isSuspect)
+	return slices.Sorted(maps.Keys(isSuspect)), few <= wire.Few(ranks) && farBetter*others*pairs(ranks) <= all*pairs(ranks-few)
+}
