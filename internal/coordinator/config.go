@@ -34,6 +34,8 @@ type Config struct {
 	// Job is the job to continue. It is zero only for the coordinators that a
 	// submitter starts before its job has begun, and only those may begin a job.
 	Job wire.Job `json:"job,omitzero"`
+	// Stop has a coordinator take the job over only to end it, as the one in charge could not be told to.
+	Stop bool `json:"stop,omitempty"`
 	// Succeeds, for a standby, is how many entries the log had when its leader fell silent. If there are
 	// more by now, somebody is in charge.
 	Succeeds int `json:"-"`

@@ -99,7 +99,7 @@ func (d *driver) run(interrupted context.Context) error {
 		return func() { d.fail(err) }
 	})
 	defer context.AfterFunc(interrupted, func() {
-		err := errors.New("the job was interrupted")
+		err := errors.New(interruption)
 		d.post(ctx, func() { d.fail(err) })
 		select {
 		case <-ctx.Done():

@@ -72,6 +72,8 @@ type (
 	Resign struct{}
 )
 
+const interruption = "the job was interrupted"
+
 type phase int
 
 const (
@@ -159,6 +161,10 @@ func NewMachine(c Config, log *joblog.History) *Machine {
 	m.recordAt(saved, event.Event{Kind: event.TookOver, Rank: event.NoRank, Entry: uint32(log.Epoch)})
 	if log.Committed() {
 		m.commit()
+		return m
+	}
+	if c.Stop {
+		m.fail(interruption)
 		return m
 	}
 	for r := range m.ranks {

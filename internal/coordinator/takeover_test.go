@@ -102,3 +102,9 @@ func TestATakeoverCountsEachWorkersUsageOnce(t *testing.T) {
 		t.Errorf("%v s, and %v GB-s", r.WorkerSeconds, r.GBSeconds)
 	}
 }
+
+func TestACoordinatorThatIsToStopTheJobLaunchesNobody(t *testing.T) {
+	s := withSpare(t)
+	s.config.Stop = true
+	s.takeOver().expect("End")
+}

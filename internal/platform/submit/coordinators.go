@@ -40,6 +40,8 @@ const (
 	mostTakeBacks = 3
 	// dismissTimeout is how long a coordinator is given to dismiss its workers.
 	dismissTimeout = 3 * time.Second
+	// stopTimeout is how long a new one is given to read the log and stop the job.
+	stopTimeout = 10 * time.Second
 )
 
 var errCannotStart = errors.New("starting a coordinator")
@@ -117,6 +119,12 @@ func supervise(ctx context.Context, site Site, job Job) *report.Report {
 		return Stopped(job.Config, report.Refused, err)
 	}
 	r = s.dismiss()
+	if ctx.Err() != nil && s.hasStandbys && s.saved.Job != 0 && (r == nil || r.Epoch == 0) {
+		// No coordinator in charge has stopped the job, so a standby would carry it on.
+		if s.job.Config.Stop = true; s.startNext() == nil {
+			r = s.awaitReport(stopTimeout)
+		}
+	}
 	if r == nil {
 		r = Stopped(job.Config, report.Failed, err)
 		r.Job, r.RoundsSaved = s.saved.Job, int(s.saved.Round)
@@ -292,7 +300,11 @@ func (s *supervisor) dismiss() *report.Report {
 	for _, l := range s.live {
 		s.waiters.Go(func() { l.signal(syscall.SIGINT) })
 	}
-	timeout := time.After(dismissTimeout)
+	return s.awaitReport(dismissTimeout)
+}
+
+func (s *supervisor) awaitReport(most time.Duration) *report.Report {
+	timeout := time.After(most)
 	for len(s.live) > 0 {
 		select {
 		case <-timeout:

@@ -336,3 +336,16 @@ func TestCoordinatorsThatResignShareOneTimeout(t *testing.T) {
 		s.expect(report.Failed, "for over 3s")
 	})
 }
+
+func TestAnInterruptThatNoCoordinatorHeardIsLoggedForTheStandbys(t *testing.T) {
+	playJob(t, Job{Config: coordinator.Config{Coordinators: []string{"standby"}}}, func(s *scriptedSite, frozen *actor) {
+		frozen.say(event.Event{Kind: event.TookOver, Epoch: 1, Job: 7})
+		s.cancel()
+		last := s.next()
+		if c := last.config(); !c.Stop || c.Job != 7 {
+			t.Errorf("it is started with %+v", c)
+		}
+		last.end(report.Failed)
+		s.expect(report.Failed, "canceled")
+	})
+}
