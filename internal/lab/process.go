@@ -115,6 +115,9 @@ func (sv *supervisor) watch(p *process) {
 		if err != nil {
 			break
 		}
+		if len(line) == 1 {
+			continue // Every process begins with a newline.
+		}
 		var e event.Event
 		isEvent := json.Unmarshal(line, &e) == nil && e.Kind != ""
 		if isEvent {

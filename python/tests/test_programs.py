@@ -1,5 +1,6 @@
 """Programs in Python: what a step sees, and what becomes of a step that raises, dies or hangs."""
 
+import contextlib
 import os
 import pathlib
 import signal
@@ -8,6 +9,7 @@ import sys
 import textwrap
 import time
 
+import duckdb
 import pytest
 
 import lockstep
@@ -58,7 +60,7 @@ def test_every_collective(ranks, flags):
     assert result.report["rounds_saved"] == 2
 
 
-@pytest.mark.parametrize("program", ["keys.py", "values.py"])
+@pytest.mark.parametrize("program", ["keys.py", "values.py", "tables.py"])
 def test_what_checks_itself(program):
     lockstep.run(PROGRAMS / program, out="out", workers=5)
 
@@ -123,12 +125,164 @@ def test_a_job_keeps_the_source_that_it_was_submitted_with(run):
         ("r.shuffle({'a': [1]}, by='k')", "cannot shuffle by"),
         ("r.barrier() if r.rank else r.all_gather(1)", "same collectives"),
         ("with __import__('contextlib').suppress(TypeError): r.all_reduce(None, 'sum')", "must not catch"),
+        ("r.all_reduce(1, 'sum' if r.rank else 'max')", r"rank \d called all_reduce with the op .*, but rank \d called"),
+        ("r.scan(1, (lambda a, b: a + b) if r.rank < 2 else (lambda a, b: a * b))", "same collectives"),
+        ("r.reduce_scatter([1, 2, 3], 'sum') if r.rank else r.all_to_all([1, 2, 3])", "same collectives"),
+        ("r.shuffle({'a': [1], 'b': [2]}, by=['a', 'b'] if r.rank else ['b', 'a'])", "same collectives"),
+        ("r.all_reduce(__import__('numpy').ones(3 if r.rank else 1), 'sum')", "different shapes"),
+        ("r.all_reduce(__import__('pandas').Series({r.rank: 1}), 'sum')", "different labels"),
+        ("r.all_reduce((1.0 if r.rank else float('nan'), r.rank), 'max')", "not defined"),
+        ("r.shuffle({'k': [__import__('decimal').Decimal('0.1') if r.rank else 0.1]}, by='k')", "would change its values"),
+        ("import pandas; r.shuffle({'k': pandas.Categorical([1], [1, 2] if r.rank else [2, 1], True)}, 'k')", "ordered categ"),
+        ("r.shuffle({'k': ['a' if r.rank else b'a']}, by='k')", "would change its values"),
+        ("r.write({'total': [sum([0.4] * r.rank)]})", "rank 1 wrote the column total as double.* rank 0, has it as int64"),
+        ("r.write({'a': [1]} | ({'b': [1]} if r.number == 2 else {})); return r.number < 2", "no such column"),
+        ("r.write({'id': [2**53 + 1 if r.rank else 0.5]})", "column id as int64"),
     ],
 )
 def test_a_mistake_fails_the_job_at_once(run, statement, message):
     with pytest.raises(lockstep.Failed, match=message) as caught:
         run(f"def step(r):\n    {statement}")
     assert caught.value.report["replacements"] == 0 and not os.path.exists("out/_SUCCESS")
+
+
+def test_a_call_that_is_interrupted_fails_the_job_even_if_the_step_goes_on(run):
+    program = """
+        def step(r):
+            r.barrier()
+            if r.rank == 0:
+                signal.signal(signal.SIGALRM, lambda *_: (HERE / "interrupted").touch() or 1 / 0), signal.alarm(1)
+            while r.rank and not (HERE / "interrupted").exists():
+                time.sleep(0.01)
+            try: r.all_gather(1000)
+            except ZeroDivisionError: pass
+            r.all_gather(0)
+        """
+    with pytest.raises(lockstep.Failed, match="(?s)ZeroDivisionError.*must not catch"):
+        run(program)
+
+
+def test_a_round_waits_for_the_threads_that_may_still_write(run):
+    program = """
+        import concurrent.futures, threading
+        pool, kept = concurrent.futures.ThreadPoolExecutor(1), []
+        def write(r): time.sleep(0.5), r.write({"n": [1]})
+        def step(r):
+            kept.append(r)
+            pool.submit(write, r) if r.rank else threading.Thread(target=write, args=[r]).start()
+        """
+    assert run(program).rows == 3
+
+
+def test_a_round_that_is_used_after_its_step_fails_the_job_even_if_that_is_caught(run):
+    program = """
+        rounds = []
+        def step(r):
+            rounds.append(r)
+            try: rounds[0].write({"n": [1]})
+            except RuntimeError: pass
+            return r.number < 2
+        """
+    with pytest.raises(lockstep.Failed, match="round 1 was used after its step"):
+        run(program)
+
+
+def test_files_that_differ_are_committed_if_they_read_back_as_they_were_written(run):
+    program = """
+        def step(r):
+            r.write({"total": [], "note": []} if r.rank == 0 else {"total": [0.4], "note": ["x"]})
+            if r.rank == 2:
+                r.write({"note": [None], "total": [0]})
+        """
+    want = [(0.4, "x"), (0.4, "x"), (0, None)]
+    assert [tuple(row.values()) for row in run(program).dataset().to_table().to_pylist()] == want
+    assert duckdb.sql("FROM 'out/*.parquet'").fetchall() == want
+
+
+def test_a_frame_is_written_with_its_labels_however_they_are_spaced(run):
+    program = """
+        import pandas as pd
+        def step(r): r.write(pd.DataFrame({"v": 7}, index=pd.RangeIndex(2 * r.rank, 2 * r.rank + 2, name="id")))
+        """
+    assert run(program).dataset().to_table().to_pydict() == {"v": [7] * 6, "id": list(range(6))}
+
+
+def test_a_dictionary_of_durations_is_written_as_durations(run):
+    program = """
+        import pyarrow as pa
+        def step(r): r.write({"v": pa.array([5], pa.duration("ms")).dictionary_encode()})
+        """
+    assert str(run(program, workers=1).dataset().schema.field("v").type) == "duration[ms]"
+
+
+def test_arguments_need_not_be_utf8(run):
+    program = "def step(r): r.write({'args': [r.args.encode(errors='surrogateescape')]})"
+    assert run(program, args="M\udcfcller", workers=1).dataset().to_table().to_pydict() == {"args": [b"M\xfcller"]}
+    with pytest.raises(lockstep.Refused):
+        run(program, args="M\udcf6ller", workers=1)
+
+
+def test_a_job_is_known_by_the_files_that_its_program_names(run):
+    program = """
+        # lockstep-input: {args}/table
+        def step(r):
+            if (HERE / "meddle").exists() and first(r):
+                (HERE / "table/b").write_text("newer")
+        """
+    os.mkdir("table")
+    pathlib.Path("table/a").write_text("old")
+    run(program, args=os.getcwd())
+    assert run(program, args=os.getcwd()).report["already_finished"]
+    pathlib.Path("table/b").write_text("new")
+    with pytest.raises(lockstep.Refused, match="table/b"):
+        run(program, args=os.getcwd())
+    pathlib.Path("meddle").touch()
+    with pytest.raises(lockstep.Failed, match="changed while the job ran") as caught:
+        run(program, args=os.getcwd(), overwrite=True)
+    assert caught.value.report["rounds_saved"] == 0
+
+
+@pytest.mark.parametrize("body", ["async def step(r): pass", "def step(r): yield", "async def step(r): yield"])
+def test_a_step_that_a_call_does_not_run_is_refused(run, body):
+    with pytest.raises(lockstep.Refused, match="plain function"):
+        run(body, workers=1)
+
+
+@pytest.mark.parametrize("method", ["spawn", "forkserver"])
+def test_a_new_python_process_imports_the_source_that_was_submitted(run, method):
+    pathlib.Path("helper.py").write_text("def answer(): return 42")
+    program = """
+        import multiprocessing, helper
+        def twice(): return 2 * helper.answer()
+        def step(r):
+            (HERE / "helper.py").write_text("def answer(): return 'edited'")
+            for function, answer in (helper.answer, 42), (twice, 84):
+                with multiprocessing.get_context(r.args).Pool(1) as pool:
+                    assert pool.apply(function) == answer
+        """
+    run(program, args=method, workers=1)
+
+
+def test_the_command_does_not_wait_for_a_process_that_a_step_detaches(run):
+    program = """
+        def step(r): (HERE / "detached").write_text(str(subprocess.Popen(["sleep", "100"], start_new_session=True).pid))
+        """
+    began = time.monotonic()
+    run(program, workers=1)
+    assert time.monotonic() - began < 100
+    with contextlib.suppress(ProcessLookupError):
+        os.kill(int(pathlib.Path("detached").read_text()), signal.SIGKILL)
+
+
+def test_a_state_is_saved_and_loaded_without_copies(run):
+    program = """
+        import numpy as np, pyarrow as pa
+        def step(r):
+            table, rounds = r.load() or (pa.table({"n": np.arange(r.memory // 2 // 8)}), 0)
+            r.save((table, rounds + 1))
+            return r.number < 2
+        """
+    assert run(program, workers=1, memory="1GiB").report["replacements"] == 0
 
 
 def test_what_is_no_program(run):

@@ -5,6 +5,9 @@ package role
 
 import (
 	"context"
+	"fmt"
+	"io"
+	"os"
 	"slices"
 
 	"lockstep/internal/build"
@@ -38,6 +41,16 @@ func Requested(args []string) bool {
 		return onPlatform() // Lambda gives its function no arguments
 	}
 	return slices.Contains([]identity.Role{identity.Worker, identity.Coordinator, identity.Rendezvous, identity.Relay}, identity.Role(args[0]))
+}
+
+// claimStdout returns the standard output, for events alone: an event counts only if it begins
+// a line. What the program prints goes to the standard error from now on, also through
+// loggers that it has made already. A copy of the descriptor would cost a full mesh a link.
+func claimStdout() io.Writer {
+	events := *os.Stdout
+	*os.Stdout = *os.Stderr
+	fmt.Fprintln(&events) // The program may have begun a line.
+	return &events
 }
 
 // Main serves the role that args request, and returns the exit status.

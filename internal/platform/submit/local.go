@@ -16,6 +16,7 @@ import (
 	"strconv"
 	"sync"
 	"syscall"
+	"time"
 
 	"lockstep/internal/platform/launch"
 	"lockstep/internal/proto/identity"
@@ -113,6 +114,7 @@ func (l *Local) Start(s Service) (Process, error) {
 		Stdin:       bytes.NewReader(s.Input),
 		Stderr:      l.Stderr,
 		SysProcAttr: childAttributes(),
+		WaitDelay:   stderrDelay,
 	}}
 	events := l.Events
 	if s.Events != nil {
@@ -138,6 +140,10 @@ func (l *Local) Close() error {
 	return nil
 }
 
+// stderrDelay is how long a process's standard error is still read after it has ended.
+// A process that a program has started, and that outlives it, may keep that open for good.
+const stderrDelay = time.Second
+
 type child struct {
 	cmd   *exec.Cmd
 	ended chan struct{}
@@ -159,7 +165,9 @@ func (c *child) run(events io.Writer, started chan<- error) {
 		if err != nil {
 			break
 		}
-		_, _ = events.Write(line) // the job goes on even if its events cannot be written
+		if len(line) > 1 { // Every process begins with a newline.
+			_, _ = events.Write(line) // the job goes on even if its events cannot be written
+		}
 	}
 	_ = c.cmd.Wait() // the status is in ProcessState
 	close(c.ended)
