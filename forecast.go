@@ -95,8 +95,10 @@ func (s *submission) settleWorkers(ctx context.Context) error {
 	case earlier.Ranks + earlier.Spares:
 		s.Spares = earlier.Spares
 	}
-	if known && s.Workers > quota && (earlier.Ranks == 0 || !s.isFinished(ctx)) {
-		return fmt.Errorf("the job has %d workers, but the platform's concurrency quota is %d: raise it, or run fewer workers", s.Workers, quota)
+	if known && s.Workers > quota {
+		if err := s.checkFinished(ctx); err != nil {
+			return err
+		}
 	}
 	s.settleMemory(ctx)
 	return nil
@@ -122,10 +124,17 @@ func (s *submission) earlierClaim(ctx context.Context) (location.Claim, error) {
 	return coordinator.EarlierClaim(ctx, s.config(), s.inputs)
 }
 
-// isFinished reports whether the job's output is there already, so that it needs no workers.
-func (s *submission) isFinished(ctx context.Context) bool {
+// checkFinished refuses a job that is over the quota, unless its output is there already, so that it needs no workers.
+func (s *submission) checkFinished(ctx context.Context) error {
 	found, err := coordinator.Preview(ctx, s.config(), s.inputs)
-	return err == nil && found.Published
+	if control.MayPass(err) || err == nil && found.Published {
+		return err
+	}
+	advice := "run fewer workers"
+	if err == nil && found.Log.Leader != nil {
+		advice = "start again with fewer workers and --overwrite"
+	}
+	return fmt.Errorf("the job has %d workers, but the platform's concurrency quota is %d: raise it, or %s", s.Workers, s.quota, advice)
 }
 
 func (s *submission) chooseWorkers(ctx context.Context) error {

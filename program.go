@@ -157,7 +157,8 @@ type Plan struct {
 func Fatal(err error) error { return withRecovery(err, control.Fail) }
 
 // Refuse marks an error that ends the job at once, as refused: its arguments or
-// inputs are wrong, so running it again cannot help.
+// inputs are wrong, so running it again cannot help. The job fails instead if
+// it has saved a round, or if err wraps an outage of the store or the network.
 func Refuse(err error) error { return withRecovery(err, control.Refuse) }
 
 func withRecovery(err error, recovery control.RecoveryAction) error {

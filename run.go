@@ -21,6 +21,7 @@ import (
 
 // ErrRefused is matched, with errors.Is, by the error of a job that was refused:
 // one that cannot succeed until its arguments, its inputs or its output location change.
+// An outage is never a refusal, nor is anything that ends a job after it has saved a round.
 var ErrRefused = errors.New("the job was refused")
 
 // Run runs a job and waits for it. The error is nil only if the job's output is
@@ -71,9 +72,6 @@ func (s *submission) watch(ctx context.Context, action func(*submission, context
 	if after != nil {
 		*s = *after
 	}
-	if errors.Is(err, watchdog.ErrStalled) {
-		err = Fatal(err) // It may well work the next time.
-	}
 	if err != nil {
 		return nil, err
 	}
@@ -95,7 +93,7 @@ type submission struct {
 }
 
 // do checks a job, has action run or estimate it, and returns the result. An
-// error from action refuses the job, unless it says itself that it fails it.
+// error from action refuses the job, unless it may pass or says itself that it fails it.
 func (j Job) do(ctx context.Context, action func(*submission, context.Context) (*report.Report, error)) (Result, error) {
 	j.Out, j.Args = store.Absolute(j.Out), slices.Clone(j.Args)
 	j.Memory, j.Lifetime = cmp.Or(j.Memory, limits.DefaultMemory), cmp.Or(j.Lifetime, limits.DefaultLifetime)
@@ -114,7 +112,7 @@ func (j Job) do(ctx context.Context, action func(*submission, context.Context) (
 	r, err := action(s, ctx)
 	switch {
 	case err == nil:
-	case ctx.Err() != nil, control.FailureOf(err, control.Refuse).Recovery != control.Refuse:
+	case ctx.Err() != nil:
 		r = submit.Stopped(s.config(), report.Failed, err)
 	default:
 		r = submit.Stopped(s.config(), report.Refused, err)

@@ -86,7 +86,7 @@ func TestAPartitionThatNoKeyExplainsFailsTheJobUntilItHasMoreMemory(t *testing.T
 		c.args.Left, c.args.Right, c.args.On = c.left.write(t), c.right.write(t), []string{"key"}
 		c.options.Args, _ = json.Marshal(c.args)
 		result, err := locksteptest.Run(t, misled(), c.options).Wait()
-		if !strings.Contains(fmt.Sprint(err), "use more workers or more memory") || result.Replacements > 0 || len(result.Rounds) > 3 {
+		if !strings.Contains(fmt.Sprint(err), "use more workers or more memory (more workers make another job, which needs Job.Overwrite)") || result.Replacements > 0 || len(result.Rounds) > 3 {
 			t.Errorf("got %v after %d replacements and the rounds %q", err, result.Replacements, labels(result))
 		}
 		c.options.Memory = gib

@@ -194,7 +194,7 @@ func (r *race[T]) failed(ctx context.Context, err error) error {
 		return nil
 	}
 	if r.isOutOfTime() {
-		return fmt.Errorf("%w (%d tries in %s)", err, r.entered, time.Since(r.firstFailure).Round(time.Second))
+		return fmt.Errorf("%w (%w: %d tries in %s)", err, ErrUnavailable, r.entered, time.Since(r.firstFailure).Round(time.Second))
 	}
 	r.enter(ctx, rand.N(r.pause))
 	r.pause = min(2*r.pause, longestPause)

@@ -1,33 +1,50 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"os"
+	"time"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
 	"lockstep"
-	"lockstep/internal/coordinator"
-	"lockstep/internal/platform/submit"
 	"lockstep/internal/report"
 	"lockstep/internal/report/display"
 	"lockstep/lab"
 )
 
-// run runs a program, showing its progress, and writes --report however it ends.
+// reporting returns a command's action, after which --report agrees with the exit status. That goes
+// also for one that runs no job, or that has more to judge after its job.
+func (j *jobFlags) reporting(action func(*cobra.Command, []string) error) func(*cobra.Command, []string) error {
+	return func(cmd *cobra.Command, args []string) error {
+		if err := j.emptyReport(); err != nil {
+			return refusal{err}
+		}
+		began := time.Now()
+		err := action(cmd, args)
+		r := cmp.Or(j.reported, &report.Report{Ranks: []report.Rank{}, WallSeconds: time.Since(began).Seconds()})
+		if status := statusOf(err); r.Status != status {
+			if r.Status, r.Reason = status, ""; err != nil {
+				r.Reason = err.Error()
+			}
+			data, _ := json.Marshal(r) // It is plain, or was read from JSON.
+			writeReport(j.report, data)
+		}
+		return err
+	}
+}
+
+// run runs a program, showing its progress, and writes --report.
 // The error is nil only if the job's output is committed, or a dry run has its estimate.
 func (j *jobFlags) run(ctx context.Context, program lockstep.Program, args []byte, out string) (*report.Report, error) {
-	if err := j.emptyReport(); err != nil {
-		return nil, refusal{err}
-	}
 	j.Program, j.Args, j.Out, j.Progress = program, args, out, os.Stderr
 	closeEvents, err := j.complete()
 	if err != nil {
-		writeRefusal(j.report, err)
 		return nil, refusal{err}
 	}
 	defer closeEvents()
@@ -43,6 +60,7 @@ func (j *jobFlags) run(ctx context.Context, program lockstep.Program, args []byt
 	if unread := json.Unmarshal(result.Report, r); unread != nil {
 		return nil, errors.Join(err, unread)
 	}
+	j.reported = r
 	switch {
 	case errors.Is(err, lockstep.ErrRefused):
 		return nil, refusal{errors.New(r.Reason)}
@@ -112,12 +130,8 @@ func reportRefusal(cmd *cobra.Command, why error) {
 	lenient.ParseErrorsAllowlist.UnknownFlags = true
 	path := lenient.String("report", os.Getenv(variableFor("report")), "")
 	_ = lenient.Parse(os.Args[1:])
-	writeRefusal(*path, why)
-}
-
-func writeRefusal(path string, why error) {
-	data, _ := json.Marshal(submit.Stopped(coordinator.Config{}, report.Refused, why)) // it holds only strings and numbers
-	writeReport(path, data)
+	data, _ := json.Marshal(report.Report{Status: report.Refused, Reason: why.Error(), Ranks: []report.Rank{}}) // it holds only strings and numbers
+	writeReport(*path, data)
 }
 
 func writeReport(path string, data []byte) {

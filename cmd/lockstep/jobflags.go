@@ -13,6 +13,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"lockstep"
+	"lockstep/internal/report"
 )
 
 // jobFlags are the flags of every command that runs a program on workers.
@@ -26,12 +27,14 @@ type jobFlags struct {
 	dryRun   bool
 
 	report, events, profile string
+
+	reported *report.Report // by the job, once it has ended
 }
 
 // add gives cmd the flags, after those that it has already. If those do not
 // include --workers, it is a number whose default is j.Workers.
 func (j *jobFlags) add(cmd *cobra.Command) {
-	j.Memory = limits.DefaultMemory
+	j.Memory, cmd.RunE = limits.DefaultMemory, j.reporting(cmd.RunE)
 	flags := cmd.Flags()
 	if flags.Lookup("workers") == nil {
 		flags.IntVar(&j.Workers, "workers", j.Workers, "how many workers")

@@ -14,19 +14,18 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"lockstep/internal/proto/control"
+	"lockstep/internal/report"
 	"lockstep/store"
 )
 
-// The exit statuses that scripts rely on.
-const (
-	exitFailed  = 1
-	exitRefused = 2
-)
-
-// refusal marks an error that came before any work began.
+// refusal marks an error that came before any work began. It is a failure all the same if it may pass.
 type refusal struct{ error }
 
 func (r refusal) Unwrap() error { return r.error }
+
+// unchecked marks any error that kept verify from a verdict, since its status 1 calls the output wrong.
+type unchecked struct{ error }
 
 func main() {
 	serveRole()
@@ -53,10 +52,18 @@ func execute() int {
 	fmt.Fprintln(os.Stderr, "lockstep:", err)
 	if !understood {
 		reportRefusal(cmd, err)
-		return exitRefused
+		return report.Refused.ExitCode()
 	}
-	if errors.As(err, &refusal{}) {
-		return exitRefused
+	return statusOf(err).ExitCode()
+}
+
+// statusOf returns how a command has ended, for its exit status and its report alike.
+func statusOf(err error) report.Status {
+	switch {
+	case err == nil:
+		return report.Succeeded
+	case errors.As(err, &unchecked{}), errors.As(err, &refusal{}) && !control.MayPass(err):
+		return report.Refused
 	}
-	return exitFailed
+	return report.Failed
 }

@@ -13,7 +13,7 @@ function workers that accept no connections. The workers punch through their
 NATs to exchange rows directly, and a worker that dies is replaced.
 
 Any flag may come from the environment instead: --link-rate is LOCKSTEP_LINK_RATE.
-Exit status: 0 done, 1 failed, 2 refused before it began.`,
+Exit status: 0 done, 1 failed, 2 refused: nothing began, and trying again cannot help.`,
 		Example: `  lockstep gen --out data --variants 2000000 --samples 300000
   lockstep join --left data/variants --right data/samples --on sample_id --out joined
   lockstep verify --left data/variants --right data/samples --on sample_id --out joined`,

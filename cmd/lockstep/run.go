@@ -62,7 +62,9 @@ was installed for, or LOCKSTEP_PYTHON, or python3. Its --recovery is round by de
 				}
 			}
 			if err != nil {
-				writeRefusal(job.report, err)
+				if cmd.Context().Err() != nil {
+					return errors.New("interrupted")
+				}
 				return refusal{err}
 			}
 			r, err := job.run(cmd.Context(), program, args, out)

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"os"
 
 	"lockstep"
 	"lockstep/internal/exactjson"
@@ -28,5 +29,8 @@ func (j *jobFlags) runInScratch(ctx context.Context, program lockstep.Program, a
 	if ctx.Err() != nil {
 		err = errors.New("interrupted")
 	}
-	return r, errors.Join(err, s.Delete(context.WithoutCancel(ctx), scratch+"/"))
+	if err := s.Delete(context.WithoutCancel(ctx), scratch+"/"); err != nil {
+		fmt.Fprintf(os.Stderr, "%s is left behind, and may be deleted: %v\n", s.URL(scratch), err)
+	}
+	return r, err
 }

@@ -43,6 +43,7 @@ The deployment's secret is read from ` + identity.SecretVariable + `.`,
 			if err != nil {
 				return refusal{err}
 			}
+			options.RelayNames = relays
 			options.Relays, err = role.Resolve(relays...)
 			if err != nil {
 				return refusal{fmt.Errorf("--relays: %w", err)}
@@ -63,7 +64,7 @@ The deployment's secret is read from ` + identity.SecretVariable + `.`,
 		},
 	}
 	s.addFlags(cmd)
-	cmd.Flags().StringSliceVar(&relays, "relays", nil, "addresses of the relays that workers may use")
+	cmd.Flags().StringSliceVar(&relays, "relays", nil, "addresses of the relays that workers may use; workers resolve names for themselves")
 	cmd.Flags().IntVar(&options.MaxWorkers, "max-workers", 0, "workers to serve at once (default: as many as descriptors allow)")
 	return cmd
 }

@@ -39,7 +39,7 @@ Exit status: 0 the output is right, 1 it is wrong, 2 it could not be checked.`,
 				if strings.Contains(err.Error(), verify.ErrWrong.Error()) {
 					return err
 				}
-				return refusal{err}
+				return unchecked{err}
 			}
 			fmt.Printf("Verified: the %d rows in %d files are exactly the join (checked in %.1f s).\n",
 				result.Rows, result.Files, time.Since(began).Seconds())

@@ -36,6 +36,8 @@ type Config struct {
 	Job wire.Job `json:"job,omitzero"`
 	// Stop has a coordinator take the job over only to end it, as the one in charge could not be told to.
 	Stop bool `json:"stop,omitempty"`
+	// Began, if it is known, is when this run's first coordinator took charge, by this machine's clock.
+	Began time.Time `json:"began,omitzero"`
 	// Succeeds, for a standby, is how many entries the log had when its leader fell silent. If there are
 	// more by now, somebody is in charge.
 	Succeeds int `json:"-"`

@@ -96,12 +96,29 @@ func (c *Coordinator) Run(ctx context.Context) (*report.Report, error) {
 	r := d.report(ctx)
 	setStatus(r, err)
 	stopAnnouncing = c.keepAnnouncing("tidying")
-	tidyCtx, cancel := context.WithTimeout(ctx, tidyTimeout)
-	defer cancel()
-	stored := *r // in case the tidying is left behind
-	watchdog.Wait(tidyCtx, func() { tidy(tidyCtx, found.Owner, &stored, err) })
+	if r.Status == report.Refused {
+		err = giveBack(ctx, found.Owner, *r, err)
+		setStatus(r, err)
+	}
+	if r.Status != report.Refused {
+		tidyCtx, cancel := context.WithTimeout(ctx, tidyTimeout)
+		defer cancel()
+		stored := *r // in case the tidying is left behind
+		watchdog.Wait(tidyCtx, func() { tidy(tidyCtx, found.Owner, &stored, err) })
+	}
 	stopAnnouncing()
 	return c.announceEnd(log, r, err), nil
+}
+
+// giveBack returns a job's refusal once its location is as it was before. Otherwise the job has failed.
+func giveBack(ctx context.Context, o *location.Owner, r report.Report, refused error) error {
+	_, err := watchdog.Run(ctx, "storing the report", tidyTimeout, func(ctx context.Context) (any, error) {
+		return nil, o.WriteRefusal(ctx, &r)
+	})
+	if err != nil {
+		return fmt.Errorf("%s; the job keeps its output location, so another needs --overwrite (%s)", refused.Error(), err.Error())
+	}
+	return refused
 }
 
 // tidy stores the report of a job that has ended with result, and removes what is no longer needed.
@@ -128,7 +145,7 @@ func abandon(ctx context.Context, out store.Store, job wire.Job) {
 }
 
 func refusal(format string, args ...any) error {
-	return &control.Failure{Recovery: control.Refuse, Reason: fmt.Sprintf(format, args...)}
+	return control.Refusalf(format, args...)
 }
 
 func setStatus(r *report.Report, err error) {
@@ -240,7 +257,9 @@ func (c *Coordinator) takeOver(ctx context.Context, found *location.Found, submi
 	if c.Config.Job == 0 {
 		c.Config.Takeover = false // Whoever this command started before was never in charge.
 	}
-	config, err := json.Marshal(c.Config)
+	logged := c.Config
+	logged.Began = time.Time{} // A standby has another clock.
+	config, err := json.Marshal(logged)
 	if err != nil {
 		return err
 	}
@@ -255,7 +274,7 @@ func (c *Coordinator) takeOver(ctx context.Context, found *location.Found, submi
 			// would take a file that was never read for a part of the result.
 			e.Inputs, err = submission.Inputs()
 			if err != nil {
-				return refusal("%v", err)
+				return refusal("%w", err)
 			}
 			watchdog.Feed(ctx)
 			e.Next, err = c.Plan(ctx, c.Config, nil, nil)
@@ -267,9 +286,8 @@ func (c *Coordinator) takeOver(ctx context.Context, found *location.Found, submi
 	} else {
 		e.Incidents = []report.Incident{{At: e.At.Seconds(), Kind: report.Takeover, Round: log.Attempt.Round, Rank: event.NoRank}}
 		if c.Config.Takeover {
-			// Nobody knows how long ago the last entry was written. Some time must be
-			// counted, or a job whose coordinators keep failing would never time out.
-			e.At += reconnectGrace + detector.AckTimeout
+			counted, uncounted := c.Config.sinceLastEntry(log)
+			e.At, e.Takeover.Uncounted = e.At+counted, uncounted
 		}
 	}
 	if e.Takeover.Resumed && log.Leader != nil {
@@ -279,6 +297,17 @@ func (c *Coordinator) takeOver(ctx context.Context, found *location.Found, submi
 		return fmt.Errorf("writing the job's log: %w", err)
 	}
 	return log.Apply(e)
+}
+
+// sinceLastEntry returns the time that a takeover finds to have passed. Some of it must count on
+// the job's clock, or a job whose coordinators keep failing would never time out.
+func (c Config) sinceLastEntry(log *joblog.History) (counted, uncounted time.Duration) {
+	const usual = reconnectGrace + detector.AckTimeout
+	if c.Began.IsZero() {
+		return usual, 0
+	}
+	passed := max(log.Earlier+time.Since(c.Began)-log.Wall(log.Clock()), 0)
+	return min(passed, usual), max(passed-usual, 0)
 }
 
 // usageSoFar returns what a job has used before it is resumed. A coordinator that

@@ -354,7 +354,9 @@ func (d *driver) publish(ctx context.Context) {
 			return nil, d.owner.Publish(ctx, d.log)
 		})
 		if err == nil {
-			d.Events.Record(event.Event{Kind: event.Published, Job: d.log.Job, Rank: event.NoRank, Epoch: d.log.Epoch})
+			// With what the log knows of the report, in case this process does not live to give the rest.
+			detail, _ := json.Marshal(d.log.Report())
+			d.Events.Record(event.Event{Kind: event.Published, Job: d.log.Job, Rank: event.NoRank, Epoch: d.log.Epoch, Detail: detail})
 		}
 		return func() {
 			d.publishing += time.Since(began)

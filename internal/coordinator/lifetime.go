@@ -81,7 +81,7 @@ func (m *Machine) replanIfTooLong() {
 			m.do(Plan{Last: m.log.Plan})
 		default:
 			m.fail(fmt.Sprintf("round %d outlasted its workers %d times, as they live for only %v: give them a longer lifetime, "+
-				"or use more workers (%s)", m.log.Attempt.Round, maxReplans+1, m.config.Lifetime, m.waitingFor()))
+				"or use more workers with --overwrite (%s)", m.log.Attempt.Round, maxReplans+1, m.config.Lifetime, m.waitingFor()))
 		}
 		return
 	}

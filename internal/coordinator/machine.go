@@ -202,8 +202,11 @@ func (m *Machine) Message(c Conn, up control.Up) {
 	}
 }
 
-// Fail ends the job, which can be resumed.
+// Fail ends the job, which can be resumed. It is too late to refuse one that has saved a round, or is doing so.
 func (m *Machine) Fail(f *control.Failure) {
+	if f.Recovery == control.Refuse && (m.log.EverSaved() || m.saving != nil && m.appending) {
+		f = &control.Failure{Recovery: control.Fail, Reason: f.Reason}
+	}
 	if m.phase == over {
 		m.lateFailure = f
 		return
@@ -218,10 +221,6 @@ func (m *Machine) fail(reason string) {
 
 // cannotRun refuses the job, or fails it if it has saved a round.
 func (m *Machine) cannotRun(reason string) {
-	if m.log.Saved != nil {
-		m.fail(reason)
-		return
-	}
 	m.Fail(&control.Failure{Recovery: control.Refuse, Reason: reason})
 }
 

@@ -85,7 +85,7 @@ func (m *Machine) Report() *report.Report {
 	r := m.log.Report()
 	joblog.AddIncidents(r, m.incidents)
 	r.Spares, r.Memory, r.Topology, r.Exchange = m.config.Spares, m.config.Memory, string(m.config.Topology), string(m.config.Exchange)
-	r.WallSeconds, r.LaunchSeconds, r.Usage = m.now.Seconds(), m.meter.launchTime.Seconds(), m.usage()
+	r.WallSeconds, r.LaunchSeconds, r.Usage = m.log.Wall(m.now).Seconds(), m.meter.launchTime.Seconds(), m.usage()
 	r.MeshSeconds = max(m.meter.meshed.at-m.meter.registered.at, 0).Seconds()
 	for i := range m.ranks {
 		r.Ranks[i].Sandbox, r.Ranks[i].Usage = m.ranks[i].sandbox, m.rankUsage(i)

@@ -35,6 +35,8 @@ func (p Planner) withSizeLimit() Planner {
 			rank, size>>20, control.MaxPlan>>20)}
 		if last == nil {
 			failure.Recovery = control.Refuse
+		} else {
+			failure.Reason += " (each makes another job, which needs --overwrite)"
 		}
 		return nil, failure
 	}

@@ -49,7 +49,7 @@ func (c Config) open(ctx context.Context) (store.Store, error) {
 	}
 	out, err := store.Open(ctx, c.Out)
 	if err != nil {
-		return nil, refusal("cannot use %s for the output: %v", c.Out, err)
+		return nil, refusal("cannot use %s for the output: %w", c.Out, err)
 	}
 	return out, nil
 }

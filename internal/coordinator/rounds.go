@@ -135,7 +135,7 @@ func (m *Machine) onFailure(r wire.Rank, attempt wire.Attempt, f *control.Failur
 		// Two cases cost only the worker: a failure while replaying a round that
 		// is complete already, and a replacement that cannot join the mesh of a job
 		// that is under way, since the next may be behind a better NAT.
-		underWay := m.log.Advanced > m.began
+		underWay := m.log.Advanced > m.began || m.log.SavedSinceResume()
 		if attempt.Round == 0 && !underWay || attempt.Round == m.log.Attempt.Round && m.saving == nil {
 			m.Fail(f)
 		} else {

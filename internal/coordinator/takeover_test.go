@@ -3,6 +3,7 @@ package coordinator
 import (
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"lockstep/internal/joblog"
@@ -107,4 +108,36 @@ func TestACoordinatorThatIsToStopTheJobLaunchesNobody(t *testing.T) {
 	s := withSpare(t)
 	s.config.Stop = true
 	s.takeOver().expect("End")
+}
+
+func TestAReplacementThatCannotJoinTheMeshCostsOnlyItselfAfterATakeover(t *testing.T) {
+	s := newHarness(t, 2)
+	s.finish(1, 2)
+	s.save()
+	s = s.takeOver()
+	s.reconnect(1, 0, first(0))
+	s.reconnect(2, 1, first(1))
+	s.Actions = nil
+	s.Message(2, control.Up{Failure: &control.Failure{Recovery: control.Refuse}})
+	if s.phase == over || s.ranks[1].incarnation != 0 {
+		t.Errorf("the worker was not replaced: %+v", s.Actions)
+	}
+}
+
+func TestATakeoverCountsTheTimeThatHasPassed(t *testing.T) {
+	for _, passed := range []time.Duration{time.Second, time.Hour} {
+		synctest.Test(t, func(t *testing.T) {
+			log, config := newHarness(t, 1).log, Config{Began: time.Now()}
+			for range 3 {
+				time.Sleep(passed)
+				counted, uncounted := config.sinceLastEntry(log)
+				if err := log.Apply(joblog.Entry{Number: log.Next(), At: log.Clock() + counted, Takeover: &joblog.Takeover{Uncounted: uncounted}}); err != nil {
+					t.Fatal(err)
+				}
+			}
+			if got := log.Report().WallSeconds; got != 3*passed.Seconds() || log.Clock() > time.Minute {
+				t.Errorf("three times %v came to %g s, and to %v for the deadlines", passed, got, log.Clock())
+			}
+		})
+	}
 }

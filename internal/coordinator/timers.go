@@ -105,7 +105,7 @@ func (m *Machine) waitingFor() string {
 	}
 	if ranks := m.throttled(); ranks > 0 {
 		return fmt.Sprintf("%d of %d ranks have no worker, because the platform's concurrency quota is used up: "+
-			"raise it, or run fewer workers", ranks, len(m.ranks))
+			"raise it, or run fewer workers with --overwrite", ranks, len(m.ranks))
 	}
 	registered := 0
 	for r := range m.ranks {

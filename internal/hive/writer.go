@@ -90,7 +90,7 @@ func (w *Writer) partitionOf(b *columnar.Batch, row int) (*partition, error) {
 	if w.partitions[directory] == nil {
 		if most := min(mostValues, mostFiles/w.round.Ranks()); len(w.partitions) >= most {
 			return nil, lockstep.Fatal(fmt.Errorf("the partition columns have too many values: one worker has met over %d, such as %s, "+
-				"and each would need a file from every worker: partition by columns with fewer values", most, directory))
+				"and each would need a file from every worker: partition by columns with fewer values, and give --overwrite", most, directory))
 		}
 		w.partitions[directory] = &partition{directory: directory}
 	}

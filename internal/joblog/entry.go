@@ -70,6 +70,9 @@ type Takeover struct {
 	Address string `json:"address"`
 	// Resumed is set if a person started this coordinator, not a failure.
 	Resumed bool `json:"resumed,omitempty"`
+	// Uncounted is time that passed since the entry before, and is left out of the job's
+	// clock, so that no deadline runs out while the job has no coordinator.
+	Uncounted time.Duration `json:"uncounted,omitempty"`
 	// Config lets a standby carry on as this coordinator would have.
 	Config json.RawMessage `json:"config,omitempty"`
 }

@@ -32,11 +32,15 @@ type History struct {
 	Plan    *Plan
 	// Advanced is when a round was last saved, rolled back or planned again, or the job resumed by a person.
 	Advanced time.Duration
+	// Earlier is how long the job had taken when a person last resumed it.
+	Earlier time.Duration
 
 	// newest is the last save in the log, which may have been withdrawn.
 	newest *Save
 	// resumed is the epoch in which a person last resumed the job, or zero.
 	resumed wire.Epoch
+	// uncounted is the sum of the takeovers' Uncounted.
+	uncounted time.Duration
 	// floors has the highest that any entry names for a rank.
 	floors map[wire.Rank]wire.Incarnation
 }
@@ -58,6 +62,9 @@ func (h *History) Clock() time.Duration {
 	}
 	return h.Entries[len(h.Entries)-1].At
 }
+
+// Wall returns how long the job had really taken when its clock read at, which is not before the last takeover.
+func (h *History) Wall(at time.Duration) time.Duration { return at + h.uncounted }
 
 // Committed reports whether the output's files are fixed, unless one is lost.
 func (h *History) Committed() bool { return h.Plan != nil && h.Plan.Commit }
@@ -86,6 +93,9 @@ func (h *History) SavedFloor(r wire.Rank) wire.Incarnation {
 	}
 	return max(floor, h.newest.Checkpoints[r].Incarnation)
 }
+
+// EverSaved reports whether any round has been saved, even if it was withdrawn since.
+func (h *History) EverSaved() bool { return h.newest != nil }
 
 // SavedSinceResume reports whether a round has been saved since a person last began or resumed the job.
 func (h *History) SavedSinceResume() (saved bool) {
@@ -143,10 +153,11 @@ func (h *History) Apply(e Entry) error {
 		return fmt.Errorf("it calls itself entry %d of job %s", e.Number, e.Job)
 	case e.Takeover != nil && first == (e.Next != nil):
 		h.Leader, h.Epoch = e.Takeover, wire.Epoch(e.Number)
+		h.uncounted += e.Takeover.Uncounted
 		if first {
 			h.Job, h.Attempt, h.Plan = e.Job, wire.Attempt{Round: 1}, e.Next
 		} else if e.Takeover.Resumed {
-			h.Advanced, h.resumed = e.At, h.Epoch
+			h.Advanced, h.resumed, h.Earlier = e.At, h.Epoch, h.Wall(e.At)
 		}
 	case running && e.Save != nil && e.Next != nil && e.Save.Attempt == h.Attempt && len(e.Save.Checkpoints) == h.Leader.Ranks:
 		h.Rounds = append(h.Rounds, SavedRound{e.Save, h.Plan, e.At})

@@ -10,7 +10,7 @@ import (
 // Report returns as much of a job's report as its log knows.
 func (h *History) Report() *report.Report {
 	r := &report.Report{
-		Job: h.Job, Epoch: h.Epoch, WallSeconds: h.Clock().Seconds(),
+		Job: h.Job, Epoch: h.Epoch, WallSeconds: h.Wall(h.Clock()).Seconds(),
 		Ranks: []report.Rank{}, Notes: map[string]any{},
 	}
 	if h.Leader == nil {
@@ -19,11 +19,9 @@ func (h *History) Report() *report.Report {
 	r.Program, r.Workers = h.Leader.Program, h.Leader.Ranks
 	r.Ranks = make([]report.Rank, r.Workers)
 	redone := map[wire.Round]int{}
+	r.EarlierSeconds = h.Earlier.Seconds()
 	for _, e := range h.Entries {
 		AddIncidents(r, e.Incidents)
-		if e.Takeover != nil && e.Takeover.Resumed {
-			r.EarlierSeconds = e.At.Seconds()
-		}
 		if e.Usage != nil {
 			r.Usage = *e.Usage
 		}

@@ -44,14 +44,14 @@ func (f *Found) Begin(ctx context.Context, plan func(context.Context) error) err
 	claiming, ctx := errgroup.WithContext(ctx)
 	claiming.Go(func() error {
 		if err := store.CheckCreateOnce(ctx, f.Store, probeKey); err != nil {
-			return refusal("cannot use %s for the output: %v", f.Store.URL(""), err)
+			return refusal("cannot use %s for the output: %w", f.Store.URL(""), err)
 		}
 		return nil
 	})
 	claiming.Go(func() error {
 		if f.unclaimed {
 			if err := f.Store.Put(ctx, inUseKey(f.Job)); err != nil {
-				return refusal("cannot use %s for the output: %v", f.Store.URL(""), err)
+				return refusal("cannot use %s for the output: %w", f.Store.URL(""), err)
 			}
 			if err := f.writeClaim(ctx); err != nil {
 				return err

@@ -38,7 +38,7 @@ type Found struct {
 }
 
 func refusal(format string, args ...any) error {
-	return &control.Failure{Recovery: control.Refuse, Reason: fmt.Sprintf(format, args...)}
+	return control.Refusalf(format, args...)
 }
 
 // Submit returns the job that a submission stands for: the one that is in the
@@ -48,7 +48,7 @@ func Submit(ctx context.Context, s store.Store, sub Submission) (*Found, error) 
 	// Listing comes first: the log then accounts for every file that is listed.
 	c, err := list(ctx, s)
 	if err != nil {
-		return nil, refusal("cannot use %s for the output: %v", s.URL(""), err)
+		return nil, refusal("cannot use %s for the output: %w", s.URL(""), err)
 	}
 	owner, err := ownerAbove(ctx, s, c.objects, 0)
 	var found *Found
@@ -115,7 +115,7 @@ func (o *Owner) unlessRefused(ctx context.Context) (*Owner, error) {
 	if err != nil {
 		return nil, err
 	}
-	if log.Epoch != r.Epoch || slices.ContainsFunc(log.Entries, func(e joblog.Entry) bool { return e.Save != nil }) {
+	if log.Epoch != r.Epoch || log.EverSaved() {
 		return o, nil
 	}
 	m, err := readManifest(ctx, o.Store)
@@ -131,8 +131,7 @@ func (o *Owner) unlessRefused(ctx context.Context) (*Owner, error) {
 // cannotResume reports whether err is about what the location holds. Any other
 // may come from a store that did not answer, and must not cost a job its saved rounds.
 func cannotResume(err error) bool {
-	failure, ok := errors.AsType[*control.Failure](err)
-	return ok && failure.Recovery == control.Refuse || isUnusable(err) || errors.Is(err, errDamaged)
+	return err != nil && control.FailureOf(err, control.Fail).Recovery == control.Refuse || isUnusable(err) || errors.Is(err, errDamaged)
 }
 
 // onlyClaims reports whether the location is empty but for claims that arrived late. See inUseKey.
@@ -163,14 +162,14 @@ func (c *contents) lastClaimant(ctx context.Context, owner *Owner) (wire.Job, er
 // EarlierClaim returns the claim of the job in s, if the submission with that job's ranks is the
 // same command and would not overwrite it. Otherwise it returns the zero Claim. It writes nothing.
 //
-// It fails only if s cannot be read and the submission overwrites: with other ranks it would replace its own job.
+// It fails only if s cannot be read: with other ranks, the submission would be refused by its own job, or replace it.
 func EarlierClaim(ctx context.Context, s store.Store, sub Submission) (Claim, error) {
 	o, err := ReadOwner(ctx, s)
 	if err == nil {
 		o, err = o.unlessRefused(ctx)
 	}
 	if err != nil {
-		if sub.Overwrite && !errors.Is(err, store.ErrNotFound) && !cannotResume(err) {
+		if !errors.Is(err, store.ErrNotFound) && !cannotResume(err) {
 			return Claim{}, fmt.Errorf("cannot use %s for the output: %w", s.URL(""), err)
 		}
 		return Claim{}, nil
@@ -223,6 +222,11 @@ func (c *contents) resume(ctx context.Context, o *Owner, sub Submission) (*Found
 	if err != nil {
 		return nil, err
 	}
+	if log.Leader != nil && o.Command == hashOf(sub.Spec) {
+		if _, err := sub.Inputs(); control.MayPass(err) {
+			return nil, fmt.Errorf("listing the job's inputs: %w", err)
+		}
+	}
 	if other := sub.differsFrom(o.Claim, log); other != "" {
 		return nil, refusal("%s holds %s: choose another output location, or give --overwrite", c.store.URL(""), other)
 	}
@@ -268,13 +272,7 @@ func (sub Submission) changesSince(log *joblog.History) string {
 
 // progress returns how far a job has come, and fails if something of it has gone.
 func (c *contents) progress(ctx context.Context, o *Owner, log *joblog.History) (*Found, error) {
-	next := joblog.Key(o.Job, log.Next())
-	for _, object := range c.objects {
-		if strings.HasPrefix(object.Key, joblog.LogPrefix(o.Job)) && object.Key > next {
-			return nil, unusable("the log entry %s is gone", c.store.URL(next))
-		}
-	}
-	if err := c.checkLogAgrees(log); err != nil {
+	if err := cmp.Or(o.checkNoGap(c.objects, log), c.checkLogAgrees(log)); err != nil {
 		return nil, err
 	}
 	found := &Found{Owner: o, Log: log, Published: c.success.describes(log)}
@@ -285,6 +283,17 @@ func (c *contents) progress(ctx context.Context, o *Owner, log *joblog.History) 
 		return nil, err
 	}
 	return found, nil
+}
+
+// checkNoGap fails if objects that were listed before the log was read include an entry beyond its end.
+func (o *Owner) checkNoGap(objects []store.Object, log *joblog.History) error {
+	next := joblog.Key(o.Job, log.Next())
+	for _, object := range objects {
+		if strings.HasPrefix(object.Key, joblog.LogPrefix(o.Job)) && object.Key > next {
+			return unusable("the log entry %s is gone", o.Store.URL(next))
+		}
+	}
+	return nil
 }
 
 // checkFinished fails unless the files of _SUCCESS are there, and it is durable.

@@ -44,7 +44,7 @@ func (o *Owner) checkNotNested(ctx context.Context) error {
 func holdsOutput(ctx context.Context, url string) (bool, error) {
 	s, err := store.Open(ctx, url)
 	if err != nil {
-		return false, refusal("%v", err)
+		return false, refusal("%w", err)
 	}
 	absent := func(err error) bool { return errors.Is(err, store.ErrNotFound) || errors.Is(err, fs.ErrPermission) }
 	switch _, err := ReadOwner(ctx, s); {

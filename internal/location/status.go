@@ -1,6 +1,7 @@
 package location
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -18,13 +19,18 @@ func ReadStatus(ctx context.Context, s store.Store) (*report.Snapshot, error) {
 	if err != nil {
 		return nil, err
 	}
+	claimant := o
 	switch standing, err := o.unlessRefused(ctx); {
 	case err == nil:
 		o = standing
 	case !errors.Is(err, store.ErrNotFound):
 		return nil, err
 	}
-	// The log is read last, so that it is at least as new as the other two.
+	// The log is read last, so that it is at least as new as the other three.
+	entries, err := s.List(ctx, joblog.LogPrefix(o.Job))
+	if err != nil {
+		return nil, err
+	}
 	success, err := readManifest(ctx, s)
 	if err != nil && !errors.Is(err, store.ErrNotFound) {
 		return nil, err
@@ -35,6 +41,12 @@ func ReadStatus(ctx context.Context, s store.Store) (*report.Snapshot, error) {
 	}
 	h, err := o.ReadLog(ctx)
 	if err != nil {
+		return nil, err
+	}
+	if err := cmp.Or(o.checkNoGap(entries, h), checkLogEnd(ctx, s, success, h)); err != nil {
+		if errors.Is(claimant.Check(ctx), ErrLost) {
+			return ReadStatus(ctx, s) // A later job is removing this one's log.
+		}
 		return nil, err
 	}
 	if h.Leader == nil {
@@ -74,6 +86,21 @@ func ReadStatus(ctx context.Context, s store.Store) (*report.Snapshot, error) {
 	return snapshot, err
 }
 
+// checkLogEnd is checkLogAgrees for a _SUCCESS that was read before the log.
+func checkLogEnd(ctx context.Context, s store.Store, success manifest, log *joblog.History) error {
+	if success.Job != log.Job || success.describes(log) {
+		return nil
+	}
+	c, err := list(ctx, s)
+	if err != nil {
+		return err
+	}
+	if err := log.CatchUp(ctx, s); err != nil { // The job may have been rolled back, and published since.
+		return err
+	}
+	return c.checkLogAgrees(log)
+}
+
 // ReadReport returns the report that one of the job's coordinators left when it ended.
 func (o *Owner) ReadReport(ctx context.Context) (*report.Report, error) {
 	key := joblog.ReportKey(o.Job)
@@ -95,4 +122,23 @@ func (o *Owner) WriteReport(ctx context.Context, r *report.Report) error {
 		return err
 	}
 	return o.Store.Put(ctx, joblog.ReportKey(o.Job), data)
+}
+
+// WriteRefusal is WriteReport for a job that is refused after it has claimed the location, which the
+// report gives back. It fails if the location is not then as it was, since the job has changed something.
+func (o *Owner) WriteRefusal(ctx context.Context, r *report.Report) error {
+	if o.Follows != 0 {
+		earlier := &joblog.History{Job: o.Follows}
+		if err := earlier.CatchUp(ctx, o.Store); err != nil && !isUnusable(err) {
+			return err
+		}
+		success, err := readManifest(ctx, o.Store)
+		if err != nil && !errors.Is(err, store.ErrNotFound) {
+			return err
+		}
+		if earlier.EverSaved() && success.Job != o.Follows {
+			return errors.New("it has replaced an unfinished job")
+		}
+	}
+	return o.WriteReport(ctx, r)
 }

@@ -15,8 +15,10 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"os"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"lockstep/internal/net/descriptors"
 	"lockstep/internal/net/listener"
@@ -27,12 +29,16 @@ import (
 
 // Server is a relay for any number of jobs.
 type Server struct {
+	// Log is told why workers of this deployment are turned away. It is standard error, unless it is changed before Serve.
+	Log io.Writer
+
 	listener   *listener.Listener
 	maxWorkers int
 	bytes      atomic.Int64
 
 	mu      sync.RWMutex
 	workers map[jobRank]*worker
+	logged  time.Time
 }
 
 type jobRank struct {
@@ -46,7 +52,22 @@ func New(authority *identity.Authority) (*Server, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Server{listener: l, maxWorkers: descriptors.ForWorkers(socket.Limit()), workers: map[jobRank]*worker{}}, nil
+	s := &Server{Log: os.Stderr, listener: l, maxWorkers: descriptors.ForWorkers(socket.Limit()), workers: map[jobRank]*worker{}}
+	l.Explain = s.explain
+	return s, nil
+}
+
+// explain logs a refusal once a minute at most, since every worker meets it, and keeps trying.
+func (s *Server) explain(_ *tls.Conn, refusal error) {
+	s.mu.Lock()
+	due := time.Since(s.logged) > time.Minute
+	if due {
+		s.logged = time.Now()
+	}
+	s.mu.Unlock()
+	if due {
+		fmt.Fprintln(s.Log, "relay: turned a worker away:", refusal)
+	}
 }
 
 // Stats are a relay's figures. The first is current, the rest totals.

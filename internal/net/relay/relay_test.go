@@ -1,12 +1,15 @@
 package relay
 
 import (
+	"bufio"
 	"bytes"
 	"crypto/tls"
 	"errors"
 	"io"
 	"os"
+	"strings"
 	"testing"
+	"time"
 
 	"lockstep/internal/proto/identity"
 	it "lockstep/internal/proto/identity/identitytest"
@@ -126,4 +129,19 @@ func FuzzReadFrame(f *testing.F) {
 			t.Fatalf("read %+v", frame)
 		}
 	})
+}
+
+func TestARelayWhoseClockIsAheadSaysSo(t *testing.T) {
+	deployment := it.New()
+	server := it.Must(New(deployment.Authority))
+	log, w := io.Pipe()
+	server.Log = w
+	defer time.AfterFunc(time.Minute, func() { w.Close() }).Stop()
+	address, _ := it.Serve(t, server.Serve, it.AnyPort)
+	name := deployment.Worker(1, 0, 1).Name
+	name.Expires = time.Now().Add(-time.Hour)
+	_ = it.Dial(t, address, it.Must(deployment.Issue(name))).Handshake()
+	if line, _ := bufio.NewReader(log).ReadString('\n'); !strings.Contains(line, "check this machine's clock") {
+		t.Errorf("it said %q", line)
+	}
 }

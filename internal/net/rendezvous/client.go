@@ -21,6 +21,8 @@ import (
 )
 
 const (
+	// resolveTimeout bounds looking up the relays, which must leave most of answerTimeout.
+	resolveTimeout = 3 * time.Second
 	// kernelTimeout is how long the server's kernel may fail to answer. The connection
 	// is probed every second, so it also keeps the gateway's mapping of the
 	// punching port alive, and is the first to show that the mapping has gone.
@@ -186,6 +188,7 @@ func (c *connector) connect(ctx context.Context) error {
 	}
 	defer conn.NetConn().Close()
 	c.met = hello.Server
+	relays := hello.resolveRelays(ctx)
 
 	s := &session{wake: make(chan struct{}, 1), calls: map[wire.Rank]struct{}{}, end: cancel}
 	if err := c.claim(s); err != nil {
@@ -204,7 +207,7 @@ func (c *connector) connect(ctx context.Context) error {
 	if cutOff && c.lastSeen == hello.Seen {
 		c.falseAlarms = min(c.falseAlarms+1, maxFalseAlarms)
 	}
-	for news := (News{Relays: hello.Relays, CutOff: cutOff}); ; news = (News{}) {
+	for news := (News{Relays: relays, CutOff: cutOff}); ; news = (News{}) {
 		if err := c.read(conn, &news); err != nil {
 			return err
 		}
@@ -212,6 +215,20 @@ func (c *connector) connect(ctx context.Context) error {
 		c.joined, c.lastPort, c.lastSeen, c.retry = hello.Server, c.port, hello.Seen, firstRetry
 		c.Tell(news)
 	}
+}
+
+// resolveRelays returns the relays' addresses as this machine knows them, or else as the server does.
+func (g greeting) resolveRelays(ctx context.Context) []netip.AddrPort {
+	ctx, cancel := context.WithTimeout(ctx, resolveTimeout)
+	defer cancel()
+	relays := slices.Clone(g.Relays)
+	for i, name := range g.RelayNames[:min(len(g.RelayNames), len(relays))] {
+		host, _, _ := net.SplitHostPort(name)
+		if found, _ := net.DefaultResolver.LookupNetIP(ctx, "ip4", host); len(found) > 0 {
+			relays[i] = netip.AddrPortFrom(found[0].Unmap(), relays[i].Port())
+		}
+	}
+	return relays
 }
 
 // claim records s as the client's one session with the server that last greeted it.

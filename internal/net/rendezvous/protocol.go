@@ -38,12 +38,13 @@ type Entry struct {
 }
 
 type greeting struct {
-	Server  string           `json:"server,omitempty"` // new at each start
-	Seen    netip.AddrPort   `json:"seen,omitzero"`
-	Other   netip.AddrPort   `json:"other,omitzero"`
-	Relays  []netip.AddrPort `json:"relays,omitempty"`
-	RetryIn time.Duration    `json:"retry_in,omitempty"` // instead of the rest, when full
-	Refusal string           `json:"refusal,omitempty"`  // instead of the rest, for good
+	Server     string           `json:"server,omitempty"` // new at each start
+	Seen       netip.AddrPort   `json:"seen,omitzero"`
+	Other      netip.AddrPort   `json:"other,omitzero"`
+	Relays     []netip.AddrPort `json:"relays,omitempty"`
+	RelayNames []string         `json:"relay_names,omitempty"` // as in Options
+	RetryIn    time.Duration    `json:"retry_in,omitempty"`    // instead of the rest, when full
+	Refusal    string           `json:"refusal,omitempty"`     // instead of the rest, for good
 }
 
 type request struct {

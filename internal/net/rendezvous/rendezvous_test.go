@@ -299,3 +299,11 @@ func TestMessagesThatNameEveryRankFitTheirLimitsInTheLargestJob(t *testing.T) {
 		}
 	}
 }
+
+func TestAWorkerResolvesARelaysNameForItself(t *testing.T) {
+	private := netip.MustParseAddrPort("10.0.0.5:7402")
+	w := start(t, Options{Relays: []netip.AddrPort{private, private}, RelayNames: []string{"localhost:7402", "no name:7402"}}).join(1, 0, 1)
+	if got := (<-w.news).Relays; !slices.Equal(got, []netip.AddrPort{netip.MustParseAddrPort("127.0.0.1:7402"), private}) {
+		t.Errorf("the relays are at %v", got)
+	}
+}

@@ -31,8 +31,11 @@ const (
 
 // Options are a server's settings, all optional.
 type Options struct {
-	Relays     []netip.AddrPort // passed on to workers
-	MaxWorkers int              // more are told to come back later
+	Relays []netip.AddrPort // passed on to workers
+	// RelayNames are the host:port that each of Relays was resolved from. Workers resolve them for
+	// themselves, since a name may stand for a private address here, as on EC2.
+	RelayNames []string
+	MaxWorkers int // more are told to come back later
 }
 
 // Server is a rendezvous for any number of jobs.
@@ -184,7 +187,7 @@ func (s *Server) greet(conn *tls.Conn, other netip.AddrPort) (punch.Address, *re
 	if err == nil {
 		defer probe.Close()
 	}
-	if err := s.send(conn, greeting{Server: s.id, Seen: address.Public, Other: other, Relays: s.options.Relays}); err != nil {
+	if err := s.send(conn, greeting{Server: s.id, Seen: address.Public, Other: other, Relays: s.options.Relays, RelayNames: s.options.RelayNames}); err != nil {
 		return address, nil, err
 	}
 	var first request

@@ -51,7 +51,7 @@ func runService(role identity.Role, listen, relays []string) error {
 	if err != nil {
 		return err
 	}
-	server, err := rendezvous.New(authority, rendezvous.Options{Relays: resolved})
+	server, err := rendezvous.New(authority, rendezvous.Options{Relays: resolved, RelayNames: relays})
 	if err != nil {
 		return err
 	}

@@ -12,11 +12,14 @@ import (
 	"time"
 
 	"lockstep/internal/coordinator"
+	"lockstep/internal/location"
 	"lockstep/internal/platform/role"
 	"lockstep/internal/proto/identity"
 	"lockstep/internal/proto/wire"
 	"lockstep/internal/report"
 	"lockstep/internal/report/event"
+	"lockstep/internal/watchdog"
+	"lockstep/store"
 )
 
 const (
@@ -40,6 +43,10 @@ const (
 	mostTakeBacks = 3
 	// dismissTimeout is how long a coordinator is given to dismiss its workers.
 	dismissTimeout = 3 * time.Second
+	// publishTimeout is that for a job that has committed, which is still published and tidied.
+	publishTimeout = 12 * time.Second
+	// lookTimeout is how long the store is given to show that a job has succeeded after all.
+	lookTimeout = 3 * time.Second
 	// stopTimeout is how long a new one is given to read the log and stop the job.
 	stopTimeout = 10 * time.Second
 )
@@ -94,6 +101,8 @@ type supervisor struct {
 	silentFor  int         // ticks since any of them wrote an event
 	epoch      wire.Epoch  // the highest that any of them has held
 	saved      event.Event // the last event that named the job and its saved rounds
+	committed  bool
+	published  *report.Report // as a coordinator gave it once _SUCCESS was there
 }
 
 func supervise(ctx context.Context, site Site, job Job) *report.Report {
@@ -113,7 +122,7 @@ func supervise(ctx context.Context, site Site, job Job) *report.Report {
 	}
 	r, err := s.follow(ctx)
 	if err == nil {
-		return r
+		return s.unlessPublished(ctx, r)
 	}
 	if errors.Is(err, errCannotStart) && s.started == 1 {
 		return Stopped(job.Config, report.Refused, err)
@@ -131,6 +140,30 @@ func supervise(ctx context.Context, site Site, job Job) *report.Report {
 	}
 	if r.Status != report.Succeeded {
 		r.Reason = err.Error()
+	}
+	return s.unlessPublished(ctx, r)
+}
+
+// unlessPublished returns r, unless the job's output is committed although r says otherwise. A
+// coordinator may be stopped or cut off between making _SUCCESS appear and saying so.
+func (s *supervisor) unlessPublished(ctx context.Context, r *report.Report) *report.Report {
+	if r.Status == report.Succeeded || s.saved.Job == 0 {
+		return r
+	}
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), lookTimeout)
+	defer cancel()
+	found, err := watchdog.Await(ctx, func(ctx context.Context) (*report.Snapshot, error) {
+		out, err := store.Open(ctx, s.job.Config.Out)
+		if err != nil {
+			return nil, err
+		}
+		return location.ReadStatus(ctx, out)
+	})
+	switch {
+	case err == nil && found.Job == s.saved.Job && found.Status == report.Succeeded:
+		return found.Report
+	case err != nil && !errors.Is(err, store.ErrNotFound) && s.published != nil:
+		return s.published
 	}
 	return r
 }
@@ -237,6 +270,13 @@ func (s *supervisor) onEvent(from *coordinatorProcess, e event.Event) *report.Re
 	switch e.Kind {
 	case event.TookOver:
 		from.epoch, s.epoch = e.Epoch, max(s.epoch, e.Epoch)
+		s.job.Config.Began = cmp.Or(s.job.Config.Began, time.Now())
+	case event.Committed:
+		s.committed = true
+	case event.Published:
+		s.committed, s.published = true, &report.Report{}
+		_ = json.Unmarshal(e.Detail, s.published) // The figures are optional.
+		s.published.Status = report.Succeeded
 	case event.Saved:
 		s.tries, s.silences, s.resignedAt = 0, 0, time.Time{}
 	case event.Redone, event.RolledBack:
@@ -300,7 +340,11 @@ func (s *supervisor) dismiss() *report.Report {
 	for _, l := range s.live {
 		s.waiters.Go(func() { l.signal(syscall.SIGINT) })
 	}
-	return s.awaitReport(dismissTimeout)
+	r := s.awaitReport(dismissTimeout)
+	if r == nil && s.committed {
+		r = s.awaitReport(publishTimeout - dismissTimeout)
+	}
+	return r
 }
 
 func (s *supervisor) awaitReport(most time.Duration) *report.Report {

@@ -18,6 +18,7 @@ import (
 
 	"lockstep/internal/coordinator"
 	"lockstep/internal/platform/launch"
+	"lockstep/internal/proto/control"
 	"lockstep/internal/proto/identity"
 	"lockstep/internal/report"
 	"lockstep/internal/report/event"
@@ -96,8 +97,12 @@ func Run(ctx context.Context, site Site, job Job) *report.Report {
 	return supervise(ctx, site, job)
 }
 
-// Stopped returns the report of a job for which no coordinator wrote one.
+// Stopped returns the report of a job for which no coordinator wrote one. It
+// is not refused for a reason that may pass, or that says itself that it fails the job.
 func Stopped(c coordinator.Config, status report.Status, why error) *report.Report {
+	if status == report.Refused && control.FailureOf(why, control.Refuse).Recovery != control.Refuse {
+		status = report.Failed
+	}
 	return &report.Report{
 		Status: status, Reason: why.Error(), Program: c.Program, Workers: c.Ranks, Memory: c.Memory,
 		Ranks: []report.Rank{},

@@ -3,6 +3,7 @@ package submit
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -13,11 +14,15 @@ import (
 	"time"
 
 	"lockstep/internal/coordinator"
+	"lockstep/internal/joblog"
+	"lockstep/internal/location"
 	"lockstep/internal/platform/launch"
 	"lockstep/internal/platform/role"
 	"lockstep/internal/proto/identity"
+	"lockstep/internal/proto/wire"
 	"lockstep/internal/report"
 	"lockstep/internal/report/event"
+	"lockstep/store"
 )
 
 const killed = signalled + int(syscall.SIGKILL)
@@ -348,4 +353,61 @@ func TestAnInterruptThatNoCoordinatorHeardIsLoggedForTheStandbys(t *testing.T) {
 		last.end(report.Failed)
 		s.expect(report.Failed, "canceled")
 	})
+}
+
+func TestAJobThatIsInterruptedOnceItIsPublishedHasSucceeded(t *testing.T) {
+	for _, rows := range []int64{0, 5} {
+		play(t, func(s *scriptedSite, first *actor) {
+			first.say(event.Event{Kind: event.TookOver, Epoch: 1, Job: 7})
+			first.say(event.Event{Kind: event.Published, Detail: fmt.Appendf(nil, `{"rows_out":%d}`, rows)})
+			s.cancel()
+			if rows == 0 { // It takes its time over tidying. The other never speaks again.
+				time.Sleep(6 * time.Second)
+				first.end(report.Succeeded)
+			}
+			if r := s.expect(report.Succeeded, ""); r.RowsOut != rows || rows == 0 && r.RoundsSaved != 2 {
+				t.Errorf("got %+v", r)
+			}
+		})
+	}
+}
+
+func TestALaterCoordinatorIsToldWhenTheRunBegan(t *testing.T) {
+	play(t, func(s *scriptedSite, first *actor) {
+		began := time.Now()
+		time.Sleep(time.Second)
+		first.exit <- killed
+		second := s.next()
+		if got := second.config().Began; !got.Equal(began) {
+			t.Errorf("it was told %v, not %v", got, began)
+		}
+		second.end(report.Succeeded)
+		s.expect(report.Succeeded, "")
+	})
+}
+
+func TestTheLocationHasTheLastWordOnAJobWhoseCoordinatorDidNotSayThatItPublished(t *testing.T) {
+	dir := t.TempDir()
+	out, _ := store.Open(t.Context(), dir)
+	found, err := location.Submit(t.Context(), out, location.Submission{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	e := joblog.Entry{Number: 1, Job: found.Job, Takeover: &joblog.Takeover{}, Next: &joblog.Plan{Commit: true}}
+	if err := errors.Join(found.Begin(t.Context(), func(context.Context) error { return nil }), joblog.Write(t.Context(), out, e), found.Log.Apply(e)); err != nil {
+		t.Fatal(err)
+	}
+	expect := func(job wire.Job, want report.Status) {
+		s := supervisor{saved: event.Event{Job: job}}
+		s.job.Config.Out = dir
+		if r := s.unlessPublished(t.Context(), &report.Report{Status: report.Failed}); r.Status != want {
+			t.Errorf("the job %s, and should have %s", r.Status, want)
+		}
+	}
+	expect(found.Job, report.Failed)
+	if err := found.Publish(t.Context(), found.Log); err != nil {
+		t.Fatal(err)
+	}
+	expect(found.Job, report.Succeeded)
+	expect(found.Job+1, report.Failed)
 }

@@ -164,12 +164,22 @@ func (f *Failure) Error() string { return f.Reason }
 func (f *Failure) Unwrap() error { return f.Cause }
 
 // FailureOf returns err as a Failure. If err wraps one, the result has the same
-// recovery action, and otherwise the one given.
+// recovery action, and otherwise the one given. But what may pass is never a refusal.
 func FailureOf(err error, otherwise RecoveryAction) *Failure {
+	failure := &Failure{Recovery: otherwise, Reason: err.Error()}
 	if f, ok := errors.AsType[*Failure](err); ok {
-		return &Failure{Recovery: f.Recovery, Reason: err.Error(), Lost: f.Lost}
+		failure.Recovery, failure.Lost = f.Recovery, f.Lost
 	}
-	return &Failure{Recovery: otherwise, Reason: err.Error()}
+	if failure.Recovery == Refuse && MayPass(err) {
+		failure.Recovery = Fail
+	}
+	return failure
+}
+
+// Refusalf returns an error that refuses the job, unless it wraps one that may pass.
+func Refusalf(format string, args ...any) error {
+	err := fmt.Errorf(format, args...)
+	return &Failure{Recovery: Refuse, Reason: err.Error(), Cause: err}
 }
 
 // Down is what a coordinator sends. One with nothing but Epoch is its heartbeat.

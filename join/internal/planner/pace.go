@@ -64,7 +64,8 @@ func (p *pace) begin(life, work float64, rounds int) error {
 		return nil
 	}
 	return fmt.Errorf("workers that live for %v spend most of it on starting and on loading the smaller table, so each rank would need "+
-		"at least %d more of them: give them a lifetime of %v or more, or use more workers or faster links",
+		"at least %d more of them: give them a lifetime of %v or more, or use more workers or faster links "+
+		"(more workers make another job, which needs --overwrite)",
 		duration(life), rounds, duration(math.Ceil(3*life)))
 }
 

@@ -74,6 +74,7 @@ const (
 
 // PartitionError says that a partition with some footprint does not fit.
 func (j *Job) PartitionError(footprint float64, memory int64) error {
-	return fmt.Errorf("a worker's part of the smaller table, %s, needs %.0f MiB of memory, and a worker of %d MiB has %.0f MiB for it: use more workers or more memory",
+	return fmt.Errorf("a worker's part of the smaller table, %s, needs %.0f MiB of memory, and a worker of %d MiB has %.0f MiB for it: use more workers or more memory "+
+		"(more workers make another job, which needs --overwrite)",
 		j.URL(skew.Build), footprint/MiB, memory/MiB, PartitionRoom(memory)/MiB)
 }

@@ -7,7 +7,7 @@ from deltalake import DeltaTable
 from deltalake.exceptions import DeltaError
 
 from lockstep import _storage
-from lockstep._errors import Refused
+from lockstep._errors import Refused, unreadable
 from lockstep._snapshot import Snapshot, read_files
 
 # Features that only concern the log, or whose use is checked here or against the footers.
@@ -29,7 +29,7 @@ def load(url: str) -> DeltaTable:
     try:
         return DeltaTable(url, storage_options={"AWS_ENDPOINT_URL": server, "AWS_ALLOW_HTTP": "true"} if server else None)
     except (OSError, DeltaError) as error:
-        raise Refused(f"cannot load the Delta table {url}: {error}") from error
+        raise unreadable(f"cannot load the Delta table {url}", error) from error
 
 
 def snapshot(table: DeltaTable) -> Snapshot:

@@ -1,4 +1,13 @@
+import errno
+import re
 from typing import Any
+
+PASSING_ERRNOS = {errno.EIO, errno.ESTALE, errno.ETIMEDOUT, errno.ENOTCONN, errno.EHOSTDOWN, errno.EMFILE, errno.ENFILE, errno.ENOMEM}
+# pyarrow and deltalake tell an outage of S3 from its other answers only in words.
+OUTAGE = re.compile(
+    r"AWS Error (NETWORK_CONNECTION|SERVICE_UNAVAILABLE|SLOW_DOWN|THROTTLING|INTERNAL_FAILURE|REQUEST_TIMEOUT)"
+    r"|(HTTP status|status code:) (5\d\d|429)|error sending request"
+)
 
 
 class Error(Exception):
@@ -14,8 +23,14 @@ class Refused(Error):
 
 
 class Failed(Error):
-    """The job began and did not finish. The same call resumes it."""
+    """The job did not finish, or an outage kept it from beginning. The same call resumes it."""
 
 
 class Wrong(Error):
     """`verify` found that the output is not the join."""
+
+
+def unreadable(what: str, error: Exception) -> Error:
+    """Returns the exception for an input that cannot be read: a refusal, unless trying again may help."""
+    may_pass = getattr(error, "errno", None) in PASSING_ERRNOS or OUTAGE.search(str(error))
+    return (Failed if may_pass else Refused)(f"{what}: {error}")

@@ -9,7 +9,7 @@ import pyarrow.dataset
 import pyarrow.fs
 import pyarrow.parquet as pq
 
-from lockstep._errors import Refused
+from lockstep._errors import Refused, unreadable
 
 REQUESTS_AT_ONCE = 64
 # Parquet has no timestamps in seconds, so that unit can mark Spark's INT96, which has neither unit nor zone.
@@ -76,7 +76,7 @@ def read_schemas(urls: Sequence[str]) -> list[pa.Schema]:
             with pq.ParquetFile(path, filesystem=filesystems[bucket], coerce_int96_timestamp_unit=INT96.unit) as file:
                 return file.schema_arrow
         except (OSError, pa.ArrowException) as error:
-            raise Refused(f"cannot read the footer of {url}: {error}") from error
+            raise unreadable(f"cannot read the footer of {url}", error) from error
 
     with ThreadPoolExecutor(REQUESTS_AT_ONCE) as pool:
         return list(pool.map(read, urls))

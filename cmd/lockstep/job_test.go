@@ -1,0 +1,45 @@
+package main
+
+import (
+	"encoding/json"
+	"errors"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"lockstep/internal/report"
+	"lockstep/store"
+)
+
+func TestACommandThatRunsNoJobReplacesItsReportToo(t *testing.T) {
+	dir := t.TempDir()
+	path := filepath.Join(dir, "report")
+	for want, args := range map[report.Status][]string{
+		report.Succeeded: {"gen", "--out", dir + "/data", "--variants", "10", "--samples", "10"},
+		report.Refused:   {"verify", "--left", dir + "/none", "--right", dir + "/none", "--on", "k", "--out", dir + "/none"},
+	} {
+		if err := os.WriteFile(path, []byte(`{"status":"stale"}`), 0o666); err != nil {
+			t.Fatal(err)
+		}
+		root := rootCommand()
+		root.SetArgs(append(args, "--report", path))
+		err := root.ExecuteContext(t.Context())
+		var r report.Report
+		data, _ := os.ReadFile(path)
+		if json.Unmarshal(data, &r) != nil || r.Status != want || statusOf(err) != want {
+			t.Errorf("%s ended with %v, and its report is %s", args[0], err, data)
+		}
+	}
+}
+
+func TestAnOutageIsNeitherARefusalNorAWrongOutput(t *testing.T) {
+	for err, want := range map[error]report.Status{
+		refusal{errors.ErrUnsupported}:  report.Refused,
+		refusal{store.ErrUnavailable}:   report.Failed,
+		unchecked{store.ErrUnavailable}: report.Refused,
+	} {
+		if got := statusOf(err); got != want {
+			t.Errorf("%#v has the status %s", err, got)
+		}
+	}
+}

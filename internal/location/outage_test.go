@@ -1,0 +1,71 @@
+package location_test
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"testing"
+
+	"lockstep/internal/location"
+	"lockstep/internal/proto/control"
+	"lockstep/store"
+)
+
+// unavailableFor is a store that is down for one method.
+type unavailableFor struct {
+	store.Store
+	method string
+}
+
+func (s unavailableFor) List(ctx context.Context, prefix string) ([]store.Object, error) {
+	if s.method == "List" {
+		return nil, store.ErrUnavailable
+	}
+	return s.Store.List(ctx, prefix)
+}
+
+func (s unavailableFor) Put(ctx context.Context, key string, parts ...[]byte) error {
+	if s.method == "Put" {
+		return store.ErrUnavailable
+	}
+	return s.Store.Put(ctx, key, parts...)
+}
+
+func (s unavailableFor) Create(ctx context.Context, key string, data []byte) error {
+	if s.method == "Create" && strings.HasSuffix(key, "create-once") {
+		return store.ErrUnavailable
+	}
+	return s.Store.Create(ctx, key, data)
+}
+
+func TestAnOutageOfTheLocationIsNoRefusal(t *testing.T) {
+	for _, method := range []string{"List", "Put", "Create"} {
+		s, _ := realDirectory(t)
+		found, err := location.Submit(t.Context(), unavailableFor{s, method}, submission("job", false))
+		if err == nil {
+			err = found.Begin(t.Context(), func(context.Context) error { return nil })
+		}
+		if err == nil || control.FailureOf(err, control.Refuse).Recovery != control.Fail {
+			t.Errorf("%s: got %v", method, err)
+		}
+	}
+}
+
+func TestAnOutageIsNotTakenForALocationWithoutAJob(t *testing.T) {
+	if _, err := location.EarlierClaim(t.Context(), unavailableFor{newBucket(), "List"}, submission("job", false)); err == nil {
+		t.Error("the job would choose its ranks anew, and be refused by its own log")
+	}
+}
+
+func TestStatusNamesWhatIsGoneFromAFinishedJobsLog(t *testing.T) {
+	for _, from := range []int{0, -1} {
+		simulate(t, modelOfS3, 0, func(w *world) {
+			w.finish("job", false)
+			entries := w.keys("/log/")
+			delete(w.store.(*bucket).objects, entries[(from+len(entries))%len(entries)])
+			if status, err := location.ReadStatus(w.Context(), w.store); !strings.Contains(fmt.Sprint(err), "is gone") {
+				w.violate("got %+v and %v", status, err)
+			}
+		})
+	}
+}

@@ -1,0 +1,39 @@
+package control
+
+import (
+	"context"
+	"errors"
+	"net"
+	"net/http"
+	"slices"
+	"syscall"
+
+	"lockstep/internal/watchdog"
+	"lockstep/store"
+)
+
+// passing are the errors that say nothing against a job: the same command may work later.
+var passing = []error{
+	store.ErrUnavailable, store.ErrSilent, store.ErrChanged, watchdog.ErrStalled, context.Canceled, context.DeadlineExceeded,
+	// A disk or a network mount that is failing or full.
+	syscall.EIO, syscall.ESTALE, syscall.ETIMEDOUT, syscall.ENOTCONN, syscall.EHOSTDOWN, syscall.EHOSTUNREACH, syscall.ENOSPC, syscall.EDQUOT,
+	// A machine that is short of something which others hold.
+	syscall.EMFILE, syscall.ENFILE, syscall.ENOMEM, syscall.EAGAIN, syscall.EADDRINUSE, syscall.ETXTBSY,
+}
+
+// MayPass reports whether trying again could mend err. Such an error never refuses a job, whoever
+// has marked it as a refusal, since a schedule does not run a refused job again.
+func MayPass(err error) bool {
+	if op, ok := errors.AsType[*net.OpError](err); ok && op.Op != "listen" {
+		return true
+	}
+	var reply interface{ HTTPStatusCode() int }
+	if errors.As(err, &reply) {
+		// Zero is the status of a request that got no reply.
+		status := reply.HTTPStatusCode()
+		if status == 0 || status == http.StatusTooManyRequests || status >= 500 && status != http.StatusNotImplemented {
+			return true
+		}
+	}
+	return slices.ContainsFunc(passing, func(target error) bool { return errors.Is(err, target) })
+}

@@ -1,0 +1,11 @@
+# Workers were given relay addresses that only the rendezvous could reach
+
+**How it showed.** An independent review noted that on EC2 a machine's public name stands for its private address inside its network.
+
+**Cause.** The names in `--relays`, and one in `--advertise`, were resolved on the rendezvous's machine.
+
+**Fix.** The greeting has the names too. A worker resolves them, and takes the rendezvous's address only if it cannot. This was not tried on EC2.
+
+**Test.** `TestAWorkerResolvesARelaysNameForItself` in internal/net/rendezvous.
+
+**Cost.** An optional field in the greeting, and a lookup for each named relay at each connection, of 3 s at most in all.

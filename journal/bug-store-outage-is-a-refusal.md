@@ -1,0 +1,11 @@
+# An outage of the store at the start of a job had status 2, on which a schedule stops trying
+
+**How it showed.** An independent review resumed a job with two saved rounds while the store answered 503. It was refused, and Python raised `Refused`.
+
+**Cause.** Listing the location or the inputs, reading footers and samples, and asking for the quota each made a refusal of any error, and most kept only its text. With `--workers auto`, a location that could not be read was also taken to hold no job, so the job could choose other ranks and be refused by its own log.
+
+**Fix.** A refusal keeps its cause, and `control.MayPass` decides whether trying again could help: the new `store.ErrUnavailable`, a failed connection, a 5xx or 429 of the platform, an input that changed while it was read, a failing or full disk, a port in use. Such an error is a failure, whoever marked it as a refusal. Python decides likewise for the footers and Delta logs that it reads itself, by the words of its libraries. `verify` keeps status 2 for an outage, since its 1 calls the output wrong.
+
+**Test.** `TestOnlyWhatCannotPassRefusesAJob` at the root, `TestAnOutageOfTheLocationIsNoRefusal` and `TestAnOutageIsNotTakenForALocationWithoutAJob` in internal/location, and python/tests/test_outage.py.
+
+**Cost.** A misspelt endpoint or host, and credentials that are missing on a machine without a metadata service, look like an outage, so they have status 1 and a schedule tries them again.

@@ -1,0 +1,89 @@
+package lockstep_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"syscall"
+	"testing"
+
+	"lockstep"
+	"lockstep/store"
+)
+
+// lookingProgram calls look wherever a program looks at its inputs, and refuses the job for its error.
+func lookingProgram(look func(where string) error) lockstep.Program {
+	return lockstep.Program{
+		Name: "looking", Version: "1", Step: func(context.Context, *lockstep.Round) error { return nil },
+		Inputs: func(context.Context, []byte) ([]lockstep.Input, any, error) { return nil, nil, look("listing") },
+		Forecast: func(context.Context, *lockstep.Saved) (lockstep.Forecast, error) {
+			return func(int) (*lockstep.Work, error) { return &lockstep.Work{Rounds: 1}, nil }, lockstep.Refuse(look("forecast"))
+		},
+		Plan: func(_ context.Context, s *lockstep.Saved) (*lockstep.Plan, error) {
+			return &lockstep.Plan{Commit: s.Round == 2}, lockstep.Refuse(look(fmt.Sprint("plan ", s.Round)))
+		},
+	}
+}
+
+func failingAt(place string, err error) lockstep.Program {
+	return lookingProgram(func(where string) error {
+		if where != place {
+			return nil
+		}
+		return fmt.Errorf("reading: %w", err)
+	})
+}
+
+func expectEnd(t *testing.T, what string, want lockstep.Status, result lockstep.Result, err error) {
+	t.Helper()
+	if result.Status != want || errors.Is(err, lockstep.ErrRefused) != (want == lockstep.Refused) {
+		t.Errorf("%s: the job %s with %v, and should have %s", what, result.Status, err, want)
+	}
+}
+
+func TestOnlyWhatCannotPassRefusesAJob(t *testing.T) {
+	t.Parallel()
+	for cause, want := range map[error]lockstep.Status{
+		store.ErrUnavailable: lockstep.Failed,
+		syscall.ESTALE:       lockstep.Failed,
+		&net.OpError{Op: "dial", Err: syscall.ECONNREFUSED}: lockstep.Failed,
+		os.ErrPermission:  lockstep.Refused,
+		store.ErrNotFound: lockstep.Refused,
+	} {
+		for place, workers := range map[string]int{"listing": 1, "plan 0": 1, "forecast": 0} {
+			job := lockstep.Job{Program: failingAt(place, cause), Workers: workers, Out: t.TempDir(), Platform: &lockstep.InProcess{}}
+			result, err := lockstep.Run(t.Context(), job)
+			expectEnd(t, place, want, result, err)
+			if place == "forecast" {
+				result, err = lockstep.DryRun(t.Context(), job)
+				expectEnd(t, "a dry run", want, result, err)
+			}
+		}
+	}
+}
+
+func TestAJobThatHasSavedARoundIsNotRefused(t *testing.T) {
+	t.Parallel()
+	job := lockstep.Job{Workers: 1, Out: t.TempDir(), Platform: &lockstep.InProcess{}}
+	run := func(place string, cause error, want lockstep.Status) {
+		job.Program = failingAt(place, cause)
+		result, err := lockstep.Run(t.Context(), job)
+		expectEnd(t, place, want, result, err)
+	}
+	run("plan 2", os.ErrInvalid, lockstep.Failed)
+	run("listing", store.ErrUnavailable, lockstep.Failed)
+	run("", nil, lockstep.Succeeded)
+}
+
+func TestAJobThatHasReplacedAnUnfinishedOneIsNotRefused(t *testing.T) {
+	t.Parallel()
+	for place, want := range map[string]lockstep.Status{"plan 2": lockstep.Failed, "": lockstep.Refused} {
+		job := lockstep.Job{Program: failingAt(place, os.ErrInvalid), Workers: 1, Out: t.TempDir(), Platform: &lockstep.InProcess{}}
+		_, _ = lockstep.Run(t.Context(), job)
+		job.Program, job.Args, job.Overwrite = failingAt("plan 1", os.ErrInvalid), []byte("another"), true
+		result, err := lockstep.Run(t.Context(), job)
+		expectEnd(t, "over a job that ended at "+place, want, result, err)
+	}
+}
