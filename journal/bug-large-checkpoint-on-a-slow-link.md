@@ -6,6 +6,6 @@
 
 **Fix.** A write fails only when the kernel has taken no byte of it for 10 s. The coordinator already counted bytes that arrive as a sign of life.
 
-**Test.** `TestAMessageIsSentForAsLongAsItIsTaken` and `TestAConnectionOnWhichNothingMovesIsGivenUp` in `internal/worker`.
+**Test.** `TestAMessageIsSentForAsLongAsItIsTaken` in `internal/worker`, and `TestAConnectionOnWhichNothingMovesIsGivenUp` in `internal/net/socket`.
 
 **Cost.** None. That job now takes 17 s.

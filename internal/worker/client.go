@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"lockstep/internal/build"
+	"lockstep/internal/net/socket"
 	"lockstep/internal/proto/control"
 	"lockstep/internal/proto/identity"
 	"lockstep/internal/proto/wire"
@@ -180,7 +181,7 @@ func (c *coordinatorClient) dial(ctx context.Context, address string) (*controlC
 		return nil, err
 	}
 	conn := &controlConn{address: address, tcp: tcp.(*net.TCPConn), broken: make(chan struct{})}
-	conn.tls = tls.Client(patientWriter{tcp, stallTimeout}, c.credential.TLS(identity.Only(identity.Coordinator)))
+	conn.tls = tls.Client(socket.PatientWriter{Conn: tcp, Timeout: stallTimeout}, c.credential.TLS(identity.Only(identity.Coordinator)))
 	ctx, cancel := context.WithTimeout(ctx, stallTimeout)
 	defer cancel()
 	if err := conn.tls.HandshakeContext(ctx); err != nil {
@@ -205,7 +206,7 @@ func (c *coordinatorClient) sendHello(ctx context.Context, conn *controlConn) (d
 	if err := wire.WriteMessage(conn.tls, hello); err != nil {
 		return down, err
 	}
-	return conn.receive(patientReader{conn.tls, stallTimeout})
+	return conn.receive(socket.PatientReader{Conn: conn.tls, Timeout: stallTimeout})
 }
 
 // use makes conn the current connection.

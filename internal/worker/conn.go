@@ -3,10 +3,8 @@ package worker
 import (
 	"bytes"
 	"crypto/tls"
-	"errors"
 	"io"
 	"net"
-	"os"
 	"time"
 
 	"lockstep/internal/proto/control"
@@ -43,36 +41,4 @@ func (conn *controlConn) receive(in io.Reader) (down control.Down, err error) {
 	}).Stop()
 	err = wire.ReadMessage(io.MultiReader(bytes.NewReader(first[:]), in), control.MaxMessage, &down)
 	return down, err
-}
-
-// patientReader fails a Read for which nothing comes within the timeout.
-type patientReader struct {
-	net.Conn
-	timeout time.Duration
-}
-
-func (r patientReader) Read(b []byte) (int, error) {
-	_ = r.SetReadDeadline(time.Now().Add(r.timeout))
-	defer func() { _ = r.SetReadDeadline(time.Time{}) }()
-	return r.Conn.Read(b)
-}
-
-// patientWriter fails a Write of which no more is taken within the timeout.
-type patientWriter struct {
-	net.Conn
-	timeout time.Duration
-}
-
-func (w patientWriter) Write(b []byte) (written int, err error) {
-	for movedAt := time.Now(); ; {
-		// The kernel wakes a writer only when there is much room, so we look for ourselves.
-		_ = w.SetWriteDeadline(time.Now().Add(pollInterval))
-		n, err := w.Conn.Write(b[written:])
-		if written += n; n > 0 {
-			movedAt = time.Now()
-		}
-		if !errors.Is(err, os.ErrDeadlineExceeded) || time.Since(movedAt) > w.timeout {
-			return written, err
-		}
-	}
 }

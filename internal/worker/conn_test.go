@@ -4,10 +4,8 @@ import (
 	"bytes"
 	"context"
 	"crypto/tls"
-	"errors"
 	"io"
 	"net"
-	"os"
 	"testing"
 	"time"
 
@@ -92,14 +90,5 @@ func TestAMessageIsSentForAsLongAsItIsTaken(t *testing.T) {
 	}
 	if err := wire.ReadMessage(io.MultiReader(&read, coordinator), control.MaxMessage, new(control.Up)); err != nil {
 		t.Error(err)
-	}
-}
-
-func TestAConnectionOnWhichNothingMovesIsGivenUp(t *testing.T) {
-	conn, _ := net.Pipe()
-	_, writing := patientWriter{conn, time.Millisecond}.Write([]byte{1})
-	_, reading := patientReader{conn, time.Millisecond}.Read([]byte{1})
-	if !errors.Is(writing, os.ErrDeadlineExceeded) || !errors.Is(reading, os.ErrDeadlineExceeded) {
-		t.Errorf("writing: %v; reading: %v", writing, reading)
 	}
 }

@@ -13,6 +13,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"lockstep/internal/net/socket"
 	"lockstep/internal/proto/identity"
 	"lockstep/internal/proto/wire"
 )
@@ -23,6 +24,8 @@ const maxUnauthenticated = 4096
 type Listener struct {
 	// Explain, if not nil, tells a worker of this deployment why it is refused.
 	Explain func(conn *tls.Conn, refusal error)
+	// WriteTimeout, if not zero, is how long a worker may take nothing of what is written to it.
+	WriteTimeout time.Duration
 
 	config   *tls.Config
 	acceptor *Acceptor
@@ -57,7 +60,11 @@ type Handler func(ctx context.Context, conn *tls.Conn, name identity.Name)
 // listeners, waits for the handlers and returns nil.
 func (l *Listener) Serve(ctx context.Context, listeners []net.Listener, handle Handler) error {
 	return l.acceptor.Serve(ctx, listeners, func(ctx context.Context, raw *Conn) {
-		conn := tls.Server(raw, l.config)
+		var beneath net.Conn = raw
+		if l.WriteTimeout != 0 {
+			beneath = socket.PatientWriter{Conn: raw, Timeout: l.WriteTimeout}
+		}
+		conn := tls.Server(beneath, l.config)
 		err := raw.handshake(conn)
 		var name identity.Name
 		if err == nil {

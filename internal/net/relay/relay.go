@@ -46,6 +46,7 @@ func New(authority *identity.Authority) (*Server, error) {
 	if err != nil {
 		return nil, err
 	}
+	l.WriteTimeout = writeTimeout
 	return &Server{listener: l, maxWorkers: descriptors.ForWorkers(socket.Limit()), workers: map[jobRank]*worker{}}, nil
 }
 

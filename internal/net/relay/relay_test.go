@@ -5,8 +5,10 @@ import (
 	"crypto/tls"
 	"errors"
 	"io"
+	"net"
 	"os"
 	"testing"
+	"time"
 
 	"lockstep/internal/proto/identity"
 	it "lockstep/internal/proto/identity/identitytest"
@@ -113,6 +115,28 @@ func TestASlowReceiverLosesNothing(t *testing.T) {
 	for i := range uint32(frames) {
 		if f := it.Must(b.next()); f.Tunnel() != i {
 			t.Fatalf("frame %d came in place %d", f.Tunnel(), i)
+		}
+	}
+}
+
+func TestAReceiverIsKeptForAsLongAsItReads(t *testing.T) {
+	t.Parallel()
+	const frames = 256 // far more than the kernel holds
+	attach := start(t)
+	a, b := attach(1, 0, 1), attach(1, 1, 1)
+	b.NetConn().(*net.TCPConn).SetReadBuffer(128 << 10)
+	go func() {
+		for range frames {
+			a.carry(b.Peer, string(make([]byte, wire.MaxCarry)))
+		}
+	}()
+	began := time.Now()
+	for i := range frames {
+		if time.Since(began) < writeTimeout+2*time.Second {
+			time.Sleep(time.Second)
+		}
+		if _, err := b.next(); err != nil {
+			t.Fatalf("after %d frames: %v", i, err)
 		}
 	}
 }

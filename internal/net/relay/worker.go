@@ -107,7 +107,6 @@ func (w *worker) write() {
 		if len(batch) == 0 {
 			batch = (&wire.Frame{Kind: wire.Ping, Job: w.name.Job, To: w.name.Peer}).AppendEnvelope(batch, 0)
 		}
-		_ = w.conn.SetWriteDeadline(time.Now().Add(writeTimeout))
 		if _, err := w.conn.Write(batch); err != nil {
 			return
 		}

@@ -70,6 +70,7 @@ func New(authority *identity.Authority, options Options) (*Server, error) {
 		return nil, err
 	}
 	s := &Server{id: rand.Text(), listener: l, options: options, jobs: map[jobKey]*roster{}, places: map[place]int{}}
+	l.WriteTimeout = writeTimeout
 	l.Explain = func(conn *tls.Conn, refusal error) { _ = s.send(conn, greeting{Refusal: refusal.Error()}) }
 	return s, nil
 }
@@ -205,7 +206,7 @@ func (s *Server) sendUpdates(ctx context.Context, conn *tls.Conn, roster *roster
 		case <-ctx.Done():
 			return
 		case <-heartbeats:
-			if write(conn, update{}) != nil {
+			if wire.WriteMessage(conn, update{}) != nil {
 				return
 			}
 			continue
@@ -234,11 +235,6 @@ func (s *Server) receiveCalls(ctx context.Context, conn *tls.Conn, roster *roste
 
 func (s *Server) send(conn *tls.Conn, message any) error {
 	s.messages.Add(1)
-	return write(conn, message)
-}
-
-func write(conn *tls.Conn, message any) error {
-	_ = conn.SetWriteDeadline(time.Now().Add(writeTimeout))
 	return wire.WriteMessage(conn, message)
 }
 
