@@ -139,10 +139,7 @@ func (s *submission) chooseWorkers(ctx context.Context) error {
 		return e, err
 	})
 	// A frozen worker keeps its place in the quota, so its replacement needs another, or a spare.
-	// Lab hosts say only how many they take, which may be their quota.
-	_, elsewhere := s.Platform.(sizedPlatform)
-	atQuota := s.Workers == s.quota || elsewhere && s.quota == 0 && s.Workers == s.mostWorkers
-	if err == nil && atQuota && s.Workers > 1 && s.spares() == 0 {
+	if err == nil && s.Workers == s.quota && s.Workers > 1 && s.spares() == 0 {
 		if e, _, err := s.estimate(s.Workers - 1); err == nil && e.MemoryNeeded <= s.Memory {
 			s.Workers--
 		}

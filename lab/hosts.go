@@ -47,8 +47,14 @@ func (h Hosts) Limits(j lockstep.Job) lockstep.Limits {
 // WorkerMemory returns the least that a host gives a worker, or zero if none says.
 func (h Hosts) WorkerMemory(ctx context.Context) int64 { return h.remote().WorkerMemory(ctx) }
 
-// Quota does not ask the hosts, since they run more workers than they expect.
-func (h Hosts) Quota(context.Context) (int, bool) { return h.Concurrency, h.Concurrency > 0 }
+// Quota is known if every host has one of its own. Otherwise they run more workers than they expect.
+func (h Hosts) Quota(ctx context.Context) (int, bool) {
+	if h.Concurrency > 0 {
+		return h.Concurrency, true
+	}
+	quota := h.remote().HostsQuota(ctx)
+	return quota, quota > 0
+}
 
 func (h Hosts) MostWorkers(ctx context.Context, j lockstep.Job) (int, error) {
 	return h.remote().Capacity(ctx, cmp.Or(j.Workers, h.Concurrency))

@@ -65,6 +65,9 @@ func (sv *supervisor) AtQuota() bool { return len(sv.quota) == cap(sv.quota) }
 // Capacity implements function.Platform.
 func (sv *supervisor) Capacity() int { return min(sv.config.Workers, cap(sv.quota)) }
 
+// Quota implements function.Platform.
+func (sv *supervisor) Quota() int { return sv.config.Concurrency }
+
 // Memory implements function.Platform.
 func (sv *supervisor) Memory() int64 { return sv.config.Memory }
 

@@ -107,8 +107,8 @@ func TestALabHostInTheCloudServesOneJobAfterAnother(t *testing.T) {
 	command.Succeed(t, env, "gen", "--out", bucket+"/data", "--variants", "100000", "--samples", "15000")
 	for _, out := range []string{"/first", "/second"} {
 		flags := []string{"--left", bucket + "/data/variants", "--right", bucket + "/data/samples", "--on", "sample_id", "--out", bucket + out}
-		// On such links more workers would be faster, but the host allows three.
-		expect(t, command.Run(t, env, line("join", flags, "--hosts", address, "--link-rate", "1mbit", "--dry-run")...), 0, "workers   3;")
+		// On such links more workers would be faster, but the host allows three, and one place is left for a replacement.
+		expect(t, command.Run(t, env, line("join", flags, "--hosts", address, "--link-rate", "1mbit", "--dry-run")...), 0, "workers   2;")
 		expect(t, command.Run(t, env, line("join", flags, "--workers", "3", "--hosts", address, "--cloud", "aws")...), 0, "models Lambda, and S3")
 		expect(t, command.Run(t, env, line("verify", flags)...), 0)
 	}
@@ -158,4 +158,17 @@ func TestTheMetricsPortAnswersShortRequestsOnly(t *testing.T) {
 	if !answered(2<<10) || !answered(3<<10) || answered(4<<10) {
 		t.Error("the limit is not 4 KiB for each request")
 	}
+}
+
+func TestAJobGoesByItsHostsMemoryAndQuota(t *testing.T) {
+	t.Parallel()
+	flags, _ := tables(t)
+	d, host := &deployment{t: t, ctx: t.Context(), env: []string{secretSetting}}, freeAddress(t)
+	d.start("lab-host", "--no-namespaces", "--listen", host, "--memory", "512MiB", "--concurrency", "3", "--events", t.TempDir()+"/workers")
+	await(t, "the host to listen", func() bool {
+		conn, err := net.Dial("tcp", host)
+		return err == nil && conn.Close() == nil
+	})
+	// On such slow links every further worker saves time.
+	expect(t, command.Run(t, d.env, line("join", flags, "--hosts", host, "--link-rate", "1mbit", "--dry-run")...), 0, "workers   2;", "has 512 MiB")
 }

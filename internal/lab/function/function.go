@@ -34,11 +34,13 @@ type Platform interface {
 	AtQuota() bool
 	// Capacity returns how many workers the function is set up to run at once.
 	Capacity() int
+	// Quota returns how many it may run at once, or zero if there is no limit.
+	Quota() int
 	// Memory returns the bytes that a worker has.
 	Memory() int64
 }
 
-// Invoker answers Invoke, GetFunctionConcurrency and GetFunctionConfiguration for one function. A synchronous
+// Invoker answers Invoke for one function, and the questions about its size and quota. A synchronous
 // call is throttled as on Lambda, but starts no worker: a launcher makes one only
 // to ask about the quota.
 func Invoker(name string, platform Platform) http.Handler {
@@ -70,6 +72,9 @@ func Invoker(name string, platform Platform) http.Handler {
 	})
 	mux.HandleFunc("GET /2015-03-31/functions/{name}/configuration", func(w http.ResponseWriter, _ *http.Request) {
 		_ = json.NewEncoder(w).Encode(map[string]int64{"MemorySize": platform.Memory() >> 20})
+	})
+	mux.HandleFunc("GET /2016-08-19/account-settings", func(w http.ResponseWriter, _ *http.Request) {
+		_ = json.NewEncoder(w).Encode(map[string]map[string]int{"AccountLimit": {"ConcurrentExecutions": platform.Quota()}})
 	})
 	return mux
 }

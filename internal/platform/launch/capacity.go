@@ -74,14 +74,39 @@ func (l *Launcher) Memory(ctx context.Context) int64 {
 	if l.hosts == nil {
 		return ask()
 	}
-	sizes := make([]int64, len(l.hosts.all))
-	var asking sync.WaitGroup
-	for i, host := range l.hosts.all {
-		asking.Go(func() { sizes[i] = ask(at(host, 0)) })
-	}
-	asking.Wait()
-	if sizes = slices.DeleteFunc(sizes, func(size int64) bool { return size == 0 }); len(sizes) == 0 {
+	sizes := slices.DeleteFunc(l.askHosts(ask), func(size int64) bool { return size == 0 })
+	if len(sizes) == 0 {
 		return 0
 	}
 	return slices.Min(sizes)
+}
+
+// HostsQuota returns the sum of the lab hosts' quotas, or zero unless all have one and say so.
+func (l *Launcher) HostsQuota(ctx context.Context) (total int) {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	for _, quota := range l.askHosts(func(options ...func(*lambda.Options)) int64 {
+		account, err := l.client.GetAccountSettings(ctx, nil, options...)
+		if err != nil || account.AccountLimit == nil {
+			return 0
+		}
+		return int64(account.AccountLimit.ConcurrentExecutions)
+	}) {
+		if quota == 0 {
+			return 0
+		}
+		total += int(quota)
+	}
+	return total
+}
+
+// askHosts puts a question to all lab hosts at once.
+func (l *Launcher) askHosts(ask func(...func(*lambda.Options)) int64) []int64 {
+	answers := make([]int64, len(l.hosts.all))
+	var asking sync.WaitGroup
+	for i, host := range l.hosts.all {
+		asking.Go(func() { answers[i] = ask(at(host, 0)) })
+	}
+	asking.Wait()
+	return answers
 }

@@ -84,6 +84,15 @@ func (r Remote) WorkerMemory(ctx context.Context) int64 {
 	return launcher.Memory(ctx)
 }
 
+// HostsQuota returns the sum of the lab hosts' quotas, or zero unless all have one and say so.
+func (r Remote) HostsQuota(ctx context.Context) int {
+	launcher, err := r.launcher(ctx)
+	if err != nil {
+		return 0
+	}
+	return launcher.HostsQuota(ctx)
+}
+
 func (r Remote) launcher(ctx context.Context) (*launch.Launcher, error) {
 	secret, err := r.secret()
 	if err != nil {
