@@ -15,9 +15,9 @@ import (
 // source is what Lockstep is built from. An executable carries it only to hash it: no other
 // mark is the same for every processor and every way of building, and changes with every edit.
 //
-//go:embed go.mod *.go cmd/lockstep/*.go lab/*.go store/*.go join/*.go join/internal/*/*.go
-//go:embed internal/*/*.go internal/*/*/*.go internal/parquet/internal/*/*.go
-//go:embed python/*.go python/src/lockstep/*.py internal/platform/deploy/*.py internal/report/htmlreport/*.html
+//go:embed go.mod [a-z]*.go cmd/lockstep/[a-z]*.go lab/[a-z]*.go store/[a-z]*.go join/[a-z]*.go join/internal/*/[a-z]*.go
+//go:embed internal/*/[a-z]*.go internal/*/*/[a-z]*.go internal/parquet/internal/*/[a-z]*.go
+//go:embed python/[a-z]*.go python/src/lockstep/[_a-z]*.py internal/platform/deploy/[_a-z]*.py internal/report/htmlreport/*.html
 var source embed.FS
 
 var library = sync.OnceValue(func() string {

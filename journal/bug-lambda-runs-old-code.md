@@ -17,6 +17,6 @@ for its source, and believes it only if Go builds the very same executable from 
 **Test.** `TestAFunctionRunsOnlyTheSourceThatWasSubmitted` in test/lambda, `TestAWorkerOfAnotherBuildGetsNoRankAndEndsTheRun` in internal/coordinator, and those
 of internal/build.
 
-**Cost.** The protocol's version is 7. An executable carries Lockstep's source. `run` and `deploy` of a directory list and hash its files, and a submitter
+**Cost.** The protocol's version is 7. An executable carries Lockstep's source, which is 2.9 MB, or 0.9 MB compressed. `run` and `deploy` of a directory list and hash its files, and a submitter
 without a stamp links itself again before it launches workers elsewhere. One whose source is not at hand accepts only its own executable, though the function's
 source may be the same: Go records nothing by which to tell. Any edit of Lockstep, even of a comment, needs a new deployment.
