@@ -134,6 +134,7 @@ def test_a_job_keeps_the_source_that_it_was_submitted_with(run):
         ("r.all_reduce((1.0 if r.rank else float('nan'), r.rank), 'max')", "not defined"),
         ("r.shuffle({'k': [__import__('decimal').Decimal('0.1') if r.rank else 0.1]}, by='k')", "would change its values"),
         ("import pandas; r.shuffle({'k': pandas.Categorical([1], [1, 2] if r.rank else [2, 1], True)}, 'k')", "ordered categ"),
+        ("import polars; r.write(polars.DataFrame({'v': [object()]}))", "addresses"),
         ("r.shuffle({'k': ['a' if r.rank else b'a']}, by='k')", "would change its values"),
         ("r.write({'total': [sum([0.4] * r.rank)]})", "rank 1 wrote the column total as double.* rank 0, has it as int64"),
         ("r.write({'a': [1]} | ({'b': [1]} if r.number == 2 else {})); return r.number < 2", "no such column"),

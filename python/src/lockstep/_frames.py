@@ -1,6 +1,7 @@
 """What pandas keeps in a table's metadata. That describes one table, and would be taken for that of all ranks' rows."""
 
 import json
+import sys
 from collections.abc import Sequence
 from typing import Any
 
@@ -11,29 +12,41 @@ UNNAMED_INDEX = "__index_level_0__"
 
 def as_table(value: Any) -> pa.Table:
     """Is `pyarrow.table`, but evenly spaced labels of rows are a column like any others, unless they are 0, 1, 2 and unnamed."""
+    polars = sys.modules.get("polars")
+    if polars and isinstance(value, polars.DataFrame) and polars.Object in value.dtypes:
+        raise TypeError("a Polars column of type Object cannot be made a table: Arrow would get the objects' addresses")
     table = value if isinstance(value, pa.Table) else pa.table(value)
     described = table.schema.pandas_metadata or {}
-    ranges = [index for index in described.get("index_columns", []) if isinstance(index, dict)]
-    if not ranges:
+    levels = described.get("index_columns", [])
+    if all(isinstance(level, str) for level in levels):
         return table
-    name, labels = ranges[0]["name"], range(ranges[0]["start"], ranges[0]["stop"], ranges[0]["step"])
-    table = table.replace_schema_metadata(_with(table.schema, described | {"index_columns": []}))
-    if len(labels) != table.num_rows:
-        return table  # The metadata is left from a table that this one was made of.
-    if name is None and (isinstance(value, pa.Table) or labels == range(len(labels))):
-        return table
-    return with_index(table, name, labels)
+    index = []
+    for number, level in enumerate(levels):
+        if isinstance(level, str):
+            index.append(level)
+            continue
+        labels = range(level["start"], level["stop"], level["step"])
+        if len(labels) != table.num_rows:
+            continue  # The metadata is left from a table that this one was made of.
+        if level["name"] is not None or len(levels) > 1 or not isinstance(value, pa.Table) and labels != range(len(labels)):
+            table = _with_level(table, described, number, level["name"], labels)
+            index.append(table.column_names[-1])
+    return table.replace_schema_metadata(_with(table.schema, described | {"index_columns": index}))
 
 
-def with_index(table: pa.Table, name: Any, labels: range) -> pa.Table:
-    """Adds the column that pyarrow makes of an index."""
-    column = UNNAMED_INDEX if name is None or str(name) in table.column_names else str(name)
+def numbered(table: pa.Table) -> pa.Table:
+    """Makes a column of the index 0, 1, 2."""
     described = table.schema.pandas_metadata
-    described["index_columns"] = [column]
-    described["columns"].append(
-        {"name": name, "field_name": column, "pandas_type": "int64", "numpy_type": "int64", "metadata": None}
-    )
-    return table.append_column(column, pa.array(labels, pa.int64())).replace_schema_metadata(_with(table.schema, described))
+    table = _with_level(table, described, 0, None, range(table.num_rows))
+    return table.replace_schema_metadata(_with(table.schema, described | {"index_columns": [UNNAMED_INDEX]}))
+
+
+def _with_level(table: pa.Table, described: dict[str, Any], number: int, name: Any, labels: range) -> pa.Table:
+    """Adds the column that pyarrow makes of one level of an index, and its description."""
+    column = f"__index_level_{number}__" if name is None or str(name) in table.column_names else str(name)
+    entry = {"name": name, "field_name": column, "pandas_type": "int64", "numpy_type": "int64", "metadata": None}
+    described["columns"].append(entry)
+    return table.append_column(column, pa.array(labels, pa.int64()))
 
 
 def index_of(schema: pa.Schema) -> list[str]:

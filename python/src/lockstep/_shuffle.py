@@ -40,7 +40,7 @@ def agree(table: pa.Table, described: Sequence[Description], hasher: Hasher) -> 
         and table.schema.pandas_metadata
         and not _frames.index_of(table.schema)
     ):
-        table = _frames.with_index(table, None, range(table.num_rows))  # Other ranks' rows have labels, so these keep theirs.
+        table = _frames.numbered(table)  # Other ranks' rows have labels, so these keep theirs.
     table = _columns.conform(table, schema, hasher.of)
     return _columns.in_one_order(table, dict.fromkeys(order for _, orders in described for order in orders))
 

@@ -9,7 +9,7 @@ from collections.abc import Callable, Iterator
 
 from lockstep._worker import Worker
 
-FIRST_PAUSE, LONGEST_PAUSE = 0.001, 0.5  # seconds
+FIRST_PAUSE, LONGEST_PAUSE = 0.01, 0.5  # seconds
 
 
 class Turns:
@@ -61,8 +61,14 @@ def await_threads(held: Callable[[], object]) -> None:
 
     If the round were saved without them, a file that one is about to write could be lost with nobody left to say so.
     """
-    pause = FIRST_PAUSE
-    while held() is not None and any(map(_is_at_work, threading.enumerate())):
+    pause, calm = FIRST_PAUSE, False
+    while held() is not None and (
+        threads := [t for t in threading.enumerate() if not t.daemon and t is not threading.current_thread()]
+    ):
+        # It takes two looks: a thread that has just been given a task looks idle until it runs.
+        was_calm, calm = calm, not any(map(_is_at_work, threads))
+        if was_calm and calm:
+            return
         time.sleep(pause)
         if pause < LONGEST_PAUSE <= 2 * pause:
             gc.collect()  # A cycle may be all that holds it.
@@ -72,7 +78,7 @@ def await_threads(held: Callable[[], object]) -> None:
 def _is_at_work(thread: threading.Thread) -> bool:
     """The threads of an executor last for as long as it does, also while it has no task."""
     frame = sys._current_frames().get(thread.ident or 0)
-    if frame is None or thread.daemon or thread is threading.current_thread():
+    if frame is None:
         return False
     if frame.f_globals.get("__name__") == "concurrent.futures.thread" and frame.f_code.co_name == "_worker":
         return not frame.f_locals["work_queue"].empty()

@@ -32,6 +32,9 @@ def labels(r):
         for index in (pd.RangeIndex(3 * r.rank, 3 * r.rank + 3), pd.Index([9, 0, 5]) if r.rank == 2 else pd.RangeIndex(3)):
             got = at_one_rank(r, pd.DataFrame({"copy": index}, index=index.rename(name)))
             assert got.index.name == name and list(got.index) == list(got["copy"]) and len(got) == 3 * r.ranks
+    levels = pd.MultiIndex.from_arrays([range(3), ["a", "b", "c"]], names=["n", None])
+    got = at_one_rank(r, pd.DataFrame(index=levels))
+    assert got.index.names == levels.names and list(got.index) == list(levels) * r.ranks
     assert r.shuffle(pd.DataFrame({"k": range(r.rank)}), by="k").column_names == ["k"]
 
 
