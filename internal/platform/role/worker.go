@@ -42,7 +42,7 @@ func work(programs []Program, own build.ID) int {
 	// Its connections, and what it has learnt of the store, last from one invocation to the next.
 	stores := store.NewClient(store.Limits{})
 	host := worker.Host{
-		Events:   event.NewRecorder(os.Stdout, string(identity.Worker)),
+		Events:   event.NewRecorder(claimStdout(), string(identity.Worker)),
 		Build:    own,
 		Programs: map[string]worker.Program{},
 		Prepare:  func(s *control.Settings) { prepare(s, stores) },

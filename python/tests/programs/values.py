@@ -2,6 +2,7 @@
 
 import copyreg
 import dataclasses
+import itertools
 
 import numpy as np
 import pyarrow as pa
@@ -30,6 +31,16 @@ def step(r):
         got = r.all_gather(pickled)[-1]
         assert type(got) is type(pickled) and got.tolist() == pickled.tolist()
     assert r.all_gather(None) == [None] * r.ranks and r.broadcast(b"") == b""
+
+    twice = pa.DictionaryArray.from_arrays([1, 0], pa.array([7, 9]).dictionary_encode())
+    assert r.broadcast(pa.table({"v": twice}))["v"].to_pylist() == [9, 7]
+    assert r.broadcast(r.rank, root=pa.scalar(1)) == 1
+    assert r.deliver({pa.scalar((r.rank + 1) % r.ranks): "hello"}) == {(r.rank - 1) % r.ranks: "hello"}
+    for op, holder in itertools.product(("min", "max"), range(r.ranks)):
+        mine = np.nan if r.rank == holder else float(r.rank)
+        assert np.isnan(r.all_reduce(mine, op)) and np.isnan(r.scan(mine, op)) == (r.rank >= holder)
+        assert np.isnan(r.all_reduce(np.full(70_000, mine), op)).all()
+    assert r.all_reduce(1, (lambda a, b: a + b) if r.rank else (lambda x, y: x + y)) == r.ranks
 
     for kind in (np.ndarray, pa.Table):
         copyreg.pickle(kind, lambda _: 1 / 0)
