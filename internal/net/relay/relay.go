@@ -53,7 +53,7 @@ func New(authority *identity.Authority) (*Server, error) {
 		return nil, err
 	}
 	s := &Server{Log: os.Stderr, listener: l, maxWorkers: descriptors.ForWorkers(socket.Limit()), workers: map[jobRank]*worker{}}
-	l.Explain = s.explain
+	l.WriteTimeout, l.Explain = writeTimeout, s.explain
 	return s, nil
 }
 
