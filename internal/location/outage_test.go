@@ -3,6 +3,7 @@ package location_test
 import (
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
@@ -61,7 +62,8 @@ func TestStatusNamesWhatIsGoneFromAFinishedJobsLog(t *testing.T) {
 	for _, from := range []int{0, -1} {
 		simulate(t, modelOfS3, 0, func(w *world) {
 			w.finish("job", false)
-			entries := w.keys("/log/")
+			entries := slices.DeleteFunc(w.keys(""), func(key string) bool { return !strings.Contains(key, "/log/") })
+			slices.Sort(entries)
 			delete(w.store.(*bucket).objects, entries[(from+len(entries))%len(entries)])
 			if status, err := location.ReadStatus(w.Context(), w.store); !strings.Contains(fmt.Sprint(err), "is gone") {
 				w.violate("got %+v and %v", status, err)
