@@ -68,6 +68,10 @@ func (r *Round) Save(name string, data []byte) { r.r.Save(wire.Escape(name), tru
 // and always from the store.
 func (r *Round) SaveLarge(name string, parts ...[]byte) { r.r.Save(wire.Escape(name), false, parts...) }
 
+// AwaitSaves returns once all that the step has saved so far is in the store, so that
+// its memory is free again. It must not be called at the same time as a save.
+func (r *Round) AwaitSaves() error { return r.r.AwaitSaves() }
+
 // Milestone is SaveLarge for state from which the step can go on. It must be called between
 // two collectives. Once every rank's is durable, a replacement need not repeat the collectives
 // before it: see [Round.Resume]. If the step has already begun a file, made its Report or saved

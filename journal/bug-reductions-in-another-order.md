@@ -4,8 +4,8 @@
 
 **Cause.** The workers compare collectives, and the op is known only to Python.
 
-**Fix.** Each value of a reduction carries its rank and its op, and whoever combines or receives it compares that with its own. A function is known by its bytecode and the names that it uses, so one that is written in two branches is the same. A shuffle's keys are compared in the same way, and so is `reduce_scatter` with `all_to_all`.
+**Fix.** Each value of a reduction carries its rank and its op, and whoever combines or receives it compares that with its own. A function is known by its bytecode and the constants and names that it uses, so one that is written in two branches is the same. A shuffle's keys are compared in the same way, and so is `reduce_scatter` with `all_to_all`.
 
 **Test.** `test_a_mistake_fails_the_job_at_once`. `python/tests/programs/values.py` has a function that is written twice.
 
-**Cost.** A few dozen bytes with each value. Ranks that compute the same with different code now fail the job. Functions that differ only in a constant or in what they close over are still taken for the same.
+**Cost.** A few dozen bytes with each value. Ranks that compute the same with different code now fail the job. Functions that differ only in what they close over, or in a function that they define, are still taken for the same.

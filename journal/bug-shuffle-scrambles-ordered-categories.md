@@ -4,7 +4,7 @@
 
 **Cause.** Arrow merges dictionaries in the order of arrival, and leaves them marked as ordered.
 
-**Fix.** The ranks' orders go with their schemas. All take the one that includes the others or, if each is in the order of its values, as pandas makes them, that order. Otherwise the call raises.
+**Fix.** The ranks' orders go with their schemas. All take the one order that agrees with them. If they leave it open, numbers and times that are sorted on each rank stay sorted. Otherwise the call raises: `low, mid` and `high` are each sorted too, but not together.
 
 **Test.** `ordered_categories` in `python/tests/programs/tables.py`, and `test_a_mistake_fails_the_job_at_once`.
 

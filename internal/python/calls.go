@@ -10,6 +10,9 @@ import (
 // stateName is that of a rank's one value.
 const stateName = "state"
 
+// pieceName is that of a piece of a value which is too large for the worker to hold as well.
+func pieceName(n int64) string { return fmt.Sprint(stateName, "-", n) }
+
 // serve carries out a call. Values are bytes that only Python reads.
 func (s *session) serve(ctx context.Context, call message) (message, error) {
 	root, value := lockstep.Rank(call.number), call.first()
@@ -41,6 +44,12 @@ func (s *session) serve(ctx context.Context, call message) (message, error) {
 		return answer(), nil
 	case "load":
 		return optional(s.Load(ctx, stateName))
+	case "save_piece":
+		err := s.AwaitSaves() // So the worker holds two pieces at most.
+		s.SaveLarge(pieceName(call.number), value)
+		return answer(), err
+	case "load_piece":
+		return optional(s.Load(ctx, pieceName(call.number)))
 	case "write":
 		return answer(), s.write(ctx, call)
 	}

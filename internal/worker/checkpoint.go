@@ -70,6 +70,9 @@ func (s *stateCache) take(name, key string) ([]byte, bool) {
 // maxEarlierSaves limits what a milestone names, since it is in every heartbeat.
 const maxEarlierSaves = 64
 
+// AwaitSaves returns once the uploads of all saves so far have ended.
+func (r *Round) AwaitSaves() error { return r.uploads.Wait() }
+
 // Milestone is a Save from which a replacement may go on: see control.Milestone.
 func (r *Round) Milestone(name string, parts ...[]byte) {
 	r.Save(name, false, parts...)

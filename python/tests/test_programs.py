@@ -135,6 +135,9 @@ def test_a_job_keeps_the_source_that_it_was_submitted_with(run):
         ("r.shuffle({'k': [__import__('decimal').Decimal('0.1') if r.rank else 0.1]}, by='k')", "would change its values"),
         ("import pandas; r.shuffle({'k': pandas.Categorical([1], [1, 2] if r.rank else [2, 1], True)}, 'k')", "ordered categ"),
         ("import polars; r.write(polars.DataFrame({'v': [object()]}))", "addresses"),
+        ("import pandas; r.shuffle({'k': pandas.Categorical(['low' if r.rank else 'high'], ordered=True)}, 'k')", "ordered cat"),
+        ("import pandas as p; r.write(p.DataFrame({'t': [p.Period('2020-01', 'MMD'[r.rank])]}))", "column t as"),
+        ("r.all_reduce((1, 2), (lambda a, b: a * 2) if r.rank else (lambda a, b: a * 3))", "same collectives"),
         ("r.shuffle({'k': ['a' if r.rank else b'a']}, by='k')", "would change its values"),
         ("r.write({'total': [sum([0.4] * r.rank)]})", "rank 1 wrote the column total as double.* rank 0, has it as int64"),
         ("r.write({'a': [1]} | ({'b': [1]} if r.number == 2 else {})); return r.number < 2", "no such column"),
@@ -275,15 +278,19 @@ def test_the_command_does_not_wait_for_a_process_that_a_step_detaches(run):
         os.kill(int(pathlib.Path("detached").read_text()), signal.SIGKILL)
 
 
-def test_a_state_is_saved_and_loaded_without_copies(run):
+def test_a_state_may_fill_the_step_s_memory_and_outlasts_its_worker(run):
     program = """
         import numpy as np, pyarrow as pa
         def step(r):
-            table, rounds = r.load() or (pa.table({"n": np.arange(r.memory // 2 // 8)}), 0)
-            r.save((table, rounds + 1))
+            rows = r.memory * 9 // 10 // 8
+            table, rounds = r.load() or (pa.table({"n": np.arange(rows)}), 0)
+            assert rounds == r.number - 1 and table["n"].chunk(0).to_numpy().sum() == rows * (rows - 1) // 2
+            r.save((table, r.number))
+            if r.number == 2 and first(r, 0):
+                os._exit(9)
             return r.number < 2
         """
-    assert run(program, workers=1, memory="1GiB").report["replacements"] == 0
+    assert run(program, workers=1, memory="1GiB").report["replacements"] == 1
 
 
 def test_what_is_no_program(run):

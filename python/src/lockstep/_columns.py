@@ -2,6 +2,8 @@
 
 from __future__ import annotations
 
+import contextlib
+import graphlib
 import itertools
 from collections.abc import Iterable, Sequence
 from typing import Any, NamedTuple
@@ -134,11 +136,20 @@ def _is_ordered(a: pa.Array) -> bool:
 
 
 def _common_order(path: Path, orders: Sequence[pa.Array]) -> pa.Array:
-    """Returns the order that includes the others or, if each is that of the values, as pandas makes them, that one."""
-    longest = max(orders, key=len)
-    places = [pc.index_in(order, longest).to_pylist() for order in orders]
-    if all(None not in each and all(a <= b for a, b in itertools.pairwise(each)) for each in places):
-        return longest
-    if all(order == order.sort() for order in orders):
-        return pa.concat_arrays(orders).unique().sort()
+    """Returns the one order that agrees with all. If they leave it open, numbers and times keep their own; words have none."""
+    entries = pa.concat_arrays(orders).unique()
+    sorter = graphlib.TopologicalSorter[int]({n: [] for n in range(len(entries))})
+    for order in orders:
+        for earlier, later in itertools.pairwise(pc.index_in(order.unique(), entries).to_pylist()):
+            sorter.add(later, earlier)
+    places: list[int] = []
+    with contextlib.suppress(graphlib.CycleError):
+        sorter.prepare()
+        while len(ready := sorter.get_ready()) == 1:
+            places += ready
+            sorter.done(*ready)
+    if len(places) == len(entries):
+        return entries.take(places)
+    if not _arrow.is_text(entries.type) and all(order == order.sort() for order in orders):
+        return entries.sort()
     raise TypeError(f"the ordered categories of column {path[0]!r} differ between the tables: give all of them the same")

@@ -28,7 +28,8 @@ def describe(op: Any) -> str:
     if isinstance(op, functools.partial):
         return describe(op.func)
     if code := getattr(op, "__code__", None):
-        return f"a function whose code has the hash {zlib.crc32(code.co_code + ' '.join(code.co_names).encode()):08x}"
+        constants = [c for c in code.co_consts if isinstance(c, int | float | str) and c != op.__doc__]
+        return f"a function whose code has the hash {zlib.crc32(ascii((code.co_code, code.co_names, constants)).encode()):08x}"
     return f"the function {getattr(op, '__name__', type(op).__name__)}"
 
 

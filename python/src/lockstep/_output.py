@@ -2,6 +2,7 @@
 
 import json
 import pickle
+import zlib
 from collections.abc import Sequence
 from typing import Any, NamedTuple
 
@@ -52,6 +53,8 @@ def _decode_durations(a: pa.Array, _: Path) -> pa.Array | None:
 
 def _plain(t: pa.DataType) -> pa.DataType:
     """Returns one type for all that Parquet stores alike."""
+    if isinstance(t, pa.BaseExtensionType):  # Its name leaves out its parameters, and its class may not be picklable.
+        return pa.opaque(t.storage_type, t.extension_name, f"{zlib.crc32(pa.schema([('', t)]).serialize()):08x}")
     if _arrow.is_text(t):
         return pa.string()
     if types.is_large_binary(t) or types.is_binary_view(t):

@@ -14,7 +14,7 @@ from collections.abc import Callable, Iterable, Mapping, Sequence, Set
 from dataclasses import dataclass
 from typing import TYPE_CHECKING, Any, TypeVar
 
-from lockstep import _ops
+from lockstep import _ops, _state
 from lockstep._ops import Op
 from lockstep._turns import Turns, await_threads
 from lockstep._values import decode, encode, is_array, trailer, without_trailer
@@ -129,11 +129,15 @@ class Round:
 
     def save(self, v: object) -> None:
         """Sets this rank's state for all later rounds."""
-        self._call("save", 0, [v])
+        part = encode(v)
+        with self._turn() as worker:
+            _state.save(worker, part, self.memory)
 
     def load(self) -> Any:
         """Returns what this rank last saved in an earlier round, or None."""
-        return next(iter(self._call("load")), None)
+        with self._turn() as worker:
+            data = _state.load(worker)
+        return None if data is None else decode(data)
 
     def write(self, table: Any) -> None:
         """Adds a Parquet file to the job's output. The table may be anything that `pyarrow.table` takes."""

@@ -60,13 +60,13 @@ class Worker:
         return Message(name.rstrip(b"\0").decode(), number, [self._read(size) for size in sizes])
 
     def _read(self, size: int) -> Data:
-        data = _allocate(size)
+        data = allocate(size)
         if self._in.readinto(data) != size:
             raise SystemExit("the worker has gone")
         return data
 
 
-def _allocate(size: int) -> Data:
+def allocate(size: int) -> Data:
     """Touching small pages for the first time takes longer than the transfer that fills them."""
     if size < LARGE:
         return bytearray(size)

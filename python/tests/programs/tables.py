@@ -58,6 +58,7 @@ def ordered_categories(r):
 
     assert order(list(range(r.rank, 200, r.ranks))) == list(range(200))
     assert order(["low", "mid", "high"] if r.rank == 2 else ["low", "high"]) == ["low", "mid", "high"]
+    assert order(["low", "mid"] if r.rank else ["mid", "high"]) == ["low", "mid", "high"]
 
 
 def struct_keys(r):
