@@ -26,7 +26,7 @@ func namedInputs(source []byte, args string) (urls []string) {
 // listInputs returns the files at or below each URL, and a hash of their names and versions.
 func listInputs(ctx context.Context, urls []string) (files []lockstep.Input, hash string, _ error) {
 	for _, url := range urls {
-		place, err := store.Open(ctx, wire.Unescape(url))
+		place, err := store.Open(ctx, strings.TrimPrefix(wire.Unescape(url), "file://"))
 		if err != nil {
 			return nil, "", err
 		}
