@@ -198,3 +198,7 @@ def test_a_setting_that_asks_for_a_dry_run_does_not_pass_for_a_join(keys, monkey
     monkeypatch.setenv("LOCKSTEP_DRY_RUN", "true")
     with pytest.raises(lockstep.Refused, match="LOCKSTEP_DRY_RUN"):
         lockstep.join(keys, keys, **SMALL)
+
+
+def test_a_bucket_has_one_slash_after_it_as_for_the_command():
+    assert _urls.url("s3://bucket//out/") == "s3://bucket/out"

@@ -55,7 +55,7 @@ var mutants = []mutant{
 	{1, "publish _SUCCESS without reading the claim", publish, "if err := o.checkInCharge(ctx, log); err != nil {\n\t\treturn err\n\t}\n\treturn o.Store", "return o.Store", location},
 	{1, "leave _SUCCESS in an emptied location", publish, "err = o.confirm(ctx)", "", location},
 	{1, "overwrite without reading the claim", publish, "err = o.checkInCharge(ctx, log)", "", location},
-	{1, "publish _SUCCESS without reading the log", publish, "err := o.checkInCharge(ctx, log)", "err := o.Check(ctx)", location},
+	{1, "publish _SUCCESS without reading the log", publish, "checkInCharge(ctx, log); err != nil {\n\t\treturn err\n\t}\n\treturn o.Store", "Check(ctx); err != nil {\n\t\treturn err\n\t}\n\treturn o.Store", location},
 	{1, "leave withdrawn uploads", "internal/location/withdraw.go", "append(uploads, successes...)", "append(uploads, successes...)[:0]", location},
 	{1, "leave a withdrawn _SUCCESS", "internal/location/withdraw.go", "c.outdated(log)", "false", location},
 	{1, "leave an old job's uploads", begin, "return o.Store.Discard(ctx, uploads)", "return nil", location},

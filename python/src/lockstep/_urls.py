@@ -1,6 +1,7 @@
 """The names of files, as the command takes them."""
 
 import os
+import re
 from typing import TypeAlias
 
 from lockstep._errors import Refused
@@ -11,7 +12,7 @@ Location: TypeAlias = str | os.PathLike[str]
 def url(location: Location) -> str:
     """Returns an absolute path or a URL, without a slash at the end."""
     text = os.fspath(location).removeprefix("file://")
-    return text.rstrip("/") if "://" in text else absolute(text)
+    return re.sub(r"^(s3a?://[^/]+)/+", r"\1/", text).rstrip("/") if "://" in text else absolute(text)
 
 
 def absolute(path: Location) -> str:
