@@ -4,7 +4,7 @@
 
 **Cause.** The search upwards stopped at the first directory that was not `name=value`, and knew an output only by its claim.
 
-**Fix.** Every directory above that has a partition on the way down is looked at, by the name given and by the name without links, for a claim or a job's `_SUCCESS`. One that may not be read is passed over, but no longer one for which the store did not answer. The outer job's last listing also looks below its partitions.
+**Fix.** Every directory above that has a partition on the way down is looked at, by the name given and by the name without links, for a claim or a job's `_SUCCESS`. One that may not be read is passed over, but no longer one for which the store did not answer. The outer job's last listing also looks into every directory below it, and passes over only another job's location outside its partitions.
 
 **Test.** `TestNoLocationLiesInAnotherOutputsPartition` and `TestSuccessIsPublishedOnlyOverItsOwnList` in `internal/location`.
 

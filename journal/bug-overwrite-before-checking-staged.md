@@ -6,6 +6,8 @@
 
 **Fix.** The store has a new call, `CheckStaged`, and every file passes it before the earlier `_SUCCESS` goes. A directory hashes the file. S3 compares the parts' sizes and checksums, and since it shows an upload's bytes only once that is published, the earlier files there stay until the new ones have been published and checked.
 
+**Open.** On S3, damage that only reading back shows is found after the earlier `_SUCCESS` has gone, since the new files may not appear under it. The earlier files and a copy of that manifest stay. `TestGapOnS3TheEarlierSuccessGoesBeforeTheNewFilesAreReadBack` shows it.
+
 **Test.** `TestAnEarlierOutputStaysIfAStagedFileIsDamaged` and `TestEarlierFilesStayUntilTheNewOnesHaveBeenPublished` in `internal/location`. In `test/conformance`, "an upload is checked without appearing" and the tests of damaged files.
 
 **Cost.** When it replaces an output, a job hashes its files twice in a directory, and makes one more request for each on S3. There the old files and the new are visible together for a time, with no `_SUCCESS`. `store.Store` has one more method.

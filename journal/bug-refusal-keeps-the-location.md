@@ -6,6 +6,8 @@
 
 **Fix.** A command and `status` pass over a job whose report says that it was refused, if it saved no round and nobody has taken it over since. They find the job whose output is there, or a free location. The claim stays, since a late removal could take a later job's.
 
+**Open.** An unfinished job that the refused one was told to overwrite stays displaced, and its command begins again: workers get ranks only from a log, and the sweep before that destroys what was staged. `TestGapARefusedOverwriteDisplacesAnUnfinishedJob` shows it.
+
 **Test.** `TestAJobThatIsRefusedForItsLinksDoesNotKeepTheLocation` in `internal/location`.
 
-**Cost.** One more read for a command that finds a claim. An unfinished job that the refused one was told to overwrite stays displaced, and its command begins again.
+**Cost.** One more read for a command that finds a claim.

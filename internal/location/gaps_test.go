@@ -87,3 +87,21 @@ func (s withoutFile) List(ctx context.Context, prefix string) ([]store.Object, e
 	objects, err := s.Store.List(ctx, prefix)
 	return slices.DeleteFunc(objects, func(o store.Object) bool { return o.Key == s.key }), err
 }
+
+func TestGapOnS3TheEarlierSuccessGoesBeforeTheNewFilesAreReadBack(t *testing.T) {
+	simulate(t, modelOfS3, 0, func(w *world) {
+		earlier := w.finish("earlier", false)
+		p := w.untilCommit("job", true)
+		p.misses, p.steps, p.slow = 1, forever, "stage part"
+		w.run()
+		expectGap(w, !w.succeeded(earlier), "there is no _SUCCESS while a damaged file is made again")
+	})
+}
+
+func TestGapARefusedOverwriteDisplacesAnUnfinishedJob(t *testing.T) {
+	simulate(t, modelOfS3, 0, func(w *world) {
+		unfinished := w.untilCommit("job", false)
+		w.refuseLate("refused", true)
+		expectGap(w, w.finish("job", false).job != unfinished.job, "its command begins again from nothing")
+	})
+}

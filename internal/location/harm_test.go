@@ -294,6 +294,10 @@ func TestSuccessIsPublishedOnlyOverItsOwnList(t *testing.T) {
 		"a file is cut":             {func(w *world, file string) { _ = w.store.Put(w.Context(), file) }, ""},
 		"a copy comes":              {func(w *world, file string) { _ = w.store.Put(w.Context(), file+".bak") }, ".bak is not of this job"},
 		"a file comes further down": {func(w *world, _ string) { _ = w.store.Put(w.Context(), "a=b/more/rows") }, "rows is not of this job"},
+		"a directory comes":         {func(w *world, _ string) { _ = w.store.Put(w.Context(), "more/rows") }, "rows is not of this job"},
+		"a job begins below": {func(w *world, _ string) {
+			_, _ = w.store.Put(w.Context(), "sub/rows"), w.store.Put(w.Context(), "sub/_lockstep/claims/00000001.json")
+		}, ""},
 		"a name changes its case": {func(w *world, file string) {
 			w.drop(file)
 			_ = w.store.Put(w.Context(), strings.ToUpper(file))
@@ -308,6 +312,34 @@ func TestSuccessIsPublishedOnlyOverItsOwnList(t *testing.T) {
 				w.wakeAll()
 				if w.run(); w.succeeded(p) != (c.reason == "") || !strings.Contains(fmt.Sprint(p.err), c.reason) {
 					w.violate("the job has ended with %v", p.err)
+				}
+			})
+		})
+	}
+}
+
+// Its files are still exactly its own, so only the claim or the log can tell it to stop.
+func TestSuccessThatIsStagedLateDoesNotAppearOverFilesThatAreAboutToGo(t *testing.T) {
+	for name, next := range map[string]func(*process, context.Context, *process) error{
+		"a later job": func(p *process, ctx context.Context, _ *process) error {
+			return p.submit(ctx, submission("next", true))
+		},
+		"a rollback": func(p *process, ctx context.Context, old *process) error {
+			p.misses = 1
+			return p.takeOver(ctx, old.job)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, modelOfS3, 0, func(w *world) {
+				old := w.submit("old", false, forever)
+				old.slow = "stage _SUCCESS"
+				w.run()
+				later := w.start("next", forever, func(p *process, ctx context.Context) error { return next(p, ctx, old) })
+				later.slow = map[string]string{"a later job": "publish part", "a rollback": "remove part"}[name]
+				w.run()
+				old.slow = ""
+				if w.run(); w.succeeded(old) {
+					w.violate("its _SUCCESS has appeared")
 				}
 			})
 		})

@@ -171,7 +171,8 @@ func couldBeData(o store.Object) bool {
 
 func isHidden(name string) bool { return strings.HasPrefix(name, "_") || strings.HasPrefix(name, ".") }
 
-// checkExact fails unless the location has the files that the log commits, and no others that could be data.
+// checkExact fails unless the location has the files that the log commits, and no others that are
+// visible. Another job may have begun in a directory below it that is no partition, and is let be.
 func (o *Owner) checkExact(ctx context.Context, log *joblog.History) error {
 	objects, err := o.Store.List(ctx, "")
 	if err != nil {
@@ -187,8 +188,16 @@ func (o *Owner) checkExact(ctx context.Context, log *joblog.History) error {
 func (o *Owner) compare(objects []store.Object, log *joblog.History) error {
 	committed, listed := fileSet{}, fileSet{}
 	committed.add(manifestOf(log))
+	var below []string // the locations of other jobs
 	for _, object := range objects {
-		if couldBeData(object) && !committed.names(object.Key) {
+		if dir, _, found := strings.Cut(object.Key, "/"+claimPrefix); found {
+			below = append(below, dir+"/")
+		}
+	}
+	for _, object := range objects {
+		passedOver := slices.ContainsFunc(strings.Split(object.Key, "/"), isHidden) ||
+			!couldBeData(object) && slices.ContainsFunc(below, func(dir string) bool { return strings.HasPrefix(object.Key, dir) })
+		if !passedOver && !committed.names(object.Key) {
 			return o.stray(object, committed)
 		}
 		listed[object.Key] = object.Size
