@@ -96,7 +96,7 @@ func TestALastingFailureEndsInBoundedTimeWithItsReason(t *testing.T) {
 		for _, connections := range []int{1, 6} {
 			onFakeClock(t, connections, func(t caller) {
 				took, err := t.run(t.Context(), 1, f)
-				if !errors.Is(err, reason) || took < retryTimeout || took > retryTimeout+longestSilence+2*longestPause {
+				if !errors.Is(err, reason) || !errors.Is(err, ErrUnavailable) || took < retryTimeout || took > retryTimeout+longestSilence+2*longestPause {
 					t.Errorf("got %v after %s, want %v after about %s", err, took, reason, retryTimeout)
 				}
 			})
