@@ -98,7 +98,9 @@ func (w *world) forgetReplacement() {
 		for _, other := range w.workers {
 			other.dead = other.dead || other != v
 		}
-		v.conn.cut = true
-		v.conn = nil // It never reads its dismissal.
+		if v.conn != nil { // It may have frozen between two coordinators.
+			v.conn.cut = true
+			v.conn = nil // It never reads its dismissal.
+		}
 	})
 }
