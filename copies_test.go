@@ -162,3 +162,57 @@ func TestNotesThatJSONCannotHoldFailTheJobAndSaySo(t *testing.T) {
 	}
 	failWith(t, locksteptest.Run(t, program, locksteptest.Options{Ranks: 1}), "failed", "notes cannot be written as JSON")
 }
+
+// sendFromOneBuffer has rank 0 send two batches to a rank from the same memory, which Send forbids.
+// Nothing is read until both are sent.
+func sendFromOneBuffer(to lockstep.Rank) lockstep.Program {
+	return once(func(ctx context.Context, r *lockstep.Round) error {
+		var got []byte
+		sent := make(chan struct{})
+		err := r.AllToAll(ctx, func(ctx context.Context, out *lockstep.Sender) (err error) {
+			defer close(sent)
+			buffer := []byte{0}
+			for n := 0; n < 2 && r.Rank() == 0 && err == nil; n++ {
+				buffer[0] = "ab"[n]
+				err = out.Send(ctx, to, buffer)
+			}
+			return err
+		}, func(ctx context.Context, in *lockstep.Receiver) error {
+			<-sent
+			return lockstep.EachBatch(func(_ lockstep.Rank, data []byte) error {
+				got = append(got, data...)
+				return nil
+			})(ctx, in)
+		})
+		if err == nil && r.Rank() == to && string(got) != "ab" {
+			return lockstep.Fatal(fmt.Errorf("it received %q", got))
+		}
+		return err
+	})
+}
+
+func TestABatchToOneselfArrivesAsItWasSent(t *testing.T) {
+	for _, exchange := range []lockstep.Exchange{lockstep.ExchangeDirect, lockstep.ExchangeStore} {
+		succeed(t, locksteptest.Run(t, sendFromOneBuffer(0), locksteptest.Options{Ranks: 1, Exchange: exchange}))
+	}
+}
+
+func TestABatchThatChangesOnItsWayToTheStoreIsNotDelivered(t *testing.T) {
+	job := locksteptest.Run(t, sendFromOneBuffer(1), locksteptest.Options{Ranks: 2, Exchange: lockstep.ExchangeStore})
+	failWith(t, job, "failed", "rank 0 changed a batch for rank 1 after it had sent it")
+}
+
+func TestANoteKeepsBytesThatAreNotUTF8WhereverTheyAre(t *testing.T) {
+	program := once(returnEarly)
+	program.Plan = func(context.Context, *lockstep.Saved) (*lockstep.Plan, error) {
+		return &lockstep.Plan{Commit: true, Notes: map[string]any{
+			"struct": &struct{ Name string }{"M\xfcller"}, "array": [1]string{"M\xf6ller"}, "by number": map[int]string{1: "M\xe4ller"},
+		}}, nil
+	}
+	report := string(succeed(t, locksteptest.Run(t, program, locksteptest.Options{Ranks: 1})).Report)
+	for _, name := range []string{`M\\xfcller`, `M\\xf6ller`, `M\\xe4ller`} {
+		if !strings.Contains(report, name) {
+			t.Errorf("the report lacks %s: %s", name, report)
+		}
+	}
+}

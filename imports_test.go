@@ -13,7 +13,7 @@ import (
 var layers = [][]string{
 	{"cmd", "bench", "examples"},
 	{"join", "internal/programs", "internal/python", "internal/report/htmlreport", "internal/sim"},
-	{"internal/where", "internal/hive", "internal/cardinality", "internal/exactjson"},
+	{"internal/where", "internal/hive", "internal/cardinality"},
 	{"internal/parquet"},
 	{"internal/columnar"},
 	{"lab"},
@@ -28,7 +28,7 @@ var layers = [][]string{
 	{"internal/net/mesh", "internal/joblog"},
 	{"internal/net/rendezvous", "internal/net/relay", "internal/net/heal", "internal/report"},
 	{"internal/net/punch", "internal/net/listener", "internal/net/route"},
-	{"internal/proto/identity", "internal/report/event", "internal/net/socket", "store"},
+	{"internal/proto/identity", "internal/report/event", "internal/net/socket", "internal/exactjson", "store"},
 	{"internal/proto/wire", "internal/build", "internal/limits", "internal/net/descriptors", "internal/proc", "internal/watchdog", "python"},
 }
 

@@ -96,13 +96,13 @@ func encodesItself(t reflect.Type) bool {
 }
 
 // fieldsOf returns the fields that the encoding of a struct should keep. A field is doubtful if another has its
-// name. All are if an embedded type encodes itself: it is then either all that is kept, or not kept at all.
+// name. All are if one is opaque: it is then either all that is kept, or not kept at all.
 func fieldsOf(t reflect.Type) (fields, doubtful []reflect.StructField) {
 	if t.Kind() != reflect.Struct {
 		return nil, nil
 	}
 	fields = flatten(t, nil, nil)
-	if slices.ContainsFunc(fields, func(f reflect.StructField) bool { return f.Anonymous && encodesItself(pointee(f.Type)) }) {
+	if slices.ContainsFunc(fields, isOpaque) {
 		return fields, fields
 	}
 	if encodesItself(t) {
@@ -113,6 +113,12 @@ func fieldsOf(t reflect.Type) (fields, doubtful []reflect.StructField) {
 		uses[cmp.Or(nameInTag(f), f.Name)]++
 	}
 	return fields, slices.DeleteFunc(slices.Clone(fields), func(f reflect.StructField) bool { return uses[cmp.Or(nameInTag(f), f.Name)] == 1 })
+}
+
+// isOpaque reports whether a field that flatten lists is embedded, and either encodes itself or is a struct that embeds itself.
+func isOpaque(f reflect.StructField) bool {
+	inner := pointee(f.Type)
+	return f.Anonymous && (encodesItself(inner) || inner.Kind() == reflect.Struct && nameInTag(f) == "")
 }
 
 // flatten lists the exported fields of a struct, with those of an embedded struct in its place.
@@ -127,7 +133,7 @@ func flatten(t reflect.Type, index []int, within []reflect.Type) (fields []refle
 		case tagOf(f) == "-":
 		case embedded && nameInTag(f) == "" && !encodesItself(inner) && !slices.Contains(within, inner):
 			fields = append(fields, flatten(inner, f.Index, within)...)
-		case f.IsExported() || embedded:
+		case f.IsExported() || embedded || f.Anonymous && encodesItself(inner):
 			fields = append(fields, f)
 		}
 	}

@@ -199,3 +199,55 @@ func TestAStreamThatAReplacementNeverSendsCostsOnlyTheRound(t *testing.T) {
 		})
 	}
 }
+
+// Rank 1's first worker announces a message for rank 0, and dies before it has written it. Its replacement
+// has one for rank 2, which expects only rank 3's. The store, unlike a link, brings it all the same.
+func TestAMessageThroughTheStoreIsNotTakenForAnotherSenders(t *testing.T) {
+	var runs atomic.Int32
+	var job atomic.Pointer[locksteptest.Job]
+	job.Store(locksteptest.Run(t, once(func(ctx context.Context, r *lockstep.Round) error {
+		first := r.Rank() == 1 && runs.Add(1) == 1
+		var outbox []lockstep.Message[lastWords]
+		if first {
+			outbox = append(outbox, lockstep.Message[lastWords]{To: 0, Value: lastWords{say: func() {
+				if await(ctx, func() bool { return job.Load() != nil }) == nil {
+					job.Load().Kill(1)
+					<-ctx.Done()
+				}
+			}}})
+		} else if r.Rank()%2 == 1 {
+			outbox = append(outbox, lockstep.Message[lastWords]{To: 2, Value: lastWords{from: byte(r.Rank())}})
+		}
+		inbox, err := lockstep.Deliver(ctx, r, outbox)
+		for _, m := range inbox {
+			if lockstep.Rank(m.Value.from) != m.From {
+				return lockstep.Fatal(fmt.Errorf("rank %d's message came as rank %d's", m.Value.from, m.From))
+			}
+		}
+		if err != nil && ctx.Err() == nil && !strings.Contains(err.Error(), "predecessor") {
+			return lockstep.Fatal(err)
+		}
+		return err
+	}), locksteptest.Options{Ranks: 4, Exchange: lockstep.ExchangeStore}))
+	if result := succeed(t, job.Load()); result.RoundsRedone == 0 {
+		t.Error("no round was redone")
+	}
+}
+
+// lastWords lets a test act as a value is encoded, which Deliver does once the senders are announced.
+type lastWords struct {
+	from byte
+	say  func()
+}
+
+func (w lastWords) MarshalBinary() ([]byte, error) {
+	if w.say != nil {
+		w.say()
+	}
+	return []byte{w.from}, nil
+}
+
+func (w *lastWords) UnmarshalBinary(data []byte) error {
+	w.from = data[0]
+	return nil
+}

@@ -194,6 +194,16 @@ func comesBack[T any](t *testing.T, value T) (back bool) {
 	return err == nil
 }
 
+// serial encodes itself, and so does a struct that embeds it.
+type serial byte
+
+func (s serial) MarshalBinary() ([]byte, error) { return []byte{byte(s)}, nil }
+
+func (s *serial) UnmarshalBinary(data []byte) error {
+	*s = serial(data[0])
+	return nil
+}
+
 func TestAValueThatWouldChangeIsRefusedAndNoOther(t *testing.T) {
 	type (
 		Variant struct{ ID, Position int }
@@ -218,7 +228,15 @@ func TestAValueThatWouldChangeIsRefusedAndNoOther(t *testing.T) {
 			big.Int
 			Count int
 		}
-		key struct{ Shown, hidden int }
+		key     struct{ Shown, hidden int }
+		Chained struct {
+			*Chained
+			N int
+		}
+		numbered struct {
+			serial
+			Count int
+		}
 	)
 	at := time.Unix(5, 0).UTC()
 	monrovia := at.In(time.FixedZone("", -(44*60 + 30)))
@@ -229,6 +247,8 @@ func TestAValueThatWouldChangeIsRefusedAndNoOther(t *testing.T) {
 		comesBack(t, stamped{at, 3}),
 		comesBack(t, counted{*big.NewInt(9), 3}),
 		comesBack(t, map[key]int{{1, 1}: 1, {1, 2}: 2}),
+		comesBack(t, Chained{&Chained{nil, 2}, 1}),
+		comesBack(t, numbered{7, 3}),
 		comesBack(t, monrovia),
 		comesBack(t, struct{ Times []*time.Time }{[]*time.Time{nil, &monrovia}}),
 	} {
@@ -241,6 +261,8 @@ func TestAValueThatWouldChangeIsRefusedAndNoOther(t *testing.T) {
 		comesBack(t, joined{Variant{0, 100}, nil}),
 		comesBack(t, shadowing{Variant{0, 100}, "a"}),
 		comesBack(t, stamped{at, 0}),
+		comesBack(t, Chained{nil, 1}),
+		comesBack(t, numbered{7, 0}),
 		comesBack(t, map[time.Time][]time.Time{at: {at, {}}}),
 	} {
 		if !back {

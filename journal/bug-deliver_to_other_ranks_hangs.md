@@ -9,3 +9,5 @@
 **Test.** `TestAStreamThatAReplacementNeverSendsCostsOnlyTheRound`, `TestAnAttemptFailsOnlyIfAStreamThatIsAwaitedCanNeverCome`.
 
 **Cost.** Operations are numbered differently, in version 7 of the protocol. No frame is added.
+
+**Review.** The check through the store had no test. It is now `TestAMessageThroughTheStoreIsNotTakenForAnotherSenders`. The 5 s begin only once a sender has ended the operation's sends or a digest is wrong, so no slowness starts them.

@@ -8,4 +8,4 @@
 
 **Test.** `TestPartitionValuesAndFiltersKeepBytesThatAreNotUTF8` and `TestEveryStringComesBackAsItWas`.
 
-**Cost.** None for strings in UTF-8, whose JSON is the same as before unless they have the noncharacter U+FDD0.
+**Cost.** None for strings in UTF-8, whose JSON is the same as before unless they begin with `bytes:"`, as the escaped ones do.

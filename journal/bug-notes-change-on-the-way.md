@@ -4,8 +4,10 @@
 
 **Cause.** A live coordinator handed `Plan` the values that it had been given, and a new one what JSON made of them. Every reader of a report decoded numbers as `float64`.
 
-**Fix.** `Plan` always gets its last plan as the log has it. The log keeps a gob beside each note that JSON would change, so basic types, their slices and common maps come back as they were. Any other note comes back as JSON has it, with or without a fault. `report.Notes` decodes an integer that would be rounded as a `json.Number`. A label or a string in a note that is not UTF-8 is escaped, except in a struct. Notes that JSON cannot hold, such as NaN, fail the job with a sentence.
+**Fix.** `Plan` always gets its last plan as the log has it. The log keeps a gob beside each note that JSON would change, so basic types, their slices and common maps come back as they were. Any other note comes back as JSON has it, with or without a fault. `report.Notes` decodes an integer that would be rounded as a `json.Number`. A label or a string in a note that is not UTF-8 is escaped. Notes that JSON cannot hold, such as NaN, fail the job with a sentence.
 
 **Test.** `TestAPlanIsGivenTheSameLastPlanWhetherOrNotItWasReadFromTheLog`, `TestNotesThatJSONCannotHoldFailTheJobAndSaySo`.
 
 **Cost.** A plan in the log has the new field `typed_notes`, which an older release ignores. A note that is a struct of the program's own no longer comes back as that struct before the first fault, unless the program registers it with `encoding/gob`.
+
+**Review.** A string in a struct, an array or a map by number still became U+FFFD. Notes now go through `internal/exactjson`, which finds every string and escapes it with `wire.Escape`, so there is one escape and one walk where there were two of each. The test is `TestANoteKeepsBytesThatAreNotUTF8WhereverTheyAre`.

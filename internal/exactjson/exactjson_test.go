@@ -22,7 +22,7 @@ func sample(s string) outer {
 }
 
 func TestEveryStringComesBackAsItWas(t *testing.T) {
-	for _, s := range []string{"", "Müller", "M\xfcller", "\xf6\xdf", "\uFFFD", `\ufffd`, mark + "fc", "\xef\xb7"} {
+	for _, s := range []string{"", "Müller", "M\xfcller", "\xf6\xdf", "\uFFFD", `\ufffd`, `bytes:"a"`, "bytes:a", `bytes:"`, "\xef\xb7"} {
 		sent, got := sample(s), outer{}
 		data, err := Marshal(&sent)
 		if err != nil || Unmarshal(data, &got) != nil || !reflect.DeepEqual(got, sample(s)) || !reflect.DeepEqual(sent, sample(s)) {

@@ -220,7 +220,7 @@ func (x *Exchange) put(ctx context.Context, to wire.Rank, data []byte, fin bool)
 		return fmt.Errorf("a batch of %d bytes is over the limit of %d: split it", len(data), wire.MaxPayload)
 	}
 	if to == x.self {
-		return x.putLocal(ctx, data)
+		return x.putLocal(ctx, slices.Clone(data)) // No digest would show that the caller has changed it.
 	}
 	sum := Sum(data)
 	x.mu.Lock()

@@ -211,7 +211,10 @@ func (w *objectWriter) upload(ranges []objectRange) {
 		var parts, pointers [][]byte
 		var size int64
 		for i := range ranges {
-			data := encodeRange(ranges[i].messages)
+			data, err := encodeRange(ranges[i].messages)
+			if err != nil {
+				return err
+			}
 			ranges[i].messages = nil
 			parts, pointers = append(parts, data), append(pointers, appendNumbers(nil, uint64(size), uint64(len(data)), Sum(data)))
 			size += int64(len(data))
@@ -231,7 +234,7 @@ func (w *objectWriter) upload(ranges []objectRange) {
 	})
 }
 
-func encodeRange(messages []message) []byte {
+func encodeRange(messages []message) ([]byte, error) {
 	// Only the order within a pair is given; the object must not depend on more.
 	slices.SortStableFunc(messages, func(a, b message) int { return cmp.Or(cmp.Compare(a.from, b.from), cmp.Compare(a.to, b.to)) })
 	room := 0
@@ -241,8 +244,11 @@ func encodeRange(messages []message) []byte {
 	data := make([]byte, 0, room)
 	for _, m := range messages {
 		data = pack(appendNumbers(data, uint64(m.from)<<32|uint64(m.to)), m.data)
+		if m.sum != 0 && m.sum != Sum(data[len(data)-len(m.data):]) {
+			return nil, &Failure{Diverged: true, Reason: fmt.Sprintf("rank %d changed a batch for rank %d after it had sent it", m.from, m.to)}
+		}
 	}
-	return data
+	return data, nil
 }
 
 // readRanges reads each range that the open operation brings a pointer to, many
@@ -296,7 +302,7 @@ func decodeRange(data []byte, deliver func(message) error) error {
 		ends := binary.LittleEndian.Uint64(data)
 		batch, rest, err := unpack(data[8:])
 		if err == nil {
-			err = deliver(message{wire.Rank(ends >> 32), wire.Rank(uint32(ends)), batch})
+			err = deliver(message{from: wire.Rank(ends >> 32), to: wire.Rank(uint32(ends)), data: batch})
 		}
 		if err != nil {
 			return err

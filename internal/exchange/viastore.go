@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"math"
+	"slices"
 
 	"golang.org/x/sync/errgroup"
 
@@ -40,6 +41,8 @@ type ShuffleStore struct {
 type message struct {
 	from, to wire.Rank
 	data     []byte
+	// sum is Sum(data) if that is the program's memory, and otherwise zero.
+	sum uint64
 }
 
 // hop is one level: which other ranks send to this one, which it sends to, in
@@ -134,7 +137,11 @@ func (x *Exchange) runHops(ctx context.Context, via ShuffleStore, s Shuffle, del
 			if err := x.checkRank(to); err != nil {
 				return err
 			}
-			return w.send(message{x.self, to, batch}, fin)
+			if to == x.self {
+				return w.send(message{from: to, to: to, data: slices.Clone(batch)}, fin)
+			}
+			// To copy these too would double all that the rank sends.
+			return w.send(message{x.self, to, batch, Sum(batch)}, fin)
 		})
 		if errors.Is(err, ErrAbandoned) {
 			// Objects mix several ranks' batches, so if a predecessor sent any, the round is redone.

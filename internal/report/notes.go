@@ -2,13 +2,12 @@ package report
 
 import (
 	"bytes"
-	"encoding"
 	"encoding/json"
 	"fmt"
-	"reflect"
 	"strings"
 	"unicode/utf8"
 
+	"lockstep/internal/exactjson"
 	"lockstep/internal/proto/wire"
 )
 
@@ -18,39 +17,12 @@ type Notes map[string]any
 
 // NotesOf returns a program's own values as Notes, which share no memory with them.
 func NotesOf(values map[string]any) (notes Notes, err error) {
-	if _, err := json.Marshal(values); err != nil { // It also finds a cycle, which escapeStrings would follow.
+	data, err := exactjson.MarshalWith(values, escapeOnce)
+	if err != nil {
 		return nil, fmt.Errorf("the program's notes cannot be written as JSON: %w", err)
 	}
-	data, err := json.Marshal(escapeStrings(values))
-	if err == nil {
-		err = json.Unmarshal(data, &notes)
-	}
+	err = json.Unmarshal(data, &notes)
 	return notes, err
-}
-
-// escapeStrings keeps the bytes of the strings in a value's maps and lists, if they are not UTF-8.
-func escapeStrings(value any) any {
-	switch value.(type) {
-	case json.Marshaler, encoding.TextMarshaler, json.Number:
-		return value
-	}
-	switch v := reflect.ValueOf(value); {
-	case v.Kind() == reflect.String:
-		return escapeOnce(v.String())
-	case v.Kind() == reflect.Map && !v.IsNil() && v.Type().Key().Kind() == reflect.String:
-		escaped := map[string]any{}
-		for key, element := range v.Seq2() {
-			escaped[escapeOnce(key.String())] = escapeStrings(element.Interface())
-		}
-		return escaped
-	case v.Kind() == reflect.Slice && !v.IsNil() && v.Type().Elem().Kind() != reflect.Uint8:
-		escaped := make([]any, v.Len())
-		for i := range escaped {
-			escaped[i] = escapeStrings(v.Index(i).Interface())
-		}
-		return escaped
-	}
-	return value
 }
 
 // escapeOnce leaves all UTF-8 alone, since a note may be converted several times.

@@ -11,19 +11,20 @@ import (
 // that is not UTF-8. So a string from outside is escaped where it enters, if only
 // Lockstep reads it, and is otherwise checked.
 
-const escapePrefix = "bytes:"
+// EscapePrefix begins every string that Escape has changed.
+const EscapePrefix = "bytes:"
 
 // Escape returns a string that JSON keeps, and that no other s gives. For nearly all text that is s itself.
 func Escape(s string) string {
-	if utf8.ValidString(s) && !strings.HasPrefix(s, escapePrefix+`"`) {
+	if utf8.ValidString(s) && !strings.HasPrefix(s, EscapePrefix+`"`) {
 		return s
 	}
-	return escapePrefix + strconv.QuoteToASCII(s)
+	return EscapePrefix + strconv.QuoteToASCII(s)
 }
 
 // Unescape returns what Escape was given.
 func Unescape(s string) string {
-	quoted, escaped := strings.CutPrefix(s, escapePrefix)
+	quoted, escaped := strings.CutPrefix(s, EscapePrefix)
 	if plain, err := strconv.Unquote(quoted); escaped && err == nil && quoted[0] == '"' {
 		return plain
 	}
