@@ -62,10 +62,27 @@ func openBucket(ctx context.Context, location string) (Store, error) {
 }
 
 func newBucket(client *Client, api *s3.Client, name, root string) *bucket {
+	api = s3.New(api.Options(), func(o *s3.Options) { o.HTTPClient = withoutPages{o.HTTPClient} })
 	return &bucket{
 		client: client, api: api, name: name, root: root,
 		checksItsDisks: isAmazons(api.Options().BaseEndpoint), readingBack: semaphore.NewWeighted(readBackMemory),
 	}
+}
+
+// withoutPages keeps a gateway's own page, sent with a 200, from being taken for the store's word that a request was carried out.
+type withoutPages struct{ s3.HTTPClient }
+
+func (c withoutPages) Do(r *http.Request) (*http.Response, error) {
+	reply, err := c.HTTPClient.Do(r)
+	if err != nil || reply.StatusCode != http.StatusOK {
+		return reply, err
+	}
+	has := reply.Header.Get
+	if strings.HasPrefix(has("Content-Type"), "text/html") && has("ETag")+has("Last-Modified")+has("X-Amz-Request-Id") == "" {
+		_ = reply.Body.Close()
+		return nil, errNoAnswer
+	}
+	return reply, nil
 }
 
 // unsigned leaves a body out of the request's signature. See checksum.
@@ -149,7 +166,7 @@ func (b *bucket) change(ctx context.Context, keys []string, late *pending, c cal
 var (
 	errPrecondition = errors.New("the request's condition does not hold")
 	errInvalid      = errors.New("the request was refused")
-	errInternal     = errors.New("the upload cannot be completed")
+	errInternal     = errors.New("the store has failed")
 	errNoAnswer     = errors.New("the reply is incomplete, or is not the store's")
 )
 
@@ -172,7 +189,7 @@ func classify(err error) error {
 	switch {
 	case code == "NoSuchBucket":
 		return final{errors.New("the bucket does not exist")}
-	case status == http.StatusNotFound && code == "NotFound" && reply.RequestID == "" && operation.OperationName != "HeadObject":
+	case status == http.StatusNotFound && code == "NotFound" && reply.RequestID == "":
 		// It has neither S3's body, for want of which the SDK made that code up, nor S3's
 		// header. A gateway with no server behind it says the same of every key.
 		return fmt.Errorf("%w: %w", errNoAnswer, err)
@@ -182,6 +199,8 @@ func classify(err error) error {
 		return final{ErrNotFound} // The key has held an object since the upload began, and S3 will never complete it.
 	case status == http.StatusInternalServerError && operation.OperationName == "CompleteMultipartUpload":
 		return final{fmt.Errorf("%w: %w", errInternal, err)}
+	case status == http.StatusInternalServerError:
+		return fmt.Errorf("%w: %w", errInternal, err)
 	case status == http.StatusPreconditionFailed:
 		return final{errPrecondition}
 	case status == http.StatusRequestedRangeNotSatisfiable:
@@ -245,7 +264,22 @@ func unlessNotFound(err error) error {
 }
 
 func (b *bucket) head(ctx context.Context, key string) (*s3.HeadObjectOutput, error) {
-	return request(ctx, b, key, b.client.reading, b.api.HeadObject, s3.HeadObjectInput{Bucket: &b.name, Key: b.object(key)})
+	return ask(ctx, b, key, call[*s3.HeadObjectOutput]{kind: b.client.reading, try: func(ctx context.Context, _ *watch) (*s3.HeadObjectOutput, error) {
+		out, err := b.api.HeadObject(ctx, &s3.HeadObjectInput{Bucket: &b.name, Key: b.object(key)})
+		if err == nil && out.ETag == nil && out.LastModified == nil {
+			return nil, errNoAnswer
+		}
+		if !errors.Is(classify(err), errNoAnswer) {
+			return out, err
+		}
+		// The reply to a HEAD has no body by which to know the store's, but that to a GET has.
+		got, getErr := b.api.GetObject(ctx, &s3.GetObjectInput{Bucket: &b.name, Key: b.object(key)})
+		if getErr != nil {
+			return nil, getErr
+		}
+		_ = got.Body.Close()
+		return nil, err
+	}})
 }
 
 func (b *bucket) Put(ctx context.Context, key string, parts ...[]byte) error {

@@ -3,9 +3,7 @@ package store
 import (
 	"cmp"
 	"context"
-	"crypto/md5"
 	"crypto/rand"
-	"encoding/hex"
 	"errors"
 	"fmt"
 	"slices"
@@ -28,17 +26,23 @@ func (m *multipart) complete(ctx context.Context, size int64, ifNoneMatch *strin
 	if err := await(ctx, b.lateWrites.matching(m.key)); err != nil {
 		return err
 	}
-	began := time.Now()
-	for pause := firstPause; ; pause = min(2*pause, 2*completingPause) {
+	// Only pauses count as waiting, so that a process which was frozen does not act on its first look.
+	waited, hasBegunAgain := time.Duration(0), false
+	for pause := firstPause; ; waited, pause = waited+pause, min(2*pause, 2*completingPause) {
 		refusal := m.askToComplete(ctx, size, ifNoneMatch)
-		waited, isRepeated := time.Since(began), pause > completingPause
-		switch busy := m.whileBusy(); {
-		case refusal == nil && waited > stuckCompletion && busy.mayExist(ctx):
-			// A server that died while it completed the upload says "done" for ever, just as a slow one
-			// does. Beginning again is right for both: whichever request lands, it is the same object.
-			_ = busy.askToComplete(ctx, size, ifNoneMatch)
-		case errors.Is(refusal, ErrNotFound) && isRepeated && busy.whileBusy().mayExist(ctx):
-			refusal = nil // It has been begun again.
+		isRepeated, isDue := pause > completingPause, waited > stuckCompletion && !hasBegunAgain
+		if refusal == nil && isDue || errors.Is(refusal, ErrNotFound) && isRepeated {
+			switch busy, err := m.findBusy(ctx); {
+			case err != nil:
+				return fmt.Errorf("publishing %w", err)
+			case busy != nil && isDue:
+				// A server that died while it completed the upload looks just like a slow one. Beginning
+				// again is right for both: whichever request lands, it is the same object.
+				_, hasBegunAgain = busy.askToComplete(ctx, size, ifNoneMatch), true
+				fallthrough
+			case busy != nil:
+				refusal = nil
+			}
 		}
 		// A hedge may have been answered at once because its twin is doing the work.
 		twins := b.lateCompletions.matching(m.id)
@@ -53,7 +57,8 @@ func (m *multipart) complete(ctx context.Context, size int64, ifNoneMatch *strin
 			return err
 		case refusal == nil:
 			if waited > retryTimeout {
-				return fmt.Errorf("publishing %s: %w: it is still completing the upload after %s", b.URL(m.key), ErrSilent, waited.Round(time.Second))
+				return fmt.Errorf("publishing %s: %w: it is still completing the upload after %s; if that never ends, choose another output location",
+					b.URL(m.key), ErrSilent, waited.Round(time.Second))
 			}
 		case errors.Is(refusal, errInternal):
 			if isRepeated && waited > retryTimeout {
@@ -97,27 +102,11 @@ func (m *multipart) askToComplete(ctx context.Context, size int64, ifNoneMatch *
 	return err
 }
 
-// whileBusy returns the upload under the id that versitygw gives it while it is being completed.
-func (m *multipart) whileBusy() *multipart {
-	sum := md5.New()
-	for _, p := range m.parts {
-		digest, _ := hex.DecodeString(etag(p.ETag)) // Where that fails, the store is another.
-		sum.Write(digest)
-	}
-	return &multipart{bucket: m.bucket, key: m.key, parts: m.parts, id: fmt.Sprintf("%s.%x-%d.inprogress", m.id, sum.Sum(nil), len(m.parts))}
-}
-
-// mayExist is false if the store refuses to list the upload's parts, in whatever words.
-func (m *multipart) mayExist(ctx context.Context) bool {
-	_, err := m.listParts(ctx)
-	return err == nil || errors.Is(err, ErrSilent)
-}
-
 // destroyIfBroken ends an upload whose completion keeps failing inside the store. It is damaged only if
 // the store completes another and still fails on this one, and cannot land only if the store has aborted it.
 func (m *multipart) destroyIfBroken(ctx context.Context, size int64, ifNoneMatch *string, refusal error) error {
 	b := m.bucket
-	isBroken := b.canComplete(ctx) && errors.Is(m.askToComplete(ctx, size, ifNoneMatch), errInternal) && b.askToAbort(ctx, m.key, m.id) == nil
+	isBroken := b.isWorking(ctx) && errors.Is(m.askToComplete(ctx, size, ifNoneMatch), errInternal) && b.askToAbort(ctx, m.key, m.id) == nil
 	switch err := m.checkObject(ctx, size); {
 	case !errors.Is(err, ErrNotFound):
 		return err
@@ -127,14 +116,14 @@ func (m *multipart) destroyIfBroken(ctx context.Context, size int64, ifNoneMatch
 	return fmt.Errorf("publishing %w", refusal)
 }
 
-// canComplete reports whether the store completes a new upload of one byte.
-func (b *bucket) canComplete(ctx context.Context) bool {
+// isWorking reports whether the store completes a new upload of one byte, and returns that byte.
+func (b *bucket) isWorking(ctx context.Context) bool {
 	probe := b.begin(ctx, stagedDir+"/"+rand.Text())
 	if probe.write(ctx, part{data: [][]byte{{0}}}) != nil || probe.askToComplete(ctx, 1, nil) != nil {
 		probe.remove()
 		return false
 	}
-	return b.Remove(ctx, []string{probe.key}) == nil
+	return errors.Join(b.ReadAt(ctx, Object{Key: probe.key}, make([]byte, 1), 0), b.Remove(ctx, []string{probe.key})) == nil
 }
 
 // checkObject returns nil if the key holds this upload.

@@ -128,22 +128,14 @@ func (b *bucket) Discard(ctx context.Context, uploads []Staged) error {
 	return aborting.Wait()
 }
 
-// discard sees an upload to its end if the store is completing it, since that cannot be aborted.
 func (b *bucket) discard(ctx context.Context, s Staged) error {
 	err := b.askToAbort(ctx, s.Key, s.ID())
-	if !errors.Is(err, ErrNotFound) || s.Hash == "" {
+	if !errors.Is(err, ErrNotFound) || s.Hash == "" || !s.MayHide() {
 		return unlessNotFound(err)
 	}
 	m, err := b.resume(s)
 	if err != nil {
 		return err
 	}
-	if busy := m.whileBusy(); !busy.mayExist(ctx) && !busy.whileBusy().mayExist(ctx) {
-		return ctx.Err()
-	}
-	err = m.complete(ctx, s.Size, new("*"))
-	if errors.Is(err, ErrNotFound) || errors.Is(err, ErrDamaged) || errors.Is(err, ErrExists) {
-		return b.abort(ctx, s.Key, s.ID())
-	}
-	return err
+	return m.discardHidden(ctx, s.Size)
 }

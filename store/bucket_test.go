@@ -1,7 +1,9 @@
 package store
 
 import (
+	"context"
 	"errors"
+	"fmt"
 	"io"
 	"maps"
 	"net/http"
@@ -15,6 +17,8 @@ import (
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
+
+	"lockstep/internal/watchdog"
 )
 
 // A script stands in for the server. It gets one request at a time.
@@ -59,6 +63,7 @@ var nonAnswers = map[string]func() (*http.Response, error){
 	"no body":           func() (*http.Response, error) { return replyOf(200, "", "Content-Length", "0") },
 	"only a first line": func() (*http.Response, error) { return replyOf(200, `<?xml version="1.0"?>`) },
 	"its own page":      func() (*http.Response, error) { return replyOf(200, "<html>Wait</html>", "Content-Length", "17") },
+	"its own HTML":      func() (*http.Response, error) { return replyOf(200, "<html>Wait</html>", "Content-Type", "text/html") },
 	"its own 404":       func() (*http.Response, error) { return replyOf(404, "no such backend") },
 }
 
@@ -143,7 +148,9 @@ type completions struct {
 	aborted, visible bool
 }
 
-var stagedRows = Staged{Key: "file", Size: 4, Hash: Hash([]byte("rows")), Handle: "mine mark 00ff crc"}
+const uuid = "00000000-0000-4000-8000-000000000001"
+
+var stagedRows = Staged{Key: "file", Size: 4, Hash: Hash([]byte("rows")), Handle: uuid + " mark 00ff crc"}
 
 func completed() (*http.Response, error) { return replyOf(200, "<Result></Result>") }
 
@@ -158,14 +165,14 @@ func (c *completions) answer(r *http.Request) (*http.Response, error) {
 			return errorOf(404, "NoSuchUpload")
 		}
 		return replyOf(200, "<Page><IsTruncated>false</IsTruncated></Page>")
-	case r.Method == http.MethodDelete && id == "mine":
+	case r.Method == http.MethodDelete && id == uuid:
 		if c.aborted = true; c.abortStatus == 404 {
 			return errorOf(404, "NoSuchUpload")
 		}
 		return replyOf(204, "")
 	case r.Method != http.MethodHead && r.Method != http.MethodGet:
 		return replyOf(200, "")
-	case c.visible:
+	case c.visible, strings.Contains(r.URL.Path, stagedDir):
 		return replyOf(200, "rows", "ETag", "v", "Content-Length", "4", "x-amz-meta-"+markName, "mark")
 	}
 	return errorOf(404, "NoSuchKey")
@@ -175,7 +182,7 @@ func isLoss(err error) bool { return errors.Is(err, ErrNotFound) || errors.Is(er
 
 func TestAnUploadThatIsBeingCompletedIsNeverReportedLost(t *testing.T) {
 	for _, takes := range []time.Duration{20 * time.Second, time.Hour} {
-		for busy := range 3 {
+		for busy := range mostCompletions + 1 {
 			var lands time.Time
 			c := &completions{busy: busy}
 			c.of = func(string) (*http.Response, error) {
@@ -195,13 +202,145 @@ func TestAnUploadThatIsBeingCompletedIsNeverReportedLost(t *testing.T) {
 }
 
 func TestACompletionThatItsServerDidNotLiveToFinishIsBegunAgain(t *testing.T) {
-	c := &completions{busy: 1}
-	c.of = func(id string) (*http.Response, error) {
-		c.visible = c.visible || id != "mine"
-		return completed()
+	for killed := 1; killed < mostCompletions; killed++ {
+		c := &completions{busy: killed}
+		c.of = func(id string) (*http.Response, error) {
+			begun := strings.Count(id, ".inprogress")
+			if c.visible = c.visible || begun == killed; begun < killed-1 {
+				return errorOf(404, "NoSuchUpload")
+			}
+			return completed()
+		}
+		scripted(t, c.answer, func(t *testing.T, b *bucket) {
+			if err := b.Publish(t.Context(), stagedRows); err != nil {
+				t.Errorf("after %d deaths: %v", killed, err)
+			}
+		})
 	}
-	scripted(t, c.answer, func(t *testing.T, b *bucket) {
-		if err := b.Publish(t.Context(), stagedRows); err != nil {
+}
+
+func TestAListingThatIsNotAnsweredDoesNotShowThatNoCompletionIsRunning(t *testing.T) {
+	c := &completions{busy: 2, abortStatus: 404, of: func(string) (*http.Response, error) { return errorOf(404, "NoSuchUpload") }}
+	scripted(t, func(r *http.Request) (*http.Response, error) {
+		if r.Method == http.MethodGet && r.URL.Query().Has("uploadId") {
+			return errorOf(503, "SlowDown")
+		}
+		return c.answer(r)
+	}, func(t *testing.T, b *bucket) {
+		if err := b.Publish(t.Context(), stagedRows); err == nil || isLoss(err) {
+			t.Errorf("Publish returned %v", err)
+		}
+		if b.Discard(t.Context(), []Staged{stagedRows}) == nil {
+			t.Error("Discard has succeeded")
+		}
+	})
+}
+
+func TestDiscardLeavesNothingThatCouldBeCompletedLater(t *testing.T) {
+	for name, busy := range map[string]int{
+		"its server died just after it had landed":   1,
+		"its completion failed just after the abort": 0,
+	} {
+		c := &completions{busy: busy, visible: busy > 0, abortStatus: 404, of: func(string) (*http.Response, error) { return completed() }}
+		isGone := false
+		scripted(t, func(r *http.Request) (*http.Response, error) {
+			isGone = isGone || c.aborted && r.Method == http.MethodDelete && strings.Count(r.URL.RawQuery, ".inprogress") == busy
+			return c.answer(r)
+		}, func(t *testing.T, b *bucket) {
+			if err := b.Discard(t.Context(), []Staged{stagedRows}); err != nil || !isGone {
+				t.Errorf("if %s, the upload stays, and the error is %v", name, err)
+			}
+		})
+	}
+}
+
+func TestAGatewaysReplyDoesNotSayThatAnObjectWasWrittenOrIsGone(t *testing.T) {
+	for name, nonAnswer := range nonAnswers {
+		var lying string
+		var carriedOut bool
+		scripted(t, func(r *http.Request) (*http.Response, error) {
+			if r.Method == lying {
+				lying = ""
+				return nonAnswer()
+			}
+			carriedOut = carriedOut || r.Method == http.MethodPut || r.Method == http.MethodDelete
+			return replyOf(200, "", "ETag", "v", "Content-Length", "0")
+		}, func(t *testing.T, b *bucket) {
+			methods := []string{http.MethodHead}
+			if name == "its own HTML" || name == "its own 404" { // The store's reply to a write has no body either.
+				methods = append(methods, http.MethodDelete, http.MethodPut)
+			}
+			for _, method := range methods {
+				var err error
+				if lying, carriedOut = method, false; method == http.MethodPut {
+					err = b.Create(t.Context(), "k", nil)
+				} else {
+					err = b.RemoveVersion(t.Context(), Object{Key: "k", Version: "v"})
+				}
+				if err != nil || !carriedOut {
+					t.Errorf("after %s to a %s, it returned %v, and carriedOut is %t", name, method, err, carriedOut)
+				}
+			}
+		})
+	}
+}
+
+// readsOf is a store in which the upload has landed, and that answers the reads of its object as it is told to.
+func readsOf(answer func(isOther bool) (*http.Response, error)) func(*http.Request) (*http.Response, error) {
+	c := &completions{visible: true, of: func(string) (*http.Response, error) { return completed() }}
+	return func(r *http.Request) (*http.Response, error) {
+		if r.Header.Get("Range") != "" {
+			return answer(!strings.HasSuffix(r.URL.Path, stagedRows.Key))
+		}
+		return c.answer(r)
+	}
+}
+
+func rowsRead() (*http.Response, error) { return replyOf(200, "rows", "ETag", "v") }
+
+func TestAFileThatTheStoreAloneFailsToReturnIsDamaged(t *testing.T) {
+	for name, test := range map[string]struct {
+		lasts            time.Duration
+		othersFail, lost bool
+	}{
+		"it alone fails":       {time.Hour, false, true},
+		"it fails for a while": {retryTimeout * 3 / 2, false, false},
+		"all reads fail":       {time.Hour, true, false},
+	} {
+		var ends time.Time
+		scripted(t, readsOf(func(isOther bool) (*http.Response, error) {
+			if time.Now().After(ends) || isOther && !test.othersFail {
+				return rowsRead()
+			}
+			return errorOf(500, "InternalError")
+		}), func(t *testing.T, b *bucket) {
+			ends = time.Now().Add(test.lasts)
+			if err := b.Publish(t.Context(), stagedRows); isLoss(err) != test.lost || (err == nil) != (test.lasts < time.Hour) {
+				t.Errorf("when %s, it ends with %v", name, err)
+			}
+		})
+	}
+}
+
+func TestReadingBackIsNotGivenUpWhileItGetsOn(t *testing.T) {
+	const ranges, each = 4, 40 * time.Minute
+	piece := strings.Repeat("x", readBackRange)
+	staged := Staged{Key: "file", Size: ranges * readBackRange, Hash: Hash([]byte(strings.Repeat(piece, ranges)))}
+	scripted(t, func(r *http.Request) (*http.Response, error) {
+		return replyOf(206, piece, "ETag", "v", "Content-Range", fmt.Sprint(strings.Replace(r.Header.Get("Range"), "=", " ", 1), "/", staged.Size))
+	}, func(t *testing.T, b *bucket) {
+		// This is an output that takes hours to read, with the pauses between its ranges put together.
+		_, err := watchdog.Run(t.Context(), "it", time.Minute, func(ctx context.Context) (_ any, err error) {
+			for i := 0; i < ranges && err == nil; i++ {
+				for range each / time.Second / 30 {
+					watchdog.Feed(ctx)
+					time.Sleep(30 * time.Second)
+				}
+				err = b.readBack(ctx, staged)
+			}
+			return nil, err
+		})
+		if time.Sleep(each); err != nil {
 			t.Error(err)
 		}
 	})
@@ -234,7 +373,11 @@ func TestAnUploadThatAlwaysFailsInsideTheStoreIsLostOnlyOnceItCannotLand(t *test
 }
 
 func TestOnlyAmazonsOwnStoreIsTrustedWithItsDisks(t *testing.T) {
-	for endpoint, want := range map[string]bool{"https://s3.eu-west-1.amazonaws.com": true, "http://127.0.0.1:9000": false, "https://amazonaws.com.example": false} {
+	for endpoint, want := range map[string]bool{
+		"https://s3.eu-west-1.amazonaws.com": true, "https://s3.amazonaws.com": true, "https://s3-fips.dualstack.us-gov-east-1.amazonaws.com": true,
+		"https://bucket.vpce-1a2b-5e6f.s3.us-east-1.vpce.amazonaws.com": true, "http://127.0.0.1:9000": false, "https://amazonaws.com.example": false,
+		"http://ec2-192-0-2-1.compute-1.amazonaws.com:9000": false, "https://s3-12345.us-east-1.elb.amazonaws.com": false,
+	} {
 		if isAmazons(&endpoint) != want {
 			t.Errorf("%s is trusted: %t", endpoint, !want)
 		}

@@ -49,6 +49,11 @@ type final struct{ error }
 
 func (f final) Unwrap() error { return f.error }
 
+// unanswered marks the error of a call that ran out of time without the store's last word.
+type unanswered struct{ error }
+
+func (u unanswered) Unwrap() error { return u.error }
+
 // isAnswer reports whether a try that ended with err has the store's last word.
 func isAnswer(err error) bool { return err == nil || errors.As(err, new(final)) }
 
@@ -194,7 +199,7 @@ func (r *race[T]) failed(ctx context.Context, err error) error {
 		return nil
 	}
 	if r.isOutOfTime() {
-		return fmt.Errorf("%w (%d tries in %s)", err, r.entered, time.Since(r.firstFailure).Round(time.Second))
+		return unanswered{fmt.Errorf("%w (%d tries in %s)", err, r.entered, time.Since(r.firstFailure).Round(time.Second))}
 	}
 	r.enter(ctx, rand.N(r.pause))
 	r.pause = min(2*r.pause, longestPause)

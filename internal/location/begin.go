@@ -84,10 +84,13 @@ func (o *Owner) sweep(ctx context.Context, check func(context.Context) error) er
 		return err
 	}
 	others := c.besides(o.Job, nil)
-	refused := c.admit(ctx, o.Claim, others)
 	// A job that was publishing when its location was emptied may have left
 	// a _SUCCESS over none of its files. That is no output to keep.
 	remnant := lastClaim(c.objects) == 0 && !c.whole() && len(c.missing()) == len(c.success.Files)
+	if remnant {
+		others = slices.DeleteFunc(others, isSuccess)
+	}
+	refused := c.admit(ctx, o.Claim, others)
 	if refused == nil && !remnant {
 		return nil
 	}

@@ -1,6 +1,7 @@
 package location
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
@@ -23,6 +24,8 @@ type manifest struct {
 	Job   wire.Job       `json:"job"`
 	Rows  int64          `json:"rows"`
 	Files []manifestFile `json:"files"`
+
+	text []byte // from which it was read
 }
 
 type manifestFile struct {
@@ -60,8 +63,9 @@ func readManifestAt(ctx context.Context, s store.Store, key string) (m manifest,
 		return manifest{}, err
 	}
 	if err := json.Unmarshal(data, &m); err != nil {
-		return manifest{}, nil
+		m = manifest{}
 	}
+	m.text = data
 	return m, nil
 }
 
@@ -262,10 +266,23 @@ func (c *contents) outdated(log *joblog.History) bool {
 	return c.succeeded(log.Job) && slices.ContainsFunc(c.success.Files, func(f manifestFile) bool { return withdrawn.names(f.Name) })
 }
 
+// spoilt reports whether _SUCCESS is the job's, and has been damaged. It may then name no job, so it is known by
+// its size, and by standing over exactly the files that log commits: over those, no other _SUCCESS is right.
+func (c *contents) spoilt(log *joblog.History) bool {
+	if !log.Committed() || len(c.success.text) == 0 {
+		return false
+	}
+	var right bytes.Buffer
+	if encode(&right, manifestOf(log)) != nil || right.Len() != len(c.success.text) || bytes.Equal(right.Bytes(), c.success.text) {
+		return false
+	}
+	return (&Owner{Store: c.store}).compare(c.objects, log) == nil
+}
+
 // checkLogAgrees fails if _SUCCESS is the job's, and the log does not account for it. The log has
 // then lost its end, and going on from there would spoil an output that is complete.
 func (c *contents) checkLogAgrees(log *joblog.History) error {
-	if c.succeeded(log.Job) && !c.success.describes(log) && !c.outdated(log) {
+	if c.succeeded(log.Job) && !c.success.describes(log) && !c.outdated(log) && !c.spoilt(log) {
 		return unusable("the job had finished, but the end of its log in %s is gone: its output has been left alone, and --overwrite runs it again",
 			c.store.URL(joblog.LogPrefix(log.Job)))
 	}

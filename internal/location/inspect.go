@@ -233,7 +233,11 @@ func (c *contents) resume(ctx context.Context, o *Owner, sub Submission) (*Found
 	if err != nil {
 		return nil, err
 	}
-	return found, c.admit(ctx, o.Claim, c.besides(o.Job, log))
+	others := c.besides(o.Job, log)
+	if c.spoilt(log) {
+		others = slices.DeleteFunc(others, isSuccess)
+	}
+	return found, c.admit(ctx, o.Claim, others)
 }
 
 // differsFrom describes a job, or returns "" if it is the one submitted.
@@ -277,7 +281,7 @@ func (c *contents) progress(ctx context.Context, o *Owner, log *joblog.History) 
 	if err := c.checkLogAgrees(log); err != nil {
 		return nil, err
 	}
-	found := &Found{Owner: o, Log: log, Published: c.success.describes(log)}
+	found := &Found{Owner: o, Log: log, Published: c.success.describes(log) && !c.spoilt(log)}
 	if !found.Published {
 		return found, nil
 	}

@@ -16,9 +16,9 @@ import (
 // markerKey is where a new job looks for earlier jobs that may be publishing.
 const markerKey = joblog.WorkPrefix + "publishing"
 
-// An inventory tells a later job which uploads to destroy, in a store that lists
-// an upload only under its exact key, as MinIO does. It must outlive the emptying
-// of the location, so it is made of uploads itself. They are staged in this order:
+// An inventory tells a later job which uploads to destroy, in a store whose listing would miss
+// them: MinIO lists an upload only under its exact key, and versitygw none that it is completing. It must
+// outlive the emptying of the location, so it is made of uploads itself. They are staged in this order:
 //
 //   - The marker has a key that every job knows. Its id gives the other two keys.
 //   - The list names the job's files. To read it, a later job publishes it.
@@ -41,34 +41,58 @@ func (o *Owner) canList(ctx context.Context, files []joblog.File) (bool, error) 
 	if len(files) == 0 {
 		return true, nil
 	}
+	if files[0].MayHide() {
+		return false, nil
+	}
 	key := files[len(files)-1].Key
 	found, err := o.Store.ListStaged(ctx, key[:len(key)-1])
 	return len(found) > 0, err
 }
 
-// publishWithInventory leaves an inventory for as long as a file might still appear.
-func (o *Owner) publishWithInventory(ctx context.Context, log *joblog.History) error {
-	marker, err := o.stage(ctx, markerKey, nil)
-	if err != nil {
+// withInventory calls publish if the coordinator is still in charge, and leaves an inventory for as long as one of uploads might still appear.
+func (o *Owner) withInventory(ctx context.Context, log *joblog.History, uploads []store.Staged, publish func() error) (err error) {
+	v := inventory{owner: o}
+	for tries := 1; ; tries++ {
+		if v.marker, err = o.stage(ctx, markerKey, nil); err != nil {
+			return err
+		}
+		if err = v.write(ctx, log, uploads); err == nil {
+			break
+		}
+		if _ = v.remove(ctx); !errors.Is(err, store.ErrNotFound) || tries == mostStagings {
+			return err
+		}
+	}
+	if err := publish(); err != nil {
 		return err
 	}
-	v := inventory{o, marker}
-	if err := v.write(ctx, log); err != nil {
-		_ = v.remove(ctx)
+	_ = v.remove(ctx) // It names nothing that could still appear, and Tidy tries again.
+	return nil
+}
+
+// discardHiddenSuccesses deals with any _SUCCESS that the store is still completing for an earlier coordinator, and that
+// might land in a later job's output. The job's files have been published, so their inventories are no longer needed.
+func (o *Owner) discardHiddenSuccesses(ctx context.Context, log *joblog.History) error {
+	if log.Epoch == 1 {
+		return nil
+	}
+	markers, err := o.stagedAt(ctx, markerKey)
+	if len(markers) == 0 {
 		return err
 	}
-	if err := o.publishEach(ctx, log.Files()); err != nil {
+	if err := o.checkInCharge(ctx, log); err != nil {
 		return err
 	}
-	return v.remove(ctx)
+	for _, marker := range markers {
+		if err := (inventory{o, marker}).discardIf(ctx, func(u store.Staged) bool { return u.Key == SuccessKey }); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // write stages the list and the seal, and then checks the claim and the log.
-func (v inventory) write(ctx context.Context, log *joblog.History) error {
-	var uploads []store.Staged
-	for _, f := range log.Files() {
-		uploads = append(uploads, store.Staged{Key: f.Key, Handle: f.ID()})
-	}
+func (v inventory) write(ctx context.Context, log *joblog.History, uploads []store.Staged) error {
 	if _, err := v.owner.stage(ctx, v.listKey(), uploads); err != nil {
 		return err
 	}
@@ -89,10 +113,15 @@ func (v inventory) isMarked(ctx context.Context) (bool, error) {
 
 // discardFiles destroys the uploads that the inventory names, and then the inventory.
 func (v inventory) discardFiles(ctx context.Context) error {
+	return v.discardIf(ctx, func(store.Staged) bool { return true })
+}
+
+func (v inventory) discardIf(ctx context.Context, matters func(store.Staged) bool) error {
 	uploads, err := v.read(ctx)
 	if err != nil {
 		return err
 	}
+	uploads = slices.DeleteFunc(uploads, func(u store.Staged) bool { return !matters(u) })
 	if err := v.owner.Store.Discard(ctx, uploads); err != nil {
 		return err
 	}

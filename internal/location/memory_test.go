@@ -2,6 +2,7 @@ package location_test
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -23,6 +24,8 @@ type bucket struct {
 	writes  int
 	// exactKeys makes it list uploads as MinIO does.
 	exactKeys bool
+	// idFormat makes a name of a number, if it is set.
+	idFormat string
 }
 
 type version struct {
@@ -36,7 +39,7 @@ func newBucket() *bucket {
 
 func (b *bucket) newName() string {
 	b.writes++
-	return fmt.Sprintf("%06d", b.writes)
+	return fmt.Sprintf(cmp.Or(b.idFormat, "%06d"), b.writes)
 }
 
 func (b *bucket) URL(key string) string { return "model://out/" + key }

@@ -57,6 +57,9 @@ func (r *request) held() bool {
 var randomID = regexp.MustCompile(`[0-9a-f]{16}`)
 
 func (p *process) await(op, key string) {
+	if p.world == nil {
+		return
+	}
 	r := &request{p, p.name + " " + op + " " + randomID.ReplaceAllString(key, "JOB"), make(chan struct{})}
 	p.world.mu.Lock()
 	p.world.waiting = append(p.world.waiting, r)

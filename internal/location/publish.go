@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"path"
 	"slices"
 	"strings"
@@ -16,6 +17,7 @@ import (
 	"lockstep/internal/joblog"
 	"lockstep/internal/proto/control"
 	"lockstep/internal/proto/wire"
+	"lockstep/internal/watchdog"
 	"lockstep/store"
 )
 
@@ -103,12 +105,16 @@ func (o *Owner) stageOnce(ctx context.Context, key string, value any) (store.Sta
 		return store.Staged{}, err
 	}
 	defer upload.Abort()
-	encoder := json.NewEncoder(upload)
-	encoder.SetIndent("", " ")
-	if err := encoder.Encode(value); err != nil {
+	if err := encode(upload, value); err != nil {
 		return store.Staged{}, err
 	}
 	return upload.Finish()
+}
+
+func encode(w io.Writer, value any) error {
+	encoder := json.NewEncoder(w)
+	encoder.SetIndent("", " ")
+	return encoder.Encode(value)
 }
 
 func (o *Owner) publishFiles(ctx context.Context, log *joblog.History) error {
@@ -125,9 +131,12 @@ func (o *Owner) publishFiles(ctx context.Context, log *joblog.History) error {
 		return err
 	case listable:
 		return o.publishEach(ctx, files)
-	default:
-		return o.publishWithInventory(ctx, log)
 	}
+	var uploads []store.Staged
+	for _, f := range files {
+		uploads = append(uploads, f.Staged)
+	}
+	return o.withInventory(ctx, log, uploads, func() error { return o.publishEach(ctx, files) })
 }
 
 func (o *Owner) publishEach(ctx context.Context, files []joblog.File) error {
@@ -142,6 +151,7 @@ func (o *Owner) tryEach(ctx context.Context, files []joblog.File, try func(conte
 	for i, f := range files {
 		g.Go(func() error {
 			err := try(trying, f.Staged)
+			watchdog.Renew(ctx)
 			// Only this file can have its name, so anything else there is a damaged copy.
 			if errors.Is(err, store.ErrNotFound) || errors.Is(err, store.ErrDamaged) || errors.Is(err, store.ErrExists) {
 				losses[i], err = fileLost(f, err.Error()), nil
@@ -220,9 +230,6 @@ func (o *Owner) retireEarlierOutput(ctx context.Context, log *joblog.History) (l
 	if !o.Overwrite {
 		return nil, nil
 	}
-	if err := o.discardCommitted(ctx); err != nil {
-		return nil, err
-	}
 	c, err := list(ctx, o.Store)
 	if err != nil {
 		return nil, err
@@ -264,42 +271,15 @@ func (o *Owner) retireEarlierOutput(ctx context.Context, log *joblog.History) (l
 	return left, err
 }
 
-// discardCommitted destroys the uploads that earlier jobs have committed and not published. The sweep
-// after the claim misses one that the store is slow to complete, since that is in no listing.
-func (o *Owner) discardCommitted(ctx context.Context) error {
-	c, err := list(ctx, o.Store)
-	if err != nil {
-		return err
-	}
-	var uploads []store.Staged
-	for _, object := range c.objects {
-		log := &joblog.History{Job: joblog.JobOf(object.Key)}
-		if object.Key != joblog.Key(log.Job, 1) || log.Job == o.Job || c.succeeded(log.Job) {
-			continue
+func (o *Owner) publishSuccess(ctx context.Context, log *joblog.History, success store.Staged) (err error) {
+	publish := func() error { return o.Store.Publish(ctx, success) }
+	if !success.MayHide() {
+		if err = o.checkInCharge(ctx, log); err == nil {
+			err = publish()
 		}
-		if err := log.CatchUp(ctx, o.Store); err != nil && !isUnusable(err) {
-			return err
-		}
-		if log.Committed() {
-			for _, f := range log.Files() {
-				uploads = append(uploads, f.Staged)
-			}
-		}
+	} else if err = o.discardHiddenSuccesses(ctx, log); err == nil {
+		err = o.withInventory(ctx, log, []store.Staged{success}, publish)
 	}
-	if len(uploads) == 0 {
-		return nil
-	}
-	if err := o.Check(ctx); err != nil {
-		return err
-	}
-	return o.Store.Discard(ctx, uploads)
-}
-
-func (o *Owner) publishSuccess(ctx context.Context, log *joblog.History, success store.Staged) error {
-	if err := o.checkInCharge(ctx, log); err != nil {
-		return err
-	}
-	err := o.Store.Publish(ctx, success)
 	if errors.Is(err, store.ErrDamaged) {
 		return cmp.Or(o.removeDamagedSuccess(ctx, log, success), err)
 	}

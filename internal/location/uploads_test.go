@@ -1,8 +1,11 @@
 package location_test
 
 import (
+	"bytes"
 	"context"
+	"fmt"
 	"slices"
+	"strings"
 	"testing"
 
 	"lockstep/internal/location"
@@ -58,39 +61,132 @@ func TestASuccessThatIsLostOrDamagedIsStagedAgain(t *testing.T) {
 	}
 }
 
-// stalling is a store that is slow to complete the first file, and meanwhile does not list its upload.
+func TestWhoeverResumesAJobReplacesItsDamagedSuccess(t *testing.T) {
+	for _, b := range []backend{modelOfS3, realDirectory} {
+		for _, after := range []string{"", `"job": "`, `"rows": `, "xxh128:"} {
+			for _, isTakeover := range []bool{false, true} {
+				simulate(t, b, 0, func(w *world) {
+					p := w.finish("job", false)
+					right, _ := w.store.Get(w.Context(), location.SuccessKey)
+					damaged := bytes.Clone(right)
+					damaged[bytes.Index(right, []byte(after))+len(after)] ^= 1
+					w.store.Put(w.Context(), location.SuccessKey, damaged)
+					// The process has the store to itself, since the world would not let the damage pass.
+					next := &process{Store: w.store, name: "next"}
+					err := error(nil)
+					if isTakeover {
+						err = next.takeOver(w.Context(), p.job)
+					} else {
+						err = next.submit(w.Context(), submission("job", false))
+					}
+					if now, _ := w.store.Get(w.Context(), location.SuccessKey); err != nil || !bytes.Equal(now, right) {
+						w.violate("after damage behind %q, the job ends with %v, and _SUCCESS is %s", after, err, now)
+					}
+				})
+			}
+		}
+	}
+}
+
+// stalling is versitygw when it is slow to complete the first upload whose key has a prefix. It does
+// not list that meanwhile, and Discard sees it to its end only if it is given as Finish returned it.
 type stalling struct {
-	store.Store
-	busy store.Staged
+	*bucket
+	prefix string
+	busy   store.Staged
+}
+
+func stallOn(w *world, prefix string) *stalling {
+	s := &stalling{bucket: w.store.(*bucket), prefix: prefix}
+	s.idFormat, w.store = "00000000-0000-0000-0000-%012d", s
+	return s
 }
 
 func (s *stalling) Publish(ctx context.Context, staged store.Staged) error {
-	if s.busy.Key == "" && staged.Key != location.SuccessKey {
+	if s.busy.Key == "" && strings.HasPrefix(staged.Key, s.prefix) {
 		s.busy = staged
 		return store.ErrSilent
 	}
-	return s.Store.Publish(ctx, staged)
+	return s.bucket.Publish(ctx, staged)
 }
 
 func (s *stalling) ListStaged(ctx context.Context, prefix string) ([]store.Staged, error) {
-	uploads, err := s.Store.ListStaged(ctx, prefix)
-	return slices.DeleteFunc(uploads, func(u store.Staged) bool { return u.Key == s.busy.Key }), err
+	uploads, err := s.bucket.ListStaged(ctx, prefix)
+	return slices.DeleteFunc(uploads, func(u store.Staged) bool { return u.Handle == s.busy.Handle }), err
 }
 
 func (s *stalling) Discard(ctx context.Context, uploads []store.Staged) error {
 	if slices.Contains(uploads, s.busy) {
-		s.Store.Publish(ctx, s.busy)
+		s.bucket.Publish(ctx, s.busy)
+	} else {
+		uploads = slices.DeleteFunc(slices.Clone(uploads), func(u store.Staged) bool { return u.Handle == s.busy.Handle })
 	}
-	return s.Store.Discard(ctx, uploads)
+	return s.bucket.Discard(ctx, uploads)
+}
+
+func (s *stalling) checkEnded(w *world) {
+	if s.uploads[s.busy.Handle] != nil {
+		w.violate("%s can still land", s.busy.Key)
+	}
 }
 
 func TestAnEarlierJobsSlowCompletionDoesNotLandUnderTheNextSuccess(t *testing.T) {
+	for _, prefix := range []string{"part-", location.SuccessKey} {
+		for _, isEmptied := range []bool{false, true} {
+			t.Run(fmt.Sprint(prefix, " emptied ", isEmptied), func(t *testing.T) {
+				simulate(t, modelOfS3, 0, func(w *world) {
+					s := stallOn(w, prefix)
+					w.submit("earlier", false, forever)
+					w.run()
+					if isEmptied {
+						w.empty()
+					}
+					next := w.submit("next", !isEmptied, forever)
+					w.run()
+					// A file that has got into an emptied location is a stranger's.
+					isRefused := isEmptied && prefix == "part-"
+					if w.succeeded(next) == isRefused || isRefused && !strings.Contains(fmt.Sprint(next.err), s.busy.Key) {
+						w.violate("the next job ends with %v", next.err)
+					}
+					s.checkEnded(w)
+					if isRefused {
+						w.empty()
+						w.finish("next", false)
+					}
+					s.bucket.Publish(w.Context(), s.busy)
+				})
+			})
+		}
+	}
+}
+
+func TestAJobDoesNotEndWhileAnEarlierCoordinatorsSuccessCanStillLand(t *testing.T) {
 	simulate(t, modelOfS3, 0, func(w *world) {
-		s := &stalling{Store: w.store}
-		w.store = s
-		w.submit("earlier", false, forever)
+		s := stallOn(w, location.SuccessKey)
+		w.submit("job", false, forever)
 		w.run()
-		w.finish("next", true)
-		s.Store.Publish(w.Context(), s.busy)
+		w.finish("job", false)
+		s.checkEnded(w)
+	})
+}
+
+// forgetful loses the first marker of an inventory once it has been staged.
+type forgetful struct {
+	store.Store
+	hasLost bool
+}
+
+func (f *forgetful) Stage(ctx context.Context, key string) (store.Upload, error) {
+	if strings.HasSuffix(key, "-sealed") && !f.hasLost {
+		f.hasLost = true
+		store.DiscardUnder(ctx, f.Store, "_lockstep/publishing")
+	}
+	return f.Store.Stage(ctx, key)
+}
+
+func TestAnInventoryThatIsLostIsStagedAgain(t *testing.T) {
+	simulate(t, modelOfMinIO, 0, func(w *world) {
+		w.store = &forgetful{Store: w.store}
+		w.finish("job", false)
 	})
 }

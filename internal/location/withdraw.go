@@ -44,7 +44,7 @@ func (o *Owner) checkNoEntry(ctx context.Context, n uint32, exists error) error 
 }
 
 // withdraw destroys those of the job's files that its log does not commit, whether they are staged
-// or visible, and any _SUCCESS that lists them. They are of rounds that were rolled back, or
+// or visible, and any _SUCCESS that lists them or is damaged. They are of rounds that were rolled back, or
 // that an earlier coordinator saved in an entry which the store has lost.
 func (o *Owner) withdraw(ctx context.Context, log *joblog.History) error {
 	if len(log.Withdrawn) == 0 && log.Epoch == 1 {
@@ -92,7 +92,7 @@ func (o *Owner) withdraw(ctx context.Context, log *joblog.History) error {
 	if err != nil {
 		return err
 	}
-	outdated := c.outdated(log)
+	outdated := c.outdated(log) || c.spoilt(log)
 	visible := slices.DeleteFunc(slices.Clone(c.objects), func(x store.Object) bool { return !isWithdrawn(x.Key) && (!isSuccess(x) || !outdated) })
 	if err := cmp.Or(o.checkInCharge(ctx, log), c.checkLogAgrees(log)); err != nil {
 		return err

@@ -20,22 +20,30 @@ const (
 // ErrStalled is the error of work that Run has given up.
 var ErrStalled = errors.New("got nowhere")
 
-type key struct{}
+// A signal is the key of a channel in a context.
+type signal int
 
-// Feed says that the work which ctx belongs to has made progress. A store does so for each request that succeeds.
-func Feed(ctx context.Context) {
-	if fed, ok := ctx.Value(key{}).(chan struct{}); ok {
+const feeding, renewing signal = 0, 1
+
+func (s signal) send(ctx context.Context) {
+	if c, ok := ctx.Value(s).(chan struct{}); ok {
 		select {
-		case fed <- struct{}{}:
+		case c <- struct{}{}:
 		default:
 		}
 	}
 }
 
+// Feed says that the work which ctx belongs to has made progress. A store does so for each request that succeeds.
+func Feed(ctx context.Context) { feeding.send(ctx) }
+
+// Renew says that a part of the work is done for good. So it is not polling, and its limit begins again.
+func Renew(ctx context.Context) { renewing.send(ctx) }
+
 // Run is Await, and ends the context of work that is not fed for so long. The error then begins with what.
 func Run[T any](ctx context.Context, what string, timeout time.Duration, work func(context.Context) (T, error)) (T, error) {
-	fed := make(chan struct{}, 1)
-	ctx, cancel := context.WithCancelCause(context.WithValue(ctx, key{}, fed))
+	fed, renewed := make(chan struct{}, 1), make(chan struct{}, 1)
+	ctx, cancel := context.WithCancelCause(context.WithValue(context.WithValue(ctx, feeding, fed), renewing, renewed))
 	defer cancel(nil)
 	stalled := func(d time.Duration) {
 		cancel(fmt.Errorf("%s %w for %v: check what it waits for, or raise --round-timeout, and run the same command again", what, ErrStalled, d))
@@ -45,6 +53,8 @@ func Run[T any](ctx context.Context, what string, timeout time.Duration, work fu
 		for end := time.After(limit); ctx.Err() == nil; {
 			select {
 			case <-fed:
+			case <-renewed:
+				end = time.After(limit)
 			case <-ctx.Done():
 			case <-time.After(timeout):
 				stalled(timeout)
