@@ -48,7 +48,7 @@ func (m *multipart) findBusy(ctx context.Context) (*multipart, error) {
 			return busy, nil
 		}
 		// Any refusal will do, since another server may find such an id malformed.
-		if ctx.Err() != nil || errors.Is(err, ErrSilent) || errors.As(err, new(unanswered)) {
+		if ctx.Err() != nil || errors.Is(err, ErrSilent) || errors.Is(err, ErrUnavailable) {
 			return nil, err
 		}
 	}
