@@ -73,7 +73,7 @@ func TestWhoeverResumesAJobReplacesItsDamagedSuccess(t *testing.T) {
 					w.store.Put(w.Context(), location.SuccessKey, damaged)
 					// The process has the store to itself, since the world would not let the damage pass.
 					next := &process{Store: w.store, name: "next"}
-					err := error(nil)
+					var err error
 					if isTakeover {
 						err = next.takeOver(w.Context(), p.job)
 					} else {
