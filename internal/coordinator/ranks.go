@@ -208,7 +208,7 @@ func (m *Machine) welcome(r wire.Rank, c Conn) {
 	m.detector.Heard(r)
 	m.send(r, control.Down{Welcome: &control.Welcome{
 		Ticket: control.Ticket{Job: m.log.Job, Peer: wire.Peer{Rank: r, Incarnation: s.incarnation}}, Settings: m.config.forWorkers(),
-	}, Revocations: m.unsavedRevocations()})
+	}, Revocations: m.carriedBy(r, m.unsavedRevocations())})
 	switch {
 	case s.leaving:
 		m.send(r, control.Down{Dismiss: handingOver})

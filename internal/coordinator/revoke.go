@@ -5,9 +5,13 @@ import (
 	"lockstep/internal/proto/wire"
 )
 
-// An eviction goes into the log, and to every worker as a signed revocation. From those
+// An eviction goes into the log, and to the workers as a signed revocation. From those
 // the next coordinator learns of it even if the entry was never written, or has been lost.
 // Without such a signature, nothing in a hello can cost another worker its rank.
+
+// mostCarried is how many ranks' revocations one worker keeps, so that a hello does not grow with
+// the ranks. In a larger job, each revocation still goes to at least half as many workers as this.
+const mostCarried = 128
 
 // revoke bars the incarnations below floor from a rank for good.
 func (m *Machine) revoke(r wire.Rank, floor wire.Incarnation) {
@@ -23,13 +27,26 @@ func (m *Machine) revocation(r wire.Rank) control.Revocation {
 	return control.Revocation{Rank: r, Floor: m.ranks[r].revoked, Epoch: m.log.Epoch}
 }
 
-// announceRevocations sends the new revocations to every worker.
+// carriedBy returns the revocations of a list that a rank's worker is to keep. Its own rank's is among them.
+func (m *Machine) carriedBy(r wire.Rank, list []control.Revocation) (share []control.Revocation) {
+	groups := wire.Rank((len(m.ranks) + mostCarried - 1) / mostCarried)
+	for _, v := range list {
+		if v.Rank%groups == r%groups {
+			share = append(share, v)
+		}
+	}
+	return share
+}
+
+// announceRevocations sends the new revocations to the workers that are to keep them.
 func (m *Machine) announceRevocations() {
 	if len(m.revocations) == 0 {
 		return
 	}
-	for r := range m.ranks {
-		m.send(wire.Rank(r), control.Down{Revocations: m.revocations})
+	for r := range wire.Rank(len(m.ranks)) {
+		if share := m.carriedBy(r, m.revocations); len(share) > 0 {
+			m.send(r, control.Down{Revocations: share})
+		}
 	}
 	m.revocations = nil
 }

@@ -140,6 +140,31 @@ func TestAReplacementCarriesTheRevocationOfItsPredecessor(t *testing.T) {
 	}
 }
 
+func TestAWorkerCarriesFewRevocationsAndEachHasManyBearers(t *testing.T) {
+	const ranks, replaced = 400, 300
+	s := newHarness(t, ranks)
+	for r := range wire.Rank(replaced) {
+		s.Closed(Conn(r+1), true)
+		s.Tick()
+		s.arrive(Conn(ranks+r+1), r)
+	}
+	bearers := map[wire.Rank]int{}
+	for c := Conn(replaced + 1); c <= ranks+replaced; c++ {
+		known := control.Revocations{}
+		if known.Add(s.revocationsOn(c)); len(known) > 128 {
+			t.Fatalf("the worker on connection %d carries %d", c, len(known))
+		}
+		for r := range known {
+			bearers[r]++
+		}
+	}
+	for r := range wire.Rank(replaced) {
+		if bearers[r] < 64 {
+			t.Fatalf("rank %d's has %d bearers", r, bearers[r])
+		}
+	}
+}
+
 func TestACoordinatorsOwnRevocationLeavesARankFinished(t *testing.T) {
 	s := newHarness(t, 2)
 	s.finish(1)
