@@ -60,6 +60,6 @@ and owners that decide by their match flags. With heartbeats that say whom a ran
 | A third of the workers replaced as slow were held up by another rank's missing route | Waiting blames nobody while any route is missing |
 | A rank whose replay buffer was full of a slow peer's batches said that it waited for nobody | It names that peer |
 
-Two wrong verdicts remain, and cost only time. A healthy worker can be replaced when a fault that no heartbeat shows holds it
+Two wrong verdicts remained, and cost only time. A healthy worker can be replaced when a fault that no heartbeat shows holds it
 up, such as a frozen peer. And when all workers slow down together in mid-job, the one with most to do can be. The
-simulator allows both.
+simulator allowed both, and [no longer does](bug-healthy_workers_replaced.md).

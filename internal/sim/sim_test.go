@@ -68,6 +68,11 @@ func runSeeds(t *testing.T, setupOf func(seed uint64) setup, kinds ...event.Kind
 			if w.violation != nil {
 				t.Errorf("seed %d, %d ranks: %v", seed, w.config.Ranks, w.violation)
 			}
+			for _, kind := range []event.Kind{heldUpEvicted, alikeEvicted} {
+				if w.seen[kind] > 0 {
+					t.Errorf("seed %d, %d ranks: a worker was %s", seed, w.config.Ranks, kind)
+				}
+			}
 			mu.Lock()
 			defer mu.Unlock()
 			forwarded += w.forwarded
@@ -81,11 +86,6 @@ func runSeeds(t *testing.T, setupOf func(seed uint64) setup, kinds ...event.Kind
 	t.Log(seen, forwarded, "frames forwarded")
 	if forwarded == 0 {
 		t.Error("no frame was forwarded")
-	}
-	for _, kind := range []event.Kind{heldUpEvicted, alikeEvicted} {
-		if n := seen[kind]; n > 1+int(*seeds/seedsToAWrongVerdict) {
-			t.Errorf("%d workers were %s", n, kind)
-		}
 	}
 	for _, kind := range append(kinds, event.Adopted, event.Evicted, event.Rejected, event.Redone, event.RolledBack, event.Retired, slowEvicted) {
 		if seen[kind] == 0 && !t.Failed() {

@@ -16,12 +16,10 @@ const (
 	storeRate = 10e6
 	// slowEvicted counts evictions of stragglers among a world's events.
 	// heldUpEvicted counts those that were healthy, and only held up, and alikeEvicted those
-	// that were slow when all had become so. Both verdicts are wrong, and must stay rare.
+	// that were slow when all had become so. Both verdicts are wrong.
 	slowEvicted   event.Kind = "evicted as slow"
 	heldUpEvicted event.Kind = "evicted though only held up"
 	alikeEvicted  event.Kind = "evicted though all were as slow"
-	// seedsToAWrongVerdict is the fewest seeds for each eviction of either kind.
-	seedsToAWrongVerdict = 250
 )
 
 // meter counts the bytes that a worker moves, in frames and in its one transfer with the store.

@@ -49,6 +49,8 @@ type starvation struct {
 
 	judgedAt, deliveredAt time.Duration
 	gained                int64 // bytes since judgedAt
+	// clearAt is the last time, before any replacement, that no worker had a lag. Until then the job may have had nothing to deliver.
+	clearAt time.Duration
 }
 
 // link is the worker that cannot send, and the one that it sends to.
@@ -76,11 +78,14 @@ func (d *Detector) Delivered(r wire.Rank, total, wasted int64) {
 func (d *Detector) judgeStarvation() (failed []Failure, hopeless bool) {
 	s, stuck := &d.starvation, d.stuckLinks()
 	d.updateLags(stuck)
+	if slices.Max(s.lags) == 0 && slices.Max(s.replaced) == 0 {
+		s.clearAt = d.now
+	}
 	if slices.Max(s.lags) <= patienceLeases*d.delays.lease() {
 		return nil, false
 	}
 	suspects, standOut := d.starvedSuspects(stuck)
-	standsStill := d.now-s.deliveredAt > standstill
+	standsStill := d.now-max(s.deliveredAt, s.clearAt) > standstill
 	if len(suspects) == 0 || !standOut && !standsStill {
 		return nil, false
 	}

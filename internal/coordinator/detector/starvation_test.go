@@ -102,6 +102,12 @@ func TestStuckLinksCostNoWorkerOfAJobThatMoves(t *testing.T) {
 	j.expectStarved(time.Minute, 0, cutOff(), "")
 }
 
+func TestTimeSpentComputingIsNoStandstill(t *testing.T) {
+	j := newJob(t, 4, false)
+	j.expectStarved(time.Minute, 0, cutOff(), "")
+	j.expectStarved(30*time.Second, 0, everyLink, "")
+}
+
 func TestANetworkThatDeliversNothingIsHopelessWithinMinutes(t *testing.T) {
 	newJob(t, 2, false).expectStarved(3*time.Minute, 0, everyLink, "0 1 0 hopeless")
 }

@@ -9,12 +9,14 @@
 //  2. A worker has work in hand while it has a transfer with the store, or while most
 //     ranks wait for it and it has not been waiting itself. Its own wait is an excuse only
 //     from the second heartbeat on, since a lossy link waits for one peer after another.
-//  3. Its lag then grows by up to a second for each second. The bytes that it moves take
-//     their worth off again, so one that started late, or has more to send, does not lag.
-//  4. It is replaced when its lag exceeds the patience, unless many are as slow. Half of
-//     that will do if its transfers have crawled all that time while most others kept pace.
+//  3. It is slow while it has work in hand and moves bytes at less than half of the usual rate.
+//     That time is its lag. Time at a better rate comes off again, so one that started late,
+//     or has more to send, does not lag. Nobody's lag grows while many are slow.
+//  4. It is replaced when it has not caught up for as long as the patience, and its lag is
+//     a third of that.
 //
-// A wrong verdict costs time and nothing else. journal/who-is-waited-for.md has the reasons.
+// A wrong verdict costs time and nothing else. journal/who-is-waited-for.md and
+// journal/bug-clean-run-replaces-a-healthy-worker.md have the reasons.
 package straggler
 
 import (
@@ -30,20 +32,18 @@ import (
 const Reason = "it is far slower than the other workers"
 
 const (
-	// The patience is about what a replacement takes to start. In a long round it is a
-	// part of the time so far, since more work is then at stake.
-	leastPatience, patienceDivisor = 1500 * time.Millisecond, 10
+	// leastPatience is far more than a replacement takes to start. It has to outlast what looks just like
+	// a slow worker and ends by itself: TCP's recovery from a few losses, a busy machine, or a short outage
+	// of the store while only one worker needs it. In a long round the patience is a part of the time so far.
+	leastPatience, patienceDivisor = 12 * time.Second, 10
 	// backoff multiplies a rank's patience each time that it has lost a worker this way.
 	backoff = 4
-	// The least patience is longer with a worker that may only have more to compute, and with one
-	// that no collective waits for, whose program may have a cheaper way out: see control.Down.Unfinished.
-	computing, unawaited = 2, 3
-	// farAbove multiplies the median lag.
-	farAbove = 3
-	// paceShare is the part of the usual rate at which a worker's lag stands still.
+	// lagShare is the part of the patience that a worker must have lost. A lossy link has good moments too.
+	lagShare = 1.0 / 3
+	// paceShare is the part of the usual rate below which a worker is slow.
 	paceShare = 0.5
 	// A worker's rate keeps pastWeight of its past with each span. Its lag loses
-	// idleFading for each second without work in hand.
+	// idleFading for each second in which it neither lags nor keeps pace.
 	pastWeight, idleFading = 0.75, 0.1
 	// longestSpan is the most that one heartbeat counts for. A worker that was paused is
 	// not slow now, and one that stays silent is the failure detector's.
@@ -59,14 +59,12 @@ type Finder struct {
 	// pace is in bytes a second. It is found anew once for each heartbeat interval.
 	pace    float64
 	pacedAt time.Duration
-	// forming says that most workers then lacked a route, and handshakes competed with their work.
-	forming bool
+	// common says that many workers were then slow or lacked a route, so that a new one would fare no better.
+	common bool
 	// A missing route may hold up any rank: one that needs its ends, or whose frames it would carry.
 	// So may a silent worker. Before blockedUntil, waiting blames only one that was silent itself.
 	blockedUntil time.Duration
-	// keptPaceAt is when the median worker last did.
-	keptPaceAt time.Duration
-	replaced   int // in this attempt
+	replaced     int // in this attempt
 }
 
 type rank struct {
@@ -81,10 +79,10 @@ type worker struct {
 	// heard has its last heartbeat's time and count, and transfers the spans in which it was at work, or moved more than in those.
 	heard, transfers tally
 	waitsFor         []wire.Rank
-	lag              float64 // seconds
-	missing          int     // routes
-	// Since crawlsFrom it has had a transfer, and has neither stalled nor kept pace.
-	crawlsFrom, keptPaceAt time.Duration
+	missing          int  // routes
+	slow             bool // at its last heartbeat
+	// behindFor is for how long its lag has been above zero. Both are in seconds.
+	lag, behindFor float64
 }
 
 func (w *worker) isSilent(now time.Duration) bool { return now-w.heard.time > longestSpan }
@@ -142,7 +140,6 @@ func (f *Finder) Observe(r wire.Rank, now time.Duration, h *control.Heartbeat) (
 	hasWork := f.hasWorkInHand(k, now, h)
 	f.setWaits(r, h.WaitsFor)
 	if k.heard = (tally{now, h.Moved}); before == (tally{}) {
-		k.crawlsFrom = now
 		return false
 	}
 	span := tally{now - before.time, h.Moved - before.bytes}
@@ -150,18 +147,22 @@ func (f *Finder) Observe(r wire.Rank, now time.Duration, h *control.Heartbeat) (
 		k.transfers = k.transfers.followedBy(span)
 	}
 	f.updatePace(now)
-	lost := 1 - span.rate()/f.pace
-	if lost <= 0 {
-		k.keptPaceAt = now
+	keepsPace := span.rate() >= f.pace
+	k.slow = hasWork && !keepsPace
+	lags, seconds := k.slow && !f.common, min(span.time, longestSpan).Seconds()
+	switch {
+	case lags:
+		k.lag += seconds
+	case keepsPace:
+		k.lag -= seconds
+	default:
+		k.lag -= idleFading * seconds
 	}
-	if !hasWork || f.forming {
-		lost = min(lost, -idleFading)
+	if k.behindFor += seconds; k.lag <= 0 {
+		k.lag, k.behindFor = 0, 0
 	}
-	if lost <= 0 || span.bytes == 0 || !h.Transferring || span.time > longestSpan {
-		k.crawlsFrom = now
-	}
-	k.lag = max(k.lag+lost*min(span.time, longestSpan).Seconds(), 0)
-	if lost <= 0 || !f.hasLaggedEnough(k, now, h) || f.isCommon(k.lag) {
+	patience, mostReplaced := f.patience(k, now), 2*math.Sqrt(float64(len(f.ranks)))
+	if !lags || k.behindFor < patience || k.lag < lagShare*patience || float64(f.replaced) >= mostReplaced {
 		return false
 	}
 	k.backoffs++
@@ -176,26 +177,9 @@ func (f *Finder) hasWorkInHand(k *rank, now time.Duration, h *control.Heartbeat)
 	return h.Transferring || awaited && (now >= f.blockedUntil || k.isSilent(now)) && !slices.ContainsFunc(h.WaitsFor, stillWaits)
 }
 
-// isCommon reports whether so many workers are slow that a new one would be too.
-func (f *Finder) isCommon(lag float64) bool {
-	return float64(f.replaced) >= 2*math.Sqrt(float64(len(f.ranks))) ||
-		lag < farAbove*f.median(func(k *rank) (float64, bool) { return k.lag, true })
-}
-
-func (f *Finder) hasLaggedEnough(k *rank, now time.Duration, h *control.Heartbeat) bool {
-	patience := func(factor float64) float64 {
-		return max(factor*leastPatience.Seconds(), (now-f.opened).Seconds()/patienceDivisor) * math.Pow(backoff, float64(k.backoffs))
-	}
-	early := now-f.opened < leastPatience*4/3 // Its lag may then be one old stall.
-	switch {
-	case !early && (now-k.crawlsFrom).Seconds() >= patience(1) && f.keptPaceAt > k.crawlsFrom+control.HeartbeatInterval:
-		return k.lag >= patience(1)/2
-	case k.waiters == 0:
-		return k.lag >= patience(unawaited)
-	case !h.Transferring || early:
-		return k.lag >= patience(computing)
-	}
-	return k.lag >= patience(1)
+// patience is the seconds for which a rank's worker may be behind.
+func (f *Finder) patience(k *rank, now time.Duration) float64 {
+	return max(leastPatience, (now-f.opened)/patienceDivisor).Seconds() * math.Pow(backoff, float64(k.backoffs))
 }
 
 func (f *Finder) setWaits(r wire.Rank, others []wire.Rank) {
@@ -215,28 +199,29 @@ func (f *Finder) updatePace(now time.Duration) {
 	if now-f.pacedAt < control.HeartbeatInterval {
 		return
 	}
-	usual := f.median(func(k *rank) (float64, bool) { return k.transfers.rate(), k.transfers.time > 0 })
-	if f.linkRate > 0 {
-		usual = min(usual, f.linkRate)
-	}
-	f.pace, f.pacedAt = max(paceShare*usual, 1), now
+	var rates []float64
+	var hampered int
 	for r := range f.ranks {
-		if f.ranks[r].isSilent(now) {
+		k := &f.ranks[r]
+		if k.transfers.time > 0 {
+			rates = append(rates, k.transfers.rate())
+		}
+		if k.slow || k.missing > 0 {
+			hampered++
+		}
+		if k.isSilent(now) {
 			f.blockedUntil = now + longestSpan
 		}
 	}
-	f.keptPaceAt = time.Duration(f.median(func(k *rank) (float64, bool) { return float64(k.keptPaceAt), true }))
-	f.forming = f.median(func(k *rank) (float64, bool) { return float64(k.missing), true }) > 0
+	usual := median(rates)
+	if f.linkRate > 0 {
+		usual = min(usual, f.linkRate)
+	}
+	f.pace, f.pacedAt, f.common = max(paceShare*usual, 1), now, hampered > wire.Few(len(f.ranks))
 }
 
-// median is over the ranks that have a value. It is zero if none has.
-func (f *Finder) median(of func(*rank) (value float64, ok bool)) float64 {
-	var values []float64
-	for r := range f.ranks {
-		if value, ok := of(&f.ranks[r]); ok {
-			values = append(values, value)
-		}
-	}
+// median is zero if there are no values.
+func median(values []float64) float64 {
 	if len(values) == 0 {
 		return 0
 	}

@@ -87,31 +87,61 @@ func verdict(t *testing.T, b behaviour) time.Duration {
 	return afterWork(t, 0, 4*time.Second).run(time.Minute, b)
 }
 
-func TestASlowWorkerThatMostWaitForIsReplacedAndAStalledOneSooner(t *testing.T) {
+func TestASlowOrStalledWorkerThatMostWaitForIsReplaced(t *testing.T) {
 	stalled, slow := verdict(t, awaited(0)), verdict(t, awaited(usual/10))
-	if stalled < leastPatience || stalled > slow || slow == never {
+	if stalled < leastPatience || stalled > slow || slow > leastPatience+2*control.HeartbeatInterval {
 		t.Errorf("a stalled one is replaced after %v, and a slow one after %v", stalled, slow)
 	}
 }
 
-func TestASlowTransferCountsThoughNobodyWaitsYet(t *testing.T) {
-	after := verdict(t, at(suspect, func(h *control.Heartbeat) { h.Moved, h.Transferring = usual/10, true }))
-	if after <= verdict(t, awaited(usual/10)) || after == never {
-		t.Errorf("it is replaced after %v", after)
+// among has the suspect transfer so many bytes, while the others do the usual.
+func among(moves int64) behaviour {
+	return func(r wire.Rank, h *control.Heartbeat) {
+		transferring(usual)(r, h)
+		at(suspect, func(h *control.Heartbeat) { h.Moved = moves })(r, h)
 	}
 }
 
-func TestATransferThatCrawlsWhileOthersKeepPaceGetsTheLeastPatience(t *testing.T) {
-	among := func(moves int64) behaviour {
-		return func(r wire.Rank, h *control.Heartbeat) {
-			transferring(usual)(r, h)
-			at(suspect, func(h *control.Heartbeat) { h.Moved = moves })(r, h)
+func TestASlowTransferCountsThoughNobodyWaitsYet(t *testing.T) {
+	alone := at(suspect, func(h *control.Heartbeat) { h.Moved, h.Transferring = usual/10, true })
+	for _, b := range []behaviour{alone, among(usual / 5), among(0)} {
+		if after := verdict(t, b); after < leastPatience || after > leastPatience+control.HeartbeatInterval {
+			t.Errorf("it is replaced after %v", after)
 		}
 	}
-	crawling, stalled := verdict(t, among(usual/5)), verdict(t, among(0))
-	if crawling < leastPatience || crawling > leastPatience+control.HeartbeatInterval || stalled < unawaited*leastPatience {
-		t.Errorf("one that crawls is replaced after %v, and one that stalls after %v", crawling, stalled)
+}
+
+// A healthy worker's last reads may crawl for seconds, and a store may be out while only one worker needs it.
+func TestOneHoldUpOfTenSecondsCostsNoWorker(t *testing.T) {
+	for _, moves := range []int64{0, usual / 10} {
+		r := afterWork(t, 0, 4*time.Second)
+		holdUp := awaited(moves, at(suspect, func(h *control.Heartbeat) { h.Transferring = true }))
+		if r.run(10*time.Second, holdUp) != never || r.run(time.Minute, transferring(usual)) != never {
+			t.Errorf("moving %d bytes it was replaced at %v", moves, r.now)
+		}
 	}
+}
+
+func TestTheLastToComeBackFromAnOutageIsNotReplacedForIt(t *testing.T) {
+	// Those that had read all that they needed have no transfer.
+	for stalled := wire.Rank(wire.Few(ranks)) + 1; stalled <= ranks; stalled++ {
+		r := afterWork(t, 0, 4*time.Second)
+		outage := func(rank wire.Rank, h *control.Heartbeat) { h.Transferring = rank < stalled }
+		if r.run(time.Minute, outage) != never || r.run(5*time.Second, among(0)) != never {
+			t.Errorf("with %d stalled it was replaced at %v", stalled, r.now)
+		}
+	}
+}
+
+func TestALossyLinksGoodMomentsDoNotExcuseIt(t *testing.T) {
+	r := afterWork(t, 0, 4*time.Second)
+	for range 10 {
+		if r.run(3*control.HeartbeatInterval, awaited(usual/10)) != never {
+			return
+		}
+		r.run(control.HeartbeatInterval, transferring(3*usual))
+	}
+	t.Error("it was never replaced")
 }
 
 func TestNobodyIsReplacedIfTheStoreSlowsAllDown(t *testing.T) {
@@ -185,17 +215,10 @@ func TestAPauseIsNotSlowness(t *testing.T) {
 func TestPatienceGrows(t *testing.T) {
 	first := verdict(t, awaited(0))
 	for with, prepare := range map[string]func(*round){
-		"the round's length": func(r *round) { r.run(2*time.Minute, transferring(usual)) },
+		"the round's length": func(r *round) { r.run(3*time.Minute, transferring(usual)) },
 		"each replacement": func(r *round) {
 			r.run(time.Minute, awaited(0))
 			r.Forget(suspect)
-		},
-		"the others' having finished": func(r *round) {
-			for rank := range wire.Rank(ranks) {
-				if rank != suspect {
-					r.Finished(rank)
-				}
-			}
 		},
 	} {
 		r := afterWork(t, 0, 4*time.Second)
@@ -203,6 +226,18 @@ func TestPatienceGrows(t *testing.T) {
 		if after := r.run(10*time.Minute, awaited(0)); after <= first+control.HeartbeatInterval || after == never {
 			t.Errorf("with %s it is replaced after %v, and without after %v", with, after, first)
 		}
+	}
+}
+
+func TestTheLastToFinishGetsTheWholePatience(t *testing.T) {
+	r := afterWork(t, 0, 4*time.Second)
+	for rank := range wire.Rank(ranks) {
+		if rank != suspect {
+			r.Finished(rank)
+		}
+	}
+	if after := r.run(time.Minute, awaited(0)); after < leastPatience || after == never {
+		t.Errorf("it is replaced after %v", after)
 	}
 }
 
