@@ -2,10 +2,16 @@ package joblog
 
 import (
 	"bytes"
+	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
+	"time"
 
+	"lockstep/internal/proto/wire"
 	"lockstep/store"
 )
 
@@ -26,6 +32,77 @@ func FuzzLog(f *testing.F) {
 			}
 			h.Report()
 			h.Files()
+		}
+	})
+}
+
+// distantStore has a log of so many entries, and takes as long as S3 over each read.
+type distantStore struct {
+	store.Store
+	entries map[string][]byte
+	broken  string
+	reads   atomic.Int64
+}
+
+func newDistantStore(t *testing.T, entries uint32) *distantStore {
+	s := &distantStore{entries: map[string][]byte{}}
+	for n := uint32(1); n <= entries; n++ {
+		e := Entry{Number: n, Job: 1, Floors: []wire.Peer{{Incarnation: wire.Incarnation(n)}}}
+		if n == 1 {
+			e.Takeover, e.Next = &Takeover{}, &Plan{}
+		}
+		if err := Write(t.Context(), s, e); err != nil {
+			t.Fatal(err)
+		}
+	}
+	return s
+}
+
+func (s *distantStore) Create(_ context.Context, key string, data []byte) error {
+	s.entries[key] = data
+	return nil
+}
+
+func (s *distantStore) Get(_ context.Context, key string) ([]byte, error) {
+	s.reads.Add(1)
+	time.Sleep(30 * time.Millisecond)
+	if key == s.broken {
+		return nil, store.ErrSilent
+	}
+	if data, ok := s.entries[key]; ok {
+		return data, nil
+	}
+	return nil, store.ErrNotFound
+}
+
+func TestALongLogIsReadWellBeforeTheWorkersGiveUp(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const entries = 5000
+		s, h, began := newDistantStore(t, entries), History{Job: 1}, time.Now()
+		if err := h.CatchUp(t.Context(), s); err != nil || len(h.Entries) != entries || time.Since(began) > 5*time.Second {
+			t.Errorf("read %d entries in %v: %v", len(h.Entries), time.Since(began), err)
+		}
+		// A standby does this twice a second.
+		s.reads.Store(0)
+		if err := h.CatchUp(t.Context(), s); err != nil || s.reads.Load() != 1 {
+			t.Errorf("%d reads to find nothing new: %v", s.reads.Load(), err)
+		}
+	})
+}
+
+func TestALogEndsAtItsFirstGapOrErrorWhateverWasReadAhead(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		for n := uint32(100); n < 120; n++ {
+			s, h := newDistantStore(t, 200), History{Job: 1}
+			s.broken = Key(1, n)
+			if err := h.CatchUp(t.Context(), s); !errors.Is(err, store.ErrSilent) || h.Next() != n {
+				t.Errorf("entry %d cannot be read: stopped at %d with %v", n, h.Next(), err)
+			}
+			delete(s.entries, Key(1, n-1))
+			h = History{Job: 1}
+			if err := h.CatchUp(t.Context(), s); err != nil || h.Next() != n-1 {
+				t.Errorf("entry %d is not there: stopped at %d with %v", n-1, h.Next(), err)
+			}
 		}
 	})
 }

@@ -270,3 +270,27 @@ func TestTheBenchmarkRunsEveryCollective(t *testing.T) {
 	expect(t, command.Run(t, nil, "bench", "collectives", "--workers", "5", "--repeats", "10", "--all-to-all", "2MiB", "--incast", "2MiB", "--link-rate", "625mbit"), 0,
 		"all-reduce", "incast", "of its link", "Peak memory")
 }
+
+func TestOneCtrlCEndsACommandThatIsStuckInACall(t *testing.T) {
+	t.Parallel()
+	// A pipe that stays empty stands for a hung mount, or a terminal that takes no more.
+	pipe := t.TempDir() + "/pipe"
+	if err := syscall.Mkfifo(pipe, 0o600); err != nil {
+		t.Fatal(err)
+	}
+	cmd := command.New(t.Context(), command.Binary(t), nil, "status", "--out", t.TempDir(), "--env-file", pipe)
+	if err := cmd.Start(); err != nil {
+		t.Fatal(err)
+	}
+	defer time.AfterFunc(2*time.Minute, func() { cmd.Process.Kill() }).Stop()
+	writer, err := os.OpenFile(pipe, os.O_WRONLY, 0) // returns once the command has opened it
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer writer.Close()
+	cmd.Process.Signal(os.Interrupt)
+	cmd.Wait()
+	if cmd.ProcessState.ExitCode() != 128+int(syscall.SIGINT) {
+		t.Errorf("it ended with %v", cmd.ProcessState)
+	}
+}

@@ -411,3 +411,19 @@ func TestTheLocationHasTheLastWordOnAJobWhoseCoordinatorDidNotSayThatItPublished
 	expect(found.Job, report.Succeeded)
 	expect(found.Job+1, report.Failed)
 }
+
+func TestAnInterruptEndsAJobWhoseSiteNoLongerAnswers(t *testing.T) {
+	play(t, func(s *scriptedSite, _ *actor) {
+		s.starting.Lock()
+		s.answer = make(chan struct{})
+		s.starting.Unlock()
+		defer close(s.answer)
+		(<-s.started[identity.Relay]).exit <- signalled + 9
+		s.next()
+		s.cancel()
+		time.Sleep(time.Minute)
+		if len(s.result) == 0 {
+			s.t.Error("the job is still waiting for the site")
+		}
+	})
+}
