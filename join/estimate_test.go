@@ -123,3 +123,22 @@ func TestTheWorkersThatARefusalAsksForHoldLongKeys(t *testing.T) {
 		t.Errorf("%d workers gave %d rows in the rounds %q: %v", c.options.Ranks, result.RowsOut, labels(result), err)
 	}
 }
+
+func TestATableIsNotRefusedBecauseItsFirstRowsPassItsFilter(t *testing.T) {
+	// Each file is one row group, whose rows are in the order of the column that is filtered by.
+	const fileRows, passing = 400_000, 35_000
+	table := rowsOf(8*fileRows-1, func(row int) int { return row % fileRows })
+	table.fileRows, table.groupBytes, table.padBytes = fileRows, gib, func(int) int { return 0 }
+	s := trial{left: table, right: table, options: locksteptest.Options{Ranks: 2, Memory: 96 * mib}}.saved(t)
+	var args Args
+	must(t, json.Unmarshal(s.Args, &args))
+	for below, fits := range map[int]bool{passing: true, 10 * passing: false} {
+		args.LeftWhere = fmt.Sprint("key < ", below)
+		s.Args, _ = json.Marshal(args)
+		_, refusal := Program.Plan(t.Context(), s)
+		_, err := Program.Forecast(t.Context(), s)
+		if (refusal == nil) != fits || (err == nil) != fits {
+			t.Errorf("with %s the plan says %v, and the forecast %v", args.LeftWhere, refusal, err)
+		}
+	}
+}

@@ -260,6 +260,16 @@ func TestAShuffleSendsAFullOutboxInSeveralMessages(t *testing.T) {
 	c.check(t, c.start(t, altered(func(o *spec.Task) { o.Sizes.BatchRows, o.Sizes.BatchBytes, o.Sizes.Pending = 100, kib, gib })))
 }
 
+func TestAReplayCutsAShufflesMessagesInTheSamePlaces(t *testing.T) {
+	c := skewed()
+	c.args.Plan, c.args.How, c.args.Compress = PlanShuffle, Full, CompressOn
+	c.options.Kills = []locksteptest.Kill{{Rank: 0, Round: 2}, {Rank: 1, Round: 3}, {Rank: 2, Round: 4}}
+	program := altered(func(o *spec.Task) { o.Sizes.BatchRows, o.Sizes.BatchBytes, o.Sizes.Pending = 100, kib, 32*kib })
+	if result := c.check(t, c.start(t, program)); result.RoundsRedone > 0 {
+		t.Errorf("%d rounds were redone", result.RoundsRedone)
+	}
+}
+
 func TestAJobThatAsksForMoreMemoryResumesWithIt(t *testing.T) {
 	c := trial{left: rowsOf(1, unique), right: rowsOf(1, unique), options: locksteptest.Options{Ranks: 1, Out: t.TempDir(), Memory: 64 * mib}}
 	c.left.padBytes = func(int) int { return 33 * mib }

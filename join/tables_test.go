@@ -32,6 +32,8 @@ type testTable struct {
 	keyBytes int           // of a String key, which begins with zeros to reach them
 	padBytes func(id int) int
 	fileRows int // all in one file if not set
+	// groupBytes is the size of a row group; 64 KiB if not set.
+	groupBytes int
 	// shuffled writes a file's rows in a random order, and not by id.
 	shuffled bool
 }
@@ -88,7 +90,7 @@ func (table testTable) write(t *testing.T) string {
 			b = shuffleRows(schema, b)
 		}
 		var file bytes.Buffer
-		w, err := parquet.NewWriter(&file, schema, parquet.WriteOptions{GroupBytes: 64 * kib})
+		w, err := parquet.NewWriter(&file, schema, parquet.WriteOptions{GroupBytes: cmp.Or(table.groupBytes, 64*kib)})
 		must(t, err)
 		must(t, errors.Join(w.Write(b), w.Close()))
 		must(t, os.WriteFile(filepath.Join(dir, fmt.Sprintf("%09d.parquet", first)), file.Bytes(), 0o600))

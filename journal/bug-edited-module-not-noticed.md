@@ -13,4 +13,6 @@ The source is searched, not run. A folder on `sys.path` whose name is not in the
 
 **Test.** `test_an_edit_makes_another_job` and `test_a_running_job_does_not_see_an_edit` in python/tests/test_source.py.
 
+**Review.** This fix first [pinned far too much](bug-python-source-pins-the-machine.md).
+
 **Cost.** A program that computes its imports is another job after an edit of any module beside it. One that keeps a changing file inside a package is too.

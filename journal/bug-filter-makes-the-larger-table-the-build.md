@@ -8,4 +8,7 @@
 
 **Test.** `TestTheOtherTableIsHeldIfTheOneThatSeemedSmallerDoesNotFit` in join.
 
+**Review.** 288 drawn joins were made to begin with the wrong table: every kind and both plans, with deaths, lost checkpoints, and resumes with the same or more memory.
+All were exact. The opposite mistake, [first rows that all pass](bug-filter-whose-first-rows-pass.md), still refused a job.
+
 **Cost.** Such a job first spends one to four builds on the wrong table. A job in which neither table fits may fail some rounds later than it did.

@@ -9,4 +9,7 @@ and a running job mixed rows of both versions.
 
 **Test.** `TestAnObjectWithoutAnETagIsPinnedByItsSizeAndTime` in store.
 
-**Cost.** None. Such a server gives times in seconds, so it cannot show a rewrite of the same size within the second of the one before.
+**Review.** Such a server gives times in seconds, so a rewrite of the same size within the second of the one before was still missed. A listing that has so young
+an object now lets that second pass before anything is read: `TestAnObjectWithoutAnETagIsPinnedThoughItWasWrittenJustNow`.
+
+**Cost.** That listing takes a second longer. Such a server shows nothing of a rewrite that keeps the size and sets the old time again.

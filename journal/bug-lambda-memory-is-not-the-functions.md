@@ -9,6 +9,9 @@ which plans the first round again before any rank starts it.
 
 **Test.** `TestAJobPlansForNoMoreMemoryThanItsFunctionHas`, and `TestAJobIsPlannedAgainForTheMemoryOfItsFirstWorker` in internal/coordinator.
 
+**Review.** A coordinator that took over before the first worker had come kept the plan for 8 GiB. It now has the program plan that round again, as for a round
+that is too long, which may cost the round once: `TestAFirstRoundIsPlannedAgainForItsWorkersMemoryAfterATakeoverToo`.
+
 **Cost.** One more request before a job starts, and `lambda:GetFunctionConfiguration` in the template's policy. Without that permission, `--workers auto` still
 chooses by the memory that was stated.
 

@@ -208,6 +208,7 @@ var (
 
 func (b *bucket) List(ctx context.Context, prefix string) ([]Object, error) {
 	var objects []Object
+	var racy bool
 	in := s3.ListObjectsV2Input{Bucket: &b.name, Prefix: new(b.under(prefix))}
 	for more := true; more; {
 		page, err := requestPage(ctx, b, prefix, b.api.ListObjectsV2, in, func(page *s3.ListObjectsV2Output) bool {
@@ -220,6 +221,7 @@ func (b *bucket) List(ctx context.Context, prefix string) ([]Object, error) {
 			// A key that ends in a slash stands for a folder.
 			if key := aws.ToString(o.Key); strings.HasPrefix(key, *in.Prefix) && !strings.HasSuffix(key, "/") {
 				objects = append(objects, Object{key[len(b.under("")):], aws.ToInt64(o.Size), objectVersion(o.ETag, o.Size, o.LastModified)})
+				racy = racy || isRacy(o.ETag, o.LastModified, page.ResultMetadata)
 			}
 		}
 		in.ContinuationToken, more = page.NextContinuationToken, aws.ToBool(page.IsTruncated)
@@ -229,7 +231,13 @@ func (b *bucket) List(ctx context.Context, prefix string) ([]Object, error) {
 		if err != nil {
 			return nil, unlessNotFound(err)
 		}
-		return []Object{{"", aws.ToInt64(head.ContentLength), objectVersion(head.ETag, head.ContentLength, head.LastModified)}}, nil
+		objects = []Object{{"", aws.ToInt64(head.ContentLength), objectVersion(head.ETag, head.ContentLength, head.LastModified)}}
+		racy = isRacy(head.ETag, head.LastModified, head.ResultMetadata)
+	}
+	if racy {
+		if err := outwaitRace(ctx); err != nil {
+			return nil, err
+		}
 	}
 	slices.SortFunc(objects, byKey) // stores built on directories have an order of their own
 	return objects, nil

@@ -2,13 +2,16 @@ package store
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"strconv"
 	"strings"
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
+	awsmiddleware "github.com/aws/aws-sdk-go-v2/aws/middleware"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/aws/smithy-go/middleware"
 )
 
 // An object's Version is its ETag. A server in front of a file system has none for the files
@@ -18,6 +21,28 @@ const withoutETag = "no ETag: "
 func objectVersion(quotedETag *string, size *int64, modified *time.Time) string {
 	// A listing may have fractions of a second, but the header of a read has not.
 	return cmp.Or(etag(quotedETag), fmt.Sprintf("%s%d bytes at %d", withoutETag, aws.ToInt64(size), aws.ToTime(modified).Unix()))
+}
+
+// isRacy reports whether an object had no ETag, and was written in the very second of an answer about it.
+// It may then be written again and keep its Version.
+func isRacy(quotedETag *string, modified *time.Time, answer middleware.Metadata) bool {
+	now, dated := awsmiddleware.GetServerTime(answer)
+	if !dated {
+		now = time.Now()
+	}
+	// A server's date is cut to seconds, and may be a second old.
+	return etag(quotedETag) == "" && now.Sub(aws.ToTime(modified)).Abs() <= 2*time.Second
+}
+
+// outwaitRace lets that second pass before anything is read, so that any later write changes the Version.
+func outwaitRace(ctx context.Context) error {
+	const clockTick = 20 * time.Millisecond // by which a file's time may lag
+	select {
+	case <-time.After(time.Second + clockTick):
+		return nil
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
 }
 
 // ifMatch returns the condition that asks for a version, if a store can be asked for it.

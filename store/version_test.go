@@ -53,12 +53,29 @@ func TestAFileThatIsRewrittenWithItsSizeAndTimeHasChanged(t *testing.T) {
 }
 
 func TestAnObjectWithoutAnETagIsPinnedByItsSizeAndTime(t *testing.T) {
-	type file struct {
-		text string
-		time time.Time
+	old, served := servedFile{"old", time.Unix(1e9, 5e8).UTC()}, serveWithoutETag(t)
+	for _, next := range []servedFile{{"longer", old.time}, {"new", old.time.Add(time.Second)}} {
+		served.Store(&old)
+		checkPinned(t, "s3://bucket/in", func() { served.Store(&next) })
 	}
-	old := file{"old", time.Unix(1e9, 5e8).UTC()}
-	var served atomic.Pointer[file]
+}
+
+func TestAnObjectWithoutAnETagIsPinnedThoughItWasWrittenJustNow(t *testing.T) {
+	served := serveWithoutETag(t)
+	for range 2 { // One rewrite might fall into the next second by chance.
+		served.Store(&servedFile{"old", time.Now().UTC()})
+		checkPinned(t, "s3://bucket/in", func() { served.Store(&servedFile{"new", time.Now().UTC()}) })
+	}
+}
+
+type servedFile struct {
+	text string
+	time time.Time
+}
+
+// serveWithoutETag serves a file as s3://bucket/in/input.
+func serveWithoutETag(t *testing.T) *atomic.Pointer[servedFile] {
+	served := new(atomic.Pointer[servedFile])
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if f := served.Load(); r.URL.Query().Has("list-type") {
 			fmt.Fprintf(w, "<ListBucketResult><IsTruncated>false</IsTruncated><KeyCount>1</KeyCount><Contents><Key>in/input</Key><Size>%d</Size>"+
@@ -67,12 +84,9 @@ func TestAnObjectWithoutAnETagIsPinnedByItsSizeAndTime(t *testing.T) {
 			http.ServeContent(w, r, "", f.time, strings.NewReader(f.text))
 		}
 	}))
-	defer server.Close()
+	t.Cleanup(server.Close)
 	for name, value := range map[string]string{"ENDPOINT_URL_S3": server.URL, "REGION": "here", "ACCESS_KEY_ID": "key", "SECRET_ACCESS_KEY": "secret"} {
 		t.Setenv("AWS_"+name, value)
 	}
-	for _, next := range []file{{"longer", old.time}, {"new", old.time.Add(time.Second)}} {
-		served.Store(&old)
-		checkPinned(t, "s3://bucket/in", func() { served.Store(&next) })
-	}
+	return served
 }

@@ -3,6 +3,7 @@ package build_test
 import (
 	"errors"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -125,6 +126,31 @@ func TestAnExecutablesSourceIsFoundUntilThatIsEdited(t *testing.T) {
 				t.Errorf("it is taken for the edited source, %s", got)
 			}
 		})
+	}
+}
+
+func TestTheSourceIsFoundOfAProgramThatWasNamedByItsFile(t *testing.T) {
+	t.Parallel()
+	g, executable := module(t), filepath.Join(t.TempDir(), "program")
+	must(g.Run(t.Context(), "run", "-exec", `sh -c 'cp "$0" `+executable+`'`, "main.go"))
+	if got, want := build.FindSource(t.Context(), executable), must(g.Source(t.Context(), ".")); got != want {
+		t.Errorf("found %q, not %q", got, want)
+	}
+	write(t, g.Directory, map[string]string{"more.go": "package main\n\nfunc init() { genome = \"38\" }\n"})
+	if got := build.FindSource(t.Context(), executable); got != "" {
+		t.Errorf("it is taken for the whole directory, %s", got)
+	}
+}
+
+func TestTheSourceIsFoundThoughTheExecutableLiesInItsRepository(t *testing.T) {
+	t.Parallel()
+	g := module(t)
+	commit := exec.Command("sh", "-c", "git init -q && git add . && git -c user.name=a -c user.email=a@example.com commit -qm first")
+	commit.Dir = g.Directory
+	must(commit.Output())
+	must(g.Run(t.Context(), "build", "-buildvcs=true", "-o", "program"))
+	if got, want := build.FindSource(t.Context(), g.Directory+"/program"), must(g.Source(t.Context(), ".")); got != want {
+		t.Errorf("found %q, not %q", got, want)
 	}
 }
 

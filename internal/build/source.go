@@ -105,6 +105,8 @@ func FindSource(ctx context.Context, executable string) string {
 		switch setting := s.Key + "=" + s.Value; {
 		case s.Key == "vcs":
 			flags = append(flags, "-buildvcs=true")
+		case setting == "vcs.modified=false": // Files that have come since, such as the executable itself, would change that.
+			env = append(env, "GIT_CONFIG_COUNT=1", "GIT_CONFIG_KEY_0=status.showUntrackedFiles", "GIT_CONFIG_VALUE_0=no")
 		case s.Key == "-tags":
 			tags = []string{setting}
 		case s.Key == "-ldflags":
@@ -120,19 +122,31 @@ func FindSource(ctx context.Context, executable string) string {
 	}
 	for _, directory := range placesOf(executable) {
 		g := Go{directory, env}
-		if _, err := g.Run(ctx, slices.Concat([]string{"list", "-find"}, tags, []string{info.Path})...); err != nil {
+		main, named, err := g.findMain(ctx, info.Path, tags)
+		if err != nil {
 			continue
 		}
 		for _, linking := range linkings {
 			chosen := append(slices.Clip(tags), "-ldflags="+linking)
 			// The hash comes first, so that an edit in between fails the comparison.
-			source, err := g.Source(ctx, info.Path, chosen...)
-			if err == nil && g.builds(ctx, id, slices.Concat(flags, chosen, []string{info.Path})) {
+			source, err := g.Source(ctx, main, chosen...)
+			if err == nil && g.builds(ctx, id, slices.Concat(flags, chosen, named)) {
 				return source
 			}
 		}
 	}
 	return ""
+}
+
+// findMain returns the package of an executable that records this path, and how it was named to Go. One from
+// `go run main.go` records none, and is the directory's package if it was built from all of that package's files.
+func (g Go) findMain(ctx context.Context, path string, tags []string) (main string, named []string, err error) {
+	main, format := path, "{{.ImportPath}}"
+	if path == "command-line-arguments" {
+		main, format = ".", `{{join .GoFiles "\n"}}`
+	}
+	listing, err := g.Run(ctx, slices.Concat([]string{"list", "-find", "-f", format}, tags, []string{main})...)
+	return main, strings.Split(listing, "\n"), err
 }
 
 // builds reports whether go build or go run, whose executables differ, makes the one with this ID.

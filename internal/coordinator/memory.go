@@ -11,10 +11,13 @@ func (m *Machine) learnMemory(hello control.Hello) {
 		return
 	}
 	m.config.Memory = hello.Memory
-	// Later rounds were planned by a coordinator that had learnt it. Only one that
-	// a submitter began with has listed the inputs, as a first plan needs.
-	if m.phase == gathering && m.log.Saved == nil && m.config.Job == 0 {
-		m.phase, m.replanning = writing, lessMemory
+	if m.phase != gathering || m.log.Saved != nil {
+		return // Later rounds were planned by a coordinator that had learnt it.
+	}
+	m.phase, m.replanning = writing, lessMemory
+	if m.config.Job == 0 {
 		m.do(Plan{})
+	} else { // One that takes over has not listed the inputs, as a first plan needs.
+		m.do(Plan{Last: m.log.Plan})
 	}
 }

@@ -36,7 +36,7 @@ type Module struct {
 	Source []byte
 }
 
-// Python is not parsed. To find too much does little harm.
+// Python is not parsed. To find a module too many does little harm, but a string may name any folder of the machine.
 var (
 	importStatement = regexp.MustCompile(`(?m)(?:^|[;:\x{feff}\r])[ \t\f]*(?:from[ \t]+([\pL\pN_]+)|import[ \t]+([\pL\pN_., \t]+))`)
 	importCall      = regexp.MustCompile(`(?:import_module|__import__|run_module|resources\.\w+|get_data)\(\s*['"]([\pL\pN_.]+)['"]\s*[,)]`)
@@ -55,8 +55,8 @@ const mostPinned = 1000
 func readSource(file string) (Source, error) {
 	file = store.Absolute(file)
 	// It is not __main__, so it may submit itself. Under its file's name it could hide a library.
-	f := finder{Source: Source{Main: "__program__", Modules: map[string]Module{}, Pinned: map[string]string{}}, home: filepath.Dir(file), seen: map[string]bool{}}
-	f.roots = []string{f.home}
+	f := finder{Source: Source{Main: "__program__", Modules: map[string]Module{}, Pinned: map[string]string{}}, home: filepath.Dir(file)}
+	f.roots, f.words, f.seen = []string{f.home}, map[string]bool{}, map[string]bool{}
 	f.add(file, f.Main)
 	// Only now is all that travels known, which must not be pinned instead.
 	for done := 0; done != len(f.seen)+len(f.roots); {
@@ -74,7 +74,9 @@ type finder struct {
 	Source
 	home string
 	// roots are the directories in which the program may look for modules, and wanted the names that it may look for.
+	// If it computes its imports, it may also look for the words in its strings.
 	roots, wanted       []string
+	words               map[string]bool
 	seen                map[string]bool // by path, and by a root's path and a name
 	computes, readsData bool
 	err                 error
@@ -97,7 +99,11 @@ func (f *finder) add(file, name string) {
 	if name != "" {
 		f.Modules[name], f.err = Module{file, content}, cmp.Or(f.err, err)
 	}
-	imported := f.scan(lineJoin.ReplaceAllString(string(content), " "), filepath.Dir(file))
+	text := lineJoin.ReplaceAllString(string(content), " ")
+	imported := f.scan(text)
+	if name != "" { // What is only pinned may be a whole library, whose strings would lead ever further.
+		f.scanStrings(text, filepath.Dir(file))
+	}
 	f.wanted = append(f.wanted, imported...)
 	for _, top := range imported {
 		if name == "" || f.seen[f.home+" "+top] {
@@ -112,8 +118,8 @@ func (f *finder) add(file, name string) {
 	}
 }
 
-// scan returns the top-level names that a module in a directory imports, and notes its other ways to load files.
-func (f *finder) scan(text, directory string) (imported []string) {
+// scan returns the top-level names that a module imports, and notes its other ways to load files.
+func (f *finder) scan(text string) (imported []string) {
 	for _, match := range append(importStatement.FindAllStringSubmatch(text, -1), importCall.FindAllStringSubmatch(text, -1)...) {
 		for name := range strings.FieldsSeq(strings.ReplaceAll(strings.Join(match[1:], ""), ",", " ")) {
 			if top, _, _ := strings.Cut(name, "."); top != "" {
@@ -122,54 +128,74 @@ func (f *finder) scan(text, directory string) (imported []string) {
 		}
 	}
 	f.readsData = f.readsData || packageData.MatchString(text)
-	computes, movesPath := computedImport.MatchString(importCall.ReplaceAllString(text, "")), otherPath.MatchString(text)
-	f.computes = f.computes || computes
-	if movesPath {
-		f.addRoot(filepath.Dir(directory))
-	}
-	if computes || movesPath {
-		for _, match := range quoted.FindAllStringSubmatch(text, -1) {
-			top, _, _ := strings.Cut(match[1], ".")
-			f.wanted = append(f.wanted, strings.Split(top, "/")...)
-			if movesPath {
-				f.addRoot(match[1])
-				f.addRoot(filepath.Join(directory, match[1]))
-				f.addRoot(filepath.Join(directory, "..", match[1]))
-			}
-		}
-	}
+	f.computes = f.computes || computedImport.MatchString(importCall.ReplaceAllString(text, ""))
 	return imported
 }
 
+// scanStrings notes the words in the strings of a module in a directory, and the folders that it may add to sys.path.
+func (f *finder) scanStrings(text, directory string) {
+	movesPath := otherPath.MatchString(text)
+	if movesPath {
+		f.addRoot(filepath.Dir(directory))
+	}
+	for _, match := range quoted.FindAllStringSubmatch(text, -1) {
+		top, _, _ := strings.Cut(match[1], ".")
+		for word := range strings.SplitSeq(top, "/") {
+			f.words[word] = true
+		}
+		if movesPath {
+			f.addRoot(match[1])
+			f.addRoot(filepath.Join(directory, match[1]))
+			f.addRoot(filepath.Join(directory, "..", match[1]))
+		}
+	}
+}
+
+// addRoot leaves out the top of the file system, where sys and lib are no modules.
 func (f *finder) addRoot(directory string) {
 	directory = store.Absolute(directory)
-	if info, err := os.Stat(directory); err == nil && info.IsDir() && !slices.Contains(f.roots, directory) {
+	if info, err := os.Stat(directory); err == nil && info.IsDir() && directory != "/" && !slices.Contains(f.roots, directory) {
 		f.roots = append(f.roots, directory)
 	}
 }
 
 // pinOthers pins what the program may load in ways that do not say for certain what they load.
 func (f *finder) pinOthers() {
-	if f.computes {
-		entries, _ := os.ReadDir(f.home) // What cannot be read, cannot be imported.
-		for _, entry := range entries {
-			_, notPackage := os.Stat(filepath.Join(f.home, entry.Name(), "__init__.py"))
-			if name, isModule := strings.CutSuffix(entry.Name(), ".py"); isModule || notPackage == nil {
-				f.wanted = append(f.wanted, name)
-			}
-		}
-	}
 	slices.Sort(f.wanted)
 	f.wanted = slices.Compact(f.wanted)
 	for _, root := range f.roots {
-		for _, top := range f.wanted {
+		for _, top := range slices.Concat(f.wanted, f.computedIn(root)) {
+			// A mere folder with a script in it may hold anything, such as the tables.
+			withData := f.readsData && isPackage(root, top)
 			for _, found := range filesOf(os.DirFS(root), top) {
-				if f.readsData || isCode(found) {
+				if withData || isCode(found) {
 					f.add(filepath.Join(root, found), "")
 				}
 			}
 		}
 	}
+}
+
+// computedIn returns what a program that computes its imports may import from a root. Beside the program, that
+// is every module and package, and the folders that it names. Elsewhere it is the modules and packages that it names.
+func (f *finder) computedIn(root string) (names []string) {
+	if !f.computes {
+		return nil
+	}
+	entries, _ := os.ReadDir(root) // What cannot be read, cannot be imported.
+	for _, entry := range entries {
+		name, _, _ := strings.Cut(entry.Name(), ".")
+		importable, named := isCode(entry.Name()) || isPackage(root, entry.Name()), f.words[name]
+		if importable && named || root == f.home && (importable || named) {
+			names = append(names, name)
+		}
+	}
+	return names
+}
+
+func isPackage(root, name string) bool {
+	_, err := os.Stat(filepath.Join(root, name, "__init__.py"))
+	return err == nil
 }
 
 func (f *finder) pin(name string) {

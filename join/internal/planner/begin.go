@@ -66,7 +66,12 @@ func begin(ctx context.Context, s *lockstep.Saved, sample sampler) (*planner, er
 		return nil, err
 	}
 
-	p.chooseBuildSide(inputs)
+	p.chooseBuildSide(inputs, 1.0/pilotWindows) // The rows between two of the pilot's windows may all pass.
+	if p.checkFit() != nil && j.LeftWhere+j.RightWhere != "" {
+		if err := p.chooseAgain(ctx, inputs); err != nil {
+			return nil, err
+		}
+	}
 	if err := p.limitOutput(ctx, inputs[0].Rows+inputs[0].Pruned+inputs[1].Rows+inputs[1].Pruned); err != nil {
 		return nil, err
 	}
@@ -75,7 +80,8 @@ func begin(ctx context.Context, s *lockstep.Saved, sample sampler) (*planner, er
 }
 
 // chooseBuildSide chooses the table that takes less memory to hold. Until then Tables are the left and the right one.
-func (p *planner) chooseBuildSide(inputs [2]*table.Table) {
+// It allows for more rows passing a filter than the pilot sample shows, by doubt of the table.
+func (p *planner) chooseBuildSide(inputs [2]*table.Table, doubt float64) {
 	j, ranks := &p.Job, float64(len(p.Ranks))
 	var size [2]float64
 	for i, in := range inputs {
@@ -86,7 +92,7 @@ func (p *planner) chooseBuildSide(inputs [2]*table.Table) {
 			most = ranks * t.Pilot.mostDistinct(rows/ranks)
 		}
 		t.Held = min(rows*t.Pilot.passing(), most)
-		most = min(rows*(t.Pilot.passing()+1.0/pilotWindows), most) // The rows between two of the pilot's windows may all pass.
+		most = min(rows*(t.Pilot.passing()+doubt), most)
 		size[i] = spec.Footprint(most, in.Bytes*most/max(rows, 1))
 		j.Rows[i], j.RowBytes[i], j.Passing[i] = in.Rows, in.Bytes/max(rows, 1), t.Pilot.passing()
 	}
@@ -95,6 +101,24 @@ func (p *planner) chooseBuildSide(inputs [2]*table.Table) {
 		p.swapSides()
 	}
 	p.startBuild()
+}
+
+// chooseAgain comes before a refusal, which must not rest on what a filter makes of the first rows of sorted files.
+func (p *planner) chooseAgain(ctx context.Context, inputs [2]*table.Table) error {
+	if !p.Job.BuildIsLeft {
+		p.swapSides()
+	}
+	for i := range p.Tables {
+		t := &p.Tables[i]
+		if t.restart(len(p.Ranks)); p.Job.Where(i) == "" {
+			continue
+		}
+		if err := t.Pilot.recount(ctx, &t.Catalog); err != nil {
+			return err
+		}
+	}
+	p.chooseBuildSide(inputs, 0)
+	return nil
 }
 
 // swapSides makes the build table the probe table. startBuild must follow.

@@ -40,9 +40,13 @@ type pilotSample struct {
 	sample *cardinality.Sample
 }
 
+func readKeys(ctx context.Context, s *scan.Table, c *catalog, spans []split.Span) *scan.Scan {
+	return s.Keys(ctx, s.Inputs(c.pieces(spans...)), parquet.ReadOptions{Window: 4 * spec.MiB, Waste: 2 * spec.MiB})
+}
+
 // drawPilot draws scale times the usual windows.
 func drawPilot(ctx context.Context, s *scan.Table, c *catalog, ranks, scale int) (pilotSample, error) {
-	reading := s.Keys(ctx, s.Inputs(c.pieces(pilotSpans(c.Groups, scale)...)), parquet.ReadOptions{Window: 4 * spec.MiB, Waste: 2 * spec.MiB})
+	reading := readKeys(ctx, s, c, pilotSpans(c.Groups, scale))
 	defer reading.Close()
 	batch, format := s.KeyBatch()
 	rows := c.offsets().All().Rows()
@@ -92,6 +96,37 @@ func pilotSpans(groups []split.Group, scale int) (spans []split.Span) {
 		first := i * len(groups) / n
 		from, next := starts[first], starts[min((i+1)*len(groups)/n, first+windowGroups)]
 		spans = append(spans, split.Span{From: from, To: min(from+int64(scale*pilotRows/n), next)})
+	}
+	return spans
+}
+
+// recount corrects Rejected by more windows, which begin anywhere. Those take longer to reach.
+func (s *pilotSample) recount(ctx context.Context, c *catalog) error {
+	if s.source == nil || !s.source.Format.Filters() {
+		return nil
+	}
+	reading := readKeys(ctx, s.source, c, fairSpans(c.offsets().All().Rows()))
+	defer reading.Close()
+	batch, format := s.source.KeyBatch()
+	var keys key.Keys
+	var read, rejected int
+	_, err := reading.EachBatch(ctx, batch, func(int64) error {
+		format.Read(batch, &keys)
+		read, rejected = read+batch.Rows(), rejected+len(keys.Rejected)
+		return nil
+	})
+	s.Rejected = s.Rows * float64(rejected) / float64(max(read, 1))
+	return err
+}
+
+// fairSpans returns a window in each of some equal parts of a table. Its place moves on by the golden
+// ratio from part to part, so that the windows do not fall on the same rows of files that are alike.
+func fairSpans(rows int64) (spans []split.Span) {
+	const parts, windowRows = 64, pilotRows / pilotWindows
+	for i := range int64(parts) {
+		from, to := i*rows/parts, (i+1)*rows/parts
+		from += int64(math.Mod(float64(i)*math.Phi, 1) * float64(max(to-from-windowRows, 0)))
+		spans = append(spans, split.Span{From: from, To: min(from+windowRows, to)})
 	}
 	return spans
 }
