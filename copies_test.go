@@ -2,6 +2,7 @@ package lockstep_test
 
 import (
 	"context"
+	"encoding/gob"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -116,11 +117,15 @@ func TestAProgramCannotChangeWhatTheSystemRemembers(t *testing.T) {
 	}
 }
 
+// A program may have a name of its own for a type that a note can have.
+func init() { gob.RegisterName("rows", [][]int{}) }
+
 func TestAPlanIsGivenTheSameLastPlanWhetherOrNotItWasReadFromTheLog(t *testing.T) {
 	type custom struct{ N int }
 	first := lockstep.Plan{Label: "M\xfcller", State: []byte("state"), Notes: map[string]any{
 		"int": 5, "float": 5.0, "sum": int64(math.MaxInt64), "took": time.Second, "none": nil, "empty": []string{},
 		"M\xfcller": []string{"M\xf6ller"}, "nested": map[string]any{"n": uint8(1)}, "custom": custom{1},
+		"by rank": map[int]int32{1: 2}, "times": []time.Duration{1}, "lists": map[string][]string{"a": {"b"}}, "rows": [][]int{{1}}, "no map": map[string]int(nil),
 	}}
 	want := first
 	want.Notes = map[string]any{}

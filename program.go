@@ -141,8 +141,8 @@ type Plan struct {
 	// MaxRows is the job's MaxRows, unless that is set.
 	MaxRows int64
 	// Notes go into the job's report, as JSON. In Saved.Plan they keep their types if those are
-	// basic ones, times, slices of the first or common maps of them by string, or are registered
-	// with encoding/gob. Any other note is there as encoding/json decodes it.
+	// basic ones or times, or slices and common maps of those, or are registered with encoding/gob,
+	// as a program's own types must be. Any other note is there as encoding/json decodes it.
 	Notes map[string]any
 	// ReplaceSlow has a worker replaced if it moves far fewer bytes than the others do, while
 	// most ranks wait for it or it has a transfer with the store. It suits a round whose

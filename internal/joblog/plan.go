@@ -5,6 +5,7 @@ import (
 	"encoding/gob"
 	"encoding/json"
 	"reflect"
+	"sync"
 	"time"
 
 	"lockstep/internal/proto/wire"
@@ -44,17 +45,33 @@ type storedPlan struct {
 // planFields is a Plan without its methods.
 type planFields Plan
 
-// Besides these, gob knows the basic types and slices of them.
-func init() {
+// registerTypes tells gob which types a note may have, since a new process cannot make one from its name.
+var registerTypes = sync.OnceFunc(func() {
+	elements := []reflect.Type{reflect.TypeFor[any]()}
 	for _, value := range []any{
-		time.Duration(0), time.Time{}, []any{}, map[string]any{}, map[string]string{}, map[string]bool{},
-		map[string]int{}, map[string]int64{}, map[string]uint64{}, map[string]float64{},
+		false, "", 0, int8(0), int16(0), int32(0), int64(0), uint(0), uint8(0), uint16(0), uint32(0), uint64(0),
+		float32(0), 0.0, time.Duration(0), time.Time{},
 	} {
-		gob.Register(value)
+		register(value)
+		elements = append(elements, reflect.TypeOf(value))
 	}
+	for _, e := range elements {
+		for _, part := range []reflect.Type{e, reflect.SliceOf(e), reflect.MapOf(reflect.TypeFor[string](), e)} {
+			register(reflect.Zero(reflect.SliceOf(part)).Interface())
+			for _, key := range []any{"", 0, int64(0)} {
+				register(reflect.Zero(reflect.MapOf(reflect.TypeOf(key), part)).Interface())
+			}
+		}
+	}
+})
+
+func register(value any) {
+	defer func() { _ = recover() }() // The program has registered the type under another name, which serves as well.
+	gob.Register(value)
 }
 
 func (p Plan) MarshalJSON() ([]byte, error) {
+	registerTypes()
 	stored := storedPlan{planFields: planFields(p), Notes: report.Notes{}, TypedNotes: map[string][]byte{}}
 	stored.Label = wire.Escape(p.Label)
 	for name, value := range p.Notes {
@@ -73,6 +90,7 @@ func (p Plan) MarshalJSON() ([]byte, error) {
 }
 
 func (p *Plan) UnmarshalJSON(data []byte) error {
+	registerTypes()
 	var stored storedPlan
 	if err := json.Unmarshal(data, &stored); err != nil {
 		return err
@@ -100,6 +118,8 @@ func withType(plain any, typed []byte) (value any) {
 	}
 	if v := reflect.ValueOf(value); plain != nil && v.Kind() == reflect.Slice && v.IsNil() {
 		value = reflect.MakeSlice(v.Type(), 0, 0).Interface() // Gob makes an empty slice nil.
+	} else if plain == nil && v.Kind() == reflect.Map {
+		value = reflect.Zero(v.Type()).Interface() // And a nil map empty.
 	}
 	// The report is made from what this returns.
 	if again, err := asJSON(value); err != nil || !reflect.DeepEqual(again, plain) {
