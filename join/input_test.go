@@ -14,7 +14,6 @@ import (
 	"lockstep"
 	"lockstep/internal/columnar"
 	"lockstep/internal/parquet"
-	"lockstep/join/internal/spec"
 	"lockstep/locksteptest"
 	"lockstep/store"
 )
@@ -39,19 +38,29 @@ func firstPlan(t *testing.T, args Args, memory int64) (*lockstep.Plan, error) {
 	return Program.Plan(t.Context(), &lockstep.Saved{Args: encoded, Out: "/elsewhere/out", Ranks: 1, Limits: lockstep.Limits{Memory: memory}})
 }
 
-// byDay writes a table that is sorted by day and by nothing else, with more rows a day than the planner looks at.
-func byDay(t *testing.T) string {
-	schema := columnar.Flat(columnar.Spec{Name: "day", Kind: columnar.Int, Width: 8}, columnar.Spec{Name: "key", Kind: columnar.Int, Width: 8})
-	b, key := columnar.NewBatch(schema), below(100)
-	for row := range 30_000 {
-		columnar.AppendValue(&b.Columns[0], int64(row/10_000))
+const rowsInDay = 10_000 // more than the planner looks at
+
+// byDay writes a table that is sorted by the day of a time and by nothing else. A day has so many times.
+func byDay(t *testing.T, times int) string {
+	schema := columnar.Flat(columnar.Spec{Name: "time", Kind: columnar.Int, Width: 8}, columnar.Spec{Name: "key", Kind: columnar.Int, Width: 8})
+	b, key, inDay := columnar.NewBatch(schema), below(100), below(times)
+	for row := range 3 * rowsInDay {
+		columnar.AppendValue(&b.Columns[0], int64(row/rowsInDay*times+inDay(row)))
 		columnar.AppendValue(&b.Columns[1], int64(key(row)))
 	}
 	return writeGroups(t, schema, b)
 }
 
 func TestALookupKeepsAnOrderThatTheFirstRowsDoNotShow(t *testing.T) {
-	args, _ := json.Marshal(Args{Left: byDay(t), Right: rowsOf(100, unique).write(t), On: []string{"key"}, Plan: PlanLookup})
+	wantDaysInOrder(t, 1)
+}
+
+func TestALookupKeepsAnOrderThatNoColumnShows(t *testing.T) {
+	wantDaysInOrder(t, 86_400)
+}
+
+func wantDaysInOrder(t *testing.T, times int) {
+	args, _ := json.Marshal(Args{Left: byDay(t, times), Right: rowsOf(100, unique).write(t), On: []string{"key"}, Plan: PlanLookup})
 	job := locksteptest.Run(t, Program, locksteptest.Options{Ranks: 2, Args: args})
 	_, err := job.Wait()
 	must(t, err)
@@ -65,27 +74,14 @@ func TestALookupKeepsAnOrderThatTheFirstRowsDoNotShow(t *testing.T) {
 		must(t, err)
 		r, b := f.Read(t.Context(), 0, f.Rows, parquet.ReadOptions{}), columnar.NewBatch(f.Schema)
 		for r.Next(b) == nil {
-			days = append(days, columnar.Values[int64](&b.Columns[0])...)
+			for _, at := range columnar.Values[int64](&b.Columns[0]) {
+				days = append(days, at/int64(times))
+			}
 		}
 		r.Close()
 	}
-	if len(days) != 30_000 || !slices.IsSorted(days) {
+	if len(days) != 3*rowsInDay || !slices.IsSorted(days) {
 		t.Errorf("the %d rows are not in order of day", len(days))
-	}
-}
-
-func TestRowsAreRegroupedOnlyIfEveryColumnIsSeenToBeInNoOrder(t *testing.T) {
-	shuffled := rowsOf(5000, below(100))
-	shuffled.shuffled = true
-	right := rowsOf(100, unique).write(t)
-	for i, args := range []Args{{Left: shuffled.write(t), Right: right}, {Left: byDay(t), Right: right, LeftColumns: []string{"key"}}} {
-		plan, err := firstPlan(t, args, gib)
-		must(t, err)
-		var task spec.Task
-		must(t, json.Unmarshal(plan.Common, &task))
-		if task.Job.KeepsOrder() != (i == 1) {
-			t.Errorf("with %+v, the order is kept: %v", args, task.Job.KeepsOrder())
-		}
 	}
 }
 

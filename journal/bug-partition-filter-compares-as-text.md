@@ -9,3 +9,5 @@
 **Test.** `TestAFilterSeesAPartitionKeyInItsOwnTablesType`, for integers, dates and booleans.
 
 **Cost.** The plan has one more field, and the join's version is raised.
+
+**Review.** A partition column of `true` and `false` is of strings, so `NOT flag` and `flag = TRUE` came to be refused where it was joined with booleans. They had been right, since DuckDB casts such strings, and they are accepted again.

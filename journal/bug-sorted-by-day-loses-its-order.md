@@ -4,8 +4,10 @@
 
 **Cause.** Rows were regrouped unless the first 4,096 of two files showed an order, and those were all of one day.
 
-**Fix.** The burden of proof is turned round. Rows are regrouped only if the sample shows every column to go up and down often. A column that is constant there, a list, or a column that is not read might be the one that the table is sorted by, so the order is then kept. In that case the footers' statistics also tell `--plan auto` of an order. An order that shows in no column, such as that of a hash, is still taken for none.
+**Fix.** A lookup always keeps the order. Only a shuffle regroups rows. The sample, and now the footers' statistics too, only tell `--plan auto` that there is an order worth paying for.
 
-**Test.** `TestALookupKeepsAnOrderThatTheFirstRowsDoNotShow` and `TestRowsAreRegroupedOnlyIfEveryColumnIsSeenToBeInNoOrder`.
+**Test.** `TestALookupKeepsAnOrderThatTheFirstRowsDoNotShow` and `TestALookupKeepsAnOrderThatNoColumnShows`.
 
-**Cost.** Unsorted tables with such a column, a partition column among them, are no longer regrouped, so their output can be larger. `nightly` still is.
+**Cost.** A lookup of an unsorted table writes more. For `nightly`, at 5 million rows on two workers, it is 301 MB for 268; `--plan shuffle` writes 258. The benchmarks have not been run again.
+
+**Tries that failed.** We first regrouped rows if the sample showed every column to go up and down often. A table that is sorted by the day of a timestamp, or by a hash, looks just so.

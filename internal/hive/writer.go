@@ -36,6 +36,8 @@ const (
 	headBytes = 256 << 10
 	// An upload holds a part of up to partBytes, and a footer chunkBytes for each column of each row group.
 	partBytes, chunkBytes = 48 << 20, 600
+	// A footer is held until its file ends, so a file ends once that takes this share of the worker's memory.
+	shareOfFooter = 16
 	// A file of tailBytes is worth sending while the next is written.
 	tailBytes = 1 << 20
 	// endingAtOnce files wait for the store side by side.
@@ -118,8 +120,13 @@ func (w *Writer) add(p *partition, sorted bool, put func(*parquet.Writer) error)
 	err = put(f.parquet)
 	w.held -= f.held
 	f.groups++
-	f.held = min(f.bytes, partBytes) + f.groups*len(w.layout.Stored.Leaves)*chunkBytes
+	footer := f.groups * len(w.layout.Stored.Leaves) * chunkBytes
+	f.held = min(f.bytes, partBytes) + footer
 	w.held, w.last = w.held+f.held, f
+	if memory := w.round.Memory(); err == nil && memory > 0 && int64(footer) > memory/shareOfFooter {
+		w.end(f)
+		return w.ending.Wait()
+	}
 	if err != nil || w.held-f.held <= w.options.Room/2 {
 		return err
 	}

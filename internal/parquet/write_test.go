@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"io"
 	"math"
 	"slices"
@@ -283,5 +284,23 @@ func TestAWriterLetsGoOfARowGroupWriterThatIsClosed(t *testing.T) {
 	err = errors.Join(groups.Write(b), groups.Close())
 	if rows, _ := w.Written(); err != nil || rows != 1 || len(w.groupWriters) > 0 {
 		t.Errorf("it has written %d rows and holds %d row group writers: %v", rows, len(w.groupWriters), err)
+	}
+}
+
+// A reader holds a dictionary whole, and may be a worker with far less memory than the writer.
+func TestADictionaryOfStringsDoesNotGrowWithTheRowGroup(t *testing.T) {
+	s := columnar.Flat(columnar.Spec{Name: "text", Kind: columnar.String})
+	for copies, most := range map[int]int{1: maxUselessBytes, 3: maxDictionaryBytes} {
+		b := columnar.NewBatch(s)
+		for i := range copies * 2 * most / 100 {
+			b.Columns[0].AppendBytes(fmt.Appendf(nil, "%0100d", i/copies))
+		}
+		data := write(t, s, WriteOptions{GroupBytes: 256 << 20}, b)
+		var h format.PageHeader
+		_, err := safethrift.Decode(data[len(magic):], &h)
+		ct.Check(t, err)
+		if size := int(h.UncompressedPageSize); h.Type != format.DictionaryPage || size < most || size > most*3/2 {
+			t.Errorf("with %d copies of each string, the first page is a %v of %d bytes", copies, h.Type, size)
+		}
 	}
 }

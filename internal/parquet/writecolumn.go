@@ -94,6 +94,15 @@ func (c *columnWriter) held() int {
 	return int(c.totals.compressed) + len(c.plain) + len(x.Indexes) + len(x.Entries().Data) + perEntry*entries
 }
 
+// isFull reports whether the row group must end, since a dictionary that cannot be dropped is large enough.
+func (c *columnWriter) isFull() bool {
+	if !c.mustIndex {
+		return false
+	}
+	size, values := len(c.indexer.Entries().Data), c.totals.slots+int64(c.slots)-c.totals.nulls
+	return size >= maxDictionaryBytes || size >= maxUselessBytes && 2*int64(c.indexer.Len()) > values
+}
+
 func (c *columnWriter) write(src *columnar.Column, from, to int) {
 	for from < to {
 		end, size := fit(src.RangeSize, from, min(to, from+trialValues), max(c.pageBytes-c.size, c.pageBytes/8))

@@ -50,6 +50,8 @@ const (
 const (
 	maxEntries         = 1 << 18
 	maxDictionaryBytes = 16 << 20
+	// Strings that seldom repeat gain nothing from theirs, so it stays small enough for the smallest reader.
+	maxUselessBytes = 4 << 20
 )
 
 // RowGroupWriter.Write measures so many rows at a time, since measuring a dictionary vector reads every index.
@@ -211,16 +213,16 @@ func (gw *RowGroupWriter) Write(b *columnar.Batch) error {
 	var to, size int
 	for from := 0; from < rows; from = to {
 		to, size = fit(b.RangeSize, from, min(rows, from+strideRows, from+maxGroupRows-gw.rows), limit/8)
-		held := 0
+		held, full := 0, false
 		if size > largestRow {
 			return fmt.Errorf("a row of %d bytes is too large for a Parquet page", size)
 		}
 		for i := range gw.columns {
 			gw.columns[i].write(&b.Columns[i], from, to)
-			held += gw.columns[i].held()
+			held, full = held+gw.columns[i].held(), full || gw.columns[i].isFull()
 		}
 		gw.rows, gw.size = gw.rows+to-from, gw.size+size
-		if held >= limit || gw.rows == maxGroupRows || gw.size >= maxGroupExpansion*limit {
+		if full || held >= limit || gw.rows == maxGroupRows || gw.size >= maxGroupExpansion*limit {
 			if err := gw.Flush(); err != nil {
 				return err
 			}

@@ -130,7 +130,7 @@ func (p *parser) predicate(c column, negated bool) *node {
 		}
 		p.expect(")")
 		return c.in(p.keys(c, values...), negated)
-	case !not && c.leaf.Kind == columnar.Bool:
+	case !not && (c.leaf.Kind == columnar.Bool || c.spellsBooleans):
 		return c.in(p.keys(c, literal{token: c.name, typeName: boolean, value: "true"}), negated)
 	}
 	p.fail(p.tokens[0], "expected =, <>, <, <=, >, >=, BETWEEN, IN or IS")
@@ -150,6 +150,8 @@ type column struct {
 	leaf     *columnar.Leaf
 	typeName string
 	zoned    bool
+	// spellsBooleans says that it has no strings but true and false, which DuckDB casts where it needs a boolean.
+	spellsBooleans bool
 }
 
 func (p *parser) column() column {
@@ -177,7 +179,7 @@ func (p *parser) column() column {
 		if p.own != nil && p.own.Find(field.Name) >= 0 {
 			own, held := p.own.Fields[p.own.Find(field.Name)], c.leaf
 			c.leaf, c.typeName = &p.own.Leaves[own.First], own.Type
-			c.key = keyFuncAs(c.leaf, held)
+			c.key, c.spellsBooleans = keyFuncAs(c.leaf, held), held.Kind == columnar.Bool
 		}
 	}
 	return c
@@ -257,6 +259,10 @@ func (p *parser) keys(c column, values ...literal) [][]byte {
 	keys := make([][]byte, len(values))
 	// DuckDB compares them all in one type.
 	asDouble := slices.ContainsFunc(values, func(l literal) bool { return l.typeName == double })
+	asBoolean := c.spellsBooleans && slices.ContainsFunc(values, func(l literal) bool { return l.typeName == boolean })
+	if asBoolean {
+		c.leaf = &columnar.Leaf{Kind: columnar.Bool}
+	}
 	for i, l := range values {
 		if l.typeName == null || c.leaf.Kind == columnar.Null {
 			continue
@@ -264,6 +270,8 @@ func (p *parser) keys(c column, values ...literal) [][]byte {
 		var hint string
 		if keys[i], hint = l.keyFor(c, asDouble); hint != "" {
 			p.fail(l.token, "column %q is %s, and cannot be compared with this: %s", c.name.text, c.typeName, hint)
+		} else if asBoolean {
+			keys[i] = c.key(new(keyBuffer), keys[i])
 		}
 	}
 	return keys

@@ -42,6 +42,8 @@ func TestAFilterSeesAPartitionKeyInItsOwnTablesType(t *testing.T) {
 		{"1 5 10 NULL", "VARCHAR", "k > 5 OR k IS NULL", "10"},
 		{"2024-02-29 2024-03-01", "VARCHAR", "k > DATE '2024-02-29'", "2024-03-01"},
 		{"true false", "BOOLEAN", "k > 'maybe'", "true"},
+		{"true false", "BOOLEAN", "NOT k", "false"},
+		{"true false", "BOOLEAN", "k = TRUE", "true"},
 	} {
 		t.Run(test.where, func(t *testing.T) {
 			c := newTableTrial(t, false)

@@ -29,10 +29,10 @@ type scanner struct {
 // errMemory says nothing of the file, and another worker would meet it too.
 var errMemory = errors.New("give the workers more memory, or check without --workers")
 
-// fits refuses what is held whole, if that alone would take nearly all of a worker's memory.
-func (s *scanner) fits(what string, bytes int64) error {
-	if s.memory > 0 && bytes > s.memory*3/4 {
-		return fmt.Errorf("%s needs %d MiB, and a worker has %d: %w", what, bytes>>20, s.memory>>20, errMemory)
+// checkRoom refuses what is held whole, if that alone would take nearly all of a worker's memory. A memory of zero is no limit.
+func checkRoom(memory int64, what string, bytes int64) error {
+	if memory > 0 && bytes > memory*7/8 {
+		return fmt.Errorf("%s needs %d MiB, and a worker has %d: %w", what, bytes>>20, memory>>20, errMemory)
 	}
 	return nil
 }

@@ -205,7 +205,7 @@ func (p *filterParser) term() condition {
 		p.need(")")
 		return negatedIf(not, p.compare(column, relations["="], slices.ContainsFunc(list, constant.isDouble), list...))
 	default:
-		p.require(!not && p.table.asFiltered(column).Family == familyBoolean, p.offset(), "expected a comparison")
+		p.require(!not && p.table.Columns[column].Family == familyBoolean, p.offset(), "expected a comparison")
 		return p.compare(column, relations["="], false, constant{typeName: "BOOLEAN", text: "true"})
 	}
 }
@@ -225,6 +225,10 @@ func (p *filterParser) compare(column int, holds [3]bool, asDouble bool, constan
 		if c.typeName == "NULL" || compared.isNull() {
 			otherwise = isUnknown
 			continue
+		}
+		if c.typeName == "BOOLEAN" && p.table.Columns[column].Family == familyBoolean && compared.valueType == stringType() {
+			// The strings of this partition column are all true or false, and DuckDB would cast them.
+			c.typeName, c.text = "", strings.ToLower(c.text)
 		}
 		value, ok := c.valueFor(compared, asDouble)
 		p.require(ok, c.offset, fmt.Sprintf("this cannot be compared with %s", compared))

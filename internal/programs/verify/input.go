@@ -32,7 +32,7 @@ func (in *input) scan(ctx context.Context, s *scanner, p piece, use func([]entry
 		bindings := bind(in.Columns, s.fields)
 		return s.rowGroups(p.From, p.To, func(g rowGroup) error {
 			const rowBytes = 4*8 + 40 // for its sums and its entry
-			if err := s.fits("a row group", g.Rows*int64(rowBytes+8*in.filter.words)); err != nil {
+			if err := checkRoom(s.memory, "a row group", g.Rows*int64(rowBytes+8*in.filter.words)); err != nil {
 				return err
 			}
 			sums := rowSums{s.zeroed(0, g), [2][]uint64{s.zeroed(1, g), s.zeroed(2, g)}, s.zeroed(3, g), nil}

@@ -48,7 +48,7 @@ func (s *scanner) nextPage(offset int64, l leaf, codec format.CompressionCodec) 
 	}
 	const slotBytes = 14 // for its levels, its index and its term, at least
 	slots := int64(header.DataPageHeader.V.NumValues) + int64(header.DataPageHeaderV2.V.NumValues)
-	if err := s.fits("a page", int64(header.CompressedPageSize)+int64(header.UncompressedPageSize)+slots*slotBytes); err != nil {
+	if err := checkRoom(s.memory, "a page", int64(header.CompressedPageSize)+int64(header.UncompressedPageSize)+slots*slotBytes); err != nil {
 		return 0, err
 	}
 	body, err := s.bytes(offset+length, int64(header.CompressedPageSize))

@@ -4,7 +4,6 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
-	"fmt"
 	"io"
 	"slices"
 
@@ -47,8 +46,8 @@ func plan(ctx context.Context, saved *lockstep.Saved) (*lockstep.Plan, error) {
 	}
 	// A footer is held as it is read, as a copy, and decoded.
 	const footerCopies = 5
-	if need := footerCopies * max(c.Left.largestFooter, c.Right.largestFooter); saved.Memory > 0 && need > lockstep.ProgramMemory(saved.Memory) {
-		return nil, lockstep.Refuse(fmt.Errorf("an input's footer needs %d MiB: %w", need>>20, errMemory))
+	if err := checkRoom(saved.Memory, "an input's footer", footerCopies*max(c.Left.largestFooter, c.Right.largestFooter)); err != nil {
+		return nil, lockstep.Refuse(err)
 	}
 	p := &lockstep.Plan{Label: "verify", Shares: make([][]byte, saved.Ranks)}
 	for _, o := range files {

@@ -335,3 +335,16 @@ func TestAPageThatNoWorkerCouldHoldStopsTheCheckAtOnce(t *testing.T) {
 		t.Errorf("got %v", err)
 	}
 }
+
+func TestAFooterStopsTheCheckOnlyIfNoWorkerCouldHoldIt(t *testing.T) {
+	job, rows := newJob(t), []keyRow{{1}}
+	write(t, job.Left+"/a.parquet", rows, parquet.KeyValueMetadata("note", strings.Repeat("x", 9<<20)))
+	wantRight(t, job, rows)
+	args, _ := json.Marshal(job)
+	for memory, isEnough := range map[int64]bool{48 << 20: false, 64 << 20: true} {
+		_, err := locksteptest.Run(t, verify.Program, locksteptest.Options{Ranks: 1, Args: args, Memory: memory}).Wait()
+		if (err == nil) != isEnough || err != nil && !strings.Contains(err.Error(), "more memory") {
+			t.Errorf("with %d MiB: %v", memory>>20, err)
+		}
+	}
+}

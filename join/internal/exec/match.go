@@ -66,7 +66,7 @@ func newMatcher(out *output, probe *columnar.Schema) *matcher {
 	c := out.columns
 	return &matcher{
 		out: out, stream: out.files.NewStream(), chunkRows: spec.ChunkRows,
-		keySide: skew.Probe, regroup: out.job.How.Pairs() && !out.job.KeepsOrder(),
+		keySide: skew.Probe, regroup: out.job.How.Pairs() && !out.job.KeepsOrder(out.plan),
 		batch: columnar.NewBatch(probe), joined: columnar.NewBatch(c.output), held: columnar.NewBatch(c.held), distinct: columnar.NewBatch(c.held),
 	}
 }

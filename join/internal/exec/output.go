@@ -59,6 +59,7 @@ func newColumnMap(j *spec.Job, sources [2]*scan.Table) (*columnMap, error) {
 // An output is a file that a rank writes, or one for each directory, and the matchers that fill it.
 type output struct {
 	job      *spec.Job
+	plan     spec.PlanKind
 	sizes    *spec.Sizes
 	columns  *columnMap
 	matchers []*matcher
@@ -68,10 +69,10 @@ type output struct {
 // newOutput returns an output that lasts as long as ctx. If the probe table's order is
 // kept, firstRow is where the file belongs in it.
 func (s *step) newOutput(ctx context.Context, firstRow int64) *output {
-	if !s.Job.KeepsOrder() || s.Plan != spec.PlanLookup {
+	if !s.Job.KeepsOrder(s.Plan) || s.Plan != spec.PlanLookup {
 		firstRow = -1
 	}
-	o := &output{job: &s.Job, sizes: &s.Sizes, columns: s.columns, files: hive.NewWriter(ctx, s.round, s.columns.files, hive.Options{
+	o := &output{job: &s.Job, plan: s.Plan, sizes: &s.Sizes, columns: s.columns, files: hive.NewWriter(ctx, s.round, s.columns.files, hive.Options{
 		Position: firstRow, Room: int(s.Sizes.Directories), Streams: s.matchers(),
 		WriteOptions: parquet.WriteOptions{Codec: parquet.Codec(s.Job.Codec), Plain: s.Job.PlainEncoding, GroupBytes: s.Sizes.GroupBytes, Metadata: s.Job.Layout.Metadata},
 	})}

@@ -228,10 +228,10 @@ func (w *wave) write(ctx context.Context, out *output, matched *atomic.Int64) er
 	})
 }
 
-// matchSegment writes the matches of one segment. If the table is sorted, the segment gets
+// matchSegment writes the matches of one segment. If its rows are written, the segment gets
 // row groups of its own, which are written only after those of the segment before.
 func (w *wave) matchSegment(ctx context.Context, m *matcher, s *scan.Segment, matched *atomic.Int64) error {
-	if w.Job.KeepsOrder() {
+	if w.Job.KeepsOrder(w.Plan) {
 		m.stream.Wait = func() error {
 			select {
 			case <-s.Previous:
@@ -253,7 +253,7 @@ func (w *wave) matchSegment(ctx context.Context, m *matcher, s *scan.Segment, ma
 		defer matched.Add(int64(len(numbers)))
 		return m.match(ctx, numbers)
 	})
-	if err != nil || !w.Job.KeepsOrder() {
+	if err != nil || !w.Job.KeepsOrder(w.Plan) {
 		return err
 	}
 	defer close(s.Done)

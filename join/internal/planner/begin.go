@@ -81,7 +81,7 @@ func (p *planner) chooseBuildSide(inputs [2]*table.Table) {
 	for i, in := range inputs {
 		t, rows := &p.Tables[i], float64(in.Rows)
 		most := rows
-		t.SortedBy, t.MayBeSorted, t.Combines = in.SortedBy, in.MayBeSorted, i == right && !j.How.Pairs() && t.Pilot.repeats()
+		t.SortedBy, t.Combines = in.SortedBy, i == right && !j.How.Pairs() && t.Pilot.repeats()
 		if t.Combines {
 			most = ranks * t.Pilot.mostDistinct(rows/ranks)
 		}
@@ -111,9 +111,9 @@ func (p *planner) swapSides() {
 func (p *planner) startBuild() {
 	j, build := &p.Job, &p.Tables[skew.Build]
 	build.keepFilesWhole()
-	j.Combines, j.Held, j.SortedBy, j.MayBeSorted = build.Combines, build.Held, "", false
+	j.Combines, j.Held, j.SortedBy = build.Combines, build.Held, ""
 	if j.Writes(skew.Probe) {
-		j.SortedBy, j.MayBeSorted = p.Tables[skew.Probe].SortedBy, p.Tables[skew.Probe].MayBeSorted
+		j.SortedBy = p.Tables[skew.Probe].SortedBy
 	}
 	p.Estimates, p.Spread = spec.Estimates{Output: j.Passed(skew.Probe) * j.Passing[skew.Build]}, skew.Spread{}
 	p.NeedsSampling = len(p.Ranks) > 1 && p.canMatch()

@@ -178,7 +178,7 @@ func (p *planner) outputRowBytes(plan spec.PlanKind) float64 {
 	}
 	build, probe := &p.Tables[skew.Build], &p.Tables[skew.Probe]
 	partner, partners, indices := max(build.RowBytes-build.KeyBytes, 0), probe.Pilot.distinct(groupRows), 0.0
-	if plan == spec.PlanLookup && p.Job.KeepsOrder() && !probe.Clustered { // otherwise a partner's rows lie together
+	if plan == spec.PlanLookup && !probe.Clustered { // otherwise a partner's rows lie together
 		indices = build.Columns * math.Log2(partners+1) / 8
 	}
 	return probe.RowBytes + min(partner*partners/groupRows+indices, partner)

@@ -54,7 +54,7 @@ func (p *planner) sizes(w work) spec.Sizes {
 	}
 	z.Prefetch, z.Lookup, z.Directories = p.rooms()
 	z.MatchRows, z.MatchBytes = spec.ChunkRows, z.BatchBytes
-	if !p.Job.KeepsOrder() {
+	if !p.Job.KeepsOrder(w.plan) {
 		z.MatchRows, z.MatchBytes = regroupRows, part(64, max(scaled(groupsToAShare, 512*spec.KiB, 32*spec.MiB), leastBatch))
 	}
 	return z

@@ -26,10 +26,9 @@ type tableState struct {
 	// Pruned says that a filter has ruled out some row groups.
 	Pruned bool
 	// Combines and Held are the Job's if this is the build table, and the next two if it is the probe table.
-	Combines    bool
-	Held        float64
-	SortedBy    string
-	MayBeSorted bool
+	Combines bool
+	Held     float64
+	SortedBy string
 	// TooLargeFor is the memory of the workers that could not hold it, if any have tried.
 	TooLargeFor int64
 	// KeyIsWritten says that the output has a key column of this table.

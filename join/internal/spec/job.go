@@ -36,8 +36,6 @@ type Job struct {
 	Held float64
 	// SortedBy names a column by which the probe table is sorted, if any.
 	SortedBy string
-	// MayBeSorted says that it has not been shown to be in no order.
-	MayBeSorted bool
 }
 
 // LeftRight turns a pair by skew.Side into left and right, and back.
@@ -60,8 +58,11 @@ func (j *Job) Writes(side skew.Side) bool { return j.How.Pairs() || j.Unpaired(s
 // Passed returns about how many rows of a side pass its filter.
 func (j *Job) Passed(side skew.Side) float64 { return float64(j.Rows[side]) * j.Passing[side] }
 
-// KeepsOrder reports whether the order of the probe table's rows is kept by a lookup.
-func (j *Job) KeepsOrder() bool { return j.SortedBy != "" || j.MayBeSorted }
+// KeepsOrder reports whether a rank writes probe rows in the order in which it gets them. In a lookup it always
+// does: no sample can show that a table is in no order, since it may be sorted by the day of a time, or by a hash.
+func (j *Job) KeepsOrder(plan PlanKind) bool {
+	return j.Writes(skew.Probe) && (plan == PlanLookup || j.SortedBy != "")
+}
 
 // URL names a side's table for people.
 func (j *Job) URL(side skew.Side) string { return LeftRight(j, [2]string{j.Left, j.Right})[side] }

@@ -38,8 +38,6 @@ type Table struct {
 	Bytes float64
 	// SortedBy names a column by which Peek found the rows in order, if any.
 	SortedBy string
-	// MayBeSorted says that Peek could not rule such a column out.
-	MayBeSorted bool
 }
 
 // DataFile is a file of a table.

@@ -31,13 +31,12 @@ func (t *Table) Peek(ctx context.Context) error {
 		chosen = []DataFile{chosen[0], chosen[len(chosen)-1]}
 	}
 	sizes, columns := make([]int, len(chosen)), make([]string, len(chosen))
-	disorder := make([][]bool, len(chosen))
 	var reads errgroup.Group
 	for n, part := range chosen {
 		reads.Go(func() error {
 			b, err := t.firstRows(ctx, part)
 			if err == nil {
-				sizes[n], columns[n], disorder[n] = medianRow(b), sortedBy(t.Schema, b), unorderedColumns(b)
+				sizes[n], columns[n] = medianRow(b), sortedBy(t.Schema, b)
 			}
 			return err
 		})
@@ -46,33 +45,13 @@ func (t *Table) Peek(ctx context.Context) error {
 		return err
 	}
 	t.Bytes, t.SortedBy = max(t.Bytes, float64(slices.Min(sizes))*float64(t.Rows)), cmp.Or(columns...)
-	// A few rows can show that a table is not sorted by a column, but not that it is: all may be of one day.
-	t.MayBeSorted = !t.readsAll()
-	for leaf := range t.Schema.Leaves {
-		t.MayBeSorted = t.MayBeSorted || !slices.ContainsFunc(disorder, func(unordered []bool) bool { return unordered[leaf] })
-	}
+	// The first rows may all be of one day, and then only the footers show an order by day.
 	for i, field := range t.Schema.Fields {
-		if t.MayBeSorted && t.SortedBy == "" && t.Clustered(i) {
+		if t.SortedBy == "" && t.Clustered(i) {
 			t.SortedBy = field.Name
 		}
 	}
 	return nil
-}
-
-// unorderedColumns reports for each column whether its values turn back so often that the rows cannot be sorted by it.
-// Turns do not depend on whether the order is that of signed numbers, as that of steps does.
-func unorderedColumns(b *columnar.Batch) (unordered []bool) {
-	const leastTurns, stepsForEachTurn = 32, 4
-	for i := range b.Columns {
-		c := &b.Columns[i]
-		isUnordered := c.Leaf.MaxRep == 0
-		for _, compare := range ordersOf(c) {
-			up, down, turns := steps(c, b.Rows(), compare)
-			isUnordered = isUnordered && turns >= leastTurns && turns*stepsForEachTurn >= up+down
-		}
-		unordered = append(unordered, isUnordered)
-	}
-	return unordered
 }
 
 func (t *Table) firstRows(ctx context.Context, f DataFile) (*columnar.Batch, error) {
@@ -110,8 +89,7 @@ func sortedBy(schema *columnar.Schema, b *columnar.Batch) string {
 		if field.Nested {
 			continue
 		}
-		c := &b.Columns[field.First]
-		up, down, _ := steps(c, b.Rows(), ordersOf(c)[0])
+		up, down := steps(&b.Columns[field.First], b.Rows())
 		if most := max(up, down); most >= leastSteps && most >= stepsForEachException*min(up, down) {
 			return field.Name
 		}
@@ -119,50 +97,40 @@ func sortedBy(schema *columnar.Schema, b *columnar.Batch) string {
 	return ""
 }
 
-// An order compares the values in two slots.
-type order func(i, j int) int
-
-// ordersOf returns those that a column may be sorted in. It takes all numbers for signed integers.
-func ordersOf(c *columnar.Column) []order {
-	byBytes := func(i, j int) int { return bytes.Compare(c.Bytes(i), c.Bytes(j)) }
+// orderOf returns how to compare the values in two slots. It takes all
+// numbers for signed integers, which at worst misses an order.
+func orderOf(c *columnar.Column) func(i, j int) int {
 	switch {
-	case c.Leaf.Kind == columnar.String:
-		return []order{byBytes, func(i, j int) int { return bytes.Compare(bytes.ToLower(c.Bytes(i)), bytes.ToLower(c.Bytes(j))) }}
-	case c.Leaf.Physical == format.Int96: // nanoseconds and then a day, both little-endian
-		return []order{func(i, j int) int {
-			a, b := c.Bytes(i), c.Bytes(j)
+	case c.Leaf.Physical == format.Int96: // nanoseconds and then a day
+		return func(i, j int) int {
+			a, b, little := c.Bytes(i), c.Bytes(j), binary.LittleEndian
 			return cmp.Or(cmp.Compare(little.Uint32(a[8:]), little.Uint32(b[8:])), cmp.Compare(little.Uint64(a), little.Uint64(b)))
-		}}
+		}
 	case c.Leaf.Physical == format.FixedLenByteArray:
 	case c.Leaf.Width == 4:
-		return []order{compareValues(columnar.Values[int32](c))}
+		return compareValues(columnar.Values[int32](c))
 	case c.Leaf.Width == 8:
-		return []order{compareValues(columnar.Values[int64](c))}
+		return compareValues(columnar.Values[int64](c))
 	}
-	return []order{byBytes}
+	return func(i, j int) int { return bytes.Compare(c.Bytes(i), c.Bytes(j)) }
 }
 
-var little = binary.LittleEndian
-
-// steps counts the values that are above and below the one before, and how often those two alternate.
-func steps(c *columnar.Column, rows int, compare order) (up, down, turns int) {
-	last, direction := -1, 0
+// steps counts the values that are above and below the one before.
+func steps(c *columnar.Column, rows int) (up, down int) {
+	compare, last := orderOf(c), -1
 	for row := range rows {
 		if c.Null(row) {
 			continue
 		}
 		if last >= 0 {
 			step := compare(row, last)
-			if step*direction < 0 {
-				turns++
-			}
-			up, down, direction = up+max(step, 0), down+max(-step, 0), cmp.Or(step, direction)
+			up, down = up+max(step, 0), down+max(-step, 0)
 		}
 		last = row
 	}
-	return up, down, turns
+	return up, down
 }
 
-func compareValues[T cmp.Ordered](values []T) order {
+func compareValues[T cmp.Ordered](values []T) func(i, j int) int {
 	return func(i, j int) int { return cmp.Compare(values[i], values[j]) }
 }

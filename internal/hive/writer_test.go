@@ -1,0 +1,62 @@
+package hive
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"testing"
+
+	"lockstep"
+	"lockstep/internal/columnar"
+	ct "lockstep/internal/columnar/columnartest"
+	"lockstep/internal/parquet"
+	"lockstep/locksteptest"
+	"lockstep/store"
+)
+
+func TestAFileEndsBeforeItsFooterFillsTheWorker(t *testing.T) {
+	const memory, columns, groups = 64 << 20, 200, 100
+	var specs []columnar.Spec
+	for i := range columns {
+		specs = append(specs, columnar.Spec{Name: fmt.Sprint("c", i), Kind: columnar.Int, Width: 8})
+	}
+	layout, err := NewLayout(columnar.Flat(specs...), nil)
+	ct.Check(t, err)
+	step := func(ctx context.Context, r *lockstep.Round) error {
+		w := NewWriter(ctx, r, layout, Options{Streams: 1})
+		stream, b := w.NewStream(), columnar.NewBatch(layout.Stored)
+		for row := range int64(groups) {
+			b.Reset()
+			for i := range b.Columns {
+				columnar.AppendValue(&b.Columns[i], row)
+			}
+			if err := errors.Join(stream.Write(b), stream.Flush()); err != nil {
+				return err
+			}
+		}
+		_, err := w.Commit()
+		return err
+	}
+	job := locksteptest.Run(t, lockstep.Program{Name: "wide", Step: step}, locksteptest.Options{Ranks: 1, Memory: memory})
+	_, err = job.Wait()
+	ct.Check(t, err)
+	s, err := store.Open(t.Context(), job.Out)
+	ct.Check(t, err)
+	objects, err := s.List(t.Context(), "part-")
+	ct.Check(t, err)
+	var rows int64
+	for _, o := range objects {
+		f, err := parquet.Open(t.Context(), s, o)
+		ct.Check(t, err)
+		b, reader := columnar.NewBatch(f.Schema), f.Read(t.Context(), 0, 1, parquet.ReadOptions{})
+		ct.Check(t, reader.Next(b))
+		reader.Close()
+		if first := columnar.Values[int64](&b.Columns[0])[0]; first != rows || (len(f.Groups)-1)*columns*chunkBytes > memory/shareOfFooter {
+			t.Errorf("%s has %d row groups, from row %d after %d rows", o.Key, len(f.Groups), first, rows)
+		}
+		rows += f.Rows
+	}
+	if rows != groups {
+		t.Errorf("there are %d rows", rows)
+	}
+}
