@@ -2,6 +2,7 @@ package join
 
 import (
 	"context"
+	"encoding/json"
 	"fmt"
 	"slices"
 	"strings"
@@ -111,5 +112,35 @@ func TestAutoShufflesWhereALookupWouldBringOneRankMostOfATable(t *testing.T) {
 	c.left.shuffled, c.right.shuffled = true, true
 	if result := c.check(t, c.start(t, Program)); result.Notes["plan"] != string(PlanShuffle) {
 		t.Errorf("the notes are %v", result.Notes)
+	}
+}
+
+// No rank reads the build table in a round that only probes, so one that is given rows of it cannot account for them.
+func TestARoundIsNotSavedWithRowsThatARankDidNotAccountFor(t *testing.T) {
+	p := Program
+	p.Plan = func(ctx context.Context, s *lockstep.Saved) (*lockstep.Plan, error) {
+		next, err := Program.Plan(ctx, s)
+		if err != nil || next.Label != spec.Probing.String() {
+			return next, err
+		}
+		var share spec.Share
+		if err := json.Unmarshal(next.Shares[0], &share); err != nil {
+			return nil, err
+		}
+		share.Build = share.Probe[0]
+		next.Shares[0], err = json.Marshal(share)
+		return next, err
+	}
+	p.Step = func(ctx context.Context, r *lockstep.Round) error {
+		if err := Program.Step(ctx, r); err != nil {
+			return lockstep.Fatal(err) // so that the test does not wait for ten replacements
+		}
+		return nil
+	}
+	for _, plan := range plans {
+		c := trial{left: rowsOf(9000, below(100)), right: rowsOf(100, unique), args: Args{Plan: plan, MinRounds: 2}, options: locksteptest.Options{Ranks: 1}}
+		if result, err := c.start(t, p).Wait(); !strings.Contains(fmt.Sprint(err), "but has read 0") || strings.Contains(labels(result), "probe") {
+			t.Errorf("by %s, it saved the rounds %q, and ended with %v", plan, labels(result), err)
+		}
 	}
 }

@@ -4,7 +4,7 @@
 
 **Cause.** A refusal to list a directory above the table was taken for there being no log. `verify` took any error for that.
 
-**Fix.** A log that may not be listed refuses the table if it is seen to exist: its directory is there, or in a bucket one of its usual objects can be read. `verify` refuses such a directory too, and no longer passes over other errors. A refusal alone cannot count. S3 refuses a user who is limited to one prefix in the same words whether or not anything is there, so a table whose log may be neither listed nor read is still not recognised.
+**Fix.** A log that may not be listed refuses the table if it is seen to exist: its directory is there, or in a bucket one of its usual objects can be read. `verify` refuses such a directory too, and no longer passes over other errors. A refusal alone cannot count. S3 refuses a user who is limited to one prefix in the same words whether or not anything is there, so a table whose log may be neither listed nor read is [recognised only by its writer](bug-delta-log-that-cannot-be-listed-or-read.md).
 
 **Test.** `TestALogThatMayNotBeListedIsRefusedIfItIsSeenToExist` in `join/internal/table`, and `TestAFailureToLookForALogIsNotItsAbsence` in `verify`.
 

@@ -4,7 +4,7 @@
 
 **Cause.** The SDK returns no error for a 200 whose body is empty or is a gateway's HTML page, and a missing `IsTruncated` was read as false. The listings of uploads and of parts did the same.
 
-**Fix.** All three go through `requestPage`, which asks again unless the page says that it is the last, or where the next begins. Four relatives are now asked for again too: a 404 with neither S3's body nor its request id (but for a `HEAD`, which has no body), an object's bytes with none of an object's headers, a whole object whose reply has no length and is not of the size that a `HEAD` gives, and a new upload with no id.
+**Fix.** All three go through `requestPage`, which asks again unless the page says that it is the last, or where the next begins. Four relatives are now asked for again too: a 404 with neither S3's body nor its request id (for a `HEAD`, [once a `GET` has not confirmed it](bug-gateway-404-keeps-the-earlier-success.md)), an object's bytes with none of an object's headers, a whole object whose reply has no length and is not of the size that a `HEAD` gives, and a new upload with no id.
 
 **Test.** `TestAListingEndsOnlyWhereTheStoreSaysSo` and `TestOnlyTheStoresOwnWholeReplyIsAnObject` in `store`.
 

@@ -4,10 +4,10 @@
 
 **Cause.** While versitygw completes an upload, it answers "done" to another completion and `NoSuchUpload` to an abort. `multipart.complete` reported an upload as gone if the object was still absent after a few looks, even when the store had not refused it.
 
-**Fix.** An upload is gone only if the store refuses to complete it and the object is absent afterwards. "Done" with no object is waited for, and after a minute it is `ErrSilent`, on which no round is withdrawn. A server that is killed in the middle of a completion also says "done", for ever. So after 30 s the upload is completed again, under the id that versitygw gives it meanwhile: whichever request lands, it is the same object under the same name. `Discard` waits for such an upload too, and a job with `--overwrite` discards by their logs what earlier jobs had committed, since an upload that is being completed is in no listing.
+**Fix.** An upload is gone only if the store refuses to complete it and the object is absent afterwards. "Done" with no object is waited for, and after a minute it is `ErrSilent`, on which no round is withdrawn. A server that is killed in the middle of a completion also says "done", for ever. So after 30 s the upload is completed again, under the id that versitygw gives it meanwhile: whichever request lands, it is the same object under the same name. `Discard` waits for such an upload too, and the next job [knows of it](bug-slow-completion-in-an-emptied-location.md), though it is in no listing.
 
 **Test.** `TestAnUploadThatIsBeingCompletedIsNeverReportedLost`, `TestACompletionThatItsServerDidNotLiveToFinishIsBegunAgain` and `TestDiscardDoesNotReturnWhileAnUploadMayStillLand` in `store`, and `TestAnEarlierJobsSlowCompletionDoesNotLandUnderTheNextSuccess` in `internal/location`. On versitygw itself, an upload that was left as a killed server leaves it was published after 31 s.
 
-**Cost.** A job waits for the store instead of making the file again. `--overwrite` lists the location once more. If the server is also killed during the second completion, every resume fails, and the job needs another location.
+**Cost.** A job waits for the store instead of making the file again. A server that is killed during the second completion too has [an entry of its own](bug-server-killed-in-two-completions.md).
 
 **Tries that failed.** Asking to complete the second id whenever an upload seemed gone. The fault tests rightly objected to completions of uploads that no commit names, so the parts under that id are listed first.

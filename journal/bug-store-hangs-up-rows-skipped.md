@@ -6,6 +6,6 @@
 
 **Fix.** A segment ends by its count of rows alone. The store turns a connection's end into `ErrSilent`, which wraps no EOF, and so does the exchange with a context's cause, which a collective would have taken for its last batch. Before a rank reports a round, `checkAccounted` requires that it has read all rows of its share or left them, and in a lookup that it has looked up each. Otherwise its worker is replaced, and the round is not saved.
 
-**Test.** `TestAnErrorThatWrapsEOFDoesNotEndASegment`, `TestAConnectionThatEndsIsNotTheEndOfTheData`, `TestAnErrorThatWrapsEOFIsNotTheLastBatch` and `TestARankAccountsForEveryRowThatItWasGiven`.
+**Test.** `TestAnErrorThatWrapsEOFDoesNotEndASegment`, `TestAConnectionThatEndsIsNotTheEndOfTheData`, `TestAnErrorThatWrapsEOFIsNotTheLastBatch` and `TestARankAccountsForEveryRowThatItWasGiven`. `TestARoundIsNotSavedWithRowsThatARankDidNotAccountFor` in `join` runs a job.
 
 **Cost.** None.

@@ -48,7 +48,7 @@ func (m *multipart) findBusy(ctx context.Context) (*multipart, error) {
 			return busy, nil
 		}
 		// Any refusal will do, since another server may find such an id malformed.
-		if ctx.Err() != nil || errors.Is(err, ErrSilent) || errors.Is(err, ErrUnavailable) {
+		if ctx.Err() != nil || isUnanswered(err) {
 			return nil, err
 		}
 	}

@@ -43,20 +43,8 @@ func (b *bucket) readBack(ctx context.Context, s Staged) error {
 	h, buffer := xxh3.New(), make([]byte, room)
 	for offset := int64(0); offset < s.Size; offset += room {
 		piece := buffer[:min(room, s.Size-offset)]
-		err := b.ReadAt(ctx, Object{Key: s.Key}, piece, offset)
-		// A server that checks its disks may fail on a damaged file. It is that only if the server returns another, and still fails on this one.
-		if errors.Is(err, errInternal) && b.isWorking(ctx) {
-			if err = b.ReadAt(ctx, Object{Key: s.Key}, piece, offset); errors.Is(err, errInternal) {
-				return fmt.Errorf("reading back %w: %w", err, ErrDamaged)
-			}
-		}
-		switch {
-		case errors.Is(err, ErrShort):
-			return fmt.Errorf("publishing %s: %w: it is cut short", b.URL(s.Key), ErrDamaged)
-		case errors.Is(err, ErrNotFound):
-			return fmt.Errorf("reading back %w", err)
-		case err != nil:
-			return fmt.Errorf("reading back %w; if the store cannot return that file, remove it and resume", err)
+		if err := b.readBackPiece(ctx, s.Key, piece, offset); err != nil {
+			return err
 		}
 		_, _ = h.Write(piece) // never fails
 		watchdog.Renew(ctx)
@@ -65,4 +53,26 @@ func (b *bucket) readBack(ctx context.Context, s Staged) error {
 		return fmt.Errorf("publishing %s: %w: it has other bytes than were written", b.URL(s.Key), ErrDamaged)
 	}
 	return nil
+}
+
+// readBackPiece allows for a server that checks its disks, and fails on a damaged file. The
+// file is to blame only if the server returns another, and then fails on this one for as long again.
+func (b *bucket) readBackPiece(ctx context.Context, key string, piece []byte, offset int64) error {
+	err := b.ReadAt(ctx, Object{Key: key}, piece, offset)
+	isAlone := isUnanswered(err) && b.isWorking(ctx)
+	if isAlone {
+		err = b.ReadAt(ctx, Object{Key: key}, piece, offset)
+	}
+	switch {
+	case err == nil:
+		return nil
+	case errors.Is(err, ErrShort):
+		return fmt.Errorf("publishing %s: %w: it is cut short", b.URL(key), ErrDamaged)
+	case isAlone && errors.Is(err, errInternal):
+		return fmt.Errorf("reading back %w: %w", err, ErrDamaged)
+	case isAlone && isUnanswered(err):
+		// MinIO breaks its reply off, which says nothing about the data. The error is not wrapped, since another coordinator would do no better.
+		return fmt.Errorf("reading back %s, though it returns other objects: if that file is damaged, remove it and run the same command again", err.Error())
+	}
+	return fmt.Errorf("reading back %w", err)
 }

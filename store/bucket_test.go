@@ -322,6 +322,20 @@ func TestAFileThatTheStoreAloneFailsToReturnIsDamaged(t *testing.T) {
 	}
 }
 
+func TestAFileWhoseRepliesAloneBreakOffIsNamedAndCostsNoRound(t *testing.T) {
+	scripted(t, readsOf(func(isOther bool) (*http.Response, error) {
+		if isOther {
+			return rowsRead()
+		}
+		return nil, io.EOF
+	}), func(t *testing.T, b *bucket) {
+		err := b.Publish(t.Context(), stagedRows)
+		if isLoss(err) || errors.Is(err, ErrSilent) || !strings.Contains(fmt.Sprint(err), "remove it") {
+			t.Errorf("it ends with %v", err)
+		}
+	})
+}
+
 func TestReadingBackIsNotGivenUpWhileItGetsOn(t *testing.T) {
 	const ranges, each = 4, 40 * time.Minute
 	piece := strings.Repeat("x", readBackRange)

@@ -52,6 +52,9 @@ func (f final) Unwrap() error { return f.error }
 // isAnswer reports whether a try that ended with err has the store's last word.
 func isAnswer(err error) bool { return err == nil || errors.As(err, new(final)) }
 
+// isUnanswered reports whether a call that ended with err ran out of time without that word.
+func isUnanswered(err error) bool { return errors.Is(err, ErrSilent) || errors.Is(err, ErrUnavailable) }
+
 // errThrottled is the store's request for fewer requests.
 var errThrottled = errors.New("too many requests")
 

@@ -56,6 +56,8 @@ type File struct {
 	Groups []Group // those that have rows
 	// Metadata is what the writer added to the footer, by key.
 	Metadata map[string]string
+	// Writer is the program that wrote the file, in its own words.
+	Writer string
 	// Footprint is about the memory that f holds. While it was opened, its footer's FooterBytes were held too.
 	Footprint, FooterBytes int64
 
@@ -216,6 +218,7 @@ func (f *File) readFooter(ctx context.Context, series *Series) error {
 	for _, entry := range footer.Metadata {
 		f.Metadata[strings.Clone(entry.Key)] = strings.Clone(entry.Value) // or they keep a whole footer alive
 	}
+	f.Writer = strings.Clone(footer.CreatedBy)
 	f.FooterBytes, f.Footprint = length, int64(len(rest))
 	for i, encoded := range groups {
 		var group meta.RowGroup

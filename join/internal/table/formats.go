@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"lockstep/internal/parquet"
 	"lockstep/store"
 )
 
@@ -26,8 +27,10 @@ type tableFormat struct {
 	live string
 }
 
+const deltaLog = "_delta_log"
+
 var formats = []tableFormat{
-	{"a Delta table", "_delta_log", "", []string{"00000000000000000000.json", "_last_checkpoint"}, "DeltaTable.file_uris() of the deltalake package"},
+	{"a Delta table", deltaLog, "", []string{"00000000000000000000.json", "_last_checkpoint"}, "DeltaTable.file_uris() of the deltalake package"},
 	{"an Iceberg table", "metadata", ".metadata.json", []string{"version-hint.text"}, "Table.scan().plan_files() of pyiceberg"},
 	{"a Hudi table", ".hoodie", "hoodie.properties", []string{"hoodie.properties"}, "DataFrame.inputFiles() in Spark"},
 	{"the output of a Spark stream", "_spark_metadata", "", []string{"0"}, "DataFrame.inputFiles() in Spark"},
@@ -118,6 +121,19 @@ func (f *fileFinder) checkUnlistedLog(ctx context.Context, dir string, of tableF
 			return of.refuse(dir)
 		case !errors.Is(err, fs.ErrPermission) && !errors.Is(err, store.ErrNotFound):
 			return err
+		}
+	}
+	if of.log == deltaLog {
+		f.wasBarred.Store(true)
+	}
+	return nil
+}
+
+// checkWriters refuses a file that may lie in a Delta table, if its writer is one that writes nothing else.
+func checkWriters(files []File, footers []*parquet.File) error {
+	for i, f := range files {
+		if f.mayHaveLog && strings.HasPrefix(footers[i].Writer, "delta-rs") {
+			return fmt.Errorf("%s was written by delta-rs, and the job may not look for a log above it, so it must be assumed that %w", f.URL, formats[0].refuse("its table"))
 		}
 	}
 	return nil

@@ -1,25 +1,34 @@
 package table
 
 import (
+	"bytes"
+	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"os"
 	"strings"
 	"testing"
+	"time"
+
+	"github.com/parquet-go/parquet-go"
 )
 
+func serveBucket(t *testing.T, answer http.HandlerFunc) {
+	server := httptest.NewServer(answer)
+	t.Cleanup(server.Close)
+	for name, value := range map[string]string{"ENDPOINT_URL_S3": server.URL, "REGION": "here", "ACCESS_KEY_ID": "key", "SECRET_ACCESS_KEY": "secret"} {
+		t.Setenv("AWS_"+name, value)
+	}
+}
+
 func TestALogThatMayNotBeListedIsRefusedIfItIsSeenToExist(t *testing.T) {
-	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+	serveBucket(t, func(w http.ResponseWriter, r *http.Request) {
 		if r.URL.Path != "/bucket/delta/_delta_log/_last_checkpoint" {
 			w.WriteHeader(http.StatusForbidden)
 		}
 		w.Header().Set("ETag", "version")
 		w.Write([]byte("{}"))
-	}))
-	defer server.Close()
-	for name, value := range map[string]string{"ENDPOINT_URL_S3": server.URL, "REGION": "here", "ACCESS_KEY_ID": "key", "SECRET_ACCESS_KEY": "secret"} {
-		t.Setenv("AWS_"+name, value)
-	}
+	})
 	f, delta, local := new(fileFinder), formats[0], t.TempDir()
 	if err := os.Mkdir(local+"/"+delta.log, 0); err != nil {
 		t.Fatal(err)
@@ -34,5 +43,47 @@ func TestALogThatMayNotBeListedIsRefusedIfItIsSeenToExist(t *testing.T) {
 	}
 	if err := f.checkLog(t.Context(), "s3://bucket/plain", delta); err != nil {
 		t.Errorf("a table above which all is forbidden is refused: %v", err)
+	}
+}
+
+func TestDeltasOwnFilesAreRefusedWhereTheirLogMayNotBeLookedFor(t *testing.T) {
+	const key = "table/p=a/0.parquet"
+	for name, test := range map[string]struct {
+		writer            string
+		source            Source
+		isBarred, refused bool
+	}{
+		"behind a bar":         {"delta-rs", Source{URL: "s3://bucket/table/p=a"}, true, true},
+		"named in a list":      {"delta-rs", Source{List: []string{"s3://bucket/" + key}}, true, false},
+		"seen to have no log":  {"delta-rs", Source{URL: "s3://bucket/table/p=a"}, false, false},
+		"of some other writer": {"parquet-mr", Source{URL: "s3://bucket/table/p=a"}, true, false},
+	} {
+		var file bytes.Buffer
+		if err := parquet.Write(&file, []struct{ K int64 }{{1}}, parquet.CreatedBy(test.writer, "1", "1")); err != nil {
+			t.Fatal(err)
+		}
+		serveBucket(t, func(w http.ResponseWriter, r *http.Request) {
+			w.Header().Set("X-Amz-Request-Id", "1")
+			switch prefix := r.URL.Query().Get("prefix"); {
+			case r.URL.Path == "/bucket/"+key:
+				w.Header().Set("ETag", `"v"`)
+				http.ServeContent(w, r, "", time.Time{}, bytes.NewReader(file.Bytes()))
+			case prefix != "" && strings.HasPrefix(key, prefix):
+				fmt.Fprintf(w, "<Page><IsTruncated>false</IsTruncated><Contents><Key>%s</Key><Size>%d</Size><ETag>v</ETag></Contents></Page>", key, file.Len())
+			case test.isBarred:
+				w.WriteHeader(http.StatusForbidden)
+			case prefix != "":
+				fmt.Fprint(w, "<Page><IsTruncated>false</IsTruncated></Page>")
+			default:
+				w.WriteHeader(http.StatusNotFound)
+			}
+		})
+		l, err := List(t.Context(), test.source)
+		if err == nil {
+			_, err = Inspect(t.Context(), l)
+		}
+		if (err != nil) != test.refused || test.refused && !strings.Contains(err.Error(), "is a Delta table") {
+			t.Errorf("a file %s gives %v", name, err)
+		}
 	}
 }

@@ -17,6 +17,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"github.com/bmatcuk/doublestar/v4"
 	"golang.org/x/sync/errgroup"
@@ -56,6 +57,8 @@ type File struct {
 	LargeFooter bool `json:"large_footer,omitempty"`
 
 	named bool // by the user, and not merely found in a directory
+	// mayHaveLog says that it was found below a directory in which the job may not look for a Delta table's log.
+	mayHaveLog bool
 }
 
 // Skipped is a file that is no part of a table, or a directory of such files.
@@ -255,6 +258,8 @@ func (at searchPath) matches(key string) bool {
 type fileFinder struct {
 	stores stores
 	known  sync.Map // of *store.Object by URL: what listSharedDirectories found
+	// wasBarred is set once it has been forbidden to look for a Delta table's log.
+	wasBarred atomic.Bool
 }
 
 // manyLines is how many lines of a list make it worth listing their directory in a
@@ -365,7 +370,7 @@ func (f *fileFinder) search(ctx context.Context, at searchPath) (*Listing, error
 		case hidden != "":
 			l.skipHidden(at.root + "/" + hidden)
 		default:
-			l.Files = append(l.Files, File{URL: at.root + "/" + o.Key, Size: o.Size, Version: o.Version, Partition: partitionsOf(o.Key)})
+			l.Files = append(l.Files, File{URL: at.root + "/" + o.Key, Size: o.Size, Version: o.Version, Partition: partitionsOf(o.Key), mayHaveLog: f.wasBarred.Load()})
 		}
 	}
 	return l, cmp.Or(managed, checkBelow(at, objects, l.Files))
