@@ -52,6 +52,9 @@ func (f final) Unwrap() error { return f.error }
 // isAnswer reports whether a try that ended with err has the store's last word.
 func isAnswer(err error) bool { return err == nil || errors.As(err, new(final)) }
 
+// isUnanswered reports whether a call that ended with err ran out of time without that word.
+func isUnanswered(err error) bool { return errors.Is(err, ErrSilent) || errors.Is(err, ErrUnavailable) }
+
 // errThrottled is the store's request for fewer requests.
 var errThrottled = errors.New("too many requests")
 
@@ -194,7 +197,7 @@ func (r *race[T]) failed(ctx context.Context, err error) error {
 		return nil
 	}
 	if r.isOutOfTime() {
-		return fmt.Errorf("%w (%d tries in %s)", err, r.entered, time.Since(r.firstFailure).Round(time.Second))
+		return fmt.Errorf("%w (%w: %d tries in %s)", err, ErrUnavailable, r.entered, time.Since(r.firstFailure).Round(time.Second))
 	}
 	r.enter(ctx, rand.N(r.pause))
 	r.pause = min(2*r.pause, longestPause)

@@ -44,14 +44,14 @@ func (f *Found) Begin(ctx context.Context, plan func(context.Context) error) err
 	claiming, ctx := errgroup.WithContext(ctx)
 	claiming.Go(func() error {
 		if err := store.CheckCreateOnce(ctx, f.Store, probeKey); err != nil {
-			return refusal("cannot use %s for the output: %v", f.Store.URL(""), err)
+			return refusal("cannot use %s for the output: %w", f.Store.URL(""), err)
 		}
 		return nil
 	})
 	claiming.Go(func() error {
 		if f.unclaimed {
 			if err := f.Store.Put(ctx, inUseKey(f.Job)); err != nil {
-				return refusal("cannot use %s for the output: %v", f.Store.URL(""), err)
+				return refusal("cannot use %s for the output: %w", f.Store.URL(""), err)
 			}
 			if err := f.writeClaim(ctx); err != nil {
 				return err
@@ -84,10 +84,13 @@ func (o *Owner) sweep(ctx context.Context, check func(context.Context) error) er
 		return err
 	}
 	others := c.besides(o.Job, nil)
-	refused := c.admit(ctx, o.Claim, others)
 	// A job that was publishing when its location was emptied may have left
 	// a _SUCCESS over none of its files. That is no output to keep.
 	remnant := lastClaim(c.objects) == 0 && !c.whole() && len(c.missing()) == len(c.success.Files)
+	if remnant {
+		others = slices.DeleteFunc(others, isSuccess)
+	}
+	refused := c.admit(ctx, o.Claim, others)
 	if refused == nil && !remnant {
 		return nil
 	}
