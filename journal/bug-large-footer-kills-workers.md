@@ -10,4 +10,4 @@
 
 **Cost.** A file whose decoded footer takes over 1/512 of a worker's memory is read column by column, and not fetched ahead.
 
-**Review.** `verify --workers` refused a footer of 25 MB on workers of 256 MiB, which had checked one of 44 MB before, and likewise a row group of 2.55 million rows. It now refuses only what needs over seven eighths of a worker: `TestAFooterStopsTheCheckOnlyIfNoWorkerCouldHoldIt`.
+**Review.** `verify --workers` refused a footer of 25 MiB on workers of 256 MiB, which had checked one of 51 MiB before, and likewise a row group of 2.55 million rows. It now refuses only what needs over seven eighths of a worker: `TestAFooterStopsTheCheckOnlyIfNoWorkerCouldHoldIt`.

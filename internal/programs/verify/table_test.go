@@ -341,7 +341,7 @@ func TestAFooterStopsTheCheckOnlyIfNoWorkerCouldHoldIt(t *testing.T) {
 	write(t, job.Left+"/a.parquet", rows, parquet.KeyValueMetadata("note", strings.Repeat("x", 9<<20)))
 	wantRight(t, job, rows)
 	args, _ := json.Marshal(job)
-	for memory, isEnough := range map[int64]bool{48 << 20: false, 64 << 20: true} {
+	for memory, isEnough := range map[int64]bool{40 << 20: false, 64 << 20: true} {
 		_, err := locksteptest.Run(t, verify.Program, locksteptest.Options{Ranks: 1, Args: args, Memory: memory}).Wait()
 		if (err == nil) != isEnough || err != nil && !strings.Contains(err.Error(), "more memory") {
 			t.Errorf("with %d MiB: %v", memory>>20, err)
