@@ -10,3 +10,6 @@ have gone on resigning for `--round-timeout` with no round saved or given up bet
 **Test.** The fault scenario `the-store-never-publishes`, and `TestCoordinatorsThatResignShareOneTimeout`.
 
 **Cost.** None.
+
+**Review.** In a directory a file counted as progress only once all of it had been hashed, and up to 512 share the disk. So a large output on a slow disk could be
+taken for a stall, on every resume. Each piece that is read now counts: `TestAWatchdogIsFedWhileOneLargeFileIsHashed`.

@@ -14,3 +14,7 @@ a worker older than one that was admitted before it took over.
 
 **Cost.** The log's format is version 5; version 4 is still read. Deaths and handovers add entries, which a takeover has to read. A spare waits for one write to the
 store, and so does the successor of a worker from before a takeover, after it has arrived. While the store takes no writes, nobody is replaced.
+
+**Review.** Two workers were killed as the store began to refuse or hold all writes. The job finished after 50 s of either, and after 75 s of held writes. After a
+minute of refusals it fails with the store's error and can be resumed, as at a save; so it does at once if a directory cannot be written. Before, a death alone needed
+nothing of the store. The added entries [made takeovers too slow](bug-long-log-outlasts-the-workers.md), which is fixed.

@@ -273,3 +273,23 @@ func TestEachAnswerKeepsAWatchdogQuiet(t *testing.T) {
 		}
 	})
 }
+
+// fedContext counts how often a watchdog is looked for in it.
+type fedContext struct {
+	context.Context
+	feeds int
+}
+
+func (c *fedContext) Value(any) any {
+	c.feeds++
+	return nil
+}
+
+func TestAWatchdogIsFedWhileOneLargeFileIsHashed(t *testing.T) {
+	const pieces = 8
+	dir, ctx := directory{NewClient(Limits{}), t.TempDir()}, &fedContext{Context: context.Background()}
+	err := dir.Put(t.Context(), "key", make([]byte, pieces*chunkSize))
+	if err = cmp.Or(err, dir.Publish(ctx, Staged{Key: "key", Handle: "gone"})); err != nil || ctx.feeds < pieces {
+		t.Errorf("fed %d times: %v", ctx.feeds, err)
+	}
+}

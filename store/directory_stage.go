@@ -17,6 +17,8 @@ import (
 	"syscall"
 
 	"github.com/zeebo/xxh3"
+
+	"lockstep/internal/watchdog"
 )
 
 // stagedFile is the sink of an upload to a directory. It is open only while a
@@ -76,7 +78,7 @@ func (d directory) Publish(ctx context.Context, s Staged) error {
 		return errThroughLink(name, d.URL(link))
 	}
 	err := d.client.withFile(ctx, &d.client.writes, func() error {
-		err := checkFile(staged, s, ErrDamaged)
+		err := checkFile(ctx, staged, s, ErrDamaged)
 		if err == nil {
 			err = os.MkdirAll(filepath.Dir(name), 0o777)
 		}
@@ -87,7 +89,7 @@ func (d directory) Publish(ctx context.Context, s Staged) error {
 			err = os.Link(staged, name)
 		}
 		if missing(err) || errors.Is(err, fs.ErrExist) {
-			err = checkFile(name, s, ErrExists) // published before, perhaps
+			err = checkFile(ctx, name, s, ErrExists) // published before, perhaps
 		}
 		if missing(err) {
 			return errStagedGone
@@ -111,9 +113,9 @@ func waitsAt(s Staged) string { return stagedDir + path.Clean("/"+s.Handle) }
 
 func (d directory) CheckStaged(ctx context.Context, s Staged) error {
 	err := d.client.withFile(ctx, &d.client.reads, func() error {
-		err := checkFile(d.URL(waitsAt(s)), s, ErrDamaged)
+		err := checkFile(ctx, d.URL(waitsAt(s)), s, ErrDamaged)
 		if missing(err) {
-			err = checkFile(d.URL(s.Key), s, ErrExists)
+			err = checkFile(ctx, d.URL(s.Key), s, ErrExists)
 		}
 		if missing(err) {
 			return errStagedGone
@@ -129,7 +131,7 @@ func (d directory) CheckStaged(ctx context.Context, s Staged) error {
 var errStagedGone = fmt.Errorf("its staged upload is gone: %w", ErrNotFound)
 
 // checkFile returns mismatch unless the file holds what s describes. A listed upload describes nothing.
-func checkFile(name string, s Staged, mismatch error) error {
+func checkFile(ctx context.Context, name string, s Staged, mismatch error) error {
 	f, err := os.Open(name)
 	if err != nil {
 		return err
@@ -138,12 +140,22 @@ func checkFile(name string, s Staged, mismatch error) error {
 	chunk := chunks.Get().(*[chunkSize]byte)
 	defer chunks.Put(chunk)
 	h := xxh3.New()
-	// Hiding the file's WriteTo makes CopyBuffer use the buffer.
-	size, err := io.CopyBuffer(h, struct{ io.Reader }{f}, chunk[:])
+	size, err := io.CopyBuffer(h, feedingReader{ctx, f}, chunk[:])
 	if err == nil && s.Hash != "" && (size != s.Size || hashText(h) != s.Hash) {
 		return mismatch
 	}
 	return err
+}
+
+// feedingReader shows a watchdog each read. Hundreds of large files share the disk as they are hashed, so none may end for long.
+type feedingReader struct {
+	ctx  context.Context
+	file *os.File
+}
+
+func (r feedingReader) Read(p []byte) (int, error) {
+	watchdog.Feed(r.ctx)
+	return r.file.Read(p)
 }
 
 func (d directory) ListStaged(ctx context.Context, prefix string) (uploads []Staged, err error) {

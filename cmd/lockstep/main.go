@@ -11,6 +11,7 @@ import (
 	"os"
 	"os/signal"
 	"syscall"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -27,6 +28,10 @@ func (r refusal) Unwrap() error { return r.error }
 // unchecked marks any error that kept verify from a verdict, since its status 1 calls the output wrong.
 type unchecked struct{ error }
 
+// orderlyEnd is more than stopping a job takes. A command that needs longer is stuck
+// in a call that cannot be cancelled, such as a write to a terminal that takes no more.
+const orderlyEnd = 40 * time.Second
+
 func main() {
 	serveRole()
 	os.Exit(execute())
@@ -35,8 +40,12 @@ func main() {
 func execute() int {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
-	// The first signal asks for an orderly end. A second one ends the process.
-	context.AfterFunc(ctx, stop)
+	// The first signal asks for an orderly end. A second one ends the process, and so does the lack of that end.
+	context.AfterFunc(ctx, func() {
+		stop()
+		time.Sleep(orderlyEnd)
+		os.Exit(128 + int(syscall.SIGINT)) // as a shell gives it after a second Ctrl-C
+	})
 
 	understood := false
 	root := rootCommand()

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"lockstep/internal/proto/wire"
@@ -205,11 +206,37 @@ type UnusableError struct{ Err error }
 func (e UnusableError) Error() string { return e.Err.Error() }
 func (e UnusableError) Unwrap() error { return e.Err }
 
+// Deaths and handovers can make a log of thousands of entries, which a new coordinator must read
+// before its workers give up. So for every readAheadPer entries that CatchUp has found, it asks for one more at once.
+const readAheadPer, mostReadsAtOnce = 8, 128
+
+// reply is what the store said of one entry.
+type reply struct {
+	data []byte
+	err  error
+}
+
+// readAhead asks for the next n entries together.
+func (h *History) readAhead(ctx context.Context, s store.Store, n int) []reply {
+	replies := make([]reply, n)
+	get := func(i int) { replies[i].data, replies[i].err = s.Get(ctx, Key(h.Job, h.Next()+uint32(i))) }
+	var reading sync.WaitGroup
+	defer reading.Wait()
+	for i := 1; i < n; i++ {
+		reading.Go(func() { get(i) })
+	}
+	get(0)
+	return replies
+}
+
 // CatchUp applies the entries in s that h does not have yet.
 func (h *History) CatchUp(ctx context.Context, s store.Store) error {
-	for {
-		key := Key(h.Job, h.Next())
-		data, err := s.Get(ctx, key)
+	var replies []reply
+	for found := 0; ; found, replies = found+1, replies[1:] {
+		if len(replies) == 0 {
+			replies = h.readAhead(ctx, s, min(max(found/readAheadPer, 1), mostReadsAtOnce))
+		}
+		key, data, err := Key(h.Job, h.Next()), replies[0].data, replies[0].err
 		if errors.Is(err, store.ErrNotFound) {
 			return nil
 		}

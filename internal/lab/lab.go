@@ -240,6 +240,7 @@ func (l *Lab) Done() <-chan struct{} { return l.done }
 // have been written. The error says why the lab had ended earlier, if it had.
 func (l *Lab) Close() error {
 	_ = l.requests.Close()
+	_ = l.supervisor.Process.Signal(syscall.SIGCONT) // in case somebody has stopped it
 	select {
 	case <-l.done:
 	case <-time.After(closeTimeout):

@@ -55,8 +55,9 @@ var errCannotStart = errors.New("starting a coordinator")
 
 // coordinatorProcess is one coordinator process.
 type coordinatorProcess struct {
-	// started returns the process, once the site has started it.
-	started func() (Process, error)
+	// process is set before answered is closed, if the site has started it.
+	process  Process
+	answered chan struct{}
 	// lostToStandby says that it was fenced, and not by another command.
 	lostToStandby bool
 	address       int
@@ -65,8 +66,8 @@ type coordinatorProcess struct {
 }
 
 func (l *coordinatorProcess) signal(s syscall.Signal) {
-	if process, err := l.started(); err == nil {
-		process.Signal(s)
+	if <-l.answered; l.process != nil {
+		l.process.Signal(s)
 	}
 }
 
@@ -114,7 +115,7 @@ func supervise(ctx context.Context, site Site, job Job) *report.Report {
 
 	done, finish := context.WithCancel(context.Background())
 	s := &supervisor{site: site, job: job, addresses: own, hasStandbys: len(job.Config.Coordinators) > addressCount, notices: make(chan notice, 1024), done: done}
-	defer s.waiters.Wait()
+	defer watchdog.Wait(done, s.waiters.Wait) // A site that is frozen answers only by being closed.
 	defer finish()
 
 	if err := s.startNext(); err != nil {
@@ -178,7 +179,7 @@ func (s *supervisor) replace(why string) error {
 }
 
 func (s *supervisor) startNext() error {
-	l := &coordinatorProcess{address: s.started % addressCount}
+	l := &coordinatorProcess{address: s.started % addressCount, answered: make(chan struct{})}
 	var old *coordinatorProcess
 	if i := slices.IndexFunc(s.live, func(c *coordinatorProcess) bool { return c.address == l.address }); i >= 0 {
 		old = s.live[i]
@@ -205,14 +206,15 @@ func (s *supervisor) startNext() error {
 			}
 		}),
 	}
-	l.started = sync.OnceValues(func() (Process, error) {
+	s.waiters.Go(func() {
 		if old != nil {
 			old.signal(syscall.SIGKILL)
 		}
-		return s.site.Start(service)
-	})
-	s.waiters.Go(func() {
-		process, err := l.started()
+		process, err := s.site.Start(service)
+		if err == nil {
+			l.process = process
+		}
+		close(l.answered)
 		if err != nil {
 			s.notify(notice{from: l, exited: true, err: fmt.Errorf("%w: %w", errCannotStart, err)})
 			return

@@ -48,6 +48,7 @@ type Local struct {
 	mu       sync.Mutex
 	given    []string // ports
 	children []*child
+	closed   bool
 	running  sync.WaitGroup
 }
 
@@ -120,19 +121,25 @@ func (l *Local) Start(s Service) (Process, error) {
 	if s.Events != nil {
 		events = io.MultiWriter(events, s.Events)
 	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.closed {
+		return nil, errors.New("the job has ended")
+	}
 	started := make(chan error)
 	l.running.Go(func() { c.run(events, started) })
 	if err := <-started; err != nil {
 		return nil, fmt.Errorf("cannot run %s: %w", c.cmd.Path, err)
 	}
-	l.mu.Lock()
-	defer l.mu.Unlock()
 	l.children = append(l.children, c)
 	return c, nil
 }
 
-// Close kills the services. It must not run at the same time as Start.
+// Close kills the services, also one that is being started.
 func (l *Local) Close() error {
+	l.mu.Lock()
+	l.closed = true
+	l.mu.Unlock()
 	for _, c := range l.children {
 		c.Signal(syscall.SIGKILL)
 	}

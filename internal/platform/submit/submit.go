@@ -22,6 +22,7 @@ import (
 	"lockstep/internal/proto/identity"
 	"lockstep/internal/report"
 	"lockstep/internal/report/event"
+	"lockstep/internal/watchdog"
 )
 
 // Site is where a job's services run. Whoever made it ends its processes.
@@ -80,7 +81,7 @@ type Job struct {
 func Run(ctx context.Context, site Site, job Job) *report.Report {
 	ctx, fail := context.WithCancelCause(ctx)
 	var supervisors sync.WaitGroup
-	defer supervisors.Wait()
+	defer watchdog.Wait(ctx, supervisors.Wait)
 	defer fail(nil)
 
 	job.Config.Platform = site.Platform()
