@@ -8,4 +8,4 @@
 
 **Test.** `TestOfTwoNestedJobsThatBeginAtOnceTheInnerIsRefused` in `internal/location`.
 
-**Cost.** If both claim at the same moment, both may be refused. The inner job's `_lockstep` must then be removed by hand, and the outer job's refusal names it.
+**Cost.** If both claim at the same moment, both may be refused. Either can then be run again, since a refused job's claim is passed over (`TestOfTwoNestedJobsThatRefuseEachOtherEitherCanBeRunAgain`).

@@ -110,10 +110,10 @@ func (c *Coordinator) Run(ctx context.Context) (*report.Report, error) {
 	return c.announceEnd(log, r, err), nil
 }
 
-// giveBack returns a job's refusal once its location is as it was before. Otherwise the job has failed.
+// giveBack returns a job's refusal once its report is stored, by which later commands pass over it. Otherwise the job has failed.
 func giveBack(ctx context.Context, o *location.Owner, r report.Report, refused error) error {
 	_, err := watchdog.Run(ctx, "storing the report", tidyTimeout, func(ctx context.Context) (any, error) {
-		return nil, o.WriteRefusal(ctx, &r)
+		return nil, o.WriteReport(ctx, &r)
 	})
 	if err != nil {
 		return fmt.Errorf("%s; the job keeps its output location, so another needs --overwrite (%s)", refused.Error(), err.Error())
@@ -284,6 +284,9 @@ func (c *Coordinator) takeOver(ctx context.Context, found *location.Found, submi
 			return err
 		}
 	} else {
+		if err := found.Regain(ctx); err != nil {
+			return err
+		}
 		e.Incidents = []report.Incident{{At: e.At.Seconds(), Kind: report.Takeover, Round: log.Attempt.Round, Rank: event.NoRank}}
 		if c.Config.Takeover {
 			counted, uncounted := c.Config.sinceLastEntry(log)

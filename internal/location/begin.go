@@ -16,10 +16,6 @@ import (
 // probeKey is where a store is tested for create-once.
 const probeKey = joblog.WorkPrefix + "create-once"
 
-// inUseKey is written before a job's claim. So a claim that has neither it nor a log is a
-// copy that arrived after the location was emptied, and the next job may pass over it.
-func inUseKey(job wire.Job) string { return joblog.WorkPrefix + "in-use-" + job.String() }
-
 // Begin makes the location the job's own, after which the first entry of its
 // log may be written. It returns store.ErrExists if someone else was faster, and
 // Submit should be called again.
@@ -40,7 +36,14 @@ func (f *Found) Begin(ctx context.Context, plan func(context.Context) error) err
 			return err
 		}
 	}
+	err := f.claim(ctx)
+	if isRefusal(err) {
+		_ = f.Store.Remove(ctx, []string{inUseKey(f.Job)}) // If the store takes no request, it has taken no claim.
+	}
+	return err
+}
 
+func (f *Found) claim(ctx context.Context) error {
 	claiming, ctx := errgroup.WithContext(ctx)
 	claiming.Go(func() error {
 		if err := store.CheckCreateOnce(ctx, f.Store, probeKey); err != nil {
@@ -75,22 +78,22 @@ func (f *Found) Begin(ctx context.Context, plan func(context.Context) error) err
 // sweep destroys what earlier jobs have staged, and then refuses the location
 // if one of them got as far as publishing. check must fail if anything in the
 // location might belong to a job that is entitled to it.
-func (o *Owner) sweep(ctx context.Context, check func(context.Context) error) error {
-	if err := o.discardStaged(ctx, check, inventory.discardFiles); err != nil {
+func (f *Found) sweep(ctx context.Context, check func(context.Context) error) error {
+	if err := f.discardStaged(ctx, check, inventory.discardFiles, f.overwrites); err != nil {
 		return err
 	}
-	c, err := list(ctx, o.Store)
+	c, err := list(ctx, f.Store)
 	if err != nil {
 		return err
 	}
-	others := c.besides(o.Job, nil)
+	others := c.besides(f.Job, nil)
 	// A job that was publishing when its location was emptied may have left
 	// a _SUCCESS over none of its files. That is no output to keep.
 	remnant := lastClaim(c.objects) == 0 && !c.whole() && len(c.missing()) == len(c.success.Files)
 	if remnant {
 		others = slices.DeleteFunc(others, isSuccess)
 	}
-	refused := c.admit(ctx, o.Claim, others)
+	refused := c.admit(ctx, f.Claim, others)
 	if refused == nil && !remnant {
 		return nil
 	}
@@ -103,9 +106,9 @@ func (o *Owner) sweep(ctx context.Context, check func(context.Context) error) er
 	return store.ErrExists
 }
 
-// discardStaged destroys every job's uploads, if check then succeeds. It leaves
-// those of other programs, and of jobs in locations below this one. Each inventory goes to dispose.
-func (o *Owner) discardStaged(ctx context.Context, check func(context.Context) error, dispose func(inventory, context.Context) error) error {
+// discardStaged destroys every job's uploads, if check then succeeds. It leaves those of other programs,
+// of jobs in locations below this one, and the files of the jobs that are spared. Each inventory goes to dispose.
+func (o *Owner) discardStaged(ctx context.Context, check func(context.Context) error, dispose func(inventory, context.Context) error, spared map[wire.Job]bool) error {
 	// Some stores list an upload only under its exact key.
 	var files, successes, markers []store.Staged
 	listing, listCtx := errgroup.WithContext(ctx)
@@ -124,7 +127,7 @@ func (o *Owner) discardStaged(ctx context.Context, check func(context.Context) e
 	if err := listing.Wait(); err != nil {
 		return err
 	}
-	uploads := append(slices.DeleteFunc(files, func(u store.Staged) bool { return joblog.JobOf(u.Key) == 0 }), successes...)
+	uploads := append(slices.DeleteFunc(files, func(u store.Staged) bool { return joblog.JobOf(u.Key) == 0 || spared[joblog.JobOf(u.Key)] }), successes...)
 	if len(uploads)+len(markers) == 0 {
 		return nil
 	}
@@ -135,6 +138,22 @@ func (o *Owner) discardStaged(ctx context.Context, check func(context.Context) e
 		if err := dispose(inventory{o, marker}, ctx); err != nil {
 			return err
 		}
+	}
+	return o.Store.Discard(ctx, uploads)
+}
+
+// discardSpared destroys the files that sweep has left to earlier jobs.
+func (o *Owner) discardSpared(ctx context.Context) error {
+	if o.Follows == 0 {
+		return nil
+	}
+	uploads, err := o.Store.ListStaged(ctx, "")
+	uploads = slices.DeleteFunc(uploads, func(u store.Staged) bool { return joblog.JobOf(u.Key) == 0 || joblog.JobOf(u.Key) == o.Job })
+	if len(uploads) == 0 || err != nil {
+		return err
+	}
+	if err := o.Check(ctx); err != nil {
+		return err
 	}
 	return o.Store.Discard(ctx, uploads)
 }

@@ -7,7 +7,8 @@
 // Three rules do:
 //
 //   - A new job writes its claim, destroys what earlier jobs have staged, and
-//     only then looks at what the location holds.
+//     only then looks at what the location holds. The files of a job that it
+//     overwrites wait until it is committed, since it may yet be refused.
 //   - A job stages whatever is to become visible, _SUCCESS too, then checks its
 //     claim, and only then publishes. So one that wakes late has either lost
 //     what it staged, or sees that the location is no longer its own.
@@ -58,6 +59,8 @@ type Claim struct {
 	Spares int `json:"spares,omitempty"`
 	// Overwrite lets the job replace the output of earlier jobs.
 	Overwrite bool `json:"overwrite,omitempty"`
+	// Again says that the job had an earlier claim, and that all jobs since were refused.
+	Again bool `json:"again,omitempty"`
 }
 
 func hashOf(spec joblog.Spec) string {

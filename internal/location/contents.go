@@ -200,6 +200,10 @@ func (c *contents) besides(job wire.Job, log *joblog.History) []store.Object {
 // admit refuses a claim if the location holds other objects, unless they are all
 // the output of earlier jobs and the claim may overwrite that.
 func (c *contents) admit(ctx context.Context, claim Claim, others []store.Object) error {
+	others, err := withoutRefused(ctx, c.store, others)
+	if err != nil {
+		return err
+	}
 	foreign, err := c.foreign(ctx, others)
 	switch {
 	case err != nil:

@@ -98,10 +98,12 @@ func TestGapOnS3TheEarlierSuccessGoesBeforeTheNewFilesAreReadBack(t *testing.T) 
 	})
 }
 
-func TestGapARefusedOverwriteDisplacesAnUnfinishedJob(t *testing.T) {
-	simulate(t, modelOfS3, 0, func(w *world) {
-		unfinished := w.untilCommit("job", false)
+func TestGapARefusedOverwriteCostsAJobThatIsPublishingOnMinIOItsFiles(t *testing.T) {
+	simulate(t, modelOfMinIO, 0, func(w *world) {
+		w.submit("job", false, forever).slow = "publish part"
+		w.run()
 		w.refuseLate("refused", true)
-		expectGap(w, w.finish("job", false).job != unfinished.job, "its command begins again from nothing")
+		w.finish("job", false)
+		expectGap(w, w.commits == 2, "its round is run again")
 	})
 }

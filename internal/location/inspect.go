@@ -13,7 +13,6 @@ import (
 	"lockstep/internal/joblog"
 	"lockstep/internal/proto/control"
 	"lockstep/internal/proto/wire"
-	"lockstep/internal/report"
 	"lockstep/store"
 )
 
@@ -27,18 +26,23 @@ type Submission struct {
 	Inputs func() ([]joblog.Input, error)
 }
 
-// Found is a job and how far it has come. One with an empty log must Begin.
+// Found is a job and how far it has come. One with an empty log must Begin, and any other must Regain.
 type Found struct {
 	*Owner
 	Log *joblog.History
 	// Published is set if its _SUCCESS is there.
 	Published bool
 
-	unclaimed bool // its claim has yet to be written
+	unclaimed  bool              // its claim has yet to be written
+	overwrites map[wire.Job]bool // the earlier jobs whose logs are in the location
 }
 
 func refusal(format string, args ...any) error {
 	return control.Refusalf(format, args...)
+}
+
+func isRefusal(err error) bool {
+	return err != nil && control.FailureOf(err, control.Fail).Recovery == control.Refuse
 }
 
 // Submit returns the job that a submission stands for: the one that is in the
@@ -74,64 +78,35 @@ func Submit(ctx context.Context, s store.Store, sub Submission) (*Found, error) 
 	if err := sub.checkNotRead(s, earlier); err != nil {
 		return nil, err
 	}
-	return &Found{Owner: o, Log: &joblog.History{Job: o.Job}, unclaimed: true}, nil
+	found = &Found{Owner: o, Log: &joblog.History{Job: o.Job}, unclaimed: true, overwrites: map[wire.Job]bool{}}
+	for _, object := range c.objects {
+		if job := joblog.JobOf(object.Key); o.Overwrite && o.Follows != 0 && object.Key == joblog.Key(job, 1) {
+			found.overwrites[job] = true
+		}
+	}
+	return found, nil
 }
 
 // find returns the job that a submission would resume or report, or store.ErrNotFound if the location is free for a new one.
 func (c *contents) find(ctx context.Context, owner *Owner, sub Submission) (*Found, error) {
-	if late, err := c.arrivedLate(ctx, owner.Job); late || err != nil {
-		return nil, cmp.Or(err, store.ErrNotFound)
-	}
-	standing, err := owner.unlessRefused(ctx)
+	standing, err := owner.standing(ctx)
 	if err != nil {
 		return nil, err
 	}
 	found, err := c.resume(ctx, standing, sub)
-	if err == nil && standing != owner && !found.Published {
-		return nil, store.ErrNotFound // The later claim has fenced it.
+	if err != nil || standing == owner || found.Published {
+		return found, err
 	}
+	// The later claim has fenced it, so it needs another.
+	standing.Number, standing.Again, found.unclaimed = lastClaim(c.objects)+1, true, true
+	standing.Follows, err = c.lastClaimant(ctx, owner)
 	return found, err
-}
-
-// arrivedLate reports whether the location has nothing of a job but its claim. See inUseKey.
-func (c *contents) arrivedLate(ctx context.Context, job wire.Job) (bool, error) {
-	if slices.ContainsFunc(c.objects, func(o store.Object) bool { return o.Key == inUseKey(job) || joblog.JobOf(o.Key) == job }) {
-		return false, nil
-	}
-	// The listing may have run while the two were being written.
-	again, err := c.store.List(ctx, inUseKey(job))
-	return len(again) == 0, err
-}
-
-// unlessRefused returns o, unless its job was refused after it had claimed the location, as one is for
-// want of direct links. Such a job never began, and this returns the one whose output is there, or store.ErrNotFound.
-func (o *Owner) unlessRefused(ctx context.Context) (*Owner, error) {
-	// A report is optional, so one that cannot be read leaves the job as it stands.
-	r, _ := o.ReadReport(ctx)
-	if r == nil || r.Status != report.Refused {
-		return o, nil
-	}
-	log, err := o.ReadLog(ctx)
-	if err != nil {
-		return nil, err
-	}
-	if log.Epoch != r.Epoch || log.EverSaved() {
-		return o, nil
-	}
-	m, err := readManifest(ctx, o.Store)
-	for n := o.Number - 1; n > 0 && err == nil; n-- {
-		var earlier *Owner
-		if earlier, err = readClaim(ctx, o.Store, n); err == nil && earlier.Job == m.Job {
-			return earlier, nil
-		}
-	}
-	return nil, cmp.Or(err, store.ErrNotFound)
 }
 
 // cannotResume reports whether err is about what the location holds. Any other
 // may come from a store that did not answer, and must not cost a job its saved rounds.
 func cannotResume(err error) bool {
-	return err != nil && control.FailureOf(err, control.Fail).Recovery == control.Refuse || isUnusable(err) || errors.Is(err, errDamaged)
+	return isRefusal(err) || isUnusable(err) || errors.Is(err, errDamaged)
 }
 
 // onlyClaims reports whether the location is empty but for claims that arrived late. See inUseKey.
@@ -166,7 +141,7 @@ func (c *contents) lastClaimant(ctx context.Context, owner *Owner) (wire.Job, er
 func EarlierClaim(ctx context.Context, s store.Store, sub Submission) (Claim, error) {
 	o, err := ReadOwner(ctx, s)
 	if err == nil {
-		o, err = o.unlessRefused(ctx)
+		o, err = o.standing(ctx)
 	}
 	if err != nil {
 		if !errors.Is(err, store.ErrNotFound) && !cannotResume(err) {
@@ -180,7 +155,7 @@ func EarlierClaim(ctx context.Context, s store.Store, sub Submission) (Claim, er
 	}
 	if sub.Overwrite {
 		// After an error the job keeps its ranks, and its coordinator looks again.
-		if found, _ := Submit(ctx, s, sub); found != nil && found.unclaimed {
+		if found, _ := Submit(ctx, s, sub); found != nil && found.Job != o.Job {
 			return Claim{}, nil
 		}
 	}
@@ -281,7 +256,7 @@ func (c *contents) progress(ctx context.Context, o *Owner, log *joblog.History) 
 	}
 	found := &Found{Owner: o, Log: log, Published: c.success.describes(log) && !c.spoilt(log)}
 	if !found.Published {
-		return found, nil
+		return found, o.checkRegained(ctx)
 	}
 	if err := c.checkFinished(ctx); err != nil {
 		return nil, err

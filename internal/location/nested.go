@@ -39,23 +39,43 @@ func (o *Owner) checkNotNested(ctx context.Context) error {
 	return CheckNotNested(ctx, o.Store.URL(""))
 }
 
-// holdsOutput reports whether there is a claim or a job's _SUCCESS at url. What may
+// holdsOutput reports whether a job holds url, or has its _SUCCESS there. What may
 // not be read is passed over, since access is often limited to the output.
 func holdsOutput(ctx context.Context, url string) (bool, error) {
 	s, err := store.Open(ctx, url)
 	if err != nil {
 		return false, refusal("%w", err)
 	}
-	absent := func(err error) bool { return errors.Is(err, store.ErrNotFound) || errors.Is(err, fs.ErrPermission) }
-	switch _, err := ReadOwner(ctx, s); {
-	case err == nil, errors.Is(err, errDamaged):
-		return true, nil
-	case !absent(err):
-		return false, err
+	held, err := isHeld(ctx, s)
+	if held || err != nil && !errors.Is(err, fs.ErrPermission) {
+		return held, err
 	}
 	m, err := readManifest(ctx, s)
-	if absent(err) {
+	if errors.Is(err, fs.ErrPermission) {
 		return false, nil
 	}
-	return m.Job != 0, err
+	return m.Job != 0, unlessNotFound(err)
+}
+
+// withoutRefused leaves out the working files of locations below s that no job holds.
+// One that claims such a location later looks above itself after that.
+func withoutRefused(ctx context.Context, s store.Store, objects []store.Object) ([]store.Object, error) {
+	var kept []store.Object
+	held := map[string]bool{}
+	for _, o := range objects {
+		dir, _, working := strings.Cut(o.Key, "/"+joblog.WorkPrefix)
+		if _, known := held[dir]; working && !known {
+			below, err := store.Open(ctx, s.URL(dir))
+			if err == nil {
+				held[dir], err = isHeld(ctx, below)
+			}
+			if err != nil {
+				return nil, err
+			}
+		}
+		if !working || held[dir] {
+			kept = append(kept, o)
+		}
+	}
+	return kept, nil
 }

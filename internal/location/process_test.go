@@ -169,6 +169,8 @@ func (p *process) submit(ctx context.Context, sub location.Submission) error {
 		found, err := location.Submit(ctx, p, sub)
 		if err == nil && found.Log.Leader == nil {
 			err = found.Begin(ctx, func(context.Context) error { return nil })
+		} else if err == nil {
+			err = found.Regain(ctx)
 		}
 		if err == nil {
 			return p.lead(ctx, found)

@@ -32,6 +32,9 @@ func (o *Owner) Publish(ctx context.Context, log *joblog.History) error {
 	if err := o.withdraw(ctx, log); err != nil {
 		return fmt.Errorf("removing the files that were rolled back: %w", err)
 	}
+	if err := o.discardSpared(ctx); err != nil {
+		return fmt.Errorf("removing what earlier jobs have staged: %w", err)
+	}
 	// This precedes staging _SUCCESS: S3 does not complete an upload whose key held an object when it began.
 	earlier, err := o.retireEarlierOutput(ctx, log)
 	if err != nil {
@@ -195,19 +198,25 @@ func (o *Owner) checkExact(ctx context.Context, log *joblog.History) error {
 	return nil
 }
 
-func (o *Owner) compare(objects []store.Object, log *joblog.History) error {
-	committed, listed := fileSet{}, fileSet{}
-	committed.add(manifestOf(log))
-	var below []string // the locations of other jobs
+// inView returns the objects that must all be the job's: those that are not hidden, nor in another job's location.
+func inView(objects []store.Object) []store.Object {
+	var below []string
 	for _, object := range objects {
 		if dir, _, found := strings.Cut(object.Key, "/"+claimPrefix); found {
 			below = append(below, dir+"/")
 		}
 	}
-	for _, object := range objects {
-		passedOver := slices.ContainsFunc(strings.Split(object.Key, "/"), isHidden) ||
-			!couldBeData(object) && slices.ContainsFunc(below, func(dir string) bool { return strings.HasPrefix(object.Key, dir) })
-		if !passedOver && !committed.names(object.Key) {
+	return slices.DeleteFunc(slices.Clone(objects), func(o store.Object) bool {
+		return slices.ContainsFunc(strings.Split(o.Key, "/"), isHidden) ||
+			!couldBeData(o) && slices.ContainsFunc(below, func(dir string) bool { return strings.HasPrefix(o.Key, dir) })
+	})
+}
+
+func (o *Owner) compare(objects []store.Object, log *joblog.History) error {
+	committed, listed := fileSet{}, fileSet{}
+	committed.add(manifestOf(log))
+	for _, object := range inView(objects) {
+		if !committed.names(object.Key) {
 			return o.stray(object, committed)
 		}
 		listed[object.Key] = object.Size
@@ -243,7 +252,9 @@ func (o *Owner) retireEarlierOutput(ctx context.Context, log *joblog.History) (l
 	if err != nil {
 		return nil, err
 	}
-	earlier := slices.DeleteFunc(c.besides(o.Job, log), func(x store.Object) bool { return !isSuccess(x) && !couldBeData(x) })
+	// What would fail the job at its last listing must do so now.
+	others := c.besides(o.Job, log)
+	earlier := append(inView(others), slices.DeleteFunc(others, func(x store.Object) bool { return !isSuccess(x) })...)
 	if len(earlier) == 0 {
 		return nil, nil
 	}

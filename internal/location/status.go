@@ -20,7 +20,7 @@ func ReadStatus(ctx context.Context, s store.Store) (*report.Snapshot, error) {
 		return nil, err
 	}
 	claimant := o
-	switch standing, err := o.unlessRefused(ctx); {
+	switch standing, err := o.standing(ctx); {
 	case err == nil:
 		o = standing
 	case !errors.Is(err, store.ErrNotFound):
@@ -103,14 +103,17 @@ func checkLogEnd(ctx context.Context, s store.Store, success manifest, log *jobl
 
 // ReadReport returns the report that one of the job's coordinators left when it ended.
 func (o *Owner) ReadReport(ctx context.Context) (*report.Report, error) {
-	key := joblog.ReportKey(o.Job)
-	data, err := o.Store.Get(ctx, key)
+	data, err := o.Store.Get(ctx, joblog.ReportKey(o.Job))
 	if err != nil {
 		return nil, err
 	}
+	return o.decodeReport(data)
+}
+
+func (o *Owner) decodeReport(data []byte) (*report.Report, error) {
 	r := &report.Report{}
 	if err := json.Unmarshal(data, r); err != nil {
-		return nil, fmt.Errorf("reading %s: %w", o.Store.URL(key), err)
+		return nil, fmt.Errorf("reading %s: %w", o.Store.URL(joblog.ReportKey(o.Job)), err)
 	}
 	return r, nil
 }
@@ -122,23 +125,4 @@ func (o *Owner) WriteReport(ctx context.Context, r *report.Report) error {
 		return err
 	}
 	return o.Store.Put(ctx, joblog.ReportKey(o.Job), data)
-}
-
-// WriteRefusal is WriteReport for a job that is refused after it has claimed the location, which the
-// report gives back. It fails if the location is not then as it was, since the job has changed something.
-func (o *Owner) WriteRefusal(ctx context.Context, r *report.Report) error {
-	if o.Follows != 0 {
-		earlier := &joblog.History{Job: o.Follows}
-		if err := earlier.CatchUp(ctx, o.Store); err != nil && !isUnusable(err) {
-			return err
-		}
-		success, err := readManifest(ctx, o.Store)
-		if err != nil && !errors.Is(err, store.ErrNotFound) {
-			return err
-		}
-		if earlier.EverSaved() && success.Job != o.Follows {
-			return errors.New("it has replaced an unfinished job")
-		}
-	}
-	return o.WriteReport(ctx, r)
 }

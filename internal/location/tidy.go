@@ -17,7 +17,7 @@ import (
 // checkpoints, and the working files of earlier jobs. What it leaves is harmless.
 func (o *Owner) Tidy(ctx context.Context) error {
 	var g errgroup.Group
-	g.Go(func() error { return o.discardStaged(ctx, o.Check, inventory.removeIfPublished) })
+	g.Go(func() error { return o.discardStaged(ctx, o.Check, inventory.removeIfPublished, nil) })
 	g.Go(func() error { return o.deleteWorkingFiles(ctx) })
 	return g.Wait()
 }
@@ -50,7 +50,8 @@ func (o *Owner) deleteWorkingFiles(ctx context.Context) error {
 }
 
 // Abandon removes the uploads and checkpoints of a job that has lost its location, and a
-// _SUCCESS that it has left without files. Its log stays, which tells a later job whose files it has found.
+// _SUCCESS that it has left without files. If the location was not emptied, the job keeps all
+// that it needs to go on: the later job may yet be refused, and otherwise tidies up for it.
 func Abandon(ctx context.Context, s store.Store, job wire.Job) error {
 	o := &Owner{Store: s}
 	// A request to publish _SUCCESS may be on its way. If there is a later job, that destroys the upload.
@@ -59,6 +60,9 @@ func Abandon(ctx context.Context, s store.Store, job wire.Job) error {
 		err = s.Discard(ctx, successes)
 	}
 	_, takeErr := takeSuccessBack(ctx, s, job)
+	if _, logErr := s.Get(ctx, joblog.Key(job, 1)); !errors.Is(logErr, store.ErrNotFound) && o.checkUnclaimed(ctx) != nil {
+		return errors.Join(err, takeErr, logErr)
+	}
 	uploads, listErr := s.ListStaged(ctx, "")
 	uploads = slices.DeleteFunc(uploads, func(u store.Staged) bool { return joblog.JobOf(u.Key) != job })
 	return errors.Join(err, takeErr, listErr, s.Discard(ctx, uploads), s.Delete(ctx, joblog.StatePrefix(job)))

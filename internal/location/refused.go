@@ -1,0 +1,102 @@
+package location
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+
+	"lockstep/internal/joblog"
+	"lockstep/internal/proto/wire"
+	"lockstep/internal/report"
+	"lockstep/store"
+)
+
+// A job can be refused after it has claimed its location, as one is for want of direct links.
+// Its claim stays, since a late removal could take a later job's. Commands pass over it instead,
+// and find what was there before. An unfinished job then writes another claim, and goes on.
+
+// inUseKey is written before a job's claim, and removed if the job is refused before it has a log.
+// So a claim that has neither stands for nothing. It may also be a copy that arrived after the location was emptied.
+func inUseKey(job wire.Job) string { return joblog.WorkPrefix + "in-use-" + job.String() }
+
+// standing returns o, unless its job was refused. It then returns the job that had the location before, or store.ErrNotFound.
+func (o *Owner) standing(ctx context.Context) (*Owner, error) {
+	for {
+		if refused, err := o.refused(ctx); !refused || err != nil {
+			return o, err
+		}
+		if o.Follows == 0 {
+			return nil, store.ErrNotFound
+		}
+		earlier, err := readClaim(ctx, o.Store, o.Number-1)
+		if err != nil || earlier.Job != o.Follows {
+			return nil, cmp.Or(err, store.ErrNotFound)
+		}
+		o = earlier
+	}
+}
+
+func (o *Owner) refused(ctx context.Context) (bool, error) {
+	if left, err := o.hasLeftAnything(ctx); !left || err != nil {
+		return true, err
+	}
+	data, err := o.Store.Get(ctx, joblog.ReportKey(o.Job))
+	r, _ := o.decodeReport(data) // A report is optional, so one that is damaged leaves the job as it stands.
+	if r == nil || r.Status != report.Refused {
+		return false, unlessNotFound(err)
+	}
+	log, err := o.ReadLog(ctx)
+	return log.Epoch == r.Epoch && !log.EverSaved(), err
+}
+
+// hasLeftAnything reports whether the location has more of the job than its claim.
+func (o *Owner) hasLeftAnything(ctx context.Context) (bool, error) {
+	if _, err := o.Store.Get(ctx, inUseKey(o.Job)); !errors.Is(err, store.ErrNotFound) {
+		return true, err
+	}
+	// An earlier version's job has no such mark.
+	objects, err := o.Store.List(ctx, "")
+	return slices.ContainsFunc(objects, func(x store.Object) bool { return joblog.JobOf(x.Key) == o.Job }), err
+}
+
+func unlessNotFound(err error) error {
+	if errors.Is(err, store.ErrNotFound) {
+		return nil
+	}
+	return err
+}
+
+// Regain takes the location back if a refused job has claimed it since. It then
+// returns store.ErrExists, and Submit should be called again.
+func (f *Found) Regain(ctx context.Context) error {
+	if !f.unclaimed {
+		return nil
+	}
+	return cmp.Or(f.writeClaim(ctx), store.ErrExists)
+}
+
+// checkRegained fails if the job that was passed over has gone on after all, as it does if its command
+// was run again at the moment of its refusal. One that has saved no round by now can never publish.
+func (o *Owner) checkRegained(ctx context.Context) error {
+	if !o.Again {
+		return nil
+	}
+	passed := &joblog.History{Job: o.Follows}
+	if err := passed.CatchUp(ctx, o.Store); err != nil || !passed.EverSaved() {
+		return err
+	}
+	return refusal("%s was given to another job: choose another output location, or give --overwrite", o.Store.URL(""))
+}
+
+// isHeld reports whether a job that was not refused has claimed s.
+func isHeld(ctx context.Context, s store.Store) (bool, error) {
+	o, err := ReadOwner(ctx, s)
+	if err == nil {
+		_, err = o.standing(ctx)
+	}
+	if err == nil || errors.Is(err, errDamaged) || isUnusable(err) {
+		return true, nil
+	}
+	return false, unlessNotFound(err)
+}

@@ -1,0 +1,128 @@
+package location_test
+
+import (
+	"errors"
+	"os"
+	"strings"
+	"testing"
+
+	"lockstep/internal/location"
+	"lockstep/internal/report"
+	"lockstep/store"
+)
+
+func TestAJobKeepsItsSavedRoundsThroughARefusedOverwrite(t *testing.T) {
+	onEachModel(t, func(t *testing.T, b backend) {
+		for _, running := range []bool{false, true} {
+			simulate(t, b, 0, func(w *world) {
+				unfinished := w.untilCommit("job", false)
+				w.refuseLate("refused", true)
+				w.refuseLate("refused too", true)
+				if running {
+					unfinished.steps = forever
+					w.run()
+				}
+				if status, err := location.ReadStatus(w.Context(), w.store); err != nil || status.Job != unfinished.job {
+					w.violate("status does not find the job: %v", err)
+				}
+				if _, err := location.Submit(w.Context(), w.store, submission("another", false)); err == nil {
+					w.violate("a command without --overwrite would replace the job")
+				}
+				if w.finish("job", false).job != unfinished.job || w.commits != 1 {
+					w.violate("its command has run the round again")
+				}
+			})
+		}
+	})
+}
+
+// The refused job goes on if its command is run again at the moment of the refusal.
+func TestARefusedJobThatGoesOnCannotSpoilTheOneThatItGaveWayTo(t *testing.T) {
+	onEachModel(t, func(t *testing.T, b backend) {
+		for first := 0; first < mostSteps; first += 2 {
+			for second := 0; second < mostSteps; second += 9 {
+				simulate(t, b, uint64(first+second), func(w *world) {
+					w.untilCommit("job", false)
+					w.refuseLate("refused", true)
+					refused := w.processes[1]
+					again := w.submit("job", false, forever)
+					again.slow = "create _lockstep/claims"
+					w.run()
+					refused.steps = first
+					w.run()
+					again.slow, again.steps = "", second
+					w.run()
+					refused.steps = forever
+					w.run()
+					again.steps = forever
+					if w.run(); again.err == nil && !w.succeeded(again) {
+						w.violate("the job has succeeded without its _SUCCESS")
+					}
+					w.finish("job", true)
+				})
+			}
+		}
+	})
+}
+
+func TestAJobThatIsRefusedAsItClaimsDoesNotKeepTheLocation(t *testing.T) {
+	ctx, out := t.Context(), t.TempDir()
+	aFileComes := func() error { return os.WriteFile(out+"/rows", nil, 0o666) }
+	if err := beginIn(ctx, out, func(s store.Store) store.Store { return lateClaims{s, aFileComes} }, noPlan); err == nil {
+		t.Fatal("the job has begun")
+	}
+	s, err := store.Open(ctx, out)
+	if err := errors.Join(err, os.Remove(out+"/rows")); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := location.Submit(ctx, s, submission("another", false)); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestOfTwoNestedJobsThatRefuseEachOtherEitherCanBeRunAgain(t *testing.T) {
+	for _, again := range []string{"", "/a=1"} {
+		ctx, out := t.Context(), t.TempDir()
+		outerClaims := func() error {
+			s, _ := store.Open(ctx, out)
+			return errors.Join(s.Put(ctx, "_lockstep/in-use-0000000000000001"),
+				s.Put(ctx, "_lockstep/claims/00000001.json", []byte(`{"number": 1, "job": "0000000000000001"}`)))
+		}
+		if err := beginIn(ctx, out+"/a=1", func(s store.Store) store.Store { return lateClaims{s, outerClaims} }, noPlan); err == nil {
+			t.Fatal("the inner job has begun")
+		}
+		_ = os.Remove(out + "/_lockstep/in-use-0000000000000001") // as the outer job does, having seen the inner one's claim
+		if err := beginIn(ctx, out+again, directly, noPlan); err != nil {
+			t.Error(err)
+		}
+	}
+}
+
+func TestARefusedJobKeepsNoLocationAboveOrBelowItsOwn(t *testing.T) {
+	for _, dirs := range [][2]string{{"", "/a=1"}, {"/a=1", ""}} {
+		ctx, out := t.Context(), t.TempDir()
+		if err := beginIn(ctx, out+dirs[0], directly, noPlan); err != nil {
+			t.Fatal(err)
+		}
+		if err := beginIn(ctx, out+dirs[1], directly, noPlan); err == nil {
+			t.Fatal("both jobs have begun")
+		}
+		s, _ := store.Open(ctx, out+dirs[0])
+		owner, _ := location.ReadOwner(ctx, s)
+		if err := errors.Join(owner.WriteReport(ctx, &report.Report{Status: report.Refused}), beginIn(ctx, out+dirs[1], directly, noPlan)); err != nil {
+			t.Error(err)
+		}
+	}
+}
+
+func TestAnEarlierOutputStaysIfAStrayFileWillFailTheJob(t *testing.T) {
+	simulate(t, modelOfS3, 0, func(w *world) {
+		earlier := w.finish("earlier", false)
+		p := w.untilCommit("job", true)
+		_ = w.store.Put(w.Context(), "logs/run.txt")
+		w.wakeAll()
+		if w.run(); p.err == nil || !strings.Contains(p.err.Error(), "run.txt") || !w.succeeded(earlier) {
+			w.violate("the job has ended with %v, and the earlier output is there: %t", p.err, w.succeeded(earlier))
+		}
+	})
+}
