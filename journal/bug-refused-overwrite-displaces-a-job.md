@@ -6,7 +6,7 @@
 
 **Fix.** The sweep spares the files of jobs whose logs are in the location, and the new job destroys them when it is committed, before it looks for the output to replace. A job that loses its location keeps its files and checkpoints unless that was emptied. Its command passes over refused jobs, writes another claim under the old id, and resumes. It then reads the refused job's log once more: if that job has saved a round after all, the command is refused.
 
-**Open.** A job that was running is stopped all the same, and has to be resumed. One that had begun to publish under an inventory, as on MinIO, makes its unpublished files again: `TestGapARefusedOverwriteCostsAJobThatIsPublishingOnMinIOItsFiles`.
+**Open.** A job that was running is stopped all the same, and has to be resumed. One that had begun to publish under an inventory, as on MinIO and versitygw, makes its unpublished files again: `TestGapARefusedOverwriteCostsAJobThatIsPublishingOnMinIOItsFiles`.
 
 **Test.** `TestAJobKeepsItsSavedRoundsThroughARefusedOverwrite` and `TestARefusedJobThatGoesOnCannotSpoilTheOneThatItGaveWayTo` in `internal/location`.
 
