@@ -159,6 +159,7 @@ func NewMachine(c Config, log *joblog.History) *Machine {
 		m.ranks[r].floor, m.ranks[r].revoked, m.ranks[r].inherited = floor, floor, floor != 0
 	}
 	m.recordAt(saved, event.Event{Kind: event.TookOver, Rank: event.NoRank, Entry: uint32(log.Epoch)})
+	m.repeatRollback()
 	if log.Committed() {
 		m.commit()
 		return m

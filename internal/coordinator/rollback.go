@@ -30,6 +30,27 @@ func (m *Machine) rollBack(loss *control.Failure) {
 	}
 }
 
+// repeatRollback gives an earlier coordinator's event for it, if a rollback was the last thing
+// that it logged. It may have died in between, and nothing else says why saved rounds are run again.
+func (m *Machine) repeatRollback() {
+	var last event.Event
+	var epoch wire.Epoch
+	for _, e := range m.log.Entries {
+		switch {
+		case e.Takeover != nil:
+			epoch = wire.Epoch(e.Number)
+		case e.Redo != nil && e.Redo.Lost != "":
+			last = event.Event{Kind: event.RolledBack, Rank: event.NoRank, Epoch: epoch, Entry: e.Number, Reason: e.Redo.Reason}
+		default:
+			last = event.Event{}
+		}
+	}
+	if last.Entry != 0 {
+		last.Job, last.Round, last.Attempt = m.log.Job, m.log.Attempt.Round, m.log.Attempt.Number
+		m.do(last)
+	}
+}
+
 // FileLost handles a Publish that has found a file gone or damaged.
 func (m *Machine) FileLost(loss *control.Failure) {
 	m.phase = writing

@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"slices"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -11,6 +12,8 @@ import (
 	"lockstep/internal/proto/control"
 	"lockstep/internal/proto/wire"
 	"lockstep/internal/report"
+	"lockstep/internal/report/event"
+	"lockstep/store"
 )
 
 func TestACallForARedoIsKeptUntilTheLastSurvivorIsBack(t *testing.T) {
@@ -139,5 +142,23 @@ func TestATakeoverCountsTheTimeThatHasPassed(t *testing.T) {
 				t.Errorf("three times %v came to %g s, and to %v for the deadlines", passed, got, log.Clock())
 			}
 		})
+	}
+}
+
+func TestATakeoverTellsOfARollbackThatWasOnlyLogged(t *testing.T) {
+	s := newHarness(t, 1)
+	s.Message(1, control.Up{Attempt: s.log.Attempt, Done: &joblog.Checkpoint{Files: []joblog.File{{Staged: store.Staged{Key: "lost"}}}}})
+	s.save()
+	s.rollBack(&control.Failure{Lost: "lost"})
+	entry := s.Actions[len(s.Actions)-1].(Append).Entry
+	if err := s.log.Apply(entry); err != nil {
+		t.Fatal(err)
+	}
+	s = s.takeOver()
+	if !slices.ContainsFunc(s.Actions, func(a Action) bool {
+		e, ok := a.(event.Event)
+		return ok && e.Kind == event.RolledBack && e.Entry == entry.Number && e.Round == 1 && e.Epoch == 1
+	}) {
+		t.Errorf("its actions are %+v", s.Actions)
 	}
 }

@@ -23,6 +23,8 @@ type OutputMerger struct {
 	mu      sync.Mutex
 	err     error
 	running map[wire.Rank]wire.Incarnation
+	// rolledBack is the log entry of the last rollback.
+	rolledBack uint32
 }
 
 func (m *OutputMerger) Write(line []byte) (int, error) {
@@ -32,10 +34,21 @@ func (m *OutputMerger) Write(line []byte) (int, error) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.track(line)
-	if m.Events != nil && m.err == nil {
+	if m.Events != nil && m.err == nil && m.takeOnce(line) {
 		_, m.err = m.Events.Write(line)
 	}
 	return len(line), nil
+}
+
+// takeOnce returns false for a rollback that is in the record already. A takeover repeats the last one, in case it is not.
+func (m *OutputMerger) takeOnce(line []byte) bool {
+	var e event.Event
+	if !bytes.Contains(line, []byte(`"`+event.RolledBack+`"`)) || json.Unmarshal(line, &e) != nil || e.Kind != event.RolledBack {
+		return true
+	}
+	repeated := e.Entry == m.rolledBack
+	m.rolledBack = e.Entry
+	return !repeated
 }
 
 // track notes which ranks have a worker. There may be millions of lines, so it

@@ -290,6 +290,17 @@ func TestTheRecordKeepsAProgramsPrintingOutOfTheEvents(t *testing.T) {
 	}
 }
 
+func TestTheRecordHasEachRollbackOnce(t *testing.T) {
+	var events strings.Builder
+	recorder := event.NewRecorder(&OutputMerger{Events: &events}, "coordinator")
+	for _, entry := range []uint32{7, 7, 9} {
+		recorder.Record(event.Event{Kind: event.RolledBack, Entry: entry})
+	}
+	if strings.Count(events.String(), "\n") != 2 {
+		t.Errorf("events %q", events.String())
+	}
+}
+
 func TestEventsAreReadWhileTheSiteStartsACoordinator(t *testing.T) {
 	play(t, func(s *scriptedSite, first *actor) {
 		// A lab's answer comes after the events that were written before it.
