@@ -77,13 +77,19 @@ func TestAJobThatHasSavedARoundIsNotRefused(t *testing.T) {
 	run("", nil, lockstep.Succeeded)
 }
 
-func TestAJobThatHasReplacedAnUnfinishedOneIsNotRefused(t *testing.T) {
+func TestAJobThatIsRefusedAfterItsClaimLeavesTheEarlierOneAsItWas(t *testing.T) {
 	t.Parallel()
-	for place, want := range map[string]lockstep.Status{"plan 2": lockstep.Failed, "": lockstep.Refused} {
+	for _, place := range []string{"plan 2", ""} {
 		job := lockstep.Job{Program: failingAt(place, os.ErrInvalid), Workers: 1, Out: t.TempDir(), Platform: &lockstep.InProcess{}}
 		_, _ = lockstep.Run(t.Context(), job)
-		job.Program, job.Args, job.Overwrite = failingAt("plan 1", os.ErrInvalid), []byte("another"), true
-		result, err := lockstep.Run(t.Context(), job)
-		expectEnd(t, "over a job that ended at "+place, want, result, err)
+		another := job
+		another.Program, another.Args, another.Overwrite = failingAt("plan 1", os.ErrInvalid), []byte("another"), true
+		result, err := lockstep.Run(t.Context(), another)
+		expectEnd(t, "over a job that ended at "+place, lockstep.Refused, result, err)
+
+		job.Program = failingAt("plan 1", os.ErrInvalid) // which follows a round that is saved already
+		if _, err = lockstep.Run(t.Context(), job); err != nil {
+			t.Errorf("the job that ended at %q has begun again: %v", place, err)
+		}
 	}
 }

@@ -8,6 +8,6 @@
 
 **Open.** A job that was running is stopped all the same, and has to be resumed. One that had begun to publish under an inventory, as on MinIO and versitygw, makes its unpublished files again: `TestGapARefusedOverwriteCostsAJobThatIsPublishingOnMinIOItsFiles`.
 
-**Test.** `TestAJobKeepsItsSavedRoundsThroughARefusedOverwrite` and `TestARefusedJobThatGoesOnCannotSpoilTheOneThatItGaveWayTo` in `internal/location`.
+**Test.** `TestAJobKeepsItsSavedRoundsThroughARefusedOverwrite` and `TestARefusedJobThatGoesOnCannotSpoilTheOneThatItGaveWayTo` in `internal/location`, and `TestAJobThatIsRefusedAfterItsClaimLeavesTheEarlierOneAsItWas` at the root.
 
 **Cost.** A displaced job's staged files take room until the new job is committed. A job that follows another lists the uploads once more. A claim has one more field.

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"lockstep/internal/coordinator"
+	"lockstep/internal/joblog"
 	"lockstep/internal/location"
 	"lockstep/internal/platform/role"
 	"lockstep/internal/proto/identity"
@@ -159,10 +160,11 @@ func (s *supervisor) unlessPublished(ctx context.Context, r *report.Report) *rep
 		}
 		return location.ReadStatus(ctx, out)
 	})
+	_, damaged := errors.AsType[joblog.UnusableError](err)
 	switch {
 	case err == nil && found.Job == s.saved.Job && found.Status == report.Succeeded:
 		return found.Report
-	case err != nil && !errors.Is(err, store.ErrNotFound) && s.published != nil:
+	case err != nil && !errors.Is(err, store.ErrNotFound) && !damaged && s.published != nil: // The store has not answered.
 		return s.published
 	}
 	return r

@@ -421,4 +421,12 @@ func TestTheLocationHasTheLastWordOnAJobWhoseCoordinatorDidNotSayThatItPublished
 	}
 	expect(found.Job, report.Succeeded)
 	expect(found.Job+1, report.Failed)
+
+	// A damaged log fails the job for status and for the same command, whatever a coordinator has said.
+	s := supervisor{saved: event.Event{Job: found.Job}, published: &report.Report{Status: report.Succeeded}}
+	s.job.Config.Out = dir
+	_ = out.Put(t.Context(), joblog.Key(found.Job, 1))
+	if r := s.unlessPublished(t.Context(), &report.Report{Status: report.Failed}); r.Status != report.Failed {
+		t.Errorf("with a damaged log the job has %s", r.Status)
+	}
 }
