@@ -43,7 +43,7 @@ func coordinatorFaults() map[string]scenario {
 			script: func(s *harness) {
 				// Some files are published before the fault is injected, and some are not.
 				s.Proxy.SetRule(func(r s3proxy.Record) s3proxy.Fault {
-					if r.Op == "complete" && filepath.Base(r.Key) > "part-00003" {
+					if r.Op == "complete" && filepath.Base(withoutPosition(r.Key)) > "part-00003" {
 						time.Sleep(2 * time.Second)
 					}
 					return s3proxy.None

@@ -218,7 +218,7 @@ func (s *harness) holdUploadsOfRank5(round string) (release func()) {
 	return func() { close(released) }
 }
 
-// withoutPosition takes the first row out of the name of a sorted table's file. It also writes the
+// withoutPosition takes the first row out of the name of a lookup's file. It also writes the
 // number of a rank's first file in a partitioned output as that of its first file in any other.
 func withoutPosition(key string) string {
 	key = strings.Replace(key, "-000000-", "-0-", 1)

@@ -14,7 +14,7 @@ import (
 // any round may then be planned again, so they aim at no fixed round or attempt number.
 
 // outputKey matches a rank's first output file of an attempt.
-var outputKey = regexp.MustCompile(`part-(\d+)-(\d+)-0-(\d+-)?[0-9a-f]{16}\.`)
+var outputKey = regexp.MustCompile(`part-(?:at\d+-)?(\d+)-(\d+)-0-(\d+-)?[0-9a-f]{16}\.`)
 
 // outputFile is what an output file's name says.
 type outputFile struct{ rank, round, attempt string }

@@ -273,7 +273,7 @@ const firstAttempt = `[0-9a-f]{16}\.`
 func (s *harness) loseUploads(pattern string) s3proxy.Rule {
 	doomed := regexp.MustCompile(pattern)
 	return func(r s3proxy.Record) s3proxy.Fault {
-		if r.Op == "complete" && doomed.MatchString(r.Key) {
+		if r.Op == "complete" && doomed.MatchString(withoutPosition(r.Key)) {
 			s.LoseUpload(r)
 		}
 		return s3proxy.None
@@ -285,7 +285,7 @@ func (s *harness) damageUpload(pattern string) s3proxy.Rule {
 	doomed := regexp.MustCompile(pattern)
 	var once sync.Once
 	return func(r s3proxy.Record) s3proxy.Fault {
-		if r.Op == "complete" && doomed.MatchString(r.Key) {
+		if r.Op == "complete" && doomed.MatchString(withoutPosition(r.Key)) {
 			once.Do(func() {
 				if err := flipByte(filepath.Join(s.DamagedUploads(r), r.UploadID, "1")); err != nil {
 					s.Error(err)
@@ -305,7 +305,7 @@ func oldPublishersWake(s *harness) {
 	defer late()
 	lose, held := s.loseUploads("part-00003-0005-0-"+firstAttempt), regexp.MustCompile(`part-\d+-000[56]-0-`+firstAttempt)
 	s.Proxy.SetRule(func(r s3proxy.Record) s3proxy.Fault {
-		if r.Op == "complete" && held.MatchString(r.Key) && first(r.Key) {
+		if r.Op == "complete" && held.MatchString(withoutPosition(r.Key)) && first(r.Key) {
 			<-release
 		}
 		return lose(r)

@@ -49,7 +49,7 @@ func TestOverwriteWithAFrozenCoordinator(t *testing.T) {
 }
 
 // rankOnesFile matches its files that were not computed again.
-var rankOnesFile = regexp.MustCompile(`part-00001-\d+-0-[0-9a-f]{16}\.`)
+var rankOnesFile = regexp.MustCompile(`part-(at\d+-)?00001-\d+-0-[0-9a-f]{16}\.`)
 
 func overwrite(t *testing.T, job *trial.Job, at pausePoint, loss bool) {
 	ctx, cancel := context.WithTimeout(t.Context(), hangTimeout)

@@ -77,8 +77,13 @@ func (s *scanner) readFooter() (footer, error) {
 	if err != nil {
 		return f, err
 	}
-	// The decoder's strings would share the read buffer's memory.
-	if _, err := decodeThrift(append([]byte(nil), data...), &f); err != nil {
+	// The decoder's strings share data's memory. A large footer takes the read buffer with it, in place of a copy.
+	if length > guess {
+		s.data = nil
+	} else {
+		data = append([]byte(nil), data...)
+	}
+	if _, err := decodeThrift(data, &f); err != nil {
 		return f, fmt.Errorf("its footer is damaged: %w", err)
 	}
 	return f, nil

@@ -44,7 +44,7 @@ func plan(ctx context.Context, saved *lockstep.Saved) (*lockstep.Plan, error) {
 	if err != nil {
 		return nil, lockstep.Refuse(err)
 	}
-	// A footer is held as it is read, as a copy, and decoded.
+	// A footer is held as it is read, and decoded it is up to three times as large.
 	const footerCopies = 4
 	if err := checkRoom(saved.Memory, "an input's footer", footerCopies*max(c.Left.largestFooter, c.Right.largestFooter)); err != nil {
 		return nil, lockstep.Refuse(err)
