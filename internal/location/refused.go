@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"io/fs"
 	"slices"
 
 	"lockstep/internal/joblog"
@@ -89,13 +90,15 @@ func (o *Owner) checkRegained(ctx context.Context) error {
 	return refusal("%s was given to another job: choose another output location, or give --overwrite", o.Store.URL(""))
 }
 
-// isHeld reports whether a job that was not refused has claimed s.
+// isHeld reports whether a job has claimed s, and is not known to have been refused.
 func isHeld(ctx context.Context, s store.Store) (bool, error) {
 	o, err := ReadOwner(ctx, s)
 	if err == nil {
-		_, err = o.standing(ctx)
+		if _, err = o.standing(ctx); err == nil || errors.Is(err, fs.ErrPermission) || isUnusable(err) {
+			return true, nil
+		}
 	}
-	if err == nil || errors.Is(err, errDamaged) || isUnusable(err) {
+	if errors.Is(err, errDamaged) {
 		return true, nil
 	}
 	return false, unlessNotFound(err)

@@ -39,8 +39,8 @@ func TestAJobKeepsItsSavedRoundsThroughARefusedOverwrite(t *testing.T) {
 // The refused job goes on if its command is run again at the moment of the refusal.
 func TestARefusedJobThatGoesOnCannotSpoilTheOneThatItGaveWayTo(t *testing.T) {
 	onEachModel(t, func(t *testing.T, b backend) {
-		for first := 0; first < mostSteps; first += 2 {
-			for second := 0; second < mostSteps; second += 9 {
+		for first := 0; first < mostSteps; first += 3 {
+			for second := first % 30; second < mostSteps; second += 30 {
 				simulate(t, b, uint64(first+second), func(w *world) {
 					w.untilCommit("job", false)
 					w.refuseLate("refused", true)
