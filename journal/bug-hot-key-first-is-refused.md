@@ -10,4 +10,8 @@
 
 **Cost.** A job whose estimate is over its limit reads up to 19 million keys of each table while it is planned. A runaway that this does not prove fails with status 1 at its limit, after some cost, where it was refused with status 2.
 
+**Review.** A table of 60 million rows was joined with itself in a dry run. With 1,000 values of the key it is still refused, in 1.2 s and 580 MB, where that took 0.1 s and 100 MB.
+With 100,000 values it gives 36 billion rows, three times its limit, and is no longer refused. Planning that on keys of 67 bytes took 5.9 s and 860 MB.
+The sample's size is fixed and the limit grows with the tables, so by arithmetic a wrong key on 7 billion rows is refused only if it has under about 400 values.
+
 **Rejected.** Better rules for when a key counts as common. Whatever the first rows of a file show, the rest can differ.
