@@ -228,6 +228,19 @@ func TestAJobResumesAfterARollbackThatLeftFilesVisible(t *testing.T) {
 	checkCounted(t, o.Out, 3)
 }
 
+func TestAJobThatHasLostItsLocationDoesNotGoBackForItsCheckpoints(t *testing.T) {
+	t.Parallel()
+	o := locksteptest.Options{Ranks: 3, Out: interrupted(t)}
+	c, empty := counter{midway: func(*lockstep.Round) {}}, sync.OnceValue(func() error { return os.RemoveAll(o.Out) })
+	failWith(t, locksteptest.Run(t, lockstep.Program{Name: "counter", Plan: rounds(3), Step: func(ctx context.Context, r *lockstep.Round) error {
+		if r.Number() < 3 {
+			t.Errorf("round %d is run again", r.Number())
+		}
+		_ = empty() // If that fails, the job succeeds, and so the test fails.
+		return c.step(ctx, r)
+	}}, o), "failed", "was emptied")
+}
+
 func TestADamagedLogIsNeverUsed(t *testing.T) {
 	for _, test := range []struct {
 		files  string

@@ -8,4 +8,4 @@
 
 **Test.** `TestACompletionThatItsServerDidNotLiveToFinishIsBegunAgain`, `TestAListingThatIsNotAnsweredDoesNotShowThatNoCompletionIsRunning` and `TestDiscardLeavesNothingThatCouldBeCompletedLater` in `store`. On versitygw itself, a job whose upload had been left so two or three times succeeded in 34 s.
 
-**Cost.** Seven listings for each upload of versitygw's that seems to be gone. The server can begin four completions on top of each other, after which the id is too long for a file's name. If it is killed during the fourth too, the job needs another location: an abort would not prove that the file cannot land.
+**Cost.** Seven listings for each upload of versitygw's that seems to be gone. [A fourth death](bug-server-killed-in-four-completions.md) is still too many.

@@ -328,6 +328,12 @@ func unreachable(err error) bool {
 func (d *driver) append(ctx context.Context, e joblog.Entry) {
 	d.appending = true
 	d.spawn(ctx, func() func() {
+		if e.Redo != nil && e.Redo.Lost != "" {
+			// A job that has lost its location misses its checkpoints too, and going back cannot help.
+			if err := locationLost(ctx, d.owner); err != nil {
+				return func() { d.end(err) }
+			}
+		}
 		err := joblog.Write(ctx, d.owner.Store, e)
 		return func() {
 			switch {

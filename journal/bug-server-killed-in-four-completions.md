@@ -1,0 +1,11 @@
+# If versitygw is killed during four completions of one upload, the job needs another location
+
+**How it showed.** By reading the server's code, after [two deaths had been made harmless](bug-server-killed-in-two-completions.md).
+
+**Cause.** Each completion that is begun adds 46 characters or more to the name of the upload's directory, and a fifth would pass the 255 that a name may have. A completion that is merely slow uses one up for each coordinator that waits 30 s for it.
+
+**Open.** The upload could be aborted under its longest id. But a completion that has read its parts and attributes lands all the same, and no reply tells a dead one from one that is stalled there. Going back past it could double rows, so the job fails instead.
+
+**Test.** `TestAnUploadSurvivesFourDeathsOfItsServer` shows the gap. `TestAnUploadThatIsBeingCompletedIsNeverReportedLost` in `store` holds that no round is withdrawn.
+
+**Cost.** None.
