@@ -290,6 +290,17 @@ func TestTheRecordKeepsAProgramsPrintingOutOfTheEvents(t *testing.T) {
 	}
 }
 
+func TestTheRecordHasEachRollbackOnce(t *testing.T) {
+	var events strings.Builder
+	recorder := event.NewRecorder(&OutputMerger{Events: &events}, "coordinator")
+	for _, entry := range []uint32{7, 7, 9} {
+		recorder.Record(event.Event{Kind: event.RolledBack, Entry: entry})
+	}
+	if strings.Count(events.String(), "\n") != 2 {
+		t.Errorf("events %q", events.String())
+	}
+}
+
 func TestEventsAreReadWhileTheSiteStartsACoordinator(t *testing.T) {
 	play(t, func(s *scriptedSite, first *actor) {
 		// A lab's answer comes after the events that were written before it.
@@ -410,4 +421,12 @@ func TestTheLocationHasTheLastWordOnAJobWhoseCoordinatorDidNotSayThatItPublished
 	}
 	expect(found.Job, report.Succeeded)
 	expect(found.Job+1, report.Failed)
+
+	// A damaged log fails the job for status and for the same command, whatever a coordinator has said.
+	s := supervisor{saved: event.Event{Job: found.Job}, published: &report.Report{Status: report.Succeeded}}
+	s.job.Config.Out = dir
+	_ = out.Put(t.Context(), joblog.Key(found.Job, 1))
+	if r := s.unlessPublished(t.Context(), &report.Report{Status: report.Failed}); r.Status != report.Failed {
+		t.Errorf("with a damaged log the job has %s", r.Status)
+	}
 }
