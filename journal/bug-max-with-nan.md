@@ -9,3 +9,5 @@
 **Test.** `python/tests/programs/values.py`, with the NaN on each rank in turn, and `test_a_mistake_fails_the_job_at_once`.
 
 **Cost.** None.
+
+**Review.** Python's own `min` and `max`, given as functions, still lost the values, and `operator.add` and NumPy's ufuncs still stretched arrays. They now get the same care as the ops with names. A tie between objects of a class with `functools.total_ordering` raised, and does no longer. The same tests have both.

@@ -8,4 +8,6 @@
 
 **Test.** `test_a_mistake_fails_the_job_at_once`. `python/tests/programs/values.py` has a function that is written twice.
 
-**Cost.** A few dozen bytes with each value. Ranks that compute the same with different code now fail the job. Functions that differ only in what they close over, or in a function that they define, are still taken for the same.
+**Cost.** A few dozen bytes with each value. Ranks that compute the same with different code now fail the job. So do ranks whose op is bound to different functions, even if those only log. Functions that differ only in other values that they are bound to are taken for the same, since such a value may rightly be a rank's own.
+
+**Review.** Two ops that differed only inside a comprehension, or in the function that they closed over, were taken for the same. Both are compared now, and the same test has them.

@@ -8,4 +8,6 @@
 
 **Test.** `labels` in `python/tests/programs/tables.py`, `nullable_integers` there, and `test_a_frame_is_written_with_its_labels_however_they_are_spaced`.
 
-**Cost.** A slice of a frame, such as `frame[10:20]`, now has the column `__index_level_0__`, as a filtered frame always had. `reset_index(drop=True)` avoids it.
+**Cost.** A shuffled slice of a frame, such as `frame[10:20]`, now has the column `__index_level_0__`, as a filtered frame always had. `reset_index(drop=True)` avoids it.
+
+**Review.** `r.write(frame[r.rank::r.ranks])` had gained a column that the program never made. In a file, a range with no name stays in the metadata, as with pandas's `to_parquet`. `test_a_slice_of_a_frame_is_written_with_its_own_columns_alone`.

@@ -9,3 +9,5 @@
 **Test.** `test_a_new_python_process_imports_the_source_that_was_submitted`.
 
 **Cost.** The source is held in memory once more.
+
+**Review.** A Python that was built without `os.memfd_create` could run no step at all. It now uses a temporary file, and the test has such a Python.

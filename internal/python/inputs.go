@@ -3,7 +3,9 @@ package python
 import (
 	"context"
 	"fmt"
+	"path"
 	"regexp"
+	"slices"
 	"strings"
 
 	"lockstep"
@@ -13,7 +15,7 @@ import (
 
 // A program names what it reads in comments, and not in a function, since the machine
 // that submits a job need not have Python, nor the libraries that the program imports.
-var inputComment = regexp.MustCompile(`(?m)^\x{feff}?#[ \t]*lockstep-input:[ \t]*(\S.*?)[ \t\r]*$`)
+var inputComment = regexp.MustCompile(`(?m)^\x{feff}?[ \t]*#[ \t]*lockstep-input:[ \t]*(\S.*?)[ \t\r]*$`)
 
 // namedInputs returns the URLs in a program's comments.
 func namedInputs(source []byte, args string) (urls []string) {
@@ -26,11 +28,7 @@ func namedInputs(source []byte, args string) (urls []string) {
 // listInputs returns the files at or below each URL, and a hash of their names and versions.
 func listInputs(ctx context.Context, urls []string) (files []lockstep.Input, hash string, _ error) {
 	for _, url := range urls {
-		place, err := store.Open(ctx, strings.TrimPrefix(wire.Unescape(url), "file://"))
-		if err != nil {
-			return nil, "", err
-		}
-		objects, err := place.List(ctx, "")
+		place, objects, err := listInput(ctx, strings.TrimPrefix(wire.Unescape(url), "file://"))
 		if err != nil {
 			return nil, "", err
 		}
@@ -42,4 +40,22 @@ func listInputs(ctx context.Context, urls []string) (files []lockstep.Input, has
 		}
 	}
 	return files, store.Hash(lockstep.Encode(files)), nil
+}
+
+func listInput(ctx context.Context, url string) (store.Store, []store.Object, error) {
+	place, err := store.Open(ctx, url)
+	if err != nil {
+		return nil, nil, err
+	}
+	objects, err := place.List(ctx, "")
+	folder, name := path.Split(url)
+	if err != nil || len(objects) > 0 || !strings.HasPrefix(folder, "s3://") || folder == "s3://" {
+		return place, objects, err
+	}
+	// A bucket lists only what lies below a name, and not the object that has it.
+	if place, err = store.Open(ctx, folder); err != nil {
+		return nil, nil, err
+	}
+	objects, err = place.List(ctx, name)
+	return place, slices.DeleteFunc(objects, func(o store.Object) bool { return o.Key != name }), err
 }

@@ -35,6 +35,8 @@ type Args struct {
 // DefaultHangTimeout outlasts the retries of a client of a store.
 const DefaultHangTimeout = time.Minute
 
+func hangTimeout(r *lockstep.Round) time.Duration { return cmp.Or(r.HangTimeout(), DefaultHangTimeout) }
+
 // CheckHangTimeout refuses a Job.HangTimeout that is too short to be measured.
 func CheckHangTimeout(d time.Duration) error {
 	if d < lookEvery {
@@ -133,7 +135,7 @@ func step(ctx context.Context, r *lockstep.Round) error {
 		}
 		// The program's share of the memory is not in Go's heap.
 		debug.SetMemoryLimit(min(debug.SetMemoryLimit(-1), r.Memory()-lockstep.ProgramMemory(r.Memory())))
-		if err := c.start(args, cmp.Or(r.HangTimeout(), DefaultHangTimeout)); err != nil {
+		if err := c.start(args, hangTimeout(r)); err != nil {
 			return err
 		}
 	}
@@ -163,6 +165,7 @@ type session struct {
 func (s *session) run(ctx context.Context) error {
 	round, _ := json.Marshal(map[string]any{ // It has only numbers.
 		"rank": s.Rank(), "ranks": s.Ranks(), "number": s.Number(), "memory": lockstep.ProgramMemory(s.Memory()),
+		"hang_timeout": hangTimeout(s.Round).Seconds(),
 	})
 	for reply := answer(round, []byte(wire.Unescape(s.child.args.Text))); ; {
 		call, err := s.ask(reply)

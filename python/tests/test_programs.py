@@ -10,6 +10,8 @@ import textwrap
 import time
 
 import duckdb
+import pyarrow.fs
+import pyarrow.parquet as pq
 import pytest
 
 import lockstep
@@ -142,6 +144,12 @@ def test_a_job_keeps_the_source_that_it_was_submitted_with(run):
         ("r.write({'total': [sum([0.4] * r.rank)]})", "rank 1 wrote the column total as double.* rank 0, has it as int64"),
         ("r.write({'a': [1]} | ({'b': [1]} if r.number == 2 else {})); return r.number < 2", "no such column"),
         ("r.write({'id': [2**53 + 1 if r.rank else 0.5]})", "column id as int64"),
+        ("import numpy; r.write({'m': [[{'n': 128 if r.rank else numpy.int8(1)}]]})", "column m.element.n as int64"),
+        ("import numpy; r.write({'t': numpy.array([1], 'M8[ns]' if r.rank else 'M8[us]')})", "column t as timestamp"),
+        ("import pandas; r.write({'c': pandas.Categorical(list('bc' if r.rank else 'ad'), ordered=True)})", "ordered categ"),
+        ("import numpy; r.all_reduce(numpy.ones(3 if r.rank else 1), numpy.add)", "different shapes"),
+        ("r.scan([1], (lambda a, b: [n + 1 for n in a]) if r.rank else (lambda a, b: [n - 1 for n in a]))", "same collectives"),
+        ("op = max if r.rank else min; r.all_reduce([1], lambda a, b: list(map(op, a, b)))", "same collectives"),
     ],
 )
 def test_a_mistake_fails_the_job_at_once(run, statement, message):
@@ -178,6 +186,40 @@ def test_a_round_waits_for_the_threads_that_may_still_write(run):
     assert run(program).rows == 3
 
 
+@pytest.mark.parametrize(
+    "start",
+    [
+        "threading.Thread(target=lambda: (begun.set(), write()), daemon=True).start(), begun.wait()",
+        "pool.submit(time.sleep, 0.5).add_done_callback(write)",
+        "threading.Thread(target=lambda: write(pool.submit(time.sleep, 0.5).result())).start()",
+    ],
+)
+def test_a_round_waits_for_daemons_and_for_pools_of_processes(run, start):
+    program = f"""
+        import concurrent.futures, threading
+        pool, begun = concurrent.futures.ProcessPoolExecutor(1), threading.Event()
+        def step(r):
+            def write(_=None): time.sleep(0.2), r.write({{"n": [1]}})
+            {start}
+        """
+    assert run(program, workers=1).rows == 1
+
+
+@pytest.mark.parametrize("body", ["while True: ahead.put(r.rank)", "while not done.wait(0.5): r.rank"])
+def test_a_thread_that_holds_a_round_may_outlast_it(run, body):
+    program = f"""
+        import queue, threading
+        ahead, done = queue.Queue(1), threading.Event()
+        def background(r):
+            {body}
+        def step(r):
+            if r.number == 1:
+                threading.Thread(target=background, args=[r]).start()
+            return r.number < 3 or done.set()
+        """
+    assert run(program, workers=1, hang_timeout="6s").report["rounds_saved"] == 3
+
+
 def test_a_round_that_is_used_after_its_step_fails_the_job_even_if_that_is_caught(run):
     program = """
         rounds = []
@@ -201,6 +243,41 @@ def test_files_that_differ_are_committed_if_they_read_back_as_they_were_written(
     want = [(0.4, "x"), (0.4, "x"), (0, None)]
     assert [tuple(row.values()) for row in run(program).dataset().to_table().to_pylist()] == want
     assert duckdb.sql("FROM 'out/*.parquet'").fetchall() == want
+
+
+@pytest.mark.parametrize(
+    ("first", "second"),
+    [
+        ("[1, 2]", "[3, None]"),
+        ("np.int8([1])", "np.int64([-128, 127])"),
+        ("np.array([1], 'M8[us]')", "np.array([2000], 'M8[ns]')"),
+        ("pd.Categorical(['a'])", "pd.Categorical(map(str, range(300)))"),
+        ("pd.Categorical(['low'], ordered=True)", "pd.Categorical(['high'], ['low', 'high'], True)"),
+    ],
+)
+def test_the_first_file_s_types_need_to_hold_only_the_values_that_were_written(run, first, second):
+    program = f"""
+        import numpy as np, pandas as pd
+        def step(r): r.write(pd.DataFrame({{"v": {second} if r.rank else {first}}}))
+        """
+    dataset = run(program, workers=2).dataset()
+    assert dataset.to_table().to_pylist() == [row for file in sorted(dataset.files) for row in pq.read_table(file).to_pylist()]
+
+
+def test_a_slice_of_a_frame_is_written_with_its_own_columns_alone(run):
+    program = """
+        import pandas as pd
+        def step(r): r.write(pd.DataFrame({"v": range(6)})[r.rank :: r.ranks])
+        """
+    assert run(program).dataset().to_table().to_pydict() == {"v": [0, 3, 1, 4, 2, 5]}
+
+
+def test_polars_s_categories_and_structs_of_strings_can_be_written(run):
+    program = """
+        import polars as pl
+        def step(r): r.write(pl.DataFrame([{"c": "a", "s": {"t": "b"}}] * 3000, schema_overrides={"c": pl.Categorical}))
+        """
+    assert run(program, workers=1).dataset().to_table().to_pylist() == [{"c": "a", "s": {"t": "b"}}] * 3000
 
 
 def test_a_frame_is_written_with_its_labels_however_they_are_spaced(run):
@@ -246,14 +323,33 @@ def test_a_job_is_known_by_the_files_that_its_program_names(run):
     assert caught.value.report["rounds_saved"] == 0
 
 
+def test_a_program_may_name_one_object_in_a_bucket(run, start_s3):
+    bucket = pyarrow.fs.S3FileSystem(endpoint_override=start_s3())
+    program = """
+        def step(r):
+            # lockstep-input: s3://test/in/a
+            pass
+        """
+    for name, value in (("a", 1), ("ab", 1), ("ab", 2)):
+        pq.write_table(pyarrow.table({"n": [value]}), f"test/in/{name}", filesystem=bucket)
+        run(program, workers=1)
+    pq.write_table(pyarrow.table({"n": [2]}), "test/in/a", filesystem=bucket)
+    with pytest.raises(lockstep.Refused, match="test/in/a"):
+        run(program, workers=1)
+
+
 @pytest.mark.parametrize("body", ["async def step(r): pass", "def step(r): yield", "async def step(r): yield"])
 def test_a_step_that_a_call_does_not_run_is_refused(run, body):
     with pytest.raises(lockstep.Refused, match="plain function"):
         run(body, workers=1)
 
 
-@pytest.mark.parametrize("method", ["spawn", "forkserver"])
-def test_a_new_python_process_imports_the_source_that_was_submitted(run, method):
+@pytest.mark.parametrize(("method", "has_memfd"), [("spawn", True), ("forkserver", True), ("spawn", False)])
+def test_a_new_python_process_imports_the_source_that_was_submitted(run, monkeypatch, method, has_memfd):
+    if not has_memfd:
+        os.mkdir("site")
+        pathlib.Path("site/sitecustomize.py").write_text("import os; del os.memfd_create")
+        monkeypatch.setenv("PYTHONPATH", os.path.abspath("site"))
     pathlib.Path("helper.py").write_text("def answer(): return 42")
     program = """
         import multiprocessing, helper

@@ -1,6 +1,6 @@
 """Puts Arrow's rarer layouts into ones from which pyarrow can take rows, and which it can concatenate."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from typing import TypeAlias
 
 import pyarrow as pa
@@ -60,6 +60,23 @@ def leaves(t: pa.DataType, path: Path = ()) -> dict[Path, pa.DataType]:
     if types.is_struct(t):
         return {at: leaf for member in t for at, leaf in leaves(member.type, (*path, member.name)).items()}
     return leaves(t.field(0).type, (*path, "element")) if t.num_fields == 1 else {path: t}
+
+
+def leaf_values(a: pa.Array, path: Path) -> Iterator[tuple[Path, pa.Array]]:
+    """Yields the values at each of the places that `leaves` names. Of a dictionary it yields the entries."""
+    t = a.type
+    if types.is_dictionary(t):
+        yield from leaf_values(a.dictionary, path)
+    elif types.is_struct(t):
+        for member, values in zip(t, a.flatten(), strict=True):
+            yield from leaf_values(values, (*path, member.name))
+    elif types.is_map(t):
+        for name, values in zip(("key", "value"), flatten(a)[1].flatten(), strict=True):
+            yield from leaf_values(values, (*path, name))
+    elif t.num_fields == 1:
+        yield from leaf_values(flatten(a)[1], (*path, "element"))
+    else:
+        yield path, a
 
 
 def flatten(lists: pa.Array) -> tuple[pa.Array, pa.Array]:

@@ -131,6 +131,17 @@ def in_one_order(table: pa.Table, orders: Iterable[tuple[Path, bytes]]) -> pa.Ta
     return table
 
 
+def merge_in_order(path: Path, orders: Sequence[pa.Array]) -> bool:
+    """Reports whether ordered dictionaries keep their meaning if each only adds its new entries at the end, as readers do."""
+    merged = pa.concat_arrays(orders).unique()
+    if all(order == order.sort() for order in (merged, *orders)):
+        return True
+    try:
+        return bool(merged == _common_order(path, orders))
+    except TypeError:
+        return False
+
+
 def _is_ordered(a: pa.Array) -> bool:
     return bool(types.is_dictionary(a.type) and a.type.ordered)
 

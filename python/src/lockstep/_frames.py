@@ -10,8 +10,11 @@ import pyarrow as pa
 UNNAMED_INDEX = "__index_level_0__"
 
 
-def as_table(value: Any) -> pa.Table:
-    """Is `pyarrow.table`, but evenly spaced labels of rows are a column like any others, unless they are 0, 1, 2 and unnamed."""
+def as_table(value: Any, to_shuffle: bool = False) -> pa.Table:
+    """Is `pyarrow.table`, but evenly spaced labels of rows are a column like any others, if they have a name.
+
+    With no name they stay in the metadata, which does for a file. Rows that are shuffled need them, unless they are 0, 1, 2.
+    """
     polars = sys.modules.get("polars")
     if polars and isinstance(value, polars.DataFrame) and polars.Object in value.dtypes:
         raise TypeError("a Polars column of type Object cannot be made a table: Arrow would get the objects' addresses")
@@ -28,7 +31,10 @@ def as_table(value: Any) -> pa.Table:
         labels = range(level["start"], level["stop"], level["step"])
         if len(labels) != table.num_rows:
             continue  # The metadata is left from a table that this one was made of.
-        if level["name"] is not None or len(levels) > 1 or not isinstance(value, pa.Table) and labels != range(len(labels)):
+        is_bare = level["name"] is None and len(levels) == 1
+        if is_bare and not to_shuffle:
+            return table
+        if not is_bare or not isinstance(value, pa.Table) and labels != range(len(labels)):
             table = _with_level(table, described, number, level["name"], labels)
             index.append(table.column_names[-1])
     return table.replace_schema_metadata(_with(table.schema, described | {"index_columns": index}))

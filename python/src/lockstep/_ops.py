@@ -2,17 +2,25 @@
 
 import contextlib
 import functools
+import inspect
 import operator
 import sys
 import zlib
 from collections.abc import Callable
+from types import CodeType, FunctionType, MethodType
 from typing import Any, Literal, TypeAlias, TypeVar
 
 T = TypeVar("T")
 Op: TypeAlias = Literal["sum", "min", "max"] | Callable[[T, T], T]
 
+# How far the functions that an op is bound to are followed. One that calls itself is bound to itself.
+DEEPEST = 2
+
 
 def function(op: Op[Any]) -> Callable[[Any, Any], Any]:
+    op = _by_name(op)
+    if "numpy" in sys.modules and isinstance(op, sys.modules["numpy"].ufunc) and op.signature is None:
+        return functools.partial(_by_element, op)
     if callable(op):
         return op
     if op not in OPS:
@@ -20,17 +28,35 @@ def function(op: Op[Any]) -> Callable[[Any, Any], Any]:
     return OPS[op]
 
 
-def describe(op: Any) -> str:
-    """Returns what ranks compare of an op. A function is known by its code, so it may be written twice."""
-    for name, plain in (("sum", operator.add), ("min", min), ("max", max)):
-        if op is plain or isinstance(op, str) and op == name:
-            return f'the op "{name}"'
+def _by_name(op: Op[Any]) -> Op[Any]:
+    """Python's own functions have the faults that the ops of their names are there to avoid."""
+    return "sum" if op is operator.add else "min" if op is min else "max" if op is max else op
+
+
+def describe(op: Any, depth: int = DEEPEST) -> str:
+    """Returns what ranks compare of an op. A function is known by its code, so it may be written twice.
+
+    Of the values that it is bound to, only functions count: others may be a rank's own, such as the name of its log.
+    """
+    if isinstance(name := _by_name(op), str):
+        return f'the op "{name}"'
     if isinstance(op, functools.partial):
-        return describe(op.func)
-    if code := getattr(op, "__code__", None):
-        constants = [c for c in code.co_consts if isinstance(c, int | float | str) and c != op.__doc__]
-        return f"a function whose code has the hash {zlib.crc32(ascii((code.co_code, code.co_names, constants)).encode()):08x}"
-    return f"the function {getattr(op, '__name__', type(op).__name__)}"
+        own, bound = describe(op.func, depth), [*op.args, *(v for _, v in sorted(op.keywords.items()))]
+    elif isinstance(op, FunctionType | MethodType) and hasattr(op, "__code__"):
+        own = f"a function whose code has the hash {zlib.crc32(ascii(_essence(op.__code__, op.__doc__)).encode()):08x}"
+        bound = [*(getattr(op, "__defaults__", None) or ())]
+        for cell in getattr(op, "__closure__", None) or ():
+            with contextlib.suppress(ValueError):  # It is not set yet.
+                bound.append(cell.cell_contents)
+    else:
+        return f"the function {getattr(op, '__name__', type(op).__name__)}"
+    used = [describe(v, depth - 1) for v in bound if depth and (inspect.isroutine(v) or type(v).__name__ == "ufunc")]
+    return f"{own} ({', '.join(used)})" if used else own
+
+
+def _essence(code: CodeType, doc: str | None = None) -> tuple[Any, ...]:
+    constants = [c for c in code.co_consts if isinstance(c, int | float | str | CodeType) and c != doc]
+    return code.co_code, code.co_names, [_essence(c) if isinstance(c, CodeType) else c for c in constants]
 
 
 def _is_ndarray(v: object) -> bool:
@@ -64,7 +90,7 @@ def _extreme(name: str, beats: Callable[[Any, Any], Any], a: Any, b: Any) -> Any
     if beats(b, a):
         return b
     with contextlib.suppress(TypeError):  # A class that has only `<` cannot tell a tie from no order.
-        if not beats(a, b) and not a <= b:
+        if not (a < b or a > b or a <= b):
             raise ValueError(f"the {name} of {a!r:.200} and {b!r:.200} is not defined: neither is the larger, and they differ")
     return a
 

@@ -11,44 +11,91 @@ import pyarrow.compute as pc
 import pyarrow.parquet as pq
 from pyarrow import types
 
-from lockstep import _arrow, _frames
+from lockstep import _arrow, _columns, _frames
 from lockstep._arrow import Path
 from lockstep._keys import DIGITS
 from lockstep._worker import Data, Part
 
-EXACT_IN_A_FLOAT = 2**53
 DIGITS_OF_AN_INTEGER = 20
+NUMBERS = [pa.type_for_alias(name) for name in ("i1", "i2", "i4", "i8", "u1", "u2", "u4", "u8", "f4", "f8")]
 
 
 class _Contents(NamedTuple):
-    """What decides whether a file can be read with another's columns."""
+    """What decides whether a file can be read with another's columns. It says little, so that many files have the same."""
 
     leaves: dict[Path, pa.DataType]
-    #: The columns with no value but NULL, and those with an integer that a float cannot hold.
+    #: The columns with no value but NULL.
     blank: list[str]
-    large: list[str]
+    #: Which of `_alternatives` hold all the values in a place, a bit for each.
+    fits: dict[Path, int]
+    #: The entries of ordered dictionaries of text. Parquet keeps no others.
+    orders: list[tuple[Path, list[str]]]
 
 
 def file_of(value: Any) -> tuple[int, list[Part]]:
     """Returns a table's rows, and the parts of the call that writes it: the file, its types, and its contents."""
-    table, file = _frames.as_table(value), pa.BufferOutputStream()
-    if any("values=duration" in str(t) for t in table.schema.types):
-        table = _arrow.rewrite_table(table, _decode_durations)
-    pq.write_table(table, file)
-    contents = _Contents({}, [], [])
+    table = _frames.as_table(value)
+    try:
+        table, file = _written(table)
+    except pa.ArrowNotImplementedError:  # as for Polars's categories, and its strings in a struct
+        table, file = _written(_arrow.without_views(table))
+    orders = [(path, _arrow.deserialize(entries)) for path, entries in _columns.orders_of(table)]
+    contents = _Contents({}, [], {}, [(path, entries.to_pylist()) for path, entries in orders if _arrow.is_text(entries.type)])
     for name, column in zip(table.column_names, table.columns, strict=True):
         contents.leaves.update({path: _plain(t) for path, t in _arrow.leaves(column.type, (name,)).items()})
         if column.null_count == len(column):
             contents.blank.append(name)
-        if any(map(_has_large_integers, column.chunks)):
-            contents.large.append(name)
-    kinds = json.dumps(sorted((path, str(t)) for path, t in contents.leaves.items() if path != (_frames.UNNAMED_INDEX,)))
-    return table.num_rows, [[file.getvalue()], [kinds.encode()], [pickle.dumps(contents)]]
+        for chunk in column.chunks:
+            for path, values in _arrow.leaf_values(chunk, (name,)):
+                contents.fits[path] = contents.fits.get(path, ~0) & _fits(values)
+    kinds = sorted((path, str(t)) for path, t in contents.leaves.items() if path != (_frames.UNNAMED_INDEX,))
+    return table.num_rows, [[file], [json.dumps([kinds, contents.orders]).encode()], [pickle.dumps(contents)]]
 
 
-def _decode_durations(a: pa.Array, _: Path) -> pa.Array | None:
-    """A dictionary of durations would be read back as bare numbers."""
-    return _arrow.decode(a) if types.is_dictionary(a.type) and types.is_duration(a.type.value_type) else None
+def _written(table: pa.Table) -> tuple[pa.Table, pa.Buffer]:
+    file = pa.BufferOutputStream()
+    for i, field in enumerate(table.schema):
+        if "dictionary<" in str(field.type):
+            changed = _arrow.rewrite_table(table.select([i]), _readable_dictionary)
+            table = table.set_column(i, changed.field(0), changed[0])
+    pq.write_table(table, file)
+    return table, file.getvalue()
+
+
+def _readable_dictionary(a: pa.Array, _: Path) -> pa.Array | None:
+    if not types.is_dictionary(a.type):
+        return None
+    if types.is_duration(a.type.value_type):
+        return _arrow.decode(a)  # It would be read back as bare numbers.
+    if a.type.index_type.bit_width < pa.int32().bit_width:  # Other files may have more entries than this one can number.
+        return pa.DictionaryArray.from_arrays(a.indices.cast(pa.int32()), a.dictionary, ordered=a.type.ordered)
+    return None
+
+
+def _alternatives(t: pa.DataType) -> list[pa.DataType]:
+    """Returns the types whose fitness depends on the values, as when pandas makes floats of integers because one is NULL."""
+    if types.is_timestamp(t):
+        return [pa.timestamp(unit, t.tz) for unit in DIGITS]
+    return NUMBERS if types.is_integer(t) or types.is_floating(t) else []
+
+
+def _fits(values: pa.Array) -> int:
+    alternatives = _alternatives(values.type)
+    if types.is_floating(values.type):
+        if not _casts(values, pa.int64()):
+            return 0
+        values = values.cast(pa.int64())
+    if types.is_integer(values.type):
+        values = pa.array(pc.min_max(values).as_py().values(), values.type)
+    return sum(1 << n for n, t in enumerate(alternatives) if _casts(values, t))
+
+
+def _casts(values: pa.Array, t: pa.DataType) -> bool:
+    try:
+        values.cast(t)
+    except pa.ArrowException:
+        return False
+    return True
 
 
 def _plain(t: pa.DataType) -> pa.DataType:
@@ -62,18 +109,6 @@ def _plain(t: pa.DataType) -> pa.DataType:
     return pa.date32() if types.is_date(t) else t
 
 
-def _has_large_integers(column: pa.Array) -> bool:
-    extremes: list[int | None] = []
-
-    def note(a: pa.Array, _: Path) -> None:
-        if types.is_integer(a.type):
-            extremes.extend(pc.min_max(a).as_py().values())
-
-    if "int64" in str(column.type):
-        _arrow.rewrite(column, note)
-    return any(abs(n or 0) > EXACT_IN_A_FLOAT for n in extremes)
-
-
 def misfit(parts: Sequence[Data]) -> str:
     """Is given ranks and the contents of their files, in the order of the files' names. Says what would be lost, if anything."""
     (first_rank, first), *others = ((int(rank), pickle.loads(data)) for rank, data in zip(parts[::2], parts[1::2], strict=True))
@@ -83,29 +118,36 @@ def misfit(parts: Sequence[Data]) -> str:
             if path == (_frames.UNNAMED_INDEX,) or blank and any(at[0] == path[0] for at in first.leaves):
                 continue
             wide = first.leaves.get(path)
-            if wide is None or not _holds(wide, t, path[0] in other.large):
+            if wide is None or not _holds(wide, t, other.fits.get(path, 0)):
                 return (
                     f"rank {rank} wrote the column {'.'.join(path)} as {t}, but the output's first file, of rank {first_rank}, "
                     f"has {f'it as {wide}' if wide else 'no such column'}, and readers take that file's columns for all: "
                     "give every r.write the same columns and types, as with pyarrow.table(..., schema=...)"
                 )
+    orders: dict[Path, list[pa.Array]] = {path: [] for path, _ in first.orders}
+    for contents in (first, *(other for _, other in others)):
+        for path, entries in contents.orders:
+            orders.get(path, []).append(pa.array(entries, pa.large_string()))
+    for path, found in orders.items():
+        if not _columns.merge_in_order(path, found):
+            return f"the ordered categories of column {path[0]!r} differ between the output's files: give every r.write the same"
     return ""
 
 
-def _holds(wide: pa.DataType, t: pa.DataType, large: bool) -> bool:
-    """Reports whether values of type t are the same when they are read as another."""
+def _holds(wide: pa.DataType, t: pa.DataType, fits: int) -> bool:
+    """Reports whether a file's values of type t are the same when they are read as another."""
 
     def both(is_kind: Any) -> bool:
         return bool(is_kind(wide) and is_kind(t))
 
-    if both(types.is_signed_integer) or both(types.is_unsigned_integer) or both(types.is_floating):
-        return bool(wide.bit_width >= t.bit_width)
-    if types.is_integer(t) and types.is_signed_integer(wide):
-        return bool(wide.bit_width > t.bit_width or wide == pa.int64() and not large)
+    if both(types.is_timestamp) and wide.tz and t.tz:
+        wide = pa.timestamp(wide.unit, t.tz)
+    if wide == t or any(fits >> n & 1 for n, other in enumerate(_alternatives(t)) if other == wide):
+        return True
     if types.is_integer(t) and types.is_decimal(wide):
         return bool(wide.precision - wide.scale >= DIGITS_OF_AN_INTEGER)
     if both(types.is_decimal):
         return bool(wide.scale >= t.scale and wide.precision - wide.scale >= t.precision - t.scale)
-    if both(types.is_time) or both(types.is_timestamp) and (wide.tz is None) == (t.tz is None):
+    if both(types.is_time):
         return DIGITS[wide.unit] >= DIGITS[t.unit]
-    return bool(wide == t or types.is_integer(t) and wide == pa.float64() and not large)
+    return both(types.is_floating) and bool(wide.bit_width >= t.bit_width)

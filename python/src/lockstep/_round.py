@@ -255,14 +255,16 @@ def serve(descriptor: int, program: str) -> None:
         if not callable(step):
             worker.fail("refused", "it has no function step(r)")
         while start.name != "compare_files":
-            r = Round(turns, args=str(start.parts[1], "utf-8", "surrogateescape"), **json.loads(bytes(start.parts[0])))
+            told = json.loads(bytes(start.parts[0]))
+            patience = told.pop("hang_timeout") / 2  # To wait all of it would be to hang.
+            r = Round(turns, args=str(start.parts[1], "utf-8", "surrogateescape"), **told)
             turns.begin(r.number)
             more = step(r)
             if inspect.isawaitable(more) or inspect.isgenerator(more) or inspect.isasyncgen(more):
                 worker.fail("refused", "step(r) must be a plain function, not `async def` and with no `yield`")
             more, held = bool(more), weakref.ref(r)
             del r
-            await_threads(held)
+            await_threads(held, more, patience)
             turns.end()
             start = worker.call("stepped", more)
         from lockstep import _output

@@ -20,7 +20,7 @@ Description: TypeAlias = tuple[_columns.Columns, tuple[tuple[_arrow.Path, bytes]
 
 
 def prepare(value: Any, by: Sequence[str]) -> pa.Table:
-    table = _arrow.without_views(_frames.as_table(value))
+    table = _arrow.without_views(_frames.as_table(value, to_shuffle=True))
     if not by or any(table.column_names.count(key) != 1 for key in by):
         raise KeyError(f"cannot shuffle by {list(by)}: the table's columns are {table.column_names}")
     if not all(map(_arrow.can_stream, table.schema.types)):

@@ -88,7 +88,13 @@ class Nothing:
 
 def share(job: dict[str, Any]) -> None:
     """Lets a new Python import the job's modules, through a zip file on sys.path: multiprocessing passes on nothing else."""
-    descriptor = os.memfd_create("program")
+    if hasattr(os, "memfd_create"):
+        descriptor = os.memfd_create("program")
+    else:  # This Python was built for an old C library, as some of conda's are.
+        import tempfile
+
+        descriptor, name = tempfile.mkstemp()
+        os.unlink(name)
     job = job | {"Zip": f"/proc/{os.getpid()}/fd/{descriptor}"}
     with open(descriptor, "wb", closefd=False) as file, zipfile.ZipFile(file, "w") as shared:
         shared.writestr(f"{SHARED}.py", f"JOB = {job!r}\n".encode() + base64.b64decode(modules["lockstep._start"]["Source"]))

@@ -2,14 +2,21 @@
 
 import contextlib
 import gc
+import itertools
 import sys
 import threading
 import time
-from collections.abc import Callable, Iterator
+import traceback
+import weakref
+from collections.abc import Callable, Iterator, Sequence
+from types import FrameType
 
 from lockstep._worker import Worker
 
 FIRST_PAUSE, LONGEST_PAUSE = 0.01, 0.5  # seconds
+FOR_A_DAEMON = 5  # seconds. Most daemons never end, so waiting for one is mostly time lost.
+
+_in_the_background = weakref.WeakSet[threading.Thread]()
 
 
 class Turns:
@@ -56,17 +63,18 @@ class Turns:
             raise RuntimeError(self._mistake) from self._interruption
 
 
-def await_threads(held: Callable[[], object]) -> None:
-    """Waits while threads that may still use a Round are at work. As at Python's exit, daemons do not count.
+def await_threads(held: Callable[[], object], goes_on: bool, patience: float) -> None:
+    """Waits while threads that may still use a Round are at work, since a file that one is about to write could be lost.
 
-    If the round were saved without them, a file that one is about to write could be lost with nobody left to say so.
+    Nothing tells such a thread from one that only ticks in the background, so each is waited for in vain only once.
+    If the job may end here, nobody would notice a late write: as at Python's exit, only daemons are then left behind.
     """
-    pause, calm = FIRST_PAUSE, False
-    while held() is not None and (
-        threads := [t for t in threading.enumerate() if not t.daemon and t is not threading.current_thread()]
-    ):
+    began, pause, calm = time.monotonic(), FIRST_PAUSE, False
+    while held() is not None and (threads := set(threading.enumerate()) - {threading.current_thread()}):
+        working, waited = list(filter(_is_at_work, threads)), time.monotonic() - began
+        _in_the_background.update(t for t in working if waited > (min(patience, FOR_A_DAEMON) if t.daemon else patience))
         # It takes two looks: a thread that has just been given a task looks idle until it runs.
-        was_calm, calm = calm, not any(map(_is_at_work, threads))
+        was_calm, calm = calm, all(t in _in_the_background and (goes_on or t.daemon) for t in working)
         if was_calm and calm:
             return
         time.sleep(pause)
@@ -76,10 +84,33 @@ def await_threads(held: Callable[[], object]) -> None:
 
 
 def _is_at_work(thread: threading.Thread) -> bool:
-    """The threads of an executor last for as long as it does, also while it has no task."""
-    frame = sys._current_frames().get(thread.ident or 0)
-    if frame is None:
+    top = sys._current_frames().get(thread.ident or 0)
+    if top is None:
         return False
-    if frame.f_globals.get("__name__") == "concurrent.futures.thread" and frame.f_code.co_name == "_worker":
-        return not frame.f_locals["work_queue"].empty()
-    return type(thread).__module__ != "concurrent.futures.process" and "loky" not in type(thread).__module__
+    stack = [frame for frame, _ in traceback.walk_stack(top)]
+    if thread.daemon and not any(map(_is_the_job_s, stack)):
+        return False  # It is a library's, or a pool's that has no task.
+    # The threads of an executor last for as long as it does, also while it has no task.
+    if _place(top) == ("concurrent.futures.thread", "_worker"):
+        return not top.f_locals["work_queue"].empty()
+    if hasattr(thread, "pending_work_items"):  # It manages a pool of processes, and runs their futures' callbacks.
+        return bool(thread.pending_work_items) or all(frame.f_code.co_name != "wait_result_broken_or_wakeup" for frame in stack)
+    return not _awaits_another_thread(stack)
+
+
+def _awaits_another_thread(stack: Sequence[FrameType]) -> bool:
+    """Reports whether the job's own code waits for a queue or an event without a limit, and has not been woken."""
+    callers = (frame for frame in stack if _place(frame)[0] not in ("threading", "queue"))
+    if _place(stack[0]) != ("threading", "wait") or not any(map(_is_the_job_s, itertools.islice(callers, 1))):
+        return False
+    known = stack[0].f_locals
+    return known["timeout"] is None and known.get("waiter") in getattr(known["self"], "_waiters", ())
+
+
+def _place(frame: FrameType) -> tuple[str | None, str]:
+    return frame.f_globals.get("__name__"), frame.f_code.co_name
+
+
+def _is_the_job_s(frame: FrameType) -> bool:
+    """The modules that travel with a job, of which this is one, have a loader of their own."""
+    return type(frame.f_globals.get("__loader__")) is type(globals()["__loader__"])

@@ -2,6 +2,7 @@
 
 import copyreg
 import dataclasses
+import functools
 import itertools
 
 import numpy as np
@@ -26,7 +27,14 @@ class Own:
     members: dict
 
 
+@functools.total_ordering
+class Tied:
+    def __lt__(self, other):
+        return False
+
+
 def step(r):
+    assert isinstance(r.all_reduce(Tied(), "min"), Tied)
     for pickled in (np.array([{}, None]), np.ma.array([1, 2], mask=[0, 1]), np.array(["a"], "T")):
         got = r.all_gather(pickled)[-1]
         assert type(got) is type(pickled) and got.tolist() == pickled.tolist()
@@ -36,7 +44,7 @@ def step(r):
     assert r.broadcast(pa.table({"v": twice}))["v"].to_pylist() == [9, 7]
     assert r.broadcast(r.rank, root=pa.scalar(1)) == 1
     assert r.deliver({pa.scalar((r.rank + 1) % r.ranks): "hello"}) == {(r.rank - 1) % r.ranks: "hello"}
-    for op, holder in itertools.product(("min", "max"), range(r.ranks)):
+    for op, holder in itertools.product(("min", "max", min, max), range(r.ranks)):
         mine = np.nan if r.rank == holder else float(r.rank)
         assert np.isnan(r.all_reduce(mine, op)) and np.isnan(r.scan(mine, op)) == (r.rank >= holder)
         assert np.isnan(r.all_reduce(np.full(70_000, mine), op)).all()
