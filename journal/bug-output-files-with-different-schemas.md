@@ -10,4 +10,4 @@
 
 **Cost.** A rank saves a small description of its files in each round in which it writes, and reads the one before. A job whose files differ has one more round, and learns of a misfit only at its end. An output of two unrelated kinds of table is no longer committed.
 
-**Review.** The types alone decided, so jobs failed that had been exact: pandas makes floats of a rank's integers if one is NULL, and all readers got the integers back. For numbers and timestamps a file now says which other types hold its values. Decimals and times of day are still judged by their types. Two outputs were still committed that did not read back: ordered categories that differed between the files gave a wrong maximum, and now fail the job; and a first file with few categories had indices too narrow for a later file's, so all are now written with 32 bits. `write` also takes Polars's categories and structs of strings, on which it had always raised. `test_the_first_file_s_types_need_to_hold_only_the_values_that_were_written`, `test_polars_s_categories_and_structs_of_strings_can_be_written`, `test_a_mistake_fails_the_job_at_once`.
+**Review.** The types alone decided, so jobs failed that had been exact: pandas makes floats of a rank's integers if one is NULL, and all readers got the integers back. For numbers and timestamps a file now says which other types hold its values. Fractions and times of day are still judged by their types. Three outputs were still committed that did not read back: empty lists passed for NULLs in a column of text; ordered categories that differed between the files gave a wrong maximum, and now fail the job; and a first file with few categories had indices too narrow for a later file's, so all are now written with 32 bits. `write` also takes Polars's categories and structs of strings, on which it had always raised. `test_the_first_file_s_types_need_to_hold_only_the_values_that_were_written`, `test_polars_s_categories_and_structs_of_strings_can_be_written`, `test_a_mistake_fails_the_job_at_once`.

@@ -144,6 +144,7 @@ def test_a_job_keeps_the_source_that_it_was_submitted_with(run):
         ("r.write({'total': [sum([0.4] * r.rank)]})", "rank 1 wrote the column total as double.* rank 0, has it as int64"),
         ("r.write({'a': [1]} | ({'b': [1]} if r.number == 2 else {})); return r.number < 2", "no such column"),
         ("r.write({'id': [2**53 + 1 if r.rank else 0.5]})", "column id as int64"),
+        ("r.write({'v': [[] if r.rank else 'text']})", "no such column"),
         ("import numpy; r.write({'m': [[{'n': 128 if r.rank else numpy.int8(1)}]]})", "column m.element.n as int64"),
         ("import numpy; r.write({'t': numpy.array([1], 'M8[ns]' if r.rank else 'M8[us]')})", "column t as timestamp"),
         ("import pandas; r.write({'c': pandas.Categorical(list('bc' if r.rank else 'ad'), ordered=True)})", "ordered categ"),
@@ -249,6 +250,8 @@ def test_files_that_differ_are_committed_if_they_read_back_as_they_were_written(
     ("first", "second"),
     [
         ("[1, 2]", "[3, None]"),
+        ("[1]", "[__import__('decimal').Decimal(2)]"),
+        ("np.array([1], 'M8[s]')", "np.array([1], 'M8[ms]')"),
         ("np.int8([1])", "np.int64([-128, 127])"),
         ("np.array([1], 'M8[us]')", "np.array([2000], 'M8[ns]')"),
         ("pd.Categorical(['a'])", "pd.Categorical(map(str, range(300)))"),

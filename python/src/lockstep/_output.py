@@ -76,12 +76,12 @@ def _alternatives(t: pa.DataType) -> list[pa.DataType]:
     """Returns the types whose fitness depends on the values, as when pandas makes floats of integers because one is NULL."""
     if types.is_timestamp(t):
         return [pa.timestamp(unit, t.tz) for unit in DIGITS]
-    return NUMBERS if types.is_integer(t) or types.is_floating(t) else []
+    return NUMBERS if types.is_integer(t) or types.is_floating(t) or types.is_decimal(t) else []
 
 
 def _fits(values: pa.Array) -> int:
     alternatives = _alternatives(values.type)
-    if types.is_floating(values.type):
+    if types.is_floating(values.type) or types.is_decimal(values.type):
         if not _casts(values, pa.int64()):
             return 0
         values = values.cast(pa.int64())
@@ -106,6 +106,8 @@ def _plain(t: pa.DataType) -> pa.DataType:
         return pa.string()
     if types.is_large_binary(t) or types.is_binary_view(t):
         return pa.binary()
+    if types.is_timestamp(t) and t.unit == "s":
+        return pa.timestamp("ms", t.tz)
     return pa.date32() if types.is_date(t) else t
 
 
@@ -114,8 +116,8 @@ def misfit(parts: Sequence[Data]) -> str:
     (first_rank, first), *others = ((int(rank), pickle.loads(data)) for rank, data in zip(parts[::2], parts[1::2], strict=True))
     for rank, other in others:
         for path, t in other.leaves.items():
-            blank = t == pa.null() or path[0] in other.blank
-            if path == (_frames.UNNAMED_INDEX,) or blank and any(at[0] == path[0] for at in first.leaves):
+            blank = path[:1] if path[0] in other.blank else path if t == pa.null() else ()
+            if path == (_frames.UNNAMED_INDEX,) or blank and any(at[: len(blank)] == blank for at in first.leaves):
                 continue
             wide = first.leaves.get(path)
             if wide is None or not _holds(wide, t, other.fits.get(path, 0)):
