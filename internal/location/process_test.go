@@ -57,6 +57,9 @@ func (r *request) held() bool {
 var randomID = regexp.MustCompile(`[0-9a-f]{16}`)
 
 func (p *process) await(op, key string) {
+	if p.world == nil {
+		return
+	}
 	r := &request{p, p.name + " " + op + " " + randomID.ReplaceAllString(key, "JOB"), make(chan struct{})}
 	p.world.mu.Lock()
 	p.world.waiting = append(p.world.waiting, r)
@@ -166,6 +169,8 @@ func (p *process) submit(ctx context.Context, sub location.Submission) error {
 		found, err := location.Submit(ctx, p, sub)
 		if err == nil && found.Log.Leader == nil {
 			err = found.Begin(ctx, func(context.Context) error { return nil })
+		} else if err == nil {
+			err = found.Regain(ctx)
 		}
 		if err == nil {
 			return p.lead(ctx, found)
