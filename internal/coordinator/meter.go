@@ -110,10 +110,12 @@ func (m *Machine) usage() report.Usage {
 
 // livingUsage returns the part of usage that a later coordinator may be told again by the workers.
 func (m *Machine) livingUsage() (u report.Usage) {
+	allCounted := m.allArrived()
 	for i := range m.ranks {
 		u.Add(m.ranks[i].heartbeat.Usage)
+		allCounted = allCounted && !m.ranks[i].uncounted
 	}
-	if u = m.charged(u); !m.allArrived() {
+	if u = m.charged(u); !allCounted {
 		u.Add(m.meter.living)
 	}
 	return u

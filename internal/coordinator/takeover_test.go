@@ -107,6 +107,22 @@ func TestATakeoverCountsEachWorkersUsageOnce(t *testing.T) {
 	}
 }
 
+func TestASaveBeforeAnAdoptedWorkersFirstHeartbeatDoesNotCountItTwice(t *testing.T) {
+	heartbeat := control.Up{Heartbeat: &control.Heartbeat{Usage: report.Usage{WorkerSeconds: 100}}}
+	s := newHarness(t, 1)
+	s.Message(1, heartbeat)
+	for range 2 {
+		s.finish(1)
+		s.save()
+		s = s.takeOver()
+		s.reconnect(1, 0, first(0))
+	}
+	s.Message(1, heartbeat)
+	if r := s.Report(); r.WorkerSeconds != 100 {
+		t.Errorf("%v s", r.WorkerSeconds)
+	}
+}
+
 func TestACoordinatorThatIsToStopTheJobLaunchesNobody(t *testing.T) {
 	s := withSpare(t)
 	s.config.Stop = true
