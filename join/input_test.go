@@ -14,6 +14,7 @@ import (
 	"lockstep"
 	"lockstep/internal/columnar"
 	"lockstep/internal/parquet"
+	"lockstep/join/internal/spec"
 	"lockstep/locksteptest"
 	"lockstep/store"
 )
@@ -85,7 +86,8 @@ func wantDaysInOrder(t *testing.T, times int) {
 	}
 }
 
-func TestFootersThatWouldFillAWorkerAreRefused(t *testing.T) {
+// tinyGroups writes a file of 100 columns, with one row in each row group.
+func tinyGroups(t *testing.T, groups int) string {
 	specs := []columnar.Spec{{Name: "key", Kind: columnar.Int, Width: 8}}
 	for i := range 99 {
 		specs = append(specs, columnar.Spec{Name: fmt.Sprint("c", i), Kind: columnar.Int, Width: 8})
@@ -95,7 +97,25 @@ func TestFootersThatWouldFillAWorkerAreRefused(t *testing.T) {
 	for i := range b.Columns {
 		columnar.AppendValue(&b.Columns[i], int64(1))
 	}
-	args := Args{Left: writeGroups(t, schema, slices.Repeat([]*columnar.Batch{b}, 2000)...), Right: rowsOf(100, unique).write(t)}
+	return writeGroups(t, schema, slices.Repeat([]*columnar.Batch{b}, groups)...)
+}
+
+func TestALargeFooterTakesRoomFromThePartition(t *testing.T) {
+	var rooms []float64
+	for _, groups := range []int{1, 2000} {
+		plan, err := firstPlan(t, Args{Left: tinyGroups(t, groups), Right: rowsOf(100, unique).write(t)}, 128*mib)
+		must(t, err)
+		var task spec.Task
+		must(t, json.Unmarshal(plan.Common, &task))
+		rooms = append(rooms, task.Job.Room(128*mib))
+	}
+	if whole := spec.PartitionRoom(128 * mib); rooms[0] != whole || rooms[1] > whole-10*mib {
+		t.Errorf("of %.0f bytes, a small and a large footer leave %.0f", whole, rooms)
+	}
+}
+
+func TestFootersThatWouldFillAWorkerAreRefused(t *testing.T) {
+	args := Args{Left: tinyGroups(t, 2000), Right: rowsOf(100, unique).write(t)}
 	if _, err := firstPlan(t, args, 64*mib); err == nil || !strings.Contains(err.Error(), "more memory, or write the table with fewer row groups") {
 		t.Errorf("with little memory: %v", err)
 	}

@@ -11,3 +11,5 @@
 **Cost.** A file whose decoded footer takes over 1/512 of a worker's memory is read column by column, and not fetched ahead.
 
 **Review.** `verify --workers` refused a footer of 25 MiB on workers of 256 MiB, which had checked one of 51 MiB before, and likewise a row group of 2.55 million rows. It now refuses only what needs over seven eighths of a worker: `TestAFooterStopsTheCheckOnlyIfNoWorkerCouldHoldIt`.
+
+Footers that just fitted still killed workers whose partitions were large too: three of 31 MiB, and a build table of 1.5 million rows, on 256 MiB. What footers need beyond an eighth of the worker now comes off the partition's room: `TestALargeFooterTakesRoomFromThePartition`.

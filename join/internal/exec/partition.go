@@ -48,7 +48,7 @@ type partition struct {
 func newPartition(j *spec.Job, t *scan.Table, heldColumns []int, ranks int, memory int64) *partition {
 	// Memory that is reserved and never touched costs nothing, whereas growing step by step copies.
 	const margin = 1.1
-	rows, room := int(margin*j.Held/float64(ranks)), spec.PartitionRoom(memory)
+	rows, room := int(margin*j.Held/float64(ranks)), j.Room(memory)
 	store := columnar.NewRowStore(t.Schema, heldColumns, huge.Make[byte](0, int(float64(rows)*j.RowBytes[skew.Build])))
 	store.Limit(int(room / 2))
 	schema, counts := t.Schema, []int64(nil)

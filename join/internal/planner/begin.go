@@ -54,7 +54,7 @@ func begin(ctx context.Context, s *lockstep.Saved, sample sampler) (*planner, er
 	if err != nil {
 		return nil, err
 	}
-	if err := fitFooters(inputs, s.Memory); err != nil {
+	if j.Footers, err = fitFooters(inputs, s.Memory); err != nil {
 		return nil, err
 	}
 	p.notes = inputNotes(inputs)

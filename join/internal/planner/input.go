@@ -68,18 +68,18 @@ func inspect(ctx context.Context, sources [2]table.Source, partitionBy []string,
 	return tables, err
 }
 
-// fitFooters refuses tables whose footers alone would fill a worker.
-func fitFooters(tables [2]*table.Table, memory int64) error {
+// fitFooters returns what the tables' footers take beyond their own share of a worker. It refuses those that alone would fill one.
+func fitFooters(tables [2]*table.Table, memory int64) (int64, error) {
 	leftKept, leftOpening := tables[left].FitFooters(memory)
 	rightKept, rightOpening := tables[right].FitFooters(memory)
 	need, room, larger := float64(leftKept+rightKept+max(leftOpening, rightOpening)), spec.PartitionRoom(memory), tables[left]
 	if need <= room {
-		return nil
+		return max(int64(need)-memory/table.ShareOfFooters, 0), nil
 	}
 	if rightKept > leftKept {
 		larger = tables[right]
 	}
-	return fmt.Errorf("the footers of %s need about %.0f MiB of memory, and a worker of %d MiB has %.0f MiB for them: "+
+	return 0, fmt.Errorf("the footers of %s need about %.0f MiB of memory, and a worker of %d MiB has %.0f MiB for them: "+
 		"give the workers more memory, or write the table with fewer row groups in a file", larger.Source, need/spec.MiB, memory/spec.MiB, room/spec.MiB)
 }
 

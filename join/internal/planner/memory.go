@@ -122,7 +122,7 @@ func (p *planner) buildMemory() float64 {
 // checkFit says why the build table cannot be held, if it cannot.
 func (p *planner) checkFit() error {
 	need, memory := p.buildMemory(), p.saved.Memory
-	enough := math.Ceil(max(need/spec.PartitionRoom(memory), margin*p.Job.Held/spec.MaxPartitionRows))
+	enough := math.Ceil(max(need/p.Job.Room(memory), margin*p.Job.Held/spec.MaxPartitionRows))
 	if enough <= float64(len(p.Ranks)) {
 		return nil
 	}

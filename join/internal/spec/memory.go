@@ -56,13 +56,16 @@ func PartitionRoom(memory int64) float64 {
 	return float64(max(lockstep.ProgramMemory(memory)-FixedBytes, MiB))
 }
 
+// Room is what large footers leave of the PartitionRoom.
+func (j *Job) Room(memory int64) float64 { return max(PartitionRoom(memory)-float64(j.Footers), MiB) }
+
 // MaxPartitionRows keeps row numbers, and the slots for them, within 32 bits.
 const MaxPartitionRows = 1 << 30
 
 // SpareRoom returns what a partition of the planned size leaves of its room.
 func (j *Job) SpareRoom(ranks int, memory int64) int64 {
 	rows := j.Held / float64(ranks)
-	return int64(max(PartitionRoom(memory)-Footprint(rows, rows*j.RowBytes[skew.Build]), 0))
+	return int64(max(j.Room(memory)-Footprint(rows, rows*j.RowBytes[skew.Build]), 0))
 }
 
 // A row is held about so many times on its way to another rank, and by each matcher
@@ -76,5 +79,5 @@ const (
 func (j *Job) PartitionError(footprint float64, memory int64) error {
 	return fmt.Errorf("a worker's part of the smaller table, %s, needs %.0f MiB of memory, and a worker of %d MiB has %.0f MiB for it: use more workers or more memory "+
 		"(more workers make another job, which needs --overwrite)",
-		j.URL(skew.Build), footprint/MiB, memory/MiB, PartitionRoom(memory)/MiB)
+		j.URL(skew.Build), footprint/MiB, memory/MiB, j.Room(memory)/MiB)
 }

@@ -42,6 +42,9 @@ func (o *Opener) readsAll() bool { return len(o.Schema.Fields) == len(o.whole.Fi
 // keptFooters bounds what Open remembers. A rank reads the same few files in every round.
 const keptFooters = 64
 
+// ShareOfFooters is the part of a worker's memory that those may take.
+const ShareOfFooters = 8
+
 type footer struct {
 	mu   sync.Mutex
 	file *parquet.File
@@ -118,10 +121,9 @@ func (o *Opener) footerOf(f File) *footer {
 // FitFooters marks the files whose footers are large for a worker with so much memory. It returns
 // what a worker needs for those: it may still read one file's rows while it opens the next.
 func (t *Table) FitFooters(memory int64) (kept, opening int64) {
-	const shareOfKept = 8 // of the memory, for all keptFooters
 	var largest, second int64
 	for i, f := range t.Files {
-		if size := f.footer.Footprint; len(f.Groups) > 0 && size > memory/shareOfKept/keptFooters {
+		if size := f.footer.Footprint; len(f.Groups) > 0 && size > memory/ShareOfFooters/keptFooters {
 			t.Files[i].LargeFooter = true
 			largest, second, opening = max(largest, size), max(second, min(largest, size)), max(opening, f.footer.FooterBytes)
 		}
