@@ -54,7 +54,7 @@ func (p *planner) sizes(w work) spec.Sizes {
 	}
 	z.Prefetch, z.Lookup, z.Directories = p.rooms()
 	z.MatchRows, z.MatchBytes = spec.ChunkRows, z.BatchBytes
-	if !p.Job.KeepsOrder() {
+	if !p.Job.KeepsOrder(w.plan) {
 		z.MatchRows, z.MatchBytes = regroupRows, part(64, max(scaled(groupsToAShare, 512*spec.KiB, 32*spec.MiB), leastBatch))
 	}
 	return z
@@ -122,7 +122,7 @@ func (p *planner) buildMemory() float64 {
 // checkFit says why the build table cannot be held, if it cannot.
 func (p *planner) checkFit() error {
 	need, memory := p.buildMemory(), p.saved.Memory
-	enough := math.Ceil(max(need/spec.PartitionRoom(memory), margin*p.Job.Held/spec.MaxPartitionRows))
+	enough := math.Ceil(max(need/p.Job.Room(memory), margin*p.Job.Held/spec.MaxPartitionRows))
 	if enough <= float64(len(p.Ranks)) {
 		return nil
 	}

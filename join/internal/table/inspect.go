@@ -38,8 +38,6 @@ type Table struct {
 	Bytes float64
 	// SortedBy names a column by which Peek found the rows in order, if any.
 	SortedBy string
-	// MayBeSorted says that Peek could not rule such a column out.
-	MayBeSorted bool
 }
 
 // DataFile is a file of a table.
@@ -73,7 +71,7 @@ func Inspect(ctx context.Context, l *Listing) (*Table, error) {
 		return nil, noFiles(l.Source.String())
 	}
 
-	if err := cmp.Or(checkDistinct(files), leaveStoredPartitions(files, footers)); err != nil {
+	if err := cmp.Or(checkDistinct(files), checkWriters(files, footers), leaveStoredPartitions(files, footers)); err != nil {
 		return nil, err
 	}
 	partitions, err := partitionColumns(files, l.declared)
