@@ -126,6 +126,7 @@ func TestAPlanIsGivenTheSameLastPlanWhetherOrNotItWasReadFromTheLog(t *testing.T
 		"int": 5, "float": 5.0, "sum": int64(math.MaxInt64), "took": time.Second, "none": nil, "empty": []string{},
 		"M\xfcller": []string{"M\xf6ller"}, "nested": map[string]any{"n": uint8(1)}, "custom": custom{1},
 		"by rank": map[int]int32{1: 2}, "times": []time.Duration{1}, "lists": map[string][]string{"a": {"b"}}, "rows": [][]int{{1}}, "no map": map[string]int(nil),
+		"some empty": map[string][]int{"a": {}, "b": nil, "c": {1}}, "some nil": []map[string]int{nil, {}},
 	}}
 	want := first
 	want.Notes = map[string]any{}

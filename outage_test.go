@@ -93,3 +93,24 @@ func TestAJobThatIsRefusedAfterItsClaimLeavesTheEarlierOneAsItWas(t *testing.T) 
 		}
 	}
 }
+
+func TestAFinishedJobHasSucceededWhateverEndsItsCommand(t *testing.T) {
+	t.Parallel()
+	job := lockstep.Job{Program: failingAt("", nil), Workers: 2, Out: t.TempDir(), Platform: &lockstep.InProcess{}}
+	interrupted, cancel := context.WithCancel(t.Context())
+	cancel()
+	run := func(ctx context.Context, what string, want lockstep.Status, change func(*lockstep.Job)) {
+		changed := job
+		change(&changed)
+		result, err := lockstep.Run(ctx, changed)
+		expectEnd(t, what, want, result, err)
+	}
+	run(interrupted, "not begun", lockstep.Failed, func(*lockstep.Job) {})
+	run(t.Context(), "the first run", lockstep.Succeeded, func(*lockstep.Job) {})
+	run(interrupted, "again", lockstep.Succeeded, func(*lockstep.Job) {})
+	run(interrupted, "with any workers", lockstep.Succeeded, func(j *lockstep.Job) { j.Workers = 0 })
+	run(t.Context(), "with a lower limit", lockstep.Succeeded, func(j *lockstep.Job) { j.MaxCost = 1e-12 })
+	run(interrupted, "with other workers", lockstep.Failed, func(j *lockstep.Job) { j.Workers = 1 })
+	run(interrupted, "with other arguments", lockstep.Failed, func(j *lockstep.Job) { j.Args = []byte("other") })
+	run(interrupted, "to overwrite", lockstep.Failed, func(j *lockstep.Job) { j.Overwrite = true })
+}

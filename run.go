@@ -34,22 +34,60 @@ var ErrRefused = errors.New("the job was refused")
 // caller's own executable, whose main must begin with [Serve].
 func Run(ctx context.Context, job Job) (Result, error) {
 	return job.do(ctx, func(s *submission, ctx context.Context) (*report.Report, error) {
-		_, err := s.watch(ctx, (*submission).size)
-		if err != nil {
-			return nil, err
+		r, err := s.run(ctx)
+		if err != nil || ctx.Err() != nil && r.Job == 0 { // No coordinator has looked at the location.
+			if finished := s.finishedBefore(ctx); finished != nil {
+				return finished, nil
+			}
 		}
-		config := s.config()
-		if config.Build, err = s.build(); err != nil {
-			return nil, err
-		}
-		return s.Platform.Run(ctx, s.Job, submit.Submission{
-			Job: submit.Job{
-				Config: config, Executable: s.Executable, Relays: max(cmp.Or(s.Relays, DefaultRelays), 0),
-				Watch: s.progress.Show, Log: s.progress.Log,
-			},
-			Began: s.began, Progress: s.progress, Events: s.Events,
-		})
+		return r, err
 	})
+}
+
+func (s *submission) run(ctx context.Context) (*report.Report, error) {
+	_, err := s.watch(ctx, (*submission).size)
+	if err != nil {
+		return nil, err
+	}
+	config := s.config()
+	if config.Build, err = s.build(); err != nil {
+		return nil, err
+	}
+	return s.Platform.Run(ctx, s.Job, submit.Submission{
+		Job: submit.Job{
+			Config: config, Executable: s.Executable, Relays: max(cmp.Or(s.Relays, DefaultRelays), 0),
+			Watch: s.progress.Show, Log: s.progress.Log,
+		},
+		Began: s.began, Progress: s.progress, Events: s.Events,
+	})
+}
+
+// finishedBefore returns the job's report if a short look shows that an earlier run has committed its output.
+func (s *submission) finishedBefore(ctx context.Context) *report.Report {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), submit.LookTimeout)
+	defer cancel()
+	job := s.Job
+	r, _ := watchdog.Await(ctx, func(ctx context.Context) (*report.Report, error) {
+		config := job.config()
+		earlier, err := coordinator.EarlierClaim(ctx, config, job.inputs)
+		if err != nil || earlier.Ranks == 0 {
+			return nil, err
+		}
+		if job.Workers == 0 || job.Workers == earlier.Ranks+earlier.Spares {
+			config.Ranks = earlier.Ranks
+		}
+		found, err := coordinator.Preview(ctx, config, job.inputs)
+		if err != nil || !found.Published {
+			return nil, err
+		}
+		r, err := found.ReadReport(ctx)
+		if err != nil || r.Status != report.Succeeded {
+			r = found.Log.Report()
+		}
+		r.Status, r.AlreadyFinished = report.Succeeded, true
+		return r, nil
+	})
+	return r
 }
 
 // size settles how many workers the job has, and refuses it if they would cost too much.

@@ -13,3 +13,5 @@
 **Review.** A string in a struct, an array or a map by number still became U+FFFD. Notes now go through `internal/exactjson`, which finds every string and escapes it with `wire.Escape`, so there is one escape and one walk where there were two of each. The test is `TestANoteKeepsBytesThatAreNotUTF8WhereverTheyAre`.
 
 The fix also made JSON of notes such as a `map[int]int32` or a `[][]int`, which had kept their types in a job without a takeover. Slices, and maps by `string`, `int` or `int64`, of any basic type or time now keep theirs, also with one more slice or map by string inside. So does a nil map. To register them takes about 10 ms, once in a process that reads or writes a plan.
+
+A second review found that a note lost its type if it held an empty slice or a nil map further down, since gob does not tell empty from nil. The note's JSON, which does, is now decoded over the gob. Below an `any`, such a note still has JSON's types. The test of a plan's notes has both kinds.

@@ -9,3 +9,5 @@
 **Test.** `TestAWorkerResolvesARelaysNameForItself` in internal/net/rendezvous.
 
 **Cost.** An optional field in the greeting, and a lookup for each named relay at each connection, of 3 s at most in all.
+
+**Review.** Each worker took the first address of a name, and a name server may rotate them, so two workers could wait at different relays and never meet. A worker now takes the rendezvous's address if the name has it, and otherwise the lowest: `TestWorkersChooseTheSameRelayOfANameWithSeveralAddresses`. This was found by reading, and not tried with a name server.

@@ -9,3 +9,5 @@
 **Test.** `TestOnlyWhatCannotPassRefusesAJob` at the root, `TestAnOutageOfTheLocationIsNoRefusal` and `TestAnOutageIsNotTakenForALocationWithoutAJob` in internal/location, and python/tests/test_outage.py.
 
 **Cost.** A misspelt endpoint or host, and credentials that are missing on a machine without a metadata service, look like an outage, so they have status 1 and a schedule tries them again.
+
+**Review.** Python still raised `Refused` for a Delta table whose store answered 500, 502, 503, 504 or 429: deltalake puts a new line and a coloured arrow in place of the colon that the pattern looked for. It did so too for any outage under a pyarrow dataset, and for a 408. These raise `Failed` now, and python/tests/test_outage.py asks the libraries themselves, against a server that gives such answers.

@@ -113,17 +113,22 @@ func asJSON(value any) (any, error) {
 
 // withType returns the note in a gob, or else plain. A process that only reports may not know its type.
 func withType(plain any, typed []byte) (value any) {
-	if typed == nil || gob.NewDecoder(bytes.NewReader(typed)).Decode(&value) != nil {
+	if typed == nil || gob.NewDecoder(bytes.NewReader(typed)).Decode(&value) != nil || value == nil {
 		return plain
-	}
-	if v := reflect.ValueOf(value); plain != nil && v.Kind() == reflect.Slice && v.IsNil() {
-		value = reflect.MakeSlice(v.Type(), 0, 0).Interface() // Gob makes an empty slice nil.
-	} else if plain == nil && v.Kind() == reflect.Map {
-		value = reflect.Zero(v.Type()).Interface() // And a nil map empty.
 	}
 	// The report is made from what this returns.
-	if again, err := asJSON(value); err != nil || !reflect.DeepEqual(again, plain) {
+	agrees := func(value any) bool {
+		again, err := asJSON(value)
+		return err == nil && reflect.DeepEqual(again, plain)
+	}
+	if agrees(value) {
+		return value
+	}
+	// Gob does not tell what is empty from what is nil, at any depth, and JSON does.
+	mended := reflect.New(reflect.TypeOf(value))
+	mended.Elem().Set(reflect.ValueOf(value))
+	if data, err := json.Marshal(plain); err != nil || json.Unmarshal(data, mended.Interface()) != nil || !agrees(mended.Elem().Interface()) {
 		return plain
 	}
-	return value
+	return mended.Elem().Interface()
 }

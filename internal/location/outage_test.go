@@ -9,6 +9,7 @@ import (
 
 	"lockstep/internal/location"
 	"lockstep/internal/proto/control"
+	"lockstep/internal/report"
 	"lockstep/store"
 )
 
@@ -67,6 +68,39 @@ func TestStatusNamesWhatIsGoneFromAFinishedJobsLog(t *testing.T) {
 			delete(w.store.(*bucket).objects, entries[(from+len(entries))%len(entries)])
 			if status, err := location.ReadStatus(w.Context(), w.store); !strings.Contains(fmt.Sprint(err), "is gone") {
 				w.violate("got %+v and %v", status, err)
+			}
+		})
+	}
+}
+
+func TestStatusFindsAnOutputWhoseSuccessorHasOnlyAClaim(t *testing.T) {
+	simulate(t, modelOfS3, 0, func(w *world) {
+		finished := w.finish("job", false)
+		for next := w.submit("next", true, 0); w.claimant() == finished.job; w.run() {
+			next.steps = 1
+		}
+		if status, err := location.ReadStatus(w.Context(), w.store); err != nil || status.Job != finished.job || status.Status != report.Succeeded {
+			w.violate("got %+v and %v", status, err)
+		}
+	})
+}
+
+func TestStatusIsNotMisledByALaterJobThatRemovesTheLog(t *testing.T) {
+	for steps, done := 0, false; !done; steps++ {
+		simulate(t, modelOfS3, 0, func(w *world) {
+			w.finish("job", false)
+			var status *report.Snapshot
+			reader := w.start("status", steps, func(p *process, ctx context.Context) (err error) {
+				status, err = location.ReadStatus(ctx, p)
+				return err
+			})
+			w.run()
+			done = reader.done
+			w.finish("next", true)
+			w.wakeAll()
+			w.run()
+			if reader.err != nil || status.Status != report.Succeeded {
+				w.violate("paused after %d requests, it got %+v and %v", steps, status, reader.err)
 			}
 		})
 	}

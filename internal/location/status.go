@@ -8,6 +8,7 @@ import (
 	"fmt"
 
 	"lockstep/internal/joblog"
+	"lockstep/internal/proto/control"
 	"lockstep/internal/report"
 	"lockstep/store"
 )
@@ -15,17 +16,46 @@ import (
 // ReadStatus works out where the job in s stands. It writes nothing. Its error
 // is store.ErrNotFound if there is no job.
 func ReadStatus(ctx context.Context, s store.Store) (*report.Snapshot, error) {
-	o, err := ReadOwner(ctx, s)
+	claimant, err := ReadOwner(ctx, s)
 	if err != nil {
 		return nil, err
 	}
-	claimant := o
-	switch standing, err := o.standing(ctx); {
-	case err == nil:
-		o = standing
-	case !errors.Is(err, store.ErrNotFound):
+	o, err := claimant.standing(ctx)
+	if errors.Is(err, store.ErrNotFound) {
+		o = claimant
+	} else if err != nil {
 		return nil, err
 	}
+	snapshot, err := o.status(ctx)
+	if errors.Is(err, store.ErrNotFound) { // It has a claim, but has not begun.
+		if o, err = o.publishedBefore(ctx); err == nil {
+			snapshot, err = o.status(ctx)
+		}
+	}
+	if control.MayPass(err) || err == nil && snapshot.Status == report.Succeeded {
+		return snapshot, err
+	}
+	if errors.Is(claimant.Check(ctx), ErrLost) {
+		return ReadStatus(ctx, s) // A later job may have removed what this one had.
+	}
+	return snapshot, err
+}
+
+// publishedBefore returns the earlier job whose _SUCCESS is there, or store.ErrNotFound.
+func (o *Owner) publishedBefore(ctx context.Context) (*Owner, error) {
+	m, err := readManifest(ctx, o.Store)
+	for n := o.Number - 1; n > 0 && err == nil; n-- {
+		var earlier *Owner
+		if earlier, err = readClaim(ctx, o.Store, n); err == nil && earlier.Job == m.Job {
+			return earlier, nil
+		}
+	}
+	return nil, cmp.Or(err, store.ErrNotFound)
+}
+
+// status is ReadStatus for one job. Its error is store.ErrNotFound if that has no log.
+func (o *Owner) status(ctx context.Context) (*report.Snapshot, error) {
+	s := o.Store
 	// The log is read last, so that it is at least as new as the other three.
 	entries, err := s.List(ctx, joblog.LogPrefix(o.Job))
 	if err != nil {
@@ -44,9 +74,6 @@ func ReadStatus(ctx context.Context, s store.Store) (*report.Snapshot, error) {
 		return nil, err
 	}
 	if err := cmp.Or(o.checkNoGap(entries, h), checkLogEnd(ctx, s, success, h)); err != nil {
-		if errors.Is(claimant.Check(ctx), ErrLost) {
-			return ReadStatus(ctx, s) // A later job is removing this one's log.
-		}
 		return nil, err
 	}
 	if h.Leader == nil {

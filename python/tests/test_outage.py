@@ -1,9 +1,34 @@
 import socket
+import threading
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
+import pyarrow.dataset
+import pyarrow.fs
 import pytest
 
 import lockstep
-from lockstep import _storage
+from lockstep import _dataset, _delta, _storage
+
+
+@pytest.fixture
+def store(monkeypatch):
+    """A store that answers every request with its `status`."""
+
+    class Handler(BaseHTTPRequestHandler):
+        def do_GET(self):
+            self.send_error(self.server.status)
+
+        do_HEAD = do_GET
+
+    with ThreadingHTTPServer(("127.0.0.1", 0), Handler) as server:
+        threading.Thread(target=server.serve_forever).start()
+        monkeypatch.setenv("AWS_ENDPOINT_URL_S3", f"http://127.0.0.1:{server.server_port}")
+        monkeypatch.setenv("AWS_ACCESS_KEY_ID", "key")
+        monkeypatch.setenv("AWS_SECRET_ACCESS_KEY", "secret")
+        monkeypatch.setenv("AWS_REGION", "us-east-1")
+        monkeypatch.setenv("AWS_EC2_METADATA_DISABLED", "true")
+        yield server
+        server.shutdown()
 
 
 def test_a_store_that_is_down_does_not_refuse_a_job(monkeypatch):
@@ -20,3 +45,21 @@ def test_a_store_that_is_down_does_not_refuse_a_job(monkeypatch):
 def test_a_file_that_is_not_there_refuses_a_job(tmp_path):
     with pytest.raises(lockstep.Refused, match="cannot read the footer"):
         _storage.read_schemas([str(tmp_path / "0.parquet")])
+
+
+@pytest.mark.parametrize(("status", "verdict"), [(503, lockstep.Failed), (403, lockstep.Refused)])
+def test_a_delta_table_is_refused_only_for_an_answer_that_will_last(store, status, verdict):
+    store.status = status
+    with pytest.raises(verdict, match="cannot load the Delta table"):
+        _delta.load("s3://bucket/table")
+
+
+@pytest.mark.parametrize(("status", "verdict"), [(503, lockstep.Failed), (408, lockstep.Failed), (403, lockstep.Refused)])
+@pytest.mark.parametrize("look", [_dataset._whole_file, _dataset._check_same_store])
+def test_a_dataset_is_refused_only_for_an_answer_that_will_last(store, status, verdict, look):
+    store.status = status
+    filesystem = pyarrow.fs.S3FileSystem(
+        endpoint_override=_storage.endpoint(), retry_strategy=pyarrow.fs.AwsStandardS3RetryStrategy(1)
+    )
+    with pytest.raises(verdict, match="s3://bucket/0"):
+        look(pyarrow.dataset.ParquetFileFormat().make_fragment("bucket/0.parquet", filesystem))

@@ -224,11 +224,18 @@ func (g greeting) resolveRelays(ctx context.Context) []netip.AddrPort {
 	relays := slices.Clone(g.Relays)
 	for i, name := range g.RelayNames[:min(len(g.RelayNames), len(relays))] {
 		host, _, _ := net.SplitHostPort(name)
-		if found, _ := net.DefaultResolver.LookupNetIP(ctx, "ip4", host); len(found) > 0 {
-			relays[i] = netip.AddrPortFrom(found[0].Unmap(), relays[i].Port())
-		}
+		found, _ := net.DefaultResolver.LookupNetIP(ctx, "ip4", host)
+		relays[i] = chooseRelay(relays[i], found)
 	}
 	return relays
+}
+
+// chooseRelay picks one of a name's addresses, whatever their order: two workers can meet only at the same relay.
+func chooseRelay(servers netip.AddrPort, found []netip.Addr) netip.AddrPort {
+	if len(found) == 0 || slices.ContainsFunc(found, func(a netip.Addr) bool { return a.Unmap() == servers.Addr() }) {
+		return servers
+	}
+	return netip.AddrPortFrom(slices.MinFunc(found, netip.Addr.Compare).Unmap(), servers.Port())
 }
 
 // claim records s as the client's one session with the server that last greeted it.

@@ -307,3 +307,14 @@ func TestAWorkerResolvesARelaysNameForItself(t *testing.T) {
 		t.Errorf("the relays are at %v", got)
 	}
 }
+
+func TestWorkersChooseTheSameRelayOfANameWithSeveralAddresses(t *testing.T) {
+	a, b := netip.MustParseAddr("192.0.2.1"), netip.MustParseAddr("192.0.2.2")
+	for servers, want := range map[string]string{"192.0.2.2:7402": "192.0.2.2:7402", "10.0.0.5:7402": "192.0.2.1:7402"} {
+		for _, found := range [][]netip.Addr{{a, b}, {b, a}} {
+			if got := chooseRelay(netip.MustParseAddrPort(servers), found); got.String() != want {
+				t.Errorf("of %v it chose %v, not %s", found, got, want)
+			}
+		}
+	}
+}

@@ -46,8 +46,8 @@ const (
 	dismissTimeout = 3 * time.Second
 	// publishTimeout is that for a job that has committed, which is still published and tidied.
 	publishTimeout = 12 * time.Second
-	// lookTimeout is how long the store is given to show that a job has succeeded after all.
-	lookTimeout = 3 * time.Second
+	// LookTimeout is how long the store is given to show that a job has succeeded after all.
+	LookTimeout = 3 * time.Second
 	// stopTimeout is how long a new one is given to read the log and stop the job.
 	stopTimeout = 10 * time.Second
 )
@@ -151,7 +151,7 @@ func (s *supervisor) unlessPublished(ctx context.Context, r *report.Report) *rep
 	if r.Status == report.Succeeded || s.saved.Job == 0 {
 		return r
 	}
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), lookTimeout)
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), LookTimeout)
 	defer cancel()
 	found, err := watchdog.Await(ctx, func(ctx context.Context) (*report.Snapshot, error) {
 		out, err := store.Open(ctx, s.job.Config.Out)

@@ -7,7 +7,7 @@ import pyarrow.dataset as ds
 import pyarrow.fs
 
 from lockstep import _storage
-from lockstep._errors import Refused
+from lockstep._errors import Refused, unreadable
 from lockstep._snapshot import Snapshot, read_files
 
 
@@ -33,7 +33,7 @@ def _whole_file(fragment: ds.ParquetFileFragment) -> tuple[str, dict[str, object
     try:
         is_whole = sum(group.num_rows for group in fragment.row_groups) == fragment.metadata.num_rows
     except (OSError, pa.ArrowException) as error:
-        raise Refused(f"cannot read the footer of {url}: {error}") from error
+        raise unreadable(f"cannot read the footer of {url}", error) from error
     if not is_whole:
         raise Refused(f"the dataset has only some row groups of {url}, and the join would read them all")
     return url, ds.get_partition_keys(fragment.partition_expression)
@@ -58,7 +58,11 @@ def _check_same_store(fragment: ds.FileFragment) -> None:
     filesystem, path = _storage.locate(_url(fragment))
     advice = "set AWS_ENDPOINT_URL_S3 and the other AWS settings to those of the dataset"
     try:
-        ours, theirs = filesystem.get_file_info(path), fragment.filesystem.get_file_info(fragment.path)
+        theirs = fragment.filesystem.get_file_info(fragment.path)
+    except OSError as error:
+        raise unreadable(f"cannot reach {_url(fragment)}", error) from error
+    try:
+        ours = filesystem.get_file_info(path)
     except OSError as error:
         raise Refused(f"cannot reach {_url(fragment)} ({error}): {advice}") from error
     if (ours.size, ours.mtime_ns) != (theirs.size, theirs.mtime_ns):

@@ -6,8 +6,10 @@ PASSING_ERRNOS = {errno.EIO, errno.ESTALE, errno.ETIMEDOUT, errno.ENOTCONN, errn
 # pyarrow and deltalake tell an outage of S3 from its other answers only in words.
 OUTAGE = re.compile(
     r"AWS Error (NETWORK_CONNECTION|SERVICE_UNAVAILABLE|SLOW_DOWN|THROTTLING|INTERNAL_FAILURE|REQUEST_TIMEOUT)"
-    r"|(HTTP status|status code:) (5\d\d|429)|error sending request"
+    r"|(HTTP status|status code:) (5\d\d|408|429)|HTTP error|error sending request"
 )
+# deltalake puts a new line and an arrow, perhaps in colour, in place of each colon of a message.
+ARROW = re.compile(r"\n\s*(\x1b\[\d+m)?↳(\x1b\[\d+m)? ")
 
 
 class Error(Exception):
@@ -32,5 +34,6 @@ class Wrong(Error):
 
 def unreadable(what: str, error: Exception) -> Error:
     """Returns the exception for an input that cannot be read: a refusal, unless trying again may help."""
-    may_pass = getattr(error, "errno", None) in PASSING_ERRNOS or OUTAGE.search(str(error))
-    return (Failed if may_pass else Refused)(f"{what}: {error}")
+    said = ARROW.sub(": ", str(error))
+    may_pass = getattr(error, "errno", None) in PASSING_ERRNOS or OUTAGE.search(said)
+    return (Failed if may_pass else Refused)(f"{what}: {said}")
