@@ -16,12 +16,11 @@ We recorded the heartbeats of runs on a very busy machine, with verdicts put off
 | 27 in which all are slow, lossy or without the store alike | In none | In none |
 | 3 with one slow link | Finds it at 3 to 4 s | 13 to 15 s |
 | 7 with one worker short of CPU | 7 to 18 s | 18 to 23 s |
-| 31 with one lossy link | 5 to 21 s | 14 to 23 s. In one the failure detector evicted it first |
+| 31 with one lossy link | 5 to 21 s | 14 to 23 s. In one the failure detector evicted it first, [which has been mended](bug-lossy-worker-taken-for-frozen.md) |
 
 **Test.** `TestOneHoldUpOfTenSecondsCostsNoWorker` and `TestTheLastToComeBackFromAnOutageIsNotReplacedForIt` in `internal/coordinator/straggler`.
 
 **Cost.** A true straggler is found up to about 11 s later, so the benchmarks' goal of 5 s over a clean run is missed. If over a third of the workers are slow at once, this rule replaces none of them; it used to be half.
 A store that is out for over 12 s while only a few workers need it still costs those, since that looks just like their being cut off from it.
 
-**Tries that failed.** A lag of 12 s as the only condition: a lossy worker's bursts kept its lag under 6 s in some jobs, so it was never replaced. Linear retransmission timeouts on the control connection,
-so that a lossy worker is less often taken for dead meanwhile: with 20% and 30% loss they changed nothing that we could measure.
+**Tries that failed.** A lag of 12 s as the only condition: a lossy worker's bursts kept its lag under 6 s in some jobs, so it was never replaced.

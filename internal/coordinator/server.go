@@ -86,6 +86,7 @@ func (s *server) serve(ctx context.Context, l net.Listener) error {
 
 func (s *server) handle(ctx context.Context, id Conn, raw *listener.Conn, config *tls.Config) {
 	conn, tcp := tls.Server(raw, config), raw.Conn.(*net.TCPConn)
+	control.ResendSteadily(tcp)
 	_ = tcp.SetDeadline(time.Now().Add(helloTimeout))
 	if conn.Handshake() != nil {
 		return

@@ -181,6 +181,7 @@ func (c *coordinatorClient) dial(ctx context.Context, address string) (*controlC
 		return nil, err
 	}
 	conn := &controlConn{address: address, tcp: tcp.(*net.TCPConn), broken: make(chan struct{})}
+	control.ResendSteadily(conn.tcp)
 	conn.tls = tls.Client(socket.PatientWriter{Conn: tcp, Timeout: stallTimeout}, c.credential.TLS(identity.Only(identity.Coordinator)))
 	ctx, cancel := context.WithTimeout(ctx, stallTimeout)
 	defer cancel()

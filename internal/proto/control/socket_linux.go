@@ -34,3 +34,15 @@ func Silence(c *net.TCPConn) (data, unanswered time.Duration, err error) {
 	}
 	return data, unanswered, nil
 }
+
+// ResendSteadily has the kernel resend a lost heartbeat several times before it begins to back off. Otherwise
+// a few losses in a row make a silence of three seconds, and a worker on a lossy link is taken for frozen.
+func ResendSteadily(c *net.TCPConn) {
+	if raw, err := c.SyscallConn(); err == nil {
+		_ = raw.Control(func(fd uintptr) {
+			_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_THIN_LINEAR_TIMEOUTS, 1)
+			// Only a connection that has left slow start counts as thin, and under BBR one that sends so little never does.
+			_ = unix.SetsockoptString(int(fd), unix.IPPROTO_TCP, unix.TCP_CONGESTION, "cubic")
+		})
+	}
+}

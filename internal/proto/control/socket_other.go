@@ -13,3 +13,6 @@ import (
 func Silence(*net.TCPConn) (data, unanswered time.Duration, err error) {
 	return math.MaxInt64, 0, nil
 }
+
+// ResendSteadily does nothing on other systems.
+func ResendSteadily(*net.TCPConn) {}
