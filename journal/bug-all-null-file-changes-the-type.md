@@ -9,3 +9,5 @@
 **Test.** `TestAColumnThatIsAllNullInAFileTakesTheOthersType`.
 
 **Cost.** Such a column can be narrower than it was, and `verify` calls an older output with the wider type wrong.
+
+**Review.** A file with no rows still did the same to a timestamp in a struct or a list. It may add members, but those that have values in another file keep their types, at the same cost: `TestAFileWithNoRowsAddsMembersButChangesNoType`.

@@ -9,3 +9,5 @@
 **Test.** `TestAJobThatIsInterruptedOnceItIsPublishedHasSucceeded` and `TestTheLocationHasTheLastWordOnAJobWhoseCoordinatorDidNotSayThatItPublished` in internal/platform/submit.
 
 **Cost.** Ctrl-C after the commit may take 12 s instead of 3. A failure reads the log once more, for up to 3 s.
+
+**Review.** Where the store did not answer, the command went by a coordinator's word that it had published, even if a later coordinator had begun a round again since. It could so give status 0 with no `_SUCCESS`. That word now counts only if no later coordinator has opened a round or rolled one back: `TestAJobThatRunsARoundAgainHasNotSucceededByAnEarlierCoordinatorsWord`.

@@ -49,10 +49,7 @@ func Unite(files []TablePart) (_ *Schema, conflicts []error, err error) {
 	}
 	// The types of columns without values count too, wherever they can, but never against the type of some
 	// file's values: a finer unit may not hold those. A file with no rows may still add members to a struct.
-	settled := make([]bool, len(table.children))
-	for place, n := range table.children {
-		settled[place] = !n.null && n.form() == Value
-	}
+	valued := slices.Clone(table.children)
 	for _, f := range files {
 		own := f.Schema.tree()
 		places, err := match(table, own)
@@ -60,16 +57,32 @@ func Unite(files []TablePart) (_ *Schema, conflicts []error, err error) {
 			return nil, nil, err
 		}
 		for field, place := range places {
-			if !f.AllNull(field) || settled[place] {
+			if !f.AllNull(field) || !valued[place].null && valued[place].form() == Value {
 				continue
 			}
 			if wider, err := unite(table.children[place], own.children[field], ""); err == nil {
-				table.children[place] = wider
+				table.children[place] = wider.withTypesOf(valued[place])
 			}
 		}
 	}
 	s, err := NewSchema(table.flatten(nil))
 	return s, conflicts, err
+}
+
+// withTypesOf returns n, which unite has made of valued, with valued's types for the leaves that both have.
+func (n *node) withTypesOf(valued *node) *node {
+	if valued.null {
+		return n
+	}
+	kept := *n
+	if valued.form() == Value {
+		kept.setType(valued.SchemaElement)
+	}
+	kept.children = slices.Clone(n.children)
+	for i, child := range valued.children {
+		kept.children[i] = n.children[i].withTypesOf(child)
+	}
+	return &kept
 }
 
 // PlacesIn returns, for each field of s, its place in a schema that Unite made of s and others.

@@ -124,6 +124,13 @@ func TestAColumnThatIsAllNullInAFileTakesTheOthersType(t *testing.T) {
 	c.wantValues(c.succeeds(), "year(valid_to) || typeof(n)", "9999INTEGER,-")
 }
 
+func TestAFileWithNoRowsAddsMembersButChangesNoType(t *testing.T) {
+	c := newTableTrial(t, false)
+	c.put("a.parquet", "i AS k, {until: [TIMESTAMP '9999-12-31']} AS s")
+	write(t, c.Left+"/b.parquet", "SELECT 1::BIGINT AS k, {added: 1, until: [TIMESTAMP_NS '2024-02-29']} AS s WHERE false")
+	c.wantValues(c.succeeds(), "year(s.until[1]) || typeof(s.added)", "9999INTEGER")
+}
+
 // respell replaces some bytes of a file, as DuckDB writes only UTF-8.
 func respell(t *testing.T, path string, pairs ...string) {
 	data, err := os.ReadFile(path)

@@ -105,6 +105,8 @@ type supervisor struct {
 	saved      event.Event // the last event that named the job and its saved rounds
 	committed  bool
 	published  *report.Report // as a coordinator gave it once _SUCCESS was there
+	// A coordinator that runs a round has no output yet, and withdraws any that an earlier one has published.
+	publishedBy, openedBy wire.Epoch
 }
 
 func supervise(ctx context.Context, site Site, job Job) *report.Report {
@@ -165,7 +167,7 @@ func (s *supervisor) unlessPublished(ctx context.Context, r *report.Report) *rep
 	switch {
 	case err == nil && found.Job == s.saved.Job && found.Status == report.Succeeded:
 		return found.Report
-	case err != nil && !errors.Is(err, store.ErrNotFound) && !damaged && s.published != nil: // The store has not answered.
+	case err != nil && !errors.Is(err, store.ErrNotFound) && !damaged && s.published != nil && s.publishedBy >= s.openedBy: // The store has not answered.
 		return s.published
 	}
 	return r
@@ -278,13 +280,15 @@ func (s *supervisor) onEvent(from *coordinatorProcess, e event.Event) *report.Re
 	case event.Committed:
 		s.committed = true
 	case event.Published:
-		s.committed, s.published = true, &report.Report{}
+		s.committed, s.published, s.publishedBy = true, &report.Report{}, max(s.publishedBy, from.epoch)
 		_ = json.Unmarshal(e.Detail, s.published) // The figures are optional.
 		s.published.Status = report.Succeeded
+	case event.Opened:
+		s.openedBy = max(s.openedBy, from.epoch)
 	case event.Saved:
 		s.tries, s.silences, s.resignedAt = 0, 0, time.Time{}
 	case event.Redone, event.RolledBack:
-		s.resignedAt = time.Time{}
+		s.resignedAt, s.openedBy = time.Time{}, max(s.openedBy, from.epoch)
 	case event.Fenced:
 		var successor coordinator.Successor
 		from.lostToStandby = s.hasStandbys && json.Unmarshal(e.Detail, &successor) == nil && successor.SameRun

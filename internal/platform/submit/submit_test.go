@@ -431,6 +431,30 @@ func TestTheLocationHasTheLastWordOnAJobWhoseCoordinatorDidNotSayThatItPublished
 	}
 }
 
+func TestAJobThatRunsARoundAgainHasNotSucceededByAnEarlierCoordinatorsWord(t *testing.T) {
+	type said struct {
+		by   wire.Epoch
+		kind event.Kind
+	}
+	for _, c := range []struct {
+		events []said
+		want   report.Status
+	}{
+		{[]said{{1, event.Published}, {2, event.Opened}}, report.Failed},
+		{[]said{{2, event.RolledBack}, {1, event.Published}}, report.Failed},
+		{[]said{{2, event.Opened}, {2, event.Published}, {1, event.Opened}}, report.Succeeded},
+	} {
+		s := supervisor{saved: event.Event{Job: 1}}
+		s.job.Config.Out, s.job.Watch = "unreachable://store", func(event.Event) {}
+		for _, e := range c.events {
+			s.onEvent(&coordinatorProcess{epoch: e.by}, event.Event{Kind: e.kind})
+		}
+		if r := s.unlessPublished(t.Context(), &report.Report{Status: report.Failed}); r.Status != c.want {
+			t.Errorf("after %v the job has %s", c.events, r.Status)
+		}
+	}
+}
+
 func TestAnInterruptEndsAJobWhoseSiteNoLongerAnswers(t *testing.T) {
 	play(t, func(s *scriptedSite, _ *actor) {
 		s.starting.Lock()

@@ -48,7 +48,7 @@ func (s *scanner) withFile(ctx context.Context, from store.Store, o store.Object
 			err = fmt.Errorf("%s: %w", from.URL(o.Key), err)
 		}
 	}()
-	s.readBuffer = readBuffer{store: from, object: o, ctx: ctx, data: s.data[:0]}
+	s.readBuffer = readBuffer{store: from, object: o, ctx: ctx, ahead: readAheadIn(s.memory), data: s.data[:0]}
 	s.footer, err = s.readFooter()
 	if err != nil {
 		return err

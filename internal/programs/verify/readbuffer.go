@@ -14,6 +14,15 @@ import (
 // readAhead is large enough to hide a store's latency behind the transfer.
 const readAhead = 8 << 20
 
+// readAheadIn returns less for a small worker, which reads an input and the output at once. A memory of zero is no limit.
+func readAheadIn(memory int64) int64 {
+	const share = 64
+	if memory == 0 {
+		return readAhead
+	}
+	return min(readAhead, memory/share)
+}
+
 // A readBuffer holds a stretch of an object. It serves any offset, and is cheapest
 // when it moves forward.
 type readBuffer struct {
@@ -21,6 +30,7 @@ type readBuffer struct {
 	object store.Object
 	ctx    context.Context
 	until  int64 // where reading ahead stops
+	ahead  int64 // how far it goes at once
 
 	data []byte
 	at   int64
@@ -47,7 +57,7 @@ func (w *readBuffer) bytes(offset, n int64) ([]byte, error) {
 	}
 	// Hashing may have moved the buffer.
 	if !w.holds(offset, n) {
-		if err := w.move(offset, max(offset+n, min(offset+readAhead, w.until))); err != nil {
+		if err := w.move(offset, max(offset+n, min(offset+w.ahead, w.until))); err != nil {
 			return nil, err
 		}
 	}
@@ -79,7 +89,7 @@ func (w *readBuffer) move(from, to int64) error {
 func (w *readBuffer) hashUpTo(offset int64) error {
 	for w.hash != nil && w.hashed < offset {
 		if !w.holds(w.hashed, 1) {
-			if err := w.move(w.hashed, min(w.hashed+readAhead, w.object.Size)); err != nil {
+			if err := w.move(w.hashed, min(w.hashed+w.ahead, w.object.Size)); err != nil {
 				return err
 			}
 		}

@@ -171,7 +171,7 @@ func (s *stores) describe(ctx context.Context, sc *scanner, f inputFile) (*descr
 
 // uniteFiles returns the columns of some files, matched by name. A writer has to
 // guess the type of a column with no values, so that counts only where it agrees,
-// and not at all for a flat column that has values in another file.
+// and not at all for a leaf that has values in another file.
 func uniteFiles(files []*description) []node {
 	var columns []node
 	var origins []string // the file that gave each column its type
@@ -206,11 +206,23 @@ func uniteFiles(files []*description) []node {
 			at := counterpart(columns, d.fields, i)
 			f.IsMasked = false // it counts only in a file with values, and those have been seen
 			if united, ok := unite(columns[at], f); ok && columns[at].Conflict == "" && (valued[at].isNull() || f.isGroup()) {
-				columns[at] = united
+				columns[at] = withTypesOf(valued[at], united)
 			}
 		}
 	}
 	return columns
+}
+
+// withTypesOf gives a union of valued the types that valued has.
+func withTypesOf(valued, united node) node {
+	if valued.isNull() {
+		return united
+	}
+	united.valueType, united.Children = valued.valueType, slices.Clone(united.Children)
+	for i, child := range valued.Children {
+		united.Children[i] = withTypesOf(child, united.Children[i])
+	}
+	return united
 }
 
 // addPartitionColumns adds the columns that the files' paths have. One that every

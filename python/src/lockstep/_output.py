@@ -16,7 +16,7 @@ from lockstep._arrow import Path
 from lockstep._keys import DIGITS
 from lockstep._worker import Data, Part
 
-DIGITS_OF_AN_INTEGER = 20
+DIGITS_OF_AN_INTEGER, MOST_DIGITS = 20, 76
 NUMBERS = [pa.type_for_alias(name) for name in ("i1", "i2", "i4", "i8", "u1", "u2", "u4", "u8", "f4", "f8")]
 
 
@@ -28,6 +28,8 @@ class _Contents(NamedTuple):
     blank: list[str]
     #: Which of `_alternatives` hold all the values in a place, a bit for each.
     fits: dict[Path, int]
+    #: The digits that decimals need before and after the point.
+    digits: dict[Path, tuple[int, int]]
     #: The entries of ordered dictionaries of text. Parquet keeps no others.
     orders: list[tuple[Path, list[str]]]
 
@@ -40,7 +42,8 @@ def file_of(value: Any) -> tuple[int, list[Part]]:
     except pa.ArrowNotImplementedError:  # as for Polars's categories, and its strings in a struct
         table, file = _written(_arrow.without_views(table))
     orders = [(path, _arrow.deserialize(entries)) for path, entries in _columns.orders_of(table)]
-    contents = _Contents({}, [], {}, [(path, entries.to_pylist()) for path, entries in orders if _arrow.is_text(entries.type)])
+    words = [(path, entries.to_pylist()) for path, entries in orders if _arrow.is_text(entries.type)]
+    contents = _Contents({}, [], {}, {}, words)
     for name, column in zip(table.column_names, table.columns, strict=True):
         contents.leaves.update({path: _plain(t) for path, t in _arrow.leaves(column.type, (name,)).items()})
         if column.null_count == len(column):
@@ -48,6 +51,8 @@ def file_of(value: Any) -> tuple[int, list[Part]]:
         for chunk in column.chunks:
             for path, values in _arrow.leaf_values(chunk, (name,)):
                 contents.fits[path] = contents.fits.get(path, ~0) & _fits(values)
+                if types.is_decimal(values.type):
+                    contents.digits[path] = _digits(values, *contents.digits.get(path, (0, 0)))
     kinds = sorted((path, str(t)) for path, t in contents.leaves.items() if path != (_frames.UNNAMED_INDEX,))
     return table.num_rows, [[file], [json.dumps([kinds, contents.orders]).encode()], [pickle.dumps(contents)]]
 
@@ -90,6 +95,16 @@ def _fits(values: pa.Array) -> int:
     return sum(1 << n for n, t in enumerate(alternatives) if _casts(values, t))
 
 
+def _digits(decimals: pa.Array, before: int, after: int) -> tuple[int, int]:
+    """Returns the digits that the values need before and after the point, or those given if they are more."""
+    scale = decimals.type.scale
+    decimals = decimals.cast(pa.decimal256(MOST_DIGITS, scale))
+    while scale > after and _casts(decimals, pa.decimal256(MOST_DIGITS, scale - 1)):
+        scale -= 1
+    largest = max(abs(int(end or 0)) for end in pc.min_max(decimals).as_py().values())
+    return max(before, len(str(largest).lstrip("0"))), max(after, scale)
+
+
 def _casts(values: pa.Array, t: pa.DataType) -> bool:
     try:
         values.cast(t)
@@ -120,7 +135,7 @@ def misfit(parts: Sequence[Data]) -> str:
             if path == (_frames.UNNAMED_INDEX,) or blank and any(at[: len(blank)] == blank for at in first.leaves):
                 continue
             wide = first.leaves.get(path)
-            if wide is None or not _holds(wide, t, other.fits.get(path, 0)):
+            if wide is None or not _holds(wide, t, other.fits.get(path, 0), other.digits.get(path)):
                 return (
                     f"rank {rank} wrote the column {'.'.join(path)} as {t}, but the output's first file, of rank {first_rank}, "
                     f"has {f'it as {wide}' if wide else 'no such column'}, and readers take that file's columns for all: "
@@ -136,7 +151,7 @@ def misfit(parts: Sequence[Data]) -> str:
     return ""
 
 
-def _holds(wide: pa.DataType, t: pa.DataType, fits: int) -> bool:
+def _holds(wide: pa.DataType, t: pa.DataType, fits: int, digits: tuple[int, int] | None) -> bool:
     """Reports whether a file's values of type t are the same when they are read as another."""
 
     def both(is_kind: Any) -> bool:
@@ -149,7 +164,8 @@ def _holds(wide: pa.DataType, t: pa.DataType, fits: int) -> bool:
     if types.is_integer(t) and types.is_decimal(wide):
         return bool(wide.precision - wide.scale >= DIGITS_OF_AN_INTEGER)
     if both(types.is_decimal):
-        return bool(wide.scale >= t.scale and wide.precision - wide.scale >= t.precision - t.scale)
+        before, after = digits or (t.precision - t.scale, t.scale)
+        return bool(wide.scale >= after and wide.precision - wide.scale >= before)
     if both(types.is_time):
         return DIGITS[wide.unit] >= DIGITS[t.unit]
     return both(types.is_floating) and bool(wide.bit_width >= t.bit_width)
