@@ -201,6 +201,25 @@ func TestAnUploadThatIsBeingCompletedIsNeverReportedLost(t *testing.T) {
 	}
 }
 
+func TestAnotherServersSlowCompletionIsWaitedForToo(t *testing.T) {
+	staged := stagedRows
+	staged.Handle = strings.Replace(staged.Handle, uuid, "mine", 1)
+	for _, takes := range []time.Duration{20 * time.Second, time.Hour} {
+		var lands time.Time
+		c := &completions{}
+		c.of = func(string) (*http.Response, error) {
+			c.visible = time.Now().After(lands)
+			return completed()
+		}
+		scripted(t, c.answer, func(t *testing.T, b *bucket) {
+			lands = time.Now().Add(takes)
+			if err := b.Publish(t.Context(), staged); isLoss(err) || (err == nil) != (takes < retryTimeout) {
+				t.Errorf("a completion that takes %s gives %v", takes, err)
+			}
+		})
+	}
+}
+
 func TestACompletionThatItsServerDidNotLiveToFinishIsBegunAgain(t *testing.T) {
 	for killed := 1; killed < mostCompletions; killed++ {
 		c := &completions{busy: killed}

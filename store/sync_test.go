@@ -2,9 +2,14 @@ package store
 
 import (
 	"errors"
+	"fmt"
+	"io/fs"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"runtime"
+	"strings"
+	"sync"
 	"testing"
 	"unsafe"
 
@@ -13,13 +18,7 @@ import (
 
 // A write that still succeeds when every fsync fails has not waited for one.
 func TestNoWriteToADirectorySucceedsWithoutASync(t *testing.T) {
-	const inChild = "STORE_TEST_BREAK_SYNC"
-	if os.Getenv(inChild) == "" {
-		child := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^"+t.Name()+"$")
-		child.Env = append(os.Environ(), inChild+"=1")
-		if output, err := child.CombinedOutput(); err != nil {
-			t.Fatalf("%v: %s", err, output)
-		}
+	if ranInChild(t) {
 		return
 	}
 	must := func(err error) {
@@ -42,7 +41,8 @@ func TestNoWriteToADirectorySucceedsWithoutASync(t *testing.T) {
 	staged, err := stage("staged").Finish()
 	must(err)
 
-	must(breakSync())
+	_, err = filterSync(unix.SECCOMP_RET_ERRNO|uint32(unix.EIO), 0)
+	must(err)
 	_, finishErr := unfinished.Finish()
 	for name, err := range map[string]error{
 		"Put": s.Put(ctx, "put", data), "Create": s.Create(ctx, "created", data),
@@ -59,23 +59,204 @@ func TestNoWriteToADirectorySucceedsWithoutASync(t *testing.T) {
 	}
 }
 
-// breakSync makes fsync fail in this process, for good.
-func breakSync() error {
+// A power cut keeps what was synced, and may keep anything else. A round is saved by Put, Finish and
+// Create, and success is reported after Publish or Sync, so these are all that has to survive one.
+func TestWhatADirectoryHasAcknowledgedSurvivesAPowerCut(t *testing.T) {
+	if ranInChild(t) {
+		return
+	}
+	must := func(err error) {
+		t.Helper()
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	ctx, d := t.Context(), watchDisk(t)
+	s, err := Open(ctx, filepath.Join(d.top, "new", "out"))
+	must(err)
+	survives := func(call, key, want string) {
+		t.Helper()
+		if got := d.afterPowerCut(s.URL(key)); got != want {
+			t.Errorf("after %s and a power cut, %s holds %.20q, and not %.20q", call, key, got, want)
+		}
+	}
+
+	for _, text := range []string{"first", "second"} {
+		must(s.Put(ctx, "state/1/rank", []byte(text), []byte(" checkpoint")))
+		survives("Put", "state/1/rank", text+" checkpoint")
+	}
+	must(os.MkdirAll(s.URL("log/job"), 0o777)) // by another process, which has yet to sync it
+	must(s.Create(ctx, "log/job/1", []byte("entry")))
+	survives("Create", "log/job/1", "entry")
+
+	// diedAfterLinking leaves a file as a writer does that was killed before it synced the name.
+	diedAfterLinking := func(key, text string) {
+		must(s.Put(ctx, "elsewhere", []byte(text)))
+		must(os.Link(s.URL("elsewhere"), s.URL(key)))
+	}
+	diedAfterLinking("log/job/2", "the same entry")
+	must(s.Create(ctx, "log/job/2", []byte("the same entry")))
+	survives("a second Create", "log/job/2", "the same entry")
+	diedAfterLinking("_SUCCESS", "manifest")
+	must(s.Sync(ctx, "_SUCCESS"))
+	survives("Sync", "_SUCCESS", "manifest")
+
+	for key, text := range map[string]string{"day=1/hour=2/small": "rows", "large": strings.Repeat("rows", 6<<20), "again": "more rows"} {
+		upload, err := s.Stage(ctx, key)
+		must(err)
+		_, err = upload.Write([]byte(text))
+		must(err)
+		staged, err := upload.Finish()
+		must(err)
+		survives("Finish", waitsAt(staged), text)
+		if key == "again" { // A coordinator died in the middle of publishing it.
+			must(os.Link(s.URL(waitsAt(staged)), s.URL(key)))
+		}
+		d.keepUntilDurable(s.URL(waitsAt(staged)), s.URL(key))
+		must(s.Publish(ctx, staged))
+		survives("Publish", key, text)
+	}
+
+	// An earlier output's _SUCCESS must not come back over some of its files, nor those under the next one.
+	success, err := s.List(ctx, "_SUCCESS")
+	must(err)
+	must(s.RemoveVersion(ctx, success[0]))
+	survives("RemoveVersion", "_SUCCESS", noFile)
+	must(s.Remove(ctx, []string{"large", "day=1/hour=2/small"}))
+	survives("Remove", "large", noFile)
+	survives("Remove", "day=1/hour=2/small", noFile)
+}
+
+const noFile = "no file"
+
+// A disk has what fsync has made durable under a directory, by inode.
+type disk struct {
+	t   *testing.T
+	top string
+
+	mu      sync.Mutex
+	bytes   map[uint64]string
+	entries map[uint64]map[string]uint64
+	kept    map[string]string // names that must stay until others are durable
+}
+
+// watchDisk stops every fsync of the process, for good, until the disk has seen it.
+func watchDisk(t *testing.T) *disk {
+	d := &disk{t: t, top: t.TempDir(), bytes: map[uint64]string{}, entries: map[uint64]map[string]uint64{}, kept: map[string]string{}}
+	listener, err := filterSync(unix.SECCOMP_RET_USER_NOTIF, unix.SECCOMP_FILTER_FLAG_NEW_LISTENER|unix.SECCOMP_FILTER_FLAG_TSYNC_ESRCH)
+	if err != nil {
+		t.Fatal(err)
+	}
+	go func() { // It ends with the process.
+		for {
+			var call struct { // seccomp_notif
+				id   uint64
+				_    [24]byte
+				args [6]uint64
+			}
+			if _, _, errno := unix.Syscall(unix.SYS_IOCTL, listener, unix.SECCOMP_IOCTL_NOTIF_RECV, uintptr(unsafe.Pointer(&call))); errno != 0 {
+				continue // A signal has interrupted one of the two calls, and an fsync is then made again.
+			}
+			d.sync(fmt.Sprint("/proc/self/fd/", call.args[0]))
+			success := [3]uint64{call.id} // seccomp_notif_resp
+			_, _, _ = unix.Syscall(unix.SYS_IOCTL, listener, unix.SECCOMP_IOCTL_NOTIF_SEND, uintptr(unsafe.Pointer(&success)))
+		}
+	}()
+	return d
+}
+
+// sync checks what a power cut just before this fsync could leave, and then makes a file or a directory durable.
+func (d *disk) sync(name string) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	_ = filepath.WalkDir(d.top, func(name string, entry fs.DirEntry, err error) error {
+		if err == nil && !entry.IsDir() && !strings.Contains(name, tempPrefix) && !strings.Contains(name, stagedDir) {
+			if data, _ := os.ReadFile(name); d.bytes[inode(name)] != string(data) {
+				d.t.Errorf("%s got its name before its bytes were synced", name)
+			}
+		}
+		return nil
+	})
+	for old, name := range d.kept {
+		if d.find(name) != 0 {
+			delete(d.kept, old)
+		} else if inode(old) == 0 {
+			d.t.Errorf("%s was removed before %s was synced", old, name)
+		}
+	}
+	_, _ = unix.Open(name, unix.O_RDONLY, 0) // It stays open, so that no other file gets its inode.
+	if data, err := os.ReadFile(name); err == nil {
+		d.bytes[inode(name)] = string(data)
+		return
+	}
+	children, _ := os.ReadDir(name)
+	d.entries[inode(name)] = map[string]uint64{}
+	for _, child := range children {
+		d.entries[inode(name)][child.Name()] = inode(name + "/" + child.Name())
+	}
+}
+
+func (d *disk) keepUntilDurable(old, name string) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.kept[old] = name
+}
+
+// find returns the inode that synced directories lead to, or zero.
+func (d *disk) find(name string) uint64 {
+	if name == d.top {
+		return inode(name)
+	}
+	return d.entries[d.find(filepath.Dir(name))][filepath.Base(name)]
+}
+
+func (d *disk) afterPowerCut(name string) string {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.find(name) == 0 {
+		return noFile
+	}
+	return d.bytes[d.find(name)]
+}
+
+// inode returns zero if there is no such file.
+func inode(name string) uint64 {
+	var stat unix.Stat_t
+	_ = unix.Stat(name, &stat)
+	return stat.Ino
+}
+
+// ranInChild runs the test in a process of its own, unless this is that process. A filter cannot be taken off again.
+func ranInChild(t *testing.T) bool {
+	const inChild = "STORE_TEST_FILTER_SYNC"
+	if os.Getenv(inChild) != "" {
+		return false
+	}
+	child := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^"+t.Name()+"$")
+	child.Env = append(os.Environ(), inChild+"=1")
+	if output, err := child.CombinedOutput(); err != nil {
+		t.Fatalf("%v: %s", err, output)
+	}
+	return true
+}
+
+// filterSync puts a seccomp action in the place of every fsync in this process.
+func filterSync(action uint32, flags uintptr) (listener uintptr, _ error) {
 	filter := []unix.SockFilter{
 		{Code: unix.BPF_LD | unix.BPF_W | unix.BPF_ABS}, // the call's number
 		{Code: unix.BPF_JMP | unix.BPF_JEQ | unix.BPF_K, K: unix.SYS_FSYNC, Jf: 1},
-		{Code: unix.BPF_RET | unix.BPF_K, K: unix.SECCOMP_RET_ERRNO | uint32(unix.EIO)},
+		{Code: unix.BPF_RET | unix.BPF_K, K: action},
 		{Code: unix.BPF_RET | unix.BPF_K, K: unix.SECCOMP_RET_ALLOW},
 	}
 	program := &unix.SockFprog{Len: uint16(len(filter)), Filter: &filter[0]}
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
 	if err := unix.Prctl(unix.PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0); err != nil {
-		return err
+		return 0, err
 	}
-	_, _, errno := unix.Syscall(unix.SYS_SECCOMP, unix.SECCOMP_SET_MODE_FILTER, unix.SECCOMP_FILTER_FLAG_TSYNC, uintptr(unsafe.Pointer(program)))
+	listener, _, errno := unix.Syscall(unix.SYS_SECCOMP, unix.SECCOMP_SET_MODE_FILTER, unix.SECCOMP_FILTER_FLAG_TSYNC|flags, uintptr(unsafe.Pointer(program)))
 	if errno != 0 {
-		return errno
+		return 0, errno
 	}
-	return nil
+	return listener, nil
 }

@@ -35,6 +35,15 @@ func (v inventory) listKey() string {
 
 func (v inventory) sealKey() string { return v.listKey() + "-sealed" }
 
+// listKeys has a key for each copy of the list. A copy that has been read is an object, which an emptying deletes.
+// Where uploads hide, any coordinator that takes over may read one, so there is a second for the next job.
+func (v inventory) listKeys() []string {
+	if v.marker.MayHide() {
+		return []string{v.listKey(), v.listKey() + "-copy"}
+	}
+	return []string{v.listKey()}
+}
+
 // canList reports whether a later job would find files without knowing their keys.
 // It says no of any store if the one that it looks for has been published or lost.
 func (o *Owner) canList(ctx context.Context, files []joblog.File) (bool, error) {
@@ -93,8 +102,10 @@ func (o *Owner) discardHiddenSuccesses(ctx context.Context, log *joblog.History)
 
 // write stages the list and the seal, and then checks the claim and the log.
 func (v inventory) write(ctx context.Context, log *joblog.History, uploads []store.Staged) error {
-	if _, err := v.owner.stage(ctx, v.listKey(), uploads); err != nil {
-		return err
+	for _, key := range v.listKeys() {
+		if _, err := v.owner.stage(ctx, key, uploads); err != nil {
+			return err
+		}
 	}
 	if _, err := v.owner.stage(ctx, v.sealKey(), nil); err != nil {
 		return err
@@ -129,12 +140,21 @@ func (v inventory) discardIf(ctx context.Context, matters func(store.Staged) boo
 }
 
 // read returns nothing if the inventory has no seal, or has been removed.
-func (v inventory) read(ctx context.Context) (uploads []store.Staged, _ error) {
-	o := v.owner
-	if seals, err := o.stagedAt(ctx, v.sealKey()); len(seals) == 0 {
+func (v inventory) read(ctx context.Context) ([]store.Staged, error) {
+	if seals, err := v.owner.stagedAt(ctx, v.sealKey()); len(seals) == 0 {
 		return nil, err
 	}
-	lists, err := o.stagedAt(ctx, v.listKey())
+	for _, key := range v.listKeys() {
+		if uploads, err := v.readList(ctx, key); !errors.Is(err, store.ErrNotFound) {
+			return uploads, err
+		}
+	}
+	return nil, v.checkRemoved(ctx)
+}
+
+func (v inventory) readList(ctx context.Context, key string) (uploads []store.Staged, _ error) {
+	o := v.owner
+	lists, err := o.stagedAt(ctx, key)
 	if err != nil {
 		return nil, err
 	}
@@ -143,10 +163,7 @@ func (v inventory) read(ctx context.Context) (uploads []store.Staged, _ error) {
 			return nil, err
 		}
 	}
-	data, err := o.Store.Get(ctx, v.listKey())
-	if errors.Is(err, store.ErrNotFound) {
-		return nil, v.checkRemoved(ctx)
-	}
+	data, err := o.Store.Get(ctx, key)
 	if err == nil {
 		err = json.Unmarshal(data, &uploads)
 	}
@@ -184,5 +201,6 @@ func (v inventory) remove(ctx context.Context) error {
 	if err := s.Discard(ctx, []store.Staged{v.marker}); err != nil {
 		return err
 	}
-	return errors.Join(store.DiscardUnder(ctx, s, v.sealKey()), store.DiscardUnder(ctx, s, v.listKey()), s.Remove(ctx, []string{v.listKey()}))
+	// A store that has a second copy lists uploads by a prefix.
+	return errors.Join(store.DiscardUnder(ctx, s, v.sealKey()), store.DiscardUnder(ctx, s, v.listKey()), s.Remove(ctx, v.listKeys()))
 }

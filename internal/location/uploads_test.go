@@ -170,6 +170,35 @@ func TestAJobDoesNotEndWhileAnEarlierCoordinatorsSuccessCanStillLand(t *testing.
 	})
 }
 
+func TestASuccessThatIsStillBeingCompletedDoesNotOutliveARollback(t *testing.T) {
+	simulate(t, modelOfS3, 0, func(w *world) {
+		s := stallOn(w, location.SuccessKey)
+		first := w.submit("job", false, forever)
+		w.run()
+		next := w.start("next", forever, func(p *process, ctx context.Context) error {
+			p.misses = 1
+			return p.takeOver(ctx, first.job)
+		})
+		if w.run(); next.err != nil || w.commits != 2 {
+			w.violate("the job ends with %v after %d commits", next.err, w.commits)
+		}
+		s.checkEnded(w)
+	})
+}
+
+func TestOneEmptyingDoesNotLoseAnInventoryThatASuccessorWasReading(t *testing.T) {
+	simulate(t, modelOfS3, 0, func(w *world) {
+		s := stallOn(w, location.SuccessKey)
+		first := w.submit("job", false, forever)
+		w.run()
+		w.start("successor", forever, func(p *process, ctx context.Context) error { return p.takeOver(ctx, first.job) }).slow = "get _lockstep/publishing"
+		w.run()
+		w.empty()
+		w.finish("next", false)
+		s.checkEnded(w)
+	})
+}
+
 // forgetful loses the first marker of an inventory once it has been staged.
 type forgetful struct {
 	store.Store

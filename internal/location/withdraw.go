@@ -79,9 +79,11 @@ func (o *Owner) withdraw(ctx context.Context, log *joblog.History) error {
 		}
 		uploads = append(uploads, named...)
 	}
-	// The log names its own, which not every store can list.
+	// The log names its own, which not every store can list. Only an inventory shows a _SUCCESS that is being completed.
 	logged := withdrawnFiles(log)
-	uploads = slices.DeleteFunc(uploads, func(u store.Staged) bool { return !isWithdrawn(u.Key) || logged.names(u.Key) })
+	uploads = slices.DeleteFunc(uploads, func(u store.Staged) bool {
+		return u.Key != SuccessKey && (!isWithdrawn(u.Key) || logged.names(u.Key))
+	})
 	for _, f := range log.Withdrawn {
 		uploads = append(uploads, f.Staged)
 	}

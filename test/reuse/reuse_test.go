@@ -4,7 +4,6 @@
 package reuse
 
 import (
-	"cmp"
 	"context"
 	"encoding/json"
 	"flag"
@@ -162,7 +161,9 @@ func (sh jobRounds) play(t *testing.T, old, next *trial.Job, at pausePoint, vict
 	oldRun, wake := pause(ctx, t, old, at, victim)
 	defer wake()
 	empty(t, old.Out)
-	defer watchSuccess(t, next.Out)()
+	var result trial.Result
+	stopWatching := watchSuccess(t, next.Out)
+	defer func() { stopWatching(result.Job) }()
 
 	claiming := hold(next, pausePoint{op: "put", key: "/claims/"})
 	defer claiming.release()
@@ -186,7 +187,7 @@ func (sh jobRounds) play(t *testing.T, old, next *trial.Job, at pausePoint, vict
 			resume()
 		}
 	}
-	result, err := nextRun.Wait()
+	result, err = nextRun.Wait()
 	must(t, err)
 	wake()
 	// Its report may say that it succeeded, which was true before the emptying.
@@ -307,30 +308,52 @@ func empty(t *testing.T, out string) {
 }
 
 // watchSuccess fails the test if, before it is stopped, the location has one
-// job's claim and another's _SUCCESS.
-func watchSuccess(t *testing.T, out string) (stop func()) {
+// job's claim and another's _SUCCESS. Only then is the new job's id known.
+func watchSuccess(t *testing.T, out string) (stop func(newJob string)) {
 	jobIn := func(key string) string {
 		var named struct{ Job string }
 		data, _ := os.ReadFile(filepath.Join(out, key))
 		_ = json.Unmarshal(data, &named)
 		return named.Job
 	}
+	seen := map[sighting]bool{}
 	var stopped atomic.Bool
 	var watching sync.WaitGroup
 	watching.Go(func() {
 		for last := false; !last; time.Sleep(time.Millisecond) {
 			last = stopped.Load()
-			// The new job supersedes a claim that the old one made after the emptying, if that has no log yet.
-			claimant, succeeded := cmp.Or(jobIn("_lockstep/claims/00000002.json"), jobIn("_lockstep/claims/00000001.json")), jobIn("_SUCCESS")
-			if claimant != "" && succeeded != "" && claimant != succeeded {
-				t.Errorf("job %s has claimed the location, and _SUCCESS is job %s's", claimant, succeeded)
-				return
-			}
+			seen[sighting{second: jobIn("_lockstep/claims/00000002.json"), first: jobIn("_lockstep/claims/00000001.json"), succeeded: jobIn("_SUCCESS")}] = true
 		}
 	})
-	return func() {
+	return func(newJob string) {
 		stopped.Store(true)
 		watching.Wait()
+		for s := range seen {
+			if !s.isRight(newJob) {
+				t.Errorf("the claims are of jobs %q and %q, the new job is %q, and _SUCCESS is job %s's", s.first, s.second, newJob, s.succeeded)
+			}
+		}
+	}
+}
+
+// A sighting has the jobs that a location's first two claims and its _SUCCESS named at one time.
+type sighting struct{ first, second, succeeded string }
+
+func (s sighting) isRight(newJob string) bool {
+	agrees := func(claimant string) bool { return claimant == "" || s.succeeded == "" || claimant == s.succeeded }
+	// The new job supersedes a claim that the old one made after the emptying, if that has no log yet.
+	superseded := s.second != "" && s.second == newJob
+	return agrees(s.second) && (superseded || agrees(s.first))
+}
+
+func TestOnlyTheNewJobsSecondClaimSupersedesTheFirst(t *testing.T) {
+	for s, want := range map[sighting]bool{
+		{"new", "", "new"}: true, {"old", "new", "new"}: true, {"old", "new", ""}: true, {"", "", "old"}: true,
+		{"new", "", "old"}: false, {"old", "new", "old"}: false, {"new", "old", "old"}: false, {"new", "old", "new"}: false,
+	} {
+		if s.isRight("new") != want {
+			t.Errorf("%+v is right: %t", s, !want)
+		}
 	}
 }
 

@@ -43,6 +43,7 @@ type Result struct {
 	Messages string  `json:"-"`
 	Seconds  float64 `json:"seconds"`
 
+	Job          string `json:"job,omitempty"`
 	Status       string `json:"status"`
 	Reason       string `json:"reason"`
 	Finished     bool   `json:"already_finished"`

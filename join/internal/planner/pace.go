@@ -17,9 +17,10 @@ const (
 	mostLoading = 0.8
 	// firstSlowdown is assumed until a round has been timed.
 	firstSlowdown = 3
-	// A round that was saved has shown that it fits, and shrinks at most to leastShrink. One that beat the
-	// cost function may have hidden its work in its loading, and grows by as little.
+	// A round that was saved has shown that it fits, and shrinks at most to leastShrink.
 	leastShrink = 0.85
+	// One that beat the cost function grows at most by mostGrowth, since later rows may cost more.
+	mostGrowth = 2
 	// The job fails if over mostRounds would follow, and rounds have become smaller without becoming short enough:
 	// by mostHalvings with none that met its aim, or by mostNetHalvings with some that did.
 	mostHalvings, mostNetHalvings, mostRounds = 0.9, 4, 20
@@ -77,7 +78,9 @@ func (p *pace) observe(life, aim, took, loading float64) {
 		p.Halvings = 0
 	}
 	p.NetHalvings = max(p.NetHalvings+min(p.Overruns, 1)+halvings, 0)
-	p.Slowdown, p.Overruns = max(seconds/p.Planned, min(leastShrink*p.Slowdown, 1)), 0
+	// It may have hidden its work in its loading. It can still grow a little, or as far as would fit if all of its time was work.
+	growth := min(max(lifeUsed*life/took, 1/leastShrink), mostGrowth)
+	p.Slowdown, p.Overruns = max(seconds/p.Planned, min(p.Slowdown/growth, 1)), 0
 	p.Loading = max(loading, p.Loading/2) // Its workers may not have been new.
 }
 

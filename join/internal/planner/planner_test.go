@@ -412,3 +412,23 @@ func TestNoCommitUnlessEveryRowIsAccountedFor(t *testing.T) {
 		}
 	}
 }
+
+// The cost function expects the link to be the limit, and the ranks are far faster. Growing by leastShrink takes 13 rounds.
+func TestRoundsThatAreMostlyLoadingGrowQuickly(t *testing.T) {
+	h := withFixedCosts(t, 6.5, 0)
+	h.saved.LinkRate = 10e6
+	var probes int
+	for {
+		rows, err := h.next(t)
+		must(t, err)
+		if rows == nil {
+			break
+		}
+		if h.saved.Plan.Label == spec.Probing.String() {
+			probes++
+		}
+	}
+	if probes > 9 || h.overruns > 0 {
+		t.Errorf("%d probe rounds and %d overruns", probes, h.overruns)
+	}
+}
