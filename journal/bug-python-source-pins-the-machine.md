@@ -12,5 +12,8 @@ imports, and away from the program only if they name a module or a package with 
 
 **Test.** `TestAProgramPinsWhatItMayLoadAndNotAllThatItsStringsName` and `TestASlashInAProgramIsNoFolderOfModules` in internal/python.
 
+**Review.** A pinned module that imports its neighbours by computed names then left those unpinned, so an edit to one went unnoticed. The words in such a module count again, though
+its folders do not. The first test has that case.
+
 **Cost.** Data in a folder with no `__init__.py` is no part of the program, and is named with `# lockstep-input:` if it matters. A folder that only a pinned
 module adds to `sys.path` counts as installed packages do.

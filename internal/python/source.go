@@ -101,8 +101,10 @@ func (f *finder) add(file, name string) {
 	}
 	text := lineJoin.ReplaceAllString(string(content), " ")
 	imported := f.scan(text)
-	if name != "" { // What is only pinned may be a whole library, whose strings would lead ever further.
+	if name != "" {
 		f.scanStrings(text, filepath.Dir(file))
+	} else if computesImports(text) { // What is only pinned may be a whole library, whose folders would lead ever further.
+		f.scanWords(text)
 	}
 	f.wanted = append(f.wanted, imported...)
 	for _, top := range imported {
@@ -128,26 +130,33 @@ func (f *finder) scan(text string) (imported []string) {
 		}
 	}
 	f.readsData = f.readsData || packageData.MatchString(text)
-	f.computes = f.computes || computedImport.MatchString(importCall.ReplaceAllString(text, ""))
+	f.computes = f.computes || computesImports(text)
 	return imported
 }
 
-// scanStrings notes the words in the strings of a module in a directory, and the folders that it may add to sys.path.
-func (f *finder) scanStrings(text, directory string) {
-	movesPath := otherPath.MatchString(text)
-	if movesPath {
-		f.addRoot(filepath.Dir(directory))
-	}
+func computesImports(text string) bool {
+	return computedImport.MatchString(importCall.ReplaceAllString(text, ""))
+}
+
+func (f *finder) scanWords(text string) {
 	for _, match := range quoted.FindAllStringSubmatch(text, -1) {
 		top, _, _ := strings.Cut(match[1], ".")
 		for word := range strings.SplitSeq(top, "/") {
 			f.words[word] = true
 		}
-		if movesPath {
-			f.addRoot(match[1])
-			f.addRoot(filepath.Join(directory, match[1]))
-			f.addRoot(filepath.Join(directory, "..", match[1]))
-		}
+	}
+}
+
+// scanStrings notes the words in the strings of a module in a directory, and the folders that it may add to sys.path.
+func (f *finder) scanStrings(text, directory string) {
+	if f.scanWords(text); !otherPath.MatchString(text) {
+		return
+	}
+	f.addRoot(filepath.Dir(directory))
+	for _, match := range quoted.FindAllStringSubmatch(text, -1) {
+		f.addRoot(match[1])
+		f.addRoot(filepath.Join(directory, match[1]))
+		f.addRoot(filepath.Join(directory, "..", match[1]))
 	}
 }
 

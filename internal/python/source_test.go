@@ -18,13 +18,15 @@ func TestAProgramPinsWhatItMayLoadAndNotAllThatItsStringsName(t *testing.T) {
 		{"a folder with a library's name", "import datasets\nprint(__file__)", ""},
 		{"a computed name", movesPath + "__import__(min('bounds', 'tables'))", "lib/bounds.py"},
 		{"a computed name in a folder", "__import__('datasets.' + name)", "home/datasets/fetch.py"},
+		{"a library that computes a name", movesPath + "import plugins", "lib/bounds.py lib/plugins.py"},
 		{"a library that moves the path too", movesPath + "import library", "lib/library.py"},
 	} {
 		top := t.TempDir()
 		for name, text := range map[string]string{
 			"home/program.py": c.program, "home/datasets/fetch.py": "", "home/datasets/a.parquet": "",
 			"tables/make.py": "", "tables/a.parquet": "", "far/away/tool.py": "",
-			"lib/bounds.py": "", "lib/library.py": fmt.Sprintf("sys.path.append(%q)\nimport tool", top+"/far/away"),
+			"lib/plugins.py": "for name in ['bounds', 'tables']: __import__(name)",
+			"lib/bounds.py":  "", "lib/library.py": fmt.Sprintf("sys.path.append(%q)\nimport tool", top+"/far/away"),
 		} {
 			name = filepath.Join(top, name)
 			if err := errors.Join(os.MkdirAll(filepath.Dir(name), 0o777), os.WriteFile(name, []byte(text), 0o666)); err != nil {
