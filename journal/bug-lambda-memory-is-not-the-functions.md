@@ -13,6 +13,7 @@ which plans the first round again before any rank starts it.
 that is too long, which may cost the round once: `TestAFirstRoundIsPlannedAgainForItsWorkersMemoryAfterATakeoverToo`.
 
 **Cost.** One more request before a job starts, and `lambda:GetFunctionConfiguration` in the template's policy. Without that permission, `--workers auto` still
-chooses by the memory that was stated.
+chooses by the memory that was stated, and the report counts the second plan as a redone round. So
+`TestLateHedgesCostNoRoundUnderKMSAndTheTemplatesPolicies`, which allows none, now states its function's memory.
 
 **Tries that failed.** Only telling the workers their true memory: 41 were still killed, since the first round's plan was made for 8 GiB.

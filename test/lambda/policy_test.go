@@ -111,7 +111,8 @@ func TestLateHedgesCostNoRoundUnderKMSAndTheTemplatesPolicies(t *testing.T) {
 
 	file := filepath.Join(t.TempDir(), "report.json")
 	for range 2 { // the second job replaces the first
-		joinAndVerify(t, submitter, bucket+"/out/joined", "--overwrite", "--report", file)
+		// The memory is the emulator's. A plan for more would be made again, which counts as a redone round.
+		joinAndVerify(t, submitter, bucket+"/out/joined", "--overwrite", "--memory", "3008MiB", "--report", file)
 		text, err := os.ReadFile(file)
 		check(t, err)
 		var report struct {

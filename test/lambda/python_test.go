@@ -10,6 +10,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+
 	"lockstep/test/command"
 	"lockstep/test/duck"
 	"lockstep/test/s3server"
@@ -35,19 +37,30 @@ func TestAPythonProgramRunsUnderTheEmulatorWithItsRequirements(t *testing.T) {
 	if code.S3Bucket != s3server.Bucket || p.configuration.Runtime != "python"+version {
 		t.Fatalf("the function has the code in %q and the runtime %q", code.S3Bucket, p.configuration.Runtime)
 	}
-	files := filepath.Join(server.Dir, s3server.Bucket)
-	packed, err := os.ReadFile(filepath.Join(files, code.S3Key))
-	check(t, err)
-	task := filepath.Dir(unpack(t, packed))
+	task := filepath.Dir(unpack(t, download(t, server, code.S3Key)))
 	for range workers {
 		settings := []string{"PYTHONPATH=" + task + ":" + client, "TMPDIR=" + t.TempDir(), "AWS_EC2_METADATA_DISABLED=true"}
 		p.idle <- startSandbox(t, p.emulator, slices.Concat(env, settings), bare, "-m", "awslambdaric", p.configuration.Handler)
 	}
 
 	generate(t, env)
-	for _, out := range []string{"/first", "/second"} { // in new sandboxes, and in used ones
+	data := downloadAll(t, server, "data")
+	for _, out := range []string{"first", "second"} { // in new sandboxes, and in used ones
 		command.Succeed(t, env, "run", program, "--lambda", "function", "--advertise", "127.0.0.1",
-			"--workers", strconv.Itoa(workers), "--lifetime", "5m", "--args", bucket+"/data", "--out", bucket+out)
-		check(t, duck.CompareAlleles(files+"/data", files+out))
+			"--workers", strconv.Itoa(workers), "--lifetime", "5m", "--args", bucket+"/data", "--out", bucket+"/"+out)
+		check(t, duck.CompareAlleles(data, downloadAll(t, server, out)))
 	}
+}
+
+// downloadAll returns a directory with the objects below a name, of which there must be few.
+func downloadAll(t *testing.T, server *s3server.Server, name string) string {
+	listing, err := clientOf(server).ListObjectsV2(t.Context(), &s3.ListObjectsV2Input{Bucket: new(s3server.Bucket), Prefix: new(name + "/")})
+	check(t, err)
+	dir := t.TempDir()
+	for _, o := range listing.Contents {
+		path := filepath.Join(dir, *o.Key)
+		check(t, os.MkdirAll(filepath.Dir(path), 0o777))
+		check(t, os.WriteFile(path, download(t, server, *o.Key), 0o666))
+	}
+	return filepath.Join(dir, name)
 }
