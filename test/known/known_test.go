@@ -1,0 +1,50 @@
+// Package known shows those of the README's known issues that take whole processes. Each script in
+// testdata is expected to fail. Once its bug is fixed, it gives way to a test beside the code.
+//
+// The other known issues have tests whose names begin with TestGap.
+package known
+
+import (
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"lockstep/test/command"
+)
+
+// A script's exit status.
+const (
+	holds      = 0
+	showsBug   = 1
+	cannotTell = 3 // Its faults did not come at the moment that it needs.
+)
+
+func TestKnownIssuesStillShow(t *testing.T) {
+	root, _ := filepath.Abs("../..") // The build says what is wrong.
+	server := filepath.Join(t.TempDir(), "versitygw")
+	if said, err := exec.Command("go", "build", "-C", "../tools/versitygw", "-o", server, "github.com/versity/versitygw/cmd/versitygw").CombinedOutput(); err != nil {
+		t.Fatalf("%v: %s", err, said)
+	}
+	here := filepath.Join(root, "test/known/testdata")
+	env := []string{"CASE_BINARY=" + command.Binary(t), "CASE_VERSITYGW=" + server, "PYTHONPATH=" + here + "/harness:" + root + "/python/src"}
+	scripts, _ := filepath.Glob(here + "/*.py")
+	for _, script := range scripts {
+		t.Run(filepath.Base(script), func(t *testing.T) {
+			t.Parallel()
+			cmd := command.New(t.Context(), command.Python(t), env, "-B", script)
+			cmd.Dir = root
+			result, err := command.Wait(cmd)
+			switch {
+			case err != nil:
+				t.Fatal(err)
+			case result.Status == showsBug && strings.Contains(result.Stdout, "BUG: "), result.Status == cannotTell:
+				t.Log("expected failure:", result.Stdout)
+			case result.Status == holds:
+				t.Errorf("this bug no longer shows, so take it off the known issues: %s", result)
+			default:
+				t.Error(result)
+			}
+		})
+	}
+}
