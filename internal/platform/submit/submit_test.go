@@ -430,3 +430,19 @@ func TestTheLocationHasTheLastWordOnAJobWhoseCoordinatorDidNotSayThatItPublished
 		t.Errorf("with a damaged log the job has %s", r.Status)
 	}
 }
+
+func TestAnInterruptEndsAJobWhoseSiteNoLongerAnswers(t *testing.T) {
+	play(t, func(s *scriptedSite, _ *actor) {
+		s.starting.Lock()
+		s.answer = make(chan struct{})
+		s.starting.Unlock()
+		defer close(s.answer)
+		(<-s.started[identity.Relay]).exit <- signalled + 9
+		s.next()
+		s.cancel()
+		time.Sleep(time.Minute)
+		if len(s.result) == 0 {
+			s.t.Error("the job is still waiting for the site")
+		}
+	})
+}
