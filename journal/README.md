@@ -124,22 +124,36 @@ Each says what was true when it was written. [docs/](../docs) says what is true 
 An entry for each bug that was found after b816a44, most of them by an independent review. Those still open are among the [known issues](../README.md#known-issues).
 
 - [adopted-workers-do-not-hand-over](bug-adopted-workers-do-not-hand-over.md): Workers that a new coordinator had adopted did not hand over before their deadline.
+- [advice-that-makes-another-job](bug-advice-that-makes-another-job.md): Following the advice of a failed job got the next command refused.
 - [advised_lifetime_fails_again](bug-advised_lifetime_fails_again.md): A job that was resumed with the lifetime that it had asked for failed again, and asked for more.
 - [advised-workers-do-not-do](bug-advised-workers-do-not-do.md): A join ran out of memory with the number of workers that its refusal had asked for.
 - [all-null-file-changes-the-type](bug-all-null-file-changes-the-type.md): A column that was all NULL in one file gave the table a type that could not hold the others' values.
+- [alleles-on-changed-input](bug-alleles-on-changed-input.md): A Python program was resumed on other input files, and committed a mix of both.
+- [arrays-of-different-lengths](bug-arrays-of-different-lengths.md): A Python reduction stretched an array of one element over the others.
+- [arrow-changes-rare-layouts](bug-arrow-changes-rare-layouts.md): Three rare Arrow layouts reached another rank, or the output, with other values.
+- [async-step-never-ends](bug-async-step-never-ends.md): A Python step that was a coroutine or a generator saved empty rounds without end.
 - [auto-chooses-workers-that-are-refused](bug-auto-chooses-workers-that-are-refused.md): `--workers auto` chose a number that the job then refused as too few.
 - [auto-refuses-a-semi-join-that-fits](bug-auto-refuses-a-semi-join-that-fits.md): `--workers auto` refused a semi join that ran when the number was given.
+- [batch-changed-after-send](bug-batch-changed-after-send.md): A step that reused a batch's memory got a wrong answer if the batch was for its own rank or went through the store.
 - [bit-flipped-in-a-staged-part](bug-bit-flipped-in-a-staged-part.md): A bit that changed in a staged part on the server's disk was committed with status 0.
+- [caught-timeout-shifts-answers](bug-caught-timeout-shifts-answers.md): After a caught alarm, each Python collective gave the answer of the one before.
 - [column-names-that-are-not-utf8](bug-column-names-that-are-not-utf8.md): Two columns whose names differed only in bytes that are not UTF-8 became one.
 - [completion-fails-for-good](bug-completion-fails-for-good.md): An upload whose completion the store always answered with 500 failed every resume.
 - [cut-replies-withdraw-saved-rounds](bug-cut-replies-withdraw-saved-rounds.md): A reply that broke off was taken for a checkpoint that was cut short, and a saved round was withdrawn.
 - [damaged-decimal-scale](bug-damaged-decimal-scale.md): A decimal with a damaged scale crashed the coordinator or hung the command.
 - [damaged-map-is-passed-on](bug-damaged-map-is-passed-on.md): A map with more keys than values went through the join into an output that pyarrow could not read.
+- [damaged-success-outlives-its-coordinator](bug-damaged-success-outlives-its-coordinator.md): A damaged `_SUCCESS` stayed if its coordinator died, and the job could not be finished.
 - [decoded_time_differs](bug-decoded_time_differs.md): A time in a zone with seconds in its offset was decoded as another instant.
+- [deliver-drops-messages](bug-deliver-drops-messages.md): Python's deliver dropped messages whose ranks were Arrow scalars.
 - [deliver_to_other_ranks_hangs](bug-deliver_to_other_ranks_hangs.md): A rank waited until the round timed out for a stream that a replacement would never send.
+- [delta-log-that-cannot-be-listed-or-read](bug-delta-log-that-cannot-be-listed-or-read.md): On S3, a partition of a Delta table is joined with its dead files if its log may be neither listed nor read.
 - [delta-log-that-cannot-be-listed](bug-delta-log-that-cannot-be-listed.md): A Delta table whose log could not be listed was joined as plain files, with its dead ones.
 - [deploy-drops-build-tags](bug-deploy-drops-build-tags.md): deploy built a program without the tags that go env -w had set.
 - [deploy_keeps_the_handler](bug-deploy_keeps_the_handler.md): deploy left a Python function with a handler that the zip does not have.
+- [detached-process-hangs-the-command](bug-detached-process-hangs-the-command.md): The command waited for as long as a process lived that a step had detached.
+- [dotdot-through-symlink](bug-dotdot-through-symlink.md): `..` after a symbolic link named another directory than it does for every other program.
+- [doubled-slash-replaces-input](bug-doubled-slash-replaces-input.md): A job replaced its own input if the output's URL had a doubled slash.
+- [dry-run-setting-passes-for-a-join](bug-dry-run-setting-passes-for-a-join.md): Python's join returned a result although a setting had made it a dry run.
 - [edited-module-not-noticed](bug-edited-module-not-noticed.md): After an edit of a Python program's module, the old answer was reported as the new job's.
 - [empty-table-replanned](bug-empty-table-replanned.md): A join against an empty table crashed every worker once its round was planned again.
 - [encode_loses_fields](bug-encode_loses_fields.md): Encode dropped exported fields without a word.
@@ -149,71 +163,137 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [fastparquet-cannot-open-plain-output](bug-fastparquet-cannot-open-plain-output.md): fastparquet could not open an output that had columns from pandas and a date from elsewhere.
 - [fastparquet-misreads-the-default-output](bug-fastparquet-misreads-the-default-output.md): fastparquet silently read wrong values from the default output.
 - [file_before_milestone](bug-file_before_milestone.md): A file that a step wrote before a milestone was lost if its worker died.
+- [file-lost-just-before-success](bug-file-lost-just-before-success.md): A visible file that is lost just before `_SUCCESS` appears goes unnoticed by the job.
+- [file-that-the-store-cannot-return](bug-file-that-the-store-cannot-return.md): A file that the store fails to return stops the job until it is removed.
 - [filter-makes-the-larger-table-the-build](bug-filter-makes-the-larger-table-the-build.md): A join that worked failed for want of memory once a filter dropped 5% of it.
 - [filter-that-is-not-utf8](bug-filter-that-is-not-utf8.md): A filter in Latin-1 was silently changed on its way to the workers.
+- [filter-whose-first-rows-pass](bug-filter-whose-first-rows-pass.md): A join was refused for a table that fitted, because the first rows of its files passed the filter.
 - [frozen-worker-with-auto-workers](bug-frozen-worker-with-auto-workers.md): With --workers auto, one frozen worker stalled a small job for its whole lifetime.
+- [gateway-404-keeps-the-earlier-success](bug-gateway-404-keeps-the-earlier-success.md): A gateway's 404 to a `HEAD` left the earlier `_SUCCESS` standing over the files that replaced its own.
 - [grid_short_row_hop_limit](bug-grid_short_row_hop_limit.md): On a grid with a short last row, some frames were dropped every time although every route was up.
 - [hang-timeout-forbids-resume](bug-hang-timeout-forbids-resume.md): A Python job that failed for its `--hang-timeout` could not be resumed with a longer one.
 - [hot_key_batch_over_limit](bug-hot_key_batch_over_limit.md): A hot key failed every attempt of a shuffle from about 1,008 ranks.
 - [hot-key-first-is-refused](bug-hot-key-first-is-refused.md): A join of 37.6 million rows was refused as one of tens of billions.
 - [input-rewritten-same-time](bug-input-rewritten-same-time.md): An input that was rewritten in place with the same size and time passed for the old one.
 - [input-without-etag](bug-input-without-etag.md): An input that its server lists without an ETag could be replaced unnoticed.
+- [interrupted-after-success](bug-interrupted-after-success.md): A command that was interrupted just after _SUCCESS had appeared said that its job had failed.
 - [join-function-of-older-build](bug-join-function-of-older-build.md): A function with an older build of the join committed a wrong answer that had been mended.
+- [killed-verify-blocks-location](bug-killed-verify-blocks-location.md): What a killed `verify` left behind made the location refuse every command.
 - [lambda-memory-is-not-the-functions](bug-lambda-memory-is-not-the-functions.md): A job on Lambda planned for 8 GiB whatever its function had, and its workers were killed.
 - [lambda-runs-old-code](bug-lambda-runs-old-code.md): A function that was not deployed again ran its old code, and the result was logged as the edited program's.
+- [large-checkpoint-on-a-slow-link](bug-large-checkpoint-on-a-slow-link.md): A checkpoint that needed more than 10 s to send was sent again and again, and never arrived.
 - [large-footer-kills-workers](bug-large-footer-kills-workers.md): Workers were killed for their memory while they decoded a large footer.
+- [late-delete-removes-the-next-success-on-minio](bug-late-delete-removes-the-next-success-on-minio.md): On MinIO and LocalStack, a delayed removal of an old `_SUCCESS` can remove a later job's.
+- [late-first-claim-refuses-the-next-job](bug-late-first-claim-refuses-the-next-job.md): A delayed copy of a location's first claim could get the next job refused.
+- [late-unlink-removes-the-next-success](bug-late-unlink-removes-the-next-success.md): A job that was paused as it removed a directory's `_SUCCESS` removed a later job's instead.
 - [lateness-swallows-a-write-error](bug-lateness-swallows-a-write-error.md): A rank that was found late just after its upload had failed reported neither its rows nor that it had left them.
 - [link-claimed-for-a-dead-worker](bug-link-claimed-for-a-dead-worker.md): A live link from a reused address was closed with the dead worker that had had the address, and stayed in the routes.
+- [links-that-drop-large-packets](bug-links-that-drop-large-packets.md): A worker whose path dropped large packets stalled the job until the end of its life.
 - [listing-cut-before-its-body](bug-listing-cut-before-its-body.md): A page of a listing that had no body was taken for the last, and files were left out of the join.
 - [loaded_state_shares_memory](bug-loaded_state_shares_memory.md): Changing what one Load returned changed what another would.
+- [log-gone-claim-kept](bug-log-gone-claim-kept.md): A job whose log had been deleted ran again under its old id, and swapped the files under its old `_SUCCESS`.
 - [long-list-kills-workers](bug-long-list-kills-workers.md): Workers were killed for their memory while they decoded one very long list.
+- [long-log-outlasts-the-workers](bug-long-log-outlasts-the-workers.md): A takeover could need longer to read the log than the workers wait for a coordinator.
 - [long_round_times_out](bug-long_round_times_out.md): A round that was too long for any worker timed out instead of being planned again.
+- [long-welcome-is-taken-for-a-freeze](bug-long-welcome-is-taken-for-a-freeze.md): A worker that needed more than 3 s to read its Welcome was replaced as frozen.
+- [lossy-worker-stalls-a-program](bug-lossy-worker-stalls-a-program.md): A worker that lost half of its packets stalled a Python program until the end of its life.
+- [lost-commit-entry-destroys-the-output](bug-lost-commit-entry-destroys-the-output.md): A finished job whose log had lost its last entry destroyed its own output when its command was run again.
+- [lost-commit-entry-doubles-rows](bug-lost-commit-entry-doubles-rows.md): If the store lost the entry that commits, the last round's rows were published twice.
 - [many-collectives-exhaust-memory](bug-many-collectives-exhaust-memory.md): A round of very many collectives had its workers killed for their memory.
 - [max-cost-forgotten-in-a-takeover](bug-max-cost-forgotten-in-a-takeover.md): Each takeover forgot what the job had cost, so `--max-cost` did not stop it.
 - [max-rows-refuses-a-small-join](bug-max-rows-refuses-a-small-join.md): A join of 30,000 rows was refused under a limit of a million.
+- [max-with-nan](bug-max-with-nan.md): A NaN on one rank made a Python maximum lose other ranks' values.
 - [milestone_forgets_abandoners](bug-milestone_forgets_abandoners.md): A replacement that began at a milestone forgot which sends had been abandoned before it.
 - [names_not_utf8](bug-names_not_utf8.md): Partitions, inputs and versions that were not UTF-8 were silently given other names.
 - [nat-timeout-of-one-second](bug-nat-timeout-of-one-second.md): Behind `--nat-timeout 1s`, healthy workers were replaced as cut off until the job failed.
+- [nested-below-a-partition](bug-nested-below-a-partition.md): A job could write below another output's partition, or into one whose `_lockstep` was gone.
+- [nested-outputs-at-once](bug-nested-outputs-at-once.md): Two jobs, one in a partition of the other, both succeeded if the inner one was slow to plan.
 - [newest-entry-lost-in-a-takeover](bug-newest-entry-lost-in-a-takeover.md): After the loss of the log's newest entry, a new coordinator and its workers waited for each other.
 - [notes-change-on-the-way](bug-notes-change-on-the-way.md): A plan's notes had other types after a takeover, and the report rounded large integers.
 - [one_sided_route_never_gets_a_relay](bug-one_sided_route_never_gets_a_relay.md): A pair with a route in one direction only never got a tunnel for the other.
 - [opposite_directions](bug-opposite_directions.md): Ranks that disagreed on who sends and who receives waited until the round timed out.
 - [out-not-utf8](bug-out-not-utf8.md): A job whose output location was not UTF-8 wrote to another directory, and succeeded.
+- [output-files-with-different-schemas](bug-output-files-with-different-schemas.md): A Python program committed files that readers then rounded or dropped columns of.
+- [output-footer-kills-workers](bug-output-footer-kills-workers.md): Workers were killed for the memory that their output's footer took.
+- [output-inside-input-glob](bug-output-inside-input-glob.md): An output was accepted although the input's glob would find its files.
 - [over-1000-uploads](bug-over-1000-uploads.md): A location with over 1,000 uploads could not be listed on versitygw, so `--overwrite` failed after its commit.
+- [overwrite-before-checking-staged](bug-overwrite-before-checking-staged.md): `--overwrite` removed the earlier output before it found that one of its own files was damaged.
+- [overwrite-deletes-through-a-planted-link](bug-overwrite-deletes-through-a-planted-link.md): `--overwrite` deleted files outside its location, through a link that someone had planted there.
+- [overwrite-drops-saved-rounds](bug-overwrite-drops-saved-rounds.md): `--overwrite` threw its own saved rounds away if the store refused to return one log entry.
+- [overwrite-stuck-without-old-log](bug-overwrite-stuck-without-old-log.md): An overwrite that stopped among its deletions could never be finished if the earlier output had no log.
+- [overwrite-withdraws-success-before-damage-shows](bug-overwrite-withdraws-success-before-damage-shows.md): On S3, `--overwrite` has removed the earlier `_SUCCESS` by the time that a flipped bit shows.
 - [pandas-rounds-a-column-that-a-file-lacks](bug-pandas-rounds-a-column-that-a-file-lacks.md): pandas rounded large integers in a column that one of the table's files lacked.
 - [partition-by-a-period](bug-partition-by-a-period.md): `--partition-by` named a month of pandas by the integer that stores it.
 - [partition-by-writes-the-word-null](bug-partition-by-writes-the-word-null.md): `--partition-by` wrote the string NULL as `code=NULL/`, which readers take for NULL.
 - [partition-filter-compares-as-text](bug-partition-filter-compares-as-text.md): A filter compared a partition column's numbers as text when the other table's key was a string.
 - [partition-value-not-utf8](bug-partition-value-not-utf8.md): Partition values that are not UTF-8 all became one string.
+- [partitions-differ-in-case](bug-partitions-differ-in-case.md): On a file system that ignores case, the partitions `A` and `a` became one.
 - [path-that-statistics-contradict](bug-path-that-statistics-contradict.md): A partition's path could contradict its file's statistics without the refusal that is promised.
 - [plain-lab-gives-tickets-to-other-users](bug-plain-lab-gives-tickets-to-other-users.md): Without namespaces, any user of the machine could take a worker's ticket and be sent a rank's data.
 - [plan-that-hangs-is-taken-over](bug-plan-that-hangs-is-taken-over.md): A plan that hung was run again by up to twenty coordinators.
 - [planning-never-times-out](bug-planning-never-times-out.md): A job whose first plan never returned waited for ever.
+- [polars-objects-become-addresses](bug-polars-objects-become-addresses.md): A Polars column of Python objects was shuffled and written as the objects' addresses.
+- [print-swallows-events](bug-print-swallows-events.md): What a Go program printed without a newline swallowed the next event.
 - [probe-poisons-location](bug-probe-poisons-location.md): A location that was once refused for a store without create-once stayed refused when the store had it.
 - [publishing-ignores-the-round-timeout](bug-publishing-ignores-the-round-timeout.md): A job whose files the store would not publish went on for twenty coordinators, whatever its timeout.
+- [python-args-that-are-not-utf8](bug-python-args-that-are-not-utf8.md): A Python program's arguments were changed if they were not UTF-8.
+- [python-source-pins-the-machine](bug-python-source-pins-the-machine.md): A Python program that touched sys.path had whole folders of the machine hashed as its source.
 - [quota-asked-of-one-host](bug-quota-asked-of-one-host.md): A replacement waited for a place on its own lab host while another host had one.
 - [redeploy-in-mid-job](bug-redeploy-in-mid-job.md): After a deployment in mid-job, a replacement ran the new code beside the old workers.
 - [redo-forgotten-in-a-takeover](bug-redo-forgotten-in-a-takeover.md): A new coordinator dropped a worker's call for a redo, and the job stood still.
+- [reductions-in-another-order](bug-reductions-in-another-order.md): Python ranks that gave a reduction different ops got neither's result.
+- [refusal-keeps-the-location](bug-refusal-keeps-the-location.md): A job that was refused for its links kept the location.
+- [refused-after-saved-rounds](bug-refused-after-saved-rounds.md): A job that had saved rounds could end as refused.
+- [refused-overwrite-deletes-output](bug-refused-overwrite-deletes-output.md): A command with `--overwrite` that was refused had already deleted the earlier output.
+- [refused-overwrite-displaces-a-job](bug-refused-overwrite-displaces-a-job.md): A command with `--overwrite` that was refused for its links cost an unfinished job all its saved rounds.
 - [relatives-misreads-its-table](bug-relatives-misreads-its-table.md): The example `relatives` read a DECIMAL kinship of 0.01 as 1, and a NULL as sample 0.
+- [relay-drops-a-slow-receiver](bug-relay-drops-a-slow-receiver.md): A relay dropped a worker that was reading steadily, but slowly.
+- [relay-keeps-quiet-about-its-clock](bug-relay-keeps-quiet-about-its-clock.md): A relay whose clock was ahead turned every worker away without a word.
+- [relay-names-resolved-by-the-rendezvous](bug-relay-names-resolved-by-the-rendezvous.md): Workers were given relay addresses that only the rendezvous could reach.
 - [rendezvous_max_workers](bug-rendezvous_max_workers.md): A rendezvous with `--max-workers 4` served only three workers.
 - [replaced-worker-gets-its-rank-back](bug-replaced-worker-gets-its-rank-back.md): A worker that had been replaced got its rank back from the next coordinator.
 - [resume-refused-after-a-rollback](bug-resume-refused-after-a-rollback.md): A job that was stopped after a rollback could not be resumed, since its own visible files were taken for a stranger's.
+- [rollback-missing-from-the-events](bug-rollback-missing-from-the-events.md): The events could show saved rounds run again with no rollback to explain it.
 - [rollback_with_a_changed_plan](bug-rollback_with_a_changed_plan.md): A Plan that changed what it was given changed the plan that a rollback ran.
 - [rounds_shrink_for_ever](bug-rounds_shrink_for_ever.md): Rounds shrank to one row a rank, and the job neither finished nor failed.
+- [save-needs-five-times-the-state](bug-save-needs-five-times-the-state.md): Saving a Python state of half of r.memory killed every worker.
 - [saves-before-a-milestone](bug-saves-before-a-milestone.md): State that a step saved before a milestone was lost if its worker died.
+- [schema-fuzz-test](bug-schema-fuzz-test.md): The fuzz test of Arrow schemas failed by its own mistake.
 - [second-filter-drops-the-first](bug-second-filter-drops-the-first.md): A second `--left-where` silently replaced the first.
 - [semi-join-holds-the-larger-table](bug-semi-join-holds-the-larger-table.md): A semi join of a small table with a large one failed for want of memory.
+- [server-killed-in-four-completions](bug-server-killed-in-four-completions.md): If versitygw is killed during four completions of one upload, the job needs another location.
+- [server-killed-in-two-completions](bug-server-killed-in-two-completions.md): If versitygw was killed during two completions of one upload, every resume failed.
 - [services_share_a_port](bug-services_share_a_port.md): Two of a job's services were now and then given the same port.
+- [shuffle-changes-frame-index](bug-shuffle-changes-frame-index.md): A frame lost its index in a shuffle or a write if its labels were evenly spaced.
+- [shuffle-corrupts-matrix-column](bug-shuffle-corrupts-matrix-column.md): A Python shuffle gave rows other rows' matrices.
+- [shuffle-rounds-decimals](bug-shuffle-rounds-decimals.md): A rank with no rows made a Python shuffle round all ranks' decimals to floats.
+- [shuffle-scrambles-ordered-categories](bug-shuffle-scrambles-ordered-categories.md): A Python shuffle put ordered categories in the order of the ranks.
+- [shuffle-splits-widened-keys](bug-shuffle-splits-widened-keys.md): Keys that came out of a Python shuffle equal lay on two ranks.
+- [slow-completion-in-an-emptied-location](bug-slow-completion-in-an-emptied-location.md): A completion that was still running outlived the emptying of its location, and landed in the next job's output.
 - [slow-completion-lands-after-success](bug-slow-completion-lands-after-success.md): A file that the store was slow to complete was taken for lost, and appeared under the `_SUCCESS` of its replacement.
 - [sorted-by-day-loses-its-order](bug-sorted-by-day-loses-its-order.md): A lookup mixed the rows of a sorted table whose first rows did not show the order.
+- [source-not-found-after-a-plain-build](bug-source-not-found-after-a-plain-build.md): A Go program was refused by a function that had been deployed from its very source.
 - [spark-skips-a-copying-partition](bug-spark-skips-a-copying-partition.md): Spark skipped a partition whose value ends in `._COPYING_`.
+- [spawned-processes-cannot-import](bug-spawned-processes-cannot-import.md): A Python step could not give its functions to processes that were not forked.
 - [staged-success-is-lost](bug-staged-success-is-lost.md): A job failed if the store lost the staged upload of `_SUCCESS`.
+- [standby-restarts-a-job-stopped-in-an-outage](bug-standby-restarts-a-job-stopped-in-an-outage.md): A standby finishes a job that Ctrl-C has stopped, if both the coordinator and the store were away.
 - [standby-restarts-a-stopped-job](bug-standby-restarts-a-stopped-job.md): A standby ran and committed a job that Ctrl-C had stopped.
 - [standby-takes-the-job-from-a-live-coordinator](bug-standby-takes-the-job-from-a-live-coordinator.md): A standby took the job from a coordinator that had just taken over, and the command reported a failure while the job committed.
 - [state_name_not_utf8](bug-state_name_not_utf8.md): State under a name that was not UTF-8 was saved, and then not found.
+- [status-misreports-a-finished-job](bug-status-misreports-a-finished-job.md): status gave a job's time wrongly after takeovers, and called a finished job with a gap in its log unfinished.
+- [status-of-deleted-files](bug-status-of-deleted-files.md): `status` said that a job had succeeded although its files were gone.
 - [store-hangs-up-rows-skipped](bug-store-hangs-up-rows-skipped.md): A connection that the store closed was taken for the end of the rows, and the round was saved without them.
+- [store-outage-is-a-refusal](bug-store-outage-is-a-refusal.md): An outage of the store at the start of a job had status 2, on which a schedule stops trying.
+- [stray-file-fails-an-overwrite-too-late](bug-stray-file-fails-an-overwrite-too-late.md): `--overwrite` removed the earlier output, and then failed for a file that it could have seen before.
+- [stuck-command-ignores-ctrl-c](bug-stuck-command-ignores-ctrl-c.md): Ctrl-C did not end a command whose lab or terminal was stuck.
 - [submitter-deadlocks-in-a-takeover](bug-submitter-deadlocks-in-a-takeover.md): The command hung for good, deaf to Ctrl-C, if many events came while it started a coordinator.
+- [success-alone-in-an-emptied-location](bug-success-alone-in-an-emptied-location.md): `_SUCCESS` can appear alone in an S3 location that has just been emptied.
+- [success-is-not-synced-after-a-takeover](bug-success-is-not-synced-after-a-takeover.md): A job was reported committed although nobody had synced its `_SUCCESS`.
 - [takeover_before_roster](bug-takeover_before_roster.md): After a takeover, a first roster that could not fill kept its workers waiting for 20 minutes.
 - [takeover-by-another-version](bug-takeover-by-another-version.md): A coordinator of another version took a job over, and planned for the old version's workers.
+- [usurped-job-goes-back](bug-usurped-job-goes-back.md): A job that had lost its location took its missing checkpoints for damage, and ran its saved rounds again.
+- [verify-keeps-stale-report](bug-verify-keeps-stale-report.md): verify and gen left an earlier --report in place unless they had --workers.
+- [verify-long-list-kills-workers](bug-verify-long-list-kills-workers.md): `verify --workers` lost its workers to a page that none could hold.
 - [verify-memory-grows-with-the-filter](bug-verify-memory-grows-with-the-filter.md): `verify` needed 8 bytes a row for every comparison in a filter.
 - [wide-keys-overflow-four-times](bug-wide-keys-overflow-four-times.md): A job with many keys that were heavy in bytes failed at its fourth build.
+- [write-from-a-late-thread-is-lost](bug-write-from-a-late-thread-is-lost.md): A file that a Python thread wrote after its step had returned could be lost.
