@@ -6,6 +6,6 @@
 
 **Open.** It is narrower. After a minute of failures the store is given a new object to write and return. If it does, and answers 500 to the file for another minute, the file is damaged and is made again. If the replies break off or say 503 instead, as MinIO's do, the job fails, names the file, and says to remove it and resume. It cannot do that by itself: a faulty link or gateway breaks off large replies and passes small ones in just the same way, and saved rounds must [not be withdrawn for that](bug-cut-replies-withdraw-saved-rounds.md).
 
-**Test.** `TestAFileThatTheStoreAloneFailsToReturnIsDamaged` in `store`. `TestAFileWhoseRepliesAloneBreakOffIsNamedAndCostsNoRound` there holds the message, and `TestAFileThatMinIOFindsDamagedIsMadeAgain` shows the gap. On MinIO itself the job failed after 122 s, and succeeded once the file had been removed.
+**Test.** `TestAFileThatTheStoreAloneFailsToReturnIsDamaged` in `store`. `TestAFileWhoseRepliesAloneBreakOffIsNamedAndCostsNoRound` there holds the message, and `TestGapAFileThatMinIOFindsDamagedIsNotMadeAgain` shows the gap. On MinIO itself the job failed after 122 s, and succeeded once the file had been removed.
 
 **Cost.** Two minutes before either outcome.

@@ -6,7 +6,7 @@
 
 **Open.** Nothing is lost. The earlier files stay until all of the new ones have been read back, a copy of their `_SUCCESS` is kept under `_lockstep`, and the same command finishes the job.
 
-**Test.** The script `overwrite-withdraws-success-before-damage-shows.py` shows the gap. `TestEarlierFilesStayUntilTheNewOnesHaveBeenPublished` in `internal/location` holds the rest.
+**Test.** `TestGapOnS3TheEarlierSuccessGoesBeforeTheNewFilesAreReadBack` in `internal/location` shows the gap. `TestEarlierFilesStayUntilTheNewOnesHaveBeenPublished` in `internal/location` holds the rest.
 
 **Cost.** None.
 

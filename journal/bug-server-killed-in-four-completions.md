@@ -6,6 +6,6 @@
 
 **Open.** The upload could be aborted under its longest id. But a completion that has read its parts and attributes lands all the same, and no reply tells a dead one from one that is stalled there. Going back past it could double rows, so the job fails instead.
 
-**Test.** `TestAnUploadSurvivesFourDeathsOfItsServer` shows the gap. `TestAnUploadThatIsBeingCompletedIsNeverReportedLost` in `store` holds that no round is withdrawn.
+**Test.** `TestGapAnUploadDoesNotSurviveFourDeathsOfItsServer` shows the gap. `TestAnUploadThatIsBeingCompletedIsNeverReportedLost` in `store` holds that no round is withdrawn.
 
 **Cost.** None.
