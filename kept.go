@@ -7,6 +7,7 @@ import (
 	"math/big"
 	"reflect"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 	"time"
@@ -143,7 +144,10 @@ func flatten(t reflect.Type, index []int, within []reflect.Type) (fields []refle
 func tagOf(f reflect.StructField) string { return cmp.Or(f.Tag.Get("cbor"), f.Tag.Get("json")) }
 
 func nameInTag(f reflect.StructField) string {
-	name, _, _ := strings.Cut(tagOf(f), ",")
+	name, options, _ := strings.Cut(tagOf(f), ",")
+	if n, err := strconv.Atoi(name); err == nil && slices.Contains(strings.Split(options, ","), "keyasint") {
+		return strconv.Itoa(n) // "01" is the same key as "1".
+	}
 	return name
 }
 
