@@ -39,8 +39,14 @@ func Encode(value any) []byte {
 	return data
 }
 
-func encode(value any) ([]byte, error) {
-	data, err := encoder.Marshal(value)
+func encode(value any) (data []byte, err error) {
+	defer func() {
+		// A struct that embeds a pointer to a time, say, has that type's methods, and a new one has a nil there.
+		if p := recover(); p != nil {
+			err = Fatal(fmt.Errorf("a value of type %T cannot be encoded and decoded: if a struct in it embeds a pointer, give that field a name (%v)", value, p))
+		}
+	}()
+	data, err = encoder.Marshal(value)
 	if err == nil {
 		err = checkKept(reflect.ValueOf(value))
 	}

@@ -183,6 +183,14 @@ func TestEncodeRefusesAStructOfWhichNothingWouldBeKept(t *testing.T) {
 	}
 }
 
+func TestAStructThatEmbedsAPointerToATimeFailsTheJobWithASentence(t *testing.T) {
+	type stamped struct{ *time.Time }
+	failWith(t, locksteptest.Run(t, once(func(ctx context.Context, r *lockstep.Round) error {
+		_, err := lockstep.Broadcast(ctx, r, 0, stamped{new(time.Now())})
+		return err
+	}), locksteptest.Options{Ranks: 2}), "failed", "give that field a name")
+}
+
 // comesBack reports whether a value is decoded as it was encoded, and fails the test if it changes silently.
 func comesBack[T any](t *testing.T, value T) (back bool) {
 	t.Helper()
@@ -228,6 +236,10 @@ func TestAValueThatWouldChangeIsRefusedAndNoOther(t *testing.T) {
 			big.Int
 			Count int
 		}
+		byNumber struct {
+			A int `cbor:"1,keyasint"`
+			B int `cbor:"01,keyasint"`
+		}
 		key     struct{ Shown, hidden int }
 		Chained struct {
 			*Chained
@@ -244,6 +256,7 @@ func TestAValueThatWouldChangeIsRefusedAndNoOther(t *testing.T) {
 		comesBack(t, joined{Variant{7, 100}, &Sample{7, 30}}),
 		comesBack(t, []shadowing{{}, {Variant{7, 100}, "a"}}),
 		comesBack(t, map[int]*tagged{1: {1, 2}}),
+		comesBack(t, byNumber{1, 2}),
 		comesBack(t, stamped{at, 3}),
 		comesBack(t, counted{*big.NewInt(9), 3}),
 		comesBack(t, map[key]int{{1, 1}: 1, {1, 2}: 2}),

@@ -79,3 +79,14 @@ func TestAnOutputInAnInputIsRefusedHoweverABucketsKeyIsSpelt(t *testing.T) {
 		}
 	}
 }
+
+// This known issue is expected to fail.
+func TestGapAGlobThatFindsOnlyALateRanksOutputIsNotRefused(t *testing.T) {
+	dir, table := t.TempDir(), rowsOf(100, unique).write(t)
+	must(t, os.Rename(filepath.Join(table, "000000000.parquet"), filepath.Join(table, "part-00012-a.parquet")))
+	must(t, os.Rename(table, filepath.Join(dir, "in")))
+	args, _ := json.Marshal(Args{Left: dir + "/*/part-00012-*.parquet", Right: dir + "/in", On: []string{"key"}})
+	if _, err := Program.Plan(t.Context(), &lockstep.Saved{Args: args, Out: dir + "/out", Ranks: 16, Limits: lockstep.Limits{Memory: gib}}); err != nil {
+		t.Errorf("this gap has closed, so take it off the known issues: %v", err)
+	}
+}

@@ -119,6 +119,10 @@ Each says what was true when it was written. [docs/](../docs) says what is true 
 - [distributed-rivals](distributed-rivals.md): how Spark and Daft are tuned and timed; Daft builds on whichever table is named first.
 - [report-page](report-page.md): at most 125 lines, each with its fastest and slowest rank, and no script.
 
+## Correctness before speed
+
+- [cost-of-the-fixes](cost-of-the-fixes.md): the rounds take as long as before, but reading the output back more than doubles the slice's time.
+
 ## Bugs
 
 An entry for each bug that was found after b816a44, most of them by an independent review. Those still open are among the [known issues](../README.md#known-issues).
@@ -137,6 +141,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [batch-changed-after-send](bug-batch-changed-after-send.md): A step that reused a batch's memory got a wrong answer if the batch was for its own rank or went through the store.
 - [bit-flipped-in-a-staged-part](bug-bit-flipped-in-a-staged-part.md): A bit that changed in a staged part on the server's disk was committed with status 0.
 - [caught-timeout-shifts-answers](bug-caught-timeout-shifts-answers.md): After a caught alarm, each Python collective gave the answer of the one before.
+- [clean-run-replaces-a-healthy-worker](bug-clean-run-replaces-a-healthy-worker.md): A join with no fault replaced healthy workers as "far slower than the other workers".
 - [column-names-that-are-not-utf8](bug-column-names-that-are-not-utf8.md): Two columns whose names differed only in bytes that are not UTF-8 became one.
 - [completion-fails-for-good](bug-completion-fails-for-good.md): An upload whose completion the store always answered with 500 failed every resume.
 - [cut-replies-withdraw-saved-rounds](bug-cut-replies-withdraw-saved-rounds.md): A reply that broke off was taken for a checkpoint that was cut short, and a saved round was withdrawn.
@@ -168,10 +173,13 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [filter-makes-the-larger-table-the-build](bug-filter-makes-the-larger-table-the-build.md): A join that worked failed for want of memory once a filter dropped 5% of it.
 - [filter-that-is-not-utf8](bug-filter-that-is-not-utf8.md): A filter in Latin-1 was silently changed on its way to the workers.
 - [filter-whose-first-rows-pass](bug-filter-whose-first-rows-pass.md): A join was refused for a table that fitted, because the first rows of its files passed the filter.
+- [finished-job-interrupted-again](bug-finished-job-interrupted-again.md): A command that was run again on its finished job had status 1 if it was interrupted, and 2 with a lower --max-cost.
 - [frozen-worker-with-auto-workers](bug-frozen-worker-with-auto-workers.md): With --workers auto, one frozen worker stalled a small job for its whole lifetime.
 - [gateway-404-keeps-the-earlier-success](bug-gateway-404-keeps-the-earlier-success.md): A gateway's 404 to a `HEAD` left the earlier `_SUCCESS` standing over the files that replaced its own.
 - [grid_short_row_hop_limit](bug-grid_short_row_hop_limit.md): On a grid with a short last row, some frames were dropped every time although every route was up.
 - [hang-timeout-forbids-resume](bug-hang-timeout-forbids-resume.md): A Python job that failed for its `--hang-timeout` could not be resumed with a longer one.
+- [healthy_workers_replaced](bug-healthy_workers_replaced.md): The simulator allowed one wrong verdict on a straggler in 250 seeds.
+- [hellos-grow-with-the-ranks](bug-hellos-grow-with-the-ranks.md): Every worker's hello carried a revocation for every rank that had been replaced in its life.
 - [hot_key_batch_over_limit](bug-hot_key_batch_over_limit.md): A hot key failed every attempt of a shuffle from about 1,008 ranks.
 - [hot-key-first-is-refused](bug-hot-key-first-is-refused.md): A join of 37.6 million rows was refused as one of tens of billions.
 - [input-rewritten-same-time](bug-input-rewritten-same-time.md): An input that was rewritten in place with the same size and time passed for the old one.
@@ -210,6 +218,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [nested-outputs-at-once](bug-nested-outputs-at-once.md): Two jobs, one in a partition of the other, both succeeded if the inner one was slow to plan.
 - [newest-entry-lost-in-a-takeover](bug-newest-entry-lost-in-a-takeover.md): After the loss of the log's newest entry, a new coordinator and its workers waited for each other.
 - [notes-change-on-the-way](bug-notes-change-on-the-way.md): A plan's notes had other types after a takeover, and the report rounded large integers.
+- [nothing-judged-the-order-of-syncs](bug-nothing-judged-the-order-of-syncs.md): No test failed if a directory was synced too early, or one of its syncs was left out.
 - [one_sided_route_never_gets_a_relay](bug-one_sided_route_never_gets_a_relay.md): A pair with a route in one direction only never got a tunnel for the other.
 - [opposite_directions](bug-opposite_directions.md): Ranks that disagreed on who sends and who receives waited until the round timed out.
 - [out-not-utf8](bug-out-not-utf8.md): A job whose output location was not UTF-8 wrote to another directory, and succeeded.
@@ -238,6 +247,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [publishing-ignores-the-round-timeout](bug-publishing-ignores-the-round-timeout.md): A job whose files the store would not publish went on for twenty coordinators, whatever its timeout.
 - [python-args-that-are-not-utf8](bug-python-args-that-are-not-utf8.md): A Python program's arguments were changed if they were not UTF-8.
 - [python-source-pins-the-machine](bug-python-source-pins-the-machine.md): A Python program that touched sys.path had whole folders of the machine hashed as its source.
+- [queued-data-starves-the-control-connection](bug-queued-data-starves-the-control-connection.md): On links of 350 kbit/s or less, healthy workers are replaced as "stopped answering" or "stopped running".
 - [quota-asked-of-one-host](bug-quota-asked-of-one-host.md): A replacement waited for a place on its own lab host while another host had one.
 - [redeploy-in-mid-job](bug-redeploy-in-mid-job.md): After a deployment in mid-job, a replacement ran the new code beside the old workers.
 - [redo-forgotten-in-a-takeover](bug-redo-forgotten-in-a-takeover.md): A new coordinator dropped a worker's call for a redo, and the job stood still.
@@ -252,10 +262,12 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [relay-names-resolved-by-the-rendezvous](bug-relay-names-resolved-by-the-rendezvous.md): Workers were given relay addresses that only the rendezvous could reach.
 - [rendezvous_max_workers](bug-rendezvous_max_workers.md): A rendezvous with `--max-workers 4` served only three workers.
 - [replaced-worker-gets-its-rank-back](bug-replaced-worker-gets-its-rank-back.md): A worker that had been replaced got its rank back from the next coordinator.
+- [report-forgets-replacements-in-a-takeover](bug-report-forgets-replacements-in-a-takeover.md): A report leaves out the deaths and replacements that a lost coordinator had not logged.
 - [resume-refused-after-a-rollback](bug-resume-refused-after-a-rollback.md): A job that was stopped after a rollback could not be resumed, since its own visible files were taken for a stranger's.
 - [rollback-missing-from-the-events](bug-rollback-missing-from-the-events.md): The events could show saved rounds run again with no rollback to explain it.
 - [rollback_with_a_changed_plan](bug-rollback_with_a_changed_plan.md): A Plan that changed what it was given changed the plan that a rollback ran.
 - [rounds_shrink_for_ever](bug-rounds_shrink_for_ever.md): Rounds shrank to one row a rank, and the job neither finished nor failed.
+- [rounds-that-are-mostly-loading](bug-rounds-that-are-mostly-loading.md): Rounds that were nearly all loading grew by only 18% each, and each cost another load.
 - [save-needs-five-times-the-state](bug-save-needs-five-times-the-state.md): Saving a Python state of half of r.memory killed every worker.
 - [saves-before-a-milestone](bug-saves-before-a-milestone.md): State that a step saved before a milestone was lost if its worker died.
 - [schema-fuzz-test](bug-schema-fuzz-test.md): The fuzz test of Arrow schemas failed by its own mistake.
@@ -276,10 +288,12 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [spark-skips-a-copying-partition](bug-spark-skips-a-copying-partition.md): Spark skipped a partition whose value ends in `._COPYING_`.
 - [spawned-processes-cannot-import](bug-spawned-processes-cannot-import.md): A Python step could not give its functions to processes that were not forked.
 - [staged-success-is-lost](bug-staged-success-is-lost.md): A job failed if the store lost the staged upload of `_SUCCESS`.
+- [stalled-success-outlives-a-rollback](bug-stalled-success-outlives-a-rollback.md): On versitygw, a `_SUCCESS` from before a rollback could appear over the files that replaced its own.
 - [standby-restarts-a-job-stopped-in-an-outage](bug-standby-restarts-a-job-stopped-in-an-outage.md): A standby finishes a job that Ctrl-C has stopped, if both the coordinator and the store were away.
 - [standby-restarts-a-stopped-job](bug-standby-restarts-a-stopped-job.md): A standby ran and committed a job that Ctrl-C had stopped.
 - [standby-takes-the-job-from-a-live-coordinator](bug-standby-takes-the-job-from-a-live-coordinator.md): A standby took the job from a coordinator that had just taken over, and the command reported a failure while the job committed.
 - [state_name_not_utf8](bug-state_name_not_utf8.md): State under a name that was not UTF-8 was saved, and then not found.
+- [status-finds-no-job-during-an-overwrite](bug-status-finds-no-job-during-an-overwrite.md): `status` said that there was no job in a location that held a committed output.
 - [status-misreports-a-finished-job](bug-status-misreports-a-finished-job.md): status gave a job's time wrongly after takeovers, and called a finished job with a gap in its log unfinished.
 - [status-of-deleted-files](bug-status-of-deleted-files.md): `status` said that a job had succeeded although its files were gone.
 - [store-hangs-up-rows-skipped](bug-store-hangs-up-rows-skipped.md): A connection that the store closed was taken for the end of the rows, and the round was saved without them.
@@ -289,6 +303,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [submitter-deadlocks-in-a-takeover](bug-submitter-deadlocks-in-a-takeover.md): The command hung for good, deaf to Ctrl-C, if many events came while it started a coordinator.
 - [success-alone-in-an-emptied-location](bug-success-alone-in-an-emptied-location.md): `_SUCCESS` can appear alone in an S3 location that has just been emptied.
 - [success-is-not-synced-after-a-takeover](bug-success-is-not-synced-after-a-takeover.md): A job was reported committed although nobody had synced its `_SUCCESS`.
+- [successor-uses-up-an-inventory](bug-successor-uses-up-an-inventory.md): On versitygw, one emptying just after a takeover could leave a location refused for good.
 - [takeover_before_roster](bug-takeover_before_roster.md): After a takeover, a first roster that could not fill kept its workers waiting for 20 minutes.
 - [takeover-by-another-version](bug-takeover-by-another-version.md): A coordinator of another version took a job over, and planned for the old version's workers.
 - [usurped-job-goes-back](bug-usurped-job-goes-back.md): A job that had lost its location took its missing checkpoints for damage, and ran its saved rounds again.

@@ -11,3 +11,5 @@
 **Cost.** A value with an interface or a time in it is walked once more, and one of those structs is encoded twice and decoded once. For other types the check is now made once, and not on every call.
 
 **Review.** Two more structs lost fields silently: one that embeds a pointer to its own type, and one that embeds an unexported type which is no struct and has an encoding of its own. Both are now encoded on trial too, and are in the same test.
+
+A second review found that the keys `"1,keyasint"` and `"01,keyasint"` hid each other unnoticed; they now count as one name. And the trial panicked on a struct that embeds a pointer to a time, which never could be decoded. That now gets a sentence: `TestAStructThatEmbedsAPointerToATimeFailsTheJobWithASentence`.

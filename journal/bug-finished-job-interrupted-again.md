@@ -9,3 +9,5 @@
 **Test.** `TestAFinishedJobHasSucceededWhateverEndsItsCommand` at the root.
 
 **Cost.** Such a run reads the location once more, for up to 3 s. If that is too short, as it may be for inputs that take longer to list, the status is still 1.
+
+**Open.** If the interrupt comes while the program is being built, or the inputs take over 3 s to list, the command cannot tell whose output it is, and exits with 1. `finished-job-interrupted-while-it-lists.py` in `test/known` shows it. No fix was tried.

@@ -15,3 +15,5 @@
 The fix also made JSON of notes such as a `map[int]int32` or a `[][]int`, which had kept their types in a job without a takeover. Slices, and maps by `string`, `int` or `int64`, of any basic type or time now keep theirs, also with one more slice or map by string inside. So does a nil map. To register them takes about 10 ms, once in a process that reads or writes a plan.
 
 A second review found that a note lost its type if it held an empty slice or a nil map further down, since gob does not tell empty from nil. The note's JSON, which does, is now decoded over the gob. Below an `any`, such a note still has JSON's types. The test of a plan's notes has both kinds.
+
+**Open.** A note of a type that is not registered with gob, or with an empty slice under an `any`, comes back with JSON's types, with or without a fault. `TestGapSomeNotesComeBackWithTheTypesOfJSON` in `internal/joblog` shows it.

@@ -9,3 +9,5 @@
 **Test.** `TestBadInputIsRefusedByName` in `join`, with three globs that are refused and two that are not.
 
 **Cost.** None. A glob that picks only later ranks or rounds, or a part of the job's random id, is still not seen to match.
+
+**Open.** `TestGapAGlobThatFindsOnlyALateRanksOutputIsNotRefused` shows that. Refusing every glob that could match some name would refuse exact jobs, such as one on `*2024*.parquet`, which a job's id can match.

@@ -1,0 +1,20 @@
+# What the fixes after b816a44 cost
+
+`bench/run --repeats 1 slice:flat partitioned:sorted-flat` ran on b816a44 and on 6637674 in turn, three times each, on an idle machine of 32 cores. Every answer was verified.
+The figures are medians, with their ranges.
+
+| | b816a44 | 6637674 |
+|---|---|---|
+| The slice, seconds | 12.1 (12.0 to 13.8) | 31.8 (30.9 to 32.0) |
+| of which the rounds' work | 9.9 (9.1 to 11.2) | 9.8 (9.7 to 10.3) |
+| Requests for each worker | 31 | 150 |
+| A sorted join of 100M rows on 8 workers, seconds | 8.7 (8.6 to 8.7) | 16.2 (15.5 to 17.5) |
+
+The rounds take as long as before. What grew is the time outside them, and the reads: the coordinator now reads every output file back before `_SUCCESS`, in order to
+[find damage on the store's disk](bug-bit-flipped-in-a-staged-part.md). It does so on every S3 server but Amazon's, and the benchmarks' server is not Amazon's, although it is given S3's delays and limits.
+We have not timed the same commit without that step, so the figures do not show what Amazon's S3 would take.
+
+The output grew too. With 5M rows, `nightly`'s went from 252 MB to 268 [for fastparquet's sake](bug-fastparquet-misreads-the-default-output.md), and then to 301
+once [every lookup kept its table's order](bug-sorted-by-day-loses-its-order.md). That last change came after 6637674, so the times above are without it.
+
+Each bug's entry has its own costs.
