@@ -205,6 +205,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [long_round_times_out](bug-long_round_times_out.md): A round that was too long for any worker timed out instead of being planned again.
 - [long-welcome-is-taken-for-a-freeze](bug-long-welcome-is-taken-for-a-freeze.md): A worker that needed more than 3 s to read its Welcome was replaced as frozen.
 - [lossy-worker-stalls-a-program](bug-lossy-worker-stalls-a-program.md): A worker that lost half of its packets stalled a Python program until the end of its life.
+- [lossy-worker-taken-for-frozen](bug-lossy-worker-taken-for-frozen.md): A worker that lost a fifth of its packets was now and then replaced as one that had "stopped running".
 - [lost-commit-entry-destroys-the-output](bug-lost-commit-entry-destroys-the-output.md): A finished job whose log had lost its last entry destroyed its own output when its command was run again.
 - [lost-commit-entry-doubles-rows](bug-lost-commit-entry-doubles-rows.md): If the store lost the entry that commits, the last round's rows were published twice.
 - [many-collectives-exhaust-memory](bug-many-collectives-exhaust-memory.md): A round of very many collectives had its workers killed for their memory.
