@@ -8,4 +8,6 @@
 
 **Test.** `TestWhoeverResumesAJobReplacesItsDamagedSuccess` in `internal/location`.
 
+**Review.** A coordinator that found `_SUCCESS` there only as it published its own still compared just the id and the files. It now replaces a damaged one too: `TestAFasterCoordinatorsDamagedSuccessIsReplaced`.
+
 **Cost.** The manifest is encoded again when a finished job is looked at.

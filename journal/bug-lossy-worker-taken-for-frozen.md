@@ -10,6 +10,9 @@ With 30% loss, the failure detector evicted the worker in 8 of 20 jobs without e
 
 **Test.** `TestALostHeartbeatIsResentWithoutBackingOff` in `internal/worker`.
 
+**Review.** Where BBR is the default, the kernel refuses CUBIC to a process without privileges, so the fix did nothing for one. It then asks for Reno, which anybody may have:
+`TestAProcessWithoutPrivilegesResendsSteadilyToo` in `internal/proto/control`. A kernel that refuses these options altogether backs off as before.
+
 **Cost.** A few more packets to an end that has gone.
 
 **Tries that failed.** Linear timeouts alone. Capping the wait at a second helped less: silences of over 2.5 s remained.

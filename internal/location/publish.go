@@ -300,6 +300,15 @@ func (o *Owner) publishSuccess(ctx context.Context, log *joblog.History, success
 	} else if err = o.discardHiddenSuccesses(ctx, log); err == nil {
 		err = o.withInventory(ctx, log, []store.Staged{success}, publish)
 	}
+	if errors.Is(err, store.ErrExists) { // Another of the job's coordinators may have been faster, and have died over a damaged one.
+		c, listing := list(ctx, o.Store)
+		if listing != nil {
+			return listing
+		}
+		if c.spoilt(log) {
+			err = fmt.Errorf("%s: %w", o.Store.URL(SuccessKey), store.ErrDamaged)
+		}
+	}
 	if errors.Is(err, store.ErrDamaged) {
 		return cmp.Or(o.removeDamagedSuccess(ctx, log, success), err)
 	}

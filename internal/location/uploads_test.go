@@ -44,6 +44,12 @@ func (f *fragile) Publish(ctx context.Context, s store.Staged) error {
 	case f.harms(s.Key, "damaged, and visible"):
 		f.Put(ctx, s.Key, []byte("z"))
 		return store.ErrDamaged
+	case f.harms(s.Key, "another coordinator's came first, with a damaged total"):
+		f.Store.Publish(ctx, s)
+		text, _ := f.Get(ctx, s.Key)
+		text[bytes.Index(text, []byte(`"rows": `))+len(`"rows": `)] ^= 1
+		f.Put(ctx, s.Key, text)
+		return store.ErrExists
 	}
 	return f.Store.Publish(ctx, s)
 }
@@ -58,6 +64,22 @@ func TestASuccessThatIsLostOrDamagedIsStagedAgain(t *testing.T) {
 				})
 			})
 		}
+	}
+}
+
+func TestAFasterCoordinatorsDamagedSuccessIsReplaced(t *testing.T) {
+	for _, b := range []backend{modelOfS3, realDirectory} {
+		simulate(t, b, 0, func(w *world) {
+			// The process has the store to itself, since the world would not let the damage pass.
+			p := w.finish("job", false)
+			right, _ := w.store.Get(w.Context(), location.SuccessKey)
+			w.store.Remove(w.Context(), []string{location.SuccessKey})
+			next := &process{Store: &fragile{w.store, "another coordinator's came first, with a damaged total", 1}, name: "next"}
+			err := next.takeOver(w.Context(), p.job)
+			if now, _ := w.store.Get(w.Context(), location.SuccessKey); err != nil || !bytes.Equal(now, right) {
+				w.violate("the job ends with %v, and _SUCCESS is %s", err, now)
+			}
+		})
 	}
 }
 

@@ -14,9 +14,9 @@ func TestALostHeartbeatIsResentWithoutBackingOff(t *testing.T) {
 	t.Parallel()
 	_, conn, coordinator := dialFakeCoordinator(t)
 	defer conn.tcp.Close()
-	dropAll := &unix.SockFprog{Len: 1, Filter: &unix.SockFilter{Code: unix.BPF_RET | unix.BPF_K}}
 	it.Must(coordinator.NetConn().(*net.TCPConn).SyscallConn()).Control(func(fd uintptr) {
-		if err := unix.SetsockoptSockFprog(int(fd), unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, dropAll); err != nil {
+		// This drops every packet, and unlike a filter needs no privilege.
+		if err := unix.SetsockoptInt(int(fd), unix.IPPROTO_IP, unix.IP_MINTTL, 255); err != nil {
 			t.Fatal(err)
 		}
 	})
