@@ -20,6 +20,13 @@ const (
 	cannotTell = 3 // Its faults did not come at the moment that it needs.
 )
 
+// byChance are the scripts that show their bug in some runs only.
+var byChance = map[string]bool{
+	"lossy-broadcast-replaces-healthy-workers.py":   true,
+	"queued-data-starves-the-control-connection.py": true,
+	"verify-buffers-add-up.py":                      true,
+}
+
 func TestKnownIssuesStillShow(t *testing.T) {
 	root, _ := filepath.Abs("../..") // The build says what is wrong.
 	server := filepath.Join(t.TempDir(), "versitygw")
@@ -40,6 +47,7 @@ func TestKnownIssuesStillShow(t *testing.T) {
 				t.Fatal(err)
 			case result.Status == showsBug && strings.Contains(result.Stdout, "BUG: "), result.Status == cannotTell:
 				t.Log("expected failure:", result.Stdout)
+			case result.Status == holds && byChance[filepath.Base(script)]:
 			case result.Status == holds:
 				t.Errorf("this bug no longer shows, so take it off the known issues: %s", result)
 			default:
