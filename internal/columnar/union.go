@@ -60,7 +60,7 @@ func Unite(files []TablePart) (_ *Schema, conflicts []error, err error) {
 			if !f.AllNull(field) || !valued[place].null && valued[place].form() == Value {
 				continue
 			}
-			if wider, err := unite(table.children[place], own.children[field], ""); err == nil {
+			if wider, err := unite(table.children[place], own.children[field], pathOf("", own.children[field])); err == nil {
 				table.children[place] = wider.withTypesOf(valued[place])
 			}
 		}
@@ -104,6 +104,9 @@ func blame(earlier []TablePart, f TablePart, column string, withAll error) error
 	}
 	return fmt.Errorf("the schemas of %s and the files before it differ: %w", f.Name, withAll)
 }
+
+// pathOf is never empty, since that is the path of the root, whose children alone may be left in conflict.
+func pathOf(prefix string, n *node) string { return cmp.Or(prefix+n.Name, "(no name)") }
 
 // unite returns a node that can hold the values of both. It changes neither.
 func unite(a, b *node, path string) (*node, error) {
@@ -184,7 +187,7 @@ func (n *node) uniteChildren(b *node, path string) error {
 			continue
 		}
 		shared[place] = true
-		united, err := unite(n.children[place], child, path+child.Name)
+		united, err := unite(n.children[place], child, pathOf(path, child))
 		if err != nil {
 			united = n.children[place].conflicted(err)
 		}

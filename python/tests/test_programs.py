@@ -146,6 +146,10 @@ def test_a_job_keeps_the_source_that_it_was_submitted_with(run):
         ("r.write({'id': [2**53 + 1 if r.rank else 0.5]})", "column id as int64"),
         ("import decimal; r.write({'d': [decimal.Decimal('0.1250' if r.rank else '1.25')]})", "column d as decimal"),
         ("import decimal; r.write({'d': [decimal.Decimal('-10.0' if r.rank else '1.25')]})", "column d as decimal"),
+        (
+            "import pyarrow as a; r.write({'d': a.array([382], a.decimal128(19, 16) if r.rank else a.decimal32(9, 1))})",
+            "column d as decimal",
+        ),
         ("r.write({'v': [[] if r.rank else 'text']})", "no such column"),
         ("import numpy; r.write({'m': [[{'n': 128 if r.rank else numpy.int8(1)}]]})", "column m.element.n as int64"),
         ("import numpy; r.write({'t': numpy.array([1], 'M8[ns]' if r.rank else 'M8[us]')})", "column t as timestamp"),

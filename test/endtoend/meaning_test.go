@@ -131,6 +131,13 @@ func TestAFileWithNoRowsAddsMembersButChangesNoType(t *testing.T) {
 	c.wantValues(c.succeeds(), "year(s.until[1]) || typeof(s.added)", "9999INTEGER")
 }
 
+func TestAFileWithNoRowsMayHaveOtherTypesInsideAColumn(t *testing.T) {
+	c := newTableTrial(t, false)
+	c.put("a.parquet", "i AS k, [7] AS l, {a: 8} AS s, MAP {1: 9} AS m")
+	write(t, c.Left+"/b.parquet", "SELECT 1::BIGINT AS k, ['x'] AS l, {a: 'x', b: 1} AS s, MAP {'x': 1} AS m WHERE false")
+	c.wantValues(c.succeeds(), "concat(l[1], s.a, m[1])", "789")
+}
+
 // respell replaces some bytes of a file, as DuckDB writes only UTF-8.
 func respell(t *testing.T, path string, pairs ...string) {
 	data, err := os.ReadFile(path)

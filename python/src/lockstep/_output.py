@@ -16,7 +16,7 @@ from lockstep._arrow import Path
 from lockstep._keys import DIGITS
 from lockstep._worker import Data, Part
 
-DIGITS_OF_AN_INTEGER, MOST_DIGITS = 20, 76
+DIGITS_OF_AN_INTEGER, DIGITS_OF_32_BITS, MOST_DIGITS = 20, 9, 76
 NUMBERS = [pa.type_for_alias(name) for name in ("i1", "i2", "i4", "i8", "u1", "u2", "u4", "u8", "f4", "f8")]
 
 
@@ -165,6 +165,8 @@ def _holds(wide: pa.DataType, t: pa.DataType, fits: int, digits: tuple[int, int]
         return bool(wide.precision - wide.scale >= DIGITS_OF_AN_INTEGER)
     if both(types.is_decimal):
         before, after = digits or (t.precision - t.scale, t.scale)
+        if wide.bit_width == pa.int32().bit_width and (before or after) and before + t.scale > DIGITS_OF_32_BITS:
+            return False  # pyarrow narrows such values before it rescales them, and reads them as 0.
         return bool(wide.scale >= after and wide.precision - wide.scale >= before)
     if both(types.is_time):
         return DIGITS[wide.unit] >= DIGITS[t.unit]
