@@ -160,6 +160,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [doubled-slash-replaces-input](bug-doubled-slash-replaces-input.md): A job replaced its own input if the output's URL had a doubled slash.
 - [dry-run-setting-passes-for-a-join](bug-dry-run-setting-passes-for-a-join.md): Python's join returned a result although a setting had made it a dry run.
 - [edited-module-not-noticed](bug-edited-module-not-noticed.md): After an edit of a Python program's module, the old answer was reported as the new job's.
+- [empty-file-blanks-a-nested-column](bug-empty-file-blanks-a-nested-column.md): A file with no rows, and another type inside a list, map or struct, turned the other files' values into NULLs.
 - [empty-table-replanned](bug-empty-table-replanned.md): A join against an empty table crashed every worker once its round was planned again.
 - [encode_loses_fields](bug-encode_loses_fields.md): Encode dropped exported fields without a word.
 - [escaped-default-partition](bug-escaped-default-partition.md): An escaped `__HIVE_DEFAULT_PARTITION__` was read as NULL, although the escape marks it as a string.
@@ -220,6 +221,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [newest-entry-lost-in-a-takeover](bug-newest-entry-lost-in-a-takeover.md): After the loss of the log's newest entry, a new coordinator and its workers waited for each other.
 - [notes-change-on-the-way](bug-notes-change-on-the-way.md): A plan's notes had other types after a takeover, and the report rounded large integers.
 - [nothing-judged-the-order-of-syncs](bug-nothing-judged-the-order-of-syncs.md): No test failed if a directory was synced too early, or one of its syncs was left out.
+- [null-member-changes-the-unit](bug-null-member-changes-the-unit.md): A nested column that is all NULL in one file can make another file's timestamps unreadable.
 - [one_sided_route_never_gets_a_relay](bug-one_sided_route_never_gets_a_relay.md): A pair with a route in one direction only never got a tunnel for the other.
 - [opposite_directions](bug-opposite_directions.md): Ranks that disagreed on who sends and who receives waited until the round timed out.
 - [out-not-utf8](bug-out-not-utf8.md): A job whose output location was not UTF-8 wrote to another directory, and succeeded.
@@ -312,4 +314,5 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [verify-long-list-kills-workers](bug-verify-long-list-kills-workers.md): `verify --workers` lost its workers to a page that none could hold.
 - [verify-memory-grows-with-the-filter](bug-verify-memory-grows-with-the-filter.md): `verify` needed 8 bytes a row for every comparison in a filter.
 - [wide-keys-overflow-four-times](bug-wide-keys-overflow-four-times.md): A job with many keys that were heavy in bytes failed at its fourth build.
+- [wide-table-kills-small-workers](bug-wide-table-kills-small-workers.md): A table of 300 columns kills workers of 96 MiB, and the job is not refused.
 - [write-from-a-late-thread-is-lost](bug-write-from-a-late-thread-is-lost.md): A file that a Python thread wrote after its step had returned could be lost.
