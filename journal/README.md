@@ -309,6 +309,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [successor-uses-up-an-inventory](bug-successor-uses-up-an-inventory.md): On versitygw, one emptying just after a takeover could leave a location refused for good.
 - [takeover_before_roster](bug-takeover_before_roster.md): After a takeover, a first roster that could not fill kept its workers waiting for 20 minutes.
 - [takeover-by-another-version](bug-takeover-by-another-version.md): A coordinator of another version took a job over, and planned for the old version's workers.
+- [two-slow-workers-of-four-are-kept](bug-two-slow-workers-of-four-are-kept.md): Two workers of four on very slow links are never replaced, and the round can time out.
 - [usurped-job-goes-back](bug-usurped-job-goes-back.md): A job that had lost its location took its missing checkpoints for damage, and ran its saved rounds again.
 - [verify-keeps-stale-report](bug-verify-keeps-stale-report.md): verify and gen left an earlier --report in place unless they had --workers.
 - [verify-long-list-kills-workers](bug-verify-long-list-kills-workers.md): `verify --workers` lost its workers to a page that none could hold.

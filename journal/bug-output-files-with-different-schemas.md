@@ -15,3 +15,5 @@
 Decimals were refused by their declared digits, so that 1.500 could not follow 1.25. A file now says how many digits its values need. The same two tests have the cases. That first let a decimal32 take a wider file's long decimals, which pyarrow reads as 0. Those are refused again.
 
 **Open.** Two things are left. A column that has fractions as floats in one file and as decimals in another fails the job, even if the values are such as 0.5 and read back exactly: readers round differently between the two, so it is not known which values do. And the layouts that Parquet stores alike are not compared. An output is committed whose first file has fixed-size lists and a later one lists of other sizes, or which has string views in one file and a dictionary in another. The values are right and DuckDB reads them, but pyarrow raises.
+
+Two more outputs that b816a44 committed exactly now fail, and no fix was tried: a decimal32 before small decimals of a finer scale, and a decimal with under 20 digits before the point before an int32. Each has a script in `test/known`.
