@@ -71,7 +71,7 @@ func (m *Machine) QuotaChecked(r wire.Rank, atQuota bool) {
 
 func (m *Machine) invoke(r wire.Rank) {
 	s := &m.ranks[r]
-	if s.launches == maxLaunches || s.throttled && s.launches >= maxLaunchesAtQuota {
+	if s.launches == maxLaunches || s.throttled && s.launches >= maxLaunchesAtQuota && m.mayBeCutOff() {
 		m.noWorker(fmt.Sprintf("no worker came for rank %d in %d launches: check that workers can reach %v",
 			r, s.launches, m.config.Coordinators))
 		return
@@ -148,10 +148,14 @@ func (m *Machine) throttled() (ranks int) {
 	return ranks
 }
 
-// noWorker gives up on getting a worker. If there were workers and now there are
-// none, this coordinator's own link may be at fault, so it resigns instead of failing the job.
+// mayBeCutOff reports whether there were workers and now there are none.
+func (m *Machine) mayBeCutOff() bool {
+	return len(m.conns) == 0 && slices.ContainsFunc(m.ranks, func(s rankState) bool { return s.latest != 0 })
+}
+
+// noWorker gives up on getting a worker. If this coordinator's own link may be at fault, it resigns instead of failing the job.
 func (m *Machine) noWorker(reason string) {
-	if m.phase != over && len(m.conns) == 0 && slices.ContainsFunc(m.ranks, func(s rankState) bool { return s.latest != 0 }) {
+	if m.phase != over && m.mayBeCutOff() {
 		m.Resign()
 	}
 	m.fail(reason)

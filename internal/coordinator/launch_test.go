@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 	"testing"
@@ -10,8 +11,10 @@ import (
 	"lockstep/internal/proto/wire"
 )
 
+const resigned = "it resigned"
+
 // wait lets time go by on a platform that brings no worker for rank 1, and
-// returns how many launches that made and how the job ended.
+// returns how many launches that made and how the job or its coordinator ended.
 func (s harness) wait(d time.Duration, atQuota bool, answer error) (launches int, reason string) {
 	for end := s.now + d; s.now < end; {
 		s.pass(TickInterval, []Conn{1}, nil)
@@ -24,6 +27,8 @@ func (s harness) wait(d time.Duration, atQuota bool, answer error) (launches int
 			case Launch:
 				launches++
 				s.Launched(a.Rank, answer)
+			case Resign:
+				return launches, resigned
 			case End:
 				return launches, a.Failure.Reason
 			}
@@ -116,29 +121,57 @@ func TestARankOutlivesTenDeathsThoughNineComeBeforeTheHello(t *testing.T) {
 	}
 }
 
-func TestWorkersThatEachHoldTheQuotaAndNeverComeAreLaunchedSixTimes(t *testing.T) {
-	s, total := withVacancy(t), 0
-	for range 6 {
-		held, _ := s.wait(30*time.Second, true, nil)
-		freed, reason := s.wait(time.Second, false, nil)
-		if total += held + freed; reason != "" {
-			if total != 6 || !strings.Contains(reason, "check that workers can reach") {
-				t.Errorf("%d launches, ended for %q", total, reason)
-			}
-			return
-		}
-	}
-	t.Errorf("still waiting after %d launches", total)
+// lacking is a coordinator with one vacant rank, and the end that it comes to if no worker does.
+type lacking struct {
+	harness
+	launchesAtQuota int
+	end             string
 }
 
-// This known issue is expected to fail. Without its wait for the quota, launches go on for 95 s.
-func TestGapOneWaitForTheQuotaEndsARanksLaunchesAfterAMinute(t *testing.T) {
-	s := withVacancy(t)
-	if _, reason := s.wait(50*time.Second, false, nil); reason != "" {
-		t.Fatalf("ended early for %q", reason)
+func lackingCoordinators(t *testing.T) map[string]lacking {
+	const fails = "check that workers can reach"
+	alone, saved := newHarness(t, 1), newHarness(t, 1)
+	alone.Closed(1, true)
+	saved.finish(1)
+	saved.save()
+	return map[string]lacking{
+		"with a worker":     {withVacancy(t), maxLaunches, fails},
+		"that lost all":     {alone, 6, resigned},
+		"that has had none": {saved.takeOver(), maxLaunches, fails},
 	}
-	s.wait(10*time.Second, true, nil)
-	if _, reason := s.wait(15*time.Second, false, nil); !strings.Contains(reason, "in 6 launches") {
+}
+
+func TestWorkersThatEachHoldTheQuotaAndNeverComeEndTheJobOrItsCoordinator(t *testing.T) {
+	for name, s := range lackingCoordinators(t) {
+		total, reason := 0, ""
+		for try := 0; try < 2*maxLaunches && reason == ""; try++ {
+			var freed int
+			held, _ := s.wait(30*time.Second, true, nil)
+			freed, reason = s.wait(time.Second, false, nil)
+			total += held + freed
+		}
+		if total != s.launchesAtQuota || !strings.Contains(reason, s.end) {
+			t.Errorf("a coordinator %s: %d launches, ended for %q", name, total, reason)
+		}
+	}
+}
+
+func TestAWaitForTheQuotaDoesNotFailAJobSooner(t *testing.T) {
+	for full := 5 * time.Second; full <= 80*time.Second; full += 5 * time.Second {
+		for name, s := range lackingCoordinators(t) {
+			_, before := s.wait(full, false, nil)
+			_, during := s.wait(10*time.Second, true, nil)
+			_, after := s.wait(84*time.Second-full, false, nil)
+			if reason := cmp.Or(before, during, after); reason != "" && reason != resigned {
+				t.Errorf("a coordinator %s, at the quota from %v: ended for %q", name, full, reason)
+			}
+		}
+	}
+}
+
+// This known issue is expected to fail. A replacement would be launched ten times.
+func TestGapFourDeathsBeforeTheFirstHelloFailAJob(t *testing.T) {
+	if launches, reason := newEmptyHarness(t, 1).wait(2*time.Minute, false, nil); launches >= maxLaunches || !strings.Contains(reason, "no worker came for 1m") {
 		t.Error("this gap has closed, so take it off the known issues")
 	}
 }

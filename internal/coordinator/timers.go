@@ -24,7 +24,8 @@ const (
 	firstArrivalGrace = 10 * time.Second
 	// maxLaunches lets a rank lose as many workers before their hello as after it.
 	maxLaunches = maxDeaths
-	// maxLaunchesAtQuota is lower, since each worker that cannot reach us then holds up the next for half a minute.
+	// maxLaunchesAtQuota is when a coordinator that may be cut off resigns, since each worker that cannot reach
+	// it then holds up the next for half a minute. It never fails a job: so few launches can be over in a minute.
 	maxLaunchesAtQuota = 6
 	// rosterTimeout is how long a command's first workers may wait, at a cost, for the
 	// next of them. It counts from the last arrival, as Lambda starts only 100 a second.
