@@ -172,13 +172,22 @@ $(LOCALSTACK)/installed: test/s3server/localstack.txt
 	touch $@
 
 # Runs every fuzz target in turn. make test runs only their seeds.
+# Go now and then takes the end of -fuzztime for a failure, and then keeps quiet about an input that
+# it has just saved. So that failure is passed over if it is the only one and nothing has been saved.
 .PHONY: fuzz
 FUZZTIME := 1m
 
 fuzz:
+	mkdir -p build
 	grep -rEo --include='*_test.go' '^func Fuzz\w+' . | while IFS=': ' read -r file _ target; do \
 		echo $$file $$target; \
-		go test -C $$(dirname $$file) -run '^$$' -fuzz "^$$target\$$" -fuzztime $(FUZZTIME) -fuzzminimizetime 1s || exit 1; \
+		inputs=$$(dirname $$file)/testdata/fuzz/$$target; before=$$(ls $$inputs 2>&1); \
+		go test -C $$(dirname $$file) -run '^$$' -fuzz "^$$target\$$" -fuzztime $(FUZZTIME) -fuzzminimizetime 1s > build/fuzz.log 2>&1; \
+		status=$$?; cat build/fuzz.log; \
+		[ $$status = 0 ] && continue; \
+		[ "$$(sed -n '/^--- FAIL/,/^FAIL/p' build/fuzz.log | sed '1d;$$d')" = '    context deadline exceeded' ] || exit 1; \
+		[ "$$(ls $$inputs 2>&1)" = "$$before" ] || { echo "a failing input is new in $$inputs"; exit 1; }; \
+		echo "$$target has only reached its time limit"; \
 	done
 
 # Breaks each promise on purpose, and says which tests notice.

@@ -6,7 +6,7 @@
 
 **Fix.** The store has a new call, `CheckStaged`, and every file passes it before the earlier `_SUCCESS` goes. A directory hashes the file. S3 compares the parts' sizes and checksums, and since it shows an upload's bytes only once that is published, the earlier files there stay until the new ones have been published and checked.
 
-**Open.** On S3, damage that only reading back shows is found after the earlier `_SUCCESS` has gone, since the new files may not appear under it. The earlier files and a copy of that manifest stay. `TestGapOnS3TheEarlierSuccessGoesBeforeTheNewFilesAreReadBack` shows it.
+On S3, damage that only reading back shows is still found after the earlier `_SUCCESS` has gone. That is [a known issue of its own](bug-overwrite-withdraws-success-before-damage-shows.md).
 
 **Test.** `TestAnEarlierOutputStaysIfAStagedFileIsDamaged` and `TestEarlierFilesStayUntilTheNewOnesHaveBeenPublished` in `internal/location`. In `test/conformance`, "an upload is checked without appearing" and the tests of damaged files.
 

@@ -4,7 +4,7 @@
 
 **Cause.** A job counted as under way only once its present coordinator had saved a round, and a refusal by a worker or by the program's `Plan` was passed on as it was.
 
-**Fix.** Whether a job is under way is read from the log, so such a replacement costs only itself. `Machine.Fail` makes a failure of every refusal once a round has been saved. A job that is refused after it has claimed its location fails too, if it cannot store the report that gives the location back.
+**Fix.** Whether a job is under way is read from the log, so a worker that can have no direct link is replaced, as it is without a takeover. Both ends of such a pair may be. `Machine.Fail` makes a failure of every refusal once a round has been saved. A job that is refused after it has claimed its location fails too, if it cannot store the report that gives the location back.
 
 **Test.** `TestAReplacementThatCannotJoinTheMeshCostsOnlyItselfAfterATakeover` in internal/coordinator; `TestAJobThatHasSavedARoundIsNotRefused` and `TestAJobThatIsRefusedAfterItsClaimLeavesTheEarlierOneAsItWas` at the root.
 
