@@ -4,8 +4,8 @@
 
 **Cause.** Two fixes [to the launches](bug-storm-outlasts-the-round-timeout.md) together. Launches were 10 s apart, and a rank that had had to wait for the quota still got only six. Those ended after about 63 s, where they had taken 95.
 
-**Fix.** Giving up is one of two things. To resign early costs a takeover, and to resign late can cost the job. To fail early costs the job, and to fail late only time.
-So the limit of six holds only for a coordinator that would resign. Two waits of 10 s are never shorter than one of 20, whenever the quota is full, so no job fails sooner than it did at 20f2e1c.
+**Fix.** Giving up is one of two things. To resign early costs a takeover and [the launches that were left](bug-early-resignation-shortens-an-outage.md), and to resign late can cost the job. To fail early costs the job, and to fail late only time.
+So the limit of six holds only for a coordinator that would resign. Two waits of 10 s are never shorter than one of 20, whenever the quota is full, so no coordinator fails its job sooner than it did at 20f2e1c.
 
 The times in the table follow from the rules. The review's job, which is the second row, was also run at 20f2e1c, at ce8a612 and now.
 
@@ -19,7 +19,7 @@ The times in the table follow from the rules. The review's job, which is the sec
 | Each does so, and another is connected or none has been | Fails after 6 | The same | After 10 |
 | The first roster is not full | Fails or resigns after a minute | The same | The same |
 
-**Test.** `TestAWaitForTheQuotaDoesNotFailAJobSooner` and `TestWorkersThatEachHoldTheQuotaAndNeverComeEndTheJobOrItsCoordinator` in internal/coordinator.
+**Test.** `TestAWaitForTheQuotaDoesNotFailAJobSooner`, `TestACoordinatorThatLostAllResignsEarlyOnlyAfterAWaitForTheQuota` and `TestWorkersThatEachHoldTheQuotaAndNeverComeEndTheJobOrItsCoordinator` in internal/coordinator.
 
 **Cost.** A job at its quota that no new worker can ever reach fails four launches later, which is two minutes. If its `--round-timeout` comes first, the message names the quota and not the coordinator's address.
 

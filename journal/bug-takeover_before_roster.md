@@ -9,5 +9,7 @@ after a minute.
 
 **Test.** `TestATakeoverDoesNotLengthenTheWaitForTheFirstRoster`. `TestATakeoverDoesNotShortenTheWaitForTheQuota` holds the other side.
 
-**Cost.** One more field in the hello. If the coordinator and all workers die before a command's first save, their successors get the minute too, and not the
-round's timeout.
+**Review.** If the coordinator and all workers were lost before a command's first save, their successors got the minute too, which [failed jobs that were exact before](bug-early-resignation-shortens-an-outage.md).
+Now it is also enough that the log or the command shows a worker for each rank in this run.
+
+**Cost.** One more field in the hello. If all those and the command die before the first save, a standby may find nothing of the workers in the log, and then allows only the minute.

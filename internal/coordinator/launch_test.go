@@ -169,6 +169,50 @@ func TestAWaitForTheQuotaDoesNotFailAJobSooner(t *testing.T) {
 	}
 }
 
+func TestACoordinatorThatLostAllResignsEarlyOnlyAfterAWaitForTheQuota(t *testing.T) {
+	s := lackingCoordinators(t)["that lost all"]
+	if launches, reason := s.wait(2*time.Minute, false, nil); launches != maxLaunches || reason != resigned {
+		t.Errorf("with room: %d launches, ended for %q", launches, reason)
+	}
+	s = lackingCoordinators(t)["that lost all"]
+	s.wait(60*time.Second, false, nil)
+	s.wait(10*time.Second, true, nil)
+	if launches, reason := s.wait(time.Second, false, nil); launches != 0 || reason != resigned {
+		t.Errorf("after seven launches and a wait: %d more, ended for %q", launches, reason)
+	}
+}
+
+// afterEarlyResignation returns the successor of a coordinator that lost its only worker before
+// any save, and resigned after a short wait for the quota, and how long that took.
+func afterEarlyResignation(t *testing.T) (harness, time.Duration) {
+	s := lackingCoordinators(t)["that lost all"]
+	s.wait(50*time.Second, false, nil)
+	s.wait(10*time.Second, true, nil)
+	if _, reason := s.wait(time.Second, false, nil); reason != resigned {
+		t.Fatalf("ended for %q", reason)
+	}
+	return s.takeOver(), s.now
+}
+
+func TestASuccessorBeforeTheFirstSaveKnowsThatTheRosterWasFull(t *testing.T) {
+	s, _ := afterEarlyResignation(t)
+	if _, reason := s.wait(10*time.Minute, true, launch.ErrThrottled); reason != "" {
+		t.Errorf("at the quota: ended for %q", reason)
+	}
+	s, _ = afterEarlyResignation(t)
+	if launches, reason := s.wait(2*time.Minute, false, nil); launches != maxLaunches || !strings.Contains(reason, "check that workers can reach") {
+		t.Errorf("with room: %d launches, ended for %q", launches, reason)
+	}
+}
+
+// This known issue is expected to fail. Without a wait for the quota, the two coordinators launch for over 190 s.
+func TestGapAnEarlyResignationShortensTheOutageThatAJobOutlasts(t *testing.T) {
+	s, took := afterEarlyResignation(t)
+	if _, reason := s.wait(190*time.Second-took, false, nil); !strings.Contains(reason, "no worker came") {
+		t.Error("this gap has closed, so take it off the known issues")
+	}
+}
+
 // This known issue is expected to fail. A replacement would be launched ten times.
 func TestGapFourDeathsBeforeTheFirstHelloFailAJob(t *testing.T) {
 	if launches, reason := newEmptyHarness(t, 1).wait(2*time.Minute, false, nil); launches >= maxLaunches || !strings.Contains(reason, "no worker came for 1m") {

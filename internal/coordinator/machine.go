@@ -23,6 +23,7 @@
 package coordinator
 
 import (
+	"slices"
 	"time"
 
 	"lockstep/internal/coordinator/detector"
@@ -151,7 +152,7 @@ func NewMachine(c Config, log *joblog.History) *Machine {
 		ranks: make([]rankState, c.Ranks), conns: map[Conn]wire.Rank{}, unused: map[wire.Incarnation]bool{},
 		stragglers: straggler.New(c.Ranks, c.LinkRate), meter: meter{waits: map[string]time.Duration{}},
 	}
-	m.checkpoints, m.wasFull = make([]*joblog.Checkpoint, c.Ranks), log.SavedSinceResume()
+	m.checkpoints = make([]*joblog.Checkpoint, c.Ranks)
 	m.arrivedAt, m.detector = m.now, detector.New(c.Ranks, m.now)
 	m.detector.LinkRate = c.LinkRate
 	m.meter.ended, m.meter.living = log.Usage()
@@ -165,6 +166,7 @@ func NewMachine(c Config, log *joblog.History) *Machine {
 		m.ranks[r].floor, m.ranks[r].revoked = floor, floor
 	}
 	m.countEarlierWorkers()
+	m.wasFull = log.SavedSinceResume() || !slices.ContainsFunc(m.ranks, func(s rankState) bool { return !s.inherited })
 	m.recordAt(saved, event.Event{Kind: event.TookOver, Rank: event.NoRank, Entry: uint32(log.Epoch)})
 	m.repeatRollback()
 	if log.Committed() {

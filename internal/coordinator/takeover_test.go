@@ -74,13 +74,23 @@ func TestATakeoverDoesNotLengthenTheWaitForTheFirstRoster(t *testing.T) {
 		s.save()
 		return s
 	}
+	lost := func(s harness, conns ...Conn) harness {
+		for _, c := range conns {
+			s.Closed(c, true)
+		}
+		return s
+	}
+	half := newEmptyHarness(t, 2)
+	half.arrive(1, 0)
 	for name, c := range map[string]struct {
 		before harness
 		ends   bool
 	}{
-		"of a new job":                  {newEmptyHarness(t, 2), true},
-		"of a resumed one":              {saved().resume(), true},
-		"which a save shows to be full": {saved(), false},
+		"of which one rank has had a worker":   {lost(half, 1), true},
+		"of a job resumed after all were lost": {lost(newHarness(t, 2), 1, 2).resume(), true},
+		"of a new job":                         {newEmptyHarness(t, 2), true},
+		"of a resumed one":                     {saved().resume(), true},
+		"which a save shows to be full":        {saved(), false},
 	} {
 		s := c.before.takeOver()
 		s.comeBack(1, helloOf(0, wire.NewIncarnation(s.log.Epoch-1, 1)))
