@@ -1,7 +1,7 @@
 # A job that had lost all of its workers gave up sooner than it used to if no new one could reach a coordinator
 
 **How it showed.** An independent review killed the only worker of a job under a quota of three, and then refused new connections to all of the coordinators' addresses.
-In the first round, the job failed after 123 s of an outage of 140 s. In the second, it failed after 173 s of an outage of 188 s. At b816a44 it succeeded in both.
+In the first round, the job failed after 123 s of an outage of 140 s. In the second, it failed after 173 s of an outage of 188 s. At b816a44 it succeeded in both. So it did in the first round with room in the quota and an outage of 170 s, where ce8a612 failed after 156 s.
 
 **Cause.** There were two. A coordinator that has lost all of its workers [resigns after six launches](bug-six-launches-at-the-quota-end-after-a-minute.md) if the next has had to wait for the quota,
 which took 63 s where it had taken 95. And before the first save its successor had neither a save nor a survivor to show that the roster had been full, so it allowed only [the first roster's minute](bug-takeover_before_roster.md).
