@@ -1,6 +1,8 @@
 package table
 
 import (
+	"fmt"
+	"strings"
 	"testing"
 
 	"lockstep/internal/columnar"
@@ -15,6 +17,23 @@ func TestTimesAreNoDictionaryIfOnlyTheFirstFileSaysSo(t *testing.T) {
 		}}}
 		if f := c.arrowField(stored, ""); f.Type != times || f.Index != (arrow.Type{}) {
 			t.Errorf("%+v has become %+v", times, f)
+		}
+	}
+}
+
+// A categorical's dtype is that of its codes, and pandas raises if it is told that durations are Int64.
+func TestDurationsAreIntegersToPandasOnlyIfTheyStayADictionary(t *testing.T) {
+	types := columnar.Flat(columnar.Spec{Name: "k", Kind: columnar.Int, Width: 8, Nullable: true}).Types()
+	durations := func(index arrow.ID, dtype pandasColumn) *Column {
+		field := arrow.Field{Type: arrow.Type{ID: arrow.Duration}, Index: arrow.Type{ID: index}}
+		return &Column{files: 1, pandas: &dtype, arrow: map[string]*arrowHint{"": {Field: field, plain: plainArrowType(types[0])}}}
+	}
+	plain := durations(0, pandasColumn{PandasType: "object", NumpyType: "timedelta64[s]"})
+	categorical := durations(arrow.Int, pandasColumn{PandasType: "categorical", NumpyType: "int8"})
+	for name, keys := range map[string][2]*Column{"left": {categorical, plain}, "right": {plain, categorical}, "both": {categorical, categorical}} {
+		listed := fmt.Sprint(pandasMetadata(types, []*Column{Coalesced(keys[0], keys[1], true)}))
+		if strings.Contains(listed, "Int64") != (name == "both") {
+			t.Errorf("with a categorical key in %s, pandas is told %s", name, listed)
 		}
 	}
 }

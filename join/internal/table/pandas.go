@@ -8,6 +8,7 @@ import (
 	"unicode"
 
 	"lockstep/internal/columnar"
+	"lockstep/join/internal/arrow"
 )
 
 const pandasKey, pandasZoneTopic = "pandas", "the time zone in pandas"
@@ -120,6 +121,10 @@ func pandasMetadata(types []columnar.Type, columns []*Column) map[string]any {
 		if entry.isNullableInteger() {
 			if t.Form != columnar.Value || t.Leaf.Bits == 0 {
 				continue // a full join's key may have become a decimal, which pandas reads exactly
+			}
+			// pyarrow reads durations as integers only from a dictionary. Otherwise pandas would fail on this dtype.
+			if f := columns[i].arrowField(t, ""); f.Type.ID == arrow.Duration && f.Index.ID != arrow.Int {
+				continue
 			}
 			// The table's integers may be wider than this file's.
 			dtype := fmt.Sprint(map[columnar.Kind]string{columnar.Int: "Int", columnar.Uint: "UInt"}[t.Leaf.Kind], t.Leaf.Bits)
