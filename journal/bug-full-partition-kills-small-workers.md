@@ -9,4 +9,10 @@ Heap profiles showed 15 to 26 MiB of sent frames beside the partition, the input
 
 **Test.** `TestARoundSendsLessIfThePartitionFillsASmallWorker` in `join/internal/planner`.
 
-**Cost.** Such a job has more rounds and files: the shuffle 9 files where it had 3, and the lookup 33 where it had 12. At 64 MiB that is so with any partition, unless the whole job fits one round, which is planned as before. From about 350 MiB on nothing changes.
+**Cost.** Such a job has more rounds and files: the shuffle 9 files where it had 3, and the lookup 33 where it had 12. At 64 MiB that is so with any partition, unless the whole job fits one round, which is planned as before but for the case below. From about 350 MiB on nothing changes.
+
+**Review.** A shuffle that just fitted one round still lost workers: four of 64 MiB joined 70,000 rows of 340 bytes with 88,000. A worker was killed in 29 of 60 runs, up to seven in one,
+and in 5 of 60 at b816a44, both built with cgo. Every run ended with status 0. Such a round now sends less too if the partition takes over half of its room, so that job has six rounds where it had two.
+None of 20 runs lost a worker, at peaks of 51 to 55 MiB. See `TestAShuffleThatBuildsAndProbesAtOnceSendsLessIfThePartitionFillsASmallWorker`.
+
+**Tries that failed.** The same for a lookup. One whose heavy key the first sample had missed then gave up its table's order.

@@ -293,8 +293,10 @@ func (p *planner) replayRoom(w work) float64 {
 	if p.isCrowded(w) {
 		room -= float64(p.columns() * bytesPerColumn)
 	}
-	if w.phase == spec.Probing { // A job that fits one round is left so.
-		room = min(room, buffer+float64(p.Job.SpareRoom(len(p.Ranks), p.saved.Memory)-spec.ExchangeBytes))
+	// A job that fits one round is left so, unless it is a shuffle whose partition takes most of its room.
+	spare := float64(p.Job.SpareRoom(len(p.Ranks), p.saved.Memory))
+	if w.phase == spec.Probing || w.phase == spec.Joining && w.plan == spec.PlanShuffle && spare < p.Job.Room(p.saved.Memory)/2 {
+		room = min(room, buffer+spare-spec.ExchangeBytes)
 	}
 	return max(room, leastUsed*buffer)
 }

@@ -463,6 +463,21 @@ func TestARoundSendsLessIfThePartitionFillsASmallWorker(t *testing.T) {
 	}
 }
 
+func TestAShuffleThatBuildsAndProbesAtOnceSendsLessIfThePartitionFillsASmallWorker(t *testing.T) {
+	for memory, isSmall := range map[int64]bool{64 * spec.MiB: true, 512 * spec.MiB: false} {
+		p, err := resume(&rehearse(t, 2, memory, [2]int{1, 4}).saved)
+		must(t, err)
+		p.Plan = spec.PlanShuffle
+		for _, filled := range []float64{0.2, 0.8} {
+			p.Job.Held = filled * 2 * p.Job.Room(memory) / spec.Footprint(1, p.Job.RowBytes[skew.Build])
+			room := p.replayRoom(p.rest(spec.Joining))
+			if isLess := room < replayUsed*float64(p.saved.ReplayBuffer); isLess != (isSmall && filled > 0.5) {
+				t.Errorf("with %d MiB and %v of the partition's room taken, the round sends %.0f bytes", memory/spec.MiB, filled, room)
+			}
+		}
+	}
+}
+
 func TestNoMoreRoundsAreAskedForThanThereAreRows(t *testing.T) {
 	for lifetime, asked := range map[time.Duration]int{time.Hour: math.MaxInt, time.Nanosecond: 0} {
 		h := rehearse(t, 2, 8*spec.GiB, [2]int{1, 1})
