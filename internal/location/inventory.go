@@ -169,6 +169,7 @@ func (v inventory) read(ctx context.Context, check func(context.Context) error) 
 	return nil, v.checkRemoved(ctx)
 }
 
+// readList returns store.ErrNotFound for a copy that is damaged too, since it is as good as gone.
 func (v inventory) readList(ctx context.Context, key string) (uploads []store.Staged, _ error) {
 	o := v.owner
 	lists, err := o.stagedAt(ctx, key)
@@ -176,15 +177,18 @@ func (v inventory) readList(ctx context.Context, key string) (uploads []store.St
 		return nil, err
 	}
 	for _, list := range lists { // all but one are empty, and were begun by a repeated request
-		if err := o.Store.Publish(ctx, list); err != nil && !errors.Is(err, store.ErrNotFound) {
+		if err := o.Store.Publish(ctx, list); unlessNotFound(err) != nil && !errors.Is(err, store.ErrDamaged) {
 			return nil, err
 		}
 	}
 	data, err := o.Store.Get(ctx, key)
-	if err == nil {
-		err = json.Unmarshal(data, &uploads)
+	if unlessHeldBack(err) != nil {
+		return nil, err
 	}
-	return uploads, err
+	if json.Unmarshal(data, &uploads) != nil {
+		return nil, store.ErrNotFound
+	}
+	return uploads, nil
 }
 
 // checkRemoved refuses the location if a marker has outlived its list: a job
@@ -193,7 +197,7 @@ func (v inventory) checkRemoved(ctx context.Context) error {
 	s := v.owner.Store
 	marked, err := v.isMarked(ctx)
 	if marked {
-		return refusal("an earlier job may still publish files in %s, and the list of them was deleted: choose another output location, "+
+		return refusal("an earlier job may still publish files in %s, and the list of them was deleted or damaged: choose another output location, "+
 			"or make sure that no earlier job is running and abort the unfinished uploads of %s", s.URL(""), s.URL(markerKey))
 	}
 	return err

@@ -445,3 +445,48 @@ func TestAnInventoryThatIsLostIsStagedAgain(t *testing.T) {
 		w.finish("job", false)
 	})
 }
+
+// spoiling does some harm to the first copy of every inventory's list.
+type spoiling struct {
+	store.Store
+	harm string
+}
+
+func (s spoiling) harms(key, harm string) bool {
+	return harm == s.harm && strings.HasPrefix(key, "_lockstep/publishing-") && !strings.HasSuffix(key, "-copy")
+}
+
+func (s spoiling) Publish(ctx context.Context, staged store.Staged) error {
+	if s.harms(staged.Key, "refused") {
+		return store.ErrDamaged
+	}
+	return s.Store.Publish(ctx, staged)
+}
+
+func (s spoiling) Get(ctx context.Context, key string) ([]byte, error) {
+	data, err := s.Store.Get(ctx, key)
+	switch {
+	case err == nil && s.harms(key, "cut short"):
+		return data[:len(data)/2], nil
+	case err == nil && s.harms(key, "held back"):
+		return nil, errors.Join(store.ErrUnavailable, store.ErrHeldBack)
+	}
+	return data, err
+}
+
+func TestTheSecondCopyOfAnInventoryIsReadIfTheFirstIsDamaged(t *testing.T) {
+	for _, harm := range []string{"refused", "cut short", "held back"} {
+		for _, next := range []string{"job", "another"} {
+			t.Run(harm+", "+next, func(t *testing.T) {
+				simulate(t, modelOfS3, 0, func(w *world) {
+					s := stallOn(w, location.SuccessKey)
+					w.submit("job", false, forever)
+					w.run()
+					w.store = spoiling{s, harm}
+					w.finish(next, next != "job")
+					s.checkEnded(w)
+				})
+			})
+		}
+	}
+}

@@ -200,10 +200,10 @@ func (r *Round) awaitRoutes(ctx context.Context) error {
 		return r.ctx.Err()
 	}
 	if err := r.w.mesh.Load().Ready(ctx); err != nil {
-		if ctx.Err() != nil {
-			return r.ctx.Err()
+		if ctx.Err() == nil {
+			r.cancel() // The mesh has ended. The worker reports that, and knows whether it refuses the job.
 		}
-		return err
+		return r.ctx.Err()
 	}
 	r.w.meshed.Store(true)
 	r.w.heartbeat()

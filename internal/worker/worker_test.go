@@ -2,6 +2,7 @@ package worker
 
 import (
 	"context"
+	"io"
 	"strings"
 	"testing"
 	"time"
@@ -11,6 +12,7 @@ import (
 	"lockstep/internal/proto/control"
 	it "lockstep/internal/proto/identity/identitytest"
 	"lockstep/internal/proto/wire"
+	"lockstep/store"
 )
 
 func TestAWorkerWithAnotherVersionOfTheProgramRefusesTheJob(t *testing.T) {
@@ -41,5 +43,29 @@ func TestAWorkerProbesForAsLongAsItsCoordinatorAsks(t *testing.T) {
 				t.Fatalf("with Probe %v, it reports %+v, and the error is %v", probe, w.mesh.Load().Routes(), err)
 			}
 		}
+	}
+}
+
+// A round's failure would count against the worker, and a third fail a job that is to be refused.
+func TestARoundLeavesItToItsWorkerToReportTheEndOfTheMesh(t *testing.T) {
+	deployment := it.New().WithRanks(2)
+	address, _ := it.Serve(t, it.Must(rendezvous.New(deployment.Authority, rendezvous.Options{})).Serve, it.AnyPort, it.AnyPort)
+	ctx, end := context.WithCancel(t.Context())
+	m := it.Must(mesh.Start(ctx, mesh.Config{
+		Credential: deployment.Worker(1, 0, 1), Ranks: 2, Rendezvous: []string{address}, Deliver: func(wire.Frame) {}, Lost: func(wire.Rank) {},
+	}))
+	end()
+	_ = m.Wait()
+
+	r, ready := roundOf(t, nil, control.Start{Attempt: wire.Attempt{Round: 1}}), make(chan struct{})
+	close(ready)
+	w := r.w
+	w.mesh.Store(m)
+	w.storeOpen, w.registered, w.meter, w.settings.RequireDirect = ready, ready, newMeter(store.ClientOf(ctx)), true
+	client, conn, coordinator := dialFakeCoordinator(t)
+	go io.Copy(io.Discard, coordinator)
+	w.client, client.conn = client, conn
+	if r.run(); client.outcome != nil {
+		t.Errorf("it has reported %+v", client.outcome.Failure)
 	}
 }
