@@ -7,6 +7,6 @@ With seven, two were replaced for "too many open files". With eight the job fail
 
 **Open.** It takes `--topology full` or `--require-direct`, since the default is the grid from 500 ranks. To count Python and every rendezvous would refuse jobs that run today, and to start Python with fewer descriptors would only move the limit. We have tried neither.
 
-**Test.** `many-rendezvous-leave-python-no-descriptors.py` in `test/known`.
+**Test.** `many-rendezvous-leave-python-no-descriptors.py` in `test/known`. It holds the death back for 3 s: a worker dials all but the first rendezvous a second late, and a job that had ended by then showed nothing.
 
 **Cost.** None.

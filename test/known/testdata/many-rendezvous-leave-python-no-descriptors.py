@@ -12,11 +12,12 @@ for file, limit in ("internal/lab/sandbox.go", "descriptors = "), ("internal/net
 small = TMP / "lockstep"
 subprocess.run(["go", "build", "-buildvcs=false", "-overlay", TMP / "overlay", "-o", small, "./cmd/lockstep"], env={**os.environ, "CGO_ENABLED": "0"}, check=True)
 
-(TMP / "p.py").write_text("""import os
+(TMP / "p.py").write_text("""import os, time
 def step(r):
     r.all_to_all([0] * r.ranks)
     if r.number == 2 and r.rank == 0 and not os.path.exists(r.args):
         os.mkdir(r.args)
+        time.sleep(3)  # A worker dials all but the first rendezvous a second late.
         os.kill(os.getppid(), 9)
     r.barrier()
     return r.number < 2
