@@ -373,6 +373,18 @@ func TestStatusNamesAFileThatIsGone(t *testing.T) {
 	})
 }
 
+func TestStatusNamesAFileThatIsCutShort(t *testing.T) {
+	simulate(t, modelOfS3, 0, func(w *world) {
+		w.finish("job", false)
+		file := w.keys("part-")[0]
+		_ = w.store.Put(w.Context(), file)
+		defer w.empty()
+		if status, err := location.ReadStatus(w.Context(), w.store); err != nil || status.Status != report.Failed || !strings.Contains(status.Reason, file) {
+			w.Errorf("got %+v, %v", status.Report, err)
+		}
+	})
+}
+
 func TestWhatAKilledCheckLeavesDoesNotBlockTheLocation(t *testing.T) {
 	simulate(t, modelOfS3, 0, func(w *world) {
 		w.finish("job", false)

@@ -105,11 +105,23 @@ func (o *Owner) status(ctx context.Context) (*report.Snapshot, error) {
 	if !c.success.describes(h) {
 		return snapshot, nil
 	}
-	err = c.checkFinished(ctx)
+	err = cmp.Or(c.checkFinished(ctx), c.checkSizes())
 	if isUnusable(err) {
 		snapshot.Status, snapshot.Reason, err = report.Failed, err.Error(), nil
 	}
 	return snapshot, err
+}
+
+// checkSizes fails if a file that _SUCCESS lists is there with another size.
+func (c *contents) checkSizes() error {
+	published := fileSet{}
+	published.add(c.success)
+	for _, o := range c.objects {
+		if published.names(o.Key) && !published.has(o) {
+			return unusable("the job had finished, but its file %s has changed: remove it, and give --overwrite to run the job again", c.store.URL(o.Key))
+		}
+	}
+	return nil
 }
 
 // checkLogEnd is checkLogAgrees for a _SUCCESS that was read before the log.
