@@ -278,9 +278,97 @@ func TestARankThatAbandonsDoesNotHideThatAnotherIsNotDeterministic(t *testing.T)
 	}
 }
 
+func TestAReplacementThatAbandonsDoesNotHideWhatItSentBefore(t *testing.T) {
+	for _, exchange := range []lockstep.Exchange{lockstep.ExchangeDirect, lockstep.ExchangeStore} {
+		if received, sent := disagreement(t, exchange, 1); received != sent {
+			t.Errorf("with the %s exchange, rank 1 has sent %s, and rank 0 has received %s", exchange, sent, received)
+		}
+	}
+}
+
+// agreeBeside has each worker of rank 1 send rank 0 its own number. In the same all-to-all, another rank's
+// replacement abandons. Both ranks lose a worker once rank 0 has all. It reports whether ranks 0 and 1 agree in the end.
+func agreeBeside(t *testing.T, abandoner lockstep.Rank) bool {
+	var workers atomic.Int32
+	var arrived atomic.Bool
+	var numbers [2]atomic.Value
+	succeed(t, locksteptest.Run(t, once(func(ctx context.Context, r *lockstep.Round) error {
+		var number string
+		if r.Rank() == 1 {
+			number = fmt.Sprint(workers.Add(1))
+		}
+		send := func(ctx context.Context, out *lockstep.Sender) error { return out.Send(ctx, 0, []byte(number)) }
+		if r.Rank() == abandoner && r.Lost() > 0 {
+			send = lockstep.Abandon
+		}
+		if err := r.ManyToMany(ctx, []lockstep.Rank{1, abandoner}, []lockstep.Rank{0}, send, collect(&number)); err != nil {
+			return err
+		}
+		if r.Rank() <= 1 {
+			numbers[r.Rank()].Store(number)
+		}
+		if r.Rank() == 0 {
+			arrived.Store(true)
+		}
+		return await(ctx, arrived.Load)
+	}), locksteptest.Options{Ranks: int(abandoner) + 1, Kills: []locksteptest.Kill{{Rank: 1, Round: 1}, {Rank: abandoner, Round: 1}}}))
+	return numbers[0].Load() == numbers[1].Load()
+}
+
+func TestAReplacementThatAbandonsDoesNotHideAnotherSenderOfThatAllToAll(t *testing.T) {
+	if !agreeBeside(t, 2) {
+		t.Error("rank 0 has not received what rank 1 has sent")
+	}
+}
+
 // This known issue is expected to fail.
-func TestGapAReplacementThatAbandonsHidesAStepThatIsNotDeterministic(t *testing.T) {
-	if received, sent := disagreement(t, lockstep.ExchangeDirect, 1); received == sent {
+func TestGapAReplacementThatAbandonsHidesASenderEightRanksAway(t *testing.T) {
+	if agreeBeside(t, 9) {
+		t.Error("this gap has closed, so take it off the known issues")
+	}
+}
+
+// answerTwice has rank 1 ask rank 0 and die, and its replacement abandon the question. Once that has the first
+// answer, rank 0 dies too, and its replacement answers again without the question. It reports whether the round was redone.
+func answerTwice(t *testing.T, answer func(question string) string) (redone bool) {
+	var workers [2]atomic.Int32
+	result := killing(t, lockstep.Program{}, 2, func(ctx context.Context, r *lockstep.Round, job *locksteptest.Job) error {
+		first := workers[r.Rank()].Add(1) == 1
+		ask := func(ctx context.Context, out *lockstep.Sender) error { return out.Send(ctx, 0, []byte("?")) }
+		if r.Lost() > 0 {
+			ask = lockstep.Abandon
+		}
+		var question string
+		if err := r.ManyToMany(ctx, []lockstep.Rank{1}, []lockstep.Rank{0}, ask, collect(&question)); err != nil {
+			return err
+		}
+		reply := func(ctx context.Context, out *lockstep.Sender) error {
+			return out.Send(ctx, 1, []byte(answer(question)))
+		}
+		if err := r.ManyToMany(ctx, []lockstep.Rank{0}, []lockstep.Rank{1}, reply, collect(new(string))); err != nil {
+			return err
+		}
+		switch {
+		case r.Rank() == 1 && first:
+			job.Kill(1)
+		case r.Rank() == 1 && r.Lost() > 0:
+			job.Kill(0)
+		}
+		return await(ctx, func() bool { return !first })
+	})
+	return result.RoundsRedone > 0
+}
+
+func TestAnAnswerThatChangesSinceItsQuestionWasAbandonedCostsNoRound(t *testing.T) {
+	if answerTwice(t, func(question string) string { return fmt.Sprint(len(question)) }) {
+		t.Error("the round was redone")
+	}
+}
+
+// This known issue is expected to fail. Its workers send the same bytes as those of the test above.
+func TestGapAReplacementThatAbandonsHidesALaterCollectiveThatIsNotDeterministic(t *testing.T) {
+	var calls atomic.Int32
+	if answerTwice(t, func(string) string { return fmt.Sprint(calls.Add(1) % 2) }) {
 		t.Error("this gap has closed, so take it off the known issues")
 	}
 }

@@ -107,7 +107,7 @@ func (m *Machine) onDone(r wire.Rank, attempt wire.Attempt, done *joblog.Checkpo
 		received.Add(c.Received)
 		// Every rank may name all the others, and the entry must not grow with the square of their number.
 		logged := *c
-		logged.Abandoners = nil
+		logged.Abandoners, logged.Ledger = nil, nil
 		for _, r := range c.Abandoners {
 			if uint(r) < uint(len(named)) && !named[r] {
 				logged.Abandoners, named[r] = append(logged.Abandoners, r), true
@@ -119,12 +119,24 @@ func (m *Machine) onDone(r wire.Rank, attempt wire.Attempt, done *joblog.Checkpo
 		m.redo(fmt.Sprintf("one of rank %d's workers abandoned its sends, and another made them", r), nil)
 		return
 	}
-	if sent != received && !excused {
+	if sent != received && (!excused || !m.ledgersBalance()) {
 		m.onDivergence(fmt.Sprintf("what the ranks sent (%+v) is not what they received (%+v)", sent, received))
 		return
 	}
 	m.phase, m.saving = writing, save
 	m.do(Plan{Last: m.log.Plan, Save: save})
+}
+
+// ledgersBalance reports whether the streams add up that no abandonment can have changed.
+func (m *Machine) ledgersBalance() bool {
+	var ledgers []wire.Ledger
+	for _, c := range m.checkpoints {
+		if c.Ledger == nil { // Its worker is of an earlier release.
+			return true
+		}
+		ledgers = append(ledgers, *c.Ledger)
+	}
+	return wire.Balanced(ledgers)
 }
 
 // undoneAbandonment finds a rank whose checkpoint says that it sent everything, although another's

@@ -38,10 +38,10 @@ var errUnread = errors.New("the all-to-all's receive function returned before it
 // AllToAll runs s over the links. It returns when the rank has sent and
 // received everything; its own batches may still be on their way.
 func (x *Exchange) AllToAll(ctx context.Context, s Shuffle) error {
+	x.begins(s)
 	g, ctx := errgroup.WithContext(ctx)
 	if s.Receive == nil {
 		x.open(nil)
-		x.do(func() { x.m.in.unread = true })
 	} else {
 		x.open(s.From)
 		g.Go(func() error { return s.receiveAll(ctx, x.nextWithRelease) })

@@ -219,11 +219,23 @@ func (x *Exchange) closeLast() {
 	x.inbox, x.cutShort = nil, nil
 }
 
+// begins notes that an all-to-all begins.
+func (x *Exchange) begins(s Shuffle) {
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	x.m.ledger.Stage++
+	if s.Receive == nil {
+		x.m.in.unread = true
+		x.m.ledger.ExcuseAll()
+	}
+}
+
 // returns notes the error, if any, with which an all-to-all returns.
 func (x *Exchange) returns(err error) error {
 	x.mu.Lock()
 	defer x.mu.Unlock()
 	x.cutShort = err
+	x.m.ledger.Stage++
 	return err
 }
 

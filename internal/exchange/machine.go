@@ -36,7 +36,7 @@ func NewMachine(c Config) *Machine {
 // known of the link, in the pacer and the round-trip times, stays.
 func (m *Machine) Begin(attempt wire.Attempt) {
 	m.here, m.failed, m.audit.recorded = position{attempt: attempt}, nil, map[auditKey]bool{}
-	m.tag, m.disagreement = 0, nil
+	m.tag, m.disagreement, m.ledger = 0, nil, wire.Ledger{}
 	topology := route.NewTopology(m.Ranks, m.Grid)
 	m.out = newSender(&m.endpoint, topology, m.out.pacer)
 	m.out.pacer.giveUp() // Receivers drop the frames of an earlier attempt.
@@ -56,7 +56,7 @@ func (m *Machine) Skip(done wire.Streams) {
 		m.Open(nil)
 	}
 	m.EndSends()
-	m.out.totals, m.in.totals, m.in.unread = done.Sent, done.Received, done.Unread
+	m.out.totals, m.in.totals, m.in.unread, m.ledger = done.Sent, done.Received, done.Unread, done.Ledger
 }
 
 // Open starts the attempt's next operation, in which the rank receives one stream
@@ -254,5 +254,5 @@ func (m *Machine) Abandoners() []wire.Rank {
 
 // Streams sums up those that have ended in this attempt.
 func (m *Machine) Streams() wire.Streams {
-	return wire.Streams{Ops: m.here.op, Sent: m.out.totals, Received: m.in.totals, Unread: m.in.unread}
+	return wire.Streams{Ops: m.here.op, Sent: m.out.totals, Received: m.in.totals, Unread: m.in.unread, Ledger: m.ledger}
 }

@@ -73,6 +73,7 @@ func (in *receiver) onOffer(f *wire.Frame) {
 		return
 	case o.Flags.Has(wire.Abandon) && o.Digest == in.tag:
 		in.abandoners = append(in.abandoners, s.from)
+		in.ledger.Excuse(s.from)
 		in.onFin(f, s, s.accepted, s.digest)
 		return
 	case o.First > s.known() || o.Sent > s.accepted:
@@ -156,7 +157,9 @@ func (in *receiver) finishIfComplete(s *receiveStream) {
 		return
 	}
 	in.flow.revoke(&s.credit)
-	in.totals.Add(totalsOf(s.from, in.Self.Rank, in.here.op, s.accepted, s.bytes, s.digest))
+	totals := totalsOf(s.from, in.Self.Rank, in.here.op, s.accepted, s.bytes, s.digest)
+	in.totals.Add(totals)
+	in.ledger.Enter(s.from, -totals.Digest)
 	in.streams[s.from] = nil
 	in.unfinished--
 	in.sendGrantIfDue(s) // By the next flush, another operation may be open.

@@ -108,6 +108,7 @@ func hops(self wire.Rank, ranks int) []hop {
 // AllToAllVia runs s through a store. A rank may hold all that it sends in the
 // operation in memory.
 func (x *Exchange) AllToAllVia(ctx context.Context, via ShuffleStore, s Shuffle) error {
+	x.begins(s)
 	if s.Receive == nil {
 		return x.returns(x.runHops(ctx, via, s, func(message) error { return nil }))
 	}
@@ -154,14 +155,16 @@ func (x *Exchange) runHops(ctx context.Context, via ShuffleStore, s Shuffle, del
 		if !m.abandoned {
 			return deliverBatch(m)
 		}
-		x.do(func() { x.m.in.abandoners = append(x.m.in.abandoners, m.from) })
+		x.do(func() {
+			x.m.in.abandoners = append(x.m.in.abandoners, m.from)
+			x.m.ledger.ExcuseAll()
+		})
 		return nil
 	}
 	levels := hops(x.self, x.ranks)
 	last := levels[len(levels)-1]
 	if s.Receive == nil {
 		last.from = nil
-		x.do(func() { x.m.in.unread = true })
 	}
 	fromProgram := func(ctx context.Context, w *objectWriter) error {
 		err := s.Send(ctx, func(_ context.Context, to wire.Rank, batch []byte, fin bool) error {
@@ -176,7 +179,10 @@ func (x *Exchange) runHops(ctx context.Context, via ShuffleStore, s Shuffle, del
 		})
 		if errors.Is(err, ErrAbandoned) {
 			// Objects mix several ranks' batches, so if a predecessor sent any, the round is redone.
-			x.do(func() { x.abandoned = true })
+			x.do(func() {
+				x.abandoned = true
+				x.m.ledger.ExcuseAll()
+			})
 			// The news goes the batches' way, since a rank in between may be replaced and forget it.
 			for _, to := range s.To {
 				if to != x.self {

@@ -102,7 +102,7 @@ func (r *Round) run() {
 	case !r.Replay:
 		c := &r.checkpoint
 		c.Sent, c.Received, c.Local, c.Took = status.Sent, status.Received, status.Local, time.Since(began)
-		c.ReadAll = status.Abandoned && !status.Unread
+		c.ReadAll, c.Ledger = status.Abandoned && !status.Unread, new(status.Ledger)
 		c.Abandoned, c.Abandoners, r.finished = status.Abandoned, status.Abandoners, true
 		r.record(event.Event{Kind: event.Finished, Checkpoint: c.Objects()})
 		r.w.heartbeat() // so that the usage in the log covers all of the round, and its calls are compared
