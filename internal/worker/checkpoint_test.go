@@ -123,6 +123,9 @@ func TestAReplacementAtAMilestoneKnowsWhoHadAbandonedSends(t *testing.T) {
 	if s := second.Exchange.Status(); !s.Abandoned || !slices.Equal(s.Abandoners, []wire.Rank{1}) {
 		t.Errorf("its checkpoint would say %+v", s)
 	}
+	if got, want := second.Exchange.Status().Ledger, first.Exchange.Status().Ledger; got != want || want == (wire.Ledger{}) {
+		t.Errorf("its ledger is %v, and was %v", got, want)
+	}
 }
 
 // abandonment is the frame with which rank 1 abandons its first stream.
