@@ -72,14 +72,22 @@ Of a tagged field the log shows whether it is zero, which is all of a flag, the 
 To lose the whole note instead would fail each plan that reads a user's name beside a password.
 Unexported fields beside a free mutex now reach the log, as other unexported fields do. A map there that a goroutine changes without that mutex can end the coordinator.
 
-**Open.** A plan that asserts a note's type with `, ok` does not find it in the first plan of a build that has changed the type's fields: `TestGapANoteWhoseTypeHasGainedAFieldIsNotOfThatType`.
-To fail there broke plans that read the note as JSON. To decode the JSON into the new type would silently skip a plan's own conversion of the old form.
+**Fourth fix.** After a takeover, `errors.Is` did not know a noted `io.EOF`. The log now names twelve common errors of the standard library, wherever they are in a note, and a new coordinator puts its own in their place.
+The test is `TestAStandardErrorInANoteIsItselfAfterATakeover`. It costs one new mark in `exact_notes`. An earlier release gets a note with that mark as JSON has it.
 
-A copy has other addresses, and to compare an address reads nothing. So a pointer in a note equals none outside it, and one into the middle of a slice no longer points there.
-An error is handed on itself for that reason, but after a takeover `errors.Is` does not know a noted `io.EOF`. `TestGapAPointerInANoteEqualsNoneOutsideIt` shows it.
-An address means nothing in another process, and nothing tells a pointer that is compared from one that is only followed.
+**Open.** Three cases remain. In each, a plan that goes wrong and one that is exact do the same to the note, so whatever stopped the first would fail the second.
 
-A plan can also go on with a wrong value if it recovers from the fault itself, or only hashes or tests what `fmt` printed for one: `TestGapAPlanThatRecoversFromALostPartGoesOn`.
-Go leaves no trace of a panic that was recovered. To make the fault fatal would close that, but would fail exact jobs that only print such a note, after twenty coordinators and without a sentence.
+*Any other pointer in a note equals none outside it,* nor does one into the middle of a slice still point there: `TestGapAPointerInANoteEqualsNoneOutsideIt`.
+To restore it, a new process would have to know which of its variables the old pointer was equal to. Go keeps no list of a program's variables, and an address on the heap means nothing in another process.
+To match errors by their text would make one of two that differ. Nor can the comparison be made to fail, since it reads no memory.
+What is left is to fail every job with a pointer in a note at its first takeover, though nearly all only follow or report it.
+
+*A plan that asserts a note's type with `, ok` does not find it* in the first plan of a build that has changed the type's fields and kept its `Version`: `TestGapANoteWhoseTypeHasGainedAFieldIsNotOfThatType`.
+A note has one type, and an assertion reads only that, which cannot be watched. If it is JSON's, this plan begins again.
+If it is the new one, whether decoded or lost, a plan that converts the old form from JSON silently skips that, or fails. Such plans are exact now, and one attempt did break them: `TestANoteWhoseTypeHasOtherFieldsIsAsJSONHasIt`.
+
+*A plan can go on with a wrong value if it recovers from the fault itself,* or only hashes or tests what `fmt` printed for one: `TestGapAPlanThatRecoversFromALostPartGoesOn`.
+Go leaves no trace of a panic that was recovered, and a trace would not help. The plan of `TestAPlanThatOnlyLogsALostPartGoesOn` makes the same read and the same recovery, and is exact, as is one that recovers and rebuilds its cache.
+They differ only in what they do afterwards. Where that can be seen, because the next plan holds `fmt`'s text, the job fails already.
 
 **Tries that failed.** None was built. To refuse a note that cannot be logged whole, or to fail its job at a takeover, would hurt jobs that only report it. A nil or a value of another type in its place is silent in a plan that asserts with `, ok`.

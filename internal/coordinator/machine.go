@@ -7,6 +7,7 @@
 //   - A round is saved by one log entry, written once every rank's checkpoint
 //     is durable and what the ranks sent adds up to what they received,
 //     unless one has abandoned its sends, and had another worker or did not receive.
+//     Then their ledgers must add up.
 //     Each checkpoint that lacks a rank's sends goes with a checkpoint of that rank
 //     which says that it abandoned them.
 //   - A round is opened only after the entry that saved the one before.

@@ -4,13 +4,12 @@ import (
 	"encoding/gob"
 	"errors"
 	"fmt"
-	"io"
 	"testing"
 )
 
 // This known issue is expected to fail.
 func TestGapAPointerInANoteEqualsNoneOutsideIt(t *testing.T) {
-	if errors.Is(takenOver(t, io.EOF), io.EOF) {
+	if errors.Is(takenOver(t, ErrLostNote), ErrLostNote) {
 		t.Error("this gap has closed, so take it off the known issues")
 	}
 }

@@ -2,6 +2,7 @@ package joblog
 
 import (
 	"cmp"
+	"context"
 	"encoding"
 	"encoding/binary"
 	"encoding/gob"
@@ -10,8 +11,10 @@ import (
 	"fmt"
 	"io"
 	"math"
+	"os"
 	"reflect"
 	"slices"
+	"strconv"
 	"sync"
 	"time"
 	"unsafe"
@@ -31,6 +34,13 @@ const (
 )
 
 var errNotData = errors.New("it is not data")
+
+// standardErrors are known by their addresses, which no copy has. So the log has an empty
+// name in place of such an error's type, and then its index here. Add to the end only.
+var standardErrors = []any{
+	io.EOF, io.ErrUnexpectedEOF, os.ErrNotExist, os.ErrExist, os.ErrPermission, os.ErrInvalid, os.ErrClosed,
+	os.ErrDeadlineExceeded, context.Canceled, errors.ErrUnsupported, strconv.ErrRange, strconv.ErrSyntax,
+}
 
 // The hidden parts of a note are those that package json does not walk itself. They may lead to all that a program holds.
 const (
@@ -222,6 +232,11 @@ func (w *noteWriter) writeValue(v reflect.Value) error {
 		w.holder, w.original = v.Elem().Type(), false
 		// An error may be known by its address, as io.EOF is, and no copy has that.
 		w.hasAddress = w.hasAddress || w.holder.Kind() == reflect.Pointer && w.holder.Implements(reflect.TypeFor[error]())
+		if i := slices.Index(standardErrors, v.Interface()); i >= 0 {
+			w.text("")
+			w.number(uint64(i))
+			return nil
+		}
 		if err := w.writeType(w.holder); err != nil {
 			return err
 		}
@@ -406,8 +421,6 @@ func (r *noteReader) text() string {
 	return s
 }
 
-func (r *noteReader) namedType() reflect.Type { return linkedTypes().types[r.text()] }
-
 func (r *noteReader) readNew(t reflect.Type) reflect.Value {
 	v := reflect.New(t).Elem()
 	r.read(v)
@@ -425,7 +438,7 @@ func (r *noteReader) read(v reflect.Value) {
 	switch t, kind, part := v.Type(), v.Kind(), r.number(); {
 	case part == partZero:
 	case part == partLost && kind == reflect.Interface:
-		v.Set(reflect.ValueOf(lostValue(r.namedType())))
+		v.Set(reflect.ValueOf(lostValue(linkedTypes().types[r.text()])))
 	case part == partLost:
 		lose(v, int(r.number()))
 	case part >= partSeen:
@@ -446,7 +459,11 @@ func (r *noteReader) read(v reflect.Value) {
 		r.refer(v, reflect.New(t.Elem()))
 		r.read(v.Elem())
 	case kind == reflect.Interface:
-		v.Set(r.readNew(r.namedType()))
+		if name := r.text(); name == "" {
+			v.Set(reflect.ValueOf(standardErrors[r.number()]))
+		} else {
+			v.Set(r.readNew(linkedTypes().types[name]))
+		}
 	case kind == reflect.Struct:
 		r.readStruct(v)
 	case kind == reflect.Map:

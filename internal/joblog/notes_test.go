@@ -142,9 +142,41 @@ func TestWhatANoteSharesWithItselfStaysShared(t *testing.T) {
 }
 
 func TestAnErrorInANoteIsItselfUntilATakeover(t *testing.T) {
-	given, err := (&Plan{Notes: map[string]any{"note": io.EOF}}).AsLogged()
-	if err != nil || !errors.Is(given.Notes["note"].(error), io.EOF) {
-		t.Errorf("%v, %v", given, err)
+	for _, note := range []error{io.EOF, errors.New("its own")} {
+		given, err := (&Plan{Notes: map[string]any{"note": note}}).AsLogged()
+		if err != nil || !errors.Is(given.Notes["note"].(error), note) {
+			t.Errorf("%v, %v", given, err)
+		}
+	}
+}
+
+func TestAStandardErrorInANoteIsItselfAfterATakeover(t *testing.T) {
+	for _, standard := range standardErrors {
+		err := standard.(error)
+		for _, note := range []error{err, fmt.Errorf("reading: %w", err), &os.PathError{Err: err}, errors.Join(errors.New("other"), err)} {
+			if given := takenOver(t, takenOver(t, note)); !errors.Is(given, err) || given.Error() != note.Error() {
+				t.Errorf("%v was given as %#v", note, given)
+			}
+		}
+	}
+	if errors.Is(takenOver(t, errors.New("EOF")), io.EOF) {
+		t.Error("another error with that text has become io.EOF")
+	}
+	shared := new(1)
+	if given := takenOver(t, []any{io.EOF, shared, []int{2}, shared}); given[1] != given[3] || *given[1].(*int) != 1 {
+		t.Errorf("what follows such an error was given as %v", given)
+	}
+}
+
+func TestAPlanThatOnlyLogsALostPartGoesOn(t *testing.T) {
+	note := takenOver(t, account{"secret"})
+	err := WatchNotes(func() error {
+		_, _ = fmt.Fprint(io.Discard, note) // Its String method faults, and package fmt recovers.
+		_, err := (&Plan{}).ForLog()
+		return err
+	})
+	if err != nil {
+		t.Error(err)
 	}
 }
 
