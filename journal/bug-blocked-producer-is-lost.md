@@ -10,6 +10,6 @@
 
 **Cost.** A job goes back to the step that left such a producer. One that has an idle consumer that is no daemon, and such an alarm or handler, fails at its end and names the thread.
 
-**Review.** A handler that was a `partial` or an object went unseen, and an alarm with no handler failed a job although it can wake nobody. Both are fixed: `test_the_last_step_waits_for_a_thread_that_any_kind_of_handler_would_wake`, `test_what_is_idle_or_a_library_s_daemon_keeps_a_job_neither_from_recovering_nor_from_ending`.
+**Review.** A handler that was a `partial` or an object went unseen, and an alarm with no handler failed a job although it can wake nobody. Both are fixed: `test_the_last_step_waits_for_a_thread_that_any_kind_of_handler_would_wake`, `test_what_is_idle_or_a_library_s_daemon_keeps_a_job_neither_from_recovering_nor_from_ending`. A later review found that a `partial` of an object, a handler inside a library's decorator, a class and a queue's own `put` still went unseen. The first of those tests now has them too.
 
 **Open.** A thread that only the handler of SIGINT, SIGTERM, SIGHUP or SIGQUIT would wake is still let go, and so is one that a library's handler or a thread that `threading` does not know would wake. To wait for those would fail every job with an idle consumer, since nothing shows that no thread in C will call back. `thread-that-a-request-to-stop-would-wake.py` in `test/known` shows it.

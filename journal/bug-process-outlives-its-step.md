@@ -6,6 +6,6 @@
 
 **Fix.** The worker lists the descendants of its Python before it kills it, and kills them too. It kills none if its Python has been waited for, since that number may be another process's by then. An evicted worker kills its own before it exits.
 
-**Test.** `test_a_process_in_a_group_of_its_own_ends_with_its_step_s_python`.
+**Test.** `test_a_process_in_a_group_of_its_own_ends_with_its_step_s_python`, and `TestNothingIsKilledUnderTheNumberOfAPythonThatHasBeenWaitedFor` in `internal/python`.
 
 **Open.** A process that has left the group still survives if its parent has ended first: when Python crashes, when the command is killed with SIGKILL, or when it has detached itself with a second fork. Nothing then links it to the job. That would take a process for each worker that adopts orphans and outlives a SIGKILL of the others, or a PID namespace, which a plain lab and Lambda do not have. Neither was tried. `orphan-outlives-its-job.py` in `test/known` shows it.

@@ -8,6 +8,6 @@
 
 **Test.** `TestAStoreThatAProfileNamesIsReachable` in `internal/lab`, and `test_a_profile_can_name_the_s3_server` in `python`.
 
-**Review.** The Python package could still find another server than the command. It overlooked `ignore_configured_endpoint_urls` and its variable, and `configparser` kept quotes, joined indented lines and gave up at a stray one. It now reads the file as Go's SDK does. `test_the_s3_server_is_the_one_that_go_s_sdk_finds`, whose answers were compared with the SDK's. Like the SDK, it also reads the credentials file: `test_the_credentials_file_can_name_the_s3_server_too`.
+**Review.** The Python package could still find another server than the command. It overlooked `ignore_configured_endpoint_urls` and its variable, and `configparser` kept quotes, joined indented lines and gave up at a stray one. It now reads the file as Go's SDK does. `test_the_s3_server_is_the_one_that_go_s_sdk_finds`, whose answers were compared with the SDK's. Like the SDK, it also reads the credentials file: `test_the_credentials_file_can_name_the_s3_server_too`. [A comparison at random](bug-python-finds-another-server.md) later showed more differences.
 
 **Cost.** The lab reads the AWS settings for each service that it starts.

@@ -1,14 +1,51 @@
 package python
 
 import (
+	"bufio"
 	"errors"
 	"net/http"
 	"net/http/httptest"
+	"os"
+	"os/exec"
 	"sync/atomic"
 	"testing"
 
 	"lockstep/store"
 )
+
+func TestNothingIsKilledUnderTheNumberOfAPythonThatHasBeenWaitedFor(t *testing.T) {
+	t.Setenv(Variable, "true")
+	cmd := command(t.Context(), Source{Modules: map[string]Module{}})
+	if err := cmd.Run(); err != nil {
+		t.Fatal(err)
+	}
+	stranger := exec.Command("sh", "-c", "(echo started; exec cat) <&3 & wait")
+	in, ours, err := os.Pipe()
+	if err != nil {
+		t.Fatal(err)
+	}
+	stranger.ExtraFiles = []*os.File{in}
+	out, err := stranger.StdoutPipe()
+	if err != nil {
+		t.Fatal(err)
+	}
+	if err := errors.Join(stranger.Start(), in.Close()); err != nil {
+		t.Fatal(err)
+	}
+	said := bufio.NewReader(out)
+	_, _ = said.ReadString('\n')
+
+	cmd.Process.Pid = stranger.Process.Pid // as if the number had been given out again
+	if err := cmd.Cancel(); !errors.Is(err, os.ErrProcessDone) {
+		t.Errorf("cancelling gave %v", err)
+	}
+	_, _ = ours.WriteString("alive\n")
+	_ = ours.Close()
+	if echo, _ := said.ReadString('\n'); echo != "alive\n" {
+		t.Error("the child of the process that has the number now was killed")
+	}
+	_ = stranger.Wait() // Its child has been heard.
+}
 
 func TestTheStoresIdleConnectionsMakeRoomForStartingPython(t *testing.T) {
 	var lastClient atomic.Value

@@ -100,14 +100,15 @@ def test_the_s3_server_is_the_one_that_go_s_sdk_finds(monkeypatch, tmp_path, con
     assert _storage.endpoint() == server
 
 
-def test_the_credentials_file_can_name_the_s3_server_too(monkeypatch, tmp_path):
-    (tmp_path / "config").write_text(NAMED)
+@pytest.mark.parametrize("config, server", [("", "http://b:2"), (NAMED, "http://a:1"), ("[default]\nregion = here", None)])
+def test_the_credentials_file_can_name_the_s3_server_too(monkeypatch, tmp_path, config, server):
+    (tmp_path / "config").write_text(config)
     (tmp_path / "credentials").write_text("[default]\nendpoint_url = http://b:2")
     for name in [name for name in os.environ if name.startswith("AWS_")]:
         monkeypatch.delenv(name)
     monkeypatch.setenv("AWS_CONFIG_FILE", str(tmp_path / "config"))
     monkeypatch.setenv("AWS_SHARED_CREDENTIALS_FILE", str(tmp_path / "credentials"))
-    assert _storage.endpoint() == "http://b:2"
+    assert _storage.endpoint() == server
 
 
 @pytest.mark.parametrize("profile, server", [("", "http://a:1"), ("nested", "http://c:3"), ("amazon", None), ("absent", None)])

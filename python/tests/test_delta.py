@@ -10,6 +10,7 @@ from deltalake import DeltaTable, Field, write_deltalake
 from deltalake.schema import ArrayType, PrimitiveType
 
 import lockstep
+from lockstep import _delta, _storage
 
 ROWS = pa.table(
     {
@@ -88,6 +89,22 @@ def test_on_s3(joins_as, start_s3):
     write_deltalake("s3://test/t", ROWS, partition_by=["batch"], storage_options=options)
     joins_as(DeltaTable("s3a://test/t", storage_options=options), ROWS)
     joins_as("s3://test/t/", ROWS)
+
+
+@pytest.mark.parametrize("variable", ["AWS_ENDPOINT", "AWS_ENDPOINT_URL", "AWS_ENDPOINT_URL_S3"])
+def test_the_log_is_not_read_from_a_server_that_the_command_ignores(start_s3, monkeypatch, variable):
+    servers = []
+    for versions in 1, 2:
+        servers.append(start_s3())
+        options = {"AWS_ENDPOINT_URL": servers[-1], "AWS_ALLOW_HTTP": "true"}
+        for _ in range(versions):
+            write_deltalake("s3://test/t", ROWS, mode="append", storage_options=options)
+    mirror, amazon = servers
+    monkeypatch.setattr(_storage, "amazon", lambda _: amazon)
+    monkeypatch.delenv("AWS_ENDPOINT_URL_S3")
+    for name, value in {variable: mirror, "AWS_IGNORE_CONFIGURED_ENDPOINT_URLS": "true", "AWS_ALLOW_HTTP": "true"}.items():
+        monkeypatch.setenv(name, value)
+    assert _delta.load("s3://test/t").version() == 1
 
 
 def test_a_path_is_read_as_its_table(joins_as):

@@ -524,17 +524,30 @@ def test_the_main_thread_does_not_end_while_a_thread_is_writing(run):
     assert run(program, workers=2, hang_timeout="5m").dataset().count_rows() == 10
 
 
-@pytest.mark.parametrize("handler", ["functools.partial(wake, ready)", "Waker()"])
+@pytest.mark.parametrize(
+    "handler",
+    [
+        "functools.partial(wake, ready)",
+        "Waker()",
+        "functools.partial(Waker())",
+        "functools.partial(functools.cache(functools.partial(wake, ready)))",
+        "Woken",
+        "signals.put",
+    ],
+)
 def test_the_last_step_waits_for_a_thread_that_any_kind_of_handler_would_wake(run, handler):
+    wait = "signals.get()" if handler == "signals.put" else "ready.wait()"
     program = f"""
-        import functools, subprocess, threading
-        ready = threading.Event()
+        import functools, queue, subprocess, threading
+        ready, signals = threading.Event(), queue.Queue()
         def wake(event, *_): event.set()
         class Waker:
             def __call__(self, *_): ready.set()
+        class Woken:
+            def __init__(self, *_): ready.set()
         def step(r):
             signal.signal(signal.SIGCHLD, {handler}), subprocess.Popen(["sleep", "1"])
-            threading.Thread(target=lambda: (ready.wait(), r.write({{"n": [1]}}))).start()
+            threading.Thread(target=lambda: ({wait}, r.write({{"n": [1]}}))).start()
         """
     assert run(program, workers=1, hang_timeout="1m").dataset().count_rows() == 1
 

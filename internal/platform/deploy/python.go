@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 )
 
 // handler is a function's handler. Only a Python runtime looks at it.
@@ -23,6 +24,10 @@ const (
 	mostPackages = 480e6
 )
 
+// usableVersion is from 3.11, the least that the package runs on. pip takes other forms too,
+// such as 313 and 3.13.1, which Lambda refuses only after the function's code has been replaced.
+var usableVersion = regexp.MustCompile(`^3\.(1[1-9]|[2-9][0-9])$`)
+
 var wheelMachines = map[Arch]string{AMD64: "x86_64", ARM64: "aarch64"}
 
 // Python says what a function needs to run programs in Python.
@@ -37,6 +42,9 @@ type Python struct {
 
 // AddPython makes the code that of a Python runtime, with packages for Linux on arch.
 func (c *Code) AddPython(ctx context.Context, p Python, arch Arch) error {
+	if !usableVersion.MatchString(p.Version) {
+		return fmt.Errorf("--python-version %q names no runtime that can run a program: give one from 3.12, in the form 3.13", p.Version)
+	}
 	scratch, err := os.MkdirTemp("", "lockstep-")
 	if err != nil {
 		return err

@@ -1,5 +1,6 @@
 """The live files of a Delta table, at the version that it has loaded."""
 
+import os
 from urllib.parse import unquote
 
 import pyarrow as pa
@@ -21,13 +22,18 @@ KNOWN_READER_FEATURES = {
     "variantType",
 }
 LATEST_READER_VERSION = 3
+# deltalake obeys these also where the command does not, so it is then told the command's server.
+SERVER_VARIABLES = "AWS_ENDPOINT", "AWS_ENDPOINT_URL", "AWS_ENDPOINT_URL_S3"
 
 
 def load(url: str) -> DeltaTable:
     """Returns the latest version of the table at a URL."""
     server = _storage.endpoint() if "://" in url else None
     try:
-        return DeltaTable(url, storage_options={"AWS_ENDPOINT_URL": server, "AWS_ALLOW_HTTP": "true"} if server else None)
+        if not server and "://" in url and any(name in os.environ for name in SERVER_VARIABLES):
+            server = _storage.amazon(url)
+        options = dict.fromkeys(SERVER_VARIABLES[1:], server) | {"AWS_ALLOW_HTTP": "true"} if server else None
+        return DeltaTable(url, storage_options=options)
     except (OSError, DeltaError) as error:
         raise unreadable(f"cannot load the Delta table {url}", error) from error
 

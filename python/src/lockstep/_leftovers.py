@@ -218,11 +218,17 @@ def _can_wake_another(stack: Sequence[FrameType]) -> bool:
 def _expects_a_signal() -> bool:
     """A handler for a request to stop is only a precaution, and so is one for an alarm that is not set."""
     others = signal.valid_signals() - {signal.SIGINT, signal.SIGTERM, signal.SIGHUP, signal.SIGQUIT, signal.SIGALRM}
-    handlers = [signal.getsignal(number) for number in others]
-    # A handler is a function, a partial or an object that can be called.
-    functions = [f for h in handlers if callable(h) for f in (h, getattr(h, "func", None), type(h).__call__)]
+    # A handler is a function, a class or an object that can be called, perhaps inside partials and decorators.
+    handlers: list[Any] = list(filter(callable, map(signal.getsignal, others)))
+    most = 256  # The list grows, and a wrapper may lead back to itself.
+    for handler in itertools.islice(handlers, most):
+        handlers += filter(callable, (getattr(handler, "func", None), getattr(handler, "__wrapped__", None)))
+    functions = [f for h in handlers for f in (h, type(h).__call__)]
+    functions += [getattr(h, "__init__", None) for h in handlers if isinstance(h, type)]
+    modules = [getattr(f, "__globals__", {}) for f in functions]
     awaits_an_alarm = callable(signal.getsignal(signal.SIGALRM)) and signal.getitimer(signal.ITIMER_REAL)[0] > 0
-    return awaits_an_alarm or any(travels(getattr(f, "__globals__", {})) for f in functions)
+    # A queue's `put` takes a handler's two arguments, so a program may give it as it is.
+    return awaits_an_alarm or any(travels(module) or module.get("__name__") == "queue" for module in modules)
 
 
 def _awaits_another_thread(stack: Sequence[FrameType]) -> bool:

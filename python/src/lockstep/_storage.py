@@ -15,6 +15,7 @@ from lockstep._errors import Refused, unreadable
 REQUESTS_AT_ONCE = 64
 # Parquet has no timestamps in seconds, so that unit can mark Spark's INT96, which has neither unit nor zone.
 INT96 = pa.timestamp("s")
+COMMENT = re.compile(r"[ \t][#;]")
 
 
 def split(url: str) -> tuple[str, str]:
@@ -37,38 +38,60 @@ def locate(url: str) -> tuple[pyarrow.fs.FileSystem, str]:
     return pyarrow.fs.S3FileSystem(region=pyarrow.fs.resolve_s3_region(bucket)), path
 
 
+def amazon(url: str) -> str:
+    """Returns the server of AWS's own that holds a URL."""
+    return f"https://s3.{pyarrow.fs.resolve_s3_region(split(url)[0])}.amazonaws.com"
+
+
 def endpoint() -> str | None:
-    """Returns the S3 server that the settings name, unless it is AWS's. It must be the one that the command finds."""
-    config = _sections(os.environ.get("AWS_CONFIG_FILE") or "~/.aws/config")
-    name = os.environ.get("AWS_PROFILE") or os.environ.get("AWS_DEFAULT_PROFILE") or "default"
-    profile = config.get(f"profile {name}", config.get("default", {}) if name == "default" else {})
-    profile |= _sections(os.environ.get("AWS_SHARED_CREDENTIALS_FILE") or "~/.aws/credentials").get(name, {})
-    ignores = os.environ.get("AWS_IGNORE_CONFIGURED_ENDPOINT_URLS") or profile.get("ignore_configured_endpoint_urls", "")
-    if ignores.lower() == "true":
+    """Returns the S3 server that the settings name, unless it is AWS's.
+
+    It must be the one that the command finds, so this has the rules of Go's SDK, with which test/stores compares it.
+    """
+    variable = os.environ.get
+    config = _sections(variable("AWS_CONFIG_FILE") or os.path.expanduser("~/.aws/config"))
+    credentials = _sections(variable("AWS_SHARED_CREDENTIALS_FILE") or os.path.expanduser("~/.aws/credentials"))
+    name = variable("AWS_PROFILE") or variable("AWS_DEFAULT_PROFILE") or "default"
+    # The credentials file adds none of these settings to a section that the config file has.
+    profile = config.get(f"profile {name}", (credentials | config if name == "default" else credentials).get(name, {}))
+    services = (credentials | config).get(f"services {profile.get('services', '')}", {})
+    if (variable("AWS_IGNORE_CONFIGURED_ENDPOINT_URLS") or profile.get("ignore_configured_endpoint_urls", "")).lower() == "true":
         return None
-    in_profile = config.get(f"services {profile.get('services')}", {}).get("s3.endpoint_url") or profile.get("endpoint_url")
-    return os.environ.get("AWS_ENDPOINT_URL_S3") or os.environ.get("AWS_ENDPOINT_URL") or in_profile
+    for_all = variable("AWS_ENDPOINT_URL") or profile.get("endpoint_url")
+    if "AWS_ENDPOINT_URL" in os.environ and "AWS_ENDPOINT_URL_S3" not in os.environ:  # Here an empty variable counts.
+        return for_all or None
+    return variable("AWS_ENDPOINT_URL_S3") or services.get("s3\nendpoint_url", for_all) or None
 
 
 def _sections(path: str) -> dict[str, dict[str, str]]:
-    """Reads AWS's settings as Go's SDK does. configparser keeps quotes, joins indented lines and gives up at a stray one."""
+    """Reads AWS's settings as Go's SDK does. A nested setting's name follows its parent's, after a line break.
+
+    configparser keeps quotes, joins indented lines and gives up at a stray one.
+    """
     try:
-        with open(os.path.expanduser(path), errors="replace") as file:
-            lines = file.read().splitlines()
+        with open(path, encoding="utf-8", errors="surrogateescape", newline="") as file:
+            lines = file.read().split("\n")
     except OSError:
         return {}
     sections: dict[str, dict[str, str]] = {}
     section: dict[str, str] = {}
-    parent = ""
+    last = ""
     for line in lines:
+        is_indented = line.startswith((" ", "\t"))
+        if not line.strip() or line.lstrip(" \t").startswith(("#", ";")):
+            continue
         if header := re.fullmatch(r"\s*\[([^#;]*)\]\s*([#;].*)?", line):
-            section, parent = sections.setdefault(" ".join(header[1].split()), {}), ""
-        elif setting := re.fullmatch(r"(\s*)([\w-]+)\s*[=:](.*?)(\s[#;].*)?", line):
-            key, value = setting[2].lower(), setting[3].strip().strip("\"'")
-            if setting[1] and parent:
-                section[f"{parent}.{key}"] = value
-            else:
-                section[key], parent = value, "" if value else key
+            section, last = sections.setdefault(" ".join(re.split(r"[ \t]+", header[1].strip(), maxsplit=1)), {}), ""
+        elif setting := re.fullmatch(r"([^=:]*)[=:](.*)", line if is_indented else COMMENT.split(line)[0]):
+            key, value = setting[1].strip().lower(), re.sub(r"""^(["'])(.*)\1$""", r"\2", setting[2].strip())
+            if is_indented and last and not section[last]:
+                section[f"{last}\n{key}"] = value
+                continue
+            for nested in [name for name in section if name.startswith(f"{key}\n")]:
+                del section[nested]
+            section[key], last = COMMENT.split(value)[0].strip() if is_indented else value, key
+        elif is_indented and last and section[last]:
+            section[last] += "\n" + line.lstrip(" \t")
     return sections
 
 
