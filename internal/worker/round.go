@@ -102,7 +102,7 @@ func (r *Round) run() {
 	case !r.Replay:
 		c := &r.checkpoint
 		c.Sent, c.Received, c.Local, c.Took = status.Sent, status.Received, status.Local, time.Since(began)
-		c.ReadAll = status.Abandoned && !status.Unread
+		c.ReadAll, c.Ledger = status.Abandoned && !status.Unread, new(status.Ledger)
 		c.Abandoned, c.Abandoners, r.finished = status.Abandoned, status.Abandoners, true
 		r.record(event.Event{Kind: event.Finished, Checkpoint: c.Objects()})
 		r.w.heartbeat() // so that the usage in the log covers all of the round, and its calls are compared
@@ -200,10 +200,10 @@ func (r *Round) awaitRoutes(ctx context.Context) error {
 		return r.ctx.Err()
 	}
 	if err := r.w.mesh.Load().Ready(ctx); err != nil {
-		if ctx.Err() != nil {
-			return r.ctx.Err()
+		if ctx.Err() == nil {
+			r.cancel() // The mesh has ended. The worker reports that, and knows whether it refuses the job.
 		}
-		return err
+		return r.ctx.Err()
 	}
 	r.w.meshed.Store(true)
 	r.w.heartbeat()
