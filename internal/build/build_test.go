@@ -133,6 +133,35 @@ func TestSourceChangesWithEverySettingAndFileThatChangesTheProgram(t *testing.T)
 	}
 }
 
+func TestFlagsForToolsChangeTheSourceJustIfTheyChangeTheAnswer(t *testing.T) {
+	t.Parallel()
+	const loop = "package limit\n\nfunc Shared() bool {\n\tvar at []*int\n\tfor i := range []int{0, 1} {\n\t\tat = append(at, &i)\n\t}\n\treturn at[0] == at[1]\n}\n"
+	g := module(t)
+	write(t, g.Directory, map[string]string{
+		"limit/loop.go": loop,
+		"print.go":      "package main\n\nimport (\n\t\"mine/limit\"\n\t\"os\"\n)\n\nfunc init() { os.Stdout.WriteString(genome + map[bool]string{true: \" shared\"}[limit.Shared()]) }\n",
+	})
+	sources, answers := map[string]string{}, map[string]string{}
+	const x = "=-X=main.genome=38"
+	for _, flags := range []string{
+		"", "-ldflags" + x, "-ldflags=all" + x, "-ldflags=work" + x, "-ldflags=mine" + x, "-ldflags=mine/..." + x,
+		"-ldflags=min" + x, "-ldflags=mine/limit" + x, "-ldflags=." + x, "-ldflags=./..." + x, "-ldflags=./limit/..." + x,
+		"-ldflags=../..." + x, "-ldflags" + x + " -ldflags=all=-s", "-ldflags" + x + " -ldflags=other=-s",
+		"'-gcflags=./...=-N -l'", "-gcflags=./limit=-lang=go1.21", "-gcflags=mine/limit=-lang=go1.21", "-gcflags=other=-lang=go1.21", "-gcflags=./...=-lang=go1.22",
+		"-gcflags=./...=-d=loopvar=1",
+	} {
+		with := build.Go{Directory: g.Directory, Env: []string{"CGO_ENABLED=0", "GOFLAGS=" + flags}}
+		source, answer := must(with.Source(t.Context(), ".")), must(with.Run(t.Context(), "run", "."))
+		if earlier, seen := answers[source]; seen && earlier != answer {
+			t.Errorf("with %s it answers %q, and has the source of one that answers %q", flags, answer, earlier)
+		}
+		if earlier, seen := sources[answer]; seen && earlier != source {
+			t.Errorf("with %s it gives the same answer, %q, and has another source", flags, answer)
+		}
+		sources[answer], answers[source] = source, answer
+	}
+}
+
 func TestARecipeChangesWithHowAProgramIsBuiltAndNotWithWhere(t *testing.T) {
 	of := func(env ...string) string {
 		g := module(t)
@@ -142,13 +171,16 @@ func TestARecipeChangesWithHowAProgramIsBuiltAndNotWithWhere(t *testing.T) {
 	seen := map[string]string{"": "an executable that only its bytes can name"}
 	for _, env := range []string{
 		"GOFLAGS=", "GOAMD64=v3", "GOARCH=arm64", "CGO_ENABLED=1", "GOFLAGS=-cover", "GOFLAGS=-tags=unused",
-		"GOFLAGS=-ldflags=all=-X=main.genome=38", "GOFLAGS=-ldflags=other=-X=main.genome=38",
+		"GOFLAGS=-ldflags=all=-X=main.genome=38",
 	} {
 		recipe := of("GOARCH=amd64", env)
 		if other, twice := seen[recipe]; twice || of("GOARCH=amd64", env) != recipe {
 			t.Errorf("%s is taken for %q, or the directory counts", env, other)
 		}
 		seen[recipe] = env
+	}
+	if got := seen[of("GOARCH=amd64", "GOFLAGS=-ldflags=other=-X=main.genome=38")]; got != "GOFLAGS=" {
+		t.Errorf("a value for another package is taken for %q, and not for none", got)
 	}
 	for _, flag := range []string{"-toolexec=env", "-asmflags=-I=/usr/include", "-gcflags=-B", "-ldflags=-extldflags=-lm"} {
 		if of("GOFLAGS="+flag) != "" {
@@ -261,6 +293,7 @@ func TestAnExecutablesSourceIsFoundUntilThatIsEdited(t *testing.T) {
 	for name, flags := range map[string][]string{
 		"go build": {"build"}, "go run": {"run"}, "with a tag": {"build", "-tags=grch38"},
 		"with a value": {"build", "-ldflags=-X main.genome=38"}, "as a release": {"build", "-trimpath", "-ldflags=-s"},
+		"in an older language": {"build", "-gcflags=./...=-lang=go1.21"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -48,14 +48,17 @@ var ways = []struct{ processor, cgo, race string }{
 // listed is what go list says of a package.
 type listed struct {
 	ImportPath, Dir, DefaultGODEBUG string
-	Standard                        bool
-	Module                          struct{ Dir, GoVersion string }
+	Standard, DepOnly               bool
+	Module                          struct {
+		Dir, GoVersion string
+		Main           bool
+	}
 
 	GoFiles, SFiles, HFiles, EmbedFiles, SysoFiles, CgoFiles, SwigFiles, SwigCXXFiles []string
 	CFiles, CXXFiles, CgoCFLAGS, CgoCPPFLAGS, CgoCXXFLAGS, CgoLDFLAGS, CgoPkgConfig   []string
 }
 
-const listedFields = "-json=ImportPath,Dir,DefaultGODEBUG,Standard,Module,GoFiles,SFiles,HFiles,EmbedFiles,SysoFiles,CgoFiles,SwigFiles,SwigCXXFiles," +
+const listedFields = "-json=ImportPath,Dir,DefaultGODEBUG,Standard,DepOnly,Module,GoFiles,SFiles,HFiles,EmbedFiles,SysoFiles,CgoFiles,SwigFiles,SwigCXXFiles," +
 	"CFiles,CXXFiles,CgoCFLAGS,CgoCPPFLAGS,CgoCXXFLAGS,CgoLDFLAGS,CgoPkgConfig"
 
 // Source returns the Source of a main package as it is now, if it were built with these flags. It is of
@@ -72,7 +75,7 @@ func (g Go) source(ctx context.Context, main string, flags []string) (_ string, 
 	}
 	sum := sha256.New()
 	var callsC bool
-	fmt.Fprintf(sum, "%q %q %q\n", s.linked, s.assembled, s.experiments)
+	fmt.Fprintf(sum, "%q\n", s.experiments)
 	for _, way := range ways {
 		worker := Go{g.Directory, append(slices.Clip(g.Env), "GOOS=linux", "GOARCH="+way.processor, "CGO_ENABLED="+way.cgo)}
 		listing, err := worker.Run(ctx, slices.Concat([]string{"list", "-e", "-deps", listedFields}, flags,
@@ -88,7 +91,7 @@ func (g Go) source(ctx context.Context, main string, flags []string) (_ string, 
 			if p.Standard || p.Dir == "" {
 				continue
 			}
-			fmt.Fprintf(sum, "%q %q\n", p.Module.GoVersion, p.DefaultGODEBUG)
+			fmt.Fprintf(sum, "%q %q %q\n", p.Module.GoVersion, p.DefaultGODEBUG, s.tools.meaningFor(p))
 			names := slices.Concat(p.GoFiles, p.SFiles, p.HFiles, p.EmbedFiles, p.SysoFiles)
 			if callers := slices.Concat(p.CgoFiles, p.SwigFiles, p.SwigCXXFiles); len(callers) > 0 {
 				names, callsC = slices.Concat(names, callers, p.foreignFiles()), true
@@ -162,9 +165,8 @@ func (p listed) foreignFiles() (names []string) {
 
 // settings are those of a build that change a program as an edit does.
 type settings struct {
-	linked      []string // what -X sets
+	tools       toolFlags
 	macros      []string // what -D and -U set, for C
-	assembled   []string // what -D sets, for assembly
 	experiments string
 	cTarget     string            // the system and processor that C is compiled for, if it is
 	forC        []string          // the flags of its compilers and its linker
@@ -185,10 +187,8 @@ func (g Go) settings(ctx context.Context, flags []string) (s settings, err error
 	}
 	for _, flag := range append(words(env["GOFLAGS"]), flags...) {
 		switch name, value, _ := strings.Cut(strings.TrimLeft(flag, "-"), "="); name {
-		case "ldflags":
-			s.linked = override(s.linked, "-X", value)
-		case "asmflags":
-			s.assembled = override(s.assembled, "-D", value)
+		case "ldflags", "asmflags", "gcflags":
+			s.tools = append(s.tools, g.parseToolFlag(name, value))
 		case "overlay":
 			if s.overlay, err = g.readOverlay(value); err != nil {
 				return s, err
@@ -196,19 +196,6 @@ func (g Go) settings(ctx context.Context, flags []string) (s settings, err error
 		}
 	}
 	return s, nil
-}
-
-// override returns the values that a tool's flag has once the tool is given these flags, after earlier ones.
-func override(earlier []string, flag, flags string) []string {
-	if flags = strings.TrimSpace(flags); flags == "" || flags[0] == '-' {
-		earlier = nil // The last one counts.
-	} else { // Unless it is for a pattern, which may not match.
-		_, flags, _ = strings.Cut(flags, "=")
-	}
-	if values := valuesOf(flag, flags); !slices.Equal(values, earlier) {
-		return append(earlier, values...)
-	}
-	return earlier
 }
 
 func (g Go) readOverlay(file string) (map[string]string, error) {
@@ -268,7 +255,7 @@ func FindSource(ctx context.Context, executable string) string {
 	if err != nil || info.Path == "lockstep/cmd/lockstep" { // The Library covers all of its programs.
 		return ""
 	}
-	var env, tags, assembling []string
+	var env, tags, compiling []string
 	flags, linkings := []string{"-buildvcs=false", "-trimpath=false"}, []string{""}
 	for _, s := range info.Settings {
 		switch setting := s.Key + "=" + s.Value; {
@@ -278,8 +265,8 @@ func FindSource(ctx context.Context, executable string) string {
 			env = append(env, "GIT_CONFIG_COUNT=1", "GIT_CONFIG_KEY_0=status.showUntrackedFiles", "GIT_CONFIG_VALUE_0=no")
 		case s.Key == "-tags":
 			tags = []string{setting}
-		case s.Key == "-asmflags":
-			assembling = []string{setting}
+		case s.Key == "-asmflags", s.Key == "-gcflags":
+			compiling = append(compiling, setting)
 		case s.Key == "-ldflags":
 			linkings = []string{s.Value}
 		case s.Key == "-trimpath": // Go then leaves the linker's flags out, so the usual ones are tried.
@@ -298,7 +285,7 @@ func FindSource(ctx context.Context, executable string) string {
 			continue
 		}
 		for _, linking := range linkings {
-			chosen := slices.Concat(tags, assembling, []string{"-ldflags=" + linking})
+			chosen := slices.Concat(tags, compiling, []string{"-ldflags=" + linking})
 			// The hash comes first, so that an edit in between fails the comparison.
 			source, installed, err := g.source(ctx, main, chosen)
 			args := slices.Concat(flags, chosen, named)
