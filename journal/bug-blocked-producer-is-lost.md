@@ -13,3 +13,7 @@
 **Review.** A handler that was a `partial` or an object went unseen, and an alarm with no handler failed a job although it can wake nobody. Both are fixed: `test_the_last_step_waits_for_a_thread_that_any_kind_of_handler_would_wake`, `test_what_is_idle_or_a_library_s_daemon_keeps_a_job_neither_from_recovering_nor_from_ending`.
 
 **Open.** A thread that only the handler of SIGINT, SIGTERM, SIGHUP or SIGQUIT would wake is still let go, and so is one that a library's handler or a thread that `threading` does not know would wake. To wait for those would fail every job with an idle consumer, since nothing shows that no thread in C will call back. `thread-that-a-request-to-stop-would-wake.py` in `test/known` shows it.
+
+No rule can close this. Of two runs of one program, with a thread that waits for such a handler, one is sent SIGTERM an hour after its last step and the other never. Until then they are the same. To commit loses the first's work, and to wait or to fail ends the second, which is exact.
+
+**Tries that failed.** We counted the handlers of those four signals like any other. A thread whose signal came after 3 s then made its file. But a job that had done all of its work, and had such a thread only to print a last line if it was stopped, failed after `--hang-timeout`.

@@ -19,3 +19,6 @@
 **Open.** Of any other thread nothing shows whether it had work left: one that polls a list does nothing, or must not be lost, depending on what later steps put there. So the job goes back, and fails if no worker lasts from that round to the thread's end. `background-thread-outlives-every-worker.py` in `test/known` shows it. To wait for the thread in every step would fail those jobs even without a fault.
 
 A thread that waits without a limit in a queue's `get` is taken to be between two tasks, and is not recorded. If the new Python does not start it again, later tasks are never done, with status 0. `thread-on-a-queue-is-lost.py` shows it. To go back for it would fail the long jobs that do start it again, and those are exact.
+
+We built a narrower rule: a rank saved the name of such a thread, and a new Python took the job back only if some queue then held an item while no thread waited or worked. That script's task was then done. But an exact job failed. Its consumer did all of its work in the first step, the fifth put `"stop"` on the queue, and no worker lasted over three rounds: it went back three times and got no further. So the rule was not kept.
+That job and one whose `"stop"` makes the consumer write a last file look the same to every Python but the lost one. Where no worker lasts, to commit is wrong for the second, and to fail is wrong for the first. To go back only once would still lose the file there, and would run the exact job twice, which `--max-cost` may not allow.
