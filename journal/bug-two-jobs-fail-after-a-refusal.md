@@ -1,11 +1,14 @@
-# A refused job that goes on, and the job that it gave way to, can both fail after the old output has been removed
+# A refused job that went on, and the job that it had given way to, could both fail after the old output had been removed
 
-**How it showed.** An independent review read the code, and the simulation of a location shows it. A job with `--overwrite` is refused, and goes on because its command is run again at that moment.
-The job before it has seen the refusal, and is about to write another claim. The refused job commits, and removes the old output. The claim arrives. Both jobs fail, and there is no `_SUCCESS`.
+**How it showed.** An independent review read the code, and the simulation of a location showed it. A job with `--overwrite` was refused, and went on because its command was run again at that moment.
+The job before it had seen the refusal, and was about to write another claim. The refused job committed, and removed the old output. The claim arrived. Both jobs failed, and there was no `_SUCCESS`.
 
-**Cause.** Each finds that the other has claimed since its own first claim, and has saved a round. So each [must assume](../docs/location.md#the-rules) that the other is about to remove its files.
+**Cause.** Each found that the other had claimed since its own first claim, and had saved a round. So each [had to assume](../docs/location.md#the-rules) that the other was about to remove its files.
+The logs do not show whether a round was saved before or after the other job looked.
 
-**Open.** No fix was written. One of the two could go on if it knew that the other had given up. But the logs do not show whether a round was saved before or after the other job looked, and a job that is paused records nothing.
-Nor can the claim be made to depend on the other job's log. No `_SUCCESS` is false, and only an output that `--overwrite` was to replace is removed. Both jobs' saved rounds are lost: a command with `--overwrite` begins anew.
+**Fix.** The first outcome of that test is kept for each such claim, with create-once, and nothing is done under the claim before that. A claim that has given way is passed over, so the other job claims again, or is resumed by its command.
+A running job that meets a claim without an outcome tests it itself, since its writer may have died. A claim that has passed stays good, whatever the refused job saves later.
 
-**Test.** `TestGapARefusedJobThatGoesOnAndTheOneBeforeItCanBothFail` in `internal/location` is expected to fail.
+**Test.** `TestOfARefusedJobThatGoesOnAndTheOneBeforeItOneSucceeds`, `TestAJobThatHasRegainedItsLocationIsResumedThoughTheRefusedOneSavesARoundLater` and `TestLookingAtAClaimGivesItNoVerdict` in `internal/location`.
+
+**Cost.** One small object, `_lockstep/verdict-JOB-N`, and a few requests, only where a job has claimed its location a second time. If both jobs die between such a claim and its outcome, a command needs `--overwrite`, as before.

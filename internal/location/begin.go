@@ -30,8 +30,10 @@ func (f *Found) Begin(ctx context.Context, plan func(context.Context) error) err
 	if err := f.checkNotNested(ctx); err != nil {
 		return err
 	}
-	if f.unclaimed && f.Again {
-		return f.Regain(ctx) // Submit then looks whether a job that was passed over has gone on.
+	if f.Again {
+		if err := f.Regain(ctx); err != nil {
+			return err
+		}
 	}
 	if f.unclaimed && f.Number == 1 {
 		// Safety needs only the sweep after the claim. This one keeps the

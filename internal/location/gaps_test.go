@@ -158,24 +158,3 @@ func TestGapAWorkerThatWakesLateLeavesWorkingFilesBehind(t *testing.T) {
 		}
 	})
 }
-
-func TestGapARefusedJobThatGoesOnAndTheOneBeforeItCanBothFail(t *testing.T) {
-	simulate(t, modelOfDirectory, 0, func(w *world) {
-		w.finish("earlier", false)
-		w.untilCommit("job", true)
-		w.refuseLate("refused", true)
-		refused := w.processes[2]
-		again := w.submit("job", false, forever)
-		again.slow = "create _lockstep/claims"
-		w.run()
-		refused.steps, refused.slow, refused.reclaims = forever, "stage _SUCCESS", true
-		w.run()
-		again.slow = ""
-		w.run()
-		refused.slow = ""
-		w.run()
-		job, _ := w.success()
-		expectGap(w, again.err != nil && refused.err != nil && job == 0, "the earlier output has gone, and neither job replaces it")
-		w.finish("refused", true)
-	})
-}

@@ -194,7 +194,11 @@ func Continue(ctx context.Context, s store.Store, job wire.Job) (*Found, error) 
 	if log.Leader == nil {
 		return nil, lost(s)
 	}
-	return c.progress(ctx, o, log)
+	found, err := c.progress(ctx, o, log)
+	if err != nil || found.Published {
+		return found, err
+	}
+	return found, o.settle(ctx)
 }
 
 // resume returns the location's job, if that is the one submitted.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"io/fs"
 	"slices"
 	"time"
@@ -22,7 +23,7 @@ import (
 // So a claim that has neither stands for nothing. It may also be a copy that arrived after the location was emptied.
 func inUseKey(job wire.Job) string { return joblog.WorkPrefix + "in-use-" + job.String() }
 
-// standing returns o, unless its job was refused. It then returns the job that had the location before, or store.ErrNotFound.
+// standing returns o, unless its job was refused or has given way. It then returns the job that had the location before, or store.ErrNotFound.
 func (o *Owner) standing(ctx context.Context) (*Owner, error) {
 	for {
 		if refused, err := o.refused(ctx); !refused || err != nil {
@@ -61,6 +62,9 @@ func (o *Owner) claimsBelow(ctx context.Context) ([]store.Object, error) {
 }
 
 func (o *Owner) refused(ctx context.Context) (bool, error) {
+	if verdict, err := o.readVerdict(ctx); verdict == gaveWay || err != nil {
+		return true, err
+	}
 	if left, err := o.hasLeftAnything(ctx); !left || err != nil {
 		return true, err
 	}
@@ -101,9 +105,13 @@ func unlessHeldBack(err error) error {
 // returns store.ErrExists, and Submit should be called again.
 func (f *Found) Regain(ctx context.Context) error {
 	if !f.unclaimed {
-		return nil
+		return f.settle(ctx)
 	}
-	return cmp.Or(f.writeClaim(ctx), store.ErrExists)
+	if err := f.writeClaim(ctx); err != nil {
+		return err
+	}
+	_ = f.settle(ctx) // Submit, which writes nothing, comes to the same verdict.
+	return store.ErrExists
 }
 
 // A job that has lost its location looks so often, and so far apart, whether the later job is refused. It cannot
@@ -145,6 +153,11 @@ func tryReclaim(ctx context.Context, s store.Store, job wire.Job) (*Owner, error
 	if err != nil {
 		return nil, err
 	}
+	if last.Job != job { // That job may have died before it tested its claim.
+		if err := last.settle(ctx); err != nil && !isRefusal(err) {
+			return nil, err
+		}
+	}
 	o, err := last.standing(ctx)
 	if err != nil {
 		return nil, err
@@ -161,7 +174,7 @@ func tryReclaim(ctx context.Context, s store.Store, job wire.Job) (*Owner, error
 			return nil, err
 		}
 	}
-	if err := o.checkRegained(ctx); err != nil {
+	if err := o.settle(ctx); err != nil {
 		return nil, err
 	}
 	return o, nil
@@ -176,32 +189,83 @@ func (o *Owner) checkRegained(ctx context.Context) error {
 	if !o.Again {
 		return nil
 	}
-	claims, err := o.claimsBelow(ctx)
-	if err != nil {
+	verdict, err := o.judge(ctx)
+	if err == nil && verdict != "" {
+		var first string
+		first, err = o.readVerdict(ctx)
+		verdict = cmp.Or(first, verdict)
+	}
+	if err != nil || verdict == regained {
 		return err
 	}
+	return cmp.Or(o.checkClaim(ctx, o.Number, o.Job),
+		refusal("%s was given to another job: choose another output location, or give --overwrite", o.Store.URL("")))
+}
+
+// The logs do not show whether a round was saved before a claim was tested, or after. So the first
+// verdict on a claim is kept, with create-once. Otherwise two jobs could each give way to the other.
+const regained, gaveWay = "regained\n", "gave way\n"
+
+func (o *Owner) verdictKey() string {
+	return fmt.Sprintf("%sverdict-%s-%d", joblog.WorkPrefix, o.Job, o.Number)
+}
+
+// readVerdict returns "" if there is none.
+func (o *Owner) readVerdict(ctx context.Context) (string, error) {
+	if !o.Again {
+		return "", nil
+	}
+	verdict, err := o.Store.Get(ctx, o.verdictKey())
+	return string(verdict), unlessNotFound(unlessHeldBack(err))
+}
+
+// settle is checkRegained with a verdict that lasts. It comes before anything is done under the claim.
+func (o *Owner) settle(ctx context.Context) error {
+	if !o.Again {
+		return nil
+	}
+	verdict, err := o.judge(ctx)
+	if err == nil && verdict != "" {
+		err = o.Store.Create(ctx, o.verdictKey(), []byte(verdict))
+	}
+	if err != nil && !errors.Is(err, store.ErrExists) {
+		return err
+	}
+	return o.checkRegained(ctx)
+}
+
+// judge returns the verdict that the logs call for now, or "" if the job's first claim is gone, as after an emptying.
+func (o *Owner) judge(ctx context.Context) (string, error) {
+	claims, err := o.claimsBelow(ctx)
+	if err != nil {
+		return "", err
+	}
+	verdict := regained
 	for _, object := range slices.Backward(claims) {
 		passed, err := readClaim(ctx, o.Store, claimNumber(object))
 		if errors.Is(err, store.ErrNotFound) {
-			return lost(o.Store)
+			return "", lost(o.Store)
 		} else if err != nil {
-			return err
+			return "", err
 		}
 		if passed.Job == o.Job {
 			if passed.Again {
 				continue
 			}
-			return nil
+			return verdict, nil
+		}
+		if its, err := passed.readVerdict(ctx); err != nil {
+			return "", err
+		} else if its == gaveWay { // Nothing is ever done under that claim.
+			continue
 		}
 		if log, err := passed.ReadLog(ctx); err != nil {
-			return err
+			return "", err
 		} else if log.EverSaved() {
-			break
+			verdict = gaveWay
 		}
 	}
-	// If the job's first claim is gone, the location has been emptied.
-	return cmp.Or(o.checkClaim(ctx, o.Number, o.Job),
-		refusal("%s was given to another job: choose another output location, or give --overwrite", o.Store.URL("")))
+	return "", nil
 }
 
 // isHeld reports whether a job has claimed s, and is not known to have been refused.

@@ -68,6 +68,59 @@ func TestARefusedJobThatGoesOnCannotSpoilTheOneThatItGaveWayTo(t *testing.T) {
 	})
 }
 
+func TestOfARefusedJobThatGoesOnAndTheOneBeforeItOneSucceeds(t *testing.T) {
+	t.Parallel()
+	for _, refusedUntil := range []string{"stage part", "create _lockstep/JOB/log", "remove-version", "remove part", "stage _SUCCESS"} {
+		for steps := 0; steps < mostSteps/2; steps += 2 {
+			simulate(t, modelOfDirectory, uint64(steps), func(w *world) {
+				w.finish("earlier", false)
+				w.untilCommit("job", true)
+				w.refuseLate("refused", true)
+				refused := w.processes[2]
+				again := w.submit("job", false, forever)
+				again.slow = "create _lockstep/claims"
+				w.run()
+				refused.steps, refused.slow, refused.reclaims = forever, refusedUntil, true
+				w.run()
+				again.steps, again.slow = steps, ""
+				w.run()
+				refused.slow = ""
+				w.run()
+				w.wakeAll()
+				if w.awaitAll(); !w.succeeded(refused) && !w.succeeded(again) {
+					w.violate("both have failed, with %v and with %v", refused.err, again.err)
+				}
+			})
+		}
+	}
+}
+
+func TestAJobThatHasRegainedItsLocationIsResumedThoughTheRefusedOneSavesARoundLater(t *testing.T) {
+	simulate(t, modelOfDirectory, 0, func(w *world) {
+		job := w.untilCommit("job", true).job
+		w.refuseLate("refused", true)
+		refused := w.processes[1]
+		w.submit("job", false, forever).slow = "stage _SUCCESS"
+		w.run()
+		refused.steps, refused.slow = forever, ""
+		if w.run(); w.commits != 2 || w.finish("job", false).job != job {
+			w.violate("its command has begun another job, after %d commits", w.commits)
+		}
+	})
+}
+
+func TestLookingAtAClaimGivesItNoVerdict(t *testing.T) {
+	simulate(t, modelOfS3, 0, func(w *world) {
+		w.untilCommit("job", false)
+		w.refuseLate("refused", true)
+		w.submit("job", false, forever).slow = "create _lockstep/verdict"
+		w.run()
+		if _, err := location.Submit(w.Context(), w.store, submission("job", false)); err != nil || len(w.keys("_lockstep/verdict")) > 0 {
+			w.violate("a dry run would write, or fail with %v", err)
+		}
+	})
+}
+
 func TestAJobThatIsRefusedAsItClaimsDoesNotKeepTheLocation(t *testing.T) {
 	ctx, out := t.Context(), t.TempDir()
 	aFileComes := func() error { return os.WriteFile(out+"/rows", nil, 0o666) }
@@ -165,8 +218,11 @@ func TestAJobDoesNotRegainItsLocationFromARefusedOneThatHasSavedARoundSince(t *t
 		refused.steps, refused.slow = forever, "publish part"
 		w.run()
 		again.slow, again.steps = "", forever
-		if w.run(); again.err == nil || !strings.Contains(again.err.Error(), "was given to another job: choose") {
+		if w.run(); again.err == nil || !strings.Contains(again.err.Error(), "holds another job") {
 			w.violate("the job's command has ended with %v", again.err)
+		}
+		if w.finish("refused", false).job != refused.job {
+			w.violate("the other job cannot be resumed")
 		}
 	})
 }

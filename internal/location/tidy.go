@@ -41,7 +41,7 @@ func (o *Owner) deleteWorkingFiles(ctx context.Context) error {
 		return nil
 	}
 	// The log of a job that was passed over may be all that keeps this one from publishing again.
-	if err := cmp.Or(o.Check(ctx), o.checkRegained(ctx)); err != nil {
+	if err := cmp.Or(o.Check(ctx), o.settle(ctx)); err != nil {
 		return err
 	}
 	var g errgroup.Group

@@ -60,7 +60,7 @@ var mutants = []mutant{
 	{1, "leave a withdrawn _SUCCESS", "internal/location/withdraw.go", "c.outdated(log)", "false", location},
 	{1, "leave an old job's uploads", begin, "}\n\treturn o.Store.Discard(ctx, uploads)\n}\n\n// discardSpared", "}\n\treturn nil\n}\n\n// discardSpared", location},
 	{1, "leave an overwritten job's files", publish, "o.discardSpared(ctx)", "ctx.Err()", location},
-	{1, "regain a location that another job has used", "internal/location/inspect.go", "o.checkRegained(ctx)", "nil", location},
+	{1, "regain a location that another job has used", "internal/location/refused.go", "verdict = gaveWay", "verdict = regained", location},
 	{1, "destroy uploads without reading the claim", begin, "if err := check(ctx); err != nil {", "if err := ctx.Err(); err != nil {", location},
 	{2, "skip the sync of a file", "store/directory.go", "totalSize(parts))\n\treturn f.Sync()", "totalSize(parts))\n\treturn nil", "./store"},
 	{2, "skip the sync of a directory", "store/directory.go", "defer f.Close()\n\treturn f.Sync()", "defer f.Close()\n\treturn nil", "./store"},
