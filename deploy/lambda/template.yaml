@@ -129,6 +129,7 @@ Resources:
                 Resource:
                   - !Sub "arn:${AWS::Partition}:s3:::${OutputBucket}/${OutputPrefix}*_lockstep/*/log/*"
                   - !Sub "arn:${AWS::Partition}:s3:::${OutputBucket}/${OutputPrefix}*_lockstep/claims/*"
+                  - !Sub "arn:${AWS::Partition}:s3:::${OutputBucket}/${OutputPrefix}*_lockstep/verdict-*"
                   - !Sub "arn:${AWS::Partition}:s3:::${OutputBucket}/${OutputPrefix}*_SUCCESS"
 
   DataPolicy:
