@@ -13,6 +13,7 @@ import (
 	"net/url"
 	"slices"
 	"strings"
+	"sync/atomic"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 	v4 "github.com/aws/aws-sdk-go-v2/aws/signer/v4"
@@ -35,6 +36,8 @@ type bucket struct {
 	lateCreates     pending // losing tries that can undo only a removal, by key
 	lateCompletions pending // losing tries that complete uploads, by id
 	beginnings      pending // uploads that are being begun or given up, by key
+
+	isMinIO atomic.Bool // as a listing or a removal has shown
 
 	checksItsDisks bool                // and so what is published need not be read back
 	readingBack    *semaphore.Weighted // of bytes
@@ -316,6 +319,9 @@ func (b *bucket) List(ctx context.Context, prefix string) ([]Object, error) {
 		})
 		if err != nil {
 			return nil, err
+		}
+		if _, ok := minIOsTime(page.ResultMetadata); ok {
+			b.isMinIO.Store(true)
 		}
 		for _, o := range page.Contents {
 			// A key that ends in a slash stands for a folder.

@@ -74,10 +74,8 @@ func (b *bucket) removeBatch(ctx context.Context, keys []string) error {
 // RemoveVersion looks first, since MinIO ignores the condition and LocalStack refuses it.
 // Every try looks for itself: one that is repeated may come long after the first.
 //
-// On MinIO the removal also expires soon after the look, and the call lasts until anybody's that
-// has seen this version has expired. So none can remove what the caller writes next.
+// On MinIO the removal also expires soon after the look, which OutlastRemovals relies on.
 func (b *bucket) RemoveVersion(ctx context.Context, o Object) error {
-	var expires atomic.Bool
 	var expiries atomic.Int64 // Each doubles the time allowed, or a slow store would refuse every try.
 	removeIf := func(condition *string) error {
 		return b.remove(ctx, b.client.writing, []string{o.Key}, func(ctx context.Context, w *watch) error {
@@ -91,7 +89,7 @@ func (b *bucket) RemoveVersion(ctx context.Context, o Object) error {
 			w.answered()
 			api := b.api
 			if looked, ok := minIOsTime(head.ResultMetadata); ok {
-				expires.Store(true)
+				b.isMinIO.Store(true)
 				if n := expiries.Load(); n < mostExpiries {
 					api = b.expiringAt(looked.Add(removalLife << n))
 				}
@@ -111,8 +109,25 @@ func (b *bucket) RemoveVersion(ctx context.Context, o Object) error {
 	case errors.Is(err, errors.ErrUnsupported):
 		err = removeIf(nil)
 	}
-	err = unlessNotFound(err)
-	for end := time.Now().Add(removalLife); err == nil && expires.Load() && time.Now().Before(end); {
+	return unlessNotFound(err)
+}
+
+// OutlastRemovals is for a caller that has listed s, and is about to write a key which has held no object since some time.
+// On MinIO it returns once anybody's RemoveVersion of an earlier object has expired. Elsewhere it returns at once.
+func OutlastRemovals(ctx context.Context, s Store, since time.Time) error {
+	if s, ok := s.(outlaster); ok {
+		return s.OutlastRemovals(ctx, since)
+	}
+	return nil
+}
+
+// An outlaster is a Store whose removals may ignore their condition, and expire.
+type outlaster interface {
+	OutlastRemovals(ctx context.Context, since time.Time) error
+}
+
+func (b *bucket) OutlastRemovals(ctx context.Context, since time.Time) (err error) {
+	for err == nil && b.isMinIO.Load() && time.Since(since) < removalLife {
 		watchdog.Feed(ctx) // The wait may be longer than the job's timeout.
 		err = sleep(ctx, reviewInterval)
 	}

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"net/http"
 	"sync"
@@ -48,20 +49,53 @@ func (s wayToMinIO) Do(r *http.Request) (*http.Response, error) {
 		s.swap(func(string) string { return "" })
 		return replyOf(204, "")
 	}
+	if r.URL.Query().Has("list-type") {
+		return replyOf(200, "<ListBucketResult><IsTruncated>false</IsTruncated></ListBucketResult>", "Server", "MinIO", "Date", now.UTC().Format(http.TimeFormat))
+	}
 	if version := s.swap(func(v string) string { return v }); version != "" {
 		return replyOf(200, "", "ETag", version, "Content-Length", "0", "Server", "MinIO", "Date", now.Add(s.misdated).UTC().Format(http.TimeFormat))
 	}
 	return replyOf(404, "", "X-Amz-Request-Id", "1")
 }
 
-func (s *oneKeyOnMinIO) removeOld(ctx context.Context, delay func()) error {
+func (s *oneKeyOnMinIO) open(delay func()) Store {
 	account := func(context.Context) (aws.Credentials, error) {
 		return aws.Credentials{AccessKeyID: "key", SecretAccessKey: "secret"}, nil
 	}
 	return newBucket(NewClient(Limits{}), s3.New(s3.Options{
 		Region: "here", BaseEndpoint: new("http://store"), UsePathStyle: true, RetryMaxAttempts: 1,
 		Credentials: aws.CredentialsProviderFunc(account), HTTPClient: wayToMinIO{s, delay},
-	}), "test", "").RemoveVersion(ctx, Object{Key: "k", Version: "old"})
+	}), "test", "")
+}
+
+// removeOld returns once the key may be written again.
+func (s *oneKeyOnMinIO) removeOld(ctx context.Context, delay func()) error {
+	b := s.open(delay)
+	if err := b.RemoveVersion(ctx, Object{Key: "k", Version: "old"}); err != nil {
+		return err
+	}
+	return OutlastRemovals(ctx, b, time.Now())
+}
+
+func TestARemovalThatArrivesLateAtMinIOSparesTheNextVersionThoughTheOldOneWentInAnotherWay(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, written := &oneKeyOnMinIO{version: "old"}, make(chan struct{})
+		go func() { _ = s.removeOld(t.Context(), func() { <-written }) }()
+		time.Sleep(time.Second / 2)
+		s.swap(func(string) string { return "" })
+		next := s.open(func() {})
+		_, err := next.List(t.Context(), "k")
+		gone := time.Now()
+		time.Sleep(time.Second)
+		if err := cmp.Or(err, OutlastRemovals(t.Context(), next, gone)); err != nil || time.Since(gone) > removalLife+reviewInterval {
+			t.Errorf("the wait ends %v after the object went: %v", time.Since(gone), err)
+		}
+		s.swap(func(string) string { return "new" })
+		close(written)
+		if time.Sleep(time.Minute); s.swap(func(v string) string { return v }) != "new" {
+			t.Error("the next version has been removed")
+		}
+	})
 }
 
 func TestARemovalThatArrivesLateAtMinIOSparesTheNextVersion(t *testing.T) {

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"slices"
 	"strings"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -108,6 +109,9 @@ func (f *Found) sweep(ctx context.Context, check func(context.Context) error) er
 	c, err := list(ctx, f.Store)
 	if err != nil {
 		return err
+	}
+	if f.bare = time.Now(); slices.ContainsFunc(c.objects, isSuccess) {
+		f.bare = time.Time{}
 	}
 	others := c.besides(f.Job, nil)
 	// A job that was publishing when its location was emptied may have left

@@ -27,6 +27,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -85,6 +86,8 @@ func (c Claim) isFor(spec joblog.Spec) bool {
 type Owner struct {
 	Store store.Store
 	Claim
+	// bare is when this process, as it began the job, found the location without a _SUCCESS. Otherwise it is zero.
+	bare time.Time
 }
 
 // ReadOwner returns the job that s belongs to, or store.ErrNotFound.

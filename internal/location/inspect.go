@@ -67,7 +67,7 @@ func Submit(ctx context.Context, s store.Store, sub Submission) (*Found, error) 
 	default:
 		return found, err
 	}
-	o := &Owner{s, Claim{Number: lastClaim(c.objects) + 1, Job: newJob(), Command: commandOf(sub.Spec), Ranks: sub.Ranks, Spares: sub.Spares, Overwrite: sub.Overwrite}}
+	o := &Owner{Store: s, Claim: Claim{Number: lastClaim(c.objects) + 1, Job: newJob(), Command: commandOf(sub.Spec), Ranks: sub.Ranks, Spares: sub.Spares, Overwrite: sub.Overwrite}}
 	o.Follows, err = c.lastClaimant(ctx, owner)
 	if err != nil {
 		return nil, err

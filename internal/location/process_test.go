@@ -7,6 +7,7 @@ import (
 	"regexp"
 	"strings"
 	"sync"
+	"time"
 
 	"lockstep/internal/joblog"
 	"lockstep/internal/location"
@@ -151,6 +152,10 @@ func (p *process) Remove(ctx context.Context, keys []string) (err error) {
 func (p *process) RemoveVersion(ctx context.Context, o store.Object) error {
 	p.await("remove-version", o.Key)
 	return p.Store.RemoveVersion(sent(ctx), o)
+}
+
+func (p *process) OutlastRemovals(ctx context.Context, since time.Time) error {
+	return store.OutlastRemovals(ctx, p.Store, since)
 }
 
 func (p *process) Delete(ctx context.Context, prefix string) error {

@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -40,6 +41,11 @@ func (o *Owner) Publish(ctx context.Context, log *joblog.History) error {
 	if err != nil {
 		return fmt.Errorf("removing the earlier output: %w", err)
 	}
+	// However an earlier _SUCCESS has gone, a removal that has seen it may be on its way, and must not meet this job's.
+	bare := o.bare
+	if o.Overwrite || bare.IsZero() {
+		bare = time.Now()
+	}
 	var deleting sync.WaitGroup
 	defer deleting.Wait()
 	ctx, cancel := context.WithCancel(ctx)
@@ -57,6 +63,9 @@ func (o *Owner) Publish(ctx context.Context, log *joblog.History) error {
 		err = o.Store.Remove(ctx, earlier)
 	}
 	if err == nil {
+		err = store.OutlastRemovals(ctx, o.Store, bare)
+	}
+	if err == nil {
 		err = o.checkExact(ctx, log)
 	}
 	if err == nil {
@@ -65,6 +74,9 @@ func (o *Owner) Publish(ctx context.Context, log *joblog.History) error {
 		err = o.publishSuccess(ctx, log, success)
 		// The store may have lost it, or someone else's _SUCCESS may have come and gone since it was begun.
 		for tries := 1; tries < mostStagings && (errors.Is(err, store.ErrNotFound) || errors.Is(err, store.ErrDamaged)); tries++ {
+			if err = store.OutlastRemovals(ctx, o.Store, time.Now()); err != nil {
+				break
+			}
 			if success, err = o.stage(ctx, SuccessKey, manifestOf(log)); err == nil {
 				err = o.publishSuccess(ctx, log, success)
 			}

@@ -38,6 +38,8 @@ type child struct {
 	// life ends, with the reason, when the process has.
 	life context.Context
 	kill func()
+	// queues are those that the rank's threads have waited on, in this child or an earlier one.
+	queues []string
 }
 
 func (c *child) start(stores *store.Client, args Args, hangTimeout time.Duration) error {

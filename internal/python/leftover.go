@@ -3,6 +3,8 @@ package python
 import (
 	"context"
 	"fmt"
+	"strconv"
+	"strings"
 
 	"lockstep"
 	"lockstep/internal/worker"
@@ -49,4 +51,31 @@ func checkNoLeftoverWasLost(ctx context.Context, r *lockstep.Round) error {
 	}
 	return &worker.Outdated{Name: state, Reason: fmt.Sprintf(
 		"rank %d has lost its Python process, in which that round had left %s at work: %s", r.Rank(), name, leftoverAdvice)}
+}
+
+// A thread that waits on a queue is no leftover, since a new child may start it again, or never need it.
+// The first of these states has the names of such queues, and the second the number of the first round that left one.
+const queuesName, firstQueueName = "queues", "first queue"
+
+// checkQueues saves the names of further queues. If one has lost its thread and holds a task, the job goes back.
+// It does so only once: the task may be a request to stop, and a job whose workers never last must still end.
+func (s *session) checkQueues(ctx context.Context, further, unserved string) error {
+	if unserved != "" && !s.Replaying() {
+		saved, err := s.Load(ctx, firstQueueName)
+		if err != nil {
+			return err
+		}
+		if first, _ := strconv.Atoi(string(saved)); first > 0 && !worker.HasGoneBack(ctx, first) {
+			return &worker.Outdated{Name: firstQueueName, Reason: fmt.Sprintf(
+				"rank %d has lost its Python process, with the thread that waited on the queue %s, which now holds a task", s.Rank(), unserved)}
+		}
+	}
+	if further != "" {
+		if len(s.child.queues) == 0 {
+			s.Save(firstQueueName, []byte(strconv.Itoa(s.Number())))
+		}
+		s.child.queues = append(s.child.queues, strings.Fields(further)...)
+		s.Save(queuesName, []byte(strings.Join(s.child.queues, " ")))
+	}
+	return nil
 }

@@ -144,11 +144,16 @@ func step(ctx context.Context, r *lockstep.Round) error {
 		if err := checkNoLeftoverWasLost(ctx, r); err != nil {
 			return err
 		}
+		queues, err := r.Load(ctx, queuesName)
+		if err != nil {
+			return err
+		}
 		// The program's share of the memory is not in Go's heap.
 		debug.SetMemoryLimit(min(debug.SetMemoryLimit(-1), r.Memory()-lockstep.ProgramMemory(r.Memory())))
 		if err := c.start(store.ClientOf(ctx), args, hangTimeout(r)); err != nil {
 			return err
 		}
+		c.queues = strings.Fields(string(queues))
 	}
 	defer context.AfterFunc(ctx, c.kill)()
 	ctx, cancel := context.WithCancelCause(ctx)
@@ -176,7 +181,7 @@ type session struct {
 func (s *session) run(ctx context.Context) error {
 	round, _ := json.Marshal(map[string]any{ // It has only plain values.
 		"rank": s.Rank(), "ranks": s.Ranks(), "number": s.Number(), "memory": lockstep.ProgramMemory(s.Memory()),
-		"hang_timeout": hangTimeout(s.Round).Seconds(), "only_waits": string(s.Common()) == waiting,
+		"hang_timeout": hangTimeout(s.Round).Seconds(), "only_waits": string(s.Common()) == waiting, "queues": s.child.queues,
 	})
 	for reply := answer(round, []byte(wire.Unescape(s.child.args.Text))); ; {
 		call, err := s.ask(reply)
@@ -184,6 +189,9 @@ func (s *session) run(ctx context.Context) error {
 			return err
 		}
 		if call.name == "stepped" {
+			if err := s.checkQueues(ctx, string(call.parts[2]), string(call.parts[3])); err != nil {
+				return err
+			}
 			s.Report(lockstep.Encode(stepReport{More: call.number == 1, Types: unique(s.types), Leftover: string(call.parts[0])}))
 			return cmp.Or(s.saveLeftover(ctx, unendedName, call.parts[0]), s.saveLeftover(ctx, leftoverName, call.parts[1]), s.saveFiles(ctx))
 		}

@@ -56,7 +56,7 @@ type Round struct {
 func newRound(ctx context.Context, w *worker, start *control.Start) *Round {
 	r := &Round{Start: *start, Self: w.self, Settings: w.settings, Exchange: w.exchange, w: w, stopped: make(chan struct{})}
 	r.Args = bytes.Clone(w.settings.Args)
-	r.ctx, r.cancel = context.WithCancel(ctx)
+	r.ctx, r.cancel = context.WithCancel(context.WithValue(ctx, wentBackKey{}, start.WentBackTo))
 	r.stop = sync.OnceValue(func() bool {
 		r.cancel()
 		select {

@@ -675,6 +675,77 @@ def test_a_job_goes_back_for_a_thread_that_does_more_than_tick_between_its_waits
     assert pathlib.Path("own").read_text() == "2"
 
 
+CONSUMER = """
+import concurrent.futures, logging.handlers, queue, threading, types
+tasks, results, lines = queue.Queue(), queue.Queue(), queue.Queue()
+box = types.SimpleNamespace(queues={"a b": queue.Queue()})
+logging.getLogger().addHandler(logging.handlers.QueueHandler(lines))
+def consume(tasks):
+    while (task := tasks.get()) != "stop": (HERE / task).touch(), results.put(task)
+def start(tasks): thread = threading.Thread(target=consume, args=[tasks]); thread.start(); return thread
+def ran(r):
+    with open(HERE / f"ran-{r.rank}", "a") as rounds: rounds.write(str(r.number))
+"""
+
+
+@pytest.mark.parametrize("tasks", ["tasks", "box.queues['a b']"])
+def test_a_job_goes_back_for_a_task_on_a_queue_whose_thread_was_lost(run, tasks):
+    program = f"""
+def step(r):
+    ran(r)
+    if r.number == 2: start({tasks})
+    if r.number == 3 and first(r, 0): os._exit(9)
+    if r.number == 4: {tasks}.put("own")
+    return r.number < 4
+"""
+    run(CONSUMER + program, workers=1)
+    assert os.path.exists("own")
+    assert pathlib.Path("ran-0").read_text() == "12334234"
+
+
+def test_a_job_goes_further_back_for_a_queue_s_thread_that_going_back_has_lost(run):
+    program = """
+def step(r):
+    if r.number == 1 + r.rank: start(tasks)
+    if r.number == 3 and first(r): os._exit(9)
+    if r.number == 3 + (r.rank == 0): tasks.put(f"own-{r.rank}")
+    r.barrier()
+    return r.number < 4
+"""
+    run(CONSUMER + program, workers=2)
+    assert os.path.exists("own-0") and os.path.exists("own-1")
+
+
+def test_a_job_whose_workers_never_last_goes_back_for_a_queue_only_once(run):
+    program = """
+steps = []
+def step(r):
+    if len(steps) == 3: os._exit(9)
+    steps.append(ran(r))
+    if r.number == 1: start(tasks), tasks.put("own")
+    if r.number == 5: tasks.put("stop")
+    return r.number < 5
+"""
+    run(CONSUMER + program, workers=1)
+    assert pathlib.Path("ran-0").read_text() == "1234512345"
+
+
+@pytest.mark.parametrize("then", ["pass", "thread = start(tasks); tasks.put('own'), tasks.put('stop'), thread.join()"])
+def test_a_job_does_not_go_back_for_results_or_lines_on_other_queues_nor_for_tasks_that_a_new_thread_takes(run, then):
+    program = f"""
+pool = concurrent.futures.ThreadPoolExecutor(1)
+def step(r):
+    ran(r)
+    if r.number == 1: start(tasks)
+    if r.number == 2 and first(r, 0): os._exit(9)
+    results.put(pool.submit(int).result()), logging.error("a line")
+    if r.number == 3: {then}
+    return r.number < 3
+"""
+    run(CONSUMER + program, workers=1)
+    assert pathlib.Path("ran-0").read_text() == "1223"
+
+
 def test_an_executor_s_thread_that_can_run_is_not_idle_though_its_queue_is_empty(monkeypatch):
     """So it is when Python 3.13 has handed it a task. The thread that asks stands for it here, since that one runs."""
     with concurrent.futures.ThreadPoolExecutor(1) as pool:

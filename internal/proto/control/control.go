@@ -228,6 +228,8 @@ type Start struct {
 	Lost time.Duration `json:"lost,omitempty"`
 	// Milestone is the rank's, if all ranks have passed one of that name in this attempt.
 	Milestone *Milestone `json:"milestone,omitempty"`
+	// WentBackTo is the earliest round that the job has been rolled back to, or zero.
+	WentBackTo wire.Round `json:"went_back_to,omitempty"`
 }
 
 // Repeats reports whether an earlier worker of the rank had a part in the attempt.

@@ -21,6 +21,7 @@ from collections.abc import Callable, Mapping, Sequence
 from types import FrameType
 from typing import Any, TypeAlias
 
+from lockstep._queues import Queues
 from lockstep._reach import WRITES, leads_to_a_write, travels
 from lockstep._ticks import only_ticks
 from lockstep._turns import Turns
@@ -55,6 +56,7 @@ class _Fork:
 class Leftovers:
     def __init__(self, turns: Turns) -> None:
         self._turns = turns
+        self.queues = Queues()
         self._held: Callable[[], object] = lambda: None
         self._forks: set[_Fork] = set()
         self._forking = threading.local()
@@ -72,7 +74,7 @@ class Leftovers:
 
         A step that goes on may have started a thread for the next, so it waits only for a while, and for each only once.
         But rank 0's step decides whether the job goes on, so this returns two names, or empty strings: of one that keeps
-        the job from ending now, and of one that a next round cannot do without.
+        the job from ending now, and of one that a next round cannot do without. What Queues.end returns follows them.
         """
         if not goes_on:
             self._left_to_run.clear()
@@ -99,7 +101,9 @@ class Leftovers:
             if not awaited and (was_calm or not stacks) and self._turns.end():
                 self._left_to_run = weakref.WeakSet(deadlines)
                 if_it_goes_on = lasting + [t for t in parked if not _is_between_tasks(stacks[t])]
-                return [min((ascii(t.name) for t in left), default="") for left in (if_it_ends, if_it_goes_on)]
+                names = [min((ascii(t.name) for t in left), default="") for left in (if_it_ends, if_it_goes_on)]
+                served = [f.f_locals.get("self") for t in parked for f in stacks[t] if _place(f) == ("queue", "get")]
+                return names + self.queues.end(served, bool(lasting))
             was_calm = not awaited
             if awaited and not told and time.monotonic() - began > hang_timeout:
                 print(f"the step has returned, and its round still waits for {awaited[0].name}", file=sys.stderr)

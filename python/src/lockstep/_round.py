@@ -264,6 +264,7 @@ def serve(descriptor: int, program: str) -> None:
         while start.name != "compare_files":
             told = json.loads(bytes(start.parts[0]))
             hang_timeout, only_waits = told.pop("hang_timeout"), told.pop("only_waits")
+            leftovers.queues.begin(told.pop("queues") or [])
             r = Round(turns, args=str(start.parts[1], "utf-8", "surrogateescape"), **told)
             turns.begin(r.number)
             leftovers.watch(r)

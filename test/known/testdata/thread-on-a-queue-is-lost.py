@@ -1,5 +1,5 @@
-"""The first step starts a thread that is no daemon and waits on a queue. Its worker dies in the second round, which then puts a task there.
-The job should do the task, or fail. It commits without, since such a thread is taken to be between two tasks (end_round, python/src/lockstep/_leftovers.py).
+"""The first step starts a thread that is no daemon and waits on a queue. Every worker that ran it dies in the second round, which then puts a task there.
+The job should do the task, or fail. It commits without, since it goes back for such a thread only once (checkQueues, internal/python/leftover.go).
 """
 from case import *
 
@@ -7,14 +7,13 @@ os.environ.update(LOCKSTEP_PYTHON=sys.executable, PYTHONDONTWRITEBYTECODE="1")
 (TMP / "queued.py").write_text("""
 import os, pathlib, queue, threading
 
-tasks = queue.Queue()
+tasks, alone = queue.Queue(), threading.active_count()
 
 def step(r):
     if r.number == 1:
         threading.Thread(target=lambda: tasks.get().touch()).start()
         return True
-    if not (mark := pathlib.Path(r.args, "died")).exists():
-        mark.touch()
+    if threading.active_count() > alone:
         os._exit(9)
     tasks.put(pathlib.Path(r.args, "own"))
 """)
