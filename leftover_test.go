@@ -286,9 +286,10 @@ func TestAReplacementThatAbandonsDoesNotHideWhatItSentBefore(t *testing.T) {
 	}
 }
 
-// agreeBeside has each worker of rank 1 send rank 0 its own number. In the same all-to-all, another rank's
-// replacement abandons. Both ranks lose a worker once rank 0 has all. It reports whether ranks 0 and 1 agree in the end.
-func agreeBeside(t *testing.T, abandoner lockstep.Rank) bool {
+// agreeBeside has each worker of rank 1 send rank 0 its own number. In the same all-to-all, rank 9's replacement
+// abandons, and so do some others. Ranks 1 and 9 lose a worker once rank 0 has all. It reports whether ranks 0 and 1 agree in the end.
+func agreeBeside(t *testing.T, exchange lockstep.Exchange, others ...lockstep.Rank) bool {
+	const abandoner = 9
 	var workers atomic.Int32
 	var arrived atomic.Bool
 	var numbers [2]atomic.Value
@@ -298,10 +299,10 @@ func agreeBeside(t *testing.T, abandoner lockstep.Rank) bool {
 			number = fmt.Sprint(workers.Add(1))
 		}
 		send := func(ctx context.Context, out *lockstep.Sender) error { return out.Send(ctx, 0, []byte(number)) }
-		if r.Rank() == abandoner && r.Lost() > 0 {
+		if r.Rank() == abandoner && r.Lost() > 0 || slices.Contains(others, r.Rank()) {
 			send = lockstep.Abandon
 		}
-		if err := r.ManyToMany(ctx, []lockstep.Rank{1, abandoner}, []lockstep.Rank{0}, send, collect(&number)); err != nil {
+		if err := r.ManyToMany(ctx, append([]lockstep.Rank{1, abandoner}, others...), []lockstep.Rank{0}, send, collect(&number)); err != nil {
 			return err
 		}
 		if r.Rank() <= 1 {
@@ -311,19 +312,23 @@ func agreeBeside(t *testing.T, abandoner lockstep.Rank) bool {
 			arrived.Store(true)
 		}
 		return await(ctx, arrived.Load)
-	}), locksteptest.Options{Ranks: int(abandoner) + 1, Kills: []locksteptest.Kill{{Rank: 1, Round: 1}, {Rank: abandoner, Round: 1}}}))
+	}), locksteptest.Options{Ranks: abandoner + 1, Exchange: exchange, Kills: []locksteptest.Kill{{Rank: 1, Round: 1}, {Rank: abandoner, Round: 1}}}))
 	return numbers[0].Load() == numbers[1].Load()
 }
 
 func TestAReplacementThatAbandonsDoesNotHideAnotherSenderOfThatAllToAll(t *testing.T) {
-	if !agreeBeside(t, 2) {
-		t.Error("rank 0 has not received what rank 1 has sent")
+	for _, exchange := range []lockstep.Exchange{lockstep.ExchangeDirect, lockstep.ExchangeStore} {
+		for _, others := range [][]lockstep.Rank{nil, {2, 3, 4, 5, 6, 7}} {
+			if !agreeBeside(t, exchange, others...) {
+				t.Errorf("with the %s exchange, and %d abandoners, rank 0 has not received what rank 1 has sent", exchange, len(others)+1)
+			}
+		}
 	}
 }
 
 // This known issue is expected to fail.
-func TestGapAReplacementThatAbandonsHidesASenderEightRanksAway(t *testing.T) {
-	if agreeBeside(t, 9) {
+func TestGapEightRanksThatAbandonHideAnotherSenderOfThatAllToAll(t *testing.T) {
+	if agreeBeside(t, lockstep.ExchangeDirect, 2, 3, 4, 5, 6, 7, 8) {
 		t.Error("this gap has closed, so take it off the known issues")
 	}
 }

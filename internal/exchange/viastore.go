@@ -151,17 +151,23 @@ func (x *Exchange) AllToAllVia(ctx context.Context, via ShuffleStore, s Shuffle)
 
 // runHops takes the program's batches through every level, and delivers this rank's.
 func (x *Exchange) runHops(ctx context.Context, via ShuffleStore, s Shuffle, deliverBatch func(message) error) error {
+	levels := hops(x.self, x.ranks)
+	excuse := func(abandoner wire.Rank) {
+		x.m.ledger.Excuse(abandoner)
+		if len(levels) > 1 { // Its batches are also in the streams of the ranks in between.
+			x.m.ledger.ExcuseAll()
+		}
+	}
 	deliver := func(m message) error {
 		if !m.abandoned {
 			return deliverBatch(m)
 		}
 		x.do(func() {
 			x.m.in.abandoners = append(x.m.in.abandoners, m.from)
-			x.m.ledger.ExcuseAll()
+			excuse(m.from)
 		})
 		return nil
 	}
-	levels := hops(x.self, x.ranks)
 	last := levels[len(levels)-1]
 	if s.Receive == nil {
 		last.from = nil
@@ -181,7 +187,7 @@ func (x *Exchange) runHops(ctx context.Context, via ShuffleStore, s Shuffle, del
 			// Objects mix several ranks' batches, so if a predecessor sent any, the round is redone.
 			x.do(func() {
 				x.abandoned = true
-				x.m.ledger.ExcuseAll()
+				excuse(x.self)
 			})
 			// The news goes the batches' way, since a rank in between may be replaced and forget it.
 			for _, to := range s.To {

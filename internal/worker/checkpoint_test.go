@@ -4,6 +4,7 @@ import (
 	"context"
 	"io"
 	"maps"
+	"reflect"
 	"runtime"
 	"slices"
 	"strings"
@@ -123,7 +124,7 @@ func TestAReplacementAtAMilestoneKnowsWhoHadAbandonedSends(t *testing.T) {
 	if s := second.Exchange.Status(); !s.Abandoned || !slices.Equal(s.Abandoners, []wire.Rank{1}) {
 		t.Errorf("its checkpoint would say %+v", s)
 	}
-	if got, want := second.Exchange.Status().Ledger, first.Exchange.Status().Ledger; got != want || want == (wire.Ledger{}) {
+	if got, want := second.Exchange.Status().Ledger, first.Exchange.Status().Ledger; !reflect.DeepEqual(got, want) || len(want.Excused) == 0 {
 		t.Errorf("its ledger is %v, and was %v", got, want)
 	}
 }
