@@ -1,6 +1,7 @@
 package join
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"os"
@@ -61,5 +62,36 @@ func TestAJoinOfAVersionThatCouldLoseValuesIsNotTakenForThisOnes(t *testing.T) {
 	must(t, err)
 	if result, _ := locksteptest.Run(t, Program, o).Wait(); !strings.Contains(result.Reason, "another version") {
 		t.Errorf("the job %s: %s", result.Status, result.Reason)
+	}
+}
+
+func TestAnotherProgramOfTheJoinsNameIsKnownByAllOfItsArguments(t *testing.T) {
+	own := lockstep.Program{Name: Program.Name, Version: "1", Step: func(context.Context, *lockstep.Round) error { return nil }}
+	o := locksteptest.Options{Ranks: 1, Args: []byte(`{"on":["key"]}`), Out: t.TempDir()}
+	_, err := locksteptest.Run(t, own, o).Wait()
+	must(t, err)
+	o.Args = []byte(`{"on":["key"],"codec":"snappy"}`)
+	if _, err := locksteptest.Run(t, own, o).Wait(); !errors.Is(err, lockstep.ErrRefused) {
+		t.Errorf("with other arguments it ended with %v", err)
+	}
+}
+
+func TestGapAJoinThatNamesADefaultIsAnotherJob(t *testing.T) {
+	left, right := overlapping()
+	plain := Args{Left: left.write(t), Right: right.write(t), On: []string{"key"}}
+	out := t.TempDir()
+	run := func(args Args) error {
+		_, err := Run(t.Context(), args, lockstep.Job{Out: out, Workers: 1, Platform: new(lockstep.InProcess)})
+		return err
+	}
+	must(t, run(plain))
+	for name, args := range map[string]Args{"codec": {Codec: "snappy"}, "how": {How: Inner}, "plan": {Plan: PlanAuto}, "compress": {Compress: CompressAuto}} {
+		args.Left, args.Right, args.On = plain.Left, plain.Right, plain.On
+		switch err := run(args); {
+		case err == nil:
+			t.Errorf("for %s this gap has closed, so take it off the known issues", name)
+		case !errors.Is(err, lockstep.ErrRefused) || !strings.Contains(err.Error(), "with no "+name):
+			t.Errorf("the refusal does not name %s: %v", name, err)
+		}
 	}
 }

@@ -1,11 +1,13 @@
-# A join that named its default codec was another job than one that did not
+# A join that names a default is another job than one that leaves it out
 
-**How it showed.** A finished join, run again with `--codec snappy`, was refused: its location held "another job".
+**How it showed.** A finished join, run again with `--codec snappy`, was refused: its location held "another job", "with no codec". In Go the same goes for `Inner`, `PlanAuto` and `CompressAuto` against the zero values. The command always names those three, so it does not resume a join that `join.Run` began without them.
 
-**Cause.** A claim has the hash of the job's arguments, and those have a codec only if one was given.
+**Cause.** A claim has the hash of the job's arguments, and those have a member only if it was given.
 
-**Fix.** A new claim's hash leaves the join's default codec out. A claim is also a command's if it has the hash of the arguments as they were given, so the jobs of earlier releases keep their identity. Another `--codec`, `--plan`, `--rounds` or `--compress` still makes another job, as [the documents say](../docs/production.md).
+**Open.** A program has no way to say which of its arguments mean the same. To fill in the defaults where they enter would make another job of every join that an earlier build began without them, and such a job could then not be resumed. Nothing is lost as it is: the refusal names the argument, and the job resumes once that is given as at first.
 
-**Test.** `test_naming_the_default_codec_makes_no_other_job` in `python`, and `TestAClaimOfAnEarlierReleaseIsStillItsCommands` in `internal/location`.
+**Tries that failed.** `internal/location` left `"codec":"snappy"` out of the hash of a program named `join`. But anybody's program may have that name, and such a one was then reported as finished for arguments that it had never run with. That was undone.
 
-**Cost.** `internal/location` knows one argument of the join, since a program has no way to say which of its arguments are the same. A job that an earlier release began with `--codec snappy` still needs that flag, and one that this release begins with it is known to an earlier release only without it.
+**Test.** `TestGapAJoinThatNamesADefaultIsAnotherJob` and `TestAnotherProgramOfTheJoinsNameIsKnownByAllOfItsArguments` in `join`.
+
+**Cost.** None.

@@ -8,4 +8,6 @@
 
 **Test.** `TestPythonFindsTheServerThatTheStoreUses` in `test/stores` compares the two on 3,000 settings, so it also shows when a new SDK changes a rule. `test_the_log_is_not_read_from_a_server_that_the_command_ignores`, in which a local server stands for AWS.
 
+**Review.** deltalake was told AWS's server through `AWS_ENDPOINT_URL`, also if only `AWS_ENDPOINT_URL_S3` was set. That [makes it ignore the credentials file](bug-delta-log-is-read-without-the-credentials-file.md), so a table that had loaded no longer did. Only the variables that are set are now replaced: `test_an_ignored_variable_does_not_hide_the_credentials_file`.
+
 **Cost.** One more request for the bucket's region, if such a variable is set and ignored.

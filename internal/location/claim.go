@@ -20,7 +20,6 @@
 package location
 
 import (
-	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
@@ -66,19 +65,6 @@ type Claim struct {
 
 func hashOf(spec joblog.Spec) string {
 	return store.Hash(fmt.Appendf(nil, "%q %d ", spec.Program, spec.Ranks), spec.Args)
-}
-
-// commandOf is the Command of a new claim. A join is the same job whether or not it names its default codec.
-func commandOf(spec joblog.Spec) string {
-	if spec.Program == "join" {
-		spec.Args = bytes.Replace(spec.Args, []byte(`,"codec":"snappy"`), nil, 1)
-	}
-	return hashOf(spec)
-}
-
-// isFor reports whether the claim is that of a command. Earlier releases hashed the arguments as they were given.
-func (c Claim) isFor(spec joblog.Spec) bool {
-	return c.Command == commandOf(spec) || c.Command == hashOf(spec)
 }
 
 // Owner is a location in the hands of the job that has claimed it.

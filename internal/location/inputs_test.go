@@ -7,18 +7,6 @@ import (
 	"lockstep/internal/joblog"
 )
 
-func TestAClaimOfAnEarlierReleaseIsStillItsCommands(t *testing.T) {
-	plain := joblog.Spec{Program: "join", Args: []byte(`{"on":["k"]}`)}
-	named := joblog.Spec{Program: "join", Args: []byte(`{"on":["k"],"codec":"snappy"}`)}
-	if !(Claim{Command: hashOf(named)}).isFor(named) || !(Claim{Command: hashOf(plain)}).isFor(named) {
-		t.Error("a join that names its default codec is another job")
-	}
-	plain.Program, named.Program = "other", "other"
-	if (Claim{Command: commandOf(plain)}).isFor(named) {
-		t.Error("another program's arguments were taken for the join's")
-	}
-}
-
 func TestFilesAreNotSaidToHaveChangedIfAnotherVersionNamedThemOtherwise(t *testing.T) {
 	inputs := func(program, file string) []joblog.Input {
 		return []joblog.Input{{Name: joblog.ProgramInput, Version: program}, {Name: "/in/a", Version: file}}

@@ -67,7 +67,7 @@ func Submit(ctx context.Context, s store.Store, sub Submission) (*Found, error) 
 	default:
 		return found, err
 	}
-	o := &Owner{s, Claim{Number: lastClaim(c.objects) + 1, Job: newJob(), Command: commandOf(sub.Spec), Ranks: sub.Ranks, Spares: sub.Spares, Overwrite: sub.Overwrite}}
+	o := &Owner{s, Claim{Number: lastClaim(c.objects) + 1, Job: newJob(), Command: hashOf(sub.Spec), Ranks: sub.Ranks, Spares: sub.Spares, Overwrite: sub.Overwrite}}
 	o.Follows, err = c.lastClaimant(ctx, owner)
 	if err != nil {
 		return nil, err
@@ -156,7 +156,7 @@ func EarlierClaim(ctx context.Context, s store.Store, sub Submission) (Claim, er
 		return Claim{}, nil
 	}
 	sub.Ranks = o.Ranks
-	if !o.isFor(sub.Spec) {
+	if hashOf(sub.Spec) != o.Command {
 		return Claim{}, nil
 	}
 	if sub.Overwrite {
@@ -203,7 +203,7 @@ func (c *contents) resume(ctx context.Context, o *Owner, sub Submission) (*Found
 	if err != nil {
 		return nil, err
 	}
-	if log.Leader != nil && o.isFor(sub.Spec) {
+	if log.Leader != nil && o.Command == hashOf(sub.Spec) {
 		if _, err := sub.Inputs(); control.MayPass(err) {
 			return nil, fmt.Errorf("listing the job's inputs: %w", err)
 		}
@@ -227,7 +227,7 @@ func (c *contents) resume(ctx context.Context, o *Owner, sub Submission) (*Found
 
 // differsFrom describes a job, or returns "" if it is the one submitted.
 func (sub Submission) differsFrom(claim Claim, log *joblog.History) string {
-	sameCommand, changes := claim.isFor(sub.Spec), sub.changesSince(log)
+	sameCommand, changes := claim.Command == hashOf(sub.Spec), sub.changesSince(log)
 	switch l := log.Leader; {
 	case sameCommand && changes == "":
 		return ""

@@ -2,7 +2,10 @@
 
 import datetime
 import json
+import os
 import pathlib
+import subprocess
+import sys
 
 import pyarrow as pa
 import pytest
@@ -105,6 +108,24 @@ def test_the_log_is_not_read_from_a_server_that_the_command_ignores(start_s3, mo
     for name, value in {variable: mirror, "AWS_IGNORE_CONFIGURED_ENDPOINT_URLS": "true", "AWS_ALLOW_HTTP": "true"}.items():
         monkeypatch.setenv(name, value)
     assert _delta.load("s3://test/t").version() == 1
+
+
+def test_an_ignored_variable_does_not_hide_the_credentials_file(start_s3, monkeypatch, tmp_path):
+    amazon = start_s3()
+    write_deltalake("s3://test/t", ROWS, storage_options={"AWS_ENDPOINT_URL": amazon, "AWS_ALLOW_HTTP": "true"})
+    (tmp_path / "credentials").write_text("[default]\naws_access_key_id = lockstep\naws_secret_access_key = secret\n")
+    settings = {
+        "AWS_SHARED_CREDENTIALS_FILE": str(tmp_path / "credentials"),
+        "AWS_ENDPOINT_URL_S3": "http://127.0.0.1:1",
+        "AWS_IGNORE_CONFIGURED_ENDPOINT_URLS": "true",
+        "AWS_ALLOW_HTTP": "true",
+        "AWS_METADATA_ENDPOINT": "http://127.0.0.1:1",
+        "AWS_EC2_METADATA_DISABLED": "true",
+        "AWS_REGION": "us-east-1",
+    }
+    script = f"from lockstep import _delta, _storage; _storage.amazon = lambda _: {amazon!r}; _delta.load('s3://test/t')"
+    others = {name: value for name, value in os.environ.items() if not name.startswith("AWS_")}
+    subprocess.run([sys.executable, "-c", script], env=others | settings, check=True)
 
 
 def test_a_path_is_read_as_its_table(joins_as):

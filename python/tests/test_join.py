@@ -87,14 +87,6 @@ def test_a_result_is_the_committed_files_and_no_others(keys):
         result.dataset()
 
 
-@pytest.mark.parametrize("first, second", [(None, "snappy"), ("snappy", None)])
-def test_naming_the_default_codec_makes_no_other_job(keys, first, second):
-    lockstep.join(keys, keys, **SMALL, codec=first)
-    assert lockstep.join(keys, keys, **SMALL, codec=second).report["already_finished"]
-    with pytest.raises(lockstep.Refused, match="another job"):
-        lockstep.join(keys, keys, **SMALL, codec="zstd")
-
-
 def test_a_list_of_files_with_keys_of_other_names_and_chosen_columns(keys):
     for name in "ab":
         pq.write_table(pa.table({"id": [1, 200], "x,y": [name, name], "unwanted": [0, 0]}), f"{name}.parquet")

@@ -22,20 +22,25 @@ KNOWN_READER_FEATURES = {
     "variantType",
 }
 LATEST_READER_VERSION = 3
-# deltalake obeys these also where the command does not, so it is then told the command's server.
+# deltalake obeys these also where the command does not.
 SERVER_VARIABLES = "AWS_ENDPOINT", "AWS_ENDPOINT_URL", "AWS_ENDPOINT_URL_S3"
 
 
 def load(url: str) -> DeltaTable:
     """Returns the latest version of the table at a URL."""
-    server = _storage.endpoint() if "://" in url else None
     try:
-        if not server and "://" in url and any(name in os.environ for name in SERVER_VARIABLES):
-            server = _storage.amazon(url)
-        options = dict.fromkeys(SERVER_VARIABLES[1:], server) | {"AWS_ALLOW_HTTP": "true"} if server else None
-        return DeltaTable(url, storage_options=options)
+        return DeltaTable(url, storage_options=_options(url) if "://" in url else None)
     except (OSError, DeltaError) as error:
         raise unreadable(f"cannot load the Delta table {url}", error) from error
+
+
+def _options(url: str) -> dict[str, str] | None:
+    """Returns what leads deltalake to the command's server."""
+    if server := _storage.endpoint():
+        return {"AWS_ENDPOINT_URL": server, "AWS_ENDPOINT_URL_S3": server, "AWS_ALLOW_HTTP": "true"}
+    # Only those that are set are replaced, since some make deltalake ignore the credentials file.
+    ignored = [name for name in SERVER_VARIABLES if name in os.environ]
+    return dict.fromkeys(ignored, _storage.amazon(url)) if ignored else None
 
 
 def snapshot(table: DeltaTable) -> Snapshot:
