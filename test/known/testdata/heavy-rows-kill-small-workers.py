@@ -1,6 +1,6 @@
-"""One key has 55 MB in rows of 200 kB, more than a worker of 96 MiB has room for. The build should be given up with no worker killed.
+"""One key has 55 MB in rows of 200 kB, more than a worker of 64 MiB has room for. The build should be given up with no worker killed.
 The limit on the partition (join/internal/spec/memory.go) is checked, and the bound on all that a worker holds is not.
-A worker is killed in about one run of twenty.
+A worker is killed in about half of the runs.
 """
 import hashlib
 import signal
@@ -19,7 +19,7 @@ def table(name, rows, key, size):
 heavy = range(0, 150_000, 545)
 table("build", 150_000, lambda i: 7 if i in heavy else i, lambda i: 200_000 if i in heavy else 8)
 table("probe", 400_000, lambda i: i, lambda i: 330)
-flags = f"--left {TMP}/build.parquet --right {TMP}/probe.parquet --on k --out {TMP}/out --workers 6 --memory 96MiB --plan shuffle --rounds 2 --exchange store"
+flags = f"--left {TMP}/build.parquet --right {TMP}/probe.parquet --on k --out {TMP}/out --workers 12 --memory 64MiB --plan shuffle --rounds 2 --exchange store"
 with subprocess.Popen(["timeout", "-k", "10", "120", BIN, "join", *flags.split()], stderr=subprocess.PIPE, text=True) as job:
     kill = next((line for line in job.stderr if "for using more than" in line), None)
     if kill:
