@@ -164,12 +164,14 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [crawling-download-costs-a-healthy-worker](bug-crawling-download-costs-a-healthy-worker.md): On links of 6 Mbit/s, a healthy worker's download could crawl for so long that the worker was replaced.
 - [cut-replies-withdraw-saved-rounds](bug-cut-replies-withdraw-saved-rounds.md): A reply that broke off was taken for a checkpoint that was cut short, and a saved round was withdrawn.
 - [damaged-decimal-scale](bug-damaged-decimal-scale.md): A decimal with a damaged scale crashed the coordinator or hung the command.
+- [damaged-inventory-blocks-a-location](bug-damaged-inventory-blocks-a-location.md): One damaged copy of an inventory failed a committed job, and every later command in its location.
 - [damaged-map-is-passed-on](bug-damaged-map-is-passed-on.md): A map with more keys than values went through the join into an output that pyarrow could not read.
 - [damaged-report-fails-status](bug-damaged-report-fails-status.md): `lockstep status` failed for a finished job whose stored report was damaged.
 - [damaged-success-outlives-its-coordinator](bug-damaged-success-outlives-its-coordinator.md): A damaged `_SUCCESS` stayed if its coordinator died, and the job could not be finished.
 - [dead-relay-spares-a-lossy-worker](bug-dead-relay-spares-a-lossy-worker.md): In a job of two workers whose relays could not be reached, a lossy worker stalled the job.
 - [death-in-a-long-outage](bug-death-in-a-long-outage.md): A worker's death failed the job if the store was down for over a minute.
 - [decoded_time_differs](bug-decoded_time_differs.md): A time in a zone with seconds in its offset was decoded as another instant.
+- [default-codec-makes-another-job](bug-default-codec-makes-another-job.md): A join that named its default codec was another job than one that did not.
 - [deliver-drops-messages](bug-deliver-drops-messages.md): Python's deliver dropped messages whose ranks were Arrow scalars.
 - [deliver_to_other_ranks_hangs](bug-deliver_to_other_ranks_hangs.md): A rank waited until the round timed out for a stream that a replacement would never send.
 - [delta-log-that-cannot-be-listed-or-read](bug-delta-log-that-cannot-be-listed-or-read.md): On S3, a partition of a Delta table is joined with its dead files if its log may be neither listed nor read.
@@ -183,6 +185,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [doubled-slash-replaces-input](bug-doubled-slash-replaces-input.md): A job replaced its own input if the output's URL had a doubled slash.
 - [dry-run-refuses-a-finished-job](bug-dry-run-refuses-a-finished-job.md): A dry run refused a finished job for `--max-rows`, though a run reports it as done.
 - [dry-run-setting-passes-for-a-join](bug-dry-run-setting-passes-for-a-join.md): Python's join returned a result although a setting had made it a dry run.
+- [early-resignation-shortens-an-outage](bug-early-resignation-shortens-an-outage.md): A job that had lost all of its workers gave up sooner than it used to if no new one could reach a coordinator.
 - [edited-module-not-noticed](bug-edited-module-not-noticed.md): After an edit of a Python program's module, the old answer was reported as the new job's.
 - [empty-200-is-taken-for-a-write](bug-empty-200-is-taken-for-a-write.md): A gateway's empty 200 was taken for the store's word that an object was written or removed.
 - [empty-file-blanks-a-nested-column](bug-empty-file-blanks-a-nested-column.md): A file with no rows, and another type inside a list, map or struct, turned the other files' values into NULLs.
@@ -207,18 +210,20 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [filter-that-is-not-utf8](bug-filter-that-is-not-utf8.md): A filter in Latin-1 was silently changed on its way to the workers.
 - [filter-whose-first-rows-pass](bug-filter-whose-first-rows-pass.md): A join was refused for a table that fitted, because the first rows of its files passed the filter.
 - [finished-job-interrupted-again](bug-finished-job-interrupted-again.md): A command that was run again on its finished job had status 1 if it was interrupted, and 2 with a lower --max-cost.
+- [four-deaths-before-the-first-hello](bug-four-deaths-before-the-first-hello.md): A job fails if a rank's first four workers all die before their hello.
 - [frozen-worker-with-auto-workers](bug-frozen-worker-with-auto-workers.md): With --workers auto, one frozen worker stalled a small job for its whole lifetime.
 - [full-join-key-loses-its-meaning](bug-full-join-key-loses-its-meaning.md): A full join wrote a key of durations or periods as plain integers, and `verify` passed it.
 - [full-partition-kills-small-workers](bug-full-partition-kills-small-workers.md): A join whose partition nearly filled workers of 96 MiB lost them while it probed, and could fail.
 - [function-keeps-an-old-c-library](bug-function-keeps-an-old-c-library.md): A function's old build is accepted after a change to a C library outside the program's modules, or to the build's tools.
 - [function-runs-old-code-that-the-hash-misses](bug-function-runs-old-code-that-the-hash-misses.md): A function's old code ran, with status 0, after an edit that the hash of the source left out.
+- [fuzz-fails-at-its-time-limit](bug-fuzz-fails-at-its-time-limit.md): `make fuzz` could fail with nothing wrong, just as a target's time ran out.
 - [gateway-404-keeps-the-earlier-success](bug-gateway-404-keeps-the-earlier-success.md): A gateway's 404 to a `HEAD` left the earlier `_SUCCESS` standing over the files that replaced its own.
 - [grid_short_row_hop_limit](bug-grid_short_row_hop_limit.md): On a grid with a short last row, some frames were dropped every time although every route was up.
 - [handover-lost-with-its-coordinator](bug-handover-lost-with-its-coordinator.md): A report did not count handovers that began just before their coordinator was lost.
 - [hang-timeout-forbids-resume](bug-hang-timeout-forbids-resume.md): A Python job that failed for its `--hang-timeout` could not be resumed with a longer one.
 - [healthy_workers_replaced](bug-healthy_workers_replaced.md): The simulator allowed one wrong verdict on a straggler in 250 seeds.
 - [heartbeats-in-pairs-cost-healthy-workers](bug-heartbeats-in-pairs-cost-healthy-workers.md): Workers that were slow alike were replaced, because their heartbeats came in pairs or their lag was old.
-- [heavy-rows-kill-small-workers](bug-heavy-rows-kill-small-workers.md): Keys that are heavy in bytes killed workers while they built, and still can at 96 MiB.
+- [heavy-rows-kill-small-workers](bug-heavy-rows-kill-small-workers.md): Keys that are heavy in bytes killed workers while they built, and still can at 96 MiB or less.
 - [hedges-starve-a-slow-link](bug-hedges-starve-a-slow-link.md): Transfers that shared a very slow link failed, because their own hedges took the link from them.
 - [hellos-grow-with-the-ranks](bug-hellos-grow-with-the-ranks.md): Every worker's hello carried a revocation for every rank that had been replaced in its life.
 - [hot_key_batch_over_limit](bug-hot_key_batch_over_limit.md): A hot key failed every attempt of a shuffle from about 1,008 ranks.
@@ -304,6 +309,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [overwrite-withdraws-success-before-damage-shows](bug-overwrite-withdraws-success-before-damage-shows.md): On S3, `--overwrite` has removed the earlier `_SUCCESS` by the time that a flipped bit shows.
 - [pandas-dtype-of-one-file-cuts-the-others](bug-pandas-dtype-of-one-file-cuts-the-others.md): pandas' metadata in the output could cut times to seconds, or leave large integers to be rounded.
 - [pandas-rounds-a-column-that-a-file-lacks](bug-pandas-rounds-a-column-that-a-file-lacks.md): pandas rounded large integers in a column that one of the table's files lacked.
+- [pandas-takes-durations-for-integers](bug-pandas-takes-durations-for-integers.md): pandas could not read a full join's output if one table had its key of durations as a categorical.
 - [panic-is-taken-for-goexit](bug-panic-is-taken-for-goexit.md): A plan that panicked could fail its job for having called runtime.Goexit.
 - [partition-by-a-period](bug-partition-by-a-period.md): `--partition-by` named a month of pandas by the integer that stores it.
 - [partition-by-writes-the-word-null](bug-partition-by-writes-the-word-null.md): `--partition-by` wrote the string NULL as `code=NULL/`, which readers take for NULL.
@@ -325,12 +331,14 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [publishing-ignores-the-round-timeout](bug-publishing-ignores-the-round-timeout.md): A job whose files the store would not publish went on for twenty coordinators, whatever its timeout.
 - [python-args-that-are-not-utf8](bug-python-args-that-are-not-utf8.md): A Python program's arguments were changed if they were not UTF-8.
 - [python-cuts-a-name-at-a-line-break](bug-python-cuts-a-name-at-a-line-break.md): From Python, a column whose name has a line break was taken for two.
+- [python-finds-another-server](bug-python-finds-another-server.md): The Python package could read from another S3 server than its job.
 - [python-output-layouts-make-pyarrow-raise](bug-python-output-layouts-make-pyarrow-raise.md): A Python program committed files that pyarrow could not read as one table.
 - [python-output-of-mixed-numbers-is-refused](bug-python-output-of-mixed-numbers-is-refused.md): A Python program failed for files whose numbers had different types, though they read back exactly.
 - [python-source-pins-the-machine](bug-python-source-pins-the-machine.md): A Python program that touched sys.path had whole folders of the machine hashed as its source.
 - [python-takes-an-empty-name-for-the-directory](bug-python-takes-an-empty-name-for-the-directory.md): From Python, an empty name in a list of files added the current directory to the table.
 - [python-takes-arguments-apart](bug-python-takes-arguments-apart.md): From Python, a program's arguments were changed if they were bytes or a mapping.
 - [python-verify-passes-without-a-status](bug-python-verify-passes-without-a-status.md): From Python, `verify` passed a wrong output in a process that ignores SIGCHLD.
+- [python-version-is-not-checked](bug-python-version-is-not-checked.md): `lockstep deploy` packed a function for any `--python-version`.
 - [queued-data-starves-the-control-connection](bug-queued-data-starves-the-control-connection.md): On links of 350 kbit/s or less, healthy workers were replaced as "stopped answering", and some still are as "cut off".
 - [quota-asked-of-one-host](bug-quota-asked-of-one-host.md): A replacement waited for a place on its own lab host while another host had one.
 - [record-that-minio-cannot-return](bug-record-that-minio-cannot-return.md): A `_SUCCESS`, claim or log entry that MinIO finds damaged is taken for an outage.
@@ -355,6 +363,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [report-forgets-replacements-in-a-takeover](bug-report-forgets-replacements-in-a-takeover.md): A report left out the deaths and replacements that a lost coordinator had not logged.
 - [report-inside-the-output](bug-report-inside-the-output.md): A report that was asked for inside an output spoilt that output.
 - [report-times-leave-out-the-gap](bug-report-times-leave-out-the-gap.md): The times in a report left out the time without a coordinator.
+- [require-direct-fails-where-it-should-refuse](bug-require-direct-fails-where-it-should-refuse.md): A job that `--require-direct` should refuse could fail instead, and keep its location.
 - [resume-keeps-an-earlier-versions-wrong-rows](bug-resume-keeps-an-earlier-versions-wrong-rows.md): A join that an earlier build had begun was resumed, and committed that build's wrong values with status 0.
 - [resume-refused-after-a-rollback](bug-resume-refused-after-a-rollback.md): A job that was stopped after a rollback could not be resumed, since its own visible files were taken for a stranger's.
 - [rollback-missing-from-the-events](bug-rollback-missing-from-the-events.md): The events could show saved rounds run again with no rollback to explain it.
@@ -381,7 +390,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [shuffle-splits-widened-keys](bug-shuffle-splits-widened-keys.md): Keys that came out of a Python shuffle equal lay on two ranks.
 - [silent-platform-is-blamed-on-the-workers](bug-silent-platform-is-blamed-on-the-workers.md): A job whose platform could not be reached said to check the workers' route to the coordinator.
 - [silent-store-outlasts-the-round-timeout](bug-silent-store-outlasts-the-round-timeout.md): A job waited for a silent store for more than twice its `--round-timeout`.
-- [six-launches-at-the-quota-end-after-a-minute](bug-six-launches-at-the-quota-end-after-a-minute.md): A job near its quota fails if a replacement cannot reach the coordinator for a minute.
+- [six-launches-at-the-quota-end-after-a-minute](bug-six-launches-at-the-quota-end-after-a-minute.md): A job near its quota failed if a replacement could not reach the coordinator for a minute.
 - [slow-completion-in-an-emptied-location](bug-slow-completion-in-an-emptied-location.md): A completion that was still running outlived the emptying of its location, and landed in the next job's output.
 - [slow-completion-lands-after-success](bug-slow-completion-lands-after-success.md): A file that the store was slow to complete was taken for lost, and appeared under the `_SUCCESS` of its replacement.
 - [slow-job-is-restarted-again-and-again](bug-slow-job-is-restarted-again-and-again.md): The rule for starved workers undid the work of a slow job that was moving, where new workers could not help.
@@ -425,7 +434,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [time-of-day-is-written-as-utc](bug-time-of-day-is-written-as-utc.md): With pyarrow 21, a time of day that a Python step wrote was read back as one in UTC.
 - [trickles-add-up-in-a-large-job](bug-trickles-add-up-in-a-large-job.md): In a large job, workers that lost half of their packets were kept for minutes.
 - [two-failures-a-minute-apart](bug-two-failures-a-minute-apart.md): Two failures a minute apart failed a long transfer that was making progress.
-- [two-jobs-fail-after-a-refusal](bug-two-jobs-fail-after-a-refusal.md): A refused job that goes on, and the job that it gave way to, can both fail after the old output has been removed.
+- [two-jobs-fail-after-a-refusal](bug-two-jobs-fail-after-a-refusal.md): A refused job that went on, and the job that it had given way to, could both fail after the old output had been removed.
 - [two-slow-workers-of-four-are-kept](bug-two-slow-workers-of-four-are-kept.md): Two workers of four on very slow links were never replaced, and the round timed out.
 - [uncompressed-partitions-fill-short-lives](bug-uncompressed-partitions-fill-short-lives.md): With `--compress off` on a slow link, workers with short lives did little but load their partitions.
 - [unedited-go-program-is-another-job-elsewhere](bug-unedited-go-program-is-another-job-elsewhere.md): The same source was refused as a changed program when it was run from another directory.
