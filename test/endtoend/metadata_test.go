@@ -261,3 +261,21 @@ func TestACategoricalOfTimesTakesTheZoneThatAnotherFileStates(t *testing.T) {
 		footer("pandas", `{"columns": [{"field_name": "seen", "pandas_type": "datetimetz", "metadata": {"timezone": "Asia/Tokyo"}}]}`))
 	c.mentions(c.joinsAll()("pandas"), "Asia/Tokyo")
 }
+
+// pyarrow's set_column keeps the dtype of the column that it replaces.
+func TestPandasIsNotToldThatAColumnOfAnotherTypeIsBoolean(t *testing.T) {
+	var entries []string
+	for _, name := range []string{"flag", "code", "label", "tags"} {
+		entries = append(entries, `{"field_name": "`+name+`", "pandas_type": "bool", "numpy_type": "bool"}`)
+	}
+	c := newTableTrial(t, false)
+	c.put("a.parquet", "i AS k, true AS flag, 9007199254740993 AS code, 'a' AS label, [true] AS tags",
+		footer("pandas", `{"columns": [`+strings.Join(entries, ", ")+`]}`))
+	c.put("b.parquet", "i AS k")
+	told := c.joinsAll()("pandas")
+	c.mentions(told, `"flag","pandas_type":"bool","numpy_type":"boolean"`)
+	c.mentions(told, `"code","pandas_type":"int64","numpy_type":"Int64"`)
+	if strings.Count(told, "boolean") != 1 {
+		t.Errorf("pandas is told %s", told)
+	}
+}

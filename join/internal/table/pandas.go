@@ -86,6 +86,15 @@ func (c *Column) readPandas(w *parsedFooter, t columnar.Type) error {
 		return nil
 	}
 	stated := w.pandas.Columns[i]
+	// A column that was replaced in pyarrow keeps its old dtype. pandas ignores a wrong bool, but raises on the boolean that NULLs make of it.
+	if stated.isOneOf("bool") && (t.Form != columnar.Value || t.Leaf.Kind != columnar.Bool && t.Leaf.Kind != columnar.Null) {
+		if t.Form != columnar.Value || t.Leaf.Kind != columnar.Int && t.Leaf.Kind != columnar.Uint || c.keyType() != "plain" {
+			return nil
+		}
+		// Integers need a dtype, or pandas would round them where there are NULLs.
+		stated.NumpyType = fmt.Sprint(map[columnar.Kind]string{columnar.Int: "int", columnar.Uint: "uint"}[t.Leaf.Kind], t.Leaf.Bits)
+		stated.PandasType = stated.NumpyType
+	}
 	// Python's own integers come back as NumPy's, and are rounded as those are.
 	if stated.isOneOf("object") && t.Form == columnar.Value && t.Leaf.Bits == 64 && c.keyType() == "plain" {
 		stated.NumpyType = cmp.Or(map[columnar.Kind]string{columnar.Int: "int64", columnar.Uint: "uint64"}[t.Leaf.Kind], "object")
