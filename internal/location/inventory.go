@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io/fs"
 	"slices"
 
 	"lockstep/internal/joblog"
@@ -219,7 +220,9 @@ func (v inventory) removeIfPublished(ctx context.Context) error {
 // remove takes the marker first, so that it never stands without its list.
 func (v inventory) remove(ctx context.Context) error {
 	s := v.owner.Store
-	if err := s.Discard(ctx, []store.Staged{v.marker}); err != nil {
+	if err := s.Discard(ctx, []store.Staged{v.marker}); errors.Is(err, fs.ErrPermission) {
+		return v.unseal(ctx)
+	} else if err != nil {
 		return err
 	}
 	err := store.DiscardUnder(ctx, s, v.sealKey())
@@ -227,4 +230,16 @@ func (v inventory) remove(ctx context.Context) error {
 		err = errors.Join(err, store.DiscardUnder(ctx, s, key))
 	}
 	return errors.Join(err, s.Remove(ctx, v.listKeys()))
+}
+
+// unseal is for a job that may not abort uploads. It ends the seal by publishing it, so that no later job reads the list.
+func (v inventory) unseal(ctx context.Context) error {
+	seals, err := v.owner.stagedAt(ctx, v.sealKey())
+	if len(seals) == 0 {
+		return err
+	}
+	for _, seal := range seals {
+		err = errors.Join(err, unlessNotFound(v.owner.Store.Publish(ctx, seal)))
+	}
+	return errors.Join(err, v.owner.Store.Remove(ctx, []string{v.sealKey()}))
 }

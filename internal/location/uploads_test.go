@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"maps"
 	"slices"
 	"strings"
@@ -488,5 +489,34 @@ func TestTheSecondCopyOfAnInventoryIsReadIfTheFirstIsDamaged(t *testing.T) {
 				})
 			})
 		}
+	}
+}
+
+// unaborting is a store to credentials that lack s3:AbortMultipartUpload.
+type unaborting struct{ *bucket }
+
+func (unaborting) Discard(_ context.Context, uploads []store.Staged) error {
+	if len(uploads) > 0 {
+		return fs.ErrPermission
+	}
+	return nil
+}
+
+func TestJobsThatMayNotAbortUploadsCanFollowOneThatHasFinished(t *testing.T) {
+	for _, b := range []backend{modelOfS3, modelOfMinIO} {
+		simulate(t, b, 0, func(w *world) {
+			s := unaborting{w.store.(*bucket)}
+			s.idFormat, w.store = "00000000-0000-0000-0000-%012d", s // as on versitygw
+			for i := range 6 {
+				isEmptied := i > 2
+				if isEmptied {
+					w.empty()
+				}
+				next := w.submit(fmt.Sprint("job", i), !isEmptied, forever)
+				if w.run(); !w.succeeded(next) {
+					w.violate("job %d ends with %v", i, next.err)
+				}
+			}
+		})
 	}
 }
