@@ -77,7 +77,7 @@ The test is `TestAStandardErrorInANoteIsItselfAfterATakeover`. It costs one new 
 
 **Open.** Three cases remain. In each, a plan that goes wrong and one that is exact do the same to the note, so whatever stopped the first would fail the second.
 
-*Any other pointer in a note equals none outside it,* nor does one into the middle of a slice still point there: `TestGapAPointerInANoteEqualsNoneOutsideIt`.
+*Any other pointer in a note equals none outside the plan's notes:* `TestGapAPointerInANoteEqualsNoneOutsideIt`.
 To restore it, a new process would have to know which of its variables the old pointer was equal to. Go keeps no list of a program's variables, and an address on the heap means nothing in another process.
 To match errors by their text would make one of two that differ. Nor can the comparison be made to fail, since it reads no memory.
 What is left is to fail every job with a pointer in a note at its first takeover, though nearly all only follow or report it.

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"os"
 	"os/signal"
+	"slices"
 	"strings"
 	"syscall"
 	"time"
@@ -29,7 +30,10 @@ func (j *jobFlags) reporting(action func(*cobra.Command, []string) error) func(*
 		// Otherwise the first line for a reader that has gone, as `head` does, ends the process and its job.
 		signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE)
 		out, _ := cmd.Flags().GetString("out") // Some commands have none.
-		if err := checkOutside(cmd, "--report", j.report, out); err != nil {
+		check := func(flag, file string) error {
+			return cmp.Or(checkOutside(cmd, flag, file, out), checkNoInput(cmd.Flags(), flag, file))
+		}
+		if err := check("--report", j.report); err != nil {
 			return err
 		}
 		if err := j.emptyReport(); err != nil && cmd.Name() == "verify" {
@@ -38,7 +42,7 @@ func (j *jobFlags) reporting(action func(*cobra.Command, []string) error) func(*
 			return refusal{err}
 		}
 		began := time.Now()
-		err := cmp.Or(checkOutside(cmd, "--events", j.events, out), checkOutside(cmd, "--profile", j.profile, out))
+		err := cmp.Or(check("--events", j.events), check("--profile", j.profile))
 		if err == nil {
 			err = action(cmd, args)
 		}
@@ -64,6 +68,38 @@ func checkOutside(cmd *cobra.Command, flag, file, out string) error {
 	below, inside := strings.CutPrefix(store.Canonical(file)+"/", store.Canonical(out)+"/")
 	if hidden := strings.Contains("/"+below, "/_") || strings.Contains("/"+below, "/."); inside && (!foreign || !hidden) {
 		return refusal{fmt.Errorf("%s %s lies in %s, which must hold nothing but the output: put it elsewhere", flag, file, out)}
+	}
+	return nil
+}
+
+// inputFlags may name a file that a command reads.
+var inputFlags = []string{"left", "right", "faults", envFileFlag}
+
+// checkNoInput refuses a file of the command's own that would spoil an input. Any Parquet
+// file counts as one, since a table's files are not known until its job has listed them.
+func checkNoInput(flags *pflag.FlagSet, flag, file string) error {
+	info, err := os.Stat(file)
+	if err != nil || !info.Mode().IsRegular() {
+		return nil //nolint:nilerr // There is nothing to spoil.
+	}
+	inputs := slices.Clone(flags.Args())
+	for _, name := range inputFlags {
+		if f := flags.Lookup(name); f != nil {
+			inputs = append(inputs, strings.TrimPrefix(f.Value.String(), "@"))
+		}
+	}
+	for _, path := range inputs {
+		if input, err := os.Stat(store.Absolute(path)); err == nil && os.SameFile(input, info) {
+			return refusal{fmt.Errorf("%s %s is an input, which it would spoil: put it elsewhere", flag, file)}
+		}
+	}
+	var magic [4]byte
+	if f, err := os.Open(file); err == nil {
+		_, _ = f.Read(magic[:]) // What cannot be read is no input.
+		f.Close()
+	}
+	if string(magic[:]) == "PAR1" {
+		return refusal{fmt.Errorf("%s %s is a Parquet file, which it would spoil: put it elsewhere", flag, file)}
 	}
 	return nil
 }
@@ -159,8 +195,11 @@ func reportRefusal(cmd *cobra.Command, why error) {
 	lenient.ParseErrorsAllowlist.UnknownFlags = true
 	path := lenient.String("report", os.Getenv(variableFor("report")), "")
 	out := lenient.String("out", os.Getenv(variableFor("out")), "")
+	for _, name := range inputFlags {
+		lenient.String(name, os.Getenv(variableFor(name)), "")
+	}
 	_ = lenient.Parse(os.Args[1:])
-	if checkOutside(cmd, "--report", *path, *out) != nil {
+	if checkOutside(cmd, "--report", *path, *out) != nil || checkNoInput(lenient, "--report", *path) != nil {
 		return
 	}
 	data, _ := json.Marshal(report.Report{Status: report.Refused, Reason: why.Error(), Ranks: []report.Rank{}}) // it holds only strings and numbers

@@ -70,6 +70,38 @@ func TestACommandPutsNoFileOfItsOwnInTheOutputLocation(t *testing.T) {
 	}
 }
 
+func TestACommandWritesNoFileOfItsOwnOverAnInput(t *testing.T) {
+	t.Chdir(t.TempDir())
+	files := map[string]string{"t/a": "PAR1 and so on", "list": "t/a\n", "step.py": "pass", "env": "# none", "t/old.json": "{}"}
+	_ = os.Mkdir("t", 0o777)
+	for name, text := range files {
+		if err := os.WriteFile(name, []byte(text), 0o666); err != nil {
+			t.Fatal(err)
+		}
+	}
+	defer func(args []string) { os.Args = args }(os.Args)
+	run := func(line string) error {
+		os.Args = strings.Fields("lockstep " + line)
+		root := rootCommand()
+		root.SetArgs(os.Args[1:])
+		cmd, err := root.ExecuteContextC(t.Context())
+		reportRefusal(cmd, errors.ErrUnsupported) // as if the line had not been understood
+		return err
+	}
+	const tables = " --left t --right @list --on k --out out --env-file env"
+	for _, flag := range []string{"--report", "--events"} {
+		for _, c := range [][2]string{{"join" + tables, "t/a"}, {"verify" + tables, "t/a"}, {"join" + tables, "list"}, {"join" + tables, "env"}, {"run step.py --workers 1 --out out", "step.py"}} {
+			err := run(c[0] + " " + flag + " ./" + c[1])
+			if text, _ := os.ReadFile(c[1]); statusOf(err) != report.Refused || string(text) != files[c[1]] {
+				t.Fatalf("%s %s %s ended with %v, and left %q", c[0], flag, c[1], err, text)
+			}
+		}
+	}
+	if err := run("verify" + tables + " --report t/old.json"); err != nil && strings.Contains(err.Error(), "--report") {
+		t.Errorf("a report beside the inputs gave %v", err)
+	}
+}
+
 func TestVerifyDoesNotBlameAnOutputForItsOwnReport(t *testing.T) {
 	dir := t.TempDir()
 	// This output is no join of the tables, but that is not to be found out.

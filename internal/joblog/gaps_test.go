@@ -15,6 +15,13 @@ func TestGapAPointerInANoteEqualsNoneOutsideIt(t *testing.T) {
 }
 
 // This known issue is expected to fail.
+func TestGapASliceThatWasCutShortLosesItsCapacity(t *testing.T) {
+	if cap(takenOver(t, []int{1, 2}[:1])) == 2 {
+		t.Error("this gap has closed, so take it off the known issues")
+	}
+}
+
+// This known issue is expected to fail.
 func TestGapAPlanThatRecoversFromALostPartGoesOn(t *testing.T) {
 	note := takenOver(t, account{"secret"})
 	err := WatchNotes(func() error {

@@ -33,6 +33,9 @@ const (
 	partSeen
 )
 
+// beginsWithBlocks is the first byte of a note whose references overlap. No walk begins so, since it has followed nothing yet.
+const beginsWithBlocks = partSeen
+
 var errNotData = errors.New("it is not data")
 
 // standardErrors are known by their addresses, which no copy has. So the log has an empty
@@ -107,6 +110,11 @@ type noteWriter struct {
 	// losses counts the parts that a copy lacks, and hasAddress is set if one must be itself.
 	losses     int
 	hasAddress bool
+	// shares is set if two references lead to one part.
+	shares bool
+	// roomy has the slices whose spare capacity is kept, and spareBytes is how much of that has been looked at.
+	roomy      map[reference]bool
+	spareBytes int
 	// registered has what is known of the types in interfaces.
 	registered map[reflect.Type]bool
 	place
@@ -125,15 +133,22 @@ type place struct {
 
 type reference struct {
 	reflect.Type
-	to  uintptr
-	len int
+	to uintptr
+	// A pointer's are 1.
+	len, cap int
 }
 
 // encodeNote also reports whether all of the note is written. If none can be, it writes only the note's type.
 func encodeNote(note any) (data []byte, whole bool) {
-	w := noteWriter{seen: map[reference]uint64{}, registered: map[reflect.Type]bool{}}
+	return new(noteWriter).encode(note)
+}
+
+func (w *noteWriter) encode(note any) (data []byte, whole bool) {
+	w.seen, w.roomy, w.registered = map[reference]uint64{}, map[reference]bool{}, map[reflect.Type]bool{}
 	if w.write(reflect.ValueOf(&note).Elem()) == nil {
-		return w.data, w.losses == 0 && !w.hasAddress
+		if data, ok := w.withBlocks(); ok {
+			return data, w.losses == 0 && !w.hasAddress
+		}
 	}
 	return onlyType(note), false
 }
@@ -169,13 +184,19 @@ func (w *noteWriter) write(v reflect.Value) error {
 		return nil
 	}
 	ref := reference{Type: v.Type()}
-	if isOneOf(kind, reflect.Slice, reflect.String) {
+	switch kind {
+	case reflect.String:
 		ref.len = v.Len()
+	case reflect.Slice:
+		ref.len, ref.cap = v.Len(), v.Cap()
+	case reflect.Pointer:
+		ref.len, ref.cap = 1, 1
 	}
 	if isOneOf(kind, reflect.Pointer, reflect.Map, reflect.Slice) {
 		ref.to = v.Pointer()
 	}
 	if n, seen := w.seen[ref]; seen {
+		w.shares = w.shares || kind == reflect.Map || ref.len > 0
 		w.number(partSeen + n)
 		return nil
 	}
@@ -185,6 +206,9 @@ func (w *noteWriter) write(v reflect.Value) error {
 	size, followed := len(w.data), len(w.followed)
 	if ref.to != 0 {
 		w.seen[ref], w.followed = uint64(followed), append(w.followed, ref)
+	}
+	if ref.cap > ref.len && w.keepsSpare(v) {
+		w.roomy[ref] = true
 	}
 	err := w.writeValue(v)
 	if err == nil || !isReference(kind) || !w.hidden {
@@ -383,6 +407,8 @@ func isOneOf(kind reflect.Kind, kinds ...reflect.Kind) bool { return slices.Cont
 type noteReader struct {
 	data []byte
 	seen []reflect.Value
+	// placed has the memory of each reference that overlaps another, by its number.
+	placed map[int]reflect.Value
 }
 
 // decodeNote fails if the note's types are another executable's.
@@ -393,6 +419,7 @@ func decodeNote(data []byte) (note any, err error) {
 		}
 	}()
 	r := noteReader{data: data}
+	r.readBlocks()
 	r.read(reflect.ValueOf(&note).Elem())
 	return note, nil
 }
@@ -429,14 +456,23 @@ func (r *noteReader) readNew(t reflect.Type) reflect.Value {
 
 // refer sets v to a new reference, which later parts may share.
 func (r *noteReader) refer(v, to reflect.Value) {
+	if memory, placed := r.placed[len(r.seen)]; placed && v.Kind() == reflect.Pointer {
+		to = memory.Index(0).Addr()
+	} else if placed {
+		to = memory.Slice(0, to.Len())
+	}
 	v.Set(to)
 	r.seen = append(r.seen, to)
 }
 
-// read sets v, which is zero.
+// read sets v, which is zero unless a reference that overlaps it has been read.
 func (r *noteReader) read(v reflect.Value) {
 	switch t, kind, part := v.Type(), v.Kind(), r.number(); {
 	case part == partZero:
+	case part == partLost && !v.IsZero() && kind == reflect.Interface:
+		r.text()
+	case part == partLost && !v.IsZero():
+		r.number()
 	case part == partLost && kind == reflect.Interface:
 		v.Set(reflect.ValueOf(lostValue(linkedTypes().types[r.text()])))
 	case part == partLost:

@@ -19,12 +19,14 @@ import (
 // The exception is a note that the log cannot keep whole: see lost.go.
 
 // ForLog returns a program's plan as the log keeps it. It shares no memory with p, except for a note that cannot be copied.
-func (p *Plan) ForLog() (_ *Plan, err error) {
+func (p *Plan) ForLog() (*Plan, error) {
+	notes, err := storeNotes(p.Notes)
+	if err != nil {
+		return nil, err
+	}
 	kept := p.clone()
-	for name, note := range p.Notes {
-		if kept.Notes[name], err = storeNote(note); err != nil {
-			return nil, err
-		}
+	for name, note := range notes {
+		kept.Notes[name] = note
 	}
 	if kept.printsLostPart() {
 		return nil, ErrLostNote
@@ -41,8 +43,18 @@ func (p *Plan) AsLogged() (*Plan, error) {
 	if err != nil {
 		return nil, err
 	}
-	for name, note := range given.Notes {
-		given.Notes[name] = note.(storedNote).withType()
+	var joint map[string]any
+	for name, stored := range given.Notes {
+		note := stored.(storedNote)
+		if note.joint != nil && joint == nil {
+			all, _ := decodeNote(note.joint) // If this build cannot read one of them, each comes on its own.
+			joint, _ = all.(map[string]any)
+		}
+		if value, found := joint[name]; found && len(note.given) == 0 && agrees(value, note.plain) {
+			given.Notes[name] = value
+		} else {
+			given.Notes[name] = note.withType()
+		}
 	}
 	return given, nil
 }
@@ -67,6 +79,8 @@ type storedPlan struct {
 	Notes report.Notes `json:"notes,omitempty"`
 	// ExactNotes has each note that JSON would change, as it makes a float64 of an int.
 	ExactNotes map[string][]byte `json:"exact_notes,omitempty"`
+	// JointNotes has the notes that share memory with each other once more, in one walk.
+	JointNotes []byte `json:"joint_notes,omitempty"`
 	// TypedNotes are the gobs that an earlier release wrote instead. A program with a Version resumes that release's jobs.
 	TypedNotes map[string][]byte `json:"typed_notes,omitempty"`
 }
@@ -74,10 +88,40 @@ type storedPlan struct {
 // storedNote is a note as the log keeps it. It gets its type only for the program that
 // wrote it: whoever else reads a log must not make values of the types that it names.
 type storedNote struct {
-	plain        any
-	exact, typed []byte
+	plain               any
+	exact, typed, joint []byte
 	// given holds the program's own value, if no copy of it can be whole. Only one plan gets it, since that may change it.
 	given chan any
+	// followed is where the program has the note, until that has been compared with the plan's other notes.
+	followed []reference
+}
+
+func storeNotes(notes map[string]any) (map[string]storedNote, error) {
+	stored, followed := map[string]storedNote{}, map[string][]reference{}
+	for name, value := range notes {
+		n, err := storeNote(value)
+		if err != nil {
+			return nil, err
+		}
+		followed[name], n.followed = n.followed, nil
+		stored[name] = n
+	}
+	sharing := sharers(notes, followed)
+	if len(sharing) == 0 {
+		return stored, nil
+	}
+	joint, whole := encodeNote(sharing)
+	for name, value := range sharing {
+		n := stored[name]
+		if joint[0] != partLost {
+			n.joint = joint
+		}
+		if !whole {
+			n.give(value)
+		}
+		stored[name] = n
+	}
+	return stored, nil
 }
 
 func storeNote(value any) (n storedNote, err error) {
@@ -85,22 +129,32 @@ func storeNote(value any) (n storedNote, err error) {
 		return n, nil
 	}
 	if n, ok := lostNote(value); ok {
+		n.joint = nil // That was its last plan's.
 		return n, nil
 	}
-	if n.plain, err = asJSON(value); err != nil || reflect.DeepEqual(n.plain, value) {
+	if n.plain, err = asJSON(value); err != nil {
 		return n, err
 	}
-	var whole bool
-	if n.exact, whole = encodeNote(value); whole {
+	var w noteWriter
+	exact, whole := w.encode(value)
+	n.followed = w.followed
+	if (!w.shares || !whole) && reflect.DeepEqual(n.plain, value) {
+		return n, nil
+	}
+	if n.exact = exact; whole {
 		if copied, err := decodeNote(n.exact); err != nil || !agrees(copied, n.plain) {
 			n.exact, whole = onlyType(value), false
 		}
 	}
 	if !whole {
-		n.given = make(chan any, 1)
-		n.given <- value
+		n.give(value)
 	}
 	return n, nil
+}
+
+func (n *storedNote) give(value any) {
+	n.given = make(chan any, 1)
+	n.given <- value
 }
 
 func (n storedNote) MarshalJSON() ([]byte, error) { return json.Marshal(n.plain) }
@@ -136,15 +190,18 @@ func register(value any) {
 func (p Plan) MarshalJSON() ([]byte, error) {
 	stored := storedPlan{planFields: planFields(p), Notes: report.Notes{}, ExactNotes: map[string][]byte{}, TypedNotes: map[string][]byte{}}
 	stored.Label = wire.Escape(p.Label)
-	for name, value := range p.Notes {
-		note, err := storeNote(value)
-		if err != nil {
-			return nil, err
-		}
+	notes, err := storeNotes(p.Notes)
+	if err != nil {
+		return nil, err
+	}
+	for name, note := range notes {
 		name = wire.Escape(name)
 		stored.Notes[name] = note.plain
 		if note.exact != nil {
 			stored.ExactNotes[name] = note.exact
+		}
+		if note.joint != nil {
+			stored.JointNotes = note.joint
 		}
 		if note.typed != nil {
 			stored.TypedNotes[name] = note.typed
@@ -164,8 +221,8 @@ func (p *Plan) UnmarshalJSON(data []byte) error {
 		p.Notes = map[string]any{}
 	}
 	for name, note := range stored.Notes {
-		if exact, typed := stored.ExactNotes[name], stored.TypedNotes[name]; exact != nil || typed != nil {
-			note = storedNote{plain: note, exact: exact, typed: typed}
+		if exact, typed := stored.ExactNotes[name], stored.TypedNotes[name]; exact != nil || typed != nil || stored.JointNotes != nil {
+			note = storedNote{plain: note, exact: exact, typed: typed, joint: stored.JointNotes}
 		}
 		p.Notes[wire.Unescape(name)] = note
 	}

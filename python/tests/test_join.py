@@ -70,6 +70,11 @@ def test_the_command_is_installed_with_the_package_s_version():
     assert subprocess.check_output([command, "--version"], text=True).split()[2] == importlib.metadata.version("lockstep")
 
 
+def test_a_report_may_be_named_in_bytes(keys):
+    lockstep.dry_run(keys, keys, **SMALL, report=b"run\xff.json")
+    assert json.loads(pathlib.Path("run\udcff.json").read_text())["dry_run"]
+
+
 def test_a_result_is_the_committed_files_and_no_others(keys):
     result = lockstep.join(keys, keys, **SMALL, report="run.json")
     assert result.rows == result.report["rows_out"] == 100

@@ -186,6 +186,9 @@ func (c *check) checkColumns(got []node) error {
 	earlier, inAnyCase := map[string]bool{}, map[string]bool{}
 	for i, w := range c.columns {
 		g := got[i]
+		if c.RowsOnly {
+			g, w.node, w.other = g.storedAlike(), w.storedAlike(), w.other.storedAlike()
+		}
 		taken := w.onRight && inAnyCase[folded(w.Name)]
 		switch {
 		case g.Name != w.Name && !(taken && strings.HasPrefix(g.Name, w.Name)):

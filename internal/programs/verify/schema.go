@@ -198,6 +198,22 @@ func (n node) narrowedTo(table node) node {
 	return n
 }
 
+// storedAlike returns n with one storage for all decimals of a precision. Writers choose it freely, and values are hashed without it.
+func (n node) storedAlike() node {
+	if n.Digits > 0 {
+		n.valueType, _ = decimalType(n.Digits, n.Scale)
+	}
+	if n.Wider != nil && n.Wider.Digits > 0 {
+		wider, _ := decimalType(n.Wider.Digits, n.Wider.Scale)
+		n.Wider = &wider
+	}
+	n.Children = slices.Clone(n.Children)
+	for i, child := range n.Children {
+		n.Children[i] = child.storedAlike()
+	}
+	return n
+}
+
 // leafAt returns the ith of n's leaves, or the last if it has too few.
 func (n node) leafAt(i int) node {
 	for at, child := range n.Children {

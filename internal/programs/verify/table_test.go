@@ -375,3 +375,38 @@ func TestAListMayDeclareAnyTypeForAColumnOfNulls(t *testing.T) {
 	write(t, file, []guessedRow{{1, new(0.5)}})
 	wantRefusal(t, job, "has values that are not string")
 }
+
+type priced[T any] struct {
+	Key   T `parquet:"key,decimal(2:5)"`
+	Inner struct {
+		Price T `parquet:"price,decimal(2:5)"`
+	} `parquet:"inner"`
+}
+
+func TestAnotherEngineMayStoreADecimalInAnotherWay(t *testing.T) {
+	type key struct {
+		Key [3]byte `parquet:"key,decimal(2:5)"`
+	}
+	type finer struct {
+		Key   int32 `parquet:"key,decimal(2:5)"`
+		Inner struct {
+			Price int32 `parquet:"price,decimal(3:5)"`
+		} `parquet:"inner"`
+	}
+	for _, how := range []verify.Kind{"inner", "full"} {
+		job := newJob(t)
+		job.How = how
+		in, out := priced[[3]byte]{Key: [3]byte{2: 1}}, priced[int32]{Key: 1}
+		in.Inner.Price, out.Inner.Price = [3]byte{255, 255, 254}, -2
+		write(t, job.Left+"/a.parquet", []priced[[3]byte]{in})
+		write(t, job.Right+"/keys.parquet", []key{{in.Key}})
+		wantWrong(t, job, []priced[int32]{out})
+		job.RowsOnly = true
+		wantRight(t, job, []priced[int32]{out})
+		wantRight(t, job, []priced[[3]byte]{in})
+		scaled := finer{Key: 1}
+		scaled.Inner.Price, out.Inner.Price = -20, 2
+		wantWrong(t, job, []finer{scaled})
+		wantWrong(t, job, []priced[int32]{out})
+	}
+}

@@ -117,7 +117,7 @@ def _complete(
 ) -> tuple[_command.Outcome, dict[str, Any] | None]:
     """Runs a command with a report, and raises unless it succeeded."""
     with tempfile.TemporaryDirectory(prefix="lockstep-") as scratch:
-        report_file = Path(str(flags.get("report") or Path(scratch, "report.json")))
+        report_file = Path(_text(flags.get("report") or Path(scratch, "report.json")))
         try:
             outcome = command(flags | {"report": report_file})
         except OSError as error:
@@ -175,6 +175,10 @@ def _run(verb: str, left: Table, right: Table, on: Keys, progress: bool, flags: 
             "on": keys,
         }
         return _command.run([verb, *_spell_all(job | flags)], progress)
+
+
+def _text(value: Flag) -> str:
+    return os.fsdecode(value) if isinstance(value, str | bytes | os.PathLike) else str(value)
 
 
 def _spell_all(flags: dict[str, Flag]) -> list[str]:

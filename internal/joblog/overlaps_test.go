@@ -1,0 +1,242 @@
+package joblog
+
+import (
+	"bytes"
+	"container/list"
+	"container/ring"
+	"encoding/json"
+	"fmt"
+	"math/big"
+	"math/rand/v2"
+	"reflect"
+	"runtime"
+	"strings"
+	"sync"
+	"testing"
+	"unsafe"
+)
+
+// bothWays returns the notes that the next plan gets without a fault, and after two takeovers.
+func bothWays(t *testing.T, notes map[string]any) [2]map[string]any {
+	t.Helper()
+	given, err := (&Plan{Notes: notes}).AsLogged()
+	if err != nil {
+		t.Fatal(err)
+	}
+	for range 2 {
+		kept, err := (&Plan{Notes: notes}).ForLog()
+		if err != nil {
+			t.Fatal(err)
+		}
+		logged, _ := json.Marshal(kept)
+		notes = planIn(t, string(logged)).Notes
+	}
+	return [2]map[string]any{given.Notes, notes}
+}
+
+func TestTheLibrarysTypesThatPointIntoThemselvesWorkInANote(t *testing.T) {
+	type held struct {
+		list   list.List
+		ring   ring.Ring
+		text   strings.Builder
+		buffer bytes.Buffer
+		sum    big.Int
+		Guard  struct {
+			Mu   sync.Mutex
+			Lock *sync.Mutex
+		}
+	}
+	h, l := new(held), list.New()
+	h.list.PushBack(1)
+	h.ring.Link(ring.New(2))
+	h.text.WriteString("a")
+	h.buffer.WriteString("ab")
+	h.buffer.Next(1)
+	h.sum.SetInt64(5)
+	h.Guard.Lock = &h.Guard.Mu
+	l.PushBack(1)
+	for _, notes := range bothWays(t, map[string]any{"held": h, "list": l, "cursor": l.PushBack(2), "front": l.Front()}) {
+		h, l := notes["held"].(*held), notes["list"].(*list.List)
+		h.text.WriteString("b")
+		h.buffer.WriteString("c")
+		l.InsertAfter(3, notes["cursor"].(*list.Element))
+		got := fmt.Sprint(h.list.Front().Next() == nil, h.ring.Len(), h.ring.Move(3) == &h.ring, h.Guard.Lock == &h.Guard.Mu,
+			&h.text, &h.buffer, h.sum.Lsh(&h.sum, 1), l.Len(), l.Back().Value, l.Back().Next() == nil, l.Front() == notes["front"])
+		if want := "true 3 true true ab bc 10 3 3 true true"; got != want {
+			t.Errorf("got %s, not %s", got, want)
+		}
+	}
+}
+
+type cell struct {
+	first int
+	grid  [2][2]int
+	inner struct{ only [1]int }
+	links []any
+	table map[int]any
+	next  *cell
+}
+
+// randomGraph returns notes with references of every kind into a few blocks of cells.
+func randomGraph(r *rand.Rand) map[string]any {
+	type named *int
+	blocks := [][]cell{make([]cell, 1), make([]cell, 3), make([]cell, 4)}
+	numbers := []int{1, 2, 3, 4, 5, 6}
+	pick := func() any {
+		block := blocks[r.IntN(len(blocks))]
+		i, j := r.IntN(len(block)), r.IntN(2)
+		c, end := &block[i], i+1+r.IntN(len(block)-i)
+		choices := []any{
+			c, &c.first, named(&c.first), &c.grid, &c.grid[j], &c.grid[j][1], c.grid[j][:], c.grid[j:], &c.inner, &c.inner.only, c.inner.only[:],
+			&c.links, c.links, &c.links[j], &c.table, c.table, &c.next, block[i:end:end], (*[1]cell)(block[i:]),
+			numbers[i : end+j : end+j], &numbers[i], make([]int, j, 3), new(named),
+		}
+		return choices[r.IntN(len(choices))]
+	}
+	for _, fill := range []func(*cell){
+		func(c *cell) {
+			c.first, c.grid[1][0], c.inner.only[0], c.links, c.table = r.Int(), r.Int(), r.Int(), make([]any, 2), map[int]any{}
+		},
+		func(c *cell) {
+			c.links[r.IntN(2)], c.table[0] = pick(), pick()
+			c.next, _ = pick().(*cell)
+		},
+	} {
+		for _, block := range blocks {
+			for i := range block {
+				fill(&block[i])
+			}
+		}
+	}
+	notes := map[string]any{}
+	for i := range 1 + r.IntN(3) {
+		notes[fmt.Sprint(i)] = beside[any]{i, pick()}
+	}
+	return notes
+}
+
+// shapeOf spells notes with each address as the order in which it was first met.
+func shapeOf(notes map[string]any) string {
+	var text strings.Builder
+	order, walked := map[uintptr]int{}, map[string]bool{}
+	name := func(address uintptr) int {
+		if order[address] == 0 {
+			order[address] = len(order) + 1
+		}
+		return order[address]
+	}
+	var walk func(v reflect.Value)
+	walk = func(v reflect.Value) {
+		if !v.IsValid() {
+			text.WriteString("nil ")
+			return
+		}
+		if fmt.Fprint(&text, v.Type(), " "); v.CanAddr() {
+			at := fmt.Sprint(name(v.UnsafeAddr()), v.Type())
+			if text.WriteString(at); walked[at] {
+				return
+			}
+			walked[at] = true
+		}
+		switch v.Kind() {
+		case reflect.Int:
+			fmt.Fprint(&text, v.Int(), " ")
+		case reflect.Pointer, reflect.Interface:
+			walk(v.Elem())
+		case reflect.Struct:
+			for i := range v.NumField() {
+				walk(v.Field(i))
+			}
+		case reflect.Map:
+			at := fmt.Sprint(name(v.Pointer()))
+			if text.WriteString(at); !walked[at] {
+				walked[at] = true
+				walk(v.MapIndex(reflect.ValueOf(0)))
+			}
+		default:
+			fmt.Fprint(&text, v.Len(), v.Cap())
+			for i := range v.Len() {
+				walk(v.Index(i))
+			}
+		}
+	}
+	for i := range len(notes) {
+		walk(reflect.ValueOf(notes[fmt.Sprint(i)]))
+	}
+	return text.String()
+}
+
+func TestNotesKeepTheirShapeWhereverTheirPointersLead(t *testing.T) {
+	for seed := range uint64(200) {
+		notes := randomGraph(rand.New(rand.NewPCG(seed, 0)))
+		for i, given := range bothWays(t, notes) {
+			if seed%20 == 0 {
+				runtime.GC()
+			}
+			if got, want := shapeOf(given), shapeOf(notes); got != want {
+				t.Fatalf("seed %d, way %d:\n%s, not\n%s", seed, i, got, want)
+			}
+		}
+	}
+}
+
+func TestNotesThatOverlapShareNothingWithTheProgram(t *testing.T) {
+	all, counts := []int{1, 2, 3}, map[string]any{"n": 1.0}
+	ways := bothWays(t, map[string]any{"all": all, "top": all[:1], "counts": map[string]any{"a": counts, "b": counts}})
+	clear(all)
+	clear(counts)
+	for _, notes := range ways {
+		_ = append(notes["top"].([]int), 7)
+		twice := notes["counts"].(map[string]any)
+		twice["a"].(map[string]any)["m"] = 2
+		if got := fmt.Sprint(notes["all"], twice["b"]); got != "[1 7 3] map[m:2 n:1]" {
+			t.Error(got)
+		}
+	}
+}
+
+func TestNotesThatShareAreGivenThemselvesIfOneCannotBeCopied(t *testing.T) {
+	n := new(1)
+	ways := bothWays(t, map[string]any{"n": n, "count": beside[pair[any]]{1, pair[any]{n, func() { *n++ }}}})
+	for i, notes := range ways {
+		if got := notes["count"].(beside[pair[any]]).part.A; got != notes["n"] || (got == n) != (i == 0) {
+			t.Errorf("way %d gave %v for %v", i, notes, n)
+		}
+	}
+	for _, notes := range bothWays(t, map[string]any{"n": n, "lost": pair[any]{n, secret[int]{1, 2}}}) {
+		expectKept(t, func() bool { return *notes["n"].(*int) == 1 })
+	}
+}
+
+func TestAViewThatIsLostDoesNotSpoilOneThatIsKept(t *testing.T) {
+	login := &secret[string]{1, "shown"}
+	for _, note := range []pair[any]{{login, &login.Secret}, {&login.Secret, login}} {
+		expectKept(t, func() bool {
+			got, _ := json.Marshal(takenOver(t, note))
+			return strings.Contains(string(got), "shown")
+		})
+	}
+}
+
+func TestViewsThatDoNotFitTheirTypesAreNotPutTogether(t *testing.T) {
+	word := new(uint64(1))
+	given := takenOver(t, &pair[any]{word, (*[8]byte)(unsafe.Pointer(word))})
+	expectLost(t, func() any { return *given.A.(*uint64) })
+
+	type then struct {
+		A, B int32
+		P    *int32
+	}
+	type now struct {
+		A, B int64
+		P    *int64
+	}
+	old := &then{A: 1, B: 2}
+	old.P = &old.B
+	stored, _ := storeNote(old)
+	before, after := onlyType(old)[1:], onlyType(&now{})[1:]
+	stored.exact = bytes.Replace(stored.exact, before, after, 1)
+	if got := fmt.Sprint(stored.withType()); got != "map[A:1 B:2 P:2]" {
+		t.Errorf("a build with other fields got %s", got)
+	}
+}

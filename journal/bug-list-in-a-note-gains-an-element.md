@@ -1,0 +1,24 @@
+# A plan's note that pointed into itself was copied wrongly, with or without a fault
+
+**How it showed.** An independent review noted a `container/list` of 1 and 2, and the next plan walked 1, 2 and nil. A pointer to a struct's own field led to a second copy of that field.
+The job committed with status 0. Both had been exact at b816a44.
+
+**Cause.** [The walk through a note](bug-notes-change-on-the-way.md) knew a reference by its type and address. A pointer to a field or an element, or a slice that overlaps another, became a value of its own, and the note counted as whole.
+Each note was also walked alone, so a list in one note and its element in another came apart. A note that JSON does not change was not walked at all, so a map that it held twice became two.
+
+**Fix.** The log says which pointers and slices overlap, and a reader puts those in one block of memory (`internal/joblog/overlaps.go`). It first checks that each lies on a part of its own type.
+If one does not, because package `unsafe` made it, the note is given itself once and is then lost. If a new build has moved the fields, the note is as JSON has it.
+Notes that share memory are also logged together, in one walk. A slice keeps its capacity as far as that is zero or belongs to its block.
+
+**Test.** `TestNotesKeepTheirShapeWhereverTheirPointersLead` draws 200 graphs and compares their shapes, without a fault and after two takeovers. It also passed once with 15,000.
+The others are beside it in `overlaps_test.go`, such as `TestTheLibrarysTypesThatPointIntoThemselvesWorkInANote`.
+
+**Cost.** A note in `exact_notes` may begin with its blocks, and is then read twice. An earlier release gets such a note as JSON has it. The new field `joint_notes` has the notes that share memory a second time.
+A note whose references overlap is as JSON has it in a build that has changed where they lie, even if its JSON is the same.
+
+**Tries that failed.** To hand the next plan its notes themselves, always, is plainer and passed the tests. But a plan that fills one map anew for each round would then see
+other values without a fault than with one, and the copy after a takeover would still be wrong. To fail the job at a takeover would hurt each plan that only reads such a note.
+
+**Open.** A slice that was cut short, with values beyond its length that no other part of the notes shows, comes back with less capacity: `TestGapASliceThatWasCutShortLosesItsCapacity`.
+So does a slice past 16 MiB of spare capacity in one note, or in a note that JSON does not change, such as an `[]any` of strings. Only `cap` shows that silently.
+To log those values could publish a secret, and zeros in their place would be a wrong value where there is now a panic.
