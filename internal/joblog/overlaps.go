@@ -53,7 +53,8 @@ func blocksOf(followed []reference, roomy map[reference]bool) (blocks [][]view) 
 	slices.SortStableFunc(order, func(a, b int) int {
 		return cmp.Or(cmp.Compare(followed[a].to, followed[b].to), cmp.Compare(endOf(b), endOf(a)))
 	})
-	for n := 0; len(order) > 0; order = order[n:] {
+	var n int
+	for ; len(order) > 0; order = order[n:] {
 		start, end := followed[order[0]].to, endOf(order[0])
 		for n = 1; n < len(order) && followed[order[n]].to < end; n++ {
 			end = max(end, endOf(order[n]))
