@@ -171,9 +171,10 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [dead-relay-spares-a-lossy-worker](bug-dead-relay-spares-a-lossy-worker.md): In a job of two workers whose relays could not be reached, a lossy worker stalled the job.
 - [death-in-a-long-outage](bug-death-in-a-long-outage.md): A worker's death failed the job if the store was down for over a minute.
 - [decoded_time_differs](bug-decoded_time_differs.md): A time in a zone with seconds in its offset was decoded as another instant.
-- [default-codec-makes-another-job](bug-default-codec-makes-another-job.md): A join that named its default codec was another job than one that did not.
+- [default-codec-makes-another-job](bug-default-codec-makes-another-job.md): A join that names a default is another job than one that leaves it out.
 - [deliver-drops-messages](bug-deliver-drops-messages.md): Python's deliver dropped messages whose ranks were Arrow scalars.
 - [deliver_to_other_ranks_hangs](bug-deliver_to_other_ranks_hangs.md): A rank waited until the round timed out for a stream that a replacement would never send.
+- [delta-log-is-read-without-the-credentials-file](bug-delta-log-is-read-without-the-credentials-file.md): A Delta table on another S3 server than AWS's is loaded without the keys in the credentials file.
 - [delta-log-that-cannot-be-listed-or-read](bug-delta-log-that-cannot-be-listed-or-read.md): On S3, a partition of a Delta table is joined with its dead files if its log may be neither listed nor read.
 - [delta-log-that-cannot-be-listed](bug-delta-log-that-cannot-be-listed.md): A Delta table whose log could not be listed was joined as plain files, with its dead ones.
 - [deploy-drops-build-tags](bug-deploy-drops-build-tags.md): deploy built a program without the tags that go env -w had set.
@@ -256,6 +257,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [link-local-needs-root](bug-link-local-needs-root.md): `+link-local` gateways started no worker without root, so `make test` failed for an ordinary user.
 - [links-that-drop-large-packets](bug-links-that-drop-large-packets.md): A worker whose path dropped large packets stalled the job until the end of its life.
 - [list-flag-is-cut-at-a-newline](bug-list-flag-is-cut-at-a-newline.md): A list of keys with one on each line was cut after the first, and the join was on that alone.
+- [list-in-a-note-gains-an-element](bug-list-in-a-note-gains-an-element.md): A plan's note that pointed into itself was copied wrongly, with or without a fault.
 - [listing-cut-before-its-body](bug-listing-cut-before-its-body.md): A page of a listing that had no body was taken for the last, and files were left out of the join.
 - [listing-repeats-its-first-page](bug-listing-repeats-its-first-page.md): A listing never ended if the store sent the same page again.
 - [loaded_state_shares_memory](bug-loaded_state_shares_memory.md): Changing what one Load returned changed what another would.
@@ -305,10 +307,12 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [overwrite-before-checking-staged](bug-overwrite-before-checking-staged.md): `--overwrite` removed the earlier output before it found that one of its own files was damaged.
 - [overwrite-deletes-through-a-planted-link](bug-overwrite-deletes-through-a-planted-link.md): `--overwrite` deleted files outside its location, through a link that someone had planted there.
 - [overwrite-drops-saved-rounds](bug-overwrite-drops-saved-rounds.md): `--overwrite` threw its own saved rounds away if the store refused to return one log entry.
+- [overwrite-needs-permission-to-abort](bug-overwrite-needs-permission-to-abort.md): On versitygw, `--overwrite` failed with credentials that may not abort uploads.
 - [overwrite-stuck-without-old-log](bug-overwrite-stuck-without-old-log.md): An overwrite that stopped among its deletions could never be finished if the earlier output had no log.
 - [overwrite-withdraws-success-before-damage-shows](bug-overwrite-withdraws-success-before-damage-shows.md): On S3, `--overwrite` has removed the earlier `_SUCCESS` by the time that a flipped bit shows.
 - [pandas-dtype-of-one-file-cuts-the-others](bug-pandas-dtype-of-one-file-cuts-the-others.md): pandas' metadata in the output could cut times to seconds, or leave large integers to be rounded.
 - [pandas-rounds-a-column-that-a-file-lacks](bug-pandas-rounds-a-column-that-a-file-lacks.md): pandas rounded large integers in a column that one of the table's files lacked.
+- [pandas-takes-a-replaced-column-for-booleans](bug-pandas-takes-a-replaced-column-for-booleans.md): pandas could not read an outer join's output if an input's metadata still called a replaced column `bool`.
 - [pandas-takes-durations-for-integers](bug-pandas-takes-durations-for-integers.md): pandas could not read a full join's output if one table had its key of durations as a categorical.
 - [panic-is-taken-for-goexit](bug-panic-is-taken-for-goexit.md): A plan that panicked could fail its job for having called runtime.Goexit.
 - [partition-by-a-period](bug-partition-by-a-period.md): `--partition-by` named a month of pandas by the integer that stores it.
@@ -360,8 +364,10 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [replacements-before-the-first-save-are-not-counted](bug-replacements-before-the-first-save-are-not-counted.md): A report did not count replacements for workers that were lost with their coordinator.
 - [replacements-lost-with-the-store](bug-replacements-lost-with-the-store.md): A job that failed without its log reported no replacements.
 - [report-beside-the-inputs](bug-report-beside-the-inputs.md): A join whose report or events lay in an input's directory could not be run again.
+- [report-empties-an-input](bug-report-empties-an-input.md): A `--report` that named an input emptied it.
 - [report-forgets-replacements-in-a-takeover](bug-report-forgets-replacements-in-a-takeover.md): A report left out the deaths and replacements that a lost coordinator had not logged.
 - [report-inside-the-output](bug-report-inside-the-output.md): A report that was asked for inside an output spoilt that output.
+- [report-named-in-bytes](bug-report-named-in-bytes.md): Python's `report=b"x.json"` wrote a file named `b'x.json'`.
 - [report-times-leave-out-the-gap](bug-report-times-leave-out-the-gap.md): The times in a report left out the time without a coordinator.
 - [require-direct-fails-where-it-should-refuse](bug-require-direct-fails-where-it-should-refuse.md): A job that `--require-direct` should refuse could fail instead, and keep its location.
 - [resume-keeps-an-earlier-versions-wrong-rows](bug-resume-keeps-an-earlier-versions-wrong-rows.md): A join that an earlier build had begun was resumed, and committed that build's wrong values with status 0.
@@ -372,6 +378,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [rounds-that-are-mostly-loading](bug-rounds-that-are-mostly-loading.md): Rounds that were nearly all loading grew by only 18% each, and each cost another load.
 - [row-group-numbers-wrap](bug-row-group-numbers-wrap.md): An output file could have more row groups than its footer can number.
 - [row-over-a-message](bug-row-over-a-message.md): A row that no message or page could hold was tried again by one worker after another.
+- [rows-only-calls-another-decimal-storage-wrong](bug-rows-only-calls-another-decimal-storage-wrong.md): `verify --rows-only` called a right output wrong for the way it stored a decimal.
 - [run-with-the-race-detector-is-refused](bug-run-with-the-race-detector-is-refused.md): With GOFLAGS=-race, lockstep run refused a directory.
 - [save-needs-five-times-the-state](bug-save-needs-five-times-the-state.md): Saving a Python state of half of r.memory killed every worker.
 - [saves-before-a-milestone](bug-saves-before-a-milestone.md): State that a step saved before a milestone was lost if its worker died.
@@ -412,6 +419,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [status-misreports-a-finished-job](bug-status-misreports-a-finished-job.md): status gave a job's time wrongly after takeovers, and called a finished job with a gap in its log unfinished.
 - [status-of-deleted-files](bug-status-of-deleted-files.md): `status` said that a job had succeeded although its files were gone.
 - [step-that-calls-goexit-hangs](bug-step-that-calls-goexit-hangs.md): A step or a plan that called t.Fatal hung the job until its round timed out.
+- [store-denies-everything-after-success](bug-store-denies-everything-after-success.md): The command exits with 1 if the store denies every request from the moment that `_SUCCESS` appears.
 - [store-exchange-hides-an-abandonment](bug-store-exchange-hides-an-abandonment.md): Through the store, a round was saved although a receiver lacked sends that their rank said it had made.
 - [store-hangs-up-rows-skipped](bug-store-hangs-up-rows-skipped.md): A connection that the store closed was taken for the end of the rows, and the round was saved without them.
 - [store-model-prints-a-password](bug-store-model-prints-a-password.md): `--cloud aws` printed a password that was in the S3 server's URL.
