@@ -10,7 +10,9 @@ keys = "".join(f"{name.lower()} = {os.environ.pop(name)}\n" for name in ("AWS_AC
 (TMP / "credentials").write_text("[default]\n" + keys)
 os.environ.update(AWS_SHARED_CREDENTIALS_FILE=str(TMP / "credentials"), AWS_METADATA_ENDPOINT="http://127.0.0.1:1")
 import lockstep as package
+from lockstep import _command
 
+_command.EXECUTABLE = Path(BIN)  # The sources have no command of their own.
 try:
     package.join("s3://test/table", "s3://test/table", on="k", out=TMP / "out", workers=1, no_namespaces=True, progress=False)
 except Exception as error:
