@@ -10,6 +10,10 @@ An executable that is older than one of them is built again without Go's cache, 
 
 The flags of `-ldflags`, `-asmflags` and `-gcflags` now count for just the packages that Go gives them to. Of the compiler's, the hash has those that change what a loop's variable means: `-lang` and `-d=loopvar`.
 
+**Review.** That changed the hash of every program. A new command then refused the job of an unedited program that was still built with ce8a612's library, as one whose `program was changed`.
+The hash has its earlier form again, with more lines only for a package that such flags change: see `TestAnOrdinaryProgramHasTheSourceThatEarlierReleasesGaveIt`.
+And flags for the pattern `tool` or `command-line-arguments` hid an earlier `-X` even if they were for no package. Both now count.
+
 **Open.** What the compiler finds by itself, all that is in `/usr/include` and `/usr/lib`, the compilers, their other flags and `-toolexec`. These differ between any two machines that run a job exactly, as a laptop and the container in which a function was built do,
 and so does every library between two processors. The submitter sees the same in both cases, that they differ, so no comparison can refuse the old build and accept the exact job. A shared library is not in the executable at all.
 Go's own cache misses a change to an installed file. So a build without `-a` may have the old code under the new hash, on either side, as it would without Lockstep.

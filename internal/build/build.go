@@ -126,7 +126,7 @@ func OfLibrary(source fs.FS) (string, error) {
 
 func isTest(name string) bool { return strings.HasSuffix(name, "_test.go") }
 
-func addFile(sum hash.Hash, name string, content []byte) {
+func addFile(sum io.Writer, name string, content []byte) {
 	fmt.Fprintf(sum, "%q %x\n", name, xxh3.Hash128(content).Bytes())
 }
 

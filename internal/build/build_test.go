@@ -1,7 +1,9 @@
 package build_test
 
 import (
+	"crypto/sha256"
 	"errors"
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -9,6 +11,8 @@ import (
 	"testing"
 	"testing/fstest"
 	"time"
+
+	"github.com/zeebo/xxh3"
 
 	"lockstep/internal/build"
 )
@@ -148,7 +152,7 @@ func TestFlagsForToolsChangeTheSourceJustIfTheyChangeTheAnswer(t *testing.T) {
 		"-ldflags=min" + x, "-ldflags=mine/limit" + x, "-ldflags=." + x, "-ldflags=./..." + x, "-ldflags=./limit/..." + x,
 		"-ldflags=../..." + x, "-ldflags" + x + " -ldflags=all=-s", "-ldflags" + x + " -ldflags=other=-s",
 		"'-gcflags=./...=-N -l'", "-gcflags=./limit=-lang=go1.21", "-gcflags=mine/limit=-lang=go1.21", "-gcflags=other=-lang=go1.21", "-gcflags=./...=-lang=go1.22",
-		"-gcflags=./...=-d=loopvar=1",
+		"-gcflags=./...=-d=loopvar=1", "-ldflags" + x + " -ldflags=tool=-s", "-ldflags" + x + " -ldflags=command-line-arguments=-s",
 	} {
 		with := build.Go{Directory: g.Directory, Env: []string{"CGO_ENABLED=0", "GOFLAGS=" + flags}}
 		source, answer := must(with.Source(t.Context(), ".")), must(with.Run(t.Context(), "run", "."))
@@ -159,6 +163,26 @@ func TestFlagsForToolsChangeTheSourceJustIfTheyChangeTheAnswer(t *testing.T) {
 			t.Errorf("with %s it gives the same answer, %q, and has another source", flags, answer)
 		}
 		sources[answer], answers[source] = source, answer
+	}
+}
+
+// A command and the library in a program may be of different releases, and must give that program one name.
+func TestAnOrdinaryProgramHasTheSourceThatEarlierReleasesGaveIt(t *testing.T) {
+	t.Parallel()
+	const text = "package main\n\nvar genome string\n\nfunc main() {}\n"
+	for flags, c := range map[string]struct{ language, linked string }{
+		"":                           {"1.21", "[]"},
+		"-gcflags=all=-N":            {"1.26", "[]"},
+		"-ldflags=-X=main.genome=38": {"1.26", `["main.genome=38"]`},
+	} {
+		g := build.Go{Directory: t.TempDir(), Env: []string{"GOFLAGS=" + flags, "GOEXPERIMENT=none"}}
+		write(t, g.Directory, map[string]string{"go.mod": "module mine\n\ngo " + c.language + "\n", "main.go": text})
+		defaults := must(g.Run(t.Context(), "list", "-f", "{{.DefaultGODEBUG}}"))
+		files := fmt.Sprintf("%q %q\n\"mine/main.go\" %x\n", c.language, defaults, xxh3.HashString128(text).Bytes())
+		want := sha256.Sum256([]byte(c.linked + " [] \"none\"\n" + strings.Repeat(files, 5)))
+		if got := must(g.Source(t.Context(), ".")); got != fmt.Sprintf("%x", want[:16]) {
+			t.Errorf("with %q, its source is %s and was %x", flags, got, want[:16])
+		}
 	}
 }
 

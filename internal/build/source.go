@@ -73,9 +73,9 @@ func (g Go) source(ctx context.Context, main string, flags []string) (_ string, 
 	if err != nil {
 		return "", nil, err
 	}
-	sum := sha256.New()
+	var files bytes.Buffer
+	var program listed
 	var callsC bool
-	fmt.Fprintf(sum, "%q\n", s.experiments)
 	for _, way := range ways {
 		worker := Go{g.Directory, append(slices.Clip(g.Env), "GOOS=linux", "GOARCH="+way.processor, "CGO_ENABLED="+way.cgo)}
 		listing, err := worker.Run(ctx, slices.Concat([]string{"list", "-e", "-deps", listedFields}, flags,
@@ -91,11 +91,14 @@ func (g Go) source(ctx context.Context, main string, flags []string) (_ string, 
 			if p.Standard || p.Dir == "" {
 				continue
 			}
-			fmt.Fprintf(sum, "%q %q %q\n", p.Module.GoVersion, p.DefaultGODEBUG, s.tools.meaningFor(p))
+			if !p.DepOnly {
+				program = p
+			}
+			fmt.Fprintf(&files, "%q %q\n%s", p.Module.GoVersion, p.DefaultGODEBUG, s.tools.meaningFor(p))
 			names := slices.Concat(p.GoFiles, p.SFiles, p.HFiles, p.EmbedFiles, p.SysoFiles)
 			if callers := slices.Concat(p.CgoFiles, p.SwigFiles, p.SwigCXXFiles); len(callers) > 0 {
 				names, callsC = slices.Concat(names, callers, p.foreignFiles()), true
-				fmt.Fprintf(sum, "%q\n", s.macros)
+				fmt.Fprintf(&files, "%q\n", s.macros)
 				if s.cTarget == "linux/"+way.processor {
 					installed = append(installed, p.installedFiles(ctx, s.forC)...)
 				}
@@ -110,10 +113,14 @@ func (g Go) source(ctx context.Context, main string, flags []string) (_ string, 
 				if err != nil {
 					return "", nil, err
 				}
-				addFile(sum, p.ImportPath+"/"+name, content)
+				addFile(&files, p.ImportPath+"/"+name, content)
 			}
 		}
 	}
+	// The command that stamps a program may be of another release than the library in it, so this form must stay.
+	sum := sha256.New()
+	fmt.Fprintf(sum, "%q %q %q\n%s", valuesOf("-X", s.tools.given("ldflags", program)),
+		valuesOf("-D", s.tools.given("asmflags", program)), s.experiments, files.Bytes())
 	if callsC {
 		return sourceWithC(digits(sum), s.cTarget, installed), installed, nil
 	}

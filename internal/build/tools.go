@@ -1,6 +1,7 @@
 package build
 
 import (
+	"fmt"
 	"go/version"
 	"path/filepath"
 	"regexp"
@@ -31,7 +32,7 @@ func (g Go) parseToolFlag(name, value string) toolFlag {
 func (f toolFlag) isFor(p listed) bool {
 	name := p.ImportPath
 	switch {
-	case f.pattern == "", f.pattern == "tool", f.pattern == "command-line-arguments": // These may name the main package.
+	case f.pattern == "":
 		return !p.DepOnly
 	case f.pattern == "all", f.pattern == "work" && p.Module.Main:
 		return true
@@ -50,13 +51,18 @@ func (f toolFlag) isFor(p listed) bool {
 type toolFlags []toolFlag
 
 // given returns a tool's flags for a package. The last that is for it counts.
-func (all toolFlags) given(name string, p listed) string {
-	for _, f := range slices.Backward(all) {
-		if f.name == name && f.isFor(p) {
-			return f.flags
+func (all toolFlags) given(name string, p listed) (flags string) {
+	for _, f := range all {
+		switch {
+		case f.name != name:
+		case !p.DepOnly && (f.pattern == "tool" || f.pattern == "command-line-arguments"):
+			// It may name the main package or not, so the earlier one may count too. FindSource repeats the last.
+			flags = strings.TrimSuffix(flags, " "+f.flags) + " " + f.flags
+		case f.isFor(p):
+			flags = f.flags
 		}
 	}
-	return ""
+	return flags
 }
 
 var loopDebugging = regexp.MustCompile(`loopvar\w*=\w+`)
@@ -71,14 +77,13 @@ func loops(p listed, flags string) []string {
 	return append(loopDebugging.FindAllString(flags, -1), "shared")
 }
 
-// meaningFor returns the flags that change a package as an edit does.
-func (all toolFlags) meaningFor(p listed) [][]string {
-	var linked, assembled []string
-	if !p.DepOnly {
-		linked = valuesOf("-X", all.given("ldflags", p))
+// meaningFor returns lines for the flags that change how a package is assembled or compiled, as an edit does. Most have none.
+func (all toolFlags) meaningFor(p listed) (lines string) {
+	if set := valuesOf("-D", all.given("asmflags", p)); p.DepOnly && len(p.SFiles) > 0 && set != nil {
+		lines += fmt.Sprintf("assembled %q\n", set)
 	}
-	if !p.DepOnly || len(p.SFiles) > 0 {
-		assembled = valuesOf("-D", all.given("asmflags", p))
+	if shared := loops(p, all.given("gcflags", p)); !slices.Equal(shared, loops(p, "")) {
+		lines += fmt.Sprintf("loops %q\n", shared)
 	}
-	return [][]string{linked, assembled, loops(p, all.given("gcflags", p))}
+	return lines
 }
