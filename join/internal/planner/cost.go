@@ -293,9 +293,9 @@ func (p *planner) replayRoom(w work) float64 {
 	if p.isCrowded(w) {
 		room -= float64(p.columns() * bytesPerColumn)
 	}
-	// A job that fits one round is left so, unless it is a shuffle whose partition takes most of its room.
+	// A job that fits one round is left so, unless it is a shuffle that is crowded or whose partition takes most of its room.
 	spare := float64(p.Job.SpareRoom(len(p.Ranks), p.saved.Memory))
-	if w.phase == spec.Probing || w.phase == spec.Joining && w.plan == spec.PlanShuffle && spare < p.Job.Room(p.saved.Memory)/2 {
+	if w.phase == spec.Probing || w.phase == spec.Joining && w.plan == spec.PlanShuffle && (p.isCrowded(w) || spare < p.Job.Room(p.saved.Memory)/2) {
 		room = min(room, buffer+spare-spec.ExchangeBytes)
 	}
 	return max(room, leastUsed*buffer)

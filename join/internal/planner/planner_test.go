@@ -478,6 +478,15 @@ func TestAShuffleThatBuildsAndProbesAtOnceSendsLessIfThePartitionFillsASmallWork
 	}
 }
 
+func TestAShuffleOfHundredsOfColumnsThatBuildsAndProbesAtOnceSendsNoMoreThanAProbeRound(t *testing.T) {
+	p, err := resume(&rehearse(t, 2, 64*spec.MiB, [2]int{1, 4}).saved)
+	must(t, err)
+	p.Plan, p.Job.Held, p.Tables[skew.Probe].Columns = spec.PlanShuffle, 0, 800
+	if joining, probing := p.replayRoom(p.rest(spec.Joining)), p.replayRoom(p.rest(spec.Probing)); joining > probing {
+		t.Errorf("it sends %.0f bytes, and a probe round %.0f", joining, probing)
+	}
+}
+
 func TestNoMoreRoundsAreAskedForThanThereAreRows(t *testing.T) {
 	for lifetime, asked := range map[time.Duration]int{time.Hour: math.MaxInt, time.Nanosecond: 0} {
 		h := rehearse(t, 2, 8*spec.GiB, [2]int{1, 1})
