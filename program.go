@@ -145,9 +145,10 @@ type Plan struct {
 	MaxRows int64
 	// Notes go into the job's report, as JSON. Saved.Plan has a copy of each, with the types and values that it
 	// was given, whichever coordinator plans. What the notes share with each other stays shared. As in any copy, a pointer in them
-	// equals none outside them, except for the commonest errors of the standard library, such as io.EOF and os.ErrNotExist,
-	// and a slice may have less capacity.
-	// For that they are stored in the job's log, unexported fields too. Tag a secret `json:"-"`, which leaves it out, unless
+	// equals none outside them, except for the commonest errors of the standard library, such as io.EOF and os.ErrNotExist.
+	// The log has nothing that lies beyond a slice's length, so a slice may have less capacity after a takeover, a
+	// resume or a rollback. So may one in a note that has over 16 MiB of spare capacity.
+	// The notes are stored in the job's log, unexported fields too. Tag a secret `json:"-"`, which leaves it out, unless
 	// it is an exported field of a type that is registered with encoding/gob. The log shows only whether it is zero, the
 	// length of a string or a slice, and the type in an interface. A build in which a note's type is
 	// missing or has other fields gets that note as JSON has it.

@@ -19,6 +19,19 @@ A note whose references overlap is as JSON has it in a build that has changed wh
 **Tries that failed.** To hand the next plan its notes themselves, always, is plainer and passed the tests. But a plan that fills one map anew for each round would then see
 other values without a fault than with one, and the copy after a takeover would still be wrong. To fail the job at a takeover would hurt each plan that only reads such a note.
 
-**Open.** A slice that was cut short, with values beyond its length that no other part of the notes shows, comes back with less capacity: `TestGapASliceThatWasCutShortLosesItsCapacity`.
-So does a slice past 16 MiB of spare capacity in one note, or in a note that JSON does not change, such as an `[]any` of strings. Only `cap` shows that silently.
+**Review.** An independent review showed five faults.
+
+- Without any fault, a slice that was cut short still lost its capacity. So a plan that empties a batch with `[:0]` and compares `len` with `cap`, or appends into its neighbour, was silently wrong where b816a44 was exact.
+  The coordinator that planned now keeps a copy with the spare capacity, outside the log: `TestWithoutAFaultASliceKeepsItsCapacityAndWhatLiesThere`, `TestWhatLiesBeyondASlicesLengthDoesNotReachTheLog`.
+- The joint walk met the notes in a map's order and had one note's room for all. A map beside a lock was lost if another note that hid it came first, which failed a job that had been exact at ce8a612.
+  Now a part that one note shows is written as shown wherever it is met, and each note has its own room: `TestANoteLosesNothingBySharingWithAnother`.
+- Where the joint walk was whole and one note's own was not, that note was given itself and its partner as a copy. Now both are given themselves. The test is the same.
+- In a build with wider unexported fields, a pointer's old offset could fit another field, which it overwrote. The log now has each element's size: `TestABuildWithWiderFieldsPutsNoValueInAnothersPlace`.
+- To look at spare capacity that is not mapped ended the coordinator: `TestASliceWhoseSpareCapacityCannotBeReadIsKept`.
+
+That costs one more walk and copy of a plan's notes if a slice in them has spare capacity.
+
+**Open.** After a takeover, a resume or a rollback, a slice with values beyond its length comes back with less capacity, unless a part of the notes that overlaps it shows them: `TestGapASliceThatWasCutShortLosesItsCapacity`.
+So does one in a note that JSON does not change, such as an `[]any` of strings, and, even without a fault, one past 16 MiB of spare capacity in one note. That is silent in `cap`, and in an `append` that would have written into a neighbour.
 To log those values could publish a secret, and zeros in their place would be a wrong value where there is now a panic.
+Without a fault, a pointer that lies only in spare capacity leads to the program's own value, not to the copy.

@@ -112,9 +112,13 @@ type noteWriter struct {
 	hasAddress bool
 	// shares is set if two references lead to one part.
 	shares bool
-	// roomy has the slices whose spare capacity is kept, and spareBytes is how much of that has been looked at.
-	roomy      map[reference]bool
+	// spare has what lies beyond the length of each slice whose capacity is kept, and spareBytes is how much of that has been looked at.
+	spare      map[reference]reflect.Value
 	spareBytes int
+	// anySpare is set for a copy that stays in this process.
+	anySpare bool
+	// shown has the references that were followed where they are not hidden, each with its holder.
+	shown map[reference]reflect.Type
 	// registered has what is known of the types in interfaces.
 	registered map[reflect.Type]bool
 	place
@@ -144,7 +148,10 @@ func encodeNote(note any) (data []byte, whole bool) {
 }
 
 func (w *noteWriter) encode(note any) (data []byte, whole bool) {
-	w.seen, w.roomy, w.registered = map[reference]uint64{}, map[reference]bool{}, map[reflect.Type]bool{}
+	w.seen, w.spare, w.registered = map[reference]uint64{}, map[reference]reflect.Value{}, map[reflect.Type]bool{}
+	if w.shown == nil {
+		w.shown = map[reference]reflect.Type{}
+	}
 	if w.write(reflect.ValueOf(&note).Elem()) == nil {
 		if data, ok := w.withBlocks(); ok {
 			return data, w.losses == 0 && !w.hasAddress
@@ -203,14 +210,20 @@ func (w *noteWriter) write(v reflect.Value) error {
 	if isReference(kind) && !w.mayFollow(v) {
 		return w.writeLost(v, ref.len)
 	}
-	size, followed := len(w.data), len(w.followed)
+	size, followed, outer := len(w.data), len(w.followed), w.place
 	if ref.to != 0 {
 		w.seen[ref], w.followed = uint64(followed), append(w.followed, ref)
+		if holder := w.shown[ref]; holder != nil { // It is written only once, and less is kept of what is hidden.
+			w.hidden, w.holder = false, holder
+		} else if !w.hidden {
+			w.shown[ref] = w.holder
+		}
 	}
-	if ref.cap > ref.len && w.keepsSpare(v) {
-		w.roomy[ref] = true
+	if ref.cap > ref.len {
+		w.keepSpare(v, ref)
 	}
 	err := w.writeValue(v)
+	w.place = outer
 	if err == nil || !isReference(kind) || !w.hidden {
 		return err
 	}
@@ -227,9 +240,9 @@ func (w *noteWriter) isSecretValue(v reflect.Value) bool {
 	return w.secret && (!isOneOf(v.Kind(), reflect.Struct, reflect.Array) || ownEncoding(v) != nil)
 }
 
+// writeValue leaves w.place for its caller to restore.
 func (w *noteWriter) writeValue(v reflect.Value) error {
 	w.number(partFollows)
-	defer func(outer place) { w.place = outer }(w.place)
 	w.depth++
 	switch kind := v.Kind(); {
 	case w.isSecretValue(v):
@@ -465,10 +478,11 @@ func (r *noteReader) refer(v, to reflect.Value) {
 	r.seen = append(r.seen, to)
 }
 
-// read sets v, which is zero unless a reference that overlaps it has been read.
+// read sets v, which is zero unless it overlaps a reference that has been read or a slice's spare capacity.
 func (r *noteReader) read(v reflect.Value) {
 	switch t, kind, part := v.Type(), v.Kind(), r.number(); {
 	case part == partZero:
+		v.SetZero() // It may be a lock that was copied while it was held.
 	case part == partLost && !v.IsZero() && kind == reflect.Interface:
 		r.text()
 	case part == partLost && !v.IsZero():

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"reflect"
+	"runtime/debug"
 	"slices"
 	"unsafe"
 )
@@ -23,20 +24,24 @@ type view struct {
 
 func (v view) size() int { return v.capacity * int(v.element.Size()) }
 
-// keepsSpare reports whether the copy of a slice may have its capacity. What lies
-// beyond its length is not logged, so that must be zero, as append and make leave it.
-func (w *noteWriter) keepsSpare(slice reflect.Value) bool {
-	spare := slice.Slice(slice.Len(), slice.Cap())
-	size := spare.Len() * int(slice.Type().Elem().Size())
+// keepSpare lets the copy of a slice have its capacity, if it may. What lies beyond
+// its length is not logged, so for the log that must be zero, as append and make leave it.
+func (w *noteWriter) keepSpare(slice reflect.Value, ref reference) {
+	spare := slice.Slice(ref.len, ref.cap)
+	size := spare.Len() * int(ref.Elem().Size())
 	if w.spareBytes+size > mostHidden {
-		return false
+		return
 	}
 	w.spareBytes += size
-	return bytes.Count(unsafe.Slice((*byte)(spare.UnsafePointer()), size), []byte{0}) == size
+	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
+	defer func() { _ = recover() }() // It may lie beyond the end of a mapped file.
+	if zeros := bytes.Count(unsafe.Slice((*byte)(spare.UnsafePointer()), size), []byte{0}); zeros == size || w.anySpare {
+		w.spare[ref] = spare
+	}
 }
 
-// blocksOf returns the views of each block that has several, or one that is roomy. No capacity reaches beyond its block.
-func blocksOf(followed []reference, roomy map[reference]bool) (blocks [][]view) {
+// blocksOf returns the views of each block that has several, or one whose spare capacity is kept. No capacity reaches beyond its block.
+func blocksOf(followed []reference, spare map[reference]reflect.Value) (blocks [][]view) {
 	var order []int
 	for i, ref := range followed {
 		if ref.cap > 0 && ref.Elem().Size() > 0 {
@@ -45,7 +50,7 @@ func blocksOf(followed []reference, roomy map[reference]bool) (blocks [][]view) 
 	}
 	endOf := func(i int) uintptr {
 		ref := followed[i]
-		if ref.cap > ref.len && roomy[ref] {
+		if ref.cap > ref.len && spare[ref].IsValid() {
 			ref.len = ref.cap
 		}
 		return ref.to + uintptr(ref.len)*ref.Elem().Size()
@@ -59,7 +64,7 @@ func blocksOf(followed []reference, roomy map[reference]bool) (blocks [][]view) 
 		for n = 1; n < len(order) && followed[order[n]].to < end; n++ {
 			end = max(end, endOf(order[n]))
 		}
-		if n == 1 && !roomy[followed[order[0]]] {
+		if n == 1 && !spare[followed[order[0]]].IsValid() {
 			continue
 		}
 		var block []view
@@ -111,7 +116,7 @@ func hasPlace(t reflect.Type, v view) bool {
 
 // withBlocks returns the walk with its blocks before it, if it has any.
 func (w *noteWriter) withBlocks() (data []byte, ok bool) {
-	blocks := blocksOf(w.followed, w.roomy)
+	blocks := blocksOf(w.followed, w.spare)
 	if len(blocks) == 0 {
 		return w.data, true
 	}
@@ -129,6 +134,7 @@ func (w *noteWriter) withBlocks() (data []byte, ok bool) {
 			}
 			head.number(uint64(v.number))
 			head.number(uint64(v.capacity))
+			head.number(uint64(v.element.Size()))
 		}
 		head.number(0)
 	}
@@ -141,10 +147,11 @@ func (r *noteReader) readBlocks() {
 		return
 	}
 	r.number()
-	blocks := make([][]view, r.count())
+	blocks, sizes := make([][]view, r.count()), map[int]uintptr{}
 	for i := range blocks {
 		for offset := 0; offset >= 0; offset = int(r.number()) - 1 {
-			blocks[i] = append(blocks[i], view{offset: offset, number: int(r.number()), capacity: int(r.number())})
+			v := view{offset: offset, number: int(r.number()), capacity: int(r.number())}
+			blocks[i], sizes[v.number] = append(blocks[i], v), uintptr(r.number())
 		}
 	}
 	// Only the walk tells which type each reference has.
@@ -155,6 +162,9 @@ func (r *noteReader) readBlocks() {
 		size := 0
 		for i, v := range block {
 			block[i].element = apart.seen[v.number].Type().Elem()
+			if len(block) > 1 && block[i].element.Size() != sizes[v.number] {
+				panic("its parts lie elsewhere in this build")
+			}
 			size = max(size, v.offset+block[i].size())
 		}
 		t := elementOf(block)
@@ -166,12 +176,12 @@ func (r *noteReader) readBlocks() {
 	}
 }
 
-// sharers returns the notes that share memory with another, given what the walk of each has followed.
-func sharers(notes map[string]any, followed map[string][]reference) map[string]any {
+// sharers returns the notes that share memory with another, given the walk of each.
+func sharers(notes map[string]any, walks map[string]*noteWriter) map[string]any {
 	var all []reference
 	var owners []string
-	for name, refs := range followed {
-		for _, ref := range refs {
+	for name, w := range walks {
+		for _, ref := range w.followed {
 			if ref.Kind() == reflect.Map {
 				ref = reference{reflect.TypeFor[*byte](), ref.to, 1, 1}
 			}
@@ -187,4 +197,37 @@ func sharers(notes map[string]any, followed map[string][]reference) map[string]a
 		}
 	}
 	return found
+}
+
+// writerForAll returns a writer that keeps of each note what its own walk has kept.
+func writerForAll(walks map[string]*noteWriter) *noteWriter {
+	all := &noteWriter{shown: map[reference]reflect.Type{}}
+	for _, w := range walks {
+		all.hiddenBytes, all.spareBytes = all.hiddenBytes-w.hiddenBytes, all.spareBytes-w.spareBytes
+		for ref, holder := range w.shown {
+			if all.shown[ref] == nil || w.registered[holder] {
+				all.shown[ref] = holder
+			}
+		}
+	}
+	return all
+}
+
+// copyWithSpare returns a copy of notes whose slices have their capacity and what lies there, or nil.
+// The walk does not enter that memory, which other goroutines may be using, so its pointers stay as they are.
+func copyWithSpare(notes map[string]any, walks map[string]*noteWriter) map[string]any {
+	w := writerForAll(walks)
+	w.anySpare = true
+	data, whole := w.encode(notes)
+	if !whole {
+		return nil
+	}
+	r := noteReader{data: data}
+	r.readBlocks()
+	for number, memory := range r.placed {
+		if ref := w.followed[number]; w.spare[ref].IsValid() {
+			reflect.Copy(memory.Slice(ref.len, ref.cap), w.spare[ref])
+		}
+	}
+	return r.readNew(reflect.TypeFor[any]()).Interface().(map[string]any)
 }

@@ -12,6 +12,7 @@ import (
 	"runtime"
 	"strings"
 	"sync"
+	"syscall"
 	"testing"
 	"unsafe"
 )
@@ -238,5 +239,100 @@ func TestViewsThatDoNotFitTheirTypesAreNotPutTogether(t *testing.T) {
 	stored.exact = bytes.Replace(stored.exact, before, after, 1)
 	if got := fmt.Sprint(stored.withType()); got != "map[A:1 B:2 P:2]" {
 		t.Errorf("a build with other fields got %s", got)
+	}
+}
+
+func TestWithoutAFaultASliceKeepsItsCapacityAndWhatLiesThere(t *testing.T) {
+	batch, row, words := []int{1, 2, 3}, []string{"a", "b", "c"}, append(make([]any, 0, 5), "x")
+	kept, err := (&Plan{Notes: map[string]any{"batch": batch[:0], "head": row[:1], "tail": row[1:], "words": words}}).ForLog()
+	if err != nil {
+		t.Fatal(err)
+	}
+	clear(batch)
+	clear(row)
+	given, err := kept.AsLogged()
+	if err != nil {
+		t.Fatal(err)
+	}
+	notes := given.Notes
+	_ = append(notes["head"].([]string), "B")
+	batch = notes["batch"].([]int)
+	if got := fmt.Sprint(batch, batch[:cap(batch)], notes["tail"], cap(notes["words"].([]any))); got != "[] [1 2 3] [B c] 5" {
+		t.Error(got)
+	}
+}
+
+func TestWhatLiesBeyondASlicesLengthDoesNotReachTheLog(t *testing.T) {
+	key := []string{"shown", "password"}
+	stored, err := storeNotes(map[string]any{"a": key[:1], "b": &key[0], "login": &secret[[]string]{1, key}, "alone": []string{"password"}[:0]})
+	if err != nil {
+		t.Fatal(err)
+	}
+	for name, note := range stored {
+		if strings.Contains(string(note.exact)+string(note.joint), "password") {
+			t.Errorf("note %s has it", name)
+		}
+	}
+}
+
+func TestANoteLosesNothingBySharingWithAnother(t *testing.T) {
+	type tally struct {
+		Lock   sync.Mutex
+		counts map[int]int
+	}
+	for range 20 { // The order of a map is left to chance.
+		shared := &tally{counts: map[int]int{1: 2}}
+		for i, notes := range bothWays(t, map[string]any{"hides": beside[*tally]{1, shared}, "shows": shared}) {
+			got := notes["shows"].(*tally)
+			expectKept(t, func() bool { return got.counts[1] == 2 })
+			if notes["hides"].(beside[*tally]).part != got {
+				t.Fatalf("the notes came apart in way %d", i)
+			}
+		}
+		lossy := beside[pair[func()]]{1, pair[func()]{func() {}, func() {}}}
+		for _, notes := range bothWays(t, map[string]any{"hides": beside[*tally]{1, shared}, "shows": pair[any]{shared, lossy}}) {
+			expectKept(t, func() bool { return notes["shows"].(pair[any]).A.(*tally).counts[1] == 2 })
+		}
+	}
+	n, large := new(1), strings.Repeat("x", mostHidden*2/3)
+	for _, notes := range bothWays(t, map[string]any{"a": beside[pair[any]]{1, pair[any]{n, large}}, "b": beside[pair[any]]{1, pair[any]{n, large}}}) {
+		for _, note := range notes {
+			expectKept(t, func() bool { return note.(beside[pair[any]]).part.B == large })
+		}
+	}
+}
+
+func TestABuildWithWiderFieldsPutsNoValueInAnothersPlace(t *testing.T) {
+	type narrow struct {
+		a, b, c int32
+		p       *int32
+	}
+	type wide struct {
+		a, b, c int64
+		p       *int64
+	}
+	old := &narrow{a: 1, b: 2, c: 3}
+	old.p = &old.c
+	stored, _ := storeNote(old)
+	stored.exact = bytes.Replace(stored.exact, onlyType(old)[1:], onlyType(&wide{})[1:], 1)
+	if got, ok := stored.withType().(*wide); ok && (got.a != 1 || got.b != 2 || got.p != &got.c) {
+		t.Errorf("got %+v", got)
+	}
+}
+
+func TestASliceWhoseSpareCapacityCannotBeReadIsKept(t *testing.T) {
+	page := syscall.Getpagesize()
+	mapped, err := syscall.Mmap(-1, 0, 2*page, syscall.PROT_READ, syscall.MAP_PRIVATE|syscall.MAP_ANON)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer func() { _ = syscall.Munmap(mapped) }()
+	if err := syscall.Mprotect(mapped[page:], syscall.PROT_NONE); err != nil {
+		t.Fatal(err)
+	}
+	for _, notes := range bothWays(t, map[string]any{"header": mapped[:2]}) {
+		if got := notes["header"].([]byte); len(got) != 2 {
+			t.Error(got)
+		}
 	}
 }

@@ -90,36 +90,54 @@ type storedPlan struct {
 type storedNote struct {
 	plain               any
 	exact, typed, joint []byte
-	// given holds the program's own value, if no copy of it can be whole. Only one plan gets it, since that may change it.
+	// given holds the program's own value if no copy of it can be whole, or a copy with
+	// more of its slices than the log has. Only one plan gets it, since that may change it.
 	given chan any
-	// followed is where the program has the note, until that has been compared with the plan's other notes.
-	followed []reference
+	// walk knows where the program has the note, until that has been compared with the plan's other notes.
+	walk *noteWriter
 }
 
 func storeNotes(notes map[string]any) (map[string]storedNote, error) {
-	stored, followed := map[string]storedNote{}, map[string][]reference{}
+	stored, walks := map[string]storedNote{}, map[string]*noteWriter{}
 	for name, value := range notes {
 		n, err := storeNote(value)
 		if err != nil {
 			return nil, err
 		}
-		followed[name], n.followed = n.followed, nil
+		if n.walk != nil {
+			walks[name], n.walk = n.walk, nil
+		}
 		stored[name] = n
 	}
-	sharing := sharers(notes, followed)
-	if len(sharing) == 0 {
-		return stored, nil
-	}
-	joint, whole := encodeNote(sharing)
-	for name, value := range sharing {
-		n := stored[name]
-		if joint[0] != partLost {
-			n.joint = joint
+	if sharing := sharers(notes, walks); len(sharing) > 0 {
+		joint, whole := writerForAll(walks).encode(sharing)
+		for name := range sharing {
+			whole = whole && stored[name].given == nil
 		}
-		if !whole {
+		for name, value := range sharing {
+			n := stored[name]
+			if joint[0] != partLost {
+				n.joint = joint
+			}
+			if !whole {
+				n.give(value)
+			}
+			stored[name] = n
+		}
+	}
+	// The log has nothing that lies beyond a slice's length, but this process can keep it for the next plan.
+	copied, hasSpare := map[string]any{}, false
+	for name, w := range walks {
+		if stored[name].given == nil {
+			copied[name], hasSpare = notes[name], hasSpare || w.spareBytes > 0
+		}
+	}
+	if hasSpare {
+		for name, value := range copyWithSpare(copied, walks) {
+			n := stored[name]
 			n.give(value)
+			stored[name] = n
 		}
-		stored[name] = n
 	}
 	return stored, nil
 }
@@ -135,10 +153,9 @@ func storeNote(value any) (n storedNote, err error) {
 	if n.plain, err = asJSON(value); err != nil {
 		return n, err
 	}
-	var w noteWriter
-	exact, whole := w.encode(value)
-	n.followed = w.followed
-	if (!w.shares || !whole) && reflect.DeepEqual(n.plain, value) {
+	n.walk = new(noteWriter)
+	exact, whole := n.walk.encode(value)
+	if (!n.walk.shares || !whole) && reflect.DeepEqual(n.plain, value) {
 		return n, nil
 	}
 	if n.exact = exact; whole {
