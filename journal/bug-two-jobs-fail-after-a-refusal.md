@@ -11,4 +11,9 @@ A running job that meets a claim without an outcome tests it itself, since its w
 
 **Test.** `TestOfARefusedJobThatGoesOnAndTheOneBeforeItOneSucceeds`, `TestAJobThatHasRegainedItsLocationIsResumedThoughTheRefusedOneSavesARoundLater` and `TestLookingAtAClaimGivesItNoVerdict` in `internal/location`.
 
+**Review.** An independent review showed two faults of this fix in the simulation. If a claim gave way and the job's own earlier claim then stood again, its command wrote claim after claim and failed, with `--overwrite` too.
+A command now makes the test before it writes a claim as well, and is refused or replaces the job (`TestAJobThatCannotRegainItsLocationIsReplacedByItsCommandWithOverwrite`).
+And a paused job of an earlier release, whose claim another job had tested and passed over, could publish `_SUCCESS` after that job had removed its files.
+A job that has claimed again now destroys every staged `_SUCCESS` first, as after a takeover (`TestAnEarlierReleaseCannotPublishUnderAClaimThatIsPassedOver`).
+
 **Cost.** One small object, `_lockstep/verdict-JOB-N`, and a few requests, only where a job has claimed its location a second time. If both jobs die between such a claim and its outcome, a command needs `--overwrite`, as before.

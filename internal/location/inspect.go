@@ -105,6 +105,10 @@ func (c *contents) find(ctx context.Context, owner *Owner, sub Submission) (*Fou
 	}
 	// The later claim has fenced it, so it needs another.
 	standing.Number, standing.Again, found.unclaimed = lastClaim(c.objects)+1, true, true
+	// One that gave way would be passed over, and the command would write the next, without end.
+	if verdict, err := standing.judge(ctx); verdict == gaveWay || err != nil {
+		return nil, cmp.Or(err, givenAway(c.store))
+	}
 	standing.Follows, err = c.lastClaimant(ctx, owner)
 	return found, err
 }

@@ -198,8 +198,11 @@ func (o *Owner) checkRegained(ctx context.Context) error {
 	if err != nil || verdict == regained {
 		return err
 	}
-	return cmp.Or(o.checkClaim(ctx, o.Number, o.Job),
-		refusal("%s was given to another job: choose another output location, or give --overwrite", o.Store.URL("")))
+	return cmp.Or(o.checkClaim(ctx, o.Number, o.Job), givenAway(o.Store))
+}
+
+func givenAway(s store.Store) error {
+	return refusal("%s was given to another job: choose another output location, or give --overwrite", s.URL(""))
 }
 
 // The logs do not show whether a round was saved before a claim was tested, or after. So the first

@@ -109,6 +109,64 @@ func TestAJobThatHasRegainedItsLocationIsResumedThoughTheRefusedOneSavesARoundLa
 	})
 }
 
+func TestAJobThatCannotRegainItsLocationIsReplacedByItsCommandWithOverwrite(t *testing.T) {
+	simulate(t, modelOfDirectory, 0, func(w *world) {
+		w.untilCommit("job", true)
+		w.refuseLate("refused", true)
+		refused := w.processes[1]
+		w.submit("job", false, forever).slow = "stage _SUCCESS"
+		w.run()
+		refused.steps, refused.slow = forever, ""
+		w.run()
+		w.refuseLate("refused too", true)
+		again := w.submit("job", false, forever)
+		if w.run(); again.err == nil || !strings.Contains(again.err.Error(), "give --overwrite") {
+			w.violate("the job's command has ended with %v", again.err)
+		}
+		w.finish("job", true)
+	})
+}
+
+// withoutVerdicts makes a process one of an earlier release, which neither reads nor writes them.
+type withoutVerdicts struct{ store.Store }
+
+func (s withoutVerdicts) Get(ctx context.Context, key string) ([]byte, error) {
+	if strings.HasPrefix(key, "_lockstep/verdict-") {
+		return nil, store.ErrNotFound
+	}
+	return s.Store.Get(ctx, key)
+}
+
+func (s withoutVerdicts) Create(ctx context.Context, key string, data []byte) error {
+	if strings.HasPrefix(key, "_lockstep/verdict-") {
+		return nil
+	}
+	return s.Store.Create(ctx, key, data)
+}
+
+func TestAnEarlierReleaseCannotPublishUnderAClaimThatIsPassedOver(t *testing.T) {
+	for _, idFormat := range []string{"", "00000000-0000-0000-0000-%012d"} {
+		simulate(t, modelOfS3, 0, func(w *world) {
+			w.store.(*bucket).idFormat = idFormat
+			w.untilCommit("job", true)
+			w.refuseLate("refused", true)
+			refused := w.processes[1]
+			earlier := w.submit("job", false, 0)
+			w.run()
+			earlier.Store, earlier.steps, earlier.slow = withoutVerdicts{w.store}, forever, "publish _SUCCESS"
+			w.run()
+			refused.steps, refused.slow, refused.reclaims = forever, "publish _SUCCESS", true
+			w.run()
+			earlier.slow = ""
+			w.run()
+			refused.slow = ""
+			if w.run(); !w.succeeded(refused) {
+				w.violate("the job has ended with %v", refused.err)
+			}
+		})
+	}
+}
+
 func TestLookingAtAClaimGivesItNoVerdict(t *testing.T) {
 	simulate(t, modelOfS3, 0, func(w *world) {
 		w.untilCommit("job", false)
