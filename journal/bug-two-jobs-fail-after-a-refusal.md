@@ -14,6 +14,10 @@ A running job that meets a claim without an outcome tests it itself, since its w
 **Review.** An independent review showed two faults of this fix in the simulation. If a claim gave way and the job's own earlier claim then stood again, its command wrote claim after claim and failed, with `--overwrite` too.
 A command now makes the test before it writes a claim as well, and is refused or replaces the job (`TestAJobThatCannotRegainItsLocationIsReplacedByItsCommandWithOverwrite`).
 And a paused job of an earlier release, whose claim another job had tested and passed over, could publish `_SUCCESS` after that job had removed its files.
-A job that has claimed again now destroys every staged `_SUCCESS` first, as after a takeover (`TestAnEarlierReleaseCannotPublishUnderAClaimThatIsPassedOver`).
+A job that another has given way to now destroys every staged `_SUCCESS` first, as after a takeover (`TestAnEarlierReleaseCannotPublishUnderAClaimThatIsPassedOver`).
+
+A second review showed two more in the simulation. An earlier release had finished a job under its second claim, and the refused job had saved a round late. This release then wrote that the claim had given way:
+`status` named the other job, and that job's command replaced the output without `--overwrite`. A claim is no longer passed over while `_SUCCESS` is its job's (`TestWhatAnEarlierReleaseHasFinishedUnderASecondClaimStands`).
+And at first every job that had claimed again destroyed every staged `_SUCCESS`, so one that may not abort uploads failed on its own (`TestAJobThatMayNotAbortUploadsOutlastsARefusedOverwrite`).
 
 **Cost.** One small object, `_lockstep/verdict-JOB-N`, and a few requests, only where a job has claimed its location a second time. If both jobs die between such a claim and its outcome, a command needs `--overwrite`, as before.

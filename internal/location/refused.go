@@ -62,8 +62,12 @@ func (o *Owner) claimsBelow(ctx context.Context) ([]store.Object, error) {
 }
 
 func (o *Owner) refused(ctx context.Context) (bool, error) {
-	if verdict, err := o.readVerdict(ctx); verdict == gaveWay || err != nil {
+	if verdict, err := o.readVerdict(ctx); err != nil {
 		return true, err
+	} else if verdict == gaveWay {
+		// An earlier release writes no verdict, and may have finished the job under this claim.
+		m, err := readManifest(ctx, o.Store)
+		return m.Job != o.Job, unlessNotFound(err)
 	}
 	if left, err := o.hasLeftAnything(ctx); !left || err != nil {
 		return true, err
@@ -209,8 +213,22 @@ func givenAway(s store.Store) error {
 // verdict on a claim is kept, with create-once. Otherwise two jobs could each give way to the other.
 const regained, gaveWay = "regained\n", "gave way\n"
 
-func (o *Owner) verdictKey() string {
-	return fmt.Sprintf("%sverdict-%s-%d", joblog.WorkPrefix, o.Job, o.Number)
+const verdictPrefix = joblog.WorkPrefix + "verdict-"
+
+func (o *Owner) verdictKey() string { return fmt.Sprintf("%s%s-%d", verdictPrefix, o.Job, o.Number) }
+
+// wasGivenWay reports whether the job has claimed again, in a location where some claim has given way.
+func (o *Owner) wasGivenWay(ctx context.Context) (bool, error) {
+	if !o.Again {
+		return false, nil
+	}
+	verdicts, err := o.Store.List(ctx, verdictPrefix)
+	for _, object := range verdicts {
+		if verdict, err := o.Store.Get(ctx, object.Key); string(verdict) == gaveWay || unlessNotFound(unlessHeldBack(err)) != nil {
+			return true, err
+		}
+	}
+	return false, err
 }
 
 // readVerdict returns "" if there is none.

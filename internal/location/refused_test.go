@@ -167,6 +167,50 @@ func TestAnEarlierReleaseCannotPublishUnderAClaimThatIsPassedOver(t *testing.T) 
 	}
 }
 
+func TestWhatAnEarlierReleaseHasFinishedUnderASecondClaimStands(t *testing.T) {
+	for _, reclaims := range []bool{false, true} {
+		simulate(t, modelOfS3, 0, func(w *world) {
+			w.untilCommit("job", true)
+			w.refuseLate("refused", true)
+			refused := w.processes[1]
+			earlier := w.submit("job", false, 0)
+			w.run()
+			earlier.Store, earlier.steps, earlier.slow = withoutVerdicts{w.store}, forever, "publish _SUCCESS"
+			w.run()
+			refused.steps, refused.slow, refused.reclaims = forever, "get _lockstep/claims", reclaims // It saves a round.
+			w.run()
+			earlier.slow = ""
+			w.run()
+			refused.slow = ""
+			w.run()
+			w.submit("job", false, forever) // It finds the job finished, and tests its claim.
+			w.run()
+			if status, err := location.ReadStatus(w.Context(), w.store); err != nil || status.Job != earlier.job || status.Status != report.Succeeded {
+				w.violate("status does not find the finished job: %v", err)
+			}
+			w.submit("refused", false, forever)
+			if w.run(); w.commits != 2 || !w.succeeded(earlier) {
+				w.violate("the output has gone, after %d commits", w.commits)
+			}
+			w.finish("refused", true)
+		})
+	}
+}
+
+func TestAJobThatMayNotAbortUploadsOutlastsARefusedOverwrite(t *testing.T) {
+	simulate(t, modelOfS3, 0, func(w *world) {
+		w.store = unaborting{w.store.(*bucket)}
+		running := w.untilCommit("job", false)
+		w.refuseLate("refused", true)
+		running.steps, running.slow, running.reclaims = forever, "get _lockstep/claims", true // It stages _SUCCESS.
+		w.run()
+		running.slow = ""
+		if w.run(); running.err != nil || !w.succeeded(running) {
+			w.violate("the job has ended with %v", running.err)
+		}
+	})
+}
+
 func TestLookingAtAClaimGivesItNoVerdict(t *testing.T) {
 	simulate(t, modelOfS3, 0, func(w *world) {
 		w.untilCommit("job", false)

@@ -47,11 +47,12 @@ func (o *Owner) checkNoEntry(ctx context.Context, n uint32, exists error) error 
 // or visible, and any _SUCCESS that lists them or is damaged. They are of rounds that were rolled back, or
 // that an earlier coordinator saved in an entry which the store has lost.
 //
-// It also destroys every staged _SUCCESS, which a job needs that has claimed again: earlier
+// It also destroys every staged _SUCCESS, which a job needs that another has given way to: earlier
 // releases read no verdict, and may have staged theirs under a claim that was passed over.
 func (o *Owner) withdraw(ctx context.Context, log *joblog.History) error {
-	if len(log.Withdrawn) == 0 && log.Epoch == 1 && !o.Again {
-		return nil
+	givenWay, err := o.wasGivenWay(ctx)
+	if err != nil || len(log.Withdrawn) == 0 && log.Epoch == 1 && !givenWay {
+		return err
 	}
 	committed := fileSet{}
 	committed.add(manifestOf(log))
@@ -67,7 +68,7 @@ func (o *Owner) withdraw(ctx context.Context, log *joblog.History) error {
 		return err
 	}
 	var markers []store.Staged
-	if o.Again || savedAfterATakeover(log) { // Otherwise an inventory has no file that the log lacks.
+	if givenWay || savedAfterATakeover(log) { // Otherwise an inventory has no file that the log lacks.
 		if markers, err = o.stagedAt(ctx, markerKey); err != nil {
 			return err
 		}
