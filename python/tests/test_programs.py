@@ -746,6 +746,26 @@ def step(r):
     assert pathlib.Path("ran-0").read_text() == "1223"
 
 
+def test_the_search_for_a_queue_runs_none_of_the_code_of_the_objects_that_it_meets(run):
+    program = """
+def called(*_): os._exit(9)
+class Lazy:
+    __dict__ = property(called)
+class Settings(dict):
+    copy = called
+    def __init__(self): self.__dict__ = self
+class Column(type):
+    __eq__, __hash__ = called, type.__hash__
+met = Lazy(), Settings(), Column("Price", (), {})()
+def step(r):
+    if r.number == 1: start(tasks)
+    if r.number == 2: tasks.put("own"), tasks.put("stop")
+    return r.number < 2
+"""
+    run(CONSUMER + program, workers=1)
+    assert os.path.exists("own")
+
+
 def test_an_executor_s_thread_that_can_run_is_not_idle_though_its_queue_is_empty(monkeypatch):
     """So it is when Python 3.13 has handed it a task. The thread that asks stands for it here, since that one runs."""
     with concurrent.futures.ThreadPoolExecutor(1) as pool:

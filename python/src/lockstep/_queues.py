@@ -8,7 +8,7 @@ import contextlib
 import itertools
 import sys
 from collections.abc import Iterator
-from types import ModuleType
+from types import GetSetDescriptorType, MemberDescriptorType, ModuleType
 from typing import Any
 
 from lockstep._reach import travels
@@ -69,8 +69,15 @@ def _members(value: Any) -> dict[Any, Any]:
     with contextlib.suppress(Exception):
         if issubclass(type(value), type) and not travels(vars(sys.modules[value.__module__])):
             return {}  # The methods of the libraries' classes would use the search up.
-        if type(value) in (list, tuple):
+        if type(value) is list or type(value) is tuple:
             return dict(enumerate(value[:MOST_MEMBERS]))
-        members = value if type(value) is dict else object.__getattribute__(value, "__dict__")
-        return members.copy() if len(members) <= MOST_MEMBERS else {}
+        if type(value) is dict or not _may_be_a_proxy(type(value)):
+            members = value if type(value) is dict else object.__getattribute__(value, "__dict__")
+            return dict(members) if len(members) <= MOST_MEMBERS else {}
     return {}
+
+
+def _may_be_a_proxy(kind: type) -> bool:
+    """To ask one for its `__dict__` may make the object that it stands for, or run any other code."""
+    plain = type(None), GetSetDescriptorType, MemberDescriptorType
+    return any("__getattr__" in space or type(space.get("__dict__")) not in plain for space in map(vars, kind.__mro__))
