@@ -17,6 +17,7 @@ And flags for the pattern `tool` or `command-line-arguments` hid an earlier `-X`
 **Open.** What the compiler finds by itself, all that is in `/usr/include` and `/usr/lib`, the compilers, their other flags and `-toolexec`. These differ between any two machines that run a job exactly, as a laptop and the container in which a function was built do,
 and so does every library between two processors. The submitter sees the same in both cases, that they differ, so no comparison can refuse the old build and accept the exact job. A shared library is not in the executable at all.
 Go's own cache misses a change to an installed file. So a build without `-a` may have the old code under the new hash, on either side, as it would without Lockstep.
+A program that is built from its files, as by `go build main.go`, is hashed as its directory's package. So a flag for that package's import path counts, though Go does not apply it: `TestGapAFlagForAnImportPathCountsForAProgramBuiltFromFiles`.
 A job is [not resumed](bug-unedited-go-program-is-another-job-elsewhere.md) by an executable that such a change has altered.
 
 **Tries that failed.** We put all of `-gcflags` and `-toolexec` into the hash. A program that was built for a debugger with `-N -l`, or under `-toolexec=env`, then no longer matched its plain build, though it gave the same answer.

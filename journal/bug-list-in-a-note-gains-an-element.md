@@ -7,7 +7,7 @@ The job committed with status 0. Both had been exact at b816a44.
 Each note was also walked alone, so a list in one note and its element in another came apart. A note that JSON does not change was not walked at all, so a map that it held twice became two.
 
 **Fix.** The log says which pointers and slices overlap, and a reader puts those in one block of memory (`internal/joblog/overlaps.go`). It first checks that each lies on a part of its own type.
-If one does not, because package `unsafe` made it, the note is given itself once and is then lost. If a new build has moved the fields, the note is as JSON has it.
+If one does not, because package `unsafe` made it, and they are not all of numbers, the note is given itself once and is then lost. If a new build has moved the fields, the note is as JSON has it.
 Notes that share memory are also logged together, in one walk. A slice keeps its capacity as far as that is zero or belongs to its block.
 
 **Test.** `TestNotesKeepTheirShapeWhereverTheirPointersLead` draws 200 graphs and compares their shapes, without a fault and after two takeovers. It also passed once with 15,000.
@@ -31,7 +31,10 @@ other values without a fault than with one, and the copy after a takeover would 
 
 That costs one more walk and copy of a plan's notes if a slice in them has spare capacity.
 
+**Second review.** An Arrow array views its bytes as its values, through package `unsafe`. So a noted one was lost in a takeover, which failed a plan that had been exact at ce8a612.
+Aligned views that are all of numbers now share a block whatever their types: `TestViewsOfOneMemoryAsDifferentNumbersStayTogether`. Arrays of six Arrow types were tried, and some sixty other values, mostly the standard library's. None is now lost that ce8a612 kept.
+
 **Open.** After a takeover, a resume or a rollback, a slice with values beyond its length comes back with less capacity, unless a part of the notes that overlaps it shows them: `TestGapASliceThatWasCutShortLosesItsCapacity`.
 So does one in a note that JSON does not change, such as an `[]any` of strings, and, even without a fault, one past 16 MiB of spare capacity in one note. That is silent in `cap`, and in an `append` that would have written into a neighbour.
 To log those values could publish a secret, and zeros in their place would be a wrong value where there is now a panic.
-Without a fault, a pointer that lies only in spare capacity leads to the program's own value, not to the copy.
+Without a fault, a pointer that lies only in spare capacity leads to the program's own value, not to the copy: `TestGapAPointerBeyondASlicesLengthLeadsToTheOriginal`.

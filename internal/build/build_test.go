@@ -290,6 +290,18 @@ func TestGapAHeaderOfTheSystemIsNoPartOfTheSource(t *testing.T) {
 	}
 }
 
+// This known issue is expected to fail. To Go, a package that is named by its files has no import path.
+func TestGapAFlagForAnImportPathCountsForAProgramBuiltFromFiles(t *testing.T) {
+	const flag = "-ldflags=mine/...=-X=main.genome=38"
+	g := module(t)
+	must(g.Run(t.Context(), "build", flag, "-o", "program", "main.go"))
+	executable := filepath.Join(g.Directory, "program")
+	if answer := must(exec.CommandContext(t.Context(), executable).CombinedOutput()); strings.Contains(string(answer), "38") ||
+		build.FindSource(t.Context(), executable) != must(g.Source(t.Context(), ".", flag)) {
+		t.Error("this gap has closed, so take it off the known issues")
+	}
+}
+
 func TestTheRaceDetectorIsNoEdit(t *testing.T) {
 	g := module(t)
 	source := must(g.Source(t.Context(), "."))

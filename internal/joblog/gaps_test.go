@@ -22,6 +22,15 @@ func TestGapASliceThatWasCutShortLosesItsCapacity(t *testing.T) {
 }
 
 // This known issue is expected to fail.
+func TestGapAPointerBeyondASlicesLengthLeadsToTheOriginal(t *testing.T) {
+	n := new(1)
+	given, _ := (&Plan{Notes: map[string]any{"note": pair[[]*int]{[]*int{n}, []*int{n}[:0]}}}).AsLogged()
+	if got := given.Notes["note"].(pair[[]*int]); got.A[0] == got.B[:1][0] {
+		t.Error("this gap has closed, so take it off the known issues")
+	}
+}
+
+// This known issue is expected to fail.
 func TestGapAPlanThatRecoversFromALostPartGoesOn(t *testing.T) {
 	note := takenOver(t, account{"secret"})
 	err := WatchNotes(func() error {

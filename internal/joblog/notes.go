@@ -498,7 +498,9 @@ func (r *noteReader) read(v reflect.Value) {
 	case v.CanUint():
 		v.SetUint(r.number())
 	case v.CanFloat():
-		v.SetFloat(r.float())
+		if f := r.float(); !math.IsNaN(f) || !math.IsNaN(v.Float()) { // The walk can change a NaN's bits, which another view may have set.
+			v.SetFloat(f)
+		}
 	case v.CanComplex():
 		v.SetComplex(complex(r.float(), r.float()))
 	case kind == reflect.Bool:

@@ -78,7 +78,7 @@ func blocksOf(followed []reference, spare map[reference]reflect.Value) (blocks [
 }
 
 // elementOf returns a type of which an array has a place for each view. There is none, and it returns
-// nil, if package unsafe made the views or a new build has changed their types.
+// nil, if package unsafe made views of more than numbers or a new build has changed their types.
 func elementOf(block []view) reflect.Type {
 	types := map[reflect.Type]bool{}
 	for _, v := range block {
@@ -89,7 +89,23 @@ func elementOf(block []view) reflect.Type {
 			return t
 		}
 	}
+	if !slices.ContainsFunc(block, func(v view) bool { return !isOfNumbers(v.element) || v.offset%v.element.Align() != 0 }) {
+		return reflect.TypeFor[uint64]()
+	}
 	return nil
+}
+
+// isOfNumbers reports whether any bytes make a value of t. An Arrow array has such a view of its bytes.
+func isOfNumbers(t reflect.Type) bool {
+	if t = withoutArrays(t); t.Kind() != reflect.Struct {
+		return reflect.Int <= t.Kind() && t.Kind() <= reflect.Float64
+	}
+	for field := range t.Fields() {
+		if !isOfNumbers(field.Type) {
+			return false
+		}
+	}
+	return true
 }
 
 func withoutArrays(t reflect.Type) reflect.Type {

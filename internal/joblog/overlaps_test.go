@@ -219,10 +219,31 @@ func TestAViewThatIsLostDoesNotSpoilOneThatIsKept(t *testing.T) {
 	}
 }
 
+// An Arrow array has its bytes and its values so.
+func TestViewsOfOneMemoryAsDifferentNumbersStayTogether(t *testing.T) {
+	type array struct {
+		before []float32
+		words  []uint32
+		bytes  *[7]byte
+		after  *pair[float32]
+	}
+	const signallingNaN = 0xff800001
+	words := []uint32{signallingNaN, 0}
+	at := unsafe.Pointer(&words[0])
+	note := &array{unsafe.Slice((*float32)(at), 2), words, (*[7]byte)(unsafe.Add(at, 1)), (*pair[float32])(at)}
+	for _, notes := range bothWays(t, map[string]any{"array": note}) {
+		expectKept(t, func() bool {
+			got := notes["array"].(*array)
+			got.before[1] = 2
+			return got.words[0] == signallingNaN && got.words[1] == 1<<30 && got.bytes[6] == 1<<6 && got.after.B == 2
+		})
+	}
+}
+
 func TestViewsThatDoNotFitTheirTypesAreNotPutTogether(t *testing.T) {
-	word := new(uint64(1))
+	word := new(new(1))
 	given := takenOver(t, &pair[any]{word, (*[8]byte)(unsafe.Pointer(word))})
-	expectLost(t, func() any { return *given.A.(*uint64) })
+	expectLost(t, func() any { return *given.A.(**int) })
 
 	type then struct {
 		A, B int32

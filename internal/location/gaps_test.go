@@ -142,6 +142,19 @@ func TestGapACoordinatorThatDiesAsItRemovesAnInventoryLeavesUploadsBehind(t *tes
 	})
 }
 
+func TestGapACoordinatorThatMayNotAbortAndDiesLeavesAnInventorysSealBehind(t *testing.T) {
+	simulate(t, modelOfMinIO, 0, func(w *world) {
+		s := unaborting{w.store.(*bucket)}
+		s.idFormat, w.store = "00000000-0000-0000-0000-%012d", s // as on versitygw
+		w.submit("job", false, forever).slow = "remove _lockstep/publishing-"
+		w.run()
+		w.store = s.bucket
+		w.finish("job", false)
+		w.finish("next", true)
+		expectGap(w, len(w.keys("_lockstep/publishing-")) > 0, "the seal outlives the same command and the next job")
+	})
+}
+
 func TestGapAWorkerThatWakesLateLeavesWorkingFilesBehind(t *testing.T) {
 	simulate(t, modelOfS3, 0, func(w *world) {
 		job := w.finish("job", false).job
