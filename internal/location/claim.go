@@ -26,6 +26,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -71,6 +72,8 @@ func hashOf(spec joblog.Spec) string {
 type Owner struct {
 	Store store.Store
 	Claim
+	// bare is when this process, as it began the job, found the location without a _SUCCESS. Otherwise it is zero.
+	bare time.Time
 }
 
 // ReadOwner returns the job that s belongs to, or store.ErrNotFound.
