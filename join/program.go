@@ -22,7 +22,7 @@ var Program = lockstep.Program{
 	Name: "join",
 	// Any build may resume or report a join, though each run has only one. Raise this when one
 	// would misread another's plans or checkpoints, or an earlier one may have saved a wrong answer.
-	Version: "7",
+	Version: "8",
 
 	Inputs:   planner.Inputs,
 	Plan:     planner.Plan,

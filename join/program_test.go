@@ -54,15 +54,24 @@ func TestRunRefusesAJoinWithoutATable(t *testing.T) {
 }
 
 func TestAJoinOfAVersionThatCouldLoseValuesIsNotTakenForThisOnes(t *testing.T) {
+	expectAnotherVersion(t, "6")
+}
+
+func expectAnotherVersion(t *testing.T, version string) {
+	t.Helper()
 	left, right := overlapping()
 	args, _ := json.Marshal(Args{Left: left.write(t), Right: right.write(t), On: []string{"key"}})
 	o, earlier := locksteptest.Options{Ranks: 1, Args: args, Out: t.TempDir()}, Program
-	earlier.Version = "6"
+	earlier.Version = version
 	_, err := locksteptest.Run(t, earlier, o).Wait()
 	must(t, err)
 	if result, _ := locksteptest.Run(t, Program, o).Wait(); !strings.Contains(result.Reason, "another version") {
 		t.Errorf("the job %s: %s", result.Status, result.Reason)
 	}
+}
+
+func TestAJoinOfAVersionThatCouldPlanWrongPandasMetadataIsNotTakenForThisOnes(t *testing.T) {
+	expectAnotherVersion(t, "7")
 }
 
 func TestAnotherProgramOfTheJoinsNameIsKnownByAllOfItsArguments(t *testing.T) {
