@@ -220,6 +220,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [fuzz-fails-at-its-time-limit](bug-fuzz-fails-at-its-time-limit.md): `make fuzz` could fail with nothing wrong, just as a target's time ran out.
 - [gateway-404-keeps-the-earlier-success](bug-gateway-404-keeps-the-earlier-success.md): A gateway's 404 to a `HEAD` left the earlier `_SUCCESS` standing over the files that replaced its own.
 - [grid_short_row_hop_limit](bug-grid_short_row_hop_limit.md): On a grid with a short last row, some frames were dropped every time although every route was up.
+- [half-done-copy-to-s3-is-stuck](bug-half-done-copy-to-s3-is-stuck.md): An unfinished job that was copied from a directory to S3 failed at publishing on every run.
 - [handover-lost-with-its-coordinator](bug-handover-lost-with-its-coordinator.md): A report did not count handovers that began just before their coordinator was lost.
 - [hang-timeout-forbids-resume](bug-hang-timeout-forbids-resume.md): A Python job that failed for its `--hang-timeout` could not be resumed with a longer one.
 - [healthy_workers_replaced](bug-healthy_workers_replaced.md): The simulator allowed one wrong verdict on a straggler in 250 seeds.
@@ -371,6 +372,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [report-times-leave-out-the-gap](bug-report-times-leave-out-the-gap.md): The times in a report left out the time without a coordinator.
 - [require-direct-fails-where-it-should-refuse](bug-require-direct-fails-where-it-should-refuse.md): A job that `--require-direct` should refuse could fail instead, and keep its location.
 - [resume-keeps-an-earlier-versions-wrong-rows](bug-resume-keeps-an-earlier-versions-wrong-rows.md): A join that an earlier build had begun was resumed, and committed that build's wrong values with status 0.
+- [resume-keeps-wrong-pandas-metadata](bug-resume-keeps-wrong-pandas-metadata.md): A join that an earlier build had begun was resumed, and committed with that build's wrong pandas metadata.
 - [resume-refused-after-a-rollback](bug-resume-refused-after-a-rollback.md): A job that was stopped after a rollback could not be resumed, since its own visible files were taken for a stranger's.
 - [rollback-missing-from-the-events](bug-rollback-missing-from-the-events.md): The events could show saved rounds run again with no rollback to explain it.
 - [rollback_with_a_changed_plan](bug-rollback_with_a_changed_plan.md): A Plan that changed what it was given changed the plan that a rollback ran.

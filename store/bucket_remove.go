@@ -224,13 +224,15 @@ func (b *bucket) Discard(ctx context.Context, uploads []Staged) error {
 }
 
 func (b *bucket) discard(ctx context.Context, s Staged) error {
-	err := b.askToAbort(ctx, s.Key, s.ID())
-	if !errors.Is(err, ErrNotFound) || s.Hash == "" || !s.MayHide() {
-		return unlessNotFound(err)
+	if s.Hash == "" {
+		return b.abort(ctx, s.Key, s.ID())
 	}
 	m, err := b.resume(s)
 	if err != nil {
-		return err
+		return unlessNotFound(err)
+	}
+	if err := b.askToAbort(ctx, s.Key, m.id); !errors.Is(err, ErrNotFound) || !s.MayHide() {
+		return unlessNotFound(err)
 	}
 	return m.discardHidden(ctx, s.Size)
 }

@@ -144,11 +144,11 @@ func (b *bucket) Publish(ctx context.Context, s Staged) error {
 	return b.readBack(ctx, s)
 }
 
-// resume is the reverse of handle.
+// resume is the reverse of handle. An upload that another kind of store has staged is gone.
 func (b *bucket) resume(s Staged) (*multipart, error) {
 	fields := strings.Split(s.Handle, " ")
 	if len(fields) < 4 || len(fields)%2 != 0 {
-		return nil, fmt.Errorf("publishing %s: %q is not an upload to S3", b.URL(s.Key), s.Handle)
+		return nil, fmt.Errorf("publishing %s: %q is not an upload to S3: %w", b.URL(s.Key), s.Handle, errStagedGone)
 	}
 	m := &multipart{bucket: b, key: s.Key, id: s.ID(), mark: fields[1]}
 	for i := 2; i < len(fields); i += 2 {

@@ -115,7 +115,13 @@ func (d directory) Publish(ctx context.Context, s Staged) error {
 }
 
 // waitsAt returns the key of an upload's file.
-func waitsAt(s Staged) string { return stagedDir + path.Clean("/"+s.Handle) }
+func waitsAt(s Staged) string {
+	// Stage puts no space in a name, so this upload is a bucket's, and its handle may be too long for a file.
+	if s.Hash != "" && strings.Contains(s.Handle, " ") {
+		return stagedDir + "/nowhere"
+	}
+	return stagedDir + path.Clean("/"+s.Handle)
+}
 
 func (d directory) CheckStaged(ctx context.Context, s Staged) error {
 	err := d.client.withFile(ctx, &d.client.reads, func() error {

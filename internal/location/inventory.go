@@ -47,7 +47,7 @@ func (o *Owner) canList(ctx context.Context, files []joblog.File) (bool, error) 
 	if len(files) == 0 {
 		return true, nil
 	}
-	if files[0].MayHide() {
+	if slices.ContainsFunc(files, joblog.File.MayHide) {
 		return false, nil
 	}
 	key := files[len(files)-1].Key
