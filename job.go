@@ -20,6 +20,8 @@ type Job struct {
 	// It must hold nothing else, and its absolute name must be UTF-8.
 	Out string
 	// Overwrite replaces an earlier job's output, which stays whole until the new one is ready.
+	// It saves emptying Out by hand; no gain was measured. It is off because it deletes output, and runs even a finished job
+	// again. Turn it on when the earlier output is meant to go. See journal/whose-location.md.
 	Overwrite bool
 
 	// Platform is where the workers run.
@@ -29,11 +31,17 @@ type Job struct {
 	Workers int
 	// Spares is how many of the workers wait without a rank, or AutoSpares. Ranks go
 	// to the first workers that start, and a spare takes a dead worker's at once.
+	// Under the model of AWS, 5 spares took a tiny join on 200 workers from 5.7 s to 4.25. There are none by default, except
+	// in `lockstep join`, because a program may count on its ranks. Give AutoSpares if it does not, and workers start cold.
+	// See journal/spares.md.
 	Spares int
 	// Memory is a worker's limit in bytes, by default 8 GiB. Lifetime is how long
 	// it lives, by default 15 minutes. LinkRate is its bytes a second each way, or
 	// zero if that is not known, and LinkBurst the bytes that it may move each way before
 	// that rate holds. The lab enforces these; of other platforms they are a description.
+	// LinkRate and LinkBurst are off unless the platform knows its links, as Lambda does. Give them where links are the
+	// limit: the choice of topology (journal/topology.md) and of compression goes by the rate. That gain was not measured by
+	// itself. In the lab, a burst took the slice from 28.9 s to 24.5 (journal/yardsticks.md).
 	Memory    int64
 	Lifetime  time.Duration
 	LinkRate  int64
@@ -43,6 +51,9 @@ type Job struct {
 	Exchange Exchange
 	Recovery Recovery
 	// RequireDirect refuses the job unless every pair of workers gets a direct link.
+	// Nothing is then forwarded or relayed; no gain was measured. It is off because it refuses jobs that could run, and holds
+	// round 1 until every link is up. Turn it on to test whether a network can be punched. journal/early-start.md has that
+	// wait; no entry weighs the switch itself.
 	RequireDirect bool
 	// RoundTimeout fails the job after so long without a saved round or, while it is first
 	// planned and while it is published, without an answer from the store. The default is 20 minutes.
@@ -53,6 +64,9 @@ type Job struct {
 	// MaxRows limits the rows of the output, and MaxCost the dollars for workers and requests at AWS's
 	// list prices. A job that is expected to pass one is refused, and one that does fails. With a higher
 	// limit it resumes. Zero means no limit, but for one on rows that the program may set, as the join does.
+	// They stop a mistake such as the join that made 1.7 trillion rows of 24 million and filled the disk; what they save was
+	// not measured. They are off because only the user knows what is too much, and with one, choosing the number of workers
+	// draws the sample twice. Set them for a job that nobody watches. See journal/runaway-jobs.md.
 	MaxRows int64
 	MaxCost float64
 	// Window is the bytes that a worker may have in flight. The default follows from LinkRate.
@@ -66,8 +80,12 @@ type Job struct {
 
 	// Progress, if not nil, gets text for people: how far the job has come, as a bar
 	// if this is a terminal, and whatever its processes print.
+	// It is off so that a library prints nothing unasked. Set it when a person waits for the job. No gain was measured, and
+	// no journal entry discusses it.
 	Progress io.Writer
 	// Events, if not nil, gets every process's events as JSON, one line a call.
+	// They let a run be checked against the promises (journal/independent-review.md); neither gain nor cost was measured.
+	// They are off because workers then also record each sender whose batches they use. Set it to debug or to check a run.
 	Events io.Writer
 
 	limits Limits // resolved when the job is submitted
@@ -153,8 +171,13 @@ const (
 	// TopologyAuto chooses by the number of workers and the link rate.
 	TopologyAuto Topology = "auto"
 	// TopologyFull links every pair. It allows 1,000 workers at most.
+	// Where links are the limit, it is 1.6 to 2 times as fast as the grid. It is not the default because linking takes long:
+	// 1,000 workers on one machine took 41.3 s, and 14.2 on the grid. Try it for 500 workers or more that have cores to spare
+	// and links of their own, a case that was not measured. See journal/topology.md.
 	TopologyFull Topology = "full"
 	// TopologyGrid links each worker to those of its row and its column, which forward the rest.
+	// On one machine, 1,000 workers took 14.2 s with it and 41.3 with the full mesh. It is not the default because it moves
+	// nearly every byte twice. Choose it where cores are the limit, and not links. See journal/topology.md.
 	TopologyGrid Topology = "grid"
 )
 
@@ -167,6 +190,9 @@ const (
 	// ExchangeDirect sends them over the links between workers.
 	ExchangeDirect Exchange = "direct"
 	// ExchangeStore writes them to the output's store, from which the receivers read.
+	// It is the rival that direct links are measured against, and no gain was found. It is off because a join took 1.15 times
+	// as long on 16 workers, and 1.26 times on 100. Choose it to repeat that comparison, which was never made on S3 itself.
+	// See journal/exchange-through-the-store.md.
 	ExchangeStore Exchange = "store"
 )
 
@@ -178,5 +204,8 @@ const (
 	// RecoveryConfined runs only the dead rank's step again.
 	RecoveryConfined Recovery = "confined"
 	// RecoveryRound runs every rank's step again.
+	// It needs no determinism; no gain in time was found. It is off because deaths cost more: with ten among 1,000 workers, a
+	// join took 29.2 s or more, and 22.5 to 25.3 when confined. Choose it for a step that may not send the same again. See
+	// journal/recovery.md.
 	RecoveryRound Recovery = "round"
 )

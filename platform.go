@@ -42,11 +42,15 @@ type Services = submit.Services
 // Lambda is the Platform of a function on AWS Lambda, which must have been
 // deployed with an executable that serves the job's program. It is found through
 // the usual AWS settings. docs/lambda.md says how to set it up.
+// The command uses it only with --lambda, since it needs an account and a deployed function, and costs money. Choose it for
+// more workers than your machines hold. Its gain was not measured: journal/yardsticks.md has what stands in for it.
 type Lambda struct {
 	// Function is its name or ARN.
 	Function string
 	// Concurrency, if not zero, is the most workers that a job may have. Otherwise
 	// Lambda is asked for the function's quota.
+	// It is off because Lambda can usually be asked. Set it to leave a part of the quota to others, or if the submitter may
+	// not ask. No gain was measured. journal/quota.md has what a job does at its quota.
 	Concurrency int
 	Services
 }

@@ -62,6 +62,8 @@ type Program struct {
 
 	// OnlyPlanReadsArgs leaves Round.Args empty. Arguments that may be long, such
 	// as a list of files, are then not sent to every worker.
+	// The gain was not measured. It is off because a Step may read Round.Args. Set it if none does, as in the join. See
+	// journal/what-a-table-is.md.
 	OnlyPlanReadsArgs bool
 }
 
@@ -164,6 +166,9 @@ type Plan struct {
 	// most ranks wait for it or it has a transfer with the store. One that is waited for is spared while it
 	// calls [Round.Produce] at the others' rate. Otherwise this suits a round whose
 	// ranks have about equal work. Without it, no worker is replaced for being slow.
+	// One link at a tenth of its rate made a join 3.9 times as long (journal/stragglers.md). With an earlier form of this
+	// rule, it added 2 to 6 s to 10 (journal/who-is-waited-for.md). It is off because a rank that only has more work may
+	// look slow too. Set it for a round of about equal work that takes under half a lifetime, as the join does.
 	ReplaceSlow bool
 	// Commit ends the job: there is no such round, and the output is published.
 	// Of the other fields, only Notes is then used.

@@ -144,10 +144,13 @@ def parse():
     parser.add_argument("--scale", type=float, default=1, help="multiplies the size that tables grow to")
     parser.add_argument("--rows", type=int, help="of the large table, which then does not grow")
     parser.add_argument("--repeats", type=int, default=2, help="turns of DuckDB and Lockstep")
+    # Shows where auto takes the slower plan. Off for its time; turn it on after changing the planner. No gain measured; see
+    # journal/wrong-plan.md.
     parser.add_argument("--plans", action="store_true", help="time auto, lookup and shuffle on capped links")
     parser.add_argument("--binary", type=os.path.abspath, default="bin/lockstep")
     parser.add_argument("--flags", default="", help="more flags for every join")
     parser.add_argument("--dir", default="/dev/shm", help="where data goes")
+    # Off, since tables take room. Set it to study a slow one. No gain measured; no journal entry.
     parser.add_argument("--keep", type=pathlib.Path, metavar="DIR", help="leave the tables there")
     parser.add_argument("--timeout", type=float, default=300, help="seconds after which a command counts as failed")
     return parser.parse_args()

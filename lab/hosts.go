@@ -15,13 +15,17 @@ import (
 
 // Hosts is the [lockstep.Platform] of a lab that spans machines, each of which runs
 // `lockstep lab-host`. docs/machines.md says how to set them up.
+// The command uses it only with --hosts, since the hosts must be started first. Choose it for a job that outgrows one
+// machine. journal/lab-machines.md has the design, and no figure for the gain.
 type Hosts struct {
 	// Addresses are the hosts', each as host:port.
 	Addresses []string
 	// Concurrency, if not zero, is the most workers that a job may have. Otherwise
 	// a job that names no number gets at most as many as the hosts expect.
+	// Off by default: see lockstep.Lambda.Concurrency.
 	Concurrency int
 	// ModelAWS gives the coordinator the slow store of hosts that model AWS.
+	// Off by default: see Local.ModelAWS.
 	ModelAWS bool
 	lockstep.Services
 }

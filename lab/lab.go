@@ -38,23 +38,40 @@ func Serve(programs ...lockstep.Program) {
 type Local struct {
 	// NAT is the kind of gateway: preserving, cone or symmetric, each perhaps
 	// ending in +reset or +link-local, or shares of them, as in "cone=90,symmetric=10". The default is cone.
+	// The other kinds test punching, forwarding and relays, and gain no speed. They are off because they make links dearer:
+	// punching a symmetric gateway takes about 500 sockets a pair. Choose one to try a job behind it. See
+	// journal/punching.md.
 	NAT string
 	// WorkersPerNAT share a gateway. The default is 1.
+	// More than one tests workers that have the same public address, and is for that alone. No gain was measured, and no
+	// journal entry discusses it.
 	WorkersPerNAT int
 	// NATTimeout is how long a gateway keeps an idle mapping. The default is 300 s.
 	NATTimeout time.Duration
 	// Concurrency, if not zero, is the most workers that run at once.
+	// It shows what a job does at a platform's quota, and is off because it only holds a job back; no gain was measured. Set
+	// it to rehearse that. See journal/quota.md.
 	Concurrency int
 	// Cores, if not zero, is the CPU that a worker is held to, whatever its memory.
+	// It shows a job on small workers, and is off because it only slows them; no gain was measured. Set it to rehearse a
+	// function with little CPU. See journal/cloud-model.md.
 	Cores float64
 	// ModelAWS adds Lambda's cold starts and share of the CPU, and makes an
 	// http:// server in AWS_ENDPOINT_URL_S3 as slow as S3.
+	// It makes times more like Lambda's, and is off because it slows a job: the main job's share took 18 to 28 s with a store
+	// that waits, and 12 s without. Turn it on to time or tune for AWS. See journal/cloud-model.md.
 	ModelAWS bool
 	// NoNamespaces runs plain processes with no NAT, even where namespaces can be had.
+	// No gain was measured. It is off because nothing then tests punching, and a job falls back to it by itself where it
+	// must. Turn it on to rule out the lab's network as the cause of a failure. See journal/other-places.md.
 	NoNamespaces bool
 	// Faults is the path of a schedule of faults to inject.
+	// It tests recovery, and is off because it harms the job on purpose; no gain was measured. Set it to rehearse failures.
+	// See journal/lab-faults.md.
 	Faults string
 	// Profile is a directory into which each worker writes a CPU profile.
+	// It is off because it writes a file for each worker. Set it to see where their CPU time goes. Neither gain nor cost was
+	// measured, and no journal entry discusses it.
 	Profile string
 }
 

@@ -22,7 +22,8 @@ type Options struct {
 	Args  []byte
 	// Out is the output location; by default a temporary directory. Running a
 	// job again with the same one resumes it.
-	Out       string
+	Out string
+	// For when to set Overwrite, LinkRate, Topology, Exchange and Recovery, see lockstep.Job.
 	Overwrite bool
 	Memory    int64
 	Lifetime  time.Duration
@@ -31,6 +32,7 @@ type Options struct {
 	Exchange  lockstep.Exchange
 	Recovery  lockstep.Recovery
 	// Kills are the workers to kill. A job that ends before one of them fails the test.
+	// There are none by default. Give some to test that a program survives a death. No gain was measured, and no journal entry discusses it.
 	Kills []Kill
 }
 
@@ -40,6 +42,7 @@ type Kill struct {
 	Rank  lockstep.Rank
 	Round int
 	// BeforeStep kills it before its step instead, while the other ranks wait for it.
+	// It is off because determinism then goes untested. Turn it on to test that wait. No gain was measured, and no journal entry discusses it.
 	BeforeStep bool
 }
 

@@ -42,9 +42,12 @@ type Limits struct {
 	UploadMemory int64
 	// LinkRate is the bytes a second of the process's link, or zero if that is not known.
 	// It decides the size of parts, and how long a transfer may take before it is hedged.
+	// Off by default: see lockstep.Job.LinkRate.
 	LinkRate int64
 	// Window is how many reads, and how many writes, may await an answer before any has come.
 	// It should be small if many processes begin to use one prefix at once. The default is no limit.
+	// Starting at two saved the slice about 160 refused requests. It is off because it only delays a process that is alone;
+	// workers set it. See journal/large-requests.md.
 	Window int
 }
 

@@ -8,6 +8,8 @@ import time
 import duckdb
 
 left, right, keys, out, spill, *options = sys.argv[1:]
+# Off, since keeping the order restricts the rival. Give it for a sorted table, whose order a lookup keeps. No gain measured;
+# no journal entry.
 ordered = options[:1] == ["ordered"]
 db = duckdb.connect(config={"preserve_insertion_order": ordered, "temp_directory": spill})
 db.execute("SET enable_progress_bar = false")

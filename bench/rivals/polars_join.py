@@ -8,6 +8,7 @@ import time
 import polars
 
 left, right, keys, out, _, *options = sys.argv[1:]
+# Off by default: see duckdb_join.py.
 ordered = "ordered" in options
 os.mkdir(out)
 began = time.monotonic()

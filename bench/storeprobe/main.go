@@ -27,12 +27,15 @@ var (
 	size    = flag.Int("mib", 64, "MiB in each object")
 	piece   = flag.Int("range", 8, "MiB in each read")
 
+	// This and -footers time a join's use of the store in place of plain transfers. Set them to tune its client. No gain
+	// measured; see journal/hedging.md.
 	source      = flag.String("copy", "", "instead, copy the first -mib of the object at this `URL` to a staged file")
 	footers     = flag.Int("footers", 0, "with -copy, only make so many small reads, all at once")
 	readers     = flag.Int("readers", 2, "reads at once, for -copy")
 	connections = flag.Int("connections", 32, "the most connections to the store")
-	mbit        = flag.Int64("mbit", 0, "the link's Mbit/s, if the client is to know them")
-	memory      = flag.Int64("upload-mib", 512, "MiB of memory for uploads")
+	// Off by default: see store.Limits.LinkRate.
+	mbit   = flag.Int64("mbit", 0, "the link's Mbit/s, if the client is to know them")
+	memory = flag.Int64("upload-mib", 512, "MiB of memory for uploads")
 )
 
 func main() {

@@ -58,6 +58,7 @@ a word between every pair. --report has the figures as JSON.`,
 		},
 	}
 	flags := cmd.Flags()
+	// The test called link is off by default: see benchmark.Defaults.
 	flags.StringSliceVar(&args.Tests, "tests", args.Tests, "the tests to run, in order")
 	flags.IntVar(&args.Repeats, "repeats", args.Repeats, "calls of each small collective")
 	flags.Var((*size)(&args.Size), "size", "what a rank gives to a small collective")

@@ -64,6 +64,7 @@ same rows. With --workers, they do the writing. The workloads are:
 	flags.Int64Var(&spec.VariantFiles, "variant-files", 0, "files of the large table, equal in rows (default: by --file-rows)")
 	flags.Int64Var(&spec.SampleFiles, "sample-files", 0, "files of the small table, likewise")
 	flags.IntVar(&spec.GroupBytes, "group-bytes", 0, "bytes in a row group, roughly (default 8 MiB)")
+	// For the choices other than the default, see join.Args.Codec.
 	flags.StringVar((*string)(&spec.Codec), "codec", "snappy", "snappy, zstd or none")
 	job.add(cmd)
 	require(cmd, "out", "variants", "samples")

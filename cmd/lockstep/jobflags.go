@@ -40,40 +40,56 @@ func (j *jobFlags) add(cmd *cobra.Command) {
 		flags.IntVar(&j.Workers, "workers", j.Workers, "how many workers")
 	}
 	flags.Var((*size)(&j.Memory), "memory", "a worker's memory")
+	// For the choices other than the default, see lockstep.Topology.
 	choiceFlag(cmd, &j.Topology, "topology", "which workers are linked", lockstep.TopologyAuto, lockstep.TopologyFull, lockstep.TopologyGrid)
+	// For the choices other than the default, see lockstep.Exchange.
 	choiceFlag(cmd, &j.Exchange, "exchange", "how rows move between workers", lockstep.ExchangeDirect, lockstep.ExchangeStore)
+	// Off by default: see lockstep.Job.RequireDirect.
 	flags.BoolVar(&j.RequireDirect, "require-direct", false, "refuse unless every pair gets a direct link; implies the full mesh")
+	// For when to set this and --max-cost, see lockstep.Job.MaxRows.
 	flags.Var((*rowCount)(&j.MaxRows), "max-rows", "refuse or stop a job whose output has more rows (a join's default: 100 times its inputs', or a billion)")
 	flags.Float64Var(&j.MaxCost, "max-cost", 0, "refuse or stop a job whose workers and requests cost more `dollars` at AWS's list prices")
+	// It is off because it needs a file's name, and the job stores its report with the output anyway. Give it to a job whose
+	// result a script reads. No gain was measured. journal/report-page.md has the page that is drawn from it.
 	flags.StringVar(&j.report, "report", "", "write the job's report to this `file` as JSON, also on failure")
+	// Off by default: see lockstep.Job.Events.
 	flags.StringVar(&j.events, "events", "", "append every process's events to this `file` as JSON lines")
 
 	section(flags, "Tuning", func() {
+		// For the choices other than the default, see lockstep.Recovery.
 		choiceFlag(cmd, &j.Recovery, "recovery", "what a death redoes", lockstep.RecoveryConfined, lockstep.RecoveryRound)
 		flags.DurationVar(&j.RoundTimeout, "round-timeout", 0, "fail after this long without a saved round, or without progress in planning or publishing (default 20m)")
 		flags.Var((*size)(&j.Window), "window", "bytes that a worker may have in flight (default: by link rate)")
 		flags.IntVar(&j.relays, "relay-count", lockstep.DefaultRelays, "relays to start, for pairs that nothing else connects")
+		// Off by default: see Local.Profile in package lockstep/lab.
 		flags.StringVar(&j.profile, "profile", "", "write each lab worker's CPU profile to this `directory`")
 	})
 	section(flags, "The lab, which is started unless another platform is named", func() { j.lab.add(flags) })
 	section(flags, "Other platforms, whose limits --memory, --lifetime, --link-rate, --link-burst and --concurrency then describe", func() {
+		// Off by default: see lockstep.Lambda.
 		flags.StringVar(&j.function, "lambda", "", "run workers as this AWS Lambda `function`")
+		// Off by default: see Hosts in package lockstep/lab.
 		flags.StringSliceVar(&j.hosts, "hosts", nil, "run workers on these lab hosts, each `host:port`, which share LOCKSTEP_SECRET")
 		flags.StringVar(&j.services.Advertise, "advertise", "", "this machine's `address` as workers reach it (default: the one facing --hosts)")
 		flags.IntVar(&j.services.FirstPort, "first-port", 0, "services here listen on 6 ports from this one, and one more for each relay (default: any free)")
+		// Off by default: see submit.Services.Rendezvous.
 		flags.StringSliceVar(&j.services.Rendezvous, "rendezvous", nil, "use the rendezvous at these `addresses`, and its relays, instead of starting them")
+		// Off by default: see submit.Services.Standbys.
 		flags.StringSliceVar(&j.services.Standbys, "standbys", nil, "workers also look for a coordinator at these `addresses`; see docs/production.md")
 	})
 }
 
 // addOverwrite is for the commands whose output location is the user's.
 func (j *jobFlags) addOverwrite(cmd *cobra.Command) {
+	// Off by default: see lockstep.Job.Overwrite.
 	cmd.Flags().BoolVar(&j.Overwrite, "overwrite", false, "replace an earlier job's output, which stays whole until the new one is ready")
 }
 
 // addForecast is for the commands whose program has a Forecast. It comes before add.
 func (j *jobFlags) addForecast(cmd *cobra.Command) {
 	cmd.Flags().Var((*workerCount)(&j.Workers), "workers", "how many workers; auto goes by the inputs and the platform, and a resumed job keeps its number")
+	// It tells a job's time and cost before they are paid: in 18 runs, estimate and time had ratios of 0.81 to 1.32. It is
+	// off because nothing is joined. Turn it on before a new or a large job. See journal/estimate.md.
 	cmd.Flags().BoolVar(&j.dryRun, "dry-run", false, "read only metadata and a sample, start and write nothing, and say what a run would do, take and cost")
 }
 

@@ -76,16 +76,21 @@ unless an input file has been added, changed or removed since.`,
 	addShapeFlags(cmd, &args.On, (*string)(&args.How), &args.LeftColumns, &args.RightColumns)
 	addAroundFlags(cmd, &args.LeftWhere, &args.RightWhere, &args.PartitionBy)
 	flags.StringVar(&out, "out", "", "the output's `URL`, which must hold nothing else")
+	// For the choices other than the default, see join.PlanKind.
 	choiceFlag(cmd, (*string)(&args.Plan), "plan", "how rows meet", "auto", "shuffle", "lookup")
+	// Off by default: see join.Args.PlainEncoding.
 	flags.BoolVar(&args.PlainEncoding, "plain-encoding", false, "write a larger output of plain pages alone, for a reader that knows no other encoding")
 	job.addOverwrite(cmd)
 	job.addForecast(cmd)
 	job.add(cmd)
 	section(flags, "Tuning", func() {
+		// Off by default: see join.Args.MinRounds.
 		flags.IntVar(&args.MinRounds, "rounds", 0, "probe in this many rounds, or more if memory or lifetime need it (default: one for each 512 MiB that a worker reads)")
 		job.Spares = lockstep.AutoSpares
 		flags.Var((*spareCount)(&job.Spares), "spares", "how many of the workers wait to take a slow starter's or a dead worker's rank; auto is 1 in 40, from 64 workers with cold starts")
+		// For the choices other than the default, see join.Args.Codec.
 		flags.StringVar(&args.Codec, "codec", "", "compress the output with snappy, zstd or none (default snappy)")
+		// For the choices other than the default, see join.Compression.
 		choiceFlag(cmd, (*string)(&args.Compress), "compress", "compress rows between workers", "auto", "on", "off")
 	})
 	require(cmd, "left", "right", "on", "out")
@@ -105,5 +110,6 @@ func addShapeFlags(cmd *cobra.Command, on *[]string, how *string, leftColumns, r
 func addAroundFlags(cmd *cobra.Command, left, right *string, partitionBy *[]string) {
 	cmd.Flags().Var((*filterFlag)(left), "left-where", "join only the left rows for which this SQL `expression` is true, such as \"filter = 'PASS' AND qual > 30\"; if repeated, all must be")
 	cmd.Flags().Var((*filterFlag)(right), "right-where", "the same `expression` for the right table")
+	// Off by default: see join.Args.PartitionBy.
 	cmd.Flags().StringSliceVar(partitionBy, "partition-by", nil, "put the output in directories name=value, by these `columns` of it")
 }

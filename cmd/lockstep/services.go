@@ -64,6 +64,7 @@ The deployment's secret is read from ` + identity.SecretVariable + `.`,
 		},
 	}
 	s.addFlags(cmd)
+	// Off by default: see rendezvous.Options.Relays.
 	cmd.Flags().StringSliceVar(&relays, "relays", nil, "addresses of the relays that workers may use; workers resolve names for themselves")
 	cmd.Flags().IntVar(&options.MaxWorkers, "max-workers", 0, "workers to serve at once (default: as many as descriptors allow)")
 	return cmd
@@ -109,6 +110,8 @@ type service struct {
 func (s *service) addFlags(cmd *cobra.Command) {
 	s.name = cmd.Name()
 	cmd.Flags().StringSliceVar(&s.listen, "listen", nil, "addresses to serve workers on")
+	// It is off because it opens one more port. Turn it on for a service that runs for long and is monitored. No gain was
+	// measured, and no journal entry discusses it.
 	cmd.Flags().StringVar(&s.metrics, "metrics", "", "address to serve Prometheus metrics on, at /metrics")
 	cmd.PreRunE = func(*cobra.Command, []string) error {
 		if len(s.listen) == 0 {

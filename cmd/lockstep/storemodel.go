@@ -39,7 +39,9 @@ how many requests it served and refused, as JSON. See docs/lab.md.`,
 	flags.StringVar(&c.Server, "server", "", "the S3 server's http:// `URL`")
 	flags.TextVar(&c.Listen, "listen", netip.MustParseAddrPort("127.0.0.1:0"), "the `address:port` to answer at; port 0 is any that is free")
 	flags.IntVar(&c.Workers, "workers", 1000, "how many workers to expect at once, which sets the number of processes")
+	// Off by default: see lab.StoreModelConfig.LimitShare.
 	flags.Float64Var(&c.LimitShare, "limit-share", 1, "the `share` of a prefix's requests that a bucket takes, as in 0.016, or inf for no limit")
+	// Off by default: see lab.StoreModelConfig.RefusedShare.
 	flags.Float64Var(&c.RefusedShare, "refuse", 0, "answer this `share` of all requests with 503, as in 0.02")
 	require(cmd, "server")
 	return cmd

@@ -14,6 +14,8 @@ Parameters:
     Type: String
     Default: ""
     Description: Workers can read only below this.
+  # Off, so that workers can read no more than they must. Set it if the tables lie apart. No gain was measured, and no
+  # journal entry discusses it.
   SecondInputBucket:
     Type: String
     Default: ""
@@ -27,6 +29,8 @@ Parameters:
     Type: String
     AllowedPattern: ".+/"
     Description: Every job's --out lies below this, and workers can write nowhere else. It ends in a slash.
+  # Lets workers use buckets that encrypt with your own key. Off, since other buckets need no such permission. No gain was
+  # measured, and no journal entry discusses it.
   KmsKeyArn:
     Type: String
     Default: ""
@@ -38,6 +42,7 @@ Parameters:
     MinValue: 128
     MaxValue: 10240
     Description: Give jobs the same as --memory. A new account may have at most 3008.
+  # For arm64, see Target.Arch in internal/platform/deploy/target.go.
   Architecture:
     Type: String
     Default: x86_64
@@ -46,6 +51,8 @@ Parameters:
     Type: String
     Default: provided.al2023
     Description: For the zip of a Python program, python3.13 or whichever it was made for.
+  # With SubnetId, makes a machine that workers can reach. Off, since it needs your network and is paid for while it exists.
+  # Set both if you have no such machine. No gain was measured, and no journal entry discusses it.
   VpcId:
     Type: String
     Default: ""

@@ -15,6 +15,9 @@
 set -euo pipefail
 
 IFS=, read -ra leaders <<<"${SEAWEED_LEADERS:?name one or three machines}"
+# With three leaders, what was stored survived cutting the power of all machines. One is used for timing, since a machine
+# then wrote 125 to 271 MB/s, and with three 85 to 125. Name three to test faults of the store. See
+# journal/distributed-store.md.
 replicated=$((${#leaders[@]} > 1))
 
 # each FORMAT prints FORMAT for every leader, with % for its address.

@@ -19,12 +19,14 @@ type Config struct {
 	// Build is the code that the run's workers and coordinators must have. A job that is resumed may get another.
 	Build build.ID `json:"build,omitzero"`
 	// Spares is how many workers to launch beyond one for each rank.
+	// Off by default: see lockstep.Job.Spares.
 	Spares   int          `json:"spares,omitempty"`
 	Recovery RecoveryMode `json:"recovery"`
 	// RoundTimeout is how long the job may go without saving a round or, before its
 	// first round and after its last, without an answer from the store.
 	RoundTimeout time.Duration `json:"round_timeout"`
 	// MaxRows and MaxCost limit the output, and the dollars spent. Zero means no limit.
+	// Off by default: see lockstep.Job.MaxRows.
 	MaxRows int64   `json:"max_rows,omitempty"`
 	MaxCost float64 `json:"max_cost,omitempty"`
 	// Coordinators are all the addresses at which workers look for one.
@@ -53,8 +55,10 @@ type Config struct {
 	// more by now, somebody is in charge.
 	Succeeds int `json:"-"`
 	// Overwrite lets a new job replace an earlier one's output.
+	// Off by default: see lockstep.Job.Overwrite.
 	Overwrite bool `json:"overwrite,omitempty"`
 	// WithholdArgs keeps Args from the workers, whose program does not read them.
+	// Off by default: see lockstep.Program.OnlyPlanReadsArgs.
 	WithholdArgs bool `json:"-"`
 }
 
@@ -63,8 +67,9 @@ type RecoveryMode string
 
 // The recovery modes.
 const (
-	Confined  RecoveryMode = "confined" // only the dead worker's step
-	RedoRound RecoveryMode = "round"    // every rank's step
+	Confined RecoveryMode = "confined" // only the dead worker's step
+	// Off by default: see lockstep.RecoveryRound.
+	RedoRound RecoveryMode = "round" // every rank's step
 )
 
 // forWorkers returns what a worker is told.

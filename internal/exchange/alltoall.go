@@ -26,6 +26,8 @@ type Shuffle struct {
 	// From are the ranks that may send to this one, and To those that it may send to.
 	From, To []wire.Rank
 	// Sparse says that most pairs send nothing, so that a batch should not wait for others to join it.
+	// On the grid that saves a wait of up to 100 ms or more; the gain was not measured by itself. It is off because a full
+	// all-to-all gains by merging batches. Deliver turns it on. See journal/collectives.md.
 	Sparse bool
 }
 

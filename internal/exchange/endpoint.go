@@ -12,7 +12,8 @@ type Config struct {
 	Job   wire.Job
 	Self  wire.Peer
 	Ranks int
-	Grid  bool
+	// Off by default: see lockstep.TopologyGrid.
+	Grid bool
 	// Window bounds what the rank has in flight as a sender, and a few times Window
 	// what it has granted as a receiver. Without it, a thousand flows start at once
 	// and most of their packets are lost.
@@ -25,6 +26,7 @@ type Config struct {
 	// them, the attempt fails.
 	ReplayBuffer int64
 	// Audit adds an event for each peer whose batches are accepted or dropped.
+	// Off by default: see lockstep.Job.Events.
 	Audit bool
 }
 

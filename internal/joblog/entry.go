@@ -117,6 +117,7 @@ type Plan struct {
 	MaxRows int64          `json:"max_rows,omitempty"`
 	Notes   map[string]any `json:"notes,omitempty"`
 	// ReplaceSlow has a worker replaced if it holds the others up.
+	// Off by default: see lockstep.Plan.ReplaceSlow.
 	ReplaceSlow bool `json:"replace_slow,omitempty"`
 	// Commit means that there is no such round. The job's output is the files
 	// that its Saves name, unless a rollback has withdrawn them.

@@ -33,23 +33,29 @@ type Config struct {
 
 	// NAT is preserving, cone or symmetric, each perhaps ending in +reset, or
 	// shares of them, as in "cone=90,symmetric=10".
+	// For when to set NAT and WorkersPerNAT, see Local in package lockstep/lab.
 	NAT           string
 	WorkersPerNAT int
 	NATTimeout    time.Duration // after which an idle mapping is dropped silently
 	Lifetime      time.Duration // at which a worker is killed
 	Memory        int64         // resident bytes above which a worker is killed
-	LinkRate      int64         // a worker's bytes a second, each way; 0 for no cap
-	LinkBurst     int64         // bytes that it may move each way before that cap holds
-	Cores         float64       // a worker's CPU; 0 for no limit, or under Cloud for Lambda's
-	Concurrency   int           // workers at once, beyond which Invoke is throttled; 0 for no quota
-	Faults        fault.Schedule
+	// LinkRate and LinkBurst are off by default: see lockstep.Job.
+	LinkRate  int64 // a worker's bytes a second, each way; 0 for no cap
+	LinkBurst int64 // bytes that it may move each way before that cap holds
+	// For when to set Cores, Concurrency and Faults, see Local in package lockstep/lab.
+	Cores       float64 // a worker's CPU; 0 for no limit, or under Cloud for Lambda's
+	Concurrency int     // workers at once, beyond which Invoke is throttled; 0 for no quota
+	Faults      fault.Schedule
 	// Cloud models Lambda: cold starts, CPU in proportion to memory, a queue in
 	// place of throttling, and processes that are used again. StoreModel is its S3.
+	// Off by default: see Local.ModelAWS in package lockstep/lab.
 	Cloud bool
 
 	// Plain runs everything on loopback, with no namespaces, NAT or caps on links.
+	// Off by default: see Local.NoNamespaces in package lockstep/lab.
 	Plain bool
 	// MultiHost, if set, makes this lab one host of a lab that spans machines.
+	// Off by default: see Hosts in package lockstep/lab.
 	MultiHost *MultiHost
 
 	// Events gets every line that a worker or service writes to its standard
@@ -95,8 +101,13 @@ type StoreModelConfig struct {
 	Server  string // the S3 server's URL
 	Workers int    // how many are expected at once
 	// LimitShare is the share of a prefix's requests that a bucket takes. Zero means all of them.
+	// A smaller share lets a few workers meet the limit that a thousand would: the slice took 24.5 s or more with its share,
+	// and 10.2 with no limit. It is off because it only slows a job. Set it when few stand in for many. See
+	// journal/yardsticks.md.
 	LimitShare float64
 	// RefusedShare is the share of all requests that are answered 503, however few there are.
+	// It tests how clients back off, and is off because it only slows a job; no gain was measured. Set it to try a store that
+	// refuses at random, as journal/large-requests.md does on a fake clock.
 	RefusedShare float64
 }
 

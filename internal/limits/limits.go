@@ -12,6 +12,7 @@ type Limits struct {
 	Lifetime time.Duration `json:"lifetime"`
 	// LinkRate is its bytes a second each way, or zero if that is not known.
 	// LinkBurst is the bytes that it may move each way before that rate holds.
+	// Both are off by default: see lockstep.Job.
 	LinkRate  int64 `json:"link_rate"`
 	LinkBurst int64 `json:"link_burst,omitempty"`
 	// SharedCores and SharedMemory are those of the one machine that all workers

@@ -59,6 +59,7 @@ type Claim struct {
 	Ranks  int `json:"ranks"`
 	Spares int `json:"spares,omitempty"`
 	// Overwrite lets the job replace the output of earlier jobs.
+	// Off by default: see lockstep.Job.Overwrite.
 	Overwrite bool `json:"overwrite,omitempty"`
 	// Again says that the job had an earlier claim, and that all jobs since were refused.
 	Again bool `json:"again,omitempty"`

@@ -20,7 +20,8 @@ import (
 // Submission is a command that asks for a job to be run in a location.
 type Submission struct {
 	joblog.Spec
-	Spares    int
+	Spares int
+	// Off by default: see lockstep.Job.Overwrite.
 	Overwrite bool
 	// Inputs returns what the job would read if it began now. It is called only
 	// if there is a job to compare with, or an output to replace.

@@ -31,11 +31,15 @@ var codecs = map[Codec]format.CompressionCodec{Snappy: format.Snappy, Zstd: form
 
 // WriteOptions shape a Writer. Zero means the default.
 type WriteOptions struct {
+	// For the codecs other than Snappy, see join.Args.Codec.
 	Codec      Codec // default Snappy
 	GroupBytes int   // a row group ends at about this many compressed bytes, which each RowGroupWriter holds; default 16 MiB
 	// Basic keeps to plain pages and small dictionaries, as most writers do by default. The file is larger.
+	// It is off because `annotated` then took 71.1 bytes a row for 59.2, and more CPU; no gain was measured. Turn it on to
+	// make inputs like other writers', as gen does. See journal/dictionary-vectors.md.
 	Basic bool
 	// Plain keeps to plain pages alone, which every reader gets right. The file is larger still.
+	// Off by default: see join.Args.PlainEncoding.
 	Plain bool
 	// Metadata goes into the footer.
 	Metadata map[string]string

@@ -14,7 +14,8 @@ import (
 var (
 	seeds = flag.Uint64("seeds", 300, "how many seeds to run")
 	first = flag.Uint64("first", 1, "the first seed")
-	seed  = flag.Uint64("seed", 0, "replay this seed alone, with its events")
+	// Off, since it tries one seed only. Set it to debug a seed that failed. No gain measured; see journal/simulator.md.
+	seed = flag.Uint64("seed", 0, "replay this seed alone, with its events")
 )
 
 func ranksOf(seed uint64) int {

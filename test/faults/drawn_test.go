@@ -16,6 +16,8 @@ import (
 )
 
 var (
+	// Tries many combinations. Off, as too slow for `make test`; `make drawn` turns it on. See journal/independent-review.md,
+	// where 7 of 8 such jobs caught one bug that was planted.
 	drawnRuns = flag.Uint64("drawn", 0, "also run this many jobs whose tables, kind of join, flags and faults are drawn from a seed")
 	firstSeed = flag.Uint64("seed", 0, "the first seed of those")
 )

@@ -37,6 +37,7 @@ var jobFlags = []string{"--workers", strconv.Itoa(workers), "--rounds", "5", "--
 
 var (
 	binary = flag.String("binary", "", "the lockstep to test (default: build it)")
+	// Off, since records take disk. Turn it on to study a run that passes. No gain measured; no journal entry.
 	keep   = flag.Bool("keep", false, "keep the records of runs that pass too")
 	atOnce = flag.Int("at-once", 1000, "the most scenarios that run side by side, slow ones included")
 )

@@ -15,6 +15,7 @@ import (
 	"lockstep/test/trial"
 )
 
+// Off for its time. Set it to check that a scenario holds on a busy machine. No gain measured; see journal/independent-review.md.
 var lag = flag.Duration("lag", 0, "act this late on every event, as on a busy machine; no scenario may fail for it")
 
 // holdMark tells a hold from a scenario's own faults.

@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 )
 
+// Off for its time; `make more-faults` turns it on. No gain measured; it made finding 25 of journal/independent-review.md.
 var lastingRuns = flag.Uint64("lasting", 0, "also run this many jobs with random faults that are never undone")
 
 // lastingFaults draws what the lab's own draw does not: faults that never

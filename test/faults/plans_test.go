@@ -9,6 +9,7 @@ import (
 	"lockstep/test/promises"
 )
 
+// shuffle is off for its time; `make more-faults` turns it on. No gain measured; it made finding 15 of journal/independent-review.md.
 var plan = flag.String("plan", "lookup", "the plan of every scenario that names none")
 
 // planFaults repeat some faults with the shuffle plan, and in jobs that build and probe in one round.

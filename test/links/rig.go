@@ -77,7 +77,8 @@ func (r *Rig) Close() error { return errors.Join(r.Lab.Close(), os.RemoveAll(r.d
 
 // JobConfig is what the ranks of a job agree on.
 type JobConfig struct {
-	Ranks               int
+	Ranks int
+	// Both are off by default: see lockstep.TopologyGrid and lockstep.Job.RequireDirect.
 	Grid, RequireDirect bool
 }
 

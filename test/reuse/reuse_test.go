@@ -26,7 +26,8 @@ import (
 
 var (
 	binary = flag.String("binary", "", "the lockstep to test (default: build it)")
-	all    = flag.Bool("all", false, "run every combination, not only those of inCI")
+	// Tries more combinations. Off for its time; `make reuse` turns it on. No gain measured; no journal entry.
+	all = flag.Bool("all", false, "run every combination, not only those of inCI")
 )
 
 // hangTimeout catches a hang, and is no goal for speed.

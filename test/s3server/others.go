@@ -25,6 +25,8 @@ const (
 var kinds = map[string]func(dir string) (*Server, error){Versitygw: Start, MinIO: startMinIO, LocalStack: startLocalStack}
 
 // Kind returns the kind of server that S3_SERVER names, or else Versitygw.
+// The others show where servers differ, and are off because they must be installed first; `make stores` turns them on. No
+// gain measured; see journal/other-stores.md.
 func Kind() string { return cmp.Or(os.Getenv("S3_SERVER"), Versitygw) }
 
 // Account signs requests as the server's one account.

@@ -35,6 +35,8 @@ var (
 	runs    = flag.Int("runs", 3, "runs of each probe, taken in turn")
 	mib     = flag.Int("mib", 328, "MiB that each reads and writes")
 	mbit    = flag.Int("mbit", 625, "Mbit/s of each link, each way")
+	// This, -flows and -stand-in-for each add a part of a real job's conditions, and are off so that the store's client is
+	// timed alone. Set one to time it under that. They only measure, so they have no gain. See journal/large-requests.md.
 	burst   = flag.Int("burst", 0, "MiB that a link carries at any speed before its rate applies")
 	flows   = flag.Int("flows", 0, "connections of an exchange that shares each link, and moves two thirds of -mib each way")
 	slower  = flag.Float64("slower", 1, "multiply the model's usual waits by this")

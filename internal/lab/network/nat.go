@@ -19,7 +19,8 @@ const (
 // Kind is a kind of gateway.
 type Kind struct {
 	Mapping Mapping
-	Reset   bool // it answers an unsolicited SYN with a reset
+	// Reset and LinkLocal are off by default: see Local.NAT in package lockstep/lab.
+	Reset bool // it answers an unsolicited SYN with a reset
 	// LinkLocal gives all of its workers the same address, as Lambda's sandboxes
 	// have, so that they cannot reach each other.
 	LinkLocal bool

@@ -61,7 +61,8 @@ type Config struct {
 	NAT           Mix
 	WorkersPerNAT int
 	NATTimeout    time.Duration
-	Link          Cap            // of a worker
+	Link          Cap // of a worker
+	// Off by default: see Hosts in package lockstep/lab.
 	SharedAddress *SharedAddress // nil unless the lab spans machines
 }
 

@@ -46,8 +46,9 @@ import (
 
 // Config describes one rank's end of a mesh.
 type Config struct {
-	Credential    *identity.Credential
-	Ranks         int
+	Credential *identity.Credential
+	Ranks      int
+	// Both are off by default: see lockstep.TopologyGrid and lockstep.Job.RequireDirect.
 	Grid          bool // link to a row and a column, not to every rank
 	RequireDirect bool // fail rather than forward or relay; implies the full mesh
 	Rendezvous    []string

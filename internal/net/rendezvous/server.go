@@ -31,6 +31,8 @@ const (
 
 // Options are a server's settings, all optional.
 type Options struct {
+	// Relays connect the pairs that nothing else does. There are none by default because they must be started first. Name
+	// some if workers may be behind symmetric NAT. No gain was measured; journal/detours.md has when a worker turns to one.
 	Relays []netip.AddrPort // passed on to workers
 	// RelayNames are the host:port that each of Relays was resolved from. Workers resolve them for
 	// themselves, since a name may stand for a private address here, as on EC2.

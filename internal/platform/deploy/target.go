@@ -26,7 +26,8 @@ type Target struct {
 	Zip string
 	// Function, if set, is the name or ARN of the function whose code is replaced.
 	Function string
-	Arch     Arch
+	// Arch is AMD64 by default. Choose ARM64 for a function on Graviton. No gain was measured, and no journal entry discusses it.
+	Arch Arch
 }
 
 // Deploy returns the size of the zip, once new invocations would run it.

@@ -53,6 +53,7 @@ func coordinate(args []string, programs []Program, own build.ID) int {
 	flags.StringVar(&f.listen, "listen", "", "the `address` to listen on")
 	flags.StringVar(&f.advertise, "advertise", "", "the `address` that workers dial, if it is another")
 	flags.StringVar(&f.config, "config", "", "the job, as `JSON`; its program's arguments come on standard input")
+	// Off by default: see submit.Services.Standbys.
 	flags.BoolVar(&f.standby, "standby", false, "take over the job at --out when its coordinator stops answering")
 	flags.StringVar(&f.out, "out", "", "the output `URL` of the job to stand by for")
 	flags.Usage = func() {

@@ -31,6 +31,7 @@ const exitUsage = 2
 
 // Program is a program in the terms of the worker and the coordinator.
 type Program struct {
+	// Off by default: see lockstep.Program.OnlyPlanReadsArgs.
 	OnlyPlanReadsArgs bool
 
 	Name, Version string

@@ -19,6 +19,7 @@ import (
 func serve(role identity.Role, args []string) int {
 	flags := flag.NewFlagSet(string(role), flag.ContinueOnError)
 	listen := flags.String("listen", "", "the `addresses` to listen on")
+	// Off by default: see rendezvous.Options.Relays.
 	relays := flags.String("relays", "", "the `addresses` of the relays, for a rendezvous")
 	if flags.Parse(args) != nil {
 		return exitUsage

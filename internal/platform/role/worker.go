@@ -22,6 +22,7 @@ import (
 )
 
 // ProfileVariable names a directory into which workers write CPU profiles.
+// Off by default: see Local.Profile in package lockstep/lab.
 const ProfileVariable = "LOCKSTEP_PROFILE"
 
 const (

@@ -25,9 +25,14 @@ type Services struct {
 	FirstPort int
 	// Rendezvous, if set, are the addresses of a running rendezvous. It is used,
 	// with its relays, and none is started.
+	// It outlives the submitter's machine, as Standbys need; no gain was measured. It is off because somebody must keep it
+	// running. Set it with Standbys, or to share one among jobs. journal/shared-services.md has what sharing risks.
 	Rendezvous []string
 	// Standbys are more addresses at which workers look for a coordinator. They
 	// need Rendezvous. docs/production.md describes both.
+	// With one, a job survives the loss of the submitter's machine; it was not timed against a coordinator that the submitter
+	// starts. They are off because each is one more process, which polls the store. Set them if a job cannot wait to be
+	// resumed. See journal/supervision.md.
 	Standbys []string
 	// Secret is the one that lab hosts and a running rendezvous have. The default
 	// is LOCKSTEP_SECRET, or a new one if nothing else needs to know it.

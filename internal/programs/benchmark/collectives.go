@@ -58,6 +58,8 @@ type Result struct {
 type test func(context.Context, *lockstep.Round, Args) (Result, error)
 
 // Defaults returns arguments that run every test briefly, except for link, which cannot be brief.
+// Name link among the tests to learn a link's rate once its burst is used up. It only measures, so it has no gain.
+// journal/doctor.md has why a brief test cannot tell.
 func Defaults() Args {
 	return Args{
 		Tests:   []string{"barrier", "broadcast", "gather", "all-gather", "reduce", "all-reduce", "deliver", "array-broadcast", "array-all-reduce", "all-to-all", "incast", "silence"},

@@ -58,6 +58,8 @@ type Job struct {
 	LeftList  []string `json:"left_list,omitempty"`
 	RightList []string `json:"right_list,omitempty"`
 	// RowsOnly ignores _SUCCESS and the statistics, for an output that another engine wrote.
+	// It is off because it checks less; no gain in time was measured. Turn it on only for such an output, as
+	// journal/distributed-rivals.md does.
 	RowsOnly bool `json:"rows_only,omitempty"`
 }
 

@@ -68,8 +68,9 @@ type Spec struct {
 	VariantFiles int64 `json:"variant_files,omitempty"`
 	SampleFiles  int64 `json:"sample_files,omitempty"`
 	// GroupBytes is about the size of a row group. Zero means 8 MiB.
-	GroupBytes int           `json:"group_bytes,omitempty"`
-	Codec      parquet.Codec `json:"codec,omitempty"`
+	GroupBytes int `json:"group_bytes,omitempty"`
+	// For the codecs other than Snappy, see join.Args.Codec.
+	Codec parquet.Codec `json:"codec,omitempty"`
 }
 
 // Check reports whether the tables can be made, and whether their place is free.

@@ -245,12 +245,14 @@ type Settings struct {
 	Ranks   int    `json:"ranks"`
 	limits.Limits
 	// Window is the bytes that a rank may have in flight; zero is the default.
-	Window        int64        `json:"window"`
+	Window int64 `json:"window"`
+	// For when to set these four, see the fields of lockstep.Job, and submit.Services.Rendezvous.
 	Topology      Topology     `json:"topology"`
 	Exchange      ExchangeMode `json:"exchange"`
 	RequireDirect bool         `json:"require_direct"`
 	Rendezvous    []string     `json:"rendezvous"`
 	// Audit makes workers record an event for each sender whose batches they use.
+	// Off by default: see lockstep.Job.Events.
 	Audit bool `json:"audit"`
 	// HangTimeout is for a program that watches a process of its own.
 	HangTimeout time.Duration `json:"hang_timeout,omitempty"`

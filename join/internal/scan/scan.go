@@ -23,6 +23,8 @@ type Options struct {
 	// Ahead is how many segments are begun before anyone asks for them.
 	Ahead int
 	// Release lets each input go as soon as its last segment is begun.
+	// That frees its memory sooner, and is off because the input cannot be scanned again. Turn it on for an input's last
+	// scan. No gain was measured, and no journal entry discusses it.
 	Release bool
 }
 

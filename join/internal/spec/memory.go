@@ -39,6 +39,7 @@ type Sizes struct {
 	GroupBytes            int // of the output row group that each matcher holds
 	Compress              bool
 	// Crowded says that a shuffle has so many columns that its buffers are of half the size.
+	// Off by default: see parquet.ReadOptions.Crowded.
 	Crowded bool `json:",omitempty"`
 }
 

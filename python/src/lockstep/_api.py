@@ -65,10 +65,13 @@ def join(
     right_columns: Sequence[str] | None = None,
     left_where: str | None = None,
     right_where: str | None = None,
+    # Off by default: see Args.PartitionBy in join/internal/spec/args.go.
     partition_by: str | Sequence[str] | None = None,
     workers: int | Literal["auto"] | None = None,
+    # Off by default: see Job.Overwrite in job.go.
     overwrite: bool = False,
     progress: bool = True,
+    # For the switches among these, see the flags in cmd/lockstep.
     **flags: Flag,
 ) -> Result:
     """Writes `SELECT * FROM left JOIN right USING (on)` to `out` as Parquet.
@@ -90,8 +93,10 @@ def run(
     out: Location,
     workers: int,
     args: str = "",
+    # Off by default: see Job.Overwrite in job.go.
     overwrite: bool = False,
     progress: bool = True,
+    # For the switches among these, see the flags in cmd/lockstep.
     **flags: Flag,
 ) -> Result:
     """Runs a Python file that has a function `step(r)`, or a Go program, on so many ranks.
@@ -135,6 +140,8 @@ def dry_run(left: Table, right: Table, *, on: Keys, out: Location, **flags: Flag
     The text has the output's schema, the plan, the workers, and an estimated time and cost.
     Raises Refused where `join` would.
     """
+    # Off here, since the answer is returned as text. Turn it on to see what the command prints meanwhile. No gain was
+    # measured, and no journal entry discusses it.
     progress = bool(flags.pop("progress", False))
     outcome, _ = _complete(
         flags | {"out": out, "dry_run": True}, lambda job: _run("join", left, right, on, progress, job), Failed
@@ -155,6 +162,7 @@ def verify(
     right_where: str | None = None,
     partition_by: str | Sequence[str] | None = None,
     progress: bool = True,
+    # For the switches among these, see the flags in cmd/lockstep.
     **flags: Flag,
 ) -> None:
     """Checks every row of `out` against the two tables, with none of the join's code.

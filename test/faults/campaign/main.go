@@ -72,11 +72,12 @@ var (
 	keys     = flag.String("keys", "zipf", "how its keys are spread: see lockstep gen")
 	how      = flag.String("how", "", "the kind of join of every run (default: drawn from its seed)")
 	random   = flag.String("random", `{"count": 5}`, "what the lab draws, by default in all of a job's rounds: see docs/lab.md")
-	long     = flag.Bool("long", false, "do the one long run instead")
-	binary   = flag.String("binary", "", "the lockstep to test (default: build it)")
-	commit   = flag.String("commit", "", "its commit, for the results")
-	records  = flag.String("records", "../build/faults/campaign", "where to keep the records of runs that fail")
-	file     = flag.String("results", "", "write every run to this file as JSON")
+	// Reaches rare faults. Off, since it took 1,762 s; `make long-run` turns it on. No gain measured; see journal/independent-review.md.
+	long    = flag.Bool("long", false, "do the one long run instead")
+	binary  = flag.String("binary", "", "the lockstep to test (default: build it)")
+	commit  = flag.String("commit", "", "its commit, for the results")
+	records = flag.String("records", "../build/faults/campaign", "where to keep the records of runs that fail")
+	file    = flag.String("results", "", "write every run to this file as JSON")
 )
 
 func main() {

@@ -26,12 +26,16 @@ func mesh(args []string) error {
 		config lab.Config
 	)
 	flags.IntVar(&shape.Ranks, "ranks", 100, "ranks in the job")
+	// Off by default: see lockstep.TopologyGrid.
 	flags.BoolVar(&shape.Grid, "grid", false, "use the grid, not the full mesh")
 	flags.StringVar(&config.NAT, "nat", "cone", "kinds of gateway, as for the lab")
 	flags.IntVar(&config.WorkersPerNAT, "workers-per-nat", 1, "workers that share a gateway")
 	flags.DurationVar(&config.NATTimeout, "nat-timeout", lab.DefaultNATTimeout, "after which an idle mapping is dropped")
 	perProcess := flags.Int("per-process", 1, "ranks to a worker process")
 	relays := flags.Int("relays", 2, "relay processes")
+	// This, -idle, -replace, -flush and -loss each add a fault, and are off so that a clean mesh is timed. Turn one on to
+	// time the recovery from it. They only measure, so they have no gain. See journal/detours.md and
+	// journal/healing-links.md.
 	blackholes := flags.Float64("blackholes", 0, "share of the pairs of gateways that drop everything")
 	size := flags.Int("size", 1024, "bytes for each pair in an all-to-all")
 	idle := flags.Duration("idle", 0, "then be silent for this long")

@@ -26,9 +26,12 @@ import (
 func main() {
 	record := promises.Record{Damaged: map[string]bool{}}
 	out := flag.String("out", "", "the job's output location: a directory, or s3://bucket/prefix with the usual AWS settings")
+	// Off, since it checks less. Turn it on for a job that was meant to stop or fail. No gain measured; no journal entry.
 	unfinished := flag.Bool("unfinished", false, "allow a job that has not published its output")
 	flag.StringVar(&record.Prefix, "prefix", "", "how the output's keys begin in --requests, if --out is a copy")
+	// Off by default: see promises.Record.Lossy.
 	flag.BoolVar(&record.Lossy, "lossy", false, "some events were lost, as with a machine that was destroyed")
+	// Off by default: see promises.Record.SkipHashes.
 	flag.BoolVar(&record.SkipHashes, "skip-hashes", false, "do not read the output's files")
 	flag.Func("requests", "a `file` that the store's proxy wrote; may be repeated", func(path string) error {
 		requests, err := promises.ReadLines[promises.Request](path)
