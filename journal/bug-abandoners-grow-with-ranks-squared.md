@@ -1,6 +1,6 @@
 # An entry of the log grew with the square of the ranks, if many of them left their rows.
 
-**How it showed.** It was found by reading. If every rank of a lookup has no room for its keys, each abandons its requests to all the others.
+**How it showed.** It was found by reading. If every rank of a lookup has no room for its keys, each abandons its requests to all the others. Who found it was not recorded.
 
 **Cause.** Each rank's checkpoint lists the ranks that abandoned a stream to it, its report lists those that it has not answered, and one entry holds all checkpoints. At 4,000 ranks those are 32 million numbers, and over 100 MB. No limit refuses that, but whoever reads the log must hold it.
 

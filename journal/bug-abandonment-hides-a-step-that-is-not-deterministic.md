@@ -1,6 +1,6 @@
 # A rank that abandoned its sends hid that a step was not deterministic
 
-**How it showed.** A Go program sent random data, and also called `Abandon`. Of 842 runs with faults, 23 ended with status 0 and ranks that disagreed. Such a step breaks a rule, but the promise is that this never gives a wrong answer.
+**How it showed.** A Go program sent random data, and also called `Abandon`. Of 842 runs with faults, 23 ended with status 0 and ranks that disagreed. Such a step breaks a rule, but the promise is that this never gives a wrong answer. Who found it was not recorded.
 
 **Cause.** A receiver that has all of a stream does not look at a replacement's copy. Only the round's totals show that the two differ, and they were not compared once any rank had abandoned anything.
 

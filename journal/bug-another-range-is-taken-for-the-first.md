@@ -1,6 +1,6 @@
 # A read from an object's start accepted a reply with another range
 
-**How it showed.** A test made every kind of call to a scripted store that misbehaves in each of several ways. `ReadAt` at offset 0 returned the bytes from offset 8, and no error.
+**How it showed.** Our own test `TestEveryCallOutlastsAFaultThatPasses` made every kind of call to a scripted store that misbehaves in each of several ways. `ReadAt` at offset 0 returned the bytes from offset 8, and no error.
 
 **Cause.** `Content-Range` was only looked at for later offsets, since a reply with the whole object will do for the first.
 

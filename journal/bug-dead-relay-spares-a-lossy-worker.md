@@ -1,6 +1,6 @@
 # In a job of two workers whose relays could not be reached, a lossy worker stalled the job.
 
-**How it showed.** With the relays cut off and one worker losing half of its packets, a job of a few seconds had not ended after 400 s, in two runs of two.
+**How it showed.** An independent review found it. With the relays cut off and one worker losing half of its packets, a job of a few seconds had not ended after 400 s, in two runs of two.
 Before there were [probes](bug-lossy-broadcast-replaces-healthy-workers.md), it took 57 and 78 s.
 
 **Cause.** Each worker reports the loss on its best link. With no relay that was the same link for both, so the whole network seemed lossy alike, and nobody was replaced.

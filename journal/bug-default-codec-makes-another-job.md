@@ -1,6 +1,6 @@
 # A join that names a default is another job than one that leaves it out
 
-**How it showed.** A finished join, run again with `--codec snappy`, was refused: its location held "another job", "with no codec". In Go the same goes for `Inner`, `PlanAuto` and `CompressAuto` against the zero values. The command always names those three, so it does not resume a join that `join.Run` began without them.
+**How it showed.** A finished join, run again with `--codec snappy`, was refused: its location held "another job", "with no codec". In Go the same goes for `Inner`, `PlanAuto` and `CompressAuto` against the zero values. The command always names those three, so it does not resume a join that `join.Run` began without them. Who found it was not recorded.
 
 **Cause.** A claim has the hash of the job's arguments, and those have a member only if it was given.
 

@@ -1,6 +1,6 @@
 # A Delta table on another S3 server than AWS's is loaded without the keys in the credentials file
 
-**How it showed.** The settings named a local server, and the keys were only in the credentials file. `lockstep.join` could not load a Delta table from its URL: deltalake asked the instance's metadata service for keys.
+**How it showed.** A review of [the fix for Python's S3 server](bug-python-finds-another-server.md) found it. The settings named a local server, and the keys were only in the credentials file. `lockstep.join` could not load a Delta table from its URL: deltalake asked the instance's metadata service for keys.
 
 **Cause.** deltalake reads AWS's files only if it has no `AWS_ENDPOINT_URL` or `AWS_ENDPOINT`, and the package gives it the first.
 

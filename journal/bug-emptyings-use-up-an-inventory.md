@@ -1,6 +1,6 @@
 # On MinIO and versitygw, repeated emptyings can leave an empty location refused
 
-**How it showed.** In the location's simulation. A job stops while it publishes, and its location is emptied. Two later jobs each stop while they read its inventory, and the location is emptied after each. The next job is refused, with the key of the uploads to abort. If the first job's own successor has read one copy, one later job is enough.
+**How it showed.** Our own simulation of a location found it. A job stops while it publishes, and its location is emptied. Two later jobs each stop while they read its inventory, and the location is emptied after each. The next job is refused, with the key of the uploads to abort. If the first job's own successor has read one copy, one later job is enough.
 
 **Cause.** The inventory must outlive an emptying, so it is made of uploads. An upload can be read only by completing it. That makes it an object, which the next emptying deletes.
 

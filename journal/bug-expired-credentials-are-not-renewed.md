@@ -1,6 +1,6 @@
 # Credentials that expired on the way to the store failed a call, though they could be renewed
 
-**How it showed.** By reading, and then with a scripted store. One `ExpiredToken` was final. So was the refusal of a `HEAD` for a wrong clock, which every other request outlives.
+**How it showed.** By reading, and then with a scripted store. One `ExpiredToken` was final. So was the refusal of a `HEAD` for a wrong clock, which every other request outlives. Who found it was not recorded.
 
 **Cause.** The SDK may use credentials until their last moment by our clock. And the reply to a `HEAD` has no body that says why it was refused.
 

@@ -1,7 +1,7 @@
 # A full join wrote a key of durations or periods as plain integers, and `verify` passed it.
 
 **How it showed.** A full join on a key of `duration[ms]` ended with status 0, and pyarrow read the key as `int64`. It was enough that one table's field had a comment in its
-metadata, or that the other table's key was of the null type. pandas' periods became integers too, and a time zone that both keys had became UTC.
+metadata, or that the other table's key was of the null type. pandas' periods became integers too, and a time zone that both keys had became UTC. Who found it was not recorded.
 
 `verify` passed those outputs. It also passed one that had the same numbers in seconds in place of milliseconds, or as days in place of months.
 

@@ -1,6 +1,6 @@
 # A join whose partition nearly filled workers of 96 MiB lost them while it probed, and could fail.
 
-**How it showed.** Three workers of 96 MiB joined 95,000 rows of 330 bytes with 1.5 million rows of 70. A shuffle failed after 18 kills or more, and a lookup finished after 5 to 9. b816a44 finished them after 7 and 2.
+**How it showed.** Three workers of 96 MiB joined 95,000 rows of 330 bytes with 1.5 million rows of 70. A shuffle failed after 18 kills or more, and a lookup finished after 5 to 9. b816a44 finished them after 7 and 2. Who found it was not recorded.
 
 **Cause.** A round was planned to fill 70% of the replay buffer, whatever else the worker held. The parts of a worker add up to more than its heap, and the more so the smaller it is.
 Heap profiles showed 15 to 26 MiB of sent frames beside the partition, the input's pages and an upload.

@@ -1,6 +1,6 @@
 # A report did not count handovers that began just before their coordinator was lost
 
-**How it showed.** The report's `handovers` was less than the number of `retired` events, in jobs whose coordinator was killed right after one. The output was exact.
+**How it showed.** The report's `handovers` was less than the number of `retired` events, in jobs whose coordinator was killed right after one. The output was exact. Who found it was not recorded.
 
 **Cause.** A worker is asked to hand over at once, and the log gets that with its next entry.
 

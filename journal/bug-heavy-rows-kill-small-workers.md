@@ -2,7 +2,7 @@
 
 **How it showed.** In 3 of about 90 drawn joins whose smaller table had 25 to 55 MB under a few keys, a worker of 96 MiB was killed for its memory in a build round.
 All three had rows of 200 kB. Two went on to an exact output after one replacement. The third, with `--exchange store`, lost ten workers and failed. b816a44 loses workers on such tables too.
-Larger rows did the same to ordinary workers: with 276 rows of 2 MB under one key, six workers of 512 MiB failed through the store.
+Larger rows did the same to ordinary workers: with 276 rows of 2 MB under one key, six workers of 512 MiB failed through the store. Who found it was not recorded.
 
 **Cause.** Heap profiles showed two. An exchange through the store bounded what it held by number alone: 8 objects being written, 16 ranges being read, and 64 batches waiting for the program.
 A range has 2 MiB or one row, so the ranges alone took 37 MiB of a heap of 58. And rows that outgrew the place that was planned for them were moved to one of the largest size,

@@ -1,6 +1,6 @@
 # Transfers that shared a very slow link failed, because their own hedges took the link from them
 
-**How it showed.** Three whole objects were moved over 64 kbit/s on a fake clock, and one call failed with "the store stopped answering".
+**How it showed.** Three whole objects were moved over 64 kbit/s on a fake clock, and one call failed with "the store stopped answering". Who found it was not recorded.
 
 **Cause.** Each was overdue, and so had three tries. None of the nine then got 32 KiB in 30 s, which is the least that ends a silence, and each that was cut off was replaced by another hedge.
 

@@ -1,6 +1,6 @@
 # Every worker's hello carried a revocation for every rank that had been replaced in its life.
 
-**How it showed.** By reading. A revocation takes about 100 bytes, so once all of 4,000 ranks had been replaced, a new coordinator would have been sent 1.5 GB of hellos.
+**How it showed.** By reading. A revocation takes about 100 bytes, so once all of 4,000 ranks had been replaced, a new coordinator would have been sent 1.5 GB of hellos. Who found it was not recorded.
 
 **Cause.** Each revocation went to all workers, and none was ever dropped.
 

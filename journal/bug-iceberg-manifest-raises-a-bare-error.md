@@ -1,6 +1,6 @@
 # A join from Python raised a bare OSError if an Iceberg manifest or a bucket's region could not be read
 
-**How it showed.** By reading. A caller that retries on `Failed` and gives up on `Refused` got neither.
+**How it showed.** By reading. A caller that retries on `Failed` and gives up on `Refused` got neither. Who found it was not recorded.
 
 **Cause.** Those two reads were outside the code that turns a store's errors into verdicts.
 

@@ -1,6 +1,6 @@
 # `lab-host` accepted `--memory 0` and `--workers -1`
 
-**How it showed.** It did not refuse them, as `join` does.
+**How it showed.** It did not refuse them, as `join` does. Who found it was not recorded.
 
 **Cause.** Nothing checked its own flags, and the lab takes a memory of zero for the default.
 

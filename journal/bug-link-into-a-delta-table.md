@@ -1,6 +1,6 @@
 # A directory with a symbolic link to a partition of a Delta table was joined with that partition's dead files
 
-**How it showed.** By reading: `view/p=a` leads to `delta/p=a`. The input `view/p=a` was refused, but `view` was listed with all of the partition's files.
+**How it showed.** By reading: `view/p=a` leads to `delta/p=a`. The input `view/p=a` was refused, but `view` was listed with all of the partition's files. Who found it was not recorded.
 
 **Cause.** A log was looked for below the input's root and above it, but not above the directories that links below the root lead to.
 

@@ -1,6 +1,6 @@
 # A listing never ended if the store sent the same page again
 
-**How it showed.** A test made every kind of call to a scripted store that misbehaves in each of several ways. With the marker dropped on the way, as by a cache that ignores queries, `List` and `ListStaged` gathered the first page's keys for ever.
+**How it showed.** Our own test `TestEveryCallEndsUnderALastingFaultAndTakesItForNoFact` made every kind of call to a scripted store that misbehaves in each of several ways. With the marker dropped on the way, as by a cache that ignores queries, `List` and `ListStaged` gathered the first page's keys for ever.
 
 **Cause.** A page only had to say where the next begins.
 

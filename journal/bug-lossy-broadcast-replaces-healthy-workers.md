@@ -1,6 +1,6 @@
 # The rule for links that deliver next to nothing replaced healthy workers, in a broadcast and in a job of two.
 
-**How it showed.** With one worker of four losing half of its packets in a broadcast, the worker that sent to it was sometimes replaced first. With two workers, the healthy one was, in three runs of three.
+**How it showed.** A review of [the fix for lossy workers](bug-lossy-worker-stalls-a-program.md) found it. With one worker of four losing half of its packets in a broadcast, the worker that sent to it was sometimes replaced first. With two workers, the healthy one was, in three runs of three.
 With 25% loss at all four workers, two or three were replaced, in three runs of three.
 
 **Cause.** [The rule](bug-lossy-worker-stalls-a-program.md) knew only which links were stuck. A bad link looks the same from both of its ends, so if it was the only busy one, the older worker went.

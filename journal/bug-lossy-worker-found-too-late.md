@@ -1,6 +1,6 @@
 # A worker on a lossy link was sometimes found only just before its job ended
 
-**How it showed.** In 42 recordings of `a-straggler-on-a-lossy-link` with verdicts put off, three verdicts came within 4 s of the job's end. On a quieter machine the job is shorter still.
+**How it showed.** In 42 recordings of our own test `a-straggler-on-a-lossy-link` with verdicts put off, three verdicts came within 4 s of the job's end. On a quieter machine the job is shorter still.
 
 **Cause.** A verdict needed a heartbeat in which the worker was slow at its own work. But a lossy link often only waits for what it is sent, in one run for 6 s, while the others wait for it.
 And a moment at just over half the usual rate took as much off its lag as a stall had added. So the lag went back to zero, and the patience began again.

@@ -1,6 +1,6 @@
 # A worker that lost a fifth of its packets was now and then replaced as one that had "stopped running".
 
-**How it showed.** Once [a straggler was given more time](bug-clean-run-replaces-a-healthy-worker.md), `a-straggler-on-a-lossy-link` failed in 2 runs of 25: the right worker went, for the wrong reason.
+**How it showed.** Once [a straggler was given more time](bug-clean-run-replaces-a-healthy-worker.md), our own test `a-straggler-on-a-lossy-link` failed in 2 runs of 25: the right worker went, for the wrong reason.
 
 **Cause.** The kernel doubles its wait after each loss, and keeps the long wait until a packet gets through at the first try. So two or three losses of one heartbeat made a silence of over 3 s.
 The worker's kernel still acknowledged the coordinator's messages, which is what a frozen worker looks like.

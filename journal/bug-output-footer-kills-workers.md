@@ -1,6 +1,6 @@
 # Workers were killed for the memory that their output's footer took.
 
-**How it showed.** A join of 40,000 rows with 600 columns of strings, on a worker of 128 MiB, lost its worker again and again once its row groups had become smaller.
+**How it showed.** A review of [the fix for fastparquet](bug-fastparquet-misreads-the-default-output.md) found it. A join of 40,000 rows with 600 columns of strings, on a worker of 128 MiB, lost its worker again and again once its row groups had become smaller.
 
 **Cause.** A writer holds about 600 bytes for each column of each row group until its file ends, and a rank wrote one file in a round, however many row groups that was.
 

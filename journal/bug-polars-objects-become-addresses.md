@@ -1,6 +1,6 @@
 # A Polars column of Python objects was shuffled and written as the objects' addresses
 
-**How it showed.** Each of Polars's types was put through a shuffle and `write`, and compared with what went in.
+**How it showed.** Each of Polars's types was put through a shuffle and `write`, and compared with what went in. Who found it was not recorded.
 
 **Cause.** Polars gives Arrow eight bytes of pointer for each object.
 

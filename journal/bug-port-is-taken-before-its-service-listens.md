@@ -1,6 +1,6 @@
 # A job failed because another process took a port that it had set aside
 
-**How it showed.** Of about 250 jobs on lab hosts, run ten at a time on a busy machine, one failed at once: its coordinator found its port in use. The command blamed the executable.
+**How it showed.** Of about 250 jobs on lab hosts, run ten at a time on a busy machine, one failed at once: its coordinator found its port in use. The command blamed the executable. Who found it was not recorded.
 
 **Cause.** `Local.Address` asks the kernel for a free port and closes it. Until the service listens, the kernel may offer it to any other process.
 

@@ -1,6 +1,6 @@
 # A process that a Python step had started in a group of its own outlived the job
 
-**How it showed.** `timeout 1000 sleep 1000`, started by a step, was still running after its job.
+**How it showed.** `timeout 1000 sleep 1000`, started by a step, was still running after its job. Who found it was not recorded.
 
 **Cause.** A worker ended its Python by killing the process group, and `timeout` and `setsid` leave that. The lab kills all descendants of a worker, but finds them by their parents. So such a process survived whenever the worker had ended its Python first, as in a redo, or had exited because it was evicted.
 

@@ -1,6 +1,6 @@
 # A job in the lab got nowhere if only an AWS profile named its S3 server
 
-**How it showed.** With `endpoint_url` in `~/.aws/config`, in the profile or in its `services`, `lockstep join` waited until its `--round-timeout`, and failed with "planning the job got nowhere".
+**How it showed.** With `endpoint_url` in `~/.aws/config`, in the profile or in its `services`, `lockstep join` waited until its `--round-timeout`, and failed with "planning the job got nowhere". Who found it was not recorded.
 
 **Cause.** The store takes its server from all the AWS settings, but the lab looked only at two variables to find where its proxy should lead. So did the Python package, to find where pyarrow should read.
 

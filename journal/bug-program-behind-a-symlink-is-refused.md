@@ -1,6 +1,6 @@
 # `lockstep run` refused a link to a program's directory
 
-**How it showed.** If the link led to a main package below the root of its module, the build failed with "go.mod file not found".
+**How it showed.** If the link led to a main package below the root of its module, the build failed with "go.mod file not found". Who found it was not recorded.
 
 **Cause.** Go was started with the link as its `PWD`, and looked for the module above that. `go build -C`, which was used before, looks above the target.
 

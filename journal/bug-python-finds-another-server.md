@@ -1,6 +1,6 @@
 # The Python package could read from another S3 server than its job
 
-**How it showed.** The package and the store were given the same random AWS settings, and named different servers. The plainest case has `endpoint_url` in the credentials file and the same profile in the config file: Go's SDK then ignores it, and Python did not. And with `AWS_ENDPOINT`, or a variable that `AWS_IGNORE_CONFIGURED_ENDPOINT_URLS` sets aside, deltalake read a table's log from that server while the job would read its files from AWS. A copy of the table that is behind would then give an earlier version.
+**How it showed.** The package and the store were given the same random AWS settings, and named different servers. The plainest case has `endpoint_url` in the credentials file and the same profile in the config file: Go's SDK then ignores it, and Python did not. And with `AWS_ENDPOINT`, or a variable that `AWS_IGNORE_CONFIGURED_ENDPOINT_URLS` sets aside, deltalake read a table's log from that server while the job would read its files from AWS. A copy of the table that is behind would then give an earlier version. Who found it was not recorded.
 
 **Cause.** `_storage.endpoint` had only most of the SDK's rules. It merged the two files, and differed on empty values, nested settings, continued lines and `services` in the credentials file. deltalake reads the environment by rules of its own.
 

@@ -1,6 +1,6 @@
 # A Python program committed files that pyarrow could not read as one table
 
-**How it showed.** One rank wrote string views and another a dictionary, or one lists of a fixed size and another longer lists. DuckDB read the output, and pyarrow raised.
+**How it showed.** One rank wrote string views and another a dictionary, or one lists of a fixed size and another longer lists. DuckDB read the output, and pyarrow raised. Who found it was not recorded.
 
 **Cause.** Only the types of the single values were compared. pyarrow also casts each file to the layout that the first one's Arrow schema names.
 

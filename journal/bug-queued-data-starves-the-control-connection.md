@@ -1,6 +1,6 @@
 # On links of 350 kbit/s or less, healthy workers were replaced as "stopped answering", and some still are as "cut off".
 
-**How it showed.** Four workers exchange 100 KB with each other while all links are slowed to 200 kbit/s. In about half of the runs some were replaced, once all four. The job finished.
+**How it showed.** Four workers exchange 100 KB with each other while all links are slowed to 200 kbit/s. In about half of the runs some were replaced, once all four. The job finished. Who found it was not recorded.
 
 **Cause.** The control connection shares a link's queue with the data. The lab's queue holds at least 128 KiB, which is 5 s at that rate, in each direction. One burst fills it, and
 heartbeats and acknowledgements stop for about 4 s. The detector waited twice as long while most workers were silent. But as soon as two had come back, it took the other two for dead.

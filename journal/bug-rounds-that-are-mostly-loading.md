@@ -1,6 +1,6 @@
 # Rounds that were nearly all loading grew by only 18% each, and each cost another load
 
-**How it showed.** Drawn seed 1799135824039 needed 149 s of its 180, and 165 s on a busy machine. It runs two jobs with lives of 15 s and links of 12 Mbit/s.
+**How it showed.** [An independent review](independent-review.md) found it, as its finding 29. Drawn seed 1799135824039 needed 149 s of its 180, and 165 s on a busy machine. It runs two jobs with lives of 15 s and links of 12 Mbit/s.
 
 **Cause.** Its workers hand over after every round, and a new one needs 6.7 s to load its partition, which `--compress off` leaves uncompressed. The cost function charges
 every round for all heavy keys, and so gave the first probe round a twelfth of the rows, which took 0.1 s. A round that beats the cost function could grow by only 18%,

@@ -1,6 +1,6 @@
 # If versitygw is killed during four completions of one upload, the job needs another location
 
-**How it showed.** By reading the server's code, after [two deaths had been made harmless](bug-server-killed-in-two-completions.md).
+**How it showed.** By reading the server's code, after [two deaths had been made harmless](bug-server-killed-in-two-completions.md). Who found it was not recorded.
 
 **Cause.** Each completion that is begun adds 46 characters or more to the name of the upload's directory, and a fifth would pass the 255 that a name may have. A completion that is merely slow uses one up for each coordinator that waits 30 s for it.
 

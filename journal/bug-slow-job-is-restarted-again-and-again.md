@@ -1,6 +1,6 @@
 # The rule for starved workers undid the work of a slow job that was moving, where new workers could not help.
 
-**How it showed.** With 25% loss at all four workers of a broadcast, workers were replaced in five runs of eleven. With two workers whose replacements had that loss too, five minutes seldom passed without one.
+**How it showed.** An independent review found it. With 25% loss at all four workers of a broadcast, workers were replaced in five runs of eleven. With two workers whose replacements had that loss too, five minutes seldom passed without one.
 In the detector's own harness, a path between two workers that only trickled cost ten workers in 20 minutes.
 
 **Cause.** [The rule](bug-lossy-worker-stalls-a-program.md) spares a network that is poor everywhere, unless nothing is delivered for 35 s. But on such a network the mesh's next try can fail too,

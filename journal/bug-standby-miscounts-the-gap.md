@@ -1,6 +1,6 @@
 # A standby's takeover counted the time since the log's last entry as 5.5 s, whatever it was
 
-**How it showed.** It was a known limit. The report in the store, and so `lockstep status`, could be short by most of a round.
+**How it showed.** It was a known limit. The report in the store, and so `lockstep status`, could be short by most of a round. Who found it was not recorded.
 
 **Cause.** Only the submitter knew when the run had begun, and a standby's clock may be hours from its own.
 

@@ -1,6 +1,6 @@
 # A worker that was short of CPU could finish its job before it was found
 
-**How it showed.** `a-straggler-short-of-cpu` failed once in five runs, because nobody was replaced.
+**How it showed.** Our own test `a-straggler-short-of-cpu` failed once in five runs, because nobody was replaced.
 
 **Cause.** That run's heartbeats were not recorded. In 22 others the throttled worker's came about a second apart, and each counted for at most 0.8 s. The patience of 12 s therefore
 ran out only 17 to 23 s into a job of about 29 s.

@@ -1,6 +1,6 @@
 # Through the store, a round was saved although a receiver lacked sends that their rank said it had made
 
-**How it showed.** It was found by reading, and the comment of `Abandon` admitted it. A worker abandons its sends, a receiver finishes without them, and the worker dies. Its replacement sends everything, and so tells the plan that nothing is left. If another rank has abandoned too, the totals are not compared. With `--exchange direct` that round is redone. With `--exchange store` the job succeeded without those batches. The join was not affected, as its planner checks the same of its results.
+**How it showed.** It was found by reading, and the comment of `Abandon` admitted it. A worker abandons its sends, a receiver finishes without them, and the worker dies. Its replacement sends everything, and so tells the plan that nothing is left. If another rank has abandoned too, the totals are not compared. With `--exchange direct` that round is redone. With `--exchange store` the job succeeded without those batches. The join was not affected, as its planner checks the same of its results. Who found it was not recorded.
 
 **Cause.** Through the store, an abandoned stream looked like an empty one, so no checkpoint named its sender.
 

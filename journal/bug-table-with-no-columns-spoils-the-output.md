@@ -1,6 +1,6 @@
 # One rank's empty data frame made a Python program's whole output unreadable for DuckDB
 
-**How it showed.** A rank with no records wrote `pandas.DataFrame([])`. The job committed, and DuckDB raised on `out/*.parquet`.
+**How it showed.** A rank with no records wrote `pandas.DataFrame([])`. The job committed, and DuckDB raised on `out/*.parquet`. Who found it was not recorded.
 
 **Cause.** That frame has no columns, and DuckDB refuses a Parquet file that has none.
 

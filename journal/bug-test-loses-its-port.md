@@ -1,6 +1,6 @@
 # A test failed now and then because another process took the port that it had chosen
 
-**How it showed.** On a busy machine, the lab host of `TestIdleConnectionsCannotLockALabHostOut` ended with "address already in use". Another job's rendezvous had the port.
+**How it showed.** On a busy machine, the lab host of our own test `TestIdleConnectionsCannotLockALabHostOut` ended with "address already in use". Another job's rendezvous had the port.
 
 **Cause.** The tests of the command and of Lambda found a free port, closed it, and only then started what would listen there.
 

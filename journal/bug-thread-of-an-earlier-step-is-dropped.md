@@ -1,6 +1,6 @@
 # The work of a Python thread that an earlier step had left to run was lost with its worker, with status 0
 
-**How it showed.** A step started a thread that was no daemon and would make a file in the next round. The worker died in that round, and the job committed without the file.
+**How it showed.** A step started a thread that was no daemon and would make a file in the next round. The worker died in that round, and the job committed without the file. Who found it was not recorded.
 
 **Cause.** The step that began the thread was saved, so it did not run again, and nothing recorded that the thread had not ended.
 

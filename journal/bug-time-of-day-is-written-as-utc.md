@@ -1,6 +1,6 @@
 # With pyarrow 21, a time of day that a Python step wrote was read back as one in UTC
 
-**How it showed.** Under the oldest pyarrow that the package allowed, DuckDB read `00:00:01` from an output as `00:00:01+00`.
+**How it showed.** Under the oldest pyarrow that the package allowed, DuckDB read `00:00:01` from an output as `00:00:01+00`. Who found it was not recorded.
 
 **Cause.** That version marks every time of day in a Parquet file as adjusted to UTC, and has no option against it. Version 22 does not.
 

@@ -1,6 +1,6 @@
 # In a large job, workers that lost half of their packets were kept for minutes.
 
-**How it showed.** Twenty workers of 1,000 on the grid began to lose half of their packets. They were replaced only after 132 s, in a job that otherwise takes about half a minute. Its output was exact.
+**How it showed.** Twenty workers of 1,000 on the grid began to lose half of their packets. They were replaced only after 132 s, in a job that otherwise takes about half a minute. Its output was exact. Who found it was not recorded.
 
 **Cause.** We have it from reading the rules, not from a trace. Every byte that the job moves comes off every worker's lag, and 64 KiB a second keep a lag at zero, however many workers there are.
 Twenty lossy workers have over a thousand links, and what those trickle adds up to more than that. So no lag grows, and no probes are asked for.

@@ -1,6 +1,6 @@
 # With `--compress off` on a slow link, workers with short lives did little but load their partitions
 
-**How it showed.** Drawn seed 1799135824039 needed about 150 s of its 180, even after [its rounds grew faster](bug-rounds-that-are-mostly-loading.md). It runs two jobs with lives of 15 s and links of 12 Mbit/s.
+**How it showed.** In our own fault tests, drawn seed 1799135824039 needed about 150 s of its 180, even after [its rounds grew faster](bug-rounds-that-are-mostly-loading.md). It runs two jobs with lives of 15 s and links of 12 Mbit/s.
 
 **Cause.** A partition was saved as its frames had come, so the flag for rows between workers also left the checkpoint uncompressed. Loading it took 6.7 s.
 That left too little life for a second round, so all workers handed over after each round, and their successors loaded it again.

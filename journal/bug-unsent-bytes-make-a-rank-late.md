@@ -1,6 +1,6 @@
 # A rank that was nearly done left its rows, because bytes that waited for their part to fill counted as a slow upload.
 
-**How it showed.** On an overloaded machine, `workers-killed-at-every-event-in-one-round-by-default` failed now and then: a rank that no fault had hit left its rows as late.
+**How it showed.** On an overloaded machine, our own test `workers-killed-at-every-event-in-one-round-by-default` failed now and then: a rank that no fault had hit left its rows as late.
 In a trace, one had matched 60% of its rows and needed about 1.3 s more, where 2.5 s would have been allowed. It reckoned with over 4 s.
 
 **Cause.** A rank took half of its work to be sending, and measured that by the part of its file that had been sent. But nothing is sent until a part is full.

@@ -1,6 +1,6 @@
 # `verify --rows-only` called another engine's right output wrong if it had a column of geometries
 
-**How it showed.** DuckDB's join of a `GEOMETRY` column, written through Arrow, got status 1: the column was "said to hold geoarrow.wkb, which it does in no input".
+**How it showed.** DuckDB's join of a `GEOMETRY` column, written through Arrow, got status 1: the column was "said to hold geoarrow.wkb, which it does in no input". Who found it was not recorded.
 
 **Cause.** The new check of meanings wanted each Arrow extension of the output in an input's Arrow schema, letter for letter. An engine may make one from a Parquet type, add its own, or spell its metadata anew.
 

@@ -1,6 +1,6 @@
 # `verify --workers` lost its workers to a page that none could hold.
 
-**How it showed.** It was tried on the table of [the long list](bug-long-list-kills-workers.md). Eleven workers of 256 MiB were killed, and the check blamed their ending.
+**How it showed.** It was tried on the table of [the long list](bug-long-list-kills-workers.md). Eleven workers of 256 MiB were killed, and the check blamed their ending. Who found it was not recorded.
 
 **Cause.** `verify` decodes a page whole, and keeps sums for a whole row group, without looking at their size.
 

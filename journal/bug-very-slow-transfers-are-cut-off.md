@@ -1,6 +1,6 @@
 # Transfers fail if each gets only about a kilobyte a second
 
-**How it showed.** On a fake clock, seven whole objects that shared 64 kbit/s failed with "the store stopped answering". [Five succeed](bug-hedges-starve-a-slow-link.md).
+**How it showed.** On a fake clock, seven whole objects that shared 64 kbit/s failed with "the store stopped answering". [Five succeed](bug-hedges-starve-a-slow-link.md). Who found it was not recorded.
 
 **Cause.** A try that moves less than 32 KiB in 30 s is cut off as silent, and a call does not wait for the others to leave the link to it.
 
