@@ -346,6 +346,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [python-version-is-not-checked](bug-python-version-is-not-checked.md): `lockstep deploy` packed a function for any `--python-version`.
 - [queued-data-starves-the-control-connection](bug-queued-data-starves-the-control-connection.md): On links of 350 kbit/s or less, healthy workers were replaced as "stopped answering", and some still are as "cut off".
 - [quota-asked-of-one-host](bug-quota-asked-of-one-host.md): A replacement waited for a place on its own lab host while another host had one.
+- [queue-is-not-found](bug-queue-is-not-found.md): A lost Python thread's tasks were dropped, with status 0, if its queue was in a `defaultdict`.
 - [record-that-minio-cannot-return](bug-record-that-minio-cannot-return.md): A `_SUCCESS`, claim or log entry that MinIO finds damaged is taken for an outage.
 - [redeploy-in-mid-job](bug-redeploy-in-mid-job.md): After a deployment in mid-job, a replacement ran the new code beside the old workers.
 - [redo-forgotten-in-a-takeover](bug-redo-forgotten-in-a-takeover.md): A new coordinator dropped a worker's call for a redo, and the job stood still.

@@ -22,6 +22,8 @@ It does so only if it has never gone back that far, which the coordinator reads 
 **Review.** The search asked every object for its `__dict__`, and called that one's `copy`. So it made what a lazy proxy stood for, and a job without any fault failed if a global was a dictionary with attributes, its own `copy` and a key `items`.
 It now passes over an object whose class has a `__getattr__` or a `__dict__` of its own making. `test_the_search_for_a_queue_runs_none_of_the_code_of_the_objects_that_it_meets`.
 
+An independent tester then found that it missed [a queue in a `defaultdict`, and in other common holders](bug-queue-is-not-found.md).
+
 **Cost.** Two small objects for a rank with such a thread. A job whose lost thread was only sent `"stop"` runs its rounds twice, which counts against `--max-cost`.
 
 **Tries that failed.** We did not go back for a heartbeat, taken to be any loop `while not stop.wait(seconds):` that made no choice and named only libraries, paths and plain values. But a step can hand over work through a file, or by changing a global. A thread that mirrored a file was lost, and the job committed with a stale copy. `test_a_job_goes_back_for_a_thread_that_does_more_than_tick_between_its_waits`.
@@ -31,4 +33,4 @@ We first went back for a task on a queue as often as it happened. An exact job f
 **Open.** Of any other thread nothing shows whether it had work left: one that polls a list does nothing, or must not be lost, depending on what later steps put there. So the job goes back, and fails if no worker lasts from that round to the thread's end. `background-thread-outlives-every-worker.py` in `test/known` shows it. To wait for the thread in every step would fail those jobs even without a fault.
 
 If a queue's thread is lost after the job has gone back that far, for whatever reason, its tasks are never done, with status 0. `thread-on-a-queue-is-lost.py` shows it. A job whose `"stop"` does nothing and one whose `"stop"` makes the consumer write a last file look the same to every Python but the lost one.
-Where no worker lasts, to commit is wrong for the second, and to fail is wrong for the first. Nor does the job go back for a queue that is no `queue.Queue`, or that a short search from the globals does not find: it looks three levels deep, and at 10,000 values on each.
+Where no worker lasts, to commit is wrong for the second, and to fail is wrong for the first. Nor does the job go back for a queue that is no `queue.Queue`, or that a short search from the globals does not find: it looks three levels deep, and on each at 10,000 attributes and 10,000 items, the first 1,000 of each container. Queues under keys other than strings, integers, enums and tuples of those count as one.

@@ -703,6 +703,31 @@ def step(r):
     assert pathlib.Path("ran-0").read_text() == "12334234"
 
 
+@pytest.mark.parametrize(
+    "box, tasks",
+    [
+        ("collections.defaultdict(queue.Queue)", "box['a']"),
+        ("collections.namedtuple('Box', 'tasks')(queue.Queue())", "box.tasks"),
+        ("dataclasses.make_dataclass('Box', ['tasks'], slots=True)(queue.Queue())", "box.tasks"),
+        ("{('a', enum.Enum('Kind', 'A').A): queue.Queue()}", "[*box.values()][0]"),
+        ("{HERE: queue.Queue()}", "box[HERE]"),
+        ("[[[]] * 1000] * 11 + [[queue.Queue()]]", "box[11][0]"),
+    ],
+)
+def test_a_lost_thread_s_queue_is_found_in_any_common_holder_and_behind_data(run, box, tasks):
+    program = f"""
+import collections, dataclasses, enum
+box = {box}
+def step(r):
+    if r.number == 1: start({tasks})
+    if r.number == 2 and first(r, 0): os._exit(9)
+    if r.number == 2: {tasks}.put("own")
+    return r.number < 2
+"""
+    run(CONSUMER + program, workers=1)
+    assert os.path.exists("own")
+
+
 def test_a_job_goes_further_back_for_a_queue_s_thread_that_going_back_has_lost(run):
     program = """
 def step(r):

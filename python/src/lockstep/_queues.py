@@ -7,7 +7,9 @@ Such a thread is lost with its worker, and the new Python's queue then has nobod
 import contextlib
 import itertools
 import sys
-from collections.abc import Iterator
+from collections import deque
+from collections.abc import Callable, Iterator
+from enum import Enum
 from types import GetSetDescriptorType, MemberDescriptorType, ModuleType
 from typing import Any
 
@@ -15,6 +17,8 @@ from lockstep._reach import travels
 
 # The search is short, since a global may hold all of a rank's data.
 DEEPEST, MOST_MEMBERS, MOST_VALUES, LONGEST_KEY = 3, 1000, 10_000, 100
+
+Members = list[tuple[Any, Any]]
 
 
 class Queues:
@@ -31,50 +35,77 @@ class Queues:
     def end(self, served: list[object], at_work: bool) -> list[str]:
         """Returns the names that are yet to be saved, and that of a queue which has lost its thread and holds a task."""
         earlier, self._served = self._served, set(map(id, served))
-        found = dict(_find()) if self._lost or self._served - earlier else {}
-        names = {name for name, tasks in found.items() if id(tasks) in self._served}
+        found = list(_find()) if self._lost or self._served - earlier else []
+        names = {name for name, tasks in found if id(tasks) in self._served}
         self._lost = (self._lost or set()) - names
         # A thread that is at work may be the new one, with tasks yet to take.
-        unserved = [name for name in self._lost if not at_work and name in found and not found[name].empty()]
+        unserved = [name for name, tasks in found if not at_work and name in self._lost and not tasks.empty()]
         return [" ".join(sorted(names - self._saved)), min(unserved, default="")]
 
 
 def _find() -> Iterator[tuple[str, Any]]:
     """Yields the queues near the globals of the job's modules, under names that have no spaces."""
     # To import it would hide a module of the job's with that name.
-    kind: Any = _members(sys.modules.get("queue")).get("Queue")
+    kind: Any = dict(_attributes(sys.modules.get("queue"))).get("Queue")
     level: list[tuple[str, Any]] = [
         (name, module)
         for name, module in sys.modules.copy().items()
         if type(module) is ModuleType and travels(vars(module)) and name.partition(".")[0] != "lockstep"
     ]
     for _ in range(DEEPEST if isinstance(kind, type) else 0):
-        below = ((name, key, value) for name, holder in level for key, value in _members(holder).items())
-        level = [
-            (f"{name}.{key}", value)
-            for name, key, value in itertools.islice(below, MOST_VALUES)
-            if _is_a_name(key) and not issubclass(type(value), ModuleType)
-        ]
+        level.sort(key=lambda named: _length(named[1]))  # Data comes last, so that it does not use the search up.
+        level = [*_below(level, _attributes), *_below(level, _items)]
         yield from ((ascii(name).replace(" ", "_"), value) for name, value in level if issubclass(type(value), kind))
 
 
-def _is_a_name(key: object) -> bool:
-    if type(key) is int:
-        return key.bit_length() <= LONGEST_KEY
-    return type(key) is str and len(key) <= LONGEST_KEY and not key.startswith("__")
+def _below(level: list[tuple[str, Any]], members: Callable[[Any], Members]) -> Iterator[tuple[str, Any]]:
+    below = ((name, key, value) for name, holder in level for key, value in members(holder))
+    for name, key, value in itertools.islice(below, MOST_VALUES):
+        if not (text := _name(key)).startswith("__") and not issubclass(type(value), ModuleType):
+            yield f"{name}.{text}", value
 
 
-def _members(value: Any) -> dict[Any, Any]:
+def _name(key: Any, nested: bool = False) -> str:
+    """Returns a name that is the same in every Python. The keys that have none share one."""
+    if issubclass(type(key), Enum):
+        key = dict(_attributes(key)).get("_name_")
+    if issubclass(type(key), tuple) and not nested:
+        return ",".join(_name(part, True) for part in itertools.islice(tuple.__iter__(key), LONGEST_KEY))[:LONGEST_KEY]
+    if type(key) is int and key.bit_length() <= LONGEST_KEY:
+        return str(key)
+    return key[:LONGEST_KEY] if type(key) is str else "?"
+
+
+def _container(value: Any) -> Any:
+    """Returns the built-in type whose methods read the items, since those of a subclass may run any code."""
+    return next((kind for kind in (dict, list, tuple, deque) if issubclass(type(value), kind)), None)
+
+
+def _length(value: Any) -> int:
+    return int(kind.__len__(value)) if (kind := _container(value)) else 0
+
+
+def _items(value: Any) -> Members:
     """Returns a copy, since other threads may change them."""
+    with contextlib.suppress(RuntimeError):
+        if kind := _container(value):
+            return list(itertools.islice(dict.items(value) if kind is dict else enumerate(kind.__iter__(value)), MOST_MEMBERS))
+    return []
+
+
+def _attributes(value: Any) -> Members:
+    found: Members = []
     with contextlib.suppress(Exception):
         if issubclass(type(value), type) and not travels(vars(sys.modules[value.__module__])):
-            return {}  # The methods of the libraries' classes would use the search up.
-        if type(value) is list or type(value) is tuple:
-            return dict(enumerate(value[:MOST_MEMBERS]))
-        if type(value) is dict or not _may_be_a_proxy(type(value)):
-            members = value if type(value) is dict else object.__getattribute__(value, "__dict__")
-            return dict(members) if len(members) <= MOST_MEMBERS else {}
-    return {}
+            return []  # The methods of the libraries' classes would use the search up.
+        for space in map(vars, type(value).__mro__):
+            for name, slot in space.items() if "__slots__" in space else ():
+                with contextlib.suppress(AttributeError):
+                    found += [(name, slot.__get__(value))] if type(slot) is MemberDescriptorType else []
+        if not _may_be_a_proxy(type(value)):
+            space = object.__getattribute__(value, "__dict__")
+            found += itertools.islice(dict.items(space) if issubclass(type(space), dict) else space.items(), MOST_VALUES)
+    return found
 
 
 def _may_be_a_proxy(kind: type) -> bool:

@@ -1,0 +1,12 @@
+# A lost Python thread's tasks were dropped, with status 0, if its queue was in a `defaultdict`
+
+**How it showed.** An independent tester started a consumer in step 1, killed the worker in round 2, and put a task on the queue in step 3. The job should [go back](bug-thread-of-an-earlier-step-is-dropped.md), but committed without the task.
+So it did for an `OrderedDict`, a named tuple, a class with slots, a tuple or an enum as the key, a module with over 1,000 globals, and an attribute that came after ten lists of 1,000 numbers.
+
+**Cause.** So as to run none of the program's code, the search for the queue read only a plain `dict`, `list` or `tuple`, and no slots. Data used up its one allowance of 10,000 values.
+
+**Fix.** It reads a subclass with the methods of its built-in type, and slots with their descriptors. Any key gives a name. Attributes and items each have an allowance, and small containers come first.
+
+**Test.** `test_a_lost_thread_s_queue_is_found_in_any_common_holder_and_behind_data`.
+
+**Cost.** The search looks at up to twice as many values. It runs only in a job that has a thread waiting on a queue.
