@@ -174,6 +174,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [default-codec-makes-another-job](bug-default-codec-makes-another-job.md): A join that names a default is another job than one that leaves it out.
 - [deliver-drops-messages](bug-deliver-drops-messages.md): Python's deliver dropped messages whose ranks were Arrow scalars.
 - [deliver_to_other_ranks_hangs](bug-deliver_to_other_ranks_hangs.md): A rank waited until the round timed out for a stream that a replacement would never send.
+- [delta-log-from-another-variable](bug-delta-log-from-another-variable.md): With `ENDPOINT` or `ENDPOINT_URL` set, Python could join an old version of a Delta table, with status 0.
 - [delta-log-is-read-without-the-credentials-file](bug-delta-log-is-read-without-the-credentials-file.md): A Delta table on another S3 server than AWS's is loaded without the keys in the credentials file.
 - [delta-log-that-cannot-be-listed-or-read](bug-delta-log-that-cannot-be-listed-or-read.md): On S3, a partition of a Delta table is joined with its dead files if its log may be neither listed nor read.
 - [delta-log-that-cannot-be-listed](bug-delta-log-that-cannot-be-listed.md): A Delta table whose log could not be listed was joined as plain files, with its dead ones.

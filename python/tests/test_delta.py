@@ -94,7 +94,9 @@ def test_on_s3(joins_as, start_s3):
     joins_as("s3://test/t/", ROWS)
 
 
-@pytest.mark.parametrize("variable", ["AWS_ENDPOINT", "AWS_ENDPOINT_URL", "AWS_ENDPOINT_URL_S3"])
+@pytest.mark.parametrize(
+    "variable", ["AWS_ENDPOINT", "AWS_ENDPOINT_URL", "AWS_ENDPOINT_URL_S3", "ENDPOINT", "ENDPOINT_URL", "endpoint"]
+)
 def test_the_log_is_not_read_from_a_server_that_the_command_ignores(start_s3, monkeypatch, variable):
     servers = []
     for versions in 1, 2:

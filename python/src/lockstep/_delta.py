@@ -22,8 +22,8 @@ KNOWN_READER_FEATURES = {
     "variantType",
 }
 LATEST_READER_VERSION = 3
-# deltalake obeys these also where the command does not.
-SERVER_VARIABLES = "AWS_ENDPOINT", "AWS_ENDPOINT_URL", "AWS_ENDPOINT_URL_S3"
+# deltalake obeys these also where the command does not, and in small letters too.
+SERVER_VARIABLES = "AWS_ENDPOINT", "AWS_ENDPOINT_URL", "AWS_ENDPOINT_URL_S3", "ENDPOINT", "ENDPOINT_URL"
 
 
 def load(url: str) -> DeltaTable:
@@ -39,7 +39,7 @@ def _options(url: str) -> dict[str, str] | None:
     if server := _storage.endpoint():
         return {"AWS_ENDPOINT_URL": server, "AWS_ENDPOINT_URL_S3": server, "AWS_ALLOW_HTTP": "true"}
     # Only those that are set are replaced, since some make deltalake ignore the credentials file.
-    ignored = [name for name in SERVER_VARIABLES if name in os.environ]
+    ignored = [name for name in os.environ if name.upper() in SERVER_VARIABLES]
     return dict.fromkeys(ignored, _storage.amazon(url)) if ignored else None
 
 
