@@ -146,7 +146,7 @@ type Plan struct {
 	// MaxRows is the job's MaxRows, unless that is set.
 	MaxRows int64
 	// Notes go into the job's report, as JSON. Saved.Plan has a copy of each, with the types and values that it
-	// was given, whichever coordinator plans. What the notes share with each other stays shared. As in any copy, a pointer in them
+	// was given, whichever coordinator plans. What the copies share with each other stays shared. As in any copy, a pointer in them
 	// equals none outside them, except for the commonest errors of the standard library, such as io.EOF and os.ErrNotExist.
 	// The log has nothing that lies beyond a slice's length, so a slice may have less capacity after a takeover, a
 	// resume or a rollback. So may one in a note that has over 16 MiB of spare capacity.
@@ -161,6 +161,9 @@ type Plan struct {
 	// itself, not a copy. After a takeover, a resume or a rollback the part is lost, though it is not nil, and a plan that
 	// uses it fails the job, by a panic from which it must not recover. Where the part is a number, a flag, a time or an array
 	// of them, or the note's own MarshalJSON needs it, the whole note may be lost, and can then only be passed on.
+	//
+	// A note with an error that is a pointer is also given itself. No other note decides that. So a note that is given
+	// itself shares nothing with those that are copied, whichever coordinator plans.
 	Notes map[string]any
 	// ReplaceSlow has a worker replaced if it moves far fewer bytes than the others do, while
 	// most ranks wait for it or it has a transfer with the store. One that is waited for is spared while it

@@ -128,6 +128,7 @@ Each says what was true when it was written. [docs/](../docs) says what is true 
 An entry for each bug that was found after b816a44, most of them by an independent review. Those still open are among the [known issues](../README.md#known-issues).
 
 - [a-fault-came-after-the-job](bug-a-fault-came-after-the-job.md): A test of the collectives failed on a busy machine, because one of its faults had not been injected.
+- [a-note-changes-another](bug-a-note-changes-another.md): One note of a plan decided whether another was copied, and whether others stayed together.
 - [abandoners-grow-with-ranks-squared](bug-abandoners-grow-with-ranks-squared.md): An entry of the log grew with the square of the ranks, if many of them left their rows.
 - [abandonment-hides-a-step-that-is-not-deterministic](bug-abandonment-hides-a-step-that-is-not-deterministic.md): A rank that abandoned its sends hid that a step was not deterministic.
 - [absurd-repeats-panic](bug-absurd-repeats-panic.md): An absurd `bench --repeats` failed with a step's panic, where it should be refused.

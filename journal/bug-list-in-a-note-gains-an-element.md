@@ -13,7 +13,7 @@ Notes that share memory are also logged together, in one walk. A slice keeps its
 **Test.** `TestNotesKeepTheirShapeWhereverTheirPointersLead` draws 200 graphs and compares their shapes, without a fault and after two takeovers. It also passed once with 15,000.
 The others are beside it in `overlaps_test.go`, such as `TestTheLibrarysTypesThatPointIntoThemselvesWorkInANote`.
 
-**Cost.** A note in `exact_notes` may begin with its blocks, and is then read twice. An earlier release gets such a note as JSON has it. The new field `joint_notes` has the notes that share memory a second time.
+**Cost.** A note in `exact_notes` may begin with its blocks, and is then read twice. An earlier release gets such a note as JSON has it. The new field `note_groups` has the notes that share memory a second time.
 A note whose references overlap is as JSON has it in a build that has changed where they lie, even if its JSON is the same.
 
 **Tries that failed.** To hand the next plan its notes themselves, always, is plainer and passed the tests. But a plan that fills one map anew for each round would then see
@@ -25,7 +25,7 @@ other values without a fault than with one, and the copy after a takeover would 
   The coordinator that planned now keeps a copy with the spare capacity, outside the log: `TestWithoutAFaultASliceKeepsItsCapacityAndWhatLiesThere`, `TestWhatLiesBeyondASlicesLengthDoesNotReachTheLog`.
 - The joint walk met the notes in a map's order and had one note's room for all. A map beside a lock was lost if another note that hid it came first, which failed a job that had been exact at ce8a612.
   Now a part that one note shows is written as shown wherever it is met, and each note has its own room: `TestANoteLosesNothingBySharingWithAnother`.
-- Where the joint walk was whole and one note's own was not, that note was given itself and its partner as a copy. Now both are given themselves. The test is the same.
+- Where the joint walk was whole and one note's own was not, that note was given itself and its partner as a copy. Both were then given themselves, which [was worse and is undone](bug-a-note-changes-another.md).
 - In a build with wider unexported fields, a pointer's old offset could fit another field, which it overwrote. The log now has each element's size: `TestABuildWithWiderFieldsPutsNoValueInAnothersPlace`.
 - To look at spare capacity that is not mapped ended the coordinator: `TestASliceWhoseSpareCapacityCannotBeReadIsKept`.
 

@@ -31,6 +31,16 @@ func TestGapAPointerBeyondASlicesLengthLeadsToTheOriginal(t *testing.T) {
 }
 
 // This known issue is expected to fail.
+func TestGapANoteThatIsCopiedSharesNothingWithOneThatIsGivenItself(t *testing.T) {
+	n := new(1)
+	for _, notes := range bothWays(t, map[string]any{"n": n, "failed": pair[any]{n, ErrLostNote}}) {
+		if notes["n"] == notes["failed"].(pair[any]).A {
+			t.Error("this gap has closed, so take it off the known issues")
+		}
+	}
+}
+
+// This known issue is expected to fail.
 func TestGapAPlanThatRecoversFromALostPartGoesOn(t *testing.T) {
 	note := takenOver(t, account{"secret"})
 	err := WatchNotes(func() error {

@@ -69,7 +69,7 @@ func isLock(t reflect.Type) bool {
 
 // tryLocks takes a struct's locks if it may. Unless it holds them all, another goroutine
 // may be changing the struct's fields, and to read a map then is fatal.
-func tryLocks(v reflect.Value, may bool) (held []sync.Locker, all bool) {
+func (w *noteWriter) tryLocks(v reflect.Value, may bool) (held []sync.Locker, all bool) {
 	for i := range v.NumField() {
 		lock, t := fieldOf(v, i).Addr(), v.Field(i).Type()
 		if t.Kind() == reflect.Pointer {
@@ -78,10 +78,16 @@ func tryLocks(v reflect.Value, may bool) (held []sync.Locker, all bool) {
 		if t.PkgPath() != "sync" {
 			continue
 		}
-		if !may || !isLock(t) || lock.IsNil() || !lock.Interface().(interface{ TryLock() bool }).TryLock() {
+		if !may || !isLock(t) || lock.IsNil() {
 			return held, false
 		}
-		held = append(held, lock.Interface().(sync.Locker))
+		switch locker := lock.Interface().(sync.Locker); {
+		case w.locks[locker]:
+		case locker.(interface{ TryLock() bool }).TryLock():
+			held = append(held, locker)
+		default:
+			return held, false
+		}
 	}
 	return held, true
 }
@@ -110,6 +116,10 @@ type noteWriter struct {
 	// losses counts the parts that a copy lacks, and hasAddress is set if one must be itself.
 	losses     int
 	hasAddress bool
+	// full is set if a part was lost for lack of room or depth.
+	full bool
+	// locks has those that a walk through several notes holds. Each is free for the walk of another of these notes.
+	locks map[sync.Locker]bool
 	// shares is set if two references lead to one part.
 	shares bool
 	// spare has what lies beyond the length of each slice whose capacity is kept, and spareBytes is how much of that has been looked at.
@@ -210,6 +220,10 @@ func (w *noteWriter) write(v reflect.Value) error {
 	if isReference(kind) && !w.mayFollow(v) {
 		return w.writeLost(v, ref.len)
 	}
+	if isReference(kind) && !w.hasRoom(v) {
+		w.full = true
+		return w.writeLost(v, ref.len)
+	}
 	size, followed, outer := len(w.data), len(w.followed), w.place
 	if ref.to != 0 {
 		w.seen[ref], w.followed = uint64(followed), append(w.followed, ref)
@@ -291,22 +305,29 @@ func isReference(kind reflect.Kind) bool {
 }
 
 func (w *noteWriter) mayFollow(v reflect.Value) bool {
-	size := 0
 	switch kind := v.Kind(); {
 	case isLost(v), isOneOf(kind, reflect.Func, reflect.Chan, reflect.UnsafePointer):
 		return false
 	case kind == reflect.Pointer && isLock(v.Type().Elem()):
 		return !w.secret
-	case w.guarded, w.secret, w.depth > mostDepth, isOfTheRuntime(v.Type()):
+	case w.guarded, w.secret, isOfTheRuntime(v.Type()):
 		return false
-	case kind == reflect.Pointer && (isOfTheRuntime(v.Type().Elem()) || isOfThisProcess(v.Type().Elem())):
-		return false
+	default:
+		return kind != reflect.Pointer || !isOfTheRuntime(v.Type().Elem()) && !isOfThisProcess(v.Type().Elem())
+	}
+}
+
+func (w *noteWriter) hasRoom(v reflect.Value) bool {
+	size := 0
+	switch kind := v.Kind(); {
+	case kind == reflect.Pointer && isLock(v.Type().Elem()):
+		return true
 	case kind == reflect.Pointer:
 		size = int(v.Type().Elem().Size())
 	case kind != reflect.Interface:
 		size = v.Len()
 	}
-	return !w.hidden || w.hiddenBytes+size < mostHidden
+	return w.depth <= mostDepth && (!w.hidden || w.hiddenBytes+size < mostHidden)
 }
 
 // writeLost writes what can be known of a reference without following it.
@@ -343,6 +364,7 @@ func (w *noteWriter) writeElements(v reflect.Value) error {
 			return err
 		}
 		if w.hiddenBytes > 2*mostHidden { // Its elements are far larger than its length suggested.
+			w.full = true
 			return errNotData
 		}
 	}
@@ -362,9 +384,13 @@ func (w *noteWriter) writeStruct(v reflect.Value) error {
 		return err
 	}
 	// A hidden struct may be a library's, whose locks need not guard all that its goroutines change.
-	held, all := tryLocks(v, w.original && !w.hidden)
+	held, all := w.tryLocks(v, w.original && !w.hidden)
 	for _, lock := range held {
 		defer lock.Unlock()
+		if w.locks != nil {
+			w.locks[lock] = true
+			defer delete(w.locks, lock)
+		}
 	}
 	outer, locked, opaque := w.place, !all || isOfTheRuntime(v.Type()), marshalsItself(v.Type())
 	for i := range v.NumField() {

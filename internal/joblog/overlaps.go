@@ -6,6 +6,7 @@ import (
 	"reflect"
 	"runtime/debug"
 	"slices"
+	"sync"
 	"unsafe"
 )
 
@@ -192,32 +193,44 @@ func (r *noteReader) readBlocks() {
 	}
 }
 
-// sharers returns the notes that share memory with another, given the walk of each.
-func sharers(notes map[string]any, walks map[string]*noteWriter) map[string]any {
+// groupsOf divides the walks of notes into the smallest groups that share no memory with each other.
+func groupsOf(walks map[string]*noteWriter) (groups []map[string]*noteWriter) {
 	var all []reference
 	var owners []string
 	for name, w := range walks {
 		for _, ref := range w.followed {
-			if ref.Kind() == reflect.Map {
+			if ref.len = ref.cap; ref.Kind() == reflect.Map {
 				ref = reference{reflect.TypeFor[*byte](), ref.to, 1, 1}
 			}
 			all, owners = append(all, ref), append(owners, name)
 		}
 	}
-	found := map[string]any{}
+	neighbours := map[string][]string{}
 	for _, block := range blocksOf(all, nil) {
 		for _, v := range block {
 			if first, name := owners[block[0].number], owners[v.number]; name != first {
-				found[first], found[name] = notes[first], notes[name]
+				neighbours[first], neighbours[name] = append(neighbours[first], name), append(neighbours[name], first)
 			}
 		}
 	}
-	return found
+	grouped := map[string]bool{}
+	for name := range walks {
+		group := map[string]*noteWriter{}
+		for next := []string{name}; len(next) > 0; next = next[1:] {
+			if member := next[0]; !grouped[member] {
+				grouped[member], group[member], next = true, walks[member], append(next, neighbours[member]...)
+			}
+		}
+		if len(group) > 0 {
+			groups = append(groups, group)
+		}
+	}
+	return groups
 }
 
 // writerForAll returns a writer that keeps of each note what its own walk has kept.
 func writerForAll(walks map[string]*noteWriter) *noteWriter {
-	all := &noteWriter{shown: map[reference]reflect.Type{}}
+	all := &noteWriter{shown: map[reference]reflect.Type{}, locks: map[sync.Locker]bool{}}
 	for _, w := range walks {
 		all.hiddenBytes, all.spareBytes = all.hiddenBytes-w.hiddenBytes, all.spareBytes-w.spareBytes
 		for ref, holder := range w.shown {

@@ -196,12 +196,12 @@ func TestNotesThatOverlapShareNothingWithTheProgram(t *testing.T) {
 	}
 }
 
-func TestNotesThatShareAreGivenThemselvesIfOneCannotBeCopied(t *testing.T) {
+func TestNotesThatCannotBeCopiedStayTogether(t *testing.T) {
 	n := new(1)
-	ways := bothWays(t, map[string]any{"n": n, "count": beside[pair[any]]{1, pair[any]{n, func() { *n++ }}}})
+	ways := bothWays(t, map[string]any{"failed": pair[any]{n, ErrLostNote}, "count": beside[pair[any]]{1, pair[any]{n, func() { *n++ }}}})
 	for i, notes := range ways {
-		if got := notes["count"].(beside[pair[any]]).part.A; got != notes["n"] || (got == n) != (i == 0) {
-			t.Errorf("way %d gave %v for %v", i, notes, n)
+		if got, other := notes["count"].(beside[pair[any]]).part.A, notes["failed"].(pair[any]).A; got != other || (got == n) != (i == 0) {
+			t.Errorf("way %d gave %p and %p for %p", i, got, other, n)
 		}
 	}
 	for _, notes := range bothWays(t, map[string]any{"n": n, "lost": pair[any]{n, secret[int]{1, 2}}}) {
@@ -290,7 +290,7 @@ func TestWhatLiesBeyondASlicesLengthDoesNotReachTheLog(t *testing.T) {
 		t.Fatal(err)
 	}
 	for name, note := range stored {
-		if strings.Contains(string(note.exact)+string(note.joint), "password") {
+		if bytes.Contains(note.exact, []byte("password")) || note.group != nil && bytes.Contains(note.group.Exact, []byte("password")) {
 			t.Errorf("note %s has it", name)
 		}
 	}
@@ -303,16 +303,16 @@ func TestANoteLosesNothingBySharingWithAnother(t *testing.T) {
 	}
 	for range 20 { // The order of a map is left to chance.
 		shared := &tally{counts: map[int]int{1: 2}}
-		for i, notes := range bothWays(t, map[string]any{"hides": beside[*tally]{1, shared}, "shows": shared}) {
-			got := notes["shows"].(*tally)
+		for _, notes := range bothWays(t, map[string]any{"hides": beside[*tally]{1, shared}, "shows": shared}) {
+			expectKept(t, func() bool { return notes["shows"].(*tally).counts[1] == 2 })
+		}
+		lossy := beside[pair[func()]]{1, pair[func()]{func() {}, func() {}}}
+		for i, notes := range bothWays(t, map[string]any{"hides": beside[*tally]{1, shared}, "shows": pair[any]{shared, lossy}}) {
+			got := notes["shows"].(pair[any]).A.(*tally)
 			expectKept(t, func() bool { return got.counts[1] == 2 })
 			if notes["hides"].(beside[*tally]).part != got {
 				t.Fatalf("the notes came apart in way %d", i)
 			}
-		}
-		lossy := beside[pair[func()]]{1, pair[func()]{func() {}, func() {}}}
-		for _, notes := range bothWays(t, map[string]any{"hides": beside[*tally]{1, shared}, "shows": pair[any]{shared, lossy}}) {
-			expectKept(t, func() bool { return notes["shows"].(pair[any]).A.(*tally).counts[1] == 2 })
 		}
 	}
 	n, large := new(1), strings.Repeat("x", mostHidden*2/3)

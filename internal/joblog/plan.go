@@ -4,8 +4,10 @@ import (
 	"bytes"
 	"encoding/gob"
 	"encoding/json"
+	"maps"
 	"reflect"
 	"runtime/debug"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -43,14 +45,14 @@ func (p *Plan) AsLogged() (*Plan, error) {
 	if err != nil {
 		return nil, err
 	}
-	var joint map[string]any
+	groups := map[*noteGroup]map[string]any{}
 	for name, stored := range given.Notes {
 		note := stored.(storedNote)
-		if note.joint != nil && joint == nil {
-			all, _ := decodeNote(note.joint) // If this build cannot read one of them, each comes on its own.
-			joint, _ = all.(map[string]any)
+		if _, read := groups[note.group]; !read && note.group != nil {
+			all, _ := decodeNote(note.group.Exact) // If this build cannot read one of them, each comes on its own.
+			groups[note.group], _ = all.(map[string]any)
 		}
-		if value, found := joint[name]; found && len(note.given) == 0 && agrees(value, note.plain) {
+		if value, found := groups[note.group][name]; found && len(note.given) == 0 && agrees(value, note.plain) {
 			given.Notes[name] = value
 		} else {
 			given.Notes[name] = note.withType()
@@ -79,17 +81,25 @@ type storedPlan struct {
 	Notes report.Notes `json:"notes,omitempty"`
 	// ExactNotes has each note that JSON would change, as it makes a float64 of an int.
 	ExactNotes map[string][]byte `json:"exact_notes,omitempty"`
-	// JointNotes has the notes that share memory with each other once more, in one walk.
-	JointNotes []byte `json:"joint_notes,omitempty"`
+	// NoteGroups has the notes that share memory with each other once more.
+	NoteGroups []noteGroup `json:"note_groups,omitempty"`
 	// TypedNotes are the gobs that an earlier release wrote instead. A program with a Version resumes that release's jobs.
 	TypedNotes map[string][]byte `json:"typed_notes,omitempty"`
+}
+
+// noteGroup is one walk through notes that share memory.
+type noteGroup struct {
+	// Names are escaped and sorted.
+	Names []string `json:"names"`
+	Exact []byte   `json:"exact"`
 }
 
 // storedNote is a note as the log keeps it. It gets its type only for the program that
 // wrote it: whoever else reads a log must not make values of the types that it names.
 type storedNote struct {
-	plain               any
-	exact, typed, joint []byte
+	plain        any
+	exact, typed []byte
+	group        *noteGroup
 	// given holds the program's own value if no copy of it can be whole, or a copy with
 	// more of its slices than the log has. Only one plan gets it, since that may change it.
 	given chan any
@@ -97,49 +107,57 @@ type storedNote struct {
 	walk *noteWriter
 }
 
+// storeNotes lets each note decide alone whether the next plan gets a copy of it or the note itself. No copy
+// can share memory with an original, so these two kinds are grouped apart, and in the log as well.
 func storeNotes(notes map[string]any) (map[string]storedNote, error) {
-	stored, walks := map[string]storedNote{}, map[string]*noteWriter{}
+	stored, copies, originals := map[string]storedNote{}, map[string]*noteWriter{}, map[string]*noteWriter{}
 	for name, value := range notes {
 		n, err := storeNote(value)
-		if err != nil {
+		switch {
+		case err != nil:
 			return nil, err
+		case n.walk == nil:
+		case n.given == nil:
+			copies[name] = n.walk
+		case n.exact[0] != partLost && !n.walk.full: // Any other would take parts of its group with it.
+			originals[name] = n.walk
 		}
-		if n.walk != nil {
-			walks[name], n.walk = n.walk, nil
-		}
+		n.walk = nil
 		stored[name] = n
 	}
-	if sharing := sharers(notes, walks); len(sharing) > 0 {
-		joint, whole := writerForAll(walks).encode(sharing)
-		for name := range sharing {
-			whole = whole && stored[name].given == nil
-		}
-		for name, value := range sharing {
-			n := stored[name]
-			if joint[0] != partLost {
-				n.joint = joint
-			}
-			if !whole {
-				n.give(value)
-			}
-			stored[name] = n
+	for _, walks := range append(groupsOf(copies), groupsOf(originals)...) {
+		storeGroup(stored, notes, walks)
+	}
+	return stored, nil
+}
+
+// storeGroup adds to the stored notes of one group what they share, and their spare capacity.
+func storeGroup(stored map[string]storedNote, notes map[string]any, walks map[string]*noteWriter) {
+	values, group, areCopies, hasSpare := map[string]any{}, new(noteGroup), false, false
+	for _, name := range slices.Sorted(maps.Keys(walks)) {
+		values[name], group.Names = notes[name], append(group.Names, wire.Escape(name))
+		areCopies, hasSpare = stored[name].given == nil, hasSpare || walks[name].spareBytes > 0
+	}
+	if len(walks) > 1 {
+		if exact, whole := writerForAll(walks).encode(values); whole || !areCopies && exact[0] != partLost {
+			group.Exact = exact
 		}
 	}
 	// The log has nothing that lies beyond a slice's length, but this process can keep it for the next plan.
-	copied, hasSpare := map[string]any{}, false
-	for name, w := range walks {
-		if stored[name].given == nil {
-			copied[name], hasSpare = notes[name], hasSpare || w.spareBytes > 0
-		}
+	var withSpare map[string]any
+	if areCopies && hasSpare {
+		withSpare = copyWithSpare(values, walks)
 	}
-	if hasSpare {
-		for name, value := range copyWithSpare(copied, walks) {
-			n := stored[name]
-			n.give(value)
-			stored[name] = n
+	for name := range walks {
+		n := stored[name]
+		if group.Exact != nil {
+			n.group = group
 		}
+		if withSpare != nil {
+			n.give(withSpare[name])
+		}
+		stored[name] = n
 	}
-	return stored, nil
 }
 
 func storeNote(value any) (n storedNote, err error) {
@@ -147,7 +165,7 @@ func storeNote(value any) (n storedNote, err error) {
 		return n, nil
 	}
 	if n, ok := lostNote(value); ok {
-		n.joint = nil // That was its last plan's.
+		n.group = nil // That was its last plan's.
 		return n, nil
 	}
 	if n.plain, err = asJSON(value); err != nil {
@@ -211,14 +229,15 @@ func (p Plan) MarshalJSON() ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	for name, note := range notes {
+	for _, name := range slices.Sorted(maps.Keys(notes)) {
+		note := notes[name]
 		name = wire.Escape(name)
 		stored.Notes[name] = note.plain
 		if note.exact != nil {
 			stored.ExactNotes[name] = note.exact
 		}
-		if note.joint != nil {
-			stored.JointNotes = note.joint
+		if note.group != nil && note.group.Names[0] == name {
+			stored.NoteGroups = append(stored.NoteGroups, *note.group)
 		}
 		if note.typed != nil {
 			stored.TypedNotes[name] = note.typed
@@ -237,9 +256,15 @@ func (p *Plan) UnmarshalJSON(data []byte) error {
 	if len(stored.Notes) > 0 {
 		p.Notes = map[string]any{}
 	}
+	groups := map[string]*noteGroup{}
+	for _, group := range stored.NoteGroups {
+		for _, name := range group.Names {
+			groups[name] = &group
+		}
+	}
 	for name, note := range stored.Notes {
-		if exact, typed := stored.ExactNotes[name], stored.TypedNotes[name]; exact != nil || typed != nil || stored.JointNotes != nil {
-			note = storedNote{plain: note, exact: exact, typed: typed, joint: stored.JointNotes}
+		if exact, typed, group := stored.ExactNotes[name], stored.TypedNotes[name], groups[name]; exact != nil || typed != nil || group != nil {
+			note = storedNote{plain: note, exact: exact, typed: typed, group: group}
 		}
 		p.Notes[wire.Unescape(name)] = note
 	}
