@@ -91,12 +91,12 @@ func (p Program) version(ctx context.Context, name string) (string, error) {
 	return store.Hash(code), err
 }
 
-// plan is given a last plan but no saved round when that plan's round was too long.
+// plan is given a last plan but no saved round when that plan's round is to be planned again.
 func (p Program) plan(ctx context.Context, saved *Saved) (*joblog.Plan, error) {
 	if p.Step == nil {
 		return nil, Refuse(errors.New("the program has no Step"))
 	}
-	decide := p.Plan
+	decide, memory := p.Plan, saved.Memory
 	switch {
 	case saved.Plan != nil && saved.Round == 0:
 		decide = p.replan
@@ -112,7 +112,9 @@ func (p Program) plan(ctx context.Context, saved *Saved) (*joblog.Plan, error) {
 	case next.Shares != nil && len(next.Shares) != saved.Ranks:
 		return nil, fmt.Errorf("the plan has %d shares for %d ranks", len(next.Shares), saved.Ranks)
 	}
-	return (*joblog.Plan)(next).ForLog()
+	plan := joblog.Plan(*next)
+	plan.Memory = min(plan.Memory, memory) // or the round would be planned again without end
+	return plan.ForLog()
 }
 
 func oneRound(_ context.Context, saved *Saved) (*Plan, error) {

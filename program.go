@@ -42,6 +42,8 @@ type Program struct {
 	// returns a smaller plan for the same round. saved.Plan is the plan that was
 	// too large; saved.Round and the reports are not set. Without Replan the round
 	// is tried as it was. If the fourth try is too long as well, the job fails.
+	//
+	// It is also called, before the round is run, if the workers have less memory than [Plan.Memory].
 	Replan func(ctx context.Context, saved *Saved) (*Plan, error)
 
 	// Inputs names all that a job with these arguments would read now. It runs in
@@ -145,6 +147,10 @@ type Plan struct {
 	Left time.Duration
 	// MaxRows is the job's MaxRows, unless that is set.
 	MaxRows int64
+	// Memory is for a plan that would not fit smaller workers: set it to Saved.Memory. If the job is resumed with
+	// less, Replan is called before the round is run, and can tell so by saved.Memory < saved.Plan.Memory.
+	// If it is zero, the round is run as it was planned.
+	Memory int64
 	// Notes go into the job's report, as JSON. Saved.Plan has a copy of each, with the types and values that it
 	// was given, whichever coordinator plans. What the copies share with each other stays shared. As in any copy, a pointer in them
 	// equals none outside them, except for the commonest errors of the standard library, such as io.EOF and os.ErrNotExist.

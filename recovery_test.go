@@ -404,6 +404,18 @@ func TestARoundThatOutlastsItsWorkersIsPlannedAgain(t *testing.T) {
 	})
 }
 
+func TestAPlanThatNamesMoreMemoryThanItWasMadeWithIsRunAsItIs(t *testing.T) {
+	t.Parallel()
+	program := once(func(context.Context, *lockstep.Round) error { return nil })
+	program.Plan = func(_ context.Context, saved *lockstep.Saved) (*lockstep.Plan, error) {
+		return &lockstep.Plan{Memory: 2 * saved.Memory, Commit: saved.Round > 0}, nil
+	}
+	program.Replan = func(context.Context, *lockstep.Saved) (*lockstep.Plan, error) {
+		return nil, errors.New("it was planned again")
+	}
+	succeed(t, locksteptest.Run(t, program, locksteptest.Options{Ranks: 1}))
+}
+
 func TestARoundIsNotSavedWithoutItsState(t *testing.T) {
 	t.Parallel()
 	out := t.TempDir()

@@ -254,6 +254,37 @@ func (c trial) checkResume(t *testing.T) {
 	c.check(t, locksteptest.Run(t, Program, c.options))
 }
 
+func TestAJoinThatIsResumedWithLessMemoryRunsNoRoundThatWasPlannedForMore(t *testing.T) {
+	const more, less = 8 * gib, 128 * mib
+	for _, plan := range plans {
+		for stop := 1; stop <= 4; stop++ {
+			t.Run(fmt.Sprint(plan, stop), func(t *testing.T) {
+				t.Parallel()
+				c := skewed()
+				c.args.Plan, c.args.How, c.args.MinRounds = plan, Full, 3
+				c.options.Out, c.options.Memory = t.TempDir(), more
+				c.args.Left, c.args.Right, c.args.On = c.left.write(t), c.right.write(t), []string{"key"}
+				c.options.Args, _ = json.Marshal(c.args)
+				program := around(func(ctx context.Context, r *lockstep.Round, step lockstep.Step) error {
+					var task struct{ Sizes struct{ Lookup int64 } }
+					if err := json.Unmarshal(r.Common(), &task); err != nil || task.Sizes.Lookup > r.Memory() {
+						t.Errorf("round %d has %d bytes for lookups: %v", r.Number(), task.Sizes.Lookup, err)
+					}
+					if r.Memory() == more && r.Number() == stop {
+						return lockstep.Fatal(errors.New("interrupted"))
+					}
+					return step(ctx, r)
+				})
+				if _, err := locksteptest.Run(t, program, c.options).Wait(); err == nil {
+					t.Fatal("the job was not interrupted")
+				}
+				c.options.Memory = less
+				c.check(t, locksteptest.Run(t, program, c.options))
+			})
+		}
+	}
+}
+
 // Each new worker loads its partition, so with short lives a slow link carries little else.
 func TestOnASlowLinkAPartitionIsSavedCompressedThoughTheShuffleIsNot(t *testing.T) {
 	saved := func(linkRate int64) int64 {

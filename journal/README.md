@@ -377,6 +377,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [resume-keeps-an-earlier-versions-wrong-rows](bug-resume-keeps-an-earlier-versions-wrong-rows.md): A join that an earlier build had begun was resumed, and committed that build's wrong values with status 0.
 - [resume-keeps-wrong-pandas-metadata](bug-resume-keeps-wrong-pandas-metadata.md): A join that an earlier build had begun was resumed, and committed with that build's wrong pandas metadata.
 - [resume-refused-after-a-rollback](bug-resume-refused-after-a-rollback.md): A job that was stopped after a rollback could not be resumed, since its own visible files were taken for a stranger's.
+- [resume-with-less-memory](bug-resume-with-less-memory.md): A join that was resumed with less memory ran the round that was planned for more, and its workers were killed.
 - [rollback-missing-from-the-events](bug-rollback-missing-from-the-events.md): The events could show saved rounds run again with no rollback to explain it.
 - [rollback_with_a_changed_plan](bug-rollback_with_a_changed_plan.md): A Plan that changed what it was given changed the plan that a rollback ran.
 - [rounds_shrink_for_ever](bug-rounds_shrink_for_ever.md): Rounds shrank to one row a rank, and the job neither finished nor failed.

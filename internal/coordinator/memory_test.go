@@ -3,6 +3,8 @@ package coordinator
 import (
 	"testing"
 
+	"lockstep/internal/joblog"
+	"lockstep/internal/proto/control"
 	"lockstep/internal/proto/wire"
 )
 
@@ -31,4 +33,47 @@ func TestAFirstRoundIsPlannedAgainForItsWorkersMemoryAfterATakeoverToo(t *testin
 	if len(s.Actions) == 0 || s.Actions[0] != Action(Plan{Last: s.log.Plan}) {
 		t.Errorf("the actions are %v", s.Actions)
 	}
+}
+
+func TestARoundThatWasPlannedForMoreMemoryIsNeverOpened(t *testing.T) {
+	const more, less = 8 << 30, 2 << 30
+	for name, c := range map[string]struct{ planned, flag, function int64 }{
+		"a smaller flag": {more, less, 0}, "a smaller function": {more, more, less},
+		"the same memory": {less, more, less}, "a plan that names no memory": {0, less, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newHarness(t, 1)
+			s.finish(1)
+			s.save()
+			s.log.Plan.Memory, s.config.Memory = c.planned, c.flag
+			s = s.resume()
+			s.Actions = nil
+			hello := helloOf(0, s.ranks[0].ticket)
+			hello.Memory = c.function
+			s.Hello(1, hello, Caller{})
+			if c.planned != more {
+				s.expect("start 2.0 on 1")
+				return
+			}
+			s.expect("Plan")
+			s.save()
+			s.expect("redo, start 2.1 on 1")
+			if s.log.Replans() != 0 {
+				t.Error("it counts as a try that was too long")
+			}
+		})
+	}
+}
+
+func TestARollbackToARoundThatWasPlannedForMoreMemoryPlansItAgain(t *testing.T) {
+	s := newHarness(t, 1)
+	s.log.Plan.Memory = 2 * s.config.Memory
+	s.Message(1, control.Up{Attempt: s.log.Attempt, Done: &joblog.Checkpoint{State: map[string]joblog.Blob{"state": {Key: "key"}}}})
+	s.save()
+	s.Actions = nil
+	s.Message(1, control.Up{Attempt: s.log.Attempt, Failure: &control.Failure{Recovery: control.RollBack, Lost: "key"}})
+	s.Appended(s.Actions[len(s.Actions)-1].(Append).Entry)
+	s.expect("redo, Plan")
+	s.save()
+	s.expect("redo, start 1.2 on 1")
 }

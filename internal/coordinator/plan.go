@@ -9,7 +9,7 @@ import (
 )
 
 // Planner returns what follows a round. Before the first, last and save are nil.
-// If only save is, last was too long for a worker's life, and its round is to be planned again.
+// If only save is, last was too large for a worker's life or memory, and its round is to be planned again.
 type Planner func(ctx context.Context, c Config, last *joblog.Plan, save *joblog.Save) (*joblog.Plan, error)
 
 // withSizeLimit rejects a plan that cannot be sent. It does so before the plan is

@@ -20,8 +20,15 @@ const (
 	maxExchangeLosses = 5
 )
 
-// open tells the ranks to start the log's current attempt.
+// open tells the ranks to start the log's current attempt, unless that was planned for more memory than they have.
 func (m *Machine) open() {
+	if m.log.Plan.Memory > m.config.Memory {
+		if m.phase == gathering {
+			m.sendRoster()
+		}
+		m.replanForMemory(m.log.Plan)
+		return
+	}
 	var roster []wire.Incarnation
 	if m.phase == gathering {
 		roster, m.changes = m.roster(), nil

@@ -28,7 +28,7 @@ type Entry struct {
 	Redo     *Redo     `json:"redo,omitempty"`
 
 	// Next is the plan of the round that a Save, or the first entry, opens. A Redo
-	// has one if its round was too long for a worker's life.
+	// has one if its round was too long for a worker's life, or planned for more memory.
 	Next *Plan `json:"next,omitempty"`
 	// Floors bar the incarnations below them from their ranks. A rank gets a new
 	// holder only once its earlier ones are barred.
@@ -104,6 +104,9 @@ type Redo struct {
 	Reason string `json:"reason"`
 }
 
+// LessMemory is the Reason of a Redo whose round need not have been too long.
+const LessMemory = "the workers have less memory than it was planned for"
+
 // Plan is what a program decided for one round.
 type Plan struct {
 	Label   string         `json:"label,omitempty"`
@@ -115,6 +118,7 @@ type Plan struct {
 	Takes   time.Duration  `json:"takes,omitempty"`
 	Left    time.Duration  `json:"left,omitempty"`
 	MaxRows int64          `json:"max_rows,omitempty"`
+	Memory  int64          `json:"memory,omitempty"`
 	Notes   map[string]any `json:"notes,omitempty"`
 	// ReplaceSlow has a worker replaced if it holds the others up.
 	// Off by default: see lockstep.Plan.ReplaceSlow.

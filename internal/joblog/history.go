@@ -140,14 +140,14 @@ func (h *History) Rollbacks(to wire.Round) (n int) {
 	return n
 }
 
-// Replans counts how often the current round has been planned again, since a
+// Replans counts how often the current round has been planned again for being too long, since a
 // person last resumed the job.
 func (h *History) Replans() (n int) {
 	for _, e := range h.Entries {
 		switch {
 		case e.Save != nil, e.Takeover != nil && e.Takeover.Resumed:
 			n = 0
-		case e.Redo != nil && e.Next != nil:
+		case e.Redo != nil && e.Next != nil && e.Redo.Reason != LessMemory:
 			n++
 		}
 	}

@@ -86,7 +86,7 @@ func Plan(ctx context.Context, s *lockstep.Saved) (*lockstep.Plan, error) {
 	return p.next()
 }
 
-// Replan plans a round again that was too long. The planner's state moves on only
+// Replan plans a round again that was too long, or planned for more memory. The planner's state moves on only
 // when a round is saved, so the same rows are still to be read.
 func Replan(_ context.Context, s *lockstep.Saved) (*lockstep.Plan, error) {
 	p, err := resume(s)
@@ -95,6 +95,7 @@ func Replan(_ context.Context, s *lockstep.Saved) (*lockstep.Plan, error) {
 		return nil, err
 	case p.Phase == spec.Finishing:
 		return s.Plan, nil // It has only one size.
+	case s.Memory < s.Plan.Memory: // which says nothing of the pace
 	case p.Phase != spec.Sampling:
 		p.Pace.overran(p.aim(p.Phase))
 	case !p.SmallSample:
@@ -219,7 +220,7 @@ func (p *planner) planRound() (*lockstep.Plan, error) {
 
 func (p *planner) encode(shares []spec.Share) (plan *lockstep.Plan, err error) {
 	plan = &lockstep.Plan{
-		Label: p.Phase.String(), MaxRows: p.MaxRows,
+		Label: p.Phase.String(), MaxRows: p.MaxRows, Memory: p.saved.Memory,
 		Total: p.Job.Rows[skew.Build] + p.Job.Rows[skew.Probe],
 		Notes: map[string]any{
 			"plan":               p.Plan,

@@ -297,6 +297,23 @@ func TestARoundThatIsTooLongIsPlannedAgainWithNoRowLost(t *testing.T) {
 	}
 }
 
+func TestARoundThatIsPlannedAgainForLessMemoryIsNotTakenForTooLong(t *testing.T) {
+	h := rehearse(t, 4, 8*spec.GiB, [2]int{2, 4})
+	for range 2 { // The sampling round, and the one after it.
+		var err error
+		h.saved.Memory /= 2
+		h.saved.Plan, err = Replan(t.Context(), &h.saved)
+		must(t, err)
+		p, err := resume(&h.saved)
+		must(t, err)
+		if p.SmallSample || p.Pace.Overruns > 0 || h.saved.Plan.Memory != h.saved.Memory {
+			t.Errorf("a %s round for %d bytes has the pace %+v, and a small sample: %v", p.Phase, h.saved.Plan.Memory, p.Pace, p.SmallSample)
+		}
+		_, err = h.next(t)
+		must(t, err)
+	}
+}
+
 func TestASampleThatIsTooLongShrinksAndIsThenLeftOut(t *testing.T) {
 	h := rehearse(t, 4, 8*spec.GiB, [2]int{2, 4})
 	s := &h.saved
