@@ -93,15 +93,25 @@ func checkNoInput(flags *pflag.FlagSet, flag, file string) error {
 			return refusal{fmt.Errorf("%s %s is an input, which it would spoil: put it elsewhere", flag, file)}
 		}
 	}
-	var magic [4]byte
-	if f, err := os.Open(file); err == nil {
-		_, _ = f.Read(magic[:]) // What cannot be read is no input.
-		f.Close()
-	}
-	if string(magic[:]) == "PAR1" {
+	if startOf(file) == "PAR1" {
 		return refusal{fmt.Errorf("%s %s is a Parquet file, which it would spoil: put it elsewhere", flag, file)}
 	}
 	return nil
+}
+
+// startOf returns up to four bytes of a regular file. What cannot be read is no input, and gives none.
+func startOf(file string) string {
+	if info, err := os.Stat(file); err != nil || !info.Mode().IsRegular() {
+		return ""
+	}
+	f, err := os.Open(file)
+	if err != nil {
+		return ""
+	}
+	defer f.Close()
+	var start [4]byte
+	n, _ := f.Read(start[:])
+	return string(start[:n])
 }
 
 // run runs a program, showing its progress, and writes --report.
@@ -200,6 +210,10 @@ func reportRefusal(cmd *cobra.Command, why error) {
 	}
 	_ = lenient.Parse(os.Args[1:])
 	if checkOutside(cmd, "--report", *path, *out) != nil || checkNoInput(lenient, "--report", *path) != nil {
+		return
+	}
+	// If the report's name was left out, this is the next word of the line, such as the program.
+	if start := startOf(*path); start != "" && start[0] != '{' {
 		return
 	}
 	data, _ := json.Marshal(report.Report{Status: report.Refused, Reason: why.Error(), Ranks: []report.Rank{}}) // it holds only strings and numbers

@@ -102,6 +102,21 @@ func TestACommandWritesNoFileOfItsOwnOverAnInput(t *testing.T) {
 	}
 }
 
+func TestALineThatIsNotUnderstoodWritesOnlyOverAnEarlierReport(t *testing.T) {
+	defer func(args []string) { os.Args = args }(os.Args)
+	for before, stays := range map[string]bool{"def step(r): pass": true, "\x7fELF": true, `{"status":"succeeded"}`: false, "": false} {
+		file := t.TempDir() + "/file"
+		if err := os.WriteFile(file, []byte(before), 0o666); err != nil {
+			t.Fatal(err)
+		}
+		os.Args = []string{"lockstep", "run", "--out", "out", "--report", file}
+		reportRefusal(runCommand(), errors.ErrUnsupported)
+		if after, _ := os.ReadFile(file); (string(after) == before) != stays {
+			t.Errorf("%q became %q", before, after)
+		}
+	}
+}
+
 func TestVerifyDoesNotBlameAnOutputForItsOwnReport(t *testing.T) {
 	dir := t.TempDir()
 	// This output is no join of the tables, but that is not to be found out.

@@ -75,3 +75,29 @@ func TestSuccessAppearsOnlyWhenEveryRemovalOfAnEarlierOneHasExpired(t *testing.T
 		})
 	}
 }
+
+// losingSuccess loses the first _SUCCESS that is to be published, as when another has come and gone since it was staged.
+type losingSuccess struct {
+	*expiringRemovals
+	lost time.Time
+}
+
+func (s *losingSuccess) Publish(ctx context.Context, staged store.Staged) error {
+	if staged.Key == location.SuccessKey && s.lost.IsZero() {
+		s.lost = time.Now()
+		return store.ErrNotFound
+	}
+	return s.expiringRemovals.Publish(ctx, staged)
+}
+
+func TestASuccessThatIsStagedAgainWaitsAgain(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := &losingSuccess{expiringRemovals: &expiringRemovals{Store: newBucket()}}
+		if err := (&process{Store: s}).submit(t.Context(), submission("job", false)); err != nil {
+			t.Fatal(err)
+		}
+		if after := s.appeared.Sub(s.lost); after < lifeOfARemoval {
+			t.Errorf("_SUCCESS appeared %v after the first was lost", after)
+		}
+	})
+}
