@@ -213,6 +213,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [filter-that-is-not-utf8](bug-filter-that-is-not-utf8.md): A filter in Latin-1 was silently changed on its way to the workers.
 - [filter-whose-first-rows-pass](bug-filter-whose-first-rows-pass.md): A join was refused for a table that fitted, because the first rows of its files passed the filter.
 - [finished-job-interrupted-again](bug-finished-job-interrupted-again.md): A command that was run again on its finished job had status 1 if it was interrupted, and 2 with a lower --max-cost.
+- [first-log-entry-lost](bug-first-log-entry-lost.md): A takeover took the loss of the log's first entry for an emptied location, and destroyed the job's staged files.
 - [forgotten-report-name-spoils-the-program](bug-forgotten-report-name-spoils-the-program.md): `lockstep run --report program.py` wrote its refusal over the program.
 - [four-deaths-before-the-first-hello](bug-four-deaths-before-the-first-hello.md): A job fails if a rank's first four workers all die before their hello.
 - [frozen-worker-with-auto-workers](bug-frozen-worker-with-auto-workers.md): With --workers auto, one frozen worker stalled a small job for its whole lifetime.

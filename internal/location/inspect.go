@@ -68,6 +68,7 @@ func Submit(ctx context.Context, s store.Store, sub Submission) (*Found, error) 
 	default:
 		return found, err
 	}
+	notResumed := err
 	o := &Owner{Store: s, Claim: Claim{Number: lastClaim(c.objects) + 1, Job: newJob(), Command: hashOf(sub.Spec), Ranks: sub.Ranks, Spares: sub.Spares, Overwrite: sub.Overwrite}}
 	o.Follows, err = c.lastClaimant(ctx, owner)
 	if err != nil {
@@ -75,6 +76,9 @@ func Submit(ctx context.Context, s store.Store, sub Submission) (*Found, error) 
 	}
 	earlier := c.besides(o.Job, nil)
 	if err := c.admit(ctx, o.Claim, earlier); err != nil {
+		if isRefusal(err) && isUnusable(notResumed) { // which may be why its files are not known
+			return nil, refusal("%v (its job cannot be resumed: %v)", err, notResumed)
+		}
 		return nil, err
 	}
 	if err := sub.checkNotRead(s, earlier); err != nil {
@@ -197,6 +201,9 @@ func Continue(ctx context.Context, s store.Store, job wire.Job) (*Found, error) 
 		return nil, err
 	}
 	if log.Leader == nil {
+		if gap := o.checkNoGap(c.objects, log); gap != nil {
+			return nil, cmp.Or(o.Check(ctx), gap) // The location may have been emptied since it was listed.
+		}
 		return nil, lost(s)
 	}
 	found, err := c.progress(ctx, o, log)

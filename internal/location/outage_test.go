@@ -2,6 +2,7 @@ package location_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -72,6 +73,44 @@ func TestStatusNamesWhatIsGoneFromAFinishedJobsLog(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestALostFirstEntryIsNamedAndTheJobGoesOnOnceItIsBack(t *testing.T) {
+	simulate(t, modelOfS3, 0, func(w *world) {
+		p := w.untilCommit("job", true)
+		for len(w.keys("part-")) == 0 {
+			p.steps = 1
+			w.run()
+		}
+		key := joblog.Key(p.job, 1)
+		entry, _ := w.store.Get(w.Context(), key)
+		w.drop(key)
+		_, takeover := location.Continue(w.Context(), w.store, p.job)
+		_, again := location.Submit(w.Context(), w.store, submission("job", true))
+		for _, err := range []error{takeover, again} {
+			if errors.Is(err, location.ErrLost) || !strings.Contains(fmt.Sprint(err), key+" is gone") {
+				w.violate("got %v", err)
+			}
+		}
+		_ = w.store.Put(w.Context(), key, entry)
+		if w.finish("job", true).job != p.job {
+			w.violate("the job was begun again")
+		}
+	})
+}
+
+func TestALocationThatIsEmptiedAsATakeoverReadsItIsNotTakenForALostEntry(t *testing.T) {
+	simulate(t, modelOfS3, 0, func(w *world) {
+		p := w.untilCommit("job", false)
+		successor := w.start("successor", forever, func(by *process, ctx context.Context) error { return by.takeOver(ctx, p.job) })
+		successor.slow = "/log/"
+		w.run()
+		w.empty()
+		successor.slow = ""
+		if w.run(); !errors.Is(successor.err, location.ErrLost) {
+			w.violate("got %v", successor.err)
+		}
+	})
 }
 
 func TestStatusDoesWithoutAReportThatIsDamaged(t *testing.T) {
