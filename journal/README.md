@@ -409,6 +409,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [small-wrong-verdicts](bug-small-wrong-verdicts.md): Three commands ended with the wrong status.
 - [sorted-by-day-loses-its-order](bug-sorted-by-day-loses-its-order.md): A lookup mixed the rows of a sorted table whose first rows did not show the order.
 - [source-not-found-after-a-plain-build](bug-source-not-found-after-a-plain-build.md): A Go program was refused by a function that had been deployed from its very source.
+- [spark-schema-loses-types](bug-spark-schema-loses-types.md): Beside an interval or a variant, Spark read a geometry as binary and a time as a number.
 - [spark-skips-a-copying-partition](bug-spark-skips-a-copying-partition.md): Spark skipped a partition whose value ends in `._COPYING_`.
 - [spawned-processes-cannot-import](bug-spawned-processes-cannot-import.md): A Python step could not give its functions to processes that were not forked.
 - [staged-success-is-lost](bug-staged-success-is-lost.md): A job failed if the store lost the staged upload of `_SUCCESS`.

@@ -29,6 +29,8 @@ type Type struct {
 	Form     Form
 	Leaf     *Leaf
 	Children []Type
+	// Annotation is one of package format's logical types, or nil.
+	Annotation fmt.Stringer
 }
 
 // Types returns the type of each field.
@@ -116,7 +118,7 @@ func (n *node) logical(s *Schema) Type {
 
 // single returns the type of one occurrence of n.
 func (n *node) single(s *Schema) Type {
-	t, members := Type{Name: n.Name, Nullable: n.is(format.Optional), Form: n.form()}, n.children
+	t, members := Type{Name: n.Name, Nullable: n.is(format.Optional), Form: n.form(), Annotation: annotation(&n.SchemaElement)}, n.children
 	switch {
 	case t.Form == Value:
 		t.Leaf = &s.Leaves[n.leaf]

@@ -279,3 +279,16 @@ func TestPandasIsNotToldThatAColumnOfAnotherTypeIsBoolean(t *testing.T) {
 		t.Errorf("pandas is told %s", told)
 	}
 }
+
+func TestSparksDigitsOfATimeAreKeptOnlyIfAllFilesAgree(t *testing.T) {
+	const key = "org.apache.spark.sql.parquet.row.metadata"
+	c := newTableTrial(t, false)
+	put := func(name, other string) {
+		c.put(name, "i AS k, TIME '12:00:01' AS a, TIME '12:00:02' AS b", footer("org.apache.spark.version", "4.3.0",
+			key, `{"fields": [{"name": "a", "type": "time(3)"}, {"name": "b", "type": "`+other+`"}]}`))
+	}
+	put("a.parquet", "time(3)")
+	put("b.parquet", "time(6)")
+	put("c.parquet", "time(3)")
+	c.mentions(footerOf(t, c.succeeds(), key), `"name":"a","type":"time(3)"`, `"name":"b","type":"time(6)"`)
+}

@@ -29,6 +29,8 @@ type Column struct {
 	byArrow      bool                  // some file has an Arrow schema
 	pandas       *pandasColumn
 	spark        *sparkField
+	sparkHint    sparkHint
+	byNewSpark   bool // some file was written by newSpark or a later one
 	geo          map[string]any
 	sparkVersion string
 	orderedIn    string // a file in which it is an ordered categorical
@@ -156,7 +158,7 @@ func (c *Column) read(w *parsedFooter, field int) error {
 		stated, c.byArrow = &w.arrow[field], true
 	}
 	t := w.types[field]
-	return cmp.Or(c.readArrow(w, t, stated, ""), c.readPandas(w, t), c.readSpark(w, t.Name), c.readCalendar(w, field), c.readGeo(w, t.Name))
+	return cmp.Or(c.readArrow(w, t, stated, ""), c.readPandas(w, t), c.readSpark(w, t), c.readCalendar(w, field), c.readGeo(w, t.Name))
 }
 
 // assert notes what a file says on a topic.
@@ -257,6 +259,10 @@ func Coalesced(left, right *Column, sameType bool) *Column {
 	if left.assertions[sparkTopic].value != right.assertions[sparkTopic].value {
 		both.spark = nil
 	}
+	if left.sparkHint != right.sparkHint {
+		both.sparkHint = sparkHint{}
+	}
+	both.byNewSpark = left.byNewSpark || right.byNewSpark
 	return &both
 }
 

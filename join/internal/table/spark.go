@@ -1,8 +1,10 @@
 package table
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -14,7 +16,28 @@ import (
 const (
 	sparkSchemaKey = "org.apache.spark.sql.parquet.row.metadata"
 	sparkTopic     = "the Spark type"
+
+	// newSpark is known to have times, nanoseconds, variants and geometries. A Spark that finds
+	// a type in the schema that it does not know drops all of the schema, intervals included.
+	newSpark = "4.3"
 )
+
+var (
+	// These match in a type as JSON. Of the second kind, Parquet shows a finer type or none.
+	newSparkType    = regexp.MustCompile(`ype":"(time\(|timestamp_[ln]tz\(|geometry\(|geography\(|void")`)
+	narrowSparkType = regexp.MustCompile(`ype":"((time|timestamp_[ln]tz)\([0-578]\)|void")`)
+	// Parquet also allows a whole definition of a coordinate system, and Spark does not.
+	namedSystem = regexp.MustCompile(`^\w+:\w+$`)
+)
+
+// A sparkHint is a newSparkType that all files of a column state. It does not
+// change what the values mean, so files that differ in it only lose it.
+type sparkHint struct {
+	stated string // as {"type": ...}
+	stored string // it holds only while the column has this storedForm
+}
+
+func storedForm(t columnar.Type) string { return fmt.Sprint(sparkType(t, true)) }
 
 // sparkField is a column in the schema that Spark keeps in a footer.
 type sparkField struct {
@@ -32,9 +55,9 @@ func needsSpark(text string) bool {
 	return slices.ContainsFunc(marks, func(mark string) bool { return strings.Contains(text, mark) })
 }
 
-func (c *Column) readSpark(w *parsedFooter, name string) error {
-	meaning := ""
-	if i := slices.IndexFunc(w.spark.Fields, func(f sparkField) bool { return f.Name == name }); i >= 0 {
+func (c *Column) readSpark(w *parsedFooter, t columnar.Type) error {
+	meaning, hint := "", sparkHint{}
+	if i := slices.IndexFunc(w.spark.Fields, func(f sparkField) bool { return f.Name == t.Name }); i >= 0 {
 		stated := w.spark.Fields[i]
 		essence := map[string]any{"type": stated.Type}
 		if collations, ok := stated.Metadata["__COLLATIONS"]; ok {
@@ -43,8 +66,14 @@ func (c *Column) readSpark(w *parsedFooter, name string) error {
 		text, _ := json.Marshal(essence) // it was read from JSON
 		if needsSpark(string(text)) {
 			c.spark, meaning = &stated, string(text)
+		} else if newSparkType.Match(text) {
+			hint = sparkHint{string(text), storedForm(t)}
 		}
 	}
+	if c.files > 1 && hint != c.sparkHint {
+		hint = sparkHint{}
+	}
+	c.sparkHint, c.byNewSpark = hint, c.byNewSpark || w.Metadata[sparkVersionKey] >= newSpark
 	return c.assert(w, sparkTopic, meaning)
 }
 
@@ -63,13 +92,15 @@ func (c *Column) checkSparkKey(both assertions) error {
 // sparkSchema returns nil unless a column needs Spark's schema. Spark then goes
 // by that alone, so it has to describe every column.
 func sparkSchema(types []columnar.Type, columns []*Column) map[string]any {
-	if !slices.ContainsFunc(columns, func(c *Column) bool { return c.spark != nil }) {
+	if !slices.ContainsFunc(columns, func(c *Column) bool { return c.spark != nil || narrowSparkType.MatchString(c.sparkHint.stated) }) {
 		return nil
 	}
-	fields := sparkFields(types)
+	fields := sparkFields(types, slices.ContainsFunc(columns, func(c *Column) bool { return c.byNewSpark }))
 	for i, c := range columns {
 		if c.spark != nil {
 			fields[i].Type, fields[i].Metadata = c.spark.Type, sparkMetadata(c.spark, fields[i].Name)
+		} else if c.sparkHint.stored == storedForm(types[i]) {
+			_ = json.Unmarshal([]byte(c.sparkHint.stated), &fields[i]) // it was written as JSON
 		}
 	}
 	return map[string]any{"type": "struct", "fields": fields}
@@ -88,23 +119,27 @@ func sparkMetadata(f *sparkField, name string) map[string]any {
 	return map[string]any{"__COLLATIONS": renamed}
 }
 
-func sparkFields(types []columnar.Type) (fields []sparkField) {
+func sparkFields(types []columnar.Type, isNew bool) (fields []sparkField) {
 	for _, t := range types {
-		fields = append(fields, sparkField{t.Name, sparkType(t), true, map[string]any{}})
+		fields = append(fields, sparkField{t.Name, sparkType(t, isNew), true, map[string]any{}})
 	}
 	return fields
 }
 
 // sparkType returns the type that Spark gives to a Parquet type, or that of its
 // stored form if Spark has none.
-func sparkType(t columnar.Type) any {
+func sparkType(t columnar.Type, isNew bool) any {
+	if name := typeInNewSpark(t); isNew && name != "" {
+		return name
+	}
 	switch t.Form {
 	case columnar.Struct:
-		return map[string]any{"type": "struct", "fields": sparkFields(t.Children)}
+		return map[string]any{"type": "struct", "fields": sparkFields(t.Children, isNew)}
 	case columnar.List:
-		return map[string]any{"type": "array", "elementType": sparkType(t.Children[0]), "containsNull": true}
+		return map[string]any{"type": "array", "elementType": sparkType(t.Children[0], isNew), "containsNull": true}
 	case columnar.Map:
-		return map[string]any{"type": "map", "keyType": sparkType(t.Children[0]), "valueType": sparkType(t.Children[1]), "valueContainsNull": true}
+		return map[string]any{"type": "map", "keyType": sparkType(t.Children[0], isNew),
+			"valueType": sparkType(t.Children[1], isNew), "valueContainsNull": true}
 	}
 	integers := map[int]string{8: "byte", 16: "short", 32: "integer", 64: "long", 128: "decimal(20,0)"}
 	switch leaf := t.Leaf; {
@@ -128,4 +163,30 @@ func sparkType(t columnar.Type) any {
 			format.Float: "float", format.Double: "double", format.ByteArray: "binary", format.FixedLenByteArray: "binary",
 		}[leaf.Physical]
 	}
+}
+
+// typeInNewSpark returns the type that newSpark gives to a Parquet type, if earlier versions may lack it.
+func typeInNewSpark(t columnar.Type) string {
+	switch a := t.Annotation.(type) {
+	case *format.VariantType:
+		return "variant"
+	case *format.GeometryType:
+		if system := cmp.Or(a.CRS, format.GeometryDefaultCRS); namedSystem.MatchString(system) {
+			return "geometry(" + system + ")"
+		}
+	case *format.GeographyType:
+		if system := cmp.Or(a.CRS, format.GeographyDefaultCRS); namedSystem.MatchString(system) && a.Algorithm == format.Spherical {
+			return "geography(" + system + ", SPHERICAL)"
+		}
+	}
+	switch leaf := t.Leaf; {
+	case leaf == nil:
+	case leaf.Kind == columnar.Time && !leaf.UTC:
+		return map[int64]string{1000: "time(6)", 1: "time(9)"}[leaf.Unit]
+	case leaf.Kind == columnar.Timestamp && leaf.Unit == 1 && leaf.UTC:
+		return "timestamp_ltz(9)"
+	case leaf.Kind == columnar.Timestamp && leaf.Unit == 1:
+		return "timestamp_ntz(9)"
+	}
+	return ""
 }
