@@ -712,6 +712,7 @@ def step(r):
         ("{('a', enum.Enum('Kind', 'A').A): queue.Queue()}", "[*box.values()][0]"),
         ("{HERE: queue.Queue()}", "box[HERE]"),
         ("[[[]] * 1000] * 11 + [[queue.Queue()]]", "box[11][0]"),
+        ("types.SimpleNamespace(queues=[queue.Queue() for _ in range(12)]); rows = [[0] * 10] * 1000", "box.queues[11]"),
     ],
 )
 def test_a_lost_thread_s_queue_is_found_in_any_common_holder_and_behind_data(run, box, tasks):

@@ -19,6 +19,8 @@ from lockstep._reach import travels
 DEEPEST, MOST_MEMBERS, MOST_VALUES, LONGEST_KEY = 3, 1000, 10_000, 100
 
 Members = list[tuple[Any, Any]]
+# Each value comes after the summed lengths of the containers on the way to it, itself included, and its name.
+Level = list[tuple[int, str, Any]]
 
 
 class Queues:
@@ -47,22 +49,24 @@ def _find() -> Iterator[tuple[str, Any]]:
     """Yields the queues near the globals of the job's modules, under names that have no spaces."""
     # To import it would hide a module of the job's with that name.
     kind: Any = dict(_attributes(sys.modules.get("queue"))).get("Queue")
-    level: list[tuple[str, Any]] = [
-        (name, module)
+    level: Level = [
+        (0, name, module)
         for name, module in sys.modules.copy().items()
         if type(module) is ModuleType and travels(vars(module)) and name.partition(".")[0] != "lockstep"
     ]
     for _ in range(DEEPEST if isinstance(kind, type) else 0):
-        level.sort(key=lambda named: _length(named[1]))  # Data comes last, so that it does not use the search up.
+        level.sort(key=lambda found: found[0])  # Data comes last, so that it does not use the search up.
         level = [*_below(level, _attributes), *_below(level, _items)]
-        yield from ((ascii(name).replace(" ", "_"), value) for name, value in level if issubclass(type(value), kind))
+        yield from ((ascii(name).replace(" ", "_"), value) for _, name, value in level if issubclass(type(value), kind))
 
 
-def _below(level: list[tuple[str, Any]], members: Callable[[Any], Members]) -> Iterator[tuple[str, Any]]:
-    below = ((name, key, value) for name, holder in level for key, value in members(holder))
-    for name, key, value in itertools.islice(below, MOST_VALUES):
-        if not (text := _name(key)).startswith("__") and not issubclass(type(value), ModuleType):
-            yield f"{name}.{text}", value
+def _below(level: Level, members: Callable[[Any], Members]) -> Level:
+    below = ((length, name, _name(key), value) for length, name, holder in level for key, value in members(holder))
+    return [
+        (length + _length(value), f"{name}.{key}", value)
+        for length, name, key, value in itertools.islice(below, MOST_VALUES)
+        if not key.startswith("__") and not issubclass(type(value), ModuleType)
+    ]
 
 
 def _name(key: Any, nested: bool = False) -> str:
