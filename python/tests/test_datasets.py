@@ -9,6 +9,7 @@ import pyarrow.fs
 import pyarrow.parquet as pq
 import pytest
 
+import lockstep
 from lockstep import _storage
 
 ROWS = pa.table({"k": range(4), "x": [0.5] * 4, "batch": ["12", "12", "13", None], "lane": pa.array([1, 2, 3, -4], pa.int16())})
@@ -46,6 +47,34 @@ def test_spark_s_timestamps_fit_any_unit(joins_as):
     pq.write_table(pa.table({"k": [1], "at": [datetime.datetime(2020, 1, 1)]}), "t.parquet", flavor="spark", store_schema=False)
     dataset = ds.dataset("t.parquet")
     joins_as(dataset, dataset.to_table())
+
+
+def joined_as_int96(keys, **columns):
+    pq.write_table(pa.table({"k": [1, 2, 3], **columns}), "t.parquet", use_deprecated_int96_timestamps=True, row_group_size=1)
+    return lockstep.join("t.parquet", keys, on="k", out="out", workers=2, overwrite=True, no_namespaces=True)
+
+
+@pytest.mark.parametrize("year", [1, 9999])
+@pytest.mark.parametrize("shape", ["flat", "list", "struct", "map"])
+def test_a_result_s_dataset_does_not_wrap_a_far_timestamp(keys, year, shape):
+    at, t = datetime.datetime(year, 12, 31, 1, 2, 3, 456789), pa.timestamp("us")
+    value, t = {
+        "flat": (at, t),
+        "list": ([None, at], pa.list_(t)),
+        "struct": ({"n": 1, "at": at}, pa.struct({"n": pa.int8(), "at": t})),
+        "map": ([("a", at)], pa.map_(pa.string(), t)),
+    }[shape]
+    got = joined_as_int96(keys, **{"valid.to": pa.array([None, None, value], t)}).dataset().to_table()
+    assert got.sort_by("k")["valid.to"].to_pylist() == [None, None, value]
+
+
+def test_a_result_s_dataset_does_not_cut_nanoseconds(keys):
+    fine = pa.array([None, -1, 2**63 - 1], pa.timestamp("ns"))
+    assert joined_as_int96(keys, fine=fine).dataset().to_table().sort_by("k")["fine"].combine_chunks() == fine
+    beyond = [datetime.datetime(2262, 4, 11, 23, 47, 16, 854776)] * 3  # in the same millisecond
+    assert joined_as_int96(keys, beyond=beyond).dataset().to_table()["beyond"].to_pylist() == beyond
+    with pytest.raises(lockstep.Error, match="'far' goes beyond .* 'fine' needs nanoseconds"):
+        joined_as_int96(keys, fine=fine, far=[datetime.datetime(9999, 12, 31)] * 3).dataset()
 
 
 def test_what_the_join_would_ignore_is_refused(refuses):

@@ -48,7 +48,10 @@ class Result:
         return [f"{self.out}/{file['name']}" for file in manifest["files"]]
 
     def dataset(self) -> pyarrow.dataset.Dataset:
-        """Returns a dataset of exactly the committed files. Partition columns come last, with their own types."""
+        """Returns a dataset of exactly the committed files. Partition columns come last, with their own types.
+
+        INT96 timestamps are read once, to choose a unit that holds them. Raises Error if none does.
+        """
         from lockstep import _storage
 
         return _storage.dataset(self.out, self.files(), self.report.get("notes", {}).get("partition_columns", []))

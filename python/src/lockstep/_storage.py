@@ -2,19 +2,22 @@
 
 import os
 import re
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 
 import pyarrow as pa
+import pyarrow.compute as pc
 import pyarrow.dataset
 import pyarrow.fs
 import pyarrow.parquet as pq
 
-from lockstep._errors import Refused, unreadable
+from lockstep._errors import Error, Refused, unreadable
 
 REQUESTS_AT_ONCE = 64
 # Parquet has no timestamps in seconds, so that unit can mark Spark's INT96, which has neither unit nor zone.
 INT96 = pa.timestamp("s")
+# How many whole milliseconds on either side of 1970 a count of 64 bits holds.
+NANOSECONDS_REACH, MICROSECONDS_REACH = 2**63 // 1_000_000, 2**63 // 1000
 COMMENT = re.compile(r"[ \t][#;]")
 
 
@@ -110,13 +113,80 @@ def dataset(root: str, urls: Sequence[str], partition_columns: Sequence[Mapping[
         return pyarrow.dataset.dataset(pa.table({}))
     filesystem, path = locate(root)
     in_paths = pa.schema((column["name"], pa.type_for_alias(column["type"])) for column in partition_columns)
-    return pyarrow.dataset.dataset(
-        sorted(split(url)[1] for url in urls),  # As for other readers, the first by name gives the columns.
-        format="parquet",
-        filesystem=filesystem,
-        partitioning=pyarrow.dataset.partitioning(in_paths, flavor="hive") if partition_columns else None,
-        partition_base_dir=path,
-    )
+
+    def with_unit(unit: str) -> pyarrow.dataset.Dataset:
+        return pyarrow.dataset.dataset(
+            sorted(split(url)[1] for url in urls),  # As for other readers, the first by name gives the columns.
+            format=pyarrow.dataset.ParquetFileFormat(coerce_int96_timestamp_unit=unit),
+            filesystem=filesystem,
+            partitioning=pyarrow.dataset.partitioning(in_paths, flavor="hive") if partition_columns else None,
+            partition_base_dir=path,
+        )
+
+    return _in_exact_unit(with_unit)
+
+
+def _in_exact_unit(with_unit: Callable[[str], pyarrow.dataset.Dataset]) -> pyarrow.dataset.Dataset:
+    """Returns the dataset in the finest unit that holds all INT96 timestamps. pyarrow wraps or cuts them without a word.
+
+    They have no statistics, so they must be read. In milliseconds none can wrap.
+    """
+    nanos, millis = with_unit("ns"), with_unit("ms")
+    names = [a.name for a, b in zip(nanos.schema, millis.schema, strict=True) if a.type != b.type]
+    if not names:
+        return nanos
+    columns = {name: pyarrow.dataset.field(name) for name in names}
+    reach = dict.fromkeys(names, 0)  # in milliseconds from 1970
+    for batch in millis.to_batches(columns=columns):
+        for name in names:
+            for ticks in _int96_ticks(batch[name], nanos.schema.field(name).type):
+                ends = pc.min_max(ticks).as_py()
+                reach[name] = max(reach[name], -(ends["min"] or 0), (ends["max"] or 0) + 1)
+    far = max(names, key=reach.__getitem__)
+    if reach[far] <= NANOSECONDS_REACH:
+        return nanos
+
+    def beside_nanos(other: pyarrow.dataset.Dataset) -> Iterator[tuple[str, pa.ChunkedArray, pa.ChunkedArray]]:
+        for a, b in zip(_row_groups(nanos, columns), _row_groups(other, columns), strict=True):
+            for name in names:
+                for ticks in zip(_int96_ticks(a[name], b[name].type), _int96_ticks(b[name], a[name].type), strict=True):
+                    yield name, *ticks
+
+    # pandas' first and last timestamps lie in a millisecond of which only a part fits. The rest changes its sign.
+    if reach[far] == NANOSECONDS_REACH + 1 and all(pc.less(ns, 0).equals(pc.less(ms, 0)) for _, ns, ms in beside_nanos(millis)):
+        return nanos
+    advice = "read result.files() with the coerce_int96_timestamp_unit that suits each column"
+    if reach[far] > MICROSECONDS_REACH:
+        raise Error(f"column {far!r} has a timestamp that is too far from 1970 even for microseconds: {advice}")
+    micros = with_unit("us")
+    for name, ns, us in beside_nanos(micros):
+        if not ns.equals(pc.multiply(us, 1000)):  # The product wraps just as the nanoseconds have.
+            raise Error(f"column {far!r} goes beyond the years 1677 to 2262, and column {name!r} needs nanoseconds: {advice}")
+    return micros
+
+
+def _row_groups(files: pyarrow.dataset.Dataset, columns: Mapping[str, pyarrow.dataset.Expression]) -> Iterator[pa.Table]:
+    for file in files.get_fragments():
+        for group in file.split_by_row_group():
+            yield group.to_table(schema=files.schema, columns=columns)
+
+
+def _int96_ticks(values: pa.Array | pa.ChunkedArray, other: pa.DataType) -> Iterator[pa.Array | pa.ChunkedArray]:
+    """Yields the counts of each INT96 in a column. Those are its parts that differ from its type with another unit."""
+    if values.type == other:
+        return
+    if isinstance(other, pa.BaseExtensionType):
+        yield from _int96_ticks(values, other.storage_type)
+    elif isinstance(values.type, pa.BaseExtensionType):
+        yield from _int96_ticks(values.cast(values.type.storage_type), other)
+    elif pa.types.is_timestamp(other):
+        yield values.cast(pa.int64())
+    elif pa.types.is_struct(other):
+        for member, field in zip(values.flatten(), other, strict=True):
+            yield from _int96_ticks(member, field.type)
+    else:
+        entries = values.cast(pa.list_(values.type.field(0))) if pa.types.is_map(other) else values
+        yield from _int96_ticks(pc.list_flatten(entries), other.field(0).type)
 
 
 def read_schemas(urls: Sequence[str]) -> list[pa.Schema]:
