@@ -142,3 +142,46 @@ func TestATableIsNotRefusedBecauseItsFirstRowsPassItsFilter(t *testing.T) {
 		}
 	}
 }
+
+func TestAPartitionThatIsLargerThanEstimatedTakesNoMemoryThatOthersWereGiven(t *testing.T) {
+	const memory, fileRows, leftRows = 96 * mib, 125_000, 200_000
+	// No row that the pilot sample reads passes the filter.
+	right := placeholdersFirst(fileRows)
+	right.groupBytes = gib
+	left := rowsOf(leftRows, func(row int) int { return row%4*fileRows + fileRows - 1 - row/4 })
+	for _, args := range []Args{{Plan: PlanLookup}, {Plan: PlanShuffle}, {Plan: PlanLookup, MinRounds: 2}} {
+		args.RightWhere = "key > 0"
+		program, most := Program, 0.0
+		program.Plan = func(ctx context.Context, s *lockstep.Saved) (*lockstep.Plan, error) {
+			results, _ := lockstep.DecodeAll[spec.Result](s.Reports) // The planner does so too.
+			for _, r := range results {
+				var task spec.Task
+				if err := json.Unmarshal(s.Plan.Common, &task); err != nil {
+					return nil, err
+				}
+				most = max(most, r.Footprint+float64(task.Sizes.Prefetch+task.Sizes.Lookup))
+			}
+			return Program.Plan(ctx, s)
+		}
+		c := trial{left: left, right: right, args: args, options: locksteptest.Options{Ranks: 2, Memory: memory}}
+		result, err := c.start(t, program).Wait()
+		if err != nil || result.RowsOut != leftRows || result.Notes["build_side"] != "right" {
+			t.Fatalf("%+v gave %d rows, with the notes %v: %v", args, result.RowsOut, result.Notes, err)
+		}
+		if room := spec.PartitionRoom(memory) + memory/16; most > room {
+			t.Errorf("in the rounds %q, a partition and the buffers had %.0f MiB of %.0f", labels(result), most/mib, room/mib)
+		}
+	}
+}
+
+func TestACorrectedEstimateDoesNotMakeASemiJoinCombineFewerRows(t *testing.T) {
+	const placeholders, fileKeys, fileRows = 33_000, 30_000, 33_000 + 4*30_000
+	right := placeholdersFirst(fileRows)
+	for row, key := range right.keys {
+		right.keys[row] = min(key, 1) * int64(row/fileRows*fileKeys+1+(row%fileRows-placeholders)%fileKeys)
+	}
+	c := trial{left: rowsOf(600_000, unique), right: right, args: Args{How: Semi}, options: locksteptest.Options{Ranks: 1, Memory: 96 * mib}}
+	if result := c.check(t, c.start(t, Program)); result.Notes["build_side"] != "right" || fmt.Sprint(result.Notes["builds_given_up"]) == "0" {
+		t.Errorf("the rounds were %q, and the notes %v", labels(result), result.Notes)
+	}
+}

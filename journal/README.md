@@ -255,6 +255,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [late-delete-removes-the-next-success-on-minio](bug-late-delete-removes-the-next-success-on-minio.md): On MinIO and LocalStack, a delayed removal of an old `_SUCCESS` can remove a later job's.
 - [late-first-claim-refuses-the-next-job](bug-late-first-claim-refuses-the-next-job.md): A delayed copy of a location's first claim could get the next job refused.
 - [late-process-leaves-working-files](bug-late-process-leaves-working-files.md): A process that wakes after its job has ended can leave a checkpoint or an upload behind.
+- [late-rows-pass-the-filter-kill-workers](bug-late-rows-pass-the-filter-kill-workers.md): Workers were killed for their memory if the smaller table was much larger than estimated.
 - [late-unlink-removes-the-next-success](bug-late-unlink-removes-the-next-success.md): A job that was paused as it removed a directory's `_SUCCESS` removed a later job's instead.
 - [lateness-swallows-a-write-error](bug-lateness-swallows-a-write-error.md): A rank that was found late just after its upload had failed reported neither its rows nor that it had left them.
 - [lifetime-ends-in-a-long-outage](bug-lifetime-ends-in-a-long-outage.md): Workers that reached their lifetime in a long outage of the store failed the job.

@@ -61,6 +61,7 @@ func (s *step) build(ctx context.Context, inputs []*scan.Input) error {
 	before, checkpoint := p.rows.Rows(), [][]byte{nil}
 	// Every new worker loads the checkpoint, so on a slow link it is compressed even if the shuffle is not.
 	compresses := saves && !s.Sizes.Compress && spec.IsSlowLink(s.round.LinkRate())
+	limit := s.Job.BuildRoom(s.round.Ranks(), s.round.Memory())
 	var packer columnar.Packer
 	err := sh.exchange(ctx, lockstep.EachBatch(func(from lockstep.Rank, data []byte) (err error) {
 		if compresses {
@@ -74,7 +75,7 @@ func (s *step) build(ctx context.Context, inputs []*scan.Input) error {
 			checkpoint = append(checkpoint, savedFrame(from, data))
 			s.savedBytes.Add(int64(frameHeader + len(data)))
 		}
-		return p.add(from, data)
+		return p.add(from, data, limit)
 	}))
 	if err != nil {
 		return err
@@ -123,7 +124,7 @@ func (s *step) load(ctx context.Context, p *partition, n int) error {
 func (p *partition) addRound(checkpoint []byte) (err error) {
 	for _, _, rest := cutFrame(checkpoint); len(rest) > 0 && err == nil; {
 		from, data, after := cutFrame(rest)
-		rest, err = after, p.add(from, data)
+		rest, err = after, p.add(from, data, p.room)
 	}
 	p.endRound()
 	return err

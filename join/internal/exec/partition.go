@@ -48,7 +48,7 @@ type partition struct {
 func newPartition(j *spec.Job, t *scan.Table, heldColumns []int, ranks int, memory int64) *partition {
 	// Memory that is reserved and never touched costs nothing, whereas growing step by step copies.
 	const margin = 1.1
-	rows, room := int(margin*j.Held/float64(ranks)), j.Room(memory)
+	rows, room := int(margin*j.PlannedRows(ranks)), j.Room(memory)
 	bytes, most := int(float64(rows)*j.RowBytes[skew.Build]), int(room/2)
 	// Rows that outgrow their place are held three times: there, as frames, and in a place of the largest size.
 	// From here on that would pass the room by more than it costs to begin with the largest.
@@ -96,8 +96,8 @@ func (p *partition) compress(packer *columnar.Packer, message []byte) ([]byte, e
 	return append(packer.Frame(p.batch, true), trailer...), nil
 }
 
-// add adds a message's rows and bare keys.
-func (p *partition) add(sender lockstep.Rank, message []byte) error {
+// add adds a message's rows and bare keys. The partition overflows if its footprint passes the limit.
+func (p *partition) add(sender lockstep.Rank, message []byte, limit float64) error {
 	if _, err := p.read(message); err != nil {
 		return err
 	}
@@ -107,7 +107,7 @@ func (p *partition) add(sender lockstep.Rank, message []byte) error {
 		p.footprint += float64(p.batchKeys.Size())
 	}
 	// Batches come in any order, but only their sum is tested, so a replacement decides the same.
-	if !p.overflowed() && (p.footprint > p.room || len(p.keyOf)+p.batch.Rows() > spec.MaxPartitionRows) {
+	if !p.overflowed() && (p.footprint > limit || len(p.keyOf)+p.batch.Rows() > spec.MaxPartitionRows) {
 		p.weighInstead()
 	}
 	if p.overflowed() {

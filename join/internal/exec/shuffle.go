@@ -122,7 +122,7 @@ func (s *shuffle) read(ctx context.Context) (err error) {
 			return s.sort(ctx, batch, first)
 		}
 		s.tables[s.side].Format.Read(batch, &s.keys)
-		if combined.add(batch, &s.keys, &s.count); combined.size() < s.Sizes.Lookup/2 {
+		if combined.add(batch, &s.keys, &s.count); combined.size() < max(s.Sizes.Lookup/2, s.Sizes.Combiner) {
 			return nil
 		}
 		return combined.drain(sortCombined)

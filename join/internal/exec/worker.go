@@ -186,10 +186,11 @@ func (s *step) pageBytes(readers int) int {
 }
 
 // largestRow returns the size of a row whose copies fit in the pipeline's memory and
-// in what the planned partition leaves.
+// in what the estimated partition leaves.
 func (s *step) largestRow(travels bool) int {
-	memory := s.round.Memory()
-	room, copies := int(lockstep.ProgramMemory(memory)/4+s.Job.SpareRoom(s.round.Ranks(), memory)), spec.MatcherCopies*s.matchers()
+	memory, estimated := s.round.Memory(), s.Job
+	estimated.Outgrown = 0 // A few large rows can be the cause of that, and must not be refused for it.
+	room, copies := int(lockstep.ProgramMemory(memory)/4+estimated.SpareRoom(s.round.Ranks(), memory)), spec.MatcherCopies*s.matchers()
 	if travels {
 		room, copies = room-spec.ExchangeBytes, copies+spec.ExchangeCopies
 	}

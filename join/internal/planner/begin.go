@@ -141,7 +141,7 @@ func (p *planner) swapSides() {
 func (p *planner) startBuild() {
 	j, build := &p.Job, &p.Tables[skew.Build]
 	build.keepFilesWhole()
-	j.Combines, j.Held, j.SortedBy = build.Combines, build.Held, ""
+	j.Combines, j.Held, j.Outgrown, j.SortedBy = build.Combines, build.Held, 0, ""
 	if j.Writes(skew.Probe) {
 		j.SortedBy = p.Tables[skew.Probe].SortedBy
 	}

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"math"
 
-	"lockstep"
 	"lockstep/internal/parquet"
 	"lockstep/join/internal/index"
 	"lockstep/join/internal/skew"
@@ -56,6 +55,12 @@ func (p *planner) sizes(w work) spec.Sizes {
 		Crowded:    crowded > 1,
 	}
 	z.Prefetch, z.Lookup, z.Directories = p.rooms()
+	if p.Job.Combines && p.Job.Outgrown > 0 { // A smaller combiner would make the partitions larger still.
+		estimated := *p
+		estimated.Job.Outgrown = 0
+		_, lookup, _ := estimated.rooms()
+		z.Combiner = lookup / 2
+	}
 	z.MatchRows, z.MatchBytes = spec.ChunkRows, z.BatchBytes
 	if !p.Job.KeepsOrder(w.plan) {
 		z.MatchRows, z.MatchBytes = regroupRows, part(64*crowded, max(scaled(groupsToAShare, 512*spec.KiB, 32*spec.MiB), leastBatch))
@@ -78,7 +83,8 @@ func (p *planner) isCrowded(w work) bool {
 func (p *planner) rooms() (prefetch, lookup, directories int64) {
 	memory, j := p.saved.Memory, &p.Job
 	copies := int64((j.RowBytes[skew.Build] + j.RowBytes[skew.Probe]) * spec.ExchangeCopies)
-	room := min(max(j.SpareRoom(len(p.Ranks), memory)-lockstep.ProgramMemory(memory)/4-copies, memory/16), 16*spec.GiB)
+	shared, least := j.SharedRoom(len(p.Ranks), memory)
+	room := min(max(shared-copies, least), 16*spec.GiB)
 	if len(j.PartitionBy) > 0 {
 		directories = min(room/3, 256*spec.MiB)
 	}

@@ -41,8 +41,9 @@ type planner struct {
 	// FailedBuilds counts the rounds that were given up for a partition, and Spread is the remedy.
 	FailedBuilds int
 	Spread       skew.Spread
-	// SwappedAfter is how many of those came before the tables last changed sides.
-	SwappedAfter int
+	// Excused is how many of those do not count towards mostBuilds: the ones before the tables
+	// last changed sides, and the ones that only showed the estimate to be too low.
+	Excused int
 	// FailedLookups counts the rounds in which a rank had no room for its keys or their answers.
 	FailedLookups int
 	// Ranks has what is known of each.

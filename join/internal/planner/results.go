@@ -144,7 +144,7 @@ const mostBuilds = 4
 // If that cannot help, the sample may have taken the larger table for the smaller.
 func (p *planner) buildAgain(o spec.Overflow) error {
 	p.FailedBuilds++
-	hopeful := p.Spread.Widen(o.Lines, p.Estimates.Grids) && p.FailedBuilds-p.SwappedAfter < mostBuilds
+	hopeful := p.planForMore(o.Footprint) || p.Spread.Widen(o.Lines, p.Estimates.Grids) && p.FailedBuilds-p.Excused < mostBuilds
 	p.Tables[skew.Build].restart(len(p.Ranks))
 	clear(p.Ranks)
 	// It may fit after all if the job has been resumed with more memory.
@@ -158,9 +158,28 @@ func (p *planner) buildAgain(o spec.Overflow) error {
 	if p.Tables[skew.Build].TooLargeFor >= p.saved.Memory || p.checkFit() != nil {
 		return err
 	}
-	p.SwappedAfter = p.FailedBuilds
+	p.Excused = p.FailedBuilds
 	p.choosePlan()
 	return nil
+}
+
+// planForMore corrects the estimates, and reports so, if a partition lacked only room that they gave to others.
+// Each time, the BuildRoom grows by over a third of the Room or to all of it, so this happens twice at most.
+func (p *planner) planForMore(footprint float64) bool {
+	j, build, ranks, memory := &p.Job, &p.Tables[skew.Build], len(p.Ranks), p.saved.Memory
+	if footprint <= j.BuildRoom(ranks, memory) || footprint > j.Room(memory) {
+		return false
+	}
+	rows, read := float64(j.Rows[skew.Build]), int64(0)
+	for _, s := range slices.Concat(build.Covered, build.Given) {
+		read += s.Rows()
+	}
+	j.Outgrown = min(footprint*rows/float64(read), j.Room(memory))
+	if passing := min(j.PlannedRows(ranks)*float64(ranks)/rows, 1); passing > j.Passing[skew.Build] {
+		j.Passing[skew.Build], p.Estimates.Output = passing, max(p.Estimates.Output, j.Passed(skew.Probe)*passing)
+	}
+	p.Excused++
+	return true
 }
 
 // checkCovered is the last check before the commit. What the ranks say that they read, which

@@ -34,6 +34,8 @@ type Job struct {
 	Combines bool
 	// Held is the build rows that all partitions will hold: an estimate if the job combines them.
 	Held float64
+	// Outgrown is the footprint that the largest partition has turned out to have, if that passed its BuildRoom.
+	Outgrown float64 `json:",omitempty"`
 	// Footers is the memory that large footers take from a worker's partition.
 	Footers int64 `json:",omitempty"`
 	// SortedBy names a column by which the probe table is sorted, if any.

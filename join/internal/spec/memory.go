@@ -27,6 +27,8 @@ type Sizes struct {
 	Lookup int64
 	// Directories is the bytes for the rows and the files of a partitioned output.
 	Directories int64
+	// Combiner is the bytes for combining build rows, if that is more than half of Lookup.
+	Combiner int64 `json:",omitempty"`
 
 	Window     int // bytes that a reader takes at a time
 	BatchRows  int
@@ -72,10 +74,29 @@ func (j *Job) Room(memory int64) float64 { return max(PartitionRoom(memory)-floa
 // MaxPartitionRows keeps row numbers, and the slots for them, within 32 bits.
 const MaxPartitionRows = 1 << 30
 
+// PlannedRows returns the size that is planned for a partition, in rows of the estimated size.
+func (j *Job) PlannedRows(ranks int) float64 {
+	return max(j.Held/float64(ranks), j.Outgrown/Footprint(1, j.RowBytes[skew.Build]))
+}
+
 // SpareRoom returns what a partition of the planned size leaves of its room.
 func (j *Job) SpareRoom(ranks int, memory int64) int64 {
-	rows := j.Held / float64(ranks)
+	rows := j.PlannedRows(ranks)
 	return int64(max(j.Room(memory)-Footprint(rows, rows*j.RowBytes[skew.Build]), 0))
+}
+
+// SharedRoom returns what Prefetch, Lookup and Directories may have of the SpareRoom, after the
+// pipeline's quarter. They have the least even if the partition fills its room.
+func (j *Job) SharedRoom(ranks int, memory int64) (room, least int64) {
+	least = memory / 16
+	return max(j.SpareRoom(ranks, memory)-lockstep.ProgramMemory(memory)/4, least), least
+}
+
+// BuildRoom is the largest footprint that a round may build: the Room, less what has been
+// given to others because the partition was not expected to need it.
+func (j *Job) BuildRoom(ranks int, memory int64) float64 {
+	shared, least := j.SharedRoom(ranks, memory)
+	return j.Room(memory) - float64(shared-least)
 }
 
 // ExchangeBytes is what moving rows between ranks takes however small they are:

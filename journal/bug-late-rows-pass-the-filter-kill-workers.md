@@ -1,0 +1,32 @@
+# Workers were killed for their memory if the smaller table was much larger than estimated
+
+**How it showed.** An independent tester found that a lookup on two workers of 256 or 512 MiB lost up to 12 of them, and could fail, if the filter of the
+smaller table passed only the later rows of each row group, and those nearly filled the partitions.
+
+**Cause.** The pilot sample reads the first rows of row groups, so the partitions were planned to be empty. Their room was given to fetches and waves, but
+a partition could still fill all of it. The same memory was given out twice, and nothing corrected the estimate.
+
+**Fix.** A round builds a partition only up to `BuildRoom`: its room, less what was given to others. One that passes this gives the round up, as one that
+does not fit always did. The planner takes the size that it had (`Job.Outgrown`), divides the memory and the rounds by that, and builds again.
+This holds whatever made the estimate too low. It happens twice at most, and does not count towards the four tries at a table.
+
+Two limits still go by the first estimate, since lowering them would fail jobs that ran: the largest row, and the memory in which a semi or anti join combines rows.
+
+**Test.** `TestAPartitionThatIsLargerThanEstimatedTakesNoMemoryThatOthersWereGiven` in join.
+
+**Cost.** Nothing unless a partition passes its planned size by 3/16 of the worker's memory. Then the build is done again, and the job has the rounds and the smaller
+waves that a right estimate would have given it. The tester's tables on a busy machine, in one run before and two after:
+
+| Memory | Rows that pass | Before | After |
+|---|---|---|---|
+| 256 MiB | 15% | 2.9 s | 2.4 to 2.5 s, no round given up |
+| 256 MiB | 30% | 4.4 s | 7.4 to 9.1 s |
+| 256 MiB | 40% | 14.7 s, 7 kills | 8.8 to 9.7 s |
+| 256 MiB, by shuffle | 40% | 3.3 s | 3.2 to 3.7 s |
+| 512 MiB | 50% | 2.7 s | 3.3 to 3.9 s |
+| 512 MiB | 85% | 9.9 s, 1 kill | 5.8 to 6.4 s |
+
+**Tries that failed.** At first the combiner shrank with the other buffers. It then combined fewer rows, and a semi join that had fitted no longer did
+(`TestACorrectedEstimateDoesNotMakeASemiJoinCombineFewerRows`).
+
+**Rejected.** Counting the passing rows again before every job with a filter mends only one reason for a low estimate, and would refuse jobs that fit without the planner's margin.
