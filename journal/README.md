@@ -192,6 +192,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [early-resignation-shortens-an-outage](bug-early-resignation-shortens-an-outage.md): A job that had lost all of its workers gave up sooner than it used to if no new one could reach a coordinator.
 - [edited-module-not-noticed](bug-edited-module-not-noticed.md): After an edit of a Python program's module, the old answer was reported as the new job's.
 - [empty-200-is-taken-for-a-write](bug-empty-200-is-taken-for-a-write.md): A gateway's empty 200 was taken for the store's word that an object was written or removed.
+- [empty-dictionary-stops-fastparquet](bug-empty-dictionary-stops-fastparquet.md): With `--codec none`, fastparquet could not read an output with a long run of NULLs.
 - [empty-file-blanks-a-nested-column](bug-empty-file-blanks-a-nested-column.md): A file with no rows, and another type inside a list, map or struct, turned the other files' values into NULLs.
 - [empty-pages-are-followed-for-ever](bug-empty-pages-are-followed-for-ever.md): A listing never ends if the store sends empty pages with new tokens without end.
 - [empty-success-refuses-its-job](bug-empty-success-refuses-its-job.md): A `_SUCCESS` that the store had emptied or cut made its own job's command refuse.

@@ -240,6 +240,24 @@ func TestEveryPageOfStringsUsesADictionary(t *testing.T) {
 	}
 }
 
+// fastparquet takes a page of no bytes for the rest of its chunk.
+func TestALongUncompressedChunkOfNullsHasNoDictionary(t *testing.T) {
+	s := columnar.Flat(columnar.Spec{Name: "words", Kind: columnar.String, Nullable: true}, columnar.Spec{Name: "numbers", Kind: columnar.Int, Width: 8, Nullable: true})
+	b := columnar.NewBatch(s)
+	for range 300_000 {
+		b.Columns[0].AppendNull()
+		b.Columns[1].AppendNull()
+	}
+	data := write(t, s, WriteOptions{Codec: Uncompressed}, b)
+	ct.SameRows(t, libraryRows(t, data), ct.Spell(b))
+	ct.SameRows(t, readRows(t, open(t, data), 0, int64(b.Rows()), ReadOptions{}), ct.Spell(b))
+	for _, c := range footer(t, data).RowGroups[0].Columns {
+		if c.MetaData.DictionaryPageOffset != 0 {
+			t.Errorf("%s has an empty dictionary", c.MetaData.PathInSchema)
+		}
+	}
+}
+
 // test/interop shows Polars failing on such pages.
 func TestARequiredMemberOfANullableStructIsNotDeltaCoded(t *testing.T) {
 	number := parquetgo.Leaf(parquetgo.Int64Type)

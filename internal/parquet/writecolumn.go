@@ -317,8 +317,30 @@ func (c *columnWriter) endChunk() {
 	} else if !c.indexed && c.totals.slots < shortChunk && c.totals.slots-c.totals.nulls >= tellingValues {
 		c.resting = dictionaryRest
 	}
+	if c.indexed && c.codec == format.Uncompressed && c.totals.nulls == c.totals.slots {
+		c.makeNullsPlain()
+	}
 	if c.indexed {
 		c.pages = slices.Insert(c.pages, 0, c.dictionaryPage())
+	}
+}
+
+// makeNullsPlain frees an uncompressed chunk of nulls from its dictionary. That would be
+// a page of no bytes, which fastparquet takes for the rest of the chunk.
+func (c *columnWriter) makeNullsPlain() {
+	c.indexed, c.totals.compressed, c.totals.expanded = false, 0, 0
+	for i, page := range c.pages {
+		var h format.PageHeader
+		n, _ := safethrift.Decode(page, &h) // finishPage has written it.
+		body := page[n:]
+		if h.DataPageHeader.V.Encoding == format.RLEDictionary {
+			h.DataPageHeader.V.Encoding, body = format.Plain, body[:len(body)-1] // That byte is the width of the indexes.
+		}
+		c.scratch.packed = append(c.scratch.packed[:0], body...)
+		c.locations[i].Offset = c.totals.compressed
+		c.pages[i] = c.finishPage(len(body), h)
+		c.locations[i].CompressedPageSize = int32(len(c.pages[i]))
+		mem.Put(page)
 	}
 }
 
