@@ -215,6 +215,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [filter-that-is-not-utf8](bug-filter-that-is-not-utf8.md): A filter in Latin-1 was silently changed on its way to the workers.
 - [filter-whose-first-rows-pass](bug-filter-whose-first-rows-pass.md): A join was refused for a table that fitted, because the first rows of its files passed the filter.
 - [finished-job-interrupted-again](bug-finished-job-interrupted-again.md): A command that was run again on its finished job had status 1 if it was interrupted, and 2 with a lower --max-cost.
+- [first-log-entry-lost](bug-first-log-entry-lost.md): A takeover took the loss of the log's first entry for an emptied location, and destroyed the job's staged files.
 - [forgotten-report-name-spoils-the-program](bug-forgotten-report-name-spoils-the-program.md): `lockstep run --report program.py` wrote its refusal over the program.
 - [four-deaths-before-the-first-hello](bug-four-deaths-before-the-first-hello.md): A job fails if a rank's first four workers all die before their hello.
 - [frozen-worker-with-auto-workers](bug-frozen-worker-with-auto-workers.md): With --workers auto, one frozen worker stalled a small job for its whole lifetime.
@@ -380,6 +381,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [resume-keeps-an-earlier-versions-wrong-rows](bug-resume-keeps-an-earlier-versions-wrong-rows.md): A join that an earlier build had begun was resumed, and committed that build's wrong values with status 0.
 - [resume-keeps-wrong-pandas-metadata](bug-resume-keeps-wrong-pandas-metadata.md): A join that an earlier build had begun was resumed, and committed with that build's wrong pandas metadata.
 - [resume-refused-after-a-rollback](bug-resume-refused-after-a-rollback.md): A job that was stopped after a rollback could not be resumed, since its own visible files were taken for a stranger's.
+- [resume-with-less-memory](bug-resume-with-less-memory.md): A join that was resumed with less memory ran the round that was planned for more, and its workers were killed.
 - [rollback-missing-from-the-events](bug-rollback-missing-from-the-events.md): The events could show saved rounds run again with no rollback to explain it.
 - [rollback_with_a_changed_plan](bug-rollback_with_a_changed_plan.md): A Plan that changed what it was given changed the plan that a rollback ran.
 - [rounds_shrink_for_ever](bug-rounds_shrink_for_ever.md): Rounds shrank to one row a rank, and the job neither finished nor failed.
