@@ -46,7 +46,7 @@ func DryRun(ctx context.Context, args Args, job lockstep.Job) (lockstep.Result, 
 
 func withArgs(job lockstep.Job, args Args) lockstep.Job {
 	// Workers start in another directory.
-	args.Left, args.Right = store.Absolute(args.Left), store.Absolute(args.Right)
+	args.Left, args.Right = store.AbsoluteGlob(args.Left), store.AbsoluteGlob(args.Right)
 	job.Program = Program
 	job.Args, _ = exactjson.Marshal(args) // It has only strings, numbers and flags.
 	return job

@@ -477,5 +477,6 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [window-waits-for-a-replaced-worker](bug-window-waits-for-a-replaced-worker.md): After a lossy worker was replaced, a sender could wait half a minute before it sent anything to anybody.
 - [worker-with-more-to-compute-is-replaced](bug-worker-with-more-to-compute-is-replaced.md): A healthy worker was replaced in a clean run because it had more rows to produce than the others.
 - [workers-that-nobody-can-tell-of](bug-workers-that-nobody-can-tell-of.md): A report can leave out workers that were lost with their coordinator, and what they cost.
+- [working-directory-is-a-glob](bug-working-directory-is-a-glob.md): A relative glob could join another directory's files, with status 0.
 - [wrapper-script-is-refused-as-another-build](bug-wrapper-script-is-refused-as-another-build.md): A script that starts a Go program was refused as another build.
 - [write-from-a-late-thread-is-lost](bug-write-from-a-late-thread-is-lost.md): A file that a Python thread wrote after its step had returned could be lost.

@@ -40,7 +40,7 @@ func (t *tableFlag) Set(text string) (err error) {
 		*t.list, err = readList(path)
 		return err
 	}
-	*t.url = store.Absolute(text)
+	*t.url = store.AbsoluteGlob(text)
 	return nil
 }
 
@@ -57,7 +57,7 @@ func readList(path string) (lines []string, err error) {
 		}
 		fields := strings.Split(strings.TrimRight(line, "\r\n"), "\t")
 		if fields[0] != "#columns" {
-			fields[0] = store.Absolute(fields[0])
+			fields[0] = store.AbsoluteGlob(fields[0])
 		}
 		lines = append(lines, strings.Join(fields, "\t"))
 	}

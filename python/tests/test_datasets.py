@@ -2,6 +2,7 @@
 
 import datetime
 import os
+import pathlib
 
 import pyarrow as pa
 import pyarrow.dataset as ds
@@ -151,3 +152,14 @@ def test_a_profile_can_name_the_s3_server(monkeypatch, tmp_path, profile, server
     monkeypatch.setenv("AWS_CONFIG_FILE", str(tmp_path / "config"))
     monkeypatch.setenv("AWS_PROFILE", profile)
     assert _storage.endpoint() == server
+
+
+@pytest.mark.parametrize("given", ["in/*.parquet", pathlib.Path("in/*.parquet"), ["in/*.parquet"], "../[{]a*/i?"])
+def test_the_name_of_the_working_directory_is_no_part_of_a_glob(keys, monkeypatch, given):
+    for k, name in enumerate(["run[1]/{a}", "run1/a", "run[1]/a"]):
+        os.makedirs(f"{name}/in")
+        pq.write_table(pa.table({"k": [k]}), f"{name}/in/a.parquet")
+    monkeypatch.chdir("run[1]/{a}")
+    result = lockstep.join(given, keys, on="k", out="out", workers=1, no_namespaces=True)
+    lockstep.verify(given, keys, on="k", out="out")
+    assert result.dataset().to_table()["k"].to_pylist() == [0]

@@ -11,6 +11,8 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+
+	"lockstep/store"
 )
 
 // locate returns every object that a URL or glob reaches, whatever its name,
@@ -19,10 +21,9 @@ func (s *stores) locate(ctx context.Context, url string) ([]inputFile, error) {
 	var glob string
 	sources, err := s.list(ctx, url)
 	// A name with a glob's characters is a glob only if nothing has that very name.
-	if at := strings.IndexAny(url, "*?[{"); err == nil && len(sources) == 0 && at >= 0 {
-		cut := strings.LastIndex(url[:at], "/") + 1
-		glob = strings.TrimRight(url[cut:], "/")
-		sources, err = s.list(ctx, cmp.Or(url[:cut], "."))
+	if root, rest, found := store.CutGlob(url); err == nil && len(sources) == 0 && found {
+		glob = strings.TrimRight(rest, "/")
+		sources, err = s.list(ctx, cmp.Or(root, "."))
 	}
 	if err != nil {
 		return nil, err

@@ -105,7 +105,7 @@ func (f *fileFinder) checkAbove(ctx context.Context, at searchPath) error {
 	var probes errgroup.Group
 	probe := func(dir, child string) {
 		for _, format := range formats {
-			if format.log == "metadata" && child != "data" && !strings.ContainsAny(child, "="+globCharacters) {
+			if format.log == "metadata" && child != "data" && !strings.ContainsAny(child, "="+store.Wildcards) {
 				// Any directory may be called metadata, and be large. Iceberg keeps
 				// its files under data, or where a partitioned table had them.
 				continue

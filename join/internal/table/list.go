@@ -260,22 +260,18 @@ func (l *Listing) CheckNotReplaced(out string) error {
 // A searchPath is a directory, and perhaps a glob for the names below it.
 type searchPath struct{ root, glob string }
 
-// globCharacters make a URL a glob, unless something has that very name.
-const globCharacters = "*?[{"
-
 // asGlob divides a URL after the last directory that is spelled out.
 func asGlob(url string) (at searchPath, ok bool) {
-	first := strings.IndexAny(url, globCharacters)
-	slash := strings.LastIndex(url[:max(first, 0)], "/")
-	if slash < 0 || url[:slash] == "s3:/" {
+	root, glob, _ := store.CutGlob(url)
+	if root == "" || root == "s3://" {
 		return searchPath{}, false
 	}
-	return searchPath{url[:slash], url[slash+1:]}, true
+	return searchPath{strings.TrimSuffix(root, "/"), glob}, true
 }
 
 // prefix is how all names that match begin.
 func (at searchPath) prefix() string {
-	return at.glob[:max(strings.IndexAny(at.glob, globCharacters+`\`), 0)]
+	return at.glob[:max(strings.IndexAny(at.glob, store.Wildcards+`\`), 0)]
 }
 
 // matches reports whether the glob names key, or a directory that holds it.

@@ -10,7 +10,7 @@ from pathlib import Path
 from typing import TYPE_CHECKING, Any, TypeAlias, Union
 
 from lockstep._errors import Refused
-from lockstep._urls import Location, line, url
+from lockstep._urls import Location, glob, line, url
 
 if TYPE_CHECKING:
     import deltalake
@@ -29,7 +29,7 @@ def argument(table: Table, list_file: Path) -> str:
     if isinstance(table, str):
         return table
     if isinstance(table, os.PathLike):
-        return url(table)
+        return glob(table)
     list_file.write_bytes(b"".join(os.fsencode(line) + b"\n" for line in _lines(table)))
     return f"@{list_file}"
 
@@ -79,7 +79,7 @@ def _file_lines(files: object) -> list[str]:
             f"a {type(files).__name__} is not a table that workers can read: give a path, a list of files, "
             "a pyarrow dataset, a DeltaTable or a pyiceberg Table"
         )
-    lines = sorted(line(url(file)) for file in files)
+    lines = [line(glob(file)) for file in sorted(files, key=lambda file: line(url(file)))]
     if not lines:
         raise Refused("the list of files is empty")
     return lines

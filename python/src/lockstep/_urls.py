@@ -17,6 +17,13 @@ def url(location: Location) -> str:
     return re.sub(r"^(s3a?://[^/]+)/+", r"\1/", text).rstrip("/") if "://" in text else absolute(text)
 
 
+def glob(location: Location) -> str:
+    """Is `url`, but leaves a relative path to the command if the working directory's name could be taken for a glob."""
+    text, whole = os.fspath(location).removeprefix("file://"), url(location)
+    is_relative = "://" not in text and not os.path.isabs(text)
+    return f"./{text}" if is_relative and set("*?[{") & set(os.path.realpath(".")) else whole
+
+
 def absolute(path: Location) -> str:
     """Is os.path.abspath, but after a symbolic link ".." is the directory above its target, as for the operating system."""
     at = "/"
