@@ -138,3 +138,47 @@ func TestNoChainOfRefusedJobsThatGoOnTakesAFileFromUnderSuccess(t *testing.T) {
 		})
 	}
 }
+
+// refuseAnother has one more job refused. If the location was a job's that had regained it, that job's command must still find it.
+func (c *chain) refuseAnother() {
+	owner, err := location.ReadOwner(c.Context(), c.store)
+	if err != nil {
+		return
+	}
+	verdict, _ := c.store.Get(c.Context(), fmt.Sprintf("_lockstep/verdict-%s-%d", owner.Job, owner.Number))
+	submit := func() (*location.Found, error) {
+		return location.Submit(c.Context(), c.store, submission(c.commands[owner.Job], false))
+	}
+	if found, err := submit(); string(verdict) != "regained\n" || err != nil || found.Job != owner.Job {
+		return
+	}
+	c.begin("stage part")
+	c.refuse()
+	// A late copy of a claim may have come to count, and its job has no command.
+	if len(c.keys("_lockstep/claims/")) > int(owner.Number)+1 {
+		return
+	}
+	if found, err := submit(); err != nil || found.Job != owner.Job {
+		c.violate("a refused job has cost %s its location: %v", c.commands[owner.Job], err)
+	}
+}
+
+func TestNoChainOfRefusedJobsUndoesThatAJobHasRegainedItsLocation(t *testing.T) {
+	t.Parallel()
+	for seed := range *seeds / 5 {
+		simulate(t, []backend{modelOfS3, modelOfMinIO, modelOfDirectory}[seed%3], seed, func(w *world) {
+			c := &chain{world: w, commands: map[wire.Job]string{}}
+			c.begin(drawFrom(w, "stage _SUCCESS", "publish part-00001", "stage part"))
+			// The first job regains the location, and the refused one may save a round after that.
+			c.begin("stage part")
+			c.refuse()
+			refused := c.processes[1]
+			c.comeBack(drawFrom(w, "stage _SUCCESS", "publish _SUCCESS", "create _lockstep/verdict"))
+			c.goOn(refused)
+			for range 1 + w.random.IntN(2) {
+				c.refuseAnother()
+				c.contest()
+			}
+		})
+	}
+}

@@ -184,7 +184,7 @@ func tryReclaim(ctx context.Context, s store.Store, job wire.Job) (*Owner, error
 	return o, nil
 }
 
-// checkRegained fails if any job that has claimed the location since o's first claim has saved a round, as a refused
+// checkRegained fails if any job that has claimed the location since o last had it has saved a round, as a refused
 // one can if its command was run again at the moment of its refusal. It may then be about to remove o's files. One
 // that has saved no round once o's claim is written can never publish or remove, without a later claim of its own.
 //
@@ -261,7 +261,7 @@ func (o *Owner) judge(ctx context.Context) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	verdict := regained
+	verdict, fenced := regained, false
 	for _, object := range slices.Backward(claims) {
 		passed, err := readClaim(ctx, o.Store, claimNumber(object))
 		if errors.Is(err, store.ErrNotFound) {
@@ -269,15 +269,16 @@ func (o *Owner) judge(ctx context.Context) (string, error) {
 		} else if err != nil {
 			return "", err
 		}
-		if passed.Job == o.Job {
-			if passed.Again {
-				continue
-			}
+		if passed.Job == o.Job && !passed.Again {
 			return verdict, nil
 		}
-		if its, err := passed.readVerdict(ctx); err != nil {
+		its, err := passed.readVerdict(ctx)
+		if err != nil {
 			return "", err
-		} else if its == gaveWay { // Nothing is ever done under that claim.
+		}
+		// The claims below one with which the job has regained the location have been tested, and stay fenced.
+		fenced = fenced || passed.Job == o.Job && its == regained
+		if fenced || passed.Job == o.Job || its == gaveWay { // Nothing is ever done under a claim that gave way.
 			continue
 		}
 		if log, err := passed.ReadLog(ctx); err != nil {

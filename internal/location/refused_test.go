@@ -109,6 +109,47 @@ func TestAJobThatHasRegainedItsLocationIsResumedThoughTheRefusedOneSavesARoundLa
 	})
 }
 
+func TestAJobThatHasRegainedItsLocationOutlastsTheNextRefusedOverwriteToo(t *testing.T) {
+	for _, running := range []bool{false, true} {
+		simulate(t, modelOfDirectory, 0, func(w *world) {
+			job := w.untilCommit("job", true).job
+			w.refuseLate("refused", true)
+			refused := w.processes[1]
+			again := w.submit("job", false, forever)
+			again.slow, again.reclaims = "stage _SUCCESS", true
+			w.run()
+			refused.steps, refused.slow = forever, "" // It saves a round, too late.
+			w.run()
+			w.refuseLate("refused too", true)
+			if running {
+				again.slow = ""
+			} else {
+				again = w.submit("job", false, forever)
+			}
+			if w.run(); !w.succeeded(again) || again.job != job || w.commits != 2 {
+				w.violate("the job has ended with %v, after %d commits", again.err, w.commits)
+			}
+		})
+	}
+}
+
+func TestAJobThatHasRegainedItsLocationGivesWayToALaterOneThatGoesOn(t *testing.T) {
+	simulate(t, modelOfS3, 0, func(w *world) {
+		job := w.untilCommit("job", true).job
+		w.refuseLate("refused", true)
+		w.reclaim(job, "stage _SUCCESS")
+		w.refuseLate("refused too", true)
+		refused := w.processes[len(w.processes)-1]
+		standby := w.reclaim(job, "create _lockstep/claims")
+		refused.steps, refused.slow = forever, "remove part"
+		w.run()
+		standby.slow = ""
+		if w.run(); !errors.Is(standby.err, location.ErrLost) {
+			w.violate("the standby has got the location back, and ended with %v", standby.err)
+		}
+	})
+}
+
 func TestAJobThatCannotRegainItsLocationIsReplacedByItsCommandWithOverwrite(t *testing.T) {
 	simulate(t, modelOfDirectory, 0, func(w *world) {
 		w.untilCommit("job", true)
