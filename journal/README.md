@@ -211,6 +211,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [filter-that-is-not-utf8](bug-filter-that-is-not-utf8.md): A filter in Latin-1 was silently changed on its way to the workers.
 - [filter-whose-first-rows-pass](bug-filter-whose-first-rows-pass.md): A join was refused for a table that fitted, because the first rows of its files passed the filter.
 - [finished-job-interrupted-again](bug-finished-job-interrupted-again.md): A command that was run again on its finished job had status 1 if it was interrupted, and 2 with a lower --max-cost.
+- [flipped-inventory-goes-unnoticed](bug-flipped-inventory-goes-unnoticed.md): Damage to an inventory that left it JSON went unnoticed.
 - [four-deaths-before-the-first-hello](bug-four-deaths-before-the-first-hello.md): A job fails if a rank's first four workers all die before their hello.
 - [frozen-worker-with-auto-workers](bug-frozen-worker-with-auto-workers.md): With --workers auto, one frozen worker stalled a small job for its whole lifetime.
 - [full-join-key-loses-its-meaning](bug-full-join-key-loses-its-meaning.md): A full join wrote a key of durations or periods as plain integers, and `verify` passed it.
@@ -355,6 +356,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [refused-after-saved-rounds](bug-refused-after-saved-rounds.md): A job that had saved rounds could end as refused.
 - [refused-overwrite-deletes-output](bug-refused-overwrite-deletes-output.md): A command with `--overwrite` that was refused had already deleted the earlier output.
 - [refused-overwrite-displaces-a-job](bug-refused-overwrite-displaces-a-job.md): A command with `--overwrite` that was refused for its links cost an unfinished job all its saved rounds.
+- [regained-job-gives-way-later](bug-regained-job-gives-way-later.md): A job that had regained its location lost it for good when the next `--overwrite` was refused.
 - [relatives-misreads-its-table](bug-relatives-misreads-its-table.md): The example `relatives` read a DECIMAL kinship of 0.01 as 1, and a NULL as sample 0.
 - [relay-drops-a-slow-receiver](bug-relay-drops-a-slow-receiver.md): A relay dropped a worker that was reading steadily, but slowly.
 - [relay-keeps-quiet-about-its-clock](bug-relay-keeps-quiet-about-its-clock.md): A relay whose clock was ahead turned every worker away without a word.

@@ -31,6 +31,31 @@ type inventory struct {
 	marker store.Staged
 }
 
+// uploadList is what a copy of the list holds. It has a hash because it is published by
+// someone who does not know what was staged, so that the store cannot check it.
+type uploadList struct {
+	Uploads []store.Staged `json:"uploads"`
+	Hash    string         `json:"hash"`
+}
+
+func listOf(uploads []store.Staged) uploadList {
+	data, _ := json.Marshal(uploads) // never fails
+	return uploadList{uploads, store.Hash(data)}
+}
+
+// parseList returns store.ErrNotFound if data is damaged.
+func parseList(data []byte) ([]store.Staged, error) {
+	var l uploadList
+	if json.Unmarshal(data, &l) == nil && l.Hash == listOf(l.Uploads).Hash {
+		return l.Uploads, nil
+	}
+	var bare []store.Staged // Earlier releases write no hash.
+	if json.Unmarshal(data, &bare) == nil {
+		return bare, nil
+	}
+	return nil, store.ErrNotFound
+}
+
 func (v inventory) listKey() string {
 	return fmt.Sprintf("%s-%.16x", markerKey, sha256.Sum256([]byte(v.marker.ID())))
 }
@@ -120,7 +145,7 @@ func (o *Owner) inventoried(ctx context.Context, markers []store.Staged) (upload
 // write stages the list and the seal, and then checks the claim and the log.
 func (v inventory) write(ctx context.Context, log *joblog.History, uploads []store.Staged) error {
 	for _, key := range v.listKeys() {
-		if _, err := v.owner.stage(ctx, key, uploads); err != nil {
+		if _, err := v.owner.stage(ctx, key, listOf(uploads)); err != nil {
 			return err
 		}
 	}
@@ -171,7 +196,7 @@ func (v inventory) read(ctx context.Context, check func(context.Context) error) 
 }
 
 // readList returns store.ErrNotFound for a copy that is damaged too, since it is as good as gone.
-func (v inventory) readList(ctx context.Context, key string) (uploads []store.Staged, _ error) {
+func (v inventory) readList(ctx context.Context, key string) ([]store.Staged, error) {
 	o := v.owner
 	lists, err := o.stagedAt(ctx, key)
 	if err != nil {
@@ -186,10 +211,7 @@ func (v inventory) readList(ctx context.Context, key string) (uploads []store.St
 	if unlessHeldBack(err) != nil {
 		return nil, err
 	}
-	if json.Unmarshal(data, &uploads) != nil {
-		return nil, store.ErrNotFound
-	}
-	return uploads, nil
+	return parseList(data)
 }
 
 // checkRemoved refuses the location if a marker has outlived its list: a job

@@ -1,7 +1,9 @@
 package location
 
 import (
+	"bytes"
 	"context"
+	"slices"
 	"testing"
 
 	"lockstep/internal/joblog"
@@ -22,5 +24,33 @@ func TestFilesThatMayHideNeedAnInventoryThoughTheFirstWasStagedInAnotherStore(t 
 	})
 	if listable || err != nil {
 		t.Errorf("got %v, %v", listable, err)
+	}
+}
+
+var someUploads = []store.Staged{{Key: "first", Size: 1, Hash: "xxh128:01", Handle: "id mark 00ff crc"}, {Key: SuccessKey, Size: 20}}
+
+func TestNoFlippedBitChangesWhatAListNames(t *testing.T) {
+	var whole bytes.Buffer
+	if err := encode(&whole, listOf(someUploads)); err != nil {
+		t.Fatal(err)
+	}
+	for bit := range 8 * whole.Len() {
+		data := bytes.Clone(whole.Bytes())
+		data[bit/8] ^= 1 << (bit % 8)
+		if uploads, err := parseList(data); err == nil && !slices.Equal(uploads, someUploads) {
+			t.Fatalf("%s is read as %v", data, uploads)
+		}
+	}
+}
+
+func TestAListIsReadWithItsHashOrAsAnEarlierReleaseWroteIt(t *testing.T) {
+	for _, list := range []any{listOf(someUploads), someUploads} {
+		var data bytes.Buffer
+		if err := encode(&data, list); err != nil {
+			t.Fatal(err)
+		}
+		if uploads, err := parseList(data.Bytes()); err != nil || !slices.Equal(uploads, someUploads) {
+			t.Errorf("%s is read as %v, %v", &data, uploads, err)
+		}
 	}
 }

@@ -469,6 +469,10 @@ func (s spoiling) Get(ctx context.Context, key string) ([]byte, error) {
 	switch {
 	case err == nil && s.harms(key, "cut short"):
 		return data[:len(data)/2], nil
+	case err == nil && s.harms(key, "another key"):
+		return bytes.ReplaceAll(data, []byte("_SUCCESS"), []byte("_SUCCESR")), nil
+	case err == nil && s.harms(key, "another id"):
+		return bytes.ReplaceAll(data, []byte(`"handle": "0`), []byte(`"handle": "1`)), nil
 	case err == nil && s.harms(key, "held back"):
 		return nil, errors.Join(store.ErrUnavailable, store.ErrHeldBack)
 	}
@@ -476,7 +480,7 @@ func (s spoiling) Get(ctx context.Context, key string) ([]byte, error) {
 }
 
 func TestTheSecondCopyOfAnInventoryIsReadIfTheFirstIsDamaged(t *testing.T) {
-	for _, harm := range []string{"refused", "cut short", "held back"} {
+	for _, harm := range []string{"refused", "cut short", "held back", "another key", "another id"} {
 		for _, next := range []string{"job", "another"} {
 			t.Run(harm+", "+next, func(t *testing.T) {
 				simulate(t, modelOfS3, 0, func(w *world) {
