@@ -11,5 +11,9 @@ The job's first claim must still be there, so a claim and a verdict that arrive 
 
 **Test.** `TestAJobThatHasRegainedItsLocationOutlastsTheNextRefusedOverwriteToo` and the random stories of `TestNoChainOfRefusedJobsUndoesThatAJobHasRegainedItsLocation`, in `internal/location`.
 The earlier stories reached this state, but asked only that no file be taken from under `_SUCCESS`. `TestAJobThatHasRegainedItsLocationGivesWayToALaterOneThatGoesOn` shows that later jobs are still tested.
+`TestAJobThatCannotRegainItsLocationIsReplacedByItsCommandWithOverwrite` had taken this very story for a job that cannot regain its location. It now has two in which that is so, and still fails if a command does not test its claim before writing it.
+
+**A relative,** found by reading. If the first job died between its second claim and the verdict, and a third job was then refused, the job that had gone on tested only the highest claim, and failed too.
+It now also tests the claim that stands below those of refused jobs (`TestARefusedJobThatGoesOnTestsADeadJobsClaimBelowAnotherRefusal`).
 
 **Cost.** One more request for each earlier claim of the job but its first, when it claims a third time. Fewer logs are read.

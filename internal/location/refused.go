@@ -166,6 +166,14 @@ func tryReclaim(ctx context.Context, s store.Store, job wire.Job) (*Owner, error
 	if err != nil {
 		return nil, err
 	}
+	if o.Job != job && o != last { // So may one whose claim lies below those of refused jobs.
+		if err := o.settle(ctx); err != nil && !isRefusal(err) {
+			return nil, err
+		}
+		if o, err = o.standing(ctx); err != nil {
+			return nil, err
+		}
+	}
 	if o.Job != job {
 		if log, err := o.ReadLog(ctx); err != nil || log.EverSaved() {
 			return nil, cmp.Or(err, ErrLost)
@@ -231,13 +239,16 @@ func (o *Owner) wasGivenWay(ctx context.Context) (bool, error) {
 	return false, err
 }
 
-// readVerdict returns "" if there is none.
+// readVerdict returns "" if there is none, or it is damaged.
 func (o *Owner) readVerdict(ctx context.Context) (string, error) {
 	if !o.Again {
 		return "", nil
 	}
 	verdict, err := o.Store.Get(ctx, o.verdictKey())
-	return string(verdict), unlessNotFound(unlessHeldBack(err))
+	if v := string(verdict); v == regained || v == gaveWay {
+		return v, err
+	}
+	return "", unlessNotFound(unlessHeldBack(err))
 }
 
 // settle is checkRegained with a verdict that lasts. It comes before anything is done under the claim.

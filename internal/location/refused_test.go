@@ -151,21 +151,71 @@ func TestAJobThatHasRegainedItsLocationGivesWayToALaterOneThatGoesOn(t *testing.
 }
 
 func TestAJobThatCannotRegainItsLocationIsReplacedByItsCommandWithOverwrite(t *testing.T) {
+	for name, displace := range map[string]func(*world){
+		"its second claim has no verdict": func(w *world) {
+			w.untilCommit("job", true)
+			w.refuseLate("refused", true)
+			refused := w.processes[1]
+			w.submit("job", false, forever).slow = "create _lockstep/verdict"
+			w.run()
+			refused.steps, refused.slow = forever, ""
+			w.run()
+		},
+		// Its own claim stands, and every new one would give way.
+		"a void claim is of a job that has saved a round": func(w *world) {
+			earlier := w.finish("earlier", false).job
+			w.untilCommit("job", true)
+			_ = w.store.Create(w.Context(), "_lockstep/claims/00000004.json", fmt.Appendf(nil, `{"number": 4, "job": "%s", "follows": "%016x"}`, earlier, 1))
+		},
+	} {
+		simulate(t, modelOfDirectory, 0, func(w *world) {
+			displace(w)
+			w.refuseLate("refused too", true)
+			again := w.submit("job", false, forever)
+			if w.run(); again.err == nil || !strings.Contains(again.err.Error(), "give --overwrite") {
+				w.violate("%s: the job's command has ended with %v", name, again.err)
+			}
+			w.finish("job", true)
+		})
+	}
+}
+
+func TestARefusedJobThatGoesOnTestsADeadJobsClaimBelowAnotherRefusal(t *testing.T) {
 	simulate(t, modelOfDirectory, 0, func(w *world) {
 		w.untilCommit("job", true)
 		w.refuseLate("refused", true)
 		refused := w.processes[1]
-		w.submit("job", false, forever).slow = "stage _SUCCESS"
-		w.run()
-		refused.steps, refused.slow = forever, ""
+		w.submit("job", false, forever).slow = "create _lockstep/verdict"
 		w.run()
 		w.refuseLate("refused too", true)
-		again := w.submit("job", false, forever)
-		if w.run(); again.err == nil || !strings.Contains(again.err.Error(), "give --overwrite") {
-			w.violate("the job's command has ended with %v", again.err)
+		refused.steps, refused.slow, refused.reclaims = forever, "", true
+		w.run()
+		if w.pass(); !w.succeeded(refused) {
+			w.violate("the job has ended with %v", refused.err)
 		}
-		w.finish("job", true)
 	})
+}
+
+func TestAClaimWhoseVerdictIsDamagedIsTestedAgain(t *testing.T) {
+	for _, goesOn := range []bool{false, true} {
+		simulate(t, modelOfS3, 0, func(w *world) {
+			job := w.untilCommit("job", true).job
+			w.refuseLate("refused", true)
+			refused := w.processes[1]
+			standby := w.reclaim(job, "create _lockstep/claims")
+			if goesOn {
+				refused.steps, refused.slow = forever, "remove part"
+				w.run()
+			}
+			standby.slow = "stage _SUCCESS"
+			w.run()
+			_ = w.store.Put(w.Context(), w.keys("_lockstep/verdict-")[0], []byte("regainee\n"))
+			again := w.submit("job", false, forever)
+			if w.run(); w.succeeded(again) == goesOn || !goesOn && again.job != job {
+				w.violate("the job's command has ended with %v, and the refused job has gone on: %t", again.err, goesOn)
+			}
+		})
+	}
 }
 
 // withoutVerdicts makes a process one of an earlier release, which neither reads nor writes them.
