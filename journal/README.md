@@ -169,6 +169,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [damaged-map-is-passed-on](bug-damaged-map-is-passed-on.md): A map with more keys than values went through the join into an output that pyarrow could not read.
 - [damaged-report-fails-status](bug-damaged-report-fails-status.md): `lockstep status` failed for a finished job whose stored report was damaged.
 - [damaged-success-outlives-its-coordinator](bug-damaged-success-outlives-its-coordinator.md): A damaged `_SUCCESS` stayed if its coordinator died, and the job could not be finished.
+- [dataset-partition-loses-to-file](bug-dataset-partition-loses-to-file.md): A dataset was joined with the values that its files stored, where pyarrow takes those of its directories.
 - [dataset-wraps-int96](bug-dataset-wraps-int96.md): `result.dataset()` turned Spark's timestamp 9999-12-31 into one of 1816.
 - [dead-relay-spares-a-lossy-worker](bug-dead-relay-spares-a-lossy-worker.md): In a job of two workers whose relays could not be reached, a lossy worker stalled the job.
 - [death-in-a-long-outage](bug-death-in-a-long-outage.md): A worker's death failed the job if the store was down for over a minute.

@@ -92,6 +92,40 @@ def test_what_the_join_would_ignore_is_refused(refuses):
     refuses(ds.dataset("by_x", partitioning=ds.partitioning(ROWS.select(["x"]).schema, flavor="hive")), "partitioned by 'x'")
 
 
+def stored_and_filed(t, in_path, stored, statistics=True):
+    os.makedirs(f"t/p={in_path}", exist_ok=True)
+    rows = pa.table({"k": [1, 2], "p": pa.array(stored, t)})
+    pq.write_table(rows, f"t/p={in_path}/a.parquet", write_statistics=statistics, row_group_size=1)
+    return ds.dataset("t", partitioning=ds.partitioning(rows.select(["p"]).schema, flavor="hive"))
+
+
+@pytest.mark.parametrize("statistics", [True, False])
+@pytest.mark.parametrize(
+    ("t", "in_path", "same", "other"),
+    [
+        (pa.timestamp("us"), "2024-01-01", datetime.datetime(2024, 1, 1), datetime.datetime(2024, 1, 1, 5)),
+        (pa.date32(), "2024-01-01", datetime.date(2024, 1, 1), datetime.date(2024, 1, 2)),
+        (pa.bool_(), "true", True, False),
+        (pa.float64(), "3", 3.0, float("nan")),
+        (pa.int16(), "3", 3, 4),
+        (pa.string(), "eu", "eu", None),
+        (pa.string(), "__HIVE_DEFAULT_PARTITION__", None, "eu"),
+    ],
+)
+def test_a_stored_partition_column_must_hold_the_partition_s_value(joins_as, refuses, t, in_path, same, other, statistics):
+    dataset = stored_and_filed(t, in_path, [same, same], statistics)
+    joins_as(dataset, dataset.to_table())
+    refuses(stored_and_filed(t, in_path, [same, other], statistics), "not what its column .p. holds")
+
+
+def test_a_stored_partition_column_may_differ_if_the_job_does_not_read_it(keys):
+    dataset = stored_and_filed(pa.bool_(), "true", [True, False])
+    assert lockstep.join(dataset, keys, on="k", out="a", left_columns=["k"], workers=2).rows == 2
+    assert lockstep.join(keys, dataset, on="k", out="b", how="semi", workers=2).rows == 2
+    with pytest.raises(lockstep.Refused, match="not what its column 'p' holds"):
+        lockstep.join(dataset, keys, on="k", out="c", left_columns=["k"], left_where='"P"', workers=2)
+
+
 def test_on_s3_but_not_on_another_server(joins_as, refuses, start_s3):
     s3 = pyarrow.fs.S3FileSystem(endpoint_override=start_s3())
     pq.write_table(ROWS, "test/t/lane=7/a.parquet", filesystem=s3)

@@ -5,8 +5,9 @@ import errno
 import io
 import json
 import os
+import re
 import tempfile
-from collections.abc import Callable, Iterable, Mapping, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, Literal, TypeAlias
@@ -181,11 +182,23 @@ def _run(verb: str, left: Table, right: Table, on: Keys, progress: bool, flags: 
     keys = [a if a == b else f"{a}={b}" for a, b in on.items()] if isinstance(on, Mapping) else on
     with tempfile.TemporaryDirectory(prefix="lockstep-") as scratch:
         job: dict[str, Flag] = {
-            "left": _tables.argument(left, Path(scratch, "left")),
-            "right": _tables.argument(right, Path(scratch, "right")),
+            "left": _tables.argument(left, Path(scratch, "left"), _may_be_read("left", keys, flags)),
+            "right": _tables.argument(right, Path(scratch, "right"), _may_be_read("right", keys, flags)),
             "on": keys,
         }
         return _command.run([verb, *_spell_all(job | flags)], progress)
+
+
+def _may_be_read(side: str, keys: Flag, flags: Mapping[str, Flag]) -> Callable[[str], bool]:
+    """Returns a test that is false only for a column of one table which the job neither names nor writes."""
+    chosen = flags.get(f"{side}_columns")
+    if chosen is None and (side == "left" or flags.get("how") not in ("semi", "anti")):
+        return lambda column: True
+    naming = {"on": keys, f"{side}_columns": chosen, f"{side}_where": flags.get(f"{side}_where")}
+    if any(isinstance(value, Iterator) for value in naming.values()):  # Looking would use it up.
+        return lambda column: True
+    words = set(re.findall(r"\w+", " ".join(_spell_all(naming)).casefold()))
+    return lambda column: words.issuperset(re.findall(r"\w+", column.casefold()))
 
 
 def _text(value: Flag) -> str:

@@ -4,11 +4,12 @@ The command reads files by the names of their columns. The owner's reader goes b
 elsewhere. This module declares what the files cannot show, and refuses a table where the two would still differ.
 """
 
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass
 from urllib.parse import quote
 
 import pyarrow as pa
+import pyarrow.parquet as pq
 
 from lockstep import _storage, _urls
 from lockstep._errors import Refused
@@ -52,7 +53,8 @@ class Snapshot:
     schema: pa.Schema
     files: Sequence[File]
 
-    def lines(self) -> list[str]:
+    def lines(self, partition_overrules: Callable[[str], bool] = lambda column: False) -> list[str]:
+        """partition_overrules picks the columns for which the owner goes by the partition, whatever a file stores."""
         if not self.files:
             raise Refused(f"{self.name} has no files")
         layouts = self.layouts()
@@ -60,6 +62,9 @@ class Snapshot:
             self._check(file)
         partitions = [column.name for column in self.schema if self._is_partition(column)]
         columns = [self._declare(column, column.name in partitions, [file.schema for file in layouts]) for column in self.schema]
+        for column in self.schema:
+            if partition_overrules(column.name):
+                self._check_stored_partition(column)
         return ["\t".join(["#columns", *columns]), *(self._line(file, partitions) for file in self.files)]
 
     def layouts(self) -> list[File]:
@@ -76,6 +81,12 @@ class Snapshot:
             wanted = self.schema.field(stored.name).type
             if not _is_part_of(stored.type, wanted):
                 raise Refused(f"column {stored.name!r} is {wanted} in {self.name}, but {stored.type} in {file.url}: {REWRITE}")
+
+    def _check_stored_partition(self, column: pa.Field) -> None:
+        """The command takes a column from the files if all of them store it, so they must hold their partition's value."""
+        given = {file.url: file.partition[column.name] for file in self.files if column.name in file.partition}
+        if given and all(column.name in file.schema.names for file in self.files):
+            _check_constant(column.name, _plain(column.type), given)
 
     def _is_partition(self, column: pa.Field) -> bool:
         """Reports whether the list has to give a column's values, and refuses if it cannot."""
@@ -120,6 +131,32 @@ class Snapshot:
             text = NULL if value is None else str(value).lower() if isinstance(value, bool) else str(value)
             fields.append(f"{quote(name, safe='')}={quote(text, safe='')}")
         return "\t".join(fields)
+
+
+def _check_constant(name: str, t: pa.DataType, values: Mapping[str, object]) -> None:
+    """Refuses a file unless a column has, in all rows, the value that is given for its URL."""
+
+    def check(url: str, file: pq.ParquetFile) -> None:
+        wanted = pa.array([values[url]], t)
+        leaf = file.reader.column_paths.index([name])
+        for group in range(file.num_row_groups):
+            if t in PARTITION_TYPES and _shows_only(file.metadata.row_group(group).column(leaf).statistics, wanted[0]):
+                continue
+            found = file.read_row_group(group, [name])[name].cast(t).unique()
+            is_nan = pa.types.is_floating(t) and str(found.to_pylist()) == str(wanted.to_pylist()) == "[nan]"
+            if len(found) > 0 and found != wanted and not is_nan:
+                raise Refused(
+                    f"the partition value of {url} is not what its column {name!r} holds: correct one, or leave the column out"
+                )
+
+    _storage.read_each(list(values), f"column {name!r}", check, t.unit if pa.types.is_timestamp(t) else "us")
+
+
+def _shows_only(statistics: pq.Statistics | None, value: pa.Scalar) -> bool:
+    if statistics is None or not statistics.has_min_max or statistics.null_count != 0 or not value.is_valid:
+        return False
+    raw = value.as_py().encode() if value.type == pa.string() else value.value if value.type == pa.date32() else value.as_py()
+    return bool(statistics.min_raw == statistics.max_raw == raw)
 
 
 def _plain(t: pa.DataType) -> pa.DataType:

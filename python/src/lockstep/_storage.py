@@ -4,6 +4,7 @@ import os
 import re
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
+from typing import TypeVar
 
 import pyarrow as pa
 import pyarrow.compute as pc
@@ -12,6 +13,8 @@ import pyarrow.fs
 import pyarrow.parquet as pq
 
 from lockstep._errors import Error, Refused, unreadable
+
+T = TypeVar("T")
 
 REQUESTS_AT_ONCE = 64
 # Parquet has no timestamps in seconds, so that unit can mark Spark's INT96, which has neither unit nor zone.
@@ -191,19 +194,24 @@ def _int96_ticks(values: pa.Array | pa.ChunkedArray, other: pa.DataType) -> Iter
 
 def read_schemas(urls: Sequence[str]) -> list[pa.Schema]:
     """Returns each file's own schema."""
+    return read_each(urls, "the footer", lambda _, file: file.schema_arrow, INT96.unit)
+
+
+def read_each(urls: Sequence[str], what: str, take: Callable[[str, pq.ParquetFile], T], int96_unit: str) -> list[T]:
+    """Returns what take makes of each URL and its file."""
     one_in_each_bucket = {split(url)[0]: url for url in urls}
     try:
         filesystems = {bucket: locate(url)[0] for bucket, url in one_in_each_bucket.items()}
     except OSError as error:  # Amazon is asked for each bucket's region.
         raise unreadable("cannot reach the table's files", error) from error
 
-    def read(url: str) -> pa.Schema:
+    def read(url: str) -> T:
         bucket, path = split(url)
         try:
-            with pq.ParquetFile(path, filesystem=filesystems[bucket], coerce_int96_timestamp_unit=INT96.unit) as file:
-                return file.schema_arrow
+            with pq.ParquetFile(path, filesystem=filesystems[bucket], coerce_int96_timestamp_unit=int96_unit) as file:
+                return take(url, file)
         except (OSError, pa.ArrowException) as error:
-            raise unreadable(f"cannot read the footer of {url}", error) from error
+            raise unreadable(f"cannot read {what} of {url}", error) from error
 
     with ThreadPoolExecutor(REQUESTS_AT_ONCE) as pool:
         return list(pool.map(read, urls))

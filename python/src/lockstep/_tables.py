@@ -5,7 +5,7 @@ from __future__ import annotations
 import importlib.util
 import os
 import sys
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, TypeAlias, Union
 
@@ -20,7 +20,7 @@ if TYPE_CHECKING:
 Table: TypeAlias = Union[Location, Iterable[Location], "pyarrow.dataset.Dataset", "deltalake.DeltaTable", "pyiceberg.table.Table"]
 
 
-def argument(table: Table, list_file: Path) -> str:
+def argument(table: Table, list_file: Path, may_be_read: Callable[[str], bool] = lambda column: True) -> str:
     """Returns a URL or a glob as it is. For any other table it writes list_file, and returns @list_file."""
     if isinstance(table, str | os.PathLike) and _is_delta(os.fspath(table)):
         from lockstep import _delta
@@ -30,7 +30,7 @@ def argument(table: Table, list_file: Path) -> str:
         return table
     if isinstance(table, os.PathLike):
         return url(table)
-    list_file.write_bytes(b"".join(os.fsencode(line) + b"\n" for line in _lines(table)))
+    list_file.write_bytes(b"".join(os.fsencode(line) + b"\n" for line in _lines(table, may_be_read)))
     return f"@{list_file}"
 
 
@@ -46,12 +46,12 @@ def _is_delta(location: str) -> bool:
     return _storage.is_directory(log)
 
 
-def _lines(table: Any) -> list[str]:
+def _lines(table: Any, may_be_read: Callable[[str], bool]) -> list[str]:
     # These imports are slow, and their libraries need not be installed.
     if _is(table, "deltalake", "DeltaTable"):
         from lockstep import _delta
 
-        return _delta.snapshot(table).lines()
+        return _delta.snapshot(table).lines(partition_overrules=may_be_read)
     if _is(table, "pyiceberg.table", "Table"):
         from lockstep import _iceberg
 
@@ -64,7 +64,7 @@ def _lines(table: Any) -> list[str]:
     if _is(table, "pyarrow.dataset", "Dataset"):
         from lockstep import _dataset
 
-        return _dataset.snapshot(table).lines()
+        return _dataset.snapshot(table).lines(partition_overrules=may_be_read)
     return _file_lines(table)
 
 
