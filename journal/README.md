@@ -128,6 +128,7 @@ Each says what was true when it was written. [docs/](../docs) says what is true 
 An entry for each bug that was found after b816a44, most of them by an independent review. Those still open are among the [known issues](../README.md#known-issues).
 
 - [a-fault-came-after-the-job](bug-a-fault-came-after-the-job.md): A test of the collectives failed on a busy machine, because one of its faults had not been injected.
+- [a-note-changes-another](bug-a-note-changes-another.md): One note of a plan decided whether another was copied, and whether others stayed together.
 - [abandoners-grow-with-ranks-squared](bug-abandoners-grow-with-ranks-squared.md): An entry of the log grew with the square of the ranks, if many of them left their rows.
 - [abandonment-hides-a-step-that-is-not-deterministic](bug-abandonment-hides-a-step-that-is-not-deterministic.md): A rank that abandoned its sends hid that a step was not deterministic.
 - [absurd-repeats-panic](bug-absurd-repeats-panic.md): An absurd `bench --repeats` failed with a step's panic, where it should be refused.
@@ -169,12 +170,15 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [damaged-report-fails-status](bug-damaged-report-fails-status.md): `lockstep status` failed for a finished job whose stored report was damaged.
 - [damaged-success-outlives-its-coordinator](bug-damaged-success-outlives-its-coordinator.md): A damaged `_SUCCESS` stayed if its coordinator died, and the job could not be finished.
 - [damaged-verdict-drops-a-job](bug-damaged-verdict-drops-a-job.md): One flipped bit in a verdict cost a job its location.
+- [dataset-partition-loses-to-file](bug-dataset-partition-loses-to-file.md): A dataset was joined with the values that its files stored, where pyarrow takes those of its directories.
+- [dataset-wraps-int96](bug-dataset-wraps-int96.md): `result.dataset()` turned Spark's timestamp 9999-12-31 into one of 1816.
 - [dead-relay-spares-a-lossy-worker](bug-dead-relay-spares-a-lossy-worker.md): In a job of two workers whose relays could not be reached, a lossy worker stalled the job.
 - [death-in-a-long-outage](bug-death-in-a-long-outage.md): A worker's death failed the job if the store was down for over a minute.
 - [decoded_time_differs](bug-decoded_time_differs.md): A time in a zone with seconds in its offset was decoded as another instant.
 - [default-codec-makes-another-job](bug-default-codec-makes-another-job.md): A join that names a default is another job than one that leaves it out.
 - [deliver-drops-messages](bug-deliver-drops-messages.md): Python's deliver dropped messages whose ranks were Arrow scalars.
 - [deliver_to_other_ranks_hangs](bug-deliver_to_other_ranks_hangs.md): A rank waited until the round timed out for a stream that a replacement would never send.
+- [delta-log-from-another-variable](bug-delta-log-from-another-variable.md): With `ENDPOINT` or `ENDPOINT_URL` set, Python could join an old version of a Delta table, with status 0.
 - [delta-log-is-read-without-the-credentials-file](bug-delta-log-is-read-without-the-credentials-file.md): A Delta table on another S3 server than AWS's is loaded without the keys in the credentials file.
 - [delta-log-that-cannot-be-listed-or-read](bug-delta-log-that-cannot-be-listed-or-read.md): On S3, a partition of a Delta table is joined with its dead files if its log may be neither listed nor read.
 - [delta-log-that-cannot-be-listed](bug-delta-log-that-cannot-be-listed.md): A Delta table whose log could not be listed was joined as plain files, with its dead ones.
@@ -190,6 +194,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [early-resignation-shortens-an-outage](bug-early-resignation-shortens-an-outage.md): A job that had lost all of its workers gave up sooner than it used to if no new one could reach a coordinator.
 - [edited-module-not-noticed](bug-edited-module-not-noticed.md): After an edit of a Python program's module, the old answer was reported as the new job's.
 - [empty-200-is-taken-for-a-write](bug-empty-200-is-taken-for-a-write.md): A gateway's empty 200 was taken for the store's word that an object was written or removed.
+- [empty-dictionary-stops-fastparquet](bug-empty-dictionary-stops-fastparquet.md): With `--codec none`, fastparquet could not read an output with a long run of NULLs.
 - [empty-file-blanks-a-nested-column](bug-empty-file-blanks-a-nested-column.md): A file with no rows, and another type inside a list, map or struct, turned the other files' values into NULLs.
 - [empty-pages-are-followed-for-ever](bug-empty-pages-are-followed-for-ever.md): A listing never ends if the store sends empty pages with new tokens without end.
 - [empty-success-refuses-its-job](bug-empty-success-refuses-its-job.md): A `_SUCCESS` that the store had emptied or cut made its own job's command refuse.
@@ -213,6 +218,8 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [filter-whose-first-rows-pass](bug-filter-whose-first-rows-pass.md): A join was refused for a table that fitted, because the first rows of its files passed the filter.
 - [finished-job-interrupted-again](bug-finished-job-interrupted-again.md): A command that was run again on its finished job had status 1 if it was interrupted, and 2 with a lower --max-cost.
 - [flipped-inventory-goes-unnoticed](bug-flipped-inventory-goes-unnoticed.md): Damage to an inventory that left it JSON went unnoticed.
+- [first-log-entry-lost](bug-first-log-entry-lost.md): A takeover took the loss of the log's first entry for an emptied location, and destroyed the job's staged files.
+- [forgotten-report-name-spoils-the-program](bug-forgotten-report-name-spoils-the-program.md): `lockstep run --report program.py` wrote its refusal over the program.
 - [four-deaths-before-the-first-hello](bug-four-deaths-before-the-first-hello.md): A job fails if a rank's first four workers all die before their hello.
 - [frozen-worker-with-auto-workers](bug-frozen-worker-with-auto-workers.md): With --workers auto, one frozen worker stalled a small job for its whole lifetime.
 - [full-join-key-loses-its-meaning](bug-full-join-key-loses-its-meaning.md): A full join wrote a key of durations or periods as plain integers, and `verify` passed it.
@@ -378,6 +385,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [resume-keeps-an-earlier-versions-wrong-rows](bug-resume-keeps-an-earlier-versions-wrong-rows.md): A join that an earlier build had begun was resumed, and committed that build's wrong values with status 0.
 - [resume-keeps-wrong-pandas-metadata](bug-resume-keeps-wrong-pandas-metadata.md): A join that an earlier build had begun was resumed, and committed with that build's wrong pandas metadata.
 - [resume-refused-after-a-rollback](bug-resume-refused-after-a-rollback.md): A job that was stopped after a rollback could not be resumed, since its own visible files were taken for a stranger's.
+- [resume-with-less-memory](bug-resume-with-less-memory.md): A join that was resumed with less memory ran the round that was planned for more, and its workers were killed.
 - [rollback-missing-from-the-events](bug-rollback-missing-from-the-events.md): The events could show saved rounds run again with no rollback to explain it.
 - [rollback_with_a_changed_plan](bug-rollback_with_a_changed_plan.md): A Plan that changed what it was given changed the plan that a rollback ran.
 - [rounds_shrink_for_ever](bug-rounds_shrink_for_ever.md): Rounds shrank to one row a rank, and the job neither finished nor failed.
@@ -410,6 +418,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [small-wrong-verdicts](bug-small-wrong-verdicts.md): Three commands ended with the wrong status.
 - [sorted-by-day-loses-its-order](bug-sorted-by-day-loses-its-order.md): A lookup mixed the rows of a sorted table whose first rows did not show the order.
 - [source-not-found-after-a-plain-build](bug-source-not-found-after-a-plain-build.md): A Go program was refused by a function that had been deployed from its very source.
+- [spark-schema-loses-types](bug-spark-schema-loses-types.md): Beside an interval or a variant, Spark read a geometry as binary and a time as a number.
 - [spark-skips-a-copying-partition](bug-spark-skips-a-copying-partition.md): Spark skipped a partition whose value ends in `._COPYING_`.
 - [spawned-processes-cannot-import](bug-spawned-processes-cannot-import.md): A Python step could not give its functions to processes that were not forked.
 - [staged-success-is-lost](bug-staged-success-is-lost.md): A job failed if the store lost the staged upload of `_SUCCESS`.

@@ -9,6 +9,7 @@ import pyarrow.fs
 import pyarrow.parquet as pq
 import pytest
 
+import lockstep
 from lockstep import _storage
 
 ROWS = pa.table({"k": range(4), "x": [0.5] * 4, "batch": ["12", "12", "13", None], "lane": pa.array([1, 2, 3, -4], pa.int16())})
@@ -48,6 +49,34 @@ def test_spark_s_timestamps_fit_any_unit(joins_as):
     joins_as(dataset, dataset.to_table())
 
 
+def joined_as_int96(keys, **columns):
+    pq.write_table(pa.table({"k": [1, 2, 3], **columns}), "t.parquet", use_deprecated_int96_timestamps=True, row_group_size=1)
+    return lockstep.join("t.parquet", keys, on="k", out="out", workers=2, overwrite=True, no_namespaces=True)
+
+
+@pytest.mark.parametrize("year", [1, 9999])
+@pytest.mark.parametrize("shape", ["flat", "list", "struct", "map"])
+def test_a_result_s_dataset_does_not_wrap_a_far_timestamp(keys, year, shape):
+    at, t = datetime.datetime(year, 12, 31, 1, 2, 3, 456789), pa.timestamp("us")
+    value, t = {
+        "flat": (at, t),
+        "list": ([None, at], pa.list_(t)),
+        "struct": ({"n": 1, "at": at}, pa.struct({"n": pa.int8(), "at": t})),
+        "map": ([("a", at)], pa.map_(pa.string(), t)),
+    }[shape]
+    got = joined_as_int96(keys, **{"valid.to": pa.array([None, None, value], t)}).dataset().to_table()
+    assert got.sort_by("k")["valid.to"].to_pylist() == [None, None, value]
+
+
+def test_a_result_s_dataset_does_not_cut_nanoseconds(keys):
+    fine = pa.array([None, -1, 2**63 - 1], pa.timestamp("ns"))
+    assert joined_as_int96(keys, fine=fine).dataset().to_table().sort_by("k")["fine"].combine_chunks() == fine
+    beyond = [datetime.datetime(2262, 4, 11, 23, 47, 16, 854776)] * 3  # in the same millisecond
+    assert joined_as_int96(keys, beyond=beyond).dataset().to_table()["beyond"].to_pylist() == beyond
+    with pytest.raises(lockstep.Error, match="'far' goes beyond .* 'fine' needs nanoseconds"):
+        joined_as_int96(keys, fine=fine, far=[datetime.datetime(9999, 12, 31)] * 3).dataset()
+
+
 def test_what_the_join_would_ignore_is_refused(refuses):
     pq.write_table(ROWS, "t.parquet", row_group_size=2)
     whole = ds.dataset("t.parquet")
@@ -61,6 +90,40 @@ def test_what_the_join_would_ignore_is_refused(refuses):
     refuses(ds.dataset(ROWS), "not one of Parquet files")
     pq.write_to_dataset(ROWS, "by_x", partition_cols=["x"])
     refuses(ds.dataset("by_x", partitioning=ds.partitioning(ROWS.select(["x"]).schema, flavor="hive")), "partitioned by 'x'")
+
+
+def stored_and_filed(t, in_path, stored, statistics=True):
+    os.makedirs(f"t/p={in_path}", exist_ok=True)
+    rows = pa.table({"k": [1, 2], "p": pa.array(stored, t)})
+    pq.write_table(rows, f"t/p={in_path}/a.parquet", write_statistics=statistics, row_group_size=1)
+    return ds.dataset("t", partitioning=ds.partitioning(rows.select(["p"]).schema, flavor="hive"))
+
+
+@pytest.mark.parametrize("statistics", [True, False])
+@pytest.mark.parametrize(
+    ("t", "in_path", "same", "other"),
+    [
+        (pa.timestamp("us"), "2024-01-01", datetime.datetime(2024, 1, 1), datetime.datetime(2024, 1, 1, 5)),
+        (pa.date32(), "2024-01-01", datetime.date(2024, 1, 1), datetime.date(2024, 1, 2)),
+        (pa.bool_(), "true", True, False),
+        (pa.float64(), "3", 3.0, float("nan")),
+        (pa.int16(), "3", 3, 4),
+        (pa.string(), "eu", "eu", None),
+        (pa.string(), "__HIVE_DEFAULT_PARTITION__", None, "eu"),
+    ],
+)
+def test_a_stored_partition_column_must_hold_the_partition_s_value(joins_as, refuses, t, in_path, same, other, statistics):
+    dataset = stored_and_filed(t, in_path, [same, same], statistics)
+    joins_as(dataset, dataset.to_table())
+    refuses(stored_and_filed(t, in_path, [same, other], statistics), "not what its column .p. holds")
+
+
+def test_a_stored_partition_column_may_differ_if_the_job_does_not_read_it(keys):
+    dataset = stored_and_filed(pa.bool_(), "true", [True, False])
+    assert lockstep.join(dataset, keys, on="k", out="a", left_columns=["k"], workers=2).rows == 2
+    assert lockstep.join(keys, dataset, on="k", out="b", how="semi", workers=2).rows == 2
+    with pytest.raises(lockstep.Refused, match="not what its column 'p' holds"):
+        lockstep.join(dataset, keys, on="k", out="c", left_columns=["k"], left_where='"P"', workers=2)
 
 
 def test_on_s3_but_not_on_another_server(joins_as, refuses, start_s3):
