@@ -167,6 +167,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [damaged-decimal-scale](bug-damaged-decimal-scale.md): A decimal with a damaged scale crashed the coordinator or hung the command.
 - [damaged-inventory-blocks-a-location](bug-damaged-inventory-blocks-a-location.md): One damaged copy of an inventory failed a committed job, and every later command in its location.
 - [damaged-map-is-passed-on](bug-damaged-map-is-passed-on.md): A map with more keys than values went through the join into an output that pyarrow could not read.
+- [damaged-repetition-gives-other-values](bug-damaged-repetition-gives-other-values.md): One flipped bit in an input's footer could give other values, with status 0.
 - [damaged-report-fails-status](bug-damaged-report-fails-status.md): `lockstep status` failed for a finished job whose stored report was damaged.
 - [damaged-success-outlives-its-coordinator](bug-damaged-success-outlives-its-coordinator.md): A damaged `_SUCCESS` stayed if its coordinator died, and the job could not be finished.
 - [damaged-verdict-drops-a-job](bug-damaged-verdict-drops-a-job.md): One flipped bit in a verdict cost a job its location.
@@ -428,6 +429,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [standby-restarts-a-job-stopped-in-an-outage](bug-standby-restarts-a-job-stopped-in-an-outage.md): A standby finished a job that Ctrl-C had stopped, if both the coordinator and the store were away.
 - [standby-restarts-a-stopped-job](bug-standby-restarts-a-stopped-job.md): A standby ran and committed a job that Ctrl-C had stopped.
 - [standby-takes-the-job-from-a-live-coordinator](bug-standby-takes-the-job-from-a-live-coordinator.md): A standby took the job from a coordinator that had just taken over, and the command reported a failure while the job committed.
+- [standby-works-in-the-old-location](bug-standby-works-in-the-old-location.md): A standby on a copy of a job finished it in the original location.
 - [starved-worker-found-too-late](bug-starved-worker-found-too-late.md): A worker that was short of CPU could finish its job before it was found.
 - [state_name_not_utf8](bug-state_name_not_utf8.md): State under a name that was not UTF-8 was saved, and then not found.
 - [status-finds-no-job-during-an-overwrite](bug-status-finds-no-job-during-an-overwrite.md): `status` said that there was no job in a location that held a committed output.

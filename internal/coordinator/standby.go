@@ -98,6 +98,10 @@ func Standby(ctx context.Context, url string, job wire.Job, authority *identity.
 		case unreachable(err):
 			continue
 		}
+		// The log of a copy names the original. Another name of the same place may be one that only this machine has.
+		if store.Canonical(config.Out) != store.Canonical(url) {
+			config.Out = store.Absolute(url)
+		}
 		config.Takeover, config.Job, config.Succeeds, config.Began = true, log.Job, len(log.Entries), start.began(config.Began)
 		return config, context.Cause(ctx)
 	}

@@ -35,6 +35,25 @@ func TestAStandbyLeavesTheJobToACoordinatorThatCameBeforeIt(t *testing.T) {
 	}
 }
 
+func TestAStandbyTakesOverWhereItHasStoodBy(t *testing.T) {
+	t.Parallel()
+	g := newLiveJob(t)
+	c := &Coordinator{
+		Config: Config{Settings: control.Settings{Out: g.out, Ranks: 1}}, Address: "127.0.0.1:1", // where nobody answers
+		Plan: func(context.Context, Config, *joblog.Plan, *joblog.Save) (*joblog.Plan, error) { return &g.plan, nil },
+	}
+	it.Must(c.prepare(t.Context(), func(wire.Job) {}))
+	copied, link := t.TempDir(), t.TempDir()+"/link"
+	if err := errors.Join(os.CopyFS(copied, os.DirFS(g.out)), os.Symlink(g.out, link)); err != nil {
+		t.Fatal(err)
+	}
+	for watched, want := range map[string]string{copied: copied, link: g.out} {
+		if config := it.Must(Standby(t.Context(), watched, 0, g.Authority)); config.Out != want {
+			t.Errorf("it watched %s, and takes over in %s", watched, config.Out)
+		}
+	}
+}
+
 // refuseAnOverwrite leaves what a job does that has claimed the location, and is then refused.
 func (g *liveJob) refuseAnOverwrite() {
 	ctx := g.t.Context()

@@ -314,8 +314,19 @@ func newChunk(cc *meta.ColumnChunk, leaf *columnar.Leaf, rows int64, body span) 
 		return c, errors.New("lies outside the file")
 	case c.slots < rows || (leaf.MaxRep == 0 && c.slots != rows):
 		return c, fmt.Errorf("has %d values for %d rows", c.slots, rows)
+	case countsAnotherLevel(m, leaf):
+		return c, errors.New("was written as optional, but the schema calls it required")
 	}
 	return c, nil
+}
+
+// countsAnotherLevel reports whether a chunk's values are counted under one more definition level than the schema has.
+func countsAnotherLevel(m *meta.ColumnMetaData, leaf *columnar.Leaf) bool {
+	counts, sum := m.SizeStatistics.DefinitionLevelHistogram, int64(0)
+	for _, n := range counts {
+		sum += n
+	}
+	return len(counts) == int(leaf.MaxDef)+2 && sum == m.NumValues && counts[len(counts)-1] > 0
 }
 
 func estimateSize(m *meta.ColumnMetaData, leaf *columnar.Leaf, rows int64) int64 {

@@ -1,7 +1,9 @@
 package parquet
 
 import (
+	"bytes"
 	"cmp"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"hash/crc32"
@@ -158,7 +160,32 @@ func (c *columnReader) openV1(h *format.PageHeader, body []byte) error {
 	if in.Failed {
 		return errShortPage
 	}
+	if c.leaf.MaxDef == 0 && hasLevels(c.leaf, page, data) {
+		return errors.New("a page was written as optional, but the schema calls it required")
+	}
 	return c.open(rep, def, in.Rest, page.Encoding, int(page.NumValues))
+}
+
+// hasLevels reports whether a page is surely one of an optional column with no NULL. Footers have no
+// checksum, and if one has lost that a column is optional, its levels would be taken for values.
+func hasLevels(leaf *columnar.Leaf, page *format.DataPageHeader, data []byte) bool {
+	var run [binary.MaxVarintLen64]byte
+	in := mem.Cursor{Rest: data}
+	if !bytes.Equal(in.Prefixed(), rle.AppendRun(run[:0], 1, int(page.NumValues), 1)) {
+		return false
+	}
+	if page.Encoding != format.Plain || leaf.Physical == format.Boolean {
+		// Indexes would begin with a run of no values.
+		return page.Encoding == format.RLEDictionary || page.Encoding == format.PlainDictionary
+	}
+	// Values can look like levels, but are then not followed by a whole page of others.
+	if leaf.Width > 0 {
+		return len(in.Rest) == int(page.NumValues)*leaf.Width
+	}
+	for i := int32(0); i < page.NumValues && !in.Failed; i++ {
+		in.Prefixed()
+	}
+	return !in.Failed && len(in.Rest) == 0
 }
 
 // levelsV1 takes a page's levels, and returns them run-length coded.
