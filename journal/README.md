@@ -291,6 +291,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [max-with-nan](bug-max-with-nan.md): A NaN on one rank made a Python maximum lose other ranks' values.
 - [milestone_forgets_abandoners](bug-milestone_forgets_abandoners.md): A replacement that began at a milestone forgot which sends had been abandoned before it.
 - [most-workers-lossy-are-kept](bug-most-workers-lossy-are-kept.md): When most workers lost half of their packets, they were kept until the round timed out.
+- [names-fold-beyond-ascii](bug-names-fold-beyond-ascii.md): Columns such as `Δ` and `δ` were merged, or one of them was dropped.
 - [names_not_utf8](bug-names_not_utf8.md): Partitions, inputs and versions that were not UTF-8 were silently given other names.
 - [nat-outside-fastparquets-bounds](bug-nat-outside-fastparquets-bounds.md): A filter kept or lost a row with pandas' `NaT` according to its row group, if fastparquet wrote the column as required.
 - [nat-timeout-of-one-second](bug-nat-timeout-of-one-second.md): Behind `--nat-timeout 1s`, healthy workers were replaced as cut off until the job failed.

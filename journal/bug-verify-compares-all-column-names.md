@@ -6,6 +6,6 @@
 
 **Fix.** Names are paired through a map, by a spelling that ignores case. The same check takes 0.7 s.
 
-**Test.** `TestColumnsAreMatchedWithoutComparingAllPairs` and `TestNamesPairOffInAnyCaseAndInOrder`.
+**Test.** `TestColumnsAreMatchedWithoutComparingAllPairs` and `TestNamesPairOffInAnyASCIICaseAndInOrder`.
 
 **Cost.** None. A list that declares its columns, and the names of a partitioned output's right columns, are still looked up one by one, but not for each file.

@@ -145,13 +145,23 @@ func ParseSchema(data []byte) (*Schema, error) {
 
 // Find returns the index of the field with that name, or else of the only one
 // that differs by case, or -1.
-func (s *Schema) Find(name string) int {
+func (s *Schema) Find(name string) int { return s.find(name, SameName) }
+
+// LookUp is Find for a name that a user gave, which as a last resort may be a SimilarName.
+func (s *Schema) LookUp(name string) int {
+	if i := s.Find(name); i >= 0 {
+		return i
+	}
+	return s.find(name, SimilarName)
+}
+
+func (s *Schema) find(name string, alike func(a, b string) bool) int {
 	found, similar := -1, 0
 	for i, f := range s.Fields {
 		if f.Name == name {
 			return i
 		}
-		if SameName(f.Name, name) {
+		if alike(f.Name, name) {
 			found, similar = i, similar+1
 		}
 	}
@@ -211,15 +221,16 @@ func (s *Schema) With(other *Schema) *Schema {
 }
 
 // Concat returns s's fields followed by other's. A name that is taken, in any
-// case, gets a suffix: _1, _2...
+// case, gets a suffix: _1, _2... Unlike DuckDB, that holds outside ASCII too,
+// since Spark cannot read a file that has both Δ and δ.
 func (s *Schema) Concat(other *Schema) *Schema {
 	fields := slices.Concat(s.Fields, other.Fields)
 	taken, ids := map[string]bool{}, map[int32]bool{}
 	for i, f := range fields {
-		for n := 1; i >= len(s.Fields) && taken[LowerName(fields[i].Name)]; n++ {
+		for n := 1; i >= len(s.Fields) && taken[lowerUnicode(fields[i].Name)]; n++ {
 			fields[i].Name = fmt.Sprintf("%s_%d", f.Name, n)
 		}
-		taken[LowerName(fields[i].Name)] = true
+		taken[lowerUnicode(fields[i].Name)] = true
 		// Two tables number their fields independently, and a reader that goes by number would confuse them.
 		fields[i].elements = slices.Clone(f.elements)
 		for j, e := range f.elements {

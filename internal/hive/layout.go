@@ -35,11 +35,14 @@ type Layout struct {
 func NewLayout(s *columnar.Schema, partitionBy []string) (*Layout, error) {
 	l := &Layout{schema: s}
 	for _, name := range partitionBy {
-		i := s.Find(strings.TrimSpace(name))
+		name = strings.TrimSpace(name)
+		i := s.LookUp(name)
 		if i < 0 {
 			return nil, fmt.Errorf("the output has no column %q to partition by", name)
 		}
 		switch f := s.Fields[i]; {
+		case !columnar.SameName(f.Name, name) && s.Find(name+"_1") >= 0:
+			return nil, fmt.Errorf("the output has no column %q to partition by: say %q or %q", name, f.Name, name+"_1")
 		case slices.Contains(l.InPath, i):
 			return nil, fmt.Errorf("the partition column %q is named twice", f.Name)
 		case f.Nested || TypeName(&s.Leaves[f.First]) == "":

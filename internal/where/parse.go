@@ -158,6 +158,9 @@ func (p *parser) column() column {
 	isName := p.atColumn()
 	c := column{name: p.next(), leaf: new(columnar.Leaf)}
 	named := func(f columnar.Field) bool { return columnar.SameName(f.Name, c.name.text) }
+	if !slices.ContainsFunc(p.schema.Fields, named) {
+		named = func(f columnar.Field) bool { return columnar.SimilarName(f.Name, c.name.text) }
+	}
 	c.field = slices.IndexFunc(p.schema.Fields, named)
 	switch {
 	case !isName:

@@ -6,7 +6,7 @@ import (
 	"testing"
 )
 
-func TestNamesPairOffInAnyCaseAndInOrder(t *testing.T) {
+func TestNamesPairOffInAnyASCIICaseAndInOrder(t *testing.T) {
 	nodes := func(names ...string) (all []node) {
 		for _, name := range names {
 			all = append(all, node{Name: name})
@@ -14,7 +14,7 @@ func TestNamesPairOffInAnyCaseAndInOrder(t *testing.T) {
 		return all
 	}
 	got := counterparts(nodes("a", "\xff", "A", "\u212a", "\ufffd", "σ"), nodes("A", "\xfe", "\ufffd", "k", "a", "a", "\xff", "ς"))
-	if want := []int{0, -1, 4, 3, 2, -1, 1, 5}; !slices.Equal(got, want) {
+	if want := []int{0, -1, 4, -1, 2, -1, 1, -1}; !slices.Equal(got, want) {
 		t.Errorf("got %v, want %v", got, want)
 	}
 }

@@ -69,13 +69,13 @@ func (c *check) moveToPath() error {
 	var named []node
 	for i := range c.columns {
 		column := &c.columns[i]
-		for n, own := 1, column.Name; column.onRight && findColumn(named, column.Name) >= 0; n++ {
+		for n, own := 1, column.Name; column.onRight && findInAnyCase(named, column.Name) >= 0; n++ {
 			column.Name = fmt.Sprintf("%s_%d", own, n)
 		}
 		named = append(named, column.node)
 	}
 	for _, name := range c.PartitionBy {
-		at := findColumn(named, strings.TrimSpace(name))
+		at := findInAnyCase(named, strings.TrimSpace(name))
 		if at < 0 {
 			return fmt.Errorf("the output has no column %q to partition by", name)
 		}
@@ -149,7 +149,7 @@ func (t *table) choose(names []string) (positions []int, err error) {
 // column returns the position of a column that the user named, perhaps with spaces around it.
 func (t *table) column(name string) (int, error) {
 	for _, spelling := range []string{name, strings.TrimSpace(name)} {
-		if at := findColumn(t.Columns, spelling); at >= 0 {
+		if at := findInAnyCase(t.Columns, spelling); at >= 0 {
 			return at, t.Columns[at].readable()
 		}
 	}

@@ -245,16 +245,16 @@ func (n node) shredded() (leaves []string) {
 }
 
 // counterparts returns, for each of siblings, the position in among of the node that goes with it,
-// or -1. Names are compared in any case, and siblings with one name pair off in order.
+// or -1. Names are compared as by sameName, and siblings with one name pair off in order.
 func counterparts(among, siblings []node) []int {
 	unpaired := map[string][]int{}
 	for at, n := range among {
-		name := folded(n.Name)
+		name := foldedASCII(n.Name)
 		unpaired[name] = append(unpaired[name], at)
 	}
 	positions := slices.Repeat([]int{-1}, len(siblings))
 	for i, sibling := range siblings {
-		name := folded(sibling.Name)
+		name := foldedASCII(sibling.Name)
 		if rest := unpaired[name]; len(rest) > 0 {
 			positions[i], unpaired[name] = rest[0], rest[1:]
 		}
@@ -316,8 +316,27 @@ func findColumn(columns []node, name string) int {
 	return slices.IndexFunc(columns, func(c node) bool { return sameName(c.Name, name) })
 }
 
-// sameName compares in any case. To EqualFold alone, all bytes that are not UTF-8 are one character.
-func sameName(a, b string) bool { return strings.EqualFold(a, b) && folded(a) == folded(b) }
+// findInAnyCase is findColumn for what a user typed, and for names that need a suffix. There, all letters have a case.
+func findInAnyCase(columns []node, name string) int {
+	if at := findColumn(columns, name); at >= 0 {
+		return at
+	}
+	// To EqualFold alone, all bytes that are not UTF-8 are one character.
+	return slices.IndexFunc(columns, func(c node) bool { return strings.EqualFold(c.Name, name) && folded(c.Name) == folded(name) })
+}
+
+// sameName ignores the case of ASCII letters alone, as DuckDB does.
+func sameName(a, b string) bool { return strings.EqualFold(a, b) && foldedASCII(a) == foldedASCII(b) }
+
+func foldedASCII(name string) string {
+	spelling := []byte(name)
+	for at, b := range spelling {
+		if b < utf8.RuneSelf {
+			spelling[at] = byte(unicode.ToUpper(rune(b)))
+		}
+	}
+	return string(spelling)
+}
 
 // folded returns one spelling for all that differ only in case. It keeps bytes that are not UTF-8.
 func folded(name string) string {

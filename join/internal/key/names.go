@@ -25,10 +25,10 @@ func Fields(key string, left, right *columnar.Schema) [2]int {
 
 // find ignores spaces around a name, unless a column has them too.
 func find(s *columnar.Schema, name string) int {
-	if i := s.Find(name); i >= 0 {
+	if i := s.LookUp(name); i >= 0 {
 		return i
 	}
-	return s.Find(strings.TrimSpace(name))
+	return s.LookUp(strings.TrimSpace(name))
 }
 
 // listedColumns is how many of a table's columns an error names.
