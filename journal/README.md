@@ -167,8 +167,11 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [damaged-decimal-scale](bug-damaged-decimal-scale.md): A decimal with a damaged scale crashed the coordinator or hung the command.
 - [damaged-inventory-blocks-a-location](bug-damaged-inventory-blocks-a-location.md): One damaged copy of an inventory failed a committed job, and every later command in its location.
 - [damaged-map-is-passed-on](bug-damaged-map-is-passed-on.md): A map with more keys than values went through the join into an output that pyarrow could not read.
+- [damaged-repetition-gives-other-values](bug-damaged-repetition-gives-other-values.md): One flipped bit in an input's footer could give other values, with status 0.
 - [damaged-report-fails-status](bug-damaged-report-fails-status.md): `lockstep status` failed for a finished job whose stored report was damaged.
 - [damaged-success-outlives-its-coordinator](bug-damaged-success-outlives-its-coordinator.md): A damaged `_SUCCESS` stayed if its coordinator died, and the job could not be finished.
+- [damaged-verdict-drops-a-job](bug-damaged-verdict-drops-a-job.md): One flipped bit in a verdict cost a job its location.
+- [dataset-partition-loses-to-file](bug-dataset-partition-loses-to-file.md): A dataset was joined with the values that its files stored, where pyarrow takes those of its directories.
 - [dataset-wraps-int96](bug-dataset-wraps-int96.md): `result.dataset()` turned Spark's timestamp 9999-12-31 into one of 1816.
 - [dead-relay-spares-a-lossy-worker](bug-dead-relay-spares-a-lossy-worker.md): In a job of two workers whose relays could not be reached, a lossy worker stalled the job.
 - [death-in-a-long-outage](bug-death-in-a-long-outage.md): A worker's death failed the job if the store was down for over a minute.
@@ -192,6 +195,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [early-resignation-shortens-an-outage](bug-early-resignation-shortens-an-outage.md): A job that had lost all of its workers gave up sooner than it used to if no new one could reach a coordinator.
 - [edited-module-not-noticed](bug-edited-module-not-noticed.md): After an edit of a Python program's module, the old answer was reported as the new job's.
 - [empty-200-is-taken-for-a-write](bug-empty-200-is-taken-for-a-write.md): A gateway's empty 200 was taken for the store's word that an object was written or removed.
+- [empty-dictionary-stops-fastparquet](bug-empty-dictionary-stops-fastparquet.md): With `--codec none`, fastparquet could not read an output with a long run of NULLs.
 - [empty-file-blanks-a-nested-column](bug-empty-file-blanks-a-nested-column.md): A file with no rows, and another type inside a list, map or struct, turned the other files' values into NULLs.
 - [empty-pages-are-followed-for-ever](bug-empty-pages-are-followed-for-ever.md): A listing never ends if the store sends empty pages with new tokens without end.
 - [empty-success-refuses-its-job](bug-empty-success-refuses-its-job.md): A `_SUCCESS` that the store had emptied or cut made its own job's command refuse.
@@ -214,6 +218,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [filter-that-is-not-utf8](bug-filter-that-is-not-utf8.md): A filter in Latin-1 was silently changed on its way to the workers.
 - [filter-whose-first-rows-pass](bug-filter-whose-first-rows-pass.md): A join was refused for a table that fitted, because the first rows of its files passed the filter.
 - [finished-job-interrupted-again](bug-finished-job-interrupted-again.md): A command that was run again on its finished job had status 1 if it was interrupted, and 2 with a lower --max-cost.
+- [flipped-inventory-goes-unnoticed](bug-flipped-inventory-goes-unnoticed.md): Damage to an inventory that left it JSON went unnoticed.
 - [first-log-entry-lost](bug-first-log-entry-lost.md): A takeover took the loss of the log's first entry for an emptied location, and destroyed the job's staged files.
 - [forgotten-report-name-spoils-the-program](bug-forgotten-report-name-spoils-the-program.md): `lockstep run --report program.py` wrote its refusal over the program.
 - [four-deaths-before-the-first-hello](bug-four-deaths-before-the-first-hello.md): A job fails if a rank's first four workers all die before their hello.
@@ -290,6 +295,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [max-with-nan](bug-max-with-nan.md): A NaN on one rank made a Python maximum lose other ranks' values.
 - [milestone_forgets_abandoners](bug-milestone_forgets_abandoners.md): A replacement that began at a milestone forgot which sends had been abandoned before it.
 - [most-workers-lossy-are-kept](bug-most-workers-lossy-are-kept.md): When most workers lost half of their packets, they were kept until the round timed out.
+- [names-fold-beyond-ascii](bug-names-fold-beyond-ascii.md): Columns such as `Δ` and `δ` were merged, or one of them was dropped.
 - [names_not_utf8](bug-names_not_utf8.md): Partitions, inputs and versions that were not UTF-8 were silently given other names.
 - [nat-outside-fastparquets-bounds](bug-nat-outside-fastparquets-bounds.md): A filter kept or lost a row with pandas' `NaT` according to its row group, if fastparquet wrote the column as required.
 - [nat-timeout-of-one-second](bug-nat-timeout-of-one-second.md): Behind `--nat-timeout 1s`, healthy workers were replaced as cut off until the job failed.
@@ -362,6 +368,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [refused-after-saved-rounds](bug-refused-after-saved-rounds.md): A job that had saved rounds could end as refused.
 - [refused-overwrite-deletes-output](bug-refused-overwrite-deletes-output.md): A command with `--overwrite` that was refused had already deleted the earlier output.
 - [refused-overwrite-displaces-a-job](bug-refused-overwrite-displaces-a-job.md): A command with `--overwrite` that was refused for its links cost an unfinished job all its saved rounds.
+- [regained-job-gives-way-later](bug-regained-job-gives-way-later.md): A job that had regained its location lost it for good when the next `--overwrite` was refused.
 - [relatives-misreads-its-table](bug-relatives-misreads-its-table.md): The example `relatives` read a DECIMAL kinship of 0.01 as 1, and a NULL as sample 0.
 - [relay-drops-a-slow-receiver](bug-relay-drops-a-slow-receiver.md): A relay dropped a worker that was reading steadily, but slowly.
 - [relay-keeps-quiet-about-its-clock](bug-relay-keeps-quiet-about-its-clock.md): A relay whose clock was ahead turned every worker away without a word.
@@ -424,6 +431,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [standby-restarts-a-job-stopped-in-an-outage](bug-standby-restarts-a-job-stopped-in-an-outage.md): A standby finished a job that Ctrl-C had stopped, if both the coordinator and the store were away.
 - [standby-restarts-a-stopped-job](bug-standby-restarts-a-stopped-job.md): A standby ran and committed a job that Ctrl-C had stopped.
 - [standby-takes-the-job-from-a-live-coordinator](bug-standby-takes-the-job-from-a-live-coordinator.md): A standby took the job from a coordinator that had just taken over, and the command reported a failure while the job committed.
+- [standby-works-in-the-old-location](bug-standby-works-in-the-old-location.md): A standby on a copy of a job finished it in the original location.
 - [starved-worker-found-too-late](bug-starved-worker-found-too-late.md): A worker that was short of CPU could finish its job before it was found.
 - [state_name_not_utf8](bug-state_name_not_utf8.md): State under a name that was not UTF-8 was saved, and then not found.
 - [status-finds-no-job-during-an-overwrite](bug-status-finds-no-job-during-an-overwrite.md): `status` said that there was no job in a location that held a committed output.
@@ -477,5 +485,6 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [window-waits-for-a-replaced-worker](bug-window-waits-for-a-replaced-worker.md): After a lossy worker was replaced, a sender could wait half a minute before it sent anything to anybody.
 - [worker-with-more-to-compute-is-replaced](bug-worker-with-more-to-compute-is-replaced.md): A healthy worker was replaced in a clean run because it had more rows to produce than the others.
 - [workers-that-nobody-can-tell-of](bug-workers-that-nobody-can-tell-of.md): A report can leave out workers that were lost with their coordinator, and what they cost.
+- [working-directory-is-a-glob](bug-working-directory-is-a-glob.md): A relative glob could join another directory's files, with status 0.
 - [wrapper-script-is-refused-as-another-build](bug-wrapper-script-is-refused-as-another-build.md): A script that starts a Go program was refused as another build.
 - [write-from-a-late-thread-is-lost](bug-write-from-a-late-thread-is-lost.md): A file that a Python thread wrote after its step had returned could be lost.
