@@ -6,8 +6,8 @@
 
 **Fix.** Which columns of files, paths and lists are one is now decided as in DuckDB. A name that a user gives for a key, a filter, a chosen column or a partition still finds a column in another case, if none is closer. `--partition-by δ` is refused if the output has `Δ` and `δ_1`.
 
-**Not changed.** The suffix stays. Spark 4.3.0 refuses a file with both `Δ` and `δ` (`COLUMN_ALREADY_EXISTS`), so DuckDB's names would have made outputs unreadable that it reads today. No value is lost by a suffix. P54 now states this difference.
+**Open.** The suffix stays. Spark 4.3.0 refuses a file with both `Δ` and `δ` (`COLUMN_ALREADY_EXISTS`), so DuckDB's names would have made outputs unreadable that it reads today. No value is lost by a suffix. P54 and P31 cannot both hold here: `TestGapAColumnThatSparkWouldTakeForAnotherGetsASuffix`.
 
-**Tests.** `TestNamesThatDifferInACaseOutsideASCIIAreTwoColumns`, `TestAColumnThatSparkWouldTakeForAnotherGetsASuffix` and `TestAUserMayNameAColumnInAnyCase` in `test/endtoend`.
+**Tests.** `TestNamesThatDifferInACaseOutsideASCIIAreTwoColumns` and `TestAUserMayNameAColumnInAnyCase` in `test/endtoend`.
 
 **Cost.** A table whose files spell one column `É` and `é` now has two, and if it is the left one, Spark reads the output only with `spark.sql.caseSensitive`. Directories that differ so are refused as different partition columns, and a `#columns` line must spell such letters as the files do.
