@@ -344,6 +344,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [process-outlives-its-step](bug-process-outlives-its-step.md): A process that a Python step had started in a group of its own outlived the job.
 - [profile-endpoint-is-out-of-the-labs-reach](bug-profile-endpoint-is-out-of-the-labs-reach.md): A job in the lab got nowhere if only an AWS profile named its S3 server.
 - [program-behind-a-symlink-is-refused](bug-program-behind-a-symlink-is-refused.md): `lockstep run` refused a link to a program's directory.
+- [program-s-integers-are-rounded](bug-program-s-integers-are-rounded.md): pandas rounded the large integers of a Python program's output, with status 0.
 - [publishing-ignores-the-round-timeout](bug-publishing-ignores-the-round-timeout.md): A job whose files the store would not publish went on for twenty coordinators, whatever its timeout.
 - [python-args-that-are-not-utf8](bug-python-args-that-are-not-utf8.md): A Python program's arguments were changed if they were not UTF-8.
 - [python-cuts-a-name-at-a-line-break](bug-python-cuts-a-name-at-a-line-break.md): From Python, a column whose name has a line break was taken for two.

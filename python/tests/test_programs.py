@@ -1349,3 +1349,27 @@ def test_no_process_outlives_a_command_that_is_killed(run):
     with subprocess.Popen([command, "run", "program.py", "--out", "out", "--workers", "2"]) as job:
         wait_until(lambda: len(os.listdir("pids")) == 4)
         job.send_signal(signal.SIGKILL)
+
+
+@pytest.mark.parametrize(
+    ("first", "second", "rounded"),
+    [
+        ("[2**60 + 1]", "pd.array([7, None])", True),
+        ("[7]", "pd.array([2**60 + 1, None])", True),
+        ("[2**60 + 1]", "[0.0, None]", True),
+        ("pd.array([2**60 + 1])", "pd.array([7, None])", False),
+        ("[2**60 + 1]", "pd.array([7])", False),
+        ("[2**53]", "pd.array([7, None])", False),
+    ],
+)
+def test_a_job_fails_if_pandas_would_round_its_frames_integers_for_another_file_s_null(run, first, second, rounded):
+    program = f"""
+        import pandas as pd
+        def step(r): r.write(pd.DataFrame({{"v": {second} if r.rank else {first}}}))
+        """
+    if rounded:
+        with pytest.raises(lockstep.Failed, match="pandas would round.*Int64"):
+            run(program, workers=2)
+    else:
+        table = run(program, workers=2).dataset().to_table()
+        assert [int(v) for v in table.to_pandas()["v"].dropna()] == table["v"].drop_null().to_pylist()

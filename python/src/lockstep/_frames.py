@@ -62,6 +62,13 @@ def index_of(schema: pa.Schema) -> list[str]:
     return [name for name in (schema.pandas_metadata or {}).get("index_columns", []) if name in schema.names]
 
 
+def numpy_integers(schema: pa.Schema) -> list[str]:
+    """Returns the columns of 64-bit integers that pandas has described as NumPy's. For a NULL it makes floats of them."""
+    entries = (schema.pandas_metadata or {}).get("columns", [])
+    told = {entry.get("field_name", entry["name"]): entry["numpy_type"] for entry in entries}
+    return sorted(f.name for f in schema if told.get(f.name) == str(f.type) in ("int64", "uint64") and f.name != UNNAMED_INDEX)
+
+
 def described_for_all(common: pa.Schema, schemas: Sequence[pa.Schema]) -> pa.Schema:
     """Keeps for each column a description that fits its common type, since pandas casts it to what that says."""
     framed = [(schema, schema.pandas_metadata) for schema in schemas if schema.pandas_metadata]

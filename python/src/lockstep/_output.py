@@ -52,6 +52,10 @@ class _Contents(NamedTuple):
     lengths: dict[Path, int | None]
     #: The members of structs that have a NULL.
     gaps: list[Path]
+    #: See `_frames.numpy_integers`.
+    numpy_integers: list[str]
+    #: The columns of numbers that have no NULL.
+    full: list[str]
 
 
 def file_of(table: pa.Table) -> tuple[int, list[Part]]:
@@ -63,17 +67,23 @@ def file_of(table: pa.Table) -> tuple[int, list[Part]]:
     orders = [(path, _arrow.deserialize(entries)) for path, entries in _columns.orders_of(table)]
     words = [(path, entries.to_pylist()) for path, entries in orders if _arrow.is_text(entries.type)]
     schema = pq.read_schema(pa.BufferReader(file)).remove_metadata()
-    contents = _Contents({}, [], {}, {}, words, schema.serialize().to_pybytes(), {}, [])
+    contents = _Contents({}, [], {}, {}, words, schema.serialize().to_pybytes(), {}, [], _frames.numpy_integers(table.schema), [])
     for name, column in zip(table.column_names, table.columns, strict=True):
         contents.leaves.update({path: _plain(t) for path, t in _arrow.leaves(column.type, (name,)).items()})
         if column.null_count == len(column):
             contents.blank.append(name)
+        if not column.null_count and _alternatives(contents.leaves.get((name,), pa.null())):
+            contents.full.append(name)
         for chunk in column.chunks:
             for path, values in _arrow.places(chunk, (name,)):
                 _note(contents, path, values)
     kinds = sorted((path, str(t)) for path, t in contents.leaves.items() if path != (_frames.UNNAMED_INDEX,))
     layouts = sorted((field.name, str(field.type)) for field in schema if field.name != _frames.UNNAMED_INDEX)
-    return table.num_rows, [[file], [json.dumps([kinds, layouts, contents.orders]).encode()], [pickle.dumps(contents)]]
+    return table.num_rows, [
+        [file],
+        [json.dumps([kinds, layouts, contents.orders, contents.numpy_integers]).encode()],
+        [pickle.dumps(contents)],
+    ]
 
 
 def _note(contents: _Contents, path: Path, values: pa.Array) -> None:
@@ -245,6 +255,13 @@ def misfit(parts: Sequence[Data]) -> str:
                 f"has {f'it as {wide}' if wide else 'no such column'}, and readers take that file's columns for all: "
                 "give every r.write the same columns and types, as with pyarrow.table(..., schema=...)"
             )
+    for name in first.numpy_integers:
+        nulls = [rank for rank, other in others if name not in other.full]
+        if nulls and not all(_fit_doubles(contents, (name,)) for contents in (first, *(other for _, other in others))):
+            return (
+                f"rank {nulls[0]} wrote a NULL or nothing in the column {name}, for which pandas would round its large integers, "
+                f"since the output's first file, of rank {first_rank}, has them as NumPy's: give every r.write the dtype Int64"
+            )
     orders: dict[Path, list[pa.Array]] = {path: [] for path, _ in first.orders}
     for contents in (first, *(other for _, other in others)):
         for path, entries in contents.orders:
@@ -253,6 +270,11 @@ def misfit(parts: Sequence[Data]) -> str:
         if not _columns.merge_in_order(path, found):
             return f"the ordered categories of column {path[0]!r} differ between the output's files: give every r.write the same"
     return ""
+
+
+def _fit_doubles(contents: _Contents, path: Path) -> bool:
+    t = contents.leaves.get(path, pa.null())
+    return not types.is_integer(t) or _holds(pa.float64(), t, contents.fits.get(path, ~0), (0, 0))
 
 
 def _changed_values(first: _Contents, other: _Contents) -> Iterator[Misfit]:

@@ -1,0 +1,13 @@
+# pandas rounded the large integers of a Python program's output, with status 0
+
+**How it showed.** In an independent tester's program, every rank wrote a frame from DuckDB, which has `int64` if there is no NULL and `Int64` if there is. Rank 0 had none. `pd.read_parquet` then gave 2^60 + 1 as 2^60. Each file alone was read exactly.
+
+**Cause.** pandas takes the first file's dtypes for all, and for a NULL it makes floats of NumPy's integers. The files' Arrow types were equal, so they were not compared.
+
+**Fix.** They are now compared if their frames differ in this. The job fails if the first file has NumPy's integers, another has a NULL there or lacks the column, and some value is beyond 2^53. The message says to use `Int64`.
+
+**Test.** `test_a_job_fails_if_pandas_would_round_its_frames_integers_for_another_file_s_null`.
+
+**Cost.** Such a job used to commit files that DuckDB and pyarrow read exactly. One whose frames differ harmlessly has one more round.
+
+**Not chosen.** The first file is staged before the others are known, so it cannot be mended as [a join's](bug-pandas-rounds-a-column-that-a-file-lacks.md) is. To call all integers `Int64` would change the dtypes of every output that is right.
