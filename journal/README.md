@@ -242,6 +242,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [hot-key-first-is-refused](bug-hot-key-first-is-refused.md): A join of 37.6 million rows was refused as one of tens of billions.
 - [iceberg-manifest-raises-a-bare-error](bug-iceberg-manifest-raises-a-bare-error.md): A join from Python raised a bare OSError if an Iceberg manifest or a bucket's region could not be read.
 - [impossible-name-fails-the-commit](bug-impossible-name-fails-the-commit.md): An output file with a name that a directory cannot hold failed only when the job was published.
+- [input-restored-within-a-round](bug-input-restored-within-a-round.md): A Python program committed what it read from an input that was replaced and then restored.
 - [input-rewritten-same-time](bug-input-rewritten-same-time.md): An input that was rewritten in place with the same size and time passed for the old one.
 - [input-without-etag](bug-input-without-etag.md): An input that its server lists without an ETag could be replaced unnoticed.
 - [interrupted-after-success](bug-interrupted-after-success.md): A command that was interrupted just after _SUCCESS had appeared said that its job had failed.

@@ -14,6 +14,7 @@ import (
 	"slices"
 	"strings"
 	"sync/atomic"
+	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 	v4 "github.com/aws/aws-sdk-go-v2/aws/signer/v4"
@@ -22,6 +23,7 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/smithy-go"
 	"github.com/aws/smithy-go/logging"
+	"github.com/aws/smithy-go/middleware"
 	"golang.org/x/sync/semaphore"
 )
 
@@ -308,8 +310,21 @@ var (
 )
 
 func (b *bucket) List(ctx context.Context, prefix string) ([]Object, error) {
+	return b.list(ctx, prefix, nil)
+}
+
+// list adds each object's time to touched, unless that is nil.
+func (b *bucket) list(ctx context.Context, prefix string, touched map[string]time.Time) ([]Object, error) {
 	var objects []Object
 	var racy bool
+	add := func(key string, quotedETag *string, size *int64, modified *time.Time, answer middleware.Metadata) {
+		objects = append(objects, Object{key, aws.ToInt64(size), objectVersion(quotedETag, size, modified)})
+		if touched != nil {
+			touched[key] = aws.ToTime(modified).Truncate(time.Second)
+			quotedETag = nil // The next write must change the time, whatever the ETag does.
+		}
+		racy = racy || isRacy(quotedETag, modified, answer)
+	}
 	var asked, lastKeys markers // A store may make up a new token for a page that it has sent before.
 	in := s3.ListObjectsV2Input{Bucket: &b.name, Prefix: new(b.under(prefix))}
 	for more := true; more; {
@@ -326,8 +341,7 @@ func (b *bucket) List(ctx context.Context, prefix string) ([]Object, error) {
 		for _, o := range page.Contents {
 			// A key that ends in a slash stands for a folder.
 			if key := aws.ToString(o.Key); strings.HasPrefix(key, *in.Prefix) && !strings.HasSuffix(key, "/") {
-				objects = append(objects, Object{key[len(b.under("")):], aws.ToInt64(o.Size), objectVersion(o.ETag, o.Size, o.LastModified)})
-				racy = racy || isRacy(o.ETag, o.LastModified, page.ResultMetadata)
+				add(key[len(b.under("")):], o.ETag, o.Size, o.LastModified, page.ResultMetadata)
 			}
 		}
 		in.ContinuationToken, more = page.NextContinuationToken, aws.ToBool(page.IsTruncated)
@@ -338,8 +352,7 @@ func (b *bucket) List(ctx context.Context, prefix string) ([]Object, error) {
 		if err != nil {
 			return nil, unlessNotFound(err)
 		}
-		objects = []Object{{"", aws.ToInt64(head.ContentLength), objectVersion(head.ETag, head.ContentLength, head.LastModified)}}
-		racy = isRacy(head.ETag, head.LastModified, head.ResultMetadata)
+		add("", head.ETag, head.ContentLength, head.LastModified, head.ResultMetadata)
 	}
 	if racy {
 		if err := outwaitRace(ctx); err != nil {

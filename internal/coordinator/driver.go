@@ -295,7 +295,7 @@ func (d *driver) perform(ctx context.Context, action Action) {
 		d.spawn(ctx, func() func() {
 			next, err := d.Plan(ctx, config, a.Last, a.Save)
 			if err != nil {
-				return func() { d.fail(err) }
+				return func() { d.machine.NotPlanned(control.FailureOf(err, control.Fail)) }
 			}
 			return func() { d.machine.Planned(next) }
 		})

@@ -127,6 +127,7 @@ type Machine struct {
 	calls       callOrder
 	diverged    int               // attempts at this round that did not add up
 	losses      int               // and those in which the store lost an exchanged object
+	touched     int               // and those in which an input was touched
 	errors      int               // of all ranks in this round
 	saving      *joblog.Save      // the round to log, while the program plans the next
 	incidents   []report.Incident // that the log lacks

@@ -16,6 +16,7 @@ const (
 	maxDeaths   = 10 // of one rank
 	maxErrors   = 3  // of one rank; or one for most ranks
 	maxDiverged = 3
+	maxTouched  = 3
 	// maxExchangeLosses attempts at a round may find an exchanged object gone or damaged.
 	maxExchangeLosses = 5
 )
@@ -240,6 +241,20 @@ func (m *Machine) Planned(next *joblog.Plan) {
 	}
 }
 
+// NotPlanned handles a Plan that has failed. One that asks for a Redo has found that the round may have read the wrong input.
+func (m *Machine) NotPlanned(f *control.Failure) {
+	if f.Recovery != control.Redo || m.phase != writing || m.saving == nil {
+		m.Fail(f)
+		return
+	}
+	m.saving, m.replanning = nil, f.Reason
+	if m.touched++; m.touched >= maxTouched {
+		m.fail(fmt.Sprintf("in %d attempts at round %d, %s: leave the inputs alone, and run the same command again", m.touched, m.log.Attempt.Round, f.Reason))
+		return
+	}
+	m.do(Plan{Last: m.log.Plan})
+}
+
 // append logs a Save or a Redo, which ends the attempt.
 func (m *Machine) append(e joblog.Entry) {
 	m.phase = writing
@@ -307,7 +322,7 @@ func (m *Machine) leaveAttempt(attempt wire.Attempt, e joblog.Entry) {
 
 // leaveRound resets the failure counts, which are per round.
 func (m *Machine) leaveRound() {
-	m.saving, m.diverged, m.losses, m.errors = nil, 0, 0, 0
+	m.saving, m.diverged, m.losses, m.touched, m.errors = nil, 0, 0, 0, 0
 	m.detector.Progress()
 	for r := range m.ranks {
 		m.ranks[r].deaths, m.ranks[r].errors = 0, 0

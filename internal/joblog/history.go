@@ -147,7 +147,7 @@ func (h *History) Replans() (n int) {
 		switch {
 		case e.Save != nil, e.Takeover != nil && e.Takeover.Resumed:
 			n = 0
-		case e.Redo != nil && e.Next != nil && e.Redo.Reason != LessMemory:
+		case e.Redo != nil && e.Next != nil && e.Redo.Reason != LessMemory && e.Redo.Reason != InputsTouched:
 			n++
 		}
 	}

@@ -16,13 +16,15 @@ import (
 	"time"
 
 	"lockstep"
+	"lockstep/internal/joblog"
 	"lockstep/internal/proc"
+	"lockstep/internal/proto/control"
 	"lockstep/internal/proto/wire"
 	"lockstep/store"
 )
 
 // Program runs whatever source its Args carry.
-var Program = lockstep.Program{Name: "python", Inputs: inputs, Plan: plan, Step: step}
+var Program = lockstep.Program{Name: "python", Inputs: inputs, Plan: plan, Replan: replan, Step: step}
 
 // Args is a job of Program, as JSON.
 type Args struct {
@@ -64,8 +66,8 @@ func inputs(ctx context.Context, encoded []byte) (files []lockstep.Input, _ any,
 	for _, name := range slices.Sorted(maps.Keys(args.Modules)) {
 		files = append(files, lockstep.Input{Name: args.Modules[name].Path, Version: store.Hash(args.Modules[name].Source)})
 	}
-	read, hash, err := listInputs(ctx, args.Inputs)
-	return slices.Concat(files, args.pinnedInputs(), read), hash, err
+	read, listed, err := listInputs(ctx, args.Inputs)
+	return slices.Concat(files, args.pinnedInputs(), read), listed, err
 }
 
 // stepReport is what a rank reports of its step.
@@ -82,8 +84,22 @@ type planState struct {
 	// Inputs are the program's, and Listed is the hash of their files when the job began.
 	Inputs []string
 	Listed string
+	// Touched is that of a listing from before the round. An earlier release logged none.
+	Touched []int64
 	// Types has those of the files so far, or two of them.
 	Types []string
+}
+
+// listUnchanged fails unless the inputs are those that the job began with.
+func (s planState) listUnchanged(ctx context.Context) (listing, error) {
+	_, listed, err := listInputs(ctx, s.Inputs)
+	if err != nil {
+		return listing{}, lockstep.Fatal(err)
+	}
+	if listed.Listed != s.Listed {
+		return listing{}, fmt.Errorf("the files of %s changed while the job ran: to begin again on the new ones, give --overwrite", strings.Join(s.Inputs, " or "))
+	}
+	return listed, nil
 }
 
 // comparing is the Common of the round that compares the output's files.
@@ -93,22 +109,26 @@ func plan(ctx context.Context, saved *lockstep.Saved) (*lockstep.Plan, error) {
 	if saved.Round == 0 {
 		var args Args
 		err := json.Unmarshal(saved.Args, &args)
-		listed, _ := saved.Listing.(string)
-		return &lockstep.Plan{State: lockstep.Encode(planState{Inputs: args.Inputs, Listed: listed})}, err
+		listed, _ := saved.Listing.(listing)
+		return &lockstep.Plan{State: lockstep.Encode(planState{Inputs: args.Inputs, Listed: listed.Listed, Touched: listed.Touched})}, err
 	}
 	if string(saved.Plan.Common) == comparing {
 		return &lockstep.Plan{Commit: true}, nil
 	}
 	state, stateErr := lockstep.Decode[planState](saved.Plan.State)
 	reports, reportsErr := lockstep.DecodeAll[stepReport](saved.Reports)
-	// A step opens files by itself, so nothing pins them. A round that may have read others is not saved.
-	_, listed, err := listInputs(ctx, state.Inputs)
-	if err := errors.Join(stateErr, reportsErr, err); err != nil {
+	if err := errors.Join(stateErr, reportsErr); err != nil {
 		return nil, lockstep.Fatal(err)
 	}
-	if listed != state.Listed {
-		return nil, fmt.Errorf("the files of %s changed while the job ran: to begin again on the new ones, give --overwrite", strings.Join(state.Inputs, " or "))
+	// A step opens files by itself, so nothing pins them. A round that may have read others is not saved.
+	listed, err := state.listUnchanged(ctx)
+	if err != nil {
+		return nil, err
 	}
+	if listed.touchedSince(state.Touched) {
+		return nil, &control.Failure{Recovery: control.Redo, Reason: joblog.InputsTouched}
+	}
+	state.Touched = listed.Touched
 	for _, report := range reports {
 		state.Types = unique(append(state.Types, report.Types...))
 	}
@@ -124,6 +144,25 @@ func plan(ctx context.Context, saved *lockstep.Saved) (*lockstep.Plan, error) {
 		return &lockstep.Plan{Label: "comparing the files' columns", Common: []byte(comparing)}, nil
 	}
 	return &lockstep.Plan{Commit: true}, nil
+}
+
+// replan lets a round that begins again ignore what was done to the inputs before.
+func replan(ctx context.Context, saved *lockstep.Saved) (*lockstep.Plan, error) {
+	if string(saved.Plan.Common) == comparing {
+		return saved.Plan, nil
+	}
+	state, err := lockstep.Decode[planState](saved.Plan.State)
+	if err != nil {
+		return nil, lockstep.Fatal(err)
+	}
+	listed, err := state.listUnchanged(ctx)
+	if err != nil {
+		return nil, err
+	}
+	next := *saved.Plan
+	state.Touched = listed.Touched
+	next.State = lockstep.Encode(state)
+	return &next, nil
 }
 
 // unique returns two different hashes, if there are as many.

@@ -1187,6 +1187,106 @@ def test_a_job_is_known_by_the_files_that_its_program_names(run):
     assert caught.value.report["rounds_saved"] == 0
 
 
+IN_A_BUCKET = """
+        # lockstep-input: s3://test/in
+        import pyarrow.fs
+        bucket = pyarrow.fs.S3FileSystem(endpoint_override=os.environ["AWS_ENDPOINT_URL_S3"])
+        def put(key, text):
+            with bucket.open_output_stream(f"test/in/{key}") as file: file.write(text)
+        def get(key): return bucket.open_input_stream(f"test/in/{key}").read()
+"""
+
+
+@pytest.fixture
+def put_input(start_s3):
+    """Writes the object s3://test/in/v, which is there from the start."""
+    bucket = pyarrow.fs.S3FileSystem(endpoint_override=start_s3())
+
+    def put(text):
+        with bucket.open_output_stream("test/in/v") as file:
+            file.write(text)
+
+    put(b"right")
+    return put
+
+
+@pytest.mark.usefixtures("put_input")
+def test_a_round_is_run_again_if_an_object_was_replaced_and_restored_in_it(run):
+    step = """
+        def step(r):
+            meddles = r.number == 2 and first(r, 0)
+            if meddles: put("v", b"wrong")
+            r.write({"v": [get("v")]})
+            if meddles: put("v", b"right")
+            return r.number < 2
+        """
+    assert run(IN_A_BUCKET + step, workers=1).dataset().to_table()["v"].to_pylist() == [b"right"] * 2
+
+
+def test_a_job_resumes_on_an_input_that_was_restored_between_its_runs(run, put_input):
+    step = """
+        def step(r):
+            if r.number == 2 and first(r, 0): put("v", b"wrong")
+            r.write({"v": [get("v")]})
+            return r.number < 3
+        """
+    with pytest.raises(lockstep.Failed, match="changed while the job ran"):
+        run(IN_A_BUCKET + step, workers=1)
+    put_input(b"right")
+    assert run(IN_A_BUCKET + step, workers=1).dataset().to_table()["v"].to_pylist() == [b"right"] * 3
+
+
+@pytest.mark.usefixtures("put_input")
+def test_a_job_ends_if_its_input_is_written_in_every_attempt(run):
+    step = """
+        def step(r): put("v", b"right")
+        """
+    with pytest.raises(lockstep.Failed, match="leave the inputs alone"):
+        run(IN_A_BUCKET + step, workers=1)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no listing shows an object that has come and gone")
+@pytest.mark.usefixtures("put_input")
+def test_gap_a_round_is_run_again_if_an_object_came_and_went_in_it(run):
+    step = """
+        def step(r):
+            meddles = first(r, 0)
+            if meddles: put("stray", b"wrong")
+            r.write({"n": [len(bucket.get_file_info(pyarrow.fs.FileSelector("test/in")))]})
+            if meddles: bucket.delete_file("test/in/stray")
+        """
+    assert run(IN_A_BUCKET + step, workers=1).dataset().to_table()["n"].to_pylist() == [1]
+
+
+@pytest.mark.parametrize("swapped", ["current", "tables", "tables/part"])
+def test_a_round_is_run_again_if_a_directory_or_link_was_swapped_and_put_back_in_it(run, swapped):
+    program = f"""
+        # lockstep-input: {{args}}/current/part
+        def step(r):
+            meddles, swapped = first(r, 0), HERE / "{swapped}"
+            if meddles: swapped.rename(HERE / "kept"), (HERE / "bad").rename(swapped)
+            r.write({{"v": [(HERE / "current/part/v").read_text()]}})
+            if meddles: swapped.rename(HERE / "bad"), (HERE / "kept").rename(swapped)
+        """
+    for name, text in ("tables/part/v", "right"), ("bad/part/v", "wrong"), ("bad/v", "wrong"):
+        pathlib.Path(name).parent.mkdir(parents=True, exist_ok=True)
+        pathlib.Path(name).write_text(text)
+    os.symlink("tables", "current")
+    assert run(program, args=os.getcwd(), workers=1).dataset().to_table()["v"].to_pylist() == ["right"]
+
+
+def test_a_step_may_keep_a_temporary_file_beside_its_input(run):
+    program = """
+        # lockstep-input: {args}/table
+        def step(r):
+            (HERE / "table/lock").touch(), (HERE / "table/lock").unlink()
+            return r.number < 3
+        """
+    os.mkdir("table")
+    pathlib.Path("table/a").touch()
+    assert run(program, args=os.getcwd(), workers=1).report["rounds_saved"] == 3
+
+
 def test_a_program_may_name_one_object_in_a_bucket(run, start_s3):
     bucket = pyarrow.fs.S3FileSystem(endpoint_override=start_s3())
     program = """

@@ -1,0 +1,15 @@
+# A Python program committed what it read from an input that was replaced and then restored
+
+**How it showed.** An independent tester found it. While a round ran, a bad upload replaced an object that the program names with `# lockstep-input`. The step read it, and the backup was put back before the round ended. The job committed the bad value, with status 0. So it did if a directory or a symbolic link was swapped and put back.
+
+**Cause.** Only the files' versions were compared after a round. A restored object has its old ETag, and a file keeps its times when its directory is moved.
+
+**Fix.** Each plan also notes when each input was last touched: on S3 the latest `LastModified`, and in a directory the latest move of a directory or link on the way to a file. If that has advanced and the versions are the same, the round is run again. The third time in one round the job fails, and can be resumed. The times are no part of what a job is known by, so one whose input was restored between runs still resumes.
+
+**Test.** `test_a_round_is_run_again_if_an_object_was_replaced_and_restored_in_it`, `test_a_round_is_run_again_if_a_directory_or_link_was_swapped_and_put_back_in_it`, `test_a_job_resumes_on_an_input_that_was_restored_between_its_runs`, `test_a_job_ends_if_its_input_is_written_in_every_attempt` and `test_a_step_may_keep_a_temporary_file_beside_its_input`.
+
+**Cost.** A round is also run again if an input was only written again with the same bytes, or was restored before the job was resumed. A job whose input is written again in every attempt now fails. S3's times are in seconds, so a listing that finds an input under 2 s old waits 1 s. In a directory each file is looked at once more.
+
+**Still open.** What leaves no trace in a listing: a file that is added and removed within a round, a version that is deleted to uncover the one before it, and a directory that gains or loses an entry after it was put back. `test_gap_a_round_is_run_again_if_an_object_came_and_went_in_it` shows the first.
+
+**Tries that failed.** None was built. Failing the job at once was rejected, since it may have read nothing wrong. So was counting every change to a directory: a step that keeps a lock file beside its input would never finish a round.
