@@ -183,6 +183,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [delta-log-is-read-without-the-credentials-file](bug-delta-log-is-read-without-the-credentials-file.md): A Delta table on another S3 server than AWS's is loaded without the keys in the credentials file.
 - [delta-log-that-cannot-be-listed-or-read](bug-delta-log-that-cannot-be-listed-or-read.md): On S3, a partition of a Delta table is joined with its dead files if its log may be neither listed nor read.
 - [delta-log-that-cannot-be-listed](bug-delta-log-that-cannot-be-listed.md): A Delta table whose log could not be listed was joined as plain files, with its dead ones.
+- [delta-table-by-s3a-url-is-refused](bug-delta-table-by-s3a-url-is-refused.md): From Python, a Delta table was refused if its URL began with `s3a://`.
 - [deploy-drops-build-tags](bug-deploy-drops-build-tags.md): deploy built a program without the tags that go env -w had set.
 - [deploy_keeps_the_handler](bug-deploy_keeps_the_handler.md): deploy left a Python function with a handler that the zip does not have.
 - [deploy-names-another-key](bug-deploy-names-another-key.md): `deploy` told Lambda of another object than the zip that it had written.

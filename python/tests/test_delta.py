@@ -92,6 +92,7 @@ def test_on_s3(joins_as, start_s3):
     write_deltalake("s3://test/t", ROWS, partition_by=["batch"], storage_options=options)
     joins_as(DeltaTable("s3a://test/t", storage_options=options), ROWS)
     joins_as("s3://test/t/", ROWS)
+    joins_as("s3a://test/t", ROWS)
 
 
 @pytest.mark.parametrize(

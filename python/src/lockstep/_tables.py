@@ -39,7 +39,7 @@ def _is_delta(location: str) -> bool:
     if location.startswith("@") or importlib.util.find_spec("deltalake") is None:
         return False
     log = url(location) + "/_delta_log"
-    if not log.startswith("s3://"):
+    if not log.startswith(("s3://", "s3a://")):
         return os.path.isdir(log)
     from lockstep import _storage
 
