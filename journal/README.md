@@ -193,6 +193,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [doubled-slash-replaces-input](bug-doubled-slash-replaces-input.md): A job replaced its own input if the output's URL had a doubled slash.
 - [dry-run-refuses-a-finished-job](bug-dry-run-refuses-a-finished-job.md): A dry run refused a finished job for `--max-rows`, though a run reports it as done.
 - [dry-run-setting-passes-for-a-join](bug-dry-run-setting-passes-for-a-join.md): Python's join returned a result although a setting had made it a dry run.
+- [duckdb-array-with-null-is-damaged](bug-duckdb-array-with-null-is-damaged.md): A DuckDB table with a NULL in an array column of a fixed size was refused as damaged.
 - [early-resignation-shortens-an-outage](bug-early-resignation-shortens-an-outage.md): A job that had lost all of its workers gave up sooner than it used to if no new one could reach a coordinator.
 - [edited-module-not-noticed](bug-edited-module-not-noticed.md): After an edit of a Python program's module, the old answer was reported as the new job's.
 - [empty-200-is-taken-for-a-write](bug-empty-200-is-taken-for-a-write.md): A gateway's empty 200 was taken for the store's word that an object was written or removed.

@@ -39,16 +39,54 @@ func (c *Column) listsAreWhole(steps []pathStep) bool {
 	if len(c.Def) == 0 || len(c.Rep) == 0 {
 		return true
 	}
-	var element [maxNesting + 2]uint8 // by repetition level: the least definition level of an element
-	for _, step := range slices.Backward(steps) {
-		element[step.rep] = step.def
-	}
+	element := elementLevels(steps)
 	for slot, rep := range c.Rep {
 		if rep > 0 && (slot == 0 || min(c.Def[slot], c.Def[slot-1]) < element[rep]) {
 			return false
 		}
 	}
 	return true
+}
+
+// elementLevels returns, by repetition level, the least definition level of an element.
+func elementLevels(steps []pathStep) (element [maxNesting + 2]uint8) {
+	for _, step := range slices.Backward(steps) {
+		element[step.rep] = step.def
+	}
+	return element
+}
+
+// DropRepeatedNulls removes each slot that goes on with a list which is not there, and only
+// repeats the definition level of the slot before it. The column was read from the given leaf.
+func (c *Column) DropRepeatedNulls(leaf *Leaf) {
+	if len(c.Def) == 0 || len(c.Rep) == 0 {
+		return
+	}
+	element, kept, row := elementLevels(leaf.steps), 0, 0
+	for slot, rep := range c.Rep {
+		def := c.Def[slot]
+		if rep > 0 && kept > 0 && def < element[rep] && def == c.Def[kept-1] {
+			continue
+		}
+		if rep == 0 {
+			c.Starts[row], row = kept, row+1
+		}
+		if kept < slot {
+			c.Rep[kept], c.Def[kept] = rep, def
+			if c.Leaf.Width > 0 {
+				copy(c.SlotData(kept, kept+1), c.Bytes(slot))
+			} else {
+				c.Offsets[kept+1] = c.Offsets[slot+1] // A NULL has no bytes, so none move.
+			}
+		}
+		kept++
+	}
+	c.Rep, c.Def, c.Starts[row] = c.Rep[:kept], c.Def[:kept], kept
+	if c.Leaf.Width > 0 {
+		c.Data = c.SlotData(0, kept)
+	} else {
+		c.Offsets = c.Offsets[:kept+1]
+	}
 }
 
 // agreesWith reports whether two columns have the same levels, as far as a parent of both.

@@ -83,3 +83,40 @@ func TestLevelsThatDescribeNoRowsAreDamage(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyDuckDBMayRepeatTheSlotOfANullArray(t *testing.T) {
+	type item struct {
+		Number int64  `parquet:"number"`
+		Text   string `parquet:"text"`
+	}
+	type row struct {
+		Array []item `parquet:"array,optional,list"`
+	}
+	read := func(f *File) (all *columnar.Batch, err error) {
+		all = columnar.NewBatch(f.Schema)
+		return all, eachBatch(f, 0, f.Rows, ReadOptions{}, func(b *columnar.Batch) { all.Append(b, 0, b.Rows()) })
+	}
+	whole := []item{{1, "a"}, {2, "bc"}}
+	want, err := read(fileOf(t, []row{{}, {whole}, {}}))
+	ct.Check(t, err)
+	for _, test := range []struct {
+		writer      string
+		first, next byte // definition levels
+		isRead      bool
+	}{{"DuckDB version v2.0.1", 0, 0, true}, {"other", 0, 0, false}, {"DuckDB", 0, 1, false}, {"DuckDB", 1, 0, false}} {
+		f := fileOf(t, []row{{make([]item, 2)}, {whole}, {make([]item, 2)}})
+		b, err := read(f)
+		ct.Check(t, err)
+		for i := range b.Columns {
+			b.Columns[i].Def = []byte{test.first, test.next, 2, 2, test.first, test.next}
+		}
+		f = open(t, write(t, f.Schema, WriteOptions{}, b))
+		f.Writer = test.writer
+		got, err := read(f)
+		if (err == nil) != test.isRead || err != nil && !strings.Contains(err.Error(), "is empty") {
+			t.Errorf("%+v: got %v", test, err)
+		} else if err == nil && !bytes.Equal(write(t, f.Schema, WriteOptions{}, got), write(t, f.Schema, WriteOptions{}, want)) {
+			t.Errorf("got %+v, want %+v", got.Columns, want.Columns)
+		}
+	}
+}

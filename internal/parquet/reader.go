@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"math"
+	"strings"
 
 	"lockstep/internal/columnar"
 	"lockstep/internal/columnar/mem"
@@ -134,13 +135,26 @@ func (r *Reader) Next(b *columnar.Batch) error {
 	default:
 		err := r.next(b)
 		if err == nil {
-			err = columnar.CheckNesting(b, func(i int) *columnar.Leaf { return &r.fetcher.file.Schema.Leaves[r.fetcher.leaves[i]] })
+			err = r.settleNesting(b)
 		}
 		if err != nil {
 			r.err = r.fetcher.file.explain(err)
 		}
 	}
 	return r.err
+}
+
+// settleNesting leaves b with levels that describe rows, or refuses it. Against the format,
+// DuckDB gives a NULL array of a fixed size a slot for each element that it would have.
+func (r *Reader) settleNesting(b *columnar.Batch) error {
+	f := r.fetcher.file
+	leaf := func(i int) *columnar.Leaf { return &f.Schema.Leaves[r.fetcher.leaves[i]] }
+	if strings.HasPrefix(f.Writer, "DuckDB") {
+		for i := range b.Columns {
+			b.Columns[i].DropRepeatedNulls(leaf(i))
+		}
+	}
+	return columnar.CheckNesting(b, leaf)
 }
 
 func (r *Reader) next(b *columnar.Batch) error {

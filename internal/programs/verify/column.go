@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"strings"
 
 	"github.com/parquet-go/parquet-go/format"
 	"github.com/zeebo/xxh3"
@@ -78,13 +79,13 @@ func (s *scanner) readChunk(g rowGroup, index int, into []accumulator) (err erro
 		return fmt.Errorf("a chunk is %v, but the schema says %v", c.Physical, l.Physical)
 	}
 	previous := s.shape
-	s.shape, s.page.rest = shape{index: index, start: c.start()}, frontCoded{}
+	s.shape, s.page.rest = shape{index: index, start: c.start(), lastDefinition: -1}, frontCoded{}
 	for offset, slots := c.start(), int64(0); slots < c.Slots || s.page.rest.slots > 0; slots += int64(s.page.slots) {
 		offset, err = s.nextPage(offset, l, c.Codec)
 		if err != nil {
 			return err
 		}
-		if err := s.shape.addPage(&s.page, l); err != nil {
+		if err := s.shape.addPage(&s.page, l, strings.HasPrefix(s.Writer, "DuckDB")); err != nil {
 			return err
 		}
 		for i := range into {
@@ -108,12 +109,21 @@ type shape struct {
 	lastDefinition         int
 }
 
-func (h *shape) addPage(p *page, l leaf) error {
+// isFiller reports whether a slot goes on with a list and is no element of it. DuckDB fills a NULL
+// array of a fixed size with copies of its first slot. Any other such slot is damage.
+func (l *leaf) isFiller(repetition, definition int) bool {
+	return repetition > 0 && definition < l.elementLevels[repetition-1]
+}
+
+func (h *shape) addPage(p *page, l leaf, byDuckDB bool) error {
 	if !l.isNested || p.isDictionary {
 		return nil
 	}
 	for slot := range p.slots {
 		repetition, definition := p.levels(slot)
+		if byDuckDB && definition == h.lastDefinition && l.isFiller(repetition, definition) {
+			continue
+		}
 		if repetition > 0 && min(definition, h.lastDefinition) < l.elementLevels[repetition-1] {
 			return errors.New("a list goes on although it is empty")
 		}
@@ -177,6 +187,9 @@ func (a *accumulator) addPage(p *page, l leaf, buffer *[]uint64) {
 func (a *accumulator) addNested(p *page, l leaf, terms []uint64) {
 	for slot := range p.slots {
 		repetition, definition := p.levels(slot)
+		if l.isFiller(repetition, definition) {
+			continue
+		}
 		place := a.advance(repetition)
 		if definition < len(l.nullDepths) {
 			a.addNull(l.nullDepths[definition], place)
@@ -191,7 +204,7 @@ func (a *accumulator) addNested(p *page, l leaf, terms []uint64) {
 func (a *accumulator) addGap(p *page, l leaf) {
 	for slot := range p.slots {
 		repetition, definition := p.levels(slot)
-		if repetition > a.gap.repetition {
+		if repetition > a.gap.repetition || l.isFiller(repetition, definition) {
 			continue
 		}
 		depth := a.gap.depth

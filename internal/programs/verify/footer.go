@@ -24,6 +24,7 @@ type footer struct {
 		Key   string `thrift:"1,optional"`
 		Value string `thrift:"2,optional"`
 	} `thrift:"5,optional"`
+	Writer string `thrift:"6,optional"`
 }
 
 type rowGroup struct {

@@ -410,3 +410,33 @@ func TestAnotherEngineMayStoreADecimalInAnotherWay(t *testing.T) {
 		wantWrong(t, job, []priced[int32]{out})
 	}
 }
+
+func TestOnlyDuckDBMayRepeatTheSlotOfANullArray(t *testing.T) {
+	type row struct {
+		Key   int64   `parquet:"key"`
+		Array []int32 `parquet:"array,optional,list"`
+	}
+	for _, test := range []struct {
+		writer      string
+		definitions []int
+		isRight     bool
+	}{{"DuckDB", []int{0, 0, 0}, true}, {"other", []int{0, 0, 0}, false}, {"DuckDB", []int{0, 1, 1}, false}, {"DuckDB", []int{1, 0, 0}, false}} {
+		slots := parquet.Row{parquet.Int64Value(1).Level(0, 0, 0)}
+		for i, definition := range test.definitions {
+			slots = append(slots, parquet.NullValue().Level(min(i, 1), definition, 1))
+		}
+		var file bytes.Buffer
+		w := parquet.NewWriter(&file, parquet.SchemaOf(row{}), parquet.CreatedBy(test.writer, "1", "1"))
+		_, err := w.WriteRows([]parquet.Row{slots})
+		if err := errors.Join(err, w.Close()); err != nil {
+			t.Fatal(err)
+		}
+		job := newJob(t)
+		job.RowsOnly = true
+		put(t, job.Left+"/a.parquet", file.Bytes())
+		write(t, job.Out+"/a.parquet", []row{{Key: 1}})
+		if _, err := verify.Check(t.Context(), job); (err == nil) != test.isRight || err != nil && !strings.Contains(err.Error(), "is empty") {
+			t.Errorf("%+v: got %v", test, err)
+		}
+	}
+}
