@@ -38,6 +38,10 @@ const (
 	partBytes, chunkBytes = 48 << 20, 600
 	// A footer is held until its file ends, so a file ends before that would pass this share of the worker's memory.
 	shareOfFooter = 16
+	// A file's names are held until the round ends, and are then copied several times into the checkpoint's message.
+	// So each file counts for fileBytes of the worker's memory, and nameCopies times its directory. About half of
+	// fileBytes is used, which leaves the rest of the worker its room.
+	fileBytes, nameCopies = 3 << 10, 8
 	// A file of tailBytes is worth sending while the next is written.
 	tailBytes = 1 << 20
 	// endingAtOnce files wait for the store side by side.
@@ -60,6 +64,7 @@ type Writer struct {
 
 	mu     sync.Mutex
 	files  []*file
+	kept   int64 // for those: see fileBytes
 	open   map[*partition]*file
 	held   int   // by those
 	last   *file // that was added to
@@ -111,6 +116,11 @@ func (w *Writer) add(p *partition, sorted bool, put func(*parquet.Writer) error)
 	}
 	f := w.open[p]
 	if f == nil {
+		w.kept += int64(fileBytes + nameCopies*len(p.directory))
+		if memory := w.round.Memory(); memory > 0 && w.kept > memory {
+			return lockstep.Fatal(fmt.Errorf("the output has too many small files for workers of %d MiB: one has written %d in this round, and has no memory for more: "+
+				"give several times the --memory, which makes the files larger, and the job resumes; or partition by columns with fewer values, and give --overwrite", memory>>20, len(w.files)))
+		}
 		f = &file{writer: w, partition: p}
 		w.files, w.open[p], p.files = append(w.files, f), f, p.files+1
 		if f.parquet, err = parquet.NewWriter(f, w.layout.Stored, w.options.WriteOptions); err != nil {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 	"testing"
 
 	"lockstep"
@@ -94,5 +95,30 @@ func TestAFileEndsBeforeItsRowGroupsRunOutOfNumbers(t *testing.T) {
 	}
 	if rows != groups {
 		t.Errorf("there are %d rows", rows)
+	}
+}
+
+func TestARankEndsNoMoreFilesThanItsMemoryCanName(t *testing.T) {
+	const memory = 64 << 20
+	layout, err := NewLayout(columnar.Flat(columnar.Spec{Name: "n", Kind: columnar.Int, Width: 8}), nil)
+	ct.Check(t, err)
+	step := func(ctx context.Context, r *lockstep.Round) error {
+		w := NewWriter(ctx, r, layout, Options{Streams: 1})
+		defer w.Discard()
+		// The files stay open and small, so none reaches the store, where so many would be slow.
+		w.options.Room = 1 << 30
+		for i := range memory / fileBytes {
+			if err := w.add(&partition{directory: fmt.Sprint("a=", i)}, false, func(*parquet.Writer) error { return nil }); err != nil {
+				if i < memory/fileBytes*9/10 {
+					t.Errorf("it stopped after %d files", i)
+				}
+				return err
+			}
+		}
+		return nil
+	}
+	job := locksteptest.Run(t, lockstep.Program{Name: "files", Step: step}, locksteptest.Options{Ranks: 1, Memory: memory})
+	if _, err := job.Wait(); err == nil || !strings.Contains(err.Error(), "too many small files") {
+		t.Errorf("the job ends with %v", err)
 	}
 }

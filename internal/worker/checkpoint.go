@@ -228,9 +228,8 @@ func (r *Round) fetch(ctx context.Context, blob joblog.Blob) ([]byte, error) {
 
 // File is one file of the output, being staged.
 type File struct {
-	upload store.Upload  // nil in a replay
-	staged *store.Staged // once it is durable
-	done   *joblog.File
+	upload store.Upload // nil in a replay, and once the file is durable: a round may have many files, and an upload is large
+	staged *joblog.File // once it is durable
 	// ended, once set, is why the file takes nothing more.
 	ended error
 }
@@ -278,19 +277,19 @@ func (f *File) Write(p []byte) (int, error) {
 
 // Flush starts to send what has been written, if that is worth a request.
 func (f *File) Flush() {
-	if f.ended == nil && f.upload != nil && f.staged == nil {
+	if f.ended == nil && f.upload != nil {
 		f.upload.Flush()
 	}
 }
 
 // Finish returns once the file is durable.
 func (f *File) Finish() error {
-	if f.ended != nil || f.upload == nil || f.staged != nil {
+	if f.ended != nil || f.upload == nil {
 		return f.ended
 	}
 	staged, err := f.upload.Finish()
 	if err == nil {
-		f.staged = &staged
+		f.upload, f.staged = nil, &joblog.File{Staged: staged}
 	}
 	return err
 }
@@ -301,7 +300,7 @@ func (f *File) Close(rows int64) error {
 		return err
 	}
 	if f.staged != nil {
-		f.done = &joblog.File{Staged: *f.staged, Rows: rows}
+		f.staged.Rows = rows
 	}
 	f.ended = errCommitted
 	return nil
@@ -316,6 +315,7 @@ func (f *File) Discard() {
 	if f.upload != nil {
 		f.upload.Abort()
 	}
+	f.upload, f.staged = nil, nil
 }
 
 // collectFiles puts the step's files in its checkpoint. One that is not closed
@@ -323,10 +323,10 @@ func (f *File) Discard() {
 func (r *Round) collectFiles() (err error) {
 	for _, f := range r.files {
 		switch {
-		case f.done != nil:
-			r.checkpoint.Files = append(r.checkpoint.Files, *f.done)
-		case f.upload != nil && f.ended == nil:
-			f.upload.Abort()
+		case f.staged != nil && f.ended != nil:
+			r.checkpoint.Files = append(r.checkpoint.Files, *f.staged)
+		case f.staged != nil || f.upload != nil:
+			f.Discard()
 			err = errors.New("the step left an output file open")
 		}
 	}

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"weak"
 
 	"lockstep/internal/exchange"
 	"lockstep/internal/joblog"
@@ -174,5 +175,39 @@ func TestACheckpointThatTheStoreCannotReadIsLost(t *testing.T) {
 	_, err := r.fetchIntact(t.Context(), joblog.Blob{Key: "state", Size: 1}, control.RollBack)
 	if f := control.FailureOf(err, control.Fail); f.Recovery != control.RollBack || f.Lost != "state" {
 		t.Errorf("reading it ends with %v", err)
+	}
+}
+
+// watchedStore notes its last upload, without keeping it alive.
+type watchedStore struct {
+	store.Store
+	last weak.Pointer[watchedUpload]
+}
+
+type watchedUpload struct{ store.Upload }
+
+func (s *watchedStore) Stage(ctx context.Context, key string) (store.Upload, error) {
+	inner, err := s.Store.Stage(ctx, key)
+	u := &watchedUpload{inner}
+	s.last = weak.Make(u)
+	return u, err
+}
+
+func TestAFinishedFileKeepsNoUploadAndCountsOnlyIfItIsCommitted(t *testing.T) {
+	for then, do := range map[string]func(*File){"committed": func(f *File) { _ = f.Close(7) }, "discarded": (*File).Discard, "left open": func(*File) {}} {
+		out := &watchedStore{Store: tempStore(t)}
+		r := roundOf(t, out, control.Start{})
+		f, err := r.Output(t.Context(), "", joblog.NoPosition, ".txt")
+		if err != nil || f.Finish() != nil {
+			t.Fatal("the file was not written")
+		}
+		if runtime.GC(); out.last.Value() != nil {
+			t.Error("the upload is still in memory")
+		}
+		do(f)
+		err = r.collectFiles()
+		if files := r.checkpoint.Files; (err != nil) != (then == "left open") || (len(files) == 1 && files[0].Rows == 7) != (then == "committed") {
+			t.Errorf("a file that was %s gives %v and %v", then, files, err)
+		}
 	}
 }

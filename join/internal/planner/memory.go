@@ -54,6 +54,7 @@ func (p *planner) sizes(w work) spec.Sizes {
 		GroupBytes: part(32*crowded, max(scaled(groupsToAShare, 2*spec.MiB, 16*spec.MiB), leastGroup)),
 		Compress:   p.compresses(),
 		Crowded:    crowded > 1,
+		PlannedFor: memory,
 	}
 	z.Prefetch, z.Lookup, z.Directories = p.rooms()
 	z.MatchRows, z.MatchBytes = spec.ChunkRows, z.BatchBytes

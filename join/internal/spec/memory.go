@@ -27,6 +27,8 @@ type Sizes struct {
 	Lookup int64
 	// Directories is the bytes for the rows and the files of a partitioned output.
 	Directories int64
+	// PlannedFor is the worker's memory that was divided. A job may be resumed with more.
+	PlannedFor int64 `json:",omitempty"`
 
 	Window     int // bytes that a reader takes at a time
 	BatchRows  int
