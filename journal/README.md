@@ -242,6 +242,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [hot-key-first-is-refused](bug-hot-key-first-is-refused.md): A join of 37.6 million rows was refused as one of tens of billions.
 - [iceberg-manifest-raises-a-bare-error](bug-iceberg-manifest-raises-a-bare-error.md): A join from Python raised a bare OSError if an Iceberg manifest or a bucket's region could not be read.
 - [impossible-name-fails-the-commit](bug-impossible-name-fails-the-commit.md): An output file with a name that a directory cannot hold failed only when the job was published.
+- [input-restored-within-a-round](bug-input-restored-within-a-round.md): A Python program committed what it read from an input that was replaced and then restored.
 - [input-rewritten-same-time](bug-input-rewritten-same-time.md): An input that was rewritten in place with the same size and time passed for the old one.
 - [input-without-etag](bug-input-without-etag.md): An input that its server lists without an ETag could be replaced unnoticed.
 - [interrupted-after-success](bug-interrupted-after-success.md): A command that was interrupted just after _SUCCESS had appeared said that its job had failed.
@@ -344,6 +345,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [process-outlives-its-step](bug-process-outlives-its-step.md): A process that a Python step had started in a group of its own outlived the job.
 - [profile-endpoint-is-out-of-the-labs-reach](bug-profile-endpoint-is-out-of-the-labs-reach.md): A job in the lab got nowhere if only an AWS profile named its S3 server.
 - [program-behind-a-symlink-is-refused](bug-program-behind-a-symlink-is-refused.md): `lockstep run` refused a link to a program's directory.
+- [program-s-integers-are-rounded](bug-program-s-integers-are-rounded.md): pandas rounded the large integers of a Python program's output, with status 0.
 - [publishing-ignores-the-round-timeout](bug-publishing-ignores-the-round-timeout.md): A job whose files the store would not publish went on for twenty coordinators, whatever its timeout.
 - [python-args-that-are-not-utf8](bug-python-args-that-are-not-utf8.md): A Python program's arguments were changed if they were not UTF-8.
 - [python-cuts-a-name-at-a-line-break](bug-python-cuts-a-name-at-a-line-break.md): From Python, a column whose name has a line break was taken for two.
