@@ -289,6 +289,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [lost-commit-entry-doubles-rows](bug-lost-commit-entry-doubles-rows.md): If the store lost the entry that commits, the last round's rows were published twice.
 - [many-collectives-exhaust-memory](bug-many-collectives-exhaust-memory.md): A round of very many collectives had its workers killed for their memory.
 - [many-cuts-overflow-a-timeout](bug-many-cuts-overflow-a-timeout.md): After 32 silences in one ranged read, its tries get too little time.
+- [many-partitions-kill-workers](bug-many-partitions-kill-workers.md): Thousands of partitions in no order killed small workers, for the files that they had ended.
 - [many-rendezvous-leave-python-no-descriptors](bug-many-rendezvous-leave-python-no-descriptors.md): In the largest full mesh, many rendezvous leave a worker too few descriptors to start Python again.
 - [max-cost-forgotten-in-a-takeover](bug-max-cost-forgotten-in-a-takeover.md): Each takeover forgot what the job had cost, so `--max-cost` did not stop it.
 - [max-rows-refuses-a-small-join](bug-max-rows-refuses-a-small-join.md): A join of 30,000 rows was refused under a limit of a million.

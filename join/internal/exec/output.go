@@ -73,7 +73,7 @@ func (s *step) newOutput(ctx context.Context, firstRow int64) *output {
 		firstRow = -1
 	}
 	o := &output{job: &s.Job, plan: s.Plan, sizes: &s.Sizes, columns: s.columns, files: hive.NewWriter(ctx, s.round, s.columns.files, hive.Options{
-		Position: firstRow, Room: s.directoriesRoom(), Streams: s.matchers(),
+		Position: firstRow, Room: directoriesRoom(&s.Job, &s.Sizes, s.round.Ranks(), s.round.Memory()), Streams: s.matchers(),
 		WriteOptions: parquet.WriteOptions{Codec: parquet.Codec(s.Job.Codec), Plain: s.Job.PlainEncoding, GroupBytes: s.Sizes.GroupBytes, Metadata: s.Job.Layout.Metadata},
 	})}
 	for range s.matchers() {
@@ -84,14 +84,13 @@ func (s *step) newOutput(ctx context.Context, firstRow int64) *output {
 
 // directoriesRoom grows if the job was resumed with more memory. The round then keeps its plan,
 // in whose room it may have failed for its many small files.
-func (s *step) directoriesRoom() int {
+func directoriesRoom(j *spec.Job, z *spec.Sizes, ranks int, memory int64) int {
 	// The planner gives a partitioned output about this part of what is spare, and no more than most.
 	const part, most = 4, 256 * spec.MiB
-	z, ranks := &s.Sizes, s.round.Ranks()
 	if z.Directories == 0 || z.PlannedFor == 0 {
 		return int(z.Directories)
 	}
-	gained := s.Job.SpareRoom(ranks, s.round.Memory()) - s.Job.SpareRoom(ranks, z.PlannedFor)
+	gained := j.SpareRoom(ranks, memory) - j.SpareRoom(ranks, z.PlannedFor)
 	return int(max(z.Directories, min(z.Directories+gained/part, most)))
 }
 
