@@ -183,6 +183,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [delta-log-is-read-without-the-credentials-file](bug-delta-log-is-read-without-the-credentials-file.md): A Delta table on another S3 server than AWS's is loaded without the keys in the credentials file.
 - [delta-log-that-cannot-be-listed-or-read](bug-delta-log-that-cannot-be-listed-or-read.md): On S3, a partition of a Delta table is joined with its dead files if its log may be neither listed nor read.
 - [delta-log-that-cannot-be-listed](bug-delta-log-that-cannot-be-listed.md): A Delta table whose log could not be listed was joined as plain files, with its dead ones.
+- [delta-table-by-s3a-url-is-refused](bug-delta-table-by-s3a-url-is-refused.md): From Python, a Delta table was refused if its URL began with `s3a://`.
 - [deploy-drops-build-tags](bug-deploy-drops-build-tags.md): deploy built a program without the tags that go env -w had set.
 - [deploy_keeps_the_handler](bug-deploy_keeps_the_handler.md): deploy left a Python function with a handler that the zip does not have.
 - [deploy-names-another-key](bug-deploy-names-another-key.md): `deploy` told Lambda of another object than the zip that it had written.
@@ -261,6 +262,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [late-delete-removes-the-next-success-on-minio](bug-late-delete-removes-the-next-success-on-minio.md): On MinIO and LocalStack, a delayed removal of an old `_SUCCESS` can remove a later job's.
 - [late-first-claim-refuses-the-next-job](bug-late-first-claim-refuses-the-next-job.md): A delayed copy of a location's first claim could get the next job refused.
 - [late-process-leaves-working-files](bug-late-process-leaves-working-files.md): A process that wakes after its job has ended can leave a checkpoint or an upload behind.
+- [late-rows-pass-the-filter-kill-workers](bug-late-rows-pass-the-filter-kill-workers.md): Workers were killed for their memory if the smaller table was much larger than estimated.
 - [late-unlink-removes-the-next-success](bug-late-unlink-removes-the-next-success.md): A job that was paused as it removed a directory's `_SUCCESS` removed a later job's instead.
 - [lateness-swallows-a-write-error](bug-lateness-swallows-a-write-error.md): A rank that was found late just after its upload had failed reported neither its rows nor that it had left them.
 - [lifetime-ends-in-a-long-outage](bug-lifetime-ends-in-a-long-outage.md): Workers that reached their lifetime in a long outage of the store failed the job.

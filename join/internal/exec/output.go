@@ -85,13 +85,14 @@ func (s *step) newOutput(ctx context.Context, firstRow int64) *output {
 // directoriesRoom grows if the job was resumed with more memory. The round then keeps its plan,
 // in whose room it may have failed for its many small files.
 func directoriesRoom(j *spec.Job, z *spec.Sizes, ranks int, memory int64) int {
-	// The planner gives a partitioned output about this part of what is spare, and no more than most.
-	const part, most = 4, 256 * spec.MiB
+	// The planner gives a partitioned output this part of the shared room, and no more than most.
+	const part, most = 3, 256 * spec.MiB
 	if z.Directories == 0 || z.PlannedFor == 0 {
 		return int(z.Directories)
 	}
-	gained := j.SpareRoom(ranks, memory) - j.SpareRoom(ranks, z.PlannedFor)
-	return int(max(z.Directories, min(z.Directories+gained/part, most)))
+	now, _ := j.SharedRoom(ranks, memory)
+	planned, _ := j.SharedRoom(ranks, z.PlannedFor)
+	return int(max(z.Directories, min(z.Directories+(now-planned)/part, most)))
 }
 
 // match runs feed on all matchers at once, with some partners.
