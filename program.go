@@ -161,12 +161,13 @@ type Plan struct {
 	// length of a string or a slice, and the type in an interface. A build in which a note's type is
 	// missing or has other fields gets that note as JSON has it.
 	//
-	// The log cannot keep a field so tagged, a function, a channel, an open file, a type that was made at run time, or more
-	// than 16 MiB of unexported fields. It keeps what an unexported field beside a lock refers to only if that is a free
-	// mutex, in a struct that JSON shows and that a pointer leads to. The next plan gets a note with a part that is not kept
-	// itself, not a copy. After a takeover, a resume or a rollback the part is lost, though it is not nil, and a plan that
-	// uses it fails the job, by a panic from which it must not recover. Where the part is a number, a flag, a time or an array
-	// of them, or the note's own MarshalJSON needs it, the whole note may be lost, and can then only be passed on.
+	// The log cannot keep a field so tagged, a function, a channel, an open file, a type that was made at run time, more than
+	// about 25,000 links of a chain, or more than 16 MiB of unexported fields. It keeps what an unexported field beside a lock
+	// refers to only if that is a free mutex, in a struct that JSON shows and that a pointer leads to. The next plan gets a note
+	// with a part that is not kept itself, not a copy. After a takeover, a resume or a rollback the part is lost, though it is
+	// not nil, and a plan that uses it fails the job, by a panic from which it must not recover. Where the part is a number, a
+	// flag, a time or an array of them, or the note's own MarshalJSON needs it, the whole note may be lost, and can then only be
+	// passed on.
 	//
 	// A note with an error that is a pointer is also given itself. No other note decides that. So a note that is given
 	// itself shares nothing with those that are copied, whichever coordinator plans.

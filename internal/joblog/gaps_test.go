@@ -4,6 +4,7 @@ import (
 	"encoding/gob"
 	"errors"
 	"fmt"
+	"strings"
 	"testing"
 )
 
@@ -33,9 +34,36 @@ func TestGapAPointerBeyondASlicesLengthLeadsToTheOriginal(t *testing.T) {
 // This known issue is expected to fail.
 func TestGapANoteThatIsCopiedSharesNothingWithOneThatIsGivenItself(t *testing.T) {
 	n := new(1)
-	for _, notes := range bothWays(t, map[string]any{"n": n, "failed": pair[any]{n, ErrLostNote}}) {
-		if notes["n"] == notes["failed"].(pair[any]).A {
-			t.Error("this gap has closed, so take it off the known issues")
+	for name, part := range map[string]any{
+		"an error": ErrLostNote, "a function": func() {}, "a hidden mutex": &guarded{seen: map[int]int{1: 2}},
+		"over 16 MiB": strings.Repeat("x", mostHidden),
+	} {
+		for i, notes := range bothWays(t, map[string]any{"n": n, "other": beside[pair[any]]{1, pair[any]{n, part}}}) {
+			if notes["n"] == notes["other"].(beside[pair[any]]).part.A {
+				t.Errorf("with %s this gap has closed in way %d, so take it off the known issues", name, i)
+			}
+		}
+	}
+}
+
+// This known issue is expected to fail.
+func TestGapANoteThatIsTooLargeSharesNothingAfterATakeover(t *testing.T) {
+	n, links := new(1), chainOf(3*linkReach)
+	links[len(links)-1].next = links[0]
+	for name, parts := range map[string][]any{
+		"over 16 MiB": {strings.Repeat("x", mostHidden)}, "a long chain": {links[0], links[linkReach], links[2*linkReach]},
+	} {
+		notes := map[string]any{"failed": pair[any]{n, ErrLostNote}}
+		for i, part := range parts {
+			notes[fmt.Sprint(i)] = beside[pair[any]]{1, pair[any]{n, part}}
+		}
+		for i, notes := range bothWays(t, notes) {
+			switch shared := notes["failed"].(pair[any]).A == notes["0"].(beside[pair[any]]).part.A; {
+			case i == 0 && !shared:
+				t.Errorf("with %s the notes came apart without a fault", name)
+			case i == 1 && shared:
+				t.Errorf("with %s this gap has closed, so take it off the known issues", name)
+			}
 		}
 	}
 }

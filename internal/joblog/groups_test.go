@@ -1,10 +1,12 @@
 package joblog
 
 import (
+	"container/list"
 	"errors"
 	"fmt"
 	"math/rand/v2"
 	"reflect"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -24,6 +26,15 @@ func TestANoteThatCanBeCopiedIsACopyWhateverItSharesWithOthers(t *testing.T) {
 				t.Errorf("beside %s, way %d gave the program's own slice", name, i)
 			}
 		}
+	}
+}
+
+func TestAFunctionInANoteChangesThatNoteWhateverItSharesWithOthers(t *testing.T) {
+	n := new(1)
+	given := bothWays(t, map[string]any{"n": n, "count": beside[pair[any]]{1, pair[any]{n, func() { *n++ }}}})[0]
+	count := given["count"].(beside[pair[any]]).part
+	if count.B.(func())(); *count.A.(*int) != 2 {
+		t.Error("the function has changed something else")
 	}
 }
 
@@ -144,6 +155,73 @@ func TestANoteIsGivenAmongOthersAsItIsAlone(t *testing.T) {
 					copyOf[p] = to[path]
 				}
 			}
+		}
+	}
+}
+
+func longList(n int) *list.List {
+	l := list.New()
+	for i := range n {
+		l.PushBack(i)
+	}
+	return l
+}
+
+func TestANoteThatIsTooDeepForTheLogStaysWithTheOthers(t *testing.T) {
+	n, long := new(1), longList(mostDepth/2+1000)
+	for i, notes := range bothWays(t, map[string]any{"deep": pair[any]{n, long}, "too": pair[any]{n, long}, "failed": pair[any]{n, ErrLostNote}}) {
+		if got := notes["deep"].(pair[any]); got != notes["too"] || got.A != notes["failed"].(pair[any]).A {
+			t.Errorf("the notes came apart in way %d", i)
+		}
+	}
+}
+
+type chainLink struct {
+	text string
+	next *chainLink
+}
+
+func chainOf(n int) (links []*chainLink) {
+	var next *chainLink
+	for range n {
+		next = &chainLink{"x", next}
+		links = append(links, next)
+	}
+	slices.Reverse(links)
+	return links
+}
+
+// linkReach is nearly as many links as the log keeps of a note.
+const linkReach = mostDepth/2 - 10
+
+func (link *chainLink) after(n int) *chainLink {
+	for ; n > 0 && link.text == "x"; n-- {
+		link = link.next
+	}
+	return link
+}
+
+func TestANoteLosesNothingToAnotherThatReachesItFromFarAway(t *testing.T) {
+	links := chainOf(linkReach + 100)
+	for _, notes := range bothWays(t, map[string]any{"first": links[0], "failed": pair[any]{links[linkReach], ErrLostNote}}) {
+		expectKept(t, func() bool {
+			near := notes["failed"].(pair[any]).A.(*chainLink)
+			return notes["first"].(*chainLink).after(linkReach) == near && near.after(100) == nil
+		})
+	}
+}
+
+func TestNotesThatAreTooDeepForOneWalkLoseNothingAndLeaveTheOthersTogether(t *testing.T) {
+	n, links := new(1), chainOf(3*linkReach)
+	links[len(links)-1].next = links[0] // So it is too deep wherever the walk begins.
+	notes := map[string]any{"a": pair[any]{n, ErrLostNote}, "b": pair[any]{n, ErrLostNote}}
+	for i := range 3 {
+		notes[fmt.Sprint(i)] = pair[any]{n, links[i*linkReach]}
+	}
+	for _, notes := range bothWays(t, notes) {
+		expectKept(t, func() bool { return notes["a"].(pair[any]).A == notes["b"].(pair[any]).A })
+		for i := range 3 {
+			expectKept(t, func() bool { return notes[fmt.Sprint(i)].(pair[any]).B.(*chainLink).after(linkReach) != nil })
 		}
 	}
 }

@@ -51,6 +51,8 @@ const (
 	mostHidden = 16 << 20
 	// mostDepth is more than JSON allows, and far less than would overflow the stack.
 	mostDepth = 50_000
+	// mostGroupDepth still fits the stack. A walk through several notes goes on where one note's part of a chain meets another's.
+	mostGroupDepth = 2 * mostDepth
 )
 
 // isOfThisProcess reports whether t holds a descriptor, of which a copy would mean another file.
@@ -65,6 +67,10 @@ func isOfTheRuntime(t reflect.Type) bool {
 
 func isLock(t reflect.Type) bool {
 	return t == reflect.TypeFor[sync.Mutex]() || t == reflect.TypeFor[sync.RWMutex]()
+}
+
+func isLockPointer(v reflect.Value) bool {
+	return v.Kind() == reflect.Pointer && isLock(v.Type().Elem())
 }
 
 // tryLocks takes a struct's locks if it may. Unless it holds them all, another goroutine
@@ -110,20 +116,24 @@ func isRegistered(t reflect.Type) bool {
 type noteWriter struct {
 	data []byte
 	// seen numbers the references that have been followed, and followed has them in that order.
-	seen        map[reference]uint64
+	seen        map[reference]visit
 	followed    []reference
 	hiddenBytes int
 	// losses counts the parts that a copy lacks, and hasAddress is set if one must be itself.
 	losses     int
 	hasAddress bool
-	// full is set if a part was lost for lack of room or depth.
-	full bool
+	// full is set if a part was lost for lack of room, in the log or on the stack, and deep if one lay beyond mostDepth.
+	full, deep bool
+	// nearest has, for a walk through several notes, the least depth at which one's own walk followed each reference.
+	nearest map[reference]int
 	// locks has those that a walk through several notes holds. Each is free for the walk of another of these notes.
 	locks map[sync.Locker]bool
 	// shares is set if two references lead to one part.
 	shares bool
-	// spare has what lies beyond the length of each slice whose capacity is kept, and spareBytes is how much of that has been looked at.
+	// spare has what lies beyond the length of each slice whose capacity is kept, up to where an earlier slice's
+	// begins. tails has all such memory that has been looked at, by its type and end, and spareBytes is how much that is.
 	spare      map[reference]reflect.Value
+	tails      map[reference]tail
 	spareBytes int
 	// anySpare is set for a copy that stays in this process.
 	anySpare bool
@@ -134,9 +144,15 @@ type noteWriter struct {
 	place
 }
 
+type visit struct {
+	number uint64
+	depth  int
+}
+
 // place is where in a note a part lies.
 type place struct {
-	depth int
+	// depth is in the note that is nearest to the part, and groupDepth in the whole walk.
+	depth, groupDepth int
 	// No reference is followed from a part that is guarded by a lock. Of one that may be a secret, no number is logged either.
 	hidden, guarded, secret bool
 	// original is set if the part is the program's own memory. The lock in a copy guards nothing.
@@ -158,7 +174,8 @@ func encodeNote(note any) (data []byte, whole bool) {
 }
 
 func (w *noteWriter) encode(note any) (data []byte, whole bool) {
-	w.seen, w.spare, w.registered = map[reference]uint64{}, map[reference]reflect.Value{}, map[reflect.Type]bool{}
+	w.seen, w.spare, w.registered = map[reference]visit{}, map[reference]reflect.Value{}, map[reflect.Type]bool{}
+	w.tails = map[reference]tail{}
 	if w.shown == nil {
 		w.shown = map[reference]reflect.Type{}
 	}
@@ -212,9 +229,9 @@ func (w *noteWriter) write(v reflect.Value) error {
 	if isOneOf(kind, reflect.Pointer, reflect.Map, reflect.Slice) {
 		ref.to = v.Pointer()
 	}
-	if n, seen := w.seen[ref]; seen {
+	if first, seen := w.seen[ref]; seen {
 		w.shares = w.shares || kind == reflect.Map || ref.len > 0
-		w.number(partSeen + n)
+		w.number(partSeen + first.number)
 		return nil
 	}
 	if isReference(kind) && !w.mayFollow(v) {
@@ -224,9 +241,18 @@ func (w *noteWriter) write(v reflect.Value) error {
 		w.full = true
 		return w.writeLost(v, ref.len)
 	}
+	depth, known := w.nearest[ref]
+	if !known {
+		depth = w.depth
+	}
+	if isReference(kind) && !isLockPointer(v) && depth > mostDepth {
+		w.deep = true
+		return w.writeLost(v, ref.len)
+	}
 	size, followed, outer := len(w.data), len(w.followed), w.place
+	w.depth = depth
 	if ref.to != 0 {
-		w.seen[ref], w.followed = uint64(followed), append(w.followed, ref)
+		w.seen[ref], w.followed = visit{uint64(followed), depth}, append(w.followed, ref)
 		if holder := w.shown[ref]; holder != nil { // It is written only once, and less is kept of what is hidden.
 			w.hidden, w.holder = false, holder
 		} else if !w.hidden {
@@ -258,6 +284,7 @@ func (w *noteWriter) isSecretValue(v reflect.Value) bool {
 func (w *noteWriter) writeValue(v reflect.Value) error {
 	w.number(partFollows)
 	w.depth++
+	w.groupDepth++
 	switch kind := v.Kind(); {
 	case w.isSecretValue(v):
 		return errNotData
@@ -308,7 +335,7 @@ func (w *noteWriter) mayFollow(v reflect.Value) bool {
 	switch kind := v.Kind(); {
 	case isLost(v), isOneOf(kind, reflect.Func, reflect.Chan, reflect.UnsafePointer):
 		return false
-	case kind == reflect.Pointer && isLock(v.Type().Elem()):
+	case isLockPointer(v):
 		return !w.secret
 	case w.guarded, w.secret, isOfTheRuntime(v.Type()):
 		return false
@@ -320,14 +347,14 @@ func (w *noteWriter) mayFollow(v reflect.Value) bool {
 func (w *noteWriter) hasRoom(v reflect.Value) bool {
 	size := 0
 	switch kind := v.Kind(); {
-	case kind == reflect.Pointer && isLock(v.Type().Elem()):
+	case isLockPointer(v):
 		return true
 	case kind == reflect.Pointer:
 		size = int(v.Type().Elem().Size())
 	case kind != reflect.Interface:
 		size = v.Len()
 	}
-	return w.depth <= mostDepth && (!w.hidden || w.hiddenBytes+size < mostHidden)
+	return w.groupDepth <= mostGroupDepth && (!w.hidden || w.hiddenBytes+size < mostHidden)
 }
 
 // writeLost writes what can be known of a reference without following it.

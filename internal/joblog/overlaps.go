@@ -25,19 +25,36 @@ type view struct {
 
 func (v view) size() int { return v.capacity * int(v.element.Size()) }
 
+// A tail is the end of an array, which is spare capacity to each slice of it, such as the rows of a matrix.
+type tail struct {
+	// size is the bytes that have been looked at, and zeros how many of them at the end are zero.
+	size, zeros int
+}
+
 // keepSpare lets the copy of a slice have its capacity, if it may. What lies beyond
 // its length is not logged, so for the log that must be zero, as append and make leave it.
 func (w *noteWriter) keepSpare(slice reflect.Value, ref reference) {
 	spare := slice.Slice(ref.len, ref.cap)
-	size := spare.Len() * int(ref.Elem().Size())
-	if w.spareBytes+size > mostHidden {
+	each, end := int(ref.Elem().Size()), reference{Type: ref.Elem(), to: ref.to + uintptr(ref.cap)*ref.Elem().Size()}
+	size, known := spare.Len()*each, w.tails[end]
+	more := max(0, size-known.size)
+	if w.spareBytes+more > mostHidden {
 		return
 	}
-	w.spareBytes += size
+	w.spareBytes += more
 	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
 	defer func() { _ = recover() }() // It may lie beyond the end of a mapped file.
-	if zeros := bytes.Count(unsafe.Slice((*byte)(spare.UnsafePointer()), size), []byte{0}); zeros == size || w.anySpare {
-		w.spare[ref] = spare
+	memory := unsafe.Slice((*byte)(spare.UnsafePointer()), more)
+	zeros := bytes.Count(memory, []byte{0}) // This reads all of it.
+	if zeros < more {
+		zeros = more - len(bytes.TrimRight(memory, "\x00"))
+	}
+	if known.zeros == known.size {
+		known.zeros += zeros
+	}
+	known.size += more
+	if w.tails[end] = known; size <= known.zeros || w.anySpare {
+		w.spare[ref] = spare.Slice(0, more/max(each, 1))
 	}
 }
 
@@ -230,9 +247,14 @@ func groupsOf(walks map[string]*noteWriter) (groups []map[string]*noteWriter) {
 
 // writerForAll returns a writer that keeps of each note what its own walk has kept.
 func writerForAll(walks map[string]*noteWriter) *noteWriter {
-	all := &noteWriter{shown: map[reference]reflect.Type{}, locks: map[sync.Locker]bool{}}
+	all := &noteWriter{shown: map[reference]reflect.Type{}, locks: map[sync.Locker]bool{}, nearest: map[reference]int{}}
 	for _, w := range walks {
 		all.hiddenBytes, all.spareBytes = all.hiddenBytes-w.hiddenBytes, all.spareBytes-w.spareBytes
+		for ref, at := range w.seen {
+			if depth, known := all.nearest[ref]; !known || at.depth < depth {
+				all.nearest[ref] = at.depth
+			}
+		}
 		for ref, holder := range w.shown {
 			if all.shown[ref] == nil || w.registered[holder] {
 				all.shown[ref] = holder

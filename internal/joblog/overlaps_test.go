@@ -10,6 +10,7 @@ import (
 	"math/rand/v2"
 	"reflect"
 	"runtime"
+	"slices"
 	"strings"
 	"sync"
 	"syscall"
@@ -355,5 +356,23 @@ func TestASliceWhoseSpareCapacityCannotBeReadIsKept(t *testing.T) {
 		if got := notes["header"].([]byte); len(got) != 2 {
 			t.Error(got)
 		}
+	}
+}
+
+func TestTheRowsOfAMatrixCountTheirSpareCapacityOnce(t *testing.T) {
+	const n = 300
+	cells, rows := make([]int, n*n+2), [][]int(nil)
+	for i := range n {
+		rows = append(rows, cells[i*n:(i+1)*n])
+	}
+	cells[n*n] = 7
+	ways := bothWays(t, map[string]any{"state": pair[any]{rows, make([]int, 0, 1000)}})
+	for i, notes := range ways {
+		if got := cap(notes["state"].(pair[any]).B.([]int)); got != 1000 {
+			t.Errorf("way %d gave room for %d", i, got)
+		}
+	}
+	if first := ways[0]["state"].(pair[any]).A.([][]int)[0]; !slices.Equal(first[:cap(first)], cells) {
+		t.Error("what lies beyond the rows has changed")
 	}
 }

@@ -139,7 +139,18 @@ func storeGroup(stored map[string]storedNote, notes map[string]any, walks map[st
 		areCopies, hasSpare = stored[name].given == nil, hasSpare || walks[name].spareBytes > 0
 	}
 	if len(walks) > 1 {
-		if exact, whole := writerForAll(walks).encode(values); whole || !areCopies && exact[0] != partLost {
+		all := writerForAll(walks)
+		exact, whole := all.encode(values)
+		if all.full || exact[0] == partLost {
+			maps.DeleteFunc(walks, func(_ string, w *noteWriter) bool { return w.deep })
+		}
+		if len(walks) < len(values) { // The deep notes come on their own, so that none loses a part.
+			for _, rest := range groupsOf(walks) {
+				storeGroup(stored, notes, rest)
+			}
+			return
+		}
+		if whole || !areCopies && exact[0] != partLost {
 			group.Exact = exact
 		}
 	}
