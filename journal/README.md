@@ -247,6 +247,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [input-rewritten-same-time](bug-input-rewritten-same-time.md): An input that was rewritten in place with the same size and time passed for the old one.
 - [input-without-etag](bug-input-without-etag.md): An input that its server lists without an ETag could be replaced unnoticed.
 - [interrupted-after-success](bug-interrupted-after-success.md): A command that was interrupted just after _SUCCESS had appeared said that its job had failed.
+- [job-and-its-copy-share-a-rendezvous](bug-job-and-its-copy-share-a-rendezvous.md): A job and its copy can stall each other if both are resumed at once through one rendezvous.
 - [job-without-rounds-is-passed-over](bug-job-without-rounds-is-passed-over.md): A job that was committed without any round could be passed over, and then remove files under `_SUCCESS`.
 - [join-function-of-older-build](bug-join-function-of-older-build.md): A function with an older build of the join committed a wrong answer that had been mended.
 - [killed-host-leaves-a-router](bug-killed-host-leaves-a-router.md): A lab host that was killed left its machine forwarding packets.
