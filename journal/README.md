@@ -167,6 +167,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [damaged-decimal-scale](bug-damaged-decimal-scale.md): A decimal with a damaged scale crashed the coordinator or hung the command.
 - [damaged-inventory-blocks-a-location](bug-damaged-inventory-blocks-a-location.md): One damaged copy of an inventory failed a committed job, and every later command in its location.
 - [damaged-map-is-passed-on](bug-damaged-map-is-passed-on.md): A map with more keys than values went through the join into an output that pyarrow could not read.
+- [damaged-repetition-gives-other-values](bug-damaged-repetition-gives-other-values.md): One flipped bit in an input's footer could give other values, with status 0.
 - [damaged-report-fails-status](bug-damaged-report-fails-status.md): `lockstep status` failed for a finished job whose stored report was damaged.
 - [damaged-success-outlives-its-coordinator](bug-damaged-success-outlives-its-coordinator.md): A damaged `_SUCCESS` stayed if its coordinator died, and the job could not be finished.
 - [damaged-verdict-drops-a-job](bug-damaged-verdict-drops-a-job.md): One flipped bit in a verdict cost a job its location.
@@ -183,6 +184,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [delta-log-is-read-without-the-credentials-file](bug-delta-log-is-read-without-the-credentials-file.md): A Delta table on another S3 server than AWS's is loaded without the keys in the credentials file.
 - [delta-log-that-cannot-be-listed-or-read](bug-delta-log-that-cannot-be-listed-or-read.md): On S3, a partition of a Delta table is joined with its dead files if its log may be neither listed nor read.
 - [delta-log-that-cannot-be-listed](bug-delta-log-that-cannot-be-listed.md): A Delta table whose log could not be listed was joined as plain files, with its dead ones.
+- [delta-table-by-s3a-url-is-refused](bug-delta-table-by-s3a-url-is-refused.md): From Python, a Delta table was refused if its URL began with `s3a://`.
 - [deploy-drops-build-tags](bug-deploy-drops-build-tags.md): deploy built a program without the tags that go env -w had set.
 - [deploy_keeps_the_handler](bug-deploy_keeps_the_handler.md): deploy left a Python function with a handler that the zip does not have.
 - [deploy-names-another-key](bug-deploy-names-another-key.md): `deploy` told Lambda of another object than the zip that it had written.
@@ -242,9 +244,11 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [hot-key-first-is-refused](bug-hot-key-first-is-refused.md): A join of 37.6 million rows was refused as one of tens of billions.
 - [iceberg-manifest-raises-a-bare-error](bug-iceberg-manifest-raises-a-bare-error.md): A join from Python raised a bare OSError if an Iceberg manifest or a bucket's region could not be read.
 - [impossible-name-fails-the-commit](bug-impossible-name-fails-the-commit.md): An output file with a name that a directory cannot hold failed only when the job was published.
+- [input-restored-within-a-round](bug-input-restored-within-a-round.md): A Python program committed what it read from an input that was replaced and then restored.
 - [input-rewritten-same-time](bug-input-rewritten-same-time.md): An input that was rewritten in place with the same size and time passed for the old one.
 - [input-without-etag](bug-input-without-etag.md): An input that its server lists without an ETag could be replaced unnoticed.
 - [interrupted-after-success](bug-interrupted-after-success.md): A command that was interrupted just after _SUCCESS had appeared said that its job had failed.
+- [job-and-its-copy-share-a-rendezvous](bug-job-and-its-copy-share-a-rendezvous.md): A job and its copy can stall each other if both are resumed at once through one rendezvous.
 - [job-without-rounds-is-passed-over](bug-job-without-rounds-is-passed-over.md): A job that was committed without any round could be passed over, and then remove files under `_SUCCESS`.
 - [join-function-of-older-build](bug-join-function-of-older-build.md): A function with an older build of the join committed a wrong answer that had been mended.
 - [killed-host-leaves-a-router](bug-killed-host-leaves-a-router.md): A lab host that was killed left its machine forwarding packets.
@@ -260,6 +264,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [late-delete-removes-the-next-success-on-minio](bug-late-delete-removes-the-next-success-on-minio.md): On MinIO and LocalStack, a delayed removal of an old `_SUCCESS` can remove a later job's.
 - [late-first-claim-refuses-the-next-job](bug-late-first-claim-refuses-the-next-job.md): A delayed copy of a location's first claim could get the next job refused.
 - [late-process-leaves-working-files](bug-late-process-leaves-working-files.md): A process that wakes after its job has ended can leave a checkpoint or an upload behind.
+- [late-rows-pass-the-filter-kill-workers](bug-late-rows-pass-the-filter-kill-workers.md): Workers were killed for their memory if the smaller table was much larger than estimated.
 - [late-unlink-removes-the-next-success](bug-late-unlink-removes-the-next-success.md): A job that was paused as it removed a directory's `_SUCCESS` removed a later job's instead.
 - [lateness-swallows-a-write-error](bug-lateness-swallows-a-write-error.md): A rank that was found late just after its upload had failed reported neither its rows nor that it had left them.
 - [lifetime-ends-in-a-long-outage](bug-lifetime-ends-in-a-long-outage.md): Workers that reached their lifetime in a long outage of the store failed the job.
@@ -345,6 +350,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [process-outlives-its-step](bug-process-outlives-its-step.md): A process that a Python step had started in a group of its own outlived the job.
 - [profile-endpoint-is-out-of-the-labs-reach](bug-profile-endpoint-is-out-of-the-labs-reach.md): A job in the lab got nowhere if only an AWS profile named its S3 server.
 - [program-behind-a-symlink-is-refused](bug-program-behind-a-symlink-is-refused.md): `lockstep run` refused a link to a program's directory.
+- [program-s-integers-are-rounded](bug-program-s-integers-are-rounded.md): pandas rounded the large integers of a Python program's output, with status 0.
 - [publishing-ignores-the-round-timeout](bug-publishing-ignores-the-round-timeout.md): A job whose files the store would not publish went on for twenty coordinators, whatever its timeout.
 - [python-args-that-are-not-utf8](bug-python-args-that-are-not-utf8.md): A Python program's arguments were changed if they were not UTF-8.
 - [python-cuts-a-name-at-a-line-break](bug-python-cuts-a-name-at-a-line-break.md): From Python, a column whose name has a line break was taken for two.
@@ -431,6 +437,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [standby-restarts-a-job-stopped-in-an-outage](bug-standby-restarts-a-job-stopped-in-an-outage.md): A standby finished a job that Ctrl-C had stopped, if both the coordinator and the store were away.
 - [standby-restarts-a-stopped-job](bug-standby-restarts-a-stopped-job.md): A standby ran and committed a job that Ctrl-C had stopped.
 - [standby-takes-the-job-from-a-live-coordinator](bug-standby-takes-the-job-from-a-live-coordinator.md): A standby took the job from a coordinator that had just taken over, and the command reported a failure while the job committed.
+- [standby-works-in-the-old-location](bug-standby-works-in-the-old-location.md): A standby on a copy of a job finished it in the original location.
 - [starved-worker-found-too-late](bug-starved-worker-found-too-late.md): A worker that was short of CPU could finish its job before it was found.
 - [state_name_not_utf8](bug-state_name_not_utf8.md): State under a name that was not UTF-8 was saved, and then not found.
 - [status-finds-no-job-during-an-overwrite](bug-status-finds-no-job-during-an-overwrite.md): `status` said that there was no job in a location that held a committed output.
