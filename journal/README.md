@@ -218,6 +218,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [filter-that-is-not-utf8](bug-filter-that-is-not-utf8.md): A filter in Latin-1 was silently changed on its way to the workers.
 - [filter-whose-first-rows-pass](bug-filter-whose-first-rows-pass.md): A join was refused for a table that fitted, because the first rows of its files passed the filter.
 - [finished-job-interrupted-again](bug-finished-job-interrupted-again.md): A command that was run again on its finished job had status 1 if it was interrupted, and 2 with a lower --max-cost.
+- [finished-overwrite-destroys-a-restored-output](bug-finished-overwrite-destroys-a-restored-output.md): A job that had finished with `--overwrite` replaced a restored output, without that flag.
 - [flipped-inventory-goes-unnoticed](bug-flipped-inventory-goes-unnoticed.md): Damage to an inventory that left it JSON went unnoticed.
 - [first-log-entry-lost](bug-first-log-entry-lost.md): A takeover took the loss of the log's first entry for an emptied location, and destroyed the job's staged files.
 - [forgotten-report-name-spoils-the-program](bug-forgotten-report-name-spoils-the-program.md): `lockstep run --report program.py` wrote its refusal over the program.

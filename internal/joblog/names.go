@@ -34,6 +34,9 @@ func ReportKey(job wire.Job) string { return JobPrefix(job) + "report.json" }
 // ManifestKey returns where a job's _SUCCESS is kept while another job removes its files.
 func ManifestKey(job wire.Job) string { return JobPrefix(job) + "manifest.json" }
 
+// OverwrittenKey returns where a job notes that it has no earlier output left to replace.
+func OverwrittenKey(job wire.Job) string { return JobPrefix(job) + "overwritten" }
+
 // NoPosition is the position of a file that is in no order.
 const NoPosition = -1
 

@@ -58,7 +58,7 @@ type Claim struct {
 	// Ranks and Spares let a command find its job without naming both.
 	Ranks  int `json:"ranks"`
 	Spares int `json:"spares,omitempty"`
-	// Overwrite lets the job replace the output of earlier jobs.
+	// Overwrite lets the job replace the output of earlier jobs, once.
 	// Off by default: see lockstep.Job.Overwrite.
 	Overwrite bool `json:"overwrite,omitempty"`
 	// Again says that the job had an earlier claim, and that all jobs since were refused.

@@ -238,7 +238,10 @@ func (c *contents) resume(ctx context.Context, o *Owner, sub Submission) (*Found
 	if c.spoilt(log) {
 		others = slices.DeleteFunc(others, isSuccess)
 	}
-	return found, c.admit(ctx, o.Claim, others)
+	if err := c.admit(ctx, o.Claim, others); err != nil || !o.Overwrite {
+		return found, err
+	}
+	return found, o.checkNotRestored(ctx, others)
 }
 
 // differsFrom describes a job, or returns "" if it is the one submitted.

@@ -69,6 +69,9 @@ func (o *Owner) Publish(ctx context.Context, log *joblog.History) error {
 		err = o.checkExact(ctx, log)
 	}
 	if err == nil {
+		err = o.spendOverwrite(ctx)
+	}
+	if err == nil {
 		// No round will be run again. Tidy removes what this does not get to.
 		deleting.Go(func() { _ = o.Store.Delete(ctx, joblog.StatePrefix(o.Job)) })
 		err = o.publishSuccess(ctx, log, success)
@@ -269,6 +272,9 @@ func (o *Owner) retireEarlierOutput(ctx context.Context, log *joblog.History) (l
 	earlier := append(inView(others), slices.DeleteFunc(others, func(x store.Object) bool { return !isSuccess(x) })...)
 	if len(earlier) == 0 {
 		return nil, nil
+	}
+	if err := o.checkNotRestored(ctx, earlier); err != nil {
+		return nil, cmp.Or(o.checkInCharge(ctx, log), asFailure(err))
 	}
 	inDirectory, marked := path.IsAbs(o.Store.URL("")), slices.ContainsFunc(earlier, isSuccess)
 	if inDirectory || marked {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"slices"
 
 	"lockstep/internal/joblog"
 	"lockstep/internal/proto/control"
@@ -95,7 +96,10 @@ func (o *Owner) status(ctx context.Context) (*report.Snapshot, error) {
 		snapshot.Status = report.Unfinished
 	}
 	if !published {
-		return snapshot, nil
+		if success.Job == 0 || success.Job == o.Job {
+			return snapshot, nil
+		}
+		return snapshot, o.noteRestored(ctx, snapshot)
 	}
 	c, err := list(ctx, s)
 	if err != nil {
@@ -110,6 +114,18 @@ func (o *Owner) status(ctx context.Context) (*report.Snapshot, error) {
 		snapshot.Status, snapshot.Reason, err = report.Failed, err.Error(), nil
 	}
 	return snapshot, err
+}
+
+// noteRestored marks a job as failed if another's _SUCCESS keeps its command from resuming it.
+func (o *Owner) noteRestored(ctx context.Context, snapshot *report.Snapshot) error {
+	objects, err := o.Store.List(ctx, SuccessKey)
+	if err == nil {
+		err = o.checkNotRestored(ctx, slices.DeleteFunc(objects, func(x store.Object) bool { return !isSuccess(x) }))
+	}
+	if isRefusal(err) {
+		snapshot.Status, snapshot.Reason, err = report.Failed, err.Error(), nil
+	}
+	return err
 }
 
 // checkSizes fails if a file that _SUCCESS lists is there with another size.

@@ -1,0 +1,65 @@
+package location
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"lockstep/internal/joblog"
+	"lockstep/internal/report"
+	"lockstep/store"
+)
+
+// A claim lasts, but its Overwrite is good for one replacement. Another job's
+// output that is in the location after that was put there by someone who wants it.
+
+// spendOverwrite is for a job that has found nothing in view but its own files. It precedes
+// _SUCCESS, so that no job has finished without it, whatever becomes of its coordinator.
+func (o *Owner) spendOverwrite(ctx context.Context) error {
+	if !o.Overwrite {
+		return nil
+	}
+	return o.Store.Put(ctx, joblog.OverwrittenKey(o.Job))
+}
+
+// mayOverwrite reports whether the job may still replace another's output.
+func (o *Owner) mayOverwrite(ctx context.Context) (bool, error) {
+	if !o.Overwrite {
+		return false, nil
+	}
+	if _, err := o.Store.Get(ctx, joblog.OverwrittenKey(o.Job)); !errors.Is(err, store.ErrNotFound) {
+		return false, unlessHeldBack(err)
+	}
+	r, err := o.ReadReport(ctx) // An earlier release has left only this.
+	return err != nil || r.Status != report.Succeeded, unlessNotFound(err)
+}
+
+// checkNotRestored refuses the job if it may no longer overwrite, and any of others is still there.
+func (o *Owner) checkNotRestored(ctx context.Context, others []store.Object) error {
+	if len(others) == 0 {
+		return nil
+	}
+	if may, err := o.mayOverwrite(ctx); may || err != nil {
+		return err
+	}
+	// Another of the job's coordinators may have replaced them since they were listed.
+	c, err := list(ctx, o.Store)
+	if err != nil {
+		return err
+	}
+	listed := map[store.Object]bool{}
+	for _, x := range others {
+		listed[x] = true
+	}
+	spent := o.Claim
+	spent.Overwrite = false
+	return c.admit(ctx, spent, slices.DeleteFunc(c.besides(o.Job, nil), func(x store.Object) bool { return !listed[x] || joblog.JobOf(x.Key) == o.Job }))
+}
+
+// asFailure is for a job that has run, which fails where a command would be refused.
+func asFailure(err error) error {
+	if isRefusal(err) {
+		return errors.New(err.Error())
+	}
+	return err
+}
