@@ -176,6 +176,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [dead-relay-spares-a-lossy-worker](bug-dead-relay-spares-a-lossy-worker.md): In a job of two workers whose relays could not be reached, a lossy worker stalled the job.
 - [death-in-a-long-outage](bug-death-in-a-long-outage.md): A worker's death failed the job if the store was down for over a minute.
 - [decoded_time_differs](bug-decoded_time_differs.md): A time in a zone with seconds in its offset was decoded as another instant.
+- [deep-note-comes-apart](bug-deep-note-comes-apart.md): A note with a long linked list stopped sharing memory after a takeover.
 - [default-codec-makes-another-job](bug-default-codec-makes-another-job.md): A join that names a default is another job than one that leaves it out.
 - [deliver-drops-messages](bug-deliver-drops-messages.md): Python's deliver dropped messages whose ranks were Arrow scalars.
 - [deliver_to_other_ranks_hangs](bug-deliver_to_other_ranks_hangs.md): A rank waited until the round timed out for a stream that a replacement would never send.
@@ -220,6 +221,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [filter-that-is-not-utf8](bug-filter-that-is-not-utf8.md): A filter in Latin-1 was silently changed on its way to the workers.
 - [filter-whose-first-rows-pass](bug-filter-whose-first-rows-pass.md): A join was refused for a table that fitted, because the first rows of its files passed the filter.
 - [finished-job-interrupted-again](bug-finished-job-interrupted-again.md): A command that was run again on its finished job had status 1 if it was interrupted, and 2 with a lower --max-cost.
+- [finished-overwrite-destroys-a-restored-output](bug-finished-overwrite-destroys-a-restored-output.md): A job that had finished with `--overwrite` replaced a restored output, without that flag.
 - [flipped-inventory-goes-unnoticed](bug-flipped-inventory-goes-unnoticed.md): Damage to an inventory that left it JSON went unnoticed.
 - [first-log-entry-lost](bug-first-log-entry-lost.md): A takeover took the loss of the log's first entry for an emptied location, and destroyed the job's staged files.
 - [forgotten-report-name-spoils-the-program](bug-forgotten-report-name-spoils-the-program.md): `lockstep run --report program.py` wrote its refusal over the program.
@@ -248,6 +250,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [input-rewritten-same-time](bug-input-rewritten-same-time.md): An input that was rewritten in place with the same size and time passed for the old one.
 - [input-without-etag](bug-input-without-etag.md): An input that its server lists without an ETag could be replaced unnoticed.
 - [interrupted-after-success](bug-interrupted-after-success.md): A command that was interrupted just after _SUCCESS had appeared said that its job had failed.
+- [job-and-its-copy-share-a-rendezvous](bug-job-and-its-copy-share-a-rendezvous.md): A job and its copy can stall each other if both are resumed at once through one rendezvous.
 - [job-without-rounds-is-passed-over](bug-job-without-rounds-is-passed-over.md): A job that was committed without any round could be passed over, and then remove files under `_SUCCESS`.
 - [join-function-of-older-build](bug-join-function-of-older-build.md): A function with an older build of the join committed a wrong answer that had been mended.
 - [killed-host-leaves-a-router](bug-killed-host-leaves-a-router.md): A lab host that was killed left its machine forwarding packets.
@@ -292,7 +295,9 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [lost-commit-entry-doubles-rows](bug-lost-commit-entry-doubles-rows.md): If the store lost the entry that commits, the last round's rows were published twice.
 - [many-collectives-exhaust-memory](bug-many-collectives-exhaust-memory.md): A round of very many collectives had its workers killed for their memory.
 - [many-cuts-overflow-a-timeout](bug-many-cuts-overflow-a-timeout.md): After 32 silences in one ranged read, its tries get too little time.
+- [many-partitions-kill-workers](bug-many-partitions-kill-workers.md): Thousands of partitions in no order killed small workers, for the files that they had ended.
 - [many-rendezvous-leave-python-no-descriptors](bug-many-rendezvous-leave-python-no-descriptors.md): In the largest full mesh, many rendezvous leave a worker too few descriptors to start Python again.
+- [matrix-uses-up-spare-capacity](bug-matrix-uses-up-spare-capacity.md): A matrix in a note took the capacity of the slices after it.
 - [max-cost-forgotten-in-a-takeover](bug-max-cost-forgotten-in-a-takeover.md): Each takeover forgot what the job had cost, so `--max-cost` did not stop it.
 - [max-rows-refuses-a-small-join](bug-max-rows-refuses-a-small-join.md): A join of 30,000 rows was refused under a limit of a million.
 - [max-with-nan](bug-max-with-nan.md): A NaN on one rank made a Python maximum lose other ranks' values.

@@ -53,6 +53,7 @@ func (p *planner) sizes(w work) spec.Sizes {
 		GroupBytes: part(32*crowded, max(scaled(groupsToAShare, 2*spec.MiB, 16*spec.MiB), leastGroup)),
 		Compress:   p.compresses(),
 		Crowded:    crowded > 1,
+		PlannedFor: memory,
 	}
 	z.Prefetch, z.Lookup, z.Directories = p.rooms()
 	if p.Job.Combines && p.Job.Outgrown > 0 { // A smaller combiner would make the partitions larger still.
