@@ -67,7 +67,7 @@ def test_padded_columns_stay_exact(lockstep, table, keys, how):
     if how == "full":  # the key may be NULL, too
         want = want.astype({"k": "Int64"})
     got = pd.read_parquet(lockstep.join(keys, table, how=how), partitioning=None).sort_values("k").reset_index(drop=True)
-    pd.testing.assert_frame_equal(got.drop(columns="span"), want.drop(columns="span"), check_categorical=False)
+    pd.testing.assert_frame_equal(got, want, check_categorical=False)
 
 
 @pytest.mark.parametrize("first, second", [("int64", "Int64"), ("Int32", "int64")])

@@ -20,6 +20,8 @@ type annotations struct {
 	Stated []string `json:"stated,omitempty"`
 	// IsMasked says that pandas reads it as integers even if some are NULL.
 	IsMasked bool `json:"masked,omitempty"`
+	// dtype is what one file tells pandas.
+	dtype string
 }
 
 // meansAs reports whether equal stored values of two columns stand for the same thing. They do if one has none.
@@ -56,16 +58,16 @@ func (s *scanner) annotatedFields() []node {
 			_ = json.Unmarshal([]byte(entry.Value), &pandas)
 		}
 	}
-	masked := map[string]bool{}
+	dtypes := map[string]string{}
 	for _, c := range pandas.Columns {
-		masked[c.Name] = maskedDtype.MatchString(c.Dtype)
+		dtypes[c.Name] = c.Dtype
 	}
 	fields := slices.Clone(s.fields)
 	for i, f := range fields {
 		if len(meanings) == len(fields) {
 			fields[i].annotations = meanings[i]
 		}
-		fields[i].IsMasked = masked[f.Name]
+		fields[i].dtype, fields[i].IsMasked = dtypes[f.Name], maskedDtype.MatchString(dtypes[f.Name])
 	}
 	return fields
 }
@@ -137,11 +139,19 @@ func (w outputColumn) checkMeaning(got node, isOwn bool) error {
 		}
 	}
 	for _, source := range []node{w.node, w.other} {
-		if isOwn && source.Meaning != "" && !source.AllNull && got.Meaning == "" {
+		if isOwn && source.Meaning != "" && !source.AllNull && got.Meaning == "" && !got.keepsIntervalsOf(source) {
 			return fmt.Errorf("column %q is no longer said to hold %.100s", got.Name, source.Meaning)
 		}
 	}
 	return nil
+}
+
+var integerIntervals = regexp.MustCompile(`^pandas\.interval\{"subtype": ?"u?int\d+", ?"closed": ?"(\w+)"\}$`)
+
+// keepsIntervalsOf reports whether pandas reads the source's intervals of integers as intervals of floats, which can be NULL.
+func (n node) keepsIntervalsOf(source node) bool {
+	match := integerIntervals.FindStringSubmatch(source.Meaning)
+	return match != nil && n.dtype == "interval[float64, "+match[1]+"]"
 }
 
 func arrowMeaning(field flatbuffers.Table) (meaning string) {

@@ -105,3 +105,25 @@ func TestAKeyOfNullsIsComparedWhateverItsFilesSayThatItMeans(t *testing.T) {
 	wantRight(t, job, []optionalKeyRow{{}, {}})
 	wantWrong(t, job, []optionalKeyRow{{}})
 }
+
+// This has an integer key, and pandas' intervals of int64 that are closed on the right.
+const bandsOfIntegers = "/////9ABAAAQAAAAAAAKAAwABgAFAAgACgAAAAABBAAMAAAACAAIAAAABAAIAAAABAAAAAIAAABsAQAAGAAAAAAAEgAYAAgABgAHAAwAAAAQABQAEgAAAAAAAQ0cAAAA0AAAAAgAAAAcAAAAAgAAAPQAAADAAAAABAAAAGJhbmQAAAAAAgAAAEwAAAAEAAAAxP///xwAAAAEAAAADwAAAHBhbmRhcy5pbnRlcnZhbAAUAAAAQVJST1c6ZXh0ZW5zaW9uOm5hbWUAAAAACAAMAAQACAAIAAAANAAAAAQAAAAnAAAAeyJzdWJ0eXBlIjogImludDY0IiwgImNsb3NlZCI6ICJyaWdodCJ9ABgAAABBUlJPVzpleHRlbnNpb246bWV0YWRhdGEAAAAABAAEAAQAAACg////AAABAhAAAAAYAAAABAAAAAAAAAAFAAAAcmlnaHQAAACU////AAAAAUAAAADQ////AAABAhAAAAAYAAAABAAAAAAAAAAEAAAAbGVmdAAAAADE////AAAAAUAAAAAQABQACAAGAAcADAAAABAAEAAAAAAAAQIQAAAAHAAAAAQAAAAAAAAAAwAAAGtleQAIAAwACAAHAAgAAAAAAAABQAAAAA=="
+
+func TestIntervalsMayLoseTheirExtensionOnlyToADtypeThatIsClosedAlike(t *testing.T) {
+	type band struct {
+		Left  int64 `parquet:"left"`
+		Right int64 `parquet:"right"`
+	}
+	type bandRow struct {
+		Key  int64 `parquet:"key"`
+		Band band  `parquet:"band"`
+	}
+	job, rows := newJob(t), []bandRow{{1, band{0, 1}}}
+	write(t, job.Left+"/a.parquet", rows, arrowSchema(bandsOfIntegers))
+	for dtype, want := range map[string]error{"interval[float64, right]": nil, "interval[float64, left]": verify.ErrWrong, "object": verify.ErrWrong} {
+		commit(t, job.Out, rows, parquet.KeyValueMetadata("pandas", `{"columns": [{"field_name": "band", "numpy_type": "`+dtype+`"}]}`))
+		if _, err := verify.Check(t.Context(), job); !errors.Is(err, want) {
+			t.Errorf("with %s: got %v, want %v", dtype, err, want)
+		}
+	}
+}

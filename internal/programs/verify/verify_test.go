@@ -83,12 +83,12 @@ func write[T any](t *testing.T, path string, rows []T, options ...parquet.Writer
 }
 
 // commit writes rows as two files and a truthful _SUCCESS.
-func commit[T any](t *testing.T, out string, rows []T) {
+func commit[T any](t *testing.T, out string, rows []T, options ...parquet.WriterOption) {
 	t.Helper()
 	var files []map[string]any
 	for i, part := range [][]T{rows[:len(rows)/3], rows[len(rows)/3:]} {
 		name := fmt.Sprintf("part-%d.parquet", i)
-		data := write(t, filepath.Join(out, name), part)
+		data := write(t, filepath.Join(out, name), part, options...)
 		files = append(files, map[string]any{"name": name, "rows": len(part), "bytes": len(data), "hash": store.Hash(data)})
 	}
 	manifest, _ := json.Marshal(map[string]any{"rows": len(rows), "files": files})

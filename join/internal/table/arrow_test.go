@@ -37,3 +37,20 @@ func TestDurationsAreIntegersToPandasOnlyIfTheyStayADictionary(t *testing.T) {
 		}
 	}
 }
+
+func TestIntervalsOfIntegersAreFloatsToPandasWhereTheyMayBeNull(t *testing.T) {
+	types := []columnar.Type{{Name: "band", Form: columnar.Struct, Nullable: true}}
+	for subtype, changes := range map[string]bool{"int64": true, "uint8": true, "double": false, "timestamp[us]": false} {
+		c := &Column{arrow: map[string]*arrowHint{"": {Field: arrow.Field{Metadata: map[string]string{
+			"ARROW:extension:name": "pandas.interval", "ARROW:extension:metadata": `{"subtype": "` + subtype + `", "closed": "left"}`,
+		}}}}}
+		padded := c.Padded()
+		listed, extension := fmt.Sprint(pandasMetadata(types, []*Column{padded})), padded.arrowField(types[0], "").Metadata
+		if strings.Contains(listed, "interval[float64, left]") != changes || (extension == nil) != changes {
+			t.Errorf("for intervals of %s, pandas is told %s and pyarrow %v", subtype, listed, extension)
+		}
+		if c.arrowField(types[0], "").Metadata == nil {
+			t.Errorf("intervals of %s have lost their extension where there are no NULLs", subtype)
+		}
+	}
+}

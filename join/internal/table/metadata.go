@@ -225,6 +225,13 @@ func (c *Column) Padded() *Column {
 	if c.pandas != nil {
 		padded.pandas = c.pandas.nullable()
 	}
+	// pandas has no NULL among intervals of integers, and would invent bounds. Its own merge makes
+	// them floats. The extension has to go, since pyarrow prefers it to the dtype.
+	if closed, ok := c.integerIntervals(); ok {
+		padded.arrow = maps.Clone(c.arrow)
+		delete(padded.arrow, "")
+		padded.pandas = &pandasColumn{PandasType: "object", NumpyType: "interval[float64, " + closed + "]"}
+	}
 	return &padded
 }
 

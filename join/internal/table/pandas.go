@@ -2,6 +2,7 @@ package table
 
 import (
 	"cmp"
+	"encoding/json"
 	"fmt"
 	"slices"
 	"strings"
@@ -61,6 +62,17 @@ func (p *pandasColumn) nullable() *pandasColumn {
 		changed.NumpyType = "boolean"
 	}
 	return &changed
+}
+
+// integerIntervals returns the side on which the column's values are closed, if they are pandas' intervals of integers.
+func (c *Column) integerIntervals() (closed string, ok bool) {
+	hint := c.arrow[""]
+	if hint == nil || hint.Metadata["ARROW:extension:name"] != "pandas.interval" {
+		return "", false
+	}
+	var interval struct{ Subtype, Closed string }
+	err := json.Unmarshal([]byte(hint.Metadata["ARROW:extension:metadata"]), &interval)
+	return interval.Closed, err == nil && strings.HasPrefix(strings.TrimPrefix(interval.Subtype, "u"), "int")
 }
 
 // noteOrderedCategories marks a column whose values have an order that is written
