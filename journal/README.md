@@ -430,6 +430,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [spark-skips-a-copying-partition](bug-spark-skips-a-copying-partition.md): Spark skipped a partition whose value ends in `._COPYING_`.
 - [spawned-processes-cannot-import](bug-spawned-processes-cannot-import.md): A Python step could not give its functions to processes that were not forked.
 - [staged-success-is-lost](bug-staged-success-is-lost.md): A job failed if the store lost the staged upload of `_SUCCESS`.
+- [staggered-lives-are-never-replanned](bug-staggered-lives-are-never-replanned.md): With `--recovery round`, one death could keep a round that was too long from being planned again.
 - [stalled-body-is-read-for-ever](bug-stalled-body-is-read-for-ever.md): A ranged read never ended if every reply had its headers and no body.
 - [stalled-success-outlives-a-rollback](bug-stalled-success-outlives-a-rollback.md): On versitygw, a `_SUCCESS` from before a rollback could appear over the files that replaced its own.
 - [standby-miscounts-the-gap](bug-standby-miscounts-the-gap.md): A standby's takeover counted the time since the log's last entry as 5.5 s, whatever it was.

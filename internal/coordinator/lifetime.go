@@ -29,6 +29,9 @@ func (h *holder) active() bool { return h.incarnation != 0 && !h.leaving }
 
 func (h *holder) life() time.Duration { return h.deadline - h.arrivedAt }
 
+// hasWholeLife reports whether nearly all of a worker's life lies after a moment.
+func (h *holder) hasWholeLife(after time.Duration) bool { return h.deadline-after > h.life()*4/5 }
+
 func (m *Machine) pastHalfLife(h holder) bool { return h.deadline-m.now < h.life()/2 }
 
 // retire asks workers to hand over, between two rounds. Each is replaced once it
@@ -43,12 +46,16 @@ func (m *Machine) retire() {
 	mightNotLast := func(h holder) bool { return h.deadline-m.now < min(needed, h.life()*9/10) }
 	mustGo := func(s rankState) bool { return s.active() && mightNotLast(s.holder) }
 	m.dismissSpares(tooOld, mightNotLast)
-	if !slices.ContainsFunc(m.ranks, mustGo) {
-		return
+	if slices.ContainsFunc(m.ranks, mustGo) {
+		m.handOver(func(h holder) bool { return mightNotLast(h) || m.pastHalfLife(h) })
 	}
+}
+
+// handOver dismisses the ranks' workers that are too old.
+func (m *Machine) handOver(isTooOld func(holder) bool) {
 	for r := range wire.Rank(len(m.ranks)) {
 		s := &m.ranks[r]
-		if mustGo(*s) || s.active() && m.pastHalfLife(s.holder) {
+		if s.active() && isTooOld(s.holder) {
 			s.leaving = true
 			m.record(event.Event{Kind: event.Retired, Rank: r, Incarnation: s.incarnation})
 			m.noteIncident(report.Handover, r, "")
@@ -62,9 +69,8 @@ func (m *Machine) retire() {
 func (m *Machine) outlasted(r wire.Rank) bool {
 	s := &m.ranks[r]
 	ending := s.deadline-m.now < min(s.life()/20, time.Second)
-	wholeLife := s.deadline-m.opened > s.life()*4/5
 	lastChance := s.deadline+s.life() > m.log.Advanced+m.config.RoundTimeout
-	return s.active() && ending && m.checkpoints[r] == nil && (wholeLife || lastChance)
+	return s.active() && ending && m.checkpoints[r] == nil && (s.hasWholeLife(m.opened) || lastChance)
 }
 
 func (m *Machine) replanIfTooLong() {

@@ -336,10 +336,10 @@ func (m *Machine) evict(r wire.Rank, reason string) {
 	if m.phase == over || s.incarnation == 0 {
 		return
 	}
-	planned := s.leaving
+	planned, aged := s.leaving, m.now > s.deadline-time.Second
 	if planned {
 		reason = handingOver
-	} else if m.now > s.deadline-time.Second {
+	} else if aged {
 		reason += " at the end of its lifetime"
 	}
 	m.vacate(r, reason)
@@ -355,5 +355,8 @@ func (m *Machine) evict(r wire.Rank, reason string) {
 	m.launch(r)
 	if !planned && m.phase == running && m.config.Recovery == RedoRound {
 		m.redo(fmt.Sprintf("rank %d lost its worker", r), nil)
+		if aged { // Otherwise each would end an attempt in turn, and none would show that the round is too long.
+			m.handOver(func(h holder) bool { return !h.hasWholeLife(m.now) })
+		}
 	}
 }

@@ -1,0 +1,39 @@
+package coordinator
+
+import (
+	"testing"
+	"time"
+)
+
+func TestWorkersOfDifferentAgesComeIntoStepWhenAnEndOfLifeRedoesTheRound(t *testing.T) {
+	s := newHarness(t, 2)
+	s.config.Recovery, s.config.RoundTimeout, s.log.Plan.Takes = RedoRound, time.Hour, time.Second
+	logRedo := func() {
+		for _, action := range s.Actions {
+			if a, ok := action.(Append); ok {
+				s.Appended(a.Entry)
+			}
+		}
+		s.Actions = nil
+	}
+	s.pass(30*time.Second, []Conn{1, 2}, nil)
+	s.Closed(1, true)
+	logRedo()
+	s.arrive(3, 0)
+	if s.ranks[1].leaving {
+		t.Fatal("an ordinary death has cost a handover")
+	}
+	s.pass(30*time.Second-time.Second/2, []Conn{2, 3}, nil)
+	s.Closed(2, true)
+	logRedo()
+	if !s.ranks[0].leaving {
+		t.Fatal("a worker with half of its life left is to end the next attempt as well")
+	}
+	s.Closed(3, true)
+	s.arrive(4, 0)
+	s.arrive(5, 1)
+	s.pass(time.Minute-time.Second/2, []Conn{4, 5}, nil)
+	if s.replanning != tooLong {
+		t.Error("the round is not planned again")
+	}
+}
