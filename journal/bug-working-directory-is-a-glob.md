@@ -8,6 +8,8 @@
 
 **Test.** `test_the_name_of_the_working_directory_is_no_part_of_a_glob`.
 
+**Review.** A tester of the fix found that `run\[1\]/in/*` was no longer joined: the root kept the backslash before `]`. It now loses every escape. `TestAGlobsRootIsItsDirectoriesThatAreSpelledOut`.
+
 **Cost.** Messages show such a glob with its backslashes.
 
 **Not chosen.** To take every directory that exists for spelled out. A stray directory called `{a,b}`, which `mkdir` makes in a plain `sh`, would then change what a glob finds.

@@ -11,8 +11,8 @@ import (
 const Wildcards = "*?[{"
 
 var (
-	wildcard        = regexp.MustCompile(`[*?[{]`)
-	escapedWildcard = regexp.MustCompile(`\\([*?[{])`)
+	needsEscape = regexp.MustCompile(`[*?[{\\]`)
+	escaped     = regexp.MustCompile(`\\([^/])`)
 )
 
 // AbsoluteGlob is Absolute for a URL that may be a glob. It escapes the wildcards in the name of the working directory.
@@ -24,18 +24,22 @@ func AbsoluteGlob(url string) string {
 	for strings.HasPrefix(given, "../") {
 		given = given[len("../"):]
 	}
-	if directory, found := strings.CutSuffix(absolute, "/"+given); found {
-		return wildcard.ReplaceAllString(directory, `\$0`) + "/" + given
+	if directory, found := strings.CutSuffix(absolute, "/"+given); found && strings.ContainsAny(directory, Wildcards) {
+		plain := plainDirectories(directory)
+		return directory[:plain] + needsEscape.ReplaceAllString(directory[plain:], `\$0`) + "/" + given
 	}
 	return absolute
 }
 
 // CutGlob divides a URL after the last directory that is spelled out, which keeps its slash.
 func CutGlob(url string) (root, glob string, found bool) {
-	first := strings.IndexAny(escapedWildcard.ReplaceAllString(url, "__"), Wildcards)
-	if first < 0 {
-		first = strings.IndexAny(url, Wildcards)
-	}
-	cut := strings.LastIndex(url[:max(first, 0)], "/") + 1
-	return escapedWildcard.ReplaceAllString(url[:cut], "$1"), url[cut:], first >= 0
+	plain := plainDirectories(url)
+	masked := escaped.ReplaceAllStringFunc(url[plain:], func(pair string) string { return strings.Repeat("_", len(pair)) })
+	cut := plain + plainDirectories(masked)
+	return url[:plain] + escaped.ReplaceAllString(url[plain:cut], "$1"), url[cut:], strings.ContainsAny(url, Wildcards)
+}
+
+// plainDirectories returns the length of the directories before the first wildcard, if there is one. In them, a backslash is itself.
+func plainDirectories(url string) int {
+	return strings.LastIndex(url[:max(strings.IndexAny(url, Wildcards), 0)], "/") + 1
 }
