@@ -176,6 +176,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [dead-relay-spares-a-lossy-worker](bug-dead-relay-spares-a-lossy-worker.md): In a job of two workers whose relays could not be reached, a lossy worker stalled the job.
 - [death-in-a-long-outage](bug-death-in-a-long-outage.md): A worker's death failed the job if the store was down for over a minute.
 - [decoded_time_differs](bug-decoded_time_differs.md): A time in a zone with seconds in its offset was decoded as another instant.
+- [deep-note-comes-apart](bug-deep-note-comes-apart.md): A note with a long linked list stopped sharing memory after a takeover.
 - [default-codec-makes-another-job](bug-default-codec-makes-another-job.md): A join that names a default is another job than one that leaves it out.
 - [deliver-drops-messages](bug-deliver-drops-messages.md): Python's deliver dropped messages whose ranks were Arrow scalars.
 - [deliver_to_other_ranks_hangs](bug-deliver_to_other_ranks_hangs.md): A rank waited until the round timed out for a stream that a replacement would never send.
@@ -193,6 +194,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [doubled-slash-replaces-input](bug-doubled-slash-replaces-input.md): A job replaced its own input if the output's URL had a doubled slash.
 - [dry-run-refuses-a-finished-job](bug-dry-run-refuses-a-finished-job.md): A dry run refused a finished job for `--max-rows`, though a run reports it as done.
 - [dry-run-setting-passes-for-a-join](bug-dry-run-setting-passes-for-a-join.md): Python's join returned a result although a setting had made it a dry run.
+- [duckdb-array-with-null-is-damaged](bug-duckdb-array-with-null-is-damaged.md): A DuckDB table with a NULL in an array column of a fixed size was refused as damaged.
 - [early-resignation-shortens-an-outage](bug-early-resignation-shortens-an-outage.md): A job that had lost all of its workers gave up sooner than it used to if no new one could reach a coordinator.
 - [edited-module-not-noticed](bug-edited-module-not-noticed.md): After an edit of a Python program's module, the old answer was reported as the new job's.
 - [empty-200-is-taken-for-a-write](bug-empty-200-is-taken-for-a-write.md): A gateway's empty 200 was taken for the store's word that an object was written or removed.
@@ -293,7 +295,9 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [lost-commit-entry-doubles-rows](bug-lost-commit-entry-doubles-rows.md): If the store lost the entry that commits, the last round's rows were published twice.
 - [many-collectives-exhaust-memory](bug-many-collectives-exhaust-memory.md): A round of very many collectives had its workers killed for their memory.
 - [many-cuts-overflow-a-timeout](bug-many-cuts-overflow-a-timeout.md): After 32 silences in one ranged read, its tries get too little time.
+- [many-partitions-kill-workers](bug-many-partitions-kill-workers.md): Thousands of partitions in no order killed small workers, for the files that they had ended.
 - [many-rendezvous-leave-python-no-descriptors](bug-many-rendezvous-leave-python-no-descriptors.md): In the largest full mesh, many rendezvous leave a worker too few descriptors to start Python again.
+- [matrix-uses-up-spare-capacity](bug-matrix-uses-up-spare-capacity.md): A matrix in a note took the capacity of the slices after it.
 - [max-cost-forgotten-in-a-takeover](bug-max-cost-forgotten-in-a-takeover.md): Each takeover forgot what the job had cost, so `--max-cost` did not stop it.
 - [max-rows-refuses-a-small-join](bug-max-rows-refuses-a-small-join.md): A join of 30,000 rows was refused under a limit of a million.
 - [max-with-nan](bug-max-with-nan.md): A NaN on one rank made a Python maximum lose other ranks' values.

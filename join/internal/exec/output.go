@@ -73,13 +73,26 @@ func (s *step) newOutput(ctx context.Context, firstRow int64) *output {
 		firstRow = -1
 	}
 	o := &output{job: &s.Job, plan: s.Plan, sizes: &s.Sizes, columns: s.columns, files: hive.NewWriter(ctx, s.round, s.columns.files, hive.Options{
-		Position: firstRow, Room: int(s.Sizes.Directories), Streams: s.matchers(),
+		Position: firstRow, Room: directoriesRoom(&s.Job, &s.Sizes, s.round.Ranks(), s.round.Memory()), Streams: s.matchers(),
 		WriteOptions: parquet.WriteOptions{Codec: parquet.Codec(s.Job.Codec), Plain: s.Job.PlainEncoding, GroupBytes: s.Sizes.GroupBytes, Metadata: s.Job.Layout.Metadata},
 	})}
 	for range s.matchers() {
 		o.matchers = append(o.matchers, newMatcher(o, s.tables[skew.Probe].Schema))
 	}
 	return o
+}
+
+// directoriesRoom grows if the job was resumed with more memory. The round then keeps its plan,
+// in whose room it may have failed for its many small files.
+func directoriesRoom(j *spec.Job, z *spec.Sizes, ranks int, memory int64) int {
+	// The planner gives a partitioned output this part of the shared room, and no more than most.
+	const part, most = 3, 256 * spec.MiB
+	if z.Directories == 0 || z.PlannedFor == 0 {
+		return int(z.Directories)
+	}
+	now, _ := j.SharedRoom(ranks, memory)
+	planned, _ := j.SharedRoom(ranks, z.PlannedFor)
+	return int(max(z.Directories, min(z.Directories+(now-planned)/part, most)))
 }
 
 // match runs feed on all matchers at once, with some partners.
