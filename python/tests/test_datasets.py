@@ -3,6 +3,7 @@
 import datetime
 import os
 import pathlib
+import struct
 
 import pyarrow as pa
 import pyarrow.dataset as ds
@@ -50,8 +51,24 @@ def test_spark_s_timestamps_fit_any_unit(joins_as):
     joins_as(dataset, dataset.to_table())
 
 
-def joined_as_int96(keys, **columns):
-    pq.write_table(pa.table({"k": [1, 2, 3], **columns}), "t.parquet", use_deprecated_int96_timestamps=True, row_group_size=1)
+def write_int96(table, path, backward=None, forward=None):
+    """Stores one time before 1970 as pyarrow 22 does, counted back from the next day, and another as Spark does."""
+    pq.write_table(table, path, use_deprecated_int96_timestamps=True, row_group_size=1, compression="none")
+    data, day = pathlib.Path(path).read_bytes(), 86_400 * 10**9
+    for nanos, form in [(backward, 1), (forward, 0)]:
+        if nanos is not None:
+            forms = [struct.pack("<qi", nanos % day - back * day, nanos // day + back + 2_440_588) for back in (0, 1)]
+            data = data.replace(forms[1 - form], forms[form])
+            assert forms[form] in data
+    pathlib.Path(path).write_bytes(data)
+
+
+def in_nanoseconds(at):
+    return (at - datetime.datetime(1970, 1, 1)) // datetime.timedelta(microseconds=1) * 1000
+
+
+def joined_as_int96(keys, backward=None, forward=None, **columns):
+    write_int96(pa.table({"k": [1, 2, 3], **columns}), "t.parquet", backward, forward)
     return lockstep.join("t.parquet", keys, on="k", out="out", workers=2, overwrite=True, no_namespaces=True)
 
 
@@ -65,7 +82,7 @@ def test_a_result_s_dataset_does_not_wrap_a_far_timestamp(keys, year, shape):
         "struct": ({"n": 1, "at": at}, pa.struct({"n": pa.int8(), "at": t})),
         "map": ([("a", at)], pa.map_(pa.string(), t)),
     }[shape]
-    got = joined_as_int96(keys, **{"valid.to": pa.array([None, None, value], t)}).dataset().to_table()
+    got = joined_as_int96(keys, forward=in_nanoseconds(at), **{"valid.to": pa.array([None, None, value], t)}).dataset().to_table()
     assert got.sort_by("k")["valid.to"].to_pylist() == [None, None, value]
 
 
@@ -76,6 +93,32 @@ def test_a_result_s_dataset_does_not_cut_nanoseconds(keys):
     assert joined_as_int96(keys, beyond=beyond).dataset().to_table()["beyond"].to_pylist() == beyond
     with pytest.raises(lockstep.Error, match="'far' goes beyond .* 'fine' needs nanoseconds"):
         joined_as_int96(keys, fine=fine, far=[datetime.datetime(9999, 12, 31)] * 3).dataset()
+
+
+BORN = datetime.datetime(1965, 3, 4, 5, 6, 7)
+
+
+@pytest.mark.parametrize("tail", [0, 1, 384])  # With 384, 2**64 nanoseconds later is a whole microsecond.
+def test_a_result_s_dataset_tells_a_time_that_is_counted_backward_from_a_far_one(keys, tail):
+    nanos = in_nanoseconds(BORN) + tail
+    born = pa.array([None, nanos, 7], pa.timestamp("ns"))
+    assert joined_as_int96(keys, nanos, born=born).dataset().to_table().sort_by("k")["born"].combine_chunks() == born
+    far = [datetime.datetime(2549, 1, 1, 1)] * 3
+    assert joined_as_int96(keys, far=far).dataset().to_table()["far"].to_pylist() == far
+    with pytest.raises(lockstep.Error, match="'far' goes beyond .* 'born' needs nanoseconds"):
+        joined_as_int96(keys, nanos, born=born.take([1, 1, 1]), far=far).dataset()
+
+
+@pytest.mark.parametrize("at", [BORN, BORN.replace(year=1)])
+def test_a_stored_partition_column_may_be_counted_backward(keys, refuses, at):
+    def filed(stored):
+        os.makedirs(f"t/p={at}", exist_ok=True)
+        rows = pa.table({"k": [1], "p": [stored]})
+        write_int96(rows, f"t/p={at}/a.parquet", in_nanoseconds(stored))
+        return ds.dataset("t", schema=rows.schema, partitioning=ds.partitioning(rows.select(["p"]).schema, flavor="hive"))
+
+    assert lockstep.join(filed(at), keys, on="k", out="out", workers=2).rows == 1
+    refuses(filed(at.replace(second=8)), "not what its column .p. holds")
 
 
 def test_what_the_join_would_ignore_is_refused(refuses):

@@ -9,10 +9,12 @@ from dataclasses import dataclass
 from urllib.parse import quote
 
 import pyarrow as pa
+import pyarrow.compute as pc
 import pyarrow.parquet as pq
 
 from lockstep import _storage, _urls
 from lockstep._errors import Refused
+from lockstep._keys import DIGITS
 
 NULL = "__HIVE_DEFAULT_PARTITION__"
 PARTITION_TYPES = {
@@ -139,17 +141,20 @@ def _check_constant(name: str, t: pa.DataType, values: Mapping[str, object]) -> 
     def check(url: str, file: pq.ParquetFile) -> None:
         wanted = pa.array([values[url]], t)
         leaf = file.reader.column_paths.index([name])
+        # INT96 is compared in nanoseconds, wrapped alike. In other units pyarrow misreads some: see _int96.
+        if file.schema.column(leaf).physical_type == "INT96" and pa.types.is_timestamp(t):
+            wanted = pc.multiply(wanted.cast(pa.int64()), 10 ** (DIGITS["ns"] - DIGITS[t.unit])).cast(pa.timestamp("ns"))
         for group in range(file.num_row_groups):
             if t in PARTITION_TYPES and _shows_only(file.metadata.row_group(group).column(leaf).statistics, wanted[0]):
                 continue
-            found = file.read_row_group(group, [name])[name].cast(t).unique()
+            found = file.read_row_group(group, [name])[name].cast(wanted.type).unique()
             is_nan = pa.types.is_floating(t) and str(found.to_pylist()) == str(wanted.to_pylist()) == "[nan]"
             if len(found) > 0 and found != wanted and not is_nan:
                 raise Refused(
                     f"the partition value of {url} is not what its column {name!r} holds: correct one, or leave the column out"
                 )
 
-    _storage.read_each(list(values), f"column {name!r}", check, t.unit if pa.types.is_timestamp(t) else "us")
+    _storage.read_each(list(values), f"column {name!r}", check, "ns")
 
 
 def _shows_only(statistics: pq.Statistics | None, value: pa.Scalar) -> bool:

@@ -12,6 +12,7 @@ import pyarrow.dataset
 import pyarrow.fs
 import pyarrow.parquet as pq
 
+from lockstep import _int96
 from lockstep._errors import Error, Refused, unreadable
 
 T = TypeVar("T")
@@ -19,8 +20,8 @@ T = TypeVar("T")
 REQUESTS_AT_ONCE = 64
 # Parquet has no timestamps in seconds, so that unit can mark Spark's INT96, which has neither unit nor zone.
 INT96 = pa.timestamp("s")
-# How many whole milliseconds on either side of 1970 a count of 64 bits holds.
-NANOSECONDS_REACH, MICROSECONDS_REACH = 2**63 // 1_000_000, 2**63 // 1000
+# How many whole milliseconds on either side of 1970 a count of nanoseconds holds.
+NANOSECONDS_REACH = 2**63 // 1_000_000
 COMMENT = re.compile(r"[ \t][#;]")
 
 
@@ -132,7 +133,7 @@ def dataset(root: str, urls: Sequence[str], partition_columns: Sequence[Mapping[
 def _in_exact_unit(with_unit: Callable[[str], pyarrow.dataset.Dataset]) -> pyarrow.dataset.Dataset:
     """Returns the dataset in the finest unit that holds all INT96 timestamps. pyarrow wraps or cuts them without a word.
 
-    They have no statistics, so they must be read. In milliseconds none can wrap.
+    They have no statistics, so they must be read. In milliseconds a far one never seems near, but a near one may seem far.
     """
     nanos, millis = with_unit("ns"), with_unit("ms")
     names = [a.name for a, b in zip(nanos.schema, millis.schema, strict=True) if a.type != b.type]
@@ -145,33 +146,22 @@ def _in_exact_unit(with_unit: Callable[[str], pyarrow.dataset.Dataset]) -> pyarr
             for ticks in _int96_ticks(batch[name], nanos.schema.field(name).type):
                 ends = pc.min_max(ticks).as_py()
                 reach[name] = max(reach[name], -(ends["min"] or 0), (ends["max"] or 0) + 1)
-    far = max(names, key=reach.__getitem__)
-    if reach[far] <= NANOSECONDS_REACH:
+    if max(reach.values()) <= NANOSECONDS_REACH:
         return nanos
 
-    def beside_nanos(other: pyarrow.dataset.Dataset) -> Iterator[tuple[str, pa.ChunkedArray, pa.ChunkedArray]]:
-        for a, b in zip(_row_groups(nanos, columns), _row_groups(other, columns), strict=True):
-            for name in names:
-                for ticks in zip(_int96_ticks(a[name], b[name].type), _int96_ticks(b[name], a[name].type), strict=True):
-                    yield name, *ticks
+    def misread_in(path: str) -> dict[str, str]:
+        with nanos.filesystem.open_input_file(path) as file:
+            return _int96.misread(file)
 
-    # pandas' first and last timestamps lie in a millisecond of which only a part fits. The rest changes its sign.
-    if reach[far] == NANOSECONDS_REACH + 1 and all(pc.less(ns, 0).equals(pc.less(ms, 0)) for _, ns, ms in beside_nanos(millis)):
-        return nanos
-    advice = "read result.files() with the coerce_int96_timestamp_unit that suits each column"
-    if reach[far] > MICROSECONDS_REACH:
-        raise Error(f"column {far!r} has a timestamp that is too far from 1970 even for microseconds: {advice}")
-    micros = with_unit("us")
-    for name, ns, us in beside_nanos(micros):
-        if not ns.equals(pc.multiply(us, 1000)):  # The product wraps just as the nanoseconds have.
-            raise Error(f"column {far!r} goes beyond the years 1677 to 2262, and column {name!r} needs nanoseconds: {advice}")
-    return micros
-
-
-def _row_groups(files: pyarrow.dataset.Dataset, columns: Mapping[str, pyarrow.dataset.Expression]) -> Iterator[pa.Table]:
-    for file in files.get_fragments():
-        for group in file.split_by_row_group():
-            yield group.to_table(schema=files.schema, columns=columns)
+    with ThreadPoolExecutor(pa.io_thread_count()) as pool:
+        misread = {unit: name for found in pool.map(misread_in, nanos.files) for unit, name in found.items()}
+    for unit in ("ns", "us"):
+        if unit not in misread:
+            return with_unit(unit)
+    raise Error(
+        f"column {misread['ns']!r} goes beyond the years 1677 to 2262, and column {misread['us']!r} needs nanoseconds or is "
+        "misread by pyarrow in microseconds: read result.files() with a coerce_int96_timestamp_unit for each, or with DuckDB"
+    )
 
 
 def _int96_ticks(values: pa.Array | pa.ChunkedArray, other: pa.DataType) -> Iterator[pa.Array | pa.ChunkedArray]:
