@@ -444,6 +444,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [standby-works-in-the-old-location](bug-standby-works-in-the-old-location.md): A standby on a copy of a job finished it in the original location.
 - [starved-worker-found-too-late](bug-starved-worker-found-too-late.md): A worker that was short of CPU could finish its job before it was found.
 - [state_name_not_utf8](bug-state_name_not_utf8.md): State under a name that was not UTF-8 was saved, and then not found.
+- [status-falls-after-ctrl-c](bug-status-falls-after-ctrl-c.md): After Ctrl-C, `status` could count fewer saved rounds than before.
 - [status-finds-no-job-during-an-overwrite](bug-status-finds-no-job-during-an-overwrite.md): `status` said that there was no job in a location that held a committed output.
 - [status-misreports-a-finished-job](bug-status-misreports-a-finished-job.md): status gave a job's time wrongly after takeovers, and called a finished job with a gap in its log unfinished.
 - [status-of-deleted-files](bug-status-of-deleted-files.md): `status` said that a job had succeeded although its files were gone.

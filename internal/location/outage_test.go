@@ -2,6 +2,7 @@ package location_test
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"slices"
@@ -119,6 +120,23 @@ func TestStatusDoesWithoutAReportThatIsDamaged(t *testing.T) {
 		if status, err := location.ReadStatus(w.Context(), w.store); err != nil || status.Status != report.Succeeded {
 			w.violate("got %+v and %v", status, err)
 		}
+	})
+}
+
+func TestStatusCountsARoundThatWasSavedAsItsCoordinatorWasInterrupted(t *testing.T) {
+	simulate(t, modelOfS3, 0, func(w *world) {
+		job := w.untilCommit("job", true).job
+		before, err := location.ReadStatus(w.Context(), w.store)
+		if err != nil || before.RoundsSaved == 0 {
+			w.Fatalf("got %+v and %v", before, err)
+		}
+		stale, _ := json.Marshal(report.Report{Job: job, Epoch: before.Epoch, Status: report.Failed, Reason: "interrupted", RoundsSaved: before.RoundsSaved - 1})
+		_ = w.store.Put(w.Context(), joblog.ReportKey(job), stale)
+		after, err := location.ReadStatus(w.Context(), w.store)
+		if err != nil || after.RoundsSaved != before.RoundsSaved || after.Status != report.Failed || after.Reason != "interrupted" {
+			w.Errorf("got %+v and %v", after.Report, err)
+		}
+		w.empty()
 	})
 }
 

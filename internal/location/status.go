@@ -87,8 +87,10 @@ func (o *Owner) status(ctx context.Context) (*report.Snapshot, error) {
 			Round: h.Attempt.Round, Label: h.Plan.Label, Workers: h.Leader.Ranks, Rows: h.Plan.Done, Total: h.Plan.Total,
 		}
 	}
-	switch {
-	case last != nil && last.Epoch == h.Epoch && published == (last.Status == report.Succeeded):
+	switch isLatest := last != nil && last.Epoch == h.Epoch && published == (last.Status == report.Succeeded); {
+	case isLatest && !published && last.RoundsSaved != snapshot.RoundsSaved: // Its coordinator ended while an entry was on its way.
+		snapshot.Status, snapshot.Reason, snapshot.Usage = last.Status, last.Reason, last.Usage
+	case isLatest:
 		snapshot.Report = last
 	case published:
 		snapshot.Status = report.Succeeded
