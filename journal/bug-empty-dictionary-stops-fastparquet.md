@@ -8,4 +8,6 @@
 
 **Test.** `TestALongUncompressedChunkOfNullsHasNoDictionary`.
 
-**Cost.** Those pages, of a few bytes each, are written twice.
+**Review.** A tester of the fix found the same if values followed, and were written without the dictionary. The rule now asks whether that is empty. `TestAnUncompressedChunkHasNoDictionaryIfItsValuesAfterTheNullsUseNone`.
+
+**Cost.** Such a chunk's pages are copied once more.

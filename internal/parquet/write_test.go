@@ -258,6 +258,25 @@ func TestALongUncompressedChunkOfNullsHasNoDictionary(t *testing.T) {
 	}
 }
 
+func TestAnUncompressedChunkHasNoDictionaryIfItsValuesAfterTheNullsUseNone(t *testing.T) {
+	s := columnar.Flat(columnar.Spec{Name: "numbers", Kind: columnar.Int, Width: 8, Nullable: true})
+	for _, values := range []int64{10, 100_000} {
+		b := columnar.NewBatch(s)
+		for range 300_000 {
+			b.Columns[0].AppendNull()
+		}
+		for i := range values {
+			columnar.AppendValue(&b.Columns[0], i*i)
+		}
+		data := write(t, s, WriteOptions{Codec: Uncompressed}, b)
+		ct.SameRows(t, libraryRows(t, data), ct.Spell(b))
+		ct.SameRows(t, readRows(t, open(t, data), 300_003, int64(b.Rows()), ReadOptions{}), ct.Spell(b)[300_003:])
+		if footer(t, data).RowGroups[0].Columns[0].MetaData.DictionaryPageOffset != 0 {
+			t.Errorf("with %d values, it has an empty dictionary", values)
+		}
+	}
+}
+
 // test/interop shows Polars failing on such pages.
 func TestARequiredMemberOfANullableStructIsNotDeltaCoded(t *testing.T) {
 	number := parquetgo.Leaf(parquetgo.Int64Type)

@@ -317,7 +317,7 @@ func (c *columnWriter) endChunk() {
 	} else if !c.indexed && c.totals.slots < shortChunk && c.totals.slots-c.totals.nulls >= tellingValues {
 		c.resting = dictionaryRest
 	}
-	if c.indexed && c.codec == format.Uncompressed && c.totals.nulls == c.totals.slots {
+	if c.indexed && c.codec == format.Uncompressed && c.indexer.Entries().Slots() == 0 {
 		c.makeNullsPlain()
 	}
 	if c.indexed {
@@ -325,7 +325,7 @@ func (c *columnWriter) endChunk() {
 	}
 }
 
-// makeNullsPlain frees an uncompressed chunk of nulls from its dictionary. That would be
+// makeNullsPlain frees an uncompressed chunk from a dictionary that only pages of nulls use. That would be
 // a page of no bytes, which fastparquet takes for the rest of the chunk.
 func (c *columnWriter) makeNullsPlain() {
 	c.indexed, c.totals.compressed, c.totals.expanded = false, 0, 0
