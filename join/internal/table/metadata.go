@@ -30,6 +30,8 @@ type Column struct {
 	pandas       *pandasColumn
 	spark        *sparkField
 	sparkHint    sparkHint
+	bySpark      bool // some file has it in Spark's schema
+	hasNewType   bool // some file states a newSparkType for it
 	byNewSpark   bool // some file was written by newSpark or a later one
 	geo          map[string]any
 	sparkVersion string
@@ -270,6 +272,7 @@ func Coalesced(left, right *Column, sameType bool) *Column {
 		both.sparkHint = sparkHint{}
 	}
 	both.byNewSpark = left.byNewSpark || right.byNewSpark
+	both.bySpark, both.hasNewType = left.bySpark && right.bySpark, left.hasNewType || right.hasNewType
 	return &both
 }
 

@@ -26,8 +26,17 @@ var (
 	// These match in a type as JSON. Of the second kind, Parquet shows a finer type or none.
 	newSparkType    = regexp.MustCompile(`ype":"(time\(|timestamp_[ln]tz\(|geometry\(|geography\(|void")`)
 	narrowSparkType = regexp.MustCompile(`ype":"((time|timestamp_[ln]tz)\([0-578]\)|void")`)
-	// Parquet also allows a whole definition of a coordinate system, and Spark does not.
-	namedSystem = regexp.MustCompile(`^\w+:\w+$`)
+	// newSpark knows these coordinate systems in all its languages. One that it does not know costs the whole file.
+	sparkSystems = []string{format.GeometryDefaultCRS, "EPSG:3857", "SRID:0"}
+)
+
+// sparkTypes is which of Spark's types a column may be given.
+type sparkTypes int
+
+const (
+	oldTypes     sparkTypes = iota
+	defaultTypes            // those that newSpark reads without a setting
+	allTypes                // also times and nanoseconds, for which Spark refuses the whole file unless they are switched on
 )
 
 // A sparkHint is a newSparkType that all files of a column state. It does not
@@ -37,7 +46,7 @@ type sparkHint struct {
 	stored string // it holds only while the column has this storedForm
 }
 
-func storedForm(t columnar.Type) string { return fmt.Sprint(sparkType(t, true)) }
+func storedForm(t columnar.Type) string { return fmt.Sprint(sparkType(t, allTypes)) }
 
 // sparkField is a column in the schema that Spark keeps in a footer.
 type sparkField struct {
@@ -64,10 +73,11 @@ func (c *Column) readSpark(w *parsedFooter, t columnar.Type) error {
 			essence["__COLLATIONS"] = collations
 		}
 		text, _ := json.Marshal(essence) // it was read from JSON
+		c.bySpark = true
 		if needsSpark(string(text)) {
 			c.spark, meaning = &stated, string(text)
 		} else if newSparkType.Match(text) {
-			hint = sparkHint{string(text), storedForm(t)}
+			hint, c.hasNewType = sparkHint{string(text), storedForm(t)}, true
 		}
 	}
 	if c.files > 1 && hint != c.sparkHint {
@@ -92,11 +102,18 @@ func (c *Column) checkSparkKey(both assertions) error {
 // sparkSchema returns nil unless a column needs Spark's schema. Spark then goes
 // by that alone, so it has to describe every column.
 func sparkSchema(types []columnar.Type, columns []*Column) map[string]any {
-	if !slices.ContainsFunc(columns, func(c *Column) bool { return c.spark != nil || narrowSparkType.MatchString(c.sparkHint.stated) }) {
+	if !statesSparkSchema(types, columns) {
 		return nil
 	}
-	fields := sparkFields(types, slices.ContainsFunc(columns, func(c *Column) bool { return c.byNewSpark }))
+	known := oldTypes
+	if slices.ContainsFunc(columns, func(c *Column) bool { return c.byNewSpark }) {
+		known = defaultTypes
+	}
+	fields := sparkFields(types, known)
 	for i, c := range columns {
+		if c.hasNewType { // Spark needs the same settings for the input
+			fields[i].Type = sparkType(types[i], allTypes)
+		}
 		if c.spark != nil {
 			fields[i].Type, fields[i].Metadata = c.spark.Type, sparkMetadata(c.spark, fields[i].Name)
 		} else if c.sparkHint.stored == storedForm(types[i]) {
@@ -104,6 +121,29 @@ func sparkSchema(types []columnar.Type, columns []*Column) map[string]any {
 		}
 	}
 	return map[string]any{"type": "struct", "fields": fields}
+}
+
+// statesSparkSchema is true if a column would lose its meaning without the schema. For a
+// narrowSparkType alone, it is not worth overruling how Spark would read another writer's column.
+func statesSparkSchema(types []columnar.Type, columns []*Column) bool {
+	narrow, guessed := false, false
+	for i, c := range columns {
+		if c.spark != nil {
+			return true
+		}
+		narrow = narrow || narrowSparkType.MatchString(c.sparkHint.stated)
+		guessed = guessed || !c.bySpark && !readsAlike(types[i])
+	}
+	return narrow && !guessed
+}
+
+// readsAlike reports whether Spark gives one type to a Parquet type, whatever its version and its settings.
+func readsAlike(t columnar.Type) bool {
+	if t.Leaf == nil {
+		return typeInNewSpark(t, allTypes) == "" && !slices.ContainsFunc(t.Children, func(t columnar.Type) bool { return !readsAlike(t) })
+	}
+	plain := []columnar.Kind{columnar.Bool, columnar.Int, columnar.Uint, columnar.Float, columnar.Decimal, columnar.String, columnar.Date}
+	return slices.Contains(plain, t.Leaf.Kind) || t.Leaf.Kind == columnar.Timestamp && t.Leaf.Unit > 1 && t.Leaf.UTC
 }
 
 // sparkMetadata returns a field's metadata for a new name, by which its collations go.
@@ -119,27 +159,27 @@ func sparkMetadata(f *sparkField, name string) map[string]any {
 	return map[string]any{"__COLLATIONS": renamed}
 }
 
-func sparkFields(types []columnar.Type, isNew bool) (fields []sparkField) {
+func sparkFields(types []columnar.Type, known sparkTypes) (fields []sparkField) {
 	for _, t := range types {
-		fields = append(fields, sparkField{t.Name, sparkType(t, isNew), true, map[string]any{}})
+		fields = append(fields, sparkField{t.Name, sparkType(t, known), true, map[string]any{}})
 	}
 	return fields
 }
 
 // sparkType returns the type that Spark gives to a Parquet type, or that of its
 // stored form if Spark has none.
-func sparkType(t columnar.Type, isNew bool) any {
-	if name := typeInNewSpark(t); isNew && name != "" {
+func sparkType(t columnar.Type, known sparkTypes) any {
+	if name := typeInNewSpark(t, known); known > oldTypes && name != "" {
 		return name
 	}
 	switch t.Form {
 	case columnar.Struct:
-		return map[string]any{"type": "struct", "fields": sparkFields(t.Children, isNew)}
+		return map[string]any{"type": "struct", "fields": sparkFields(t.Children, known)}
 	case columnar.List:
-		return map[string]any{"type": "array", "elementType": sparkType(t.Children[0], isNew), "containsNull": true}
+		return map[string]any{"type": "array", "elementType": sparkType(t.Children[0], known), "containsNull": true}
 	case columnar.Map:
-		return map[string]any{"type": "map", "keyType": sparkType(t.Children[0], isNew),
-			"valueType": sparkType(t.Children[1], isNew), "valueContainsNull": true}
+		return map[string]any{"type": "map", "keyType": sparkType(t.Children[0], known),
+			"valueType": sparkType(t.Children[1], known), "valueContainsNull": true}
 	}
 	integers := map[int]string{8: "byte", 16: "short", 32: "integer", 64: "long", 128: "decimal(20,0)"}
 	switch leaf := t.Leaf; {
@@ -166,21 +206,21 @@ func sparkType(t columnar.Type, isNew bool) any {
 }
 
 // typeInNewSpark returns the type that newSpark gives to a Parquet type, if earlier versions may lack it.
-func typeInNewSpark(t columnar.Type) string {
+func typeInNewSpark(t columnar.Type, known sparkTypes) string {
 	switch a := t.Annotation.(type) {
 	case *format.VariantType:
 		return "variant"
 	case *format.GeometryType:
-		if system := cmp.Or(a.CRS, format.GeometryDefaultCRS); namedSystem.MatchString(system) {
+		if system := cmp.Or(a.CRS, format.GeometryDefaultCRS); slices.Contains(sparkSystems, system) {
 			return "geometry(" + system + ")"
 		}
 	case *format.GeographyType:
-		if system := cmp.Or(a.CRS, format.GeographyDefaultCRS); namedSystem.MatchString(system) && a.Algorithm == format.Spherical {
+		if system := cmp.Or(a.CRS, format.GeographyDefaultCRS); system == format.GeographyDefaultCRS && a.Algorithm == format.Spherical {
 			return "geography(" + system + ", SPHERICAL)"
 		}
 	}
 	switch leaf := t.Leaf; {
-	case leaf == nil:
+	case leaf == nil || known < allTypes:
 	case leaf.Kind == columnar.Time && !leaf.UTC:
 		return map[int64]string{1000: "time(6)", 1: "time(9)"}[leaf.Unit]
 	case leaf.Kind == columnar.Timestamp && leaf.Unit == 1 && leaf.UTC:

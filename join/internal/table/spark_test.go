@@ -14,16 +14,10 @@ import (
 )
 
 func TestSparkIsToldTheTypesThatItReadsInTheInput(t *testing.T) {
-	column := func(name string, physical format.Type) (e format.SchemaElement) {
-		e.Name = name
-		e.Type.Set(physical)
-		e.RepetitionType.Set(format.Optional)
-		return e
-	}
-	micros, nanos := column("v", format.Int64), column("v", format.Int64)
+	micros, nanos := optional("v", format.Int64), optional("v", format.Int64)
 	micros.LogicalType.Value = &format.TimeType{Unit: format.TimeUnit{Value: &format.MicroSeconds{}}}
 	nanos.LogicalType.Value = &format.TimestampType{Unit: format.TimeUnit{Value: &format.NanoSeconds{}}}
-	geometry, geography, null := column("v", format.ByteArray), column("v", format.ByteArray), column("v", format.Boolean)
+	geometry, geography, null := optional("v", format.ByteArray), optional("v", format.ByteArray), optional("v", format.Boolean)
 	geometry.LogicalType.Value, geography.LogicalType.Value = &format.GeometryType{CRS: "SRID:0"}, &format.GeographyType{}
 	null.LogicalType.Value = &format.NullType{}
 
@@ -36,7 +30,7 @@ func TestSparkIsToldTheTypesThatItReadsInTheInput(t *testing.T) {
 		{micros, []string{"time(6)"}, "4.1.0", "time(6)"},
 		{micros, []string{"time(3)"}, "", "time(3)"},
 		{nanos, []string{"timestamp_ntz(7)"}, "", "timestamp_ntz(7)"},
-		{nanos, []string{""}, "4.3.0", "timestamp_ntz(9)"},
+		{nanos, []string{"timestamp_ntz(9)"}, "4.3.0", "timestamp_ntz(9)"},
 		{nanos, []string{""}, "3.5.0", "long"},
 		{geometry, []string{"geometry(SRID:0)"}, "4.2.0", "geometry(SRID:0)"},
 		{geometry, []string{""}, "4.3.0", "geometry(SRID:0)"},
@@ -46,7 +40,7 @@ func TestSparkIsToldTheTypesThatItReadsInTheInput(t *testing.T) {
 		v := sparkTable(t, c.stored, "", c.stated...)
 		types, columns := v.Schema.Types(), v.Columns
 		if c.beside != "" {
-			w := sparkTable(t, column("w", format.Int32), c.beside, "interval year")
+			w := sparkTable(t, optional("w", format.Int32), c.beside, "interval year")
 			types, columns = append(types, w.Schema.Types()...), append(columns, w.Columns...)
 		}
 		text, _ := json.Marshal(sparkSchema(types, columns))
@@ -56,15 +50,54 @@ func TestSparkIsToldTheTypesThatItReadsInTheInput(t *testing.T) {
 	}
 }
 
+func TestSparkIsToldNoTypeForAnotherWritersColumnThatItMayRefuse(t *testing.T) {
+	micros, nanos := optional("v", format.Int64), optional("v", format.Int64)
+	micros.LogicalType.Value = &format.TimeType{Unit: format.TimeUnit{Value: &format.MicroSeconds{}}}
+	nanos.LogicalType.Value = &format.TimestampType{Unit: format.TimeUnit{Value: &format.NanoSeconds{}}}
+	geometry, geography, null := optional("v", format.ByteArray), optional("v", format.ByteArray), optional("w", format.Boolean)
+	geometry.LogicalType.Value, geography.LogicalType.Value = &format.GeometryType{CRS: "srid:5070"}, &format.GeographyType{CRS: "EPSG:4269"}
+	null.LogicalType.Value = &format.NullType{}
+	interval, void := sparkTable(t, optional("w", format.Int32), "4.3.0", "interval year"), sparkTable(t, null, "4.3.0", "void")
+	told := func(other format.SchemaElement, w *Table) string {
+		v := sparkTable(t, other, "", "")
+		text, _ := json.Marshal(sparkSchema(append(v.Schema.Types(), w.Schema.Types()...), append(v.Columns, w.Columns...)))
+		return string(text)
+	}
+
+	for _, other := range []format.SchemaElement{micros, nanos, geometry, geography} {
+		if text := told(other, interval); !strings.Contains(text, `"type":"long"`) && !strings.Contains(text, `"type":"binary"`) {
+			t.Errorf("beside an interval, want the stored form in %s", text)
+		}
+		if text := told(other, void); text != "null" {
+			t.Errorf("beside void, want no schema, got %s", text)
+		}
+	}
+	if text := told(optional("v", format.Int64), void); !strings.Contains(text, `"void"`) {
+		t.Errorf("beside an integer, want void in %s", text)
+	}
+}
+
+func optional(name string, physical format.Type) (e format.SchemaElement) {
+	e.Name = name
+	e.Type.Set(physical)
+	e.RepetitionType.Set(format.Optional)
+	return e
+}
+
 // sparkTable returns a table of one column and no rows, with a file for each type that Spark is said to have given it.
+// An empty type stands for a file of another writer.
 func sparkTable(t *testing.T, column format.SchemaElement, version string, stated ...string) *Table {
 	dir, root := t.TempDir(), format.SchemaElement{}
 	root.NumChildren.Set(1)
 	for i, name := range stated {
-		footer := safethrift.Append(nil, &format.FileMetaData{Schema: []format.SchemaElement{root, column}, KeyValueMetadata: []format.KeyValue{
+		pairs := []format.KeyValue{
 			{Key: sparkVersionKey, Value: version},
 			{Key: sparkSchemaKey, Value: fmt.Sprintf(`{"fields": [{"name": %q, "type": %q}]}`, column.Name, name)},
-		}})
+		}
+		if name == "" {
+			pairs = nil
+		}
+		footer := safethrift.Append(nil, &format.FileMetaData{Schema: []format.SchemaElement{root, column}, KeyValueMetadata: pairs})
 		size := binary.LittleEndian.AppendUint32(nil, uint32(len(footer)))
 		if err := os.WriteFile(fmt.Sprintf("%s/%d.parquet", dir, i), fmt.Appendf(nil, "PAR1%s%sPAR1", footer, size), 0o644); err != nil {
 			t.Fatal(err)
