@@ -11,3 +11,5 @@
 **Tests.** `TestNamesThatDifferInACaseOutsideASCIIAreTwoColumns` and `TestAUserMayNameAColumnInAnyCase` in `test/endtoend`.
 
 **Cost.** A table whose files spell one column `É` and `é` now has two, and if it is the left one, Spark reads the output only with `spark.sql.caseSensitive`. Directories that differ so are refused as different partition columns, and a `#columns` line must spell such letters as the files do.
+
+**Later.** An independent tester found that `verify` called the join's own output wrong for a left `İl` and a right `il`, and with `--partition-by` for `σ` and `ς`, or `s` and `ſ`. The join gives a suffix to names that are equal in lower case, and `verify` went by Unicode's case folding, which differs for those letters. It now goes by lower case too, at no cost: `TestVerifyExpectsASuffixWhereTheJoinGivesOne`.

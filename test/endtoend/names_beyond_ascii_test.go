@@ -40,3 +40,11 @@ func TestAUserMayNameAColumnInAnyCase(t *testing.T) {
 	out := c.succeeds("--left-where", `"δ" = 1`, "--left-columns", "é,δ,v", "--partition-by", "δ")
 	c.wantValues(out+"/Δ=1", "v", "1")
 }
+
+func TestVerifyExpectsASuffixWhereTheJoinGivesOne(t *testing.T) {
+	c := newTableTrial(t, false)
+	c.put("a.parquet", `i AS k, 1 AS "İl", 2 AS "σ", 3 AS s`)
+	write(t, c.Right+"/a.parquet", `SELECT 1::BIGINT AS k, 4 AS il, 5 AS "ς", 6 AS "ſ"`)
+	c.succeeds()
+	c.succeeds("--partition-by", "k")
+}

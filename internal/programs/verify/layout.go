@@ -67,12 +67,13 @@ func (c *check) moveToPath() error {
 	}
 	// They are known by their names in the output, so the suffixes must be settled first.
 	var named []node
+	taken := map[string]bool{}
 	for i := range c.columns {
 		column := &c.columns[i]
-		for n, own := 1, column.Name; column.onRight && findInAnyCase(named, column.Name) >= 0; n++ {
+		for n, own := 1, column.Name; column.onRight && taken[lowered(column.Name)]; n++ {
 			column.Name = fmt.Sprintf("%s_%d", own, n)
 		}
-		named = append(named, column.node)
+		named, taken[lowered(column.Name)] = append(named, column.node), true
 	}
 	for _, name := range c.PartitionBy {
 		at := findInAnyCase(named, strings.TrimSpace(name))
@@ -189,7 +190,7 @@ func (c *check) checkColumns(got []node) error {
 		if c.RowsOnly {
 			g, w.node, w.other = g.storedAlike(), w.storedAlike(), w.other.storedAlike()
 		}
-		taken := w.onRight && inAnyCase[folded(w.Name)]
+		taken := w.onRight && inAnyCase[lowered(w.Name)]
 		switch {
 		case g.Name != w.Name && !(taken && strings.HasPrefix(g.Name, w.Name)):
 			return fmt.Errorf("column %d is named %q, not %q", i+1, g.Name, w.Name)
@@ -205,7 +206,7 @@ func (c *check) checkColumns(got []node) error {
 		if err := w.checkMeaning(g, !c.RowsOnly); err != nil {
 			return err
 		}
-		earlier[g.Name], inAnyCase[folded(g.Name)] = true, true
+		earlier[g.Name], inAnyCase[lowered(g.Name)] = true, true
 	}
 	return nil
 }

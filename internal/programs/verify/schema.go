@@ -316,13 +316,15 @@ func findColumn(columns []node, name string) int {
 	return slices.IndexFunc(columns, func(c node) bool { return sameName(c.Name, name) })
 }
 
-// findInAnyCase is findColumn for what a user typed, and for names that need a suffix. There, all letters have a case.
+// findInAnyCase is findColumn for what a user typed. There, all letters have a case.
 func findInAnyCase(columns []node, name string) int {
 	if at := findColumn(columns, name); at >= 0 {
 		return at
 	}
 	// To EqualFold alone, all bytes that are not UTF-8 are one character.
-	return slices.IndexFunc(columns, func(c node) bool { return strings.EqualFold(c.Name, name) && folded(c.Name) == folded(name) })
+	return slices.IndexFunc(columns, func(c node) bool {
+		return strings.EqualFold(c.Name, name) && (utf8.ValidString(c.Name) && utf8.ValidString(name) || lowered(c.Name) == lowered(name))
+	})
 }
 
 // sameName ignores the case of ASCII letters alone, as DuckDB does.
@@ -338,19 +340,16 @@ func foldedASCII(name string) string {
 	return string(spelling)
 }
 
-// folded returns one spelling for all that differ only in case. It keeps bytes that are not UTF-8.
-func folded(name string) string {
+// lowered returns a name in lower case, which decides whether it needs a suffix: İ is then i, and ς is not σ.
+// It keeps bytes that are not UTF-8.
+func lowered(name string) string {
 	spelling := make([]byte, 0, len(name))
 	for at, r := range name {
 		if r == utf8.RuneError && !strings.HasPrefix(name[at:], string(utf8.RuneError)) {
 			spelling = append(spelling, name[at])
 			continue
 		}
-		least := r
-		for other := unicode.SimpleFold(r); other != r; other = unicode.SimpleFold(other) {
-			least = min(least, other)
-		}
-		spelling = utf8.AppendRune(spelling, least)
+		spelling = utf8.AppendRune(spelling, unicode.ToLower(r))
 	}
 	return string(spelling)
 }
