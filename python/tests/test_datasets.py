@@ -162,6 +162,20 @@ def test_a_stored_partition_column_must_hold_the_partition_s_value(joins_as, ref
     refuses(stored_and_filed(t, in_path, [same, other], statistics), "not what its column .p. holds")
 
 
+@pytest.mark.parametrize(
+    ("t", "in_path", "same", "other"),
+    [
+        (pa.time64("ns"), "00:00:01.000000123", 1_000_000_123, 1_000_000_000),
+        (pa.timestamp("ns"), "1970-01-01T00:00:01.000000123", 1_000_000_123, 1_000_000_000),
+        (pa.duration("ns"), "1000000123", 1_000_000_123, 1_000_000_000),
+        (pa.float16(), "1.5", 1.5, 2.5),
+    ],
+)
+def test_a_stored_partition_column_may_have_values_that_python_lacks(keys, refuses, t, in_path, same, other):
+    assert lockstep.join(stored_and_filed(t, in_path, pa.array([same, same]).cast(t)), keys, on="k", out="a", workers=2).rows == 2
+    refuses(stored_and_filed(t, in_path, pa.array([same, other]).cast(t)), "not what its column .p. holds")
+
+
 def test_a_stored_partition_column_may_differ_if_the_job_does_not_read_it(keys):
     dataset = stored_and_filed(pa.bool_(), "true", [True, False])
     assert lockstep.join(dataset, keys, on="k", out="a", left_columns=["k"], workers=2).rows == 2

@@ -21,13 +21,13 @@ def snapshot(dataset: ds.Dataset) -> Snapshot:
     if not dataset.partition_expression.equals(ds.scalar(True)):
         raise Refused("the dataset has a root partition, which the join would ignore: give each fragment its values")
     with ThreadPoolExecutor(_storage.REQUESTS_AT_ONCE) as pool:
-        files = list(pool.map(_whole_file, fragments))
+        files = list(pool.map(lambda fragment: _whole_file(fragment, dataset.schema), fragments))
     if fragments:
         _check_same_store(fragments[0])
     return Snapshot("the dataset", dataset.schema, read_files(files))
 
 
-def _whole_file(fragment: ds.ParquetFileFragment) -> tuple[str, dict[str, object]]:
+def _whole_file(fragment: ds.ParquetFileFragment, schema: pa.Schema) -> tuple[str, dict[str, object]]:
     """Returns a fragment's URL and partition values."""
     url = _url(fragment)
     try:
@@ -36,7 +36,20 @@ def _whole_file(fragment: ds.ParquetFileFragment) -> tuple[str, dict[str, object
         raise unreadable(f"cannot read the footer of {url}", error) from error
     if not is_whole:
         raise Refused(f"the dataset has only some row groups of {url}, and the join would read them all")
-    return url, ds.get_partition_keys(fragment.partition_expression)
+    return url, _partition_values(fragment, schema)
+
+
+def _partition_values(fragment: ds.ParquetFileFragment, schema: pa.Schema) -> dict[str, object]:
+    values: dict[str, object] = ds.get_partition_keys(fragment.partition_expression)
+    # Python's times end at microseconds, so these are taken from a row, as Arrow's scalars.
+    times = [column.name for column in schema if column.type == pa.time64("ns") and column.name in values]
+    if times and fragment.metadata.num_rows > 0:
+        try:
+            row = ds.Scanner.from_fragment(fragment, schema=schema, columns=times).head(1)
+        except (OSError, pa.ArrowException) as error:
+            raise unreadable(f"cannot read the first row of {_url(fragment)}", error) from error
+        values |= {name: row[name][0] for name in times}
+    return values
 
 
 def _url(fragment: ds.FileFragment) -> str:

@@ -139,7 +139,7 @@ def _check_constant(name: str, t: pa.DataType, values: Mapping[str, object]) -> 
     """Refuses a file unless a column has, in all rows, the value that is given for its URL."""
 
     def check(url: str, file: pq.ParquetFile) -> None:
-        wanted = pa.array([values[url]], t)
+        wanted = pa.array([values[url]], pa.float32() if t == pa.float16() else t)  # pyarrow 22 has no unique for float16.
         leaf = file.reader.column_paths.index([name])
         # INT96 is compared in nanoseconds, wrapped alike. In other units pyarrow misreads some: see _int96.
         if file.schema.column(leaf).physical_type == "INT96" and pa.types.is_timestamp(t):
