@@ -6,7 +6,7 @@
 
 **Fix.** A chunk is refused if its histogram counts its values under one more level than the schema has. A page of a required column is refused if it is exactly the levels of a column without NULLs, and then all of its values.
 
-**Test.** `TestAnOptionalColumnThatTheFooterCallsRequiredIsDamaged`, and `TestRequiredValuesMayLookLikeLevels` for what must still be read.
+**Test.** `TestAnOptionalColumnThatTheFooterCallsRequiredIsDamaged`, and `TestRequiredValuesMayLookLikeLevels` for what must still be read. A tester of the fix got a sound file refused, in which fastparquet's padding stood for a last value: `TestFastparquetsPaddingIsNotTakenForALastValue`.
 
 **Cost.** A comparison of a few bytes for each page of a required column.
 

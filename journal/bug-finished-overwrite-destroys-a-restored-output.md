@@ -8,6 +8,8 @@
 
 **Test.** `TestAFinishedOverwriteLeavesARestoredOutputAlone`, `TestAnOutputThatIsRestoredWhileAFinishedOverwriteRunsAgainStays` and `TestAFinishedOverwriteMakesItsOwnOutputAgain`. The simulations now pause a job at up to 110 requests, not 100, so that they still reach its last.
 
+**Review.** A tester of the fix flipped a bit of the job's id in `_SUCCESS`. `status` called that another job's output, though the same command repairs it. `TestStatusDoesNotTakeADamagedSuccessForARestoredOne`.
+
 **Cost.** One write for a job with `--overwrite`, and two reads if it has something to replace. Earlier releases ignore the new key.
 
 **Tries that failed.** None was built. The report alone was rejected: a coordinator can die before it writes one, and the next run replaces it.

@@ -75,3 +75,15 @@ func TestAFinishedOverwriteMakesItsOwnOutputAgain(t *testing.T) {
 		w.finish("mistake", false)
 	})
 }
+
+func TestStatusDoesNotTakeADamagedSuccessForARestoredOne(t *testing.T) {
+	simulate(t, modelOfS3, 0, func(w *world) {
+		job := w.finish("job", false).job
+		text, _ := w.store.Get(w.Context(), location.SuccessKey)
+		_ = w.store.Put(w.Context(), location.SuccessKey, []byte(strings.Replace(string(text), `"`+job.String(), `"`+(job^1).String(), 1)))
+		defer w.empty()
+		if s, err := location.ReadStatus(w.Context(), w.store); err != nil || s.Status != report.Unfinished {
+			w.Errorf("the status is %+v: %v", s.Report, err)
+		}
+	})
+}

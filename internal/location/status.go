@@ -101,7 +101,7 @@ func (o *Owner) status(ctx context.Context) (*report.Snapshot, error) {
 		if success.Job == 0 || success.Job == o.Job {
 			return snapshot, nil
 		}
-		return snapshot, o.noteRestored(ctx, snapshot)
+		return snapshot, o.noteRestored(ctx, snapshot, h)
 	}
 	c, err := list(ctx, s)
 	if err != nil {
@@ -119,10 +119,13 @@ func (o *Owner) status(ctx context.Context) (*report.Snapshot, error) {
 }
 
 // noteRestored marks a job as failed if another's _SUCCESS keeps its command from resuming it.
-func (o *Owner) noteRestored(ctx context.Context, snapshot *report.Snapshot) error {
-	objects, err := o.Store.List(ctx, SuccessKey)
-	if err == nil {
-		err = o.checkNotRestored(ctx, slices.DeleteFunc(objects, func(x store.Object) bool { return !isSuccess(x) }))
+func (o *Owner) noteRestored(ctx context.Context, snapshot *report.Snapshot, log *joblog.History) error {
+	if may, err := o.mayOverwrite(ctx); may || err != nil {
+		return err
+	}
+	c, err := list(ctx, o.Store)
+	if err == nil && !c.spoilt(log) {
+		err = o.checkNotRestored(ctx, slices.DeleteFunc(c.objects, func(x store.Object) bool { return !isSuccess(x) }))
 	}
 	if isRefusal(err) {
 		snapshot.Status, snapshot.Reason, err = report.Failed, err.Error(), nil

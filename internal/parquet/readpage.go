@@ -166,6 +166,8 @@ func (c *columnReader) openV1(h *format.PageHeader, body []byte) error {
 	return c.open(rep, def, in.Rest, page.Encoding, int(page.NumValues))
 }
 
+var fastparquetPadding = make([]byte, 8)
+
 // hasLevels reports whether a page is surely one of an optional column with no NULL. Footers have no
 // checksum, and if one has lost that a column is optional, its levels would be taken for values.
 func hasLevels(leaf *columnar.Leaf, page *format.DataPageHeader, data []byte) bool {
@@ -180,7 +182,8 @@ func hasLevels(leaf *columnar.Leaf, page *format.DataPageHeader, data []byte) bo
 	}
 	// Values can look like levels, but are then not followed by a whole page of others.
 	if leaf.Width > 0 {
-		return len(in.Rest) == int(page.NumValues)*leaf.Width
+		isPadded := len(data)-len(in.Rest) == len(fastparquetPadding) && bytes.HasSuffix(data, fastparquetPadding)
+		return len(in.Rest) == int(page.NumValues)*leaf.Width && !isPadded
 	}
 	for i := int32(0); i < page.NumValues && !in.Failed; i++ {
 		in.Prefixed()

@@ -11,6 +11,7 @@ import (
 	"lockstep/internal/columnar"
 	ct "lockstep/internal/columnar/columnartest"
 	"lockstep/internal/columnar/safethrift"
+	"lockstep/internal/parquet/internal/rle"
 )
 
 // readAsRequired writes an optional column, damages the footer so that it is required, and reads it.
@@ -61,6 +62,14 @@ func oneNull(c *columnar.Column, i int64) {
 func TestGapADamagedFooterIsNotAlwaysNoticed(t *testing.T) {
 	if err := readAsRequired(t, anInteger, oneNull, nil); err != nil {
 		t.Errorf("this gap has closed, so take it off the known issues: %v", err)
+	}
+}
+
+func TestFastparquetsPaddingIsNotTakenForALastValue(t *testing.T) {
+	const values = 10_000 // whose levels are as long as one value
+	page := append(rle.AppendRun([]byte{4, 0, 0, 0}, 1, values, 1), make([]byte, 8*values)...)
+	if hasLevels(&columnar.Flat(anInteger).Leaves[0], &format.DataPageHeader{NumValues: values}, page) {
+		t.Error("a sound page is refused")
 	}
 }
 

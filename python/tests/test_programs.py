@@ -713,6 +713,8 @@ def step(r):
         ("{HERE: queue.Queue()}", "box[HERE]"),
         ("[[[]] * 1000] * 11 + [[queue.Queue()]]", "box[11][0]"),
         ("types.SimpleNamespace(queues=[queue.Queue() for _ in range(12)]); rows = [[0] * 10] * 1000", "box.queues[11]"),
+        ("[{'tasks': queue.Queue()} for _ in range(256)]; matrix = [[[]] * 100] * 100", "box[255]['tasks']"),
+        ("[[queue.Queue() for _ in range(60)]] + [0] * 200; matrix = [[0] * 100] * 100", "box[0][59]"),
     ],
 )
 def test_a_lost_thread_s_queue_is_found_in_any_common_holder_and_behind_data(run, box, tasks):

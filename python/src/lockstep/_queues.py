@@ -17,9 +17,11 @@ from lockstep._reach import travels
 
 # The search is short, since a global may hold all of a rank's data.
 DEEPEST, MOST_MEMBERS, MOST_VALUES, LONGEST_KEY = 3, 1000, 10_000, 100
+# Numbers and strings lead nowhere, and are quickly passed over. They count only against this.
+MOST_MET = 200_000
 
 Members = list[tuple[Any, Any]]
-# Each value comes after the summed lengths of the containers on the way to it, itself included, and its name.
+# Each value comes after the product of the lengths of the containers on the way to it, itself included, and its name.
 Level = list[tuple[int, str, Any]]
 
 
@@ -50,7 +52,7 @@ def _find() -> Iterator[tuple[str, Any]]:
     # To import it would hide a module of the job's with that name.
     kind: Any = dict(_attributes(sys.modules.get("queue"))).get("Queue")
     level: Level = [
-        (0, name, module)
+        (1, name, module)
         for name, module in sys.modules.copy().items()
         if type(module) is ModuleType and travels(vars(module)) and name.partition(".")[0] != "lockstep"
     ]
@@ -61,12 +63,17 @@ def _find() -> Iterator[tuple[str, Any]]:
 
 
 def _below(level: Level, members: Callable[[Any], Members]) -> Level:
-    below = ((length, name, _name(key), value) for length, name, holder in level for key, value in members(holder))
+    met = itertools.islice(((length, name, *member) for length, name, holder in level for member in members(holder)), MOST_MET)
+    below = ((length, name, _name(key), value) for length, name, key, value in met if not _is_plain(value))
     return [
-        (length + _length(value), f"{name}.{key}", value)
+        (length * max(_length(value), 1), f"{name}.{key}", value)
         for length, name, key, value in itertools.islice(below, MOST_VALUES)
         if not key.startswith("__") and not issubclass(type(value), ModuleType)
     ]
+
+
+def _is_plain(value: Any) -> bool:
+    return value is None or issubclass(type(value), (int, float, str, bytes))
 
 
 def _name(key: Any, nested: bool = False) -> str:
