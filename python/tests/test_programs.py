@@ -1473,3 +1473,37 @@ def test_a_job_fails_if_pandas_would_round_its_frames_integers_for_another_file_
     else:
         table = run(program, workers=2).dataset().to_table()
         assert [int(v) for v in table.to_pandas()["v"].dropna()] == table["v"].drop_null().to_pylist()
+
+
+@pytest.mark.parametrize(
+    ("first", "second", "rounded"),
+    [
+        ("frame([BIG], object)", "frame([7, None], 'Int64')", True),
+        ("frame([BIG], object)", "frame([7, None], object)", True),
+        ("frame([BIG], 'category')", "frame([7, None], 'Int64')", True),
+        ("{'v': [7]}", "frame([BIG, None], 'Int64')", True),
+        ("frame([7, None], object)", "frame([BIG], 'Int64')", True),
+        ("frame([2**64 - 1], 'uint64')", "frame([7, None], 'UInt64')", True),
+        ("frame([BIG], 'Int64').assign(w=1).set_index('v')", "frame([7, None], 'Int64').assign(w=1).set_index('v')", True),
+        ("frame([BIG], 'int64[pyarrow]')", "frame([7, None], object)", False),
+        ("frame([1700000000 * 10**9, -2**63], 'int64')", "frame([7, None], 'Int64')", False),
+        ("frame([7], 'int64')", "frame([BIG, None], object)", False),  # That file is rounded by itself too.
+        ("frame([BIG], 'int64')", "frame([], object)", False),
+        ("{'v': [BIG]}", "{'v': pa.array([7, None], pa.int32())}", False),
+    ],
+)
+def test_a_job_of_frames_fails_only_if_pandas_would_change_a_file_that_it_reads_exactly_alone(run, first, second, rounded):
+    program = f"""
+        import pandas as pd, pyarrow as pa
+        BIG = 2**60 + 1
+        def frame(values, dtype): return pd.DataFrame({{"v": pd.Series(values, dtype=dtype)}})
+        def step(r): r.write({second} if r.rank else {first})
+        """
+    if rounded:
+        with pytest.raises(lockstep.Failed, match="pandas would round.*Int64"):
+            run(program, workers=2)
+        return
+    result = run(program, workers=2)
+    if first.startswith("frame"):
+        alone = [int(v) for file in result.files() for v in pq.read_table(file).to_pandas()["v"].dropna()]
+        assert sorted(int(v) for v in result.dataset().to_table().to_pandas()["v"].dropna()) == sorted(alone)

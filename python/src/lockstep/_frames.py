@@ -1,6 +1,7 @@
 """What pandas keeps in a table's metadata. That describes one table, and would be taken for that of all ranks' rows."""
 
 import json
+import re
 import sys
 from collections.abc import Sequence
 from typing import Any
@@ -62,11 +63,12 @@ def index_of(schema: pa.Schema) -> list[str]:
     return [name for name in (schema.pandas_metadata or {}).get("index_columns", []) if name in schema.names]
 
 
-def numpy_integers(schema: pa.Schema) -> list[str]:
-    """Returns the columns of 64-bit integers that pandas has described as NumPy's. For a NULL it makes floats of them."""
+def nullable_integers(schema: pa.Schema) -> list[str]:
+    """Returns the columns whose integers pandas keeps beside a NULL. It makes floats of all others, and of an index."""
     entries = (schema.pandas_metadata or {}).get("columns", [])
     told = {entry.get("field_name", entry["name"]): entry["numpy_type"] for entry in entries}
-    return sorted(f.name for f in schema if told.get(f.name) == str(f.type) in ("int64", "uint64") and f.name != UNNAMED_INDEX)
+    columns = set(schema.names).difference(index_of(schema))
+    return sorted(name for name in columns if re.fullmatch(r"U?Int\d+|u?int\d+\[pyarrow\]", str(told.get(name))))
 
 
 def described_for_all(common: pa.Schema, schemas: Sequence[pa.Schema]) -> pa.Schema:

@@ -34,6 +34,19 @@ MOST_PLACES = 16
 Misfit: TypeAlias = "tuple[Path, pa.DataType, pa.DataType | None]"
 
 
+class _ForPandas(NamedTuple):
+    """What decides whether pandas rounds a file's integers, which it does to a column that has a NULL in any file."""
+
+    is_frame: bool
+    has_rows: bool
+    #: See `_frames.nullable_integers`.
+    nullable: list[str]
+    #: The columns of numbers that have no NULL.
+    full: list[str]
+    #: The columns that pandas reads exactly from this file alone, and that doubles do not hold.
+    at_risk: list[str]
+
+
 class _Contents(NamedTuple):
     """What decides whether a file can be read with another's columns. It says little, so that many files have the same."""
 
@@ -52,10 +65,7 @@ class _Contents(NamedTuple):
     lengths: dict[Path, int | None]
     #: The members of structs that have a NULL.
     gaps: list[Path]
-    #: See `_frames.numpy_integers`.
-    numpy_integers: list[str]
-    #: The columns of numbers that have no NULL.
-    full: list[str]
+    for_pandas: _ForPandas
 
 
 def file_of(table: pa.Table) -> tuple[int, list[Part]]:
@@ -67,23 +77,48 @@ def file_of(table: pa.Table) -> tuple[int, list[Part]]:
     orders = [(path, _arrow.deserialize(entries)) for path, entries in _columns.orders_of(table)]
     words = [(path, entries.to_pylist()) for path, entries in orders if _arrow.is_text(entries.type)]
     schema = pq.read_schema(pa.BufferReader(file)).remove_metadata()
-    contents = _Contents({}, [], {}, {}, words, schema.serialize().to_pybytes(), {}, [], _frames.numpy_integers(table.schema), [])
+    contents = _Contents({}, [], {}, {}, words, schema.serialize().to_pybytes(), {}, [], _for_pandas(table))
     for name, column in zip(table.column_names, table.columns, strict=True):
         contents.leaves.update({path: _plain(t) for path, t in _arrow.leaves(column.type, (name,)).items()})
         if column.null_count == len(column):
             contents.blank.append(name)
-        if not column.null_count and _alternatives(contents.leaves.get((name,), pa.null())):
-            contents.full.append(name)
         for chunk in column.chunks:
             for path, values in _arrow.places(chunk, (name,)):
                 _note(contents, path, values)
     kinds = sorted((path, str(t)) for path, t in contents.leaves.items() if path != (_frames.UNNAMED_INDEX,))
     layouts = sorted((field.name, str(field.type)) for field in schema if field.name != _frames.UNNAMED_INDEX)
-    return table.num_rows, [
-        [file],
-        [json.dumps([kinds, layouts, contents.orders, contents.numpy_integers]).encode()],
-        [pickle.dumps(contents)],
-    ]
+    # Frames of equal types must be compared too, if one has a NULL among large integers that another has not.
+    frame = contents.for_pandas
+    large = [path[0] for path, t in kinds if frame.is_frame and len(path) == 1 and t in ("int64", "uint64")]
+    dtypes = [(name, "nullable" if name in frame.nullable else name in frame.full) for name in large]
+    return table.num_rows, [[file], [json.dumps([kinds, layouts, contents.orders, dtypes]).encode()], [pickle.dumps(contents)]]
+
+
+def _for_pandas(table: pa.Table) -> _ForPandas:
+    found = _ForPandas(bool(table.schema.pandas_metadata), table.num_rows > 0, _frames.nullable_integers(table.schema), [], [])
+    for name, column in zip(table.column_names, table.columns, strict=True):
+        t = _arrow.leaves(column.type).get((), pa.null())
+        if name == _frames.UNNAMED_INDEX or _alternatives(t) != NUMBERS:
+            continue
+        if not column.null_count:
+            found.full.append(name)
+        is_exact = not column.null_count or name in found.nullable or types.is_decimal(t)
+        values = (a for chunk in column.chunks for _, a in _arrow.places(chunk, ()))
+        if is_exact and not all(map(_are_doubles, values)):
+            found.at_risk.append(name)
+    return found
+
+
+def _are_doubles(values: pa.Array) -> bool:
+    """Reports whether doubles hold some numbers. Arrow's cast refuses all integers beyond 2**53, even those that they hold."""
+    t = values.type
+    if not types.is_integer(t):
+        return _stay(values, pa.float64())
+    if _largest(values) <= 2 ** MANTISSA[64]:
+        return True
+    doubles = values.cast(pa.float64(), safe=False)
+    end = 2 ** (t.bit_width - types.is_signed_integer(t))  # What a cast makes of this depends on the processor.
+    return pc.max(doubles).as_py() < end and _all(pc.equal(doubles.cast(t, safe=False), values))
 
 
 def _note(contents: _Contents, path: Path, values: pa.Array) -> None:
@@ -255,12 +290,15 @@ def misfit(parts: Sequence[Data]) -> str:
                 f"has {f'it as {wide}' if wide else 'no such column'}, and readers take that file's columns for all: "
                 "give every r.write the same columns and types, as with pyarrow.table(..., schema=...)"
             )
-    for name in first.numpy_integers:
-        nulls = [rank for rank, other in others if name not in other.full]
-        if nulls and not all(_fit_doubles(contents, (name,)) for contents in (first, *(other for _, other in others))):
+    files = [(rank, contents.for_pandas) for rank, contents in [(first_rank, first), *others]]
+    at_risk = {name for _, file in files for name in file.at_risk} if any(file.is_frame for _, file in files) else set()
+    for name in sorted(at_risk.difference(first.for_pandas.nullable)):
+        nulls = [rank for rank, file in files if file.has_rows and name not in file.full]
+        if nulls and types.is_integer(first.leaves.get((name,), pa.null())):
             return (
                 f"rank {nulls[0]} wrote a NULL or nothing in the column {name}, for which pandas would round its large integers, "
-                f"since the output's first file, of rank {first_rank}, has them as NumPy's: give every r.write the dtype Int64"
+                f"since the output's first file, of rank {first_rank}, has no dtype for it that holds a NULL: "
+                "give every r.write a frame that has it as a column of dtype Int64"
             )
     orders: dict[Path, list[pa.Array]] = {path: [] for path, _ in first.orders}
     for contents in (first, *(other for _, other in others)):
@@ -270,11 +308,6 @@ def misfit(parts: Sequence[Data]) -> str:
         if not _columns.merge_in_order(path, found):
             return f"the ordered categories of column {path[0]!r} differ between the output's files: give every r.write the same"
     return ""
-
-
-def _fit_doubles(contents: _Contents, path: Path) -> bool:
-    t = contents.leaves.get(path, pa.null())
-    return not types.is_integer(t) or _holds(pa.float64(), t, contents.fits.get(path, ~0), (0, 0))
 
 
 def _changed_values(first: _Contents, other: _Contents) -> Iterator[Misfit]:
