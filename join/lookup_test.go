@@ -41,10 +41,19 @@ func TestRowsWhoseAnswersNeverFitAreShuffled(t *testing.T) {
 	}
 	for _, c.args.How = range []Kind{Inner, Full} {
 		result := c.check(t, c.start(t, altered(func(o *spec.Task) { o.Sizes.Lookup, o.Sizes.Message = 64*kib, kib })))
-		if labels(result) != "sample join leftover leftover" || result.Notes["plan"] != string(PlanShuffle) {
+		if labels(result) != "sample join leftover leftover leftover" || result.Notes["plan"] != string(PlanShuffle) {
 			t.Errorf("the rounds were %q, and the notes %v", labels(result), result.Notes)
 		}
 	}
+}
+
+func TestALookupKeepsTheOrderIfItsSmallestWavesFit(t *testing.T) {
+	c := trial{left: rowsOf(60_000, unique), right: rowsOf(900, func(row int) int { return 66 * row }), args: Args{Plan: PlanLookup}, options: locksteptest.Options{Ranks: 2}}
+	job := c.start(t, altered(func(o *spec.Task) { o.Sizes.Lookup = 128 * kib }))
+	if result := c.check(t, job); labels(result) != "join leftover leftover" || result.Notes["plan"] != string(PlanLookup) {
+		t.Errorf("the rounds were %q, and the notes %v", labels(result), result.Notes)
+	}
+	c.checkOrder(t, job)
 }
 
 func TestAKeyThatNoRankCouldHoldIsShuffledAtOnce(t *testing.T) {

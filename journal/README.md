@@ -216,6 +216,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [file_before_milestone](bug-file_before_milestone.md): A file that a step wrote before a milestone was lost if its worker died.
 - [file-lost-just-before-success](bug-file-lost-just-before-success.md): A visible file that is lost just before `_SUCCESS` appears goes unnoticed by the job.
 - [file-that-the-store-cannot-return](bug-file-that-the-store-cannot-return.md): A file that the store failed to return stopped the job until it was removed.
+- [filter-makes-a-lookup-lose-its-order](bug-filter-makes-a-lookup-lose-its-order.md): A filter could make a lookup shuffle, and lose a sorted table's order.
 - [filter-makes-the-larger-table-the-build](bug-filter-makes-the-larger-table-the-build.md): A join that worked failed for want of memory once a filter dropped 5% of it.
 - [filter-that-is-not-utf8](bug-filter-that-is-not-utf8.md): A filter in Latin-1 was silently changed on its way to the workers.
 - [filter-whose-first-rows-pass](bug-filter-whose-first-rows-pass.md): A join was refused for a table that fitted, because the first rows of its files passed the filter.

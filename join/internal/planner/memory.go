@@ -96,14 +96,14 @@ func (p *planner) rooms() (prefetch, lookup, directories int64) {
 func (p *planner) hasRoomFor(w work) bool {
 	// Each wave costs two all-to-alls. Input that is still too large with so many is read as it is needed.
 	const mostWaves, mostWavesToPrefetch = 64, 8
-	// The estimates are trusted this much less once they have proved too low.
+	// The estimates are trusted this much less once they have proved too low, and not at all after the second time.
 	const distrust = 4
 	probe, rows := &p.Tables[skew.Probe], w.waveRows()
 	keys, answers := probe.Pilot.distinct(rows)*(index.KeyBytes+probe.Pilot.KeyBytes), p.answers(rows)*(p.Job.RowBytes[skew.Build]+index.KeyBytes)
 	need := (4*rows + max(keys, answers)) * math.Pow(distrust, float64(p.FailedLookups))
 	prefetch, lookup, _ := p.rooms()
 	return w.waves >= mostWaves || rows <= 1 ||
-		2*need <= float64(lookup) && (2*rows*probe.RowBytes <= float64(prefetch) || !p.prefetches(skew.Probe) || w.waves >= mostWavesToPrefetch)
+		p.FailedLookups < 2 && 2*need <= float64(lookup) && (2*rows*probe.RowBytes <= float64(prefetch) || !p.prefetches(skew.Probe) || w.waves >= mostWavesToPrefetch)
 }
 
 // matchers returns how many goroutines are worth putting on some work. Each

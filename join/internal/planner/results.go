@@ -45,10 +45,19 @@ func (p *planner) takeResults() error {
 	if slices.ContainsFunc(results, func(r spec.Result) bool { return r.Left == spec.NoRoom || r.Swamped }) {
 		p.FailedLookups++ // which makes waves smaller
 	}
-	if p.FailedLookups > 1 || total.Refused {
+	if p.FailedLookups > p.lookupRetries() || total.Refused {
 		p.Plan, p.Reason = spec.PlanShuffle, "the answers to a lookup did not fit in memory, so the rows that remained were shuffled, and lost their order"
 	}
 	return nil
+}
+
+// lookupRetries is how often a lookup that had no room is tried again: with smaller
+// waves, and then with the smallest if a shuffle would lose the rows' order.
+func (p *planner) lookupRetries() int {
+	if p.Job.KeepsOrder(spec.PlanLookup) {
+		return 2
+	}
+	return 1
 }
 
 // sum adds up the counts. Overflows and times add up to the worst of each.
