@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"runtime"
 	"strings"
 	"testing"
 
@@ -66,5 +67,28 @@ func TestALargePageIsExpandedAsItIsRead(t *testing.T) {
 				t.Errorf("a failing store gave %v", err)
 			}
 		})
+	}
+}
+
+func TestADictionaryThatExpandsGreatlyTakesItsSizeOnlyOnce(t *testing.T) {
+	const entries, entryBytes = 100, 400_000
+	type row struct {
+		Text string `parquet:",dict"`
+	}
+	rows := make([]row, entries)
+	for i := range rows {
+		rows[i].Text = strings.Repeat(fmt.Sprintf("%04d", i), entryBytes/4)
+	}
+	for _, codec := range []compress.Codec{&parquetgo.Zstd, &parquetgo.Gzip} {
+		var out bytes.Buffer
+		ct.Check(t, parquetgo.Write(&out, rows, parquetgo.Compression(codec)))
+		f := open(t, out.Bytes())
+		var before, after runtime.MemStats
+		runtime.ReadMemStats(&before)
+		ct.Check(t, eachBatch(f, 0, 1, ReadOptions{PageBytes: 2 * entries * entryBytes}, func(*columnar.Batch) {}))
+		runtime.ReadMemStats(&after)
+		if taken := after.TotalAlloc - before.TotalAlloc; taken > entries*entryBytes*3/2 {
+			t.Errorf("with %s, a page of %d bytes took %d", codec, entries*entryBytes, taken)
+		}
 	}
 }

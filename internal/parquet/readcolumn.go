@@ -19,6 +19,7 @@ type columnReader struct {
 	sharedBytes int  // the pages of a smaller dictionary become dictionary vectors
 	wholePage   int  // a larger one is expanded as it is read, if it can be
 	room        *int // bytes left for the pages of all the Reader's columns
+	limited     bool // by ReadOptions.PageBytes
 	row         *rowSize
 	holding     int // this one's part of what is taken
 	overhead    int // what it takes beside its pages, unless it is the Reader's only column

@@ -107,7 +107,7 @@ func (r *Reader) makeColumns(wholePages bool) {
 	r.columns = make([]columnReader, len(r.fetcher.leaves))
 	for i, leaf := range r.fetcher.leaves {
 		c := &r.columns[i]
-		c.row = &r.longRow
+		c.row, c.limited = &r.longRow, r.options.PageBytes > 0
 		c.leaf, c.room, c.wholePage = &f.Schema.Leaves[leaf], &room, min(largePage, room/len(r.columns)/2)
 		if len(r.columns) > 1 { // It adds up, and the columns can be read one at a time instead.
 			c.overhead = columnBytes + windowsAtOnce*int(r.fetcher.least)

@@ -95,7 +95,8 @@ func (c *columnReader) expand(body []byte, size int) (_ []byte, err error) {
 	if c.chunk.codec == format.Uncompressed {
 		return body, nil
 	}
-	if size > cap(c.expanded) && size <= 32*len(body) { // for a higher ratio, the codec allocates only as it goes
+	// For a higher ratio the codec allocates only as it goes. That takes a large page twice over, so a size within the limit is trusted.
+	if size > cap(c.expanded) && (size <= 32*len(body) || c.limited && size > largePage) {
 		mem.Put(c.expanded)
 		c.expanded = mem.Get(size)
 	}

@@ -120,7 +120,7 @@ func expand(c format.CompressionCodec, dst, src []byte, size int) ([]byte, error
 	case format.Zstd:
 		d := zstdDecoders.Get().(*zstd.Decoder)
 		defer zstdDecoders.Put(d)
-		if size <= max(trusted, 4*len(src)) {
+		if size <= max(trusted, 4*len(src), cap(dst)) {
 			return d.DecodeAll(src, slices.Grow(dst, size))
 		}
 		if err := d.Reset(bytes.NewReader(src)); err != nil {
