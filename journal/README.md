@@ -194,6 +194,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [doubled-slash-replaces-input](bug-doubled-slash-replaces-input.md): A job replaced its own input if the output's URL had a doubled slash.
 - [dry-run-refuses-a-finished-job](bug-dry-run-refuses-a-finished-job.md): A dry run refused a finished job for `--max-rows`, though a run reports it as done.
 - [dry-run-setting-passes-for-a-join](bug-dry-run-setting-passes-for-a-join.md): Python's join returned a result although a setting had made it a dry run.
+- [duckdb-array-with-null-is-damaged](bug-duckdb-array-with-null-is-damaged.md): A DuckDB table with a NULL in an array column of a fixed size was refused as damaged.
 - [early-resignation-shortens-an-outage](bug-early-resignation-shortens-an-outage.md): A job that had lost all of its workers gave up sooner than it used to if no new one could reach a coordinator.
 - [edited-module-not-noticed](bug-edited-module-not-noticed.md): After an edit of a Python program's module, the old answer was reported as the new job's.
 - [empty-200-is-taken-for-a-write](bug-empty-200-is-taken-for-a-write.md): A gateway's empty 200 was taken for the store's word that an object was written or removed.
@@ -321,6 +322,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [one_sided_route_never_gets_a_relay](bug-one_sided_route_never_gets_a_relay.md): A pair with a route in one direction only never got a tunnel for the other.
 - [opposite_directions](bug-opposite_directions.md): Ranks that disagreed on who sends and who receives waited until the round timed out.
 - [out-not-utf8](bug-out-not-utf8.md): A job whose output location was not UTF-8 wrote to another directory, and succeeded.
+- [outer-join-of-pandas-intervals](bug-outer-join-of-pandas-intervals.md): After an outer join, pandas read invented intervals in the rows that had no partner.
 - [output-files-with-different-schemas](bug-output-files-with-different-schemas.md): A Python program committed files that readers then rounded or dropped columns of.
 - [output-footer-kills-workers](bug-output-footer-kills-workers.md): Workers were killed for the memory that their output's footer took.
 - [output-inside-input-glob](bug-output-inside-input-glob.md): An output was accepted although the input's glob would find its files.
@@ -435,6 +437,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [spark-skips-a-copying-partition](bug-spark-skips-a-copying-partition.md): Spark skipped a partition whose value ends in `._COPYING_`.
 - [spawned-processes-cannot-import](bug-spawned-processes-cannot-import.md): A Python step could not give its functions to processes that were not forked.
 - [staged-success-is-lost](bug-staged-success-is-lost.md): A job failed if the store lost the staged upload of `_SUCCESS`.
+- [staggered-lives-are-never-replanned](bug-staggered-lives-are-never-replanned.md): With `--recovery round`, one death could keep a round that was too long from being planned again.
 - [stalled-body-is-read-for-ever](bug-stalled-body-is-read-for-ever.md): A ranged read never ended if every reply had its headers and no body.
 - [stalled-success-outlives-a-rollback](bug-stalled-success-outlives-a-rollback.md): On versitygw, a `_SUCCESS` from before a rollback could appear over the files that replaced its own.
 - [standby-miscounts-the-gap](bug-standby-miscounts-the-gap.md): A standby's takeover counted the time since the log's last entry as 5.5 s, whatever it was.
@@ -444,6 +447,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [standby-works-in-the-old-location](bug-standby-works-in-the-old-location.md): A standby on a copy of a job finished it in the original location.
 - [starved-worker-found-too-late](bug-starved-worker-found-too-late.md): A worker that was short of CPU could finish its job before it was found.
 - [state_name_not_utf8](bug-state_name_not_utf8.md): State under a name that was not UTF-8 was saved, and then not found.
+- [status-falls-after-ctrl-c](bug-status-falls-after-ctrl-c.md): After Ctrl-C, `status` could count fewer saved rounds than before.
 - [status-finds-no-job-during-an-overwrite](bug-status-finds-no-job-during-an-overwrite.md): `status` said that there was no job in a location that held a committed output.
 - [status-misreports-a-finished-job](bug-status-misreports-a-finished-job.md): status gave a job's time wrongly after takeovers, and called a finished job with a gap in its log unfinished.
 - [status-of-deleted-files](bug-status-of-deleted-files.md): `status` said that a job had succeeded although its files were gone.
