@@ -9,7 +9,7 @@ with 22 to 31 kills for memory. DuckDB had written the smaller table with dictio
 - A page may take its room whatever the partition holds. At the peak a worker had 64 MB of page, 74 of partition and checkpoint, 15 of decoded rows and 13 of frames, beside the runtime.
 
 **Fix.** For the first: a large page that is within the reader's limit gets one buffer of its size, from the pool. A reader with no limit trusts a header no more than before.
-On a loaded machine the tester's job then ended in nine runs of eleven, and in four of those with no kill.
+On a loaded machine the tester's job then ended in nine runs of twelve, and in four of those with no kill.
 
 **Test.** `TestADictionaryThatExpandsGreatlyTakesItsSizeOnlyOnce` in `internal/parquet`.
 
@@ -25,4 +25,4 @@ One of the tester's drawn joins had no such page: a full join on four workers of
 **Tries that failed.** Keeping the last large buffer from the collector, so that no two are ever held: the job still failed in one run of four.
 
 **With `--partition-by`.** The same tester's right join with 200 values on two workers of 128 MiB failed in three runs of three.
-After [the fix for many partitions](bug-many-partitions-kill-workers.md) it had no kill in three runs.
+After [the fix for many partitions](bug-many-partitions-kill-workers.md) it had no kill in four runs.
