@@ -217,6 +217,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [file_before_milestone](bug-file_before_milestone.md): A file that a step wrote before a milestone was lost if its worker died.
 - [file-lost-just-before-success](bug-file-lost-just-before-success.md): A visible file that is lost just before `_SUCCESS` appears goes unnoticed by the job.
 - [file-that-the-store-cannot-return](bug-file-that-the-store-cannot-return.md): A file that the store failed to return stopped the job until it was removed.
+- [filter-makes-a-lookup-lose-its-order](bug-filter-makes-a-lookup-lose-its-order.md): A filter could make a lookup shuffle, and lose a sorted table's order.
 - [filter-makes-the-larger-table-the-build](bug-filter-makes-the-larger-table-the-build.md): A join that worked failed for want of memory once a filter dropped 5% of it.
 - [filter-that-is-not-utf8](bug-filter-that-is-not-utf8.md): A filter in Latin-1 was silently changed on its way to the workers.
 - [filter-whose-first-rows-pass](bug-filter-whose-first-rows-pass.md): A join was refused for a table that fitted, because the first rows of its files passed the filter.
@@ -260,6 +261,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [lambda-memory-is-not-the-functions](bug-lambda-memory-is-not-the-functions.md): A job on Lambda planned for 8 GiB whatever its function had, and its workers were killed.
 - [lambda-runs-old-code](bug-lambda-runs-old-code.md): A function that was not deployed again ran its old code, and the result was logged as the edited program's.
 - [large-checkpoint-on-a-slow-link](bug-large-checkpoint-on-a-slow-link.md): A checkpoint that needed more than 10 s to send was sent again and again, and never arrived.
+- [large-dictionary-kills-small-workers](bug-large-dictionary-kills-small-workers.md): A dictionary page of tens of megabytes killed small workers, and still can if their partitions are nearly full.
 - [large-footer-kills-workers](bug-large-footer-kills-workers.md): Workers were killed for their memory while they decoded a large footer.
 - [largest-numbers-overflow](bug-largest-numbers-overflow.md): The largest values of `--rounds`, `--lifetime` and `--nat-timeout` crashed or refused a job.
 - [lasting-loss-replaces-every-worker](bug-lasting-loss-replaces-every-worker.md): When all links lost a fifth of their packets for good, the workers were replaced one after another.
