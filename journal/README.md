@@ -345,6 +345,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [partition-value-not-utf8](bug-partition-value-not-utf8.md): Partition values that are not UTF-8 all became one string.
 - [partitions-differ-in-case](bug-partitions-differ-in-case.md): On a file system that ignores case, the partitions `A` and `a` became one.
 - [path-that-statistics-contradict](bug-path-that-statistics-contradict.md): A partition's path could contradict its file's statistics without the refusal that is promised.
+- [paused-overwrite-empties-a-restored-output](bug-paused-overwrite-empties-a-restored-output.md): A paused command with `--overwrite` could remove the files of a restored output.
 - [plain-lab-gives-tickets-to-other-users](bug-plain-lab-gives-tickets-to-other-users.md): Without namespaces, any user of the machine could take a worker's ticket and be sent a rank's data.
 - [plan-that-hangs-is-taken-over](bug-plan-that-hangs-is-taken-over.md): A plan that hung was run again by up to twenty coordinators.
 - [planning-never-times-out](bug-planning-never-times-out.md): A job whose first plan never returned waited for ever.

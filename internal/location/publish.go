@@ -60,7 +60,10 @@ func (o *Owner) Publish(ctx context.Context, log *joblog.History) error {
 	g.Go(func() error { return o.publishFiles(ctx, log) })
 	err = g.Wait()
 	if err == nil && len(earlier) > 0 {
-		err = o.Store.Remove(ctx, earlier)
+		// Another coordinator may have finished meanwhile, and these may have been restored since.
+		if err = o.checkInCharge(ctx, log); err == nil {
+			err = o.Store.Remove(ctx, earlier)
+		}
 	}
 	if err == nil {
 		err = store.OutlastRemovals(ctx, o.Store, bare)
