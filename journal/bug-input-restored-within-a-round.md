@@ -4,12 +4,14 @@
 
 **Cause.** Only the files' versions were compared after a round. A restored object has its old ETag, and a file keeps its times when its directory is moved.
 
-**Fix.** Each plan also notes when each input was last touched: on S3 the latest `LastModified`, and in a directory the latest move of a directory or link on the way to a file. If that has advanced and the versions are the same, the round is run again. The third time in one round the job fails, and can be resumed. The times are no part of what a job is known by, so one whose input was restored between runs still resumes.
+**Fix.** Each plan also notes when each input was last touched: on S3 the latest `LastModified`, and in a directory the latest move of a link on the way to a file, of the input itself or of a directory in it. If that has advanced and the versions are the same, the round is run again. The third time in one round the job fails, and can be resumed. The times are no part of what a job is known by, so one whose input was restored between runs still resumes.
 
 **Test.** `test_a_round_is_run_again_if_an_object_was_replaced_and_restored_in_it`, `test_a_round_is_run_again_if_a_directory_or_link_was_swapped_and_put_back_in_it`, `test_a_job_resumes_on_an_input_that_was_restored_between_its_runs`, `test_a_job_ends_if_its_input_is_written_in_every_attempt` and `test_a_step_may_keep_a_temporary_file_beside_its_input`.
 
-**Cost.** A round is also run again if an input was only written again with the same bytes, or was restored before the job was resumed. A job whose input is written again in every attempt now fails. S3's times are in seconds, so a listing that finds an input under 2 s old waits 1 s. In a directory each file is looked at once more.
+**Cost.** A round is also run again if an input was only written again with the same bytes, if the mode or times of one of its directories were set, if a link that leads to it was made anew, or if it was restored before the job was resumed. A job whose input is written again in every attempt now fails. S3's times are in seconds, so a listing that finds an input under 2 s old waits 1 s. In a directory each file is looked at once more.
 
-**Still open.** What leaves no trace in a listing: a file that is added and removed within a round, a version that is deleted to uncover the one before it, and a directory that gains or loses an entry after it was put back. `test_gap_a_round_is_run_again_if_an_object_came_and_went_in_it` shows the first.
+**Still open.** What leaves no trace in a listing: a file that is added and removed within a round, a version that is deleted to uncover the one before it, and a directory that gains or loses an entry after it was put back. `test_gap_a_round_is_run_again_if_an_object_came_and_went_in_it` shows the first. Nor is a swap of a directory above the input noticed: the case `tables` of the test for directories and links is expected to fail.
 
-**Tries that failed.** None was built. Failing the job at once was rejected, since it may have read nothing wrong. So was counting every change to a directory: a step that keeps a lock file beside its input would never finish a round.
+**Tries that failed.** At first every directory up to `/` counted. An independent tester found that `chmod`, `cp -a` or `shutil.copytree` on one above the input then cost a round each time, and failed a job whose input nobody had touched: they set the change time alone, as a move does. Asking also for a new time on the directory's parent would not settle it, since any new file there gives one. So those directories no longer count (`test_a_step_may_set_the_mode_and_times_of_directories_above_its_input`).
+
+Failing the job at once was rejected, since it may have read nothing wrong. So was counting every change to a directory: a step that keeps a lock file beside its input would never finish a round.

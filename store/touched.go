@@ -5,6 +5,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strings"
 	"syscall"
 	"time"
 )
@@ -23,7 +24,7 @@ func ListTouched(ctx context.Context, s Store, prefix string) ([]Object, map[str
 		return objects, touched, err
 	}
 	err = d.client.withFile(ctx, &d.client.lists, func() error {
-		moves := lastMoves{}
+		moves := lastMoves{root: strings.TrimSuffix(d.URL(""), "/") + "/", known: map[string]int64{}}
 		for _, o := range objects {
 			touched[o.Key] = time.Unix(0, moves.of(d.URL(o.Key)))
 		}
@@ -32,27 +33,32 @@ func ListTouched(ctx context.Context, s Store, prefix string) ([]Object, map[str
 	return objects, touched, err
 }
 
-// lastMoves has, for a path, when a directory or a symbolic link on the way was last seen to have been put in place.
-type lastMoves map[string]int64
+// lastMoves finds when a symbolic link on the way to a path, or a directory at or below the root, was last put in place.
+// A directory above the root does not count: a move leaves the same mark on it as chmod or cp -a, which leave the root alone.
+type lastMoves struct {
+	root  string // ends in a slash
+	known map[string]int64
+}
 
 func (m lastMoves) of(name string) int64 {
 	parent := filepath.Dir(name)
-	if last, known := m[name]; known || parent == name {
+	if last, known := m.known[name]; known || parent == name {
 		return last
 	}
-	m[name] = 0 // Links may form a loop.
+	m.known[name] = 0 // Links may form a loop.
 	last := m.of(parent)
-	switch info, err := os.Lstat(name); {
-	case err != nil: // The next listing will miss the file.
-	case info.Mode()&fs.ModeSymlink != 0:
+	info, err := os.Lstat(name) // If this fails, the next listing will miss the file.
+	if err == nil && info.Mode()&fs.ModeSymlink != 0 {
 		last = max(last, changeTime(info.Sys().(*syscall.Stat_t)), m.of(linkTarget(name)))
-	case info.IsDir():
+		info, err = os.Stat(name)
+	}
+	if err == nil && info.IsDir() && strings.HasPrefix(name+"/", m.root) {
 		// A new entry, such as a step's temporary file, sets both times. A move sets only the change time.
 		if changed := changeTime(info.Sys().(*syscall.Stat_t)); changed != info.ModTime().UnixNano() {
 			last = max(last, changed)
 		}
 	}
-	m[name] = last
+	m.known[name] = last
 	return last
 }
 
