@@ -174,6 +174,29 @@ func TestAPartitionThatIsLargerThanEstimatedTakesNoMemoryThatOthersWereGiven(t *
 	}
 }
 
+func TestACorrectedEstimateDoesNotMakeALookupLoseTheOrderForOneKey(t *testing.T) {
+	const fileRows, leftRows, heavyRows, heavyKey = 125_000, 200_000, 60, 1
+	right := placeholdersFirst(fileRows)
+	right.groupBytes = gib
+	for i := range heavyRows {
+		right.keys[fileRows/2+i] = heavyKey
+	}
+	right.padBytes = func(row int) int {
+		if right.keys[row] == heavyKey {
+			return 100 * kib
+		}
+		return 0
+	}
+	left := rowsOf(leftRows, sometimes(leftRows/2, heavyKey, func(row int) int { return row%4*fileRows + fileRows - 1 - row/4 }))
+	c := trial{left: left, right: right, args: Args{Plan: PlanLookup, RightWhere: "key > 0"}, options: locksteptest.Options{Ranks: 2, Memory: 128 * mib}}
+	job := c.start(t, Program)
+	result, err := job.Wait()
+	if err != nil || result.RowsOut != leftRows+2*(heavyRows-1) || fmt.Sprint(result.Notes["builds_given_up"]) == "0" || result.Notes["plan"] != string(PlanLookup) {
+		t.Fatalf("the rounds %q gave %d rows, with the notes %v: %v", labels(result), result.RowsOut, result.Notes, err)
+	}
+	c.checkOrder(t, job)
+}
+
 func TestACorrectedEstimateDoesNotMakeASemiJoinCombineFewerRows(t *testing.T) {
 	const placeholders, fileKeys, fileRows = 33_000, 30_000, 33_000 + 4*30_000
 	right := placeholdersFirst(fileRows)

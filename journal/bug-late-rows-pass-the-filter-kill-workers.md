@@ -11,6 +11,7 @@ does not fit always did. The planner takes the size that it had (`Job.Outgrown`)
 This holds whatever made the estimate too low. It happens twice at most, and does not count towards the four tries at a table.
 
 Two limits still go by the first estimate, since lowering them would fail jobs that ran: the largest row, and the memory in which a semi or anti join combines rows.
+So does a third, the largest wave, but only once a lookup would otherwise shuffle and lose its order (`LargeWaves`). Waves are still planned for the smaller room, and one that passes it is alone in memory.
 
 **Test.** `TestAPartitionThatIsLargerThanEstimatedTakesNoMemoryThatOthersWereGiven` in join.
 
@@ -28,5 +29,10 @@ waves that a right estimate would have given it. The tester's tables on a busy m
 
 **Tries that failed.** At first the combiner shrank with the other buffers. It then combined fewer rows, and a semi join that had fitted no longer did
 (`TestACorrectedEstimateDoesNotMakeASemiJoinCombineFewerRows`).
+
+The largest answer for one key shrank too. An independent tester found that a lookup with a key of 12 MB on workers of 256 MiB then shuffled and lost its order, and failed if a row of 9 MB
+had to travel in that shuffle (`TestACorrectedEstimateDoesNotMakeALookupLoseTheOrderForOneKey`). The third limit mends that. It costs such a job at least one more round, and its small waves
+took 7 to 19 s where the shuffle took about 3, in one run each on a busy machine. A large wave takes memory that the partition may be using, so the bound is tested and not proved:
+no worker was killed in ten such joins, with keys of 13 to 33 MB. Five kept the order. The others shuffled, as did the three of them that were also run at 2c1eaeef.
 
 **Rejected.** Counting the passing rows again before every job with a filter mends only one reason for a low estimate, and would refuse jobs that fit without the planner's margin.

@@ -130,7 +130,7 @@ func (a *answerer) answer(ctx context.Context, to lockstep.Rank, r request) erro
 		switch {
 		case !a.Job.How.Pairs():
 			err = a.confirm(ctx, to, position)
-		case refused || p.anyExceeds(a.numbers, int(a.Sizes.Lookup)):
+		case refused || p.anyExceeds(a.numbers, int(a.Sizes.LargestWave())):
 			// The rank could not hold the answer, however small its wave. Its other keys still set their flags.
 			refused = true
 		default:

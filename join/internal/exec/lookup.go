@@ -48,7 +48,7 @@ func (s *step) newLookup(ctx context.Context, fetcher *scan.Fetcher) *lookup {
 	l.mine, l.end = context.WithCancelCause(ctx)
 	memory := semaphore.NewWeighted(s.Sizes.Lookup)
 	for _, pieces := range s.share.Probe {
-		w := &wave{step: s, inputs: s.tables[skew.Probe].Inputs(pieces), rows: scan.Rows(pieces), memory: account{pool: memory, limit: s.Sizes.Lookup}}
+		w := &wave{step: s, inputs: s.tables[skew.Probe].Inputs(pieces), rows: scan.Rows(pieces), memory: account{pool: memory, whole: s.Sizes.Lookup, limit: s.Sizes.LargestWave()}}
 		fetcher.Add(l.mine, w.inputs)
 		l.waves = append(l.waves, w)
 	}

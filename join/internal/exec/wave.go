@@ -42,16 +42,17 @@ const rejected = index.None - 1
 
 // An account is one wave's part of the memory that all waves draw on.
 type account struct {
-	pool        *semaphore.Weighted
-	held, limit int64
+	pool *semaphore.Weighted
+	// The limit may exceed the whole of the pool. A wave that does so holds all of it.
+	held, whole, limit int64
 }
 
 // hold raises the account to some bytes, and waits for earlier waves to free those.
 func (a *account) hold(ctx context.Context, bytes int) error {
-	more := max(int64(bytes)-a.held, 0)
-	if a.held+more > a.limit {
+	if int64(bytes) > a.limit {
 		return leaving(spec.NoRoom)
 	}
+	more := max(min(int64(bytes), a.whole)-a.held, 0)
 	err := a.pool.Acquire(ctx, more)
 	if err == nil {
 		a.held += more
@@ -134,7 +135,7 @@ func (w *wave) collect(ctx, mine context.Context, in *lockstep.Receiver) error {
 		return nil // This rank is no asker.
 	}
 	const margin = 1.1
-	schema, limit := w.answerSchema(), int(w.Sizes.Lookup)
+	schema, limit := w.answerSchema(), int(w.Sizes.LargestWave())
 	columns := upTo[int](len(schema.Leaves) - 1)
 	room := huge.Make[byte](0, min(int(margin*float64(w.distinct)*w.Job.RowBytes[skew.Build]), limit))
 	w.answers, w.answered = partners{rows: columnar.NewRowStore(schema, columns, room), padding: int32(w.distinct)}, index.NewBitset(w.distinct)

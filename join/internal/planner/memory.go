@@ -57,10 +57,10 @@ func (p *planner) sizes(w work) spec.Sizes {
 	}
 	z.Prefetch, z.Lookup, z.Directories = p.rooms()
 	if p.Job.Combines && p.Job.Outgrown > 0 { // A smaller combiner would make the partitions larger still.
-		estimated := *p
-		estimated.Job.Outgrown = 0
-		_, lookup, _ := estimated.rooms()
-		z.Combiner = lookup / 2
+		z.Combiner = p.firstLookupRoom() / 2
+	}
+	if p.LargeWaves {
+		z.Wave = p.firstLookupRoom()
 	}
 	z.MatchRows, z.MatchBytes = spec.ChunkRows, z.BatchBytes
 	if !p.Job.KeepsOrder(w.plan) {
@@ -90,6 +90,14 @@ func (p *planner) rooms() (prefetch, lookup, directories int64) {
 		directories = min(room/3, 256*spec.MiB)
 	}
 	return (room - directories) / 2, (room - directories) / 2, directories
+}
+
+// firstLookupRoom is the room that lookups had before a partition outgrew its estimate.
+func (p *planner) firstLookupRoom() int64 {
+	estimated := *p
+	estimated.Job.Outgrown = 0
+	_, lookup, _ := estimated.rooms()
+	return lookup
 }
 
 // hasRoomFor reports whether two of a lookup's waves fit at once, or more waves would not help.

@@ -46,6 +46,8 @@ type planner struct {
 	Excused int
 	// FailedLookups counts the rounds in which a rank had no room for its keys or their answers.
 	FailedLookups int
+	// LargeWaves says that one wave may have the room that the first estimate gave to all, as the last try before a shuffle.
+	LargeWaves bool `json:",omitempty"`
 	// Ranks has what is known of each.
 	Ranks []rankState
 	// Leftover is set once all probe rows have been given out, and the rounds are for those that were left.

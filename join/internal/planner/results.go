@@ -45,7 +45,11 @@ func (p *planner) takeResults() error {
 	if slices.ContainsFunc(results, func(r spec.Result) bool { return r.Left == spec.NoRoom || r.Swamped }) {
 		p.FailedLookups++ // which makes waves smaller
 	}
-	if p.FailedLookups > p.lookupRetries() || total.Refused {
+	switch _, lookup, _ := p.rooms(); {
+	case p.FailedLookups <= p.lookupRetries() && !total.Refused:
+	case !p.LargeWaves && p.Plan == spec.PlanLookup && p.Job.KeepsOrder(p.Plan) && p.firstLookupRoom() > lookup:
+		p.LargeWaves, p.FailedLookups = true, min(p.FailedLookups, p.lookupRetries())
+	default:
 		p.Plan, p.Reason = spec.PlanShuffle, "the answers to a lookup did not fit in memory, so the rows that remained were shuffled, and lost their order"
 	}
 	return nil

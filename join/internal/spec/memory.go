@@ -31,6 +31,8 @@ type Sizes struct {
 	PlannedFor int64 `json:",omitempty"`
 	// Combiner is the bytes for combining build rows, if that is more than half of Lookup.
 	Combiner int64 `json:",omitempty"`
+	// Wave is the bytes for a wave while no other is under way, if that is more than Lookup.
+	Wave int64 `json:",omitempty"`
 
 	Window     int // bytes that a reader takes at a time
 	BatchRows  int
@@ -46,6 +48,9 @@ type Sizes struct {
 	// Off by default: see parquet.ReadOptions.Crowded.
 	Crowded bool `json:",omitempty"`
 }
+
+// LargestWave bounds one wave's keys and answers, and so the answer for one key.
+func (z *Sizes) LargestWave() int64 { return max(z.Lookup, z.Wave) }
 
 // compressBelow is the link rate, in bytes a second, under which compressing
 // rows saves more time than it takes.
