@@ -442,6 +442,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [stalled-body-is-read-for-ever](bug-stalled-body-is-read-for-ever.md): A ranged read never ended if every reply had its headers and no body.
 - [stalled-success-outlives-a-rollback](bug-stalled-success-outlives-a-rollback.md): On versitygw, a `_SUCCESS` from before a rollback could appear over the files that replaced its own.
 - [standby-miscounts-the-gap](bug-standby-miscounts-the-gap.md): A standby's takeover counted the time since the log's last entry as 5.5 s, whatever it was.
+- [standby-refuses-an-s3a-url](bug-standby-refuses-an-s3a-url.md): A standby refused the `s3a://` URL that its job had taken.
 - [standby-restarts-a-job-stopped-in-an-outage](bug-standby-restarts-a-job-stopped-in-an-outage.md): A standby finished a job that Ctrl-C had stopped, if both the coordinator and the store were away.
 - [standby-restarts-a-stopped-job](bug-standby-restarts-a-stopped-job.md): A standby ran and committed a job that Ctrl-C had stopped.
 - [standby-takes-the-job-from-a-live-coordinator](bug-standby-takes-the-job-from-a-live-coordinator.md): A standby took the job from a coordinator that had just taken over, and the command reported a failure while the job committed.

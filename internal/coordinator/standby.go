@@ -30,6 +30,7 @@ var ErrOver = errors.New("the job has ended")
 // configuration with which to take over. If job is zero, it first waits for a
 // job to appear at url. It stands by for that one job, and never for a later one.
 func Standby(ctx context.Context, url string, job wire.Job, authority *identity.Authority) (Config, error) {
+	url = store.Absolute(url)
 	out, err := store.Open(ctx, url)
 	if err != nil {
 		return Config{}, err
@@ -100,7 +101,7 @@ func Standby(ctx context.Context, url string, job wire.Job, authority *identity.
 		}
 		// The log of a copy names the original. Another name of the same place may be one that only this machine has.
 		if store.Canonical(config.Out) != store.Canonical(url) {
-			config.Out = store.Absolute(url)
+			config.Out = url
 		}
 		config.Takeover, config.Job, config.Succeeds, config.Began = true, log.Job, len(log.Entries), start.began(config.Began)
 		return config, context.Cause(ctx)

@@ -54,6 +54,16 @@ func TestAStandbyTakesOverWhereItHasStoodBy(t *testing.T) {
 	}
 }
 
+func TestAStandbyTakesEverySpellingOfALocationThatAJobDoes(t *testing.T) {
+	t.Setenv("AWS_ENDPOINT_URL_S3", "http://127.0.0.1:1")
+	t.Setenv("AWS_REGION", "us-east-1")
+	ctx, cancel := context.WithTimeout(t.Context(), standbyInterval/2)
+	defer cancel()
+	if _, err := Standby(ctx, "s3a://bucket/out", 0, it.New().Authority); !errors.Is(err, context.DeadlineExceeded) {
+		t.Errorf("it has not stood by: %v", err)
+	}
+}
+
 // refuseAnOverwrite leaves what a job does that has claimed the location, and is then refused.
 func (g *liveJob) refuseAnOverwrite() {
 	ctx := g.t.Context()
