@@ -35,4 +35,7 @@ had to travel in that shuffle (`TestACorrectedEstimateDoesNotMakeALookupLoseTheO
 took 7 to 19 s where the shuffle took about 3, in one run each on a busy machine. A large wave takes memory that the partition may be using, so the bound is tested and not proved:
 no worker was killed in ten such joins, with keys of 13 to 33 MB. Five kept the order. The others shuffled, as did the three of them that were also run at 2c1eaeef.
 
+Those small waves could also be too slow for the workers' lifetime, and nothing then turned to the shuffle. They now give way to it, as [the smallest waves](bug-filter-makes-a-lookup-lose-its-order.md) do
+and with the same test, but only when a round outlasts its workers for the second time, since half a round has fewer of them.
+
 **Rejected.** Counting the passing rows again before every job with a filter mends only one reason for a low estimate, and would refuse jobs that fit without the planner's margin.

@@ -57,11 +57,15 @@ func (p *planner) loading(phase spec.Phase) float64 {
 // aim returns the seconds that a round has for its rows. It is not kept, since a job may be resumed with another lifetime.
 func (p *planner) aim(phase spec.Phase) float64 { return lifeUsed * (p.life() - p.loading(phase)) }
 
-// begin notes that the next round is the first of so many. It fails if smaller rounds have
-// not become shorter: workers then die too young for the job to finish.
+// isHopeless reports whether smaller rounds have not become shorter, and too many would follow.
+func (p *pace) isHopeless(rounds int) bool {
+	return (p.Halvings >= mostHalvings || p.NetHalvings >= mostNetHalvings) && rounds > mostRounds
+}
+
+// begin notes that the next round is the first of so many. It fails if workers die too young for the job to finish.
 func (p *pace) begin(life, work float64, rounds int) error {
 	p.Planned = work
-	if p.Halvings < mostHalvings && p.NetHalvings < mostNetHalvings || rounds <= mostRounds {
+	if !p.isHopeless(rounds) {
 		return nil
 	}
 	return fmt.Errorf("workers that live for %v spend most of it on starting and on loading the smaller table, so each rank would need "+

@@ -187,6 +187,9 @@ func (p *planner) planRound() (*lockstep.Plan, error) {
 		p.Leftover = true
 		probe.dealLeftover(p.Ranks)
 	}
+	if p.lastTryIsTooSlow() {
+		p.shuffleTheRest("a lookup that fitted in memory was too slow for the workers' lifetime")
+	}
 	all := p.rest(p.Phase)
 	rounds := p.rounds(all)
 	w := p.inWaves(all.part(rounds))

@@ -26,6 +26,8 @@ type rehearsal struct {
 	alter func(rank int, r *spec.Result)
 	// fixed is the seconds that any round takes, and loading those that a probe round takes as well.
 	fixed, loading, slowdown float64
+	// seeking is the seconds that each wave of a lookup takes to reach its first row.
+	seeking float64
 	// overruns counts the rounds that outlasted a life.
 	overruns int
 }
@@ -125,6 +127,9 @@ func (h *rehearsal) answer() (rows []int64, err error) {
 		seconds := h.fixed + float64(read)/1e6*max(h.slowdown, 1)
 		if task.Phase == spec.Probing {
 			seconds, r.Loading = seconds+h.loading, duration(h.loading)
+		}
+		if task.Plan == spec.PlanLookup {
+			seconds += h.seeking * float64(len(mine.Probe))
 		}
 		report := lockstep.Encode(r)
 		s.Reports, s.Took = append(s.Reports, report), append(s.Took, duration(seconds))
@@ -250,6 +255,39 @@ func TestALongJobOutlivesManyOverrunsIfItsRoundsGrowAgain(t *testing.T) {
 			must(t, err)
 			_, err = h.answer()
 			must(t, err)
+		}
+	}
+}
+
+func TestALastTryAtTheOrderGivesWayToAShuffleOnlyIfItDoesNotFitALife(t *testing.T) {
+	for _, c := range []struct {
+		name       string
+		largeWaves bool
+		seeking    float64
+		want       spec.PlanKind
+	}{
+		{"the smallest waves fit", false, 0.01, spec.PlanLookup},
+		{"the smallest waves nearly fill a life", false, 0.21, spec.PlanShuffle},
+		{"the smallest waves outlast a life", false, 1, spec.PlanShuffle},
+		{"large waves fit", true, 0.01, spec.PlanLookup},
+		{"large waves outlast a life", true, 20, spec.PlanShuffle},
+	} {
+		h := withFixedCosts(t, 0, 0)
+		h.change(t, func(p *planner) { p.Job.Plan = spec.PlanLookup })
+		_, err := h.next(t)
+		must(t, err)
+		h.change(t, func(p *planner) {
+			if p.LargeWaves = c.largeWaves; !c.largeWaves {
+				p.FailedLookups = 2
+			}
+		})
+		h.seeking = c.seeking
+		var plan any
+		for rows := []int64{}; rows != nil; rows, err = h.next(t) {
+			plan = h.saved.Plan.Notes["plan"]
+		}
+		if err != nil || plan != c.want {
+			t.Errorf("%s: the last plan was a %v, after %d overruns: %v", c.name, plan, h.overruns, err)
 		}
 	}
 }

@@ -49,10 +49,26 @@ func (p *planner) takeResults() error {
 	case p.FailedLookups <= p.lookupRetries() && !total.Refused:
 	case !p.LargeWaves && p.Plan == spec.PlanLookup && p.Job.KeepsOrder(p.Plan) && p.firstLookupRoom() > lookup:
 		p.LargeWaves, p.FailedLookups = true, min(p.FailedLookups, p.lookupRetries())
-	default:
-		p.Plan, p.Reason = spec.PlanShuffle, "the answers to a lookup did not fit in memory, so the rows that remained were shuffled, and lost their order"
+	case p.Plan == spec.PlanLookup:
+		p.shuffleTheRest("the answers to a lookup did not fit in memory")
 	}
 	return nil
+}
+
+// shuffleTheRest ends a lookup. That its rounds shrank in vain says nothing of a shuffle's.
+func (p *planner) shuffleTheRest(why string) {
+	p.Plan, p.Reason = spec.PlanShuffle, why+", so the rows that remained were shuffled, and lost their order"
+	p.Pace.Halvings, p.Pace.NetHalvings = 0, 0
+}
+
+// lastTryIsTooSlow reports whether a lookup that goes on only to keep the order does not fit the workers' lives. Each wave
+// must reach its first row, and the smallest are as many however small the round is. Others are fewer in half the round, so that is tried first.
+func (p *planner) lastTryIsTooSlow() bool {
+	smallest := p.FailedLookups > 1
+	if p.Plan != spec.PlanLookup || !smallest && !p.LargeWaves {
+		return false
+	}
+	return smallest && p.Pace.Overruns > 0 || p.Pace.Overruns > 1 || p.Pace.isHopeless(p.rounds(p.rest(p.Phase)))
 }
 
 // lookupRetries is how often a lookup that had no room is tried again: with smaller
