@@ -8,4 +8,7 @@
 
 **Test.** `TestWorkersOfDifferentAgesComeIntoStepWhenAnEndOfLifeRedoesTheRound`.
 
-**Cost.** Those handovers, in a round that is being redone anyway.
+**Cost.** Those handovers, in a round that is being redone anyway, and a cold start where a spare was too old.
+
+**Tries that failed.** At first spares were left out. An independent tester found that one which had used between a fifth and a half of its life took the rank and ended the next attempt,
+and that its successor was as old by then. Such spares are now dismissed too (`TestAnOldSpareDoesNotTakeARankWhenAnEndOfLifeRedoesTheRound`).

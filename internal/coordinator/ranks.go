@@ -352,11 +352,13 @@ func (m *Machine) evict(r wire.Rank, reason string) {
 			return
 		}
 	}
+	redoes := !planned && m.phase == running && m.config.Recovery == RedoRound
+	// Workers of different ages would each end an attempt in turn, and none would show that the round is too long.
+	outOfStep := func(h holder) bool { return redoes && aged && !h.hasWholeLife(m.now) }
+	m.dismissSpares(tooOld, outOfStep)
 	m.launch(r)
-	if !planned && m.phase == running && m.config.Recovery == RedoRound {
+	if redoes && m.phase == running { // A launch can fail the job.
 		m.redo(fmt.Sprintf("rank %d lost its worker", r), nil)
-		if aged { // Otherwise each would end an attempt in turn, and none would show that the round is too long.
-			m.handOver(func(h holder) bool { return !h.hasWholeLife(m.now) })
-		}
+		m.handOver(outOfStep)
 	}
 }
