@@ -8,6 +8,10 @@
 
 **Test.** `TestIntervalsOfIntegersAreFloatsToPandasWhereTheyMayBeNull` and `TestIntervalsMayLoseTheirExtensionOnlyToADtypeThatIsClosedAlike`.
 
-**Cost.** pandas rounds bounds above 2^53 in such a column, though the files hold them exactly, and pyarrow shows a plain struct. A table that mixes such an output with files that have the extension is refused if the job reads the column.
+**A regression.** An independent tester found that pandas now rounded bounds above 2^53 even if every row had a partner, and that a table of a left join's and an inner join's outputs was refused. Bounds of 64 bits now become floats only if every file's statistics show them to be within 2^53. The join and `verify` read such an output as if it had the extension. `test_large_intervals_stay_exact` and `test_padded_intervals_go_with_others` in test/interop show both, and `TestPaddedIntervalsAreReadAsIntervalsOfIntegersAgain` the second.
+
+**Still open.** With larger bounds, or no statistics, pandas invents bounds for a NULL as before: `TestGapLargeIntervalsHaveNoNullInPandas`. No dtype of intervals holds both, and the output's metadata is fixed before it is known whether a row lacks a partner.
+
+**Cost.** Small bounds are floats to pandas even if no NULL arises, and pyarrow shows a plain struct. pandas takes the dtype from the first file, so it would round the large bounds of other files that it reads together with such an output.
 
 **What failed.** Changing the dtype alone: pyarrow prefers the extension.

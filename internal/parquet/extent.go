@@ -13,6 +13,7 @@ import (
 type extent struct {
 	valued bool  // it may have a value that is not NULL
 	least  int64 // if so, and if it is a signed integer in the file: no value is below this
+	most   int64 // likewise, none is above this
 	// nulls says that some row group is known to have one, and uncounted that some does not say.
 	nulls, uncounted bool
 	bounded          bool // some row group has bounds, whatever it counts
@@ -47,6 +48,13 @@ func (e *extent) add(m *meta.ColumnMetaData) {
 		e.varies = true
 	}
 	least := integerBound(low, m.Type, math.MinInt64)
+	most := integerBound(high, m.Type, math.MaxInt64)
+	if most < least { // It is unsigned, and too large for a signed integer.
+		most = math.MaxInt64
+	}
+	if !e.valued || most > e.most {
+		e.most = most
+	}
 	if !e.valued || least < e.least {
 		e.valued, e.least = true, least
 	}
@@ -75,6 +83,13 @@ func (f *File) NoValues(leaf int) bool { return !f.extents[leaf].valued && !f.ex
 // integers, dates or times has a value below limit.
 func (f *File) MayBeBelow(leaf int, limit int64) bool {
 	return f.extents[leaf].valued && f.extents[leaf].least < limit
+}
+
+// IsWithin reports whether the footer shows that a leaf of integers has no value outside of low to high.
+// For an unsigned leaf, low must not be negative.
+func (f *File) IsWithin(leaf int, low, high int64) bool {
+	e := &f.extents[leaf]
+	return f.NoValues(leaf) || e.valued && low <= e.least && e.most <= high
 }
 
 // MayBeConstant reports whether the footer leaves it open that a flat field has

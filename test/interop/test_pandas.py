@@ -70,6 +70,26 @@ def test_padded_columns_stay_exact(lockstep, table, keys, how):
     pd.testing.assert_frame_equal(got, want, check_categorical=False)
 
 
+@pytest.mark.parametrize("statistics", [True, False])
+@pytest.mark.parametrize("dtype, start", [("int64", 2**53 - 1), ("int64", -(2**53) - 1), ("uint64", 2**64 - 3)])
+def test_large_intervals_stay_exact(lockstep, table, keys, dtype, start, statistics):
+    spans = pd.IntervalIndex.from_breaks(pd.Index([start, start + 1, start + 2], dtype=dtype))
+    want = pd.DataFrame({"k": [0, 1], "span": spans})
+    want.to_parquet(table / "a.parquet", write_statistics=statistics, row_group_size=1)
+    want[["k"]].to_parquet(keys)
+    assert_same(lockstep.join(keys, table, how="left"), want)
+
+
+@pytest.mark.parametrize("dtype", ["int64", "uint8"])
+@pytest.mark.parametrize("hows", [("left", "inner"), ("inner", "left")])
+def test_padded_intervals_go_with_others(lockstep, table, keys, dtype, hows):
+    rows = pd.DataFrame({"k": range(3), "span": pd.IntervalIndex.from_breaks(pd.Index(range(4), dtype=dtype))})
+    rows.to_parquet(table / "a.parquet")
+    files = [file for how in hows for file in lockstep.join(keys, table, how=how)]
+    want = pd.concat(pd.read_parquet(keys).merge(rows.astype({"span": "interval[float64]"}), how=how) for how in hows)
+    assert_same(lockstep.join(lockstep.listed(files), keys), want)
+
+
 @pytest.mark.parametrize("first, second", [("int64", "Int64"), ("Int32", "int64")])
 def test_integers_stay_exact_where_a_file_lacks_them(lockstep, table, keys, first, second):
     pd.DataFrame({"k": [0], "n": pd.array([1], first)}).to_parquet(table / "a.parquet")

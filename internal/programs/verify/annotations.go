@@ -20,8 +20,6 @@ type annotations struct {
 	Stated []string `json:"stated,omitempty"`
 	// IsMasked says that pandas reads it as integers even if some are NULL.
 	IsMasked bool `json:"masked,omitempty"`
-	// dtype is what one file tells pandas.
-	dtype string
 }
 
 // meansAs reports whether equal stored values of two columns stand for the same thing. They do if one has none.
@@ -67,7 +65,10 @@ func (s *scanner) annotatedFields() []node {
 		if len(meanings) == len(fields) {
 			fields[i].annotations = meanings[i]
 		}
-		fields[i].dtype, fields[i].IsMasked = dtypes[f.Name], maskedDtype.MatchString(dtypes[f.Name])
+		fields[i].IsMasked = maskedDtype.MatchString(dtypes[f.Name])
+		if meaning := f.paddedIntervals(dtypes[f.Name]); meaning != "" && fields[i].Meaning == "" {
+			fields[i].Meaning, fields[i].Stated = meaning, append(fields[i].Stated, meaning)
+		}
 	}
 	return fields
 }
@@ -139,19 +140,25 @@ func (w outputColumn) checkMeaning(got node, isOwn bool) error {
 		}
 	}
 	for _, source := range []node{w.node, w.other} {
-		if isOwn && source.Meaning != "" && !source.AllNull && got.Meaning == "" && !got.keepsIntervalsOf(source) {
+		if isOwn && source.Meaning != "" && !source.AllNull && got.Meaning == "" {
 			return fmt.Errorf("column %q is no longer said to hold %.100s", got.Name, source.Meaning)
 		}
 	}
 	return nil
 }
 
-var integerIntervals = regexp.MustCompile(`^pandas\.interval\{"subtype": ?"u?int\d+", ?"closed": ?"(\w+)"\}$`)
+var floatIntervals = regexp.MustCompile(`^interval\[float64, (\w+)\]$`)
 
-// keepsIntervalsOf reports whether pandas reads the source's intervals of integers as intervals of floats, which can be NULL.
-func (n node) keepsIntervalsOf(source node) bool {
-	match := integerIntervals.FindStringSubmatch(source.Meaning)
-	return match != nil && n.dtype == "interval[float64, "+match[1]+"]"
+// paddedIntervals returns the meaning of pandas' intervals of integers, if the column has such bounds and
+// pandas is told to read them as floats, which can be NULL. That dtype takes the place of the Arrow extension.
+func (n node) paddedIntervals(dtype string) string {
+	match := floatIntervals.FindStringSubmatch(dtype)
+	if match == nil || len(n.Children) != 2 || n.Children[0].Bits == 0 {
+		return ""
+	}
+	bound := n.Children[0]
+	family := map[bool]string{false: "int", true: "uint"}[bound.Unsigned]
+	return fmt.Sprintf(`pandas.interval{"subtype": "%s%d", "closed": %q}`, family, bound.Bits, match[1])
 }
 
 func arrowMeaning(field flatbuffers.Table) (meaning string) {

@@ -54,3 +54,24 @@ func TestIntervalsOfIntegersAreFloatsToPandasWhereTheyMayBeNull(t *testing.T) {
 		}
 	}
 }
+
+func TestPaddedIntervalsAreReadAsIntervalsOfIntegersAgain(t *testing.T) {
+	bounds := columnar.Flat(columnar.Spec{Name: "left", Kind: columnar.Int, Width: 8}, columnar.Spec{Name: "right", Kind: columnar.Int, Width: 8}).Types()
+	w := &parsedFooter{types: []columnar.Type{{Name: "band", Form: columnar.Struct, Children: bounds}}, arrow: make([]arrow.Field, 1)}
+	w.pandas.Columns = []pandasColumn{{FieldName: "band", NumpyType: "interval[float64, left]"}}
+	w.restoreIntervals()
+	const want = `the extension pandas.interval{"subtype": "int64", "closed": "left"}`
+	if meaning, dtype := arrowMeaning(w.arrow[0]), w.pandas.Columns[0].NumpyType; meaning != want || dtype != "interval[int64, left]" {
+		t.Errorf("they are %q, and %s to pandas", meaning, dtype)
+	}
+}
+
+// pandas then invents bounds for a NULL. With floats it would round them, even where there is no NULL.
+func TestGapLargeIntervalsHaveNoNullInPandas(t *testing.T) {
+	c := &Column{large: true, arrow: map[string]*arrowHint{"": {Field: arrow.Field{Metadata: map[string]string{
+		"ARROW:extension:name": "pandas.interval", "ARROW:extension:metadata": `{"subtype": "int64", "closed": "left"}`,
+	}}}}}
+	if _, ok := c.Padded().integerIntervals(); !ok {
+		t.Error("they are no longer intervals of integers: if pandas reads them exactly, take this off the known issues")
+	}
+}

@@ -21,6 +21,7 @@ type Column struct {
 	conflict error
 	guessed  bool // it is a partition column, whose type follows from its values alone
 	widened  bool // some file has it in another type than the table
+	large    bool // it is nested, and has integers that a float64 may not hold
 	// assertions are what all files must agree on. calendar holds those that also
 	// bind the other columns of an output, since a footer states them only once.
 	assertions, calendar assertions
@@ -84,6 +85,7 @@ func parseFooter(f *parquet.File) *parsedFooter {
 	_ = json.Unmarshal([]byte(f.Metadata[pandasKey]), &w.pandas)
 	_ = json.Unmarshal([]byte(f.Metadata[sparkSchemaKey]), &w.spark)
 	_ = json.Unmarshal([]byte(f.Metadata[geoKey]), &w.geo)
+	w.restoreIntervals()
 	return w
 }
 
@@ -160,6 +162,7 @@ func (c *Column) read(w *parsedFooter, field int) error {
 		stated, c.byArrow = &w.arrow[field], true
 	}
 	t := w.types[field]
+	c.large = c.large || w.hasLargeMembers(field)
 	return cmp.Or(c.readArrow(w, t, stated, ""), c.readPandas(w, t), c.readSpark(w, t), c.readCalendar(w, field), c.readGeo(w, t.Name))
 }
 
@@ -228,11 +231,12 @@ func (c *Column) Padded() *Column {
 		padded.pandas = c.pandas.nullable()
 	}
 	// pandas has no NULL among intervals of integers, and would invent bounds. Its own merge makes
-	// them floats. The extension has to go, since pyarrow prefers it to the dtype.
-	if closed, ok := c.integerIntervals(); ok {
+	// them floats. The extension has to go, since pyarrow prefers it to the dtype. Bounds that
+	// floats would round stay as they are, since there may be no NULL after all.
+	if closed, ok := c.integerIntervals(); ok && !c.large {
 		padded.arrow = maps.Clone(c.arrow)
 		delete(padded.arrow, "")
-		padded.pandas = &pandasColumn{PandasType: "object", NumpyType: "interval[float64, " + closed + "]"}
+		padded.pandas = &pandasColumn{PandasType: "object", NumpyType: floatIntervals + closed + "]"}
 	}
 	return &padded
 }

@@ -72,7 +72,50 @@ func (c *Column) integerIntervals() (closed string, ok bool) {
 	}
 	var interval struct{ Subtype, Closed string }
 	err := json.Unmarshal([]byte(hint.Metadata["ARROW:extension:metadata"]), &interval)
-	return interval.Closed, err == nil && strings.HasPrefix(strings.TrimPrefix(interval.Subtype, "u"), "int")
+	isRestorable := hint.Metadata["ARROW:extension:metadata"] == fmt.Sprintf(intervalExtension, interval.Subtype, interval.Closed)
+	return interval.Closed, err == nil && isRestorable && strings.HasPrefix(strings.TrimPrefix(interval.Subtype, "u"), "int")
+}
+
+// How pandas begins the dtype of intervals of floats, and spells the Arrow extension of any intervals.
+const floatIntervals, intervalExtension = "interval[float64, ", `{"subtype": %q, "closed": %q}`
+
+// restoreIntervals undoes what Padded did to an earlier output's intervals, so that they go with those of other files.
+func (w *parsedFooter) restoreIntervals() {
+	for i, p := range w.pandas.Columns {
+		closed, ok := strings.CutPrefix(strings.TrimSuffix(p.NumpyType, "]"), floatIntervals)
+		if !ok {
+			continue
+		}
+		field := slices.IndexFunc(w.types, func(t columnar.Type) bool { return t.Name == p.FieldName })
+		if field < 0 || w.arrow == nil || w.arrow[field].Metadata["ARROW:extension:name"] != "" {
+			continue
+		}
+		t := w.types[field]
+		if t.Form != columnar.Struct || len(t.Children) != 2 || t.Children[0].Form != columnar.Value {
+			continue
+		}
+		bound := t.Children[0].Leaf
+		if family := map[columnar.Kind]string{columnar.Int: "int", columnar.Uint: "uint"}[bound.Kind]; family != "" {
+			subtype := fmt.Sprint(family, bound.Bits)
+			w.pandas.Columns[i].NumpyType = "interval[" + subtype + ", " + closed + "]"
+			w.arrow[field].Metadata = map[string]string{
+				"ARROW:extension:name": "pandas.interval", "ARROW:extension:metadata": fmt.Sprintf(intervalExtension, subtype, closed),
+			}
+		}
+	}
+}
+
+// hasLargeMembers reports whether a nested field may have an integer that a float64 does not hold.
+func (w *parsedFooter) hasLargeMembers(field int) bool {
+	const exact = 1 << 53
+	f := w.Schema.Fields[field]
+	for i := f.First; f.Nested && i < f.End; i++ {
+		leaf := &w.Schema.Leaves[i]
+		if leaf.Bits == 64 && (leaf.Kind == columnar.Int && !w.IsWithin(i, -exact, exact) || leaf.Kind == columnar.Uint && !w.IsWithin(i, 0, exact)) {
+			return true
+		}
+	}
+	return false
 }
 
 // noteOrderedCategories marks a column whose values have an order that is written
