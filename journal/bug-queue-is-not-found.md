@@ -9,6 +9,6 @@ So it did for an `OrderedDict`, a named tuple, a class with slots, a tuple or an
 
 **Test.** `test_a_lost_thread_s_queue_is_found_in_any_common_holder_and_behind_data`.
 
-**Tries that failed.** We first went by each container's own length. A tester of that fix hid a list of twelve queues behind a table of 1,000 rows of ten. We then added up the lengths of all containers on the way, and another hid 256 queues behind a matrix of 100 by 100. Their product now counts, and numbers and strings have an allowance of their own.
+**Tries that failed.** We first went by each container's own length. A tester of that fix hid a list of twelve queues behind a table of 1,000 rows of ten. We then added up the lengths of all containers on the way, and another hid 256 queues behind a matrix of 100 by 100. Their product now counts, and numbers and strings have an allowance of their own. A third hid them behind ten smaller grids, so the search is also made in the order of definition, as it first was.
 
-**Cost.** The search looks at up to twice as many objects, and passes over up to 400,000 numbers and strings on each level. It runs only in a job that has a thread waiting on a queue.
+**Cost.** Each of the two searches looks at up to twice as many objects, and passes over up to 400,000 numbers and strings on each level. It runs only in a job that has a thread waiting on a queue.

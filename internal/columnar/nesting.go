@@ -56,7 +56,7 @@ func elementLevels(steps []pathStep) (element [maxNesting + 2]uint8) {
 	return element
 }
 
-// DropRepeatedNulls removes each slot that goes on with a list which is not there, and only
+// DropRepeatedNulls removes each slot that goes on with a list which is NULL, not just empty, and only
 // repeats the definition level of the slot before it. The column was read from the given leaf.
 func (c *Column) DropRepeatedNulls(leaf *Leaf) {
 	if len(c.Def) == 0 || len(c.Rep) == 0 {
@@ -65,7 +65,7 @@ func (c *Column) DropRepeatedNulls(leaf *Leaf) {
 	element, kept, row := elementLevels(leaf.steps), 0, 0
 	for slot, rep := range c.Rep {
 		def := c.Def[slot]
-		if rep > 0 && kept > 0 && def < element[rep] && def == c.Def[kept-1] {
+		if rep > 0 && kept > 0 && def+1 < element[rep] && def == c.Def[kept-1] {
 			continue
 		}
 		if rep == 0 {

@@ -103,7 +103,7 @@ func TestOnlyDuckDBMayRepeatTheSlotOfANullArray(t *testing.T) {
 		writer      string
 		first, next byte // definition levels
 		isRead      bool
-	}{{"DuckDB version v2.0.1", 0, 0, true}, {"other", 0, 0, false}, {"DuckDB", 0, 1, false}, {"DuckDB", 1, 0, false}} {
+	}{{"DuckDB version v2.0.1", 0, 0, true}, {"other", 0, 0, false}, {"DuckDB", 0, 1, false}, {"DuckDB", 1, 0, false}, {"DuckDB", 1, 1, false}} {
 		f := fileOf(t, []row{{make([]item, 2)}, {whole}, {make([]item, 2)}})
 		b, err := read(f)
 		ct.Check(t, err)

@@ -675,6 +675,7 @@ def test_a_job_goes_back_for_a_thread_that_does_more_than_tick_between_its_waits
     assert pathlib.Path("own").read_text() == "2"
 
 
+GRIDS = "a = b = c = d = e = f = g = h = i = j = [[[]] * 32] * 32"
 CONSUMER = """
 import concurrent.futures, logging.handlers, queue, threading, types
 tasks, results, lines = queue.Queue(), queue.Queue(), queue.Queue()
@@ -715,6 +716,7 @@ def step(r):
         ("types.SimpleNamespace(queues=[queue.Queue() for _ in range(12)]); rows = [[0] * 10] * 1000", "box.queues[11]"),
         ("[{'tasks': queue.Queue()} for _ in range(256)]; matrix = [[[]] * 100] * 100", "box[255]['tasks']"),
         ("[[queue.Queue() for _ in range(60)]] + [0] * 200; matrix = [[0] * 100] * 100", "box[0][59]"),
+        ("[dict(tasks=queue.Queue(), a=0, b=0, c=0, d=0) for _ in range(256)]; " + GRIDS, "box[255]['tasks']"),
     ],
 )
 def test_a_lost_thread_s_queue_is_found_in_any_common_holder_and_behind_data(run, box, tasks):

@@ -109,10 +109,10 @@ type shape struct {
 	lastDefinition         int
 }
 
-// isFiller reports whether a slot goes on with a list and is no element of it. DuckDB fills a NULL
+// isFiller reports whether a slot goes on with a list that is NULL. DuckDB fills a NULL
 // array of a fixed size with copies of its first slot. Any other such slot is damage.
 func (l *leaf) isFiller(repetition, definition int) bool {
-	return repetition > 0 && definition < l.elementLevels[repetition-1]
+	return repetition > 0 && definition+1 < l.elementLevels[repetition-1]
 }
 
 func (h *shape) addPage(p *page, l leaf, byDuckDB bool) error {

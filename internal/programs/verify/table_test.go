@@ -420,7 +420,7 @@ func TestOnlyDuckDBMayRepeatTheSlotOfANullArray(t *testing.T) {
 		writer      string
 		definitions []int
 		isRight     bool
-	}{{"DuckDB", []int{0, 0, 0}, true}, {"other", []int{0, 0, 0}, false}, {"DuckDB", []int{0, 1, 1}, false}, {"DuckDB", []int{1, 0, 0}, false}} {
+	}{{"DuckDB", []int{0, 0, 0}, true}, {"other", []int{0, 0, 0}, false}, {"DuckDB", []int{0, 1, 1}, false}, {"DuckDB", []int{1, 0, 0}, false}, {"DuckDB", []int{1, 1, 1}, false}} {
 		slots := parquet.Row{parquet.Int64Value(1).Level(0, 0, 0)}
 		for i, definition := range test.definitions {
 			slots = append(slots, parquet.NullValue().Level(min(i, 1), definition, 1))

@@ -65,7 +65,8 @@ func TestSparkIsToldNoTypeForAnotherWritersColumnThatItMayRefuse(t *testing.T) {
 	}
 
 	for _, other := range []format.SchemaElement{micros, nanos, geometry, geography} {
-		if text := told(other, interval); !strings.Contains(text, `"type":"long"`) && !strings.Contains(text, `"type":"binary"`) {
+		stored := map[format.Type]string{format.Int64: `"type":"long"`, format.ByteArray: `"type":"binary"`}[other.Type.V]
+		if text := told(other, interval); stored == "" || !strings.Contains(text, stored) {
 			t.Errorf("beside an interval, want the stored form in %s", text)
 		}
 		if text := told(other, void); text != "null" {

@@ -39,7 +39,7 @@ class Queues:
     def end(self, served: list[object], at_work: bool) -> list[str]:
         """Returns the names that are yet to be saved, and that of a queue which has lost its thread and holds a task."""
         earlier, self._served = self._served, set(map(id, served))
-        found = list(_find()) if self._lost or self._served - earlier else []
+        found = [*_find(False), *_find(True)] if self._lost or self._served - earlier else []
         names = {name for name, tasks in found if id(tasks) in self._served}
         self._lost = (self._lost or set()) - names
         # A thread that is at work may be the new one, with tasks yet to take.
@@ -47,8 +47,11 @@ class Queues:
         return [" ".join(sorted(names - self._saved)), min(unserved, default="")]
 
 
-def _find() -> Iterator[tuple[str, Any]]:
-    """Yields the queues near the globals of the job's modules, under names that have no spaces."""
+def _find(data_last: bool) -> Iterator[tuple[str, Any]]:
+    """Yields the queues near the globals of the job's modules, under names that have no spaces.
+
+    It takes the globals as they were defined, or the smallest first. Either way, some data would use the search up.
+    """
     # To import it would hide a module of the job's with that name.
     kind: Any = dict(_attributes(sys.modules.get("queue"))).get("Queue")
     level: Level = [
@@ -57,7 +60,8 @@ def _find() -> Iterator[tuple[str, Any]]:
         if type(module) is ModuleType and travels(vars(module)) and name.partition(".")[0] != "lockstep"
     ]
     for _ in range(DEEPEST if isinstance(kind, type) else 0):
-        level.sort(key=lambda found: found[0])  # Data comes last, so that it does not use the search up.
+        if data_last:
+            level.sort(key=lambda found: found[0])
         level = [*_below(level, _attributes), *_below(level, _items)]
         yield from ((ascii(name).replace(" ", "_"), value) for _, name, value in level if issubclass(type(value), kind))
 
