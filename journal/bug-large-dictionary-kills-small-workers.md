@@ -13,6 +13,8 @@ On a loaded machine the tester's job then ended in nine runs of twelve, and in f
 
 **Test.** `TestADictionaryThatExpandsGreatlyTakesItsSizeOnlyOnce` in `internal/parquet`.
 
+**Review.** A tester of the fix found that a gzip or brotli page of exactly a buffer's size now took two buffers, since one more byte was read to reach its checksum. That byte now goes elsewhere. `TestAPageThatJustFitsItsBufferTakesNoOther`.
+
 **Cost.** None was measured. A damaged header can make a worker allocate as much as a sound page might take.
 
 **Open.** The second cause. Six workers of 192 MiB were killed too, and four of 256 MiB were not in six runs, though they were for the tester on a like table.

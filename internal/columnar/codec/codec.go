@@ -4,6 +4,7 @@ package codec
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -140,10 +141,10 @@ func expand(c format.CompressionCodec, dst, src []byte, size int) ([]byte, error
 
 // drain grows dst only as data arrives. It reads on to the end, where a stream's checksum is.
 func drain(dst []byte, r io.Reader, size int) ([]byte, error) {
-	for len(dst) <= size {
-		dst = slices.Grow(dst, min(size+1-len(dst), max(trusted, len(dst))))
-		for len(dst) < cap(dst) && len(dst) <= size {
-			n, err := r.Read(dst[len(dst):cap(dst)])
+	for len(dst) < size {
+		dst = slices.Grow(dst, min(size-len(dst), max(trusted, len(dst))))
+		for end := min(cap(dst), size); len(dst) < end; {
+			n, err := r.Read(dst[len(dst):end])
 			dst = dst[:len(dst)+n]
 			if err == io.EOF {
 				return dst, nil
@@ -152,7 +153,10 @@ func drain(dst []byte, r io.Reader, size int) ([]byte, error) {
 			}
 		}
 	}
-	return nil, errSize
+	if _, err := io.ReadFull(r, make([]byte, 1)); err != io.EOF {
+		return nil, cmp.Or(err, errSize)
+	}
+	return dst, nil
 }
 
 // expandHadoop reads LZ4 blocks in the framing that Spark gives them. Other

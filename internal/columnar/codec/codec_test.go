@@ -2,6 +2,7 @@ package codec
 
 import (
 	"bytes"
+	"compress/gzip"
 	"encoding/binary"
 	"testing"
 
@@ -35,5 +36,25 @@ func TestOnlyTheTrueSizeIsAccepted(t *testing.T) {
 				}
 			}
 		}
+	}
+}
+
+func TestAPageThatJustFitsItsBufferTakesNoOther(t *testing.T) {
+	const size = 1 << 20
+	var page bytes.Buffer
+	w, buffer := gzip.NewWriter(&page), make([]byte, size)
+	_, _ = w.Write(buffer)
+	_ = w.Close()
+	if got, err := Expand(format.Gzip, buffer, page.Bytes(), size); err != nil || &got[0] != &buffer[0] {
+		t.Errorf("it has taken another, or failed: %v", err)
+	}
+	for _, claim := range []int{size - 1, size + 1} {
+		if _, err := Expand(format.Gzip, buffer, page.Bytes(), claim); err == nil {
+			t.Errorf("it is taken for %d bytes", claim)
+		}
+	}
+	page.Bytes()[page.Len()-8] ^= 1
+	if _, err := Expand(format.Gzip, buffer, page.Bytes(), size); err == nil {
+		t.Error("its checksum is not read")
 	}
 }

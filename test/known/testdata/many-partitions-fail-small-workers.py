@@ -2,11 +2,12 @@
 It fails for the number of its files, since the planner does not count them (planner.rounds, join/internal/planner/cost.go).
 """
 import os
+import shutil
 import tempfile
 
 import duckdb
 
-if os.path.isdir("/dev/shm"):
+if os.path.isdir("/dev/shm") and shutil.disk_usage("/dev/shm").free > 2**30:
     tempfile.tempdir = "/dev/shm"  # Syncing 20,000 files to a disk would hold up the other tests.
 from case import *
 
