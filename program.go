@@ -150,6 +150,9 @@ type Plan struct {
 	// Memory is for a plan that would not fit smaller workers: set it to Saved.Memory. If the job is resumed with
 	// less, Replan is called before the round is run, and can tell so by saved.Memory < saved.Plan.Memory.
 	// If it is zero, the round is run as it was planned.
+	// Without it, a shuffle that was planned for 8 GiB and resumed with 128 MiB lost over 20 workers and failed, where a
+	// new job lost none (journal/bug-resume-with-less-memory.md). No gain in time was measured. It is off because a
+	// Replan may take the call for a round that was too long. Set it if the plan sizes buffers by memory, as the join's do.
 	Memory int64
 	// Notes go into the job's report, as JSON. Saved.Plan has a copy of each, with the types and values that it
 	// was given, whichever coordinator plans. What the copies share with each other stays shared. As in any copy, a pointer in them

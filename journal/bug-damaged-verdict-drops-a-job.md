@@ -9,4 +9,6 @@ Its command ended with status 2 and "was given to another job", though no other 
 
 **Test.** `TestAClaimWhoseVerdictIsDamagedIsTestedAgain` in `internal/location`.
 
-**Cost.** None. If the refused job has also gone on and saved a round, the logs cannot show that it was too late, and the job's command needs `--overwrite`, as it does if the verdict is missing.
+**Cost.** None.
+
+**Open.** If the refused job has also gone on and saved a round, the logs cannot show that it was too late, and the job's command needs `--overwrite`, as it does if the verdict is missing: `TestGapADamagedVerdictBesideALateSaveCostsAJobItsRounds`.

@@ -10,4 +10,6 @@
 
 **Review.** A tester of the fix flipped one bit, and all of a column's lists became empty, with status 0. The slots of an empty list were dropped too, though an array is never empty. Now only those of a NULL are.
 
-**Cost.** One more pass over the levels of DuckDB's lists that have NULLs. Damage to a DuckDB file that happens to leave just these levels is not noticed.
+**Cost.** One more pass over the levels of DuckDB's lists that have NULLs.
+
+**Open.** Damage to a DuckDB file that happens to leave just these levels is not noticed: `TestGapDamageThatLooksLikeDuckDBsNullArrayIsNotNoticed`.

@@ -17,6 +17,8 @@ The tester's job took 5.3 s, against 1.8 s out of order and 4.9 s with no filter
 **Tries that failed.** At first only a lack of memory ended the smallest waves. An independent tester found that a join of 3 s then failed after 109 s, with `--lifetime 10s` and row groups of 3 million rows.
 Each wave expands a large page to reach its first row, and a smaller round still had 64 waves, so it was no shorter. Now the planner shuffles the rest once such a round outlasts its workers,
 or when it would otherwise fail the job for its lifetime (`TestALastTryAtTheOrderGivesWayToAShuffleOnlyIfItDoesNotFitALife`). The try then costs a lifetime, or a few rounds of nearly that:
-the tester's job takes 11 s. A round that outlasts its workers for another reason ends the try too, and the order is lost.
+the tester's job takes 11 s.
+
+**Open.** A round that outlasts its workers for another reason ends the try too, and the order is lost: `TestGapOneOverrunForAnyReasonEndsALastTryAtTheOrder`.
 
 **Rejected.** Multiplying the estimate again and again would repeat the same waves for many rounds if it is near zero. A fairer sample would mend only one reason for a low estimate.

@@ -8,6 +8,8 @@
 
 **Tests.** `TestALostFirstEntryIsNamedAndTheJobGoesOnOnceItIsBack` and `TestALocationThatIsEmptiedAsATakeoverReadsItIsNotTakenForALostEntry` in `internal/location`.
 
-**Cost.** A few requests as such a takeover fails. One that comes in the middle of an emptying, with the claim and later entries still there, names the entry, and leaves the job's uploads for the next job to destroy. A log whose only entry is lost still looks like an emptied location; such a job has saved nothing.
+**Cost.** A few requests as such a takeover fails. One that comes in the middle of an emptying, with the claim and later entries still there, names the entry, and leaves the job's uploads for the next job to destroy.
+
+**Open.** A log whose only entry is lost still looks like an emptied location: `TestGapALogWhoseOnlyEntryIsLostLooksLikeAnEmptiedLocation`. Such a job has saved nothing.
 
 **Rejected.** Having `Abandon` keep the files of a job that has later entries. It runs only once the claim is lost, and an entry may land after an emptying.

@@ -8,4 +8,4 @@
 
 **Test.** `TestALineThatIsNotUnderstoodWritesOnlyOverAnEarlierReport`.
 
-**Cost.** A file with any other contents is left as it was, and the refusal then has no report.
+**Cost.** A file with any other contents is left as it was, and the refusal then has no report: `TestGapALineThatIsNotUnderstoodHasNoReportIfItsFileHoldsOtherText`.

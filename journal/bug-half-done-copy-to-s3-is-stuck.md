@@ -12,4 +12,6 @@ Such a job has files of two stores, so it now leaves an inventory if any of its 
 **Test.** `TestADirectorysUploadIsGoneInABucket` and `TestABucketsUploadIsGoneInADirectory` in `store`,
 and `TestFilesThatMayHideNeedAnInventoryThoughTheFirstWasStagedInAnotherStore` in `internal/location`.
 
-**Cost.** None to other jobs. The copied job runs its rounds again from the first that staged a file. On S3, the copies of the directory's staged files stay under `_lockstep/staged/`.
+**Cost.** None to other jobs. The copied job runs its rounds again from the first that staged a file.
+
+**Open.** On S3, the copies of the directory's staged files stay under `_lockstep/staged/`: `TestGapABucketKeepsTheCopyOfADirectorysStagedFile`.

@@ -10,7 +10,7 @@
 - A rank counts 3 KiB of its memory for each file of a round, and more for a long directory name. That is about 42,000 files with 128 MiB, more than such a worker could survive before, so a job that was exact still runs. Beyond that the job fails at once, with a sentence and no kill. Jobs just below the limit were exact with 64 and 128 MiB, and so were those with values of 210 characters.
 - A resume with more memory keeps the round's plan, so the partitioned output now takes its part of what was added. The tester's job fails after 8 s with 128 MiB, and the same command with 512 MiB finishes it exactly, in 47,517 files.
 
-**Open.** That job does not finish with 128 MiB. It would take more rounds, and about 800,000 files, but the planner does not know how many values a column has. The limit leaves the build table out, as it must if no job that ran is to be stopped, so a worker that is full already may still be killed: none was, with 500,000 build rows on two workers of 128 MiB. A large worker with over about 250,000 files in a round fails on the checkpoint's 64 MiB instead.
+**Open.** That job does not finish with 128 MiB. It would take more rounds, and about 800,000 files, but the planner does not know how many values a column has. The limit leaves the build table out, as it must if no job that ran is to be stopped, so a worker that is full already may still be killed: none was, with 500,000 build rows on two workers of 128 MiB. A large worker with over about 250,000 files in a round fails on the checkpoint's 64 MiB instead. With very long paths it takes fewer: 1 GiB admits about 124,000 files with paths of 700 bytes, which alone are 83 MiB. `TestGapTheLimitOnARanksFilesIgnoresTheBuildTableAndTheCheckpoint` shows that the limit admits them.
 
 **Tries that failed.** With only the uploads freed, a worker died at about 97,000 files. With only the limit, a resume with 512 MiB wrote files as small as before, and failed again.
 

@@ -12,4 +12,6 @@
 
 **Not chosen.** The first file is staged before the others are known, so it cannot be mended as [a join's](bug-pandas-rounds-a-column-that-a-file-lacks.md) is. To call all integers `Int64` would change the dtypes of every output that is right.
 
-**The first fix was wrong both ways.** An independent tester found that integers were still rounded if the first file's column was of dtype `object` or `category`, or not from a frame, and that a job now failed for values beyond 2^53 that doubles hold, such as whole seconds in nanoseconds. The rule is now that a job fails if pandas reads a file's column exactly by itself, doubles do not hold its values, some file with rows has a NULL there or lacks the column, and the first file does not call it `Int64`, `UInt64` or `int64[pyarrow]`. For an index pandas ignores those. A job that writes no frame never fails for this. Frames of equal types have one more round if only some have a NULL in such a column. Integers in lists and structs are not looked at. Test: `test_a_job_of_frames_fails_only_if_pandas_would_change_a_file_that_it_reads_exactly_alone`.
+**The first fix was wrong both ways.** An independent tester found that integers were still rounded if the first file's column was of dtype `object` or `category`, or not from a frame, and that a job now failed for values beyond 2^53 that doubles hold, such as whole seconds in nanoseconds. The rule is now that a job fails if pandas reads a file's column exactly by itself, doubles do not hold its values, some file with rows has a NULL there or lacks the column, and the first file does not call it `Int64`, `UInt64` or `int64[pyarrow]`. For an index pandas ignores those. A job that writes no frame never fails for this. Frames of equal types have one more round if only some have a NULL in such a column. Test: `test_a_job_of_frames_fails_only_if_pandas_would_change_a_file_that_it_reads_exactly_alone`.
+
+**Open.** Integers in lists and structs are not looked at. With pandas 3.1 and pyarrow 27, those in structs stayed exact. Those in lists are rounded if another file's lists hold a NULL: `test_gap_a_job_fails_if_pandas_would_round_the_integers_in_its_lists`. No fix was tried.

@@ -10,4 +10,6 @@
 
 **Cost.** Spark needs the same settings to read such a column in the output as in the input. Beside columns of an older Spark alone, another writer's time or geometry is still stated in its stored form: a Spark that does not know one type drops the whole schema, and would read the intervals as numbers.
 
-**A regression.** An independent tester found that the first form of this fix kept Spark 4.3 from opening outputs that it had read before: those with another writer's nanoseconds, times or rarer coordinate systems beside an interval or a `void` column. Spark has such types switched off, or does not know the system, and then refuses the whole file. Now a time or nanoseconds are stated only for a column for which some file stated a newer type, and another writer's geometry only in `OGC:CRS84`, `EPSG:3857` or `SRID:0`. And `void` or the digits of a time do not alone make the output state a schema if Spark's reading of another writer's column depends on its version or settings. The test is `TestSparkIsToldNoTypeForAnotherWritersColumnThatItMayRefuse`. The cost: beside an interval, the other columns named here are `long` or `binary` whatever the settings, as they were at first; and where no schema is stated, `time(3)` comes back as `time(6)` and `void` as `boolean`.
+**A regression.** An independent tester found that the first form of this fix kept Spark 4.3 from opening outputs that it had read before: those with another writer's nanoseconds, times or rarer coordinate systems beside an interval or a `void` column. Spark has such types switched off, or does not know the system, and then refuses the whole file. Now a time or nanoseconds are stated only for a column for which some file stated a newer type, and another writer's geometry only in `OGC:CRS84`, `EPSG:3857` or `SRID:0`. And `void` or the digits of a time do not alone make the output state a schema if Spark's reading of another writer's column depends on its version or settings. The test is `TestSparkIsToldNoTypeForAnotherWritersColumnThatItMayRefuse`.
+
+**Open.** Beside an interval, the other columns named here are `long` or `binary` whatever the settings, as they were at first; and where no schema is stated, `time(3)` comes back as `time(6)` and `void` as `boolean`: `TestGapSparkLosesSomeTypesBesideAnotherWritersNanoseconds`.

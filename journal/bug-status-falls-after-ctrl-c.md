@@ -8,4 +8,6 @@
 
 **Test.** `TestStatusCountsARoundThatWasSavedAsItsCoordinatorWasInterrupted`.
 
-**Cost.** None. The interrupted command's own last line and report still count only the rounds that it knew to be saved. To wait for the reply would let a silent store hold up Ctrl-C.
+**Cost.** None.
+
+**Open.** The interrupted command's own last line and report still count only the rounds that it knew to be saved: `TestGapAnInterruptedCoordinatorDoesNotCountASaveThatIsOnItsWay`. To wait for the reply would let a silent store hold up Ctrl-C.

@@ -166,3 +166,16 @@ func TestALabHostWithoutMemoryOrWorkersIsRefused(t *testing.T) {
 		}
 	}
 }
+
+func TestGapALineThatIsNotUnderstoodHasNoReportIfItsFileHoldsOtherText(t *testing.T) {
+	defer func(args []string) { os.Args = args }(os.Args)
+	file := t.TempDir() + "/run.json"
+	if err := os.WriteFile(file, []byte("not yet run"), 0o666); err != nil {
+		t.Fatal(err)
+	}
+	os.Args = []string{"lockstep", "run", "--out", "out", "--report", file}
+	reportRefusal(runCommand(), errors.ErrUnsupported)
+	if after, _ := os.ReadFile(file); json.Valid(after) {
+		t.Error("this gap has closed, so take it off the known issues")
+	}
+}

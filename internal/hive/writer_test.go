@@ -122,3 +122,24 @@ func TestARankEndsNoMoreFilesThanItsMemoryCanName(t *testing.T) {
 		t.Errorf("the job ends with %v", err)
 	}
 }
+
+func TestGapTheLimitOnARanksFilesIgnoresTheBuildTableAndTheCheckpoint(t *testing.T) {
+	layout, err := NewLayout(columnar.Flat(columnar.Spec{Name: "n", Kind: columnar.Int, Width: 8}), nil)
+	ct.Check(t, err)
+	const memory, checkpoint = 1 << 30, 64 << 20
+	step := func(ctx context.Context, r *lockstep.Round) error {
+		w := NewWriter(ctx, r, layout, Options{Streams: 1})
+		defer w.Discard()
+		p := &partition{directory: strings.Repeat("a", longestPath)}
+		// Files with such paths have taken all but the last of the memory. A build table would have none left.
+		each := int64(fileBytes + nameCopies*longestPath)
+		w.kept = memory - each
+		if err := w.add(p, false, func(*parquet.Writer) error { return nil }); err != nil || memory/each*longestPath <= checkpoint {
+			t.Errorf("got %v: if this gap has closed, take it off the known issues", err)
+		}
+		return nil
+	}
+	if _, err := locksteptest.Run(t, lockstep.Program{Name: "files", Step: step}, locksteptest.Options{Ranks: 1, Memory: memory}).Wait(); err != nil {
+		t.Error(err)
+	}
+}

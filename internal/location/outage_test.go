@@ -172,3 +172,17 @@ func TestStatusIsNotMisledByALaterJobThatRemovesTheLog(t *testing.T) {
 		})
 	}
 }
+
+func TestGapALogWhoseOnlyEntryIsLostLooksLikeAnEmptiedLocation(t *testing.T) {
+	simulate(t, modelOfS3, 0, func(w *world) {
+		p := w.submit("job", false, 0)
+		for w.run(); len(w.keys(joblog.LogPrefix(p.job))) == 0; w.run() {
+			p.steps = 1
+		}
+		w.dropLastEntry(p)
+		if _, err := location.Continue(w.Context(), w.store, p.job); !errors.Is(err, location.ErrLost) {
+			w.Errorf("got %v: if this gap has closed, take it off the known issues", err)
+		}
+		w.empty()
+	})
+}

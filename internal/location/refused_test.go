@@ -639,3 +639,20 @@ func TestAJobDoesNotRegainItsLocationFromOneThatIsCommittedWithoutARound(t *test
 		w.run()
 	})
 }
+
+func TestGapADamagedVerdictBesideALateSaveCostsAJobItsRounds(t *testing.T) {
+	simulate(t, modelOfS3, 0, func(w *world) {
+		job := w.untilCommit("job", true).job
+		w.refuseLate("refused", true)
+		refused := w.processes[1]
+		w.reclaim(job, "stage _SUCCESS")
+		refused.steps, refused.slow = forever, "" // It saves a round, too late.
+		w.run()
+		_ = w.store.Put(w.Context(), w.keys("_lockstep/verdict-")[0], []byte("regainee\n"))
+		again := w.submit("job", false, forever)
+		if w.run(); again.err == nil || !strings.Contains(again.err.Error(), "give --overwrite") {
+			w.Errorf("the job's command has ended with %v: if this gap has closed, take it off the known issues", again.err)
+		}
+		w.finish("job", true)
+	})
+}

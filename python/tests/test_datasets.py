@@ -95,6 +95,11 @@ def test_a_result_s_dataset_does_not_cut_nanoseconds(keys):
         joined_as_int96(keys, fine=fine, far=[datetime.datetime(9999, 12, 31)] * 3).dataset()
 
 
+@pytest.mark.xfail(strict=True, raises=lockstep.Error, reason="pyarrow has one unit for all INT96 columns")
+def test_gap_a_result_s_dataset_has_far_dates_beside_nanoseconds(keys):
+    joined_as_int96(keys, fine=pa.array([1, 2, 3], pa.timestamp("ns")), far=[datetime.datetime(9999, 12, 31)] * 3).dataset()
+
+
 BORN = datetime.datetime(1965, 3, 4, 5, 6, 7)
 
 

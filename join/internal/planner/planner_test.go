@@ -554,3 +554,21 @@ func TestNoMoreRoundsAreAskedForThanThereAreRows(t *testing.T) {
 		})
 	}
 }
+
+func TestGapOneOverrunForAnyReasonEndsALastTryAtTheOrder(t *testing.T) {
+	h := withFixedCosts(t, 0, 0)
+	h.change(t, func(p *planner) { p.Job.Plan = spec.PlanLookup })
+	_, err := h.next(t)
+	must(t, err)
+	h.change(t, func(p *planner) { p.FailedLookups = 2 })
+	for range 2 {
+		_, err = h.next(t)
+		must(t, err)
+	}
+	// The round fits a life, but something else has held it up.
+	again, err := Replan(t.Context(), &h.saved)
+	must(t, err)
+	if before, after := h.saved.Plan.Notes["plan"], again.Notes["plan"]; before != spec.PlanLookup || after != spec.PlanShuffle {
+		t.Errorf("a %v became a %v: if this gap has closed, take it off the known issues", before, after)
+	}
+}

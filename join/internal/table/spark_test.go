@@ -114,3 +114,19 @@ func sparkTable(t *testing.T, column format.SchemaElement, version string, state
 	}
 	return table
 }
+
+func TestGapSparkLosesSomeTypesBesideAnotherWritersNanoseconds(t *testing.T) {
+	nanos, null, micros := optional("v", format.Int64), optional("w", format.Boolean), optional("w", format.Int64)
+	nanos.LogicalType.Value = &format.TimestampType{Unit: format.TimeUnit{Value: &format.NanoSeconds{}}}
+	null.LogicalType.Value = &format.NullType{}
+	micros.LogicalType.Value = &format.TimeType{Unit: format.TimeUnit{Value: &format.MicroSeconds{}}}
+	v := sparkTable(t, nanos, "", "")
+	for stated, column := range map[string]format.SchemaElement{"void": null, "time(3)": micros} {
+		w := sparkTable(t, column, "4.3.0", stated)
+		alone, _ := json.Marshal(sparkSchema(w.Schema.Types(), w.Columns))
+		beside, _ := json.Marshal(sparkSchema(append(v.Schema.Types(), w.Schema.Types()...), append(v.Columns, w.Columns...)))
+		if !strings.Contains(string(alone), stated) || strings.Contains(string(beside), stated) {
+			t.Errorf("%s is %s alone, and else %s: if this gap has closed, take it off the known issues", stated, alone, beside)
+		}
+	}
+}
