@@ -42,6 +42,7 @@ type Program struct {
 	// returns a smaller plan for the same round. saved.Plan is the plan that was
 	// too large; saved.Round and the reports are not set. Without Replan the round
 	// is tried as it was. If the fourth try is too long as well, the job fails.
+	// It is also called if the workers have less memory than [Plan.Memory].
 	//
 	// It is also called, before the round is run, if the workers have less memory than [Plan.Memory].
 	Replan func(ctx context.Context, saved *Saved) (*Plan, error)

@@ -136,7 +136,7 @@ func (n *node) single(s *Schema) Type {
 }
 
 // match returns, for each child of b, the place of the same child in a, or -1.
-// Names are compared without regard to case, as in SQL. The parts of lists and
+// Names are compared as by SameName. The parts of lists and
 // maps go by position, since writers disagree on what to call them.
 func match(a, b *node) ([]int, error) {
 	places := make([]int, len(b.children))
