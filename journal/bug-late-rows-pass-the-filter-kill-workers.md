@@ -11,7 +11,7 @@ does not fit always did. The planner takes the size that it had (`Job.Outgrown`)
 This holds whatever made the estimate too low. It happens twice at most, and does not count towards the four tries at a table.
 
 Two limits still go by the first estimate, since lowering them would fail jobs that ran: the largest row, and the memory in which a semi or anti join combines rows.
-So does a third, the largest wave, but only once a lookup would otherwise shuffle and lose its order (`LargeWaves`). Waves are still planned for the smaller room, and one that passes it is alone in memory.
+So does a third, the largest wave, but only once a lookup would otherwise shuffle and lose its order (`LargeWaves`). Waves are then planned for that room, and one that passes the smaller room is alone in memory.
 
 **Test.** `TestAPartitionThatIsLargerThanEstimatedTakesNoMemoryThatOthersWereGiven` in join.
 
@@ -37,5 +37,10 @@ no worker was killed in ten such joins, with keys of 13 to 33 MB. Five kept the 
 
 Those small waves could also be too slow for the workers' lifetime, and nothing then turned to the shuffle. They now give way to it, as [the smallest waves](bug-filter-makes-a-lookup-lose-its-order.md) do
 and with the same test, but only when a round outlasts its workers for the second time, since half a round has fewer of them.
+
+At first that try kept the count of failures, and so the 64 smallest waves. An independent tester found that with large compressed row groups and `--lifetime 6s` one of its rounds outlasted
+the workers, and the shuffle then failed for the row of 9 MB. Now the try forgets the failures and plans its waves for the room that they may have (`TestALastTryWithLargeWavesHasFewerOfThem`); forgetting alone was not enough.
+It also comes before the shuffle if the smallest waves were too slow (`TestLargeWavesAreTriedIfTheSmallestOutlastALife`). The job finishes in about 17 s, against 4 s at 2c1eaeef.
+A lookup that can never fit may take two more rounds, or one more lifetime, before it shuffles, and more waves use memory that the partition may be using. If large waves outlast the workers too, the shuffle still fails for such a row.
 
 **Rejected.** Counting the passing rows again before every job with a filter mends only one reason for a low estimate, and would refuse jobs that fit without the planner's margin.

@@ -110,6 +110,9 @@ func (p *planner) hasRoomFor(w work) bool {
 	keys, answers := probe.Pilot.distinct(rows)*(index.KeyBytes+probe.Pilot.KeyBytes), p.answers(rows)*(p.Job.RowBytes[skew.Build]+index.KeyBytes)
 	need := (4*rows + max(keys, answers)) * math.Pow(distrust, float64(p.FailedLookups))
 	prefetch, lookup, _ := p.rooms()
+	if p.LargeWaves {
+		lookup = p.firstLookupRoom()
+	}
 	return w.waves >= mostWaves || rows <= 1 ||
 		p.FailedLookups < 2 && 2*need <= float64(lookup) && (2*rows*probe.RowBytes <= float64(prefetch) || !p.prefetches(skew.Probe) || w.waves >= mostWavesToPrefetch)
 }

@@ -188,7 +188,7 @@ func (p *planner) planRound() (*lockstep.Plan, error) {
 		probe.dealLeftover(p.Ranks)
 	}
 	if p.lastTryIsTooSlow() {
-		p.shuffleTheRest("a lookup that fitted in memory was too slow for the workers' lifetime")
+		p.fallBack("a lookup that fitted in memory was too slow for the workers' lifetime")
 	}
 	all := p.rest(p.Phase)
 	rounds := p.rounds(all)

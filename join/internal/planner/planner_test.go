@@ -292,6 +292,40 @@ func TestALastTryAtTheOrderGivesWayToAShuffleOnlyIfItDoesNotFitALife(t *testing.
 	}
 }
 
+func TestALastTryWithLargeWavesHasFewerOfThem(t *testing.T) {
+	h := rehearse(t, 2, 256*spec.MiB, [2]int{1, 1})
+	h.change(t, func(p *planner) { p.Job.Plan, p.Job.Passing[skew.Build] = spec.PlanLookup, 0.01 })
+	h.alter = func(_ int, r *spec.Result) { r.Swamped = true }
+	_, err := h.next(t)
+	must(t, err)
+	h.change(t, func(p *planner) {
+		w := p.rest(spec.Probing).part(4)
+		p.Job.Outgrown, p.Job.RowBytes[skew.Build] = p.Job.Room(p.saved.Memory), 200
+		before := p.inWaves(w).waves
+		p.FailedLookups = 2
+		must(t, p.takeResults())
+		if large := p.inWaves(w).waves; !p.LargeWaves || large >= before {
+			t.Errorf("%v waves before any failure, and %v in the last try (large: %v)", before, large, p.LargeWaves)
+		}
+	})
+}
+
+func TestLargeWavesAreTriedIfTheSmallestOutlastALife(t *testing.T) {
+	h := rehearse(t, 2, 256*spec.MiB, [2]int{1, 1})
+	h.change(t, func(p *planner) { p.Job.Plan, p.Job.Passing[skew.Build], p.Job.MinRounds = spec.PlanLookup, 0.01, 4 })
+	_, err := h.next(t)
+	must(t, err)
+	h.change(t, func(p *planner) { p.Job.Outgrown, p.FailedLookups = p.Job.Room(p.saved.Memory), 2 })
+	h.seeking = h.saved.Lifetime.Seconds() / 32
+	var plan any
+	for rows := []int64{}; rows != nil; rows, err = h.next(t) {
+		plan = h.saved.Plan.Notes["plan"]
+	}
+	if err != nil || plan != spec.PlanLookup || h.overruns != 1 {
+		t.Errorf("the last plan was a %v, after %d overruns: %v", plan, h.overruns, err)
+	}
+}
+
 func TestTheLifetimeThatAJobAsksForLetsItResume(t *testing.T) {
 	h := rehearse(t, 4, 8*spec.GiB, [2]int{2, 600})
 	h.saved.Lifetime, h.fixed, h.loading = 15*time.Second, 7, 6

@@ -45,20 +45,21 @@ func (p *planner) takeResults() error {
 	if slices.ContainsFunc(results, func(r spec.Result) bool { return r.Left == spec.NoRoom || r.Swamped }) {
 		p.FailedLookups++ // which makes waves smaller
 	}
-	switch _, lookup, _ := p.rooms(); {
-	case p.FailedLookups <= p.lookupRetries() && !total.Refused:
-	case !p.LargeWaves && p.Plan == spec.PlanLookup && p.Job.KeepsOrder(p.Plan) && p.firstLookupRoom() > lookup:
-		p.LargeWaves, p.FailedLookups = true, min(p.FailedLookups, p.lookupRetries())
-	case p.Plan == spec.PlanLookup:
-		p.shuffleTheRest("the answers to a lookup did not fit in memory")
+	if p.Plan == spec.PlanLookup && (p.FailedLookups > p.lookupRetries() || total.Refused) {
+		p.fallBack("the answers to a lookup did not fit in memory")
 	}
 	return nil
 }
 
-// shuffleTheRest ends a lookup. That its rounds shrank in vain says nothing of a shuffle's.
-func (p *planner) shuffleTheRest(why string) {
-	p.Plan, p.Reason = spec.PlanShuffle, why+", so the rows that remained were shuffled, and lost their order"
+// fallBack begins a lookup anew with large waves, once, if they have more room and may keep the order. Otherwise it ends
+// the lookup. That rounds failed or shrank in vain says nothing of either.
+func (p *planner) fallBack(why string) {
 	p.Pace.Halvings, p.Pace.NetHalvings = 0, 0
+	if _, lookup, _ := p.rooms(); !p.LargeWaves && p.Job.KeepsOrder(p.Plan) && p.firstLookupRoom() > lookup {
+		p.LargeWaves, p.FailedLookups = true, 0
+		return
+	}
+	p.Plan, p.Reason = spec.PlanShuffle, why+", so the rows that remained were shuffled, and lost their order"
 }
 
 // lastTryIsTooSlow reports whether a lookup that goes on only to keep the order does not fit the workers' lives. Each wave
