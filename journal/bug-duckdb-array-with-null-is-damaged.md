@@ -12,4 +12,4 @@
 
 **Cost.** One more pass over the levels of DuckDB's lists that have NULLs.
 
-**Open.** Damage to a DuckDB file that happens to leave just these levels is not noticed: `TestGapDamageThatLooksLikeDuckDBsNullArrayIsNotNoticed`.
+**Open.** Damage to a DuckDB file that happens to leave just these levels is not noticed, as when another tester's flipped bit emptied the outer lists of a list of lists: `TestGapDamageThatLooksLikeDuckDBsNullArrayIsNotNoticed`.

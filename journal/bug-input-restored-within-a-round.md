@@ -11,6 +11,7 @@
 **Cost.** A round is also run again if an input was only written again with the same bytes, if the mode or times of one of its directories were set, if a link that leads to it was made anew, or if it was restored before the job was resumed. A job whose input is written again in every attempt now fails. S3's times are in seconds, so a listing that finds an input under 2 s old waits 1 s. In a directory each file is looked at once more.
 
 **Still open.** What leaves no trace in a listing: a file that is added and removed within a round, a version that is deleted to uncover the one before it, and a directory that gains or loses an entry after it was put back. `test_gap_a_round_is_run_again_if_an_object_came_and_went_in_it` shows the first. Nor is a swap of a directory above the input noticed: the case `tables` of the test for directories and links is expected to fail.
+A tester of the fix found the same for the directory of a file that the input only links to: `test_gap_a_round_is_run_again_if_the_directory_of_a_linked_file_was_swapped_and_put_back`. And a job that used to run fails if, in three attempts, its input's directory gets the mode that it had, or a link the same target: `test_gap_a_step_may_set_the_mode_of_its_input_s_directory`. The file system's times do not tell that from a swap.
 
 **Tries that failed.** At first every directory up to `/` counted. An independent tester found that `chmod`, `cp -a` or `shutil.copytree` on one above the input then cost a round each time, and failed a job whose input nobody had touched: they set the change time alone, as a move does. Asking also for a new time on the directory's parent would not settle it, since any new file there gives one. So those directories no longer count (`test_a_step_may_set_the_mode_and_times_of_directories_above_its_input`).
 

@@ -12,3 +12,5 @@ So it did for an `OrderedDict`, a named tuple, a class with slots, a tuple or an
 **Tries that failed.** We first went by each container's own length. A tester of that fix hid a list of twelve queues behind a table of 1,000 rows of ten. We then added up the lengths of all containers on the way, and another hid 256 queues behind a matrix of 100 by 100. Their product now counts, and numbers and strings have an allowance of their own. A third hid them behind ten smaller grids, so the search is also made in the order of definition, as it first was.
 
 **Cost.** Each of the two searches looks at up to twice as many objects, and passes over up to 400,000 numbers and strings on each level. It runs only in a job that has a thread waiting on a queue.
+
+**Open.** Any short search can be used up. A queue is missed behind 10,000 objects in containers that are both smaller and defined earlier, as the last case of the test shows, which is expected to fail. Those in named tuples or a `defaultdict` did not count before this fix, so a fourth tester could hide a queue that used to be found.

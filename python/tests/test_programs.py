@@ -717,6 +717,11 @@ def step(r):
         ("[{'tasks': queue.Queue()} for _ in range(256)]; matrix = [[[]] * 100] * 100", "box[255]['tasks']"),
         ("[[queue.Queue() for _ in range(60)]] + [0] * 200; matrix = [[0] * 100] * 100", "box[0][59]"),
         ("[dict(tasks=queue.Queue(), a=0, b=0, c=0, d=0) for _ in range(256)]; " + GRIDS, "box[255]['tasks']"),
+        pytest.param(
+            "[[[]] * 500] * 24; last = [[0] * 999 + [queue.Queue()]] + [0] * 20",
+            "last[0][999]",
+            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="earlier and smaller data uses the search up"),
+        ),
     ],
 )
 def test_a_lost_thread_s_queue_is_found_in_any_common_holder_and_behind_data(run, box, tasks):
@@ -1280,6 +1285,35 @@ def test_a_round_is_run_again_if_a_directory_or_link_was_swapped_and_put_back_in
         pathlib.Path(name).write_text(text)
     os.symlink("tables", "current")
     assert run(program, args=os.getcwd(), workers=1).dataset().to_table()["v"].to_pylist() == ["right"]
+
+
+@ABOVE
+def test_gap_a_round_is_run_again_if_the_directory_of_a_linked_file_was_swapped_and_put_back(run):
+    program = """
+        # lockstep-input: {args}/links
+        def step(r):
+            meddles, swapped = first(r, 0), HERE / "table"
+            if meddles: swapped.rename(HERE / "kept"), (HERE / "bad").rename(swapped)
+            r.write({"v": [(HERE / "links/v").read_text()]})
+            if meddles: swapped.rename(HERE / "bad"), (HERE / "kept").rename(swapped)
+        """
+    for name, text in ("table", "right"), ("bad", "wrong"):
+        os.mkdir(name)
+        pathlib.Path(name, "v").write_text(text)
+    os.mkdir("links")
+    os.symlink("../table/v", "links/v")
+    assert run(program, args=os.getcwd(), workers=1).dataset().to_table()["v"].to_pylist() == ["right"]
+
+
+@pytest.mark.xfail(strict=True, raises=lockstep.Failed, reason="it looks like a swap")
+def test_gap_a_step_may_set_the_mode_of_its_input_s_directory(run):
+    program = """
+        # lockstep-input: {args}/table
+        def step(r): time.sleep(0.05), (HERE / "table").chmod(0o755)
+        """
+    os.mkdir("table")
+    pathlib.Path("table/v").touch()
+    run(program, args=os.getcwd(), workers=1)
 
 
 @pytest.mark.parametrize("named", ["project/data/in", "project/data/in/v", "link"])
