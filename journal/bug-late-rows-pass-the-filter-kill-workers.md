@@ -40,7 +40,10 @@ and with the same test, but only when a round outlasts its workers for the secon
 
 At first that try kept the count of failures, and so the 64 smallest waves. An independent tester found that with large compressed row groups and `--lifetime 6s` one of its rounds outlasted
 the workers, and the shuffle then failed for the row of 9 MB. Now the try forgets the failures and plans its waves for the room that they may have (`TestALastTryWithLargeWavesHasFewerOfThem`); forgetting alone was not enough.
-It also comes before the shuffle if the smallest waves were too slow (`TestLargeWavesAreTriedIfTheSmallestOutlastALife`). The job finishes in about 17 s, against 4 s at 2c1eaeef.
-A lookup that can never fit may take two more rounds, or one more lifetime, before it shuffles, and more waves use memory that the partition may be using. If large waves outlast the workers too, the shuffle still fails for such a row.
+It also comes before the shuffle if the smallest waves were too slow (`TestLargeWavesAreTriedIfTheSmallestOutlastALife`). With zstd and lives of 5 s or more, the job finishes in about 17 s, against 4 s at 2c1eaeef.
+A lookup that can never fit may take two more rounds, or one more lifetime, before it shuffles, and more waves use memory that the partition may be using.
+
+**Open.** If large waves outlast the workers too, the shuffle still fails for such a row. Another tester showed that with lives of 4 s, and with gzip and lives of 15 s, or 60 s under the model of AWS. All three jobs finished at 2c1eaeef.
+`large-waves-outlast-the-workers.py` in `test/known` shows it. More `--memory` resumes such a job. The fix stays, since the bug that it mends needs only a filter, and no heavy key, large row or short life.
 
 **Rejected.** Counting the passing rows again before every job with a filter mends only one reason for a low estimate, and would refuse jobs that fit without the planner's margin.

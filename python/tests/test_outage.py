@@ -55,7 +55,7 @@ def test_a_delta_table_is_refused_only_for_an_answer_that_will_last(store, statu
 
 
 @pytest.mark.parametrize(("status", "verdict"), [(503, lockstep.Failed), (408, lockstep.Failed), (403, lockstep.Refused)])
-@pytest.mark.parametrize("look", [_dataset._whole_file, _dataset._check_same_store])
+@pytest.mark.parametrize("look", [lambda file: _dataset._whole_file(file, pyarrow.schema([])), _dataset._check_same_store])
 def test_a_dataset_is_refused_only_for_an_answer_that_will_last(store, status, verdict, look):
     store.status = status
     filesystem = pyarrow.fs.S3FileSystem(
