@@ -454,6 +454,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [status-misreports-a-finished-job](bug-status-misreports-a-finished-job.md): status gave a job's time wrongly after takeovers, and called a finished job with a gap in its log unfinished.
 - [status-of-deleted-files](bug-status-of-deleted-files.md): `status` said that a job had succeeded although its files were gone.
 - [step-that-calls-goexit-hangs](bug-step-that-calls-goexit-hangs.md): A step or a plan that called t.Fatal hung the job until its round timed out.
+- [stopped-command-stalls-a-normal-users-job](bug-stopped-command-stalls-a-normal-users-job.md): For a user with many labs, a job stood still within two rounds of its command being stopped.
 - [store-denies-everything-after-success](bug-store-denies-everything-after-success.md): The command exits with 1 if the store denies every request from the moment that `_SUCCESS` appears.
 - [store-exchange-hides-an-abandonment](bug-store-exchange-hides-an-abandonment.md): Through the store, a round was saved although a receiver lacked sends that their rank said it had made.
 - [store-hangs-up-rows-skipped](bug-store-hangs-up-rows-skipped.md): A connection that the store closed was taken for the end of the rows, and the round was saved without them.

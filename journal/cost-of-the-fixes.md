@@ -37,4 +37,13 @@ And again with 205dc6a. The ratios are about those of the first table.
 | Requests for each worker | 31 | 151 |
 | The sorted join, seconds | 8.8 (8.4 to 9.1) | 17.0 (16.3 to 18.5) |
 
+And last with f8ffc3c, which changes none of that.
+
+| | b816a44 | f8ffc3c |
+|---|---|---|
+| The slice, seconds | 11.9 (11.7 to 13.9) | 32.8 (31.9 to 33.1) |
+| of which the rounds' work | 8.9 (8.9 to 11.0) | 10.8 (10.4 to 11.2) |
+| Requests for each worker | 31 | 152 |
+| The sorted join, seconds | 8.9 (8.7 to 8.9) | 16.6 (16.5 to 16.9) |
+
 Each bug's entry has its own costs. Those of [very wide tables](bug-wide-table-kills-small-workers.md) and of [links that all lose packets](bug-lossy-worker-stalls-a-program.md) are the largest.

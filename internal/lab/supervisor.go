@@ -84,8 +84,10 @@ func Init() {
 	case supervisorPart:
 		// A worker needs every one of its descriptors, so it inherits none of ours.
 		_ = unix.CloseRange(3, math.MaxUint32, unix.CLOSE_RANGE_CLOEXEC)
-		sv := &supervisor{notices: json.NewEncoder(os.Stdout), processes: map[int]*process{}, links: map[netip.Addr]*network.Attachment{}, storeProxies: map[string]string{}}
+		out := newOutbox(os.Stdout)
+		sv := &supervisor{notices: json.NewEncoder(out), processes: map[int]*process{}, links: map[netip.Addr]*network.Attachment{}, storeProxies: map[string]string{}}
 		sv.serveRequests(json.NewDecoder(os.Stdin))
+		out.close()
 		os.Exit(0)
 	case tcpProxyPart, httpsProxyPart:
 		logError("forwarding to the store", serveStoreProxy(part, os.Args[len(os.Args)-1]))
@@ -270,7 +272,7 @@ func (sv *supervisor) close() {
 func (sv *supervisor) notify(n notice) {
 	sv.notifying.Lock()
 	defer sv.notifying.Unlock()
-	_ = sv.notices.Encode(n) // It fails only if the caller is gone, and then the kernel kills us.
+	_ = sv.notices.Encode(n) // The outbox takes anything.
 }
 
 // Write passes on one of the lab's own events.

@@ -1,0 +1,13 @@
+# For a user with many labs, a job stood still within two rounds of its command being stopped
+
+**How it showed.** We ran `make test` as a normal user, and `coordinator-wakes-after-the-clean-up-on-s3` timed out. It stops the command, and waits for the job to finish without it. With the user's allowance for pipes used up on purpose, both such scenarios stood still.
+
+**Cause.** The lab's supervisor wrote every event straight into a pipe to the command. Once a user's pipes take too much memory, Linux gives a new one 8 KiB and not 64, and each lab's forwarder holds 32 MiB of them. That pipe filled, then the coordinator's own, and the coordinator waited. Root has no such limit.
+
+**Fix.** The supervisor keeps up to 4,096 notices in a queue of its own. A command that stays stopped for longer than that still holds the job up, until it goes on.
+
+**Test.** `TestNoticesWaitInOrderForACallerThatIsStopped`. With the allowance used up, the two scenarios then passed three times of three.
+
+**Cost.** One more copy of each event. Those in the queue are lost if the supervisor is killed.
+
+**Not chosen.** A socket in place of the pipe has no such limit, but a program could then not open `/dev/stdout` before it calls `lockstep.Main`.
