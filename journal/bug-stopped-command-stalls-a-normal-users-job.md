@@ -4,10 +4,12 @@
 
 **Cause.** The lab's supervisor wrote every event straight into a pipe to the command. Once a user's pipes take too much memory, Linux gives a new one 8 KiB and not 64, and each lab's forwarder holds 32 MiB of them. That pipe filled, then the coordinator's own, and the coordinator waited. Root has no such limit.
 
-**Fix.** The supervisor keeps up to 4,096 notices in a queue of its own. A command that stays stopped for longer than that still holds the job up, until it goes on.
+**Fix.** The supervisor keeps up to 256 notices in a queue of its own. A command that stays stopped for longer than that still holds the job up, until it goes on.
 
 **Test.** `TestNoticesWaitInOrderForACallerThatIsStopped`. With the allowance used up, the two scenarios then passed three times of three.
 
 **Cost.** One more copy of each event. Those in the queue are lost if the supervisor is killed.
+
+**Tries that failed.** The queue first held 4,096. An independent tester read `--events` at 100 lines a second and pressed Ctrl-C. That took 35 s, the last events were lost, and the command counted hundreds of saved rounds too few. With so slow a reader it counted about 15 too few even without a queue, which is [a known issue](bug-status-falls-after-ctrl-c.md), and the queue adds to that.
 
 **Not chosen.** A socket in place of the pipe has no such limit, but a program could then not open `/dev/stdout` before it calls `lockstep.Main`.

@@ -7,8 +7,9 @@ import (
 	"io"
 )
 
-// outboxWrites is the events of about a hundred rounds on 8 workers.
-const outboxWrites = 4096
+// outboxWrites is a little more than a pipe of 64 KiB holds. With many more, a caller
+// that reads slowly would be too far behind to hear how an interrupted job has ended.
+const outboxWrites = 256
 
 // An outbox holds the supervisor's notices while the caller is stopped. A pipe alone may hold only 8 KiB:
 // Linux gives no more to a user who has many, as the labs' forwarders do. The job would then stand still.
