@@ -151,7 +151,7 @@ interop: build
 	python3 -m venv build/interop
 	build/interop/bin/pip install -q -r test/interop/requirements.txt
 	build/interop/bin/python -m pytest -q -p no:cacheprovider test/interop
-	build/interop/bin/python internal/parquet/interop/check.py --spark
+	build/interop/bin/python internal/data/parquet/interop/check.py --spark
 
 # The store, the reuse of a location and the template's policies on two more S3 servers: see docs/store.md.
 .PHONY: stores

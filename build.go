@@ -17,7 +17,7 @@ import (
 // mark is the same for every processor and every way of building, and changes with every edit.
 //
 //go:embed go.mod [a-z]*.go cmd/lockstep/[a-z]*.go lab/[a-z]*.go store/[a-z]*.go join/[a-z]*.go join/internal/*/[a-z]*.go
-//go:embed internal/*/[a-z]*.go internal/*/*/[a-z]*.go internal/parquet/internal/*/[a-z]*.go
+//go:embed internal/*/[a-z]*.go internal/*/*/[a-z]*.go internal/*/*/*/[a-z]*.go internal/data/parquet/internal/*/[a-z]*.go
 //go:embed python/[a-z]*.go python/src/lockstep/[_a-z]*.py internal/platform/deploy/[_a-z]*.py internal/report/htmlreport/*.html
 var source embed.FS
 

@@ -13,9 +13,11 @@ import (
 var layers = [][]string{
 	{"cmd", "bench", "examples"},
 	{"join", "internal/programs", "internal/python", "internal/report/htmlreport", "internal/sim"},
-	{"internal/where", "internal/hive", "internal/cardinality"},
-	{"internal/parquet"},
-	{"internal/columnar"},
+	{"internal/engine"},
+	{"internal/data/table"},
+	{"internal/data/where", "internal/data/hive", "internal/data/arrow", "internal/data/huge"},
+	{"internal/data/parquet"},
+	{"internal/data/columnar"},
 	{"lab"},
 	{"internal/lab"},
 	{"locksteptest"},
@@ -35,8 +37,8 @@ var layers = [][]string{
 // publicOnly are the programs that show the public API to be enough. Of the
 // internal packages they use only those in forTables, which are no part of the messaging layer.
 var (
-	publicOnly = []string{"examples", "join", "internal/programs"}
-	forTables  = []string{"internal/parquet", "internal/columnar", "internal/where", "internal/hive", "internal/cardinality", "internal/exactjson"}
+	publicOnly = []string{"examples", "join", "internal/engine", "internal/programs"}
+	forTables  = []string{"internal/data/", "internal/engine/", "internal/exactjson"}
 )
 
 func TestImportsPointDown(t *testing.T) {
@@ -50,7 +52,7 @@ func TestImportsPointDown(t *testing.T) {
 				t.Errorf("%q imports %q, which is not below it", from, to)
 			case otherTop == "internal/lab" && top != "cmd" && top != "lab", otherTop == "lab" && top != "cmd" && from != "examples/submit":
 				t.Errorf("%q imports the lab, which only those that start jobs may", from)
-			case slices.Contains(publicOnly, top) && strings.HasPrefix(to, "internal/") && !slices.Contains(forTables, to):
+			case slices.Contains(publicOnly, top) && strings.HasPrefix(to, "internal/") && !slices.ContainsFunc(forTables, func(p string) bool { return strings.HasPrefix(to, p) }):
 				t.Errorf("%q imports %q, but must do with the public API", from, to)
 			}
 		}

@@ -10,7 +10,7 @@ import (
 	"testing"
 
 	"lockstep"
-	"lockstep/internal/columnar"
+	"lockstep/internal/data/columnar"
 	"lockstep/join/internal/spec"
 	"lockstep/locksteptest"
 )

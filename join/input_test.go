@@ -12,8 +12,8 @@ import (
 	"testing"
 
 	"lockstep"
-	"lockstep/internal/columnar"
-	"lockstep/internal/parquet"
+	"lockstep/internal/data/columnar"
+	"lockstep/internal/data/parquet"
 	"lockstep/join/internal/spec"
 	"lockstep/locksteptest"
 	"lockstep/store"

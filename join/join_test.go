@@ -16,7 +16,7 @@ import (
 	"time"
 
 	"lockstep"
-	"lockstep/internal/columnar"
+	"lockstep/internal/data/columnar"
 	"lockstep/join/internal/spec"
 	"lockstep/locksteptest"
 )

@@ -6,9 +6,9 @@ import (
 	"testing"
 
 	"lockstep"
-	"lockstep/internal/columnar"
-	"lockstep/join/internal/key"
-	"lockstep/join/internal/skew"
+	"lockstep/internal/data/columnar"
+	"lockstep/internal/engine/key"
+	"lockstep/internal/engine/skew"
 	"lockstep/join/internal/spec"
 	"lockstep/locksteptest"
 )

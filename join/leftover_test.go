@@ -13,7 +13,7 @@ import (
 	"time"
 
 	"lockstep"
-	"lockstep/join/internal/scan/scantest"
+	"lockstep/internal/engine/op/scan/scantest"
 	"lockstep/join/internal/spec"
 	"lockstep/locksteptest"
 )

@@ -11,9 +11,9 @@ import (
 	"testing"
 
 	"lockstep"
-	"lockstep/internal/columnar"
-	"lockstep/internal/parquet"
-	"lockstep/join/internal/table"
+	"lockstep/internal/data/columnar"
+	"lockstep/internal/data/parquet"
+	"lockstep/internal/data/table"
 )
 
 func TestBadInputIsRefusedByName(t *testing.T) {

@@ -12,8 +12,8 @@ import (
 	"slices"
 	"testing"
 
-	"lockstep/internal/columnar"
-	"lockstep/internal/parquet"
+	"lockstep/internal/data/columnar"
+	"lockstep/internal/data/parquet"
 	"lockstep/join/internal/spec"
 	"lockstep/store"
 )

@@ -7,7 +7,7 @@ import (
 	"slices"
 	"text/tabwriter"
 
-	"lockstep/internal/cardinality"
+	"lockstep/internal/engine/cardinality"
 	"lockstep/internal/report"
 	"lockstep/internal/report/display"
 	"lockstep/join"

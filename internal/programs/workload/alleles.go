@@ -4,7 +4,7 @@ import (
 	"math/bits"
 	"strconv"
 
-	"lockstep/internal/columnar"
+	"lockstep/internal/data/columnar"
 )
 
 var (

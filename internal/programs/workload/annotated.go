@@ -3,7 +3,7 @@ package workload
 import (
 	"strconv"
 
-	"lockstep/internal/columnar"
+	"lockstep/internal/data/columnar"
 )
 
 // geneBases is the stretch of a chromosome whose variants are annotated with one gene.

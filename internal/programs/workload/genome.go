@@ -3,7 +3,7 @@ package workload
 import (
 	"math/bits"
 
-	"lockstep/internal/columnar"
+	"lockstep/internal/data/columnar"
 )
 
 // The sorted workloads spread their rows over a genome of about a human's size.

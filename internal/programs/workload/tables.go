@@ -3,7 +3,7 @@ package workload
 import (
 	"slices"
 
-	"lockstep/internal/columnar"
+	"lockstep/internal/data/columnar"
 )
 
 // A table is a directory's name, a schema, and a way to make any one row.

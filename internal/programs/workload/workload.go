@@ -15,8 +15,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"lockstep/internal/columnar"
-	"lockstep/internal/parquet"
+	"lockstep/internal/data/columnar"
+	"lockstep/internal/data/parquet"
 	"lockstep/store"
 )
 

@@ -5,10 +5,10 @@ import (
 	"errors"
 	"testing"
 
-	"lockstep/join/internal/scan"
-	"lockstep/join/internal/skew"
+	"lockstep/internal/engine/op/scan"
+	"lockstep/internal/engine/skew"
+	"lockstep/internal/engine/split"
 	"lockstep/join/internal/spec"
-	"lockstep/join/internal/split"
 )
 
 // lookupOf100 is a rank's lookup of 100 rows, before it has done any.

@@ -5,8 +5,8 @@ import (
 	"strings"
 	"testing"
 
-	"lockstep/internal/columnar"
-	"lockstep/join/internal/scan"
+	"lockstep/internal/data/columnar"
+	"lockstep/internal/engine/op/scan"
 )
 
 func TestALookupFailsUnlessEveryKeyAndAnswerArrives(t *testing.T) {

@@ -7,9 +7,9 @@ import (
 	"time"
 
 	"lockstep"
-	"lockstep/internal/columnar"
-	"lockstep/join/internal/scan"
-	"lockstep/join/internal/skew"
+	"lockstep/internal/data/columnar"
+	"lockstep/internal/engine/op/scan"
+	"lockstep/internal/engine/skew"
 	"lockstep/join/internal/spec"
 )
 

@@ -3,9 +3,9 @@ package exec
 import (
 	"slices"
 
-	"lockstep/internal/columnar"
-	"lockstep/join/internal/index"
-	"lockstep/join/internal/key"
+	"lockstep/internal/data/columnar"
+	"lockstep/internal/engine/index"
+	"lockstep/internal/engine/key"
 	"lockstep/join/internal/spec"
 )
 

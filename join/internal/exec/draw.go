@@ -7,9 +7,9 @@ import (
 	"math/rand/v2"
 	"slices"
 
-	"lockstep/join/internal/key"
-	"lockstep/join/internal/scan"
-	"lockstep/join/internal/skew"
+	"lockstep/internal/engine/key"
+	"lockstep/internal/engine/op/scan"
+	"lockstep/internal/engine/skew"
 	"lockstep/join/internal/spec"
 )
 

@@ -3,9 +3,9 @@ package exec
 import (
 	"testing"
 
-	"lockstep/join/internal/scan"
+	"lockstep/internal/engine/op/scan"
+	"lockstep/internal/engine/split"
 	"lockstep/join/internal/spec"
-	"lockstep/join/internal/split"
 )
 
 func TestALongSplitIsSampledInWindowsAndASmallSampleInOne(t *testing.T) {

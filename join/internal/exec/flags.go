@@ -4,8 +4,8 @@ import (
 	"context"
 	"sync/atomic"
 
-	"lockstep/join/internal/index"
-	"lockstep/join/internal/skew"
+	"lockstep/internal/engine/index"
+	"lockstep/internal/engine/skew"
 	"lockstep/join/internal/spec"
 )
 

@@ -6,7 +6,7 @@ import (
 	"sync"
 	"time"
 
-	"lockstep/join/internal/scan"
+	"lockstep/internal/engine/op/scan"
 	"lockstep/join/internal/spec"
 	"lockstep/store"
 )

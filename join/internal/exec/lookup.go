@@ -10,8 +10,8 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"lockstep"
-	"lockstep/join/internal/scan"
-	"lockstep/join/internal/skew"
+	"lockstep/internal/engine/op/scan"
+	"lockstep/internal/engine/skew"
 	"lockstep/join/internal/spec"
 )
 

@@ -4,11 +4,11 @@ import (
 	"context"
 
 	"lockstep"
-	"lockstep/internal/columnar"
-	"lockstep/internal/hive"
-	"lockstep/join/internal/index"
-	"lockstep/join/internal/key"
-	"lockstep/join/internal/skew"
+	"lockstep/internal/data/columnar"
+	"lockstep/internal/data/hive"
+	"lockstep/internal/engine/index"
+	"lockstep/internal/engine/key"
+	"lockstep/internal/engine/skew"
 	"lockstep/join/internal/spec"
 )
 

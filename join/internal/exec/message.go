@@ -7,7 +7,7 @@ import (
 	"fmt"
 
 	"lockstep"
-	"lockstep/join/internal/key"
+	"lockstep/internal/engine/key"
 	"lockstep/join/internal/spec"
 )
 

@@ -6,11 +6,11 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"lockstep/internal/columnar"
-	"lockstep/internal/hive"
-	"lockstep/internal/parquet"
-	"lockstep/join/internal/scan"
-	"lockstep/join/internal/skew"
+	"lockstep/internal/data/columnar"
+	"lockstep/internal/data/hive"
+	"lockstep/internal/data/parquet"
+	"lockstep/internal/engine/op/scan"
+	"lockstep/internal/engine/skew"
 	"lockstep/join/internal/spec"
 )
 

@@ -4,13 +4,13 @@ import (
 	"runtime"
 	"testing"
 
-	"lockstep/internal/columnar"
-	ct "lockstep/internal/columnar/columnartest"
-	"lockstep/join/internal/key"
-	"lockstep/join/internal/scan"
-	"lockstep/join/internal/skew"
+	"lockstep/internal/data/columnar"
+	ct "lockstep/internal/data/columnar/columnartest"
+	"lockstep/internal/data/table"
+	"lockstep/internal/engine/key"
+	"lockstep/internal/engine/op/scan"
+	"lockstep/internal/engine/skew"
 	"lockstep/join/internal/spec"
-	"lockstep/join/internal/table"
 )
 
 func TestRowsThatNearlyFillTheirRoomAreNotMovedWhenMoreComeThanWerePlanned(t *testing.T) {

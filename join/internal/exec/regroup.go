@@ -4,7 +4,7 @@ import (
 	"math/bits"
 	"slices"
 
-	"lockstep/join/internal/index"
+	"lockstep/internal/engine/index"
 )
 
 // A regrouper puts the matches of one build row next to each other. Where the order of the

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"testing"
 
-	"lockstep/join/internal/index"
+	"lockstep/internal/engine/index"
 )
 
 func TestRegroupingKeepsPairsAndPutsRepeatedPartnersFirst(t *testing.T) {

@@ -9,11 +9,11 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"lockstep"
-	"lockstep/internal/columnar"
-	"lockstep/join/internal/index"
-	"lockstep/join/internal/key"
-	"lockstep/join/internal/scan"
-	"lockstep/join/internal/skew"
+	"lockstep/internal/data/columnar"
+	"lockstep/internal/engine/index"
+	"lockstep/internal/engine/key"
+	"lockstep/internal/engine/op/scan"
+	"lockstep/internal/engine/skew"
 	"lockstep/join/internal/spec"
 )
 

@@ -4,8 +4,8 @@ import (
 	"bytes"
 	"testing"
 
-	"lockstep/internal/columnar"
-	ct "lockstep/internal/columnar/columnartest"
+	"lockstep/internal/data/columnar"
+	ct "lockstep/internal/data/columnar/columnartest"
 )
 
 func TestWhatWaitsForOneRankIsSentInMessagesOfBoundedSize(t *testing.T) {

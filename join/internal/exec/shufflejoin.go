@@ -6,10 +6,10 @@ import (
 	"sync/atomic"
 
 	"lockstep"
-	"lockstep/join/internal/index"
-	"lockstep/join/internal/key"
-	"lockstep/join/internal/scan"
-	"lockstep/join/internal/skew"
+	"lockstep/internal/engine/index"
+	"lockstep/internal/engine/key"
+	"lockstep/internal/engine/op/scan"
+	"lockstep/internal/engine/skew"
 )
 
 // shuffleJoin is the shuffle plan: probe rows go to the ranks that hold their keys.

@@ -10,12 +10,12 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"lockstep"
-	"lockstep/internal/columnar"
-	"lockstep/join/internal/huge"
-	"lockstep/join/internal/index"
-	"lockstep/join/internal/key"
-	"lockstep/join/internal/scan"
-	"lockstep/join/internal/skew"
+	"lockstep/internal/data/columnar"
+	"lockstep/internal/data/huge"
+	"lockstep/internal/engine/index"
+	"lockstep/internal/engine/key"
+	"lockstep/internal/engine/op/scan"
+	"lockstep/internal/engine/skew"
 	"lockstep/join/internal/spec"
 )
 

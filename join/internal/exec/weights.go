@@ -5,7 +5,7 @@ import (
 	"math"
 	"slices"
 
-	"lockstep/join/internal/skew"
+	"lockstep/internal/engine/skew"
 )
 
 // keyWeights finds the heaviest keys of a partition in little memory, by the

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"testing"
 
-	"lockstep/join/internal/skew"
+	"lockstep/internal/engine/skew"
 	"lockstep/join/internal/spec"
 )
 

@@ -17,10 +17,10 @@ import (
 	"time"
 
 	"lockstep"
+	"lockstep/internal/data/parquet"
+	"lockstep/internal/engine/op/scan"
+	"lockstep/internal/engine/skew"
 	"lockstep/internal/exactjson"
-	"lockstep/internal/parquet"
-	"lockstep/join/internal/scan"
-	"lockstep/join/internal/skew"
 	"lockstep/join/internal/spec"
 )
 

@@ -10,13 +10,13 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"lockstep"
+	"lockstep/internal/data/parquet"
+	"lockstep/internal/data/table"
+	"lockstep/internal/engine/key"
+	"lockstep/internal/engine/op/scan"
+	"lockstep/internal/engine/skew"
 	"lockstep/internal/exactjson"
-	"lockstep/internal/parquet"
-	"lockstep/join/internal/key"
-	"lockstep/join/internal/scan"
-	"lockstep/join/internal/skew"
 	"lockstep/join/internal/spec"
-	"lockstep/join/internal/table"
 )
 
 // A sampler learns what the sizes in the footers do not show of a table.

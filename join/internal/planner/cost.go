@@ -6,9 +6,9 @@ import (
 	"time"
 
 	"lockstep"
-	"lockstep/join/internal/skew"
+	"lockstep/internal/engine/skew"
+	"lockstep/internal/engine/split"
 	"lockstep/join/internal/spec"
-	"lockstep/join/internal/split"
 )
 
 // A work is what the busiest rank does in one round.

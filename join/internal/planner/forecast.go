@@ -6,12 +6,12 @@ import (
 	"math"
 
 	"lockstep"
-	"lockstep/internal/columnar"
-	"lockstep/join/internal/index"
-	"lockstep/join/internal/key"
-	"lockstep/join/internal/skew"
+	"lockstep/internal/data/columnar"
+	"lockstep/internal/data/table"
+	"lockstep/internal/engine/index"
+	"lockstep/internal/engine/key"
+	"lockstep/internal/engine/skew"
 	"lockstep/join/internal/spec"
-	"lockstep/join/internal/table"
 )
 
 // columnNote is a line of a dry run's note "schema", which lists the output's columns.

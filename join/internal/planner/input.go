@@ -8,9 +8,9 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"lockstep"
+	"lockstep/internal/data/table"
 	"lockstep/internal/exactjson"
 	"lockstep/join/internal/spec"
-	"lockstep/join/internal/table"
 )
 
 // Inputs is the join's lockstep.Program.Inputs. It names the files of both tables.

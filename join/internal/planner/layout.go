@@ -6,11 +6,11 @@ import (
 	"fmt"
 	"slices"
 
-	"lockstep/internal/columnar"
-	"lockstep/internal/hive"
-	"lockstep/join/internal/key"
+	"lockstep/internal/data/columnar"
+	"lockstep/internal/data/hive"
+	"lockstep/internal/data/table"
+	"lockstep/internal/engine/key"
 	"lockstep/join/internal/spec"
-	"lockstep/join/internal/table"
 )
 
 // The tables, where a pair is in the order of the command and not by skew.Side.

@@ -7,8 +7,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"lockstep/internal/cardinality"
-	"lockstep/join/internal/skew"
+	"lockstep/internal/engine/cardinality"
+	"lockstep/internal/engine/skew"
 )
 
 // Unless a job has a limit of its own, it may give usualFanOut times the rows of its inputs, or usualRows.

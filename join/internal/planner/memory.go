@@ -4,9 +4,9 @@ import (
 	"fmt"
 	"math"
 
-	"lockstep/internal/parquet"
-	"lockstep/join/internal/index"
-	"lockstep/join/internal/skew"
+	"lockstep/internal/data/parquet"
+	"lockstep/internal/engine/index"
+	"lockstep/internal/engine/skew"
 	"lockstep/join/internal/spec"
 )
 

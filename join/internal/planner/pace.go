@@ -6,7 +6,7 @@ import (
 	"math"
 
 	"lockstep"
-	"lockstep/join/internal/skew"
+	"lockstep/internal/engine/skew"
 	"lockstep/join/internal/spec"
 )
 

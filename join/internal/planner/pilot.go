@@ -5,13 +5,13 @@ import (
 	"math"
 	"slices"
 
-	"lockstep/internal/cardinality"
-	"lockstep/internal/parquet"
-	"lockstep/join/internal/index"
-	"lockstep/join/internal/key"
-	"lockstep/join/internal/scan"
+	"lockstep/internal/data/parquet"
+	"lockstep/internal/engine/cardinality"
+	"lockstep/internal/engine/index"
+	"lockstep/internal/engine/key"
+	"lockstep/internal/engine/op/scan"
+	"lockstep/internal/engine/split"
 	"lockstep/join/internal/spec"
-	"lockstep/join/internal/split"
 )
 
 // The pilot sample of a table is pilotRows rows, in pilotWindows windows. Each begins with a

@@ -22,10 +22,10 @@ import (
 	"time"
 
 	"lockstep"
+	"lockstep/internal/data/table"
+	"lockstep/internal/engine/skew"
 	"lockstep/internal/exactjson"
-	"lockstep/join/internal/skew"
 	"lockstep/join/internal/spec"
-	"lockstep/join/internal/table"
 )
 
 // planner is all that the coordinator knows of a join between two rounds. It

@@ -11,12 +11,12 @@ import (
 	"time"
 
 	"lockstep"
+	"lockstep/internal/data/table"
+	"lockstep/internal/engine/op/scan"
+	"lockstep/internal/engine/skew"
+	"lockstep/internal/engine/split"
 	"lockstep/internal/limits"
-	"lockstep/join/internal/scan"
-	"lockstep/join/internal/skew"
 	"lockstep/join/internal/spec"
-	"lockstep/join/internal/split"
-	"lockstep/join/internal/table"
 	"lockstep/store"
 )
 

@@ -8,9 +8,9 @@ import (
 
 	"lockstep"
 
-	"lockstep/join/internal/skew"
+	"lockstep/internal/engine/skew"
+	"lockstep/internal/engine/split"
 	"lockstep/join/internal/spec"
-	"lockstep/join/internal/split"
 )
 
 // takeResults takes in the results of the round just saved.

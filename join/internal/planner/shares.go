@@ -7,11 +7,11 @@ import (
 	"strings"
 
 	"lockstep"
-	"lockstep/join/internal/scan"
-	"lockstep/join/internal/skew"
+	"lockstep/internal/data/table"
+	"lockstep/internal/engine/op/scan"
+	"lockstep/internal/engine/skew"
+	"lockstep/internal/engine/split"
 	"lockstep/join/internal/spec"
-	"lockstep/join/internal/split"
-	"lockstep/join/internal/table"
 )
 
 // tableState is an input and how far the job has got with it.

@@ -6,12 +6,12 @@ import (
 	"cmp"
 	"slices"
 
-	"lockstep/internal/columnar"
-	"lockstep/internal/hive"
-	"lockstep/join/internal/key"
-	"lockstep/join/internal/scan"
-	"lockstep/join/internal/skew"
-	"lockstep/join/internal/table"
+	"lockstep/internal/data/columnar"
+	"lockstep/internal/data/hive"
+	"lockstep/internal/data/table"
+	"lockstep/internal/engine/key"
+	"lockstep/internal/engine/op/scan"
+	"lockstep/internal/engine/skew"
 )
 
 // The tables, where a pair is in the order of the command and not by skew.Side.

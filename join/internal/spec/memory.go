@@ -4,8 +4,8 @@ import (
 	"fmt"
 
 	"lockstep"
-	"lockstep/join/internal/index"
-	"lockstep/join/internal/skew"
+	"lockstep/internal/engine/index"
+	"lockstep/internal/engine/skew"
 )
 
 // Units of bytes.

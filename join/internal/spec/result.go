@@ -4,8 +4,8 @@ import (
 	"time"
 
 	"lockstep"
-	"lockstep/join/internal/skew"
-	"lockstep/join/internal/split"
+	"lockstep/internal/engine/skew"
+	"lockstep/internal/engine/split"
 )
 
 // A Result is a rank's report of a round, which it sends as lockstep.Encode writes it.

@@ -4,8 +4,8 @@ import (
 	"time"
 
 	"lockstep"
-	"lockstep/join/internal/scan"
-	"lockstep/join/internal/skew"
+	"lockstep/internal/engine/op/scan"
+	"lockstep/internal/engine/skew"
 )
 
 // A Phase is what a round does.

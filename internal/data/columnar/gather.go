@@ -1,0 +1,111 @@
+package columnar
+
+import (
+	"math"
+	"slices"
+
+	"lockstep/internal/data/columnar/mem"
+)
+
+// Gather appends the given rows of src, which may repeat. Of a dictionary vector
+// it moves only the indexes, unless c already has flat rows.
+func (c *Column) Gather(src *Column, rows []int32) {
+	if c.Leaf.MaxRep > 0 {
+		c.gatherLists(src, rows)
+	} else {
+		c.gatherSlots(src, rows)
+	}
+}
+
+func (c *Column) gatherLists(src *Column, rows []int32) {
+	total := spans(src.Starts, rows)
+	if total > longList*len(rows) || len(src.Rep) > math.MaxInt32 {
+		for _, row := range rows {
+			c.AppendSlots(src, src.Starts[row], src.Starts[row+1])
+		}
+		return
+	}
+	// Each slot follows the one before, except that the first of a list jumps. A list has no indexes, so their room is free.
+	slots, ends := mem.Resize(&c.Indexes, total), mem.Extend(&c.Starts, len(rows))
+	clear(slots)
+	at, next := 0, 0
+	for i, row := range rows {
+		first, end := src.Starts[row], src.Starts[row+1]
+		slots[at], at, next = int32(first-next), at+end-first, end
+		ends[i] = len(c.Rep) + at
+	}
+	slot := int32(-1)
+	for i, jump := range slots {
+		slot += 1 + jump
+		slots[i] = slot
+	}
+	c.Indexes = c.Indexes[:0]
+	gatherFixed(mem.Extend(&c.Rep, total), src.Rep, slots)
+	c.gatherSlots(src, slots)
+}
+
+func (c *Column) gatherSlots(src *Column, slots []int32) {
+	if len(src.Def) > 0 {
+		gatherFixed(c.extendDef(len(slots)), src.Def, slots)
+	} else {
+		c.AppendDef(nil, len(slots))
+	}
+	if src.Dictionary != nil {
+		gatherFixed(mem.Extend(&c.Indexes, len(slots)), src.Indexes, slots)
+		c.SettleIndexes(src.Dictionary, len(slots))
+	} else if len(slots) > 0 {
+		c.Flatten()
+		c.GatherValues(src, slots)
+	}
+}
+
+// GatherValues appends the values of the given slots, and no levels. Both columns are flat.
+func (c *Column) GatherValues(src *Column, slots []int32) {
+	width := c.Leaf.Width
+	dst := mem.Extend(&c.Data, width*len(slots))
+	switch width {
+	case 0:
+		c.gatherVariable(src, slots)
+	case 1:
+		gatherFixed(dst, src.Data, slots)
+	case 4:
+		gatherFixed(mem.View[uint32](dst), mem.View[uint32](src.Data), slots)
+	case 8:
+		gatherFixed(mem.View[uint64](dst), mem.View[uint64](src.Data), slots)
+	case 16:
+		gatherFixed(mem.View[[2]uint64](dst), mem.View[[2]uint64](src.Data), slots)
+	default:
+		for i, slot := range slots {
+			copy(dst[i*width:], src.Bytes(int(slot)))
+		}
+	}
+}
+
+func gatherFixed[T any](dst, src []T, slots []int32) {
+	dst = dst[:len(slots)]
+	for i, slot := range slots {
+		dst[i] = src[slot]
+	}
+}
+
+// gatherVariable finds all the values of a stretch before it copies any, so
+// that the processor waits for many cache misses at once.
+func (c *Column) gatherVariable(src *Column, slots []int32) {
+	var starts [256]int
+	from := src.Data[:cap(src.Data)]
+	for stretch := range slices.Chunk(slots, len(starts)) {
+		at := len(c.Data)
+		ends, end, offsets := mem.Extend(&c.Offsets, len(stretch)), at, src.Offsets
+		for i, slot := range stretch {
+			starts[i] = offsets[slot]
+			end += offsets[slot+1] - starts[i]
+			ends[i] = end
+		}
+		c.Data = mem.Grow(c.Data, end-at+mem.ShortValue)[:end]
+		to := c.Data[:cap(c.Data)]
+		for i, end := range ends {
+			mem.CopyValue(to[at:], from[starts[i]:], end-at)
+			at = end
+		}
+	}
+}

@@ -1,0 +1,280 @@
+package columnar
+
+import (
+	"encoding/binary"
+	"errors"
+	"math"
+	"slices"
+	"unsafe"
+
+	"lockstep/internal/data/columnar/mem"
+)
+
+// RowStore holds rows to be fetched at random. Fetching a row of a large Batch
+// misses the processor's caches once or twice for each column; here its cells
+// lie together.
+//
+//	row:  a cell for each column that is not repeated, then the values that vary
+//	cell: a definition level if there can be nulls, then the value,
+//	      or if that varies 4 bytes of where in the row it ends
+//
+// Repeated columns stay columns. Goroutines may share a RowStore that none of
+// them appends to.
+type RowStore struct {
+	cells    []cell
+	fixed    int // bytes in a row's cells
+	data     []byte
+	limit    int
+	starts   []int // of each row, and the end of the last
+	repeated Batch
+	flat     Column // scratch space for Append
+}
+
+type cell struct {
+	leaf   *Leaf
+	source int // the column in the batches that are appended
+	at     int // of the value in a row; for a repeated column, its place in repeated
+	before int // where the cell is of the varying value before this one, or -1
+}
+
+const (
+	endSize = 4
+	// So few rows stay in the nearest cache while each column is put in them or taken from them.
+	stretchRows = 128
+)
+
+// NewRowStore returns a store for some columns of a schema's batches. It puts
+// them in room for as long as they fit.
+func NewRowStore(s *Schema, columns []int, room []byte) *RowStore {
+	r := &RowStore{data: room[:0], starts: []int{0}}
+	before := -1
+	for _, source := range columns {
+		c := cell{leaf: &s.Leaves[source], source: source, before: before}
+		if c.leaf.MaxRep > 0 {
+			c.at = len(r.repeated.Columns)
+			mem.Extend(&r.repeated.Columns, 1)[0].Reset(c.leaf)
+		} else {
+			c.at = r.fixed + int(min(c.leaf.MaxDef, 1))
+			r.fixed = c.at + c.leaf.Width
+			if c.leaf.Width == 0 {
+				r.fixed, before = c.at+endSize, c.at
+			}
+		}
+		r.cells = append(r.cells, c)
+	}
+	return r
+}
+
+// Limit says how many bytes the rows are expected to take at most. A store that
+// outgrows its room then moves in few steps, which end there: each step holds the rows twice.
+func (r *RowStore) Limit(bytes int) { r.limit = bytes }
+
+// Reset empties the store and keeps its memory.
+func (r *RowStore) Reset() {
+	r.data, r.starts = r.data[:0], r.starts[:1]
+	r.repeated.Reset()
+}
+
+// Rows returns the number of rows.
+func (r *RowStore) Rows() int { return len(r.starts) - 1 }
+
+// Size returns the bytes that the rows take.
+func (r *RowStore) Size() int { return len(r.data) + OffsetSize*r.Rows() + r.repeated.Size() }
+
+// RowSize returns about what a row takes in a batch.
+func (r *RowStore) RowSize(row int) int {
+	return r.starts[row+1] - r.starts[row] + endSize*len(r.cells) + r.repeated.RowSize(row)
+}
+
+// SizeOf returns the sum of the RowSizes of some rows, which may repeat.
+func (r *RowStore) SizeOf(rows []int32) int {
+	return spans(r.starts, rows) + endSize*len(r.cells)*len(rows) + r.repeated.SizeOf(rows)
+}
+
+// Append appends all of b's rows. After an error r is of no use.
+func (r *RowStore) Append(b *Batch) error {
+	n, first := b.Rows(), r.Rows()
+	sizes := mem.Extend(&r.starts, n)
+	for i := range sizes {
+		sizes[i] = r.fixed
+	}
+	for _, c := range r.cells {
+		if c.leaf.MaxRep == 0 && c.leaf.Width == 0 {
+			addLengths(sizes, &b.Columns[c.source])
+		}
+	}
+	starts := r.starts[first:]
+	for i, size := range sizes {
+		if size > math.MaxUint32 {
+			return errors.New("a row is too large to hold")
+		}
+		starts[i+1] += starts[i]
+	}
+	if need := starts[n]; need > cap(r.data) && need <= r.limit {
+		r.data = append(make([]byte, 0, nextRoom(need, r.limit)), r.data...)
+	}
+	mem.Extend(&r.data, starts[n]-len(r.data))
+	for _, c := range r.cells {
+		if src := &b.Columns[c.source]; c.leaf.MaxRep > 0 {
+			r.repeated.Columns[c.at].AppendSlots(src, 0, src.Slots())
+		}
+	}
+	for from := 0; from < n; from += stretchRows {
+		for i := range r.cells {
+			if c := &r.cells[i]; c.leaf.MaxRep == 0 {
+				r.put(c, &b.Columns[c.source], from, starts[from:min(from+stretchRows, n)])
+			}
+		}
+	}
+	return nil
+}
+
+// nextRoom returns the least of limit, half of it, a quarter and so on that holds need bytes.
+func nextRoom(need, limit int) int {
+	for limit/2 >= need {
+		limit /= 2
+	}
+	return limit
+}
+
+func addLengths(sizes []int, src *Column) {
+	if src.Dictionary != nil {
+		for i := range sizes {
+			sizes[i] += len(src.Bytes(i))
+		}
+		return
+	}
+	for i, end := range src.Offsets[1:] {
+		sizes[i] += end - src.Offsets[i]
+	}
+}
+
+// put fills one cell of the rows that begin at starts, from src's rows from first on.
+func (r *RowStore) put(c *cell, src *Column, first int, starts []int) {
+	src, first, end := src.Flat(first, first+len(starts), &r.flat)
+	if len(src.Def) > 0 {
+		putFixed(r.data[c.at-1:], src.Def[first:end], starts)
+	} else if top := c.leaf.MaxDef; top > 0 {
+		levels := r.data[c.at-1:]
+		for _, start := range starts {
+			levels[start] = top
+		}
+	}
+	cells, values := r.data[c.at:], src.SlotData(first, end)
+	switch c.leaf.Width {
+	case 0:
+		for i, start := range starts {
+			row := r.data[start:]
+			from := r.begin(c, row)
+			binary.LittleEndian.PutUint32(row[c.at:], uint32(from+copy(row[from:], src.SlotData(first+i, first+i+1))))
+		}
+	case 4:
+		putFixed(cells, mem.View[uint32](values), starts)
+	case 8:
+		putFixed(cells, mem.View[uint64](values), starts)
+	default:
+		for i, start := range starts {
+			copy(cells[start:], src.Bytes(first+i))
+		}
+	}
+}
+
+func putFixed[T uint8 | uint32 | uint64](data []byte, values []T, starts []int) {
+	values = values[:len(starts)]
+	for i, start := range starts {
+		*(*T)(unsafe.Pointer(&data[start])) = values[i]
+	}
+}
+
+// begin returns where in a row a value that varies begins.
+func (r *RowStore) begin(c *cell, row []byte) int {
+	if c.before < 0 {
+		return r.fixed
+	}
+	return int(binary.LittleEndian.Uint32(row[c.before:]))
+}
+
+// Gather appends the given rows, which may repeat, to the first columns of dst:
+// one for each that the store holds.
+func (r *RowStore) Gather(dst []Column, rows []int32) {
+	var buffer [stretchRows]int
+	for stretch := range slices.Chunk(rows, len(buffer)) {
+		starts := buffer[:len(stretch)]
+		r.fetch(starts, stretch)
+		for i := range r.cells {
+			if c := &r.cells[i]; c.leaf.MaxRep == 0 {
+				r.take(&dst[i], c, starts)
+			}
+		}
+	}
+	for i, c := range r.cells {
+		if c.leaf.MaxRep > 0 && len(rows) > 0 {
+			dst[i].Gather(&r.repeated.Columns[c.at], rows)
+		}
+	}
+}
+
+// fetch finds rows and reads both ends of each. No branch waits on what it
+// reads, so the processor has many misses under way at once. The result is
+// only there so that the reads are not optimised away.
+//
+//go:noinline
+func (r *RowStore) fetch(starts []int, rows []int32) (sum byte) {
+	for i, row := range rows {
+		starts[i] = r.starts[row]
+	}
+	if r.fixed > 0 {
+		for i, row := range rows {
+			sum += r.data[starts[i]] + r.data[r.starts[row+1]-1]
+		}
+	}
+	return sum
+}
+
+func (r *RowStore) take(dst *Column, c *cell, starts []int) {
+	dst.Flatten()
+	if c.leaf.MaxDef > 0 {
+		takeFixed(dst.extendDef(len(starts)), r.data[c.at-1:], starts)
+	}
+	width := c.leaf.Width
+	values := mem.Extend(&dst.Data, width*len(starts))
+	from := r.data[c.at:]
+	switch width {
+	case 0:
+		r.takeVariable(dst, c, starts)
+	case 1:
+		takeFixed(values, from, starts)
+	case 4:
+		takeFixed(mem.View[uint32](values), from, starts)
+	case 8:
+		takeFixed(mem.View[uint64](values), from, starts)
+	default:
+		for i, start := range starts {
+			copy(values[i*width:], from[start:start+width])
+		}
+	}
+}
+
+func takeFixed[T uint8 | uint32 | uint64](dst []T, data []byte, starts []int) {
+	dst = dst[:len(starts)]
+	for i, start := range starts {
+		dst[i] = *(*T)(unsafe.Pointer(&data[start]))
+	}
+}
+
+func (r *RowStore) takeVariable(dst *Column, c *cell, starts []int) {
+	at := len(dst.Data)
+	ends, end := mem.Extend(&dst.Offsets, len(starts)), at
+	for i, start := range starts {
+		row := r.data[start:]
+		end += int(binary.LittleEndian.Uint32(row[c.at:])) - r.begin(c, row)
+		ends[i] = end
+	}
+	dst.Data = mem.Grow(dst.Data, end-at+mem.ShortValue)[:end]
+	to := dst.Data[:cap(dst.Data)]
+	for i, start := range starts {
+		row := r.data[start:]
+		mem.CopyValue(to[at:], row[r.begin(c, row):], ends[i]-at)
+		at = ends[i]
+	}
+}

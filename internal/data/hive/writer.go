@@ -1,0 +1,253 @@
+package hive
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
+
+	"lockstep"
+	"lockstep/internal/data/columnar"
+	"lockstep/internal/data/parquet"
+)
+
+// Options shape a Writer.
+type Options struct {
+	parquet.WriteOptions
+	// Position is as for lockstep.Round.OutputAt.
+	Position int64
+	// Room is the bytes that it may hold beyond those of a Writer of one file. Half is for rows
+	// that wait in its Streams, and half for what open files have yet to send.
+	Room, Streams int
+}
+
+// A rank writes at most mostValues partitions in a round, which is ten years of days. Each may
+// cost every rank a file, and all ranks together should not have over mostFiles.
+const mostValues, mostFiles = 4096, 200_000
+
+const (
+	// A file keeps its first headBytes itself, since an upload takes that much however small it is.
+	headBytes = 256 << 10
+	// An upload holds a part of up to partBytes, and a footer chunkBytes for each column of each row group.
+	partBytes, chunkBytes = 48 << 20, 600
+	// A footer is held until its file ends, so a file ends before that would pass this share of the worker's memory.
+	shareOfFooter = 16
+	// A file's names are held until the round ends, and are then copied several times into the checkpoint's message.
+	// So each file counts for fileBytes of the worker's memory, and nameCopies times its directory. About half of
+	// fileBytes is used, which leaves the rest of the worker its room.
+	fileBytes, nameCopies = 3 << 10, 8
+	// A file of tailBytes is worth sending while the next is written.
+	tailBytes = 1 << 20
+	// endingAtOnce files wait for the store side by side.
+	endingAtOnce = 16
+)
+
+// A Writer is the files of one rank in one round. They count all together, or not at all.
+// Streams encode row groups, and it adds each to the open file of its partition.
+type Writer struct {
+	ctx     context.Context
+	round   *lockstep.Round
+	layout  *Layout
+	options Options
+	bytes   atomic.Int64
+	encoder func() (*parquet.Writer, error) // of no file
+
+	known sync.Mutex
+	// partitions are by directory.
+	partitions map[string]*partition
+
+	mu     sync.Mutex
+	files  []*file
+	kept   int64 // for those: see fileBytes
+	open   map[*partition]*file
+	held   int   // by those
+	last   *file // that was added to
+	ending errgroup.Group
+}
+
+type partition struct {
+	directory string
+	files     int
+}
+
+// NewWriter returns a Writer that lasts as long as ctx. A file is begun only when there is a row for it.
+func NewWriter(ctx context.Context, r *lockstep.Round, l *Layout, o Options) *Writer {
+	w := &Writer{ctx: ctx, round: r, layout: l, options: o, partitions: map[string]*partition{}, open: map[*partition]*file{}}
+	w.encoder = sync.OnceValues(func() (*parquet.Writer, error) { return parquet.NewWriter(io.Discard, l.Stored, o.WriteOptions) })
+	w.ending.SetLimit(endingAtOnce)
+	return w
+}
+
+// Bytes returns how many it has written so far. It is goroutine-safe.
+func (w *Writer) Bytes() int64 { return w.bytes.Load() }
+
+func (w *Writer) partitionOf(b *columnar.Batch, row int) (*partition, error) {
+	directory, err := w.layout.directory(b, row)
+	if err != nil {
+		return nil, lockstep.Fatal(err)
+	}
+	w.known.Lock()
+	defer w.known.Unlock()
+	if w.partitions[directory] == nil {
+		if most := min(mostValues, mostFiles/w.round.Ranks()); len(w.partitions) >= most {
+			return nil, lockstep.Fatal(fmt.Errorf("the partition columns have too many values: one worker has met over %d, such as %s, "+
+				"and each would need a file from every worker: partition by columns with fewer values, and give --overwrite", most, directory))
+		}
+		w.partitions[directory] = &partition{directory: directory}
+	}
+	return w.partitions[directory], nil
+}
+
+// add has put write to a partition's file. Sorted says that the partitions seem to come one after another.
+func (w *Writer) add(p *partition, sorted bool, put func(*parquet.Writer) error) (err error) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if last := w.last; sorted && last != nil && last.partition != p && last.partition.files == 1 && last.bytes >= tailBytes && w.open[last.partition] == last {
+		if err := w.ending.Wait(); err != nil {
+			return err
+		}
+		w.end(last)
+	}
+	f := w.open[p]
+	if f == nil {
+		w.kept += int64(fileBytes + nameCopies*len(p.directory))
+		if memory := w.round.Memory(); memory > 0 && w.kept > memory {
+			return lockstep.Fatal(fmt.Errorf("the output has too many small files for workers of %d MiB: one has written %d in this round, and has no memory for more: "+
+				"give several times the --memory, which makes the files larger, and the job resumes; or partition by columns with fewer values, and give --overwrite", memory>>20, len(w.files)))
+		}
+		f = &file{writer: w, partition: p}
+		w.files, w.open[p], p.files = append(w.files, f), f, p.files+1
+		if f.parquet, err = parquet.NewWriter(f, w.layout.Stored, w.options.WriteOptions); err != nil {
+			return err
+		}
+	}
+	err = put(f.parquet)
+	w.held -= f.held
+	f.groups++
+	perGroup := len(w.layout.Stored.Leaves) * chunkBytes
+	footer := f.groups * perGroup
+	f.held = min(f.bytes, partBytes) + footer
+	w.held, w.last = w.held+f.held, f
+	if memory := w.round.Memory(); err == nil && (f.groups == parquet.MaxGroups || memory > 0 && int64(footer+perGroup) > memory/shareOfFooter) {
+		w.end(f)
+		return w.ending.Wait()
+	}
+	if err != nil || w.held-f.held <= w.options.Room/2 {
+		return err
+	}
+	// The fullest files make room. Their partitions get new ones when they have rows again.
+	for _, full := range slices.SortedFunc(maps.Values(w.open), func(a, b *file) int { return b.held - a.held }) {
+		if w.held > w.options.Room/3 {
+			w.end(full)
+		}
+	}
+	return w.ending.Wait()
+}
+
+// end makes a file durable, in the background.
+func (w *Writer) end(f *file) {
+	delete(w.open, f.partition)
+	w.held -= f.held
+	w.ending.Go(f.end)
+}
+
+// Flush starts to send what the open files hold, where that is worth a request.
+func (w *Writer) Flush() {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for _, f := range w.open {
+		if f.out != nil {
+			f.out.Flush()
+		}
+	}
+}
+
+// WriteEmpty gives the output a file with no rows, in the partition of NULLs.
+func (w *Writer) WriteEmpty() error {
+	p, err := w.partitionOf(nil, 0)
+	if err != nil {
+		return err
+	}
+	return w.add(p, false, func(*parquet.Writer) error { return nil })
+}
+
+// Commit returns the rows once all files are durable. The Streams must have been flushed.
+func (w *Writer) Commit() (rows int64, err error) {
+	encoder, err := w.encoder()
+	if err != nil {
+		return 0, err
+	}
+	for _, f := range w.open {
+		w.end(f)
+	}
+	if err := cmp.Or(w.ending.Wait(), encoder.Close()); err != nil {
+		return 0, err
+	}
+	for _, f := range w.files {
+		rows, err = rows+f.rows, cmp.Or(err, f.out.Commit(f.rows)) // which cannot fail any more
+	}
+	return rows, err
+}
+
+// Discard gives up all files, also those that are durable already.
+func (w *Writer) Discard() {
+	_ = w.ending.Wait()
+	for _, f := range w.files {
+		if f.out != nil {
+			f.out.Discard()
+		}
+	}
+}
+
+type file struct {
+	writer              *Writer
+	partition           *partition
+	parquet             *parquet.Writer
+	head                []byte
+	out                 *lockstep.File // nil while all is in head
+	bytes, groups, held int
+	rows                int64
+}
+
+func (f *file) Write(p []byte) (int, error) {
+	f.writer.bytes.Add(int64(len(p)))
+	f.bytes += len(p)
+	if f.bytes < headBytes && f.partition.directory != "" {
+		f.head = append(f.head, p...)
+		return len(p), nil
+	}
+	if err := f.begin(); err != nil {
+		return 0, err
+	}
+	return f.out.Write(p)
+}
+
+func (f *file) begin() (err error) {
+	if f.out != nil {
+		return nil
+	}
+	w := f.writer
+	if f.out, err = w.round.OutputIn(w.ctx, f.partition.directory, w.options.Position, ".parquet"); err == nil {
+		_, err = f.out.Write(f.head)
+	}
+	f.head = nil
+	return err
+}
+
+func (f *file) end() error {
+	if err := f.parquet.Close(); err != nil {
+		return err
+	}
+	f.rows, _ = f.parquet.Written()
+	f.parquet = nil
+	if err := f.begin(); err != nil {
+		return err
+	}
+	return f.out.Finish()
+}

@@ -1,0 +1,264 @@
+package parquet
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"sync"
+
+	"github.com/parquet-go/parquet-go/format"
+	"golang.org/x/sync/errgroup"
+
+	"lockstep/internal/data/columnar/mem"
+	"lockstep/internal/data/columnar/safethrift"
+)
+
+// fetcher decides which of a file's bytes a Reader needs, and gets them one
+// step ahead of it. Row groups that are small and mostly wanted come whole,
+// several to a request. Any other is streamed column by column, from the page
+// that holds the first wanted row.
+type fetcher struct {
+	ctx     context.Context
+	cancel  context.CancelFunc
+	running sync.WaitGroup
+
+	file          *File
+	from, to      int64 // rows
+	leaves        []int
+	window, waste int64
+	least         int64 // of a column's window: see leastWindow
+	exact         bool  // see ReadOptions
+}
+
+const (
+	smallestFetch  = 16 << 10
+	cheapFetch     = 512 << 10 // costs about as much in waiting as in bytes, so is not worth avoiding
+	columnsAtOnce  = 8
+	windowsAtOnce  = 4 // of one column: one in hand, one on its way, and the first of the next row groups
+	largestIndexes = 16 << 20
+)
+
+// leastWindow returns smallestFetch, unless there are too many columns for that: their windows may take an eighth of the room for pages.
+func leastWindow(columns, pageBytes int) int64 {
+	const headerBytes = 128
+	return int64(min(max(pageBytes/8/windowsAtOnce/max(columns, 1), headerBytes), smallestFetch))
+}
+
+// future is the result of work in the background.
+type future[T any] struct {
+	done  chan struct{}
+	value T
+	err   error
+}
+
+func start[T any](owner *sync.WaitGroup, work func() (T, error)) *future[T] {
+	f := &future[T]{done: make(chan struct{})}
+	owner.Go(func() {
+		defer close(f.done)
+		f.value, f.err = work()
+	})
+	return f
+}
+
+func (f *future[T]) wait() (T, error) {
+	<-f.done
+	return f.value, f.err
+}
+
+// part is whole row groups in blocks, or else one row group's streams.
+type part struct {
+	end     int        // the group after it
+	blocks  []response // in the order of the file
+	held    bool       // its one block is the File's
+	streams []*pageStream
+}
+
+// A response is what one request fetched.
+type response struct {
+	span
+	data []byte
+}
+
+func (p *part) stream(column int, c *chunk) *pageStream {
+	if p.streams != nil {
+		return p.streams[column]
+	}
+	b := p.blocks[slices.IndexFunc(p.blocks, func(b response) bool { return b.holds(c.span) })]
+	return &pageStream{view: b.data[c.from-b.from : c.to-b.from]}
+}
+
+func (p *part) release() {
+	if p == nil || p.held {
+		return
+	}
+	for _, b := range p.blocks {
+		mem.Put(b.data)
+	}
+	for _, s := range p.streams {
+		mem.Put(s.held)
+		mem.Put(s.joined)
+	}
+}
+
+func (f *fetcher) startPart(group int) *future[*part] {
+	return start(&f.running, func() (*part, error) {
+		chunks := f.file.Groups[group].chunks
+		if !slices.ContainsFunc(f.leaves, func(leaf int) bool { return !f.file.held.holds(chunks[leaf].span) }) {
+			return &part{end: group + 1, blocks: []response{f.file.held}, held: true}, nil
+		}
+		whole, end := f.wholeGroups(group)
+		if end == group {
+			return f.streamGroup(group)
+		}
+		p := &part{end: end, blocks: []response{{span: whole}}}
+		if f.exact {
+			p.blocks = f.runs(f.file.Groups[group:end])
+		}
+		var requests errgroup.Group
+		requests.SetLimit(columnsAtOnce)
+		for i := range p.blocks {
+			requests.Go(func() (err error) {
+				p.blocks[i].data, err = f.file.fetch(f.ctx, p.blocks[i].span)
+				return err
+			})
+		}
+		return p, requests.Wait()
+	})
+}
+
+// runs returns an empty response for each run of chosen columns that lie side by side.
+func (f *fetcher) runs(groups []Group) (runs []response) {
+	var chunks []span
+	for _, g := range groups {
+		for _, leaf := range f.leaves {
+			chunks = append(chunks, g.chunks[leaf].span)
+		}
+	}
+	slices.SortFunc(chunks, func(a, b span) int { return cmp.Compare(a.from, b.from) })
+	// Some writers put a copy of a column's metadata after it.
+	const metadataBytes = 256
+	for _, c := range chunks {
+		last := len(runs) - 1
+		if last >= 0 && c.from <= runs[last].to+metadataBytes {
+			runs[last].span = runs[last].cover(c)
+		} else {
+			runs = append(runs, response{span: c})
+		}
+	}
+	return runs
+}
+
+// wanted returns the rows to be read, counted from the start of g, and the bytes in the chosen columns.
+func (f *fetcher) wanted(g *Group) (from, to, bytes int64) {
+	for _, leaf := range f.leaves {
+		bytes += g.chunks[leaf].size()
+	}
+	return max(f.from-g.First, 0), min(f.to-g.First, g.Rows), bytes
+}
+
+// portion returns the share of bytes that falls to some of g's rows.
+func (g *Group) portion(bytes, rows int64) int64 {
+	return int64(float64(bytes) * float64(rows) / float64(g.Rows))
+}
+
+// wholeGroups returns the groups from the given one on that are best fetched in one request.
+func (f *fetcher) wholeGroups(group int) (whole span, end int) {
+	groups := f.file.Groups
+	var chosen, useful int64 // bytes in the chosen columns: of all rows, and of the wanted ones
+	for end = group; end < len(groups) && groups[end].First < f.to; end++ {
+		g, wider := &groups[end], whole
+		for _, leaf := range f.leaves {
+			wider = wider.cover(g.chunks[leaf].span)
+		}
+		from, to, bytes := f.wanted(g)
+		useful += g.portion(bytes, to-from)
+		chosen += bytes
+		fetched := wider.size()
+		if f.exact {
+			fetched = chosen
+		}
+		if fetched > f.window*3/2 || fetched > useful*3/2+f.waste {
+			break
+		}
+		whole = wider
+	}
+	return whole, end
+}
+
+func (f *fetcher) streamGroup(group int) (*part, error) {
+	g := &f.file.Groups[group]
+	from, to, bytes := f.wanted(g)
+	indexes, err := f.pageIndexes(g, to-from)
+	if err != nil {
+		return nil, err
+	}
+	p := &part{end: group + 1, streams: make([]*pageStream, len(f.leaves))}
+	var columns errgroup.Group
+	columns.SetLimit(columnsAtOnce)
+	for i, leaf := range f.leaves {
+		c := &g.chunks[leaf]
+		s := &pageStream{fetcher: f, spans: []span{c.span}}
+		s.window = max(f.least, f.window/int64(2*len(f.leaves)), int64(float64(f.window)*float64(c.size())/float64(bytes)))
+		p.streams[i] = s
+		columns.Go(func() (err error) {
+			if pages := indexes[i]; len(pages) > 0 {
+				s.seekByIndex(c, pages, from, to, g.Rows)
+			} else {
+				if f.file.Schema.Leaves[leaf].MaxRep == 0 && g.portion(c.size(), from) > 4*cheapFetch {
+					err = s.seekByHeaders(c, from)
+				}
+				s.expected = g.portion(c.size(), to-s.firstRow) + smallestFetch
+			}
+			if err == nil {
+				s.prefetch()
+				_, err = s.ahead.wait()
+			}
+			return err
+		})
+	}
+	return p, columns.Wait()
+}
+
+// pageIndexes returns where each chosen column's pages are, if the file says and only some rows are wanted.
+func (f *fetcher) pageIndexes(g *Group, rows int64) ([][]format.PageLocation, error) {
+	indexes := make([][]format.PageLocation, len(f.leaves))
+	var all span
+	for _, leaf := range f.leaves {
+		if index := g.chunks[leaf].index; index.size() > 0 {
+			all = all.cover(index)
+		}
+	}
+	if rows == g.Rows || all.size() == 0 || all.size() > largestIndexes {
+		return indexes, nil
+	}
+	data, err := f.file.fetch(f.ctx, all)
+	if err != nil {
+		return nil, err
+	}
+	defer mem.Put(data)
+	for i, leaf := range f.leaves {
+		c := &g.chunks[leaf]
+		if c.index.size() == 0 {
+			continue
+		}
+		var index format.OffsetIndex
+		// Some writers have got the index wrong, and we can do without.
+		_, err := safethrift.Decode(data[c.index.from-all.from:c.index.to-all.from], &index)
+		if err == nil && consistent(index.PageLocations, c, g.Rows) {
+			indexes[i] = index.PageLocations
+		}
+	}
+	return indexes, nil
+}
+
+func consistent(pages []format.PageLocation, c *chunk, rows int64) bool {
+	rest, row := c.span, int64(0)
+	for _, p := range pages {
+		at := span{p.Offset, p.Offset + int64(p.CompressedPageSize)}
+		if !rest.holds(at) || p.FirstRowIndex < row || p.FirstRowIndex > rows {
+			return false
+		}
+		rest.from, row = at.to, p.FirstRowIndex
+	}
+	return len(pages) == 0 || pages[0].FirstRowIndex == 0
+}

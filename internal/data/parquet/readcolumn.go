@@ -1,0 +1,313 @@
+package parquet
+
+import (
+	"errors"
+	"fmt"
+
+	"lockstep/internal/data/columnar"
+	"lockstep/internal/data/columnar/mem"
+	"lockstep/internal/data/parquet/internal/rle"
+)
+
+// columnReader turns one column's pages into rows.
+type columnReader struct {
+	leaf        *columnar.Leaf
+	chunk       *chunk
+	in          *pageStream
+	unopened    int64 // slots in later pages, at most
+	dictionary  dictionaryValues
+	sharedBytes int  // the pages of a smaller dictionary become dictionary vectors
+	wholePage   int  // a larger one is expanded as it is read, if it can be
+	room        *int // bytes left for the pages of all the Reader's columns
+	limited     bool // by ReadOptions.PageBytes
+	row         *rowSize
+	holding     int // this one's part of what is taken
+	overhead    int // what it takes beside its pages, unless it is the Reader's only column
+
+	// The open page.
+	left     int // slots
+	slotSize int // bytes that a slot takes in a batch, on average or at most
+	rep, def rle.Decoder
+	values   values
+	nextReps []byte // decoded, not yet used
+
+	expanded, reps, defs []byte
+	ahead                *lookAhead
+	skipped              columnar.Column
+}
+
+const (
+	repsAhead = 16 << 10
+	// Runs let a few damaged bytes describe a list of any length.
+	largestRow = 1 << 30
+)
+
+// A rowSize is what the columns of a Reader have decoded so far of one row that they read by itself.
+type rowSize struct{ taken, limit int }
+
+var errLevel = errors.New("a nesting level is out of range")
+
+func (c *columnReader) start(chunk *chunk, in *pageStream) {
+	c.chunk, c.in, c.unopened, c.left, c.nextReps = chunk, in, chunk.slots, 0, nil
+	c.values = nil
+	c.dictionary.release(c.leaf)
+}
+
+// finish checks that the row group's last row was the column's too.
+func (c *columnReader) finish() error {
+	if err := c.nextPage(new(int64)); err != nil || c.left == 0 {
+		return err
+	}
+	return errors.New("there are more rows than the footer says")
+}
+
+func (c *columnReader) skip(rows int64) error {
+	if rows == 0 {
+		return nil
+	}
+	skipPages := c.nextPage
+	if c.leaf.MaxRep > 0 {
+		skipPages = c.skipLists
+	}
+	if err := skipPages(&rows); err != nil {
+		return err
+	}
+	for rows > 0 {
+		step, err := c.ready(int(min(rows, 4096)))
+		if err != nil {
+			return err
+		}
+		const room = 1 << 20
+		step, _ = fit(func(_, rows int) int { return c.sizeOf(rows, room) }, 0, step, room)
+		c.skipped.Reset(c.leaf)
+		c.row.taken = 0
+		if v, ok := c.values.(*streamedValues); ok && c.leaf.MaxRep == 0 && c.leaf.Width > 0 {
+			step = int(min(rows, int64(c.left)))
+			err = c.skipStreamed(v, step)
+		} else {
+			err = c.read(&c.skipped, step)
+		}
+		if err != nil {
+			return err
+		}
+		rows -= int64(step)
+	}
+	c.skipped = columnar.Column{}
+	return nil
+}
+
+func (c *columnReader) skipStreamed(v *streamedValues, slots int) error {
+	values := 0
+	for ; slots > 0; slots -= repsAhead {
+		_, present, err := c.readLevels(min(slots, repsAhead))
+		if err != nil {
+			return err
+		}
+		values += present
+	}
+	return v.skip(values)
+}
+
+// skipLists passes over pages of a repeated column by their repetition levels
+// alone, and leaves one row at least to skip.
+func (c *columnReader) skipLists(rows *int64) error {
+	var levels [repsAhead]byte
+	for {
+		if err := c.advance(); err != nil || c.left == 0 {
+			return err
+		}
+		starts, rep := mem.Count(c.nextReps, 0), new(rle.Decoder)
+		rep.Follow(&c.rep)
+		for left := c.left - len(c.nextReps); left > 0 && int64(starts) < *rows; left -= len(levels) {
+			some := levels[:min(left, len(levels))]
+			if err := rle.Read(rep, some); err != nil {
+				return err
+			}
+			starts += mem.Count(some, 0)
+		}
+		if int64(starts) >= *rows {
+			// The last row of a skipped page may go on in this one.
+			c.skipped.Reset(c.leaf)
+			c.row.taken = 0
+			return c.read(&c.skipped, 0)
+		}
+		*rows, c.left, c.nextReps = *rows-int64(starts), 0, nil
+	}
+}
+
+// ready returns how many rows, from 1 to limit, the open page has.
+func (c *columnReader) ready(limit int) (int, error) {
+	if err := c.advance(); err != nil {
+		return 0, err
+	}
+	if c.left == 0 {
+		return 0, errFewRows
+	}
+	if c.leaf.MaxRep == 0 {
+		return min(c.left, limit), nil
+	}
+	if c.nextReps[0] != 0 {
+		return 0, errors.New("a column starts in the middle of a row")
+	}
+	_, begun := mem.Pass(c.nextReps, 0, limit+1)
+	return max(1, begun-1), nil // the last may go on
+}
+
+// sizeOf returns about the bytes that some ready rows take. A page of indexes has no useful average, so it
+// assumes the longest entry in every slot. Only if that makes more than enough does it decode them twice.
+func (c *columnReader) sizeOf(rows, enough int) int {
+	slots := rows
+	if c.leaf.MaxRep > 0 {
+		slots, _ = mem.Pass(c.nextReps, 0, rows)
+	}
+	if slots*c.slotSize > enough && c.leaf.Width == 0 && c.values == values(&c.dictionary) {
+		return slots*(c.slotSize-c.dictionary.longest) + c.measureEntries(slots)
+	}
+	return slots * c.slotSize
+}
+
+type lookAhead struct {
+	def        rle.Decoder
+	dictionary dictionaryValues
+}
+
+// measureEntries returns the length of the values in the next slots. It stops at any damage, which reading will report.
+func (c *columnReader) measureEntries(slots int) (bytes int) {
+	const atOnce = 256
+	var levelBuffer [atOnce]byte
+	var indexBuffer [atOnce]int32
+	if c.ahead == nil {
+		c.ahead = new(lookAhead)
+	}
+	def, d := &c.ahead.def, &c.ahead.dictionary
+	def.Follow(&c.def)
+	d.decoder.Follow(&c.dictionary.decoder)
+	d.entries = c.dictionary.entries
+	defer func() { d.entries = columnar.Column{} }()
+	for offsets := d.entries.Offsets; slots > 0; slots -= atOnce {
+		levels := levelBuffer[:min(atOnce, slots)]
+		if c.leaf.MaxDef > 0 && rle.Read(def, levels) != nil {
+			break
+		}
+		indexes := indexBuffer[:mem.Count(levels, c.leaf.MaxDef)]
+		if d.decode(indexes) != nil {
+			break
+		}
+		for _, i := range indexes {
+			bytes += offsets[i+1] - offsets[i]
+		}
+	}
+	return bytes
+}
+
+// advance opens a page if need be, and decodes repetition levels ahead.
+func (c *columnReader) advance() error {
+	if err := c.nextPage(new(int64)); err != nil {
+		return err
+	}
+	kept := len(c.nextReps)
+	if c.leaf.MaxRep == 0 || kept >= min(c.left, repsAhead/2) {
+		return nil
+	}
+	if c.reps == nil {
+		c.reps = make([]byte, repsAhead)
+	}
+	c.nextReps = append(c.reps[:0], c.nextReps...)[:min(c.left, repsAhead)]
+	if err := rle.Read(&c.rep, c.nextReps[kept:]); err != nil {
+		return err
+	}
+	if !mem.AllAtMost(c.nextReps[kept:], c.leaf.MaxRep) {
+		return errLevel
+	}
+	return nil
+}
+
+// read appends as many rows as ready allowed, or fewer.
+func (c *columnReader) read(dst *columnar.Column, rows int) error {
+	if c.leaf.MaxRep == 0 {
+		return c.readSlots(dst, rows)
+	}
+	// Several rows have been seen to fit in a batch, but the end of a single one may not be in sight.
+	readSlots := c.readSlots
+	if rows <= 1 {
+		readSlots = c.readWithinRow
+	}
+	// Only the start of the next row, perhaps pages later, shows where the last one ends.
+	for size := 0; c.left > 0; {
+		n, begun := mem.Pass(c.nextReps, 0, rows)
+		rows -= begun
+		size += n * (max(c.leaf.Width, columnar.OffsetSize) + 2)
+		if size > largestRow || len(dst.Data) > 4*largestRow {
+			return errors.New("a row is too large to hold")
+		}
+		dst.AppendRep(c.nextReps[:n])
+		c.nextReps = c.nextReps[n:]
+		if err := readSlots(dst, n); err != nil || len(c.nextReps) > 0 {
+			return err
+		}
+		if err := c.advance(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// readWithinRow is readSlots, but gives up on a row that is too large before that has taken the memory.
+func (c *columnReader) readWithinRow(dst *columnar.Column, n int) error {
+	const parts = 4
+	size := func() int { return len(dst.Data) + columnar.OffsetSize*len(dst.Offsets) }
+	for n > 0 {
+		some, before := min(n, max(c.row.limit/parts/max(c.slotSize, 1), 1)), size()
+		if err := c.readSlots(dst, some); err != nil {
+			return err
+		}
+		n, c.row.taken = n-some, c.row.taken+some+size()-before
+		if c.row.taken > c.row.limit {
+			return fmt.Errorf("%w (there is room for %d KiB)", ErrLargeRow, c.row.limit>>10)
+		}
+	}
+	return nil
+}
+
+// readLevels returns the definition levels of n slots, if any is null, and how many are not.
+func (c *columnReader) readLevels(n int) (nulls []byte, present int, err error) {
+	c.left -= n
+	if c.leaf.MaxDef == 0 || n == 0 || c.def.SkipRun(int32(c.leaf.MaxDef), n) {
+		return nil, n, nil
+	}
+	levels := mem.Resize(&c.defs, n)
+	if err := rle.Read(&c.def, levels); err != nil {
+		return nil, 0, err
+	}
+	if !mem.AllAtMost(levels, c.leaf.MaxDef) {
+		return nil, 0, errLevel
+	}
+	if present = mem.Count(levels, c.leaf.MaxDef); present == n {
+		return nil, n, nil
+	}
+	return levels, present, nil
+}
+
+func (c *columnReader) readSlots(dst *columnar.Column, n int) error {
+	nulls, present, err := c.readLevels(n)
+	if err != nil {
+		return err
+	}
+	dst.AppendDef(nulls, n)
+	if c.values == values(&c.dictionary) && len(c.dictionary.entries.Data) < c.sharedBytes {
+		return c.dictionary.readIndexes(dst, nulls, present)
+	}
+	dst.Flatten()
+	if present > 0 {
+		if err := c.values.read(dst, present); err != nil {
+			return err
+		}
+	}
+	if nulls != nil {
+		dst.Spread(nulls, present)
+	}
+	if v, ok := c.values.(*streamedValues); ok && c.left == 0 { // Whoever has the next rows may never see this page.
+		return v.close()
+	}
+	return nil
+}

@@ -1,0 +1,57 @@
+package parquet
+
+import (
+	"encoding/binary"
+	"math"
+
+	"github.com/parquet-go/parquet-go/format"
+
+	"lockstep/internal/data/columnar"
+	"lockstep/internal/data/parquet/internal/meta"
+)
+
+// ChunkSummary is what a footer says of one leaf in one row group. It is for
+// estimates only.
+type ChunkSummary struct {
+	Bytes int64 // in the file
+	Size  int64 // in batches, as in Group
+
+	// least and greatest are signed integers, or the first bytes of strings.
+	least, greatest int64
+}
+
+// Summary returns the summary of a leaf.
+func (g Group) Summary(leaf int) ChunkSummary { return g.chunks[leaf].summary }
+
+// Apart reports whether the statistics show all values of one chunk to be below those of the other.
+func (c ChunkSummary) Apart(other ChunkSummary) bool {
+	return c.greatest < other.least || other.greatest < c.least
+}
+
+func summarize(m *meta.ColumnMetaData, leaf *columnar.Leaf, rows int64) ChunkSummary {
+	return ChunkSummary{
+		Bytes: m.TotalCompressedSize, Size: estimateSize(m, leaf, rows),
+		least: orderOf(m.Statistics.MinValue, m.Type, math.MinInt64), greatest: orderOf(m.Statistics.MaxValue, m.Type, math.MaxInt64),
+	}
+}
+
+// orderOf returns a number that sorts as a bound in the statistics does.
+func orderOf(bound []byte, physical format.Type, unknown int64) int64 {
+	if physical != format.ByteArray || len(bound) == 0 {
+		return integerBound(bound, physical, unknown)
+	}
+	var first [8]byte
+	copy(first[:], bound)
+	return int64(binary.BigEndian.Uint64(first[:]) >> 1)
+}
+
+// integerBound returns a bound in the statistics, if it is a signed integer.
+func integerBound(bound []byte, physical format.Type, otherwise int64) int64 {
+	switch {
+	case physical == format.Int32 && len(bound) == 4:
+		return int64(int32(binary.LittleEndian.Uint32(bound)))
+	case physical == format.Int64 && len(bound) == 8:
+		return int64(binary.LittleEndian.Uint64(bound))
+	}
+	return otherwise
+}

@@ -1,0 +1,293 @@
+package parquet
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+
+	"github.com/parquet-go/parquet-go/format"
+
+	"lockstep/internal/data/columnar"
+	"lockstep/internal/data/columnar/mem"
+	"lockstep/internal/data/parquet/internal/delta"
+	"lockstep/internal/data/parquet/internal/rle"
+)
+
+// values decodes a page's values, in one of Parquet's encodings.
+type values interface {
+	// read appends the next n values to dst, and no levels.
+	read(dst *columnar.Column, n int) error
+}
+
+// newValues also returns the length of a variable value: the average where the
+// page's own size limits their sum, and else the greatest.
+func (c *columnReader) newValues(e format.Encoding, data []byte, slots int) (_ values, length int, err error) {
+	physical := c.leaf.Physical
+	if c.leaf.Width == 0 {
+		length = len(data) / slots
+	}
+	switch {
+	case e == format.Plain || len(data) == 0: // as when all are null
+		return newPlain(c.leaf, data), length, nil
+	case e == format.RLEDictionary || e == format.PlainDictionary:
+		if data[0] > 32 {
+			return nil, 0, errors.New("a page's dictionary indexes are too wide")
+		}
+		c.dictionary.decoder.Reset(data[1:], int(data[0]))
+		return &c.dictionary, c.dictionary.longest, nil
+	case e == format.RLE && physical == format.Boolean:
+		v := &runBooleans{}
+		v.decoder.Reset((&mem.Cursor{Rest: data}).Prefixed(), 1)
+		return v, 0, nil
+	case e == format.ByteStreamSplit && c.leaf.Width > 0 && len(data)%c.leaf.Width == 0:
+		return &splitValues{data: data}, 0, nil
+	case e == format.DeltaBinaryPacked && (physical == format.Int32 || physical == format.Int64):
+		decoder, err := delta.New(data)
+		return &deltaIntegers{decoder}, 0, err
+	case e == format.DeltaLengthByteArray && physical == format.ByteArray:
+		v := &deltaLengths{}
+		v.lengths, _, v.in.Rest, err = openLengths(data, slots)
+		return v, length, err
+	case e == format.DeltaByteArray && (physical == format.ByteArray || physical == format.FixedLenByteArray):
+		return newDeltaStrings(data, slots)
+	}
+	return nil, 0, fmt.Errorf("a page of %v has the encoding %v", physical, e)
+}
+
+func newPlain(leaf *columnar.Leaf, data []byte) values {
+	switch {
+	case leaf.Physical == format.Boolean:
+		return &plainBooleans{data: data}
+	case leaf.Width == 0:
+		return &plainStrings{data}
+	default:
+		return &plainFixed{mem.Cursor{Rest: data}}
+	}
+}
+
+func shortPage(in *mem.Cursor) error {
+	if in.Failed {
+		return errShortPage
+	}
+	return nil
+}
+
+type plainFixed struct{ in mem.Cursor }
+
+func (v *plainFixed) read(dst *columnar.Column, n int) error {
+	dst.Data = append(dst.Data, v.in.Take(n*dst.Leaf.Width)...)
+	return shortPage(&v.in)
+}
+
+type plainBooleans struct {
+	data []byte
+	next int // bit
+}
+
+func (v *plainBooleans) read(dst *columnar.Column, n int) error {
+	if v.next+n > 8*len(v.data) {
+		return errShortPage
+	}
+	out := mem.Extend(&dst.Data, n)
+	for i := range out {
+		bit := uint(v.next + i)
+		out[i] = v.data[bit/8] >> (bit % 8) & 1
+	}
+	v.next += n
+	return nil
+}
+
+type plainStrings struct{ data []byte }
+
+func (v *plainStrings) read(dst *columnar.Column, n int) error {
+	data := v.data
+	if 4*n > len(data) {
+		return errShortPage
+	}
+	at, to, ends := len(dst.Data), dst.Data[:cap(dst.Data)], mem.Extend(&dst.Offsets, n)
+	for i := range ends {
+		if len(data) < 4 {
+			return errShortPage
+		}
+		length := int(binary.LittleEndian.Uint32(data))
+		data = data[4:]
+		if length > len(data) {
+			return errShortPage
+		}
+		if at+length+mem.ShortValue > len(to) {
+			to = mem.Grow(to[:at], length+mem.ShortValue)
+			to = to[:cap(to)]
+		}
+		mem.CopyValue(to[at:], data, length)
+		at, data = at+length, data[length:]
+		ends[i] = at
+	}
+	v.data, dst.Data = data, to[:at]
+	return nil
+}
+
+type dictionaryValues struct {
+	entries columnar.Column
+	longest int
+	decoder rle.Decoder
+	indexes []int32
+	shared  *columnar.Dictionary // entries and one for nulls, once a batch refers to them
+}
+
+func (v *dictionaryValues) release(leaf *columnar.Leaf) {
+	if v.shared != nil {
+		v.entries, v.shared = columnar.Column{}, nil
+	}
+	mem.Put(v.entries.Data)
+	v.entries.Data, v.longest = nil, 0
+	v.entries.Reset(leaf)
+}
+
+func (v *dictionaryValues) read(dst *columnar.Column, n int) error {
+	indexes := mem.Resize(&v.indexes, n)
+	if err := v.decode(indexes); err != nil {
+		return err
+	}
+	dst.GatherValues(&v.entries, indexes)
+	return nil
+}
+
+// readIndexes appends the next values to dst as entries, with a slot for each of levels if there are nulls.
+func (v *dictionaryValues) readIndexes(dst *columnar.Column, levels []byte, present int) error {
+	if v.shared == nil {
+		v.shared = &columnar.Dictionary{Entries: v.entries, Longest: v.longest}
+		if v.entries.Leaf.MaxDef > 0 {
+			v.shared.Entries.AppendBytes(make([]byte, v.entries.Leaf.Width))
+			v.entries.Data = v.shared.Entries.Data[:len(v.entries.Data)] // not to be held twice
+		}
+	}
+	indexes := mem.Extend(&dst.Indexes, max(len(levels), present))
+	if err := v.decode(indexes[:present]); err != nil {
+		return err
+	}
+	dst.SpreadIndexes(levels, present, int32(v.entries.Slots()))
+	dst.SettleIndexes(v.shared, len(indexes))
+	return nil
+}
+
+func (v *dictionaryValues) decode(indexes []int32) error {
+	if err := rle.Read(&v.decoder, indexes); err != nil {
+		return err
+	}
+	entries := uint(v.entries.Slots())
+	for _, i := range indexes {
+		if uint(i) >= entries {
+			return errors.New("a page refers to a value that is not in its dictionary")
+		}
+	}
+	return nil
+}
+
+type runBooleans struct{ decoder rle.Decoder }
+
+func (v *runBooleans) read(dst *columnar.Column, n int) error {
+	out := mem.Extend(&dst.Data, n)
+	if err := rle.Read(&v.decoder, out); err != nil || mem.AllAtMost(out, 1) {
+		return err
+	}
+	return errors.New("a boolean is neither true nor false")
+}
+
+// splitValues has all first bytes, then all second bytes, and so on.
+type splitValues struct {
+	data []byte
+	next int
+}
+
+func (v *splitValues) read(dst *columnar.Column, n int) error {
+	width := dst.Leaf.Width
+	total := len(v.data) / width
+	if v.next+n > total {
+		return errShortPage
+	}
+	out := mem.Extend(&dst.Data, n*width)
+	for place := range width {
+		for i, b := range v.data[place*total+v.next:][:n] {
+			out[i*width+place] = b
+		}
+	}
+	v.next += n
+	return nil
+}
+
+type deltaIntegers struct{ decoder delta.Decoder }
+
+func (v *deltaIntegers) read(dst *columnar.Column, n int) error {
+	out := mem.Extend(&dst.Data, n*dst.Leaf.Width)
+	if dst.Leaf.Width == 4 {
+		return delta.Read(&v.decoder, mem.View[int32](out))
+	}
+	return delta.Read(&v.decoder, mem.View[int64](out))
+}
+
+// openLengths starts on a delta-coded sequence, and finds its greatest value and what follows it.
+func openLengths(data []byte, slots int) (d delta.Decoder, longest int, rest []byte, err error) {
+	d, err = delta.New(data)
+	if err != nil {
+		return d, 0, nil, err
+	}
+	if d.Len() > slots {
+		return d, 0, nil, errors.New("a page has more lengths than values")
+	}
+	longest, rest, err = d.LookAhead()
+	return d, longest, rest, err
+}
+
+type deltaLengths struct {
+	lengths delta.Decoder
+	in      mem.Cursor
+	scratch []byte
+}
+
+func (v *deltaLengths) read(dst *columnar.Column, n int) error {
+	lengths := mem.Resize(&v.scratch, 4*n)
+	if err := delta.Read(&v.lengths, mem.View[int32](lengths)); err != nil {
+		return err
+	}
+	size := columnar.AppendOffsets(dst, mem.View[uint32](lengths))
+	dst.Data = append(dst.Data, v.in.Take(size)...)
+	return shortPage(&v.in)
+}
+
+// deltaStrings makes each value from a prefix of the last, and a suffix.
+type deltaStrings struct {
+	prefixes, suffixes delta.Decoder
+	in                 mem.Cursor
+	last               []byte
+	scratch            []int32
+}
+
+func newDeltaStrings(data []byte, slots int) (values, int, error) {
+	prefixes, longestPrefix, data, err := openLengths(data, slots)
+	if err != nil {
+		return nil, 0, err
+	}
+	suffixes, _, data, err := openLengths(data, slots)
+	return &deltaStrings{prefixes: prefixes, suffixes: suffixes, in: mem.Cursor{Rest: data}}, longestPrefix + len(data)/slots, err
+}
+
+func (v *deltaStrings) read(dst *columnar.Column, n int) error {
+	lengths := mem.Resize(&v.scratch, 2*n)
+	prefixes, suffixes := lengths[:n], lengths[n:]
+	if err := errors.Join(delta.Read(&v.prefixes, prefixes), delta.Read(&v.suffixes, suffixes)); err != nil {
+		return errShortPage
+	}
+	for i, prefix := range prefixes {
+		if prefix < 0 || int(prefix) > len(v.last) {
+			return errors.New("a value shares more than there is of the one before")
+		}
+		v.last = append(v.last[:prefix], v.in.Take(int(suffixes[i]))...)
+		dst.Data = append(dst.Data, v.last...)
+		if width := dst.Leaf.Width; width == 0 {
+			dst.Offsets = append(dst.Offsets, len(dst.Data))
+		} else if len(v.last) != width {
+			return errors.New("a value does not have its column's width")
+		}
+	}
+	return shortPage(&v.in)
+}

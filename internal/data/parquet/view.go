@@ -1,0 +1,112 @@
+package parquet
+
+import (
+	"context"
+	"errors"
+	"io"
+
+	"lockstep/internal/data/columnar"
+)
+
+// Union returns the schema of files that are read as one table. columnar.Unite has the rules.
+func Union(files []*File) (_ *columnar.Schema, conflicts []error, err error) {
+	parts := make([]columnar.TablePart, len(files))
+	for i, f := range files {
+		parts[i] = f.tablePart()
+	}
+	return columnar.Unite(parts)
+}
+
+func (f *File) tablePart() columnar.TablePart {
+	return columnar.TablePart{Name: f.URL(), Schema: f.Schema, AllNull: f.AllNull, NoValues: f.NoValues}
+}
+
+// A View is a file as a part of a table, whose schema is the Union of the file's
+// with others.
+type View struct {
+	File   *File
+	Schema *columnar.Schema // the table's
+
+	conversion *columnar.Conversion
+	partial    bool // Select has left some fields out
+}
+
+// View returns f as a part of a table with the schema s. Constants gives flat
+// fields of s one value in all rows, whatever the file holds: its bytes, or nil
+// for NULL.
+func (f *File) View(s *columnar.Schema, constants map[int][]byte) (*View, error) {
+	conversion, err := columnar.NewConversion(f.tablePart(), s, constants)
+	if err != nil {
+		return nil, err
+	}
+	return &View{File: f, Schema: s, conversion: conversion}, nil
+}
+
+// Select returns a view of some fields. Its readers fetch no byte of the others,
+// even where that would save requests.
+func (v *View) Select(fields ...int) *View {
+	chosen := v.conversion.Select(fields...)
+	return &View{File: v.File, Schema: chosen.Table(), conversion: chosen, partial: true}
+}
+
+// Weigh returns the part of a row group's Bytes and Size that the view reads.
+func (v *View) Weigh(g *Group) (bytes, size int64) {
+	for leaf := range v.conversion.FileLeaves {
+		bytes, size = bytes+g.chunks[leaf].size(), size+g.chunks[leaf].summary.Size
+	}
+	return bytes, size
+}
+
+// ViewReader is a Reader whose batches are in a table's schema.
+type ViewReader struct {
+	source    *File
+	converter *columnar.Converter
+	file      *Reader // nil if no chosen column needs the file
+	// Without a file, rows are counted here.
+	left, batchRows int64
+}
+
+// Read is File.Read, with o.Fields counted in the table's schema.
+func (v *View) Read(ctx context.Context, from, to int64, o ReadOptions) *ViewReader {
+	converter := v.conversion.Converter(o.Fields, o.Encoded)
+	o = o.withDefaults()
+	o.exact = v.partial
+	o.BatchRows = max(1, min(o.BatchRows, o.BatchBytes/(1+converter.AddedBytes)))
+	r := &ViewReader{source: v.File, converter: converter, left: to - from, batchRows: int64(o.BatchRows)}
+	if len(converter.Leaves) > 0 {
+		r.file = v.File.read(ctx, from, to, converter.Leaves, o)
+	}
+	return r
+}
+
+// Next replaces b's rows with the next ones, or returns io.EOF.
+func (r *ViewReader) Next(b *columnar.Batch) error {
+	err := r.converter.Convert(b, r.advance)
+	if errors.Is(err, columnar.ErrMisfit) || errors.Is(err, columnar.ErrNotNull) {
+		return r.source.explain(err)
+	}
+	return err
+}
+
+// advance reads one batch in the file's schema, and returns its rows.
+func (r *ViewReader) advance(b *columnar.Batch) (int, error) {
+	if r.file != nil {
+		if err := r.file.Next(b); err != nil {
+			return 0, err
+		}
+		return b.Rows(), nil
+	}
+	if r.left <= 0 {
+		return 0, io.EOF
+	}
+	rows := min(r.left, r.batchRows)
+	r.left -= rows
+	return int(rows), nil
+}
+
+// Close stops fetching. It must be called.
+func (r *ViewReader) Close() {
+	if r.file != nil {
+		r.file.Close()
+	}
+}

@@ -1,0 +1,99 @@
+package table
+
+import (
+	"encoding/binary"
+
+	"github.com/parquet-go/parquet-go/format"
+
+	"lockstep/internal/data/columnar"
+)
+
+// Spark 2 counted days in the Julian calendar before October 1582, and had other
+// offsets for time zones before 1900. Later versions do the same when told to
+// "rebase", and say so in the footer. The values are copied as they are, so the
+// output must say the same.
+const (
+	sparkVersionKey = "org.apache.spark.version"
+	legacyDatesKey  = "org.apache.spark.legacyDateTime"
+	legacyInt96Key  = "org.apache.spark.legacyINT96"
+	legacyZoneKey   = "org.apache.spark.timeZone"
+
+	// Before these versions there was only the legacy calendar. Spark too compares them as text.
+	firstProlepticDates, firstProlepticInt96 = "3.0.0", "3.1.0"
+
+	// From here on, the calendars agree.
+	firstGregorianDay = -141427       // 1582-10-15
+	firstAgreedNanos  = -2208988800e9 // 1900-01-01
+
+	datesTopic = "the calendar"
+	int96Topic = "the calendar of INT96 timestamps"
+	zoneTopic  = "the time zone of Spark's LEGACY calendar"
+
+	legacy, proleptic = "Spark's LEGACY one", "the proleptic Gregorian"
+)
+
+// readCalendar notes a field's calendar, unless statistics show that it has no
+// value old enough for that to matter.
+func (c *Column) readCalendar(w *parsedFooter, field int) error {
+	own, found := w.Schema.Fields[field], assertions{}
+	version, bySpark := w.Metadata[sparkVersionKey]
+	state := func(topic, key, firstProleptic string, zoned bool) {
+		_, marked := w.Metadata[key]
+		calendar := proleptic
+		if bySpark && (marked || version < firstProleptic) {
+			calendar = legacy
+		}
+		found[topic] = assertion{calendar, c.name, w.URL()}
+		if calendar == legacy && zoned {
+			found[zoneTopic] = assertion{w.Metadata[legacyZoneKey], c.name, w.URL()}
+		}
+		c.sparkVersion = max(c.sparkVersion, version)
+	}
+	for i := own.First; i < own.End; i++ {
+		switch leaf := &w.Schema.Leaves[i]; {
+		case leaf.Physical == format.Int96 && !w.AllNull(field):
+			state(int96Topic, legacyInt96Key, firstProlepticInt96, true)
+		case leaf.Kind == columnar.Date && w.MayBeBelow(i, firstGregorianDay):
+			state(datesTopic, legacyDatesKey, firstProlepticDates, false)
+		case leaf.Kind == columnar.Timestamp && leaf.UTC && leaf.Unit > 1 && w.MayBeBelow(i, firstAgreedNanos/leaf.Unit):
+			state(datesTopic, legacyDatesKey, firstProlepticDates, true)
+		}
+	}
+	return c.calendar.addAll(found)
+}
+
+// readPartition notes that a date in a path is in the proleptic calendar.
+func (c *Column) readPartition(p PartitionValue, leaf *columnar.Leaf, url string) {
+	if leaf.Kind != columnar.Date {
+		return
+	}
+	if day, _ := p.encode(leaf.Kind); day != nil && int32(binary.LittleEndian.Uint32(day)) < firstGregorianDay {
+		c.calendar[datesTopic] = assertion{proleptic, c.name, url}
+	}
+}
+
+// calendarMetadata returns the entries that tell Spark the columns' calendar.
+func calendarMetadata(columns []*Column) (map[string]string, error) {
+	all, version := assertions{}, ""
+	for _, c := range columns {
+		if err := all.addAll(c.calendar); err != nil {
+			return nil, err
+		}
+		version = max(version, c.sparkVersion)
+	}
+	metadata := map[string]string{}
+	if version == "" {
+		return metadata, nil
+	}
+	// Without a version Spark ignores the rest, and with an old one it assumes the legacy calendar.
+	metadata[sparkVersionKey] = max(version, firstProlepticInt96)
+	for topic, key := range map[string]string{datesTopic: legacyDatesKey, int96Topic: legacyInt96Key} {
+		if all[topic].value == legacy {
+			metadata[key] = ""
+		}
+	}
+	if zone := all[zoneTopic].value; zone != "" {
+		metadata[legacyZoneKey] = zone
+	}
+	return metadata, nil
+}

@@ -1,0 +1,44 @@
+package table
+
+import "lockstep/internal/data/parquet"
+
+// Clustered reports whether the footers show row groups to hold different ranges
+// of a field's values. In a table that is in no order, nearly all ranges overlap.
+func (t *Table) Clustered(field int) bool {
+	// A position starts again with each chromosome, so many ranges may overlap even so.
+	const groupsForEachApart = 4
+	chunks, apart := t.chunks(field), 0
+	for i, c := range chunks {
+		next, far := chunks[(i+1)%len(chunks)], chunks[(i+len(chunks)/2)%len(chunks)]
+		if c.Apart(next) || c.Apart(far) {
+			apart++
+		}
+	}
+	return apart > 0 && apart*groupsForEachApart >= len(chunks)
+}
+
+// RowBytes returns the mean size of some flat fields in a row, in memory and in the files.
+func (t *Table) RowBytes(fields []int) (inMemory, stored float64) {
+	rows := float64(max(t.Rows, 1))
+	for _, field := range fields {
+		for _, c := range t.chunks(field) {
+			inMemory, stored = inMemory+float64(c.Size)/rows, stored+float64(c.Bytes)/rows
+		}
+	}
+	return inMemory, stored
+}
+
+// chunks returns a flat field's chunks, in the files that store it.
+func (t *Table) chunks(field int) (chunks []parquet.ChunkSummary) {
+	for _, f := range t.Files {
+		footer := f.footer
+		own := footer.Schema.Find(t.Schema.Fields[field].Name)
+		if own < 0 || footer.Schema.Fields[own].Nested {
+			continue
+		}
+		for _, g := range f.Groups {
+			chunks = append(chunks, g.Summary(footer.Schema.Fields[own].First))
+		}
+	}
+	return chunks
+}

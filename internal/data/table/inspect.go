@@ -1,0 +1,281 @@
+package table
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"path"
+	"slices"
+	"strings"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"lockstep/internal/data/columnar"
+	"lockstep/internal/data/parquet"
+	"lockstep/internal/data/where"
+)
+
+// Table is what the footers of a table's files say.
+type Table struct {
+	// Opener has the table's schema, and all of its footers at hand.
+	*Opener
+	Source Source
+	// Columns says what the values of each field mean.
+	Columns []*Column
+	// Own has the partition columns as they were before MatchTypes gave them other types. It is nil if there are none.
+	Own *columnar.Schema
+	// Files are the Parquet files, in the order of their rows.
+	Files   []DataFile
+	Skipped []Skipped
+	// NotColumns are the name=value directories that the root ends in, unless the table has such a column.
+	NotColumns []string
+	Rows       int64
+	// Pruned is the rows that Prune has left out, which Rows does not count.
+	Pruned int64
+	// Bytes is an estimate of the rows' size in memory, which Peek may raise.
+	Bytes float64
+	// SortedBy names a column by which Peek found the rows in order, if any.
+	SortedBy string
+}
+
+// DataFile is a file of a table.
+type DataFile struct {
+	File
+	// Groups are those that have rows, and are not pruned. Their sizes count only the chosen fields.
+	Groups []parquet.Group
+
+	footer *parquet.File
+}
+
+// Inspect reads the footers of the listed files.
+func Inspect(ctx context.Context, l *Listing) (*Table, error) {
+	opener := &Opener{footers: map[string]*footer{}}
+	footers, err := readFooters(ctx, &opener.stores, l.Files)
+	if err != nil {
+		return nil, err
+	}
+	t := &Table{Opener: opener, Source: l.Source}
+	var files []File
+	for i, f := range l.Files {
+		if footers[i] == nil {
+			t.Skipped = append(t.Skipped, Skipped{f.URL, 1, NotParquet})
+		} else {
+			files = append(files, f)
+		}
+	}
+	t.Skipped = append(t.Skipped, l.Skipped...)
+	footers = slices.DeleteFunc(footers, func(f *parquet.File) bool { return f == nil })
+	if len(files) == 0 {
+		return nil, noFiles(l.Source.String())
+	}
+
+	if err := cmp.Or(checkDistinct(files), l.checkWriters(files, footers), leaveStoredPartitions(files, footers)); err != nil {
+		return nil, err
+	}
+	partitions, err := partitionColumns(files, l.declared)
+	if err != nil {
+		return nil, err
+	}
+	stored, conflicts, err := parquet.Union(footers)
+	if err != nil {
+		return nil, err
+	}
+	// As in Spark and DuckDB, the path overrules a column of the same name in some of the files.
+	opener.whole, err = l.declared.apply(stored.With(partitions), files, footers)
+	if err != nil {
+		return nil, err
+	}
+	opener.Schema = opener.whole
+	t.Columns, err = describe(t.Schema, partitions, files, footers)
+	if err != nil {
+		return nil, err
+	}
+	for field, conflict := range conflicts {
+		if name := stored.Fields[field].Name; conflict != nil && partitions.Find(name) < 0 {
+			t.Columns[t.Schema.Find(name)].conflict = conflict
+		}
+	}
+	for _, field := range partitions.Fields {
+		t.Columns[t.Schema.Find(field.Name)].guessed = columnar.Flat(l.declared.typed...).Find(field.Name) < 0
+	}
+
+	for i, f := range files {
+		t.Files, t.Rows = append(t.Files, DataFile{f, slices.Clone(footers[i].Groups), footers[i]}), t.Rows+footers[i].Rows
+		for _, g := range footers[i].Groups {
+			t.Bytes += float64(g.Size)
+		}
+		opener.footers[f.URL] = &footer{file: footers[i]}
+	}
+	for _, p := range l.above {
+		if t.Schema.Find(p.Name) < 0 {
+			t.NotColumns = append(t.NotColumns, p.Name+"="+p.Value)
+		}
+	}
+	return t, nil
+}
+
+// checkDistinct refuses a file that is reached twice, by one name or through a symbolic link.
+func checkDistinct(files []File) error {
+	seen := map[string]string{}
+	for _, f := range files {
+		target := canonical(f.URL)
+		if first, twice := seen[target]; twice {
+			return fmt.Errorf("one file is listed twice, as %s and as %s, which would double its rows", first, f.URL)
+		}
+		seen[target] = f.URL
+	}
+	return nil
+}
+
+// Prune leaves out the row groups in which no row can pass a filter, and returns the fields that the filter reads.
+func (t *Table) Prune(ctx context.Context, expression string) ([]int, error) {
+	filter, err := where.Compile(expression, t.Schema, t.Own)
+	if filter == nil {
+		return nil, err
+	}
+	for i, f := range t.Files {
+		v, err := t.Open(ctx, f.File)
+		if err != nil {
+			return nil, err
+		}
+		t.Files[i].Groups = nil
+		for n, mayPass := range filter.MayPass(v) {
+			if g := f.Groups[n]; mayPass {
+				t.Files[i].Groups = append(t.Files[i].Groups, g)
+			} else {
+				t.Rows, t.Pruned, t.Bytes = t.Rows-g.Rows, t.Pruned+g.Rows, t.Bytes-float64(g.Size)
+			}
+		}
+	}
+	return filter.Fields(), nil
+}
+
+// Choose narrows t to some fields, given in order. Whole is its schema, in which
+// more fields may have been made nullable.
+func (t *Table) Choose(ctx context.Context, whole *columnar.Schema, fields []int) error {
+	for _, field := range fields {
+		if err := t.Columns[field].conflict; err != nil {
+			return err
+		}
+	}
+	t.choose(whole, fields)
+	if t.readsAll() {
+		return nil
+	}
+	all := t.Columns
+	t.Columns, t.Bytes = nil, 0
+	for _, field := range fields {
+		t.Columns = append(t.Columns, all[field])
+	}
+	for _, part := range t.Files {
+		v, err := t.Open(ctx, part.File)
+		if err != nil {
+			return err
+		}
+		for i := range part.Groups {
+			g := &part.Groups[i]
+			bytes, size := v.Weigh(g)
+			g.Bytes, g.Size = bytes, max(size, g.Rows) // a partition column is in no file
+			t.Bytes += float64(g.Size)
+		}
+	}
+	return nil
+}
+
+// readFooters returns each file's footer, or nil if it is not Parquet.
+func readFooters(ctx context.Context, s *stores, files []File) ([]*parquet.File, error) {
+	footers := make([]*parquet.File, len(files))
+	var schemas schemaPool
+	var series parquet.Series
+	// All that are under way are refused if the store's limit is reached, so no more are than it takes to be quick.
+	const turns = 8
+	reads, readCtx := errgroup.WithContext(ctx)
+	reads.SetLimit(min(max(len(files)/turns, turns), requestsAtOnce))
+	for i := 0; i < len(files) && readCtx.Err() == nil; i++ {
+		reads.Go(func() (err error) {
+			footers[i], err = readFooter(readCtx, s, &series, files[i])
+			if footers[i] != nil {
+				footers[i].Schema = schemas.share(footers[i].Schema)
+			}
+			return err
+		})
+	}
+	return footers, errors.Join(reads.Wait(), ctx.Err())
+}
+
+// schemaPool lets the files that have equal schemas share one.
+type schemaPool struct{ sync.Map }
+
+func (p *schemaPool) share(s *columnar.Schema) *columnar.Schema {
+	first, _ := p.LoadOrStore(string(s.Marshal()), s)
+	return first.(*columnar.Schema)
+}
+
+func (f File) isMeantAsParquet() bool {
+	return f.named || slices.Contains([]string{".parquet", ".parq", ".pq"}, strings.ToLower(path.Ext(f.URL)))
+}
+
+// SkipOthers sets aside the files that are plainly not Parquet by both name and content, such as a log, so
+// that a change of theirs is none of the table's. Names without a suffix are left to Inspect: whole tables have them.
+func (l *Listing) SkipOthers(ctx context.Context) error {
+	var s stores
+	others := make([]bool, len(l.Files))
+	reads, ctx := errgroup.WithContext(ctx)
+	reads.SetLimit(requestsAtOnce)
+	for i, f := range l.Files {
+		if f.isMeantAsParquet() || path.Ext(f.URL) == "" {
+			continue
+		}
+		reads.Go(func() error {
+			holder, object, err := s.object(ctx, f)
+			if err != nil {
+				return err
+			}
+			object.Version = "" // It may have grown since it was listed.
+			resembles, err := parquet.Resembles(ctx, holder, object)
+			if err != nil {
+				return fmt.Errorf("reading %s: %w", f.URL, err)
+			}
+			others[i] = !resembles
+			return nil
+		})
+	}
+	if err := reads.Wait(); err != nil {
+		return err
+	}
+	var files []File
+	var skipped []Skipped
+	for i, f := range l.Files {
+		if others[i] {
+			skipped = append(skipped, Skipped{f.URL, 1, NotParquet})
+		} else {
+			files = append(files, f)
+		}
+	}
+	l.Files, l.Skipped = files, append(skipped, l.Skipped...)
+	return nil
+}
+
+// readFooter returns nil for a file that is plainly something other than
+// Parquet. One that was meant to be Parquet is an error, or its rows would be lost.
+func readFooter(ctx context.Context, s *stores, series *parquet.Series, f File) (*parquet.File, error) {
+	holder, object, err := s.object(ctx, f)
+	if err != nil {
+		return nil, err
+	}
+	footer, unreadable := series.Open(ctx, holder, object)
+	_, corrupt := errors.AsType[*parquet.CorruptError](unreadable)
+	if !corrupt || f.isMeantAsParquet() {
+		return footer, unreadable
+	}
+	resembles, err := parquet.Resembles(ctx, holder, object)
+	if resembles {
+		return nil, unreadable
+	}
+	if err != nil {
+		return nil, fmt.Errorf("reading %s: %w", f.URL, err)
+	}
+	return nil, nil
+}

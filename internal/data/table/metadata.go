@@ -1,0 +1,309 @@
+package table
+
+import (
+	"cmp"
+	"encoding/json"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"lockstep/internal/data/arrow"
+	"lockstep/internal/data/columnar"
+	"lockstep/internal/data/parquet"
+)
+
+// Column is what the footers' metadata says that a column's values mean, beyond
+// their Parquet type. Each kind of writer has its own way to say so.
+type Column struct {
+	name string
+	// conflict is how the files disagree on it, which matters only to a job that reads it.
+	conflict error
+	guessed  bool // it is a partition column, whose type follows from its values alone
+	widened  bool // some file has it in another type than the table
+	large    bool // it is nested, and has integers that a float64 may not hold
+	// assertions are what all files must agree on. calendar holds those that also
+	// bind the other columns of an output, since a footer states them only once.
+	assertions, calendar assertions
+
+	arrow        map[string]*arrowHint // by path within the column
+	byArrow      bool                  // some file has an Arrow schema
+	pandas       *pandasColumn
+	spark        *sparkField
+	sparkHint    sparkHint
+	bySpark      bool // some file has it in Spark's schema
+	hasNewType   bool // some file states a newSparkType for it
+	byNewSpark   bool // some file was written by newSpark or a later one
+	geo          map[string]any
+	sparkVersion string
+	orderedIn    string // a file in which it is an ordered categorical
+	files        int    // whose metadata was read
+}
+
+// assertions are by topic.
+type assertions map[string]assertion
+
+// An assertion is what a file says of a column. An empty value says "nothing special".
+type assertion struct{ value, column, file string }
+
+// add notes an assertion, unless it contradicts an earlier one.
+func (all assertions) add(topic string, c assertion) error {
+	first, known := all[topic]
+	if !known {
+		all[topic] = c
+	}
+	if !known || first.value == c.value {
+		return nil
+	}
+	return fmt.Errorf("%s is %.100s for column %q of %s but %.100s for column %q of %s, and one output cannot have both: rewrite one so that they agree",
+		topic, cmp.Or(first.value, "plain"), first.column, first.file, cmp.Or(c.value, "plain"), c.column, c.file)
+}
+
+// A parsedFooter is a file with its metadata parsed. Metadata that cannot be parsed
+// says nothing, as to most readers.
+type parsedFooter struct {
+	*parquet.File
+	types  []columnar.Type
+	empty  map[*columnar.Leaf]bool // the leaves of nested fields that have no values
+	arrow  []arrow.Field           // by field, or nil
+	pandas pandasFrame
+	spark  struct{ Fields []sparkField }
+	geo    struct{ Columns map[string]map[string]any }
+}
+
+func parseFooter(f *parquet.File) *parsedFooter {
+	w := &parsedFooter{File: f, types: f.Schema.Types(), empty: map[*columnar.Leaf]bool{}}
+	for i := range f.Schema.Leaves {
+		if leaf := &f.Schema.Leaves[i]; len(leaf.Path) > 1 && f.Rows > 0 && f.NoValues(i) {
+			w.empty[leaf] = true
+		}
+	}
+	stated, _ := arrow.Decode(f.Metadata[arrow.Key])
+	if len(stated) == len(w.types) {
+		w.arrow = stated
+	}
+	_ = json.Unmarshal([]byte(f.Metadata[pandasKey]), &w.pandas)
+	_ = json.Unmarshal([]byte(f.Metadata[sparkSchemaKey]), &w.spark)
+	_ = json.Unmarshal([]byte(f.Metadata[geoKey]), &w.geo)
+	w.restoreIntervals()
+	return w
+}
+
+// describe returns what the files say of each field of their table's schema.
+func describe(schema, partitions *columnar.Schema, files []File, footers []*parquet.File) ([]*Column, error) {
+	columns := make([]*Column, len(schema.Fields))
+	for i, field := range schema.Fields {
+		columns[i] = &Column{name: field.Name, assertions: assertions{}, calendar: assertions{}, arrow: map[string]*arrowHint{}}
+	}
+	// A file in which a column is all NULL counts only if no other has the column.
+	type statement struct {
+		w     *parsedFooter
+		field int
+	}
+	fallbacks := map[*Column]statement{}
+	withRows, withoutNulls := 0, map[*Column]int{} // counts of files
+	for i, footer := range footers {
+		w := parseFooter(footer)
+		if err := checkPandasIndex(w); err != nil {
+			return nil, err
+		}
+		places, err := footer.Schema.PlacesIn(schema)
+		if err != nil {
+			return nil, err
+		}
+		if footer.Rows > 0 {
+			withRows++
+		}
+		for field, place := range places {
+			c, own := columns[place], footer.Schema.Fields[field]
+			if footer.Rows > 0 && !w.hasNulls(field) {
+				withoutNulls[c]++
+			}
+			_, hasFallback := fallbacks[c]
+			switch {
+			case partitions.Find(own.Name) >= 0:
+			case !footer.AllNull(field):
+				c.conflict, c.widened = cmp.Or(c.conflict, c.read(w, field)), c.widened || !own.Nested && !own.SameType(schema.Fields[place])
+			case !hasFallback && own.SameType(schema.Fields[place]):
+				fallbacks[c] = statement{w, field}
+			}
+		}
+		for _, p := range files[i].Partition {
+			if field := schema.Find(p.Name); field >= 0 {
+				columns[field].readPartition(p, &schema.Leaves[schema.Fields[field].First], files[i].URL)
+			}
+		}
+	}
+	for c, s := range fallbacks {
+		if c.files == 0 {
+			_ = c.read(s.w, s.field) // with no other file, there can be no conflict
+		}
+	}
+	// One file's dtype need not allow for the NULLs of another, or of a file that lacks the column.
+	for i, c := range columns {
+		if withoutNulls[c] < withRows {
+			columns[i] = c.Padded()
+		}
+	}
+	return columns, nil
+}
+
+// hasNulls takes pandas' word that a field has none, if the file's statistics do not say.
+func (w *parsedFooter) hasNulls(field int) bool {
+	has, known := w.HasNulls(field)
+	return has || !known && w.pandas.Columns == nil
+}
+
+// read takes in what a file says of one of its fields.
+func (c *Column) read(w *parsedFooter, field int) error {
+	c.files++
+	var stated *arrow.Field
+	if w.arrow != nil {
+		stated, c.byArrow = &w.arrow[field], true
+	}
+	t := w.types[field]
+	c.large = c.large || w.hasLargeMembers(field)
+	return cmp.Or(c.readArrow(w, t, stated, ""), c.readPandas(w, t), c.readSpark(w, t), c.readCalendar(w, field), c.readGeo(w, t.Name))
+}
+
+// assert notes what a file says on a topic.
+func (c *Column) assert(w *parsedFooter, topic, value string) error {
+	return c.assertions.add(topic, assertion{value, c.name, w.URL()})
+}
+
+// Comparable refuses two key columns whose values are not equal just where their bytes are.
+func Comparable(left, right *Column) error {
+	both := assertions{}
+	for _, c := range []*Column{left, right} {
+		if err := cmp.Or(c.conflict, both.addAll(c.calendar), c.checkSparkKey(both)); err != nil {
+			return err
+		}
+	}
+	if ours, theirs := left.keyType(), right.keyType(); ours != theirs && ours != "" && theirs != "" {
+		return fmt.Errorf("the keys cannot be compared: %q is %.100s on the left and %q is %.100s on the right: write both with one type",
+			left.name, ours, right.name, theirs)
+	}
+	return nil
+}
+
+// keyType spells what the column's stored values stand for. It is empty for the null type, which goes with any.
+func (c *Column) keyType() string {
+	switch hint := c.arrow[""]; {
+	case hint != nil:
+		return cmp.Or(strings.Join(storedAs(hint.Field), " and "), "plain")
+	case c.files == 0: // a partition column
+		return "plain"
+	}
+	return ""
+}
+
+// CheckInPath refuses a partition column for the output if its numbers stand for something else, as
+// a month of pandas does. Only a footer says for what, and the column would be in no footer.
+func (c *Column) CheckInPath(leaf *columnar.Leaf) error {
+	meaning := c.keyType()
+	switch {
+	case leaf.Kind == columnar.String:
+		return nil
+	case c.spark != nil:
+		meaning = fmt.Sprint("Spark's ", c.spark.Type)
+	case c.calendar[datesTopic].value == legacy:
+		meaning = "a date in Spark's LEGACY calendar"
+	case meaning == "" || meaning == "plain":
+		return nil
+	}
+	return fmt.Errorf("column %q is %.100s, and a directory's name would show only the number that stores it: "+
+		"only strings, integers, dates and booleans can be partition columns", c.name, meaning)
+}
+
+func (all assertions) addAll(other assertions) error {
+	for _, topic := range slices.Sorted(maps.Keys(other)) {
+		if err := all.add(topic, other[topic]); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Padded returns the column as it is in an output that has NULL for it in some rows.
+func (c *Column) Padded() *Column {
+	padded := *c
+	if c.pandas != nil {
+		padded.pandas = c.pandas.nullable()
+	}
+	// pandas has no NULL among intervals of integers, and would invent bounds. Its own merge makes
+	// them floats. The extension has to go, since pyarrow prefers it to the dtype. Bounds that
+	// floats would round stay as they are, since there may be no NULL after all.
+	if closed, ok := c.integerIntervals(); ok && !c.large {
+		padded.arrow = maps.Clone(c.arrow)
+		delete(padded.arrow, "")
+		padded.pandas = &pandasColumn{PandasType: "object", NumpyType: floatIntervals + closed + "]"}
+	}
+	return &padded
+}
+
+// Coalesced returns the column that has the values of two comparable key columns.
+// It has only what is true of both. A column of the null type has no values, and so no say.
+func Coalesced(left, right *Column, sameType bool) *Column {
+	if left.keyType() == "" {
+		return right.Padded()
+	}
+	if right.keyType() == "" {
+		return left.Padded()
+	}
+	both := *left.Padded()
+	both.files, both.orderedIn = left.files+right.files, cmp.Or(left.orderedIn, right.orderedIn)
+	both.calendar, both.sparkVersion = assertions{}, max(left.sparkVersion, right.sparkVersion)
+	maps.Copy(both.calendar, left.calendar)
+	maps.Copy(both.calendar, right.calendar)
+	ours, theirs := left.arrow[""], right.arrow[""]
+	if !sameType || ours == nil || theirs == nil || theirs.disputed || !ours.equals(theirs.Field) || ours.Index != theirs.Index {
+		both.arrow, both.pandas = nil, nil
+		// What the values mean is kept, as among the files of one table. Comparable has seen to storedAs.
+		if ours != nil && theirs != nil && (storedAs(ours.Field) != nil || arrowMeaning(ours.Field) == arrowMeaning(theirs.Field)) {
+			both.arrow = map[string]*arrowHint{"": {Field: ours.Field, plain: ours.plain, disputed: true}}
+		}
+	}
+	// Without a dtype that holds NULLs, pandas would round large integers.
+	for _, c := range []*Column{right.Padded(), left.Padded()} {
+		if c.pandas != nil && c.pandas.isNullableInteger() {
+			both.pandas = c.pandas
+		}
+	}
+	if left.assertions[sparkTopic].value != right.assertions[sparkTopic].value {
+		both.spark = nil
+	}
+	if left.sparkHint != right.sparkHint {
+		both.sparkHint = sparkHint{}
+	}
+	both.byNewSpark = left.byNewSpark || right.byNewSpark
+	both.bySpark, both.hasNewType = left.bySpark && right.bySpark, left.hasNewType || right.hasNewType
+	return &both
+}
+
+// Metadata returns the footer metadata under which the fields of a new file mean
+// what they did in their tables. There is a Column for each field.
+func Metadata(schema *columnar.Schema, columns []*Column) (map[string]string, error) {
+	for _, c := range columns {
+		if err := c.checkCategories(); err != nil {
+			return nil, err
+		}
+	}
+	metadata, err := calendarMetadata(columns)
+	if err != nil {
+		return nil, err
+	}
+	types := schema.Types()
+	for key, value := range map[string]map[string]any{
+		pandasKey: pandasMetadata(types, columns), sparkSchemaKey: sparkSchema(types, columns), geoKey: geoMetadata(types, columns),
+	} {
+		if value != nil {
+			text, _ := json.Marshal(value) // it was read from JSON
+			metadata[key] = string(text)
+		}
+	}
+	// Where there is an Arrow schema, pyarrow takes all other metadata from it.
+	if fields := arrowFields(types, columns); fields != nil {
+		metadata[arrow.Key] = arrow.Encode(fields, metadata)
+	}
+	return metadata, nil
+}

@@ -1,0 +1,148 @@
+package table
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"lockstep/internal/data/columnar"
+	"lockstep/internal/data/huge"
+	"lockstep/internal/data/parquet"
+	"lockstep/store"
+)
+
+// Opener opens the files of a table. Goroutines may share it.
+type Opener struct {
+	// Schema is that of the rows that are read: the chosen fields of the whole table.
+	Schema *columnar.Schema
+
+	whole   *columnar.Schema
+	chosen  []int
+	stores  stores
+	mu      sync.Mutex
+	footers map[string]*footer // by URL
+}
+
+// NewOpener returns an Opener that reads some fields of a table, given in order.
+func NewOpener(whole *columnar.Schema, chosen []int) *Opener {
+	o := new(Opener)
+	o.choose(whole, chosen)
+	return o
+}
+
+func (o *Opener) choose(whole *columnar.Schema, chosen []int) {
+	o.Schema, o.whole, o.chosen = whole.Select(chosen...), whole, chosen
+}
+
+func (o *Opener) readsAll() bool { return len(o.Schema.Fields) == len(o.whole.Fields) }
+
+// keptFooters bounds what Open remembers. A rank reads the same few files in every round.
+const keptFooters = 64
+
+// ShareOfFooters is the part of a worker's memory that those may take.
+const ShareOfFooters = 8
+
+type footer struct {
+	mu   sync.Mutex
+	file *parquet.File
+}
+
+// Open reads a file's footer, unless it has lately. The view's rows are in the
+// table's schema: a column that the file lacks is NULL, integers are widened, and
+// partition columns are constant. ReadOptions.Fields chooses among the table's columns.
+func (o *Opener) Open(ctx context.Context, f File) (*parquet.View, error) {
+	known := o.footerOf(f)
+	known.mu.Lock()
+	defer known.mu.Unlock()
+	if known.file == nil {
+		holder, object, err := o.stores.object(ctx, f)
+		if err != nil {
+			return nil, err
+		}
+		known.file, err = parquet.Open(ctx, holder, object)
+		if err != nil {
+			return nil, err
+		}
+	}
+	return o.view(known.file, f)
+}
+
+// Load is Open for a view that reads the bytes from to to out of memory. It fetches them
+// in one request, which also brings the footer if they end where the file does.
+func (o *Opener) Load(ctx context.Context, f File, from, to int64) (*parquet.View, error) {
+	holder, object, err := o.stores.object(ctx, f)
+	if err != nil {
+		return nil, err
+	}
+	loaded := &loadedRange{Store: holder, from: from, data: huge.Make[byte](int(to-from), int(to-from))}
+	loaded.fill = sync.OnceValue(func() error { return holder.ReadAt(ctx, object, loaded.data, from) })
+	var filling errgroup.Group
+	filling.Go(loaded.fill)
+	footer, err := parquet.Open(ctx, loaded, object)
+	if err := cmp.Or(filling.Wait(), err); err != nil {
+		return nil, err
+	}
+	footer.Hold(from, loaded.data)
+	return o.view(footer, f)
+}
+
+// A loadedRange stands before the store for one range of one object.
+type loadedRange struct {
+	store.Store
+	from int64
+	data []byte
+	fill func() error
+}
+
+func (l *loadedRange) ReadAt(ctx context.Context, o store.Object, p []byte, offset int64) error {
+	if offset < l.from || offset+int64(len(p)) > l.from+int64(len(l.data)) {
+		return l.Store.ReadAt(ctx, o, p, offset)
+	}
+	err := l.fill()
+	copy(p, l.data[offset-l.from:])
+	return err
+}
+
+func (o *Opener) footerOf(f File) *footer {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if o.footers[f.URL] == nil {
+		if o.footers == nil || len(o.footers) >= keptFooters || f.LargeFooter {
+			o.footers = map[string]*footer{}
+		}
+		o.footers[f.URL] = new(footer)
+	}
+	return o.footers[f.URL]
+}
+
+// FitFooters marks the files whose footers are large for a worker with so much memory. It returns
+// what a worker needs for those: it may still read one file's rows while it opens the next.
+func (t *Table) FitFooters(memory int64) (kept, opening int64) {
+	var largest, second int64
+	for i, f := range t.Files {
+		if size := f.footer.Footprint; len(f.Groups) > 0 && size > memory/ShareOfFooters/keptFooters {
+			t.Files[i].LargeFooter = true
+			largest, second, opening = max(largest, size), max(second, min(largest, size)), max(opening, f.footer.FooterBytes)
+		}
+	}
+	return largest + second, opening
+}
+
+func (o *Opener) view(footer *parquet.File, f File) (*parquet.View, error) {
+	schema, constants := o.whole, map[int][]byte{}
+	for _, p := range f.Partition {
+		field := schema.Find(p.Name)
+		if field < 0 {
+			return nil, fmt.Errorf("it is not clear which column the partition %s=%s of %s belongs to", p.Name, p.Value, f.URL)
+		}
+		constants[field], _ = p.encodeAs(&schema.Leaves[schema.Fields[field].First]) // Inspect has seen that it fits
+	}
+	v, err := footer.View(schema, constants)
+	if err != nil || o.readsAll() {
+		return v, err
+	}
+	return v.Select(o.chosen...), nil
+}

@@ -1,0 +1,236 @@
+package table
+
+import (
+	"cmp"
+	"encoding/binary"
+	"fmt"
+	"net/url"
+	"path"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"lockstep/internal/data/columnar"
+	"lockstep/internal/data/hive"
+	"lockstep/internal/data/parquet"
+)
+
+// PartitionValue is the value that a column has in all rows of a file.
+type PartitionValue struct {
+	Name string `json:"name"`
+	// Value is spelled as in a path. Its escapes matter: a writer has them to tell a string from a spelling of NULL.
+	Value string `json:"value"`
+}
+
+func (p PartitionValue) sameColumn(other PartitionValue) bool {
+	return columnar.SameName(p.Name, other.Name)
+}
+
+const (
+	nullPartition = hive.Null
+	// nullWord is how DuckDB 1.3 spells NULL, and how all writers spell the string.
+	nullWord = "NULL"
+)
+
+// partitionsOf returns the values in the directories of a path.
+func partitionsOf(key string) (values []PartitionValue) {
+	for name := range strings.SplitSeq(path.Dir(key), "/") {
+		if value, ok := parsePartition(name); ok {
+			values = append(values, value)
+		}
+	}
+	return values
+}
+
+// partitionsAtEnd returns the values in the name=value directories that dir ends in.
+func partitionsAtEnd(dir string) []PartitionValue {
+	parent, name, _ := cutLast(dir, "/")
+	if value, ok := parsePartition(name); ok {
+		return append(partitionsAtEnd(parent), value)
+	}
+	return nil
+}
+
+func parsePartition(text string) (_ PartitionValue, ok bool) {
+	name, value, ok := strings.Cut(text, "=")
+	return PartitionValue{unescape(name), value}, ok && name != ""
+}
+
+// unescape undoes each %XX. Any other % stands for itself, as in Hive.
+func unescape(text string) string {
+	parts := strings.Split(text, "%")
+	for i := 1; i < len(parts); i++ {
+		parts[i] = "%" + parts[i]
+		if plain, err := url.PathUnescape(parts[i]); err == nil {
+			parts[i] = plain
+		}
+	}
+	return strings.Join(parts, "")
+}
+
+// encode is encodeAs for the widest column of some kind.
+func (p PartitionValue) encode(kind columnar.Kind) (value []byte, ok bool) {
+	return p.encodeAs(&columnar.Leaf{Kind: kind, Bits: 64, Width: 8})
+}
+
+// encodeAs returns the value as a column holds it, or nil for NULL.
+// A number or a date must have its usual spelling, so that nothing is lost.
+func (p PartitionValue) encodeAs(leaf *columnar.Leaf) (value []byte, ok bool) {
+	switch text := unescape(p.Value); {
+	case p.Value == nullPartition, p.Value == nullWord && leaf.Kind != columnar.String:
+		return nil, true
+	case leaf.Kind == columnar.Bool && text == "true":
+		return []byte{1}, true
+	case leaf.Kind == columnar.Bool:
+		return []byte{0}, text == "false"
+	case leaf.Kind == columnar.Int:
+		n, err := strconv.ParseInt(text, 10, leaf.Bits)
+		return binary.LittleEndian.AppendUint64(nil, uint64(n))[:leaf.Width], err == nil && strconv.FormatInt(n, 10) == text
+	case leaf.Kind == columnar.Date:
+		const secondsInDay = 24 * 60 * 60
+		day, err := time.Parse(time.DateOnly, text)
+		return binary.LittleEndian.AppendUint32(nil, uint32(day.Unix()/secondsInDay)), err == nil
+	case leaf.Kind == columnar.String:
+		return append([]byte{}, text...), true
+	default:
+		return nil, false
+	}
+}
+
+// leaveStoredPartitions takes from the files the partition values of columns that
+// all of them store as well, as Polars has them do. The files know such a
+// column's type, and a path does not.
+func leaveStoredPartitions(files []File, footers []*parquet.File) error {
+	for _, first := range files[0].Partition {
+		if slices.ContainsFunc(footers, func(f *parquet.File) bool { return f.Schema.Find(first.Name) < 0 }) {
+			continue
+		}
+		for i, f := range files {
+			if at := slices.IndexFunc(f.Partition, first.sameColumn); at >= 0 && f.Partition[at].contradicts(footers[i]) {
+				return fmt.Errorf("the partition value of %s is not what its column %q holds: correct one, or give the right value in an @FILE",
+					f.URL, first.Name)
+			}
+			files[i].Partition = slices.DeleteFunc(slices.Clone(f.Partition), first.sameColumn)
+		}
+	}
+	return nil
+}
+
+// contradicts reports whether a file's statistics show another value in the column.
+// Only strings, integers and dates have a spelling that writers agree on.
+func (p PartitionValue) contradicts(footer *parquet.File) bool {
+	field := footer.Schema.Find(p.Name)
+	kind := footer.Schema.Leaves[footer.Schema.Fields[field].First].Kind
+	if isNull := p.Value == nullWord || p.Value == nullPartition; isNull && footer.AllNull(field) || !slices.Contains([]columnar.Kind{columnar.String, columnar.Int, columnar.Date}, kind) {
+		return false
+	}
+	if n, err := strconv.ParseInt(p.Value, 10, 64); err == nil && kind == columnar.Int {
+		p.Value = strconv.FormatInt(n, 10) // as in month=01
+	}
+	value, ok := p.encode(kind)
+	return ok && !footer.MayBeConstant(field, value)
+}
+
+// partitionColumns returns the columns that the files' partition values make.
+func partitionColumns(files []File, declared declaration) (*columnar.Schema, error) {
+	first := files[0]
+	values := make([][]*PartitionValue, len(first.Partition))
+	for _, f := range files {
+		for i, p := range f.Partition {
+			if slices.IndexFunc(f.Partition, p.sameColumn) != i {
+				return nil, fmt.Errorf("%s has two values for the partition column %q", f.URL, p.Name)
+			}
+			column := slices.IndexFunc(first.Partition, p.sameColumn)
+			if column < 0 {
+				return nil, unevenPartitions(first, f)
+			}
+			values[column] = append(values[column], &f.Partition[i])
+		}
+		if len(f.Partition) != len(first.Partition) {
+			return nil, unevenPartitions(first, f)
+		}
+	}
+	specs := make([]columnar.Spec, len(values))
+	for i, column := range values {
+		specs[i] = columnar.Spec{Name: column[0].Name, Kind: partitionKind(column), Width: 8, Nullable: true}
+		if columnar.Flat(declared.typed...).Find(specs[i].Name) < 0 {
+			if err := settleNullWord(column, specs[i].Kind, len(declared.names) > 0); err != nil {
+				return nil, err
+			}
+		}
+	}
+	return columnar.Flat(specs...), nil
+}
+
+// settleNullWord decides what nullWord means in a column that was given no type.
+// It is NULL, except among strings, where only a declaration makes it the word.
+func settleNullWord(column []*PartitionValue, kind columnar.Kind, declared bool) error {
+	amongStrings := kind == columnar.String && slices.ContainsFunc(column, isKnown)
+	for _, p := range column {
+		switch {
+		case p.Value != nullWord:
+		case !amongStrings:
+			p.Value = nullPartition
+		case !declared:
+			return fmt.Errorf("the partition %s=NULL is among strings, where some writers mean NULL by it and others the word: "+
+				"for NULL, rename it to %[1]s=%s, and for the word, declare %[1]s:string in the %[3]s line of an @FILE", p.Name, nullPartition, columnsMark)
+		}
+	}
+	return nil
+}
+
+func isKnown(p *PartitionValue) bool { return p.Value != nullPartition && p.Value != nullWord }
+
+func unevenPartitions(a, b File) error {
+	names := func(f File) (names []string) {
+		for _, p := range f.Partition {
+			names = append(names, p.Name)
+		}
+		return names
+	}
+	return fmt.Errorf("the partition columns differ, %q for %s and %q for %s: move the odd files, or choose the files with a glob or @FILE",
+		names(a), a.URL, names(b), b.URL)
+}
+
+// partitionKind returns the type of a column with these values.
+func partitionKind(values []*PartitionValue) columnar.Kind {
+	for _, kind := range []columnar.Kind{columnar.Int, columnar.Date} {
+		misfit := func(p *PartitionValue) bool { _, ok := p.encode(kind); return !ok }
+		if slices.ContainsFunc(values, isKnown) && !slices.ContainsFunc(values, misfit) {
+			return kind
+		}
+	}
+	return columnar.String
+}
+
+// MatchTypes gives a key that is a partition column the other table's type, if that holds its
+// values. Strings hold anything, so they are the last resort. A field of -1 does not exist.
+func MatchTypes(tables [2]*Table, fields [2]int) {
+	if min(fields[0], fields[1]) < 0 {
+		return
+	}
+	a, b := tables[0].Schema.Fields[fields[0]], tables[1].Schema.Fields[fields[1]]
+	if tables[1].Schema.Leaves[b.First].Kind == columnar.String {
+		_ = tables[1].adoptType(fields[1], a) || tables[0].adoptType(fields[0], b)
+	} else {
+		_ = tables[0].adoptType(fields[0], b) || tables[1].adoptType(fields[1], a)
+	}
+}
+
+func (t *Table) adoptType(field int, other columnar.Field) bool {
+	for _, spec := range declarableTypes {
+		spec.Name, spec.Nullable = t.Schema.Fields[field].Name, true
+		typed, fits := columnar.Flat(spec), t.Columns[field].guessed
+		for i := 0; i < len(t.Files) && fits; i++ {
+			fits = typed.Fields[0].SameType(other) && checkType(typed.Fields[0], &typed.Leaves[0], t.Files[i].File, t.Files[i].footer) == nil
+		}
+		if fits {
+			t.Own = cmp.Or(t.Own, new(columnar.Schema)).With(t.whole.Select(field))
+			t.whole = t.whole.With(typed)
+			t.Schema = t.whole
+			return true
+		}
+	}
+	return false
+}

@@ -1,0 +1,136 @@
+package table
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/binary"
+	"slices"
+
+	"github.com/parquet-go/parquet-go/format"
+	"golang.org/x/sync/errgroup"
+
+	"lockstep/internal/data/columnar"
+	"lockstep/internal/data/parquet"
+)
+
+// Peek reads the first rows of the first and the last file, for what footers do
+// not show: how long the strings in a dictionary are, and the order of the rows.
+func (t *Table) Peek(ctx context.Context) error {
+	chosen := slices.DeleteFunc(slices.Clone(t.Files), func(p DataFile) bool { return len(p.Groups) == 0 })
+	// A table that could be pruned has an order. If little is left of it, a look would read much of that twice.
+	const fewGroups = 32
+	if t.Pruned > 0 && len(chosen) > 0 && t.Rows < fewGroups*chosen[0].Groups[0].Rows {
+		t.SortedBy = "its filter's columns"
+		return nil
+	}
+	if len(chosen) == 0 {
+		return nil
+	}
+	if len(chosen) > 2 {
+		chosen = []DataFile{chosen[0], chosen[len(chosen)-1]}
+	}
+	sizes, columns := make([]int, len(chosen)), make([]string, len(chosen))
+	var reads errgroup.Group
+	for n, part := range chosen {
+		reads.Go(func() error {
+			b, err := t.firstRows(ctx, part)
+			if err == nil {
+				sizes[n], columns[n] = medianRow(b), sortedBy(t.Schema, b)
+			}
+			return err
+		})
+	}
+	if err := reads.Wait(); err != nil {
+		return err
+	}
+	t.Bytes, t.SortedBy = max(t.Bytes, float64(slices.Min(sizes))*float64(t.Rows)), cmp.Or(columns...)
+	// The first rows may all be of one day, and then only the footers show an order by day.
+	for i, field := range t.Schema.Fields {
+		if t.SortedBy == "" && t.Clustered(i) {
+			t.SortedBy = field.Name
+		}
+	}
+	return nil
+}
+
+func (t *Table) firstRows(ctx context.Context, f DataFile) (*columnar.Batch, error) {
+	const wanted, window = 4096, 8 << 20
+	v, err := t.Open(ctx, f.File)
+	if err != nil {
+		return nil, err
+	}
+	from := f.Groups[0].First
+	reader := v.Read(ctx, from, min(v.File.Rows, from+wanted), parquet.ReadOptions{Window: window, Waste: window})
+	defer reader.Close()
+	b := columnar.NewBatch(t.Schema)
+	return b, reader.Next(b)
+}
+
+// medianRow returns the median size of b's rows, or 0 if they are too few to tell.
+func medianRow(b *columnar.Batch) int {
+	const enough = 16
+	if b.Rows() < enough {
+		return 0
+	}
+	sizes := make([]int, b.Rows())
+	for row := range sizes {
+		sizes[row] = b.RowSize(row)
+	}
+	slices.Sort(sizes)
+	return sizes[len(sizes)/2]
+}
+
+// sortedBy returns the first flat column whose values nearly always move one
+// way. A position does, although it starts again with each chromosome.
+func sortedBy(schema *columnar.Schema, b *columnar.Batch) string {
+	const leastSteps, stepsForEachException = 2, 8
+	for _, field := range schema.Fields {
+		if field.Nested {
+			continue
+		}
+		up, down := steps(&b.Columns[field.First], b.Rows())
+		if most := max(up, down); most >= leastSteps && most >= stepsForEachException*min(up, down) {
+			return field.Name
+		}
+	}
+	return ""
+}
+
+// orderOf returns how to compare the values in two slots. It takes all
+// numbers for signed integers, which at worst misses an order.
+func orderOf(c *columnar.Column) func(i, j int) int {
+	switch {
+	case c.Leaf.Physical == format.Int96: // nanoseconds and then a day
+		return func(i, j int) int {
+			a, b, little := c.Bytes(i), c.Bytes(j), binary.LittleEndian
+			return cmp.Or(cmp.Compare(little.Uint32(a[8:]), little.Uint32(b[8:])), cmp.Compare(little.Uint64(a), little.Uint64(b)))
+		}
+	case c.Leaf.Physical == format.FixedLenByteArray:
+	case c.Leaf.Width == 4:
+		return compareValues(columnar.Values[int32](c))
+	case c.Leaf.Width == 8:
+		return compareValues(columnar.Values[int64](c))
+	}
+	return func(i, j int) int { return bytes.Compare(c.Bytes(i), c.Bytes(j)) }
+}
+
+// steps counts the values that are above and below the one before.
+func steps(c *columnar.Column, rows int) (up, down int) {
+	compare, last := orderOf(c), -1
+	for row := range rows {
+		if c.Null(row) {
+			continue
+		}
+		if last >= 0 {
+			step := compare(row, last)
+			up, down = up+max(step, 0), down+max(-step, 0)
+		}
+		last = row
+	}
+	return up, down
+}
+
+func compareValues[T cmp.Ordered](values []T) func(i, j int) int {
+	return func(i, j int) int { return cmp.Compare(values[i], values[j]) }
+}

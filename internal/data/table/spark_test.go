@@ -1,0 +1,132 @@
+package table
+
+import (
+	"encoding/binary"
+	"encoding/json"
+	"fmt"
+	"os"
+	"strings"
+	"testing"
+
+	"github.com/parquet-go/parquet-go/format"
+
+	"lockstep/internal/data/columnar/safethrift"
+)
+
+func TestSparkIsToldTheTypesThatItReadsInTheInput(t *testing.T) {
+	micros, nanos := optional("v", format.Int64), optional("v", format.Int64)
+	micros.LogicalType.Value = &format.TimeType{Unit: format.TimeUnit{Value: &format.MicroSeconds{}}}
+	nanos.LogicalType.Value = &format.TimestampType{Unit: format.TimeUnit{Value: &format.NanoSeconds{}}}
+	geometry, geography, null := optional("v", format.ByteArray), optional("v", format.ByteArray), optional("v", format.Boolean)
+	geometry.LogicalType.Value, geography.LogicalType.Value = &format.GeometryType{CRS: "SRID:0"}, &format.GeographyType{}
+	null.LogicalType.Value = &format.NullType{}
+
+	for _, c := range []struct {
+		stored format.SchemaElement
+		stated []string // by each file
+		beside string   // the version of Spark that wrote an interval, if any
+		want   string
+	}{
+		{micros, []string{"time(6)"}, "4.1.0", "time(6)"},
+		{micros, []string{"time(3)"}, "", "time(3)"},
+		{nanos, []string{"timestamp_ntz(7)"}, "", "timestamp_ntz(7)"},
+		{nanos, []string{"timestamp_ntz(9)"}, "4.3.0", "timestamp_ntz(9)"},
+		{nanos, []string{""}, "3.5.0", "long"},
+		{geometry, []string{"geometry(SRID:0)"}, "4.2.0", "geometry(SRID:0)"},
+		{geometry, []string{""}, "4.3.0", "geometry(SRID:0)"},
+		{geography, []string{""}, "4.3.0", "geography(OGC:CRS84, SPHERICAL)"},
+		{null, []string{"void"}, "", "void"},
+	} {
+		v := sparkTable(t, c.stored, "", c.stated...)
+		types, columns := v.Schema.Types(), v.Columns
+		if c.beside != "" {
+			w := sparkTable(t, optional("w", format.Int32), c.beside, "interval year")
+			types, columns = append(types, w.Schema.Types()...), append(columns, w.Columns...)
+		}
+		text, _ := json.Marshal(sparkSchema(types, columns))
+		if !strings.Contains(string(text), fmt.Sprintf(`"name":"v","type":%q`, c.want)) {
+			t.Errorf("for %q beside Spark %q, want %s in %s", c.stated, c.beside, c.want, text)
+		}
+	}
+}
+
+func TestSparkIsToldNoTypeForAnotherWritersColumnThatItMayRefuse(t *testing.T) {
+	micros, nanos := optional("v", format.Int64), optional("v", format.Int64)
+	micros.LogicalType.Value = &format.TimeType{Unit: format.TimeUnit{Value: &format.MicroSeconds{}}}
+	nanos.LogicalType.Value = &format.TimestampType{Unit: format.TimeUnit{Value: &format.NanoSeconds{}}}
+	geometry, geography, null := optional("v", format.ByteArray), optional("v", format.ByteArray), optional("w", format.Boolean)
+	geometry.LogicalType.Value, geography.LogicalType.Value = &format.GeometryType{CRS: "srid:5070"}, &format.GeographyType{CRS: "EPSG:4269"}
+	null.LogicalType.Value = &format.NullType{}
+	interval, void := sparkTable(t, optional("w", format.Int32), "4.3.0", "interval year"), sparkTable(t, null, "4.3.0", "void")
+	told := func(other format.SchemaElement, w *Table) string {
+		v := sparkTable(t, other, "", "")
+		text, _ := json.Marshal(sparkSchema(append(v.Schema.Types(), w.Schema.Types()...), append(v.Columns, w.Columns...)))
+		return string(text)
+	}
+
+	for _, other := range []format.SchemaElement{micros, nanos, geometry, geography} {
+		stored := map[format.Type]string{format.Int64: `"type":"long"`, format.ByteArray: `"type":"binary"`}[other.Type.V]
+		if text := told(other, interval); stored == "" || !strings.Contains(text, stored) {
+			t.Errorf("beside an interval, want the stored form in %s", text)
+		}
+		if text := told(other, void); text != "null" {
+			t.Errorf("beside void, want no schema, got %s", text)
+		}
+	}
+	if text := told(optional("v", format.Int64), void); !strings.Contains(text, `"void"`) {
+		t.Errorf("beside an integer, want void in %s", text)
+	}
+}
+
+func optional(name string, physical format.Type) (e format.SchemaElement) {
+	e.Name = name
+	e.Type.Set(physical)
+	e.RepetitionType.Set(format.Optional)
+	return e
+}
+
+// sparkTable returns a table of one column and no rows, with a file for each type that Spark is said to have given it.
+// An empty type stands for a file of another writer.
+func sparkTable(t *testing.T, column format.SchemaElement, version string, stated ...string) *Table {
+	dir, root := t.TempDir(), format.SchemaElement{}
+	root.NumChildren.Set(1)
+	for i, name := range stated {
+		pairs := []format.KeyValue{
+			{Key: sparkVersionKey, Value: version},
+			{Key: sparkSchemaKey, Value: fmt.Sprintf(`{"fields": [{"name": %q, "type": %q}]}`, column.Name, name)},
+		}
+		if name == "" {
+			pairs = nil
+		}
+		footer := safethrift.Append(nil, &format.FileMetaData{Schema: []format.SchemaElement{root, column}, KeyValueMetadata: pairs})
+		size := binary.LittleEndian.AppendUint32(nil, uint32(len(footer)))
+		if err := os.WriteFile(fmt.Sprintf("%s/%d.parquet", dir, i), fmt.Appendf(nil, "PAR1%s%sPAR1", footer, size), 0o644); err != nil {
+			t.Fatal(err)
+		}
+	}
+	listing, err := List(t.Context(), Source{URL: dir})
+	if err != nil {
+		t.Fatal(err)
+	}
+	table, err := Inspect(t.Context(), listing)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return table
+}
+
+func TestGapSparkLosesSomeTypesBesideAnotherWritersNanoseconds(t *testing.T) {
+	nanos, null, micros := optional("v", format.Int64), optional("w", format.Boolean), optional("w", format.Int64)
+	nanos.LogicalType.Value = &format.TimestampType{Unit: format.TimeUnit{Value: &format.NanoSeconds{}}}
+	null.LogicalType.Value = &format.NullType{}
+	micros.LogicalType.Value = &format.TimeType{Unit: format.TimeUnit{Value: &format.MicroSeconds{}}}
+	v := sparkTable(t, nanos, "", "")
+	for stated, column := range map[string]format.SchemaElement{"void": null, "time(3)": micros} {
+		w := sparkTable(t, column, "4.3.0", stated)
+		alone, _ := json.Marshal(sparkSchema(w.Schema.Types(), w.Columns))
+		beside, _ := json.Marshal(sparkSchema(append(v.Schema.Types(), w.Schema.Types()...), append(v.Columns, w.Columns...)))
+		if !strings.Contains(string(alone), stated) || strings.Contains(string(beside), stated) {
+			t.Errorf("%s is %s alone, and else %s: if this gap has closed, take it off the known issues", stated, alone, beside)
+		}
+	}
+}

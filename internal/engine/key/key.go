@@ -1,0 +1,249 @@
+// Package key brings the key columns of two tables to one form, in which keys
+// are equal exactly when their values are, and hashes them.
+//
+// A key of one column that fits 64 bits is a word. Its hash is a permutation
+// of that word, so equal hashes mean equal keys and nothing else is kept. Any
+// other key is a string of bytes with a hash beside it.
+package key
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"math/bits"
+	"slices"
+
+	"github.com/zeebo/xxh3"
+
+	"lockstep/internal/data/columnar"
+	"lockstep/internal/data/where"
+)
+
+// Format says how to read one table's keys. Goroutines may share it.
+type Format struct {
+	// Fields are the key columns' places in the table's schema.
+	Fields []int
+	// Using says of each whether it was named once for both tables, as in SQL's USING.
+	Using []bool
+
+	components []component
+	seed       uint64
+	filter     *where.Filter
+}
+
+// Filter makes Read reject the rows for which an expression is not true. The arguments are those of where.Compile.
+func (f *Format) Filter(expression string, s, own *columnar.Schema) (err error) {
+	f.filter, err = where.Compile(expression, s, own)
+	return err
+}
+
+// Filters reports whether there is such an expression.
+func (f *Format) Filters() bool { return f.filter != nil }
+
+// Needs returns the fields that Read looks at. The keys come first.
+func (f *Format) Needs() []int {
+	others := slices.DeleteFunc(f.filter.Fields(), func(field int) bool { return slices.Contains(f.Fields, field) })
+	return slices.Concat(f.Fields, others)
+}
+
+// Pair returns the formats of two tables that are joined on some keys, or a
+// sentence that says why they cannot be. A key is a column of both, or LEFT=RIGHT.
+// The seed varies the hash, so that no set of keys is bad for every job.
+func Pair(left, right *columnar.Schema, on []string, seed uint64) ([2]*Format, error) {
+	formats := [2]*Format{{seed: seed}, {seed: seed}}
+	if len(on) == 0 {
+		return formats, errors.New("no key column is named")
+	}
+	for _, name := range on {
+		names, using := columnNames(name, left, right)
+		var leaves [2]*columnar.Leaf
+		var fields [2]columnar.Field
+		for side, schema := range []*columnar.Schema{left, right} {
+			table := [2]string{"left", "right"}[side]
+			i, err := FindColumn(schema, table, names[side])
+			if err != nil {
+				return formats, err
+			}
+			field := schema.Fields[i]
+			if slices.Contains(formats[side].Fields, i) {
+				return formats, fmt.Errorf("the key column %q is named twice", field.Name)
+			}
+			if field.Nested || familyOf(&schema.Leaves[field.First]) == unusable {
+				return formats, fmt.Errorf("column %q of the %s table is %s, which cannot be a key", field.Name, table, field.Type)
+			}
+			formats[side].Fields, formats[side].Using = append(formats[side].Fields, i), append(formats[side].Using, using)
+			fields[side], leaves[side] = field, &schema.Leaves[field.First]
+		}
+		if !matchable(leaves[0], leaves[1]) {
+			return formats, fmt.Errorf("the keys in column %q cannot be compared: %s on the left and %s on the right",
+				name, fields[0].Type, fields[1].Type)
+		}
+		for side, f := range formats {
+			f.components = append(f.components, newComponent(fields[side].First, leaves[side], leaves[1-side]))
+		}
+	}
+	return formats, nil
+}
+
+// KeysOnly returns the format of batches that hold only the fields that it Needs, whose schema is s.
+func (f *Format) KeysOnly(s *columnar.Schema) *Format {
+	only := &Format{components: slices.Clone(f.components), seed: f.seed, filter: f.filter.On(s)}
+	for i := range only.components {
+		only.Fields = append(only.Fields, i)
+		only.components[i].column = i
+	}
+	return only
+}
+
+// Keys are the keys of a batch's rows. The zero value is ready for Read.
+type Keys struct {
+	Hashes []uint64
+	// Null marks the rows that can match nothing: those with a NULL in the
+	// key, or with a value that the other table's type cannot hold.
+	Null []bool
+	// Rejected lists the rows that do not pass the filter. They are Null too.
+	Rejected []int32
+
+	data  []byte // the keys that are not words
+	ends  []int
+	words [][]uint64 // by part
+	wide  wideNumber
+}
+
+// Words reports whether equal hashes mean equal keys. If not, compare Bytes.
+func (k *Keys) Words() bool { return len(k.ends) == 0 }
+
+// Bytes returns a row's key, if keys are not words.
+func (k *Keys) Bytes(row int) []byte { return k.data[k.ends[row]:k.ends[row+1]] }
+
+// Size returns the bytes that keys take which are not words.
+func (k *Keys) Size() int { return len(k.data) + 8*len(k.ends) }
+
+// AppendRow adds the key of one of other's rows, which is not Null. Both must
+// come from the same Format.
+func (k *Keys) AppendRow(other *Keys, row int) {
+	k.Hashes, k.Null = append(k.Hashes, other.Hashes[row]), append(k.Null, false)
+	if other.Words() {
+		return
+	}
+	if len(k.ends) == 0 {
+		k.ends = append(make([]int, 0, cap(k.Hashes)+1), 0)
+	}
+	key := other.Bytes(row)
+	if need := len(k.data) + len(key); need > cap(k.data) { // Each step touches all of it again, so there are few.
+		k.data = append(make([]byte, 0, max(need+need/4, min(8*need, need/len(k.Hashes)*cap(k.Hashes)))), k.data...)
+	}
+	k.data = append(k.data, key...)
+	k.ends = append(k.ends, len(k.data))
+}
+
+// Prefetch reads both ends of some rows' keys, which are not words. A row may be negative.
+// The result is only there so that the reads are not optimised away.
+//
+//go:noinline
+func (k *Keys) Prefetch(rows []int32) (sum byte) {
+	for i := 0; i < len(rows) && len(k.data) > 0; i++ {
+		row := rows[i] &^ (rows[i] >> 31) // max would be a branch
+		sum += k.data[k.ends[row]] + k.data[k.ends[row+1]-1]
+	}
+	return sum
+}
+
+func (f *Format) isWord() bool { return len(f.components) == 1 && f.components[0].form == word }
+
+// Read replaces k with the keys of b's rows.
+func (f *Format) Read(b *columnar.Batch, k *Keys) {
+	n := b.Rows()
+	k.Hashes, k.Null = resize(k.Hashes, n), resize(k.Null, n)
+	k.data, k.ends = k.data[:0], k.ends[:0]
+	clear(k.Null)
+	k.Rejected = f.filter.Reject(k.Rejected[:0], b)
+	for _, row := range k.Rejected {
+		k.Null[row] = true
+	}
+	for _, p := range f.components {
+		markNulls(&b.Columns[p.column], k.Null)
+	}
+	if f.isWord() {
+		p := &f.components[0]
+		p.readWords(&b.Columns[p.column], k.Hashes, k.Null)
+		for row, w := range k.Hashes {
+			k.Hashes[row] = permute(w + f.seed)
+		}
+		return
+	}
+	f.readBytes(b, k)
+}
+
+func markNulls(c *columnar.Column, null []bool) {
+	top := c.Leaf.MaxDef
+	for row, level := range c.Def {
+		was := null[row] // read first, so that no branch depends on the level
+		null[row] = level != top || was
+	}
+}
+
+// readBytes makes each key of its parts, one after another. Each comes after its
+// length, which keeps ("ab", "c") apart from ("a", "bc").
+//
+// A first pass takes each column by itself and packs short values into words, so
+// that most parts of a key are then one store each.
+func (f *Format) readBytes(b *columnar.Batch, k *Keys) {
+	n, parts := len(k.Hashes), f.components
+	k.words = resize(k.words, len(parts))
+	for i := range parts {
+		k.words[i] = resize(k.words[i], n)
+		parts[i].read(&b.Columns[parts[i].column], k.words[i], k.Null)
+	}
+	k.ends = resize(k.ends, n+1)
+	k.ends[0] = 0
+	data, words, room := k.data, k.words, 9*len(parts)
+	for row := range n {
+		data = slices.Grow(data, room)
+		for i := range parts {
+			switch w := words[i][row]; {
+			case parts[i].form == word: // its fewest bytes, with the sign in the lowest bit
+				w = w<<1 ^ uint64(int64(w)>>63)
+				to, length := data[len(data):len(data)+9], (bits.Len64(w)+7)/8
+				to[0] = byte(length)
+				binary.LittleEndian.PutUint64(to[1:], w)
+				data = data[:len(data)+1+length]
+			case uint8(w) < long:
+				binary.LittleEndian.PutUint64(data[len(data):len(data)+8], w)
+				data = data[:len(data)+1+int(uint8(w))]
+			default:
+				data = slices.Grow(k.appendLong(data, &parts[i], b, row), room)
+			}
+		}
+		k.ends[row+1] = len(data)
+	}
+	k.data = data
+	// Hashing a key right after its stores would wait for them.
+	for row := range n {
+		k.Hashes[row] = xxh3.HashSeed(k.Bytes(row), f.seed)
+	}
+}
+
+// appendLong appends a part of a key that does not fit in a word.
+func (k *Keys) appendLong(data []byte, p *component, b *columnar.Batch, row int) []byte {
+	if k.Null[row] {
+		return data
+	}
+	value := b.Columns[p.column].Bytes(row)
+	if p.form == wide {
+		var exact bool
+		value, exact = k.wide.canonical(p, value)
+		k.Null[row] = !exact
+	}
+	return append(binary.AppendUvarint(data, uint64(len(value))), value...)
+}
+
+// permute is the finaliser of SplitMix64: every step can be undone, and every
+// bit of the result depends on every bit of x.
+func permute(x uint64) uint64 {
+	x = (x ^ x>>30) * 0xbf58476d1ce4e5b9
+	x = (x ^ x>>27) * 0x94d049bb133111eb
+	return x ^ x>>31
+}
+
+func resize[T any](s []T, n int) []T { return slices.Grow(s[:0], n)[:n] }

@@ -1,0 +1,243 @@
+package scan
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"lockstep/internal/data/columnar"
+	"lockstep/internal/data/parquet"
+	"lockstep/internal/data/table"
+	"lockstep/internal/engine/op/scan/scantest"
+	"lockstep/internal/engine/split"
+	"lockstep/store"
+)
+
+const fileRows = 50_000
+
+// A bucket has a table of equal files, each of which is one input.
+type bucket struct {
+	t      *testing.T
+	client *store.Client
+	table  *Table
+	inputs []*Input
+	values []int64 // of each file
+	size   int64
+
+	mu    sync.Mutex
+	asked []int // the file of each request
+	// arrived gets each file once it is asked for. It is served when its gate is closed.
+	arrived chan int
+	gates   []chan struct{}
+}
+
+func newBucket(t *testing.T, files int) *bucket {
+	schema := columnar.Flat(columnar.Spec{Name: "value", Kind: columnar.Int, Width: 8})
+	b := &bucket{t: t, client: store.NewClient(store.Limits{}), table: &Table{Opener: table.NewOpener(schema, []int{0})}, arrived: make(chan int, files)}
+	batch := columnar.NewBatch(schema)
+	for range fileRows {
+		columnar.AppendValue(&batch.Columns[0], rand.Int64())
+	}
+	var file bytes.Buffer
+	w, err := parquet.NewWriter(&file, schema, parquet.WriteOptions{})
+	if err != nil || errors.Join(w.Write(batch), w.Close()) != nil {
+		t.Fatal("the file could not be made")
+	}
+	b.values, b.size = columnar.Values[int64](&batch.Columns[0]), int64(file.Len())
+	dir, pieces := t.TempDir(), make([]Piece, files)
+	for i := range pieces {
+		path, base := filepath.Join(dir, strconv.Itoa(i)), int64(i*fileRows)
+		if err := os.WriteFile(path, file.Bytes(), 0o600); err != nil {
+			t.Fatal(err)
+		}
+		pieces[i] = Piece{File: table.File{URL: scantest.Bucket + path, Size: b.size}, Span: split.Span{From: base, To: base + fileRows}, Base: base, Bytes: b.size}
+		b.gates = append(b.gates, make(chan struct{}))
+	}
+	b.inputs = b.table.Inputs(pieces)
+	scantest.Serve(t, b.hold)
+	return b
+}
+
+func (b *bucket) hold(path string, r *http.Request) {
+	file, _ := strconv.Atoi(filepath.Base(path))
+	b.mu.Lock()
+	if !slices.Contains(b.asked, file) {
+		b.arrived <- file
+	}
+	b.asked = append(b.asked, file)
+	b.mu.Unlock()
+	select {
+	case <-b.gates[file]:
+	case <-r.Context().Done():
+	}
+}
+
+func (b *bucket) open() {
+	for _, gate := range b.gates {
+		close(gate)
+	}
+}
+
+// fetch starts f on all inputs. It is stopped when the test ends.
+func (b *bucket) fetch(f Fetcher) {
+	f.Add(store.WithClient(b.t.Context(), b.client), b.inputs)
+	b.t.Cleanup(f.Start())
+}
+
+// expect requires that just these files are asked for next, in any order.
+func (b *bucket) expect(files ...int) {
+	b.t.Helper()
+	var got []int
+	for range files {
+		got = append(got, <-b.arrived)
+	}
+	select {
+	case file := <-b.arrived:
+		got = append(got, file)
+	case <-time.After(20 * time.Millisecond):
+	}
+	if slices.Sort(got); !slices.Equal(got, files) {
+		b.t.Fatalf("the files %v were asked for, not %v", got, files)
+	}
+}
+
+// scan requires that some inputs have the right rows.
+func (b *bucket) scan(release bool, inputs ...*Input) error {
+	sc := Start(b.t.Context(), inputs, Options{Ahead: 1, Release: release})
+	defer sc.Close()
+	batch := columnar.NewBatch(b.table.Schema)
+	read, err := sc.EachBatch(b.t.Context(), batch, func(first int64) error {
+		if !slices.Equal(columnar.Values[int64](&batch.Columns[0]), b.values[first%fileRows:][:batch.Rows()]) {
+			return fmt.Errorf("the rows from %d on are wrong", first)
+		}
+		return nil
+	})
+	if err == nil && !slices.Equal(read, []split.Span{{From: inputs[0].From, To: inputs[len(inputs)-1].To}}) {
+		return fmt.Errorf("the rows %v were read", read)
+	}
+	return err
+}
+
+func (b *bucket) mustScan(release bool, inputs ...*Input) {
+	b.t.Helper()
+	if err := b.scan(release, inputs...); err != nil {
+		b.t.Fatal(err)
+	}
+}
+
+func TestAFileIsOneRequestWithItsFooterHoweverOftenItIsScanned(t *testing.T) {
+	b := newBucket(t, 3)
+	b.open()
+	b.fetch(Fetcher{Room: 3 * b.size})
+	b.mustScan(false, b.inputs...)
+	b.mustScan(true, b.inputs...)
+	if n := b.client.Requests(); n.Reads-n.Retries != 3 { // On a busy machine a request may be hedged.
+		t.Errorf("3 files took %+v", n)
+	}
+}
+
+func TestWhatAPieceLacksIsReadFromTheStore(t *testing.T) {
+	b := newBucket(t, 2)
+	b.open()
+	b.inputs[0].Bytes, b.inputs[1].Offset, b.inputs[1].Bytes = b.size/2, b.size/2, b.size-b.size/2
+	b.fetch(Fetcher{Room: 2 * b.size})
+	b.mustScan(true, b.inputs...)
+}
+
+func TestABusyLinkGetsOneRequestAtATimeInOrder(t *testing.T) {
+	b := newBucket(t, 3)
+	b.fetch(Fetcher{Room: 3 * b.size, LinkRate: 100})
+	for file, gate := range b.gates {
+		b.expect(file)
+		close(gate)
+	}
+	b.mustScan(true, b.inputs...)
+}
+
+func TestALinkThatIsNotKnownOrNotBusyGetsAllRequestsAtOnce(t *testing.T) {
+	for name, f := range map[string]Fetcher{
+		"not known":              {},
+		"fast":                   {LinkRate: 1 << 40},
+		"within its burst":       {LinkRate: 100, LinkBurst: 1 << 30},
+		"waiting for slow reads": {LinkRate: 1 << 20},
+	} {
+		t.Run(name, func(t *testing.T) {
+			b := newBucket(t, 2)
+			f.Room = 2 * b.size
+			b.fetch(f)
+			b.expect(0, 1)
+		})
+	}
+}
+
+func TestNoMoreIsFetchedThanThereIsRoomFor(t *testing.T) {
+	b := newBucket(t, 4)
+	b.open()
+	b.fetch(Fetcher{Room: 2 * b.size})
+	b.expect(0, 1)
+	b.mustScan(false, b.inputs[0])
+	b.expect()
+	Release(b.inputs[0])
+	b.expect(2)
+	b.mustScan(true, b.inputs[1:]...)
+}
+
+func TestCancelledInputsAreNotFetchedAndHoldNobodyUp(t *testing.T) {
+	b := newBucket(t, 3)
+	ctx, cancel := context.WithCancel(t.Context())
+	f := Fetcher{Room: b.size}
+	f.Add(ctx, b.inputs[:2])
+	f.Add(t.Context(), b.inputs[2:])
+	t.Cleanup(f.Start())
+	b.expect(0)
+	cancel()
+	if err := b.scan(true, b.inputs[1]); !errors.Is(err, context.Canceled) {
+		t.Errorf("a cancelled input gave %v", err)
+	}
+	select {
+	case file := <-b.arrived:
+		close(b.gates[file])
+	case <-time.After(10 * time.Second):
+		t.Fatal("the request that was cancelled has kept its room")
+	}
+	b.mustScan(true, b.inputs[2])
+}
+
+func TestAFileThatIsGoneIsNamed(t *testing.T) {
+	b := newBucket(t, 1)
+	b.open()
+	b.inputs[0].URL += "-gone"
+	b.fetch(Fetcher{Room: b.size})
+	if err := b.scan(true, b.inputs...); !strings.Contains(fmt.Sprint(err), "0-gone was changed or removed") {
+		t.Errorf("got %v", err)
+	}
+}
+
+func TestAnErrorThatWrapsEOFDoesNotEndASegment(t *testing.T) {
+	b := newBucket(t, 1)
+	b.open()
+	b.fetch(Fetcher{Room: b.size})
+	ctx, hangUp := context.WithCancelCause(t.Context())
+	defer hangUp(nil)
+	sc := Start(ctx, b.inputs, Options{Ahead: 1, ReadOptions: parquet.ReadOptions{BatchRows: 100}})
+	defer sc.Close()
+	read, err := sc.EachBatch(ctx, columnar.NewBatch(b.table.Schema), func(int64) error {
+		hangUp(fmt.Errorf("the store hung up: %w", io.EOF))
+		return nil
+	})
+	if err == nil {
+		t.Errorf("the scan of %d rows ended well after %v", fileRows, read)
+	}
+}
