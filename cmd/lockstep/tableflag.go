@@ -2,13 +2,10 @@ package main
 
 import (
 	"errors"
-	"fmt"
-	"os"
-	"strings"
 
 	"github.com/spf13/pflag"
 
-	"lockstep/store"
+	"lockstep/internal/data/table"
 )
 
 // tableFlag names an input table: by a URL, which may be a glob, or as @FILE.
@@ -28,7 +25,7 @@ func addTableFlag(flags *pflag.FlagSet, name string, url *string, list *[]string
 func (t *tableFlag) Type() string   { return "URL" }
 func (t *tableFlag) String() string { return t.text }
 
-func (t *tableFlag) Set(text string) (err error) {
+func (t *tableFlag) Set(text string) error {
 	if t.text != "" {
 		return errors.New("it was given twice: to read several files as one table, list them in a file and pass @FILE, or pass a glob in quotes")
 	}
@@ -36,33 +33,7 @@ func (t *tableFlag) Set(text string) (err error) {
 		return errors.New("it names no table")
 	}
 	t.text = text
-	if path, isList := strings.CutPrefix(text, "@"); isList {
-		*t.list, err = readList(path)
-		return err
-	}
-	*t.url = store.AbsoluteGlob(text)
-	return nil
-}
-
-// readList returns the lines of a file that are not blank, with the URL that
-// begins each made absolute.
-func readList(path string) (lines []string, err error) {
-	text, err := os.ReadFile(path)
-	if err != nil {
-		return nil, err
-	}
-	for line := range strings.Lines(string(text)) {
-		if strings.TrimSpace(line) == "" {
-			continue
-		}
-		fields := strings.Split(strings.TrimRight(line, "\r\n"), "\t")
-		if fields[0] != "#columns" {
-			fields[0] = store.AbsoluteGlob(fields[0])
-		}
-		lines = append(lines, strings.Join(fields, "\t"))
-	}
-	if len(lines) == 0 {
-		return nil, fmt.Errorf("%s lists no files", path)
-	}
-	return lines, nil
+	source, err := table.Named(text)
+	*t.url, *t.list = source.URL, source.List
+	return err
 }
