@@ -11,6 +11,7 @@ import (
 	"lockstep/internal/data/table"
 	"lockstep/internal/engine/key"
 	"lockstep/internal/engine/op/scan"
+	"lockstep/internal/engine/plan"
 	"lockstep/internal/engine/skew"
 )
 
@@ -54,7 +55,7 @@ func LeftRight[T any](j *Job, pair [2]T) [2]T {
 func (j *Job) Which(side skew.Side) int { return LeftRight(j, [2]int{LeftTable, RightTable})[side] }
 
 // Unpaired returns the rows of a side that go to the output by themselves.
-func (j *Job) Unpaired(side skew.Side) Unpaired { return j.How.Unpaired()[j.Which(side)] }
+func (j *Job) Unpaired(side skew.Side) plan.Unpaired { return j.How.Unpaired()[j.Which(side)] }
 
 // Writes reports whether any of a side's rows can be in the output.
 func (j *Job) Writes(side skew.Side) bool { return j.How.Pairs() || j.Unpaired(side).Any() }

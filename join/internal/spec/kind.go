@@ -1,5 +1,7 @@
 package spec
 
+import "lockstep/internal/engine/plan"
+
 // Kind says which rows a join gives.
 type Kind string
 
@@ -22,19 +24,9 @@ const (
 // Pairs reports whether the output has rows together with their partners.
 func (k Kind) Pairs() bool { return k != Semi && k != Anti }
 
-// Unpaired says which rows of one table go to the output by themselves: those that have a
-// partner, as in a semi join, or those that have none.
-type Unpaired struct{ Matched, Unmatched bool }
-
-// Any reports whether there are such rows.
-func (u Unpaired) Any() bool { return u.Matched || u.Unmatched }
-
-// Include reports whether a row is one of them.
-func (u Unpaired) Include(matched bool) bool { return matched && u.Matched || !matched && u.Unmatched }
-
 // Unpaired returns those of the left and of the right table.
-func (k Kind) Unpaired() [2]Unpaired {
-	return [2]Unpaired{
+func (k Kind) Unpaired() [2]plan.Unpaired {
+	return [2]plan.Unpaired{
 		{Matched: k == Semi, Unmatched: k == Left || k == Full || k == Anti},
 		{Unmatched: k == Right || k == Full},
 	}

@@ -1,0 +1,52 @@
+// Package op says what a source, an operator and a sink must implement. Each one is a package below this.
+//
+// What a morsel gives must depend only on the morsel and on buckets: not on the rank,
+// the number of cores, or the order in which replies arrive. Any rank can then do it again.
+package op
+
+import (
+	"context"
+
+	"lockstep/internal/data/columnar"
+	"lockstep/internal/engine/memory"
+	"lockstep/internal/engine/split"
+)
+
+// A Morsel is a range of a source's rows or buckets, on its way through a stage.
+type Morsel struct {
+	split.Span
+	// Reserve returns an empty reservation, which is released when the sink has taken the morsel or it is given up.
+	// Call it only within Open or Apply. Only there may one wait for memory, since earlier morsels then go on and free theirs.
+	Reserve func() *memory.Reservation
+}
+
+// Rows are a morsel's rows at one point of a stage. They are computed as they are read, from
+// the compressed input, and can be read any number of times. So a lookup reads only the keys
+// before it asks for their partners, and nobody holds a morsel decoded.
+type Rows interface {
+	Schema() *columnar.Schema
+	// Parts returns how many parts the rows are in. Goroutines may read different parts at once.
+	Parts() int
+	// Read calls do with each batch of a part, in order. A batch has only the given
+	// fields, and is valid until do returns. Every reading gives the same rows.
+	Read(ctx context.Context, part int, fields []int, do func(*columnar.Batch) error) error
+}
+
+// A Source begins a stage.
+type Source interface {
+	// Open is called for one morsel at a time. ctx lasts for as long as the rows are needed.
+	Open(ctx context.Context, m Morsel) (Rows, error)
+}
+
+// An Operator turns rows into other rows.
+type Operator interface {
+	// Apply does all that may have to wait for other ranks or for memory. It is called for one
+	// morsel at a time, while the rows of earlier ones are being read. ctx is as in Open.
+	Apply(ctx context.Context, m Morsel, in Rows) (Rows, error)
+}
+
+// A Sink ends a stage. Nothing that it has taken counts until the log says so.
+type Sink interface {
+	// Take reads a morsel's rows for the last time. It is called for one morsel at a time, in the order that they were begun.
+	Take(ctx context.Context, morsel split.Span, in Rows) error
+}

@@ -1,0 +1,109 @@
+// Package plan describes a query as plain data: the stages that run it, and the sets of
+// buckets that pass between them. A plan names no rank, so it holds for any number of workers.
+package plan
+
+// A Query is all that is decided before the first round. It does not change afterwards.
+type Query struct {
+	// Seed varies the hash of keys, and so their buckets.
+	Seed   uint64
+	Tables []Table
+	Sets   []Set
+	// Stages are in an order in which each needs only those before it.
+	Stages []Stage
+}
+
+// A Table is an input. Its rows are numbered from 0, file after file.
+type Table struct {
+	URL  string
+	Rows int64
+}
+
+// A Set is rows that are divided into buckets by the hash of a key. One stage fills
+// it, and it never changes afterwards, so any rank that has a bucket gives the same answers.
+type Set struct {
+	// Key is the fields, of the rows that fill the set, whose hash decides a row's bucket.
+	Key     []int
+	Buckets int
+	// Saved says that the buckets are in the store. Otherwise a lost one is made again from its stage's source.
+	Saved bool
+}
+
+// A SetID is an index into Query.Sets.
+type SetID int
+
+// A Stage takes morsels from a source, passes them through operators, and gives the result to a sink.
+type Stage struct {
+	Source    Source
+	Operators []Operator
+	Sink      Sink
+}
+
+// A Source has exactly one of its fields set. A morsel is a range of its units: rows of a table, or buckets of a set.
+type Source struct {
+	Scan *Scan `json:",omitempty"`
+	Load *Load `json:",omitempty"`
+}
+
+// Scan reads some fields of a table's rows that pass a filter.
+type Scan struct {
+	Table  int // an index into Query.Tables
+	Fields []int
+	Where  string `json:",omitempty"`
+}
+
+// Load reads a set's rows.
+type Load struct {
+	Set SetID
+	// Only, if not zero, picks rows by whether a lookup has matched them. This is how
+	// a right or a full join gets the build rows that have no partner.
+	Only Unpaired `json:",omitzero"`
+}
+
+// An Operator has exactly one of its fields set, besides Schema.
+type Operator struct {
+	// Schema is that of the rows that it gives, as columnar.ParseSchema reads it.
+	Schema  []byte
+	Project *Project `json:",omitempty"`
+	Lookup  *Lookup  `json:",omitempty"`
+}
+
+// Project gives some fields of each row, with the types of the operator's Schema. Null stands for a field that is always NULL.
+type Project struct{ Fields []int }
+
+// Null is in Project.Fields where an outer join pads a row.
+const Null = -1
+
+// Lookup finds each row's partners in a set. It gives the row's fields, followed by the partner's if it gives pairs.
+type Lookup struct {
+	Set SetID
+	Key []int
+	// Pairs says that a row is given with each of its partners, and Alone which rows are given without one.
+	Pairs bool
+	Alone Unpaired `json:",omitzero"`
+}
+
+// A Sink has exactly one of its fields set.
+type Sink struct {
+	Fill  *Fill  `json:",omitempty"`
+	Write *Write `json:",omitempty"`
+}
+
+// Fill sends each row to its bucket of a set.
+type Fill struct{ Set SetID }
+
+// Write makes the job's output. Several stages may write, with one schema.
+type Write struct {
+	PartitionBy []string `json:",omitempty"`
+	// Ordered says that the files in order of name have the rows in the source's order.
+	Ordered bool `json:",omitempty"`
+}
+
+// Unpaired says which rows of one table go to the output by themselves: those that have a
+// partner, as in a semi join, or those that have none.
+type Unpaired struct{ Matched, Unmatched bool }
+
+// Any reports whether there are such rows.
+func (u Unpaired) Any() bool { return u.Matched || u.Unmatched }
+
+// Include reports whether a row is one of them.
+func (u Unpaired) Include(matched bool) bool { return matched && u.Matched || !matched && u.Unmatched }

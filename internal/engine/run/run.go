@@ -1,0 +1,106 @@
+// Package run drives one rank's morsels through a stage.
+package run
+
+import (
+	"context"
+	"iter"
+
+	"golang.org/x/sync/errgroup"
+
+	"lockstep/internal/engine/memory"
+	"lockstep/internal/engine/op"
+	"lockstep/internal/engine/split"
+)
+
+// A Stage is a plan.Stage that is ready to run.
+type Stage struct {
+	Source    op.Source
+	Operators []op.Operator
+	Sink      op.Sink
+	// Memory is what the morsels under way share.
+	Memory *memory.Pool
+}
+
+// mostAhead bounds the morsels that wait for the sink, if they reserve too little for memory to do that.
+const mostAhead = 16
+
+// Run takes morsels until there are no more, so a rank that is late can stop giving them. While the sink takes
+// one, the next are opened and looked up, which keeps the link busy both ways. After an error,
+// what the sink has taken must be discarded. Either way, all of the morsels' memory has been released.
+func (s *Stage) Run(ctx context.Context, morsels iter.Seq[split.Span]) error {
+	ready := make(chan *flight, mostAhead)
+	running, ctx := errgroup.WithContext(ctx)
+	running.Go(func() error {
+		defer close(ready)
+		for span := range morsels {
+			f, err := s.begin(ctx, span)
+			if err != nil {
+				return err
+			}
+			select {
+			case ready <- f:
+			case <-ctx.Done():
+				f.end()
+				return ctx.Err()
+			}
+		}
+		return nil
+	})
+	running.Go(func() error {
+		for f := range ready {
+			if err := s.finish(ctx, f); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+	err := running.Wait()
+	for f := range ready {
+		f.end()
+	}
+	return err
+}
+
+// A flight is a morsel that has been begun.
+type flight struct {
+	span   split.Span
+	rows   op.Rows
+	held   []*memory.Reservation
+	cancel context.CancelFunc
+}
+
+func (s *Stage) begin(ctx context.Context, span split.Span) (_ *flight, err error) {
+	if err := ctx.Err(); err != nil {
+		return nil, err
+	}
+	f := &flight{span: span}
+	ctx, f.cancel = context.WithCancel(ctx)
+	m := op.Morsel{Span: span, Reserve: func() *memory.Reservation {
+		f.held = append(f.held, s.Memory.Reserve())
+		return f.held[len(f.held)-1]
+	}}
+	f.rows, err = s.Source.Open(ctx, m)
+	for i := 0; err == nil && i < len(s.Operators); i++ {
+		f.rows, err = s.Operators[i].Apply(ctx, m, f.rows)
+	}
+	if err != nil {
+		f.end()
+		return nil, err
+	}
+	return f, nil
+}
+
+func (s *Stage) finish(ctx context.Context, f *flight) error {
+	defer f.end()
+	if err := ctx.Err(); err != nil {
+		return err
+	}
+	return s.Sink.Take(ctx, f.span, f.rows)
+}
+
+func (f *flight) end() {
+	f.cancel()
+	for _, r := range f.held {
+		r.Release()
+	}
+}
