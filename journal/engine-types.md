@@ -55,7 +55,7 @@ and returns a view. The next lookup of a chain then reads only its own key throu
 ## Only the newest morsel waits for memory
 
 A morsel that waits while it holds memory can deadlock with a later one, which cannot be written before it. The driver prepares one morsel at a time, and only that one may wait.
-All earlier ones need nothing more, so they end. A sink reserves what it needs beforehand, or is denied and spills. Today's waves keep the same rule, and so they use this pool already.
+All earlier ones need nothing more, so they end. A sink reserves what it needs beforehand, or is denied and spills. Today's waves keep the same rule, and they and the fetcher use this pool.
 
 ## Which copies count
 
