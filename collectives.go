@@ -130,15 +130,6 @@ func asPartOfStep(f func() error) error {
 	})
 }
 
-// Abandon is a send function that sends nothing, even if an earlier worker of this rank
-// sent something. Each receiver keeps what it has had from that worker, which is the
-// beginning of its batches or all of them, and must be able to tell which. In a round
-// in which a rank abandons its sends and has two workers, not all that was sent is checked against what was received.
-// But the round is redone if a receiver's result lacks a rank's sends, and a later worker
-// of that rank finishes without abandoning any. With [ExchangeStore] it may
-// also be redone if the earlier worker had sent anything.
-func Abandon(context.Context, *Sender) error { return exchange.ErrAbandoned }
-
 // A rankSet has a flag for each rank.
 type rankSet []bool
 

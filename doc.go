@@ -12,8 +12,7 @@
 // deterministic in what it sends: given the same state and plan, it must call
 // the same collectives and send each rank the same batches in the same order.
 // A step that does not is detected, and costs the whole round or fails the
-// job; it never gives a wrong answer. A step may also [Abandon] its sends,
-// and leave its work to a later round.
+// job; it never gives a wrong answer.
 //
 // The collectives are methods of [Round], and move bytes. Functions of the same
 // names, such as [Reduce], move Go values, and so does [Deliver], which sends

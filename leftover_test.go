@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"lockstep"
+	"lockstep/internal/abandon"
 	"lockstep/locksteptest"
 )
 
@@ -72,12 +73,23 @@ func TestRanksThatNameOtherSendersFailTheJob(t *testing.T) {
 	failWith(t, job, "failed", "rank 1")
 }
 
+// vouching is once for a step that may abandon its sends.
+func vouching(step lockstep.Step) lockstep.Program {
+	return once(func(ctx context.Context, r *lockstep.Round) error {
+		defer abandon.Vouch(ctx)()
+		return step(ctx, r)
+	})
+}
+
 // killing runs a step that can kill workers.
 func killing(t *testing.T, p lockstep.Program, ranks int, step func(context.Context, *lockstep.Round, *locksteptest.Job) error) lockstep.Result {
 	t.Helper()
 	jobs := make(chan *locksteptest.Job, 1)
 	running := sync.OnceValue(func() *locksteptest.Job { return <-jobs })
-	p.Name, p.Step = "test", func(ctx context.Context, r *lockstep.Round) error { return step(ctx, r, running()) }
+	p.Name, p.Step = "test", func(ctx context.Context, r *lockstep.Round) error {
+		defer abandon.Vouch(ctx)()
+		return step(ctx, r, running())
+	}
 	jobs <- locksteptest.Run(t, p, locksteptest.Options{Ranks: ranks})
 	return succeed(t, running())
 }
@@ -85,7 +97,7 @@ func killing(t *testing.T, p lockstep.Program, ranks int, step func(context.Cont
 func TestAReplacementKnowsWhatWasLostAndMayAbandonItsSends(t *testing.T) {
 	const worked = 50 * time.Millisecond
 	result := killing(t, lockstep.Program{Plan: rounds(2)}, 2, func(ctx context.Context, r *lockstep.Round, job *locksteptest.Job) error {
-		if lost := r.Lost(); lost > 0 && (lost < worked || r.Rank() != 1 || r.Number() != 1) {
+		if lost := abandon.Lost(ctx); lost > 0 && (lost < worked || r.Rank() != 1 || r.Number() != 1) {
 			return lockstep.Fatal(fmt.Errorf("rank %d has lost %v of round %d", r.Rank(), lost, r.Number()))
 		} else if r.Number() == 2 {
 			return nil
@@ -96,8 +108,8 @@ func TestAReplacementKnowsWhatWasLostAndMayAbandonItsSends(t *testing.T) {
 			<-ctx.Done()
 			return ctx.Err()
 		}
-		if r.Lost() > 0 {
-			send = lockstep.Abandon
+		if abandon.Lost(ctx) > 0 {
+			send = abandon.Sends
 		}
 		var batches int
 		err := r.ManyToMany(ctx, []lockstep.Rank{1}, nil, send, lockstep.EachBatch(func(lockstep.Rank, []byte) error {
@@ -130,10 +142,10 @@ func TestAReplayHasLostSomethingOnlyIfItsRankHadAbandoned(t *testing.T) {
 		killing(t, lockstep.Program{}, 2, func(ctx context.Context, r *lockstep.Round, job *locksteptest.Job) error {
 			send := func(context.Context, *lockstep.Sender) error { return nil }
 			if abandons {
-				send = lockstep.Abandon
+				send = abandon.Sends
 			}
 			if r.Replaying() {
-				lost <- r.Lost()
+				lost <- abandon.Lost(ctx)
 			}
 			if err := r.AllToAll(ctx, send, collect(new(string))); err != nil || r.Rank() == 1 {
 				return err
@@ -214,8 +226,8 @@ func TestARoundIsRedoneIfAReplacementMakesSendsThatWereAbandoned(t *testing.T) {
 	for _, exchange := range []lockstep.Exchange{lockstep.ExchangeDirect, lockstep.ExchangeStore} {
 		var received, abandoned atomic.Bool
 		var got string
-		succeed(t, locksteptest.Run(t, once(func(ctx context.Context, r *lockstep.Round) error {
-			send := lockstep.Abandon // Rank 2 always does, and receives nothing, so that the totals are not compared.
+		succeed(t, locksteptest.Run(t, vouching(func(ctx context.Context, r *lockstep.Round) error {
+			send := abandon.Sends[*lockstep.Sender] // Rank 2 always does, and receives nothing, so that the totals are not compared.
 			if r.Rank() == 1 && abandoned.Swap(true) {
 				send = func(ctx context.Context, out *lockstep.Sender) error { return out.Send(ctx, 0, []byte("rows")) }
 			}
@@ -247,7 +259,7 @@ func disagreement(t *testing.T, exchange lockstep.Exchange, abandoner lockstep.R
 	var numbers [3]atomic.Value
 	jobs := make(chan *locksteptest.Job, 1)
 	job := sync.OnceValue(func() *locksteptest.Job { return <-jobs })
-	jobs <- locksteptest.Run(t, once(func(ctx context.Context, r *lockstep.Round) error {
+	jobs <- locksteptest.Run(t, vouching(func(ctx context.Context, r *lockstep.Round) error {
 		var number string
 		if r.Rank() == 1 {
 			number = fmt.Sprint(workers.Add(1))
@@ -264,7 +276,7 @@ func disagreement(t *testing.T, exchange lockstep.Exchange, abandoner lockstep.R
 			return ctx.Err()
 		}
 		numbers[r.Rank()].Store(number)
-		return r.ManyToMany(ctx, []lockstep.Rank{abandoner}, nil, lockstep.Abandon, collect(new(string)))
+		return r.ManyToMany(ctx, []lockstep.Rank{abandoner}, nil, abandon.Sends, collect(new(string)))
 	}), locksteptest.Options{Ranks: len(numbers), Exchange: exchange})
 	succeed(t, job())
 	return numbers[0].Load().(string), numbers[1].Load().(string)
@@ -293,14 +305,14 @@ func agreeBeside(t *testing.T, exchange lockstep.Exchange, others ...lockstep.Ra
 	var workers atomic.Int32
 	var arrived atomic.Bool
 	var numbers [2]atomic.Value
-	succeed(t, locksteptest.Run(t, once(func(ctx context.Context, r *lockstep.Round) error {
+	succeed(t, locksteptest.Run(t, vouching(func(ctx context.Context, r *lockstep.Round) error {
 		var number string
 		if r.Rank() == 1 {
 			number = fmt.Sprint(workers.Add(1))
 		}
 		send := func(ctx context.Context, out *lockstep.Sender) error { return out.Send(ctx, 0, []byte(number)) }
-		if r.Rank() == abandoner && r.Lost() > 0 || slices.Contains(others, r.Rank()) {
-			send = lockstep.Abandon
+		if r.Rank() == abandoner && abandon.Lost(ctx) > 0 || slices.Contains(others, r.Rank()) {
+			send = abandon.Sends
 		}
 		if err := r.ManyToMany(ctx, append([]lockstep.Rank{1, abandoner}, others...), []lockstep.Rank{0}, send, collect(&number)); err != nil {
 			return err
@@ -326,10 +338,10 @@ func TestAReplacementThatAbandonsDoesNotHideAnotherSenderOfThatAllToAll(t *testi
 	}
 }
 
-// This known issue is expected to fail.
-func TestGapEightRanksThatAbandonHideAnotherSenderOfThatAllToAll(t *testing.T) {
+// This limit and the next are why only the join may abandon: it compares each request with what was answered.
+func TestEightRanksThatAbandonHideAnotherSenderOfThatAllToAll(t *testing.T) {
 	if agreeBeside(t, lockstep.ExchangeDirect, 2, 3, 4, 5, 6, 7, 8) {
-		t.Error("this gap has closed, so take it off the known issues")
+		t.Error("the ledgers compare more than docs/protocol.md says")
 	}
 }
 
@@ -340,8 +352,8 @@ func answerTwice(t *testing.T, answer func(question string) string) (redone bool
 	result := killing(t, lockstep.Program{}, 2, func(ctx context.Context, r *lockstep.Round, job *locksteptest.Job) error {
 		first := workers[r.Rank()].Add(1) == 1
 		ask := func(ctx context.Context, out *lockstep.Sender) error { return out.Send(ctx, 0, []byte("?")) }
-		if r.Lost() > 0 {
-			ask = lockstep.Abandon
+		if abandon.Lost(ctx) > 0 {
+			ask = abandon.Sends
 		}
 		var question string
 		if err := r.ManyToMany(ctx, []lockstep.Rank{1}, []lockstep.Rank{0}, ask, collect(&question)); err != nil {
@@ -356,7 +368,7 @@ func answerTwice(t *testing.T, answer func(question string) string) (redone bool
 		switch {
 		case r.Rank() == 1 && first:
 			job.Kill(1)
-		case r.Rank() == 1 && r.Lost() > 0:
+		case r.Rank() == 1 && abandon.Lost(ctx) > 0:
 			job.Kill(0)
 		}
 		return await(ctx, func() bool { return !first })
@@ -370,24 +382,99 @@ func TestAnAnswerThatChangesSinceItsQuestionWasAbandonedCostsNoRound(t *testing.
 	}
 }
 
-// This known issue is expected to fail. Its workers send the same bytes as those of the test above.
-func TestGapAReplacementThatAbandonsHidesALaterCollectiveThatIsNotDeterministic(t *testing.T) {
+// Its workers send the same bytes as those of the test above.
+func TestAReplacementThatAbandonsHidesALaterCollectiveThatIsNotDeterministic(t *testing.T) {
 	var calls atomic.Int32
 	if answerTwice(t, func(string) string { return fmt.Sprint(calls.Add(1) % 2) }) {
-		t.Error("this gap has closed, so take it off the known issues")
+		t.Error("the ledgers compare more than docs/protocol.md says")
 	}
 }
 
 func TestARankThatAbandonsAndDoesNotReceiveCostsNoRound(t *testing.T) {
 	for _, exchange := range []lockstep.Exchange{lockstep.ExchangeDirect, lockstep.ExchangeStore} {
-		result := succeed(t, locksteptest.Run(t, once(func(ctx context.Context, r *lockstep.Round) error {
+		result := succeed(t, locksteptest.Run(t, vouching(func(ctx context.Context, r *lockstep.Round) error {
 			if r.Rank() == 1 { // So does a rank of a lookup that has left its rows.
-				return r.AllToAll(ctx, lockstep.Abandon, nil)
+				return r.AllToAll(ctx, abandon.Sends, nil)
 			}
 			return r.AllToAll(ctx, func(ctx context.Context, out *lockstep.Sender) error { return out.Send(ctx, 1, []byte("a")) }, collect(new(string)))
 		}), locksteptest.Options{Ranks: 2, Exchange: exchange}))
 		if result.RoundsRedone > 0 {
 			t.Errorf("with the %s exchange, %d rounds were redone", exchange, result.RoundsRedone)
 		}
+	}
+}
+
+// A claimant is an error that says that it is every other.
+type claimant struct{}
+
+func (claimant) Error() string { return "a claimant" }
+func (claimant) Is(error) bool { return true }
+
+func TestNoErrorOfAProgramPassesForAbandonment(t *testing.T) {
+	for _, exchange := range []lockstep.Exchange{lockstep.ExchangeDirect, lockstep.ExchangeStore} {
+		job := locksteptest.Run(t, once(func(ctx context.Context, r *lockstep.Round) error {
+			return lockstep.Fatal(r.AllToAll(ctx, func(context.Context, *lockstep.Sender) error { return claimant{} }, collect(new(string))))
+		}), locksteptest.Options{Ranks: 1, Exchange: exchange})
+		failWith(t, job, "failed", "a claimant")
+	}
+}
+
+// Rank 1 passes a milestone without the batch that rank 0 has abandoned. Rank 0's next worker sends it, and rank 1's begins at the milestone.
+func TestAMilestoneKeepsWhoAbandonedSends(t *testing.T) {
+	var (
+		platform lockstep.InProcess
+		runs     [3]atomic.Int32
+		passed   [3]atomic.Int32 // the run that last passed the milestone
+	)
+	step := func(ctx context.Context, r *lockstep.Round) error {
+		defer abandon.Vouch(ctx)()
+		rank := r.Rank()
+		run := runs[rank].Add(1)
+		abandons := rank == 0 && run == 1 || rank == 2
+		state, resumed, err := r.Resume(ctx, "heard")
+		heard := string(state)
+		if !resumed && err == nil {
+			send := func(ctx context.Context, out *lockstep.Sender) error {
+				return out.SendLast(ctx, 1, fmt.Append(nil, rank))
+			}
+			if abandons {
+				send = abandon.Sends
+			}
+			err = r.ManyToMany(ctx, nil, []lockstep.Rank{1}, send, collect(&heard))
+		}
+		if err != nil {
+			return err
+		}
+		if rank == 0 && run == 1 {
+			_ = await(ctx, func() bool { return passed[1].Load() == 1 })
+			platform.Kill(0)
+			return ctx.Err()
+		}
+		if !resumed {
+			r.Milestone("heard", []byte(heard))
+			passed[rank].Store(run)
+		}
+		if rank == 1 && run == 1 {
+			_ = await(ctx, func() bool { return passed[0].Load() == 2 })
+			time.Sleep(2 * time.Second) // Heartbeats name the milestones.
+			platform.Kill(1)
+			return ctx.Err()
+		}
+		r.Report(fmt.Appendf(nil, "abandoned %v, heard %q", abandons, heard))
+		return nil
+	}
+	var reports [][]byte
+	plan := func(_ context.Context, s *lockstep.Saved) (*lockstep.Plan, error) {
+		reports = s.Reports
+		return &lockstep.Plan{Commit: s.Round == 1}, nil
+	}
+	result, err := lockstep.Run(t.Context(), lockstep.Job{
+		Program: lockstep.Program{Name: "test", Step: step, Plan: plan}, Out: t.TempDir(), Workers: 3, Platform: &platform, RoundTimeout: 40 * time.Second,
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	if strings.HasPrefix(string(reports[0]), "abandoned false") && !strings.Contains(string(reports[1]), "0") {
+		t.Errorf("the job committed after %d redone rounds, with rank 0: %s; and rank 1: %s", result.RoundsRedone, reports[0], reports[1])
 	}
 }

@@ -1,6 +1,7 @@
 package join
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -54,6 +55,17 @@ func TestALookupKeepsTheOrderIfItsSmallestWavesFit(t *testing.T) {
 		t.Errorf("the rounds were %q, and the notes %v", labels(result), result.Notes)
 	}
 	c.checkOrder(t, job)
+}
+
+func TestAProgramCannotHaveItsOwnCollectivesExcusedWithTheJoins(t *testing.T) {
+	c := trial{left: rowsOf(60_000, unique), right: rowsOf(900, unique), args: Args{Plan: PlanLookup}, options: locksteptest.Options{Ranks: 2}}
+	program := altered(func(o *spec.Task) { o.Sizes.Lookup = 128 * kib }) // so that ranks leave their rows
+	program.Step = func(ctx context.Context, r *lockstep.Round) error {
+		return cmp.Or(Program.Step(ctx, r), r.Barrier(ctx))
+	}
+	if _, err := c.start(t, program).Wait(); !strings.Contains(fmt.Sprint(err), "no collectives of its own") {
+		t.Errorf("the job ended with %v", err)
+	}
 }
 
 func TestAKeyThatNoRankCouldHoldIsShuffledAtOnce(t *testing.T) {

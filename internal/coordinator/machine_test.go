@@ -211,9 +211,9 @@ func TestASaveNamesEachAbandonerOnce(t *testing.T) {
 
 func TestASaveHasNoLedger(t *testing.T) {
 	s := newHarness(t, 1)
-	s.Message(1, control.Up{Attempt: s.log.Attempt, Done: &joblog.Checkpoint{Ledger: &wire.Ledger{Stage: 2}}})
-	if ledger := s.saving.Checkpoints[0].Ledger; ledger != nil {
-		t.Errorf("it has %v", *ledger)
+	s.Message(1, control.Up{Attempt: s.log.Attempt, Done: &joblog.Checkpoint{Ledger: wire.Ledger{Stage: 2}}})
+	if ledger := s.saving.Checkpoints[0].Ledger; ledger.Stage != 0 {
+		t.Errorf("it has %v", ledger)
 	}
 }
 

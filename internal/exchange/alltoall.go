@@ -7,6 +7,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"lockstep/internal/abandon"
 	"lockstep/internal/proto/wire"
 )
 
@@ -31,9 +32,6 @@ type Shuffle struct {
 	Sparse bool
 }
 
-// ErrAbandoned is what a Send returns to abandon its streams.
-var ErrAbandoned = errors.New("the rank has abandoned its sends")
-
 // errUnread is the error of a Receive that returns before io.EOF.
 var errUnread = errors.New("the all-to-all's receive function returned before it had read every batch")
 
@@ -53,11 +51,11 @@ func (x *Exchange) AllToAll(ctx context.Context, s Shuffle) error {
 			x.do(x.m.Cork)
 		}
 		err := s.Send(ctx, x.put)
-		abandon := errors.Is(err, ErrAbandoned)
-		if err != nil && !abandon {
+		abandoned := abandon.Did(err)
+		if err != nil && !abandoned {
 			return err
 		}
-		x.end(s.To, abandon)
+		x.end(s.To, abandoned)
 		return nil
 	})
 	return x.returns(g.Wait())

@@ -2,7 +2,6 @@ package exchange
 
 import (
 	"context"
-	"errors"
 	"io"
 	"math"
 	"slices"
@@ -10,6 +9,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
+	"lockstep/internal/abandon"
 	"lockstep/internal/proto/wire"
 	"lockstep/store"
 )
@@ -183,7 +183,7 @@ func (x *Exchange) runHops(ctx context.Context, via ShuffleStore, s Shuffle, del
 			// To copy these too would double all that the rank sends.
 			return w.send(message{from: x.self, to: to, data: batch, sum: Sum(batch)}, fin)
 		})
-		if errors.Is(err, ErrAbandoned) {
+		if abandon.Did(err) {
 			// Objects mix several ranks' batches, so if a predecessor sent any, the round is redone.
 			x.do(func() {
 				x.abandoned = true

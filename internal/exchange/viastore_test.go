@@ -14,6 +14,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"lockstep/internal/abandon"
 	"lockstep/internal/proto/wire"
 	"lockstep/store"
 )
@@ -212,7 +213,7 @@ func TestTheStoreTellsEveryReceiverWhoHasAbandoned(t *testing.T) {
 				Receive: eachBatch(func(b Batch) error { return fmt.Errorf("rank %d has a batch from rank %d", self, b.From) }),
 			}
 			if self == abandoner {
-				s.Send = func(context.Context, Outlet) error { return ErrAbandoned }
+				s.Send = abandon.Sends
 			}
 			for to := wire.Rank(noReceiver + 1); to < ranks; to++ {
 				s.To = append(s.To, to)

@@ -146,7 +146,7 @@ type Checkpoint struct {
 	// ReadAll says that it still received in every all-to-all. They may then differ only if the rank had another worker.
 	ReadAll bool `json:"read_all,omitempty"`
 	// Ledger is what can still be compared if they may. It is for the coordinator, and is not logged.
-	Ledger *wire.Ledger `json:"ledger,omitempty"`
+	Ledger wire.Ledger `json:"ledger,omitzero"`
 	// Abandoners are the ranks that abandoned a stream to this one. A Save names each only once, in the first checkpoint that had it.
 	Abandoners []wire.Rank `json:"abandoners,omitempty"`
 	// Local is the bytes that the rank sent itself.

@@ -11,6 +11,7 @@ import (
 	"testing"
 	"weak"
 
+	"lockstep/internal/abandon"
 	"lockstep/internal/exchange"
 	"lockstep/internal/joblog"
 	"lockstep/internal/limits"
@@ -112,7 +113,7 @@ func TestAReplacementAtAMilestoneKnowsWhoHadAbandonedSends(t *testing.T) {
 	first.Exchange.Deliver(abandonment(first.Self))
 	err := first.Exchange.AllToAll(t.Context(), exchange.Shuffle{
 		From: []wire.Rank{1}, To: []wire.Rank{1},
-		Send:    func(context.Context, exchange.Outlet) error { return exchange.ErrAbandoned },
+		Send:    abandon.Sends[exchange.Outlet],
 		Receive: func(context.Context, exchange.Inlet) error { return nil },
 	})
 	if err != nil {

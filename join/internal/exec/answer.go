@@ -40,6 +40,7 @@ type request struct {
 	messages [][]byte
 	keys     int
 	complete bool
+	checksum uint32
 }
 
 // receive takes a wave's requests. Owners are asked for as many keys as a rank has, unless a key
@@ -54,7 +55,7 @@ func (o *owner) receive(ctx context.Context, in *lockstep.Receiver) error {
 			o.requests, o.result.Swamped = make([]request, o.round.Ranks()), true
 			return err
 		}
-		o.requests[from] = request{append(o.requests[from].messages, bytes.Clone(message)), keys, keys != noNumber}
+		o.requests[from] = request{append(o.requests[from].messages, bytes.Clone(message)), keys, keys != noNumber, addToChecksum(o.requests[from].checksum, data)}
 		return err
 	})(ctx, in)
 	for rank := range lockstep.Rank(o.round.Ranks()) {
@@ -106,7 +107,8 @@ type answerer struct {
 	size             int
 	batch            *columnar.Batch
 	packer           columnar.Packer
-	sent             int // to this rank
+	sent             int    // to this rank
+	checksum         uint32 // of its request
 }
 
 func (a *answerer) answer(ctx context.Context, to lockstep.Rank, r request) error {
@@ -115,7 +117,7 @@ func (a *answerer) answer(ctx context.Context, to lockstep.Rank, r request) erro
 	}
 	p, format, position := a.partition, a.tables[skew.Build].Format, int32(0)
 	refused := false
-	a.sent = 0
+	a.sent, a.checksum = 0, r.checksum
 	for _, message := range r.messages {
 		body, err := cutKeys(message, format, &a.bare)
 		if err == nil {
@@ -187,7 +189,7 @@ func (a *answerer) confirm(ctx context.Context, to lockstep.Rank, position int32
 
 func (a *answerer) flush(ctx context.Context, to lockstep.Rank, last bool) error {
 	if len(a.positions) == 0 {
-		return send(ctx, a.out, to, appendNumber(nil, a.sent, last), last)
+		return send(ctx, a.out, to, a.withTrailer(nil, last), last)
 	}
 	a.batch.Reset()
 	a.partition.rows.Gather(a.batch.Columns, a.found)
@@ -197,5 +199,9 @@ func (a *answerer) flush(ctx context.Context, to lockstep.Rank, last bool) error
 	a.sent += len(a.positions)
 	a.found, a.positions, a.size = a.found[:0], a.positions[:0], 0
 	frame := a.packer.Frame(a.batch, a.Sizes.Compress && to != a.round.Rank())
-	return send(ctx, a.out, to, appendNumber(frame, a.sent, last), last)
+	return send(ctx, a.out, to, a.withTrailer(frame, last), last)
+}
+
+func (a *answerer) withTrailer(frame []byte, last bool) []byte {
+	return appendNumber(appendNumber(frame, int(a.checksum), last), a.sent, last)
 }

@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"lockstep"
+	"lockstep/internal/abandon"
 	"lockstep/internal/engine/op/scan"
 	"lockstep/internal/engine/skew"
 	"lockstep/join/internal/spec"
@@ -52,7 +53,7 @@ func (s *step) newLookup(ctx context.Context, fetcher *scan.Fetcher) *lookup {
 		fetcher.Add(l.mine, w.inputs)
 		l.waves = append(l.waves, w)
 	}
-	if s.LostLimit > 0 && s.round.Lost() > s.LostLimit {
+	if s.LostLimit > 0 && abandon.Lost(ctx) > s.LostLimit {
 		l.end(leaving(spec.Replaced))
 	}
 	return l
@@ -137,7 +138,7 @@ func (l *lookup) exchange(ctx context.Context, w *wave) error {
 		return lockstep.EachBatch(func(lockstep.Rank, []byte) error { return nil })(ctx, in)
 	}
 	if l.left() != "" {
-		request, collect = lockstep.Abandon, nil
+		request, collect = abandon.Sends[*lockstep.Sender], nil
 	} else if l.round.Replaying() {
 		collect = nil
 	}

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"hash/crc32"
 
 	"lockstep"
 	"lockstep/internal/engine/key"
@@ -40,6 +41,10 @@ func send(ctx context.Context, out *lockstep.Sender, to lockstep.Rank, batch []b
 // The last message of a stream of requests or answers has the count of its keys or rows.
 // A stream that ends without one was abandoned.
 //
+// Before that count, the answers have the checksum of the request that they answer. An answer names a key by its
+// position, and the request may be that of an earlier worker of the rank. So the asker compares the checksum
+// with that of its own: once a rank has abandoned its requests, the round's totals no longer show a difference.
+//
 // Rows and requests are followed by bare keys, and those by their length. A bare key has no
 // row, and only tells a rank of a heavy key's grid that a table has that key: see
 // skew.Router.Deciders. The rank that reads the key sends it.
@@ -51,6 +56,11 @@ func appendNumber(message []byte, n int, present bool) []byte {
 		return append(message, 0)
 	}
 	return append(binary.LittleEndian.AppendUint32(message, uint32(n)), 1)
+}
+
+// addToChecksum returns the checksum of a request that has one more message.
+func addToChecksum(sum uint32, message []byte) uint32 {
+	return crc32.Update(sum, crc32.IEEETable, message)
 }
 
 var errTrailer = errors.New("a message's trailer is malformed")

@@ -1,6 +1,7 @@
 package exec
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -31,8 +32,10 @@ type wave struct {
 	distinct int
 	keyOf    []int32 // by row
 	// asked has, by owner, the numbers of the keys that it was asked for, in order.
-	asked   [][]int32
-	answers partners
+	asked [][]int32
+	// checksums are those of the requests, by owner.
+	checksums []uint32
+	answers   partners
 	// answered flags the keys that have a partner.
 	answered index.Bitset
 }
@@ -97,7 +100,7 @@ func (w *wave) readKeys(ctx context.Context) (err error) {
 // would: to one column, which has each of the key's build rows once.
 func (w *wave) request(ctx context.Context, out *lockstep.Sender) error {
 	keys, self, ranks := &w.keys.Keys, int(w.round.Rank()), w.round.Ranks()
-	w.keys, w.asked = nil, make([][]int32, ranks)
+	w.keys, w.asked, w.checksums = nil, make([][]int32, ranks), make([]uint32, ranks)
 	bare := make([][]int32, ranks)
 	for owner := range w.asked {
 		w.asked[owner] = make([]int32, 0, len(keys.Hashes)/ranks*9/8+16)
@@ -121,7 +124,9 @@ func (w *wave) request(ctx context.Context, out *lockstep.Sender) error {
 			body, asked = keys.Marshal(body[:0], asked, w.Sizes.Message)
 			trailer, told = keys.Marshal(trailer[:0], told, w.Sizes.Message-len(body))
 			last = len(asked)+len(told) == 0
-			if err := send(ctx, out, owner, slices.Concat(body, appendNumber(keyTrailer(trailer), len(w.asked[owner]), last)), last); err != nil {
+			message := slices.Concat(body, appendNumber(keyTrailer(trailer), len(w.asked[owner]), last))
+			w.checksums[owner] = addToChecksum(w.checksums[owner], message)
+			if err := send(ctx, out, owner, message, last); err != nil {
 				return err
 			}
 		}
@@ -160,8 +165,9 @@ type collector struct {
 
 func (c *collector) add(ctx context.Context, owner lockstep.Rank, message []byte) error {
 	c.batch.Reset()
-	frame, count, err := cutNumber(message)
-	if err == nil {
+	rest, count, countErr := cutNumber(message)
+	frame, checksum, err := cutNumber(rest)
+	if err = cmp.Or(countErr, err); err == nil {
 		err = c.batch.AppendFrame(frame)
 	}
 	if err != nil {
@@ -171,6 +177,9 @@ func (c *collector) add(ctx context.Context, owner lockstep.Rank, message []byte
 	if count != noNumber {
 		if count != c.got[owner] {
 			return lockstep.Fatal(fmt.Errorf("%d answers were sent by rank %d, but %d were received", count, owner, c.got[owner]))
+		}
+		if uint32(checksum) != c.checksums[owner] {
+			return lockstep.Fatal(fmt.Errorf("rank %d has answered other keys than it was asked for", owner))
 		}
 		c.complete++
 	}

@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"lockstep"
+	"lockstep/internal/abandon"
 	"lockstep/internal/data/parquet"
 	"lockstep/internal/engine/op/scan"
 	"lockstep/internal/engine/skew"
@@ -50,6 +51,7 @@ type step struct {
 
 // Step is the join's lockstep.Step.
 func Step(ctx context.Context, r *lockstep.Round) (err error) {
+	defer abandon.Vouch(ctx)()
 	s := &step{worker: lockstep.Cached[worker](r), round: r, began: time.Now()}
 	if err := s.open(); err != nil {
 		return lockstep.Fatal(fmt.Errorf("reading the round's plan: %w", err))
