@@ -25,6 +25,7 @@ Each says what was true when it was written. [docs/](../docs) says what is true 
 - [start-and-end](start-and-end.md): the coordinator's own requests, traced; the inputs are listed once, and most of the rest must stay in a row.
 - [streams](streams.md): offer, grant, data, and a sender keeps what it sent, so that every loss is one case.
 - [exchange-types](exchange-types.md): named fields for frames without an allocation, and a hash of every frame to show that a refactoring changed nothing.
+- [only-the-join-abandons](only-the-join-abandons.md): no user's round is excused from the totals, and the join compares each request with the one that was answered.
 - [recovery](recovery.md): a death redoes one rank's share, measured against redoing the round.
 - [short lives](short-lives.md): sizing rounds and handovers when workers do not live much longer than a round.
 - [loading](loading.md): what a new worker does first is counted apart, so that rounds do not shrink to nothing.

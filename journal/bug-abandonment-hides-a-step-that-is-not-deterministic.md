@@ -39,3 +39,5 @@ Each one that is taken out costs a sum. So to compare all the others, every chec
 - To compare the ledgers after the abandoned all-to-all too. That caught the rank that counts its calls, and redid the round of the sound lookup above.
 - To redo a round whose totals are excused if two or more of its ranks were replaced. That closed the gap's tests as they then were, and broke that of the sound lookup and both fault tests that it was run against, `leftover-owners-die-as-it-abandons-*` and `leftover-all-workers-killed-late-*`.
   They require that such a round is saved, since a job whose workers die in every attempt would otherwise never end.
+
+**Closed.** No program but the join can abandon any more, and the join checks what the ledgers do not: see [only-the-join-abandons](only-the-join-abandons.md). The two tests of the gaps remain, without `Gap` in their names, to show the ledgers' limits.
