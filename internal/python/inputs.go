@@ -4,24 +4,24 @@ import (
 	"context"
 	"fmt"
 	"path"
-	"regexp"
 	"slices"
 	"strings"
 	"time"
 
+	"github.com/bmatcuk/doublestar/v4"
+	"golang.org/x/sync/errgroup"
+
 	"lockstep"
+	"lockstep/internal/data/table"
 	"lockstep/internal/proto/wire"
 	"lockstep/store"
 )
 
-// A program names what it reads in comments, and not in a function, since the machine
-// that submits a job need not have Python, nor the libraries that the program imports.
-var inputComment = regexp.MustCompile(`(?m)^\x{feff}?[ \t]*#[ \t]*lockstep-input:[ \t]*(\S.*?)[ \t\r]*$`)
-
 // namedInputs returns the URLs in a program's comments.
 func namedInputs(source []byte, args string) (urls []string) {
-	for _, comment := range inputComment.FindAllSubmatch(source, -1) {
-		urls = append(urls, wire.Escape(strings.ReplaceAll(string(comment[1]), "{args}", args)))
+	declared, _, _ := Source{Modules: map[string]Module{"": {Source: source}}}.declarations()
+	for _, url := range declared {
+		urls = append(urls, wire.Escape(strings.ReplaceAll(url, "{args}", args)))
 	}
 	return urls
 }
@@ -43,43 +43,84 @@ func (l listing) touchedSince(earlier []int64) bool {
 	return false
 }
 
-// listInputs returns the files at or below each URL.
-func listInputs(ctx context.Context, urls []string) (files []lockstep.Input, l listing, _ error) {
-	for _, url := range urls {
-		place, objects, touched, err := listInput(ctx, strings.TrimPrefix(wire.Unescape(url), "file://"))
-		if err != nil {
-			return nil, listing{}, err
-		}
-		if len(objects) == 0 {
-			return nil, listing{}, lockstep.Refuse(fmt.Errorf("the program names %s as an input, which has no files", url))
-		}
-		var latest int64
-		for _, o := range objects {
-			files = append(files, lockstep.Input{Name: place.URL(o.Key), Version: fmt.Sprint(o.Size, " ", o.Version)})
-			if at := touched[o.Key]; !at.IsZero() {
-				latest = max(latest, at.UnixNano())
-			}
-		}
-		l.Touched = append(l.Touched, latest)
+// listedAtOnce is how many URLs are listed together.
+const listedAtOnce = 64
+
+// listInputs returns the files that the declared URLs name. Unlike a table's, they may be of any kind, and hidden ones count.
+func listInputs(ctx context.Context, declared []string) (files []lockstep.Input, l listing, _ error) {
+	urls, err := withListed(declared)
+	if err != nil {
+		return nil, listing{}, err
 	}
+	found := make([][]lockstep.Input, len(urls))
+	l.Touched = make([]int64, len(urls))
+	listings, ctx := errgroup.WithContext(ctx)
+	listings.SetLimit(listedAtOnce)
+	for i, url := range urls {
+		listings.Go(func() (err error) {
+			if found[i], l.Touched[i], err = listInput(ctx, url); err == nil && len(found[i]) == 0 {
+				err = lockstep.Refuse(fmt.Errorf("the program names %q as an input, which has no files", url))
+			}
+			return err
+		})
+	}
+	if err := listings.Wait(); err != nil {
+		return nil, listing{}, err
+	}
+	files = slices.Concat(found...)
 	l.Listed = store.Hash(lockstep.Encode(files))
 	return files, l, nil
 }
 
-func listInput(ctx context.Context, url string) (store.Store, []store.Object, map[string]time.Time, error) {
-	place, err := store.Open(ctx, url)
-	if err != nil {
-		return nil, nil, nil, err
+// withListed replaces each @FILE by that file and the URLs in it.
+func withListed(declared []string) (urls []string, _ error) {
+	for _, text := range declared {
+		file, isList := strings.CutPrefix(wire.Unescape(text), "@")
+		if urls = append(urls, file); !isList {
+			continue
+		}
+		lines, err := table.ListedIn(file)
+		if err != nil {
+			return nil, lockstep.Refuse(fmt.Errorf("the program names %s as an input: %w", text, err))
+		}
+		urls = append(urls, lines...)
 	}
-	objects, touched, err := store.ListTouched(ctx, place, "")
-	folder, name := path.Split(url)
-	if err != nil || len(objects) > 0 || !strings.HasPrefix(folder, "s3://") || folder == "s3://" {
-		return place, objects, touched, err
+	return urls, nil
+}
+
+// listInput returns the files at or below a URL, or else those that it matches as a glob.
+func listInput(ctx context.Context, url string) (files []lockstep.Input, latest int64, err error) {
+	if url == "" {
+		return nil, 0, nil
 	}
-	// A bucket lists only what lies below a name, and not the object that has it.
-	if place, err = store.Open(ctx, folder); err != nil {
-		return nil, nil, nil, err
+	search := func(root, glob string) {
+		var place store.Store
+		if place, err = store.Open(ctx, root); err != nil {
+			return
+		}
+		var objects []store.Object
+		var touched map[string]time.Time
+		objects, touched, err = store.ListTouched(ctx, place, glob[:max(strings.IndexAny(glob, store.Wildcards+`\`), 0)])
+		for _, o := range objects {
+			if matches(glob, o.Key) {
+				files = append(files, lockstep.Input{Name: place.URL(o.Key), Version: fmt.Sprint(o.Size, " ", o.Version)})
+				latest = max(latest, touched[o.Key].UnixNano())
+			}
+		}
 	}
-	objects, touched, err = store.ListTouched(ctx, place, name)
-	return place, slices.DeleteFunc(objects, func(o store.Object) bool { return o.Key != name }), touched, err
+	search(store.Absolute(url), "")
+	if root, glob, is := store.CutGlob(store.AbsoluteGlob(url)); is && len(files) == 0 && err == nil && root != "s3://" {
+		search(root, glob)
+	}
+	return files, latest, err
+}
+
+// matches reports whether a glob names key, or a directory that holds it.
+func matches(glob, key string) bool {
+	for name := key; glob != "" && name != "."; name = path.Dir(name) {
+		if doublestar.MatchUnvalidated(glob, name) {
+			return true
+		}
+	}
+	return glob == ""
 }

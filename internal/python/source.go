@@ -66,7 +66,8 @@ func readSource(file string) (Source, error) {
 	if len(f.Pinned) > mostPinned {
 		f.Pinned = map[string]string{f.home: store.Hash(fmt.Append(nil, f.Pinned))}
 	}
-	return f.Source, f.err
+	_, _, err := f.declarations()
+	return f.Source, cmp.Or(f.err, err)
 }
 
 // finder gathers a Source.

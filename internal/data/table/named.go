@@ -15,23 +15,38 @@ func Named(text string) (Source, error) {
 	if !isList {
 		return Source{URL: store.AbsoluteGlob(text)}, nil
 	}
-	list, err := os.ReadFile(path)
-	if err != nil {
-		return Source{}, err
+	lines, err := readList(path)
+	for i, line := range lines {
+		if url, _, _ := strings.Cut(line, "\t"); url != columnsMark {
+			lines[i] = store.AbsoluteGlob(url) + line[len(url):]
+		}
 	}
-	var lines []string
+	return Source{List: lines}, err
+}
+
+// ListedIn returns the URLs of a list, as they are spelled there.
+func ListedIn(file string) (urls []string, _ error) {
+	lines, err := readList(file)
+	for _, line := range lines {
+		if url, _, _ := strings.Cut(line, "\t"); url != columnsMark {
+			urls = append(urls, url)
+		}
+	}
+	return urls, err
+}
+
+func readList(file string) (lines []string, _ error) {
+	list, err := os.ReadFile(file)
+	if err != nil {
+		return nil, err
+	}
 	for line := range strings.Lines(string(list)) {
-		if strings.TrimSpace(line) == "" {
-			continue
+		if strings.TrimSpace(line) != "" {
+			lines = append(lines, strings.TrimRight(line, "\r\n"))
 		}
-		fields := strings.Split(strings.TrimRight(line, "\r\n"), "\t")
-		if fields[0] != columnsMark {
-			fields[0] = store.AbsoluteGlob(fields[0])
-		}
-		lines = append(lines, strings.Join(fields, "\t"))
 	}
 	if len(lines) == 0 {
-		return Source{}, fmt.Errorf("%s lists no files", path)
+		return nil, fmt.Errorf("%s lists no files", file)
 	}
-	return Source{List: lines}, nil
+	return lines, nil
 }
