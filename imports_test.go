@@ -12,7 +12,8 @@ import (
 // its own directory tree and those of lower layers, never its neighbours.
 var layers = [][]string{
 	{"cmd", "bench", "examples"},
-	{"join", "internal/programs", "internal/python", "internal/report/htmlreport", "internal/sim"},
+	{"join", "input", "internal/programs", "internal/python", "internal/report/htmlreport", "internal/sim"},
+	{"internal/share"},
 	{"internal/engine"},
 	{"internal/data/table"},
 	{"internal/data/where", "internal/data/hive", "internal/data/arrow", "internal/data/huge"},

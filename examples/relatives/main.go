@@ -1,6 +1,5 @@
 // Relatives sorts samples into families, which are the connected components of a table of related
-// pairs. Its argument is the table: Parquet files with the columns sample_a, sample_b and kinship.
-// None may be NULL or a DECIMAL with a fraction.
+// pairs. Its argument is the table: Parquet files with the columns sample_a, sample_b and kinship, and no NULLs.
 // It writes each sample that has a relative, with the lowest id in its family.
 //
 // Each sample tells its relatives the lowest id that it has heard of, until nobody hears a lower one.
@@ -10,70 +9,37 @@
 package main
 
 import (
+	"cmp"
 	"context"
-	"fmt"
 	"maps"
 	"slices"
-	"strings"
 
 	"github.com/parquet-go/parquet-go"
 
 	"lockstep"
-	"lockstep/store"
+	"lockstep/input"
 )
 
-var relatives = lockstep.Program{Name: "relatives", Inputs: inputs, Plan: plan, Step: step}
+var relatives = input.Declare(lockstep.Program{Name: "relatives", Plan: plan, Step: step}, func(args []byte) []string { return []string{string(args)} })
 
 func main() { lockstep.Main(relatives) }
 
 // thirdDegree is the least kinship of first cousins, and the usual limit of what counts as related.
 const thirdDegree = 0.0442
 
-// pair is a row of the input, and member one of the output.
-type (
-	pair struct {
-		A       int64   `parquet:"sample_a"`
-		B       int64   `parquet:"sample_b"`
-		Kinship float64 `parquet:"kinship"`
-	}
-	member struct {
-		Sample int64 `parquet:"sample_id"`
-		Family int64 `parquet:"family"`
-	}
-)
-
-// inputs lists the table, so that a job is not resumed on other files.
-func inputs(ctx context.Context, args []byte) (named []lockstep.Input, listing any, err error) {
-	table, err := store.Open(ctx, string(args))
-	if err != nil {
-		return nil, nil, err
-	}
-	files, err := table.List(ctx, "")
-	files = slices.DeleteFunc(files, func(f store.Object) bool { return !strings.HasSuffix(table.URL(f.Key), ".parquet") })
-	if err == nil && len(files) == 0 {
-		err = fmt.Errorf("%s has no Parquet files", args)
-	}
-	for _, f := range files {
-		named = append(named, lockstep.Input{Name: table.URL(f.Key), Version: f.Version})
-	}
-	return named, files, err
+// member is a row of the output.
+type member struct {
+	Sample int64 `parquet:"sample_id"`
+	Family int64 `parquet:"family"`
 }
 
-// plan deals the files out, and commits after that one round.
+// plan has one round, and then puts the number of its exchanges into the job's report.
 func plan(_ context.Context, saved *lockstep.Saved) (*lockstep.Plan, error) {
-	if saved.Round > 0 {
-		exchanges, err := lockstep.Decode[int](saved.Reports[0])
-		return &lockstep.Plan{Commit: true, Notes: map[string]any{"exchanges": exchanges}}, err
+	if saved.Round == 0 {
+		return &lockstep.Plan{Label: "families"}, nil
 	}
-	shares := make([][]store.Object, saved.Ranks)
-	for i, file := range saved.Listing.([]store.Object) {
-		shares[i%saved.Ranks] = append(shares[i%saved.Ranks], file)
-	}
-	next := &lockstep.Plan{Label: "families"}
-	for _, share := range shares {
-		next.Shares = append(next.Shares, lockstep.Encode(share))
-	}
-	return next, nil
+	exchanges, err := lockstep.Decode[int](saved.Reports[0])
+	return &lockstep.Plan{Commit: true, Notes: map[string]any{"exchanges": exchanges}}, err
 }
 
 // news is for the rank that has the sample To. At first About is a relative, and later a lower family.
@@ -129,28 +95,21 @@ func lower(family map[int64]int64, inbox []lockstep.Message[news]) (changed []in
 	return slices.Compact(changed)
 }
 
-// readPairs reads this rank's files, and returns the messages that tell each sample of its relatives.
+// readPairs reads this rank's share of the table, and returns the messages that tell each sample of its relatives.
 func readPairs(ctx context.Context, r *lockstep.Round) (outbox []lockstep.Message[news], err error) {
-	files, err := lockstep.Decode[[]store.Object](r.Share())
-	if err != nil {
-		return nil, err
-	}
-	table, err := store.Open(ctx, string(r.Args()))
-	if err != nil {
-		return nil, err
-	}
-	for _, file := range files {
-		data := make([]byte, file.Size)
-		if err := table.ReadAt(ctx, file, data, 0); err != nil {
+	for batch, err := range input.Read(ctx, r, string(r.Args()), input.Options{Columns: []string{"sample_a", "sample_b", "kinship"}}) {
+		if err != nil {
 			return nil, err
 		}
-		pairs, err := decode(data)
-		if err != nil {
-			return nil, lockstep.Fatal(fmt.Errorf("%s: %w", table.URL(file.Key), err))
+		a, errA := input.Values[int64](batch, "sample_a")
+		b, errB := input.Values[int64](batch, "sample_b")
+		kinship, errKinship := input.Values[float64](batch, "kinship")
+		if err := cmp.Or(errA, errB, errKinship); err != nil {
+			return nil, err
 		}
-		for _, p := range pairs {
-			if p.Kinship >= thirdDegree {
-				outbox = append(outbox, tell(r, p.A, p.B), tell(r, p.B, p.A))
+		for i := range kinship {
+			if kinship[i] >= thirdDegree {
+				outbox = append(outbox, tell(r, a[i], b[i]), tell(r, b[i], a[i]))
 			}
 		}
 	}

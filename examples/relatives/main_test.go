@@ -1,7 +1,6 @@
 package main
 
 import (
-	"bytes"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -14,6 +13,12 @@ import (
 
 	"lockstep/locksteptest"
 )
+
+type pair struct {
+	A       int64   `parquet:"sample_a"`
+	B       int64   `parquet:"sample_b"`
+	Kinship float64 `parquet:"kinship"`
+}
 
 func TestTheFamiliesAreThoseOfUnionFindAlsoAfterKills(t *testing.T) {
 	seed := rand.Uint64()
@@ -31,15 +36,7 @@ func TestTheFamiliesAreThoseOfUnionFindAlsoAfterKills(t *testing.T) {
 	result, err := job.Wait()
 	check(t, err)
 
-	got := map[int64]int64{}
-	files, _ := filepath.Glob(filepath.Join(job.Out, "*.parquet"))
-	for _, file := range files {
-		members, err := parquet.ReadFile[member](file)
-		check(t, err)
-		for _, m := range members {
-			got[m.Sample] = m.Family
-		}
-	}
+	got := families(t, job.Out)
 	if want := unionFind(pairs); !maps.Equal(got, want) || result.RowsOut != int64(len(want)) || result.RoundsRedone > 0 {
 		t.Errorf("after %d redos it wrote %d rows, which are not the %d of union-find", result.RoundsRedone, result.RowsOut, len(want))
 	}
@@ -53,7 +50,7 @@ func TestATableWithOtherColumnsFailsTheJob(t *testing.T) {
 	}
 }
 
-func TestAValueIsReadAsTheNumberThatItIsOrFailsTheFile(t *testing.T) {
+func TestAValueIsReadAsTheNumberThatItIsOrFailsTheJob(t *testing.T) {
 	type (
 		optional struct {
 			A       *uint32 `parquet:"sample_a"`
@@ -67,20 +64,35 @@ func TestAValueIsReadAsTheNumberThatItIsOrFailsTheFile(t *testing.T) {
 		}
 	)
 	large := uint32(1 << 31)
-	if got, err := decodeRow(t, optional{&large, 2, 0.25}); err != nil || !slices.Equal(got, []pair{{1 << 31, 2, 0.25}}) {
-		t.Errorf("got %v, %v", got, err)
-	}
-	for _, row := range []any{optional{nil, 2, 0.25}, optional{&large, 2.5, 0.25}, decimal{1, 2, 1}} {
-		if got, err := decodeRow(t, row); err == nil {
-			t.Errorf("%+v was read as %v", row, got)
+	for _, c := range []struct {
+		rows []any
+		want map[int64]int64 // nil if the job must fail
+	}{
+		{[]any{optional{&large, 2, 0.25}}, map[int64]int64{2: 2, 1 << 31: 2}},
+		{[]any{decimal{1, 2, 25}, decimal{2, 3, 1}, decimal{3, 4, 25}}, map[int64]int64{1: 1, 2: 1, 3: 3, 4: 3}},
+		{[]any{optional{nil, 2, 0.25}}, nil},
+		{[]any{optional{&large, 2.5, 0.25}}, nil},
+	} {
+		file := filepath.Join(t.TempDir(), "pairs.parquet")
+		check(t, parquet.WriteFile(file, c.rows, parquet.SchemaOf(c.rows[0])))
+		job := locksteptest.Run(t, relatives, locksteptest.Options{Ranks: 2, Args: []byte(file)})
+		if _, err := job.Wait(); (err != nil) != (c.want == nil) || !maps.Equal(families(t, job.Out), c.want) {
+			t.Errorf("%+v gave %v, %v", c.rows, families(t, job.Out), err)
 		}
 	}
 }
 
-func decodeRow(t *testing.T, row any) ([]pair, error) {
-	var file bytes.Buffer
-	check(t, parquet.Write(&file, []any{row}, parquet.SchemaOf(row)))
-	return decode(file.Bytes())
+func families(t *testing.T, out string) map[int64]int64 {
+	got := map[int64]int64{}
+	files, _ := filepath.Glob(filepath.Join(out, "*.parquet"))
+	for _, file := range files {
+		members, err := parquet.ReadFile[member](file)
+		check(t, err)
+		for _, m := range members {
+			got[m.Sample] = m.Family
+		}
+	}
+	return got
 }
 
 func unionFind(pairs []pair) map[int64]int64 {

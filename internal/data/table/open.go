@@ -146,3 +146,6 @@ func (o *Opener) view(footer *parquet.File, f File) (*parquet.View, error) {
 	}
 	return v.Select(o.chosen...), nil
 }
+
+// Conflict returns how the table's files disagree on a field, which then cannot be read.
+func (t *Table) Conflict(field int) error { return t.Columns[field].conflict }

@@ -178,7 +178,7 @@ func markFatal(ctx context.Context, err error, url string) error {
 	case errors.Is(err, parquet.ErrLargeRow):
 		return lockstep.Fatal(fmt.Errorf("%w: give the workers more memory", err))
 	case errors.Is(err, store.ErrChanged), errors.Is(err, store.ErrNotFound):
-		return lockstep.Fatal(fmt.Errorf("%s was changed or removed after the job began: join into a new output location", url))
+		return lockstep.Fatal(fmt.Errorf("%s was changed or removed after the job began: start again, into a new output location", url))
 	}
 	return err
 }

@@ -8,6 +8,7 @@ import (
 
 	"lockstep/internal/data/columnar"
 	"lockstep/internal/data/parquet"
+	"lockstep/internal/data/where"
 	"lockstep/internal/engine/key"
 	"lockstep/internal/engine/split"
 )
@@ -26,6 +27,8 @@ type Options struct {
 	// That frees its memory sooner, and is off because the input cannot be scanned again. Turn it on for an input's last
 	// scan. No gain was measured, and no journal entry discusses it.
 	Release bool
+	// Prune leaves out the row groups in which no row can pass it, for pieces that were planned without the filter.
+	Prune *where.Filter
 }
 
 // A Scan hands out inputs in order, cut into segments of whole row groups.
@@ -80,7 +83,7 @@ func (sc *Scan) run(ctx context.Context, inputs []*Input, o Options) error {
 		if err != nil {
 			return markFatal(ctx, err, in.URL)
 		}
-		for _, span := range cutSegments(view.File.Groups, in.Piece, int64(o.SegmentBytes)) {
+		for _, span := range o.segments(view, in.Piece) {
 			next := &Segment{
 				Span: span, Offset: offset, Done: make(chan struct{}), Previous: previous,
 				url: in.URL, reader: view.Read(ctx, span.From-in.Base, span.To-in.Base, o.ReadOptions),
@@ -98,6 +101,29 @@ func (sc *Scan) run(ctx context.Context, inputs []*Input, o Options) error {
 		}
 	}
 	return nil
+}
+
+// segments returns the parts of a piece that are read.
+func (o Options) segments(view *parquet.View, p Piece) (spans []split.Span) {
+	groups := view.File.Groups
+	if o.Prune == nil {
+		return cutSegments(groups, p, int64(o.SegmentBytes))
+	}
+	mayPass := o.Prune.MayPass(view)
+	for first, end := 0, 0; first < len(groups); first = end + 1 {
+		for end = first; end < len(groups) && mayPass[end]; {
+			end++
+		}
+		if end == first {
+			continue
+		}
+		run, last := p, groups[end-1]
+		run.From, run.To = max(p.From, p.Base+groups[first].First), min(p.To, p.Base+last.First+last.Rows)
+		if run.Rows() > 0 {
+			spans = append(spans, cutSegments(groups[first:end], run, int64(o.SegmentBytes))...)
+		}
+	}
+	return spans
 }
 
 // cutSegments cuts a piece between row groups, so that no page is read twice.

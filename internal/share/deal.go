@@ -1,0 +1,164 @@
+package share
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"sort"
+
+	"golang.org/x/sync/errgroup"
+
+	"lockstep"
+	"lockstep/internal/data/table"
+	"lockstep/internal/engine/op/scan"
+	"lockstep/internal/engine/split"
+	"lockstep/internal/proto/control"
+)
+
+// A description is what every rank is told of a declared input.
+type description struct {
+	Name string
+	// Refusal says why it is no table. The rest is then empty.
+	Refusal string
+	Schema  []byte
+	// Conflicts has, by field, how the files disagree on it.
+	Conflicts map[int]string
+	// Metadata is a footer's for all fields but those of Conflicts and Undescribed, which has the reason for each.
+	Metadata    map[string]string
+	Undescribed map[int]string
+}
+
+// A run is consecutive rows of a table.
+type run struct {
+	Pieces []scan.Piece
+	// Groups are the row groups of those rows. The first and the last may be parts.
+	Groups []split.Group
+}
+
+// deal inspects the inputs, and divides each among the ranks.
+func deal(ctx context.Context, saved *lockstep.Saved, inputs []Input) (dealt, error) {
+	if len(inputs) == 0 {
+		return dealt{}, nil
+	}
+	tables, runs := make([]description, len(inputs)), make([][]run, saved.Ranks)
+	for rank := range runs {
+		runs[rank] = make([]run, len(inputs))
+	}
+	looks, ctx := errgroup.WithContext(ctx)
+	for i, in := range inputs {
+		looks.Go(func() error {
+			t, refusal, err := inspect(ctx, saved, in)
+			switch {
+			case err != nil, refusal != nil && (in.Listing != nil || control.MayPass(refusal)):
+				return lockstep.Refuse(cmp.Or(err, refusal))
+			case refusal != nil:
+				tables[i] = description{Name: in.Name, Refusal: refusal.Error()}
+				return nil
+			}
+			tables[i] = describe(in.Name, t)
+			for rank, share := range runOf(t).divide(saved.Ranks) {
+				runs[rank][i] = share
+			}
+			return nil
+		})
+	}
+	if err := looks.Wait(); err != nil {
+		return dealt{}, err
+	}
+	d := dealt{tables: lockstep.Encode(tables)}
+	for _, own := range runs {
+		d.runs = append(d.runs, lockstep.Encode(own))
+	}
+	return d, nil
+}
+
+// inspect returns a table, or why the input cannot be read as one, or why the job must not run at all.
+func inspect(ctx context.Context, saved *lockstep.Saved, in Input) (t *table.Table, refusal, err error) {
+	listing := in.Listing
+	if listing == nil {
+		if listing, refusal = table.List(ctx, in.Source); refusal != nil {
+			return nil, refusal, nil
+		}
+	}
+	if err := listing.CheckNotReplaced(saved.Out); err != nil {
+		return nil, nil, err
+	}
+	for _, reach := range in.Reaches(saved.Out) {
+		if reach.WillFind(table.Output{Ranks: saved.Ranks}) {
+			return nil, fmt.Errorf("the output location %s is inside the input %s, and inputs are never written to", saved.Out, reach.Input), nil
+		}
+	}
+	if t, refusal = table.Inspect(ctx, listing); refusal != nil {
+		return nil, refusal, nil
+	}
+	if kept, opening := t.FitFooters(saved.Memory); kept+opening > lockstep.ProgramMemory(saved.Memory) {
+		return nil, fmt.Errorf("the footers of %s need about %d MiB of memory: give the workers more, or write the table with fewer row groups in a file",
+			in.Source, (kept+opening)>>20), nil
+	}
+	return t, nil, nil
+}
+
+func describe(name string, t *table.Table) description {
+	d := description{Name: name, Schema: t.Schema.Marshal(), Conflicts: map[int]string{}, Undescribed: map[int]string{}}
+	var fields []int
+	var columns []*table.Column
+	for field := range t.Schema.Fields {
+		if err := t.Conflict(field); err != nil {
+			d.Conflicts[field] = err.Error()
+		} else if _, err := table.Metadata(t.Schema.Select(field), t.Columns[field:field+1]); err != nil {
+			d.Undescribed[field] = err.Error()
+		} else {
+			fields, columns = append(fields, field), append(columns, t.Columns[field])
+		}
+	}
+	var err error
+	if d.Metadata, err = table.Metadata(t.Schema.Select(fields...), columns); err != nil {
+		for _, field := range fields {
+			d.Undescribed[field] = err.Error()
+		}
+	}
+	return d
+}
+
+// runOf returns all rows of a table.
+func runOf(t *table.Table) (all run) {
+	var rows int64
+	for _, file := range t.Files {
+		first := rows
+		for _, g := range file.Groups {
+			// Bytes in the file cost link time, and bytes in memory CPU time.
+			all.Groups, rows = append(all.Groups, split.Group{Rows: g.Rows, Bytes: (g.Bytes + g.Size) / 2}), rows+g.Rows
+		}
+		if rows > first {
+			all.Pieces = append(all.Pieces, scan.Piece{File: file.File, Span: split.Span{From: first, To: rows}, Base: first})
+		}
+	}
+	return all
+}
+
+// divide cuts r into n runs of about equal bytes, some of which may be empty.
+func (r run) divide(n int) []run {
+	offsets, runs := split.NewOffsets(r.Groups), make([]run, n)
+	for i, span := range offsets.Divide(offsets.All(), n, split.Slack) {
+		if span.Rows() > 0 {
+			runs[i] = r.slice(offsets, span)
+		}
+	}
+	return runs
+}
+
+// slice returns some rows of r, which are counted from its first.
+func (r run) slice(offsets *split.Offsets, rows split.Span) (part run) {
+	for at := rows.From; at < rows.To; {
+		_, group := offsets.Group(at)
+		span := split.Span{From: at, To: min(group.To, rows.To)}
+		part.Groups, at = append(part.Groups, split.Group{Rows: span.Rows(), Bytes: int64(offsets.Bytes(span))}), span.To
+	}
+	from, to := r.Pieces[0].From+rows.From, r.Pieces[0].From+rows.To
+	for i := sort.Search(len(r.Pieces), func(i int) bool { return r.Pieces[i].To > from }); from < to; i++ {
+		p := r.Pieces[i]
+		p.Span = split.Span{From: from, To: min(to, p.To)}
+		part.Pieces, from = append(part.Pieces, p), p.To
+	}
+	return part
+}
