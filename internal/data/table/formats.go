@@ -1,11 +1,13 @@
 package table
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io/fs"
 	"os"
+	"path"
 	"regexp"
 	"slices"
 	"sort"
@@ -13,64 +15,97 @@ import (
 	"sync"
 
 	"github.com/parquet-go/parquet-go/format"
-	"golang.org/x/sync/errgroup"
 
 	"lockstep/internal/data/parquet"
 	"lockstep/store"
 )
 
-// A tableFormat keeps a log that says which of a directory's files are live. The
-// others hold rows that were deleted, replaced or never committed.
-type tableFormat struct {
-	name string
-	// log is the directory of the log, and marker a part of a name in it.
-	log, marker string
-	// usual are names that such a log is likely to have.
+// A layout keeps dead or half-written files among a table's own. What is found in one is refused, unless the user has named
+// each file. It is known by its log, or by its files, whose log may be elsewhere or out of sight.
+type layout struct {
+	// what completes "X is", and advice says what to do.
+	what, advice string
+	// log is the log's directory, entry matches a name in it, and usual are names that it is likely to have.
+	log   string
+	entry *regexp.Regexp
 	usual []string
-	// live says how to learn the live files.
-	live string
-	// wrote reports whether a file, known by its name below the log's table, has a mark that no writer of plain tables leaves.
-	wrote func(key string, footer *parquet.File) bool
+	// beside matches the directories next to the log that can hold data. It is for a log whose name any directory may have.
+	beside *regexp.Regexp
+	// file matches the URL of one of its files. If the name is not proof enough, wrote must agree.
+	file  *regexp.Regexp
+	wrote func(*parquet.File) bool
 }
 
-var formats = []tableFormat{
-	{"a Delta table", "_delta_log", "", []string{"00000000000000000000.json", "_last_checkpoint"}, "DeltaTable.file_uris() of the deltalake package", deltaWrote},
-	{"an Iceberg table", "metadata", ".metadata.json", []string{"version-hint.text"}, "Table.scan().plan_files() of pyiceberg", icebergWrote},
-	{"a Hudi table", ".hoodie", "hoodie.properties", []string{"hoodie.properties"}, "DataFrame.inputFiles() in Spark", hudiWrote},
-	{"the output of a Spark stream", "_spark_metadata", "", []string{"0"}, "DataFrame.inputFiles() in Spark", nil},
+const uuid = `[0-9a-f]{8}(?:-[0-9a-f]{4}){3}-[0-9a-f]{12}`
+
+var re = regexp.MustCompile
+
+var layouts = []layout{
+	{what: "a Delta table", advice: listLive("DeltaTable.file_uris() of the deltalake package"),
+		log: "_delta_log", entry: re(``), usual: []string{"00000000000000000000.json", "_last_checkpoint"},
+		file: re(``), wrote: func(f *parquet.File) bool { return strings.HasPrefix(f.Writer, "delta-rs") }},
+	// Iceberg's field ids and Hudi's columns are carried into copies of their rows, so the name must be theirs too.
+	{what: "an Iceberg table", advice: listLive("Table.scan().plan_files() of pyiceberg"),
+		log: "metadata", entry: re(`\.metadata\.json`), usual: []string{"version-hint.text"}, beside: re(`^data$|[=*?[{]`),
+		file: re(`/(\d{5,}-\d+-` + uuid + `|\d{8}_\d{6}_\d{5}_\w{5}-` + uuid + `|snow_)[^/]*$`), wrote: hasFieldIDs},
+	{what: "a Hudi table", advice: listLive("DataFrame.inputFiles() in Spark"),
+		log: ".hoodie", entry: re(`hoodie\.properties`), usual: []string{"hoodie.properties"},
+		file: re(`_\d+-\d+-\d+_\d{14,17}\.parquet$`), wrote: func(f *parquet.File) bool { return f.Schema.Find("_hoodie_commit_time") >= 0 }},
+	{what: "the output of a Spark stream", advice: listLive("DataFrame.inputFiles() in Spark"),
+		log: "_spark_metadata", entry: re(``), usual: []string{"0"}},
+	{what: "a Paimon table", advice: export,
+		log: "snapshot", entry: re(`^snapshot-\d+$`), beside: re(`^bucket-`), file: re(`/bucket-\d+/[^/]*` + uuid + `-\d+\.[^/]*$`)},
+	{what: "a transactional Hive table", advice: export,
+		file: re(`/(base_0\d{6}|base_\d+_v\d{7,}|(delete_)?delta_\d{7}_\d{7}(_\d+)?(_v\d+)?)/(HIVE_UNION_SUBDIR_\d+/)?[^/]*$`)},
+	{what: "a DuckLake table", advice: listLive("ducklake_list_files() in DuckDB"), file: re(`/ducklake-` + uuid + `[^/]*$`)},
 }
 
-const partitionStep, uuid = `(?:[^/=]+=[^/]*/)`, `[0-9a-f]{8}(?:-[0-9a-f]{4}){3}-[0-9a-f]{12}`
-
-var (
-	// Spark puts a dot before c000 only if it has made the file's directory itself, for a partition.
-	sparkPartitionName = regexp.MustCompile(`^` + partitionStep + `+part-\d+-` + uuid + `\.c\d+\.[^/]*$`)
-	icebergName        = regexp.MustCompile(`^(?:data/|` + partitionStep + `)(?:.*/)?\d{5,}-\d+-` + uuid + `[^/]*$`)
-	hudiName           = regexp.MustCompile(`_\d+-\d+-\d+_\d{14,17}\.parquet$`)
+const (
+	holdsDead = "whose directory also holds files that are no longer a part of it: "
+	export    = holdsDead + "have its own engine write it out as plain Parquet files"
 )
 
-// deltaWrote knows delta-rs by its name. Spark alone leaves a partition's column out of its files, and with Delta it need not.
-func deltaWrote(key string, footer *parquet.File) bool {
-	if footer.Metadata[sparkVersionKey] != "" && sparkPartitionName.MatchString(key) {
-		values := partitionsOf(key)
-		return footer.Schema.Find(values[len(values)-1].Name) >= 0
+func listLive(source string) string {
+	return holdsDead + "write its live files, as " + source + " gives them, into a file, one a line with any partition values as tab-separated name=value, " +
+		"after a line of " + columnsMark + " and the columns' names, also tab-separated, and pass @FILE (if rows were deleted without rewriting their files, compact the table first)"
+}
+
+func hasFieldIDs(f *parquet.File) bool {
+	return slices.ContainsFunc(f.Schema.Elements(), func(e format.SchemaElement) bool { return e.FieldID > 0 })
+}
+
+func (l layout) refuse(dir string) error { return fmt.Errorf("%s is %s, %s", dir, l.what, l.advice) }
+
+// temporaryName matches how Hadoop, rclone, gsutil, the AWS CLI, mc, WinSCP, browsers and editors end
+// a name. Those of rsync, s3fs and azcopy are hidden. Eight digits alone are more likely a date.
+var temporaryName = re(`(?i)(~|\.(_COPYING_|te?mp|gstmp|part|partial|part\.minio|filepart|(cr|op)?download|inprogress|bak|backup|orig|old)|` +
+	`\.parquet\.(` + uuid + `|([a-f][0-9a-f]{7}|\d+[a-f][0-9a-f]*)))$`)
+
+// checkFiles refuses a file that was found, and that shows itself to be a layout's, or a copy that is unfinished or left over.
+// Without footers it goes by the names that need none, so that a half-written file is not reported as damaged.
+func checkFiles(files []File, footers []*parquet.File) error {
+	for i, f := range files {
+		if f.named {
+			continue
+		}
+		for _, l := range layouts {
+			if l.file != nil && (footers == nil) == (l.wrote == nil) && (l.wrote == nil || l.wrote(footers[i])) && l.file.MatchString(f.URL) {
+				return l.refuse("by the file's name or writer, the table that holds " + f.URL)
+			}
+		}
+		dir, name := path.Split(f.URL)
+		stem, tail, claims := cutLast(name, ".parquet")
+		isCopy := claims && tail == "" && strings.HasSuffix(dir, "/"+name+".download/") // Safari's
+		if tail != "" && (claims || footers != nil) {
+			// Whatever the tool, a Parquet file that is named after another is a copy of it.
+			_, extends := slices.BinarySearchFunc(files, dir+stem+".parquet", func(f File, url string) int { return cmp.Compare(f.URL, url) })
+			isCopy = temporaryName.MatchString(name) || claims && extends && footers != nil
+		}
+		if isCopy {
+			return fmt.Errorf("%s is named like a copy that is unfinished or left over: finish the copy, remove it, or name the table's files by a glob or in an @FILE", f.URL)
+		}
 	}
-	return strings.HasPrefix(footer.Writer, "delta-rs")
-}
-
-// Iceberg's field ids and Hudi's columns are carried into copies of their rows, so the name must be theirs too.
-func icebergWrote(key string, footer *parquet.File) bool {
-	return icebergName.MatchString(key) && slices.ContainsFunc(footer.Schema.Elements(), func(e format.SchemaElement) bool { return e.FieldID > 0 })
-}
-
-func hudiWrote(key string, footer *parquet.File) bool {
-	return hudiName.MatchString(key) && footer.Schema.Find("_hoodie_commit_time") >= 0
-}
-
-func (f tableFormat) refuse(dir string) error {
-	return fmt.Errorf("%s is %s, whose directory also holds files that are no longer a part of it: "+
-		"write its live files, as %s gives them, into a file, one a line with any partition values as tab-separated name=value, "+
-		"after a line of %s and the columns' names, also tab-separated, and pass @FILE (if rows were deleted without rewriting their files, compact the table first)", dir, f.name, f.live, columnsMark)
+	return nil
 }
 
 func cutLast(s, separator string) (before, after string, found bool) {
@@ -81,13 +116,13 @@ func cutLast(s, separator string) (before, after string, found bool) {
 	return s[:i], s[i+len(separator):], true
 }
 
-// checkBelow refuses files that lie in a format's table whose log is among objects.
+// checkBelow refuses files that lie in a layout's table whose log is among objects.
 func checkBelow(at searchPath, objects []store.Object, files []File) error {
-	for _, f := range formats {
+	for _, f := range layouts {
 		checked := map[string]bool{}
 		for _, o := range objects {
 			dir, name, inLog := cutLast(at.root+"/"+o.Key, "/"+f.log+"/")
-			if !inLog || !strings.Contains(name, f.marker) || checked[dir] {
+			if f.log == "" || !inLog || !f.entry.MatchString(name) || checked[dir] {
 				continue
 			}
 			checked[dir] = true
@@ -99,29 +134,45 @@ func checkBelow(at searchPath, objects []store.Object, files []File) error {
 	return nil
 }
 
-// checkAbove refuses a location that lies in a format's table, whose log a
-// listing of the location would not show.
+// checkAbove refuses a location that lies in a layout's table, whose log a listing of the location would not show. It also
+// refuses a partition whose table's log may not be looked for. Further up that shows nothing: access is often limited to a table.
 func (f *fileFinder) checkAbove(ctx context.Context, at searchPath) error {
-	var probes errgroup.Group
-	probe := func(dir, child string) {
-		for _, format := range formats {
-			if format.log == "metadata" && child != "data" && !strings.ContainsAny(child, "="+store.Wildcards) {
-				// Any directory may be called metadata, and be large. Iceberg keeps
-				// its files under data, or where a partitioned table had them.
+	var probes []func() error
+	probe := func(dir, child string, isPartition bool) {
+		for _, l := range layouts {
+			if l.log == "" || l.beside != nil && !l.beside.MatchString(child) {
 				continue
 			}
-			probes.Go(func() error { return f.checkLogOnce(ctx, dir, format) })
+			probes = append(probes, func() error {
+				err := f.checkLogOnce(ctx, dir, l)
+				switch {
+				case !errors.Is(err, errBarred):
+					return err
+				case isPartition:
+					return fmt.Errorf("%s/%s is a partition, and the job may not look for a log that says which of its files are live: "+
+						"let it list %[1]s, or name each file in an @FILE", dir, child)
+				}
+				return nil
+			})
 		}
 	}
-	if at.prefix() != "" {
-		probe(at.root, at.glob)
+	if first, _, _ := strings.Cut(at.glob, "/"); at.prefix() != "" {
+		probe(at.root, at.glob, strings.Contains(first, "="))
 	}
 	for _, url := range slices.Compact([]string{at.root, canonical(at.root)}) {
+		partitions := len(partitionsAtEnd(url))
 		for dir, child, ok := cutLast(url, "/"); ok && dir != "s3:/"; dir, child, ok = cutLast(dir, "/") {
-			probe(dir, child)
+			probe(dir, child, partitions > 0)
+			partitions--
 		}
 	}
-	return probes.Wait()
+	errs := make([]error, len(probes))
+	var all sync.WaitGroup
+	for i, probe := range probes {
+		all.Go(func() { errs[i] = probe() })
+	}
+	all.Wait()
+	return cmp.Or(errs...)
 }
 
 // checkLinks is checkAbove for each directory that a symbolic link leads to, if some of files, which are sorted, lie there.
@@ -137,25 +188,27 @@ func (f *fileFinder) checkLinks(ctx context.Context, at searchPath, files []File
 }
 
 // checkLogOnce shares the answer among the thousands of links, or lines of a list, that may lead below one directory.
-func (f *fileFinder) checkLogOnce(ctx context.Context, dir string, of tableFormat) error {
+func (f *fileFinder) checkLogOnce(ctx context.Context, dir string, of layout) error {
 	check, _ := f.logs.LoadOrStore(dir+"/"+of.log, sync.OnceValue(func() error { return f.checkLog(ctx, dir, of) }))
 	return check.(func() error)()
 }
 
-func (f *fileFinder) checkLog(ctx context.Context, dir string, of tableFormat) error {
+func (f *fileFinder) checkLog(ctx context.Context, dir string, of layout) error {
 	objects, err := f.stores.list(ctx, dir+"/"+of.log, "")
 	if errors.Is(err, fs.ErrPermission) {
 		return f.checkUnlistedLog(ctx, dir, of)
 	}
-	if slices.ContainsFunc(objects, func(o store.Object) bool { return strings.Contains(o.Key, of.marker) }) {
+	if slices.ContainsFunc(objects, func(o store.Object) bool { return of.entry.MatchString(o.Key) }) {
 		return of.refuse(dir)
 	}
 	return err
 }
 
-// checkUnlistedLog refuses a log that may not be listed, but is seen to exist. The refusal itself shows
-// nothing: access is often limited to the table, and S3 then refuses to list what does not exist too.
-func (f *fileFinder) checkUnlistedLog(ctx context.Context, dir string, of tableFormat) error {
+var errBarred = errors.New("the log may not be looked for")
+
+// checkUnlistedLog refuses a log that may not be listed, but is seen to exist. Otherwise it
+// returns errBarred, since S3 refuses in the same words to list what does not exist.
+func (f *fileFinder) checkUnlistedLog(ctx context.Context, dir string, of layout) error {
 	log := dir + "/" + of.log
 	if info, err := os.Stat(log); err == nil && info.IsDir() {
 		return fmt.Errorf("%s may not be listed, so it must be assumed that %w", log, of.refuse(dir))
@@ -172,20 +225,5 @@ func (f *fileFinder) checkUnlistedLog(ctx context.Context, dir string, of tableF
 			return err
 		}
 	}
-	f.barred.Store(log, true)
-	return nil
-}
-
-// checkWriters refuses a file that a format wrote, if it was found below a directory in which the job may not look for that format's log.
-func (l *Listing) checkWriters(files []File, footers []*parquet.File) error {
-	for i, f := range files {
-		for dir, _, ok := cutLast(f.URL, "/"); ok && !f.named; dir, _, ok = cutLast(dir, "/") {
-			for _, of := range formats {
-				if _, barred := l.barred.Load(dir + "/" + of.log); barred && of.wrote != nil && of.wrote(f.URL[len(dir)+1:], footers[i]) {
-					return fmt.Errorf("the job may not look for a log above %s, and by that file's name and writer it must be assumed that %w", f.URL, of.refuse("its table"))
-				}
-			}
-		}
-	}
-	return nil
+	return errBarred
 }

@@ -32,7 +32,7 @@ func TestALogThatMayNotBeListedIsRefusedIfItIsSeenToExist(t *testing.T) {
 		w.Header().Set("ETag", "version")
 		w.Write([]byte("{}"))
 	})
-	f, delta, local := new(fileFinder), formats[0], t.TempDir()
+	f, delta, local := new(fileFinder), layouts[0], t.TempDir()
 	if err := os.Mkdir(local+"/"+delta.log, 0); err != nil {
 		t.Fatal(err)
 	}
@@ -44,30 +44,31 @@ func TestALogThatMayNotBeListedIsRefusedIfItIsSeenToExist(t *testing.T) {
 			t.Errorf("%s, it gives %v", name, err)
 		}
 	}
-	if err := f.checkLog(t.Context(), "s3://bucket/plain", delta); err != nil {
+	if err := f.checkLog(t.Context(), "s3://bucket/plain", delta); !errors.Is(err, errBarred) {
 		t.Errorf("a table above which all is forbidden is refused: %v", err)
 	}
 }
 
-func TestDeltasOwnFilesAreRefusedWhereTheirLogMayNotBeLookedFor(t *testing.T) {
-	const key = "table/p=a/0.parquet"
-	for name, test := range map[string]struct {
-		writer            string
-		source            Source
-		isBarred, refused bool
-	}{
-		"behind a bar":         {"delta-rs", Source{URL: "s3://bucket/table/p=a"}, true, true},
-		"named in a list":      {"delta-rs", Source{List: []string{"s3://bucket/" + key}}, true, false},
-		"seen to have no log":  {"delta-rs", Source{URL: "s3://bucket/table/p=a"}, false, false},
-		"of some other writer": {"parquet-mr", Source{URL: "s3://bucket/table/p=a"}, true, false},
+func TestAPartitionIsRefusedIfItsTablesLogMayNotBeLookedFor(t *testing.T) {
+	var file bytes.Buffer
+	if err := parquet.Write(&file, []struct{ K int64 }{{1}}); err != nil {
+		t.Fatal(err)
+	}
+	const key, refusal = "team=x/table/p=a/q=b/0.parquet", "may not look for a log"
+	for _, test := range []struct{ input, allowed, want string }{
+		{"team=x/table/p=a", "team=x/table/p=a", refusal},
+		{"team=x/table/p=a/q=b", "team=x/table/p=a", refusal},
+		{"team=x/table/p=a/*/*.parquet", "team=x/table/p=a", refusal},
+		{"team=x/table/p=*", "team=x/table/p=", refusal},
+		{"team=x/table/p=a", "team=x/table/", "<nil>"},
+		{"team=x/table", "team=x/table/", "<nil>"},
+		{key, "team=x/table/p=a", "<nil>"},
 	} {
-		var file bytes.Buffer
-		if err := parquet.Write(&file, []struct{ K int64 }{{1}}, parquet.CreatedBy(test.writer, "1", "1")); err != nil {
-			t.Fatal(err)
-		}
-		err := inspectBehind(t, func(string) bool { return test.isBarred }, key, file.Bytes(), test.source)
-		if (err != nil) != test.refused || test.refused && !strings.Contains(err.Error(), "is a Delta table") {
-			t.Errorf("a file %s gives %v", name, err)
+		isBarred := func(name string) bool { return !strings.HasPrefix(name, test.allowed) }
+		for _, source := range []Source{{URL: "s3://bucket/" + test.input}, {List: []string{"s3://bucket/" + test.input}}} {
+			if err := inspectBehind(t, isBarred, key, file.Bytes(), source); !strings.Contains(fmt.Sprint(err), test.want) {
+				t.Errorf("%s, with access to %s, gives %v, and not %s", source, test.allowed, err, test.want)
+			}
 		}
 	}
 }
@@ -97,38 +98,43 @@ func inspectBehind(t *testing.T, isBarred func(name string) bool, key string, fi
 	return err
 }
 
-func TestAFormatsFilesAreKnownByNameAndFooterWhereItsLogMayNotBeLookedFor(t *testing.T) {
+func TestAFormatsFilesAreKnownByNameAndFooterWithoutTheirLog(t *testing.T) {
 	const id = "6f15e379-0541-4f44-a980-81066051dbe8"
-	bySpark := func(column parquet.Node, name string) []byte {
+	by := func(writer string, column parquet.Node, name string) []byte {
 		var file bytes.Buffer
-		w := parquet.NewWriter(&file, parquet.NewSchema("", parquet.Group{name: column}), parquet.KeyValueMetadata(sparkVersionKey, "4.3.0"))
+		w := parquet.NewWriter(&file, parquet.NewSchema("", parquet.Group{name: column}), parquet.CreatedBy(writer, "1", "1"))
 		if err := w.Close(); err != nil {
 			t.Fatal(err)
 		}
 		return file.Bytes()
 	}
-	plain, withPartition := bySpark(parquet.String(), "k"), bySpark(parquet.String(), "p")
-	numbered, withTime := bySpark(parquet.FieldID(parquet.String(), 1), "k"), bySpark(parquet.String(), "_hoodie_commit_time")
+	plain, byDelta := by("parquet-mr", parquet.String(), "k"), by("delta-rs", parquet.String(), "k")
+	numbered, withTime := by("parquet-mr", parquet.FieldID(parquet.String(), 1), "k"), by("parquet-mr", parquet.String(), "_hoodie_commit_time")
 	for _, test := range []struct {
 		key  string
 		file []byte
 		want string
 	}{
-		{"table/p=a/part-00000-" + id + ".c000.snappy.parquet", withPartition, "is a Delta table"},
+		{"table/ab/0.parquet", byDelta, "is a Delta table"},
 		{"table/p=a/part-00000-" + id + ".c000.snappy.parquet", plain, "<nil>"},
-		{"table/p=a/part-00000-" + id + "-c000.snappy.parquet", withPartition, "<nil>"}, // Spark was told to write to p=a.
-		{"mine/p=a/part-00000-" + id + ".c000.snappy.parquet", withPartition, "<nil>"},  // It is seen to have no log.
 		{"table/data/p=a/00000-0-" + id + ".parquet", numbered, "is an Iceberg table"},
 		{"table/data/00000-12-" + id + "-0-00001.parquet", numbered, "is an Iceberg table"},
+		{"table/data/20250628_002223_00012_ab3de-" + id + ".parquet", numbered, "is an Iceberg table"},
 		{"table/data/p=a/00000-0-" + id + ".parquet", plain, "<nil>"},
-		{"table/data/p=a/copy.parquet", numbered, "<nil>"},
+		{"table/data/p=a/part-00000-" + id + "-c000.parquet", numbered, "<nil>"},
 		{"table/2025/" + id + "-0_2-13-37_20250628002223107.parquet", withTime, "is a Hudi table"},
 		{"table/2025/copy.parquet", withTime, "<nil>"},
 	} {
-		isBarred := func(name string) bool { return !strings.HasPrefix(name, "mine/") }
-		err := inspectBehind(t, isBarred, test.key, test.file, Source{URL: "s3://bucket/" + path.Dir(test.key)})
-		if !strings.Contains(fmt.Sprint(err), test.want) {
-			t.Errorf("%s gives %v, and not %s", test.key, err, test.want)
+		for _, isBarred := range []bool{false, !strings.Contains(test.key, "=")} {
+			inspect := func(source Source) error {
+				return inspectBehind(t, func(string) bool { return isBarred }, test.key, test.file, source)
+			}
+			if err := inspect(Source{URL: "s3://bucket/" + path.Dir(test.key)}); !strings.Contains(fmt.Sprint(err), test.want) {
+				t.Errorf("%s gives %v, and not %s", test.key, err, test.want)
+			}
+			if err := inspect(Source{List: []string{"s3://bucket/" + test.key}}); err != nil {
+				t.Errorf("%s is refused in a list: %v", test.key, err)
+			}
 		}
 	}
 }

@@ -49,11 +49,18 @@ type DataFile struct {
 	footer *parquet.File
 }
 
-// Inspect reads the footers of the listed files.
+// Inspect reads the footers of the listed files, and refuses them unless they are what their writers committed.
 func Inspect(ctx context.Context, l *Listing) (*Table, error) {
 	opener := &Opener{footers: map[string]*footer{}}
+	// The records of commits are read meanwhile, so that they cost no time.
+	var committed *commits
+	var records errgroup.Group
+	records.Go(func() (err error) {
+		committed, err = l.readCommits(ctx, &opener.stores)
+		return err
+	})
 	footers, err := readFooters(ctx, &opener.stores, l.Files)
-	if err != nil {
+	if err := cmp.Or(records.Wait(), err); err != nil {
 		return nil, err
 	}
 	t := &Table{Opener: opener, Source: l.Source}
@@ -71,7 +78,7 @@ func Inspect(ctx context.Context, l *Listing) (*Table, error) {
 		return nil, noFiles(l.Source.String())
 	}
 
-	if err := cmp.Or(checkDistinct(files), l.checkWriters(files, footers), leaveStoredPartitions(files, footers)); err != nil {
+	if err := cmp.Or(checkDistinct(files), checkFiles(files, footers), committed.check(files, footers), leaveStoredPartitions(files, footers)); err != nil {
 		return nil, err
 	}
 	partitions, err := partitionColumns(files, l.declared)

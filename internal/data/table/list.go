@@ -1,6 +1,7 @@
 // Package table says what an input table is: which files belong to it, which
 // columns it has, and what their values mean. A file or a column is never left
 // out silently. It is read, or reported as skipped, or the table is refused.
+// A table is its committed files, or it is refused: see formats.go and commits.go.
 //
 //	List      the files, without opening any
 //	Inspect   their footers: the table's schema, rows and metadata
@@ -83,11 +84,13 @@ type Listing struct {
 	// above are the name=value directories that the root ends in. They are not yet in Files.
 	above  []PartitionValue
 	isGlob bool
-	barred *sync.Map // the fileFinder's
+	// searches found the files that were not named. marked are the directories in which they saw what a job leaves.
+	searches []searchPath
+	marked   []string
 }
 
-// List finds a table's files. It refuses a directory that belongs to a table
-// format, whose log decides which of its files count.
+// List finds a table's files. It refuses those of a layout that keeps dead files
+// among the live ones, as far as names show that. Inspect refuses the rest.
 func List(ctx context.Context, source Source) (*Listing, error) {
 	if source.String() == "" {
 		return nil, errors.New("a table has no name and no list of files: give its URL, or at least one file")
@@ -98,7 +101,7 @@ func List(ctx context.Context, source Source) (*Listing, error) {
 		if err != nil {
 			return nil, err
 		}
-		l.Source, l.barred = source, &finder.barred
+		l.Source = source
 		if l.isGlob {
 			l.addPartitions(nil)
 		}
@@ -124,9 +127,10 @@ func List(ctx context.Context, source Source) (*Listing, error) {
 	if err := lookups.Wait(); err != nil {
 		return nil, err
 	}
-	l := &Listing{Source: source, declared: declared, barred: &finder.barred}
+	l := &Listing{Source: source, declared: declared}
 	for _, part := range parts {
 		l.Files, l.Skipped = append(l.Files, part.Files...), append(l.Skipped, part.Skipped...)
+		l.searches, l.marked = append(l.searches, part.searches...), append(l.marked, part.marked...)
 	}
 	slices.SortFunc(l.Files, func(a, b File) int { return cmp.Compare(a.URL, b.URL) })
 	return l, nil
@@ -288,7 +292,6 @@ func (at searchPath) matches(key string) bool {
 type fileFinder struct {
 	stores stores
 	known  sync.Map // of *store.Object by URL: what listSharedDirectories found
-	barred sync.Map // has the URL of each log that it may not look for
 	logs   sync.Map // of func() error by a log's URL: see checkLogOnce
 }
 
@@ -393,7 +396,7 @@ func (f *fileFinder) search(ctx context.Context, at searchPath) (*Listing, error
 		return nil, err
 	}
 
-	l := &Listing{above: partitionsAtEnd(at.root), isGlob: at.glob != ""}
+	l := &Listing{above: partitionsAtEnd(at.root), isGlob: at.glob != "", searches: []searchPath{at}, marked: markedByJobs(at.root, objects)}
 	for _, o := range objects {
 		switch hidden := hiddenPart(o.Key); {
 		case !at.matches(o.Key):
@@ -403,7 +406,7 @@ func (f *fileFinder) search(ctx context.Context, at searchPath) (*Listing, error
 			l.Files = append(l.Files, File{URL: at.root + "/" + o.Key, Size: o.Size, Version: o.Version, Partition: partitionsOf(o.Key)})
 		}
 	}
-	return l, cmp.Or(managed, checkBelow(at, objects, l.Files), f.checkLinks(ctx, at, l.Files))
+	return l, cmp.Or(managed, checkBelow(at, objects, l.Files), f.checkLinks(ctx, at, l.Files), checkFiles(l.Files, nil))
 }
 
 // hiddenPart returns key up to its first name that marks it as no part of the

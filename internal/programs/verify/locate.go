@@ -29,6 +29,9 @@ func (s *stores) locate(ctx context.Context, url string) ([]inputFile, error) {
 		return nil, err
 	}
 	logs := tablesWithLogs(sources)
+	if err := s.checkLocationsAmong(ctx, sources, glob); err != nil {
+		return nil, err
+	}
 	sources = slices.DeleteFunc(sources, func(f inputFile) bool { return glob != "" && !matches(glob, f.below) })
 	if len(sources) == 0 {
 		return nil, fmt.Errorf("there is nothing at %s", url)
@@ -115,6 +118,7 @@ var logFormats = []logFormat{
 	{"Delta Lake", "_delta_log", regexp.MustCompile(`.`)},
 	{"Apache Iceberg", "metadata", regexp.MustCompile(`^[^/]*\.metadata\.json(\.gz)?$`)},
 	{"Apache Hudi", ".hoodie", regexp.MustCompile(`^hoodie\.properties$`)},
+	{"Apache Paimon", "snapshot", regexp.MustCompile(`^snapshot-\d+$`)},
 	{"Spark's streaming sink", "_spark_metadata", regexp.MustCompile(`.`)},
 }
 
@@ -131,25 +135,31 @@ func tablesWithLogs(sources []inputFile) []loggedTable {
 	return slices.Compact(tables)
 }
 
-// checkAncestors refuses a directory that is inside a table with a log.
+// checkAncestors refuses a directory that is inside a table with a log, and a partition whose table's log may not be looked for.
 func (s *stores) checkAncestors(ctx context.Context, directory string) error {
-	for {
+	for isPartition := true; ; {
 		cut := strings.LastIndex(directory, "/")
 		if cut < 0 || directory[:cut] == "s3:/" {
 			return ctx.Err()
 		}
-		// Any directory may be called metadata, but Iceberg's lies beside data or a partition.
-		couldBeIceberg := directory[cut+1:] == "data" || strings.Contains(directory[cut+1:], "=")
-		directory = directory[:cut]
+		step := directory[cut+1:]
+		directory, isPartition = directory[:cut], isPartition && strings.Index(step, "=") > 0
 		for _, format := range logFormats {
+			// Any directory may be called metadata or snapshot, but a log lies beside its table's data.
+			if format.directory == "metadata" && step != "data" && !strings.Contains(step, "=") ||
+				format.directory == "snapshot" && !strings.HasPrefix(step, "bucket-") {
+				continue
+			}
 			log, url := loggedTable{directory + "/", format.name}, directory+"/"+format.directory
 			found, err := s.list(ctx, url)
 			switch {
 			case slices.Contains(tablesWithLogs(found), log):
 				return log
-			case err == nil, format.directory == "metadata" && !couldBeIceberg:
+			case err == nil:
 			case !errors.Is(err, fs.ErrPermission):
 				return err
+			case isPartition:
+				return fmt.Errorf("%s/%s is a partition, and its table's log may not be looked for: list the live files in a file, and pass @FILE", directory, step)
 			default:
 				// Someone who may read a table need not be allowed to list what is above it, so only a log that is seen counts.
 				if info, err := os.Stat(url); err == nil && info.IsDir() {

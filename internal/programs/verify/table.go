@@ -1,6 +1,7 @@
 package verify
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -76,7 +77,7 @@ func (s *stores) inspectTable(ctx context.Context, side, url string, list []stri
 	if len(aside) > 0 {
 		t.Remarks = []string{fmt.Sprintf("Parquet files that are left out of %s for their hidden names: %d, such as %s.", t.Name, len(aside), aside[0])}
 	}
-	if err := t.checkEachOnce(); err != nil {
+	if err := cmp.Or(t.checkEachOnce(), checkOrigins(t.files, counted), s.checkCommitted(ctx, t.files, counted)); err != nil {
 		return nil, err
 	}
 	t.Columns = uniteFiles(counted)
@@ -147,6 +148,7 @@ type description struct {
 	// contradicted are the partition values for which the statistics show other values in a column of the same name.
 	contradicted []partitionValue
 	footerBytes  int64
+	signs        map[string]bool
 }
 
 // describe returns nil for an object that is not Parquet and makes no claim to be.
@@ -157,7 +159,7 @@ func (s *stores) describe(ctx context.Context, sc *scanner, f inputFile) (*descr
 	}
 	var d *description
 	err = sc.withFile(ctx, opened, f.Object, func() error {
-		d = &description{f.url, sc.annotatedFields(), sc.Rows, sc.emptyFields(), slices.DeleteFunc(slices.Clone(f.Partition), sc.mayHoldOnly), sc.footerBytes}
+		d = &description{f.url, sc.annotatedFields(), sc.Rows, sc.emptyFields(), slices.DeleteFunc(slices.Clone(f.Partition), sc.mayHoldOnly), sc.footerBytes, sc.signs()}
 		first := 0
 		for i, field := range d.fields {
 			d.fields[i], first = sc.markEmpty(field, first), first+field.leafCount()

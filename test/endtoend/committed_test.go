@@ -1,0 +1,173 @@
+package endtoend
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+)
+
+// output makes a job's output at a name in the left table, with the keys 0 to 49, and returns its files' names there.
+func (c tableTrial) output(name string, flags ...string) (files []string) {
+	source := filepath.Join(c.TempDir(), "source.parquet")
+	write(c.T, source, "SELECT i AS k, i % 2 AS p FROM range(50) t(i)")
+	if result := c.join(source, c.Left+"/"+name, append(flags, "--how", "semi")...); result.Status != 0 {
+		c.Fatal(result)
+	}
+	for _, pattern := range []string{"/*.parquet", "/*/*.parquet"} {
+		found, err := filepath.Glob(c.Left + "/" + name + pattern)
+		must(c.T, err)
+		for _, file := range found {
+			files = append(files, strings.TrimPrefix(file, c.Left+"/"))
+		}
+	}
+	return files
+}
+
+// without runs check while some names of the left table are elsewhere.
+func (c tableTrial) without(check func(), names ...string) {
+	aside := func(name string) string { return c.Left + "-" + strings.ReplaceAll(name, "/", "-") }
+	for _, name := range names {
+		must(c.T, os.Rename(c.Left+"/"+name, aside(name)))
+	}
+	check()
+	for _, name := range names {
+		must(c.T, os.Rename(aside(name), c.Left+"/"+name))
+	}
+}
+
+func TestAJobsOutputIsReadByItsSuccessOrRefused(t *testing.T) {
+	onBothStores(t, func(c tableTrial) {
+		const all, even = "SELECT k, k % 2 AS p FROM range(50) t(k)", "SELECT k, 0::BIGINT AS p FROM range(0, 50, 2) t(k)"
+		files := c.output("night/a", "--partition-by", "p")
+		first, last := files[0], files[len(files)-1]
+		ways := []string{c.at("night/a"), c.at("night"), c.at("night/a/*/*.parquet"), c.at("night/*/p=0/part-*"), c.at("night/a/p=0"), c.at(first), c.list(first), c.declared("k p", first+"\tp=0")}
+		if c.server == nil {
+			must(c.T, os.Symlink(c.Left+"/"+first, c.Left+"/link"))
+			ways = append(ways, c.at("link"))
+		}
+		refuses := func(phrase string, ways ...string) func() {
+			return func() {
+				for _, way := range ways {
+					c.bothRefuse(way, phrase)
+				}
+			}
+		}
+		c.joins(c.at("night"), all)
+		c.joins(c.at("night/*/p=0/part-*"), even)
+		c.without(refuses(last+" is gone", ways...), last)
+		c.without(refuses(last+" is gone", ways[:2]...), last, "night/a/_lockstep")
+		c.without(refuses("has not finished", ways...), "night/a/_SUCCESS")
+		// Copies of the files alone are a plain table.
+		c.without(func() { c.joins(c.at("night"), all) }, "night/a/_SUCCESS", "night/a/_lockstep")
+
+		c.without(func() {
+			c.put(last, "i AS k")
+			refuses("is not the file", ways[0], c.list(first))()
+			c.putText("night/a/_delta_log/0.json", "{}") // Converted, it goes by its log.
+			c.joins(c.declared("k", last), "FROM range(50) t(k)")
+			must(c.T, os.RemoveAll(c.Left+"/night/a/_delta_log"))
+		}, last)
+		c.without(func() {
+			text, err := os.ReadFile(c.Left + "-night-a-_SUCCESS")
+			must(c.T, err)
+			for _, length := range []int{0, len(text) / 2} {
+				c.putText("night/a/_SUCCESS", string(text[:length]))
+				refuses("has not finished", ways[0])()
+			}
+		}, "night/a/_SUCCESS")
+
+		c.putText("night/a/README", "Last night's.")
+		c.joins(c.at("night/a"), all)
+		other := filepath.Dir(first) + "/part-00000-0001-000000-0123456789abcdef-depth1.parquet"
+		for stray, ways := range map[string][]string{"night/a/p=0/more.parquet": ways[:3], other: {ways[0], c.at(other)}} {
+			c.put(stray, "i AS k")
+			refuses(stray+" is not a file", ways...)()
+			must(c.T, os.Remove(c.Left+"/"+stray))
+		}
+	})
+}
+
+func TestALocationWithNoFileIsRefusedIfTheTableReachesIntoIt(t *testing.T) {
+	onBothStores(t, func(c tableTrial) {
+		c.put("first/in.parquet", "i AS k")
+		files := c.output("second")
+		for phrase, lost := range map[string][]string{"is gone": files, "has not finished": append([]string{"second/_SUCCESS"}, files...)} {
+			c.without(func() {
+				c.bothRefuse(c.at(""), phrase)
+				c.bothRefuse(c.at("*/*.parquet"), phrase)
+				c.joins(c.at("*/in.parquet"), "FROM range(50) t(k)")
+			}, lost...)
+		}
+	})
+}
+
+func TestFilesThatDatabricksHasNotCommittedAreRefused(t *testing.T) {
+	onBothStores(t, func(c tableTrial) {
+		name := func(id string) string {
+			return "part-00000-tid-" + id + "-6f15e379-0541-4f44-a980-81066051dbe8-7-1-c000.snappy.parquet"
+		}
+		for _, id := range []string{"1", "2"} { // The markers of 1 have been cleared away.
+			c.put("p=1/"+name(id), "i AS k")
+		}
+		c.putText("p=1/_started_2", "")
+		refuses := func(id string) {
+			for _, way := range []string{"", "p=1", "p=1/part-*"} {
+				c.bothRefuse(c.at(way), name(id), "Databricks")
+			}
+		}
+		refuses("2")
+		c.putText("p=1/_committed_2", `{"added": ["another attempt's"], "removed": []}`)
+		refuses("2")
+		c.putText("p=1/_committed_2", `{"added": ["`+name("2")+`"], "removed": ["`+name("1")+`"]}`)
+		refuses("1")
+		c.joins(c.declared("k", "p=1/"+name("2")), "FROM range(50) t(k)")
+		c.putText("p=1/_committed_2", `{"added": ["`+name("2")+`"], "removed": []}`)
+		c.joins(c.at("p=1"), "SELECT k FROM range(50) t(k), range(2)")
+	})
+}
+
+func TestAFileThatMayBeDeadByItsNameIsRefusedUnlessItIsNamed(t *testing.T) {
+	const id, isCopy = "6f15e379-0541-4f44-a980-81066051dbe8", "unfinished or left over"
+	c := newTableTrial(t, false)
+	c.put("t/a.parquet", "i AS k")
+	var names []string
+	for phrase, dead := range map[string][]string{
+		"Hive":     {"base_0000002/000000_0", "base_0000002_v0000009/000000_0", "delta_0000001_0000001_0000/000000_0"},
+		"Paimon":   {"bucket-0/data-" + id + "-0.parquet"},
+		"DuckLake": {"ducklake-" + id + ".parquet"},
+		"Iceberg":  {"00000-0-" + id + ".parquet"},
+		isCopy: {"b.parquet._COPYING_", "000000_0._COPYING_", "b.parquet.0a1b2c3d.partial", "b.parquet.6eFd01Aa", "b.parquet_.gstmp", "b.parquet.crdownload",
+			"b.parquet.part", "b.parquet.download/b.parquet", "b.parquet~", "b.parquet.bak", "a.parquet384756102"},
+	} {
+		for _, name := range dead {
+			c.put("t/"+name, "i AS k", "FIELD_IDS {k: 1}")
+			c.bothRefuse(c.at("t"), name, phrase)
+			must(t, os.Remove(c.Left+"/t/"+name))
+			c.put("named/"+name, "i AS k")
+			names = append(names, "named/"+name)
+		}
+	}
+	c.joins(c.list(names...), c.read("hive_partitioning = false", names...))
+
+	c.putText("t/b.parquet.crdownload", "")
+	c.refuses(c.at("t"), isCopy)
+	c.putText("paimon/snapshot/snapshot-1", "{}")
+	c.put("paimon/bucket-0/a.parquet", "i AS k")
+	c.bothRefuse(c.at("paimon"), "Paimon")
+	c.bothRefuse(c.at("paimon/bucket-0"), "Paimon")
+}
+
+func TestAPlainTableThatOnlyLooksLikeAnotherLayoutIsRead(t *testing.T) {
+	c := newTableTrial(t, false)
+	names := []string{"base_2024/a.parquet", "base_20240101/a.parquet", "delta_20240101_20240102/a.parquet", "bucket-0/data-0.parquet", "snapshot/snapshot-1.parquet",
+		"000000_0", "000000_0_copy_1", "a.parquet.gzip", "b.parquet.20240101", "c.parquet-00000-of-00002", "d.tmp.parquet", "part.0.parquet", "x-tid-7-y.parquet",
+		"00000-0-6f15e379-0541-4f44-a980-81066051dbe8.parquet", "part-00000-0001-0-0123456789abcdef.parquet"}
+	for _, name := range names {
+		c.put(name, "i AS k")
+	}
+	c.putText("_SUCCESS", `{"job": "nightly", "files": ["other.parquet"]}`)
+	c.putText("notes.txt~", "An editor's.")
+	c.put(".a.parquet.Xb3f9Q", "i AS k") // rsync's
+	c.joins(c.at(""), c.read("hive_partitioning = false", names...))
+}
