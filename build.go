@@ -4,21 +4,25 @@ import (
 	"context"
 	"embed"
 	"fmt"
-	"os/exec"
 	"reflect"
+	"regexp"
 	"runtime"
-	"strings"
 	"sync"
 
 	"lockstep/internal/build"
+	"lockstep/store"
 )
 
 // source is what Lockstep is built from. An executable carries it only to hash it: no other
 // mark is the same for every processor and every way of building, and changes with every edit.
+// A pattern cannot say "but not _test.go", so there is one for each other ending that a name has.
+// [jlps][aoty][biot]* is join, lab, python and store. A test says when a file needs another pattern.
 //
-//go:embed go.mod [a-z]*.go cmd/lockstep/[a-z]*.go lab/[a-z]*.go store/[a-z]*.go join/[a-z]*.go join/internal/*/[a-z]*.go
-//go:embed internal/*/[a-z]*.go internal/*/*/[a-z]*.go internal/*/*/*/[a-z]*.go internal/data/parquet/internal/*/[a-z]*.go
-//go:embed python/[a-z]*.go python/src/lockstep/[_a-z]*.py internal/platform/deploy/[_a-z]*.py internal/report/htmlreport/*.html
+//go:embed [a-z]*[^t].go [a-z]*[^s]t.go [a-z]*[^e]st.go [jlps][aoty][biot]*/[a-z]*[^t].go [jlps][aoty][biot]*/[a-z]*[^s]t.go cmd/lockstep/[a-z]*[^t].go cmd/lockstep/[a-z]*[^s]t.go cmd/lockstep/[a-z]*[^e]st.go
+//go:embed internal/*/[a-z]*[^t].go internal/*/[a-z]*[^s]t.go internal/*/[a-z]*[^e]st.go internal/*/[a-z]*[^t]est.go
+//go:embed [ij]*/*/*/[a-z]*[^t].go [ij]*/*/*/[a-z]*[^s]t.go [ij]*/*/*/[a-z]*[^e]st.go [ij]*/*/*/[a-z]*[^t]est.go
+//go:embed internal/*/*/*/[a-z]*[^t].go internal/*/*/*/[a-z]*[^s]t.go internal/*/*/*/*/[a-z]*[^t].go
+//go:embed go.mod python/src/lockstep/[_a-z]*.py internal/platform/deploy/[_a-z]*.py internal/report/htmlreport/*.html
 var source embed.FS
 
 var library = sync.OnceValue(func() string {
@@ -26,50 +30,54 @@ var library = sync.OnceValue(func() string {
 	return hash
 })
 
-// ownBuild is what a process with these programs shows to a run.
+// ownBuild is what a process with these programs shows to every run.
 func ownBuild(programs []Program) build.ID {
-	id := build.Own()
-	id.Library = library()
+	id := build.ID{Library: library()}
 	for _, p := range programs {
-		if p.isOurs() {
-			id.Programs = append(id.Programs, p.Name)
+		if parts, ours := p.isOurs(); ours {
+			id.Programs = append(id.Programs, parts)
 		}
 	}
 	return id
 }
 
 // build returns the code that all of a run's workers and coordinators must have.
-func (j Job) build(ctx context.Context) (build.ID, error) {
-	if j.Executable == "" && j.Program.isOurs() {
+func (j Job) build(ctx context.Context) (id build.ID, err error) {
+	if parts, ours := j.Program.isOurs(); ours && j.Executable == "" {
 		// So a program of one's own can submit a join to the function that the command uses.
-		return build.ID{Library: library(), Programs: []string{j.Program.Name}}, nil
+		return build.ID{Library: library(), Programs: []string{parts}}, nil
 	}
-	id, _, err := findExecutable(ctx, j.Executable)
+	if j.Executable == "" {
+		id.Executable, err = build.Own()
+	} else {
+		id.Executable, err = build.Behind(ctx, j.Executable)
+	}
+	if submitters := id.Executable; err == nil && j.WorkerExecutable != "" {
+		if id.Executable, err = build.Of(j.WorkerExecutable); id.Executable != submitters {
+			id.Coordinator = submitters
+		}
+	}
 	if err != nil {
 		return id, fmt.Errorf("the job's executable cannot be read: %w", err)
 	}
 	return id, nil
 }
 
-// findExecutable returns the executable that a Job's Executable starts, or this process's own if that is empty.
-func findExecutable(ctx context.Context, name string) (id build.ID, path string, err error) {
-	if path = build.Self(); name != "" {
-		if path, err = exec.LookPath(name); err != nil {
-			return id, "", err
-		}
-	}
-	return build.Behind(ctx, path)
-}
+// ourFunction matches a plain function of an internal package. A closure or a method's value may hold a user's code or data.
+var ourFunction = regexp.MustCompile(`^lockstep/(join/)?internal/[\w/]+\.\w+$`)
 
-// isOurs reports whether all of a program that runs in workers and coordinators is a part of Lockstep.
-func (p Program) isOurs() bool {
-	for _, part := range []any{p.Step, p.Plan, p.Replan, p.Inputs} {
-		if f := reflect.ValueOf(part); !f.IsNil() {
-			name := runtime.FuncForPC(f.Pointer()).Name()
-			if !strings.HasPrefix(name, "lockstep/join/internal/") && !strings.HasPrefix(name, "lockstep/internal/") {
-				return false
+// isOurs reports whether every function of a program is a part of Lockstep. parts then
+// tells the program from any other that someone puts together from such functions.
+func (p Program) isOurs() (parts string, ours bool) {
+	parts = fmt.Sprintf("%q %q", p.Name, p.Version)
+	for field, value := range reflect.ValueOf(p).Fields() {
+		if value.Kind() == reflect.Func && !value.IsNil() && field.Name != "Forecast" { // Only the submitter calls that.
+			name := runtime.FuncForPC(value.Pointer()).Name()
+			if !ourFunction.MatchString(name) {
+				return "", false
 			}
+			parts += field.Name + name
 		}
 	}
-	return p.Step != nil
+	return fmt.Sprintf("%s %.8s", p.Name, store.Hash([]byte(parts))), p.Step != nil
 }

@@ -10,7 +10,6 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"lockstep/internal/build"
 	"lockstep/internal/platform/deploy"
 	"lockstep/internal/python"
 )
@@ -25,7 +24,8 @@ func deployCommand() *cobra.Command {
 		Short: "Put a program of your own on Lambda",
 		Long: `Deploy packs a program as the code of a Lambda function, and gives it to a
 function that exists, or writes the zip, or both. Given the directory of a Go program's
-source, it builds it first. docs/lambda.md says how to make the function.
+source, it builds it first, exactly as run does.
+docs/lambda.md says how to make the function.
 
 For a Python program it packs this command and the program's requirements, and changes the
 function's runtime to Python. The source itself travels with each job.`,
@@ -68,20 +68,12 @@ function's runtime to Python. The source itself travels with each job.`,
 
 // addProgram adds the files of the program at path to a function's code.
 func addProgram(ctx context.Context, code *deploy.Code, path string, arch deploy.Arch) error {
-	// The variable hides what go env -w has set, so Go is asked. An executable needs no Go.
-	standing, _ := build.Go{}.Run(ctx, "env", "GOFLAGS")
-	// Without symbols, and Lambda's obsolete RPC interface, a cold start has less to load.
-	small := "GOFLAGS=-ldflags=-s -tags=lambda.norpc " + standing
-	executable, remove, err := executableOf(ctx, path, "CGO_ENABLED=0", "GOOS=linux", "GOARCH="+string(arch), small)
+	executable, remove, err := executableOf(ctx, path, "linux", string(arch))
 	if err != nil {
 		return err
 	}
 	defer remove()
-	if err := code.AddBootstrap(executable, arch); err != nil {
-		return err
-	}
-	code.Stamp(build.FindSource(ctx, executable))
-	return nil
+	return code.AddBootstrap(executable, arch)
 }
 
 type pythonFlags struct {

@@ -150,7 +150,7 @@ func TestAProgramIsBuiltThroughALinkToItsDirectory(t *testing.T) {
 	); err != nil {
 		t.Fatal(err)
 	}
-	_, remove, err := executableOf(t.Context(), link)
+	_, remove, err := executableOf(t.Context(), link, "linux", "amd64")
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -7,7 +7,6 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"lockstep/internal/build"
 	"lockstep/internal/lab"
 	"lockstep/internal/lab/fault"
 	"lockstep/internal/lab/site"
@@ -60,10 +59,6 @@ environment, so that is where the AWS settings for the store go.`,
 				}
 				defer stop()
 				c.Worker.Env = env
-			}
-			if id, executable, err := build.Behind(cmd.Context(), c.Worker.Path); err == nil {
-				id.Source = build.FindSource(cmd.Context(), executable)
-				c.Worker.Env = append(c.Worker.Env, id.Setting())
 			}
 			l, err := lab.Start(c.Config)
 			if err != nil {

@@ -9,12 +9,12 @@ import (
 	"os/exec"
 	"path/filepath"
 	"runtime"
-	"slices"
 
 	"github.com/spf13/cobra"
 
 	"lockstep"
 	"lockstep/internal/build"
+	"lockstep/internal/platform/deploy"
 	"lockstep/internal/python"
 	"lockstep/internal/report/display"
 	"lockstep/store"
@@ -24,6 +24,7 @@ func runCommand() *cobra.Command {
 	var (
 		job             jobFlags
 		name, text, out string
+		arch            deploy.Arch
 	)
 	cmd := &cobra.Command{
 		Use:   "run DIRECTORY|EXECUTABLE|FILE.py",
@@ -33,7 +34,7 @@ The same command resumes the job, unless the program has changed since.
 
 A Go program's main calls lockstep.Main. Given the directory of its source, run builds
 it first. The lab runs that executable as its workers. On Lambda, or on lab hosts, the
-function must have one of the same source, or the job is refused: see lockstep deploy.
+workers must have the very same bytes, or the job is refused: see lockstep deploy.
 
 A Python program has a function step(r). It runs under the Python that this command
 was installed for, or LOCKSTEP_PYTHON, or python3. Its --recovery is round by default.`,
@@ -56,8 +57,10 @@ was installed for, or LOCKSTEP_PYTHON, or python3. Its --recovery is round by de
 				}
 			} else {
 				var remove func()
-				job.Executable, remove, err = executableOf(cmd.Context(), paths[0])
-				if err == nil {
+				if !cmd.Flags().Changed("arch") && job.function != "" {
+					arch = cmp.Or(deploy.ArchOf(cmd.Context(), job.function), arch)
+				}
+				if remove, err = job.setExecutables(cmd.Context(), paths[0], arch); err == nil {
 					defer remove()
 				}
 			}
@@ -79,6 +82,7 @@ was installed for, or LOCKSTEP_PYTHON, or python3. Its --recovery is round by de
 	flags.StringVar(&text, "args", "", "`text` for the program, which it gets from Round.Args or r.args")
 	flags.DurationVar(&job.HangTimeout, "hang-timeout", python.DefaultHangTimeout, "replace a worker whose Python step computes nothing for this long, outside a collective")
 	flags.StringVar(&out, "out", "", "the `URL` for the job's output and log, which must hold nothing else")
+	choiceFlag(cmd, &arch, "arch", "the processor of the lab hosts, or of a function that does not say", deploy.AMD64, deploy.ARM64)
 	job.addOverwrite(cmd)
 	job.add(cmd)
 	require(cmd, "out", "workers")
@@ -87,9 +91,27 @@ was installed for, or LOCKSTEP_PYTHON, or python3. Its --recovery is round by de
 
 func isPython(path string) bool { return filepath.Ext(path) == ".py" }
 
-// executableOf returns the executable at a path, or builds one from the Go source there,
-// with env added to the environment. remove removes what it built.
-func executableOf(ctx context.Context, path string, env ...string) (executable string, remove func(), err error) {
+// setExecutables gives a job the Go program at a path. If the workers are elsewhere, and of another kind
+// than this machine, it builds theirs too. remove removes what it built.
+func (j *jobFlags) setExecutables(ctx context.Context, path string, arch deploy.Arch) (remove func(), err error) {
+	j.Executable, remove, err = executableOf(ctx, path, runtime.GOOS, runtime.GOARCH)
+	if err != nil || !j.isRemote() || runtime.GOOS == "linux" && runtime.GOARCH == string(arch) {
+		return remove, err
+	}
+	theirs, removeTheirs, err := executableOf(ctx, path, "linux", string(arch))
+	if err != nil {
+		remove()
+		return nil, err
+	}
+	if theirs != j.Executable { // An executable that was given stands for both.
+		j.WorkerExecutable = theirs
+	}
+	removeOurs := remove
+	return func() { removeOurs(); removeTheirs() }, nil
+}
+
+// executableOf returns the executable at a path, or builds one from the Go source there. remove removes what it built.
+func executableOf(ctx context.Context, path, system, processor string) (executable string, remove func(), err error) {
 	info, err := os.Stat(path)
 	switch {
 	case err != nil:
@@ -104,45 +126,13 @@ func executableOf(ctx context.Context, path string, env ...string) (executable s
 		return "", nil, err
 	}
 	executable, remove = filepath.Join(scratch, "program"), func() { os.RemoveAll(scratch) }
-	if err := compile(ctx, path, executable, env); err != nil {
+	directory := path
+	if filepath.Clean(path) != "." { // As with go build -C, the module is the one above a link's target.
+		directory = store.Canonical(path)
+	}
+	if err := build.Compile(ctx, directory, system, processor, store.Absolute(executable)); err != nil {
 		remove()
 		return "", nil, fmt.Errorf("building %s: %w", path, err)
 	}
 	return executable, remove, nil
-}
-
-// compile builds the source in a directory, and stamps an executable for Linux with the hashes of its source and its recipe.
-func compile(ctx context.Context, directory, executable string, env []string) error {
-	if filepath.Clean(directory) != "." { // As with go build -C, the module is the one above a link's target.
-		directory = store.Canonical(directory)
-	}
-	plain := build.Go{Directory: directory}
-	if slices.Contains(env, "CGO_ENABLED=0") { // No installed C library is then a part of it.
-		plain.Env = []string{"CGO_ENABLED=0"}
-	}
-	source, _ := plain.Source(ctx, ".") // Without one, the program is known by its executable.
-	var recipe string
-	if source != "" && len(env) == 0 {
-		recipe = plain.Recipe(ctx, source)
-	}
-	// A job may be known by its executable's hash, which a commit or an untracked file must not change.
-	cmd := exec.CommandContext(ctx, "go", "build", "-buildvcs=false", "-o", store.Absolute(executable))
-	cmd.Dir = directory // as for the hash, so that Go sees the same paths
-	cmd.Env, cmd.Stderr = append(cmd.Environ(), env...), os.Stderr
-	if err := cmd.Run(); err != nil || source == "" || runtime.GOOS != "linux" && !slices.Contains(env, "GOOS=linux") {
-		return err
-	}
-	if now, err := plain.Source(ctx, "."); err != nil || now != source {
-		return cmp.Or(err, errors.New("it was edited meanwhile: try again"))
-	}
-	file, err := os.OpenFile(executable, os.O_WRONLY|os.O_APPEND, 0)
-	if err != nil {
-		return err
-	}
-	stamps := build.Stamp(source)
-	if recipe != "" {
-		stamps = append(build.RecipeStamp(recipe), stamps...)
-	}
-	_, err = file.Write(stamps)
-	return errors.Join(err, file.Close())
 }

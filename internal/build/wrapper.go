@@ -6,32 +6,34 @@ import (
 	"debug/buildinfo"
 	"fmt"
 	"io"
-	"os"
 	"os/exec"
 	"runtime/debug"
 	"slices"
 	"time"
 )
 
-// Question is the arguments to which a program gives its Answer. One of an earlier release refuses them.
+// Question is the arguments to which a program gives its Answer.
 var Question = []string{"coordinator", "--build"}
 
 const (
-	answerWords, answerFormat = "\nlockstep build ", "%q %q %q\n"
+	answerWords = "\nlockstep build "
 	// answerTimeout allows for a wrapper that compiles its program.
-	answerTimeout = findTimeout
+	answerTimeout = 5 * time.Minute
 )
 
 // Answer says which executable this process is.
 func Answer(w io.Writer) {
-	id, _ := Of(Self())
-	path, _ := os.Executable() // Without it, the source is not found.
-	fmt.Fprintf(w, answerWords+answerFormat, id.Executable, id.Source, path)
+	hash, _ := Own() // What it cannot read, it cannot show.
+	fmt.Fprintf(w, answerWords+"%s\n", hash)
 }
 
-// Behind returns the ID and the path of the executable that runs when a file is started. That is the file itself,
+// Behind returns the hash of the executable that runs when a file is started. That is the file itself,
 // unless it is a wrapper, such as a script. Only starting one can show what it starts.
-func Behind(ctx context.Context, file string) (id ID, executable string, err error) {
+func Behind(ctx context.Context, name string) (string, error) {
+	file, err := exec.LookPath(name)
+	if err != nil {
+		return "", err
+	}
 	if !hasLockstep(file) {
 		ctx, cancel := context.WithTimeout(ctx, answerTimeout)
 		defer cancel()
@@ -39,18 +41,14 @@ func Behind(ctx context.Context, file string) (id ID, executable string, err err
 		cmd.WaitDelay = time.Second
 		printed, _ := cmd.Output() // If it starts no program, the job will say so.
 		_, answer, _ := bytes.Cut(printed, []byte(answerWords))
-		if _, err := fmt.Sscanf(string(answer), answerFormat, &id.Executable, &id.Source, &executable); err == nil {
-			return id, executable, nil
+		if hash, _, _ := bytes.Cut(answer, []byte("\n")); len(hash) > 0 {
+			return string(hash), nil
 		}
 	}
-	id, err = Of(file)
-	return id, file, err
+	return Of(file)
 }
 
 func hasLockstep(executable string) bool {
-	if executable == Self() {
-		return true
-	}
 	info, err := buildinfo.ReadFile(executable)
 	return err == nil && slices.ContainsFunc(append(info.Deps, &info.Main), func(m *debug.Module) bool { return m.Path == "lockstep" })
 }

@@ -15,16 +15,17 @@ var ErrOtherBuild = errors.New("the coordinator is another build than the one th
 
 // otherCode says why a worker's code is not the run's, or returns "".
 func (c Config) otherCode(hello control.Hello) string {
-	const advice = "run `lockstep deploy` with the submitter's source or executable, or give that executable to the lab hosts"
+	const advice = "run `lockstep deploy` with the submitter's source or executable, or give the lab hosts the bootstrap in the zip that its --zip writes"
+	const replaced = "If the executable was only replaced while the job ran, run the command again"
 	switch {
 	case hello.Version != wire.Version:
 		return fmt.Sprintf("%v. For the function, %s", identity.Name{Role: identity.Worker, Version: hello.Version}.CheckVersion(), advice)
 	case c.Build.Accepts(hello.Build):
 		return ""
-	case c.Build.Library == "" && c.Build.Source == "" && len(c.Platform.Endpoints) == 0:
-		return "a worker has another executable than the one that submitted the job, which cannot be built again here to show what its source is: " +
-			"build it anew and submit from its module's directory, or run `lockstep deploy` with that very executable"
+	case c.Build.Library == "":
+		return fmt.Sprintf("a worker is another build: the job names %s, and its executable is %s. To mend that, %s. "+
+			"Both sides need the same release of Go, GOFLAGS and --arch, and an executable that you built matches only itself. %s",
+			c.Build.Executable, hello.Build.Executable, advice, replaced)
 	}
-	return "a worker is another build than the one that submitted the job: " + advice +
-		". If the executable was only replaced while the job ran, run the command again"
+	return "a worker is another build than the one that submitted the job: " + advice + ". " + replaced
 }

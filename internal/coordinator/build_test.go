@@ -18,7 +18,7 @@ import (
 	"lockstep/internal/report/event"
 )
 
-var submitted, edited = build.ID{Source: "submitted"}, build.ID{Source: "edited"}
+var submitted, edited = build.ID{Executable: "submitted"}, build.ID{Executable: "edited"}
 
 func TestAWorkerOfAnotherBuildGetsNoRankAndEndsTheRun(t *testing.T) {
 	s := newEmptyHarness(t, 2)
@@ -28,7 +28,7 @@ func TestAWorkerOfAnotherBuildGetsNoRankAndEndsTheRun(t *testing.T) {
 		hello.Build = shown
 		s.Hello(Conn(r+1), hello, Caller{})
 		if admitted := s.ranks[r].latest != 0; admitted != (r == 0) {
-			t.Errorf("a worker of the %s source was admitted: %v", shown.Source, admitted)
+			t.Errorf("a worker of the %s executable was admitted: %v", shown.Executable, admitted)
 		}
 	}
 	i := slices.IndexFunc(s.Actions, func(a Action) bool { _, ends := a.(End); return ends })

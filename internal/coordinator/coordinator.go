@@ -238,7 +238,7 @@ func (c *Coordinator) keepAnnouncing(label string) (stop func()) {
 // charge of it by writing the log's next entry. It calls launch as soon as it
 // knows that a job is about to begin.
 func (c *Coordinator) prepare(ctx context.Context, launch func(wire.Job)) (*location.Found, error) {
-	if !c.Config.Build.Accepts(c.Build) {
+	if !c.Config.Build.AcceptsCoordinator(c.Build) {
 		return nil, refusal("%v", ErrOtherBuild)
 	}
 	out, err := c.Config.open(ctx)

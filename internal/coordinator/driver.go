@@ -332,7 +332,7 @@ func (c *Coordinator) launch(ctx context.Context, ticket control.Ticket) error {
 		}
 	}
 	ticket.Signature = ticketSignature(c.Authority, ticket)
-	payload, err := json.Marshal(control.Invocation{Ticket: ticket, Root: c.Authority.Root(), Coordinators: addresses})
+	payload, err := json.Marshal(control.Invocation{Ticket: ticket, Root: c.Authority.Root(), Coordinators: addresses, ShowExecutable: c.Config.Build.Executable != ""})
 	if err != nil {
 		return err
 	}

@@ -161,6 +161,7 @@ type code struct {
 // an asynchronous call wait for the handler.
 type platform struct {
 	emulator      string
+	architecture  string // If it is empty, the function does not say.
 	configuration struct{ Runtime, Handler string }
 	code          chan code
 	idle          chan string
@@ -178,6 +179,8 @@ func (p *platform) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		_ = json.NewDecoder(r.Body).Decode(&p.configuration)
 	case r.Method == http.MethodGet && strings.HasSuffix(r.URL.Path, "/functions/function"):
 		io.WriteString(w, `{"Configuration": {"LastUpdateStatus": "Successful"}}`)
+	case r.Method == http.MethodGet && strings.HasSuffix(r.URL.Path, "/functions/function/configuration") && p.architecture != "":
+		io.WriteString(w, `{"Architectures": ["`+p.architecture+`"]}`)
 	case r.Method == http.MethodGet: // The quota may not be read, which must not stop a job.
 		w.WriteHeader(http.StatusForbidden)
 	default:

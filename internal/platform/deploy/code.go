@@ -9,8 +9,6 @@ import (
 	"os"
 
 	"github.com/klauspost/compress/zip"
-
-	"lockstep/internal/build"
 )
 
 // Arch is a function's processor, by Go's name for it.
@@ -53,16 +51,6 @@ func (c *Code) AddBootstrap(executable string, arch Arch) error {
 	}
 	c.Add("bootstrap", 0o755, content)
 	return nil
-}
-
-// Stamp marks the executable with the hash of its source, unless that is empty. A submitter
-// that was built from the same source in another way then accepts it.
-func (c *Code) Stamp(source string) {
-	for i, f := range c.files {
-		if stamp := build.Stamp(source); f.name == "bootstrap" && source != "" && !bytes.HasSuffix(f.content, stamp) {
-			c.files[i].content = append(f.content, stamp...)
-		}
-	}
 }
 
 // zip returns the same bytes for the same files.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"path"
+	"slices"
 	"strings"
 	"time"
 
@@ -81,6 +82,26 @@ func (t Target) update(ctx context.Context, packed []byte, runtime types.Runtime
 		return err
 	}
 	return wait()
+}
+
+// askTimeout is how long a job waits to learn its function's processor.
+const askTimeout = 10 * time.Second
+
+// ArchOf returns a function's processor, or "" if Lambda does not say.
+func ArchOf(ctx context.Context, function string) Arch {
+	ctx, cancel := context.WithTimeout(ctx, askTimeout)
+	defer cancel()
+	settings, err := config.LoadDefaultConfig(ctx)
+	if err != nil {
+		return ""
+	}
+	answer, err := lambda.NewFromConfig(settings).GetFunctionConfiguration(ctx, &lambda.GetFunctionConfigurationInput{FunctionName: &function})
+	for arch, name := range architectures {
+		if err == nil && slices.Contains(answer.Architectures, name) {
+			return arch
+		}
+	}
+	return ""
 }
 
 func (c *Code) runtime() types.Runtime {

@@ -112,7 +112,7 @@ func (f coordinatorFlags) run(ctx context.Context, programs []Program) (r *repor
 		if err != nil {
 			break
 		}
-		if config.Build.IsZero() || !config.Build.Accepts(f.build) { // The zero is an earlier release's.
+		if !config.Build.AcceptsCoordinator(f.shown(config)) {
 			return nil, coordinator.ErrOtherBuild
 		}
 		r, err = f.lead(ctx, config, authority, programs)
@@ -121,6 +121,11 @@ func (f coordinatorFlags) run(ctx context.Context, programs []Program) (r *repor
 		}
 	}
 	return r, err
+}
+
+// shown is the build that this process shows to a run.
+func (f coordinatorFlags) shown(config coordinator.Config) build.ID {
+	return f.build.Showing(config.Build.Executable != "")
 }
 
 func (f coordinatorFlags) lead(ctx context.Context, config coordinator.Config, authority *identity.Authority, programs []Program) (*report.Report, error) {
@@ -141,7 +146,7 @@ func (f coordinatorFlags) lead(ctx context.Context, config coordinator.Config, a
 		return nil, err
 	}
 	c := coordinator.Coordinator{
-		Config: config, Build: f.build, Authority: authority, Events: event.NewRecorder(f.events, string(identity.Coordinator)),
+		Config: config, Build: f.shown(config), Authority: authority, Events: event.NewRecorder(f.events, string(identity.Coordinator)),
 		Listener: listener, Address: cmp.Or(f.advertise, listener.Addr().String()),
 		Launch: launcher.Launch, AtQuota: launcher.AtQuota, Inputs: programs[i].Inputs, Plan: programs[i].Plan,
 	}

@@ -8,7 +8,6 @@ import (
 	"io"
 	"os"
 
-	"lockstep/internal/build"
 	"lockstep/internal/platform/launch"
 	"lockstep/internal/proto/identity"
 	"lockstep/internal/report"
@@ -113,12 +112,6 @@ func (r Remote) launcher(ctx context.Context) (*launch.Launcher, error) {
 // Run runs a job, with env added to its services' environment.
 func (r Remote) Run(ctx context.Context, s Submission, env []string) (*report.Report, error) {
 	s.Config.Rendezvous, s.Config.Coordinators = r.Rendezvous, r.Standbys
-	if b := &s.Config.Build; b.Library == "" && b.Source == "" {
-		// Workers elsewhere may have another executable of the same source, as for another processor.
-		if id, executable, err := build.Behind(ctx, cmp.Or(s.Executable, build.Self())); err == nil && id.Executable == b.Executable {
-			b.Source = build.FindSource(ctx, executable)
-		}
-	}
 	return s.Supervise(ctx, func(stdout io.Writer) (ClosingSite, error) {
 		secret, err := r.secret()
 		return &Local{Workers: r.Workers, Secret: secret, Host: r.Advertise, Port: r.FirstPort, Env: env, Events: stdout, Stderr: s.Progress}, err

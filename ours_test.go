@@ -1,0 +1,32 @@
+package lockstep_test
+
+import (
+	"context"
+	"testing"
+
+	"lockstep"
+	"lockstep/internal/programs/benchmark"
+	"lockstep/internal/programs/verify"
+	"lockstep/internal/programs/workload"
+	"lockstep/internal/python"
+	"lockstep/join"
+)
+
+func TestOnlyLockstepsOwnProgramsAreKnownByItsSource(t *testing.T) {
+	for _, p := range []lockstep.Program{join.Program, workload.Program, verify.Program, benchmark.Collectives, python.Program} {
+		if _, ours := lockstep.IsOurs(p); !ours {
+			t.Errorf("%s is not ours", p.Name)
+		}
+	}
+	calls := join.Program
+	calls.Step = func(ctx context.Context, r *lockstep.Round) error { return join.Program.Step(ctx, r) }
+	if _, ours := lockstep.IsOurs(calls); ours {
+		t.Error("a program that calls the join's step is ours")
+	}
+	mixed := join.Program
+	mixed.Step = verify.Program.Step
+	theJoin, _ := lockstep.IsOurs(join.Program)
+	if parts, _ := lockstep.IsOurs(mixed); parts == theJoin {
+		t.Error("a program with another step is taken for the join")
+	}
+}
