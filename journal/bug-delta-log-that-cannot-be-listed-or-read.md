@@ -17,3 +17,6 @@ For the rest no fix is possible. With Spark 4.3 and `delta.writePartitionColumns
 **Cost.** Files that were copied out of such a table, to a prefix above which the job may not look, must be given as a list.
 
 **Tries that failed.** Delta draws a UUID for each file, and Spark one for each write. So files that share one show a plain table, but files that share none show nothing: a plain table that gets one file a partition from each append looks the same, and would be refused.
+
+**Closed** by a narrower contract: a root that ends in `name=value` is refused if its table's log may not be looked for, whoever wrote its files. The guess from Spark's names went, and the
+script gave way to `TestAPartitionIsRefusedIfItsTablesLogMayNotBeLookedFor`. See [committed-files](committed-files.md).
