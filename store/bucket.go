@@ -13,7 +13,6 @@ import (
 	"net/url"
 	"slices"
 	"strings"
-	"sync/atomic"
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
@@ -38,8 +37,6 @@ type bucket struct {
 	lateCreates     pending // losing tries that can undo only a removal, by key
 	lateCompletions pending // losing tries that complete uploads, by id
 	beginnings      pending // uploads that are being begun or given up, by key
-
-	isMinIO atomic.Bool // as a listing or a removal has shown
 
 	checksItsDisks bool                // and so what is published need not be read back
 	readingBack    *semaphore.Weighted // of bytes
@@ -334,9 +331,6 @@ func (b *bucket) list(ctx context.Context, prefix string, touched map[string]tim
 		})
 		if err != nil {
 			return nil, err
-		}
-		if _, ok := minIOsTime(page.ResultMetadata); ok {
-			b.isMinIO.Store(true)
 		}
 		for _, o := range page.Contents {
 			// A key that ends in a slash stands for a folder.

@@ -5,23 +5,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net/http"
 	"slices"
 	"strings"
-	"sync/atomic"
-	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
-	awsmiddleware "github.com/aws/aws-sdk-go-v2/aws/middleware"
-	v4 "github.com/aws/aws-sdk-go-v2/aws/signer/v4"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
-	"github.com/aws/smithy-go"
-	"github.com/aws/smithy-go/middleware"
-	smithyhttp "github.com/aws/smithy-go/transport/http"
 	"golang.org/x/sync/errgroup"
-
-	"lockstep/internal/watchdog"
 )
 
 // keysPerDelete is a tenth of what S3 takes in one request. A request takes longer
@@ -63,7 +53,7 @@ func (b *bucket) removeBatch(ctx context.Context, keys []string) error {
 		batch.Objects = append(batch.Objects, types.ObjectIdentifier{Key: b.object(key)})
 	}
 	return b.remove(ctx, b.client.settling, keys, func(ctx context.Context, _ *watch) error {
-		out, err := b.api.DeleteObjects(ctx, &s3.DeleteObjectsInput{Bucket: &b.name, Delete: &batch})
+		out, err := fenced(ctx, b.api, (*s3.Client).DeleteObjects, &s3.DeleteObjectsInput{Bucket: &b.name, Delete: &batch})
 		if err == nil && len(out.Errors) > 0 {
 			return fmt.Errorf("deleting %s: %s", aws.ToString(out.Errors[0].Key), aws.ToString(out.Errors[0].Message))
 		}
@@ -73,10 +63,7 @@ func (b *bucket) removeBatch(ctx context.Context, keys []string) error {
 
 // RemoveVersion looks first, since MinIO ignores the condition and LocalStack refuses it.
 // Every try looks for itself: one that is repeated may come long after the first.
-//
-// On MinIO the removal also expires soon after the look, which OutlastRemovals relies on.
 func (b *bucket) RemoveVersion(ctx context.Context, o Object) error {
-	var expiries atomic.Int64 // Each doubles the time allowed, or a slow store would refuse every try.
 	removeIf := func(condition *string) error {
 		return b.remove(ctx, b.client.writing, []string{o.Key}, func(ctx context.Context, w *watch) error {
 			head, err := b.tryHead(ctx, o.Key)
@@ -87,17 +74,7 @@ func (b *bucket) RemoveVersion(ctx context.Context, o Object) error {
 				return final{ErrChanged}
 			}
 			w.answered()
-			api := b.api
-			if looked, ok := minIOsTime(head.ResultMetadata); ok {
-				b.isMinIO.Store(true)
-				if n := expiries.Load(); n < mostExpiries {
-					api = b.expiringAt(looked.Add(removalLife << n))
-				}
-			}
-			_, err = api.DeleteObject(ctx, &s3.DeleteObjectInput{Bucket: &b.name, Key: b.object(o.Key), IfMatch: condition})
-			if answer, ok := errors.AsType[smithy.APIError](err); ok && answer.ErrorCode() == "RequestTimeTooSkewed" {
-				expiries.Add(1)
-			}
+			_, err = fenced(ctx, b.api, (*s3.Client).DeleteObject, &s3.DeleteObjectInput{Bucket: &b.name, Key: b.object(o.Key), IfMatch: condition})
 			return err
 		})
 	}
@@ -110,58 +87,6 @@ func (b *bucket) RemoveVersion(ctx context.Context, o Object) error {
 		err = removeIf(nil)
 	}
 	return unlessNotFound(err)
-}
-
-// OutlastRemovals is for a caller that has listed s, and is about to write a key which has held no object since some time.
-// On MinIO it returns once anybody's RemoveVersion of an earlier object has expired. Elsewhere it returns at once.
-func OutlastRemovals(ctx context.Context, s Store, since time.Time) error {
-	if s, ok := s.(outlaster); ok {
-		return s.OutlastRemovals(ctx, since)
-	}
-	return nil
-}
-
-// An outlaster is a Store whose removals may ignore their condition, and expire.
-type outlaster interface {
-	OutlastRemovals(ctx context.Context, since time.Time) error
-}
-
-func (b *bucket) OutlastRemovals(ctx context.Context, since time.Time) (err error) {
-	for err == nil && b.isMinIO.Load() && time.Since(since) < removalLife {
-		watchdog.Feed(ctx) // The wait may be longer than the job's timeout.
-		err = sleep(ctx, reviewInterval)
-	}
-	return err
-}
-
-const (
-	// minIOsSkew is the age at which MinIO refuses a signature.
-	minIOsSkew = 15 * time.Minute
-	// After mostExpiries a removal is signed like any request, so that a store which takes others takes this one.
-	mostExpiries = 3
-)
-
-// minIOsTime returns when an answer was given by the store's own clock, if the store is MinIO.
-func minIOsTime(answer middleware.Metadata) (time.Time, bool) {
-	reply, isHTTP := awsmiddleware.GetRawResponse(answer).(*smithyhttp.Response)
-	at, dated := awsmiddleware.GetServerTime(answer)
-	return at, dated && isHTTP && strings.HasPrefix(reply.Header.Get("Server"), "MinIO")
-}
-
-// expiringAt returns a client whose requests MinIO refuses after a time.
-func (b *bucket) expiringAt(end time.Time) *s3.Client {
-	return s3.New(b.api.Options(), func(o *s3.Options) {
-		o.HTTPSignerV4, o.AuthSchemes = backdating{o.HTTPSignerV4, end.Add(-minIOsSkew)}, nil
-	})
-}
-
-type backdating struct {
-	signer s3.HTTPSignerV4
-	to     time.Time
-}
-
-func (s backdating) SignHTTP(ctx context.Context, c aws.Credentials, r *http.Request, hash, service, region string, _ time.Time, options ...func(*v4.SignerOptions)) error {
-	return s.signer.SignHTTP(ctx, c, r, hash, service, region, s.to, options...)
 }
 
 func (b *bucket) checkVersion(ctx context.Context, o Object) error {

@@ -6,7 +6,9 @@ import (
 	"fmt"
 	"strings"
 	"sync"
+	"time"
 
+	awsmiddleware "github.com/aws/aws-sdk-go-v2/aws/middleware"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 	"golang.org/x/sync/errgroup"
@@ -23,6 +25,7 @@ type multipart struct {
 	key, id, mark string
 	begun         chan struct{} // closed once id or beginErr is set
 	beginErr      error
+	begunAt       time.Time // by the store's clock, if it tells that
 
 	mu    sync.Mutex
 	parts []types.CompletedPart
@@ -33,12 +36,20 @@ func (b *bucket) begin(ctx context.Context, key string) *multipart {
 	m := &multipart{bucket: b, key: key, mark: rand.Text(), begun: make(chan struct{})}
 	b.beginnings.add([]string{key}, func() {
 		defer close(m.begun)
-		m.id, m.beginErr = ask(ctx, b, key, call[string]{kind: b.client.writing, try: m.create, follow: m.abortTwin})
+		var c creation
+		c, m.beginErr = ask(ctx, b, key, call[creation]{kind: b.client.writing, try: m.create, follow: m.abortTwin})
+		m.id, m.begunAt = c.id, c.at
 	})
 	return m
 }
 
-func (m *multipart) create(ctx context.Context, _ *watch) (id string, err error) {
+// creation is the store's answer to the start of an upload.
+type creation struct {
+	id string
+	at time.Time
+}
+
+func (m *multipart) create(ctx context.Context, _ *watch) (creation, error) {
 	b := m.bucket
 	out, err := b.api.CreateMultipartUpload(ctx, &s3.CreateMultipartUploadInput{
 		Bucket: &b.name, Key: b.object(m.key),
@@ -47,19 +58,20 @@ func (m *multipart) create(ctx context.Context, _ *watch) (id string, err error)
 		Metadata: map[string]string{markName: m.mark},
 	})
 	if err != nil {
-		return "", err
+		return creation{}, err
 	}
 	if out.UploadId == nil {
-		return "", errNoAnswer
+		return creation{}, errNoAnswer
 	}
-	return *out.UploadId, nil
+	at, _ := awsmiddleware.GetServerTime(out.ResultMetadata)
+	return creation{*out.UploadId, at}, nil
 }
 
 // abortTwin removes the second upload that a losing try of create makes.
-func (m *multipart) abortTwin(answer <-chan outcome[string]) {
+func (m *multipart) abortTwin(answer <-chan outcome[creation]) {
 	go func() { // ends with the try's timeout, or else the abort's
 		if twin := <-answer; twin.err == nil {
-			m.bucket.giveUp(m.key, twin.value)
+			m.bucket.giveUp(m.key, twin.value.id)
 		}
 	}()
 }

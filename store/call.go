@@ -29,8 +29,10 @@ const (
 	completingPause = time.Second
 	// stuckCompletion is how long the store may be at work on a completion before it is asked to begin again.
 	stuckCompletion = retryTimeout / 2
-	// removalLife is how long after a look at an object MinIO carries out its removal. Its clock is read in whole seconds.
-	removalLife = 2 * time.Second
+	// firstLease is how long a remover has for its look and its removals. The store's time may be told 2 s late.
+	firstLease = 4 * time.Second
+	// leaseMargin is for a store that counts in whole seconds, and for a removal that it has just accepted.
+	leaseMargin = 2 * time.Second
 	// longestSilence is the most that a try is ever allowed without progress.
 	longestSilence = 30 * time.Second
 	// leastHedgeDelay keeps a fast store's jitter, and our own scheduler's, from causing hedges.

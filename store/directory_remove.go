@@ -2,8 +2,6 @@ package store
 
 import (
 	"context"
-	"crypto/rand"
-	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -54,7 +52,7 @@ func (d directory) Remove(ctx context.Context, keys []string) error {
 			if link := d.linkAbove(key); isPartition(link) {
 				key = link
 			}
-			if err := unlessMissing(root.Remove(key)); err != nil {
+			if err := unlink(ctx, root, key, root.Rename); err != nil {
 				return err
 			}
 			dirs[path.Dir(key)] = true
@@ -86,49 +84,6 @@ func (d directory) Delete(ctx context.Context, prefix string) error {
 	})
 }
 
-// A bin is a directory that a file is moved into, to remove it.
-//
-// No system call unlinks a name only if it is still the file that was looked at, and a
-// lock would stop everybody for as long as its holder is frozen. So a remover makes a bin,
-// then looks at the file, and then moves it. Publish destroys a name's bins before it
-// gives the name to another file, so a remover that wakes late has nowhere to move that.
-type bin string
-
-// binsOf returns the directory that holds the bins for a file.
-func binsOf(name string) string {
-	return filepath.Join(filepath.Dir(name), fmt.Sprintf("%sbins-%.8x", tempPrefix, sha256.Sum256([]byte(filepath.Base(name)))))
-}
-
-func makeBin(name string) (bin, error) {
-	b := bin(filepath.Join(binsOf(name), rand.Text()))
-	return b, createEmpty(b.content())
-}
-
-// content has a name that List passes over.
-func (b bin) content() string { return filepath.Join(string(b), tempPrefix+"removed") }
-
-func (b bin) take(name string) error {
-	if err := os.Rename(name, b.content()); err != nil {
-		return err
-	}
-	return syncDir(filepath.Dir(name))
-}
-
-func (b bin) destroy() {
-	_ = os.RemoveAll(string(b))
-	_ = syscall.Rmdir(filepath.Dir(string(b))) // unless it holds another
-}
-
-func destroyBins(name string) (err error) {
-	for range mostRaces {
-		// A remover may be making a bin at this moment.
-		if err = os.RemoveAll(binsOf(name)); !errors.Is(err, fs.ErrExist) {
-			break
-		}
-	}
-	return err
-}
-
 // mostRaces is how often a step is tried while other processes undo it.
 const mostRaces = 5
 
@@ -137,29 +92,15 @@ func (d directory) RemoveVersion(ctx context.Context, o Object) error {
 	if link := d.linkAbove(o.Key); link != "" {
 		return errThroughLink(name, d.URL(link))
 	}
-	return d.client.withFile(ctx, &d.client.writes, func() error {
-		for range mostRaces {
-			if err := checkVersion(name, o.Version); err != nil {
-				return unlessMissing(err)
-			}
-			if err := moveToBin(name, o.Version); !missing(err) {
-				return err
-			}
+	return d.removing(ctx, func(root *os.Root) error {
+		if err := checkVersion(name, o.Version); err != nil {
+			return unlessMissing(err)
 		}
-		return fmt.Errorf("cannot remove %s: somebody keeps publishing it", name)
+		if err := unlink(ctx, root, path.Clean("/" + o.Key)[1:], func(from, to string) error { return os.Rename(d.URL(from), d.URL(to)) }); err != nil {
+			return err
+		}
+		return unlessMissing(syncDir(filepath.Dir(name)))
 	})
-}
-
-func moveToBin(name, version string) error {
-	bin, err := makeBin(name)
-	defer bin.destroy()
-	if err != nil {
-		return err
-	}
-	if err := checkVersion(name, version); err != nil {
-		return err
-	}
-	return bin.take(name)
 }
 
 func checkVersion(name, want string) error {

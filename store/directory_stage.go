@@ -89,9 +89,6 @@ func (d directory) Publish(ctx context.Context, s Staged) error {
 			err = os.MkdirAll(filepath.Dir(name), 0o777)
 		}
 		if err == nil {
-			err = destroyBins(name)
-		}
-		if err == nil {
 			err = os.Link(staged, name)
 		}
 		if missing(err) || errors.Is(err, fs.ErrExist) {

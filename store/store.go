@@ -92,11 +92,18 @@ type Store interface {
 	// removal follows a symbolic link out of a directory.
 	Remove(ctx context.Context, keys []string) error
 	// RemoveVersion removes an object if it exists, and returns ErrChanged
-	// instead if the store holds another version. In some S3 services, looking
-	// and removing are two steps. In a directory they are safe against Publish only.
+	// instead if the store holds another version. In a directory and in some
+	// S3 services, looking and removing are two steps: see WithFence.
 	RemoveVersion(ctx context.Context, o Object) error
 	// Delete removes the objects whose keys begin with prefix.
 	Delete(ctx context.Context, prefix string) error
+	// WithFence calls lookAndRemove, whose calls of Remove and RemoveVersion take effect only while
+	// its fence is open. They must be given its context, and it must return their errors. If the
+	// fence closes first, as a bucket's does after some seconds, it is called again with another.
+	WithFence(ctx context.Context, lookAndRemove func(context.Context) error) error
+	// CloseFences returns once the fences that any process had opened before the call are closed.
+	// So whoever removes something later has looked later. In a bucket it may have to wait.
+	CloseFences(ctx context.Context) error
 }
 
 // Upload is an object being staged. Write copies its argument, and sends in

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"slices"
 	"strings"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -110,9 +109,6 @@ func (f *Found) sweep(ctx context.Context, check func(context.Context) error) er
 	if err != nil {
 		return err
 	}
-	if f.bare = time.Now(); slices.ContainsFunc(c.objects, isSuccess) {
-		f.bare = time.Time{}
-	}
 	others := c.besides(f.Job, nil)
 	// A job that was publishing when its location was emptied may have left
 	// a _SUCCESS over none of its files. That is no output to keep.
@@ -121,13 +117,13 @@ func (f *Found) sweep(ctx context.Context, check func(context.Context) error) er
 		others = slices.DeleteFunc(others, isSuccess)
 	}
 	refused := c.admit(ctx, f.Claim, others)
-	if refused == nil && !remnant {
+	if refused != nil {
+		return cmp.Or(check(ctx), refused)
+	}
+	if !remnant {
 		return nil
 	}
-	if err := cmp.Or(check(ctx), refused); err != nil {
-		return err
-	}
-	if err := c.removeSuccess(ctx); !errors.Is(err, store.ErrChanged) {
+	if err := c.takeSuccessBack(ctx, check); !errors.Is(err, store.ErrChanged) {
 		return err
 	}
 	return store.ErrExists

@@ -14,7 +14,8 @@
 //     what it staged, or sees that the location is no longer its own.
 //   - To destroy anything that is not named for it, a job lists first, then
 //     checks its claim, and destroys only what it had listed. Nothing of a
-//     later job can be on that list.
+//     later job can be on that list. A visible file is removed behind a fence
+//     that is set up before that check: see remove.
 //
 // docs/location.md says what is left open.
 package location
@@ -26,7 +27,6 @@ import (
 	"fmt"
 	"slices"
 	"strings"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -73,8 +73,6 @@ func hashOf(spec joblog.Spec) string {
 type Owner struct {
 	Store store.Store
 	Claim
-	// bare is when this process, as it began the job, found the location without a _SUCCESS. Otherwise it is zero.
-	bare time.Time
 }
 
 // ReadOwner returns the job that s belongs to, or store.ErrNotFound.

@@ -155,26 +155,6 @@ func (c *contents) missing() []string {
 	return slices.Sorted(maps.Keys(missing))
 }
 
-// remove removes objects, of which _SUCCESS goes first.
-func (c *contents) remove(ctx context.Context, objects []store.Object) error {
-	var files []string
-	for _, o := range objects {
-		if !isSuccess(o) {
-			files = append(files, o.Key)
-			continue
-		}
-		// Every job's _SUCCESS has the same name, so it is removed only if it is the version that was listed.
-		if err := c.store.RemoveVersion(ctx, o); err != nil {
-			return err
-		}
-	}
-	return c.store.Remove(ctx, files)
-}
-
-func (c *contents) removeSuccess(ctx context.Context) error {
-	return c.store.RemoveVersion(ctx, c.objects[slices.IndexFunc(c.objects, isSuccess)])
-}
-
 // keepManifest copies _SUCCESS to where it stays until Tidy. It may be
 // the only proof that the files are a job's, and is removed before them.
 func (c *contents) keepManifest(ctx context.Context) error {

@@ -39,11 +39,11 @@ func TestGapSuccessOfADeadJobCanStandAloneInAnEmptiedBucket(t *testing.T) {
 	})
 }
 
-// blindRemoves ignores the condition of a removal, as LocalStack does, and MinIO once it has accepted the request.
+// blindRemoves ignores the condition and the fence of a removal, as LocalStack does, and MinIO once it has accepted the request.
 type blindRemoves struct{ store.Store }
 
-func (s blindRemoves) RemoveVersion(ctx context.Context, o store.Object) error {
-	return s.Remove(ctx, []string{o.Key})
+func (s blindRemoves) RemoveVersion(_ context.Context, o store.Object) error {
+	return s.Remove(context.Background(), []string{o.Key})
 }
 
 func TestGapALateRemovalThatTheStoreAcceptsCanTakeALaterSuccess(t *testing.T) {

@@ -49,10 +49,6 @@ func parseList(data []byte) ([]store.Staged, error) {
 	if json.Unmarshal(data, &l) == nil && l.Hash == listOf(l.Uploads).Hash {
 		return l.Uploads, nil
 	}
-	var bare []store.Staged // Earlier releases write no hash.
-	if json.Unmarshal(data, &bare) == nil {
-		return bare, nil
-	}
 	return nil, store.ErrNotFound
 }
 

@@ -43,14 +43,12 @@ func TestNoFlippedBitChangesWhatAListNames(t *testing.T) {
 	}
 }
 
-func TestAListIsReadWithItsHashOrAsAnEarlierReleaseWroteIt(t *testing.T) {
-	for _, list := range []any{listOf(someUploads), someUploads} {
-		var data bytes.Buffer
-		if err := encode(&data, list); err != nil {
-			t.Fatal(err)
-		}
-		if uploads, err := parseList(data.Bytes()); err != nil || !slices.Equal(uploads, someUploads) {
-			t.Errorf("%s is read as %v, %v", &data, uploads, err)
-		}
+func TestAListIsReadWithItsHash(t *testing.T) {
+	var data bytes.Buffer
+	if err := encode(&data, listOf(someUploads)); err != nil {
+		t.Fatal(err)
+	}
+	if uploads, err := parseList(data.Bytes()); err != nil || !slices.Equal(uploads, someUploads) {
+		t.Errorf("%s is read as %v, %v", &data, uploads, err)
 	}
 }

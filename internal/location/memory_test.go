@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -22,6 +23,8 @@ type bucket struct {
 	objects map[string]*version
 	uploads map[string]*upload // by handle
 	writes  int
+	// fences counts the times that they were closed. A fence is the count at which it was opened.
+	fences int
 	// exactKeys makes it list uploads as MinIO does.
 	exactKeys bool
 	// idFormat makes a name of a number, if it is set.
@@ -84,22 +87,56 @@ func (b *bucket) Create(_ context.Context, key string, data []byte) error {
 	return store.ErrExists
 }
 
-func (b *bucket) Remove(_ context.Context, keys []string) error {
+func (b *bucket) Remove(ctx context.Context, keys []string) error {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	for _, key := range keys {
+		if err := b.pass(ctx); err != nil {
+			return err
+		}
 		delete(b.objects, key)
 	}
 	return nil
 }
 
-func (b *bucket) RemoveVersion(_ context.Context, o store.Object) error {
+func (b *bucket) RemoveVersion(ctx context.Context, o store.Object) error {
 	b.mu.Lock()
 	defer b.mu.Unlock()
+	if err := b.pass(ctx); err != nil {
+		return err
+	}
 	if v := b.objects[o.Key]; v != nil && v.name != o.Version {
 		return store.ErrChanged
 	}
 	delete(b.objects, o.Key)
+	return nil
+}
+
+type fenceKey struct{}
+
+var errFenceClosed = errors.New("the fence is closed")
+
+func (b *bucket) WithFence(ctx context.Context, lookAndRemove func(context.Context) error) (err error) {
+	for err = errFenceClosed; errors.Is(err, errFenceClosed); {
+		b.mu.Lock()
+		fence := b.fences
+		b.mu.Unlock()
+		err = lookAndRemove(context.WithValue(ctx, fenceKey{}, fence))
+	}
+	return err
+}
+
+func (b *bucket) CloseFences(context.Context) error {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.fences++
+	return nil
+}
+
+func (b *bucket) pass(ctx context.Context) error {
+	if fence, ok := ctx.Value(fenceKey{}).(int); ok && fence != b.fences {
+		return errFenceClosed
+	}
 	return nil
 }
 

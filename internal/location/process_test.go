@@ -7,7 +7,6 @@ import (
 	"regexp"
 	"strings"
 	"sync"
-	"time"
 
 	"lockstep/internal/joblog"
 	"lockstep/internal/location"
@@ -154,8 +153,14 @@ func (p *process) RemoveVersion(ctx context.Context, o store.Object) error {
 	return p.Store.RemoveVersion(sent(ctx), o)
 }
 
-func (p *process) OutlastRemovals(ctx context.Context, since time.Time) error {
-	return store.OutlastRemovals(ctx, p.Store, since)
+func (p *process) WithFence(ctx context.Context, lookAndRemove func(context.Context) error) error {
+	p.await("open-fence", "")
+	return p.Store.WithFence(ctx, lookAndRemove)
+}
+
+func (p *process) CloseFences(ctx context.Context) error {
+	p.await("close-fences", "")
+	return p.Store.CloseFences(sent(ctx))
 }
 
 func (p *process) Delete(ctx context.Context, prefix string) error {

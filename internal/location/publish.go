@@ -11,13 +11,11 @@ import (
 	"slices"
 	"strings"
 	"sync"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"lockstep/internal/joblog"
 	"lockstep/internal/proto/control"
-	"lockstep/internal/proto/wire"
 	"lockstep/internal/watchdog"
 	"lockstep/store"
 )
@@ -41,11 +39,6 @@ func (o *Owner) Publish(ctx context.Context, log *joblog.History) error {
 	if err != nil {
 		return fmt.Errorf("removing the earlier output: %w", err)
 	}
-	// However an earlier _SUCCESS has gone, a removal that has seen it may be on its way, and must not meet this job's.
-	bare := o.bare
-	if o.Overwrite || bare.IsZero() {
-		bare = time.Now()
-	}
 	var deleting sync.WaitGroup
 	defer deleting.Wait()
 	ctx, cancel := context.WithCancel(ctx)
@@ -58,15 +51,11 @@ func (o *Owner) Publish(ctx context.Context, log *joblog.History) error {
 		return err
 	})
 	g.Go(func() error { return o.publishFiles(ctx, log) })
+	// However an earlier _SUCCESS has gone, a removal that has seen it may be on its way. So may one of the earlier files.
+	g.Go(func() error { return o.Store.CloseFences(ctx) })
 	err = g.Wait()
-	if err == nil && len(earlier) > 0 {
-		// Another coordinator may have finished meanwhile, and these may have been restored since.
-		if err = o.checkInCharge(ctx, log); err == nil {
-			err = o.Store.Remove(ctx, earlier)
-		}
-	}
 	if err == nil {
-		err = store.OutlastRemovals(ctx, o.Store, bare)
+		err = o.removeIfInCharge(ctx, log, earlier)
 	}
 	if err == nil {
 		err = o.checkExact(ctx, log)
@@ -80,7 +69,7 @@ func (o *Owner) Publish(ctx context.Context, log *joblog.History) error {
 		err = o.publishSuccess(ctx, log, success)
 		// The store may have lost it, or someone else's _SUCCESS may have come and gone since it was begun.
 		for tries := 1; tries < mostStagings && (errors.Is(err, store.ErrNotFound) || errors.Is(err, store.ErrDamaged)); tries++ {
-			if err = store.OutlastRemovals(ctx, o.Store, time.Now()); err != nil {
+			if err = o.Store.CloseFences(ctx); err != nil {
 				break
 			}
 			if success, err = o.stage(ctx, SuccessKey, manifestOf(log)); err == nil {
@@ -262,7 +251,7 @@ func (o *Owner) stray(object store.Object, committed fileSet) error {
 //
 // The earlier files go once the job's own have been hashed. In a directory that is now. S3 shows
 // no byte of an upload before it is published, so there they are returned, to be removed after that.
-func (o *Owner) retireEarlierOutput(ctx context.Context, log *joblog.History) (left []string, _ error) {
+func (o *Owner) retireEarlierOutput(ctx context.Context, log *joblog.History) (left []store.Object, _ error) {
 	if !o.Overwrite {
 		return nil, nil
 	}
@@ -292,24 +281,18 @@ func (o *Owner) retireEarlierOutput(ctx context.Context, log *joblog.History) (l
 	if err == nil && len(foreign) == 0 && marked {
 		err = c.keepManifest(ctx)
 	}
-	if err == nil {
-		// If a later coordinator has rolled the job back, these could be its new files.
-		err = o.checkInCharge(ctx, log)
-	}
 	switch {
 	case err != nil:
 		return nil, err
 	case len(foreign) > 0:
-		return nil, o.stray(foreign[0], nil)
+		// If a later coordinator has rolled the job back, these could be its new files.
+		return nil, cmp.Or(o.checkInCharge(ctx, log), o.stray(foreign[0], nil))
 	case inDirectory:
-		return nil, c.remove(ctx, earlier)
-	case marked:
-		err = c.removeSuccess(ctx)
+		return nil, o.removeIfInCharge(ctx, log, earlier)
+	case marked: // It is the last of them.
+		return earlier[:len(earlier)-1], o.removeIfInCharge(ctx, log, earlier[len(earlier)-1:])
 	}
-	for _, x := range slices.DeleteFunc(earlier, isSuccess) {
-		left = append(left, x.Key)
-	}
-	return left, err
+	return earlier, o.checkInCharge(ctx, log)
 }
 
 func (o *Owner) publishSuccess(ctx context.Context, log *joblog.History, success store.Staged) (err error) {
@@ -348,10 +331,7 @@ func (o *Owner) removeDamagedSuccess(ctx context.Context, log *joblog.History, s
 			return err
 		}
 	}
-	if err := o.checkInCharge(ctx, log); err != nil {
-		return err
-	}
-	return o.Store.RemoveVersion(ctx, objects[0])
+	return o.removeIfInCharge(ctx, log, objects[:1])
 }
 
 // confirm takes _SUCCESS back if the location was emptied just before it
@@ -362,18 +342,9 @@ func (o *Owner) confirm(ctx context.Context) error {
 		return nil
 	}
 	// If the output was complete, it has succeeded whatever has become of it since.
-	taken, err := takeSuccessBack(ctx, o.Store, o.Job)
+	taken, err := takeOwnSuccessBack(ctx, o.Store, o.Job)
 	if taken {
 		return errors.Join(loss, err)
 	}
 	return err
-}
-
-// takeSuccessBack removes a job's _SUCCESS if that stands without its files.
-func takeSuccessBack(ctx context.Context, s store.Store, job wire.Job) (taken bool, _ error) {
-	c, err := list(ctx, s)
-	if err != nil || !c.succeeded(job) || c.whole() {
-		return false, err
-	}
-	return true, c.removeSuccess(ctx)
 }

@@ -65,7 +65,7 @@ func (o *Owner) refused(ctx context.Context) (bool, error) {
 	if verdict, err := o.readVerdict(ctx); err != nil {
 		return true, err
 	} else if verdict == gaveWay {
-		// An earlier release writes no verdict, and may have finished the job under this claim.
+		// If the store has lost the first verdict, the job may have finished under this claim.
 		m, err := readManifest(ctx, o.Store)
 		return m.Job != o.Job, unlessNotFound(err)
 	}
@@ -85,7 +85,7 @@ func (o *Owner) hasLeftAnything(ctx context.Context) (bool, error) {
 	if _, err := o.Store.Get(ctx, inUseKey(o.Job)); !errors.Is(err, store.ErrNotFound) {
 		return true, err
 	}
-	// An earlier version's job has no such mark.
+	// An output of log version 4 has no such mark.
 	objects, err := o.Store.List(ctx, "")
 	return slices.ContainsFunc(objects, func(x store.Object) bool { return joblog.JobOf(x.Key) == o.Job }), err
 }

@@ -218,7 +218,7 @@ func TestAClaimWhoseVerdictIsDamagedIsTestedAgain(t *testing.T) {
 	}
 }
 
-// withoutVerdicts makes a process one of an earlier release, which neither reads nor writes them.
+// withoutVerdicts is a store that loses them.
 type withoutVerdicts struct{ store.Store }
 
 func (s withoutVerdicts) Get(ctx context.Context, key string) ([]byte, error) {
@@ -235,7 +235,7 @@ func (s withoutVerdicts) Create(ctx context.Context, key string, data []byte) er
 	return s.Store.Create(ctx, key, data)
 }
 
-func TestAnEarlierReleaseCannotPublishUnderAClaimThatIsPassedOver(t *testing.T) {
+func TestAJobWhoseVerdictIsLostCannotPublishUnderAClaimThatIsPassedOver(t *testing.T) {
 	for _, idFormat := range []string{"", "00000000-0000-0000-0000-%012d"} {
 		simulate(t, modelOfS3, 0, func(w *world) {
 			w.store.(*bucket).idFormat = idFormat
@@ -258,7 +258,7 @@ func TestAnEarlierReleaseCannotPublishUnderAClaimThatIsPassedOver(t *testing.T) 
 	}
 }
 
-func TestWhatAnEarlierReleaseHasFinishedUnderASecondClaimStands(t *testing.T) {
+func TestWhatHasFinishedUnderASecondClaimStandsThoughItsVerdictIsLost(t *testing.T) {
 	for _, reclaims := range []bool{false, true} {
 		simulate(t, modelOfS3, 0, func(w *world) {
 			w.untilCommit("job", true)

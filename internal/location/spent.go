@@ -30,7 +30,7 @@ func (o *Owner) mayOverwrite(ctx context.Context) (bool, error) {
 	if _, err := o.Store.Get(ctx, joblog.OverwrittenKey(o.Job)); !errors.Is(err, store.ErrNotFound) {
 		return false, unlessHeldBack(err)
 	}
-	r, err := o.ReadReport(ctx) // An earlier release has left only this.
+	r, err := o.ReadReport(ctx) // An output of log version 4 has only this.
 	return err != nil || r.Status != report.Succeeded, unlessNotFound(err)
 }
 

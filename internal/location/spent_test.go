@@ -2,7 +2,6 @@ package location_test
 
 import (
 	"maps"
-	"slices"
 	"strings"
 	"testing"
 
@@ -87,44 +86,4 @@ func TestStatusDoesNotTakeADamagedSuccessForARestoredOne(t *testing.T) {
 			w.Errorf("the status is %+v: %v", s.Report, err)
 		}
 	})
-}
-
-// hurtsARestoredOutput pauses a job with --overwrite once paused says so. Its command is run again and
-// finishes, the earlier output is put back, and the first command wakes.
-func hurtsARestoredOutput(t *testing.T, paused func(w *world, p *process) bool) (hurts bool) {
-	simulate(t, modelOfS3, 0, func(w *world) {
-		b := w.store.(*bucket)
-		w.finish("earlier", false)
-		backup, files := maps.Clone(b.objects), w.keys("part-")
-		first := w.untilCommit("mistake", true)
-		for ; !first.done && !paused(w, first); w.run() {
-			first.steps = 1
-		}
-		w.finish("mistake", false)
-		w.drop(append(w.keys("part-"), location.SuccessKey)...)
-		for _, key := range files { // Without _SUCCESS, which the world would hold to the last claim.
-			b.objects[key] = backup[key]
-		}
-		w.wakeAll()
-		w.run()
-		hurts = slices.ContainsFunc(files, func(key string) bool { return !slices.Contains(w.keys("part-"), key) })
-		w.empty()
-	})
-	return hurts
-}
-
-func TestACommandThatWasPausedAsItPublishedLeavesARestoredOutputAlone(t *testing.T) {
-	if hurtsARestoredOutput(t, func(w *world, _ *process) bool { return len(w.keys("part-")) == 2*ranks }) {
-		t.Error("it has removed the restored files")
-	}
-}
-
-// This known issue is expected to fail.
-func TestGapARemovalThatWasPausedTakesARestoredOutput(t *testing.T) {
-	isRemoving := func(w *world, _ *process) bool {
-		return slices.ContainsFunc(w.waiting, func(r *request) bool { return strings.Contains(r.label, "remove part-") })
-	}
-	if !hurtsARestoredOutput(t, isRemoving) {
-		t.Error("this gap has closed, so take it off the known issues")
-	}
 }

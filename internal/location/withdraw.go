@@ -47,8 +47,8 @@ func (o *Owner) checkNoEntry(ctx context.Context, n uint32, exists error) error 
 // or visible, and any _SUCCESS that lists them or is damaged. They are of rounds that were rolled back, or
 // that an earlier coordinator saved in an entry which the store has lost.
 //
-// It also destroys every staged _SUCCESS, which a job needs that another has given way to: earlier
-// releases read no verdict, and may have staged theirs under a claim that was passed over.
+// It also destroys every staged _SUCCESS, which a job needs that another has given way to: if the
+// store has lost that job's first verdict, it may have staged its own under a claim that is now passed over.
 func (o *Owner) withdraw(ctx context.Context, log *joblog.History) error {
 	givenWay, err := o.wasGivenWay(ctx)
 	if err != nil || len(log.Withdrawn) == 0 && log.Epoch == 1 && !givenWay {
@@ -100,7 +100,7 @@ func (o *Owner) withdraw(ctx context.Context, log *joblog.History) error {
 	if err := cmp.Or(o.checkInCharge(ctx, log), c.checkLogAgrees(log)); err != nil {
 		return err
 	}
-	return c.remove(ctx, visible)
+	return o.removeIfInCharge(ctx, log, visible)
 }
 
 func savedAfterATakeover(log *joblog.History) bool {

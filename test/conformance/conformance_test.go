@@ -47,6 +47,7 @@ var claims = map[string]func(testStore){
 	"an upload is checked without appearing":     checkedUnseen,
 	"only the objects named are removed":         onlyNamedAreRemoved,
 	"another version is not removed":             otherVersionStays,
+	"a fence lets removals through":              fencedAreRemoved,
 	"many callers may publish the same at once":  publishAtOnce,
 	"more uploads than connections may progress": manyUploads,
 }

@@ -1,0 +1,69 @@
+package location
+
+import (
+	"context"
+	"slices"
+
+	"lockstep/internal/joblog"
+	"lockstep/internal/proto/wire"
+	"lockstep/store"
+)
+
+// remove is the only way in which a visible file or _SUCCESS is removed. The objects have been listed, and
+// allowed must fail if they may no longer go. It is asked behind a fence, which every job closes before it publishes
+// _SUCCESS. So a process that is paused at any step takes nothing from a finished location, not even a file that is restored.
+func remove(ctx context.Context, s store.Store, objects []store.Object, allowed func(context.Context) error) error {
+	if len(objects) == 0 {
+		return nil
+	}
+	var files []string
+	for _, o := range objects {
+		if !isSuccess(o) {
+			files = append(files, o.Key)
+		}
+	}
+	return s.WithFence(ctx, func(ctx context.Context) error {
+		if err := allowed(ctx); err != nil {
+			return err
+		}
+		// It goes first. Every job's has the same name, so it is removed only if it is the version that was listed.
+		if at := slices.IndexFunc(objects, isSuccess); at >= 0 {
+			if err := s.RemoveVersion(ctx, objects[at]); err != nil {
+				return err
+			}
+		}
+		return s.Remove(ctx, files)
+	})
+}
+
+// removeIfInCharge is remove for a coordinator, which may for as long as no other job or coordinator has followed it.
+func (o *Owner) removeIfInCharge(ctx context.Context, log *joblog.History, objects []store.Object) error {
+	return remove(ctx, o.Store, objects, func(ctx context.Context) error { return o.checkInCharge(ctx, log) })
+}
+
+// takeSuccessBack removes the _SUCCESS of c, which was found without its files, if that still holds and check succeeds.
+func (c *contents) takeSuccessBack(ctx context.Context, check func(context.Context) error) error {
+	at := slices.IndexFunc(c.objects, isSuccess)
+	return remove(ctx, c.store, c.objects[at:at+1], func(ctx context.Context) error {
+		now, err := list(ctx, c.store)
+		if err != nil {
+			return err
+		}
+		if slices.ContainsFunc(now.objects, isSuccess) && !now.lacksFilesOf(c.success.Job) {
+			return store.ErrChanged
+		}
+		return check(ctx)
+	})
+}
+
+// lacksFilesOf reports whether _SUCCESS is the job's, and a file that it lists is not there.
+func (c *contents) lacksFilesOf(job wire.Job) bool { return c.succeeded(job) && !c.whole() }
+
+// takeOwnSuccessBack removes a job's _SUCCESS if that stands without its files.
+func takeOwnSuccessBack(ctx context.Context, s store.Store, job wire.Job) (taken bool, _ error) {
+	c, err := list(ctx, s)
+	if err != nil || !c.lacksFilesOf(job) {
+		return false, err
+	}
+	return true, c.takeSuccessBack(ctx, func(context.Context) error { return nil })
+}

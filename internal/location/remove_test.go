@@ -1,0 +1,128 @@
+package location_test
+
+import (
+	"context"
+	"slices"
+	"testing"
+
+	"lockstep/internal/location"
+	"lockstep/store"
+)
+
+// backUp returns a function that puts the present output in the place of whatever output there is then. It must stay from then on.
+func (w *world) backUp() (restore func()) {
+	keys, backup := append(w.keys("part-"), location.SuccessKey), map[string][]byte{}
+	for _, key := range keys {
+		backup[key], _ = w.store.Get(w.Context(), key)
+	}
+	var versions []*version
+	b, isModel := w.store.(*bucket)
+	if isModel {
+		for _, key := range keys {
+			versions = append(versions, b.objects[key])
+		}
+	}
+	return func() {
+		_ = w.store.Remove(w.Context(), append(w.keys("part-"), location.SuccessKey))
+		for i, key := range keys {
+			if _ = w.store.Put(w.Context(), key, backup[key]); isModel {
+				b.objects[key] = versions[i] // A copy has the same ETag.
+			}
+		}
+		w.also = func() {
+			if there := w.keys(""); slices.ContainsFunc(keys, func(key string) bool { return !slices.Contains(there, key) }) {
+				w.violate("of the restored output, %v is left", there)
+			}
+		}
+	}
+}
+
+func TestAnOverwriteThatIsPausedAtAnyStepRemovesNothingOfARestoredOutput(t *testing.T) {
+	for name, b := range map[string]backend{"S3": modelOfS3, "MinIO": modelOfMinIO, "directory": realDirectory} {
+		for _, next := range []string{"mistake", "another"} {
+			t.Run(name+"/"+next, func(t *testing.T) {
+				t.Parallel()
+				for steps, isPaused := 0, true; isPaused; steps++ {
+					simulate(t, b, uint64(steps), func(w *world) {
+						w.finish("earlier", false)
+						restore := w.backUp()
+						first := w.untilCommit("mistake", true)
+						first.steps, first.slow = steps, ""
+						w.run()
+						isPaused = !first.done
+						again := w.submit(next, next == "another", forever)
+						if w.run(); !again.done || again.err != nil {
+							w.violate("the next command has not succeeded: %v", again.err)
+						}
+						restore()
+					})
+				}
+			})
+		}
+	}
+}
+
+// blind ignores the condition of a removal, as MinIO does.
+type blind struct{ store.Store }
+
+func (s blind) RemoveVersion(ctx context.Context, o store.Object) error {
+	return s.Remove(ctx, []string{o.Key})
+}
+
+func TestALateRemovalSparesTheNextSuccessHoweverTheEarlierOneWent(t *testing.T) {
+	for name, then := range map[string]func(*world) *process{
+		"overwritten": func(w *world) *process { return w.finish("next", true) },
+		"emptied":     func(w *world) *process { w.empty(); return w.finish("next", false) },
+		"resumed":     func(w *world) *process { w.drop(location.SuccessKey); return w.finish("old", false) },
+		"dropped":     func(w *world) *process { w.drop(location.SuccessKey); return w.finish("next", true) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, modelOfMinIO, 0, func(w *world) {
+				w.finish("earlier", false)
+				old := w.submit("old", true, forever)
+				old.slow = "remove-version"
+				w.run()
+				old.Store = blind{w.store}
+				last := then(w)
+				w.wakeAll()
+				if w.run(); !w.succeeded(last) {
+					w.violate("a job that has finished has lost its _SUCCESS")
+				}
+			})
+		})
+	}
+}
+
+func TestAJobThatIsRunAgainClosesTheFencesBeforeItPutsSuccessBack(t *testing.T) {
+	simulate(t, modelOfMinIO, 0, func(w *world) {
+		w.finish("job", false)
+		err := w.store.WithFence(w.Context(), func(ctx context.Context) error {
+			w.drop(location.SuccessKey)
+			again := w.finish("job", false)
+			if _ = w.store.Remove(ctx, []string{location.SuccessKey}); !w.succeeded(again) {
+				w.violate("a late removal has taken it")
+			}
+			return nil
+		})
+		if err != nil {
+			w.Error(err)
+		}
+	})
+}
+
+func TestASuccessThatIsStagedAgainIsFencedAgain(t *testing.T) {
+	simulate(t, modelOfMinIO, 0, func(w *world) {
+		p := w.submit("job", false, forever)
+		p.slow = "publish _SUCCESS"
+		w.run()
+		_ = w.store.WithFence(w.Context(), func(ctx context.Context) error {
+			_ = store.DiscardUnder(w.Context(), w.store, location.SuccessKey) // as when another has come and gone
+			w.wakeAll()
+			w.run()
+			if _ = w.store.Remove(ctx, []string{location.SuccessKey}); !w.succeeded(p) {
+				w.violate("a late removal has taken it, or the job has failed: %v", p.err)
+			}
+			return nil
+		})
+	})
+}
