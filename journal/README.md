@@ -48,6 +48,7 @@ Each says what was true when it was written. [docs/](../docs) says what is true 
 ## The store
 
 - [staging-output](staging-output.md): output waits in unfinished uploads, so that no worker can make a file appear.
+- [fenced-removals](fenced-removals.md): a delete passes a fence that is opened before the look, and only a job that follows an interrupted one waits.
 - [whose-location](whose-location.md): a claim fences a job whose log was deleted, and the chains of requests at a job's two ends.
 - [other-stores](other-stores.md): on MinIO a job leaves an inventory of its uploads, and a claim names the one before it.
 - [store-requests](store-requests.md): a request is sent again when it stops moving, not at a deadline.

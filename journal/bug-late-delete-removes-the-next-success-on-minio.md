@@ -29,3 +29,5 @@ and `TestAnObjectIsRemovedFromMinIOThoughEveryRemovalIsSlow` in `store` hold wha
 **Cost.** One more request for each repeated try. On MinIO, `--overwrite` takes 2 s longer (0.6 s became 2.5 s for a small join), and there is no `_SUCCESS` for that time. A job that was taken over or resumed there waits up to 2 s at its end too. Any other lasts at least 2 s from its claim (1.0 s became about 2.5 s), and a longer one does not wait.
 
 **Tries that failed.** We sent MinIO a delete with a wrong `If-Match`, one with a wrong size and time, and a batch delete with a wrong ETag. Each removed the object. LocalStack was not tried again. The old `_SUCCESS` cannot be replaced instead of removed, since it would stand over a mixture meanwhile. We did not have the old job put back what it may have removed: the reply does not say what that was, so it could also bring back a `_SUCCESS` that its owner had deleted.
+
+**Since.** [One fence for every removal](fenced-removals.md) has replaced the backdated signature, the test for MinIO's header and the wait of 2 s. No number of expiries lifts the limit now. LocalStack and a server that stalls are left.

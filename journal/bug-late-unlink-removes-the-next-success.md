@@ -9,3 +9,5 @@
 **Test.** `TestARemoverThatWakesLateLeavesWhatWasPublishedSince` in `store`.
 
 **Cost.** A few more system calls. A remover that is killed leaves a hidden directory until the name is next published.
+
+**Since.** The bin is now [the fence of every removal](fenced-removals.md) in a directory, and is made before the job reads its claim.

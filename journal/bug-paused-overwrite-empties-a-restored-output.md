@@ -12,3 +12,5 @@
 
 **Open.** A command that is paused during or after that look, on S3 or in a directory, still removes them: `TestGapARemovalThatWasPausedTakesARestoredOutput`. A restored object has its old name and ETag, so on S3 no conditional removal tells it from the one that was listed.
 In a directory it is another inode, but no call removes a name only if it has a given one. To move each file aside and look at it there would narrow that, and was not built.
+
+**Since.** Every removal now passes [a fence](fenced-removals.md) that is opened before the look, and that the command which finishes the job closes. `TestAnOverwriteThatIsPausedAtAnyStepRemovesNothingOfARestoredOutput` replaces both tests.

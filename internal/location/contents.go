@@ -195,7 +195,7 @@ func (c *contents) admit(ctx context.Context, claim Claim, others []store.Object
 	case err != nil:
 		return err
 	case len(foreign) > 0 && claim.Overwrite:
-		return refusal("%s is in use: %s is not known to be a job's output, and --overwrite replaces nothing else; "+
+		return refusal("%s is in use: %s is not known to be a job's output, and "+replacesNothingElse+"; "+
 			"remove it, or choose an empty output location", c.store.URL(""), c.store.URL(foreign[0].Key))
 	case len(foreign) > 0:
 		return refusal("%s is in use: %s is not of this job; choose an empty output location", c.store.URL(""), c.store.URL(foreign[0].Key))
@@ -249,16 +249,22 @@ func (c *contents) successIsAJobs(ctx context.Context) (bool, error) {
 
 // addPublished adds what a job has published, by the copy of its _SUCCESS and by its log, which it reads.
 func (c *contents) addPublished(ctx context.Context, published fileSet, log *joblog.History) error {
-	m, err := readManifestAt(ctx, c.store, joblog.ManifestKey(log.Job))
-	if err != nil && !errors.Is(err, store.ErrNotFound) {
-		return err
-	}
+	m, err := c.readRecords(ctx, log)
 	published.add(m)
-	if err := log.CatchUp(ctx, c.store); err != nil && (m.Job == 0 || !isUnusable(err)) {
-		return err
-	}
 	published.addLog(log)
-	return nil
+	return err
+}
+
+// readRecords reads a job's log, and returns the copy of its _SUCCESS if there is one. With that, the log may be damaged.
+func (c *contents) readRecords(ctx context.Context, log *joblog.History) (manifest, error) {
+	m, err := readManifestAt(ctx, c.store, joblog.ManifestKey(log.Job))
+	if unlessNotFound(err) != nil {
+		return m, err
+	}
+	if err := log.CatchUp(ctx, c.store); err != nil && (m.Job == 0 || !isUnusable(err)) {
+		return m, err
+	}
+	return m, nil
 }
 
 func isUnusable(err error) bool {
