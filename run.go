@@ -179,7 +179,7 @@ func (j Job) do(ctx context.Context, action func(*submission, context.Context) (
 	default:
 		r = submit.Stopped(s.config(), report.Refused, err)
 	}
-	r.Quota = s.quota
+	r.Quota, r.Reason = s.quota, location.WithCostOfOverwrite(ctx, j.Out, r.Reason)
 	return newResult(r)
 }
 

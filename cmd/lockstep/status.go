@@ -54,5 +54,8 @@ func readStatus(ctx context.Context, out string) (*report.Snapshot, error) {
 	if errors.Is(err, store.ErrNotFound) {
 		return nil, refusal{fmt.Errorf("there is no job at %s", out)}
 	}
+	if err == nil {
+		status.Reason = location.WithCostOfOverwrite(ctx, store.Absolute(out), status.Reason)
+	}
 	return status, err
 }
