@@ -42,6 +42,7 @@ Each says what was true when it was written. [docs/](../docs) says what is true 
 - [mismatched-collectives](mismatched-collectives.md): a stream's digest begins with its collective, and the coordinator compares the calls that heartbeats list.
 - [collectives](collectives.md): a pipelined ring for large arrays, and messages whose senders a receiver learns through the tree.
 - [deploying](deploying.md): the lab is a package that a function does not link, and one command uploads a program.
+- [a-program-is-its-bytes](a-program-is-its-bytes.md): one reproducible build and a hash of it, in place of a search for all that a program is made from.
 - [public-api](public-api.md): a plan ends a job, values travel as CBOR, and the command is a user of `Run`.
 - [python-programs](python-programs.md): the step runs in a child that the worker watches by its CPU time, and a key is hashed by its value.
 

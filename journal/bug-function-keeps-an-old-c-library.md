@@ -26,3 +26,6 @@ A tool that adds tracing and one that changes a constant both show only as other
 **Test.** `TestFlagsForToolsChangeTheSourceJustIfTheyChangeTheAnswer`, `TestAnInstalledCLibraryIsComparedBetweenBuildsForOneProcessor`, `TestAHeaderThatPkgConfigLeadsToIsPartOfTheSource` and `TestAnExecutableIsNotTakenForABuildWithAHeaderThatHasChangedSince` in internal/build. `TestGapAHeaderOfTheSystemIsNoPartOfTheSource` is expected to fail.
 
 **Cost.** Two machines with different releases of such a library, for the same processor, must now use the same executable. An executable that is older than such a file costs a whole build wherever its source is looked for. The half for the modules has 68 bits, and the other 40.
+
+**Closed.** [A program is now known by its bytes](a-program-is-its-bytes.md), so nothing that goes into an executable can be missed. The scanning and its tests are gone.
+`TestAChangedHeaderOfTheSystemIsBuiltInDespiteGosCache` and `TestEveryChangeOfTheProgramChangesItsHash` stand in for the two expected failures.
