@@ -19,6 +19,8 @@ const (
 	prime     = 1<<primeBits - 1
 )
 
+const mantissaBits = 53
+
 var le = binary.LittleEndian
 
 // hashBytes is given int64 offsets, and the data from the first offset on.
@@ -27,7 +29,7 @@ func hashBytes(call message) []byte {
 	hashes := make([]byte, 0, len(offsets))
 	for ; len(offsets) > 8; offsets = offsets[8:] {
 		size := le.Uint64(offsets[8:]) - le.Uint64(offsets)
-		hashes, data = le.AppendUint64(hashes, xxh3.Hash(data[:size])), data[size:]
+		hashes, data = le.AppendUint64(hashes, hashText(data[:size])), data[size:]
 	}
 	return hashes
 }
@@ -51,9 +53,13 @@ func hashFloats(call message) []byte {
 }
 
 func appendHash(hashes []byte, residue uint64) []byte {
+	return le.AppendUint64(hashes, hashResidue(residue))
+}
+
+func hashResidue(residue uint64) uint64 {
 	var data [8]byte
 	le.PutUint64(data[:], residue)
-	return le.AppendUint64(hashes, xxh3.Hash(data[:]))
+	return xxh3.Hash(data[:])
 }
 
 func residueOfInteger(integer []byte) uint64 {
@@ -70,7 +76,6 @@ func residueOfFloat(f float64) uint64 {
 	if math.IsNaN(f) || math.IsInf(f, 0) {
 		return prime
 	}
-	const mantissaBits = 53
 	fraction, exponent := math.Frexp(f)
 	shift := ((exponent-mantissaBits)%primeBits + primeBits) % primeBits // since 2^61 is 1
 	return times(residueOf(int64(fraction*(1<<mantissaBits))), 1<<shift)

@@ -1,4 +1,7 @@
-"""Hashes of Arrow values. Equal values have equal hashes, whatever their types and their layout in memory."""
+"""Hashes of Arrow values. Equal values have equal hashes, whatever their types and their layout in memory.
+
+The worker hashes a string as the number, time, truth value or UUID that it spells, if it spells one.
+"""
 
 import functools
 import itertools
@@ -20,8 +23,12 @@ ODD = pa.scalar(0x9E3779B97F4A7C15, pa.uint64())
 
 
 class Hasher:
-    def __init__(self, worker: Worker) -> None:
-        self._worker = worker
+    def __init__(self, worker: Worker, is_exact: bool = False) -> None:
+        """Unless it is exact, the decimal 0.1 has the hash of the double 0.1, which SQL calls equal to it."""
+        self._worker, self._is_exact = worker, is_exact
+
+    def exact(self) -> "Hasher":
+        return Hasher(self._worker, is_exact=True)
 
     def of_rows(self, columns: Sequence[pa.Array]) -> pa.Array:
         hashes = self.of(columns[0])
@@ -56,6 +63,8 @@ class Hasher:
             return self.of(a.cast(pa.decimal128(20)))
         if types.is_integer(t) or types.is_boolean(t):
             return self._of_integers(a.cast(pa.int64()), 1)
+        if types.is_decimal(t) and t.scale > 0 and not self._is_exact:
+            return self.of(a.cast(pa.large_string()))
         if types.is_decimal(t):
             return self._of_integers(a, pow(10, -t.scale, PRIME))
         if types.is_date32(t):

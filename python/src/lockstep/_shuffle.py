@@ -41,7 +41,7 @@ def agree(table: pa.Table, described: Sequence[Description], hasher: Hasher) -> 
         and not _frames.index_of(table.schema)
     ):
         table = _frames.numbered(table)  # Other ranks' rows have labels, so these keep theirs.
-    table = _columns.conform(table, schema, hasher.of)
+    table = _columns.conform(table, schema, hasher.exact().of)
     return _columns.in_one_order(table, dict.fromkeys(order for _, orders in described for order in orders))
 
 
