@@ -11,3 +11,5 @@
 **Cost.** For such a column each footer is read again. The column itself is read by the caller's process, unless it is of strings, signed integers, booleans or dates and its statistics settle the matter. The table is refused rather than given the partition's values, since a list cannot state a timestamp or a double.
 
 **A regression.** The check refused two columns that agreed with their paths: a `time64[ns]` with digits below a microsecond, which Python's times drop, and a `float16` under pyarrow 22, which cannot list its distinct values. The partition's time is now taken from pyarrow's own first row of each file, which costs that read, and a `float16` is compared as a `float32`: `test_a_stored_partition_column_may_have_values_that_python_lacks`.
+
+**Negative zero.** An independent review found that a file with -0.0 passed under `p=0`, since Arrow calls the two equal. Floats are now compared as text, which also replaced the special cases for NaN and `float16`: `test_a_stored_float_must_be_its_partition_s_value_with_its_sign`.

@@ -139,7 +139,7 @@ def _check_constant(name: str, t: pa.DataType, values: Mapping[str, object]) -> 
     """Refuses a file unless a column has, in all rows, the value that is given for its URL."""
 
     def check(url: str, file: pq.ParquetFile) -> None:
-        wanted = pa.array([values[url]], pa.float32() if t == pa.float16() else t)  # pyarrow 22 has no unique for float16.
+        wanted = pa.array([values[url]], t)
         leaf = file.reader.column_paths.index([name])
         # INT96 is compared in nanoseconds, wrapped alike. In other units pyarrow misreads some: see _int96.
         if file.schema.column(leaf).physical_type == "INT96" and pa.types.is_timestamp(t):
@@ -147,14 +147,18 @@ def _check_constant(name: str, t: pa.DataType, values: Mapping[str, object]) -> 
         for group in range(file.num_row_groups):
             if t in PARTITION_TYPES and _shows_only(file.metadata.row_group(group).column(leaf).statistics, wanted[0]):
                 continue
-            found = file.read_row_group(group, [name])[name].cast(wanted.type).unique()
-            is_nan = pa.types.is_floating(t) and str(found.to_pylist()) == str(wanted.to_pylist()) == "[nan]"
-            if len(found) > 0 and found != wanted and not is_nan:
+            found = file.read_row_group(group, [name])[name].cast(wanted.type)
+            if len(found) > 0 and _distinct(found) != _distinct(wanted):
                 raise Refused(
                     f"the partition value of {url} is not what its column {name!r} holds: correct one, or leave the column out"
                 )
 
     _storage.read_each(list(values), f"column {name!r}", check, "ns")
+
+
+def _distinct(values: pa.Array | pa.ChunkedArray) -> pa.Array:
+    """Takes floats as text, in which -0 differs from 0, and one NaN is like another."""
+    return (values.cast(pa.float64()).cast(pa.string()) if pa.types.is_floating(values.type) else values).unique()
 
 
 def _shows_only(statistics: pq.Statistics | None, value: pa.Scalar) -> bool:
