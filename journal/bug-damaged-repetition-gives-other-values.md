@@ -12,3 +12,5 @@
 
 **Open.** Without a histogram, a page with NULLs, a nested one, one of booleans or one that is read as a stream can still pass: `TestGapADamagedFooterIsNotAlwaysNoticed`. To refuse every page with bytes left over would refuse sound files, since fastparquet pads its pages.
 No reader can notice a flip that makes another sound file, as one in a column's name does.
+
+**Looked at again, and left.** A page with NULLs could be recognised by decoding its first bytes as levels. But sound pages can have those bytes too, such as two strings of which the first is `\x03\x01`, and no such check helps with a name or an annotation. Only a checksum that the store keeps can show this damage.

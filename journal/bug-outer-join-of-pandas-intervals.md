@@ -15,3 +15,5 @@
 **Cost.** Small bounds are floats to pandas even if no NULL arises, and pyarrow shows a plain struct. pandas takes the dtype from the first file, so it would round the large bounds of other files that it reads together with such an output.
 
 **What failed.** Changing the dtype alone: pyarrow prefers the extension.
+
+**Closed.** A join is now refused if such a column can be NULL in its output and statistics do not show its bounds to be within 2^53. That includes an outer join in which every row turns out to have a partner, which is not known in time. To refuse all padded intervals of integers would have been shorter, but would stop jobs that are right, and earlier outputs must still be read. `TestLargeIntervalsAreRefusedWhereTheyMayBeNull` and `test_an_outer_join_of_intervals_that_pandas_would_round_or_invent_is_refused` replace the expected failure.

@@ -77,7 +77,10 @@ def test_large_intervals_stay_exact(lockstep, table, keys, dtype, start, statist
     want = pd.DataFrame({"k": [0, 1], "span": spans})
     want.to_parquet(table / "a.parquet", write_statistics=statistics, row_group_size=1)
     want[["k"]].to_parquet(keys)
-    assert_same(lockstep.join(keys, table, how="left"), want)
+    assert_same(lockstep.join(keys, table), want)
+    assert_same(lockstep.join(table, keys, how="left"), want)
+    out, padded = lockstep.attempt(keys, table, "k", "--how", "left")
+    assert padded.returncode == 2 and '"span"' in padded.stderr
 
 
 @pytest.mark.parametrize("dtype", ["int64", "uint8"])

@@ -66,12 +66,18 @@ func TestPaddedIntervalsAreReadAsIntervalsOfIntegersAgain(t *testing.T) {
 	}
 }
 
-// pandas then invents bounds for a NULL. With floats it would round them, even where there is no NULL.
-func TestGapLargeIntervalsHaveNoNullInPandas(t *testing.T) {
-	c := &Column{large: true, arrow: map[string]*arrowHint{"": {Field: arrow.Field{Metadata: map[string]string{
+// pandas would invent bounds for a NULL, or round them as floats.
+func TestLargeIntervalsAreRefusedWhereTheyMayBeNull(t *testing.T) {
+	c := &Column{name: "band", large: true, arrow: map[string]*arrowHint{"": {Field: arrow.Field{Metadata: map[string]string{
 		"ARROW:extension:name": "pandas.interval", "ARROW:extension:metadata": `{"subtype": "int64", "closed": "left"}`,
 	}}}}}
-	if _, ok := c.Padded().integerIntervals(); !ok {
-		t.Error("they are no longer intervals of integers: if pandas reads them exactly, take this off the known issues")
+	schema := columnar.Flat(columnar.Spec{Name: "band", Kind: columnar.Int, Width: 8})
+	if _, err := Metadata(schema, []*Column{c}); err != nil {
+		t.Errorf("without NULLs: %v", err)
+	}
+	for _, padded := range []*Column{c.Padded(), c.Padded().Padded()} {
+		if _, err := Metadata(schema, []*Column{padded}); err == nil || !strings.Contains(err.Error(), `"band"`) {
+			t.Errorf("with NULLs, got %v", err)
+		}
 	}
 }

@@ -22,6 +22,8 @@ type Column struct {
 	guessed  bool // it is a partition column, whose type follows from its values alone
 	widened  bool // some file has it in another type than the table
 	large    bool // it is nested, and has integers that a float64 may not hold
+	// roundsBounds says that such integers are the bounds of intervals that pandas would have to read as floats.
+	roundsBounds bool
 	// assertions are what all files must agree on. calendar holds those that also
 	// bind the other columns of an output, since a footer states them only once.
 	assertions, calendar assertions
@@ -31,8 +33,6 @@ type Column struct {
 	pandas       *pandasColumn
 	spark        *sparkField
 	sparkHint    sparkHint
-	bySpark      bool // some file has it in Spark's schema
-	hasNewType   bool // some file states a newSparkType for it
 	byNewSpark   bool // some file was written by newSpark or a later one
 	geo          map[string]any
 	sparkVersion string
@@ -231,10 +231,9 @@ func (c *Column) Padded() *Column {
 		padded.pandas = c.pandas.nullable()
 	}
 	// pandas has no NULL among intervals of integers, and would invent bounds. Its own merge makes
-	// them floats. The extension has to go, since pyarrow prefers it to the dtype. Bounds that
-	// floats would round stay as they are, since there may be no NULL after all.
-	if closed, ok := c.integerIntervals(); ok && !c.large {
-		padded.arrow = maps.Clone(c.arrow)
+	// them floats. The extension has to go, since pyarrow prefers it to the dtype.
+	if closed, ok := c.integerIntervals(); ok {
+		padded.arrow, padded.roundsBounds = maps.Clone(c.arrow), c.large
 		delete(padded.arrow, "")
 		padded.pandas = &pandasColumn{PandasType: "object", NumpyType: floatIntervals + closed + "]"}
 	}
@@ -272,11 +271,7 @@ func Coalesced(left, right *Column, sameType bool) *Column {
 	if left.assertions[sparkTopic].value != right.assertions[sparkTopic].value {
 		both.spark = nil
 	}
-	if left.sparkHint != right.sparkHint {
-		both.sparkHint = sparkHint{}
-	}
-	both.byNewSpark = left.byNewSpark || right.byNewSpark
-	both.bySpark, both.hasNewType = left.bySpark && right.bySpark, left.hasNewType || right.hasNewType
+	both.sparkHint, both.byNewSpark = left.sparkHint.and(right.sparkHint), left.byNewSpark || right.byNewSpark
 	return &both
 }
 
@@ -284,7 +279,7 @@ func Coalesced(left, right *Column, sameType bool) *Column {
 // what they did in their tables. There is a Column for each field.
 func Metadata(schema *columnar.Schema, columns []*Column) (map[string]string, error) {
 	for _, c := range columns {
-		if err := c.checkCategories(); err != nil {
+		if err := cmp.Or(c.checkCategories(), c.checkIntervals()); err != nil {
 			return nil, err
 		}
 	}
@@ -293,8 +288,12 @@ func Metadata(schema *columnar.Schema, columns []*Column) (map[string]string, er
 		return nil, err
 	}
 	types := schema.Types()
+	forSpark, err := sparkSchema(types, columns)
+	if err != nil {
+		return nil, err
+	}
 	for key, value := range map[string]map[string]any{
-		pandasKey: pandasMetadata(types, columns), sparkSchemaKey: sparkSchema(types, columns), geoKey: geoMetadata(types, columns),
+		pandasKey: pandasMetadata(types, columns), sparkSchemaKey: forSpark, geoKey: geoMetadata(types, columns),
 	} {
 		if value != nil {
 			text, _ := json.Marshal(value) // it was read from JSON

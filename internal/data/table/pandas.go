@@ -72,8 +72,16 @@ func (c *Column) integerIntervals() (closed string, ok bool) {
 	}
 	var interval struct{ Subtype, Closed string }
 	err := json.Unmarshal([]byte(hint.Metadata["ARROW:extension:metadata"]), &interval)
-	isRestorable := hint.Metadata["ARROW:extension:metadata"] == fmt.Sprintf(intervalExtension, interval.Subtype, interval.Closed)
-	return interval.Closed, err == nil && isRestorable && strings.HasPrefix(strings.TrimPrefix(interval.Subtype, "u"), "int")
+	return interval.Closed, err == nil && strings.HasPrefix(strings.TrimPrefix(interval.Subtype, "u"), "int")
+}
+
+// checkIntervals refuses a column for which pandas has no dtype: it invents bounds for a NULL among integers, and rounds floats.
+func (c *Column) checkIntervals() error {
+	if !c.roundsBounds {
+		return nil
+	}
+	return fmt.Errorf("column %q has intervals that can be NULL in the output, which pandas reads rightly only if statistics show "+
+		"their bounds to be within 2^53: leave it out with --left-columns or --right-columns, or keep the bounds in two columns", c.name)
 }
 
 // How pandas begins the dtype of intervals of floats, and spells the Arrow extension of any intervals.

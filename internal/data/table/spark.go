@@ -17,7 +17,7 @@ const (
 	sparkSchemaKey = "org.apache.spark.sql.parquet.row.metadata"
 	sparkTopic     = "the Spark type"
 
-	// newSpark is known to have times, nanoseconds, variants and geometries. A Spark that finds
+	// newSpark is known to have variants and geometries. A Spark that finds
 	// a type in the schema that it does not know drops all of the schema, intervals included.
 	newSpark = "4.3"
 )
@@ -30,23 +30,30 @@ var (
 	sparkSystems = []string{format.GeometryDefaultCRS, "EPSG:3857", "SRID:0"}
 )
 
-// sparkTypes is which of Spark's types a column may be given.
-type sparkTypes int
-
-const (
-	oldTypes     sparkTypes = iota
-	defaultTypes            // those that newSpark reads without a setting
-	allTypes                // also times and nanoseconds, for which Spark refuses the whole file unless they are switched on
-)
-
-// A sparkHint is a newSparkType that all files of a column state. It does not
-// change what the values mean, so files that differ in it only lose it.
+// A sparkHint is a newSparkType that all files of a column state. It does not change what the values mean.
 type sparkHint struct {
 	stated string // as {"type": ...}
 	stored string // it holds only while the column has this storedForm
 }
 
-func storedForm(t columnar.Type) string { return fmt.Sprint(sparkType(t, allTypes)) }
+// and returns the hint that is true of both. Of two flat types that are stored alike, that is the one with more digits.
+func (h sparkHint) and(other sparkHint) sparkHint {
+	if h == other || h.stored == other.stored && strings.Count(h.stated, "{") == 1 {
+		return sparkHint{max(h.stated, other.stated), h.stored}
+	}
+	return sparkHint{}
+}
+
+func storedForm(t columnar.Type) string {
+	form := fmt.Sprint(t.Form, typeInNewSpark(t))
+	if t.Leaf != nil {
+		form += fmt.Sprint(sparkType(t, true), t.Leaf.Kind, t.Leaf.Unit, t.Leaf.UTC)
+	}
+	for i, child := range t.Children {
+		form += fmt.Sprintf("(%q %s)", childPath("", t, i), storedForm(child))
+	}
+	return form
+}
 
 // sparkField is a column in the schema that Spark keeps in a footer.
 type sparkField struct {
@@ -73,15 +80,14 @@ func (c *Column) readSpark(w *parsedFooter, t columnar.Type) error {
 			essence["__COLLATIONS"] = collations
 		}
 		text, _ := json.Marshal(essence) // it was read from JSON
-		c.bySpark = true
 		if needsSpark(string(text)) {
 			c.spark, meaning = &stated, string(text)
 		} else if newSparkType.Match(text) {
-			hint, c.hasNewType = sparkHint{string(text), storedForm(t)}, true
+			hint = sparkHint{string(text), storedForm(t)}
 		}
 	}
-	if c.files > 1 && hint != c.sparkHint {
-		hint = sparkHint{}
+	if c.files > 1 {
+		hint = hint.and(c.sparkHint)
 	}
 	c.sparkHint, c.byNewSpark = hint, c.byNewSpark || w.Metadata[sparkVersionKey] >= newSpark
 	return c.assert(w, sparkTopic, meaning)
@@ -99,51 +105,41 @@ func (c *Column) checkSparkKey(both assertions) error {
 	return both.add(sparkTopic, c.assertions[sparkTopic])
 }
 
-// sparkSchema returns nil unless a column needs Spark's schema. Spark then goes
-// by that alone, so it has to describe every column.
-func sparkSchema(types []columnar.Type, columns []*Column) map[string]any {
-	if !statesSparkSchema(types, columns) {
-		return nil
+// sparkSchema returns nil unless a column needs Spark's schema. Spark then goes by that alone, so it has to
+// describe every column. A column for which no type is sure to be right is refused: see journal/bug-spark-schema-loses-types.md.
+func sparkSchema(types []columnar.Type, columns []*Column) (map[string]any, error) {
+	needy := slices.IndexFunc(columns, func(c *Column) bool { return c.spark != nil || narrowSparkType.MatchString(c.sparkHint.stated) })
+	if needy < 0 {
+		return nil, nil
 	}
-	known := oldTypes
-	if slices.ContainsFunc(columns, func(c *Column) bool { return c.byNewSpark }) {
-		known = defaultTypes
-	}
-	fields := sparkFields(types, known)
+	isNew := slices.ContainsFunc(columns, func(c *Column) bool { return c.byNewSpark })
+	fields := sparkFields(types, isNew)
 	for i, c := range columns {
-		if c.hasNewType { // Spark needs the same settings for the input
-			fields[i].Type = sparkType(types[i], allTypes)
-		}
-		if c.spark != nil {
+		switch {
+		case c.spark != nil:
 			fields[i].Type, fields[i].Metadata = c.spark.Type, sparkMetadata(c.spark, fields[i].Name)
-		} else if c.sparkHint.stored == storedForm(types[i]) {
+		case c.sparkHint.stored == storedForm(types[i]):
 			_ = json.Unmarshal([]byte(c.sparkHint.stated), &fields[i]) // it was written as JSON
+		case !hasSparkType(types[i], isNew):
+			return nil, fmt.Errorf("column %q needs Spark's schema in the output, and no type there is sure to be right for column %q: "+
+				"leave one of them out with --left-columns or --right-columns, or rewrite %[2]q with Spark",
+				columns[needy].name, c.name)
 		}
 	}
-	return map[string]any{"type": "struct", "fields": fields}
+	return map[string]any{"type": "struct", "fields": fields}, nil
 }
 
-// statesSparkSchema is true if a column would lose its meaning without the schema. For a
-// narrowSparkType alone, it is not worth overruling how Spark would read another writer's column.
-func statesSparkSchema(types []columnar.Type, columns []*Column) bool {
-	narrow, guessed := false, false
-	for i, c := range columns {
-		if c.spark != nil {
-			return true
-		}
-		narrow = narrow || narrowSparkType.MatchString(c.sparkHint.stated)
-		guessed = guessed || !c.bySpark && !readsAlike(types[i])
+// hasSparkType reports whether sparkType is right for all parts of a Parquet type. Times and nanoseconds have
+// a type only with a setting, and a Spark that lacks it refuses the whole file.
+func hasSparkType(t columnar.Type, isNew bool) bool {
+	switch t.Annotation.(type) {
+	case *format.VariantType, *format.GeometryType, *format.GeographyType:
+		return isNew && typeInNewSpark(t) != ""
 	}
-	return narrow && !guessed
-}
-
-// readsAlike reports whether Spark gives one type to a Parquet type, whatever its version and its settings.
-func readsAlike(t columnar.Type) bool {
-	if t.Leaf == nil {
-		return typeInNewSpark(t, allTypes) == "" && !slices.ContainsFunc(t.Children, func(t columnar.Type) bool { return !readsAlike(t) })
+	if leaf := t.Leaf; leaf != nil {
+		return leaf.Physical == format.Int96 || leaf.Kind != columnar.Other && leaf.Kind != columnar.Time && (leaf.Kind != columnar.Timestamp || leaf.Unit > 1)
 	}
-	plain := []columnar.Kind{columnar.Bool, columnar.Int, columnar.Uint, columnar.Float, columnar.Decimal, columnar.String, columnar.Date}
-	return slices.Contains(plain, t.Leaf.Kind) || t.Leaf.Kind == columnar.Timestamp && t.Leaf.Unit > 1 && t.Leaf.UTC
+	return !slices.ContainsFunc(t.Children, func(t columnar.Type) bool { return !hasSparkType(t, isNew) })
 }
 
 // sparkMetadata returns a field's metadata for a new name, by which its collations go.
@@ -159,27 +155,27 @@ func sparkMetadata(f *sparkField, name string) map[string]any {
 	return map[string]any{"__COLLATIONS": renamed}
 }
 
-func sparkFields(types []columnar.Type, known sparkTypes) (fields []sparkField) {
+func sparkFields(types []columnar.Type, isNew bool) (fields []sparkField) {
 	for _, t := range types {
-		fields = append(fields, sparkField{t.Name, sparkType(t, known), true, map[string]any{}})
+		fields = append(fields, sparkField{t.Name, sparkType(t, isNew), true, map[string]any{}})
 	}
 	return fields
 }
 
 // sparkType returns the type that Spark gives to a Parquet type, or that of its
 // stored form if Spark has none.
-func sparkType(t columnar.Type, known sparkTypes) any {
-	if name := typeInNewSpark(t, known); known > oldTypes && name != "" {
+func sparkType(t columnar.Type, isNew bool) any {
+	if name := typeInNewSpark(t); isNew && name != "" {
 		return name
 	}
 	switch t.Form {
 	case columnar.Struct:
-		return map[string]any{"type": "struct", "fields": sparkFields(t.Children, known)}
+		return map[string]any{"type": "struct", "fields": sparkFields(t.Children, isNew)}
 	case columnar.List:
-		return map[string]any{"type": "array", "elementType": sparkType(t.Children[0], known), "containsNull": true}
+		return map[string]any{"type": "array", "elementType": sparkType(t.Children[0], isNew), "containsNull": true}
 	case columnar.Map:
-		return map[string]any{"type": "map", "keyType": sparkType(t.Children[0], known),
-			"valueType": sparkType(t.Children[1], known), "valueContainsNull": true}
+		return map[string]any{"type": "map", "keyType": sparkType(t.Children[0], isNew),
+			"valueType": sparkType(t.Children[1], isNew), "valueContainsNull": true}
 	}
 	integers := map[int]string{8: "byte", 16: "short", 32: "integer", 64: "long", 128: "decimal(20,0)"}
 	switch leaf := t.Leaf; {
@@ -206,7 +202,7 @@ func sparkType(t columnar.Type, known sparkTypes) any {
 }
 
 // typeInNewSpark returns the type that newSpark gives to a Parquet type, if earlier versions may lack it.
-func typeInNewSpark(t columnar.Type, known sparkTypes) string {
+func typeInNewSpark(t columnar.Type) string {
 	switch a := t.Annotation.(type) {
 	case *format.VariantType:
 		return "variant"
@@ -218,15 +214,6 @@ func typeInNewSpark(t columnar.Type, known sparkTypes) string {
 		if system := cmp.Or(a.CRS, format.GeographyDefaultCRS); system == format.GeographyDefaultCRS && a.Algorithm == format.Spherical {
 			return "geography(" + system + ", SPHERICAL)"
 		}
-	}
-	switch leaf := t.Leaf; {
-	case leaf == nil || known < allTypes:
-	case leaf.Kind == columnar.Time && !leaf.UTC:
-		return map[int64]string{1000: "time(6)", 1: "time(9)"}[leaf.Unit]
-	case leaf.Kind == columnar.Timestamp && leaf.Unit == 1 && leaf.UTC:
-		return "timestamp_ltz(9)"
-	case leaf.Kind == columnar.Timestamp && leaf.Unit == 1:
-		return "timestamp_ntz(9)"
 	}
 	return ""
 }

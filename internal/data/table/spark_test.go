@@ -31,7 +31,8 @@ func TestSparkIsToldTheTypesThatItReadsInTheInput(t *testing.T) {
 		{micros, []string{"time(3)"}, "", "time(3)"},
 		{nanos, []string{"timestamp_ntz(7)"}, "", "timestamp_ntz(7)"},
 		{nanos, []string{"timestamp_ntz(9)"}, "4.3.0", "timestamp_ntz(9)"},
-		{nanos, []string{""}, "3.5.0", "long"},
+		{optional("v", format.ByteArray), []string{""}, "3.5.0", "binary"},
+		{optional("v", format.Int96), []string{""}, "3.5.0", "timestamp"},
 		{geometry, []string{"geometry(SRID:0)"}, "4.2.0", "geometry(SRID:0)"},
 		{geometry, []string{""}, "4.3.0", "geometry(SRID:0)"},
 		{geography, []string{""}, "4.3.0", "geography(OGC:CRS84, SPHERICAL)"},
@@ -43,38 +44,46 @@ func TestSparkIsToldTheTypesThatItReadsInTheInput(t *testing.T) {
 			w := sparkTable(t, optional("w", format.Int32), c.beside, "interval year")
 			types, columns = append(types, w.Schema.Types()...), append(columns, w.Columns...)
 		}
-		text, _ := json.Marshal(sparkSchema(types, columns))
-		if !strings.Contains(string(text), fmt.Sprintf(`"name":"v","type":%q`, c.want)) {
-			t.Errorf("for %q beside Spark %q, want %s in %s", c.stated, c.beside, c.want, text)
+		schema, err := sparkSchema(types, columns)
+		if text, _ := json.Marshal(schema); err != nil || !strings.Contains(string(text), fmt.Sprintf(`"name":"v","type":%q`, c.want)) {
+			t.Errorf("for %q beside Spark %q, want %s in %s (%v)", c.stated, c.beside, c.want, text, err)
 		}
 	}
 }
 
-func TestSparkIsToldNoTypeForAnotherWritersColumnThatItMayRefuse(t *testing.T) {
+func TestAColumnThatSparksSchemaCouldGiveAWrongTypeIsRefused(t *testing.T) {
 	micros, nanos := optional("v", format.Int64), optional("v", format.Int64)
 	micros.LogicalType.Value = &format.TimeType{Unit: format.TimeUnit{Value: &format.MicroSeconds{}}}
 	nanos.LogicalType.Value = &format.TimestampType{Unit: format.TimeUnit{Value: &format.NanoSeconds{}}}
 	geometry, geography, null := optional("v", format.ByteArray), optional("v", format.ByteArray), optional("w", format.Boolean)
 	geometry.LogicalType.Value, geography.LogicalType.Value = &format.GeometryType{CRS: "srid:5070"}, &format.GeographyType{CRS: "EPSG:4269"}
 	null.LogicalType.Value = &format.NullType{}
-	interval, void := sparkTable(t, optional("w", format.Int32), "4.3.0", "interval year"), sparkTable(t, null, "4.3.0", "void")
-	told := func(other format.SchemaElement, w *Table) string {
+	half := optional("v", format.FixedLenByteArray)
+	half.TypeLength.Set(2)
+	half.LogicalType.Value = &format.Float16Type{}
+	digits := micros
+	digits.Name = "w"
+	told := func(other format.SchemaElement, w *Table) (string, error) {
 		v := sparkTable(t, other, "", "")
-		text, _ := json.Marshal(sparkSchema(append(v.Schema.Types(), w.Schema.Types()...), append(v.Columns, w.Columns...)))
-		return string(text)
+		metadata, err := Metadata(v.Schema.Concat(w.Schema), append(v.Columns, w.Columns...))
+		return metadata[sparkSchemaKey], err
 	}
 
-	for _, other := range []format.SchemaElement{micros, nanos, geometry, geography} {
-		stored := map[format.Type]string{format.Int64: `"type":"long"`, format.ByteArray: `"type":"binary"`}[other.Type.V]
-		if text := told(other, interval); stored == "" || !strings.Contains(text, stored) {
-			t.Errorf("beside an interval, want the stored form in %s", text)
+	for stated, column := range map[string]format.SchemaElement{"interval year": optional("w", format.Int32), "void": null, "time(3)": digits} {
+		w := sparkTable(t, column, "4.3.0", stated)
+		for _, other := range []format.SchemaElement{micros, nanos, geometry, geography, half} {
+			if text, err := told(other, w); err == nil || !strings.Contains(err.Error(), `"v"`) || !strings.Contains(err.Error(), `"w"`) {
+				t.Errorf("beside %s, %T gives %s and %v", stated, other.LogicalType.Value, text, err)
+			}
 		}
-		if text := told(other, void); text != "null" {
-			t.Errorf("beside void, want no schema, got %s", text)
+		for _, other := range []format.Type{format.Int64, format.ByteArray} {
+			if text, err := told(optional("v", other), w); !strings.Contains(text, stated) {
+				t.Errorf("beside %v, want %s in %s (%v)", other, stated, text, err)
+			}
 		}
 	}
-	if text := told(optional("v", format.Int64), void); !strings.Contains(text, `"void"`) {
-		t.Errorf("beside an integer, want void in %s", text)
+	if text, err := told(nanos, sparkTable(t, optional("w", format.Int32), "4.3.0", "integer")); text != "" || err != nil {
+		t.Errorf("where no column needs a schema, got %s and %v", text, err)
 	}
 }
 
@@ -113,20 +122,4 @@ func sparkTable(t *testing.T, column format.SchemaElement, version string, state
 		t.Fatal(err)
 	}
 	return table
-}
-
-func TestGapSparkLosesSomeTypesBesideAnotherWritersNanoseconds(t *testing.T) {
-	nanos, null, micros := optional("v", format.Int64), optional("w", format.Boolean), optional("w", format.Int64)
-	nanos.LogicalType.Value = &format.TimestampType{Unit: format.TimeUnit{Value: &format.NanoSeconds{}}}
-	null.LogicalType.Value = &format.NullType{}
-	micros.LogicalType.Value = &format.TimeType{Unit: format.TimeUnit{Value: &format.MicroSeconds{}}}
-	v := sparkTable(t, nanos, "", "")
-	for stated, column := range map[string]format.SchemaElement{"void": null, "time(3)": micros} {
-		w := sparkTable(t, column, "4.3.0", stated)
-		alone, _ := json.Marshal(sparkSchema(w.Schema.Types(), w.Columns))
-		beside, _ := json.Marshal(sparkSchema(append(v.Schema.Types(), w.Schema.Types()...), append(v.Columns, w.Columns...)))
-		if !strings.Contains(string(alone), stated) || strings.Contains(string(beside), stated) {
-			t.Errorf("%s is %s alone, and else %s: if this gap has closed, take it off the known issues", stated, alone, beside)
-		}
-	}
 }
