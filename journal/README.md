@@ -44,6 +44,7 @@ Each says what was true when it was written. [docs/](../docs) says what is true 
 - [deploying](deploying.md): the lab is a package that a function does not link, and one command uploads a program.
 - [a-program-is-its-bytes](a-program-is-its-bytes.md): one reproducible build and a hash of it, in place of a search for all that a program is made from.
 - [public-api](public-api.md): a plan ends a job, values travel as CBOR, and the command is a user of `Run`.
+- [shuffle-places-text-by-its-value](shuffle-places-text-by-its-value.md): a string goes to the rank of the number or date that it spells, since SQL joins them.
 - [python-programs](python-programs.md): the step runs in a child that the worker watches by its CPU time, and a key is hashed by its value.
 
 ## The store
@@ -326,7 +327,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [one_sided_route_never_gets_a_relay](bug-one_sided_route_never_gets_a_relay.md): A pair with a route in one direction only never got a tunnel for the other.
 - [opposite_directions](bug-opposite_directions.md): Ranks that disagreed on who sends and who receives waited until the round timed out.
 - [out-not-utf8](bug-out-not-utf8.md): A job whose output location was not UTF-8 wrote to another directory, and succeeded.
-- [outer-join-of-pandas-intervals](bug-outer-join-of-pandas-intervals.md): After an outer join, pandas read invented intervals in the rows that had no partner. Still open for bounds beyond 2^53.
+- [outer-join-of-pandas-intervals](bug-outer-join-of-pandas-intervals.md): After an outer join, pandas read invented intervals in the rows that had no partner.
 - [output-files-with-different-schemas](bug-output-files-with-different-schemas.md): A Python program committed files that readers then rounded or dropped columns of.
 - [output-footer-kills-workers](bug-output-footer-kills-workers.md): Workers were killed for the memory that their output's footer took.
 - [output-inside-input-glob](bug-output-inside-input-glob.md): An output was accepted although the input's glob would find its files.

@@ -1,0 +1,111 @@
+"""Values that readers call equal or tell apart, where their types or their bytes say otherwise."""
+
+import pathlib
+import textwrap
+
+import numpy as np
+import pandas as pd
+import pyarrow as pa
+import pyarrow.dataset as ds
+import pyarrow.parquet as pq
+import pytest
+
+import lockstep
+
+
+def run(text, workers):
+    pathlib.Path("program.py").write_text(textwrap.dedent(text))
+    return lockstep.run("program.py", out="out", workers=workers, progress=False)
+
+
+def test_tables_that_are_shuffled_by_keys_of_two_types_join_as_the_whole_tables_do():
+    program = r"""
+        import duckdb
+
+        DAY, MOMENT = "(DATE '1969-11-01' + i::INT)", "(TIMESTAMP '1969-12-30 01:02:03' + to_microseconds(i * 7000000125))"
+        ID = "md5(i::VARCHAR)::UUID"
+        PAIRS = [
+            *((text, "i") for text in [
+                "i::VARCHAR", "'00' || i", "'+' || i", "' ' || i || chr(10)", "i || '.0'", "i || '.'", "i || '0e-1'",
+                "'0x' || hex(i)", "'0b' || bin(i)",
+                "i::VARCHAR::ENUM('0', '1', '2', '3', '4', '5', '6', '7', '8', '9') WHERE i < 10",
+            ]),
+            ("'-' || i", "-i"), ("i || 'E3'", "i * 1000"), ("i || '_000'", "i * 1000"), ("i::VARCHAR", "i::DOUBLE"),
+            ("(18446744073709551615 - i)::VARCHAR", "(18446744073709551615 - i)::UBIGINT"),
+            ("(9007199254740993 + i) || '.00'", "9007199254740993 + i"),
+            ("repeat('9', 30) || i", "(repeat('9', 30) || i)::DECIMAL(38, 2)"),
+            ("repeat('9', 30) || i", "(repeat('9', 30) || i)::DECIMAL(38, 0)"),
+            ("i || '.1'", "(i || '.1')::DOUBLE"), ("i || '.10'", "(i || '.1')::DECIMAL(9, 3)"),
+            ("(i || '.1')::DECIMAL(9, 3)", "(i || '.1')::DOUBLE"),
+            ("['nan', '-inf', 'Infinity', '-0'][i % 4 + 1]", "['nan', '-inf', 'inf', '0'][i % 4 + 1]::DOUBLE"),
+            ("['true', 'F', 'yes', '0'][i % 4 + 1]", "i % 2 = 0"),
+            (f"{DAY}::VARCHAR", DAY), (f"strftime({DAY}, '%Y/%-m/%-d')", DAY), (f"{DAY}::VARCHAR", f"{DAY}::TIMESTAMP"),
+            (f"{MOMENT}::VARCHAR", MOMENT), (f"{MOMENT}::TIME::VARCHAR", f"{MOMENT}::TIME"),
+            *((f"strftime({MOMENT}, '%Y-%m-%dT%H:%M:%S.%f{zone}')", f"({MOMENT} || '{zone}')::TIMESTAMPTZ")
+                for zone in ("Z", "+02", "-03:30", "+0545")),
+            (f"upper({ID}::VARCHAR)", ID), ("i::VARCHAR", "i::VARCHAR::BLOB"),
+            ("[i::VARCHAR]", "[i]"), ("{'a': i::VARCHAR}", "{'a': i}"),
+        ]
+
+        def step(r):
+            db = duckdb.connect(config={"arrow_lossless_conversion": True, "threads": 1})
+            sets = "my", "whole"
+            db.sql("SET TimeZone = 'UTC'")
+            for pair in PAIRS:
+                for name, key in zip("ab", pair):
+                    key, _, where = key.partition(" WHERE ")
+                    whole = db.sql(f"SELECT {key} AS {name} FROM range(100) t(i) WHERE {where or True}").to_arrow_table()
+                    db.register("whole_" + name, whole)
+                    db.register("my_" + name, r.shuffle(whole.take(list(range(r.rank, len(whole), r.ranks))), by=name))
+                mine, wanted = (db.sql(f"SELECT count(*) FROM {x}_a JOIN {x}_b ON a = b").fetchall()[0][0] for x in sets)
+                assert r.all_reduce(mine, "sum") == wanted > 0, pair
+        """
+    run(program, workers=5)
+
+
+def test_strings_that_nearly_spell_values_are_spread_over_the_ranks():
+    program = """
+        def step(r):
+            for form in ("{}", "8901260123456789012345{}", "1:{}:A:G", "10.0.0.{}",
+                         "0x" + "f" * 38 + "{}", "0.{}", "{}e999", "2024-1-1-{}", "t{}"):
+                assert 100 < len(r.shuffle({"k": [form.format(n) for n in range(r.rank, 600, r.ranks)]}, by="k")) < 300, form
+        """
+    run(program, workers=3)
+
+
+@pytest.mark.parametrize("kind", [pa.float16(), pa.float32(), pa.float64()], ids=str)
+@pytest.mark.parametrize(
+    ("path", "stored", "is_same"),
+    [
+        ("0", [-0.0], False),
+        ("0", [0.0, -0.0], False),
+        ("-0.0", [0.0], False),
+        ("nan", [np.nan, 1], False),
+        ("0", [0.0], True),
+        ("-0.0", [-0.0], True),
+        ("nan", [np.nan, -np.nan], True),
+    ],
+    ids=str,
+)
+def test_a_stored_float_must_be_its_partition_s_value_with_its_sign(keys, refuses, kind, path, stored, is_same):
+    file = pathlib.Path(f"table/p={path}/0.parquet")
+    file.parent.mkdir(parents=True)
+    pq.write_table(pa.table({"k": range(len(stored)), "p": np.array(stored, kind.to_pandas_dtype())}), file)
+    table = ds.dataset("table", partitioning=ds.partitioning(pa.schema([("p", kind)]), flavor="hive"))
+    if is_same:
+        got = lockstep.join(table, keys, on="k", out="out", workers=1).dataset().to_table()
+        assert str(got["p"].to_pylist()) == str(table.to_table()["p"].to_pylist())
+        return
+    refuses(table, "partition value")
+    lockstep.join(file, keys, on="k", out="out", workers=1)
+    with pytest.raises(lockstep.Refused, match="partition value"):
+        lockstep.verify(table, keys, on="k", out="out")
+
+
+def test_an_outer_join_of_intervals_that_pandas_would_round_or_invent_is_refused(keys):
+    want = pd.DataFrame({"k": [0], "span": pd.IntervalIndex.from_breaks([2**53, 2**53 + 1])})
+    want.to_parquet("spans.parquet")
+    with pytest.raises(lockstep.Refused, match='"span".*two columns'):
+        lockstep.join(keys, "spans.parquet", on="k", how="left", out="out", workers=1)
+    lockstep.join("spans.parquet", keys, on="k", how="left", out="out", workers=1)
+    pd.testing.assert_frame_equal(pd.read_parquet("out"), want)
