@@ -83,6 +83,7 @@ Each says what was true when it was written. [docs/](../docs) says what is true 
 - [join-speed](join-speed.md): build rows are held row by row, and buffers sized by the share, since memory was the cost.
 - [fresh-memory](fresh-memory.md): a worker asks for huge pages, and a small share gets small batches, since touching memory is its main cost.
 - [what-a-table-is](what-a-table-is.md): a file or a column is read, reported or refused, and metadata is rebuilt column by column.
+- [committed-files](committed-files.md): a table is its committed files or is refused, and a file's name says where the record is, so a plain table pays nothing.
 - [tables-from-python](tables-from-python.md): a list declares what Delta and Iceberg keep apart from their files, and what it cannot declare is refused.
 - [parquet-pages](parquet-pages.md): our own page reader and writer, on the library's metadata.
 - [dictionary-vectors](dictionary-vectors.md): columns stay encoded from page to page, and a dictionary is kept for as long as it pays.
