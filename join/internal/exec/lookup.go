@@ -7,10 +7,10 @@ import (
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
-	"golang.org/x/sync/semaphore"
 
 	"lockstep"
 	"lockstep/internal/abandon"
+	"lockstep/internal/engine/memory"
 	"lockstep/internal/engine/op/scan"
 	"lockstep/internal/engine/skew"
 	"lockstep/join/internal/spec"
@@ -47,9 +47,9 @@ func (l leaving) Error() string { return "the rank has left its rows: " + string
 func (s *step) newLookup(ctx context.Context, fetcher *scan.Fetcher) *lookup {
 	l := &lookup{step: s, owner: owner{step: s}}
 	l.mine, l.end = context.WithCancelCause(ctx)
-	memory := semaphore.NewWeighted(s.Sizes.Lookup)
+	pool := memory.NewPool(s.Sizes.Lookup)
 	for _, pieces := range s.share.Probe {
-		w := &wave{step: s, inputs: s.tables[skew.Probe].Inputs(pieces), rows: scan.Rows(pieces), memory: account{pool: memory, whole: s.Sizes.Lookup, limit: s.Sizes.LargestWave()}}
+		w := &wave{step: s, inputs: s.tables[skew.Probe].Inputs(pieces), rows: scan.Rows(pieces), memory: pool.Reserve()}
 		fetcher.Add(l.mine, w.inputs)
 		l.waves = append(l.waves, w)
 	}

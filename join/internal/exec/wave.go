@@ -8,13 +8,12 @@ import (
 	"slices"
 	"sync/atomic"
 
-	"golang.org/x/sync/semaphore"
-
 	"lockstep"
 	"lockstep/internal/data/columnar"
 	"lockstep/internal/data/huge"
 	"lockstep/internal/engine/index"
 	"lockstep/internal/engine/key"
+	"lockstep/internal/engine/memory"
 	"lockstep/internal/engine/op/scan"
 	"lockstep/internal/engine/skew"
 	"lockstep/join/internal/spec"
@@ -25,7 +24,7 @@ type wave struct {
 	*step
 	inputs []*scan.Input
 	rows   int64
-	memory account
+	memory *memory.Reservation
 	count  spec.RowCount
 
 	keys     *index.Set // nil once the requests are sent
@@ -43,35 +42,24 @@ type wave struct {
 // rejected stands for the key of a row that does not pass the filter.
 const rejected = index.None - 1
 
-// An account is one wave's part of the memory that all waves draw on.
-type account struct {
-	pool *semaphore.Weighted
-	// The limit may exceed the whole of the pool. A wave that does so holds all of it.
-	held, whole, limit int64
-}
-
-// hold raises the account to some bytes, and waits for earlier waves to free those.
-func (a *account) hold(ctx context.Context, bytes int) error {
-	if int64(bytes) > a.limit {
+// hold raises the wave's reservation to some bytes, and waits for earlier waves to free those.
+// The largest wave may exceed the pool, and then holds all of it.
+func (w *wave) hold(ctx context.Context, bytes int) error {
+	if int64(bytes) > w.Sizes.LargestWave() {
 		return leaving(spec.NoRoom)
 	}
-	more := max(min(int64(bytes), a.whole)-a.held, 0)
-	err := a.pool.Acquire(ctx, more)
-	if err == nil {
-		a.held += more
-	}
-	return err
+	return w.memory.Hold(ctx, min(int64(bytes), w.Sizes.Lookup))
 }
 
 // release frees all that the wave holds.
 func (w *wave) release() {
 	scan.Release(w.inputs...)
-	w.memory.pool.Release(w.memory.held)
+	w.memory.Release()
 	*w = wave{}
 }
 
 func (w *wave) readKeys(ctx context.Context) (err error) {
-	if err := w.memory.hold(ctx, 4*int(w.rows)); err != nil {
+	if err := w.hold(ctx, 4*int(w.rows)); err != nil {
 		return err
 	}
 	t := w.tables[skew.Probe]
@@ -87,7 +75,7 @@ func (w *wave) readKeys(ctx context.Context) (err error) {
 			w.keyOf[len(w.keyOf)-batch.Rows()+int(row)] = rejected
 		}
 		w.count.Outcomes.Rejected += int64(len(keys.Rejected))
-		return w.memory.hold(ctx, 4*int(w.rows)+w.keys.Size())
+		return w.hold(ctx, 4*int(w.rows)+w.keys.Size())
 	})
 	for _, number := range w.keyOf {
 		w.count.Null += int64(uint32(number) >> 31) // index.None, or rejected
@@ -193,7 +181,7 @@ func (c *collector) add(ctx context.Context, owner lockstep.Rank, message []byte
 		return nil
 	}
 	const perAnswer = 16 // for its key and its place in a group
-	if err := c.memory.hold(ctx, 4*int(c.rows)+c.answers.rows.Size()+c.batch.Size()+perAnswer*len(c.keyOf)); err != nil {
+	if err := c.hold(ctx, 4*int(c.rows)+c.answers.rows.Size()+c.batch.Size()+perAnswer*len(c.keyOf)); err != nil {
 		return err
 	}
 	return lockstep.Fatal(c.answers.append(c.batch))

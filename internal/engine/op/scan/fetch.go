@@ -9,12 +9,11 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
 	"lockstep"
 	"lockstep/internal/data/parquet"
 	"lockstep/internal/data/table"
 	"lockstep/internal/engine/key"
+	"lockstep/internal/engine/memory"
 	"lockstep/internal/engine/split"
 	"lockstep/store"
 )
@@ -53,7 +52,7 @@ type Input struct {
 	ready chan struct{} // closed once view or err is set
 	view  *parquet.View
 	err   error
-	room  *semaphore.Weighted
+	room  *memory.Reservation
 }
 
 // Inputs returns the inputs for some pieces. Those that have Bytes must be added to a Fetcher.
@@ -81,7 +80,7 @@ func Release(inputs ...*Input) {
 	for _, in := range inputs {
 		if in.view != nil {
 			in.view = nil
-			in.room.Release(in.Bytes)
+			in.room.Release()
 		}
 	}
 }
@@ -127,10 +126,11 @@ func (f *Fetcher) Start() (wait func()) {
 	var running sync.WaitGroup
 	running.Go(func() {
 		f.ended, f.began = make(chan int64, len(f.inputs)), time.Now()
-		room := semaphore.NewWeighted(f.Room)
+		pool := memory.NewPool(f.Room)
 		for _, in := range f.inputs {
 			f.awaitTurn()
-			in.room, in.err = room, room.Acquire(in.ctx, in.Bytes)
+			in.room = pool.Reserve()
+			in.err = in.room.Hold(in.ctx, in.Bytes)
 			f.requests, f.pending, f.asked = f.requests+1, f.pending+in.Bytes, f.asked+in.Bytes
 			running.Go(func() {
 				in.fetch()
@@ -163,7 +163,7 @@ func (in *Input) fetch() {
 	}
 	in.view, in.err = in.table.Load(in.ctx, in.File, in.Offset, in.Offset+in.Bytes)
 	if in.err != nil {
-		in.room.Release(in.Bytes)
+		in.room.Release()
 	}
 }
 
