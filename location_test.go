@@ -88,6 +88,7 @@ func TestAJobIsContinuedOnlyByTheVersionThatBeganIt(t *testing.T) {
 	failWith(t, run("1", os.ErrClosed), "failed", os.ErrClosed.Error())
 	failWith(t, run("2", nil), "refused", "(the program was changed)")
 	succeed(t, run("1", nil))
+	failWith(t, run("2", nil), "refused", "Overwrite would delete 1 row in 1 file")
 	checkHolds(t, o.Out, "1")
 }
 

@@ -29,7 +29,12 @@ func (d directory) WithFence(ctx context.Context, lookAndRemove func(context.Con
 		if err := d.client.withFile(ctx, &d.client.writes, func() error { return createEmpty(d.URL(b.content())) }); err != nil {
 			return err
 		}
-		defer func() { _ = d.destroyBins(context.WithoutCancel(ctx), string(b)) }()
+		defer func() {
+			// NFS and FUSE keep a removed file in its directory while a reader has it open. That must not fail CloseFences.
+			if d.destroyBins(context.WithoutCancel(ctx), string(b)) != nil {
+				_ = os.Rename(d.URL(string(b)), d.URL(binsDir+"-"+path.Base(string(b))))
+			}
+		}()
 		return lookAndRemove(withinFence(ctx, b))
 	})
 }
@@ -43,10 +48,10 @@ func (d directory) CloseFences(ctx context.Context) error {
 
 func (d directory) destroyBins(ctx context.Context, key string) error {
 	return d.removing(ctx, func(root *os.Root) (err error) {
-		// A remover that is awake may fill its bin again, but only once for each file that it has.
-		for err = fs.ErrExist; errors.Is(err, fs.ErrExist); {
-			err = errors.Join(root.RemoveAll(key), context.Cause(ctx))
-			if ctx.Err() != nil {
+		// A remover that is awake keeps filling its bin, but leaves it empty for about half of the time.
+		const mostTries = 100
+		for range mostTries {
+			if err = root.RemoveAll(key); !errors.Is(err, fs.ErrExist) {
 				break
 			}
 		}
