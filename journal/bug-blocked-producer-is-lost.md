@@ -17,3 +17,5 @@
 No rule can close this. Of two runs of one program, with a thread that waits for such a handler, one is sent SIGTERM an hour after its last step and the other never. Until then they are the same. To commit loses the first's work, and to wait or to fail ends the second, which is exact.
 
 **Tries that failed.** We counted the handlers of those four signals like any other. A thread whose signal came after 3 s then made its file. But a job that had done all of its work, and had such a thread only to print a last line if it was stopped, failed after `--hang-timeout`.
+
+**Closed.** [A step is now a process](a-python-step-is-a-process.md). No thread outlives it, and one that may have work left fails the job at once. The waits, searches and tests described above are gone, and `python/tests/test_steps.py` holds the new rule.

@@ -14,3 +14,5 @@ So it did for an `OrderedDict`, a named tuple, a class with slots, a tuple or an
 **Cost.** Each of the two searches looks at up to twice as many objects, and passes over up to 400,000 numbers and strings on each level. It runs only in a job that has a thread waiting on a queue.
 
 **Open.** Any short search can be used up. A queue is missed behind 10,000 objects in containers that are both smaller and defined earlier, as the last case of the test shows, which is expected to fail. Those in named tuples or a `defaultdict` did not count before this fix, so a fourth tester could hide a queue that used to be found.
+
+**Closed.** [A step is now a process](a-python-step-is-a-process.md). No thread outlives it, and one that may have work left fails the job at once. The waits, searches and tests described above are gone, and `python/tests/test_steps.py` holds the new rule.

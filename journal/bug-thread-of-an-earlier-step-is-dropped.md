@@ -34,3 +34,5 @@ We first went back for a task on a queue as often as it happened. An exact job f
 
 If a queue's thread is lost after the job has gone back that far, for whatever reason, its tasks are never done, with status 0. `thread-on-a-queue-is-lost.py` shows it. A job whose `"stop"` does nothing and one whose `"stop"` makes the consumer write a last file look the same to every Python but the lost one.
 Where no worker lasts, to commit is wrong for the second, and to fail is wrong for the first. Nor does the job go back for a queue that is no `queue.Queue`, or that a short search from the globals does not find: it looks three levels deep, and on each at 10,000 attributes and 10,000 items, the first 1,000 of each container. Queues under keys other than strings, integers, enums and tuples of those count as one.
+
+**Closed.** [A step is now a process](a-python-step-is-a-process.md). No thread outlives it, and one that may have work left fails the job at once. The waits, searches and tests described above are gone, and `python/tests/test_steps.py` holds the new rule.

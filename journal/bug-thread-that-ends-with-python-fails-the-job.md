@@ -13,3 +13,5 @@
 **Review.** Rank 0 ended its main thread at once, so a writer that stops with it was cut off there alone: 11 rows of 15, with status 0. It now ends only once `r` has not been called for a quarter of `--hang-timeout`. A thread that is silent for longer is still stopped, as Python would stop it. `test_the_main_thread_does_not_end_while_a_thread_is_writing`.
 
 **Open.** An idle consumer still fails the job beside a daemon that polls or sleeps, such as those of a `multiprocessing.Pool`. That daemon may yet run a callback that gives it a task, so to let it go could lose work with status 0. `idle-consumer-beside-a-pool.py` in `test/known` shows it.
+
+**Closed.** [A step is now a process](a-python-step-is-a-process.md). No thread outlives it, and one that may have work left fails the job at once. The waits, searches and tests described above are gone, and `python/tests/test_steps.py` holds the new rule.

@@ -21,3 +21,5 @@
 **Open.** Until it does something, any other thread that ticks is the same as one that waits for an hour and then makes a file. Python itself never exits while either lives. So the job fails once nothing has computed for `--hang-timeout`, and names the thread. If the thread computes, the job says for which it waits, and fails at `--round-timeout`. `polling-writer-holds-the-last-step.py` in `test/known` shows it.
 
 A thread that writes for ever holds its round until `--round-timeout`, even as a daemon, which 80a9933 left behind after 5 s. It cannot be told from one that has more files to write, and to end that one would lose them with status 0. `endless-writer-holds-its-round.py` shows it. In a step that goes on the same holds for any call of `r`, since the next one would fail the job. A daemon that only saves or loads no longer holds the last step: `test_a_thread_that_ticks_for_ever_does_not_hold_up_the_commit`.
+
+**Closed.** [A step is now a process](a-python-step-is-a-process.md). No thread outlives it, and one that may have work left fails the job at once. The waits, searches and tests described above are gone, and `python/tests/test_steps.py` holds the new rule.

@@ -11,3 +11,5 @@
 **Cost.** pip upgrades an older pyarrow. A Python that `LOCKSTEP_PYTHON` names is not checked, and writes as its pyarrow does.
 
 **Review.** Under 22 all of the package's tests pass but two, which meet faults that pyarrow has without us. Before 25, `to_pylist` misreads a slice of a sparse union, though the shuffle keeps its values. Before 23, `to_pandas` raises for some frames with an unnamed level in their index.
+
+**Closed.** A job whose step imports a pyarrow before 22 is now refused: `test_an_old_pyarrow_is_refused`.

@@ -11,3 +11,5 @@
 **Review.** So that its own looks at the threads would not pass for computing, the step paused between them for a tenth of the time that it had waited. After ten times `--hang-timeout`, a thread that ended early in a pause left a process that computed nothing for too long, and it was taken to hang. Now a pause lasts half a second at most, and the time of the looks is not counted. `test_a_long_wait_for_a_thread_that_computes_is_not_taken_for_a_hang`.
 
 **Cost.** Once `r` has not been called for three times `--hang-timeout`, a thread that then computes nothing inside `write` for `--hang-timeout` is taken to hang. Its file is not lost without a word: the worker is replaced.
+
+**Closed.** [A step is now a process](a-python-step-is-a-process.md). No thread outlives it, and one that may have work left fails the job at once. The waits, searches and tests described above are gone, and `python/tests/test_steps.py` holds the new rule.

@@ -15,3 +15,5 @@ A call of `write` is counted from its first line, and a round cannot end while o
 **Review.** Only rank 0 knows that a step is the last. Another rank that returned false waited without an end for a thread that computed until the next step, and one that returned true failed the job for a thread that only needed more time. Now they wait as in any round, and if the job then ends with a thread at work, one more round waits for it and runs no step. `test_a_rank_that_returns_false_does_not_wait_for_a_thread_that_the_next_step_ends`, `test_a_job_ends_only_after_the_threads_of_ranks_that_could_not_know_of_its_end`. A thread that the last step stops but does not join may cost that round too, so the tests that count rounds join theirs.
 
 **Open.** A rank that returns false while something holds `r` still waits at once, since a later round could not take that thread's rows. If rank 0 goes on, and the thread computes until the next step stops it, the round times out. `busy-thread-holds-a-rank-that-returned-false.py` in `test/known` shows it. To tell all ranks what rank 0 returned would add a collective to every round, which a late thread's own could overtake. That was not tried.
+
+**Closed.** [A step is now a process](a-python-step-is-a-process.md). No thread outlives it, and one that may have work left fails the job at once. The waits, searches and tests described above are gone, and `python/tests/test_steps.py` holds the new rule.

@@ -23,3 +23,5 @@ A thread that an earlier round had left to run was not waited for even inside `w
 **Open.** A daemon or the child of a bare `os.fork` is still left to run once its time has passed. Other threads and processes are [waited for](bug-waiting-thread-loses-its-own-file.md), or [their step runs again](bug-thread-of-an-earlier-step-is-dropped.md). If the job commits, or the worker dies, before it writes, the file is missing with status 0. `write-from-a-thread-left-to-run.py` in `test/known` shows it.
 
 No rule can close this. `while True: sleep(1); if waiting: r.write(waiting.pop())` belongs to an exact job if nothing more is ever put in `waiting`, and to one that lacks a file if something is, an hour later. Until then the two are the same. To wait or to fail would end the first, and to commit loses the second's file. Python itself ends such a daemon at its exit.
+
+**Closed.** [A step is now a process](a-python-step-is-a-process.md). No thread outlives it, and one that may have work left fails the job at once. The waits, searches and tests described above are gone, and `python/tests/test_steps.py` holds the new rule.

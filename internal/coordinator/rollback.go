@@ -21,8 +21,6 @@ func (m *Machine) rollBack(loss *control.Failure) {
 	switch {
 	case from == 0:
 		m.fail(loss.Reason + ", and no saved round made it")
-	case m.log.Rollbacks(from) >= maxRollbacks && loss.Outdated:
-		m.fail(fmt.Sprintf("the job went back %d times to round %d, and got no further: %s", maxRollbacks, from, loss.Reason))
 	case m.log.Rollbacks(from) >= maxRollbacks:
 		m.fail(fmt.Sprintf("round %d was run %d times, and each time the store lost or damaged what it made: %s; "+
 			"check the store and whatever cleans it up, and run the same command again", from, maxRollbacks+1, loss.Reason))

@@ -28,8 +28,6 @@ type History struct {
 	Saved  *Save
 	// Withdrawn are the files of the rounds that have been rolled back.
 	Withdrawn []File
-	// WentBackTo is the earliest round that the job has been rolled back to, or zero.
-	WentBackTo wire.Round
 	// Attempt and Plan are those of the current round.
 	Attempt wire.Attempt
 	Plan    *Plan
@@ -195,9 +193,6 @@ func (h *History) Apply(e Entry) error {
 }
 
 func (h *History) rollBack(to wire.Round) {
-	if h.WentBackTo == 0 || to < h.WentBackTo {
-		h.WentBackTo = to
-	}
 	kept, withdrawn := h.Rounds[:to-1], h.Rounds[to-1:]
 	h.Attempt, h.Plan = wire.Attempt{Round: to, Number: h.Attempt.Number + 1}, withdrawn[0].Plan
 	h.Rounds, h.Saved, h.Withdrawn = kept, nil, append(h.Withdrawn, filesOf(withdrawn)...)

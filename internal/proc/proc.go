@@ -25,7 +25,7 @@ func StatusOf(pid int) Status {
 }
 
 func (s Status) field(name string) string {
-	_, rest, _ := strings.Cut(string(s), "\n"+name+":")
+	_, rest, _ := strings.Cut("\n"+string(s), "\n"+name+":")
 	value, _, _ := strings.Cut(rest, "\n")
 	return strings.TrimSpace(value)
 }
@@ -72,12 +72,18 @@ func (t Tree) Kill() {
 	}
 }
 
+// Lender is the name of a process that only waits for its fork, whose memory includes its own.
+const Lender = "lockstep-lender"
+
 // PeakMemory returns the most that the processes are known to have held at once. That
 // is what they hold now, or the peak of one of them, so that its spike is not missed.
 func (t Tree) PeakMemory() (peak int64) {
 	var now int64
 	for _, pid := range t {
 		status := StatusOf(pid)
+		if status.field("Name") == Lender {
+			continue
+		}
 		now, peak = now+status.bytes("VmRSS"), max(peak, status.bytes("VmHWM"))
 	}
 	return max(now, peak)

@@ -29,7 +29,7 @@ func Interpreter() string { return cmp.Or(os.Getenv(Variable), "python3") }
 // socketBuffer lets a large value cross with few wake-ups.
 const socketBuffer = 2 << 20
 
-// child is a Python process. It leads a process group, which ends with it or with the worker.
+// child is the Python process that forks the steps (_parent.py). It and they end with the worker, and it ends as a step that dies does.
 type child struct {
 	args    Args
 	process *os.Process
@@ -38,8 +38,6 @@ type child struct {
 	// life ends, with the reason, when the process has.
 	life context.Context
 	kill func()
-	// queues are those that the rank's threads have waited on, in this child or an earlier one.
-	queues []string
 }
 
 func (c *child) start(stores *store.Client, args Args, hangTimeout time.Duration) error {

@@ -52,10 +52,12 @@ func (c watchedConn) await(transfer func() error) error {
 			return err
 		}
 		idle, stopped = idle+lookEvery, stopped+lookEvery
-		if !proc.StatusOf(c.pid).Stopped() {
+		tree := proc.TreeOf(c.pid)
+		step := tree[min(1, len(tree)-1)] // the first child, or the parent between steps
+		if !proc.StatusOf(c.pid).Stopped() && !proc.StatusOf(step).Stopped() {
 			stopped = 0
 		}
-		if now := proc.TreeOf(c.pid).CPU(); (now - cpu).Abs() > c.timeout/idleShare {
+		if now := tree.CPU(); (now - cpu).Abs() > c.timeout/idleShare {
 			cpu, idle, stopped = now, 0, 0
 		}
 		switch {

@@ -1,6 +1,7 @@
 package worker
 
 import (
+	"context"
 	"os"
 	"sync/atomic"
 	"time"
@@ -30,6 +31,11 @@ func newMeter(stores *store.Client) meter {
 func (m *meter) notePeakMemory() {
 	m.peak.Store(max(m.peak.Load(), proc.TreeOf(os.Getpid()).PeakMemory()))
 }
+
+type meterKey struct{}
+
+// NotePeakMemory is for a step, given its context, whose child process is about to end.
+func NotePeakMemory(ctx context.Context) { ctx.Value(meterKey{}).(*meter).notePeakMemory() }
 
 func (m *meter) usage() report.Usage {
 	now, then := m.stores.Requests(), m.requests

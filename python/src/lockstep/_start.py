@@ -126,6 +126,6 @@ if __name__ == "__main__":
     with contextlib.suppress(OSError):  # Only a step that starts a new Python needs it.
         share(job)
 
-    from lockstep._round import serve
+    from lockstep._parent import serve
 
-    serve(WORKER, job["Main"])
+    serve(WORKER, LIFELINE, job["Main"])

@@ -32,7 +32,7 @@ class Worker:
         self._sending = False
 
     def call(self, name: str, number: int = 0, parts: Sequence[Part] = ()) -> Message:
-        self._send(name, number, parts)
+        self.send(name, number, parts)
         return self.receive()
 
     def fail(self, name: str, reason: str) -> NoReturn:
@@ -40,12 +40,12 @@ class Worker:
         if self._sending:  # The worker would take it for the rest of a message. It takes this for a crash.
             print(reason, file=sys.stderr, flush=True)
             os._exit(1)
-        self._send(name, 0, [[reason.encode(errors="backslashreplace")]])
+        self.send(name, 0, [[reason.encode(errors="backslashreplace")]])
         while self._in.read1():  # The worker reads again only once an earlier call's answer is taken.
             pass
         raise SystemExit("the worker has gone")
 
-    def _send(self, name: str, number: int, parts: Sequence[Part]) -> None:
+    def send(self, name: str, number: int = 0, parts: Sequence[Part] = ()) -> None:
         sizes = [sum(len(buffer) for buffer in part) for part in parts]
         self._sending = True
         self._out.write(HEADER.pack(name.encode(), number, len(parts)) + struct.pack(f"<{len(parts)}q", *sizes))

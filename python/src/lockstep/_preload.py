@@ -1,0 +1,76 @@
+"""Has the parent import the libraries that its steps have used, so that later steps start with them.
+
+A step must not be able to tell, or its result would depend on its worker's age. Any library may draw a seed, open a
+file or start a thread when it is imported, so only those that we know are loaded: journal/a-python-step-is-a-process.md.
+"""
+
+import contextlib
+import gc
+import importlib
+import os
+import sys
+from typing import Any, NamedTuple
+
+LIBRARIES = {"numpy", "numpy.random", "pandas", "duckdb"}
+LIBRARIES |= {"pyarrow", "pyarrow.compute", "pyarrow.dataset", "pyarrow.pandas_compat", "pyarrow.parquet"}
+# Some versions open their default connection when imported, and a fork would have its seed but not its threads.
+TRIED_FIRST = {"duckdb"}
+
+
+class Settings(NamedTuple):
+    """What decides which library an import finds, and how that sets itself up."""
+
+    environment: dict[str, str]
+    path: list[str]
+
+    @staticmethod
+    def now() -> "Settings":
+        return Settings({sys.intern(k): sys.intern(v) for k, v in os.environ.items()}, list(sys.path))  # Pickled once each
+
+    def apply(self) -> None:
+        for name in os.environ.keys() - self.environment.keys():
+            del os.environ[name]
+        os.environ.update(self.environment)
+        sys.path[:] = self.path
+
+
+class Preload:
+    def __init__(self) -> None:
+        self._unfit: set[str] = set()
+        self._sought: dict[str, Settings] = {}
+
+    def begin_step(self) -> None:
+        sys.meta_path.insert(0, self)
+        if random := sys.modules.get("numpy.random"):
+            random.seed()  # Or every round would draw the same numbers. Python's own module sees to that itself.
+
+    def find_spec(self, name: str, *_: Any) -> None:
+        """Is asked before each of a step's imports, and finds nothing."""
+        if name in LIBRARIES - self._unfit or name.startswith("lockstep."):
+            self._sought[name] = Settings.now()
+
+    def used(self) -> dict[str, Settings]:
+        return {name: settings for name, settings in self._sought.items() if sys.modules.get(name)}
+
+    def load(self, used: dict[str, Settings]) -> None:
+        """Repeats a step's imports in the parent, with the settings that the program had made by then."""
+        own = Settings.now()
+        for name, settings in used.items():
+            settings.apply()
+            if name in TRIED_FIRST and _starts_a_thread(name):
+                self._unfit.add(name)
+            else:
+                with contextlib.suppress(ImportError):  # It needs more that the program does first, so each step imports it.
+                    importlib.import_module(name)
+            own.apply()
+        gc.freeze()  # A step's collections then neither visit nor copy these objects.
+
+
+def _starts_a_thread(name: str) -> bool:
+    if (pid := os.fork()) == 0:
+        try:
+            importlib.import_module(name)
+            os._exit(len(os.listdir("/proc/self/task")) > 1)
+        finally:
+            os._exit(1)
+    return os.waitpid(pid, 0)[1] != 0
