@@ -2,7 +2,6 @@ package lockstep_test
 
 import (
 	"context"
-	"encoding/gob"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -117,9 +116,6 @@ func TestAProgramCannotChangeWhatTheSystemRemembers(t *testing.T) {
 	}
 }
 
-// A program may have a name of its own for a type that a note can have.
-func init() { gob.RegisterName("rows", [][]int{}) }
-
 func TestAPlanIsGivenTheSameLastPlanWhetherOrNotItWasReadFromTheLog(t *testing.T) {
 	type custom struct{ N int }
 	first := lockstep.Plan{Label: "M\xfcller", State: []byte("state"), Notes: map[string]any{
@@ -128,11 +124,10 @@ func TestAPlanIsGivenTheSameLastPlanWhetherOrNotItWasReadFromTheLog(t *testing.T
 		"by rank": map[int]int32{1: 2}, "times": []time.Duration{1}, "lists": map[string][]string{"a": {"b"}}, "rows": [][]int{{1}}, "no map": map[string]int(nil),
 		"some empty": map[string][]int{"a": {}, "b": nil, "c": {1}}, "some nil": []map[string]int{nil, {}},
 	}}
+	first.Common, first.Shares, first.ReplaceSlow = []byte("common"), [][]byte{[]byte("share")}, true
+	first.Done, first.Total, first.Takes, first.Left, first.MaxRows, first.Memory = 1, 2, 3, 4, 5, 6
 	want := first
-	want.Notes = map[string]any{}
-	for name, note := range first.Notes {
-		want.Notes[name] = note
-	}
+	want.Notes = nil
 
 	o, stop := locksteptest.Options{Ranks: 1, Out: t.TempDir()}, errors.New("stop")
 	program := once(returnEarly)
@@ -140,7 +135,7 @@ func TestAPlanIsGivenTheSameLastPlanWhetherOrNotItWasReadFromTheLog(t *testing.T
 		if s.Plan == nil {
 			return &first, nil
 		}
-		if !reflect.DeepEqual(*s.Plan, want) {
+		if !reflect.DeepEqual(*s.Plan.Again(), want) {
 			t.Errorf("the plan was given\n%#v, not\n%#v", *s.Plan, want)
 		}
 		return &lockstep.Plan{Commit: true}, stop
@@ -160,33 +155,10 @@ func TestAPlanIsGivenTheSameLastPlanWhetherOrNotItWasReadFromTheLog(t *testing.T
 	}
 }
 
-func TestNoPlanActsOnANoteThatHasChanged(t *testing.T) {
-	type tally struct {
-		N [1]byte `json:"-"`
-	}
-	for _, c := range []struct{ reads, resumed bool }{{true, false}, {false, true}, {true, true}} {
-		o, stop := locksteptest.Options{Ranks: 1, Out: t.TempDir()}, c.resumed
-		program := once(returnEarly)
-		program.Plan = func(_ context.Context, s *lockstep.Saved) (*lockstep.Plan, error) {
-			switch {
-			case s.Plan == nil:
-				return &lockstep.Plan{Notes: map[string]any{"tally": tally{[1]byte{7}}}}, nil
-			case stop:
-				return nil, errors.New("stop")
-			case c.reads:
-				last, _ := s.Plan.Notes["tally"].(tally)
-				s.Plan.Notes["n"] = last.N[0]
-			}
-			return &lockstep.Plan{Commit: true, Notes: s.Plan.Notes}, nil
-		}
-		if stop {
-			failWith(t, locksteptest.Run(t, program, o), "failed", "stop")
-			stop = false
-		}
-		if run := locksteptest.Run(t, program, o); c.reads && c.resumed {
-			failWith(t, run, "failed", "Plan.State")
-		} else if notes := succeed(t, run).Notes; c.reads && notes["n"] != 7.0 || notes["tally"] == nil {
-			t.Errorf("%+v: the notes are %v", c, notes)
+func TestALastPlanHasAllOfAPlanButItsNotes(t *testing.T) {
+	for field := range reflect.TypeFor[lockstep.Plan]().Fields() {
+		if _, has := reflect.TypeFor[lockstep.LastPlan]().FieldByName(field.Name); has == (field.Name == "Notes" || field.Name == "Commit") {
+			t.Errorf("it has %s: %v", field.Name, has)
 		}
 	}
 }

@@ -110,19 +110,19 @@ const LessMemory = "the workers have less memory than it was planned for"
 // InputsTouched is another. The Redo's plan knows the inputs as they are now.
 const InputsTouched = "an input was written or moved, and may have had other contents for a while"
 
-// Plan is what a program decided for one round.
+// Plan is what a program decided for one round. Its Label is escaped, and its Notes are as JSON has them.
 type Plan struct {
-	Label   string         `json:"label,omitempty"`
-	Common  []byte         `json:"common,omitempty"`
-	Shares  [][]byte       `json:"shares,omitempty"`
-	State   []byte         `json:"state,omitempty"`
-	Done    int64          `json:"done,omitempty"`
-	Total   int64          `json:"total,omitempty"`
-	Takes   time.Duration  `json:"takes,omitempty"`
-	Left    time.Duration  `json:"left,omitempty"`
-	MaxRows int64          `json:"max_rows,omitempty"`
-	Memory  int64          `json:"memory,omitempty"`
-	Notes   map[string]any `json:"notes,omitempty"`
+	Label   string        `json:"label,omitempty"`
+	Common  []byte        `json:"common,omitempty"`
+	Shares  [][]byte      `json:"shares,omitempty"`
+	State   []byte        `json:"state,omitempty"`
+	Done    int64         `json:"done,omitempty"`
+	Total   int64         `json:"total,omitempty"`
+	Takes   time.Duration `json:"takes,omitempty"`
+	Left    time.Duration `json:"left,omitempty"`
+	MaxRows int64         `json:"max_rows,omitempty"`
+	Memory  int64         `json:"memory,omitempty"`
+	Notes   report.Notes  `json:"notes,omitempty"`
 	// ReplaceSlow has a worker replaced if it holds the others up.
 	// Off by default: see lockstep.Plan.ReplaceSlow.
 	ReplaceSlow bool `json:"replace_slow,omitempty"`

@@ -31,8 +31,7 @@ func (h *History) Report() *report.Report {
 			}
 		}
 		if e.Next != nil {
-			notes, _ := report.NotesOf(e.Next.Notes) // They were JSON when they were logged.
-			maps.Copy(r.Notes, notes)
+			maps.Copy(r.Notes, e.Next.Notes)
 		}
 	}
 	for _, saved := range h.Rounds {

@@ -94,7 +94,7 @@ func (d dealt) wrap(own *lockstep.Plan) *lockstep.Plan {
 }
 
 // unwrap leaves in a plan what the program put there, and returns the rest.
-func unwrap(plan *lockstep.Plan) (d dealt, _ error) {
+func unwrap(plan *lockstep.LastPlan) (d dealt, _ error) {
 	common, err := lockstep.Decode[frame](plan.Common)
 	if plan.Common, d.tables = common.Own, common.Ours; d.tables == nil {
 		return d, err

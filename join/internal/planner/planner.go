@@ -97,7 +97,7 @@ func Replan(_ context.Context, s *lockstep.Saved) (*lockstep.Plan, error) {
 	case err != nil:
 		return nil, err
 	case p.Phase == spec.Finishing:
-		return s.Plan, nil // It has only one size.
+		return s.Plan.Again(), nil // It has only one size.
 	case s.Memory < s.Plan.Memory: // which says nothing of the pace
 	case p.Phase != spec.Sampling:
 		p.Pace.overran(p.aim(p.Phase))

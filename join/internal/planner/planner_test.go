@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -23,6 +24,7 @@ import (
 // A rehearsal drives the planner with made-up results and no workers.
 type rehearsal struct {
 	saved lockstep.Saved
+	plan  *lockstep.Plan // the last, with its notes
 	alter func(rank int, r *spec.Result)
 	// fixed is the seconds that any round takes, and loading those that a probe round takes as well.
 	fixed, loading, slowdown float64
@@ -54,14 +56,18 @@ func rehearse(t testing.TB, ranks int, memory int64, files [2]int) *rehearsal {
 		p.Tables[side].restart(ranks)
 		p.Job.Rows[side] = 2e6 * int64(n)
 	}
-	var err error
-	h.saved.Plan, err = p.planSampling()
-	if err != nil {
-		t.Fatal(err)
-	}
+	must(t, h.take(p.planSampling()))
 	estimates := lockstep.Encode(spec.Result{Estimates: &spec.Estimates{Output: 2e6 * float64(files[skew.Probe])}})
 	h.saved.Reports, h.saved.Took = slices.Repeat([][]byte{estimates}, ranks), make([]time.Duration, ranks)
 	return h
+}
+
+// take makes a plan the last one.
+func (h *rehearsal) take(plan *lockstep.Plan, err error) error {
+	if err == nil {
+		h.plan, h.saved.Plan = plan, plan.Last()
+	}
+	return err
 }
 
 // change alters the planner's state.
@@ -78,8 +84,8 @@ func (h *rehearsal) change(t testing.TB, alter func(*planner)) {
 // second. It returns the rows of each, or nil at the end.
 func (h *rehearsal) next(t testing.TB) (rows []int64, err error) {
 	s := &h.saved
-	s.Plan, err = Plan(t.Context(), s)
-	if err != nil || s.Plan.Commit {
+	err = h.take(Plan(t.Context(), s))
+	if err != nil || h.plan.Commit {
 		return nil, err
 	}
 	s.Round++
@@ -92,7 +98,7 @@ func (h *rehearsal) next(t testing.TB) (rows []int64, err error) {
 		if h.overruns > 3 {
 			return nil, errors.New("too many rounds were too long")
 		}
-		s.Plan, err = Replan(t.Context(), s)
+		err = h.take(Replan(t.Context(), s))
 		if err != nil {
 			return nil, err
 		}
@@ -207,7 +213,7 @@ func TestOneOverrunShrinksOnlyTheRoundThatItHit(t *testing.T) {
 		sizes = append(sizes, rows[0])
 		if len(sizes) == 4 {
 			var err error
-			h.saved.Plan, err = Replan(t.Context(), &h.saved)
+			err = h.take(Replan(t.Context(), &h.saved))
 			must(t, err)
 			_, err = h.answer()
 			must(t, err)
@@ -231,7 +237,7 @@ func TestRoundsThatShrinkByOverrunsDoNotShrinkToNothing(t *testing.T) {
 	var err error
 	for round := 1; round <= 20 && err == nil; round++ {
 		if _, err = h.next(t); err == nil && round%2 == 0 {
-			if h.saved.Plan, err = Replan(t.Context(), &h.saved); err == nil {
+			if err = h.take(Replan(t.Context(), &h.saved)); err == nil {
 				_, err = h.answer()
 			}
 		}
@@ -251,7 +257,7 @@ func TestALongJobOutlivesManyOverrunsIfItsRoundsGrowAgain(t *testing.T) {
 			break
 		}
 		if round%3 == 0 {
-			h.saved.Plan, err = Replan(t.Context(), &h.saved)
+			err = h.take(Replan(t.Context(), &h.saved))
 			must(t, err)
 			_, err = h.answer()
 			must(t, err)
@@ -284,7 +290,7 @@ func TestALastTryAtTheOrderGivesWayToAShuffleOnlyIfItDoesNotFitALife(t *testing.
 		h.seeking = c.seeking
 		var plan any
 		for rows := []int64{}; rows != nil; rows, err = h.next(t) {
-			plan = h.saved.Plan.Notes["plan"]
+			plan = h.plan.Notes["plan"]
 		}
 		if err != nil || plan != c.want {
 			t.Errorf("%s: the last plan was a %v, after %d overruns: %v", c.name, plan, h.overruns, err)
@@ -319,7 +325,7 @@ func TestLargeWavesAreTriedIfTheSmallestOutlastALife(t *testing.T) {
 	h.seeking = h.saved.Lifetime.Seconds() / 32
 	var plan any
 	for rows := []int64{}; rows != nil; rows, err = h.next(t) {
-		plan = h.saved.Plan.Notes["plan"]
+		plan = h.plan.Notes["plan"]
 	}
 	if err != nil || plan != spec.PlanLookup || h.overruns != 1 {
 		t.Errorf("the last plan was a %v, after %d overruns: %v", plan, h.overruns, err)
@@ -329,7 +335,7 @@ func TestLargeWavesAreTriedIfTheSmallestOutlastALife(t *testing.T) {
 func TestTheLifetimeThatAJobAsksForLetsItResume(t *testing.T) {
 	h := rehearse(t, 4, 8*spec.GiB, [2]int{2, 600})
 	h.saved.Lifetime, h.fixed, h.loading = 15*time.Second, 7, 6
-	var logged *lockstep.Plan
+	var logged *lockstep.LastPlan
 	var err error
 	for rows := []int64{}; rows != nil; rows, err = h.next(t) {
 		logged = h.saved.Plan
@@ -355,7 +361,7 @@ func TestARoundThatIsPlannedAgainCountsNoBuildThatWasGivenUp(t *testing.T) {
 		if got.Phase != want.Phase || got.BuildRounds != want.BuildRounds {
 			t.Fatalf("a %s round counts %d that build", got.Phase, got.BuildRounds)
 		}
-		h.saved.Plan, err = Replan(t.Context(), &h.saved)
+		err = h.take(Replan(t.Context(), &h.saved))
 		must(t, err)
 	}
 }
@@ -374,7 +380,7 @@ func TestARoundThatIsPlannedAgainForLessMemoryIsNotTakenForTooLong(t *testing.T)
 	for range 2 { // The sampling round, and the one after it.
 		var err error
 		h.saved.Memory /= 2
-		h.saved.Plan, err = Replan(t.Context(), &h.saved)
+		err = h.take(Replan(t.Context(), &h.saved))
 		must(t, err)
 		p, err := resume(&h.saved)
 		must(t, err)
@@ -396,7 +402,7 @@ func TestASampleThatIsTooLongShrinksAndIsThenLeftOut(t *testing.T) {
 			t.Fatalf("the task is %+v", task)
 		}
 		var err error
-		s.Plan, err = Replan(t.Context(), s)
+		err = h.take(Replan(t.Context(), s))
 		must(t, err)
 	}
 	rows, err := h.answer()
@@ -602,7 +608,69 @@ func TestGapOneOverrunForAnyReasonEndsALastTryAtTheOrder(t *testing.T) {
 	// The round fits a life, but something else has held it up.
 	again, err := Replan(t.Context(), &h.saved)
 	must(t, err)
-	if before, after := h.saved.Plan.Notes["plan"], again.Notes["plan"]; before != spec.PlanLookup || after != spec.PlanShuffle {
+	if before, after := h.plan.Notes["plan"], again.Notes["plan"]; before != spec.PlanLookup || after != spec.PlanShuffle {
 		t.Errorf("a %v became a %v: if this gap has closed, take it off the known issues", before, after)
 	}
+}
+
+func TestAJobResumesWithTheLifetimeThatItAskedFor(t *testing.T) {
+	begin := func(life time.Duration) *rehearsal {
+		h := rehearse(t, 4, 8*spec.GiB, [2]int{2, 600})
+		h.saved.Lifetime, h.fixed, h.loading = life, 7, 6
+		return h
+	}
+	h := begin(15 * time.Second)
+	var logged *lockstep.LastPlan
+	var err error
+	for rows := []int64{}; rows != nil; {
+		logged = h.saved.Plan
+		rows, err = h.next(t)
+	}
+	if err == nil {
+		return
+	}
+	advice := regexp.MustCompile(`a lifetime of (\S+)`).FindStringSubmatch(err.Error())
+	if advice == nil {
+		return // It promises nothing.
+	}
+	life, err := time.ParseDuration(advice[1])
+	must(t, err)
+	fresh, err := begin(life).finish(t)
+	if err != nil {
+		t.Fatalf("a new job fails with the %v that were asked for: %v", life, err)
+	}
+
+	// The round that failed the job was not saved, so it is run again.
+	h.saved.Plan, h.saved.Lifetime = logged, life
+	_, err = h.answer()
+	must(t, err)
+	if rounds, err := h.finish(t); err != nil {
+		t.Fatalf("a new job with lives of %v takes %d rounds, but the resumed one fails after %d: %v", life, len(fresh), len(rounds), err)
+	}
+}
+
+// Workers spend 14 s of a life of 15 on loading, as they do deep in a large row group, and every third try at a round
+// outlasts them. The job should finish, which takes some dozens of rounds, or fail soon and say how long workers need to
+// live.
+func TestCaseRoundsDoNotShrinkToNothing(t *testing.T) {
+	const mostRounds = 300
+	h := withFixedCosts(t, 14, 0)
+	var rows []int64
+	for round := 1; round <= mostRounds; round++ {
+		var err error
+		h.overruns = 0
+		if rows, err = h.next(t); rows == nil {
+			t.Logf("the job ended after %d rounds: %v", round, err)
+			return
+		}
+		if round%2 == 0 {
+			if err = h.take(Replan(t.Context(), &h.saved)); err != nil {
+				t.Logf("the job failed after %d rounds: %v", round, err)
+				return
+			}
+			rows, err = h.answer()
+			must(t, err)
+		}
+	}
+	t.Errorf("after %d rounds the job has %d of %d rows done, and the last round gave its ranks %v", mostRounds, h.saved.Plan.Done, h.saved.Plan.Total, rows)
 }
