@@ -1,0 +1,119 @@
+package join
+
+import (
+	"archive/zip"
+	"context"
+	"encoding/json"
+	"errors"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"reflect"
+	"strings"
+	"testing"
+
+	"lockstep"
+	"lockstep/internal/joblog"
+	"lockstep/internal/location"
+	"lockstep/internal/report/htmlreport"
+	"lockstep/locksteptest"
+	"lockstep/store"
+)
+
+// Each release wrote an archive in testdata/released. In it, join/ is the output of its `lockstep join`, own/ that of
+// own.go on two workers, and unfinished/ the same with `--args fail`. The JSON files are what its `status --json` printed.
+func eachRelease(t *testing.T, test func(t *testing.T, release, dir string)) {
+	for _, release := range []string{"b816a44", "767092a9"} {
+		t.Run(release, func(t *testing.T) {
+			archive, err := zip.OpenReader("testdata/released/" + release + ".zip")
+			must(t, err)
+			defer archive.Close()
+			dir := t.TempDir()
+			must(t, os.CopyFS(dir, archive))
+			test(t, release, dir)
+		})
+	}
+}
+
+// expectFields compares a report's fields, or all that the release printed, with those in a file.
+func expectFields(t *testing.T, report []byte, printed string, fields ...string) {
+	t.Helper()
+	data, err := os.ReadFile(printed)
+	var got, want map[string]any
+	must(t, errors.Join(err, json.Unmarshal(data, &want), json.Unmarshal(report, &got)))
+	if fields == nil {
+		for field := range want {
+			fields = append(fields, field)
+		}
+	}
+	for _, field := range fields {
+		if !reflect.DeepEqual(got[field], want[field]) || got[field] == nil && field != "incidents" {
+			t.Errorf("%s has the %s %v, and now it is %v", filepath.Base(printed), field, want[field], got[field])
+		}
+	}
+}
+
+var fieldsInTheLog = []string{"status", "job", "program", "workers", "rows_out", "bytes_out", "files", "rounds_saved", "rounds", "notes"}
+
+func TestAReleasesOutputHasItsStatusAndItsNotes(t *testing.T) {
+	eachRelease(t, func(t *testing.T, _, dir string) {
+		for _, out := range []string{dir + "/own", dir + "/join"} {
+			s, err := store.Open(t.Context(), out)
+			must(t, err)
+			for _, fields := range [][]string{nil, fieldsInTheLog} {
+				status, err := location.ReadStatus(t.Context(), s)
+				must(t, err)
+				data, err := json.Marshal(status)
+				must(t, errors.Join(err, htmlreport.Write(io.Discard, status.Report)))
+				expectFields(t, data, out+".json", fields...)
+				must(t, s.Delete(t.Context(), joblog.ReportKey(status.Job))) // Then only the log is left to tell.
+			}
+		}
+	})
+}
+
+// own has the name and the version of own.go, and writes nothing.
+var own = lockstep.Program{Name: "own", Version: "1", Step: func(context.Context, *lockstep.Round) error { return nil }}
+
+func TestAReleasesFinishedJobIsReportedByItsCommand(t *testing.T) {
+	eachRelease(t, func(t *testing.T, release, dir string) {
+		result, err := locksteptest.Run(t, own, locksteptest.Options{Ranks: 2, Out: dir + "/own"}).Wait()
+		must(t, err)
+		expectFields(t, result.Report, dir+"/own.json", fieldsInTheLog...)
+
+		// A file's version has its change time, which no archive keeps. So the join is told that its inputs are as logged.
+		s, err := store.Open(t.Context(), dir+"/join")
+		must(t, err)
+		status, err := location.ReadStatus(t.Context(), s)
+		must(t, err)
+		first, err := joblog.Read(t.Context(), s, status.Job, 1)
+		must(t, err)
+		program := Program
+		program.Inputs = func(context.Context, []byte) (inputs []lockstep.Input, _ any, _ error) {
+			for _, in := range first.Inputs[1:] {
+				inputs = append(inputs, lockstep.Input(in))
+			}
+			return inputs, nil, nil
+		}
+		result, err = locksteptest.Run(t, program, locksteptest.Options{Ranks: 2, Out: dir + "/join", Args: first.Takeover.Args}).Wait()
+		if release != "b816a44" {
+			must(t, err)
+			expectFields(t, result.Report, dir+"/join.json", fieldsInTheLog...)
+		} else if !errors.Is(err, lockstep.ErrRefused) || !strings.Contains(result.Reason, "another version") { // That join could lose values.
+			t.Errorf("the join ended with %v", err)
+		}
+	})
+}
+
+func TestAReleasesOutputCanBeOverwritten(t *testing.T) {
+	eachRelease(t, func(t *testing.T, _, dir string) {
+		for _, name := range []string{"own", "join", "unfinished"} {
+			c := trial{left: rowsOf(50, unique), right: rowsOf(20, unique), options: locksteptest.Options{Ranks: 2, Out: dir + "/" + name, Overwrite: true}}
+			c.check(t, c.start(t, Program))
+			if left, _ := fs.Glob(os.DirFS(c.options.Out), "*.txt"); len(left) > 0 {
+				t.Errorf("%s still has %v", name, left)
+			}
+		}
+	})
+}
