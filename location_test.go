@@ -88,7 +88,9 @@ func TestAJobIsContinuedOnlyByTheVersionThatBeganIt(t *testing.T) {
 	failWith(t, run("1", os.ErrClosed), "failed", os.ErrClosed.Error())
 	failWith(t, run("2", nil), "refused", "(the program was changed)")
 	succeed(t, run("1", nil))
-	failWith(t, run("2", nil), "refused", "Overwrite would delete 1 row in 1 file")
+	if result, _ := run("2", nil).Wait(); result.Status != "refused" || !strings.Contains(result.Reason, "Overwrite would delete 1 row in 1 file") {
+		t.Errorf("the job %s: %s", result.Status, result.Reason)
+	}
 	checkHolds(t, o.Out, "1")
 }
 

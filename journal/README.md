@@ -26,6 +26,7 @@ Each says what was true when it was written. [docs/](../docs) says what is true 
 - [streams](streams.md): offer, grant, data, and a sender keeps what it sent, so that every loss is one case.
 - [exchange-types](exchange-types.md): named fields for frames without an allocation, and a hash of every frame to show that a refactoring changed nothing.
 - [only-the-join-abandons](only-the-join-abandons.md): no user's round is excused from the totals, and the join compares each request with the one that was answered.
+- [notes-are-json](notes-are-json.md): a plan cannot read its last notes, which deleted 1,400 lines; and what is kept for earlier releases.
 - [recovery](recovery.md): a death redoes one rank's share, measured against redoing the round.
 - [short lives](short-lives.md): sizing rounds and handovers when workers do not live much longer than a round.
 - [loading](loading.md): what a new worker does first is counted apart, so that rounds do not shrink to nothing.

@@ -29,3 +29,5 @@ An error that points to the counter did the same. That is a new wrong answer for
 The common part cannot be both a copy and the original, which a function in the second note may refer to. They stay apart after a takeover too, so that a fault does not change the result.
 That test has an error, a function, a hidden mutex and 16 MiB of unexported data. Two older tests had asserted that such notes share, and no longer do.
 After a takeover, a note with more unexported data than the log keeps shares nothing with any other: `TestGapANoteThatIsTooLargeSharesNothingAfterATakeover`.
+
+**Closed.** No plan can read notes any more, so the code and the tests named here are gone: see [notes-are-json](notes-are-json.md).

@@ -15,3 +15,5 @@ Once, 6,000 drawn sets of notes were given to the code before and after, with th
 **Tries that failed.** With a limit of 150,000 levels, nested maps took over 256 MiB of stack. To cut the group's walk at its limit would lose parts that a note keeps alone.
 
 **Open.** Notes that point to different places in one chain of over about 50,000 links may share nothing after a takeover: `TestGapANoteThatIsTooLargeSharesNothingAfterATakeover`.
+
+**Closed.** No plan can read notes any more, so the code and the tests named here are gone: see [notes-are-json](notes-are-json.md).

@@ -38,3 +38,5 @@ Aligned views that are all of numbers now share a block whatever their types: `T
 So does one in a note that JSON does not change, such as an `[]any` of strings, and, even without a fault, one past 16 MiB of spare capacity in one note. That is silent in `cap`, and in an `append` that would have written into a neighbour.
 To log those values could publish a secret, and zeros in their place would be a wrong value where there is now a panic.
 Without a fault, a pointer that lies only in spare capacity leads to the program's own value, not to the copy: `TestGapAPointerBeyondASlicesLengthLeadsToTheOriginal`.
+
+**Closed.** No plan can read notes any more, so the code and the tests named here are gone: see [notes-are-json](notes-are-json.md).

@@ -91,3 +91,5 @@ Go leaves no trace of a panic that was recovered, and a trace would not help. Th
 They differ only in what they do afterwards. Where that can be seen, because the next plan holds `fmt`'s text, the job fails already.
 
 **Tries that failed.** None was built. To refuse a note that cannot be logged whole, or to fail its job at a takeover, would hurt jobs that only report it. A nil or a value of another type in its place is silent in a plan that asserts with `, ok`.
+
+**Closed.** No plan can read notes any more, so the code and the tests named here are gone: see [notes-are-json](notes-are-json.md).
