@@ -15,3 +15,5 @@
 **The first fix was wrong both ways.** An independent tester found that integers were still rounded if the first file's column was of dtype `object` or `category`, or not from a frame, and that a job now failed for values beyond 2^53 that doubles hold, such as whole seconds in nanoseconds. The rule is now that a job fails if pandas reads a file's column exactly by itself, doubles do not hold its values, some file with rows has a NULL there or lacks the column, and the first file does not call it `Int64`, `UInt64` or `int64[pyarrow]`. For an index pandas ignores those. A job that writes no frame never fails for this. Frames of equal types have one more round if only some have a NULL in such a column. Test: `test_a_job_of_frames_fails_only_if_pandas_would_change_a_file_that_it_reads_exactly_alone`.
 
 **Open.** Integers in lists and structs are not looked at. With pandas 3.1 and pyarrow 27, those in structs stayed exact. Those in lists are rounded if another file's lists hold a NULL: `test_gap_a_job_fails_if_pandas_would_round_the_integers_in_its_lists`. No fix was tried.
+
+**Closed.** The rule now holds for every place in a column, and not only for whole columns. A list that is empty or NULL has no NULL among its elements, so it fails nothing. Structs count too: they had stayed exact only because each file's rows were converted apart, and were rounded after `combine_chunks`. `test_a_job_fails_if_pandas_would_round_the_integers_in_its_lists_or_structs` replaces the expected failure.

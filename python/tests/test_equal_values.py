@@ -102,6 +102,36 @@ def test_a_stored_float_must_be_its_partition_s_value_with_its_sign(keys, refuse
         lockstep.verify(table, keys, on="k", out="out")
 
 
+@pytest.mark.parametrize(
+    ("first", "second", "is_rounded"),
+    [
+        ("[LARGE]", "[7, None]", True),
+        ("[7, None]", "[LARGE]", True),
+        ("[LARGE]", "[None]", True),
+        ("[[LARGE]]", "[[7, None]]", True),
+        ("{'a': [LARGE]}", "{'a': [7, None]}", True),
+        ("{'a': LARGE, 'b': 1}", "{'b': 1}", True),
+        ("[LARGE]", "[7]", False),
+        ("[LARGE]", "[]", False),
+        ("[LARGE]", "None", False),
+        ("[[LARGE]]", "[[7], None]", False),
+        ("[2**60]", "[7, None]", False),
+    ],
+)
+def test_a_job_fails_if_pandas_would_round_the_integers_in_its_lists_or_structs(first, second, is_rounded):
+    program = f"""
+        import pandas as pd
+        LARGE = 2**60 + 1
+        def step(r): r.write(pd.DataFrame({{"v": [{second} if r.rank else {first}]}}))
+        """
+    if is_rounded:
+        with pytest.raises(lockstep.Failed, match="pandas would round"):
+            run(program, workers=2)
+    else:
+        table = run(program, workers=2).dataset().to_table().combine_chunks()
+        assert int(np.stack(table.to_pandas()["v"][0]).item()) == np.array(table["v"][0].as_py()).item()
+
+
 def test_an_outer_join_of_intervals_that_pandas_would_round_or_invent_is_refused(keys):
     want = pd.DataFrame({"k": [0], "span": pd.IntervalIndex.from_breaks([2**53, 2**53 + 1])})
     want.to_parquet("spans.parquet")

@@ -730,14 +730,3 @@ def test_a_job_of_frames_fails_only_if_pandas_would_change_a_file_that_it_reads_
     if first.startswith("frame"):
         alone = [int(v) for file in result.files() for v in pq.read_table(file).to_pandas()["v"].dropna()]
         assert sorted(int(v) for v in result.dataset().to_table().to_pandas()["v"].dropna()) == sorted(alone)
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="integers in lists are not compared across files")
-def test_gap_a_job_fails_if_pandas_would_round_the_integers_in_its_lists(run):
-    program = """
-        import pandas as pd
-        def step(r): r.write(pd.DataFrame({"v": [[7, None] if r.rank else [2**60 + 1]]}))
-        """
-    with contextlib.suppress(lockstep.Failed):
-        lists = run(program, workers=2).dataset().to_table().combine_chunks().to_pandas()["v"]
-        assert [int(v[0]) for v in lists if len(v) == 1] == [2**60 + 1]

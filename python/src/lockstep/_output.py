@@ -38,13 +38,19 @@ class _ForPandas(NamedTuple):
     """What decides whether pandas rounds a file's integers, which it does to a column that has a NULL in any file."""
 
     is_frame: bool
-    has_rows: bool
     #: See `_frames.nullable_integers`.
     nullable: list[str]
-    #: The columns of numbers that have no NULL.
-    full: list[str]
-    #: The columns that pandas reads exactly from this file alone, and that doubles do not hold.
-    at_risk: list[str]
+    #: The places that have a value or a NULL, with () for the rows themselves.
+    occupied: list[Path]
+    #: The places that have no NULL.
+    full: list[Path]
+    #: The places that pandas reads exactly from this file alone, and whose numbers doubles do not hold.
+    at_risk: list[Path]
+
+    def has_null(self, path: Path) -> bool:
+        """A column or a member that the file lacks is NULL, unless it would lie in a list that has no elements."""
+        depth = max((n + 1 for n, name in enumerate(path) if n and name == "element"), default=0)
+        return path[:depth] in self.occupied and path not in self.full
 
 
 class _Contents(NamedTuple):
@@ -89,23 +95,28 @@ def file_of(table: pa.Table) -> tuple[int, list[Part]]:
     layouts = sorted((field.name, str(field.type)) for field in schema if field.name != _frames.UNNAMED_INDEX)
     # Frames of equal types must be compared too, if one has a NULL among large integers that another has not.
     frame = contents.for_pandas
-    large = [path[0] for path, t in kinds if frame.is_frame and len(path) == 1 and t in ("int64", "uint64")]
-    dtypes = [(name, "nullable" if name in frame.nullable else name in frame.full) for name in large]
+    large = [path for path, t in kinds if frame.is_frame and t in ("int64", "uint64")]
+    dtypes = [(path, "nullable" if path[0] in frame.nullable else path in frame.full) for path in large]
     return table.num_rows, [[file], [json.dumps([kinds, layouts, contents.orders, dtypes]).encode()], [pickle.dumps(contents)]]
 
 
 def _for_pandas(table: pa.Table) -> _ForPandas:
-    found = _ForPandas(bool(table.schema.pandas_metadata), table.num_rows > 0, _frames.nullable_integers(table.schema), [], [])
+    nullable = _frames.nullable_integers(table.schema)
+    found = _ForPandas(bool(table.schema.pandas_metadata), nullable, [()] if table.num_rows else [], [], [])
+    places: dict[Path, list[pa.Array]] = {}
     for name, column in zip(table.column_names, table.columns, strict=True):
-        t = _arrow.leaves(column.type).get((), pa.null())
-        if name == _frames.UNNAMED_INDEX or _alternatives(t) != NUMBERS:
-            continue
-        if not column.null_count:
-            found.full.append(name)
-        is_exact = not column.null_count or name in found.nullable or types.is_decimal(t)
-        values = (a for chunk in column.chunks for _, a in _arrow.places(chunk, ()))
-        if is_exact and not all(map(_are_doubles, values)):
-            found.at_risk.append(name)
+        for chunk in column.chunks if name != _frames.UNNAMED_INDEX else []:
+            for path, values in _arrow.places(chunk, (name,)):
+                places.setdefault(path, []).append(values)
+    for path, chunks in places.items():
+        t, has_null = chunks[0].type, any(values.null_count for values in chunks)
+        if any(map(len, chunks)):
+            found.occupied.append(path)
+        if not has_null:
+            found.full.append(path)
+        is_exact = not has_null or path[0] in nullable or types.is_decimal(t)
+        if _alternatives(t) == NUMBERS and is_exact and not all(map(_are_doubles, chunks)):
+            found.at_risk.append(path)
     return found
 
 
@@ -291,14 +302,14 @@ def misfit(parts: Sequence[Data]) -> str:
                 "give every r.write the same columns and types, as with pyarrow.table(..., schema=...)"
             )
     files = [(rank, contents.for_pandas) for rank, contents in [(first_rank, first), *others]]
-    at_risk = {name for _, file in files for name in file.at_risk} if any(file.is_frame for _, file in files) else set()
-    for name in sorted(at_risk.difference(first.for_pandas.nullable)):
-        nulls = [rank for rank, file in files if file.has_rows and name not in file.full]
-        if nulls and types.is_integer(first.leaves.get((name,), pa.null())):
+    at_risk = {path for _, file in files for path in file.at_risk} if any(file.is_frame for _, file in files) else set()
+    for path in sorted(at_risk):
+        nulls = [rank for rank, file in files if file.has_null(path)]
+        if nulls and path[0] not in first.for_pandas.nullable and types.is_integer(first.leaves.get(path, pa.null())):
             return (
-                f"rank {nulls[0]} wrote a NULL or nothing in the column {name}, for which pandas would round its large integers, "
-                f"since the output's first file, of rank {first_rank}, has no dtype for it that holds a NULL: "
-                "give every r.write a frame that has it as a column of dtype Int64"
+                f"rank {nulls[0]} wrote a NULL or nothing in the column {'.'.join(path)}, for which pandas would round its large "
+                f"integers, since the output's first file, of rank {first_rank}, has no dtype for it that holds a NULL: "
+                "give every r.write a frame that has it as a column of dtype Int64, or write Arrow tables and read them as such"
             )
     orders: dict[Path, list[pa.Array]] = {path: [] for path, _ in first.orders}
     for contents in (first, *(other for _, other in others)):
