@@ -233,6 +233,39 @@ func TestAProgramKeepsItsOwnInputsPlansAndShares(t *testing.T) {
 	}
 }
 
+func TestAFirstRoundThatIsPlannedAgainKeepsItsShares(t *testing.T) {
+	program := input.Declare(lockstep.Program{
+		Name: "smaller", Version: "1",
+		Plan: func(_ context.Context, saved *lockstep.Saved) (*lockstep.Plan, error) {
+			return &lockstep.Plan{Common: []byte("large"), Memory: saved.Memory, Commit: saved.Round > 0}, nil
+		},
+		Replan: func(_ context.Context, saved *lockstep.Saved) (*lockstep.Plan, error) {
+			return &lockstep.Plan{Common: append(saved.Plan.Common, " no more"...), Shares: saved.Plan.Shares}, nil
+		},
+		Step: func(ctx context.Context, r *lockstep.Round) error {
+			if string(r.Common()) != "large no more" || r.Share() != nil {
+				return lockstep.Fatal(fmt.Errorf("the plan is %q, %q", r.Common(), r.Share()))
+			}
+			own, err := ids(ctx, r, input.Options{})
+			if err != nil {
+				return err
+			}
+			rows, err := lockstep.AllReduce(ctx, r, len(own), lockstep.Sum)
+			if err == nil && rows != 1000 {
+				t.Errorf("the ranks read %d rows", rows)
+			}
+			return err
+		},
+	}, ofArgs)
+	o := locksteptest.Options{Ranks: 2, Args: []byte(numbers(t)), Out: t.TempDir(), Memory: 1 << 30}
+	if _, err := locksteptest.Run(t, program, o).Wait(); err == nil {
+		t.Fatal("the first plan was run")
+	}
+	o.Memory /= 2
+	_, err := locksteptest.Run(t, program, o).Wait()
+	check(t, err)
+}
+
 func TestValuesAreReadExactlyOrNotAtAll(t *testing.T) {
 	type call struct {
 		Depth   *int32   `parquet:"depth"`

@@ -13,3 +13,5 @@
 **Tries that failed.** None was built, but a function in the program was rejected: the machine that submits a job to Lambda need not have the libraries that the program imports.
 
 **Review.** A comment that named one object in a bucket was refused, and an indented one was passed over in silence. `test_a_program_may_name_one_object_in_a_bucket`.
+
+**Since.** The example no longer lists its tables. It [reads them with `r.read`](programs-read-through-lockstep.md), from the versions that the job began with.

@@ -9,3 +9,6 @@
 **Test.** `TestAValueIsReadAsTheNumberThatItIsOrFailsTheFile`.
 
 **Cost.** The example has one more file, and reads more slowly.
+
+**Since.** That file is gone. The example [reads through package `input`](programs-read-through-lockstep.md), which converts a value exactly or fails. A DECIMAL kinship now gives the right families, and
+a string is no longer taken for a number. `TestAValueIsReadAsTheNumberThatItIsOrFailsTheJob`.

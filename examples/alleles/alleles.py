@@ -10,47 +10,32 @@ The result is that of
     WHERE quality >= 30 GROUP BY ALL
 """
 
-# If these files change, it is another job.
+# The tables that r.read may read. If their files change, it is another job.
 # lockstep-input: {args}/variants
 # lockstep-input: {args}/samples
 
 import duckdb
 import pyarrow as pa
-import pyarrow.dataset
 
-# A round takes this many files of variants for each rank. That bounds its memory, and what a death costs.
-FILES_A_ROUND = 2
+# Each round takes a part of the variants. That bounds its time, and what a death costs.
+ROUNDS = 5
 
 
 def step(r):
     db = duckdb.connect(config={"memory_limit": f"{r.memory // 2}B", "threads": pa.cpu_count()})
-    if r.number == 1:
-        db.register("files", read(r, "samples", slice(None))[0])
-        samples, counts = r.shuffle(db.sql("SELECT sample_id, cohort FROM files"), by=["sample_id"]), None
-    else:
-        samples, counts = r.load()
+    samples, counts = r.load() or (r.shuffle(r.read(f"{r.args}/samples", ["sample_id", "cohort"]), by=["sample_id"]), [])
 
     # Counting before the shuffle keeps one sample with many variants from swamping its rank.
-    end = r.number * r.ranks * FILES_A_ROUND
-    files, total = read(r, "variants", slice(end - r.ranks * FILES_A_ROUND, end))
-    db.register("files", files)
-    passed = db.sql("SELECT sample_id, chromosome, change, count(*) AS count FROM files WHERE quality >= 30 GROUP BY ALL")
-    db.register("variants", r.shuffle(passed, by=["sample_id"]))
+    passed = r.read(f"{r.args}/variants", ["sample_id", "chromosome", "change"], "quality >= 30", part=(r.number - 1, ROUNDS))
+    db.register("passed", passed)
+    db.register("variants", r.shuffle(db.sql("SELECT *, count(*) AS count FROM passed GROUP BY ALL"), by=["sample_id"]))
     db.register("samples", samples)
-    new = db.sql("""SELECT cohort AS population, chromosome, change AS allele, sum(count)::BIGINT AS count
-                    FROM variants JOIN samples USING (sample_id) GROUP BY ALL""")
-    counts = pa.concat_tables([pa.table(new)] + ([] if counts is None else [counts]))
-    if end < total:
+    counts.append(pa.table(db.sql("""SELECT cohort AS population, chromosome, change AS allele, sum(count)::BIGINT AS count
+                                     FROM variants JOIN samples USING (sample_id) GROUP BY ALL""")))
+    if r.number < ROUNDS:
         r.save((samples, counts))
         return True
 
-    db.register("counts", r.shuffle(counts, by=["population", "chromosome", "allele"]))
+    db.register("counts", r.shuffle(pa.concat_tables(counts), by=["population", "chromosome", "allele"]))
     r.write(db.sql("SELECT population, chromosome, allele, sum(count)::BIGINT AS count FROM counts GROUP BY ALL"))
     return False
-
-
-def read(r, table, chosen):
-    """Returns this rank's share of some of a table's files, and how many files the table has."""
-    whole = pyarrow.dataset.dataset(f"{r.args}/{table}")
-    mine = sorted(whole.files)[chosen][r.rank :: r.ranks]
-    return pyarrow.dataset.dataset(mine, whole.schema, "parquet", whole.filesystem), len(whole.files)

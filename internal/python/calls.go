@@ -50,6 +50,10 @@ func (s *session) serve(ctx context.Context, call message) (message, error) {
 		return answer(), err
 	case "load_piece":
 		return optional(s.Load(ctx, pieceName(call.number)))
+	case "read":
+		return s.readers.start(ctx, s.Round, call)
+	case "read_next":
+		return s.readers.next(ctx, call.number)
 	case "write":
 		return answer(), s.write(ctx, call)
 	}

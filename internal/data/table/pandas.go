@@ -81,7 +81,7 @@ func (c *Column) checkIntervals() error {
 		return nil
 	}
 	return fmt.Errorf("column %q has intervals that can be NULL in the output, which pandas reads rightly only if statistics show "+
-		"their bounds to be within 2^53: leave it out with --left-columns or --right-columns, or keep the bounds in two columns", c.name)
+		"their bounds to be within 2^53: leave it out (--left-columns, --right-columns, or the columns that a program reads), or keep the bounds in two columns", c.name)
 }
 
 // How pandas begins the dtype of intervals of floats, and spells the Arrow extension of any intervals.
@@ -140,7 +140,7 @@ func (c *Column) checkCategories() error {
 		return nil
 	}
 	return fmt.Errorf("column %q of %s is an ordered categorical, and the output would lose the order: "+
-		"leave it out with --left-columns or --right-columns, or write it after .cat.as_unordered()", c.name, c.orderedIn)
+		"leave it out (--left-columns, --right-columns, or the columns that a program reads), or write it after .cat.as_unordered()", c.name, c.orderedIn)
 }
 
 func (c *Column) readPandas(w *parsedFooter, t columnar.Type) error {

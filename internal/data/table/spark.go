@@ -122,7 +122,7 @@ func sparkSchema(types []columnar.Type, columns []*Column) (map[string]any, erro
 			_ = json.Unmarshal([]byte(c.sparkHint.stated), &fields[i]) // it was written as JSON
 		case !hasSparkType(types[i], isNew):
 			return nil, fmt.Errorf("column %q needs Spark's schema in the output, and no type there is sure to be right for column %q: "+
-				"leave one of them out with --left-columns or --right-columns, or rewrite %[2]q with Spark",
+				"leave one of them out (--left-columns, --right-columns, or the columns that a program reads), or rewrite %[2]q with Spark",
 				columns[needy].name, c.name)
 		}
 	}

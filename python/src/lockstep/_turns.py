@@ -23,10 +23,13 @@ class Turns:
         self._interruption: BaseException | None = None
 
     @contextlib.contextmanager
-    def take(self) -> Iterator[Worker]:
+    def take(self, may_be_late: bool = False) -> Iterator[Worker]:
+        """A call that may be late changes nothing, so if the step has returned it only raises, and the job goes on."""
         with self._lock:
             fcntl.lockf(self._descriptor, fcntl.LOCK_EX)
             try:
+                if may_be_late and self._shared[RETURNED]:
+                    raise RuntimeError("the step has returned")
                 self._shared[USED_LATE] |= self._shared[RETURNED]
                 self.check()
                 # It is set before a call and cleared after it, since a signal's handler can raise between any two lines.

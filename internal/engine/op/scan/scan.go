@@ -110,8 +110,9 @@ func (o Options) segments(view *parquet.View, p Piece) (spans []split.Span) {
 		return cutSegments(groups, p, int64(o.SegmentBytes))
 	}
 	mayPass := o.Prune.MayPass(view)
-	for first, end := 0, 0; first < len(groups); first = end + 1 {
-		for end = first; end < len(groups) && mayPass[end]; {
+	for end := 0; end < len(groups); end++ {
+		first := end
+		for end < len(groups) && mayPass[end] {
 			end++
 		}
 		if end == first {

@@ -1,0 +1,187 @@
+"""r.read: a rank's share of a declared table."""
+
+import datetime
+import decimal
+import pathlib
+import shutil
+import textwrap
+import uuid
+
+import duckdb
+import pandas as pd
+import pyarrow as pa
+import pyarrow.fs
+import pyarrow.parquet as pq
+import pytest
+from deltalake import DeltaTable, write_deltalake
+
+import lockstep
+
+ALLELES = pathlib.Path(__file__).parents[2] / "examples/alleles/alleles.py"
+
+
+def run(text, table, **flags):
+    head = "# lockstep-input: {args}\nimport pathlib, pytest, pyarrow as pa, pyarrow.parquet as pq\n"
+    pathlib.Path("program.py").write_text(head + textwrap.dedent(text))
+    return lockstep.run("program.py", **{"args": str(table), "out": "out", "workers": 3, "progress": False} | flags)
+
+
+def write(path, table, **options):
+    pathlib.Path(path).parent.mkdir(parents=True, exist_ok=True)
+    pq.write_table(pa.table(table), path, **options)
+
+
+def test_types_and_values_are_those_that_pyarrow_reads_also_at_a_rank_with_no_rows():
+    now, call = datetime.datetime(2024, 2, 29, 1, 2, 3), pa.struct([("depth", pa.int16()), ("alleles", pa.list_(pa.string()))])
+    values = [
+        *[(1, kind) for kind in ["int8", "uint16", "uint32", "uint64", "float16", "float32", "duration[ms]"]],
+        *[("é", kind) for kind in ["string", "large_string", "string_view", pa.dictionary(pa.int32(), pa.string())]],
+        *[(b"ab", kind) for kind in ["binary", "large_binary", pa.binary(2)]],
+        *[(now, kind) for kind in ["timestamp[s]", "timestamp[ns]", pa.timestamp("us", "Asia/Tokyo"), "date32", "date64"]],
+        *[(now.time(), kind) for kind in ["time32[ms]", "time64[ns]"]],
+        *[(decimal.Decimal("-1.5"), kind) for kind in [pa.decimal128(5, 2), pa.decimal128(30, 2), pa.decimal256(50, 2)]],
+        *[([1, None], kind) for kind in [pa.list_(pa.int32()), pa.large_list(pa.int64())]],
+        *[(True, "bool"), (None, "null"), (uuid.UUID(int=7).bytes, pa.uuid()), ("{}", pa.json_())],
+        ([[], None, [{"depth": 1, "alleles": ["A", None]}, None]], pa.list_(pa.list_(call))),
+        ([("k", {"depth": None, "alleles": []})], pa.map_(pa.string(), call)),
+    ]
+    table = pa.table({f"c{i}": pa.array([value, None], kind) for i, (value, kind) in enumerate(values)})
+    write("t/arrow.parquet", table.append_column("fixed", pa.array([[1, 2], [3, 4]], pa.list_(pa.float32(), 2))))
+    write("t/plain.parquet", table, store_schema=False)
+    write("t/int96.parquet", {"at": [now, None]}, use_deprecated_int96_timestamps=True, store_schema=False)
+    duckdb.sql("COPY (SELECT 1::HUGEINT h, INTERVAL 1 DAY i, MAP {1: [2]} m, uuid() u, 'a'::ENUM('a') e) TO 't/duck.parquet'")
+    pd.DataFrame({"n": pd.array([2**62 + 1, None], "Int64"), "s": ["a", "b"]}).to_parquet("t/pandas.parquet")
+    program = "".join(f"# lockstep-input: {path}\n" for path in pathlib.Path("t").iterdir())
+    program += textwrap.dedent("""
+        def step(r):
+            for path in sorted(pathlib.Path("t").iterdir()):
+                whole = pq.read_table(path)
+                for columns in None, whole.column_names[::-2]:
+                    wanted, share = pq.read_table(path, columns=columns), r.read(path, columns).read_all()
+                    assert share.schema == wanted.schema, (path, [(a, b) for a, b in zip(share.schema, wanted.schema) if a != b])
+                    got = pa.concat_tables(r.all_gather(share))
+                    assert got.to_pylist() == wanted.to_pylist() and 0 in r.all_gather(len(share)), path
+                    assert path.stem != "pandas" or got.to_pandas().equals(wanted.to_pandas())
+    """)
+    run(program, "t/arrow.parquet")
+
+
+@pytest.mark.parametrize("url", ["t", "t/*/*.parquet", "@list", "s3://test/t"])
+def test_each_row_is_read_once_as_a_join_reads_it_whoever_dies(url, start_s3):
+    write("t/day=1/a.parquet", {"k": pa.array(range(5000), "int16")}, row_group_size=700)
+    write("t/day=2/a.parquet", {"note": ["x"] * 4000, "k": range(5000, 9000)})
+    write("t/_hidden/a.parquet", {"k": [1]})
+    pathlib.Path("t/README.md").write_text("no table")
+    pathlib.Path("list").write_text("t/day=1\nt/day=2/a.parquet\n")
+    if url.startswith("s3"):
+        s3 = pyarrow.fs.S3FileSystem(endpoint_override=start_s3(), region="us-east-1", access_key="lockstep", secret_key="secret")
+        pyarrow.fs.copy_files("t", "test/t", destination_filesystem=s3)
+    program = """
+        import os
+        def step(r):
+            r.write(r.read(r.args, where="k >= 800 AND (day = 1 OR note = 'x')", part=(r.number - 1, 3)))
+            if r.rank == r.number - 1 and not (mark := pathlib.Path(f"died{r.rank}")).exists():
+                mark.touch()
+                os._exit(1)
+            return r.number < 3
+    """
+    result = run(program, url)
+    wanted = [{"k": k, "note": "x" if k >= 5000 else None, "day": 1 + (k >= 5000)} for k in range(800, 9000)]
+    assert result.dataset().to_table().sort_by("k").to_pylist() == wanted
+    assert result.report["replacements"] == 3
+
+
+def test_a_batch_has_room_for_the_categories_of_several_files():
+    for i in range(3):
+        write(f"t/{i}.parquet", pd.DataFrame({"c": pd.Categorical([f"{i} {n}" for n in range(100)])}))
+    got = run("def step(r): r.write(r.read(r.args))", "t", workers=1).dataset().to_table()
+    assert got.schema.types == [pa.dictionary(pa.int32(), pa.string())]
+    assert got["c"].to_pylist() == [f"{i} {n}" for i in range(3) for n in range(100)]
+
+
+def test_engines_and_shuffle_take_a_share_but_an_engine_cannot_read_it_twice():
+    write("t.parquet", {"k": [1, 2]})
+    program = """
+        import duckdb, polars
+        def step(r):
+            rows = r.read(r.args)
+            assert r.all_reduce(duckdb.sql("SELECT count(k) FROM rows").fetchall()[0][0], "sum") == 2
+            with pytest.raises(duckdb.Error, match="only once"):
+                duckdb.sql("SELECT count(k) FROM rows").fetchall()
+            assert list(rows) == []
+            assert r.all_reduce(polars.DataFrame(r.read(r.args))["k"].sum(), "sum") == 3
+            r.write(r.shuffle(r.read(r.args, "k"), by="k"))
+    """
+    assert run(program, "t.parquet").rows == 2
+
+
+def test_a_share_larger_than_the_worker_is_read_and_may_be_left_unfinished():
+    write("t/0.parquet", {"k": range(100_000), "text": ["x" * 1000] * 100_000})
+    for i in range(1, 20):
+        shutil.copy("t/0.parquet", f"t/{i}.parquet")
+    program = """
+        import duckdb
+        def step(r):
+            assert sum(batch.nbytes for batch in r.read(r.args)) > 2e9
+            for _ in range(50):
+                next(r.read(r.args))
+            db, rows = duckdb.connect(config={"threads": 2}), r.read(r.args)
+            assert db.sql("SELECT sum(length(md5(text))) FROM rows").fetchall() == [(32 * 2_000_000,)]
+            rows = r.read(r.args)
+            r.write(db.sql("SELECT * FROM rows LIMIT 1"))
+    """
+    result = run(program, "t", workers=1, memory="1GiB")
+    assert (result.rows, result.report["replacements"]) == (1, 0)
+
+
+def test_a_wrong_query_raises_and_says_what_to_do():
+    write("t/0.parquet", {"k": [1]})
+    program = """
+        def step(r):
+            for words, call in {
+                "add the comment `# lockstep-input: t/0.parquet`": lambda: r.read("t/0.parquet"),
+                'no column "x"; it has k': lambda: r.read("t", ["x"]),
+                "no column of t": lambda: r.read("t", []),
+                "at position 3": lambda: r.read("t", where="k ~ 1"),
+                "no part 1 of 1": lambda: r.read("t", part=(1, 1)),
+                "no part 0 of 0": lambda: r.read("t", part=(0, 0)),
+                "must be names": lambda: r.read("t", [0]),
+            }.items():
+                with pytest.raises((ValueError, TypeError), match=words):
+                    call()
+            r.write(r.read(pathlib.Path("t").absolute()))
+    """
+    assert run(program, "./t/").rows == 1
+
+
+def test_what_a_join_would_refuse_refuses_only_a_job_that_reads_it():
+    pathlib.Path("t.csv").write_text("k\n1\n")
+    assert run("import pyarrow.csv\ndef step(r): r.write(pyarrow.csv.read_csv(r.args))", "t.csv", out="csv").rows == 3
+    with pytest.raises(lockstep.Refused, match=r"t\.csv cannot be read as a table"):
+        run("def step(r): r.read(r.args)", "t.csv")
+    kinds = pa.DictionaryArray.from_arrays([1], ["low", "high"], ordered=True)
+    write("t/0.parquet", {"mixed": [1], "kind": kinds, "span": pa.array([1], "duration[s]")})
+    write("t/1.parquet", {"mixed": ["a"], "kind": kinds, "span": pa.array([2], "duration[s]")})
+    for query, words in {"['mixed']": "mixed", "['span'], 'mixed IS NULL'": "mixed", "['kind']": "ordered"}.items():
+        with pytest.raises(lockstep.Refused, match=words):
+            run(f"def step(r): r.read(r.args, {query})", "t")
+    assert run("def step(r): r.write(r.read(r.args, ['span']))", "t").dataset().schema.types == [pa.duration("s")]
+
+
+def test_the_example_refuses_a_delta_table_and_other_files_than_it_began_on():
+    def count(out):
+        return lockstep.run(ALLELES, args="data", out=out, workers=2, progress=False).dataset().to_table()["count"].to_pylist()
+
+    variants = pa.table({"sample_id": [1, 1], "chromosome": ["chr1"] * 2, "change": ["A>G"] * 2, "quality": [40, 20]})
+    write("data/samples/0.parquet", {"sample_id": [1], "cohort": ["north"]})
+    write("data/variants/0.parquet", variants)
+    assert count("out") == [1]
+    write("data/variants/1.parquet", variants)
+    with pytest.raises(lockstep.Refused, match=r"1\.parquet"):
+        count("out")
+    shutil.rmtree("data/variants")
+    for _ in range(2):
+        write_deltalake("data/variants", variants, mode="append")
+    DeltaTable("data/variants").optimize.compact()
+    with pytest.raises(lockstep.Refused, match="Delta"):
+        count("delta")
