@@ -83,6 +83,7 @@ def step(r):
         ("Thread(target=nap).start()", "is still running"),
         ("Thread(target=tasks.get).start(); return True", "is still running"),
         ("Thread(target=threading.main_thread().join).start()", "is still running"),
+        ("Thread(target=keep(fork.Queue()).get).start()", "is still running"),
         ("daemon(late, r)", "can still reach r"),
         ("daemon(lambda: late(r)); return True", "can still reach r"),
         ("keep(r), daemon(late_by_global)", "can still reach r"),
@@ -261,3 +262,10 @@ def test_an_old_pyarrow_is_refused(run, monkeypatch, program):
     install(monkeypatch, "pyarrow/__init__.py", "__version__ = '21.0.0'")
     with pytest.raises(lockstep.Refused, match="has pyarrow 21.0.0: install pyarrow 22"):
         run(program, workers=1)
+
+
+def test_pools_that_are_just_ending_by_themselves_never_fail_a_step(run):
+    statement = """ThreadPoolExecutor(4).submit(r.save, 1).result(), ThreadPool(2).apply(r.save, [1])
+    ProcessPoolExecutor(2, fork).submit(int).result()
+    return r.number < 40"""
+    assert run(HEAD + statement, workers=4).report["rounds_saved"] == 40

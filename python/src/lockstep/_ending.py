@@ -84,14 +84,24 @@ def _fail(what: str, advice: str) -> NoReturn:
 def _is_the_step_s_to_end(thread: threading.Thread) -> bool:
     if thread is threading.current_thread() or isinstance(thread, threading._DummyThread):  # That stands for a thread in C.
         return False
-    code = getattr(thread, "_target", None) or type(thread)
-    return not POOLS.match(str(getattr(code, "__module__", "")))
+    try:
+        code = vars(thread)["_target"] or type(thread)
+    except KeyError:  # Its function has returned.
+        return False
+    # A thread that calls a pool's public method, such as `map`, is the step's.
+    is_private = re.match("_|worker$", str(getattr(code, "__name__", "")))
+    return not (is_private and POOLS.match(str(getattr(code, "__module__", ""))))
 
 
 def _stop_pools() -> None:
     if threading.active_count() > 1 and any(map(_is_at_work, gc.get_objects())):
         _fail("a pool or an executor still has a task", "wait for its result")
-    vars(threading)["_shutdown"]()  # Only executors' threads are left for it to join.
+    for stop in reversed(vars(threading)["_threading_atexits"]):  # Each stops one kind of executor.
+        for _ in range(LOOKS):
+            with contextlib.suppress(OSError):  # It has tried to wake one that was just closing its pipe.
+                stop()
+                break
+    vars(threading)["_shutdown"]()
     if util := sys.modules.get("multiprocessing.util"):
         util._run_finalizers(1)  # Those of pools. A manager's comes last, since the other processes may need it.
         for process in sys.modules["multiprocessing"].active_children():

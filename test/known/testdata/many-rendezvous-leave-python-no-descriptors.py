@@ -18,7 +18,7 @@ def step(r):
     if r.number == 2 and r.rank == 0 and not os.path.exists(r.args):
         os.mkdir(r.args)
         time.sleep(3)  # A worker dials all but the first rendezvous a second late.
-        os.kill(os.getppid(), 9)
+        os.kill(int(open(f"/proc/{os.getppid()}/stat").read().split()[3]), 9)  # the worker
     r.barrier()
     return r.number < 2
 """)
