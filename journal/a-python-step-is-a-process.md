@@ -34,7 +34,7 @@ It now forks while the last round is being saved. The load differed too much to 
 | None | The last column above |
 | All that the program imports | A library may draw a seed, open a file or start a thread when it is imported. NumPy's global generator does the first, so every round would draw the same numbers. Polars starts a thread. A thread can be detected, but a seed cannot, and the result would depend on the worker's age |
 | Those that a search of the source finds, before the first step | It saves one import for each worker. But it misses what `r.write` makes pyarrow import, and what a program sets before its imports, such as `OMP_NUM_THREADS`. Not built |
-| **NumPy, pandas, pyarrow and DuckDB, once a step has imported them** | A job of one round loads nothing that it does not use. A worker imports them twice. NumPy is seeded again in each step. DuckDB is first tried in a fork, in case that version starts threads |
+| **NumPy, pandas, pyarrow and DuckDB, once a step has imported them** | A job of one round loads nothing that it does not use. A worker imports them twice. NumPy is seeded again in each step. DuckDB is first tried in a fork: 1.1.3 and 1.4.1 start a thread for each core when imported, so each step imports those, and 2.0.1 starts none |
 
 The parent imports each with the environment and the `sys.path` that the step had at that moment. A program whose settings for those imports differ from round to round gets the first that its worker saw.
 
@@ -57,4 +57,7 @@ So the parent takes a name while a step runs, and is not counted under it. That 
 - A pool with a task fails the job. Idle ones are shut down, but only after the threads have been listed: a daemon that is refused by a stopped pool ends, and would otherwise look as if it had finished.
 - Every call that begins after the step has returned is marked in shared memory, so a write that races with the end is either kept or fails the job.
 
-Finding and stopping pools uses private names of `threading` and `multiprocessing`.
+Finding and stopping pools uses private names of `threading` and `multiprocessing`. The tests passed on Python 3.11, 3.13 and 3.14, and tqdm and joblib were tried by hand.
+
+The tests had missed a race that a job of many rounds, each leaving a pool, met in its eighth: Python's own exit hook wrote to the pipe of an executor that was just closing it, and raised.
+The hook is now tried again. That job then ran 420 rounds on 4 workers under each of the three versions.
