@@ -64,7 +64,7 @@ func (j Job) build(ctx context.Context) (id build.ID, err error) {
 }
 
 // ourFunction matches a plain function of an internal package. A closure or a method's value may hold a user's code or data.
-var ourFunction = regexp.MustCompile(`^lockstep/(join/)?internal/[\w/]+\.\w+$`)
+var ourFunction = regexp.MustCompile(`^lockstep(/(join/)?internal/[\w/]+\.\w+|\.NoInputs)$`)
 
 // isOurs reports whether every function of a program is a part of Lockstep. parts then
 // tells the program from any other that someone puts together from such functions.

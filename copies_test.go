@@ -131,6 +131,7 @@ func TestAPlanIsGivenTheSameLastPlanWhetherOrNotItWasReadFromTheLog(t *testing.T
 
 	o, stop := locksteptest.Options{Ranks: 1, Out: t.TempDir()}, errors.New("stop")
 	program := once(returnEarly)
+	program.Inputs = lockstep.NoInputs
 	program.Plan = func(_ context.Context, s *lockstep.Saved) (*lockstep.Plan, error) {
 		if s.Plan == nil {
 			return &first, nil

@@ -21,6 +21,7 @@ var layers = [][]string{
 	{"internal/data/columnar"},
 	{"lab"},
 	{"internal/lab"},
+	{"internal/python/library"},
 	{"locksteptest"},
 	{""}, // package lockstep
 	{"internal/platform/submit", "internal/platform/deploy", "internal/platform/estimate", "internal/report/display"},

@@ -31,7 +31,7 @@ type counter struct {
 func (c *counter) run(t *testing.T, o locksteptest.Options) *locksteptest.Job {
 	ready := make(chan struct{})
 	defer close(ready)
-	c.job.Store(locksteptest.Run(t, lockstep.Program{Name: "counter", Plan: rounds(3), Step: func(ctx context.Context, r *lockstep.Round) error {
+	c.job.Store(locksteptest.Run(t, lockstep.Program{Name: "counter", Inputs: lockstep.NoInputs, Plan: rounds(3), Step: func(ctx context.Context, r *lockstep.Round) error {
 		<-ready
 		return c.step(ctx, r)
 	}}, o))
@@ -233,7 +233,7 @@ func TestAJobThatHasLostItsLocationDoesNotGoBackForItsCheckpoints(t *testing.T) 
 	t.Parallel()
 	o := locksteptest.Options{Ranks: 3, Out: interrupted(t)}
 	c, empty := counter{midway: func(*lockstep.Round) {}}, sync.OnceValue(func() error { return os.RemoveAll(o.Out) })
-	failWith(t, locksteptest.Run(t, lockstep.Program{Name: "counter", Plan: rounds(3), Step: func(ctx context.Context, r *lockstep.Round) error {
+	failWith(t, locksteptest.Run(t, lockstep.Program{Name: "counter", Inputs: lockstep.NoInputs, Plan: rounds(3), Step: func(ctx context.Context, r *lockstep.Round) error {
 		if r.Number() < 3 {
 			t.Errorf("round %d is run again", r.Number())
 		}

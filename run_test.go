@@ -150,7 +150,7 @@ func TestMoreWorkersThanTheQuotaAllowsAreRefused(t *testing.T) {
 // ranks. Its step fails the job in round failIn.
 func needing(ranks int, out string, failIn int) lockstep.Job {
 	return lockstep.Job{Out: out, Platform: new(lockstep.InProcess), Program: lockstep.Program{
-		Name: "needing", Plan: rounds(3),
+		Name: "needing", Inputs: lockstep.NoInputs, Plan: rounds(3),
 		Step: func(ctx context.Context, r *lockstep.Round) error {
 			if r.Number() == failIn {
 				return lockstep.Fatal(errors.New("stopped"))

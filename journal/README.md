@@ -47,6 +47,7 @@ Each says what was true when it was written. [docs/](../docs) says what is true 
 - [public-api](public-api.md): a plan ends a job, values travel as CBOR, and the command is a user of `Run`.
 - [shuffle-places-text-by-its-value](shuffle-places-text-by-its-value.md): a string goes to the rank of the number or date that it spells, since SQL joins them.
 - [python-programs](python-programs.md): the step runs in a child that the worker watches by its CPU time, and a key is hashed by its value.
+- [what-makes-the-same-job](what-makes-the-same-job.md): a program says what it reads or its finished job is refused, and its libraries are known by their bytes.
 - [a-python-step-is-a-process](a-python-step-is-a-process.md): each step is forked from a parent with four libraries loaded, and the garbage collector says whether a thread can reach the round.
 
 ## The store

@@ -16,3 +16,12 @@ A tester of the fix found the same for the directory of a file that the input on
 **Tries that failed.** At first every directory up to `/` counted. An independent tester found that `chmod`, `cp -a` or `shutil.copytree` on one above the input then cost a round each time, and failed a job whose input nobody had touched: they set the change time alone, as a move does. Asking also for a new time on the directory's parent would not settle it, since any new file there gives one. So those directories no longer count (`test_a_step_may_set_the_mode_and_times_of_directories_above_its_input`).
 
 Failing the job at once was rejected, since it may have read nothing wrong. So was counting every change to a directory: a step that keeps a lock file beside its input would never finish a round.
+
+**Narrowed later.** `r.read` reads pinned versions, and has none of this. For files that a step opens itself:
+
+- Any change to a directory that is declared whole now redoes the round. That closes a file that comes and goes there, and a swap followed by a new entry. The price is the case that was spared above: a step may no longer keep a lock file in its input.
+- Other directories on the way count as moved if their change time is not their modification time and the directory above has changed since. That closes the two swaps that were open. A `chmod` alone still costs nothing. With a new entry above it in the same round, it costs a redo.
+- The way is followed as it is spelled. `link/..` used to be resolved first, which lost the link.
+
+What is left has no trace that tells it from harmless work. S3 lists neither an object that came and went nor a deleted version. A directory's time does not say whether the file that came and went matched a glob. A directory above the input that gains an entry
+after it was put back looks like any busy directory, such as `/tmp`. `inotify` would see these on one machine, but not on NFS or across a takeover. The tests are in python/tests/test_identity.py.

@@ -1,76 +1,163 @@
 package store
 
 import (
+	"cmp"
 	"context"
+	"fmt"
 	"io/fs"
+	"maps"
 	"os"
+	"path"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 	"time"
+
+	"github.com/bmatcuk/doublestar/v4"
+	"github.com/zeebo/xxh3"
 )
 
-// ListTouched is List, with a time for each key that advances if the object is replaced and then
-// put back, which its Version need not show. It may also advance for less. It is for readers that cannot pin a Version.
-func ListTouched(ctx context.Context, s Store, prefix string) ([]Object, map[string]time.Time, error) {
-	touched := map[string]time.Time{}
+// Marks are what is left when objects are replaced and then put back, which their
+// Versions need not show. They are for readers that cannot pin a Version.
+type Marks struct {
+	// Times is a hash of the times of which any change counts: when each object in a bucket was written, when
+	// each symbolic link on the way to a file was put in place, and when each directory that is listed whole last changed.
+	Times uint64
+	// Ways has the other directories on the way to a file, by inode. They may gain and lose entries, but not move.
+	Ways map[string]Way
+}
+
+// A Way is a directory on the way to a file.
+type Way struct {
+	Changed int64
+	// Moved says that the change may have been a move.
+	Moved bool
+}
+
+// TouchedSince reports whether a reader may have seen other objects between two listings that are equal.
+func (m Marks) TouchedSince(earlier Marks) bool {
+	for inode, way := range m.Ways {
+		if way.Moved && way.Changed != earlier.Ways[inode].Changed {
+			return true
+		}
+	}
+	return m.Times != earlier.Times
+}
+
+// Add takes in the marks of another listing.
+func (m *Marks) Add(other Marks) {
+	if m.Times += other.Times; m.Ways == nil {
+		m.Ways = map[string]Way{}
+	}
+	maps.Copy(m.Ways, other.Ways)
+}
+
+func (m *Marks) addTime(name string, at int64) { m.Times += xxh3.HashStringSeed(name, uint64(at)) }
+
+// ListMarked returns the objects at or below a URL or, if there are none, those that it matches as a glob. Their keys are whole URLs.
+func ListMarked(ctx context.Context, url string) ([]Object, Marks, error) {
+	if url == "" {
+		return nil, Marks{}, nil
+	}
+	objects, marks, err := listMarked(ctx, url, "")
+	if root, glob, is := CutGlob(url); is && len(objects) == 0 && err == nil && root != "s3://" {
+		return listMarked(ctx, cmp.Or(root, "."), path.Clean(glob))
+	}
+	return objects, marks, err
+}
+
+func listMarked(ctx context.Context, root, glob string) (objects []Object, m Marks, _ error) {
+	s, err := Open(ctx, Absolute(root))
+	if err != nil {
+		return nil, m, err
+	}
+	prefix, written := glob[:max(strings.IndexAny(glob, Wildcards+`\`), 0)], map[string]time.Time{}
 	if b, ok := s.(*bucket); ok {
-		objects, err := b.list(ctx, prefix, touched)
-		return objects, touched, err
+		objects, err = b.list(ctx, prefix, written)
+	} else {
+		objects, err = s.List(ctx, prefix)
 	}
-	objects, err := s.List(ctx, prefix)
-	d, ok := s.(directory)
-	if !ok || err != nil {
-		return objects, touched, err
+	objects = slices.DeleteFunc(objects, func(o Object) bool { return !MatchesGlob(glob, o.Key) })
+	if d, ok := s.(directory); ok && err == nil {
+		err = d.client.withFile(ctx, &d.client.lists, func() error {
+			m = Marks{Ways: map[string]Way{}}
+			return marker{&m, map[string]bool{}}.markAll(d, strings.TrimPrefix(root, "file://"), glob, prefix, objects)
+		})
 	}
-	err = d.client.withFile(ctx, &d.client.lists, func() error {
-		moves := lastMoves{root: strings.TrimSuffix(d.URL(""), "/") + "/", known: map[string]int64{}}
-		for _, o := range objects {
-			touched[o.Key] = time.Unix(0, moves.of(d.URL(o.Key)))
+	for i, o := range objects {
+		if at, ok := written[o.Key]; ok {
+			m.addTime(o.Key, at.Unix())
+		}
+		objects[i].Key = s.URL(o.Key)
+	}
+	return objects, m, err
+}
+
+// MatchesGlob reports whether a glob names key, or a directory that holds it. The empty glob names all.
+func MatchesGlob(glob, key string) bool {
+	for name := key; glob != "" && name != "."; name = path.Dir(name) {
+		if doublestar.MatchUnvalidated(glob, name) {
+			return true
+		}
+	}
+	return glob == ""
+}
+
+// A marker goes to files as the kernel does. So it never cleans a path, which would lose the link in link/.. .
+type marker struct {
+	*Marks
+	seen map[string]bool // by path, and directories by inode
+}
+
+// markAll marks some objects of d, whose root a reader spells so.
+func (m marker) markAll(d directory, root, glob, prefix string, objects []Object) error {
+	err := d.walk("", prefix, follow, func(key string, info fs.FileInfo) error {
+		if info.IsDir() && MatchesGlob(glob, strings.TrimSuffix(key, "/")) {
+			m.seen[inodeOf(info)] = true
+			m.addTime(key, ChangeTime(info))
 		}
 		return nil
 	})
-	return objects, touched, err
+	for _, o := range objects {
+		m.markWay(strings.TrimSuffix(root+"/"+o.Key, "/"))
+	}
+	return err
 }
 
-// lastMoves finds when a symbolic link on the way to a path, or a directory at or below the root, was last put in place.
-// A directory above the root does not count: a move leaves the same mark on it as chmod or cp -a, which leave the root alone.
-type lastMoves struct {
-	root  string // ends in a slash
-	known map[string]int64
-}
-
-func (m lastMoves) of(name string) int64 {
-	parent := filepath.Dir(name)
-	if last, known := m.known[name]; known || parent == name {
-		return last
+// markWay marks the links and directories that lead to a name.
+func (m marker) markWay(name string) {
+	if name == "" || m.seen[name] { // Links may form a loop. If its names grow, Lstat fails in the end.
+		return
 	}
-	m.known[name] = 0 // Links may form a loop.
-	last := m.of(parent)
-	info, err := os.Lstat(name) // If this fails, the next listing will miss the file.
-	if err == nil && info.Mode()&fs.ModeSymlink != 0 {
-		last = max(last, changeTime(info.Sys().(*syscall.Stat_t)), m.of(linkTarget(name)))
-		info, err = os.Stat(name)
-	}
-	if err == nil && info.IsDir() && strings.HasPrefix(name+"/", m.root) {
-		// A new entry, such as a step's temporary file, sets both times. A move sets only the change time.
-		if changed := changeTime(info.Sys().(*syscall.Stat_t)); changed != info.ModTime().UnixNano() {
-			last = max(last, changed)
+	m.seen[name] = true
+	parent := name[:strings.LastIndex(name, "/")+1]
+	m.markWay(strings.TrimRight(parent, "/"))
+	switch info, err := os.Lstat(name); {
+	case err != nil: // The next listing will miss the file.
+	case info.Mode()&fs.ModeSymlink != 0:
+		m.addTime(name, ChangeTime(info))
+		if target, _ := os.Readlink(name); filepath.IsAbs(target) {
+			m.markWay(target)
+		} else {
+			m.markWay(parent + target)
 		}
+	case info.IsDir() && !m.seen[inodeOf(info)]:
+		m.seen[inodeOf(info)] = true
+		// A new entry sets both of a directory's times. A move sets only its change time, as chmod does, but also changes the directory above.
+		above, err := os.Stat(name + "/..")
+		changed := ChangeTime(info)
+		m.Ways[inodeOf(info)] = Way{changed, changed != info.ModTime().UnixNano() && (err != nil || above.ModTime().UnixNano() >= changed-sameMove)}
 	}
-	m.known[name] = last
-	return last
 }
 
-// linkTarget follows one link, and returns name if it cannot.
-func linkTarget(name string) string {
-	target, err := os.Readlink(name)
-	if filepath.IsAbs(target) {
-		return filepath.Clean(target)
-	}
-	parent, parentErr := filepath.EvalSymlinks(filepath.Dir(name))
-	if err != nil || parentErr != nil {
-		return name
-	}
-	return filepath.Join(parent, target)
+// sameMove is how far apart the times may be, in nanoseconds, that one move gives a directory and the one above it.
+const sameMove = int64(time.Millisecond)
+
+func inodeOf(info fs.FileInfo) string {
+	stat := info.Sys().(*syscall.Stat_t)
+	return fmt.Sprintf("\x00%x-%x", stat.Dev, stat.Ino) // No path is spelled so.
 }
+
+// ChangeTime returns when a file's inode was last changed, in nanoseconds. Unlike the time of modification, it cannot be set.
+func ChangeTime(info fs.FileInfo) int64 { return changeTime(info.Sys().(*syscall.Stat_t)) }

@@ -11,7 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"lockstep/internal/platform/deploy"
-	"lockstep/internal/python"
+	"lockstep/internal/python/library"
 )
 
 func deployCommand() *cobra.Command {
@@ -93,6 +93,6 @@ func (p pythonFlags) addProgram(ctx context.Context, code *deploy.Code, path str
 	if _, err := os.Stat(beside); err == nil {
 		p.Requirements = cmp.Or(p.Requirements, beside)
 	}
-	p.Local = python.Interpreter()
+	p.Local = library.Interpreter()
 	return code.AddPython(ctx, p.Python, arch)
 }

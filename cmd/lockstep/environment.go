@@ -14,7 +14,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"lockstep/internal/proto/identity"
-	"lockstep/internal/python"
+	"lockstep/internal/python/library"
 )
 
 const envFileFlag = "env-file"
@@ -93,7 +93,7 @@ func unquote(value string) string {
 // variablesOf returns those that cmd or any command below it reads, since one
 // file may serve them all.
 func variablesOf(cmd *cobra.Command) []string {
-	names := []string{identity.SecretVariable, python.Variable}
+	names := []string{identity.SecretVariable, library.Variable}
 	cmd.LocalFlags().VisitAll(func(f *pflag.Flag) { names = append(names, variableFor(f.Name)) })
 	for _, below := range cmd.Commands() {
 		names = append(names, variablesOf(below)...)

@@ -14,8 +14,12 @@ import (
 
 	"lockstep"
 	"lockstep/internal/build"
+	"lockstep/internal/lab"
 	"lockstep/internal/platform/deploy"
+	"lockstep/internal/platform/launch"
+	"lockstep/internal/platform/submit"
 	"lockstep/internal/python"
+	"lockstep/internal/python/library"
 	"lockstep/internal/report/display"
 	"lockstep/store"
 )
@@ -30,7 +34,8 @@ func runCommand() *cobra.Command {
 		Use:   "run DIRECTORY|EXECUTABLE|FILE.py",
 		Short: "Run a program of your own",
 		Long: `Run runs a program with the same rounds, recovery and commit as a join.
-The same command resumes the job, unless the program has changed since.
+The same command resumes the job, unless the program, its libraries or its inputs have changed
+since. It reports a finished job only if the program says what it reads.
 
 A Go program's main calls lockstep.Main. Given the directory of its source, run builds
 it first. The lab runs that executable as its workers. On Lambda, or on lab hosts, the
@@ -47,13 +52,13 @@ was installed for, or LOCKSTEP_PYTHON, or python3. Its --recovery is round by de
 			var err error
 			if isPython(paths[0]) {
 				program = python.Program
-				args, err = python.NewArgs(paths[0], text)
+				args, err = python.NewArgs(paths[0], text, func(imports []string) (*python.Remote, error) { return job.askPlatform(cmd.Context(), imports) })
 				err = cmp.Or(python.CheckHangTimeout(job.HangTimeout), err)
 				if !cmd.Flags().Changed("recovery") {
 					job.Recovery = lockstep.RecoveryRound // Such steps are seldom deterministic.
 				}
 				if err == nil && !job.isRemote() {
-					_, err = exec.LookPath(python.Interpreter())
+					_, err = exec.LookPath(library.Interpreter())
 				}
 			} else {
 				var remove func()
@@ -87,6 +92,19 @@ was installed for, or LOCKSTEP_PYTHON, or python3. Its --recovery is round by de
 	job.add(cmd)
 	require(cmd, "out", "workers")
 	return cmd
+}
+
+// askPlatform returns the Python libraries that workers on other machines have for some imports.
+func (j *jobFlags) askPlatform(ctx context.Context, imports []string) (*python.Remote, error) {
+	if !j.isRemote() {
+		return nil, nil
+	}
+	workers := launch.Config{Function: j.function}
+	if len(j.hosts) > 0 {
+		workers = launch.Config{Function: lab.Function, Endpoints: j.hosts}
+	}
+	libraries, err := submit.Remote{Services: j.services, Workers: workers}.Libraries(ctx, imports)
+	return &python.Remote{Libraries: libraries, Hosts: len(j.hosts) > 0}, err
 }
 
 func isPython(path string) bool { return filepath.Ext(path) == ".py" }

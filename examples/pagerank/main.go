@@ -16,7 +16,7 @@ import (
 	"lockstep"
 )
 
-var pagerank = lockstep.Program{Name: "pagerank", Plan: plan, Step: step}
+var pagerank = lockstep.Program{Name: "pagerank", Inputs: lockstep.NoInputs, Plan: plan, Step: step}
 
 func main() { lockstep.Main(pagerank) }
 

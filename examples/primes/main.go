@@ -12,7 +12,7 @@ import (
 )
 
 // A program without a Plan has one round.
-var primes = lockstep.Program{Name: "primes", Step: step}
+var primes = lockstep.Program{Name: "primes", Inputs: lockstep.NoInputs, Step: step}
 
 func main() { lockstep.Main(primes) }
 

@@ -32,6 +32,8 @@ type Config struct {
 	// Coordinators are all the addresses at which workers look for one.
 	Coordinators []string      `json:"coordinators"`
 	Platform     launch.Config `json:"platform"`
+	// Run is the same for all coordinators of one run of a command, its standbys included.
+	Run string `json:"run,omitempty"`
 	// Takeover says that an earlier coordinator's workers may still be running.
 	Takeover bool `json:"takeover"`
 	// Job is the job to continue. It is zero only for the coordinators that a

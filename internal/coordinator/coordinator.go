@@ -99,7 +99,11 @@ func (c *Coordinator) run(ctx context.Context) (*report.Report, error) {
 	case err != nil:
 		return c.announceEnd(&joblog.History{}, (&joblog.History{}).Report(), err), nil
 	case found.Published:
-		return c.announceEnd(found.Log, c.earlierReport(ctx, found), nil), nil
+		r := c.earlierReport(ctx, found)
+		if err := c.Config.checkCurrent(found.Log); err != nil {
+			return c.announceEnd(&joblog.History{}, (&joblog.History{}).Report(), err), nil
+		}
+		return c.announceEnd(found.Log, r, nil), nil
 	}
 
 	log := found.Log

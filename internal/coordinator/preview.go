@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"context"
+	"encoding/json"
 	"sync"
 
 	"lockstep/internal/joblog"
@@ -22,7 +23,27 @@ func Preview(ctx context.Context, c Config, inputs Lister) (*location.Found, err
 	if err != nil {
 		return nil, err
 	}
-	return location.Submit(ctx, out, c.submission(ctx, inputs))
+	found, err := location.Submit(ctx, out, c.submission(ctx, inputs))
+	if err == nil && found.Published {
+		err = c.checkCurrent(found.Log)
+	}
+	return found, err
+}
+
+// checkCurrent refuses a finished job whose output may be out of date, unless this very run of the command has made it.
+func (c Config) checkCurrent(log *joblog.History) error {
+	why := location.WhyInputsAreUnknown(log)
+	if why == "" || c.Job != 0 {
+		return nil
+	}
+	for _, e := range log.Entries {
+		var leader Config
+		if e.Takeover != nil && json.Unmarshal(e.Takeover.Config, &leader) == nil && c.Run != "" && leader.Run == c.Run {
+			return nil
+		}
+	}
+	return refusal("%s holds this command's finished job, which may be out of date: %s. "+
+		"Give --overwrite to run it again, or ask lockstep status whether it has finished", c.Out, why)
 }
 
 // EarlierClaim returns the claim of the job in the output location, if c with that

@@ -13,6 +13,17 @@ import (
 	"lockstep/store"
 )
 
+// UnknownInputs names an input of a job that may read more than its others. Its Version says why, and how to mend that.
+const UnknownInputs = "what it may read"
+
+// WhyInputsAreUnknown returns that Version, or "" if the job has no such input.
+func WhyInputsAreUnknown(log *joblog.History) string {
+	if log.Leader == nil {
+		return ""
+	}
+	return strings.Join(versions(log.Entries[0].Inputs)[UnknownInputs], "")
+}
+
 // A refusal names so many changed inputs, and quotes so many bytes of an argument.
 const changesNamed, bytesQuoted = 2, 80
 

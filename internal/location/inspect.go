@@ -63,7 +63,7 @@ func Submit(ctx context.Context, s store.Store, sub Submission) (*Found, error) 
 	}
 	switch {
 	case errors.Is(err, store.ErrNotFound):
-	case sub.Overwrite && (err == nil && found.Published || cannotResume(err)):
+	case sub.Overwrite && (err == nil && (found.Published || WhyInputsAreUnknown(found.Log) != "") || cannotResume(err)):
 	case errors.Is(err, errDamaged) && c.onlyClaims():
 	default:
 		return found, err

@@ -3,7 +3,6 @@ package python
 import (
 	"bufio"
 	"bytes"
-	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -17,14 +16,9 @@ import (
 	"time"
 
 	"lockstep/internal/proc"
+	"lockstep/internal/python/library"
 	"lockstep/store"
 )
-
-// Variable names the Python that a worker runs. The default is python3.
-const Variable = "LOCKSTEP_PYTHON"
-
-// Interpreter returns that Python.
-func Interpreter() string { return cmp.Or(os.Getenv(Variable), "python3") }
 
 // socketBuffer lets a large value cross with few wake-ups.
 const socketBuffer = 2 << 20
@@ -66,7 +60,7 @@ func (c *child) start(stores *store.Client, args Args, hangTimeout time.Duration
 	cmd.ExtraFiles = []*os.File{theirs, theirLifeline}
 	if err := cmd.Start(); err != nil {
 		kill()
-		return errors.Join(fmt.Errorf("cannot start Python, which %s may name: %w", Variable, err), ours.Close(), lifeline.Close())
+		return errors.Join(fmt.Errorf("cannot start Python, which %s may name: %w", library.Variable, err), ours.Close(), lifeline.Close())
 	}
 	life, ended := context.WithCancelCause(context.Background())
 	go func() {
@@ -84,7 +78,7 @@ func command(ctx context.Context, source Source) *exec.Cmd {
 	source.addOurs()
 	job, _ := json.Marshal(source) // It has only strings.
 	// The start-up code comes through the environment, so that ps shows the program instead.
-	cmd := exec.CommandContext(ctx, Interpreter(), "-u", "-P", "-c", "import os; exec(os.environ.pop('LOCKSTEP_START'))", source.Modules[source.Main].Path)
+	cmd := exec.CommandContext(ctx, library.Interpreter(), "-u", "-P", "-c", "import os; exec(os.environ.pop('LOCKSTEP_START'))", source.Modules[source.Main].Path)
 	// With one seed, hash() agrees on all ranks. NumPy and pyarrow would otherwise start a thread for each core of the machine.
 	defaults := []string{"PYTHONHASHSEED=0", "OMP_NUM_THREADS=" + strconv.Itoa(runtime.GOMAXPROCS(0))}
 	cmd.Env = slices.Concat(defaults, os.Environ(), []string{"LOCKSTEP_START=" + string(source.Modules["lockstep._start"].Source)})

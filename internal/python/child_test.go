@@ -10,11 +10,12 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"lockstep/internal/python/library"
 	"lockstep/store"
 )
 
 func TestNothingIsKilledUnderTheNumberOfAPythonThatHasBeenWaitedFor(t *testing.T) {
-	t.Setenv(Variable, "true")
+	t.Setenv(library.Variable, "true")
 	cmd := command(t.Context(), Source{Modules: map[string]Module{}})
 	if err := cmd.Run(); err != nil {
 		t.Fatal(err)
@@ -55,7 +56,7 @@ func TestTheStoresIdleConnectionsMakeRoomForStartingPython(t *testing.T) {
 	}))
 	defer server.Close()
 	for name, value := range map[string]string{
-		Variable: "true", "AWS_ENDPOINT_URL_S3": server.URL, "AWS_REGION": "us-east-1", "AWS_ACCESS_KEY_ID": "a", "AWS_SECRET_ACCESS_KEY": "b",
+		library.Variable: "true", "AWS_ENDPOINT_URL_S3": server.URL, "AWS_REGION": "us-east-1", "AWS_ACCESS_KEY_ID": "a", "AWS_SECRET_ACCESS_KEY": "b",
 	} {
 		t.Setenv(name, value)
 	}

@@ -2,74 +2,155 @@ package python
 
 import (
 	"context"
+	"encoding/json"
 	"fmt"
-	"path"
+	"maps"
 	"slices"
 	"strings"
-	"time"
 
-	"github.com/bmatcuk/doublestar/v4"
 	"golang.org/x/sync/errgroup"
 
 	"lockstep"
 	"lockstep/internal/data/table"
+	"lockstep/internal/location"
 	"lockstep/internal/proto/wire"
+	"lockstep/internal/python/library"
 	"lockstep/store"
 )
 
-// namedInputs returns the URLs in a program's comments.
-func namedInputs(source []byte, args string) (urls []string) {
-	declared, _, _ := Source{Modules: map[string]Module{"": {Source: source}}}.declarations()
-	for _, url := range declared {
-		urls = append(urls, wire.Escape(strings.ReplaceAll(url, "{args}", args)))
+// Args is a job of Program, as JSON.
+type Args struct {
+	// Text is r.args, as wire.Escape gives it.
+	Text string
+	// Inputs are the URLs that the program declares, escaped likewise. Without Declared it may read others.
+	Inputs   []string
+	Declared bool
+	// Remote is set if the workers are on other machines.
+	Remote *Remote `json:",omitempty"`
+	Source
+}
+
+// NewArgs returns the arguments of a job that runs the program in a file.
+// remote is asked about the names that it may import, and returns nil if the workers are on this machine.
+func NewArgs(file, text string, remote func(imports []string) (*Remote, error)) ([]byte, error) {
+	source, err := readSource(file)
+	if err != nil {
+		return nil, err
 	}
-	return urls
+	args := Args{Text: wire.Escape(text), Source: source}
+	if args.Inputs, args.Declared, err = source.declarations(); err != nil {
+		return nil, err
+	}
+	for i, url := range args.Inputs {
+		args.Inputs[i] = wire.Escape(strings.ReplaceAll(url, "{args}", text))
+	}
+	if args.Remote, err = remote(source.Imports); err != nil {
+		return nil, err
+	}
+	return json.Marshal(args)
 }
 
-// listing is the state of a program's inputs.
-type listing struct {
-	// Listed is a hash of their files' names and versions.
-	Listed string
-	// Touched has for each input the latest time, in nanoseconds, that store.ListTouched gives a file.
-	Touched []int64
-}
-
-func (l listing) touchedSince(earlier []int64) bool {
-	for i, then := range earlier {
-		if l.Touched[i] > then {
-			return true
+// inputs has the program's files, so that a refusal can name the one that was edited, its libraries, and what it reads.
+func inputs(ctx context.Context, encoded []byte) (all []lockstep.Input, _ any, err error) {
+	var args Args
+	if err := json.Unmarshal(encoded, &args); err != nil {
+		return nil, nil, err
+	}
+	files, marks, err := listInputs(ctx, args.Inputs)
+	if err != nil {
+		return nil, nil, err
+	}
+	var libraries library.Set
+	if args.Remote == nil {
+		if libraries, err = library.Find(ctx, args.localProgram()); err != nil {
+			return nil, nil, err
 		}
 	}
-	return false
+	versions := map[string]string{"Python": libraries.Python}
+	maps.Copy(versions, args.Pinned)
+	for _, m := range args.Modules {
+		versions[m.Path] = store.Hash(m.Source)
+	}
+	for place, version := range libraries.Versions {
+		versions["the library "+place] = fmt.Sprintf("%x", version)
+	}
+	switch {
+	case !args.Declared:
+		versions[location.UnknownInputs] = "the program does not say what it reads. " +
+			"Give it a comment `# lockstep-input: URL` for each input, or one with nothing after the colon if it has none"
+	case args.Remote != nil && args.Remote.Libraries == "":
+		versions[location.UnknownInputs] = "the function did not say what code it has, so its libraries may have changed. Allow lambda:GetFunctionConfiguration"
+	}
+	for _, name := range slices.Sorted(maps.Keys(versions)) {
+		all = append(all, lockstep.Input{Name: name, Version: versions[name]})
+	}
+	return append(all, files...), watch{Listed: store.Hash(lockstep.Encode(files)), Marks: marks, Code: watchLibraries(libraries)}, nil
+}
+
+// A watch is what a plan knows of the files that steps open by themselves. Nothing
+// pins those, so the next plan looks again, and does not save a round that may have read others.
+type watch struct {
+	// Listed is a hash of the inputs' names and versions when the job began. Marks are from before the round.
+	Listed string
+	Marks  store.Marks
+	Code   libraryWatch
+	// Packages are those of the function that has run the rounds so far.
+	Packages string
+}
+
+// look brings w up to date, and fails unless all is as when the job began. touched says that
+// something may have been otherwise for a while. Unless it is thorough, it may put off a part.
+func (w *watch) look(ctx context.Context, encoded []byte, thorough bool) (touched bool, _ error) {
+	var args Args
+	if err := json.Unmarshal(encoded, &args); err != nil {
+		return false, lockstep.Fatal(err)
+	}
+	files, marks, err := listInputs(ctx, args.Inputs)
+	if err != nil {
+		return false, lockstep.Fatal(err)
+	}
+	if store.Hash(lockstep.Encode(files)) != w.Listed {
+		return false, changed("the files of " + strings.Join(args.Inputs, " or "))
+	}
+	touched, w.Marks = marks.TouchedSince(w.Marks), marks
+	rewritten, err := w.Code.look(ctx, args.localProgram(), thorough)
+	return touched || rewritten, err
+}
+
+func changed(what string) error {
+	return fmt.Errorf("%s changed while the job ran: to begin again on the new ones, give --overwrite", what)
 }
 
 // listedAtOnce is how many URLs are listed together.
 const listedAtOnce = 64
 
 // listInputs returns the files that the declared URLs name. Unlike a table's, they may be of any kind, and hidden ones count.
-func listInputs(ctx context.Context, declared []string) (files []lockstep.Input, l listing, _ error) {
+func listInputs(ctx context.Context, declared []string) (files []lockstep.Input, marks store.Marks, _ error) {
 	urls, err := withListed(declared)
 	if err != nil {
-		return nil, listing{}, err
+		return nil, marks, err
 	}
-	found := make([][]lockstep.Input, len(urls))
-	l.Touched = make([]int64, len(urls))
+	found, marked := make([][]store.Object, len(urls)), make([]store.Marks, len(urls))
 	listings, ctx := errgroup.WithContext(ctx)
 	listings.SetLimit(listedAtOnce)
 	for i, url := range urls {
 		listings.Go(func() (err error) {
-			if found[i], l.Touched[i], err = listInput(ctx, url); err == nil && len(found[i]) == 0 {
+			if found[i], marked[i], err = store.ListMarked(ctx, url); err == nil && len(found[i]) == 0 {
 				err = lockstep.Refuse(fmt.Errorf("the program names %q as an input, which has no files", url))
 			}
 			return err
 		})
 	}
 	if err := listings.Wait(); err != nil {
-		return nil, listing{}, err
+		return nil, marks, err
 	}
-	files = slices.Concat(found...)
-	l.Listed = store.Hash(lockstep.Encode(files))
-	return files, l, nil
+	for i, objects := range found {
+		marks.Add(marked[i])
+		for _, o := range objects {
+			files = append(files, lockstep.Input{Name: o.Key, Version: fmt.Sprint(o.Size, " ", o.Version)})
+		}
+	}
+	return files, marks, nil
 }
 
 // withListed replaces each @FILE by that file and the URLs in it.
@@ -86,41 +167,4 @@ func withListed(declared []string) (urls []string, _ error) {
 		urls = append(urls, lines...)
 	}
 	return urls, nil
-}
-
-// listInput returns the files at or below a URL, or else those that it matches as a glob.
-func listInput(ctx context.Context, url string) (files []lockstep.Input, latest int64, err error) {
-	if url == "" {
-		return nil, 0, nil
-	}
-	search := func(root, glob string) {
-		var place store.Store
-		if place, err = store.Open(ctx, root); err != nil {
-			return
-		}
-		var objects []store.Object
-		var touched map[string]time.Time
-		objects, touched, err = store.ListTouched(ctx, place, glob[:max(strings.IndexAny(glob, store.Wildcards+`\`), 0)])
-		for _, o := range objects {
-			if matches(glob, o.Key) {
-				files = append(files, lockstep.Input{Name: place.URL(o.Key), Version: fmt.Sprint(o.Size, " ", o.Version)})
-				latest = max(latest, touched[o.Key].UnixNano())
-			}
-		}
-	}
-	search(store.Absolute(url), "")
-	if root, glob, is := store.CutGlob(store.AbsoluteGlob(url)); is && len(files) == 0 && err == nil && root != "s3://" {
-		search(root, glob)
-	}
-	return files, latest, err
-}
-
-// matches reports whether a glob names key, or a directory that holds it.
-func matches(glob, key string) bool {
-	for name := key; glob != "" && name != "."; name = path.Dir(name) {
-		if doublestar.MatchUnvalidated(glob, name) {
-			return true
-		}
-	}
-	return glob == ""
 }

@@ -14,7 +14,7 @@ import (
 	"slices"
 	"strings"
 
-	"lockstep"
+	"lockstep/internal/python/library"
 	"lockstep/python"
 	"lockstep/store"
 )
@@ -28,6 +28,8 @@ type Source struct {
 	// Pinned has the SHA-256, by path, of the files that it may load and that do not travel, being
 	// data or only perhaps needed. They are a part of the job too, and a step cannot open one that has changed.
 	Pinned map[string]string `json:",omitempty"`
+	// Imports are the top-level names that all those may import. The ones that lead elsewhere are its libraries.
+	Imports []string `json:",omitempty"`
 }
 
 // Module is one file of a Source.
@@ -36,16 +38,11 @@ type Module struct {
 	Source []byte
 }
 
-// Python is not parsed. To find a module too many does little harm, but a string may name any folder of the machine.
+// To find a module too many does little harm, but a string may name any folder of the machine.
 var (
-	importStatement = regexp.MustCompile(`(?m)(?:^|[;:\x{feff}\r])[ \t\f]*(?:from[ \t]+([\pL\pN_]+)|import[ \t]+([\pL\pN_., \t]+))`)
-	importCall      = regexp.MustCompile(`(?:import_module|__import__|run_module|resources\.\w+|get_data)\(\s*['"]([\pL\pN_.]+)['"]\s*[,)]`)
-	lineJoin        = regexp.MustCompile(`\\\r?\n`)
-	// computedImport is looked for once the calls that name their module are taken out.
-	computedImport = regexp.MustCompile(`(?:import_module|__import__|run_module|run_path|spec_from_file_location|SourceFileLoader)(?:\(| +as )|\bexec\(`)
-	otherPath      = regexp.MustCompile(`sys\.path\b|addsitedir`)
-	packageData    = regexp.MustCompile(`resources|pkgutil|__file__|__path__`)
-	quoted         = regexp.MustCompile(`['"}]([\pL\pN_./-]+)['"]`)
+	otherPath   = regexp.MustCompile(`sys\.path\b|addsitedir`)
+	packageData = regexp.MustCompile(`resources|pkgutil|__file__|__path__`)
+	quoted      = regexp.MustCompile(`['"}]([\pL\pN_./-]+)['"]`)
 )
 
 // mostPinned bounds the job's arguments. More files are pinned as one, which tells two jobs apart but is not checked in a step.
@@ -66,8 +63,12 @@ func readSource(file string) (Source, error) {
 	if len(f.Pinned) > mostPinned {
 		f.Pinned = map[string]string{f.home: store.Hash(fmt.Append(nil, f.Pinned))}
 	}
-	_, _, err := f.declarations()
-	return f.Source, cmp.Or(f.err, err)
+	if f.Imports = f.wanted; f.computes {
+		f.Imports = slices.AppendSeq(f.Imports, maps.Keys(f.words))
+	}
+	slices.Sort(f.Imports)
+	f.Imports = slices.Compact(f.Imports)
+	return f.Source, f.err
 }
 
 // finder gathers a Source.
@@ -100,11 +101,11 @@ func (f *finder) add(file, name string) {
 	if name != "" {
 		f.Modules[name], f.err = Module{file, content}, cmp.Or(f.err, err)
 	}
-	text := lineJoin.ReplaceAllString(string(content), " ")
+	text := string(content)
 	imported := f.scan(text)
 	if name != "" {
 		f.scanStrings(text, filepath.Dir(file))
-	} else if computesImports(text) { // What is only pinned may be a whole library, whose folders would lead ever further.
+	} else if _, computes := library.Imports(text); computes { // What is only pinned may be a whole library, whose folders would lead ever further.
 		f.scanWords(text)
 	}
 	f.wanted = append(f.wanted, imported...)
@@ -113,7 +114,7 @@ func (f *finder) add(file, name string) {
 			continue
 		}
 		f.seen[f.home+" "+top] = true
-		for _, found := range filesOf(os.DirFS(f.home), top) {
+		for _, found := range library.Files(os.DirFS(f.home), top) {
 			if path.Ext(found) == ".py" {
 				f.add(filepath.Join(f.home, found), moduleName(found))
 			}
@@ -122,29 +123,15 @@ func (f *finder) add(file, name string) {
 }
 
 // scan returns the top-level names that a module imports, and notes its other ways to load files.
-func (f *finder) scan(text string) (imported []string) {
-	for _, match := range append(importStatement.FindAllStringSubmatch(text, -1), importCall.FindAllStringSubmatch(text, -1)...) {
-		for name := range strings.FieldsSeq(strings.ReplaceAll(strings.Join(match[1:], ""), ",", " ")) {
-			if top, _, _ := strings.Cut(name, "."); top != "" {
-				imported = append(imported, top)
-			}
-		}
-	}
-	f.readsData = f.readsData || packageData.MatchString(text)
-	f.computes = f.computes || computesImports(text)
+func (f *finder) scan(text string) []string {
+	imported, computes := library.Imports(text)
+	f.readsData, f.computes = f.readsData || packageData.MatchString(text), f.computes || computes
 	return imported
 }
 
-func computesImports(text string) bool {
-	return computedImport.MatchString(importCall.ReplaceAllString(text, ""))
-}
-
 func (f *finder) scanWords(text string) {
-	for _, match := range quoted.FindAllStringSubmatch(text, -1) {
-		top, _, _ := strings.Cut(match[1], ".")
-		for word := range strings.SplitSeq(top, "/") {
-			f.words[word] = true
-		}
+	for _, word := range library.Words(text) {
+		f.words[word] = true
 	}
 }
 
@@ -176,9 +163,9 @@ func (f *finder) pinOthers() {
 	for _, root := range f.roots {
 		for _, top := range slices.Concat(f.wanted, f.computedIn(root)) {
 			// A mere folder with a script in it may hold anything, such as the tables.
-			withData := f.readsData && isPackage(root, top)
-			for _, found := range filesOf(os.DirFS(root), top) {
-				if withData || isCode(found) {
+			withData := f.readsData && library.IsPackage(root, top)
+			for _, found := range library.Files(os.DirFS(root), top) {
+				if withData || library.IsCode(found) {
 					f.add(filepath.Join(root, found), "")
 				}
 			}
@@ -195,17 +182,12 @@ func (f *finder) computedIn(root string) (names []string) {
 	entries, _ := os.ReadDir(root) // What cannot be read, cannot be imported.
 	for _, entry := range entries {
 		name, _, _ := strings.Cut(entry.Name(), ".")
-		importable, named := isCode(entry.Name()) || isPackage(root, entry.Name()), f.words[name]
+		importable, named := library.IsCode(entry.Name()) || library.IsPackage(root, entry.Name()), f.words[name]
 		if importable && named || root == f.home && (importable || named) {
 			names = append(names, name)
 		}
 	}
 	return names
-}
-
-func isPackage(root, name string) bool {
-	_, err := os.Stat(filepath.Join(root, name, "__init__.py"))
-	return err == nil
 }
 
 func (f *finder) pin(name string) {
@@ -219,53 +201,6 @@ func (f *finder) pin(name string) {
 	f.Pinned[name], f.err = fmt.Sprintf("%x", sum.Sum(nil)), cmp.Or(f.err, err)
 }
 
-// pinnedInputs returns the pinned files as a job's inputs.
-func (s Source) pinnedInputs() (inputs []lockstep.Input) {
-	for _, name := range slices.Sorted(maps.Keys(s.Pinned)) {
-		inputs = append(inputs, lockstep.Input{Name: name, Version: s.Pinned[name]})
-	}
-	return inputs
-}
-
-func isCode(file string) bool { return path.Ext(file) == ".py" || path.Ext(file) == ".so" }
-
-// filesOf returns the files of a package, or of a module, if a directory has it. A folder
-// with no __init__.py is a package too, unless there is such a module or it holds no code.
-func filesOf(directory fs.FS, name string) (files []string) {
-	if name == "" {
-		return nil
-	}
-	if _, err := fs.Stat(directory, name+"/__init__.py"); err != nil {
-		for _, ending := range []string{".py", ".so", ".*.so"} {
-			found, _ := fs.Glob(directory, name+ending) // A name that is no pattern is no module.
-			files = append(files, found...)
-		}
-		if info, err := fs.Stat(directory, name); len(files) > 0 || err != nil || !info.IsDir() {
-			return files
-		}
-	}
-	_ = fs.WalkDir(directory, name, func(file string, entry fs.DirEntry, err error) error {
-		if err != nil {
-			return nil //nolint:nilerr // What cannot be read, cannot be imported.
-		}
-		hidden := strings.HasPrefix(entry.Name(), ".") || entry.Name() == "__pycache__"
-		if entry.IsDir() {
-			_, noOutput := fs.Stat(directory, file+"/_lockstep")
-			_, noEnvironment := fs.Stat(directory, file+"/pyvenv.cfg")
-			if hidden || noOutput == nil || noEnvironment == nil {
-				return fs.SkipDir
-			}
-		} else if info, err := fs.Stat(directory, file); err == nil && info.Mode().IsRegular() && !hidden {
-			files = append(files, file)
-		}
-		return nil
-	})
-	if !slices.ContainsFunc(files, isCode) {
-		return nil
-	}
-	return files
-}
-
 func moduleName(file string) string {
 	return strings.ReplaceAll(strings.TrimSuffix(strings.TrimSuffix(file, ".py"), "/__init__"), "/", ".")
 }
@@ -273,7 +208,7 @@ func moduleName(file string) string {
 // addOurs adds the package lockstep.
 func (s Source) addOurs() {
 	src, _ := fs.Sub(python.Source, "src") // It is embedded, so nothing here fails.
-	for _, file := range filesOf(src, "lockstep") {
+	for _, file := range library.Files(src, "lockstep") {
 		text, _ := fs.ReadFile(src, file)
 		s.Modules[moduleName(file)] = Module{"/carried/" + file, text}
 	}

@@ -24,7 +24,7 @@ WAYS = {
         False,
     ),
 }
-WRITE = "\ndef step(r): r.write({'answer': [ANSWER]})"
+WRITE = "\n# lockstep-input:\ndef step(r): r.write({'answer': [ANSWER]})"
 
 
 def put(name, text):

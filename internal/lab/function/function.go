@@ -8,9 +8,11 @@ import (
 	"io"
 	"net/http"
 	"strconv"
+	"strings"
 
 	"lockstep/internal/platform/launch"
 	"lockstep/internal/proto/wire"
+	"lockstep/internal/python/library"
 	"lockstep/internal/report/event"
 )
 
@@ -70,8 +72,15 @@ func Invoker(name string, platform Platform) http.Handler {
 	mux.HandleFunc("GET /2019-09-30/functions/{name}/concurrency", func(w http.ResponseWriter, _ *http.Request) {
 		_ = json.NewEncoder(w).Encode(map[string]int{"ReservedConcurrentExecutions": platform.Capacity()})
 	})
-	mux.HandleFunc("GET /2015-03-31/functions/{name}/configuration", func(w http.ResponseWriter, _ *http.Request) {
-		_ = json.NewEncoder(w).Encode(map[string]int64{"MemorySize": platform.Memory() >> 20})
+	mux.HandleFunc("GET /2015-03-31/functions/{name}/configuration", func(w http.ResponseWriter, r *http.Request) {
+		answer := map[string]any{"MemorySize": platform.Memory() >> 20}
+		if imports, asked := r.Header[launch.ImportsHeader]; asked {
+			// Without a Python there is no answer, and the job's workers will say why.
+			if libraries, err := library.Find(r.Context(), library.Program{Imports: strings.Fields(imports[0])}); err == nil {
+				answer["CodeSha256"] = libraries.Hash()
+			}
+		}
+		_ = json.NewEncoder(w).Encode(answer)
 	})
 	mux.HandleFunc("GET /2016-08-19/account-settings", func(w http.ResponseWriter, _ *http.Request) {
 		_ = json.NewEncoder(w).Encode(map[string]map[string]int{"AccountLimit": {"ConcurrentExecutions": platform.Quota()}})

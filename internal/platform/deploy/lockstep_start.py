@@ -3,6 +3,7 @@
 They come as a zip inside the function's zip, since pyarrow and DuckDB alone are more than Lambda will unpack.
 """
 
+import hashlib
 import os
 import sys
 import tempfile
@@ -22,6 +23,7 @@ def unpack(entry):
 if not unpacked.exists():
     with zipfile.ZipFile(here / "packages.zip") as archive, ThreadPoolExecutor(os.cpu_count()) as pool:
         list(pool.map(unpack, sorted(archive.infolist(), key=lambda entry: -entry.file_size)))
-    unpacked.touch()
+    unpacked.write_text(hashlib.sha256(repr([(e.filename, e.CRC) for e in archive.infolist()]).encode()).hexdigest())
 
-os.execve(here / "bootstrap", ["bootstrap"], os.environ | {"LOCKSTEP_PYTHON": sys.executable, "PYTHONPATH": str(packages)})
+settings = {"LOCKSTEP_PYTHON": sys.executable, "PYTHONPATH": str(packages), "LOCKSTEP_PACKAGES": unpacked.read_text()}
+os.execve(here / "bootstrap", ["bootstrap"], os.environ | settings)

@@ -74,7 +74,7 @@ func (l *Launcher) Memory(ctx context.Context) int64 {
 	if l.hosts == nil {
 		return ask()
 	}
-	sizes := slices.DeleteFunc(l.askHosts(ask), func(size int64) bool { return size == 0 })
+	sizes := slices.DeleteFunc(askHosts(l.hosts, ask), func(size int64) bool { return size == 0 })
 	if len(sizes) == 0 {
 		return 0
 	}
@@ -85,7 +85,7 @@ func (l *Launcher) Memory(ctx context.Context) int64 {
 func (l *Launcher) HostsQuota(ctx context.Context) (total int) {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	for _, quota := range l.askHosts(func(options ...func(*lambda.Options)) int64 {
+	for _, quota := range askHosts(l.hosts, func(options ...func(*lambda.Options)) int64 {
 		account, err := l.client.GetAccountSettings(ctx, nil, options...)
 		if err != nil || account.AccountLimit == nil {
 			return 0
@@ -101,10 +101,10 @@ func (l *Launcher) HostsQuota(ctx context.Context) (total int) {
 }
 
 // askHosts puts a question to all lab hosts at once.
-func (l *Launcher) askHosts(ask func(...func(*lambda.Options)) int64) []int64 {
-	answers := make([]int64, len(l.hosts.all))
+func askHosts[T any](hosts *hosts, ask func(...func(*lambda.Options)) T) []T {
+	answers := make([]T, len(hosts.all))
 	var asking sync.WaitGroup
-	for i, host := range l.hosts.all {
+	for i, host := range hosts.all {
 		asking.Go(func() { answers[i] = ask(at(host, 0)) })
 	}
 	asking.Wait()

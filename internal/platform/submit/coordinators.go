@@ -3,6 +3,7 @@ package submit
 import (
 	"cmp"
 	"context"
+	"crypto/rand"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -120,6 +121,7 @@ func supervise(ctx context.Context, site Site, job Job) *report.Report {
 		return Stopped(job.Config, report.Refused, err)
 	}
 	job.Config.Coordinators = append(public(own), job.Config.Coordinators...)
+	job.Config.Run = rand.Text()
 
 	done, finish := context.WithCancel(context.Background())
 	s := &supervisor{site: site, job: job, addresses: own, hasStandbys: len(job.Config.Coordinators) > addressCount, notices: make(chan notice, 1024), done: done}

@@ -15,7 +15,7 @@ import (
 )
 
 // Collectives is the program. Its results are in the report's notes.
-var Collectives = lockstep.Program{Name: "bench-collectives", Plan: plan, Step: step}
+var Collectives = lockstep.Program{Name: "bench-collectives", Inputs: lockstep.NoInputs, Plan: plan, Step: step}
 
 const note = "collectives"
 

@@ -18,7 +18,7 @@ import (
 	"lockstep"
 )
 
-var exercise = lockstep.Program{Name: "exercise", Plan: plan, Step: step}
+var exercise = lockstep.Program{Name: "exercise", Inputs: lockstep.NoInputs, Plan: plan, Step: step}
 
 // One rank is late for each call, so that a fault finds the others in the middle of it.
 const lateness = 20 * time.Millisecond

@@ -20,6 +20,8 @@ import (
 // It is one round. Each rank reads a share of all three tables, and keeps the
 // index for a share of the keys. Only fingerprints and sums cross the network,
 // and a fault there could make a right output look wrong but not the reverse.
+//
+// It has no Inputs, so an earlier verdict is never reported again. The command runs it in a new location each time.
 var Program = lockstep.Program{Name: "verify", Plan: plan, Step: step}
 
 // A share is what one rank reads.

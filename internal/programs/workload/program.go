@@ -17,7 +17,7 @@ const filesPerRound = 4
 //
 // The tables are not the job's output: workers publish the files themselves,
 // which is safe here because every attempt at a file writes the same rows.
-var Program = lockstep.Program{Name: "gen", Plan: plan, Step: step}
+var Program = lockstep.Program{Name: "gen", Inputs: lockstep.NoInputs, Plan: plan, Step: step}
 
 // filesOfRound returns the files of a round.
 func filesOfRound(files []file, round, ranks int) (before, during []file) {

@@ -1,0 +1,56 @@
+package library
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"fmt"
+	"os"
+	"os/exec"
+
+	"lockstep/python"
+)
+
+// Variable names the Python that a worker runs. The default is python3.
+const Variable = "LOCKSTEP_PYTHON"
+
+// Interpreter returns that Python.
+func Interpreter() string { return cmp.Or(os.Getenv(Variable), "python3") }
+
+// A locator is a Python that runs _locate.py.
+type locator struct {
+	version   string
+	questions *json.Encoder
+	answers   *json.Decoder
+	stop      func()
+}
+
+func startLocator(ctx context.Context, home string) (*locator, error) {
+	answers, theirs, err := os.Pipe()
+	if err != nil {
+		return nil, err
+	}
+	script, _ := python.Source.ReadFile("src/lockstep/_locate.py") // It is embedded.
+	ctx, kill := context.WithCancel(ctx)
+	cmd := exec.CommandContext(ctx, Interpreter(), "-B", "-P", "-c", string(script), home)
+	cmd.ExtraFiles, cmd.Stderr = []*os.File{theirs}, os.Stderr
+	questions, err := cmd.StdinPipe()
+	if err == nil {
+		err = cmd.Start()
+	}
+	theirs.Close()
+	l := &locator{questions: json.NewEncoder(questions), answers: json.NewDecoder(answers), stop: func() { kill(); _ = cmd.Wait() }}
+	context.AfterFunc(ctx, func() { answers.Close() })
+	if err = cmp.Or(err, l.answers.Decode(&l.version)); err != nil {
+		l.stop()
+		return nil, fmt.Errorf("cannot start Python 3.11 or later, which %s may name: %w", Variable, err)
+	}
+	return l, nil
+}
+
+func (l *locator) locate(names []string) (places map[string][]string, _ error) {
+	if err := cmp.Or(l.questions.Encode(names), l.answers.Decode(&places)); err != nil {
+		return nil, fmt.Errorf("asking %s where the program's libraries are: %w", Interpreter(), err)
+	}
+	return places, nil
+}

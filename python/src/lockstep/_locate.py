@@ -1,0 +1,32 @@
+"""Says where this Python would find modules, and runs none. internal/python/library asks, a line of JSON at a time."""
+
+import importlib.util
+import json
+import os
+import sys
+
+ANSWERS = 3  # a descriptor of its own, since whatever Python runs at its start may print
+STANDARD = os.path.dirname(os.__file__)
+
+
+def places(name: str) -> list[str]:
+    try:
+        spec = importlib.util.find_spec(name)
+    except Exception:  # Importing it would fail too.
+        return []
+    if spec is None:
+        return []
+    if archive := getattr(spec.loader, "archive", None):
+        return [os.path.abspath(archive)]
+    found = list(spec.submodule_search_locations or [])
+    if spec.has_location and spec.origin and os.path.dirname(spec.origin) not in found:
+        found.append(spec.origin)
+    return [os.path.abspath(p) for p in found if os.path.dirname(p) not in (STANDARD, f"{STANDARD}/lib-dynload")]
+
+
+if __name__ == "__main__":
+    sys.path[:0] = filter(None, sys.argv[1:])
+    with open(ANSWERS, "w") as answers:
+        print(json.dumps(sys.version), file=answers, flush=True)
+        for line in sys.stdin:
+            print(json.dumps({name: places(name) for name in json.loads(line)}), file=answers, flush=True)
