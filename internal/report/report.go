@@ -91,20 +91,21 @@ type Usage struct {
 	GBSeconds   float64 `json:"worker_gb_seconds,omitempty"`
 }
 
+// counts lists the fields that are whole numbers and add up.
+func (u *Usage) counts() [18]*int64 {
+	return [...]*int64{
+		&u.Links, &u.RendezvousMessages, &u.BytesDirect, &u.BytesForwarded, &u.BytesRelayed, &u.BytesStored,
+		&u.StoreReads, &u.StoreWrites, &u.StoreRetries, &u.StoreBytesRead, &u.StoreBytesWritten,
+		&u.Frames.Data, &u.Frames.Offer, &u.Frames.Grant, &u.Frames.Echo, &u.Frames.Link, &u.Frames.Forwarded, &u.Frames.Writes,
+	}
+}
+
 // Add counts another worker's usage into u.
 func (u *Usage) Add(v Usage) {
-	u.Links += v.Links
-	u.RendezvousMessages += v.RendezvousMessages
-	u.BytesDirect += v.BytesDirect
-	u.BytesForwarded += v.BytesForwarded
-	u.BytesRelayed += v.BytesRelayed
-	u.BytesStored += v.BytesStored
-	u.Frames.add(v.Frames)
-	u.StoreReads += v.StoreReads
-	u.StoreWrites += v.StoreWrites
-	u.StoreRetries += v.StoreRetries
-	u.StoreBytesRead += v.StoreBytesRead
-	u.StoreBytesWritten += v.StoreBytesWritten
+	theirs := v.counts()
+	for i, n := range u.counts() {
+		*n += *theirs[i]
+	}
 	u.WorkerSeconds += v.WorkerSeconds
 	u.CPUSeconds += v.CPUSeconds
 	u.Invocations += v.Invocations
@@ -117,29 +118,14 @@ func (u *Usage) RaiseTo(v Usage) { u.Add(v.Beyond(*u)) }
 
 // Beyond returns by how much each count of u exceeds that of v. The peak of memory stays.
 func (u *Usage) Beyond(v Usage) Usage {
-	w := *u
-	w.Links -= min(u.Links, v.Links)
-	w.RendezvousMessages -= min(u.RendezvousMessages, v.RendezvousMessages)
-	w.BytesDirect -= min(u.BytesDirect, v.BytesDirect)
-	w.BytesForwarded -= min(u.BytesForwarded, v.BytesForwarded)
-	w.BytesRelayed -= min(u.BytesRelayed, v.BytesRelayed)
-	w.BytesStored -= min(u.BytesStored, v.BytesStored)
-	w.StoreReads -= min(u.StoreReads, v.StoreReads)
-	w.StoreWrites -= min(u.StoreWrites, v.StoreWrites)
-	w.StoreRetries -= min(u.StoreRetries, v.StoreRetries)
-	w.StoreBytesRead -= min(u.StoreBytesRead, v.StoreBytesRead)
-	w.StoreBytesWritten -= min(u.StoreBytesWritten, v.StoreBytesWritten)
+	w, theirs := *u, v.counts()
+	for i, n := range w.counts() {
+		*n -= min(*n, *theirs[i])
+	}
 	w.WorkerSeconds -= min(u.WorkerSeconds, v.WorkerSeconds)
 	w.CPUSeconds -= min(u.CPUSeconds, v.CPUSeconds)
 	w.Invocations -= min(u.Invocations, v.Invocations)
 	w.GBSeconds -= min(u.GBSeconds, v.GBSeconds)
-	w.Frames.Data -= min(u.Frames.Data, v.Frames.Data)
-	w.Frames.Offer -= min(u.Frames.Offer, v.Frames.Offer)
-	w.Frames.Grant -= min(u.Frames.Grant, v.Frames.Grant)
-	w.Frames.Echo -= min(u.Frames.Echo, v.Frames.Echo)
-	w.Frames.Link -= min(u.Frames.Link, v.Frames.Link)
-	w.Frames.Forwarded -= min(u.Frames.Forwarded, v.Frames.Forwarded)
-	w.Frames.Writes -= min(u.Frames.Writes, v.Frames.Writes)
 	return w
 }
 
@@ -154,16 +140,6 @@ type Frames struct {
 	Forwarded int64 `json:"forwarded"`
 	// Writes is the writes to a socket that carried them, and the handshakes.
 	Writes int64 `json:"writes"`
-}
-
-func (f *Frames) add(g Frames) {
-	f.Data += g.Data
-	f.Offer += g.Offer
-	f.Grant += g.Grant
-	f.Echo += g.Echo
-	f.Link += g.Link
-	f.Forwarded += g.Forwarded
-	f.Writes += g.Writes
 }
 
 // Rank is one rank's part in a job, over all of its incarnations.
