@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"runtime/debug"
 	"slices"
 
 	"lockstep/internal/exchange"
@@ -100,7 +99,7 @@ func (r *Round) ManyToMany(ctx context.Context, senders, receivers []Rank, send 
 	s := exchange.Shuffle{Send: func(context.Context, exchange.Outlet) error { return nil }}
 	if from[self] {
 		s.To, s.Send = to.inRotation(self), func(ctx context.Context, out exchange.Outlet) error {
-			return asPartOfStep(func() error { return send(ctx, &Sender{out, to}) })
+			return watchdog.CallStep(func() error { return send(ctx, &Sender{out, to}) })
 		}
 	}
 	if to[self] {
@@ -111,23 +110,11 @@ func (r *Round) ManyToMany(ctx context.Context, senders, receivers []Rank, send 
 	}
 	if receive != nil {
 		s.Receive = func(ctx context.Context, in exchange.Inlet) error {
-			return asPartOfStep(func() error { return receive(ctx, &Receiver{in}) })
+			return watchdog.CallStep(func() error { return receive(ctx, &Receiver{in}) })
 		}
 	}
 	r.r.Enter(control.AllToAll.WithPairs(from.inRotation(0), to.inRotation(0)))
 	return r.r.AllToAll(ctx, s)
-}
-
-// asPartOfStep calls a step's function that runs on another goroutine, where nothing else would see it panic or exit.
-func asPartOfStep(f func() error) error {
-	return watchdog.Call(func() (err error) {
-		defer func() {
-			if p := recover(); p != nil {
-				err = fmt.Errorf("the step panicked: %v\n%s", p, debug.Stack())
-			}
-		}()
-		return f()
-	})
 }
 
 // A rankSet has a flag for each rank.

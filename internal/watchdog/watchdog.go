@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"runtime/debug"
 	"time"
 )
 
@@ -108,6 +109,18 @@ func Wait(ctx context.Context, work func()) {
 	_, _ = Await(ctx, func(context.Context) (any, error) {
 		work()
 		return nil, nil
+	})
+}
+
+// CallStep is Call for a step or a part of one, whose panic is an error too.
+func CallStep(step func() error) error {
+	return Call(func() (err error) {
+		defer func() {
+			if p := recover(); p != nil {
+				err = fmt.Errorf("the step panicked: %v\n%s", p, debug.Stack())
+			}
+		}()
+		return step()
 	})
 }
 
