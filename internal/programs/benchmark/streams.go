@@ -2,9 +2,7 @@ package benchmark
 
 import (
 	"context"
-	"errors"
 	"fmt"
-	"io"
 	"time"
 
 	"lockstep"
@@ -116,19 +114,12 @@ func (t traffic) send(ctx context.Context, r *lockstep.Round, out *lockstep.Send
 
 func (t traffic) receive(ctx context.Context, r *lockstep.Round, in *lockstep.Receiver) error {
 	got := make([]int, r.Ranks())
-	for {
-		batch, err := in.Next(ctx)
-		if errors.Is(err, io.EOF) {
-			break
-		}
-		if err != nil {
-			return err
-		}
-		if err := patternOf(r, batch.From, r.Rank(), got[batch.From]).check(batch.Data, t.size, batch.From); err != nil {
-			return err
-		}
-		got[batch.From]++
-		batch.Release()
+	err := lockstep.EachBatch(func(from lockstep.Rank, data []byte) error {
+		got[from]++
+		return patternOf(r, from, r.Rank(), got[from]-1).check(data, t.size, from)
+	})(ctx, in)
+	if err != nil {
+		return err
 	}
 	for from, n := range got {
 		want := t.batches
