@@ -37,12 +37,7 @@ func isRacy(quotedETag *string, modified *time.Time, answer middleware.Metadata)
 // outwaitRace lets that second pass before anything is read, so that any later write changes the Version.
 func outwaitRace(ctx context.Context) error {
 	const clockTick = 20 * time.Millisecond // by which a file's time may lag
-	select {
-	case <-time.After(time.Second + clockTick):
-		return nil
-	case <-ctx.Done():
-		return context.Cause(ctx)
-	}
+	return sleep(ctx, time.Second+clockTick)
 }
 
 // ifMatch returns the condition that asks for a version, if a store can be asked for it.

@@ -69,12 +69,6 @@ func NewRowStore(s *Schema, columns []int, room []byte) *RowStore {
 // outgrows its room then moves in few steps, which end there: each step holds the rows twice.
 func (r *RowStore) Limit(bytes int) { r.limit = bytes }
 
-// Reset empties the store and keeps its memory.
-func (r *RowStore) Reset() {
-	r.data, r.starts = r.data[:0], r.starts[:1]
-	r.repeated.Reset()
-}
-
 // Rows returns the number of rows.
 func (r *RowStore) Rows() int { return len(r.starts) - 1 }
 

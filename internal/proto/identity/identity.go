@@ -61,11 +61,7 @@ type Name struct {
 
 // nameFormat is role, job, rank, incarnation, version and ranks. Every version
 // must keep the first five, so that a process of another version can report the mismatch.
-const (
-	nameFormat = "%s %x %d %d %d %d"
-	// unversionedFields is how many a name had before there were versions.
-	unversionedFields = 4
-)
+const nameFormat, keptFields = "%s %x %d %d %d %d", 5
 
 // Authority signs certificates.
 type Authority struct{ key ed25519.PrivateKey }
@@ -225,7 +221,7 @@ func NameOf(state tls.ConnectionState) (Name, error) {
 	leaf := state.PeerCertificates[0]
 	subject := leaf.Subject.CommonName
 	fields, err := fmt.Sscanf(subject, nameFormat, &n.Role, &n.Job, &n.Peer.Rank, &n.Peer.Incarnation, &n.Version, &n.Ranks)
-	if fields < unversionedFields {
+	if fields < keptFields {
 		return n, fmt.Errorf("the certificate's name %q is not one of ours: %w", subject, err)
 	}
 	n.Expires = leaf.NotAfter
