@@ -14,14 +14,21 @@ import (
 // Model is how a store behaves.
 type Model struct {
 	Reads, Writes MethodClass
-	// A request that stalls waits from ShortestStall to LongestStall longer. Its chance of that is
-	// StallsPerRequest, and StallsPerByte for each byte that it moves, whatever other tries did.
+	// A request's chance to stall is StallsPerRequest, and StallsPerByte for each byte
+	// that it moves, whatever other tries did.
 	StallsPerRequest, StallsPerByte float64
-	ShortestStall, LongestStall     time.Duration
-	// ConnectionRate is the bytes a second of one body.
+	// StallLengths go from the shortest to the longest.
+	StallLengths []StallRange
+	// ConnectionRate is the bytes a second of one body, and of one copy inside the store.
 	ConnectionRate float64
 	// RefusedShare is the share of requests that find no room even in an idle bucket.
 	RefusedShare float64
+}
+
+// StallRange is a share of all stalls, whose lengths are spread evenly.
+type StallRange struct {
+	Share    float64
+	From, To time.Duration
 }
 
 // MethodClass is how the requests of some methods are served.
@@ -39,7 +46,13 @@ func AWS() Model {
 		Reads:  MethodClass{Median: 27 * time.Millisecond, Sigma: 0.6, PerSecond: 5500},
 		Writes: MethodClass{Median: 40 * time.Millisecond, Sigma: 0.49, PerSecond: 3500},
 
-		StallsPerRequest: 1 / 100e3, StallsPerByte: 1 / 10e9, ShortestStall: time.Second, LongestStall: 8 * time.Second,
+		StallsPerRequest: 1 / 100e3, StallsPerByte: 1 / 12e9,
+		// Of 1,000 functions that wrote 512 MiB, 45, 24 and 9 were over 1, 3 and 8 s late, and the worst 16.5.
+		StallLengths: []StallRange{
+			{Share: 21.0 / 45, From: time.Second, To: 3 * time.Second},
+			{Share: 15.0 / 45, From: 3 * time.Second, To: 8 * time.Second},
+			{Share: 9.0 / 45, From: 8 * time.Second, To: 17 * time.Second},
+		},
 		ConnectionRate: 80e6,
 	}
 }
@@ -80,7 +93,18 @@ func (m Model) stall(bytes int64) time.Duration {
 	if rand.Float64() >= m.StallsPerRequest+m.StallsPerByte*float64(bytes) {
 		return 0
 	}
-	return m.ShortestStall + rand.N(m.LongestStall-m.ShortestStall+1)
+	drawn, lengths := rand.Float64(), StallRange{}
+	for _, lengths = range m.StallLengths {
+		if drawn -= lengths.Share; drawn < 0 {
+			break
+		}
+	}
+	return lengths.From + rand.N(lengths.To-lengths.From+1)
+}
+
+// transfer is how long so many bytes take at the rate of one connection.
+func (m Model) transfer(bytes int64) time.Duration {
+	return time.Duration(float64(bytes) / m.ConnectionRate * float64(time.Second))
 }
 
 // pacerSlack is how far a transfer may catch up, so that timers that fire late do not lower its rate.

@@ -69,10 +69,11 @@ func (s *connPair) serveRequest() error {
 	if err != nil {
 		return s.answerEarly(request, err)
 	}
-	wait := s.Model.wait(request.Method)
+	copied := copiedBytes(request)
+	wait := s.Model.wait(request.Method) + s.Model.transfer(copied)
 	answerAt := time.Now().Add(wait)
 	if isWrite(request.Method) {
-		stall := s.stall(request.ContentLength)
+		stall := s.stall(max(request.ContentLength, copied))
 		answerAt = answerAt.Add(stall)
 		time.Sleep(rand.N(wait + stall + 1))
 	}
@@ -94,6 +95,19 @@ func (p *Proxy) stall(length int64) time.Duration {
 		p.Counts.stalled.Add(1)
 	}
 	return stall
+}
+
+// largestPart is the most that S3 copies at once. It refuses more without copying.
+const largestPart = 5 << 30
+
+// copiedBytes returns how much an UploadPartCopy has the store copy, or 0 for another request.
+// It is 0 for a copy that names no range too, since the proxy cannot ask for an object's size.
+func copiedBytes(r *http.Request) int64 {
+	var first, last int64
+	if _, err := fmt.Sscanf(r.Header.Get("X-Amz-Copy-Source-Range"), "bytes=%d-%d", &first, &last); err != nil || last < first || last-first >= largestPart {
+		return 0
+	}
+	return last - first + 1
 }
 
 // isStreamed reports whether a request's body goes to the server as it comes.

@@ -108,9 +108,9 @@ func TestWaitsHaveTheMeasuredShape(t *testing.T) {
 	}
 }
 
-func TestOneRequestIn100000StallsAndOneMoreInEvery10GB(t *testing.T) {
+func TestOneRequestIn100000StallsAndOneMoreInEvery12GB(t *testing.T) {
 	const expected = 400
-	for bytes, requests := range map[int64]int{0: expected * 100_000, 100e6: expected * 100} {
+	for bytes, requests := range map[int64]int{0: expected * 100_000, 120e6: expected * 100} {
 		m, stalls := AWS(), 0
 		for range requests {
 			stall := m.stall(bytes)
@@ -118,7 +118,7 @@ func TestOneRequestIn100000StallsAndOneMoreInEvery10GB(t *testing.T) {
 				continue
 			}
 			stalls++
-			if stall < time.Second || stall > 8*time.Second {
+			if stall < time.Second || stall > 17*time.Second {
 				t.Errorf("a stall lasted %s", stall)
 			}
 		}
@@ -128,9 +128,59 @@ func TestOneRequestIn100000StallsAndOneMoreInEvery10GB(t *testing.T) {
 	}
 }
 
+func TestAThousandFunctionsThatWriteAreAsLateAsWasMeasured(t *testing.T) {
+	const fleets, functions, written = 400, 1000, 512 << 20
+	for _, parts := range []int64{8, 64} {
+		m, over, worst := AWS(), map[time.Duration]float64{}, make([]time.Duration, fleets)
+		measured := map[time.Duration]float64{time.Second: 45, 3 * time.Second: 24, 8 * time.Second: 9}
+		for i := range fleets * functions {
+			var late time.Duration
+			for range parts {
+				late += m.stall(written / parts)
+			}
+			for seconds := range measured {
+				if late > seconds {
+					over[seconds] += 1.0 / fleets
+				}
+			}
+			worst[i/functions] = max(worst[i/functions], late)
+		}
+		for seconds, want := range measured {
+			if math.Abs(over[seconds]-want) > 0.4*math.Sqrt(want) { // eight standard deviations
+				t.Errorf("in %d parts, %.1f functions were over %s late, not %v", parts, over[seconds], seconds, want)
+			}
+		}
+		slices.Sort(worst)
+		if median := worst[fleets/2].Seconds(); math.Abs(median-16.5) > 0.5 {
+			t.Errorf("in %d parts, the worst function was %.1f s late, not 16.5", parts, median)
+		}
+	}
+}
+
+func TestACopyIsAWriteThatTakesTheTimeOfItsBytes(t *testing.T) {
+	m := instant()
+	m.ConnectionRate, m.StallsPerByte = 10e6, 1
+	m.StallLengths = []StallRange{{1, time.Nanosecond, time.Nanosecond}}
+	url, counts := counted(t, m, echo)
+	began := time.Now()
+	_, body := call(t, "PUT", url+"/b/to?partNumber=1&uploadId=u", nil, "X-Amz-Copy-Source", "b/from", "X-Amz-Copy-Source-Range", "bytes=1000000-2999999")
+	if took := time.Since(began); took < 200*time.Millisecond || len(body) > 0 {
+		t.Errorf("a copy of 200 ms took %s, and moved %d bytes on the link", took, len(body))
+	}
+	if got := counts.Totals(); got != (Totals{Writes: 1, Stalled: 1}) {
+		t.Errorf("counted %+v", got)
+	}
+	for text, want := range map[string]int64{"bytes=5-5": 1, "bytes=10-109": 100, "": 0, "bytes=9-1": 0, "bytes=0-99999999999": 0} {
+		if got := copiedBytes(&http.Request{Header: http.Header{"X-Amz-Copy-Source-Range": {text}}}); got != want {
+			t.Errorf("%q copies %d bytes, not %d", text, got, want)
+		}
+	}
+}
+
 func TestTheBytesOfAReadOrAWriteMakeItStall(t *testing.T) {
 	m := instant()
-	m.StallsPerByte, m.ShortestStall, m.LongestStall = 1, 100*time.Millisecond, 100*time.Millisecond
+	const stall = 100 * time.Millisecond
+	m.StallsPerByte, m.StallLengths = 1, []StallRange{{1, stall, stall}}
 	url, counts := counted(t, m, func(w http.ResponseWriter, r *http.Request) { io.WriteString(w, r.URL.Query().Get("body")) })
 	call(t, "GET", url, nil)
 	call(t, "HEAD", url+"?body=x", nil)
@@ -138,7 +188,7 @@ func TestTheBytesOfAReadOrAWriteMakeItStall(t *testing.T) {
 	began := time.Now()
 	call(t, "GET", url+"?body=x", nil)
 	call(t, "PUT", url, strings.NewReader("x"))
-	if took, stalled := time.Since(began), counts.Totals().Stalled; stalled != 2 || took < 2*m.ShortestStall {
+	if took, stalled := time.Since(began), counts.Totals().Stalled; stalled != 2 || took < 2*stall {
 		t.Errorf("%d requests stalled, and the two with a body took %s", stalled, took)
 	}
 }
