@@ -56,6 +56,13 @@ type Local struct {
 	// It shows a job on small workers, and is off because it only slows them; no gain was measured. Set it to rehearse a
 	// function with little CPU. See journal/cloud-model.md.
 	Cores float64
+	// LinkStep, if not zero, makes a capped link pass its bytes only at this interval once its burst is spent, as Lambda's does every 100 ms.
+	// It is off because it only slows a job, and costs system calls at each step. Set it to see whether a change suffers from
+	// such a link. See journal/cloud-model.md.
+	LinkStep time.Duration
+	// ColdStart, if not zero, is the median time that a new worker takes to start, in place of ModelAWS's.
+	// It is off because it only delays a job. Set it to 2.4 s for functions that have not run lately. See journal/cloud-model.md.
+	ColdStart time.Duration
 	// ModelAWS adds Lambda's cold starts and share of the CPU, and makes an
 	// http:// server in AWS_ENDPOINT_URL_S3 as slow as S3.
 	// It makes times more like Lambda's, and is off because it slows a job: the main job's share took 18 to 28 s with a store
@@ -84,6 +91,7 @@ func (l Local) config(j lockstep.Job) (c lab.Config, err error) {
 	c = lab.Config{
 		Workers: j.Workers, Memory: j.Memory, Lifetime: j.Lifetime, LinkRate: j.LinkRate, LinkBurst: j.LinkBurst, Cores: l.Cores,
 		NAT: l.NAT, WorkersPerNAT: l.WorkersPerNAT, NATTimeout: l.NATTimeout, Concurrency: l.Concurrency, Cloud: l.ModelAWS, Plain: l.NoNamespaces,
+		LinkStep: l.LinkStep, ColdStart: l.ColdStart,
 		Worker: lab.Command{Path: j.Executable, Args: []string{string(identity.Worker)}},
 	}
 	if l.Profile != "" {

@@ -179,7 +179,7 @@ func (j *jobFlags) platform() lockstep.Platform {
 	}
 	return lab.Local{
 		NAT: l.NAT, WorkersPerNAT: l.WorkersPerNAT, NATTimeout: l.NATTimeout, Concurrency: l.Concurrency,
-		Cores: l.Cores, ModelAWS: l.Cloud, NoNamespaces: l.Plain, Faults: l.faults, Profile: j.profile,
+		Cores: l.Cores, LinkStep: l.LinkStep, ColdStart: l.ColdStart, ModelAWS: l.Cloud, NoNamespaces: l.Plain, Faults: l.faults, Profile: j.profile,
 	}
 }
 

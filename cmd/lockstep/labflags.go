@@ -40,6 +40,9 @@ func (c *labFlags) add(flags *pflag.FlagSet) {
 	})
 	// Off by default: see lockstep.Job.LinkBurst.
 	flags.Var((*size)(&c.LinkBurst), "link-burst", "what a worker may move each way before --link-rate holds, as in 300MiB (default none)")
+	// Off by default: see Local.LinkStep and Local.ColdStart in package lockstep/lab.
+	flags.DurationVar(&c.LinkStep, "link-step", 0, "a capped link passes its bytes only at this interval, as in 100ms (default: evenly)")
+	flags.DurationVar(&c.ColdStart, "cold-start", 0, "the median time that a new worker takes to start, as in 2.4s (default: none, or that of --cloud)")
 	// Off by default: see Local.Cores in package lockstep/lab.
 	flags.Float64Var(&c.Cores, "cores", 0, "hold each worker to this much CPU (default: no limit, or under --cloud by its memory)")
 	// Off by default: see Local.Faults in package lockstep/lab.

@@ -10,6 +10,7 @@ import (
 	"math"
 	"os"
 	"os/exec"
+	"time"
 
 	"lockstep/internal/lab/fault"
 	"lockstep/internal/lab/network"
@@ -36,10 +37,12 @@ func (c *Config) complete() error {
 	switch {
 	case c.WorkersPerNAT < 1 || c.WorkersPerNAT > network.MaxWorkersPerNAT:
 		return fmt.Errorf("a gateway takes 1 to %d workers, not %d", network.MaxWorkersPerNAT, c.WorkersPerNAT)
-	case c.NATTimeout < 0 || c.Lifetime < 0 || c.Memory < 0 || c.LinkRate < 0 || c.LinkBurst < 0 || c.Cores < 0 || c.Concurrency < 0:
+	case c.NATTimeout < 0 || c.Lifetime < 0 || c.Memory < 0 || c.LinkRate < 0 || c.LinkBurst < 0 || c.Cores < 0 || c.Concurrency < 0 || c.ColdStart < 0:
 		return errors.New("the lab's limits cannot be negative")
 	case math.IsNaN(c.Cores) || math.IsInf(c.Cores, 0): // The supervisor gets them as JSON.
 		return errors.New("--cores must be a finite number")
+	case c.LinkStep != 0 && (c.LinkRate == 0 || c.LinkStep < shortestStep || c.LinkStep > longestStep):
+		return fmt.Errorf("--link-step needs a --link-rate, and must be from %s to %s", shortestStep, longestStep)
 	case float64(c.LinkBurst) > float64(c.LinkRate)*network.LongestBurst.Seconds():
 		return fmt.Errorf("--link-burst needs a --link-rate that would carry it within %s", network.LongestBurst)
 	case c.MultiHost != nil && c.MultiHost.FirstPort <= c.MultiHost.Listen.Port() && c.MultiHost.Listen.Port() <= c.MultiHost.LastPort:
@@ -79,3 +82,6 @@ func (c *Command) resolve() (err error) {
 	}
 	return err
 }
+
+// A link's steps cost system calls, so they cannot be much shorter. With longer ones TCP would time out at each.
+const shortestStep, longestStep = 10 * time.Millisecond, time.Second

@@ -49,6 +49,16 @@ func TestInTheCloudAnIdleProcessIsFrozenAndEachInvocationHasItsOwnLifetime(t *te
 	}
 }
 
+func TestColdStartsCanBeHadWithoutTheCloud(t *testing.T) {
+	t.Parallel()
+	s := start(t, lab.Config{Plain: true, ColdStart: 2 * time.Second})
+	began := time.Now()
+	s.worker()
+	if took := time.Since(began); took < 700*time.Millisecond { // six standard deviations
+		t.Errorf("a cold start took %s", took)
+	}
+}
+
 // spin returns how many cores p had while it burned some CPU time.
 func (p *puppet) spin() float64 {
 	began := time.Now()

@@ -42,6 +42,9 @@ type Config struct {
 	// LinkRate and LinkBurst are off by default: see lockstep.Job.
 	LinkRate  int64 // a worker's bytes a second, each way; 0 for no cap
 	LinkBurst int64 // bytes that it may move each way before that cap holds
+	// LinkStep and ColdStart are off by default: see Local in package lockstep/lab.
+	LinkStep  time.Duration // between the moments at which a capped link gets its bytes; 0 for evenly
+	ColdStart time.Duration // the median wait for a new worker; 0 for none, or under Cloud for Lambda's
 	// For when to set Cores, Concurrency and Faults, see Local in package lockstep/lab.
 	Cores       float64 // a worker's CPU; 0 for no limit, or under Cloud for Lambda's
 	Concurrency int     // workers at once, beyond which Invoke is throttled; 0 for no quota

@@ -3,6 +3,7 @@
 package lab
 
 import (
+	"math"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -19,6 +20,8 @@ const (
 	usualStart     = 2 * time.Second
 	slowestStart   = 4 * time.Second
 	slowStartShare = 0.02
+	// coldStartSigma spreads Config.ColdStart as cold functions were: a median of 2.4 s, and 98% within 3.4.
+	coldStartSigma = 0.17
 
 	// maxEventAge is how long an invocation stays queued, as deploy/lambda/template.yaml sets it.
 	maxEventAge = time.Minute
@@ -26,8 +29,14 @@ const (
 	keepWarm = 5 * time.Minute
 )
 
-func coldStart() time.Duration {
-	if rand.Float64() < slowStartShare {
+// coldStart draws how long a new sandbox takes to get its invocation.
+func (c *Config) coldStart() time.Duration {
+	switch {
+	case c.ColdStart > 0:
+		return time.Duration(float64(c.ColdStart) * math.Exp(coldStartSigma*rand.NormFloat64()))
+	case !c.Cloud:
+		return 0
+	case rand.Float64() < slowStartShare:
 		return usualStart + rand.N(slowestStart-usualStart)
 	}
 	return fastestStart + rand.N(usualStart-fastestStart)
@@ -85,9 +94,7 @@ func tryAcquire(tokens chan<- struct{}) bool {
 func (sv *supervisor) run(call function.Invocation) (err error) {
 	s, ready := sv.warm.take(), time.Now()
 	if s == nil {
-		if sv.config.Cloud {
-			ready = ready.Add(coldStart())
-		}
+		ready = ready.Add(sv.config.coldStart())
 		s, err = sv.newSandbox(call)
 		if err != nil {
 			return err

@@ -219,6 +219,52 @@ func TestALinkCarriesItsBurstEachWayBeforeItsCapHolds(t *testing.T) {
 	}
 }
 
+func TestALinkInStepsPassesNothingBetweenThem(t *testing.T) {
+	t.Parallel()
+	const rate, step, steps = 2 << 20, 200 * time.Millisecond, 10
+	const each = rate / int64(time.Second/step)
+	s := start(t, lab.Config{LinkRate: rate, LinkStep: step})
+	near, far := s.worker().call(0, s.server(identity.Relay, 0))
+	for _, ends := range [][2]net.Conn{{near, far}, {far, near}} {
+		go func() { _, _ = ends[0].Write(make([]byte, steps*each)) }()
+		began, silences, block := time.Now(), 0, make([]byte, 1<<18)
+		check(t, ends[1].SetReadDeadline(began.Add(soon)))
+		for left := steps * each; left > 0; {
+			before := time.Now()
+			got, err := ends[1].Read(block)
+			check(t, err)
+			left -= int64(got)
+			if time.Since(before) > step/3 { // An even link brings the largest packet in a sixth of a step.
+				silences++
+			}
+		}
+		if took := time.Since(began); took < (steps-2)*step || silences < steps/2 {
+			t.Errorf("the bytes of %d steps took %s, with %d silences", steps, took, silences)
+		}
+	}
+}
+
+func TestALinkInStepsCarriesItsBurstFirst(t *testing.T) {
+	t.Parallel()
+	// At the cap, the burst would take twice as long as pour waits.
+	const rate, burst = 256 << 10, 10 << 20
+	s := start(t, lab.Config{LinkRate: rate, LinkBurst: burst, LinkStep: 100 * time.Millisecond})
+	near, far := s.worker().call(0, s.server(identity.Relay, 0))
+	more := int64(rate * (pour(t, near, far, burst).Seconds() + 2))
+	if took := pour(t, near, far, more); took < time.Second {
+		t.Errorf("two seconds' worth beyond the burst took %s", took)
+	}
+}
+
+func TestStepsNeedARateAndAFittingLength(t *testing.T) {
+	t.Parallel()
+	for rate, step := range map[int64]time.Duration{0: time.Second, 1e6: time.Microsecond, 2e6: time.Hour, 3e6: -time.Second} {
+		if (lab.Config{LinkRate: rate, LinkStep: step}).Check() == nil {
+			t.Errorf("steps of %s were allowed at %d bytes a second", step, rate)
+		}
+	}
+}
+
 func TestABurstNeedsARate(t *testing.T) {
 	t.Parallel()
 	for _, rate := range []int64{0, 1000} {

@@ -175,7 +175,7 @@ func (sv *supervisor) open(ctx context.Context, c Config) (r reply, err error) {
 	}
 	capacity := wire.MaxRanks
 	if !c.Plain {
-		shape := network.Config{WorkersPerNAT: c.WorkersPerNAT, NATTimeout: c.NATTimeout, Link: network.Cap{Rate: c.LinkRate, Burst: c.LinkBurst}}
+		shape := network.Config{WorkersPerNAT: c.WorkersPerNAT, NATTimeout: c.NATTimeout, Link: network.Cap{Rate: c.LinkRate, Burst: c.LinkBurst, Step: c.LinkStep}}
 		shape.NAT, err = network.ParseMix(c.NAT)
 		if err != nil {
 			return r, err

@@ -28,6 +28,13 @@ const (
 type Cap struct {
 	Rate  int64 // bytes a second
 	Burst int64 // bytes that the bucket holds; it starts full
+	// Step, if not zero, is how often the bucket gets its tokens, all at once. Otherwise they come evenly.
+	Step time.Duration
+}
+
+// ticks returns the time that a rate takes for size bytes, in the kernel's unit.
+func ticks(size, rate int64) uint32 {
+	return uint32(float64(size) / float64(rate) * netlink.TIME_UNITS_PER_SEC * netlink.TickInUsec())
 }
 
 // tokenBucket returns c as the queueing discipline of a device.
@@ -41,7 +48,7 @@ func (c Cap) tokenBucket(device int) *netlink.Tbf {
 	}
 	size := max(c.Burst, int64(worth(catchUpTime)))
 	bucket.Rate, bucket.Limit = uint64(c.Rate), worth(queueTime)
-	bucket.Buffer = uint32(float64(size) / float64(c.Rate) * netlink.TIME_UNITS_PER_SEC * netlink.TickInUsec())
+	bucket.Buffer = ticks(size, c.Rate)
 	if c.Burst > 0 {
 		bucket.Peakrate, bucket.Minburst = burstSpeedup*bucket.Rate, worth(catchUpTime)
 	}
@@ -49,7 +56,14 @@ func (c Cap) tokenBucket(device int) *netlink.Tbf {
 }
 
 // limit gives the pair a cap, with full buckets.
-func (c *vethPair) limit(to Cap) error {
+func (c *vethPair) limit(to Cap) (err error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.endSteps()
+	if to.Step > 0 {
+		c.stopSteps, err = c.startSteps(to)
+		return err
+	}
 	at := func(device int) func() error {
 		return func() error {
 			if to.Rate > 0 {
@@ -66,4 +80,20 @@ func (c *vethPair) limit(to Cap) error {
 		return fmt.Errorf("capping a link: %w", err)
 	}
 	return nil
+}
+
+// endSteps needs c.mu.
+func (c *vethPair) endSteps() {
+	if c.stopSteps != nil {
+		c.stopSteps()
+		c.stopSteps = nil
+	}
+}
+
+// close frees the lower namespace, and with it the pair.
+func (c *vethPair) close() error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.endSteps()
+	return c.lower.file.Close()
 }

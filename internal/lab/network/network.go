@@ -275,5 +275,5 @@ func (l *Attachment) Close() error {
 	if l.gateway != nil {
 		l.network.leave(l.gateway)
 	}
-	return l.veth.lower.file.Close()
+	return l.veth.close()
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net"
 	"net/netip"
+	"sync"
 
 	"github.com/vishvananda/netlink"
 	"github.com/vishvananda/netlink/nl"
@@ -25,6 +26,9 @@ var (
 type vethPair struct {
 	upper, lower           *namespace
 	upperIndex, lowerIndex int
+
+	mu        sync.Mutex
+	stopSteps func() // while its cap has a Step
 }
 
 // connect joins lower to upper, and gives lower the addresses. Upper routes the prefixes
