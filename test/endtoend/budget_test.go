@@ -1,0 +1,109 @@
+package endtoend
+
+import (
+	"encoding/json"
+	"net/http"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"lockstep/test/command"
+	"lockstep/test/s3proxy"
+	"lockstep/test/s3server"
+)
+
+// What the job below takes today. After a change that saves some, copy the new figures from
+//
+//	go test ./endtoend -run TestAJobKeepsToItsRequestsAndBytes -v
+const (
+	busiestWorkerRequests = 9
+	meanWorkerRequests    = 9
+	coordinatorRequests   = 182 // all that the store saw and no worker reported, so the command's own too
+	outputBytes           = 239450546
+)
+
+// allowedGrowth is under a tenth, so that a tenth is noticed.
+const allowedGrowth = 0.07
+
+// sentRequests are the counts of a report, or of one of its ranks.
+type sentRequests struct {
+	Reads   float64 `json:"store_reads"`
+	Writes  float64 `json:"store_writes"`
+	Retries float64 `json:"store_retries"`
+}
+
+// firstTries leaves out hedges and retries, which vary with the machine's load.
+func (s sentRequests) firstTries() float64 { return s.Reads + s.Writes - s.Retries }
+
+func TestAJobKeepsToItsRequestsAndBytes(t *testing.T) {
+	if s3server.Kind() != s3server.Versitygw {
+		t.Skip("the figures are versitygw's")
+	}
+	parallel(t)
+	j := newJob(t, true)
+	j.On = []string{"sample_id"}
+	command.Succeed(t, j.env(), "gen", "--out", j.url(filepath.Dir(j.Left)), "--seed", "1",
+		"--variants", "4000000", "--samples", "600000", "--variant-files", "16", "--sample-files", "4")
+	proxy, err := s3proxy.Start(j.server.Endpoint, nil)
+	must(t, err)
+	defer proxy.Close()
+	path := filepath.Join(t.TempDir(), "report.json")
+	// The plan is the main job's, and nothing is left to depend on this machine's size.
+	command.Succeed(t, append(s3server.Env(proxy.Endpoint), "GOMAXPROCS=2"),
+		j.args("join", "--workers", "4", "--memory", "1GiB", "--link-rate", "625mbit", "--plan", "lookup", "--report", path)...)
+	seen := withoutPolls(proxy.Records())
+	command.Succeed(t, j.env(), j.args("verify")...)
+
+	var r struct {
+		sentRequests
+		Ranks []sentRequests
+	}
+	data, err := os.ReadFile(path)
+	must(t, err)
+	must(t, json.Unmarshal(data, &r))
+	var workers, busiest float64
+	for _, rank := range r.Ranks {
+		workers, busiest = workers+rank.firstTries(), max(busiest, rank.firstTries())
+	}
+	for _, figure := range []struct {
+		name       string
+		got, today float64
+	}{
+		{"busiestWorkerRequests", busiest, busiestWorkerRequests},
+		{"meanWorkerRequests", workers / float64(len(r.Ranks)), meanWorkerRequests},
+		{"coordinatorRequests", seen - r.Retries - workers, coordinatorRequests},
+		{"outputBytes", parquetBytes(t, j.out), outputBytes},
+	} {
+		t.Logf("%s = %.10g", figure.name, figure.got)
+		if !(figure.got > 0) || figure.got > figure.today*(1+allowedGrowth) {
+			t.Errorf("%s is %.10g, and was %.10g", figure.name, figure.got, figure.today)
+		}
+	}
+}
+
+// withoutPolls counts requests. A coordinator looks for a rival's claim and log entry every so often,
+// so the number of those goes by the clock. Each of their keys counts once.
+func withoutPolls(records []s3proxy.Record) (count float64) {
+	polled := map[string]bool{}
+	for _, r := range records {
+		isPoll := (r.Op == "get" || r.Op == "list") && strings.Contains(r.Key, "/claims/") ||
+			r.Op == "get" && strings.Contains(r.Key, "/log/") && r.Status == http.StatusNotFound
+		if !isPoll || !polled[r.Key] {
+			count++
+		}
+		polled[r.Key] = polled[r.Key] || isPoll
+	}
+	return count
+}
+
+func parquetBytes(t *testing.T, dir string) (bytes float64) {
+	files, err := filepath.Glob(filepath.Join(dir, "*.parquet"))
+	must(t, err)
+	for _, name := range files {
+		info, err := os.Stat(name)
+		must(t, err)
+		bytes += float64(info.Size())
+	}
+	return bytes
+}
