@@ -8,6 +8,7 @@ import json
 import os
 import pathlib
 import random
+import re
 import shutil
 import signal
 import socket
@@ -53,10 +54,27 @@ def go_build(output, package, where):
 
 
 def build_commit(commit):
+    """Each version brings its own lab. If ports/ has a patch for the commit, that gives it today's model."""
+    name = subprocess.run(["git", "rev-parse", f"{commit}^{{commit}}"], cwd=ROOT, stdout=subprocess.PIPE, text=True, check=True).stdout
     with tempfile.TemporaryDirectory() as source:
         archive = subprocess.run(["git", "archive", commit], cwd=ROOT, stdout=subprocess.PIPE, check=True)
         subprocess.run(["tar", "-x", "-C", source], input=archive.stdout, check=True)
+        for port in (HERE / "ports").glob("*.patch"):
+            if name.startswith(port.stem):
+                subprocess.run(["patch", "-s", "-p1", "-i", port], cwd=source, check=True)
         return go_build(BUILD / f"lockstep-{commit}", "./cmd/lockstep", source)
+
+
+@functools.cache
+def join_flags(lockstep: str | pathlib.Path) -> set[str]:
+    """The flags that a version's join has."""
+    printed = subprocess.run([lockstep, "join", "--help"], stdout=subprocess.PIPE, text=True, check=True).stdout
+    return set(re.findall(r"^ +(?:-\w, )?(--[\w-]+)", printed, re.MULTILINE))
+
+
+def recheck(lockstep: str | pathlib.Path, when: str = "never") -> list[str]:
+    """The yardsticks stand for Amazon's S3, whose files need no recheck. A version without the flag gets none."""
+    return ["--recheck", when] if "--recheck" in join_flags(lockstep) else []
 
 
 def dollars(gb_seconds, reads, writes):

@@ -9,7 +9,7 @@ from bench import NONE, STORE, Data
 from lives import short_lives
 from sides import (balance, bill, collectives, estimated, frames, from_python, join, late_deaths, layout, link_budget,
                    mpi, phases, redone, relatives, rival, routes, stages, tenth_of_cpu)
-from yardsticks import BURST, GIGABYTE, SLICE, clean, fault_sides, fault_table, with_memory
+from yardsticks import BURST, COLD, GIGABYTE, REUSED, SLICE, STEPS, clean, fault_sides, fault_table, with_memory
 
 # The summary compares the other sides with one named "clean". A table takes the summary's place.
 # If a case is light, --labs of its sides may run at once, after the first.
@@ -72,6 +72,12 @@ ALL = {
         "unlimited": clean(dataclasses.replace(SLICE, limit_share=math.inf)),
         "2GiB": clean(with_memory(SLICE, 2)),
         "2GiB-burst": clean(with_memory(BURST, 2)),
+        "steps": clean(STEPS),
+        "reused": clean(REUSED),
+        "cold": clean(COLD),
+        "2400": clean(dataclasses.replace(SLICE, mbit=2400)),
+        "any-order": clean(dataclasses.replace(SLICE, any_order=True)),
+        "recheck": clean(dataclasses.replace(SLICE, recheck="always")),
     }),
     "faults": Case("what one fault costs, early, half way and late: 1 GB on 16 workers at 120 Mbit/s",
                    fault_sides(GIGABYTE), table=fault_table, light=True),

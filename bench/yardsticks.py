@@ -10,7 +10,7 @@ import pathlib
 import statistics
 import tempfile
 
-from bench import OLD, Data, Failure, dollars, remove
+from bench import OLD, Data, Failure, dollars, join_flags, recheck, remove
 
 WORKERS, FULL_SIZE = 16, 1000
 CORES_PER_GIB = 1024 / 1769  # on Lambda
@@ -25,10 +25,15 @@ class Job:
     limit_share: float | None  # of a prefix's requests, with S3's waits; None for a store that answers at once
     flags: tuple = ()
     gib: int = 8
+    recheck: str = "never"
+    any_order: bool = False  # a version without the flag runs as it is, and its line says so
 
 
 SLICE = Job(Data(6_000_000 * WORKERS, s3=True), 625, WORKERS / FULL_SIZE)
 BURST = dataclasses.replace(SLICE, flags=("--link-burst", "300MiB"))
+STEPS = dataclasses.replace(BURST, flags=(*BURST.flags, "--link-step", "100ms"))
+REUSED = dataclasses.replace(SLICE, flags=("--link-burst", "150MiB"))
+COLD = dataclasses.replace(SLICE, flags=("--cold-start", "2.4s"))
 GIGABYTE = Job(Data(20_000_000, s3=True), 120, None)
 
 # When a fault begins, as a share of a clean run's time from the first started worker to the last saved round.
@@ -59,13 +64,15 @@ def run(bench, job, faults=()):
     """Runs a job and verifies it. Returns its figures and its events. It may run beside
     others on the same data, so it has an output of its own."""
     bench.prepare(job.data)
+    wanted = {"--any-order"} if job.any_order else set()
+    lacking = (wanted | ({"--recheck"} if job.recheck != "never" else set())) - join_flags(bench.timed)
     with contextlib.ExitStack() as cleanup:
         files = pathlib.Path(tempfile.mkdtemp(prefix=f"{bench.seed}-", dir=bench.options.keep or bench.dir))
         out = f"out-{files.name}"
         cleanup.callback(remove, bench.bucket / out)
         command = [bench.timed, "join", *bench.tables(True, out), "--workers", WORKERS, "--link-rate", f"{job.mbit}mbit", *job.flags,
                    "--memory", f"{job.gib}GiB", "--report", files / "report", "--events", files / "events",
-                   *bench.options.flags.split()]
+                   *recheck(bench.timed, job.recheck), *(wanted - lacking), *bench.options.flags.split()]
         if faults:
             (files / "faults").write_text(json.dumps({"seed": bench.seed, "faults": faults}))
             command += ["--faults", files / "faults"]
@@ -75,7 +82,10 @@ def run(bench, job, faults=()):
         bench.verify(out=out)
         report = json.loads((files / "report").read_text())
         events = [json.loads(line) for line in (files / "events").read_text().splitlines()]
-    figures = {"seed": bench.seed, "job": report["wall_seconds"], "replaced": report["replacements"]}
+    figures = {"seed": bench.seed, "job": report["wall_seconds"], "replaced": report["replacements"],
+               "out_mb": report["bytes_out"] / WORKERS / 1e6, "worker_cpu": report["worker_cpu_seconds"]}
+    if lacking:
+        figures["without"] = ",".join(sorted(lacking))
     if bench.options.keep:
         figures["files"] = files
     return figures | (usage(job, report, requests) if requests else {}), events
