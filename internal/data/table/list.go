@@ -279,14 +279,7 @@ func (at searchPath) prefix() string {
 }
 
 // matches reports whether the glob names key, or a directory that holds it.
-func (at searchPath) matches(key string) bool {
-	for name := key; at.glob != "" && name != "."; name = path.Dir(name) {
-		if doublestar.MatchUnvalidated(at.glob, name) {
-			return true
-		}
-	}
-	return at.glob == ""
-}
+func (at searchPath) matches(key string) bool { return store.MatchesGlob(at.glob, key) }
 
 // A fileFinder lists files.
 type fileFinder struct {
