@@ -74,13 +74,19 @@ func TestAReleasesOutputHasItsStatusAndItsNotes(t *testing.T) {
 }
 
 // own has the name and the version of own.go, and writes nothing.
-var own = lockstep.Program{Name: "own", Version: "1", Step: func(context.Context, *lockstep.Round) error { return nil }}
+var own = lockstep.Program{Name: "own", Version: "1", Inputs: lockstep.NoInputs, Step: func(context.Context, *lockstep.Round) error { return nil }}
 
 func TestAReleasesFinishedJobIsReportedByItsCommand(t *testing.T) {
 	eachRelease(t, func(t *testing.T, release, dir string) {
 		result, err := locksteptest.Run(t, own, locksteptest.Options{Ranks: 2, Out: dir + "/own"}).Wait()
 		must(t, err)
 		expectFields(t, result.Report, dir+"/own.json", fieldsInTheLog...)
+
+		silent := own
+		silent.Inputs = nil
+		if result, err := locksteptest.Run(t, silent, locksteptest.Options{Ranks: 2, Out: dir + "/own"}).Wait(); !strings.Contains(result.Reason, "NoInputs") {
+			t.Errorf("a program that does not say what it reads ended with %v", err)
+		}
 
 		// A file's version has its change time, which no archive keeps. So the join is told that its inputs are as logged.
 		s, err := store.Open(t.Context(), dir+"/join")
@@ -114,6 +120,19 @@ func TestAReleasesOutputCanBeOverwritten(t *testing.T) {
 			if left, _ := fs.Glob(os.DirFS(c.options.Out), "*.txt"); len(left) > 0 {
 				t.Errorf("%s still has %v", name, left)
 			}
+		}
+	})
+}
+
+func TestAReleasesUnfinishedJobIsRefusedUnlessItIsToBeOverwritten(t *testing.T) {
+	eachRelease(t, func(t *testing.T, _, dir string) {
+		o := locksteptest.Options{Ranks: 2, Out: dir + "/unfinished", Args: []byte("fail")}
+		if result, err := locksteptest.Run(t, own, o).Wait(); !errors.Is(err, lockstep.ErrRefused) || !strings.Contains(result.Reason, "unfinished job of another release") {
+			t.Errorf("the job ended with %v", err)
+		}
+		o.Overwrite = true
+		if result, err := locksteptest.Run(t, own, o).Wait(); err != nil || result.RowsOut > 0 {
+			t.Errorf("the job ended with %v, and has kept %d rows", err, result.RowsOut)
 		}
 	})
 }

@@ -44,6 +44,8 @@ type Entry struct {
 
 	// Format is the version of an entry that was read from the store.
 	Format int `json:"-"`
+	// foreign says that its revision was not this release's.
+	foreign bool
 }
 
 // OnlyBars reports whether e was written for its Floors, and the Incidents that go with them.

@@ -289,7 +289,7 @@ func openEnvelope(data []byte) (e Entry, err error) {
 // Write stores e. It returns store.ErrExists if another coordinator has taken
 // e's number.
 func Write(ctx context.Context, s store.Store, e Entry) error {
-	body, err := json.Marshal(versioned{version, e})
+	body, err := json.Marshal(versioned{version, revision, e})
 	if err != nil {
 		return err
 	}

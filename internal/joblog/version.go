@@ -3,6 +3,7 @@ package joblog
 import (
 	"encoding/json"
 	"fmt"
+	"slices"
 )
 
 // version is that of the log's format. Raise it with any change that another
@@ -16,6 +17,15 @@ const oldestVersion = 4
 // ChangeTimesSince is the first version in which an input in a directory is also known by its change time.
 const ChangeTimesSince = 5
 
+// revision rises with a release that cannot go on with the jobs of the one before, though it reads their logs.
+// Until 1, a plan could keep its state in its notes, and any step could abandon its sends.
+const revision = 1
+
+// Resumable reports whether this release can go on with the job.
+func (h *History) Resumable() bool {
+	return !slices.ContainsFunc(h.Entries, func(e Entry) bool { return e.foreign })
+}
+
 // versionError is a sound entry of another version.
 type versionError int
 
@@ -26,7 +36,8 @@ func (v versionError) Error() string {
 
 // versioned is an entry as it is hashed.
 type versioned struct {
-	Version int `json:"version"`
+	Version  int `json:"version"`
+	Revision int `json:"revision"`
 	Entry
 }
 
@@ -36,6 +47,6 @@ func decode(body []byte) (Entry, error) {
 	if v.Version < oldestVersion || v.Version > version {
 		return Entry{}, versionError(v.Version)
 	}
-	v.Format = v.Version
+	v.Format, v.foreign = v.Version, v.Revision != revision
 	return v.Entry, err
 }

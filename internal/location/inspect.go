@@ -219,6 +219,9 @@ func (c *contents) resume(ctx context.Context, o *Owner, sub Submission) (*Found
 	if err != nil {
 		return nil, err
 	}
+	if !log.Resumable() && !c.published(log) {
+		return nil, refusal("%s holds an unfinished job of another release of Lockstep: finish it with that release, choose another output location, or give --overwrite", c.store.URL(""))
+	}
 	if log.Leader != nil && o.Command == hashOf(sub.Spec) {
 		if _, err := sub.Inputs(); control.MayPass(err) {
 			return nil, fmt.Errorf("listing the job's inputs: %w", err)
@@ -276,6 +279,8 @@ func (sub Submission) changesSince(log *joblog.History) string {
 	case !slices.Equal(versions(first.Inputs)[joblog.ProgramInput], versions(inputs)[joblog.ProgramInput]):
 		// Another version may name the same files otherwise.
 		return ", which another version of the program began (the program was changed)"
+	case WhyInputsAreUnknown(log) == "" && versions(inputs)[UnknownInputs] != nil:
+		return ", and " + versions(inputs)[UnknownInputs][0]
 	case first.Format < joblog.ChangeTimesSince && slices.ContainsFunc(first.Inputs, inDirectory):
 		return ", which an earlier release of Lockstep began, whose record of files in a directory cannot be compared with this one's"
 	default:
@@ -288,7 +293,7 @@ func (c *contents) progress(ctx context.Context, o *Owner, log *joblog.History) 
 	if err := cmp.Or(o.checkNoGap(c.objects, log), c.checkLogAgrees(log)); err != nil {
 		return nil, err
 	}
-	found := &Found{Owner: o, Log: log, Published: c.success.describes(log) && !c.spoilt(log), overwrites: c.overwrittenBy(o)}
+	found := &Found{Owner: o, Log: log, Published: c.published(log), overwrites: c.overwrittenBy(o)}
 	if !found.Published {
 		return found, o.checkRegained(ctx)
 	}
@@ -296,6 +301,10 @@ func (c *contents) progress(ctx context.Context, o *Owner, log *joblog.History) 
 		return nil, err
 	}
 	return found, nil
+}
+
+func (c *contents) published(log *joblog.History) bool {
+	return c.success.describes(log) && !c.spoilt(log)
 }
 
 // checkNoGap fails if objects that were listed before the log was read include an entry beyond its end.

@@ -87,7 +87,7 @@ func (s *step) newOutput(ctx context.Context, firstRow int64) *output {
 func directoriesRoom(j *spec.Job, z *spec.Sizes, ranks int, memory int64) int {
 	// The planner gives a partitioned output this part of the shared room, and no more than most.
 	const part, most = 3, 256 * spec.MiB
-	if z.Directories == 0 || z.PlannedFor == 0 {
+	if z.Directories == 0 {
 		return int(z.Directories)
 	}
 	now, _ := j.SharedRoom(ranks, memory)

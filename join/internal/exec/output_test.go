@@ -12,7 +12,6 @@ func TestAPartitionedOutputUsesTheMemoryThatAResumeAdds(t *testing.T) {
 		{room, planned, planned, room},
 		{room, planned, 512 * spec.MiB, 58 * spec.MiB},
 		{room, planned, 10 * spec.GiB, 256 * spec.MiB},
-		{room, 0, 512 * spec.MiB, room}, // the plan of an earlier build
 		{0, planned, 512 * spec.MiB, 0}, // a flat output
 	} {
 		if got := directoriesRoom(&spec.Job{}, &spec.Sizes{Directories: c.room, PlannedFor: c.plannedFor}, 2, c.memory); int64(got) != c.want {

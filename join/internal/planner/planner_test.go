@@ -212,8 +212,7 @@ func TestOneOverrunShrinksOnlyTheRoundThatItHit(t *testing.T) {
 	for rows, _ := h.next(t); rows != nil; rows, _ = h.next(t) {
 		sizes = append(sizes, rows[0])
 		if len(sizes) == 4 {
-			var err error
-			err = h.take(Replan(t.Context(), &h.saved))
+			err := h.take(Replan(t.Context(), &h.saved))
 			must(t, err)
 			_, err = h.answer()
 			must(t, err)
@@ -401,8 +400,7 @@ func TestASampleThatIsTooLongShrinksAndIsThenLeftOut(t *testing.T) {
 		if task.Phase != spec.Sampling || task.SmallSample != small {
 			t.Fatalf("the task is %+v", task)
 		}
-		var err error
-		err = h.take(Replan(t.Context(), s))
+		err := h.take(Replan(t.Context(), s))
 		must(t, err)
 	}
 	rows, err := h.answer()
