@@ -4,7 +4,6 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
-	"io"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
@@ -149,6 +148,7 @@ func final(err error) error {
 // shuffle sends each entry of some pieces to the rank that has its key, and
 // passes those that arrive to use. It returns the digest of all rows that it read.
 func shuffle(ctx context.Context, r *lockstep.Round, in *input, pieces []piece, use func([]entry) error) (read digest, err error) {
+	var arrived []entry
 	err = r.AllToAll(ctx, func(ctx context.Context, s *lockstep.Sender) error {
 		batches := make([][]byte, r.Ranks())
 		flush := func(atLeast int) error {
@@ -186,23 +186,10 @@ func shuffle(ctx context.Context, r *lockstep.Round, in *input, pieces []piece, 
 			read = read.plus(all)
 		}
 		return flush(1)
-	}, func(ctx context.Context, receiver *lockstep.Receiver) error {
-		var entries []entry
-		for {
-			batch, err := receiver.Next(ctx)
-			if errors.Is(err, io.EOF) {
-				return nil
-			}
-			if err != nil {
-				return err
-			}
-			entries = decode(entries[:0], batch.Data)
-			batch.Release()
-			if err := use(entries); err != nil {
-				return err
-			}
-		}
-	})
+	}, lockstep.EachBatch(func(_ lockstep.Rank, data []byte) error {
+		arrived = decode(arrived[:0], data)
+		return use(arrived)
+	}))
 	return read, err
 }
 
