@@ -17,15 +17,15 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"lockstep/internal/limits"
 	"lockstep/internal/proto/identity"
 	"lockstep/store"
 )
 
-// Lambda gives a function one vCPU for each 1,769 MiB, and shows it 2 to 6.
+// Lambda gives a function one vCPU for each limits.MemoryPerCore, and shows it 2 to 6.
 const (
-	memoryPerCPU = 1769 << 20
-	minCPUs      = 2
-	maxCPUs      = 6
+	minCPUs = 2
+	maxCPUs = 6
 
 	// busyThreadsPerCore bounds all workers' GOMAXPROCS together. With more they
 	// evict each other's caches, which functions on cores of their own would not.
@@ -48,7 +48,7 @@ func (sv *supervisor) workerEnvironment() (environment, error) {
 		return nil, err
 	}
 	delete(env, identity.SecretVariable)
-	cpus := min(max(int((sv.config.Memory-1)/memoryPerCPU)+1, minCPUs), maxCPUs)
+	cpus := min(max(int((sv.config.Memory-1)/limits.MemoryPerCore)+1, minCPUs), maxCPUs)
 	share := (busyThreadsPerCore*runtime.NumCPU()-1)/max(sv.config.Workers, 1) + 1
 	env["GOMAXPROCS"] = cmp.Or(env["GOMAXPROCS"], strconv.Itoa(min(cpus, share)))
 	env["AWS_LAMBDA_FUNCTION_NAME"] = Function
@@ -104,7 +104,7 @@ func (sv *supervisor) workerCores() float64 {
 	if !sv.config.Cloud {
 		return cmp.Or(sv.config.Cores, math.Inf(1))
 	}
-	return cmp.Or(sv.config.Cores, min(float64(sv.config.Memory)/memoryPerCPU, maxCPUs))
+	return cmp.Or(sv.config.Cores, min(float64(sv.config.Memory)/limits.MemoryPerCore, maxCPUs))
 }
 
 func isLoopback(host string) bool {

@@ -10,16 +10,11 @@ import (
 	"time"
 
 	"lockstep/internal/lab/function"
+	"lockstep/internal/limits"
 )
 
 // The model of Lambda. docs/lab.md has the sources.
 const (
-	// Of the cold starts, slowStartShare take from usualStart to slowestStart,
-	// and the rest from fastestStart to usualStart.
-	fastestStart   = 200 * time.Millisecond
-	usualStart     = 2 * time.Second
-	slowestStart   = 4 * time.Second
-	slowStartShare = 0.02
 	// coldStartSigma spreads Config.ColdStart as cold functions were: a median of 2.4 s, and 98% within 3.4.
 	coldStartSigma = 0.17
 
@@ -31,15 +26,16 @@ const (
 
 // coldStart draws how long a new sandbox takes to get its invocation.
 func (c *Config) coldStart() time.Duration {
+	from, to := limits.FastestStart, limits.UsualStart
 	switch {
 	case c.ColdStart > 0:
 		return time.Duration(float64(c.ColdStart) * math.Exp(coldStartSigma*rand.NormFloat64()))
 	case !c.Cloud:
 		return 0
-	case rand.Float64() < slowStartShare:
-		return usualStart + rand.N(slowestStart-usualStart)
+	case rand.Float64() < limits.SlowShare:
+		from, to = limits.UsualStart, limits.SlowestStart
 	}
-	return fastestStart + rand.N(usualStart-fastestStart)
+	return time.Duration((from + rand.Float64()*(to-from)) * float64(time.Second))
 }
 
 // Invoke implements function.Platform. Over the quota, the model of AWS queues

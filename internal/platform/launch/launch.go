@@ -18,15 +18,12 @@ import (
 	smithyhttp "github.com/aws/smithy-go/transport/http"
 	"golang.org/x/time/rate"
 
+	"lockstep/internal/limits"
 	"lockstep/internal/proto/identity"
 	"lockstep/internal/proto/wire"
 )
 
 const (
-	// Lambda starts 1,000 sandboxes of a function in any 10 seconds.
-	startsPerSecond = 100
-	startsAtOnce    = 1000
-
 	callsAtOnce   = 64 // bounds the connections to the platform
 	callTimeout   = 3 * time.Second
 	launchTimeout = time.Minute // for retries, when the platform fails or does not answer
@@ -60,7 +57,7 @@ type Launcher struct {
 func New(ctx context.Context, c Config, authority *identity.Authority) (*Launcher, error) {
 	l := &Launcher{
 		function: c.Function,
-		starts:   rate.NewLimiter(startsPerSecond, startsAtOnce),
+		starts:   rate.NewLimiter(limits.StartsPerSecond, limits.StartsAtOnce),
 		calls:    make(chan struct{}, callsAtOnce),
 		quotas:   map[string]*quota{"": {}},
 	}
