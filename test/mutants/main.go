@@ -37,7 +37,7 @@ const (
 )
 
 var mutants = []mutant{
-	{1, "skip the conservation check", rounds, "if sent != received && !excused {", "if false && excused {", machines},
+	{1, "skip the conservation check", rounds, "if sent != received && (!excused || !m.ledgersBalance()) {", "if false && excused {", machines},
 	{1, "trust a replacement's stream", "internal/exchange/receiver.go", "case mix(s.digest, sum) != d.Digest:", "case false:", machines},
 	{1, "take a batch twice", "internal/exchange/receiver.go", "case d.Seq < s.accepted:", "case false:", machines},
 	{1, "leave out a file that was not closed", "internal/worker/checkpoint.go", `err = errors.New("the step left an output file open")`, "", "."},
