@@ -79,6 +79,7 @@ func (s *submission) settleWorkers(ctx context.Context) error {
 	reading.Go(func() { earlier, err = s.earlierClaim(ctx) })
 	quota, known := s.Platform.Quota(ctx)
 	reading.Wait()
+	s.Args = earlier.Spelling(s.Program.Name, s.Args, s.Program.Spellings)
 	if known {
 		s.quota = quota
 	}
@@ -125,7 +126,7 @@ func (s *submission) earlierClaim(ctx context.Context) (location.Claim, error) {
 		ctx, cancel = context.WithTimeout(ctx, patience)
 		defer cancel()
 	}
-	return coordinator.EarlierClaim(ctx, s.config(), s.inputs)
+	return coordinator.EarlierClaim(ctx, s.config(), s.inputs, s.Program.Spellings)
 }
 
 // checkFinished refuses a job that is over the quota, unless its output is there already, so that it needs no workers.

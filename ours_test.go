@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"lockstep"
+	"lockstep/input"
 	"lockstep/internal/programs/benchmark"
 	"lockstep/internal/programs/verify"
 	"lockstep/internal/programs/workload"
@@ -15,13 +16,19 @@ import (
 func TestOnlyLockstepsOwnProgramsAreKnownByItsSource(t *testing.T) {
 	for _, p := range []lockstep.Program{join.Program, workload.Program, verify.Program, benchmark.Collectives, python.Program} {
 		if _, ours := lockstep.IsOurs(p); !ours {
-			t.Errorf("%s is not ours", p.Name)
+			t.Errorf("%s is not ours, so a wheel could not use its release's function: give it plain functions, not closures", p.Name)
 		}
 	}
 	calls := join.Program
 	calls.Step = func(ctx context.Context, r *lockstep.Round) error { return join.Program.Step(ctx, r) }
 	if _, ours := lockstep.IsOurs(calls); ours {
 		t.Error("a program that calls the join's step is ours")
+	}
+	reads := input.Declare(lockstep.Program{Name: "mine", Step: calls.Step}, func([]byte) []string { return nil })
+	for _, reads.Inputs = range []func(context.Context, []byte) ([]lockstep.Input, any, error){reads.Inputs, nil} {
+		if _, ours := lockstep.IsOurs(reads); ours {
+			t.Error("a program whose step Lockstep's reader wraps is ours")
+		}
 	}
 	mixed := join.Program
 	mixed.Step = verify.Program.Step

@@ -75,7 +75,7 @@ func (s *submission) finishedBefore(ctx context.Context) *report.Report {
 	look, cancel := context.WithTimeout(ctx, submit.LookTimeout)
 	defer cancel()
 	earlier, _ := watchdog.Await(look, func(ctx context.Context) (location.Claim, error) {
-		claim, err := coordinator.EarlierClaim(ctx, job.config(), job.inputs)
+		claim, err := coordinator.EarlierClaim(ctx, job.config(), job.inputs, job.Program.Spellings)
 		if err != nil || claim.Ranks == 0 {
 			return location.Claim{}, err
 		}
@@ -91,6 +91,7 @@ func (s *submission) finishedBefore(ctx context.Context) *report.Report {
 	if earlier.Ranks == 0 {
 		return nil
 	}
+	config.Args = earlier.Spelling(job.Program.Name, job.Args, job.Program.Spellings)
 	ctx, cancel = context.WithTimeout(ctx, compareTimeout)
 	defer cancel()
 	defer time.AfterFunc(submit.LookTimeout, func() {

@@ -30,6 +30,7 @@ var Program = lockstep.Program{
 	Forecast: planner.Forecast,
 	Step:     exec.Step,
 
+	Spellings:         spec.Spellings,
 	OnlyPlanReadsArgs: true,
 }
 

@@ -85,22 +85,29 @@ func TestAnotherProgramOfTheJoinsNameIsKnownByAllOfItsArguments(t *testing.T) {
 	}
 }
 
-func TestGapAJoinThatNamesADefaultIsAnotherJob(t *testing.T) {
+func TestAJoinThatNamesADefaultIsTheSameJobAsOneThatLeavesItOut(t *testing.T) {
 	left, right := overlapping()
-	plain := Args{Left: left.write(t), Right: right.write(t), On: []string{"key"}}
-	out := t.TempDir()
-	run := func(args Args) error {
-		_, err := Run(t.Context(), args, lockstep.Job{Out: out, Workers: 1, Platform: new(lockstep.InProcess)})
-		return err
-	}
-	must(t, run(plain))
-	for name, args := range map[string]Args{"codec": {Codec: "snappy"}, "how": {How: Inner}, "plan": {Plan: PlanAuto}, "compress": {Compress: CompressAuto}} {
-		args.Left, args.Right, args.On = plain.Left, plain.Right, plain.On
-		switch err := run(args); {
-		case err == nil:
-			t.Errorf("for %s this gap has closed, so take it off the known issues", name)
-		case !errors.Is(err, lockstep.ErrRefused) || !strings.Contains(err.Error(), "with no "+name):
-			t.Errorf("the refusal does not name %s: %v", name, err)
+	tables := Args{Left: left.write(t), Right: right.write(t), On: []string{"key"}}
+	command := Args{How: Inner, Plan: PlanAuto, Compress: CompressAuto}
+	for _, first := range []Args{{}, command, {Codec: "snappy"}} {
+		job := lockstep.Job{Out: t.TempDir(), Workers: 2, Platform: new(lockstep.InProcess)}
+		with := func(args Args) Args {
+			args.Left, args.Right, args.On = tables.Left, tables.Right, tables.On
+			return args
+		}
+		_, err := Run(t.Context(), with(first), job)
+		must(t, err)
+		for _, job.Workers = range []int{2, 0} {
+			for _, same := range []Args{{}, command, {Codec: "snappy"}, {How: Inner}, {Plan: PlanAuto}, {Compress: CompressAuto}} {
+				if r, err := Run(t.Context(), with(same), job); err != nil || !r.AlreadyFinished {
+					t.Errorf("after %+v, %+v is not reported as finished: %v", first, same, err)
+				}
+			}
+		}
+		for name, other := range map[string]Args{"codec": {Codec: "zstd"}, "how": {How: Left}, "plan": {Plan: PlanShuffle}, "compress": {Compress: CompressOff}} {
+			if _, err := Run(t.Context(), with(other), job); !errors.Is(err, lockstep.ErrRefused) || !strings.Contains(err.Error(), " "+name) {
+				t.Errorf("after %+v, another %s is not refused by name: %v", first, name, err)
+			}
 		}
 	}
 }

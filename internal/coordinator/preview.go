@@ -48,12 +48,14 @@ func (c Config) checkCurrent(log *joblog.History) error {
 
 // EarlierClaim returns the claim of the job in the output location, if c with that
 // job's ranks would resume or report it. Otherwise it returns the zero Claim.
-func EarlierClaim(ctx context.Context, c Config, inputs Lister) (location.Claim, error) {
+func EarlierClaim(ctx context.Context, c Config, inputs Lister, same location.Spellings) (location.Claim, error) {
 	out, err := store.Open(ctx, c.Out)
 	if err != nil {
 		return location.Claim{}, nil //nolint:nilerr // the coordinator will say what is wrong
 	}
-	return location.EarlierClaim(ctx, out, c.submission(ctx, inputs))
+	sub := c.submission(ctx, inputs)
+	sub.Spellings = same
+	return location.EarlierClaim(ctx, out, sub)
 }
 
 // open returns the output location, unless the job cannot be run at all.

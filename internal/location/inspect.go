@@ -26,6 +26,8 @@ type Submission struct {
 	// Inputs returns what the job would read if it began now. It is called only
 	// if there is a job to compare with, or an output to replace.
 	Inputs func() ([]joblog.Input, error)
+	// Spellings is for EarlierClaim. The submitter then takes on the earlier job's spelling, so nothing else needs it.
+	Spellings Spellings
 }
 
 // Found is a job and how far it has come. One with an empty log must Begin, and any other must Regain.
@@ -164,7 +166,7 @@ func EarlierClaim(ctx context.Context, s store.Store, sub Submission) (Claim, er
 		}
 		return Claim{}, nil
 	}
-	sub.Ranks = o.Ranks
+	sub.Ranks, sub.Args = o.Ranks, o.Spelling(sub.Program, sub.Args, sub.Spellings)
 	if hashOf(sub.Spec) != o.Command {
 		return Claim{}, nil
 	}
