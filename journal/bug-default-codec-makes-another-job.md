@@ -11,3 +11,8 @@
 **Test.** `TestGapAJoinThatNamesADefaultIsAnotherJob` and `TestAnotherProgramOfTheJoinsNameIsKnownByAllOfItsArguments` in `join`.
 
 **Cost.** None.
+
+**Closed.** A program can now say which arguments mean the same, with `Program.Spellings`. The join yields its 16 at most. The submitter reads the location's claim anyway, and if the hash there is that of
+one of them, it goes on with that one. So no hash and no format has changed, there is no further request, and a finished join of 767092a9 is reported with or without `--codec snappy`, which we ran both ways.
+If the store does not answer that read within 5 s, the arguments stay as given, and the job is refused or overwritten as before.
+`TestAJoinThatNamesADefaultIsTheSameJobAsOneThatLeavesItOut` replaces the expected failure.
