@@ -15,14 +15,11 @@ import (
 
 // source is what Lockstep is built from. An executable carries it only to hash it: no other
 // mark is the same for every processor and every way of building, and changes with every edit.
-// A pattern cannot say "but not _test.go", so there is one for each other ending that a name has.
-// [jlps][aoty][biot]* is join, lab, python and store. A test says when a file needs another pattern.
+// A pattern cannot leave out the tests, so the hash does. A test says when a file needs another pattern.
 //
-//go:embed [a-z]*[^t].go [a-z]*[^s]t.go [a-z]*[^e]st.go [jlps][aoty][biot]*/[a-z]*[^t].go [jlps][aoty][biot]*/[a-z]*[^s]t.go cmd/lockstep/[a-z]*[^t].go cmd/lockstep/[a-z]*[^s]t.go cmd/lockstep/[a-z]*[^e]st.go
-//go:embed internal/*/[a-z]*[^t].go internal/*/[a-z]*[^s]t.go internal/*/[a-z]*[^e]st.go internal/*/[a-z]*[^t]est.go
-//go:embed [ij]*/*/*/[a-z]*[^t].go [ij]*/*/*/[a-z]*[^s]t.go [ij]*/*/*/[a-z]*[^e]st.go [ij]*/*/*/[a-z]*[^t]est.go
-//go:embed internal/*/*/*/[a-z]*[^t].go internal/*/*/*/[a-z]*[^s]t.go internal/*/*/*/*/[a-z]*[^t].go
-//go:embed go.mod python/src/lockstep/[_a-z]*.py internal/platform/deploy/[_a-z]*.py internal/report/htmlreport/*.html
+//go:embed go.mod [a-z]*.go cmd/lockstep/[a-z]*.go lab/[a-z]*.go store/[a-z]*.go join/[a-z]*.go join/internal/*/[a-z]*.go
+//go:embed internal/*/[a-z]*.go internal/*/*/[a-z]*.go internal/*/*/*/[a-z]*.go internal/*/*/*/*/[a-z]*.go
+//go:embed python/[a-z]*.go python/src/lockstep/[_a-z]*.py internal/*/*/[_a-z]*.py internal/report/htmlreport/*.html
 var source embed.FS
 
 var library = sync.OnceValue(func() string {

@@ -7,6 +7,7 @@ import (
 	"os/exec"
 	"strings"
 	"testing"
+	"testing/fstest"
 
 	"lockstep/internal/build"
 )
@@ -41,15 +42,17 @@ func TestAProgramOfOnesOwnIsNotKnownByTheLibraryAlone(t *testing.T) {
 	}
 }
 
-func TestNoTestIsAPartOfTheLibrarysHashOrOfAnExecutable(t *testing.T) {
-	err := fs.WalkDir(source, ".", func(name string, _ fs.DirEntry, err error) error {
-		if strings.HasSuffix(name, "_test.go") {
-			t.Errorf("%s is embedded", name)
+func TestNoTestIsAPartOfTheLibrarysHash(t *testing.T) {
+	bare := fstest.MapFS{}
+	err := fs.WalkDir(source, ".", func(name string, entry fs.DirEntry, err error) error {
+		if err == nil && !entry.IsDir() && !strings.HasSuffix(name, "_test.go") {
+			bare[name] = &fstest.MapFile{}
+			bare[name].Data, err = source.ReadFile(name)
 		}
 		return err
 	})
-	if err != nil {
-		t.Fatal(err)
+	if hash, _ := build.OfLibrary(bare); err != nil || hash != library() {
+		t.Errorf("the hash is %s, and without the tests %s: %v", library(), hash, err)
 	}
 }
 

@@ -19,8 +19,8 @@ The price is that an executable that was built by hand no longer matches a direc
 **Lockstep's own programs** keep the hash of its source, so that a wheel, a Mac and `join.Run` work with that release's function. It is now also the version of those that declare none.
 A program is ours only if each of its functions is a plain function of an internal package, since a closure may hold a user's code. Which functions they are is a part of its name.
 
-The embedded source had the tests in it. The hash skipped them, but they were in every user's executable, whose bytes now count. `go:embed` cannot exclude a suffix, so the patterns spell out the other endings.
-A test fails if a test file gets in, and another if a file of the command is left out.
+The embedded source has the tests in it, and the hash skips them. We tried to keep them out of the executable too, which made it 1.3 MB smaller. But `go:embed` cannot exclude a suffix, so 21 patterns
+spelled out every other ending of a name, as in `[a-z]*[^s]t.go`. A new file could then need a new pattern, and deleting a pattern's last file broke the build. We went back to one pattern for each folder.
 
 **What it gains.** `lockstep run examples/primes --workers 2`, in turns, on a busy machine of 32 cores:
 
@@ -29,7 +29,6 @@ A test fails if a test file gets in, and another if a file of the command is lef
 | First run, with an empty cache | 27.7, 21.2, 42.9 | 20.1, 27.1, 21.3 | 141, 126, 121 | 112, 113, 108 |
 | Second run | 4.0, 3.6, 4.4 | 1.4, 2.5, 1.1 | 10.2, 10.2, 8.0 | 3.0, 2.3, 2.8 |
 
-The command is 1.3 MB smaller.
 
 The gain is the listings and the planned build that are gone, and a link without symbols; we did not time those apart.
 

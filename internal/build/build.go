@@ -13,6 +13,7 @@ import (
 	"os"
 	"runtime"
 	"slices"
+	"strings"
 	"sync"
 
 	"github.com/zeebo/xxh3"
@@ -79,11 +80,11 @@ func Of(executable string) (string, error) {
 	return digits(sum), err
 }
 
-// OfLibrary returns the Library for Lockstep's source.
+// OfLibrary returns the Library for Lockstep's source, whose tests do not count.
 func OfLibrary(source fs.FS) (string, error) {
 	sum := xxh3.New()
 	err := fs.WalkDir(source, ".", func(name string, entry fs.DirEntry, err error) error {
-		if err != nil || entry.IsDir() {
+		if err != nil || entry.IsDir() || strings.HasSuffix(name, "_test.go") {
 			return err
 		}
 		content, err := fs.ReadFile(source, name)
