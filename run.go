@@ -190,7 +190,7 @@ func (j Job) config() coordinator.Config {
 			Out: j.Out, Program: j.Program.Name, Args: j.Args, Ranks: j.ranks(), Limits: j.limits, Window: j.Window, HangTimeout: j.HangTimeout,
 			Topology: control.Topology(j.Topology), Exchange: control.ExchangeMode(j.Exchange), RequireDirect: j.RequireDirect,
 		},
-		Recovery: coordinator.RecoveryMode(j.Recovery), RoundTimeout: j.RoundTimeout, Overwrite: j.Overwrite,
+		Recovery: coordinator.RecoveryMode(j.Recovery), RoundTimeout: j.RoundTimeout, Overwrite: j.Overwrite, Recheck: store.Recheck(j.Recheck),
 		Spares: j.spares(), MaxRows: j.MaxRows, MaxCost: j.MaxCost,
 	}
 }

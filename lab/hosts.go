@@ -65,7 +65,7 @@ func (h Hosts) MostWorkers(ctx context.Context, j lockstep.Job) (int, error) {
 }
 
 func (h Hosts) Run(ctx context.Context, j lockstep.Job, s submit.Submission) (*report.Report, error) {
-	env, stopModel, err := modelStore(j.Workers, s.Progress, h.ModelAWS)
+	env, stopModel, err := modelStore(j, &s, h.ModelAWS)
 	if err != nil {
 		return nil, err
 	}

@@ -132,7 +132,7 @@ func (l Local) Run(ctx context.Context, j lockstep.Job, s submit.Submission) (*r
 			return nil, fmt.Errorf("--profile: %w", err)
 		}
 	}
-	env, stopModel, err := modelStore(j.Workers, s.Progress, l.ModelAWS)
+	env, stopModel, err := modelStore(j, &s, l.ModelAWS)
 	if err != nil {
 		return nil, err
 	}
@@ -150,11 +150,15 @@ func (l Local) Run(ctx context.Context, j lockstep.Job, s submit.Submission) (*r
 }
 
 // modelStore starts the model of S3 if it is wanted. env leads a process to it.
-func modelStore(workers int, user io.Writer, wanted bool) (env []string, stop func(), err error) {
+func modelStore(j lockstep.Job, s *submit.Submission, wanted bool) (env []string, stop func(), err error) {
 	if !wanted {
 		return nil, func() {}, nil
 	}
-	return site.ModelStore(lab.StoreModelConfig{Workers: workers}, user)
+	env, stop, err = site.ModelStore(lab.StoreModelConfig{Workers: j.Workers}, s.Progress)
+	if len(env) > 0 && strings.HasPrefix(j.Out, "s3://") && j.Recheck != lockstep.RecheckAlways {
+		s.Config.Recheck = store.RecheckNever // It stands for Amazon's.
+	}
+	return env, stop, err
 }
 
 // describeStore reports whether requests to a location wait as they do at S3, and

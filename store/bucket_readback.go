@@ -36,7 +36,7 @@ func isAmazons(endpoint *string) bool {
 // No answer of the store shows that: it computes a part's checksums as the part arrives, and only
 // compares those when the upload is completed. Amazon's S3 is spared, as it checks what is on its disks.
 func (b *bucket) readBack(ctx context.Context, s Staged) error {
-	if b.checksItsDisks {
+	if !rechecks(ctx, b.checksItsDisks) {
 		return nil
 	}
 	room := min(s.Size, readBackRange)

@@ -389,6 +389,7 @@ func (d *driver) append(ctx context.Context, e joblog.Entry, pause time.Duration
 
 func (d *driver) publish(ctx context.Context) {
 	began, owner := time.Now(), d.owner
+	ctx = store.WithRecheck(ctx, d.Config.Recheck)
 	d.spawn(ctx, func() func() {
 		// The log is committed, so the loop does not change it until we answer.
 		_, err := watchdog.Run(ctx, "publishing the output", d.Config.RoundTimeout, func(ctx context.Context) (_ any, err error) {
