@@ -44,25 +44,13 @@ func leastWindow(columns, pageBytes int) int64 {
 	return int64(min(max(pageBytes/8/windowsAtOnce/max(columns, 1), headerBytes), smallestFetch))
 }
 
-// future is the result of work in the background.
-type future[T any] struct {
-	done  chan struct{}
-	value T
-	err   error
-}
+// A future waits for the result of work in the background.
+type future[T any] func() (T, error)
 
-func start[T any](owner *sync.WaitGroup, work func() (T, error)) *future[T] {
-	f := &future[T]{done: make(chan struct{})}
-	owner.Go(func() {
-		defer close(f.done)
-		f.value, f.err = work()
-	})
-	return f
-}
-
-func (f *future[T]) wait() (T, error) {
-	<-f.done
-	return f.value, f.err
+func start[T any](owner *sync.WaitGroup, work func() (T, error)) future[T] {
+	wait := sync.OnceValues(work)
+	owner.Go(func() { _, _ = wait() })
+	return wait
 }
 
 // part is whole row groups in blocks, or else one row group's streams.
@@ -100,7 +88,7 @@ func (p *part) release() {
 	}
 }
 
-func (f *fetcher) startPart(group int) *future[*part] {
+func (f *fetcher) startPart(group int) future[*part] {
 	return start(&f.running, func() (*part, error) {
 		chunks := f.file.Groups[group].chunks
 		if !slices.ContainsFunc(f.leaves, func(leaf int) bool { return !f.file.held.holds(chunks[leaf].span) }) {
@@ -211,7 +199,7 @@ func (f *fetcher) streamGroup(group int) (*part, error) {
 			}
 			if err == nil {
 				s.prefetch()
-				_, err = s.ahead.wait()
+				_, err = s.ahead()
 			}
 			return err
 		})

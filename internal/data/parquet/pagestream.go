@@ -21,7 +21,7 @@ type pageStream struct {
 	spans    []span  // not asked for yet
 	window   int64
 	expected int64 // bytes that will probably be wanted; any more are fetched on demand
-	ahead    *future[[]byte]
+	ahead    future[[]byte]
 
 	view   []byte // the next bytes, in held or in joined
 	rest   []byte // those after them, in held
@@ -158,7 +158,7 @@ func (s *pageStream) need(n int) (err error) {
 				s.request(min(max(s.window, cheapFetch), max(missing+s.fetcher.least, min(s.window, cheapFetch))))
 			}
 			mem.Put(s.held)
-			s.held, err = s.ahead.wait()
+			s.held, err = s.ahead()
 			if err != nil {
 				return err
 			}

@@ -72,7 +72,7 @@ type Reader struct {
 	rowBytes  int // in the last step
 	longRow   rowSize
 	part      *part
-	ahead     *future[*part]
+	ahead     future[*part]
 	slab      *slab // in place of columns, once their pages have proved too large
 	err       error
 }
@@ -276,7 +276,7 @@ func (r *Reader) enterGroup() (err error) {
 	groups := r.fetcher.file.Groups
 	if r.part == nil || r.group == r.part.end {
 		r.part.release()
-		r.part, err = r.ahead.wait()
+		r.part, err = r.ahead()
 		if err != nil {
 			return err
 		}
