@@ -1,13 +1,13 @@
 package key
 
 import (
-	"encoding/binary"
 	"math/big"
 	"math/bits"
 
 	"github.com/parquet-go/parquet-go/format"
 
 	"lockstep/internal/data/columnar"
+	"lockstep/internal/data/columnar/mem"
 )
 
 // A family is a set of types whose values can be compared with each other.
@@ -127,7 +127,7 @@ func shortValue(v []byte) uint64 {
 	if len(v) >= long {
 		return long
 	}
-	return bits.ReverseBytes64(head(v))<<8 | uint64(len(v))
+	return bits.ReverseBytes64(mem.Head(v))<<8 | uint64(len(v))
 }
 
 // readWords fills words from c, and marks the rows that can match nothing.
@@ -135,7 +135,7 @@ func (p *component) readWords(c *columnar.Column, words []uint64, null []bool) {
 	switch l := p.leaf; {
 	case l.BigEndian():
 		for row := range words {
-			words[row] = uint64(int64(head(c.Bytes(row))) >> (64 - 8*l.Width))
+			words[row] = uint64(int64(mem.Head(c.Bytes(row))) >> (64 - 8*l.Width))
 		}
 	case l.Width == 8 && c.Dictionary == nil:
 		copy(words, columnar.Values[uint64](c))
@@ -174,15 +174,4 @@ func widen[T uint8 | int32 | uint32 | uint64](words []uint64, c *columnar.Column
 	for row, v := range columnar.Values[T](c) {
 		words[row] = uint64(v)
 	}
-}
-
-// head returns at most 8 bytes as the top of a big-endian word.
-func head(v []byte) uint64 {
-	var padded [8]byte
-	if cap(v) >= 8 {
-		padded = [8]byte(v[:8])
-	} else {
-		copy(padded[:], v)
-	}
-	return binary.BigEndian.Uint64(padded[:]) &^ (^uint64(0) >> (8 * uint(len(v))))
 }
