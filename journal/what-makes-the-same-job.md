@@ -34,9 +34,13 @@ Measured on 32 cores that were busy with other work:
 
 | For `import pandas` | Time |
 |---|---|
-| Reading all 60, on 16 threads | 0.47 s, and 1.1 s of CPU |
+| Reading all 60 on 16 threads, at first | 0.47 s, and 1.1 s of CPU |
+| With no pattern for joined lines or for words | 0.35 s (0.32 to 0.52 in nine runs) |
+| With the cache | 0.19 s (0.15 to 0.25) |
 | Only listing their files and change times | 20 ms |
-FIGURES
+
+A whole job of one round on four workers, in eleven alternating runs, took 2.23 s before (1.69 to 2.70), 2.61 with an empty cache (1.93 to 3.28) and 2.47 with a full one (2.12 to 3.16).
+One of 100 rounds took 6.1 to 6.6 s before, and 5.8 to 6.7 after. The load was about 40, so these are rough.
 
 So a library's hash and names are kept in the user's cache, under the sum of its files' change times. Bytes, not times, are the version, so that a container that installs the same packages again resumes the job.
 Looking for `distutils` made setuptools run and print a warning, so that name is not looked for.
