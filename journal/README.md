@@ -74,7 +74,7 @@ Each says what was true when it was written. [docs/](../docs) says what is true 
 - [engine-types](engine-types.md): plans that name no rank, rows that are read again and not held, and which copies of some work count.
 - [milestones](milestones.md): a replacement loads what its predecessor saved in the same round, and why ten deaths among 1,000 took so long.
 - [planner-and-executor](planner-and-executor.md): two packages and one cost function, and what was tried for a shorter start.
-- [deletions](deletions.md): the mechanisms that the redesign replaced, and what going without each costs.
+- [deletions](deletions.md): the mechanisms that the redesign replaced, and what going without each costs; a later search for dead and repeated code, which found 100 lines.
 - [filters](filters.md): every comparison is ranges of sort keys, for rows and statistics alike, and a rejected row is one with no key.
 - [partitioned-output](partitioned-output.md): one encoder for all partitions, and a rank's files count together or not at all.
 - [runaway-jobs](runaway-jobs.md): the textbook's estimate is 1,700 times too high on the main job's keys; the coordinator enforces what no sample shows.
