@@ -20,7 +20,7 @@ const (
 	busiestWorkerRequests = 9
 	meanWorkerRequests    = 9
 	coordinatorRequests   = 182 // all that the store saw and no worker reported, so the command's own too
-	outputBytes           = 239450546
+	outputBytes           = 229291395
 )
 
 // allowedGrowth is under a tenth, so that a tenth is noticed.

@@ -51,6 +51,8 @@ def test_fastparquet_reads_an_output(lockstep, table, keys, flags):
         "gaps": pd.Series(dice.integers(0, 1 << 40, n), dtype="Int64").mask(np.arange(n) % 7 == 0),
         "at": pd.to_datetime(dice.integers(0, 1 << 50, n), unit="us"), "text": dice.integers(0, 1000, n).astype(str),
         "varied": np.maximum(np.arange(n), n // 2).astype(str),  # a dictionary would pay only at first
+        "unique": dice.permutation(n).astype(str),  # is written plain
+        "misleading": np.minimum(np.arange(n), n // 2).astype(str),  # only its first rows are unique
         "kind": pd.Categorical(dice.integers(0, 50, n).astype(str)),
     })
     want.to_parquet(table / "a.parquet")

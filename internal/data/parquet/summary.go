@@ -15,6 +15,8 @@ import (
 type ChunkSummary struct {
 	Bytes int64 // in the file
 	Size  int64 // in batches, as in Group
+	// Encoded is the bytes in its pages before they were compressed, or 0 if the writer did not count them.
+	Encoded int64
 
 	// least and greatest are signed integers, or the first bytes of strings.
 	least, greatest int64
@@ -30,7 +32,7 @@ func (c ChunkSummary) Apart(other ChunkSummary) bool {
 
 func summarize(m *meta.ColumnMetaData, leaf *columnar.Leaf, rows int64) ChunkSummary {
 	return ChunkSummary{
-		Bytes: m.TotalCompressedSize, Size: estimateSize(m, leaf, rows),
+		Bytes: m.TotalCompressedSize, Size: estimateSize(m, leaf, rows), Encoded: m.TotalUncompressedSize,
 		least: orderOf(m.Statistics.MinValue, m.Type, math.MinInt64), greatest: orderOf(m.Statistics.MaxValue, m.Type, math.MaxInt64),
 	}
 }

@@ -33,8 +33,8 @@ const (
 // with a dictionary, and goes on without once that stops paying. Integers are
 // then delta-coded where that is smaller.
 //
-// Strings keep their dictionary. fastparquet makes NULLs of a column's strings if some of its pages have one and
-// others not, even in different files, and the writers of an output's files do not hear from each other.
+// Strings keep their dictionary, or never have one: see WriteOptions.Unique. fastparquet makes NULLs of a column's strings if
+// some of its pages have one and others not, even in different files, and the writers of an output's files do not hear from each other.
 type columnWriter struct {
 	leaf      *columnar.Leaf
 	codec     format.CompressionCodec

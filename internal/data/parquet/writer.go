@@ -41,6 +41,9 @@ type WriteOptions struct {
 	// Plain keeps to plain pages alone, which every reader gets right. The file is larger still.
 	// Off by default: see join.Args.PlainEncoding.
 	Plain bool
+	// Unique names the fields whose values are not expected to repeat. They get no dictionary, so nothing hashes them. All
+	// writers of a table must name the same, since every page of any other strings uses one: see columnWriter.
+	Unique map[string]bool
 	// Metadata goes into the footer.
 	Metadata map[string]string
 }
@@ -82,6 +85,7 @@ type Writer struct {
 	groupBytes int
 	basic      bool
 	plain      bool
+	unique     map[string]bool
 	first      *RowGroupWriter
 
 	mu           sync.Mutex
@@ -102,7 +106,7 @@ func NewWriter(w io.Writer, s *columnar.Schema, o WriteOptions) (*Writer, error)
 	if len(s.Leaves) == 0 {
 		return nil, errors.New("a Parquet file needs a column")
 	}
-	writer := &Writer{schema: s, codec: codec, groupBytes: cmp.Or(o.GroupBytes, 16<<20), basic: o.Basic || o.Plain, plain: o.Plain, out: w}
+	writer := &Writer{schema: s, codec: codec, groupBytes: cmp.Or(o.GroupBytes, 16<<20), basic: o.Basic || o.Plain, plain: o.Plain, unique: o.Unique, out: w}
 	// Java's reader distrusts the statistics of a writer whose name is not in this form.
 	writer.footer = format.FileMetaData{Version: 1, Schema: s.Elements(), RowGroups: []format.RowGroup{}, CreatedBy: "lockstep version 1.0.0"}
 	for _, key := range slices.Sorted(maps.Keys(o.Metadata)) {
@@ -137,9 +141,9 @@ func (w *Writer) NewRowGroupWriter() *RowGroupWriter {
 	}
 	for i := range gw.columns {
 		gw.columns[i] = columnWriter{leaf: &w.schema.Leaves[i], codec: w.codec, basic: w.basic, pageBytes: pageBytes, scratch: &gw.scratch}
-		gw.columns[i].mayIndex = !w.plain && w.schema.Leaves[i].Physical != format.Boolean
+		gw.columns[i].mayIndex = !w.plain && w.schema.Leaves[i].Physical != format.Boolean && !w.unique[w.schema.Leaves[i].Path[0]]
 		gw.columns[i].indexer.Limits = limits
-		if !w.basic && w.schema.Leaves[i].Kind == columnar.String {
+		if gw.columns[i].mayIndex && !w.basic && w.schema.Leaves[i].Kind == columnar.String {
 			// The row group ends once such a dictionary has taken its room.
 			gw.columns[i].mustIndex, gw.columns[i].indexer.Limits.Soft = true, true
 		}

@@ -38,6 +38,8 @@ type Table struct {
 	Bytes float64
 	// SortedBy names a column by which Peek found the rows in order, if any.
 	SortedBy string
+	// Unique has the fields of strings that Peek found not to repeat.
+	Unique []int
 }
 
 // DataFile is a file of a table.

@@ -15,7 +15,7 @@ import (
 )
 
 // Peek reads the first rows of the first and the last file, for what footers do
-// not show: how long the strings in a dictionary are, and the order of the rows.
+// not show: how long the strings in a dictionary are, whether strings repeat, and the order of the rows.
 func (t *Table) Peek(ctx context.Context) error {
 	chosen := slices.DeleteFunc(slices.Clone(t.Files), func(p DataFile) bool { return len(p.Groups) == 0 })
 	// A table that could be pruned has an order. If little is left of it, a look would read much of that twice.
@@ -30,13 +30,13 @@ func (t *Table) Peek(ctx context.Context) error {
 	if len(chosen) > 2 {
 		chosen = []DataFile{chosen[0], chosen[len(chosen)-1]}
 	}
-	sizes, columns := make([]int, len(chosen)), make([]string, len(chosen))
+	sizes, columns, unique := make([]int, len(chosen)), make([]string, len(chosen)), make([][]int, len(chosen))
 	var reads errgroup.Group
 	for n, part := range chosen {
 		reads.Go(func() error {
 			b, err := t.firstRows(ctx, part)
 			if err == nil {
-				sizes[n], columns[n] = medianRow(b), sortedBy(t.Schema, b)
+				sizes[n], columns[n], unique[n] = medianRow(b), sortedBy(t.Schema, b), t.uniqueStrings(b)
 			}
 			return err
 		})
@@ -45,6 +45,7 @@ func (t *Table) Peek(ctx context.Context) error {
 		return err
 	}
 	t.Bytes, t.SortedBy = max(t.Bytes, float64(slices.Min(sizes))*float64(t.Rows)), cmp.Or(columns...)
+	t.Unique = slices.DeleteFunc(slices.Clone(unique[0]), func(field int) bool { return !slices.Contains(unique[len(unique)-1], field) })
 	// The first rows may all be of one day, and then only the footers show an order by day.
 	for i, field := range t.Schema.Fields {
 		if t.SortedBy == "" && t.Clustered(i) {
@@ -65,6 +66,37 @@ func (t *Table) firstRows(ctx context.Context, f DataFile) (*columnar.Batch, err
 	defer reader.Close()
 	b := columnar.NewBatch(t.Schema)
 	return b, reader.Next(b)
+}
+
+// uniqueStrings returns the flat fields of strings that a dictionary would not make smaller, by some rows and by the footers.
+func (t *Table) uniqueStrings(b *columnar.Batch) (fields []int) {
+	// Of 4,096 values drawn from a million, 8 repeat. A row group would find few of those twice.
+	const leastValues, valuesForEachRepeat = 256, 512
+	// Values that come in turn do not repeat in a few rows, but the table's own dictionaries made them smaller than this.
+	const plainShare, lengthBytes = 0.75, 4
+	var scratch columnar.Column
+	x := columnar.DictionaryEncoder{Limits: columnar.DictionaryLimits{Soft: true}}
+	for i, field := range t.Schema.Fields {
+		c := &b.Columns[field.First]
+		if field.Nested || c.Leaf.Kind != columnar.String {
+			continue
+		}
+		values := c.Present(0, c.Slots(), &scratch)
+		x.Reset(c.Leaf)
+		x.Add(&values, nil)
+		n := values.Slots()
+		if n < leastValues || n-x.Len() > n/valuesForEachRepeat {
+			continue
+		}
+		var encoded int64
+		for _, chunk := range t.chunks(i) {
+			encoded += chunk.Encoded
+		}
+		if plain := float64(values.VariableBytes()+lengthBytes*n) / float64(c.Slots()); float64(encoded) >= plainShare*plain*float64(t.Rows) {
+			fields = append(fields, i)
+		}
+	}
+	return fields
 }
 
 // medianRow returns the median size of b's rows, or 0 if they are too few to tell.

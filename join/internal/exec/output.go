@@ -18,6 +18,7 @@ import (
 type columnMap struct {
 	output *columnar.Schema
 	files  *hive.Layout
+	unique map[string]bool // the Job's, by name
 	// held is the build columns that the output has, which are all that a partition
 	// stores, and heldColumns are their places among those read.
 	held        *columnar.Schema
@@ -33,7 +34,10 @@ func newColumnMap(j *spec.Job, sources [2]*scan.Table) (*columnMap, error) {
 		return nil, err
 	}
 	build, heldFields := sources[skew.Build].Schema, j.Layout.Given(j.Which(skew.Build))
-	w := &columnMap{output: schema, held: build.Select(heldFields...)}
+	w := &columnMap{output: schema, held: build.Select(heldFields...), unique: map[string]bool{}}
+	for _, field := range j.Unique {
+		w.unique[schema.Fields[field].Name] = true
+	}
 	for _, field := range heldFields {
 		for column := build.Fields[field].First; column < build.Fields[field].End; column++ {
 			w.heldColumns = append(w.heldColumns, column)
@@ -74,7 +78,7 @@ func (s *step) newOutput(ctx context.Context, firstRow int64) *output {
 	}
 	o := &output{job: &s.Job, plan: s.Plan, sizes: &s.Sizes, columns: s.columns, files: hive.NewWriter(ctx, s.round, s.columns.files, hive.Options{
 		Position: firstRow, Room: directoriesRoom(&s.Job, &s.Sizes, s.round.Ranks(), s.round.Memory()), Streams: s.matchers(),
-		WriteOptions: parquet.WriteOptions{Codec: parquet.Codec(s.Job.Codec), Plain: s.Job.PlainEncoding, GroupBytes: s.Sizes.GroupBytes, Metadata: s.Job.Layout.Metadata},
+		WriteOptions: parquet.WriteOptions{Codec: parquet.Codec(s.Job.Codec), Plain: s.Job.PlainEncoding, Unique: s.columns.unique, GroupBytes: s.Sizes.GroupBytes, Metadata: s.Job.Layout.Metadata},
 	})}
 	for range s.matchers() {
 		o.matchers = append(o.matchers, newMatcher(o, s.tables[skew.Probe].Schema))

@@ -78,10 +78,12 @@ func begin(ctx context.Context, s *lockstep.Saved, sample sampler) (*planner, er
 			return nil, err
 		}
 	}
-	if err := p.limitOutput(ctx, inputs[0].Rows+inputs[0].Pruned+inputs[1].Rows+inputs[1].Pruned); err != nil {
+	expected, err := p.limitOutput(ctx, inputs[0].Rows+inputs[0].Pruned+inputs[1].Rows+inputs[1].Pruned)
+	if err != nil {
 		return nil, err
 	}
 	p.choosePlan()
+	p.chooseEncodings(inputs, expected)
 	return p, p.checkFit()
 }
 

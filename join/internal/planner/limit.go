@@ -20,15 +20,14 @@ const scaleStep, mostScale = 8, 64
 // limitOutput estimates the output from the pilot samples, if there are any. The first rows of sorted files can mislead
 // that estimate by any factor, so it refuses a job only if the rows that it has read have too many pairs already. Pairs grow with
 // the square of a sample, so a small one convicts a wrong key. Any other job is stopped if its output does pass the limit.
-func (p *planner) limitOutput(ctx context.Context, inputRows int64) error {
+func (p *planner) limitOutput(ctx context.Context, inputRows int64) (e cardinality.Estimate, _ error) {
 	p.MaxRows = max(usualFanOut*inputRows, usualRows)
 	j, limit := &p.Job, float64(cmp.Or(p.saved.MaxRows, p.MaxRows))
 	samples := [2]pilotSample{p.Tables[0].Pilot, p.Tables[1].Pilot}
 	build, probe := &samples[skew.Build], &samples[skew.Probe]
 	if build.keys == nil || probe.keys == nil {
-		return nil
+		return e, nil
 	}
-	var e cardinality.Estimate
 	for scale := scaleStep; ; scale *= scaleStep {
 		e = cardinality.Join(probe.sample, build.sample, build.keys.Find(nil, &probe.keys.Keys), p.Tables[0].Clustered && p.Tables[1].Clustered)
 		if !j.How.Pairs() || e.Pairs <= limit || e.LeastPairs > limit || scale > mostScale {
@@ -42,7 +41,7 @@ func (p *planner) limitOutput(ctx context.Context, inputRows int64) error {
 			})
 		}
 		if err := draws.Wait(); err != nil {
-			return err
+			return e, err
 		}
 	}
 	var rows, least float64
@@ -62,10 +61,10 @@ func (p *planner) limitOutput(ctx context.Context, inputRows int64) error {
 	p.notes["expected_rows"] = rows
 	switch {
 	case least <= limit:
-		return nil
+		return e, nil
 	case p.saved.MaxRows > 0:
-		return fmt.Errorf("the join is expected to give about %s rows, and --max-rows is %d", cardinality.Spell(rows), p.saved.MaxRows)
+		return e, fmt.Errorf("the join is expected to give about %s rows, and --max-rows is %d", cardinality.Spell(rows), p.saved.MaxRows)
 	}
-	return fmt.Errorf("the join is expected to give about %s rows from %s, since keys repeat in both tables: check --on, or allow it with --max-rows",
+	return e, fmt.Errorf("the join is expected to give about %s rows from %s, since keys repeat in both tables: check --on, or allow it with --max-rows",
 		cardinality.Spell(rows), cardinality.Spell(float64(inputRows)))
 }

@@ -41,6 +41,8 @@ type Job struct {
 	Footers int64 `json:",omitempty"`
 	// SortedBy names a column by which the probe table is sorted, if any.
 	SortedBy string
+	// Unique has the fields of the output whose strings are written plain, in every file. It never changes.
+	Unique []int `json:",omitempty"`
 }
 
 // LeftRight turns a pair by skew.Side into left and right, and back.

@@ -1,0 +1,82 @@
+package join
+
+import (
+	"bytes"
+	"encoding/binary"
+	"encoding/json"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	library "github.com/parquet-go/parquet-go"
+
+	"lockstep/internal/data/columnar"
+	"lockstep/locksteptest"
+)
+
+// namedRows writes a table with a key, and strings that are a hash of some number for each row.
+func namedRows(t *testing.T, rows int, key func(row int) int, name string, number func(row int) int) string {
+	schema := columnar.Flat(columnar.Spec{Name: "key", Kind: columnar.Int, Width: 8}, columnar.Spec{Name: name, Kind: columnar.String})
+	b := columnar.NewBatch(schema)
+	for row := range rows {
+		columnar.AppendValue(&b.Columns[0], int64(key(row)))
+		b.Columns[1].AppendBytes(fmt.Appendf(nil, "%x", binary.BigEndian.AppendUint64(nil, uint64(number(row))*0x9e3779b97f4a7c15)))
+	}
+	return writeGroups(t, schema, b)
+}
+
+// joinedFiles runs a join on the column key.
+func joinedFiles(t *testing.T, args Args) (files []*library.File) {
+	args.On = []string{"key"}
+	encoded, _ := json.Marshal(args)
+	job := locksteptest.Run(t, Program, locksteptest.Options{Ranks: 2, Args: encoded})
+	_, err := job.Wait()
+	must(t, err)
+	names, err := filepath.Glob(filepath.Join(job.Out, "*.parquet"))
+	must(t, err)
+	for _, name := range names {
+		data, err := os.ReadFile(name)
+		must(t, err)
+		f, err := library.OpenFile(bytes.NewReader(data), int64(len(data)))
+		must(t, err)
+		files = append(files, f)
+	}
+	return files
+}
+
+func TestStringsArePlainInEveryFileOrInNoneByWhetherTheOutputRepeatsThem(t *testing.T) {
+	const large, small = 60_000, 20_000
+	inTurn := func(row int) int { return row % 5000 } // more than the planner looks at
+	for name, c := range map[string]struct {
+		how                        Kind
+		leftKey, rightKey, numbers func(int) int
+		plain                      []string
+	}{
+		"each row comes once":          {Inner, unique, unique, unique, []string{"a", "b"}},
+		"partners repeat":              {Left, below(1000), unique, unique, []string{"a"}},
+		"a row has several partners":   {Inner, unique, below(5000), unique, []string{"b"}},
+		"a semi join repeats no row":   {Semi, below(5000), below(5000), unique, []string{"a"}},
+		"the strings repeat":           {Inner, unique, unique, below(100_000), nil},
+		"the strings come round again": {Inner, unique, unique, inTurn, nil},
+	} {
+		left, right := namedRows(t, large, c.leftKey, "a", c.numbers), namedRows(t, small, c.rightKey, "b", c.numbers)
+		for _, plan := range plans {
+			chunks := 0
+			for _, f := range joinedFiles(t, Args{Left: left, Right: right, How: c.how, Plan: plan, MinRounds: 2}) {
+				for _, g := range f.Metadata().RowGroups {
+					for _, chunk := range g.Columns[1:] {
+						column, isPlain := chunk.MetaData.PathInSchema[0], chunk.MetaData.DictionaryPageOffset == 0
+						if chunks++; isPlain != slices.Contains(c.plain, column) {
+							t.Errorf("%s, by %s: a chunk of %s is plain: %v", name, plan, column, isPlain)
+						}
+					}
+				}
+			}
+			if chunks < 2 {
+				t.Errorf("%s, by %s: the output has %d chunks", name, plan, chunks)
+			}
+		}
+	}
+}
