@@ -44,6 +44,39 @@ The danger is that the lab's SIGCONT wakes a worker that a test has frozen from 
 pending while a process is stopped, so the lab looks for one before it wakes anything. Only a SIGSTOP that falls
 within microseconds of the lab's own signals, or before a starved worker has taken the lab's, can be lost.
 
+## Long stalls
+
+Of 1,000 real functions that wrote 512 MiB, nine were over 8 s late. Our stalls ended at 8 s, so a design that simply waits one out looked better than it is.
+One even range cannot fit the measured counts, so there are three, which meet at the measured points. These are draws from the models, 400 fleets each:
+
+| Of 1,000 functions | Over 1 s late | 3 s | 8 s | The worst, median |
+|---|--:|--:|--:|--:|
+| Measured by others | 45 | 24 | 9 | 16.5 |
+| Before: one in 10 GB, 1 to 8 s | 53 | 38 | 0.9 | 8.8 |
+| Now: one in 12 GB, in three ranges up to 17 s | 44 | 24 | 9.4 | 16.4 |
+
+The measurement is of whole functions. That each delay is one request's, and that a second try escapes it, is our assumption, and the kind one.
+
+**A copy inside the store** took only a write's 40 ms, however large, which would have flattered a recheck by copying. It now takes its range's time at a connection's
+80 MB/s, and stalls by its bytes. We have no measurement of that. A copy with no range is still too fast: the proxy has no credentials with which to ask for the size.
+
+## A link in steps
+
+After its burst, Lambda's link passes 7.5 MiB every 100 ms and nothing between.
+
+| Option | |
+|---|---|
+| `netem` with slots, or `plug` | Made for this, but not in the kernel that we test on. Not tried |
+| Drop packets between steps | TCP would see loss, where Lambda's link shows delay. Not tried |
+| Set the token bucket anew at each step, to the size that is due and with almost no rate | Built. It needs nothing that the lab did not, but for a packet socket |
+
+Setting a bucket fills it but, as we read the kernel, does not run its queue, so each step also sends one frame that nobody receives.
+**A wrong guess:** that the rate could be as slow as the bucket's 32 bits of time allow. At 1.7 kB/s the handshake passed and no data ever did:
+the kernel drops a packet that the rate would take over 4.3 s for. The least rate is now 32 KiB/s, and what it lets through is taken from the next step.
+
+**Cold starts** are lognormal with sigma 0.17, which puts 98% within 3.4 s for a median of 2.4. They have a flag of their own, since the figure is Python's, and we have none for Go.
+[yardsticks.md](yardsticks.md#the-corrected-model) has what each correction does to the slice.
+
 ## What is not modelled
 
 Lambda's growing pauses before it tries a queued invocation again; a prefix that S3 splits under load; connection
