@@ -80,3 +80,24 @@ func TestStringsArePlainInEveryFileOrInNoneByWhetherTheOutputRepeatsThem(t *test
 		}
 	}
 }
+
+func TestInAnyOrderEveryKindOfLookupGivesTheSameRows(t *testing.T) {
+	for _, how := range []Kind{Inner, Left, Right, Full, Semi, Anti} {
+		c := trial{left: rowsOf(60_000, below(3000)), right: rowsOf(4000, below(4000)), args: Args{How: how, Plan: PlanLookup, AnyOrder: true, MinRounds: 2}}
+		c.left.shuffled, c.options.Ranks = true, 3
+		c.check(t, c.start(t, Program))
+	}
+}
+
+func TestInAnyOrderTheOutputIsSmallerIfKeysRepeat(t *testing.T) {
+	left, right := namedRows(t, 60_000, below(100), "a", below(1)), namedRows(t, 100, unique, "b", unique)
+	size := func(anyOrder bool) (bytes int64) {
+		for _, f := range joinedFiles(t, Args{Left: left, Right: right, Plan: PlanLookup, AnyOrder: anyOrder}) {
+			bytes += f.Size()
+		}
+		return bytes
+	}
+	if regrouped, inOrder := size(true), size(false); 2*regrouped > inOrder {
+		t.Errorf("the output has %d bytes in any order, and %d in the table's", regrouped, inOrder)
+	}
+}

@@ -80,6 +80,8 @@ unless an input file has been added, changed or removed since.`,
 	choiceFlag(cmd, (*string)(&args.Plan), "plan", "how rows meet", "auto", "shuffle", "lookup")
 	// Off by default: see join.Args.PlainEncoding.
 	flags.BoolVar(&args.PlainEncoding, "plain-encoding", false, "write a larger output of plain pages alone, for a reader that knows no other encoding")
+	// Off by default: see join.Args.AnyOrder.
+	flags.BoolVar(&args.AnyOrder, "any-order", false, "let the join regroup rows by key, for a smaller output")
 	job.addOverwrite(cmd)
 	job.addForecast(cmd)
 	job.add(cmd)

@@ -56,6 +56,18 @@ print(result.rows, duckdb.sql("SELECT count(*) FROM 'annotated/*.parquet'").fetc
     assert (got.columns, got.types, got.fetchall()) == (want.columns, want.types, want.fetchall())
 
 
+@pytest.mark.parametrize("any_order", [False, True])
+def test_any_order_puts_equal_keys_together_and_the_default_keeps_the_order(any_order):
+    keys = [pow(3, row, 101) for row in range(20_000)]
+    pq.write_table(pa.table({"k": keys}), "left.parquet")
+    pq.write_table(pa.table({"k": range(101), "twice": range(0, 202, 2)}), "right.parquet")
+    result = lockstep.join("left.parquet", "right.parquet", plan="lookup", any_order=any_order, **SMALL)
+    got = result.dataset().to_table().to_pydict()
+    assert sorted(zip(got["k"], got["twice"])) == sorted((k, 2 * k) for k in keys)
+    changes = sum(a != b for a, b in zip(got["k"], got["k"][1:]))
+    assert changes < 1000 if any_order else got["k"] == keys
+
+
 @pytest.mark.parametrize("plain", [False, True])
 def test_plain_encoding_leaves_out_dictionaries_and_delta_coding(plain):
     pq.write_table(pa.table({"k": range(10_000), "few": ["a"] * 10_000}), "rising.parquet")

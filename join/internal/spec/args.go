@@ -41,6 +41,10 @@ type Args struct {
 	// (journal/other-readers.md), before the default's own grew by 6%
 	// (journal/bug-fastparquet-misreads-the-default-output.md). Turn it on if a reader fails on the default.
 	PlainEncoding bool `json:"plain_encoding,omitempty"`
+	// AnyOrder lets a lookup put the rows with one partner side by side, within a row group, unless the table looks sorted.
+	// The output of `nightly` is then 14% smaller. It is off because a table may have an order that no sample shows, and its
+	// readers may rely on that. Turn it on if they do not, and keys repeat. See journal/output-order.md.
+	AnyOrder bool `json:"any_order,omitempty"`
 	// MinRounds is the least number of probe rounds, if there are rows enough.
 	// Left at zero, rounds are some seconds each, so that a death costs little.
 	// With one death, a join took 6.5 to 7.9 s in 4 rounds and 7.8 to 9.4 s in one. It is off because a clean run pays for

@@ -65,10 +65,10 @@ func (j *Job) Writes(side skew.Side) bool { return j.How.Pairs() || j.Unpaired(s
 // Passed returns about how many rows of a side pass its filter.
 func (j *Job) Passed(side skew.Side) float64 { return float64(j.Rows[side]) * j.Passing[side] }
 
-// KeepsOrder reports whether a rank writes probe rows in the order in which it gets them. In a lookup it always
-// does: no sample can show that a table is in no order, since it may be sorted by the day of a time, or by a hash.
+// KeepsOrder reports whether a rank writes probe rows in the order in which it gets them. In a lookup it does
+// unless AnyOrder is set: no sample can show that a table is in no order, since it may be sorted by the day of a time, or by a hash.
 func (j *Job) KeepsOrder(plan PlanKind) bool {
-	return j.Writes(skew.Probe) && (plan == PlanLookup || j.SortedBy != "")
+	return j.Writes(skew.Probe) && (plan == PlanLookup && !j.AnyOrder || j.SortedBy != "")
 }
 
 // URL names a side's table for people.
