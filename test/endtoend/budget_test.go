@@ -19,7 +19,7 @@ import (
 const (
 	busiestWorkerRequests = 9
 	meanWorkerRequests    = 9
-	coordinatorRequests   = 182 // all that the store saw and no worker reported, so the command's own too
+	coordinatorRequests   = 121 // all that the store saw and no worker reported, so the command's own too
 	outputBytes           = 229291395
 )
 
@@ -49,9 +49,9 @@ func TestAJobKeepsToItsRequestsAndBytes(t *testing.T) {
 	must(t, err)
 	defer proxy.Close()
 	path := filepath.Join(t.TempDir(), "report.json")
-	// The plan is the main job's, and nothing is left to depend on this machine's size.
+	// The plan and the recheck are the main job's, and nothing is left to depend on this machine's size.
 	command.Succeed(t, append(s3server.Env(proxy.Endpoint), "GOMAXPROCS=2"),
-		j.args("join", "--workers", "4", "--memory", "1GiB", "--link-rate", "625mbit", "--plan", "lookup", "--report", path)...)
+		j.args("join", "--workers", "4", "--memory", "1GiB", "--link-rate", "625mbit", "--plan", "lookup", "--recheck", "never", "--report", path)...)
 	seen := withoutPolls(proxy.Records())
 	command.Succeed(t, j.env(), j.args("verify")...)
 
