@@ -63,8 +63,8 @@ def test_any_order_puts_equal_keys_together_and_the_default_keeps_the_order(any_
     pq.write_table(pa.table({"k": range(101), "twice": range(0, 202, 2)}), "right.parquet")
     result = lockstep.join("left.parquet", "right.parquet", plan="lookup", any_order=any_order, **SMALL)
     got = result.dataset().to_table().to_pydict()
-    assert sorted(zip(got["k"], got["twice"])) == sorted((k, 2 * k) for k in keys)
-    changes = sum(a != b for a, b in zip(got["k"], got["k"][1:]))
+    assert sorted(zip(got["k"], got["twice"], strict=True)) == sorted((k, 2 * k) for k in keys)
+    changes = sum(a != b for a, b in zip(got["k"][:-1], got["k"][1:], strict=True))
     assert changes < 1000 if any_order else got["k"] == keys
 
 
