@@ -55,7 +55,7 @@ and returns a view. The next lookup of a chain then reads only its own key throu
 ## Only the newest morsel waits for memory
 
 A morsel that waits while it holds memory can deadlock with a later one, which cannot be written before it. The driver prepares one morsel at a time, and only that one may wait.
-All earlier ones need nothing more, so they end. A sink reserves what it needs beforehand, or is denied and spills. Today's waves keep the same rule, and they and the fetcher use this pool.
+All earlier ones need nothing more, so they end. A sink has another pool, and spills if it is denied. Today's waves keep the same rule, and they and the fetcher use this pool.
 
 ## Which copies count
 
@@ -71,8 +71,8 @@ A test compares it with all subsets, for 3,000 drawn cases.
 
 ## Who serves a bucket
 
-The number of buckets is fixed for the job, and the number of ranks only for a round. A rank owns neighbouring buckets, so after a change of size it loads a range of one or two
-saved objects. With 16 buckets a rank, a key has the owner that it has today.
+The number of buckets is fixed for the job, and the number of ranks only for a round. A rank owns neighbouring buckets, so after a change of size it loads one range of each
+saved object that has some: two objects, unless the job has shrunk. With 16 buckets a rank, a key has the owner that it has today.
 
 | Second server | |
 |---|---|
@@ -88,3 +88,20 @@ saved objects. With 16 buckets a rank, a key has the owner that it has today.
 - **Heavy keys.** `skew.Grid` still names ranks. It must name buckets, and then belongs in `plan.Set`.
 - **Keys and filters** are fields and text, until there is a type for expressions.
 - **What the rounds must gain:** a request with its reply, loading a range of another rank's checkpoint, and a plan that says which of the last round's files are dropped.
+
+## An independent review
+
+It found one bug. Each operator had a reservation of its own, so a morsel that needed 3 bytes of a pool of 2, one at a time, waited for ever for itself. A morsel now has one reservation, and gets `ErrTooLarge`:
+`TestAMorselDoesNotWaitForMemoryThatItHoldsItself`. For the same reason the morsels' pool must be theirs alone. A sink that shared it would also be denied whenever a morsel waits, which is most of the time.
+
+These doubts come from reading. The first three change the types, so settle them before the join moves over.
+
+- **Spilling has no place yet.** A lookup that puts off some of a morsel's rows has two outputs, but `Apply` returns one, a stage has one sink, and `Lookup` names no set for the rest. So `Needs` cannot see the stage that reads them.
+  `Set.Saved` is fixed before the first round, while a spill is decided by bucket and at run time. A `Query` also cannot say that a lookup has given way to a shuffle, as today's does.
+- **`Count` decides too late for a `Fill`.** It chooses when all copies are known, but the rows of both copies of a slow sender's morsel have by then reached their buckets, perhaps in the round that looks them up.
+  A bucket must keep its rows by morsel, take each range once, and order them by it. That also makes a `Load` give the same rows on any rank, which `op` demands and nothing provides. Copies must then cut a `Fill`'s morsels alike.
+- **A bucket is the smallest morsel of a `Load`.** A heavy key's bucket cannot be split or shared, and is `ErrTooLarge` if it does not fit. Its units could be rows, once the set's sizes are logged.
+- **Match flags belong to a set,** and are by key. Two joins that look up one set would mix theirs. A condition besides the key, as in `ON a.k = b.k AND a.x < b.x`, needs them by row, and set only after the asker has tested it.
+- **Rows are read many times,** so an operator must count, and set flags, in `Apply` and never in `Read`.
+- **`Run` cannot interrupt its `morsels`.** An iterator that waits for work keeps `Run` from returning the sink's error. One that never waits is safe.
+- **JSON changes a name that is not UTF-8,** so `Table.URL`, `Scan.Where` and `Write.PartitionBy` need the escaping that the log gives other names.

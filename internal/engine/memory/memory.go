@@ -59,6 +59,12 @@ func (r *Reservation) Hold(ctx context.Context, bytes int64) error {
 	return nil
 }
 
+// Grow is Hold for so many bytes more.
+func (r *Reservation) Grow(ctx context.Context, more int64) error { return r.Hold(ctx, r.held+more) }
+
+// TryGrow is TryHold for so many bytes more.
+func (r *Reservation) TryGrow(more int64) bool { return r.TryHold(r.held + more) }
+
 // Release gives all of the reservation back. It may then be used again.
 func (r *Reservation) Release() {
 	r.pool.free.Release(r.held)

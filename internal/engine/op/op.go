@@ -8,16 +8,19 @@ import (
 	"context"
 
 	"lockstep/internal/data/columnar"
-	"lockstep/internal/engine/memory"
 	"lockstep/internal/engine/split"
 )
 
 // A Morsel is a range of a source's rows or buckets, on its way through a stage.
 type Morsel struct {
 	split.Span
-	// Reserve returns an empty reservation, which is released when the sink has taken the morsel or it is given up.
-	// Call it only within Open or Apply. Only there may one wait for memory, since earlier morsels then go on and free theirs.
-	Reserve func() *memory.Reservation
+	// Memory is one memory.Reservation for the source and all operators, so that a morsel never waits for what it holds itself.
+	// It is released when the sink has taken the morsel or it is given up. Use it only within Open or Apply.
+	// Only there may one wait for memory, since earlier morsels then go on and free theirs.
+	Memory interface {
+		Grow(ctx context.Context, more int64) error
+		TryGrow(more int64) bool
+	}
 }
 
 // Rows are a morsel's rows at one point of a stage. They are computed as they are read, from

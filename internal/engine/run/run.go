@@ -17,7 +17,7 @@ type Stage struct {
 	Source    op.Source
 	Operators []op.Operator
 	Sink      op.Sink
-	// Memory is what the morsels under way share.
+	// Memory is for the morsels under way alone. One may wait for all of it, so sinks and buckets need another pool.
 	Memory *memory.Pool
 }
 
@@ -65,7 +65,7 @@ func (s *Stage) Run(ctx context.Context, morsels iter.Seq[split.Span]) error {
 type flight struct {
 	span   split.Span
 	rows   op.Rows
-	held   []*memory.Reservation
+	held   *memory.Reservation
 	cancel context.CancelFunc
 }
 
@@ -73,12 +73,9 @@ func (s *Stage) begin(ctx context.Context, span split.Span) (_ *flight, err erro
 	if err := ctx.Err(); err != nil {
 		return nil, err
 	}
-	f := &flight{span: span}
+	f := &flight{span: span, held: s.Memory.Reserve()}
 	ctx, f.cancel = context.WithCancel(ctx)
-	m := op.Morsel{Span: span, Reserve: func() *memory.Reservation {
-		f.held = append(f.held, s.Memory.Reserve())
-		return f.held[len(f.held)-1]
-	}}
+	m := op.Morsel{Span: span, Memory: f.held}
 	f.rows, err = s.Source.Open(ctx, m)
 	for i := 0; err == nil && i < len(s.Operators); i++ {
 		f.rows, err = s.Operators[i].Apply(ctx, m, f.rows)
@@ -100,7 +97,5 @@ func (s *Stage) finish(ctx context.Context, f *flight) error {
 
 func (f *flight) end() {
 	f.cancel()
-	for _, r := range f.held {
-		r.Release()
-	}
+	f.held.Release()
 }

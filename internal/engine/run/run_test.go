@@ -37,7 +37,7 @@ func (f sink) Take(ctx context.Context, s split.Span, in op.Rows) error { return
 func stage(visit func(place string, morsel int64, in traced) error) *Stage {
 	step := func(name string) operator {
 		return func(ctx context.Context, m op.Morsel, in op.Rows) (op.Rows, error) {
-			if err := m.Reserve().Hold(ctx, 1); err != nil {
+			if err := m.Memory.Grow(ctx, 1); err != nil {
 				return nil, err
 			}
 			return traced{path: in.(traced).path + name, ctx: ctx}, visit(name, m.From, in.(traced))
@@ -120,4 +120,14 @@ func TestAStageThatIsCancelledDoesNotSucceed(t *testing.T) {
 	if err := s.Run(ctx, slices.Values(spans(3))); !errors.Is(err, context.Canceled) {
 		t.Errorf("got %v", err)
 	}
+}
+
+func TestAMorselDoesNotWaitForMemoryThatItHoldsItself(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := stage(func(string, int64, traced) error { return nil })
+		s.Memory = memory.NewPool(2)
+		if err := s.Run(t.Context(), slices.Values(spans(1))); !errors.Is(err, memory.ErrTooLarge) {
+			t.Errorf("got %v", err)
+		}
+	})
 }

@@ -17,7 +17,7 @@ type Servers struct{ Buckets, Ranks int }
 // Owner returns the rank that is asked first for a bucket.
 func (s Servers) Owner(bucket int) int { return bucket * s.Ranks / s.Buckets }
 
-// Owned returns a rank's buckets. They are neighbours, so one request loads them all, whatever ranks saved them.
+// Owned returns a rank's buckets. They are neighbours, so they are one range of each object that has some, whatever ranks saved them.
 func (s Servers) Owned(rank int) split.Span {
 	first := func(rank int) int64 { return int64((rank*s.Buckets + s.Ranks - 1) / s.Ranks) }
 	return split.Span{From: first(rank), To: first(rank + 1)}
