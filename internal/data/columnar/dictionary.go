@@ -2,6 +2,7 @@ package columnar
 
 import (
 	"bytes"
+	"math"
 	"math/bits"
 
 	"github.com/zeebo/xxh3"
@@ -34,8 +35,11 @@ type dictionaryBuilder struct {
 	limits  DictionaryLimits
 	entries Column
 	keys    []uint64 // of each entry
-	table   []uint32 // open addressing: an entry's index plus 1, or 0
-	shift   uint
+	// table uses open addressing. A slot is 0, or has an entry's index plus 1 in as many bits as number the slots. The bits above those
+	// are from the key's hash, so that a new value seldom has to be compared with another, which would be a cache miss.
+	table []uint32
+	shift uint
+	room  int // the entries that there may be before the table grows, or the limit is reached
 }
 
 func (d *dictionaryBuilder) reset(leaf *Leaf, limits DictionaryLimits) {
@@ -49,12 +53,33 @@ func (d *dictionaryBuilder) resize(size int) {
 	clear(mem.Resize(&d.table, size))
 	d.shift = uint(64 - bits.TrailingZeros(uint(size)))
 	for i, key := range d.keys {
-		at := d.home(key)
+		at, tag := d.home(key)
 		for d.table[at] != 0 {
 			at = (at + 1) & (size - 1)
 		}
-		d.table[at] = uint32(i + 1)
+		d.table[at] = tag | uint32(i+1)
 	}
+	// While it is small the table is sparse, so that the first probe nearly always settles it.
+	switch {
+	case d.limits.Dense || size >= 4*CachedEntries:
+		d.room = size / 2
+	case size >= CachedEntries/2:
+		d.room = size / 4
+	default:
+		d.room = size / 8
+	}
+	if !d.limits.Soft {
+		d.room = min(d.room, d.limits.Entries, d.limits.Bytes/max(d.entries.Leaf.Width, 1))
+	}
+}
+
+// grow makes room for another entry, unless the dictionary is full.
+func (d *dictionaryBuilder) grow() (ok bool) {
+	if n := len(d.keys); !d.limits.Soft && (n >= d.limits.Entries || (n+1)*max(d.entries.Leaf.Width, 1) > d.limits.Bytes) {
+		return false
+	}
+	d.resize(2 * len(d.table))
+	return true
 }
 
 // truncate keeps the first n entries. Nothing may be looked up afterwards.
@@ -65,110 +90,142 @@ func (d *dictionaryBuilder) truncate(n int) {
 	}
 }
 
-func (d *dictionaryBuilder) home(key uint64) int {
-	return int((key ^ key>>32) * 0x9e3779b97f4a7c15 >> (d.shift & 63))
+// home returns the first slot to try for a key, and the upper bits of the slot that has it.
+func (d *dictionaryBuilder) home(key uint64) (at int, tag uint32) {
+	hash := (key ^ key>>32) * 0x9e3779b97f4a7c15
+	return int(hash >> (d.shift & 63)), uint32(hash) &^ uint32(len(d.table)-1)
 }
 
 // index appends each value's index, or appends nothing and reports that the dictionary is full.
-func (d *dictionaryBuilder) index(values *Column, indexes *[]int32) (ok bool) {
+func (d *dictionaryBuilder) index(values *Column, indexes *[]int32) bool {
 	before := len(*indexes)
 	out := mem.Extend(indexes, values.Slots())
-	switch values.Leaf.Width {
-	case 4:
-		ok = indexNumbers(d, mem.View[uint32](values.Data), values, out)
-	case 8:
-		ok = indexNumbers(d, mem.View[uint64](values.Data), values, out)
-	default:
-		ok = d.indexBytes(values, out)
-	}
-	if !ok {
-		*indexes = (*indexes)[:before]
-	}
-	return ok
-}
-
-func indexNumbers[T uint32 | uint64](d *dictionaryBuilder, numbers []T, values *Column, out []int32) bool {
-	if len(d.keys) > CachedEntries/4 {
-		prefetch(d, numbers)
-	}
-	for i, v := range numbers {
-		entry := int(d.table[d.home(uint64(v))]) - 1
-		if entry < 0 || d.keys[entry] != uint64(v) {
-			entry = d.find(uint64(v), values.Bytes(i))
-			if entry < 0 {
-				return false
-			}
+	for done := 0; done < len(out); {
+		end := min(done+stretchValues, len(out))
+		switch values.Leaf.Width {
+		case 4:
+			done += indexNumbers(d, mem.View[uint32](values.Data)[done:end], out[done:end])
+		case 8:
+			done += indexNumbers(d, mem.View[uint64](values.Data)[done:end], out[done:end])
+		default:
+			done += d.indexBytes(values, done, out[done:end])
 		}
-		out[i] = int32(entry)
+		if done < end && (len(d.keys) < d.room || !d.grow()) {
+			*indexes = (*indexes)[:before]
+			return false
+		}
 	}
 	return true
 }
 
-// prefetch reads where numbers would be in the table. No branch waits on what it
+// The slots of so many values are fetched together, and then stay in the nearest cache.
+const stretchValues = 256
+
+// indexNumbers returns how many of the numbers it had room for.
+func indexNumbers[T uint32 | uint64](d *dictionaryBuilder, numbers []T, out []int32) (done int) {
+	prefetch(d, numbers)
+	before, table, mask := len(d.keys), d.table, uint32(len(d.table)-1)
+	keys := mem.Grow(d.keys, min(len(numbers), d.room-before))
+	out = out[:len(numbers)]
+next:
+	for ; done < len(numbers); done++ {
+		key := uint64(numbers[done])
+		at, tag := d.home(key)
+		for ; table[at] != 0; at = (at + 1) & int(mask) {
+			if entry := (table[at] ^ tag) - 1; entry < mask && keys[entry] == key {
+				out[done] = int32(entry)
+				continue next
+			}
+		}
+		if len(keys) == d.room {
+			break
+		}
+		out[done], keys = int32(len(keys)), append(keys, key)
+		table[at] = tag | uint32(len(keys))
+	}
+	d.keys = keys
+	added := mem.View[T](mem.Extend(&d.entries.Data, (len(keys)-before)*d.entries.Leaf.Width))
+	for i, key := range keys[before:] {
+		added[i] = T(key)
+	}
+	return done
+}
+
+// prefetch reads where keys would be in a large table. No branch waits on what it
 // reads, so the processor has many misses under way at once. The result is only
 // there so that the reads are not optimised away.
 //
 //go:noinline
-func prefetch[T uint32 | uint64](d *dictionaryBuilder, numbers []T) (sum uint64) {
-	for _, v := range numbers {
-		sum += d.keys[max(d.table[d.home(uint64(v))], 1)-1]
+func prefetch[T uint32 | uint64](d *dictionaryBuilder, keys []T) (sum uint32) {
+	if len(d.keys) > CachedEntries/4 {
+		for _, key := range keys {
+			at, _ := d.home(uint64(key))
+			sum += d.table[at]
+		}
 	}
 	return sum
 }
 
-// A value of this length is compared with the one before it, which costs less than its hash.
-const longValue = 32
+const (
+	// A value of this length is compared with the one before it, which costs less than its hash.
+	longValue = 32
+	// A value of under wholeKey bytes is its own key, with its length. Any other's key is a hash, with the bit wholeKey set.
+	wholeKey = 8
+	// sameAgain is neither, and stands for the value before.
+	sameAgain = math.MaxUint64 &^ wholeKey
+)
 
-func (d *dictionaryBuilder) indexBytes(values *Column, out []int32) bool {
+// indexBytes is indexNumbers for the values from first on, of any other width.
+func (d *dictionaryBuilder) indexBytes(values *Column, first int, out []int32) (done int) {
+	var buffer [stretchValues]uint64
 	var last []byte
-	for i := range out {
-		v := values.Bytes(i)
-		var key uint64
-		switch {
-		case len(v) < 8:
-			key, last = mem.Head(v)|uint64(len(v)), nil // the whole value, so equal keys are enough
+	keys := buffer[:len(out)]
+	for i := range keys {
+		switch v := values.Bytes(first + i); {
+		case len(v) < wholeKey:
+			keys[i], last = mem.Head(v)|uint64(len(v)), nil
 		case len(v) >= longValue && bytes.Equal(v, last):
+			keys[i] = sameAgain
+		default:
+			keys[i], last = xxh3.Hash(v)|wholeKey, v
+		}
+	}
+	prefetch(d, keys)
+	table, mask := d.table, uint32(len(d.table)-1)
+next:
+	for i, key := range keys {
+		if key == sameAgain {
 			out[i] = out[i-1]
 			continue
-		default:
-			last = v
-			key = xxh3.Hash(v) | 8
 		}
-		entry := int(d.table[d.home(key)]) - 1
-		if entry < 0 || d.keys[entry] != key || (len(v) >= 8 && !bytes.Equal(d.entries.Bytes(entry), v)) {
-			entry = d.find(key, v)
-			if entry < 0 {
-				return false
+		at, tag := d.home(key)
+		for ; table[at] != 0; at = (at + 1) & int(mask) {
+			entry := (table[at] ^ tag) - 1
+			if entry < mask && d.keys[entry] == key && (key&wholeKey == 0 || bytes.Equal(d.entries.Bytes(int(entry)), values.Bytes(first+i))) {
+				out[i] = int32(entry)
+				continue next
 			}
 		}
-		out[i] = int32(entry)
+		if !d.add(key, values.Bytes(first+i)) {
+			return i
+		}
+		out[i], table[at] = int32(len(d.keys)-1), tag|uint32(len(d.keys))
 	}
-	return true
+	return len(keys)
 }
 
-// find returns a value's entry, new if need be, or -1 if there is no room.
-func (d *dictionaryBuilder) find(key uint64, v []byte) int {
-	at := d.home(key)
-	for ; d.table[at] != 0; at = (at + 1) & (len(d.table) - 1) {
-		if entry := int(d.table[at]) - 1; d.keys[entry] == key && bytes.Equal(d.entries.Bytes(entry), v) {
-			return entry
-		}
-	}
-	if !d.limits.Soft && (len(d.keys) == d.limits.Entries || len(d.entries.Data)+len(v) > d.limits.Bytes) {
-		return -1
-	}
+// add appends an entry, if there is room.
+func (d *dictionaryBuilder) add(key uint64, v []byte) (ok bool) {
 	data := d.entries.Data
-	if n := len(data) + len(v); n > max(cap(data), CachedBytes) && n <= d.limits.Bytes {
+	n := len(data) + len(v)
+	if len(d.keys) == d.room || !d.limits.Soft && n > d.limits.Bytes {
+		return false
+	}
+	if n > max(cap(data), CachedBytes) && n <= d.limits.Bytes {
 		// Large steps, because memory costs nothing until it is touched and each step touches all of it again.
 		d.entries.Data = append(make([]byte, 0, min(4*n, d.limits.Bytes)), data...)
 	}
 	d.entries.AppendBytes(v)
 	d.keys = append(mem.Grow(d.keys, 1), key)
-	d.table[at] = uint32(len(d.keys))
-	// While it is small the table is sparse, so that the first probe nearly always settles it.
-	n := len(d.keys)
-	if 2*n > len(d.table) || !d.limits.Dense && max(8*min(n, CachedEntries/16), 4*min(n, CachedEntries)) > len(d.table) {
-		d.resize(2 * len(d.table))
-	}
-	return len(d.keys) - 1
+	return true
 }
