@@ -165,7 +165,7 @@ func (c *Column) sizeOf(rows []int32) (n int) {
 		}
 	case d == nil:
 		n = spans(c.Offsets, rows)
-	case d.Longest <= shortEntry:
+	case d.areShort():
 		perSlot += d.Longest
 	default:
 		for _, row := range rows {

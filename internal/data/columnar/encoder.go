@@ -1,6 +1,10 @@
 package columnar
 
-import "lockstep/internal/data/columnar/mem"
+import (
+	"math"
+
+	"lockstep/internal/data/columnar/mem"
+)
 
 // DictionaryEncoder turns values into indexes into a dictionary that it builds,
 // for a compressed frame or for a Parquet page.
@@ -15,7 +19,12 @@ type DictionaryEncoder struct {
 
 	dictionary  dictionaryBuilder
 	translation translation // from the latest dictionary vector
+	// While that vector's entries are distinct and are first used in their own order, ours are the first inStep of them, but for
+	// one NULL at hole. Its indexes then need no table, which would seldom be in the cache. Otherwise inStep is negative.
+	inStep, hole int32
 }
+
+const noHole = math.MaxInt32
 
 // Reset begins a new dictionary.
 func (x *DictionaryEncoder) Reset(leaf *Leaf) {
@@ -44,7 +53,18 @@ func (x *DictionaryEncoder) Add(values, scratch *Column) (ok bool) {
 // translate is Add for a dictionary vector. It looks up only the entries that it has not met.
 func (x *DictionaryEncoder) translate(values, scratch *Column) bool {
 	before, t := len(x.Indexes), &x.translation
+	if t.from != values.Dictionary {
+		t.forget()
+		t.from, x.inStep, x.hole = values.Dictionary, 0, noHole
+	}
+	if x.inStep >= 0 && x.keepStep(values, scratch) {
+		return true
+	}
 	t.follow(values.Dictionary)
+	if x.inStep >= 0 {
+		x.Indexes = x.Indexes[:before]
+		x.breakStep()
+	}
 	if t.lookUp(values.Indexes, mem.Extend(&x.Indexes, values.Slots())) {
 		return true
 	}
@@ -61,4 +81,42 @@ func (x *DictionaryEncoder) translate(values, scratch *Column) bool {
 	x.Indexes = x.Indexes[:before]
 	gatherFixed(mem.Extend(&x.Indexes, values.Slots()), t.table, values.Indexes)
 	return true
+}
+
+// keepStep is translate while the two dictionaries are in step. It reports whether they still are.
+func (x *DictionaryEncoder) keepStep(values, scratch *Column) bool {
+	entries, next, hole := &values.Dictionary.Entries, x.inStep, x.hole
+	if x.Len() != placeOf(next, hole) {
+		return false
+	}
+	out := mem.Extend(&x.Indexes, values.Slots())
+	for i, entry := range values.Indexes {
+		if entry > next || entry == hole {
+			if entry != next+1 || hole != noHole || !entries.Null(int(next)) {
+				return false
+			}
+			hole, next = next, entry
+		}
+		out[i], next = int32(placeOf(entry, hole)), next+int32(mem.Bit(entry == next))
+	}
+	// They are looked up only to see that they are new.
+	fresh, end := entries.Present(int(x.inStep), int(next), scratch), len(x.Indexes)
+	if !x.dictionary.index(&fresh, &x.Indexes) || x.Len() != placeOf(next, hole) {
+		return false
+	}
+	x.Indexes, x.inStep, x.hole = x.Indexes[:end], next, hole
+	return true
+}
+
+func placeOf(entry, hole int32) int { return int(entry) - mem.Bit(entry > hole) }
+
+// breakStep puts the entries that were in step into the table.
+func (x *DictionaryEncoder) breakStep() {
+	t := &x.translation
+	for entry := range x.inStep {
+		if entry != x.hole {
+			t.table[entry], t.seen = int32(placeOf(entry, x.hole)), append(t.seen, entry)
+		}
+	}
+	x.inStep = -1
 }

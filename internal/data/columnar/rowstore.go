@@ -191,16 +191,25 @@ func (r *RowStore) begin(c *cell, row []byte) int {
 // Gather appends the given rows, which may repeat, to the first columns of dst:
 // one for each that the store holds.
 func (r *RowStore) Gather(dst []Column, rows []int32) {
+	r.gatherCells(func(cell int) *Column { return &dst[cell] }, rows)
+	r.gatherRepeated(dst, rows)
+}
+
+// gatherCells is Gather for the columns that are not repeated.
+func (r *RowStore) gatherCells(dst func(cell int) *Column, rows []int32) {
 	var buffer [stretchRows]int
 	for stretch := range slices.Chunk(rows, len(buffer)) {
 		starts := buffer[:len(stretch)]
 		r.fetch(starts, stretch)
 		for i := range r.cells {
 			if c := &r.cells[i]; c.leaf.MaxRep == 0 {
-				r.take(&dst[i], c, starts)
+				r.take(dst(i), c, starts)
 			}
 		}
 	}
+}
+
+func (r *RowStore) gatherRepeated(dst []Column, rows []int32) {
 	for i, c := range r.cells {
 		if c.leaf.MaxRep > 0 && len(rows) > 0 {
 			dst[i].Gather(&r.repeated.Columns[c.at], rows)

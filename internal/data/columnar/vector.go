@@ -71,13 +71,16 @@ func (c *Column) Flat(from, to int, scratch *Column) (_ *Column, first, end int)
 	return scratch, 0, to - from
 }
 
-// Entries up to this length all count as the longest, which spares looking at each row.
-const shortEntry = 16
+// areShort reports whether the entries may all count as the longest, which spares looking at each row.
+func (d *Dictionary) areShort() bool {
+	const short, shortIfAlike = 16, 64
+	return d.Longest <= short || d.Longest <= shortIfAlike && 2*d.Longest*d.Len() <= 3*len(d.Entries.Data)
+}
 
 // expandedSize returns the bytes in the values of some rows of a dictionary vector, or a little more.
 func (c *Column) expandedSize(from, to int) int {
 	d := c.Dictionary
-	if c.Leaf.Width > 0 || d.Longest <= shortEntry {
+	if c.Leaf.Width > 0 || d.areShort() {
 		return max(c.Leaf.Width, d.Longest) * (to - from)
 	}
 	return spans(d.Entries.Offsets, c.Indexes[from:to])

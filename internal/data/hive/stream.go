@@ -201,6 +201,9 @@ func (s *Stream) deliver(put func(*parquet.Writer) error) error {
 	return s.writer.add(s.current.partition, !s.mixed, put)
 }
 
+// BetweenGroups reports whether the next rows begin a row group.
+func (s *Stream) BetweenGroups() bool { return s.encoder == nil || s.encoder.Rows() == 0 }
+
 // EndGroup ends the row group that is being encoded. Rows that wait go on waiting.
 func (s *Stream) EndGroup() error {
 	if s.encoder == nil {

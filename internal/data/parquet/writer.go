@@ -257,6 +257,9 @@ func (gw *RowGroupWriter) Write(b *columnar.Batch) error {
 	return nil
 }
 
+// Rows returns those of the open row group.
+func (gw *RowGroupWriter) Rows() int { return gw.rows }
+
 // fit shortens a range of rows until its size is within limit, or it is one row. It returns the end and the size.
 func fit(size func(from, to int) int, from, to, limit int) (end, n int) {
 	for n = size(from, to); to > from+1 && n > limit; n = size(from, to) {

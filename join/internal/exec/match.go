@@ -50,16 +50,16 @@ type matcher struct {
 	regroup bool
 	stream  *hive.Stream
 
-	batch        *columnar.Batch // of probe rows, for the caller to fill
-	pairs        index.Pairs     // room for rows of the batch, and their partners
-	regrouper    regrouper
-	chunkRows    int
-	joined       *columnar.Batch
-	held         *columnar.Batch // the partners of joined's rows
-	distinct     *columnar.Batch // the partner of each run
-	runOf, heads []int32         // each row's run of one partner, and each run's partner
-	received     int64           // probe rows, in a shuffle
-	joinedRows   int64
+	batch      *columnar.Batch // of probe rows, for the caller to fill
+	pairs      index.Pairs     // room for rows of the batch, and their partners
+	regrouper  regrouper
+	chunkRows  int
+	joined     *columnar.Batch
+	held       *columnar.Batch      // the partners of joined's rows
+	picker     columnar.Picker      // of those
+	keys       []columnar.Companion // the columns of joined that go with them
+	received   int64                // probe rows, in a shuffle
+	joinedRows int64
 }
 
 func newMatcher(out *output, probe *columnar.Schema) *matcher {
@@ -67,7 +67,8 @@ func newMatcher(out *output, probe *columnar.Schema) *matcher {
 	return &matcher{
 		out: out, stream: out.files.NewStream(), chunkRows: spec.ChunkRows,
 		keySide: skew.Probe, regroup: out.job.How.Pairs() && !out.job.KeepsOrder(out.plan),
-		batch: columnar.NewBatch(probe), joined: columnar.NewBatch(c.output), held: columnar.NewBatch(c.held), distinct: columnar.NewBatch(c.held),
+		batch: columnar.NewBatch(probe), joined: columnar.NewBatch(c.output), held: columnar.NewBatch(c.held),
+		picker: columnar.Picker{Limit: out.sizes.GroupBytes / 2},
 	}
 }
 
@@ -82,6 +83,7 @@ type keyMask struct {
 // use sets the rows to match with.
 func (m *matcher) use(p *partners) {
 	m.partners = p
+	m.picker.Use(p.rows)
 	for i, hasPartner := range []bool{false, true} {
 		switch {
 		case hasPartner && m.out.job.How.Pairs():
@@ -92,6 +94,12 @@ func (m *matcher) use(p *partners) {
 			m.masks[i].other = index.None
 		}
 	}
+}
+
+// release lets go of those rows.
+func (m *matcher) release() {
+	m.partners = nil
+	m.picker.Use(nil)
 }
 
 // decide counts a probe row as having a partner or not, and returns the key to match it with.
@@ -139,7 +147,11 @@ func (m *matcher) writePairs(ctx context.Context, all index.Pairs) error {
 func (m *matcher) fit(p index.Pairs) int {
 	for {
 		n := min(p.Len(), m.chunkRows)
-		size, room := m.batch.SizeOf(p.Places[:n])+m.partners.rows.SizeOf(p.Rows[:n]), m.out.sizes.BatchBytes
+		own, room := m.batch.SizeOf(p.Places[:n]), m.out.sizes.BatchBytes
+		size := own + n*m.partners.widest
+		if size+size/8 > room { // Only then is it worth a cache miss for each partner.
+			size = own + m.partners.rows.SizeOf(p.Rows[:n])
+		}
 		m.chunkRows = min(max(n*room/max(size+size/8, 1), 1), 2*m.chunkRows, spec.ChunkRows)
 		if size <= room || n == 1 {
 			return n
@@ -151,6 +163,9 @@ func (m *matcher) write(ctx context.Context, p index.Pairs) error {
 	if err := ctx.Err(); err != nil {
 		return err
 	}
+	if m.stream.BetweenGroups() {
+		m.picker.Forget()
+	}
 	if err := m.join(p); err != nil {
 		return lockstep.Fatal(err)
 	}
@@ -160,10 +175,17 @@ func (m *matcher) write(ctx context.Context, p index.Pairs) error {
 // join fills joined with some pairs.
 func (m *matcher) join(p index.Pairs) error {
 	m.joined.Reset()
-	m.gatherPartners(p.Rows)
+	m.keys = m.keys[:0]
+	for i, from := range m.out.columns.from {
+		if m.out.columns.goesWithPartner[i] {
+			m.keys = append(m.keys, columnar.Companion{Dst: &m.joined.Columns[i], Src: &m.batch.Columns[from[skew.Probe]]})
+		}
+	}
+	m.picker.Pick(m.held.Columns, p.Rows, m.keys, p.Places)
 	for i, from := range m.out.columns.from {
 		var err error
 		switch c, build, probe := &m.joined.Columns[i], from[skew.Build], from[skew.Probe]; {
+		case m.out.columns.goesWithPartner[i]: // The picker has filled it.
 		case build == spec.NoField:
 			c.Gather(&m.batch.Columns[probe], p.Places)
 		case probe == spec.NoField: // The two have one type, so they can trade memory.
@@ -186,26 +208,4 @@ func upTo[T int | int32](n int) []T {
 		numbers[i] = T(i)
 	}
 	return numbers
-}
-
-// gatherPartners fills held. A partner on a run of rows is fetched once.
-func (m *matcher) gatherPartners(partners []int32) {
-	runOf, heads, last := m.runOf[:0], m.heads[:0], int32(index.None)
-	for _, partner := range partners {
-		if partner != last {
-			heads, last = append(heads, partner), partner
-		}
-		runOf = append(runOf, int32(len(heads)-1))
-	}
-	m.runOf, m.heads = runOf, heads
-	m.held.Reset()
-	if 4*len(heads) > 3*len(partners) {
-		m.partners.rows.Gather(m.held.Columns, partners)
-		return
-	}
-	m.distinct.Reset()
-	m.partners.rows.Gather(m.distinct.Columns, heads)
-	for i := range m.held.Columns {
-		m.held.Columns[i].Refer(&m.distinct.Columns[i], runOf)
-	}
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 
+	"github.com/parquet-go/parquet-go/format"
 	"golang.org/x/sync/errgroup"
 
 	"lockstep/internal/data/columnar"
@@ -26,6 +27,8 @@ type columnMap struct {
 	// from has, for each output column and by skew.Side, its place among the
 	// held columns and among the probe table's, or spec.NoField.
 	from [][2]int
+	// goesWithPartner says, for each output column, that it is a key of the probe table, and the same in all rows with one partner.
+	goesWithPartner []bool
 }
 
 func newColumnMap(j *spec.Job, sources [2]*scan.Table) (*columnMap, error) {
@@ -53,7 +56,11 @@ func newColumnMap(j *spec.Job, sources [2]*scan.Table) (*columnMap, error) {
 			if origins[skew.Probe] != spec.NoField {
 				from[skew.Probe] = sources[skew.Probe].Schema.Fields[origins[skew.Probe]].First + leaf
 			}
-			w.from = append(w.from, from)
+			// The padding is the partner of rows with any key. A decimal of no fixed width, or an INT96, has several spellings.
+			l := &schema.Leaves[field.First+leaf]
+			isKey := from[skew.Build] == spec.NoField && slices.Contains(sources[skew.Probe].Format.Fields, origins[skew.Probe])
+			isSpelledOneWay := l.Physical != format.Int96 && (l.Kind != columnar.Decimal || l.Width > 0)
+			w.from, w.goesWithPartner = append(w.from, from), append(w.goesWithPartner, isKey && isSpelledOneWay && !j.Unpaired(skew.Probe).Any())
 		}
 	}
 	w.files, err = hive.NewLayout(schema, j.PartitionBy)
@@ -105,7 +112,7 @@ func (o *output) match(ctx context.Context, p *partners, feed func(context.Conte
 	for _, m := range o.matchers {
 		m.use(p)
 		running.Go(func() error {
-			defer func() { m.partners = nil }()
+			defer m.release()
 			if err := feed(ctx, m); err != nil {
 				return err
 			}
