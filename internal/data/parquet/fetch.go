@@ -57,7 +57,7 @@ func start[T any](owner *sync.WaitGroup, work func() (T, error)) future[T] {
 type part struct {
 	end     int        // the group after it
 	blocks  []response // in the order of the file
-	held    bool       // its one block is the File's
+	held    bool       // its blocks are the File's
 	streams []*pageStream
 }
 
@@ -91,8 +91,8 @@ func (p *part) release() {
 func (f *fetcher) startPart(group int) future[*part] {
 	return start(&f.running, func() (*part, error) {
 		chunks := f.file.Groups[group].chunks
-		if !slices.ContainsFunc(f.leaves, func(leaf int) bool { return !f.file.held.holds(chunks[leaf].span) }) {
-			return &part{end: group + 1, blocks: []response{f.file.held}, held: true}, nil
+		if !slices.ContainsFunc(f.leaves, func(leaf int) bool { return !f.file.holds(chunks[leaf].span) }) {
+			return &part{end: group + 1, blocks: f.file.held, held: true}, nil
 		}
 		whole, end := f.wholeGroups(group)
 		if end == group {

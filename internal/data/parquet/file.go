@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"unsafe"
@@ -61,8 +62,8 @@ type File struct {
 	// Footprint is about the memory that f holds. While it was opened, its footer's FooterBytes were held too.
 	Footprint, FooterBytes int64
 
-	extents []extent // by leaf
-	held    response // see Hold
+	extents []extent   // by leaf
+	held    []response // see Hold
 	store   store.Store
 	object  store.Object
 }
@@ -125,7 +126,11 @@ func (series *Series) Open(ctx context.Context, s store.Store, o store.Object) (
 
 // Hold gives f its bytes from an offset on, before it is read. Readers decode the row groups that lie there in place.
 func (f *File) Hold(offset int64, data []byte) {
-	f.held = response{span{offset, offset + int64(len(data))}, data}
+	f.held = []response{{span{offset, offset + int64(len(data))}, data}}
+}
+
+func (f *File) holds(s span) bool {
+	return slices.ContainsFunc(f.held, func(r response) bool { return r.holds(s) })
 }
 
 func (series *Series) guess() int64 {

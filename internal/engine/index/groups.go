@@ -54,6 +54,9 @@ func (g *Groups) Rows(key int32) []int32 {
 	return g.rows[key+1:][:bit(g.rows[key+1] != None)]
 }
 
+// AreSingle reports whether no key has several rows.
+func (g *Groups) AreSingle() bool { return g.starts == nil }
+
 // Pairs are matches: each is a place in a list of keys, and a row of that key.
 type Pairs struct{ Places, Rows []int32 }
 

@@ -218,7 +218,7 @@ func (w *wave) write(ctx context.Context, out *output, matched *atomic.Int64) er
 		matched.Add(w.rows)
 		return nil
 	}
-	rows := scan.Start(ctx, w.inputs, w.rowOptions(w.Sizes.MatchRows, w.Sizes.MatchBytes, w.matchers(), false))
+	rows := scan.Start(ctx, w.inputs, w.scanOptions(out))
 	defer rows.Close()
 	return out.match(ctx, &w.answers, func(ctx context.Context, m *matcher) error {
 		defer context.AfterFunc(ctx, rows.Cancel)()
@@ -239,7 +239,13 @@ func (w *wave) matchSegment(ctx context.Context, m *matcher, s *scan.Segment, ma
 			}
 		}
 	}
+	stored := s.Stored()
 	err := s.Read(ctx, m.batch, func(first int64) error {
+		if first == s.From {
+			if err := w.copyChunks(m, stored); err != nil {
+				return err
+			}
+		}
 		numbers := w.keyOf[s.Offset+first-s.From:][:m.batch.Rows()]
 		for row, number := range numbers {
 			numbers[row] = index.None

@@ -29,6 +29,8 @@ type Options struct {
 	Release bool
 	// Prune leaves out the row groups in which no row can pass it, for pieces that were planned without the filter.
 	Prune *where.Filter
+	// Copying is for a scan of all fields.
+	Copying Copying
 }
 
 // A Scan hands out inputs in order, cut into segments of whole row groups.
@@ -72,6 +74,17 @@ func Start(ctx context.Context, inputs []*Input, o Options) *Scan {
 func (sc *Scan) run(ctx context.Context, inputs []*Input, o Options) error {
 	previous, offset, opening := make(chan struct{}), int64(0), 1
 	close(previous)
+	send := func(in *Input, span split.Span, reader *parquet.ViewReader) error {
+		next := &Segment{Span: span, Offset: offset, Done: make(chan struct{}), Previous: previous, url: in.URL, reader: reader}
+		select {
+		case sc.segments <- next:
+			previous, offset = next.Done, offset+span.Rows()
+			return nil
+		case <-ctx.Done():
+			reader.Close()
+			return ctx.Err()
+		}
+	}
 	for i, in := range inputs {
 		for ; opening < min(i+footersAhead, len(inputs)); opening++ {
 			later := inputs[opening]
@@ -84,16 +97,17 @@ func (sc *Scan) run(ctx context.Context, inputs []*Input, o Options) error {
 			return markFatal(ctx, err, in.URL)
 		}
 		for _, span := range o.segments(view, in.Piece) {
-			next := &Segment{
-				Span: span, Offset: offset, Done: make(chan struct{}), Previous: previous,
-				url: in.URL, reader: view.Read(ctx, span.From-in.Base, span.To-in.Base, o.ReadOptions),
+			own := split.Span{From: span.From - in.Base, To: span.To - in.Base}
+			groups := o.wholeGroups(view, own, offset)
+			if groups == nil {
+				err = send(in, span, view.Read(ctx, own.From, own.To, o.ReadOptions))
 			}
-			select {
-			case sc.segments <- next:
-				previous, offset = next.Done, offset+span.Rows()
-			case <-ctx.Done():
-				next.reader.Close()
-				return ctx.Err()
+			for j := 0; j < len(groups) && err == nil; j++ {
+				g := &groups[j]
+				err = send(in, split.Span{From: in.Base + g.First, To: in.Base + g.First + g.Rows}, view.ReadStored(ctx, g, o.ReadOptions))
+			}
+			if err != nil {
+				return err
 			}
 		}
 		if o.Release {
