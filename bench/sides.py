@@ -186,7 +186,7 @@ def from_python(workers, test, megabytes, *flags):
     return side
 
 
-def rival(script, data, *flags, show=()):
+def rival(script, data, *flags, show=(), shape=()):
     """Another engine on the same files. Job leaves out the time that it takes to start."""
 
     def side(bench):
@@ -194,7 +194,7 @@ def rival(script, data, *flags, show=()):
         bench.prepare(data)
         output, figures = bench.time([python, HERE / "rivals" / script, bench.url("data/variants"),
                                       bench.url("data/samples"), data.on, bench.url("out"), bench.dir / "spill", *flags])
-        bench.verify("--rows-only")
+        bench.verify("--rows-only", *shape)
         for more in show:
             figures.update(more(bench, None))
         return {"seed": bench.seed, "job": float(output.split()[-1]), **figures}

@@ -1,5 +1,5 @@
-"""The join in DuckDB: LEFT RIGHT KEYS OUT SPILL [ordered] [COPY OPTION...].
-With "ordered", the output keeps the left table's order. Prints the seconds that the join took."""
+"""The join in DuckDB: LEFT RIGHT KEYS OUT SPILL [left] [ordered] [COPY OPTION...].
+With "left", it is a left join. With "ordered", the output keeps the left table's order. Prints the seconds that the join took."""
 
 import os
 import sys
@@ -8,6 +8,7 @@ import time
 import duckdb
 
 left, right, keys, out, spill, *options = sys.argv[1:]
+how = options.pop(0) if options[:1] == ["left"] else "inner"
 # Off, since keeping the order restricts the rival. Give it for a sorted table, whose order a lookup keeps. No gain measured;
 # no journal entry.
 ordered = options[:1] == ["ordered"]
@@ -23,6 +24,6 @@ else:
     options.append("PER_THREAD_OUTPUT")
 began = time.monotonic()
 db.execute(f"""
-    COPY (SELECT * FROM read_parquet('{left}/*.parquet') v JOIN read_parquet('{right}/*.parquet') s USING ({keys}))
+    COPY (SELECT * FROM read_parquet('{left}/*.parquet') v {how} JOIN read_parquet('{right}/*.parquet') s USING ({keys}))
     TO '{out}' ({', '.join(['FORMAT parquet', 'COMPRESSION snappy', *options])})""")
 print(time.monotonic() - began)
