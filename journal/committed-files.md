@@ -33,3 +33,21 @@ suffix nearly always has, and Hive's own `000000_0_copy_1` is live. `a (1).parqu
 
 **Cost.** Files copied out of an Iceberg, Hudi or delta-rs table under their own names must be listed. The names of Databricks, Hive, Paimon, DuckLake, Trino, Snowflake and the copying
 tools are from our knowledge of them: none of those was run. Outputs of b816a44 and 767092a9, plain and partitioned, were read whole, and refused with a file or `_SUCCESS` removed.
+
+## An independent review
+
+It got five more wrong answers with status 0.
+
+| Found | Now |
+|---|---|
+| `nights/*/p=0/*.parquet` left out a night that had published no `p=0` yet, since only an unpartitioned name was tried against the glob | An unfinished location counts if the glob names it, and goes on with what may be partitions. The job's own location is set aside by name. Another job's counts even if it will not be partitioned, which only its arguments would show |
+| A Spark job that died between its tasks' commits gave a part of its rows | `_temporary/` with no `_SUCCESS` refuses. Beside a `_SUCCESS` it is skipped, as it may be a stale attempt's: a failed append cannot be told from that |
+| A file that a Databricks overwrite had removed was read if another engine had named it | The markers count for every file of their directory. A published source of the protocol confirmed the rest, `_committed_vacuum` too |
+| Impala does not pad its `delta_1_1` and `base_2` | They count together with its files' names, `..._data.0.parq`, which are from our knowledge |
+| A Python program that opened a declared output by itself read it with a file gone | That refuses the job. Other refusals still wait for `r.read` |
+
+A stored boolean, float or timestamp also won over a path that said otherwise, where DuckDB takes the path's. Booleans and floats are now compared by the statistics, and any other column that is stored
+as integers must have one value in the file. A timestamp's one value is not compared, since a path does not say its zone. The refusal now comes only if the job reads the column.
+
+**What held.** Copied, renamed, linked, nested, empty and mixed outputs. For a minute, on a directory and on versitygw, 363 joins read a partitioned output while it was overwritten again and again,
+by its name, its parent and two globs: 254 were right, and the others were refused or failed.

@@ -61,3 +61,11 @@ DuckDB pulls batches from another thread, and may still do so after a `LIMIT` an
 changes nothing, so it only raises. We feared that this reading ahead had no bound. With a query left waiting for 8 s on 765 MiB of rows, Arrow held 3 MiB.
 
 We also wrote a check for an engine that scans one reader twice and finds no rows. DuckDB 2.0.1 refuses that by itself, so the check was deleted.
+
+## An independent review
+
+A program that declares 20,000 CSV files and never calls `r.read` had become slow, since the coordinator opened each to see whether it was Parquet: 16 to 19 s on versitygw, where 767092a9 took 3.
+If over 1,000 files lack a Parquet suffix, 16 are now opened, and if none is Parquet the input is no table. That takes 4.4 to 5.2 s, or 2.2 to 2.4 s against 1.0 to 1.2 on a directory, which is listed once more.
+To look for `.read` in the source would have cost nothing, but a library may make the call.
+
+What held, each compared with DuckDB or pyarrow: two tables read by `part=` through kills of workers and of the coordinator, handovers, resumption, lost state and 260 ranks; about 45 types; a changed `@FILE`.

@@ -3,6 +3,7 @@ package share
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"sort"
 
@@ -80,7 +81,7 @@ func inspect(ctx context.Context, saved *lockstep.Saved, in Input) (t *table.Tab
 			return nil, refusal, nil
 		}
 	}
-	if err := listing.CheckNotReplaced(saved.Out); err != nil {
+	if err := listing.SetOutput(saved.Out); err != nil {
 		return nil, nil, err
 	}
 	for _, reach := range in.Reaches(saved.Out) {
@@ -88,7 +89,14 @@ func inspect(ctx context.Context, saved *lockstep.Saved, in Input) (t *table.Tab
 			return nil, fmt.Errorf("the output location %s is inside the input %s, and inputs are never written to", saved.Out, reach.Input), nil
 		}
 	}
-	if t, refusal = table.Inspect(ctx, listing); refusal != nil {
+	if in.Listing == nil {
+		if refusal = listing.CheckFewOthers(ctx); refusal != nil {
+			return nil, refusal, nil
+		}
+	}
+	if t, refusal = table.Inspect(ctx, listing); errors.Is(refusal, table.ErrBrokenOutput) {
+		return nil, nil, refusal // It is no better if the program opens it by itself.
+	} else if refusal != nil {
 		return nil, refusal, nil
 	}
 	if kept, opening := t.FitFooters(saved.Memory); kept+opening > lockstep.ProgramMemory(saved.Memory) {

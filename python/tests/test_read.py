@@ -168,6 +168,24 @@ def test_what_a_join_would_refuse_refuses_only_a_job_that_reads_it():
     assert run("def step(r): r.write(r.read(r.args, ['span']))", "t").dataset().schema.types == [pa.duration("s")]
 
 
+def test_thousands_of_other_files_are_not_opened_to_find_a_table_among_them():
+    write("t/labels.parquet", {"k": [1]})
+    for n in range(1001):
+        pathlib.Path(f"t/{n}.csv").write_text("k\n1\n")
+        write(f"hive/{n}.c000", {"k": [1]})
+    with pytest.raises(lockstep.Refused, match="1001 files .* declare a glob"):
+        run("def step(r): r.read(r.args)", "t")
+    assert run("def step(r): r.write(r.read(r.args))", "t/*.parquet").rows == 1
+    assert run("def step(r): r.write(r.read(r.args))", "hive", out="by-content").rows == 1001
+
+
+def test_an_output_that_has_lost_a_file_refuses_also_a_program_that_opens_it_by_itself():
+    write("t/0.parquet", {"k": [1, 2, 3]})
+    pathlib.Path(run("def step(r): r.write(r.read(r.args))", "t", out="first").files()[0]).unlink()
+    with pytest.raises(lockstep.Refused, match="is gone"):
+        run("import pyarrow.parquet as pq\ndef step(r): r.write(pq.read_table(r.args))", "first")
+
+
 def test_the_example_refuses_a_delta_table_and_other_files_than_it_began_on():
     def count(out):
         return lockstep.run(ALLELES, args="data", out=out, workers=2, progress=False).dataset().to_table()["count"].to_pylist()

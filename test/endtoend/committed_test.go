@@ -102,6 +102,36 @@ func TestALocationWithNoFileIsRefusedIfTheTableReachesIntoIt(t *testing.T) {
 	})
 }
 
+func TestAGlobOfPartitionsIsRefusedIfALocationHasYetToPublishThem(t *testing.T) {
+	onBothStores(t, func(c tableTrial) {
+		const even = "SELECT k, 0::BIGINT AS p FROM range(0, 50, 2) t(k)"
+		c.output("first", "--partition-by", "p")
+		c.output("second", "--partition-by", "p")
+		c.without(func() {
+			for _, glob := range []string{"*/p=0/*.parquet", "*/p=0", "*/*/*.parquet", "**/p=0/part-*"} {
+				c.bothRefuse(c.at(glob), "second is the output of a job that has not finished")
+			}
+			c.joins(c.at("f*/p=0/*.parquet"), even)
+		}, "second/_SUCCESS", "second/p=0", "second/p=1")
+	})
+}
+
+func TestASparkJobThatHasNotFinishedIsRefused(t *testing.T) {
+	onBothStores(t, func(c tableTrial) {
+		c.put("t/p=1/part-0.parquet", "i AS k")
+		c.put("t/_temporary/0/_temporary/attempt_1/p=1/part-1.parquet", "i AS k")
+		c.put("other/part-0.parquet", "i AS k")
+		for _, way := range []string{"", "t", "t/p=1", "t/p=*/*.parquet"} {
+			c.bothRefuse(c.at(way), "Spark or Hadoop job that has not finished")
+		}
+		c.joins(c.at("other"), "FROM range(50) t(k)")
+		c.joins(c.at("t/_temporary/0/_temporary/attempt_1/p=1"), "FROM range(50) t(k)")
+		c.putText("t/_SUCCESS", "")
+		c.joins(c.at("t"), "SELECT k, 1::BIGINT AS p FROM range(50) t(k)")
+		c.joins(c.at("t/p=1"), "FROM range(50) t(k)")
+	})
+}
+
 func TestFilesThatDatabricksHasNotCommittedAreRefused(t *testing.T) {
 	onBothStores(t, func(c tableTrial) {
 		name := func(id string) string {
@@ -124,6 +154,9 @@ func TestFilesThatDatabricksHasNotCommittedAreRefused(t *testing.T) {
 		c.joins(c.declared("k", "p=1/"+name("2")), "FROM range(50) t(k)")
 		c.putText("p=1/_committed_2", `{"added": ["`+name("2")+`"], "removed": []}`)
 		c.joins(c.at("p=1"), "SELECT k FROM range(50) t(k), range(2)")
+		c.put("p=1/older.parquet", "i AS k")
+		c.putText("p=1/_committed_2", `{"added": ["`+name("2")+`"], "removed": ["older.parquet"]}`)
+		c.bothRefuse(c.at("p=1"), "older.parquet", "Databricks")
 	})
 }
 
@@ -134,6 +167,7 @@ func TestAFileThatMayBeDeadByItsNameIsRefusedUnlessItIsNamed(t *testing.T) {
 	var names []string
 	for phrase, dead := range map[string][]string{
 		"Hive":     {"base_0000002/000000_0", "base_0000002_v0000009/000000_0", "delta_0000001_0000001_0000/000000_0"},
+		"Impala":   {"delta_1_1/3a4f5d6e7b8c9d0e-1f2a3b4c00000000_1234567890_data.0.parq", "base_2/3a4f5d6e7b8c9d0e-1f2a3b4c00000000_987654321_data.0.parq"},
 		"Paimon":   {"bucket-0/data-" + id + "-0.parquet"},
 		"DuckLake": {"ducklake-" + id + ".parquet"},
 		"Iceberg":  {"00000-0-" + id + ".parquet"},

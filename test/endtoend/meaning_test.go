@@ -97,12 +97,17 @@ func TestAPathThatAnyStatisticContradictsIsRefused(t *testing.T) {
 	for path, stored := range map[string]string{
 		"v=2024-01-01": "DATE '2024-01-01' + (i // 4999)::INT", "v=chr12": "'chr1'", "v=chr1": "if(i = 4999, 'chr12', 'chr1')",
 		"v=7": "nullif(7, i)", "v=01": "2", "v=4294967297": "1::INT",
+		"v=true": "false", "v=false": "i % 2 = 0", "v=0.5": "0.25::DOUBLE", "v=1.5": "(1.5 + i // 4999)::FLOAT", "v=NULL": "1::DOUBLE",
+		"v=2024-01-02": "TIMESTAMP '2024-01-02' + to_seconds(i)", "v=20-29": "20 + i % 10",
 	} {
 		write(t, c.Left+"/"+path+"/a.parquet", "SELECT i AS k, "+stored+" AS v FROM range(5000) t(i)", "ROW_GROUP_SIZE 2048")
 		c.bothRefuse(c.at(path+"/*"), `"v"`, path)
 	}
-	c.put("right/v=01/a.parquet", "i AS k, 1 AS v")
-	c.joins(c.at("right"), c.read("hive_partitioning = false", "right/*/*"))
+	if result := c.join(c.at("v=7/*"), c.newOut(), "--left-columns", "k"); result.Status != 0 {
+		t.Errorf("a job that does not read the column gives %s", result)
+	}
+	c.put("right/v=01/b=true/f=0.1/z=0/t=2024-01-02 03%3A00%3A00/a.parquet", "i AS k, 1 AS v, true AS b, 0.1::FLOAT AS f, 0::DOUBLE AS z, TIMESTAMP '2024-01-02 03:00' AS t")
+	c.joins(c.at("right"), c.read("hive_partitioning = false", "right/**/*.parquet"))
 }
 
 func TestPandasIsToldOfTheNullsThatOtherFilesBringAndOfEveryTime(t *testing.T) {

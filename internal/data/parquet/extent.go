@@ -2,6 +2,7 @@ package parquet
 
 import (
 	"bytes"
+	"encoding/binary"
 	"math"
 
 	"github.com/parquet-go/parquet-go/format"
@@ -94,7 +95,7 @@ func (f *File) IsWithin(leaf int, low, high int64) bool {
 
 // MayBeConstant reports whether the footer leaves it open that a flat field has
 // one value in every row. The value is nil for NULL, and otherwise the bytes of
-// a string, or of a date or integer in little-endian order.
+// a string or a boolean, or of a date, an integer or a double in little-endian order.
 func (f *File) MayBeConstant(field int, value []byte) bool {
 	leaf := f.Schema.Fields[field].First
 	e, physical := &f.extents[leaf], f.Schema.Leaves[leaf].Physical
@@ -109,8 +110,31 @@ func (f *File) MayBeConstant(field int, value []byte) bool {
 	case physical == format.Int32 || physical == format.Int64: // It may be narrower in the file.
 		n := integerBound(value, format.Int64, integerBound(value, format.Int32, 0))
 		return integerBound(e.low.value, physical, n) == n && integerBound(e.high.value, physical, n) == n
+	case physical == format.Boolean:
+		return e.low.suits(value, false) && e.high.suits(value, false)
+	case physical == format.Float || physical == format.Double: // The bounds of a zero have both signs, and NaN is no bound.
+		x, low, high := floatBound(value), floatBound(e.low.value), floatBound(e.high.value)
+		return !(low < x || x < low || high > x)
 	}
 	return e.low.suits(value, bytes.HasPrefix(value, e.low.value)) && e.high.suits(value, bytes.Compare(e.high.value, value) > 0)
+}
+
+// floatBound returns NaN for a bound that is unknown.
+func floatBound(b []byte) float64 {
+	switch len(b) {
+	case 4:
+		return float64(math.Float32frombits(binary.LittleEndian.Uint32(b)))
+	case 8:
+		return math.Float64frombits(binary.LittleEndian.Uint64(b))
+	}
+	return math.NaN()
+}
+
+// Varies reports whether the footer shows two values, or a value and a NULL, in a flat field that is stored as integers.
+func (f *File) Varies(field int) bool {
+	leaf := f.Schema.Fields[field].First
+	e, physical := &f.extents[leaf], f.Schema.Leaves[leaf].Physical
+	return (physical == format.Int32 || physical == format.Int64) && (e.nulls && e.bounded || e.varies || e.high.value != nil && !bytes.Equal(e.low.value, e.high.value))
 }
 
 // suits reports whether b can be a bound of one string alone. A writer may cut

@@ -15,6 +15,7 @@ import (
 	"strings"
 	"sync"
 
+	"github.com/bmatcuk/doublestar/v4"
 	"golang.org/x/sync/errgroup"
 
 	"lockstep/internal/data/parquet"
@@ -64,6 +65,20 @@ func locationOf(url string) (dir string, ok bool) {
 	return dir, true
 }
 
+// findsPartitionsOf reports whether the glob names dir, and then what may be a partitioned output there.
+func (at searchPath) findsPartitionsOf(dir string) bool {
+	key, isBelow := strings.CutPrefix(dir, at.root+"/")
+	for glob, step, ok := cutLast(at.glob, "/"); ok && isBelow; glob, step, ok = cutLast(glob, "/") {
+		if !strings.Contains(step, "=") && !doublestar.MatchUnvalidated(step, anyJobsFile[1:]) {
+			return false
+		}
+		if doublestar.MatchUnvalidated(glob, key) {
+			return true
+		}
+	}
+	return false
+}
+
 // A committedFile is an entry of a _SUCCESS.
 type committedFile struct {
 	Name        string
@@ -90,9 +105,9 @@ func (l *Listing) readCommits(ctx context.Context, s *stores) (*commits, error) 
 	for _, at := range l.searches {
 		c.searches[at.root] = append(c.searches[at.root], at)
 	}
-	isRead, databricks := map[string]bool{}, map[string][]string{} // by directory
+	isRead, found := map[string]bool{}, map[string][]string{} // by directory
 	for _, dir := range l.marked {
-		isRead[dir] = c.wouldFind(dir + anyJobsFile)
+		isRead[dir] = c.wouldFind(dir+anyJobsFile) || slices.ContainsFunc(l.searches, func(at searchPath) bool { return at.findsPartitionsOf(dir) })
 	}
 	for _, f := range l.Files {
 		for _, url := range slices.Compact([]string{f.URL, canonical(f.URL)}) {
@@ -101,8 +116,8 @@ func (l *Listing) readCommits(ctx context.Context, s *stores) (*commits, error) 
 				isRead[dir] = true
 			}
 		}
-		if dir, name, _ := cutLast(f.URL, "/"); !f.named && databricksFile.MatchString(name) {
-			databricks[dir] = append(databricks[dir], name)
+		if dir, name, _ := cutLast(f.URL, "/"); !f.named {
+			found[dir] = append(found[dir], name)
 		}
 	}
 	reads, ctx := errgroup.WithContext(ctx)
@@ -110,8 +125,10 @@ func (l *Listing) readCommits(ctx context.Context, s *stores) (*commits, error) 
 	for dir, isRead := range isRead {
 		reads.Go(func() error { return c.readSuccess(ctx, dir, isRead) })
 	}
-	for dir, names := range databricks {
-		reads.Go(func() error { return c.checkDatabricks(ctx, dir, names) })
+	for dir, names := range found {
+		if slices.ContainsFunc(names, databricksFile.MatchString) {
+			reads.Go(func() error { return c.checkDatabricks(ctx, dir, names) })
+		}
 	}
 	return c, reads.Wait()
 }
@@ -134,9 +151,11 @@ func (c *commits) get(ctx context.Context, url string) ([]byte, error) {
 	return holder.Get(ctx, key)
 }
 
+// ErrBrokenOutput ends each refusal of readSuccess.
+var ErrBrokenOutput = errors.New("(to read its files as they are, remove _SUCCESS and _lockstep/)")
+
 // readSuccess refuses a location that is unfinished or has lost a file. isRead says that the table is known to reach into it.
 func (c *commits) readSuccess(ctx context.Context, dir string, isRead bool) error {
-	const asTheyAre = "(to read its files as they are, remove _SUCCESS and _lockstep/)"
 	text, err := c.get(ctx, dir+"/_SUCCESS")
 	// S3 says that a missing object is forbidden, to a user who may list only a prefix.
 	if err != nil && !errors.Is(err, store.ErrNotFound) && !errors.Is(err, fs.ErrPermission) {
@@ -152,7 +171,7 @@ func (c *commits) readSuccess(ctx context.Context, dir string, isRead bool) erro
 			return fmt.Errorf("looking whether the job that wrote %s has finished: %w", dir, err)
 		}
 		if isJobs || len(work) > 0 {
-			return fmt.Errorf("%s is the output of a job that has not finished, or whose _SUCCESS is lost or cannot be read: run that job's command again %s", dir, asTheyAre)
+			return fmt.Errorf("%s is the output of a job that has not finished, or whose _SUCCESS is lost or cannot be read: run that job's command again %w", dir, ErrBrokenOutput)
 		}
 		return nil // Its files are copies.
 	}
@@ -187,7 +206,7 @@ func (c *commits) readSuccess(ctx context.Context, dir string, isRead bool) erro
 	for _, listed := range absent {
 		// One that the search did not find has come since, so the table lacks it all the same.
 		if url := dir + "/" + listed.Name; sizes[listed.Name] != listed.Bytes || c.wouldFind(url) {
-			return fmt.Errorf("%s is gone, or is not the file that %s/_SUCCESS lists: restore it, or make that output again %s", url, dir, asTheyAre)
+			return fmt.Errorf("%s is gone, or is not the file that %s/_SUCCESS lists: restore it, or make that output again %w", url, dir, ErrBrokenOutput)
 		}
 	}
 	c.locations.Store(dir, true)
@@ -248,7 +267,7 @@ func (c *commits) checkDatabricks(ctx context.Context, dir string, names []strin
 		}
 	}
 	for _, name := range names {
-		if removed[name] || marked[databricksFile.FindStringSubmatch(name)[1]] && !added[name] {
+		if id := databricksFile.FindStringSubmatch(name); removed[name] || id != nil && marked[id[1]] && !added[name] {
 			return fmt.Errorf("%s/%s is of a write that Databricks has not committed, or has replaced: VACUUM the table, or name its live files in an @FILE", dir, name)
 		}
 	}

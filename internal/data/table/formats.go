@@ -29,6 +29,8 @@ type layout struct {
 	log   string
 	entry *regexp.Regexp
 	usual []string
+	// done, if it is next to the log, says that the files are whole all the same.
+	done string
 	// beside matches the directories next to the log that can hold data. It is for a log whose name any directory may have.
 	beside *regexp.Regexp
 	// file matches the URL of one of its files. If the name is not proof enough, wrote must agree.
@@ -53,10 +55,14 @@ var layouts = []layout{
 		file: re(`_\d+-\d+-\d+_\d{14,17}\.parquet$`), wrote: func(f *parquet.File) bool { return f.Schema.Find("_hoodie_commit_time") >= 0 }},
 	{what: "the output of a Spark stream", advice: listLive("DataFrame.inputFiles() in Spark"),
 		log: "_spark_metadata", entry: re(``), usual: []string{"0"}},
+	// A task's files can appear before its job has finished, which then removes this directory.
+	{what: "the output of a Spark or Hadoop job that has not finished", advice: "by its _temporary/ and no _SUCCESS: run that job again, or remove _temporary/ to read what it has written",
+		log: "_temporary", entry: re(``), done: "_SUCCESS", beside: re(`=|^part-`)},
 	{what: "a Paimon table", advice: export,
 		log: "snapshot", entry: re(`^snapshot-\d+$`), beside: re(`^bucket-`), file: re(`/bucket-\d+/[^/]*` + uuid + `-\d+\.[^/]*$`)},
 	{what: "a transactional Hive table", advice: export,
 		file: re(`/(base_0\d{6}|base_\d+_v\d{7,}|(delete_)?delta_\d{7}_\d{7}(_\d+)?(_v\d+)?)/(HIVE_UNION_SUBDIR_\d+/)?[^/]*$`)},
+	{what: "a transactional Impala table", advice: export, file: re(`/(base|delta_\d{1,7})_\d{1,7}/[^/]*_data\.\d+\.parq$`)},
 	{what: "a DuckLake table", advice: listLive("ducklake_list_files() in DuckDB"), file: re(`/ducklake-` + uuid + `[^/]*$`)},
 }
 
@@ -121,7 +127,16 @@ func checkBelow(at searchPath, objects []store.Object, files []File) error {
 	for _, f := range layouts {
 		checked := map[string]bool{}
 		for _, o := range objects {
+			if f.done != "" && path.Base(o.Key) == f.done {
+				checked[strings.TrimSuffix(at.root+"/"+o.Key, "/"+f.done)] = true
+			}
+		}
+		for _, o := range objects {
 			dir, name, inLog := cutLast(at.root+"/"+o.Key, "/"+f.log+"/")
+			if inLog && f.done != "" { // _temporary holds another, and a root may lie in one.
+				dir, name, inLog = strings.Cut("/"+o.Key, "/"+f.log+"/")
+				dir = at.root + dir
+			}
 			if f.log == "" || !inLog || !f.entry.MatchString(name) || checked[dir] {
 				continue
 			}
@@ -198,10 +213,15 @@ func (f *fileFinder) checkLog(ctx context.Context, dir string, of layout) error 
 	if errors.Is(err, fs.ErrPermission) {
 		return f.checkUnlistedLog(ctx, dir, of)
 	}
-	if slices.ContainsFunc(objects, func(o store.Object) bool { return of.entry.MatchString(o.Key) }) {
-		return of.refuse(dir)
+	if !slices.ContainsFunc(objects, func(o store.Object) bool { return of.entry.MatchString(o.Key) }) {
+		return err
 	}
-	return err
+	if of.done != "" {
+		if done, err := f.stores.stat(ctx, dir+"/"+of.done); done != nil || err != nil {
+			return err
+		}
+	}
+	return of.refuse(dir)
 }
 
 var errBarred = errors.New("the log may not be looked for")

@@ -80,9 +80,10 @@ func Inspect(ctx context.Context, l *Listing) (*Table, error) {
 		return nil, noFiles(l.Source.String())
 	}
 
-	if err := cmp.Or(checkDistinct(files), checkFiles(files, footers), committed.check(files, footers), leaveStoredPartitions(files, footers)); err != nil {
+	if err := cmp.Or(checkDistinct(files), checkFiles(files, footers), committed.check(files, footers)); err != nil {
 		return nil, err
 	}
+	contradicted := leaveStoredPartitions(files, footers)
 	partitions, err := partitionColumns(files, l.declared)
 	if err != nil {
 		return nil, err
@@ -105,6 +106,9 @@ func Inspect(ctx context.Context, l *Listing) (*Table, error) {
 		if name := stored.Fields[field].Name; conflict != nil && partitions.Find(name) < 0 {
 			t.Columns[t.Schema.Find(name)].conflict = conflict
 		}
+	}
+	for name, conflict := range contradicted {
+		t.Columns[t.Schema.Find(name)].conflict = conflict
 	}
 	for _, field := range partitions.Fields {
 		t.Columns[t.Schema.Find(field.Name)].guessed = columnar.Flat(l.declared.typed...).Find(field.Name) < 0
@@ -265,6 +269,20 @@ func (l *Listing) SkipOthers(ctx context.Context) error {
 	}
 	l.Files, l.Skipped = files, append(skipped, l.Skipped...)
 	return nil
+}
+
+// CheckFewOthers is for a listing that may be no table at all. It spares Inspect from opening thousands of images or CSV files.
+func (l *Listing) CheckFewOthers(ctx context.Context) error {
+	const many, sample = 1000, 16
+	others := slices.DeleteFunc(slices.Clone(l.Files), File.isMeantAsParquet)
+	if len(others) <= many {
+		return nil
+	}
+	footers, err := readFooters(ctx, new(stores), others[:sample])
+	if err != nil || slices.ContainsFunc(footers, func(f *parquet.File) bool { return f != nil }) {
+		return err
+	}
+	return fmt.Errorf("it has %d files that do not seem to be Parquet, such as %s: declare a glob that leaves them out", len(others), others[0].URL)
 }
 
 // readFooter returns nil for a file that is plainly something other than

@@ -251,8 +251,10 @@ func (out Output) partitionsFor(glob string) []string {
 	return dirs
 }
 
-// CheckNotReplaced refuses a file that lies where a job's output does in the location out, since a job there would remove it.
-func (l *Listing) CheckNotReplaced(out string) error {
+// SetOutput says where the job that reads the table writes. That location is unfinished, but no part of the
+// table. A file that lies where an output does there is refused, since the job would remove it.
+func (l *Listing) SetOutput(out string) error {
+	l.marked = slices.DeleteFunc(l.marked, func(dir string) bool { key, below := keyIn(out, dir); return below && key == "" })
 	for _, f := range l.Files {
 		if key, below := keyIn(out, f.URL); below && len(partitionsOf(key)) == strings.Count(key, "/") {
 			return fmt.Errorf("the input %s is in the output location %s, whose files this job would replace: choose another output location", f.URL, out)

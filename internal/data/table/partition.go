@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/binary"
 	"fmt"
+	"math"
 	"net/url"
 	"path"
 	"slices"
@@ -100,36 +101,40 @@ func (p PartitionValue) encodeAs(leaf *columnar.Leaf) (value []byte, ok bool) {
 
 // leaveStoredPartitions takes from the files the partition values of columns that
 // all of them store as well, as Polars has them do. The files know such a
-// column's type, and a path does not.
-func leaveStoredPartitions(files []File, footers []*parquet.File) error {
+// column's type, and a path does not. It returns, by name, why a column has no one meaning.
+func leaveStoredPartitions(files []File, footers []*parquet.File) map[string]error {
+	conflicts := map[string]error{}
 	for _, first := range files[0].Partition {
 		if slices.ContainsFunc(footers, func(f *parquet.File) bool { return f.Schema.Find(first.Name) < 0 }) {
 			continue
 		}
 		for i, f := range files {
-			if at := slices.IndexFunc(f.Partition, first.sameColumn); at >= 0 && f.Partition[at].contradicts(footers[i]) {
-				return fmt.Errorf("the partition value of %s is not what its column %q holds: correct one, or give the right value in an @FILE",
-					f.URL, first.Name)
+			if at := slices.IndexFunc(f.Partition, first.sameColumn); at >= 0 && conflicts[first.Name] == nil && f.Partition[at].contradicts(footers[i]) {
+				conflicts[first.Name] = fmt.Errorf("the partition value of %s is not what its column %q holds: "+
+					"correct one, or list the files in an @FILE that declares the columns, which reads what they hold", f.URL, first.Name)
 			}
 			files[i].Partition = slices.DeleteFunc(slices.Clone(f.Partition), first.sameColumn)
 		}
 	}
-	return nil
+	return conflicts
 }
 
 // contradicts reports whether a file's statistics show another value in the column.
-// Only strings, integers and dates have a spelling that writers agree on.
+// Where writers do not agree on a spelling, as for timestamps, they must show two values.
 func (p PartitionValue) contradicts(footer *parquet.File) bool {
 	field := footer.Schema.Find(p.Name)
-	kind := footer.Schema.Leaves[footer.Schema.Fields[field].First].Kind
-	if isNull := p.Value == nullWord || p.Value == nullPartition; isNull && footer.AllNull(field) || !slices.Contains([]columnar.Kind{columnar.String, columnar.Int, columnar.Date}, kind) {
+	leaf := &footer.Schema.Leaves[footer.Schema.Fields[field].First]
+	if isNull := p.Value == nullWord || p.Value == nullPartition; isNull && footer.AllNull(field) || footer.Schema.Fields[field].Nested {
 		return false
 	}
-	if n, err := strconv.ParseInt(p.Value, 10, 64); err == nil && kind == columnar.Int {
+	if n, err := strconv.ParseInt(p.Value, 10, 64); err == nil && leaf.Kind == columnar.Int {
 		p.Value = strconv.FormatInt(n, 10) // as in month=01
 	}
-	value, ok := p.encode(kind)
-	return ok && !footer.MayBeConstant(field, value)
+	value, ok := p.encode(leaf.Kind)
+	if x, err := strconv.ParseFloat(unescape(p.Value), 8*leaf.Width); err == nil && leaf.Kind == columnar.Float {
+		value, ok = binary.LittleEndian.AppendUint64(nil, math.Float64bits(x)), true
+	}
+	return ok && !footer.MayBeConstant(field, value) || !ok && footer.Varies(field)
 }
 
 // partitionColumns returns the columns that the files' partition values make.

@@ -33,6 +33,7 @@ var origins = []struct {
 	{"a file of a DuckLake table", "", regexp.MustCompile(`/ducklake-` + anyUUID + `[^/]*$`)},
 	{"a file of a transactional Hive table", "", regexp.MustCompile(
 		`/(base_(0\d{6}|\d+_v\d{7,})|(delete_)?delta(_\d{7}){2}(_\d+)?(_v\d+)?)(/HIVE_UNION_SUBDIR_\d+)?/[^/]*$`)},
+	{"a file of a transactional Impala table", "", regexp.MustCompile(`/(base|delta_\d{1,7})_\d{1,7}/[^/]*_data\.\d+\.parq$`)},
 	{"a copy that is unfinished or left over", "", regexp.MustCompile(
 		`(?i)(~|\.(_copying_|tmp|temp|gstmp|(file)?part|partial|part\.minio|(cr|op)?download|inprogress|bak|backup|orig|old)|` +
 			`\.parquet\.(` + anyUUID + `|[a-f][[:xdigit:]]{7}|\d+[a-f][[:xdigit:]]*|download/[^/]*))$`)},
@@ -137,7 +138,7 @@ func (s *stores) checkLocationsAmong(ctx context.Context, listing []inputFile, g
 		seen[directory] = true
 		isReached := func(e successEntry) bool { return glob == "" || matches(glob, path.Join(below, e.Name)) }
 		listed, err := s.listedIn(ctx, directory)
-		if errors.Is(err, errUnfinished) && !isReached(successEntry{Name: "part-00000-0001-0-0123456789abcdef.parquet"}) {
+		if errors.Is(err, errUnfinished) && glob != "" && !mayReach(glob, below) {
 			continue
 		}
 		if slices.ContainsFunc(listed, isReached) {
@@ -148,6 +149,18 @@ func (s *stores) checkLocationsAmong(ctx context.Context, listing []inputFile, g
 		}
 	}
 	return nil
+}
+
+// mayReach reports whether a glob could match a file that a job has yet to publish in a location, in partitions or not.
+func mayReach(glob, location string) bool {
+	const anyName = "part-00000-0001-0-0123456789abcdef.parquet"
+	steps, depth := strings.Split(glob, "/"), strings.Count(location, "/")+1
+	for n := len(steps) - 1; n > 0 && (strings.Contains(steps[n], "=") || matches(steps[n], anyName)); n-- {
+		if (n == depth || slices.Contains(steps[:n], "**")) && matches(path.Join(steps[:n]...), location) {
+			return true
+		}
+	}
+	return matches(glob, path.Join(location, anyName))
 }
 
 // locationFor returns the location for which a file is named, or nothing.
@@ -188,20 +201,17 @@ func (s *stores) checkCommitted(ctx context.Context, files []inputFile, found []
 				rows[location+"/"+e.Name] = e.Rows
 			}
 		}
-		name := path.Base(f.url)
-		if directory := strings.TrimSuffix(f.url, "/"+name); f.below != "" && writeID.MatchString(name) {
+		if directory, name := path.Split(f.url); f.below != "" && writeID.MatchString(name) && isLive[directory] == nil {
 			var err error
-			if isLive[directory] == nil {
-				if isLive[directory], err = s.liveOnDatabricks(ctx, directory); err != nil {
-					return err
-				}
-			}
-			if !isLive[directory](name) {
-				return fmt.Errorf("%s is of a write that Databricks has not committed, or has replaced: list the live files in a file, and pass @FILE", f.url)
+			if isLive[directory], err = s.liveOnDatabricks(ctx, strings.TrimSuffix(directory, "/")); err != nil {
+				return err
 			}
 		}
 	}
 	for i, f := range files {
+		if directory, name := path.Split(f.url); f.below != "" && isLive[directory] != nil && !isLive[directory](name) {
+			return fmt.Errorf("%s is of a write that Databricks has not committed, or has replaced: list the live files in a file, and pass @FILE", f.url)
+		}
 		if want, listed := rows[f.url]; listed && want == found[i].rows || f.below == "" && locationFor(f.url) == "" {
 			continue
 		}
@@ -240,6 +250,7 @@ func (s *stores) liveOnDatabricks(ctx context.Context, directory string) (func(n
 		}
 	}
 	return func(name string) bool {
-		return !removed[name] && (added[name] || !hasMarker[writeID.FindStringSubmatch(name)[1]])
+		id := writeID.FindStringSubmatch(name)
+		return !removed[name] && (added[name] || id == nil || !hasMarker[id[1]])
 	}, nil
 }

@@ -42,7 +42,7 @@ func (s *stores) locate(ctx context.Context, url string) ([]inputFile, error) {
 	for i, f := range sources {
 		sources[i].Partition, sources[i].isMatch = parsePartition(strings.Split(path.Dir(f.below), "/")), glob != ""
 		for _, log := range logs {
-			if strings.HasPrefix(f.url, log.root) && !isSetAside(f.below) {
+			if below, ok := strings.CutPrefix(f.url, log.root); ok && !isSetAside(f.below) && !strings.HasPrefix(below, "_temporary/") {
 				return nil, log
 			}
 		}
@@ -120,19 +120,29 @@ var logFormats = []logFormat{
 	{"Apache Hudi", ".hoodie", regexp.MustCompile(`^hoodie\.properties$`)},
 	{"Apache Paimon", "snapshot", regexp.MustCompile(`^snapshot-\d+$`)},
 	{"Spark's streaming sink", "_spark_metadata", regexp.MustCompile(`.`)},
+	{unfinished, "_temporary", regexp.MustCompile(`.`)},
 }
+
+// unfinished is the one format whose log does not count beside a _SUCCESS.
+const unfinished = "a Spark or Hadoop job that has not finished"
 
 func tablesWithLogs(sources []inputFile) []loggedTable {
 	var tables []loggedTable
 	for _, f := range sources {
 		for _, format := range logFormats {
 			step := "/" + format.directory + "/"
-			if at := strings.LastIndex(f.url, step); at >= 0 && format.file.MatchString(f.url[at+len(step):]) {
+			at := strings.LastIndex(f.url, step)
+			if within := strings.LastIndex(f.url[:max(at, 0)], step); format.name == unfinished && within >= 0 {
+				at = within // A task's lies in its job's.
+			}
+			if at >= 0 && format.file.MatchString(f.url[at+len(step):]) {
 				tables = append(tables, loggedTable{f.url[:at+1], format.name})
 			}
 		}
 	}
-	return slices.Compact(tables)
+	return slices.DeleteFunc(slices.Compact(tables), func(t loggedTable) bool {
+		return t.format == unfinished && slices.ContainsFunc(sources, func(f inputFile) bool { return f.url == t.root+"_SUCCESS" })
+	})
 }
 
 // checkAncestors refuses a directory that is inside a table with a log, and a partition whose table's log may not be looked for.
@@ -147,11 +157,15 @@ func (s *stores) checkAncestors(ctx context.Context, directory string) error {
 		for _, format := range logFormats {
 			// Any directory may be called metadata or snapshot, but a log lies beside its table's data.
 			if format.directory == "metadata" && step != "data" && !strings.Contains(step, "=") ||
-				format.directory == "snapshot" && !strings.HasPrefix(step, "bucket-") {
+				format.directory == "snapshot" && !strings.HasPrefix(step, "bucket-") || format.name == unfinished && !strings.Contains(step, "=") {
 				continue
 			}
 			log, url := loggedTable{directory + "/", format.name}, directory+"/"+format.directory
 			found, err := s.list(ctx, url)
+			if len(found) > 0 && format.name == unfinished {
+				done, _ := s.list(ctx, directory+"/_SUCCESS") // If it cannot be seen, the table is refused.
+				found = append(found, done...)
+			}
 			switch {
 			case slices.Contains(tablesWithLogs(found), log):
 				return log

@@ -27,7 +27,7 @@ type statistics struct {
 }
 
 // mayHoldOnly reports whether the file's statistics leave it open that a column has its partition's value in
-// every row. Writers agree only on how to spell strings, signed integers and dates.
+// every row. Where writers do not agree on a spelling, as for timestamps, any one value will do.
 func (s *scanner) mayHoldOnly(p partitionValue) bool {
 	field := findColumn(s.fields, p.Name)
 	at := slices.IndexFunc(s.leaves, func(l leaf) bool { return l.field == field })
@@ -37,9 +37,12 @@ func (s *scanner) mayHoldOnly(p partitionValue) bool {
 	t := s.leaves[at].valueType
 	own, word := p.parse()
 	n, notInteger := strconv.ParseInt(string(p.Text), 10, 64)
-	isInteger, want := t.Bits > 0 && !t.Unsigned, p.Text
+	x, notFloat := strconv.ParseFloat(string(p.Text), 8*t.Width)
+	isInteger, isFloat, want := t.Bits > 0 && !t.Unsigned, t.Physical == format.Float || t.Physical == format.Double, p.Text
 	switch {
-	case t.Logical == "STRING", p.isNullIn(t) && (isInteger || t.Family == familyDate):
+	case t.Logical == "STRING", p.isNullIn(t), isFloat && notFloat == nil:
+	case t.Family == familyBoolean && (string(want) == "true" || string(want) == "false"):
+		want = map[string][]byte{"false": {0}, "true": {1}}[string(want)]
 	case isInteger && notInteger == nil:
 		if t.Width == 4 && n != int64(int32(n)) {
 			return s.Rows == 0
@@ -47,6 +50,8 @@ func (s *scanner) mayHoldOnly(p partitionValue) bool {
 		want = binary.LittleEndian.AppendUint64(nil, uint64(n))[:t.Width]
 	case t.Family == familyDate && own.Family == familyDate:
 		want = binary.LittleEndian.AppendUint32(nil, uint32(word))
+	case t.Physical == format.Int32 || t.Physical == format.Int64:
+		want = nil
 	default:
 		return true
 	}
@@ -58,15 +63,26 @@ func (s *scanner) mayHoldOnly(p partitionValue) bool {
 		if p.isNullIn(t) {
 			return claimed.Nulls.Valid && claimed.Nulls.V < g.Rows
 		}
-		return claimed.Nulls.V > 0 || claimed.showsOtherThan(want, t.Width == 0)
+		if claimed.Min == nil {
+			claimed.Min, claimed.Max = claimed.OldMin, claimed.OldMax
+		}
+		if want == nil {
+			want = claimed.Min
+		}
+		if isFloat {
+			return claimed.Nulls.V > 0 || isOtherFloat(claimed.Min, x) || isOtherFloat(claimed.Max, x)
+		}
+		return claimed.Nulls.V > 0 && want != nil || claimed.showsOtherThan(want, t.Family == familyBytes)
 	})
+}
+
+func isOtherFloat(bound []byte, x float64) bool {
+	return len(bound) == 4 && math.Abs(float64(math.Float32frombits(binary.LittleEndian.Uint32(bound)))-x) > 0 ||
+		len(bound) == 8 && math.Abs(math.Float64frombits(binary.LittleEndian.Uint64(bound))-x) > 0
 }
 
 // showsOtherThan reports whether the bounds are not those of one value alone.
 func (c statistics) showsOtherThan(value []byte, mayBeCut bool) bool {
-	if c.Min == nil {
-		c.Min, c.Max = c.OldMin, c.OldMax
-	}
 	isMinCut := mayBeCut && !c.IsMinExact && bytes.HasPrefix(value, c.Min)
 	isMaxCut := mayBeCut && !c.IsMaxExact && len(c.Max) <= len(value) && bytes.Compare(c.Max, value) > 0
 	return c.Min != nil && !bytes.Equal(c.Min, value) && !isMinCut || c.Max != nil && !bytes.Equal(c.Max, value) && !isMaxCut

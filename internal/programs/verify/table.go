@@ -85,8 +85,8 @@ func (s *stores) inspectTable(ctx context.Context, side, url string, list []stri
 	for _, d := range counted {
 		t.largestFooter = max(t.largestFooter, d.footerBytes)
 		for _, p := range d.contradicted {
-			if !slices.Contains(t.FromPath, findColumn(t.Columns, p.Name)) {
-				return nil, fmt.Errorf("the partition value of %s is not what its column %q holds", d.url, p.Name)
+			if at := findColumn(t.Columns, p.Name); !slices.Contains(t.FromPath, at) {
+				t.Columns[at].Conflict = fmt.Sprintf("the partition value of %s is not what its column %q holds", d.url, p.Name)
 			}
 		}
 	}

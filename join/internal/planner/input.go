@@ -81,7 +81,7 @@ func inspect(ctx context.Context, sources [2]table.Source, s *lockstep.Saved) (t
 					return err
 				}
 			}
-			if err := listed[i].CheckNotReplaced(s.Out); err != nil {
+			if err := listed[i].SetOutput(s.Out); err != nil {
 				return err
 			}
 			tables[i], err = table.Inspect(ctx, listed[i])
