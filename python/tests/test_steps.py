@@ -225,14 +225,27 @@ def test_later_steps_start_with_the_libraries_loaded_and_draw_new_numbers(run):
 
 
 def test_a_library_gets_the_settings_that_the_program_makes_before_importing_it(run, monkeypatch):
-    install(monkeypatch, "duckdb.py", "import os; setting = os.environ.get('SETTING')")
+    install(monkeypatch, "duckdb.py", "import os; setting = os.environ.get('SETTING'); os.environ['ITS_OWN'] = '1'")
     program = """
         assert "SETTING" not in os.environ
         os.environ["SETTING"] = "mine"
         import duckdb
         def step(r):
-            assert duckdb.setting == "mine"
+            assert (duckdb.setting, os.environ["ITS_OWN"]) == ("mine", "1")
             return r.number < 3
+        """
+    run(program, workers=1)
+
+
+def test_the_parts_of_scikit_learn_stay_loaded_but_not_a_switch_that_one_step_has_imported(run, monkeypatch):
+    for name in "__init__", "svm", "experimental/__init__", "experimental/enable":
+        install(monkeypatch, f"sklearn/{name}.py", "")
+    program = """
+        import sys
+        def step(r):
+            if r.number == 1: import sklearn.svm, sklearn.experimental.enable
+            assert "sklearn.svm" in sys.modules and ("sklearn.experimental.enable" in sys.modules) == (r.number == 1)
+            return r.number < 2
         """
     run(program, workers=1)
 
@@ -269,3 +282,25 @@ def test_pools_that_are_just_ending_by_themselves_never_fail_a_step(run):
     ProcessPoolExecutor(2, fork).submit(int).result()
     return r.number < 40"""
     assert run(HEAD + statement, workers=4).report["rounds_saved"] == 40
+
+
+SLOW = """
+from concurrent.futures.process import _ExecutorManagerThread
+from multiprocessing.pool import Pool
+def delay(kind, name, seconds, wrap=lambda function: function):
+    was = getattr(kind, name)
+    setattr(kind, name, wrap(lambda *args: (begun.set(), time.sleep(seconds), was(*args))[2]))
+def executor():  # Its pipe is closed under whoever wakes it without its lock.
+    delay(_ExecutorManagerThread, "join_executor_internals", 0.1)
+    made = ProcessPoolExecutor(1, fork)
+    made.submit(int).result(), delay(made._executor_manager_thread_wakeup._writer, "_send", 0.3)
+def pool():  # Its own thread is the last to hold it.
+    delay(Pool, "_terminate_pool", 1, staticmethod)
+    fork.Pool(1).apply_async(time.sleep, [0.1])
+    begun.wait()
+"""
+
+
+@pytest.mark.parametrize("statement", ["executor()", "pool()"])
+def test_a_pool_that_is_slow_to_end_by_itself_does_not_fail_a_step(run, statement):
+    run(SLOW + HEAD + statement, workers=1)

@@ -17,8 +17,9 @@ import time
 import weakref
 from typing import Any, NoReturn
 
-# The modules of the threads that serve pools. loky is joblib's.
-POOLS = re.compile(r"concurrent\.futures\.|multiprocessing\.|(.*\.)?loky\.")
+# The private functions and classes that serve pools, as module:name. loky is joblib's.
+POOLS = re.compile(r"(concurrent\.futures|multiprocessing|(.*\.)?loky)\..*:(_|worker$)")
+EXECUTORS = {"ThreadPoolExecutor", "ProcessPoolExecutor"}  # Any other may be a client of something that is not the step's.
 # A thread that has handed over its result, or a process that was told to stop, needs a moment to let go.
 LOOKS, PAUSE = 20, 0.01  # seconds
 
@@ -33,11 +34,12 @@ class Ending:
         """Raises, or does what Python does at its exit. The caller no longer holds the Round or the program."""
         # The threads are looked at before the pools stop, which could make one of them end with its work undone.
         was_held = self._round() is not None
-        threads = list(filter(_is_the_step_s_to_end, threading.enumerate()))
+        running = {thread: function for thread in threading.enumerate() if (function := _function_of(thread))}
+        threads = [thread for thread, function in running.items() if not POOLS.match(function)]
         for thread in threads:
             if not thread.daemon:
                 _fail(f"the thread {thread.name!r} is still running", "join it")
-        _stop_pools()
+        _stop_pools({thread: function for thread, function in running.items() if POOLS.match(function)})
         os.close(self._inherited)
         forks = select.poll()
         forks.register(self._no_forks)
@@ -81,29 +83,33 @@ def _fail(what: str, advice: str) -> NoReturn:
     raise RuntimeError(f"the step has returned, but {what}: {advice} before the step returns")
 
 
-def _is_the_step_s_to_end(thread: threading.Thread) -> bool:
-    if thread is threading.current_thread() or isinstance(thread, threading._DummyThread):  # That stands for a thread in C.
-        return False
-    try:
-        code = vars(thread)["_target"] or type(thread)
-    except KeyError:  # Its function has returned.
-        return False
-    # A thread that calls a pool's public method, such as `map`, is the step's.
-    is_private = re.match("_|worker$", str(getattr(code, "__name__", "")))
-    return not (is_private and POOLS.match(str(getattr(code, "__module__", ""))))
+def _function_of(thread: threading.Thread) -> str:
+    """Returns the full name of what a thread runs, or nothing if that has returned or is in C."""
+    if thread is threading.current_thread() or isinstance(thread, threading._DummyThread):
+        return ""
+    if (code := vars(thread).get("_target", False)) is False:
+        return ""
+    code = code or type(thread)
+    return f"{getattr(code, '__module__', '')}:{getattr(code, '__name__', '')}"
 
 
-def _stop_pools() -> None:
-    if threading.active_count() > 1 and any(map(_is_at_work, gc.get_objects())):
+def _stop_pools(threads: dict[threading.Thread, str]) -> None:
+    """Python's own hook for this is not used: it raises if an executor is just ending by itself."""
+    objects = gc.get_objects() if threads else []
+    if any(map(_is_at_work, objects)):
         _fail("a pool or an executor still has a task", "wait for its result")
-    for stop in reversed(vars(threading)["_threading_atexits"]):  # Each stops one kind of executor.
-        for _ in range(LOOKS):
-            with contextlib.suppress(OSError):  # It has tried to wake one that was just closing its pipe.
-                stop()
-                break
-    vars(threading)["_shutdown"]()
+    executor = getattr(sys.modules.get("concurrent.futures"), "Executor", ())
+    for value in objects:
+        if issubclass(type(value), executor) and any(kind.__name__ in EXECUTORS for kind in type(value).__mro__):
+            value.shutdown()
+    for thread in threads:
+        if not thread.daemon:  # Also that of an executor that nothing refers to any more.
+            thread.join()
     if util := sys.modules.get("multiprocessing.util"):
         util._run_finalizers(1)  # Those of pools. A manager's comes last, since the other processes may need it.
+        for thread, function in threads.items():
+            if function.endswith(":_handle_results"):  # If it was the last to hold its pool, it is running that finalizer.
+                thread.join()
         for process in sys.modules["multiprocessing"].active_children():
             if "Manager-" not in process.name and (not process.daemon or process._popen.method == "fork"):
                 _fail(f"the process {process.name!r} is still running", "join it")
@@ -112,7 +118,7 @@ def _stop_pools() -> None:
 
 def _is_at_work(value: Any) -> bool:
     kind = type(value)
-    if kind.__name__ == "_WorkItem" and POOLS.match(kind.__module__):
+    if kind.__name__ == "_WorkItem" and POOLS.match(f"{kind.__module__}:_WorkItem"):
         return not value.future.done()
     pools = getattr(sys.modules.get("multiprocessing.pool"), "Pool", ())
     return issubclass(kind, pools) and bool(vars(value).get("_cache")) and value._state != "TERMINATE"

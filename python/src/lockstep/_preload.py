@@ -8,11 +8,13 @@ import contextlib
 import gc
 import importlib
 import os
+import re
 import sys
 from typing import Any, NamedTuple
 
-LIBRARIES = {"numpy", "numpy.random", "pandas", "duckdb"}
-LIBRARIES |= {"pyarrow", "pyarrow.compute", "pyarrow.dataset", "pyarrow.pandas_compat", "pyarrow.parquet"}
+LIBRARIES = re.compile(
+    r"numpy(\.random)?|pandas|duckdb|pyarrow(\.(compute|dataset|pandas_compat|parquet))?|(scipy|sklearn)(\.[a-z]\w*)?|lockstep\..*"
+)
 # Some versions open their default connection when imported, and a fork would have its seed but not its threads.
 TRIED_FIRST = {"duckdb"}
 
@@ -46,7 +48,7 @@ class Preload:
 
     def find_spec(self, name: str, *_: Any) -> None:
         """Is asked before each of a step's imports, and finds nothing."""
-        if name in LIBRARIES - self._unfit or name.startswith("lockstep."):
+        if LIBRARIES.fullmatch(name) and name not in self._unfit:
             self._sought[name] = Settings.now()
 
     def used(self) -> dict[str, Settings]:
@@ -62,6 +64,7 @@ class Preload:
             else:
                 with contextlib.suppress(ImportError):  # It needs more that the program does first, so each step imports it.
                     importlib.import_module(name)
+            own.environment.update(os.environ.items() - settings.environment.items())  # What the library has set for itself
             own.apply()
         gc.freeze()  # A step's collections then neither visit nor copy these objects.
 
