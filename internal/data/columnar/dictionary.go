@@ -40,6 +40,8 @@ type dictionaryBuilder struct {
 	table []uint32
 	shift uint
 	room  int // the entries that there may be before the table grows, or the limit is reached
+	// behind says that the table lacks some entries: see trust.
+	behind bool
 }
 
 func (d *dictionaryBuilder) reset(leaf *Leaf, limits DictionaryLimits) {
@@ -51,7 +53,7 @@ func (d *dictionaryBuilder) reset(leaf *Leaf, limits DictionaryLimits) {
 
 func (d *dictionaryBuilder) resize(size int) {
 	clear(mem.Resize(&d.table, size))
-	d.shift = uint(64 - bits.TrailingZeros(uint(size)))
+	d.behind, d.shift = false, uint(64 - bits.TrailingZeros(uint(size)))
 	for i, key := range d.keys {
 		at, tag := d.home(key)
 		for d.table[at] != 0 {
@@ -98,6 +100,9 @@ func (d *dictionaryBuilder) home(key uint64) (at int, tag uint32) {
 
 // index appends each value's index, or appends nothing and reports that the dictionary is full.
 func (d *dictionaryBuilder) index(values *Column, indexes *[]int32) bool {
+	if d.behind {
+		d.resize(max(len(d.table), 4<<bits.Len(uint(len(d.keys)))))
+	}
 	before := len(*indexes)
 	out := mem.Extend(indexes, values.Slots())
 	for done := 0; done < len(out); {
@@ -115,6 +120,19 @@ func (d *dictionaryBuilder) index(values *Column, indexes *[]int32) bool {
 			return false
 		}
 	}
+	return true
+}
+
+// trust makes entries of numbers without looking them up, if there is room.
+func trust[T uint32 | uint64](d *dictionaryBuilder, numbers []T, data []byte) (ok bool) {
+	if len(d.keys)+len(numbers) > d.limits.Entries || len(d.entries.Data)+len(data) > d.limits.Bytes {
+		return false
+	}
+	keys := mem.Extend(&d.keys, len(numbers))
+	for i, v := range numbers {
+		keys[i] = uint64(v)
+	}
+	d.entries.Data, d.behind = append(mem.Grow(d.entries.Data, len(data)), data...), true
 	return true
 }
 

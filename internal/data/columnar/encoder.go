@@ -3,15 +3,17 @@ package columnar
 import (
 	"math"
 
+	"github.com/parquet-go/parquet-go/format"
+
 	"lockstep/internal/data/columnar/mem"
 )
 
 // DictionaryEncoder turns values into indexes into a dictionary that it builds,
 // for a compressed frame or for a Parquet page.
 //
-// Equal values always share an entry, although a dictionary vector's entries could
+// Equal strings always share an entry, although a dictionary vector's entries could
 // be used as they are: readers that keep a column as a dictionary, as pyarrow
-// can, may take its entries to be distinct.
+// can, may take its entries to be distinct. Equal numbers nearly always do.
 type DictionaryEncoder struct {
 	Limits DictionaryLimits
 	// Indexes has one for each value that was added. The caller may shorten it.
@@ -99,13 +101,27 @@ func (x *DictionaryEncoder) keepStep(values, scratch *Column) bool {
 		}
 		out[i], next = int32(placeOf(entry, hole)), next+int32(mem.Bit(entry == next))
 	}
-	// They are looked up only to see that they are new.
 	fresh, end := entries.Present(int(x.inStep), int(next), scratch), len(x.Indexes)
-	if !x.dictionary.index(&fresh, &x.Indexes) || x.Len() != placeOf(next, hole) {
+	if !x.addFresh(&fresh) || x.Len() != placeOf(next, hole) {
 		return false
 	}
 	x.Indexes, x.inStep, x.hole = x.Indexes[:end], next, hole
 	return true
+}
+
+// addFresh adds entries of a vector that is in step. They are looked up only to see that they are new.
+func (x *DictionaryEncoder) addFresh(fresh *Column) (ok bool) {
+	// Numbers of which so many have all differed are drawn from millions. A row group repeats too few to be worth finding.
+	const trustedAfter = 4096
+	if d := &x.dictionary; x.Len() >= trustedAfter && !d.limits.Dense {
+		switch fresh.Leaf.Physical {
+		case format.Int32, format.Float:
+			return trust(d, mem.View[uint32](fresh.Data), fresh.Data)
+		case format.Int64, format.Double:
+			return trust(d, mem.View[uint64](fresh.Data), fresh.Data)
+		}
+	}
+	return x.dictionary.index(fresh, &x.Indexes)
 }
 
 func placeOf(entry, hole int32) int { return int(entry) - mem.Bit(entry > hole) }

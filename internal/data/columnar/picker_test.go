@@ -3,6 +3,7 @@ package columnar_test
 import (
 	"bytes"
 	"slices"
+	"strconv"
 	"testing"
 
 	"lockstep/internal/data/columnar"
@@ -125,6 +126,41 @@ func TestAnEncoderOfPickedRowsHasEachValueOnceAndNoOther(t *testing.T) {
 			if x.Len() != len(used) {
 				t.Fatalf("%d values have %d entries", len(used), x.Len())
 			}
+		}
+	}
+}
+
+func TestAnEncoderTrustsManyDistinctNumbersButNeverStrings(t *testing.T) {
+	const distinct = 10_000
+	s := columnar.Flat(columnar.Spec{Name: "n", Kind: columnar.Int, Width: 8}, columnar.Spec{Name: "s", Kind: columnar.String})
+	all, got := columnar.NewBatch(s), columnar.NewBatch(s)
+	for i := range int64(distinct + 1) { // The last row is like the first.
+		columnar.AppendValue(&all.Columns[0], i%distinct)
+		all.Columns[1].AppendBytes(strconv.AppendInt(nil, i%distinct, 10))
+	}
+	for column, want := range []int{distinct + 1, distinct} {
+		p, x := columnar.Picker{Limit: 1 << 20}, columnar.DictionaryEncoder{Limits: columnar.DictionaryLimits{Entries: 1 << 20, Bytes: 1 << 20}}
+		p.Use(storeOf(t, s, all))
+		x.Reset(&s.Leaves[column])
+		var scratch columnar.Column
+		add := func(c *columnar.Column) {
+			before := len(x.Indexes)
+			if !x.Add(c, &scratch) {
+				t.Fatal("the dictionary is full")
+			}
+			for i, index := range x.Indexes[before:] {
+				if !bytes.Equal(x.Entries().Bytes(int(index)), c.Bytes(i)) {
+					t.Fatalf("value %d has the wrong entry", i)
+				}
+			}
+		}
+		for row := range int32(all.Rows()) {
+			p.Pick(got.Columns, []int32{0, row, row}, nil, nil)
+			add(&got.Columns[column])
+		}
+		add(&all.Columns[column]) // which finds the entries that were trusted
+		if x.Len() != want {
+			t.Errorf("column %d has %d entries, not %d", column, x.Len(), want)
 		}
 	}
 }
