@@ -24,10 +24,29 @@ const probeKey = joblog.WorkPrefix + "create-once"
 // It runs plan, and changes nothing unless that succeeds, so that a job that is
 // refused leaves nothing behind.
 func (f *Found) Begin(ctx context.Context, plan func(context.Context) error) error {
-	if err := plan(ctx); err != nil {
-		return err
+	planned := make(chan struct{})
+	sweepCtx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var sweeping errgroup.Group
+	if f.unclaimed && f.Number == 1 {
+		// Safety needs only the sweep after the claim. This one keeps the claim from standing beside a _SUCCESS
+		// that is known to be false. It looks while the job is planned, and waits for that before it destroys anything.
+		sweeping.Go(func() error {
+			return f.sweep(sweepCtx, func(ctx context.Context) error {
+				<-planned
+				return cmp.Or(ctx.Err(), f.checkUnclaimed(ctx))
+			})
+		})
 	}
-	if err := f.checkNotNested(ctx); err != nil {
+	err := plan(ctx)
+	if err == nil {
+		err = f.checkNotNested(ctx)
+	}
+	if err != nil {
+		cancel()
+	}
+	close(planned)
+	if err := cmp.Or(err, sweeping.Wait()); err != nil {
 		return err
 	}
 	if f.Again {
@@ -35,14 +54,7 @@ func (f *Found) Begin(ctx context.Context, plan func(context.Context) error) err
 			return err
 		}
 	}
-	if f.unclaimed && f.Number == 1 {
-		// Safety needs only the sweep after the claim. This one keeps the
-		// claim from standing beside a _SUCCESS that is known to be false.
-		if err := f.sweep(ctx, f.checkUnclaimed); err != nil {
-			return err
-		}
-	}
-	err := f.claim(ctx)
+	err = f.claim(ctx)
 	if isRefusal(err) {
 		_ = f.Store.Remove(ctx, []string{inUseKey(f.Job)}) // If the store takes no request, it has taken no claim.
 	}
@@ -158,7 +170,7 @@ func (o *Owner) discardStaged(ctx context.Context, check func(context.Context) e
 		return err
 	}
 	for _, marker := range markers {
-		if err := dispose(inventory{o, marker}, ctx); err != nil {
+		if err := dispose(inventory{owner: o, marker: marker}, ctx); err != nil {
 			return err
 		}
 	}

@@ -149,7 +149,10 @@ func TestGapACoordinatorThatMayNotAbortAndDiesLeavesAnInventorysSealBehind(t *te
 		w.submit("job", false, forever).slow = "remove _lockstep/publishing-"
 		w.run()
 		w.store = s.bucket
-		w.finish("job", false)
+		again := w.submit("job", false, forever) // The inventory has outlasted _SUCCESS, so this only reports the job.
+		if w.run(); !again.done || again.err != nil {
+			w.violate("the same command has not succeeded: %v", again.err)
+		}
 		w.finish("next", true)
 		expectGap(w, len(w.keys("_lockstep/publishing-")) > 0, "the seal outlives the same command and the next job")
 	})

@@ -10,6 +10,8 @@ import (
 	"io/fs"
 	"slices"
 
+	"golang.org/x/sync/errgroup"
+
 	"lockstep/internal/joblog"
 	"lockstep/internal/proto/wire"
 	"lockstep/store"
@@ -29,6 +31,9 @@ const markerKey = joblog.WorkPrefix + "publishing"
 type inventory struct {
 	owner  *Owner
 	marker store.Staged
+	// These two are known only to the coordinator that has taken it.
+	staged  []store.Staged // the copies of the list, and the seal
+	mayLand bool           // an upload that it names
 }
 
 // uploadList is what a copy of the list holds. It has a hash because it is published by
@@ -62,39 +67,62 @@ func (v inventory) sealKey() string { return v.listKey() + "-sealed" }
 // Any coordinator that takes over may read the first, so there is a second for the next job.
 func (v inventory) listKeys() []string { return []string{v.listKey(), v.listKey() + "-copy"} }
 
-// canList reports whether a later job would find files without knowing their keys.
-// It says no of any store if the one that it looks for has been published or lost.
+// canList reports whether a later job would find files without knowing their keys, and says yes only while
+// the location is the job's. It says no of any store if the one that it looks for has been published or lost.
 func (o *Owner) canList(ctx context.Context, files []joblog.File) (bool, error) {
-	if len(files) == 0 {
-		return true, nil
-	}
 	if slices.ContainsFunc(files, joblog.File.MayHide) {
 		return false, nil
 	}
+	if len(files) == 0 {
+		return true, o.Check(ctx)
+	}
+	var checking errgroup.Group
+	checking.Go(func() error { return o.Check(ctx) })
 	key := files[len(files)-1].Key
 	found, err := o.Store.ListStaged(ctx, key[:len(key)-1])
-	return len(found) > 0, err
+	return len(found) > 0, cmp.Or(checking.Wait(), err)
 }
 
 // withInventory calls publish if the coordinator is still in charge, and leaves an inventory for as long as one of uploads might still appear.
-func (o *Owner) withInventory(ctx context.Context, log *joblog.History, uploads []store.Staged, publish func() error) (err error) {
-	v := inventory{owner: o}
+func (o *Owner) withInventory(ctx context.Context, log *joblog.History, uploads []store.Staged, publish func() error) error {
+	v, err := o.takeInventory(ctx, log, func() ([]store.Staged, error) { return uploads, nil })
+	if err == nil {
+		err = publish()
+	}
+	if err == nil {
+		_ = v.remove(ctx) // Tidy tries again.
+	}
+	return err
+}
+
+// takeInventory fails unless the coordinator is still in charge afterwards. uploads may wait for one that is being staged.
+func (o *Owner) takeInventory(ctx context.Context, log *joblog.History, uploads func() ([]store.Staged, error)) (*inventory, error) {
 	for tries := 1; ; tries++ {
-		if v.marker, err = o.stage(ctx, markerKey, nil); err != nil {
-			return err
+		marker, err := o.stage(ctx, markerKey, nil)
+		if err != nil {
+			return nil, err
 		}
-		if err = v.write(ctx, log, uploads); err == nil {
-			break
+		v := &inventory{owner: o, marker: marker}
+		named, err := uploads()
+		if err == nil {
+			err = v.write(ctx, log, named)
+		}
+		if err == nil {
+			return v, nil
 		}
 		if _ = v.remove(ctx); !errors.Is(err, store.ErrNotFound) || tries == mostStagings {
-			return err
+			return nil, err
 		}
 	}
-	if err := publish(); err != nil {
-		return err
+}
+
+// cover calls publish, for uploads that the inventory names, if there is one. After an error they may still land.
+func (v *inventory) cover(publish func() error) error {
+	err := publish()
+	if v != nil && err != nil {
+		v.mayLand = true
 	}
-	_ = v.remove(ctx) // It names nothing that could still appear, and Tidy tries again.
-	return nil
+	return err
 }
 
 // discardHiddenSuccesses deals with any _SUCCESS that the store is still completing for an earlier coordinator, and that
@@ -111,7 +139,7 @@ func (o *Owner) discardHiddenSuccesses(ctx context.Context, log *joblog.History)
 		return err
 	}
 	for _, marker := range markers {
-		v := inventory{o, marker}
+		v := inventory{owner: o, marker: marker}
 		uploads, err := v.read(ctx, o.Check)
 		if err != nil {
 			return err
@@ -129,7 +157,7 @@ func (o *Owner) discardHiddenSuccesses(ctx context.Context, log *joblog.History)
 // inventoried returns the uploads that some inventories name.
 func (o *Owner) inventoried(ctx context.Context, markers []store.Staged) (uploads []store.Staged, _ error) {
 	for _, marker := range markers {
-		named, err := inventory{o, marker}.read(ctx, o.Check)
+		named, err := inventory{owner: o, marker: marker}.read(ctx, o.Check)
 		if err != nil {
 			return nil, err
 		}
@@ -139,20 +167,31 @@ func (o *Owner) inventoried(ctx context.Context, markers []store.Staged) (upload
 }
 
 // write stages the list and the seal, and then checks the claim and the log.
-func (v inventory) write(ctx context.Context, log *joblog.History, uploads []store.Staged) error {
-	for _, key := range v.listKeys() {
-		if _, err := v.owner.stage(ctx, key, listOf(uploads)); err != nil {
+func (v *inventory) write(ctx context.Context, log *joblog.History, uploads []store.Staged) error {
+	lists := make([]store.Staged, len(v.listKeys()))
+	var staging, checking errgroup.Group
+	for i, key := range v.listKeys() {
+		staging.Go(func() (err error) {
+			lists[i], err = v.owner.stage(ctx, key, listOf(uploads))
 			return err
-		}
+		})
 	}
-	if _, err := v.owner.stage(ctx, v.sealKey(), nil); err != nil {
+	if err := staging.Wait(); err != nil {
 		return err
 	}
-	marked, err := v.isMarked(ctx)
-	if err == nil && !marked {
-		err = fmt.Errorf("the store does not list the upload of %s: %w", v.owner.Store.URL(markerKey), store.ErrNotFound)
+	seal, err := v.owner.stage(ctx, v.sealKey(), nil)
+	if err != nil {
+		return err
 	}
-	return cmp.Or(v.owner.checkInCharge(ctx, log), err)
+	v.staged = append(lists, seal)
+	checking.Go(func() error {
+		marked, err := v.isMarked(ctx)
+		if err == nil && !marked {
+			err = fmt.Errorf("the store does not list the upload of %s: %w", v.owner.Store.URL(markerKey), store.ErrNotFound)
+		}
+		return err
+	})
+	return cmp.Or(v.owner.checkInCharge(ctx, log), checking.Wait())
 }
 
 func (v inventory) isMarked(ctx context.Context) (bool, error) {
@@ -242,6 +281,9 @@ func (v inventory) remove(ctx context.Context) error {
 		return v.unseal(ctx)
 	} else if err != nil {
 		return err
+	}
+	if v.staged != nil {
+		return errors.Join(s.Discard(ctx, v.staged), s.Remove(ctx, v.listKeys()))
 	}
 	err := store.DiscardUnder(ctx, s, v.sealKey())
 	for _, key := range v.listKeys() {

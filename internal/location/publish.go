@@ -39,18 +39,26 @@ func (o *Owner) Publish(ctx context.Context, log *joblog.History) error {
 	if err != nil {
 		return fmt.Errorf("removing the earlier output: %w", err)
 	}
-	var deleting sync.WaitGroup
-	defer deleting.Wait()
-	ctx, cancel := context.WithCancel(ctx)
+	var cleaning sync.WaitGroup
+	defer cleaning.Wait()
+	deleting, cancel := context.WithCancel(ctx)
 	defer cancel()
 
 	var success store.Staged
-	var g errgroup.Group
-	g.Go(func() (err error) {
+	var v *inventory // that names success too
+	var staging, g errgroup.Group
+	staging.Go(func() (err error) {
 		success, err = o.stage(ctx, SuccessKey, manifestOf(log))
 		return err
 	})
-	g.Go(func() error { return o.publishFiles(ctx, log) })
+	g.Go(staging.Wait)
+	g.Go(func() (err error) {
+		v, err = o.publishFiles(ctx, log, func() (store.Staged, error) {
+			err := staging.Wait()
+			return success, err
+		})
+		return err
+	})
 	// However an earlier _SUCCESS has gone, a removal that has seen it may be on its way. So may one of the earlier files.
 	g.Go(func() error { return o.Store.CloseFences(ctx) })
 	err = g.Wait()
@@ -65,17 +73,20 @@ func (o *Owner) Publish(ctx context.Context, log *joblog.History) error {
 	}
 	if err == nil {
 		// No round will be run again. Tidy removes what this does not get to.
-		deleting.Go(func() { _ = o.Store.Delete(ctx, joblog.StatePrefix(o.Job)) })
-		err = o.publishSuccess(ctx, log, success)
+		cleaning.Go(func() { _ = o.Store.Delete(deleting, joblog.StatePrefix(o.Job)) })
+		err = o.publishSuccess(ctx, log, success, v)
 		// The store may have lost it, or someone else's _SUCCESS may have come and gone since it was begun.
 		for tries := 1; tries < mostStagings && (errors.Is(err, store.ErrNotFound) || errors.Is(err, store.ErrDamaged)); tries++ {
 			if err = o.Store.CloseFences(ctx); err != nil {
 				break
 			}
 			if success, err = o.stage(ctx, SuccessKey, manifestOf(log)); err == nil {
-				err = o.publishSuccess(ctx, log, success)
+				err = o.publishSuccess(ctx, log, success, nil)
 			}
 		}
+	}
+	if v != nil && !v.mayLand {
+		cleaning.Go(func() { _ = v.remove(ctx) }) // Tidy tries again.
 	}
 	if errors.Is(err, store.ErrExists) || errors.Is(err, store.ErrNotFound) {
 		// Another of the job's coordinators may have been faster, and have tidied up.
@@ -127,30 +138,31 @@ func encode(w io.Writer, value any) error {
 	return encoder.Encode(value)
 }
 
-func (o *Owner) publishFiles(ctx context.Context, log *joblog.History) error {
+// publishFiles returns the inventory, if it has taken one that must stay for success.
+func (o *Owner) publishFiles(ctx context.Context, log *joblog.History, success func() (store.Staged, error)) (*inventory, error) {
 	files := log.Files()
-	var listable bool
-	var looking errgroup.Group
-	looking.Go(func() error { return o.Check(ctx) })
-	looking.Go(func() (err error) {
-		listable, err = o.canList(ctx, files)
-		return err
-	})
-	switch err := looking.Wait(); {
-	case err != nil:
-		return err
-	case listable:
-		return o.publishEach(ctx, files)
-	}
+	publish := func() error { return o.tryEach(ctx, files, o.Store.Publish) }
 	var uploads []store.Staged
 	for _, f := range files {
 		uploads = append(uploads, f.Staged)
 	}
-	return o.withInventory(ctx, log, uploads, func() error { return o.publishEach(ctx, files) })
-}
-
-func (o *Owner) publishEach(ctx context.Context, files []joblog.File) error {
-	return o.tryEach(ctx, files, o.Store.Publish)
+	switch listable, err := o.canList(ctx, files); {
+	case err != nil:
+		return nil, err
+	case listable:
+		return nil, publish()
+	// A coordinator that has taken over destroys every _SUCCESS that an inventory names, so its own needs a later one.
+	case log.Epoch > 1 || !uploads[len(uploads)-1].MayHide():
+		return nil, o.withInventory(ctx, log, uploads, publish)
+	}
+	v, err := o.takeInventory(ctx, log, func() ([]store.Staged, error) {
+		staged, err := success()
+		return append(uploads, staged), err
+	})
+	if err != nil {
+		return nil, err
+	}
+	return v, v.cover(publish)
 }
 
 // tryEach tries every file, so that one rollback goes back far enough for all that are lost.
@@ -295,11 +307,12 @@ func (o *Owner) retireEarlierOutput(ctx context.Context, log *joblog.History) (l
 	return earlier, o.checkInCharge(ctx, log)
 }
 
-func (o *Owner) publishSuccess(ctx context.Context, log *joblog.History, success store.Staged) (err error) {
+// publishSuccess takes an inventory if success needs one, unless v names it already.
+func (o *Owner) publishSuccess(ctx context.Context, log *joblog.History, success store.Staged, v *inventory) (err error) {
 	publish := func() error { return o.Store.Publish(ctx, success) }
-	if !success.MayHide() {
+	if v != nil || !success.MayHide() {
 		if err = o.checkInCharge(ctx, log); err == nil {
-			err = publish()
+			err = v.cover(publish)
 		}
 	} else if err = o.discardHiddenSuccesses(ctx, log); err == nil {
 		err = o.withInventory(ctx, log, []store.Staged{success}, publish)
