@@ -13,6 +13,7 @@ import (
 	"net/url"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
@@ -38,8 +39,10 @@ type bucket struct {
 	lateCompletions pending // losing tries that complete uploads, by id
 	beginnings      pending // uploads that are being begun or given up, by key
 
-	checksItsDisks bool                // and so what is published need not be read back
+	checksItsDisks bool                // and so what is published needs no recheck
 	readingBack    *semaphore.Weighted // of bytes
+	scratchMu      sync.Mutex
+	scratch        *scratch // while any recheck uses it
 }
 
 func openBucket(ctx context.Context, location string) (Store, error) {

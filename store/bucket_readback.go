@@ -2,7 +2,6 @@ package store
 
 import (
 	"context"
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"net/url"
@@ -10,14 +9,7 @@ import (
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
-	"github.com/aws/smithy-go/encoding/httpbinding"
-	"github.com/zeebo/xxh3"
-
-	"lockstep/internal/watchdog"
 )
-
-// A published object is read back in ranges of readBackRange, of which all of a bucket's together hold readBackMemory.
-const readBackRange, readBackMemory = 4 << 20, 64 << 20
 
 // Other names under amazonaws.com are those of machines and load balancers, on which anyone may run a server.
 var isAmazonsHost = regexp.MustCompile(`(^|\.)s3(-fips|-accelerate)?(\.dualstack)?([.-][a-z]{2}(-[a-z]+)+-\d+)?(\.vpce)?\.amazonaws\.com(\.cn)?$`).MatchString
@@ -32,31 +24,13 @@ func isAmazons(endpoint *string) bool {
 }
 
 // readBack returns ErrDamaged unless the published object has the bytes that were written.
-//
-// No answer of the store shows that: it computes a part's checksums as the part arrives, and only
-// compares those when the upload is completed. Amazon's S3 is spared, as it checks what is on its disks.
 func (b *bucket) readBack(ctx context.Context, s Staged) error {
-	if !rechecks(ctx, b.checksItsDisks) {
-		return nil
-	}
 	room := min(s.Size, readBackRange)
 	if err := b.readingBack.Acquire(ctx, room); err != nil {
 		return err
 	}
 	defer b.readingBack.Release(room)
-	h, buffer := xxh3.New(), make([]byte, room)
-	for offset := int64(0); offset < s.Size; offset += room {
-		piece := buffer[:min(room, s.Size-offset)]
-		if err := b.readBackPiece(ctx, s.Key, piece, offset); err != nil {
-			return err
-		}
-		_, _ = h.Write(piece) // never fails
-		watchdog.Renew(ctx)
-	}
-	if hashText(h) != s.Hash {
-		return fmt.Errorf("publishing %s: %w: it has other bytes than were written", b.URL(s.Key), ErrDamaged)
-	}
-	return nil
+	return compareHash(ctx, b, s, func(piece []byte, offset int64) error { return b.readBackPiece(ctx, s.Key, piece, offset) })
 }
 
 // readBackPiece allows for a server that checks its disks, and fails on a damaged file. The file is
@@ -129,24 +103,20 @@ func (b *bucket) findsNoSoundCopy(ctx context.Context, key string, offset, size 
 // That asks for no checksums, since MinIO would refuse to copy into it. The answer counts only if the upload can be
 // begun and aborted, and the object's headers can be read: its disks may be down while those of the upload work.
 func (b *bucket) failsToCopy(ctx context.Context, key string, offset, size int64) bool {
-	probe := stagedDir + "/" + rand.Text()
 	beginning, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
 	if _, err := b.head(beginning, key); err != nil {
 		return false
 	}
-	upload, err := request(beginning, b, probe, b.client.writing, b.api.CreateMultipartUpload, s3.CreateMultipartUploadInput{Bucket: &b.name, Key: b.object(probe)})
+	upload, err := request(beginning, b, ScratchKey, b.client.writing, b.api.CreateMultipartUpload, s3.CreateMultipartUploadInput{Bucket: &b.name, Key: b.object(ScratchKey)})
 	if err != nil {
 		return false
 	}
-	defer b.giveUp(probe, aws.ToString(upload.UploadId))
+	defer b.giveUp(ScratchKey, aws.ToString(upload.UploadId))
 	return b.answersWith(ctx, errNoSoundCopy, key, b.client.settling, func(ctx context.Context) error {
-		_, err := b.api.UploadPartCopy(ctx, &s3.UploadPartCopyInput{
-			Bucket: &b.name, Key: b.object(probe), UploadId: upload.UploadId, PartNumber: new(int32(1)),
-			CopySource: new(httpbinding.EscapePath(b.name+"/"+*b.object(key), false)), CopySourceRange: byteRange(offset, size),
-		})
+		_, err := b.copyRange(ctx, key, offset, size, aws.ToString(upload.UploadId))
 		return err
-	}) && b.abort(ctx, probe, aws.ToString(upload.UploadId)) == nil
+	}) && b.abort(ctx, ScratchKey, aws.ToString(upload.UploadId)) == nil
 }
 
 // failsToRead reports whether the store answers 500 to a read of a range.

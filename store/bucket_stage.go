@@ -77,7 +77,11 @@ func (m *multipart) abortTwin(answer <-chan outcome[creation]) {
 }
 
 func (b *bucket) Stage(ctx context.Context, key string) (Upload, error) {
-	return newUpload(ctx, b.client, key, b.begin(ctx, key)), nil
+	u := newUpload(ctx, b.client, key, b.begin(ctx, key))
+	if rechecks(ctx, b.checksItsDisks) {
+		u.sums = newSpanSums()
+	}
+	return u, nil
 }
 
 func (m *multipart) write(ctx context.Context, p part) error {
@@ -141,7 +145,7 @@ func (b *bucket) askToAbort(ctx context.Context, key, id string) error {
 	return err
 }
 
-func (b *bucket) Publish(ctx context.Context, s Staged) error {
+func (b *bucket) Publish(ctx context.Context, s Staged) (err error) {
 	if s.Hash == "" {
 		m := &multipart{bucket: b, key: s.Key, id: s.ID()}
 		return m.completeAsStored(ctx)
@@ -150,7 +154,18 @@ func (b *bucket) Publish(ctx context.Context, s Staged) error {
 	if err != nil {
 		return err
 	}
-	if err := m.complete(ctx, s.Size, new("*")); err != nil {
+	if !rechecks(ctx, b.checksItsDisks) {
+		return m.complete(ctx, s.Size, new("*"))
+	}
+	var copies *scratch
+	if s.Sums != "" {
+		copies = b.takeScratch(ctx)
+		defer func() { copies.release(err) }()
+	}
+	if err := m.complete(ctx, s.Size, new("*")); err != nil || copies != nil && copies.showsSound(ctx, s) {
+		return err
+	}
+	if known, err := askReader(ctx, b, s); known {
 		return err
 	}
 	return b.readBack(ctx, s)

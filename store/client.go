@@ -30,6 +30,8 @@ type Client struct {
 	reading, listing, writing *kind
 	uploading                 *kind // a write with a large body
 	settling                  *kind // the store may have much to do before it answers
+	copying                   *kind // it has a whole span to read and to write
+	copyingLess               *kind // a file's last span, beside which the whole ones would all seem overdue
 }
 
 // Limits bound what a Client's stores use together.
@@ -90,6 +92,8 @@ func NewClient(l Limits) *Client {
 	c.writing = newKind(writes, &c.writes, 100*time.Millisecond, 4*time.Second, 1)
 	c.uploading = newKind(writes, &c.writes, 65*time.Millisecond, 10*time.Second, 2)
 	c.settling = newKind(writes, &c.writes, 165*time.Millisecond, 10*time.Second, 1)
+	c.copying = newKind(writes, &c.writes, seconds(spanSize/connectionRate), longestSilence, 1)
+	c.copyingLess = newKind(writes, &c.writes, c.copying.usualWait, longestSilence, 1)
 	c.SetLimits(l)
 	return c
 }

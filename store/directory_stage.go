@@ -84,7 +84,7 @@ func (d directory) Publish(ctx context.Context, s Staged) error {
 		return errThroughLink(name, d.URL(link))
 	}
 	err := d.client.withFile(ctx, &d.client.writes, func() error {
-		err := checkFile(ctx, staged, s, ErrDamaged)
+		err := d.checkFile(ctx, waitsAt(s), s, ErrDamaged)
 		if err == nil {
 			err = os.MkdirAll(filepath.Dir(name), 0o777)
 		}
@@ -92,7 +92,7 @@ func (d directory) Publish(ctx context.Context, s Staged) error {
 			err = os.Link(staged, name)
 		}
 		if missing(err) || errors.Is(err, fs.ErrExist) {
-			err = checkFile(ctx, name, s, ErrExists) // published before, perhaps
+			err = d.checkFile(ctx, s.Key, s, ErrExists) // published before, perhaps
 		}
 		if missing(err) {
 			return errStagedGone
@@ -122,9 +122,9 @@ func waitsAt(s Staged) string {
 
 func (d directory) CheckStaged(ctx context.Context, s Staged) error {
 	err := d.client.withFile(ctx, &d.client.reads, func() error {
-		err := checkFile(ctx, d.URL(waitsAt(s)), s, ErrDamaged)
+		err := d.checkFile(ctx, waitsAt(s), s, ErrDamaged)
 		if missing(err) {
-			err = checkFile(ctx, d.URL(s.Key), s, ErrExists)
+			err = d.checkFile(ctx, s.Key, s, ErrExists)
 		}
 		if missing(err) {
 			return errStagedGone
@@ -140,15 +140,24 @@ func (d directory) CheckStaged(ctx context.Context, s Staged) error {
 var errStagedGone = fmt.Errorf("its staged upload is gone: %w", ErrNotFound)
 
 // checkFile returns mismatch unless the file holds what s describes. A listed upload describes nothing.
-func checkFile(ctx context.Context, name string, s Staged, mismatch error) error {
-	f, err := os.Open(name)
+func (d directory) checkFile(ctx context.Context, key string, s Staged, mismatch error) error {
+	f, err := os.Open(d.URL(key))
 	if err != nil {
 		return err
 	}
 	defer f.Close()
-	// Only its bytes show whose a visible file is.
-	if info, err := f.Stat(); err == nil && info.Size() == s.Size && errors.Is(mismatch, ErrDamaged) && !rechecks(ctx, false) {
-		return nil
+	if info, err := f.Stat(); err == nil && info.Size() == s.Size {
+		// Only its bytes show whose a visible file is.
+		if key != s.Key && !rechecks(ctx, false) {
+			return nil
+		}
+		// Another machine may not see a new file yet, so the reader's word is not taken that it is gone.
+		switch known, err := askReader(ctx, d, Staged{Key: key, Size: s.Size, Hash: s.Hash}); {
+		case known && err == nil:
+			return nil
+		case errors.Is(err, ErrDamaged):
+			return mismatch
+		}
 	}
 	chunk := chunks.Get().(*[chunkSize]byte)
 	defer chunks.Put(chunk)

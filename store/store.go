@@ -67,8 +67,8 @@ type Store interface {
 	Stage(ctx context.Context, key string) (Upload, error)
 	// Publish makes a staged object appear, or returns ErrNotFound if it is gone,
 	// and ErrDamaged if it is damaged. After either, it can no longer appear. A
-	// directory hashes its bytes first. S3 compares sizes and checksums, and any
-	// but Amazon's is then read back and hashed, so a damaged object may be visible.
+	// directory rechecks its bytes first. S3 compares sizes and checksums, and rechecks
+	// the bytes only afterwards, so a damaged object may be visible. See Recheck.
 	// It may be repeated, also by several callers at once. An upload that was
 	// begun while key held an object may count as gone. One that ListStaged
 	// returned is published as it stands.
@@ -125,6 +125,8 @@ type Staged struct {
 	Size   int64  `json:"size"`
 	Hash   string `json:"hash"`   // as Hash returns it
 	Handle string `json:"handle"` // where it waits, in the store's own terms
+	// Sums let a bucket recheck it without sending it back. One that has none is read.
+	Sums string `json:"sums,omitempty"`
 }
 
 // ID tells an upload from every other. It is the first word of its Handle.

@@ -39,6 +39,7 @@ type upload struct {
 	sink    sink
 	key     string
 	hash    *xxh3.Hasher
+	sums    *spanSums // or nil
 	size    int64
 	filling part
 	sending sync.WaitGroup
@@ -85,10 +86,17 @@ func (u *upload) send() {
 	if u.budget.parts.take(u.ctx, false) != nil {
 		return
 	}
+	var summed <-chan struct{}
+	if u.sums != nil {
+		summed = u.sums.add(p.data)
+	}
 	u.sending.Go(func() {
 		defer u.budget.parts.give()
 		if err := u.sink.write(u.ctx, p); err != nil {
 			u.cancel(err)
+		}
+		if summed != nil {
+			<-summed
 		}
 		for _, chunk := range p.data {
 			chunks.Put((*[chunkSize]byte)(chunk[:chunkSize]))
@@ -106,7 +114,11 @@ func (u *upload) Finish() (Staged, error) {
 		return Staged{}, err
 	}
 	u.ended.Do(func() { u.cancel(errUploadEnded) })
-	return Staged{Key: u.key, Size: u.size, Hash: hashText(u.hash), Handle: u.sink.handle()}, nil
+	staged := Staged{Key: u.key, Size: u.size, Hash: hashText(u.hash), Handle: u.sink.handle()}
+	if u.sums != nil && u.size > smallObject {
+		staged.Sums = u.sums.finish()
+	}
+	return staged, nil
 }
 
 func (u *upload) Abort() {

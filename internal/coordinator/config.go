@@ -11,7 +11,6 @@ import (
 	"lockstep/internal/proto/control"
 	"lockstep/internal/proto/wire"
 	"lockstep/internal/report"
-	"lockstep/store"
 )
 
 // Config is a job and the way to run it.
@@ -60,8 +59,6 @@ type Config struct {
 	// Overwrite lets a new job replace an earlier one's output.
 	// Off by default: see lockstep.Job.Overwrite.
 	Overwrite bool `json:"overwrite,omitempty"`
-	// Recheck says whether publishing looks for damage on the store's disk.
-	Recheck store.Recheck `json:"recheck,omitempty"`
 	// WithholdArgs keeps Args from the workers, whose program does not read them.
 	// Off by default: see lockstep.Program.OnlyPlanReadsArgs.
 	WithholdArgs bool `json:"-"`

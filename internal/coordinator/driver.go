@@ -47,6 +47,7 @@ type driver struct {
 	log     *joblog.History
 	machine *Machine
 	early   *earlyLaunches
+	readers *readers
 	conns   map[Conn]workerConn
 	// standbys are told if the job ends.
 	standbys []net.Conn
@@ -96,7 +97,8 @@ func (d *driver) run(interrupted context.Context) error {
 	defer cancel()
 	d.lastSeen = time.Now()
 	d.origin = d.lastSeen.Add(-d.log.Clock())
-	s := &server{job: d.log.Job, ranks: d.Config.Ranks, authority: d.Authority, driver: d}
+	d.readers = newReaders(d.Coordinator, d.log.Job)
+	s := &server{job: d.log.Job, epoch: d.log.Epoch, ranks: d.Config.Ranks, authority: d.Authority, driver: d}
 	if !d.Config.Stop { // Otherwise tellOfStop has the listener, and no worker is wanted.
 		d.spawn(ctx, func() func() {
 			err := s.serve(ctx, d.Listener)
@@ -389,7 +391,7 @@ func (d *driver) append(ctx context.Context, e joblog.Entry, pause time.Duration
 
 func (d *driver) publish(ctx context.Context) {
 	began, owner := time.Now(), d.owner
-	ctx = store.WithRecheck(ctx, d.Config.Recheck)
+	ctx = d.readers.forPublishing(ctx, d.log)
 	d.spawn(ctx, func() func() {
 		// The log is committed, so the loop does not change it until we answer.
 		_, err := watchdog.Run(ctx, "publishing the output", d.Config.RoundTimeout, func(ctx context.Context) (_ any, err error) {
@@ -421,6 +423,7 @@ func (d *driver) publish(ctx context.Context) {
 func (d *driver) report(ctx context.Context) *report.Report {
 	r := d.machine.Report()
 	r.PublishSeconds = d.publishing.Seconds()
+	r.Usage.Add(d.readers.count(report.Usage{}))
 	own := store.ClientOf(ctx).Requests()
 	r.Usage.Add(report.Usage{StoreReads: own.Reads, StoreWrites: own.Writes + own.Lists, StoreRetries: own.Retries})
 	return r

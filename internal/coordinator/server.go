@@ -43,6 +43,7 @@ type workerConn struct {
 // server turns connections into calls on the driver's loop.
 type server struct {
 	job       wire.Job
+	epoch     wire.Epoch
 	ranks     int
 	authority *identity.Authority
 	driver    *driver
@@ -104,6 +105,10 @@ func (s *server) handle(ctx context.Context, id Conn, raw *listener.Conn, config
 	raw.Authenticated()
 	_ = tcp.SetDeadline(time.Time{})
 
+	if hello.IsReaders() {
+		s.driver.readers.serve(ctx, conn, s.epoch)
+		return
+	}
 	d, outbox := s.driver, make(chan control.Down, outboxSize)
 	d.post(ctx, func() {
 		d.conns[id] = workerConn{tcp, outbox}

@@ -32,7 +32,7 @@ type inventory struct {
 	owner  *Owner
 	marker store.Staged
 	// These two are known only to the coordinator that has taken it.
-	staged  []store.Staged // the copies of the list, and the seal
+	staged  []store.Staged // the seal, and the copies of the list
 	mayLand bool           // an upload that it names
 }
 
@@ -183,7 +183,7 @@ func (v *inventory) write(ctx context.Context, log *joblog.History, uploads []st
 	if err != nil {
 		return err
 	}
-	v.staged = append(lists, seal)
+	v.staged = append([]store.Staged{seal}, lists...)
 	checking.Go(func() error {
 		marked, err := v.isMarked(ctx)
 		if err == nil && !marked {

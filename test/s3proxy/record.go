@@ -33,7 +33,7 @@ type Record struct {
 
 // Writes tells whether the request needs room on the disk.
 func (r Record) Writes() bool {
-	return r.Op == "put" || r.Op == "begin" || r.Op == "part" || r.Op == "complete"
+	return r.Op == "put" || r.Op == "begin" || r.Op == "part" || r.Op == "copy" || r.Op == "complete"
 }
 
 func describe(req *http.Request, body []byte) Record {
@@ -54,6 +54,8 @@ func describe(req *http.Request, body []byte) Record {
 		r.Op = "begin"
 	case query.Has("delete"):
 		r.Op, r.Body = "delete-many", string(body)
+	case req.Header.Get("X-Amz-Copy-Source") != "":
+		r.Op = "copy"
 	case r.UploadID != "":
 		r.Op = map[string]string{"put": "part", "post": "complete", "delete": "abort", "get": "list-parts"}[r.Op]
 	case r.Op == "put" && (strings.HasSuffix(r.Key, ".json") || strings.HasSuffix(r.Key, "_SUCCESS")):

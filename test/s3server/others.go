@@ -34,12 +34,15 @@ var Account = aws.CredentialsProviderFunc(func(context.Context) (aws.Credentials
 	return aws.Credentials{AccessKeyID: AccessKey, SecretAccessKey: SecretKey}, nil
 })
 
-func startMinIO(dir string) (*Server, error) {
+func startMinIO(dir string) (*Server, error) { return StartMinIO(dir, "on") }
+
+// StartMinIO takes "on" or "off" for whether it encrypts with its KMS, under which an ETag is no MD5.
+func StartMinIO(dir, encryption string) (*Server, error) {
 	return withBucket(serve(dir, func(address string) *exec.Cmd {
 		cmd := exec.Command(inRepository("bin/minio"), "server", "--quiet", "--address", address, "--certs-dir", dir+"/certs", dir+"/data")
 		cmd.Env = []string{
 			"HOME=" + dir, "MINIO_ROOT_USER=" + AccessKey, "MINIO_ROOT_PASSWORD=" + SecretKey, "MINIO_BROWSER=off", "MINIO_UPDATE=off",
-			"MINIO_KMS_SECRET_KEY=test:" + base64.StdEncoding.EncodeToString(make([]byte, 32)), "MINIO_KMS_AUTO_ENCRYPTION=on",
+			"MINIO_KMS_SECRET_KEY=test:" + base64.StdEncoding.EncodeToString(make([]byte, 32)), "MINIO_KMS_AUTO_ENCRYPTION=" + encryption,
 		}
 		return cmd
 	}))
