@@ -9,8 +9,8 @@ import (
 
 // scanOptions returns how the wave is read for its output, which may copy the chunks of row groups that pass through whole.
 func (w *wave) scanOptions(out *output) scan.Options {
-	// A row group is held, then copied, and the encoded columns may take twice as much. Beside a larger one
-	// than we would write, those seldom fit.
+	// A row group is held, then copied, and the encoded columns may take twice as much. A larger one than we
+	// would write costs fresh memory, even if none of its chunks turns out to suit.
 	const held, most = 4, 16 * spec.MiB
 	o := w.rowOptions(w.Sizes.MatchRows, w.Sizes.MatchBytes, w.matchers(), false)
 	if w.Job.KeepsOrder(w.Plan) && len(w.Job.PartitionBy) == 0 {
