@@ -9,8 +9,8 @@
 //	Scatter            batches -> one frame of rows for each destination
 //	Batch.AppendFrame  frames of rows -> a batch
 //	RowStore           batches -> rows to be fetched at random
+//	Picker             those that are wanted again and again -> dictionary vectors
 //	Column.Gather      chosen rows of one batch -> another
-//	Column.Refer       the same without copying, as a dictionary vector
 //	Unite, Conversion  batches of files that differ -> batches of one table
 //
 // A frame of rows is only bytes to the messaging layer, which carries it as the

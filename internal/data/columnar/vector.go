@@ -4,14 +4,14 @@ import "lockstep/internal/data/columnar/mem"
 
 // A Dictionary holds the values of dictionary vectors: columns that have an
 // index for each row in place of a value. Only a leaf that is not repeated has
-// them, and only where Refer or a reader was asked for them.
+// them, and only from a Picker, or a reader that was asked for them.
 //
 // The pointer is a dictionary's identity. Entries may be added to one, but an
 // entry never changes, so work done for an entry holds for every column that has
 // the same pointer. Entries need not be distinct, and some may be in no row.
 //
 // A dictionary that a reader or a merge made is valid for as long as anything refers to
-// it, and all of it stays in memory for that long. See Refer for the others.
+// it, and all of it stays in memory for that long. A Picker's is valid until its next Pick.
 type Dictionary struct {
 	// Entries is a flat column. Whether a row is null is for the row's own
 	// level to say; the entry of such a row is zero or empty.
@@ -22,33 +22,6 @@ type Dictionary struct {
 
 // Len returns the number of entries.
 func (d *Dictionary) Len() int { return d.Entries.Slots() }
-
-// Refer makes c stand for the given rows of dictionary, which may repeat and may
-// be null. It copies the indexes and not the values, so dictionary must not change
-// while c, or a column that rows of c were gathered or appended to, is in use.
-// Each call makes a Dictionary with a new identity.
-func (c *Column) Refer(dictionary *Column, indexes []int32) {
-	c.Reset(c.Leaf)
-	if c.Leaf.MaxRep > 0 || dictionary.Dictionary != nil {
-		c.Gather(dictionary, indexes)
-		return
-	}
-	if dictionary.Levels(0, dictionary.Slots()) != nil {
-		gatherFixed(c.extendDef(len(indexes)), dictionary.Def, indexes)
-	}
-	c.appendEntries(&Dictionary{Entries: *dictionary, Longest: dictionary.longestOf(indexes)}, indexes)
-}
-
-// longestOf returns a length that none of the given slots of a flat column exceeds.
-func (c *Column) longestOf(slots []int32) (n int) {
-	if c.Leaf.Width > 0 || c.Slots() <= len(slots) {
-		return c.longest()
-	}
-	for _, slot := range slots {
-		n = max(n, c.Offsets[slot+1]-c.Offsets[slot])
-	}
-	return n
-}
 
 // Flatten gives each row of a dictionary vector its own copy of its value.
 // Batch.Size says beforehand how much memory that takes.

@@ -23,7 +23,7 @@ func randomVectors(r *rand.Rand, s *columnar.Schema, n int) (*columnar.Batch, []
 	entries, b := ct.RandomBatch(r, s, 1+r.IntN(1<<r.IntN(11))), columnar.NewBatch(s)
 	rows := randomRuns(r, n, entries.Rows())
 	for i := range b.Columns {
-		b.Columns[i].Refer(&entries.Columns[i], rows)
+		ct.Refer(&b.Columns[i], &entries.Columns[i], rows)
 		if r.IntN(5) == 0 {
 			b.Columns[i].Flatten()
 		}
@@ -101,7 +101,7 @@ func TestALargeEntryIsNotExpandedForAllItsRows(t *testing.T) {
 	for range 2 {
 		entries, b := columnar.NewBatch(s), columnar.NewBatch(s)
 		entries.Columns[0].AppendBytes(make([]byte, size))
-		b.Columns[0].Refer(&entries.Columns[0], make([]int32, rows/2))
+		ct.Refer(&b.Columns[0], &entries.Columns[0], make([]int32, rows/2))
 		window.Append(b, 0, b.Rows())
 	}
 	write(t, s, WriteOptions{}, window)

@@ -171,7 +171,7 @@ func TestRowsThatShareAPartnerAreWrittenOnce(t *testing.T) {
 		rows = append(rows, slices.Repeat([]int32{1 + i}, 1+5*mem.Bit(i < repeated))...)
 	}
 	for i := range b.Columns {
-		b.Columns[i].Refer(&partners.Columns[i], rows)
+		ct.Refer(&b.Columns[i], &partners.Columns[i], rows)
 	}
 	data := write(t, s, WriteOptions{Codec: Uncompressed}, b)
 	ct.SameRows(t, libraryRows(t, data), ct.Spell(b))
@@ -303,7 +303,7 @@ func TestAVectorKeepsItsDictionaryWhileEntriesAreStillNew(t *testing.T) {
 	for range 10_000 {
 		columnar.AppendValue(&entries.Columns[0], r.Uint64())
 	}
-	b.Columns[0].Refer(&entries.Columns[0], ct.RandomRows(200_000, entries.Rows(), r.Int32N))
+	ct.Refer(&b.Columns[0], &entries.Columns[0], ct.RandomRows(200_000, entries.Rows(), r.Int32N))
 	if size := len(write(t, s, WriteOptions{}, b)); size > 3*b.Rows() {
 		t.Errorf("%d rows take %d bytes", b.Rows(), size)
 	}

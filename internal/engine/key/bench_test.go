@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"lockstep/internal/data/columnar"
+	ct "lockstep/internal/data/columnar/columnartest"
 )
 
 // BenchmarkRead makes keys like (chromosome, position, reference, alternative).
@@ -25,7 +26,7 @@ func BenchmarkRead(b *testing.B) {
 		for row := range indexes {
 			indexes[row] = rand.Int32N(int32(len(texts)))
 		}
-		batch.Columns[column].Refer(&entries.Columns[0], indexes)
+		ct.Refer(&batch.Columns[column], &entries.Columns[0], indexes)
 	}
 	for range rows {
 		columnar.AppendValue(&batch.Columns[1], rand.Int32N(1<<28))

@@ -11,6 +11,7 @@ import (
 	"github.com/parquet-go/parquet-go/format"
 
 	"lockstep/internal/data/columnar"
+	ct "lockstep/internal/data/columnar/columnartest"
 )
 
 // table returns a schema with one column for each leaf, named a, b and so on.
@@ -234,7 +235,7 @@ func TestAKeyDoesNotDependOnHowItsColumnsAreHeld(t *testing.T) {
 			for row := range indexes {
 				indexes[row] = int32((row>>(3*i) + 3*i) % len(texts))
 			}
-			b.Columns[i].Refer(&entries.Columns[i], indexes)
+			ct.Refer(&b.Columns[i], &entries.Columns[i], indexes)
 		}
 		var encoded, flat Keys
 		formats[0].Read(b, &encoded)

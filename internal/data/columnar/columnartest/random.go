@@ -216,6 +216,23 @@ func Pick(rows []string, indexes []int32) []string {
 	return picked
 }
 
+// Refer makes c a dictionary vector of the given rows of a flat column, unless it is repeated.
+func Refer(c, entries *columnar.Column, rows []int32) {
+	c.Reset(c.Leaf)
+	if c.Leaf.MaxRep > 0 {
+		c.Gather(entries, rows)
+		return
+	}
+	d := &columnar.Dictionary{Entries: *entries}
+	for _, row := range rows {
+		d.Longest = max(d.Longest, len(entries.Bytes(int(row))))
+		if len(entries.Def) > 0 {
+			c.Def = append(c.Def, entries.Def[row])
+		}
+	}
+	c.Dictionary, c.Indexes = d, append(c.Indexes, rows...)
+}
+
 // RandomRows returns n row numbers below limit.
 func RandomRows(n, limit int, next func(int32) int32) []int32 {
 	rows := make([]int32, n)
