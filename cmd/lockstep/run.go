@@ -52,7 +52,7 @@ was installed for, or LOCKSTEP_PYTHON, or python3. Its --recovery is round by de
 			var err error
 			if isPython(paths[0]) {
 				program = python.Program
-				args, err = python.NewArgs(paths[0], text, func(imports []string) (*python.Remote, error) { return job.askPlatform(cmd.Context(), imports) })
+				args, err = python.NewArgs(paths[0], text, out, func(imports []string) (*python.Remote, error) { return job.askPlatform(cmd.Context(), imports) })
 				err = cmp.Or(python.CheckHangTimeout(job.HangTimeout), err)
 				if !cmd.Flags().Changed("recovery") {
 					job.Recovery = lockstep.RecoveryRound // Such steps are seldom deterministic.

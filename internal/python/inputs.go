@@ -1,6 +1,7 @@
 package python
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -32,7 +33,7 @@ type Args struct {
 
 // NewArgs returns the arguments of a job that runs the program in a file.
 // remote is asked about the names that it may import, and returns nil if the workers are on this machine.
-func NewArgs(file, text string, remote func(imports []string) (*Remote, error)) ([]byte, error) {
+func NewArgs(file, text, out string, remote func(imports []string) (*Remote, error)) ([]byte, error) {
 	source, err := readSource(file)
 	if err != nil {
 		return nil, err
@@ -42,12 +43,25 @@ func NewArgs(file, text string, remote func(imports []string) (*Remote, error)) 
 		return nil, err
 	}
 	for i, url := range args.Inputs {
-		args.Inputs[i] = wire.Escape(strings.ReplaceAll(url, "{args}", text))
+		if url = strings.ReplaceAll(url, "{args}", text); hasLogOf(url, out) {
+			return nil, fmt.Errorf("the output location %s is inside the input %s, and inputs are never written to", out, url)
+		}
+		args.Inputs[i] = wire.Escape(url)
 	}
 	if args.Remote, err = remote(source.Imports); err != nil {
 		return nil, err
 	}
 	return json.Marshal(args)
+}
+
+// hasLogOf reports whether an input would have the log of an output location, and so change in every round.
+func hasLogOf(input, out string) bool {
+	root, glob, isGlob := store.CutGlob(input)
+	if !isGlob {
+		root, glob = input, ""
+	}
+	below, inside := strings.CutPrefix(store.Canonical(out)+"/", store.Canonical(cmp.Or(root, "."))+"/")
+	return input != "" && inside && store.MatchesGlob(glob, below+"_lockstep")
 }
 
 // inputs has the program's files, so that a refusal can name the one that was edited, its libraries, and what it reads.

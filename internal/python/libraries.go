@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"maps"
 	"os"
 	"path/filepath"
@@ -78,7 +79,8 @@ func (w *libraryWatch) look(ctx context.Context, p library.Program, thorough boo
 		return false, err
 	}
 	if now.Hash() != w.Hash {
-		return false, librariesChanged()
+		// It may be one that a library writes by itself.
+		return false, lockstep.Fatal(fmt.Errorf("%w. Their newest file is %s", changed("the program's libraries"), library.LastWritten(ctx, slices.Collect(maps.Keys(now.Versions)))))
 	}
 	*w = watchLibraries(now)
 	return true, nil

@@ -181,7 +181,7 @@ def test_a_linked_folder_is_a_part_of_its_package(package):
 def test_a_round_in_which_a_library_changes_is_not_saved(file):
     put(file, "v = 1")
     put("home/program.py", "import rates\ndef step(r): open(rates.__file__, 'w').write('v = 22')")
-    with pytest.raises(lockstep.Failed, match="libraries changed while the job ran") as caught:
+    with pytest.raises(lockstep.Failed, match=f"libraries changed while the job ran.*newest file is .*{file}") as caught:
         run()
     assert caught.value.report["rounds_saved"] == 0
 
@@ -233,10 +233,20 @@ def test_a_job_fails_if_its_input_gains_and_loses_a_file_in_every_attempt():
         run()
 
 
+@pytest.mark.parametrize("url", ["in", "in/", "link", "in/*", "i*", "in/**", "."])
+def test_an_output_inside_an_input_is_refused_before_anything_is_written(url):
+    put("program.py", f"# lockstep-input: {url}\ndef step(r): pass")
+    put("in/v")
+    os.symlink("in", "link")
+    with pytest.raises(lockstep.Refused, match="is inside the input"):
+        lockstep.run("program.py", out="in/out", workers=1)
+    assert os.listdir("in") == ["v"]
+
+
 def test_files_that_a_glob_does_not_match_may_come_and_go():
     put("home/program.py", "# lockstep-input: in/*.txt\ndef step(r): open('in/attempts', 'a').write('x')")
     put("in/a.txt")
-    run()
+    lockstep.run("home/program.py", out="in/out", workers=1)
     assert pathlib.Path("in/attempts").read_text() == "x"
 
 
@@ -287,6 +297,14 @@ def test_a_round_in_which_a_lab_host_s_library_changes_is_not_saved(host):
         run(hosts=host)
 
 
+DEPLOYS_IN_MID_JOB = """
+import os
+def step(r):
+    if r.number == 2 and not os.path.exists("deployed"): os.mkdir("deployed"), os._exit(9)
+    return r.number < 2
+"""
+
+
 def test_a_function_s_code_stands_for_its_libraries(start_s3, monkeypatch):
     start_s3()
     configuration, workers, payloads = {"CodeSha256": "first"}, [], []
@@ -312,7 +330,8 @@ def test_a_function_s_code_stands_for_its_libraries(start_s3, monkeypatch):
             payload = self.rfile.read(int(self.headers.get("Content-Length", 0)))
             if self.headers.get("X-Amz-Invocation-Type") == "Event":
                 payloads.append(payload)
-                workers.append(subprocess.Popen(["lockstep"], env=os.environ | {"AWS_LAMBDA_RUNTIME_API": address}))
+                settings = {"AWS_LAMBDA_RUNTIME_API": address, "LOCKSTEP_PACKAGES": str(os.path.exists("deployed"))}
+                workers.append(subprocess.Popen(["lockstep"], env=os.environ | settings))
             self.answer(202)
 
     def submit(out):
@@ -334,6 +353,10 @@ def test_a_function_s_code_stands_for_its_libraries(start_s3, monkeypatch):
             submit("b")
             with pytest.raises(lockstep.Refused, match="GetFunctionConfiguration"):
                 submit("b")
+            put("home/program.py", DEPLOYS_IN_MID_JOB)
+            with pytest.raises(lockstep.Failed, match="libraries changed while the job ran") as caught:
+                submit("c")
+            assert caught.value.report["rounds_saved"] == 1
         finally:
             server.shutdown()
             for worker in workers:

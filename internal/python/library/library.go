@@ -115,6 +115,21 @@ func Stamp(ctx context.Context, places []string) (uint64, error) {
 	return sum.Load(), err
 }
 
+// LastWritten returns the libraries' file that was changed last.
+func LastWritten(ctx context.Context, places []string) (last string) {
+	var mu sync.Mutex
+	var latest int64
+	_ = eachFile(ctx, places, func(_, file string, info fs.FileInfo) error { // It only helps a message.
+		mu.Lock()
+		defer mu.Unlock()
+		if at := store.ChangeTime(info); at > latest {
+			latest, last = at, file
+		}
+		return nil
+	})
+	return last
+}
+
 func stampOf(file string, info fs.FileInfo) uint64 {
 	return xxh3.HashStringSeed(file, uint64(store.ChangeTime(info)))
 }
