@@ -40,3 +40,19 @@ still an unfinished `--overwrite`'s to remove. None of this has run on Amazon's 
 
 **Tests.** `TestAnOverwriteThatIsPausedAtAnyStepRemovesNothingOfARestoredOutput` in `internal/location`, `bucket_fence_test.go` and `directory_fence_test.go` in `store`, and on versitygw and MinIO
 `TestARemovalThatIsHeldOnItsWayIsRefusedOnceTheFencesAreClosed` in `test/conformance`.
+
+## An independent review
+
+Real commands were stopped at each of the last 120 requests of an overwrite on versitygw and on MinIO, with that request held on its way, and in a directory just before each file's rename. Another command finished, the first output was restored, and the first command woke.
+Once a job had begun, no restored file was lost in 240 runs. A command that was paused before its log's first entry replaced the restored output with a whole one of its own, in 16 runs. It cannot be told from one that is started late, so [the manual](../docs/location.md#removing-files) now says so.
+
+Temporary credentials worked on MinIO. So did deletes that take 6 s (an overwrite of 38 s), and credentials that may not abort uploads (7.4 s, where 767092a9 took 3.1). Four things did not:
+
+| Found | Now |
+|---|---|
+| MinIO refuses a late batch with status 200 and an error for each key, which the model did not. It was tried again and again under the same lease. Behind a gateway that is 5 minutes slow, the job failed after 84 s, with no `_SUCCESS` | It counts as late, and the job takes 3 s |
+| In the model, a gateway whose clock is fast made the lease longer than anybody waits, and a restored object went | The first lease goes by the earlier of that clock and ours. Not the later ones, or a machine that is over 17 minutes slow could never remove |
+| A signature was a minute old from the start, so a policy that limits `s3:signatureAge` to a minute denied every overwrite | It is 30 s old |
+| A policy against presigned requests gave only "Access Denied", and in the model a batch that was denied key by key took a minute and blamed an outage | Both fail at once, and name the policy. The earlier output is still whole then |
+
+Whether Amazon's S3 takes these requests is still not tried. Its users report that it takes a backdated presigned URL, and a presigned `DeleteObjects` whose checksum header is signed, as ours is.

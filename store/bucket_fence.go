@@ -1,10 +1,10 @@
 package store
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"net/http"
 	"net/url"
 	"strconv"
@@ -66,7 +66,11 @@ func (b *bucket) announce(ctx context.Context, l *lease, n int) (notices []Stage
 			return notices, m.beginErr
 		}
 		notices = append(notices, Staged{Key: key, Handle: m.id})
-		l.granted, l.expires = time.Now(), cmp.Or(m.begunAt, l.asked).Add(l.life)
+		l.granted, l.expires = time.Now(), l.asked.Add(l.life)
+		// A gateway may tell its own time, so the first lease goes by the earlier clock. If ours is slow, that costs one lease.
+		if !m.begunAt.IsZero() && (n > 0 || m.begunAt.Before(l.asked)) {
+			l.expires = m.begunAt.Add(l.life)
+		}
 	}
 	return notices, nil
 }
@@ -121,27 +125,30 @@ func (b *bucket) CloseFences(ctx context.Context) error {
 var errRefusedAsLate = fmt.Errorf("%w, by the store's clock", errFenceClosed)
 
 // fenced sends a removal under the lease of ctx, if there is one.
-func fenced[In, Out any](ctx context.Context, api *s3.Client, operation func(*s3.Client, context.Context, *In, ...func(*s3.Options)) (Out, error), in *In) (out Out, err error) {
+func (b *bucket) fenced(ctx context.Context, remove func(*s3.Client) error) error {
 	l, ok := ctx.Value(fenceKey{}).(*lease)
 	if !ok {
-		return operation(api, ctx, in)
+		return remove(b.api)
 	}
-	out, err = operation(s3.New(api.Options(), func(o *s3.Options) {
+	err := remove(s3.New(b.api.Options(), func(o *s3.Options) {
 		o.HTTPClient, o.HTTPSignerV4, o.AuthSchemes = leasedClient{o.HTTPClient, l}, l, nil
-	}), ctx, in)
-	if errors.Is(err, errFenceClosed) {
-		return out, final{errFenceClosed}
+	}))
+	answer, isRefused := errors.AsType[smithy.APIError](err)
+	switch meaning := classify(err); {
+	case errors.Is(err, errFenceClosed):
+		return final{errFenceClosed}
+	case isRefused && !errors.Is(meaning, errExpired) && strings.Contains(answer.ErrorMessage(), "expired"): // Stores differ in the code.
+		return final{errRefusedAsLate}
+	case errors.Is(meaning, fs.ErrPermission):
+		return final{fmt.Errorf("%w (the bucket's policy must allow s3:DeleteObject, also in a presigned request)", meaning)}
 	}
-	// Stores differ in the code that they give.
-	if answer, ok := errors.AsType[smithy.APIError](err); ok && !errors.Is(classify(err), errExpired) && strings.Contains(answer.ErrorMessage(), "expired") {
-		return out, final{errRefusedAsLate}
-	}
-	return out, err
+	return err
 }
 
 // SignHTTP presigns a request, since no other signature has an end of our choosing.
 func (l *lease) SignHTTP(ctx context.Context, c aws.Credentials, r *http.Request, _, service, region string, _ time.Time, options ...func(*v4.SignerOptions)) error {
-	valid := l.life + time.Minute // The server that gets it may be behind the one that told the time.
+	// The server that gets it may be behind the one that told the time. A policy may limit a signature's age to a minute.
+	valid := l.life + 30*time.Second
 	query := r.URL.Query()
 	query.Set("X-Amz-Expires", strconv.Itoa(int(valid.Seconds())))
 	r.URL.RawQuery = query.Encode()

@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"io/fs"
 	"net/http"
 	"net/url"
 	"strings"
@@ -24,8 +25,8 @@ type oneKeyOnMinIO struct {
 	mu      sync.Mutex
 	version string
 	uploads map[string]string // their keys, by id
-	// misdated is added to the time that its replies give.
-	misdated time.Duration
+	// misdated is added to the time that its replies give, and corrected to its clock.
+	misdated, corrected time.Duration
 }
 
 func withOldKey() *oneKeyOnMinIO { return &oneKeyOnMinIO{version: "old", uploads: map[string]string{}} }
@@ -42,12 +43,18 @@ func isRemoval(r *http.Request) bool {
 	return r.Method == http.MethodDelete && !r.URL.Query().Has("uploadId") || r.URL.Query().Has("delete")
 }
 
+func refusalOfKey(message string) (*http.Response, error) {
+	return replyOf(200, "<DeleteResult><Error><Key>k</Key><Code>AccessDenied</Code><Message>"+message+"</Message></Error></DeleteResult>")
+}
+
 func (s *oneKeyOnMinIO) Do(r *http.Request) (*http.Response, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	now, query := time.Now().Add(-7*time.Minute), r.URL.Query()
+	now, query := time.Now().Add(s.corrected-7*time.Minute), r.URL.Query()
 	signed, _ := time.Parse("20060102T150405Z", query.Get("X-Amz-Date"))
 	switch valid, err := time.ParseDuration(query.Get("X-Amz-Expires") + "s"); {
+	case err == nil && now.Sub(signed) > valid && query.Has("delete"): // as MinIO, which checks the signature for each key
+		return refusalOfKey("Request has expired")
 	case err == nil && now.Sub(signed) > valid:
 		return replyOf(403, "<Error><Code>AccessDenied</Code><Message>Request has expired</Message></Error>")
 	case isRemoval(r):
@@ -99,6 +106,10 @@ func (s *oneKeyOnMinIO) after(delay func()) doFunc {
 
 func removeOld(ctx context.Context, b Store) error {
 	return b.WithFence(ctx, func(ctx context.Context) error { return b.RemoveVersion(ctx, Object{Key: "k", Version: "old"}) })
+}
+
+func removeKey(ctx context.Context, b Store) error {
+	return b.WithFence(ctx, func(ctx context.Context) error { return b.Remove(ctx, []string{"k"}) })
 }
 
 func TestARemovalThatArrivesLateSparesTheNextVersionHoweverTheOldOneWent(t *testing.T) {
@@ -188,11 +199,58 @@ func TestAnObjectIsRemovedThoughEveryRemovalIsSlow(t *testing.T) {
 }
 
 func TestAnObjectIsRemovedThoughAGatewayMisdatesItsReplies(t *testing.T) {
+	for _, remove := range []func(context.Context, Store) error{removeOld, removeKey} {
+		synctest.Test(t, func(t *testing.T) {
+			s, began := withOldKey(), time.Now()
+			s.misdated = -10 * time.Minute
+			if err := remove(t.Context(), s.open(nil)); err != nil || s.version != "" || time.Since(began) > time.Second {
+				t.Errorf("after %v the object is %q: %v", time.Since(began), s.version, err)
+			}
+		})
+	}
+}
+
+func TestOneWrongClockNeitherLengthensALeaseNorStopsARemoval(t *testing.T) {
+	for name, c := range map[string]struct{ misdated, corrected time.Duration }{
+		"the gateway's is fast": {5 * time.Minute, 7 * time.Minute},
+		"ours is fast":          {0, 0},
+		"ours is slow":          {0, 2 * time.Hour},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			s, held := withOldKey(), make(chan *http.Request, mostFences)
+			s.misdated, s.corrected = c.misdated, c.corrected
+			ctx, die := context.WithCancel(t.Context())
+			_ = removeKey(ctx, s.open(func(r *http.Request) (*http.Response, error) {
+				reply, err := s.Do(r)
+				if s.swap("old") != "" {
+					return reply, err
+				}
+				held <- r // The first that the store accepts arrives again, late.
+				die()
+				return nil, context.Canceled
+			}))
+			if err := s.open(nil).CloseFences(t.Context()); err != nil || len(held) == 0 {
+				t.Fatalf("%s: %d removals were accepted: %v", name, len(held), err)
+			}
+			if _, _ = s.Do(<-held); s.swap("") != "old" {
+				t.Errorf("%s: the restored object has gone", name)
+			}
+		})
+	}
+}
+
+func TestAPolicyAgainstPresignedRemovalsIsNamedAtOnce(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		s, began := withOldKey(), time.Now()
-		s.misdated = -10 * time.Minute
-		if err := removeOld(t.Context(), s.open(nil)); err != nil || s.version != "" || time.Since(began) > time.Second {
-			t.Errorf("after %v the object is %q: %v", time.Since(began), s.version, err)
+		began, b := time.Now(), withOldKey().open(func(r *http.Request) (*http.Response, error) {
+			if r.Method == http.MethodPost {
+				return refusalOfKey("Access Denied")
+			}
+			return errorOf(403, "AccessDenied")
+		})
+		for _, err := range []error{removeOld(t.Context(), b), removeKey(t.Context(), b)} {
+			if !errors.Is(err, fs.ErrPermission) || !strings.Contains(err.Error(), "presigned") || time.Since(began) > 0 {
+				t.Errorf("after %v: %v", time.Since(began), err)
+			}
 		}
 	})
 }

@@ -5,12 +5,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"slices"
 	"strings"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
+	"github.com/aws/smithy-go"
 	"golang.org/x/sync/errgroup"
 )
 
@@ -53,11 +55,17 @@ func (b *bucket) removeBatch(ctx context.Context, keys []string) error {
 		batch.Objects = append(batch.Objects, types.ObjectIdentifier{Key: b.object(key)})
 	}
 	return b.remove(ctx, b.client.settling, keys, func(ctx context.Context, _ *watch) error {
-		out, err := fenced(ctx, b.api, (*s3.Client).DeleteObjects, &s3.DeleteObjectsInput{Bucket: &b.name, Delete: &batch})
-		if err == nil && len(out.Errors) > 0 {
-			return fmt.Errorf("deleting %s: %s", aws.ToString(out.Errors[0].Key), aws.ToString(out.Errors[0].Message))
-		}
-		return err
+		return b.fenced(ctx, func(api *s3.Client) error {
+			out, err := api.DeleteObjects(ctx, &s3.DeleteObjectsInput{Bucket: &b.name, Delete: &batch})
+			if err != nil || len(out.Errors) == 0 {
+				return err
+			}
+			answer := &smithy.GenericAPIError{Code: aws.ToString(out.Errors[0].Code), Message: aws.ToString(out.Errors[0].Message)}
+			if err = fmt.Errorf("deleting %s: %w", aws.ToString(out.Errors[0].Key), answer); answer.Code == "AccessDenied" {
+				return final{fmt.Errorf("%w: %w", fs.ErrPermission, err)}
+			}
+			return err
+		})
 	})
 }
 
@@ -74,8 +82,10 @@ func (b *bucket) RemoveVersion(ctx context.Context, o Object) error {
 				return final{ErrChanged}
 			}
 			w.answered()
-			_, err = fenced(ctx, b.api, (*s3.Client).DeleteObject, &s3.DeleteObjectInput{Bucket: &b.name, Key: b.object(o.Key), IfMatch: condition})
-			return err
+			return b.fenced(ctx, func(api *s3.Client) error {
+				_, err := api.DeleteObject(ctx, &s3.DeleteObjectInput{Bucket: &b.name, Key: b.object(o.Key), IfMatch: condition})
+				return err
+			})
 		})
 	}
 	err := removeIf(ifMatch(o.Version))

@@ -88,5 +88,9 @@ func TestARemovalThatTheServerFindsLateIsBegunAgain(t *testing.T) {
 	way := httptest.NewServer(forward)
 	defer way.Close()
 	s3server.Setenv(t, way.URL)
-	fencedAreRemoved(open(t, "s3://"+s3server.Bucket+"/out"))
+	p := open(t, "s3://"+s3server.Bucket+"/out")
+	fencedAreRemoved(p)
+	// MinIO refuses a batch key by key, with status 200.
+	p.expect(nil, p.WithFence(t.Context(), func(ctx context.Context) error { return p.Remove(ctx, []string{"kept"}) }))
+	p.lists("")
 }
