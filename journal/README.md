@@ -57,6 +57,7 @@ Each says what was true when it was written. [docs/](../docs) says what is true 
 - [fenced-removals](fenced-removals.md): a delete passes a fence that is opened before the look, and only a job that follows an interrupted one waits.
 - [whose-location](whose-location.md): a claim fences a job whose log was deleted, and the chains of requests at a job's two ends.
 - [other-stores](other-stores.md): on MinIO a job leaves an inventory of its uploads, and a claim names the one before it.
+- [recheck](recheck.md): the store sums spans that it has never summed, workers read where it cannot, and one inventory serves for two.
 - [store-requests](store-requests.md): a request is sent again when it stops moving, not at a deadline.
 - [slow links](slow-links.md): few downloads at once, and what a replacement does first in a lookup.
 - [hedging](hedging.md): a request that lags gets a twin, and parts grow until a prefix can take them.
