@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math"
 	"os"
+	"path/filepath"
 	"reflect"
 	"strings"
 	"sync"
@@ -165,11 +166,46 @@ func TestALastPlanHasAllOfAPlanButItsNotes(t *testing.T) {
 }
 
 func TestNotesThatJSONCannotHoldFailTheJobAndSaySo(t *testing.T) {
+	ring := map[string]any{"name": "M\xfcller"}
+	ring["next"] = ring
+	var deep any
+	for range 20_000 { // JSON is read to a depth of 10,000.
+		deep = []any{deep}
+	}
+	for _, note := range []any{math.NaN(), ring, deep} {
+		failWith(t, locksteptest.Run(t, noting(note), locksteptest.Options{Ranks: 1}), "failed", "notes cannot be written as JSON")
+	}
+}
+
+// noting is a program whose last plan has a note.
+func noting(note any) lockstep.Program {
 	program := once(returnEarly)
 	program.Plan = func(_ context.Context, s *lockstep.Saved) (*lockstep.Plan, error) {
-		return &lockstep.Plan{Commit: s.Round == 1, Notes: map[string]any{"mean": 0 / float64(1-s.Round)}}, nil
+		if s.Round == 0 {
+			return &lockstep.Plan{}, nil
+		}
+		return &lockstep.Plan{Commit: true, Notes: map[string]any{"note": note}}, nil
 	}
-	failWith(t, locksteptest.Run(t, program, locksteptest.Options{Ranks: 1}), "failed", "notes cannot be written as JSON")
+	return program
+}
+
+func TestWhatJSONHidesOfANoteDoesNotReachTheLog(t *testing.T) {
+	type account struct {
+		Name     string
+		Password string `json:"-"`
+		token    string
+	}
+	out := t.TempDir()
+	succeed(t, locksteptest.Run(t, noting(&account{"M\xfcller", "hidden", "hidden"}), locksteptest.Options{Ranks: 1, Out: out}))
+	entries, _ := filepath.Glob(out + "/_lockstep/*/log/*")
+	var log string
+	for _, entry := range entries {
+		data, _ := os.ReadFile(entry)
+		log += string(data)
+	}
+	if !strings.Contains(log, "ller") || strings.Contains(log, "hidden") {
+		t.Errorf("the log is %s", log)
+	}
 }
 
 // sendFromOneBuffer has rank 0 send two batches to a rank from the same memory, which Send forbids.

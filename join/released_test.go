@@ -16,6 +16,7 @@ import (
 	"lockstep"
 	"lockstep/internal/joblog"
 	"lockstep/internal/location"
+	"lockstep/internal/report/display"
 	"lockstep/internal/report/htmlreport"
 	"lockstep/locksteptest"
 	"lockstep/store"
@@ -129,6 +130,16 @@ func TestAReleasesUnfinishedJobIsRefusedUnlessItIsToBeOverwritten(t *testing.T) 
 		o := locksteptest.Options{Ranks: 2, Out: dir + "/unfinished", Args: []byte("fail")}
 		if result, err := locksteptest.Run(t, own, o).Wait(); !errors.Is(err, lockstep.ErrRefused) || !strings.Contains(result.Reason, "unfinished job of another release") {
 			t.Errorf("the job ended with %v", err)
+		}
+		s, err := store.Open(t.Context(), o.Out)
+		must(t, err)
+		status, err := location.ReadStatus(t.Context(), s)
+		must(t, errors.Join(err, s.Delete(t.Context(), joblog.ReportKey(status.Job)))) // as if it had been killed
+		status, err = location.ReadStatus(t.Context(), s)
+		must(t, err)
+		var printed strings.Builder
+		if display.Status(&printed, status); !strings.Contains(printed.String(), "finish it with that release") {
+			t.Errorf("its status is %s", &printed)
 		}
 		o.Overwrite = true
 		if result, err := locksteptest.Run(t, own, o).Wait(); err != nil || result.RowsOut > 0 {

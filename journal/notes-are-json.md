@@ -23,3 +23,8 @@ Raising the log's version would have kept 767092a9's `status` from reading new j
 
 **What else was only for old builds.** We expected hundreds of lines, and found about ten beside the notes: a round was excused if a worker sent no ledger, and a join's plan could lack `PlannedFor`.
 All workers of a run are one build, so little had been kept for them. `deadcode` found no function in the messaging layer, the join or the command that only tests reach, other than the test helpers and the `InProcess` platform, which users call.
+
+**An independent review** built both releases, and had each write joins, generated tables and Python outputs to a directory and to versitygw. This release's `status` printed what theirs did, and `report`, `verify`, a join that reads the output, and `--overwrite` all worked.
+A join of 767092a9 is reported by its command, also through Python. A Python job of either release is refused as another job, which the manual now says.
+One bug: `status` told of an unfinished job of those releases that "the same command resumes it". It now gives the command's refusal. Of the deleted tests, two claims still hold and are tested again: what JSON hides of a note
+does not reach the log, and a cycle or too deep a note fails the job.

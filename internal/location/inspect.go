@@ -222,7 +222,7 @@ func (c *contents) resume(ctx context.Context, o *Owner, sub Submission) (*Found
 		return nil, err
 	}
 	if !log.Resumable() && !c.published(log) {
-		return nil, refusal("%s holds an unfinished job of another release of Lockstep: finish it with that release, choose another output location, or give --overwrite", c.store.URL(""))
+		return nil, errOtherRelease(c.store)
 	}
 	if log.Leader != nil && o.Command == hashOf(sub.Spec) {
 		if _, err := sub.Inputs(); control.MayPass(err) {
@@ -303,6 +303,10 @@ func (c *contents) progress(ctx context.Context, o *Owner, log *joblog.History) 
 		return nil, err
 	}
 	return found, nil
+}
+
+func errOtherRelease(s store.Store) error {
+	return refusal("%s holds an unfinished job of another release of Lockstep: finish it with that release, choose another output location, or give --overwrite", s.URL(""))
 }
 
 func (c *contents) published(log *joblog.History) bool {

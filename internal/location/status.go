@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"slices"
+	"strings"
 
 	"lockstep/internal/joblog"
 	"lockstep/internal/proto/control"
@@ -98,6 +99,9 @@ func (o *Owner) status(ctx context.Context) (*report.Snapshot, error) {
 		snapshot.Status = report.Unfinished
 	}
 	if !published {
+		if !h.Resumable() {
+			snapshot.Reason = strings.TrimPrefix(snapshot.Reason+"; "+errOtherRelease(s).Error(), "; ")
+		}
 		if success.Job == 0 || success.Job == o.Job {
 			return snapshot, nil
 		}

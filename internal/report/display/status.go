@@ -13,10 +13,10 @@ func Status(w io.Writer, s *report.Snapshot) {
 		fmt.Fprintf(w, "%-9s"+format+"\n", append([]any{name}, args...)...)
 	}
 	line("job", "%s: %s on %s", s.Job, s.Program, Count(int64(s.Workers), "worker"))
-	switch s.Status {
-	case report.Succeeded:
+	switch {
+	case s.Status == report.Succeeded:
 		line("status", "succeeded: the output is committed")
-	case report.Unfinished:
+	case s.Status == report.Unfinished && s.Reason == "":
 		line("status", "unfinished: if its coordinator at %s has stopped, the same command resumes it", s.Coordinator)
 	default:
 		line("status", "%s: %s", s.Status, s.Reason)
