@@ -18,11 +18,13 @@ type Notes map[string]any
 // NotesOf returns a program's own values as Notes, which share no memory with them.
 func NotesOf(values map[string]any) (notes Notes, err error) {
 	data, err := exactjson.MarshalWith(values, escapeOnce)
+	if err == nil {
+		err = json.Unmarshal(data, &notes)
+	}
 	if err != nil {
 		return nil, fmt.Errorf("the program's notes cannot be written as JSON: %w", err)
 	}
-	err = json.Unmarshal(data, &notes)
-	return notes, err
+	return notes, nil
 }
 
 // escapeOnce leaves all UTF-8 alone, since a note may be converted several times.
