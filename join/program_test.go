@@ -89,7 +89,7 @@ func TestAJoinThatNamesADefaultIsTheSameJobAsOneThatLeavesItOut(t *testing.T) {
 	left, right := overlapping()
 	tables := Args{Left: left.write(t), Right: right.write(t), On: []string{"key"}}
 	command := Args{How: Inner, Plan: PlanAuto, Compress: CompressAuto}
-	for _, first := range []Args{{}, command, {Codec: "snappy"}} {
+	for _, first := range []Args{{}, command, {Codec: "auto"}} {
 		job := lockstep.Job{Out: t.TempDir(), Workers: 2, Platform: new(lockstep.InProcess)}
 		with := func(args Args) Args {
 			args.Left, args.Right, args.On = tables.Left, tables.Right, tables.On
@@ -98,7 +98,7 @@ func TestAJoinThatNamesADefaultIsTheSameJobAsOneThatLeavesItOut(t *testing.T) {
 		_, err := Run(t.Context(), with(first), job)
 		must(t, err)
 		for _, job.Workers = range []int{2, 0} {
-			for _, same := range []Args{{}, command, {Codec: "snappy"}, {How: Inner}, {Plan: PlanAuto}, {Compress: CompressAuto}} {
+			for _, same := range []Args{{}, command, {Codec: "auto"}, {How: Inner}, {Plan: PlanAuto}, {Compress: CompressAuto}} {
 				if r, err := Run(t.Context(), with(same), job); err != nil || !r.AlreadyFinished {
 					t.Errorf("after %+v, %+v is not reported as finished: %v", first, same, err)
 				}

@@ -92,6 +92,7 @@ Each says what was true when it was written. [docs/](../docs) says what is true 
 - [tables-from-python](tables-from-python.md): a list declares what Delta and Iceberg keep apart from their files, and what it cannot declare is refused.
 - [parquet-pages](parquet-pages.md): our own page reader and writer, on the library's metadata.
 - [dictionary-vectors](dictionary-vectors.md): columns stay encoded from page to page, and a dictionary is kept for as long as it pays.
+- [output-codec](output-codec.md): Zstandard pays only where the link is clearly the limit, and none of its options makes it much cheaper.
 - [copied-chunks](copied-chunks.md): pages that pass through whole are still decoded, to check them, but not encoded again.
 - [reader-steps](reader-steps.md): a reader looks ahead at indexes, so that one long entry does not shorten every step.
 - [cliffs](cliffs.md): drawn tables against DuckDB, the causes of the slow ones, and those that are still slow.

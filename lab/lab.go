@@ -109,7 +109,7 @@ func (l Local) config(j lockstep.Job) (c lab.Config, err error) {
 
 func (l Local) Limits(j lockstep.Job) lockstep.Limits {
 	resolved := j.StatedLimits().OnThisMachine()
-	resolved.Lambda = l.ModelAWS
+	resolved.Lambda, resolved.Cores = l.ModelAWS, l.Cores
 	resolved.SlowStore, resolved.SharedStore = describeStore(j.Out, l.ModelAWS)
 	resolved.Directory = !strings.HasPrefix(j.Out, "s3://")
 	return resolved

@@ -33,13 +33,15 @@ func summarizeInputs(w io.Writer, r *report.Report) {
 			Table, URL, Reason string
 			Files              int
 		}
-		Schema    []struct{ Name, Type string }
-		InPath    []struct{ Name string } `json:"partition_columns"`
-		Expected  float64                 `json:"expected_rows"`
-		Plan      join.PlanKind
-		Reason    string           `json:"plan_reason"`
-		Unmatched map[string]int64 `json:"unmatched_rows"`
-		Passing   map[string]int64 `json:"passing_rows"`
+		Schema      []struct{ Name, Type string }
+		InPath      []struct{ Name string } `json:"partition_columns"`
+		Expected    float64                 `json:"expected_rows"`
+		Plan        join.PlanKind
+		Reason      string `json:"plan_reason"`
+		Codec       string
+		CodecReason string           `json:"codec_reason"`
+		Unmatched   map[string]int64 `json:"unmatched_rows"`
+		Passing     map[string]int64 `json:"passing_rows"`
 	}
 	data, _ := json.Marshal(r.Notes) // they were read from JSON
 	if json.Unmarshal(data, &notes) != nil {
@@ -50,6 +52,9 @@ func summarizeInputs(w io.Writer, r *report.Report) {
 		likely, about = "probably ", "about "
 	}
 	fmt.Fprintf(w, "  %-8s  %s%s: %s\n", "plan", likely, notes.Plan, notes.Reason)
+	if notes.Codec != "" { // An earlier release's report has none.
+		fmt.Fprintf(w, "  %-8s  %s%s: %s\n", "codec", likely, notes.Codec, notes.CodecReason)
+	}
 	if r.DryRun {
 		fmt.Fprintf(w, "  %-8s  about %s, by a sample of the keys\n", "rows", cardinality.Spell(notes.Expected))
 	}

@@ -91,7 +91,7 @@ unless an input file has been added, changed or removed since.`,
 		job.Spares = lockstep.AutoSpares
 		flags.Var((*spareCount)(&job.Spares), "spares", "how many of the workers wait to take a slow starter's or a dead worker's rank; auto is 1 in 40, from 64 workers with cold starts")
 		// For the choices other than the default, see join.Args.Codec.
-		flags.StringVar(&args.Codec, "codec", "", "compress the output with snappy, zstd or none (default snappy)")
+		flags.StringVar(&args.Codec, "codec", "", "compress the output with snappy, zstd or none; auto takes zstd if links are the limit, and otherwise snappy (default auto)")
 		// For the choices other than the default, see join.Compression.
 		choiceFlag(cmd, (*string)(&args.Compress), "compress", "compress rows between workers", "auto", "on", "off")
 	})

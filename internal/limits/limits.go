@@ -3,7 +3,10 @@
 // the coordinator, the program's planner and the workers all go by that one value.
 package limits
 
-import "time"
+import (
+	"math"
+	"time"
+)
 
 // Limits are what a job's workers have.
 type Limits struct {
@@ -15,6 +18,11 @@ type Limits struct {
 	// Both are off by default: see lockstep.Job.
 	LinkRate  int64 `json:"link_rate"`
 	LinkBurst int64 `json:"link_burst,omitempty"`
+	// Cores, if not zero, is the CPU that a worker is held to, whatever its memory.
+	Cores float64 `json:"cores,omitempty"`
+	// BusyCores, if not zero, is how many of its cores the model of time takes it to use. No platform
+	// sets it: a planner may, in a copy, to ask what more or fewer would do.
+	BusyCores float64 `json:"-"`
 	// SharedCores and SharedMemory are those of the one machine that all workers
 	// run on. They are zero if there is none, or if they are not known.
 	SharedCores  int   `json:"shared_cores,omitempty"`
@@ -27,6 +35,20 @@ type Limits struct {
 	SharedStore bool `json:"shared_store,omitempty"`
 	// Directory says that the store is one, whose bytes do not cross a worker's link.
 	Directory bool `json:"directory,omitempty"`
+}
+
+// WorkerCores returns the CPU that each of so many workers has, which is infinite if nothing is known of it.
+func (l Limits) WorkerCores(workers int) float64 {
+	cores := math.Inf(1)
+	if l.Cores > 0 {
+		cores = l.Cores
+	} else if l.Lambda {
+		cores = float64(l.Memory) / MemoryPerCore
+	}
+	if l.SharedCores > 0 {
+		cores = min(cores, float64(l.SharedCores)/float64(workers))
+	}
+	return cores
 }
 
 // What a worker has unless the job says otherwise.

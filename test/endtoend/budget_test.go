@@ -51,7 +51,7 @@ func TestAJobKeepsToItsRequestsAndBytes(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "report.json")
 	// The plan and the recheck are the main job's, and nothing is left to depend on this machine's size.
 	command.Succeed(t, append(s3server.Env(proxy.Endpoint), "GOMAXPROCS=2"),
-		j.args("join", "--workers", "4", "--memory", "1GiB", "--link-rate", "625mbit", "--plan", "lookup", "--recheck", "never", "--report", path)...)
+		j.args("join", "--workers", "4", "--memory", "1GiB", "--link-rate", "625mbit", "--plan", "lookup", "--codec", "snappy", "--recheck", "never", "--report", path)...)
 	seen := withoutPolls(proxy.Records())
 	command.Succeed(t, j.env(), j.args("verify")...)
 

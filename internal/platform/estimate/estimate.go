@@ -8,6 +8,7 @@
 package estimate
 
 import (
+	"cmp"
 	"math"
 	"time"
 
@@ -151,16 +152,7 @@ func (m Model) workSeconds(phases []Phase) (total float64) {
 }
 
 // cores returns how many each worker can use.
-func (m Model) cores() float64 {
-	cores := float64(busyCores)
-	if m.Lambda {
-		cores = min(cores, float64(m.Memory)/limits.MemoryPerCore)
-	}
-	if m.SharedCores > 0 {
-		cores = min(cores, float64(m.SharedCores)/float64(m.Ranks))
-	}
-	return cores
-}
+func (m Model) cores() float64 { return min(cmp.Or(m.BusyCores, busyCores), m.WorkerCores(m.Ranks)) }
 
 // lastStart returns the seconds until the last rank has a worker. The kth greatest
 // of n samples is expected to have k/(n+1) of the distribution above it.

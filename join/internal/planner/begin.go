@@ -3,7 +3,6 @@ package planner
 import (
 	"context"
 	"fmt"
-	"io"
 	"math/rand/v2"
 	"slices"
 
@@ -43,6 +42,7 @@ func begin(ctx context.Context, s *lockstep.Saved, sample sampler) (*planner, er
 	if err := checkArgs(&j.Args, s.Ranks); err != nil {
 		return nil, err
 	}
+	p.NamedCodec = j.Codec != "" && j.Codec != spec.CodecAuto
 	names := sources(&j.Args)
 	if err := p.watchInputs(names); err != nil {
 		return nil, err
@@ -65,9 +65,6 @@ func begin(ctx context.Context, s *lockstep.Saved, sample sampler) (*planner, er
 	}
 	p.notes = inputNotes(inputs)
 	p.notes["partition_columns"] = j.Layout.InPath
-	if _, err := parquet.NewWriter(io.Discard, inputs[left].Schema, parquet.WriteOptions{Codec: parquet.Codec(j.Codec)}); err != nil {
-		return nil, err
-	}
 	if err := p.sampleTables(ctx, inputs, sample); err != nil {
 		return nil, err
 	}
@@ -82,7 +79,7 @@ func begin(ctx context.Context, s *lockstep.Saved, sample sampler) (*planner, er
 	if err != nil {
 		return nil, err
 	}
-	p.choosePlan()
+	p.choose()
 	p.chooseEncodings(inputs, expected)
 	return p, p.checkFit()
 }
@@ -159,6 +156,8 @@ func checkArgs(a *spec.Args, ranks int) error {
 		return fmt.Errorf("there is no plan %q: use auto, shuffle or lookup", a.Plan)
 	case !slices.Contains([]spec.Kind{"", spec.Inner, spec.Left, spec.Right, spec.Full, spec.Semi, spec.Anti}, a.How):
 		return fmt.Errorf("there is no %q join: use inner, left, right, full, semi or anti", a.How)
+	case !slices.Contains([]parquet.Codec{"", spec.CodecAuto, parquet.Snappy, parquet.Zstd, parquet.Uncompressed}, parquet.Codec(a.Codec)):
+		return fmt.Errorf("there is no codec %q: use auto, snappy, zstd or none", a.Codec)
 	case ranks > skew.MaxRanks:
 		return fmt.Errorf("a join can use at most %d workers", skew.MaxRanks)
 	}

@@ -54,11 +54,11 @@ const secondsPerValue, secondsPerByte = 25e-9, 2e-9
 // lockstep.Saved.Takes turns into time on the job's platform.
 func (p *planner) cost(w work) (phases []lockstep.Phase) {
 	build, probe := &p.Tables[skew.Build], &p.Tables[skew.Probe]
-	add := func(allToAlls int, read, exchanged, written, values float64) {
+	add := func(allToAlls int, read, exchanged, written, seconds float64) {
 		exchanged *= 1 - 1/float64(len(p.Ranks)) // The rest goes to the rank itself.
 		phases = append(phases, lockstep.Phase{
 			AllToAlls: allToAlls, Read: int64(read), Exchanged: int64(exchanged), Written: int64(written),
-			CPU: duration(values*secondsPerValue + (read+2*exchanged+written)*secondsPerByte),
+			CPU: duration(seconds + (read+2*exchanged+written)*secondsPerByte),
 		})
 	}
 	if rows := w.rows[skew.Build]; w.phase.Reads(skew.Build) {
@@ -67,15 +67,16 @@ func (p *planner) cost(w work) (phases []lockstep.Phase) {
 		if w.phase == spec.Building { // In a joining round it is written while the link has nothing else to send.
 			checkpoint = sent
 		}
-		add(1, rows*build.RowBytes, sent, checkpoint, steps*rows*build.Columns)
+		add(1, rows*build.RowBytes, sent, checkpoint, steps*rows*build.Columns*secondsPerValue)
 	}
 	if !w.phase.Reads(skew.Probe) {
 		return phases
 	}
 	rows, matches := w.rows[skew.Probe], p.outputRows(w)
-	read, written := rows*probe.RowBytes, matches*p.outputRowBytes(w.plan)
+	read := rows * probe.RowBytes
+	written, compressing := p.written(w)
 	// A probe row's values are decoded and encoded, and a partner's only encoded.
-	values := rows*probe.Columns + matches*(probe.Columns+build.Columns)
+	joining := (rows*probe.Columns+matches*(probe.Columns+build.Columns))*secondsPerValue + compressing
 	// A part is read before any of it is written. In a lookup that is a wave, and in a
 	// shuffle about as much as one request to the store.
 	part, exchanges, sent := 1/float64(w.waves), [2]int{2, 2 * (w.waves - 1)}, p.probeBytesSent(w)
@@ -83,9 +84,9 @@ func (p *planner) cost(w work) (phases []lockstep.Phase) {
 	if w.plan == spec.PlanShuffle {
 		part, exchanges, sending = 1.0/8, [2]int{1, 0}, 2*rows*probe.Columns
 	}
-	add(exchanges[0], read*part, sent*part, 0, sending*part)
-	add(exchanges[1], read*(1-part), sent*(1-part), written*(1-part), (sending+values)*(1-part))
-	add(0, 0, 0, written*part, values*part)
+	add(exchanges[0], read*part, sent*part, 0, sending*secondsPerValue*part)
+	add(exchanges[1], read*(1-part), sent*(1-part), written*(1-part), (sending*secondsPerValue+joining)*(1-part))
+	add(0, 0, 0, written*part, joining*part)
 	return phases
 }
 
@@ -170,7 +171,7 @@ func (p *planner) outputRows(w work) (rows float64) {
 	return rows
 }
 
-// outputRowBytes returns the stored size of a joined row. A row group holds each
+// outputRowBytes returns the stored size of a joined row, with Snappy. A row group holds each
 // partner's values once, and for each row an index into them for each column.
 func (p *planner) outputRowBytes(plan spec.PlanKind) float64 {
 	if !p.Job.How.Pairs() {

@@ -58,8 +58,8 @@ func (p *planner) forecast(ranks int, guesses bool) (*lockstep.Work, error) {
 	if guesses {
 		p.guessPilot()
 	}
-	p.choosePlan()
-	work := &lockstep.Work{Memory: p.memoryNeeded(), Notes: map[string]any{"plan": p.Plan, "plan_reason": p.Reason}}
+	p.choose()
+	work := &lockstep.Work{Memory: p.memoryNeeded(), Notes: p.choices()}
 	maps.Copy(work.Notes, p.notes)
 	phases := []spec.Phase{spec.Joining}
 	if p.rounds(p.rest(spec.Joining)) > 1 {

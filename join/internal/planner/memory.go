@@ -49,7 +49,7 @@ func (p *planner) sizes(w work) spec.Sizes {
 		BatchBytes: part(256, max(scaled(64, 512*spec.KiB, 4*spec.MiB), leastBatch)),
 		Pending:    part(24, int64(len(p.Ranks))*message),
 		Message:    part(256, message),
-		Matchers:   min(part(perMatcher, 8), p.matchers(w, written)),
+		Matchers:   min(part(perMatcher, 8), p.matchers(w)),
 		GroupBytes: part(32*crowded, max(scaled(groupsToAShare, 2*spec.MiB, 16*spec.MiB), leastGroup)),
 		Compress:   p.compresses(),
 		Crowded:    crowded > 1,
@@ -120,15 +120,16 @@ func (p *planner) hasRoomFor(w work) bool {
 // matchers returns how many goroutines are worth putting on some work. Each
 // touches tens of megabytes of fresh memory, which costs more than it saves when
 // the work is small, or the link is full without it.
-func (p *planner) matchers(w work, written float64) int {
+func (p *planner) matchers(w work) int {
 	// A matcher needs least bytes of rows to be worth starting, and does coreRate bytes a
 	// second on a slow core. A fast core does twice that.
 	const least, coreRate = 128 * spec.MiB, 150e6
 	j, s := &p.Job, p.saved
 	decoded := w.rows[skew.Probe]*j.RowBytes[skew.Probe] + p.outputRows(w)*(j.RowBytes[skew.Build]+j.RowBytes[skew.Probe])
 	n := 1 + decoded/least
+	written, compressing := p.written(w)
 	if capped := written - float64(s.LinkBurst); s.LinkRate > 0 && capped > 0 {
-		n = min(n, 1+decoded/coreRate/(capped/float64(s.LinkRate)))
+		n = min(n, 1+(decoded/coreRate+compressing)/(capped/float64(s.LinkRate)))
 	}
 	if w.plan == spec.PlanLookup { // where a matcher takes whole row groups, and has its part of the room for pages
 		n = min(n, 1+math.Floor(w.waveRows()/float64(max(j.Rows[skew.Probe], 1))*float64(len(p.Tables[skew.Probe].Catalog.Groups))))

@@ -5,6 +5,7 @@
 //	limit.go     estimates the output, and refuses a job that would run away
 //	planner.go   which round comes next, and when the job is done
 //	cost.go      what a round costs, and so which plan, how many waves and how many rounds
+//	codec.go     which codec the output has
 //	shares.go    who reads which rows
 //	results.go   checks that a round adds up, and takes in what was left or did not fit
 package planner
@@ -33,9 +34,12 @@ import (
 type planner struct {
 	spec.Task        // of the round last planned
 	Reason    string // for its Plan
-	Tables    [2]tableState
-	Estimates spec.Estimates
-	Pace      pace
+	// NamedCodec says that Job.Codec is the user's. Otherwise the planner sets it, for CodecReason.
+	NamedCodec  bool
+	CodecReason string
+	Tables      [2]tableState
+	Estimates   spec.Estimates
+	Pace        pace
 	// NeedsSampling is set while a sampling round could still change the plan.
 	NeedsSampling bool
 	// FailedBuilds counts the rounds that were given up for a partition, and Spread is the remedy.
@@ -229,8 +233,6 @@ func (p *planner) encode(shares []spec.Share) (plan *lockstep.Plan, err error) {
 		Label: p.Phase.String(), MaxRows: p.MaxRows, Memory: p.saved.Memory,
 		Total: p.Job.Rows[skew.Build] + p.Job.Rows[skew.Probe],
 		Notes: map[string]any{
-			"plan":               p.Plan,
-			"plan_reason":        p.Reason,
 			"heavy_keys":         append([]spec.HeavyKey{}, p.Estimates.Heaviest...),
 			"heavy_key_count":    p.Estimates.Heavy,
 			"builds_given_up":    p.FailedBuilds,
@@ -241,6 +243,7 @@ func (p *planner) encode(shares []spec.Share) (plan *lockstep.Plan, err error) {
 	if p.Phase == spec.Probing && p.Leftover {
 		plan.Label = "leftover"
 	}
+	maps.Copy(plan.Notes, p.choices())
 	maps.Copy(plan.Notes, p.notes)
 	for _, t := range p.Tables {
 		for _, s := range t.Covered {

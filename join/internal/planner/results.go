@@ -23,7 +23,7 @@ func (p *planner) takeResults() error {
 	switch {
 	case p.Phase == spec.Sampling:
 		p.Estimates, p.NeedsSampling = *results[spec.SamplingRoot].Estimates, false
-		p.choosePlan()
+		p.choose()
 		return nil
 	case p.Phase == spec.Finishing:
 		return nil
@@ -189,7 +189,7 @@ func (p *planner) buildAgain(o spec.Overflow) error {
 		return err
 	}
 	p.Excused = p.FailedBuilds
-	p.choosePlan()
+	p.choose()
 	return nil
 }
 

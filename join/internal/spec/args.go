@@ -30,10 +30,9 @@ type Args struct {
 	PartitionBy []string `json:"partition_by,omitempty"`
 	// Plan says how the rows of the two tables meet.
 	Plan PlanKind `json:"plan,omitempty"`
-	// Codec compresses the output. Empty means the writer's default.
-	// With zstd the output was 14% smaller for 23% more CPU, and the job no faster (9.8 s for 9.9), so Snappy is the default.
-	// Choose zstd if the output's size matters most. No gain was measured for none. The figures are from docs/benchmarks.md:
-	// no journal entry discusses it.
+	// Codec compresses the output: snappy, zstd or none. Empty means CodecAuto.
+	// With zstd the output is 12 to 18% smaller for about a fifth more CPU, so neither it nor snappy is always faster. Name zstd if the
+	// output's size matters most, and snappy for a reader that lacks zstd. No gain was measured for none. See journal/output-codec.md.
 	Codec string `json:"codec,omitempty"`
 	// PlainEncoding keeps dictionaries and delta coding out of the output, for readers
 	// that lack them. The output is larger.
@@ -54,6 +53,9 @@ type Args struct {
 	// Compress says whether rows are compressed between workers.
 	Compress Compression `json:"compress,omitempty"`
 }
+
+// CodecAuto is the Codec that takes zstd where the workers' links are the limit, and otherwise snappy.
+const CodecAuto = "auto"
 
 // PlanKind is a way to bring matching rows together. Both send the smaller table's
 // rows to the ranks that own their keys.

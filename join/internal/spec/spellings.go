@@ -3,7 +3,6 @@ package spec
 import (
 	"iter"
 
-	"lockstep/internal/data/parquet"
 	"lockstep/internal/exactjson"
 )
 
@@ -16,7 +15,7 @@ func Spellings(encoded []byte) iter.Seq[[]byte] {
 		}
 		for _, a.How = range sameAs(a.How, Inner) {
 			for _, a.Plan = range sameAs(a.Plan, PlanAuto) {
-				for _, a.Codec = range sameAs(a.Codec, string(parquet.Snappy)) {
+				for _, a.Codec = range sameAs(a.Codec, CodecAuto) {
 					for _, a.Compress = range sameAs(a.Compress, CompressAuto) {
 						if spelling, err := exactjson.Marshal(a); err == nil && !yield(spelling) {
 							return

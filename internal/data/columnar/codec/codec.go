@@ -66,22 +66,33 @@ func Compress(c format.CompressionCodec, dst, src []byte) []byte {
 	}
 }
 
-// CompressPieces is Compress for size bytes that come a piece at a time. Snappy
-// needs only one piece in memory, and finds no matches from one to another.
+// CompressPieces is Compress for size bytes that come a piece at a time. Only one
+// piece has to be in memory. Snappy finds no matches from one to another.
 func CompressPieces(c format.CompressionCodec, dst []byte, size int, pieces iter.Seq[[]byte]) []byte {
-	if c != format.Snappy {
-		whole := make([]byte, 0, size)
+	switch c {
+	case format.Snappy:
+		dst = binary.AppendUvarint(dst, uint64(size))
 		for piece := range pieces {
-			whole = append(whole, piece...)
+			at := len(dst)
+			dst = Compress(c, dst, piece)
+			_, header := binary.Uvarint(dst[at:])
+			dst = slices.Delete(dst, at, at+header)
 		}
-		return Compress(c, dst, whole)
-	}
-	dst = binary.AppendUvarint(dst, uint64(size))
-	for piece := range pieces {
-		at := len(dst)
-		dst = Compress(c, dst, piece)
-		_, header := binary.Uvarint(dst[at:])
-		dst = slices.Delete(dst, at, at+header)
+	case format.Zstd:
+		e, out := zstdEncoders.Get().(*zstd.Encoder), bytes.NewBuffer(dst)
+		defer zstdEncoders.Put(e)
+		e.ResetContentSize(out, int64(size))
+		for piece := range pieces {
+			_, _ = e.Write(piece) // A buffer takes all.
+		}
+		if err := e.Close(); err != nil {
+			panic(err) // The pieces were not of that size.
+		}
+		dst, *out = out.Bytes(), bytes.Buffer{} // The pool must not keep it.
+	default:
+		for piece := range pieces {
+			dst = append(dst, piece...)
+		}
 	}
 	return dst
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"compress/gzip"
 	"encoding/binary"
+	"slices"
 	"testing"
 
 	"github.com/parquet-go/parquet-go/format"
@@ -56,5 +57,21 @@ func TestAPageThatJustFitsItsBufferTakesNoOther(t *testing.T) {
 	page.Bytes()[page.Len()-8] ^= 1
 	if _, err := Expand(format.Gzip, buffer, page.Bytes(), size); err == nil {
 		t.Error("its checksum is not read")
+	}
+}
+
+func TestPiecesExpandToTheWhole(t *testing.T) {
+	for _, c := range []format.CompressionCodec{format.Snappy, format.Zstd} {
+		for _, size := range []int{0, 1, 128 << 10, 3<<20 + 1} {
+			whole := make([]byte, size)
+			for i := range whole {
+				whole[i] = byte(i * i >> 9)
+			}
+			packed := CompressPieces(c, []byte("kept"), size, slices.Chunk(whole, 100_000))
+			src, kept := bytes.CutPrefix(packed, []byte("kept"))
+			if got, err := Expand(c, nil, src, size); err != nil || !kept || len(src) == 0 || !bytes.Equal(got, whole) {
+				t.Errorf("%v, %d bytes: %v", c, size, err)
+			}
+		}
 	}
 }

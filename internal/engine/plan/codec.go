@@ -1,0 +1,39 @@
+package plan
+
+import (
+	"math"
+
+	"lockstep"
+	"lockstep/internal/data/parquet"
+)
+
+// Of each byte that Snappy would write, Zstandard writes zstdShare, and takes a core zstdSeconds longer.
+// On other tables it saves more, at about the same price for each byte saved. See journal/output-codec.md.
+const zstdShare, zstdSeconds = 0.86, 4.5e-9
+
+// Written returns the bytes of an output that has so many with Snappy, and the CPU seconds that the codec takes beyond Snappy's.
+// What an uncompressed output would have is not known, so it counts as Snappy's.
+func Written(c parquet.Codec, withSnappy float64) (bytes, moreSeconds float64) {
+	if c == parquet.Zstd {
+		return zstdShare * withSnappy, zstdSeconds * withSnappy
+	}
+	return withSnappy, 0
+}
+
+// The model of time lets a link and the cores work at once, so it takes CPU time for free until the cores are
+// as busy as the link. A real worker is delayed well before that. So Zstandard must take under zstdWorth
+// of Snappy's time, on workers that use only trustedShare of their cores. Compressing
+// can use all of those, up to mostCores.
+const zstdWorth, trustedShare, mostCores = 0.98, 0.67, 6
+
+// ChooseCodec returns the codec with which a job's workers should finish sooner, and the reason.
+// work returns what the busiest of them does with a codec.
+func ChooseCodec(job lockstep.Saved, work func(parquet.Codec) []lockstep.Phase) (_ parquet.Codec, reason string) {
+	if cores := job.WorkerCores(job.Ranks); !math.IsInf(cores, 0) {
+		job.BusyCores = trustedShare * min(cores, mostCores)
+	}
+	if job.Takes(work(parquet.Zstd)...).Seconds() < zstdWorth*job.Takes(work(parquet.Snappy)...).Seconds() {
+		return parquet.Zstd, "the workers would wait for their links, and have the CPU to write fewer bytes"
+	}
+	return parquet.Snappy, "zstd's smaller output would not make up for its CPU time"
+}
