@@ -26,5 +26,5 @@ All workers of a run are one build, so little had been kept for them. `deadcode`
 
 **An independent review** built both releases, and had each write joins, generated tables and Python outputs to a directory and to versitygw. This release's `status` printed what theirs did, and `report`, `verify`, a join that reads the output, and `--overwrite` all worked.
 A join of 767092a9 is reported by its command, also through Python. A Python job of either release is refused as another job, which the manual now says.
-One bug: `status` told of an unfinished job of those releases that "the same command resumes it". It now gives the command's refusal. Of the deleted tests, two claims still hold and are tested again: what JSON hides of a note
+One bug: `status` told of an unfinished job of those releases that "the same command resumes it". It now gives the command's refusal. One cost of reading no list of uploads without its hash: where b816a44 was killed on MinIO as it published its files, `--overwrite` is refused until some uploads are aborted. Of the deleted tests, two claims still hold and are tested again: what JSON hides of a note
 does not reach the log, and a cycle or too deep a note fails the job.

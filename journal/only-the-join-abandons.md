@@ -27,3 +27,5 @@ A lookup's round now has these checks:
 
 **The ledgers stay.** Deleting them would save about 130 lines. But a round can both build and look up, and the join's own checks of the build only count rows. Without the ledgers nothing would compare those rows' contents in a round that is excused.
 With the checksum, one sum for each stage would do in place of eight. That would save about 35 lines and loosen two tests, so we left it.
+
+**An independent review** read the checksum's path for a false alarm, as after an owner that is swamped or a rank that has abandoned, and found none: only a complete request is answered. It ran no faults of its own here.
