@@ -224,6 +224,33 @@ def test_later_steps_start_with_the_libraries_loaded_and_draw_new_numbers(run):
     assert len(set(column(result, "drawn"))) == 20
 
 
+@pytest.mark.parametrize(
+    ("before", "imports"),
+    [
+        ('"""What it does."""\nimport os, lockstep', ["None"]),
+        ("import os; os.environ['SETTING'] = 'mine'", ["mine", "mine"]),
+        ("import wave", ["mine", "mine"]),
+        ("from settings import *", ["mine", "mine"]),
+    ],
+)
+def test_a_library_that_the_program_begins_with_is_imported_once(monkeypatch, before, imports):
+    setting = "import os; os.environ['SETTING'] = 'mine'"
+    install(monkeypatch, "scipy.py", "import os; print(os.environ.get('SETTING'), file=open('imports', 'a'), flush=True)")
+    install(monkeypatch, "settings.py", setting)
+    pathlib.Path("wave.py").write_text(setting)
+    pathlib.Path("program.py").write_text(f"{before}\nimport scipy\ndef step(r): return r.number < 3")
+    lockstep.run("program.py", out="out", workers=1)
+    assert pathlib.Path("imports").read_text().split() == imports
+
+
+@pytest.mark.parametrize(("program", "error"), [("import scipy", "ZeroDivisionError"), ("import scipy as", "SyntaxError")])
+def test_a_mistake_in_the_first_import_is_the_step_s(monkeypatch, program, error):
+    install(monkeypatch, "scipy.py", "1 / 0")
+    pathlib.Path("program.py").write_text(program)
+    with pytest.raises(lockstep.Failed, match=f"(?s)rank 0 raised.*{error}"):
+        lockstep.run("program.py", out="out", workers=1)
+
+
 def test_a_library_gets_the_settings_that_the_program_makes_before_importing_it(run, monkeypatch):
     install(monkeypatch, "duckdb.py", "import os; setting = os.environ.get('SETTING'); os.environ['ITS_OWN'] = '1'")
     program = """

@@ -12,7 +12,7 @@ import signal
 from typing import NoReturn
 
 from lockstep import _step
-from lockstep._preload import Preload
+from lockstep._preload import Preload, Settings, leading_imports
 from lockstep._worker import Worker
 
 PR_SET_NAME, PR_GET_NAME, PR_SET_CHILD_SUBREAPER = 15, 16, 36
@@ -21,11 +21,13 @@ LENDER = b"lockstep-lender"
 FAREWELL = 16 << 20  # bytes, several times the largest environment. Only those in use take memory.
 
 
-def serve(descriptor: int, lifeline: int, program: str) -> NoReturn:
+def serve(descriptor: int, lifeline: int, program: str, source: bytes, own_modules: set[str]) -> NoReturn:
     """Runs a step whenever the worker says so, until the worker ends this process."""
     worker, preload, prctl = Worker(descriptor), Preload(), ctypes.CDLL(None).prctl
     prctl(PR_SET_CHILD_SUBREAPER, ctypes.c_ulong(1))  # A process whose parent ends becomes a child of this one.
     prctl(PR_GET_NAME, name := ctypes.create_string_buffer(16))
+    with contextlib.suppress(Exception):  # The step meets the same mistake, and reports it.
+        preload.load(dict.fromkeys(leading_imports(source, own_modules), Settings.now()))
     while True:
         # A step that has ended in order leaves here what it has imported.
         with mmap.mmap(-1, FAREWELL) as farewell:

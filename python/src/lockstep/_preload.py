@@ -1,15 +1,17 @@
-"""Has the parent import the libraries that its steps have used, so that later steps start with them.
+"""Has the parent import the libraries that its program begins with, or that a step has used, so that steps start with them.
 
 A step must not be able to tell, or its result would depend on its worker's age. Any library may draw a seed, open a
 file or start a thread when it is imported, so only those that we know are loaded: journal/a-python-step-is-a-process.md.
 """
 
+import ast
 import contextlib
 import gc
 import importlib
 import os
 import re
 import sys
+from collections.abc import Iterator
 from typing import Any, NamedTuple
 
 LIBRARIES = re.compile(
@@ -67,6 +69,26 @@ class Preload:
             own.environment.update(os.environ.items() - settings.environment.items())  # What the library has set for itself
             own.apply()
         gc.freeze()  # A step's collections then neither visit nor copy these objects.
+
+
+def leading_imports(source: bytes, own_modules: set[str]) -> Iterator[str]:
+    """Yields the libraries that a program imports before it does anything that could change how they set themselves up."""
+    for statement in ast.parse(source).body:
+        match statement:
+            case ast.Expr(ast.Constant()):
+                names = []
+            case ast.Import(aliases):
+                names = [alias.name for alias in aliases]
+            case ast.ImportFrom(str(module), aliases):
+                names = [module, *(f"{module}.{alias.name}" for alias in aliases)]
+            case _:
+                return
+        for name in names:
+            top = name.partition(".")[0]
+            if {top, name} & own_modules or not (LIBRARIES.fullmatch(top) or top in {"lockstep", *sys.stdlib_module_names}):
+                return
+            if top not in TRIED_FIRST:  # The trial would cost a job of one round a second import.
+                yield from filter(LIBRARIES.fullmatch, (top, name))
 
 
 def _starts_a_thread(name: str) -> bool:

@@ -128,4 +128,4 @@ if __name__ == "__main__":
 
     from lockstep._parent import serve
 
-    serve(WORKER, LIFELINE, job["Main"])
+    serve(WORKER, LIFELINE, job["Main"], base64.b64decode(modules[job["Main"]]["Source"]), set(modules) - {"lockstep"})
