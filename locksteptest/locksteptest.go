@@ -1,7 +1,7 @@
 // Package locksteptest runs a program inside a test, on the
 // [lockstep.InProcess] platform, and lets the test kill its workers:
 //
-//	locksteptest.Run(t, program, locksteptest.Options{Ranks: 4, Kills: []locksteptest.Kill{{Rank: 1, Round: 2}}})
+//	result, err := locksteptest.Run(t, program, locksteptest.Options{Ranks: 4, Kills: []locksteptest.Kill{{Rank: 1, Round: 2}}}).Wait()
 package locksteptest
 
 import (

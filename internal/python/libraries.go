@@ -43,6 +43,7 @@ type libraryWatch struct {
 	// Plain are looked at after every round, and Installed, which have thousands of files, if lookAtInstalled has passed since Looked.
 	Plain, Installed stamped
 	Looked           time.Time
+	Writes           uint64
 }
 
 // lookAtInstalled keeps a look, of about 20 ms, from doubling the time of short rounds.
@@ -54,7 +55,7 @@ type stamped struct {
 }
 
 func watchLibraries(s library.Set) libraryWatch {
-	w := libraryWatch{Hash: s.Hash(), Looked: time.Now()}
+	w := libraryWatch{Hash: s.Hash(), Looked: time.Now(), Writes: s.Writes}
 	for _, place := range slices.Sorted(maps.Keys(s.Stamps)) {
 		kind := &w.Plain
 		if library.IsInstalled(place) {
@@ -82,8 +83,8 @@ func (w *libraryWatch) look(ctx context.Context, p library.Program, thorough boo
 		// It may be one that a library writes by itself.
 		return false, lockstep.Fatal(fmt.Errorf("%w. Their newest file is %s", changed("the program's libraries"), library.LastWritten(ctx, slices.Collect(maps.Keys(now.Versions)))))
 	}
-	*w = watchLibraries(now)
-	return true, nil
+	touched, *w = now.Writes != w.Writes, watchLibraries(now)
+	return touched, nil
 }
 
 func librariesChanged() error { return lockstep.Fatal(changed("the program's libraries")) }

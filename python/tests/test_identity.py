@@ -186,6 +186,20 @@ def test_a_round_in_which_a_library_changes_is_not_saved(file):
     assert caught.value.report["rounds_saved"] == 0
 
 
+@pytest.mark.usefixtures("site")
+@pytest.mark.parametrize(
+    ("command", "redone"),
+    [("ln $F other-environment", 0), ("ln -f new $F; ln -f cached $F", 1), ("echo > $F; printf 'v = 1' > $F", 1)],
+)
+def test_a_round_is_run_again_if_a_library_with_hard_links_was_written_but_not_if_it_gained_one(monkeypatch, command, redone):
+    put(f"{SITE}/rates.py", "v = 1")
+    put("new", "v = 2")
+    os.link(f"{SITE}/rates.py", "cached")
+    monkeypatch.setenv("F", f"{SITE}/rates.py")
+    put("home/program.py", f"import os, rates\ndef step(r): os.path.exists('mark') or os.system({command!r} + '; touch mark')")
+    assert run().report["rounds_redone"] == redone
+
+
 # Each has the declared URL, the file that is read, and the shell's commands that spoil it and put it back.
 MEDDLING = {
     "link/..": ("link/../in", "link/../in/v", "ln -sfn bad/deep link", "ln -sfn good/deep link"),

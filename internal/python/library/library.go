@@ -16,6 +16,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"syscall"
 
 	"github.com/zeebo/xxh3"
 	"golang.org/x/sync/errgroup"
@@ -43,6 +44,8 @@ type Set struct {
 	Versions map[string]uint64
 	// Stamps has what Stamp would have said of each before it was read.
 	Stamps map[string]uint64
+	// Writes is like the sum of those, but stays the same if a file only gains or loses a further name.
+	Writes uint64
 }
 
 // Hash is equal for sets with the same libraries in the same places.
@@ -55,7 +58,7 @@ func Find(ctx context.Context, p Program) (Set, error) {
 		return Set{}, err
 	}
 	defer python.stop()
-	s := Set{python.version, map[string]uint64{}, map[string]uint64{}}
+	s := Set{Python: python.version, Versions: map[string]uint64{}, Stamps: map[string]uint64{}}
 	// Each name comes with whether it may be beside the program. One that only an installed library has does not mean the user's setup.py.
 	wanted := map[string]bool{"sitecustomize": false, "usercustomize": false}
 	// The package lockstep comes with the worker. Looking for distutils or pip makes setuptools run, and change the path.
@@ -93,11 +96,12 @@ func IsInstalled(place string) bool {
 }
 
 // add takes in the libraries at some places, and returns what they may import. A folder with no code is none.
-func (s Set) add(ctx context.Context, places []string) (map[string]bool, error) {
+func (s *Set) add(ctx context.Context, places []string) (map[string]bool, error) {
 	read, err := readAll(ctx, places)
 	wanted := map[string]bool{}
 	for place, l := range read {
 		s.Versions[place], s.Stamps[place] = l.Version, l.Stamp
+		s.Writes += l.writes
 		for name := range l.Imports {
 			wanted[name] = wanted[name] || !IsInstalled(place)
 		}
@@ -132,6 +136,17 @@ func LastWritten(ctx context.Context, places []string) (last string) {
 
 func stampOf(file string, info fs.FileInfo) uint64 {
 	return xxh3.HashStringSeed(file, uint64(store.ChangeTime(info)))
+}
+
+// writesOf is a file's part of Set.Writes. uv and conda share files among environments by hard links, so making or
+// removing any of those sets the change times in all. Such a file shows a write by its own time, and a replacement by its directory's.
+func writesOf(file string, info fs.FileInfo) uint64 {
+	if info.Sys().(*syscall.Stat_t).Nlink > 1 {
+		if above, err := os.Stat(filepath.Dir(file)); err == nil {
+			return stampOf(file, above) + uint64(info.ModTime().UnixNano())
+		}
+	}
+	return stampOf(file, info)
 }
 
 // eachFile visits the libraries' files, several at once.

@@ -37,6 +37,7 @@ type reading struct {
 	Stamp, Version uint64
 	Imports        map[string]bool
 	isFresh        bool
+	writes         uint64
 }
 
 var testFile = regexp.MustCompile(`/(tests?/|conftest\.py$)`)
@@ -47,12 +48,14 @@ func readAll(ctx context.Context, places []string) (map[string]*reading, error) 
 	var mu sync.Mutex
 	read := map[string]*reading{}
 	err := eachFile(ctx, places, func(place, file string, info fs.FileInfo) error {
+		writes := writesOf(file, info)
 		mu.Lock()
 		defer mu.Unlock()
 		if read[place] == nil {
 			read[place] = &reading{Imports: map[string]bool{}}
 		}
 		read[place].Stamp += stampOf(file, info)
+		read[place].writes += writes
 		read[place].isFresh = read[place].isFresh || time.Since(time.Unix(0, store.ChangeTime(info))) < settled
 		return nil
 	})
@@ -63,7 +66,7 @@ func readAll(ctx context.Context, places []string) (map[string]*reading, error) 
 	for place, r := range read {
 		var kept reading
 		if text, _ := os.ReadFile(cacheFile(place)); json.Unmarshal(text, &kept) == nil && kept.Stamp == r.Stamp {
-			*r = kept
+			r.Version, r.Imports = kept.Version, kept.Imports
 		} else {
 			unread = append(unread, place)
 		}
