@@ -34,6 +34,9 @@ The gain is the listings and the planned build that are gone, and a link without
 
 **A wrong guess.** We took the question to a wrapper script for something that only old programs need. It is how a script is told from the program that it starts, so it stays.
 
+**An independent review** found no fault. From another directory and with `go.work`, an edit of an embedded file, of another module or of `-ldflags` in `GOFLAGS` each gave the new code, and a copy of the tree behind a link was the same job.
+`go run` of a program that calls `lockstep.Run` was the same job each time, and `go build` of it another. `locksteptest` worked, and so did a join and a Python program from a wheel.
+
 **Not run.** A Mac, and a worker on arm64. `TestAJobNamesTheExecutableForItsFunctionsProcessor` shows that a job names the bytes that `deploy` packs for the other processor.
 
 **Left.** A shared library is not in the executable, and is not compared.

@@ -34,7 +34,7 @@ It now forks while the last round is being saved. The load differed too much to 
 | None | The last column above |
 | All that the program imports | A library may draw a seed, open a file or start a thread when it is imported. NumPy's global generator does the first, so every round would draw the same numbers. Polars starts a thread. A thread can be detected, but a seed cannot, and the result would depend on the worker's age |
 | Those that a search of the source finds, before the first step | It saves one import for each worker. But it misses what `r.write` makes pyarrow import, and what a program sets before its imports, such as `OMP_NUM_THREADS`. Not built |
-| **NumPy, pandas, pyarrow and DuckDB, once a step has imported them** | A job of one round loads nothing that it does not use. A worker imports them twice. NumPy is seeded again in each step. DuckDB is first tried in a fork: 1.1.3 and 1.4.1 start a thread for each core when imported, so each step imports those, and 2.0.1 starts none |
+| **NumPy, pandas, pyarrow and DuckDB, once a step has imported them** (widened [below](#an-independent-review)) | A job of one round loads nothing that it does not use. A worker imports them twice. NumPy is seeded again in each step. DuckDB is first tried in a fork: 1.1.3 and 1.4.1 start a thread for each core when imported, so each step imports those, and 2.0.1 starts none |
 
 The parent imports each with the environment and the `sys.path` that the step had at that moment. A program whose settings for those imports differ from round to round gets the first that its worker saw.
 
@@ -60,4 +60,29 @@ So the parent takes a name while a step runs, and is not counted under it. That 
 Finding and stopping pools uses private names of `threading` and `multiprocessing`. The tests passed on Python 3.11, 3.13 and 3.14, and tqdm and joblib were tried by hand.
 
 The tests had missed a race that a job of many rounds, each leaving a pool, met in its eighth: Python's own exit hook wrote to the pipe of an executor that was just closing it, and raised.
-The hook is now tried again. That job then ran 420 rounds on 4 workers under each of the three versions.
+Trying the hook again did not settle it: see below.
+
+## An independent review
+
+**The hook raised in a second way,** with a `TypeError`, and failed a test on a loaded machine. It wakes an executor without that executor's lock, so no list of exceptions would have been safe.
+It is no longer called. Idle executors get their public `shutdown`, which takes the lock, and their threads are joined. A relative was a `multiprocessing.Pool` whose own thread was the last to hold it:
+it was still ending, and its process was taken for one at work. That thread is joined too. With a delay put into each window, both failed before and pass now, on Python 3.11 and 3.14.
+Our first version ran `multiprocessing`'s finalizers before the joins, which closed an ending executor's queue and hung.
+
+**A worker imported its libraries twice.** Now the parent loads those that the program begins with before the first step. It stops at the first statement that is not an import of a known or standard library,
+since only from there on can a setting differ. Four workers that write a pandas frame, three runs of each in turns, with a load of about 200 on 32 cores:
+
+| Rounds | One process, as at 767092a9 | Loaded after the first step | Loaded before it |
+|---|---|---|---|
+| 1, seconds | 4.7, 3.3, 3.1 | 4.8, 3.7, 3.0 | 4.7, 3.1, 3.5 |
+| 1, CPU seconds | 12.2, 10.1, 8.7 | 14.0, 12.8, 11.1 | 12.8, 8.7, 10.4 |
+| 2, seconds | 4.6, 3.7, 3.6 | 11.6, 6.1, 5.2 | 4.8, 4.3, 2.9 |
+| 2, CPU seconds | 10.7, 8.5, 10.5 | 34.3, 17.8, 18.5 | 10.9, 10.5, 9.7 |
+
+What only `r.write` imports, and DuckDB with its trial, are still imported twice. We did not try to restart a step at its first import, which would run the top of the program twice.
+
+**SciPy and scikit-learn stay loaded too.** That alone took a round that imports them from 4.9 to 5.2 s to 0.09 to 0.17, in one run of each. We imported all their public subpackages and searched the heap for generators:
+they use NumPy's, which is seeded again. The two others are default arguments of private classes. scikit-learn sets variables for OpenMP when imported, which later steps would have lacked,
+so what a loaded library puts in the environment now stays. Polars 2.2 starts a thread of its own when imported, so it is still left out.
+
+These held: `hash()`, the count of descriptors and pyarrow's threads were the same in every round, and joblib's processes, OpenMP, OpenBLAS and tqdm ran in forked steps.

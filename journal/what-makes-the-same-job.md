@@ -50,7 +50,19 @@ No round is saved that may have run on other libraries. Those outside `site-pack
 On Lambda the function's `CodeSha256` stands for them, and each rank reports a hash of its packages, which shows a deployment in mid-job. A lab host is asked for its own libraries' hash, and its workers watch them.
 Treating hosts as unknown was simpler, but would have refused every finished job there.
 
+## An independent review
+
+- **Hard links.** uv and conda share a file among environments: one of pandas' had 13 names here. Making another environment set its change time, so a running job did its round again, and would have failed the third time.
+  The change time still says when to read a library again. Whether a file with several names was *written* is now told by its own time of modification and its directory's change time.
+  That misses such a file that is edited in place and put back with its old time, within one round.
+- **An output inside a declared input** ran a round, failed as changed and advised `--overwrite`, which could not help. It is refused at once.
+- **A library that writes into its own folder**, such as a log, fails the job, since that cannot be told from an edit of its data. The message now names the file. Numba's cache and Matplotlib passed.
+- **A temporary file in a declared directory** fails a job that 767092a9 ran, and SQLite in WAL mode makes one just to read. It stays so, since a step that lists the directory may have read such a file. The message now mentions it.
+- A redeployment in mid-job now has a test through a stand-in for Lambda's APIs. Two deployments of the same requirements gave the same zip, so such a one makes no other job.
+- We found no shorter rule for libraries that is as safe. The search for names is shared with the program's own modules, and only the cache could go.
+
 ## What remains
 
 A name that is in no string of the source, an import that only compiled code makes, a plugin that is found by its entry point, a C library that lies outside its package, and the environment's variables are not seen.
 A file among them can be declared as an input. A new module that hides a library in mid-job is noticed only by the next command.
+If a function is deployed anew before any rank has finished round 1, the job runs wholly on the new packages but is recorded with the old code. The next command refuses it, unless the old code is deployed again.
