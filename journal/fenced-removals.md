@@ -44,7 +44,7 @@ still an unfinished `--overwrite`'s to remove. None of this has run on Amazon's 
 ## An independent review
 
 Real commands were stopped at each of the last 120 requests of an overwrite on versitygw and on MinIO, with that request held on its way, and in a directory just before each file's rename. Another command finished, the first output was restored, and the first command woke.
-Once a job had begun, no restored file was lost in 240 runs. A command that was paused before its log's first entry replaced the restored output with a whole one of its own, in 16 runs. It cannot be told from one that is started late, so [the manual](../docs/location.md#removing-files) now says so.
+Once a job had begun, no restored file was lost in 401 runs, some with `--recheck never`. A command that was paused before its log's first entry replaced the restored output with a whole one of its own, in 16 runs. It cannot be told from one that is started late, so [the manual](../docs/location.md#removing-files) now says so.
 
 Temporary credentials worked on MinIO. So did deletes that take 6 s (an overwrite of 38 s), and credentials that may not abort uploads (7.4 s, where 767092a9 took 3.1). Four things did not:
 
