@@ -23,12 +23,10 @@ import (
 type Args struct {
 	// Text is r.args, as wire.Escape gives it.
 	Text string
-	// Inputs are the URLs that the program declares, escaped likewise. Without Declared it may read others.
-	Inputs   []string
-	Declared bool
 	// Remote is set if the workers are on other machines.
 	Remote *Remote `json:",omitempty"`
-	Source
+	// Source is one long member, which a refusal does not quote. That names the edited file instead.
+	Source `json:"Source"`
 }
 
 // NewArgs returns the arguments of a job that runs the program in a file.

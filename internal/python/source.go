@@ -30,6 +30,9 @@ type Source struct {
 	Pinned map[string]string `json:",omitempty"`
 	// Imports are the top-level names that all those may import. The ones that lead elsewhere are its libraries.
 	Imports []string `json:",omitempty"`
+	// Inputs are the URLs that the program declares, as wire.Escape gives them. Without Declared it may read others.
+	Inputs   []string
+	Declared bool
 }
 
 // Module is one file of a Source.

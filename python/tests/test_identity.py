@@ -37,6 +37,15 @@ def test_every_kind_of_url_may_be_declared(url):
         run()
 
 
+def test_a_refusal_names_the_edited_file_and_not_what_was_found_in_it():
+    put("home/program.py", "def step(r): pass")
+    run()
+    put("home/program.py", "# lockstep-input:\nimport json\ndef step(r): pass")
+    with pytest.raises(lockstep.Refused, match=r"program\.py was changed") as caught:
+        run()
+    assert ", with " not in str(caught.value)
+
+
 @pytest.mark.parametrize("file", ["program.py", "helper.py"])
 def test_a_comment_that_is_not_understood_is_refused(file):
     put("home/program.py", "import helper\ndef step(r): pass")
