@@ -94,7 +94,7 @@ saved object that has some: two objects, unless the job has shrunk. With 16 buck
 It found one bug. Each operator had a reservation of its own, so a morsel that needed 3 bytes of a pool of 2, one at a time, waited for ever for itself. A morsel now has one reservation, and gets `ErrTooLarge`:
 `TestAMorselDoesNotWaitForMemoryThatItHoldsItself`. For the same reason the morsels' pool must be theirs alone. A sink that shared it would also be denied whenever a morsel waits, which is most of the time.
 
-These doubts come from reading. The first three change the types, so settle them before the join moves over.
+These doubts come from reading. The first three changed the types, as the last section says.
 
 - **Spilling has no place yet.** A lookup that puts off some of a morsel's rows has two outputs, but `Apply` returns one, a stage has one sink, and `Lookup` names no set for the rest. So `Needs` cannot see the stage that reads them.
   `Set.Saved` is fixed before the first round, while a spill is decided by bucket and at run time. A `Query` also cannot say that a lookup has given way to a shuffle, as today's does.
@@ -105,3 +105,12 @@ These doubts come from reading. The first three change the types, so settle them
 - **Rows are read many times,** so an operator must count, and set flags, in `Apply` and never in `Read`.
 - **`Run` cannot interrupt its `morsels`.** An iterator that waits for work keeps `Run` from returning the sink's error. One that never waits is safe.
 - **JSON changes a name that is not UTF-8,** so `Table.URL`, `Scan.Where` and `Write.PartitionBy` need the escaping that the log gives other names.
+
+## What the review changed
+
+- **A lookup names a set for the rows that it puts off,** `Lookup.Later`, and the operator is made with a sink for them. A later stage loads that set, and repeats the stage from that lookup on. If nothing was put off, it has no work.
+  The same serves a lookup that gives way to a shuffle: it puts off all its rows. In a chain, both the first stage and such a later one may put rows off at the next lookup, so several stages may now fill one set. `UNION ALL` needs that too.
+- **A `Fill` needs no choice among copies.** A bucket takes each morsel once and keeps them in order, so such a morsel is never cut anew. `Count` is for files and for rows that are put off, which depend on the asker.
+- **A `Load`'s unit is a slice,** a 65,536th of a bucket's rows. Rows as units would have needed the buckets' sizes before the round, which a shuffle that joins as it arrives does not have.
+
+Match flags stay with the set, since a stage and the one that finishes its spilled rows must share them. Two outer joins with one table need a set each. Flags by row are left for SQL's further conditions.

@@ -11,7 +11,7 @@ import (
 	"lockstep/internal/engine/split"
 )
 
-// A Morsel is a range of a source's rows or buckets, on its way through a stage.
+// A Morsel is a range of a source's units, on its way through a stage.
 type Morsel struct {
 	split.Span
 	// Memory is one memory.Reservation for the source and all operators, so that a morsel never waits for what it holds itself.
@@ -31,7 +31,7 @@ type Rows interface {
 	// Parts returns how many parts the rows are in. Goroutines may read different parts at once.
 	Parts() int
 	// Read calls do with each batch of a part, in order. A batch has only the given
-	// fields, and is valid until do returns. Every reading gives the same rows.
+	// fields, and is valid until do returns. Every reading gives the same rows, and changes nothing: count in Apply.
 	Read(ctx context.Context, part int, fields []int, do func(*columnar.Batch) error) error
 }
 

@@ -6,11 +6,11 @@ import (
 )
 
 // Needs returns, for each stage, the earlier ones that must be complete before it can give a row.
-// It is an error if a set is used before it is filled, is filled twice, or is looked up after its matches were read.
+// It is an error if a set is read before all of it is filled, or is looked up after its matches were read.
 func (q *Query) Needs() ([][]int, error) {
 	type history struct {
 		filler, askers []int
-		settled        bool // a stage has relied on its matches being final
+		read, settled  bool // a stage has relied on its rows being final, or on its matches
 	}
 	sets, needs := make([]history, len(q.Sets)), make([][]int, len(q.Stages))
 	for i, stage := range q.Stages {
@@ -18,7 +18,7 @@ func (q *Query) Needs() ([][]int, error) {
 			if uint(id) >= uint(len(sets)) || sets[id].filler == nil {
 				return nil, fmt.Errorf("stage %d reads set %d, which no earlier stage fills", i, id)
 			}
-			needs[i] = append(needs[i], sets[id].filler...)
+			needs[i], sets[id].read = append(needs[i], sets[id].filler...), true
 		}
 		if load := stage.Source.Load; load != nil && load.Only.Any() {
 			needs[i], sets[load.Set].settled = append(needs[i], sets[load.Set].askers...), true
@@ -29,11 +29,11 @@ func (q *Query) Needs() ([][]int, error) {
 			}
 			sets[id].askers = append(sets[id].askers, i)
 		}
-		if fill := stage.Sink.Fill; fill != nil {
-			if uint(fill.Set) >= uint(len(sets)) || sets[fill.Set].filler != nil {
-				return nil, fmt.Errorf("stage %d fills set %d, which does not exist or is filled already", i, fill.Set)
+		for _, id := range stage.fills() {
+			if uint(id) >= uint(len(sets)) || sets[id].read {
+				return nil, fmt.Errorf("stage %d fills set %d, which does not exist or has been read already", i, id)
 			}
-			sets[fill.Set].filler = []int{i}
+			sets[id].filler = append(sets[id].filler, i)
 		}
 		slices.Sort(needs[i])
 		needs[i] = slices.Compact(needs[i])
@@ -41,12 +41,12 @@ func (q *Query) Needs() ([][]int, error) {
 	return needs, nil
 }
 
-// Units returns how many rows or buckets a source has. Its stage is complete when each is in a morsel that counts.
+// Units returns how many rows or slices a source has. Its stage is complete when each is in a morsel that counts.
 func (q *Query) Units(s Source) int64 {
 	if s.Scan != nil {
 		return q.Tables[s.Scan.Table].Rows
 	}
-	return int64(q.Sets[s.Load.Set].Buckets)
+	return int64(q.Sets[s.Load.Set].Buckets) * Slices
 }
 
 func (s Stage) reads() []SetID {
@@ -54,6 +54,18 @@ func (s Stage) reads() []SetID {
 		return append(s.lookups(), s.Source.Load.Set)
 	}
 	return s.lookups()
+}
+
+func (s Stage) fills() (sets []SetID) {
+	for _, o := range s.Operators {
+		if o.Lookup != nil && o.Lookup.Later != nil {
+			sets = append(sets, *o.Lookup.Later)
+		}
+	}
+	if s.Sink.Fill != nil {
+		return append(sets, s.Sink.Fill.Set)
+	}
+	return sets
 }
 
 func (s Stage) lookups() (sets []SetID) {

@@ -1,5 +1,6 @@
 // Package plan describes a query as plain data: the stages that run it, and the sets of
 // buckets that pass between them. A plan names no rank, so it holds for any number of workers.
+// Its names need not be UTF-8, so it is logged with package exactjson.
 package plan
 
 // A Query is all that is decided before the first round. It does not change afterwards.
@@ -18,13 +19,14 @@ type Table struct {
 	Rows int64
 }
 
-// A Set is rows that are divided into buckets by the hash of a key. One stage fills
-// it, and it never changes afterwards, so any rank that has a bucket gives the same answers.
+// A Set is rows that are divided into buckets by the hash of a key. It never changes once it is filled.
+// A bucket takes each morsel's rows once, whoever sends them, and keeps them in the order of stages and
+// morsels. So any rank that has it gives the same answers, and a morsel that fills a set is never cut anew.
 type Set struct {
 	// Key is the fields, of the rows that fill the set, whose hash decides a row's bucket.
 	Key     []int
 	Buckets int
-	// Saved says that the buckets are in the store. Otherwise a lost one is made again from its stage's source.
+	// Saved says that all buckets go to the store. Otherwise only those do that find no room, and a lost one is made again.
 	Saved bool
 }
 
@@ -38,7 +40,7 @@ type Stage struct {
 	Sink      Sink
 }
 
-// A Source has exactly one of its fields set. A morsel is a range of its units: rows of a table, or buckets of a set.
+// A Source has exactly one of its fields set. A morsel is a range of its units: rows of a table, or slices of a set.
 type Source struct {
 	Scan *Scan `json:",omitempty"`
 	Load *Load `json:",omitempty"`
@@ -51,10 +53,14 @@ type Scan struct {
 	Where  string `json:",omitempty"`
 }
 
+// Slices is how many units a bucket is to a Load, each an equal part of its rows.
+// So a bucket that is too large for one rank can be shared, before anybody knows its size.
+const Slices = 1 << 16
+
 // Load reads a set's rows.
 type Load struct {
 	Set SetID
-	// Only, if not zero, picks rows by whether a lookup has matched them. This is how
+	// Only, if not zero, picks rows by whether any lookup has matched them. This is how
 	// a right or a full join gets the build rows that have no partner.
 	Only Unpaired `json:",omitzero"`
 }
@@ -80,6 +86,9 @@ type Lookup struct {
 	// Pairs says that a row is given with each of its partners, and Alone which rows are given without one.
 	Pairs bool
 	Alone Unpaired `json:",omitzero"`
+	// Later, if not nil, gets the rows that the asker puts off because their bucket has no room. A later
+	// stage loads them, and has this operator and all after it. Only the copies that count fill it.
+	Later *SetID `json:",omitempty"`
 }
 
 // A Sink has exactly one of its fields set.

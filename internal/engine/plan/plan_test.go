@@ -16,6 +16,8 @@ func lookup(set SetID) Operator {
 	return Operator{Lookup: &Lookup{Set: set, Key: []int{0}, Pairs: true}}
 }
 
+func spilling(set, later SetID) Operator { return Operator{Lookup: &Lookup{Set: set, Later: &later}} }
+
 var write = Sink{Write: &Write{}}
 
 func query(stages ...Stage) *Query {
@@ -30,6 +32,9 @@ func TestAStageNeedsThoseThatFillOrMatchItsSets(t *testing.T) {
 		"a lookup":  {query(Stage{scan(1), nil, fill(0)}, Stage{scan(0), []Operator{lookup(0)}, write}), "[[] [0]]"},
 		"a shuffle": {query(Stage{scan(1), nil, fill(0)}, Stage{scan(0), nil, fill(1)}, Stage{load(1), []Operator{lookup(0)}, write}), "[[] [] [0 1]]"},
 		"a chain":   {query(Stage{scan(1), nil, fill(0)}, Stage{scan(2), nil, fill(1)}, Stage{scan(0), []Operator{lookup(1), lookup(0), lookup(1)}, write}), "[[] [] [0 1]]"},
+		"a union":   {query(Stage{scan(1), nil, fill(0)}, Stage{scan(2), nil, fill(0)}, Stage{load(0), nil, write}), "[[] [] [0 1]]"},
+		"a full join that spills": {query(Stage{scan(1), nil, fill(0)}, Stage{scan(0), []Operator{spilling(0, 1)}, write},
+			Stage{load(1), []Operator{lookup(0)}, write}, Stage{unmatched(0), nil, write}), "[[] [0] [0 1] [0 1 2]]"},
 		"a full join": {query(Stage{scan(1), nil, fill(0)}, Stage{scan(0), []Operator{lookup(0)}, write},
 			Stage{unmatched(0), []Operator{{Project: &Project{[]int{Null, 1}}}}, write}), "[[] [0] [0 1]]"},
 	} {
@@ -50,7 +55,8 @@ func TestAPlanThatWouldReadAnUnfinishedSetIsAnError(t *testing.T) {
 		"stage 0 reads set 1":    query(Stage{load(1), nil, fill(1)}),
 		"stage 0 reads set 7":    query(Stage{load(7), nil, write}),
 		"stage 0 fills set -1":   query(Stage{scan(0), nil, fill(-1)}),
-		"stage 1 fills set 0":    query(build, build),
+		"stage 2 fills set 0":    query(build, probe, build),
+		"stage 1 fills set 0":    query(build, Stage{scan(0), []Operator{spilling(0, 0)}, write}),
 		"stage 2 looks up set 0": query(build, Stage{unmatched(0), nil, write}, probe),
 		"stage 1 looks up set 0": query(build, Stage{unmatched(0), []Operator{lookup(0)}, write}),
 	} {
@@ -60,8 +66,8 @@ func TestAPlanThatWouldReadAnUnfinishedSetIsAnError(t *testing.T) {
 	}
 }
 
-func TestASourcesUnitsAreRowsOrBuckets(t *testing.T) {
-	if q := query(); q.Units(scan(1)) != 10 || q.Units(load(1)) != 32 {
-		t.Errorf("got %d rows and %d buckets", q.Units(scan(1)), q.Units(load(1)))
+func TestASourcesUnitsAreRowsOrSlices(t *testing.T) {
+	if q := query(); q.Units(scan(1)) != 10 || q.Units(load(1)) != 32*Slices {
+		t.Errorf("got %d rows and %d slices", q.Units(scan(1)), q.Units(load(1)))
 	}
 }

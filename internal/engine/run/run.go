@@ -24,7 +24,7 @@ type Stage struct {
 // mostAhead bounds the morsels that wait for the sink, if they reserve too little for memory to do that.
 const mostAhead = 16
 
-// Run takes morsels until there are no more, so a rank that is late can stop giving them. While the sink takes
+// Run takes morsels until there are no more, so a rank that is late can stop giving them. morsels must not wait. While the sink takes
 // one, the next are opened and looked up, which keeps the link busy both ways. After an error,
 // what the sink has taken must be discarded. Either way, all of the morsels' memory has been released.
 func (s *Stage) Run(ctx context.Context, morsels iter.Seq[split.Span]) error {

@@ -17,7 +17,7 @@ type Copy struct {
 }
 
 // Count chooses among a round's copies of one stage, whose work that was still to do is left: ranges in order that do not
-// touch. No row or bucket is in two of the copies that count, and as few as can be remain. The order of copies does not matter.
+// touch. No unit is in two of the copies that count, and as few as can be remain. The order of copies does not matter.
 func Count(left []split.Span, copies []Copy) (counted []Copy, remaining []split.Span, err error) {
 	for _, c := range copies {
 		i := sort.Search(len(left), func(i int) bool { return left[i].To > c.From })
