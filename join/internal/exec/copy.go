@@ -19,6 +19,8 @@ func (w *wave) scanOptions(out *output) scan.Options {
 			o.Copying.Least = o.SegmentBytes
 		}
 	}
+	// No row group spans segments. One holds several times its input, with the partners and its dictionaries.
+	o.SegmentBytes = max(o.SegmentBytes, w.Sizes.GroupBytes/4)
 	return o
 }
 

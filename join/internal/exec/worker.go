@@ -204,7 +204,8 @@ func (s *step) rowOptions(batchRows, batchBytes, readers int, travels bool) scan
 	// One segment is decoded while the others wait for their first byte.
 	const ahead = 3
 	// A batch does not span segments, and the more rows are regrouped at once, the smaller the output.
-	return scan.Options{SegmentBytes: max(s.Sizes.Window*3/4, batchBytes/2), Ahead: ahead, Release: true, ReadOptions: parquet.ReadOptions{
+	// Rows take twice as much in a batch, and a segment goes on to the end of a row group.
+	return scan.Options{SegmentBytes: max(s.Sizes.Window*3/4, batchBytes*3/8), Ahead: ahead, Release: true, ReadOptions: parquet.ReadOptions{
 		BatchRows: batchRows, BatchBytes: batchBytes, Window: s.Sizes.Window, PageBytes: s.pageBytes(readers), RowBytes: s.largestRow(travels), Encoded: true,
 		Crowded: s.Sizes.Crowded,
 	}}

@@ -179,8 +179,8 @@ func (p *planner) outputRowBytes(plan spec.PlanKind) float64 {
 	}
 	build, probe := &p.Tables[skew.Build], &p.Tables[skew.Probe]
 	partner, partners, indices := max(build.RowBytes-build.KeyBytes, 0), probe.Pilot.distinct(groupRows), 0.0
-	if plan == spec.PlanLookup && !probe.Clustered { // otherwise a partner's rows lie together
-		indices = build.Columns * math.Log2(partners+1) / 8
+	if plan == spec.PlanLookup && p.Job.KeepsOrder(plan) && !probe.Clustered { // otherwise a partner's rows lie together
+		indices = build.Indexed * math.Log2(partners+1) / 8
 	}
 	return probe.RowBytes + min(partner*partners/groupRows+indices, partner)
 }

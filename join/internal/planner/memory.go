@@ -66,7 +66,27 @@ func (p *planner) sizes(w work) spec.Sizes {
 	if !p.Job.KeepsOrder(w.plan) {
 		z.MatchRows, z.MatchBytes = regroupRows, part(64*crowded, max(scaled(groupsToAShare, 512*spec.KiB, 32*spec.MiB), leastBatch))
 	}
+	if p.gainsByLargeGroups(w) {
+		z.GroupBytes = max(z.GroupBytes, part(40, scaled(groupsToAShare, 0, largeGroup)))
+		if !p.Job.KeepsOrder(w.plan) {
+			z.MatchBytes = max(z.MatchBytes, z.GroupBytes)
+		}
+	}
 	return z
+}
+
+// largeGroup holds about twice the usual rows, with their dictionaries. Three times as many save half as much again, for a
+// quarter more of a worker's memory. See journal/partner-dictionaries.md.
+const largeGroup = 48 * spec.MiB
+
+// gainsByLargeGroups reports whether the link is slow, and row groups of twice the rows hold so many fewer partners that they save 1% of it.
+func (p *planner) gainsByLargeGroups(w work) bool {
+	build, probe := &p.Tables[skew.Build], &p.Tables[skew.Probe]
+	if !p.slowLink() || w.plan != spec.PlanLookup || !p.Job.How.Pairs() || probe.Clustered || len(p.Job.PartitionBy) > 0 {
+		return false
+	}
+	fewer := (probe.Pilot.distinct(groupRows) - probe.Pilot.distinct(2*groupRows)/2) / groupRows
+	return fewer*(build.RowBytes-build.KeyBytes) >= 0.01*p.outputRowBytes(w.plan)
 }
 
 func (p *planner) columns() int64 {

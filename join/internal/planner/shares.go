@@ -21,6 +21,8 @@ type tableState struct {
 	// RowBytes and KeyBytes are the means in the files.
 	RowBytes, KeyBytes float64
 	Columns            float64
+	// Indexed counts the columns but the keys, each by how much of an index's two bytes its values take in the files.
+	Indexed float64
 	// Clustered says that row groups hold different ranges of keys.
 	Clustered bool
 	// Pruned says that a filter has ruled out some row groups.
@@ -47,6 +49,14 @@ type tableState struct {
 func newTableState(in *table.Table, keys []int, ranks int) tableState {
 	t := tableState{Columns: float64(len(in.Schema.Leaves)), Clustered: slices.ContainsFunc(keys, in.Clustered), Pruned: in.Pruned > 0}
 	t.Pilot.KeyBytes, t.KeyBytes = in.RowBytes(keys)
+	for i, field := range in.Schema.Fields {
+		if field.Nested {
+			t.Indexed += float64(field.End - field.First)
+		} else if !slices.Contains(keys, i) {
+			_, stored := in.RowBytes([]int{i})
+			t.Indexed += min(stored/2, 1)
+		}
+	}
 	c, rows := &t.Catalog, int64(0)
 	for _, file := range in.Files {
 		for i, g := range file.Groups {
