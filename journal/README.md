@@ -91,6 +91,7 @@ Each says what was true when it was written. [docs/](../docs) says what is true 
 - [committed-files](committed-files.md): a table is its committed files or is refused, and a file's name says where the record is, so a plain table pays nothing.
 - [tables-from-python](tables-from-python.md): a list declares what Delta and Iceberg keep apart from their files, and what it cannot declare is refused.
 - [parquet-pages](parquet-pages.md): our own page reader and writer, on the library's metadata.
+- [partner-dictionaries](partner-dictionaries.md): a partner is copied and hashed once for a row group, and the plan says which strings are plain.
 - [dictionary-vectors](dictionary-vectors.md): columns stay encoded from page to page, and a dictionary is kept for as long as it pays.
 - [output-codec](output-codec.md): Zstandard pays only where the link is clearly the limit, and none of its options makes it much cheaper.
 - [copied-chunks](copied-chunks.md): pages that pass through whole are still decoded, to check them, but not encoded again.

@@ -11,3 +11,5 @@
 **Cost.** The output of `nightly` is 6% larger: 268 MB for 252, at 5 million rows on two workers, in 80 row groups for 55. Strings that never repeat make smaller row groups: about 210 for 50 in a table of 600 such columns, on a worker of 128 MiB.
 
 **Review.** Such strings made dictionary pages as large as a row group. Workers of 96 MiB could not read an output with pages of 16 MB, though they read the same rows before. A row group now ends once a dictionary has 4 MiB of strings that seldom repeat, or 16 MiB of any: `TestADictionaryOfStringsDoesNotGrowWithTheRowGroup`. At 64 MiB the join reads that output again, and [so does `verify --workers`](bug-verify-long-list-kills-workers.md). The smaller row groups also brought out [a footer's growth](bug-output-footer-kills-workers.md).
+
+**Later.** The planner now [decides once for the job](partner-dictionaries.md) which strings are plain, which takes back that cost.

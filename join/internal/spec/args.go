@@ -42,7 +42,7 @@ type Args struct {
 	PlainEncoding bool `json:"plain_encoding,omitempty"`
 	// AnyOrder lets a lookup put the rows with one partner side by side, within a row group, unless the table looks sorted.
 	// The output of `nightly` is then 14% smaller. It is off because a table may have an order that no sample shows, and its
-	// readers may rely on that. Turn it on if they do not, and keys repeat. See journal/output-order.md.
+	// readers may rely on that. Turn it on if they do not, and keys repeat. See journal/partner-dictionaries.md.
 	AnyOrder bool `json:"any_order,omitempty"`
 	// MinRounds is the least number of probe rounds, if there are rows enough.
 	// Left at zero, rounds are some seconds each, so that a death costs little.
