@@ -74,5 +74,4 @@ On a quiet machine of 32 cores, before the larger row groups, three runs each in
 | `bench/run rivals`: CPU-seconds | 275, 279, 239 | 416, 291, 260 |
 
 So the aims of 0.75 of the old time and 0.9 of DuckDB's CPU are both missed. Hashing for dictionaries is now about an eighth of a worker's CPU. The rest is spread thin:
-copies and fresh memory 15%, system calls 9%, Snappy on the output 7%, numbering keys 10%, Zstandard between ranks 6%, and decoding 7%. Of each string column's five copies on its way
-from page to page, two could go if a join that keeps most rows passed on a selection in place of a gathered batch.
+copies and fresh memory 15%, system calls 9%, Snappy on the output 7%, numbering keys 10%, Zstandard between ranks 6%, and decoding 7%.

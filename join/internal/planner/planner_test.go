@@ -52,7 +52,7 @@ func rehearse(t testing.TB, ranks int, memory int64, files [2]int) *rehearsal {
 			}
 			c.Ends[len(c.Ends)-1] = file.Size
 		}
-		p.Tables[side] = tableState{Catalog: c, RowBytes: 50, Columns: 7, Pilot: pilotSample{Rows: 100, Distinct: 40, Singles: 38, KeyBytes: 8}}
+		p.Tables[side] = tableState{Catalog: c, RowBytes: 50, Columns: 7, Indexed: 4.7, Pilot: pilotSample{Rows: 100, Distinct: 40, Singles: 38, KeyBytes: 8}}
 		p.Tables[side].restart(ranks)
 		p.Job.Rows[side] = 2e6 * int64(n)
 	}
