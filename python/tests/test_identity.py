@@ -320,15 +320,9 @@ def test_a_round_in_which_a_lab_host_s_library_changes_is_not_saved(host):
         run(hosts=host)
 
 
-DEPLOYS_IN_MID_JOB = """
-import os
-def step(r):
-    if r.number == 2 and not os.path.exists("deployed"): os.mkdir("deployed"), os._exit(9)
-    return r.number < 2
-"""
-
-
-def test_a_function_s_code_stands_for_its_libraries(start_s3, monkeypatch):
+@pytest.fixture
+def function(start_s3, monkeypatch):
+    """Gives a way to submit to a function, and its configuration. Its packages are others once there is a folder deployed/."""
     start_s3()
     configuration, workers, payloads = {"CodeSha256": "first"}, [], []
 
@@ -361,27 +355,45 @@ def test_a_function_s_code_stands_for_its_libraries(start_s3, monkeypatch):
         flags = {"lambda": "function", "advertise": "127.0.0.1", "lifetime": "5m"}
         return lockstep.run("home/program.py", out=f"s3://test/{out}", workers=1, progress=False, **flags)
 
-    put("home/program.py", "# lockstep-input:\ndef step(r): pass")
     with http.server.ThreadingHTTPServer(("127.0.0.1", 0), Function) as server:
         address = f"127.0.0.1:{server.server_port}"
         monkeypatch.setenv("AWS_ENDPOINT_URL_LAMBDA", f"http://{address}")
         threading.Thread(target=server.serve_forever, daemon=True).start()
         try:
-            submit("a")
-            assert submit("a").report["already_finished"]
-            configuration["CodeSha256"] = "second"
-            with pytest.raises(lockstep.Refused, match="another job"):
-                submit("a")
-            configuration.clear()
-            submit("b")
-            with pytest.raises(lockstep.Refused, match="GetFunctionConfiguration"):
-                submit("b")
-            put("home/program.py", DEPLOYS_IN_MID_JOB)
-            with pytest.raises(lockstep.Failed, match="libraries changed while the job ran") as caught:
-                submit("c")
-            assert caught.value.report["rounds_saved"] == 1
+            yield submit, configuration
         finally:
             server.shutdown()
             for worker in workers:
                 worker.kill()
                 worker.wait()
+
+
+def test_a_function_s_code_stands_for_its_libraries(function):
+    submit, configuration = function
+    put("home/program.py", "# lockstep-input:\ndef step(r): pass")
+    submit("a")
+    assert submit("a").report["already_finished"]
+    configuration["CodeSha256"] = "second"
+    with pytest.raises(lockstep.Refused, match="another job"):
+        submit("a")
+    configuration.clear()
+    submit("b")
+    with pytest.raises(lockstep.Refused, match="GetFunctionConfiguration"):
+        submit("b")
+
+
+def fails_for_a_deployment_in_round(number, submit):
+    step = f"if r.number == {number} and not os.path.exists('deployed'): os.mkdir('deployed'), os._exit(9)"
+    put("home/program.py", f"import os\ndef step(r):\n    {step}\n    return r.number < 2")
+    with pytest.raises(lockstep.Failed, match="libraries changed while the job ran") as caught:
+        submit("out")
+    assert caught.value.report["rounds_saved"] == number - 1
+
+
+def test_a_job_fails_if_a_replacement_has_other_packages(function):
+    fails_for_a_deployment_in_round(2, function[0])
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a worker cannot tell its function's CodeSha256")
+def test_gap_a_job_fails_if_all_of_its_first_round_runs_on_other_packages(function):
+    fails_for_a_deployment_in_round(1, function[0])
