@@ -66,3 +66,4 @@ Treating hosts as unknown was simpler, but would have refused every finished job
 A name that is in no string of the source, an import that only compiled code makes, a plugin that is found by its entry point, a C library that lies outside its package, and the environment's variables are not seen.
 A file among them can be declared as an input. A new module that hides a library in mid-job is noticed only by the next command.
 If a function is deployed anew before any rank has finished round 1, the job runs wholly on the new packages but is recorded with the old code. The next command refuses it, unless the old code is deployed again.
+Asking the function again after round 1 would close most of that, but would also fail every job of one round that a deployment overlaps, though it ran on the old code alone.
