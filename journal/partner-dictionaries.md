@@ -73,5 +73,7 @@ On a quiet machine of 32 cores, before the larger row groups, three runs each in
 | Its MB a worker | 320 | 378 |
 | `bench/run rivals`: CPU-seconds | 275, 279, 239 | 416, 291, 260 |
 
-So the aims of 0.75 of the old time and 0.9 of DuckDB's CPU are both missed. Hashing for dictionaries is now about an eighth of a worker's CPU. The rest is spread thin:
+With the larger row groups and Snappy, the slice writes 368 MB a worker, and 317 with `--any-order`. That meets the aims for bytes.
+
+The aims of 0.75 of the old time and 0.9 of DuckDB's CPU are both missed. Hashing for dictionaries is now about an eighth of a worker's CPU. The rest is spread thin:
 copies and fresh memory 15%, system calls 9%, Snappy on the output 7%, numbering keys 10%, Zstandard between ranks 6%, and decoding 7%.

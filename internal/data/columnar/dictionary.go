@@ -53,7 +53,7 @@ func (d *dictionaryBuilder) reset(leaf *Leaf, limits DictionaryLimits) {
 
 func (d *dictionaryBuilder) resize(size int) {
 	clear(mem.Resize(&d.table, size))
-	d.behind, d.shift = false, uint(64 - bits.TrailingZeros(uint(size)))
+	d.behind, d.shift = false, uint(64-bits.TrailingZeros(uint(size)))
 	for i, key := range d.keys {
 		at, tag := d.home(key)
 		for d.table[at] != 0 {
