@@ -47,6 +47,14 @@ A left join of `nightly`, 10M x 1.5M rows, on two workers with Snappy. The large
 Nearly all of the gain is in one column of strings that never repeat. DuckDB puts that in one page of over 4 MiB, so only cheap columns are copied, and the result is a small loss.
 pyarrow's row groups have 47 MB, and nothing is copied. Polars' output grows because its row groups are smaller than ours were, and its strings are 5% larger.
 
+**The goal, 0.75 of tuned DuckDB's CPU, is missed.** `bench/run left` joins 100M rows on 32 workers, and counts the whole machine's CPU. These are three runs in turns on 32 cores that ran
+nothing else, though their host had other tenants. With 40M rows on 12 plain processes, on a busy machine, the ratio was 0.73, 0.77 and 0.84. We have not profiled the difference.
+
+| CPU-seconds | Lockstep | Tuned DuckDB, just after | Ratio of medians |
+|---|---|---|--:|
+| Before | 172, 168, 162 | 137, 202, 144 | 1.17 |
+| After | 158, 154, 151 | 147, 173, 146 | 1.04 |
+
 Checking costs about a tenth of what is left. In a profile of 6.1 s, decoding took 0.59 s with the keys' own, gathering 0.13 and the statistics 0.14. Only pages with a CRC could go without, which
 pyarrow, DuckDB and Polars do not write by default, and we would have to believe their statistics. So there is one path for all.
 
@@ -61,4 +69,4 @@ pyarrow, DuckDB and Polars do not write by default, and we would have to believe
 
 ## Tests
 
-`copy_test.go` in `internal/data/parquet` and in `join`. `test/interop/test_copied.py` joins seeded tables from eight settings of three writers, compares the result with DuckDB's, and reads it with five readers. `SEEDS` gives it more.
+`copy_test.go` in `internal/data/parquet` and in `join`. `test/interop/test_copied.py` joins seeded tables from eight settings of three writers, compares the result with DuckDB's, and reads it with five readers, and `test_spark.py` with Spark. `SEEDS` gives it more.
