@@ -40,7 +40,7 @@ func anchors(document []byte) map[string]bool {
 }
 
 func TestThePromisesAreAllThereAndNameTestsThatExist(t *testing.T) {
-	const promised, name = 89, `(?:Test|Fuzz|test_)\w+`
+	const promised, name = 99, `(?:Test|Fuzz|test_)\w+`
 	tests, declaration := map[string]bool{}, regexp.MustCompile(`(?m)^(?:func|def) (`+name+`)\(`)
 	err := filepath.WalkDir(".", func(path string, entry fs.DirEntry, err error) error {
 		switch {
@@ -65,7 +65,8 @@ func TestThePromisesAreAllThereAndNameTestsThatExist(t *testing.T) {
 		}
 	}
 	for n := 1; n <= promised; n++ {
-		if !bytes.Contains(document, fmt.Appendf(nil, "\n| P%d | ", n)) {
+		reserved := n == 90 || n == 93
+		if !reserved && !bytes.Contains(document, fmt.Appendf(nil, "\n| P%d | ", n)) {
 			t.Errorf("docs/promises.md has lost P%d", n)
 		}
 	}
