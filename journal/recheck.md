@@ -28,7 +28,9 @@ A span is a compromise. The model copies 80 MB/s a request, and the slice has 56
 would add about 2.3 s, 96 MiB 1.8 and 128 MiB 2.2. So under this model no size reaches the 1.5 s that we aimed for, and the model's stalls, one in 12 GB, come on top.
 A copy that names no range is free in the model, and would have met the aim only there.
 
-One run of the slice on an overloaded machine, with three stalls, took 7.0 s to publish with the recheck and 2.2 s without. It made 41 requests a worker, and 36 without.
+Three runs of the slice each way, on an overloaded machine, so only a rough guide. Publishing took 2.0 to 2.2 s without the recheck. With it, it took 4.0 s
+in the run without a stall, and 7.0 and 11.0 s in those with three and four. A stalled copy is hedged only after about 4 s, three times the usual, so a lower
+threshold for copies is the next thing to try. A worker's share was 34 to 36 requests without the recheck, with the polls of jobs that took 25 to 33 s, and 40 to 41 with it.
 
 On a fake clock, 1,000 files of 400 MB take 5,002 writes, 2,000 reads and 12.6 s at S3's rate for a copy, bound by the coordinator's 512 connections.
 The store gets 64 copies at once, and one more for each that takes under 4 s. A server that copies 1 GB/s in all was given 107 at most, and four copies were repeated.
