@@ -65,5 +65,6 @@ Treating hosts as unknown was simpler, but would have refused every finished job
 
 A name that is in no string of the source, an import that only compiled code makes, a plugin that is found by its entry point, a C library that lies outside its package, and the environment's variables are not seen.
 A file among them can be declared as an input. A new module that hides a library in mid-job is noticed only by the next command.
-If a function is deployed anew before any rank has finished round 1, the job runs wholly on the new packages but is recorded with the old code. The next command refuses it, unless the old code is deployed again.
-Asking the function again after round 1 would close most of that, but would also fail every job of one round that a deployment overlaps, though it ran on the old code alone.
+
+An independent review found that a function that is deployed anew before any rank has finished round 1 ran the job wholly on the new packages, which was recorded with the old code. After a return to the old code, its output passed for current.
+The coordinator now asks the function again after round 1. That also fails a job whose first round a deployment only overlaps, though it may have run on the old code alone. We prefer that error to the wrong answer.

@@ -104,7 +104,7 @@ func (j *jobFlags) askPlatform(ctx context.Context, imports []string) (*python.R
 		workers = launch.Config{Function: lab.Function, Endpoints: j.hosts}
 	}
 	libraries, err := submit.Remote{Services: j.services, Workers: workers}.Libraries(ctx, imports)
-	return &python.Remote{Libraries: libraries, Hosts: len(j.hosts) > 0}, err
+	return &python.Remote{Libraries: libraries, Function: j.function}, err
 }
 
 func isPython(path string) bool { return filepath.Ext(path) == ".py" }

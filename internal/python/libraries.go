@@ -3,6 +3,7 @@ package python
 import (
 	"cmp"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"maps"
@@ -13,6 +14,7 @@ import (
 	"time"
 
 	"lockstep"
+	"lockstep/internal/platform/launch"
 	"lockstep/internal/python/library"
 )
 
@@ -23,7 +25,8 @@ import (
 type Remote struct {
 	// Libraries is what the platform gave for them, or empty if it would not say. Of lab hosts, it has each different library.Set.Hash.
 	Libraries string
-	Hosts     bool `json:",omitempty"`
+	// Function is the name of the function, unless the workers are on lab hosts.
+	Function string `json:",omitempty"`
 }
 
 // packagesVariable has a hash of a function's packages. Its lockstep_start.py sets it.
@@ -91,7 +94,7 @@ func librariesChanged() error { return lockstep.Fatal(changed("the program's lib
 
 // withJobsLibraries runs a step, and fails if a lab host has other libraries than the job's before or after it.
 func withJobsLibraries(ctx context.Context, r *lockstep.Round, args Args, step func() error) error {
-	if args.Remote == nil || !args.Remote.Hosts || args.Remote.Libraries == "" {
+	if args.Remote == nil || args.Remote.Function != "" || args.Remote.Libraries == "" {
 		return step()
 	}
 	w, p := lockstep.Cached[libraryWatch](r), library.Program{Imports: args.Imports}
@@ -111,6 +114,24 @@ func withJobsLibraries(ctx context.Context, r *lockstep.Round, args Args, step f
 	touched, err := w.look(ctx, p, false)
 	if touched {
 		return errors.New("a library was written during its step")
+	}
+	return err
+}
+
+// checkFunction fails if the function has been deployed anew since the job was submitted. A worker cannot tell which
+// deployment it has, so this is asked after round 1. From then on checkPackages compares the workers with those of that round.
+func checkFunction(ctx context.Context, encoded []byte) error {
+	var args Args
+	if err := json.Unmarshal(encoded, &args); err != nil || args.Remote == nil || args.Remote.Function == "" || args.Remote.Libraries == "" {
+		return err
+	}
+	launcher, err := launch.New(ctx, launch.Config{Function: args.Remote.Function}, nil)
+	if err != nil {
+		return err
+	}
+	now, err := launcher.Libraries(ctx, nil)
+	if err == nil && now != args.Remote.Libraries {
+		return librariesChanged()
 	}
 	return err
 }

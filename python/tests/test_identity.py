@@ -322,7 +322,7 @@ def test_a_round_in_which_a_lab_host_s_library_changes_is_not_saved(host):
 
 @pytest.fixture
 def function(start_s3, monkeypatch):
-    """Gives a way to submit to a function, and its configuration. Its packages are others once there is a folder deployed/."""
+    """Gives a way to submit to a function, and its configuration. Its code is another once there is a folder deployed/."""
     start_s3()
     configuration, workers, payloads = {"CodeSha256": "first"}, [], []
 
@@ -339,7 +339,8 @@ def function(start_s3, monkeypatch):
                 deadline = int(time.time() + 300) * 1000
                 self.answer(200, payloads.pop(), Lambda_Runtime_Aws_Request_Id=1, Lambda_Runtime_Deadline_Ms=deadline)
             elif self.path.endswith("/configuration") and configuration:
-                self.answer(200, json.dumps(configuration).encode())
+                code = {"CodeSha256": "deployed"} if os.path.exists("deployed") else {}
+                self.answer(200, json.dumps(configuration | code).encode())
             else:
                 self.answer(403)
 
@@ -394,6 +395,5 @@ def test_a_job_fails_if_a_replacement_has_other_packages(function):
     fails_for_a_deployment_in_round(2, function[0])
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a worker cannot tell its function's CodeSha256")
-def test_gap_a_job_fails_if_all_of_its_first_round_runs_on_other_packages(function):
+def test_a_job_fails_if_all_of_its_first_round_runs_on_other_packages(function):
     fails_for_a_deployment_in_round(1, function[0])
