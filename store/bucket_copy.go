@@ -86,7 +86,7 @@ type scratch struct {
 	users   int           // guarded by the bucket's scratchMu
 	begun   chan struct{} // closed once id is set, or will not be
 	id      string
-	useless atomic.Bool   // it has given a wrong sum
+	useless atomic.Bool   // it has given a wrong sum, or left a copy unanswered
 	turns   chan struct{} // one for each further copy that may run
 	losers  pending       // copies that were hedged, and may still be written
 }
@@ -199,11 +199,10 @@ func (s *scratch) checkSpan(ctx context.Context, key string, offset, size int64,
 		}
 		return sum, err
 	}})
-	if err != nil {
-		return err
+	if err == nil && sum != want || isUnanswered(err) {
+		s.useless.Store(true)
 	}
 	if sum != want {
-		s.useless.Store(true)
 		return errOtherSum
 	}
 	watchdog.Renew(ctx)

@@ -151,6 +151,21 @@ func TestEverySpanOfAFileIsRechecked(t *testing.T) {
 	}
 }
 
+func TestAStoreThatLeavesCopiesUnansweredIsWaitedForOnce(t *testing.T) {
+	c := &copier{disk: []byte{0}, copies: func(*copier, int, int) (*http.Response, error) { return nil, io.ErrUnexpectedEOF }}
+	scripted(t, c.answer, func(t *testing.T, b *bucket) {
+		const spans = 10
+		s, began := b.takeScratch(t.Context()), time.Now()
+		defer s.release(ErrSilent)
+		for range firstCopies - 1 {
+			<-s.turns
+		}
+		if s.showsSound(t.Context(), Staged{Key: "file", Size: spans * spanSize, Sums: strings.Repeat("sum ", 1+spans)}) || time.Since(began) > 2*retryTimeout {
+			t.Errorf("it is sound, or %s have passed", time.Since(began))
+		}
+	})
+}
+
 func TestNothingIsCopiedOrReadWithoutARecheck(t *testing.T) {
 	c := copier{}
 	if err := c.publish(t, RecheckNever, 1<<20, 5); err != nil || c.sentBack > 0 {

@@ -35,6 +35,7 @@ type readers struct {
 	places    chan wire.Rank // as many as the job has ranks, so that they fit its quota
 	tasks     chan readTask
 	connected atomic.Int64
+	failures  atomic.Int64 // since the last finding. Once every place has had its tries, no more files wait for a reader
 
 	mu    sync.Mutex
 	usage report.Usage
@@ -56,6 +57,7 @@ func newReaders(c *Coordinator, job wire.Job) *readers {
 
 // forPublishing returns the context in which a log's files are rechecked.
 func (r *readers) forPublishing(ctx context.Context, log *joblog.History) context.Context {
+	r.failures.Store(0)
 	ctx = store.WithRecheck(ctx, r.Config.Recheck)
 	var size int64
 	for _, f := range log.Files() {
@@ -78,7 +80,7 @@ func (r *readers) read(ctx context.Context, file store.Staged) store.Finding {
 		return ""
 	}
 	task := readTask{ctx, file, make(chan store.Finding, 1)}
-	for range readerTries {
+	for tries := 0; tries < readerTries && r.failures.Load() < int64(readerTries*cap(r.places)); tries++ {
 		taken := r.offer(task, idleWait)
 		if !taken && ctx.Err() == nil {
 			// Without a place in the quota it gets one of the readers that are running.
@@ -89,9 +91,11 @@ func (r *readers) read(ctx context.Context, file store.Staged) store.Finding {
 		}
 		if taken {
 			if found := <-task.found; found != "" {
+				r.failures.Store(0)
 				return found
 			}
 		}
+		r.failures.Add(1)
 	}
 	return ""
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"net"
+	"slices"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -53,7 +54,8 @@ func TestAFileOutlastsItsReaders(t *testing.T) {
 		"one dies, and one freezes":  {[]string{"dies", "freezes", "reads"}, 1, store.Damaged},
 		"one is lost, and one fails": {[]string{"never comes", "cannot read", "reads"}, 1, store.Damaged},
 		"only one has a place":       {[]string{"reads"}, 5, store.Damaged},
-		"none has a place":           {nil, 5, ""},
+		"none has a place":           {nil, 1000, ""},
+		"none can read":              {slices.Repeat([]string{"cannot read"}, 3000), 1000, ""},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			authority, err := identity.NewAuthority(identity.NewSecret())
@@ -82,10 +84,13 @@ func TestAFileOutlastsItsReaders(t *testing.T) {
 				}
 				return nil
 			}
+			began := time.Now()
 			for range test.files {
 				running.Go(func() {
 					if got := r.read(t.Context(), store.Staged{}); got != test.want {
 						t.Errorf("when %s, the finding is %q", name, got)
+					} else if got == "" && time.Since(began) > 2*readerTries*replacementGrace {
+						t.Errorf("when %s, a file waits for %s", name, time.Since(began))
 					}
 				})
 			}
