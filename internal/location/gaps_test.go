@@ -146,11 +146,12 @@ func TestGapACoordinatorThatMayNotAbortAndDiesLeavesAnInventorysSealBehind(t *te
 	simulate(t, modelOfMinIO, 0, func(w *world) {
 		s := unaborting{w.store.(*bucket)}
 		s.idFormat, w.store = "00000000-0000-0000-0000-%012d", s // as on versitygw
-		w.submit("job", false, forever).slow = "remove _lockstep/publishing-"
+		first := w.submit("job", false, forever)
+		first.slow = "remove _lockstep/publishing-"
 		w.run()
 		w.store = s.bucket
 		again := w.submit("job", false, forever) // The inventory has outlasted _SUCCESS, so this only reports the job.
-		if w.run(); !again.done || again.err != nil {
+		if w.run(); !again.done || again.err != nil || !w.succeeded(first) {
 			w.violate("the same command has not succeeded: %v", again.err)
 		}
 		w.finish("next", true)
