@@ -73,3 +73,24 @@ A twentieth of the slice with `--recheck never`, in turns on a busy machine. Med
 So publishing on versitygw is still 0.45 s slower than at b816a44: seven requests in a row take the inventory, and two remove it. Amazon's S3 needs neither.
 What could still go is the marker, which could be staged while the last round runs, at the price of an upload that every failed job must clear away.
 In the test of a job's requests, the coordinator's fell from 182 to 102.
+
+## An independent review
+
+It ran about 60 joins, mostly of 170 MB, damaged a file on the store's disk or disturbed the recheck in most, and verified the output. No damaged file was committed.
+The damage was a bit in the first byte, the second, the last and on each side of a span's edge, a lost end, swapped pieces and a lost file or part, spread over
+versitygw, MinIO with and without KMS, and a directory with and without readers. The coordinator was killed and frozen, and so were readers. The command was
+killed and interrupted, and resumed with another `--recheck`. Whoever took over still had the sums, and no scratch upload outlived a job that finished.
+
+It found one fault twice: every file learnt by itself that waiting was of no use. The tests had had five files, and a partitioned output has thousands.
+
+| What fails | Before | Now |
+|---|---|---|
+| No reader comes: 1,000 files on 3 ranks, on a fake clock | Over 2 hours, at 30 s a file for each rank | Under a minute |
+| Frozen readers fill a quota of 2: 48 files | Stopped after 5 minutes | 41 s |
+| Copies get no answer: 640 spans, on a fake clock | 10 minutes, at one for 64 spans | One minute |
+
+The coordinator now stops asking for readers after three failures for each rank with no finding between. To stop after one file's three would have let one bad host
+send it the whole output. A copy that is unanswered for a minute ends the copying, as a wrong sum does. A refusal does not, since it costs no time.
+
+`make stores` failed once on LocalStack, under a load of 200, with an object that could not be read after its completion. Its log had the line that two completions
+at once give, also at 767092a9. So we take it for that known fault, set off by a hedge, but have no record of the requests.
