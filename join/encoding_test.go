@@ -81,6 +81,29 @@ func TestStringsArePlainInEveryFileOrInNoneByWhetherTheOutputRepeatsThem(t *test
 	}
 }
 
+func TestStringsThatComeRoundAgainGetADictionaryThoughTheirTableHasNone(t *testing.T) {
+	const names, days = 30_000, 3
+	type row struct {
+		Key  int64  `parquet:"key"`
+		Name string `parquet:"name,plain"`
+	}
+	day := make([]row, names)
+	for i := range day {
+		day[i].Name = fmt.Sprintf("%x", uint64(i)*0x9e3779b97f4a7c15)
+	}
+	for _, files := range []int{1, days} {
+		left := t.TempDir()
+		for i := range files {
+			must(t, library.WriteFile(filepath.Join(left, fmt.Sprint(i, ".parquet")), slices.Repeat(day, days/files)))
+		}
+		for _, f := range joinedFiles(t, Args{Left: left, Right: namedRows(t, 1, unique, "b", unique)}) {
+			if f.Metadata().RowGroups[0].Columns[1].MetaData.DictionaryPageOffset == 0 {
+				t.Errorf("the names from %d files are plain", files)
+			}
+		}
+	}
+}
+
 func TestInAnyOrderEveryKindOfLookupGivesTheSameRows(t *testing.T) {
 	for _, how := range []Kind{Inner, Left, Right, Full, Semi, Anti} {
 		c := trial{left: rowsOf(60_000, below(3000)), right: rowsOf(4000, below(4000)), args: Args{How: how, Plan: PlanLookup, AnyOrder: true, MinRounds: 2}}

@@ -46,6 +46,7 @@ func (t *Table) Peek(ctx context.Context) error {
 	}
 	t.Bytes, t.SortedBy = max(t.Bytes, float64(slices.Min(sizes))*float64(t.Rows)), cmp.Or(columns...)
 	t.Unique = slices.DeleteFunc(slices.Clone(unique[0]), func(field int) bool { return !slices.Contains(unique[len(unique)-1], field) })
+	t.Unique = t.stillUnique(ctx, chosen, t.Unique)
 	// The first rows may all be of one day, and then only the footers show an order by day.
 	for i, field := range t.Schema.Fields {
 		if t.SortedBy == "" && t.Clustered(i) {
@@ -74,18 +75,14 @@ func (t *Table) uniqueStrings(b *columnar.Batch) (fields []int) {
 	const leastValues, valuesForEachRepeat = 256, 512
 	// Values that come in turn do not repeat in a few rows, but the table's own dictionaries made them smaller than this.
 	const plainShare, lengthBytes = 0.75, 4
-	var scratch columnar.Column
-	x := columnar.DictionaryEncoder{Limits: columnar.DictionaryLimits{Soft: true}}
 	for i, field := range t.Schema.Fields {
 		c := &b.Columns[field.First]
 		if field.Nested || c.Leaf.Kind != columnar.String {
 			continue
 		}
-		values := c.Present(0, c.Slots(), &scratch)
-		x.Reset(c.Leaf)
-		x.Add(&values, nil)
+		values, repeats := countRepeats(c)
 		n := values.Slots()
-		if n < leastValues || n-x.Len() > n/valuesForEachRepeat {
+		if n < leastValues || repeats > n/valuesForEachRepeat {
 			continue
 		}
 		var encoded int64
@@ -97,6 +94,47 @@ func (t *Table) uniqueStrings(b *columnar.Batch) (fields []int) {
 		}
 	}
 	return fields
+}
+
+// stillUnique returns those of some fields of strings that seldom repeat in about as many rows of some files as share a dictionary.
+// Most writers give theirs up early, so no footer shows that a table lists the same 30,000 names for each day.
+func (t *Table) stillUnique(ctx context.Context, files []DataFile, fields []int) (unique []int) {
+	const mostRows, fieldBytes, mostFields, valuesForEachRepeat = 1 << 17, 4 << 20, 4, 10
+	if len(fields) == 0 {
+		return nil
+	}
+	schema, room := t.Schema.Select(fields...), fieldBytes*min(len(fields), mostFields)
+	b, all := columnar.NewBatch(schema), columnar.NewBatch(schema)
+	for _, f := range files {
+		if all.Rows() >= mostRows || all.Size() >= room {
+			break
+		}
+		v, err := t.Open(ctx, f.File)
+		if err != nil {
+			break // This is only a guess. Damage is for the rows' reader to report.
+		}
+		from := f.Groups[0].First
+		reader := v.Select(fields...).Read(ctx, from, min(v.File.Rows, from+mostRows), parquet.ReadOptions{Window: room})
+		for all.Size() < room && reader.Next(b) == nil {
+			all.Append(b, 0, b.Rows())
+		}
+		reader.Close()
+	}
+	for i, field := range fields {
+		if values, repeats := countRepeats(&all.Columns[i]); repeats <= values.Slots()/valuesForEachRepeat {
+			unique = append(unique, field)
+		}
+	}
+	return unique
+}
+
+// countRepeats returns a column's values, and how many of them equal an earlier one.
+func countRepeats(c *columnar.Column) (values columnar.Column, repeats int) {
+	values = c.Present(0, c.Slots(), new(columnar.Column))
+	x := columnar.DictionaryEncoder{Limits: columnar.DictionaryLimits{Soft: true}}
+	x.Reset(c.Leaf)
+	x.Add(&values, nil)
+	return values, values.Slots() - x.Len()
 }
 
 // medianRow returns the median size of b's rows, or 0 if they are too few to tell.
