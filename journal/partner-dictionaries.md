@@ -40,6 +40,7 @@ Workers cannot agree while they write, so the planner decides. A flat column of 
 
 - At most one in 512 of its values repeats, in the first 4,096 rows of the first and of the last file.
 - The footers show no dictionary to have made it smaller. Values that come in turn, as in `row % 5000`, pass the first test and fail this one.
+- At most a tenth repeat in a longer look at those two files together, of about 131,072 rows or 4 MiB a column, and 16 MiB in all.
 - The join repeats under a tenth of its table's rows. For a lookup's partners that is judged within a row group, by the pilot sample.
 
 A wrong "plain" leaves the repeats to the codec, and a wrong "dictionary" is what every column had before. Numbers need no decision, since a chunk may drop their dictionary.
@@ -77,3 +78,21 @@ With the larger row groups and Snappy, the slice writes 368 MB a worker, and 317
 
 The aims of 0.75 of the old time and 0.9 of DuckDB's CPU are both missed. Hashing for dictionaries is now about an eighth of a worker's CPU. The rest is spread thin:
 copies and fresh memory 15%, system calls 9%, Snappy on the output 7%, numbering keys 10%, Zstandard between ranks 6%, and decoding 7%.
+
+## An independent review
+
+**Found: strings that come round again were written plain.** A table of 3M rows listed the same 30,000 names of 64 bytes in turn, as daily snapshots do. Its first rows had no repeat,
+and DuckDB had given it no dictionary, so the footers showed none. The lookup wrote 212 MB where 767092a9 wrote 64, and the shuffle 197 for 46. With the longer look they write 64 and 46.
+Only columns that pass the other two tests get it. It takes the planner one or two more requests and about 30 MB, and its time was within the noise. A longer cycle still looks unique,
+but the writer ends a row group at 4 MiB of such strings anyway.
+
+**What held.**
+
+- A seeded fuzzer ran 528 joins on directories and 293 on S3, with inputs from three writers, every kind, both plans, filters, partitions, small workers and kills.
+  84 of those on S3 lost their command, and were resumed with other memory and another link rate. Hooks showed that chunks of seven physical types were copied, and that copies were abandoned, partners picked and numbers trusted.
+  DuckDB, pyarrow (also as dictionaries) and Polars read the expected rows, bit for bit. The order and the flat columns' statistics were true. The runs on S3 also checked the offset indexes, and that a job has one codec.
+- fastparquet read flat strings and numbers rightly, but in 71 of the 528 raised a `TypeError` on integers with NULLs. In the cases that we followed up it does so on 767092a9's output too, and on pyarrow's copy of ours.
+- Of 240 inputs with one bit flipped, each failed the job or gave the same rows, just as with 767092a9.
+- Fifteen shapes of table, on workers of 128 MiB to 8 GiB, showed no new death. Workers of up to 2 GiB peaked at most 21% higher. A shuffle of 300 columns on 8 GiB took 1,034 MiB for 735, and half the user time.
+
+None of these tables was large enough to show the larger row groups at work.
