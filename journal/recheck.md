@@ -92,5 +92,8 @@ It found one fault twice: every file learnt by itself that waiting was of no use
 The coordinator now stops asking for readers after three failures for each rank with no finding between. To stop after one file's three would have let one bad host
 send it the whole output. A copy that is unanswered for a minute ends the copying, as a wrong sum does. A refusal does not, since it costs no time.
 
+One thing is slower and was left. On MinIO behind a proxy that refuses copies, nothing says why a damaged file cannot be read. Three readers and the coordinator
+each try for two minutes, and the job fails by the file's name after 484 s.
+
 `make stores` failed once on LocalStack, under a load of 200, with an object that could not be read after its completion. Its log had the line that two completions
 at once give, also at 767092a9. So we take it for that known fault, set off by a hedge, but have no record of the requests.
