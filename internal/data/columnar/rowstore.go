@@ -217,18 +217,20 @@ func (r *RowStore) gatherRepeated(dst []Column, rows []int32) {
 	}
 }
 
-// fetch finds rows and reads both ends of each. No branch waits on what it
-// reads, so the processor has many misses under way at once. The result is
-// only there so that the reads are not optimised away.
+// fetch finds rows and reads both ends and the middle of each. The end is a little past the row's,
+// as far as mem.CopyValue tends to read. No branch waits on what it reads, so the processor has many
+// misses under way at once. The result is only there so that the reads are not optimised away.
 //
 //go:noinline
 func (r *RowStore) fetch(starts []int, rows []int32) (sum byte) {
+	all, data, starts := r.starts, r.data, starts[:len(rows)]
 	for i, row := range rows {
-		starts[i] = r.starts[row]
+		starts[i] = all[row]
 	}
 	if r.fixed > 0 {
 		for i, row := range rows {
-			sum += r.data[starts[i]] + r.data[r.starts[row+1]-1]
+			start, last := starts[i], min(all[row+1]+mem.ShortValue/2, len(data))-1
+			sum += data[start] + data[(start+last)>>1] + data[last]
 		}
 	}
 	return sum
