@@ -120,8 +120,13 @@ func (p *Picker) number(wanted []int32) (earlier int) {
 //
 //go:noinline
 func (p *Picker) prefetch(wanted []int32, entries int32) (sum int32) {
-	for _, row := range wanted {
-		sum += p.rows[min(p.entryOf[int(row)&(len(p.entryOf)-1)], entries)]
+	var buffer [stretchValues]int32
+	rows, entryOf, found := p.rows, p.entryOf, buffer[:len(wanted)]
+	for i, row := range wanted {
+		found[i] = entryOf[int(row)&(len(entryOf)-1)]
+	}
+	for _, entry := range found {
+		sum += rows[min(entry, entries)]
 	}
 	return sum
 }
