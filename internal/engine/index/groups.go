@@ -94,10 +94,14 @@ func (g *Groups) Match(keys []int32, most int, room *Pairs, do func(Pairs) error
 	return do(p.Slice(0, n))
 }
 
-// matchUnique loads all rows before it uses any, so that its cache misses overlap.
+// matchUnique loads all rows before it uses any, so that its cache misses overlap. Inlined,
+// its first loop would be short of registers and longer, and fewer would.
+//
+//go:noinline
 func (g *Groups) matchUnique(keys []int32, p Pairs) (n int) {
+	rows, found := g.rows, p.Rows[:len(keys)]
 	for place, key := range keys {
-		p.Rows[place] = g.rows[key+1]
+		found[place] = rows[key+1]
 	}
 	for place, row := range p.Rows[:len(keys)] {
 		p.Places[n], p.Rows[n] = int32(place), row

@@ -116,15 +116,14 @@ func (s *Set) search(keys *key.Keys, row int, add bool) int32 {
 // goes in waiting for memory. Here many loads are under way at once, since no branch depends on one.
 func (s *Set) guess(found []int32, keys *key.Keys, first int, doubts *[blockKeys]uint64) {
 	hashes, held := keys.Hashes[first:][:len(found)], s.Keys.Hashes[:max(s.Len(), 1)]
-	for i, hash := range hashes {
-		doubts[i%blockKeys] = s.buckets[s.home(hash)].tags
-	}
+	s.prefetchBuckets(hashes)
 	for i, hash := range hashes {
 		b := &s.buckets[s.home(hash)]
 		m := b.matches(hash)
 		found[i], doubts[i%blockKeys] = b.numbers[bits.TrailingZeros64(m|1<<47)/8]|-int32(bit(m == 0)), m|b.tags&overflow(hash)
 	}
 	if keys.Words() {
+		prefetchHashes(held, found)
 		for i, n := range found {
 			found[i] |= -int32(bit(held[n&^(n>>31)] != hashes[i]))
 		}
@@ -136,6 +135,27 @@ func (s *Set) guess(found []int32, keys *key.Keys, first int, doubts *[blockKeys
 			found[i] = None
 		}
 	}
+}
+
+// prefetchBuckets reads what guess will. The shorter a loop is, the more of its loads are under way at
+// once. The result is only there so that they are not optimised away.
+//
+//go:noinline
+func (s *Set) prefetchBuckets(hashes []uint64) (sum uint64) {
+	for _, hash := range hashes {
+		sum += s.buckets[s.home(hash)].tags
+	}
+	return sum
+}
+
+// prefetchHashes is the same for the hashes of keys by their numbers, which may be None.
+//
+//go:noinline
+func prefetchHashes(held []uint64, found []int32) (sum uint64) {
+	for _, n := range found {
+		sum += held[n&^(n>>31)]
+	}
+	return sum
 }
 
 func bit(b bool) int {
