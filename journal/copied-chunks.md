@@ -48,7 +48,7 @@ Nearly all of the gain is in one column of strings that never repeat. DuckDB put
 pyarrow's row groups have 47 MB, and nothing is copied. Polars' output grows because its row groups are smaller than ours were, and its strings are 5% larger.
 
 **The goal, 0.75 of tuned DuckDB's CPU, is missed.** `bench/run left` joins 100M rows on 32 workers, and counts the whole machine's CPU. These are three runs in turns on 32 cores that ran
-nothing else, though their host had other tenants. With 40M rows on 12 plain processes, on a busy machine, the ratio was 0.73, 0.77 and 0.84. We have not profiled the difference.
+nothing else, though their host had other tenants. With 40M rows on 12 plain processes, on a busy machine, the ratio was 0.73, 0.77 and 0.84. [A profile](cpu-profile.md) points to fresh memory.
 
 | CPU-seconds | Lockstep | Tuned DuckDB, just after | Ratio of medians |
 |---|---|---|--:|
