@@ -83,7 +83,7 @@ copies and fresh memory 15%, system calls 9%, Snappy on the output 7%, numbering
 
 **Found: strings that come round again were written plain.** A table of 3M rows listed the same 30,000 names of 64 bytes in turn, as daily snapshots do. Its first rows had no repeat,
 and DuckDB had given it no dictionary, so the footers showed none. The lookup wrote 212 MB where 767092a9 wrote 64, and the shuffle 197 for 46. With the longer look they write 64 and 46.
-Only columns that pass the other two tests get it. It takes the planner one or two more requests and about 30 MB, and its time was within the noise. A longer cycle still looks unique,
+Only columns that pass the other two tests get it. At first it fetched again what the first look had just dropped, 7 MB in requests that followed those. A dry run looks twice, and so failed its test of how much it reads: 103 MB of 617. The first look now keeps its row group, and the dry run reads 90. A longer cycle still looks unique,
 but the writer ends a row group at 4 MiB of such strings anyway.
 
 **What held.**

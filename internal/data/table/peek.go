@@ -31,10 +31,14 @@ func (t *Table) Peek(ctx context.Context) error {
 		chosen = []DataFile{chosen[0], chosen[len(chosen)-1]}
 	}
 	sizes, columns, unique := make([]int, len(chosen)), make([]string, len(chosen)), make([][]int, len(chosen))
+	views := make([]*parquet.View, len(chosen))
 	var reads errgroup.Group
 	for n, part := range chosen {
-		reads.Go(func() error {
-			b, err := t.firstRows(ctx, part)
+		reads.Go(func() (err error) {
+			if views[n], err = t.openHead(ctx, part); err != nil {
+				return err
+			}
+			b, err := firstRows(ctx, views[n], part)
 			if err == nil {
 				sizes[n], columns[n], unique[n] = medianRow(b), sortedBy(t.Schema, b), t.uniqueStrings(b)
 			}
@@ -46,7 +50,7 @@ func (t *Table) Peek(ctx context.Context) error {
 	}
 	t.Bytes, t.SortedBy = max(t.Bytes, float64(slices.Min(sizes))*float64(t.Rows)), cmp.Or(columns...)
 	t.Unique = slices.DeleteFunc(slices.Clone(unique[0]), func(field int) bool { return !slices.Contains(unique[len(unique)-1], field) })
-	t.Unique = t.stillUnique(ctx, chosen, t.Unique)
+	t.Unique = t.stillUnique(ctx, chosen, views, t.Unique)
 	// The first rows may all be of one day, and then only the footers show an order by day.
 	for i, field := range t.Schema.Fields {
 		if t.SortedBy == "" && t.Clustered(i) {
@@ -56,16 +60,21 @@ func (t *Table) Peek(ctx context.Context) error {
 	return nil
 }
 
-func (t *Table) firstRows(ctx context.Context, f DataFile) (*columnar.Batch, error) {
-	const wanted, window = 4096, 8 << 20
-	v, err := t.Open(ctx, f.File)
-	if err != nil {
-		return nil, err
+// openHead opens a file. A first row group that firstRows would fetch whole is kept, so that stillUnique need not wait for it again.
+func (t *Table) openHead(ctx context.Context, f DataFile) (*parquet.View, error) {
+	const most = 9 << 20
+	if g := &f.Groups[0]; t.readsAll() && !f.LargeFooter && g.Offset < g.End && g.End-g.Offset <= most {
+		return t.Load(ctx, f.File, g.Offset, g.End)
 	}
+	return t.Open(ctx, f.File)
+}
+
+func firstRows(ctx context.Context, v *parquet.View, f DataFile) (*columnar.Batch, error) {
+	const wanted, window = 4096, 8 << 20
 	from := f.Groups[0].First
 	reader := v.Read(ctx, from, min(v.File.Rows, from+wanted), parquet.ReadOptions{Window: window, Waste: window})
 	defer reader.Close()
-	b := columnar.NewBatch(t.Schema)
+	b := columnar.NewBatch(v.Schema)
 	return b, reader.Next(b)
 }
 
@@ -98,24 +107,20 @@ func (t *Table) uniqueStrings(b *columnar.Batch) (fields []int) {
 
 // stillUnique returns those of some fields of strings that seldom repeat in about as many rows of some files as share a dictionary.
 // Most writers give theirs up early, so no footer shows that a table lists the same 30,000 names for each day.
-func (t *Table) stillUnique(ctx context.Context, files []DataFile, fields []int) (unique []int) {
+func (t *Table) stillUnique(ctx context.Context, files []DataFile, views []*parquet.View, fields []int) (unique []int) {
 	const mostRows, fieldBytes, mostFields, valuesForEachRepeat = 1 << 17, 4 << 20, 4, 10
 	if len(fields) == 0 {
 		return nil
 	}
 	schema, room := t.Schema.Select(fields...), fieldBytes*min(len(fields), mostFields)
 	b, all := columnar.NewBatch(schema), columnar.NewBatch(schema)
-	for _, f := range files {
+	for i, v := range views {
 		if all.Rows() >= mostRows || all.Size() >= room {
 			break
 		}
-		v, err := t.Open(ctx, f.File)
-		if err != nil {
-			break // This is only a guess. Damage is for the rows' reader to report.
-		}
-		from := f.Groups[0].First
+		from := files[i].Groups[0].First
 		reader := v.Select(fields...).Read(ctx, from, min(v.File.Rows, from+mostRows), parquet.ReadOptions{Window: room})
-		for all.Size() < room && reader.Next(b) == nil {
+		for all.Size() < room && reader.Next(b) == nil { // This is only a guess. Damage is for the rows' reader to report.
 			all.Append(b, 0, b.Rows())
 		}
 		reader.Close()
