@@ -61,3 +61,16 @@ It errs low under load, probably because a hedge that is called off in time neve
 The test cannot see polls that become more frequent.
 
 **Not modelled.** Lambda's limit of 1,000 new functions in 10 s.
+
+## The slice at 78410e4
+
+In turns against 159cb22 with this lab (ffced06). All three runs are given. Nobody was replaced.
+
+| Side | At | 159cb22, s | New, s | Ratio | Goal | Requests a worker: old, new | 1,000 workers: old, new |
+|---|---|---|---|--:|---|---|---|
+| `flat` | 78410e4 | 25.2, 26.6, 27.1 | 11.3, 11.9, 12.0 | 0.45 | 0.55, met | 358, 31 | $3.69, $1.65 |
+| `burst` | 78410e4 | 23.0, 23.3, 24.6 | 10.1, 10.3, 11.0 | 0.44 | 0.45, just met | 363, 34 | $3.22, $1.43 |
+| `unlimited` | 78410e4 | 9.5, 10.3, 10.6 | 10.8, 10.9, 11.1 | 1.05 | 1.15, met | 153, 30 | $1.63, $1.51 |
+| `2GiB` | ca6f7ef | 24.8, 25.7, 26.2 | 12.8, 12.8, 13.5 | 0.50 | | 349, 39 | $1.00, $0.49 |
+
+The goal of 35 requests a worker is met. The store answers 30, of which 14 are the coordinator's, and refuses the rest.
