@@ -338,6 +338,9 @@ def function(start_s3, monkeypatch):
             if self.path.endswith("/invocation/next") and payloads:
                 deadline = int(time.time() + 300) * 1000
                 self.answer(200, payloads.pop(), Lambda_Runtime_Aws_Request_Id=1, Lambda_Runtime_Deadline_Ms=deadline)
+            elif self.path.endswith("/configuration") and os.path.exists("busy"):
+                os.rmdir("busy")
+                self.answer(503)
             elif self.path.endswith("/configuration") and configuration:
                 code = {"CodeSha256": "deployed"} if os.path.exists("deployed") else {}
                 self.answer(200, json.dumps(configuration | code).encode())
@@ -381,6 +384,12 @@ def test_a_function_s_code_stands_for_its_libraries(function):
     submit("b")
     with pytest.raises(lockstep.Refused, match="GetFunctionConfiguration"):
         submit("b")
+
+
+def test_a_job_outlasts_a_refused_question_about_its_function(function):
+    put("home/program.py", "import os\ndef step(r): os.mkdir('busy')")
+    assert function[0]("out").report["status"] == "succeeded"
+    assert not os.path.exists("busy")
 
 
 def fails_for_a_deployment_in_round(number, submit):

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
+	"github.com/aws/aws-sdk-go-v2/aws/retry"
 	"github.com/aws/aws-sdk-go-v2/service/lambda"
 	smithyhttp "github.com/aws/smithy-go/transport/http"
 )
@@ -41,7 +42,7 @@ func (l *Launcher) Libraries(ctx context.Context, imports []string) (string, err
 		return answer{code: code}
 	}
 	if l.hosts == nil {
-		a := ask()
+		a := ask(func(o *lambda.Options) { o.Retryer = retry.NewStandard() })
 		return a.code, a.err
 	}
 	var codes []string
