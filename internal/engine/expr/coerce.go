@@ -1,0 +1,172 @@
+package expr
+
+import (
+	"fmt"
+	"math"
+	"slices"
+	"strconv"
+
+	"lockstep/internal/data/columnar"
+)
+
+// Cast returns CAST(e AS to). The result is never a Literal, so a cast to e's own type makes an ordinary value of one.
+func Cast(e *Expr, to Type) (*Expr, error) {
+	switch {
+	case e.Op == OpNull:
+		return &Expr{Op: OpNull, Type: to}, nil
+	case e.Literal && (e.Type.Equal(to) || e.fits(to.Kind)):
+		return constant(to, e.Text), nil
+	case e.Type.Equal(to):
+		return e, nil
+	case !castable(e.Type, to):
+		return nil, fmt.Errorf("a cast from %v to %v is not supported", e.Type, to)
+	}
+	return &Expr{Op: OpCast, Type: to, Args: []*Expr{e}}, nil
+}
+
+func castable(from, to Type) bool {
+	switch f, t := from.Kind, to.Kind; {
+	case f == Null, from.Equal(to):
+		return true
+	case f >= Interval || t >= Interval:
+		return f == t && f.isNested() && slices.EqualFunc(from.Names, to.Names, columnar.SameName) && slices.EqualFunc(from.Children, to.Children, castable)
+	case f == Varchar || t == Varchar:
+		return true
+	case f.hasDate():
+		return t.hasDate() || t == Time && (f == Timestamp || f == TimestampNS)
+	default:
+		return f <= Double && t <= Double || f.isTimeOfDay() && t.isTimeOfDay()
+	}
+}
+
+func castAll(to Type, args []*Expr) (cast []*Expr, err error) {
+	cast = make([]*Expr, len(args))
+	for i, arg := range args {
+		if cast[i], err = Cast(arg, to); err != nil {
+			return nil, err
+		}
+	}
+	return cast, nil
+}
+
+// Condition returns e as the condition of a WHERE, ON, HAVING or FILTER.
+func Condition(e *Expr) (*Expr, error) { return Cast(e, Type{Kind: Boolean}) }
+
+// fits reports whether e is the literal of a whole number that a kind of integer holds.
+func (e *Expr) fits(k Kind) bool {
+	if !e.Literal || !e.Type.Kind.isInteger() || !k.isInteger() {
+		return false
+	}
+	var err error
+	if k.isUnsigned() {
+		_, err = strconv.ParseUint(e.Text, 10, 8<<(k-UTinyInt))
+	} else if k != HugeInt {
+		_, err = strconv.ParseInt(e.Text, 10, 8<<(k-TinyInt))
+	}
+	return err == nil
+}
+
+// widens reports whether DuckDB casts one kind to another unasked.
+func widens(from, to Kind) bool {
+	switch {
+	case from == to, from == Null:
+		return true
+	case from.isUnsigned() && to.isInteger() && !to.isUnsigned():
+		return to-TinyInt > from-UTinyInt
+	case from.isNumber():
+		return to.isNumber() && to > from && (from.isUnsigned() || !to.isUnsigned())
+	}
+	return (from == Date || from == Timestamp) && to.hasDate() && to > from || from == TimestampNS && to == Timestamp
+}
+
+// never is the cost of a cast that is not made unasked.
+const never = math.MaxInt32
+
+// castCost is what DuckDB charges for passing e as a kind. Of a function's overloads it takes the cheapest.
+func castCost(e *Expr, to Kind) int {
+	const usual, unusual, literalDiscount, stringLiteral = 101, 110, 90, 20
+	cost := unusual
+	if i := slices.Index([]Kind{BigInt, Integer, HugeInt, Double, Decimal}, to); i >= 0 {
+		cost = usual + i
+	}
+	switch from := e.Type.Kind; {
+	case from == to:
+		return 0
+	case e.Literal && from == Varchar && to != Decimal:
+		return stringLiteral
+	case e.fits(to):
+		return cost - literalDiscount
+	case widens(from, to):
+		return cost
+	}
+	return never
+}
+
+// Unify casts expressions to the one type that they have as results of a CASE or of coalesce.
+// For the columns of a UNION ALL, use Common.
+func Unify(args ...*Expr) ([]*Expr, error) { return unify(args, false) }
+
+// Common returns the type of a column of a UNION ALL whose parts have the given types.
+func Common(a, b Type) (Type, error) {
+	if t, ok := common(a, b); ok {
+		return t, nil
+	}
+	if text := (Type{Kind: Varchar}); (a.Kind == Varchar || b.Kind == Varchar) && castable(a, b) && a.Kind != Blob && b.Kind != Blob && a.Kind != UUID && b.Kind != UUID {
+		return text, nil
+	}
+	return Type{}, mismatch(a, b)
+}
+
+func mismatch(a, b Type) error {
+	return fmt.Errorf("%v and %v have no common type; CAST one of them", a, b)
+}
+
+// unify casts args to one type. In a test for equality, any string is cast to the type of the other side.
+func unify(args []*Expr, equality bool) ([]*Expr, error) {
+	all := args[0] // stands for those so far
+	for _, arg := range args[1:] {
+		yields := func(a, b *Expr) bool {
+			return a.Type.Kind == Varchar && (a.Literal || equality) && b.Type.Kind != Null || !b.Literal && a.fits(b.Type.Kind)
+		}
+		t, ok := common(all.Type, arg.Type)
+		switch {
+		case yields(all, arg):
+			t = arg.Type
+		case yields(arg, all):
+			t = all.Type
+		case !ok:
+			return nil, mismatch(all.Type, arg.Type)
+		}
+		all = &Expr{Type: t}
+	}
+	return castAll(all.Type, args)
+}
+
+func common(a, b Type) (_ Type, ok bool) {
+	if a.Kind > b.Kind {
+		a, b = b, a
+	}
+	switch {
+	case a.Kind == Null, a.Kind == Boolean && b.Kind.isInteger():
+		return b, true
+	case a.Kind.isExact() && b.Kind == Decimal:
+		whole, scale := max(a.wholeDigits(), b.wholeDigits()), max(a.Scale, b.Scale)
+		if a.Kind == Decimal {
+			scale = min(scale, mostDigits-whole)
+		}
+		return decimal(min(whole+scale, mostDigits), scale), true
+	case a.Kind == b.Kind && a.Kind.isNested():
+		ok, a.Children = slices.EqualFunc(a.Names, b.Names, columnar.SameName), slices.Clone(a.Children)
+		for i := 0; ok && i < len(a.Children); i++ {
+			a.Children[i], ok = common(a.Children[i], b.Children[i])
+		}
+		return a, ok
+	case a.Kind == b.Kind:
+		return a, a.Equal(b)
+	case widens(a.Kind, b.Kind):
+		return b, true
+	case a.Kind.isInteger() && b.Kind.isUnsigned():
+		return Type{Kind: max(a.Kind, SmallInt+b.Kind-UTinyInt)}, true
+	}
+	return a, false
+}
