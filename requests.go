@@ -1,0 +1,25 @@
+package lockstep
+
+import (
+	"context"
+	"errors"
+)
+
+// Serve answers the ranks' calls until the round is saved or given up, also after the step has
+// returned, and in a replay. A step calls it at most once. Requests that come before that wait.
+//
+// Each request has a goroutine of its own, in which h may block. It must return once its context ends, as it
+// does when the caller gives up. The request is h's to keep, and the reply must not be changed afterwards.
+// Any other error of h counts as this rank's step's, so a refusal that the caller should see is a reply.
+func (r *Round) Serve(h func(ctx context.Context, from Rank, request []byte) (reply []byte, err error)) {
+}
+
+// Call sends a request to a rank, which may be this one, and waits for the reply or until ctx ends. It may be
+// used from many goroutines, and from a handler after the step has returned. Each way it carries up to 256 MiB.
+// The request must not be changed afterwards, and the reply is the caller's to keep.
+//
+// A call outlasts lost frames, and a server that is replaced or has yet to arrive, so a request may be handled twice.
+// Only the caller bounds the memory that its replies take, by how much it asks for at once.
+func (r *Round) Call(ctx context.Context, to Rank, request []byte) (reply []byte, err error) {
+	return nil, errors.ErrUnsupported
+}
