@@ -32,8 +32,8 @@ func (m *Machine) rowsOut() (rows int64) {
 		}
 	}
 	for _, round := range m.log.Rounds {
-		for _, c := range round.Checkpoints {
-			add(c.Files)
+		for rank := range round.Checkpoints {
+			add(round.FilesOf(rank))
 		}
 	}
 	for r, c := range m.checkpoints {

@@ -128,8 +128,12 @@ type Plan struct {
 	// ReplaceSlow has a worker replaced if it holds the others up.
 	// Off by default: see lockstep.Plan.ReplaceSlow.
 	ReplaceSlow bool `json:"replace_slow,omitempty"`
+	// Least, if not zero, is how many ranks must finish the round. Others may be closed.
+	Least int `json:"least,omitempty"`
+	// Discard has, in order, the keys of the files of this entry's Save that are not to be published.
+	Discard []string `json:"discard,omitempty"`
 	// Commit means that there is no such round. The job's output is the files
-	// that its Saves name, unless a rollback has withdrawn them.
+	// that its Saves name, unless they are discarded or a rollback has withdrawn them.
 	Commit bool `json:"commit,omitempty"`
 }
 
@@ -140,6 +144,10 @@ type Checkpoint struct {
 	State  map[string]Blob `json:"state,omitempty"`
 	Files  []File          `json:"files,omitempty"`
 	Report []byte          `json:"report,omitempty"`
+	// Puts are the objects that the step wrote for any rank to read.
+	Puts []Blob `json:"puts,omitempty"`
+	// Closed says that the round did without the rank. The checkpoint is then empty, and Incarnation is the rank's floor.
+	Closed bool `json:"closed,omitempty"`
 
 	Sent     wire.Totals `json:"sent"`
 	Received wire.Totals `json:"received"`

@@ -26,7 +26,7 @@ type History struct {
 	// last of them, or nil.
 	Rounds []SavedRound
 	Saved  *Save
-	// Withdrawn are the files of the rounds that have been rolled back.
+	// Withdrawn are the files of the rounds that have been rolled back, and those that a plan has discarded.
 	Withdrawn []File
 	// Attempt and Plan are those of the current round.
 	Attempt wire.Attempt
@@ -51,8 +51,24 @@ type SavedRound struct {
 	*Save
 	Plan *Plan
 	At   time.Duration
+	// discarded is the Discard of the plan that followed.
+	discarded []string
 	// uncounted is what the job's clock had left out by then.
 	uncounted time.Duration
+}
+
+// FilesOf returns the files of a rank that are part of the output.
+func (s SavedRound) FilesOf(rank int) []File {
+	files := s.Checkpoints[rank].Files
+	if len(s.discarded) == 0 {
+		return files
+	}
+	return slices.DeleteFunc(slices.Clone(files), s.discards)
+}
+
+func (s SavedRound) discards(f File) bool {
+	_, found := slices.BinarySearch(s.discarded, f.Key)
+	return found
 }
 
 // Next returns the number of the next entry.
@@ -77,8 +93,8 @@ func (h *History) Files() []File { return filesOf(h.Rounds) }
 
 func filesOf(rounds []SavedRound) (files []File) {
 	for _, round := range rounds {
-		for _, c := range round.Checkpoints {
-			files = append(files, c.Files...)
+		for rank := range round.Checkpoints {
+			files = append(files, round.FilesOf(rank)...)
 		}
 	}
 	return files
@@ -111,7 +127,11 @@ func (h *History) SavedSinceResume() (saved bool) {
 
 // MadeIn returns the saved round that made the object with some key, or zero.
 func (h *History) MadeIn(key string) wire.Round {
+	named := AttemptOf(h.Job, key) // No checkpoint lists what a worker has put and posted before it died.
 	for _, round := range h.Rounds {
+		if round.Attempt == named {
+			return round.Round
+		}
 		for _, c := range round.Checkpoints {
 			if slices.ContainsFunc(c.Objects(), func(o event.Object) bool { return o.Key == key }) {
 				return round.Round
@@ -168,7 +188,7 @@ func (h *History) Apply(e Entry) error {
 			h.Advanced, h.resumed, h.Earlier = e.At, h.Epoch, h.Wall(e.At)
 		}
 	case running && e.Save != nil && e.Next != nil && e.Save.Attempt == h.Attempt && len(e.Save.Checkpoints) == h.Leader.Ranks:
-		h.Rounds = append(h.Rounds, SavedRound{e.Save, h.Plan, e.At, h.uncounted})
+		h.addRound(SavedRound{e.Save, h.Plan, e.At, e.Next.Discard, h.uncounted})
 		h.Saved, h.newest, h.Attempt, h.Plan, h.Advanced = e.Save, e.Save, h.Attempt.Next(), e.Next, e.At
 	case running && e.Redo != nil && e.Redo.Attempt == h.Attempt && e.Redo.From == h.Attempt.Round:
 		h.Attempt.Number++
@@ -190,6 +210,17 @@ func (h *History) Apply(e Entry) error {
 	}
 	h.Entries = append(h.Entries, e)
 	return nil
+}
+
+func (h *History) addRound(round SavedRound) {
+	h.Rounds = append(h.Rounds, round)
+	for _, c := range round.Checkpoints {
+		for _, f := range c.Files {
+			if round.discards(f) {
+				h.Withdrawn = append(h.Withdrawn, f)
+			}
+		}
+	}
 }
 
 func (h *History) rollBack(to wire.Round) {
@@ -304,6 +335,9 @@ func Write(ctx context.Context, s store.Store, e Entry) error {
 func (c *Checkpoint) Objects() []event.Object {
 	var objects []event.Object
 	for _, b := range c.State {
+		objects = append(objects, event.Object(b))
+	}
+	for _, b := range c.Puts {
 		objects = append(objects, event.Object(b))
 	}
 	for _, f := range c.Files {

@@ -28,6 +28,21 @@ func Key(job wire.Job, n uint32) string { return fmt.Sprintf("%s%08d.json", LogP
 // StatePrefix begins the keys of a job's checkpoints.
 func StatePrefix(job wire.Job) string { return JobPrefix(job) + "state/" }
 
+// StateKey returns the key of the nth object that a worker saves or puts in an attempt. No other writer can have it.
+// The rank comes first, so that a thousand uploads do not share one prefix's request rate.
+func StateKey(job wire.Job, writer wire.Peer, attempt wire.Attempt, n int64) string {
+	return fmt.Sprintf("%s%d/%d.%d-%x-%d", StatePrefix(job), writer.Rank, attempt.Round, attempt.Number, uint64(writer.Incarnation), n)
+}
+
+// AttemptOf returns the attempt in a StateKey of a job. For any other key it is zero.
+func AttemptOf(job wire.Job, key string) (a wire.Attempt) {
+	var rank wire.Rank
+	if _, err := fmt.Sscanf(key, StatePrefix(job)+"%d/%d.%d-", &rank, &a.Round, &a.Number); err != nil {
+		return wire.Attempt{}
+	}
+	return a
+}
+
 // ReportKey returns where a job that has ended keeps its report.
 func ReportKey(job wire.Job) string { return JobPrefix(job) + "report.json" }
 

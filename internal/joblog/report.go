@@ -100,7 +100,7 @@ func addRound(r *report.Report, saved SavedRound, attempts int) {
 	for rank, c := range saved.Checkpoints {
 		round.Finished = append(round.Finished, float64((c.At+saved.uncounted).Milliseconds())/1000)
 		r.Ranks[rank].ReceivedBytes += c.Received.Bytes + c.Local
-		for _, f := range c.Files {
+		for _, f := range saved.FilesOf(rank) {
 			r.Ranks[rank].RowsOut += f.Rows
 			r.RowsOut += f.Rows
 			r.BytesOut += f.Size

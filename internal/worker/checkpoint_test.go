@@ -173,7 +173,7 @@ func (unreadableStore) ReadOwn(context.Context, string, []byte, int64) error {
 
 func TestACheckpointThatTheStoreCannotReadIsLost(t *testing.T) {
 	r := roundOf(t, unreadableStore{tempStore(t)}, control.Start{})
-	_, err := r.fetchIntact(t.Context(), joblog.Blob{Key: "state", Size: 1}, control.RollBack)
+	_, err := r.fetchIntact(t.Context(), joblog.Blob{Key: "state", Size: 1}, 0, control.RollBack)
 	if f := control.FailureOf(err, control.Fail); f.Recovery != control.RollBack || f.Lost != "state" {
 		t.Errorf("reading it ends with %v", err)
 	}

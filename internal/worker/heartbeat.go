@@ -64,6 +64,7 @@ func (w *worker) heartbeat() {
 	if r := w.round.Load(); r != nil && r.Attempt == status.Attempt {
 		heartbeat.Rows, heartbeat.RowsOut = r.rows.Load(), r.rowsOut.Load()
 		heartbeat.Calls, heartbeat.Milestone = r.calls.take(w.client.current()), r.passed.Load()
+		heartbeat.Post, heartbeat.Rested = r.board.takePost(w.client.current()), r.board.rested.Load()
 	}
 	w.client.send(control.Up{Attempt: status.Attempt, Heartbeat: heartbeat})
 }
