@@ -75,6 +75,9 @@ func (c *Column) AppendBytes(v []byte) {
 // AppendNull appends a row in which the column's field, which must be nullable, is NULL.
 func (c *Column) AppendNull() { c.appendNulls(1, 0, 0) }
 
+// AppendNulls appends n such rows.
+func (c *Column) AppendNulls(n int) { c.appendNulls(n, 0, 0) }
+
 // Reset makes c an empty column of a leaf, and keeps its memory.
 func (c *Column) Reset(leaf *Leaf) {
 	*c = Column{Leaf: leaf, Data: c.Data[:0], Offsets: c.Offsets[:0], Def: c.Def[:0], Rep: c.Rep[:0], Starts: c.Starts[:0], Indexes: c.Indexes[:0]}

@@ -69,6 +69,16 @@ func NewRowStore(s *Schema, columns []int, room []byte) *RowStore {
 // outgrows its room then moves in few steps, which end there: each step holds the rows twice.
 func (r *RowStore) Limit(bytes int) { r.limit = bytes }
 
+// Select returns the rows so far as a store that holds only some of r's columns, in r's memory. It cannot be appended to.
+func (r *RowStore) Select(columns []int) *RowStore {
+	some := *r
+	some.cells = make([]cell, len(columns))
+	for i, column := range columns {
+		some.cells[i] = r.cells[column]
+	}
+	return &some
+}
+
 // Rows returns the number of rows.
 func (r *RowStore) Rows() int { return len(r.starts) - 1 }
 

@@ -7,7 +7,6 @@ package op
 import (
 	"context"
 
-	"lockstep/internal/data/columnar"
 	"lockstep/internal/engine/split"
 )
 
@@ -21,18 +20,6 @@ type Morsel struct {
 		Grow(ctx context.Context, more int64) error
 		TryGrow(more int64) bool
 	}
-}
-
-// Rows are a morsel's rows at one point of a stage. They are computed as they are read, from
-// the compressed input, and can be read any number of times. So a lookup reads only the keys
-// before it asks for their partners, and nobody holds a morsel decoded.
-type Rows interface {
-	Schema() *columnar.Schema
-	// Parts returns how many parts the rows are in. Goroutines may read different parts at once.
-	Parts() int
-	// Read calls do with each batch of a part, in order. A batch has only the given
-	// fields, and is valid until do returns. Every reading gives the same rows, and changes nothing: count in Apply.
-	Read(ctx context.Context, part int, fields []int, do func(*columnar.Batch) error) error
 }
 
 // A Source begins a stage.

@@ -3,6 +3,8 @@
 // Its names need not be UTF-8, so it is logged with package exactjson.
 package plan
 
+import "lockstep/internal/data/parquet"
+
 // A Query is all that is decided before the first round. It does not change afterwards.
 type Query struct {
 	// Seed varies the hash of keys, and so their buckets.
@@ -17,6 +19,10 @@ type Query struct {
 type Table struct {
 	URL  string
 	Rows int64
+	// Schema is the whole table's, with NULL allowed in the fields that the query pads.
+	Schema []byte
+	// Own is its table.Table.Own, which filters go by.
+	Own []byte `json:",omitempty"`
 }
 
 // A Set is rows that are divided into buckets by the hash of a key. It never changes once it is filled.
@@ -48,8 +54,8 @@ type Source struct {
 
 // Scan reads some fields of a table's rows that pass a filter.
 type Scan struct {
-	Table  int // an index into Query.Tables
-	Fields []int
+	Table  int    // an index into Query.Tables
+	Fields []int  // in order, and with those that the filter reads
 	Where  string `json:",omitempty"`
 }
 
@@ -74,6 +80,7 @@ type Operator struct {
 }
 
 // Project gives some fields of each row, with the types of the operator's Schema. Null stands for a field that is always NULL.
+// A type may change only as columnar.Common changes it.
 type Project struct{ Fields []int }
 
 // Null is in Project.Fields where an outer join pads a row.
@@ -105,6 +112,13 @@ type Write struct {
 	PartitionBy []string `json:",omitempty"`
 	// Ordered says that the files in order of name have the rows in the source's order.
 	Ordered bool `json:",omitempty"`
+	// Regroup lets a lookup put the rows with one partner together, which takes fewer bytes. It excludes Ordered.
+	Regroup bool `json:",omitempty"`
+	Codec   parquet.Codec
+	// Plain and Metadata are as in parquet.WriteOptions. Unique has the fields whose strings are written plain, in every file.
+	Plain    bool              `json:",omitempty"`
+	Unique   []int             `json:",omitempty"`
+	Metadata map[string]string `json:",omitempty"`
 }
 
 // Unpaired says which rows of one table go to the output by themselves: those that have a

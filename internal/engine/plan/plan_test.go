@@ -21,7 +21,7 @@ func spilling(set, later SetID) Operator { return Operator{Lookup: &Lookup{Set: 
 var write = Sink{Write: &Write{}}
 
 func query(stages ...Stage) *Query {
-	return &Query{Tables: []Table{{"a", 100}, {"b", 10}, {"c", 1}}, Sets: []Set{{Buckets: 16}, {Buckets: 32}}, Stages: stages}
+	return &Query{Tables: []Table{{URL: "a", Rows: 100}, {URL: "b", Rows: 10}, {URL: "c", Rows: 1}}, Sets: []Set{{Buckets: 16}, {Buckets: 32}}, Stages: stages}
 }
 
 func TestAStageNeedsThoseThatFillOrMatchItsSets(t *testing.T) {

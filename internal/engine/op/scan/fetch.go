@@ -12,15 +12,18 @@ import (
 	"lockstep"
 	"lockstep/internal/data/parquet"
 	"lockstep/internal/data/table"
+	"lockstep/internal/data/where"
 	"lockstep/internal/engine/key"
 	"lockstep/internal/engine/memory"
 	"lockstep/internal/engine/split"
 	"lockstep/store"
 )
 
-// A Table is an input as the join reads it.
+// A Table is an input as a query reads it.
 type Table struct {
 	*table.Opener
+	// Filter rejects some of a Source's rows.
+	Filter *where.Filter
 	Format *key.Format
 }
 

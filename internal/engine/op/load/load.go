@@ -1,0 +1,68 @@
+// Package load begins a stage with the rows of a set, as they arrive from other ranks.
+package load
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"lockstep/internal/data/columnar"
+	"lockstep/internal/engine/op"
+)
+
+// Arriving are op.Rows that stream in as frames, in no order, and so have only a last reading.
+type Arriving struct {
+	Of *columnar.Schema
+	// A batch ends with the frame that brings it to BatchRows or BatchBytes, or before one of another bucket.
+	// Large batches give a smaller output, so frames should not change between buckets often.
+	BatchRows, BatchBytes int
+	// Receive calls add with frame after frame, until there are no more. Each consumer's goroutine calls it, and gets other frames.
+	Receive func(ctx context.Context, add func(bucket int, frame []byte) error) error
+
+	batches op.Spares[columnar.Batch]
+}
+
+// Schema is that of the frames.
+func (a *Arriving) Schema() *columnar.Schema { return a.Of }
+
+// Read gives the rows of the frames that arrive.
+func (a *Arriving) Read(ctx context.Context, want op.Want, to ...op.Consumer) error {
+	if !want.Last || want.Again {
+		return errors.New("the rows of a shuffle can be read only once")
+	}
+	columns := a.Of.LeavesOf(want.Fields)
+	return op.Feed(ctx, to, func(ctx context.Context, c op.Consumer) error {
+		batch, chosen, current := a.batches.Get(), new(columnar.Batch), 0
+		defer a.batches.Put(batch)
+		if batch.Reset(); batch.Columns == nil {
+			*batch = *columnar.NewBatch(a.Of)
+		}
+		give := func() error {
+			if batch.Rows() == 0 {
+				return nil
+			}
+			defer batch.Reset()
+			defer want.Advance(batch.Rows())
+			return c.Take(op.Batch{Batch: op.Choose(chosen, batch, columns), Bucket: current})
+		}
+		err := a.Receive(ctx, func(bucket int, frame []byte) error {
+			if bucket != current {
+				if err := give(); err != nil {
+					return err
+				}
+				current = bucket
+			}
+			if err := batch.AppendFrame(frame); err != nil {
+				return fmt.Errorf("reading the rows of bucket %d: %w", bucket, err)
+			}
+			if batch.Rows() < a.BatchRows && batch.Size() < a.BatchBytes {
+				return nil
+			}
+			return give()
+		})
+		if err != nil {
+			return err
+		}
+		return give()
+	})
+}

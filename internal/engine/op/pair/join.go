@@ -1,0 +1,211 @@
+package pair
+
+import (
+	"context"
+	"slices"
+
+	"github.com/parquet-go/parquet-go/format"
+
+	"lockstep/internal/data/columnar"
+	"lockstep/internal/engine/index"
+	"lockstep/internal/engine/key"
+	"lockstep/internal/engine/op"
+)
+
+// ChunkRows is how many rows are gathered and encoded at a time: few enough to
+// stay near a core's cache.
+const ChunkRows = 16384
+
+// columns are what one reading makes of the input's columns and the partners'.
+type columns struct {
+	fields []int // to read of the input
+	// leaves are those of the joined columns. The first own are the input's, and picked has the others' places among the partners'.
+	leaves []*columnar.Leaf
+	own    int
+	picked []int
+	// goesWithPartner says of the input's that a column is a key, and the same in all rows with one partner.
+	goesWithPartner []bool
+	// order has the joined columns as they are wanted.
+	order []int
+}
+
+func (m *Matcher) columnsFor(want op.Want) *columns {
+	c, ownLeaves := new(columns), 0
+	wanted, placeOf := make([]bool, len(m.schema.Fields)), make([]int, len(m.schema.Leaves))
+	for _, field := range want.Fields {
+		wanted[field] = true
+	}
+	for field, f := range m.schema.Fields {
+		if field < m.own {
+			ownLeaves = f.End
+		}
+		if len(want.Fields) > 0 && !wanted[field] {
+			continue
+		}
+		for leaf := f.First; leaf < f.End; leaf++ {
+			l := &m.schema.Leaves[leaf]
+			placeOf[leaf], c.leaves = len(c.leaves), append(c.leaves, l)
+			if field >= m.own {
+				c.picked = append(c.picked, leaf-ownLeaves)
+				continue
+			}
+			// The padding is the partner of rows with any key. A decimal of no fixed width, or an INT96, has several spellings.
+			isSpelledOneWay := l.Physical != format.Int96 && (l.Kind != columnar.Decimal || l.Width > 0)
+			c.goesWithPartner = append(c.goesWithPartner, slices.Contains(m.lookup.Key, field) && isSpelledOneWay && !m.lookup.Alone.Any())
+		}
+		if field < m.own {
+			c.fields, c.own = append(c.fields, field), len(c.leaves)
+		}
+	}
+	if len(c.fields) == 0 {
+		c.fields = m.lookup.Key // A batch of no columns has no rows.
+	}
+	for _, leaf := range m.schema.LeavesOf(want.Fields) {
+		c.order = append(c.order, placeOf[leaf])
+	}
+	return c
+}
+
+// A joiner makes batches of pairs for one consumer.
+type joiner struct {
+	*columns
+	want       op.Want
+	to         op.Consumer
+	batchBytes int
+	partners   *Partners
+	offset     int64 // of the next batch
+	count      Count
+	decider    decider
+
+	// The rest lasts from one reading to the next.
+	keys          key.Keys
+	numbers       []int32
+	pairs         index.Pairs // room for rows of a batch, and their partners
+	regrouper     regrouper
+	chunkRows     int
+	joined, given columnar.Batch
+	picker        columnar.Picker
+	companions    []columnar.Companion // the columns of joined that go with the partners
+}
+
+// joiner returns one that the caller must retire.
+func (m *Matcher) joiner(c *columns, want op.Want, to op.Consumer) *joiner {
+	j := m.joiners.Get()
+	j.columns, j.want, j.to, j.batchBytes, j.offset, j.count, j.decider = c, want, to, m.batchBytes, 0, Count{}, decider{}
+	if j.chunkRows == 0 {
+		j.chunkRows = ChunkRows
+	}
+	if j.picker.Limit = want.GroupBytes / 2; want.GroupBytes == 0 {
+		j.picker.Limit = m.batchBytes
+	}
+	j.joined.Columns = slices.Grow(j.joined.Columns[:0], len(c.leaves))[:len(c.leaves)]
+	for i, leaf := range c.leaves {
+		j.joined.Columns[i].Reset(leaf)
+	}
+	return j
+}
+
+// retire counts a joiner's rows, and lets go of its partners.
+func (m *Matcher) retire(j *joiner) {
+	if j.want.Last {
+		m.add(j.count, &j.decider)
+	}
+	j.want, j.to, j.partners = op.Want{}, op.Consumer{}, nil
+	j.picker.Use(nil)
+	m.joiners.Put(j)
+}
+
+// consumer returns the joiner as a consumer of the input, whose batches go to take.
+func (j *joiner) consumer(take func(op.Batch) error) op.Consumer {
+	c := j.to
+	if c.Take = take; c.Begin == nil {
+		return c
+	}
+	c.Begin = func(p op.Part) error {
+		if p.Stored != nil {
+			leaves := slices.Repeat([]int{op.Computed}, len(j.order))
+			for i, column := range j.order {
+				if column < j.own {
+					leaves[i] = p.Leaves[column]
+				}
+			}
+			p.Leaves = leaves
+		}
+		return j.to.Begin(p)
+	}
+	return c
+}
+
+// match gives all the matches of a batch, whose rows have the keys of p with these numbers.
+func (j *joiner) match(ctx context.Context, b op.Batch, p *Partners, keys []int32) error {
+	if p != j.partners && p.Rows != nil {
+		j.picker.Use(p.Rows.Select(j.picked))
+	}
+	j.partners = p
+	most := max(len(keys)+len(keys)/2, ChunkRows)
+	return p.Groups.Match(keys, most, &j.pairs, func(pairs index.Pairs) error { return j.giveAll(ctx, b, pairs) })
+}
+
+func (j *joiner) giveAll(ctx context.Context, b op.Batch, all index.Pairs) error {
+	j.count.Given += int64(all.Len())
+	regroups, repeated := j.want.Regroup && j.partners != onlyPadding, all.Len()
+	if regroups {
+		repeated = j.regrouper.regroup(all)
+	}
+	for _, part := range []index.Pairs{all.Slice(0, repeated), all.Slice(repeated, all.Len())} {
+		for part.Len() > 0 {
+			n := j.fit(b.Batch, part)
+			if err := j.give(ctx, b, part.Slice(0, n)); err != nil {
+				return err
+			}
+			part = part.Slice(n, part.Len())
+		}
+	}
+	// The writer may have stopped using a column's dictionary for the partners that came only
+	// once. It cannot start again within a row group, so the next batch gets a new one.
+	if regroups && j.to.Groups != nil && all.Len() >= ChunkRows && repeated >= all.Len()/4 {
+		return j.to.Groups.EndGroup()
+	}
+	return nil
+}
+
+// fit returns how many of p make a chunk. Each try shows how many to try next.
+func (j *joiner) fit(b *columnar.Batch, p index.Pairs) int {
+	for {
+		n := min(p.Len(), j.chunkRows)
+		own, room := b.SizeOf(p.Places[:n])+n*j.want.Added, j.batchBytes
+		size := own + n*j.partners.Widest
+		if size+size/8 > room && size > own { // Only then is it worth a cache miss for each partner.
+			size = own + j.partners.Rows.SizeOf(p.Rows[:n])
+		}
+		j.chunkRows = min(max(n*room/max(size+size/8, 1), 1), 2*j.chunkRows, ChunkRows)
+		if size <= room || n == 1 {
+			return n
+		}
+	}
+}
+
+// give passes one chunk on.
+func (j *joiner) give(ctx context.Context, b op.Batch, p index.Pairs) error {
+	if err := ctx.Err(); err != nil {
+		return err
+	}
+	if j.to.Groups != nil && j.to.Groups.BetweenGroups() {
+		j.picker.Forget()
+	}
+	j.joined.Reset()
+	j.companions = j.companions[:0]
+	for i, goesWithPartner := range j.goesWithPartner {
+		if dst, src := &j.joined.Columns[i], &b.Columns[i]; goesWithPartner {
+			j.companions = append(j.companions, columnar.Companion{Dst: dst, Src: src})
+		} else {
+			dst.Gather(src, p.Places)
+		}
+	}
+	if j.partners != onlyPadding {
+		j.picker.Pick(j.joined.Columns[j.own:], p.Rows, j.companions, p.Places)
+	}
+	chunk := op.Batch{Batch: op.Choose(&j.given, &j.joined, j.order), Offset: j.offset, Bucket: b.Bucket}
+	j.offset += int64(p.Len())
+	return j.to.Take(chunk)
+}

@@ -1,0 +1,221 @@
+package scan
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+
+	"lockstep/internal/data/columnar"
+	"lockstep/internal/data/parquet"
+	"lockstep/internal/data/table"
+	"lockstep/internal/data/where"
+	"lockstep/internal/engine/op"
+	"lockstep/internal/engine/plan"
+	"lockstep/internal/engine/split"
+)
+
+// Open returns a table that is ready for a scan. It does no I/O, and a worker should keep it, with the footers that it has read.
+func Open(t *plan.Table, s *plan.Scan) (*Table, error) {
+	whole, err := columnar.ParseSchema(t.Schema)
+	if err != nil {
+		return nil, err
+	}
+	var own *columnar.Schema
+	if t.Own != nil {
+		if own, err = columnar.ParseSchema(t.Own); err != nil {
+			return nil, err
+		}
+	}
+	opened := &Table{Opener: table.NewOpener(whole, s.Fields)}
+	opened.Filter, err = where.Compile(s.Where, opened.Schema, own)
+	return opened, err
+}
+
+// Limits bound the memory of one reading of a Source's rows.
+type Limits struct {
+	Window int // bytes that a reader takes at a time
+	// BatchRows and BatchBytes are for the last reading, and KeyBytes is for a batch of an earlier one.
+	BatchRows, BatchBytes, KeyBytes int
+	// PageBytes, which the consumers share, RowBytes and Crowded are as in parquet.ReadOptions.
+	PageBytes, RowBytes int
+	Crowded             bool
+}
+
+// A Source is a plan.Scan as an op.Source. Goroutines may share it, once all morsels are added.
+type Source struct {
+	Table  *Table
+	Limits Limits
+
+	added   map[split.Span][]*Input
+	batches op.Spares[columnar.Batch]
+}
+
+// Add makes some pieces a morsel that can be opened once, and returns its span. f fetches them, unless ctx has ended by their turn.
+func (s *Source) Add(ctx context.Context, f *Fetcher, pieces []Piece) split.Span {
+	if len(pieces) == 0 {
+		return split.Span{}
+	}
+	if s.added == nil {
+		s.added = map[split.Span][]*Input{}
+	}
+	span := split.Span{From: pieces[0].From, To: pieces[len(pieces)-1].To}
+	s.added[span] = s.Table.Inputs(pieces)
+	f.Add(ctx, s.added[span])
+	return span
+}
+
+// Open returns the rows of a morsel that was added. What was fetched for it is freed by the last reading, or when ctx ends.
+func (s *Source) Open(ctx context.Context, m op.Morsel) (op.Rows, error) {
+	r := &rows{source: s, inputs: s.added[m.Span]}
+	if r.inputs == nil && m.Rows() > 0 {
+		return nil, fmt.Errorf("the rows %d to %d are not a morsel of this scan", m.From, m.To)
+	}
+	context.AfterFunc(ctx, r.release)
+	return r, nil
+}
+
+// Rows returns the rows of some pieces without a Fetcher. Each reading fetches what it needs as it goes.
+func (s *Source) Rows(pieces []Piece) op.Rows {
+	r := &rows{source: s, inputs: s.Table.Inputs(pieces)}
+	for _, in := range r.inputs {
+		in.Offset, in.Bytes = 0, 0
+	}
+	return r
+}
+
+type rows struct {
+	source  *Source
+	inputs  []*Input
+	reading sync.RWMutex // keeps release from a reading that is being cancelled
+}
+
+func (r *rows) release() {
+	r.reading.Lock()
+	defer r.reading.Unlock()
+	for _, in := range r.inputs {
+		if in.Bytes == 0 {
+			continue
+		}
+		select {
+		case <-in.ready:
+		case <-in.ctx.Done(): // Its fetch fails, if it ever begins.
+		}
+		select {
+		case <-in.ready:
+			Release(in)
+		default:
+		}
+	}
+}
+
+func (r *rows) Schema() *columnar.Schema { return r.source.Table.Schema }
+
+// Read decodes all fields in the last reading, so that a damaged file fails the job whatever is wanted of it.
+func (r *rows) Read(ctx context.Context, want op.Want, to ...op.Consumer) error {
+	r.reading.RLock()
+	defer r.reading.RUnlock()
+	s, schema := r.source, r.Schema()
+	all, options := reading{want: want, columns: schema.LeavesOf(want.Fields)}, s.Limits.forRows(want, len(to))
+	if !want.Again {
+		all.filter = s.Table.Filter
+	}
+	batches := &s.batches
+	if !want.Last && len(want.Fields) > 0 {
+		fields := slices.Concat(want.Fields, slices.DeleteFunc(all.filter.Fields(), func(field int) bool { return slices.Contains(want.Fields, field) }))
+		schema, options, batches = schema.Select(fields...), s.Limits.forKeys(fields, len(to)), new(op.Spares[columnar.Batch])
+		all.filter, all.columns = all.filter.On(schema), schema.LeavesOf(nil)[:len(all.columns)]
+	} else if want.Copy != nil && all.filter == nil {
+		options.Copying = s.Limits.copying(want.Copy, len(to))
+	}
+	all.scan = Start(ctx, r.inputs, options)
+	defer all.scan.Close()
+	return op.Feed(ctx, to, func(ctx context.Context, c op.Consumer) error {
+		defer context.AfterFunc(ctx, all.scan.Cancel)()
+		one := all
+		one.to, one.batch = c, batches.Get()
+		defer batches.Put(one.batch)
+		if one.batch.Columns == nil {
+			*one.batch = *columnar.NewBatch(schema)
+		}
+		return all.scan.EachSegment(func(s *Segment) error { return one.segment(ctx, s) })
+	})
+}
+
+// A reading is one consumer's part of a Read.
+type reading struct {
+	want    op.Want
+	scan    *Scan
+	filter  *where.Filter
+	columns []int // of batch, that are wanted
+
+	to       op.Consumer
+	batch    *columnar.Batch
+	chosen   columnar.Batch
+	rejected []int32
+}
+
+func (r *reading) segment(ctx context.Context, s *Segment) error {
+	part := op.Part{Stored: s.Stored(), Leaves: r.columns, Wait: func() error {
+		select {
+		case <-s.Previous:
+			return nil
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}}
+	err := s.Read(ctx, r.batch, func(first int64) error {
+		if first == s.From && r.to.Begin != nil {
+			if err := r.to.Begin(part); err != nil {
+				return err
+			}
+		}
+		defer r.want.Advance(r.batch.Rows())
+		r.rejected = r.filter.Reject(r.rejected[:0], r.batch)
+		return r.to.Take(op.Batch{Batch: op.Choose(&r.chosen, r.batch, r.columns), Offset: s.Offset + first - s.From, Rejected: r.rejected})
+	})
+	if err != nil || r.to.End == nil {
+		return err
+	}
+	if err := r.to.End(); err != nil {
+		return err
+	}
+	defer close(s.Done)
+	return part.Wait()
+}
+
+// segmentsAhead lets one segment be decoded while the others wait for their first byte.
+const segmentsAhead = 3
+
+// segmentBytes is large because a batch does not span segments, and the more rows are regrouped at once, the smaller
+// the output. Rows take twice as much in a batch, and a segment goes on to the end of a row group.
+func (l *Limits) segmentBytes() int { return max(l.Window*3/4, l.BatchBytes*3/8) }
+
+// forRows returns how some readers read all fields.
+func (l *Limits) forRows(want op.Want, readers int) Options {
+	// No row group spans segments. One holds several times its input, with the partners and its dictionaries.
+	return Options{SegmentBytes: max(l.segmentBytes(), want.GroupBytes/4), Ahead: segmentsAhead, Release: want.Last, ReadOptions: parquet.ReadOptions{
+		BatchRows: l.BatchRows, BatchBytes: l.BatchBytes, Window: l.Window, PageBytes: l.PageBytes / readers, RowBytes: l.RowBytes, Encoded: true, Crowded: l.Crowded,
+	}}
+}
+
+// forKeys returns how some readers read a few fields. Those of a row group are a small read, and only segments are fetched side by side.
+func (l *Limits) forKeys(fields []int, readers int) Options {
+	return Options{SegmentBytes: 1 << 20, Ahead: mostFetches, ReadOptions: parquet.ReadOptions{
+		Fields: fields, BatchBytes: l.KeyBytes, Window: l.Window / 4, PageBytes: l.PageBytes / readers, RowBytes: l.RowBytes, Encoded: true,
+	}}
+}
+
+func (l *Limits) copying(c *op.Copy, readers int) Copying {
+	// A row group is held, then copied, and the encoded columns may take twice as much. A larger one than we
+	// would write costs fresh memory, even if none of its chunks turns out to suit.
+	const held, most = 4, 16 << 20
+	copying := Copying{Passes: c.Passes, Codec: c.Codec, Least: l.segmentBytes() / 2, Most: min(l.PageBytes/(readers+segmentsAhead)/held, most)}
+	if c.Passes == nil {
+		copying.Passes = func(_, _ int64) bool { return true }
+	}
+	if c.Thrifty { // In smaller row groups the partners take more bytes.
+		copying.Least = l.segmentBytes()
+	}
+	return copying
+}

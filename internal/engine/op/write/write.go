@@ -1,0 +1,144 @@
+// Package write ends a stage in the job's output.
+package write
+
+import (
+	"context"
+	"sync/atomic"
+
+	"lockstep"
+	"lockstep/internal/data/columnar"
+	"lockstep/internal/data/hive"
+	"lockstep/internal/data/parquet"
+	"lockstep/internal/engine/op"
+	"lockstep/internal/engine/plan"
+	"lockstep/internal/engine/split"
+)
+
+// Options are what a Sink needs beside its plan.
+type Options struct {
+	// Position is the source's row at which the files belong, if they are Ordered.
+	Position int64
+	// Streams is how many goroutines read and encode. Each holds a row group of GroupBytes.
+	Streams, GroupBytes int
+	// Room is the bytes for the rows and the files of a partitioned output.
+	Room int
+	// SlowLink says that the upload takes longer than the encoding.
+	SlowLink bool
+	// Progress is as in op.Want.
+	Progress func(rows int64)
+}
+
+// A Sink is a plan.Write as an op.Sink: a file, or one for each directory. It must be committed or discarded.
+type Sink struct {
+	files     *hive.Writer
+	want      op.Want
+	consumers []op.Consumer
+	taken     atomic.Int64
+}
+
+// New returns a Sink for rows of some schema, which lasts as long as ctx. A file is begun only when there is a row for it.
+func New(ctx context.Context, r *lockstep.Round, w *plan.Write, schema *columnar.Schema, o Options) (*Sink, error) {
+	layout, err := hive.NewLayout(schema, w.PartitionBy)
+	if err != nil {
+		return nil, err
+	}
+	if !w.Ordered {
+		o.Position = -1
+	}
+	unique := map[string]bool{}
+	for _, field := range w.Unique {
+		unique[schema.Fields[field].Name] = true
+	}
+	s := &Sink{files: hive.NewWriter(ctx, r, layout, hive.Options{
+		Position: o.Position, Room: o.Room, Streams: o.Streams,
+		WriteOptions: parquet.WriteOptions{Codec: w.Codec, Plain: w.Plain, Unique: unique, GroupBytes: o.GroupBytes, Metadata: w.Metadata},
+	})}
+	s.want = op.Want{Last: true, Regroup: w.Regroup, GroupBytes: o.GroupBytes, Progress: func(rows int64) {
+		if s.taken.Add(rows); o.Progress != nil {
+			o.Progress(rows)
+		}
+	}}
+	if w.Ordered && len(w.PartitionBy) == 0 {
+		s.want.Copy = &op.Copy{Codec: w.Codec, Thrifty: o.SlowLink}
+	}
+	// A copied chunk may be larger than our own by this part: next to nothing where the upload takes longest.
+	slack := 0.08
+	if o.SlowLink {
+		slack = 0.01
+	}
+	for range o.Streams {
+		one := &stream{Stream: s.files.NewStream(), schema: schema, slack: slack}
+		c := op.Consumer{Take: one.take, Done: one.Flush, Groups: one.Stream}
+		if w.Ordered {
+			c.Begin, c.End = one.begin, one.end
+		}
+		s.consumers = append(s.consumers, c)
+	}
+	return s, nil
+}
+
+// Take encodes a morsel's rows. After an error the Sink must be discarded.
+func (s *Sink) Take(ctx context.Context, _ split.Span, in op.Rows) error {
+	return in.Read(ctx, s.want, s.consumers...)
+}
+
+// Taken returns how many of the source's rows it is done with. It is goroutine-safe.
+func (s *Sink) Taken() int64 { return s.taken.Load() }
+
+// Bytes returns how many its files have so far, sent or not. It is goroutine-safe.
+func (s *Sink) Bytes() int64 { return s.files.Bytes() }
+
+// Flush starts to send what the files hold, where that is worth a request. It is for when the next morsel is not ready.
+func (s *Sink) Flush() { s.files.Flush() }
+
+// WriteEmpty writes the file that gives an empty result its schema.
+func (s *Sink) WriteEmpty() error { return s.files.WriteEmpty() }
+
+// Commit returns the files' rows once all are durable.
+func (s *Sink) Commit() (rows int64, err error) { return s.files.Commit() }
+
+// Discard gives up all files, also after a Commit that failed.
+func (s *Sink) Discard() { s.files.Discard() }
+
+// A stream is one goroutine's way into the files.
+type stream struct {
+	*hive.Stream
+	schema *columnar.Schema
+	slack  float64
+
+	passing *columnar.Batch // of a batch that has rejected rows
+	rows    []int32
+}
+
+// begin gives a part row groups of its own, which are written only after those of the part before.
+func (s *stream) begin(p op.Part) error {
+	if s.Wait = p.Wait; p.Stored == nil {
+		return nil
+	}
+	return s.Copy(p.Stored, p.Leaves, s.slack)
+}
+
+func (s *stream) end() error {
+	defer func() { s.Wait = nil }()
+	return s.Flush()
+}
+
+func (s *stream) take(b op.Batch) error {
+	if len(b.Rejected) == 0 {
+		return s.Write(b.Batch)
+	}
+	if s.passing == nil {
+		s.passing = columnar.NewBatch(s.schema)
+	}
+	s.rows = s.rows[:0]
+	for row := range int32(b.Rows()) {
+		if len(b.Rejected) > 0 && b.Rejected[0] == row {
+			b.Rejected = b.Rejected[1:]
+		} else {
+			s.rows = append(s.rows, row)
+		}
+	}
+	s.passing.Reset()
+	s.passing.Gather(b.Batch, s.rows)
+	return s.Write(s.passing)
+}
