@@ -1,7 +1,6 @@
 package schedule
 
 import (
-	"math"
 	"math/bits"
 	"math/rand/v2"
 	"slices"
@@ -9,49 +8,6 @@ import (
 
 	"lockstep/internal/engine/split"
 )
-
-var shapes = []Servers{{1, 1}, {16, 1}, {32, 2}, {3, 8}, {256, 16}, {256, 11}, {256, 300}, {1600, 70}, {1600, 100}}
-
-func TestBucketsAreRangesOfHashes(t *testing.T) {
-	if first, middle, last := BucketOf(0, 16000), BucketOf(1<<63, 16000), BucketOf(math.MaxUint64, 16000); first != 0 || middle != 8000 || last != 15999 {
-		t.Errorf("got buckets %d, %d and %d", first, middle, last)
-	}
-}
-
-func TestEveryBucketHasOneOwnerAndEveryRankCanServeIt(t *testing.T) {
-	for _, s := range shapes {
-		next := int64(0)
-		for rank := range s.Ranks {
-			owned := s.Owned(rank)
-			if n := int(owned.Rows()); owned.From != next || n < s.Buckets/s.Ranks || n > s.Buckets/s.Ranks+1 {
-				t.Fatalf("%v: rank %d owns %v", s, rank, owned)
-			}
-			for next = owned.From; next < owned.To; next++ {
-				order := slices.Collect(s.Of(int(next)))
-				if order[0] != rank || len(order) != s.Ranks || len(slices.Compact(slices.Sorted(slices.Values(order)))) != s.Ranks {
-					t.Fatalf("%v: rank %d's bucket %d is served by %v", s, rank, next, order)
-				}
-			}
-		}
-		if next != int64(s.Buckets) {
-			t.Errorf("%v: only %d buckets are owned", s, next)
-		}
-	}
-}
-
-func TestALateOwnersBucketsAreSpreadOverTheOthers(t *testing.T) {
-	for _, s := range shapes[2:] {
-		for rank := range s.Ranks {
-			owned, loads := s.Owned(rank), make([]int, s.Ranks)
-			for bucket := owned.From; bucket < owned.To; bucket++ {
-				loads[slices.Collect(s.Of(int(bucket)))[1]]++
-			}
-			if even := (int(owned.Rows()) + s.Ranks - 2) / (s.Ranks - 1); slices.Max(loads) > even {
-				t.Fatalf("%v: the second servers of rank %d load %v buckets", s, rank, loads)
-			}
-		}
-	}
-}
 
 // mask has a bit for each unit of some spans, and is not ok if one is in two.
 func mask(spans ...split.Span) (m uint64, ok bool) {

@@ -4,13 +4,13 @@ package skew
 // semi and anti joins must decide once for each row whether it has a partner. So
 // each grid has a home line and a home column. The copy of a probe row in the home
 // line decides for it, as does the copy of a build row in the home column. Those
-// ranks learn which keys the other table has from whoever reads it.
+// partitions learn which keys the other table has from whoever reads it.
 
 // home returns the home among n lines or columns. It varies with the class, since
-// grids that cover all ranks begin at the same one.
+// grids that cover all partitions begin at the same one.
 func (g *Grid) home(n uint16) int { return deal(int64(g.Class), int(n)) }
 
-// Deciders returns the ranks that must be told that a side has a key, because they
+// Deciders returns the partitions that must be told that a side has a key, because they
 // decide for the other side's rows and its own rows may not reach them. For most
 // keys there are none.
 func (r *Router) Deciders(side Side, hash uint64) Targets {
@@ -28,17 +28,17 @@ func (r *Router) Deciders(side Side, hash uint64) Targets {
 	return Targets{}
 }
 
-// Decides reports whether a rank that was sent a row is the one that decides for it.
-func (r *Router) Decides(side Side, hash uint64, rank int) bool {
-	return !r.copied[side] || r.isHome(side, hash, rank)
+// Decides reports whether a partition that was sent a row is the one that decides for it.
+func (r *Router) Decides(side Side, hash uint64, partition int) bool {
+	return !r.copied[side] || r.isHome(side, hash, partition)
 }
 
-func (r *Router) isHome(side Side, hash uint64, rank int) bool {
+func (r *Router) isHome(side Side, hash uint64, partition int) bool {
 	g := r.find(ClassOf(hash))
 	if g.Lines == 0 {
 		return true
 	}
-	cell := r.Wrap(rank + r.ranks - int(g.First))
+	cell := r.Wrap(partition + r.partitions - int(g.First))
 	if side == Build {
 		return cell%int(g.Columns) == g.home(g.Columns)
 	}

@@ -1,0 +1,89 @@
+package ask
+
+import "time"
+
+const (
+	// Patience is the least that a request waits beyond its siblings: a few lost packets, or a busy server's turn.
+	Patience = 500 * time.Millisecond
+	// Waiting is counted in ticks, and not read from the clock. So an asker that was paused or had no core blames nobody.
+	tick = 25 * time.Millisecond
+)
+
+// A Group is requests that should take about equally long.
+type Group struct {
+	asker *Asker
+	work  string
+	// lacking is how many more must be answered to make most of them. took is the longest wait among those.
+	lacking int
+	took    time.Duration
+}
+
+// Group begins a group of so many requests. work names them in the record of second copies.
+func (a *Asker) Group(work string, requests int) *Group {
+	return &Group{asker: a, work: work, lacking: (2*requests + 2) / 3}
+}
+
+// Answered counts a sibling that needs no request. It reports whether that makes most of them.
+func (g *Group) Answered(took time.Duration) (most bool) {
+	g.asker.mu.Lock()
+	defer g.asker.mu.Unlock()
+	if g.lacking > 0 {
+		g.took = max(g.took, took)
+	}
+	g.lacking--
+	return g.lacking == 0
+}
+
+// why returns the reason to ask one more server, if there is one.
+func (q *Request) why() Why {
+	g := q.group
+	if why := g.asker.doubt(q.servers[len(q.servers)-1].rank); why != "" {
+		return why
+	}
+	// Each further server gets twice as long. It may have much to load, and all of them may be slow for one cause.
+	if g.lacking <= 0 && q.waited-q.askedAt >= (g.took+max(g.took, Patience))<<q.timeouts {
+		q.timeouts++
+		return Slow
+	}
+	return ""
+}
+
+// watch has a request's wait counted, and tells it when to ask another server, until stop is called.
+func (a *Asker) watch(q *Request) (stop func()) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.waiting[q] = true
+	if !a.watching {
+		a.watching = true
+		time.AfterFunc(tick, a.tick)
+	}
+	return func() {
+		a.mu.Lock()
+		defer a.mu.Unlock()
+		delete(a.waiting, q)
+	}
+}
+
+// tick is one timer for all requests, of which a thousand may wait. It stops when none does.
+func (a *Asker) tick() {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	for q := range a.waiting {
+		q.waited += tick
+		q.check()
+	}
+	if a.watching = len(a.waiting) > 0; a.watching {
+		time.AfterFunc(tick, a.tick)
+	}
+}
+
+// check tells a request if it is late, once for each server.
+func (q *Request) check() {
+	if q.told {
+		return
+	}
+	if why := q.why(); why != "" {
+		q.told = true
+		q.late <- why
+	}
+}
