@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strconv"
 	"strings"
 
 	"lockstep/internal/data/columnar"
@@ -17,9 +16,9 @@ var Functions = []Op{"abs", "coalesce", "greatest", "least", "length", "lower", 
 var signatures = map[Op][][]Kind{
 	OpAdd: {
 		{Date, Date, Integer}, {Date, Integer, Date}, {Timestamp, Timestamp, Interval}, {Timestamp, Interval, Timestamp},
-		{TimestampTZ, TimestampTZ, Interval}, {TimestampTZ, Interval, TimestampTZ},
+		{TimestampTZ, TimestampTZ, Interval}, {TimestampTZ, Interval, TimestampTZ}, {TimestampNS, TimestampNS, Interval}, {TimestampNS, Interval, TimestampNS},
 	},
-	OpSubtract:    {{BigInt, Date, Date}, {Date, Date, Integer}, {Timestamp, Timestamp, Interval}, {TimestampTZ, TimestampTZ, Interval}},
+	OpSubtract:    {{BigInt, Date, Date}, {Date, Date, Integer}, {Timestamp, Timestamp, Interval}, {TimestampTZ, TimestampTZ, Interval}, {TimestampNS, TimestampNS, Interval}},
 	OpLike:        {{Boolean, Varchar, Varchar}},
 	"length":      {{BigInt, Varchar}},
 	"lower":       {{Varchar, Varchar}},
@@ -56,6 +55,9 @@ func Call(op Op, args ...*Expr) (*Expr, error) {
 		}
 		return Case(same, NullValue(), args[0])
 	case op == OpConcat && n == 2:
+		if slices.ContainsFunc(args, isAlwaysNull) {
+			return NullValue(), nil
+		}
 		t := Type{Kind: Varchar}
 		if args[0].Type.Kind == Blob && args[1].Type.Kind == Blob {
 			t.Kind = Blob
@@ -76,6 +78,12 @@ func Call(op Op, args ...*Expr) (*Expr, error) {
 	return nil, unsupported(string(op), args...)
 }
 
+// isAlwaysNull reports whether DuckDB sees that e is NULL. A function that has yet to choose its type then has none.
+func isAlwaysNull(e *Expr) bool {
+	v, err := fold(e)
+	return e.Type.Kind == Null || err == nil && v.isNull(0)
+}
+
 func unsupported(name string, args ...*Expr) error {
 	var types []string
 	for _, arg := range args {
@@ -91,7 +99,13 @@ const less, equal, greater = 1, 2, 4
 var outcomes = map[Op]byte{OpEqual: equal, OpNotEqual: less | greater, OpLess: less, OpLessEqual: less | equal, OpGreater: greater, OpGreaterEqual: greater | equal}
 
 func comparison(op Op, args []*Expr) (*Expr, error) {
-	args, err := unify(args, op == OpEqual || op == OpNotEqual || op == OpIn)
+	// BETWEEN, nullif and CASE x WHEN repeat their first operand, so each that is nested in it doubles the tree.
+	const mostNodes = 10_000
+	nodes := 0
+	if args[0].Walk(func(*Expr) bool { nodes++; return nodes <= mostNodes }); nodes > mostNodes {
+		return nil, fmt.Errorf("the value that is compared has more than %d parts", mostNodes)
+	}
+	args, err := unify(op, args)
 	switch {
 	case err != nil:
 		return nil, err
@@ -148,6 +162,9 @@ func apply(op Op, kinds []Kind, args []*Expr) (_ *Expr, err error) {
 		types[i].Kind = k
 	}
 	if kinds[0] == Decimal {
+		if slices.ContainsFunc(args, isAlwaysNull) {
+			return NullValue(), nil
+		}
 		if err := chooseDigits(op, args, types); err != nil {
 			return nil, err
 		}
@@ -173,12 +190,16 @@ func chooseDigits(op Op, args []*Expr, types []Type) error {
 	if op == "round" {
 		scale := 0
 		if len(args) > 1 {
-			var err error
-			if scale, err = strconv.Atoi(args[1].Text); err != nil || args[1].Op != OpConstant {
+			digits, err := fold(must(Cast(args[1], types[2])))
+			if err != nil {
 				return errors.New("to round a DECIMAL, write the digits as a number")
 			}
+			scale = int(digits.ints[0])
 		}
 		types[0], types[1] = decimal(a.Precision, max(0, min(scale, a.Scale))), a
+		if scale < 0 && a.Scale == 0 {
+			types[0].Precision = min(a.Precision+1, mostDigits)
+		}
 		return nil
 	}
 	if len(args) == 1 {

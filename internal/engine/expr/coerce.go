@@ -1,6 +1,7 @@
 package expr
 
 import (
+	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -12,6 +13,8 @@ import (
 // Cast returns CAST(e AS to). The result is never a Literal, so a cast to e's own type makes an ordinary value of one.
 func Cast(e *Expr, to Type) (*Expr, error) {
 	switch {
+	case to.Kind == Interval && e.Op == OpConstant:
+		return IntervalOf(e.Text)
 	case e.Op == OpNull:
 		return &Expr{Op: OpNull, Type: to}, nil
 	case e.Literal && (e.Type.Equal(to) || e.fits(to.Kind)):
@@ -76,7 +79,7 @@ func widens(from, to Kind) bool {
 	case from.isNumber():
 		return to.isNumber() && to > from && (from.isUnsigned() || !to.isUnsigned())
 	}
-	return (from == Date || from == Timestamp) && to.hasDate() && to > from || from == TimestampNS && to == Timestamp
+	return (from == Date || from == Timestamp) && to.hasDate() && to > from
 }
 
 // never is the cost of a cast that is not made unasked.
@@ -104,7 +107,7 @@ func castCost(e *Expr, to Kind) int {
 
 // Unify casts expressions to the one type that they have as results of a CASE or of coalesce.
 // For the columns of a UNION ALL, use Common.
-func Unify(args ...*Expr) ([]*Expr, error) { return unify(args, false) }
+func Unify(args ...*Expr) ([]*Expr, error) { return unify(OpCase, args) }
 
 // Common returns the type of a column of a UNION ALL whose parts have the given types.
 func Common(a, b Type) (Type, error) {
@@ -117,16 +120,20 @@ func Common(a, b Type) (Type, error) {
 	return Type{}, mismatch(a, b)
 }
 
+var errInterval = errors.New("an interval can only be added to a date or a timestamp, or subtracted from one")
+
 func mismatch(a, b Type) error {
 	return fmt.Errorf("%v and %v have no common type; CAST one of them", a, b)
 }
 
-// unify casts args to one type. In a test for equality, any string is cast to the type of the other side.
-func unify(args []*Expr, equality bool) ([]*Expr, error) {
+// unify casts the operands of op to one type. In a test for equality, any string is cast to the type of the other side.
+func unify(op Op, args []*Expr) ([]*Expr, error) {
+	equality := op == OpEqual || op == OpNotEqual || op == OpIn
 	all := args[0] // stands for those so far
 	for _, arg := range args[1:] {
 		yields := func(a, b *Expr) bool {
-			return a.Type.Kind == Varchar && (a.Literal || equality) && b.Type.Kind != Null || !b.Literal && a.fits(b.Type.Kind)
+			return a.Type.Kind == Varchar && (a.Literal || equality) && b.Type.Kind != Null || !b.Literal && a.fits(b.Type.Kind) ||
+				equality && a.Type.Kind == Boolean && b.Type.Kind.isNumber()
 		}
 		t, ok := common(all.Type, arg.Type)
 		switch {
@@ -138,6 +145,9 @@ func unify(args []*Expr, equality bool) ([]*Expr, error) {
 			return nil, mismatch(all.Type, arg.Type)
 		}
 		all = &Expr{Type: t}
+	}
+	if all.Type.Kind == Interval {
+		return nil, errInterval
 	}
 	return castAll(all.Type, args)
 }

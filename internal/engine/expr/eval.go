@@ -2,43 +2,319 @@ package expr
 
 import (
 	"errors"
+	"fmt"
+	"slices"
 
 	"lockstep/internal/data/columnar"
+	"lockstep/internal/data/columnar/mem"
 )
 
-// IntervalOf returns a constant such as "3 months" or "1 year 2 days". INTERVAL '90' DAY and INTERVAL 90 DAY are "90 DAY".
-func IntervalOf(text string) (*Expr, error) { return constant(Type{Kind: Interval}, text), nil }
+// Kernels take at most so many rows at once, so that their vectors stay in a core's first cache.
+const chunkRows = 1024
 
-// Extract returns extract(part FROM e).
-func Extract(part string, e *Expr) (*Expr, error) {
-	if !e.Type.Kind.hasDate() && !e.Type.Kind.isTimeOfDay() || e.Type.Kind.isBytes() {
-		return nil, unsupported("extract", e)
-	}
-	return &Expr{Op: OpExtract, Type: Type{Kind: BigInt}, Args: []*Expr{e}, Text: part}, nil
+// A kernel computes a node for some rows, of which there is at least one. The caller
+// must not change the result, which is valid until the next call or until the columns change.
+type kernel func(columns []columnar.Column, rows []int32) *vector
+
+// A failure is what kernels panic with when a value is at fault. It never leaves the package.
+type failure struct{ error }
+
+func fail(format string, args ...any) { panic(failure{fmt.Errorf(format, args...)}) }
+
+// try returns the failure of f, if it has one.
+func try(f func()) (err error) {
+	defer func() {
+		switch r := recover().(type) {
+		case nil:
+		case failure:
+			err = r.error
+		default:
+			panic(r)
+		}
+	}()
+	f()
+	return nil
 }
 
-// An Evaluator computes one expression. One goroutine owns it.
-type Evaluator struct{}
-
-// Compile prepares e for batches of a schema, in which e's columns are fields. The kernels are not written yet.
-func Compile(e *Expr, input *columnar.Schema) (*Evaluator, error) { return nil, errors.ErrUnsupported }
-
-// All returns the rows 0 to n-1, which the caller must not change.
-func All(n int) []int32 {
-	rows := make([]int32, n)
-	for i := range rows {
-		rows[i] = int32(i)
-	}
-	return rows
+// inChunks is try for each chunk of n rows.
+func inChunks(n int, f func(from, to int)) error {
+	return try(func() {
+		for from := 0; from < n; from += chunkRows {
+			f(from, min(from+chunkRows, n))
+		}
+	})
 }
 
-// Eval appends a value for each of the given rows of b to dst, which has the leaves of the Field of the
-// expression's type. Rows may repeat, in any order. An error is the data's: an overflow or a bad cast.
+// An Evaluator computes one expression. One goroutine owns it. After an error it can be used again.
+type Evaluator struct {
+	kernel kernel
+	filter filter
+	writer *writer
+}
+
+// Compile prepares e for batches of a schema, in which e's columns are fields.
+// Of a struct's columns, only those of the members that e reads need have rows.
+func Compile(e *Expr, input *columnar.Schema) (*Evaluator, error) {
+	if e.Type.Kind == Interval {
+		return nil, errInterval
+	}
+	c, err := newCompiler(input, e)
+	if err != nil {
+		return nil, err
+	}
+	v := &Evaluator{kernel: c.compile(e), writer: newWriter(e.Type)}
+	if e.Type.Kind <= Boolean {
+		v.filter = c.filter(e)
+	}
+	return v, nil
+}
+
+// Eval appends a value for each of the given rows of b to dst, which has the leaves of the Field of the expression's
+// type, and ends up flat. Rows may repeat, in any order. An error is the data's: an overflow, a division by zero or a bad cast.
 func (v *Evaluator) Eval(dst []columnar.Column, b *columnar.Batch, rows []int32) error {
-	return errors.ErrUnsupported
+	return inChunks(len(rows), func(from, to int) { v.writer.write(dst, v.kernel(b.Columns, rows[from:to])) })
 }
 
 // Select appends to dst those of the given rows for which a condition is true. Dst may be rows[:0], unless those are All's.
 func (v *Evaluator) Select(dst []int32, b *columnar.Batch, rows []int32) ([]int32, error) {
-	return nil, errors.ErrUnsupported
+	err := inChunks(len(rows), func(from, to int) { dst = append(dst, v.filter(b.Columns, rows[from:to])...) })
+	return dst, err
+}
+
+// Check returns the error of a part of e that reads no column, such as DATE '2024-13-01', so that a query
+// can be refused before it runs. It leaves out CASE and coalesce, whose branches no row may take.
+func (e *Expr) Check() (err error) {
+	e.Walk(func(n *Expr) bool {
+		if err == nil && n.isConstant() {
+			_, err = fold(n)
+			return false
+		}
+		return err == nil && n.Op != OpCase && n.Op != "coalesce"
+	})
+	return err
+}
+
+func (e *Expr) isConstant() bool {
+	return e.Op != OpColumn && !slices.ContainsFunc(e.Args, func(arg *Expr) bool { return !arg.isConstant() })
+}
+
+// onlyInput returns the one column or member that e reads, or nil.
+func (e *Expr) onlyInput() (input *Expr) {
+	several := false
+	e.Walk(func(n *Expr) bool {
+		if n.Path() == nil {
+			return !several
+		}
+		input, several = n, several || input != nil && !input.Equal(n)
+		return false
+	})
+	if several {
+		return nil
+	}
+	return input
+}
+
+var errNotConstant = errors.New("not a constant")
+
+// fold returns the one value of a constant.
+func fold(e *Expr) (v *vector, err error) {
+	if !e.isConstant() {
+		return nil, errNotConstant
+	}
+	err = try(func() { v = compiler{folding: true}.compile(e)(nil, All(1)) })
+	return v, err
+}
+
+type compiler struct {
+	input *columnar.Schema
+	// given, if not nil, stands for every input: rows are places in it.
+	given *vector
+	// These say that a node above is computed only once, or once for each entry of a dictionary.
+	folding, caching bool
+}
+
+func newCompiler(input *columnar.Schema, trees ...*Expr) (c compiler, err error) {
+	for _, e := range trees {
+		e.Walk(func(n *Expr) bool {
+			if n.Op != OpColumn {
+				return true
+			}
+			if n.Index < 0 || n.Index >= len(input.Fields) {
+				err = fmt.Errorf("an expression reads column %d of %d", n.Index+1, len(input.Fields))
+			} else if types := TypesOf(columnar.SchemaOf(input.Fields[n.Index], n.Type.Field(""))); !types[0].Equal(n.Type) && !types[0].Equal(types[1]) {
+				err = fmt.Errorf("column %q is %v, but an expression takes it for %v", input.Fields[n.Index].Name, types[0], n.Type)
+			}
+			return false
+		})
+	}
+	return compiler{input: input}, err
+}
+
+func (c compiler) layout(path []int) *layout {
+	field := c.input.Fields[path[0]]
+	l := layoutOf(field, field.First)
+	for _, member := range path[1:] {
+		l = l.children[member]
+	}
+	return l
+}
+
+func (c compiler) compile(e *Expr) kernel {
+	if path := e.Path(); path != nil && c.given != nil {
+		out := new(vector)
+		return func(_ []columnar.Column, rows []int32) *vector { return out.pick(c.given, rows) }
+	} else if path != nil {
+		return c.layout(path).reader(e.Type)
+	}
+	if !c.folding && e.isConstant() {
+		v, err := fold(e)
+		if err != nil { // It counts only if a row gets here.
+			return func([]columnar.Column, []int32) *vector { panic(failure{err}) }
+		}
+		return repeat(v)
+	}
+	// Arithmetic costs less than looking up its result.
+	if input := e.onlyInput(); !c.caching && c.given == nil && input != nil && (input.Type.Kind.isBytes() || input.Type.Kind.hasDate()) {
+		c.caching = true
+		return (&entryCache{compute: c.compile(e), column: c.layout(input.Path()).first, results: newVector(e.Type)}).run
+	}
+	switch e.Op {
+	case OpNull:
+		return repeat(oneNull(e.Type))
+	case OpConstant:
+		text := &vector{kind: Varchar, n: 1, data: []byte(e.Text), starts: []int{0}, ends: []int{len(e.Text)}}
+		return strict(e.Type, caster(Type{Kind: Varchar}, e.Type), repeat(text))
+	case OpMember:
+		whole := c.compile(e.Args[0])
+		return func(columns []columnar.Column, rows []int32) *vector { return whole(columns, rows).children[e.Index] }
+	case OpIn:
+		return c.in(e)
+	}
+	args := make([]kernel, len(e.Args))
+	for i, arg := range e.Args {
+		args[i] = c.compile(arg)
+	}
+	switch e.Op {
+	case OpAnd, OpOr:
+		return logic(e.Op, args)
+	case OpCase:
+		return choose(e.Type, args)
+	case "coalesce":
+		return coalesce(e.Type, args)
+	case "least", "greatest":
+		return extreme(e, args)
+	case OpElement:
+		return element(e.Type, args[0], args[1])
+	case OpIsNull:
+		return isNull(args[0])
+	}
+	return strict(e.Type, operationOf(e), args...)
+}
+
+// An operation fills in the values of out, which has room for them, and is already NULL wherever an operand is.
+type operation func(out *vector, args []*vector)
+
+func operationOf(e *Expr) operation {
+	switch first := e.Args[0].Type; {
+	case e.Op == OpCast:
+		return caster(first, e.Type)
+	case e.Op == OpNot:
+		return not
+	case outcomes[e.Op] != 0:
+		return comparer(outcomes[e.Op])
+	case e.Op == OpExtract:
+		return extractor(e.Text)
+	case first.Kind.hasDate():
+		return dateArithmetic(e)
+	case first.Kind.isFloat():
+		return floatArithmetic(e)
+	case first.Kind.isExact():
+		return exactArithmetic(e)
+	}
+	return stringFunction(e)
+}
+
+// strict returns the kernel of an operation whose result is NULL if any operand is.
+func strict(t Type, op operation, args ...kernel) kernel {
+	out, values := newVector(t), make([]*vector, len(args))
+	return func(columns []columnar.Column, rows []int32) *vector {
+		for i, arg := range args {
+			values[i] = arg(columns, rows)
+		}
+		return op.apply(out, values)
+	}
+}
+
+func (op operation) apply(out *vector, args []*vector) *vector {
+	out.reset(out.kind, args[0].n)
+	for _, arg := range args {
+		out.addNulls(arg)
+	}
+	op(out, args)
+	return out
+}
+
+var zeros [chunkRows]int32
+
+// repeat returns the kernel of a constant. It is a whole vector, so that no operation needs a second loop for one.
+func repeat(one *vector) kernel {
+	var full, out vector
+	one.magnitude()
+	return func(_ []columnar.Column, rows []int32) *vector {
+		n := len(rows)
+		if n > full.n || one.kind == Struct {
+			full.pick(one, zeros[:n])
+		}
+		out = full
+		out.n, out.null, out.ints, out.high = n, out.null[:n*len(one.null)], out.ints[:n*len(one.ints)], out.high[:n*len(one.high)]
+		out.starts, out.ends = out.starts[:n*len(one.starts)], out.ends[:n*len(one.ends)]
+		return &out
+	}
+}
+
+// An entryCache computes a function of one column once for each entry of its dictionary.
+// It does so when a row first has the entry, since one that no row has must cause no error.
+type entryCache struct {
+	compute    kernel
+	column     int
+	dictionary *columnar.Dictionary
+	results    *vector
+	// table has one more than the place of each result: first that of NULL, then that of each entry. Known lists those that are not 0.
+	table, known []int32
+
+	entries, places, fresh []int32
+	out                    vector
+}
+
+func (e *entryCache) run(columns []columnar.Column, rows []int32) *vector {
+	const mostBytes = 4 * columnar.CachedBytes // No memory is reserved for the results.
+	c := &columns[e.column]
+	if c.Dictionary == nil {
+		return e.compute(columns, rows)
+	}
+	if failed := len(e.known) != e.results.n; failed || c.Dictionary != e.dictionary || e.results.size() > mostBytes {
+		for _, key := range e.known {
+			e.table[key] = 0
+		}
+		e.dictionary, e.known = c.Dictionary, e.known[:0]
+		e.results.clear()
+	}
+	clear(mem.Extend(&e.table, max(1+c.Dictionary.Len()-len(e.table), 0)))
+	e.fresh = e.fresh[:0]
+	table, places, def := e.table, mem.Resize(&e.places, len(rows)), c.Def
+	for i, entry := range entriesOf(c, rows, &e.entries) {
+		key := entry + 1
+		if len(def) > 0 {
+			key *= int32(mem.Bit(def[rows[i]] == c.Leaf.MaxDef))
+		}
+		if table[key] == 0 {
+			e.known, e.fresh = append(e.known, key), append(e.fresh, rows[i])
+			table[key] = int32(len(e.known))
+		}
+		places[i] = table[key] - 1
+	}
+	if len(e.fresh) > 0 {
+		e.results.append(e.compute(columns, e.fresh))
+	}
+	return e.out.pick(e.results, places)
 }

@@ -89,7 +89,7 @@ func Number(text string) (*Expr, error) {
 	}
 	if n, ok := new(big.Int).SetString(text, 10); ok {
 		text = n.String()
-		if n.Sign() < 0 {
+		if n.Sign() < 0 && n.BitLen() > 32 { // To DuckDB the least INTEGER is a BIGINT.
 			n.Not(n)
 		}
 		for kind := Integer; kind <= HugeInt; kind++ {

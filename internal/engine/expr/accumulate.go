@@ -1,0 +1,327 @@
+package expr
+
+import (
+	"math"
+	"math/big"
+	"unsafe"
+
+	"lockstep/internal/data/columnar"
+	"lockstep/internal/data/columnar/mem"
+)
+
+// byGroup holds a T for each group. That of a group without rows is zero.
+type byGroup[T any] struct{ states []T }
+
+func (g *byGroup[T]) resize(groups int) {
+	if groups == 0 {
+		g.states = nil
+	}
+	clear(mem.Extend(&g.states, groups-len(g.states)))
+}
+
+func (g *byGroup[T]) size() int { return cap(g.states) * int(unsafe.Sizeof(*new(T))) }
+
+type counts struct{ byGroup[int64] }
+
+func (c *counts) update(v *vector, groups []int32) {
+	states := c.states
+	for _, g := range groups {
+		states[g]++
+	}
+	for i, null := range v.null {
+		states[groups[i]] -= int64(null)
+	}
+}
+
+func (c *counts) merge(v *vector, groups []int32) {
+	for i, g := range groups {
+		c.states[g] += v.ints[i]
+	}
+}
+
+func (c *counts) partial(out *vector, groups []int32) { c.finish(out, groups) }
+func (c *counts) finish(out *vector, groups []int32)  { gather(&out.ints, c.states, groups) }
+
+// exactSums is for sum and avg of integers and decimals.
+type exactSums struct {
+	byGroup[exactSum]
+	scale int
+}
+
+type exactSum struct {
+	sum   int128
+	count int64
+}
+
+func (s *exactSum) add(x int128, count int64) {
+	sum, ok := s.sum.add(x)
+	if !ok || !sum.isNarrow() && !widestDecimal.has(sum) {
+		fail("overflow: a sum has more than %d digits; CAST its operand to DOUBLE", mostDigits)
+	}
+	s.sum, s.count = sum, s.count+count
+}
+
+func (a *exactSums) update(v *vector, groups []int32) {
+	if v.isWide() {
+		for i := range v.present {
+			a.states[groups[i]].add(v.exact(i), 1)
+		}
+		return
+	}
+	// It would take 2^62 of these to get from 38 digits to an overflow.
+	states, null := a.states, v.null
+	for i, x := range v.ints[:len(groups)] {
+		s, count := &states[groups[i]], int64(1)
+		if i < len(null) {
+			count -= int64(null[i])
+			x &= -count
+		}
+		s.sum, _ = s.sum.add(wide(x))
+		s.count += count
+	}
+}
+
+func (a *exactSums) merge(v *vector, groups []int32) {
+	for i, g := range groups {
+		a.states[g].add(v.children[1].exact(i), v.children[0].ints[i])
+	}
+}
+
+// setMembers fills in the ith of some partial states, which must be done in order.
+func setMembers(out *vector, i int, values ...int128) {
+	for j, member := range out.children {
+		if i == 0 {
+			member.reset(member.kind, out.n)
+		}
+		member.setExact(i, values[j])
+	}
+}
+
+func (a *exactSums) partial(out *vector, groups []int32) {
+	for i, g := range groups {
+		setMembers(out, i, wide(a.states[g].count), a.states[g].sum)
+	}
+}
+
+func (a *exactSums) finish(out *vector, groups []int32) {
+	for i, g := range groups {
+		switch s := a.states[g]; {
+		case s.count == 0:
+			out.nulls()[i] = 1
+		case out.kind == Double:
+			out.floats()[i] = s.average(floatPowers[a.scale])
+		default:
+			out.setExact(i, s.sum)
+		}
+	}
+}
+
+// average rounds twice, to 64 bits and then to 53, as DuckDB's long double does on x86.
+// That matters only for a quotient that is almost halfway between two doubles.
+func (s exactSum) average(power float64) float64 {
+	sum, divisor := s.sum.float(), float64(s.count)*power
+	quotient := sum / divisor
+	if rest := math.FMA(-quotient, divisor, sum) / divisor; max(sum, -sum, divisor) < 1<<53 && quotient+1.01*rest == quotient {
+		return quotient
+	}
+	x, y := new(big.Float).SetPrec(64).SetInt(s.sum.big()), new(big.Float).SetInt64(s.count)
+	quotient, _ = x.Quo(x, y.Mul(y, big.NewFloat(power))).Float64()
+	return quotient
+}
+
+// floatSums adds floats in a way that does not depend on their order, so that work that is done twice gives the same bits.
+//
+// All doubles lie on one long fixed-point number, which is cut into bins of 64 bits. A value has bits in at most two. Each bin is summed
+// by itself, exactly, and a group keeps the highest bin that any of its values reaches and the one below. So a value loses only what
+// is under 2^-64 of the group's largest. See journal/sql-sums-of-floats.md.
+type floatSums struct {
+	byGroup[floatSum]
+	average bool
+}
+
+type floatSum struct {
+	upper, lower int128
+	bin, count   int64 // Bin is that of upper.
+}
+
+const (
+	// infiniteBin is above all others. Upper counts the infinities and lower the negative ones. A NaN counts as both.
+	infiniteBin = 64
+	// binBias, added to a double's exponent, puts all from 2^-31 to 2^33 in one bin, so that most sums never change theirs.
+	binBias = 32
+)
+
+func (s *floatSum) add(t floatSum) {
+	s.count += t.count
+	if t.bin > s.bin {
+		s.upper, s.lower, s.bin, t = t.upper, t.lower, t.bin, *s
+	}
+	switch t.bin {
+	case s.bin:
+		s.upper, _ = s.upper.add(t.upper)
+		s.lower, _ = s.lower.add(t.lower)
+	case s.bin - 1:
+		s.lower, _ = s.lower.add(t.upper)
+	}
+}
+
+func (a *floatSums) update(v *vector, groups []int32) {
+	states, null := a.states, v.null
+	for i, x := range v.ints[:len(groups)] {
+		if i < len(null) && null[i] != 0 {
+			continue
+		}
+		s, exponent, sign := &states[groups[i]], x>>52&0x7ff, x>>63
+		if exponent == 0x7ff {
+			isNaN := int64(mem.Bit(x<<12 != 0))
+			s.add(floatSum{wide(isNaN | (1 + sign)), wide(isNaN | -sign), infiniteBin, 1})
+			continue
+		}
+		// The mantissa's first bit goes to the place top%64 of the bin top/64.
+		mantissa, top := uint64(x)<<12>>1|uint64(mem.Bit(exponent != 0))<<63, uint64(exponent)+uint64(mem.Bit(exponent == 0))+binBias
+		upper, _ := int128{sign, mantissa>>(^top%64) ^ uint64(sign)}.sub(wide(sign))
+		lower, _ := int128{sign, mantissa<<1<<(top%64) ^ uint64(sign)}.sub(wide(sign))
+		if bin := int64(top / 64); (bin^s.bin)*int64(mem.Bit(mantissa != 0)) != 0 { // Zero suits any bin.
+			s.add(floatSum{upper, lower, bin, 1})
+			continue
+		}
+		s.upper, _ = s.upper.add(upper)
+		s.lower, _ = s.lower.add(lower)
+		s.count++
+	}
+}
+
+func (s floatSum) float() float64 {
+	switch {
+	case s.bin != infiniteBin:
+	case s.lower.isZero():
+		return math.Inf(1)
+	case s.upper.isZero():
+		return math.Inf(-1)
+	default:
+		return math.NaN()
+	}
+	// Keep the first 55 to 63 bits of the 192, and in the last of them whether any other is set. That rounds as the whole would.
+	head, _ := s.upper.add(wide(s.lower.high))
+	x, exponent := int128{int64(head.low), s.lower.low}, int(64*(s.bin-1)-binBias-1023)
+	for above := head.high; above != x.high>>63 || !x.isNarrow(); above, exponent = above>>8, exponent+8 {
+		x = int128{above<<56 | int64(uint64(x.high)>>8), uint64(x.high)<<56 | x.low>>8 | uint64(mem.Bit(byte(x.low) != 0))}
+	}
+	return math.Ldexp(x.float(), exponent)
+}
+
+func (a *floatSums) merge(v *vector, groups []int32) {
+	for i, g := range groups {
+		a.states[g].add(floatSum{count: v.children[0].ints[i], upper: v.children[1].exact(i), lower: v.children[2].exact(i), bin: v.children[3].ints[i]})
+	}
+}
+
+func (a *floatSums) partial(out *vector, groups []int32) {
+	for i, g := range groups {
+		s := &a.states[g]
+		setMembers(out, i, wide(s.count), s.upper, s.lower, wide(s.bin))
+	}
+}
+
+func (a *floatSums) finish(out *vector, groups []int32) {
+	for i, g := range groups {
+		switch s := a.states[g]; {
+		case s.count == 0:
+			out.nulls()[i] = 1
+		case a.average:
+			out.floats()[i] = s.float() / float64(s.count)
+		default:
+			out.floats()[i] = s.float()
+		}
+	}
+}
+
+// wordExtremes is for min and max of values that fit in 64 bits. Of the two zeros of floats, the negative one is the less.
+type wordExtremes struct {
+	byGroup[wordExtreme]
+	flip int64 // all ones for max, which reverses the order
+}
+
+type wordExtreme struct {
+	below uint64 // how far the least key is below the greatest int64
+	seen  bool
+}
+
+func (a *wordExtremes) update(v *vector, groups []int32) {
+	states, null, flip, isFloat := a.states, v.null, a.flip, v.kind.isFloat()
+	for i, x := range v.ints[:len(groups)] {
+		if isFloat {
+			x = floatKey(math.Float64frombits(uint64(x)))
+		}
+		if s, below := &states[groups[i]], uint64(math.MaxInt64-(x^flip)); below >= s.below && (i >= len(null) || null[i] == 0) {
+			*s = wordExtreme{below, true}
+		}
+	}
+}
+
+func (a *wordExtremes) merge(v *vector, groups []int32)     { a.update(v, groups) }
+func (a *wordExtremes) partial(out *vector, groups []int32) { a.finish(out, groups) }
+
+func (a *wordExtremes) finish(out *vector, groups []int32) {
+	for i, g := range groups {
+		if out.ints[i] = (math.MaxInt64 - int64(a.states[g].below)) ^ a.flip; out.kind.isFloat() {
+			out.ints[i] = orderedBits(out.ints[i])
+		}
+		if !a.states[g].seen {
+			out.nulls()[i] = 1
+		}
+	}
+}
+
+// extremes is for min and max of any type. A group's state is a place in kept, whose first value is NULL.
+type extremes struct {
+	byGroup[int32]
+	t      Type
+	better int
+	kept   *vector // It also has values that were beaten.
+	tidy   int     // its size when it last had none
+
+	winners []int32
+	picked  vector
+}
+
+func (a *extremes) resize(groups int) {
+	if a.byGroup.resize(groups); groups == 0 || a.kept.n == 0 {
+		a.kept, a.tidy, a.picked = oneNull(a.t), 0, vector{}
+	}
+}
+
+func (a *extremes) size() int { return a.byGroup.size() + a.kept.size() }
+
+func (a *extremes) update(v *vector, groups []int32) {
+	// A place beyond kept is one in winners, so that a group copies at most one value from v.
+	a.winners = a.winners[:0]
+	for i := range v.present {
+		switch best := int(a.states[groups[i]]); {
+		case best >= a.kept.n:
+			if winner := &a.winners[best-a.kept.n]; compareValues(v, i, v, int(*winner)) == a.better {
+				*winner = int32(i)
+			}
+		case best == 0 || compareValues(v, i, a.kept, best) == a.better:
+			a.states[groups[i]], a.winners = int32(a.kept.n+len(a.winners)), append(a.winners, int32(i))
+		}
+	}
+	a.kept.append(a.picked.pick(v, a.winners))
+	if a.kept.size() > 2*a.tidy+a.byGroup.size()+columnar.CachedBytes {
+		old := a.kept
+		a.kept = oneNull(a.t)
+		for g, best := range a.states {
+			if best != 0 {
+				a.states[g] = int32(a.kept.n)
+				a.kept.appendRange(old, int(best), int(best)+1)
+			}
+		}
+		a.tidy = a.kept.size()
+	}
+}
+
+func (a *extremes) merge(v *vector, groups []int32)     { a.update(v, groups) }
+func (a *extremes) partial(out *vector, groups []int32) { a.finish(out, groups) }
+func (a *extremes) finish(out *vector, groups []int32) {
+	out.pick(a.kept, gather(&a.winners, a.states, groups))
+}

@@ -1,0 +1,193 @@
+package expr
+
+import (
+	"lockstep/internal/data/columnar"
+	"lockstep/internal/data/columnar/mem"
+)
+
+// CASE, coalesce, AND and OR compute an operand only for the rows that those before it left open. So it cannot fail for the others.
+
+// A subset is some of a kernel's rows, with their places in its result.
+type subset struct {
+	rows, places       []int32
+	rowRoom, placeRoom []int32
+}
+
+func (s *subset) begin(rows []int32) { s.rows, s.places = rows, All(len(rows)) }
+
+// keep makes s those of from, which may be s itself, whose flag is want.
+func (s *subset) keep(from *subset, flags []byte, want byte) {
+	oldRows, oldPlaces := from.rows[:len(flags)], from.places[:len(flags)]
+	rows, places, n := mem.Resize(&s.rowRoom, len(flags))[:len(flags)], mem.Resize(&s.placeRoom, len(flags))[:len(flags)], 0
+	for i, flag := range flags {
+		rows[n], places[n] = oldRows[i], oldPlaces[i]
+		n += mem.Bit(flag == want)
+	}
+	s.rows, s.places = rows[:n], places[:n]
+}
+
+// flagsOf returns 1 for each boolean that is want, and 0 for the others and for NULL.
+func flagsOf(v *vector, want int64, room *[]byte) []byte {
+	flags := mem.Resize(room, v.n)[:len(v.ints)]
+	for i, x := range v.ints {
+		flags[i] = byte(mem.Bit(x == want))
+	}
+	for i, null := range v.null {
+		flags[i] &^= null
+	}
+	return flags
+}
+
+func logic(op Op, args []kernel) kernel {
+	var open subset
+	var flags []byte
+	out, decisive := new(vector), int64(mem.Bit(op == OpOr))
+	return func(columns []columnar.Column, rows []int32) *vector {
+		out.reset(Boolean, len(rows))
+		open.begin(rows)
+		for i := 0; i < len(args) && len(open.rows) > 0; i++ {
+			v := args[i](columns, open.rows)
+			for j, null := range v.null {
+				out.nulls()[open.places[j]] |= null
+			}
+			open.keep(&open, flagsOf(v, decisive, &flags), 0)
+		}
+		results := out.ints
+		for i := range results {
+			results[i] = decisive
+		}
+		for _, place := range open.places {
+			results[place] ^= 1
+		}
+		for i := range out.null {
+			out.null[i] &= byte(results[i] ^ decisive)
+		}
+		return out
+	}
+}
+
+// A patchwork puts a result together from the values of subsets of the rows. A later value replaces an earlier one.
+type patchwork struct {
+	values  *vector
+	sources []int32 // for each row, the place of its value
+	out     vector
+}
+
+func (p *patchwork) begin(n int) {
+	p.values.clear()
+	mem.Resize(&p.sources, n)
+}
+
+func (p *patchwork) put(places []int32, v *vector) {
+	sources, first := p.sources, int32(p.values.n)
+	for i, place := range places {
+		sources[place] = first + int32(i)
+	}
+	p.values.append(v)
+}
+
+func (p *patchwork) result() *vector { return p.out.pick(p.values, p.sources) }
+
+func choose(t Type, args []kernel) kernel {
+	var open, taken subset
+	var room []byte
+	p, last := patchwork{values: newVector(t)}, len(args)-1
+	return func(columns []columnar.Column, rows []int32) *vector {
+		p.begin(len(rows))
+		open.begin(rows)
+		for i := 0; i < last && len(open.rows) > 0; i += 2 {
+			flags := flagsOf(args[i](columns, open.rows), 1, &room)
+			if taken.keep(&open, flags, 1); len(taken.rows) > 0 {
+				p.put(taken.places, args[i+1](columns, taken.rows))
+				open.keep(&open, flags, 0)
+			}
+		}
+		if len(open.rows) > 0 {
+			p.put(open.places, args[last](columns, open.rows))
+		}
+		return p.result()
+	}
+}
+
+func coalesce(t Type, args []kernel) kernel {
+	var open subset
+	p := patchwork{values: newVector(t)}
+	return func(columns []columnar.Column, rows []int32) *vector {
+		p.begin(len(rows))
+		open.begin(rows)
+		for i := 0; i < len(args) && len(open.rows) > 0; i++ {
+			v := args[i](columns, open.rows)
+			if v.n == len(rows) && len(v.null) == 0 {
+				return v
+			}
+			p.put(open.places, v)
+			open.keep(&open, v.null, 1)
+		}
+		return p.result()
+	}
+}
+
+// extreme returns the kernel of least or greatest, which ignore NULLs.
+func extreme(e *Expr, args []kernel) kernel {
+	p, better := patchwork{values: newVector(e.Type)}, 1-2*mem.Bit(e.Op == "least")
+	return func(columns []columnar.Column, rows []int32) *vector {
+		p.begin(len(rows))
+		p.put(All(len(rows)), args[0](columns, rows))
+		for _, arg := range args[1:] {
+			v := arg(columns, rows)
+			for i := range v.present {
+				if best := int(p.sources[i]); p.values.isNull(best) || compareValues(v, i, p.values, best) == better {
+					p.sources[i] = int32(p.values.n + i)
+				}
+			}
+			p.values.append(v)
+		}
+		return p.result()
+	}
+}
+
+// element returns the kernel of list[position]. The first is 1 and the last -1, and outside the list it is NULL.
+func element(t Type, list, position kernel) kernel {
+	var places, chosen []int32
+	var elements vector
+	p, null := patchwork{values: newVector(t)}, oneNull(t)
+	return func(columns []columnar.Column, rows []int32) *vector {
+		lists, positions := list(columns, rows), position(columns, rows)
+		places, chosen = places[:0], chosen[:0]
+		for i := range lists.present {
+			if at, ok := fromEitherEnd(positions.ints[i], lists.ends[i]-lists.starts[i]); ok && !positions.isNull(i) {
+				places, chosen = append(places, int32(i)), append(chosen, int32(lists.starts[i]+at))
+			}
+		}
+		p.begin(len(rows))
+		clear(p.sources)
+		p.values.append(null)
+		p.put(places, elements.pick(lists.children[0], chosen))
+		return p.result()
+	}
+}
+
+// fromEitherEnd turns a position among n things, 1 to n or -n to -1, into an index.
+func fromEitherEnd(position int64, n int) (index int, ok bool) {
+	if position < 0 {
+		position += int64(n) + 1
+	}
+	return int(position - 1), 1 <= position && position <= int64(n)
+}
+
+func isNull(arg kernel) kernel {
+	out := new(vector)
+	return func(columns []columnar.Column, rows []int32) *vector {
+		null := arg(columns, rows).null
+		out.reset(Boolean, len(rows))
+		clear(out.ints)
+		convert(out.ints, null, All(len(null)))
+		return out
+	}
+}
+
+func not(out *vector, args []*vector) {
+	for i, x := range args[0].ints {
+		out.ints[i] = x ^ 1
+	}
+}

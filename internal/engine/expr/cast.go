@@ -1,0 +1,184 @@
+package expr
+
+import (
+	"math"
+	"strconv"
+
+	"lockstep/internal/data/columnar/mem"
+)
+
+// caster returns a cast that castable allows.
+func caster(from, to Type) operation {
+	switch {
+	case from.Kind == Null:
+		null := oneNull(to)
+		var places []int32
+		return func(out *vector, _ []*vector) {
+			clear(mem.Resize(&places, out.n))
+			out.pick(null, places)
+		}
+	case from.Equal(to):
+		return func(out *vector, args []*vector) { out.pick(args[0], All(out.n)) }
+	case to.Kind.isNested():
+		return nestedCaster(from, to)
+	case to.Kind == Varchar:
+		return building(func(dst []byte, args []*vector, i int) []byte { return appendText(dst, args[0], i, from) })
+	case to.Kind.isBytes():
+		return building(func(dst []byte, args []*vector, i int) []byte {
+			dst, ok := parseBytes(dst, args[0].text(i), to.Kind)
+			if !ok {
+				failCast(args[0], i, from, to)
+			}
+			return dst
+		})
+	}
+	castOne := valueCaster(from, to)
+	checked := func(out *vector, args []*vector) {
+		for i := range out.present {
+			if !castOne(out, args[0], i) {
+				failCast(args[0], i, from, to)
+			}
+		}
+	}
+	switch digits := to.Scale - from.Scale; {
+	case !from.Kind.isExact():
+	case to.Kind == Double:
+		return func(out *vector, args []*vector) {
+			if args[0].magnitude() > 1<<53 {
+				checked(out, args)
+				return
+			}
+			results, power := out.floats(), floatPowers[from.Scale]
+			for i, x := range args[0].ints[:len(results)] {
+				results[i] = float64(x) / power
+			}
+		}
+	case to.Kind.isExact() && digits >= 0 && (from.Kind.isUnsigned() || !to.Kind.isUnsigned()):
+		safe := spanOf(to).safe
+		return func(out *vector, args []*vector) {
+			bound, results, factor := args[0].magnitude()*floatPowers[digits], out.ints, int64(powersOfTen[digits].low)
+			if bound >= safe {
+				checked(out, args)
+				return
+			}
+			for i, x := range args[0].ints[:len(results)] {
+				results[i] = x * factor
+			}
+			out.bound = bound
+		}
+	}
+	return checked
+}
+
+// floatPowers has the floats that are nearest to the powers of ten, as those of math.Pow10 are not all.
+var floatPowers = func() (powers [309]float64) {
+	for i := range powers {
+		powers[i] = must(strconv.ParseFloat("1e"+strconv.Itoa(i), 64))
+	}
+	return powers
+}()
+
+func failCast(v *vector, i int, from, to Type) {
+	fail("the %v %s cannot be cast to %v", from, describe(v, i, from), to)
+}
+
+func nestedCaster(from, to Type) operation {
+	var casts []operation
+	for i, child := range to.Children {
+		casts = append(casts, caster(from.Children[i], child))
+	}
+	own := newVector(from) // The operand may have elements that are in none of its lists, and must cause no error.
+	return func(out *vector, args []*vector) {
+		own.clear()
+		own.append(args[0])
+		copy(out.starts, own.starts)
+		copy(out.ends, own.ends)
+		for i, cast := range casts {
+			cast.apply(out.children[i], own.children[i:i+1])
+		}
+	}
+}
+
+// valueCaster returns the cast of one value to a boolean, a number or a time.
+func valueCaster(from, to Type) func(out, v *vector, i int) (ok bool) {
+	switch {
+	case to.Kind == Interval: // dateArithmetic reads its text.
+		return func(_, _ *vector, _ int) bool { return true }
+	case to.Kind == Boolean:
+		return func(out, v *vector, i int) bool {
+			truth, ok := toBoolean(v, i)
+			out.ints[i] = int64(mem.Bit(truth))
+			return ok
+		}
+	case to.Kind.isFloat():
+		return func(out, v *vector, i int) (ok bool) {
+			if to.Kind == Float {
+				out.floats()[i], ok = toFloat[float32](v, i, from.Scale, 32, 1<<24)
+			} else {
+				out.floats()[i], ok = toFloat[float64](v, i, from.Scale, 64, 1<<53)
+			}
+			return ok
+		}
+	case to.Kind.isExact():
+		limits := spanOf(to)
+		return func(out, v *vector, i int) bool {
+			x, ok := toExact(v, i, &from, &to)
+			out.setExact(i, x)
+			return ok && limits.has(x)
+		}
+	case from.Kind == Varchar:
+		return func(out, v *vector, i int) (ok bool) {
+			out.ints[i], ok = parseTime(v.text(i), to.Kind)
+			return ok
+		}
+	}
+	return func(out, v *vector, i int) bool {
+		out.ints[i] = castTime(v.ints[i], from.Kind, to.Kind)
+		return to.Kind.hasDate() || !isInfinite(v.ints[i], from.Kind)
+	}
+}
+
+func toBoolean(v *vector, i int) (truth, ok bool) {
+	switch {
+	case v.kind == Varchar:
+		return parseBoolean(v.text(i))
+	case v.kind.isFloat():
+		return v.floats()[i] != 0, true
+	}
+	return !v.exact(i).isZero(), true
+}
+
+// toFloat rounds in the same steps as DuckDB. F has so many bits, and holds all whole numbers up to mostExact.
+func toFloat[F float32 | float64](v *vector, i, scale, bits int, mostExact float64) (_ float64, ok bool) {
+	switch {
+	case v.kind == Varchar:
+		return parseFloat(v.text(i), bits)
+	case v.kind.isFloat():
+		f := v.floats()[i]
+		return float64(F(f)), isFinite(f) == isFinite(float64(F(f)))
+	}
+	round := func(x int128) F {
+		if x.isNarrow() {
+			return F(int64(x.low))
+		}
+		return F(x.float())
+	}
+	x, power := v.exact(i), F(floatPowers[scale])
+	if scale == 0 || x.abs().compare(wide(int64(mostExact))) <= 0 {
+		return float64(round(x) / power), true
+	}
+	whole, fraction, _ := x.divide(powersOfTen[scale])
+	return float64(round(whole) + round(fraction)/power), true
+}
+
+func toExact(v *vector, i int, from, to *Type) (_ int128, ok bool) {
+	switch {
+	case from.Kind == Varchar:
+		return parseExact(v.text(i), to)
+	case from.Kind.isFloat() && to.Kind == Decimal:
+		return wholeFloat(math.Round(v.floats()[i] * floatPowers[to.Scale]))
+	case from.Kind.isFloat():
+		return wholeFloat(math.RoundToEven(v.floats()[i]))
+	}
+	return v.exact(i).shift(to.Scale - from.Scale)
+}

@@ -1,0 +1,206 @@
+package expr
+
+import (
+	"math"
+	"strings"
+	"unicode"
+	"unicode/utf8"
+
+	"lockstep/internal/data/columnar/mem"
+)
+
+// A character is a code point. DuckDB has no strings that are not UTF-8; here each stray byte is a character, and is kept.
+
+func stringFunction(e *Expr) operation {
+	switch e.Op {
+	case OpLike:
+		if pattern, err := fold(e.Args[1]); err == nil && !strings.Contains(pattern.text(0), "_") {
+			return matching(likePieces(strings.Split(pattern.text(0), "%")))
+		}
+		return matching(like)
+	case "starts_with":
+		return matching(strings.HasPrefix)
+	case "length":
+		return length
+	case "lower":
+		return changeCase(unicode.ToLower)
+	case "upper":
+		return changeCase(func(r rune) rune {
+			if r == 'ß' { // as in DuckDB
+				return 'ẞ'
+			}
+			return unicode.ToUpper(r)
+		})
+	case OpConcat:
+		return building(func(dst []byte, args []*vector, i int) []byte {
+			return append(append(dst, args[0].text(i)...), args[1].text(i)...)
+		})
+	case "replace":
+		return building(replace)
+	case "substring":
+		return slicing(substring)
+	case "split_part":
+		return slicing(splitPart)
+	}
+	panic("expr: no kernel for " + e.Op)
+}
+
+func matching(matches func(s, pattern string) bool) operation {
+	return func(out *vector, args []*vector) {
+		for i := range out.ints {
+			out.ints[i] = int64(mem.Bit(matches(args[0].text(i), args[1].text(i))))
+		}
+	}
+}
+
+// building returns an operation that makes new strings, each appended to the last.
+func building(appendOne func(dst []byte, args []*vector, i int) []byte) operation {
+	return func(out *vector, args []*vector) {
+		data := out.data[:0]
+		for i := range out.n {
+			if out.starts[i] = len(data); !out.isNull(i) {
+				data = appendOne(data, args, i)
+			}
+			out.ends[i] = len(data)
+		}
+		out.data = data
+	}
+}
+
+// slicing returns an operation whose results are parts of its first operand, which it does not copy.
+func slicing(part func(s string, args []*vector, i int) (from, to int)) operation {
+	return func(out *vector, args []*vector) {
+		whole := args[0]
+		out.data = whole.data
+		for i, start := range whole.starts {
+			from, to := 0, 0
+			if !out.isNull(i) {
+				from, to = part(whole.text(i), args, i)
+			}
+			out.starts[i], out.ends[i] = start+from, start+to
+		}
+	}
+}
+
+func length(out *vector, args []*vector) {
+	v := args[0]
+	for i := range out.ints {
+		if v.kind == List {
+			out.ints[i] = int64(v.ends[i] - v.starts[i])
+		} else {
+			out.ints[i] = int64(utf8.RuneCountInString(v.text(i)))
+		}
+	}
+}
+
+func changeCase(change func(rune) rune) operation {
+	var ascii [utf8.RuneSelf]byte
+	for b := range ascii {
+		ascii[b] = byte(change(rune(b)))
+	}
+	return building(func(dst []byte, args []*vector, i int) []byte {
+		for s := args[0].text(i); s != ""; {
+			r, size := utf8.DecodeRuneInString(s)
+			switch {
+			case r < utf8.RuneSelf:
+				dst = append(dst, ascii[r])
+			case size == 1:
+				dst = append(dst, s[0])
+			default:
+				dst = utf8.AppendRune(dst, change(r))
+			}
+			s = s[size:]
+		}
+		return dst
+	})
+}
+
+func replace(dst []byte, args []*vector, i int) []byte {
+	s, old := args[0].text(i), args[1].text(i)
+	for at := strings.Index(s, old); at >= 0 && old != ""; at = strings.Index(s, old) {
+		dst, s = append(append(dst, s[:at]...), args[2].text(i)...), s[at+len(old):]
+	}
+	return append(dst, s...)
+}
+
+// skip returns the bytes in the first n characters of s, or in all if it has fewer.
+func skip(s string, n int64) int {
+	for at := range s {
+		if n--; n < 0 {
+			return at
+		}
+	}
+	return len(s)
+}
+
+// substring counts from 1, or from the end if the start is negative. A negative length goes backwards from there.
+func substring(s string, args []*vector, i int) (from, to int) {
+	start, n := args[1].ints[i], int64(math.MaxUint32)
+	if len(args) > 2 {
+		n = args[2].ints[i]
+	}
+	if max(start, ^start, n, ^n) > math.MaxUint32 {
+		fail("overflow: the start or the length of a substring is beyond %d", math.MaxUint32)
+	}
+	if start < 0 {
+		start += int64(utf8.RuneCountInString(s)) + 1
+	}
+	first, end := max(start-1+min(n, 0), 0), start-1+max(n, 0)
+	from = skip(s, first)
+	return from, from + skip(s[from:], end-first)
+}
+
+// splitPart splits into characters if the separator is empty.
+func splitPart(s string, args []*vector, i int) (from, to int) {
+	separator := args[1].text(i)
+	index, ok := fromEitherEnd(args[2].ints[i], strings.Count(s, separator)+1-2*mem.Bit(separator == ""))
+	switch {
+	case !ok:
+		return 0, 0
+	case separator == "":
+		return skip(s, int64(index)), skip(s, int64(index+1))
+	}
+	for range index {
+		from += strings.Index(s[from:], separator) + len(separator)
+	}
+	part, _, _ := strings.Cut(s[from:], separator)
+	return from, from + len(part)
+}
+
+// likePieces is like for one pattern that has no _, split at each %.
+func likePieces(pieces []string) func(s, pattern string) bool {
+	if len(pieces) == 1 {
+		return func(s, pattern string) bool { return s == pattern }
+	}
+	first, middle, last := pieces[0], pieces[1:len(pieces)-1], pieces[len(pieces)-1]
+	return func(s, _ string) bool {
+		s, ok := strings.CutPrefix(s, first)
+		for i := 0; ok && i < len(middle); i++ {
+			_, s, ok = strings.Cut(s, middle[i])
+		}
+		return ok && strings.HasSuffix(s, last)
+	}
+}
+
+// like goes back only to the last %, so it never takes more steps than the product of the lengths.
+func like(s, pattern string) bool {
+	at, next := 0, 0            // in s and in pattern
+	retryAt, retryNext := 0, -1 // just after the last %
+	for at < len(s) {
+		switch more := next < len(pattern); {
+		case more && pattern[next] == '%':
+			next++
+			retryAt, retryNext = at, next
+		case more && pattern[next] == '_':
+			at, next = at+skip(s[at:], 1), next+1
+		case more && pattern[next] == s[at]:
+			at, next = at+1, next+1
+		case retryNext < 0:
+			return false
+		default:
+			retryAt += skip(s[retryAt:], 1)
+			at, next = retryAt, retryNext
+		}
+	}
+	return strings.TrimLeft(pattern[next:], "%") == ""
+}

@@ -1,0 +1,236 @@
+package expr
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"math"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"lockstep/internal/data/columnar/mem"
+)
+
+// This file has the casts to and from VARCHAR.
+
+// describe spells a value for an error.
+func describe(v *vector, i int, t Type) string {
+	if t.Kind == Varchar {
+		return fmt.Sprintf("%.100q", v.text(i))
+	}
+	return string(appendText(nil, v, i, t))
+}
+
+func appendText(dst []byte, v *vector, i int, t Type) []byte {
+	switch k := t.Kind; {
+	case k == Boolean:
+		return strconv.AppendBool(dst, v.ints[i] != 0)
+	case k.isExact():
+		first := len(dst) + mem.Bit(v.exact(i).high < 0)
+		if dst = v.exact(i).appendText(dst); t.Scale == 0 {
+			return dst
+		}
+		for len(dst)-first < min(t.Scale+1, t.Precision) {
+			dst = slices.Insert(dst, first, '0')
+		}
+		return slices.Insert(dst, len(dst)-t.Scale, '.')
+	case k.isFloat():
+		return appendFloat(dst, v.floats()[i], 32<<(k-Float))
+	case k.isBytes():
+		for j, b := range []byte(v.text(i)) {
+			switch {
+			case k == UUID && 4 <= j && j <= 10 && j%2 == 0:
+				dst = hex.AppendEncode(append(dst, '-'), []byte{b})
+			case k == UUID:
+				dst = hex.AppendEncode(dst, []byte{b})
+			case b < ' ' || b > '~' || b == '\\' || b == '\'' || b == '"':
+				dst = fmt.Appendf(dst, `\x%02X`, b)
+			default:
+				dst = append(dst, b)
+			}
+		}
+		return dst
+	}
+	return appendTime(dst, v.ints[i], t.Kind)
+}
+
+func appendFloat(dst []byte, f float64, bits int) []byte {
+	if math.Signbit(f) {
+		dst, f = append(dst, '-'), -f
+	}
+	if !isFinite(f) {
+		return append(dst, [...]string{"inf", "nan"}[mem.Bit(math.IsNaN(f))]...)
+	}
+	text := strconv.AppendFloat(dst, f, 'e', -1, bits)
+	if exponent, _ := strconv.Atoi(string(text[bytes.LastIndexByte(text, 'e')+1:])); exponent < -4 || exponent > 15 {
+		return text
+	}
+	if dst = strconv.AppendFloat(text[:len(dst)], f, 'f', -1, bits); f == math.Floor(f) {
+		return append(dst, ".0"...)
+	}
+	return dst
+}
+
+func appendTime(dst []byte, x int64, k Kind) []byte {
+	switch {
+	case isInfinite(x, k):
+		return append(dst, "-infinity"[mem.Bit(x > 0):]...)
+	case k.isTimeOfDay() && x == ticksInDay(k):
+		return append(dst, "24:00:00"...)
+	}
+	t := civil(x, k)
+	if k.hasDate() {
+		if year := t.Year(); year > 0 {
+			dst = t.AppendFormat(dst, time.DateOnly)
+		} else {
+			dst = t.AppendFormat(fmt.Appendf(dst, "%04d", 1-year), "-01-02 (BC)")
+		}
+		if k == Date {
+			return dst
+		}
+		dst = append(dst, ' ')
+	}
+	if dst = t.AppendFormat(dst, "15:04:05.999999999"); k == TimestampTZ {
+		return append(dst, "+00"...)
+	}
+	return dst
+}
+
+func parseBoolean(s string) (truth, ok bool) {
+	i := slices.Index([]string{"true", "false", "t", "f", "1", "0", "yes", "no", "y", "n"}, strings.ToLower(s))
+	return i%2 == 0, i >= 0
+}
+
+func parseBytes(dst []byte, s string, k Kind) (_ []byte, ok bool) {
+	var err error
+	if k == UUID {
+		if len(s) > 1 && s[0] == '{' && s[len(s)-1] == '}' {
+			s = s[1 : len(s)-1]
+		}
+		s = strings.ReplaceAll(s, "-", "")
+		dst, err = hex.AppendDecode(dst, []byte(s))
+		return dst, err == nil && len(s) == 32
+	}
+	for s != "" && err == nil {
+		switch {
+		case strings.HasPrefix(s, `\x`) && len(s) >= 4:
+			dst, err = hex.AppendDecode(dst, []byte(s[2:4]))
+			s = s[4:]
+		case s[0] == '\\' || s[0] >= 0x80:
+			return dst, false
+		default:
+			dst, s = append(dst, s[0]), s[1:]
+		}
+	}
+	return dst, err == nil
+}
+
+const spaces = " \t\n\v\f\r"
+
+func isDigit(b byte) bool { return b-'0' <= 9 }
+
+// bareNumber removes the spaces around a number, and the underscores between its digits. Any other is left to be refused.
+func bareNumber(s string) string {
+	s = strings.Trim(s, spaces)
+	for i := range len(s) {
+		if s[i] == '_' && (i == 0 || i == len(s)-1 || !isDigit(s[i-1]) || !isDigit(s[i+1])) {
+			return s
+		}
+	}
+	return strings.ReplaceAll(s, "_", "")
+}
+
+func parseFloat(s string, bits int) (_ float64, ok bool) {
+	if s = bareNumber(s); strings.EqualFold(s, "-nan") || strings.EqualFold(s, "+nan") {
+		return math.Copysign(math.NaN(), float64(-mem.Bit(s[0] == '-'))), true
+	}
+	f, err := strconv.ParseFloat(s, bits)
+	return f, !errors.Is(err, strconv.ErrSyntax) && !strings.ContainsAny(s, "xX_")
+}
+
+// parseExact rounds halves away from zero.
+func parseExact(s string, to *Type) (x int128, ok bool) {
+	s = bareNumber(s)
+	if len(s) > 2 && s[0] == '0' && strings.Contains("xXbB", s[1:2]) && to.Kind != Decimal && to.Kind != HugeInt {
+		n, err := strconv.ParseUint(s, 0, 64)
+		return int128{low: n}, err == nil
+	}
+	sign, exponent := int64(1), int64(0)
+	if s != "" && (s[0] == '-' || s[0] == '+') {
+		sign, s = int64(1-2*mem.Bit(s[0] == '-')), s[1:]
+	}
+	if i := strings.IndexFunc(s, func(r rune) bool { return r == 'e' || r == 'E' }); i >= 0 {
+		var err error
+		if exponent, err = strconv.ParseInt(s[i+1:], 10, 16); err != nil {
+			return x, false
+		}
+		s = s[:i]
+	}
+	whole, fraction, _ := strings.Cut(s, ".")
+	wanted := len(whole) + int(exponent) + to.Scale // how many more digits the result has
+	ok = len(whole)+len(fraction) > 0
+	for _, digits := range [...]string{whole, fraction} {
+		for i := 0; i < len(digits) && ok; i, wanted = i+1, wanted-1 {
+			digit, fits := int64(digits[i]-'0'), true
+			if wanted > 0 {
+				x, fits = x.mul(wide(10))
+			} else {
+				digit = int64(mem.Bit(wanted == 0 && digit >= 5))
+			}
+			x, ok = x.add(wide(sign * digit))
+			ok = ok && fits && isDigit(digits[i])
+		}
+	}
+	x, fits := x.shift(max(wanted, 0))
+	return x, ok && fits
+}
+
+// timePattern has fewer forms than DuckDB reads. A named time zone, for one, is a bad cast here.
+var timePattern = regexp.MustCompile(`^(?:(-?\d{2,7})([-/ ])(\d\d?)([-/ ])(\d\d?)( \((?i:BC)\))?(?:T|\s+|$))?` +
+	`(?:(\d\d?):(\d\d?)(?::(\d\d?)(?:\.(\d*))?(?:Z| UTC|([-+])(\d\d)(?::?(\d\d))?)?)?)?$`)
+
+func parseTime(s string, k Kind) (_ int64, ok bool) {
+	s = strings.Trim(s, spaces)
+	if layout := time.DateTime; k.hasDate() && (len(s) == len(time.DateOnly) || len(s) == len(layout)) { // The usual forms, five times as fast.
+		if t, err := time.Parse(layout[:len(s)], s); err == nil {
+			days, seconds := floorDivide(t.Unix(), secondsInDay)
+			return ticks(days, ticksInDay(k), seconds*(ticksInDay(k)/secondsInDay)), true
+		}
+	}
+	if i := slices.Index([]string{"-infinity", "epoch", "infinity", "-inf", "epoch", "inf"}, strings.ToLower(s)); i >= 0 {
+		return int64(i%3-1) * infinity(k), k.hasDate()
+	}
+	parts := timePattern.FindStringSubmatch(s)
+	if parts == nil || s == "" || parts[2] != parts[4] || parts[1] == "" && k.hasDate() {
+		return 0, false
+	}
+	number := func(text string) int {
+		n, _ := strconv.Atoi(cmp.Or(text, "0"))
+		return n
+	}
+	year, month, day, hour, minute, second := number(parts[1]), number(parts[3]), number(parts[5]), number(parts[7]), number(parts[8]), number(parts[9])
+	nanos := int64(hour*3600+minute*60+second)*1e9 + int64(number((parts[10] + "000000000")[:9]))
+	clock := nanos / (nanosInDay / ticksInDay(k))
+	if ok = minute < 60 && second < 60 && nanos <= nanosInDay; parts[1] == "" {
+		return clock, ok
+	}
+	if parts[6] != "" {
+		year, ok = 1-year, ok && year > 0
+	}
+	t := time.Date(year, time.Month(month), day, 0, 0, 0, 0, time.UTC)
+	days := t.Unix() / secondsInDay
+	switch ok = ok && int(t.Month()) == month; {
+	case !ok || k == Date:
+		return days, ok && max(days, -days) < infinity(Date)
+	case k.isTimeOfDay():
+		return clock % ticksInDay(k), true
+	case k == TimestampTZ:
+		clock -= int64(number(parts[11]+parts[12])*60+number(parts[11]+cmp.Or(parts[13], "0"))) * 60e6
+	}
+	return ticks(days, ticksInDay(k), clock), true
+}
