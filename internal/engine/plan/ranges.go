@@ -1,0 +1,130 @@
+package plan
+
+import (
+	"cmp"
+	"encoding/base64"
+	"encoding/binary"
+	"errors"
+	"slices"
+	"sort"
+)
+
+// A Range is the numbers From to To, not including To.
+type Range struct{ From, To int }
+
+// Ranges is a set of ranks or of buckets: ranges in order that do not touch. Each is encoded in about two bytes.
+type Ranges []Range
+
+// Below returns the numbers from 0 to n, not including n.
+func Below(n int) Ranges { return Ranges(nil).Union(Ranges{{0, n}}) }
+
+// Add puts a number in the set. That is fastest in rising order.
+func (s *Ranges) Add(n int) {
+	switch last := len(*s) - 1; {
+	case last < 0 || (*s)[last].To < n:
+		*s = append(*s, Range{n, n + 1})
+	case (*s)[last].To == n:
+		(*s)[last].To++
+	default:
+		*s = s.Union(Ranges{{n, n + 1}})
+	}
+}
+
+// Has reports whether a number is in the set.
+func (s Ranges) Has(n int) bool {
+	i := sort.Search(len(s), func(i int) bool { return s[i].To > n })
+	return i < len(s) && s[i].From <= n
+}
+
+// Len returns how many numbers the set has.
+func (s Ranges) Len() (n int) {
+	for _, r := range s {
+		n += r.To - r.From
+	}
+	return n
+}
+
+// All yields the numbers in order.
+func (s Ranges) All(yield func(int) bool) {
+	for _, r := range s {
+		for n := r.From; n < r.To; n++ {
+			if !yield(n) {
+				return
+			}
+		}
+	}
+}
+
+// Union returns a new set of the numbers that are in either. The ranges of other may be in any order.
+func (s Ranges) Union(other Ranges) (both Ranges) {
+	for _, r := range slices.SortedFunc(slices.Values(slices.Concat(s, other)), func(a, b Range) int { return cmp.Compare(a.From, b.From) }) {
+		if last := len(both) - 1; last >= 0 && both[last].To >= r.From {
+			both[last].To = max(both[last].To, r.To)
+		} else if r.From < r.To {
+			both = append(both, r)
+		}
+	}
+	return both
+}
+
+// Within returns a new set of the numbers that are in other too.
+func (s Ranges) Within(other Ranges) Ranges { return s.where(other, true) }
+
+// Without returns a new set of the numbers that are not in other.
+func (s Ranges) Without(other Ranges) Ranges { return s.where(other, false) }
+
+func (s Ranges) where(other Ranges, has bool) (kept Ranges) {
+	for n := range s.All {
+		if other.Has(n) == has {
+			kept.Add(n)
+		}
+	}
+	return kept
+}
+
+// Coarsened returns a set of at most so many ranges that has all of s, and perhaps more.
+func (s Ranges) Coarsened(most int) (wider Ranges) {
+	for run := range slices.Chunk(s, max((len(s)+most-1)/most, 1)) {
+		wider = append(wider, Range{run[0].From, run[len(run)-1].To})
+	}
+	return wider
+}
+
+// MarshalBinary returns each range's gap and length, as varints.
+func (s Ranges) MarshalBinary() (data []byte, _ error) {
+	end := 0
+	for _, r := range s {
+		data, end = binary.AppendUvarint(binary.AppendUvarint(data, uint64(r.From-end)), uint64(r.To-r.From)), r.To
+	}
+	return data, nil
+}
+
+// UnmarshalBinary reads what MarshalBinary wrote.
+func (s *Ranges) UnmarshalBinary(data []byte) error {
+	*s = nil
+	for end := 0; len(data) > 0; {
+		var edges [2]int
+		for i := range edges {
+			step, n := binary.Uvarint(data)
+			if n <= 0 {
+				return errors.New("a set of ranks or buckets is damaged")
+			}
+			end, data = end+int(step), data[n:]
+			edges[i] = end
+		}
+		*s = append(*s, Range{edges[0], edges[1]})
+	}
+	return nil
+}
+
+// MarshalText is MarshalBinary for JSON.
+func (s Ranges) MarshalText() ([]byte, error) {
+	data, err := s.MarshalBinary()
+	return base64.RawStdEncoding.AppendEncode(nil, data), err
+}
+
+// UnmarshalText reads what MarshalText wrote.
+func (s *Ranges) UnmarshalText(text []byte) error {
+	data, err := base64.RawStdEncoding.AppendDecode(nil, text)
+	return cmp.Or(err, s.UnmarshalBinary(data))
+}

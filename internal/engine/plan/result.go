@@ -1,0 +1,179 @@
+package plan
+
+import (
+	"time"
+
+	"lockstep/internal/engine/skew"
+)
+
+// A Result is a rank's report of a round, which it sends as lockstep.Encode writes it. The zero value, which is
+// also what a closed rank's missing report means, leaves all that the rank was given.
+type Result struct {
+	Done []Done `json:",omitempty"` // by Work; it may end early
+	// Left is why the rank has left some work, if it has.
+	Left Reason `json:",omitempty"`
+	// Flags are the match flags that it has saved, for each set of which it was given buckets and has not decided them.
+	Flags []Flags `json:",omitempty"`
+
+	// Overflow, at any rank, means that nothing of the round counts. Its Lines are wanted without one too, if Sizes.Weighs is set.
+	Overflow Overflow `json:",omitzero"`
+	// Swamped says that it had no room for the requests that it got as a server.
+	Swamped bool `json:",omitempty"`
+	// Refused says that it was asked for a key with more rows than any rank has room for.
+	Refused bool `json:",omitempty"`
+
+	// Loading is how long a new worker took to load its buckets from the store. Seeking is how long a
+	// maker waited for its first row, which may lie at the end of a row group that it had to read in full.
+	Loading, Seeking time.Duration `json:",omitempty"`
+	// Marks has when each was last reached, from the start of the step.
+	Marks [Marks]time.Duration `json:",omitzero"`
+	// SecondCopies are the work that it has asked for twice: at most MostSecondCopies lines.
+	SecondCopies []SecondCopy `json:",omitempty"`
+	// Sample comes from one rank of a sampling round.
+	Sample *Sample `json:",omitempty"`
+}
+
+// Done is a rank's part of one Work. It counts whole, with its files, or not at all.
+type Done struct {
+	OK bool
+	Count
+	// Where is for a Filling: see Stored. Footprint is the memory that the rows of this pass take.
+	Where     []byte  `json:",omitempty"`
+	Footprint float64 `json:",omitempty"`
+}
+
+// A Count says what became of some rows of one table.
+//
+// A maker reports nothing, since it may die after its rows were fetched. What it has counted of a morsel (Read, Sent, and the Outcomes
+// of rows that it dropped) goes with that morsel's rows to one bucket, and whoever is Done with that bucket adds it to its own.
+type Count struct {
+	Read int64 `json:",omitempty"`
+	// Sent and Received count a fill's rows, with their copies.
+	Sent, Received int64 `json:",omitempty"`
+	// Outcomes are of the rows that were decided here, whoever read them.
+	Outcomes Outcomes `json:",omitzero"`
+	// Made is the rows that were given to a Write, and Written those in its files.
+	Made, Written int64 `json:",omitempty"`
+}
+
+// Add adds another count.
+func (c *Count) Add(other Count) {
+	c.Read += other.Read
+	c.Sent += other.Sent
+	c.Received += other.Received
+	c.Made += other.Made
+	c.Written += other.Written
+	c.Outcomes.Add(other.Outcomes)
+}
+
+// Outcomes count the rows that have a partner, those that have none, and those that a filter rejected.
+type Outcomes struct{ Matched, Unmatched, Rejected int64 }
+
+// Count adds some rows.
+func (o *Outcomes) Count(matched bool, rows int64) {
+	if matched {
+		o.Matched += rows
+	} else {
+		o.Unmatched += rows
+	}
+}
+
+// Add adds other outcomes.
+func (o *Outcomes) Add(other Outcomes) {
+	o.Matched += other.Matched
+	o.Unmatched += other.Unmatched
+	o.Rejected += other.Rejected
+}
+
+// Rows returns the sum.
+func (o *Outcomes) Rows() int64 { return o.Matched + o.Unmatched + o.Rejected }
+
+// Flags are the match flags of all undecided buckets of a set that a rank was given. They have those of its Share, those of
+// its Loading and its Telling if they are Done, and the keys of the round's Scanning.
+type Flags struct {
+	Set   SetID
+	Where []byte
+	// Unheard are the makers of that Scanning of whose keys some may be lacking: Coarsened to MostUnheard ranges.
+	Unheard Ranges `json:",omitempty"`
+}
+
+// These keep a Result from growing with the ranks, since the log holds all of a round's in one entry.
+const (
+	MostUnheard      = 64
+	MostSecondCopies = 4
+)
+
+// A Reason is why a rank leaves its work.
+type Reason string
+
+// The reasons.
+const (
+	Replaced Reason = "replaced" // it came too far into the round
+	Late     Reason = "late"     // others can do it sooner
+	NoRoom   Reason = "no room"  // its keys or their answers do not fit in memory
+	// Unanswered is for a rank whose requests a server has refused, or had no room for.
+	Unanswered Reason = "unanswered"
+	// Closed is what the coordinator says of a rank that has sent no report.
+	Closed Reason = "closed"
+)
+
+// A SecondCopy says that requests of one kind, which one rank should have answered, were asked of others too.
+type SecondCopy struct {
+	What string // such as "rows" or "answers"
+	Of   int    // the rank, or Others
+	Why  string // such as "missing" or "late"
+	// Asked counts the requests, Won those that a second server answered first, and Bytes what went to and from second servers.
+	Asked, Won int
+	Bytes      int64
+}
+
+// Others stands for all ranks for which a list has no room.
+const Others = -1
+
+// A Mark is a moment of a round that the report shows.
+type Mark int
+
+// The marks, and their number.
+const (
+	MarkBuilt     Mark = iota // the rank has its buckets
+	MarkKeysRead              // it has read the keys of its share
+	MarkRequested             // it has everybody's requests
+	MarkAnswered              // it has the answers to its own
+	MarkMatched               // it has encoded its output
+	MarkWritten               // which is durable
+	Marks
+)
+
+func (m Mark) String() string {
+	return [...]string{"built", "keys read", "requested", "answered", "matched", "written"}[m]
+}
+
+// An Overflow says that the buckets that a rank was given did not fit.
+type Overflow struct {
+	// Footprint is what they would have had, in a worker with so much Memory.
+	Footprint float64
+	Memory    int64
+	// Lines has their heaviest keys, and how many lines the grid of each needs.
+	Lines map[skew.KeyClass]int
+}
+
+// Any is false for the zero value.
+func (o *Overflow) Any() bool { return o.Footprint > 0 }
+
+// A Sample is what a sampling round finds. Arrays are by skew.Side.
+type Sample struct {
+	Grids    []skew.Grid
+	Heavy    int
+	Heaviest []HeavyKey
+	// Output is the pairs of rows with equal keys. HeavyOutput is the part of those, and HeavyRows the
+	// rows of each table, whose keys are heavy and repeat in the build table.
+	Output, HeavyOutput float64
+	HeavyRows           [2]float64
+}
+
+// A HeavyKey has so many Rows, by the sample, and a grid of so many Partitions.
+type HeavyKey struct {
+	Key        string
+	Rows       [2]float64
+	Partitions int
+}

@@ -1,0 +1,119 @@
+package plan
+
+import (
+	"time"
+
+	"lockstep/internal/data/table"
+	"lockstep/internal/engine/split"
+)
+
+// This file is what the coordinator says to the workers in each round, as exactjson. result.go has their answer.
+//
+// A rank is given morsels, in its Share, and the buckets of which it is the first server that is not Away.
+// It reports only on what it was given, whatever else it has done for others. So no two results overlap.
+
+// A Task is the part of a round's plan that all ranks get.
+type Task struct {
+	Query Query
+	// Epoch changes when the query begins anew. Nothing that a worker keeps from another epoch is of any use.
+	Epoch int
+	Sizes Sizes
+	// Away are the ranks that are given nothing, because they have no worker or have been late.
+	Away Ranges `json:",omitempty"`
+	// Work is in an order in which each needs only those before it. A Share's Morsels and a Result's Done are in the same order.
+	Work []Work
+	// Undecided has, by set, the buckets whose match flags are still needed.
+	Undecided []Ranges `json:",omitempty"`
+
+	// A rank may leave its work to a later round. One that comes over LostLimit into the round does so at once. One that
+	// is late does so if it needs longer than that round would, whose fixed cost is LeftoverCost. Zero means never.
+	LostLimit, LeftoverCost time.Duration
+}
+
+// Work is one thing that a round does.
+type Work struct {
+	Action Action
+	Stage  int // an index into Query.Stages, or NoStage
+	// Buckets are those of Set that the work is for. Each is given to its first server.
+	Set     SetID
+	Buckets Ranges `json:",omitempty"`
+	// Pass numbers, from 0, the groups of morsels that fill a set. A pass that is done again for some buckets has the same morsels.
+	Pass int
+	// Makers has, for each n, the ranks whose shares have more than n morsels. Rows is the rows of all those.
+	Makers []Ranges `json:",omitempty"`
+	Rows   int64
+	// Small limits a Sample to one window.
+	Small bool `json:",omitempty"`
+}
+
+// NoStage is the Stage of a Decide that only counts.
+const NoStage = -1
+
+// Morsels returns how many a rank's share has.
+func (w *Work) Morsels(rank int) (n int) {
+	for n < len(w.Makers) && w.Makers[n].Has(rank) {
+		n++
+	}
+	return n
+}
+
+// An Action is a kind of Work.
+type Action string
+
+// The actions.
+const (
+	// Filling runs a stage that ends in a Fill: the servers of Buckets fetch their rows from the Makers.
+	// If the set is saved they save those, and that is Done. Otherwise a Loading follows, and only that is ever Done.
+	Filling Action = "fill"
+	// Loading runs a stage that begins with a Load, on the rows of the Filling before it as they arrive.
+	Loading Action = "load"
+	// Scanning runs a stage from a Scan to a Write. Each of the Makers takes its own morsels through it, which are one range of rows.
+	Scanning Action = "scan"
+	// Telling sets the match flags that a Scanning's lookup has lost: the servers of Buckets fetch only keys from the Makers.
+	Telling Action = "tell"
+	// Deciding counts the rows of Buckets with and without a partner, and runs the stage that loads them, if there is one.
+	// It is in every round that has all the lookups that remain. A server does it only if it has heard all of this round's keys.
+	Deciding Action = "decide"
+	// Sampling draws keys from each maker's one morsel. A round has it for two stages and nothing else. See package sample.
+	Sampling Action = "sample"
+	// Finishing has its one maker write a file with no rows, by the stage's sink. Its morsel is empty.
+	Finishing Action = "finish"
+)
+
+// A Share is the part of a round's plan that one rank gets.
+type Share struct {
+	Morsels [][]Morsel // by Work
+	// Saved has the passes that earlier rounds saved of the buckets that the rank is given, in order of Pass. With this round's
+	// Filling, each bucket has every pass exactly once. Flags has their last match flags, if they have any.
+	// The Buckets of each are only those that are to be taken from it, and its object may have others.
+	Saved, Flags []Stored `json:",omitempty"`
+	// Footprint is about the memory that Saved takes, for a rank that adds to those buckets without loading them.
+	Footprint float64 `json:",omitempty"`
+}
+
+// A Morsel is a range of a table's rows, which may be empty.
+type Morsel struct {
+	split.Span
+	Pieces []Piece `json:",omitempty"`
+	// Stay is the partition for its rows that may go to any. It is the same whoever makes the morsel.
+	Stay int `json:",omitempty"`
+}
+
+// A Piece is rows of one file.
+type Piece struct {
+	table.File
+	split.Span       // of the table
+	Base       int64 // the number in the table of the file's first row
+	// Offset and Bytes are the part of the file that is fetched ahead, in one request.
+	// If Bytes is zero, a scan fetches what it needs as it goes.
+	Offset, Bytes int64 `json:",omitempty"`
+}
+
+// Stored says where the rows of one pass, or the match flags, of some buckets are.
+type Stored struct {
+	Set     SetID
+	Pass    int
+	Buckets Ranges
+	// Where is what the rank that saved them reported. Only workers read it.
+	Where []byte
+}
