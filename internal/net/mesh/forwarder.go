@@ -32,7 +32,9 @@ type forwarder struct {
 	unreported []flow    // of broken links, until lossTimer fires
 	lossTimer  *timer
 	corner     *corner
+	delays     *delayMeter
 	traffic    traffic
+	absent     []wire.Rank // as Mesh.Avoid was last told
 }
 
 // backlog is what waits for a route to one neighbour.
@@ -90,7 +92,7 @@ func newForwarder(c *clock, r *roster, routes *routeTable, links *transport, fen
 		backlogs: make([]backlog, len(r.neighbours)),
 		corner:   newCorner(c, r, routes, links),
 	}
-	fw.lossTimer = newTimer(fw.reportLosses)
+	fw.lossTimer, fw.delays = newTimer(fw.reportLosses), newDelayMeter(c, r, links, fw.avoid)
 	return fw
 }
 
@@ -133,6 +135,9 @@ func (fw *forwarder) route(f routedFrame) {
 	if lastHop {
 		fw.corner.send(l, f, fw.isShortOfCredit(&f))
 		return
+	}
+	if f.Kind > wire.Echo && f.Kind < wire.FirstLinkKind && l.peer == next {
+		fw.delays.measure(l)
 	}
 	ch := l.forwarding.channel(f.trail.Hops())
 	ch.blocked = append(ch.blocked, f)
@@ -241,15 +246,42 @@ func (fw *forwarder) retry(p *peer) {
 // linkBroke reroutes what l had not sent, and has what it had sent reported as lost.
 func (fw *forwarder) linkBroke(l *link) {
 	fw.reroute(new(l.out.pending()))
+	fw.unreported = append(fw.unreported, flow{fw.roster.self.Rank, l.peer.Rank})
+	fw.divert(l)
+	fw.lossTimer.setBy(fw.now + lossDelay)
+}
+
+// avoid keeps frames away from the corners that are absent or slow now. What such a corner has been given counts as lost.
+func (fw *forwarder) avoid() {
+	avoided := make([]bool, fw.roster.Ranks)
+	for _, r := range fw.absent {
+		avoided[r] = true
+	}
+	var left []*link
+	for r, p := range fw.roster.peers {
+		is := avoided[r] || p != nil && fw.delays.isSlow(p)
+		if fw.routes.Avoid(wire.Rank(r), is) && is && p != nil && fw.routes.best(p) != nil {
+			left = append(left, fw.routes.best(p))
+		}
+	}
+	for _, l := range left {
+		fw.divert(l)
+		fw.lossTimer.setBy(fw.now)
+	}
+	for _, p := range fw.roster.neighbours {
+		fw.retry(p)
+	}
+}
+
+// divert reroutes the frames that wait for l's credit, and notes the flows that l has carried for a report of their loss.
+func (fw *forwarder) divert(l *link) {
 	if channels := l.forwarding.channels; channels != nil {
 		for i := range channels {
 			fw.reroute(&channels[i].blocked)
 		}
 	}
-	fw.unreported = append(fw.unreported, flow{fw.roster.self.Rank, l.peer.Rank})
 	fw.unreported = slices.AppendSeq(fw.unreported, maps.Keys(l.forwarding.carried))
 	l.forwarding.carried = nil
-	fw.lossTimer.setBy(fw.now + lossDelay)
 }
 
 func (fw *forwarder) reportLosses() {

@@ -3,7 +3,7 @@
 // The topology gives each rank its neighbours. To each neighbour the route is the
 // best of three: a direct link, a multi-hop route through other workers, or a tunnel
 // through a relay. A frame for any other rank goes to the neighbour at the grid's
-// corner, which forwards it, or to the other corner if there is no route to that one.
+// corner, which forwards it, or to the other corner if that one is out of reach, absent or slow.
 //
 // Delivery is best effort. Frames in flight on a link that breaks are lost, and
 // their senders and receivers are told that some may have been.
@@ -23,6 +23,7 @@
 //	pathFinder  finds multi-hop routes
 //	tunneler    makes tunnels
 //	ladder      when to fall back from one kind of route to the next
+//	delayMeter  finds the corners that are slow
 //	forwarder   sends each frame on its way, with credit, and reports losses
 //	node        passes each event to the parts that it concerns
 //
@@ -34,6 +35,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -71,8 +73,10 @@ type Mesh struct {
 	client  *rendezvous.Client
 	inbox   *inbox
 	status  *status
-	prober  *prober // only for the loop to call
 	probing atomic.Bool
+	// These are only for the loop to call.
+	prober    *prober
+	forwarder *forwarder
 
 	done chan struct{}
 	err  error // set before done is closed
@@ -92,7 +96,7 @@ func Start(ctx context.Context, config Config) (*Mesh, error) {
 	if err != nil {
 		return nil, err
 	}
-	m := &Mesh{client: client, inbox: loop.inbox, status: loop.node.status, prober: loop.node.prober, done: make(chan struct{})}
+	m := &Mesh{client: client, inbox: loop.inbox, status: loop.node.status, prober: loop.node.prober, forwarder: loop.node.forwarder, done: make(chan struct{})}
 	client.Port = loop.node.port.current.number
 	client.Tell = func(news rendezvous.News) { m.inbox.post(func(in *mail) { in.news = append(in.news, news) }) }
 
@@ -127,6 +131,15 @@ func (m *Mesh) Send(frames []wire.Frame) {
 // Fence says that the earlier incarnations of peer's rank are gone.
 func (m *Mesh) Fence(peer wire.Peer) {
 	m.inbox.post(func(in *mail) { in.fences = append(in.fences, peer) })
+}
+
+// Avoid names all the ranks that are absent now. Frames for others go around them, and may overtake earlier ones.
+func (m *Mesh) Avoid(ranks []wire.Rank) {
+	ranks = slices.Clone(ranks)
+	m.inbox.postItem(inboxItem{call: func() {
+		m.forwarder.absent = ranks
+		m.forwarder.avoid()
+	}})
 }
 
 // Probe says whether the mesh should measure its network, for Report.Loss.

@@ -79,7 +79,7 @@ func (n *node) timers() []*timer {
 		n.monitor.checkTimer, n.port.timer, n.tunnels.timer, n.monitor.reviewTimer, n.monitor.pingTimer, n.prober.timer,
 		// After the others, so that a worker short of CPU reports nothing that it has yet to try.
 		n.reportTimer,
-		n.forwarder.lossTimer, n.forwarder.corner.timer, n.dialer.pacer.timer,
+		n.forwarder.delays.timer, n.forwarder.lossTimer, n.forwarder.corner.timer, n.dialer.pacer.timer,
 	}
 }
 
@@ -186,8 +186,8 @@ func (n *node) routeChanged(p *peer) {
 		n.forwarder.retry(p)
 	}
 	if has && !had {
-		// Frames that wait for a rank of the crossing axis may now go by p, which is their other corner.
-		for _, q := range n.roster.axes[p.axis.Crossing()] {
+		// On the grid, frames that wait for another rank may now go by p: it is their other corner, or their detour.
+		for _, q := range n.roster.corners() {
 			n.forwarder.retry(q)
 		}
 	}
@@ -235,6 +235,7 @@ func (n *node) onControl(l *link, f *wire.Frame) error {
 	}
 	switch f.Kind {
 	case wire.Ping:
+		n.forwarder.delays.onPing(l, f.Flags)
 	case wire.Credit:
 		return n.forwarder.receiveCredit(l, f.Credit())
 	case wire.Loss:
@@ -300,6 +301,7 @@ func (n *node) replace(p *peer, id wire.Peer) {
 	n.monitor.forget(p)
 	n.paths.forget(p)
 	n.tunnels.forget(p)
+	n.forwarder.delays.forget(p)
 	n.routeChanged(p)
 	n.forwarder.retry(p)
 }

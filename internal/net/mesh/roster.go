@@ -66,6 +66,14 @@ func newRoster(credential *identity.Credential, topology route.Topology) *roster
 	return r
 }
 
+// corners returns the neighbours that are corners of the grid: all of them, or none in a full mesh.
+func (r *roster) corners() []*peer {
+	if r.Columns == r.Ranks {
+		return nil
+	}
+	return r.neighbours
+}
+
 func (r *roster) hasRank(rank wire.Rank) bool { return uint32(rank) < uint32(r.Ranks) }
 
 // replaceWith forgets the worker that held p's rank.

@@ -17,7 +17,7 @@ type Table struct {
 
 type entry struct {
 	incarnation wire.Incarnation
-	up          bool
+	up, avoided bool
 	// lostAt is when the route went, or the incarnation was first heard of.
 	// waitingSince is that too, until routes that were lost with it come back.
 	lostAt, waitingSince time.Duration
@@ -75,7 +75,7 @@ func (t *Table) Missing() int { return t.missing }
 // Meet notes that a neighbouring rank has a new worker, with no route to it yet.
 func (t *Table) Meet(p wire.Peer, now time.Duration) {
 	t.Down(p.Rank, now)
-	t.entries[p.Rank] = entry{incarnation: p.Incarnation, lostAt: now, waitingSince: now}
+	t.entries[p.Rank] = entry{incarnation: p.Incarnation, avoided: t.entries[p.Rank].avoided, lostAt: now, waitingSince: now}
 }
 
 // Down notes that there is no route to a neighbour.
@@ -105,10 +105,32 @@ func (t *Table) Up(r wire.Rank, now time.Duration) {
 	}
 }
 
-// Next returns the neighbour that takes a frame towards another rank: that rank
-// itself, or a corner of the grid. It is the second corner only while there is a
-// route to that one and none to the first.
-func (t *Table) Next(to wire.Rank) wire.Rank { return t.NextAlong(Row, to) }
+// Avoid says whether frames for other ranks should keep away from a rank, which need
+// not be a neighbour. It reports whether that is news.
+func (t *Table) Avoid(r wire.Rank, avoided bool) (changed bool) {
+	changed, t.entries[r].avoided = t.entries[r].avoided != avoided, avoided
+	return changed
+}
+
+func (t *Table) isUsable(r wire.Rank) bool { return t.Has(r) && !t.entries[r].avoided }
+
+// lacksCorner reports whether two ranks are apart, and both of their corners are avoided.
+func (t *Table) lacksCorner(from, to wire.Rank) bool {
+	first, second := t.corners(from, to)
+	return t.Shared(from, to) == Apart && t.entries[first].avoided && t.entries[second].avoided
+}
+
+// Next returns the neighbour that takes this rank's frame towards another: that rank itself, or a
+// corner of the grid. It is the second corner only while that is the better one. If both are avoided, it is a
+// neighbour that has a corner. Only a frame's sender takes such a detour, so ranks that disagree make no loop.
+func (t *Table) Next(to wire.Rank) wire.Rank {
+	for i := 0; i < len(t.neighbours) && t.lacksCorner(t.self, to); i++ {
+		if by := t.neighbours[(int(t.self+to)+i)%len(t.neighbours)]; t.isUsable(by) && !t.lacksCorner(by, to) {
+			return by
+		}
+	}
+	return t.NextAlong(Row, to)
+}
 
 // NextAlong is Next for a frame that has come along an axis, whose corner is then the first.
 // A forwarder that chose another corner than the sender did would begin a third leg.
@@ -120,7 +142,7 @@ func (t *Table) NextAlong(axis Axis, to wire.Rank) wire.Rank {
 	if axis == Column {
 		first, second = second, first
 	}
-	if !t.Has(first) && t.Has(second) {
+	if !t.isUsable(first) && t.isUsable(second) || !t.Has(first) && t.Has(second) {
 		return second
 	}
 	return first

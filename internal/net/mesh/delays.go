@@ -1,0 +1,95 @@
+package mesh
+
+import (
+	"slices"
+	"time"
+
+	"lockstep/internal/proto/wire"
+)
+
+// A corner is slow if it takes slowMargin longer to answer a ping than slowFactor times what the median corner
+// takes. So none is slow if all are, as when this worker's own link is full. It then stays so for slowTime after its answer,
+// since a slow link is quick again as soon as nobody uses it.
+const (
+	slowMargin = 400 * time.Millisecond
+	slowFactor = 3
+	slowTime   = 10 * time.Second
+)
+
+// delayMeter finds the corners of the grid that hold frames up: those with a slow link, and those that are
+// frozen or dead. A ping follows some of the frames that a corner is to forward, and the corner's loop answers it.
+type delayMeter struct {
+	*clock
+	links   *transport
+	changed func()
+	timer   *timer
+	corners []delay // by peer.index
+}
+
+// delay is what is known of one corner.
+type delay struct {
+	awaited   *link // on which the last ping went, until it is answered
+	pingedAt  moment
+	took      time.Duration // the last ping, so far
+	slowUntil moment
+	slow      bool
+}
+
+func newDelayMeter(c *clock, r *roster, links *transport, changed func()) *delayMeter {
+	m := &delayMeter{clock: c, links: links, changed: changed, corners: make([]delay, len(r.neighbours))}
+	m.timer = newTimer(m.judge)
+	return m
+}
+
+func (m *delayMeter) isSlow(p *peer) bool { return m.corners[p.index].slow }
+
+// forget gives a rank's new worker a fresh start.
+func (m *delayMeter) forget(p *peer) { m.corners[p.index] = delay{slow: m.isSlow(p)} }
+
+// measure pings the corner at the other end of l, unless that was done just now.
+func (m *delayMeter) measure(l *link) {
+	if d := &m.corners[l.peer.index]; d.awaited == nil && (d.pingedAt == 0 || m.now >= d.pingedAt+checkInterval) {
+		d.awaited, d.pingedAt = l, m.now
+		m.links.sendControl(l, wire.Frame{Kind: wire.Ping, Flags: wire.AckRequest})
+		m.timer.setBy(m.now + slowMargin)
+	}
+}
+
+func (m *delayMeter) onPing(l *link, flags wire.Flags) {
+	if flags.Has(wire.AckRequest) {
+		m.links.sendControl(l, wire.Frame{Kind: wire.Ping, Flags: wire.Fin})
+	} else if d := &m.corners[l.peer.index]; flags.Has(wire.Fin) && d.awaited == l {
+		d.awaited, d.took = nil, m.now-d.pingedAt
+	}
+}
+
+func (m *delayMeter) judge() {
+	var times []time.Duration
+	for i := range m.corners {
+		d := &m.corners[i]
+		if d.awaited != nil && d.awaited.state == closed {
+			d.awaited = nil
+		} else if d.awaited != nil {
+			d.took = max(d.took, m.now-d.pingedAt)
+		}
+		if d.pingedAt != 0 {
+			times = append(times, d.took)
+		}
+	}
+	slices.Sort(times)
+	changed := false
+	for i := range m.corners {
+		d := &m.corners[i]
+		if d.awaited != nil && m.now-d.pingedAt >= slowMargin+slowFactor*times[(len(times)-1)/2] {
+			d.slowUntil = m.now + slowTime
+		}
+		slow := m.now < d.slowUntil
+		changed, d.slow = changed || slow != d.slow, slow
+		if slow || d.awaited != nil {
+			m.timer.setBy(m.now + slowMargin/4)
+		}
+	}
+	if changed {
+		m.changed()
+	}
+}

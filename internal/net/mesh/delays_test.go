@@ -1,0 +1,49 @@
+package mesh
+
+import (
+	"testing"
+
+	it "lockstep/internal/proto/identity/identitytest"
+	"lockstep/internal/proto/wire"
+)
+
+// In these tests nine ranks stand in three rows, so the corners of ranks 0 and 8 are 2 and 6.
+
+func request(from, to *rank) wire.Frame {
+	return wire.Frame{Kind: wire.Echo + 1}.Addressed(testJob, from.Peer, to.Peer)
+}
+
+func TestFramesGoAroundTwoAbsentCorners(t *testing.T) {
+	t.Parallel()
+	j := newJob(t, 9)
+	j.grid = true
+	j.addRendezvous(it.AnyPort)
+	for _, r := range []wire.Rank{0, 1, 3, 4, 5, 7, 8} {
+		j.start(r, 1)
+	}
+	j.ranks[0].Send([]wire.Frame{request(j.ranks[0], j.ranks[8])})
+	j.ranks[0].Avoid([]wire.Rank{2, 6})
+	if f := it.Await(t, j.ranks[8].frames); f.From != j.ranks[0].Peer {
+		t.Errorf("a frame came from %v", f.From)
+	}
+}
+
+func TestAFrozenCornerIsLeftAndItsFramesAreReportedLost(t *testing.T) {
+	t.Parallel()
+	j := newJob(t, 9)
+	j.grid = true
+	j.startAll()
+	frozen, thaw := make(chan struct{}), make(chan struct{})
+	defer close(thaw)
+	go j.ranks[2].inbox.postItem(inboxItem{call: func() { close(frozen); <-thaw }})
+	<-frozen
+	from, to := j.ranks[0], j.ranks[8]
+	from.Send([]wire.Frame{request(from, to), request(from, j.ranks[7])})
+	if lost := it.Await(t, from.lost); lost != 8 {
+		t.Fatalf("frames for rank %d were reported lost", lost)
+	}
+	from.Send([]wire.Frame{request(from, to)})
+	if f := it.Await(t, to.frames); f.From != from.Peer {
+		t.Errorf("a frame came from %v", f.From)
+	}
+}
