@@ -35,6 +35,7 @@ STEPS = dataclasses.replace(BURST, flags=(*BURST.flags, "--link-step", "100ms"))
 REUSED = dataclasses.replace(SLICE, flags=("--link-burst", "150MiB"))
 COLD = dataclasses.replace(SLICE, flags=("--cold-start", "2.4s"))
 GIGABYTE = Job(Data(20_000_000, s3=True), 120, None)
+SHUFFLED = dataclasses.replace(GIGABYTE, flags=("--plan", "shuffle"))
 
 # When a fault begins, as a share of a clean run's time from the first started worker to the last saved round.
 MOMENTS = {"early": 0.1, "half": 0.5, "late": 0.8}
@@ -56,6 +57,9 @@ def faults_of(job):
         "cpu": {"do": "throttle", "cores": cores / 10},
         "loss": {"do": "lose", "loss": 0.3, "from": ["store"]},
         "death": {"do": "kill-silently"},
+        "5deaths": {"do": "kill-silently", "count": 5},
+        "every2s": {"do": "kill-silently", "every": "2s", "times": 150},
+        "freeze": {"do": "freeze"},
         "nostore": {"do": "cut-off", "from": ["store"]},
     }
 
@@ -123,6 +127,7 @@ def faulty(job, fault, moment):
         at = moment * bench.clean_seconds[bench.timed, job]
         figures, events = run(bench, job, [{"on": {"event": "started"}, "at": f"{at:.3f}s", **fault}])
         hits = [event for event in events if event["event"] == "fault" and event["reason"] == fault["do"]]
+        hits = hits[:1] if "every" in fault else hits
         if len(hits) != fault.get("count", 1) or max(times_of(hits, "fault")) > max(times_of(events, "saved")):
             raise Failure("the fault did not hit its workers before the last round was saved")
         return figures | {"at": at}
