@@ -1,0 +1,150 @@
+package shuffle
+
+import (
+	"cmp"
+	"context"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
+
+	"lockstep/internal/engine/ask"
+	"lockstep/internal/engine/place"
+	"lockstep/internal/engine/split"
+)
+
+// Fetch calls each with every piece that the fill's morsels have for some buckets of one partition, one piece at a time.
+// A morsel's pieces come in order, and morsels are numbered from 0 in order of their first makers. each may keep a piece but not change it.
+//
+// It returns the count of the morsels whose own partition begins with one of the buckets. So the counts of all buckets add up to that of the fill.
+func (f *Filling) Fetch(ctx context.Context, buckets split.Span, each func(morsel int, piece []byte) error) (Count, error) {
+	f.Start()
+	g := f.newFetch(buckets, each)
+	running, ctx := errgroup.WithContext(ctx)
+	first := 0
+	for maker, morsels := range f.Morsels {
+		if morsels > 0 {
+			g.follow(ctx, running, maker, first)
+		}
+		first += morsels
+	}
+	err := running.Wait()
+	return g.count, err
+}
+
+// A fetch has one request under way to each maker. Each has an even part of the memory for replies. A hot key
+// can make every maker's pieces larger than that, so a request for such a piece first waits its turn for more.
+type fetch struct {
+	*Filling
+	request
+	large     *semaphore.Weighted
+	largeSize int64
+	tiers     []tier
+
+	giving sync.Mutex
+	each   func(morsel int, piece []byte) error
+	failed error // of each, which is then called no more
+	count  Count
+}
+
+// A tier is the nth morsels of all makers, which should take about equally long.
+type tier struct {
+	siblings *ask.Group
+	most     chan struct{} // closed when most have been fetched
+}
+
+// largestPage keeps a link busy for many round trips.
+const largestPage = mib
+
+func (f *Filling) newFetch(buckets split.Span, each func(int, []byte) error) *fetch {
+	makers, tiers := 0, 0
+	for _, morsels := range f.Morsels {
+		makers, tiers = makers+min(morsels, 1), max(tiers, morsels)
+	}
+	// A load has Pending bytes for all partitions, so the loads of as many makers have that much for one.
+	limit := min(2*f.Sizes.Pending/max(makers, 1), largestPage)
+	g := &fetch{Filling: f, each: each, largeSize: int64(max(f.Sizes.Pending, 2*f.Sizes.Piece))}
+	g.request = request{Fill: f.ID, Partition: uint16(buckets.From / place.Cut), Buckets: mask((1<<buckets.Rows() - 1) << (buckets.From % place.Cut)), Limit: uint32(limit)}
+	g.large = semaphore.NewWeighted(g.largeSize)
+	for range tiers {
+		g.tiers = append(g.tiers, tier{f.asker.Group(cmp.Or(f.Name, "fill"), makers), make(chan struct{})})
+	}
+	return g
+}
+
+// follow fetches a first maker's morsels. It turns to the next when it has one, or has most of that one's siblings. So
+// a maker that falls behind is late for that, and second makers keep up with the rest by working on its morsels side by side.
+func (g *fetch) follow(ctx context.Context, running *errgroup.Group, maker, first int) {
+	running.Go(func() error {
+		for n, t := range g.tiers[:g.Morsels[maker]] {
+			fetched, answers := make(chan struct{}), g.tiers[n:n+1]
+			if n == g.Morsels[maker]-1 {
+				answers = g.tiers[n:]
+			}
+			running.Go(func() error {
+				waited, err := g.morsel(ctx, maker, n, first+n)
+				if err != nil {
+					return err
+				}
+				close(fetched)
+				for _, t := range answers {
+					if t.siblings.Answered(waited) {
+						close(t.most)
+					}
+				}
+				return nil
+			})
+			select {
+			case <-fetched:
+			case <-t.most:
+			case <-ctx.Done():
+				return ctx.Err()
+			}
+		}
+		return nil
+	})
+}
+
+// morsel fetches one, page by page, and returns how long it has waited for those.
+func (g *fetch) morsel(ctx context.Context, maker, n, number int) (time.Duration, error) {
+	// The morsels of a share have the second servers of a partition's buckets, which are different ranks.
+	ranks := g.asker.Ranks()
+	makers := place.Servers{Buckets: ranks * place.Cut, Ranks: ranks, Away: g.Away}.Of(maker*place.Cut + n%place.Cut)
+	asking, q := g.tiers[n].siblings.Request(), g.request
+	q.Maker, q.N = uint16(maker), uint16(n)
+	tries := ask.Each(makers, func(ctx context.Context, rank int) (page, error) { return g.call(ctx, rank, q) })
+	for {
+		var extra int64
+		if q.Limit > g.Limit {
+			extra = min(int64(q.Limit), g.largeSize)
+			if err := g.large.Acquire(ctx, extra); err != nil {
+				return 0, err
+			}
+		}
+		p, err := ask.Page(ctx, asking, tries)
+		if err == nil {
+			err = g.give(number, p)
+		}
+		if g.large.Release(extra); err != nil || p.State != more {
+			return asking.Waited(), err
+		}
+		q = p.Next
+		q.Limit = max(q.Limit, g.Limit)
+	}
+}
+
+func (g *fetch) give(morsel int, p page) error {
+	if p.State == refused {
+		return ErrRefused
+	}
+	g.giving.Lock()
+	defer g.giving.Unlock()
+	g.count.Add(p.count)
+	for _, piece := range p.pieces {
+		if g.failed == nil {
+			g.failed = g.each(morsel, piece)
+		}
+	}
+	return g.failed
+}

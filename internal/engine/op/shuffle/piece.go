@@ -1,0 +1,188 @@
+package shuffle
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+
+	"lockstep"
+	"lockstep/internal/data/columnar"
+	"lockstep/internal/engine/key"
+	"lockstep/internal/engine/place"
+	"lockstep/internal/engine/skew"
+)
+
+// A Set is what all ranks must agree on to fill one.
+type Set struct {
+	// Schema is that of the morsels' rows, and Format reads their keys.
+	Schema     *columnar.Schema
+	Format     *key.Format
+	Partitions int
+	Routes     *skew.Router
+	Side       skew.Side
+	// KeepsNull says that the set has the rows that can match nothing too.
+	KeepsNull bool
+	// Combines says that a morsel gives one row for each key. A last column has how many it stands for.
+	Combines bool
+}
+
+// PieceSchema is that of the rows in pieces.
+func (s *Set) PieceSchema() *columnar.Schema {
+	if s.Combines {
+		return s.Schema.Concat(countColumn)
+	}
+	return s.Schema
+}
+
+// BucketOf returns which of its partition's buckets has a key. The first also has the rows without one.
+func (s *Set) BucketOf(hash uint64) int {
+	return place.BucketOf(hash, s.Partitions*place.Cut) % place.Cut
+}
+
+// A piece is a frame of rows, and then the byte 0, or else bare keys, 4 bytes of their length and a 1. A bare key has no
+// row, and only tells a partition that the morsel has that key: see skew.Router.Deciders.
+
+var errTrailer = errors.New("a piece's trailer is malformed")
+
+// trailer returns the end of a piece that carries some marshalled bare keys, or none.
+func trailer(keys []byte) []byte {
+	if len(keys) == 0 {
+		return []byte{0}
+	}
+	return append(binary.LittleEndian.AppendUint32(keys, uint32(len(keys))), 1)
+}
+
+// Split returns a piece's frame of rows, and replaces bare with its bare keys.
+func (s *Set) Split(piece []byte, bare *key.Keys) (frame []byte, err error) {
+	end := len(piece) - 1
+	start := end
+	if end >= 0 && piece[end] != 0 {
+		if end -= 4; end >= 0 {
+			start = end - int(binary.LittleEndian.Uint32(piece[end:]))
+		}
+	}
+	if min(start, end) < 0 {
+		return nil, errTrailer
+	}
+	return piece[:start], s.Format.Unmarshal(piece[start:end], bare)
+}
+
+// Decode replaces rows, which have the PieceSchema, and bare with those of a piece.
+func (s *Set) Decode(piece []byte, rows *columnar.Batch, bare *key.Keys) error {
+	rows.Reset()
+	frame, err := s.Split(piece, bare)
+	if err != nil {
+		return err
+	}
+	return rows.AppendFrame(frame)
+}
+
+// An outbox holds rows and bare keys until they are made into pieces. Its size grows with
+// the destinations, and a hot key can fill it for one of them, so that may get many pieces.
+type outbox struct {
+	rows     *columnar.Scatter
+	keys     [][][]byte // by destination and piece
+	keyBytes int
+}
+
+// newOutbox returns one whose pieces have about so many bytes of rows at most, and as many of keys.
+func newOutbox(destinations, pieceBytes int) *outbox {
+	o := &outbox{rows: columnar.NewScatter(destinations), keys: make([][][]byte, destinations)}
+	o.rows.FrameBytes = pieceBytes
+	return o
+}
+
+func (o *outbox) size() int { return o.rows.Size() + o.keyBytes }
+
+func (o *outbox) waits(to int) bool { return o.rows.Waits(to) || len(o.keys[to]) > 0 }
+
+func (o *outbox) addKey(to int, bare []byte) {
+	keys := o.keys[to]
+	if len(keys) == 0 || len(keys[len(keys)-1]) >= o.rows.FrameBytes {
+		keys = append(keys, nil)
+	}
+	keys[len(keys)-1] = append(keys[len(keys)-1], bare...)
+	o.keys[to], o.keyBytes = keys, o.keyBytes+len(bare)
+}
+
+// take returns the next piece that waits for a destination.
+func (o *outbox) take(to int, compress bool) []byte {
+	var keys []byte
+	if len(o.keys[to]) > 0 {
+		keys = o.keys[to][0]
+		o.keys[to], o.keyBytes = slices.Delete(o.keys[to], 0, 1), o.keyBytes-len(keys)
+	}
+	if !o.rows.Waits(to) {
+		return trailer(keys)
+	}
+	return o.rows.Take(to, compress, trailer(keys)...)
+}
+
+const (
+	mib = 1 << 20
+	// largestMessage is the most that a reply or a batch carries, and envelope more than either adds to a piece.
+	largestMessage, envelope = 256 * mib, 256
+)
+
+// checkSize fails for a piece that cannot travel. Only one row or key makes it so large.
+func checkSize(piece []byte) error {
+	if len(piece) <= largestMessage-envelope {
+		return nil
+	}
+	return lockstep.Fatal(fmt.Errorf("a row or key of about %d MiB must go to another worker, and a message carries %d MiB at most, with any amount of memory: "+
+		"leave its column out, or use --plan lookup, which sends only the keys of the larger table", len(piece)/mib, largestMessage/mib))
+}
+
+// A Cutter turns pieces of one partition into pieces of its buckets. Each bucket's rows stay in order.
+type Cutter struct {
+	set    *Set
+	outbox *outbox
+
+	batch      *columnar.Batch
+	keys, bare key.Keys
+	rows, to   []int32
+	key        []byte
+}
+
+// NewCutter returns one whose pieces have about so many bytes at most.
+func (s *Set) NewCutter(pieceBytes int) *Cutter {
+	return &Cutter{set: s, outbox: newOutbox(place.Cut, pieceBytes), batch: columnar.NewBatch(s.PieceSchema())}
+}
+
+// Add adds a copy of a piece's rows and keys.
+func (c *Cutter) Add(piece []byte) error {
+	if err := c.set.Decode(piece, c.batch, &c.bare); err != nil {
+		return err
+	}
+	for row, hash := range c.bare.Hashes {
+		c.key, _ = c.bare.Marshal(c.key[:0], []int32{int32(row)}, math.MaxInt)
+		c.outbox.addKey(c.set.BucketOf(hash), c.key)
+	}
+	if c.batch.Rows() == 0 {
+		return nil
+	}
+	c.set.Format.Read(c.batch, &c.keys)
+	c.rows, c.to = c.rows[:0], c.to[:0]
+	for row, hash := range c.keys.Hashes {
+		if c.keys.Null[row] {
+			hash = 0
+		}
+		c.rows, c.to = append(c.rows, int32(row)), append(c.to, int32(c.set.BucketOf(hash)))
+	}
+	c.outbox.rows.Add(c.batch, c.rows, c.to)
+	return nil
+}
+
+// Size returns the bytes that it holds.
+func (c *Cutter) Size() int { return c.outbox.size() }
+
+// Drain gives all that it holds, as pieces for the caller to keep. Buckets are numbered within the partition.
+func (c *Cutter) Drain(compress bool, each func(bucket int, piece []byte)) {
+	for bucket := range place.Cut {
+		for c.outbox.waits(bucket) {
+			each(bucket, c.outbox.take(bucket, compress))
+		}
+	}
+}

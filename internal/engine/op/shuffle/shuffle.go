@@ -1,0 +1,123 @@
+// Package shuffle fills a set: it brings each row of some morsels to whoever needs the row's bucket.
+//
+// It does so by pull. A morsel's maker reads it, sorts its rows into pieces for each partition, and keeps those. Whoever needs
+// buckets fetches their pieces from every maker. What is kept is only a cache, since any rank can read the morsel again and get the
+// same pieces in the same order. So a fetcher can turn to a second maker between any two pieces, and takes each row once.
+//
+//	piece.go    what a piece holds, and how it is cut into buckets
+//	sort.go     a morsel's rows into pieces
+//	cache.go    the pieces that a worker keeps
+//	reader.go   when a maker reads, and whom it waits for when it is out of room
+//	serve.go    a request for a page of pieces, and its reply
+//	fetch.go    all pages from all makers
+//	store.go    the same pieces in one all-to-all, for an exchange through the store
+package shuffle
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"sync/atomic"
+
+	"lockstep/internal/engine/ask"
+	"lockstep/internal/engine/op"
+	"lockstep/internal/engine/split"
+)
+
+// A Fill is some morsels on their way into a set. All ranks describe it alike, but for Unasked.
+type Fill struct {
+	// ID is the same in two rounds only if equal morsels give equal pieces in both. That needs the same sizes, also of the source's batches.
+	ID uint64
+	// Name is for the record of second copies.
+	Name  string
+	Set   *Set
+	Sizes Sizes
+	// KeysOnly says that pieces have no rows, only the bare keys that a lookup of those would ask for.
+	KeysOnly bool
+
+	// Morsels has, by rank, of how many it is the first maker.
+	Morsels []int
+	// Morsel returns the nth of a first maker, who may be another rank. It is called once for each, by several goroutines.
+	Morsel func(ctx context.Context, maker, n int) (Morsel, error)
+	// Away has, in order, the ranks that are asked for a morsel only after all others.
+	Away []int
+
+	// Unasked says that this rank makes its own morsels for all buckets, before they are asked for.
+	// Otherwise it reads one only when it lacks a piece that somebody wants.
+	Unasked bool
+	// Progress, if not nil, is told of the rows that it reads unasked.
+	Progress func(rows int64)
+}
+
+// A Morsel is some rows of a Fill.
+type Morsel struct {
+	split.Span
+	// Stay is the partition for rows that may go to any.
+	Stay int
+	// Open returns its rows, for one reading that ends with ctx. At most one call is unasked, and those come in order of morsels.
+	Open func(ctx context.Context, unasked bool) (op.Rows, error)
+}
+
+// Sizes shape the pieces, and bound the memory for making and fetching them.
+type Sizes struct {
+	Piece    int   // about the most bytes of rows in one, and of keys
+	Pending  int   // bytes that a maker sorts for all partitions before it cuts them into pieces
+	Combiner int64 // bytes for combining rows
+	Compress bool
+}
+
+// A Count says what became of some morsels' rows.
+type Count struct {
+	Read  int64
+	Null  int64 // rows read that can match nothing
+	Keyed int64 // the others
+	// Rejected and Unmatched are the Null rows that went nowhere: those that a filter removed, and the rest.
+	Rejected, Unmatched int64
+	Sent                int64 // rows in pieces, with their copies
+}
+
+// Add adds another count.
+func (c *Count) Add(o Count) {
+	*c = Count{c.Read + o.Read, c.Null + o.Null, c.Keyed + o.Keyed, c.Rejected + o.Rejected, c.Unmatched + o.Unmatched, c.Sent + o.Sent}
+}
+
+// An Exchange is one rank's fills in one round.
+type Exchange struct {
+	ctx      context.Context
+	asker    *ask.Asker
+	cache    *Cache
+	fillings map[uint64]*Filling
+}
+
+// New returns a round's Exchange, which serves a's requests of kind ask.Fill. It works until ctx ends, which that of the cache's last one must have.
+func New(ctx context.Context, a *ask.Asker, cache *Cache) *Exchange {
+	cache.beginRound()
+	x := &Exchange{ctx: ctx, asker: a, cache: cache, fillings: map[uint64]*Filling{}}
+	a.Handle(ask.Fill, x.serve)
+	return x
+}
+
+// A Filling is a Fill at one rank. It is goroutine-safe.
+type Filling struct {
+	Fill
+	*Exchange
+	started sync.Once
+	refused atomic.Bool
+	morsels sync.Map // of func() (*source, error), by maker and number
+	cutters op.Spares[Cutter]
+
+	readers []*reader // guarded by the cache's mutex
+}
+
+// Add adds a fill. All are added before any is started, and before the round serves requests.
+func (x *Exchange) Add(fill Fill) *Filling {
+	x.fillings[fill.ID] = &Filling{Fill: fill, Exchange: x}
+	x.cache.use(fill.ID)
+	return x.fillings[fill.ID]
+}
+
+// ErrRefused says that a rank has given up the round.
+var ErrRefused = errors.New("a rank has given up the shuffle")
+
+// Refuse makes all who fetch from this rank stop, with ErrRefused.
+func (f *Filling) Refuse() { f.refused.Store(true) }

@@ -1,0 +1,247 @@
+package shuffle
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"lockstep/internal/data/columnar"
+	"lockstep/internal/engine/index"
+	"lockstep/internal/engine/key"
+	"lockstep/internal/engine/op"
+	"lockstep/internal/engine/skew"
+)
+
+// A load is an outbox that is full, or has the last of a morsel's rows.
+type load struct {
+	*outbox
+	morsel int // among those being sorted
+	stay   int // the morsel's
+	last   bool
+	count  Count // of the whole morsel, if it is the last
+}
+
+// A sorter routes each row of a morsel to the partitions that need it. One goroutine does
+// that, in order, since the pieces must be the same whoever makes them and whatever the timing.
+type sorter struct {
+	*Set
+	fill *Fill
+
+	load
+	full  chan<- load
+	empty <-chan *outbox
+	// told has the bare keys that have been sent, or some of them.
+	told *index.Set
+
+	keys             key.Keys
+	bare             []byte
+	owners, doubtful []int32
+	rows, to         []int32 // on their way to the outbox
+	copied           int     // bytes of those that are copies
+}
+
+// sortMorsels reads some morsels in order. Meanwhile unload must empty each load, which takes as long if it compresses.
+func (f *Fill) sortMorsels(ctx context.Context, morsels []Morsel, unasked bool, unload func(context.Context, load) error) error {
+	full, empty := make(chan load), make(chan *outbox, 2)
+	s := &sorter{Set: f.Set, fill: f, full: full, empty: empty}
+	s.outbox = newOutbox(s.Partitions, f.Sizes.Piece)
+	empty <- newOutbox(s.Partitions, f.Sizes.Piece)
+	stages, ctx := errgroup.WithContext(ctx)
+	stages.Go(func() error {
+		defer close(full)
+		for i, m := range morsels {
+			s.load, s.told = load{outbox: s.outbox, morsel: i, stay: m.Stay}, nil
+			if err := s.read(ctx, m, unasked); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+	stages.Go(func() error {
+		for l := range full {
+			if err := unload(ctx, l); err != nil {
+				return err
+			}
+			empty <- l.outbox
+		}
+		return nil
+	})
+	return stages.Wait()
+}
+
+func (s *sorter) read(ctx context.Context, m Morsel, unasked bool) error {
+	reading, release := context.WithCancel(ctx)
+	defer release()
+	rows, err := m.Open(reading, unasked)
+	if err != nil {
+		return err
+	}
+	want, take := op.Want{Last: true}, func(b op.Batch) error { return s.sort(ctx, b, m.From+b.Offset) }
+	combined, sortCombined := combiner{}, func(b *columnar.Batch) error { return s.sort(ctx, op.Batch{Batch: b}, s.count.Sent) }
+	switch {
+	case s.fill.KeysOnly:
+		format := s.Format.KeysOnly(s.Schema.Select(s.Format.Fields...))
+		want, take = op.Want{Fields: s.Format.Fields}, func(b op.Batch) error {
+			b.Keys(format, &s.keys)
+			return s.tellAll(ctx)
+		}
+	case s.Combines:
+		combined.seen, take = index.NewSet(0), func(b op.Batch) error {
+			b.Keys(s.Format, &s.keys)
+			if combined.add(b.Batch, &s.keys, &s.count); combined.size() < s.fill.Sizes.Combiner {
+				return nil
+			}
+			return combined.drain(sortCombined)
+		}
+	}
+	if unasked {
+		want.Progress = s.fill.Progress
+	}
+	err = rows.Read(reading, want, op.Consumer{
+		Take: func(b op.Batch) error {
+			s.count.Read += int64(b.Rows())
+			return take(b)
+		},
+		Done: func() error { return combined.drain(sortCombined) },
+	})
+	if err != nil {
+		return err
+	}
+	if s.count.Read != m.Rows() {
+		return fmt.Errorf("a morsel has %d rows, but %d were read", m.Rows(), s.count.Read)
+	}
+	s.last = true
+	return s.handOver(ctx)
+}
+
+// sort routes a batch whose first row has that number in its table.
+func (s *sorter) sort(ctx context.Context, b op.Batch, first int64) error {
+	b.Keys(s.Format, &s.keys)
+	n := len(s.keys.Hashes)
+	s.owners, s.doubtful = slices.Grow(s.owners[:0], n)[:n], slices.Grow(s.doubtful[:0], n)[:n]
+	for _, row := range s.Routes.Owners(s.keys.Hashes, s.owners, s.doubtful) {
+		if s.keys.Null[row] {
+			continue
+		}
+		targets := s.Routes.Of(s.Side, s.keys.Hashes[row], first+int64(row), s.stay)
+		s.owners[row] = int32(targets.First)
+		if targets.Count > 1 {
+			if err := s.copyOut(ctx, b.Batch, row, targets); err != nil {
+				return err
+			}
+		}
+		if deciders := s.Routes.Deciders(s.Side, s.keys.Hashes[row]); deciders.Count > 0 && s.remember(row) {
+			if err := s.tell(ctx, row, deciders); err != nil {
+				return err
+			}
+		}
+	}
+	rejected := s.keys.Rejected
+	for row, null := range s.keys.Null {
+		if len(rejected) > 0 && int(rejected[0]) == row {
+			rejected, s.count.Null, s.count.Rejected = rejected[1:], s.count.Null+1, s.count.Rejected+1
+		} else if null {
+			s.routeKeyless(int32(row), first+int64(row))
+		} else {
+			s.count.Keyed++
+			s.rows, s.to = append(s.rows, int32(row)), append(s.to, s.owners[row])
+		}
+	}
+	return s.flush(ctx, b.Batch)
+}
+
+// routeKeyless drops a row that can match nothing, unless the set has such rows.
+// A probe row then stays where it is. A build row has to be held, so those are spread.
+func (s *sorter) routeKeyless(row int32, number int64) {
+	s.count.Null++
+	switch {
+	case !s.KeepsNull:
+		s.count.Unmatched++
+	case s.Side == skew.Probe:
+		s.rows, s.to = append(s.rows, row), append(s.to, int32(s.stay))
+	default:
+		s.rows, s.to = append(s.rows, row), append(s.to, int32(s.Routes.Anywhere(number)))
+	}
+}
+
+// toldBytes bounds the bare keys that a sorter remembers. If it forgets them, it only sends some twice.
+const toldBytes = 4 * mib
+
+// remember notes a row's key, and reports whether it is new.
+func (s *sorter) remember(row int32) bool {
+	if s.told == nil || s.told.Size() > toldBytes {
+		s.told = index.NewSet(0)
+	}
+	return s.told.AddRow(&s.keys, int(row))
+}
+
+// tell gives some partitions a row's bare key.
+func (s *sorter) tell(ctx context.Context, row int32, partitions ...skew.Targets) error {
+	s.bare, _ = s.keys.Marshal(s.bare[:0], []int32{row}, math.MaxInt)
+	for _, targets := range partitions {
+		for i := range targets.Count {
+			s.outbox.addKey(s.Routes.Nth(targets, i), s.bare)
+			if err := s.handOverIfFull(ctx); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// tellAll sends the keys of a batch wherever its rows or their bare keys would go.
+func (s *sorter) tellAll(ctx context.Context) error {
+	for row, hash := range s.keys.Hashes {
+		if s.keys.Null[row] || !s.remember(int32(row)) {
+			continue
+		}
+		if err := s.tell(ctx, int32(row), s.Routes.Of(s.Side, hash, int64(s.stay), s.stay), s.Routes.Deciders(s.Side, hash)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// copyOut routes a row to all targets but the first. A row of megabytes may go
+// to a thousand partitions, so copies are let out as they add up.
+func (s *sorter) copyOut(ctx context.Context, b *columnar.Batch, row int32, targets skew.Targets) error {
+	size := b.RowSize(int(row))
+	for i := 1; i < targets.Count; i++ {
+		s.rows, s.to = append(s.rows, row), append(s.to, int32(s.Routes.Nth(targets, i)))
+		s.copied += size
+		if s.copied >= s.fill.Sizes.Piece {
+			if err := s.flush(ctx, b); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (s *sorter) flush(ctx context.Context, b *columnar.Batch) error {
+	s.outbox.rows.Add(b, s.rows, s.to)
+	s.count.Sent += int64(len(s.rows))
+	s.rows, s.to, s.copied = s.rows[:0], s.to[:0], 0
+	return s.handOverIfFull(ctx)
+}
+
+func (s *sorter) handOverIfFull(ctx context.Context) error {
+	if s.outbox.size() < s.fill.Sizes.Pending {
+		return nil
+	}
+	return s.handOver(ctx)
+}
+
+// handOver swaps the outbox for the one that was emptied last.
+func (s *sorter) handOver(ctx context.Context) error {
+	select {
+	case s.full <- s.load:
+		s.outbox = <-s.empty // It was put there before ours was taken.
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}

@@ -1,0 +1,133 @@
+package shuffle
+
+import (
+	"context"
+	"encoding/binary"
+	"slices"
+
+	"lockstep"
+	"lockstep/internal/engine/place"
+	"lockstep/internal/engine/split"
+)
+
+// A label follows each piece in an all-to-all.
+type label struct {
+	N      uint16 // of the morsel, among the sender's
+	Bucket uint32 // the first that the piece is for
+}
+
+// AllToAll takes the place of Start and Fetch if the exchange is through the store, where a request would cost two objects.
+// Every rank calls it. It reads its own morsels, and sends each bucket's rows to its owner, the same bytes in every attempt.
+//
+// each is as for Fetch, and is also told which range of servers.Owned the piece is for, by its first bucket. It may be
+// nil in a replay. The count is that of the rank's own morsels. If any rank has refused before, all get ErrRefused.
+func (f *Filling) AllToAll(ctx context.Context, r *lockstep.Round, servers place.Servers, each func(bucket, morsel int, piece []byte) error) (Count, error) {
+	s := &pusher{Filling: f, servers: servers}
+	first, givenUp := make([]int, len(f.Morsels)+1), f.refused.Load()
+	for rank, morsels := range f.Morsels {
+		first[rank+1] = first[rank] + morsels
+	}
+	receive := lockstep.EachBatch(func(from lockstep.Rank, data []byte) error {
+		if givenUp = givenUp || len(data) == 0; givenUp {
+			return nil
+		}
+		var l label
+		end := max(len(data)-binary.Size(l), 0)
+		if _, err := binary.Decode(data[end:], binary.LittleEndian, &l); err != nil {
+			return errMalformed
+		}
+		return each(int(l.Bucket), first[from]+int(l.N), slices.Clone(data[:end]))
+	})
+	if each == nil && r.Replaying() {
+		receive = nil
+	}
+	err := r.AllToAll(ctx, s.send, receive)
+	if err == nil && givenUp {
+		err = ErrRefused
+	}
+	return s.count, err
+}
+
+// A pusher is the sending side of an all-to-all.
+type pusher struct {
+	*Filling
+	servers place.Servers
+	out     *lockstep.Sender
+	count   Count
+}
+
+func (s *pusher) send(ctx context.Context, out *lockstep.Sender) error {
+	if s.out = out; s.refused.Load() {
+		return s.refuse(ctx)
+	}
+	morsels := make([]Morsel, s.Morsels[s.asker.Rank()])
+	for n := range morsels {
+		m, err := s.Morsel(ctx, s.asker.Rank(), n)
+		if morsels[n] = m; err != nil {
+			return err
+		}
+	}
+	return s.sortMorsels(ctx, morsels, true, s.unload)
+}
+
+// refuse sends every rank an empty batch, which no rank sends otherwise.
+func (s *pusher) refuse(ctx context.Context) error {
+	for to := range lockstep.Rank(s.asker.Ranks()) {
+		if err := s.out.SendLast(ctx, to, nil); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *pusher) unload(ctx context.Context, l load) error {
+	if l.last {
+		s.count.Add(l.count)
+	}
+	for i := range s.Set.Partitions {
+		// Each rank begins with the next and ends with its own, so that they do not all turn to the same receiver.
+		for partition := (l.stay + 1 + i) % s.Set.Partitions; l.waits(partition); {
+			if err := s.push(ctx, l, partition); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// push sends a partition's next piece. It is cut only if the job has been resumed on another number of ranks.
+func (s *pusher) push(ctx context.Context, l load, partition int) error {
+	var cut *[place.Cut][][]byte
+	for buckets, owner := range s.servers.Owners(partition) {
+		if buckets.Rows() == place.Cut {
+			return s.sendPieces(ctx, owner, l, buckets, l.take(partition, s.Sizes.Compress && owner != s.asker.Rank()))
+		}
+		var err error
+		if cut == nil {
+			cut, err = s.cutPiece(l.take(partition, false))
+		}
+		if err == nil {
+			err = s.sendPieces(ctx, owner, l, buckets, slices.Concat(cut[buckets.From%place.Cut:][:buckets.Rows()]...)...)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *pusher) sendPieces(ctx context.Context, to int, l load, buckets split.Span, pieces ...[]byte) error {
+	for _, piece := range pieces {
+		if err := checkSize(piece); err != nil {
+			return err
+		}
+		end, _ := binary.Append(nil, binary.LittleEndian, label{uint16(l.morsel), uint32(buckets.From)}) // It has a fixed size.
+		if cap(piece)-len(piece) < len(end) {                                                            // append would add a quarter, which is held until the round ends.
+			piece = append(make([]byte, 0, len(piece)+len(end)), piece...)
+		}
+		if err := s.out.Send(ctx, lockstep.Rank(to), append(piece, end...)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
