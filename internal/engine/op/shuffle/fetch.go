@@ -3,7 +3,6 @@ package shuffle
 import (
 	"cmp"
 	"context"
-	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -15,19 +14,17 @@ import (
 )
 
 // Fetch calls each with every piece that the fill's morsels have for some buckets of one partition, one piece at a time.
-// A morsel's pieces come in order, and morsels are numbered from 0 in order of their first makers. each may keep a piece but not change it.
+// A morsel's pieces come in order, with the number of its first row. each may keep a piece but not change it.
 //
 // It returns the count of the morsels whose own partition begins with one of the buckets. So the counts of all buckets add up to that of the fill.
-func (f *Filling) Fetch(ctx context.Context, buckets split.Span, each func(morsel int, piece []byte) error) (Count, error) {
+func (f *Filling) Fetch(ctx context.Context, buckets split.Span, each func(morsel int64, piece []byte) error) (Count, error) {
 	f.Start()
 	g := f.newFetch(buckets, each)
 	running, ctx := errgroup.WithContext(ctx)
-	first := 0
 	for maker, morsels := range f.Morsels {
 		if morsels > 0 {
-			g.follow(ctx, running, maker, first)
+			g.follow(ctx, running, maker)
 		}
-		first += morsels
 	}
 	err := running.Wait()
 	return g.count, err
@@ -42,8 +39,8 @@ type fetch struct {
 	largeSize int64
 	tiers     []tier
 
-	giving sync.Mutex
-	each   func(morsel int, piece []byte) error
+	giving chan struct{} // has a token while each is called, so that makers take turns
+	each   func(morsel int64, piece []byte) error
 	failed error // of each, which is then called no more
 	count  Count
 }
@@ -57,14 +54,14 @@ type tier struct {
 // largestPage keeps a link busy for many round trips.
 const largestPage = mib
 
-func (f *Filling) newFetch(buckets split.Span, each func(int, []byte) error) *fetch {
+func (f *Filling) newFetch(buckets split.Span, each func(int64, []byte) error) *fetch {
 	makers, tiers := 0, 0
 	for _, morsels := range f.Morsels {
 		makers, tiers = makers+min(morsels, 1), max(tiers, morsels)
 	}
 	// A load has Pending bytes for all partitions, so the loads of as many makers have that much for one.
 	limit := min(2*f.Sizes.Pending/max(makers, 1), largestPage)
-	g := &fetch{Filling: f, each: each, largeSize: int64(max(f.Sizes.Pending, 2*f.Sizes.Piece))}
+	g := &fetch{Filling: f, each: each, giving: make(chan struct{}, 1), largeSize: int64(max(f.Sizes.Pending, 2*f.Sizes.Piece))}
 	g.request = request{Fill: f.ID, Partition: uint16(buckets.From / place.Cut), Buckets: mask((1<<buckets.Rows() - 1) << (buckets.From % place.Cut)), Limit: uint32(limit)}
 	g.large = semaphore.NewWeighted(g.largeSize)
 	for range tiers {
@@ -75,7 +72,7 @@ func (f *Filling) newFetch(buckets split.Span, each func(int, []byte) error) *fe
 
 // follow fetches a first maker's morsels. It turns to the next when it has one, or has most of that one's siblings. So
 // a maker that falls behind is late for that, and second makers keep up with the rest by working on its morsels side by side.
-func (g *fetch) follow(ctx context.Context, running *errgroup.Group, maker, first int) {
+func (g *fetch) follow(ctx context.Context, running *errgroup.Group, maker int) {
 	running.Go(func() error {
 		for n, t := range g.tiers[:g.Morsels[maker]] {
 			fetched, answers := make(chan struct{}), g.tiers[n:n+1]
@@ -83,7 +80,7 @@ func (g *fetch) follow(ctx context.Context, running *errgroup.Group, maker, firs
 				answers = g.tiers[n:]
 			}
 			running.Go(func() error {
-				waited, err := g.morsel(ctx, maker, n, first+n)
+				waited, err := g.morsel(ctx, maker, n)
 				if err != nil {
 					return err
 				}
@@ -107,7 +104,7 @@ func (g *fetch) follow(ctx context.Context, running *errgroup.Group, maker, firs
 }
 
 // morsel fetches one, page by page, and returns how long it has waited for those.
-func (g *fetch) morsel(ctx context.Context, maker, n, number int) (time.Duration, error) {
+func (g *fetch) morsel(ctx context.Context, maker, n int) (time.Duration, error) {
 	// The morsels of a share have the second servers of a partition's buckets, which are different ranks.
 	ranks := g.asker.Ranks()
 	makers := place.Servers{Buckets: ranks * place.Cut, Ranks: ranks, Away: g.Away}.Of(maker*place.Cut + n%place.Cut)
@@ -124,7 +121,7 @@ func (g *fetch) morsel(ctx context.Context, maker, n, number int) (time.Duration
 		}
 		p, err := ask.Page(ctx, asking, tries)
 		if err == nil {
-			err = g.give(number, p)
+			err = g.give(p)
 		}
 		if g.large.Release(extra); err != nil || p.State != more {
 			return asking.Waited(), err
@@ -134,16 +131,16 @@ func (g *fetch) morsel(ctx context.Context, maker, n, number int) (time.Duration
 	}
 }
 
-func (g *fetch) give(morsel int, p page) error {
+func (g *fetch) give(p page) error {
 	if p.State == refused {
 		return ErrRefused
 	}
-	g.giving.Lock()
-	defer g.giving.Unlock()
+	g.giving <- struct{}{}
+	defer func() { <-g.giving }()
 	g.count.Add(p.count)
 	for _, piece := range p.pieces {
 		if g.failed == nil {
-			g.failed = g.each(morsel, piece)
+			g.failed = g.each(p.Morsel, piece)
 		}
 	}
 	return g.failed

@@ -33,8 +33,9 @@ type page struct {
 
 type head struct {
 	// Next asks for the page after it. Its Limit is the size of the next piece, or zero if that is not yet known.
-	Next  request
-	State state
+	Next   request
+	State  state
+	Morsel int64 // its first row
 }
 
 type state uint8
@@ -112,6 +113,7 @@ func (f *Filling) page(ctx context.Context, q request, forSelf bool) (page, erro
 	f.Start()
 	s, err := f.source(int(q.Maker), int(q.N))
 	for err == nil {
+		p.Morsel = s.From
 		var next found
 		if next, err = f.find(ctx, s, p.Next, p.Next.Piece == q.Piece); next.end {
 			p.State = last
@@ -175,8 +177,8 @@ func (f *Filling) find(ctx context.Context, s *source, q request, waits bool) (f
 		case n < len(pieces) && pieces[n].data != nil:
 			f.expect(s, q, false)
 			return found{piece: pieces[n], data: pieces[n].data}, nil
-		case !waits:
-			return found{}, nil
+		case !waits || f.ctx.Err() != nil:
+			return found{}, f.ctx.Err()
 		}
 		r := f.expect(s, q, true)
 		if r == nil {

@@ -18,8 +18,8 @@ import (
 // A load is an outbox that is full, or has the last of a morsel's rows.
 type load struct {
 	*outbox
-	morsel int // among those being sorted
-	stay   int // the morsel's
+	morsel int64 // its first row
+	stay   int   // the morsel's
 	last   bool
 	count  Count // of the whole morsel, if it is the last
 }
@@ -52,8 +52,8 @@ func (f *Fill) sortMorsels(ctx context.Context, morsels []Morsel, unasked bool, 
 	stages, ctx := errgroup.WithContext(ctx)
 	stages.Go(func() error {
 		defer close(full)
-		for i, m := range morsels {
-			s.load, s.told = load{outbox: s.outbox, morsel: i, stay: m.Stay}, nil
+		for _, m := range morsels {
+			s.load, s.told = load{outbox: s.outbox, morsel: m.From, stay: m.Stay}, nil
 			if err := s.read(ctx, m, unasked); err != nil {
 				return err
 			}

@@ -12,7 +12,7 @@ import (
 
 // A label follows each piece in an all-to-all.
 type label struct {
-	N      uint16 // of the morsel, among the sender's
+	Morsel int64  // its first row
 	Bucket uint32 // the first that the piece is for
 }
 
@@ -21,13 +21,10 @@ type label struct {
 //
 // each is as for Fetch, and is also told which range of servers.Owned the piece is for, by its first bucket. It may be
 // nil in a replay. The count is that of the rank's own morsels. If any rank has refused before, all get ErrRefused.
-func (f *Filling) AllToAll(ctx context.Context, r *lockstep.Round, servers place.Servers, each func(bucket, morsel int, piece []byte) error) (Count, error) {
+func (f *Filling) AllToAll(ctx context.Context, r *lockstep.Round, servers place.Servers, each func(bucket int, morsel int64, piece []byte) error) (Count, error) {
 	s := &pusher{Filling: f, servers: servers}
-	first, givenUp := make([]int, len(f.Morsels)+1), f.refused.Load()
-	for rank, morsels := range f.Morsels {
-		first[rank+1] = first[rank] + morsels
-	}
-	receive := lockstep.EachBatch(func(from lockstep.Rank, data []byte) error {
+	givenUp := f.refused.Load()
+	receive := lockstep.EachBatch(func(_ lockstep.Rank, data []byte) error {
 		if givenUp = givenUp || len(data) == 0; givenUp {
 			return nil
 		}
@@ -36,7 +33,7 @@ func (f *Filling) AllToAll(ctx context.Context, r *lockstep.Round, servers place
 		if _, err := binary.Decode(data[end:], binary.LittleEndian, &l); err != nil {
 			return errMalformed
 		}
-		return each(int(l.Bucket), first[from]+int(l.N), slices.Clone(data[:end]))
+		return each(int(l.Bucket), l.Morsel, slices.Clone(data[:end]))
 	})
 	if each == nil && r.Replaying() {
 		receive = nil
@@ -121,8 +118,8 @@ func (s *pusher) sendPieces(ctx context.Context, to int, l load, buckets split.S
 		if err := checkSize(piece); err != nil {
 			return err
 		}
-		end, _ := binary.Append(nil, binary.LittleEndian, label{uint16(l.morsel), uint32(buckets.From)}) // It has a fixed size.
-		if cap(piece)-len(piece) < len(end) {                                                            // append would add a quarter, which is held until the round ends.
+		end, _ := binary.Append(nil, binary.LittleEndian, label{l.morsel, uint32(buckets.From)}) // It has a fixed size.
+		if cap(piece)-len(piece) < len(end) {                                                    // append would add a quarter, which is held until the round ends.
 			piece = append(make([]byte, 0, len(piece)+len(end)), piece...)
 		}
 		if err := s.out.Send(ctx, lockstep.Rank(to), append(piece, end...)); err != nil {
