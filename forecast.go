@@ -67,8 +67,8 @@ func (s *submission) dryRun(ctx context.Context) (*report.Report, error) {
 	return r, err
 }
 
-// settleWorkers decides how many ranks and spares the job has, and refuses it if they
-// could not all run at once, since they would wait for each other.
+// settleWorkers decides how many ranks and spares the job has. If they could not all run at
+// once, an elastic job gets fewer. Any other is refused, since they would wait for each other.
 func (s *submission) settleWorkers(ctx context.Context) error {
 	if s.Workers == 0 && s.Program.Forecast == nil {
 		return errors.New("the program has no Forecast to choose the number of workers by: give one")
@@ -84,7 +84,7 @@ func (s *submission) settleWorkers(ctx context.Context) error {
 		s.quota = quota
 	}
 
-	// A job keeps the ranks that it was begun with.
+	// Unless it names another number, a job keeps the ranks that it was begun with.
 	switch s.Workers {
 	case 0:
 		if err != nil {
@@ -99,6 +99,11 @@ func (s *submission) settleWorkers(ctx context.Context) error {
 		}
 	case earlier.Ranks + earlier.Spares:
 		s.Spares = earlier.Spares
+	}
+	if known && s.Program.Elastic && quota > 0 && s.Workers > quota {
+		s.progress.Log(fmt.Sprintf("the platform's concurrency quota allows only %d of the job's %d workers", quota, s.Workers))
+		s.Spares = min(s.Spares, max(s.Spares-(s.Workers-quota), 0)) // The spares go first.
+		s.Workers = quota
 	}
 	if known && s.Workers > quota {
 		if err := s.checkFinished(ctx); err != nil {

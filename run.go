@@ -189,7 +189,7 @@ func (j Job) config() coordinator.Config {
 		Settings: control.Settings{
 			Out: j.Out, Program: j.Program.Name, Args: j.Args, Ranks: j.ranks(), Limits: j.limits, Window: j.Window, HangTimeout: j.HangTimeout,
 			Topology: control.Topology(j.Topology), Exchange: control.ExchangeMode(j.Exchange), RequireDirect: j.RequireDirect,
-			Recheck: store.Recheck(j.Recheck),
+			Recheck: store.Recheck(j.Recheck), Elastic: j.Program.Elastic,
 		},
 		Recovery: coordinator.RecoveryMode(j.Recovery), RoundTimeout: j.RoundTimeout, Overwrite: j.Overwrite,
 		Spares: j.spares(), MaxRows: j.MaxRows, MaxCost: j.MaxCost,

@@ -25,15 +25,28 @@ type waitingHello struct {
 
 // barEarlierHolders has the log bar all who have held a vacant rank, and reports whether it does already.
 func (m *Machine) barEarlierHolders(r wire.Rank) (barred bool) {
-	s := &m.ranks[r]
-	if m.config.Takeover && s.floor.Epoch() < m.log.Epoch {
-		m.revoke(r, wire.NewIncarnation(m.log.Epoch, 0)) // The earlier holder may be alive, and connect later.
-	}
-	if s.revoked <= m.log.Floor(r) {
+	m.disownEarlierEpochs(r)
+	if m.isBarred(r) {
 		return true
 	}
 	m.logFloors()
 	return false
+}
+
+// maySurvive reports whether an earlier coordinator's holder of a rank may be alive, and connect later.
+func (m *Machine) maySurvive(r wire.Rank) bool {
+	return m.config.Takeover && m.ranks[r].floor.Epoch() < m.log.Epoch
+}
+
+func (m *Machine) disownEarlierEpochs(r wire.Rank) {
+	if m.maySurvive(r) {
+		m.revoke(r, wire.NewIncarnation(m.log.Epoch, 0))
+	}
+}
+
+// isBarred reports whether the log bars all who have held a vacant rank.
+func (m *Machine) isBarred(r wire.Rank) bool {
+	return !m.maySurvive(r) && m.ranks[r].revoked <= m.log.Floor(r)
 }
 
 // unloggedFloors returns the floors that the log lacks, and those of the ranks whose replacement it lacks.
@@ -80,10 +93,7 @@ type pendingEntry struct {
 
 // holdBack keeps a new worker's hello for later if the rank that it would get is not free yet, and reports whether it did.
 func (m *Machine) holdBack(c Conn, hello control.Hello, caller Caller) bool {
-	r, found := hello.Rank, m.isExpected(hello.Peer)
-	if !found && m.config.Spares > 0 {
-		r, found = m.lastVacancy()
-	}
+	r, found := m.vacancyFor(hello.Peer)
 	if !found || m.barEarlierHolders(r) {
 		return false
 	}

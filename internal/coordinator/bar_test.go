@@ -204,7 +204,7 @@ func TestATakeoverThatMeetsASilentStoreFailsTheJobUnlessThatIsToWait(t *testing.
 		c.config.Settings = control.Settings{Out: t.TempDir(), Ranks: 1}
 		heir := Coordinator{
 			Config: c.config, Authority: it.New().Authority, Events: event.NewRecorder(io.Discard, ""), Listener: it.Must(net.Listen("tcp4", it.AnyPort)),
-			Plan: func(context.Context, Config, *joblog.Plan, *joblog.Save) (*joblog.Plan, error) {
+			Plan: func(context.Context, Config, Plan) (*joblog.Plan, error) {
 				return nil, store.ErrSilent
 			},
 			Launch: func(context.Context, wire.Rank, []byte) error { return nil },

@@ -54,7 +54,7 @@ func TestACoordinatorOfAnotherBuildLeadsNothing(t *testing.T) {
 	c := Coordinator{
 		Config: Config{Settings: control.Settings{Out: out, Ranks: 1}, Build: submitted}, Build: edited,
 		Events: event.NewRecorder(io.Discard, ""), Listener: it.Must(net.Listen("tcp4", it.AnyPort)),
-		Plan: func(context.Context, Config, *joblog.Plan, *joblog.Save) (*joblog.Plan, error) {
+		Plan: func(context.Context, Config, Plan) (*joblog.Plan, error) {
 			return nil, errors.New("it planned")
 		},
 		Authority: it.New().Authority, Launch: func(context.Context, wire.Rank, []byte) error { return nil },

@@ -83,7 +83,7 @@ func (c Config) forWorkers() *control.Settings {
 }
 
 func (c Config) spec() joblog.Spec {
-	return joblog.Spec{Program: c.Program, Args: c.Args, Ranks: c.Ranks}
+	return joblog.Spec{Program: c.Program, Args: c.Args, Ranks: c.Ranks, Elastic: c.Elastic}
 }
 
 // WithDefaults fills in what is not set, and chooses the topology.

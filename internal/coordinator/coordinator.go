@@ -277,6 +277,9 @@ func (c *Coordinator) prepare(ctx context.Context, launch func(wire.Job)) (*loca
 		if config.Succeeds != 0 && len(found.Log.Entries) > config.Succeeds {
 			return nil, ErrFenced
 		}
+		if config.Job != 0 && found.Log.Leader.Ranks != config.Ranks { // Another command has resumed the job.
+			return nil, ErrFenced
+		}
 		if found.Log.Leader == nil {
 			launch(found.Job)
 		}
@@ -313,7 +316,7 @@ func (c *Coordinator) takeOver(ctx context.Context, found *location.Found, submi
 				return refusal("%w", err)
 			}
 			watchdog.Feed(ctx)
-			e.Next, err = c.Plan(ctx, c.Config, nil, nil)
+			e.Next, err = c.Plan(ctx, c.Config, Plan{})
 			return cmp.Or(err, ctx.Err()) // A plan that comes too late must not begin the job.
 		})
 		if err != nil {

@@ -295,7 +295,7 @@ func (d *driver) perform(ctx context.Context, action Action) {
 		config := d.Config
 		config.Memory = d.machine.config.Memory
 		d.spawn(ctx, func() func() {
-			next, err := d.Plan(ctx, config, a.Last, a.Save)
+			next, err := d.Plan(ctx, config, a)
 			if err != nil {
 				return func() { d.machine.NotPlanned(control.FailureOf(err, control.Fail)) }
 			}

@@ -14,7 +14,7 @@ import (
 // Lambda accepts an invocation that is over the quota and queues it, so a launch
 // that brings no worker may be lost or only waiting. Before a launch is repeated,
 // the platform is asked. While it is at its quota nothing more is launched, and
-// only a timeout ends the wait: the roster's at the start, and the round's after that.
+// only the round's timeout ends the wait. yield.go says what the job holds meanwhile.
 
 const (
 	// arrivalGrace is how long a launch may take before it is repeated: the slowest
@@ -23,13 +23,24 @@ const (
 	// replacementGrace is the longest once the roster has been full. The platform does not
 	// tell of a worker that dies before its hello, so each such death stalls the round so long.
 	replacementGrace = 10 * time.Second
+	// gentleAfter so many launches for a rank that the job does without, one is made every longestGrace, and none counts.
+	gentleAfter = 2
 	// quotaInterval is the pause between two questions about the quota for one rank.
 	quotaInterval = 250 * time.Millisecond
+	// absentInterval takes its place while the job goes on without the rank.
+	absentInterval = time.Second
 )
 
 // launch gets a vacant rank a worker.
 func (m *Machine) launch(r wire.Rank) {
 	s := &m.ranks[r]
+	if !s.awaitsWorker() {
+		s.wantedAt = m.now
+	}
+	if m.isPaused() {
+		s.launchAt = m.yielder.pausedUntil
+		return
+	}
 	s.launchAt = never
 	if len(m.spares) > 0 {
 		m.promoteSpare(r)
@@ -62,7 +73,7 @@ func (m *Machine) launchBackup(r wire.Rank) {
 func (m *Machine) QuotaChecked(r wire.Rank, atQuota bool) {
 	switch {
 	case m.phase == over || m.ranks[r].incarnation != 0:
-	case atQuota:
+	case atQuota || m.isPaused():
 		m.awaitQuota(r)
 	default:
 		m.invoke(r)
@@ -118,6 +129,8 @@ func (m *Machine) Launched(r wire.Rank, err error) {
 	case errors.Is(err, launch.ErrThrottled):
 		s.launches = max(s.launches-1, 0)
 		m.awaitQuota(r)
+	case m.goesOnWithout(r) && (err != nil || s.launches > gentleAfter):
+		s.throttled, s.launches, s.launchAt = false, gentleAfter, m.now+longestGrace
 	case err != nil:
 		m.noWorker(fmt.Sprintf("cannot launch a worker for rank %d: %v", r, err))
 	default:
@@ -136,7 +149,13 @@ func (m *Machine) awaitQuota(r wire.Rank) {
 		m.record(event.Event{Kind: event.Throttled, Rank: r})
 	}
 	s.throttled, s.launchAt = true, m.now+quotaInterval
+	if m.goesOnWithout(r) {
+		s.launchAt = m.now + absentInterval
+	}
 }
+
+// goesOnWithout reports whether the job makes progress although a rank is absent.
+func (m *Machine) goesOnWithout(r wire.Rank) bool { return m.ranks[r].absent && m.hasEnough() }
 
 // throttled returns how many ranks wait for a place in the quota.
 func (m *Machine) throttled() (ranks int) {

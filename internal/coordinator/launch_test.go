@@ -62,15 +62,34 @@ func TestAJobWaitsForTheQuotaUntilItsTimeoutAndSaysSo(t *testing.T) {
 }
 
 func TestAJobWhoseFirstRosterNeverFillsEndsAfterAMinute(t *testing.T) {
+	for _, s := range []harness{newEmptyHarness(t, 2), newHarness(t, 2).resume()} {
+		s.Actions = nil
+		s.arrive(1, 0)
+		s.Launched(1, nil)
+		if _, reason := s.wait(59*time.Second, false, nil); reason != "" {
+			t.Errorf("ended early for %q", reason)
+		}
+		if _, reason := s.wait(2*time.Second, false, nil); !strings.Contains(reason, "1 of 2 ranks") {
+			t.Errorf("ended for %q", reason)
+		}
+	}
+}
+
+func TestAJobThatTheQuotaLeavesShortHoldsNoPlaceWhileItWaits(t *testing.T) {
 	for name, answer := range map[string]error{"queued": nil, "throttled": launch.ErrThrottled} {
 		for _, s := range []harness{newEmptyHarness(t, 2), newHarness(t, 2).resume()} {
 			s.Actions = nil
+			s.pass(TickInterval, nil, nil)
 			s.arrive(1, 0)
 			s.Launched(1, answer)
-			if _, reason := s.wait(59*time.Second, true, answer); reason != "" {
+			if s.wait(10*time.Second, true, answer); !s.ranks[0].leaving {
+				t.Errorf("%s: it keeps its worker", name)
+			}
+			s.Closed(1, true)
+			if _, reason := s.wait(19*time.Minute, true, answer); reason != "" {
 				t.Errorf("%s: ended early for %q", name, reason)
 			}
-			if _, reason := s.wait(2*time.Second, true, answer); !strings.Contains(reason, "1 of 2 ranks") || !strings.Contains(reason, "quota") {
+			if _, reason := s.wait(time.Minute, true, answer); !strings.Contains(reason, "2 of 2 ranks") || !strings.Contains(reason, "quota") {
 				t.Errorf("%s: ended for %q", name, reason)
 			}
 		}

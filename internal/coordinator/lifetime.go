@@ -75,7 +75,7 @@ func (m *Machine) outlasted(r wire.Rank) bool {
 
 func (m *Machine) replanIfTooLong() {
 	// A round that waits for the quota would be no shorter if it were smaller.
-	if m.phase != running || m.throttled() > 0 {
+	if m.phase != running || m.throttled() > 0 && !m.hasEnough() {
 		return
 	}
 	for r := range wire.Rank(len(m.ranks)) {
@@ -83,11 +83,10 @@ func (m *Machine) replanIfTooLong() {
 		case !m.outlasted(r):
 			continue
 		case m.log.Replans() < maxReplans:
-			m.phase, m.replanning = writing, tooLong
-			m.do(Plan{Last: m.log.Plan})
+			m.replan(m.log.Plan, tooLong)
 		default:
 			m.fail(fmt.Sprintf("round %d outlasted its workers %d times, as they live for only %v: give them a longer lifetime, "+
-				"or use more workers with --overwrite (%s)", m.log.Attempt.Round, maxReplans+1, m.config.Lifetime, m.waitingFor()))
+				"or use more workers%s (%s)", m.log.Attempt.Round, maxReplans+1, m.config.Lifetime, m.toResize(), m.waitingFor()))
 		}
 		return
 	}

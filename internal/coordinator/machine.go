@@ -10,6 +10,7 @@
 //     Then their ledgers must add up.
 //     Each checkpoint that lacks a rank's sends goes with a checkpoint of that rank
 //     which says that it abandoned them.
+//     A rank that is closed has an empty one: see absent.go.
 //   - A round is opened only after the entry that saved the one before.
 //   - A saved round is withdrawn only if the store has lost something that it, or
 //     a round before it, made.
@@ -24,6 +25,7 @@
 package coordinator
 
 import (
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -64,6 +66,8 @@ type (
 	Plan struct {
 		Last *joblog.Plan
 		Save *joblog.Save
+		// Absent are the ranks that it should give nothing.
+		Absent []wire.Rank
 	}
 	// Append writes the next log entry. The answer is Appended, and no other comes before that.
 	Append struct{ Entry joblog.Entry }
@@ -80,7 +84,7 @@ const interruption = "the job was interrupted"
 type phase int
 
 const (
-	gathering phase = iota // until the first worker arrives; after a takeover or a resume, until every rank has had one
+	gathering phase = iota // until the first worker arrives; after a takeover or a resume, until all are gathered
 	running
 	writing // a Save or a Redo
 	over
@@ -118,7 +122,15 @@ type Machine struct {
 	arrivedAt time.Duration
 	// arrivals is how many ranks have had one.
 	arrivals int
-	// wasFull says that every rank has had one under an earlier coordinator of the same command.
+	// gathered says that every rank has had one or is done without, and gatheredAt since when.
+	gathered   bool
+	gatheredAt time.Duration
+	// held is how many ranks have one now, and cameAt when a rank that was not absent last got one.
+	held   int
+	cameAt time.Duration
+	// missing has the ranks that were absent or silent at the last tick.
+	missing control.RankSet
+	// wasFull says that all were gathered under an earlier coordinator of the same command.
 	wasFull bool
 
 	opened      time.Duration
@@ -144,6 +156,7 @@ type Machine struct {
 	probing    bool // for Down.Probe
 	stragglers *straggler.Finder
 	meter      meter
+	yielder    yielder
 }
 
 // NewMachine returns the machine of the coordinator whose takeover is the last
@@ -156,6 +169,8 @@ func NewMachine(c Config, log *joblog.History) *Machine {
 	}
 	m.checkpoints = make([]*joblog.Checkpoint, c.Ranks)
 	m.arrivedAt, m.detector = m.now, detector.New(c.Ranks, m.now)
+	m.missing = control.NewRankSet(c.Ranks)
+	m.yielder.random = rand.New(rand.NewPCG(uint64(log.Job), uint64(log.Epoch)))
 	m.detector.LinkRate = c.LinkRate
 	m.meter.ended, m.meter.living = log.Usage()
 	m.meter.living.RaiseTo(c.Used.Beyond(m.meter.ended)) // Any worker that the log does not bar may come back.
@@ -169,6 +184,7 @@ func NewMachine(c Config, log *joblog.History) *Machine {
 	}
 	m.countEarlierWorkers()
 	m.wasFull = log.SavedSinceResume() || !slices.ContainsFunc(m.ranks, func(s rankState) bool { return !s.inherited })
+	m.yielder.hadEnough = m.wasFull
 	m.recordAt(saved, event.Event{Kind: event.TookOver, Rank: event.NoRank, Entry: uint32(log.Epoch)})
 	m.repeatRollback()
 	if log.Committed() {
@@ -207,6 +223,8 @@ func (m *Machine) Message(c Conn, up control.Up) {
 		m.replaceIfSlow(r, up.Attempt, up.Heartbeat)
 		m.onCalls(r, up.Attempt, up.Heartbeat.Calls)
 	case m.phase == over:
+	case up.Ask != nil:
+		m.onAsk(r, up.Attempt, *up.Ask)
 	case up.Done != nil:
 		m.onDone(r, up.Attempt, up.Done)
 	case up.Failure != nil:

@@ -15,14 +15,8 @@ func (m *Machine) learnMemory(hello control.Hello) {
 	switch {
 	case m.phase != gathering || m.log.Saved != nil: // open compares it with the plan's.
 	case m.config.Job == 0:
-		m.replanForMemory(nil)
+		m.replan(nil, joblog.LessMemory)
 	case m.log.Plan.Memory == 0: // One that takes over has not listed the inputs, as a first plan needs.
-		m.replanForMemory(m.log.Plan)
+		m.replan(m.log.Plan, joblog.LessMemory)
 	}
-}
-
-// replanForMemory asks for a plan in the place of last or, if that is nil, for the job's first.
-func (m *Machine) replanForMemory(last *joblog.Plan) {
-	m.phase, m.replanning = writing, joblog.LessMemory
-	m.do(Plan{Last: last})
 }

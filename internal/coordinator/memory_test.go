@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"reflect"
 	"testing"
 
 	"lockstep/internal/joblog"
@@ -30,7 +31,7 @@ func TestAFirstRoundIsPlannedAgainForItsWorkersMemoryAfterATakeoverToo(t *testin
 	hello := helloOf(0, s.ranks[0].ticket)
 	hello.Memory = 2 << 30
 	s.Hello(1, hello, Caller{})
-	if len(s.Actions) == 0 || s.Actions[0] != Action(Plan{Last: s.log.Plan}) {
+	if len(s.Actions) == 0 || !reflect.DeepEqual(s.Actions[0], Plan{Last: s.log.Plan}) {
 		t.Errorf("the actions are %v", s.Actions)
 	}
 }

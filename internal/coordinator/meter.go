@@ -13,7 +13,6 @@ import (
 // meter holds figures for the report that the log does not keep.
 type meter struct {
 	invocations        int
-	launchTime         time.Duration
 	spareTime          time.Duration // of the spares and other workers that have ended without a rank
 	registered, meshed lastReached
 	// waits is how much of spareTime each worker, known by its key, has spent waiting for the log.
@@ -48,6 +47,7 @@ func (m *Machine) onHeartbeat(r wire.Rank, attempt wire.Attempt, heartbeat *cont
 	s.heartbeat, s.heartbeatAttempt = *heartbeat, attempt
 	if attempt == m.log.Attempt {
 		m.onMilestone(r, heartbeat.Milestone)
+		m.onPost(r, heartbeat.Post)
 	}
 	if heartbeat.Registered {
 		s.sandbox = heartbeat.Sandbox
@@ -62,7 +62,7 @@ func (m *Machine) onHeartbeat(r wire.Rank, attempt wire.Attempt, heartbeat *cont
 func (m *Machine) Progress() report.Progress {
 	plan := m.log.Plan
 	p := report.Progress{
-		Round: m.log.Attempt.Round, Label: plan.Label, Workers: len(m.ranks), Present: len(m.conns), Throttled: m.throttled(),
+		Round: m.log.Attempt.Round, Label: plan.Label, Workers: len(m.ranks), Present: len(m.conns), Throttled: m.throttled(), Enough: m.hasEnough(),
 		Finished: m.finished, Rows: plan.Done, Total: plan.Total, Committed: m.log.Committed(), Used: m.usage(),
 	}
 	// A round that is overdue has proved the estimate wrong.
@@ -88,7 +88,7 @@ func (m *Machine) Report() *report.Report {
 	r := m.log.Report()
 	joblog.AddIncidents(r, m.incidents)
 	r.Spares, r.Memory, r.Topology, r.Exchange = m.config.Spares, m.config.Memory, string(m.config.Topology), string(m.config.Exchange)
-	r.WallSeconds, r.LaunchSeconds, r.Usage = m.log.Wall(m.now).Seconds(), m.meter.launchTime.Seconds(), m.usage()
+	r.WallSeconds, r.LaunchSeconds, r.Usage = m.log.Wall(m.now).Seconds(), max(m.gatheredAt-m.began, 0).Seconds(), m.usage()
 	r.MeshSeconds = max(m.meter.meshed.at-m.meter.registered.at, 0).Seconds()
 	for i := range m.ranks {
 		r.Ranks[i].Sandbox, r.Ranks[i].Usage = m.ranks[i].sandbox, m.rankUsage(i)
@@ -133,7 +133,7 @@ func (m *Machine) refundWaits(key []byte) {
 
 // livingUsage returns the part of usage that a later coordinator may be told again by the workers.
 func (m *Machine) livingUsage() (u report.Usage) {
-	allCounted := m.allArrived()
+	allCounted := m.gathered
 	for i := range m.ranks {
 		u.Add(m.ranks[i].heartbeat.Usage)
 		allCounted = allCounted && !m.ranks[i].uncounted

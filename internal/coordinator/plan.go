@@ -8,15 +8,15 @@ import (
 	"lockstep/internal/proto/control"
 )
 
-// Planner returns what follows a round. Before the first, last and save are nil.
-// If only save is, last was too large for a worker's life or memory, and its round is to be planned again.
-type Planner func(ctx context.Context, c Config, last *joblog.Plan, save *joblog.Save) (*joblog.Plan, error)
+// Planner returns what follows a round. Before the first, Last and Save are nil.
+// If only Save is, Last does not suit the workers' life, memory or number, and its round is to be planned again.
+type Planner func(ctx context.Context, c Config, asked Plan) (*joblog.Plan, error)
 
 // withSizeLimit rejects a plan that cannot be sent. It does so before the plan is
 // logged, so that the job can be resumed with a program that plans less.
 func (p Planner) withSizeLimit() Planner {
-	return func(ctx context.Context, c Config, last *joblog.Plan, save *joblog.Save) (*joblog.Plan, error) {
-		plan, err := p(ctx, c, last, save)
+	return func(ctx context.Context, c Config, asked Plan) (*joblog.Plan, error) {
+		plan, err := p(ctx, c, asked)
 		if err != nil {
 			return nil, err
 		}
@@ -33,7 +33,7 @@ func (p Planner) withSizeLimit() Planner {
 		failure := &control.Failure{Recovery: control.Fail, Reason: fmt.Sprintf(
 			"the plan gives rank %d %d MiB, and a worker can be sent %d: use more workers or rounds, or pass the data through the store",
 			rank, size>>20, control.MaxPlan>>20)}
-		if last == nil {
+		if asked.Last == nil {
 			failure.Recovery = control.Refuse
 		} else {
 			failure.Reason += " (each makes another job, which needs --overwrite)"

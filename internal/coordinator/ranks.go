@@ -26,6 +26,10 @@ type rankState struct {
 	// uncountedSuccessor says that the log bars a holder, and has no replacement since. One may have come all the same.
 	uncountedSuccessor bool
 
+	// absent says that it is vacant, and not worth waiting for.
+	absent bool
+
+	wantedAt  time.Duration // since when a worker has been wanted for it
 	launchAt  time.Duration // when to launch next, while vacant
 	launches  int           // since it was last held
 	throttled bool          // the platform's quota has no place for its worker
@@ -38,6 +42,8 @@ type rankState struct {
 	lost time.Duration
 	// milestone is the last that it has passed in the attempt, unless its worker began before that.
 	milestone *control.Milestone
+	// post is the last that any of its workers has made in the attempt.
+	post      *control.Post
 	pastUsage report.Usage
 	sandbox   report.Sandbox
 }
@@ -56,8 +62,13 @@ type holder struct {
 
 	arrivedAt, deadline, sentAt time.Duration
 
-	// toldUnfinished is the last Down.Unfinished that it was sent.
+	// silent says that it had missed a heartbeat at the last tick.
+	silent bool
+
+	// These are the last Down.Unfinished, Down.AllRested and Down.Missing that it was sent.
 	toldUnfinished int
+	toldRested     wire.Attempt
+	toldMissing    control.RankSet
 
 	heartbeat        control.Heartbeat
 	heartbeatAttempt wire.Attempt
@@ -89,6 +100,8 @@ func (m *Machine) Hello(c Conn, hello control.Hello, caller Caller) {
 		if m.isExpected(hello.Peer) {
 			m.cannotRun(refusal) // Every worker that we launch will be the same.
 		}
+	case m.unused[hello.Incarnation] && !caller.Certified && m.isPaused():
+		refusal = yielding
 	case m.unused[hello.Incarnation] && !caller.Certified:
 		m.learnMemory(hello)
 		if !m.holdBack(c, hello, caller) {
@@ -121,7 +134,7 @@ const ticketSpent = "its ticket has been used, or is from an earlier coordinator
 // A worker cannot go back, and its attempt may yet be opened with another plan.
 const aheadOfLog = "the store has lost the log entry that opened its round"
 
-func (m *Machine) isRank(r wire.Rank) bool { return int(r) < len(m.ranks) }
+func (m *Machine) isRank(r wire.Rank) bool { return uint(r) < uint(len(m.ranks)) }
 
 // isExpected reports whether a ticket is that of the launch for a vacant rank.
 func (m *Machine) isExpected(ticket wire.Peer) bool {
@@ -132,15 +145,33 @@ func (m *Machine) isExpected(ticket wire.Peer) bool {
 	return s.incarnation == 0 && ticket.Incarnation == s.ticket && s.ticket >= s.floor
 }
 
+// vacancyFor returns the rank that a new worker is to get.
+func (m *Machine) vacancyFor(ticket wire.Peer) (_ wire.Rank, found bool) {
+	if !m.isExpected(ticket) {
+		r, found := m.lastVacancy()
+		return r, found && m.config.Spares > 0
+	}
+	// One that has waited in the platform's queue may have got the place of a worker that handed over.
+	if s := &m.ranks[ticket.Rank]; s.absent && s.throttled {
+		if r, found := m.handedOver(); found {
+			return r, true
+		}
+	}
+	return ticket.Rank, true
+}
+
 // redeemTicket takes in a new worker, or says why not. The ticket of one that is
 // rejected stays good, since the next launch for its rank has it too.
 func (m *Machine) redeemTicket(ticket wire.Peer, worker holder) (refusal string) {
 	if m.isRank(ticket.Rank) && m.ranks[ticket.Rank].ticket == ticket.Incarnation {
 		m.ranks[ticket.Rank].backupPending = false
 	}
-	if m.isExpected(ticket) {
-		m.admit(ticket.Rank, ticket.Incarnation, worker)
-	} else if m.config.Spares == 0 || !m.offerSpare(worker) {
+	switch r, found := m.vacancyFor(ticket); {
+	case found && r == ticket.Rank && m.isExpected(ticket):
+		m.admit(r, ticket.Incarnation, worker)
+	case found:
+		m.admit(r, m.newIncarnation(), worker)
+	case !m.keepSpare(worker):
 		return "its rank has a holder"
 	}
 	delete(m.unused, ticket.Incarnation)
@@ -180,7 +211,7 @@ func (m *Machine) readmit(hello control.Hello, worker holder, certified bool) (r
 // admit gives a vacant rank, whose earlier holders are barred, to a worker that has never had one.
 func (m *Machine) admit(r wire.Rank, incarnation wire.Incarnation, worker holder) {
 	s := &m.ranks[r]
-	if s.latest != 0 || m.config.Takeover && (s.inherited || m.wasFull) {
+	if s.latest != 0 || m.config.Takeover && (s.inherited || m.wasFull && !m.log.WasClosed(r)) {
 		m.noteIncident(report.Replacement, r, "")
 	}
 	m.refundWaits(worker.key)
@@ -214,26 +245,32 @@ func (m *Machine) assign(p wire.Peer, worker holder, how event.Kind) {
 	s := &m.ranks[p.Rank]
 	s.holder, s.milestone, s.uncountedSuccessor = worker, m.commonMilestone(p.Rank), false
 	m.detector.Watch(p)
-	wasMissing := s.latest == 0
-	if wasMissing {
+	if s.latest == 0 {
 		m.arrivedAt = m.now
 		m.arrivals++
-	} else {
+	}
+	if s.latest != 0 || m.gathered {
 		m.changes = append(m.changes, p)
 	}
+	if !s.absent {
+		m.cameAt = m.now
+	}
+	m.held++
+	s.absent = false
+	m.yielder.gain(m.hasEnough())
 	s.incarnation, s.floor, s.latest = p.Incarnation, p.Incarnation, p.Incarnation
 	s.launches, s.throttled, s.backupPending, s.backupDue = 0, false, false, 0
 	m.record(event.Event{Kind: how, Rank: p.Rank, Incarnation: p.Incarnation})
 	m.welcome(p.Rank, worker.conn)
-	if wasMissing && m.allArrived() {
-		m.onLastArrival()
+	if !m.gathered && m.arrivals == len(m.ranks) {
+		m.onGathered()
 	}
 }
 
 // welcome binds a holder to a connection, and sends it all that it may have missed.
 func (m *Machine) welcome(r wire.Rank, c Conn) {
 	s := &m.ranks[r]
-	s.conn, m.conns[c] = c, r
+	s.conn, s.toldMissing, m.conns[c] = c, nil, r
 	m.detector.Heard(r)
 	m.send(r, control.Down{Welcome: &control.Welcome{
 		Ticket: control.Ticket{Job: m.log.Job, Peer: wire.Peer{Rank: r, Incarnation: s.incarnation}}, Settings: m.config.forWorkers(),
@@ -241,37 +278,44 @@ func (m *Machine) welcome(r wire.Rank, c Conn) {
 	switch {
 	case s.leaving:
 		m.send(r, control.Down{Dismiss: handingOver})
-	case m.phase == gathering && m.allArrived() && m.earlyRedo != nil:
-		m.sendRoster()
-		m.onRedo(m.earlyRedo)
-	case m.phase == gathering && m.config.Takeover && m.allArrived() && m.config.Recovery == RedoRound && len(m.unsavedRevocations()) > 0:
-		// There may have been no coordinator to redo the round when that worker was lost.
-		m.sendRoster()
-		m.redo("a rank lost its worker around a takeover", nil)
 	case m.phase == gathering:
 		// An earlier coordinator's workers may be alive. Only a full roster fences those
 		// that were replaced, and the others bring revocations and checkpoints.
-		if m.isFirst() || m.allArrived() {
+		if m.isFirst() {
 			m.open()
 		}
 	case m.phase == running:
-		m.send(r, control.Down{Roster: m.roster(), Start: m.start(r)})
+		m.send(r, control.Down{Roster: m.roster(), Missing: m.missingNews(&s.holder), Start: m.start(r)})
 	default:
 		m.send(r, control.Down{Roster: m.roster()})
+	}
+}
+
+// begin opens the round for the ranks that have been gathered.
+func (m *Machine) begin() {
+	switch {
+	case m.earlyRedo != nil:
+		m.sendRoster()
+		m.onRedo(m.earlyRedo)
+	case m.config.Takeover && m.config.Recovery == RedoRound && len(m.unsavedRevocations()) > 0:
+		// There may have been no coordinator to redo the round when that worker was lost.
+		m.sendRoster()
+		m.redo("a rank lost its worker around a takeover", nil)
+	default:
+		m.open()
 	}
 }
 
 // isFirst reports whether the job has had no other coordinator.
 func (m *Machine) isFirst() bool { return m.log.Epoch == 1 }
 
-// allArrived reports whether every rank has had a holder.
-func (m *Machine) allArrived() bool { return m.arrivals == len(m.ranks) }
-
-// onLastArrival tells everybody the roster. First holders are not announced one
+// onGathered tells everybody the roster. Until then, first holders are not announced one
 // by one: those who can reach them have heard of them from the rendezvous.
-func (m *Machine) onLastArrival() {
-	m.meter.launchTime = m.now - m.began
-	if m.isFirst() { // Otherwise the roster came with the round's Start.
+func (m *Machine) onGathered() {
+	m.gathered, m.gatheredAt = true, m.now
+	if m.phase == gathering {
+		m.begin()
+	} else {
 		m.sendRoster()
 	}
 }
@@ -286,7 +330,11 @@ func (m *Machine) sendRoster() {
 func (m *Machine) roster() []wire.Incarnation {
 	roster := make([]wire.Incarnation, len(m.ranks))
 	for r := range m.ranks {
-		roster[r] = m.ranks[r].latest
+		s := &m.ranks[r]
+		roster[r] = s.latest
+		if m.gathered { // An absent rank's floor fences its workers of earlier coordinators.
+			roster[r] = cmp.Or(s.latest, s.floor)
+		}
 	}
 	return roster
 }
@@ -326,6 +374,7 @@ func (m *Machine) vacate(r wire.Rank, reason string) {
 	s.pastUsage.Add(s.heartbeat.Usage)
 	m.revoke(r, s.incarnation+1)
 	s.holder, s.lost = holder{}, m.now-m.opened
+	m.held--
 	m.detector.Forget(r)
 	m.stragglers.Forget(r)
 }
@@ -345,6 +394,7 @@ func (m *Machine) evict(r wire.Rank, reason string) {
 	m.vacate(r, reason)
 	if !planned {
 		m.noteIncident(report.Death, r, reason)
+		s.absent = true
 		s.deaths++
 		if s.deaths > maxDeaths {
 			m.fail(fmt.Sprintf("rank %d lost %d workers in round %d, the last because %s: "+

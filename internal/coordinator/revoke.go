@@ -65,7 +65,7 @@ func (m *Machine) unsavedRevocations() []control.Revocation {
 // inheritRevocations learns whom earlier coordinators replaced.
 func (m *Machine) inheritRevocations(list []control.Revocation) {
 	for _, v := range list {
-		if v.Epoch >= m.log.Epoch {
+		if v.Epoch >= m.log.Epoch || !m.isRank(v.Rank) { // The job may have had more ranks.
 			continue
 		}
 		m.revoke(v.Rank, v.Floor)

@@ -49,7 +49,7 @@ func (g *liveJob) startCoordinator() *liveJob {
 	c := Coordinator{
 		Config:    Config{Settings: control.Settings{Out: g.out, Ranks: 2}, Takeover: g.address != "", Job: g.job},
 		Authority: g.Authority, Events: event.NewRecorder(io.Discard, ""), Listener: listener,
-		Plan: func(context.Context, Config, *joblog.Plan, *joblog.Save) (*joblog.Plan, error) {
+		Plan: func(context.Context, Config, Plan) (*joblog.Plan, error) {
 			return &g.plan, nil
 		},
 		Launch: func(_ context.Context, _ wire.Rank, payload []byte) error {

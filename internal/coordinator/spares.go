@@ -37,13 +37,8 @@ func (m *Machine) launchSpare() {
 	m.do(Launch{Rank: r, Incarnation: m.issueTicket()})
 }
 
-// offerSpare takes in a new worker that cannot have the rank of its ticket, and
-// reports whether the job has a use for it.
-func (m *Machine) offerSpare(worker holder) bool {
-	if r, found := m.lastVacancy(); found {
-		m.admit(r, m.newIncarnation(), worker)
-		return true
-	}
+// keepSpare takes in a new worker for which there is no rank, and reports whether the job has a use for it.
+func (m *Machine) keepSpare(worker holder) bool {
 	if len(m.spares) == m.config.Spares {
 		return false
 	}

@@ -40,7 +40,7 @@ func TestAStandbyTakesOverWhereItHasStoodBy(t *testing.T) {
 	g := newLiveJob(t)
 	c := &Coordinator{
 		Config: Config{Settings: control.Settings{Out: g.out, Ranks: 1}}, Address: "127.0.0.1:1", // where nobody answers
-		Plan: func(context.Context, Config, *joblog.Plan, *joblog.Save) (*joblog.Plan, error) { return &g.plan, nil },
+		Plan: func(context.Context, Config, Plan) (*joblog.Plan, error) { return &g.plan, nil },
 	}
 	it.Must(c.prepare(t.Context(), func(wire.Job) {}))
 	copied, link := t.TempDir(), t.TempDir()+"/link"
@@ -80,7 +80,7 @@ func TestAStandbyAndATakeoverOutlastARefusedOverwrite(t *testing.T) {
 	g := newLiveJob(t)
 	c := &Coordinator{
 		Config: Config{Settings: control.Settings{Out: g.out, Ranks: 1}}, Address: "127.0.0.1:1", // where nobody answers
-		Plan: func(context.Context, Config, *joblog.Plan, *joblog.Save) (*joblog.Plan, error) { return &g.plan, nil },
+		Plan: func(context.Context, Config, Plan) (*joblog.Plan, error) { return &g.plan, nil },
 	}
 	job := it.Must(c.prepare(t.Context(), func(wire.Job) {})).Job
 	g.refuseAnOverwrite()

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"lockstep/internal/joblog"
-	"lockstep/internal/platform/launch"
 	"lockstep/internal/proto/control"
 	it "lockstep/internal/proto/identity/identitytest"
 	"lockstep/internal/proto/wire"
@@ -94,7 +93,10 @@ func TestATakeoverDoesNotLengthenTheWaitForTheFirstRoster(t *testing.T) {
 	} {
 		s := c.before.takeOver()
 		s.comeBack(1, helloOf(0, wire.NewIncarnation(s.log.Epoch-1, 1)))
-		if _, reason := s.wait(2*time.Minute, true, launch.ErrThrottled); strings.Contains(reason, "no worker came") != c.ends {
+		if s.yielder.hadEnough == c.ends {
+			t.Errorf("%s: it is as patient with the quota as if it had been full: %t", name, s.yielder.hadEnough)
+		}
+		if _, reason := s.wait(rosterTimeout+time.Second, false, nil); strings.Contains(reason, "no worker came") != c.ends {
 			t.Errorf("%s: ended for %q", name, reason)
 		}
 	}
@@ -162,7 +164,7 @@ func TestATakeoverCountsTheTimeThatHasPassed(t *testing.T) {
 			for range 3 {
 				time.Sleep(passed)
 				counted, uncounted := config.sinceLastEntry(log)
-				if err := log.Apply(joblog.Entry{Number: log.Next(), At: log.Clock() + counted, Takeover: &joblog.Takeover{Uncounted: uncounted}}); err != nil {
+				if err := log.Apply(joblog.Entry{Number: log.Next(), At: log.Clock() + counted, Takeover: &joblog.Takeover{Spec: log.Leader.Spec, Uncounted: uncounted}}); err != nil {
 					t.Fatal(err)
 				}
 			}
@@ -193,7 +195,7 @@ func TestATakeoverTellsOfARollbackThatWasOnlyLogged(t *testing.T) {
 
 func TestAReportsTimesIncludeTheTimeWithoutACoordinator(t *testing.T) {
 	config := Config{Settings: control.Settings{Out: t.TempDir(), Ranks: 1}}
-	heir := Coordinator{Config: config, Plan: func(context.Context, Config, *joblog.Plan, *joblog.Save) (*joblog.Plan, error) {
+	heir := Coordinator{Config: config, Plan: func(context.Context, Config, Plan) (*joblog.Plan, error) {
 		return &joblog.Plan{}, nil
 	}}
 	found := it.Must(heir.prepare(t.Context(), func(wire.Job) {}))

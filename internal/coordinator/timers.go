@@ -75,13 +75,17 @@ func (m *Machine) Tick() {
 		m.fail(fmt.Sprintf("round %d was not saved within %v: %s", m.log.Attempt.Round, m.config.RoundTimeout, m.waitingFor()))
 		return
 	}
-	if !m.rosterWasFull() && m.now-m.arrivedAt > rosterTimeout {
+	if !m.rosterWasFull() && m.now-max(m.arrivedAt, m.yielder.throttledAt) > rosterTimeout {
 		m.noWorker(m.whyRosterIsShort())
 		return
 	}
 	m.tendSpares()
 	m.replanIfTooLong()
 	m.replaceFailed()
+	m.callRoll()
+	m.goOnWithoutAbsent()
+	m.closeAbsent()
+	m.yieldIfStuck()
 	m.announceRevocations()
 	m.logFloors()
 	changes := m.changes
@@ -89,16 +93,15 @@ func (m *Machine) Tick() {
 	if m.phase == gathering {
 		changes = nil // The first Start brings the whole roster.
 	}
+	tally := m.tally()
 	for r := range wire.Rank(len(m.ranks)) {
-		s := &m.ranks[r]
 		switch {
 		case m.phase == over:
 			return
 		case m.launchDue(r):
 			m.launch(r)
-		case len(changes) > 0 || m.now-s.sentAt >= control.HeartbeatInterval || m.unfinishedFor(r) != s.toldUnfinished:
-			s.toldUnfinished = m.unfinishedFor(r)
-			m.send(r, control.Down{Changes: changes, Unfinished: s.toldUnfinished})
+		default:
+			m.inform(r, changes, tally)
 		}
 	}
 }
@@ -111,9 +114,10 @@ func (m *Machine) waitingFor() string {
 	if m.phase == writing {
 		return "the program's Plan has not returned"
 	}
-	if ranks := m.throttled(); ranks > 0 {
+	// After a pause it takes a while to find the quota used up again.
+	if at := m.yielder.throttledAt; !m.hasEnough() && (m.throttled() > 0 || at > 0 && m.now-at < longestGrace) {
 		return fmt.Sprintf("%d of %d ranks have no worker, because the platform's concurrency quota is used up: "+
-			"raise it, or run fewer workers with --overwrite", ranks, len(m.ranks))
+			"raise it, or run fewer workers%s", len(m.ranks)-m.held, len(m.ranks), m.toResize())
 	}
 	registered := 0
 	for r := range m.ranks {
@@ -125,12 +129,17 @@ func (m *Machine) waitingFor() string {
 		len(m.ranks), len(m.conns), registered, m.finished)
 }
 
-func (m *Machine) rosterWasFull() bool { return m.wasFull || m.allArrived() }
+// toResize returns what a command needs besides another number of workers.
+func (m *Machine) toResize() string {
+	if m.config.Elastic {
+		return ""
+	}
+	return " with --overwrite"
+}
+
+func (m *Machine) rosterWasFull() bool { return m.wasFull || m.gathered }
 
 func (m *Machine) whyRosterIsShort() string {
-	if m.throttled() > 0 {
-		return fmt.Sprintf("no worker came for %v: %s", rosterTimeout, m.waitingFor())
-	}
 	if m.meter.invocations == 0 && m.arrivals == 0 { // Its launches are tried for as long, so their error may be yet to come.
 		platform := cmp.Or(strings.Join(m.config.Platform.Endpoints, ", "), "Lambda")
 		return fmt.Sprintf("no worker came for %v, since the platform has accepted no launch: check that this machine can reach %s", rosterTimeout, platform)
@@ -153,7 +162,7 @@ func (m *Machine) launchDue(r wire.Rank) bool {
 
 // replaceFailed acts on the failure detector's verdict.
 func (m *Machine) replaceFailed() {
-	verdict := m.detector.Judge()
+	verdict := m.detector.Judge(m.holdsUpAlone()...)
 	m.probing = m.detector.WantsProbes()
 	if verdict.Isolated {
 		m.Resign()
@@ -175,13 +184,4 @@ func (m *Machine) replaceIfSlow(r wire.Rank, attempt wire.Attempt, heartbeat *co
 	if m.phase == running && attempt == m.log.Attempt && m.log.Plan.ReplaceSlow && m.stragglers.Observe(r, m.now, heartbeat) {
 		m.evict(r, straggler.Reason)
 	}
-}
-
-// unfinishedFor returns how many ranks have yet to finish the round, if r is one of a few such.
-func (m *Machine) unfinishedFor(r wire.Rank) int {
-	unfinished := len(m.ranks) - m.finished
-	if m.phase != running || m.checkpoints[r] != nil || m.finished == 0 || unfinished > wire.Few(len(m.ranks)) {
-		return 0
-	}
-	return unfinished
 }

@@ -28,7 +28,7 @@ type Entry struct {
 	Redo     *Redo     `json:"redo,omitempty"`
 
 	// Next is the plan of the round that a Save, or the first entry, opens. A Redo
-	// has one if its round was too long for a worker's life, or planned for more memory, or if an input was touched.
+	// has one if its round was too long for a worker's life, or planned for other workers, or if an input was touched.
 	Next *Plan `json:"next,omitempty"`
 	// Floors bar the incarnations below them from their ranks. A rank gets a new
 	// holder only once its earlier ones are barred.
@@ -67,6 +67,8 @@ type Spec struct {
 	Program string `json:"program"`
 	Args    []byte `json:"args"`
 	Ranks   int    `json:"ranks"`
+	// Elastic says that the job is the same with other Ranks. Off by default: see lockstep.Program.Elastic.
+	Elastic bool `json:"elastic,omitempty"`
 }
 
 // Takeover puts a coordinator in charge.
@@ -109,7 +111,10 @@ type Redo struct {
 // LessMemory is the Reason of a Redo whose round need not have been too long.
 const LessMemory = "the workers have less memory than it was planned for"
 
-// InputsTouched is another. The Redo's plan knows the inputs as they are now.
+// OtherSize is another.
+const OtherSize = "it was planned for another number of workers"
+
+// InputsTouched is a third. The Redo's plan knows the inputs as they are now.
 const InputsTouched = "an input was written or moved, and may have had other contents for a while"
 
 // Plan is what a program decided for one round. Its Label is escaped, and its Notes are as JSON has them.

@@ -31,6 +31,8 @@ type History struct {
 	// Attempt and Plan are those of the current round.
 	Attempt wire.Attempt
 	Plan    *Plan
+	// PlannedFor is how many ranks the job had when Plan was made.
+	PlannedFor int
 	// Advanced is when a round was last saved, rolled back or planned again, or the job resumed by a person.
 	Advanced time.Duration
 	// Earlier is how long the job had taken when a person last resumed it.
@@ -107,10 +109,15 @@ func (h *History) Floor(r wire.Rank) wire.Incarnation { return max(h.SavedFloor(
 // holder at that save, unless the job has been resumed since, which bars every earlier worker.
 func (h *History) SavedFloor(r wire.Rank) wire.Incarnation {
 	floor := wire.NewIncarnation(h.resumed, 0)
-	if h.newest == nil {
+	if h.newest == nil || int(r) >= len(h.newest.Checkpoints) {
 		return floor
 	}
 	return max(floor, h.newest.Checkpoints[r].Incarnation)
+}
+
+// WasClosed reports whether the last save did without a rank.
+func (h *History) WasClosed(r wire.Rank) bool {
+	return h.newest != nil && int(r) < len(h.newest.Checkpoints) && h.newest.Checkpoints[r].Closed
 }
 
 // EverSaved reports whether any round has been saved, even if it was withdrawn since.
@@ -127,7 +134,7 @@ func (h *History) SavedSinceResume() (saved bool) {
 
 // MadeIn returns the saved round that made the object with some key, or zero.
 func (h *History) MadeIn(key string) wire.Round {
-	named := AttemptOf(h.Job, key) // No checkpoint lists what a worker has put and posted before it died.
+	named := PutIn(h.Job, key) // No checkpoint lists what a worker has put and posted before it died.
 	for _, round := range h.Rounds {
 		if round.Attempt == named {
 			return round.Round
@@ -165,7 +172,7 @@ func (h *History) Replans() (n int) {
 		switch {
 		case e.Save != nil, e.Takeover != nil && e.Takeover.Resumed:
 			n = 0
-		case e.Redo != nil && e.Next != nil && e.Redo.Reason != LessMemory && e.Redo.Reason != InputsTouched:
+		case e.Redo != nil && e.Next != nil && !slices.Contains([]string{LessMemory, OtherSize, InputsTouched}, e.Redo.Reason):
 			n++
 		}
 	}
@@ -179,7 +186,7 @@ func (h *History) Apply(e Entry) error {
 	switch {
 	case e.Number != h.Next() || h.Job != 0 && e.Job != h.Job:
 		return fmt.Errorf("it calls itself entry %d of job %s", e.Number, e.Job)
-	case e.Takeover != nil && first == (e.Next != nil):
+	case e.Takeover != nil && first == (e.Next != nil) && (first || e.Takeover.Ranks == h.Leader.Ranks || e.Takeover.Resumed && h.Leader.Elastic):
 		h.Leader, h.Epoch = e.Takeover, wire.Epoch(e.Number)
 		h.uncounted += e.Takeover.Uncounted
 		if first {
@@ -201,6 +208,9 @@ func (h *History) Apply(e Entry) error {
 	case running && e.OnlyBars():
 	default:
 		return errors.New("it does not follow from the entries before it")
+	}
+	if e.Next != nil {
+		h.PlannedFor = h.Leader.Ranks
 	}
 	if h.floors == nil {
 		h.floors = map[wire.Rank]wire.Incarnation{}
@@ -226,6 +236,7 @@ func (h *History) addRound(round SavedRound) {
 func (h *History) rollBack(to wire.Round) {
 	kept, withdrawn := h.Rounds[:to-1], h.Rounds[to-1:]
 	h.Attempt, h.Plan = wire.Attempt{Round: to, Number: h.Attempt.Number + 1}, withdrawn[0].Plan
+	h.PlannedFor = len(withdrawn[0].Checkpoints)
 	h.Rounds, h.Saved, h.Withdrawn = kept, nil, append(h.Withdrawn, filesOf(withdrawn)...)
 	if len(kept) > 0 {
 		h.Saved = kept[len(kept)-1].Save

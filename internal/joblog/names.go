@@ -34,10 +34,13 @@ func StateKey(job wire.Job, writer wire.Peer, attempt wire.Attempt, n int64) str
 	return fmt.Sprintf("%s%d/%d.%d-%x-%d", StatePrefix(job), writer.Rank, attempt.Round, attempt.Number, uint64(writer.Incarnation), n)
 }
 
-// AttemptOf returns the attempt in a StateKey of a job. For any other key it is zero.
-func AttemptOf(job wire.Job, key string) (a wire.Attempt) {
+// PutSuffix follows the StateKey of an object that belongs to no rank.
+const PutSuffix = "-put"
+
+// PutIn returns the attempt in which a job has put such an object. For any other key it is zero.
+func PutIn(job wire.Job, key string) (a wire.Attempt) {
 	var rank wire.Rank
-	if _, err := fmt.Sscanf(key, StatePrefix(job)+"%d/%d.%d-", &rank, &a.Round, &a.Number); err != nil {
+	if _, err := fmt.Sscanf(key, StatePrefix(job)+"%d/%d.%d-", &rank, &a.Round, &a.Number); err != nil || !strings.HasSuffix(key, PutSuffix) {
 		return wire.Attempt{}
 	}
 	return a

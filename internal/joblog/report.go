@@ -97,7 +97,13 @@ func addRound(r *report.Report, saved SavedRound, attempts int) {
 		Round: saved.Round, Label: saved.Plan.Label, Attempts: attempts,
 		Opened: (saved.Opened + saved.uncounted).Seconds(), Saved: (saved.At + saved.uncounted).Seconds(),
 	}
+	for len(r.Ranks) < len(saved.Checkpoints) { // The job has been resumed with fewer.
+		r.Ranks = append(r.Ranks, report.Rank{})
+	}
 	for rank, c := range saved.Checkpoints {
+		if c.Closed {
+			round.Closed = append(round.Closed, wire.Rank(rank))
+		}
 		round.Finished = append(round.Finished, float64((c.At+saved.uncounted).Milliseconds())/1000)
 		r.Ranks[rank].ReceivedBytes += c.Received.Bytes + c.Local
 		for _, f := range saved.FilesOf(rank) {

@@ -224,7 +224,10 @@ func (c *contents) resume(ctx context.Context, o *Owner, sub Submission) (*Found
 	if !log.Resumable() && !c.published(log) {
 		return nil, errOtherRelease(c.store)
 	}
-	if log.Leader != nil && o.Command == hashOf(sub.Spec) {
+	if log.Leader != nil && sub.isCommandOf(o.Claim) {
+		if sub.Elastic && !log.Leader.Elastic && !c.published(log) { // Its ranks have state that no step would load.
+			return nil, errOtherRelease(c.store)
+		}
 		if _, err := sub.Inputs(); control.MayPass(err) {
 			return nil, fmt.Errorf("listing the job's inputs: %w", err)
 		}
@@ -249,9 +252,17 @@ func (c *contents) resume(ctx context.Context, o *Owner, sub Submission) (*Found
 	return found, o.checkNotRestored(ctx, others)
 }
 
+// isCommandOf reports whether a claim is for this command, whatever its inputs were.
+func (sub Submission) isCommandOf(claim Claim) bool {
+	if sub.Elastic {
+		sub.Ranks = claim.Ranks
+	}
+	return claim.Command == hashOf(sub.Spec)
+}
+
 // differsFrom describes a job, or returns "" if it is the one submitted.
 func (sub Submission) differsFrom(claim Claim, log *joblog.History) string {
-	sameCommand, changes := claim.Command == hashOf(sub.Spec), sub.changesSince(log)
+	sameCommand, changes := sub.isCommandOf(claim), sub.changesSince(log)
 	switch l := log.Leader; {
 	case sameCommand && changes == "":
 		return ""

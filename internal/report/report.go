@@ -169,6 +169,8 @@ type Round struct {
 	Opened   float64    `json:"opened"`
 	Saved    float64    `json:"saved"`
 	Finished []float64  `json:"finished"` // by rank
+	// Closed are the ranks that it did without. For those, Finished is when that was decided.
+	Closed []wire.Rank `json:"closed,omitempty"`
 }
 
 // IncidentKind says what happened to a job.
@@ -199,6 +201,7 @@ type Progress struct {
 	Workers      int        `json:"workers"`
 	Present      int        `json:"present"`
 	Throttled    int        `json:"throttled,omitempty"` // ranks that wait for a place in the platform's quota
+	Enough       bool       `json:"enough,omitempty"`    // the round needs no more workers than it has
 	Finished     int        `json:"finished"`
 	Rows         int64      `json:"rows"`
 	Total        int64      `json:"total"` // zero if the program does not say

@@ -4,11 +4,13 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"lockstep/internal/joblog"
+	"lockstep/internal/net/mesh"
 	"lockstep/internal/proto/control"
 	"lockstep/internal/proto/wire"
 	"lockstep/internal/report/event"
@@ -28,6 +30,9 @@ type board struct {
 	allRested     chan struct{}
 	noteAllRested func()
 	places        chan struct{} // one for each question under way
+	// shortHanded ends once a round that may close ranks has lacked a worker.
+	shortHanded     context.Context
+	noteShortHanded context.CancelFunc
 
 	mu   sync.Mutex
 	post *control.Post
@@ -44,6 +49,7 @@ type question struct {
 func newBoard() *board {
 	b := &board{allRested: make(chan struct{}), places: make(chan struct{}, mostQuestions), questions: map[wire.Rank]*question{}}
 	b.noteAllRested = sync.OnceFunc(func() { close(b.allRested) })
+	b.shortHanded, b.noteShortHanded = context.WithCancel(context.Background())
 	return b
 }
 
@@ -82,12 +88,51 @@ func (r *Round) hear(down control.Down) {
 	if down.Unfinished > 0 {
 		r.unfinished.Store(int64(down.Unfinished))
 	}
+	if down.Missing != nil {
+		r.noteMissing()
+	}
 	if down.AllRested == r.Attempt {
 		r.board.noteAllRested()
 	}
 	if down.About != nil && down.About.Attempt == r.Attempt {
 		r.board.answer(*down.About)
 	}
+}
+
+// noteMissing acts on the ranks that are missing now.
+func (r *Round) noteMissing() {
+	var missing []wire.Rank
+	for rank := range wire.Rank(r.Settings.Ranks) {
+		if r.MayClose && r.Missing(rank) {
+			missing = append(missing, rank)
+		}
+	}
+	r.w.avoid(missing)
+	if len(missing) > 0 || r.MayClose && r.Repeats() {
+		r.board.noteShortHanded()
+	}
+}
+
+// detours has the ranks that the mesh is to route around, which may be known before there is one.
+type detours struct {
+	mu    sync.Mutex
+	ranks []wire.Rank
+}
+
+func (w *worker) avoid(ranks []wire.Rank) {
+	w.detours.mu.Lock()
+	defer w.detours.mu.Unlock()
+	if m := w.mesh.Load(); m != nil && !slices.Equal(ranks, w.detours.ranks) {
+		m.Avoid(ranks)
+	}
+	w.detours.ranks = ranks
+}
+
+func (w *worker) setMesh(m *mesh.Mesh) {
+	w.detours.mu.Lock()
+	defer w.detours.mu.Unlock()
+	m.Avoid(w.detours.ranks)
+	w.mesh.Store(m)
 }
 
 // Post leaves a note with the coordinator.
@@ -141,6 +186,7 @@ func (r *Round) Elapsed() time.Duration { return time.Since(r.opened) }
 // Put writes an object that any rank may read. In a replay too, since others may be told of it.
 func (r *Round) Put(ctx context.Context, parts ...[]byte) (joblog.Blob, error) {
 	blob := r.newBlob(parts)
+	blob.Key += joblog.PutSuffix
 	if err := r.w.out.Put(ctx, blob.Key, parts...); err != nil {
 		return joblog.Blob{}, fmt.Errorf("writing a checkpoint: %w", err)
 	}
@@ -152,7 +198,7 @@ func (r *Round) Put(ctx context.Context, parts ...[]byte) (joblog.Blob, error) {
 
 // Get reads a range of an object, which has its own hash.
 func (r *Round) Get(ctx context.Context, whole joblog.Blob, offset, size int64, hash string) ([]byte, error) {
-	made := joblog.AttemptOf(r.w.job, whole.Key)
+	made := joblog.PutIn(r.w.job, whole.Key)
 	if made.Round == 0 || offset < 0 || size < 0 || size > whole.Size-offset {
 		return nil, &control.Failure{Recovery: control.Fail, Reason: fmt.Sprintf(
 			"a step reads %d bytes at %d of %q, which is not within an object that this job has put", size, offset, whole.Key)}

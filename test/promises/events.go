@@ -34,6 +34,7 @@ type eventIndex struct {
 	workers  map[Attempt]map[int]int // by rank, how many began it
 	finished map[work]observation
 	accepted map[acceptance]observation
+	closed   map[acceptance]bool
 	passed   map[rankIn][]observation
 	// allFinished is, by save entry and file, when its last checkpoint was made.
 	allFinished map[[2]int]time.Time
@@ -80,7 +81,7 @@ func (j *judge) indexEvents() {
 	*s = eventIndex{
 		admitted: map[Holder]bool{}, opened: map[Attempt]bool{}, finished: map[work]observation{},
 		accepted: map[acceptance]observation{}, allFinished: map[[2]int]time.Time{}, workers: map[Attempt]map[int]int{},
-		passed: map[rankIn][]observation{},
+		closed: map[acceptance]bool{}, passed: map[rankIn][]observation{},
 	}
 	issued := map[uint64]bool{}
 	j.each(func(e Event, at timestamp) {
@@ -99,6 +100,8 @@ func (j *judge) indexEvents() {
 			s.finished[work{e.Holder, e.Attempt}] = observation{at, e.Checkpoint}
 		case "accepted":
 			s.accepted[acceptance{work{e.Holder, e.Attempt}, e.Epoch}] = observation{at, e.Checkpoint}
+		case "closed":
+			s.closed[acceptance{work{e.Holder, e.Attempt}, e.Epoch}], s.disturbed = true, true
 		case "passed":
 			part := rankIn{e.Rank, e.Attempt}
 			s.passed[part] = append(s.passed[part], observation{at, e.Checkpoint})
@@ -122,6 +125,10 @@ func (j *judge) checkSaves() {
 		for rank, c := range e.Save.Checkpoints {
 			excused = excused || c.Abandoned && j.seen.workers[e.Save.Attempt][rank] > 1
 			w := work{Holder{rank, c.Incarnation}, e.Save.Attempt}
+			if c.Closed {
+				j.witness(Fence, j.seen.closed[acceptance{w, e.epoch}], "entry %d does without rank %d, which coordinator %d never closed", e.Number, rank, e.epoch)
+				continue
+			}
 			made, ok := j.seen.finished[w]
 			if j.witness(Durability, ok, "%v is saved, but %v never finished it", w.Attempt, w.Holder) {
 				j.require(Durability, sameObjects(made.objects, c.objects()), "%v is saved with another checkpoint than %v made", w.Attempt, w.Holder)
@@ -180,10 +187,16 @@ func (j *judge) checkCoordinator(c *coordinatorState, e Event, at timestamp) {
 				"the checkpoint of %v in %v is accepted before it is finished, or is another", e.Holder, e.Attempt)
 		}
 		c.accepted[e.Rank] = e.Incarnation
+	case "closed":
+		j.checkClosing(c, e)
 	case "passed":
 		j.require(Milestone, c.holders[e.Rank] == e.Incarnation && e.Attempt == c.due, "coordinator %d takes a milestone of %v in %v", e.Epoch, e.Holder, e.Attempt)
 	case "saved":
-		j.require(EveryRankHere, len(c.accepted) == j.log.ranks, "coordinator %d saves %v with %d of %d ranks finished", e.Epoch, e.Attempt, len(c.accepted), j.log.ranks)
+		ranks := j.log.ranks
+		if takeover := j.log.entry(e.Epoch).Takeover; takeover != nil {
+			ranks = takeover.Ranks
+		}
+		j.require(EveryRankHere, len(c.accepted) == ranks, "coordinator %d saves %v with %d of %d ranks finished", e.Epoch, e.Attempt, len(c.accepted), ranks)
 		j.require(Resumption, logged.Save != nil && logged.Save.Attempt == e.Attempt, "%v was saved as entry %d, and the log does not have it", e.Attempt, e.Entry)
 		j.require(Fence, logged.epoch == e.Epoch, "coordinator %d saves %v as entry %d, when %d is in charge", e.Epoch, e.Attempt, e.Entry, logged.epoch)
 		c.due = Attempt{e.Round + 1, e.Number}
@@ -227,12 +240,8 @@ func (j *judge) checkWorker(w *workerState, e Event, at timestamp) {
 	case "shuffled", "stepped", "finished":
 		j.require(Barrier, e.Attempt == w.attempt, "%v has %s in %v, having begun %v", e.Holder, e.Kind, e.Attempt, w.attempt)
 	case "restored":
-		var saved []Object
-		if last := j.log.base[e.Attempt]; last != nil && e.Rank < j.log.ranks {
-			saved = last.Save.Checkpoints[e.Rank].objects()
-		}
 		for _, o := range e.Checkpoint {
-			j.require(Resumption, slices.Contains(saved, o), "%v restores %s in %v, which the round before did not save for it", e.Holder, o.Key, e.Attempt)
+			j.require(Resumption, j.mayRestore(e, o), "%v restores %s in %v, which the round before did not save for it", e.Holder, o.Key, e.Attempt)
 		}
 	case "resumed":
 		j.require(Milestone, e.Attempt == w.attempt, "%v resumes %v, having begun %v", e.Holder, e.Attempt, w.attempt)

@@ -16,8 +16,11 @@ import (
 type entry struct {
 	Number   int
 	Job      string
-	Takeover *struct{ Ranks int }
-	Save     *struct {
+	Takeover *struct {
+		Ranks            int
+		Elastic, Resumed bool
+	}
+	Save *struct {
 		Attempt
 		Checkpoints []checkpoint
 	}
@@ -43,10 +46,12 @@ func (e *entry) totals() (sent, received totals) {
 }
 
 type plan struct {
-	Label  string
-	Common []byte
-	Shares [][]byte
-	Commit bool
+	Label   string
+	Common  []byte
+	Shares  [][]byte
+	Least   int
+	Discard []string
+	Commit  bool
 }
 
 type checkpoint struct {
@@ -57,10 +62,12 @@ type checkpoint struct {
 	Abandoned      bool
 	Abandoners     []int // the ranks whose sends it did without
 	Report         []byte
+	Puts           []Object
+	Closed         bool
 }
 
 func (c checkpoint) objects() []Object {
-	objects := slices.Collect(maps.Values(c.State))
+	objects := append(slices.Collect(maps.Values(c.State)), c.Puts...)
 	for _, f := range c.Files {
 		objects = append(objects, f.Object)
 	}
@@ -88,7 +95,8 @@ func (t totals) plus(u totals) totals {
 // history is the log, as far as it is sound.
 type history struct {
 	job     string
-	ranks   int
+	ranks   int // now
+	elastic bool
 	entries []*entry
 	// saves, by round, commit and files are those that no rollback has withdrawn.
 	saves  map[int]*entry
@@ -105,6 +113,8 @@ type history struct {
 	// everCommitted has the keys of the files that any commit has named.
 	everCommitted map[string]bool
 	holders       map[int]uint64 // by rank, in the last save
+	floors        map[int]uint64 // by rank, the highest in any entry
+	resumed       int            // the last entry by which a command resumed the job
 }
 
 // everySave returns the saves in the log, also those that were withdrawn.
@@ -137,6 +147,7 @@ func (j *judge) readLog() error {
 	j.log = history{
 		job: j.log.job, saves: map[int]*entry{}, plans: map[int]*plan{}, files: map[string]stagedFile{}, base: map[Attempt]*entry{},
 		committed: map[string]*entry{}, withdrawn: map[string]*entry{}, holders: map[int]uint64{}, everCommitted: map[string]bool{},
+		floors: map[int]uint64{},
 	}
 	for _, key := range slices.Sorted(maps.Keys(j.objects)) {
 		if !strings.HasPrefix(key, j.logPrefix) || !strings.HasSuffix(key, ".json") {
@@ -173,13 +184,13 @@ func (j *judge) follow(e *entry) bool {
 	case e.Number == 1:
 		sound = e.Takeover != nil && e.Next != nil
 		if sound {
-			h.ranks, e.epoch, e.open = e.Takeover.Ranks, 1, Attempt{Round: 1}
+			h.ranks, h.elastic, e.epoch, e.open = e.Takeover.Ranks, e.Takeover.Elastic, 1, Attempt{Round: 1}
 		}
 	case e.Takeover != nil:
-		sound, e.epoch = e.Next == nil && e.Takeover.Ranks == h.ranks, e.Number
+		sound, e.epoch = e.Next == nil && (e.Takeover.Ranks == h.ranks || h.elastic && e.Takeover.Resumed), e.Number
 	case e.Redo != nil:
 		again := h.commit == nil && e.Redo.From == last.open.Round
-		back := h.made(e.Redo.From, e.Redo.Lost) && !h.made(e.Redo.From-1, e.Redo.Lost)
+		back := h.made(e.Redo.From, e.Redo.Lost) && !h.made(e.Redo.From-1, e.Redo.Lost) || j.putIn(h.saves[e.Redo.From], e.Redo.Lost)
 		sound, e.open = e.Redo.Attempt == last.open && (again && (e.Next == nil || !e.Next.Commit) || back && e.Next == nil), Attempt{e.Redo.From, last.open.Number + 1}
 	case e.Save != nil:
 		sound, e.open = h.commit == nil && e.Save.Attempt == last.open && e.Next != nil, Attempt{last.open.Round + 1, last.open.Number}
@@ -194,6 +205,15 @@ func (j *judge) follow(e *entry) bool {
 	}
 	if e.Redo != nil && e.Redo.From <= j.Saved {
 		j.takeRollback(e)
+	}
+	if e.Next != nil {
+		j.takeDiscards(e)
+	}
+	if e.Number > 1 && e.Takeover != nil && e.Takeover.Resumed {
+		h.ranks, h.resumed = e.Takeover.Ranks, e.Number
+	}
+	for _, floor := range e.Floors {
+		h.floors[floor.Rank] = max(h.floors[floor.Rank], floor.Incarnation)
 	}
 	h.entries, h.base[e.open] = append(h.entries, e), h.saves[e.open.Round-1]
 	if e.Next != nil && e.Next.Commit {
@@ -244,12 +264,13 @@ func (j *judge) takeSave(e *entry) bool {
 		}
 		j.require(SingleHolder, c.Incarnation >= h.holders[rank], "%v saves the work of %v, whom an earlier round shows replaced", save.Attempt, Holder{rank, c.Incarnation})
 		h.holders[rank] = c.Incarnation
-		if before := h.saves[save.Round-1]; before != nil {
+		if before := h.saves[save.Round-1]; before != nil && !h.elastic {
 			for name := range before.Save.Checkpoints[rank].State {
 				j.require(Resumption, c.State[name].Key != "", "%v loses rank %d's state %q", save.Attempt, rank, name)
 			}
 		}
 	}
+	j.checkClosed(e)
 	sent, received := e.totals()
 	abandoned := slices.ContainsFunc(save.Checkpoints, func(c checkpoint) bool { return c.Abandoned })
 	j.require(Conservation, sent == received || abandoned, "%v is saved with %+v sent and %+v received", save.Attempt, sent, received)

@@ -3,6 +3,7 @@ package promises
 import (
 	"encoding/xml"
 	"fmt"
+	"maps"
 	"path"
 	"slices"
 	"strings"
@@ -179,7 +180,7 @@ func (j *judge) checkDurable(l *storeTimeline) {
 			continue
 		}
 		for _, c := range e.Save.Checkpoints {
-			for _, o := range c.State {
+			for _, o := range append(slices.Collect(maps.Values(c.State)), c.Puts...) {
 				j.after(Durability, l, o.Key, asked, fmt.Sprintf("round %d is saved", round))
 			}
 			for _, f := range c.Files {

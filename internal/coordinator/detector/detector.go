@@ -14,6 +14,7 @@
 //  4. Starved: its links are up but stuck, and the job stands still for them.
 //     starvation.go has the rule.
 //
+// The first two waits are shorter for a worker that alone holds up a round which could do without it.
 // If every worker falls silent at once, the coordinator suspects itself instead.
 //
 // A worker that is only slow has not failed, and is left to package straggler.
@@ -140,8 +141,9 @@ func (d *Detector) Progress() {
 }
 
 // Judge applies the rules, and forgets the workers that it finds failed.
-func (d *Detector) Judge() Verdict {
-	verdict := d.judgeHeartbeats()
+// The urgent ranks, in rising order, are all that a round waits for, and it could do without them.
+func (d *Detector) Judge(urgent ...wire.Rank) Verdict {
+	verdict := d.judgeHeartbeats(urgent)
 	if verdict.Isolated {
 		return verdict
 	}

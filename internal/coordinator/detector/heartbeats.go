@@ -1,6 +1,7 @@
 package detector
 
 import (
+	"slices"
 	"time"
 
 	"lockstep/internal/proto/control"
@@ -13,6 +14,8 @@ const (
 	// AckTimeout leaves a worker whose NAT has dropped its control connection
 	// the time to notice that and to connect again.
 	AckTimeout = 2500 * time.Millisecond
+	// urgentTimeout replaces AckTimeout and minLease for an urgent rank. It is just enough to connect again.
+	urgentTimeout = 1500 * time.Millisecond
 	// doubtAfter is when a worker becomes Doubtful. It is longer than two retransmissions
 	// take, yet early enough for most of a backup's cold start to pass before AckTimeout.
 	doubtAfter = 2 * control.HeartbeatInterval
@@ -56,6 +59,20 @@ func (d *Detector) Late(r wire.Rank) bool {
 	return d.now-d.workers[r].spokeAt > 2*control.HeartbeatInterval
 }
 
+// Silent returns, in rising order, the ranks whose workers are Late. If most are, the network is the likelier cause, and it returns none.
+func (d *Detector) Silent() (ranks []wire.Rank) {
+	watched := 0
+	for r := range d.watched {
+		if watched++; d.Late(r) {
+			ranks = append(ranks, r)
+		}
+	}
+	if len(ranks) > watched/2 {
+		return nil
+	}
+	return ranks
+}
+
 // Probed notes the result of control.Silence for a rank. A message that
 // has arrived and is not yet read is the coordinator's delay, not the worker's.
 func (d *Detector) Probed(r wire.Rank, sinceData, unanswered time.Duration) {
@@ -72,7 +89,7 @@ func (d *Detector) Probed(r wire.Rank, sinceData, unanswered time.Duration) {
 }
 
 // judgeHeartbeats finds the workers that are gone or frozen.
-func (d *Detector) judgeHeartbeats() Verdict {
+func (d *Detector) judgeHeartbeats(urgent []wire.Rank) Verdict {
 	var watched, unanswering, silent int
 	for _, w := range d.watched {
 		watched++
@@ -97,6 +114,10 @@ func (d *Detector) judgeHeartbeats() Verdict {
 	for r, w := range d.watched {
 		w.lapses.age(d.now, lapsePeriod)
 		excused := min(lapseFactor*max(w.lapses.longest(), d.lapses.longest()), maxLease)
+		ackTimeout, lease := ackTimeout, lease
+		if _, found := slices.BinarySearch(urgent, r); found {
+			ackTimeout, lease = urgentTimeout, min(lease, max(leaseFactor*d.delays.longest(), urgentTimeout))
+		}
 		switch {
 		case d.now-w.ackedAt > max(ackTimeout, excused):
 			verdict.Failures = append(verdict.Failures, Failure{r, Gone})

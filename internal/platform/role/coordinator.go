@@ -136,7 +136,7 @@ func (f coordinatorFlags) lead(ctx context.Context, config coordinator.Config, a
 	if i < 0 {
 		return nil, fmt.Errorf("%w named %q", errNoProgram, config.Program)
 	}
-	config.WithholdArgs, config.Version = programs[i].OnlyPlanReadsArgs, programs[i].Version
+	config.WithholdArgs, config.Version, config.Elastic = programs[i].OnlyPlanReadsArgs, programs[i].Version, programs[i].Elastic
 	launcher, err := launch.New(ctx, config.Platform, authority)
 	if err != nil {
 		return nil, err

@@ -33,11 +33,13 @@ const exitUsage = 2
 type Program struct {
 	// Off by default: see lockstep.Program.OnlyPlanReadsArgs.
 	OnlyPlanReadsArgs bool
+	// Off by default: see lockstep.Program.Elastic.
+	Elastic bool
 
 	Name, Version string
 	Step          worker.Step
 	Inputs        func(context.Context, coordinator.Config) ([]joblog.Input, error)
-	Plan          func(context.Context, coordinator.Config, *joblog.Plan, *joblog.Save) (*joblog.Plan, error)
+	Plan          coordinator.Planner
 }
 
 // Requested reports whether a process with these arguments was started as a part of a job.

@@ -151,8 +151,10 @@ func (p *Progress) describe(now report.Progress) string {
 		parts = append(parts, fmt.Sprintf("%d of %d workers up", now.Present, now.Workers))
 	}
 	if now.Throttled > 0 {
-		// A rate and a time left would mean nothing.
-		return strings.Join(append(parts, fmt.Sprintf("%d waiting for the platform's concurrency quota", now.Throttled)), ", ")
+		parts = append(parts, fmt.Sprintf("%d waiting for the platform's concurrency quota", now.Throttled))
+		if !now.Enough { // A rate and a time left would mean nothing.
+			return strings.Join(parts, ", ")
+		}
 	}
 	if now.Total > 0 {
 		parts = append(parts, fmt.Sprintf("%s/%s rows", short(float64(now.Rows)), short(float64(now.Total))))

@@ -20,6 +20,15 @@ func Summary(w io.Writer, r *report.Report, out string) {
 	fmt.Fprintf(w, "Committed %s to %s.\n", output(r), out)
 	fmt.Fprintf(w, "  time      %.2f s: %s on %s, %s\n", r.WallSeconds,
 		Count(int64(r.RoundsSaved), "round"), Count(int64(r.Workers), "worker")+andSpares(r), Count(int64(r.Replacements), "replacement"))
+	var rounds, most int64
+	for _, round := range r.Rounds {
+		if len(round.Closed) > 0 {
+			rounds, most = rounds+1, max(most, int64(len(round.Closed)))
+		}
+	}
+	if rounds > 0 {
+		fmt.Fprintf(w, "  missing   up to %s, in %s\n", Count(most, "worker"), Count(rounds, "round"))
+	}
 	if r.BytesExchanged() > 0 {
 		fmt.Fprintf(w, "  exchange  %s\n", Routes(r.Usage))
 	}

@@ -28,8 +28,9 @@ const (
 	Evicted    Kind = "evicted"     // a worker lost its rank, for Reason
 	Retired    Kind = "retired"     // a worker was asked to hand over before its deadline
 	Opened     Kind = "opened"      // the ranks were told to start a round
-	Passed     Kind = "passed"      // a rank is known to be past a milestone, whose state is Checkpoint
+	Passed     Kind = "passed"      // a rank is known to be past a milestone, whose state is Checkpoint, or has posted a note that names it
 	Accepted   Kind = "accepted"    // a rank's Checkpoint was accepted
+	Closed     Kind = "closed"      // the round does without a rank; the log bars its workers below Incarnation
 	Saved      Kind = "saved"       // Entry saved the round
 	Redone     Kind = "redone"      // Entry gave up an attempt, for Reason
 	RolledBack Kind = "rolled_back" // Entry withdrew the saves from Round on, for Reason; Attempt is the new one

@@ -9,6 +9,7 @@ import (
 
 	"github.com/dustin/go-humanize"
 
+	"lockstep/internal/proto/wire"
 	"lockstep/internal/report"
 	"lockstep/internal/report/display"
 )
@@ -58,17 +59,18 @@ func timelineOf(r *report.Report) *timeline {
 		end = max(end, i.At)
 	}
 	x := func(seconds float64) float64 { return plotWidth * seconds / max(end, 0.001) }
-	y := func(rank float64) float64 { return timelineHeight * rank / float64(r.Workers) }
+	ranks := max(r.Workers, len(r.Ranks)) // A job may have been resumed with fewer.
+	y := func(rank float64) float64 { return timelineHeight * rank / float64(ranks) }
 
-	bands := bandsOf(r.Workers)
+	bands := bandsOf(ranks)
 	t := &timeline{PerBand: bands[0].End}
 	var work, late strings.Builder
 	for _, round := range r.Rounds {
-		if len(round.Finished) != r.Workers {
-			continue
-		}
 		for _, b := range bands {
-			finished := round.Finished[b.First:b.End]
+			finished := finishedIn(round, b.First, b.End)
+			if len(finished) == 0 {
+				continue
+			}
 			top, height := y(float64(b.First)), 0.85*y(float64(b.End-b.First))
 			box(&work, x(round.Opened), top, x(slices.Min(finished)-round.Opened), height)
 			box(&late, x(round.Opened), top, x(slices.Max(finished)-round.Opened), height)
@@ -93,10 +95,20 @@ func timelineOf(r *report.Report) *timeline {
 	for _, at := range ticks(end, 0.001) {
 		t.Times = append(t.Times, chartItem{X: x(at), Text: humanize.Ftoa(at) + " s"})
 	}
-	for _, rank := range ticks(float64(r.Workers-1), 1) {
+	for _, rank := range ticks(float64(ranks-1), 1) {
 		t.Ranks = append(t.Ranks, chartItem{Y: y(rank + 0.5), Text: humanize.Ftoa(rank)})
 	}
 	return t
+}
+
+// finishedIn returns when those of a range of ranks finished a round that had a part in it.
+func finishedIn(round report.Round, first, end int) (times []float64) {
+	for rank := first; rank < min(end, len(round.Finished)); rank++ {
+		if _, closed := slices.BinarySearch(round.Closed, wire.Rank(rank)); !closed {
+			times = append(times, round.Finished[rank])
+		}
+	}
+	return times
 }
 
 func box(path *strings.Builder, x, y, width, height float64) {
