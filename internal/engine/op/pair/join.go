@@ -10,11 +10,8 @@ import (
 	"lockstep/internal/engine/index"
 	"lockstep/internal/engine/key"
 	"lockstep/internal/engine/op"
+	"lockstep/internal/engine/plan"
 )
-
-// ChunkRows is how many rows are gathered and encoded at a time: few enough to
-// stay near a core's cache.
-const ChunkRows = 16384
 
 // columns are what one reading makes of the input's columns and the partners'.
 type columns struct {
@@ -93,7 +90,7 @@ func (m *Matcher) joiner(c *columns, want op.Want, to op.Consumer) *joiner {
 	j := m.joiners.Get()
 	j.columns, j.want, j.to, j.batchBytes, j.offset, j.count, j.decider = c, want, to, m.batchBytes, 0, Count{}, decider{}
 	if j.chunkRows == 0 {
-		j.chunkRows = ChunkRows
+		j.chunkRows = plan.ChunkRows
 	}
 	if j.picker.Limit = want.GroupBytes / 2; want.GroupBytes == 0 {
 		j.picker.Limit = m.batchBytes
@@ -142,7 +139,7 @@ func (j *joiner) match(ctx context.Context, b op.Batch, p *Partners, keys []int3
 		j.picker.Use(p.Rows.Select(j.picked))
 	}
 	j.partners = p
-	most := max(len(keys)+len(keys)/2, ChunkRows)
+	most := max(len(keys)+len(keys)/2, plan.ChunkRows)
 	return p.Groups.Match(keys, most, &j.pairs, func(pairs index.Pairs) error { return j.giveAll(ctx, b, pairs) })
 }
 
@@ -163,7 +160,7 @@ func (j *joiner) giveAll(ctx context.Context, b op.Batch, all index.Pairs) error
 	}
 	// The writer may have stopped using a column's dictionary for the partners that came only
 	// once. It cannot start again within a row group, so the next batch gets a new one.
-	if regroups && j.to.Groups != nil && all.Len() >= ChunkRows && repeated >= all.Len()/4 {
+	if regroups && j.to.Groups != nil && all.Len() >= plan.ChunkRows && repeated >= all.Len()/4 {
 		return j.to.Groups.EndGroup()
 	}
 	return nil
@@ -178,7 +175,7 @@ func (j *joiner) fit(b *columnar.Batch, p index.Pairs) int {
 		if size+size/8 > room && size > own { // Only then is it worth a cache miss for each partner.
 			size = own + j.partners.Rows.SizeOf(p.Rows[:n])
 		}
-		j.chunkRows = min(max(n*room/max(size+size/8, 1), 1), 2*j.chunkRows, ChunkRows)
+		j.chunkRows = min(max(n*room/max(size+size/8, 1), 1), 2*j.chunkRows, plan.ChunkRows)
 		if size <= room || n == 1 {
 			return n
 		}

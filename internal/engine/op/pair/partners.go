@@ -8,6 +8,7 @@ import (
 	"lockstep/internal/data/columnar"
 	"lockstep/internal/engine/index"
 	"lockstep/internal/engine/op"
+	"lockstep/internal/engine/plan"
 )
 
 // Partners are rows that others can be paired with: some buckets of a set, or the answers to a lookup.
@@ -49,7 +50,7 @@ type Choice struct {
 func Chosen(schema *columnar.Schema, batchBytes int, choices ...Choice) op.Rows {
 	c := &chosen{matcher: &Matcher{schema: schema, batchBytes: batchBytes}}
 	for _, all := range choices {
-		for keys := range slices.Chunk(all.Keys, ChunkRows) {
+		for keys := range slices.Chunk(all.Keys, plan.ChunkRows) {
 			c.chunks = append(c.chunks, Choice{all.Partners, keys})
 		}
 	}

@@ -15,7 +15,7 @@ import (
 	"lockstep/internal/data/where"
 	"lockstep/internal/engine/key"
 	"lockstep/internal/engine/memory"
-	"lockstep/internal/engine/split"
+	"lockstep/internal/engine/plan"
 	"lockstep/store"
 )
 
@@ -28,14 +28,7 @@ type Table struct {
 }
 
 // A Piece is rows of one file.
-type Piece struct {
-	table.File
-	split.Span       // of the table
-	Base       int64 // the number in the table of the file's first row
-	// Offset and Bytes are the part of the file that is fetched ahead, in one request.
-	// If Bytes is zero, a scan fetches what it needs as it goes.
-	Offset, Bytes int64 `json:",omitempty"`
-}
+type Piece = plan.Piece
 
 // Rows returns the rows of some pieces.
 func Rows(pieces []Piece) (rows int64) {
