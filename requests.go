@@ -2,7 +2,8 @@ package lockstep
 
 import (
 	"context"
-	"errors"
+
+	"lockstep/internal/proto/wire"
 )
 
 // Serve answers the ranks' calls until the round is saved or given up, also after the step has
@@ -12,6 +13,9 @@ import (
 // does when the caller gives up. The request is h's to keep, and the reply must not be changed afterwards.
 // Any other error of h counts as this rank's step's, so a refusal that the caller should see is a reply.
 func (r *Round) Serve(h func(ctx context.Context, from Rank, request []byte) (reply []byte, err error)) {
+	r.r.Serve(func(ctx context.Context, from wire.Rank, request []byte) ([]byte, error) {
+		return h(ctx, Rank(from), request)
+	})
 }
 
 // Call sends a request to a rank, which may be this one, and waits for the reply or until ctx ends. It may be
@@ -21,5 +25,5 @@ func (r *Round) Serve(h func(ctx context.Context, from Rank, request []byte) (re
 // A call outlasts lost frames, and a server that is replaced or has yet to arrive, so a request may be handled twice.
 // Only the caller bounds the memory that its replies take, by how much it asks for at once.
 func (r *Round) Call(ctx context.Context, to Rank, request []byte) (reply []byte, err error) {
-	return nil, errors.ErrUnsupported
+	return r.r.Call(ctx, wire.Rank(to), request)
 }

@@ -25,7 +25,7 @@ type Config struct {
 	// discards those that were acknowledged, and if a replacement then needs
 	// them, the attempt fails.
 	ReplayBuffer int64
-	// Audit adds an event for each peer whose batches are accepted or dropped.
+	// Audit adds an event for each peer whose batches, requests or replies are accepted or dropped.
 	// Off by default: see lockstep.Job.Events.
 	Audit bool
 }
@@ -40,7 +40,10 @@ type Batch struct {
 type Effects struct {
 	Frames  []wire.Frame
 	Batches []Batch
-	Events  []event.Event
+	// Requests are to be handled, and each given to Answer. Cancelled are earlier ones whose answer is no longer wanted.
+	Requests, Cancelled []*Request
+	Replies             []Reply
+	Events              []event.Event
 }
 
 // Failure is a reason to give up an attempt.
@@ -98,6 +101,12 @@ func (e *endpoint) emit(r wire.Rank, at position, f wire.Frame) {
 	f.Job, f.From, f.To = e.Job, e.Self, wire.Peer{Rank: r, Incarnation: e.roster[r]}
 	f.Attempt, f.Op = at.attempt, at.op
 	e.Frames = append(e.Frames, f)
+}
+
+// emitCall is emit for a frame of one of the open attempt's calls.
+func (e *endpoint) emitCall(r wire.Rank, c wire.CallFrame) {
+	f := c.Frame()
+	e.emit(r, position{e.here.attempt, f.Op}, f)
 }
 
 func (e *endpoint) fail(f *Failure) {

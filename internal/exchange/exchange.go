@@ -27,6 +27,7 @@ type Exchange struct {
 	m       *Machine
 	inbox   []Batch
 	local   loopback
+	calls   *Calls // nil before the first attempt
 	// abandoned is set once the rank has abandoned an operation of this attempt.
 	abandoned bool
 	// cutShort is the error with which the open operation has stopped, or may have.
@@ -89,6 +90,8 @@ func (x *Exchange) flush() {
 		x.arrived.Broadcast()
 	}
 	x.freed.Broadcast()
+	x.calls.carryOut(&m.Effects)
+	m.Requests, m.Cancelled, m.Replies = nil, nil, nil
 	clear(m.Frames)
 	clear(m.Batches)
 	m.Frames, m.Batches, m.Events = m.Frames[:0], m.Batches[:0], nil
@@ -123,7 +126,7 @@ func (x *Exchange) wait(ctx context.Context, c *sync.Cond, ready func() bool) er
 // Deliver takes a frame from a link.
 func (x *Exchange) Deliver(f wire.Frame) {
 	var sum uint64
-	if f.Kind == wire.Data {
+	if f.Kind.HasData() {
 		sum = Sum(f.Payload)
 	}
 	x.do(func() { x.m.Receive(f, sum) })
@@ -246,6 +249,14 @@ func (x *Exchange) checkRank(r wire.Rank) error {
 	return nil
 }
 
+// CheckSize returns an error if data is too long for a frame. The error calls it what.
+func CheckSize(what string, data []byte) error {
+	if len(data) > wire.MaxPayload {
+		return fmt.Errorf("a %s of %d bytes is over the limit of %d: split it", what, len(data), wire.MaxPayload)
+	}
+	return nil
+}
+
 func errAfterLast(to wire.Rank) error {
 	return fmt.Errorf("a batch for rank %d follows the one that was to be its last", to)
 }
@@ -255,8 +266,8 @@ func (x *Exchange) put(ctx context.Context, to wire.Rank, data []byte, fin bool)
 	if err := x.checkRank(to); err != nil {
 		return err
 	}
-	if len(data) > wire.MaxPayload {
-		return fmt.Errorf("a batch of %d bytes is over the limit of %d: split it", len(data), wire.MaxPayload)
+	if err := CheckSize("batch", data); err != nil {
+		return err
 	}
 	if to == x.self {
 		return x.putLocal(ctx, slices.Clone(data)) // No digest would show that the caller has changed it.

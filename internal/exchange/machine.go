@@ -10,13 +10,17 @@ import (
 	"lockstep/internal/report/event"
 )
 
-// Machine is one incarnation's side of all of its streams.
+// Machine is one incarnation's side of all of its streams and calls.
 type Machine struct {
 	endpoint
 	out   sender
 	in    receiver
 	early earlyFrames
 	hints lossHints
+
+	lanes  lanes
+	caller caller
+	server server
 }
 
 // NewMachine returns a machine that knows no peer and is in no round.
@@ -28,11 +32,12 @@ func NewMachine(c Config) *Machine {
 		hints:    make(lossHints, c.Ranks),
 	}
 	m.roster[c.Self.Rank] = c.Self.Incarnation
+	m.server = server{endpoint: &m.endpoint, lanes: &m.lanes, callers: make([]callsFrom, c.Ranks)}
 	m.Begin(wire.Attempt{})
 	return m
 }
 
-// Begin starts an attempt, and forgets every stream of those before it. What is
+// Begin starts an attempt, and forgets every stream and call of those before it. What is
 // known of the link, in the pacer and the round-trip times, stays.
 func (m *Machine) Begin(attempt wire.Attempt) {
 	m.here, m.failed, m.audit.recorded = position{attempt: attempt}, nil, map[auditKey]bool{}
@@ -42,6 +47,9 @@ func (m *Machine) Begin(attempt wire.Attempt) {
 	m.out.pacer.giveUp() // Receivers drop the frames of an earlier attempt.
 	m.in = newReceiver(&m.endpoint, topology, m.in.flow.rtt)
 	m.early.discardBefore(attempt)
+	m.server.begin()
+	m.lanes = newLanes(&m.endpoint, topology, &m.out.pacer)
+	m.caller = newCaller(&m.endpoint, &m.lanes)
 }
 
 // Repeat says that an earlier worker of this rank had a part in the attempt. Its
@@ -78,7 +86,7 @@ func (m *Machine) Open(from []wire.Rank) {
 }
 
 // Meet notes that p holds its rank. If that is news, nothing more is accepted from
-// the rank's earlier incarnations, and every stream to the rank starts again.
+// the rank's earlier incarnations, and every stream and call to the rank starts again.
 func (m *Machine) Meet(p wire.Peer) {
 	old := m.roster[p.Rank]
 	if p.Incarnation <= old || p.Rank == m.Self.Rank {
@@ -94,9 +102,12 @@ func (m *Machine) Meet(p wire.Peer) {
 	}
 	m.out.restart(p.Rank, replaced)
 	m.in.restart(p.Rank)
+	m.server.restart(p.Rank)
+	m.caller.restart(p.Rank)
+	m.lanes.restart(p.Rank)
 }
 
-// Receive takes a frame from a link. For Data, sum is Sum of the payload.
+// Receive takes a frame from a link. If its kind has data, sum is Sum of the payload.
 func (m *Machine) Receive(f wire.Frame, sum uint64) {
 	if !m.admit(&f) {
 		return
@@ -105,7 +116,11 @@ func (m *Machine) Receive(f wire.Frame, sum uint64) {
 	if f.Kind == wire.Data && f.Data().Marker != 0 {
 		m.emit(f.From.Rank, positionOf(&f), wire.EchoFrame{Marker: f.Data().Marker}.Frame())
 	}
-	m.dispatch(&f, sum)
+	if f.Kind.IsOfCall() {
+		m.dispatchCall(&f, sum)
+	} else {
+		m.dispatch(&f, sum)
+	}
 }
 
 // admit is the one staleness check. It records why it refuses a frame.
@@ -129,6 +144,7 @@ func (m *Machine) dispatch(f *wire.Frame, sum uint64) {
 	switch {
 	case f.Kind == wire.Echo:
 		m.out.pacer.echoed(f.Echo().Marker, m.now)
+		m.lanes.onEcho(f)
 	case f.Kind == wire.Grant:
 		m.out.onGrant(f)
 	case m.here.before(positionOf(f)):
@@ -137,6 +153,24 @@ func (m *Machine) dispatch(f *wire.Frame, sum uint64) {
 		m.in.onOffer(f)
 	case f.Kind == wire.Data:
 		m.in.onData(f, sum)
+	}
+}
+
+func (m *Machine) dispatchCall(f *wire.Frame, sum uint64) {
+	if c := f.Call(); c.Flags.Has(wire.AckRequest) {
+		m.emit(f.From.Rank, position{attempt: f.Attempt}, wire.EchoFrame{Marker: c.Marker, Offset: c.Offset}.Frame())
+	}
+	switch f.Kind {
+	case wire.Request:
+		m.server.onRequest(f, sum)
+	case wire.Cancel:
+		m.server.onCancel(f)
+	case wire.Query:
+		m.server.onQuery(f)
+	case wire.Reply:
+		m.caller.onReply(f, sum)
+	case wire.Unknown:
+		m.caller.onUnknown(f)
 	}
 }
 
@@ -160,6 +194,8 @@ func (m *Machine) Lost(r wire.Rank) {
 	}
 	m.hints.add(r, until)
 	m.in.probe(r)
+	m.caller.query(r)
+	m.lanes.onLoss(r)
 }
 
 // Tick tells the machine the time, and lets it follow up on what is overdue.
@@ -170,13 +206,30 @@ func (m *Machine) Tick(now time.Duration) {
 	}
 	m.out.tick()
 	m.in.tick()
+	m.lanes.tick()
+	m.caller.tick()
 }
 
-// Flush adds to Effects the grants and the batches that may go out now.
+// Flush adds to Effects the grants, batches, requests and replies that may go out now.
 func (m *Machine) Flush() {
 	m.in.flush()
 	m.out.flush()
+	m.lanes.flush()
 }
+
+// Call sends another rank a request, whose Sum is sum. Unless the call is cancelled, its reply appears in Effects once.
+func (m *Machine) Call(to wire.Rank, request []byte, sum uint64) CallID {
+	return m.caller.call(to, request, sum)
+}
+
+// Cancel ends a call, if it is still open.
+func (m *Machine) Cancel(id CallID) { m.caller.cancel(id) }
+
+// Serve lets the attempt's requests into Effects, with those that have waited.
+func (m *Machine) Serve() { m.server.serve() }
+
+// Answer sends a request's reply, whose Sum is sum, unless the request has been cancelled.
+func (m *Machine) Answer(r *Request, reply []byte, sum uint64) { m.server.answer(r, reply, sum) }
 
 // MakeRoom discards acknowledged batches if a batch of n bytes does not fit in
 // the replay buffer, and reports whether Send may be given it now.

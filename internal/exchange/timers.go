@@ -22,6 +22,8 @@ const (
 	probeGap = 5 * time.Millisecond
 	// probesPerTick is about the streams that one corner of a large grid carries to a rank.
 	probesPerTick = 32
+	// queriesPerTick is far fewer, since a handler may rightly block for long, and the links report nearly every loss.
+	queriesPerTick = 4
 
 	// disagreementGrace is how long a stream that can never come is left to the coordinator. Most
 	// often the ranks have called different collectives, which it can name and a redo cannot cure.
@@ -31,6 +33,9 @@ const (
 	// costs a write for each column. The link loses no more than a burst by waiting.
 	gridCorkTicks = 10
 )
+
+// queryGap is how long a rank waits for another's reply or Echo before it asks about it, and then between two questions.
+func (c *Config) queryGap() time.Duration { return stallTimeout + probeGap*time.Duration(c.Ranks) }
 
 // rttEstimate is the round-trip time of the slower frames: it rises fast and
 // falls slowly.

@@ -59,19 +59,19 @@ func (s *session) readFrame(count *arrivals) (routedFrame, error) {
 // arrivals has Report.Arrived and Report.Wasted.
 type arrivals struct{ arrived, wasted atomic.Int64 }
 
-// readFrame counts the bytes of a Data frame as they come, since a large one may take long.
+// readFrame counts the bytes of a frame with data as they come, since a large one may take long.
 func readFrame(r io.Reader, envelope *[wire.EnvelopeSize]byte, count *arrivals) (routedFrame, error) {
 	if _, err := io.ReadFull(r, envelope[:]); err != nil {
 		return routedFrame{}, err
 	}
 	f, trail, size, err := wire.ParseEnvelope(envelope)
-	if err == nil && f.Kind == wire.Data {
+	if err == nil && f.Kind.HasData() {
 		count.arrived.Add(wire.EnvelopeSize)
 		r = countingReader{r, &count.arrived}
 	}
 	if err == nil && size > 0 {
 		f.Payload = wire.Buffer(size)
-		if size, err = io.ReadFull(r, f.Payload); err != nil && f.Kind == wire.Data {
+		if size, err = io.ReadFull(r, f.Payload); err != nil && f.Kind.HasData() {
 			count.wasted.Add(int64(wire.EnvelopeSize + size))
 		}
 	}

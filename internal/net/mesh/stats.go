@@ -13,7 +13,7 @@ type Stats struct {
 	report.Sandbox
 	Links              int   // neighbours of higher rank that it has had a direct link to
 	RendezvousMessages int64 // in and out
-	// Bytes of Data payload that arrived, by the worst leg of their route. They
+	// Bytes of batches, requests and replies that arrived, by the worst leg of their route. They
 	// are counted on arrival because the sender knows only the first leg.
 	Direct, Forwarded, Relayed int64
 	Frames                     report.Frames
@@ -56,7 +56,7 @@ type traffic struct {
 func (t *traffic) countDelivered(f *routedFrame) {
 	size := int64(len(f.Payload))
 	switch {
-	case f.Kind != wire.Data:
+	case !f.Kind.HasData():
 	case f.trail&wire.Relayed != 0:
 		t.relayedBytes.Add(size)
 	case f.trail != 0:
@@ -70,11 +70,11 @@ func (t *traffic) countSent(f *routedFrame) {
 	switch {
 	case f.source != nil:
 		t.forwarded.Add(1)
-	case f.Kind == wire.Data:
+	case f.Kind.HasData():
 		t.data.Add(1)
 	case f.Kind == wire.Offer:
 		t.offer.Add(1)
-	case f.Kind == wire.Grant:
+	case f.Kind == wire.Grant || f.Kind.IsOfCall():
 		t.grant.Add(1)
 	case f.Kind == wire.Echo:
 		t.echo.Add(1)

@@ -24,7 +24,14 @@ import (
 //	Offer     First       Sent     Digest             sizes      Fin, AckRequest, Merge, Abandon
 //	Grant     Acked       Limit                                  AckRequest, Retransmit
 //	Data      Seq         Marker   Digest             the batch  Fin, AckRequest, Merge
-//	Echo                  Marker
+//	Echo                  Marker   Offset
+//
+//	Of a call, in call.go:
+//	Request   Call        Marker   Offset             request    AckRequest, Merge
+//	Reply     Call        Marker   Offset             reply      AckRequest, Merge
+//	Cancel    Call                                               Merge
+//	Query     Call        Marker   Offset             calls      AckRequest, Merge
+//	Unknown                        Offset             calls      Retransmit
 //
 //	Of a link, in link.go:
 //	Ping
@@ -38,7 +45,7 @@ import (
 //	Carry     Tunnel                                  TLS bytes
 //	Hangup    Tunnel                                             Fin
 //
-// Only the frames of a stream have a round, an attempt and an operation.
+// Only the frames of streams and calls have a round and an attempt. A call's have their Sum in the operation's place.
 type Frame struct {
 	Kind     Kind
 	Flags    Flags
@@ -65,13 +72,25 @@ func (f Frame) Addressed(job Job, from, to Peer) Frame {
 // Kind says what a frame is for.
 type Kind uint8
 
-// The kinds of frame that make up a stream.
+// The kinds of frame that make up streams and calls.
 const (
 	Offer Kind = iota + 1
 	Grant
 	Data
 	Echo
+
+	Request
+	Reply
+	Cancel
+	Query
+	Unknown
 )
+
+// IsOfCall reports whether such a frame is a CallFrame.
+func (k Kind) IsOfCall() bool { return k >= Request && k <= Unknown }
+
+// HasData reports whether such a frame's payload is a program's own.
+func (k Kind) HasData() bool { return k == Data || k == Request || k == Reply }
 
 // FirstLinkKind and above belong to the links and never reach a stream.
 const FirstLinkKind Kind = 16
@@ -99,8 +118,7 @@ const (
 	Fin Flags = 1 << iota
 	Retransmit
 	AckRequest
-	// Merge says that the frame is part of an all-to-all, and nobody waits for it
-	// alone. A corner of the grid may hold it for others to the same receiver.
+	// Merge says that the frame is likely to be one of many. On the grid it may be held for others, to share a write.
 	Merge
 	Abandon
 )

@@ -83,12 +83,15 @@ func (f *Frame) Data() DataFrame {
 	return DataFrame{f.Flags, f.slots.a, f.slots.b, f.slots.c, f.Payload}
 }
 
-// EchoFrame says that the Data with this marker has arrived, whether or not its
-// batch was accepted.
-type EchoFrame struct{ Marker uint32 }
+// EchoFrame says that the frame with this marker has arrived, whether or not it was accepted.
+type EchoFrame struct {
+	Marker uint32
+	// Offset is that of a CallFrame, and zero for Data.
+	Offset uint64
+}
 
 // Frame packs e.
-func (e EchoFrame) Frame() Frame { return Frame{Kind: Echo, slots: slots{b: e.Marker}} }
+func (e EchoFrame) Frame() Frame { return Frame{Kind: Echo, slots: slots{b: e.Marker, c: e.Offset}} }
 
 // Echo unpacks a frame of that kind.
-func (f *Frame) Echo() EchoFrame { return EchoFrame{f.slots.b} }
+func (f *Frame) Echo() EchoFrame { return EchoFrame{f.slots.b, f.slots.c} }

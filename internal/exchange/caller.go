@@ -1,0 +1,144 @@
+package exchange
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"lockstep/internal/proto/wire"
+	"lockstep/internal/report/event"
+)
+
+// CallID names a call of the open attempt at its caller.
+type CallID struct {
+	To     wire.Rank
+	Number uint32
+}
+
+// Reply ends a call.
+type Reply struct {
+	CallID
+	Data []byte
+}
+
+// caller is the asking half of a Machine's calls, in one attempt. It alone repairs losses, since a server
+// forgets a call as soon as it has sent the reply.
+//
+// As with streams, no timer causes a retransmission. A caller that waits only asks which of its calls the server
+// does not know. The Query follows the requests and its answer follows the replies, so a call that is still
+// open when it is listed as unknown has lost one of the two.
+type caller struct {
+	*endpoint
+	lanes       *lanes
+	servers     []callsTo // by rank
+	awaited     int       // how many of them have open calls
+	lastQueried int       // the rank at which tick stopped
+}
+
+// callsTo is the calls to one rank.
+type callsTo struct {
+	open      map[uint32]*parcel // their requests
+	last      uint32             // the latest call's number
+	cancelled bool               // a Cancel has been sent, and may have been lost
+	queryAt   time.Duration
+}
+
+func newCaller(e *endpoint, ls *lanes) caller {
+	return caller{endpoint: e, lanes: ls, servers: make([]callsTo, e.Ranks), lastQueried: int(e.Self.Rank)}
+}
+
+func (c *caller) call(to wire.Rank, request []byte, sum uint64) CallID {
+	s := &c.servers[to]
+	if s.open == nil {
+		s.open, s.queryAt = map[uint32]*parcel{}, c.now+c.queryGap()
+		c.awaited++
+	}
+	s.last++
+	s.open[s.last] = &parcel{CallFrame: wire.CallFrame{Kind: wire.Request, Call: s.last, Sum: uint32(sum), Payload: request}, to: to}
+	c.lanes.add(s.open[s.last])
+	return CallID{to, s.last}
+}
+
+// end forgets a call, and returns its request, or nil if it had ended before.
+func (c *caller) end(id CallID) *parcel {
+	s := &c.servers[id.To]
+	request := s.open[id.Number]
+	if request == nil {
+		return nil
+	}
+	c.lanes.withdraw(request)
+	if delete(s.open, id.Number); len(s.open) == 0 {
+		s.open = nil
+		c.awaited--
+	}
+	return request
+}
+
+func (c *caller) cancel(id CallID) {
+	if request := c.end(id); request != nil && request.Offset != 0 {
+		c.servers[id.To].cancelled = true
+		c.emitCall(id.To, wire.CallFrame{Kind: wire.Cancel, Flags: wire.Merge, Call: id.Number})
+	}
+}
+
+func (c *caller) onReply(f *wire.Frame, sum uint64) {
+	reply := f.Call()
+	switch id := (CallID{f.From.Rank, reply.Call}); {
+	case f.Attempt != c.here.attempt || c.end(id) == nil:
+	case reply.Sum != uint32(sum):
+		c.fail(&Failure{Diverged: true, Reason: fmt.Sprintf("%v changed a reply to rank %d after its handler had returned it", f.From, c.Self.Rank)})
+	default:
+		c.Replies = append(c.Replies, Reply{id, reply.Payload})
+		c.recordOnce(event.Used, f, "")
+	}
+}
+
+// query tells a rank which calls are still wanted, and so asks which of them it lacks.
+func (c *caller) query(to wire.Rank) {
+	s := &c.servers[to]
+	if s.open == nil && !s.cancelled {
+		return
+	}
+	q := wire.CallFrame{Kind: wire.Query, Flags: wire.Merge, Call: s.last, Offset: c.lanes.offset(to)}
+	for _, number := range slices.Sorted(maps.Keys(s.open)) {
+		q.Payload = wire.AppendCall(q.Payload, number)
+	}
+	s.queryAt = c.now + c.queryGap()
+	c.emitCall(to, q)
+}
+
+func (c *caller) onUnknown(f *wire.Frame) {
+	unknown := f.Call()
+	if f.Attempt != c.here.attempt {
+		return
+	}
+	if unknown.Flags.Has(wire.Retransmit) {
+		c.query(f.From.Rank)
+	}
+	for _, number := range unknown.Listed() {
+		// The answer says nothing of a request that left after the Query.
+		if request := c.servers[f.From.Rank].open[number]; request != nil && request.Offset <= unknown.Offset {
+			c.lanes.add(request)
+		}
+	}
+}
+
+// restart queues every open call's request for a rank's new holder.
+func (c *caller) restart(to wire.Rank) {
+	open := c.servers[to].open
+	for _, number := range slices.Sorted(maps.Keys(open)) {
+		c.lanes.queue(open[number])
+	}
+}
+
+// tick queries a few of the ranks that have been awaited for long. It finds the losses that no link has reported.
+func (c *caller) tick() {
+	for tried, queries := 0, 0; c.awaited > 0 && tried < c.Ranks && queries < queriesPerTick; tried++ {
+		c.lastQueried = (c.lastQueried + 1) % c.Ranks
+		if s := &c.servers[c.lastQueried]; s.open != nil && c.now >= s.queryAt {
+			c.query(wire.Rank(c.lastQueried))
+			queries++
+		}
+	}
+}

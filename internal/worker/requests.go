@@ -1,0 +1,80 @@
+package worker
+
+import (
+	"context"
+	"sync/atomic"
+
+	"lockstep/internal/exchange"
+	"lockstep/internal/proto/wire"
+	"lockstep/internal/report/event"
+	"lockstep/internal/watchdog"
+)
+
+// requests is a round's calls to and from other ranks.
+type requests struct {
+	*exchange.Calls
+	received atomic.Int64          // bytes of requests and replies
+	failed   atomic.Pointer[error] // the first error of a handler
+}
+
+// Serve has h answer requests until the round is cancelled, which an error of h also does.
+func (r *Round) Serve(h exchange.Handler) {
+	r.requests.Serve(func(ctx context.Context, from wire.Rank, request []byte) (reply []byte, err error) {
+		if err := r.awaitMesh(ctx); err != nil {
+			return nil, err
+		}
+		err = watchdog.CallStep(func() (err error) {
+			if reply, err = h(ctx, from, request); err != nil {
+				return err
+			}
+			return exchange.CheckSize("reply", reply)
+		})
+		if err != nil && ctx.Err() == nil && r.ctx.Err() == nil { // The round's context ends a moment before the handler's.
+			r.requests.failed.CompareAndSwap(nil, new(err))
+			r.cancel()
+		}
+		return reply, err
+	})
+}
+
+// Call returns a rank's reply to a request.
+func (r *Round) Call(ctx context.Context, to wire.Rank, request []byte) ([]byte, error) {
+	if err := r.awaitMesh(ctx); err != nil {
+		return nil, err
+	}
+	return r.requests.Call(ctx, to, request)
+}
+
+// awaitMesh waits until frames can be sent.
+func (r *Round) awaitMesh(ctx context.Context) error {
+	select {
+	case <-r.w.registered:
+		return nil
+	case <-r.ctx.Done():
+		return r.ctx.Err()
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
+}
+
+// serveToTheEnd follows the step. It returns once the round is cancelled and its handlers have returned.
+func (r *Round) serveToTheEnd() {
+	<-r.ctx.Done()
+	if err := r.requests.failed.Load(); err != nil {
+		r.w.reportFailure(r.Attempt, *err)
+	}
+	r.requests.Wait()
+}
+
+// noteReceived counts a request or a reply.
+func (r *Round) noteReceived(bytes int) {
+	r.requests.received.Add(int64(bytes))
+	r.noteShuffled()
+}
+
+// noteShuffled records the first time that anything reaches the step.
+func (r *Round) noteShuffled() {
+	if !r.shuffled.Load() && !r.shuffled.Swap(true) {
+		r.record(event.Event{Kind: event.Shuffled})
+	}
+}
