@@ -3,9 +3,12 @@
 // Its names need not be UTF-8, so it is logged with package exactjson.
 package plan
 
-import "lockstep/internal/data/parquet"
+import (
+	"lockstep/internal/data/parquet"
+	"lockstep/internal/engine/skew"
+)
 
-// A Query is all that is decided before the first round. It does not change afterwards.
+// A Query is what the rounds are to compute. Within a Task's Epoch, a stage or a set keeps its number and its meaning.
 type Query struct {
 	// Seed varies the hash of keys, and so their buckets.
 	Seed   uint64
@@ -32,8 +35,20 @@ type Set struct {
 	// Key is the fields, of the rows that fill the set, whose hash decides a row's bucket.
 	Key     []int
 	Buckets int
-	// Saved says that all buckets go to the store. Otherwise only those do that find no room, and a lost one is made again.
+	// Saved says that all buckets go to the store. Otherwise a lost one is made again.
 	Saved bool
+
+	// Side and Grids spread the heavy keys: see package skew. A set of the probe side goes by the Grids of the one in which its rows are looked up.
+	Side  skew.Side `json:",omitempty"`
+	Grids []byte    `json:",omitempty"`
+	// KeepsNull says that it also has the rows whose key is NULL, which match nothing.
+	KeepsNull bool `json:",omitempty"`
+	// Combines says that a morsel gives it one row for each key, with a count of the rows that this stands for.
+	Combines bool `json:",omitempty"`
+	// Held is the fields that a saved set keeps of each row, and so those that a Lookup or a Load gets from it.
+	Held []int `json:",omitempty"`
+	// Rows and RowBytes are estimates, of all its rows and of one in memory.
+	Rows, RowBytes float64
 }
 
 // A SetID is an index into Query.Sets.

@@ -125,6 +125,8 @@ type SecondCopy struct {
 	// Asked counts the requests, Won those that a second server answered first, and Bytes what went to and from second servers.
 	Asked, Won int
 	Bytes      int64
+	// Winners are some of those second servers.
+	Winners []int `json:",omitempty"`
 }
 
 // Others stands for all ranks for which a list has no room.

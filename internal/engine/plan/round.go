@@ -18,7 +18,8 @@ type Task struct {
 	// Epoch changes when the query begins anew. Nothing that a worker keeps from another epoch is of any use.
 	Epoch int
 	Sizes Sizes
-	// Away are the ranks that are given nothing, because they have no worker or have been late.
+	// Away are the ranks that are given nothing, because they have no worker or have been late. The morsels of a Filling
+	// that is done again, or of a Telling, stay in their shares all the same, since their second makers may have kept those.
 	Away Ranges `json:",omitempty"`
 	// Work is in an order in which each needs only those before it. A Share's Morsels and a Result's Done are in the same order.
 	Work []Work
@@ -42,6 +43,12 @@ type Work struct {
 	// Makers has, for each n, the ranks whose shares have more than n morsels. Rows is the rows of all those.
 	Makers []Ranges `json:",omitempty"`
 	Rows   int64
+	// Expected is about how many rows a Filling brings to all of its set's buckets.
+	Expected float64 `json:",omitempty"`
+	// ID names a Filling or a Telling. Two rounds have the same only if its morsels give the same pieces in both.
+	ID uint64 `json:",omitempty"`
+	// Again is set if an earlier round has had this Filling. Its morsels are made with these sizes, in place of the Task's, and only if they are asked for.
+	Again *Sizes `json:",omitempty"`
 	// Small limits a Sample to one window.
 	Small bool `json:",omitempty"`
 }

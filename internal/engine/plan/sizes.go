@@ -27,6 +27,8 @@ type Sizes struct {
 
 	// Prefetch is the bytes of input that may be held as they are stored.
 	Prefetch int64
+	// Waste is the bytes of others' rows that are worth fetching, to get a shared row group in one request. Only the planner reads it.
+	Waste int64 `json:"-"`
 	// Lookup is the bytes for the keys and the answers of all waves that are under way.
 	Lookup int64
 	// Directories is the bytes for the rows and the files of a partitioned output.
