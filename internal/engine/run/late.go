@@ -1,0 +1,112 @@
+package run
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"lockstep"
+	"lockstep/store"
+)
+
+// A rank that is still working when most have finished compares the time that it needs with
+// the time that the others would need for all of its work. It does not ask why it is late.
+const (
+	checkInterval = 100 * time.Millisecond
+	// Its speed is taken over leastWindow, or over a part of the time so far if that is longer.
+	leastWindow, windowDivisor = time.Second, 8
+	// leastProgress in a window is assumed, so that one that has all but finished waits for the store's answer.
+	leastProgress = 0.01
+)
+
+// A progress is the part of its share that a rank had done at some time.
+type progress struct {
+	at   time.Duration
+	part float64
+}
+
+// timeLeft extrapolates a history. A stall is expected to last as long again.
+func timeLeft(history []progress) time.Duration {
+	now := history[len(history)-1]
+	window := max(leastWindow, now.at/windowDivisor)
+	then := history[slices.IndexFunc(history, func(p progress) bool { return p.at >= now.at-window })]
+	stalled := history[slices.IndexFunc(history, func(p progress) bool { return p.part >= now.part })]
+	return time.Duration(float64(window)*max(1-now.part, 0)/(now.part-then.part+leastProgress)) + now.at - stalled.at
+}
+
+// A gauge has the histories of a rank's whole work, and of its rows alone. They begin with the last moment before any progress.
+type gauge struct {
+	whole, rows []progress
+	// othersTook is when most ranks had finished, or the last moment if they have not.
+	othersTook time.Duration
+	bytes      int64
+}
+
+func newGauge() *gauge { return &gauge{whole: []progress{{}}, rows: []progress{{}}} }
+
+// note takes the part of the rows that is done, and the bytes so far and how many of those are sent.
+func (g *gauge) note(now time.Duration, done float64, bytes, sent int64) {
+	last := g.rows[len(g.rows)-1].part
+	// The rows may be an estimate. If bytes still come after all of them, it was too low, and that is no stall.
+	outgrown := last == 1 && bytes > g.bytes
+	done, g.bytes = max(min(done, 1), last), bytes
+	// Half of the work is to do the rows, and half to send the bytes.
+	whole := done * (1 + float64(sent)/float64(bytes+1)) / 2
+	if done == 0 || outgrown {
+		g.whole, g.rows = g.whole[:0], g.rows[:0]
+	} else {
+		whole = max(whole, g.whole[len(g.whole)-1].part)
+	}
+	g.whole, g.rows = append(g.whole, progress{now, whole}), append(g.rows, progress{now, done})
+}
+
+// timeLeft holds unsent bytes against a rank only while it is sending. Otherwise they just wait for their part to fill.
+func (g *gauge) timeLeft(sending bool) time.Duration {
+	now, left := g.whole[len(g.whole)-1].at, timeLeft(g.whole)
+	if !sending {
+		left = min(left, timeLeft(g.rows))
+	}
+	if now-g.whole[0].at >= leastWindow {
+		return left
+	}
+	// Its speed is not known, since it waits for the network or has only just begun. It is
+	// expected to be overdue for as long again, and its rows to take half of the others' time.
+	return min(left, now-g.othersTook+g.othersTook/2)
+}
+
+// shouldLeave is called after each note. Of the busy ranks, which have work in the round, so many have not finished: 0 if that is not known.
+func (g *gauge) shouldLeave(unfinished, busy int, cost time.Duration, sending bool) bool {
+	now := g.whole[len(g.whole)-1].at
+	if unfinished == 0 || unfinished > busy/3 {
+		g.othersTook = now
+		return false
+	}
+	return now >= leastWindow && g.timeLeft(sending) > cost+g.othersTook*time.Duration(unfinished)/time.Duration(busy-unfinished)
+}
+
+// A watch tells a rank when leaving its work should end the job sooner.
+type watch struct {
+	round *lockstep.Round
+	busy  int           // the ranks that have work
+	cost  time.Duration // the Task's LeftoverCost
+	// done is about the part of its rows that it is through with, and bytes is what it has had to upload so far.
+	done  func() float64
+	bytes func() int64
+}
+
+// late waits until the rank should leave, and reports false if ctx ends first.
+func (w *watch) late(ctx context.Context) bool {
+	stores, g, began := store.ClientOf(ctx), newGauge(), time.Now()
+	sentBefore := stores.Requests().BytesWritten
+	for ticks := time.Tick(checkInterval); ; {
+		select {
+		case <-ctx.Done():
+			return false
+		case <-ticks:
+		}
+		g.note(time.Since(began), w.done(), w.bytes(), stores.Requests().BytesWritten-sentBefore)
+		if w.cost > 0 && g.shouldLeave(w.round.Unfinished(), w.busy, w.cost, stores.IsTransferring()) {
+			return true
+		}
+	}
+}

@@ -1,0 +1,94 @@
+package run
+
+import (
+	"testing"
+	"time"
+)
+
+// history returns the progress of a rank that would take some time in all, but stalls after another.
+func history(takes, stallsAt, now time.Duration) (h []progress) {
+	for at := time.Duration(0); at <= now; at += checkInterval {
+		h = append(h, progress{at, float64(min(at, stallsAt)) / float64(takes)})
+	}
+	return h
+}
+
+func TestASteadyRankNeedsWhatItsSpeedSays(t *testing.T) {
+	for _, takes := range []time.Duration{4 * time.Second, 10 * time.Second, 10 * time.Minute} {
+		for _, now := range []time.Duration{takes / 2, takes * 9 / 10} {
+			if left := timeLeft(history(takes, takes, now)); left < (takes-now)*3/4 || left > (takes-now)*5/4 {
+				t.Errorf("after %v of %v it needs %v", now, takes, left)
+			}
+		}
+	}
+}
+
+func TestAStallCountsForMoreTheLongerItLastsAndTheMoreIsLeft(t *testing.T) {
+	const takes = 10 * time.Second
+	short, long := timeLeft(history(takes, takes/2, takes*6/10)), timeLeft(history(takes, takes/2, 2*takes))
+	if short <= takes/2 || long <= short {
+		t.Errorf("with half to do it needs %v after a short stall, and %v after a long one", short, long)
+	}
+	for _, stall := range []time.Duration{0, time.Second, time.Minute} {
+		if left := timeLeft(history(takes, takes, takes+stall)); left != stall {
+			t.Errorf("having waited %v for the store's answer, it needs %v", stall, left)
+		}
+	}
+}
+
+func TestARankThatHasDoneNothingNeedsALongButFiniteTime(t *testing.T) {
+	if left := timeLeft([]progress{{}, {at: checkInterval}}); left < leastWindow || left > time.Hour {
+		t.Errorf("it needs %v", left)
+	}
+}
+
+func TestBytesThatWaitForTheirPartToFillDoNotMakeARankLate(t *testing.T) {
+	const takes, now = 4 * time.Second, 3 * time.Second
+	g := newGauge()
+	for _, p := range history(takes, takes, now) {
+		g.note(p.at, p.part, 1e6, 0)
+	}
+	if left := g.timeLeft(false); left > takes-now {
+		t.Errorf("with nothing to send yet, it needs %v", left)
+	}
+	if left := g.timeLeft(true); left < 3*(takes-now) {
+		t.Errorf("with an upload that does not move, it needs %v", left)
+	}
+}
+
+func TestWhenARankLeavesItsWork(t *testing.T) {
+	const s, never = time.Second, time.Minute
+	between := func(from, to time.Duration) func(time.Duration) float64 {
+		return func(now time.Duration) float64 { return float64(max(now-from, 0)) / float64(to-from) }
+	}
+	for name, c := range map[string]struct {
+		done             func(time.Duration) float64
+		unfinished, busy int
+		others, ends     time.Duration
+		least, most      time.Duration
+	}{
+		"a little slower":                       {between(2*s, 7*s), 1, 16, 6 * s, 7 * s, never, never},
+		"much slower":                           {between(2*s, 40*s), 1, 16, 6 * s, 40 * s, 6 * s, 6 * s},
+		"still waiting for the network":         {between(30*s, 34*s), 1, 16, 6 * s, 34 * s, 6 * s, 6 * s},
+		"a moment behind in a short round":      {between(1300*time.Millisecond, 2*s), 1, 4, s, 1300 * time.Millisecond, never, never},
+		"waiting for good in a short round":     {between(30*s, 34*s), 1, 4, s, 34 * s, s, 3 * s / 2},
+		"with more rows than were estimated":    {between(2*s, 4*s), 1, 16, 6 * s, 8 * s, never, never},
+		"as slow as the others that have a job": {between(2*s, 40*s), 10, 16, 0, 40 * s, never, never},
+	} {
+		g, left := newGauge(), never
+		for now := checkInterval; now < c.ends && left == never; now += checkInterval {
+			bytes := int64(1e8 * c.done(now))
+			g.note(now, c.done(now), bytes, bytes)
+			unfinished := 0
+			if now >= c.others {
+				unfinished = c.unfinished
+			}
+			if g.shouldLeave(unfinished, c.busy, s/2+c.others/8, true) {
+				left = now
+			}
+		}
+		if left < c.least || left > c.most {
+			t.Errorf("a rank that is %s leaves after %v", name, left)
+		}
+	}
+}
