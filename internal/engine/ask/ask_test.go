@@ -1,0 +1,150 @@
+package ask
+
+import (
+	"context"
+	"errors"
+	"reflect"
+	"slices"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"lockstep"
+)
+
+const never = time.Hour
+
+// A network's ranks each answer with their number, after some time.
+type network struct {
+	takes     []time.Duration
+	missingAt map[int]time.Time
+}
+
+func (n *network) Rank() lockstep.Rank { return lockstep.Rank(len(n.takes)) }
+func (n *network) Ranks() int          { return len(n.takes) + 1 }
+
+func (n *network) Missing(r lockstep.Rank) bool {
+	at, ever := n.missingAt[int(r)]
+	return ever && !time.Now().Before(at)
+}
+
+func (n *network) Call(ctx context.Context, to lockstep.Rank, _ []byte) ([]byte, error) {
+	select {
+	case <-time.After(n.takes[to]):
+		return []byte{byte(to)}, nil
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+}
+
+func (n *network) from(a *Asker, first int) func(func(Try[[]byte]) bool) {
+	var order []int
+	for i := range n.takes {
+		order = append(order, (first+i)%len(n.takes))
+	}
+	return Each(slices.Values(order), func(ctx context.Context, rank int) ([]byte, error) { return a.Call(ctx, rank, []byte{Lookup}) })
+}
+
+// askAll makes a request of each rank. It returns who answered for rank 0, and when all were answered.
+func (n *network) askAll(t *testing.T, a *Asker) (winner int, took time.Duration) {
+	g, began := a.Group("work", len(n.takes)), time.Now()
+	var asking sync.WaitGroup
+	for rank := range n.takes {
+		asking.Go(func() {
+			if reply, err := First(t.Context(), g, n.from(a, rank)); err != nil {
+				t.Error(err)
+			} else if rank == 0 {
+				winner = int(reply[0])
+			}
+		})
+	}
+	asking.Wait()
+	return winner, time.Since(began)
+}
+
+func near(got, want time.Duration) bool { return (got - want).Abs() <= 8*tick }
+
+func TestASecondServerIsAskedOnlyForWhatIsLateBesideItsSiblings(t *testing.T) {
+	const ms = time.Millisecond
+	for name, test := range map[string]struct {
+		first          []time.Duration
+		others         time.Duration
+		missingAfter   time.Duration
+		winner, copies int
+		took           time.Duration
+	}{
+		"all are slow alike":        {others: time.Minute, took: time.Minute},
+		"within half a second":      {first: []time.Duration{450 * ms}, others: ms, took: 450 * ms},
+		"within twice as long":      {first: []time.Duration{19 * time.Second}, others: 10 * time.Second, took: 19 * time.Second},
+		"silent":                    {first: []time.Duration{never}, others: 100 * ms, winner: 1, copies: 1, took: 700 * ms},
+		"late, and still the first": {first: []time.Duration{2500 * ms}, others: time.Second, copies: 1, took: 2500 * ms},
+		"missing before the others": {first: []time.Duration{never}, others: 5 * time.Second, missingAfter: time.Second, winner: 1, copies: 1, took: 6 * time.Second},
+		"two are silent":            {first: []time.Duration{never, never}, others: ms, winner: 2, copies: 3, took: 500 * ms},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			n := &network{takes: slices.Repeat([]time.Duration{test.others}, 8)}
+			copy(n.takes, test.first)
+			if test.missingAfter > 0 {
+				n.missingAt = map[int]time.Time{0: time.Now().Add(test.missingAfter)}
+			}
+			a, copies := New(n), 0
+			winner, took := n.askAll(t, a)
+			for _, c := range a.Copies() {
+				copies += c.Asked
+			}
+			if winner != test.winner || copies != test.copies || !near(took, test.took) {
+				t.Errorf("%s: rank %d won after %v, with %d further requests", name, winner, took, copies)
+			}
+		})
+	}
+}
+
+func TestWhoWasLateIsNotWaitedForUntilItAnswersAgain(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n := &network{takes: []time.Duration{never, tick, tick, tick}}
+		a := New(n)
+		n.askAll(t, a)
+		if _, took := n.askAll(t, a); took != tick || !a.Late(0) {
+			t.Errorf("the second time took %v", took)
+		}
+		n.takes[0] = tick / 2
+		n.askAll(t, a)
+		n.askAll(t, a)
+		if want := []Copy{{Work: "work", Rank: 0, Why: Slow, Asked: 3, Won: 2, Winners: []int{1}, Bytes: 5}}; a.Late(0) || !reflect.DeepEqual(a.Copies(), want) {
+			t.Errorf("the record is %+v", a.Copies())
+		}
+	})
+}
+
+func TestWaitsForPagesAddUpAndTheTimeBetweenThemDoesNot(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n := &network{takes: []time.Duration{Patience * 3 / 10, time.Millisecond}}
+		a := New(n)
+		g := a.Group("work", 1)
+		g.Answered(0)
+		var winners []byte
+		for q := g.Request(); len(winners) < 6; time.Sleep(time.Minute) {
+			reply, err := Page(t.Context(), q, n.from(a, 0))
+			if winners = append(winners, reply...); err != nil {
+				t.Fatal(err)
+			}
+		}
+		if c := a.Copies(); !slices.Equal(winners, []byte{0, 0, 0, 1, 1, 1}) || c[0].Asked != 1 || c[0].Won != 1 {
+			t.Errorf("the pages came from %v, and the record is %+v", winners, c)
+		}
+	})
+}
+
+func TestAServerThatDeclinesIsPassedOverAndAnErrorEndsTheRequest(t *testing.T) {
+	failure := errors.New("failure")
+	for _, last := range []error{nil, ErrDeclined, failure} {
+		synctest.Test(t, func(t *testing.T) {
+			errs := []error{ErrDeclined, ErrDeclined, last}
+			winner, err := First(t.Context(), New(&network{}).Group("work", 9), Each(slices.Values([]int{0, 1, 2}), func(_ context.Context, rank int) (int, error) { return rank, errs[rank] }))
+			if !errors.Is(err, last) || last == nil && winner != 2 {
+				t.Errorf("got rank %d and %v, where the last gave %v", winner, err, last)
+			}
+		})
+	}
+}
