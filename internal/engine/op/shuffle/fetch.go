@@ -21,8 +21,9 @@ func (f *Filling) Fetch(ctx context.Context, buckets split.Span, each func(morse
 	f.Start()
 	g := f.newFetch(buckets, each)
 	running, ctx := errgroup.WithContext(ctx)
-	for maker, morsels := range f.Morsels {
-		if morsels > 0 {
+	for i := range f.Morsels {
+		// Each rank begins with the next, so that they do not all turn to the same maker.
+		if maker := (f.asker.Rank() + 1 + i) % len(f.Morsels); f.Morsels[maker] > 0 {
 			g.follow(ctx, running, maker)
 		}
 	}

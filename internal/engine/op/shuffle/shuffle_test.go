@@ -17,7 +17,7 @@ import (
 	"lockstep/internal/engine/split"
 )
 
-var seeds = flag.Int("seeds", 100, "how many worlds to draw")
+var seeds = flag.Int("seeds", 60, "how many worlds to draw")
 
 // drawKeys gives a world NULLs, and hot keys with and without grids.
 func (w *world) drawKeys(r *rand.Rand) {

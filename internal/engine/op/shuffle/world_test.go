@@ -1,6 +1,7 @@
 package shuffle
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math/rand/v2"
@@ -210,23 +211,28 @@ func (w *world) finish() (all []*harvest) {
 
 func (h *harvest) fetch() (err error) {
 	r, began := h.rank, time.Now()
-	batch, bare := columnar.NewBatch(r.Set.PieceSchema()), new(key.Keys)
 	h.count, err = r.filling.Fetch(r.ctx, h.buckets, func(morsel int64, piece []byte) error {
-		if err := r.Set.Decode(piece, batch, bare); err != nil {
-			return err
-		}
-		for i, row := range columnar.Values[int64](&batch.Columns[1]) {
-			if h.rows = append(h.rows, row); row-row%int64(r.morselRows) != morsel {
-				return fmt.Errorf("row %d came in the morsel from %d", row, morsel)
-			} else if r.Set.Combines {
-				h.weight += columnar.Values[int64](&batch.Columns[2])[i]
-			}
-		}
-		h.bare = append(h.bare, bare.Hashes...)
-		return sleep(r.ctx, r.pieceTime)
+		return cmp.Or(h.add(morsel, piece), sleep(r.ctx, r.pieceTime))
 	})
 	h.took = time.Since(began)
 	return err
+}
+
+func (h *harvest) add(morsel int64, piece []byte) error {
+	set := h.rank.Set
+	batch, bare := columnar.NewBatch(set.PieceSchema()), new(key.Keys)
+	if err := set.Decode(piece, batch, bare); err != nil {
+		return err
+	}
+	for i, row := range columnar.Values[int64](&batch.Columns[1]) {
+		if h.rows = append(h.rows, row); row-row%int64(h.rank.morselRows) != morsel {
+			return fmt.Errorf("row %d came in the morsel from %d", row, morsel)
+		} else if set.Combines {
+			h.weight += columnar.Values[int64](&batch.Columns[2])[i]
+		}
+	}
+	h.bare = append(h.bare, bare.Hashes...)
+	return nil
 }
 
 // expected routes the rows one by one. It returns the rows and the bare keys of each bucket.
