@@ -37,6 +37,9 @@ func (f *Format) Filter(expression string, s, own *columnar.Schema) (err error) 
 	return err
 }
 
+// SetFilter is Filter for one that is compiled already, or nil.
+func (f *Format) SetFilter(filter *where.Filter) { f.filter = filter }
+
 // Filters reports whether there is such an expression.
 func (f *Format) Filters() bool { return f.filter != nil }
 

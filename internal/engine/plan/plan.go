@@ -22,6 +22,8 @@ type Query struct {
 type Table struct {
 	URL  string
 	Rows int64
+	// RowBytes estimates the memory for what is read of a row.
+	RowBytes float64
 	// Schema is the whole table's, with NULL allowed in the fields that the query pads.
 	Schema []byte
 	// Own is its table.Table.Own, which filters go by.

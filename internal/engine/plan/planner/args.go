@@ -1,0 +1,93 @@
+package planner
+
+// Args is the job's argument, as JSON.
+type Args struct {
+	// Left and Right are each a directory of Parquet files, one file, an s3://
+	// prefix or a glob. Workers need absolute paths, which join.Run makes of these two.
+	Left  string `json:"left"`
+	Right string `json:"right"`
+	// LeftList and RightList name a table's files one by one, in place of Left
+	// and Right. Each entry is a URL, and then a tab and name=value for each
+	// partition column. The first entry may declare the columns: see docs/tables.md.
+	LeftList  []string `json:"left_list,omitempty"`
+	RightList []string `json:"right_list,omitempty"`
+	// On names the keys. Each is a column of both tables, which the output has
+	// once, or LEFT=RIGHT, and then it has both.
+	On []string `json:"on"`
+	// How is the kind of join.
+	How Kind `json:"how,omitempty"`
+	// LeftColumns and RightColumns, unless nil, are the only columns that a table
+	// gives to the output, in that order. A key need not be among them.
+	LeftColumns  []string `json:"left_columns,omitzero"`
+	RightColumns []string `json:"right_columns,omitzero"`
+	// LeftWhere and RightWhere are SQL expressions. Only the rows for which they are true take part.
+	LeftWhere  string `json:"left_where,omitempty"`
+	RightWhere string `json:"right_where,omitempty"`
+	// PartitionBy names columns of the output that become directories, name=value, in place of columns of its files.
+	// One job then does what took one for each value; what readers gain was not measured. It is off because a table in no
+	// order takes 1.31 to 1.41 times as long (a sorted one, 0.89 to 1.02). Set it if readers select by those columns. See
+	// journal/partitioned-output.md.
+	PartitionBy []string `json:"partition_by,omitempty"`
+	// Plan says how the rows of the two tables meet.
+	Plan PlanKind `json:"plan,omitempty"`
+	// Codec compresses the output: snappy, zstd or none. Empty means CodecAuto.
+	// With zstd the output is 12 to 18% smaller for about a fifth more CPU, so neither it nor snappy is always faster. Name zstd if the
+	// output's size matters most, and snappy for a reader that lacks zstd. No gain was measured for none. See journal/output-codec.md.
+	Codec string `json:"codec,omitempty"`
+	// PlainEncoding keeps dictionaries and delta coding out of the output, for readers
+	// that lack them. The output is larger.
+	// It gains only such readers, and is off because the upload is the main job's longest step: the output was 12% larger
+	// (journal/other-readers.md), before the default's own grew by 6%
+	// (journal/bug-fastparquet-misreads-the-default-output.md). Turn it on if a reader fails on the default.
+	PlainEncoding bool `json:"plain_encoding,omitempty"`
+	// AnyOrder lets a lookup put the rows with one partner side by side, within a row group, unless the table looks sorted.
+	// The output of `nightly` is then 14% smaller. It is off because a table may have an order that no sample shows, and its
+	// readers may rely on that. Turn it on if they do not, and keys repeat. See journal/partner-dictionaries.md.
+	AnyOrder bool `json:"any_order,omitempty"`
+	// MinRounds is the least number of probe rounds, if there are rows enough.
+	// Left at zero, rounds are some seconds each, so that a death costs little.
+	// With one death, a join took 6.5 to 7.9 s in 4 rounds and 7.8 to 9.4 s in one. It is off because a clean run pays for
+	// that: 5.7 to 7.0 s against 4.8 to 6.2. Set it where deaths are common. See journal/join-rounds.md, whose figures are
+	// from before ranks could leave rows to others.
+	MinRounds int `json:"min_rounds,omitempty"`
+	// Compress says whether rows are compressed between workers.
+	Compress Compression `json:"compress,omitempty"`
+}
+
+// CodecAuto is the Codec that takes zstd where the workers' links are the limit, and otherwise snappy.
+const CodecAuto = "auto"
+
+// PlanKind is a way to bring matching rows together. Both send the smaller table's
+// rows to the ranks that own their keys.
+type PlanKind string
+
+// The zero PlanKind means PlanAuto, which chooses from the footers and a sample.
+const (
+	PlanAuto PlanKind = "auto"
+	// PlanShuffle sends the larger table's rows to those ranks too.
+	// It won where one key had half of the build table (12.7 s for 13.4), and is not the default because it lost on the six
+	// other workloads, and loses a table's order (journal/lookup.md). Choose it if PlanAuto is slow on very wide build rows,
+	// where it once missed by 3.4 to 4 times (journal/wrong-plan.md).
+	PlanShuffle PlanKind = "shuffle"
+	// PlanLookup leaves them where they are read, and asks for their partners.
+	// It took 9.9 s for a shuffle's 15.5 on `annotated`, and keeps a table's order. It is not the default because it can
+	// lose, and PlanAuto takes it where it should win. Choose it if the order matters more than the time. See
+	// journal/lookup.md.
+	PlanLookup PlanKind = "lookup"
+)
+
+// Compression is a choice of whether to compress the shuffle.
+type Compression string
+
+// The zero Compression means CompressAuto, which decides by the link rate.
+const (
+	CompressAuto Compression = "auto"
+	// CompressOn took a join from 16.7 s to 13.4 at 200 Mbit/s, and CompressOff from 2.7 s to 2.5 at 5,000. Neither is the
+	// default because the rate decides which wins. Choose on for slow links whose rate is not given, and off for workers that
+	// are short of cores. See journal/join-rounds.md.
+	CompressOn  Compression = "on"
+	CompressOff Compression = "off"
+)
+
+// Where returns the filter of left or right.
+func (a *Args) Where(which int) string { return [2]string{a.LeftWhere, a.RightWhere}[which] }

@@ -1,0 +1,331 @@
+package planner
+
+import (
+	"fmt"
+	"math"
+	"time"
+
+	"lockstep"
+	"lockstep/internal/engine/plan"
+	"lockstep/internal/engine/sample"
+	"lockstep/internal/engine/schedule"
+	"lockstep/internal/engine/skew"
+	"lockstep/internal/engine/split"
+)
+
+// A work is what the busiest rank does in one round.
+type work struct {
+	plan  PlanKind
+	phase phase
+	rows  [2]float64 // by skew.Side
+	waves int
+}
+
+func (w work) part(n int) work {
+	w.rows = [2]float64{w.rows[0] / float64(n), w.rows[1] / float64(n)}
+	return w
+}
+
+func (w work) waveRows() float64 { return w.rows[skew.Probe] / float64(max(w.waves, 1)) }
+
+// rest returns all that is left for rounds of some phase, as if it were one round of one wave.
+func (p *planner) rest(phase phase) work {
+	w := work{plan: p.Plan, phase: phase, waves: 1}
+	for side := range p.Tables {
+		if phase.reads(skew.Side(side)) {
+			w.rows[side] = p.mostRows(skew.Side(side), p.Progress.Tables[side].Splits)
+		}
+	}
+	if open := p.Progress.Tables[skew.Probe].Open; open != nil { // The next round has only the buckets that lack it.
+		each := math.Ceil(float64(open.Lacking.Len()) / float64(p.ranks()))
+		w.rows[skew.Probe] = float64(open.Rows()) * each / float64(p.Progress.Set.Buckets)
+	}
+	return w
+}
+
+// mostRows returns the size of the largest span, in rows of the table's mean size.
+func (p *planner) mostRows(side skew.Side, spans []split.Span) (rows float64) {
+	offsets := p.Tables[side].Catalog.offsets()
+	for _, s := range spans {
+		rows = max(rows, float64(p.Job.Rows[side])/max(offsets.Bytes(offsets.All()), 1)*offsets.Bytes(s))
+	}
+	return rows
+}
+
+// Decoding a value, moving it to its place and encoding it again each take a core
+// about secondsPerValue. Unpacking or compressing a stored byte takes secondsPerByte.
+const secondsPerValue, secondsPerByte = 25e-9, 2e-9
+
+// cost is the join's one cost function. It returns the phases of a round, which
+// lockstep.Saved.Takes turns into time on the job's platform.
+func (p *planner) cost(w work) (phases []lockstep.Phase) {
+	build, probe := &p.Tables[skew.Build], &p.Tables[skew.Probe]
+	add := func(allToAlls int, read, exchanged, written, seconds float64) {
+		exchanged *= 1 - 1/float64(p.ranks()) // The rest goes to the rank itself.
+		phases = append(phases, lockstep.Phase{
+			AllToAlls: allToAlls, Read: int64(read), Exchanged: int64(exchanged), Written: int64(written),
+			CPU: duration(seconds + (read+2*exchanged+written)*secondsPerByte),
+		})
+	}
+	if rows := w.rows[skew.Build]; w.phase.reads(skew.Build) {
+		const steps = 3 // decode, partition, append
+		sent, checkpoint := rows*p.shuffledBytes(skew.Build), 0.0
+		if w.phase == building { // In a joining round it is written while the link has nothing else to send.
+			checkpoint = sent
+		}
+		add(1, rows*build.RowBytes, sent, checkpoint, steps*rows*build.Columns*secondsPerValue)
+	}
+	if !w.phase.reads(skew.Probe) {
+		return phases
+	}
+	rows, matches := w.rows[skew.Probe], p.outputRows(w)
+	read := rows * probe.RowBytes
+	written, compressing := p.written(w)
+	// A probe row's values are decoded and encoded, and a partner's only encoded.
+	joining := (rows*probe.Columns+matches*(probe.Columns+build.Columns))*secondsPerValue + compressing
+	// A part is read before any of it is written. In a lookup that is a wave, and in a
+	// shuffle about as much as one request to the store.
+	part, exchanges, sent := 1/float64(w.waves), [2]int{2, 2 * (w.waves - 1)}, p.probeBytesSent(w)
+	sending := 2*rows + 2*float64(w.waves)*p.answers(w.waveRows())*build.Columns
+	if w.plan == PlanShuffle {
+		part, exchanges, sending = 1.0/8, [2]int{1, 0}, 2*rows*probe.Columns
+	}
+	add(exchanges[0], read*part, sent*part, 0, sending*secondsPerValue*part)
+	add(exchanges[1], read*(1-part), sent*(1-part), written*(1-part), (sending*secondsPerValue+joining)*(1-part))
+	add(0, 0, 0, written*part, joining*part)
+	return phases
+}
+
+// takes returns how long a round takes on workers that have their partitions.
+func (p *planner) takes(w work) time.Duration { return p.saved.Takes(p.cost(w)...) }
+
+// workSeconds returns the part of that which shrinks with the round.
+func (p *planner) workSeconds(w work) float64 {
+	return max((p.takes(w) - p.takes(work{plan: w.plan, phase: w.phase, waves: w.waves})).Seconds(), 1e-6)
+}
+
+// sampling is the sampling round, which reads some windows of keys from each table.
+func (p *planner) sampling() lockstep.Phase {
+	phase := lockstep.Phase{AllToAlls: 1}
+	for side, rows := range p.rest(joining).rows {
+		t := &p.Tables[side]
+		phase.Read += int64(min(rows, sample.Whole) * t.KeyBytes)
+		phase.Requests += 2 * min(len(t.Catalog.Groups)/p.ranks()+1, sample.Windows) // with their footers
+	}
+	return phase
+}
+
+func (p *planner) storedBytes(w work) float64 {
+	return w.rows[skew.Build]*p.Tables[skew.Build].RowBytes + w.rows[skew.Probe]*p.Tables[skew.Probe].RowBytes
+}
+
+// sentBytes returns the size of a row between workers.
+func (p *planner) sentBytes(side skew.Side) float64 {
+	if p.compresses() {
+		return p.Tables[side].RowBytes
+	}
+	return p.Job.RowBytes[side]
+}
+
+// shuffledBytes returns what a shuffle sends for each row that it reads.
+func (p *planner) shuffledBytes(side skew.Side) float64 {
+	return p.Job.Passing[side] * p.sentBytes(side)
+}
+
+// probeBytesSent returns what a rank sends for probe rows: the rows, or keys and answers.
+func (p *planner) probeBytesSent(w work) float64 {
+	probe := &p.Tables[skew.Probe]
+	if w.plan == PlanShuffle {
+		return w.rows[skew.Probe] * max(p.Job.Passing[skew.Probe]-probe.Pilot.Hot, 0) * p.sentBytes(skew.Probe)
+	}
+	// A key and its answer together are about as large as a build row.
+	keys, rows := probe.Pilot.KeyBytes, w.waveRows()
+	return float64(w.waves) * (probe.Pilot.distinct(rows)*keys + p.answers(rows)*max(p.sentBytes(skew.Build)-keys, 1))
+}
+
+// answers estimates the build rows that come back for so many probe rows.
+func (p *planner) answers(rows float64) float64 {
+	j, e := &p.Job, &p.Estimates
+	if !j.How.Pairs() || !p.canMatch() || rows == 0 {
+		return 0
+	}
+	held := j.Passed(skew.Build)
+	fanOut := max(e.Output-e.HeavyOutput, 0) / max(j.Passed(skew.Probe)-e.HeavyRows[skew.Probe], 1)
+	// No spread of keys hits more build rows than an even one does.
+	light := min(p.Tables[skew.Probe].Pilot.distinct(rows)*fanOut, -held*math.Expm1(-rows*j.Passing[skew.Probe]*fanOut/held))
+	// Some rank may ask for all heavy keys, and the round ends with the last rank.
+	return min(light+e.HeavyRows[skew.Build], held)
+}
+
+// outputRows estimates the rows that a rank writes. The job's are the pairs, or all the rows
+// of a table if those are more and the join gives that table's rows by themselves too.
+func (p *planner) outputRows(w work) (rows float64) {
+	j := &p.Job
+	if j.How.Pairs() {
+		rows = p.Estimates.Output
+	}
+	for side := range j.Rows {
+		if j.Unpaired(skew.Side(side)).Any() {
+			rows = max(rows, j.Passed(skew.Side(side)))
+		}
+	}
+	rows *= w.rows[skew.Probe] / float64(max(j.Rows[skew.Probe], 1))
+	// A shuffle spreads a heavy key's output, and a lookup leaves it to the rank that asked.
+	if w.plan == PlanLookup && j.How.Pairs() && rows > 0 {
+		rows += p.Estimates.HeavyRows[skew.Build]
+	}
+	return rows
+}
+
+// outputRowBytes returns the stored size of a joined row, with Snappy. A row group holds each
+// partner's values once, and for each row an index into them for each column.
+func (p *planner) outputRowBytes(plan PlanKind) float64 {
+	if !p.Job.How.Pairs() {
+		return leftRight(&p.Job, p.Tables)[left].RowBytes
+	}
+	build, probe := &p.Tables[skew.Build], &p.Tables[skew.Probe]
+	partner, partners, indices := max(build.RowBytes-build.KeyBytes, 0), probe.Pilot.distinct(groupRows), 0.0
+	if plan == PlanLookup && p.Job.KeepsOrder(plan) && !probe.Clustered { // otherwise a partner's rows lie together
+		indices = build.Indexed * math.Log2(partners+1) / 8
+	}
+	return probe.RowBytes + min(partner*partners/groupRows+indices, partner)
+}
+
+// groupRows is the usual size of an output row group.
+const groupRows = 1 << 17
+
+// A lookup is chosen if it takes at most so many times a shuffle's time. Only in a lookup can
+// others finish a slow rank's rows. And shuffled, a sorted table's output is several times
+// as large, and its statistics are of no use.
+const lookupWorth, orderWorth = 1.2, 3
+
+// choosePlan takes the plan that should be faster.
+func (p *planner) choosePlan() {
+	j := &p.Job
+	switch {
+	case j.Plan == PlanLookup || j.Plan == PlanShuffle:
+		p.Plan, p.Reason = j.Plan, "it was asked for"
+		return
+	case !p.canMatch():
+		p.Plan, p.Reason = PlanLookup, "a table is empty, so no row has to move"
+		return
+	}
+	seconds := func(plan PlanKind) float64 {
+		w := p.rest(joining)
+		w.plan = plan
+		if p.NeedsSampling && p.samplesFor(plan) {
+			return p.workSeconds(p.inWaves(w)) + p.saved.Takes(p.sampling()).Seconds()
+		}
+		return p.workSeconds(p.inWaves(w))
+	}
+	lookup, shuffle := seconds(PlanLookup), seconds(PlanShuffle)
+	p.Plan, p.Reason = PlanShuffle, fmt.Sprintf("a worker's rows would take about %.2g s by lookup and %.2g s by shuffle", lookup, shuffle)
+	if j.SortedBy != "" && lookup <= orderWorth*shuffle {
+		p.Plan, p.Reason = PlanLookup, fmt.Sprintf("it keeps the larger table's order by %s; %s", j.SortedBy, p.Reason)
+	} else if lookup <= lookupWorth*shuffle {
+		p.Plan = PlanLookup
+	}
+}
+
+// inWaves returns w in as many waves as memory needs, and more as long as each saves 1.5% of the time.
+// A key is asked for again in each wave, and each wave waits for the last rank. Only memory is
+// a reason to cut a row group, which then cannot be read in one request.
+func (p *planner) inWaves(w work) work {
+	if w.plan != PlanLookup || !w.phase.reads(skew.Probe) {
+		return w
+	}
+	const worthwhile = 0.985
+	table, share := &p.Tables[skew.Probe].Catalog, w.rows[skew.Probe]/float64(max(p.Job.Rows[skew.Probe], 1))
+	files, groups := share*float64(len(table.Files)), share*float64(len(table.Groups))
+	for more := w; ; w.waves++ {
+		more.waves++
+		if p.hasRoomFor(w) && (float64(more.waves) > groups || p.takes(more).Seconds() >= worthwhile*p.takes(w).Seconds()) {
+			break
+		}
+	}
+	// Cutting a file costs two requests, which a share of whole files is spared if each wave has as many.
+	if each := math.Floor(files/float64(w.waves) + split.Slack); w.waves > 1 && each >= 1 && math.Abs(files-math.Round(files)) < split.Slack {
+		w.waves = int(math.Round(files / each))
+	}
+	return w
+}
+
+// A round costs a barrier, a log entry, a file for each rank and a stream for each pair, so
+// rounds are few. A job has more than one only because of a worker's lifetime and of these
+// limits, which are in bytes for one rank.
+const (
+	// roundInput bounds what a death can make others do again.
+	roundInput = 512 * plan.MiB
+	// roundOutput bounds the size of an output file.
+	roundOutput = 2 * plan.GiB
+	// replayUsed is the part that a round is planned to fill of the replay buffer, or of the makers' cache that has its memory.
+	// The rest is for shares above the mean.
+	replayUsed = 0.7
+	// leastSent is what a round may send however small the replay buffer is.
+	leastSent = 256 * plan.KiB
+)
+
+// rounds returns how many it should take to do some work.
+func (p *planner) rounds(w work) int {
+	n := max(p.outputRows(w)*p.outputRowBytes(w.plan)/roundOutput, 1)
+	// Each round asks for its keys again, so a part of the rows costs more than its part of the time.
+	lives := p.Pace.Slowdown / p.aim(w.phase)
+	parts := max(math.Ceil(lives*p.workSeconds(w)), 1)
+	n = max(n, lives*parts*p.workSeconds(w.part(int(parts))))
+	if p.Job.MinRounds == 0 || !w.phase.reads(skew.Probe) {
+		n = max(n, p.storedBytes(w)/roundInput)
+	} else if probe := &p.Progress.Tables[skew.Probe]; !probe.Leftover && probe.Open == nil {
+		n = max(n, float64(p.Job.MinRounds-probe.Rounds))
+	}
+	if p.saved.ReplayBuffer > 0 {
+		// Heavy keys' rows are left out: every round may send them again, so more rounds would not help.
+		light := *p
+		light.Estimates.HeavyRows[skew.Build] = 0
+		if p.isCrowded(w) { // which has no memory to spare if fewer rows stay where they are
+			light.Tables[skew.Probe].Pilot.Hot = 0
+		}
+		sent := w.rows[skew.Build]*p.shuffledBytes(skew.Build) + light.probeBytesSent(w)
+		n = max(n, sent/max(p.replayRoom(w), leastSent))
+	}
+	// A round takes a row at least. Even tables with none may be asked for a build round and a probe round.
+	return int(math.Ceil(min(n, float64(max(p.Job.Rows[skew.Build], p.Job.Rows[skew.Probe], 2)))))
+}
+
+// replayRoom returns the bytes that a round is planned to send. A shuffle sends while it writes,
+// so what each column takes beyond its share of the buffers must come out of those. In either plan so must
+// what the exchange itself takes, as far as the partition leaves no room for it, as on a small worker.
+func (p *planner) replayRoom(w work) float64 {
+	const bytesPerColumn, leastUsed = 8 * plan.KiB, 0.125
+	buffer := float64(p.saved.ReplayBuffer)
+	room := replayUsed * buffer
+	if p.isCrowded(w) {
+		room -= float64(p.columns() * bytesPerColumn)
+	}
+	// A job that fits one round is left so, unless it is a shuffle that is crowded or whose partition takes most of its room.
+	spare := float64(p.budget().SpareRoom(p.saved.Memory))
+	if w.phase == probing || w.phase == joining && w.plan == PlanShuffle && (p.isCrowded(w) || spare < p.budget().Room(p.saved.Memory)/2) {
+		room = min(room, buffer+spare-plan.ExchangeBytes)
+	}
+	return max(room, leastUsed*buffer)
+}
+
+// leavingLimits returns a plan.Task's LostLimit and LeftoverCost. Through the store all ranks go in step, so none can leave.
+func (p *planner) leavingLimits(w work) (lost, leftover time.Duration) {
+	if p.viaStore() || !p.Progress.MayLeave() || p.ranks() == 1 {
+		return 0, 0
+	}
+	// The model is of a quiet machine, and no round that follows a fault is shorter than this.
+	const leastRound = 500 * time.Millisecond
+	one := w.part(schedule.Helpers)
+	if one.waves = 1; w.phase == joining {
+		one.phase = probing
+	}
+	leftover = max(p.takes(one), leastRound)
+	// In a short round, a new worker does its share sooner than another round could.
+	if p.takes(w)+duration(p.loadingPartition()) < 2*leftover {
+		return 0, leftover
+	}
+	return leftover, leftover
+}
+
+func duration(seconds float64) time.Duration { return time.Duration(seconds * float64(time.Second)) }

@@ -1,0 +1,149 @@
+package planner
+
+import (
+	"context"
+	"math"
+	"slices"
+
+	"lockstep/internal/data/parquet"
+	"lockstep/internal/engine/cardinality"
+	"lockstep/internal/engine/index"
+	"lockstep/internal/engine/key"
+	"lockstep/internal/engine/op/scan"
+	"lockstep/internal/engine/plan"
+	"lockstep/internal/engine/split"
+)
+
+// The pilot sample of a table is pilotRows rows, in pilotWindows windows. Each begins with a
+// row group, and has at most windowGroups of those, since each takes a request.
+// The planner draws it while the workers start, so it costs no time.
+const (
+	pilotRows    = 1 << 18
+	pilotWindows = 8
+	windowGroups = 4
+)
+
+// A pilotSample is what that sample shows of a table's keys.
+type pilotSample struct {
+	Rows     float64
+	Distinct float64
+	Singles  float64 // keys that were drawn once
+	Early    float64 // keys in the first half of the rows
+	// Hot is the part of the rows whose keys a shuffle would leave where they are.
+	Hot      float64
+	KeyBytes float64
+	Rejected float64 // by the filter
+
+	// These are for the first plan alone.
+	source *scan.Table
+	keys   *index.Set
+	sample *cardinality.Sample
+}
+
+func readKeys(ctx context.Context, s *scan.Table, c *catalog, spans []split.Span) *scan.Scan {
+	return s.Keys(ctx, s.Inputs(c.pieces(spans...)), parquet.ReadOptions{Window: 4 * plan.MiB, Waste: 2 * plan.MiB})
+}
+
+// drawPilot draws scale times the usual windows.
+func drawPilot(ctx context.Context, s *scan.Table, c *catalog, ranks, scale int) (pilotSample, error) {
+	reading := readKeys(ctx, s, c, pilotSpans(c.Groups, scale))
+	defer reading.Close()
+	batch, format := s.KeyBatch()
+	rows := c.offsets().All().Rows()
+	set := index.NewSet(int(min(rows, pilotRows)))
+	var keys key.Keys
+	var numbers []int32
+	var rejected int
+	_, err := reading.EachBatch(ctx, batch, func(int64) error {
+		if set.Size() < 64*plan.MiB { // which only keys of kilobytes reach
+			format.Read(batch, &keys)
+			numbers, rejected = set.Add(numbers, &keys), rejected+len(keys.Rejected)
+		}
+		return nil
+	})
+
+	counts := make([]float64, set.Len())
+	for _, number := range numbers {
+		if number != index.None {
+			counts[number]++
+		}
+	}
+	sample := pilotSample{Rows: float64(max(len(numbers), 1)), Distinct: float64(set.Len()), Rejected: float64(rejected)}
+	sample.source, sample.keys, sample.sample = s, set, cardinality.NewSample(numbers, set.Len(), rows)
+	sample.Early = float64(slices.Max(append(slices.Clip(numbers[:len(numbers)/2]), 0)) + 1)
+	sample.KeyBytes = max(8, float64(set.Keys.Size())/max(sample.Distinct, 1))
+	// A shuffle leaves a key's probe rows where they are if the key is common enough for the
+	// sampling round to see it, and for copying its build row to every rank to pay.
+	hot := max(4, float64(ranks*ranks)*sample.Rows/float64(rows))
+	for _, count := range counts {
+		if count == 1 {
+			sample.Singles++
+		} else if count >= hot {
+			sample.Hot += count / sample.Rows
+		}
+	}
+	return sample, err
+}
+
+// pilotSpans returns the first rows of row groups that are spread over a table.
+func pilotSpans(groups []split.Group, scale int) (spans []split.Span) {
+	starts := make([]int64, len(groups)+1)
+	for i, g := range groups {
+		starts[i+1] = starts[i] + g.Rows
+	}
+	n := min(len(groups), scale*pilotWindows)
+	for i := range n {
+		first := i * len(groups) / n
+		from, next := starts[first], starts[min((i+1)*len(groups)/n, first+windowGroups)]
+		spans = append(spans, split.Span{From: from, To: min(from+int64(scale*pilotRows/n), next)})
+	}
+	return spans
+}
+
+// recount corrects Rejected by more windows, which begin anywhere. Those take longer to reach.
+func (s *pilotSample) recount(ctx context.Context, c *catalog) error {
+	if s.source == nil || !s.source.Format.Filters() {
+		return nil
+	}
+	reading := readKeys(ctx, s.source, c, fairSpans(c.offsets().All().Rows()))
+	defer reading.Close()
+	batch, format := s.source.KeyBatch()
+	var keys key.Keys
+	var read, rejected int
+	_, err := reading.EachBatch(ctx, batch, func(int64) error {
+		format.Read(batch, &keys)
+		read, rejected = read+batch.Rows(), rejected+len(keys.Rejected)
+		return nil
+	})
+	s.Rejected = s.Rows * float64(rejected) / float64(max(read, 1))
+	return err
+}
+
+// fairSpans returns a window in each of some equal parts of a table. Its place moves on by the golden
+// ratio from part to part, so that the windows do not fall on the same rows of files that are alike.
+func fairSpans(rows int64) (spans []split.Span) {
+	const parts, windowRows = 64, pilotRows / pilotWindows
+	for i := range int64(parts) {
+		from, to := i*rows/parts, (i+1)*rows/parts
+		from += int64(math.Mod(float64(i)*math.Phi, 1) * float64(max(to-from-windowRows, 0)))
+		spans = append(spans, split.Span{From: from, To: min(from+windowRows, to)})
+	}
+	return spans
+}
+
+// passing estimates the part of the rows that pass the filter. It is never zero.
+func (s pilotSample) passing() float64 { return 1 - s.Rejected/(s.Rows+1) }
+
+// repeats reports whether any key was drawn twice.
+func (s pilotSample) repeats() bool { return s.Singles < s.Distinct }
+
+// distinct estimates the keys among so many rows. They grow as a power of the rows (Heaps' law),
+// and the keys that were drawn once give the slope at the sample's end (Good and Turing).
+func (s pilotSample) distinct(rows float64) float64 {
+	return min(s.Distinct*math.Pow(rows/max(s.Rows, 1), s.Singles/max(s.Distinct, 1)), rows)
+}
+
+// mostDistinct takes the slope from the sample's halves, which holds too if equal keys lie together.
+func (s pilotSample) mostDistinct(rows float64) float64 {
+	return min(s.Distinct*math.Pow(max(rows/s.Rows, 1), math.Log2(s.Distinct/s.Early)), rows)
+}

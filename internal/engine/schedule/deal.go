@@ -1,0 +1,201 @@
+package schedule
+
+import (
+	"cmp"
+	"slices"
+
+	"lockstep/internal/engine/place"
+	"lockstep/internal/engine/plan"
+	"lockstep/internal/engine/skew"
+	"lockstep/internal/engine/split"
+)
+
+// Stages says which of a query's stages and sets does what.
+type Stages struct {
+	// Fill puts the build table into the set Held. Lookup takes the probe table through that, and Decide loads it afterwards, or is plan.NoStage.
+	Fill, Lookup, Decide int
+	// In a shuffle, Send puts the probe table into the set Passing, and Join takes that through Held.
+	Send, Join    int
+	Held, Passing plan.SetID
+}
+
+// An Order is what the planner wants of a round. Work that earlier rounds have left unfinished comes first.
+type Order struct {
+	Stages
+	// Reads says, by skew.Side, which tables the round is for. Of each split it takes the first of so many Parts.
+	Reads [2]bool
+	Parts int
+	// Morsels cuts a rank's slice of a table. Empty ones are dropped, unless the ranks go InStep through the probe table's.
+	Morsels func(side skew.Side, slice split.Span) []split.Span
+	InStep  bool
+	Shuffle bool
+	Sizes   plan.Sizes
+}
+
+// A Morsel is a plan.Morsel with its first Maker. If the job has fewer ranks by now, that wraps around.
+type Morsel struct {
+	split.Span
+	Maker, Stay int
+}
+
+func byRows(a, b Morsel) int { return cmp.Compare(a.From, b.From) }
+
+func rowsOf(morsels []Morsel) (rows int64) {
+	for _, m := range morsels {
+		rows += m.Rows()
+	}
+	return rows
+}
+
+// A Pass is some morsels that fill a set. Its unit of work is a bucket, which takes the rows of them all. So they are never cut anew.
+type Pass struct {
+	ID      uint64
+	Morsels []Morsel
+	// Sizes are those of its first round, which shape what its morsels give.
+	Sizes plan.Sizes
+	// Lacking are the buckets that have yet to take it, and Count is the sum of the others'.
+	Lacking plan.Ranges
+	Count   plan.Count
+}
+
+// Rows returns those of its morsels.
+func (p *Pass) Rows() int64 { return rowsOf(p.Morsels) }
+
+// A Round is what Deal has given out. Nothing else changes until it is taken, so it can be dealt again.
+type Round struct {
+	Work []plan.Work
+	// Slices has, by skew.Side and rank, what it takes off the splits, and Passes the passes that it begins with those.
+	Slices [2][]split.Span
+	Passes [2]Pass
+	// Scanned are the morsels of its Scanning.
+	Scanned []Morsel
+}
+
+// HasNewRows reports whether it takes any off the splits. Otherwise no smaller round could take its place.
+func (r *Round) HasNewRows() bool { return hasRows(r.Slices[skew.Build]) || hasRows(r.Slices[skew.Probe]) }
+
+// A dealer makes one round.
+type dealer struct {
+	*Progress
+	Order
+	shares []plan.Share
+}
+
+// Deal returns the next round's work and each rank's share, whose morsels have no pieces yet.
+func (p *Progress) Deal(o Order) ([]plan.Work, []plan.Share) {
+	d, set := dealer{p, o, make([]plan.Share, p.Ranks)}, &p.Set
+	p.Dealt = Round{}
+	if open := p.Tables[skew.Build].Open != nil; open || o.Reads[skew.Build] {
+		work := plan.Work{Action: plan.Filling, Stage: o.Fill, Set: o.Held, Pass: set.Passes}
+		if open {
+			work.Pass--
+		}
+		d.fill(skew.Build, work)
+	}
+	if o.Reads[skew.Probe] && d.allDealt(skew.Build) {
+		d.probe()
+		if len(set.Lacking) > 0 {
+			p.IDs++
+			d.add(plan.Work{Action: plan.Telling, Stage: o.Lookup, Set: o.Held, Buckets: set.Lacking, ID: p.IDs}, set.Untold)
+		}
+		if len(set.Undecided) > 0 && d.allDealt(skew.Probe) {
+			d.add(plan.Work{Action: plan.Deciding, Stage: o.Decide, Set: o.Held, Buckets: set.Undecided}, nil)
+		}
+	}
+	set.locate(d.shares, p.served())
+	return slices.Clone(p.Dealt.Work), d.shares
+}
+
+// allDealt reports whether the round has all rows of a table that remain.
+func (d *dealer) allDealt(side skew.Side) bool {
+	t := &d.Tables[side]
+	return !t.Unread() || len(t.Left) == 0 && slices.Equal(d.Dealt.Slices[side], t.Splits)
+}
+
+func (d *dealer) probe() {
+	if t := &d.Tables[skew.Probe]; d.Shuffle || t.Open != nil {
+		work := plan.Work{Action: plan.Filling, Stage: d.Send, Set: d.Passing, Pass: t.Rounds}
+		if t.Open != nil {
+			work.Pass--
+		}
+		if buckets := d.fill(skew.Probe, work); len(buckets) > 0 {
+			d.add(plan.Work{Action: plan.Loading, Stage: d.Join, Set: d.Passing, Pass: work.Pass, Buckets: buckets}, nil)
+		}
+	} else if morsels := d.cut(skew.Probe, d.InStep); rowsOf(morsels) > 0 {
+		d.Dealt.Scanned = morsels
+		d.add(plan.Work{Action: plan.Scanning, Stage: d.Lookup}, morsels)
+	}
+}
+
+// fill adds a table's open pass, or else a new one if that has any rows. It returns the buckets that are to take it.
+func (d *dealer) fill(side skew.Side, work plan.Work) plan.Ranges {
+	pass := d.Tables[side].Open
+	if pass != nil {
+		work.Again = new(pass.Sizes)
+	} else if morsels := d.cut(side, false); len(morsels) > 0 {
+		d.IDs++
+		pass = &d.Dealt.Passes[side]
+		*pass = Pass{ID: d.IDs, Morsels: morsels, Sizes: d.Sizes, Lacking: plan.Below(d.Set.Buckets)}
+	} else {
+		return nil
+	}
+	work.ID, work.Buckets = pass.ID, pass.Lacking
+	d.add(work, pass.Morsels)
+	return pass.Lacking
+}
+
+// cut takes the round's slices of a table, and returns their morsels.
+func (d *dealer) cut(side skew.Side, keepEmpty bool) (morsels []Morsel) {
+	d.Dealt.Slices[side] = d.Tables[side].slices(d.Parts, side == skew.Build)
+	for rank, slice := range d.Dealt.Slices[side] {
+		// Rows that may go anywhere stay in the partition of which the rank has the most.
+		stay := (2*rank + 1) * d.Set.Buckets / place.Cut / (2 * d.Ranks)
+		for _, span := range d.Morsels(side, slice) {
+			if span.Rows() > 0 || keepEmpty {
+				morsels = append(morsels, Morsel{span, rank, stay})
+			}
+		}
+	}
+	return morsels
+}
+
+func (d *dealer) add(work plan.Work, morsels []Morsel) {
+	at := len(d.Dealt.Work)
+	for rank := range d.shares {
+		d.shares[rank].Morsels = append(d.shares[rank].Morsels, nil)
+	}
+	for _, m := range morsels {
+		own := &d.shares[m.Maker%d.Ranks].Morsels[at]
+		*own = append(*own, plan.Morsel{Span: m.Span, Stay: m.Stay})
+	}
+	for rank, share := range d.shares {
+		for n := range share.Morsels[at] {
+			if n == len(work.Makers) {
+				work.Makers = append(work.Makers, nil)
+			}
+			work.Makers[n].Add(rank)
+		}
+	}
+	work.Rows = rowsOf(morsels)
+	d.Dealt.Work = append(d.Dealt.Work, work)
+}
+
+// DealSample returns a round that samples all splits. Nothing of it is to be taken.
+func (p *Progress) DealSample(s Stages, small bool) ([]plan.Work, []plan.Share) {
+	d := dealer{Progress: &Progress{Ranks: p.Ranks}, shares: make([]plan.Share, p.Ranks)}
+	for side, stage := range [2]int{skew.Build: s.Fill, skew.Probe: s.Lookup} {
+		var morsels []Morsel
+		for rank := range plan.Below(p.Ranks).Without(p.Away).All {
+			morsels = append(morsels, Morsel{p.Tables[side].Splits[rank], rank, rank})
+		}
+		d.add(plan.Work{Action: plan.Sampling, Stage: stage, Set: s.Held, Small: small}, morsels)
+	}
+	return d.Dealt.Work, d.shares
+}
+
+// DealFinish returns a round in which one rank writes a file with no rows. Nothing of it is to be taken.
+func (p *Progress) DealFinish(s Stages) ([]plan.Work, []plan.Share) {
+	d := dealer{Progress: &Progress{Ranks: p.Ranks}, shares: make([]plan.Share, p.Ranks)}
+	d.add(plan.Work{Action: plan.Finishing, Stage: s.Lookup}, []Morsel{{Maker: plan.Below(p.Ranks).Without(p.Away)[0].From}})
+	return d.Dealt.Work, d.shares
+}
