@@ -126,8 +126,8 @@ const (
 	largestMessage, envelope = 256 * mib, 256
 )
 
-// checkSize fails for a piece that cannot travel. Only one row or key makes it so large.
-func checkSize(piece []byte) error {
+// CheckSize fails for a piece, or another message, that cannot travel. Only one row or key makes it so large.
+func CheckSize(piece []byte) error {
 	if len(piece) <= largestMessage-envelope {
 		return nil
 	}

@@ -59,7 +59,7 @@ func TestARowThatNoMessageCanCarryEndsTheJob(t *testing.T) {
 	if largestMessage != wire.MaxPayload {
 		t.Errorf("a message may have %d bytes, and a frame %d", largestMessage, wire.MaxPayload)
 	}
-	if err := checkSize(make([]byte, largestMessage+1)); err == nil || !strings.Contains(err.Error(), "any amount of memory") {
+	if err := CheckSize(make([]byte, largestMessage+1)); err == nil || !strings.Contains(err.Error(), "any amount of memory") {
 		t.Errorf("got %v", err)
 	}
 }

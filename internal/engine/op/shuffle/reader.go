@@ -132,7 +132,7 @@ func (r *reader) unload(ctx context.Context, l load) error {
 	for partition := range r.Set.Partitions {
 		for l.waits(partition) {
 			data := l.take(partition, r.Sizes.Compress && partition != l.stay)
-			if err := checkSize(data); err != nil {
+			if err := CheckSize(data); err != nil {
 				return err
 			}
 			pieces = append(pieces, newFresh(partition, data))

@@ -115,7 +115,7 @@ func (s *pusher) push(ctx context.Context, l load, partition int) error {
 
 func (s *pusher) sendPieces(ctx context.Context, to int, l load, buckets split.Span, pieces ...[]byte) error {
 	for _, piece := range pieces {
-		if err := checkSize(piece); err != nil {
+		if err := CheckSize(piece); err != nil {
 			return err
 		}
 		end, _ := binary.Append(nil, binary.LittleEndian, label{l.morsel, uint32(buckets.From)}) // It has a fixed size.

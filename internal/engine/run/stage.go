@@ -1,9 +1,9 @@
-// Package run drives one rank's morsels through a stage.
 package run
 
 import (
 	"context"
 	"iter"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
@@ -19,6 +19,8 @@ type Stage struct {
 	Sink      op.Sink
 	// Memory is for the morsels under way alone. One may wait for all of it, so sinks and buckets need another pool.
 	Memory *memory.Pool
+	// Idle, if not nil, is called when the sink must wait for its next morsel.
+	Idle func()
 }
 
 // mostAhead bounds the morsels that wait for the sink, if they reserve too little for memory to do that.
@@ -28,13 +30,15 @@ const mostAhead = 16
 // one, the next are opened and looked up, which keeps the link busy both ways. After an error,
 // what the sink has taken must be discarded. Either way, all of the morsels' memory has been released.
 func (s *Stage) Run(ctx context.Context, morsels iter.Seq[split.Span]) error {
+	var preparing atomic.Bool
 	ready := make(chan *flight, mostAhead)
 	running, ctx := errgroup.WithContext(ctx)
 	running.Go(func() error {
 		defer close(ready)
 		for span := range morsels {
+			preparing.Store(true)
 			f, err := s.begin(ctx, span)
-			if err != nil {
+			if preparing.Store(false); err != nil {
 				return err
 			}
 			select {
@@ -50,6 +54,9 @@ func (s *Stage) Run(ctx context.Context, morsels iter.Seq[split.Span]) error {
 		for f := range ready {
 			if err := s.finish(ctx, f); err != nil {
 				return err
+			}
+			if s.Idle != nil && len(ready) == 0 && preparing.Load() {
+				s.Idle()
 			}
 		}
 		return nil

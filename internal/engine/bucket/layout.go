@@ -1,0 +1,80 @@
+package bucket
+
+import (
+	"slices"
+
+	"lockstep/internal/engine/place"
+	"lockstep/internal/engine/plan"
+	"lockstep/internal/engine/split"
+)
+
+// A Range is buckets of one partition that have one owner, and the same work to do in a round. It is normally the whole partition.
+type Range struct {
+	split.Span
+	Owner int
+	// Undecided says that its match flags are still needed.
+	Undecided bool
+}
+
+// A Layout divides a set into Ranges. All ranks of a round have the same.
+type Layout struct {
+	place.Servers
+	Ranges []Range
+}
+
+// NewLayout returns that of a set in a round with so many ranks.
+func NewLayout(task *plan.Task, set plan.SetID, ranks int) *Layout {
+	l := &Layout{Servers: place.Servers{Buckets: task.Query.Sets[set].Buckets, Ranks: ranks, Away: slices.Collect(task.Away.All)}}
+	var undecided plan.Ranges
+	if int(set) < len(task.Undecided) {
+		undecided = task.Undecided[set]
+	}
+	edges := map[int64]bool{}
+	addEdges := func(buckets plan.Ranges) {
+		for _, r := range buckets {
+			edges[int64(r.From)], edges[int64(r.To)] = true, true
+		}
+	}
+	addEdges(undecided)
+	for _, w := range task.Work {
+		addEdges(w.Buckets)
+	}
+	for partition := range l.Buckets / place.Cut {
+		for buckets, owner := range l.Owners(partition) {
+			for b := buckets.From; b < buckets.To; b++ {
+				if b == buckets.From || edges[b] {
+					l.Ranges = append(l.Ranges, Range{split.Span{From: b, To: b}, owner, undecided.Has(int(b))})
+				}
+				l.Ranges[len(l.Ranges)-1].To++
+			}
+		}
+	}
+	return l
+}
+
+// Given returns a rank's ranges among some buckets of the round's Task.
+func (l *Layout) Given(rank int, buckets plan.Ranges) (given []split.Span) {
+	for _, r := range l.Ranges {
+		if r.Owner == rank && buckets.Has(int(r.From)) {
+			given = append(given, r.Span)
+		}
+	}
+	return given
+}
+
+// Heirs divides a range by its buckets' second servers. They own these parts if the range's Owner goes away.
+func (l *Layout) Heirs(r Range) (parts []Range) {
+	for b := r.From; b < r.To; b++ {
+		for heir := range l.Of(int(b)) {
+			if heir == r.Owner {
+				continue
+			}
+			if len(parts) == 0 || parts[len(parts)-1].Owner != heir {
+				parts = append(parts, Range{Span: split.Span{From: b, To: b}, Owner: heir})
+			}
+			parts[len(parts)-1].To++
+			break
+		}
+	}
+	return parts
+}

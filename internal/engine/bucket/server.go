@@ -1,0 +1,270 @@
+package bucket
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"lockstep"
+	"lockstep/internal/engine/ask"
+	"lockstep/internal/engine/plan"
+	"lockstep/internal/engine/split"
+)
+
+// A Config is what a rank knows of one saved set in one round.
+type Config struct {
+	ID     plan.SetID
+	Set    *Set
+	Layout *Layout
+	Round  *lockstep.Round
+	Sizes  *plan.Sizes
+	Share  *plan.Share
+	// Filling is the round's work of that kind, if it has any. Fetch brings its pieces for some ranges, and returns what their makers have counted for each.
+	Filling *plan.Work
+	Fetch   func(ctx context.Context, ranges []split.Span, each func(i int, morsel int64, piece []byte) error) ([]plan.Count, error)
+	// About returns a rank's share, and its note. It is nil if ranks do not stand in for each other.
+	About func(ctx context.Context, rank int) (*plan.Share, []byte, error)
+	// Used says that the round looks keys up, or decides. Saves says that a later round may need what it fills.
+	Used, Saves bool
+}
+
+// A Server holds a rank's tables of one set in one round. It is goroutine-safe.
+type Server struct {
+	Config
+	ctx     context.Context // of the round
+	running sync.WaitGroup
+	start   sync.Once
+
+	own     map[split.Span]*holding
+	ownRoom room
+	// filled ends when the round's Filling is in. complete ends when the own tables have all their rows and flags, as far as the round needs them.
+	filled, complete *task
+	// posted is the Filling, if an earlier worker of this rank has saved it.
+	posted plan.Done
+	// made is the count of the rank's own morsels, which does not travel with their rows through the store.
+	made                plan.Count
+	loading             time.Duration
+	received, uploading atomic.Int64 // rows and bytes
+
+	mu        sync.Mutex
+	others    map[split.Span]*holding
+	spareRoom room
+}
+
+// A holding is a table, and the task that makes it fit for lookups.
+type holding struct {
+	*Table
+	ready *task
+	// whole says that no pass is half in. Only then can a later round have the table, from the round validFrom on.
+	whole     bool
+	validFrom int
+}
+
+// A task ends once, perhaps with an error.
+type task struct {
+	done chan struct{}
+	err  error
+}
+
+func newTask() *task { return &task{done: make(chan struct{})} }
+
+func (t *task) end(err error) error {
+	t.err = err
+	close(t.done)
+	return err
+}
+
+func (t *task) wait(ctx context.Context) error {
+	select {
+	case <-t.done:
+	case <-ctx.Done():
+	}
+	if !t.ended() {
+		return ctx.Err()
+	}
+	return t.err
+}
+
+func (t *task) ended() bool {
+	select {
+	case <-t.done:
+		return true
+	default:
+		return false
+	}
+}
+
+// NewServer returns one that works until ctx ends. It takes over what it can use from the worker's last, if there is one, whose ctx must have ended.
+func NewServer(ctx context.Context, c Config, last *Server) *Server {
+	s := &Server{Config: c, ctx: ctx, own: map[split.Span]*holding{}, others: map[split.Span]*holding{}, filled: newTask(), complete: newTask()}
+	memory, kept := c.Round.Memory(), last.end()
+	s.ownRoom.limit = int64(c.Sizes.Room(memory))
+	if c.Filling != nil && c.Filling.Again == nil {
+		s.ownRoom.limit = int64(c.Sizes.BuildRoom(memory))
+	}
+	for _, buckets := range c.Layout.Given(int(c.Round.Rank()), plan.Below(c.Layout.Buckets)) {
+		h := kept[buckets]
+		if h == nil || !s.canUse(h) {
+			h = s.newHolding(buckets)
+		}
+		if !s.fills(buckets) {
+			h.unsaved = nil
+		}
+		h.set, h.ready, s.own[buckets] = c.Set, newTask(), h
+		s.ownRoom.used.Add(h.footprint)
+	}
+	s.spareRoom.limit = int64(c.Sizes.BuildRoom(memory) - max(c.Sizes.Estimated, c.Sizes.Outgrown, c.Share.Footprint))
+	return s
+}
+
+// end returns the tables of a server whose round has ended.
+func (s *Server) end() map[split.Span]*holding {
+	if s == nil {
+		return nil
+	}
+	s.running.Wait()
+	maps.Copy(s.others, s.own)
+	return s.others
+}
+
+// canUse reports whether a table from an earlier step is the beginning of what this round needs.
+// A round that is done again may have been planned anew, so what it had filled is of no use.
+func (s *Server) canUse(h *holding) bool {
+	switch {
+	case !h.whole || h.overflowed() || h.validFrom > s.Round.Number():
+		return false
+	case !s.fills(h.buckets):
+		return true
+	case slices.Contains(h.passes, s.Filling.Pass):
+		return h.unsaved != nil && h.unsaved.pass == s.Filling.Pass && (!s.Saves || h.unsaved.pieces != nil)
+	}
+	return h.Groups == nil
+}
+
+func (s *Server) newHolding(buckets split.Span) *holding {
+	part := float64(buckets.Rows()) / float64(s.Layout.Buckets)
+	rows := part * max(s.Set.Rows, s.Sizes.Outgrown*float64(s.Layout.Ranks)/plan.Footprint(1, s.Set.RowBytes))
+	return &holding{Table: newTable(s.Set, buckets, rows, s.Sizes.Room(s.Round.Memory())), ready: newTask(), whole: true}
+}
+
+func (s *Server) fills(buckets split.Span) bool {
+	return s.Filling != nil && s.Filling.Buckets.Has(int(buckets.From))
+}
+
+// change runs something that adds rows to some tables, which are then for rounds from a number on.
+func change(validFrom int, do func() error, holdings ...*holding) error {
+	err := do()
+	for _, h := range holdings {
+		h.whole, h.validFrom = err == nil, max(h.validFrom, validFrom)
+	}
+	return err
+}
+
+// fetch adds the round's Filling to some tables, from its makers.
+func (s *Server) fetch(in *room, holdings ...*holding) error {
+	var ranges []split.Span
+	for _, h := range holdings {
+		ranges, h.unsaved, h.passes = append(ranges, h.buckets), &fetched{pass: s.Filling.Pass}, append(h.passes, s.Filling.Pass)
+	}
+	return change(s.Round.Number()+1, func() error {
+		counts, err := s.Fetch(s.ctx, ranges, func(i int, morsel int64, piece []byte) error {
+			if in == &s.spareRoom && in.exceeded() {
+				return ask.ErrDeclined // Only the owner goes on to weigh the rows.
+			}
+			defer func() { s.received.Add(int64(holdings[i].batch.Rows())) }()
+			return holdings[i].receive(morsel, piece, s.Saves, in)
+		})
+		for i, count := range counts {
+			if s.About != nil {
+				holdings[i].unsaved.done.Add(count)
+			} else {
+				s.made.Add(count)
+			}
+		}
+		return err
+	}, holdings...)
+}
+
+// load adds to a table what a share says that earlier rounds have saved, and this round's Filling if that has been posted.
+func (s *Server) load(h *holding, share *plan.Share, posted plan.Done, in *room) error {
+	saved, validFrom := s.ofSet(share.Saved), s.Round.Number()
+	if posted.OK && s.fills(h.buckets) {
+		saved, validFrom = append(saved, plan.Stored{Pass: s.Filling.Pass, Buckets: s.Filling.Buckets, Where: posted.Where}), validFrom+1
+	}
+	if !slices.ContainsFunc(saved, h.lacks) {
+		return nil
+	}
+	return change(validFrom, func() error { return h.load(s.ctx, s.Round, saved, in) }, h)
+}
+
+func (s *Server) ofSet(all []plan.Stored) []plan.Stored {
+	return slices.DeleteFunc(slices.Clone(all), func(stored plan.Stored) bool { return stored.Set != s.ID })
+}
+
+// about returns a rank's share, and what it has posted of the round's Filling.
+func (s *Server) about(rank int) (share *plan.Share, posted plan.Done, err error) {
+	share, note, err := s.About(s.ctx, rank)
+	if err == nil && len(note) > 0 {
+		posted, err = lockstep.Decode[plan.Done](note)
+	}
+	return share, posted, err
+}
+
+// ErrOverflow says that a rank's own buckets do not fit, so that the round is given up.
+var ErrOverflow = errors.New("a rank's buckets do not fit in its memory")
+
+// Hold returns the table of some buckets, once it is fit for lookups. If they are not a range
+// of the rank's own it gets them, or returns ask.ErrDeclined for want of room.
+func (s *Server) Hold(ctx context.Context, buckets split.Span) (*Table, error) {
+	h := s.own[buckets]
+	if h != nil {
+		s.Start()
+	} else {
+		h = s.standIn(buckets)
+	}
+	return h.Table, h.ready.wait(ctx)
+}
+
+// Awaits reports whether some buckets are a range of the rank's own, for which Hold would wait.
+func (s *Server) Awaits(buckets split.Span) bool {
+	return s.own[buckets] != nil && !s.own[buckets].ready.ended()
+}
+
+// standIn begins to get another rank's buckets, unless it has. It goes on if the asker turns away, since others are likely to ask.
+func (s *Server) standIn(buckets split.Span) *holding {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.others[buckets] == nil {
+		h := s.newHolding(buckets)
+		s.others[buckets] = h
+		s.running.Go(func() {
+			if h.ready.end(s.copy(h)) != nil {
+				s.spareRoom.used.Add(-h.footprint)
+				*h.Table, h.whole = Table{}, false
+			}
+		})
+	}
+	return s.others[buckets]
+}
+
+// copy fills the table of another rank's buckets: from the store as far as they are there, and otherwise from the makers.
+func (s *Server) copy(h *holding) error {
+	share, posted, err := s.about(s.Layout.Owner(int(h.buckets.From)))
+	if err == nil && s.fills(h.buckets) && !posted.OK {
+		err = s.fetch(&s.spareRoom, h)
+	}
+	if err == nil {
+		err = s.load(h, share, posted, &s.spareRoom)
+	}
+	switch {
+	case err != nil:
+		return err
+	case h.overflowed():
+		return ask.ErrDeclined
+	}
+	return h.group()
+}

@@ -1,0 +1,133 @@
+// Package lookup finds the partners of rows in a set that is spread over the ranks. The rows stay where they are. For each morsel, or wave, a rank
+//
+//  1. numbers the distinct keys;
+//  2. asks the server of each key's bucket for it;
+//  3. gets the rows that match, page by page;
+//  4. pairs each row by its key's number, as it is read.
+//
+// While one wave is written the next is fetched and asked for, so the link is busy both ways.
+//
+//	wave.go     a morsel's keys and their answers
+//	stream.go   asking for one range of buckets: its owner, and others if that is late
+//	message.go  requests and replies
+//	serve.go    answering, and following whose keys have been heard
+//	store.go    the same messages in two all-to-alls, for an exchange through the store
+package lookup
+
+import (
+	"context"
+	"errors"
+
+	"golang.org/x/sync/errgroup"
+
+	"lockstep/internal/data/columnar"
+	"lockstep/internal/engine/ask"
+	"lockstep/internal/engine/bucket"
+	"lockstep/internal/engine/key"
+	"lockstep/internal/engine/op"
+	"lockstep/internal/engine/op/pair"
+	"lockstep/internal/engine/plan"
+)
+
+// A Config is what a rank knows of one plan.Lookup in one round.
+type Config struct {
+	Plan  *plan.Lookup
+	Work  *plan.Work
+	Sizes *plan.Sizes
+	// Morsels are the rank's own, in the order in which they are applied. Format reads their keys.
+	Morsels []plan.Morsel
+	Format  *key.Format
+	Matcher *pair.Matcher
+	Buckets *bucket.Server
+	Asker   *ask.Asker
+	// Answerers is how many goroutines may answer at once.
+	Answerers int
+	// Newcomer says that the rank has come late. Others can then get a bucket each sooner than it gets all of its own.
+	Newcomer bool
+	// ThroughStore says that ranks exchange by collectives.
+	ThroughStore bool
+	Mark         func(plan.Mark)
+}
+
+// A Lookup is both sides of one: an op.Operator for the rank's own rows, and a server for everybody's.
+type Lookup struct {
+	Config
+	ctx     context.Context  // of the round
+	schema  *columnar.Schema // of an answer
+	rangeOf []int32          // by bucket: an index into the layout's ranges
+	// page is about the most bytes of a reply.
+	page  int
+	waves int             // that have been asked for
+	batch *columnar.Batch // for the answers of the wave that is asking
+
+	answerers chan *answerer
+	hearing   *hearing
+	swamped   bool
+}
+
+// The errors of Apply that end only the rank's own work, besides memory.ErrTooLarge and bucket.ErrOverflow.
+var (
+	ErrRefused = errors.New("a key has more partners than a rank has room for")
+	ErrSwamped = errors.New("a rank has no room for the keys that it is asked for")
+)
+
+// New returns a Lookup that works until ctx ends.
+func New(ctx context.Context, c Config) *Lookup {
+	// Each range has one request under way. Smaller pages would cost more than they carry.
+	const smallestPage, mostMessages = 4 * plan.KiB, 4
+	layout, set := c.Buckets.Layout, c.Buckets.Set
+	l := &Lookup{
+		Config: c, ctx: ctx, answerers: make(chan *answerer, c.Answerers),
+		schema: columnar.Flat(columnar.Spec{Name: "place", Kind: columnar.Int, Width: placeBytes}),
+		page:   min(max(2*c.Sizes.Pending/len(layout.Ranges), smallestPage), mostMessages*c.Sizes.Message),
+	}
+	if c.Plan.Pairs {
+		l.schema = set.Schema.Select(set.Held...).Concat(l.schema)
+	}
+	l.batch = columnar.NewBatch(l.schema)
+	for range c.Answerers {
+		l.answerers <- &answerer{batch: columnar.NewBatch(l.schema)}
+	}
+	var undecided plan.Ranges
+	for i, r := range layout.Ranges {
+		for bucket := r.From; bucket < r.To; bucket++ {
+			if l.rangeOf = append(l.rangeOf, int32(i)); r.Undecided {
+				undecided.Add(int(bucket))
+			}
+		}
+	}
+	l.hearing = newHearing(c.Work, layout.Given(c.Asker.Rank(), undecided))
+	return l
+}
+
+// Apply reads a morsel's keys, and waits for their partners.
+func (l *Lookup) Apply(ctx context.Context, m op.Morsel, in op.Rows) (op.Rows, error) {
+	w := &wave{Lookup: l, number: l.waves, morsel: m}
+	if err := w.readKeys(ctx, in); err != nil {
+		return nil, err
+	}
+	l.Mark(plan.MarkKeysRead)
+	streams := w.route(l.Morsels[w.number].Stay)
+	w.expectAnswers()
+	if err := l.ask(ctx, streams); err != nil {
+		return nil, err
+	}
+	l.Mark(plan.MarkAnswered)
+	if err := w.group(); err != nil {
+		return nil, err
+	}
+	return l.Matcher.Answered(in, w.keyOf, w.found, w.answers), nil
+}
+
+func (l *Lookup) ask(ctx context.Context, streams []*stream) error {
+	if l.ThroughStore {
+		return l.exchange(ctx, streams)
+	}
+	l.waves++
+	siblings := l.Asker.Group("answers", len(streams))
+	running, ctx := errgroup.WithContext(ctx)
+	for _, s := range streams {
+		running.Go(func() error { return s.run(ctx, siblings) })
+	}
+	return running.Wait()
+}

@@ -1,0 +1,251 @@
+package lookup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+
+	"lockstep/internal/data/columnar"
+	"lockstep/internal/engine/ask"
+	"lockstep/internal/engine/bucket"
+	"lockstep/internal/engine/index"
+	"lockstep/internal/engine/key"
+	"lockstep/internal/engine/plan"
+	"lockstep/internal/engine/split"
+)
+
+// Serve is the ask.Handler for requests of kind ask.Lookup.
+func (l *Lookup) Serve(ctx context.Context, from int, data []byte) ([]byte, error) {
+	var q request
+	if err := q.unmarshal(data); err != nil {
+		return nil, fmt.Errorf("reading rank %d's request: %w", from, err)
+	}
+	r, err := reply{trailer: trailer{Status: declined}}, error(nil)
+	if !l.Newcomer || q.Insists || !l.Buckets.Awaits(q.buckets()) {
+		err = l.answer(ctx, from, &q, func(page reply) bool {
+			r = page
+			return false
+		})
+	}
+	if r.Checksum = checksum(data); err != nil {
+		return nil, err
+	}
+	return r.marshal()
+}
+
+// answer sets the flags of a request's keys, and yields the pages of its answer. They depend on the request
+// and the buckets alone, so that any server gives the same.
+func (l *Lookup) answer(ctx context.Context, from int, q *request, yield func(reply) bool) error {
+	t, err := l.Buckets.Hold(ctx, q.buckets())
+	switch {
+	case errors.Is(err, ask.ErrDeclined):
+		yield(reply{trailer: trailer{Status: declined}})
+		return nil
+	case errors.Is(err, bucket.ErrOverflow):
+		yield(reply{trailer: trailer{Status: overflowed}})
+		return nil
+	case err != nil:
+		return err
+	}
+	var a *answerer
+	select {
+	case a = <-l.answerers:
+		defer func() { l.answerers <- a }()
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	if err := l.Buckets.Set.Format.Unmarshal(q.keys, &a.keys); err != nil || int(q.Asked) > len(a.keys.Hashes) {
+		return fmt.Errorf("reading rank %d's keys: %w", from, errMalformed)
+	}
+	a.numbers = t.Keys.Find(a.numbers[:0], &a.keys)
+	t.Matched.Set(a.numbers...)
+	l.hearing.note(from, &q.header)
+	if a.numbers = a.numbers[:q.Asked]; l.Plan.Pairs && t.AnyExceeds(a.numbers, int(l.Sizes.LargestWave())) {
+		yield(reply{trailer: trailer{Status: refused}}) // The rank could not hold the answer, however small its wave.
+		return nil
+	}
+	a.table, a.request, a.pairs, a.compress = t, q, l.Plan.Pairs, l.Sizes.Compress && from != l.Asker.Rank()
+	defer func() { a.table, a.request = nil, nil }()
+	for page := a.page(trailer{}); yield(page) && page.Done < int32(q.Asked); {
+		page = a.page(page.trailer)
+	}
+	return nil
+}
+
+// An answerer is the memory of one goroutine that answers.
+type answerer struct {
+	table           *bucket.Table
+	request         *request
+	pairs, compress bool
+
+	keys    key.Keys
+	numbers []int32 // of those in the table
+	found   index.Pairs
+	batch   *columnar.Batch
+	packer  columnar.Packer
+}
+
+// page returns the one that follows another.
+func (a *answerer) page(last trailer) (r reply) {
+	found := a.match(last)
+	n, size := a.fit(found.Rows)
+	r.Done, r.Sent, r.Size = int32(len(a.numbers)), uint32(n), uint32(size)
+	if n < found.Len() {
+		r.Done = found.Places[n]
+		r.Rows = a.skipped(last, r.Done)
+		for i := n - 1; i >= 0 && found.Places[i] == r.Done; i-- {
+			r.Rows++
+		}
+	}
+	if n == 0 {
+		return r
+	}
+	if a.batch.Reset(); a.pairs {
+		a.table.Rows.Gather(a.batch.Columns, found.Rows[:n])
+	}
+	for _, place := range found.Places[:n] {
+		columnar.AppendValue(&a.batch.Columns[len(a.batch.Columns)-1], place)
+	}
+	r.frame = a.packer.Frame(a.batch, a.compress)
+	return r
+}
+
+// skipped returns how many rows of the key at some place the asker has, after a page.
+func (a *answerer) skipped(last trailer, place int32) (rows int32) {
+	if place == last.Done {
+		rows = last.Rows
+	}
+	for _, s := range a.request.skips {
+		if s.Place == place {
+			rows = max(rows, s.Rows)
+		}
+	}
+	return rows
+}
+
+// placeBytes is the size of the column that says which key a row answers.
+const placeBytes = 4
+
+// rowBytes returns the size of a row in an answer, and whether all are close enough to that. Measuring each waits for memory.
+func (a *answerer) rowBytes() (mean int, alike bool) {
+	if !a.pairs {
+		return placeBytes, true
+	}
+	mean = a.table.Rows.Size()/max(a.table.Rows.Rows(), 1) + placeBytes
+	return mean, a.table.Widest <= 4*mean
+}
+
+// most returns how many rows a page may have.
+func (a *answerer) most() int {
+	mean, _ := a.rowBytes()
+	return int(a.request.Limit)/mean + 1
+}
+
+// match returns the rows that follow a page: all of them, or more than the next can have.
+func (a *answerer) match(last trailer) (found index.Pairs) {
+	groups, numbers, most := a.table.Groups, a.numbers[last.Done:], a.most()
+	if a.pairs && groups.AreSingle() && last.Done == 0 { // Its cache misses overlap.
+		_ = groups.Match(numbers, 0, &a.found, func(all index.Pairs) error { // It is called once.
+			found = all
+			return nil
+		})
+		return found
+	}
+	found = a.found.Slice(0, 0)
+	for i := 0; i < len(numbers) && found.Len() <= most; i++ {
+		if numbers[i] == index.None {
+			continue
+		}
+		place, rows := last.Done+int32(i), numbers[i:i+1]
+		if a.pairs {
+			rows = groups.Rows(numbers[i])[a.skipped(last, place):]
+		}
+		for _, row := range rows[:min(len(rows), most+1)] {
+			found.Places, found.Rows = append(found.Places, place), append(found.Rows, row)
+		}
+	}
+	a.found = found
+	return found
+}
+
+// fit returns how many of some rows make a page, and their size.
+func (a *answerer) fit(rows []int32) (n, size int) {
+	rows = rows[:min(len(rows), a.most())]
+	mean, alike := a.rowBytes()
+	if alike {
+		return len(rows), len(rows) * mean
+	}
+	for ; n < len(rows) && size < int(a.request.Limit); n++ {
+		size += a.table.Rows.RowSize(int(rows[n]))
+	}
+	return n, max(size, n*mean)
+}
+
+// hearing follows which of the round's keys have set their flags in the rank's undecided buckets.
+// A rank's replacement has the same keys in the same order, so their requests add up.
+type hearing struct {
+	mu sync.Mutex
+	// heard is how many keys have come without a gap, or everything.
+	heard map[heardKeys]uint32
+	// lacking counts, by asker, the waves that some buckets have not heard in full, and all is closed when none are left.
+	lacking map[int]int
+	all     chan struct{}
+	ranges  map[split.Span]bool
+}
+
+type heardKeys struct {
+	asker        int
+	wave, bucket uint32
+}
+
+const everything = 1<<32 - 1
+
+func newHearing(work *plan.Work, undecided []split.Span) *hearing {
+	h := &hearing{heard: map[heardKeys]uint32{}, lacking: map[int]int{}, all: make(chan struct{}), ranges: map[split.Span]bool{}}
+	for _, buckets := range undecided {
+		h.ranges[buckets] = true
+		for _, makers := range work.Makers {
+			for asker := range makers.All {
+				h.lacking[asker]++
+			}
+		}
+	}
+	if len(h.lacking) == 0 {
+		close(h.all)
+	}
+	return h
+}
+
+func (h *hearing) note(asker int, q *header) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	k := heardKeys{asker, q.Wave, q.From}
+	if !h.ranges[q.buckets()] || h.heard[k] == everything || q.Offset > h.heard[k] {
+		return
+	}
+	if h.heard[k] = max(h.heard[k], q.End); q.End < q.Total {
+		return
+	}
+	h.heard[k] = everything
+	if h.lacking[asker]--; h.lacking[asker] == 0 {
+		if delete(h.lacking, asker); len(h.lacking) == 0 {
+			close(h.all)
+		}
+	}
+}
+
+// Heard is closed once the rank's undecided buckets have the flags of all of the round's keys.
+func (l *Lookup) Heard() <-chan struct{} { return l.hearing.all }
+
+// Unheard returns the askers of whose keys they may lack some.
+func (l *Lookup) Unheard() (askers plan.Ranges) {
+	l.hearing.mu.Lock()
+	defer l.hearing.mu.Unlock()
+	for asker := range l.Asker.Ranks() {
+		if l.hearing.lacking[asker] > 0 {
+			askers.Add(asker)
+		}
+	}
+	return askers
+}

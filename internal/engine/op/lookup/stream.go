@@ -1,0 +1,248 @@
+package lookup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"lockstep"
+	"lockstep/internal/engine/ask"
+	"lockstep/internal/engine/bucket"
+	"lockstep/internal/engine/place"
+	"lockstep/internal/engine/split"
+)
+
+// A stream is a wave's keys for one range of buckets, which it asks for page by page. Servers remember
+// nothing of it, so each page may be answered by another.
+type stream struct {
+	*wave
+	bucket.Range
+	// numbers are the keys. The first so many are asked for, and the others only set their flags.
+	numbers []int32
+	asked   int
+
+	// sent counts those that have been in a page, and told those that the owner has heard.
+	sent, told int
+	heard      bool // all of them, if only that there are none
+	// again are the keys that a page had no room to answer, and got has the rows so far of those that were begun.
+	again []int32
+	got   map[int32]int32
+}
+
+// A question is a request, and the keys that it asks for.
+type question struct {
+	numbers []int32
+	data    []byte
+}
+
+// An answer is a question's keys and the reply.
+type answer struct {
+	numbers []int32
+	reply
+}
+
+func (s *stream) header(buckets split.Span, limit int) header {
+	return header{Set: uint16(s.Plan.Set), From: uint32(buckets.From), To: uint32(buckets.To), Wave: uint32(s.number), Total: uint32(len(s.numbers)), Limit: uint32(limit)}
+}
+
+// question completes a request for some keys.
+func (s *stream) question(q request, numbers []int32) (question, error) {
+	for place, number := range numbers[:min(len(numbers), len(s.again))] {
+		if rows := s.got[number]; rows > 0 {
+			q.skips = append(q.skips, skip{int32(place), rows})
+		}
+	}
+	q.Asked = uint32(len(numbers))
+	data, err := q.marshal()
+	return question{numbers, data}, err
+}
+
+// next returns the owner's next question, of at most so many keys, and how many of them are asked again and how many are new.
+func (s *stream) next(most int, insists bool) (_ question, again, fresh int, _ error) {
+	again = min(len(s.again), most)
+	numbers := s.numbers[s.sent:min(s.sent+most-again, len(s.numbers))]
+	if again > 0 {
+		numbers = slices.Concat(s.again[:again], numbers)
+	}
+	keys, rest := s.keys.Marshal(make([]byte, 0, min(8*len(numbers), s.Sizes.Message)), numbers, s.Sizes.Message)
+	again = min(again, len(numbers)-len(rest))
+	fresh = len(numbers) - len(rest) - again
+	q := request{header: s.header(s.Span, s.page), keys: keys}
+	q.Offset, q.End, q.Insists = uint32(s.sent), uint32(s.sent+fresh), insists
+	asking, err := s.question(q, numbers[:again+min(fresh, max(s.asked-s.sent, 0))])
+	return asking, again, fresh, err
+}
+
+// aim is the part of a page that the answers to a request should fill, so that few keys have to be sent again.
+const aim = 0.8
+
+func (s *stream) run(ctx context.Context, siblings *ask.Group) error {
+	asking, insists, most := siblings.Request(), false, len(s.numbers)
+	if s.Plan.Pairs {
+		most = int(aim*float64(s.page)/(s.Buckets.Set.RowBytes+placeBytes)) + 1
+	}
+	for {
+		q, again, fresh, err := s.next(most, insists)
+		if err != nil {
+			return err
+		}
+		answers, byOwner, err := s.ask(ctx, asking, q)
+		if errors.Is(err, ask.ErrDeclined) { // The owner never declines one who insists.
+			asking, insists = siblings.Request(), true
+			continue
+		} else if err != nil {
+			return err
+		}
+		if byOwner && s.told == s.sent {
+			s.told += fresh
+			s.heard = s.told == len(s.numbers)
+		}
+		s.again, s.sent = s.again[again:], s.sent+fresh
+		if most, err = s.take(ctx, answers); err != nil {
+			return err
+		}
+		if s.sent == len(s.numbers) && len(s.again) == 0 {
+			siblings.Answered(asking.Waited())
+			return s.tell()
+		}
+	}
+}
+
+// take collects the answers to a page. It returns how many keys the next should have.
+func (s *stream) take(ctx context.Context, answers []answer) (most int, err error) {
+	var again []int32
+	keys, size := 1, 1
+	for _, a := range answers {
+		if err := s.collect(ctx, a.numbers, a.reply); err != nil {
+			return 0, err
+		}
+		again, keys, size = append(again, a.numbers[a.Done:]...), keys+int(a.Done), size+int(a.Size)
+		if a.Rows > 0 {
+			if s.got == nil {
+				s.got = map[int32]int32{}
+			}
+			s.got[a.numbers[a.Done]] = a.Rows
+		}
+	}
+	s.again = append(again, s.again...)
+	return max(int(aim*float64(s.page)*float64(keys)/float64(size)), place.Cut), nil
+}
+
+// ask gets a page from the owner, or else from the second servers of its buckets.
+func (s *stream) ask(ctx context.Context, asking *ask.Request, q question) (_ []answer, byOwner bool, _ error) {
+	type page struct {
+		answers []answer
+		rank    int
+	}
+	from := func(ctx context.Context, rank int) (page, error) {
+		a, err := s.call(ctx, rank, q)
+		return page{[]answer{a}, rank}, err
+	}
+	tries := ask.Each(s.Buckets.Layout.Of(int(s.From)), from)
+	if s.Rows() > 1 && s.Asker.Ranks() > 1 {
+		tries = slices.Values([]ask.Try[page]{
+			{Rank: s.Owner, Do: func(ctx context.Context) (page, error) { return from(ctx, s.Owner) }},
+			{Rank: ask.Several, Do: func(ctx context.Context) (page, error) {
+				answers, err := s.askHeirs(ctx, q.numbers)
+				return page{answers, ask.Several}, err
+			}},
+		})
+	}
+	p, err := ask.Page(ctx, asking, tries)
+	return p.answers, p.rank == s.Owner, err
+}
+
+// askHeirs divides some keys among the second servers, so that each has little to load.
+func (s *stream) askHeirs(ctx context.Context, numbers []int32) ([]answer, error) {
+	var byPart [place.Cut][]int32
+	var partOf [place.Cut]int
+	parts := s.Buckets.Layout.Heirs(s.Range)
+	for i, part := range parts {
+		for b := part.From; b < part.To; b++ {
+			partOf[b%place.Cut] = i
+		}
+	}
+	for _, number := range numbers {
+		i := partOf[s.Buckets.Set.BucketOf(s.keys.Hashes[number])]
+		byPart[i] = append(byPart[i], number)
+	}
+	// Those with no keys are asked too. They are the measure of the others, and will be asked by other ranks anyway.
+	siblings, answers := s.Asker.Group("answers", len(parts)), make([]answer, len(parts))
+	running, ctx := errgroup.WithContext(ctx)
+	for i, part := range parts {
+		running.Go(func() error {
+			keys, _ := s.keys.Marshal(nil, byPart[i], everything)
+			// Keys fall unevenly, so each may give twice its part.
+			q, err := s.question(request{header: s.header(part.Span, min(2*s.page/len(parts)+1, s.page)), keys: keys}, byPart[i])
+			if err != nil {
+				return err
+			}
+			others := func(yield func(int) bool) {
+				for rank := range s.Buckets.Layout.Of(int(part.From)) {
+					if rank != s.Owner && !yield(rank) {
+						return
+					}
+				}
+			}
+			answers[i], err = ask.First(ctx, siblings, ask.Each(others, func(ctx context.Context, rank int) (answer, error) { return s.call(ctx, rank, q) }))
+			return err
+		})
+	}
+	return answers, running.Wait()
+}
+
+func (s *stream) call(ctx context.Context, rank int, q question) (answer, error) {
+	data, err := s.Asker.Call(ctx, rank, q.data)
+	if err != nil {
+		return answer{}, err
+	}
+	r, err := check(data, rank, checksum(q.data[1:]))
+	return answer{q.numbers, r}, err
+}
+
+// check returns a rank's reply to the request with some checksum, unless it is no answer.
+func check(data []byte, rank int, sum uint32) (r reply, err error) {
+	if err := r.unmarshal(data); err != nil {
+		return r, fmt.Errorf("reading rank %d's answers: %w", rank, err)
+	}
+	switch {
+	case r.Status == declined:
+		return r, ask.ErrDeclined
+	case r.Status == overflowed:
+		return r, bucket.ErrOverflow
+	case r.Status == refused:
+		return r, ErrRefused
+	case r.Status == swamped:
+		return r, ErrSwamped
+	case r.Checksum != sum:
+		return r, lockstep.Fatal(fmt.Errorf("rank %d has answered other keys than it was asked for", rank))
+	}
+	return r, nil
+}
+
+// tell sends the owner the keys that others have answered, and does not wait. If it was only a little late, it can
+// then decide its buckets in this round. If not, nothing is lost: it reports what it has not heard.
+func (s *stream) tell() error {
+	if s.heard || !s.Undecided {
+		return nil
+	}
+	var requests [][]byte
+	for s.sent, s.asked = s.told, 0; requests == nil || s.sent < len(s.numbers); {
+		q, _, fresh, err := s.next(len(s.numbers), true)
+		if s.sent, requests = s.sent+fresh, append(requests, q.data); err != nil {
+			return err
+		}
+	}
+	ctx, asker, owner := s.ctx, s.Asker, s.Owner
+	go func() { // It ends with the round.
+		for _, request := range requests {
+			if _, err := asker.Call(ctx, owner, request); err != nil {
+				return
+			}
+		}
+	}()
+	return nil
+}

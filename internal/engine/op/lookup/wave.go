@@ -1,0 +1,153 @@
+package lookup
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+
+	"lockstep"
+	"lockstep/internal/data/columnar"
+	"lockstep/internal/data/huge"
+	"lockstep/internal/engine/index"
+	"lockstep/internal/engine/key"
+	"lockstep/internal/engine/memory"
+	"lockstep/internal/engine/op"
+	"lockstep/internal/engine/op/pair"
+	"lockstep/internal/engine/place"
+	"lockstep/internal/engine/skew"
+)
+
+// A wave is a morsel whose keys are looked up together.
+type wave struct {
+	*Lookup
+	number int
+	morsel op.Morsel
+	keys   key.Keys // the distinct ones, by number
+	keyOf  []int32  // by row
+
+	mu       sync.Mutex // for the rest, once keys are asked for
+	held     int64
+	answers  *pair.Partners
+	answerOf []int32      // by answer, its key
+	found    index.Bitset // flags the keys that have a partner
+}
+
+// hold raises the wave's reservation to some bytes beside those of keyOf, and waits for earlier waves to free them.
+// The largest wave may exceed the pool, and then holds all of it.
+func (w *wave) hold(ctx context.Context, bytes int) error {
+	all := 4*w.morsel.Rows() + int64(bytes)
+	if all > w.Sizes.LargestWave() {
+		return memory.ErrTooLarge
+	}
+	more := max(min(all, w.Sizes.Lookup)-w.held, 0)
+	w.held += more
+	return w.morsel.Memory.Grow(ctx, more)
+}
+
+func (w *wave) readKeys(ctx context.Context, in op.Rows) error {
+	if err := w.hold(ctx, 0); err != nil {
+		return err
+	}
+	rows, format := int(w.morsel.Rows()), w.Format.KeysOnly(in.Schema().Select(w.Plan.Key...))
+	distinct := index.NewSet(min(rows, w.Sizes.Distinct+w.Sizes.Distinct/8))
+	w.keyOf = huge.Make[int32](0, rows)
+	var keys key.Keys
+	err := in.Read(ctx, op.Want{Fields: w.Plan.Key}, op.Consumer{Take: func(b op.Batch) error {
+		b.Keys(format, &keys)
+		w.keyOf = distinct.Add(w.keyOf, &keys)
+		for _, row := range keys.Rejected {
+			w.keyOf[len(w.keyOf)-b.Rows()+int(row)] = pair.Rejected
+		}
+		return w.hold(ctx, distinct.Size())
+	}})
+	w.keys = distinct.Keys
+	return err
+}
+
+// route returns a stream for each range of buckets that must be asked. A key with a grid goes
+// where a row would: to one column, which has each of the key's partners once.
+func (w *wave) route(stay int) (streams []*stream) {
+	set, ranges := w.Buckets.Set, w.Buckets.Layout.Ranges
+	asked, bare := make([][]int32, len(ranges)), make([][]int32, len(ranges))
+	for i, r := range ranges {
+		asked[i] = make([]int32, 0, len(w.keys.Hashes)*int(r.Rows())/len(w.rangeOf)*9/8+16)
+	}
+	for number, hash := range w.keys.Hashes {
+		within := set.BucketOf(hash)
+		targets := set.Routes.Of(skew.Probe, hash, int64(stay), stay)
+		for i := range targets.Count {
+			to := w.rangeOf[set.Routes.Nth(targets, i)*place.Cut+within]
+			asked[to] = append(asked[to], int32(number))
+		}
+		deciders := set.Routes.Deciders(skew.Probe, hash)
+		for i := range deciders.Count {
+			if to := w.rangeOf[set.Routes.Nth(deciders, i)*place.Cut+within]; ranges[to].Undecided {
+				bare[to] = append(bare[to], int32(number))
+			}
+		}
+	}
+	for i, r := range ranges {
+		if len(asked[i]) > 0 || r.Undecided { // It must hear that there are no keys, too.
+			streams = append(streams, &stream{wave: w, Range: r, numbers: append(asked[i], bare[i]...), asked: len(asked[i])})
+		}
+	}
+	// Each rank begins with the next and ends with itself, so that they do not all turn to the same server.
+	next := max(slices.IndexFunc(streams, func(s *stream) bool { return s.Owner > w.Asker.Rank() }), 0)
+	return slices.Concat(streams[next:], streams[:next])
+}
+
+func (w *wave) expectAnswers() {
+	const margin = 1.1
+	distinct, limit := len(w.keys.Hashes), int(w.Sizes.LargestWave())
+	if w.found = index.NewBitset(distinct); !w.Plan.Pairs {
+		return
+	}
+	room := huge.Make[byte](0, min(int(margin*float64(distinct)*w.Buckets.Set.RowBytes), limit))
+	w.answers = &pair.Partners{Rows: columnar.NewRowStore(w.schema, w.schema.LeavesOf(nil)[:len(w.schema.Leaves)-1], room), Padding: int32(distinct)}
+	w.answers.Rows.Limit(limit)
+	w.answerOf = make([]int32, 0, distinct+1)
+}
+
+// collect adds a reply to a request for the keys with some numbers.
+func (w *wave) collect(ctx context.Context, numbers []int32, r reply) error {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	batch := w.batch
+	batch.Reset()
+	if err := batch.AppendFrame(r.frame); err != nil {
+		return fmt.Errorf("reading a lookup's answers: %w", err)
+	}
+	if batch.Rows() != int(r.Sent) {
+		return lockstep.Fatal(fmt.Errorf("%d answers were sent, but %d were received", r.Sent, batch.Rows()))
+	}
+	before := len(w.answerOf)
+	for _, place := range columnar.Values[int32](&batch.Columns[len(batch.Columns)-1]) {
+		w.answerOf = append(w.answerOf, numbers[place])
+	}
+	w.found.Set(w.answerOf[before:]...)
+	if !w.Plan.Pairs {
+		w.answerOf = w.answerOf[:before]
+		return nil
+	}
+	const perAnswer = 16 // for its key and its place in a group
+	if err := w.hold(ctx, w.keys.Size()+w.answers.Rows.Size()+batch.Size()+perAnswer*len(w.answerOf)); err != nil {
+		return err
+	}
+	return lockstep.Fatal(w.answers.Append(batch))
+}
+
+// group groups all answers by key.
+func (w *wave) group() error {
+	if !w.Plan.Pairs {
+		return nil
+	}
+	if w.Plan.Alone.Any() {
+		w.answerOf = append(w.answerOf, w.answers.Padding)
+		if err := w.answers.Append(pair.NullRow(w.schema)); err != nil {
+			return lockstep.Fatal(err)
+		}
+	}
+	w.answers.Groups = index.NewGroups(w.answerOf, int(w.answers.Padding)+1, []index.Range{{To: int32(len(w.answerOf))}})
+	return nil
+}

@@ -1,0 +1,166 @@
+// Package run does one rank's share of a round, in a worker. It decides nothing but whether to leave its work to a later round.
+//
+//	step.go     reads the plan, and sets up what serves other ranks
+//	query.go    a plan's tables, sets and sizes, as the operators need them
+//	fill.go     makes and fetches the rows of a set
+//	work.go     the order of a rank's own work, and leaving it
+//	actions.go  each kind of that work
+//	stage.go    drives morsels through a stage
+//	late.go     says when others would do the work sooner
+package run
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"lockstep"
+	"lockstep/internal/engine/ask"
+	"lockstep/internal/engine/bucket"
+	"lockstep/internal/engine/op/lookup"
+	"lockstep/internal/engine/op/scan"
+	"lockstep/internal/engine/op/shuffle"
+	"lockstep/internal/engine/plan"
+	"lockstep/internal/exactjson"
+)
+
+// A worker is what one holder of a rank keeps between rounds. All of it is a cache.
+type worker struct {
+	epoch   int
+	tables  map[string]*scan.Table // by plan.Scan, with their footers
+	pieces  *shuffle.Cache
+	servers map[plan.SetID]*bucket.Server // of the last round that had one
+	// fetched returns once the last round's downloads have ended.
+	fetched func()
+}
+
+// A step is one rank's part in one round.
+type step struct {
+	*worker
+	plan.Task
+	round  *lockstep.Round
+	rank   int
+	share  plan.Share
+	stages []*planned
+	asker  *ask.Asker
+	began  time.Time
+	// newcomer says that it has come so late that others will do its rows.
+	newcomer bool
+
+	fetcher scan.Fetcher
+	fills   map[int]*shuffle.Filling // by Work
+	lookup  *lookup.Lookup           // of the Scanning, if there is one
+	// buckets holds the saved set that the round fills or looks up.
+	buckets *bucket.Server
+
+	seeking atomic.Int64 // see plan.Result
+	mu      sync.Mutex
+	result  plan.Result
+}
+
+// Step is the engine's lockstep.Step.
+func Step(ctx context.Context, r *lockstep.Round) (err error) {
+	s := &step{worker: lockstep.Cached[worker](r), round: r, rank: int(r.Rank()), asker: ask.New(r), began: time.Now()}
+	if err := s.open(); err != nil {
+		return lockstep.Fatal(fmt.Errorf("reading the round's plan: %w", err))
+	}
+	switch {
+	case s.find(plan.Finishing) >= 0:
+		err = s.writeEmpty(ctx, s.find(plan.Finishing))
+	default:
+		err = s.work(ctx)
+	}
+	if err != nil {
+		return err
+	}
+	s.result.SecondCopies, s.result.Seeking = secondCopies(s.asker.Copies()), time.Duration(s.seeking.Load())
+	r.Report(lockstep.Encode(s.result))
+	return nil
+}
+
+func (s *step) open() (err error) {
+	if err := exactjson.Unmarshal(s.round.Common(), &s.Task); err != nil {
+		return err
+	}
+	if err := exactjson.Unmarshal(s.round.Share(), &s.share); err != nil {
+		return err
+	}
+	if s.fetched != nil {
+		s.fetched()
+	}
+	if s.tables == nil || s.epoch != s.Epoch {
+		*s.worker = worker{epoch: s.Epoch, tables: map[string]*scan.Table{}, pieces: shuffle.NewCache(s.round.Memory()), servers: map[plan.SetID]*bucket.Server{}}
+	}
+	s.newcomer = s.LostLimit > 0 && s.round.Elapsed() > s.LostLimit || s.round.Replaying() && !s.ThroughStore
+	s.fetcher = scan.Fetcher{Room: s.Sizes.Prefetch, LinkRate: s.round.LinkRate(), LinkBurst: s.round.LinkBurst()}
+	s.result.Done = make([]plan.Done, len(s.Work))
+	return s.openStages()
+}
+
+// find returns the place of the round's first work of some kind, or -1.
+func (s *step) find(action plan.Action) int {
+	return slices.IndexFunc(s.Work, func(w plan.Work) bool { return w.Action == action })
+}
+
+func (s *step) mark(m plan.Mark) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.result.Marks[m] = time.Since(s.began)
+}
+
+// about returns a rank's share, and what it has posted.
+func (s *step) about(ctx context.Context, rank int) (*plan.Share, []byte, error) {
+	encoded, note, err := s.round.About(ctx, lockstep.Rank(rank))
+	if err != nil || rank == s.rank {
+		return &s.share, note, err
+	}
+	var share plan.Share
+	return &share, note, lockstep.Fatal(exactjson.Unmarshal(encoded, &share))
+}
+
+// setUp makes what other ranks may ask for. It works until ctx ends, whatever becomes of the rank's own work.
+func (s *step) setUp(ctx context.Context) {
+	s.addFills(ctx)
+	id := plan.SetID(slices.IndexFunc(s.Query.Sets, func(set plan.Set) bool { return set.Saved }))
+	scanning, deciding := s.find(plan.Scanning), s.find(plan.Deciding)
+	c := bucket.Config{
+		ID: id, Set: s.held(id), Layout: bucket.NewLayout(&s.Task, id, s.round.Ranks()), Round: s.round, Sizes: &s.Sizes, Share: &s.share,
+		Used:  slices.ContainsFunc(s.Work, func(w plan.Work) bool { return w.Action != plan.Filling }),
+		Saves: scanning >= 0 || deciding < 0, // Any rank may leave its rows, and others then ask for their partners.
+	}
+	if at := s.filling(id); at >= 0 {
+		c.Filling, c.Fetch = &s.Work[at], feed{s, s.fills[at]}.fetch
+	}
+	if !s.ThroughStore {
+		c.About = s.about
+	}
+	s.buckets = bucket.NewServer(ctx, c, s.servers[id])
+	s.servers[id] = s.buckets
+	if scanning < 0 {
+		return
+	}
+	const answerers = 2 // fill a link, and leave cores for the answers that come in
+	stage := s.stages[s.Work[scanning].Stage]
+	s.lookup = lookup.New(ctx, lookup.Config{
+		Plan: stage.lookup, Work: &s.Work[scanning], Sizes: &s.Sizes, Morsels: s.share.Morsels[scanning], Format: stage.keyed.Format, Matcher: s.matcher(stage),
+		Buckets: s.buckets, Asker: s.asker, Answerers: min(s.matchers(), answerers), Newcomer: s.newcomer, ThroughStore: s.ThroughStore, Mark: s.mark,
+	})
+	s.asker.Handle(ask.Lookup, s.lookup.Serve)
+}
+
+// secondCopies returns the largest of some, and one line for the rest.
+func secondCopies(copies []ask.Copy) (lines []plan.SecondCopy) {
+	for _, c := range copies {
+		if len(lines) < plan.MostSecondCopies {
+			lines = append(lines, plan.SecondCopy{What: c.Work, Of: c.Rank, Why: string(c.Why)})
+		} else {
+			lines[len(lines)-1].Of = plan.Others
+		}
+		line := &lines[len(lines)-1]
+		line.Asked, line.Won, line.Bytes = line.Asked+c.Asked, line.Won+c.Won, line.Bytes+c.Bytes
+	}
+	return lines
+}

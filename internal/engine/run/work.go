@@ -1,0 +1,219 @@
+package run
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"lockstep/internal/engine/bucket"
+	"lockstep/internal/engine/memory"
+	"lockstep/internal/engine/op/lookup"
+	"lockstep/internal/engine/op/shuffle"
+	"lockstep/internal/engine/plan"
+)
+
+// A shift is a rank's own work in a round: first its rows and its buckets side by side, and then what is to become of its match flags.
+// No rank depends on another's own work, so a rank may leave its own at any time. It goes on serving.
+type shift struct {
+	*step
+	// endAll ends the work that is under way. The cause is a leaving, or a failure.
+	endAll context.CancelCauseFunc
+	output atomic.Pointer[output] // the last that was begun
+	// whole says that the rank's buckets have all their rows, and the flags of earlier rounds.
+	whole bool
+}
+
+// leaving is a plan.Reason as an error.
+type leaving plan.Reason
+
+func (l leaving) Error() string { return "the rank has left its work: " + string(l) }
+
+// unlessLeft returns the error of some work under ctx, or nil if the rank has left that, or should for this error.
+// One look decides both that the error is dropped and that the result says why, since the rank may be found late at any moment.
+func (s *shift) unlessLeft(ctx context.Context, err error) error {
+	left, _ := errors.AsType[leaving](context.Cause(ctx))
+	why := plan.Reason(left)
+	switch {
+	case err == nil:
+		return nil
+	case errors.Is(err, memory.ErrTooLarge):
+		why = plan.NoRoom
+	case errors.Is(err, bucket.ErrOverflow), errors.Is(err, shuffle.ErrRefused), errors.Is(err, lookup.ErrRefused), errors.Is(err, lookup.ErrSwamped):
+		why = plan.Unanswered
+	case why == "":
+		s.endAll(err)
+		return err
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.result.Left, s.result.Refused = cmp.Or(s.result.Left, why), s.result.Refused || errors.Is(err, lookup.ErrRefused)
+	return nil
+}
+
+func (s *step) work(ctx context.Context) error {
+	all, endAll := context.WithCancelCause(ctx)
+	defer endAll(nil)
+	rows, endRows := context.WithCancelCause(all)
+	defer endRows(nil)
+	sh := &shift{step: s, endAll: endAll}
+	if s.newcomer {
+		endRows(leaving(plan.Replaced))
+	}
+	s.setUp(ctx)
+	doRows := sh.prepareRows(rows)
+	s.fetched = s.fetcher.Start()
+	if !s.ThroughStore {
+		if s.round.Serve(s.asker.Serve); s.round.Replaying() {
+			return nil
+		}
+		if at := s.filling(s.buckets.ID); at >= 0 {
+			s.fills[at].Start()
+		}
+	}
+	s.buckets.Start()
+
+	stop := sh.watch(all)
+	var running errgroup.Group
+	running.Go(func() error { return sh.unlessLeft(all, sh.keepBuckets(all)) })
+	tell := func() error { return sh.unlessLeft(all, sh.tell(all)) }
+	running.Go(func() error {
+		err := sh.unlessLeft(rows, doRows())
+		if endRows(nil); err != nil || !s.ThroughStore {
+			return err
+		}
+		return tell() // Collectives take turns.
+	})
+	if !s.ThroughStore {
+		running.Go(tell)
+	}
+	err := running.Wait()
+	if stop(); err == nil && sh.whole && !s.round.Replaying() {
+		err = sh.settle(ctx)
+	}
+	if at := s.filling(s.buckets.ID); at >= 0 && !s.buckets.Saves && !s.result.Done[s.find(plan.Deciding)].OK {
+		s.result.Done[at] = plan.Done{} // The rows are needed again after all.
+	}
+	return err
+}
+
+// watch ends all of the rank's work once others would do it sooner, unless stop is called first.
+func (s *shift) watch(ctx context.Context) (stop func()) {
+	ctx, cancel := context.WithCancel(ctx)
+	stopped, saved, catchesUp := make(chan struct{}), s.buckets.Bytes(), s.newcomer && !s.whole
+	w := watch{round: s.round, busy: s.busy(), cost: s.LeftoverCost, done: s.progress, bytes: func() int64 { return s.output.Load().bytes() + s.buckets.Bytes() - saved }}
+	go func() {
+		defer close(stopped)
+		if catchesUp { // It gets as far with its buckets as it can without holding the round up.
+			select {
+			case <-s.round.Rest():
+				s.endAll(leaving(plan.Replaced))
+			case <-ctx.Done():
+			}
+		} else if w.late(ctx) {
+			s.endAll(leaving(plan.Late))
+		}
+	}()
+	return func() {
+		cancel()
+		<-stopped
+	}
+}
+
+// busy returns how many ranks have work that takes time.
+func (s *step) busy() int {
+	var ranks plan.Ranges
+	for _, w := range s.Work {
+		if w.Action == plan.Scanning && len(w.Makers) > 0 {
+			ranks = append(ranks, w.Makers[0]...)
+		}
+		for _, r := range s.buckets.Layout.Ranges {
+			if w.Stage != plan.NoStage && w.Buckets.Has(int(r.From)) {
+				ranks = append(ranks, plan.Range{From: r.Owner, To: r.Owner + 1})
+			}
+		}
+	}
+	return plan.Ranges(nil).Union(ranks).Len()
+}
+
+// progress returns about the part of its rows that the rank is through with. In a round that only fills, those are its buckets'.
+func (s *shift) progress() float64 {
+	if o := s.output.Load(); o != nil {
+		return float64(o.Taken()) / max(o.expected, 1)
+	}
+	if s.buckets.Used {
+		return 0
+	}
+	return float64(s.buckets.Received()) / max(s.expected(s.buckets.Filling), 1)
+}
+
+// expected returns about how many rows a Filling brings to the rank.
+func (s *step) expected(w *plan.Work) (rows float64) {
+	for _, buckets := range s.given(w) {
+		rows += w.Expected * float64(buckets.Rows()) / float64(s.buckets.Layout.Buckets)
+	}
+	return rows
+}
+
+// lastWords is how long a rank that was late may take to save its flags. That spares all others reading their keys again.
+const lastWords = 300 * time.Millisecond
+
+// settle decides the rank's buckets if they have heard all keys that there will be, and otherwise saves their flags.
+func (s *shift) settle(ctx context.Context) error {
+	var undecided plan.Ranges
+	if id := int(s.buckets.ID); id < len(s.Undecided) && s.buckets.Used {
+		undecided = s.Undecided[id]
+	}
+	if len(s.buckets.Layout.Given(s.rank, undecided)) == 0 {
+		return nil
+	}
+	unheard, err := s.hear(ctx)
+	if err != nil {
+		return err
+	}
+	ctx, s.endAll = context.WithCancelCause(ctx)
+	defer s.endAll(nil)
+	s.output.Store(nil)
+	defer s.watch(ctx)()
+	if s.result.Left == plan.Late {
+		defer time.AfterFunc(lastWords, func() { s.endAll(leaving(plan.Late)) }).Stop()
+	}
+	if at := s.find(plan.Deciding); at >= 0 && unheard == nil && s.didAllFor(at) {
+		return s.unlessLeft(ctx, s.decide(ctx, at))
+	}
+	where, err := s.buckets.SaveFlags(ctx, undecided)
+	if err == nil {
+		s.result.Flags = []plan.Flags{{Set: s.buckets.ID, Where: where, Unheard: unheard.Coarsened(plan.MostUnheard)}}
+	}
+	return s.unlessLeft(ctx, err)
+}
+
+// hear waits until the rank's buckets have heard all keys of the round, or no more will come. It returns the askers of those that they lack.
+func (s *shift) hear(ctx context.Context) (unheard plan.Ranges, _ error) {
+	if s.lookup == nil {
+		return nil, nil
+	}
+	// It rests only if it must wait. Until then it counts as unfinished, and can learn that it is late.
+	if s.lookup.Unheard() != nil && !s.ThroughStore {
+		select {
+		case <-s.lookup.Heard():
+		case <-s.round.Rest():
+		case <-ctx.Done():
+		}
+	}
+	return s.lookup.Unheard(), ctx.Err()
+}
+
+// didAllFor reports whether the rank has done all that its buckets need before some work.
+func (s *shift) didAllFor(at int) bool {
+	for i := range s.Work[:at] {
+		w := &s.Work[i]
+		if passing := w.Action == plan.Filling && w.Set != s.buckets.ID; !passing && !s.result.Done[i].OK && len(s.given(w)) > 0 {
+			return false
+		}
+	}
+	return true
+}
