@@ -24,6 +24,7 @@ import (
 	"lockstep/internal/engine/op/scan"
 	"lockstep/internal/engine/op/shuffle"
 	"lockstep/internal/engine/plan"
+	"lockstep/internal/engine/sample"
 	"lockstep/internal/exactjson"
 )
 
@@ -68,6 +69,8 @@ func Step(ctx context.Context, r *lockstep.Round) (err error) {
 		return lockstep.Fatal(fmt.Errorf("reading the round's plan: %w", err))
 	}
 	switch {
+	case s.find(plan.Sampling) >= 0:
+		s.result.Sample, err = sample.Run(ctx, r, &s.Task, &s.share)
 	case s.find(plan.Finishing) >= 0:
 		err = s.writeEmpty(ctx, s.find(plan.Finishing))
 	default:
@@ -155,7 +158,7 @@ func (s *step) setUp(ctx context.Context) {
 func secondCopies(copies []ask.Copy) (lines []plan.SecondCopy) {
 	for _, c := range copies {
 		if len(lines) < plan.MostSecondCopies {
-			lines = append(lines, plan.SecondCopy{What: c.Work, Of: c.Rank, Why: string(c.Why)})
+			lines = append(lines, plan.SecondCopy{What: c.Work, Of: c.Rank, Why: string(c.Why), Winners: c.Winners})
 		} else {
 			lines[len(lines)-1].Of = plan.Others
 		}

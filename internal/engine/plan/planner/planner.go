@@ -211,6 +211,7 @@ func (p *planner) fitOpenPasses(z plan.Sizes) {
 
 // encode completes a round's task and shares, and returns its plan.
 func (p *planner) encode(task plan.Task, shares []plan.Share) (round *lockstep.Plan, err error) {
+	task.ThroughStore = p.viaStore()
 	if task.Query, err = p.query(); err != nil {
 		return nil, err
 	}
