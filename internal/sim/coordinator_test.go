@@ -30,7 +30,7 @@ type leader struct {
 
 func (w *world) startCoordinator(takeover bool) {
 	e := joblog.Entry{Number: w.log.Next(), Job: job, At: w.log.Clock(), Takeover: &joblog.Takeover{
-		Spec: joblog.Spec{Ranks: w.config.Ranks}, Resumed: !takeover,
+		Spec: joblog.Spec{Ranks: w.config.Ranks, Elastic: w.config.Elastic}, Resumed: !takeover,
 	}}
 	if e.Number == 1 {
 		e.Next = w.plan(nil, nil)
@@ -116,18 +116,22 @@ func (b *leader) perform(action coordinator.Action) {
 		l := b.conns[a.To-1]
 		w.transmit(l, &l.down, &l.worker.process, func() { l.worker.handle(l, a.Message) })
 	case coordinator.Launch:
+		var err error
 		if w.lostLaunches > 0 && w.now < faultsEndAt && w.rng.Float64() < w.lostLaunches {
 			w.seen[launchLost]++
 		} else {
-			w.after(w.startTime(), func() { w.startWorker(wire.Peer(a)) })
+			err = w.invoke(wire.Peer(a))
 		}
-		b.later(func() { b.m.Launched(a.Rank, nil) })
+		b.later(func() { b.m.Launched(a.Rank, err) })
 	case coordinator.CheckQuota:
-		b.later(func() { b.m.QuotaChecked(a.Rank, false) })
+		b.later(func() { b.m.QuotaChecked(a.Rank, w.atQuota()) })
 	case coordinator.Plan:
 		next := &joblog.Plan{Common: a.Last.State, State: a.Last.State, ReplaceSlow: true} // which is short enough
 		if a.Save != nil {
+			w.absent = a.Absent
 			next = w.plan(a.Last, a.Save)
+		} else if p, ok := w.program.(chores); ok {
+			next = p.replan(a)
 		}
 		b.later(func() { b.m.Planned(next) })
 	case coordinator.Append:
@@ -206,6 +210,12 @@ func (b *leader) audit(e event.Event) {
 			b.checkStraggler(wire.Peer{Rank: e.Rank, Incarnation: e.Incarnation})
 		}
 		b.holders[e.Rank] = 0
+	case event.Closed:
+		b.checkClosed(e.Rank)
+	case event.RolledBack:
+		if b.log.PlannedFor != len(b.holders) {
+			b.w.seen[backOverSizes]++
+		}
 	case event.Accepted:
 		v := b.w.byPeer[wire.Peer{Rank: e.Rank, Incarnation: e.Incarnation}]
 		if b.holders[e.Rank] != e.Incarnation || v == nil || !v.finished[wire.Attempt{Round: e.Round, Number: e.Attempt}] {

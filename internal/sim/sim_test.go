@@ -31,11 +31,11 @@ func ranksOf(seed uint64) int {
 func sparesOf(seed uint64) int { return 1 + int(seed/9%3) + ranksOf(seed)/40 }
 
 func TestSeeds(t *testing.T) {
-	runSeeds(t, func(seed uint64) setup { return setup{newRing, ranksOf(seed), 0} })
+	runSeeds(t, func(seed uint64) setup { return setup{newRing, ranksOf(seed), 0} }, slowEvicted)
 }
 
 func TestSeedsWithSpares(t *testing.T) {
-	runSeeds(t, func(seed uint64) setup { return setup{newRing, ranksOf(seed), sparesOf(seed)} }, event.Waiting, rebound)
+	runSeeds(t, func(seed uint64) setup { return setup{newRing, ranksOf(seed), sparesOf(seed)} }, event.Waiting, rebound, slowEvicted)
 }
 
 func withLookup(seed uint64) setup {
@@ -45,7 +45,7 @@ func withLookup(seed uint64) setup {
 }
 
 func TestSeedsWithWorkThatChangesRank(t *testing.T) {
-	runSeeds(t, withLookup, event.Waiting, rebound, leftReplaced, leftLate, putOff, sparseRound, event.Resumed)
+	runSeeds(t, withLookup, event.Waiting, rebound, leftReplaced, leftLate, putOff, sparseRound, event.Resumed, slowEvicted)
 }
 
 type verdict struct {
@@ -106,7 +106,7 @@ func runSeeds(t *testing.T, setupOf func(seed uint64) setup, kinds ...event.Kind
 	if forwarded == 0 {
 		t.Error("no frame was forwarded")
 	}
-	for _, kind := range append(kinds, event.Adopted, event.Evicted, event.Rejected, event.Redone, event.RolledBack, event.Retired, slowEvicted) {
+	for _, kind := range append(kinds, event.Adopted, event.Evicted, event.Rejected, event.Redone, event.RolledBack, event.Retired) {
 		if seen[kind] == 0 && !t.Failed() {
 			t.Errorf("no run had an event %q, so the faults are too mild", kind)
 		}

@@ -68,7 +68,7 @@ func (v *worker) heartbeat() *control.Heartbeat {
 	if v.slow && v.samples >= control.TransferSamples {
 		v.slowBeats++
 	}
-	return &control.Heartbeat{Registered: v.table != nil, Routes: v.routes(), WaitsFor: v.m.WaitsFor(), Moved: v.moved, Transferring: v.samples >= control.TransferSamples, Milestone: v.passed}
+	return &control.Heartbeat{Registered: v.table != nil, Routes: v.routes(), WaitsFor: v.m.WaitsFor(), Moved: v.moved, Transferring: v.samples >= control.TransferSamples, Milestone: v.passed, Rested: v.rested}
 }
 
 // lossLingers is how long streams may take to recover once frames are no longer lost.

@@ -23,7 +23,7 @@ func TestSeedsWithTakeoversAndResumes(t *testing.T) {
 	runSeeds(t, func(seed uint64) setup {
 		const mostRanks = 25
 		return setup{newRingWithTakeovers, min(ranksOf(seed), mostRanks), int(seed/27%2) * sparesOf(seed)}
-	}, launchLost, entryLost, redoAsked, forgotten, runAgain)
+	}, launchLost, entryLost, redoAsked, forgotten, runAgain, slowEvicted)
 }
 
 // newRingWithTakeovers adds the faults after which a coordinator knows less than the one before.

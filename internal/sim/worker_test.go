@@ -50,7 +50,10 @@ type worker struct {
 	stamps map[*byte]wire.Frame
 
 	start      control.Start
+	startedBy  *leader
 	step       step
+	rested     bool
+	allRested  wire.Attempt
 	passed     *control.Milestone
 	unfinished int // as the coordinator has last said in this attempt
 	finished   map[wire.Attempt]bool
@@ -167,7 +170,7 @@ func (v *worker) handle(l *controlConn, down control.Down) {
 		v.w.seen[event.Waiting]++
 	}
 	if down.Welcome != nil {
-		v.welcome(down.Welcome.Peer)
+		v.welcome(down.Welcome.Peer, down.Welcome.Settings.Ranks)
 	}
 	for r, incarnation := range down.Roster {
 		v.meet(wire.Peer{Rank: wire.Rank(r), Incarnation: incarnation})
@@ -176,6 +179,7 @@ func (v *worker) handle(l *controlConn, down control.Down) {
 		v.meet(p)
 	}
 	v.unfinished = cmp.Or(down.Unfinished, v.unfinished)
+	v.allRested = cmp.Or(down.AllRested, v.allRested)
 	switch s := down.Start; {
 	case s == nil:
 	case v.start.Attempt.Before(s.Attempt):
@@ -193,7 +197,7 @@ func (v *worker) spendTicket() {
 	v.w.spent[v.launchedAs] = v
 }
 
-func (v *worker) welcome(self wire.Peer) {
+func (v *worker) welcome(self wire.Peer, ranks int) {
 	w := v.w
 	if v.m == nil {
 		v.spendTicket()
@@ -201,14 +205,14 @@ func (v *worker) welcome(self wire.Peer) {
 			w.seen[rebound]++
 		}
 		v.rank, v.ticket, v.spare = self.Rank, self, false
-		v.self, v.known, w.byPeer[self] = self, make([]wire.Incarnation, w.config.Ranks), v
+		v.self, v.known, w.byPeer[self] = self, make([]wire.Incarnation, ranks), v
 		v.m = exchange.NewMachine(exchange.Config{
-			Job: job, Self: self, Ranks: w.config.Ranks, Grid: w.topology.Columns < w.topology.Ranks,
+			Job: job, Self: self, Ranks: ranks, Grid: w.topology.Columns < w.topology.Ranks,
 			Window: 32 << 10, ReceiveBuffer: w.receiveBuffer, ReplayBuffer: w.replayBuffer,
 		})
 		w.after(w.delay(), func() { v.run(v.register) })
 	}
-	if self != v.self || w.config.Spares == 0 && self != v.launchedAs {
+	if self != v.self || w.config.Spares == 0 && w.quota.places == nil && self != v.launchedAs {
 		w.violate("%v was welcomed as %v", v.self, self)
 	}
 	if v.outcome != nil {
@@ -230,6 +234,7 @@ func (v *worker) begin(start control.Start) {
 		w.violate("promise 3: %v began %v, which the log has never opened", v.self, start.Attempt)
 	}
 	v.start, v.step, v.unfinished, v.passed = start, nil, 0, start.Milestone
+	v.startedBy, v.rested = v.conn.leader, false
 	v.m.Begin(start.Attempt)
 	if start.Repeats() {
 		v.m.Repeat()

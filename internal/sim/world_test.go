@@ -48,6 +48,9 @@ type world struct {
 
 	// lostLaunches is the share of launches that bring no worker, until faultsEndAt.
 	lostLaunches float64
+	quota        quota
+	// absent are the ranks to which the plan that is being made should give nothing.
+	absent []wire.Rank
 
 	log     joblog.History
 	durable map[string]uint64     // every object that was ever written
@@ -249,7 +252,9 @@ func (w *world) loseObjects() {
 	var keys []string
 	for _, round := range w.log.Rounds {
 		for _, c := range round.Checkpoints {
-			keys = append(keys, c.State["state"].Key, c.Files[0].Key)
+			if !c.Closed {
+				keys = append(keys, c.State["state"].Key, c.Files[0].Key)
+			}
 		}
 	}
 	if len(keys) == 0 {

@@ -249,6 +249,7 @@ func (j *judge) takeSave(e *entry) bool {
 	if !j.require(EveryRankHere, len(save.Checkpoints) == h.ranks, "%v is saved with %d checkpoints for %d ranks", save.Attempt, len(save.Checkpoints), h.ranks) {
 		return false
 	}
+	j.checkClosed(e)
 	for rank, c := range save.Checkpoints {
 		for _, f := range c.Files {
 			_, twice := h.files[f.Key]
@@ -270,7 +271,6 @@ func (j *judge) takeSave(e *entry) bool {
 			}
 		}
 	}
-	j.checkClosed(e)
 	sent, received := e.totals()
 	abandoned := slices.ContainsFunc(save.Checkpoints, func(c checkpoint) bool { return c.Abandoned })
 	j.require(Conservation, sent == received || abandoned, "%v is saved with %+v sent and %+v received", save.Attempt, sent, received)

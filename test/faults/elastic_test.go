@@ -1,0 +1,103 @@
+package faults
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"lockstep/test/command"
+	"lockstep/test/promises"
+)
+
+func requireChores(t *testing.T, out string, total int) {
+	t.Helper()
+	done := strings.Fields(strings.Join(textsIn(out), ""))
+	if different := len(slices.Compact(slices.Sorted(slices.Values(done)))); len(done) != total || different != total {
+		t.Errorf("of %d chores, the output has %d, of which %d differ", total, len(done), different)
+	}
+}
+
+// No frozen worker can be replaced, since the job has every place of its quota.
+func TestAnElasticProgramGoesOnWithoutWorkersThatCannotBeReplaced(t *testing.T) {
+	t.Parallel()
+	freeze := func(round int, ranks string) string { return on("began", round, `"do": "freeze", "ranks": `+ranks) }
+	for name, s := range map[string]scenario{
+		"in the first round": {faults: []string{on("started", 0, freezeSelf)}},
+		"on the grid":        {faults: []string{freeze(2, "[0, 4, 7]")}, flags: []string{"--topology", "grid"}},
+		"around a takeover":  {faults: []string{freeze(2, "[1]"), freeze(3, "[2]"), on("began", 3, `"do": "kill", "role": "coordinator"`)}},
+		"behind a queue":     {faults: []string{freeze(2, "[1, 2]")}, flags: []string{"--cloud", "aws"}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			flags := []string{"--args", "320,80,1", "--workers", "8", "--concurrency", "8", "--memory", "1GiB"}
+			out, events := runAndJudge(t, nil, s.faults, "testdata/chores", append(flags, s.flags...)...)
+			requireChores(t, out, 320)
+			if !slices.ContainsFunc(events, func(e promises.Event) bool { return e.Kind == "closed" }) {
+				t.Error("no rank was closed")
+			}
+		})
+	}
+}
+
+func TestFourJobsThatEachAskForHalfOfAQuotaAllFinish(t *testing.T) {
+	t.Parallel()
+	program := filepath.Join(t.TempDir(), "chores")
+	if output, err := exec.CommandContext(t.Context(), "go", "build", "-o", program, "./testdata/chores").CombinedOutput(); err != nil {
+		t.Fatal(err, string(output))
+	}
+	for platform, flags := range map[string][]string{"refused": nil, "queued": {"--cloud", "aws"}} {
+		for needs, least := range map[string]int{"one": 1, "most": 5, "all": 0} {
+			t.Run(platform+" and needing "+needs, func(t *testing.T) {
+				t.Parallel()
+				env := []string{"LOCKSTEP_SECRET=" + strings.Repeat("5a", 32)}
+				host := startHost(t, env, append([]string{"--executable", program, "--memory", "1GiB", "--concurrency", "12"}, flags...))
+				var jobs sync.WaitGroup
+				for range 4 {
+					jobs.Go(func() {
+						out := t.TempDir()
+						ctx, cancel := context.WithTimeout(t.Context(), hangTimeout)
+						defer cancel()
+						result, err := command.Wait(command.New(ctx, command.Binary(t), env,
+							"run", program, "--args", fmt.Sprint("60,30,", least), "--out", out, "--workers", "6", "--hosts", host))
+						if err != nil || result.Status != 0 {
+							t.Error(err, result)
+						}
+						requireChores(t, out, 60)
+						if verdict, err := promises.Judge(promises.Record{Output: promises.Files{FS: os.DirFS(out)}}); err != nil {
+							t.Error(err)
+						} else if verdict.Err() != nil {
+							t.Error(verdict.Err())
+						}
+					})
+				}
+				jobs.Wait()
+			})
+		}
+	}
+}
+
+// startHost returns the address of a lab host that lasts as long as the test.
+func startHost(t *testing.T, env, flags []string) string {
+	address := command.FreeAddress(t)
+	host := command.New(t.Context(), command.Binary(t), env,
+		append([]string{"lab-host", "--no-namespaces", "--listen", address, "--events", filepath.Join(t.TempDir(), "workers")}, flags...)...)
+	if err := host.Start(); err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { _ = host.Wait() })
+	for giveUp := time.Now().Add(command.Timeout); time.Now().Before(giveUp); time.Sleep(10 * time.Millisecond) {
+		if conn, err := net.Dial("tcp", address); err == nil && conn.Close() == nil {
+			return address
+		}
+	}
+	t.Fatal("the lab host does not listen")
+	return ""
+}
