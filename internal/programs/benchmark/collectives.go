@@ -87,6 +87,8 @@ var tests = map[string]test{
 	"array-broadcast":  broadcastArray,
 	"array-all-reduce": allReduceArray,
 	"all-to-all":       allToAll,
+	"fetch":            fetch,
+	"look-up":          lookUp,
 	"incast":           incast,
 	"silence":          silence,
 	"link":             link,
