@@ -31,6 +31,8 @@ type forwarder struct {
 	backlogs   []backlog // by peer.index
 	unreported []flow    // of broken links, until lossTimer fires
 	lossTimer  *timer
+	parked     int // bytes
+	parkTimer  *timer
 	corner     *corner
 	delays     *delayMeter
 	traffic    traffic
@@ -93,6 +95,7 @@ func newForwarder(c *clock, r *roster, routes *routeTable, links *transport, fen
 		corner:   newCorner(c, r, routes, links),
 	}
 	fw.lossTimer, fw.delays = newTimer(fw.reportLosses), newDelayMeter(c, r, links, fw.avoid)
+	fw.parkTimer = newTimer(fw.park)
 	return fw
 }
 
@@ -158,7 +161,7 @@ func (fw *forwarder) spendCredit(l *link, ch *virtualChannel) {
 	n := 0
 	for ; n < len(ch.blocked) && ch.inFlight < fw.window; n++ {
 		ch.inFlight += ch.blocked[n].size()
-		fw.links.send(l, ch.blocked[n])
+		fw.corner.send(l, ch.blocked[n], ch.inFlight > fw.window*3/4)
 	}
 	clear(ch.blocked[:n])
 	if n == len(ch.blocked) {
@@ -197,6 +200,9 @@ func (fw *forwarder) forward(l *link, f routedFrame) error {
 	ch.held += f.size()
 	f.trail++
 	f.source = l
+	if fw.isShortOfCredit(&f) {
+		fw.parkTimer.setBy(fw.now + parkAfter)
+	}
 	fw.route(f)
 	return nil
 }
@@ -209,16 +215,24 @@ func (fw *forwarder) sent(f *routedFrame) {
 
 // release returns the buffer and the credit of a frame, if it was being forwarded.
 func (fw *forwarder) release(f *routedFrame) {
-	if f.source == nil {
+	switch {
+	case f.source == nil:
 		return
+	case f.parked:
+		fw.parked -= f.size()
+	default:
+		fw.returnCredit(f)
 	}
+	wire.Recycle(f.Payload)
+}
+
+func (fw *forwarder) returnCredit(f *routedFrame) {
 	ch, hops := f.inChannel()
 	ch.owed += f.size()
 	if ch.owed >= fw.window/4 {
 		fw.links.sendControl(f.source, wire.CreditFrame{Hops: uint32(hops), Bytes: uint32(ch.owed)}.Frame())
 		ch.held, ch.owed = ch.held-ch.owed, 0
 	}
-	wire.Recycle(f.Payload)
 }
 
 // reroute empties a queue into whatever routes there are now.

@@ -79,8 +79,9 @@ type routedFrame struct {
 	wire.Frame
 	trail wire.Trail
 	// source is the link that it came in on, if it is being forwarded. The other
-	// end of that is owed credit when the frame leaves.
+	// end of that is owed credit when the frame leaves, or is parked.
 	source *link
+	parked bool
 }
 
 func (f *routedFrame) size() int { return wire.EnvelopeSize + len(f.Payload) }

@@ -22,6 +22,10 @@ const (
 	minMergeWait, maxMergeWait = 100 * time.Millisecond, 400 * time.Millisecond
 )
 
+// Calls have no operation whose end a corner could wait for. Instead a link of the grid takes their frames at most
+// once in callGap times the columns, so the wait grows with what it can gain. A call on a quiet link does not wait.
+const callGap = time.Millisecond
+
 // merger decides when one link's frames have waited long enough.
 type merger struct {
 	// The latest all-to-all, when its first frame came, and the streams that have ended.
@@ -32,6 +36,8 @@ type merger struct {
 
 	held int    // bytes since the last write
 	due  moment // for those
+	// quietAt is when a call's frame may next leave at once.
+	quietAt moment
 }
 
 // add counts a frame from one of so many senders, and reports whether it may wait.
@@ -52,7 +58,17 @@ func (m *merger) add(f *routedFrame, senders int, now moment) bool {
 	return f.Flags.Has(wire.Merge) && m.fins < senders && m.held < mergeBytes
 }
 
-// corner holds frames back on the links of this rank's column, and lets them go.
+// addCall counts a call's frame, and reports whether it may wait.
+func (m *merger) addCall(f *routedFrame, gap time.Duration, now moment) bool {
+	if m.held == 0 || m.due > now+gap {
+		m.due = min(max(m.quietAt, now), now+gap)
+		m.quietAt = m.due + gap
+	}
+	m.held += f.size()
+	return f.Flags.Has(wire.Merge) && now < m.due && m.held < mergeBytes
+}
+
+// corner holds frames back on the links of the grid, and lets them go.
 type corner struct {
 	*clock
 	roster *roster
@@ -67,24 +83,29 @@ func newCorner(c *clock, r *roster, routes *routeTable, links *transport) *corne
 	return k
 }
 
-// send puts a frame on the link to its receiver, and holds it there if it may wait.
+// send puts a frame on a link, and holds it there if it may wait.
 // It may not if its sender is short of credit.
 func (c *corner) send(l *link, f routedFrame, shortOfCredit bool) {
-	turnsHere := l == c.routes.direct(l.peer) && l.peer.axis == route.Column && c.roster.Shared(f.From.Rank, c.roster.self.Rank) == route.Row
-	if turnsHere && (f.Kind == wire.Data || f.Kind == wire.Offer) {
-		mayWait := l.out.merger.add(&f, len(c.roster.axes[route.Row])+1, c.now)
-		if mayWait && !shortOfCredit {
-			l.out.push(f)
-			c.timer.setBy(l.out.merger.due)
-			return
-		}
+	turnsHere := l.peer.Rank == f.To.Rank && l.peer.axis == route.Column && c.roster.Shared(f.From.Rank, c.roster.self.Rank) == route.Row
+	mayWait := false
+	switch {
+	case l != c.routes.direct(l.peer) || c.roster.corners() == nil:
+	case f.Kind.IsOfCall():
+		mayWait = l.out.merger.addCall(&f, callGap*time.Duration(c.roster.Columns), c.now)
+	case turnsHere && (f.Kind == wire.Data || f.Kind == wire.Offer):
+		mayWait = l.out.merger.add(&f, len(c.roster.axes[route.Row])+1, c.now)
 	}
-	c.links.send(l, f)
+	if mayWait && !shortOfCredit {
+		l.out.push(f)
+		c.timer.setBy(l.out.merger.due)
+	} else {
+		c.links.send(l, f)
+	}
 }
 
 // release lets out the frames that have waited long enough.
 func (c *corner) release() {
-	for _, p := range c.roster.axes[route.Column] {
+	for _, p := range c.roster.corners() {
 		switch l := c.routes.direct(p); {
 		case l == nil || l.out.merger.held == 0:
 		case l.out.merger.due <= c.now:

@@ -79,7 +79,7 @@ func (n *node) timers() []*timer {
 		n.monitor.checkTimer, n.port.timer, n.tunnels.timer, n.monitor.reviewTimer, n.monitor.pingTimer, n.prober.timer,
 		// After the others, so that a worker short of CPU reports nothing that it has yet to try.
 		n.reportTimer,
-		n.forwarder.delays.timer, n.forwarder.lossTimer, n.forwarder.corner.timer, n.dialer.pacer.timer,
+		n.forwarder.delays.timer, n.forwarder.lossTimer, n.forwarder.parkTimer, n.forwarder.corner.timer, n.dialer.pacer.timer,
 	}
 }
 
