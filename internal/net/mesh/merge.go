@@ -22,9 +22,20 @@ const (
 	minMergeWait, maxMergeWait = 100 * time.Millisecond, 400 * time.Millisecond
 )
 
-// Calls have no operation whose end a corner could wait for. Instead a link of the grid takes their frames at most
-// once in callGap times the columns, so the wait grows with what it can gain. A call on a quiet link does not wait.
-const callGap = time.Millisecond
+// Calls have no operation whose end a corner could wait for. Instead a rank holds their frames, its own too, for as long
+// as it would need to catch up if it sent one in each callGap. So a few calls do not wait, and many share writes.
+// The longest wait grows with the columns, as does what it can gain.
+const callGap, callWaitPerColumn = time.Millisecond, 2 * time.Millisecond
+
+// callWait is that rule for one rank.
+type callWait struct{ until moment }
+
+// next counts a frame, and returns until when it may wait.
+func (w *callWait) next(columns wire.Rank, now moment) moment {
+	due := min(max(w.until, now), now+callWaitPerColumn*time.Duration(columns))
+	w.until = due + callGap
+	return due
+}
 
 // merger decides when one link's frames have waited long enough.
 type merger struct {
@@ -36,8 +47,6 @@ type merger struct {
 
 	held int    // bytes since the last write
 	due  moment // for those
-	// quietAt is when a call's frame may next leave at once.
-	quietAt moment
 }
 
 // add counts a frame from one of so many senders, and reports whether it may wait.
@@ -59,10 +68,9 @@ func (m *merger) add(f *routedFrame, senders int, now moment) bool {
 }
 
 // addCall counts a call's frame, and reports whether it may wait.
-func (m *merger) addCall(f *routedFrame, gap time.Duration, now moment) bool {
-	if m.held == 0 || m.due > now+gap {
-		m.due = min(max(m.quietAt, now), now+gap)
-		m.quietAt = m.due + gap
+func (m *merger) addCall(f *routedFrame, due, now moment) bool {
+	if m.held == 0 || due < m.due {
+		m.due = due
 	}
 	m.held += f.size()
 	return f.Flags.Has(wire.Merge) && now < m.due && m.held < mergeBytes
@@ -75,6 +83,7 @@ type corner struct {
 	routes *routeTable
 	links  *transport
 	timer  *timer
+	calls  callWait
 }
 
 func newCorner(c *clock, r *roster, routes *routeTable, links *transport) *corner {
@@ -91,7 +100,7 @@ func (c *corner) send(l *link, f routedFrame, shortOfCredit bool) {
 	switch {
 	case l != c.routes.direct(l.peer) || c.roster.corners() == nil:
 	case f.Kind.IsOfCall():
-		mayWait = l.out.merger.addCall(&f, callGap*time.Duration(c.roster.Columns), c.now)
+		mayWait = l.out.merger.addCall(&f, c.calls.next(c.roster.Columns, c.now), c.now)
 	case turnsHere && (f.Kind == wire.Data || f.Kind == wire.Offer):
 		mayWait = l.out.merger.add(&f, len(c.roster.axes[route.Row])+1, c.now)
 	}

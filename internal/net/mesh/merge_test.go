@@ -38,3 +38,26 @@ func TestACornerHoldsFramesOnlyWhileThatCostsTheReceiverLittle(t *testing.T) {
 		}
 	}
 }
+
+func TestCallsWaitOnlyWhileTheyAreMany(t *testing.T) {
+	const columns = 32
+	var w callWait
+	frame := &routedFrame{Frame: wire.Frame{Kind: wire.Request, Flags: wire.Merge}}
+	held := func(now moment) bool { return new(merger).addCall(frame, w.next(columns, now), now) }
+	for now := moment(0); now < time.Second; now += callGap {
+		if held(now) {
+			t.Fatalf("one of a few calls is held at %v", now)
+		}
+	}
+	for n := range 1000 {
+		if held(time.Second) != (n > 0) {
+			t.Fatalf("call %d of a burst is not held, or the first is", n)
+		}
+	}
+	if wait := w.next(columns, time.Second) - time.Second; wait != columns*callWaitPerColumn {
+		t.Errorf("the last waits for %v", wait)
+	}
+	if frame.Flags = wire.AckRequest; held(time.Second) {
+		t.Error("a frame is held whose Echo the sender waits for")
+	}
+}

@@ -1,0 +1,210 @@
+package exchange
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"lockstep/internal/proto/wire"
+	"lockstep/internal/report/event"
+)
+
+func call(m *Machine, to wire.Rank, request []byte) CallID { return m.Call(to, request, Sum(request)) }
+
+// echoAll answers each request with itself, and returns how many there were.
+func echoAll(m *Machine) int {
+	requests := m.Requests
+	m.Requests = nil
+	for _, r := range requests {
+		m.Answer(r, r.Data, Sum(r.Data))
+	}
+	return len(requests)
+}
+
+// servingJob returns ranks that know each other, and serve.
+func servingJob(ranks int) (machines []*Machine) {
+	peer := func(r wire.Rank) wire.Peer {
+		return wire.Peer{Rank: r, Incarnation: zero.Incarnation + wire.Incarnation(r)}
+	}
+	for r := range wire.Rank(ranks) {
+		m := opened(peer(r), ranks)
+		for other := range wire.Rank(ranks) {
+			m.Meet(peer(other))
+		}
+		m.Serve()
+		machines = append(machines, m)
+	}
+	return machines
+}
+
+// converse carries frames and answers requests until there are none.
+func converse(machines ...*Machine) (frames, handled int) {
+	for before := -1; frames+handled > before; {
+		before = frames + handled
+		frames += settle(machines...)
+		for _, m := range machines {
+			handled += echoAll(m)
+		}
+	}
+	return frames, handled
+}
+
+func TestACallerTakesOnlyAReplyOfThisJobThisAttemptAndThisHolder(t *testing.T) {
+	for name, change := range map[string]func(*wire.Frame){
+		"as sent":           func(*wire.Frame) {},
+		"another job":       func(f *wire.Frame) { f.Job++ },
+		"an older round":    func(f *wire.Frame) { f.Attempt.Round-- },
+		"an older attempt":  func(f *wire.Frame) { f.Attempt.Number-- },
+		"a later round":     func(f *wire.Frame) { f.Attempt.Round++ },
+		"a replaced server": func(f *wire.Frame) { f.From.Incarnation-- },
+		"our predecessor's": func(f *wire.Frame) { f.To.Incarnation-- },
+		"changed":           func(f *wire.Frame) { f.Payload = []byte("b") },
+	} {
+		job := servingJob(2)
+		caller, server := job[0], job[1]
+		caller.Audit = true
+		call(caller, 1, []byte("a"))
+		settle(job...)
+		echoAll(server)
+		change(&server.Frames[0])
+		settle(job...)
+		used := slices.ContainsFunc(caller.Events, func(e event.Event) bool { return e.Kind == event.Used })
+		if taken := len(caller.Replies) > 0; taken != (name == "as sent") || used != taken || (caller.Failed() != nil) != (name == "changed") {
+			t.Errorf("%s: the replies are %v, the events %v, and the failure %v", name, caller.Replies, caller.Events, caller.Failed())
+		}
+	}
+}
+
+func TestAReplacedCallersRequestsAreDroppedOrCancelled(t *testing.T) {
+	for _, serving := range []bool{false, true} {
+		server, caller := opened(zero, 2), opened(one, 2)
+		call(caller, 0, []byte("a"))
+		settle(caller, server)
+		if serving {
+			server.Serve()
+		}
+		server.Meet(newer)
+		server.Serve()
+		if (len(server.Requests) > 0) != serving || !slices.Equal(server.Requests, server.Cancelled) {
+			t.Errorf("serving=%t: %d requests, and %d cancelled", serving, len(server.Requests), len(server.Cancelled))
+		}
+		successor := opened(newer, 2)
+		call(successor, 0, []byte("b")) // which has the same number
+		if converse(successor, server); len(successor.Replies) != 1 || string(successor.Replies[0].Data) != "b" {
+			t.Errorf("serving=%t: the successor got %v", serving, successor.Replies)
+		}
+	}
+}
+
+func TestACallIsAboutOneFrameEachWay(t *testing.T) {
+	const ranks = 100
+	job := servingJob(ranks)
+	for from, m := range job {
+		for offset := 1; offset < ranks; offset++ {
+			call(m, wire.Rank((from+offset)%ranks), make([]byte, 1000))
+		}
+	}
+	if frames, handled := converse(job...); handled != ranks*(ranks-1) || frames > handled*22/10 {
+		t.Errorf("%d calls took %d frames", handled, frames)
+	}
+}
+
+func TestRequestsForALaterRoundWaitOrAreAskedForAgainWithoutATimer(t *testing.T) {
+	const calls = 50
+	job := servingJob(2)
+	caller, server := job[0], job[1]
+	caller.Begin(attempt.Next())
+	for range calls {
+		call(caller, 1, make([]byte, server.ReceiveBuffer/10))
+	}
+	settle(job...)
+	caller.Lost(1)
+	if frames, handled := converse(job...); frames != 1 || handled > 0 || server.server.waiting > server.ReceiveBuffer {
+		t.Errorf("before the round, a Query led to %d frames, %d requests were handled, and %d bytes wait", frames, handled, server.server.waiting)
+	}
+	server.Begin(attempt.Next())
+	server.Serve()
+	if _, handled := converse(job...); handled != calls || len(caller.Replies) != calls || server.server.waiting != 0 {
+		t.Errorf("%d requests were handled, and %d replies came", handled, len(caller.Replies))
+	}
+}
+
+func TestOnlyWhatWasLostIsSentAgain(t *testing.T) {
+	for lost, want := range map[string]int{"nothing": 1, "request": 1, "reply": 2} {
+		job := servingJob(2)
+		caller, server := job[0], job[1]
+		if call(caller, 1, []byte("a")); lost == "request" {
+			caller.Frames = nil
+		}
+		settle(job...)
+		first := echoAll(server)
+		if lost == "reply" {
+			server.Frames = nil
+		}
+		for range 3 {
+			caller.Lost(1)
+		}
+		_, again := converse(job...)
+		if sent := int64(caller.lanes.offset(1)) / cost(1); first+again != want || len(caller.Replies) != 1 || sent > 2 || (sent == 1) != (lost == "nothing") {
+			t.Errorf("with the loss of %s, the request was sent %d times, handled %d and answered %d", lost, sent, first+again, len(caller.Replies))
+		}
+		if server.server.callers[0].known != nil {
+			t.Errorf("with the loss of %s, the server keeps the call", lost)
+		}
+	}
+}
+
+func TestALostCancelIsMadeUpFor(t *testing.T) {
+	job := servingJob(2)
+	caller, server := job[0], job[1]
+	id := call(caller, 1, []byte("a"))
+	call(caller, 1, []byte("b"))
+	settle(job...)
+	caller.Cancel(id)
+	caller.Frames = nil
+	caller.Lost(1)
+	if settle(job...); !slices.Equal(server.Cancelled, server.Requests[:1]) {
+		t.Errorf("of %v, %v are cancelled", server.Requests, server.Cancelled)
+	}
+}
+
+func TestDeadServersDoNotHoldUpOthersAndTheirCallsCanBeWithdrawn(t *testing.T) {
+	const calls, size = 100, 4 << 10
+	for dead, ticks := range map[int]int{1: 0, 8: 4} {
+		job := servingJob(dead + 2)
+		caller, healthy := job[0], job[dead+1]
+		caller.out.pacer.rtt = rttEstimate(time.Minute) // so that no marker is overdue
+		var ids []CallID
+		for to := 1; to < len(job); to++ {
+			for range calls {
+				ids = append(ids, call(caller, wire.Rank(to), make([]byte, size)))
+			}
+			converse(caller, healthy)
+		}
+		for tick := range ticks {
+			caller.Tick(time.Duration(tick+1) * TickEvery)
+			converse(caller, healthy)
+		}
+		for _, id := range ids {
+			caller.Cancel(id)
+		}
+		if sent := caller.lanes.offset(1); len(caller.Replies) != calls || caller.lanes.queued > 0 || sent > caller.lanes.share()+uint64(cost(size)) {
+			t.Errorf("with %d dead, %d replies came, %d bytes went to one of the dead, and %d requests are kept", dead, len(caller.Replies), sent, caller.lanes.queued)
+		}
+	}
+}
+
+func TestHandlersThatBlockCostFewFrames(t *testing.T) {
+	const ranks, ticks = 200, 100
+	job := servingJob(ranks)
+	for to := 1; to < ranks; to++ {
+		call(job[0], wire.Rank(to), nil)
+	}
+	settle(job...)
+	for tick := range ticks {
+		job[0].Tick(time.Duration(tick) * TickEvery)
+		if frames := settle(job...); frames > queriesPerTick {
+			t.Fatalf("%d frames in tick %d", frames, tick)
+		}
+	}
+}
