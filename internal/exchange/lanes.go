@@ -14,6 +14,8 @@ const (
 	// A message of up to smallMessage bytes does not wait for the window. It is mostly a request
 	// for data, and while it waited for this rank's uplink, the downlink would stand idle.
 	smallMessage = 512
+	// Of spareMarkers receivers one is alive, also when a third of all have died.
+	spareMarkers = 8
 )
 
 // lanes sends the requests and replies of one attempt. Two bounds hold a message back: the pacer's window,
@@ -169,17 +171,24 @@ func (ls *lanes) restart(to wire.Rank) {
 	}
 }
 
+// sendMarkers gives bare markers to the next receivers in line, since all of the window's may have gone to slow or dead ones.
+func (ls *lanes) sendMarkers() {
+	for range min(spareMarkers, ls.ready.size) {
+		if m := ls.next(); m != nil {
+			ls.probe(m.to, ls.pacer.send(frameCost, ls.now))
+			ls.advance(m.to)
+		}
+	}
+}
+
 func (ls *lanes) tick() {
 	stuck := !ls.pacer.hasRoom() && ls.pacer.acked == ls.ackedAtTick
 	ls.ackedAtTick = ls.pacer.acked
 	if ls.queued == 0 {
 		return
 	}
-	if stuck { // All markers may have gone to slow receivers, so give one to the next in line.
-		if m := ls.next(); m != nil {
-			ls.probe(m.to, ls.pacer.send(frameCost, ls.now))
-			ls.advance(m.to)
-		}
+	if stuck {
+		ls.sendMarkers()
 	}
 	for to, l := range ls.to {
 		if ls.isFull(l) && l.small.Len()+l.large.Len() > 0 && ls.now-l.markedAt >= ls.queryGap() {
