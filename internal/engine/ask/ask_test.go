@@ -148,3 +148,20 @@ func TestAServerThatDeclinesIsPassedOverAndAnErrorEndsTheRequest(t *testing.T) {
 		})
 	}
 }
+
+func TestAServerThatWasPassedOverIsAskedAgainIfTheLastFallsSilent(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n := &network{takes: []time.Duration{time.Second, time.Millisecond}}
+		a := New(n)
+		g := a.Group("work", 1)
+		g.Answered(0)
+		var winners []byte
+		for q := g.Request(); len(winners) < 3; n.takes[1] = never {
+			reply, _ := Page(t.Context(), q, n.from(a, 0))
+			winners = append(winners, reply[0])
+		}
+		if !slices.Equal(winners, []byte{1, 0, 0}) {
+			t.Errorf("the pages came from %v", winners)
+		}
+	})
+}

@@ -50,10 +50,12 @@ func First[T any](ctx context.Context, g *Group, tries iter.Seq[Try[T]]) (T, err
 type Request struct {
 	group *Group
 	late  chan Why
+	// from is the server that answered the last page. Those before it are asked no more, unless the servers are exhausted.
+	from      int
+	exhausted bool
 
 	// The rest is guarded by the asker's mutex.
 	servers         []server // those asked so far
-	from            int      // the one that answered the last page. Those before it are asked no more
 	waited, askedAt time.Duration
 	timeouts        int
 	told            bool // that the last server is late
@@ -84,13 +86,13 @@ func Page[T any](ctx context.Context, q *Request, tries iter.Seq[Try[T]]) (none 
 	defer cancel()
 
 	results, next, open := make(chan result), q.from, []int(nil)
-	begin := func(why Why) {
-		try, ok := nth(tries, next)
+	start := func(server int, why Why) bool {
+		try, ok := nth(tries, server)
 		if !ok {
-			return
+			return false
 		}
-		server, ctx := next, q.asks(ctx, next, try.Rank, why)
-		next, open = next+1, append(open, next)
+		ctx := q.asks(ctx, server, try.Rank, why)
+		open = append(open, server)
 		running.Go(func() {
 			answer, err := try.Do(ctx)
 			select {
@@ -98,6 +100,17 @@ func Page[T any](ctx context.Context, q *Request, tries iter.Seq[Try[T]]) (none 
 			case <-ctx.Done():
 			}
 		})
+		return true
+	}
+	begin := func(why Why) {
+		if start(next, why) {
+			next++
+			return
+		}
+		for q.exhausted = true; q.from > 0; { // Those that were passed over are the last hope.
+			q.from--
+			start(q.from, why)
+		}
 	}
 	for range max(len(q.servers)-q.from, 1) {
 		begin("")
@@ -173,7 +186,9 @@ func (q *Request) answeredBy(n int, others []int) {
 		}
 	}
 	delete(a.late, s.rank)
-	q.from = n
+	if !q.exhausted {
+		q.from = n
+	}
 	if t := s.tally; t != nil && !s.won {
 		s.won = true
 		t.won++
