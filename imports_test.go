@@ -55,7 +55,7 @@ func TestImportsPointDown(t *testing.T) {
 			case otherTop == "internal/lab" && top != "cmd" && top != "lab", otherTop == "lab" && top != "cmd" && from != "examples/submit":
 				t.Errorf("%q imports the lab, which only those that start jobs may", from)
 			case to == "internal/abandon":
-				if !slices.Contains([]string{"join/internal/exec", "internal/exchange", "internal/worker"}, from) {
+				if !slices.Contains([]string{"internal/exchange", "internal/worker"}, from) {
 					t.Errorf("%q may abandon its sends, though only the join makes up for the totals that are then not compared", from)
 				}
 			case slices.Contains(publicOnly, top) && strings.HasPrefix(to, "internal/") && !slices.ContainsFunc(forTables, func(p string) bool { return strings.HasPrefix(to, p) }):

@@ -1,19 +1,14 @@
-// Package join is an exact equi-join of two Parquet tables, written as an ordinary
-// lockstep program. docs/join.md explains the design. Below internal:
-//
-//	planner   plans each round, in the coordinator
-//	exec      runs it, in each worker
-//	spec      is what the two say to each other
+// Package join is an exact equi-join of two Parquet tables, as an ordinary lockstep program. It is a thin
+// front for internal/engine, which plans it, schedules it and runs it. docs/join.md explains how.
 package join
 
 import (
 	"context"
 
 	"lockstep"
+	"lockstep/internal/engine/plan/planner"
+	"lockstep/internal/engine/run"
 	"lockstep/internal/exactjson"
-	"lockstep/join/internal/exec"
-	"lockstep/join/internal/planner"
-	"lockstep/join/internal/spec"
 	"lockstep/store"
 )
 
@@ -28,9 +23,10 @@ var Program = lockstep.Program{
 	Plan:     planner.Plan,
 	Replan:   planner.Replan,
 	Forecast: planner.Forecast,
-	Step:     exec.Step,
+	Step:     run.Step,
 
-	Spellings:         spec.Spellings,
+	Spellings:         planner.Spellings,
+	Elastic:           true,
 	OnlyPlanReadsArgs: true,
 }
 
@@ -55,27 +51,27 @@ func withArgs(job lockstep.Job, args Args) lockstep.Job {
 
 type (
 	// Args says what to join.
-	Args = spec.Args
+	Args = planner.Args
 	// Kind says which rows a join gives.
-	Kind = spec.Kind
+	Kind = planner.Kind
 	// PlanKind is a way to bring matching rows together.
-	PlanKind = spec.PlanKind
+	PlanKind = planner.PlanKind
 	// Compression is a choice of whether to compress rows between workers.
-	Compression = spec.Compression
+	Compression = planner.Compression
 )
 
 // The choices for the fields of Args. The zero values mean Inner, PlanAuto and CompressAuto.
 const (
-	Inner        = spec.Inner
-	Left         = spec.Left
-	Right        = spec.Right
-	Full         = spec.Full
-	Semi         = spec.Semi
-	Anti         = spec.Anti
-	PlanAuto     = spec.PlanAuto
-	PlanShuffle  = spec.PlanShuffle
-	PlanLookup   = spec.PlanLookup
-	CompressAuto = spec.CompressAuto
-	CompressOn   = spec.CompressOn
-	CompressOff  = spec.CompressOff
+	Inner        = planner.Inner
+	Left         = planner.Left
+	Right        = planner.Right
+	Full         = planner.Full
+	Semi         = planner.Semi
+	Anti         = planner.Anti
+	PlanAuto     = planner.PlanAuto
+	PlanShuffle  = planner.PlanShuffle
+	PlanLookup   = planner.PlanLookup
+	CompressAuto = planner.CompressAuto
+	CompressOn   = planner.CompressOn
+	CompressOff  = planner.CompressOff
 )

@@ -69,7 +69,7 @@ def join(
     right_columns: Sequence[str] | None = None,
     left_where: str | None = None,
     right_where: str | None = None,
-    # Off by default: see Args.PartitionBy in join/internal/spec/args.go.
+    # Off by default: see Args.PartitionBy in internal/engine/plan/planner/args.go.
     partition_by: str | Sequence[str] | None = None,
     workers: int | Literal["auto"] | None = None,
     # Off by default: see Job.Overwrite in job.go.
