@@ -11,7 +11,7 @@ import (
 
 	"lockstep"
 	"lockstep/internal/data/columnar"
-	"lockstep/join/internal/spec"
+	"lockstep/internal/engine/plan"
 	"lockstep/locksteptest"
 )
 
@@ -32,9 +32,9 @@ func (c trial) saved(t *testing.T) *lockstep.Saved {
 }
 
 func TestTheOtherTableIsHeldIfTheOneThatSeemedSmallerDoesNotFit(t *testing.T) {
-	for _, plan := range plans {
+	for _, by := range plans {
 		c := trial{left: rowsOf(1000, func(row int) int { return row * 499 }), right: placeholdersFirst(66_000)}
-		c.args, c.options = Args{How: Semi, Plan: plan, MinRounds: 2}, locksteptest.Options{Ranks: 2, Memory: 40 * mib}
+		c.args, c.options = Args{How: Semi, Plan: by, MinRounds: 2}, locksteptest.Options{Ranks: 2, Memory: 40 * mib}
 		// A replacement in the last round takes its routes from the store.
 		c.options.Kills = []locksteptest.Kill{{Rank: 1, Round: 6, BeforeStep: true}}
 		result := c.check(t, c.start(t, Program))
@@ -48,16 +48,16 @@ func TestAfterAnOverflowEveryRankNamesItsHeavyKeys(t *testing.T) {
 	c := heavyInBytes()
 	c.args.Plan, c.options.Memory = PlanShuffle, 100*mib
 	named := 0
-	program := altered(func(task *spec.Task) { task.Weighs = true })
-	plan := program.Plan
+	program := altered(func(task *plan.Task) { task.Sizes.Weighs = true })
+	planned := program.Plan
 	program.Plan = func(ctx context.Context, s *lockstep.Saved) (*lockstep.Plan, error) {
-		results, _ := lockstep.DecodeAll[spec.Result](s.Reports) // The planner does so too.
+		results, _ := lockstep.DecodeAll[plan.Result](s.Reports) // The planner does so too.
 		for _, r := range results {
 			if !r.Overflow.Any() {
 				named += len(r.Overflow.Lines)
 			}
 		}
-		return plan(ctx, s)
+		return planned(ctx, s)
 	}
 	if c.check(t, c.start(t, program)); named == 0 {
 		t.Error("no rank that had room named the heavy key")
@@ -153,13 +153,23 @@ func TestAPartitionThatIsLargerThanEstimatedTakesNoMemoryThatOthersWereGiven(t *
 		args.RightWhere = "key > 0"
 		program, most := Program, 0.0
 		program.Plan = func(ctx context.Context, s *lockstep.Saved) (*lockstep.Plan, error) {
-			results, _ := lockstep.DecodeAll[spec.Result](s.Reports) // The planner does so too.
-			for _, r := range results {
-				var task spec.Task
+			results, _ := lockstep.DecodeAll[plan.Result](s.Reports) // The planner does so too.
+			for rank, r := range results {
+				var task plan.Task
 				if err := json.Unmarshal(s.Plan.Common, &task); err != nil {
 					return nil, err
 				}
-				most = max(most, r.Footprint+float64(task.Sizes.Prefetch+task.Sizes.Lookup))
+				var share plan.Share
+				if err := json.Unmarshal(s.Plan.Shares[rank], &share); err != nil {
+					return nil, err
+				}
+				footprint := 0.0
+				for _, done := range r.Done {
+					if done.Footprint > 0 {
+						footprint = share.Footprint + done.Footprint
+					}
+				}
+				most = max(most, footprint+float64(task.Sizes.Prefetch+task.Sizes.Lookup))
 			}
 			return Program.Plan(ctx, s)
 		}
@@ -168,7 +178,7 @@ func TestAPartitionThatIsLargerThanEstimatedTakesNoMemoryThatOthersWereGiven(t *
 		if err != nil || result.RowsOut != leftRows || result.Notes["build_side"] != "right" {
 			t.Fatalf("%+v gave %d rows, with the notes %v: %v", args, result.RowsOut, result.Notes, err)
 		}
-		if room := spec.PartitionRoom(memory) + memory/16; most > room {
+		if room := plan.PartitionRoom(memory) + memory/16; most > room {
 			t.Errorf("in the rounds %q, a partition and the buffers had %.0f MiB of %.0f", labels(result), most/mib, room/mib)
 		}
 	}

@@ -14,7 +14,7 @@ import (
 	"lockstep"
 	"lockstep/internal/data/columnar"
 	"lockstep/internal/data/parquet"
-	"lockstep/join/internal/spec"
+	"lockstep/internal/engine/plan"
 	"lockstep/locksteptest"
 	"lockstep/store"
 )
@@ -103,13 +103,13 @@ func tinyGroups(t *testing.T, groups int) string {
 func TestALargeFooterTakesRoomFromThePartition(t *testing.T) {
 	var rooms []float64
 	for _, groups := range []int{1, 2000} {
-		plan, err := firstPlan(t, Args{Left: tinyGroups(t, groups), Right: rowsOf(100, unique).write(t)}, 128*mib)
+		first, err := firstPlan(t, Args{Left: tinyGroups(t, groups), Right: rowsOf(100, unique).write(t)}, 128*mib)
 		must(t, err)
-		var task spec.Task
-		must(t, json.Unmarshal(plan.Common, &task))
-		rooms = append(rooms, task.Job.Room(128*mib))
+		var task plan.Task
+		must(t, json.Unmarshal(first.Common, &task))
+		rooms = append(rooms, task.Sizes.Room(128*mib))
 	}
-	if whole := spec.PartitionRoom(128 * mib); rooms[0] != whole || rooms[1] > whole-10*mib {
+	if whole := plan.PartitionRoom(128 * mib); rooms[0] != whole || rooms[1] > whole-10*mib {
 		t.Errorf("of %.0f bytes, a small and a large footer leave %.0f", whole, rooms)
 	}
 }
@@ -119,9 +119,9 @@ func TestFootersThatWouldFillAWorkerAreRefused(t *testing.T) {
 	if _, err := firstPlan(t, args, 64*mib); err == nil || !strings.Contains(err.Error(), "more memory, or write the table with fewer row groups") {
 		t.Errorf("with little memory: %v", err)
 	}
-	plan, err := firstPlan(t, args, 256*mib)
+	first, err := firstPlan(t, args, 256*mib)
 	must(t, err)
-	if !bytes.Contains(plan.Shares[0], []byte("large_footer")) {
-		t.Errorf("the worker is not told to keep few such footers: %.300s", plan.Shares[0])
+	if !bytes.Contains(first.Shares[0], []byte("large_footer")) {
+		t.Errorf("the worker is not told to keep few such footers: %.300s", first.Shares[0])
 	}
 }

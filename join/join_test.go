@@ -17,7 +17,7 @@ import (
 
 	"lockstep"
 	"lockstep/internal/data/columnar"
-	"lockstep/join/internal/spec"
+	"lockstep/internal/engine/plan"
 	"lockstep/locksteptest"
 )
 
@@ -93,12 +93,12 @@ func TestTheOutputIsTheJoin(t *testing.T) {
 		{name: "only NULL keys", left: rowsOf(50, sometimes(1, null, nil)), right: small},
 		{name: "an empty table", left: large},
 	} {
-		for _, plan := range plans {
+		for _, by := range plans {
 			for _, ranks := range []int{1, 2, 7} {
-				t.Run(fmt.Sprintf("%s by %s on %d", c.name, plan, ranks), func(t *testing.T) {
+				t.Run(fmt.Sprintf("%s by %s on %d", c.name, by, ranks), func(t *testing.T) {
 					t.Parallel()
 					c := c
-					c.args.Plan, c.options.Ranks = plan, ranks
+					c.args.Plan, c.options.Ranks = by, ranks
 					c.check(t, c.start(t, Program))
 				})
 			}
@@ -116,20 +116,20 @@ func TestSkewedKeysAreSpread(t *testing.T) {
 		{name: "heavy late", left: rowsOf(probe, late), right: rowsOf(build, unique), args: Args{MinRounds: 3}},
 		{name: "many medium keys", left: rowsOf(probe, below(3*ranks)), right: rowsOf(build, unique)},
 	} {
-		for _, plan := range []PlanKind{PlanShuffle, PlanAuto} {
-			t.Run(fmt.Sprintf("%s by %s", c.name, plan), func(t *testing.T) {
+		for _, by := range []PlanKind{PlanShuffle, PlanAuto} {
+			t.Run(fmt.Sprintf("%s by %s", c.name, by), func(t *testing.T) {
 				t.Parallel()
 				c := c
-				c.args.Plan, c.options.Ranks = plan, ranks
+				c.args.Plan, c.options.Ranks = by, ranks
 				// For the sake of a sorted table's order, the planner puts up with uneven work.
-				c.left.shuffled, c.right.shuffled = plan == PlanAuto, plan == PlanAuto
+				c.left.shuffled, c.right.shuffled = by == PlanAuto, by == PlanAuto
 				result := c.check(t, c.start(t, Program))
 				for rank, r := range result.Ranks {
 					if share := float64(r.RowsOut) * ranks / float64(result.RowsOut); share > 1.5 {
 						t.Errorf("rank %d wrote %.2f times the mean", rank, share)
 					}
 				}
-				var listed []spec.HeavyKey
+				var listed []struct{ Key string }
 				notes, _ := json.Marshal(result.Notes["heavy_keys"])
 				must(t, json.Unmarshal(notes, &listed))
 				if result.Notes["plan"] == string(PlanShuffle) && (len(listed) == 0 || strings.HasPrefix(c.name, "heavy on") && listed[0].Key != "5") {
@@ -153,7 +153,7 @@ func skewed() trial {
 // around returns the join with each step wrapped, and with several splits,
 // frames and matchers for a few rows, as a large job has.
 func around(wrap func(ctx context.Context, r *lockstep.Round, step lockstep.Step) error) lockstep.Program {
-	p := altered(func(o *spec.Task) {
+	p := altered(func(o *plan.Task) {
 		z := &o.Sizes
 		z.Matchers, z.Window = 2, 16*kib
 		z.BatchRows, z.MatchRows, z.Pending, z.Message = 100, 300, 8*kib, kib
@@ -163,14 +163,14 @@ func around(wrap func(ctx context.Context, r *lockstep.Round, step lockstep.Step
 }
 
 // altered returns the join with each round's task changed.
-func altered(alter func(*spec.Task)) lockstep.Program {
+func altered(alter func(*plan.Task)) lockstep.Program {
 	p := Program
 	p.Plan = func(ctx context.Context, s *lockstep.Saved) (*lockstep.Plan, error) {
 		next, err := Program.Plan(ctx, s)
 		if err != nil || next.Commit {
 			return next, err
 		}
-		var o spec.Task
+		var o plan.Task
 		if err := json.Unmarshal(next.Common, &o); err != nil {
 			return nil, err
 		}
@@ -181,16 +181,36 @@ func altered(alter func(*spec.Task)) lockstep.Program {
 	return p
 }
 
+// workOf returns the place of an action in a task, or -1.
+func workOf(task *plan.Task, action plan.Action) int {
+	return slices.IndexFunc(task.Work, func(w plan.Work) bool { return w.Action == action })
+}
+
+// alterProbeRows changes the morsels of the probe table that a round gives one rank.
+func alterProbeRows(next *lockstep.Plan, rank lockstep.Rank, alter func(*plan.Morsel)) (err error) {
+	var task plan.Task
+	var share plan.Share
+	if err := errors.Join(json.Unmarshal(next.Common, &task), json.Unmarshal(next.Shares[rank], &share)); err != nil {
+		return err
+	}
+	morsels := share.Morsels[max(workOf(&task, plan.Scanning), workOf(&task, plan.Loading)-1)]
+	for i := range morsels {
+		alter(&morsels[i])
+	}
+	next.Shares[rank], err = json.Marshal(share)
+	return err
+}
+
 func TestAKillInAnyRoundCostsOnlyThatRanksWork(t *testing.T) {
 	// One probe round makes a sampling round and a joining round, and two make four rounds.
 	for probeRounds, rounds := range map[int]int{1: 2, 2: 4} {
 		for round := 1; round <= rounds; round++ {
-			for _, plan := range plans {
+			for _, by := range plans {
 				for _, when := range []string{"as it begins", "on the way", "as it ends"} {
-					t.Run(fmt.Sprintf("round %d of %d by %s %s", round, rounds, plan, when), func(t *testing.T) {
+					t.Run(fmt.Sprintf("round %d of %d by %s %s", round, rounds, by, when), func(t *testing.T) {
 						t.Parallel()
 						c := skewed()
-						c.args.Plan, c.args.MinRounds = plan, probeRounds
+						c.args.Plan, c.args.MinRounds = by, probeRounds
 						c.checkKill(t, round, when)
 					})
 				}
@@ -231,9 +251,9 @@ func (c trial) checkKill(t *testing.T, round int, when string) lockstep.Result {
 }
 
 func TestAnInterruptedJobResumesFromItsCheckpoints(t *testing.T) {
-	for _, plan := range plans {
+	for _, by := range plans {
 		c := skewed()
-		c.args.Plan = plan
+		c.args.Plan = by
 		c.checkResume(t)
 	}
 }
@@ -256,12 +276,12 @@ func (c trial) checkResume(t *testing.T) {
 
 func TestAJoinThatIsResumedWithLessMemoryRunsNoRoundThatWasPlannedForMore(t *testing.T) {
 	const more, less = 8 * gib, 128 * mib
-	for _, plan := range plans {
+	for _, by := range plans {
 		for stop := 1; stop <= 4; stop++ {
-			t.Run(fmt.Sprint(plan, stop), func(t *testing.T) {
+			t.Run(fmt.Sprint(by, stop), func(t *testing.T) {
 				t.Parallel()
 				c := skewed()
-				c.args.Plan, c.args.How, c.args.MinRounds = plan, Full, 3
+				c.args.Plan, c.args.How, c.args.MinRounds = by, Full, 3
 				c.options.Out, c.options.Memory = t.TempDir(), more
 				c.args.Left, c.args.Right, c.args.On = c.left.write(t), c.right.write(t), []string{"key"}
 				c.options.Args, _ = json.Marshal(c.args)
@@ -294,8 +314,13 @@ func TestOnASlowLinkAPartitionIsSavedCompressedThoughTheShuffleIsNot(t *testing.
 		var bytes atomic.Int64
 		c.check(t, c.start(t, around(func(ctx context.Context, r *lockstep.Round, step lockstep.Step) error {
 			if r.Number() == 3 && !r.Replaying() {
-				checkpoint, err := r.Load(ctx, "partition-1")
-				if bytes.Add(int64(len(checkpoint))); err != nil {
+				var share plan.Share
+				var where struct{ Object lockstep.Object }
+				err := json.Unmarshal(r.Share(), &share)
+				if err == nil {
+					where, err = lockstep.Decode[struct{ Object lockstep.Object }](share.Saved[0].Where)
+				}
+				if bytes.Add(where.Object.Size); err != nil {
 					return err
 				}
 			}
@@ -303,7 +328,7 @@ func TestOnASlowLinkAPartitionIsSavedCompressedThoughTheShuffleIsNot(t *testing.
 		})))
 		return bytes.Load()
 	}
-	if fast, slow := saved(gib), saved(100*mib); slow > fast*3/4 {
+	if fast, slow := saved(gib), saved(100*mib); slow == 0 || slow > fast*3/4 {
 		t.Errorf("the partitions have %d bytes, and %d on a fast link", slow, fast)
 	}
 }
@@ -311,14 +336,14 @@ func TestOnASlowLinkAPartitionIsSavedCompressedThoughTheShuffleIsNot(t *testing.
 func TestAShuffleSendsAFullOutboxInSeveralMessages(t *testing.T) {
 	c := skewed()
 	c.args.Plan, c.args.How = PlanShuffle, Full
-	c.check(t, c.start(t, altered(func(o *spec.Task) { o.Sizes.BatchRows, o.Sizes.BatchBytes, o.Sizes.Pending = 100, kib, gib })))
+	c.check(t, c.start(t, altered(func(o *plan.Task) { o.Sizes.BatchRows, o.Sizes.BatchBytes, o.Sizes.Pending = 100, kib, gib })))
 }
 
 func TestAReplayCutsAShufflesMessagesInTheSamePlaces(t *testing.T) {
 	c := skewed()
 	c.args.Plan, c.args.How, c.args.Compress = PlanShuffle, Full, CompressOn
 	c.options.Kills = []locksteptest.Kill{{Rank: 0, Round: 2}, {Rank: 1, Round: 3}, {Rank: 2, Round: 4}}
-	program := altered(func(o *spec.Task) { o.Sizes.BatchRows, o.Sizes.BatchBytes, o.Sizes.Pending = 100, kib, 32*kib })
+	program := altered(func(o *plan.Task) { o.Sizes.BatchRows, o.Sizes.BatchBytes, o.Sizes.Pending = 100, kib, 32*kib })
 	if result := c.check(t, c.start(t, program)); result.RoundsRedone > 0 {
 		t.Errorf("%d rounds were redone", result.RoundsRedone)
 	}

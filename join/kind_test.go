@@ -8,8 +8,8 @@ import (
 	"lockstep"
 	"lockstep/internal/data/columnar"
 	"lockstep/internal/engine/key"
+	"lockstep/internal/engine/plan"
 	"lockstep/internal/engine/skew"
-	"lockstep/join/internal/spec"
 	"lockstep/locksteptest"
 )
 
@@ -18,11 +18,11 @@ var kinds = []Kind{Left, Right, Full, Semi, Anti}
 // forEachKindAndPlan runs test in parallel subtests, each on its own copy of c.
 func forEachKindAndPlan(t *testing.T, c trial, test func(*testing.T, trial)) {
 	for _, how := range kinds {
-		for _, plan := range plans {
-			t.Run(fmt.Sprintf("%s, %s by %s", c.name, how, plan), func(t *testing.T) {
+		for _, by := range plans {
+			t.Run(fmt.Sprintf("%s, %s by %s", c.name, how, by), func(t *testing.T) {
 				t.Parallel()
 				c := c
-				c.args.How, c.args.Plan = how, plan
+				c.args.How, c.args.Plan = how, by
 				test(t, c)
 			})
 		}
@@ -59,11 +59,8 @@ func withRandomGrids(t *testing.T, c trial) lockstep.Program {
 	for k := range int64(1000) {
 		c.left.appendKey(&all.Columns[0], k)
 	}
-	return altered(func(o *spec.Task) {
-		if !o.Phase.Reads(skew.Build) {
-			return
-		}
-		formats, err := key.Pair(schema, schema, []string{"key"}, o.Job.Seed)
+	return altered(func(o *plan.Task) {
+		formats, err := key.Pair(schema, schema, []string{"key"}, o.Query.Seed)
 		must(t, err)
 		var keys key.Keys
 		formats[0].Read(all, &keys)
@@ -75,7 +72,7 @@ func withRandomGrids(t *testing.T, c trial) lockstep.Program {
 			g.Stay = int(g.Columns) == ranks
 			grids = append(grids, g)
 		}
-		o.Grids = skew.Marshal(grids)
+		o.Query.Sets[0].Grids = skew.Marshal(grids)
 		o.Sizes.Pending, o.Sizes.Message = kib, 64
 	})
 }
@@ -95,40 +92,40 @@ func TestEveryKindIsExactOnAnyGrid(t *testing.T) {
 }
 
 // sparse has build keys that the probe table has in one round only, or in none.
-func sparse(plan PlanKind) trial {
+func sparse(by PlanKind) trial {
 	left := rowsOf(6000, sometimes(3, 1, sometimes(500, 2, below(9000))))
 	left.fileRows = 500
 	return trial{
 		left: left, right: rowsOf(3000, sometimes(25, 2, sometimes(40, null, unique))),
-		args: Args{How: Full, Plan: plan, MinRounds: 3}, options: locksteptest.Options{Ranks: 3},
+		args: Args{How: Full, Plan: by, MinRounds: 3}, options: locksteptest.Options{Ranks: 3},
 	}
 }
 
 func TestMatchFlagsOutliveTheirWorker(t *testing.T) {
 	const secondProbe, lastProbe = 4, 5
-	for _, plan := range plans {
+	for _, by := range plans {
 		for _, round := range []int{secondProbe, lastProbe} {
 			for _, when := range []string{"as it begins", "as it ends"} {
-				t.Run(fmt.Sprintf("round %d by %s %s", round, plan, when), func(t *testing.T) {
+				t.Run(fmt.Sprintf("round %d by %s %s", round, by, when), func(t *testing.T) {
 					t.Parallel()
-					sparse(plan).checkKill(t, round, when)
+					sparse(by).checkKill(t, round, when)
 				})
 			}
 		}
-		t.Run(fmt.Sprintf("a resume by %s", plan), func(t *testing.T) {
+		t.Run(fmt.Sprintf("a resume by %s", by), func(t *testing.T) {
 			t.Parallel()
-			sparse(plan).checkResume(t)
+			sparse(by).checkResume(t)
 		})
 	}
 }
 
 func TestAKeyThatIsHeavyInBytesIsDecidedOnce(t *testing.T) {
-	for _, plan := range plans {
-		t.Run(string(plan), func(t *testing.T) {
+	for _, by := range plans {
+		t.Run(string(by), func(t *testing.T) {
 			t.Parallel()
 			c := heavyInBytes()
 			c.left.keys[5], c.right.keys[1] = null, null // so the heavy key has no partner
-			c.args = Args{How: Full, Plan: plan}
+			c.args = Args{How: Full, Plan: by}
 			if result := c.check(t, c.start(t, Program)); fmt.Sprint(result.Notes["builds_given_up"]) != "1" {
 				t.Errorf("no build was given up in the rounds %q", labels(result))
 			}

@@ -2,7 +2,6 @@ package join
 
 import (
 	"context"
-	"encoding/json"
 	"fmt"
 	"net/http"
 	"slices"
@@ -14,14 +13,14 @@ import (
 
 	"lockstep"
 	"lockstep/internal/engine/op/scan/scantest"
-	"lockstep/join/internal/spec"
+	"lockstep/internal/engine/plan"
 	"lockstep/locksteptest"
 )
 
 // leaving returns the join by lookup, in which every replacement leaves its rows. The first
 // workers of some ranks are killed so long into a round, or when their steps end if that is sooner.
 func leaving(job <-chan *locksteptest.Job, kills map[int][]lockstep.Rank, after time.Duration) lockstep.Program {
-	p := altered(func(o *spec.Task) {
+	p := altered(func(o *plan.Task) {
 		o.Sizes.Matchers, o.Sizes.Message = 2, 256
 		if o.LeftoverCost > 0 {
 			o.LostLimit = 1
@@ -96,17 +95,11 @@ func stalling(round int, rank lockstep.Rank) lockstep.Program {
 		if err != nil || s.Round+1 != round {
 			return next, err
 		}
-		var share spec.Share
-		if err := json.Unmarshal(next.Shares[rank], &share); err != nil {
-			return nil, err
-		}
-		for _, wave := range share.Probe {
-			for i := range wave {
-				wave[i].URL = scantest.Bucket + wave[i].URL
+		return next, alterProbeRows(next, rank, func(m *plan.Morsel) {
+			for i := range m.Pieces {
+				m.Pieces[i].URL = scantest.Bucket + m.Pieces[i].URL
 			}
-		}
-		next.Shares[rank], err = json.Marshal(share)
-		return next, err
+		})
 	}
 	return p
 }

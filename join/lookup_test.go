@@ -3,14 +3,13 @@ package join
 import (
 	"cmp"
 	"context"
-	"encoding/json"
 	"fmt"
 	"slices"
 	"strings"
 	"testing"
 
 	"lockstep"
-	"lockstep/join/internal/spec"
+	"lockstep/internal/engine/plan"
 	"lockstep/locksteptest"
 )
 
@@ -41,7 +40,7 @@ func TestRowsWhoseAnswersNeverFitAreShuffled(t *testing.T) {
 		args: Args{Plan: PlanLookup}, options: locksteptest.Options{Ranks: 3},
 	}
 	for _, c.args.How = range []Kind{Inner, Full} {
-		result := c.check(t, c.start(t, altered(func(o *spec.Task) { o.Sizes.Lookup, o.Sizes.Message = 64*kib, kib })))
+		result := c.check(t, c.start(t, altered(func(o *plan.Task) { o.Sizes.Lookup, o.Sizes.Message = 64*kib, kib })))
 		if labels(result) != "sample join leftover leftover leftover" || result.Notes["plan"] != string(PlanShuffle) {
 			t.Errorf("the rounds were %q, and the notes %v", labels(result), result.Notes)
 		}
@@ -50,7 +49,7 @@ func TestRowsWhoseAnswersNeverFitAreShuffled(t *testing.T) {
 
 func TestALookupKeepsTheOrderIfItsSmallestWavesFit(t *testing.T) {
 	c := trial{left: rowsOf(60_000, unique), right: rowsOf(900, func(row int) int { return 66 * row }), args: Args{Plan: PlanLookup}, options: locksteptest.Options{Ranks: 2}}
-	job := c.start(t, altered(func(o *spec.Task) { o.Sizes.Lookup = 128 * kib }))
+	job := c.start(t, altered(func(o *plan.Task) { o.Sizes.Lookup = 128 * kib }))
 	if result := c.check(t, job); labels(result) != "join leftover leftover" || result.Notes["plan"] != string(PlanLookup) {
 		t.Errorf("the rounds were %q, and the notes %v", labels(result), result.Notes)
 	}
@@ -59,7 +58,7 @@ func TestALookupKeepsTheOrderIfItsSmallestWavesFit(t *testing.T) {
 
 func TestAProgramCannotHaveItsOwnCollectivesExcusedWithTheJoins(t *testing.T) {
 	c := trial{left: rowsOf(60_000, unique), right: rowsOf(900, unique), args: Args{Plan: PlanLookup}, options: locksteptest.Options{Ranks: 2}}
-	program := altered(func(o *spec.Task) { o.Sizes.Lookup = 128 * kib }) // so that ranks leave their rows
+	program := altered(func(o *plan.Task) { o.Sizes.Lookup = 128 * kib }) // so that ranks leave their rows
 	program.Step = func(ctx context.Context, r *lockstep.Round) error {
 		return cmp.Or(Program.Step(ctx, r), r.Barrier(ctx))
 	}
@@ -74,7 +73,7 @@ func TestAKeyThatNoRankCouldHoldIsShuffledAtOnce(t *testing.T) {
 		args: Args{Plan: PlanLookup, How: Full}, options: locksteptest.Options{Ranks: 1},
 	}
 	c.left.padBytes, c.right.padBytes = func(int) int { return 1000 }, sometimes(100, 20*kib, func(int) int { return 0 })
-	result := c.check(t, c.start(t, altered(func(o *spec.Task) { o.Sizes.Lookup = mib })))
+	result := c.check(t, c.start(t, altered(func(o *plan.Task) { o.Sizes.Lookup = mib })))
 	if labels(result) != "join leftover" || result.Notes["plan"] != string(PlanShuffle) {
 		t.Errorf("the rounds were %q, and the notes %v", labels(result), result.Notes)
 	}
@@ -88,7 +87,7 @@ func TestAnOwnerThatRefusesARequestStillKnowsWhichRowsHaveAPartner(t *testing.T)
 			args: Args{Plan: PlanLookup, How: how}, options: locksteptest.Options{Ranks: 1},
 		}
 		c.left.padBytes, c.right.padBytes = func(int) int { return 1000 }, sometimes(100, 40*kib, func(int) int { return 0 })
-		result := c.check(t, c.start(t, altered(func(o *spec.Task) { o.Sizes.Lookup, o.Sizes.Message = 2*mib, kib })))
+		result := c.check(t, c.start(t, altered(func(o *plan.Task) { o.Sizes.Lookup, o.Sizes.Message = 2*mib, kib })))
 		if labels(result) != "join leftover" || result.Notes["plan"] != string(PlanShuffle) {
 			t.Errorf("the rounds were %q, and the notes %v", labels(result), result.Notes)
 		}
@@ -99,8 +98,8 @@ func TestRowsWhoseKeysDoNotFitAreLeftToALaterRound(t *testing.T) {
 	for _, exchange := range []lockstep.Exchange{lockstep.ExchangeDirect, lockstep.ExchangeStore} {
 		c := trial{left: rowsOf(60_000, unique), right: rowsOf(900, unique), args: Args{Plan: PlanLookup}}
 		c.options = locksteptest.Options{Ranks: 2, Exchange: exchange}
-		result := c.check(t, c.start(t, altered(func(o *spec.Task) {
-			if o.Phase == spec.Joining {
+		result := c.check(t, c.start(t, altered(func(o *plan.Task) {
+			if workOf(o, plan.Filling) >= 0 {
 				o.Sizes.Lookup = kib
 			}
 		})))
@@ -136,21 +135,15 @@ func TestAutoShufflesWhereALookupWouldBringOneRankMostOfATable(t *testing.T) {
 	}
 }
 
-// No rank reads the build table in a round that only probes, so one that is given rows of it cannot account for them.
+// A rank cannot account for the rows of a morsel that has no pieces.
 func TestARoundIsNotSavedWithRowsThatARankDidNotAccountFor(t *testing.T) {
 	p := Program
 	p.Plan = func(ctx context.Context, s *lockstep.Saved) (*lockstep.Plan, error) {
 		next, err := Program.Plan(ctx, s)
-		if err != nil || next.Label != spec.Probing.String() {
+		if err != nil || next.Label != "probe" {
 			return next, err
 		}
-		var share spec.Share
-		if err := json.Unmarshal(next.Shares[0], &share); err != nil {
-			return nil, err
-		}
-		share.Build = share.Probe[0]
-		next.Shares[0], err = json.Marshal(share)
-		return next, err
+		return next, alterProbeRows(next, 0, func(m *plan.Morsel) { m.Pieces = nil })
 	}
 	p.Step = func(ctx context.Context, r *lockstep.Round) error {
 		if err := Program.Step(ctx, r); err != nil {
@@ -158,10 +151,10 @@ func TestARoundIsNotSavedWithRowsThatARankDidNotAccountFor(t *testing.T) {
 		}
 		return nil
 	}
-	for _, plan := range plans {
-		c := trial{left: rowsOf(9000, below(100)), right: rowsOf(100, unique), args: Args{Plan: plan, MinRounds: 2}, options: locksteptest.Options{Ranks: 1}}
+	for _, by := range plans {
+		c := trial{left: rowsOf(9000, below(100)), right: rowsOf(100, unique), args: Args{Plan: by, MinRounds: 2}, options: locksteptest.Options{Ranks: 1}}
 		if result, err := c.start(t, p).Wait(); !strings.Contains(fmt.Sprint(err), "but has read 0") || strings.Contains(labels(result), "probe") {
-			t.Errorf("by %s, it saved the rounds %q, and ended with %v", plan, labels(result), err)
+			t.Errorf("by %s, it saved the rounds %q, and ended with %v", by, labels(result), err)
 		}
 	}
 }

@@ -9,7 +9,7 @@ import (
 	"testing"
 
 	"lockstep"
-	"lockstep/join/internal/spec"
+	"lockstep/internal/engine/plan"
 	"lockstep/locksteptest"
 )
 
@@ -24,12 +24,12 @@ func heavyInBytes() trial {
 }
 
 func TestAKeyThatIsHeavyInBytesIsSpread(t *testing.T) {
-	for _, plan := range plans {
+	for _, by := range plans {
 		for _, rounds := range []int{1, 2} {
-			t.Run(fmt.Sprintf("by %s in %d", plan, rounds), func(t *testing.T) {
+			t.Run(fmt.Sprintf("by %s in %d", by, rounds), func(t *testing.T) {
 				t.Parallel()
 				c := heavyInBytes()
-				c.args = Args{Plan: plan, MinRounds: rounds}
+				c.args = Args{Plan: by, MinRounds: rounds}
 				if result := c.check(t, c.start(t, Program)); fmt.Sprint(result.Notes["builds_given_up"]) != "1" {
 					t.Errorf("the rounds were %q, and the notes %v", labels(result), result.Notes)
 				}
@@ -49,9 +49,9 @@ func TestWorkersThatAreNewInEveryBuildRoundStillFindAHeavyKey(t *testing.T) {
 	var killed sync.Map
 	running := sync.OnceValue(func() *locksteptest.Job { return <-job })
 	program.Step = func(ctx context.Context, r *lockstep.Round) error {
-		var task spec.Task
+		var task plan.Task
 		_ = json.Unmarshal(r.Common(), &task) // The step does so too.
-		if _, done := killed.LoadOrStore([2]int{r.Number(), int(r.Rank())}, true); done || task.Phase != spec.Building {
+		if _, done := killed.LoadOrStore([2]int{r.Number(), int(r.Rank())}, true); done || len(task.Work) > 1 || workOf(&task, plan.Filling) < 0 {
 			return Program.Step(ctx, r)
 		}
 		go running().Kill(r.Rank())
@@ -102,12 +102,12 @@ func TestAnOwnerThatIsAskedForTooManyBytesIsAskedForFewer(t *testing.T) {
 }
 
 func TestAKillInARoundThatIsGivenUpCostsOnlyThatRanksWork(t *testing.T) {
-	for _, plan := range plans {
+	for _, by := range plans {
 		for _, when := range []string{"on the way", "as it ends"} {
-			t.Run(fmt.Sprintf("by %s %s", plan, when), func(t *testing.T) {
+			t.Run(fmt.Sprintf("by %s %s", by, when), func(t *testing.T) {
 				t.Parallel()
 				c := heavyInBytes()
-				c.args.Plan = plan
+				c.args.Plan = by
 				const afterSampling = 2
 				if result := c.checkKill(t, afterSampling, when); fmt.Sprint(result.Notes["builds_given_up"]) != "1" {
 					t.Errorf("no build was given up in the rounds %q", labels(result))

@@ -14,11 +14,11 @@ import (
 
 	"lockstep/internal/data/columnar"
 	"lockstep/internal/data/parquet"
-	"lockstep/join/internal/spec"
+	"lockstep/internal/engine/plan"
 	"lockstep/store"
 )
 
-const kib, mib, gib = spec.KiB, spec.MiB, spec.GiB
+const kib, mib, gib = plan.KiB, plan.MiB, plan.GiB
 
 // null stands for a NULL key.
 const null = -1

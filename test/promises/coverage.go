@@ -3,6 +3,7 @@ package promises
 import (
 	"cmp"
 	"encoding/json"
+	"fmt"
 	"regexp"
 	"slices"
 	"strconv"
@@ -10,7 +11,7 @@ import (
 	"github.com/fxamacker/cbor/v2"
 )
 
-// Leaving is a rank of a join that left its probe rows to a later round.
+// Leaving is a rank of a join that left its work to a later round.
 type Leaving struct {
 	Round, Rank int
 	Reason      string
@@ -24,22 +25,68 @@ type piece struct {
 	span
 }
 
-// share is what a join's plan gives one rank.
+// task is what a join's plan gives all ranks. Its tables are the build table and the probe table.
+type task struct {
+	Query *struct{ Tables [2]struct{ Rows int64 } }
+	Work  []struct{ Action string }
+}
+
+// share is what it gives one rank.
 type share struct {
-	Build []piece
-	Probe [][]piece
+	Morsels [][]struct{ Pieces []piece } // by work
+}
+
+func (s share) pieces(work int) (all []piece) {
+	if work < len(s.Morsels) {
+		for _, m := range s.Morsels[work] {
+			all = append(all, m.Pieces...)
+		}
+	}
+	return all
+}
+
+// rowsOf returns the rows that some shares have of one work.
+func rowsOf(work int, shares ...share) (rows []span) {
+	for _, s := range shares {
+		for _, p := range s.pieces(work) {
+			rows = append(rows, p.span)
+		}
+	}
+	return merged(rows)
+}
+
+func countOf(rows []span) (n int64) {
+	for _, s := range rows {
+		n += s.To - s.From
+	}
+	return n
 }
 
 // result is what a join's rank reports of a round.
 type result struct {
-	// Tables are the build table and the probe table.
-	Tables [2]struct {
-		Read     []span
-		Outcomes struct{ Matched, Unmatched int64 }
-	}
-	Written  int64
+	Done     []done // by work
 	Left     string
 	Overflow struct{ Footprint float64 }
+}
+
+type done struct {
+	OK                            bool
+	Read, Sent, Received, Written int64
+	Outcomes                      struct{ Matched, Unmatched, Rejected int64 }
+}
+
+func (d done) decided() int64 { return d.Outcomes.Matched + d.Outcomes.Unmatched + d.Outcomes.Rejected }
+
+// A pass is probe rows that are shuffled together. Its buckets may be joined in different rounds, so its sums are over all of those.
+type pass struct {
+	rows                          []span
+	read, decided, sent, received int64
+}
+
+// coverage is the probe rows that the saved rounds have done.
+type coverage struct {
+	scanned []span
+	passes  map[string]*pass // by their rows
 }
 
 // position finds the first row in the name of a file of a sorted table.
@@ -57,83 +104,110 @@ func merged(spans []span) (all []span) {
 	return all
 }
 
-// checkCoverage requires of a join that each probe row is done in exactly one
-// saved checkpoint, however many ranks it was given to.
+// checkCoverage requires of a join that each probe row is done exactly once in
+// the saved checkpoints, however many ranks it was given to.
 func (j *judge) checkCoverage() {
 	j.shares = map[int][]share{}
-	var task struct {
-		Job *struct{ Rows [2]int64 }
-	}
-	var done []span
-	var probed bool
+	c, all := coverage{passes: map[string]*pass{}}, span{}
 	for round := 1; round <= len(j.Labels); round++ {
-		if json.Unmarshal(j.log.plans[round].Common, &task) != nil || task.Job == nil {
+		var t task
+		if json.Unmarshal(j.log.plans[round].Common, &t) != nil || t.Query == nil {
 			return // The program is not the join.
 		}
-		shares := decodeEach[share](j, j.log.plans[round].Shares, json.Unmarshal)
-		j.shares[round] = shares
-		if round > j.Saved || j.Labels[round-1] == "sample" {
-			continue
+		for rank, text := range j.log.plans[round].Shares {
+			j.shares[round] = append(j.shares[round], share{})
+			j.require(Coverage, json.Unmarshal(text, &j.shares[round][rank]) == nil, "rank %d's share of round %d cannot be read", rank, round)
 		}
-		checkpoints := j.log.saves[round].Save.Checkpoints
-		var reports [][]byte
-		for _, c := range checkpoints {
-			reports = append(reports, c.Report)
-		}
-		results := decodeEach[result](j, reports, cbor.Unmarshal)
-		givenUp := slices.ContainsFunc(results, func(r result) bool { return r.Overflow.Footprint > 0 })
-		for rank, r := range results {
-			var rows []span
-			for _, p := range slices.Concat(shares[rank].Probe...) {
-				rows = append(rows, p.span)
-			}
-			probed = probed || len(rows) > 0
-			if givenUp {
-				j.require(Coverage, len(checkpoints[rank].Files) == 0, "round %d was given up, and has a file of rank %d", round, rank)
-				continue
-			}
-			done = append(done, j.checkRank(Leaving{round, rank, r.Left}, checkpoints[rank], r, merged(rows), task.Job.Rows[1])...)
+		if round <= j.Saved && j.checkRound(round, &t, &c) {
+			all.To = t.Query.Tables[1].Rows
 		}
 	}
-	if j.log.commit != nil && probed {
-		all := span{To: task.Job.Rows[1]}
-		j.require(Coverage, slices.Equal(merged(done), []span{all}), "the job is committed with the probe rows %v done, of %v", merged(done), all)
+	if j.log.commit == nil || all.To == 0 {
+		return
 	}
+	for _, p := range c.passes {
+		rows := countOf(p.rows)
+		j.require(Coverage, p.read == rows && p.decided == rows && p.sent == p.received, "the job is committed with a shuffle that does not add up: %+v", *p)
+		c.scanned = append(c.scanned, p.rows...)
+	}
+	j.require(Coverage, slices.Equal(merged(c.scanned), []span{all}), "the job is committed with the probe rows %v done, of %v", merged(c.scanned), all)
 }
 
-// checkRank returns the probe rows that a rank has done, which must be all that it was given or none.
-// A file at the end of the probe table has build rows only.
-func (j *judge) checkRank(at Leaving, c checkpoint, r result, given []span, end int64) (done []span) {
-	var written, ofProbeRows int64
+// checkRound adds a saved round to c, and reports whether it was given any probe rows.
+func (j *judge) checkRound(round int, t *task, c *coverage) (probes bool) {
+	shares, checkpoints := j.shares[round], j.log.saves[round].Save.Checkpoints
+	if !j.require(Coverage, len(shares) == len(checkpoints), "round %d has %d shares and %d checkpoints", round, len(shares), len(checkpoints)) {
+		return false
+	}
+	results := make([]result, len(checkpoints))
+	for rank, saved := range checkpoints {
+		if saved.Closed {
+			results[rank].Left = "closed"
+		} else {
+			j.require(Coverage, cbor.Unmarshal(saved.Report, &results[rank]) == nil, "rank %d's report of round %d cannot be read", rank, round)
+		}
+		j.require(Conservation, !saved.Abandoned, "rank %d abandoned its sends in round %d", rank, round)
+	}
+	for i, w := range t.Work {
+		probes = probes || w.Action == "scan" && rowsOf(i, shares...) != nil || w.Action == "load" && rowsOf(i-1, shares...) != nil
+	}
+	if slices.ContainsFunc(results, func(r result) bool { return r.Overflow.Footprint > 0 }) {
+		for rank, saved := range checkpoints {
+			j.require(Coverage, j.kept(saved) == nil, "round %d was given up, and has a file of rank %d", round, rank)
+		}
+		return probes
+	}
+	for rank, r := range results {
+		j.checkFiles(Leaving{round, rank, r.Left}, j.kept(checkpoints[rank]), r, j.checkDone(round, rank, t, r, c), t.Query.Tables[1].Rows)
+	}
+	return probes
+}
+
+// kept returns the files of a checkpoint that the next plan has not discarded.
+func (j *judge) kept(c checkpoint) (files []stagedFile) {
 	for _, f := range c.Files {
+		if _, ok := j.log.files[f.Key]; ok {
+			files = append(files, f)
+		}
+	}
+	return files
+}
+
+// checkDone adds a rank's result to c. It returns the probe rows that the rank has looked up, which must be all that it was given or none.
+func (j *judge) checkDone(round, rank int, t *task, r result, c *coverage) (scanned []span) {
+	for i, d := range r.Done[:min(len(r.Done), len(t.Work))] {
+		switch action := t.Work[i].Action; {
+		case d.OK && action == "scan":
+			scanned = rowsOf(i, j.shares[round][rank])
+			j.require(Coverage, d.Read == countOf(scanned) && d.decided() == d.Read, "rank %d was given the rows %v in round %d, and did %+v", rank, scanned, round, d)
+			c.scanned = append(c.scanned, scanned...)
+		case d.OK && action == "load":
+			rows := rowsOf(i-1, j.shares[round]...)
+			p := cmp.Or(c.passes[fmt.Sprint(rows)], &pass{rows: rows})
+			c.passes[fmt.Sprint(rows)] = &pass{rows, p.read + d.Read, p.decided + d.decided(), p.sent + d.Sent, p.received + d.Received}
+		}
+	}
+	return scanned
+}
+
+// checkFiles requires that a rank's files be those of the work that it has done, and of none that it has left.
+// A file at the end of the probe table has build rows only.
+func (j *judge) checkFiles(at Leaving, files []stagedFile, r result, scanned []span, end int64) {
+	var written, reported int64
+	for _, f := range files {
 		written += f.Rows
 		if m := position.FindStringSubmatch(f.Key); m != nil && f.Rows > 0 {
 			first, _ := strconv.ParseInt(m[1], 10, 64)
-			if first == end {
-				continue
-			}
-			j.require(Coverage, len(given) == 1 && given[0].From == first, "%s is of the rows %v", f.Key, given)
-			ofProbeRows += f.Rows
+			j.require(Coverage, first == end || len(scanned) == 1 && scanned[0].From == first, "%s is of the rows %v", f.Key, scanned)
 		}
 	}
-	j.require(Coverage, written == r.Written, "rank %d reports %d rows in round %d, and its files have %d", at.Rank, r.Written, at.Round, written)
-	done, owned := merged(r.Tables[1].Read), r.Tables[0].Outcomes
-	if r.Left == "" {
-		j.require(Coverage, slices.Equal(done, given), "rank %d was given the rows %v in round %d, and did %v", at.Rank, given, at.Round, done)
-		j.require(Conservation, !c.Abandoned, "rank %d abandoned its sends in round %d, and kept its rows", at.Rank, at.Round)
-		return done
+	for _, d := range r.Done {
+		if d.OK {
+			reported += d.Written
+		}
 	}
-	// As an owner, it may still write build rows by themselves.
-	j.require(Coverage, len(done) == 0 && ofProbeRows == 0 && written <= max(owned.Matched, owned.Unmatched),
-		"rank %d left its rows in round %d, but did %v and wrote %d", at.Rank, at.Round, done, written)
-	j.Left = append(j.Left, at)
-	return done
-}
-
-func decodeEach[T any](j *judge, texts [][]byte, unmarshal func([]byte, any) error) []T {
-	all := make([]T, j.log.ranks)
-	for rank := range all {
-		j.require(Coverage, rank < len(texts) && unmarshal(texts[rank], &all[rank]) == nil, "rank %d's share or report cannot be read", rank)
+	j.require(Coverage, written == reported, "rank %d reports %d rows in round %d, and its files have %d", at.Rank, reported, at.Round, written)
+	if r.Left != "" {
+		j.Left = append(j.Left, at)
 	}
-	return all
 }

@@ -29,6 +29,17 @@ func TestSoundRecordsPass(t *testing.T) {
 	}
 }
 
+func TestAShuffleMustReceiveWhatItSends(t *testing.T) {
+	for received, sums := range map[int]bool{5: true, 6: false} {
+		s := sound(false)
+		s.shuffle(s.entries, received)
+		v := judged(t, s.record())
+		if slices.ContainsFunc(v.Violations, func(broken Violation) bool { return broken.Rule == Coverage }) == sums {
+			t.Errorf("with %d rows received, the verdict is %v", received, v.Err())
+		}
+	}
+}
+
 func TestClocksOfDifferentFilesNeedNotAgree(t *testing.T) {
 	s := sound(true)
 	r := s.record()
@@ -83,7 +94,7 @@ func TestDoctoredRecordsAreCaught(t *testing.T) {
 		{"sends made that their receiver did without", Conservation, func(s *fakeRecord) { s.rewrite(lastSave, `"report"`, `"abandoners":[1],"report"`) }},
 		{"sends abandoned and rows kept", Conservation, func(s *fakeRecord) { s.rewrite(lastSave, `"report"`, `"abandoned":true,"report"`) }},
 		{"the file of a rank that left its rows", Coverage, func(s *fakeRecord) {
-			s.report(lastSave, 1, strings.Replace(reportOf(1), "{", `{"Left": "late", `, 1))
+			s.report(lastSave, 1, strings.Replace(reportOf(1), "true", "false", 1))
 		}},
 		{"rows that are left and never done", Coverage, func(s *fakeRecord) {
 			s.report(lastSave, 1, `{"Left": "late"}`)
@@ -91,7 +102,8 @@ func TestDoctoredRecordsAreCaught(t *testing.T) {
 			s.rewrite(lastSave, `"files"`, `"dropped"`)
 			s.rewrite(lastSave, `"kept"`, `"files"`)
 		}},
-		{"another rank's rows done", Coverage, func(s *fakeRecord) { s.report(lastSave, 1, reportOf(0)) }},
+		{"another rank's rows done", Coverage, func(s *fakeRecord) { s.rewrite(2, encode(shareOf(1)), encode(shareOf(0))) }},
+		{"fewer rows done than given", Coverage, func(s *fakeRecord) { s.report(lastSave, 1, strings.Replace(reportOf(1), `"Read": 5`, `"Read": 4`, 1)) }},
 		{"a file out of its place", Coverage, func(s *fakeRecord) { s.rewrite(lastSave, "5-00001", "4-00001") }},
 		{"a report that cannot be read", Coverage, func(s *fakeRecord) { s.report(lastSave, 1, "[]") }},
 		{"a worker publishes", Publication, func(s *fakeRecord) { s.find("complete", "part").Start = early }},

@@ -214,9 +214,11 @@ func (j *judge) checkReadAhead(l *storeTimeline, requests []Request) {
 	for round := range j.shares {
 		named[round] = map[string]bool{}
 		for _, share := range j.shares[round] {
-			for _, piece := range slices.Concat(share.Build, slices.Concat(share.Probe...)) {
-				_, key, _ := strings.Cut(strings.TrimPrefix(piece.URL, "s3://"), "/")
-				named[round][key] = true
+			for work := range share.Morsels {
+				for _, piece := range share.pieces(work) {
+					_, key, _ := strings.Cut(strings.TrimPrefix(piece.URL, "s3://"), "/")
+					named[round][key] = true
+				}
 			}
 		}
 	}

@@ -92,18 +92,24 @@ func deletion(key string) string {
 }
 
 func planOf(input string) map[string]any {
-	shares := [][]byte{[]byte(`{"Build": [{"url": "s3://bucket/in/` + input + `"}]}`), []byte(`{}`)}
+	shares := [][]byte{[]byte(`{"Morsels": [[{"Pieces": [{"url": "s3://bucket/in/` + input + `"}]}]]}`), []byte(`{}`)}
+	action := "fill"
 	if input == "b.parquet" {
 		for rank := range shares {
-			shares[rank] = fmt.Appendf(nil, `{"Probe": [[{"url": "s3://bucket/in/b.parquet", "From": %d, "To": %d}]]}`, 5*rank, 5*rank+5)
+			shares[rank], action = shareOf(rank), "scan"
 		}
 	}
-	return map[string]any{"common": []byte(`{"Job": {"Rows": [1, 10]}}`), "shares": shares}
+	return map[string]any{"common": fmt.Appendf(nil, `{"Query": {"Tables": [{"Rows": 1}, {"Rows": 10}]}, "Work": [{"Action": %q}]}`, action), "shares": shares}
+}
+
+// shareOf is a rank's share of round 2.
+func shareOf(rank int) []byte {
+	return fmt.Appendf(nil, `{"Morsels": [[{"Pieces": [{"url": "s3://bucket/in/b.parquet", "From": %d, "To": %d}]}]]}`, 5*rank, 5*rank+5)
 }
 
 // reportOf is a rank's report of round 2.
 func reportOf(rank int) string {
-	return fmt.Sprintf(`{"Written": 5, "Tables": [{}, {"Read": [{"From": %d, "To": %d}]}]}`, 5*rank, 5*rank+5)
+	return fmt.Sprintf(`{"Done": [{"OK": true, "Read": 5, "Written": 5, "Outcomes": {"Matched": %d, "Unmatched": %d}}]}`, 5-rank, rank)
 }
 
 // asCBOR encodes a report that is given as JSON. What is no report becomes an empty list.
@@ -236,4 +242,14 @@ func (s *fakeRecord) rewrite(n int, old, changed string) {
 // report changes a rank's report in the save that is entry n.
 func (s *fakeRecord) report(n, rank int, changed string) {
 	s.rewrite(n, encode(asCBOR(reportOf(rank))), encode(asCBOR(changed)))
+}
+
+// shuffle makes round 2, whose save is entry n, a shuffle in which each rank sends 5 rows and receives so many.
+func (s *fakeRecord) shuffle(n, received int) {
+	common := planOf("b.parquet")["common"].([]byte)
+	s.rewrite(2, encode(common), encode([]byte(strings.Replace(string(common), `"scan"`, `"fill"}, {"Action": "load"`, 1))))
+	for rank := range s.holders {
+		s.report(n, rank, strings.Replace(reportOf(rank), `[{`, fmt.Sprintf(`[{}, {"Sent": 5, "Received": %d, `, received), 1))
+		s.rewrite(n, "part-at", "part-") // Its files have no place in the table.
+	}
 }
