@@ -64,15 +64,26 @@ func (p *Pass) Rows() int64 { return rowsOf(p.Morsels) }
 // A Round is what Deal has given out. Nothing else changes until it is taken, so it can be dealt again.
 type Round struct {
 	Work []plan.Work
-	// Slices has, by skew.Side and rank, what it takes off the splits, and Passes the passes that it begins with those.
-	Slices [2][]split.Span
+	// Rows has, by skew.Side and rank, how many it takes off the splits, and Passes the passes that it begins with those.
+	Rows   [2][]int64
 	Passes [2]Pass
 	// Scanned are the morsels of its Scanning.
 	Scanned []Morsel
 }
 
 // HasNewRows reports whether it takes any off the splits. Otherwise no smaller round could take its place.
-func (r *Round) HasNewRows() bool { return hasRows(r.Slices[skew.Build]) || hasRows(r.Slices[skew.Probe]) }
+func (r *Round) HasNewRows() bool {
+	return slices.ContainsFunc(slices.Concat(r.Rows[:]...), func(rows int64) bool { return rows > 0 })
+}
+
+// Slices returns, by rank, what the round last dealt takes off the splits of a table.
+func (p *Progress) Slices(side skew.Side) (heads []split.Span) {
+	for rank, rows := range p.Dealt.Rows[side] {
+		from := p.Tables[side].Splits[rank].From
+		heads = append(heads, split.Span{From: from, To: from + rows})
+	}
+	return heads
+}
 
 // A dealer makes one round.
 type dealer struct {
@@ -109,7 +120,7 @@ func (p *Progress) Deal(o Order) ([]plan.Work, []plan.Share) {
 // allDealt reports whether the round has all rows of a table that remain.
 func (d *dealer) allDealt(side skew.Side) bool {
 	t := &d.Tables[side]
-	return !t.Unread() || len(t.Left) == 0 && slices.Equal(d.Dealt.Slices[side], t.Splits)
+	return !t.Unread() || len(t.Left) == 0 && slices.Equal(d.Slices(side), t.Splits)
 }
 
 func (d *dealer) probe() {
@@ -146,8 +157,8 @@ func (d *dealer) fill(side skew.Side, work plan.Work) plan.Ranges {
 
 // cut takes the round's slices of a table, and returns their morsels.
 func (d *dealer) cut(side skew.Side, keepEmpty bool) (morsels []Morsel) {
-	d.Dealt.Slices[side] = d.Tables[side].slices(d.Parts, side == skew.Build)
-	for rank, slice := range d.Dealt.Slices[side] {
+	for rank, slice := range d.Tables[side].slices(d.Parts, side == skew.Build) {
+		d.Dealt.Rows[side] = append(d.Dealt.Rows[side], slice.Rows())
 		// Rows that may go anywhere stay in the partition of which the rank has the most.
 		stay := (2*rank + 1) * d.Set.Buckets / place.Cut / (2 * d.Ranks)
 		for _, span := range d.Morsels(side, slice) {

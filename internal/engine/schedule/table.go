@@ -42,10 +42,10 @@ func (t *Table) Unread() bool { return hasRows(t.Splits) || len(t.Left) > 0 }
 
 // Done returns how many rows have counted.
 func (t *Table) Done() (rows int64) {
-for _, s := range t.Covered {
-rows += s.Rows()
-}
-return rows
+	for _, s := range t.Covered {
+		rows += s.Rows()
+	}
+	return rows
 }
 
 func hasRows(spans []split.Span) bool {

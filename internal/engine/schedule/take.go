@@ -7,6 +7,7 @@ import (
 
 	"lockstep/internal/engine/plan"
 	"lockstep/internal/engine/skew"
+	"lockstep/internal/engine/split"
 )
 
 // A Leaving is what one rank has left of a round: so many Rows that it should have read, and the work of so many Buckets.
@@ -22,7 +23,8 @@ type taker struct {
 	*Progress
 	results []plan.Result
 	served  []plan.Ranges
-	left    []Leaving // by rank
+	slices  []split.Span // of the probe table
+	left    []Leaving    // by rank
 	// counted says that some work has.
 	counted bool
 	// These are what flags should have heard of: the morsels whose Scanning is done, and the pass that the loaded buckets have joined.
@@ -36,9 +38,9 @@ func (p *Progress) Take(results []plan.Result) ([]Leaving, error) {
 	if len(results) != p.Ranks {
 		return nil, fmt.Errorf("%d ranks have reported, but it had %d", len(results), p.Ranks)
 	}
-	t := taker{Progress: p, results: results, served: p.served(), left: make([]Leaving, p.Ranks)}
+	t := taker{Progress: p, results: results, served: p.served(), slices: p.Slices(skew.Probe), left: make([]Leaving, p.Ranks)}
 	for side, pass := range p.Dealt.Passes {
-		p.Tables[side].advance(p.Dealt.Slices[side])
+		p.Tables[side].advance(p.Slices(skew.Side(side)))
 		if len(pass.Morsels) > 0 {
 			p.Tables[side].Open = &pass
 		}
@@ -148,7 +150,7 @@ func (t *Table) deliver(buckets plan.Ranges, count plan.Count) error {
 
 func (t *taker) takeScan(at int) error {
 	probe := &t.Tables[skew.Probe]
-	for rank, slice := range t.Dealt.Slices[skew.Probe] {
+	for rank, slice := range t.slices {
 		switch d, err := t.done(rank, at); {
 		case err != nil:
 			return err

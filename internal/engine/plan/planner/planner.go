@@ -182,7 +182,7 @@ func (p *planner) planRound() (*lockstep.Plan, error) {
 		InStep:  p.viaStore(), Shuffle: p.Plan == PlanShuffle, Sizes: task.Sizes,
 	})
 	if p.Phase == building { // whose slices may have been cut short
-		w.rows[skew.Build] = p.mostRows(skew.Build, p.Progress.Dealt.Slices[skew.Build])
+		w.rows[skew.Build] = p.mostRows(skew.Build, p.Progress.Slices(skew.Build))
 	}
 	if err := p.Pace.begin(p.life(), p.workSeconds(w), rounds); err != nil {
 		return nil, lockstep.Fatal(err)

@@ -1,0 +1,49 @@
+package planner
+
+import (
+	"testing"
+
+	"lockstep"
+	"lockstep/internal/engine/plan"
+	"lockstep/internal/engine/skew"
+)
+
+// mainJob returns a planner whose ranks each have a share of the main job, on a platform.
+func mainJob(t *testing.T, ranks int, on lockstep.Limits) *planner {
+	h := rehearse(t, ranks, on.Memory, [2]int{skew.Build: ranks / 2, skew.Probe: 3 * ranks})
+	on.Lifetime, on.SlowStore = h.saved.Lifetime, !on.Directory
+	h.saved.Limits = on
+	p, err := resume(&h.saved)
+	must(t, err)
+	p.Job.Plan, p.Estimates.Output = PlanLookup, 0.9*float64(p.Job.Rows[skew.Probe])
+	p.Tables[skew.Probe].Pilot = pilotSample{Rows: pilotRows, Distinct: 0.45 * pilotRows, Singles: 0.36 * pilotRows, KeyBytes: 8}
+	p.Tables[skew.Probe].RowBytes, p.Tables[skew.Build].RowBytes, p.Tables[skew.Build].KeyBytes = 45, 40, 8
+	return p
+}
+
+func TestZstandardIsChosenOnlyWhereTheLinkIsTheLimit(t *testing.T) {
+	const mbit = 1e6 / 8
+	lambda := func(memory int64) lockstep.Limits { return lockstep.Lambda{}.Limits(lockstep.Job{Memory: memory}) }
+	for name, c := range map[string]struct {
+		ranks int
+		on    lockstep.Limits
+		want  string
+	}{
+		"a flat link":                 {16, lockstep.Limits{Memory: 8 * plan.GiB, LinkRate: 625 * mbit}, "zstd"},
+		"a burst for most of it":      {16, lockstep.Limits{Memory: 8 * plan.GiB, LinkRate: 625 * mbit, LinkBurst: 300 * plan.MiB, SharedCores: 32}, "snappy"},
+		"half a burst and many cores": {4, lockstep.Limits{Memory: 8 * plan.GiB, LinkRate: 625 * mbit, LinkBurst: 150 * plan.MiB, Cores: 4.63}, "zstd"},
+		"few cores":                   {16, lockstep.Limits{Memory: 2 * plan.GiB, LinkRate: 625 * mbit, Cores: 1.16}, "snappy"},
+		"few cores on a slow link":    {16, lockstep.Limits{Memory: 2 * plan.GiB, LinkRate: 120 * mbit, Cores: 1.16}, "zstd"},
+		"a machine's few cores":       {16, lockstep.Limits{Memory: 8 * plan.GiB, LinkRate: 625 * mbit, SharedCores: 8}, "snappy"},
+		"a fast link":                 {16, lockstep.Limits{Memory: 8 * plan.GiB, LinkRate: 2400 * mbit}, "snappy"},
+		"a link that is not known":    {16, lockstep.Limits{Memory: 8 * plan.GiB}, "snappy"},
+		"an output that crosses none": {16, lockstep.Limits{Memory: 8 * plan.GiB, LinkRate: 120 * mbit, Directory: true}, "snappy"},
+		"Lambda's grid":               {1000, lambda(8 * plan.GiB), "zstd"},
+		"Lambda's small functions":    {1000, lambda(2 * plan.GiB), "snappy"},
+	} {
+		p := mainJob(t, c.ranks, c.on)
+		if p.choose(); p.Job.Codec != c.want {
+			t.Errorf("with %s it is %s: %s", name, p.Job.Codec, p.CodecReason)
+		}
+	}
+}
