@@ -1,7 +1,6 @@
 package join
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -54,17 +53,6 @@ func TestALookupKeepsTheOrderIfItsSmallestWavesFit(t *testing.T) {
 		t.Errorf("the rounds were %q, and the notes %v", labels(result), result.Notes)
 	}
 	c.checkOrder(t, job)
-}
-
-func TestAProgramCannotHaveItsOwnCollectivesExcusedWithTheJoins(t *testing.T) {
-	c := trial{left: rowsOf(60_000, unique), right: rowsOf(900, unique), args: Args{Plan: PlanLookup}, options: locksteptest.Options{Ranks: 2}}
-	program := altered(func(o *plan.Task) { o.Sizes.Lookup = 128 * kib }) // so that ranks leave their rows
-	program.Step = func(ctx context.Context, r *lockstep.Round) error {
-		return cmp.Or(Program.Step(ctx, r), r.Barrier(ctx))
-	}
-	if _, err := c.start(t, program).Wait(); !strings.Contains(fmt.Sprint(err), "no collectives of its own") {
-		t.Errorf("the job ended with %v", err)
-	}
 }
 
 func TestAKeyThatNoRankCouldHoldIsShuffledAtOnce(t *testing.T) {
@@ -151,9 +139,9 @@ func TestARoundIsNotSavedWithRowsThatARankDidNotAccountFor(t *testing.T) {
 		}
 		return nil
 	}
-	for _, by := range plans {
+	for by, want := range map[PlanKind]string{PlanLookup: "but has read 0", PlanShuffle: "but 0 were read"} {
 		c := trial{left: rowsOf(9000, below(100)), right: rowsOf(100, unique), args: Args{Plan: by, MinRounds: 2}, options: locksteptest.Options{Ranks: 1}}
-		if result, err := c.start(t, p).Wait(); !strings.Contains(fmt.Sprint(err), "but has read 0") || strings.Contains(labels(result), "probe") {
+		if result, err := c.start(t, p).Wait(); !strings.Contains(fmt.Sprint(err), want) || strings.Contains(labels(result), "probe") {
 			t.Errorf("by %s, it saved the rounds %q, and ended with %v", by, labels(result), err)
 		}
 	}

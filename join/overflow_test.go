@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -78,24 +79,30 @@ func misled() lockstep.Program {
 	return p
 }
 
-func TestAPartitionThatNoKeyExplainsFailsTheJobUntilItHasMoreMemory(t *testing.T) {
-	for _, chosen := range plans {
+func TestAPartitionThatNoKeyExplainsFailsTheJobUntilItHasMoreMemoryOrWorkers(t *testing.T) {
+	for i, chosen := range slices.Concat(plans, plans) {
 		c := trial{left: rowsOf(30_000, unique), right: rowsOf(20_000, unique), args: Args{Plan: chosen}, options: locksteptest.Options{Ranks: 2, Memory: 64 * mib, Out: t.TempDir()}}
 		c.left.padBytes = func(int) int { return 2000 }
 		c.right.padBytes = c.left.padBytes
 		c.args.Left, c.args.Right, c.args.On = c.left.write(t), c.right.write(t), []string{"key"}
 		c.options.Args, _ = json.Marshal(c.args)
 		result, err := locksteptest.Run(t, misled(), c.options).Wait()
-		if !strings.Contains(fmt.Sprint(err), "use more workers or more memory (more workers make another job, which needs Job.Overwrite)") || result.Replacements > 0 || len(result.Rounds) > 3 {
+		if !strings.HasSuffix(fmt.Sprint(err), "use more workers or more memory") || result.Replacements > 0 || len(result.Rounds) > 3 {
 			t.Errorf("got %v after %d replacements and the rounds %q", err, result.Replacements, labels(result))
 		}
-		c.options.Memory = gib
+		if i < len(plans) {
+			c.options.Memory = gib
+		} else {
+			c.options.Ranks = 12
+		}
 		c.check(t, locksteptest.Run(t, Program, c.options))
 	}
 }
 
 func TestAnOwnerThatIsAskedForTooManyBytesIsAskedForFewer(t *testing.T) {
 	c := trial{left: rowsOf(80_000, unique), right: rowsOf(100, unique), args: Args{Plan: PlanLookup}, options: locksteptest.Options{Ranks: 2, Memory: mib}}
+	c.check(t, c.start(t, misled())) // Each asker has only one request under way.
+	c.options.Exchange = lockstep.ExchangeStore
 	if result := c.check(t, c.start(t, misled())); !strings.HasPrefix(labels(result), "join leftover") {
 		t.Errorf("the rounds were %q", labels(result))
 	}
