@@ -75,6 +75,8 @@ var mutants = []mutant{
 	{4, "take a replaced worker's frames", admit, "case f.From.Incarnation < m.roster[f.From.Rank]:", "case false:", machines},
 	{4, "take an older round's frames", admit, "case f.Attempt.Before(m.here.attempt):", "case false:", machines},
 	{4, "take another job's frames", admit, "case f.Job != m.Job:", "case false:", machines},
+	{4, "close a rank whose worker is not barred", "internal/coordinator/absent.go", "m.ranks[r].absent && m.isBarred(r)", "m.ranks[r].absent", machines},
+	{4, "leave an absent rank's earlier workers unfenced", ranks, "cmp.Or(s.latest, s.floor)", "s.latest", machines},
 	{4, "let a replaced worker back in", ranks, "claim.Incarnation < s.floor ||", "", machines},
 	{4, "honour an earlier coordinator's ticket", ranks, "case !certified:", "case false:", machines},
 	{4, "honour a spare's ticket twice", ranks, "delete(m.unused, ticket.Incarnation)", "", machines},
