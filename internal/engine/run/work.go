@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -32,6 +33,9 @@ type leaving plan.Reason
 
 func (l leaving) Error() string { return "the rank has left its work: " + string(l) }
 
+// refusals are the ways in which other ranks fail to give a rank what its work needs.
+var refusals = []error{bucket.ErrOverflow, shuffle.ErrRefused, lookup.ErrRefused, lookup.ErrSwamped, lookup.ErrUnserved}
+
 // unlessLeft returns the error of some work under ctx, or nil if the rank has left that, or should for this error.
 // One look decides both that the error is dropped and that the result says why, since the rank may be found late at any moment.
 func (s *shift) unlessLeft(ctx context.Context, err error) error {
@@ -42,7 +46,7 @@ func (s *shift) unlessLeft(ctx context.Context, err error) error {
 		return nil
 	case errors.Is(err, memory.ErrTooLarge):
 		why = plan.NoRoom
-	case errors.Is(err, bucket.ErrOverflow), errors.Is(err, shuffle.ErrRefused), errors.Is(err, lookup.ErrRefused), errors.Is(err, lookup.ErrSwamped):
+	case slices.ContainsFunc(refusals, func(refusal error) bool { return errors.Is(err, refusal) }):
 		why = plan.Unanswered
 	case why == "":
 		s.endAll(err)

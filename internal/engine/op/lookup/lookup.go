@@ -67,8 +67,9 @@ type Lookup struct {
 
 // The errors of Apply that end only the rank's own work, besides memory.ErrTooLarge and bucket.ErrOverflow.
 var (
-	ErrRefused = errors.New("a key has more partners than a rank has room for")
-	ErrSwamped = errors.New("a rank has no room for the keys that it is asked for")
+	ErrRefused  = errors.New("a key has more partners than a rank has room for")
+	ErrUnserved = errors.New("a rank is missing, and others have no room for its buckets")
+	ErrSwamped  = errors.New("a rank has no room for the keys that it is asked for")
 )
 
 // New returns a Lookup that works until ctx ends.

@@ -1,10 +1,13 @@
 package lookup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -30,6 +33,8 @@ type stream struct {
 	// again are the keys that a page had no room to answer, and got has the rows so far of those that were begun.
 	again []int32
 	got   map[int32]int32
+	// declined is called if a server declines the page that is under way.
+	declined func()
 }
 
 // A question is a request, and the keys that it asks for.
@@ -137,6 +142,9 @@ func (s *stream) ask(ctx context.Context, asking *ask.Request, q question) (_ []
 		answers []answer
 		rank    int
 	}
+	ctx, end := context.WithCancelCause(ctx)
+	defer end(nil)
+	s.declined = sync.OnceFunc(func() { go s.awaitOwner(ctx, end) })
 	from := func(ctx context.Context, rank int) (page, error) {
 		a, err := s.call(ctx, rank, q)
 		return page{[]answer{a}, rank}, err
@@ -152,7 +160,24 @@ func (s *stream) ask(ctx context.Context, asking *ask.Request, q question) (_ []
 		})
 	}
 	p, err := ask.Page(ctx, asking, tries)
-	return p.answers, p.rank == s.Owner, err
+	return p.answers, p.rank == s.Owner, cmp.Or(context.Cause(ctx), err)
+}
+
+// awaitOwner ends the wait for a page that some have declined, if no worker comes for the owner.
+// All askers would wait alike, so none would be late, and the round would never end.
+func (s *stream) awaitOwner(ctx context.Context, end context.CancelCauseFunc) {
+	const longest = 10 * ask.Patience // more than a cold start
+	for missing := time.Duration(0); missing < longest; missing += ask.Patience {
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(ask.Patience):
+		}
+		if !s.Buckets.Round.Missing(lockstep.Rank(s.Owner)) {
+			missing = 0
+		}
+	}
+	end(ErrUnserved)
 }
 
 // askHeirs divides some keys among the second servers, so that each has little to load.
@@ -200,6 +225,9 @@ func (s *stream) call(ctx context.Context, rank int, q question) (answer, error)
 		return answer{}, err
 	}
 	r, err := check(data, rank, checksum(q.data[1:]))
+	if r.Status == declined {
+		s.declined()
+	}
 	return answer{q.numbers, r}, err
 }
 

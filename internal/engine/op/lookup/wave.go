@@ -26,11 +26,12 @@ type wave struct {
 	keys   key.Keys // the distinct ones, by number
 	keyOf  []int32  // by row
 
-	mu       sync.Mutex // for the rest, once keys are asked for
-	held     int64
-	answers  *pair.Partners
-	answerOf []int32      // by answer, its key
-	found    index.Bitset // flags the keys that have a partner
+	mu          sync.Mutex // for the rest, once keys are asked for
+	held        int64
+	answerBytes int
+	answers     *pair.Partners
+	answerOf    []int32      // by answer, its key
+	found       index.Bitset // flags the keys that have a partner
 }
 
 // hold raises the wave's reservation to some bytes beside those of keyOf, and waits for earlier waves to free them.
@@ -130,8 +131,10 @@ func (w *wave) collect(ctx context.Context, numbers []int32, r reply) error {
 		w.answerOf = w.answerOf[:before]
 		return nil
 	}
-	const perAnswer = 16 // for its key and its place in a group
-	if err := w.hold(ctx, w.keys.Size()+w.answers.Rows.Size()+batch.Size()+perAnswer*len(w.answerOf)); err != nil {
+	// Replies come in any order, but only their sum is tested, so a replacement decides the same.
+	const perAnswer = 24 // for its key, and its places in the store and in a group. Each column may add a byte for NULL.
+	w.answerBytes += batch.Size() + batch.Rows()*(perAnswer+len(batch.Columns)-placeBytes)
+	if err := w.hold(ctx, w.keys.Size()+w.answerBytes); err != nil {
 		return err
 	}
 	return lockstep.Fatal(w.answers.Append(batch))
