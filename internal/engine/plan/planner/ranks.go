@@ -18,7 +18,7 @@ func (p *planner) attend() {
 	p.Progress.Attend(a, [2]schedule.Source{&p.Tables[skew.Build], &p.Tables[skew.Probe]})
 	p.Fullest = p.Progress.Fullest()
 	if buckets != 0 && buckets != p.Progress.Set.Buckets { // The grids were for other partitions.
-		p.Estimates.Grids, p.Spread, p.Excused, p.NeedsSampling = nil, skew.Spread{}, p.FailedBuilds, p.canSample()
+		p.Grids, p.Estimates.Grids, p.Spread, p.Excused, p.NeedsSampling = nil, nil, skew.Spread{}, p.FailedBuilds, p.canSample()
 	}
 }
 
