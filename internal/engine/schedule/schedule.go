@@ -82,14 +82,17 @@ func (p *Progress) away(a Attendance) (away plan.Ranges) {
 		}
 	}
 	most := away.Len() + min(spare, (a.Ranks-away.Len())/2)
+	probe := &p.Tables[skew.Probe]
+	catchesUp := p.Tables[skew.Build].Open != nil || probe.Open != nil || !hasRows(probe.Splits)
 	var late plan.Ranges
 	for _, rank := range slices.Sorted(maps.Keys(p.Late)) {
-		if p.Late[rank].Rounds > 0 {
+		// None returns for such a round, in which it might be the only one with work, and so could not tell that it is late.
+		if p.Late[rank].Rounds > 0 || catchesUp && p.Away.Has(rank) {
 			late.Add(rank)
 		}
 	}
 	slow := []plan.Ranges{late}
-	if probe := &p.Tables[skew.Probe]; p.Tables[skew.Build].Open != nil || probe.Open != nil || !hasRows(probe.Splits) {
+	if catchesUp {
 		slow = append(slow, p.Lost)
 	}
 	for _, ranks := range slow {
