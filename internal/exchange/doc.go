@@ -1,5 +1,6 @@
 // Package exchange moves streams of batches between ranks, exactly once and
 // in order, over links that may lose frames and between workers that may die.
+// Beside them it carries calls, whose request is handled at least once and whose reply is taken at most once.
 //
 // A sender pushes a stream's first bytes on credit that both ends assume, so a
 // pair with one batch needs one frame. Beyond that it offers what it has, and the
@@ -22,7 +23,7 @@
 //     ReceiveBuffer each for initial credit and for operations that the rank has not reached,
 //     and half of it for grants.
 //
-// Exchange has the lock and the clock, and the collectives are built on it. It
+// Exchange has the lock and the clock, and the collectives and Calls are built on it. It
 // drives a Machine, which is the protocol, with no socket, clock or goroutine:
 //
 //	Machine              admits frames, and hands each to one of its halves
@@ -38,4 +39,7 @@
 //	    flowControl      who may send how much
 //	    lossRecovery     when to probe, and when to ask for a retransmission
 //	    grantQueue       the Grants that are due
+//	  caller             this rank's open calls, and when to ask about them
+//	  server             other ranks' calls, until their replies are sent
+//	  lanes              which request or reply is sent next, within the pacer's window
 package exchange

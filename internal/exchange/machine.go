@@ -275,7 +275,7 @@ func (m *Machine) Uncork() { m.out.schedule.uncork() }
 // Expecting reports whether any stream of the open operation has yet to end.
 func (m *Machine) Expecting() bool { return m.in.unfinished > 0 }
 
-// WaitsFor returns the senders of the open operation's unfinished streams, if they are
+// WaitsFor returns the senders of the open operation's unfinished streams and the servers of its open calls, if they are
 // few, and if this rank has few streams of its own left to send. While its replay buffer
 // is full, it returns the receivers that fill it, if those are few. Otherwise it is nil.
 func (m *Machine) WaitsFor() (ranks []wire.Rank) {
@@ -283,12 +283,17 @@ func (m *Machine) WaitsFor() (ranks []wire.Rank) {
 	if blockers := m.out.blockers(); len(blockers) > 0 && len(blockers) <= few {
 		return blockers
 	}
-	if m.in.unfinished > few || m.out.backlog.streams > few || m.out.schedule.corked {
+	if m.in.unfinished > few || m.caller.awaited > few || m.out.backlog.streams > few || m.out.schedule.corked {
 		return nil
 	}
 	for _, s := range m.in.streams {
 		if s != nil {
 			ranks = append(ranks, s.from)
+		}
+	}
+	for to := range m.caller.servers {
+		if m.caller.servers[to].open != nil && m.in.streams[to] == nil {
+			ranks = append(ranks, wire.Rank(to))
 		}
 	}
 	return ranks

@@ -245,7 +245,9 @@ func (v *worker) begin(start control.Start) {
 		case w.lost[key]:
 			v.sendOutcome(control.Up{Attempt: start.Attempt, Failure: &control.Failure{Recovery: control.RollBack, Lost: key}})
 		default:
-			v.step = w.program.begin(v, key)
+			if v.step = w.program.begin(v, key); w.calls {
+				v.step = newAsker(v, v.step)
+			}
 			v.flush()
 		}
 	})
@@ -255,27 +257,36 @@ func (v *worker) begin(start control.Start) {
 func (v *worker) flush() {
 	for v.m != nil {
 		v.m.Flush()
-		frames, batches := v.m.Frames, v.m.Batches
+		e := v.m.Effects
 		v.m.Effects = exchange.Effects{}
-		for _, f := range frames {
+		for _, f := range e.Frames {
 			v.dispatch(f)
 		}
-		for _, b := range batches {
+		for _, b := range e.Batches {
 			v.use(b)
 		}
+		if a, ok := v.step.(*asker); ok {
+			a.carryOut(e)
+		}
 		advanced := v.step != nil && v.m.Failed() == nil && v.step.advance()
-		if !advanced && len(batches) == 0 {
+		if !advanced && len(e.Batches)+len(e.Replies) == 0 {
 			return
 		}
 	}
 }
 
-func (v *worker) use(b exchange.Batch) {
-	f := v.stamps[&b.Data[0]]
-	delete(v.stamps, &b.Data[0])
+// checkFresh checks a payload that the step is about to use, and returns its sender.
+func (v *worker) checkFresh(payload []byte) wire.Peer {
+	f := v.stamps[&payload[0]]
+	delete(v.stamps, &payload[0])
 	if f.Job != job || f.To != v.self || f.Attempt != v.start.Attempt || f.From.Incarnation < v.known[f.From.Rank] {
-		v.w.violate("promise 4: %v in %v used a batch of %v in %v", v.self, v.start.Attempt, f.From, f.Attempt)
+		v.w.violate("promise 4: %v in %v used a frame of %v in %v", v.self, v.start.Attempt, f.From, f.Attempt)
 	}
+	return f.From
+}
+
+func (v *worker) use(b exchange.Batch) {
+	v.checkFresh(b.Data)
 	v.step.use(b)
 	v.m.Release(len(b.Data))
 	wire.Recycle(b.Data)
@@ -283,7 +294,7 @@ func (v *worker) use(b exchange.Batch) {
 
 func (v *worker) receive(f wire.Frame) {
 	var sum uint64
-	if f.Kind == wire.Data {
+	if f.Kind.HasData() {
 		f.Payload = append(wire.Buffer(len(f.Payload))[:0], f.Payload...)
 		sum, v.stamps[&f.Payload[0]] = exchange.Sum(f.Payload), f
 	}

@@ -41,6 +41,7 @@ type world struct {
 	loss                        float64
 	replayBuffer, receiveBuffer int64
 	oneWay                      bool // a worker without a rendezvous can be reached through others, and finds no way back
+	calls                       bool // each step begins with calls to other ranks
 	unrepeatable                bool // some workers' steps are not deterministic
 
 	// tooLong, unless it is zero, is a round whose first plan no worker lives to finish.
