@@ -1,0 +1,200 @@
+package sql
+
+import (
+	"strconv"
+	"strings"
+
+	"lockstep/internal/data/columnar"
+)
+
+func (p *parser) query() *query {
+	p.descend()
+	defer p.ascend()
+	with := p.with()
+	q := p.queryAfter(p.queryPart())
+	if with != nil {
+		if q.with != nil {
+			refuse(q.with[0].name.at, "a query has only one WITH")
+		}
+		q.with = with
+	}
+	return q
+}
+
+// queryAfter parses what follows the first part of a query.
+func (p *parser) queryAfter(q *query) *query {
+	if p.peek().key == "union" {
+		q = &query{at: q.at, parts: []*query{q}}
+	}
+	for p.peek().key == "union" {
+		if at := p.next().at; !p.skip("all") {
+			refuse(at, "UNION is not supported: %s; use SELECT DISTINCT on that", aboutUnions)
+		}
+		q.parts = append(q.parts, p.queryPart())
+	}
+	if q.order != nil || q.limit != nil { // It was in parentheses, and has its own.
+		return q
+	}
+	if p.accept("order by") {
+		q.order = list(p, p.orderItem)
+	}
+	if p.accept("limit") {
+		rows, err := strconv.ParseInt(strings.ReplaceAll(p.peek().text, "_", ""), 10, 63)
+		if err != nil || p.peek().kind != numberToken {
+			p.unexpected("a whole number of rows")
+		}
+		p.next()
+		q.limit = &rows
+	}
+	return q
+}
+
+func (p *parser) with() []withTable {
+	if !p.accept("with") {
+		return nil
+	}
+	if p.peek().key == "recursive" {
+		refuse(p.peek().at, "RECURSIVE is not supported: a WITH table can use only those before it")
+	}
+	taken := map[string]bool{}
+	return list(p, func() withTable {
+		w := withTable{name: p.name("a name for the table")}
+		name := columnar.LowerName(w.name.text)
+		if taken[name] {
+			refuse(w.name.at, "WITH has two tables called %q", w.name.text)
+		}
+		taken[name] = true
+		if p.peek().key == "(" {
+			w.columns = p.columnNames()
+		}
+		p.expect("as")
+		w.query = parenthesized(p, p.query)
+		return w
+	})
+}
+
+func (p *parser) queryPart() *query {
+	if p.peek().key == "(" {
+		return parenthesized(p, p.query)
+	}
+	at, s := p.peek().at, &selection{}
+	p.expect("select")
+	s.distinct = p.accept("distinct")
+	s.items = list(p, p.selectItem)
+	p.expect("from")
+	s.from = list(p, p.joins)
+	if p.accept("where") {
+		s.where = p.expression()
+	}
+	if p.accept("group by") {
+		if s.groupByAll = p.accept("all"); !s.groupByAll {
+			s.groups = list(p, p.expression)
+		}
+	}
+	if p.accept("having") {
+		s.having = p.expression()
+	}
+	return &query{at: at, single: s}
+}
+
+func (p *parser) selectItem() selectItem {
+	star := &term{kind: starTerm, at: p.peek().at}
+	if isName(p.peek()) && p.peekAt(1).key == "." && p.peekAt(2).key == "*" {
+		star.text = p.next().text
+		p.next()
+	}
+	if p.accept("*") {
+		return selectItem{value: star}
+	}
+	item := selectItem{value: p.expression()}
+	if p.accept("as") || isName(p.peek()) && !suffixes[p.peek().key] {
+		item.alias = p.label().text
+	}
+	return item
+}
+
+func (p *parser) orderItem() orderItem {
+	item := orderItem{value: p.expression()}
+	item.descending = !p.accept("asc") && p.accept("desc")
+	if p.accept("nulls") && !p.accept("last") {
+		p.expect("first")
+		item.nullsFirst = true
+	}
+	return item
+}
+
+// joins parses what stands between two commas of a FROM.
+func (p *parser) joins() *source {
+	p.descend()
+	defer p.ascend()
+	left := p.source()
+	for joins := 1; ; joins++ {
+		j := &source{at: p.peek().at, left: left}
+		if j.kind = p.joinKind(); j.kind == "" {
+			return left
+		}
+		checkTables(j.at, joins)
+		if j.right = p.source(); p.accept("using") {
+			j.using = p.columnNames()
+		} else {
+			p.expect("on")
+			j.on = p.expression()
+		}
+		left = j
+	}
+}
+
+// joinKind takes the words up to JOIN, if they come next.
+func (p *parser) joinKind() JoinKind {
+	for _, kind := range []JoinKind{Inner, Left, Right, Full, Semi, Anti} {
+		if p.skip(string(kind)) {
+			if kind == Left || kind == Right || kind == Full {
+				p.accept("outer")
+			}
+			p.expect("join")
+			return kind
+		}
+	}
+	if p.accept("join") {
+		return Inner
+	}
+	return ""
+}
+
+func (p *parser) source() *source {
+	s := &source{at: p.peek().at}
+	switch {
+	case p.peek().key == "(" && startsQuery(p.peekAt(1)):
+		s.query = parenthesized(p, p.query)
+	case p.skip("("):
+		inner := p.joins()
+		if inner.query == nil || inner.alias != "" {
+			p.expect(")")
+			return inner
+		}
+		s.query = p.queryAfter(inner.query) // which turns out to be only its first part
+		p.expect(")")
+	default:
+		s.table = p.name("a table's name or a subquery").text
+		if key := p.peek().key; key == "(" || key == "." {
+			refuse(s.at, "functions and schemas are not supported in FROM: expected a table's name or a subquery")
+		}
+	}
+	if p.accept("as") || isName(p.peek()) {
+		if s.alias = p.name("a name for the table").text; p.peek().key == "(" {
+			s.columns = p.columnNames()
+		}
+	}
+	return s
+}
+
+// atSubquery reports whether a query in parentheses comes next.
+func (p *parser) atSubquery() bool {
+	n := 0
+	for n <= MaxDepth && p.peekAt(n).key == "(" {
+		n++
+	}
+	return n > 0 && startsQuery(p.peekAt(n))
+}
+
+func startsQuery(t token) bool { return t.key == "select" || t.key == "with" }

@@ -1,0 +1,334 @@
+package sql
+
+import (
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+
+	"lockstep/internal/data/columnar"
+	"lockstep/internal/engine/expr"
+)
+
+// How tightly operators bind, from the loosest.
+const (
+	orLevel = iota + 1
+	andLevel
+	notLevel
+	isLevel
+	comparisonLevel
+	inLevel // also BETWEEN and LIKE
+	concatLevel
+	sumLevel
+	productLevel
+	signLevel
+)
+
+// infixes are the operators that follow an operand.
+var infixes = map[string]struct {
+	level int
+	op    expr.Op
+}{
+	"or": {orLevel, expr.OpOr}, "and": {andLevel, expr.OpAnd}, "is": {isLevel, expr.OpIsNull},
+	"=": {comparisonLevel, expr.OpEqual}, "==": {comparisonLevel, expr.OpEqual}, "<>": {comparisonLevel, expr.OpNotEqual}, "!=": {comparisonLevel, expr.OpNotEqual},
+	"<": {comparisonLevel, expr.OpLess}, "<=": {comparisonLevel, expr.OpLessEqual}, ">": {comparisonLevel, expr.OpGreater}, ">=": {comparisonLevel, expr.OpGreaterEqual},
+	"not": {inLevel, expr.OpNot}, "in": {inLevel, expr.OpIn}, "between": {inLevel, expr.OpBetween}, "like": {inLevel, expr.OpLike},
+	"||": {concatLevel, expr.OpConcat}, "+": {sumLevel, expr.OpAdd}, "-": {sumLevel, expr.OpSubtract},
+	"*": {productLevel, expr.OpMultiply}, "/": {productLevel, expr.OpDivide}, "//": {productLevel, expr.OpQuotient}, "%": {productLevel, expr.OpRemainder},
+}
+
+var otherOperators = wordSet("** -> << >> ^ & | ~ ! @")
+
+func (p *parser) expression() *term { return p.operators(orLevel) }
+
+// operators parses an expression, up to an operator that binds more loosely than a level.
+func (p *parser) operators(loosest int) *term {
+	p.descend()
+	defer p.ascend()
+	if t := p.peek(); t.key == "not" && loosest > notLevel {
+		refuse(t.at, "NOT and its operand need parentheses here")
+	}
+	left, last := p.prefixed(), signLevel
+	for {
+		t := p.peek()
+		infix := infixes[t.key]
+		switch {
+		case otherOperators[t.key]:
+			refuse(t.at, "this operator is not supported: there are + - * / // %% ||, comparisons, AND, OR, NOT, IS NULL, IN, BETWEEN and LIKE")
+		case infix.level < loosest:
+			return left
+		case infix.level > last, infix.level == last && (last == comparisonLevel || last == inLevel):
+			refuse(t.at, "%q cannot follow a comparison: use AND, or parentheses", t.text)
+		}
+		switch last = infix.level; last {
+		case orLevel, andLevel:
+			args := []*term{left}
+			for p.skip(t.key) {
+				args = append(args, p.operators(last+1))
+			}
+			left = operator(t.at, infix.op, args...)
+		case isLevel:
+			if p.next(); p.accept("not") {
+				infix.op = isNotNull
+			}
+			p.expect("null")
+			left = operator(t.at, infix.op, left)
+		case inLevel:
+			left = p.membership(left)
+		default:
+			p.next()
+			left = operator(t.at, infix.op, left, p.operators(last+1))
+		}
+	}
+}
+
+// prefixed parses an operand, with any NOT or sign before it.
+func (p *parser) prefixed() *term {
+	switch t := p.peek(); {
+	case p.skip("not"):
+		return operator(t.at, expr.OpNot, p.operators(notLevel))
+	case p.skip("-"), p.skip("+"):
+		operand := p.operators(signLevel)
+		if t.key == "-" && operand.kind == numberTerm {
+			return &term{kind: numberTerm, at: t.at, text: strings.TrimPrefix("-"+operand.text, "--")}
+		}
+		return operator(t.at, expr.Op(t.key), operand)
+	}
+	value := p.primary()
+	for at := p.peek().at; ; at = p.peek().at {
+		if p.skip(".") {
+			value = term{kind: memberTerm, at: at, text: p.label().text}.over(value)
+		} else if p.skip("[") {
+			value = operator(at, expr.OpElement, value, p.expression())
+			p.expect("]")
+		} else {
+			break
+		}
+	}
+	for p.skip("::") {
+		value = p.typeName().over(value)
+	}
+	return value
+}
+
+// membership parses [NOT] IN, BETWEEN or LIKE.
+func (p *parser) membership(value *term) (t *term) {
+	at, not := p.peek().at, p.skip("not")
+	switch {
+	case p.accept("like"):
+		op := expr.OpLike
+		if not {
+			op = notLike
+		}
+		return operator(at, op, value, p.operators(concatLevel))
+	case p.accept("between"):
+		low := p.operators(concatLevel)
+		p.expect("and")
+		t = operator(at, expr.OpBetween, value, low, p.operators(concatLevel))
+	case !p.accept("in"):
+		p.unexpected()
+	case p.atSubquery():
+		t = term{kind: subqueryTerm, at: at, query: parenthesized(p, p.query)}.over(value)
+	default:
+		t = operator(at, expr.OpIn, append([]*term{value}, parenthesized(p, p.expressions)...)...)
+	}
+	if not {
+		return operator(at, expr.OpNot, t)
+	}
+	return t
+}
+
+func (p *parser) expressions() []*term { return list(p, p.expression) }
+
+const aboutSubqueries = "a subquery is supported only in FROM, or after [NOT] EXISTS or IN as one of the conditions that AND joins in WHERE"
+
+func (p *parser) primary() *term {
+	t, after := p.peek(), p.peekAt(1)
+	switch {
+	case t.kind == numberToken:
+		return &term{kind: numberTerm, at: t.at, text: p.next().text}
+	case t.kind == stringToken:
+		return p.stringLiteral()
+	case p.skip("null"):
+		return null(t.at)
+	case p.skip("true"), p.skip("false"):
+		return &term{kind: wordTerm, at: t.at, text: t.key}
+	case t.key == "(" && startsQuery(after) && !p.anyWordNames:
+		refuse(t.at, aboutSubqueries)
+	case t.key == "(":
+		return parenthesized(p, p.expression)
+	case t.key == "interval" && (after.kind == stringToken || after.kind == numberToken || after.key == "("):
+		return p.interval()
+	case isName(t) && after.kind == stringToken, t.key == "timestamp" && (after.key == "with" || after.key == "without"):
+		return p.typeName().over(p.stringLiteral())
+	case after.key == "(" && (isName(t) || t.key == "cast" || t.key == "left" || t.key == "right"):
+		return p.call()
+	case t.key == "case" && !p.anyWordNames:
+		return p.cases()
+	}
+	if p.anyWordNames && t.kind == wordToken {
+		p.next()
+	} else {
+		p.name("an expression")
+	}
+	name := &term{kind: nameTerm, at: t.at, path: []string{t.text}}
+	for p.skip(".") {
+		name.path = append(name.path, p.label().text)
+	}
+	return name
+}
+
+func null(at int) *term { return &term{kind: wordTerm, at: at, text: "NULL"} }
+
+func (p *parser) stringLiteral() *term {
+	if p.peek().kind != stringToken {
+		p.unexpected("a string")
+	}
+	t := p.next()
+	return &term{kind: stringTerm, at: t.at, text: t.text}
+}
+
+func (p *parser) cases() *term {
+	var subject *term
+	var args []*term
+	at := p.next().at
+	if p.peek().key != "when" {
+		subject = p.expression()
+	}
+	p.expect("when")
+	for more := true; more; more = p.accept("when") {
+		condition := p.expression()
+		if subject != nil {
+			condition = operator(condition.at, expr.OpEqual, subject, condition)
+		}
+		p.expect("then")
+		args = append(args, condition, p.expression())
+	}
+	otherwise := null(at)
+	if p.accept("else") {
+		otherwise = p.expression()
+	}
+	p.expect("end")
+	return term{kind: caseTerm, at: at}.over(append(args, otherwise)...)
+}
+
+// call parses a name and what follows it in parentheses.
+func (p *parser) call() *term {
+	name := p.next()
+	t := term{kind: functionTerm, at: name.at, text: columnar.LowerName(name.text)}
+	switch {
+	case name.key == "exists":
+		return &term{kind: subqueryTerm, at: t.at, query: parenthesized(p, p.query)}
+	case name.key == "cast":
+		return parenthesized(p, p.cast)
+	case name.key == "extract":
+		return parenthesized(p, p.extract)
+	case name.key == "substring":
+		return t.over(parenthesized(p, p.substring)...)
+	case slices.Contains(expr.Aggregates, expr.Op(t.text)):
+		return p.aggregate(t)
+	case !slices.Contains(expr.Functions, expr.Op(t.text)):
+		refuse(t.at, "the function %.40q is not supported: there are %s", name.text, listed(slices.Concat(expr.Aggregates, expr.Functions, []expr.Op{"cast", "extract"}), "and"))
+	}
+	return t.over(parenthesized(p, p.expressions)...)
+}
+
+func (p *parser) cast() *term {
+	value := p.expression()
+	p.expect("as")
+	return p.typeName().over(value)
+}
+
+func (p *parser) extract() *term {
+	part := p.peek()
+	if part.kind != stringToken && !isName(part) {
+		p.unexpected("a part such as year")
+	}
+	p.next()
+	if unit, ok := units[part.key]; ok {
+		part.text = unit.part
+	}
+	p.expect("from")
+	return term{kind: extractTerm, at: part.at, text: part.text}.over(p.expression())
+}
+
+func (p *parser) substring() []*term {
+	args := p.expressions()
+	if len(args) == 1 && p.accept("from") {
+		if args = append(args, p.expression()); p.accept("for") {
+			args = append(args, p.expression())
+		}
+	}
+	return args
+}
+
+func (p *parser) aggregate(t term) *term {
+	p.expect("(")
+	args := []*term{{kind: starTerm, at: p.peek().at}}
+	if t.kind, t.distinct = aggregateTerm, p.skip("distinct"); t.distinct && t.text != "count" {
+		refuse(args[0].at, "DISTINCT is supported only in count")
+	}
+	if t.text != "count" || t.distinct || !p.accept("*") {
+		args[0] = p.expression()
+	}
+	p.expect(")")
+	if p.skip("filter ( where") {
+		args = append(args, p.expression())
+		p.expect(")")
+	}
+	return t.over(args...)
+}
+
+func (p *parser) interval() *term {
+	at, amount := p.next().at, p.next()
+	t := &term{kind: intervalTerm, at: at, text: amount.text, spelled: amount.text}
+	if amount.kind == stringToken {
+		t.spelled = quote(amount.text, "'")
+	}
+	unit, hasUnit := units[p.peek().key]
+	if _, err := strconv.ParseInt(amount.text, 10, 32); hasUnit && err == nil {
+		t.text, t.spelled = amount.text+" "+p.next().key, fmt.Sprintf(unit.interval, t.spelled)
+	} else if !hasUnit && amount.kind == stringToken {
+		t.spelled = "CAST(" + t.spelled + " AS INTERVAL)"
+	} else {
+		refuse(amount.at, "an interval is supported only as a whole number and a unit, such as INTERVAL 3 MONTH or INTERVAL '3 months'")
+	}
+	return t
+}
+
+// typeName returns a cast that still lacks its argument.
+func (p *parser) typeName() term {
+	first := p.peek()
+	if first.kind != wordToken {
+		p.unexpected("a type")
+	}
+	name := p.next().key
+	for _, more := range typeSuffixes[name] {
+		if p.skip(more) {
+			name += " " + more
+		}
+	}
+	t := term{kind: castTerm, at: first.at, spelled: first.text}
+	if standard, ok := standardTypes[name]; ok {
+		t.spelled = standard
+	}
+	var parameters []int
+	if p.skip("(") {
+		parameters = list(p, func() int {
+			n, err := strconv.Atoi(p.peek().text)
+			if err != nil || p.peek().kind != numberToken {
+				p.unexpected("a whole number")
+			}
+			p.next()
+			return n
+		})
+		p.expect(")")
+		t.spelled += strings.NewReplacer("[", "(", " ", ", ", "]", ")").Replace(fmt.Sprint(parameters))
+	}
+	to, err := expr.ParseType(name, parameters...)
+	check(first.at, err)
+	t.to, t.text = &to, to.String()
+	return t
+}
+
+var typeSuffixes = map[string][]string{"double": {"precision"}, "timestamp": {"with time zone", "without time zone"}}

@@ -1,0 +1,140 @@
+package sql
+
+import (
+	"encoding/binary"
+	"slices"
+	"strconv"
+	"strings"
+
+	"lockstep/internal/data/columnar"
+)
+
+// A resolver replaces the names in the expressions of one clause.
+type resolver struct {
+	*binder
+	scope      *scope
+	list       *selectList // whose aliases the clause can use, or nil
+	having     *grouping   // set in HAVING, where an alias comes before a column that is not a group
+	correlated *scope      // set in the WHERE of a subquery that may use the query around it
+	unseen     []*scope    // those of outer queries, only for a better refusal
+}
+
+// resolved returns t over arguments that are resolved.
+func (b *binder) resolved(t term, args ...*term) *term {
+	t.hasColumn = t.kind == columnTerm
+	key := binary.AppendUvarint(strconv.AppendBool([]byte{byte(t.kind)}, t.distinct), uint64(len(args)))
+	if t.kind == columnTerm {
+		key = binary.AppendUvarint(key, uint64(t.value.Index))
+	}
+	for _, arg := range args {
+		key = binary.AppendUvarint(key, uint64(arg.shape))
+		t.hasColumn = t.hasColumn || arg.hasColumn && t.kind != aggregateTerm
+		t.hasAlias = t.hasAlias || arg.hasAlias
+	}
+	text := string(key) + t.text
+	if t.kind == memberTerm {
+		text = string(key) + columnar.LowerName(t.text)
+	}
+	if t.shape = b.shapes[text]; t.shape == 0 {
+		t.shape = len(b.shapes) + 1
+		b.shapes[text] = t.shape
+	}
+	return t.over(args...)
+}
+
+func (r resolver) resolve(t *term) *term {
+	switch {
+	case t.kind == nameTerm:
+		return r.name(t)
+	case t.kind == subqueryTerm:
+		refuse(t.at, aboutSubqueries)
+	case t.kind == aggregateTerm && r.having != nil:
+		r.having, r.list = nil, nil
+	}
+	args := make([]*term, len(t.args))
+	for i, arg := range t.args {
+		args[i] = r.resolve(arg)
+	}
+	return r.resolved(*t, args...)
+}
+
+// sessionValues are names that DuckDB gives a value of its own, unless a column has them.
+var sessionValues = wordSet("current_catalog current_date current_role current_schema current_time current_timestamp current_user localtime localtimestamp session_user user")
+
+func (r resolver) name(t *term) *term {
+	name := bareName(t)
+	_, isAlias := r.list.alias(name)
+	if isAlias = isAlias && !sessionValues[name]; isAlias && r.having != nil && !r.isGroup(name) {
+		return r.list.use(t)
+	}
+	if value := r.column(r.scope, t); value != nil {
+		return value
+	}
+	if name != "" && r.scope.table(t.at, name) != nil {
+		refuse(t.at, "%q is a table, and a whole row is not supported as a value: name one of its columns, or choose another alias", t.path[0])
+	}
+	if isAlias {
+		return r.list.use(t)
+	}
+	if r.correlated != nil && !sessionValues[name] {
+		if value := r.column(r.correlated, t); value != nil {
+			return value
+		}
+	}
+	r.refuseName(t)
+	return nil
+}
+
+func (r resolver) isGroup(name string) bool {
+	found := r.scope.candidates(name)
+	return len(found) == 1 && r.having.columns[r.scope.columns[found[0]].value.shape] != nil
+}
+
+// column returns the column or the member of one that t names in a scope, or nil.
+func (r resolver) column(s *scope, t *term) *term {
+	c, members := s.find(t.at, t.path)
+	if c == nil {
+		return nil
+	}
+	value := c.value.movedTo(t.at)
+	for _, member := range members {
+		value = r.resolved(term{kind: memberTerm, at: t.at, text: member}, value)
+	}
+	return value
+}
+
+func (r resolver) refuseName(t *term) {
+	whole, s := strings.Join(t.path, "."), r.scope
+	if sessionValues[bareName(t)] {
+		refuse(t.at, "%s is not supported, and only a column of a table in this FROM can be called so: write a literal, or choose another alias", strings.ToUpper(whole))
+	}
+	if slices.ContainsFunc(r.unseen, func(s *scope) bool { return r.column(s, t) != nil }) {
+		refuse(t.at, "%q belongs to an outer query: a subquery can use only the query right around it, in the WHERE of its one SELECT", whole)
+	}
+	if len(t.path) > 1 {
+		if s = s.table(t.at, t.path[0]); s == nil {
+			refuse(t.at, "no table or column is called %q here", t.path[0])
+		}
+	}
+	refuse(t.at, "there is no column %q here; there are %s", whole, listed(s.names(), "and"))
+}
+
+// bareName returns the lower case of a name without dots. For any other term it is empty.
+func bareName(t *term) string {
+	if len(t.path) != 1 {
+		return ""
+	}
+	return columnar.LowerName(t.path[0])
+}
+
+// ordinal returns the index of the column that a whole number means in GROUP BY or ORDER BY.
+func ordinal(t *term, columns int) (_ int, ok bool) {
+	n, err := strconv.Atoi(strings.ReplaceAll(t.text, "_", ""))
+	if t.kind != numberTerm || err != nil {
+		return 0, false
+	}
+	if n < 1 || n > columns {
+		refuse(t.at, "a whole number here means a column of the result, and must be from 1 to %d", columns)
+	}
+	return n - 1, true
+}

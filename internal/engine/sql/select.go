@@ -1,0 +1,255 @@
+package sql
+
+import (
+	"slices"
+
+	"lockstep/internal/data/columnar"
+	"lockstep/internal/engine/expr"
+)
+
+// A selectList is the columns of a SELECT, with each star written out.
+type selectList struct {
+	names   []string
+	values  []*term        // resolved
+	aliases map[string]int // the last column with each, by its lower case
+	plain   []string       // the name of each that is just a column, with no alias
+}
+
+func (l *selectList) alias(name string) (place int, ok bool) {
+	if l != nil {
+		place, ok = l.aliases[name]
+	}
+	return place, ok
+}
+
+// use returns the value of the alias that t names.
+func (l *selectList) use(t *term) *term {
+	i := l.aliases[bareName(t)]
+	if i >= len(l.values) {
+		refuse(t.at, "the alias %q can be used only after the last column that has it", t.path[0])
+	}
+	value := l.values[i].movedTo(t.at)
+	value.hasAlias = true
+	return value
+}
+
+// A block is a bound SELECT, in pieces, since that of a correlated subquery is put together in another way.
+type block struct {
+	resolver
+	selection *selection
+
+	input       Node         // FROM and WHERE
+	correlation []*expr.Expr // the conditions of the WHERE that read the outer query, which input lacks
+	grouping    *grouping    // or nil
+	filters     []*expr.Expr // HAVING
+	values      []*expr.Expr
+}
+
+// block binds a SELECT, whose WHERE may use the columns of correlated, unless that is nil.
+func (b *binder) block(q *query, env environment, correlated *scope) *block {
+	s := q.single
+	k := &block{resolver: resolver{binder: b, scope: &scope{}, unseen: env.outer}, selection: s}
+	var parts []Node
+	for _, source := range s.from {
+		node, names := b.source(source, env)
+		parts, k.scope = append(parts, node), k.scope.beside(names)
+		b.spend(source.at, len(k.scope.columns))
+	}
+	k.resolveList()
+	k.bindWhere(parts, env, correlated)
+	k.bindGroups(q.order)
+	if s.having != nil {
+		r := k.resolver
+		r.having = k.grouping
+		k.filters = b.condition(r.resolve(s.having), k.grouping).Conjuncts()
+	}
+	for _, t := range k.list.values {
+		value := b.typed(t, k.grouping)
+		if k.values = append(k.values, value); value.Type.Kind == expr.Interval {
+			refuse(t.at, "an interval can only be added to a date or a timestamp, or subtracted from one")
+		}
+	}
+	return k
+}
+
+func (k *block) resolveList() {
+	l := &selectList{aliases: map[string]int{}}
+	k.list = l
+	place := 0
+	for _, item := range k.selection.items {
+		if item.alias != "" {
+			l.aliases[columnar.LowerName(item.alias)] = place
+		}
+		place += max(1, len(k.starred(item.value)))
+		checkTerms(item.value.at, place)
+	}
+	for _, item := range k.selection.items {
+		add := func(name string, value *term) {
+			plain := ""
+			if value.kind == columnTerm && !value.hasAlias && item.alias == "" {
+				name, plain = value.text, value.text
+			}
+			l.names, l.plain, l.values = append(l.names, name), append(l.plain, plain), append(l.values, value)
+		}
+		switch t := item.value; {
+		case t.kind == starTerm:
+			for _, c := range k.starred(t) {
+				add(c.name, c.value.movedTo(t.at))
+			}
+		case item.alias != "":
+			add(item.alias, k.resolve(t))
+		case t.kind != nameTerm:
+			add(nameOf(t), k.resolve(t))
+		default:
+			add(t.path[len(t.path)-1], k.resolve(t))
+		}
+	}
+}
+
+// starred returns the columns that t stands for, if it is a star.
+func (k *block) starred(t *term) []column {
+	if t.kind != starTerm {
+		return nil
+	}
+	s := k.scope
+	if t.text != "" {
+		if s = s.table(t.at, t.text); s == nil {
+			refuse(t.at, "no table is called %q here, and .* is supported only for tables", t.text)
+		}
+	}
+	return s.columns
+}
+
+func (k *block) bindWhere(parts []Node, env environment, correlated *scope) {
+	var subqueries, others []*term
+	if where := k.selection.where; where != nil {
+		subqueries, others = partition(operands(nil, where, expr.OpAnd), isSubquery)
+	}
+	r := k.resolver
+	r.correlated = correlated
+	var conditions []*expr.Expr
+	for _, t := range others {
+		conditions = append(conditions, k.condition(r.resolve(t), nil).Conjuncts()...)
+	}
+	own := ownersOf(parts...)
+	k.correlation, conditions = partition(conditions, func(c *expr.Expr) bool { return slices.Contains(own.of(c), -1) })
+	k.input = joinCommas(k.selection.from, parts, conditions)
+	env.outer = append(slices.Clip(env.outer), k.scope)
+	for _, t := range subqueries {
+		k.input = k.joinSubquery(t, env)
+	}
+}
+
+// bindGroups decides whether the rows are grouped, and by what.
+func (k *block) bindGroups(order []orderItem) {
+	var groups []*term
+	for _, t := range k.selection.groups {
+		groups = append(groups, k.resolveGroup(t))
+	}
+	grouped := k.selection.having != nil || slices.ContainsFunc(order, func(item orderItem) bool { return item.value.hasAggregates })
+	for _, t := range k.list.values {
+		if grouped = grouped || t.hasAggregates; !k.selection.groupByAll || !t.hasColumn {
+			continue
+		}
+		if groups = append(groups, t); t.hasAggregates {
+			refuse(t.at, "with GROUP BY ALL, an expression cannot have both an aggregate and a column outside of one: list the groups")
+		}
+	}
+	if !grouped && groups == nil {
+		return
+	}
+	k.grouping = &grouping{columns: map[int]*expr.Expr{}}
+	for _, t := range groups {
+		if k.grouping.columns[t.shape] == nil {
+			value := k.typed(t, nil)
+			checkOrdered(t.at, value)
+			k.grouping.columns[t.shape] = k.addGroup(k.grouping, value)
+		}
+	}
+}
+
+// resolveGroup takes a name for an alias only if it stands alone and nothing else has it.
+func (k *block) resolveGroup(t *term) *term {
+	i, ok := ordinal(t, len(k.list.values))
+	if name := bareName(t); name != "" && k.scope.candidates(name) == nil && k.scope.table(t.at, name) == nil {
+		i, ok = k.list.alias(name)
+	}
+	if !ok {
+		r := k.resolver
+		r.list = nil
+		return r.resolve(t)
+	}
+	if k.list.values[i].hasAlias {
+		refuse(t.at, "GROUP BY cannot name a column that uses another's alias: write that out, or use GROUP BY ALL")
+	}
+	return k.list.values[i].movedTo(t.at)
+}
+
+// resolveOrder takes a name that stands alone for a column of the result, if it can.
+func (k *block) resolveOrder(t *term, plain map[string][]int) *term {
+	if i, ok := ordinal(t, len(k.list.values)); ok {
+		return k.list.values[i]
+	}
+	if i, ok := k.list.alias(bareName(t)); ok {
+		return k.list.values[i]
+	}
+	if found := plain[bareName(t)]; len(found) == 1 {
+		return k.list.values[found[0]]
+	}
+	if t.isLiteral() {
+		refuse(t.at, "ORDER BY a literal has no effect; a name has double quotes")
+	}
+	return k.resolve(t)
+}
+
+// finish puts the block together, with the ORDER BY and the LIMIT of its query.
+func (k *block) finish(q *query) relation {
+	all := k.project(k.input, k.values)
+	keys := k.sortKeys(q.order, all)
+	if k.grouping != nil { // Only now does it have all its calls.
+		all.Input = filtered(k.grouping.over(k.input), k.filters)
+	}
+	var node Node = all
+	if k.selection.distinct {
+		for i, t := range k.list.values {
+			checkOrdered(t.at, k.values[i])
+		}
+		node = &Distinct{node}
+	}
+	if node = sorted(node, q, keys); len(all.Out) > len(k.values) {
+		node = k.project(node, all.Out[:len(k.values)])
+	}
+	return relation{node, k.list.names}
+}
+
+// sortKeys returns expressions of the columns of all. A key that is not selected may be added to those.
+func (k *block) sortKeys(order []orderItem, all *Project) (keys []*expr.Expr) {
+	selected, plain := &grouping{columns: map[int]*expr.Expr{}}, placesOf(k.list.plain)
+	for i, t := range k.list.values {
+		if !t.isLiteral() { // In a key it must still take the type of what it meets.
+			selected.columns[t.shape] = all.Out[i]
+		}
+	}
+	var follows func(*term) bool // from what is selected
+	follows = func(t *term) bool {
+		isLeaf := t.kind == columnTerm || t.kind == aggregateTerm
+		return selected.columns[t.shape] != nil || !isLeaf && !slices.ContainsFunc(t.args, func(arg *term) bool { return !follows(arg) })
+	}
+	for _, item := range order {
+		t := k.resolveOrder(item.value, plain)
+		key := selected.columns[t.shape]
+		switch {
+		case key != nil:
+		case k.selection.groupByAll && t.hasColumn, k.selection.distinct && !follows(t):
+			refuse(t.at, "with DISTINCT or GROUP BY ALL, this must be selected to be in ORDER BY")
+		case k.selection.distinct:
+			key = k.typed(t, selected)
+		default:
+			value := k.typed(t, k.grouping)
+			key = k.newColumn(value.Type)
+			all.Values, all.Out = append(all.Values, value), append(all.Out, key)
+		}
+		keys = append(keys, key)
+	}
+	return keys
+}

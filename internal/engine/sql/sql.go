@@ -1,0 +1,134 @@
+// Package sql turns the text of a query into a logical tree, whose expressions are those of package expr.
+//
+// A query means what it does in DuckDB. The language is a small part of DuckDB's, and the rule for the rest is to
+// refuse it at its place: nothing is skipped, and no keyword that could change the meaning is taken for a name.
+//
+// Parse needs no tables, so most refusals come before any is opened. Bind then takes each expression
+// through two passes, as DuckDB does. The first resolves its names, after which two expressions can be
+// compared, as GROUP BY and ORDER BY require. The second gives it its type.
+package sql
+
+import (
+	"fmt"
+	"strings"
+	"unicode"
+	"unicode/utf8"
+
+	"lockstep/internal/data/columnar"
+)
+
+// The limits, which bound the time and the stack that a query can take here and in the planner.
+const (
+	MaxLength = 1 << 20 // bytes of text
+	MaxDepth  = 1000    // of parentheses, operators and subqueries within each other, as in DuckDB
+	// A few lines can use a WITH table or an alias twice, that twice again, and so on. So these count every use.
+	MaxTables = 256     // tables and subqueries in all FROM clauses
+	MaxTerms  = 1 << 20 // columns, literals and operators
+)
+
+// A Statement is a query whose syntax is right.
+type Statement struct {
+	text  string
+	query *query
+}
+
+// Parse reads one query, as a user typed or saved it. Its error is an *Error.
+func Parse(text string) (_ *Statement, err error) {
+	text = strings.TrimPrefix(text, "\uFEFF")
+	defer catch(text, &err)
+	checkText(text)
+	p := newParser(text)
+	q := p.query()
+	if p.accept(";") {
+		for p.accept(";") {
+		}
+		if p.peek().kind != endToken {
+			refuse(p.peek().at, "only one query is supported")
+		}
+	}
+	if p.peek().kind != endToken {
+		p.unexpected("the end")
+	}
+	return &Statement{text, q}, nil
+}
+
+// Bind resolves a statement's names and types, given the schemas of the tables by name. Its error is an *Error.
+func (s *Statement) Bind(tables map[string]*columnar.Schema) (_ *Query, err error) {
+	defer catch(s.text, &err)
+	b := binder{tables: tables, shapes: map[string]int{}}
+	r := b.query(s.query, environment{})
+	return &Query{Root: r.node, Names: distinctNames(r.names)}, nil
+}
+
+// An Error is a refusal, and its place in the text.
+type Error struct {
+	Line, Column int // from 1, in characters
+	Reason       string
+
+	text string
+	at   int
+}
+
+// Error shows the line too, with a caret under the place.
+func (e *Error) Error() string {
+	const margin = 60 // characters shown on each side
+	before := []rune(lastLine(e.text[:e.at]))
+	if len(before) > margin {
+		before = append([]rune("..."), before[len(before)-margin:]...)
+	}
+	after := e.text[e.at:]
+	if i := strings.IndexAny(after, "\r\n"); i >= 0 {
+		after = after[:i]
+	}
+	line := strings.Map(func(r rune) rune {
+		if !unicode.IsPrint(r) {
+			return ' '
+		}
+		return r
+	}, fmt.Sprintf("%s%.*s", string(before), margin, after))
+	return fmt.Sprintf("line %d, column %d: %s\n    %s\n    %*s", e.Line, e.Column, e.Reason, line, len(before)+1, "^")
+}
+
+func lastLine(text string) string { return text[strings.LastIndexAny(text, "\r\n")+1:] }
+
+// refuse ends the parser or the binder. At is an offset in the text.
+func refuse(at int, format string, args ...any) {
+	panic(&Error{at: at, Reason: fmt.Sprintf(format, args...)})
+}
+
+// check refuses what package expr has refused.
+func check(at int, err error) {
+	if err != nil {
+		refuse(at, "%v", err)
+	}
+}
+
+// catch is deferred, and makes an error of a refusal.
+func catch(text string, err *error) {
+	switch e := recover().(type) {
+	case nil:
+	case *Error:
+		before := text[:e.at]
+		e.Line = 1 + strings.Count(before, "\n") + strings.Count(before, "\r") - strings.Count(before, "\r\n")
+		e.text, e.Column = text, 1+utf8.RuneCountInString(lastLine(before))
+		*err = e
+	default:
+		panic(e)
+	}
+}
+
+// listed spells some words for a message, as "a, b or c".
+func listed[S ~string](words []S, conjunction string) string {
+	const most = 30
+	var all []string
+	for _, word := range words[:min(len(words), most)] {
+		all = append(all, string(word))
+	}
+	if len(words) > most {
+		all = append(all, fmt.Sprint(len(words)-most, " more"))
+	}
+	if len(all) < 2 {
+		return strings.Join(all, "")
+	}
+	return strings.Join(all[:len(all)-1], ", ") + " " + conjunction + " " + all[len(all)-1]
+}

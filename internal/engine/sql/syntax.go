@@ -1,0 +1,157 @@
+package sql
+
+import "lockstep/internal/engine/expr"
+
+// A query is one SELECT, or the UNION ALL of other queries.
+type query struct {
+	at     int
+	with   []withTable
+	single *selection
+	parts  []*query
+	order  []orderItem
+	limit  *int64
+}
+
+type withTable struct {
+	name    token
+	columns []token
+	query   *query
+}
+
+// A selection is the clauses from SELECT to HAVING.
+type selection struct {
+	distinct      bool
+	items         []selectItem
+	from          []*source
+	where, having *term
+	groups        []*term
+	groupByAll    bool
+}
+
+type selectItem struct {
+	value *term
+	alias string
+}
+
+type orderItem struct {
+	value                  *term
+	descending, nullsFirst bool
+}
+
+// A source is a named table, a subquery or a join.
+type source struct {
+	at      int
+	table   string
+	query   *query
+	alias   string
+	columns []token
+
+	kind        JoinKind
+	left, right *source
+	on          *term
+	using       []token
+}
+
+type termKind uint8
+
+const (
+	nameTerm      termKind = iota // path
+	starTerm                      // of the table that text names, if any
+	columnTerm                    // what a name is resolved to: value, which text names
+	numberTerm                    // text
+	stringTerm                    // text
+	wordTerm                      // text is NULL, true or false
+	intervalTerm                  // text
+	operatorTerm                  // text is its expr.Op, or notLike or isNotNull
+	functionTerm                  // text
+	aggregateTerm                 // text. Its arguments are a value or a star, and any filter
+	caseTerm                      // as expr.Case takes them, with the ELSE
+	castTerm                      // to
+	memberTerm                    // text
+	extractTerm                   // text is the part
+	subqueryTerm                  // query: EXISTS, or IN if it has an argument
+)
+
+// These differ from a NOT before the other operator only in the name of their column.
+const notLike, isNotNull expr.Op = "not like", "is not null"
+
+// A term is an expression that has no type yet. It is never changed, and may be an argument of several others.
+type term struct {
+	kind     termKind
+	distinct bool // of an aggregate
+	at       int
+	text     string
+	spelled  string // an interval or a cast's type, as it is in the name of a column
+	path     []string
+	args     []*term
+	to       *expr.Type
+	query    *query
+
+	below, depth  int // how many terms are below it once it is written out, and how far
+	hasAggregates bool
+
+	// These are set once its names are resolved.
+	value     *expr.Expr
+	shape     int  // the same for equal terms
+	hasColumn bool // outside of aggregates
+	hasAlias  bool
+}
+
+// over returns t with the given arguments, if that keeps within the limits.
+func (t term) over(args ...*term) *term {
+	t.args, t.below, t.depth, t.hasAggregates = args, 0, 0, t.kind == aggregateTerm
+	for _, arg := range args {
+		t.hasAggregates = t.hasAggregates || arg.hasAggregates
+		t.below, t.depth = t.below+arg.below+1, max(t.depth, arg.depth+1)
+	}
+	if t.is(expr.OpBetween) || t.kind == functionTerm && t.text == "nullif" {
+		t.below += args[0].below + 1 // which package expr uses twice
+	}
+	checkDepth(t.at, t.depth)
+	checkTerms(t.at, t.below)
+	return &t
+}
+
+func (t term) movedTo(at int) *term {
+	t.at = at
+	return &t
+}
+
+func (t term) isLiteral() bool {
+	return t.kind == numberTerm || t.kind == stringTerm || t.kind == wordTerm
+}
+
+func (t term) is(op expr.Op) bool { return t.kind == operatorTerm && t.text == string(op) }
+
+func operator(at int, op expr.Op, args ...*term) *term {
+	return term{kind: operatorTerm, at: at, text: string(op)}.over(args...)
+}
+
+// operands appends those of an AND or an OR, and of any like it within them. Another term is its own only operand.
+func operands(all []*term, t *term, op expr.Op) []*term {
+	if !t.is(op) {
+		return append(all, t)
+	}
+	for _, arg := range t.args {
+		all = operands(all, arg, op)
+	}
+	return all
+}
+
+func checkDepth(at, depth int) {
+	if depth > MaxDepth {
+		refuse(at, "this is nested too deeply: the limit is %d levels", MaxDepth)
+	}
+}
+
+func checkTerms(at, terms int) {
+	if terms > MaxTerms {
+		refuse(at, "the query is too large: written out in full, it passes the limit of %d columns, literals and operators", MaxTerms)
+	}
+}
+
+func checkTables(at, tables int) {
+	if tables > MaxTables {
+		refuse(at, "the query is too large: with each use of a WITH table written out, it passes the limit of %d tables and subqueries", MaxTables)
+	}
+}

@@ -1,0 +1,121 @@
+package sql
+
+import (
+	"slices"
+
+	"lockstep/internal/engine/expr"
+)
+
+// A Query is a bound statement. Its tree follows the text: no filter is pushed down, and no column is left out.
+// Only tables between commas may be joined in another order than they were written, so that each join has an equality.
+type Query struct {
+	Root  Node
+	Names []string // of Root's columns. One that is taken has a suffix, as in a file that DuckDB writes
+}
+
+// A Node is a *Scan, *Filter, *Project, *Join, *Aggregate, *Distinct, *Sort, *Limit or *UnionAll.
+// None is in a tree twice: each use of a WITH table has its own copy.
+type Node interface {
+	// Columns returns those of its rows, each as an expr.Column. A column's number is its own in the whole query,
+	// so expressions still hold when nodes are moved. A node's expressions read only its inputs' columns.
+	Columns() []*expr.Expr
+}
+
+// Scan reads a table.
+type Scan struct {
+	Table string       // as Bind was given it
+	Out   []*expr.Expr // one for each field of the table's schema
+}
+
+// Filter keeps the rows for which a condition is true.
+type Filter struct {
+	Input     Node
+	Condition *expr.Expr
+}
+
+// Project computes a column from each of its values.
+type Project struct {
+	Input  Node
+	Values []*expr.Expr
+	Out    []*expr.Expr
+}
+
+// A JoinKind says which rows a join gives.
+type JoinKind string
+
+// The kinds of join. Semi and anti joins give only the left columns.
+const (
+	Inner JoinKind = "inner"
+	Left  JoinKind = "left"
+	Right JoinKind = "right"
+	Full  JoinKind = "full"
+	Semi  JoinKind = "semi"
+	Anti  JoinKind = "anti"
+)
+
+func (k JoinKind) filters() bool { return k == Semi || k == Anti }
+
+// Join matches two rows if their keys are equal and not NULL, and its condition is true of them.
+type Join struct {
+	Kind                JoinKind
+	Left, Right         Node
+	LeftKeys, RightKeys []*expr.Expr // at least one pair. The two of a pair have one type
+	Condition           *expr.Expr   // or nil
+}
+
+// Aggregate gives a row for each group. With no Groups it gives exactly one, even for no rows.
+type Aggregate struct {
+	Input  Node
+	Groups []*expr.Expr
+	Calls  []Call
+	Out    []*expr.Expr // the groups, then the calls
+}
+
+// A Call is one use of an aggregate function.
+type Call struct {
+	*expr.Aggregate
+	Distinct bool // only for count
+}
+
+// Distinct keeps one of each set of equal rows.
+type Distinct struct{ Input Node }
+
+// Sort orders rows. A Project, a Filter and a Limit above it keep that order.
+type Sort struct {
+	Input Node
+	Keys  []SortKey
+}
+
+// A SortKey is one expression of an ORDER BY.
+type SortKey struct {
+	Value                  *expr.Expr
+	Descending, NullsFirst bool
+}
+
+// Limit keeps the first rows.
+type Limit struct {
+	Input Node
+	Rows  int64
+}
+
+// UnionAll gives the rows of all its inputs, whose columns have the types of Out, in order.
+type UnionAll struct {
+	Inputs []Node
+	Out    []*expr.Expr
+}
+
+func (n *Scan) Columns() []*expr.Expr      { return n.Out }
+func (n *Filter) Columns() []*expr.Expr    { return n.Input.Columns() }
+func (n *Project) Columns() []*expr.Expr   { return n.Out }
+func (n *Aggregate) Columns() []*expr.Expr { return n.Out }
+func (n *Distinct) Columns() []*expr.Expr  { return n.Input.Columns() }
+func (n *Sort) Columns() []*expr.Expr      { return n.Input.Columns() }
+func (n *Limit) Columns() []*expr.Expr     { return n.Input.Columns() }
+func (n *UnionAll) Columns() []*expr.Expr  { return n.Out }
+
+func (n *Join) Columns() []*expr.Expr {
+	if n.Kind.filters() {
+		return n.Left.Columns()
+	}
+	return slices.Concat(n.Left.Columns(), n.Right.Columns())
+}

@@ -1,0 +1,118 @@
+package sql
+
+import (
+	"slices"
+
+	"lockstep/internal/engine/expr"
+)
+
+// A grouping becomes an Aggregate. It gains calls as the expressions above it get their types.
+type grouping struct {
+	columns           map[int]*expr.Expr // for the shape of each group and call
+	groups, groupsOut []*expr.Expr
+	calls             []Call
+	callsOut          []*expr.Expr
+}
+
+func (g *grouping) over(input Node) Node {
+	return &Aggregate{input, g.groups, g.calls, slices.Concat(g.groupsOut, g.callsOut)}
+}
+
+// addGroup returns the group's column.
+func (b *binder) addGroup(g *grouping, value *expr.Expr) *expr.Expr {
+	c := b.newColumn(value.Type)
+	g.groups, g.groupsOut = append(g.groups, value), append(g.groupsOut, c)
+	return c
+}
+
+// addCall returns the column of an aggregate.
+func (b *binder) addCall(g *grouping, t *term) *expr.Expr {
+	var arg, filter *expr.Expr
+	if t.args[0].kind != starTerm {
+		arg = b.typed(t.args[0], nil)
+	}
+	if len(t.args) > 1 {
+		filter = b.typed(t.args[1], nil)
+	}
+	if t.distinct {
+		checkOrdered(t.at, arg)
+	}
+	a, err := expr.NewAggregate(expr.Op(t.text), arg, filter)
+	check(t.at, err)
+	c := b.newColumn(a.Type)
+	g.calls, g.callsOut, g.columns[t.shape] = append(g.calls, Call{a, t.distinct}), append(g.callsOut, c), c
+	return c
+}
+
+// typed returns the expression of a resolved term. It reads the columns of a grouping, unless that is nil.
+func (b *binder) typed(t *term, g *grouping) *expr.Expr {
+	b.spend(t.at, t.below+1)
+	e := b.typeOf(t, g)
+	check(t.at, e.Check()) // A date that is mistyped should not have to wait for the first row.
+	return e
+}
+
+func (b *binder) condition(t *term, g *grouping) *expr.Expr {
+	e, err := expr.Condition(b.typed(t, g))
+	check(t.at, err)
+	return e
+}
+
+func (b *binder) typeOf(t *term, g *grouping) *expr.Expr {
+	switch {
+	case g == nil && t.kind == aggregateTerm:
+		refuse(t.at, "an aggregate can be only in SELECT, HAVING and ORDER BY, and not within another")
+	case g == nil:
+	case g.columns[t.shape] != nil:
+		return g.columns[t.shape]
+	case t.kind == aggregateTerm:
+		return b.addCall(g, t)
+	case t.kind == columnTerm:
+		refuse(t.at, "the column %q must be in GROUP BY, or within an aggregate", t.text)
+	}
+	args := make([]*expr.Expr, len(t.args))
+	for i, arg := range t.args {
+		args[i] = b.typeOf(arg, g)
+	}
+	e, err := apply(t, args)
+	check(t.at, err)
+	return e
+}
+
+var negations = map[expr.Op]expr.Op{notLike: expr.OpLike, isNotNull: expr.OpIsNull}
+
+func apply(t *term, args []*expr.Expr) (*expr.Expr, error) {
+	switch t.kind {
+	case columnTerm:
+		return t.value, nil
+	case numberTerm:
+		return expr.Number(t.text)
+	case stringTerm:
+		return expr.String(t.text), nil
+	case intervalTerm:
+		return expr.IntervalOf(t.text)
+	case wordTerm:
+		if t.text == "NULL" {
+			return expr.NullValue(), nil
+		}
+		return expr.Bool(t.text == "true"), nil
+	case caseTerm:
+		return expr.Case(args...)
+	case castTerm:
+		return expr.Cast(args[0], *t.to)
+	case memberTerm:
+		return expr.Member(args[0], t.text)
+	case extractTerm:
+		return expr.Extract(t.text, args[0])
+	}
+	if op, ok := negations[expr.Op(t.text)]; ok {
+		return expr.Call(expr.OpNot, call(t.at, op, args...))
+	}
+	return expr.Call(expr.Op(t.text), args...)
+}
+
+func call(at int, op expr.Op, args ...*expr.Expr) *expr.Expr {
+	e, err := expr.Call(op, args...)
+	check(at, err)
+	return e
+}
