@@ -30,8 +30,9 @@ const (
 	begin    = "internal/location/begin.go"
 	publish  = "internal/location/publish.go"
 	location = "./internal/location"
-	owner    = "join/internal/exec/answer.go"
-	shares   = "join/internal/planner/shares.go"
+	deal     = "internal/engine/schedule/deal.go"
+	take     = "internal/engine/schedule/take.go"
+	schedule = "./internal/engine/schedule"
 	leftover = "./join -run TestOthersFinish|TestMatchFlags"
 	admit    = "internal/exchange/machine.go"
 )
@@ -41,11 +42,16 @@ var mutants = []mutant{
 	{1, "trust a replacement's stream", "internal/exchange/receiver.go", "case mix(s.digest, sum) != d.Digest:", "case false:", machines},
 	{1, "take a batch twice", "internal/exchange/receiver.go", "case d.Seq < s.accepted:", "case false:", machines},
 	{1, "leave out a file that was not closed", "internal/worker/checkpoint.go", `err = errors.New("the step left an output file open")`, "", "."},
-	{1, "commit without covering the input", "join/internal/planner/planner.go", "p.checkCovered(); err != nil", "p.checkCovered(); false", "./join/internal/planner"},
-	{1, "take abandoned requests for complete", owner, "if !o.requests[rank].complete &&", "if false &&", leftover},
-	{1, "decide before the last probe rows", "join/internal/exec/flags.go", "case !s.Last || !heardAll:", "case !heardAll:", leftover},
-	{1, "decide while rows are left", shares, "return len(t.Left) == 0 && slices.Equal", "return slices.Equal", leftover},
-	{1, "give left rows out to nobody", shares, "t.Splits[helpers[i*len(helpers)/len(parts)]] = part", "_, _ = i, part", leftover},
+	{1, "commit without covering the input", "internal/engine/plan/planner/planner.go", "p.mustRead() && err != nil", "false && err != nil", "./internal/engine/plan/planner"},
+	{1, "count a morsel twice", take, "probe.Outcomes.Add(d.Outcomes)", "probe.Outcomes.Add(d.Outcomes)\nif rank == 0 && !probe.Leftover { probe.leave(slice) }", schedule},
+	{1, "give a bucket a pass twice", deal, "work.ID, work.Buckets = pass.ID, pass.Lacking", "work.ID, work.Buckets = pass.ID, plan.Below(d.Set.Buckets)", schedule},
+	{1, "take keys that were not heard for heard", "internal/engine/op/lookup/serve.go", "if l.hearing.lacking[asker] > 0 {", "if false {", leftover},
+	{1, "lose the match flags of a dead server", take, "set.lack(lost, t.scanned)", "", schedule},
+	{1, "lose the match flags that a second server set", take, "if t.anyScanned(f.Unheard) {", "if false {", schedule},
+	{1, "lose the saved match flags", "internal/engine/bucket/flags.go", "t.Matched.Set(numbers...)", "", leftover},
+	{1, "decide before the last probe rows", deal, "len(set.Undecided) > 0 && d.allDealt(skew.Probe)", "len(set.Undecided) > 0", leftover},
+	{1, "decide while rows are left", deal, "len(t.Left) == 0 && slices.Equal", "slices.Equal", schedule},
+	{1, "give left rows out to nobody", "internal/engine/schedule/table.go", "t.Splits[ranks[i*len(ranks)/len(parts)]] = part", "_, _ = i, part", leftover},
 	{1, "let a replay abandon what its rank had sent", rounds, "if !start.Replay || m.checkpoints[r].Abandoned {", "if true {", ". -run TestAReplayHasLost"},
 	{1, "save a round whose ranks disagree on what was abandoned", rounds, "m.undoneAbandonment(); found {", "m.undoneAbandonment(); found && false {", "./internal/coordinator"},
 	{1, "abandon another collective's stream", "internal/exchange/receiver.go", "o.Flags.Has(wire.Abandon) && o.Digest == in.tag:", "o.Flags.Has(wire.Abandon):", machines},
