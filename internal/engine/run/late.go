@@ -2,6 +2,7 @@ package run
 
 import (
 	"context"
+	"math"
 	"slices"
 	"time"
 
@@ -17,6 +18,8 @@ const (
 	leastWindow, windowDivisor = time.Second, 8
 	// leastProgress in a window is assumed, so that one that has all but finished waits for the store's answer.
 	leastProgress = 0.01
+	// It has grace to show what it can do once the others no longer compete for its makers' links.
+	grace = 3 * checkInterval
 )
 
 // A progress is the part of its share that a rank had done at some time.
@@ -32,6 +35,15 @@ func timeLeft(history []progress) time.Duration {
 	then := history[slices.IndexFunc(history, func(p progress) bool { return p.at >= now.at-window })]
 	stalled := history[slices.IndexFunc(history, func(p progress) bool { return p.part >= now.part })]
 	return time.Duration(float64(window)*max(1-now.part, 0)/(now.part-then.part+leastProgress)) + now.at - stalled.at
+}
+
+// timeLeftSince extrapolates only what has happened since some time.
+func timeLeftSince(history []progress, since time.Duration) time.Duration {
+	now, then := history[len(history)-1], history[slices.IndexFunc(history, func(p progress) bool { return p.at >= since })]
+	if now.part-then.part < leastProgress {
+		return math.MaxInt64
+	}
+	return time.Duration(float64(now.at-then.at) * max(1-now.part, 0) / (now.part - then.part))
 }
 
 // A gauge has the histories of a rank's whole work, and of its rows alone. They begin with the last moment before any progress.
@@ -62,9 +74,9 @@ func (g *gauge) note(now time.Duration, done float64, bytes, sent int64) {
 
 // timeLeft holds unsent bytes against a rank only while it is sending. Otherwise they just wait for their part to fill.
 func (g *gauge) timeLeft(sending bool) time.Duration {
-	now, left := g.whole[len(g.whole)-1].at, timeLeft(g.whole)
+	now, left := g.whole[len(g.whole)-1].at, min(timeLeft(g.whole), timeLeftSince(g.whole, g.othersTook))
 	if !sending {
-		left = min(left, timeLeft(g.rows))
+		left = min(left, timeLeft(g.rows), timeLeftSince(g.rows, g.othersTook))
 	}
 	if now-g.whole[0].at >= leastWindow {
 		return left
@@ -81,7 +93,7 @@ func (g *gauge) shouldLeave(unfinished, busy int, cost time.Duration, sending bo
 		g.othersTook = now
 		return false
 	}
-	return now >= leastWindow && g.timeLeft(sending) > cost+g.othersTook*time.Duration(unfinished)/time.Duration(busy-unfinished)
+	return now >= max(leastWindow, g.othersTook+grace) && g.timeLeft(sending) > cost+g.othersTook*time.Duration(unfinished)/time.Duration(busy-unfinished)
 }
 
 // A watch tells a rank when leaving its work should end the job sooner.

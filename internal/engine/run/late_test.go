@@ -61,6 +61,9 @@ func TestWhenARankLeavesItsWork(t *testing.T) {
 	between := func(from, to time.Duration) func(time.Duration) float64 {
 		return func(now time.Duration) float64 { return float64(max(now-from, 0)) / float64(to-from) }
 	}
+	catchingUp := func(now time.Duration) float64 {
+		return 0.6*min(between(s, 4*s)(now), 1) + 0.4*between(6*s, 6800*time.Millisecond)(now)
+	}
 	for name, c := range map[string]struct {
 		done             func(time.Duration) float64
 		unfinished, busy int
@@ -68,8 +71,9 @@ func TestWhenARankLeavesItsWork(t *testing.T) {
 		least, most      time.Duration
 	}{
 		"a little slower":                       {between(2*s, 7*s), 1, 16, 6 * s, 7 * s, never, never},
-		"much slower":                           {between(2*s, 40*s), 1, 16, 6 * s, 40 * s, 6 * s, 6 * s},
-		"still waiting for the network":         {between(30*s, 34*s), 1, 16, 6 * s, 34 * s, 6 * s, 6 * s},
+		"stalled until the others finish":       {catchingUp, 1, 16, 6 * s, 6800 * time.Millisecond, never, never},
+		"much slower":                           {between(2*s, 40*s), 1, 16, 6 * s, 40 * s, 6 * s, 6*s + grace},
+		"still waiting for the network":         {between(30*s, 34*s), 1, 16, 6 * s, 34 * s, 6 * s, 6*s + grace},
 		"a moment behind in a short round":      {between(1300*time.Millisecond, 2*s), 1, 4, s, 1300 * time.Millisecond, never, never},
 		"waiting for good in a short round":     {between(30*s, 34*s), 1, 4, s, 34 * s, s, 3 * s / 2},
 		"with more rows than were estimated":    {between(2*s, 4*s), 1, 16, 6 * s, 8 * s, never, never},
