@@ -1,0 +1,79 @@
+# Scheduling work that belongs to no rank
+
+**Problem.** The old planner kept its state by rank: a split, a partition in that rank's checkpoint, and whether it had decided its build rows. So a round needed every rank, and a
+job its first number of them. On [the engine](engine-types.md) a rank may report nothing, any set of ranks may be there for the next round, and every row must still count once.
+
+The planner's estimates moved unchanged to `plan/planner`. What must be right, and not just fast, became `schedule`, which has no estimate and no I/O.
+
+## Which results count
+
+| Rule | |
+|---|---|
+| Ranks report whatever they did, and the set without overlap that leaves the least counts | This was built and tested first, as weighted interval scheduling. A second server's one bucket overlaps its owner's sixteen, so every count would have had to be by bucket |
+| **A rank reports only on what it was given** | No two results overlap, so nothing is chosen. Second copies within a round are answers, which leave no trace, and files get theirs in a later round |
+
+So `schedule.Count` was deleted before anything used it. It would be needed again if rows were copied within a round. The price is that the buckets of an owner that dies before it reports are filled
+again in the next round, even if their second servers have them. That round is needed anyway, for its rows and its match flags.
+
+## Three units of work
+
+| Work | Unit | If it is left |
+|---|---|---|
+| A lookup's rows | A rank's range | It is cut anew, for up to 16 others |
+| A *pass*: a round's morsels of the build table, or of a shuffled probe table | A bucket, with all those morsels | The same morsels are made again for the buckets that lack them, before any new ones |
+| Deciding the build rows | A bucket | It is offered in every round that has all remaining rows |
+
+A maker may die after its rows were fetched, and its counts would die with it. So they travel with the rows, to one bucket, and makers report nothing.
+
+We had assumed that the same morsels give the same rows. They do only with the same sizes: a semi join's combiner drains when it is full, and what it has sent so far picks the line of a heavy key's grid.
+With another size, a row could reach both a bucket that had the pass and one that lacked it. A pass therefore keeps the sizes of its first round.
+
+## Lost match flags
+
+| A server reports | Size of a round's reports |
+|---|---|
+| The spans of rows whose keys it has heard | A round takes a slice of every split, so that is ranks squared: a million spans for the main job |
+| A bit for each rank that it has not heard, as before | 2 MB at 4,000 ranks, after one death of the last rank |
+| **Those ranks as at most 64 ranges, widened if there are more** | Under 250 bytes a rank |
+
+Widening is safe because a flag can be set twice. For the same reason the schedule keeps one set of buckets that lack keys, and one of morsels whose keys some lack, and tells all of those buckets of all
+of those morsels. It does not keep which lacks which. Lost flags cost a second reading of some keys, and never a file.
+
+## Why a job ends
+
+The old rule was that rows which were left once cannot be left again. A death in a leftover round then cost a whole replay. Now work may be left until two rounds in a row have counted nothing,
+and ranks may be closed until eight have. This bound is needed: the coordinator counts errors by round, so work that kills every worker, and that each successor leaves, would go round for ever.
+
+A rank that was late is away for 1, 2, 4 and more rounds. One that stays slow is tried in rounds 0, 2, 5, 10 and 19. Ranks are not sent away if they are over half of those that are there, or if the rest could not hold the build table.
+
+## What it costs
+
+Planning one round of the main job for 1,000 ranks, three times in turn on a busy machine:
+
+| | ms | State in the log, KB |
+|---|--:|--:|
+| Before | 12.8 to 14.4 | 249 |
+| Now | 17.3 to 18.9 | 289 |
+
+That rehearsal has one byte for where a rank's buckets are, and a real one has a key and a hash. At 4,000 ranks the state first passed its test's 400 KiB, with 432. Keeping the length of each slice, and not its span, brought it back.
+What all ranks get grew from under 1 KiB to 1.8, since it now has the stages.
+
+A rank writes one range of rows in a round, so that its file keeps the table's order. That has a price after a change of size: going from 4 workers to 1 took four leftover rounds, and more workers
+help with the splits only when there are two for each. Several ranges a rank would cure both, for a file each.
+
+## Tests
+
+A model does the work on paper, from the shares alone, and knows which row has met which bucket. It draws absent and closed ranks, left work, unheard keys, lost flags, rounds that are given up, changes of size,
+and a lookup that turns into a shuffle. It passed 100,000 seeds (`go test ./internal/engine/schedule -seeds 100000`). It found no bug in the schedule, so we broke that on purpose:
+
+| Break | Seeds of 500 that failed |
+|---|--:|
+| A lookup's flags that were not saved are taken to be whole | 69 |
+| A shuffle's likewise | 116 |
+| Keys that were told count although the flags were not saved | 71 |
+| Unheard ranks are ignored | 62 |
+| Rows that were left are dropped | 83 |
+| Buckets are decided before the last rows | 162 |
+| A pass is done again for all buckets | 275 |
+
+The one bug was outside the model. Resuming real joins on 1, 3 and 11 workers showed that a second sampling round was sent the grids of the first, which named partitions that no longer existed.
