@@ -74,6 +74,7 @@ Each says what was true when it was written. [docs/](../docs) says what is true 
 - [leftover-round](leftover-round.md): a rank that is replaced, late or out of memory leaves its rows to the others.
 - [leftover-or-stealing](leftover-or-stealing.md): discarding a late rank's file, keeping a part of it, and stealing within the round, side by side.
 - [engine-types](engine-types.md): plans that name no rank, rows that are read again and not held, and which copies of some work count.
+- [schedule](schedule.md): dealing morsels and buckets to whichever ranks are there, lost match flags, and why a job ends.
 - [operators](operators.md): wants go to the source and batches to the sink, which unfused the matcher with the same CPU time and the same bytes.
 - [milestones](milestones.md): a replacement loads what its predecessor saved in the same round, and why ten deaths among 1,000 took so long.
 - [planner-and-executor](planner-and-executor.md): two packages and one cost function, and what was tried for a shorter start.
