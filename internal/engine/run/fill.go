@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"lockstep/internal/engine/key"
 	"lockstep/internal/engine/op"
 	"lockstep/internal/engine/op/scan"
 	"lockstep/internal/engine/op/shuffle"
@@ -52,6 +53,10 @@ func (s *step) fill(ctx context.Context, at int) shuffle.Fill {
 	for n := 0; f.Unasked && n < len(own); n++ {
 		ahead = append(ahead, source.Add(ctx, &s.fetcher, own[n].Pieces))
 	}
+	var asked map[split.Span]*key.Keys
+	if f.KeysOnly && s.asked != nil {
+		asked = s.asked.byMorsel
+	}
 	f.Morsel = func(ctx context.Context, maker, n int) (_ shuffle.Morsel, err error) {
 		share := &s.share
 		if maker != s.rank {
@@ -60,7 +65,7 @@ func (s *step) fill(ctx context.Context, at int) shuffle.Fill {
 			}
 		}
 		m := share.Morsels[at][n]
-		return shuffle.Morsel{Span: m.Span, Stay: m.Stay, Open: func(ctx context.Context, unasked bool) (op.Rows, error) {
+		return shuffle.Morsel{Span: m.Span, Stay: m.Stay, Keys: asked[m.Span], Open: func(ctx context.Context, unasked bool) (op.Rows, error) {
 			if unasked && ahead != nil {
 				return source.Open(ctx, op.Morsel{Span: ahead[n]})
 			}
@@ -81,6 +86,24 @@ func (s *step) advancing(own []plan.Morsel) func(rows int64) {
 	return func(rows int64) {
 		first()
 		s.round.Advance(rows)
+	}
+}
+
+// askedKeys are the distinct keys of a round's morsels, as far as there is room. If the match flags that they
+// have set are lost, the next round can tell them without reading the table again.
+type askedKeys struct {
+	room     int
+	byMorsel map[split.Span]*key.Keys
+}
+
+// newAskedKeys takes a small part of the memory for a shuffle's pieces, of which a lookup has few.
+func newAskedKeys(memory int64) *askedKeys {
+	return &askedKeys{int(memory / 64), map[split.Span]*key.Keys{}}
+}
+
+func (a *askedKeys) keep(morsel split.Span, keys *key.Keys) {
+	if a.room -= 8*cap(keys.Hashes) + cap(keys.Null) + 2*keys.Size(); a.room >= 0 {
+		a.byMorsel[morsel] = keys
 	}
 }
 

@@ -34,6 +34,7 @@ type worker struct {
 	tables  map[string]*scan.Table // by plan.Scan, with their footers
 	pieces  *shuffle.Cache
 	servers map[plan.SetID]*bucket.Server // of the last round that had one
+	asked   *askedKeys                    // by the last round that had a Scanning
 	// fetched returns once the last round's downloads have ended.
 	fetched func()
 }
@@ -145,11 +146,12 @@ func (s *step) setUp(ctx context.Context) {
 	if scanning < 0 {
 		return
 	}
+	s.asked = newAskedKeys(s.round.Memory())
 	const answerers = 2 // fill a link, and leave cores for the answers that come in
 	stage := s.stages[s.Work[scanning].Stage]
 	s.lookup = lookup.New(ctx, lookup.Config{
 		Plan: stage.lookup, Work: &s.Work[scanning], Sizes: &s.Sizes, Morsels: s.share.Morsels[scanning], Format: stage.keyed.Format, Matcher: s.matcher(stage),
-		Buckets: s.buckets, Asker: s.asker, Answerers: min(s.matchers(), answerers), Newcomer: s.newcomer, ThroughStore: s.ThroughStore, Mark: s.mark,
+		Buckets: s.buckets, Asker: s.asker, Answerers: min(s.matchers(), answerers), Newcomer: s.newcomer, ThroughStore: s.ThroughStore, Mark: s.mark, Keep: s.asked.keep,
 	})
 	s.asker.Handle(ask.Lookup, s.lookup.Serve)
 }

@@ -95,6 +95,9 @@ func (s *step) work(ctx context.Context) error {
 		running.Go(tell)
 	}
 	err := running.Wait()
+	if cause := context.Cause(all); errors.Is(err, context.Canceled) && cause != nil {
+		err = cause // Work that a failure has ended may return before the work that failed.
+	}
 	if stop(); err == nil && sh.whole && !s.round.Replaying() {
 		err = sh.settle(ctx)
 	}

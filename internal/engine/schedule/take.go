@@ -237,7 +237,10 @@ func (t *taker) leavers() (left []Leaving) {
 		case plan.Late:
 			late[rank] = Rest{late[rank].Times + 1, 1 << min(late[rank].Times, longestRest)}
 		case plan.Replaced, plan.Closed:
-			t.Lost.Add(rank)
+			// A new worker that has got its buckets meanwhile can help with rows. But it would be alone with those of a pass.
+			if caughtUp := l.Why == plan.Replaced && (len(r.Flags) > 0 || l.Buckets == 0); !caughtUp || t.Tables[skew.Probe].Open != nil {
+				t.Lost.Add(rank)
+			}
 		}
 	}
 	return left

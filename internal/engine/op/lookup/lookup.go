@@ -27,6 +27,7 @@ import (
 	"lockstep/internal/engine/op"
 	"lockstep/internal/engine/op/pair"
 	"lockstep/internal/engine/plan"
+	"lockstep/internal/engine/split"
 )
 
 // A Config is what a rank knows of one plan.Lookup in one round.
@@ -47,6 +48,8 @@ type Config struct {
 	// ThroughStore says that ranks exchange by collectives.
 	ThroughStore bool
 	Mark         func(plan.Mark)
+	// Keep, if not nil, is offered each morsel's distinct keys, which are not changed afterwards.
+	Keep func(split.Span, *key.Keys)
 }
 
 // A Lookup is both sides of one: an op.Operator for the rank's own rows, and a server for everybody's.
@@ -108,6 +111,9 @@ func (l *Lookup) Apply(ctx context.Context, m op.Morsel, in op.Rows) (op.Rows, e
 		return nil, err
 	}
 	l.Mark(plan.MarkKeysRead)
+	if l.Keep != nil {
+		l.Keep(m.Span, new(w.keys))
+	}
 	streams := w.route(l.Morsels[w.number].Stay)
 	w.expectAnswers()
 	if err := l.ask(ctx, streams); err != nil {

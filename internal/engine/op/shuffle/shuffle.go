@@ -20,6 +20,7 @@ import (
 	"sync/atomic"
 
 	"lockstep/internal/engine/ask"
+	"lockstep/internal/engine/key"
 	"lockstep/internal/engine/op"
 	"lockstep/internal/engine/split"
 )
@@ -54,6 +55,8 @@ type Morsel struct {
 	split.Span
 	// Stay is the partition for rows that may go to any.
 	Stay int
+	// Keys, if not nil, are its distinct keys in the order in which they first come. A fill of KeysOnly then need not read it.
+	Keys *key.Keys
 	// Open returns its rows, for one reading that ends with ctx. At most one call is unasked, and those come in order of morsels.
 	Open func(ctx context.Context, unasked bool) (op.Rows, error)
 }

@@ -73,6 +73,9 @@ func (f *Fill) sortMorsels(ctx context.Context, morsels []Morsel, unasked bool, 
 }
 
 func (s *sorter) read(ctx context.Context, m Morsel, unasked bool) error {
+	if s.fill.KeysOnly && m.Keys != nil {
+		return s.tellKept(ctx, m)
+	}
 	reading, release := context.WithCancel(ctx)
 	defer release()
 	rows, err := m.Open(reading, unasked)
@@ -134,7 +137,7 @@ func (s *sorter) sort(ctx context.Context, b op.Batch, first int64) error {
 			}
 		}
 		if deciders := s.Routes.Deciders(s.Side, s.keys.Hashes[row]); deciders.Count > 0 && s.remember(row) {
-			if err := s.tell(ctx, row, deciders); err != nil {
+			if err := s.tell(ctx, &s.keys, row, deciders); err != nil {
 				return err
 			}
 		}
@@ -168,19 +171,20 @@ func (s *sorter) routeKeyless(row int32, number int64) {
 }
 
 // toldBytes bounds the bare keys that a sorter remembers. If it forgets them, it only sends some twice.
+// With KeysOnly it remembers all, as the morsel's lookup did, so that it makes the same pieces as from Morsel.Keys.
 const toldBytes = 4 * mib
 
 // remember notes a row's key, and reports whether it is new.
 func (s *sorter) remember(row int32) bool {
-	if s.told == nil || s.told.Size() > toldBytes {
+	if s.told == nil || s.told.Size() > toldBytes && !s.fill.KeysOnly {
 		s.told = index.NewSet(0)
 	}
 	return s.told.AddRow(&s.keys, int(row))
 }
 
 // tell gives some partitions a row's bare key.
-func (s *sorter) tell(ctx context.Context, row int32, partitions ...skew.Targets) error {
-	s.bare, _ = s.keys.Marshal(s.bare[:0], []int32{row}, math.MaxInt)
+func (s *sorter) tell(ctx context.Context, keys *key.Keys, row int32, partitions ...skew.Targets) error {
+	s.bare, _ = keys.Marshal(s.bare[:0], []int32{row}, math.MaxInt)
 	for _, targets := range partitions {
 		for i := range targets.Count {
 			s.outbox.addKey(s.Routes.Nth(targets, i), s.bare)
@@ -194,15 +198,31 @@ func (s *sorter) tell(ctx context.Context, row int32, partitions ...skew.Targets
 
 // tellAll sends the keys of a batch wherever its rows or their bare keys would go.
 func (s *sorter) tellAll(ctx context.Context) error {
-	for row, hash := range s.keys.Hashes {
-		if s.keys.Null[row] || !s.remember(int32(row)) {
+	for row, null := range s.keys.Null {
+		if null || !s.remember(int32(row)) {
 			continue
 		}
-		if err := s.tell(ctx, int32(row), s.Routes.Of(s.Side, hash, int64(s.stay), s.stay), s.Routes.Deciders(s.Side, hash)); err != nil {
+		if err := s.tellAsAsked(ctx, &s.keys, row); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// tellKept is read for a morsel whose distinct keys are at hand.
+func (s *sorter) tellKept(ctx context.Context, m Morsel) error {
+	for row := range m.Keys.Hashes {
+		if err := s.tellAsAsked(ctx, m.Keys, row); err != nil {
+			return err
+		}
+	}
+	s.count.Read, s.last = m.Rows(), true
+	return s.handOver(ctx)
+}
+
+func (s *sorter) tellAsAsked(ctx context.Context, keys *key.Keys, row int) error {
+	hash := keys.Hashes[row]
+	return s.tell(ctx, keys, int32(row), s.Routes.Of(s.Side, hash, int64(s.stay), s.stay), s.Routes.Deciders(s.Side, hash))
 }
 
 // copyOut routes a row to all targets but the first. A row of megabytes may go

@@ -14,6 +14,7 @@ import (
 	"lockstep"
 	"lockstep/internal/data/columnar"
 	"lockstep/internal/engine/ask"
+	"lockstep/internal/engine/index"
 	"lockstep/internal/engine/key"
 	"lockstep/internal/engine/op"
 	"lockstep/internal/engine/place"
@@ -33,6 +34,7 @@ type world struct {
 	morselRows int
 	batchTime  time.Duration
 	ranks      []*rank
+	opened     atomic.Int64 // morsels
 	reread     atomic.Int64 // rows
 }
 
@@ -61,7 +63,7 @@ func newWorld(t *testing.T, ranks, morsels, morselRows int, room float64) *world
 	w.Morsel = func(_ context.Context, maker, n int) (Morsel, error) {
 		from := int64((maker*morsels + n) * morselRows)
 		span := split.Span{From: from, To: from + int64(morselRows)}
-		return Morsel{span, maker, func(_ context.Context, unasked bool) (op.Rows, error) { return rows{w, span, unasked}, nil }}, nil
+		return Morsel{span, maker, w.kept(span), func(_ context.Context, unasked bool) (op.Rows, error) { return rows{w, span, unasked}, nil }}, nil
 	}
 	for row := range ranks * morsels * morselRows {
 		w.keys = append(w.keys, int64(row))
@@ -85,6 +87,18 @@ func (w *world) batch(from, to int64) (b op.Batch) {
 		}
 	}
 	return b
+}
+
+// kept returns a morsel's distinct keys for half of its makers, who must make the same pieces as those who read it.
+func (w *world) kept(morsel split.Span) *key.Keys {
+	if !w.KeysOnly || w.opened.Add(1)%2 == 0 {
+		return nil
+	}
+	var keys key.Keys
+	w.batch(morsel.From, morsel.To).Keys(w.Set.Format, &keys)
+	distinct := index.NewSet(0)
+	distinct.Add(nil, &keys)
+	return &distinct.Keys
 }
 
 type rows struct {
