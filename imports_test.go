@@ -33,7 +33,7 @@ var layers = [][]string{
 	{"internal/net/rendezvous", "internal/net/relay", "internal/net/heal", "internal/report"},
 	{"internal/net/punch", "internal/net/listener", "internal/net/route"},
 	{"internal/proto/identity", "internal/report/event", "internal/net/socket", "internal/exactjson", "store"},
-	{"internal/proto/wire", "internal/abandon", "internal/build", "internal/limits", "internal/net/descriptors", "internal/proc", "internal/watchdog", "python"},
+	{"internal/proto/wire", "internal/build", "internal/limits", "internal/net/descriptors", "internal/proc", "internal/watchdog", "python"},
 }
 
 // publicOnly are the programs that show the public API to be enough. Of the
@@ -54,10 +54,6 @@ func TestImportsPointDown(t *testing.T) {
 				t.Errorf("%q imports %q, which is not below it", from, to)
 			case otherTop == "internal/lab" && top != "cmd" && top != "lab", otherTop == "lab" && top != "cmd" && from != "examples/submit":
 				t.Errorf("%q imports the lab, which only those that start jobs may", from)
-			case to == "internal/abandon":
-				if !slices.Contains([]string{"internal/exchange", "internal/worker"}, from) {
-					t.Errorf("%q may abandon its sends, though only the join makes up for the totals that are then not compared", from)
-				}
 			case slices.Contains(publicOnly, top) && strings.HasPrefix(to, "internal/") && !slices.ContainsFunc(forTables, func(p string) bool { return strings.HasPrefix(to, p) }):
 				t.Errorf("%q imports %q, but must do with the public API", from, to)
 			}

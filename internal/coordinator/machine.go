@@ -5,11 +5,7 @@
 //
 //   - A rank has at most one holder, and only the holder's checkpoint is taken.
 //   - A round is saved by one log entry, written once every rank's checkpoint
-//     is durable and what the ranks sent adds up to what they received,
-//     unless one has abandoned its sends, and had another worker or did not receive.
-//     Then their ledgers must add up.
-//     Each checkpoint that lacks a rank's sends goes with a checkpoint of that rank
-//     which says that it abandoned them.
+//     is durable and what the ranks sent adds up to what they received.
 //     A rank that is closed has an empty one: see absent.go.
 //   - A round is opened only after the entry that saved the one before.
 //   - A saved round is withdrawn only if the store has lost something that it, or

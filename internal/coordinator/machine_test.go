@@ -186,37 +186,6 @@ func TestARoundThatDoesNotAddUpIsRedoneAndThenFailed(t *testing.T) {
 	s.expect("End")
 }
 
-func TestARoundIsSavedOnlyIfSenderAndReceiverAgreeThatSendsWereAbandoned(t *testing.T) {
-	for abandoned, want := range map[bool]string{true: "Plan", false: "redo"} {
-		s := newHarness(t, 2)
-		s.Message(1, control.Up{Attempt: s.log.Attempt, Done: &joblog.Checkpoint{Abandoned: true, Abandoners: []wire.Rank{1}}})
-		s.Message(2, control.Up{Attempt: s.log.Attempt, Done: &joblog.Checkpoint{Abandoned: abandoned, Sent: wire.Totals{Digest: 1}}})
-		s.expect(want)
-	}
-}
-
-func TestASaveNamesEachAbandonerOnce(t *testing.T) {
-	s := newHarness(t, 3)
-	for r, abandoners := range [][]wire.Rank{{1}, {0, 1, 2}, {0, 1, 2}} {
-		s.Message(Conn(r+1), control.Up{Attempt: s.log.Attempt, Done: &joblog.Checkpoint{Abandoned: true, Abandoners: abandoners}})
-	}
-	var named []wire.Rank
-	for _, c := range s.saving.Checkpoints {
-		named = append(named, c.Abandoners...)
-	}
-	if got := fmt.Sprint(named); got != "[1 0 2]" {
-		t.Errorf("it names %s", got)
-	}
-}
-
-func TestASaveHasNoLedger(t *testing.T) {
-	s := newHarness(t, 1)
-	s.Message(1, control.Up{Attempt: s.log.Attempt, Done: &joblog.Checkpoint{Ledger: wire.Ledger{Stage: 2}}})
-	if ledger := s.saving.Checkpoints[0].Ledger; ledger.Stage != 0 {
-		t.Errorf("it has %v", ledger)
-	}
-}
-
 func TestACheckpointOfAnOlderAttemptOrHolderIsIgnored(t *testing.T) {
 	s := newHarness(t, 2)
 	s.finish(1)

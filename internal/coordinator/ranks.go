@@ -38,8 +38,8 @@ type rankState struct {
 	backupDue     time.Duration
 
 	deaths, errors int // in this round
-	// lost is how long the attempt had run when the rank last lost a worker in it.
-	lost time.Duration
+	// lostWorker says that the rank has lost one in this attempt.
+	lostWorker bool
 	// milestone is the last that it has passed in the attempt, unless its worker began before that.
 	milestone *control.Milestone
 	// post is the last that any of its workers has made in the attempt.
@@ -373,7 +373,7 @@ func (m *Machine) vacate(r wire.Rank, reason string) {
 	m.hangUp(s)
 	s.pastUsage.Add(s.heartbeat.Usage)
 	m.revoke(r, s.incarnation+1)
-	s.holder, s.lost = holder{}, m.now-m.opened
+	s.holder, s.lostWorker = holder{}, true
 	m.held--
 	m.detector.Forget(r)
 	m.stragglers.Forget(r)

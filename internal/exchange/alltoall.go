@@ -7,7 +7,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"lockstep/internal/abandon"
 	"lockstep/internal/proto/wire"
 )
 
@@ -38,7 +37,6 @@ var errUnread = errors.New("the all-to-all's receive function returned before it
 // AllToAll runs s over the links. It returns when the rank has sent and
 // received everything; its own batches may still be on their way.
 func (x *Exchange) AllToAll(ctx context.Context, s Shuffle) error {
-	x.begins(s)
 	g, ctx := errgroup.WithContext(ctx)
 	if s.Receive == nil {
 		x.open(nil)
@@ -50,12 +48,10 @@ func (x *Exchange) AllToAll(ctx context.Context, s Shuffle) error {
 		if !s.Sparse {
 			x.do(x.m.Cork)
 		}
-		err := s.Send(ctx, x.put)
-		abandoned := abandon.Did(err)
-		if err != nil && !abandoned {
+		if err := s.Send(ctx, x.put); err != nil {
 			return err
 		}
-		x.end(s.To, abandoned)
+		x.end(s.To)
 		return nil
 	})
 	return x.returns(g.Wait())

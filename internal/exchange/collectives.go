@@ -110,7 +110,7 @@ func (x *Exchange) Broadcast(ctx context.Context, root wire.Rank, data []byte) (
 	// The ring's operation is counted anyway. Otherwise ranks that had different
 	// sizes from two of root's workers would number all later ones differently.
 	x.open(nil)
-	x.end(nil, false)
+	x.end(nil)
 	return data, nil
 }
 

@@ -14,8 +14,7 @@
 //     and attempt.
 //   - A batch is accepted only if it is the next of its stream and the stream's
 //     digest up to it is the sender's. So a replacement can continue its
-//     predecessor's stream only by producing the same bytes. It may instead
-//     abandon the stream, which then ends with the batches that have been accepted.
+//     predecessor's stream only by producing the same bytes.
 //   - A stream's digest begins with its operation's tag, so no batch of one
 //     collective is ever accepted in another.
 //   - Memory is bounded whatever the other ranks do: by ReplayBuffer for what is

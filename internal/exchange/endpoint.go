@@ -85,7 +85,6 @@ type endpoint struct {
 	tag    uint64             // what its streams' digests begin with
 	roster []wire.Incarnation // each rank's holder, or zero before one is known
 	failed *Failure
-	ledger wire.Ledger
 	audit  auditFilter
 	// disagreement, if not nil, is how the attempt will fail at failAt.
 	disagreement *Failure

@@ -28,8 +28,6 @@ type Exchange struct {
 	inbox   []Batch
 	local   loopback
 	calls   *Calls // nil before the first attempt
-	// abandoned is set once the rank has abandoned an operation of this attempt.
-	abandoned bool
 	// cutShort is the error with which the open operation has stopped, or may have.
 	cutShort error
 }
@@ -142,20 +140,15 @@ func (x *Exchange) Meet(p wire.Peer) { x.do(func() { x.m.Meet(p) }) }
 func (x *Exchange) Begin(attempt wire.Attempt) {
 	x.do(func() {
 		x.m.Begin(attempt)
-		x.inbox, x.local, x.abandoned, x.cutShort = nil, loopback{}, false, nil
+		x.inbox, x.local, x.cutShort = nil, loopback{}, nil
 	})
 }
 
 // Repeat is Machine.Repeat.
 func (x *Exchange) Repeat() { x.do(x.m.Repeat) }
 
-// Skip is Machine.Skip, for a worker that had this Status after those operations.
-func (x *Exchange) Skip(done wire.Streams, abandoned bool, abandoners []wire.Rank) {
-	x.do(func() {
-		x.m.Skip(done)
-		x.abandoned, x.m.in.abandoners = abandoned, slices.Clone(abandoners)
-	})
-}
+// Skip is Machine.Skip.
+func (x *Exchange) Skip(done wire.Streams) { x.do(func() { x.m.Skip(done) }) }
 
 // SetTag names the collective that the attempt's next operations belong to. They
 // accept no stream with another tag, and so wait until the attempt is given up.
@@ -176,11 +169,9 @@ func (x *Exchange) AwaitRoom(ctx context.Context) error {
 type Status struct {
 	Attempt wire.Attempt
 	wire.Streams
-	Local      int64
-	Abandoned  bool
-	Abandoners []wire.Rank
-	Failed     *Failure
-	WaitsFor   []wire.Rank
+	Local    int64
+	Failed   *Failure
+	WaitsFor []wire.Rank
 	// BytesSent counts from the worker's start, and not the attempt's.
 	BytesSent int64
 }
@@ -189,7 +180,7 @@ type Status struct {
 func (x *Exchange) Status() Status {
 	x.mu.Lock()
 	defer x.mu.Unlock()
-	return Status{x.m.here.attempt, x.m.Streams(), x.local.total, x.abandoned, x.m.Abandoners(), x.m.Failed(), x.m.WaitsFor(), x.m.out.pacer.sent}
+	return Status{x.m.here.attempt, x.m.Streams(), x.local.total, x.m.Failed(), x.m.WaitsFor(), x.m.out.pacer.sent}
 }
 
 // open starts an operation that takes a stream from each of from.
@@ -222,23 +213,11 @@ func (x *Exchange) closeLast() {
 	x.inbox, x.cutShort = nil, nil
 }
 
-// begins notes that an all-to-all begins.
-func (x *Exchange) begins(s Shuffle) {
-	x.mu.Lock()
-	defer x.mu.Unlock()
-	x.m.ledger.Stage++
-	if s.Receive == nil {
-		x.m.in.unread = true
-		x.m.ledger.ExcuseAll()
-	}
-}
-
 // returns notes the error, if any, with which an all-to-all returns.
 func (x *Exchange) returns(err error) error {
 	x.mu.Lock()
 	defer x.mu.Unlock()
 	x.cutShort = err
-	x.m.ledger.Stage++
 	return err
 }
 
@@ -299,17 +278,13 @@ func (x *Exchange) putLocal(ctx context.Context, data []byte) error {
 	return err
 }
 
-// end ends the open operation's streams to some ranks, or abandons them.
-func (x *Exchange) end(to []wire.Rank, abandon bool) {
+// end ends the open operation's streams to some ranks.
+func (x *Exchange) end(to []wire.Rank) {
 	x.do(func() {
-		x.abandoned = x.abandoned || abandon
 		for _, r := range to {
-			switch {
-			case r == x.self:
+			if r == x.self {
 				x.local.open = false
-			case abandon:
-				x.m.Abandon(r)
-			default:
+			} else {
 				x.m.End(r)
 			}
 		}

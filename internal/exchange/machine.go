@@ -2,7 +2,6 @@ package exchange
 
 import (
 	"math"
-	"slices"
 	"time"
 
 	"lockstep/internal/net/route"
@@ -41,7 +40,7 @@ func NewMachine(c Config) *Machine {
 // known of the link, in the pacer and the round-trip times, stays.
 func (m *Machine) Begin(attempt wire.Attempt) {
 	m.here, m.failed, m.audit.recorded = position{attempt: attempt}, nil, map[auditKey]bool{}
-	m.tag, m.disagreement, m.ledger = 0, nil, wire.Ledger{}
+	m.tag, m.disagreement = 0, nil
 	topology := route.NewTopology(m.Ranks, m.Grid)
 	m.out = newSender(&m.endpoint, topology, m.out.pacer)
 	m.out.pacer.giveUp() // Receivers drop the frames of an earlier attempt.
@@ -64,7 +63,7 @@ func (m *Machine) Skip(done wire.Streams) {
 		m.Open(nil)
 	}
 	m.EndSends()
-	m.out.totals, m.in.totals, m.in.unread, m.ledger = done.Sent, done.Received, done.Unread, done.Ledger
+	m.out.totals, m.in.totals = done.Sent, done.Received
 }
 
 // Open starts the attempt's next operation, in which the rank receives one stream
@@ -250,10 +249,6 @@ func (m *Machine) Send(to wire.Rank, data []byte, sum uint64, fin bool) {
 // End ends the open operation's stream to a rank.
 func (m *Machine) End(to wire.Rank) { m.out.end(to) }
 
-// Abandon is End for a stream that has no batches. Its receiver keeps those that it
-// has had from this rank's earlier workers, and expects no more.
-func (m *Machine) Abandon(to wire.Rank) { m.out.abandon(to) }
-
 // EndSends says that the open operation will have no more streams. If another rank waits
 // for one, the attempt fails.
 func (m *Machine) EndSends() { m.out.ended = m.here.op }
@@ -305,12 +300,7 @@ func (m *Machine) Release(n int) { m.in.flow.release(n) }
 // Failed returns why the attempt cannot succeed, or nil.
 func (m *Machine) Failed() *Failure { return m.failed }
 
-// Abandoners returns the ranks that have abandoned a stream to this one in this attempt.
-func (m *Machine) Abandoners() []wire.Rank {
-	return slices.Compact(slices.Sorted(slices.Values(m.in.abandoners)))
-}
-
 // Streams sums up those that have ended in this attempt.
 func (m *Machine) Streams() wire.Streams {
-	return wire.Streams{Ops: m.here.op, Sent: m.out.totals, Received: m.in.totals, Unread: m.in.unread, Ledger: m.ledger}
+	return wire.Streams{Ops: m.here.op, Sent: m.out.totals, Received: m.in.totals}
 }

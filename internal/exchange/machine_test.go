@@ -368,69 +368,6 @@ func BenchmarkStream(b *testing.B) {
 	}
 }
 
-func abandoning(self wire.Peer) *Machine {
-	m := opened(self, 2)
-	m.Abandon(zero.Rank)
-	return m
-}
-
-func TestAnAbandonedStreamEndsWithWhatItsReceiverHas(t *testing.T) {
-	for _, sent := range []string{"", "a", "ab"} {
-		receiver, first := opened(zero, 2, 1), opened(one, 2)
-		send(first, false, bytes.Split([]byte(sent), nil)...)
-		settle(first, receiver)
-		settle(abandoning(newer), receiver)
-		send(first, true, []byte("c"))
-		settle(first, receiver)
-		if receiver.Failed() != nil || receiver.Expecting() || accepted(receiver) != sent || !slices.Equal(receiver.Abandoners(), []wire.Rank{1}) {
-			t.Errorf("after %q it has %q, with failure %v", sent, accepted(receiver), receiver.Failed())
-		}
-	}
-}
-
-func TestAnAbandonmentThatIsLostOrEarlyStillEndsItsStream(t *testing.T) {
-	receiver, first, second := opened(zero, 2, 1), opened(one, 2), abandoning(newer)
-	send(first, false, []byte("a"))
-	settle(first, receiver)
-	second.Frames = nil
-	receiver.Meet(newer)
-	receiver.Lost(newer.Rank)
-	if settle(second, receiver); receiver.Expecting() || receiver.Failed() != nil {
-		t.Errorf("a lost one left the stream open, or failed it: %v", receiver.Failed())
-	}
-	second.Open(nil)
-	second.Abandon(zero.Rank)
-	settle(second, receiver)
-	if receiver.Open([]wire.Rank{1}); receiver.Expecting() {
-		t.Error("an early one left the stream open")
-	}
-}
-
-func TestAReceiversReplacementIsToldOfAnAbandonment(t *testing.T) {
-	sender := abandoning(one)
-	settle(sender, opened(zero, 2, 1))
-	replacement := opened(wire.Peer{Rank: 0, Incarnation: 13}, 2, 1)
-	sender.Meet(replacement.Self)
-	if settle(sender, replacement); replacement.Expecting() {
-		t.Error("the stream is still open")
-	}
-}
-
-func TestAStreamIsNotAbandonedByAnotherCollectiveOrOnceItHasBatches(t *testing.T) {
-	receiver, other := opened(zero, 2, 1), opened(one, 2)
-	other.tag++
-	other.Abandon(zero.Rank)
-	if settle(other, receiver); !receiver.Expecting() {
-		t.Error("another collective ended the stream")
-	}
-	sender := opened(newer, 2)
-	send(sender, false, make([]byte, 1<<18), []byte("b"))
-	sender.Abandon(zero.Rank)
-	if settle(sender, receiver); receiver.Expecting() || len(receiver.Batches) != 2 {
-		t.Errorf("%d of 2 batches came", len(receiver.Batches))
-	}
-}
-
 // sixRanks returns rank 0, which expects a stream from each of the others, and those.
 func sixRanks() (*Machine, []*Machine) {
 	var others []*Machine

@@ -27,8 +27,6 @@ const (
 	storeWriters, storeReaders = 8, 16
 	// A pointer to a range is its offset, its length, its Sum, and the object's key.
 	pointerSize = 24
-	// A message begins with one number: its sender in the upper half, its receiver in the lower, and this flag.
-	abandonedBit = 1 << 63
 )
 
 // messageList is safe for concurrent use.
@@ -205,7 +203,7 @@ func (w *objectWriter) finish(produced error) error {
 	if err := cmp.Or(w.uploads.Wait(), produced); err != nil {
 		return err
 	}
-	w.x.end(w.hop.to, false)
+	w.x.end(w.hop.to)
 	return nil
 }
 
@@ -256,11 +254,8 @@ func encodeRange(messages []message) ([]byte, error) {
 	}
 	data := make([]byte, 0, room)
 	for _, m := range messages {
-		ends := uint64(m.from)<<32 | uint64(m.to)
-		if m.abandoned {
-			ends |= abandonedBit
-		}
-		data = pack(appendNumbers(data, ends), m.data)
+		// A message begins with one number: its sender in the upper half, and its receiver in the lower.
+		data = pack(appendNumbers(data, uint64(m.from)<<32|uint64(m.to)), m.data)
 		if m.sum != 0 && m.sum != Sum(data[len(data)-len(m.data):]) {
 			return nil, &Failure{Diverged: true, Reason: fmt.Sprintf("rank %d changed a batch for rank %d after it had sent it", m.from, m.to)}
 		}
@@ -333,7 +328,7 @@ func decodeRange(data []byte, deliver func(message) error) error {
 		ends := binary.LittleEndian.Uint64(data)
 		batch, rest, err := unpack(data[8:])
 		if err == nil {
-			err = deliver(message{from: wire.Rank((ends &^ abandonedBit) >> 32), to: wire.Rank(uint32(ends)), data: batch, abandoned: ends&abandonedBit != 0})
+			err = deliver(message{from: wire.Rank(ends >> 32), to: wire.Rank(uint32(ends)), data: batch})
 		}
 		if err != nil {
 			return err

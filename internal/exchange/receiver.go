@@ -24,8 +24,6 @@ type receiver struct {
 	grants     *grantQueue
 	recovery   lossRecovery
 	totals     wire.Totals
-	unread     bool        // the totals lack an all-to-all
-	abandoners []wire.Rank // the sender of each stream that was abandoned
 }
 
 func newReceiver(e *endpoint, t route.Topology, rtt rttEstimate) receiver {
@@ -70,11 +68,6 @@ func (in *receiver) onOffer(f *wire.Frame) {
 		return
 	case o.Flags.Has(wire.AckRequest):
 		in.grants.add(s, 0)
-		return
-	case o.Flags.Has(wire.Abandon) && o.Digest == in.tag:
-		in.abandoners = append(in.abandoners, s.from)
-		in.ledger.Excuse(s.from)
-		in.onFin(f, s, s.accepted, s.digest)
 		return
 	case o.First > s.known() || o.Sent > s.accepted:
 		in.recovery.onGap(s)
@@ -157,9 +150,7 @@ func (in *receiver) finishIfComplete(s *receiveStream) {
 		return
 	}
 	in.flow.revoke(&s.credit)
-	totals := totalsOf(s.from, in.Self.Rank, in.here.op, s.accepted, s.bytes, s.digest)
-	in.totals.Add(totals)
-	in.ledger.Enter(s.from, -totals.Digest)
+	in.totals.Add(totalsOf(s.from, in.Self.Rank, in.here.op, s.accepted, s.bytes, s.digest))
 	in.streams[s.from] = nil
 	in.unfinished--
 	in.sendGrantIfDue(s) // By the next flush, another operation may be open.

@@ -167,7 +167,7 @@ func (x *Exchange) sendAll(ctx context.Context, to wire.Rank, batches <-chan []b
 		select {
 		case batch, more := <-batches:
 			if !more {
-				x.end([]wire.Rank{to}, false)
+				x.end([]wire.Rank{to})
 				return nil
 			}
 			if err := x.put(ctx, to, batch, false); err != nil {

@@ -169,18 +169,9 @@ func (out *sender) end(to wire.Rank) {
 	}
 }
 
-func (out *sender) abandon(to wire.Rank) {
-	s := out.open(to)
-	s.abandoned = s.count() == 0
-	out.ledger.Excuse(out.Self.Rank)
-	out.end(to)
-}
-
 func (out *sender) close(s *sendStream) {
 	s.closed = true
-	totals := totalsOf(out.Self.Rank, s.to, s.at.op, s.count(), s.bytes, s.digest)
-	out.totals.Add(totals)
-	out.ledger.Enter(out.Self.Rank, totals.Digest)
+	out.totals.Add(totalsOf(out.Self.Rank, s.to, s.at.op, s.count(), s.bytes, s.digest))
 }
 
 // advance must follow every change to a stream. It schedules the stream if a

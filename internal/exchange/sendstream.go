@@ -36,8 +36,6 @@ type sendStream struct {
 
 	closed  bool // count is final
 	finSent bool // and the receiver has been told so
-	// abandoned says that the stream is empty here, whatever a predecessor sent in it.
-	abandoned bool
 	// mergeable is set while the stream is an all-to-all's, and its receiver has yet
 	// to ask for anything. Its frames then carry wire.Merge.
 	mergeable bool
@@ -73,9 +71,6 @@ func (s *sendStream) takeOffer() wire.OfferFrame {
 	s.offered = max(s.offered, end)
 	if s.closed && end == s.count() {
 		o.Flags, o.Digest, s.finSent = wire.Fin, s.digest, true
-	}
-	if s.abandoned {
-		o.Flags |= wire.Abandon
 	}
 	if s.mergeable && first == end {
 		o.Flags |= wire.Merge

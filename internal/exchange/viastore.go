@@ -9,7 +9,6 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
-	"lockstep/internal/abandon"
 	"lockstep/internal/proto/wire"
 	"lockstep/store"
 )
@@ -44,8 +43,6 @@ type message struct {
 	data     []byte
 	// sum is Sum(data) if that is the program's memory, and otherwise zero.
 	sum uint64
-	// abandoned marks one that is no batch, and says that its sender has abandoned the stream.
-	abandoned bool
 }
 
 // A byteLimit holds ranges or batches to a receive buffer's worth. It always admits two, however large they are.
@@ -108,7 +105,6 @@ func hops(self wire.Rank, ranks int) []hop {
 // AllToAllVia runs s through a store. A rank may hold all that it sends in the
 // operation in memory.
 func (x *Exchange) AllToAllVia(ctx context.Context, via ShuffleStore, s Shuffle) error {
-	x.begins(s)
 	if s.Receive == nil {
 		return x.returns(x.runHops(ctx, via, s, func(message) error { return nil }))
 	}
@@ -150,30 +146,14 @@ func (x *Exchange) AllToAllVia(ctx context.Context, via ShuffleStore, s Shuffle)
 }
 
 // runHops takes the program's batches through every level, and delivers this rank's.
-func (x *Exchange) runHops(ctx context.Context, via ShuffleStore, s Shuffle, deliverBatch func(message) error) error {
+func (x *Exchange) runHops(ctx context.Context, via ShuffleStore, s Shuffle, deliver func(message) error) error {
 	levels := hops(x.self, x.ranks)
-	excuse := func(abandoner wire.Rank) {
-		x.m.ledger.Excuse(abandoner)
-		if len(levels) > 1 { // Its batches are also in the streams of the ranks in between.
-			x.m.ledger.ExcuseAll()
-		}
-	}
-	deliver := func(m message) error {
-		if !m.abandoned {
-			return deliverBatch(m)
-		}
-		x.do(func() {
-			x.m.in.abandoners = append(x.m.in.abandoners, m.from)
-			excuse(m.from)
-		})
-		return nil
-	}
 	last := levels[len(levels)-1]
 	if s.Receive == nil {
 		last.from = nil
 	}
 	fromProgram := func(ctx context.Context, w *objectWriter) error {
-		err := s.Send(ctx, func(_ context.Context, to wire.Rank, batch []byte, fin bool) error {
+		return s.Send(ctx, func(_ context.Context, to wire.Rank, batch []byte, fin bool) error {
 			if err := x.checkRank(to); err != nil {
 				return err
 			}
@@ -183,21 +163,6 @@ func (x *Exchange) runHops(ctx context.Context, via ShuffleStore, s Shuffle, del
 			// To copy these too would double all that the rank sends.
 			return w.send(message{from: x.self, to: to, data: batch, sum: Sum(batch)}, fin)
 		})
-		if abandon.Did(err) {
-			// Objects mix several ranks' batches, so if a predecessor sent any, the round is redone.
-			x.do(func() {
-				x.abandoned = true
-				excuse(x.self)
-			})
-			// The news goes the batches' way, since a rank in between may be replaced and forget it.
-			for _, to := range s.To {
-				if to != x.self {
-					_ = w.add(message{from: x.self, to: to, abandoned: true}) // A stream that has had its last batch is whole.
-				}
-			}
-			return nil
-		}
-		return err
 	}
 	if len(levels) == 1 {
 		return x.runHop(ctx, via, last, fromProgram, deliver)

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"slices"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -14,17 +13,16 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"lockstep/internal/abandon"
 	"lockstep/internal/proto/wire"
 	"lockstep/store"
 )
 
-// viaStore runs an all-to-all through a directory, and returns the bytes written to it. The checks then get each rank's status.
-func viaStore(t *testing.T, ranks int, shuffle func(self wire.Rank) Shuffle, checks ...func(wire.Rank, Status)) int64 {
-	return viaWrappedStore(t, ranks, func(dir store.Store) store.Store { return dir }, shuffle, checks...)
+// viaStore runs an all-to-all through a directory, and returns the bytes written to it.
+func viaStore(t *testing.T, ranks int, shuffle func(self wire.Rank) Shuffle) int64 {
+	return viaWrappedStore(t, ranks, func(dir store.Store) store.Store { return dir }, shuffle)
 }
 
-func viaWrappedStore(t *testing.T, ranks int, wrap func(store.Store) store.Store, shuffle func(self wire.Rank) Shuffle, checks ...func(wire.Rank, Status)) int64 {
+func viaWrappedStore(t *testing.T, ranks int, wrap func(store.Store) store.Store, shuffle func(self wire.Rank) Shuffle) int64 {
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
 	dir, err := store.Open(ctx, t.TempDir())
@@ -62,11 +60,6 @@ func viaWrappedStore(t *testing.T, ranks int, wrap func(store.Store) store.Store
 	}
 	if err := g.Wait(); err != nil {
 		t.Fatal(err)
-	}
-	for _, check := range checks {
-		for _, x := range exchanges {
-			check(x.self, x.Status())
-		}
 	}
 	return written.Load()
 }
@@ -201,32 +194,5 @@ func TestAnErrorThatWrapsEOFIsNotTheLastBatch(t *testing.T) {
 	fail(fmt.Errorf("a connection ended: %w", io.EOF))
 	if got, err := x.drain(ctx); err == nil {
 		t.Errorf("a collective that was cut short returned %v", got)
-	}
-}
-
-func TestTheStoreTellsEveryReceiverWhoHasAbandoned(t *testing.T) {
-	const abandoner, noReceiver = 1, 0
-	for _, ranks := range []wire.Rank{4, twoLevelsFrom + 2} {
-		viaStore(t, int(ranks), func(self wire.Rank) Shuffle {
-			s := Shuffle{
-				Send:    func(context.Context, Outlet) error { return nil },
-				Receive: eachBatch(func(b Batch) error { return fmt.Errorf("rank %d has a batch from rank %d", self, b.From) }),
-			}
-			if self == abandoner {
-				s.Send = abandon.Sends
-			}
-			for to := wire.Rank(noReceiver + 1); to < ranks; to++ {
-				s.To = append(s.To, to)
-			}
-			return s
-		}, func(r wire.Rank, status Status) {
-			var want []wire.Rank
-			if r != abandoner && r != noReceiver {
-				want = append(want, abandoner)
-			}
-			if !slices.Equal(status.Abandoners, want) {
-				t.Errorf("rank %d of %d names %v as abandoners, not %v", r, ranks, status.Abandoners, want)
-			}
-		})
 	}
 }

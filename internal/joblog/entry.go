@@ -156,15 +156,7 @@ type Checkpoint struct {
 
 	Sent     wire.Totals `json:"sent"`
 	Received wire.Totals `json:"received"`
-	// Abandoned says that the rank abandoned some streams, so the round's totals may differ.
-	Abandoned bool `json:"abandoned,omitempty"`
-	// ReadAll says that it still received in every all-to-all. They may then differ only if the rank had another worker.
-	ReadAll bool `json:"read_all,omitempty"`
-	// Ledger is what can still be compared if they may. It is for the coordinator, and is not logged.
-	Ledger wire.Ledger `json:"ledger,omitzero"`
-	// Abandoners are the ranks that abandoned a stream to this one. A Save names each only once, in the first checkpoint that had it.
-	Abandoners []wire.Rank `json:"abandoners,omitempty"`
-	// Local is the bytes that the rank sent itself.
+	// Local is the bytes that it received outside those: from itself, through the store, or in calls.
 	Local int64         `json:"local,omitempty"`
 	Took  time.Duration `json:"took"`
 	// At is when the coordinator accepted it.

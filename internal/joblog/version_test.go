@@ -27,3 +27,13 @@ func TestAnEntryOfAnotherVersionIsRefusedByName(t *testing.T) {
 		}
 	}
 }
+
+func TestASaveOfAnEarlierFormatOpensThoughItsRanksAbandonedSends(t *testing.T) {
+	for _, format := range []int{4, 5} {
+		e, err := decode(fmt.Appendf(nil, `{"version":%d,"number":2,"save":{"round":1,"checkpoints":[`+
+			`{"incarnation":9,"abandoned":true,"read_all":true,"abandoners":[0],"local":5}]}}`, format))
+		if err != nil || e.Save.Checkpoints[0].Incarnation != 9 || e.Save.Checkpoints[0].Local != 5 {
+			t.Errorf("format %d gives %+v, and the error %v", format, e.Save, err)
+		}
+	}
+}

@@ -198,7 +198,7 @@ func (s *choreStep) advance() bool {
 	}
 	if v.rested = s.rests; !s.rests || v.allRested == v.start.Attempt {
 		s.over = true
-		v.finish(s.done, false)
+		v.finish(s.done)
 	}
 	return false
 }

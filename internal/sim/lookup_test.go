@@ -12,13 +12,13 @@ import (
 	"lockstep/internal/report/event"
 )
 
-// lookup is a model of the join's plan of that name, in which work changes rank. In round 1
+// lookup is a join by collectives, with a milestone, in which work changes rank. In round 1
 // the ranks build partitions. In every round they ask the owners of their rows' keys for
-// answers, or leave their rows to a later round. Each owner flags the keys that it is asked
+// answers, and may leave the rows to a later round. Each owner flags the keys that it is asked
 // for, and decides once that its flags are final.
 type lookup struct {
 	w *world
-	// A replacement leaves its rows if over lostLimit was lost, and each wave has one row of a share.
+	// A replacement leaves its rows if the round is older than lostLimit, and each wave has one row of a share.
 	lostLimit time.Duration
 	waves     int
 	tasks     map[string]*lookupTask   // by a plan's State
@@ -30,11 +30,9 @@ type row uint32
 
 // These count, among a world's events, what became of the rows in saved rounds.
 const (
-	leftReplaced   event.Kind = "left by a replacement"
-	leftLate       event.Kind = "left by a late rank"
-	leftUnanswered event.Kind = "left for want of an answer"
-	putOff         event.Kind = "decision put off"
-	sparseRound    event.Kind = "round with few askers"
+	leftReplaced event.Kind = "left by a replacement"
+	leftLate     event.Kind = "left by a late rank"
+	sparseRound  event.Kind = "round with few askers"
 )
 
 type lookupTask struct {
@@ -53,7 +51,7 @@ type lookupResult struct {
 }
 
 func newLookup(w *world) program {
-	w.unrepeatable = false // A step that abandons its sends gives up the check for that.
+	w.unrepeatable = false // Its steps are deterministic.
 	return &lookup{
 		w: w, lostLimit: pick(w, 1, 1, time.Second, 3*time.Second), waves: pick(w, 1, 2, 3),
 		tasks: map[string]*lookupTask{}, results: map[string]*lookupResult{},
@@ -139,9 +137,6 @@ func (l *lookup) checkSave(_, save *joblog.Save) {
 		result := l.results[key]
 		if result.left != "" {
 			w.seen[result.left]++
-		}
-		if task.last && !task.decided[r] && !result.decided {
-			w.seen[putOff]++
 		}
 	}
 }

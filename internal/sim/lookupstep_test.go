@@ -31,7 +31,6 @@ func unmarshal(data []byte) message {
 	return message{row(binary.LittleEndian.Uint32(data)), binary.LittleEndian.Uint64(data[4:]), data[12] != 0}
 }
 
-// lookupStep follows join/internal/exec/lookup.go.
 type lookupStep struct {
 	*lookup
 	*lookupTask
@@ -44,14 +43,11 @@ type lookupStep struct {
 	receive func(from wire.Rank, data []byte)
 	busy    bool
 
-	// In the open wave: who has asked for what, and whose requests or answers are complete.
-	requests            map[wire.Rank][]row
-	complete            map[wire.Rank]bool
-	heardAll, abandoned bool
+	requests map[wire.Rank][]row // of the open wave
 }
 
 func (l *lookup) begin(v *worker, key string) step {
-	s := &lookupStep{lookup: l, lookupTask: l.tasks[string(v.start.Common)], v: v, heardAll: true}
+	s := &lookupStep{lookup: l, lookupTask: l.tasks[string(v.start.Common)], v: v}
 	s.result.written = map[row]uint64{}
 	if saved := l.results[key]; saved != nil {
 		s.result.partition, s.result.flags = saved.partition, saved.flags
@@ -62,11 +58,11 @@ func (l *lookup) begin(v *worker, key string) step {
 	} else {
 		s.stages = append(s.stages, s.build, func() { v.milestone(s.result.partition) })
 	}
-	if !s.leftover && v.start.Lost > l.lostLimit {
+	if !s.leftover && v.start.Replaced && v.start.Age > l.lostLimit {
 		s.leave(leftReplaced)
 	}
 	for wave := range l.waves {
-		s.stages = append(s.stages, func() { s.work(300 * time.Millisecond) }, func() { s.request(wave) }, s.answer, s.endWave)
+		s.stages = append(s.stages, func() { s.work(300 * time.Millisecond) }, func() { s.request(wave) }, s.answer)
 	}
 	if !v.start.Replay {
 		s.stages = append(s.stages, func() { s.work(time.Second) }, s.finish)
@@ -149,7 +145,7 @@ func (s *lookupStep) everybody() (all []wire.Rank) {
 func (s *lookupStep) asks() bool { return slices.Contains(s.askers, s.v.rank) }
 
 // collects reports whether the rank wants answers.
-func (s *lookupStep) collects() bool { return s.asks() && !s.abandoned && !s.v.start.Replay }
+func (s *lookupStep) collects() bool { return s.asks() && !s.v.start.Replay }
 
 func (s *lookupStep) build() {
 	s.open(s.everybody(), func(_ wire.Rank, data []byte) { s.result.partition += exchange.Sum(data) })
@@ -159,62 +155,42 @@ func (s *lookupStep) build() {
 }
 
 func (s *lookupStep) request(wave int) {
-	s.requests, s.complete = map[wire.Rank][]row{}, map[wire.Rank]bool{}
+	s.requests = map[wire.Rank][]row{}
 	s.open(s.askers, func(from wire.Rank, data []byte) {
-		if m := unmarshal(data); m.marker {
-			s.complete[from] = true
-		} else {
+		if m := unmarshal(data); !m.marker {
 			s.requests[from] = append(s.requests[from], m.key)
 		}
 	})
 	if !s.asks() {
 		return
 	}
-	s.abandoned = s.result.left != ""
 	share := s.shares[s.v.rank]
 	for _, to := range s.everybody() {
 		var batches [][]byte
 		if wave < len(share) && s.ownerOf(share[wave]) == to {
 			batches = append(batches, message{key: share[wave]}.marshal())
 		}
-		if !s.abandoned {
-			s.send(to, append(batches, message{marker: true}.marshal()))
-		} else if to != s.v.rank {
-			s.outbox = append(s.outbox, outgoing{to: to, abandon: true})
-		}
+		s.send(to, append(batches, message{marker: true}.marshal()))
 	}
 }
 
 func (s *lookupStep) answer() {
-	asked := s.complete
-	s.heardAll, s.complete = s.heardAll && len(asked) == len(s.askers), map[wire.Rank]bool{}
 	var owners []wire.Rank
 	if s.collects() {
 		owners = s.everybody()
 	}
-	s.open(owners, func(from wire.Rank, data []byte) {
-		if m := unmarshal(data); m.marker {
-			s.complete[from] = true
-		} else {
+	s.open(owners, func(_ wire.Rank, data []byte) {
+		if m := unmarshal(data); !m.marker {
 			s.result.written[m.key] = m.answer
 		}
 	})
 	for _, to := range s.askers {
 		var batches [][]byte
-		if asked[to] {
-			for _, key := range s.requests[to] {
-				s.result.flags |= s.flagOf(key)
-				batches = append(batches, message{key: key, answer: answerOf(s.result.partition, key)}.marshal())
-			}
-			batches = append(batches, message{marker: true}.marshal())
+		for _, key := range s.requests[to] {
+			s.result.flags |= s.flagOf(key)
+			batches = append(batches, message{key: key, answer: answerOf(s.result.partition, key)}.marshal())
 		}
-		s.send(to, batches)
-	}
-}
-
-func (s *lookupStep) endWave() {
-	if s.collects() && len(s.complete) < s.ranks() {
-		s.leave(leftUnanswered)
+		s.send(to, append(batches, message{marker: true}.marshal()))
 	}
 }
 
@@ -222,6 +198,6 @@ func (s *lookupStep) finish() {
 	if s.result.left != "" {
 		s.result.written = nil
 	}
-	s.result.decided = s.last && s.heardAll && !s.decided[s.v.rank]
-	s.results[s.v.finish(0, s.abandoned)] = &s.result
+	s.result.decided = s.last && !s.decided[s.v.rank]
+	s.results[s.v.finish(0)] = &s.result
 }

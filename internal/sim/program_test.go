@@ -31,16 +31,14 @@ type step interface {
 type outbox []outgoing
 
 type outgoing struct {
-	to            wire.Rank
-	data          []byte // nil ends the stream, or abandons it
-	last, abandon bool
+	to   wire.Rank
+	data []byte // nil ends the stream
+	last bool
 }
 
 // sendOne reports whether the machine had room.
 func (o *outbox) sendOne(m *exchange.Machine) bool {
 	switch l := (*o)[0]; {
-	case l.abandon:
-		m.Abandon(l.to)
 	case l.data == nil:
 		m.End(l.to)
 	case m.MakeRoom(len(l.data)):

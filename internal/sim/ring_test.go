@@ -93,7 +93,7 @@ func (s *ringStep) advance() bool {
 	case s.op == operations:
 		s.over = true
 		if !v.start.Replay {
-			v.finish(s.state+s.got, false)
+			v.finish(s.state + s.got)
 		}
 	default:
 		s.state, s.got = s.state+s.got, 0

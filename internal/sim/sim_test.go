@@ -45,7 +45,7 @@ func withLookup(seed uint64) setup {
 }
 
 func TestSeedsWithWorkThatChangesRank(t *testing.T) {
-	runSeeds(t, withLookup, event.Waiting, rebound, leftReplaced, leftLate, putOff, sparseRound, event.Resumed, slowEvicted)
+	runSeeds(t, withLookup, event.Waiting, rebound, leftReplaced, leftLate, sparseRound, event.Resumed, slowEvicted)
 }
 
 type verdict struct {

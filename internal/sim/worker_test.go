@@ -316,10 +316,10 @@ func (v *worker) milestone(state uint64) {
 }
 
 // finish writes the checkpoint, which takes a while, and then says so. It returns its key.
-func (v *worker) finish(state uint64, abandoned bool) string {
+func (v *worker) finish(state uint64) string {
 	w, attempt := v.w, v.start.Attempt
 	key := fmt.Sprint(attempt, v.self)
-	c := &joblog.Checkpoint{State: map[string]joblog.Blob{"state": {Key: key}}, Report: []byte{v.salt}, Abandoned: abandoned, Abandoners: v.m.Abandoners()}
+	c := &joblog.Checkpoint{State: map[string]joblog.Blob{"state": {Key: key}}, Report: []byte{v.salt}}
 	file := store.Staged{Key: joblog.FileKey(job, "", joblog.NoPosition, v.rank, attempt, 0, ""), Handle: key}
 	c.Files = []joblog.File{{Staged: file}}
 	c.Sent, c.Received = v.m.Streams().Sent, v.m.Streams().Received

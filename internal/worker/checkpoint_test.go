@@ -4,14 +4,11 @@ import (
 	"context"
 	"io"
 	"maps"
-	"reflect"
 	"runtime"
-	"slices"
 	"strings"
 	"testing"
 	"weak"
 
-	"lockstep/internal/abandon"
 	"lockstep/internal/exchange"
 	"lockstep/internal/joblog"
 	"lockstep/internal/limits"
@@ -105,37 +102,6 @@ func TestAReplacementAtAMilestoneHasWhatWasSavedBeforeIt(t *testing.T) {
 	if delete(first.checkpoint.State, "after"); err != nil || !maps.Equal(second.checkpoint.State, first.checkpoint.State) {
 		t.Errorf("it has the state %v, not %v (%v)", second.checkpoint.State, first.checkpoint.State, err)
 	}
-}
-
-func TestAReplacementAtAMilestoneKnowsWhoHadAbandonedSends(t *testing.T) {
-	out := tempStore(t)
-	first := roundOf(t, out, control.Start{})
-	first.Exchange.Deliver(abandonment(first.Self))
-	err := first.Exchange.AllToAll(t.Context(), exchange.Shuffle{
-		From: []wire.Rank{1}, To: []wire.Rank{1},
-		Send:    abandon.Sends[exchange.Outlet],
-		Receive: func(context.Context, exchange.Inlet) error { return nil },
-	})
-	if err != nil {
-		t.Fatal(err)
-	}
-	second := roundOf(t, out, control.Start{Milestone: pass(t, first)})
-	if _, ok, err := second.Resume(t.Context(), "half"); !ok || err != nil {
-		t.Fatal("it did not resume:", err)
-	}
-	if s := second.Exchange.Status(); !s.Abandoned || !slices.Equal(s.Abandoners, []wire.Rank{1}) {
-		t.Errorf("its checkpoint would say %+v", s)
-	}
-	if got, want := second.Exchange.Status().Ledger, first.Exchange.Status().Ledger; !reflect.DeepEqual(got, want) || len(want.Excused) == 0 {
-		t.Errorf("its ledger is %v, and was %v", got, want)
-	}
-}
-
-// abandonment is the frame with which rank 1 abandons its first stream.
-func abandonment(to wire.Peer) wire.Frame {
-	f := wire.OfferFrame{Flags: wire.Fin | wire.Abandon}.Frame().Addressed(0, wire.Peer{Rank: 1, Incarnation: 1}, to)
-	f.Op = 1
-	return f
 }
 
 // meddlingStore changes what it is about to write, as a step would that used its buffer again.

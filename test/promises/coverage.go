@@ -146,7 +146,6 @@ func (j *judge) checkRound(round int, t *task, c *coverage) (probes bool) {
 		} else {
 			j.require(Coverage, cbor.Unmarshal(saved.Report, &results[rank]) == nil, "rank %d's report of round %d cannot be read", rank, round)
 		}
-		j.require(Conservation, !saved.Abandoned, "rank %d abandoned its sends in round %d", rank, round)
 	}
 	for i, w := range t.Work {
 		probes = probes || w.Action == "scan" && rowsOf(i, shares...) != nil || w.Action == "load" && rowsOf(i-1, shares...) != nil

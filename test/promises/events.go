@@ -31,7 +31,6 @@ type observation struct {
 type eventIndex struct {
 	admitted map[Holder]bool
 	opened   map[Attempt]bool
-	workers  map[Attempt]map[int]int // by rank, how many began it
 	finished map[work]observation
 	accepted map[acceptance]observation
 	closed   map[acceptance]bool
@@ -80,7 +79,7 @@ func (j *judge) indexEvents() {
 	s := &j.seen
 	*s = eventIndex{
 		admitted: map[Holder]bool{}, opened: map[Attempt]bool{}, finished: map[work]observation{},
-		accepted: map[acceptance]observation{}, allFinished: map[[2]int]time.Time{}, workers: map[Attempt]map[int]int{},
+		accepted: map[acceptance]observation{}, allFinished: map[[2]int]time.Time{},
 		closed: map[acceptance]bool{}, passed: map[rankIn][]observation{},
 	}
 	issued := map[uint64]bool{}
@@ -91,11 +90,6 @@ func (j *judge) indexEvents() {
 			issued[e.Incarnation], s.admitted[e.Holder] = true, true
 		case "opened":
 			s.opened[e.Attempt] = true
-		case "began":
-			if s.workers[e.Attempt] == nil {
-				s.workers[e.Attempt] = map[int]int{}
-			}
-			s.workers[e.Attempt][e.Rank]++
 		case "finished":
 			s.finished[work{e.Holder, e.Attempt}] = observation{at, e.Checkpoint}
 		case "accepted":
@@ -119,11 +113,7 @@ func sameObjects(a, b []Object) bool {
 // checkSaves traces each checkpoint in the log back to the worker that made it.
 func (j *judge) checkSaves() {
 	for _, e := range j.log.everySave() {
-		// A rank with a single worker has sent what its checkpoint says, whatever it abandoned.
-		// It only ignores the empty answers, which count in the digest alone.
-		excused := false
 		for rank, c := range e.Save.Checkpoints {
-			excused = excused || c.Abandoned && j.seen.workers[e.Save.Attempt][rank] > 1
 			w := work{Holder{rank, c.Incarnation}, e.Save.Attempt}
 			if c.Closed {
 				j.witness(Fence, j.seen.closed[acceptance{w, e.epoch}], "entry %d does without rank %d, which coordinator %d never closed", e.Number, rank, e.epoch)
@@ -138,9 +128,6 @@ func (j *judge) checkSaves() {
 			}
 			_, ok = j.seen.accepted[acceptance{w, e.epoch}]
 			j.witness(Fence, ok, "entry %d has a checkpoint of %v that coordinator %d, then in charge, never accepted", e.Number, w.Holder, e.epoch)
-		}
-		if sent, received := e.totals(); sent.Batches != received.Batches || sent.Bytes != received.Bytes {
-			j.witness(Conservation, excused, "the batches or bytes of %v differ, and no rank that abandoned its sends had two workers in it", e.Save.Attempt)
 		}
 	}
 }

@@ -59,8 +59,6 @@ type checkpoint struct {
 	State          map[string]Object
 	Files          []stagedFile
 	Sent, Received totals
-	Abandoned      bool
-	Abandoners     []int // the ranks whose sends it did without
 	Report         []byte
 	Puts           []Object
 	Closed         bool
@@ -257,9 +255,6 @@ func (j *judge) takeSave(e *entry) bool {
 			j.require(Manifest, j.attemptOf(f.Key) == save.Attempt, "%v saves %s, whose name is not of this job and round", save.Attempt, f.Key)
 			h.files[f.Key] = f
 		}
-		for _, other := range c.Abandoners {
-			j.require(Conservation, other < h.ranks && save.Checkpoints[other].Abandoned, "in %v, rank %d did without sends that rank %d says it made", save.Attempt, rank, other)
-		}
 		for _, state := range c.State {
 			j.require(Manifest, j.attemptOf(state.Key).Round > 0, "%v saves %s, which is not among this job's checkpoints", save.Attempt, state.Key)
 		}
@@ -272,8 +267,7 @@ func (j *judge) takeSave(e *entry) bool {
 		}
 	}
 	sent, received := e.totals()
-	abandoned := slices.ContainsFunc(save.Checkpoints, func(c checkpoint) bool { return c.Abandoned })
-	j.require(Conservation, sent == received || abandoned, "%v is saved with %+v sent and %+v received", save.Attempt, sent, received)
+	j.require(Conservation, sent == received, "%v is saved with %+v sent and %+v received", save.Attempt, sent, received)
 	h.saves[save.Round], j.Saved = e, save.Round
 	return true
 }

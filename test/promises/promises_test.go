@@ -87,12 +87,7 @@ func TestDoctoredRecordsAreCaught(t *testing.T) {
 		{"success reported without _SUCCESS", Outcome, func(s *fakeRecord) { delete(s.files, successKey) }},
 		{"failure without a reason", Outcome, func(s *fakeRecord) { s.event("ended").Detail = []byte(`{"status": "failed"}`) }},
 		{"a batch lost", Conservation, func(s *fakeRecord) { s.rewrite(2, `"Digest":"8"`, `"Digest":"9"`) }},
-		{"a batch lost where the rank that abandons had no predecessor", Conservation, func(s *fakeRecord) {
-			s.rewrite(2, `"Bytes":10,"Digest":"8"}`, `"Bytes":9,"Digest":"8"},"abandoned":true`)
-			s.rewrite(2, encode([]byte(`{}`)), encode([]byte(`{"Left": "late"}`)))
-		}},
-		{"sends made that their receiver did without", Conservation, func(s *fakeRecord) { s.rewrite(lastSave, `"report"`, `"abandoners":[1],"report"`) }},
-		{"sends abandoned and rows kept", Conservation, func(s *fakeRecord) { s.rewrite(lastSave, `"report"`, `"abandoned":true,"report"`) }},
+		{"a byte lost", Conservation, func(s *fakeRecord) { s.rewrite(2, `"Bytes":10,"Digest":"8"}`, `"Bytes":9,"Digest":"8"}`) }},
 		{"the file of a rank that left its rows", Coverage, func(s *fakeRecord) {
 			s.report(lastSave, 1, strings.Replace(reportOf(1), "true", "false", 1))
 		}},

@@ -21,7 +21,7 @@ import (
 //	Kind      51          55       59                 Payload    Flags
 //
 //	Of a stream, in stream.go:
-//	Offer     First       Sent     Digest             sizes      Fin, AckRequest, Merge, Abandon
+//	Offer     First       Sent     Digest             sizes      Fin, AckRequest, Merge
 //	Grant     Acked       Limit                                  AckRequest, Retransmit
 //	Data      Seq         Marker   Digest             the batch  Fin, AckRequest, Merge
 //	Echo                  Marker   Offset
@@ -120,7 +120,6 @@ const (
 	AckRequest
 	// Merge says that the frame is likely to be one of many. On the grid it may be held for others, to share a write.
 	Merge
-	Abandon
 )
 
 // Has reports whether flag is set.

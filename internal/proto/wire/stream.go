@@ -7,8 +7,7 @@ package wire
 // OfferFrame tells a receiver which batches are ready, so that it can grant them.
 type OfferFrame struct {
 	// With Fin, the stream ends after these batches. With AckRequest, the frame
-	// offers nothing and only asks for a Grant. With Fin and Abandon, the stream ends
-	// after whatever the receiver has had from the sender's predecessors.
+	// offers nothing and only asks for a Grant.
 	Flags Flags
 	// First is the number of the first batch offered.
 	First uint32
