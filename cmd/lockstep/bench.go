@@ -41,6 +41,9 @@ func collectivesCommand() *cobra.Command {
 rank where it was slowest, and making and checking its data are part of that, except
 for an array. An array's bytes are the least that could be moved, as by a ring.
 
+The fetch moves the all-to-all's bytes as replies to small requests, and the look-up
+moves half of them as requests.
+
 In the incast every rank sends to rank 0, and the test called link repeats that
 until any burst is used up. The silence says nothing for a while and then sends
 a word between every pair. --report has the figures as JSON.`,

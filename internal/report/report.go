@@ -130,7 +130,8 @@ func (u *Usage) Beyond(v Usage) Usage {
 }
 
 // Frames counts what workers put on their links. A frame is counted by its kind
-// where it begins, and as forwarded on each later hop.
+// where it begins, and as forwarded on each later hop. Requests and replies count
+// as Data, and a call's other frames as Grant.
 type Frames struct {
 	Data      int64 `json:"data"`
 	Offer     int64 `json:"offer"`

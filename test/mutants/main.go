@@ -38,7 +38,7 @@ const (
 )
 
 var mutants = []mutant{
-	{1, "skip the conservation check", rounds, "if sent != received && (!excused || !m.ledgersBalance()) {", "if false && excused {", machines},
+	{1, "skip the conservation check", rounds, "if sent != received {", "if false {", machines},
 	{1, "trust a replacement's stream", "internal/exchange/receiver.go", "case mix(s.digest, sum) != d.Digest:", "case false:", machines},
 	{1, "take a batch twice", "internal/exchange/receiver.go", "case d.Seq < s.accepted:", "case false:", machines},
 	{1, "leave out a file that was not closed", "internal/worker/checkpoint.go", `err = errors.New("the step left an output file open")`, "", "."},
@@ -52,9 +52,6 @@ var mutants = []mutant{
 	{1, "decide before the last probe rows", deal, "len(set.Undecided) > 0 && d.allDealt(skew.Probe)", "len(set.Undecided) > 0", leftover},
 	{1, "decide while rows are left", deal, "len(t.Left) == 0 && slices.Equal", "slices.Equal", schedule},
 	{1, "give left rows out to nobody", "internal/engine/schedule/table.go", "t.Splits[ranks[i*len(ranks)/len(parts)]] = part", "_, _ = i, part", leftover},
-	{1, "let a replay abandon what its rank had sent", rounds, "if !start.Replay || m.checkpoints[r].Abandoned {", "if true {", ". -run TestAReplayHasLost"},
-	{1, "save a round whose ranks disagree on what was abandoned", rounds, "m.undoneAbandonment(); found {", "m.undoneAbandonment(); found && false {", "./internal/coordinator"},
-	{1, "abandon another collective's stream", "internal/exchange/receiver.go", "o.Flags.Has(wire.Abandon) && o.Digest == in.tag:", "o.Flags.Has(wire.Abandon):", machines},
 	{1, "publish files without reading the claim", "internal/location/inventory.go", "checking.Go(func() error { return o.Check(ctx) })", "", location},
 	{1, "publish files that no later job can find", publish, "case listable:", "case listable || true:", location},
 	{1, "read the claim only before the inventory", "internal/location/inventory.go", "cmp.Or(v.owner.checkInCharge(ctx, log), checking.Wait())", "checking.Wait()", location},
@@ -79,6 +76,8 @@ var mutants = []mutant{
 	{3, "count one rank's checkpoint twice", rounds, "attempt != m.log.Attempt || m.checkpoints[r] != nil {", "attempt != m.log.Attempt {", machines},
 	{3, "open a barrier early", "internal/exchange/collectives.go", "_, err := x.AllReduce(ctx, nil, concatenate)", "_, err := x.Broadcast(ctx, 0, nil)", "."},
 	{4, "take a replaced worker's frames", admit, "case f.From.Incarnation < m.roster[f.From.Rank]:", "case false:", machines},
+	{4, "take an answer from a replaced worker", admit, "case f.From.Incarnation < m.roster[f.From.Rank]:", "case f.From.Incarnation < m.roster[f.From.Rank] && f.Kind != wire.Reply:", machines},
+	{4, "answer a replaced worker's request to its successor", admit, "m.server.restart(p.Rank)", "", machines},
 	{4, "take an older round's frames", admit, "case f.Attempt.Before(m.here.attempt):", "case false:", machines},
 	{4, "take another job's frames", admit, "case f.Job != m.Job:", "case false:", machines},
 	{4, "close a rank whose worker is not barred", "internal/coordinator/absent.go", "m.ranks[r].absent && m.isBarred(r)", "m.ranks[r].absent", machines},

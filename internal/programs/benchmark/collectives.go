@@ -62,7 +62,7 @@ type test func(context.Context, *lockstep.Round, Args) (Result, error)
 // journal/doctor.md has why a brief test cannot tell.
 func Defaults() Args {
 	return Args{
-		Tests:   []string{"barrier", "broadcast", "gather", "all-gather", "reduce", "all-reduce", "deliver", "array-broadcast", "array-all-reduce", "all-to-all", "incast", "silence"},
+		Tests:   []string{"barrier", "broadcast", "gather", "all-gather", "reduce", "all-reduce", "deliver", "array-broadcast", "array-all-reduce", "all-to-all", "fetch", "look-up", "incast", "silence"},
 		Repeats: 100, Size: 64, AllToAll: 32 << 20, Incast: 128 << 20, Array: 16 << 20, Batch: 256 << 10, Silence: time.Second,
 	}
 }
