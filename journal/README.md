@@ -20,6 +20,7 @@ Each says what was true when it was written. [docs/](../docs) says what is true 
 ## Rounds and faults
 
 - [few-frames](few-frames.md): credit that both ends assume and sampled acknowledgements, so that a pair costs about one frame.
+- [calls](calls.md): requests and replies in one frame each way, repaired by the caller, and kept clear of dead ranks.
 - [early-start](early-start.md): round 1 begins at each worker as it arrives, while links are punched.
 - [any-number-of-workers](any-number-of-workers.md): a rank without a worker is closed and never renumbered, and a job that has too few gives its places back.
 - [spares](spares.md): one worker in 40 waits without a rank, so that a job waits for neither its slowest cold start nor a replacement's.

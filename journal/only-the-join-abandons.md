@@ -29,3 +29,7 @@ A lookup's round now has these checks:
 With the checksum, one sum for each stage would do in place of eight. That would save about 35 lines and loosen two tests, so we left it.
 
 **An independent review** read the checksum's path for a false alarm, as after an owner that is swamped or a rank that has abandoned, and found none: only a complete request is answered. It ran no faults of its own here.
+
+## Since then
+
+The join asks by [calls](calls.md), which are in no total, so nobody abandons. The flag, the ledgers and the excuses are deleted, and every round must add up.
