@@ -144,7 +144,10 @@ func PageBytes(memory int64, readers int) int {
 }
 
 // A partitioned output has this part of the shared room, and no more than MostDirectories.
-const DirectoriesPart, MostDirectories = 3, 256 * MiB
+const (
+	DirectoriesPart = 3
+	MostDirectories = 256 * MiB
+)
 
 // DirectoriesRoom is Directories, or more if the job was resumed with more memory. The round then keeps its plan,
 // in whose room it may have failed for its many small files.

@@ -69,9 +69,15 @@ func (w *world) forget() {
 
 func (w *world) fault() bool { return w.Float64() < w.trouble }
 
+// rareFault takes two faults in a row.
+func (w *world) rareFault() bool {
+	first := w.fault()
+	return first && w.fault()
+}
+
 // deal plans a round as a planner might, in a coordinator that has just read the log.
 func (w *world) deal() ([]plan.Work, []plan.Share) {
-	if w.fault() && w.fault() {
+	if w.rareFault() {
 		w.ranks = 1 + w.IntN(9)
 	}
 	a := Attendance{Ranks: w.ranks, Least: w.IntN(w.ranks + 1)}
@@ -84,7 +90,7 @@ func (w *world) deal() ([]plan.Work, []plan.Share) {
 	if present := w.ranks - w.p.Away.Len(); present < max(a.Least, 1) || present > max(a.Least, 1) && len(a.Absent.Without(w.p.Away)) > 0 {
 		w.Fatalf("with %+v, the ranks %v are away", a, w.p.Away)
 	}
-	w.shuffle = w.shuffle || w.fault() && w.fault()
+	w.shuffle = w.shuffle || w.rareFault()
 	o := Order{Stages: stages, Reads: [2]bool{w.p.Tables[skew.Build].Unread(), true}, Parts: 1, Shuffle: w.shuffle, InStep: w.fault()}
 	if w.trouble > 0 {
 		o.Parts = 1 + w.IntN(3)
@@ -104,7 +110,7 @@ func (w *world) deal() ([]plan.Work, []plan.Share) {
 // round deals a round, does it, and has it taken, unless it is given up.
 func (w *world) round() {
 	work, shares := w.deal()
-	if w.fault() && w.fault() {
+	if w.rareFault() {
 		if w.p.CanRestart() && w.fault() {
 			w.p.Restart()
 			w.forget()

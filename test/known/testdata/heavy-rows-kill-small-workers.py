@@ -1,5 +1,5 @@
 """One key has 55 MB in rows of 200 kB, more than a worker of 64 MiB has room for. The build should be given up with no worker killed.
-The limit on the partition (join/internal/spec/memory.go) is checked, and the bound on all that a worker holds is not.
+The limit on the partition (internal/engine/plan/sizes.go) is checked, and the bound on all that a worker holds is not.
 A worker is killed in about half of the runs.
 """
 import hashlib

@@ -1,5 +1,5 @@
 """The smaller table has dictionary pages of 59 MB, and nearly fills the partitions of five workers of 192 MiB. No worker should be killed.
-A page may take its room (join/internal/exec/worker.go) whatever the partition holds. A worker is killed in about half of the runs.
+A page may take its room (internal/engine/plan/sizes.go) whatever the partition holds. A worker is killed in about half of the runs.
 """
 import signal
 

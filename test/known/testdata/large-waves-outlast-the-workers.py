@@ -1,5 +1,5 @@
 """A lookup has a heavy key, a row of 9 MB and a partition that is built again, on workers that live for 4 s. It should finish.
-Its waves outlast the workers, and the shuffle that follows cannot carry the row (planner.fallBack, join/internal/planner/results.go).
+Its waves outlast the workers, and the shuffle that follows cannot carry the row (planner.fallBack, internal/engine/plan/planner/fallback.go).
 """
 import duckdb
 from case import *

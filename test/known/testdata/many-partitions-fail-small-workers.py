@@ -1,5 +1,5 @@
 """Ten years of days in no order are partitioned by day on the smallest worker. The job should finish, in more rounds.
-It fails for the number of its files, since the planner does not count them (planner.rounds, join/internal/planner/cost.go).
+It fails for the number of its files, since the planner does not count them (planner.rounds, internal/engine/plan/planner/cost.go).
 """
 import os
 import shutil

@@ -1,5 +1,5 @@
 """A table of 4,090 columns of strings is just within the limit for workers of 64 MiB. It should be joined with no worker killed, or refused.
-checkWidth (join/internal/planner/input.go) counts columns alone, and the same columns with a few rows do fit.
+checkWidth (internal/engine/plan/planner/input.go) counts columns alone, and the same columns with a few rows do fit.
 """
 import random
 import signal

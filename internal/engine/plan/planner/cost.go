@@ -194,8 +194,8 @@ func (p *planner) outputRowBytes(plan PlanKind) float64 {
 // groupRows is the usual size of an output row group.
 const groupRows = 1 << 17
 
-// A lookup is chosen if it takes at most so many times a shuffle's time. Only in a lookup can
-// others finish a slow rank's rows. And shuffled, a sorted table's output is several times
+// A lookup is chosen if it takes at most so many times a shuffle's time. A fault costs a lookup
+// less, since no probe row is sent again. And shuffled, a sorted table's output is several times
 // as large, and its statistics are of no use.
 const lookupWorth, orderWorth = 1.2, 3
 

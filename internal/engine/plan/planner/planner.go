@@ -83,15 +83,6 @@ type planner struct {
 	discard []string       // likewise
 }
 
-type rankState struct {
-	// Decided says that it has counted its build rows' outcomes.
-	Decided bool
-	// Late says that it has left rows for that reason, and so should be given no others.
-	Late bool
-	// Footprint is its partition's, after the last round that built.
-	Footprint float64
-}
-
 // Plan is the join's lockstep.Program.Plan.
 func Plan(ctx context.Context, s *lockstep.Saved) (*lockstep.Plan, error) {
 	if s.Plan == nil {
