@@ -97,7 +97,7 @@ const FirstLinkKind Kind = 16
 
 // The kinds of frame that links and relays use among themselves.
 const (
-	// Ping asks for nothing. The kernel's acknowledgement is the answer. A payload is padding.
+	// Ping is answered by the kernel's acknowledgement, and if it has AckRequest, by a Ping with Fin. A payload is padding.
 	Ping Kind = FirstLinkKind + iota
 	Credit
 	Ask
