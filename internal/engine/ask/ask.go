@@ -2,7 +2,8 @@
 // It is the one place that says what late means.
 //
 // Requests that are alike form a Group. One is late if its rank is missing, or if most of its siblings have been answered and
-// it has waited longer than they did by half a second, and twice as long. So when all are slow alike, nobody asks twice.
+// it has waited twice as long as they did, and longer by half a second and by what a second copy would take. So
+// when all are slow alike, nobody asks twice.
 // The first answer counts, so a doubt costs a little work and nobody has to be judged.
 package ask
 

@@ -165,3 +165,18 @@ func TestAServerThatWasPassedOverIsAskedAgainIfTheLastFallsSilent(t *testing.T) 
 		}
 	})
 }
+
+func TestNobodyIsLateByLessThanASecondCopyWouldTake(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n := &network{takes: []time.Duration{never, tick}}
+		a := New(n)
+		for range 2 { // The second time, it is known to be late.
+			g, began := a.Group("work", 1), time.Now()
+			g.Effort = 3 * time.Second
+			g.Answered(0)
+			if _, err := First(t.Context(), g, n.from(a, 0)); err != nil || !near(time.Since(began), g.Effort) {
+				t.Errorf("got %v after %v", err, time.Since(began))
+			}
+		}
+	})
+}

@@ -11,6 +11,10 @@ const (
 
 // A Group is requests that should take about equally long.
 type Group struct {
+	// Effort is how long a second server needs for what the first has at hand, if each request costs that anew.
+	// No request is late by less, unless its rank is missing. It is set before the first is made.
+	Effort time.Duration
+
 	asker *Asker
 	work  string
 	// lacking is how many more must be answered to make most of them. took is the longest wait among those.
@@ -36,12 +40,12 @@ func (g *Group) Answered(took time.Duration) (most bool) {
 
 // why returns the reason to ask one more server, if there is one.
 func (q *Request) why() Why {
-	g := q.group
-	if why := g.asker.doubt(q.servers[len(q.servers)-1].rank); why != "" {
+	g, waited := q.group, q.waited-q.askedAt
+	if why := g.asker.doubt(q.servers[len(q.servers)-1].rank); why == Missing || why != "" && waited >= g.Effort {
 		return why
 	}
 	// Each further server gets twice as long. It may have much to load, and all of them may be slow for one cause.
-	if g.lacking <= 0 && q.waited-q.askedAt >= (g.took+max(g.took, Patience))<<q.timeouts {
+	if g.lacking <= 0 && waited >= (g.took+max(g.took, g.Effort, Patience))<<q.timeouts {
 		q.timeouts++
 		return Slow
 	}

@@ -47,6 +47,8 @@ type Work struct {
 	Rows   int64
 	// Expected is about how many rows a Filling brings to all of its set's buckets.
 	Expected float64 `json:",omitempty"`
+	// Remaking is about how long a rank needs for one morsel of a Filling, beside its own work.
+	Remaking time.Duration `json:",omitempty"`
 	// ID names a Filling or a Telling. Two rounds have the same only if its morsels give the same pieces in both.
 	ID uint64 `json:",omitempty"`
 	// Again is set if an earlier round has had this Filling. Its morsels are made with these sizes, in place of the Task's, and only if they are asked for.

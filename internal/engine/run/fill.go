@@ -39,7 +39,7 @@ func (s *step) fill(ctx context.Context, at int) shuffle.Fill {
 	w, own := &s.Work[at], s.share.Morsels[at]
 	z, stage := cmp.Or(w.Again, &s.Sizes), s.stages[w.Stage]
 	f := shuffle.Fill{
-		ID: w.ID, Name: "rows", Set: stage.keyed, Away: slices.Collect(s.Away.All), Unasked: w.Again == nil && !s.newcomer, Progress: s.advancing(own),
+		ID: w.ID, Name: "rows", Set: stage.keyed, Remaking: w.Remaking, Away: slices.Collect(s.Away.All), Unasked: w.Again == nil && !s.newcomer, Progress: s.advancing(own),
 		Sizes: shuffle.Sizes{Piece: z.BatchBytes, Pending: z.Pending, Combiner: max(z.Lookup/2, z.Combiner), Compress: z.Compress},
 	}
 	if w.Action == plan.Telling {

@@ -14,9 +14,8 @@ import (
 type Arriving struct {
 	Of *columnar.Schema
 	// A batch ends with the frame that brings it to BatchRows or BatchBytes, or before one of another bucket.
-	// Large batches give a smaller output, so frames should not change between buckets often.
 	BatchRows, BatchBytes int
-	// Receive calls add with frame after frame, until there are no more. Each consumer's goroutine calls it, and gets other frames.
+	// Receive calls add with frame after frame, which that may keep, until there are no more. Each consumer's goroutine calls it, and gets other frames.
 	Receive func(ctx context.Context, add func(bucket int, frame []byte) error) error
 
 	batches op.Spares[columnar.Batch]
@@ -45,7 +44,7 @@ func (a *Arriving) Read(ctx context.Context, want op.Want, to ...op.Consumer) er
 			defer want.Advance(batch.Rows())
 			return c.Take(op.Batch{Batch: op.Choose(chosen, batch, columns), Bucket: current})
 		}
-		err := a.Receive(ctx, func(bucket int, frame []byte) error {
+		runs := runs{room: a.BatchBytes / 2, aside: map[int][][]byte{}, sizes: map[int]int{}, pass: func(bucket int, frame []byte) error {
 			if bucket != current {
 				if err := give(); err != nil {
 					return err
@@ -59,10 +58,47 @@ func (a *Arriving) Read(ctx context.Context, want op.Want, to ...op.Consumer) er
 				return nil
 			}
 			return give()
-		})
-		if err != nil {
+		}}
+		if err := a.Receive(ctx, runs.add); err != nil {
+			return err
+		}
+		if err := runs.shrink(0); err != nil {
 			return err
 		}
 		return give()
 	})
+}
+
+// runs passes frames on in long runs of one bucket, since large batches give a smaller output.
+// It sets those of other buckets aside until they fill its room, and then turns to the bucket that has the most.
+type runs struct {
+	pass             func(bucket int, frame []byte) error
+	room, held, turn int
+	aside            map[int][][]byte
+	sizes            map[int]int
+}
+
+func (r *runs) add(bucket int, frame []byte) error {
+	if bucket == r.turn {
+		return r.pass(bucket, frame)
+	}
+	r.aside[bucket], r.sizes[bucket], r.held = append(r.aside[bucket], frame), r.sizes[bucket]+len(frame), r.held+len(frame)
+	return r.shrink(r.room)
+}
+
+func (r *runs) shrink(to int) error {
+	for r.held > to {
+		for bucket, size := range r.sizes {
+			if size > r.sizes[r.turn] {
+				r.turn = bucket
+			}
+		}
+		for _, frame := range r.aside[r.turn] {
+			if err := r.pass(r.turn, frame); err != nil {
+				return err
+			}
+		}
+		r.held, r.aside[r.turn], r.sizes[r.turn] = r.held-r.sizes[r.turn], nil, 0
+	}
+	return nil
 }

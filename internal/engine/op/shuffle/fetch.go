@@ -1,7 +1,6 @@
 package shuffle
 
 import (
-	"cmp"
 	"context"
 	"time"
 
@@ -66,7 +65,9 @@ func (f *Filling) newFetch(buckets split.Span, each func(int64, []byte) error) *
 	g.request = request{Fill: f.ID, Partition: uint16(buckets.From / place.Cut), Buckets: mask((1<<buckets.Rows() - 1) << (buckets.From % place.Cut)), Limit: uint32(limit)}
 	g.large = semaphore.NewWeighted(g.largeSize)
 	for range tiers {
-		g.tiers = append(g.tiers, tier{f.asker.Group(cmp.Or(f.Name, "fill"), makers), make(chan struct{})})
+		siblings := f.asker.Group(f.Name, makers)
+		siblings.Effort = f.Remaking
+		g.tiers = append(g.tiers, tier{siblings, make(chan struct{})})
 	}
 	return g
 }
@@ -104,14 +105,19 @@ func (g *fetch) follow(ctx context.Context, running *errgroup.Group, maker int) 
 	})
 }
 
+// makersOf places the nth morsel of a first maker like a bucket of its partition, so that each has another second maker. Neighbouring
+// buckets share theirs if ranks are few, so morsels take every seventh, and those of a round's next fill begin half way round.
+func (f *Filling) makersOf(maker, n int) (_ place.Servers, bucket int) {
+	ranks := f.asker.Ranks()
+	return place.Servers{Buckets: ranks * place.Cut, Ranks: ranks, Away: f.Away}, maker*place.Cut + (7*n+int(f.ID%2)*place.Cut/2)%place.Cut
+}
+
 // morsel fetches one, page by page, and returns how long it has waited for those.
 func (g *fetch) morsel(ctx context.Context, maker, n int) (time.Duration, error) {
-	// The morsels of a share have the second servers of a partition's buckets, which are different ranks.
-	ranks := g.asker.Ranks()
-	makers := place.Servers{Buckets: ranks * place.Cut, Ranks: ranks, Away: g.Away}.Of(maker*place.Cut + n%place.Cut)
+	makers, morsel := g.makersOf(maker, n)
 	asking, q := g.tiers[n].siblings.Request(), g.request
 	q.Maker, q.N = uint16(maker), uint16(n)
-	tries := ask.Each(makers, func(ctx context.Context, rank int) (page, error) { return g.call(ctx, rank, q) })
+	tries := ask.Each(makers.Of(morsel), func(ctx context.Context, rank int) (page, error) { return g.call(ctx, rank, q) })
 	for {
 		var extra int64
 		if q.Limit > g.Limit {

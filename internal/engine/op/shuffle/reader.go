@@ -14,6 +14,7 @@ import (
 type source struct {
 	Morsel
 	*made
+	begun bool // by a reader, in this round
 }
 
 // source returns the nth morsel of a first maker.
@@ -23,7 +24,7 @@ func (f *Filling) source(maker, n int) (*source, error) {
 		if err != nil {
 			return nil, err
 		}
-		return &source{m, f.cache.morsel(morselName{f.ID, m.Span, m.Stay}, f.Set.Partitions)}, nil
+		return &source{Morsel: m, made: f.cache.morsel(morselName{f.ID, m.Span, m.Stay}, f.Set.Partitions)}, nil
 	}))
 	return once.(func() (*source, error))()
 }
@@ -37,10 +38,11 @@ type reader struct {
 	unasked bool
 
 	// The rest is guarded by the cache's mutex.
-	turns   []*turn        // of which the first is being read
-	holds   map[*piece]int // with their partitions
-	waiting int            // buckets whose requests wait for it
-	askedAt time.Time
+	turns     []*turn        // of which the first is being read
+	holds     map[*piece]int // with their partitions
+	waiting   int            // buckets whose requests wait for it
+	askedAt   time.Time
+	inherited bool // so its askers have yet to come
 	// starved is by how much the time that most have waited for a few outweighs the rest, as of weighedAt.
 	starved   time.Duration
 	weighedAt time.Time
@@ -54,7 +56,8 @@ type turn struct {
 	awaited []mask // by partition
 }
 
-// Start begins to make the rank's own morsels, if it makes them unasked. The first request does so too.
+// Start begins to make what the rank is sure to be asked for: its own morsels if it makes them
+// unasked, and those that it inherits from ranks that are away. The first request does so too.
 func (f *Filling) Start() {
 	f.started.Do(func() {
 		var own []*source
@@ -68,8 +71,27 @@ func (f *Filling) Start() {
 		defer f.cache.mu.Unlock()
 		if len(own) > 0 {
 			f.startReader(true, own...)
+		} else if f.next != nil {
+			f.cache.running.Go(f.next.Start)
+		}
+		for _, maker := range f.Away {
+			for n := range f.Morsels[maker] {
+				if makers, morsel := f.makersOf(maker, n); makers.Owner(morsel) == f.asker.Rank() {
+					f.cache.running.Go(func() { f.inherit(maker, n) })
+				}
+			}
 		}
 	})
+}
+
+// inherit reads another rank's morsel, unless this one has begun to.
+func (f *Filling) inherit(maker, n int) {
+	s, err := f.source(maker, n)
+	f.cache.mu.Lock()
+	defer f.cache.mu.Unlock()
+	if err == nil && !s.complete && !s.begun {
+		f.startReader(false, s).inherited = true
+	}
 }
 
 func (f *Filling) startReader(unasked bool, sources ...*source) *reader {
@@ -80,11 +102,15 @@ func (f *Filling) startReader(unasked bool, sources ...*source) *reader {
 		awaited = whole
 	}
 	for _, s := range sources {
-		morsels = append(morsels, s.Morsel)
+		morsels, s.begun = append(morsels, s.Morsel), true
 		r.turns = append(r.turns, &turn{s, make([]int, f.Set.Partitions), slices.Repeat([]mask{awaited}, f.Set.Partitions)})
 	}
 	f.readers = append(f.readers, r)
-	f.cache.running.Go(func() { r.end(r.run(morsels)) })
+	f.cache.running.Go(func() {
+		if r.end(r.run(morsels)); unasked && f.next != nil && f.ctx.Err() == nil {
+			f.next.Start()
+		}
+	})
 	return r
 }
 
@@ -239,7 +265,7 @@ var errUnwanted = errors.New("nobody wants the morsel any more")
 
 // checkWanted ends a reading whose askers have all turned away. They may turn back for the next page, so it lingers.
 func (r *reader) checkWanted() error {
-	if !r.unasked && r.waiting == 0 && slices.Max(r.turns[0].awaited) == 0 && time.Since(r.askedAt) > ask.Patience {
+	if !r.unasked && !r.inherited && r.waiting == 0 && slices.Max(r.turns[0].awaited) == 0 && time.Since(r.askedAt) > ask.Patience {
 		return errUnwanted
 	}
 	return r.ctx.Err()

@@ -18,6 +18,7 @@ import (
 	"errors"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"lockstep/internal/engine/ask"
 	"lockstep/internal/engine/key"
@@ -42,6 +43,8 @@ type Fill struct {
 	Morsel func(ctx context.Context, maker, n int) (Morsel, error)
 	// Away has, in order, the ranks that are asked for a morsel only after all others.
 	Away []int
+	// Remaking is about how long a morsel takes to make again.
+	Remaking time.Duration
 
 	// Unasked says that this rank makes its own morsels for all buckets, before they are asked for.
 	// Otherwise it reads one only when it lacks a piece that somebody wants.
@@ -90,6 +93,7 @@ type Exchange struct {
 	asker    *ask.Asker
 	cache    *Cache
 	fillings map[uint64]*Filling
+	last     *Filling // to be added
 }
 
 // New returns a round's Exchange, which serves a's requests of kind ask.Fill. It works until ctx ends, which that of the cache's last one must have.
@@ -104,6 +108,7 @@ func New(ctx context.Context, a *ask.Asker, cache *Cache) *Exchange {
 type Filling struct {
 	Fill
 	*Exchange
+	next    *Filling
 	started sync.Once
 	refused atomic.Bool
 	morsels sync.Map // of func() (*source, error), by maker and number
@@ -113,10 +118,15 @@ type Filling struct {
 }
 
 // Add adds a fill. All are added before any is started, and before the round serves requests.
+// When the rank has made its own morsels of one, it starts the next.
 func (x *Exchange) Add(fill Fill) *Filling {
-	x.fillings[fill.ID] = &Filling{Fill: fill, Exchange: x}
+	f := &Filling{Fill: fill, Exchange: x}
+	if x.last != nil {
+		x.last.next = f
+	}
+	x.fillings[fill.ID], x.last = f, f
 	x.cache.use(fill.ID)
-	return x.fillings[fill.ID]
+	return f
 }
 
 // ErrRefused says that a rank has given up the round.
