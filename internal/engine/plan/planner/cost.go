@@ -309,6 +309,16 @@ func (p *planner) replayRoom(w work) float64 {
 	return max(room, leastUsed*buffer)
 }
 
+// remaking returns a Filling's plan.Work.Remaking. The rank's own work takes half of its link and its core.
+func (p *planner) remaking(side skew.Side, w *plan.Work) time.Duration {
+	t, morsels := &p.Tables[side], 0
+	for _, makers := range w.Makers {
+		morsels += makers.Len()
+	}
+	rows := 2 * float64(w.Rows) / float64(max(morsels, 1))
+	return p.saved.Takes(lockstep.Phase{Read: int64(rows * t.RowBytes), CPU: duration(rows * t.Columns * secondsPerValue)}) - p.saved.Takes()
+}
+
 // leavingLimits returns a plan.Task's LostLimit and LeftoverCost. Through the store all ranks go in step, so none can leave.
 func (p *planner) leavingLimits(w work) (lost, leftover time.Duration) {
 	if p.viaStore() || !p.Progress.MayLeave() || p.ranks() == 1 {
@@ -317,6 +327,12 @@ func (p *planner) leavingLimits(w work) (lost, leftover time.Duration) {
 	// The model is of a quiet machine, and no round that follows a fault is shorter than this.
 	const leastRound = 500 * time.Millisecond
 	one := w.part(schedule.Helpers)
+	if open := p.Progress.Tables[skew.Probe].Open; open != nil { // A bucket cannot be shared.
+		one.rows[skew.Probe] = float64(open.Rows()) / float64(p.Progress.Set.Buckets)
+	}
+	if w.plan == PlanShuffle { // The late rank's morsels are made again, and only then can their rows be joined.
+		one.rows[skew.Probe] *= 2
+	}
 	if one.waves = 1; w.phase == joining {
 		one.phase = probing
 	}

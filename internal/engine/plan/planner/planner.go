@@ -210,6 +210,7 @@ func (p *planner) encode(task plan.Task, shares []plan.Share) (round *lockstep.P
 	for i, w := range task.Work {
 		if set := task.Query.Sets[w.Set]; w.Action == plan.Filling {
 			task.Work[i].Expected = set.Rows * float64(w.Rows) / float64(p.Job.Rows[set.Side])
+			task.Work[i].Remaking = p.remaking(set.Side, &w)
 		}
 	}
 	p.addPieces(&task, shares)
