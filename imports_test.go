@@ -16,7 +16,7 @@ var layers = [][]string{
 	{"internal/share"},
 	{"internal/engine"},
 	{"internal/data/table"},
-	{"internal/data/where", "internal/data/hive", "internal/data/arrow", "internal/data/huge"},
+	{"internal/data/hive", "internal/data/arrow", "internal/data/huge"},
 	{"internal/data/parquet"},
 	{"internal/data/columnar"},
 	{"lab"},

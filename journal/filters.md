@@ -44,3 +44,27 @@ One of 24 chromosomes is 4.2% of a 68 MB table that DuckDB wrote. These are the 
 
 We had guessed that the first line would do. But a file with no page index is read from the start of the row group by every rank that shares it, and the
 planner's look for an order read one group more. Every footer is still read, 2.3% here, since a column that only a skipped file has is a column of the table.
+
+## On the parser and the kernels of SQL
+
+Once there were a parser and typed kernels for queries, the filter's own scanner, parser and sort keys were a second copy. We tried two ways to drop them.
+
+| ns a row, in batches of 8,192 | Sort keys | The filter as one expression | Each predicate as one |
+|---|--:|--:|--:|
+| `n < 1` | 22 to 41 | 3.9 to 4.7 | 2.2 to 5.1 |
+| `s = 'a'` | 21 to 42 | 10 to 18 | 8 to 27 |
+| `s = 'a'`, dictionary of 24 | 2.9 to 5.6 | 7.0 to 12 | 2.4 to 3.9 |
+| `f > 0.5`, dictionary of 24 | 2.8 to 4.6 | 12 to 16 | 2.6 to 4.1 |
+| `list IS NULL` | 2.7 to 7.6 | 7.0 to 9.7 | 3.8 to 4.8 |
+| 60 regions | 3,500 to 5,000 | 570 to 830 | 220 to 350 |
+| 3,000 regions, dictionaries | 12,000 to 17,000 | 210,000 to 270,000 | 10,000 to 11,000 |
+| Their memory | 2 MB | 44 MB for each goroutine | 13 MB, shared |
+
+Each was timed alternately with the sort keys, at least three times, on a machine that was very busy. We had expected one expression to win everywhere. But its
+kernels keep vectors for every node, so a long filter must take few rows at once, and they test a dictionary's numbers row by row. So `AND`, `OR`, `IS NULL` and the look-up in a
+dictionary stay with the filter, and each comparison and its pruning are the kernels'. The price is in compiling: a list of 100,000 numbers takes 1.0 s and 41 MB, and took 0.6 s and 12 MB.
+
+Typing a filter as a query does was rejected too. That casts columns, and a cast can fail on a row: a timestamp in milliseconds, or an 8-bit column that holds a larger number.
+A filter never could, and `verify` has to agree with it. So a literal is still brought to the column's stored integers, as its floor or its ceiling.
+
+Before the old code went, 60,000 random filters on 41 types of column and on random schemas, and 14,000 on retyped partition columns, gave the same rows and the same refusals with both. None read a row group that the old code skipped.

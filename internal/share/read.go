@@ -16,9 +16,9 @@ import (
 	"lockstep/internal/data/columnar"
 	"lockstep/internal/data/parquet"
 	"lockstep/internal/data/table"
-	"lockstep/internal/data/where"
 	"lockstep/internal/engine/key"
 	"lockstep/internal/engine/op/scan"
+	"lockstep/internal/engine/where"
 	"lockstep/store"
 )
 

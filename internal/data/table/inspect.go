@@ -14,7 +14,6 @@ import (
 
 	"lockstep/internal/data/columnar"
 	"lockstep/internal/data/parquet"
-	"lockstep/internal/data/where"
 )
 
 // Table is what the footers of a table's files say.
@@ -140,29 +139,6 @@ func checkDistinct(files []File) error {
 		seen[target] = f.URL
 	}
 	return nil
-}
-
-// Prune leaves out the row groups in which no row can pass a filter, and returns the fields that the filter reads.
-func (t *Table) Prune(ctx context.Context, expression string) ([]int, error) {
-	filter, err := where.Compile(expression, t.Schema, t.Own)
-	if filter == nil {
-		return nil, err
-	}
-	for i, f := range t.Files {
-		v, err := t.Open(ctx, f.File)
-		if err != nil {
-			return nil, err
-		}
-		t.Files[i].Groups = nil
-		for n, mayPass := range filter.MayPass(v) {
-			if g := f.Groups[n]; mayPass {
-				t.Files[i].Groups = append(t.Files[i].Groups, g)
-			} else {
-				t.Rows, t.Pruned, t.Bytes = t.Rows-g.Rows, t.Pruned+g.Rows, t.Bytes-float64(g.Size)
-			}
-		}
-	}
-	return filter.Fields(), nil
 }
 
 // Choose narrows t to some fields, given in order. Whole is its schema, in which

@@ -16,7 +16,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"lockstep/internal/data/columnar"
-	"lockstep/internal/data/where"
+	"lockstep/internal/engine/where"
 )
 
 // Format says how to read one table's keys. Goroutines may share it.

@@ -60,14 +60,10 @@ func (b *binder) table(s *source, env environment) relation {
 	if len(found) != 1 {
 		refuse(s.at, "%q does not name one of the tables, in any case of its letters: they are %s", s.table, cmp.Or(listed(all, "and"), "none"))
 	}
-	schema := b.tables[all[found[0]]]
-	return b.scan(all[found[0]], schema, expr.TypesOf(schema))
-}
-
-func (b *binder) scan(name string, schema *columnar.Schema, types []expr.Type) relation {
-	scan, names := &Scan{Table: name}, make([]string, len(types))
-	for i, t := range types {
-		scan.Out, names[i] = append(scan.Out, b.newColumn(t)), schema.Fields[i].Name
+	scan, names := &Scan{Table: all[found[0]]}, []string{}
+	schema := b.tables[scan.Table]
+	for i, t := range expr.TypesOf(schema) {
+		scan.Out, names = append(scan.Out, b.newColumn(t)), append(names, schema.Fields[i].Name)
 	}
 	return relation{scan, distinctNames(names)}
 }

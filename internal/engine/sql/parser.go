@@ -12,11 +12,7 @@ type parser struct {
 	ahead []token  // those that were looked at and not yet taken
 	tried []string // the keywords and symbols that would have been taken in place of the next token
 	depth int
-	// anyWordNames lets a reserved word, such as end, name a column. No clause can follow a filter, so it is safe there.
-	anyWordNames bool
 }
-
-func newParser(text string) *parser { return &parser{lexer: lexer{text: text}} }
 
 func (p *parser) peek() token { return p.peekAt(0) }
 
@@ -128,7 +124,7 @@ var afterList = wordSet(") ; from where group having union order limit")
 // list parses one or more items with commas between them.
 func list[T any](p *parser, item func() T) []T {
 	items := []T{item()}
-	for p.accept(",") && (p.anyWordNames || p.peek().kind != endToken && !afterList[p.peek().key]) {
+	for p.accept(",") && (p.lexer.filter || p.peek().kind != endToken && !afterList[p.peek().key]) {
 		items = append(items, item())
 	}
 	return items

@@ -39,7 +39,13 @@ var infixes = map[string]struct {
 
 var otherOperators = wordSet("** -> << >> ^ & | ~ ! @")
 
-func (p *parser) expression() *term { return p.operators(orLevel) }
+func (p *parser) expression() *term {
+	t := p.operators(orLevel)
+	if !p.lexer.filter { // which repeats no term
+		checkTerms(t.at, t.below)
+	}
+	return t
+}
 
 // operators parses an expression, up to an operator that binds more loosely than a level.
 func (p *parser) operators(loosest int) *term {
@@ -87,6 +93,8 @@ func (p *parser) prefixed() *term {
 	switch t := p.peek(); {
 	case p.skip("not"):
 		return operator(t.at, expr.OpNot, p.operators(notLevel))
+	case p.lexer.filter:
+		return p.filterOperand()
 	case p.skip("-"), p.skip("+"):
 		operand := p.operators(signLevel)
 		if t.key == "-" && operand.kind == numberTerm {
@@ -153,7 +161,7 @@ func (p *parser) primary() *term {
 		return null(t.at)
 	case p.skip("true"), p.skip("false"):
 		return &term{kind: wordTerm, at: t.at, text: t.key}
-	case t.key == "(" && startsQuery(after) && !p.anyWordNames:
+	case t.key == "(" && startsQuery(after):
 		refuse(t.at, aboutSubqueries)
 	case t.key == "(":
 		return parenthesized(p, p.expression)
@@ -163,15 +171,10 @@ func (p *parser) primary() *term {
 		return p.typeName().over(p.stringLiteral())
 	case after.key == "(" && (isName(t) || t.key == "cast" || t.key == "left" || t.key == "right"):
 		return p.call()
-	case t.key == "case" && !p.anyWordNames:
+	case t.key == "case":
 		return p.cases()
 	}
-	if p.anyWordNames && t.kind == wordToken {
-		p.next()
-	} else {
-		p.name("an expression")
-	}
-	name := &term{kind: nameTerm, at: t.at, path: []string{t.text}}
+	name := &term{kind: nameTerm, at: t.at, path: []string{p.name("an expression").text}}
 	for p.skip(".") {
 		name.path = append(name.path, p.label().text)
 	}

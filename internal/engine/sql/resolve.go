@@ -39,7 +39,9 @@ func (b *binder) resolved(t term, args ...*term) *term {
 		t.shape = len(b.shapes) + 1
 		b.shapes[text] = t.shape
 	}
-	return t.over(args...)
+	whole := t.over(args...)
+	checkTerms(t.at, whole.below)
+	return whole
 }
 
 func (r resolver) resolve(t *term) *term {

@@ -37,7 +37,7 @@ func Parse(text string) (_ *Statement, err error) {
 	text = strings.TrimPrefix(text, "\uFEFF")
 	defer catch(text, &err)
 	checkText(text)
-	p := newParser(text)
+	p := &parser{lexer: lexer{text: text}}
 	q := p.query()
 	if p.accept(";") {
 		for p.accept(";") {
@@ -63,20 +63,20 @@ func (s *Statement) Bind(tables map[string]*columnar.Schema) (_ *Query, err erro
 // An Error is a refusal, and its place in the text.
 type Error struct {
 	Line, Column int // from 1, in characters
+	Offset       int // in bytes
 	Reason       string
 
 	text string
-	at   int
 }
 
 // Error shows the line too, with a caret under the place.
 func (e *Error) Error() string {
 	const margin = 60 // characters shown on each side
-	before := []rune(lastLine(e.text[:e.at]))
+	before := []rune(lastLine(e.text[:e.Offset]))
 	if len(before) > margin {
 		before = append([]rune("..."), before[len(before)-margin:]...)
 	}
-	after := e.text[e.at:]
+	after := e.text[e.Offset:]
 	if i := strings.IndexAny(after, "\r\n"); i >= 0 {
 		after = after[:i]
 	}
@@ -93,7 +93,7 @@ func lastLine(text string) string { return text[strings.LastIndexAny(text, "\r\n
 
 // refuse ends the parser or the binder. At is an offset in the text.
 func refuse(at int, format string, args ...any) {
-	panic(&Error{at: at, Reason: fmt.Sprintf(format, args...)})
+	panic(&Error{Offset: at, Reason: fmt.Sprintf(format, args...)})
 }
 
 // check refuses what package expr has refused.
@@ -108,7 +108,7 @@ func catch(text string, err *error) {
 	switch e := recover().(type) {
 	case nil:
 	case *Error:
-		before := text[:e.at]
+		before := text[:e.Offset]
 		e.Line = 1 + strings.Count(before, "\n") + strings.Count(before, "\r") - strings.Count(before, "\r\n")
 		e.text, e.Column = text, 1+utf8.RuneCountInString(lastLine(before))
 		*err = e

@@ -70,6 +70,7 @@ const (
 	memberTerm                    // text
 	extractTerm                   // text is the part
 	subqueryTerm                  // query: EXISTS, or IN if it has an argument
+	literalTerm                   // only in a filter: text, of the type that is spelled
 )
 
 // These differ from a NOT before the other operator only in the name of their column.
@@ -97,7 +98,7 @@ type term struct {
 	hasAlias  bool
 }
 
-// over returns t with the given arguments, if that keeps within the limits.
+// over returns t with the given arguments, unless that is too deep.
 func (t term) over(args ...*term) *term {
 	t.args, t.below, t.depth, t.hasAggregates = args, 0, 0, t.kind == aggregateTerm
 	for _, arg := range args {
@@ -108,7 +109,7 @@ func (t term) over(args ...*term) *term {
 		t.below += args[0].below + 1 // which package expr uses twice
 	}
 	checkDepth(t.at, t.depth)
-	checkTerms(t.at, t.below)
+	t.below = min(t.below, MaxTerms+1)
 	return &t
 }
 

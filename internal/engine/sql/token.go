@@ -29,8 +29,9 @@ type token struct {
 
 // A lexer cuts a text into tokens.
 type lexer struct {
-	text string
-	at   int
+	text   string
+	at     int
+	filter bool // See ParseFilter.
 }
 
 var (
@@ -51,13 +52,13 @@ func (l *lexer) next() token {
 		t.kind, t.text = numberToken, prefix(rest, func(r rune) bool {
 			isSign := (r == '-' || r == '+') && (previous == 'e' || previous == 'E')
 			previous = r
-			return isSign || r == '.' || inWord(r)
+			return isSign || r == '.' || l.inWord(r)
 		})
 		if strings.Trim(t.text, digits) != "" && !numberPattern.MatchString(t.text) {
 			refuse(t.at, "expected a number such as 12, 0.5 or 1e-3; a name that starts with a digit needs double quotes")
 		}
-	case rest[0] != '$' && inWord(rune(rest[0])):
-		t.kind, t.text = wordToken, prefix(rest, inWord)
+	case rest[0] != '$' && l.inWord(rune(rest[0])):
+		t.kind, t.text = wordToken, prefix(rest, l.inWord)
 		t.key = columnar.LowerName(t.text)
 	default:
 		t.kind, t.text = symbolToken, rest[:1]
@@ -74,13 +75,16 @@ const digits = "0123456789"
 
 func isDigit(c byte) bool { return '0' <= c && c <= '9' }
 
-func inWord(r rune) bool {
-	return 'a' <= r && r <= 'z' || 'A' <= r && r <= 'Z' || '0' <= r && r <= '9' || r == '_' || r == '$' || r >= utf8.RuneSelf && !isBlank(r)
+func (l *lexer) inWord(r rune) bool {
+	return 'a' <= r && r <= 'z' || 'A' <= r && r <= 'Z' || '0' <= r && r <= '9' || r == '_' || r == '$' || r >= utf8.RuneSelf && !l.isBlank(r)
 }
 
 // isBlank is true of the spaces beyond ASCII too that DuckDB skips, which come with text copied from a page.
-func isBlank(r rune) bool {
-	return strings.ContainsRune(" \t\n\r\f\u00A0\u202F\u205F\u2060\u3000\uFEFF", r) || '\u2000' <= r && r <= '\u200F'
+func (l *lexer) isBlank(r rune) bool {
+	if r < utf8.RuneSelf || l.filter {
+		return strings.ContainsRune(" \t\n\r\f", r)
+	}
+	return strings.ContainsRune("\u00A0\u202F\u205F\u2060\u3000\uFEFF", r) || '\u2000' <= r && r <= '\u200F'
 }
 
 // prefix returns the start of s, up to the first character that is not wanted.
@@ -90,8 +94,10 @@ func prefix(s string, wanted func(rune) bool) string {
 
 func (l *lexer) skipBlanks() {
 	for {
-		l.at += len(prefix(l.text[l.at:], isBlank))
+		l.at += len(prefix(l.text[l.at:], l.isBlank))
 		switch rest := l.text[l.at:]; {
+		case l.filter:
+			return
 		case strings.HasPrefix(rest, "--"):
 			l.at += len(prefix(rest, func(r rune) bool { return r != '\n' && r != '\r' }))
 		case strings.HasPrefix(rest, "/*"):

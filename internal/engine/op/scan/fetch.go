@@ -12,10 +12,10 @@ import (
 	"lockstep"
 	"lockstep/internal/data/parquet"
 	"lockstep/internal/data/table"
-	"lockstep/internal/data/where"
 	"lockstep/internal/engine/key"
 	"lockstep/internal/engine/memory"
 	"lockstep/internal/engine/plan"
+	"lockstep/internal/engine/where"
 	"lockstep/store"
 )
 

@@ -8,9 +8,9 @@ import (
 
 	"lockstep/internal/data/columnar"
 	"lockstep/internal/data/parquet"
-	"lockstep/internal/data/where"
 	"lockstep/internal/engine/key"
 	"lockstep/internal/engine/split"
+	"lockstep/internal/engine/where"
 )
 
 // footersAhead is how many footers a scan fetches before it needs them.

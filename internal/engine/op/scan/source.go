@@ -9,10 +9,10 @@ import (
 	"lockstep/internal/data/columnar"
 	"lockstep/internal/data/parquet"
 	"lockstep/internal/data/table"
-	"lockstep/internal/data/where"
 	"lockstep/internal/engine/op"
 	"lockstep/internal/engine/plan"
 	"lockstep/internal/engine/split"
+	"lockstep/internal/engine/where"
 )
 
 // Open returns a table that is ready for a scan. It does no I/O, and a worker should keep it, with the footers that it has read.

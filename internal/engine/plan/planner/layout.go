@@ -10,6 +10,7 @@ import (
 	"lockstep/internal/data/hive"
 	"lockstep/internal/data/table"
 	"lockstep/internal/engine/key"
+	"lockstep/internal/engine/where"
 )
 
 var tableNames = [2]string{left: "left", right: "right"}
@@ -37,7 +38,7 @@ func newLayout(ctx context.Context, args *Args, tables [2]*table.Table) (l Layou
 		return l, errors.New("no column is chosen for the output")
 	}
 	for i, t := range tables {
-		filtered, err := t.Prune(ctx, args.Where(i))
+		filtered, err := where.Prune(ctx, t, args.Where(i))
 		if err != nil {
 			return l, fmt.Errorf("in the filter of the %s table, %w", tableNames[i], err)
 		}

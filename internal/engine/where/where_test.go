@@ -6,9 +6,13 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 
+	"github.com/parquet-go/parquet-go/deprecated"
+
 	"lockstep/internal/data/columnar"
+	"lockstep/internal/data/columnar/columnartest"
 	"lockstep/internal/data/parquet"
 	"lockstep/store"
 )
@@ -22,11 +26,12 @@ var schema = columnar.Flat(
 
 // In these, the position of the fault is marked with ^.
 var refused = []string{
-	" ^", "n^", "n =^", "n = 1 ^n", "n = 1 AND^", "(n = 1^", "n = 1^)", "s = 'é' OR ^colour = 1", "n = ^f", "1 = ^1", "n ^+ 1 = 2", "^abs(n) = 1", "^s.a = 1",
+	" ^", "^n", "n =^", "n = 1 ^n", "n = 1 AND^", "(n = 1^", "n = 1^)", "s = 'é' OR ^colour = 1", "n = ^f", "1 = ^1", "n ^+ 1 = 2", "^abs(n) = 1", "^s.a = 1",
 	"s ^LIKE 'a%'", "s = ^'a", `s = ^"a"`, "n IN (^)", "n IN (1^;", "n IS ^TRUE", "n BETWEEN 1 ^OR 2", "n = ^--1", "n = ^0x10", "n = ^1_000", "n = 1^::INT", "n = '1'::^INT",
 	"s = ^1", "n = ^'1.5'", "n = ^TRUE", "n = ^1e16", "n IN (1e0, ^9007199254740993)", "n = ^0.00000000000000000000001", "f = ^1e999", "f = ^-1105600848615112640.", "f = ^0.12345678901234567890123456789012345678",
 	"day = ^'2023-02-29'", "day = ^'2024-02-29 12:00'", "day = ^20240229", "day > ^'epoch'", "at > ^'2024-02-29'", "at > ^TIMESTAMP '2024-02-29 00:00:00+00'",
 	"at > ^'2024-02-29 00:00:00.1234567+00'",
+	"^(n) = 1", "n = ^(1)", "n = 1 /^* a */", "n = ^CAST('1' AS DOUBLE)", "n ^IN (SELECT n FROM t)",
 }
 
 func TestWhatIsRefusedHasItsPosition(t *testing.T) {
@@ -46,6 +51,54 @@ func FuzzCompile(f *testing.F) {
 		filter, _ := Compile(expression, schema, nil)
 		filter.Reject(nil, columnar.NewBatch(schema))
 	})
+}
+
+// In a query's WHERE, the casts of these values would overflow.
+func TestNoStoredValueMakesAFilterFail(t *testing.T) {
+	elements := columnar.Flat(columnar.Spec{Name: "end", Kind: columnar.Date}, columnar.Spec{Name: "tiny", Kind: columnar.Int, Width: 1},
+		columnar.Spec{Name: "ms", Kind: columnar.Int, Width: 8}).Elements()
+	elements[3].ConvertedType.Set(deprecated.TimestampMillis)
+	s := must(columnar.NewSchema(elements))
+	b := columnar.NewBatch(s)
+	for _, sign := range []int32{-1, 1} {
+		columnar.AppendValue(&b.Columns[0], sign*2e9)
+		columnar.AppendValue(&b.Columns[1], sign*2e9)
+		columnar.AppendValue(&b.Columns[2], int64(sign)*9e18)
+	}
+	for _, expression := range []string{"end > TIMESTAMP '9999-12-31 12:00'", "tiny >= 0.5", "NOT ms < '2024-02-29 00:00:00.0005'"} {
+		if got := must(Compile(expression, s, nil)).Reject(nil, b); !slices.Equal(got, []int32{0}) {
+			t.Errorf("%s rejects the rows %v", expression, got)
+		}
+	}
+}
+
+func TestGoroutinesShareAFilterOnDictionariesOfAnySize(t *testing.T) {
+	s := columnar.Flat(columnar.Spec{Name: "s", Kind: columnar.String, Nullable: true})
+	entries := &columnar.NewBatch(s).Columns[0]
+	entries.AppendNull()
+	for n := 1; n < 100; n++ {
+		entries.AppendBytes(fmt.Append(nil, n))
+	}
+	var goroutines sync.WaitGroup
+	defer goroutines.Wait()
+	for _, own := range []*columnar.Schema{nil, columnar.Flat(columnar.Spec{Name: "s", Kind: columnar.Int, Width: 8, Nullable: true})} {
+		filter := must(Compile("s NOT IN ('7', '8') AND s <> '9'", s, own))
+		for _, n := range []int{0, 50, 99, 5000, 5000} {
+			goroutines.Go(func() {
+				var rows, want []int32
+				for row := range int32(n) {
+					if rows = append(rows, row%100); slices.Contains([]int32{0, 7, 8, 9}, row%100) {
+						want = append(want, row)
+					}
+				}
+				b := columnar.NewBatch(s)
+				columnartest.Refer(&b.Columns[0], entries, rows)
+				if got := filter.Reject(nil, b); !slices.Equal(got, want) {
+					t.Errorf("of %d rows, %v are rejected", n, got)
+				}
+			})
+		}
+	}
 }
 
 func TestRowGroupsThatCannotPassAreRuledOut(t *testing.T) {
