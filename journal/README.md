@@ -75,6 +75,7 @@ Each says what was true when it was written. [docs/](../docs) says what is true 
 - [waves](waves.md): each file is read once in one request, and one wave is written while the next comes in.
 - [leftover-round](leftover-round.md): a rank that is replaced, late or out of memory leaves its rows to the others.
 - [leftover-or-stealing](leftover-or-stealing.md): discarding a late rank's file, keeping a part of it, and stealing within the round, side by side.
+- [late-in-any-stage](late-in-any-stage.md): what keeps a healthy rank from leaving its work while it waits for the network or knows its rows only roughly.
 - [engine-types](engine-types.md): plans that name no rank, rows that are read again and not held, and which copies of some work count.
 - [schedule](schedule.md): dealing morsels and buckets to whichever ranks are there, lost match flags, and why a job ends.
 - [operators](operators.md): wants go to the source and batches to the sink, which unfused the matcher with the same CPU time and the same bytes.
