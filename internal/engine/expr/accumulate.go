@@ -1,6 +1,7 @@
 package expr
 
 import (
+	"errors"
 	"math"
 	"math/big"
 	"unsafe"
@@ -55,11 +56,13 @@ type exactSum struct {
 
 func (s *exactSum) add(x int128, count int64) {
 	sum, ok := s.sum.add(x)
-	if !ok || !sum.isNarrow() && !widestDecimal.has(sum) {
-		fail("overflow: a sum has more than %d digits; CAST its operand to DOUBLE", mostDigits)
+	if !ok {
+		panic(sumOverflow)
 	}
 	s.sum, s.count = sum, s.count+count
 }
+
+var sumOverflow = failure{errors.New("overflow: a sum does not fit in 128 bits; CAST its operand to DOUBLE")}
 
 func (a *exactSums) update(v *vector, groups []int32) {
 	if v.isWide() {
@@ -68,7 +71,6 @@ func (a *exactSums) update(v *vector, groups []int32) {
 		}
 		return
 	}
-	// It would take 2^62 of these to get from 38 digits to an overflow.
 	states, null := a.states, v.null
 	for i, x := range v.ints[:len(groups)] {
 		s, count := &states[groups[i]], int64(1)
@@ -76,30 +78,38 @@ func (a *exactSums) update(v *vector, groups []int32) {
 			count -= int64(null[i])
 			x &= -count
 		}
-		s.sum, _ = s.sum.add(wide(x))
-		s.count += count
+		sum, ok := s.sum.add(wide(x))
+		if !ok {
+			panic(sumOverflow)
+		}
+		s.sum, s.count = sum, s.count+count
 	}
 }
 
 func (a *exactSums) merge(v *vector, groups []int32) {
 	for i, g := range groups {
-		a.states[g].add(v.children[1].exact(i), v.children[0].ints[i])
+		a.states[g].add(memberPair(v, 1, i), v.children[0].ints[i])
 	}
 }
 
+// memberPair returns the number whose halves are two members of the ith of some partial states.
+func memberPair(v *vector, first, i int) int128 {
+	return int128{v.children[first].ints[i], uint64(v.children[first+1].ints[i])}
+}
+
 // setMembers fills in the ith of some partial states, which must be done in order.
-func setMembers(out *vector, i int, values ...int128) {
+func setMembers(out *vector, i int, values ...int64) {
 	for j, member := range out.children {
 		if i == 0 {
 			member.reset(member.kind, out.n)
 		}
-		member.setExact(i, values[j])
+		member.ints[i] = values[j]
 	}
 }
 
 func (a *exactSums) partial(out *vector, groups []int32) {
 	for i, g := range groups {
-		setMembers(out, i, wide(a.states[g].count), a.states[g].sum)
+		setMembers(out, i, a.states[g].count, a.states[g].sum.high, int64(a.states[g].sum.low))
 	}
 }
 
@@ -212,14 +222,14 @@ func (s floatSum) float() float64 {
 
 func (a *floatSums) merge(v *vector, groups []int32) {
 	for i, g := range groups {
-		a.states[g].add(floatSum{count: v.children[0].ints[i], upper: v.children[1].exact(i), lower: v.children[2].exact(i), bin: v.children[3].ints[i]})
+		a.states[g].add(floatSum{count: v.children[0].ints[i], upper: memberPair(v, 1, i), lower: memberPair(v, 3, i), bin: v.children[5].ints[i]})
 	}
 }
 
 func (a *floatSums) partial(out *vector, groups []int32) {
 	for i, g := range groups {
 		s := &a.states[g]
-		setMembers(out, i, wide(s.count), s.upper, s.lower, wide(s.bin))
+		setMembers(out, i, s.count, s.upper.high, int64(s.upper.low), s.lower.high, int64(s.lower.low), s.bin)
 	}
 }
 

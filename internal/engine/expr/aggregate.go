@@ -1,6 +1,8 @@
 package expr
 
 import (
+	"slices"
+
 	"lockstep/internal/data/columnar"
 	"lockstep/internal/data/columnar/mem"
 )
@@ -52,14 +54,14 @@ func (a *Aggregate) Equal(b *Aggregate) bool {
 
 // Partial returns the type of a group's state, in whose Field it is sent or spilled.
 func (a *Aggregate) Partial() Type {
-	count, sum := Type{Kind: BigInt}, Type{Kind: HugeInt}
-	switch {
-	case a.Op != "sum" && a.Op != "avg":
+	if a.Op != "sum" && a.Op != "avg" {
 		return a.Type
-	case a.Arg.Type.Kind.isFloat():
-		return Type{Kind: Struct, Names: []string{"count", "upper", "lower", "bin"}, Children: []Type{count, sum, sum, {Kind: TinyInt}}}
 	}
-	return Type{Kind: Struct, Names: []string{"count", "sum"}, Children: []Type{count, sum}}
+	names := []string{"count", "high", "low"}
+	if a.Arg.Type.Kind.isFloat() {
+		names = append(names, "lower_high", "lower_low", "bin")
+	}
+	return Type{Kind: Struct, Names: names, Children: slices.Repeat([]Type{{Kind: BigInt}}, len(names))}
 }
 
 // An accumulator has a state for each group. Groups[i] is the group of the ith value of a vector.
@@ -117,7 +119,7 @@ func NewStates(a *Aggregate, input *columnar.Schema) (*States, error) {
 		s.arg = c.compile(a.Arg)
 	}
 	if a.Filter != nil {
-		s.filter = c.compile(a.Filter)
+		s.filter = c.condition(a.Filter)
 	}
 	return s, nil
 }

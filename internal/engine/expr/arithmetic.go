@@ -98,7 +98,7 @@ func checkedArithmetic(e *Expr) func(x, y int128) (_ int128, ok bool) {
 		}
 		quotient, remainder, ok := x.divide(y)
 		if e.Op == OpRemainder {
-			return remainder, y != wide(-1) || e.Type.Kind == Decimal || x != spanOf(e.Type).least
+			return remainder, true
 		}
 		return quotient, ok
 	}
@@ -106,6 +106,7 @@ func checkedArithmetic(e *Expr) func(x, y int128) (_ int128, ok bool) {
 
 // floatArithmetic computes in 64 bits. Rounding that to 32 gives what computing in 32 would.
 func floatArithmetic(e *Expr) operation {
+	needsDivisor := e.Op == OpQuotient || e.Text == ofDecimals
 	return func(out *vector, args []*vector) {
 		results, last := out.floats(), args[len(args)-1]
 		xs, ys := args[0].floats()[:len(results)], last.floats()[:len(results)]
@@ -125,13 +126,8 @@ func floatArithmetic(e *Expr) operation {
 			each(func(x, y float64) float64 { return x * y })
 		case op == OpDivide, op == OpQuotient:
 			each(func(x, y float64) float64 { return x / y })
-			for i := 0; op == OpQuotient && i < len(ys); i++ {
-				if ys[i] == 0 && !out.isNull(i) {
-					failDivision()
-				}
-			}
 		case op == OpRemainder:
-			each(math.Mod)
+			each(floatRemainder)
 		case op == "abs":
 			each(func(x, _ float64) float64 { return math.Abs(x) })
 		case len(args) == 1:
@@ -141,23 +137,43 @@ func floatArithmetic(e *Expr) operation {
 				results[i] = roundFloat(xs[i], int(last.ints[i]))
 			}
 		}
+		for i := 0; needsDivisor && i < len(ys); i++ {
+			if ys[i] == 0 && !out.isNull(i) {
+				failDivision()
+			}
+		}
 		for i := 0; out.kind == Float && i < len(results); i++ {
 			results[i] = float64(float32(results[i]))
 		}
 	}
 }
 
+// floatRemainder leaves it to the processor to make a NaN, as C does. Its sign shows in a cast to VARCHAR.
+func floatRemainder(x, y float64) float64 {
+	if r := math.Mod(x, y); !math.IsNaN(r) {
+		return r
+	}
+	return x * y * 0 / y
+}
+
 func roundFloat(x float64, digits int) float64 {
 	power := math.Inf(1)
 	if n := max(digits, -digits); n < len(floatPowers) {
 		power = floatPowers[n]
+	} else if digits < 0 && isFinite(x) {
+		return 0
 	}
-	rounded, otherwise := math.Round(x*power)/power, x
+	scaled := float64(x * power)
+	whole := math.Round(scaled)
+	if digits <= exactPowers && math.Abs(whole-scaled) == 0.5 && math.FMA(x, power, -scaled)*x < 0 { // Only the product's rounding made it a half.
+		whole = math.Trunc(scaled)
+	}
+	rounded := whole / power
 	if digits < 0 {
-		rounded, otherwise = math.Round(x/power)*power, 0
+		rounded = math.Round(x/power) * power
 	}
 	if !isFinite(rounded) {
-		return otherwise
+		return x
 	}
 	return rounded
 }

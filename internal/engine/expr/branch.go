@@ -1,6 +1,8 @@
 package expr
 
 import (
+	"math"
+
 	"lockstep/internal/data/columnar"
 	"lockstep/internal/data/columnar/mem"
 )
@@ -36,6 +38,26 @@ func flagsOf(v *vector, want int64, room *[]byte) []byte {
 		flags[i] &^= null
 	}
 	return flags
+}
+
+// condition is compile for a place where NULL counts as false, so that it too ends an AND.
+func (c compiler) condition(e *Expr) kernel {
+	if e.Op != OpAnd && e.Op != OpOr {
+		return c.compile(e)
+	}
+	var args []kernel
+	for _, arg := range e.Args {
+		args = append(args, strict(e.Type, isTrue, c.condition(arg)))
+	}
+	return logic(e.Op, args)
+}
+
+func isTrue(out *vector, args []*vector) {
+	copy(out.ints, args[0].ints)
+	for i, null := range out.null {
+		out.ints[i] &= int64(null) - 1
+	}
+	out.null = out.null[:0]
 }
 
 func logic(op Op, args []kernel) kernel {
@@ -141,6 +163,11 @@ func extreme(e *Expr, args []kernel) kernel {
 				}
 			}
 			p.values.append(v)
+		}
+		for i := 0; e.Type.Kind == Float && len(args) > 1 && i < p.values.n; i++ {
+			if f := &p.values.floats()[i]; *f == 0 || math.IsNaN(*f) { // In DuckDB these lose their sign.
+				*f = math.Abs(*f)
+			}
 		}
 		return p.result()
 	}

@@ -55,7 +55,7 @@ func Call(op Op, args ...*Expr) (*Expr, error) {
 		}
 		return Case(same, NullValue(), args[0])
 	case op == OpConcat && n == 2:
-		if slices.ContainsFunc(args, isAlwaysNull) {
+		if slices.ContainsFunc(args, isUntyped) {
 			return NullValue(), nil
 		}
 		t := Type{Kind: Varchar}
@@ -78,11 +78,8 @@ func Call(op Op, args ...*Expr) (*Expr, error) {
 	return nil, unsupported(string(op), args...)
 }
 
-// isAlwaysNull reports whether DuckDB sees that e is NULL. A function that has yet to choose its type then has none.
-func isAlwaysNull(e *Expr) bool {
-	v, err := fold(e)
-	return e.Type.Kind == Null || err == nil && v.isNull(0)
-}
+// isUntyped reports whether e is a bare NULL. A function that has yet to choose its type then has none.
+func isUntyped(e *Expr) bool { return e.Type.Kind == Null }
 
 func unsupported(name string, args ...*Expr) error {
 	var types []string
@@ -153,6 +150,9 @@ func overload(op Op, args []*Expr) (best []Kind) {
 	return best
 }
 
+// ofDecimals marks a remainder that fails for a divisor of zero, even if it has to be computed in doubles.
+const ofDecimals = "of decimals"
+
 func apply(op Op, kinds []Kind, args []*Expr) (_ *Expr, err error) {
 	if first := args[0]; op == OpSubtract && len(args) == 1 && first.Literal && first.Type.Kind.isInteger() {
 		return Number(strings.TrimPrefix("-"+first.Text, "--"))
@@ -162,7 +162,7 @@ func apply(op Op, kinds []Kind, args []*Expr) (_ *Expr, err error) {
 		types[i].Kind = k
 	}
 	if kinds[0] == Decimal {
-		if slices.ContainsFunc(args, isAlwaysNull) {
+		if slices.ContainsFunc(args, isUntyped) {
 			return NullValue(), nil
 		}
 		if err := chooseDigits(op, args, types); err != nil {
@@ -180,6 +180,8 @@ func apply(op Op, kinds []Kind, args []*Expr) (_ *Expr, err error) {
 		return e.Args[0], nil
 	case op == OpAdd && kinds[2].hasDate():
 		slices.Reverse(e.Args)
+	case op == OpRemainder && kinds[0] == Decimal:
+		e.Text = ofDecimals
 	}
 	return e, nil
 }
@@ -191,13 +193,13 @@ func chooseDigits(op Op, args []*Expr, types []Type) error {
 		scale := 0
 		if len(args) > 1 {
 			digits, err := fold(must(Cast(args[1], types[2])))
-			if err != nil {
+			if err != nil || digits.isNull(0) {
 				return errors.New("to round a DECIMAL, write the digits as a number")
 			}
 			scale = int(digits.ints[0])
 		}
 		types[0], types[1] = decimal(a.Precision, max(0, min(scale, a.Scale))), a
-		if scale < 0 && a.Scale == 0 {
+		if -a.Precision <= scale && scale < 0 && a.Scale == 0 {
 			types[0].Precision = min(a.Precision+1, mostDigits)
 		}
 		return nil
@@ -220,7 +222,7 @@ func chooseDigits(op Op, args []*Expr, types []Type) error {
 		return fmt.Errorf("the product would have %d digits after its point, and a DECIMAL has at most %d; CAST a factor to DOUBLE", scale, mostDigits)
 	}
 	// DuckDB would rather risk an overflow than go from 64 bits to 128.
-	if op != OpRemainder && max(a.Precision, b.Precision) <= wordDigits && (op != OpMultiply || scale < wordDigits) {
+	if op == OpMultiply && max(a.Precision, b.Precision) <= wordDigits && scale < wordDigits {
 		digits = min(digits, wordDigits)
 	}
 	result := decimal(min(digits, mostDigits), scale)

@@ -44,7 +44,7 @@ func caster(from, to Type) operation {
 	case !from.Kind.isExact():
 	case to.Kind == Double:
 		return func(out *vector, args []*vector) {
-			if args[0].magnitude() > 1<<53 {
+			if !dividesExactly(args[0].magnitude(), from.Scale) {
 				checked(out, args)
 				return
 			}
@@ -77,6 +77,9 @@ var floatPowers = func() (powers [309]float64) {
 	}
 	return powers
 }()
+
+// exactPowers is the greatest power of ten that a double holds exactly.
+const exactPowers = 22
 
 func failCast(v *vector, i int, from, to Type) {
 	fail("the %v %s cannot be cast to %v", from, describe(v, i, from), to)
@@ -112,11 +115,7 @@ func valueCaster(from, to Type) func(out, v *vector, i int) (ok bool) {
 		}
 	case to.Kind.isFloat():
 		return func(out, v *vector, i int) (ok bool) {
-			if to.Kind == Float {
-				out.floats()[i], ok = toFloat[float32](v, i, from.Scale, 32, 1<<24)
-			} else {
-				out.floats()[i], ok = toFloat[float64](v, i, from.Scale, 64, 1<<53)
-			}
+			out.floats()[i], ok = toFloat(v, i, from.Scale, to.Kind)
 			return ok
 		}
 	case to.Kind.isExact():
@@ -148,27 +147,32 @@ func toBoolean(v *vector, i int) (truth, ok bool) {
 	return !v.exact(i).isZero(), true
 }
 
-// toFloat rounds in the same steps as DuckDB. F has so many bits, and holds all whole numbers up to mostExact.
-func toFloat[F float32 | float64](v *vector, i, scale, bits int, mostExact float64) (_ float64, ok bool) {
+// toFloat returns the nearest Float or Double.
+func toFloat(v *vector, i, scale int, to Kind) (_ float64, ok bool) {
 	switch {
 	case v.kind == Varchar:
-		return parseFloat(v.text(i), bits)
-	case v.kind.isFloat():
-		f := v.floats()[i]
-		return float64(F(f)), isFinite(f) == isFinite(float64(F(f)))
+		return parseFloat(v.text(i), to.floatBits())
+	case v.kind == Float:
+		return v.floats()[i], true
+	case v.kind == Double:
+		f := float64(float32(v.floats()[i]))
+		return f, isFinite(f) == isFinite(v.floats()[i])
 	}
-	round := func(x int128) F {
-		if x.isNarrow() {
-			return F(int64(x.low))
-		}
-		return F(x.float())
+	x := v.exact(i)
+	switch n := int64(x.low); { // A quotient of two exact floats is rounded only once.
+	case !x.isNarrow():
+	case to == Float && (scale == 0 || max(n, ^n) < 1<<24 && scale <= 10):
+		return float64(float32(n) / float32(floatPowers[scale])), true
+	case to == Double && dividesExactly(math.Abs(float64(n)), scale):
+		return float64(n) / floatPowers[scale], true
 	}
-	x, power := v.exact(i), F(floatPowers[scale])
-	if scale == 0 || x.abs().compare(wide(int64(mostExact))) <= 0 {
-		return float64(round(x) / power), true
-	}
-	whole, fraction, _ := x.divide(powersOfTen[scale])
-	return float64(round(whole) + round(fraction)/power), true
+	text := strconv.AppendInt(append(x.appendText(make([]byte, 0, 48)), 'e'), int64(-scale), 10)
+	return must(strconv.ParseFloat(string(text), to.floatBits())), true
+}
+
+// dividesExactly reports whether a decimal's digits and its power of ten are both exact as doubles, or no division is needed.
+func dividesExactly(magnitude float64, scale int) bool {
+	return scale == 0 && magnitude <= 1<<63 || magnitude < 1<<53 && scale <= exactPowers
 }
 
 func toExact(v *vector, i int, from, to *Type) (_ int128, ok bool) {

@@ -13,8 +13,6 @@ import (
 // Cast returns CAST(e AS to). The result is never a Literal, so a cast to e's own type makes an ordinary value of one.
 func Cast(e *Expr, to Type) (*Expr, error) {
 	switch {
-	case to.Kind == Interval && e.Op == OpConstant:
-		return IntervalOf(e.Text)
 	case e.Op == OpNull:
 		return &Expr{Op: OpNull, Type: to}, nil
 	case e.Literal && (e.Type.Equal(to) || e.fits(to.Kind)):
@@ -86,8 +84,9 @@ func widens(from, to Kind) bool {
 const never = math.MaxInt32
 
 // castCost is what DuckDB charges for passing e as a kind. Of a function's overloads it takes the cheapest.
+// Unlike there, a string is never passed as anything else.
 func castCost(e *Expr, to Kind) int {
-	const usual, unusual, literalDiscount, stringLiteral = 101, 110, 90, 20
+	const usual, unusual, literalDiscount = 101, 110, 90
 	cost := unusual
 	if i := slices.Index([]Kind{BigInt, Integer, HugeInt, Double, Decimal}, to); i >= 0 {
 		cost = usual + i
@@ -95,8 +94,8 @@ func castCost(e *Expr, to Kind) int {
 	switch from := e.Type.Kind; {
 	case from == to:
 		return 0
-	case e.Literal && from == Varchar && to != Decimal:
-		return stringLiteral
+	case from == Null && to.hasDate() && to != Date: // DuckDB cannot choose among them.
+		return never
 	case e.fits(to):
 		return cost - literalDiscount
 	case widens(from, to):
@@ -143,6 +142,8 @@ func unify(op Op, args []*Expr) ([]*Expr, error) {
 			t = all.Type
 		case !ok:
 			return nil, mismatch(all.Type, arg.Type)
+		case t.Kind == Decimal && op != OpCase: // A comparison would rather fail than round.
+			t.Scale = max(all.Type.Scale, arg.Type.Scale)
 		}
 		all = &Expr{Type: t}
 	}

@@ -192,7 +192,11 @@ func (c compiler) compile(e *Expr) kernel {
 	}
 	args := make([]kernel, len(e.Args))
 	for i, arg := range e.Args {
-		args[i] = c.compile(arg)
+		if e.Op == OpCase && i%2 == 0 && i < len(args)-1 {
+			args[i] = c.condition(arg)
+		} else {
+			args[i] = c.compile(arg)
+		}
 	}
 	switch e.Op {
 	case OpAnd, OpOr:
@@ -207,6 +211,11 @@ func (c compiler) compile(e *Expr) kernel {
 		return element(e.Type, args[0], args[1])
 	case OpIsNull:
 		return isNull(args[0])
+	}
+	for i := 0; i < len(args) && !c.folding && outcomes[e.Op] == 0; i++ {
+		if v, err := fold(e.Args[i]); err == nil && v.isNull(0) { // The other operands cannot fail then.
+			return repeat(oneNull(e.Type))
+		}
 	}
 	return strict(e.Type, operationOf(e), args...)
 }

@@ -18,7 +18,7 @@ func (c compiler) filter(e *Expr) filter {
 		r := c.asRange(conjunct)
 		switch {
 		case r == nil:
-			steps, last = append(steps, whereTrue(c.compile(conjunct))), nil
+			steps, last = append(steps, whereTrue(c.condition(conjunct))), nil
 		case last != nil && last.column == r.column:
 			last.least, last.greatest = max(last.least, r.least), min(last.greatest, r.greatest)
 		default:

@@ -119,7 +119,7 @@ func (x int128) big() *big.Int {
 	return n.Add(n.Lsh(n, 64), new(big.Int).SetUint64(x.low))
 }
 
-// float rounds each half by itself, as DuckDB does.
+// float may round twice, if x is not narrow.
 func (x int128) float() float64 {
 	if x.isNarrow() {
 		return float64(int64(x.low))

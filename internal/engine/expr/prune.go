@@ -152,10 +152,5 @@ func keepsOrder(e *Expr) bool {
 		return e.Path() != nil
 	}
 	from, to := e.Args[0].Type, e.Type.Kind
-	// A long number becomes a float in several roundings, which may change the order of close ones.
-	const floatDigits, doubleDigits = 7, 15
-	if to.isFloat() && (from.Kind == HugeInt || from.Precision > doubleDigits || from.Precision > floatDigits && to == Float) {
-		return false
-	}
 	return (from.Kind.isNumber() && to.isNumber() || from.Kind.hasDate() && to.hasDate()) && keepsOrder(e.Args[0])
 }

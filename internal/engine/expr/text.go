@@ -40,7 +40,7 @@ func appendText(dst []byte, v *vector, i int, t Type) []byte {
 		}
 		return slices.Insert(dst, len(dst)-t.Scale, '.')
 	case k.isFloat():
-		return appendFloat(dst, v.floats()[i], 32<<(k-Float))
+		return appendFloat(dst, v.floats()[i], k.floatBits())
 	case k.isBytes():
 		for j, b := range []byte(v.text(i)) {
 			switch {
@@ -66,6 +66,9 @@ func appendFloat(dst []byte, f float64, bits int) []byte {
 	if !isFinite(f) {
 		return append(dst, [...]string{"inf", "nan"}[mem.Bit(math.IsNaN(f))]...)
 	}
+	if bits == 32 && isCloseCall(float32(f)) {
+		bits = 64
+	}
 	text := strconv.AppendFloat(dst, f, 'e', -1, bits)
 	if exponent, _ := strconv.Atoi(string(text[bytes.LastIndexByte(text, 'e')+1:])); exponent < -4 || exponent > 15 {
 		return text
@@ -74,6 +77,21 @@ func appendFloat(dst []byte, f float64, bits int) []byte {
 		return append(dst, ".0"...)
 	}
 	return dst
+}
+
+// isCloseCall reports whether a float's shortest digits depend on how a tie is broken. DuckDB then spells it as a double.
+func isCloseCall(f float32) bool {
+	digits := func(x float64, bits int) string {
+		text, _, _ := strings.Cut(strconv.FormatFloat(x, 'e', -1, bits), "e")
+		return text
+	}
+	short, long := digits(float64(f), 32), digits(float64(f), 64)
+	for _, direction := range [...]float32{0, math.MaxFloat32} {
+		if edge := digits((float64(f)+float64(math.Nextafter32(f, direction)))/2, 64); len(edge) < len(short) || edge == short {
+			return true
+		}
+	}
+	return len(long) == len(short)+1 && strings.HasSuffix(long, "5")
 }
 
 func appendTime(dst []byte, x int64, k Kind) []byte {
@@ -156,7 +174,7 @@ func parseFloat(s string, bits int) (_ float64, ok bool) {
 // parseExact rounds halves away from zero.
 func parseExact(s string, to *Type) (x int128, ok bool) {
 	s = bareNumber(s)
-	if len(s) > 2 && s[0] == '0' && strings.Contains("xXbB", s[1:2]) && to.Kind != Decimal && to.Kind != HugeInt {
+	if len(s) > 2 && s[0] == '0' && strings.Contains("xXbB", s[1:2]) && to.Kind != Decimal {
 		n, err := strconv.ParseUint(s, 0, 64)
 		return int128{low: n}, err == nil
 	}
@@ -171,9 +189,9 @@ func parseExact(s string, to *Type) (x int128, ok bool) {
 		}
 		s = s[:i]
 	}
-	whole, fraction, _ := strings.Cut(s, ".")
+	whole, fraction, hasPoint := strings.Cut(s, ".")
 	wanted := len(whole) + int(exponent) + to.Scale // how many more digits the result has
-	ok = len(whole)+len(fraction) > 0
+	ok = len(whole)+len(fraction) > 0 && (sign > 0 || !hasPoint || !to.Kind.isUnsigned())
 	for _, digits := range [...]string{whole, fraction} {
 		for i := 0; i < len(digits) && ok; i, wanted = i+1, wanted-1 {
 			digit, fits := int64(digits[i]-'0'), true

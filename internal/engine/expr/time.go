@@ -195,9 +195,6 @@ func Extract(part string, e *Expr) (*Expr, error) {
 	if ofClock := intervalUnits[name][2] != 0 || name == "epoch"; !k.hasDate() && (k != Time || !ofClock) {
 		return nil, unsupported("extract of "+name, e)
 	}
-	if k == TimestampNS {
-		e = must(Cast(e, Type{Kind: Timestamp}))
-	}
 	result := Type{Kind: BigInt}
 	if name == "epoch" {
 		result.Kind = Double
@@ -216,9 +213,12 @@ func extractor(name string) operation {
 			case part == nil && k == Date:
 				out.floats()[i] = float64(x * secondsInDay)
 			case part == nil:
-				out.floats()[i] = float64(x) / 1e6
+				out.floats()[i] = float64(civil(x, k).UnixMicro()) / 1e6
 			case k == Time && name == "hour": // It can be 24.
 				out.ints[i] = x / 3600e6
+			case k == TimestampTZ && x < 0 && (name == "year" || name == "decade"): // With a zone, DuckDB has 44 for 44 BC, and not -43.
+				year := civil(x, k).Year()
+				out.ints[i] = 12 * int64(max(year, 1-year)) / intervalUnits[name][0]
 			default:
 				out.ints[i] = int64(part(civil(x, k)))
 			}

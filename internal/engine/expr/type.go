@@ -62,6 +62,7 @@ func (k Kind) isBytes() bool     { return Varchar <= k && k <= UUID || k == Othe
 func (k Kind) hasDate() bool     { return Date <= k && k <= TimestampTZ }
 func (k Kind) isTimeOfDay() bool { return k == Time || k == TimeNS }
 func (k Kind) isNested() bool    { return Struct <= k && k <= Map }
+func (k Kind) floatBits() int    { return 32 << (k - Float) }
 
 // A decimal has at most mostDigits, of which 64 bits hold wordDigits.
 const mostDigits, wordDigits = 38, 18

@@ -18,12 +18,21 @@ type writer struct {
 
 func newWriter(t Type) *writer { return &writer{layout: layoutOf(t.Field(""), 0)} }
 
-func (w *writer) write(dst []columnar.Column, v *vector) {
-	for i := range w.layout.end {
+func (w *writer) write(dst []columnar.Column, v *vector) { w.writePart(dst, v, w.layout) }
+
+// writePart writes a value around which there is no list, and no NULL.
+func (w *writer) writePart(dst []columnar.Column, v *vector, l *layout) {
+	if l.kind == Struct && len(v.null) == 0 {
+		for i, member := range l.children {
+			w.writePart(dst, v.children[i], member)
+		}
+		return
+	}
+	for i := l.first; i < l.end; i++ {
 		c := &dst[i]
 		c.Flatten()
 		w.def, w.rep, w.places = w.def[:0], w.rep[:0], w.places[:0]
-		if w.layout.children == nil {
+		if l.children == nil {
 			for _, null := range v.null {
 				w.def = append(w.def, c.Leaf.MaxDef-null)
 			}
@@ -33,7 +42,7 @@ func (w *writer) write(dst []columnar.Column, v *vector) {
 		}
 		var leaf *vector
 		for row := range v.n {
-			w.addSlots(&leaf, v, w.layout, i, row, 0)
+			w.addSlots(&leaf, v, l, i, row, 0)
 		}
 		c.AppendDef(w.def, len(w.def))
 		if c.Leaf.MaxRep > 0 {

@@ -1,0 +1,276 @@
+package expressions_test
+
+import (
+	"cmp"
+	"database/sql"
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+
+	"lockstep/internal/data/columnar"
+	ct "lockstep/internal/data/columnar/columnartest"
+	"lockstep/internal/engine/expr"
+	"lockstep/internal/exactjson"
+)
+
+var (
+	seeds     = flag.Int("seeds", 8, "how many tables to draw, each with 100 expressions and 25 aggregates")
+	firstSeed = flag.Int("first-seed", 0, "that of the first table")
+)
+
+func forEachTable(t *testing.T, test func(*testing.T, *table, generator)) {
+	for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			r := rand.New(rand.NewPCG(uint64(seed), 0))
+			tb := drawTable(t, r)
+			test(t, tb, generator{r, expr.TypesOf(tb.schema)})
+		})
+	}
+}
+
+func TestExpressionsMeanWhatTheyDoInDuckDB(t *testing.T) {
+	forEachTable(t, func(t *testing.T, tb *table, g generator) {
+		for range 100 {
+			e := g.draw(anything, 1+g.IntN(3))
+			if difference := tb.compareExpression(t, e); difference != "" {
+				t.Errorf("%s: %s", e.sql, difference)
+			}
+		}
+	})
+}
+
+// DuckDB computes some constants while it binds, and so fails even if no row would get to them.
+const failsEarly = "a constant fails"
+
+func hasBadConstant(e *expr.Expr) bool {
+	return e != nil && (e.Check() != nil || slices.ContainsFunc(e.Args, hasBadConstant))
+}
+
+func (tb *table) compareType(text string, ours expr.Type, e *expr.Expr) (difference string) {
+	theirs, err := tb.typeOf(text)
+	if err != nil && !strings.HasPrefix(err.Error(), "Binder Error") && hasBadConstant(e) {
+		return failsEarly
+	}
+	if err != nil {
+		return fmt.Sprintf("only DuckDB refuses it: %.200q", err)
+	}
+	if theirs != ours.String() && (theirs != "INTEGER" || ours.Kind != expr.Null) {
+		return fmt.Sprintf("the type is %v, and DuckDB's %s", ours, theirs)
+	}
+	return ""
+}
+
+func TestNumbersAreRoundedAndSpelledAsInDuckDB(t *testing.T) {
+	tb := &table{db: openDuck(t), dir: t.TempDir()}
+	const rows = 8000
+	tb.load(t, fmt.Sprintf(`SELECT x AS c0, x::FLOAT AS c1, x::DECIMAL(38,15) AS c2, id
+		FROM (SELECT (hash(range) %% 10 ** (range %% 13) + 0.5) * 10 ** (range %% 17 - 9) * (range %% 3 - 1) AS x, range AS id FROM range(%d))`, rows), func(b *columnar.Batch) { tb.batch = b })
+	for i, typ := range expr.TypesOf(tb.schema)[:3] {
+		c := term{fmt.Sprint("c", i), expr.Column(i, typ)}
+		all := []term{cast(c, "TEXT"), cast(c, "FLOAT"), cast(c, "DOUBLE"), cast(c, "HUGEINT"), cast(c, "DECIMAL", 38, 2), cast(c, "DECIMAL", 38, 9), cast(cast(c, "TEXT"), "DECIMAL", 30, 3)}
+		for _, digits := range []string{"-2", "0", "1", "2", "7", "15", "25"} {
+			all = append(all, apply("round(%s, %s)", "round", c, number(digits)))
+		}
+		for _, e := range all {
+			schema := columnar.SchemaOf(e.Type.Field("v"))
+			result, difference := columnar.NewBatch(schema), ""
+			ct.Check(t, must(expr.Compile(e.Expr, tb.schema)).Eval(result.Columns, tb.batch, expr.All(rows)))
+			ct.Check(t, tb.db.QueryRow(fmt.Sprintf(`SELECT coalesce(count(*) || ' differ, as for ' || min(concat(%s::DOUBLE, ': got ', v, ', and DuckDB ', %s)), '')
+				FROM t JOIN %s ON id = file_row_number WHERE v <> %[2]s`, c.sql, e.sql, tb.save(t, schema, result))).Scan(&difference))
+			if difference != "" {
+				t.Errorf("%s: %s", e.sql, difference)
+			}
+		}
+	}
+}
+
+func (tb *table) compareExpression(t *testing.T, e term) (difference string) {
+	if difference := tb.compareType(e.sql, e.Type, e.Expr); difference == failsEarly {
+		return ""
+	} else if difference != "" {
+		return difference
+	}
+	data, err := exactjson.Marshal(e.Expr)
+	ct.Check(t, err)
+	var travelled expr.Expr
+	ct.Check(t, exactjson.Unmarshal(data, &travelled))
+	v, err := expr.Compile(&travelled, tb.schema)
+	ct.Check(t, err)
+
+	// Row by row first, to see which fail. Then all the others at once, which takes other paths.
+	schema := columnar.SchemaOf(e.Type.Field("v"))
+	singly, together := columnar.NewBatch(schema), columnar.NewBatch(schema)
+	var good []int32
+	errs := make([]error, tableRows)
+	for _, row := range expr.All(tableRows) {
+		one := columnar.NewBatch(schema)
+		if errs[row] = v.Eval(one.Columns, tb.batch, []int32{row}); errs[row] == nil {
+			good = append(good, row)
+			singly.Append(one, 0, 1)
+			continue
+		}
+		for i := range singly.Columns {
+			singly.Columns[i].AppendNull()
+		}
+	}
+	flat := tb.batch.Take(expr.All(tableRows))
+	if err := v.Eval(columnar.NewBatch(schema).Columns, flat, expr.All(tableRows)); (err == nil) != (len(good) == tableRows) {
+		return fmt.Sprintf("%d rows are good by themselves, and all together give %v", len(good), err)
+	}
+	ct.Check(t, v.Eval(together.Columns, tb.batch, good))
+	ct.Check(t, v.Eval(together.Columns, flat.Take(good), expr.All(len(good))))
+	if !slices.Equal(ct.Spell(together), ct.Spell(singly.Take(slices.Concat(good, good)))) {
+		return "rows differ when they are computed together"
+	}
+	if e.Type.Kind == expr.Boolean {
+		selected, err := v.Select(nil, tb.batch, good)
+		if want := slices.DeleteFunc(good, func(row int32) bool { return singly.Columns[0].Data[row] == 0 }); err != nil || !slices.Equal(selected, want) {
+			return fmt.Sprintf("it selects %v (%v), but is true for %v", selected, err, want)
+		}
+	}
+
+	rows, err := tb.db.Query(fmt.Sprintf("SELECT id, v::VARCHAR, theirs IS NULL, theirs[1] FROM (SELECT id, TRY([%s::VARCHAR]) AS theirs FROM t) JOIN %s ON id = file_row_number",
+		written(e.sql, e.Type), tb.save(t, schema, singly)))
+	if err != nil {
+		return fmt.Sprintf("DuckDB fails: %.200q", err)
+	}
+	defer rows.Close()
+	for range tableRows {
+		var id int
+		var ours, theirs sql.NullString
+		var fails bool
+		rows.Next()
+		ct.Check(t, rows.Scan(&id, &ours, &fails, &theirs))
+		if fails && (errs[id] != nil || skipsOperands(e.Expr)) || !fails && errs[id] == nil && ours == theirs || errs[id] != nil && tb.failsBesideNull(t, e.Expr, id) {
+			continue
+		}
+		rows.Close()
+		return fmt.Sprintf("got %v (%v), and DuckDB %v (fails: %v), for%s", ours, errs[id], theirs, fails, tb.spellRow(t, id, e.Columns()))
+	}
+	return ""
+}
+
+func written(text string, t expr.Type) string {
+	if t.Kind == expr.HugeInt {
+		return text + "::DECIMAL(38,0)"
+	}
+	return text
+}
+
+// skipsOperands reports whether e has a part that is not computed where the result is known without it. DuckDB
+// skips such a part in WHERE and not in SELECT, so it may fail where we do not.
+func skipsOperands(e *expr.Expr) bool {
+	return e != nil && (e.Op == expr.OpAnd || e.Op == expr.OpOr || e.Op == expr.OpIn || slices.ContainsFunc(e.Args, skipsOperands))
+}
+
+// failsBesideNull reports whether an operand fails for a row, after another of the same function was NULL.
+// TRY makes DuckDB go row by row, and only then does it stop at the NULL.
+func (tb *table) failsBesideNull(t *testing.T, e *expr.Expr, id int) bool {
+	afterNull := false
+	for _, arg := range e.Args {
+		isNull, _ := expr.Call(expr.OpIsNull, arg)
+		v, err := expr.Compile(isNull, tb.schema)
+		ct.Check(t, err)
+		rows, err := v.Select(nil, tb.batch, []int32{int32(id)})
+		if err != nil && (afterNull || tb.failsBesideNull(t, arg, id)) {
+			return true
+		}
+		afterNull = afterNull || len(rows) > 0 && e.Op != expr.OpCase && e.Op != "coalesce"
+	}
+	return false
+}
+
+func (tb *table) spellRow(t *testing.T, id int, fields []int) (text string) {
+	for _, field := range fields {
+		var value string
+		ct.Check(t, tb.db.QueryRow(fmt.Sprintf("SELECT coalesce(c%d::VARCHAR, 'NULL') FROM t WHERE id = %d", field, id)).Scan(&value))
+		text += fmt.Sprintf(" c%d = %s %q", field, columns[field][0], value)
+	}
+	return text
+}
+
+func TestAggregatesMeanWhatTheyDoInDuckDB(t *testing.T) {
+	forEachTable(t, func(t *testing.T, tb *table, g generator) {
+		for compared := 0; compared < 25; {
+			op, arg, filter := pick(g.Rand, expr.Aggregates...), g.draw(pick(g.Rand, numbers, anything), g.IntN(2)), term{sql: "true"}
+			if g.IntN(2) == 0 {
+				filter = g.draw(truths, g.IntN(2))
+			}
+			if op == "count" && g.IntN(3) == 0 {
+				arg = term{sql: "*"}
+			}
+			a, err := expr.NewAggregate(op, arg.Expr, filter.Expr)
+			if err != nil || tb.fails(t, a.Arg) || tb.fails(t, a.Filter) {
+				continue
+			}
+			compared++
+			text := fmt.Sprintf("(%s(%s) FILTER (WHERE %s))", op, arg.sql, filter.sql)
+			if difference := tb.compareAggregate(t, text, a, 1+g.IntN(20)); difference != "" {
+				t.Errorf("%s: %s", text, difference)
+			}
+		}
+	})
+}
+
+func (tb *table) fails(t *testing.T, e *expr.Expr) bool {
+	if e == nil {
+		return false
+	}
+	v, err := expr.Compile(e, tb.schema)
+	ct.Check(t, err)
+	return v.Eval(columnar.NewBatch(columnar.SchemaOf(e.Type.Field("v"))).Columns, tb.batch, expr.All(tableRows)) != nil
+}
+
+// aggregate groups by id modulo a number, in three parts that are then merged.
+func (tb *table) aggregate(t *testing.T, a *expr.Aggregate, groups int, result *columnar.Batch) error {
+	part, err := expr.NewStates(a, tb.schema)
+	ct.Check(t, err)
+	whole, err := expr.NewStates(a, nil)
+	ct.Check(t, err)
+	whole.Grow(groups)
+	for rows := range slices.Chunk(expr.All(tableRows), tableRows/3) {
+		var of []int32
+		for _, row := range rows {
+			of = append(of, row%int32(groups))
+		}
+		part.Reset()
+		part.Grow(groups)
+		partial, all := columnar.NewBatch(columnar.SchemaOf(a.Partial().Field("state"))).Columns, expr.All(groups)
+		if err := cmp.Or(part.Update(tb.batch, rows, of), part.AppendPartial(partial, all)); err != nil {
+			return err
+		}
+		if err := whole.Merge(partial, all, all); err != nil {
+			return err
+		}
+	}
+	return whole.Finish(result.Columns, expr.All(groups))
+}
+
+func (tb *table) compareAggregate(t *testing.T, text string, a *expr.Aggregate, groups int) (difference string) {
+	if difference := tb.compareType(text, a.Type, nil); difference != "" {
+		return difference
+	}
+	schema := columnar.SchemaOf(a.Type.Field("v"))
+	result := columnar.NewBatch(schema)
+	query := fmt.Sprintf("SELECT id %% %d AS g, %s AS theirs FROM t GROUP BY g", groups, written(text, a.Type))
+	_, theirs := tb.db.Exec(query)
+	if ours := tb.aggregate(t, a, groups, result); ours == nil && theirs != nil && (skipsOperands(a.Arg) || skipsOperands(a.Filter)) {
+		return ""
+	} else if (ours == nil) != (theirs == nil) {
+		return fmt.Sprintf("the error is %v, and DuckDB's %v", ours, theirs)
+	} else if ours != nil {
+		return ""
+	}
+	near := "false"
+	if (a.Op == "sum" || a.Op == "avg") && (a.Arg.Type.Kind == expr.Float || a.Arg.Type.Kind == expr.Double) {
+		near = "coalesce(isfinite(theirs) AND abs(v - theirs) <= 1e-12 * (1 + abs(theirs)), false)"
+	}
+	ct.Check(t, tb.db.QueryRow(fmt.Sprintf(`SELECT coalesce(min(concat('got ', v, ', and DuckDB ', theirs)), '')
+		FROM (SELECT v::VARCHAR AS v, theirs::VARCHAR AS theirs FROM (%s) FULL JOIN %s ON g = file_row_number WHERE v IS DISTINCT FROM theirs AND NOT %s)`,
+		query, tb.save(t, schema, result), near)).Scan(&difference))
+	return difference
+}
