@@ -51,7 +51,7 @@ func (r *Round) About(ctx context.Context, rank Rank) (share, note []byte, err e
 // of a second. It is the coordinator's hint, which may be wrong or out of date, and is cheap to poll.
 func (r *Round) Missing(rank Rank) bool { return r.r.Missing(wire.Rank(rank)) }
 
-// Elapsed returns how long ago the attempt was opened. A worker that comes late can tell
+// Elapsed returns how long most ranks have been at work on the attempt. A worker that comes late can tell
 // by it that others would do its share sooner.
 func (r *Round) Elapsed() time.Duration { return r.r.Elapsed() }
 

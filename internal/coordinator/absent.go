@@ -44,6 +44,27 @@ func (m *Machine) needed() int {
 // hasEnough reports whether that many have a worker.
 func (m *Machine) hasEnough() bool { return m.held >= m.needed() }
 
+// headStart returns how long most ranks have been at work on the attempt. Workers that come
+// together, as after a handover, are not behind each other however long they took to come.
+func (m *Machine) headStart() time.Duration {
+	since := max(m.opened, m.gatheredAt, m.yielder.pausedUntil)
+	if since >= m.now {
+		return 0
+	}
+	var arrivals []time.Duration
+	for r := range m.ranks {
+		if s := &m.ranks[r]; s.active() {
+			arrivals = append(arrivals, s.arrivedAt)
+		} else if !s.absent {
+			arrivals = append(arrivals, m.now)
+		}
+	}
+	if slices.Sort(arrivals); len(arrivals) > 0 {
+		since = max(since, arrivals[max(2*len(arrivals)/3-1, 0)])
+	}
+	return m.now - since
+}
+
 // isOverdue reports whether a vacant rank's worker should have come by now.
 func (m *Machine) isOverdue(s *rankState) bool {
 	grace := arrivalGrace

@@ -125,3 +125,18 @@ func TestARestEndsOnceNoRankThatIsNeededWorks(t *testing.T) {
 		t.Error("the rest waits for an absent rank")
 	}
 }
+
+func TestAWorkerIsBehindOnlyIfMostOthersCameBeforeIt(t *testing.T) {
+	for lost, behind := range map[int]time.Duration{1: time.Second, 3: 0} {
+		s, conns := newHarness(t, 3).needing(3), []Conn{1, 2, 3}
+		for _, c := range conns[:lost] {
+			s.Closed(c, true)
+		}
+		s.pass(time.Second, conns[lost:], nil)
+		for r := range wire.Rank(lost) {
+			if s.arrive(Conn(4+r), r); s.start(r).Age != behind {
+				t.Errorf("of %d new workers, rank %d's is %v behind", lost, r, s.start(r).Age)
+			}
+		}
+	}
+}

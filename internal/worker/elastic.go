@@ -180,7 +180,7 @@ func (r *Round) Missing(rank wire.Rank) bool {
 	return missing != nil && missing.Has(rank) && rank != r.Self.Rank
 }
 
-// Elapsed returns how long ago the attempt was opened.
+// Elapsed returns how long most ranks have been at work on the attempt.
 func (r *Round) Elapsed() time.Duration { return time.Since(r.opened) }
 
 // Put writes an object that any rank may read. In a replay too, since others may be told of it.

@@ -62,7 +62,8 @@ func (p *Packer) pack(b *Batch, plainSize int) []byte {
 	if len(p.block) > plainSize-plainSize/16 {
 		return nil
 	}
-	frame := make([]byte, 1, 1+binary.MaxVarintLen32+len(p.block))
+	const trailer = 32 // so that adding a short one does not copy the frame
+	frame := make([]byte, 1, 1+binary.MaxVarintLen32+len(p.block)+trailer)
 	return append(binary.AppendUvarint(frame, uint64(len(p.block))), p.block...)
 }
 

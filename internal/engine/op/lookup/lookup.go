@@ -59,9 +59,10 @@ type Lookup struct {
 	schema  *columnar.Schema // of an answer
 	rangeOf []int32          // by bucket: an index into the layout's ranges
 	// page is about the most bytes of a reply.
-	page  int
-	waves int             // that have been asked for
-	batch *columnar.Batch // for the answers of the wave that is asking
+	page    int
+	waves   int               // that have been asked for
+	batch   *columnar.Batch   // for the answers of the wave that is asking
+	scratch op.Spares[[]byte] // for marshalling keys
 
 	answerers chan *answerer
 	hearing   *hearing

@@ -72,7 +72,10 @@ func (s *stream) next(most int, insists bool) (_ question, again, fresh int, _ e
 	if again > 0 {
 		numbers = slices.Concat(s.again[:again], numbers)
 	}
-	keys, rest := s.keys.Marshal(make([]byte, 0, min(8*len(numbers), s.Sizes.Message)), numbers, s.Sizes.Message)
+	scratch := s.scratch.Get()
+	defer s.scratch.Put(scratch)
+	keys, rest := s.keys.Marshal((*scratch)[:0], numbers, s.Sizes.Message)
+	*scratch = keys
 	again = min(again, len(numbers)-len(rest))
 	fresh = len(numbers) - len(rest) - again
 	q := request{header: s.header(s.Span, s.page), keys: keys}
