@@ -137,17 +137,16 @@ type Mark int
 
 // The marks, and their number.
 const (
-	MarkBuilt     Mark = iota // the rank has its buckets
-	MarkKeysRead              // it has read the keys of its share
-	MarkRequested             // it has everybody's requests
-	MarkAnswered              // it has the answers to its own
-	MarkMatched               // it has encoded its output
-	MarkWritten               // which is durable
+	MarkBuilt    Mark = iota // the rank has its buckets
+	MarkKeysRead             // it has read the keys of its share
+	MarkAnswered             // it has the answers to its own
+	MarkMatched              // it has encoded its output
+	MarkWritten              // which is durable
 	Marks
 )
 
 func (m Mark) String() string {
-	return [...]string{"built", "keys read", "requested", "answered", "matched", "written"}[m]
+	return [...]string{"built", "keys read", "answered", "matched", "written"}[m]
 }
 
 // An Overflow says that the buckets that a rank was given did not fit.
