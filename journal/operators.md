@@ -47,6 +47,10 @@ Then one worker joined 6 million rows with 0.9 million on one thread, seven time
 
 In each row, all 14 outputs had the same hash. The differences in time are within the noise.
 
+The whole engine is not free. On 16 workers, a lookup of 24 million rows took 19.4 s of user CPU (18.7 to 21.3) against the old executor's 17.6 (16.6 to 18.6), six times in turn.
+Profiles of three more runs each, with system time, were level: 28.8 s a run against 29.3, of which pairing and encoding had 9.9 against 10.1.
+Their one large new cost is 1.2 s for cutting a partition into buckets and compressing it again, to save it.
+
 ## Limits
 
 - A shuffle's rows arrive once, so a lookup that asks other ranks cannot follow one. They must fill a set first.
