@@ -14,6 +14,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"syscall"
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
@@ -152,6 +153,7 @@ func (b *bucket) URL(key string) string { return "s3://" + b.name + "/" + *b.obj
 // ask runs a call about key, with S3's errors put in this package's terms.
 func ask[T any](ctx context.Context, b *bucket, key string, c call[T]) (T, error) {
 	try := c.try
+	c.about = b.URL(key)
 	c.try = func(ctx context.Context, w *watch) (T, error) {
 		value, err := try(ctx, w)
 		if err = classify(err); errors.Is(err, errExpired) && !b.renewCredentials(ctx) {
@@ -165,7 +167,7 @@ func ask[T any](ctx context.Context, b *bucket, key string, c call[T]) (T, error
 		err = fmt.Errorf("%w: %s", ErrSilent, err.Error())
 	}
 	if err != nil {
-		return value, fmt.Errorf("%s: %w", b.URL(key), err)
+		return value, fmt.Errorf("%s: %w", c.about, err)
 	}
 	return value, nil
 }
@@ -265,7 +267,7 @@ func classify(err error) error {
 		return reply.Err
 	}
 	status, code := reply.HTTPStatusCode(), answer.ErrorCode()
-	err = fmt.Errorf("the store answered %d %s", status, strings.TrimSuffix(code+": "+answer.ErrorMessage(), ": "))
+	err = serverError{fmt.Errorf("the store answered %d %s", status, strings.TrimSuffix(code+": "+answer.ErrorMessage(), ": "))}
 	switch {
 	case code == "NoSuchBucket":
 		return final{errors.New("the bucket does not exist")}
@@ -289,6 +291,8 @@ func classify(err error) error {
 		return final{fmt.Errorf("%w: %w", errInvalid, err)}
 	case status == http.StatusNotImplemented:
 		return final{fmt.Errorf("%w: %w", errors.ErrUnsupported, err)}
+	case status == http.StatusInsufficientStorage:
+		return fmt.Errorf("%w: %w", syscall.ENOSPC, err)
 	case code == "ExpiredToken":
 		return fmt.Errorf("%w: %w", errExpired, err)
 	case code == "SlowDownRead": // MinIO's word for an object of which too few of its disks have a sound copy

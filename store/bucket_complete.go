@@ -113,7 +113,7 @@ func (m *multipart) destroyIfBroken(ctx context.Context, size int64, ifNoneMatch
 	case isBroken:
 		return fmt.Errorf("publishing %w: %w", refusal, ErrDamaged)
 	}
-	return fmt.Errorf("publishing %w", refusal)
+	return fmt.Errorf("publishing %w (%w)", refusal, ErrUnavailable)
 }
 
 // isWorking reports whether the store completes a new upload of one byte, and returns that byte.

@@ -14,7 +14,15 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 )
 
-func (b *bucket) Get(ctx context.Context, key string) ([]byte, error) {
+func (b *bucket) Get(ctx context.Context, key string) (data []byte, err error) {
+	err = b.client.diagnosing(ctx, func(ctx context.Context) (err error) {
+		data, err = b.get(ctx, key)
+		return err
+	})
+	return data, err
+}
+
+func (b *bucket) get(ctx context.Context, key string) ([]byte, error) {
 	var isInDoubt atomic.Bool // some try has had another answer than that the object is damaged
 	data, err := ask(ctx, b, key, call[[]byte]{kind: b.client.reading, try: func(ctx context.Context, w *watch) ([]byte, error) {
 		out, err := b.api.GetObject(ctx, &s3.GetObjectInput{Bucket: &b.name, Key: b.object(key)})

@@ -78,6 +78,10 @@ type ownReader interface {
 }
 
 func (b *bucket) ReadOwn(ctx context.Context, key string, p []byte, offset int64) error {
+	return b.client.diagnosing(ctx, func(ctx context.Context) error { return b.readOwn(ctx, key, p, offset) })
+}
+
+func (b *bucket) readOwn(ctx context.Context, key string, p []byte, offset int64) error {
 	err := b.ReadAt(ctx, Object{Key: key}, p, offset)
 	if !b.checksItsDisks && isUnanswered(err) && b.findsNoSoundCopy(ctx, key, offset, int64(len(p))) {
 		return fmt.Errorf("%s: %w", err.Error(), ErrUnreadable)

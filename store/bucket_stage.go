@@ -145,7 +145,11 @@ func (b *bucket) askToAbort(ctx context.Context, key, id string) error {
 	return err
 }
 
-func (b *bucket) Publish(ctx context.Context, s Staged) (err error) {
+func (b *bucket) Publish(ctx context.Context, s Staged) error {
+	return b.client.diagnosing(ctx, func(ctx context.Context) error { return b.publish(ctx, s) })
+}
+
+func (b *bucket) publish(ctx context.Context, s Staged) (err error) {
 	if s.Hash == "" {
 		m := &multipart{bucket: b, key: s.Key, id: s.ID()}
 		return m.completeAsStored(ctx)

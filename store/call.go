@@ -15,7 +15,7 @@ import (
 
 // All of the package's timers, but for those of each kind of request.
 const (
-	// retryTimeout is how long a call goes on trying after a failure, unless it makes progress.
+	// retryTimeout is how long a call goes on trying after a failure, unless it makes progress or has more patience.
 	retryTimeout = time.Minute
 	// longTransfer is how long a try must have moved bytes for, so that only a few like it fit into retryTimeout.
 	longTransfer = retryTimeout / 4
@@ -85,6 +85,8 @@ var errThrottled = errors.New("too many requests")
 type call[T any] struct {
 	kind *kind
 	try  func(context.Context, *watch) (T, error)
+	// about is the URL that it concerns.
+	about string
 	// size is that of the body that try moves through its watch, if that is known.
 	size int64
 	// kept is for a request whose tries carry on from each other. It counts the bytes that they have between them.
@@ -110,9 +112,10 @@ type race[T any] struct {
 
 	entered, cuts int
 	pause         time.Duration
-	firstFailure  time.Time // since the last progress
-	stalled       int       // tries, since the last progress
-	keptBefore    int64     // at the last progress
+	firstFailure  time.Time     // since the last progress
+	patience      time.Duration // from then on
+	stalled       int           // tries, since the last progress
+	keptBefore    int64         // at the last progress
 	longTransfers int
 }
 
@@ -130,6 +133,7 @@ func (c call[T]) run(ctx context.Context) (value T, err error) {
 	}
 	r := &race[T]{call: c, ended: make(chan *runningTry[T]), over: make(chan struct{}), pause: firstPause}
 	defer close(r.over)
+	defer r.forgetFailures()
 	defer r.drop(func(reading) bool { return true })
 	r.enter(ctx, 0)
 	for review := time.Tick(reviewInterval); ; {
@@ -205,6 +209,7 @@ func (c *call[T]) send(ctx context.Context, w *watch, isRepeat bool) (value T, e
 		return value, context.Cause(ctx)
 	}
 	if isAnswer(err) {
+		k.client.contact.answers.Add(1)
 		k.learn(w.read().longest)
 	}
 	return value, err
@@ -215,19 +220,30 @@ func (c *call[T]) send(ctx context.Context, w *watch, isRepeat bool) (value T, e
 func (r *race[T]) noteProgress(failed reading) {
 	switch {
 	case r.kept != nil && r.kept.Load() >= r.keptBefore+progressBytes:
-		r.keptBefore, r.firstFailure, r.stalled = r.kept.Load(), time.Time{}, 0
+		r.keptBefore, r.stalled = r.kept.Load(), 0
+		r.forgetFailures()
 	case r.kept == nil && failed.moving >= longTransfer && r.longTransfers < mostLongTransfers:
-		r.longTransfers, r.firstFailure = r.longTransfers+1, time.Time{}
+		r.longTransfers++
+		r.forgetFailures()
 	}
+}
+
+func (r *race[T]) noteFailure(ctx context.Context, err error) {
+	r.firstFailure, r.patience = cmp.Or(r.firstFailure, time.Now()), r.kind.client.patience(ctx, err)
+	err = fmt.Errorf("%s: %w", r.about, err)
+	r.kind.client.contact.failing.Store(r, failure{r.firstFailure, err})
+	watchdog.Explain(ctx, err)
+}
+
+func (r *race[T]) forgetFailures() {
+	r.firstFailure = time.Time{}
+	r.kind.client.contact.failing.Delete(r)
 }
 
 // failed returns the call's error if a try's failure is the end of it. Otherwise it sees that a try is running.
 func (r *race[T]) failed(ctx context.Context, err error, moved int64) error {
 	if f, ok := errors.AsType[final](err); ok {
 		return f.error
-	}
-	if r.firstFailure.IsZero() {
-		r.firstFailure = time.Now()
 	}
 	if errors.Is(err, errLost) {
 		r.stalled, err = r.stalled+1, ErrSilent // It fell behind, and a hedge has taken its buffer over.
@@ -239,6 +255,7 @@ func (r *race[T]) failed(ctx context.Context, err error, moved int64) error {
 		// If a NAT has dropped this connection, it has dropped the idle ones too.
 		r.kind.client.CloseIdleConnections()
 	}
+	r.noteFailure(ctx, err)
 	r.drop(func(other reading) bool { return r.isOutOfTime() && other.bytes == 0 })
 	if len(r.tries) > 0 {
 		return nil
@@ -254,7 +271,7 @@ func (r *race[T]) failed(ctx context.Context, err error, moved int64) error {
 }
 
 func (r *race[T]) isOutOfTime() bool {
-	return !r.firstFailure.IsZero() && time.Since(r.firstFailure) > retryTimeout
+	return !r.firstFailure.IsZero() && time.Since(r.firstFailure) > r.patience
 }
 
 // review starts a hedge if every try is overdue. A try that keeps pace ends those behind

@@ -26,6 +26,8 @@ type Client struct {
 
 	reads, writes, lists, retries, bytesRead, bytesWritten atomic.Int64
 
+	contact contact
+
 	// The kinds of request to S3.
 	reading, listing, writing *kind
 	uploading                 *kind // a write with a large body

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"runtime/debug"
+	"sync/atomic"
 	"time"
 )
 
@@ -41,22 +42,38 @@ func (s signal) send(ctx context.Context) {
 // Feed says that the work which ctx belongs to has made progress. A store does so for each request that succeeds.
 func Feed(ctx context.Context) { feeding.send(ctx) }
 
+type obstacleKey struct{}
+
+// Explain says what holds the work up. If it is not fed again, its error has that.
+func Explain(ctx context.Context, obstacle error) {
+	if last, ok := ctx.Value(obstacleKey{}).(*atomic.Pointer[error]); ok {
+		last.Store(&obstacle)
+	}
+}
+
 // Renew says that a part of the work is done for good. So it is not polling, and its limit begins again.
 func Renew(ctx context.Context) { renewing.send(ctx) }
 
 // Run is Await, and ends the context of work that is not fed for so long. The error then begins with what.
 func Run[T any](ctx context.Context, what string, timeout time.Duration, work func(context.Context) (T, error)) (T, error) {
 	fed, renewed := make(chan struct{}, 1), make(chan struct{}, 1)
+	var obstacle atomic.Pointer[error]
+	ctx = context.WithValue(ctx, obstacleKey{}, &obstacle)
 	ctx, cancel := context.WithCancelCause(context.WithValue(context.WithValue(ctx, feeding, fed), renewing, renewed))
 	defer cancel(nil)
 	stalled := func(d time.Duration) {
-		cancel(fmt.Errorf("%s %w for %v: check what it waits for, or raise --round-timeout, and run the same command again", what, ErrStalled, d))
+		known := ""
+		if err := obstacle.Load(); err != nil {
+			known = fmt.Sprintf(" (%v)", *err)
+		}
+		cancel(fmt.Errorf("%s %w for %v: check what it waits for%s, or raise --round-timeout, and run the same command again", what, ErrStalled, d, known))
 	}
 	go func() {
 		limit := max(mostTimeouts*timeout, timeout, leastLimit) // The product may overflow.
 		for end := time.After(limit); ctx.Err() == nil; {
 			select {
 			case <-fed:
+				obstacle.Store(nil)
 			case <-renewed:
 				end = time.After(limit)
 			case <-ctx.Done():

@@ -1,0 +1,81 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+)
+
+// A call fails after a minute, unless its context gives it more patience. A job does that, so as to wait an outage out.
+
+// noticeAfter is how long a call must have been failing for Contact to tell of it. A busy store refuses a few tries all the time.
+const noticeAfter = 2 * time.Second
+
+type patienceKey struct{}
+
+// WithPatience returns a context in which calls to S3 go on trying for so long, if that is more than a minute. That does
+// not hold for a full disk, nor before S3 has first answered the Client: a wrong endpoint looks like an outage.
+func WithPatience(ctx context.Context, patience time.Duration) context.Context {
+	return context.WithValue(ctx, patienceKey{}, patience)
+}
+
+// AssumeReachable says that S3 has answered another process, so that [WithPatience] holds from the first request.
+func (c *Client) AssumeReachable() { c.contact.assumed.Store(true) }
+
+// Contact says how a Client's requests to S3 fare.
+type Contact struct {
+	// Answers counts the final answers, such as an object or its absence.
+	Answers int64 `json:"answers,omitempty"`
+	// Failure is the last error of the call that has been failing for longest, if one is failing now.
+	Failure string `json:"failure,omitempty"`
+	// Unreached says that this error is no reply of a server's, so that the way there may be at fault.
+	Unreached bool `json:"unreached,omitempty"`
+}
+
+type contact struct {
+	assumed atomic.Bool
+	answers atomic.Int64
+	failing sync.Map // a failure, by its race
+}
+
+type failure struct {
+	since time.Time
+	err   error
+}
+
+// serverError is a server's own word that it has not carried a request out.
+type serverError struct{ error }
+
+// Contact returns how the requests fare now.
+func (c *Client) Contact() Contact {
+	now, oldest := Contact{Answers: c.contact.answers.Load()}, time.Now().Add(-noticeAfter)
+	for _, value := range c.contact.failing.Range {
+		if f := value.(failure); f.since.Before(oldest) {
+			oldest, now.Failure, now.Unreached = f.since, f.err.Error(), !errors.As(f.err, new(serverError))
+		}
+	}
+	return now
+}
+
+// patience returns how long a call may go on failing with err.
+func (c *Client) patience(ctx context.Context, err error) time.Duration {
+	patience, _ := ctx.Value(patienceKey{}).(time.Duration)
+	if !c.contact.assumed.Load() && c.contact.answers.Load() == 0 || errors.Is(err, syscall.ENOSPC) {
+		return retryTimeout
+	}
+	return max(patience, retryTimeout)
+}
+
+// diagnosing is for an operation that must see its calls fail, to tell a damaged object from an outage.
+// Those get their minute, and the operation is repeated for as long as it finds an outage and ctx has patience.
+func (c *Client) diagnosing(ctx context.Context, operation func(context.Context) error) error {
+	for began := time.Now(); ; {
+		err := operation(WithPatience(ctx, 0))
+		if !isUnanswered(err) || errors.Is(err, ErrHeldBack) || time.Since(began) >= c.patience(ctx, err) || sleep(ctx, firstPause) != nil {
+			return err
+		}
+	}
+}
