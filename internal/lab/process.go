@@ -32,6 +32,8 @@ type process struct {
 	cpu   *cpuLimit           // nil for a service
 	pid   int
 	lines *os.File
+	// status is set once it has been reaped.
+	status unix.WaitStatus
 	// listEvery is how long it is taken to have no children, after it was seen to have none.
 	listEvery time.Duration
 
@@ -140,6 +142,7 @@ func (sv *supervisor) watch(p *process) {
 
 	var how unix.WaitStatus
 	_, _ = unix.Wait4(p.pid, &how, 0, nil)
+	p.status = how
 	if status := how.ExitStatus(); p.call != 0 {
 		if how.Signaled() {
 			status = 128 + int(how.Signal())

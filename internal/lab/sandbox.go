@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net"
 	"os"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -46,6 +47,8 @@ type sandbox struct {
 	runtime *function.Runtime
 	gone    chan struct{} // closed once the process is reaped
 	expiry  *time.Timer   // while it is in the warm pool
+	// overMemory says that it was killed for that.
+	overMemory atomic.Bool
 }
 
 // newSandbox starts a process that is to get call.
@@ -66,11 +69,13 @@ func (sv *supervisor) newSandbox(call function.Invocation) (*sandbox, error) {
 		return nil, err
 	}
 	runtimeAPI := serve(l, s.runtime)
+	sv.sandboxes.Store(s, nil)
 	go sv.enforceMemory(s)
 	go s.cpu.enforce(s.process, s.gone)
 	go func() {
 		sv.watch(s.process)
 		close(s.gone)
+		time.AfterFunc(remembered, func() { sv.sandboxes.Delete(s) })
 		_ = runtimeAPI.Close()
 		sv.releaseLink(s.process)
 	}()
@@ -144,6 +149,7 @@ func (sv *supervisor) enforceMemory(s *sandbox) {
 		}
 	}
 	if s.markKilled() {
+		s.overMemory.Store(true)
 		sv.record(overMemory, s.process, nil)
 		fmt.Fprintf(os.Stderr, "lab: killed the worker of rank %d for using more than %d MiB\n", s.Rank(), sv.config.Memory>>20)
 		s.signal(syscall.SIGKILL)

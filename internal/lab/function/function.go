@@ -40,9 +40,11 @@ type Platform interface {
 	Quota() int
 	// Memory returns the bytes that a worker has.
 	Memory() int64
+	// Crash is as in package launch, if the worker is one of this platform's.
+	Crash(job string, worker wire.Incarnation) (crash string, known bool)
 }
 
-// Invoker answers Invoke for one function, and the questions about its size and quota. A synchronous
+// Invoker answers Invoke for one function, and the questions about its size, its quota and its crashes. A synchronous
 // call is throttled as on Lambda, but starts no worker: a launcher makes one only
 // to ask about the quota.
 func Invoker(name string, platform Platform) http.Handler {
@@ -84,6 +86,14 @@ func Invoker(name string, platform Platform) http.Handler {
 	})
 	mux.HandleFunc("GET /2016-08-19/account-settings", func(w http.ResponseWriter, _ *http.Request) {
 		_ = json.NewEncoder(w).Encode(map[string]map[string]int{"AccountLimit": {"ConcurrentExecutions": platform.Quota()}})
+	})
+	mux.HandleFunc("GET "+launch.CrashPath+"{job}/{worker}", func(w http.ResponseWriter, r *http.Request) {
+		worker, _ := strconv.ParseUint(r.PathValue("worker"), 10, 64) // No worker of a job has zero.
+		crash, known := platform.Crash(r.PathValue("job"), wire.Incarnation(worker))
+		if !known {
+			w.WriteHeader(http.StatusNotFound)
+		}
+		_, _ = io.WriteString(w, crash)
 	})
 	return mux
 }
