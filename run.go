@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"slices"
 	"time"
@@ -38,7 +39,7 @@ func Run(ctx context.Context, job Job) (Result, error) {
 	return job.do(ctx, func(s *submission, ctx context.Context) (*report.Report, error) {
 		r, err := s.run(ctx)
 		if err != nil || ctx.Err() != nil && r.Job == 0 { // No coordinator has looked at the location.
-			if finished := s.finishedBefore(ctx); finished != nil {
+			if finished := s.finishedBefore(ctx); finished != nil && (!finished.Unsure || ctx.Err() != nil || control.MayPass(err)) {
 				return finished, nil
 			}
 		}
@@ -52,6 +53,7 @@ func (s *submission) run(ctx context.Context) (*report.Report, error) {
 		return nil, err
 	}
 	config := s.config()
+	config.StoreAnswered = store.ClientOf(ctx).Contact().Answers > 0
 	if config.Build, err = s.build(ctx); err != nil {
 		return nil, err
 	}
@@ -68,7 +70,7 @@ func (s *submission) run(ctx context.Context) (*report.Report, error) {
 // and only they can still show it to be another job's. It leaves a command time for an orderly end.
 const compareTimeout = 25 * time.Second
 
-// finishedBefore returns the job's report if an earlier run has committed its output.
+// finishedBefore returns the job's report if an earlier run has committed its output, and one that is unsure if it may have.
 func (s *submission) finishedBefore(ctx context.Context) *report.Report {
 	ctx = context.WithoutCancel(ctx)
 	job, config := s.Job, s.config()
@@ -97,7 +99,7 @@ func (s *submission) finishedBefore(ctx context.Context) *report.Report {
 	defer time.AfterFunc(submit.LookTimeout, func() {
 		s.progress.Log("the output is committed: still checking that its inputs are this command's")
 	}).Stop()
-	r, _ := watchdog.Await(ctx, func(ctx context.Context) (*report.Report, error) {
+	r, err := watchdog.Await(ctx, func(ctx context.Context) (*report.Report, error) {
 		if job.Workers == 0 || job.Workers == earlier.Ranks+earlier.Spares {
 			config.Ranks = earlier.Ranks
 		}
@@ -112,6 +114,10 @@ func (s *submission) finishedBefore(ctx context.Context) *report.Report {
 		r.Status, r.AlreadyFinished = report.Succeeded, true
 		return r, nil
 	})
+	if control.MayPass(err) {
+		r = submit.Stopped(s.config(), report.Failed, fmt.Errorf("the output is committed, but its inputs could not be compared with this command's: %w", err))
+		r.Doubt()
+	}
 	return r
 }
 
@@ -128,7 +134,8 @@ func (s *submission) size(ctx context.Context) (*report.Report, error) {
 func (s *submission) watch(ctx context.Context, action func(*submission, context.Context) (*report.Report, error)) (*report.Report, error) {
 	var r *report.Report
 	own := *s // An action that is left behind must not change s.
-	after, err := watchdog.Run(ctx, "looking at the job's inputs and output", s.config().WithDefaults().RoundTimeout, func(ctx context.Context) (_ *submission, err error) {
+	timeout := s.config().WithDefaults().RoundTimeout
+	after, err := watchdog.Run(store.WithPatience(ctx, timeout), "looking at the job's inputs and output", timeout, func(ctx context.Context) (_ *submission, err error) {
 		r, err = action(&own, ctx)
 		return &own, err
 	})

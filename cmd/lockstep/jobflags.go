@@ -61,7 +61,7 @@ func (j *jobFlags) add(cmd *cobra.Command) {
 		// For the choices other than the default, see lockstep.Recheck.
 		choiceFlag(cmd, &j.Recheck, "recheck", "look for damage on the store's disk before _SUCCESS (auto spares Amazon's S3 and --cloud aws)",
 			lockstep.RecheckAuto, lockstep.RecheckAlways, lockstep.RecheckNever)
-		flags.DurationVar(&j.RoundTimeout, "round-timeout", 0, "fail after this long without a saved round, or without progress in planning or publishing (default 20m)")
+		flags.DurationVar(&j.RoundTimeout, "round-timeout", 0, "fail after this long without progress, which is how long outages and deaths are waited out (default 20m)")
 		flags.Var((*size)(&j.Window), "window", "bytes that a worker may have in flight (default: by link rate)")
 		flags.IntVar(&j.relays, "relay-count", lockstep.DefaultRelays, "relays to start, for pairs that nothing else connects")
 		// Off by default: see Local.Profile in package lockstep/lab.

@@ -1,7 +1,9 @@
 package coordinator
 
 import (
+	"errors"
 	"slices"
+	"syscall"
 	"time"
 
 	"lockstep/internal/joblog"
@@ -70,24 +72,17 @@ func (m *Machine) logFloors() {
 	}
 }
 
-// NotAppended handles a store that is down, and reports whether the job can wait for it.
-// A round that does not need the store yet must not fail for it, so only the round's timeout ends the wait.
-// That goes for a redo too, which a death or the end of a lifetime may call for. Once the round
-// is finished, or workers have failed in it, the entry gets as many tries as their successors would.
-func (m *Machine) NotAppended(e joblog.Entry, err error) (waits bool) {
-	m.entry.refusal = ": " + err.Error()
-	if m.needsStore() {
-		m.entry.tries++
-	}
-	return e.Save == nil && m.entry.tries < maxErrors
+// NotAppended handles a store that is down, and reports whether the job waits for it. A full disk
+// is no outage, so it is waited for only while nothing but a death needs the entry.
+func (m *Machine) NotAppended(err error) (waits bool) {
+	m.entry.refusal = err.Error()
+	isFull := errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
+	return !isFull || m.errors.all == 0 && m.saving == nil
 }
-
-func (m *Machine) needsStore() bool { return m.errors > 0 || m.saving != nil }
 
 // pendingEntry says how the entry that is being written has fared.
 type pendingEntry struct {
 	since   time.Duration
-	tries   int    // that failed while the round needed the store
 	refusal string // the last
 }
 

@@ -107,7 +107,7 @@ func (s *refusingStore) Create(context.Context, string, []byte) error {
 	return nil
 }
 
-func TestAnEntryThatBarsAWorkerWaitsForAStoreThatIsDown(t *testing.T) {
+func TestAnEntryWaitsForAStoreThatIsDown(t *testing.T) {
 	died := func(s harness) { s.Machine.Closed(1, true) }
 	failed := func(s harness) { s.Message(1, control.Up{Failure: &control.Failure{}}) }
 	saved := func(s harness) {
@@ -129,12 +129,15 @@ func TestAnEntryThatBarsAWorkerWaitsForAStoreThatIsDown(t *testing.T) {
 		{died, store.ErrUnavailable, 10, true},
 		{died, &net.OpError{Op: "dial", Err: syscall.ECONNREFUSED}, 10, true},
 		{died, syscall.ENOSPC, 10, true},
-		{died, store.ErrSilent, 1, false}, // Another coordinator may be heard.
-		{failed, store.ErrUnavailable, maxErrors - 1, true},
-		{failed, store.ErrUnavailable, maxErrors, false},
-		{saved, store.ErrUnavailable, 1, false},
-		{diedLast, store.ErrUnavailable, maxErrors - 1, true},
-		{diedLast, store.ErrUnavailable, maxErrors, false},
+		{died, store.ErrSilent, 10, true},
+		{failed, store.ErrUnavailable, 10, true},
+		{saved, store.ErrUnavailable, 10, true},
+		{saved, store.ErrSilent, 10, true},
+		{diedLast, store.ErrUnavailable, 10, true},
+		{failed, syscall.ENOSPC, 1, false},
+		{saved, syscall.ENOSPC, 1, false},
+		{diedLast, syscall.ENOSPC, 1, false},
+		{died, syscall.EACCES, 1, false},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			s := newHarness(t, 2)
@@ -180,27 +183,12 @@ func TestARoundThatTimesOutBehindAnEntrySaysWhatTheStoreSaid(t *testing.T) {
 	}
 }
 
-func TestASilentStoreIsAwaitedOnlyIfNothingButADeathNeedsIt(t *testing.T) {
-	for _, failure := range []*control.Failure{nil, {}} {
-		s := newHarness(t, 2)
-		if failure != nil {
-			s.Message(1, control.Up{Failure: failure})
-		}
-		s.Machine.Closed(1, true)
-		d := s.refuse(t.Context(), store.ErrSilent)
-		d.act(t.Context())
-		if !d.steppedDown() || errors.Is(d.result, ErrAwaitsStore) != (failure == nil) {
-			t.Errorf("after the failure %v, it ends with %v", failure, d.result)
-		}
-	}
-}
-
-func TestATakeoverThatMeetsASilentStoreFailsTheJobUnlessThatIsToWait(t *testing.T) {
+func TestATakeoverThatGivesUpOnTheStoreFailsTheJobUnlessItIsAStandbys(t *testing.T) {
 	for _, c := range []struct {
 		config Config
 		waits  bool
-	}{{Config{}, false}, {Config{AwaitsStore: true}, true}, {Config{Succeeds: 1}, true}} {
-		// The first Plan stands in for the store, whose client would try for a minute.
+	}{{Config{}, false}, {Config{Succeeds: 1}, true}} {
+		// The first Plan stands in for the store, whose client would try until the timeout.
 		c.config.Settings = control.Settings{Out: t.TempDir(), Ranks: 1}
 		heir := Coordinator{
 			Config: c.config, Authority: it.New().Authority, Events: event.NewRecorder(io.Discard, ""), Listener: it.Must(net.Listen("tcp4", it.AnyPort)),
@@ -210,7 +198,7 @@ func TestATakeoverThatMeetsASilentStoreFailsTheJobUnlessThatIsToWait(t *testing.
 			Launch: func(context.Context, wire.Rank, []byte) error { return nil },
 		}
 		r, err := heir.Run(t.Context())
-		if errors.Is(err, ErrAwaitsStore) != c.waits || !c.waits && !strings.Contains(r.Reason, store.ErrSilent.Error()) {
+		if errors.Is(err, ErrResigned) != c.waits || !c.waits && !strings.Contains(r.Reason, store.ErrSilent.Error()) {
 			t.Errorf("%+v: %+v, %v", c, r, err)
 		}
 	}
@@ -222,7 +210,7 @@ func TestSuccessorsThatTireOfWaitingForTheLogDoNotFailTheJob(t *testing.T) {
 	s.Machine.Tick()
 	s.Launched(1, nil)
 	s.Actions = nil // The entry is not written.
-	for c := Conn(3); c < 3+2*maxLaunches; c++ {
+	for c := Conn(3); c < 3+2*briskLaunches; c++ {
 		s.Machine.Hello(c, helloOf(1, s.ranks[1].ticket), Caller{Key: []byte("new")})
 		s.Machine.Closed(c, false)
 		if _, reason := s.wait(longestGrace, false, nil); reason != "" {
@@ -283,7 +271,7 @@ func TestARedoForWorkersThatEndedWaitsForTheStoreAsTheirEntryWould(t *testing.T)
 				for d.appending && s.phase != over {
 					(<-d.calls)()
 				}
-				if silent(err) && !errors.Is(d.result, ErrAwaitsStore) || !silent(err) && s.log.Attempt.Number != 1 {
+				if s.log.Attempt.Number != 1 {
 					t.Errorf("%s, and %v: it is at %v, and ends with %v", name, err, s.log.Attempt, d.result)
 				}
 			})

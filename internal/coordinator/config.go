@@ -22,8 +22,8 @@ type Config struct {
 	// Off by default: see lockstep.Job.Spares.
 	Spares   int          `json:"spares,omitempty"`
 	Recovery RecoveryMode `json:"recovery"`
-	// RoundTimeout is how long the job may go without saving a round or, before its
-	// first round and after its last, without an answer from the store.
+	// RoundTimeout is how long the job may go without progress: see giveup.go. Before its
+	// first round and after its last, that is any request to the store that succeeds.
 	RoundTimeout time.Duration `json:"round_timeout"`
 	// MaxRows and MaxCost limit the output, and the dollars spent. Zero means no limit.
 	// Off by default: see lockstep.Job.MaxRows.
@@ -41,8 +41,8 @@ type Config struct {
 	Job wire.Job `json:"job,omitzero"`
 	// Stop has a coordinator take the job over only to end it, as the one in charge could not be told to.
 	Stop bool `json:"stop,omitempty"`
-	// AwaitsStore says that the last coordinator ended with ErrAwaitsStore. Otherwise a silent store fails a takeover, and the job.
-	AwaitsStore bool `json:"awaits_store,omitempty"`
+	// StoreAnswered says that S3 has answered the command, so that a failure of the first request is no wrong endpoint.
+	StoreAnswered bool `json:"store_answered,omitempty"`
 	// Admissions is how many workers the command has seen admitted to each rank. The log
 	// does not have a rank's first worker, and gets a replacement only after it has begun.
 	Admissions []int `json:"admissions,omitempty"`

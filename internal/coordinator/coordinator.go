@@ -50,7 +50,9 @@ type Coordinator struct {
 	Inputs Lister
 	// AtQuota reports whether a rank's worker would have to wait for a place. It is nil if there is no quota.
 	AtQuota func(ctx context.Context, r wire.Rank) bool
-	Plan    Planner
+	// Crash says what a lost worker did to end its own process, if anything. It is nil if workers have no processes of their own.
+	Crash func(ctx context.Context, job wire.Job, worker wire.Peer, hungUp bool) string
+	Plan  Planner
 }
 
 // Run starts the job, resumes it or finds it finished, and returns its report.
@@ -76,11 +78,15 @@ func (c *Coordinator) Run(ctx context.Context) (*report.Report, error) {
 
 func (c *Coordinator) run(ctx context.Context) (*report.Report, error) {
 	c.Config, c.Plan = c.Config.WithDefaults(), c.Plan.withSizeLimit()
+	ctx = store.WithPatience(store.WithClient(ctx, store.ClientOf(ctx)), c.Config.RoundTimeout)
+	if c.Config.StoreAnswered || c.Config.Job != 0 {
+		store.ClientOf(ctx).AssumeReachable()
+	}
 	early := &earlyLaunches{}
 	defer early.launching.Wait()
 	launchCtx, stopLaunching := context.WithCancel(ctx)
 	defer stopLaunching()
-	stopAnnouncing := c.keepAnnouncing("planning")
+	stopAnnouncing := c.keepAnnouncing(ctx, "planning")
 	found, err := watchdog.Run(ctx, "planning the job", c.Config.RoundTimeout, func(ctx context.Context) (*location.Found, error) {
 		return c.prepare(ctx, func(job wire.Job) { early.start(launchCtx, c, job) })
 	})
@@ -94,8 +100,8 @@ func (c *Coordinator) run(ctx context.Context) (*report.Report, error) {
 	switch {
 	case errors.Is(err, ErrFenced):
 		return nil, err
-	case silent(err) && (c.Config.AwaitsStore || c.Config.Succeeds != 0) && !c.Config.Stop && ctx.Err() == nil:
-		return nil, ErrAwaitsStore // A standby stands by again.
+	case c.Config.Succeeds != 0 && control.MayPass(err) && ctx.Err() == nil:
+		return nil, ErrResigned // A standby stands by again.
 	case err != nil:
 		return c.announceEnd(&joblog.History{}, (&joblog.History{}).Report(), err), nil
 	case found.Published:
@@ -126,7 +132,7 @@ func (c *Coordinator) run(ctx context.Context) (*report.Report, error) {
 	}
 	r := d.report(ctx)
 	setStatus(r, err)
-	stopAnnouncing = c.keepAnnouncing("tidying")
+	stopAnnouncing = c.keepAnnouncing(ctx, "tidying")
 	if r.Status == report.Refused {
 		err = giveBack(ctx, d.owner, *r, err)
 		setStatus(r, err)
@@ -205,8 +211,8 @@ func (c *Coordinator) announce(log *joblog.History, kind event.Kind, detail any)
 
 // earlierReport returns the report of a job that an earlier coordinator published.
 func (c *Coordinator) earlierReport(ctx context.Context, found *location.Found) *report.Report {
-	defer c.keepAnnouncing("tidying")()
-	r, err := watchdog.Run(ctx, "tidying", c.Config.RoundTimeout, func(ctx context.Context) (*report.Report, error) {
+	defer c.keepAnnouncing(ctx, "tidying")()
+	r, err := watchdog.Run(store.WithPatience(ctx, 0), "tidying", c.Config.RoundTimeout, func(ctx context.Context) (*report.Report, error) {
 		_ = found.Tidy(ctx) // in case it did not get to that
 		return found.ReadReport(ctx)
 	})
@@ -219,7 +225,7 @@ func (c *Coordinator) earlierReport(ctx context.Context, found *location.Found) 
 
 // keepAnnouncing announces progress until the function that it returns is called, so
 // that a slow store does not look like a frozen coordinator.
-func (c *Coordinator) keepAnnouncing(label string) (stop func()) {
+func (c *Coordinator) keepAnnouncing(ctx context.Context, label string) (stop func()) {
 	var wg sync.WaitGroup
 	done := make(chan struct{})
 	wg.Go(func() {
@@ -228,7 +234,7 @@ func (c *Coordinator) keepAnnouncing(label string) (stop func()) {
 			case <-done:
 				return
 			case <-time.After(progressInterval):
-				c.announce(&joblog.History{}, event.Progress, report.Progress{Label: label, Workers: c.Config.Ranks})
+				c.announce(&joblog.History{}, event.Progress, report.Progress{Label: label, Workers: c.Config.Ranks, StoreFailure: store.ClientOf(ctx).Contact().Failure})
 			}
 		}
 	})

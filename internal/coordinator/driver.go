@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"net"
 	"sync"
-	"syscall"
 	"time"
 
 	"lockstep/internal/coordinator/detector"
@@ -36,8 +35,6 @@ const (
 var (
 	ErrFenced   = errors.New("a later coordinator has taken the job over")
 	ErrResigned = errors.New("the coordinator has lost touch with its workers or the store, and leaves the job to another")
-	// ErrAwaitsStore is a resignation after which the job waits for a silent store, since only a death or a redo needs that.
-	ErrAwaitsStore = fmt.Errorf("%w, which is to wait for the store", ErrResigned)
 )
 
 // driver owns a Machine, which only its loop touches.
@@ -163,14 +160,14 @@ func (d *driver) tick() {
 
 // fenced reports whether someone else has written the log's next entry.
 func (d *driver) fenced(ctx context.Context) bool {
-	return !d.appending && entryExists(ctx, d.owner, d.log.Next())
+	return !d.appending && lookForEntry(ctx, d.owner, d.log.Next()) == nil
 }
 
-func entryExists(ctx context.Context, o *location.Owner, n uint32) bool {
+func lookForEntry(ctx context.Context, o *location.Owner, n uint32) error {
 	ctx, cancel := context.WithTimeout(ctx, fenceInterval)
 	defer cancel()
 	_, err := o.Store.Get(ctx, joblog.Key(o.Job, n))
-	return err == nil
+	return err
 }
 
 // locationLost returns an error if the job is known to have lost its location.
@@ -216,15 +213,17 @@ func (d *driver) successor(ctx context.Context) Successor {
 }
 
 // watchFence stops a coordinator that has been superseded, to avoid wasted work.
-// Safety does not depend on it.
+// Safety does not depend on it. It also shows whether the store answers.
 func (d *driver) watchFence(ctx context.Context) {
 	owner, n := d.owner, d.log.Next()
 	d.spawn(ctx, func() func() {
-		exists := entryExists(ctx, owner, n)
+		err := lookForEntry(ctx, owner, n)
 		return func() {
-			if exists && !d.appending && d.log.Next() == n {
+			if err == nil && !d.appending && d.log.Next() == n {
 				d.end(ErrFenced)
+				return
 			}
+			d.machine.StorePolled(err == nil || errors.Is(err, store.ErrNotFound), store.ClientOf(ctx).Contact())
 		}
 	})
 }
@@ -291,6 +290,13 @@ func (d *driver) perform(ctx context.Context, action Action) {
 			atQuota := d.AtQuota != nil && d.AtQuota(ctx, a.Rank)
 			return func() { d.machine.QuotaChecked(a.Rank, atQuota) }
 		})
+	case AskCrash:
+		if job := d.log.Job; d.Crash != nil {
+			d.spawn(ctx, func() func() {
+				how := d.Crash(ctx, job, a.Worker, a.HungUp)
+				return func() { d.machine.Crashed(a.Worker.Rank, how) }
+			})
+		}
 	case Plan:
 		config := d.Config
 		config.Memory = d.machine.config.Memory
@@ -341,16 +347,6 @@ func (c *Coordinator) launch(ctx context.Context, ticket control.Ticket) error {
 	return c.Launch(ctx, ticket.Rank, payload)
 }
 
-// unreachable reports whether err means that the store did not answer, as opposed
-// to rejecting a request. Another coordinator might be able to reach it.
-func unreachable(err error) bool {
-	_, noPath := errors.AsType[*net.OpError](err)
-	return noPath || errors.Is(err, store.ErrSilent)
-}
-
-// silent is unreachable without a refused connection, which shows that the store is down for everybody.
-func silent(err error) bool { return unreachable(err) && !errors.Is(err, syscall.ECONNREFUSED) }
-
 // append writes an entry after a pause.
 func (d *driver) append(ctx context.Context, e joblog.Entry, pause time.Duration) {
 	d.appending = true
@@ -371,13 +367,8 @@ func (d *driver) append(ctx context.Context, e joblog.Entry, pause time.Duration
 			switch {
 			case errors.Is(err, store.ErrExists):
 				d.end(ErrFenced)
-			case control.MayPass(err) && !silent(err) && d.machine.NotAppended(e, err):
+			case control.MayPass(err) && d.machine.NotAppended(err):
 				d.append(ctx, e, fenceInterval)
-			case silent(err) && !d.machine.needsStore():
-				d.end(ErrAwaitsStore)
-				d.machine.Resign()
-			case unreachable(err):
-				d.machine.Resign()
 			case err != nil:
 				// The entry may be there all the same, so appending stays set.
 				d.fail(fmt.Errorf("writing the job's log: %w", err))
@@ -407,12 +398,9 @@ func (d *driver) publish(ctx context.Context) {
 		}
 		return func() {
 			d.publishing += time.Since(began)
-			switch loss, ok := errors.AsType[*control.Failure](err); {
-			case ok && loss.Recovery == control.RollBack:
+			if loss, ok := errors.AsType[*control.Failure](err); ok && loss.Recovery == control.RollBack {
 				d.machine.FileLost(loss)
-			case unreachable(err):
-				d.end(ErrResigned)
-			default:
+			} else {
 				d.end(err)
 			}
 		}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"lockstep/internal/platform/launch"
+	"lockstep/internal/proto/control"
 	"lockstep/internal/proto/wire"
 	"lockstep/internal/report/event"
 )
@@ -23,6 +24,13 @@ const (
 	// replacementGrace is the longest once the roster has been full. The platform does not
 	// tell of a worker that dies before its hello, so each such death stalls the round so long.
 	replacementGrace = 10 * time.Second
+	// briskLaunches for one vacancy have that grace.
+	briskLaunches = 10
+	// resignAfter so many launches for a rank have brought nobody, a coordinator that has lost all of its workers leaves the job to another.
+	resignAfter = 6
+	// Once a rank has lost briskDeaths workers since the job's last progress, each further one delays its next launch by
+	// deathPause more, up to arrivalGrace. Every death costs an invocation and two entries of the log.
+	briskDeaths, deathPause = 10, 100 * time.Millisecond
 	// gentleAfter so many launches for a rank that the job does without, one is made every longestGrace, and none counts.
 	gentleAfter = 2
 	// quotaInterval is the pause between two questions about the quota for one rank.
@@ -57,6 +65,16 @@ func (m *Machine) launch(r wire.Rank) {
 	m.invoke(r)
 }
 
+// relaunch is launch for a rank that has just lost its worker.
+func (m *Machine) relaunch(r wire.Rank) {
+	s := &m.ranks[r]
+	if s.deaths <= briskDeaths {
+		m.launch(r)
+		return
+	}
+	s.launchAt = m.now + min(time.Duration(s.deaths-briskDeaths)*deathPause, arrivalGrace)
+}
+
 // launchBackup launches a worker for a rank whose holder may be gone, so that its
 // cold start overlaps the detector's timeout. If the job has no use for it when it
 // arrives, it is rejected, and leaves a warm process for the next launch.
@@ -82,9 +100,8 @@ func (m *Machine) QuotaChecked(r wire.Rank, atQuota bool) {
 
 func (m *Machine) invoke(r wire.Rank) {
 	s := &m.ranks[r]
-	if s.launches == maxLaunches || s.throttled && s.launches >= maxLaunchesAtQuota && m.mayBeCutOff() {
-		m.noWorker(fmt.Sprintf("no worker came for rank %d in %d launches: check that workers can reach %v",
-			r, s.launches, m.config.Coordinators))
+	if s.launches >= resignAfter && m.mayBeCutOff() {
+		m.Resign()
 		return
 	}
 	s.launches++
@@ -131,15 +148,15 @@ func (m *Machine) Launched(r wire.Rank, err error) {
 		m.awaitQuota(r)
 	case m.goesOnWithout(r) && (err != nil || s.launches > gentleAfter):
 		s.throttled, s.launches, s.launchAt = false, gentleAfter, m.now+longestGrace
-	case err != nil:
+	case err != nil && (!m.rosterWasFull() || !control.MayPass(err)):
 		m.noWorker(fmt.Sprintf("cannot launch a worker for rank %d: %v", r, err))
 	default:
-		s.throttled = false
+		s.throttled, s.launchError = false, err
 		longest := longestGrace
-		if m.rosterWasFull() {
+		if m.rosterWasFull() && s.launches < briskLaunches {
 			longest = replacementGrace
 		}
-		s.launchAt = m.now + min(arrivalGrace<<max(s.launches-1, 0), longest)
+		s.launchAt = m.now + min(arrivalGrace<<min(max(s.launches-1, 0), briskLaunches), longest)
 	}
 }
 

@@ -2,6 +2,8 @@ package coordinator
 
 import (
 	"cmp"
+	"context"
+	"os"
 	"slices"
 	"strings"
 	"testing"
@@ -123,15 +125,31 @@ func TestAFreePlaceIsTakenAtOnce(t *testing.T) {
 	}
 }
 
-func TestWorkersThatHaveAPlaceAndNeverComeEndTheJobSoon(t *testing.T) {
-	if _, reason := withVacancy(t).wait(2*time.Minute, false, nil); !strings.Contains(reason, "no worker came") {
+func TestSuccessorsThatDoNotComeAreLaunchedUntilTheTimeout(t *testing.T) {
+	for want, answer := range map[string]error{"no worker came for rank 1": nil, "cannot launch a worker for rank 1": context.DeadlineExceeded} {
+		s := withVacancy(t)
+		s.ranks[0].deadline = time.Hour
+		if launches, reason := s.wait(20*time.Minute, false, answer); launches < 60 || launches > 70 || reason != "" {
+			t.Errorf("%d launches, ended for %q", launches, reason)
+		}
+		if _, reason := s.wait(time.Second, false, answer); !strings.Contains(reason, want) {
+			t.Errorf("ended for %q", reason)
+		}
+	}
+}
+
+func TestALaunchThatIsDeniedOrHasNeverWorkedEndsTheJobAtOnce(t *testing.T) {
+	if launches, reason := withVacancy(t).wait(time.Second, false, os.ErrPermission); launches != 1 || !strings.Contains(reason, "cannot launch") {
+		t.Errorf("%d launches, ended for %q", launches, reason)
+	}
+	if _, reason := launchHarness(t, 1, 0).wait(time.Second, false, context.DeadlineExceeded); !strings.Contains(reason, "cannot launch") {
 		t.Errorf("ended for %q", reason)
 	}
 }
 
 func TestARankOutlivesTenDeathsThoughNineComeBeforeTheHello(t *testing.T) {
 	s := withVacancy(t)
-	if launches, reason := s.wait(92*time.Second, false, nil); launches != maxDeaths || reason != "" {
+	if launches, reason := s.wait(92*time.Second, false, nil); launches != briskLaunches || reason != "" {
 		t.Fatalf("%d launches, ended for %q", launches, reason)
 	}
 	s.arrive(3, 1)
@@ -140,37 +158,30 @@ func TestARankOutlivesTenDeathsThoughNineComeBeforeTheHello(t *testing.T) {
 	}
 }
 
-// lacking is a coordinator with one vacant rank, and the end that it comes to if no worker does.
-type lacking struct {
-	harness
-	launchesAtQuota int
-	end             string
-}
-
-func lackingCoordinators(t *testing.T) map[string]lacking {
-	const fails = "check that workers can reach"
-	alone, saved := newHarness(t, 1), newHarness(t, 1)
+// lackingCoordinators each have one vacant rank.
+func lackingCoordinators(t *testing.T) map[string]harness {
+	alone, saved, other := newHarness(t, 1), newHarness(t, 1), withVacancy(t)
 	alone.Closed(1, true)
 	saved.finish(1)
 	saved.save()
-	return map[string]lacking{
-		"with a worker":     {withVacancy(t), maxLaunches, fails},
-		"that lost all":     {alone, 6, resigned},
-		"that has had none": {saved.takeOver(), maxLaunches, fails},
-	}
+	other.ranks[0].deadline = time.Hour
+	return map[string]harness{"with a worker": other, "that lost all": alone, "that has had none": saved.takeOver()}
 }
 
 func TestWorkersThatEachHoldTheQuotaAndNeverComeEndTheJobOrItsCoordinator(t *testing.T) {
 	for name, s := range lackingCoordinators(t) {
 		total, reason := 0, ""
-		for try := 0; try < 2*maxLaunches && reason == ""; try++ {
-			var freed int
-			held, _ := s.wait(30*time.Second, true, nil)
-			freed, reason = s.wait(time.Second, false, nil)
-			total += held + freed
+		for reason == "" && s.now < time.Hour {
+			held, first := s.wait(30*time.Second, true, nil)
+			freed, second := s.wait(time.Second, false, nil)
+			total, reason = total+held+freed, cmp.Or(first, second)
 		}
-		if total != s.launchesAtQuota || !strings.Contains(reason, s.end) {
-			t.Errorf("a coordinator %s: %d launches, ended for %q", name, total, reason)
+		asItShould := strings.Contains(reason, "not saved within 20m") && s.now < 21*time.Minute
+		if name == "that lost all" {
+			asItShould = reason == resigned && total == resignAfter
+		}
+		if !asItShould {
+			t.Errorf("a coordinator %s: %d launches, ended at %v for %q", name, total, s.now, reason)
 		}
 	}
 }
@@ -188,16 +199,9 @@ func TestAWaitForTheQuotaDoesNotFailAJobSooner(t *testing.T) {
 	}
 }
 
-func TestACoordinatorThatLostAllResignsEarlyOnlyAfterAWaitForTheQuota(t *testing.T) {
-	s := lackingCoordinators(t)["that lost all"]
-	if launches, reason := s.wait(2*time.Minute, false, nil); launches != maxLaunches || reason != resigned {
-		t.Errorf("with room: %d launches, ended for %q", launches, reason)
-	}
-	s = lackingCoordinators(t)["that lost all"]
-	s.wait(60*time.Second, false, nil)
-	s.wait(10*time.Second, true, nil)
-	if launches, reason := s.wait(time.Second, false, nil); launches != 0 || reason != resigned {
-		t.Errorf("after seven launches and a wait: %d more, ended for %q", launches, reason)
+func TestACoordinatorThatLostAllAndGetsNoneResignsAfterAMinute(t *testing.T) {
+	if launches, reason := lackingCoordinators(t)["that lost all"].wait(time.Minute+time.Second, false, nil); launches != resignAfter || reason != resigned {
+		t.Errorf("%d launches, ended for %q", launches, reason)
 	}
 }
 
@@ -219,22 +223,21 @@ func TestASuccessorBeforeTheFirstSaveKnowsThatTheRosterWasFull(t *testing.T) {
 		t.Errorf("at the quota: ended for %q", reason)
 	}
 	s, _ = afterEarlyResignation(t)
-	if launches, reason := s.wait(2*time.Minute, false, nil); launches != maxLaunches || !strings.Contains(reason, "check that workers can reach") {
+	if launches, reason := s.wait(21*time.Minute, false, nil); launches > 70 || !strings.Contains(reason, "check that workers can reach") {
 		t.Errorf("with room: %d launches, ended for %q", launches, reason)
 	}
 }
 
-// This known issue is expected to fail. Without a wait for the quota, the two coordinators launch for over 190 s.
-func TestGapAnEarlyResignationShortensTheOutageThatAJobOutlasts(t *testing.T) {
+func TestAResignationDoesNotShortenTheOutageThatAJobOutlasts(t *testing.T) {
 	s, took := afterEarlyResignation(t)
-	if _, reason := s.wait(190*time.Second-took, false, nil); !strings.Contains(reason, "no worker came") {
-		t.Error("this gap has closed, so take it off the known issues")
+	if _, reason := s.wait(20*time.Minute-took, false, nil); reason != "" {
+		t.Errorf("ended for %q", reason)
 	}
 }
 
-// This known issue is expected to fail. A replacement would be launched ten times.
+// This known issue is expected to fail. A replacement would be launched until the timeout.
 func TestGapFourDeathsBeforeTheFirstHelloFailAJob(t *testing.T) {
-	if launches, reason := newEmptyHarness(t, 1).wait(2*time.Minute, false, nil); launches >= maxLaunches || !strings.Contains(reason, "no worker came for 1m") {
+	if launches, reason := newEmptyHarness(t, 1).wait(2*time.Minute, false, nil); launches >= briskLaunches || !strings.Contains(reason, "no worker came for 1m") {
 		t.Error("this gap has closed, so take it off the known issues")
 	}
 }

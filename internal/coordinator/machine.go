@@ -57,6 +57,12 @@ type (
 	}
 	// CheckQuota asks whether a rank's worker would have to wait for a place. The answer is QuotaChecked.
 	CheckQuota struct{ Rank wire.Rank }
+	// AskCrash asks the platform whether a lost worker was at fault. The answer is Crashed.
+	AskCrash struct {
+		Worker wire.Peer
+		// HungUp says that its kernel has closed its connection before its deadline.
+		HungUp bool
+	}
 	// Plan asks the program what follows a round or, without Save, for a smaller
 	// plan than Last. The answer is Planned.
 	Plan struct {
@@ -136,9 +142,11 @@ type Machine struct {
 	diverged    int               // attempts at this round that did not add up
 	losses      int               // and those in which the store lost an exchanged object
 	touched     int               // and those in which an input was touched
-	errors      int               // of all ranks in this round
 	saving      *joblog.Save      // the round to log, while the program plans the next
 	incidents   []report.Incident // that the log lacks
+	// errors and crashes are those of steps, and hadDeath says that the round has lost a worker.
+	errors, crashes strikes
+	hadDeath        bool
 	// replaced says that a rank has got a new worker since the last attempt was ended.
 	replaced bool
 	// replanning is why the current round was last planned again.
@@ -153,6 +161,7 @@ type Machine struct {
 	stragglers *straggler.Finder
 	meter      meter
 	yielder    yielder
+	store      storeWatch
 }
 
 // NewMachine returns the machine of the coordinator whose takeover is the last

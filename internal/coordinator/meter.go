@@ -44,6 +44,7 @@ func (m *Machine) onHeartbeat(r wire.Rank, attempt wire.Attempt, heartbeat *cont
 	if s.uncounted {
 		s.uncounted, m.meter.living = false, m.meter.living.Beyond(m.charged(heartbeat.Usage))
 	}
+	m.onContact(s, heartbeat.Store)
 	s.heartbeat, s.heartbeatAttempt = *heartbeat, attempt
 	if attempt == m.log.Attempt {
 		m.onMilestone(r, heartbeat.Milestone)
@@ -63,7 +64,7 @@ func (m *Machine) Progress() report.Progress {
 	plan := m.log.Plan
 	p := report.Progress{
 		Round: m.log.Attempt.Round, Label: plan.Label, Workers: len(m.ranks), Present: len(m.conns), Throttled: m.throttled(), Enough: m.hasEnough(),
-		Finished: m.finished, Rows: plan.Done, Total: plan.Total, Committed: m.log.Committed(), Used: m.usage(),
+		Finished: m.finished, Rows: plan.Done, Total: plan.Total, Committed: m.log.Committed(), Used: m.usage(), StoreFailure: m.storeFailure(),
 	}
 	// A round that is overdue has proved the estimate wrong.
 	if spent := m.now - m.opened; m.phase == running && spent < plan.Takes*3/2 {

@@ -29,15 +29,17 @@ type rankState struct {
 	// absent says that it is vacant, and not worth waiting for.
 	absent bool
 
-	wantedAt  time.Duration // since when a worker has been wanted for it
-	launchAt  time.Duration // when to launch next, while vacant
-	launches  int           // since it was last held
-	throttled bool          // the platform's quota has no place for its worker
+	wantedAt    time.Duration // since when a worker has been wanted for it
+	launchAt    time.Duration // when to launch next, while vacant
+	launches    int           // since it was last held
+	launchError error         // of the last of those
+	throttled   bool          // the platform's quota has no place for its worker
 	// A pending backup has until backupDue to arrive, and no other is launched before then.
 	backupPending bool
 	backupDue     time.Duration
 
-	deaths, errors int // in this round
+	deaths    int // since the job's last progress
+	lastDeath string
 	// lostWorker says that the rank has lost one in this attempt.
 	lostWorker bool
 	// milestone is the last that it has passed in the attempt, unless its worker began before that.
@@ -64,6 +66,9 @@ type holder struct {
 
 	// silent says that it had missed a heartbeat at the last tick.
 	silent bool
+
+	// cutOffFor counts the coordinator's polls that the store has answered while this worker did not reach it.
+	cutOffFor int
 
 	// These are the last Down.Unfinished, Down.AllRested and Down.Missing that it was sent.
 	toldUnfinished int
@@ -259,7 +264,7 @@ func (m *Machine) assign(p wire.Peer, worker holder, how event.Kind) {
 	s.absent = false
 	m.yielder.gain(m.hasEnough())
 	s.incarnation, s.floor, s.latest = p.Incarnation, p.Incarnation, p.Incarnation
-	s.launches, s.throttled, s.backupPending, s.backupDue = 0, false, false, 0
+	s.launches, s.launchError, s.throttled, s.backupPending, s.backupDue = 0, nil, false, false, 0
 	m.record(event.Event{Kind: how, Rank: p.Rank, Incarnation: p.Incarnation})
 	m.welcome(p.Rank, worker.conn)
 	if !m.gathered && m.arrivals == len(m.ranks) {
@@ -347,6 +352,8 @@ func (m *Machine) hangUp(s *rankState) {
 	}
 }
 
+const hungUp = "it ended"
+
 // Closed handles the end of a connection. An orderly close means that the worker has
 // ended. Any other may be a NAT's doing, so the worker gets time to reconnect.
 func (m *Machine) Closed(c Conn, orderly bool) {
@@ -358,7 +365,7 @@ func (m *Machine) Closed(c Conn, orderly bool) {
 	}
 	m.hangUp(&m.ranks[r])
 	if orderly {
-		m.evict(r, "it ended")
+		m.evict(r, hungUp)
 	}
 }
 
@@ -391,23 +398,19 @@ func (m *Machine) evict(r wire.Rank, reason string) {
 	} else if aged {
 		reason += " at the end of its lifetime"
 	}
+	worker := wire.Peer{Rank: r, Incarnation: s.incarnation}
 	m.vacate(r, reason)
 	if !planned {
+		m.do(AskCrash{worker, reason == hungUp})
 		m.noteIncident(report.Death, r, reason)
-		s.absent = true
-		s.deaths++
-		if s.deaths > maxDeaths {
-			m.fail(fmt.Sprintf("rank %d lost %d workers in round %d, the last because %s: "+
-				"check that the round fits a worker's memory and lifetime", r, s.deaths, m.log.Attempt.Round, reason))
-			return
-		}
+		s.absent, s.deaths, s.lastDeath, m.hadDeath = true, s.deaths+1, reason, true
 	}
 	redoes := !planned && m.phase == running && m.config.Recovery == RedoRound
 	// Workers of different ages would each end an attempt in turn, and none would show that the round is too long.
 	outOfStep := func(h holder) bool { return redoes && aged && !h.hasWholeLife(m.now) }
 	m.dismissSpares(tooOld, outOfStep)
-	m.launch(r)
-	if redoes && m.phase == running { // A launch can fail the job.
+	m.relaunch(r)
+	if redoes {
 		m.redo(fmt.Sprintf("rank %d lost its worker", r), nil)
 		m.handOver(outOfStep)
 	}

@@ -96,7 +96,7 @@ func Standby(ctx context.Context, url string, job wire.Job, authority *identity.
 		switch r, err := owner.ReadReport(ctx); {
 		case err == nil && r.Epoch == log.Epoch:
 			return Config{}, ErrOver
-		case unreachable(err):
+		case errors.Is(err, store.ErrUnavailable), errors.Is(err, store.ErrSilent):
 			continue
 		}
 		// The log of a copy names the original. Another name of the same place may be one that only this machine has.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"math"
+	"slices"
 	"strings"
 	"time"
 
@@ -22,11 +23,6 @@ const (
 	// firstArrivalGrace replaces arrivalGrace until the first worker has arrived.
 	// After that, no launch is repeated while more of the first workers keep arriving.
 	firstArrivalGrace = 10 * time.Second
-	// maxLaunches lets a rank lose as many workers before their hello as after it.
-	maxLaunches = maxDeaths
-	// maxLaunchesAtQuota is when a coordinator that may be cut off resigns, since each worker that cannot reach
-	// it then holds up the next for half a minute. It never fails a job: so few launches can be over in a minute.
-	maxLaunchesAtQuota = 6
 	// rosterTimeout is how long a command's first workers may wait, at a cost, for the
 	// next of them. It counts from the last arrival, as Lambda starts only 100 a second.
 	rosterTimeout = time.Minute
@@ -68,11 +64,7 @@ func (m *Machine) SetClock(now time.Duration) {
 
 // Tick does whatever is due.
 func (m *Machine) Tick() {
-	if m.phase == over || m.enforceLimits() {
-		return
-	}
-	if waited := m.now - m.log.Advanced; waited > m.config.RoundTimeout {
-		m.fail(fmt.Sprintf("round %d was not saved within %v: %s", m.log.Attempt.Round, m.config.RoundTimeout, m.waitingFor()))
+	if m.phase == over || m.enforceLimits() || m.enforceDeadline() {
 		return
 	}
 	if !m.rosterWasFull() && m.now-max(m.arrivedAt, m.yielder.throttledAt) > rosterTimeout {
@@ -108,8 +100,12 @@ func (m *Machine) Tick() {
 
 // waitingFor says what the round is waiting for.
 func (m *Machine) waitingFor() string {
+	failure := m.storeFailure()
 	if m.appending && (m.phase == writing || len(m.waiting) > 0 || m.now-m.entry.since > slowEntry) {
-		return "the store has not taken the log's next entry" + m.entry.refusal
+		return strings.TrimSuffix("the store has not taken the log's next entry: "+failure, ": ")
+	}
+	if failure != "" {
+		return "the job is waiting for the store: " + failure
 	}
 	if m.phase == writing {
 		return "the program's Plan has not returned"
@@ -118,6 +114,12 @@ func (m *Machine) waitingFor() string {
 	if at := m.yielder.throttledAt; !m.hasEnough() && (m.throttled() > 0 || at > 0 && m.now-at < longestGrace) {
 		return fmt.Sprintf("%d of %d ranks have no worker, because the platform's concurrency quota is used up: "+
 			"raise it, or run fewer workers%s", len(m.ranks)-m.held, len(m.ranks), m.toResize())
+	}
+	if r := slices.IndexFunc(m.ranks, func(s rankState) bool { return s.launches > 1 || s.launchError != nil }); r >= 0 && !m.hasEnough() {
+		if err := m.ranks[r].launchError; err != nil {
+			return fmt.Sprintf("cannot launch a worker for rank %d: %v", r, err)
+		}
+		return fmt.Sprintf("no worker came for rank %d in %d launches: check that workers can reach %v", r, m.ranks[r].launches, m.config.Coordinators)
 	}
 	registered := 0
 	for r := range m.ranks {

@@ -92,6 +92,8 @@ type Save struct {
 	wire.Attempt
 	Opened      time.Duration `json:"opened"`
 	Checkpoints []Checkpoint  `json:"checkpoints"` // by rank
+	// Stalled says that the round got no work done, and so is no progress.
+	Stalled bool `json:"stalled,omitempty"`
 }
 
 // Redo gives up the current attempt and opens round From again, with the plan that
@@ -135,6 +137,8 @@ type Plan struct {
 	ReplaceSlow bool `json:"replace_slow,omitempty"`
 	// Least, if not zero, is how many ranks must finish the round. Others may be closed.
 	Least int `json:"least,omitempty"`
+	// Retry says that the round takes up work which the last one left.
+	Retry bool `json:"retry,omitempty"`
 	// Discard has, in order, the keys of the files of this entry's Save that are not to be published.
 	Discard []string `json:"discard,omitempty"`
 	// Commit means that there is no such round. The job's output is the files

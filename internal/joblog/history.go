@@ -33,7 +33,7 @@ type History struct {
 	Plan    *Plan
 	// PlannedFor is how many ranks the job had when Plan was made.
 	PlannedFor int
-	// Advanced is when a round was last saved, rolled back or planned again, or the job resumed by a person.
+	// Advanced is when a round was last saved with work done, rolled back or planned again, or the job resumed by a person.
 	Advanced time.Duration
 	// Earlier is how long the job had taken when a person last resumed it.
 	Earlier time.Duration
@@ -196,7 +196,10 @@ func (h *History) Apply(e Entry) error {
 		}
 	case running && e.Save != nil && e.Next != nil && e.Save.Attempt == h.Attempt && len(e.Save.Checkpoints) == h.Leader.Ranks:
 		h.addRound(SavedRound{e.Save, h.Plan, e.At, e.Next.Discard, h.uncounted})
-		h.Saved, h.newest, h.Attempt, h.Plan, h.Advanced = e.Save, e.Save, h.Attempt.Next(), e.Next, e.At
+		h.Saved, h.newest, h.Attempt, h.Plan = e.Save, e.Save, h.Attempt.Next(), e.Next
+		if !e.Save.Stalled {
+			h.Advanced = e.At
+		}
 	case running && e.Redo != nil && e.Redo.Attempt == h.Attempt && e.Redo.From == h.Attempt.Round:
 		h.Attempt.Number++
 		if e.Next != nil {

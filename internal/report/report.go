@@ -35,6 +35,8 @@ type Report struct {
 	Epoch   wire.Epoch `json:"epoch"`
 	// AlreadyFinished is set if the output was committed before this run.
 	AlreadyFinished bool `json:"already_finished,omitempty"`
+	// Unsure is set if the command has failed, and cannot tell whether its job has.
+	Unsure bool `json:"unsure,omitempty"`
 	// DryRun is set if nothing was run. Succeeded then means that there is an Estimate.
 	DryRun   bool      `json:"dry_run,omitempty"`
 	Estimate *Estimate `json:"estimate,omitempty"`
@@ -209,8 +211,15 @@ type Progress struct {
 	Replacements int        `json:"replacements"`
 	// SecondsLeft is the program's estimate, or zero if it has none that still holds.
 	SecondsLeft float64 `json:"seconds_left,omitempty"`
+	// StoreFailure is an error that the store keeps giving, and that is being waited out.
+	StoreFailure string `json:"store_failure,omitempty"`
 	// Committed is set once the rounds are over and the output is being published.
 	Committed bool `json:"committed,omitempty"`
 	// Used is what the job has used so far, which may be far more than its log has.
 	Used Usage `json:"used,omitzero"`
+}
+
+// Doubt marks the report of a failure as one whose job may have succeeded all the same.
+func (r *Report) Doubt() {
+	r.Unsure, r.Reason = true, "cannot tell whether the job has succeeded, so ask lockstep status: "+r.Reason
 }

@@ -6,6 +6,7 @@ import (
 	"strconv"
 	"time"
 
+	"lockstep/internal/joblog"
 	"lockstep/internal/proto/control"
 )
 
@@ -50,7 +51,7 @@ func (w *worker) heartbeat() {
 		w.reportFailure(status.Attempt, status.Failed)
 	}
 	heartbeat := &control.Heartbeat{
-		Meshed: w.meshed.Load(), Usage: w.meter.usage(), Transferring: w.transferring.Load(), WaitsFor: status.WaitsFor,
+		Meshed: w.meshed.Load(), Usage: w.meter.usage(), Store: w.meter.stores.Contact(), Transferring: w.transferring.Load(), WaitsFor: status.WaitsFor,
 	}
 	if m := w.mesh.Load(); m != nil {
 		s, u := m.Stats(), &heartbeat.Usage
@@ -72,4 +73,20 @@ func (w *worker) heartbeat() {
 func functionMemory() int64 {
 	mebibytes, _ := strconv.ParseInt(os.Getenv("AWS_LAMBDA_FUNCTION_MEMORY_SIZE"), 10, 64)
 	return mebibytes << 20
+}
+
+// witness makes a request to the store whenever the coordinator asks for one. Heartbeats tell whether it was answered.
+func (w *worker) witness(ctx context.Context) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-w.tryStore:
+		}
+		select {
+		case <-w.storeOpen:
+			_, _ = w.out.Get(ctx, joblog.Key(w.job, 0)) // No log has this entry.
+		default:
+		}
+	}
 }

@@ -145,6 +145,17 @@ func (p *Progress) MayLeave() bool { return p.Stalled < leavingStalls }
 // MayClose reports whether the next round may do without ranks that it gives work.
 func (p *Progress) MayClose() bool { return p.Stalled < closingStalls }
 
+// Done returns the rows that have counted. Those of an open pass count by the share of the buckets that have taken it.
+func (p *Progress) Done() (rows int64) {
+	for side := range p.Tables {
+		t := &p.Tables[side]
+		if rows += t.Done(); t.Open != nil {
+			rows += t.Open.Rows() * int64(p.Set.Buckets-t.Open.Lacking.Len()) / int64(p.Set.Buckets)
+		}
+	}
+	return rows
+}
+
 // Finished reports whether there is nothing more to deal.
 func (p *Progress) Finished() bool {
 	build, probe := &p.Tables[skew.Build], &p.Tables[skew.Probe]

@@ -79,8 +79,6 @@ func coordinate(args []string, programs []Program, own build.ID) int {
 		return 0
 	case errors.Is(err, coordinator.ErrFenced):
 		return ExitFenced
-	case errors.Is(err, coordinator.ErrAwaitsStore):
-		return ExitAwaitsStore
 	case errors.Is(err, coordinator.ErrResigned):
 		return ExitResigned
 	}
@@ -148,7 +146,7 @@ func (f coordinatorFlags) lead(ctx context.Context, config coordinator.Config, a
 	c := coordinator.Coordinator{
 		Config: config, Build: f.shown(config), Authority: authority, Events: event.NewRecorder(f.events, string(identity.Coordinator)),
 		Listener: listener, Address: cmp.Or(f.advertise, listener.Addr().String()),
-		Launch: launcher.Launch, AtQuota: launcher.AtQuota, Inputs: programs[i].Inputs, Plan: programs[i].Plan,
+		Launch: launcher.Launch, AtQuota: launcher.AtQuota, Crash: launcher.Crash, Inputs: programs[i].Inputs, Plan: programs[i].Plan,
 	}
 	return c.Run(ctx)
 }

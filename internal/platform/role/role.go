@@ -21,8 +21,6 @@ import (
 const (
 	ExitFenced   = 3
 	ExitResigned = 4
-	// ExitAwaitsStore is that of one whose successors are to wait for a silent store.
-	ExitAwaitsStore = 5
 	// ExitNoProgram is that of one whose executable does not have the job's program.
 	ExitNoProgram = 6
 )

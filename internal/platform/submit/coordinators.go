@@ -38,7 +38,7 @@ const (
 	// the load. So each one doubles the silence allowed, until a round is saved.
 	mostDoublings = 3
 
-	// mostTries is how many coordinators in a row may fail to save a round.
+	// mostTries is how many coordinators in a row may crash, or be lost before any has taken charge. Other losses end a job only by its timeout.
 	mostTries = 20
 	// mostTakeBacks is how often in a job a standby may have taken it from a coordinator that was alive.
 	// One that cannot reach them would do so without end.
@@ -55,7 +55,10 @@ const (
 	StopTime = dismissTimeout + stopTimeout
 )
 
-var errCannotStart = errors.New("starting a coordinator")
+var (
+	errCannotStart = errors.New("starting a coordinator")
+	errTakenOver   = errors.New("a coordinator that this command did not start has taken the job over")
+)
 
 // coordinatorProcess is one coordinator process.
 type coordinatorProcess struct {
@@ -98,19 +101,17 @@ type supervisor struct {
 
 	live      []*coordinatorProcess // oldest first
 	started   int
-	tries     int // coordinators since a round was saved
+	tries     int // of those, since a round was saved
 	takeBacks int
 	replaced  int // the most replacements of workers that any of them has told of
-	// resignedAt is when one first resigned after the last round was saved or given up.
-	resignedAt time.Time
-	silences   int         // takeovers for silence since then
-	unsavedFor int         // ticks since then, or since a takeover, in which a round ran or the store was awaited
-	inRound    bool        // and so not publishing, which may take any time while it gets on
-	silentFor  int         // ticks since any of them wrote an event
-	epoch      wire.Epoch  // the highest that any of them has held
-	saved      event.Event // the last event that named the job and its saved rounds
-	committed  bool
-	published  *report.Report // as a coordinator gave it once _SUCCESS was there
+	// lostAt is when one was first lost after the last round was saved or given up.
+	lostAt    time.Time
+	silences  int         // takeovers for silence since then
+	silentFor int         // ticks since any of them wrote an event
+	epoch     wire.Epoch  // the highest that any of them has held
+	saved     event.Event // the last event that named the job and its saved rounds
+	committed bool
+	published *report.Report // as a coordinator gave it once _SUCCESS was there
 	// A coordinator that runs a round has no output yet, and withdraws any that an earlier one has published.
 	publishedBy, openedBy wire.Epoch
 }
@@ -169,7 +170,7 @@ func (s *supervisor) withUsage(r *report.Report) *report.Report {
 }
 
 // unlessPublished returns r, unless the job's output is committed although r says otherwise. A
-// coordinator may be stopped or cut off between making _SUCCESS appear and saying so.
+// coordinator may be stopped or cut off between making _SUCCESS appear and saying so. If that cannot be found out, r says so.
 func (s *supervisor) unlessPublished(ctx context.Context, r *report.Report) *report.Report {
 	if r.Status == report.Succeeded || s.saved.Job == 0 {
 		return r
@@ -184,19 +185,34 @@ func (s *supervisor) unlessPublished(ctx context.Context, r *report.Report) *rep
 		return location.ReadStatus(ctx, out)
 	})
 	_, damaged := errors.AsType[joblog.UnusableError](err)
+	unanswered := err != nil && !errors.Is(err, store.ErrNotFound) && !damaged
 	switch {
 	case err == nil && found.Job == s.saved.Job && found.Status == report.Succeeded:
 		return found.Report
-	case err != nil && !errors.Is(err, store.ErrNotFound) && !damaged && s.published != nil && s.publishedBy >= s.openedBy: // The store has not answered.
+	case unanswered && s.published != nil && s.publishedBy >= s.openedBy:
 		return s.published
+	case unanswered && r.Status == report.Failed && s.mayHavePublished(), r.Reason == errTakenOver.Error():
+		r.Doubt()
 	}
 	return r
 }
 
-func (s *supervisor) replace(why string) error {
-	s.tries++
+// mayHavePublished reports whether a coordinator can have made _SUCCESS appear without saying so. One that has opened no round may have found the job committed.
+func (s *supervisor) mayHavePublished() bool {
+	return s.committed || s.hasStandbys || s.saved.Round > 0 && s.openedBy < s.epoch
+}
+
+func (s *supervisor) replace(why string, crashed bool) error {
+	if crashed || s.epoch == 0 {
+		s.tries++
+	}
 	if s.tries == mostTries {
 		return fmt.Errorf("%d coordinators in a row were lost without saving a round; the last %s", mostTries, why)
+	}
+	// Each may be lost before its own timeout, as the log does not show how long the others have waited.
+	s.lostAt = cmp.Or(s.lostAt, time.Now())
+	if timeout := s.job.Config.WithDefaults().RoundTimeout; time.Since(s.lostAt) > timeout {
+		return fmt.Errorf("for over %v, one coordinator after another was lost without saving a round; the last %s", timeout, why)
 	}
 	s.job.Log("starting another coordinator: the last " + why)
 	return s.startNext()
@@ -271,16 +287,9 @@ func (s *supervisor) follow(ctx context.Context) (*report.Report, error) {
 			err = context.Cause(ctx)
 		case <-ticker.C:
 			s.silentFor++
-			// After any other resignation the log may have a save that got no answer, and the successor soon gives up by itself.
-			awaitsStore, timeout := s.job.Config.AwaitsStore, s.job.Config.WithDefaults().RoundTimeout
-			if s.inRound || awaitsStore {
-				s.unsavedFor++
-			}
-			if awaitsStore && time.Duration(s.unsavedFor)*tick > timeout { // No coordinator is in charge to see it.
-				err = fmt.Errorf("no round was saved within %v, and the coordinators have had no answer from the store at %s", timeout, s.job.Config.Out)
-			} else if s.silentFor >= silentTicks<<min(s.silences, mostDoublings) {
+			if s.silentFor >= silentTicks<<min(s.silences, mostDoublings) {
 				s.silences++
-				err = s.replace(fmt.Sprint("has been silent for ", time.Duration(s.silentFor)*tick))
+				err = s.replace(fmt.Sprint("has been silent for ", time.Duration(s.silentFor)*tick), false)
 			}
 		case n := <-s.notices:
 			if n.err != nil {
@@ -303,9 +312,10 @@ func (s *supervisor) onEvent(from *coordinatorProcess, e event.Event) *report.Re
 	switch e.Kind {
 	case event.TookOver:
 		from.epoch, s.epoch = e.Epoch, max(s.epoch, e.Epoch)
-		s.job.Config.Began, s.job.Config.AwaitsStore = cmp.Or(s.job.Config.Began, time.Now()), false
-		// The log may have a save that we never heard of, and the coordinator goes by that.
-		s.unsavedFor, s.inRound = 0, false
+		s.job.Config.Began = cmp.Or(s.job.Config.Began, time.Now())
+		if e.Round > s.saved.Round { // The log has a save that we never heard of.
+			s.lostAt = time.Time{}
+		}
 	case event.Admitted:
 		s.count(&s.job.Config.Admissions, e.Rank)
 	case event.Retired:
@@ -317,17 +327,17 @@ func (s *supervisor) onEvent(from *coordinatorProcess, e event.Event) *report.Re
 			s.replaced = max(s.replaced, p.Replacements)
 		}
 	case event.Committed:
-		s.committed, s.inRound = true, false
+		s.committed = true
 	case event.Published:
 		s.committed, s.published, s.publishedBy = true, &report.Report{}, max(s.publishedBy, from.epoch)
 		_ = json.Unmarshal(e.Detail, s.published) // The figures are optional.
 		s.published.Status = report.Succeeded
 	case event.Opened:
-		s.openedBy, s.inRound = max(s.openedBy, from.epoch), true
+		s.openedBy = max(s.openedBy, from.epoch)
 	case event.Saved:
-		s.tries, s.silences, s.resignedAt, s.unsavedFor, s.inRound = 0, 0, time.Time{}, 0, true
+		s.tries, s.silences, s.lostAt = 0, 0, time.Time{}
 	case event.Redone, event.RolledBack:
-		s.resignedAt, s.unsavedFor, s.openedBy = time.Time{}, 0, max(s.openedBy, from.epoch)
+		s.lostAt, s.openedBy = time.Time{}, max(s.openedBy, from.epoch)
 	case event.Fenced:
 		var successor coordinator.Successor
 		from.lostToStandby = s.hasStandbys && json.Unmarshal(e.Detail, &successor) == nil && successor.SameRun
@@ -372,10 +382,10 @@ func (s *supervisor) onExit(l *coordinatorProcess, status int) error {
 		return nil
 	case status == role.ExitFenced && l.lostToStandby && s.takeBacks < mostTakeBacks:
 		s.takeBacks++ // The standby then stands by again.
-		return s.replace("lost the job to a standby")
+		return s.replace("lost the job to a standby", false)
 	case status == role.ExitFenced && l.epoch == s.epoch:
 		// Starting another would have the two coordinators take the job from each other without end.
-		return errors.New("a coordinator that this command did not start has taken the job over: follow it with lockstep status")
+		return errTakenOver
 	case status == role.ExitNoProgram && !l.hasWritten && s.started == 1:
 		return fmt.Errorf("%w: its executable has no program named %q: name one that it gives to lockstep.Main or lockstep.Serve", errCannotStart, s.job.Config.Program)
 	case status < signalled && !l.hasWritten && s.started == 1:
@@ -384,19 +394,10 @@ func (s *supervisor) onExit(l *coordinatorProcess, status int) error {
 			advice = "if it has printed a panic, as of the program's Plan, that is why. Otherwise " + advice
 		}
 		return fmt.Errorf("the coordinator ended at once with status %d: %s", status, advice)
-	case status == role.ExitResigned, status == role.ExitAwaitsStore:
-		why := "lost touch with its workers or the store"
-		if s.job.Config.AwaitsStore = status == role.ExitAwaitsStore; s.job.Config.AwaitsStore {
-			why = "had no answer from the store at " + s.job.Config.Out
-		}
-		// Each may resign before its own timeout, as the log does not show how long the others have waited.
-		s.resignedAt = cmp.Or(s.resignedAt, time.Now())
-		if timeout := s.job.Config.WithDefaults().RoundTimeout; time.Since(s.resignedAt) > timeout {
-			return fmt.Errorf("for over %v, one coordinator after another has %s", timeout, why)
-		}
-		return s.replace(why)
+	case status == role.ExitResigned:
+		return s.replace("lost touch with its workers or the store", false)
 	default:
-		return s.replace(fmt.Sprint("ended with status ", status))
+		return s.replace(fmt.Sprint("ended with status ", status), status < signalled)
 	}
 }
 

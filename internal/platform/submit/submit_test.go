@@ -366,48 +366,12 @@ func TestCoordinatorsThatResignShareOneTimeout(t *testing.T) {
 	})
 }
 
-func TestCoordinatorsWaitForASilentStoreOnlyUntilOneHasTakenOver(t *testing.T) {
-	playJob(t, Job{Config: coordinator.Config{RoundTimeout: time.Second}}, func(s *scriptedSite, first *actor) {
-		first.exit <- role.ExitAwaitsStore
-		second := s.next()
-		second.say(event.Event{Kind: event.TookOver, Job: 1, Epoch: 2})
-		second.exit <- signalled
-		third := s.next()
-		if !second.config().AwaitsStore || third.config().AwaitsStore {
-			t.Errorf("the second waits: %v, and the third: %v", second.config().AwaitsStore, third.config().AwaitsStore)
-		}
-		time.Sleep(2 * time.Second)
-		third.exit <- role.ExitAwaitsStore
-		s.expect(report.Failed, "no answer from the store")
-	})
-}
-
 // talk has a coordinator show for some seconds that it is alive, unless the job ends.
 func (s *scriptedSite) talk(a *actor, seconds int) {
 	for i := 0; i < seconds && len(s.result) == 0; i++ {
 		time.Sleep(time.Second)
 		a.say(event.Event{Kind: event.Progress})
 	}
-}
-
-func TestASilentStoreIsWaitedForOnlyUntilTheRoundTimesOut(t *testing.T) {
-	const timeout = 90 * time.Second
-	playJob(t, Job{Config: coordinator.Config{RoundTimeout: timeout}}, func(s *scriptedSite, first *actor) {
-		s.talk(first, 80)
-		first.say(event.Event{Kind: event.Saved})
-		saved := time.Now()
-		s.talk(first, 70)
-		first.exit <- role.ExitAwaitsStore
-		second := s.next()
-		s.talk(second, 70)
-		if len(s.result) == 0 {
-			second.end(report.Failed)
-		}
-		s.expect(report.Failed, "no answer from the store")
-		if took := time.Since(saved); took < timeout || took > timeout+2*dismissTimeout {
-			t.Errorf("it failed %v after its last round", took)
-		}
-	})
 }
 
 // The store may have the save, and only the successor can find that out.
@@ -443,7 +407,7 @@ func TestTimeThatWasNotTheRoundsDoesNotShortenAWaitForTheStore(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			playJob(t, Job{Config: coordinator.Config{RoundTimeout: 90 * time.Second}}, func(s *scriptedSite, first *actor) {
-				before(s, first).exit <- role.ExitAwaitsStore
+				before(s, first).exit <- role.ExitResigned
 				next := s.next()
 				if s.talk(next, 60); len(s.result) == 0 {
 					next.end(report.Succeeded)
@@ -459,13 +423,13 @@ func TestAJobThatFailsWithoutItsLogStillCountsItsReplacements(t *testing.T) {
 		playJob(t, Job{Config: coordinator.Config{RoundTimeout: time.Second}}, func(s *scriptedSite, first *actor) {
 			detail, _ := json.Marshal(report.Progress{Replacements: 1})
 			first.say(event.Event{Kind: event.Progress, Detail: detail})
-			first.exit <- role.ExitAwaitsStore
+			first.exit <- role.ExitResigned
 			second := s.next()
 			time.Sleep(2 * time.Second)
 			if lastOneReports {
 				second.end(report.Failed)
 			} else {
-				second.exit <- role.ExitAwaitsStore
+				second.exit <- role.ExitResigned
 			}
 			if r := s.expect(report.Failed, ""); r.Replacements != 1 {
 				t.Errorf("it counts %d replacements: %s", r.Replacements, r.Reason)
@@ -481,10 +445,10 @@ func TestAReplacementSinceTheLastProgressIsCountedWithoutTheLog(t *testing.T) {
 		for _, rank := range []wire.Rank{0, 1, 2, 0, 2, 2} {
 			first.say(event.Event{Kind: event.Admitted, Rank: rank})
 		}
-		first.exit <- role.ExitAwaitsStore
+		first.exit <- role.ExitResigned
 		second := s.next()
 		time.Sleep(2 * time.Second)
-		second.exit <- role.ExitAwaitsStore
+		second.exit <- role.ExitResigned
 		if r := s.expect(report.Failed, ""); r.Replacements != 3 {
 			t.Errorf("it counts %d replacements", r.Replacements)
 		}
@@ -634,7 +598,7 @@ func TestWhatAJobHasUsedOutlivesItsCoordinators(t *testing.T) {
 			detail, _ := json.Marshal(p)
 			first.say(event.Event{Kind: event.Progress, Detail: detail})
 		}
-		first.exit <- role.ExitAwaitsStore
+		first.exit <- role.ExitResigned
 		second := s.next()
 		if got := second.config().Used; got != used {
 			t.Errorf("the next was told %+v", got)
@@ -644,4 +608,41 @@ func TestWhatAJobHasUsedOutlivesItsCoordinators(t *testing.T) {
 			t.Errorf("the report has %+v", got)
 		}
 	})
+}
+
+func TestCoordinatorsThatCrashAreCountedAndThoseThatAreKilledAreNot(t *testing.T) {
+	play(t, func(s *scriptedSite, current *actor) {
+		for range 3 * mostTries {
+			current.exit <- killed
+			current = s.next()
+		}
+		for range mostTries - 1 {
+			current.exit <- exitPanic
+			current = s.next()
+		}
+		current.exit <- exitPanic
+		s.expect(report.Failed, "20 coordinators in a row")
+	})
+}
+
+func TestACommandThatCannotTellWhetherItsJobSucceededSaysSo(t *testing.T) {
+	for name, c := range map[string]struct {
+		last        event.Kind
+		hasStandbys bool
+		out         string
+		unsure      bool
+	}{
+		"in a round":           {event.Opened, false, "unreachable://store", false},
+		"with a standby":       {event.Opened, true, "unreachable://store", true},
+		"after the commit":     {event.Committed, false, "unreachable://store", true},
+		"if the store answers": {event.Committed, true, t.TempDir(), false},
+	} {
+		s := supervisor{saved: event.Event{Job: 1, Round: 1}, hasStandbys: c.hasStandbys, epoch: 1, openedBy: 1}
+		s.job.Config.Out, s.job.Watch = c.out, func(event.Event) {}
+		s.onEvent(&coordinatorProcess{epoch: 1}, event.Event{Kind: c.last})
+		r := s.unlessPublished(t.Context(), &report.Report{Status: report.Failed})
+		if r.Status != report.Failed || r.Unsure != c.unsure || strings.Contains(r.Reason, "cannot tell") != c.unsure {
+			t.Errorf("%s: it has %s: %s", name, r.Status, r.Reason)
+		}
+	}
 }

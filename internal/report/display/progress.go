@@ -92,7 +92,7 @@ func (p *Progress) update(now report.Progress) {
 	if p.since.IsZero() || now.Rows <= p.rowsSince {
 		p.since, p.rowsSince = time.Now(), now.Rows
 	}
-	news := newRound || now.Throttled > 0 && p.last.Throttled == 0
+	news := newRound || now.Throttled > 0 && p.last.Throttled == 0 || now.StoreFailure != "" && p.last.StoreFailure == ""
 	p.last = now
 	text := p.describe(now)
 	switch width := p.width(); {
@@ -143,6 +143,9 @@ func (p *Progress) print(text string) error {
 }
 
 func (p *Progress) describe(now report.Progress) string {
+	if now.StoreFailure != "" {
+		return "waiting for the store: " + now.StoreFailure
+	}
 	if now.Committed {
 		return "publishing the output"
 	}

@@ -216,7 +216,7 @@ func (p *planner) encode(task plan.Task, shares []plan.Share) (round *lockstep.P
 	p.addPieces(&task, shares)
 	round = &lockstep.Plan{
 		Label: p.Phase.String(), MaxRows: p.MaxRows, Memory: p.saved.Memory, Least: p.leastFinishing(), Notes: p.roundNotes(), Discard: p.discard,
-		Done: p.Progress.Tables[skew.Build].Done() + p.Progress.Tables[skew.Probe].Done(), Total: p.Job.Rows[skew.Build] + p.Job.Rows[skew.Probe],
+		Retry: p.catchesUp() || p.Progress.Tables[skew.Build].Open != nil, Done: p.Progress.Done(), Total: p.Job.Rows[skew.Build] + p.Job.Rows[skew.Probe],
 	}
 	if p.catchesUp() {
 		round.Label = "leftover"

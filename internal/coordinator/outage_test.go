@@ -1,0 +1,65 @@
+package coordinator
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"lockstep/internal/proto/control"
+	"lockstep/store"
+)
+
+// A contact is how a process fares with the store in some second.
+type contact func(second int64) store.Contact
+
+func answered(second int64) store.Contact { return store.Contact{Answers: second} }
+func idle(int64) store.Contact            { return store.Contact{Answers: 1} }
+func refused(int64) store.Contact         { return store.Contact{Answers: 1, Failure: "503"} }
+func unheard(int64) store.Contact {
+	return store.Contact{Answers: 1, Failure: "silence", Unreached: true}
+}
+func neverHeard(int64) store.Contact { return store.Contact{Failure: "no such host", Unreached: true} }
+
+func TestAnOutageCostsNoWorkerButWhoeverAloneIsCutOffIsReplaced(t *testing.T) {
+	const minute, timeout = 62 * time.Second, 20 * time.Minute
+	for name, c := range map[string]struct {
+		own     contact
+		workers []contact
+		want    string
+		by      time.Duration
+		reason  string
+	}{
+		"all are refused":          {refused, []contact{refused, refused, refused}, "End", timeout, "503"},
+		"one upload is refused":    {answered, []contact{idle, refused, answered}, "End", timeout, "503"},
+		"it is silent":             {unheard, []contact{unheard, unheard, unheard}, "End", timeout, "silence"},
+		"it is silent, one asks":   {idle, []contact{idle, unheard, idle}, "End", timeout, "silence"},
+		"the inputs' is silent":    {answered, []contact{unheard, unheard, idle}, "End", timeout, "silence"},
+		"a worker is cut off":      {answered, []contact{idle, unheard, idle}, "evicted 1, launched 1", minute, ""},
+		"the coordinator is":       {unheard, []contact{answered, answered, answered}, "Resign", minute, ""},
+		"workers never reached it": {answered, []contact{neverHeard, neverHeard, neverHeard}, "evicted 0, launched 0, evicted 1, launched 1, End", minute, "no such host"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newHarness(t, 3)
+			s.config.Coordinators = []string{"this", "another"}
+			asked := false
+			for second := int64(1); s.phase != over && s.held == 3 && s.now < time.Hour; second++ {
+				s.Actions = nil
+				for range 4 {
+					s.SetClock(s.now + time.Second/4)
+					for r, worker := range c.workers {
+						s.ranks[r].deadline = time.Hour
+						s.Message(Conn(r+1), control.Up{Heartbeat: &control.Heartbeat{Store: worker(second)}})
+					}
+					s.Tick()
+				}
+				s.StorePolled(c.own(second).Answers == second, c.own(second))
+				asked = asked || slices.ContainsFunc(s.Actions, func(a Action) bool { send, _ := a.(Send); return send.Message.TryStore })
+			}
+			if (s.now-c.by).Abs() > 3*time.Second || !strings.Contains(s.ending(), c.reason) || asked != c.own(0).Unreached {
+				t.Errorf("after %v it ends with %q, and has asked for witnesses: %v", s.now, s.ending(), asked)
+			}
+			s.expect(c.want)
+		})
+	}
+}
