@@ -131,8 +131,6 @@ type harness struct {
 	data *trial.Data
 	ctx  context.Context
 	runs []*trial.Run
-	// frozen counts the workers that holds freeze.
-	frozen int
 }
 
 func (sc scenario) play(t *testing.T, name string, data *trial.Data) {
@@ -255,6 +253,11 @@ func on(kind string, round int, what string) string {
 		return fmt.Sprintf(`{"on": {"event": %q}, %s}`, kind, what)
 	}
 	return fmt.Sprintf(`{"on": {"event": %q, "round": %d}, %s}`, kind, round, what)
+}
+
+// onNth is on for a later event of the round.
+func onNth(kind string, round, nth int, what string) string {
+	return fmt.Sprintf(`{"on": {"event": %q, "round": %d, "nth": %d}, %s}`, kind, round, nth, what)
 }
 
 func allScenarios() map[string]scenario {

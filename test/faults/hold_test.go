@@ -2,9 +2,7 @@ package faults
 
 import (
 	"bytes"
-	"encoding/json"
 	"flag"
-	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -22,7 +20,7 @@ var lag = flag.Duration("lag", 0, "act this late on every event, as on a busy ma
 const holdMark = `1h0m0s"`
 
 // A hold keeps a job from ending before its script has acted, however late that is.
-// The lab freezes more workers than the quota has places to spare, so the job waits.
+// A join goes on with a single worker, so the lab freezes them all, and those that the quota then has places for.
 // A script that is prompt wakes them within milliseconds.
 type hold struct {
 	event string
@@ -31,27 +29,50 @@ type hold struct {
 	spare int
 }
 
+func (h hold) faults() []string {
+	const freeze = `"do": "freeze", "share": 1, "for": "` + holdMark
+	faults := []string{on(h.event, h.round, freeze)}
+	for nth := 1; nth <= h.spare+1; nth++ {
+		// The round is saved without the frozen workers if one had finished it.
+		faults = append(faults, onNth("admitted", h.round, nth, freeze), onNth("admitted", h.round+1, nth, freeze))
+	}
+	return faults
+}
+
 // startHeld is start for a run that stops at h. Wait returns once it has.
 func (s *harness) startHeld(h hold, flags ...string) (r *trial.Run, wait func() (release func())) {
 	s.Helper()
-	ranks, _ := json.Marshal([]int{0, 1, 2}[:h.spare+1])
-	freeze := on(h.event, h.round, fmt.Sprintf(`"do": "freeze", "ranks": %s, "for": "%s`, ranks, holdMark))
-	r = s.startWith([]string{freeze}, append(flags, "--concurrency", strconv.Itoa(workers+h.spare))...)
-	s.frozen += h.spare + 1
+	before := s.freezings()
+	r = s.startWith(h.faults(), append(flags, "--concurrency", strconv.Itoa(workers+h.spare))...)
 	return r, func() func() {
-		s.check(r.Until(func() bool {
-			events, _ := os.ReadFile(filepath.Join(s.Record, "events.jsonl"))
-			return bytes.Count(events, []byte(holdMark)) >= s.frozen
-		}))
+		s.check(r.Until(func() bool { return s.freezings() > before }))
 		time.Sleep(*lag)
-		return func() {
-			for _, l := range trial.Injections(s.events()) {
-				if isHold(l) {
-					s.signal(syscall.SIGCONT, l.Pid)
-				}
-			}
-		}
+		return func() { s.release(r) }
 	}
+}
+
+// freezings counts those of holds.
+func (s *harness) freezings() int {
+	events, _ := os.ReadFile(filepath.Join(s.Record, "events.jsonl"))
+	return bytes.Count(events, []byte(holdMark))
+}
+
+// release wakes the workers that a hold has frozen, and any that it freezes later.
+func (s *harness) release(r *trial.Run) {
+	asleep := map[int]bool{}
+	for _, l := range s.injections() {
+		asleep[l.Pid] = asleep[l.Pid] || l.Do == "freeze"
+	}
+	seen := 0
+	wake := func() (never bool) {
+		if now := s.freezings(); now > seen {
+			seen = now
+			s.signal(syscall.SIGCONT, slices.DeleteFunc(r.Processes("worker"), func(pid int) bool { return asleep[pid] })...)
+		}
+		return false
+	}
+	wake()
+	go func() { _ = r.Until(wake) }() // It ends with the run.
 }
 
 // startUntilShuffled returns a run that is held in a round.
