@@ -33,8 +33,13 @@ func timeLeft(history []progress) time.Duration {
 	now := history[len(history)-1]
 	window := max(leastWindow, now.at/windowDivisor)
 	then := history[slices.IndexFunc(history, func(p progress) bool { return p.at >= now.at-window })]
-	stalled := history[slices.IndexFunc(history, func(p progress) bool { return p.part >= now.part })]
-	return time.Duration(float64(window)*max(1-now.part, 0)/(now.part-then.part+leastProgress)) + now.at - stalled.at
+	return time.Duration(float64(window)*max(1-now.part, 0)/(now.part-then.part+leastProgress)) + stall(history)
+}
+
+// stall returns how long a history has been without progress.
+func stall(history []progress) time.Duration {
+	now := history[len(history)-1]
+	return now.at - history[slices.IndexFunc(history, func(p progress) bool { return p.part >= now.part })].at
 }
 
 // timeLeftSince extrapolates only what has happened since some time.
@@ -43,7 +48,7 @@ func timeLeftSince(history []progress, since time.Duration) time.Duration {
 	if now.part-then.part < leastProgress {
 		return math.MaxInt64
 	}
-	return time.Duration(float64(now.at-then.at) * max(1-now.part, 0) / (now.part - then.part))
+	return time.Duration(float64(now.at-then.at)*max(1-now.part, 0)/(now.part-then.part)) + stall(history)
 }
 
 // A gauge has the histories of a rank's whole work, and of its rows alone. They begin with the last moment before any progress.
@@ -62,8 +67,8 @@ func (g *gauge) note(now time.Duration, done float64, bytes, sent int64) {
 	// The rows may be an estimate. If bytes still come after all of them, it was too low, and that is no stall.
 	outgrown := last == 1 && bytes > g.bytes
 	done, g.bytes = max(min(done, 1), last), bytes
-	// Half of the work is to do the rows, and half to send the bytes.
-	whole := done * (1 + float64(sent)/float64(bytes+1)) / 2
+	// Half of the work is to do the rows, and half to send the bytes. To send them again is no progress.
+	whole := done * (1 + float64(min(sent, bytes))/float64(bytes+1)) / 2
 	if done == 0 || outgrown {
 		g.whole, g.rows = g.whole[:0], g.rows[:0]
 	} else {

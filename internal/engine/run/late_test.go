@@ -56,6 +56,22 @@ func TestBytesThatWaitForTheirPartToFillDoNotMakeARankLate(t *testing.T) {
 	}
 }
 
+func TestARankLeavesIfTheStoreNeverAnswersItsLastBytes(t *testing.T) {
+	const others, takes, bytes = 6 * time.Second, 6500 * time.Millisecond, 1e6
+	g := newGauge()
+	for now := checkInterval; now < takes+3*time.Second; now += checkInterval {
+		part, unfinished := float64(now)/float64(takes), 0
+		if now >= others {
+			unfinished = 1
+		}
+		g.note(now, part, int64(bytes*min(part, 1)), int64(bytes*part)) // It goes on to send them again.
+		if g.shouldLeave(unfinished, 8, time.Second/2, true) && now > takes {
+			return
+		}
+	}
+	t.Error("it waits on")
+}
+
 func TestWhenARankLeavesItsWork(t *testing.T) {
 	const s, never = time.Second, time.Minute
 	between := func(from, to time.Duration) func(time.Duration) float64 {
