@@ -20,19 +20,25 @@ func Summary(w io.Writer, r *report.Report, out string) {
 	fmt.Fprintf(w, "Committed %s to %s.\n", output(r), out)
 	fmt.Fprintf(w, "  time      %.2f s: %s on %s, %s\n", r.WallSeconds,
 		Count(int64(r.RoundsSaved), "round"), Count(int64(r.Workers), "worker")+andSpares(r), Count(int64(r.Replacements), "replacement"))
-	var rounds, most int64
-	for _, round := range r.Rounds {
-		if len(round.Closed) > 0 {
-			rounds, most = rounds+1, max(most, int64(len(round.Closed)))
-		}
+	if missing := Missing(r); missing != "" {
+		item(w, "missing", missing)
 	}
-	if rounds > 0 {
-		fmt.Fprintf(w, "  missing   up to %s, in %s\n", Count(most, "worker"), Count(rounds, "round"))
+	if copies := CopiesOf(r); copies != nil {
+		item(w, "twice", copies.Totals()...)
+		item(w, "why", copies.causes()...)
 	}
 	if r.BytesExchanged() > 0 {
 		fmt.Fprintf(w, "  exchange  %s\n", Routes(r.Usage))
 	}
 	cost(w, r.Cost())
+}
+
+// item writes lines of the summary, with a title before the first.
+func item(w io.Writer, title string, lines ...string) {
+	for _, line := range lines {
+		fmt.Fprintf(w, "  %-8s  %s\n", title, line)
+		title = ""
+	}
 }
 
 func andSpares(r *report.Report) string {

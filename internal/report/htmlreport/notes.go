@@ -10,6 +10,7 @@ import (
 	"github.com/dustin/go-humanize"
 
 	"lockstep/internal/report"
+	"lockstep/internal/report/display"
 )
 
 // programNote is something that the program put in the report, such as the join's
@@ -25,6 +26,9 @@ type programNote struct {
 func notesOf(r *report.Report) []programNote {
 	var notes []programNote
 	for _, name := range slices.Sorted(maps.Keys(r.Notes)) {
+		if name == display.CopiesNote && display.CopiesOf(r) != nil {
+			continue // It has its own section.
+		}
 		n := programNote{Title: words(name)}
 		format := cell
 		if name == "stages" {

@@ -10,6 +10,7 @@ import (
 	"io"
 	"slices"
 
+	"lockstep/internal/proto/wire"
 	"lockstep/internal/report"
 	"lockstep/internal/report/display"
 )
@@ -23,12 +24,13 @@ var page = template.Must(template.New("page").Funcs(template.FuncMap{
 	"count":   func(n int, noun string) string { return display.Count(int64(n), noun) },
 	"count64": display.Count,
 	"seconds": seconds,
+	"ranks":   func(ranks []wire.Rank) string { return display.Numbered("rank", ranks) },
 	"px":      func(x float64) string { return fmt.Sprintf("%.1f", x) },
 }).Parse(source))
 
 func seconds(s float64) string { return fmt.Sprintf("%.2f s", s) }
 
-// maxRows bounds every table. Each lists what matters most first.
+// maxRows bounds every table that the report does not. Each lists what matters most first.
 const maxRows = 25
 
 // Write writes the page for r.
@@ -42,6 +44,8 @@ func Write(w io.Writer, r *report.Report) error {
 		"Causes":    causesOf(r, barriers),
 		"Timeline":  timelineOf(r),
 		"Barriers":  worst(barriers),
+		"Missing":   display.Missing(r),
+		"Copies":    display.CopiesOf(r),
 		"Traffic":   trafficOf(r),
 		"Incidents": r.Incidents[:min(len(r.Incidents), maxRows)],
 		"Notes":     notesOf(r),
@@ -86,7 +90,7 @@ func explain(r *report.Report, b barrier) string {
 			continue
 		}
 		if int(i.Rank) == b.Last {
-			return "it was replaced: " + i.Reason
+			return "it lost its worker: " + i.Reason
 		}
 		deaths++
 	}

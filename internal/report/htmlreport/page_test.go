@@ -96,3 +96,28 @@ func TestStagesHaveUnitsAndOnlyLongTextMayBreak(t *testing.T) {
 		}
 	}
 }
+
+func TestThePageSaysWhatWasDoneTwiceWhyAndWhoWon(t *testing.T) {
+	r := slowNight(8, 3)
+	r.Rounds[1].Closed = []wire.Rank{6}
+	if err := r.Notes.UnmarshalJSON([]byte(`{"second_copies": {"asked": 9, "won": 7, "bytes": 2000, "rows": 1200, "work": [
+		{"round": 2, "rank": 6, "what": "answers", "why": "missing", "asked": 7, "won": 7, "winners": [0, 1, 2]},
+		{"round": 2, "rank": 6, "what": "share", "why": "closed", "rows": 1200},
+		{"round": 3, "rank": 1, "what": "rows", "why": "late", "asked": 2}]}}`)); err != nil {
+		t.Fatal(err)
+	}
+	page := render(t, r)
+	for _, want := range []string{
+		"7 of 8 workers", "without rank 6<td>", "9 requests also went to a second rank (2.0 kB), which won 7.",
+		"<td>2<td>rank 6<td>7 requests to look up keys<td>silent or gone<td>others won 7, among them ranks 0 to 2",
+		"<td>2<td>rank 6<td>1,200 rows<td>had no worker<td>given out again",
+		"<td>3<td>rank 1<td>2 requests for the rows that it reads<td>slower than the others<td>no second rank won",
+	} {
+		if !strings.Contains(page, want) {
+			t.Errorf("the page lacks %s", want)
+		}
+	}
+	if strings.Contains(page, "winners") {
+		t.Error("the page has the note as JSON too")
+	}
+}
