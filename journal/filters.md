@@ -47,7 +47,7 @@ planner's look for an order read one group more. Every footer is still read, 2.3
 
 ## On the parser and the kernels of SQL
 
-Once there were a parser and typed kernels for queries, the filter's own scanner, parser and sort keys were a second copy. We tried two ways to drop them.
+Once there were a [parser](sql-parser.md) and typed kernels for queries, the filter's own scanner, parser and sort keys were a second copy. We tried two ways to drop them.
 
 | ns a row, in batches of 8,192 | Sort keys | The filter as one expression | Each predicate as one |
 |---|--:|--:|--:|

@@ -32,8 +32,14 @@ type Literal struct {
 	Text   string
 }
 
-// Some types of literals. A string has none until it meets a column, and a number with an exponent is a double.
-const Untyped, Null, Boolean, Exact, Double = "", "NULL", "BOOLEAN", "exact", "DOUBLE"
+// Some types of literals.
+const (
+	Untyped = "" // a string, until it meets a column
+	Null    = "NULL"
+	Boolean = "BOOLEAN"
+	Exact   = "exact"
+	Double  = "DOUBLE" // also a number with an exponent
+)
 
 // literalTypes are those that a string in a filter can be given, as in DATE '2024-02-29' or 'NaN'::DOUBLE.
 var literalTypes = []string{"BLOB", Boolean, "DATE", Double, "FLOAT", "TIME", "TIMESTAMP", "TIMESTAMPTZ", "UUID", "VARCHAR"}

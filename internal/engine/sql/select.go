@@ -190,10 +190,14 @@ func (k *block) resolveOrder(t *term, plain map[string][]int) *term {
 	if i, ok := ordinal(t, len(k.list.values)); ok {
 		return k.list.values[i]
 	}
-	if i, ok := k.list.alias(bareName(t)); ok {
+	name := bareName(t)
+	if len(t.path) == 2 && columnar.SameName(t.path[0], "alias") { // DuckDB ignores this prefix, even if it is a table's name.
+		name = columnar.LowerName(t.path[1])
+	}
+	if i, ok := k.list.alias(name); ok {
 		return k.list.values[i]
 	}
-	if found := plain[bareName(t)]; len(found) == 1 {
+	if found := plain[name]; len(found) == 1 {
 		return k.list.values[found[0]]
 	}
 	if t.isLiteral() {

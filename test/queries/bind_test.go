@@ -1,0 +1,156 @@
+package queries_test
+
+import (
+	dbsql "database/sql"
+	"errors"
+	"flag"
+	"fmt"
+	"os"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+
+	"lockstep/internal/data/columnar"
+	"lockstep/internal/data/parquet"
+	"lockstep/internal/engine/sql"
+	"lockstep/store"
+	"lockstep/test/duck"
+	"lockstep/test/queries"
+)
+
+var (
+	firstSeed = flag.Uint64("seed", 1, "the first seed")
+	seeds     = flag.Uint64("seeds", 8, "how many sets of tables to draw, each with 100 queries")
+)
+
+func must(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+// A judge has the same tables in DuckDB and as schemas.
+type judge struct {
+	db      *dbsql.DB
+	schemas map[string]*columnar.Schema
+}
+
+func newJudge(t *testing.T, db *dbsql.DB, files map[string]string) judge {
+	j := judge{db, map[string]*columnar.Schema{}}
+	for name, path := range files {
+		s, err := store.Open(t.Context(), filepath.Dir(path))
+		must(t, err)
+		info, err := os.Stat(path)
+		must(t, err)
+		f, err := parquet.Open(t.Context(), s, store.Object{Key: info.Name(), Size: info.Size()})
+		must(t, err)
+		j.schemas[name] = f.Schema
+	}
+	return j
+}
+
+func (j judge) bind(text string) (*sql.Query, error) {
+	s, err := sql.Parse(text)
+	if err != nil {
+		return nil, err
+	}
+	return s.Bind(j.schemas)
+}
+
+// The outcomes that are no difference in meaning.
+const (
+	same        = "same names, types and rows"
+	failsOnData = "same names and types, and fails on the data"
+	failsAtOnce = "has a constant that fails, which DuckDB finds only once a row needs it"
+	bothRefuse  = "refused by both"
+	weRefuse    = "refused by Lockstep only"
+	duckRefuses = "refused by DuckDB only"
+)
+
+// forgetful matches the queries in which DuckDB may call a name ambiguous that has one meaning. A semi or anti join with another
+// join on its right makes it forget a USING on its left, and in HAVING it looks for a column even if it would then take the alias.
+var forgetful = regexp.MustCompile(`(?s)USING.*(SEMI|ANTI) JOIN \(.*USING|HAVING`)
+
+var (
+	dataError   = regexp.MustCompile(`(Out of Range|Conversion) Error|Division by zero`)
+	badConstant = regexp.MustCompile(`cannot be cast to|overflow:|division by zero`)
+)
+
+// compare returns the outcome and any refusal. For a difference it returns only an error.
+func (j judge) compare(q queries.Query) (string, error) {
+	bound, refusal := j.bind(q.Text)
+	names, types, err := queries.Describe(j.db, q.Text)
+	switch {
+	case refusal != nil && err != nil:
+		return bothRefuse, refusal
+	case refusal != nil && badConstant.MatchString(refusal.Error()):
+		return failsAtOnce, refusal
+	case refusal != nil:
+		return weRefuse, refusal
+	case err != nil && strings.Contains(err.Error(), "Ambiguous") && forgetful.MatchString(q.Text):
+		return duckRefuses, nil
+	case err != nil && strings.Contains(err.Error(), "duplicate alias") && strings.Contains(q.Text, "FULL"):
+		return duckRefuses, nil // It finds the columns of a full join's USING by their tables' names.
+	case err != nil && dataError.MatchString(err.Error()):
+		return duckRefuses, nil // It has folded a constant.
+	case err != nil:
+		return "", fmt.Errorf("only DuckDB refuses it: %w", err)
+	case !slices.Equal(bound.Names, names):
+		return "", fmt.Errorf("the names are %q, not %q", bound.Names, names)
+	}
+	for i, c := range bound.Root.Columns() {
+		if c.Type.String() != types[i] {
+			return "", fmt.Errorf("the type of %s is %v, not %s", names[i], c.Type, types[i])
+		}
+	}
+	if err := checkTree(bound.Root); err != nil {
+		return "", err
+	}
+	switch err := q.Compare(j.db, sqlOf(bound.Root)); {
+	case err == nil:
+		return same, nil
+	case !errors.Is(err, duck.ErrDiffers) && dataError.MatchString(err.Error()):
+		return failsOnData, nil
+	default:
+		return "", fmt.Errorf("%w\nThe tree is %s", err, sqlOf(bound.Root))
+	}
+}
+
+// outside matches the refusals of what DuckDB has and Lockstep does not, as far as clashing names lead there.
+var outside = regexp.MustCompile(`needs an equality|a whole row|belongs to an outer query|two tables are called|USER is not supported|must be selected|after UNION ALL|only in equalities|no common type|a cast from|not supported for|has no member`)
+
+func TestDrawnQueriesAreBoundAsDuckDBBindsThem(t *testing.T) {
+	var mu sync.Mutex
+	outcomes := map[string]uint64{}
+	t.Cleanup(func() {
+		if t.Log(outcomes); outcomes[same] < 50**seeds {
+			t.Error("under half of the queries were compared in full")
+		}
+	})
+	for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+			t.Parallel()
+			must(t, duck.Session(func(db *dbsql.DB) error {
+				g := queries.New(seed)
+				files, err := g.Load(db, t.TempDir())
+				must(t, err)
+				j := newJudge(t, db, files)
+				for range 100 {
+					q := g.Query()
+					outcome, err := j.compare(q)
+					if outcome == "" || outcome == weRefuse && (!q.Careless || !outside.MatchString(err.Error())) {
+						t.Errorf("%s\n%v", q.Text, err)
+					}
+					mu.Lock()
+					outcomes[outcome]++
+					mu.Unlock()
+				}
+				return nil
+			}))
+		})
+	}
+}

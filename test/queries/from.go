@@ -1,0 +1,103 @@
+package queries
+
+import (
+	"slices"
+	"strings"
+)
+
+// A from is a FROM clause, or a part of one.
+type from struct {
+	text       string
+	tables     []table // by their aliases
+	star       []column
+	equalities []string // which its commas need in the WHERE
+}
+
+func (g *Generator) from(depth int) from {
+	f := g.joins(depth)
+	for len(f.tables) < 3 && g.oneIn(6) {
+		other := g.joins(0)
+		equalities := append(f.equalities, g.equality(f.qualified(), other.qualified()))
+		if g.oneIn(2) {
+			f, other = other, f
+		}
+		f = from{f.text + ", " + other.text, slices.Concat(f.tables, other.tables), slices.Concat(f.star, other.star), equalities}
+	}
+	return f
+}
+
+func (g *Generator) source(depth int) from {
+	t := pick(g, g.tables...)
+	text := g.anyCase(t.name)
+	if depth > 0 && g.oneIn(4) {
+		r := g.query(depth-1, nil)
+		text, t.columns = "("+r.text+")", r.columns
+	}
+	t = table{g.newName("t"), slices.Clone(t.columns)}
+	text += pick(g, " ", " AS ") + t.name + g.rename(t.columns)
+	return from{text: text, tables: []table{t}, star: t.columns}
+}
+
+func (g *Generator) joins(depth int) from {
+	f := g.source(depth)
+	for range pick(g, 0, 0, 0, 1, 1, max(depth, 0), max(depth, 0)+1) {
+		right := g.source(depth)
+		if g.oneIn(8) {
+			right = g.join(right, g.source(0))
+			right.text = "(" + right.text + ")"
+		}
+		f = g.join(f, right)
+	}
+	return f
+}
+
+func (g *Generator) join(left, right from) from {
+	kind := pick(g, "", "INNER ", "LEFT ", "left outer ", "RIGHT ", "FULL ", "FULL OUTER ", "SEMI ", "ANTI ")
+	var using []string
+	for _, c := range left.star {
+		if c.name != "" && count(right.star, c.name) == 1 && (count(left.star, c.name) == 1 || g.careless && g.oneIn(4)) && g.oneIn(2+4*len(using)) {
+			using = append(using, c.name)
+		}
+	}
+	f := from{text: left.text + " " + kind + "JOIN " + right.text, tables: left.tables, star: left.star}
+	if l, r := left.qualified(), right.qualified(); using != nil {
+		f.text += " USING (" + g.anyCase(strings.Join(using, ", ")) + ")"
+	} else {
+		f.text += " ON " + g.equality(l, r) + pick(g, "", "", "", " AND "+g.equality(l, r), " AND "+g.condition(slices.Concat(l, r)), " AND "+g.condition(pick(g, l, r)))
+	}
+	if kind != "SEMI " && kind != "ANTI " {
+		f.tables = slices.Concat(left.tables, right.tables)
+		f.star = slices.Concat(left.star, slices.DeleteFunc(slices.Clone(right.star), func(c column) bool { return slices.Contains(using, c.name) }))
+	}
+	return f
+}
+
+// qualified returns the columns, each with its table's name.
+func (f from) qualified() (all []value) {
+	for _, t := range f.tables {
+		all = append(all, valuesOf(t.name+".", t.columns)...)
+	}
+	return all
+}
+
+func valuesOf(prefix string, columns []column) (all []value) {
+	for _, c := range columns {
+		if c.name == "" {
+			continue
+		}
+		if all = append(all, value{text: prefix + c.name, class: c.class}); c.class == record {
+			all = append(all, value{text: prefix + c.name + ".contig", class: text}, value{text: prefix + c.name + ".position", class: integer})
+		}
+	}
+	return all
+}
+
+// references returns the columns in several spellings.
+func (g *Generator) references(f from) []value {
+	unique := slices.DeleteFunc(slices.Clone(f.star), func(c column) bool { return count(f.star, c.name) > 1 && (!g.careless || !g.oneIn(6)) })
+	all := append(f.qualified(), valuesOf("", unique)...)
+	for i := range all {
+		all[i].text = g.anyCase(all[i].text)
+	}
+	return all
+}

@@ -1,0 +1,237 @@
+package queries
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+)
+
+// A Query is one that a Generator drew.
+type Query struct {
+	Text string
+	// Ordered says that its rows have only one right order.
+	Ordered bool
+	// Careless says that its names were drawn so that they clash, as those of aliases, columns and tables. So it may be
+	// wrong, or lie outside Lockstep's SQL. Any other query is within that, unless DuckDB refuses its types.
+	Careless bool
+}
+
+// deepest is how many levels of subqueries there can be.
+const deepest = 2
+
+// Query draws the next one.
+func (g *Generator) Query() Query {
+	g.tables, g.careless, g.names = slices.Clone(g.stored), g.oneIn(3), 0
+	var with []string
+	for len(with) < 2 && g.oneIn(5) {
+		t, body := table{name: g.newName("w")}, g.query(1-len(with), nil)
+		if g.careless {
+			t.name = pick(g, t.name, "genes")
+		}
+		names := g.rename(body.columns)
+		t.columns = body.columns
+		with, g.tables = append(with, t.name+names+" AS ("+body.text+")"), append(g.tables, t, t)
+	}
+	r := g.query(deepest, nil)
+	if with != nil {
+		r.text = "WITH " + strings.Join(with, ", ") + "\n" + r.text
+	}
+	return Query{r.text, r.ordered, g.careless}
+}
+
+// A result is a query and its columns, of which one is an integer with a name. Others may have no name to go by.
+type result struct {
+	text    string
+	columns []column
+	ordered bool
+	keys    []string // for an ORDER BY
+}
+
+func (g *Generator) newName(prefix string) string {
+	if g.names++; g.careless && g.oneIn(2) && prefix == "c" {
+		return pick(g, "k", "id", "pos", "c1", "C2", "k_1")
+	} else if g.careless && g.oneIn(12) {
+		return pick(g, "locus", "t1", "c2", "user")
+	}
+	return fmt.Sprint(prefix, g.names)
+}
+
+// rename may give the first columns other names, and returns the list of those.
+func (g *Generator) rename(columns []column) string {
+	if !g.oneIn(6) {
+		return ""
+	}
+	var names []string
+	for i := range 1 + g.IntN(min(len(columns), 3)) {
+		columns[i].name = g.newName("c")
+		names = append(names, columns[i].name)
+	}
+	return " (" + strings.Join(names, ", ") + ")"
+}
+
+// query draws one with the given classes of columns, or with any.
+func (g *Generator) query(depth int, classes []class) result {
+	r := g.selection(depth, classes, nil)
+	if g.oneIn(7) && !slices.ContainsFunc(r.columns, func(c column) bool { return literals[c.class] == nil }) {
+		classes, r.keys = nil, []string{"1"}
+		for _, c := range r.columns {
+			if classes = append(classes, c.class); c.name != "" && (g.careless || depth < deepest) {
+				r.keys = append(r.keys, c.name)
+			}
+		}
+		for more := true; more; more = g.oneIn(3) {
+			r.text += "\nUNION ALL " + pick(g, g.selection(depth-1, classes, nil).text, "("+g.query(0, classes).text+")")
+		}
+	}
+	if !g.oneIn(3) {
+		return r
+	}
+	keys := []string{pick(g, r.keys...), pick(g, r.keys...)}[g.IntN(2):]
+	for i := range r.columns { // These leave no ties.
+		keys = append(keys, fmt.Sprint(i+1))
+	}
+	for i := range keys {
+		keys[i] += pick(g, "", "", "", " DESC", " ASC NULLS FIRST", " desc nulls last")
+	}
+	r.text, r.ordered = r.text+"\nORDER BY "+strings.Join(keys, ", ")+pick(g, "", "", "", " LIMIT 0", " LIMIT 1", " LIMIT 5", " LIMIT 5", " LIMIT 20"), true
+	return r
+}
+
+// selection draws a SELECT. If it is given the columns of an outer query, its WHERE uses them.
+func (g *Generator) selection(depth int, classes []class, outer []value) result {
+	f := g.from(depth)
+	rows := g.references(f)
+	grouped, distinct := g.oneIn(3), g.oneIn(6)
+	conditions := g.where(f, rows, depth)
+	if own := f.qualified(); outer != nil {
+		if conditions = append(conditions, g.equality(own, outer)); !grouped && g.oneIn(3) {
+			conditions = append(conditions, g.condition(slices.Concat(own, outer)))
+		}
+	}
+	tail := "\nFROM " + f.text
+	if conditions != nil {
+		tail += "\nWHERE " + strings.Join(conditions, " AND ")
+	}
+
+	s, from := selectList{Generator: g, nested: depth < deepest}, rows
+	var groups []value
+	if grouped {
+		for range g.IntN(3) {
+			c := g.class()
+			groups = append(groups, pick(g, pick(g, rows...), value{g.fill(pick(g, anyClass...), c, rows, 1), c, true}))
+		}
+		from = append([]value{g.aggregate(rows), g.aggregate(rows)}, groups...)
+	}
+	var groupBy []string
+	for _, group := range groups {
+		if groupBy = append(groupBy, group.text); classes == nil {
+			name := s.add(group, g.oneIn(2))
+			groupBy[len(groupBy)-1] = pick(g, group.text, name)
+		}
+	}
+	if grouped && classes == nil && g.oneIn(3) {
+		if groupBy = []string{"ALL"}; !g.careless {
+			from = from[:2]
+		}
+	}
+	if classes == nil && !grouped && g.oneIn(4) {
+		s.addStar(f)
+	}
+	if classes == nil {
+		classes = []class{integer, g.class(), g.class()}[:1+g.IntN(3)]
+	}
+	for i, c := range classes {
+		s.add(value{g.expression(c, slices.Concat(from, s.usable(grouped))), c, true}, i == 0 || g.oneIn(2))
+	}
+	if !grouped && conditions != nil && g.oneIn(4) {
+		tail += " AND " + g.condition(slices.Concat(s.aliases, rows[:1]))
+	}
+	if groupBy != nil {
+		tail += "\nGROUP BY " + strings.Join(groupBy, ", ")
+	}
+	if grouped && g.oneIn(3) {
+		tail += "\nHAVING " + g.condition(slices.Concat(from, groups, s.aliases))
+	}
+	if !distinct && (!grouped || groups != nil) || g.careless {
+		s.keys = append(s.keys, pick(g, from...).text, g.fill("coalesce($x, $x)", g.class(), slices.Concat(from, s.usable(grouped)), 1))
+	}
+	head := map[bool]string{false: "SELECT ", true: "SELECT DISTINCT "}[distinct]
+	return result{text: head + strings.Join(s.items, ", ") + tail, columns: s.columns, keys: s.keys}
+}
+
+func (g *Generator) where(f from, rows []value, depth int) []string {
+	conditions := f.equalities
+	if g.oneIn(3) {
+		conditions = append(conditions, g.condition(rows))
+	}
+	outer := f.qualified()
+	if g.careless {
+		outer = append(outer, rows...)
+	}
+	for depth > 0 && g.oneIn(5) {
+		switch c := pick(g, integer, g.class()); g.IntN(4) {
+		case 0:
+			conditions = append(conditions, g.operand(c, rows, 1)+" IN ("+g.query(depth-1, []class{c}).text+")")
+		case 1:
+			conditions = append(conditions, g.operand(c, rows, 1)+" IN ("+g.selection(depth-1, []class{c}, outer).text+")")
+		default:
+			conditions = append(conditions, pick(g, "", "NOT ")+"EXISTS ("+g.selection(depth-1, nil, outer).text+pick(g, "", "", " LIMIT 1")+")")
+		}
+	}
+	g.Shuffle(len(conditions), func(i, j int) { conditions[i], conditions[j] = conditions[j], conditions[i] })
+	return conditions
+}
+
+type selectList struct {
+	*Generator
+	nested  bool
+	items   []string
+	columns []column
+	aliases []value
+	keys    []string // ordinals and aliases
+}
+
+// add returns the new column's alias or its ordinal.
+func (s *selectList) add(v value, named bool) string {
+	c := column{class: v.class}
+	// In a subquery, a column with no alias would keep a name that may clash.
+	named = named || s.nested && !s.careless && !strings.ContainsAny(strings.Trim(strings.ReplaceAll(strings.ToLower(v.text), `"a b"`, ""), "()"), " (")
+	if s.keys = append(s.keys, fmt.Sprint(len(s.columns)+1)); named {
+		c.name = s.newName("c")
+		v.text += pick(s.Generator, " AS ", " as ", " ") + c.name
+		s.aliases, s.keys = append(s.aliases, value{s.anyCase(c.name), c.class, v.constant}), append(s.keys, c.name)
+	}
+	s.items, s.columns = append(s.items, v.text), append(s.columns, c)
+	return s.keys[len(s.keys)-1]
+}
+
+// usable returns the aliases that another expression can use. DuckDB has many exceptions where there are groups.
+func (s *selectList) usable(grouped bool) []value {
+	if grouped && !s.careless {
+		return nil
+	}
+	return s.aliases
+}
+
+func (s *selectList) addStar(f from) {
+	star, columns := "*", f.star
+	if t := pick(s.Generator, f.tables...); s.oneIn(2) {
+		star, columns = t.name+".*", t.columns
+	}
+	s.items = append(s.items, star)
+	for _, c := range columns {
+		if count(columns, c.name) > 1 || strings.HasPrefix(c.name, "k_") { // which a second k would be called
+			c.name = ""
+		}
+		s.columns = append(s.columns, c)
+	}
+}
+
+func count(columns []column, name string) (n int) {
+	for _, c := range columns {
+		if c.name == name {
+			n++
+		}
+	}
+	return n
+}

@@ -1,0 +1,170 @@
+package queries_test
+
+import (
+	"fmt"
+	"strings"
+
+	"lockstep/internal/engine/expr"
+	"lockstep/internal/engine/sql"
+	"lockstep/test/duck"
+)
+
+// sqlOf spells a tree as SQL that leaves DuckDB nothing to resolve: each column has a name of its own, and each node is a subquery.
+func sqlOf(node sql.Node) string {
+	from := func(input sql.Node) string { return " FROM (" + sqlOf(input) + ")" }
+	as := func(query string) string { return "FROM (" + query + ") _(" + commas(valuesOf(node.Columns())) + ")" }
+	switch n := node.(type) {
+	case *sql.Scan:
+		return as("FROM " + n.Table)
+	case *sql.Filter:
+		return from(n.Input) + " WHERE " + valueOf(n.Condition)
+	case *sql.Project:
+		return as("SELECT " + commas(valuesOf(n.Values)) + from(n.Input))
+	case *sql.Join:
+		var on []string
+		for i := range n.LeftKeys {
+			on = append(on, valueOf(n.LeftKeys[i])+" = "+valueOf(n.RightKeys[i]))
+		}
+		on = append(on, valuesOf(n.Condition.Conjuncts())...)
+		return fmt.Sprintf("%s %s JOIN (%s) ON %s", from(n.Left), n.Kind, sqlOf(n.Right), strings.Join(on, " AND "))
+	case *sql.Aggregate:
+		values, groups := valuesOf(n.Groups), []string{"()"}
+		for i := range values {
+			groups = append(groups, fmt.Sprint(i+1))
+		}
+		for _, c := range n.Calls {
+			values = append(values, callOf(c))
+		}
+		// There may be neither groups nor calls, and SQL needs a column.
+		return "FROM (SELECT " + commas(append(values, "count(*)")) + from(n.Input) + " GROUP BY " + commas(groups) + ") _(" + commas(append(valuesOf(n.Out), "unused")) + ")"
+	case *sql.Distinct:
+		return "SELECT DISTINCT *" + from(n.Input)
+	case *sql.Sort:
+		var keys []string
+		for _, k := range n.Keys {
+			keys = append(keys, valueOf(k.Value)+map[bool]string{true: " DESC"}[k.Descending]+map[bool]string{true: " NULLS FIRST"}[k.NullsFirst])
+		}
+		return from(n.Input) + " ORDER BY " + commas(keys)
+	case *sql.Limit:
+		return fmt.Sprint(from(n.Input), " LIMIT ", n.Rows)
+	}
+	var parts []string
+	for _, input := range node.(*sql.UnionAll).Inputs {
+		parts = append(parts, from(input))
+	}
+	return as(strings.Join(parts, " UNION ALL "))
+}
+
+func commas(all []string) string { return strings.Join(all, ", ") }
+
+func callOf(c sql.Call) string {
+	arg, filter := "*", ""
+	if c.Arg != nil {
+		arg = map[bool]string{true: "DISTINCT "}[c.Distinct] + valueOf(c.Arg)
+	}
+	if c.Filter != nil {
+		filter = " FILTER (WHERE " + valueOf(c.Filter) + ")"
+	}
+	return fmt.Sprintf("%s(%s)%s", c.Op, arg, filter)
+}
+
+func valuesOf(all []*expr.Expr) (values []string) {
+	for _, e := range all {
+		values = append(values, valueOf(e))
+	}
+	return values
+}
+
+func valueOf(e *expr.Expr) string {
+	args, op := valuesOf(e.Args), string(e.Op)
+	cast := func(value string) string {
+		if e.Type.Kind == expr.Null {
+			return "coalesce(" + value + ")"
+		}
+		return fmt.Sprintf("CAST(%s AS %v)", value, e.Type)
+	}
+	switch e.Op {
+	case expr.OpColumn:
+		return fmt.Sprint("c", e.Index)
+	case expr.OpConstant:
+		return cast(duck.Quote(e.Text))
+	case expr.OpNull:
+		return cast("NULL")
+	case expr.OpCast:
+		return cast(args[0])
+	case expr.OpMember:
+		return fmt.Sprintf("(%s).%q", args[0], e.Args[0].Type.Names[e.Index])
+	case expr.OpElement:
+		return fmt.Sprintf("(%s)[%s]", args[0], args[1])
+	case expr.OpExtract:
+		return fmt.Sprintf("date_part('%s', %s)", e.Text, args[0])
+	case expr.OpIsNull:
+		return "(" + args[0] + " IS NULL)"
+	case expr.OpIn:
+		return "(" + args[0] + " IN (" + commas(args[1:]) + "))"
+	case expr.OpCase:
+		text := "CASE"
+		for ; len(args) > 1; args = args[2:] {
+			text += " WHEN " + args[0] + " THEN " + args[1]
+		}
+		return text + " ELSE " + args[0] + " END"
+	}
+	if len(args) == 1 || 'a' <= op[0] && op[0] <= 'z' && e.Op != expr.OpAnd && e.Op != expr.OpOr && e.Op != expr.OpLike {
+		return "(" + op + "(" + commas(args) + "))"
+	}
+	return cast(strings.Join(args, " "+op+" "))
+}
+
+// checkTree returns an error if a node reads a column that its inputs lack, which in SQL might be found further out.
+func checkTree(node sql.Node) (err error) {
+	reads := func(values []*expr.Expr, inputs ...sql.Node) {
+		has := map[int]expr.Type{}
+		for _, input := range inputs {
+			for _, c := range input.Columns() {
+				has[c.Index] = c.Type
+			}
+		}
+		for _, v := range values {
+			v.Walk(func(e *expr.Expr) bool {
+				if t, ok := has[e.Index]; e.Op == expr.OpColumn && (!ok || !t.Equal(e.Type)) {
+					err = fmt.Errorf("a %T reads c%d as %v, which its input lacks", node, e.Index, e.Type)
+				}
+				return true
+			})
+		}
+	}
+	only := func(input sql.Node, values ...*expr.Expr) {
+		if reads(values, input); err == nil {
+			err = checkTree(input)
+		}
+	}
+	switch n := node.(type) {
+	case *sql.Filter:
+		only(n.Input, n.Condition)
+	case *sql.Project:
+		only(n.Input, n.Values...)
+	case *sql.Join:
+		only(n.Left, n.LeftKeys...)
+		only(n.Right, n.RightKeys...)
+		reads(n.Condition.Conjuncts(), n.Left, n.Right)
+	case *sql.Aggregate:
+		only(n.Input, n.Groups...)
+		for _, c := range n.Calls {
+			reads([]*expr.Expr{c.Arg, c.Filter}, n.Input)
+		}
+	case *sql.Sort:
+		only(n.Input)
+		for _, k := range n.Keys {
+			reads([]*expr.Expr{k.Value}, n.Input)
+		}
+	case *sql.Distinct:
+		only(n.Input)
+	case *sql.Limit:
+		only(n.Input)
+	case *sql.UnionAll:
+		for _, input := range n.Inputs {
+			only(input)
+		}
+	}
+	return err
+}

@@ -1,0 +1,142 @@
+package queries
+
+import (
+	"regexp"
+	"slices"
+	"strings"
+)
+
+// A value is an expression that can be an operand as it is.
+type value struct {
+	text     string
+	class    class
+	constant bool // It may be one, as an alias may.
+}
+
+var literals = map[class][]string{
+	integer:   {"0", "1", "2", "3", "7", "(-1)", "300", "1_000", "3000000000"},
+	number:    {"0.5", "1.25", "(-2.0)", ".75", "2e0", "1", "'nan'::DOUBLE"},
+	text:      {"'chr1'", "'a'", "''", "','", "'it''s'", "'É'"},
+	boolean:   {"TRUE", "false"},
+	date:      {"DATE '2024-02-29'", "'2023-12-31'::date"},
+	timestamp: {"TIMESTAMP '2024-02-29 00:00:00'", "CAST('2024-01-01 12:30:00' AS datetime)"},
+}
+
+// In a template, $ and a class's letter stand for a value of it, and $x for one of a class that is drawn once for the template.
+// A template in parentheses may lose them.
+var templates = map[class][]string{
+	integer: {
+		"($i + $i)", "($i - $i * $i)", "($i // $i)", "($i % $i + $i)", "(- $i)", "(+ $i)", "abs($i)", "length($s)", "LENGTH($l)", "($d - $d)", "$l[1]", "$l[-1]", "$l[$i::INT]",
+		"($r).position", "$r['Position']", "extract(year FROM $d)", "extract('month' FROM $t)", "EXTRACT(dow FROM $d)", "extract(hours FROM $t)",
+		"CAST($n AS integer)", "$i::BIGINT", "$b::int", "$i::int2",
+	},
+	number: {
+		"($n + $n)", "($n * $n)", "($i - $n)", "($n / $i)", "($i / 4)", "(- $n * $i)", "abs($n)", "round($n)", "round($n, 1)",
+		"$i::DOUBLE", "CAST($i AS DECIMAL(18, 2))", "$n::real", "CAST($n AS double precision)", "$i::numeric",
+	},
+	text: {
+		"($s || $s)", "('chr' || $i + 1)", "lower($s)", "UPPER($s)", "substring($s, 2)", "substring($s FROM 1 FOR 3)", "replace($s, 'chr', $s)", "split_part($s, ',', 1)",
+		"$i::VARCHAR", "CAST($d AS text)",
+	},
+	boolean: {
+		"($x = $x)", "($x <> $x)", "($x != $x)", "($x < $x)", "($x >= $x)", "($i <= $n)", "($i + 1 > $i)", "($d < $t)", "($d > '2024-02-01')", "($x IS NULL)", "($x IS NOT NULL)",
+		"($x = $x IS NULL)", "($r IS NULL)", "($l = $l)", "($b AND $b)", "($b OR $b AND $b)", "($b or $b or $b)", "(NOT $b)", "(NOT $x = $x AND $b)",
+		"($x IN ($x, $x))", "($i NOT IN (1, 2, $i))", "($i IN (1, NULL))", "($x BETWEEN $x AND $x)", "($i NOT BETWEEN 1 AND $i + 2 OR $b)", "($b = $i IN (1, 2))",
+		"($s LIKE 'chr_')", "($s NOT LIKE '%' || $s)", "starts_with($s, $s)",
+	},
+	date:      {"($d + 30)", "$t::DATE"},
+	timestamp: {"($d + INTERVAL 1 MONTH)", "($d - interval '90' day)", "($t + INTERVAL '1 year')", "($t - INTERVAL 36 HOURS)", "(INTERVAL 2 week + $d)", "$d::timestamp"},
+}
+
+var anyClass = []string{
+	"coalesce($x, $x)", "nullif($x, $x)", "least($x, $x)", "GREATEST($x, $x, $x)", "COALESCE(NULL, $x)",
+	"CASE WHEN $b THEN $x END", "CASE WHEN $b THEN $x WHEN $b THEN NULL ELSE $x END", "CASE $i WHEN 1 THEN $x WHEN $i THEN $x ELSE $x END",
+}
+
+var aggregates = map[class][]string{
+	integer: {"count(*)", "COUNT($x)", "count(DISTINCT $x)", "sum($i)", "min($i)", "max($i)"},
+	number:  {"sum($n)", "avg($n)", "AVG($i)", "max($n)"},
+	text:    {"min($s)"},
+	date:    {"max($d)"},
+}
+
+func (g *Generator) class() class {
+	return pick(g, integer, integer, integer, number, number, text, text, boolean, date, timestamp)
+}
+
+func ofClass(values []value, c class) []value {
+	return slices.DeleteFunc(slices.Clone(values), func(v value) bool { return v.class != c })
+}
+
+// operand draws an expression of a class from literals and some values.
+func (g *Generator) operand(c class, from []value, depth int) string {
+	own, before := ofClass(from, c), g.used
+	if depth > 0 && templates[c] != nil && !g.oneIn(3) {
+		template, x := pick(g, templates[c]...), g.class()
+		if g.oneIn(5) {
+			template, x = pick(g, anyClass...), c
+		}
+		lacks := func(c class) bool { return strings.Contains(template, "$"+string(c)) && len(ofClass(from, c)) == 0 }
+		if !lacks(record) && !lacks(list) {
+			// DuckDB folds a constant that is NULL as it binds, and the function around that then has another type.
+			filled := g.fill(template, x, from, depth-1)
+			if !mayBeNull.MatchString(template) || g.used > before {
+				return filled
+			}
+		}
+	}
+	if len(own) == 0 || literals[c] != nil && g.oneIn(6) {
+		return pick(g, literals[c]...)
+	}
+	v := pick(g, own...)
+	if !v.constant {
+		g.used++
+	}
+	return v.text
+}
+
+var mayBeNull = regexp.MustCompile(`CASE|NULL|nullif|[/%] `)
+
+var placeholder = regexp.MustCompile(`\$.`)
+
+func (g *Generator) fill(template string, x class, from []value, depth int) string {
+	return placeholder.ReplaceAllStringFunc(strings.ReplaceAll(template, "$x", "$"+string(x)), func(p string) string { return g.operand(class(p[1]), from, depth) })
+}
+
+// expression is an operand without the parentheses around it.
+func (g *Generator) expression(c class, from []value) string {
+	operand, open := g.operand(c, from, g.IntN(3)), 0
+	for i, r := range operand {
+		if open += strings.Count(string(r), "(") - strings.Count(string(r), ")"); open == 0 && i < len(operand)-1 || operand[0] != '(' {
+			return operand
+		}
+	}
+	return operand[1 : len(operand)-1]
+}
+
+// condition is mostly one that some rows pass.
+func (g *Generator) condition(from []value) string {
+	return g.fill(pick(g, "$b", "($b OR $b)", "$x <= $x", "$i < 4", "$x IS NOT NULL"), g.class(), from, g.IntN(3))
+}
+
+func (g *Generator) aggregate(from []value) value {
+	c := pick(g, integer, integer, integer, number, number, text, date)
+	call := g.fill(pick(g, aggregates[c]...), g.class(), from, g.IntN(2))
+	if g.oneIn(4) {
+		call += " FILTER (WHERE " + g.condition(from) + ")"
+	}
+	return value{text: call, class: c}
+}
+
+// equality draws one between two sets of columns, of which each has an integer.
+func (g *Generator) equality(left, right []value) string {
+	l := pick(g, left...)
+	if len(ofClass(right, l.class)) == 0 {
+		l = pick(g, ofClass(left, integer)...)
+	}
+	a, b := l.text, pick(g, ofClass(right, l.class)...).text
+	if l.class == integer {
+		a += pick(g, "", "", "", " + 1", " // 2")
+	}
+	return pick(g, a+" = "+b, b+" = "+a)
+}
