@@ -162,9 +162,9 @@ func (t *Table) group() error {
 		}
 	}
 	slices.SortStableFunc(t.runs, func(a, b run) int { return a.compare(b.origin) })
-	order := make([]index.Range, len(t.runs))
-	for i, r := range t.runs {
-		order[i] = r.Range
+	order := make([]index.Range, 0, len(t.runs)+1)
+	for _, r := range t.runs {
+		order = append(order, r.Range)
 	}
 	t.Padding = t.nullKey() + 1
 	if t.set.Padded {
