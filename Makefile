@@ -141,7 +141,7 @@ review: more-faults faults campaign drawn reuse
 
 more-faults:
 	$(FAULTS) -run TestFaults -plan shuffle
-	$(FAULTS) -run 'TestFaults/^(leftover|milestone)' -every-leftover
+	$(FAULTS) -run 'TestFaults/^(leftover|buckets)' -every-leftover
 	$(FAULTS) -run TestFaults/lasting -lasting 70 -plan lookup
 	$(FAULTS) -run TestFaults/lasting -lasting 70 -plan shuffle
 

@@ -49,9 +49,13 @@ func combinedFaults() map[string]scenario {
 	}
 }
 
+// giveUpABuild also requires that the faults were felt: a worker was replaced, or others did the work of the slow rank 2.
 func giveUpABuild(s *harness) {
-	if result := s.succeed(s.start()); result.Notes.BuildsGivenUp == 0 || result.Replacements == 0 {
-		s.Errorf("%d builds were given up and %d workers replaced", result.Notes.BuildsGivenUp, result.Replacements)
+	result := s.succeed(s.start())
+	slow := s.injections()[0].Do == "throttle"
+	helped := slow && (won(result, 0, 2, "") > 0 || s.hasLeft(0, 2))
+	if result.Notes.BuildsGivenUp == 0 || result.Replacements == 0 && !helped {
+		s.Errorf("%d builds were given up and %d workers replaced; second copies: %+v", result.Notes.BuildsGivenUp, result.Replacements, result.Notes.SecondCopies)
 	}
 }
 

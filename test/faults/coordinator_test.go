@@ -70,6 +70,10 @@ func replacedWorkerComesFirst(s *harness) {
 	s.succeed(r)
 }
 
+var neverLasts = scenario{slow: true, flags: []string{"--round-timeout", "20s"},
+	faults: []string{on("shuffled", 3, `"do": "kill", "ranks": [5], "every": "20ms"`)},
+	script: func(s *harness) { s.succeedLocally(s.start()) }}
+
 var wholeJobFaults = map[string]scenario{
 	"everything-killed":       {script: killEverythingTwice},
 	"everything-killed-on-s3": {script: killEverythingTwice, s3: true},
@@ -101,12 +105,12 @@ var wholeJobFaults = map[string]scenario{
 		s.succeed(s.start())
 	}},
 
-	"a-rank-never-lasts": {slow: true, flags: []string{"--round-timeout", "20s"},
-		faults: []string{on("shuffled", 3, `"do": "kill", "ranks": [5], "every": "20ms"`)},
-		script: func(s *harness) {
-			s.fail(s.start(), "rank 5", "not saved")
-			s.succeed(s.start())
-		}},
+	"a-rank-never-lasts": neverLasts,
+	"a-rank-never-lasts-through-the-store": neverLasts.needingEveryRank(func(s *harness) {
+		s.fail(s.start(), "rank 5", "not saved")
+		s.succeed(s.start())
+	}),
+	"everything-killed-and-resumed-on-other-sizes": {how: "full", s3: true, script: resumeOnOtherSizes},
 	"the-rendezvous-never-answers": {slow: true, flags: []string{"--round-timeout", "10s"},
 		faults: []string{`{"do": "cut-off", "role": "rendezvous"}`},
 		script: func(s *harness) {
@@ -116,8 +120,8 @@ var wholeJobFaults = map[string]scenario{
 }
 
 // killEverything kills the command and all of its processes in a round.
-func (s *harness) killEverything(round int) {
-	r, _ := s.startUntilShuffled(round)
+func (s *harness) killEverything(round int, flags ...string) {
+	r, _ := s.startUntilShuffled(round, flags...)
 	pids := r.Processes("")
 	r.Signal(syscall.SIGKILL)
 	s.signal(syscall.SIGKILL, pids...)
@@ -133,8 +137,27 @@ func killEverythingTwice(s *harness) {
 	s.killEverything(3)
 	s.killEverything(5)
 	s.succeed(s.start())
+	s.requireOneBuild()
+	s.requireTidy()
+}
+
+// resumeOnOtherSizes has buckets and their match flags pass from 8 workers to 3, and then to 13.
+func resumeOnOtherSizes(s *harness) {
+	s.killEverything(4)
+	s.killEverything(6, "--workers", "3", "--concurrency", "3")
+	s.requireUnmatchedRows(s.succeed(s.start("--workers", "13", "--topology", "grid")))
+	for round, want := range map[int]int{3: workers, 5: 3, lastRound: 13} {
+		if n := s.count(func(e promises.Event) bool { return e.Kind == "accepted" && e.Round == round }); n != want {
+			s.Errorf("%d ranks finished round %d, and not %d", n, round, want)
+		}
+	}
+	s.requireOneBuild()
+	s.requireTidy()
+}
+
+func (s *harness) requireOneBuild() {
+	s.Helper()
 	if n := s.count(func(e promises.Event) bool { return e.Kind == "opened" && e.Round == 2 }); n != 1 {
 		s.Errorf("the build round was opened %d times", n)
 	}
-	s.requireTidy()
 }

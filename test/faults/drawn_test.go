@@ -30,7 +30,7 @@ func drawnFaults() map[string]scenario {
 		if seed%2 == 0 {
 			all[fmt.Sprint("drawn-leftover-", seed)] = drawLeftover(seed)
 		} else {
-			all[fmt.Sprint("drawn-milestone-", seed)] = drawMilestone(seed)
+			all[fmt.Sprint("drawn-buckets-", seed)] = drawAroundSavedBuckets(seed)
 		}
 	}
 	return all

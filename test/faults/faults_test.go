@@ -209,6 +209,26 @@ func (s *harness) succeed(r *trial.Run) trial.Result {
 	return result
 }
 
+// succeedLocally requires that the faults cost no worker but their victims, and that no round is redone.
+func (s *harness) succeedLocally(r *trial.Run) trial.Result {
+	s.Helper()
+	result, victims := s.succeed(r), map[promises.Holder]bool{}
+	for _, e := range s.events() {
+		if e.Kind == "fault" {
+			victims[e.Holder] = true
+		}
+	}
+	for _, e := range s.events() {
+		if e.Kind == "evicted" && !victims[e.Holder] && !victims[promises.Holder{Rank: e.Rank}] { // The lab may not know its incarnation yet.
+			s.Errorf("%v was healthy, and was replaced since %s", e.Holder, e.Reason)
+		}
+	}
+	if result.Redone > 0 {
+		s.Errorf("%d rounds were redone", result.Redone)
+	}
+	return result
+}
+
 // fail requires that r fails, with one of some words in its reason.
 func (s *harness) fail(r *trial.Run, words ...string) {
 	s.Helper()
@@ -262,7 +282,7 @@ func onNth(kind string, round, nth int, what string) string {
 
 func allScenarios() map[string]scenario {
 	all := map[string]scenario{}
-	for _, group := range []map[string]scenario{workerFaults, networkFaults, coordinatorFaults(), wholeJobFaults, storeFaults, stragglerFaults, platformFaults(), planFaults(), combinedFaults(), lastingFaults(), kindFaults(), fetchFaults(), drawnFaults(), spareFaults(), leftoverFaults(), milestoneFaults(), limitFaults()} {
+	for _, group := range []map[string]scenario{workerFaults, networkFaults, coordinatorFaults(), wholeJobFaults, storeFaults, stragglerFaults, platformFaults(), planFaults(), combinedFaults(), lastingFaults(), kindFaults(), fetchFaults(), drawnFaults(), spareFaults(), leftoverFaults(), bucketFaults(), copyFaults(), limitFaults()} {
 		maps.Copy(all, group)
 	}
 	return all

@@ -43,7 +43,7 @@ func (h hold) faults() []string {
 func (s *harness) startHeld(h hold, flags ...string) (r *trial.Run, wait func() (release func())) {
 	s.Helper()
 	before := s.freezings()
-	r = s.startWith(h.faults(), append(flags, "--concurrency", strconv.Itoa(workers+h.spare))...)
+	r = s.startWith(h.faults(), slices.Concat([]string{"--concurrency", strconv.Itoa(workers + h.spare)}, flags)...)
 	return r, func() func() {
 		s.check(r.Until(func() bool { return s.freezings() > before }))
 		time.Sleep(*lag)
@@ -76,8 +76,8 @@ func (s *harness) release(r *trial.Run) {
 }
 
 // startUntilShuffled returns a run that is held in a round.
-func (s *harness) startUntilShuffled(round int) (r *trial.Run, release func()) {
-	r, wait := s.startHeld(hold{event: "shuffled", round: round})
+func (s *harness) startUntilShuffled(round int, flags ...string) (r *trial.Run, release func()) {
+	r, wait := s.startHeld(hold{event: "shuffled", round: round}, flags...)
 	return r, wait()
 }
 

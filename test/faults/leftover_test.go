@@ -13,7 +13,7 @@ import (
 )
 
 // Tries more joins. Off for its time; `make more-faults` turns it on. No gain measured; no journal entry.
-var everyLeftover = flag.Bool("every-leftover", false, "run each leftover-* and milestone-* scenario for each of its joins, not only for one")
+var everyLeftover = flag.Bool("every-leftover", false, "run each leftover-* and buckets-* scenario for each of its joins, not only for one")
 
 // A leftoverJob is a lookup in one round whose links are so slow that a rank which loses a
 // few seconds does better to leave its rows to the others.
@@ -43,7 +43,7 @@ func leftoverFaults() map[string]scenario {
 		}
 	}
 	for _, j := range []leftoverJob{{how: "right", topology: "full", sorted: true}, {how: "full", topology: "grid"}} {
-		all[j.name("an-abandonment-is-forgotten")] = j.forgottenAbandonment()
+		all[j.name("a-takeover-forgets-who-left")] = j.forgottenLeaving()
 	}
 	// A worker that is late has other files that are durable already, and must give those up too.
 	for i, story := range []string{"a-worker-is-late", "deaths-in-that-round"} {
@@ -83,17 +83,17 @@ func (j leftoverJob) stories() map[string]scenario {
 	late := stalled()
 	late.calm = true
 	return map[string]scenario{
-		"a-worker-vanishes-early":   {faults: []string{of5("shuffled", vanishSelf)}},
-		"a-worker-is-killed-late":   stalled(killedLate),
-		"all-workers-killed-late":   stalled(afterAccepting(1, `"do": "kill", "share": 1`)),
-		"a-worker-is-late":          late,
-		"a-link-is-slow":            {faults: []string{of5("shuffled", `"do": "slow", "self": true, "rate": "800kbit"`)}},
-		"cut-off-from-the-store":    {faults: []string{of5("shuffled", `"do": "cut-off", "self": true, "from": ["store"]`)}},
-		"a-late-worker-wakes":       stalled(afterAccepting(1, `"do": "freeze", "ranks": [5], "for": "1500ms"`)),
-		"a-replaced-worker-wakes":   stalled(afterAccepting(1, `"do": "freeze", "ranks": [5], "for": "4s"`)),
-		"deaths-in-that-round":      stalled(killedLate, next.kill(1, "began"), next.kill(2, "shuffled"), next.kill(5, "stepped"), next.kill(4, "finished")),
-		"takeovers-in-that-round":   stalled(killedLate, on("opened", round+1, killSelf), on("accepted", round+1, killSelf)),
-		"owners-die-as-it-abandons": {faults: []string{of5("shuffled", vanishSelf), on("fencing", round, `"at": "300ms", "every": "700ms", "times": 5, "do": "kill"`)}},
+		"a-worker-vanishes-early":      {faults: []string{of5("shuffled", vanishSelf)}},
+		"a-worker-is-killed-late":      stalled(killedLate),
+		"all-workers-killed-late":      stalled(afterAccepting(1, `"do": "kill", "share": 1`)),
+		"a-worker-is-late":             late,
+		"a-link-is-slow":               {faults: []string{of5("shuffled", `"do": "slow", "self": true, "rate": "800kbit"`)}},
+		"cut-off-from-the-store":       {faults: []string{of5("shuffled", `"do": "cut-off", "self": true, "from": ["store"]`)}},
+		"a-late-worker-wakes":          stalled(afterAccepting(1, `"do": "freeze", "ranks": [5], "for": "1500ms"`)),
+		"a-replaced-worker-wakes":      stalled(afterAccepting(1, `"do": "freeze", "ranks": [5], "for": "4s"`)),
+		"deaths-in-that-round":         stalled(killedLate, next.kill(1, "began"), next.kill(2, "shuffled"), next.kill(5, "stepped"), next.kill(4, "finished")),
+		"takeovers-in-that-round":      stalled(killedLate, on("opened", round+1, killSelf), on("accepted", round+1, killSelf)),
+		"owners-die-as-it-is-replaced": {faults: []string{of5("shuffled", vanishSelf), on("fencing", round, `"at": "300ms", "every": "700ms", "times": 5, "do": "kill"`)}},
 		"resumed-in-that-round": {faults: []string{killedLate}, script: func(s *harness) {
 			defer s.holdUploadsOfRank5(fmt.Sprintf("%04d-0-", round))()
 			s.killEverything(round + 1)
@@ -102,11 +102,10 @@ func (j leftoverJob) stories() map[string]scenario {
 	}
 }
 
-// forgottenAbandonment has every owner finish without the keys of rank 5, whose second worker
-// abandons its requests. That one dies with the coordinator, and the owners once the next has their
-// checkpoints. The third worker asks in full, and replays answer it, but save no match flags.
-// Rank 6 abandons its requests for good, so that the round's totals are not compared.
-func (j leftoverJob) forgottenAbandonment() scenario {
+// forgottenLeaving has every owner finish without the keys of ranks 5 and 6, whose second workers leave their rows.
+// Rank 5's dies with the coordinator, and the owners once the next has their checkpoints. If the third
+// worker asks after all, replays answer it, which save no match flags.
+func (j leftoverJob) forgottenLeaving() scenario {
 	round, others := j.round(), workers-1
 	accepted := func(nth int, what string) string {
 		return fmt.Sprintf(`{"on": {"event": "accepted", "round": %d, "nth": %d}, "do": "kill", %s}`, round, nth, what)
@@ -128,10 +127,9 @@ func (j leftoverJob) forgottenAbandonment() scenario {
 		s.requireUnmatchedRows(result)
 		s.requireReplay()
 		s.requireTidy()
-		if s.count(func(e promises.Event) bool {
-			return e.Kind == "redone" && strings.Contains(e.Reason, "abandoned its sends")
-		}) != 1 {
-			s.Errorf("%d rounds were redone, and not one for the keys that the owners did without", result.Redone)
+		s.requireLeftover()
+		if result.Redone > 0 {
+			s.Errorf("%d rounds were redone", result.Redone)
 		}
 	}})
 }

@@ -84,19 +84,26 @@ func (j oneRound) kill(rank int, kind string) string {
 	return fmt.Sprintf(`{"on": {"event": %q, "round": %d, "rank": %d}, %s}`, kind, j.round, rank, killSelf)
 }
 
-// succeed requires that no rank's death made the others work again. In a lookup one more round
-// may follow, for the rows of ranks that a fault has hit.
+// succeed requires that no rank's death made the others work again. Leftover rounds may follow, for the work and the match flags
+// of ranks that a fault has hit: one for each round that felt a fault. That is its own, and the next if it came too late for that one's plan.
 func (j oneRound) succeed(s *harness) {
 	result := s.succeed(s.start())
 	verdict, err := s.Judge()
 	s.check(err)
-	if result.Saved != j.round+min(len(verdict.Left), 1) || result.Redone > 0 {
-		s.Errorf("%d rounds were saved and %d redone, and rows were left by %v", result.Saved, result.Redone, verdict.Left)
+	if result.Saved < j.round || result.Redone > 0 {
+		s.Errorf("%d rounds were saved and %d redone", result.Saved, result.Redone)
+	}
+	for round := j.round + 1; round <= result.Saved; round++ {
+		felt := s.count(func(e promises.Event) bool {
+			return (e.Kind == "fault" || e.Kind == "evicted") && e.Round < round && e.Round >= round-2
+		})
+		if felt == 0 || verdict.Labels[round-1] != "leftover" {
+			s.Errorf("no fault explains round %d of %q; work was left by %v", round, verdict.Labels, verdict.Left)
+		}
 	}
 	for _, left := range verdict.Left {
-		hit := s.count(func(e promises.Event) bool { return e.Kind == "fault" && e.Rank == left.Rank }) > 0
-		if !hit || slices.Contains(j.flags, "shuffle") {
-			s.Errorf("a healthy rank, or one in a shuffle, left its rows: %+v", left)
+		if s.count(func(e promises.Event) bool { return e.Kind == "fault" && e.Rank == left.Rank }) == 0 {
+			s.Errorf("a healthy rank left its work: %+v", left)
 		}
 	}
 }

@@ -1,6 +1,7 @@
 package faults
 
 import (
+	"maps"
 	"slices"
 	"strconv"
 	"strings"
@@ -34,20 +35,20 @@ func platformFaults() map[string]scenario {
 	}
 	for name, flags := range map[string][]string{"throttled": noSpareQuota, "queued": cloud} {
 		// That is longer than a launcher retries, and than an invocation stays queued.
-		all["a-replacement-is-"+name+"-behind-a-frozen-worker"] = scenario{slow: true, flags: flags,
-			faults: []string{on("shuffled", 3, freezeSelf+`, "for": "68s"`)},
-			script: func(s *harness) {
-				if result := s.succeed(s.start()); !strings.Contains(result.Messages, "quota") {
-					s.Errorf("the user was not told of the quota:\n%s", result.Messages)
-				}
-				s.requireLaunches(workers + 2)
-			}}
-		all["a-replacement-is-"+name+"-until-the-timeout"] = scenario{slow: true, flags: slices.Concat(flags, []string{"--round-timeout", "25s"}),
-			faults: []string{on("shuffled", 3, freezeSelf)},
-			script: func(s *harness) {
-				s.fail(s.start(), "quota")
-				s.succeed(s.start())
-			}}
+		behind := scenario{slow: true, flags: flags, faults: []string{on("shuffled", 3, freezeSelf+`, "for": "68s"`)}, script: goOnWithoutTheFrozen}
+		until := scenario{slow: true, flags: slices.Concat(flags, []string{"--round-timeout", "25s"}),
+			faults: []string{on("shuffled", 3, freezeSelf)}, script: goOnWithoutTheFrozen}
+		all["a-replacement-is-"+name+"-behind-a-frozen-worker"], all["a-replacement-is-"+name+"-until-the-timeout"] = behind, until
+		all["a-replacement-is-"+name+"-behind-a-frozen-worker-through-the-store"] = behind.needingEveryRank(func(s *harness) {
+			if result := s.succeed(s.start()); !strings.Contains(result.Messages, "quota") {
+				s.Errorf("the user was not told of the quota:\n%s", result.Messages)
+			}
+			s.requireLaunches(workers + 2)
+		})
+		all["a-replacement-is-"+name+"-until-the-timeout-through-the-store"] = until.needingEveryRank(func(s *harness) {
+			s.fail(s.start(), "quota")
+			s.succeed(s.start())
+		})
 	}
 	for name, sc := range map[string]scenario{
 		"workers-killed-in-every-phase": workerFaults["workers-killed-in-every-phase"],
@@ -61,6 +62,36 @@ func platformFaults() map[string]scenario {
 		all[name+"-in-the-cloud"] = sc
 	}
 	return all
+}
+
+// needingEveryRank returns the scenario with another script, for a join that exchanges through the store.
+func (sc scenario) needingEveryRank(script func(*harness)) scenario {
+	sc.script = script
+	return sc.with("--exchange", "store")
+}
+
+// goOnWithoutTheFrozen requires that a join waits neither for a worker to wake, nor for its place in the quota.
+func goOnWithoutTheFrozen(s *harness) {
+	s.succeedLocally(s.start())
+	s.requireClosed()
+	s.requireLaunches(workers + 2*len(s.injections()))
+}
+
+// requireClosed requires that the job has done without each rank whose worker was frozen, and without no other.
+func (s *harness) requireClosed() {
+	s.Helper()
+	frozen, closed := map[int]bool{}, map[int]bool{}
+	for _, e := range s.events() {
+		switch e.Kind {
+		case "fault":
+			frozen[e.Rank] = e.Reason == "freeze"
+		case "closed":
+			closed[e.Rank] = true
+		}
+	}
+	if !maps.Equal(frozen, closed) {
+		s.Errorf("frozen to the end: %v; closed: %v", frozen, closed)
+	}
 }
 
 func (s *harness) requireLaunches(most int) {

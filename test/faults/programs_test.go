@@ -59,13 +59,18 @@ func TestEveryCollectiveSurvivesFaults(t *testing.T) {
 // onceInjected returns the path of a file that appears once so many faults have been injected into the job
 // in dir. The lab injects a fault after its event, and on a busy machine the job could have ended by then.
 func onceInjected(t *testing.T, dir string, faults int) string {
-	path := filepath.Join(dir, "injected")
+	return onceSeen(t, dir, "injected", func(events []promises.Event) bool { return trial.Distinct(trial.Injections(events)) >= faults })
+}
+
+// onceSeen returns the path of a file that appears once something holds of the events of the job in dir.
+func onceSeen(t *testing.T, dir, name string, holds func([]promises.Event) bool) string {
+	path := filepath.Join(dir, name)
 	var watcher sync.WaitGroup
 	t.Cleanup(watcher.Wait)
 	watcher.Go(func() {
 		for ; t.Context().Err() == nil; time.Sleep(100 * time.Millisecond) {
 			events, _ := promises.ReadLines[promises.Event](filepath.Join(dir, eventsFile))
-			if trial.Distinct(trial.Injections(events)) >= faults && os.WriteFile(path, nil, 0o666) == nil {
+			if holds(events) && os.WriteFile(path, nil, 0o666) == nil {
 				return
 			}
 		}

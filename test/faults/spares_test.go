@@ -62,9 +62,7 @@ func resumeWithoutSpares(s *harness) {
 	wait()
 	r.Signal(syscall.SIGINT)
 	s.end(r, 1)
-	s.end(s.start("--concurrency", strconv.Itoa(workers)), 2)
+	s.killEverything(6) // Its quota is one less than it asks for.
 	s.succeed(s.start())
-	if n := s.count(func(e promises.Event) bool { return e.Kind == "opened" && e.Round == 2 }); n != 1 {
-		s.Errorf("the build round was opened %d times", n)
-	}
+	s.requireOneBuild()
 }

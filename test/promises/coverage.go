@@ -149,6 +149,9 @@ func (j *judge) checkRound(round int, t *task, c *coverage) (probes bool) {
 	}
 	for i, w := range t.Work {
 		probes = probes || w.Action == "scan" && rowsOf(i, shares...) != nil || w.Action == "load" && rowsOf(i-1, shares...) != nil
+		if w.Action == "tell" {
+			j.Told = append(j.Told, round)
+		}
 	}
 	if slices.ContainsFunc(results, func(r result) bool { return r.Overflow.Footprint > 0 }) {
 		for rank, saved := range checkpoints {

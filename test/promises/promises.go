@@ -87,6 +87,8 @@ type Verdict struct {
 	Saved  int
 	// Left has the ranks that left their rows in those.
 	Left []Leaving
+	// Told has those in which keys were sent again, for match flags that were lost.
+	Told []int
 }
 
 // Err returns the first few violations as an error, or nil.

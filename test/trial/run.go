@@ -55,7 +55,18 @@ type Result struct {
 	Notes        struct {
 		BuildsGivenUp int       `json:"builds_given_up"`
 		Unmatched     Unmatched `json:"unmatched_rows,omitzero"`
+		SecondCopies  struct {
+			Work []SecondCopy `json:"work"`
+		} `json:"second_copies,omitzero"`
 	} `json:"notes,omitzero"`
+}
+
+// SecondCopy is work of a rank that others were asked for too. They were first in Won of the requests.
+type SecondCopy struct {
+	Round int    `json:"round"`
+	Rank  int    `json:"rank"`
+	What  string `json:"what"`
+	Won   int    `json:"won"`
 }
 
 // Unmatched counts the rows of each table that have no partner.

@@ -1,0 +1,96 @@
+package faults
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"lockstep/test/promises"
+	"lockstep/test/s3proxy"
+	"lockstep/test/trial"
+)
+
+// copyFaults make other ranks do a rank's work. Most leave no place in the quota, so no successor can do it instead.
+func copyFaults() map[string]scenario {
+	grid := []string{"--topology", "grid"}
+	all := map[string]scenario{
+		// Ranks 1 and 3 lose both corners between them.
+		"ranks-are-closed-on-the-grid": {flags: slices.Concat(noSpareQuota, grid), script: goOnWithoutTheFrozen, faults: []string{
+			on("shuffled", 2, `"do": "freeze", "ranks": [0, 4]`), on("shuffled", 5, `"do": "freeze", "ranks": [7]`),
+		}},
+		"a-death-every-second":                    deathEverySecond("kill", "right"),
+		"a-silent-death-every-second-on-the-grid": deathEverySecond("kill-silently", "").with(grid...),
+	}
+	for name, fault := range map[string]string{"slow": `"do": "slow", "rate": "1mbit", "self": true`, "frozen": freezeSelf, "dead": vanishSelf} {
+		all["copies-for-a-"+name+"-maker-in-the-build"] = overtaken(2, fault, "rows")
+		all["copies-for-a-"+name+"-owner-in-the-build"] = overtaken(1, fault, "answers").with("--rounds", "0", "--plan", "lookup")
+	}
+	for how, topology := range map[string]string{"right": "full", "full": "grid"} {
+		for _, plan := range []string{"lookup", "shuffle"} {
+			all[how+"-join-loses-match-flags-by-"+plan] = leftoverJob{how: how, topology: topology}.losingFlags(plan)
+		}
+	}
+	return all
+}
+
+// overtaken has a fault hit rank 3 as it begins the round that builds. Others must then be first to give something that was asked of it.
+func overtaken(round int, fault, what string) scenario {
+	return scenario{
+		flags:  slices.Concat(noSpareQuota, []string{"--link-rate", "40mbit"}),
+		faults: []string{fmt.Sprintf(`{"on": {"event": "began", "round": %d, "rank": 3}, %s}`, round, fault)},
+		script: func(s *harness) {
+			if result := s.succeedLocally(s.start()); won(result, round, 3, what) == 0 {
+				s.Errorf("no other rank gave the %s of rank 3: %+v", what, result.Notes.SecondCopies)
+			}
+			if fault != vanishSelf && !s.hasLeft(round, 3) { // A successor may catch up.
+				s.Error("the round waited for rank 3")
+			}
+		},
+	}
+}
+
+// won counts the requests to a rank that another answered first. The round and what was asked for may be left open.
+func won(result trial.Result, round, rank int, what string) (n int) {
+	for _, c := range result.Notes.SecondCopies.Work {
+		if c.Rank == rank && (round == 0 || c.Round == round) && (what == "" || c.What == what) {
+			n += c.Won
+		}
+	}
+	return n
+}
+
+// hasLeft reports whether a rank left its work to others, in a round unless that is 0.
+func (s *harness) hasLeft(round, rank int) bool {
+	verdict, err := s.Judge()
+	s.check(err)
+	return slices.ContainsFunc(verdict.Left, func(l promises.Leaving) bool { return l.Rank == rank && (round == 0 || l.Round == round) })
+}
+
+// losingFlags has the store take no match flags of rank 2 in the first of three probe rounds, after it has answered all
+// the others. Rank 6 is frozen for good in the second, and rank 4 killed in the third, so that heirs need their flags.
+func (j leftoverJob) losingFlags(plan string) scenario {
+	return j.withTables(scenario{
+		faults: []string{on("shuffled", 4, `"do": "freeze", "ranks": [6]`), on("shuffled", 5, `"do": "kill", "ranks": [4]`)},
+		script: func(s *harness) {
+			released := make(chan struct{})
+			defer close(released)
+			s.Proxy.SetRule(func(r s3proxy.Record) s3proxy.Fault {
+				if r.Op == "put" && strings.Contains(r.Key, "/state/2/3.") {
+					<-released
+				}
+				return s3proxy.None
+			})
+			s.requireUnmatchedRows(s.succeedLocally(s.start()))
+			verdict, err := s.Judge()
+			s.check(err)
+			if !slices.Contains(verdict.Told, 4) {
+				s.Errorf("keys were told again in the rounds %v of %q", verdict.Told, verdict.Labels)
+			}
+		},
+	}).with(noSpareQuota...).with("--plan", plan, "--rounds", "3", "--link-rate", "20mbit")
+}
+
+func deathEverySecond(death, how string) scenario {
+	return scenario{slow: true, how: how, faults: []string{on("began", 1, fmt.Sprintf(`"every": "1s", "do": %q`, death))},
+		script: func(s *harness) { s.requireUnmatchedRows(s.succeedLocally(s.start())) }}
+}
