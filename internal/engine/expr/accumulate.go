@@ -141,9 +141,9 @@ func (s exactSum) average(power float64) float64 {
 
 // floatSums adds floats in a way that does not depend on their order, so that work that is done twice gives the same bits.
 //
-// All doubles lie on one long fixed-point number, which is cut into bins of 64 bits. A value has bits in at most two. Each bin is summed
+// All doubles lie on one long fixed-point number, which is cut into bins of 63 bits. A value has bits in at most two. Each bin is summed
 // by itself, exactly, and a group keeps the highest bin that any of its values reaches and the one below. So a value loses only what
-// is under 2^-64 of the group's largest. See journal/sql-sums-of-floats.md.
+// is under 2^-63 of the group's largest. See journal/sql-sums-of-floats.md.
 type floatSums struct {
 	byGroup[floatSum]
 	average bool
@@ -155,11 +155,20 @@ type floatSum struct {
 }
 
 const (
-	// infiniteBin is above all others. Upper counts the infinities and lower the negative ones. A NaN counts as both.
-	infiniteBin = 64
-	// binBias, added to a double's exponent, puts all from 2^-31 to 2^33 in one bin, so that most sums never change theirs.
-	binBias = 32
+	binBits = 63
+	// The lowest bit of bin 0 is 2^-binBias. The bin below it then has the least double.
+	binBias = 1023
+	// infiniteBin is well above all others. Upper counts the infinities and lower the negative ones. A NaN counts as both.
+	infiniteBin = 63
 )
+
+// binScales has the factors that move each bin to just before the point. That of infiniteBin is 0.
+var binScales = func() (scales [infiniteBin + 1]float64) {
+	for bin := range scales {
+		scales[bin] = math.Ldexp(1, binBias-binBits*bin)
+	}
+	return scales
+}()
 
 func (s *floatSum) add(t floatSum) {
 	s.count += t.count
@@ -177,28 +186,30 @@ func (s *floatSum) add(t floatSum) {
 
 func (a *floatSums) update(v *vector, groups []int32) {
 	states, null := a.states, v.null
-	for i, x := range v.ints[:len(groups)] {
+	for i, f := range v.floats()[:len(groups)] {
 		if i < len(null) && null[i] != 0 {
 			continue
 		}
-		s, exponent, sign := &states[groups[i]], x>>52&0x7ff, x>>63
-		if exponent == 0x7ff {
-			isNaN := int64(mem.Bit(x<<12 != 0))
-			s.add(floatSum{wide(isNaN | (1 + sign)), wide(isNaN | -sign), infiniteBin, 1})
-			continue
+		s := &states[groups[i]]
+		scaled := f * binScales[s.bin&infiniteBin]
+		if !(math.Abs(scaled) < 1<<binBits) {
+			scaled = s.raise(f)
 		}
-		// The mantissa's first bit goes to the place top%64 of the bin top/64.
-		mantissa, top := uint64(x)<<12>>1|uint64(mem.Bit(exponent != 0))<<63, uint64(exponent)+uint64(mem.Bit(exponent == 0))+binBias
-		upper, _ := int128{sign, mantissa>>(^top%64) ^ uint64(sign)}.sub(wide(sign))
-		lower, _ := int128{sign, mantissa<<1<<(top%64) ^ uint64(sign)}.sub(wide(sign))
-		if bin := int64(top / 64); (bin^s.bin)*int64(mem.Bit(mantissa != 0)) != 0 { // Zero suits any bin.
-			s.add(floatSum{upper, lower, bin, 1})
-			continue
-		}
-		s.upper, _ = s.upper.add(upper)
-		s.lower, _ = s.lower.add(lower)
+		whole := int64(scaled)
+		s.upper, _ = s.upper.add(wide(whole))
+		s.lower, _ = s.lower.add(wide(int64((scaled - float64(whole)) * (1 << binBits))))
 		s.count++
 	}
+}
+
+// raise moves s up to the bin of f, and returns what is still to be added, scaled for that bin.
+func (s *floatSum) raise(f float64) (scaled float64) {
+	if !isFinite(f) {
+		s.add(floatSum{upper: wide(int64(mem.Bit(!(f < 0)))), lower: wide(int64(mem.Bit(!(f > 0)))), bin: infiniteBin})
+		return 0
+	}
+	s.add(floatSum{bin: int64(math.Ilogb(f)+binBias) / binBits})
+	return f * binScales[s.bin]
 }
 
 func (s floatSum) float() float64 {
@@ -212,8 +223,9 @@ func (s floatSum) float() float64 {
 		return math.NaN()
 	}
 	// Keep the first 55 to 63 bits of the 192, and in the last of them whether any other is set. That rounds as the whole would.
-	head, _ := s.upper.add(wide(s.lower.high))
-	x, exponent := int128{int64(head.low), s.lower.low}, int(64*(s.bin-1)-binBias-1023)
+	lower, _ := s.lower.add(s.lower) // It is then a whole word below upper.
+	head, _ := s.upper.add(wide(lower.high))
+	x, exponent := int128{int64(head.low), lower.low}, int(binBits*s.bin-binBias-64)
 	for above := head.high; above != x.high>>63 || !x.isNarrow(); above, exponent = above>>8, exponent+8 {
 		x = int128{above<<56 | int64(uint64(x.high)>>8), uint64(x.high)<<56 | x.low>>8 | uint64(mem.Bit(byte(x.low) != 0))}
 	}

@@ -78,7 +78,7 @@ type accumulator interface {
 // States computes one aggregate for groups that the caller numbers from 0. One goroutine owns it.
 //
 // A result depends only on the rows of its group, not on their order, nor on how they were shared among states that were
-// merged. That holds for a sum of floats too. Only whether a sum passes 38 digits on its way can depend on the order.
+// merged. That holds for a sum of floats too. Only whether a sum passes 128 bits on its way can depend on the order.
 // After an error the states are of no use until Reset.
 type States struct {
 	accumulator        accumulator

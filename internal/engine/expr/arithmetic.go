@@ -105,6 +105,8 @@ func checkedArithmetic(e *Expr) func(x, y int128) (_ int128, ok bool) {
 }
 
 // floatArithmetic computes in 64 bits. Rounding that to 32 gives what computing in 32 would.
+//
+//go:noinline
 func floatArithmetic(e *Expr) operation {
 	needsDivisor := e.Op == OpQuotient || e.Text == ofDecimals
 	return func(out *vector, args []*vector) {

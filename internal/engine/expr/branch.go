@@ -60,6 +60,7 @@ func isTrue(out *vector, args []*vector) {
 	out.null = out.null[:0]
 }
 
+//go:noinline
 func logic(op Op, args []kernel) kernel {
 	var open subset
 	var flags []byte
@@ -202,6 +203,7 @@ func fromEitherEnd(position int64, n int) (index int, ok bool) {
 	return int(position - 1), 1 <= position && position <= int64(n)
 }
 
+//go:noinline
 func isNull(arg kernel) kernel {
 	out := new(vector)
 	return func(columns []columnar.Column, rows []int32) *vector {

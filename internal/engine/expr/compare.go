@@ -57,6 +57,8 @@ func compareValues(a *vector, i int, b *vector, j int) int {
 }
 
 // comparer returns the comparison that is true for some outcomes.
+//
+//go:noinline
 func comparer(accepted byte) operation {
 	var truth [4]int64 // by order + 1
 	for i := range truth {

@@ -14,6 +14,9 @@ const chunkRows = 1024
 
 // A kernel computes a node for some rows, of which there is at least one. The caller
 // must not change the result, which is valid until the next call or until the columns change.
+//
+// Small functions that return a kernel or an operation are marked noinline: in the copy of a closure
+// that inlining makes, the compiler inlines nothing. See journal/sql-kernels.md.
 type kernel func(columns []columnar.Column, rows []int32) *vector
 
 // A failure is what kernels panic with when a value is at fault. It never leaves the package.

@@ -35,6 +35,7 @@ func (c compiler) filter(e *Expr) filter {
 	}
 }
 
+//go:noinline
 func whereTrue(condition kernel) filter {
 	var room []int32
 	return func(columns []columnar.Column, rows []int32) []int32 {

@@ -36,7 +36,8 @@ func (x int128) compare(y int128) int {
 
 func (x int128) add(y int128) (_ int128, ok bool) {
 	low, carry := bits.Add64(x.low, y.low, 0)
-	high := x.high + y.high + int64(carry)
+	sum, _ := bits.Add64(uint64(x.high), uint64(y.high), carry)
+	high := int64(sum)
 	return int128{high, low}, (x.high^high)&(y.high^high) >= 0
 }
 

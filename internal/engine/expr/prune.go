@@ -24,6 +24,16 @@ func NewPruner(condition *Expr, input *columnar.Schema) (*Pruner, error) {
 // Statistics returns the bounds, in each of some row groups, of the field or the member that has a Path. It returns nil if it knows none.
 type Statistics func(path []int) []parquet.Bounds
 
+// StatisticsOf returns those of a file, which has them only for whole fields.
+func StatisticsOf(file *parquet.View) Statistics {
+	return func(path []int) []parquet.Bounds {
+		if len(path) > 1 {
+			return nil
+		}
+		return file.Bounds(path[0])
+	}
+}
+
 // MayPass reports for each of some row groups whether the condition may be true for one of its rows.
 func (p *Pruner) MayPass(rowGroups int, statistics Statistics) []bool {
 	return p.root(rowGroups, statistics)

@@ -45,6 +45,7 @@ func stringFunction(e *Expr) operation {
 	panic("expr: no kernel for " + e.Op)
 }
 
+//go:noinline
 func matching(matches func(s, pattern string) bool) operation {
 	return func(out *vector, args []*vector) {
 		for i := range out.ints {
@@ -54,6 +55,8 @@ func matching(matches func(s, pattern string) bool) operation {
 }
 
 // building returns an operation that makes new strings, each appended to the last.
+//
+//go:noinline
 func building(appendOne func(dst []byte, args []*vector, i int) []byte) operation {
 	return func(out *vector, args []*vector) {
 		data := out.data[:0]
@@ -68,6 +71,8 @@ func building(appendOne func(dst []byte, args []*vector, i int) []byte) operatio
 }
 
 // slicing returns an operation whose results are parts of its first operand, which it does not copy.
+//
+//go:noinline
 func slicing(part func(s string, args []*vector, i int) (from, to int)) operation {
 	return func(out *vector, args []*vector) {
 		whole := args[0]
@@ -93,6 +98,7 @@ func length(out *vector, args []*vector) {
 	}
 }
 
+//go:noinline
 func changeCase(change func(rune) rune) operation {
 	var ascii [utf8.RuneSelf]byte
 	for b := range ascii {
@@ -100,13 +106,14 @@ func changeCase(change func(rune) rune) operation {
 	}
 	return building(func(dst []byte, args []*vector, i int) []byte {
 		for s := args[0].text(i); s != ""; {
+			if s[0] < utf8.RuneSelf {
+				dst, s = append(dst, ascii[s[0]]), s[1:]
+				continue
+			}
 			r, size := utf8.DecodeRuneInString(s)
-			switch {
-			case r < utf8.RuneSelf:
-				dst = append(dst, ascii[r])
-			case size == 1:
+			if size == 1 {
 				dst = append(dst, s[0])
-			default:
+			} else {
 				dst = utf8.AppendRune(dst, change(r))
 			}
 			s = s[size:]
@@ -168,6 +175,8 @@ func splitPart(s string, args []*vector, i int) (from, to int) {
 }
 
 // likePieces is like for one pattern that has no _, split at each %.
+//
+//go:noinline
 func likePieces(pieces []string) func(s, pattern string) bool {
 	if len(pieces) == 1 {
 		return func(s, pattern string) bool { return s == pattern }

@@ -202,6 +202,7 @@ func Extract(part string, e *Expr) (*Expr, error) {
 	return &Expr{Op: OpExtract, Type: result, Args: []*Expr{e}, Text: name}, nil
 }
 
+//go:noinline
 func extractor(name string) operation {
 	part := dateParts[name]
 	return func(out *vector, args []*vector) {
