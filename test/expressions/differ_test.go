@@ -94,6 +94,9 @@ func (tb *table) compareExpression(t *testing.T, e term) (difference string) {
 	} else if difference != "" {
 		return difference
 	}
+	if e.Columns() == nil && e.Check() != nil && slices.ContainsFunc(e.Args, hasBadConstant) {
+		return "" // DuckDB drops a bad constant if another operand is NULL.
+	}
 	data, err := exactjson.Marshal(e.Expr)
 	ct.Check(t, err)
 	var travelled expr.Expr
@@ -209,7 +212,7 @@ func TestAggregatesMeanWhatTheyDoInDuckDB(t *testing.T) {
 			}
 			compared++
 			text := fmt.Sprintf("(%s(%s) FILTER (WHERE %s))", op, arg.sql, filter.sql)
-			if difference := tb.compareAggregate(t, text, a, 1+g.IntN(20)); difference != "" {
+			if difference := tb.compareAggregate(t, text, arg.sql, a, 1+g.IntN(20)); difference != "" {
 				t.Errorf("%s: %s", text, difference)
 			}
 		}
@@ -250,7 +253,7 @@ func (tb *table) aggregate(t *testing.T, a *expr.Aggregate, groups int, result *
 	return whole.Finish(result.Columns, expr.All(groups))
 }
 
-func (tb *table) compareAggregate(t *testing.T, text string, a *expr.Aggregate, groups int) (difference string) {
+func (tb *table) compareAggregate(t *testing.T, text, arg string, a *expr.Aggregate, groups int) (difference string) {
 	if difference := tb.compareType(text, a.Type, nil); difference != "" {
 		return difference
 	}
@@ -267,7 +270,8 @@ func (tb *table) compareAggregate(t *testing.T, text string, a *expr.Aggregate, 
 	}
 	near := "false"
 	if (a.Op == "sum" || a.Op == "avg") && (a.Arg.Type.Kind == expr.Float || a.Arg.Type.Kind == expr.Double) {
-		near = "coalesce(isfinite(theirs) AND abs(v - theirs) <= 1e-12 * (1 + abs(theirs)), false)"
+		// Each addition may round by a bit of the largest value, even if that is cancelled later.
+		near = fmt.Sprintf("coalesce(isfinite(theirs) AND abs(v - theirs) <= 1e-13 * (SELECT max(abs(%s)) FROM t WHERE id %% %d = g AND isfinite(%[1]s)), false)", arg, groups)
 	}
 	ct.Check(t, tb.db.QueryRow(fmt.Sprintf(`SELECT coalesce(min(concat('got ', v, ', and DuckDB ', theirs)), '')
 		FROM (SELECT v::VARCHAR AS v, theirs::VARCHAR AS theirs FROM (%s) FULL JOIN %s ON g = file_row_number WHERE v IS DISTINCT FROM theirs AND NOT %s)`,

@@ -66,6 +66,8 @@ func Call(op Op, args ...*Expr) (*Expr, error) {
 		return &Expr{Op: op, Type: t, Args: args}, err
 	case op == OpElement && n == 2 && args[0].Type.Kind == Struct && args[1].Literal && args[1].Type.Kind == Varchar:
 		return Member(args[0], args[1].Text)
+	case op == OpElement && n == 2 && args[0].Type.Kind == List && isUntyped(args[1]):
+		return NullValue(), nil
 	case op == OpElement && n == 2 && args[0].Type.Kind == List && castCost(args[1], BigInt) != never:
 		return &Expr{Op: op, Type: args[0].Type.Children[0], Args: []*Expr{args[0], must(Cast(args[1], Type{Kind: BigInt}))}}, nil
 	case op == "length" && n == 1 && args[0].Type.Kind == List:
@@ -156,6 +158,11 @@ const ofDecimals = "of decimals"
 func apply(op Op, kinds []Kind, args []*Expr) (_ *Expr, err error) {
 	if first := args[0]; op == OpSubtract && len(args) == 1 && first.Literal && first.Type.Kind.isInteger() {
 		return Number(strings.TrimPrefix("-"+first.Text, "--"))
+	}
+	if k := kinds[0]; op == OpSubtract && len(args) == 1 && k < HugeInt {
+		if v, err := fold(args[0]); err == nil && !v.isNull(0) && v.exact(0) == spanOf(Type{Kind: k}).least { // A constant gets room for its negative.
+			kinds = []Kind{k + 1, k + 1}
+		}
 	}
 	types := make([]Type, len(kinds))
 	for i, k := range kinds {

@@ -180,7 +180,9 @@ func toExact(v *vector, i int, from, to *Type) (_ int128, ok bool) {
 	case from.Kind == Varchar:
 		return parseExact(v.text(i), to)
 	case from.Kind.isFloat() && to.Kind == Decimal:
-		return wholeFloat(math.Round(v.floats()[i] * floatPowers[to.Scale]))
+		f := math.Round(v.floats()[i] * floatPowers[to.Scale])
+		x, ok := wholeFloat(f)
+		return x, ok && math.Abs(f) < floatPowers[to.Precision]
 	case from.Kind.isFloat():
 		return wholeFloat(math.RoundToEven(v.floats()[i]))
 	}

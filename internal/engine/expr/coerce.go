@@ -94,7 +94,7 @@ func castCost(e *Expr, to Kind) int {
 	switch from := e.Type.Kind; {
 	case from == to:
 		return 0
-	case from == Null && to.hasDate() && to != Date: // DuckDB cannot choose among them.
+	case from == Null && to > Date: // DuckDB cannot choose among them.
 		return never
 	case e.fits(to):
 		return cost - literalDiscount
