@@ -1,0 +1,43 @@
+package faults
+
+import (
+	"context"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"lockstep/test/command"
+)
+
+func TestWorkThatAlwaysEndsItsWorkerFailsTheJobAtTheThirdAndSaysWhy(t *testing.T) {
+	t.Parallel()
+	program := filepath.Join(t.TempDir(), "doomed")
+	if output, err := exec.CommandContext(t.Context(), "go", "build", "-o", program, "./testdata/doomed").CombinedOutput(); err != nil {
+		t.Fatal(err, string(output))
+	}
+	for args, want := range map[string]string{
+		"memory 0": "more than its 128 MiB of memory",
+		"memory 1": "more than its 128 MiB of memory",
+		"panic 0":  "exit status 2",
+		"exit 1":   "exit status 7",
+		"error 1":  "it cannot be done",
+	} {
+		t.Run(args, func(t *testing.T) {
+			t.Parallel()
+			ctx, cancel := context.WithTimeout(t.Context(), hangTimeout)
+			defer cancel()
+			path := filepath.Join(t.TempDir(), "events")
+			result, err := command.Wait(command.New(ctx, command.Binary(t), nil,
+				"run", program, "--args", args, "--out", t.TempDir(), "--workers", "4", "--memory", "128MiB", "--events", path))
+			if err != nil || result.Status != 1 || !strings.Contains(result.Stderr, want) {
+				t.Fatal(result, err)
+			}
+			events, _ := os.ReadFile(path)
+			if kills := strings.Count(string(events), `"event":"memory"`); strings.Contains(want, "memory") && kills != 3 {
+				t.Errorf("%d workers were killed: %v", kills, result)
+			}
+		})
+	}
+}
