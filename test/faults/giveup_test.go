@@ -2,7 +2,6 @@ package faults
 
 import (
 	"context"
-	"os"
 	"os/exec"
 	"path/filepath"
 	"strings"
@@ -28,14 +27,12 @@ func TestWorkThatAlwaysEndsItsWorkerFailsTheJobAtTheThirdAndSaysWhy(t *testing.T
 			t.Parallel()
 			ctx, cancel := context.WithTimeout(t.Context(), hangTimeout)
 			defer cancel()
-			path := filepath.Join(t.TempDir(), "events")
 			result, err := command.Wait(command.New(ctx, command.Binary(t), nil,
-				"run", program, "--args", args, "--out", t.TempDir(), "--workers", "4", "--memory", "128MiB", "--events", path))
+				"run", program, "--args", args, "--out", t.TempDir(), "--workers", "4", "--memory", "128MiB"))
 			if err != nil || result.Status != 1 || !strings.Contains(result.Stderr, want) {
 				t.Fatal(result, err)
 			}
-			events, _ := os.ReadFile(path)
-			if kills := strings.Count(string(events), `"event":"memory"`); strings.Contains(want, "memory") && kills != 3 {
+			if kills := strings.Count(result.Stderr, "lab: killed the worker"); strings.Contains(want, "memory") && kills != 3 {
 				t.Errorf("%d workers were killed: %v", kills, result)
 			}
 		})

@@ -33,6 +33,22 @@ var storeFaults = map[string]scenario{
 		}
 	}),
 
+	"store-is-out-for-longer-than-a-call-would-try": {slow: true, s3: true, calm: true, script: func(s *harness) {
+		var began atomic.Pointer[time.Time]
+		s.Proxy.SetRule(func(r s3proxy.Record) s3proxy.Fault {
+			if r.Op == "part" && strings.Contains(r.Key, "part-") {
+				began.CompareAndSwap(nil, new(time.Now()))
+			}
+			if since := began.Load(); since != nil && time.Since(*since) < 65*time.Second {
+				return s3proxy.Unavailable
+			}
+			return s3proxy.None
+		})
+		if s.succeed(s.start()); began.Load() == nil {
+			s.Error("there was no outage")
+		}
+	}},
+
 	"the-store-never-publishes": {slow: true, s3: true, script: func(s *harness) {
 		s.Proxy.SetRule(func(r s3proxy.Record) s3proxy.Fault {
 			if r.Op == "complete" && strings.Contains(r.Key, "part-") {
