@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"sync"
 	"time"
 
 	"lockstep/internal/coordinator"
@@ -134,7 +135,12 @@ func (s *submission) size(ctx context.Context) (*report.Report, error) {
 func (s *submission) watch(ctx context.Context, action func(*submission, context.Context) (*report.Report, error)) (*report.Report, error) {
 	var r *report.Report
 	own := *s // An action that is left behind must not change s.
-	timeout := s.config().WithDefaults().RoundTimeout
+	var showing sync.WaitGroup
+	defer showing.Wait()
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	progress, timeout := s.progress, s.config().WithDefaults().RoundTimeout
+	showing.Go(func() { progress.ShowOutages(ctx, func() string { return store.ClientOf(ctx).Contact().Failure }) })
 	after, err := watchdog.Run(store.WithPatience(ctx, timeout), "looking at the job's inputs and output", timeout, func(ctx context.Context) (_ *submission, err error) {
 		r, err = action(&own, ctx)
 		return &own, err

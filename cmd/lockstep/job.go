@@ -139,7 +139,7 @@ func (j *jobFlags) run(ctx context.Context, program lockstep.Program, args []byt
 	switch {
 	case errors.Is(err, lockstep.ErrRefused):
 		return nil, refusal{errors.New(r.Reason)}
-	case err != nil && ctx.Err() != nil:
+	case err != nil && ctx.Err() != nil && !r.Unsure:
 		return nil, fmt.Errorf("interrupted with %s saved: run the same command again to resume", display.Count(int64(result.RoundsSaved), "round"))
 	case err != nil:
 		return nil, errors.New(r.Reason)

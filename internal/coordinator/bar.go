@@ -94,6 +94,9 @@ func (m *Machine) holdBack(c Conn, hello control.Hello, caller Caller) bool {
 	}
 	// It may give up before the store answers. That does not count as a launch which brought no worker.
 	m.ranks[r].launches = min(m.ranks[r].launches, 1)
+	if !m.rosterWasFull() { // Nor is the roster short for want of workers.
+		m.arrivedAt = m.now
+	}
 	m.waiting = append(m.waiting, waitingHello{c, hello, caller, r, m.now})
 	return true
 }

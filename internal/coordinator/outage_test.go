@@ -63,3 +63,16 @@ func TestAnOutageCostsNoWorkerButWhoeverAloneIsCutOffIsReplaced(t *testing.T) {
 		})
 	}
 }
+
+func TestFirstWorkersThatWaitForTheLogAreNotTakenForOnesThatCannotCome(t *testing.T) {
+	s := newEmptyHarness(t, 1).takeOver()
+	s.wait(2*reconnectGrace, false, nil)
+	for c := Conn(2); c < 20; c++ {
+		s.Machine.Hello(c, helloOf(0, s.ranks[0].ticket), Caller{Key: []byte("new")})
+		s.Machine.Closed(c, false)
+		s.Actions = nil // The entry is not written.
+		if _, reason := s.wait(10*time.Second, false, nil); reason != "" {
+			t.Fatal(reason)
+		}
+	}
+}

@@ -2,6 +2,7 @@
 package display
 
 import (
+	"context"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -65,7 +66,7 @@ func (p *Progress) Show(e event.Event) {
 	switch e.Kind {
 	case event.Progress:
 		var now report.Progress
-		if json.Unmarshal(e.Detail, &now) == nil && now.Round > 0 {
+		if json.Unmarshal(e.Detail, &now) == nil && (now.Round > 0 || now.StoreFailure != "") {
 			p.update(now)
 		}
 	case event.Evicted:
@@ -80,6 +81,22 @@ func (p *Progress) Show(e event.Event) {
 	case event.TookOver:
 		if e.Entry > 1 {
 			p.log("carrying on from the log, with " + Count(int64(e.Round), "round") + " saved")
+		}
+	}
+}
+
+// ShowOutages shows what failure returns, if anything, until ctx ends. It is for the time before a job has a coordinator.
+func (p *Progress) ShowOutages(ctx context.Context, failure func() string) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(time.Second):
+		}
+		if now := failure(); now != "" {
+			p.mu.Lock()
+			p.update(report.Progress{StoreFailure: now})
+			p.mu.Unlock()
 		}
 	}
 }

@@ -35,5 +35,6 @@ status = job.wait(120)
 if not (bucket / "out/_SUCCESS").exists():
     cannot("the standby did not finish the job")
 if status != 0:
+    assert "cannot tell whether" in (said := job.stdout.read()), said
     bug(f"status {status} over a committed output")
 held()

@@ -17,5 +17,6 @@ if not listing.wait(60):
     cannot("the inputs were not listed")
 again.send_signal(signal.SIGINT)
 if again.wait(60) != 0:
+    assert "cannot tell whether" in (said := again.stdout.read()), said
     bug(f"status {again.returncode} over a committed output")
 held()

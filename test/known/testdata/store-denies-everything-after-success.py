@@ -25,5 +25,6 @@ done = lockstep("join", *flags, "--out", "s3://test/out")
 if not (bucket / "out/_SUCCESS").exists():
     cannot(f"the job did not finish: {done.said}")
 if done.returncode != 0:
+    assert "cannot tell whether" in done.stderr, done.said
     bug(f"status {done.returncode} over a committed output")
 held()
