@@ -27,7 +27,7 @@ var layers = [][]string{
 	{"internal/platform/submit", "internal/platform/deploy", "internal/platform/estimate", "internal/report/display"},
 	{"internal/platform/role"},
 	{"internal/coordinator", "internal/worker"},
-	{"internal/location", "internal/coordinator/detector", "internal/coordinator/straggler"},
+	{"internal/location", "internal/coordinator/detector"},
 	{"internal/exchange", "internal/platform/launch", "internal/proto/control"},
 	{"internal/net/mesh", "internal/joblog"},
 	{"internal/net/rendezvous", "internal/net/relay", "internal/net/heal", "internal/report"},

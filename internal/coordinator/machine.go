@@ -26,7 +26,6 @@ import (
 	"time"
 
 	"lockstep/internal/coordinator/detector"
-	"lockstep/internal/coordinator/straggler"
 	"lockstep/internal/joblog"
 	"lockstep/internal/proto/control"
 	"lockstep/internal/proto/wire"
@@ -156,12 +155,12 @@ type Machine struct {
 	// lateFailure came after the commit. It ends the job only if a rollback withdraws the commit.
 	lateFailure *control.Failure
 
-	detector   *detector.Detector
-	probing    bool // for Down.Probe
-	stragglers *straggler.Finder
-	meter      meter
-	yielder    yielder
-	store      storeWatch
+	detector *detector.Detector
+	probing  bool // for Down.Probe
+	tickedAt time.Duration
+	meter    meter
+	yielder  yielder
+	store    storeWatch
 }
 
 // NewMachine returns the machine of the coordinator whose takeover is the last
@@ -170,7 +169,7 @@ func NewMachine(c Config, log *joblog.History) *Machine {
 	m := &Machine{
 		config: c.WithDefaults(), log: log, now: log.Clock(), began: log.Clock(),
 		ranks: make([]rankState, c.Ranks), conns: map[Conn]wire.Rank{}, unused: map[wire.Incarnation]bool{},
-		stragglers: straggler.New(c.Ranks, c.LinkRate), meter: meter{waits: map[string]time.Duration{}},
+		meter: meter{waits: map[string]time.Duration{}},
 	}
 	m.checkpoints = make([]*joblog.Checkpoint, c.Ranks)
 	m.arrivedAt, m.detector = m.now, detector.New(c.Ranks, m.now)
@@ -225,7 +224,6 @@ func (m *Machine) Message(c Conn, up control.Up) {
 		m.evict(r, aheadOfLog)
 	case up.Heartbeat != nil:
 		m.onHeartbeat(r, up.Attempt, up.Heartbeat)
-		m.replaceIfSlow(r, up.Attempt, up.Heartbeat)
 		m.onCalls(r, up.Attempt, up.Heartbeat.Calls)
 	case m.phase == over:
 	case up.Ask != nil:

@@ -40,6 +40,8 @@ type rankState struct {
 
 	deaths    int // since the job's last progress
 	lastDeath string
+	// patience is zero until the rank has lost a worker for being slow.
+	patience time.Duration
 	// lostWorker says that the rank has lost one in this attempt.
 	lostWorker bool
 	// milestone is the last that it has passed in the attempt, unless its worker began before that.
@@ -66,6 +68,7 @@ type holder struct {
 
 	// silent says that it had missed a heartbeat at the last tick.
 	silent bool
+	lag    lag
 
 	// cutOffFor counts the coordinator's polls that the store has answered while this worker did not reach it.
 	cutOffFor int
@@ -383,7 +386,6 @@ func (m *Machine) vacate(r wire.Rank, reason string) {
 	s.holder, s.lostWorker = holder{}, true
 	m.held--
 	m.detector.Forget(r)
-	m.stragglers.Forget(r)
 }
 
 // evict replaces a rank's holder.

@@ -8,8 +8,6 @@ import (
 	"strings"
 	"time"
 
-	"lockstep/internal/coordinator/straggler"
-	"lockstep/internal/proto/control"
 	"lockstep/internal/proto/wire"
 )
 
@@ -74,6 +72,8 @@ func (m *Machine) Tick() {
 	m.tendSpares()
 	m.replanIfTooLong()
 	m.replaceFailed()
+	m.replaceSlow(m.now - m.tickedAt)
+	m.tickedAt = m.now
 	m.callRoll()
 	m.goOnWithoutAbsent()
 	m.closeAbsent()
@@ -178,12 +178,5 @@ func (m *Machine) replaceFailed() {
 	}
 	for _, r := range verdict.Doubtful {
 		m.launchBackup(r)
-	}
-}
-
-// replaceIfSlow treats a worker that is too slow to wait for as a dead one.
-func (m *Machine) replaceIfSlow(r wire.Rank, attempt wire.Attempt, heartbeat *control.Heartbeat) {
-	if m.phase == running && attempt == m.log.Attempt && m.log.Plan.ReplaceSlow && m.stragglers.Observe(r, m.now, heartbeat) {
-		m.evict(r, straggler.Reason)
 	}
 }

@@ -169,18 +169,16 @@ func (x *Exchange) AwaitRoom(ctx context.Context) error {
 type Status struct {
 	Attempt wire.Attempt
 	wire.Streams
-	Local    int64
-	Failed   *Failure
-	WaitsFor []wire.Rank
-	// BytesSent counts from the worker's start, and not the attempt's.
-	BytesSent int64
+	Local   int64
+	Failed  *Failure
+	Waiting bool
 }
 
 // Status returns where the attempt's streams stand.
 func (x *Exchange) Status() Status {
 	x.mu.Lock()
 	defer x.mu.Unlock()
-	return Status{x.m.here.attempt, x.m.Streams(), x.local.total, x.m.Failed(), x.m.WaitsFor(), x.m.out.pacer.sent}
+	return Status{x.m.here.attempt, x.m.Streams(), x.local.total, x.m.Failed(), x.m.IsWaiting()}
 }
 
 // open starts an operation that takes a stream from each of from.

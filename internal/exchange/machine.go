@@ -270,28 +270,15 @@ func (m *Machine) Uncork() { m.out.schedule.uncork() }
 // Expecting reports whether any stream of the open operation has yet to end.
 func (m *Machine) Expecting() bool { return m.in.unfinished > 0 }
 
-// WaitsFor returns the senders of the open operation's unfinished streams and the servers of its open calls, if they are
-// few, and if this rank has few streams of its own left to send. While its replay buffer
-// is full, it returns the receivers that fill it, if those are few. Otherwise it is nil.
-func (m *Machine) WaitsFor() (ranks []wire.Rank) {
+// IsWaiting reports whether a few other ranks hold this one up: those that owe it streams or replies while it has
+// few streams of its own left to send, or the receivers that fill its replay buffer. If they are many, its own link is the likelier cause.
+func (m *Machine) IsWaiting() bool {
 	few := wire.Few(m.Ranks)
-	if blockers := m.out.blockers(); len(blockers) > 0 && len(blockers) <= few {
-		return blockers
+	if blockers := len(m.out.blockers()); blockers > 0 && blockers <= few {
+		return true
 	}
-	if m.in.unfinished > few || m.caller.awaited > few || m.out.backlog.streams > few || m.out.schedule.corked {
-		return nil
-	}
-	for _, s := range m.in.streams {
-		if s != nil {
-			ranks = append(ranks, s.from)
-		}
-	}
-	for to := range m.caller.servers {
-		if m.caller.servers[to].open != nil && m.in.streams[to] == nil {
-			ranks = append(ranks, wire.Rank(to))
-		}
-	}
-	return ranks
+	owing := max(m.in.unfinished, m.caller.awaited)
+	return owing > 0 && max(owing, m.out.backlog.streams) <= few && !m.out.schedule.corked
 }
 
 // Release returns the credit of a batch of n bytes that has been used.

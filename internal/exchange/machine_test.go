@@ -382,21 +382,14 @@ func sixRanks() (*Machine, []*Machine) {
 func TestARankWaitsForTheLastFewOfItsSenders(t *testing.T) {
 	m, others := sixRanks()
 	for i, sender := range others {
-		var want []wire.Rank
-		for _, rest := range others[i:] {
-			want = append(want, rest.Self.Rank)
-		}
-		if len(want) > wire.Few(6) {
-			want = nil
-		}
-		if got := m.WaitsFor(); !slices.Equal(got, want) {
-			t.Errorf("after %d streams it waits for %v, not %v", i, got, want)
+		if got := m.IsWaiting(); got != (len(others)-i <= wire.Few(6)) {
+			t.Errorf("after %d streams, waiting is %v", i, got)
 		}
 		sender.End(zero.Rank)
 		settle(sender, m)
 	}
-	if got := m.WaitsFor(); got != nil {
-		t.Errorf("in the end it waits for %v", got)
+	if m.IsWaiting() {
+		t.Error("in the end it waits")
 	}
 }
 
@@ -406,7 +399,7 @@ func TestARankThatHasMuchToSendWaitsForNobody(t *testing.T) {
 		sender.End(zero.Rank)
 		settle(sender, m)
 	}
-	if m.Cork(); m.WaitsFor() != nil {
+	if m.Cork(); m.IsWaiting() {
 		t.Error("it waits while it makes its batches")
 	}
 	m.Uncork()
@@ -414,11 +407,11 @@ func TestARankThatHasMuchToSendWaitsForNobody(t *testing.T) {
 	for _, receiver := range others {
 		m.Send(receiver.Self.Rank, batch, Sum(batch), true)
 	}
-	if m.WaitsFor() != nil {
+	if m.IsWaiting() {
 		t.Error("it waits while it has batches for everybody")
 	}
-	if settle(append(others, m)...); !slices.Equal(m.WaitsFor(), []wire.Rank{1}) {
-		t.Errorf("having sent them, it waits for %v", m.WaitsFor())
+	if settle(append(others, m)...); !m.IsWaiting() {
+		t.Error("having sent them, it does not wait")
 	}
 }
 
@@ -428,8 +421,8 @@ func TestARankWithAFullReplayBufferWaitsForTheReceiverThatFillsIt(t *testing.T) 
 	batch := make([]byte, 600)
 	m.Cork()
 	m.Send(3, batch, Sum(batch), false)
-	if m.MakeRoom(len(batch)) || !slices.Equal(m.WaitsFor(), []wire.Rank{3}) {
-		t.Errorf("it has room, or waits for %v", m.WaitsFor())
+	if m.MakeRoom(len(batch)) || !m.IsWaiting() {
+		t.Error("it has room, or does not wait")
 	}
 }
 

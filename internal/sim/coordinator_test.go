@@ -7,7 +7,6 @@ import (
 
 	"lockstep/internal/coordinator"
 	"lockstep/internal/coordinator/detector"
-	"lockstep/internal/coordinator/straggler"
 	"lockstep/internal/joblog"
 	"lockstep/internal/proto/control"
 	"lockstep/internal/proto/wire"
@@ -206,7 +205,7 @@ func (b *leader) audit(e event.Event) {
 		if strings.HasPrefix(e.Reason, detector.CutOff) {
 			b.checkCutOff(wire.Peer{Rank: e.Rank, Incarnation: e.Incarnation})
 		}
-		if strings.HasPrefix(e.Reason, straggler.Reason) {
+		if strings.HasPrefix(e.Reason, coordinator.TooSlow) {
 			b.checkStraggler(wire.Peer{Rank: e.Rank, Incarnation: e.Incarnation})
 		}
 		b.holders[e.Rank] = 0

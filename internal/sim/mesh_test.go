@@ -154,7 +154,6 @@ func (v *worker) dispatch(f wire.Frame) {
 		v.waiting = append(v.waiting, f)
 		return
 	}
-	v.moved += int64(len(f.Payload))
 	copies := 1
 	if w.now < faultsEndAt && w.rng.Float64() < 2*w.loss {
 		copies = pick(w, 0, 2)

@@ -69,12 +69,7 @@ func (s *ringStep) corking() uint64 { return s.state % corkings }
 
 func (s *ringStep) use(b exchange.Batch) { s.got += exchange.Sum(b.Data) }
 
-// tick takes a step that stays corked for one that is still reading what it might send.
-func (s *ringStep) tick() {
-	if v := s.v; s.corking() == corkedThroughout && v.m.Expecting() {
-		v.rate, v.until = storeRate/float64(v.slowness()), v.w.now
-	}
-}
+func (s *ringStep) tick() {}
 
 func (s *ringStep) advance() bool {
 	v, ranks := s.v, s.v.w.config.Ranks

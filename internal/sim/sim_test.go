@@ -48,20 +48,6 @@ func TestSeedsWithWorkThatChangesRank(t *testing.T) {
 	runSeeds(t, withLookup, event.Waiting, rebound, leftReplaced, leftLate, sparseRound, event.Resumed, slowEvicted)
 }
 
-type verdict struct {
-	test string
-	seed uint64
-	kind event.Kind
-}
-
-// knownVerdicts are the expected failures of a known issue: see journal/bug-healthy_workers_replaced.md.
-// The test fails on any other wrong verdict, and if one of these has gone.
-var knownVerdicts = map[verdict]int{{"TestSeedsWithWorkThatChangesRank", 2308, alikeEvicted}: 1}
-
-// listedSeeds is how far knownVerdicts goes. Which later seeds show that issue changes with every edit of the
-// protocol, so there it is known by its cause: the worker was a straggler, and then all became as slow.
-const listedSeeds = 10_000
-
 // runSeeds requires that some run has each of the usual kinds of event, and of those given.
 func runSeeds(t *testing.T, setupOf func(seed uint64) setup, kinds ...event.Kind) {
 	if *seed != 0 {
@@ -83,12 +69,8 @@ func runSeeds(t *testing.T, setupOf func(seed uint64) setup, kinds ...event.Kind
 			if w.violation != nil {
 				t.Errorf("seed %d, %d ranks: %v", seed, w.config.Ranks, w.violation)
 			}
-			if known := w.seen[slowFirstEvicted]; seed > listedSeeds && known > 0 {
-				t.Logf("expected failure: seed %d, %d ranks: %d workers were %s", seed, w.config.Ranks, known, slowFirstEvicted)
-				w.seen[alikeEvicted] -= known
-			}
 			for _, kind := range []event.Kind{heldUpEvicted, alikeEvicted} {
-				if w.seen[kind] != knownVerdicts[verdict{t.Name(), seed, kind}] {
+				if w.seen[kind] > 0 {
 					t.Errorf("seed %d, %d ranks: %d workers were %s", seed, w.config.Ranks, w.seen[kind], kind)
 				}
 			}

@@ -12,40 +12,15 @@ import (
 
 const (
 	slowdown = 10
-	// storeRate is the bytes a second that a healthy worker moves to or from the store, at best.
-	storeRate = 10e6
 	// slowEvicted counts evictions of stragglers among a world's events.
 	// heldUpEvicted counts those that were healthy, and only held up, and alikeEvicted those
 	// that were slow when all had become so. Both verdicts are wrong.
 	slowEvicted   event.Kind = "evicted as slow"
 	heldUpEvicted event.Kind = "evicted though only held up"
 	alikeEvicted  event.Kind = "evicted though all were as slow"
-	// slowFirstEvicted counts those of alikeEvicted that became slow before a quarter of the others, which then stayed idle.
-	slowFirstEvicted event.Kind = "evicted though all had become as slow"
 )
 
-// meter counts the bytes that a worker moves, in frames and in its one transfer with the store.
-type meter struct {
-	moved int64
-	// The transfer lasts until a time, and its bytes have been counted up to another.
-	rate           float64
-	counted, until time.Duration
-	// samples is at how many ticks in a row there has been a transfer.
-	samples int
-	// slowBeats is how many of its heartbeats have shown a transfer since it became slow.
-	slowBeats int
-}
-
-func (m *meter) count(now time.Duration, noise float64) {
-	m.moved += int64(noise * m.rate * max(min(now, m.until)-m.counted, 0).Seconds())
-	m.counted = now
-}
-
-func (v *worker) slowDown() {
-	if !v.slow {
-		v.slow, v.slowSince = true, v.w.now
-	}
-}
+func (v *worker) slowDown() { v.slow = true }
 
 func (v *worker) slowness() int {
 	if v.slow {
@@ -57,18 +32,12 @@ func (v *worker) slowness() int {
 // transfer calls done after work with the store that takes a healthy worker up to d.
 func (v *worker) transfer(d time.Duration, done func()) {
 	w := v.w
-	v.count(w.now, 1)
 	w.wasFast = w.wasFast || !v.slow
-	v.rate, v.until = storeRate/float64(v.slowness()), w.now+w.upTo(d*time.Duration(v.slowness()))
-	w.after(v.until-w.now, func() { v.run(done) })
+	w.after(w.upTo(d*time.Duration(v.slowness())), func() { v.run(done) })
 }
 
 func (v *worker) heartbeat() *control.Heartbeat {
-	v.count(v.w.now, 0.6+0.4*v.w.rng.Float64())
-	if v.slow && v.samples >= control.TransferSamples {
-		v.slowBeats++
-	}
-	return &control.Heartbeat{Registered: v.table != nil, Routes: v.routes(), WaitsFor: v.m.WaitsFor(), Moved: v.moved, Transferring: v.samples >= control.TransferSamples, Milestone: v.passed, Rested: v.rested}
+	return &control.Heartbeat{Registered: v.table != nil, Routes: v.routes(), Waiting: v.m.IsWaiting(), Milestone: v.passed, Rested: v.rested}
 }
 
 // lossLingers is how long streams may take to recover once frames are no longer lost.
@@ -104,9 +73,6 @@ func (b *leader) checkStraggler(p wire.Peer) {
 		w.violate("%v was replaced as a straggler, though all workers have always been as slow", p)
 	case b.areAllSlow():
 		w.seen[alikeEvicted]++
-		if b.slowedDownFirst(w.byPeer[p]) {
-			w.seen[slowFirstEvicted]++
-		}
 	}
 }
 
@@ -117,21 +83,6 @@ func (b *leader) areAllSlow() bool {
 		}
 	}
 	return true
-}
-
-// seenSlowAfter is how many heartbeats with a transfer bring a worker's smoothed rate down to that of the slow.
-const seenSlowAfter = 10
-
-// slowedDownFirst reports whether a quarter of the ranks' holders became slow after v, and have been too idle since to show it.
-// Fewer are no excuse, since the rule compares a worker with the fastest quarter.
-func (b *leader) slowedDownFirst(v *worker) bool {
-	var seemFast int
-	for r, incarnation := range b.holders {
-		if other := b.w.byPeer[wire.Peer{Rank: wire.Rank(r), Incarnation: incarnation}]; other.slowSince > v.slowSince && other.slowBeats < seenSlowAfter {
-			seemFast++
-		}
-	}
-	return 4*seemFast >= len(b.holders)
 }
 
 // slowJob runs a lookup whose only fault is that some of its first workers are slow,

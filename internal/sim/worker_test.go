@@ -22,7 +22,6 @@ const rebound event.Kind = "rebound"
 type worker struct {
 	process
 	mesh
-	meter
 	w    *world
 	rank wire.Rank
 	key  []byte
@@ -33,8 +32,7 @@ type worker struct {
 	// salt is not zero if this worker's step is not deterministic.
 	salt byte
 	// slow says that it gets a tenth of the speed that the others do.
-	slow      bool
-	slowSince time.Duration
+	slow bool
 
 	deadline, heardAt time.Duration
 	conn              *controlConn
@@ -132,9 +130,6 @@ func (v *worker) tick() {
 		return
 	}
 	v.ticks++
-	if v.samples++; v.until < v.w.now {
-		v.samples = 0
-	}
 	v.maintainLinks()
 	v.m.Tick(time.Duration(v.ticks) * exchange.TickEvery)
 	if v.step != nil {

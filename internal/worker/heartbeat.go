@@ -12,31 +12,11 @@ import (
 
 // sendHeartbeats sends the periodic heartbeats.
 func (w *worker) sendHeartbeats(ctx context.Context) {
-	var run int
-	keepTime(ctx, func() {
-		if run++; !w.meter.stores.IsTransferring() {
-			run = 0
-		}
-		w.transferring.Store(run >= control.TransferSamples)
-	}, w.heartbeat)
-}
-
-// keepTime calls beat once in each heartbeat interval, and look TransferSamples times. It goes by
-// the clock and does not count ticks, since a worker that is short of CPU misses most of them.
-func keepTime(ctx context.Context, look, beat func()) {
-	began := time.Now()
-	ticker := time.NewTicker(control.HeartbeatInterval / control.TransferSamples)
-	defer ticker.Stop()
-	for due := control.HeartbeatInterval; ; {
+	for ticks := time.Tick(control.HeartbeatInterval); ; w.heartbeat() {
 		select {
 		case <-ctx.Done():
 			return
-		case <-ticker.C:
-		}
-		look()
-		if age := time.Since(began); age >= due {
-			due = age.Truncate(control.HeartbeatInterval) + control.HeartbeatInterval
-			beat()
+		case <-ticks:
 		}
 	}
 }
@@ -51,7 +31,7 @@ func (w *worker) heartbeat() {
 		w.reportFailure(status.Attempt, status.Failed)
 	}
 	heartbeat := &control.Heartbeat{
-		Meshed: w.meshed.Load(), Usage: w.meter.usage(), Store: w.meter.stores.Contact(), Transferring: w.transferring.Load(), WaitsFor: status.WaitsFor,
+		Meshed: w.meshed.Load(), Usage: w.meter.usage(), Store: w.meter.stores.Contact(), Waiting: status.Waiting,
 	}
 	if m := w.mesh.Load(); m != nil {
 		s, u := m.Stats(), &heartbeat.Usage
@@ -60,7 +40,6 @@ func (w *worker) heartbeat() {
 		u.Links, u.RendezvousMessages = int64(s.Links), s.RendezvousMessages
 		u.BytesDirect, u.BytesForwarded, u.BytesRelayed = s.Direct, s.Forwarded, s.Relayed
 		u.Frames = s.Frames
-		heartbeat.Moved = u.StoreBytesRead + u.StoreBytesWritten + s.Direct + s.Forwarded + s.Relayed + status.BytesSent
 	}
 	if r := w.round.Load(); r != nil && r.Attempt == status.Attempt {
 		heartbeat.Rows, heartbeat.RowsOut = r.rows.Load(), r.rowsOut.Load()

@@ -2,29 +2,64 @@ package faults
 
 import (
 	"slices"
+	"strconv"
+	"testing"
 
-	"lockstep/internal/coordinator/straggler"
+	"lockstep/internal/coordinator"
 	"lockstep/test/promises"
 )
 
-// stragglerFaults leave no spare place in the quota, so the slow worker has to
-// end before its replacement can start.
+// These make rank 2's first worker slow for good.
+var (
+	shortOfCPU = on("shuffled", 2, `"do": "throttle", "cores": 0.01, "ranks": [2]`)
+	slowLink   = on("shuffled", 2, `"do": "slow", "rate": "2mbit", "ranks": [2]`)
+	lossyLink  = on("shuffled", 2, `"do": "lose", "loss": 0.2, "ranks": [2]`)
+)
+
 var stragglerFaults = map[string]scenario{
-	"a-straggler-short-of-cpu":    replacesStraggler(`"do": "throttle", "cores": 0.01`),
-	"a-straggler-on-a-slow-link":  replacesStraggler(`"do": "slow", "rate": "2mbit"`),
-	"a-straggler-on-a-lossy-link": replacesStraggler(`"do": "lose", "loss": 0.2`),
+	"a-straggler-short-of-cpu":    worksAround(shortOfCPU),
+	"a-straggler-on-a-slow-link":  worksAround(slowLink),
+	"a-straggler-on-a-lossy-link": worksAround(lossyLink),
 	"all-links-lossy-alike": {s3: true, calm: true, slow: true,
 		faults: []string{on("shuffled", 3, `"do": "lose", "share": 1, "loss": 0.1, "from": ["peers", "store"], "for": "8s"`)}},
 	"all-workers-short-of-cpu-alike": {s3: true, calm: true,
 		faults: []string{on("shuffled", 3, `"do": "throttle", "share": 1, "cores": 0.02, "for": "6s"`)}},
 }
 
-func replacesStraggler(fault string) scenario {
-	return scenario{s3: true, flags: cloud, faults: []string{on("shuffled", 2, fault+`, "ranks": [2]`)}, script: func(s *harness) {
+func evictions(events []promises.Event) []promises.Event {
+	return slices.DeleteFunc(events, func(e promises.Event) bool { return e.Kind != "evicted" })
+}
+
+// worksAround requires that others do the slow worker's work, both what it serves and its own share, and that nobody is replaced.
+func worksAround(fault string) scenario {
+	return scenario{s3: true, flags: cloud, faults: []string{fault}, script: func(s *harness) {
 		s.succeed(s.start())
-		evicted := slices.DeleteFunc(s.events(), func(e promises.Event) bool { return e.Kind != "evicted" })
-		if len(evicted) != 1 || evicted[0].Rank != 2 || evicted[0].Reason != straggler.Reason {
+		if evicted := evictions(s.events()); len(evicted) > 0 {
 			s.Errorf("evicted: %+v", evicted)
 		}
 	}}
+}
+
+// evenFlags leave no spare place in the quota, so a slow worker has to end before its replacement can start.
+var evenFlags = slices.Concat([]string{"--workers", strconv.Itoa(workers), "--link-rate", "80mbit", "--memory", "1GiB"}, noSpareQuota)
+
+func TestAProgramThatAsksForItHasItsSlowWorkerReplaced(t *testing.T) {
+	t.Parallel()
+	for name, fault := range map[string]string{"short of cpu": shortOfCPU, "slow link": slowLink, "lossy link": lossyLink} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			_, events := runProgram(t, []string{fault}, "./testdata/even", evenFlags...)
+			if evicted := evictions(events); len(evicted) != 1 || evicted[0].Rank != 2 || evicted[0].Reason != coordinator.TooSlow {
+				t.Errorf("evicted: %+v", evicted)
+			}
+		})
+	}
+}
+
+func TestByDefaultARankWithMoreToComputeKeepsItsWorker(t *testing.T) {
+	t.Parallel()
+	_, events := runProgram(t, nil, "./testdata/even", append([]string{"--args", "uneven"}, evenFlags...)...)
+	if evicted := evictions(events); len(evicted) > 0 {
+		t.Errorf("evicted: %+v", evicted)
+	}
 }

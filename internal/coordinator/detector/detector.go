@@ -17,7 +17,7 @@
 // The first two waits are shorter for a worker that alone holds up a round which could do without it.
 // If every worker falls silent at once, the coordinator suspects itself instead.
 //
-// A worker that is only slow has not failed, and is left to package straggler.
+// A worker that is only slow has not failed.
 // A wrong verdict replaces a healthy worker, which costs time and nothing else.
 // journal/failure-detection.md has the reasons for these rules.
 package detector

@@ -1,0 +1,32 @@
+// Even is a program of eight rounds in which every rank sends 8 MB. Its plans
+// set ReplaceSlow. With the argument "uneven" they do not, and rank 2 computes for 20 s more in round 2.
+package main
+
+import (
+	"context"
+	"crypto/rand"
+	"slices"
+	"time"
+
+	"lockstep"
+)
+
+const rounds, size = 8, 8e6
+
+func plan(_ context.Context, saved *lockstep.Saved) (*lockstep.Plan, error) {
+	return &lockstep.Plan{Common: saved.Args, ReplaceSlow: string(saved.Args) != "uneven", Commit: saved.Round == rounds}, nil
+}
+
+func step(ctx context.Context, r *lockstep.Round) error {
+	data := make([]byte, size)
+	rand.Read(data)
+	for began := time.Now(); string(r.Common()) == "uneven" && r.Number() == 2 && r.Rank() == 2 && time.Since(began) < 20*time.Second; {
+		rand.Read(data)
+	}
+	_, err := lockstep.AllToAll(ctx, r, slices.Repeat([][]byte{data[:size/r.Ranks()]}, r.Ranks()))
+	return err
+}
+
+func main() {
+	lockstep.Main(lockstep.Program{Name: "even", Inputs: lockstep.NoInputs, Plan: plan, Step: step})
+}
