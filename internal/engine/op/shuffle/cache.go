@@ -22,7 +22,8 @@ type Cache struct {
 
 	// mu guards the rest, and all morsels, pieces and readers.
 	mu         sync.Mutex
-	used, held int64     // bytes of all pieces and of readers' buffers, and of the pieces that are not spare
+	used, held int64     // bytes of all pieces, and of those that are not spare
+	buffers    int64     // bytes that the readers take from its size
 	spare      list.List // of *piece, in the order in which they became spare
 	morsels    map[morselName]*made
 	fills      map[uint64]bool // of the round
@@ -32,10 +33,13 @@ type Cache struct {
 
 // NewCache returns the cache for a worker with so much memory. It takes the part that collectives would have for replays.
 func NewCache(memory int64) *Cache {
-	// Of that part, a sixth is left for the replies that the worker fetches. A reader's pages may take much of a small worker.
+	// A reader's pages may take much of a small worker.
 	const memoryToAReader, mostReaders = 1024 * mib, 4
 	readers := min(max(memory/memoryToAReader, 1), mostReaders)
-	return &Cache{size: memory / 4, rereading: make(chan struct{}, readers), cutting: make(chan struct{}, readers), morsels: map[morselName]*made{}}
+	// A sixth of that part is left for the replies that the worker fetches, and some more for a second reader's codecs, which do not shrink with it.
+	const codecs = 16 * mib
+	size := max(memory/4-codecs, memory/8)
+	return &Cache{size: size, rereading: make(chan struct{}, readers), cutting: make(chan struct{}, readers), morsels: map[morselName]*made{}}
 }
 
 // A signal wakes all goroutines that wait for it. It is guarded by the cache's mutex.
@@ -209,12 +213,17 @@ func (c *Cache) dropIfSpare(p *piece) {
 
 // makeRoom drops spare pieces until so many bytes are free, and reports whether they are.
 func (c *Cache) makeRoom(bytes int64) bool {
-	for c.used+bytes > c.size && c.spare.Len() > 0 {
+	for c.used+bytes > c.size-c.buffers && c.spare.Len() > 0 {
 		c.dropIfSpare(c.spare.Front().Value.(*piece))
 	}
-	return c.used+bytes <= c.size
+	return c.used+bytes <= c.size-c.buffers
 }
 
 // canHold reports whether so many more bytes can be held. The other half is for the readers' buffers, and for spare
 // pieces: those who turn to a second maker do so at slightly different times, and it should read the morsel once for them all.
-func (c *Cache) canHold(bytes int64) bool { return c.held+bytes <= c.size/2 }
+func (c *Cache) canHold(bytes int64) bool { return c.held+bytes <= min(c.size/2, c.size-c.buffers) }
+
+func (c *Cache) addBuffers(bytes int64) {
+	c.buffers += bytes
+	c.makeRoom(0)
+}

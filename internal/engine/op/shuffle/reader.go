@@ -114,6 +114,9 @@ func (f *Filling) startReader(unasked bool, sources ...*source) *reader {
 	return r
 }
 
+// mostDecoding is more than a scan holds of common files.
+const mostDecoding = 96 * mib
+
 func (r *reader) run(morsels []Morsel) (err error) {
 	c := r.cache
 	locked := func(do func()) {
@@ -130,8 +133,11 @@ func (r *reader) run(morsels []Morsel) (err error) {
 		}
 	}
 	buffers := 2 * int64(r.Sizes.Pending)
-	locked(func() { c.used += buffers })
-	defer locked(func() { c.used -= buffers })
+	if !r.unasked { // No plan has left room for what it decodes.
+		buffers += min(c.size/2, mostDecoding)
+	}
+	locked(func() { c.addBuffers(buffers) })
+	defer locked(func() { c.addBuffers(-buffers) })
 	return r.sortMorsels(r.ctx, morsels, r.unasked, r.unload)
 }
 

@@ -69,7 +69,8 @@ func newWorld(t *testing.T, ranks, morsels, morselRows int, room float64) *world
 		w.keys = append(w.keys, int64(row))
 	}
 	for n := range ranks {
-		w.ranks = append(w.ranks, &rank{world: w, number: n, latency: time.Millisecond, cache: NewCache(int64(4 * room * float64(morsels*morselRows*rowBytes)))})
+		w.ranks = append(w.ranks, &rank{world: w, number: n, latency: time.Millisecond, cache: NewCache(0)})
+		w.ranks[n].cache.size = int64(room * float64(morsels*morselRows*rowBytes))
 	}
 	return w
 }
@@ -302,8 +303,8 @@ func (w *world) check(all []*harvest) {
 		w.Errorf("of %d rows, %d were received, and the count is %+v", n, received, total)
 	}
 	for _, r := range w.ranks {
-		// Each of two readers has two outboxes, and may always hold a load. The last loads of some earlier ones may still be held.
-		if load := int64(w.Sizes.Pending + 4*w.Sizes.Piece); r.mostUsed > r.cache.size+8*load {
+		// Each of two readers may always hold a load. The last loads of some earlier ones may still be held.
+		if load := int64(w.Sizes.Pending + 4*w.Sizes.Piece); r.mostUsed > r.cache.size+4*load {
 			w.Errorf("rank %d has kept %d bytes, with room for %d and loads of %d", r.number, r.mostUsed, r.cache.size, load)
 		}
 	}
