@@ -132,13 +132,14 @@ func (c *caller) restart(to wire.Rank) {
 	}
 }
 
-// tick queries a few of the ranks that have been awaited for long. It finds the losses that no link has reported.
+// tick queries one of the ranks that have been awaited for long, to find a loss that no link has reported. Such
+// a loss is rare, whereas a handler may rightly block for long, so more would only add load.
 func (c *caller) tick() {
-	for tried, queries := 0, 0; c.awaited > 0 && tried < c.Ranks && queries < queriesPerTick; tried++ {
+	for tried := 0; c.awaited > 0 && tried < c.Ranks; tried++ {
 		c.lastQueried = (c.lastQueried + 1) % c.Ranks
 		if s := &c.servers[c.lastQueried]; s.open != nil && c.now >= s.queryAt {
 			c.query(wire.Rank(c.lastQueried))
-			queries++
+			return
 		}
 	}
 }

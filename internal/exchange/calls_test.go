@@ -203,7 +203,7 @@ func TestHandlersThatBlockCostFewFrames(t *testing.T) {
 	settle(job...)
 	for tick := range ticks {
 		job[0].Tick(time.Duration(tick) * TickEvery)
-		if frames := settle(job...); frames > queriesPerTick {
+		if frames := settle(job...); frames > 1 {
 			t.Fatalf("%d frames in tick %d", frames, tick)
 		}
 	}

@@ -27,8 +27,28 @@ type lanes struct {
 	to     []*lane  // by receiver; nil until it is used
 	ready  rotation // has every lane that may send a large message, and perhaps others
 	queued int      // messages in all lanes
-	// ackedAtTick is what the pacer had had acknowledged at the last tick.
-	ackedAtTick int64
+	stall  stallWatch
+}
+
+// stallWatch decides when to suspect that all of the window's markers have gone to dead or slow receivers.
+type stallWatch struct {
+	acked   int64  // the pacer's, at the last tick
+	ticks   int    // for which the window has been full, and that has not changed
+	doubted uint32 // the last marker before the latest suspicion
+	// quietUntil follows a suspicion that proved wrong, since spare markers only add load when all ranks are slow.
+	quietUntil time.Duration
+}
+
+// begins takes a tick, and reports whether a suspicion begins with it.
+func (w *stallWatch) begins(p *pacer, now time.Duration) bool {
+	if w.ticks++; p.hasRoom() || p.acked != w.acked {
+		w.acked, w.ticks = p.acked, 0
+	}
+	if w.ticks != 1 || now < w.quietUntil {
+		return false
+	}
+	w.doubted = p.number
+	return true
 }
 
 // lane is what goes to one receiver.
@@ -143,6 +163,9 @@ func (ls *lanes) transmit(m *parcel, marker uint32) {
 func (ls *lanes) offset(to wire.Rank) uint64 { return ls.to[to].sent }
 
 func (ls *lanes) onEcho(f *wire.Frame) {
+	if marker := f.Echo().Marker; marker != 0 && marker <= ls.stall.doubted {
+		ls.stall.quietUntil = ls.now + ls.queryGap()
+	}
 	if l := ls.to[f.From.Rank]; l != nil && f.Attempt == ls.here.attempt {
 		l.acked = max(l.acked, min(f.Echo().Offset, l.marked))
 		ls.advance(f.From.Rank)
@@ -182,13 +205,11 @@ func (ls *lanes) sendMarkers() {
 }
 
 func (ls *lanes) tick() {
-	stuck := !ls.pacer.hasRoom() && ls.pacer.acked == ls.ackedAtTick
-	ls.ackedAtTick = ls.pacer.acked
+	if ls.stall.begins(ls.pacer, ls.now) {
+		ls.sendMarkers()
+	}
 	if ls.queued == 0 {
 		return
-	}
-	if stuck {
-		ls.sendMarkers()
 	}
 	for to, l := range ls.to {
 		if ls.isFull(l) && l.small.Len()+l.large.Len() > 0 && ls.now-l.markedAt >= ls.queryGap() {

@@ -22,8 +22,6 @@ const (
 	probeGap = 5 * time.Millisecond
 	// probesPerTick is about the streams that one corner of a large grid carries to a rank.
 	probesPerTick = 32
-	// queriesPerTick is far fewer, since a handler may rightly block for long, and the links report nearly every loss.
-	queriesPerTick = 4
 
 	// disagreementGrace is how long a stream that can never come is left to the coordinator. Most
 	// often the ranks have called different collectives, which it can name and a redo cannot cure.
