@@ -143,9 +143,13 @@ func (c compiler) rangeTest(e *Expr, want int64) func() bool {
 		accepted ^= less | equal | greater
 	}
 	ends := c.compile(side)
+	order := slices.SortedFunc(constants.present, func(i, j int) int { return compareValues(constants, i, constants, j) })
 	return func() bool {
 		v := ends(nil, All(2))
-		for i := range constants.present {
+		// Of a list, only the first that is not below the least value matters.
+		at, _ := slices.BinarySearchFunc(order, v, func(i int, v *vector) int { return compareValues(constants, i, v, 0) })
+		if len(order) > 0 {
+			i := order[min(at, len(order)-1)]
 			// The outcomes for the least value, for the greatest, and any between those.
 			first, last := compareValues(v, 0, constants, i)+1, compareValues(v, 1, constants, i)+1
 			if accepted&(2<<last-1<<first) != 0 {
