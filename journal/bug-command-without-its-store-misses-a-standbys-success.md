@@ -9,3 +9,5 @@ failed after 103 s, and after 70 s if its coordinator had been killed. Its repor
 Nothing is lost: `lockstep status` on a machine that has the store says that the job has succeeded.
 
 **Test.** `command-loses-the-store-while-a-standby-finishes.py` in `test/known`, which is expected to fail.
+
+**Since then.** The status is still 1, but the command [says that it cannot tell](giving-up.md#a-command-that-cannot-tell) whether the job has succeeded, and the script requires that.

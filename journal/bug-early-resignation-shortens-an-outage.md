@@ -15,3 +15,5 @@ It then makes ten launches and waits for the quota, as it does after a save.
 
 **Open.** `TestGapAnEarlyResignationShortensTheOutageThatAJobOutlasts` shows the first cause. Near its quota, such a job outlasts an outage of about 170 s, and of about 195 s if the quota has room. It can be resumed.
 To resign no sooner than after 95 s would close the gap, but a job whose `--round-timeout` is about that long would then fail where its next coordinator now finishes it. That was not built.
+
+**Closed.** Launches are [no longer counted](giving-up.md), so the successor goes on until `--round-timeout`. The test is now `TestAResignationDoesNotShortenTheOutageThatAJobOutlasts`.

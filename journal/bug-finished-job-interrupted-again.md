@@ -16,3 +16,5 @@ that it is checking them, and waits for up to 25 s, which is what its orderly en
 **Open.** If the inputs cannot be listed even then, or the interrupt comes while the program is being built, the command exits with 1. `finished-job-interrupted-while-it-lists.py` in `test/known` shows it.
 No fix is possible. Until it has the listing and the executable, the command sees just the same whether they have changed or not. Status 0 would pass an old output off as that of new inputs, and to wait
 without end would ignore the interrupt. Status 1 says to run the command again, which does no harm.
+
+**Since then.** The status is still 1, but the command [says that it cannot tell](giving-up.md#a-command-that-cannot-tell) whether the job has succeeded, and the script requires that.

@@ -18,3 +18,5 @@ So a takeover can put the failure off by up to one timeout, as it does for the c
 **Tries that failed.** The rule was applied after any resignation. But a save that got no answer may be in the log. With `--round-timeout 110s`, a round of 22 s whose save landed just as
 the store fell silent for 100 s then failed its job with "no round was saved", and now succeeds. So such a successor has its minute of tries again, even if the timeout ends meanwhile:
 in a silence that never ended, a job with `--round-timeout 90s` failed after 149 s. The test is `TestARoundWhoseSaveGotNoAnswerIsNotTakenForUnsaved`.
+
+**Since then.** A coordinator that has workers [stays in charge through a silence](giving-up.md) and sees the timeout itself, so the command's count has gone. One without workers still resigns after a minute, and its successor then waits for one timeout.

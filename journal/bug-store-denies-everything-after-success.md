@@ -10,3 +10,5 @@ and a `_SUCCESS` that is damaged shows only when it is read. To believe it would
 Nothing is lost: once the store allows it, the same command exits with 0.
 
 **Test.** `store-denies-everything-after-success.py` in `test/known`, which is expected to fail.
+
+**Since then.** The status is still 1, but the command [says that it cannot tell](giving-up.md#a-command-that-cannot-tell) whether the job has succeeded, and the script requires that.
