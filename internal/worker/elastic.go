@@ -11,6 +11,7 @@ import (
 
 	"lockstep/internal/joblog"
 	"lockstep/internal/net/mesh"
+	"lockstep/internal/net/route"
 	"lockstep/internal/proto/control"
 	"lockstep/internal/proto/wire"
 	"lockstep/internal/report/event"
@@ -103,7 +104,7 @@ func (r *Round) hear(down control.Down) {
 func (r *Round) noteMissing() {
 	var missing []wire.Rank
 	for rank := range wire.Rank(r.Settings.Ranks) {
-		if r.MayClose && r.Missing(rank) {
+		if r.MayClose && r.saidMissing(rank) {
 			missing = append(missing, rank)
 		}
 	}
@@ -174,8 +175,13 @@ func (r *Round) Rest() <-chan struct{} {
 	return r.board.allRested
 }
 
-// Missing reports whether the coordinator has last said so of a rank.
+// Missing reports whether the coordinator has last said so of a rank, or of those that the ways to it lead through.
 func (r *Round) Missing(rank wire.Rank) bool {
+	topology := route.NewTopology(r.Settings.Ranks, r.Settings.Topology == control.Grid && !r.Settings.RequireDirect)
+	return r.saidMissing(rank) || r.MayClose && !topology.Reaches(r.Self.Rank, rank, r.saidMissing)
+}
+
+func (r *Round) saidMissing(rank wire.Rank) bool {
 	missing := r.w.missing.Load()
 	return missing != nil && missing.Has(rank) && rank != r.Self.Rank
 }

@@ -14,9 +14,13 @@ import (
 func copyFaults() map[string]scenario {
 	grid := []string{"--topology", "grid"}
 	all := map[string]scenario{
-		// Ranks 1 and 3 lose both corners between them.
+		// Ranks 1 and 3 lose both corners between them. Later, 1 and 6 have no way to each other.
 		"ranks-are-closed-on-the-grid": {flags: slices.Concat(noSpareQuota, grid), script: goOnWithoutTheFrozen, faults: []string{
 			on("shuffled", 2, `"do": "freeze", "ranks": [0, 4]`), on("shuffled", 5, `"do": "freeze", "ranks": [7]`),
+		}},
+		// No two of the ranks 0, 5 and 7 are neighbours.
+		"ranks-are-closed-until-the-grid-falls-apart": {how: "full", flags: slices.Concat(noSpareQuota, grid), script: goOnWithoutTheFrozen, faults: []string{
+			on("shuffled", 2, `"do": "freeze", "ranks": [1, 2, 3, 4, 6]`),
 		}},
 		"a-death-every-second":                    deathEverySecond("kill", "right"),
 		"a-silent-death-every-second-on-the-grid": deathEverySecond("kill-silently", "").with(grid...),

@@ -7,22 +7,54 @@ import (
 	"lockstep/internal/proto/wire"
 )
 
-func TestEveryPairIsWithinThreeHopsWhenRanksAreAbsent(t *testing.T) {
-	for _, ranks := range []int{500, 1000} {
-		absent, tables := rand.New(rand.NewPCG(uint64(ranks), 0)).Perm(ranks)[:ranks*3/10], map[wire.Rank]*Table{}
+// tablesWithout returns those of a grid's ranks that are not absent.
+func tablesWithout(ranks int, absent []int) map[wire.Rank]*Table {
+	tables := map[wire.Rank]*Table{}
+	for r := range wire.Rank(ranks) {
+		tables[r] = NewTable(NewTopology(ranks, true), r)
+	}
+	for _, r := range absent {
+		delete(tables, wire.Rank(r))
+	}
+	for _, table := range tables {
 		for r := range wire.Rank(ranks) {
-			tables[r] = NewTable(NewTopology(ranks, true), r)
+			if table.Avoid(r, tables[r] == nil); tables[r] != nil && table.Shared(table.self, r) != Apart {
+				table.Up(r, 0)
+			}
 		}
-		for _, r := range absent {
-			delete(tables, wire.Rank(r))
-		}
-		for _, table := range tables {
-			for r := range wire.Rank(ranks) {
-				if table.Avoid(r, tables[r] == nil); tables[r] != nil && table.Shared(table.self, r) != Apart {
-					table.Up(r, 0)
+	}
+	return tables
+}
+
+func TestReachesSaysWhetherAFrameArrivesWhoeverIsAbsent(t *testing.T) {
+	for ranks := 3; ranks <= 11; ranks++ {
+		for set := range 1 << ranks {
+			var absent []int
+			for r := range ranks {
+				if set>>r&1 == 1 {
+					absent = append(absent, r)
+				}
+			}
+			tables := tablesWithout(ranks, absent)
+			isAbsent := func(r wire.Rank) bool { return tables[r] == nil }
+			for from, table := range tables {
+				for to := range tables {
+					last, at := from, table.Next(to)
+					for at != to && !isAbsent(at) {
+						last, at = at, tables[at].NextAlong(table.Shared(last, at), to)
+					}
+					if there, back := table.Reaches(from, to, isAbsent), table.Reaches(to, from, isAbsent); there != (at == to) || back != there {
+						t.Fatalf("without %v of %d, a frame from %d to %d gets to %d; Reaches says %t, and %t of the way back", absent, ranks, from, to, at, there, back)
+					}
 				}
 			}
 		}
+	}
+}
+
+func TestEveryPairIsWithinThreeHopsWhenRanksAreAbsent(t *testing.T) {
+	for _, ranks := range []int{500, 1000} {
+		tables := tablesWithout(ranks, rand.New(rand.NewPCG(uint64(ranks), 0)).Perm(ranks)[:ranks*3/10])
 		var byHops [4]int
 		for from := range tables {
 			for to := range tables {

@@ -87,3 +87,18 @@ func (t Topology) corners(from, to wire.Rank) (first, second wire.Rank) {
 	}
 	return first, second
 }
+
+// Reaches reports whether a frame has a way around the ranks that are absent: by a corner, or by a neighbour that has one.
+// If it has, so has the reply.
+func (t Topology) Reaches(from, to wire.Rank, absent func(wire.Rank) bool) bool {
+	hasCorner := func(r wire.Rank) bool {
+		first, second := t.corners(r, to)
+		return t.Shared(r, to) != Apart || !absent(first) || !absent(second)
+	}
+	leads := func(by wire.Rank) bool { return by < t.Ranks && !absent(by) && hasCorner(by) }
+	reaches := hasCorner(from)
+	for i := wire.Rank(0); i < t.Columns && !reaches; i++ {
+		reaches = leads(from-from%t.Columns+i) || leads(i*t.Columns+from%t.Columns)
+	}
+	return reaches
+}
