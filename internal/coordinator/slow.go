@@ -44,7 +44,7 @@ func (m *Machine) replaceSlow(span time.Duration) {
 	var waiting, theirRows int64
 	for r := range wire.Rank(len(m.ranks)) {
 		h := &m.ranks[r].heartbeat
-		if (!h.Registered || h.Routes.Missing > 0) && !m.canDoWithout(r) {
+		if (!h.Registered || h.Routes.Missing > 0 || m.detector.Late(r)) && !m.canDoWithout(r) {
 			return // Any rank may be held up by that, and the cure is the detector's.
 		}
 		if m.isWaiting(r) {

@@ -129,3 +129,12 @@ func TestNeitherAnOutageOfTheStoreNorAPauseOfTheCoordinatorMakesAWorkerSlow(t *t
 	s.SetClock(s.now + time.Minute)
 	s.expect(10, "..w.", "")
 }
+
+func TestNobodyIsSlowWhileAWorkerIsSilent(t *testing.T) {
+	s := newSlowRound(t)
+	for range 6 {
+		s.expect(2, "..w", "")
+		s.Message(4, control.Up{Attempt: s.log.Attempt, Heartbeat: &control.Heartbeat{Registered: true}})
+	}
+	s.expect(5, "..w.", "")
+}
