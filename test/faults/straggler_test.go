@@ -33,9 +33,12 @@ func evictions(events []promises.Event) []promises.Event {
 // worksAround requires that others do the slow worker's work, both what it serves and its own share, and that nobody is replaced.
 func worksAround(fault string) scenario {
 	return scenario{s3: true, flags: cloud, faults: []string{fault}, script: func(s *harness) {
-		s.succeed(s.start())
+		result := s.succeed(s.start())
 		if evicted := evictions(s.events()); len(evicted) > 0 {
 			s.Errorf("evicted: %+v", evicted)
+		}
+		if won(result, 0, 2, "") == 0 || !s.hasLeft(0, 2) {
+			s.Errorf("second copies: %+v", result.Notes.SecondCopies)
 		}
 	}}
 }
