@@ -44,7 +44,7 @@ Q1 is still behind. Its filter passes nearly all rows, and then every column is 
 ## What the generator found
 
 It draws tables of 35 columns with extreme values, and compares each expression's type, and each row's value or error. The first version followed what we remembered
-of DuckDB 1, and 93 of 3,750 differed. In 2.0.1:
+of DuckDB 1, and 93 of 3,750 differed from 2.0.0. In 2.0.1:
 
 - `//` and `%` by zero fail. They gave NULL.
 - A sum of decimals grows past 18 digits, and a product does not.
@@ -53,8 +53,12 @@ of DuckDB 1, and 93 of 3,750 differed. In 2.0.1:
 
 The Go tests had DuckDB 2.0.0, and the Python tests 2.0.1. The two differ, for one in the type of a `TIMESTAMP_NS` plus an interval. Both now have 2.0.1.
 
+The last run had new seeds (`-first-seed 5000 -seeds 400`). None of 40,000 expressions differed, and no row group was skipped wrongly. Of 10,000 aggregates, 2 differed,
+both in the first way below.
+
 ## Known differences
 
+- A sum of doubles does not overflow on its way. For 1.7e308, 1.7e308 and minus infinity we have minus infinity, and DuckDB has that or NaN, by the order.
 - Whether a needless operand fails. DuckDB skips the second operand of `AND` in `WHERE` and not in `SELECT`, and its optimizer drops others. We always skip it.
   The test runs DuckDB without the optimizer, and lets such errors differ.
 - These are refused: a quoted number or date in arithmetic, a cast between a string and a struct or a list, a difference of timestamps, `avg` of dates, an interval with a fraction.
