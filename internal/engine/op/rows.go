@@ -62,6 +62,16 @@ type Batch struct {
 	Rejected []int32
 	// Bucket, for the rows of a set, is the first of the buckets that they were fetched for.
 	Bucket int
+	// Blank is how many rows it has if it has no columns.
+	Blank int
+}
+
+// Rows returns how many it has.
+func (b Batch) Rows() int {
+	if len(b.Columns) == 0 {
+		return b.Blank
+	}
+	return b.Batch.Rows()
 }
 
 // Keys reads the batch's keys. Those of rejected rows are Null.

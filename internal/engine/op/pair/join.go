@@ -202,7 +202,7 @@ func (j *joiner) give(ctx context.Context, b op.Batch, p index.Pairs) error {
 	if j.partners != onlyPadding {
 		j.picker.Pick(j.joined.Columns[j.own:], p.Rows, j.companions, p.Places)
 	}
-	chunk := op.Batch{Batch: op.Choose(&j.given, &j.joined, j.order), Offset: j.offset, Bucket: b.Bucket}
+	chunk := op.Batch{Batch: op.Choose(&j.given, &j.joined, j.order), Offset: j.offset, Bucket: b.Bucket, Blank: p.Len()}
 	j.offset += int64(p.Len())
 	return j.to.Take(chunk)
 }
