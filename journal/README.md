@@ -134,6 +134,7 @@ Each says what was true when it was written. [docs/](../docs) says what is true 
 - [verifying-without-joining](verifying-without-joining.md): sums of products of hashes check a join without forming a pair; how it finds files, and its speed.
 - [simulator](simulator.md): the coordinator and the exchange are pure state machines, which one seeded queue can drive.
 - [broken-on-purpose](broken-on-purpose.md): each promise broken in the code, and the test that notices.
+- [fault-runs-on-the-engine](fault-runs-on-the-engine.md): how a run holds a join that goes on without its workers, and what it requires of it.
 - [independent-review](independent-review.md): a checker that needs no common clock, and what its fault runs found.
 - [code-review](code-review.md): what a reading by someone else found, what was mended, and what was left.
 - [a-first-reading](a-first-reading.md): four questions that an engineer new to the project tried to answer, and what got in the way.
@@ -156,6 +157,7 @@ Each says what was true when it was written. [docs/](../docs) says what is true 
 An entry for each bug that was found after b816a44, most of them by an independent review. Those still open are among the [known issues](../README.md#known-issues).
 
 - [a-fault-came-after-the-job](bug-a-fault-came-after-the-job.md): A test of the collectives failed on a busy machine, because one of its faults had not been injected.
+- [a-leftover-round-resets-the-count-of-rollbacks](bug-a-leftover-round-resets-the-count-of-rollbacks.md): A store that lost every upload made a job go back more than three times, if one of its runs had a leftover round.
 - [a-note-changes-another](bug-a-note-changes-another.md): One note of a plan decided whether another was copied, and whether others stayed together.
 - [abandoners-grow-with-ranks-squared](bug-abandoners-grow-with-ranks-squared.md): An entry of the log grew with the square of the ranks, if many of them left their rows.
 - [abandonment-hides-a-step-that-is-not-deterministic](bug-abandonment-hides-a-step-that-is-not-deterministic.md): A rank that abandoned its sends hid that a step was not deterministic.
@@ -331,6 +333,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [max-cost-forgotten-in-a-takeover](bug-max-cost-forgotten-in-a-takeover.md): Each takeover forgot what the job had cost, so `--max-cost` did not stop it.
 - [max-rows-refuses-a-small-join](bug-max-rows-refuses-a-small-join.md): A join of 30,000 rows was refused under a limit of a million.
 - [max-with-nan](bug-max-with-nan.md): A NaN on one rank made a Python maximum lose other ranks' values.
+- [mesh-is-never-noted-after-an-early-death](bug-mesh-is-never-noted-after-an-early-death.md): If a worker died at the start, no worker recorded that the mesh was complete.
 - [milestone_forgets_abandoners](bug-milestone_forgets_abandoners.md): A replacement that began at a milestone forgot which sends had been abandoned before it.
 - [most-workers-lossy-are-kept](bug-most-workers-lossy-are-kept.md): When most workers lost half of their packets, they were kept until the round timed out.
 - [names-fold-beyond-ascii](bug-names-fold-beyond-ascii.md): Columns such as `Δ` and `δ` were merged, or one of them was dropped.
@@ -469,6 +472,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [staggered-lives-are-never-replanned](bug-staggered-lives-are-never-replanned.md): With `--recovery round`, one death could keep a round that was too long from being planned again.
 - [stalled-body-is-read-for-ever](bug-stalled-body-is-read-for-ever.md): A ranged read never ended if every reply had its headers and no body.
 - [stalled-success-outlives-a-rollback](bug-stalled-success-outlives-a-rollback.md): On versitygw, a `_SUCCESS` from before a rollback could appear over the files that replaced its own.
+- [stalled-upload-never-makes-a-rank-late](bug-stalled-upload-never-makes-a-rank-late.md): A rank whose last upload the store never answered did not leave its rows, and held its round up for 93 s.
 - [standby-miscounts-the-gap](bug-standby-miscounts-the-gap.md): A standby's takeover counted the time since the log's last entry as 5.5 s, whatever it was.
 - [standby-refuses-an-s3a-url](bug-standby-refuses-an-s3a-url.md): A standby refused the `s3a://` URL that its job had taken.
 - [standby-restarts-a-job-stopped-in-an-outage](bug-standby-restarts-a-job-stopped-in-an-outage.md): A standby finished a job that Ctrl-C had stopped, if both the coordinator and the store were away.
@@ -507,6 +511,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [trickles-add-up-in-a-large-job](bug-trickles-add-up-in-a-large-job.md): In a large job, workers that lost half of their packets were kept for minutes.
 - [two-failures-a-minute-apart](bug-two-failures-a-minute-apart.md): Two failures a minute apart failed a long transfer that was making progress.
 - [two-jobs-fail-after-a-refusal](bug-two-jobs-fail-after-a-refusal.md): A refused job that went on, and the job that it had given way to, could both fail after the old output had been removed.
+- [two-ranks-without-a-way-wait-for-each-other](bug-two-ranks-without-a-way-wait-for-each-other.md): On a small grid with absent ranks, two live ranks had no way to each other, and each waited for the other for ever.
 - [two-slow-workers-of-four-are-kept](bug-two-slow-workers-of-four-are-kept.md): Two workers of four on very slow links were never replaced, and the round timed out.
 - [uncompressed-partitions-fill-short-lives](bug-uncompressed-partitions-fill-short-lives.md): With `--compress off` on a slow link, workers with short lives did little but load their partitions.
 - [unedited-go-program-is-another-job-elsewhere](bug-unedited-go-program-is-another-job-elsewhere.md): The same source was refused as a changed program when it was run from another directory.

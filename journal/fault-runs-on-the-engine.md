@@ -20,10 +20,14 @@ Each run keeps its faults. Where the old behaviour still exists, its assertion m
 "One leftover round, if and only if a rank left rows" no longer holds: lost match flags cost a round though nobody left, and a worker that dies as its round is saved gets work in the next.
 So each leftover round must follow a fault or an eviction by at most two rounds.
 
+Five runs stalled one rank's output to keep a round open until finished ranks replayed it. That rank now leaves its rows, or its successor does, and needs no replay: under load two of them saw none.
+They stall half of the ranks now, since none is late while more than a third are unfinished.
+
 ## What they found
 
 | Bug | Found by |
 |---|---|
 | [A stalled upload never made a rank late](bug-stalled-upload-never-makes-a-rank-late.md) | An old run |
 | [The mesh was never noted](bug-mesh-is-never-noted-after-an-early-death.md) | Two old runs, since every fault must be injected |
+| [Rollbacks were counted anew](bug-a-leftover-round-resets-the-count-of-rollbacks.md) | An old run, by shuffle and under load |
 | [Two ranks waited for each other for ever](bug-two-ranks-without-a-way-wait-for-each-other.md) | A new run. A program with the same faults had passed, since its ranks send nothing |

@@ -149,18 +149,20 @@ func (h *History) MadeIn(key string) wire.Round {
 }
 
 // Rollbacks counts the rollbacks to a round since a person last resumed the job, and since
-// the job last saved a round for the first time.
+// the job last saved a round for the first time. No job gets further than a commit, even in more rounds.
 func (h *History) Rollbacks(to wire.Round) (n int) {
 	var furthest wire.Round
+	committed := false
 	for _, e := range h.Entries {
 		switch {
 		case e.Takeover != nil && e.Takeover.Resumed:
 			n = 0
-		case e.Save != nil && e.Save.Round > furthest:
+		case e.Save != nil && e.Save.Round > furthest && !committed:
 			n, furthest = 0, e.Save.Round
 		case e.Redo != nil && e.Redo.Lost != "" && e.Redo.From == to:
 			n++
 		}
+		committed = committed || e.Next != nil && e.Next.Commit
 	}
 	return n
 }

@@ -121,6 +121,7 @@ func TestRollbacksAreCountedAnewOnlyWhenTheJobGetsFurtherThanEver(t *testing.T) 
 		{[]Entry{save(1), {Takeover: &Takeover{}}, save(2), back}, 3},
 		{[]Entry{save(1), save(2), save(3), back}, 1},
 		{[]Entry{{Takeover: &Takeover{Resumed: true}}, save(1), back, save(1), save(2), back}, 2},
+		{[]Entry{save(3), {Next: &Plan{Commit: true}}, back, save(3), save(4), back}, 4},
 	} {
 		h.Entries = append(h.Entries, then.entries...)
 		if got := h.Rollbacks(1); got != then.want {
