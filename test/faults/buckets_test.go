@@ -96,9 +96,7 @@ func (m milestoneStory) play(s *harness, j leftoverJob) {
 	for range m.successors {
 		s.await(r, "began", j.round())
 	}
-	if m.damage != "" {
-		s.await(r, "redone", 0)
-	}
+	s.check(r.Until(func() bool { return m.damage == "" || count("redone", "") > 0 }))
 	releaseAll()
 
 	result := s.succeed(r)

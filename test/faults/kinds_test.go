@@ -4,9 +4,12 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 
 	"lockstep/test/promises"
+	"lockstep/test/s3proxy"
+	"lockstep/test/trial"
 )
 
 // kindFaults fall around the last probe round, which also writes the build rows that
@@ -23,12 +26,9 @@ func kindFaults() map[string]scenario {
 		"left-join-of-the-smaller-table-workers-killed-in-one-round": {
 			how: "left", repeatedKeys: true, flags: []string{"--rounds", "0", "--plan", "shuffle"}, faults: atEveryEvent(2),
 		},
-		"right-join-finished-ranks-replay-a-probe-round": {how: "right", s3: true, script: replayTheFirstProbe, faults: []string{
-			fmt.Sprintf(`{"on": {"event": "accepted", "round": 3, "nth": %d}, "do": "kill", "ranks": [1, 2, 5]}`, workers-1),
-		}},
-		"full-join-finished-ranks-replay-a-later-probe-round": {how: "full", s3: true, script: replayRound5, faults: []string{
-			fmt.Sprintf(`{"on": {"event": "accepted", "round": 5, "nth": %d}, "do": "kill", "ranks": [1, 2, 5]}`, workers-1),
-		}},
+		// Their replacements only replay the round, and so set no flags in it. Later they also lack the flags of earlier rounds.
+		"right-join-finished-ranks-replay-a-probe-round":      replayingIn(3, "right"),
+		"full-join-finished-ranks-replay-a-later-probe-round": replayingIn(5, "full"),
 		"full-join-unmatched-rows-are-lost-by-the-store": {how: "full", s3: true, flags: byShuffle, script: func(s *harness) {
 			s.Proxy.SetRule(s.loseUploads("part-00003-0007-1-" + firstAttempt))
 			s.succeed(s.start())
@@ -43,26 +43,39 @@ func kindFaults() map[string]scenario {
 	}
 }
 
-// replayTheFirstProbe holds rank 5 in round 3 until it is killed with two ranks that
-// have finished. Their replacements only replay the round, and so set no flags in it.
-func replayTheFirstProbe(s *harness) {
-	defer s.holdUploadsOfRank5("")()
-	s.succeedWithAReplay()
+func replayingIn(round int, how string) scenario {
+	return scenario{how: how, s3: true, faults: []string{killFinishedRanks(round)}, script: func(s *harness) { s.succeedWithAReplay(round) }}
 }
 
-// replayRound5 does the same later, when the replacements also lack the flags of earlier rounds.
-func replayRound5(s *harness) {
-	defer s.holdUploadsOfRank5("0005-")()
-	s.succeedWithAReplay()
+// killFinishedRanks kills two ranks that have finished a round, and one that succeedWithAReplay keeps from it.
+func killFinishedRanks(round int) string {
+	return onNth("accepted", round, workers/2, `"do": "kill", "ranks": [1, 2, 5]`)
 }
 
-func (s *harness) succeedWithAReplay() {
-	s.succeed(s.start())
-	s.requireReplay()
+// succeedWithAReplay stalls the output of half of the ranks, until a rank replays and all faults are
+// injected. If they were fewer, they would leave their rows, and the round could end without a replay.
+func (s *harness) succeedWithAReplay(round int) trial.Result {
+	held, released := regexp.MustCompile(fmt.Sprintf("part-0000[4-7]-%04d-", round)), make(chan struct{})
+	s.Proxy.SetRule(func(r s3proxy.Record) s3proxy.Fault {
+		if r.Op == "part" && held.MatchString(withoutPosition(r.Key)) {
+			<-released
+		}
+		return s3proxy.None
+	})
+	r := s.start()
+	_, err := r.Await(isReplay)
+	if err == nil {
+		err = r.Until(func() bool { return trial.Distinct(s.injections()) == len(s.faults) })
+	}
+	close(released)
+	s.check(err)
+	return s.succeed(r)
 }
+
+func isReplay(e promises.Event) bool { return e.Kind == "began" && e.Reason == "replay" }
 
 func (s *harness) requireReplay() {
-	if s.count(func(e promises.Event) bool { return e.Kind == "began" && e.Reason == "replay" }) == 0 {
+	if s.count(isReplay) == 0 {
 		s.Error("no rank replayed")
 	}
 }

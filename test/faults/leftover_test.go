@@ -103,8 +103,8 @@ func (j leftoverJob) stories() map[string]scenario {
 }
 
 // forgottenLeaving has every owner finish without the keys of ranks 5 and 6, whose second workers leave their rows.
-// Rank 5's dies with the coordinator, and the owners once the next has their checkpoints. If the third
-// worker asks after all, replays answer it, which save no match flags.
+// Rank 5's dies with the coordinator, and the owners once the next has their checkpoints. The third
+// worker must finish with their replays, or without them.
 func (j leftoverJob) forgottenLeaving() scenario {
 	round, others := j.round(), workers-1
 	accepted := func(nth int, what string) string {
@@ -125,7 +125,6 @@ func (j leftoverJob) forgottenLeaving() scenario {
 		})
 		result := s.succeed(s.start())
 		s.requireUnmatchedRows(result)
-		s.requireReplay()
 		s.requireTidy()
 		s.requireLeftover()
 		if result.Redone > 0 {
@@ -204,7 +203,7 @@ func (s *harness) requireOrder() {
 }
 
 // holdUploadsOfRank5 stalls its output until its worker has been evicted.
-// Round is as in the names of files, or empty for any.
+// Round is as in the names of files.
 func (s *harness) holdUploadsOfRank5(round string) (release func()) {
 	evicted := func(e promises.Event) bool { return e.Kind == "evicted" && e.Rank == 5 }
 	released := make(chan struct{})

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"lockstep/test/promises"
+	"lockstep/test/trial"
 )
 
 // shuffle is off for its time; `make more-faults` turns it on. No gain measured; it made finding 15 of journal/independent-review.md.
@@ -66,7 +67,7 @@ func (j oneRound) scenarios() map[string]scenario {
 			at("shuffled", `"do": "cut-off", "self": true, "direction": "out"`),
 		}},
 		"finished-ranks-replay": {s3: true, script: j.finishedRanksReplay, faults: []string{
-			fmt.Sprintf(`{"on": {"event": "accepted", "round": %d, "nth": %d}, "do": "kill", "ranks": [1, 2, 5]}`, j.round, workers-1),
+			killFinishedRanks(j.round),
 			`{"on": {"event": "began", "reason": "replay"}, "at": "150ms", ` + killSelf + `}`,
 		}},
 	} {
@@ -87,7 +88,10 @@ func (j oneRound) kill(rank int, kind string) string {
 // succeed requires that no rank's death made the others work again. Leftover rounds may follow, for the work and the match flags
 // of ranks that a fault has hit: one for each round that felt a fault. That is its own, and the next if it came too late for that one's plan.
 func (j oneRound) succeed(s *harness) {
-	result := s.succeed(s.start())
+	j.requireLocalCost(s, s.succeed(s.start()))
+}
+
+func (j oneRound) requireLocalCost(s *harness, result trial.Result) {
 	verdict, err := s.Judge()
 	s.check(err)
 	if result.Saved < j.round || result.Redone > 0 {
@@ -108,10 +112,6 @@ func (j oneRound) succeed(s *harness) {
 	}
 }
 
-// finishedRanksReplay keeps rank 5 from finishing until it is killed. Its replacement
-// needs all that the ranks killed with it had sent, although those have finished.
 func (j oneRound) finishedRanksReplay(s *harness) {
-	defer s.holdUploadsOfRank5("")()
-	j.succeed(s)
-	s.requireReplay()
+	j.requireLocalCost(s, s.succeedWithAReplay(j.round))
 }
