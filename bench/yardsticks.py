@@ -18,13 +18,14 @@ CORES_PER_GIB = 1024 / 1769  # on Lambda
 
 @dataclasses.dataclass(frozen=True)
 class Job:
-    """A join on 16 workers that start at once."""
+    """A join on workers that start at once."""
 
     data: Data
     mbit: int
     limit_share: float | None  # of a prefix's requests, with S3's waits; None for a store that answers at once
     flags: tuple = ()
     gib: int = 8
+    workers: int = WORKERS
     recheck: str = "never"
     any_order: bool = False  # a version without the flag runs as it is, and its line says so
 
@@ -74,7 +75,7 @@ def run(bench, job, faults=()):
         files = pathlib.Path(tempfile.mkdtemp(prefix=f"{bench.seed}-", dir=bench.options.keep or bench.dir))
         out = f"out-{files.name}"
         cleanup.callback(remove, bench.bucket / out)
-        command = [bench.timed, "join", *bench.tables(True, out), "--workers", WORKERS, "--link-rate", f"{job.mbit}mbit", *job.flags,
+        command = [bench.timed, "join", *bench.tables(True, out), "--workers", job.workers, "--link-rate", f"{job.mbit}mbit", *job.flags,
                    "--memory", f"{job.gib}GiB", "--report", files / "report", "--events", files / "events",
                    *recheck(bench.timed, job.recheck), *(wanted - lacking), *bench.options.flags.split()]
         if faults:
@@ -87,7 +88,8 @@ def run(bench, job, faults=()):
         report = json.loads((files / "report").read_text())
         events = [json.loads(line) for line in (files / "events").read_text().splitlines()]
     figures = {"seed": bench.seed, "job": report["wall_seconds"], "replaced": report["replacements"],
-               "out_mb": report["bytes_out"] / WORKERS / 1e6, "worker_cpu": report["worker_cpu_seconds"]}
+               "out_mb": report["bytes_out"] / job.workers / 1e6, "worker_cpu": report["worker_cpu_seconds"],
+               "rounds": report["rounds_saved"], **traffic(job, report)}
     if lacking:
         figures["without"] = ",".join(sorted(lacking))
     if bench.options.keep:
@@ -95,10 +97,18 @@ def run(bench, job, faults=()):
     return figures | (usage(job, report, requests) if requests else {}), events
 
 
+def traffic(job, report):
+    """A worker's megabytes, and the percentage of all that second copies took between workers. What they
+    read from the store, and files that were discarded, show in store_mb, against a run that had none."""
+    direct, stored = report["bytes_direct"], report["store_bytes_read"] + report["store_bytes_written"]
+    copied = report["notes"].get("second_copies", {}).get("bytes", 0)
+    return {"direct_mb": direct / job.workers / 1e6, "store_mb": stored / job.workers / 1e6, "copies_pct": 100 * copied / (direct + stored)}
+
+
 def usage(job, report, requests):
     """Requests for each worker, with the coordinator's, as the model of S3 counted them. The cost is
     that of 1,000 such workers for the whole of the job's time, and S3 charges nothing for a refusal."""
-    each = {name: requests[name] / WORKERS for name in ("reads", "writes", "refused")}
+    each = {name: requests[name] / job.workers for name in ("reads", "writes", "refused")}
     return {"requests": sum(each.values()), **each, "stalls": requests["stalled"],
             "usd": FULL_SIZE * dollars(job.gib * report["wall_seconds"], each["reads"], each["writes"])}
 
