@@ -38,8 +38,16 @@ type copyCount struct{ Asked, Won, Bytes, Rows, Buckets int64 }
 func CopiesOf(r *report.Report) (c *Copies) {
 	note, _ := json.Marshal(r.Notes[CopiesNote]) // it was read from JSON
 	decoder := json.NewDecoder(bytes.NewReader(note))
-	if decoder.DisallowUnknownFields(); decoder.Decode(&c) != nil {
+	if decoder.DisallowUnknownFields(); decoder.Decode(&c) != nil || c == nil {
 		return nil
+	}
+	for i, w := range c.Work { // Those who asked could not yet tell a dead worker from a late one.
+		died := func(i report.Incident) bool {
+			return i.Kind == report.Death && int(i.Round) == w.Round && int(i.Rank) == w.Rank
+		}
+		if slices.ContainsFunc(r.Incidents, died) {
+			c.Work[i].Why = "lost its worker"
+		}
 	}
 	return c
 }
@@ -107,7 +115,7 @@ func (c Copy) Task() string {
 // Reason says why others did it.
 func (c Copy) Reason() string {
 	return cmp.Or(map[string]string{
-		"late":       "slower than the others",
+		"late":       "later than the others",
 		"missing":    "silent or gone",
 		"closed":     "had no worker",
 		"replaced":   "its worker came too late",

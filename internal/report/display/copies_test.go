@@ -20,8 +20,10 @@ func summaryOf(t *testing.T, text string) string {
 
 func TestTheSummarySaysWhatWasDoneTwiceAndWhoWasMissing(t *testing.T) {
 	got := summaryOf(t, `{"rounds": [{"round": 1, "finished": [1, 1, 1, 1]}, {"round": 2, "finished": [2, 2, 2, 2], "closed": [3]}],
+		"incidents": [{"kind": "death", "round": 1, "rank": 3}],
 		"notes": {"second_copies": {"asked": 9, "won": 7, "bytes": 2000000, "rows": 1200, "buckets": 16, "unlisted": 2, "work": [
 			{"round": 1, "rank": 2, "what": "answers", "why": "late", "asked": 3},
+			{"round": 1, "rank": 3, "what": "answers", "why": "late", "asked": 3},
 			{"round": 2, "rank": 0, "what": "share", "why": "late", "rows": 1200},
 			{"round": 2, "rank": -1, "what": "rows", "why": "late", "asked": 1},
 			{"round": 2, "rank": 3, "what": "share", "why": "closed", "buckets": 16}]}}}`)
@@ -29,7 +31,8 @@ func TestTheSummarySaysWhatWasDoneTwiceAndWhoWasMissing(t *testing.T) {
   missing   rank 3 had no worker in round 2; at the fewest, 3 of 4 workers finished a round
   twice     9 requests also went to a second rank (2.0 MB), which won 7
             the work of 1,200 rows and 16 buckets was given out again in a later round
-  why       slower than the others: ranks 0 and 2, in rounds 1 and 2
+  why       later than the others: ranks 0 and 2, in rounds 1 and 2
+            lost its worker: rank 3, in round 1
             had no worker: rank 3, in round 2
             and 2 more cases
 `

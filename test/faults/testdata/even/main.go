@@ -1,4 +1,4 @@
-// Even is a program of eight rounds in which every rank sends 8 MB. Its plans
+// Even is a program of 16 rounds in which every rank sends 8 MB. Its plans
 // set ReplaceSlow. With the argument "uneven" they do not, and rank 2 computes for 20 s more in round 2.
 package main
 
@@ -11,7 +11,7 @@ import (
 	"lockstep"
 )
 
-const rounds, size = 8, 8e6
+const rounds, size = 16, 8e6
 
 func plan(_ context.Context, saved *lockstep.Saved) (*lockstep.Plan, error) {
 	return &lockstep.Plan{Common: saved.Args, ReplaceSlow: string(saved.Args) != "uneven", Commit: saved.Round == rounds}, nil
