@@ -37,7 +37,7 @@ func (v *worker) transfer(d time.Duration, done func()) {
 }
 
 func (v *worker) heartbeat() *control.Heartbeat {
-	return &control.Heartbeat{Registered: v.table != nil, Routes: v.routes(), Waiting: v.m.IsWaiting(), Milestone: v.passed, Rested: v.rested}
+	return &control.Heartbeat{Registered: v.table != nil, Routes: v.routes(), Waiting: v.m.IsWaiting() || v.waitsCorked, Milestone: v.passed, Rested: v.rested}
 }
 
 // lossLingers is how long streams may take to recover once frames are no longer lost.

@@ -32,7 +32,8 @@ type worker struct {
 	// salt is not zero if this worker's step is not deterministic.
 	salt byte
 	// slow says that it gets a tenth of the speed that the others do.
-	slow bool
+	slow        bool
+	waitsCorked bool
 
 	deadline, heardAt time.Duration
 	conn              *controlConn
@@ -132,7 +133,7 @@ func (v *worker) tick() {
 	v.ticks++
 	v.maintainLinks()
 	v.m.Tick(time.Duration(v.ticks) * exchange.TickEvery)
-	if v.step != nil {
+	if v.waitsCorked = false; v.step != nil {
 		v.step.tick()
 	}
 	v.flush()
