@@ -26,3 +26,5 @@ A store that is out for over 12 s while only a few workers need it still costs t
 **Review.** At 6 Mbit/s such a crawl could outlast the patience, [and still can on a link with a short queue](bug-crawling-download-costs-a-healthy-worker.md).
 
 **Tries that failed.** A lag of 12 s as the only condition: a lossy worker's bursts kept its lag under 6 s in some jobs, so it was never replaced.
+
+**Since then.** This rule and its tests are [deleted](one-rule-for-slow-workers.md). A join replaces no worker for being slow.

@@ -23,3 +23,5 @@ replaced a healthy worker in 1 run of 24, at 32 KiB. We did not trace that run, 
 
 **Tries that failed.** 32 KiB in flight: one run of 8 still replaced a worker. 20 KiB on every connection: with only two jumbo packets in flight a loss is noticed by a timeout,
 so with 20% loss towards the store the workers moved about 40% less, and their requests ran out of time in three runs of three.
+
+**Since then.** This rule and its tests are [deleted](one-rule-for-slow-workers.md). A join replaces no worker for being slow.

@@ -20,3 +20,5 @@ Until then its heartbeats are those of a true straggler. `TestGapTheFirstToStall
 `TestGapAWorkerIsReplacedIfAllBecomeSlowWhileTheOthersAreIdle` in `internal/coordinator/straggler` shows the first kind. So does `-run TestSeedsWithWorkThatChangesRank -first 2308 -seeds 200` in the simulator,
 where one worker of five had been ten times slower than the others for 5 s when all became as slow. Among the first 10,000 seeds only that one may fail. Beyond those, `make simulate` lists as an expected failure
 each verdict on a worker that became slow before a quarter of all, each of which has had fewer than ten heartbeats with a transfer since, and fails on any other.
+
+**Since then.** This rule and its tests are [deleted](one-rule-for-slow-workers.md). A join replaces no worker for being slow.

@@ -16,3 +16,5 @@ Time behind counts only while a worker works or is waited for, and not while man
 **Cost.** In 24 recorded runs with one lossy link, the verdict came up to 3 s later, and mostly at the same time.
 
 **Tries that failed.** Counting no idle time at all, or only breaks of up to 2 s. A lossy link often waits for longer than that itself, and in one run it was found 8 s later.
+
+**Since then.** This rule and its tests are [deleted](one-rule-for-slow-workers.md). A join replaces no worker for being slow.

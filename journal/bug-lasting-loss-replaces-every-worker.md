@@ -13,3 +13,5 @@ Of 12 runs that were recorded with verdicts put off, the old rule replaces a wor
 **Cost.** Where many workers have had hold-ups of over 1.5 s, one that stalls or is lossier than the rest is found after up to 48 s, not 12. That lasts for as long as those workers live.
 
 **Tries that failed.** Denying that time to every worker that is outrun: under loss most are, for a while. Giving it to all of them: one recorded slow link was found at 65 s, not 38.
+
+**Since then.** This rule and its tests are [deleted](one-rule-for-slow-workers.md). A join replaces no worker for being slow.

@@ -15,3 +15,5 @@ Little more can be gained: the luckiest of those jobs ended after 20 s with nobo
 
 **Tries that failed.** Asking for less lag, which gained little. Taking no lag off while anybody waits for the worker, which replaced healthy ones in recorded clean runs.
 Replacing one that waits whatever its transfers: the simulator then replaced a worker after all had proved as slow.
+
+**Since then.** This rule and its tests are [deleted](one-rule-for-slow-workers.md). A join replaces no worker for being slow.

@@ -14,3 +14,5 @@ two heartbeats, up to 2.7 s in 28 recordings, where 3 s would have had the worke
 In 26 more recordings the longest gap was 1.5 s, and the verdict came at least 10 s before the job's end.
 
 **Cost.** One more wrong verdict in 22 recordings in which all links were slow, lossy or cut alike.
+
+**Since then.** This rule and its tests are [deleted](one-rule-for-slow-workers.md). A join replaces no worker for being slow.

@@ -8,3 +8,5 @@ Twenty lossy workers have over a thousand links, and what those trickle adds up 
 **Open.** `TestGapLossyWorkersOfALargeJobAreKeptWhileTheirTricklesAddUp` in `internal/coordinator/detector` shows it. With a fifth of that trickle, the same workers are replaced within 30 s.
 No fix was tried. That rate is what spares a worker whose links are only congested. To raise it with the number of stuck links would raise it most in a large all-to-all, where congestion is usual,
 and each earlier change of these rules has cost healthy workers their places. It needs runs of 1,000 workers on congested links first.
+
+**Since then.** A join works around such workers. For programs, [one fix was tried](one-rule-for-slow-workers.md#the-known-issues), and showed no gain.

@@ -16,3 +16,5 @@ Real joins with 1 of 2, 2 of 3, 2 and 3 of 4, and 4 and 6 of 8 slow links each r
 **Cost.** If all links become slow while a quarter of the workers stay idle for 36 s, the others are replaced. It used to take more than half. If over three quarters are slow, that still counts as all.
 
 **Tries that failed.** Telling a stall by the worker's smoothed rate: that takes 11 s to fall, which was nearly the whole patience.
+
+**Since then.** This rule and its tests are [deleted](one-rule-for-slow-workers.md). A join replaces no worker for being slow.

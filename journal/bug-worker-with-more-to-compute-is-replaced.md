@@ -14,3 +14,5 @@ The faster of the two in the middle now counts: `TestOneOfTwoWorkersIsReplacedIf
 **Cost.** If no other worker has produced a row, one that keeps producing them at a steady rate is its own measure, and only its transfers are judged.
 
 **Tries that failed.** Sparing it from the first such span. A lossy link has those too, and in one recording of 42 it was then never found.
+
+**Since then.** This rule and its tests are [deleted](one-rule-for-slow-workers.md). A join replaces no worker for being slow.
