@@ -122,6 +122,20 @@ func TestACleanShuffleReadsNothingTwiceAndAFaultHoldsTheOthersUpLittle(t *testin
 	}
 }
 
+func TestAMakerOutOfRoomDoesNotDropTheManyForOneThatIsAhead(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t, 8, 4, 1000, 0.4)
+		w.Remaking = time.Minute // The one that is ahead asks no second makers.
+		for _, r := range w.ranks[1:] {
+			r.busy = 2 * time.Second
+		}
+		w.begin()
+		if w.check(w.finish()); w.reread.Load() > 0 {
+			t.Errorf("%d rows were read again", w.reread.Load())
+		}
+	})
+}
+
 func TestBucketsThatAreGivenToOthersComeFromTheCaches(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const morsels, morselRows = 4, 500

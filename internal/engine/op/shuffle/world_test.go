@@ -49,6 +49,7 @@ type rank struct {
 	diedAt  atomic.Pointer[time.Time]
 	// latency is the most that a message to or from it takes, and pieceTime what it needs for a piece that it has fetched.
 	latency, pieceTime time.Duration
+	busy               time.Duration // before it fetches
 	mostUsed           int64
 	calls, replied     atomic.Int64
 }
@@ -211,6 +212,7 @@ func (w *world) finish() (all []*harvest) {
 			h := &harvest{rank: r, buckets: buckets}
 			all = append(all, h)
 			fetching.Go(func() {
+				time.Sleep(r.busy)
 				if err := h.fetch(); err != nil && r.diedAt.Load() == nil {
 					w.Errorf("rank %d, buckets %v: %v", r.number, buckets, err)
 				}
