@@ -26,10 +26,10 @@ func newSlowRound(t *testing.T) slowRound {
 
 // expect lets time pass, in which each rank works (w), works and produces rows (p), waits (.) or has no links (x).
 // It checks which ranks lose their workers, and after how many seconds. Successors come at once.
-func (s slowRound) expect(seconds time.Duration, states, want string) {
+func (s slowRound) expect(seconds int, states, want string) {
 	s.t.Helper()
 	var got []string
-	for began := s.now; s.now < began+seconds*time.Second; {
+	for began := s.now; s.now < began+time.Duration(seconds)*time.Second; {
 		s.SetClock(s.now + TickInterval)
 		for r, state := range states {
 			heartbeat := &control.Heartbeat{Registered: state != 'x', Waiting: state == '.', RowsOut: s.ranks[r].heartbeat.RowsOut}
