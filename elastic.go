@@ -56,7 +56,7 @@ func (r *Round) Missing(rank Rank) bool { return r.r.Missing(wire.Rank(rank)) }
 // by it that others would do its share sooner.
 func (r *Round) Elapsed() time.Duration { return r.r.Elapsed() }
 
-// Rest says that this rank's own share is done or left, so that it counts as finished for [Round.Unfinished].
+// Rest says that this rank's own share is done or left, so that it counts as finished in the [Round.Unfinished] of those that still work.
 // The channel is closed once every rank has rested or finished, or is one that the round can
 // do without (see [Plan.Least]). It is not closed when the step's context ends.
 func (r *Round) Rest() <-chan struct{} { return r.r.Rest() }

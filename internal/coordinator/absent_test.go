@@ -126,6 +126,18 @@ func TestARestEndsOnceNoRankThatIsNeededWorks(t *testing.T) {
 	}
 }
 
+func TestARankThatHasRestedHearsWhenItIsTheLastToFinish(t *testing.T) {
+	s := newHarness(t, 3).needing(1)
+	s.Message(1, control.Up{Attempt: s.log.Attempt, Heartbeat: &control.Heartbeat{Rested: true}})
+	for want, other := range []Conn{2, 3} {
+		s.finish(other)
+		s.Tick()
+		if s.Tick(); s.ranks[0].toldUnfinished != want {
+			t.Errorf("it is told of %d unfinished ranks, and not %d", s.ranks[0].toldUnfinished, want)
+		}
+	}
+}
+
 func TestAWorkerIsBehindOnlyIfMostOthersCameBeforeIt(t *testing.T) {
 	for lost, behind := range map[int]time.Duration{1: time.Second, 3: 0} {
 		s, conns := newHarness(t, 3).needing(3), []Conn{1, 2, 3}

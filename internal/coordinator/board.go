@@ -49,7 +49,8 @@ func (m *Machine) isDone(r wire.Rank) bool {
 }
 
 // tally counts the ranks that are done and those that still work. Those that the round can do without are neither.
-type tally struct{ done, working int }
+// Of those that are done, some are resting and have yet to finish.
+type tally struct{ done, working, resting int }
 
 func (m *Machine) tally() (t tally) {
 	for r := range wire.Rank(len(m.ranks)) {
@@ -57,6 +58,9 @@ func (m *Machine) tally() (t tally) {
 			t.done++
 		} else if !m.canDoWithout(r) {
 			t.working++
+		}
+		if m.isDone(r) && m.checkpoints[r] == nil {
+			t.resting++
 		}
 	}
 	return t
@@ -72,6 +76,10 @@ func (m *Machine) inform(r wire.Rank, changes []wire.Peer, t tally) {
 		down.AllRested = m.log.Attempt
 	case !m.isDone(r) && t.done > 0 && t.working <= wire.Few(t.done+t.working):
 		down.Unfinished = t.working
+	}
+	// What a rank does after its rest can make it late too.
+	if left := t.working + t.resting; m.phase == running && m.isDone(r) && m.checkpoints[r] == nil && left <= wire.Few(t.done+t.working) {
+		down.Unfinished = left
 	}
 	hasNews := len(changes) > 0 || down.Missing != nil || down.Unfinished != s.toldUnfinished || down.AllRested != s.toldRested
 	if hasNews || m.now-s.sentAt >= control.HeartbeatInterval {
