@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"os"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -110,7 +111,12 @@ func drawLeftover(seed uint64) scenario {
 	if j.probeRounds > 0 {
 		stalled = "part-00005-0003-0-"
 	}
-	sc := job.scenario(scenario{script: func(s *harness) {
+	flags := []string{
+		"--workers", strconv.Itoa(j.ranks), "--rounds", strconv.Itoa(j.probeRounds), "--compress", d.pick("on", "off"),
+		"--nat", d.pick("cone", "cone=70,symmetric=30"), "--exchange", d.pick("direct", "direct", "direct", "store"),
+	}
+	throughStore := slices.Contains(flags, "store")
+	sc := scenario{script: func(s *harness) {
 		var lost atomic.Bool
 		released := make(chan struct{})
 		defer close(released)
@@ -123,10 +129,23 @@ func drawLeftover(seed uint64) scenario {
 			}
 			return s3proxy.None
 		})
-		s.succeed(s.startWith(faults))
-	}})
-	return sc.with("--workers", strconv.Itoa(j.ranks), "--rounds", strconv.Itoa(j.probeRounds), "--compress", d.pick("on", "off"),
-		"--nat", d.pick("cone", "cone=70,symmetric=30"), "--exchange", d.pick("direct", "direct", "direct", "store"))
+		if !throughStore {
+			s.succeed(s.startWith(faults))
+			return
+		}
+		// No rank can leave its rows, so the job must say what it waits for.
+		s.fail(s.startWith(faults, "--round-timeout", "60s"), "the store stopped answering")
+		s.Proxy.SetRule(nil)
+		s.requireUnmatchedRows(s.succeed(s.start("--round-timeout", "0")))
+		s.requireTidy()
+		if job.sorted {
+			s.requireOrder()
+		}
+	}}
+	if throughStore {
+		return job.withTables(sc).with(flags...)
+	}
+	return job.scenario(sc).with(flags...)
 }
 
 func (s *harness) requireUnmatchedRows(result trial.Result) {
