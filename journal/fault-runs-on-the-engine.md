@@ -31,3 +31,9 @@ They stall half of the ranks now, since none is late while more than a third are
 | [The mesh was never noted](bug-mesh-is-never-noted-after-an-early-death.md) | Two old runs, since every fault must be injected |
 | [Rollbacks were counted anew](bug-a-leftover-round-resets-the-count-of-rollbacks.md) | An old run, by shuffle and under load |
 | [Two ranks waited for each other for ever](bug-two-ranks-without-a-way-wait-for-each-other.md) | A new run. A program with the same faults had passed, since its ranks send nothing |
+| [A rank that had rested was never late](bug-a-rank-that-has-rested-is-never-late.md) | A new run |
+
+## Leaving a short round
+
+At a load average of 400, a healthy rank left its rows in a leftover round when it was 0.6 s behind the others, which took 2.5 s. It reckoned with the model's 0.5 s for another round, and that took 4.2 s.
+A round that the planner finds short is mostly what any round costs. So in such a round, another is now expected to take as long as this one took the others. The gain was not measured.

@@ -57,6 +57,8 @@ type gauge struct {
 	// othersTook is when most ranks had finished, or the last moment if they have not.
 	othersTook time.Duration
 	bytes      int64
+	// short says that the round is mostly what any round costs, so that another would take about as long.
+	short bool
 }
 
 func newGauge() *gauge { return &gauge{whole: []progress{{}}, rows: []progress{{}}} }
@@ -98,6 +100,9 @@ func (g *gauge) shouldLeave(unfinished, busy int, cost time.Duration, sending bo
 		g.othersTook = now
 		return false
 	}
+	if g.short {
+		cost = max(cost, g.othersTook)
+	}
 	return now >= max(leastWindow, g.othersTook+grace) && g.timeLeft(sending) > cost+g.othersTook*time.Duration(unfinished)/time.Duration(busy-unfinished)
 }
 
@@ -106,6 +111,7 @@ type watch struct {
 	round *lockstep.Round
 	busy  int           // the ranks that have work
 	cost  time.Duration // the Task's LeftoverCost
+	short bool          // see gauge
 	// done is about the part of its rows that it is through with, and bytes is what it has had to upload so far.
 	done  func() float64
 	bytes func() int64
@@ -114,6 +120,7 @@ type watch struct {
 // late waits until the rank should leave, and reports false if ctx ends first.
 func (w *watch) late(ctx context.Context) bool {
 	stores, g, began := store.ClientOf(ctx), newGauge(), time.Now()
+	g.short = w.short
 	sentBefore := stores.Requests().BytesWritten
 	for ticks := time.Tick(checkInterval); ; {
 		select {

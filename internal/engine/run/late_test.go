@@ -72,6 +72,20 @@ func TestARankLeavesIfTheStoreNeverAnswersItsLastBytes(t *testing.T) {
 	t.Error("it waits on")
 }
 
+func TestARankDoesNotLeaveAShortRoundForAnotherThatWouldTakeAsLong(t *testing.T) {
+	const others = 3 * time.Second
+	for takes, want := range map[time.Duration]bool{5 * time.Second: false, 10 * time.Second: true} {
+		g := newGauge()
+		g.short, g.othersTook = true, others
+		for _, p := range history(takes, takes, others+grace) {
+			g.note(p.at, p.part, int64(1e8*p.part), int64(1e8*p.part))
+		}
+		if g.shouldLeave(1, 8, time.Second/2, true) != want {
+			t.Errorf("if it takes %v and the others %v, it leaves: %t", takes, others, !want)
+		}
+	}
+}
+
 func TestWhenARankLeavesItsWork(t *testing.T) {
 	const s, never = time.Second, time.Minute
 	between := func(from, to time.Duration) func(time.Duration) float64 {
