@@ -159,6 +159,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 
 - [a-fault-came-after-the-job](bug-a-fault-came-after-the-job.md): A test of the collectives failed on a busy machine, because one of its faults had not been injected.
 - [a-leftover-round-resets-the-count-of-rollbacks](bug-a-leftover-round-resets-the-count-of-rollbacks.md): A store that lost every upload made a job go back more than three times, if one of its runs had a leftover round.
+- [a-rank-that-has-rested-is-never-late](bug-a-rank-that-has-rested-is-never-late.md): A rank that had waited for the others' keys could no longer find itself late, and held its round up for 65 s.
 - [a-note-changes-another](bug-a-note-changes-another.md): One note of a plan decided whether another was copied, and whether others stayed together.
 - [abandoners-grow-with-ranks-squared](bug-abandoners-grow-with-ranks-squared.md): An entry of the log grew with the square of the ranks, if many of them left their rows.
 - [abandonment-hides-a-step-that-is-not-deterministic](bug-abandonment-hides-a-step-that-is-not-deterministic.md): A rank that abandoned its sends hid that a step was not deterministic.

@@ -115,6 +115,8 @@ func drawLeftover(seed uint64) scenario {
 		"--workers", strconv.Itoa(j.ranks), "--rounds", strconv.Itoa(j.probeRounds), "--compress", d.pick("on", "off"),
 		"--nat", d.pick("cone", "cone=70,symmetric=30"), "--exchange", d.pick("direct", "direct", "direct", "store"),
 	}
+	var wrote atomic.Bool
+	job.spared = func() bool { return !wrote.Load() } // It was absent when the round was planned.
 	throughStore := slices.Contains(flags, "store")
 	sc := scenario{script: func(s *harness) {
 		var lost atomic.Bool
@@ -122,6 +124,7 @@ func drawLeftover(seed uint64) scenario {
 		defer close(released)
 		s.Proxy.SetRule(func(r s3proxy.Record) s3proxy.Fault {
 			if r.Op == "part" && strings.Contains(withoutPosition(r.Key), stalled) {
+				wrote.Store(true)
 				<-released
 			}
 			if losesAFile && r.Op == "complete" && strings.Contains(r.Key, "/part-") && !lost.Swap(true) {

@@ -23,6 +23,8 @@ type leftoverJob struct {
 	sorted bool
 	// With around, filters leave out some row groups and some rows, and the output is partitioned.
 	around bool
+	// spared, if set, reports whether the rank that was to leave its rows was given none.
+	spared func() bool
 }
 
 var leftoverFlags = []string{"--plan", "lookup", "--rounds", "0", "--link-rate", "8mbit"}
@@ -167,7 +169,9 @@ func (j leftoverJob) scenario(sc scenario) scenario {
 		}
 		result, _ := s.runs[len(s.runs)-1].Wait()
 		s.requireUnmatchedRows(result)
-		s.requireLeftover()
+		if j.spared == nil || !j.spared() {
+			s.requireLeftover()
+		}
 		s.requireTidy()
 		if result.Redone > s.rollbacks() {
 			s.Errorf("%d rounds were redone", result.Redone)
