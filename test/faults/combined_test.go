@@ -27,11 +27,11 @@ func combinedFaults() map[string]scenario {
 		}},
 		"combined-deaths-on-the-grid-in-the-cloud": {s3: true, slow: true, flags: slices.Concat(cloud, grid), faults: []string{
 			on("started", 0, vanishSelf), on("shuffled", 2, `"do": "kill", "count": 3`), on("began", 4, `"do": "slow", "rate": "2mbit", "self": true`),
-			on("began", 5, vanishSelf), on("evicted", 5, killSelf),
-		}},
+			on("began", 5, vanishSelf),
+		}, script: func(s *harness) { killCoordinatorAtTheEviction(s, 5) }},
 		"combined-a-finished-rank-vanishes-on-the-grid-in-the-cloud": {s3: true, slow: true, flags: slices.Concat(cloud, grid), faults: []string{
 			on("started", 0, vanishSelf), on("shuffled", 2, `"do": "kill", "count": 3`), on("finished", 3, vanishSelf),
-		}, script: killCoordinatorAtTheEviction},
+		}, script: func(s *harness) { killCoordinatorAtTheEviction(s, 3) }},
 		"combined-deaths-while-round-1-opens-in-the-cloud": {s3: true, slow: true, flags: slices.Concat(cloud, grid, oneRound), faults: []string{
 			on("began", 1, killSelf), `{"on": {"event": "admitted", "nth": 5}, ` + killSelf + `}`, on("shuffled", 1, vanishSelf), on("finished", 1, killSelf),
 		}},
@@ -60,10 +60,10 @@ func giveUpABuild(s *harness) {
 }
 
 // killCoordinatorAtTheEviction kills the coordinator as it evicts the worker that
-// vanished in round 3. That may be in the next round, so no schedule can aim at it.
-func killCoordinatorAtTheEviction(s *harness) {
+// vanished in a round. That may be in the next round, so no schedule can aim at it.
+func killCoordinatorAtTheEviction(s *harness, round int) {
 	r, held := s.startHeld(hold{event: "opened", round: lastRound})
-	vanished := s.await(r, "fault", 3).Holder
+	vanished := s.await(r, "fault", round).Holder
 	for s.await(r, "evicted", 0).Holder != vanished {
 	}
 	s.signal(syscall.SIGKILL, r.Processes("coordinator")...)
