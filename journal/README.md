@@ -158,6 +158,7 @@ Each says what was true when it was written. [docs/](../docs) says what is true 
 An entry for each bug that was found after b816a44, most of them by an independent review. Those still open are among the [known issues](../README.md#known-issues).
 
 - [a-fault-came-after-the-job](bug-a-fault-came-after-the-job.md): A test of the collectives failed on a busy machine, because one of its faults had not been injected.
+- [a-fill-through-the-store-outlasts-its-step](bug-a-fill-through-the-store-outlasts-its-step.md): With `--exchange store`, a worker took a batch of an attempt that was given up, after it had begun the next.
 - [a-leftover-round-resets-the-count-of-rollbacks](bug-a-leftover-round-resets-the-count-of-rollbacks.md): A store that lost every upload made a job go back more than three times, if one of its runs had a leftover round.
 - [a-rank-that-has-rested-is-never-late](bug-a-rank-that-has-rested-is-never-late.md): A rank that had waited for the others' keys could no longer find itself late, and held its round up for 65 s.
 - [a-note-changes-another](bug-a-note-changes-another.md): One note of a plan decided whether another was copied, and whether others stayed together.

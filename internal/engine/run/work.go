@@ -59,6 +59,14 @@ func (s *shift) unlessLeft(ctx context.Context, err error) error {
 }
 
 func (s *step) work(ctx context.Context) error {
+	if s.ThroughStore { // The fill is then a collective, which must not outlast the step.
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithCancel(ctx)
+		defer func() {
+			cancel()
+			_ = s.buckets.Filled(context.WithoutCancel(ctx))
+		}()
+	}
 	all, endAll := context.WithCancelCause(ctx)
 	defer endAll(nil)
 	rows, endRows := context.WithCancelCause(all)
