@@ -12,8 +12,8 @@ import (
 // enforceLimits fails a job that has made too many rows or cost too much, and reports whether it did.
 // The limits are no part of what the job is, so the same command with higher ones resumes it.
 func (m *Machine) enforceLimits() (failed bool) {
-	// Workers are paid for in every phase. But a round that is being saved may be the last.
-	if m.phase == over || m.saving != nil && m.appending {
+	// Workers are paid for in every phase. But a round that is being saved may be the last, so its entry gets a moment.
+	if m.phase == over || m.saving != nil && m.appending && m.now-m.entry.since <= slowEntry {
 		return false
 	}
 	if most := cmp.Or(m.config.MaxRows, m.log.Plan.MaxRows); most > 0 && m.phase == running && m.rowsOut() > most {

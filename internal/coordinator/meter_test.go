@@ -72,6 +72,12 @@ func TestTheLimitOnCostHoldsWhileNoRoundIsRunning(t *testing.T) {
 	for name, hold := range map[string]func(harness) harness{
 		"a redo waits for the store": func(s harness) harness { s.redo("for some reason", nil); return s },
 		"the program is planning":    func(s harness) harness { s.finish(1, 2); return s },
+		"a save waits for the store": func(s harness) harness {
+			s.finish(1, 2)
+			s.Planned(&joblog.Plan{Commit: true})
+			s.SetClock(s.now + 2*slowEntry)
+			return s
+		},
 		"a rank has yet to come back": func(s harness) harness {
 			s = s.takeOver()
 			s.reconnect(1, 0, first(0))
