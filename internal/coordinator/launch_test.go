@@ -117,6 +117,16 @@ func TestATakeoverDoesNotShortenTheWaitForTheQuota(t *testing.T) {
 	}
 }
 
+func TestAJobYieldsAgainIfOnlyAFinishedRankLacksAPlace(t *testing.T) {
+	s := newHarness(t, 2)
+	s.finish(2)
+	s.yielder.hadEnough = false // as after a yield, from which only rank 0 has come back
+	s.Closed(2, true)
+	if s.wait(10*time.Second, true, launch.ErrThrottled); !s.ranks[0].leaving {
+		t.Error("it keeps a worker that waits for the finished rank's sends")
+	}
+}
+
 func TestAFreePlaceIsTakenAtOnce(t *testing.T) {
 	s := withVacancy(t)
 	s.wait(10*time.Minute, true, nil)

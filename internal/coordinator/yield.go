@@ -47,11 +47,12 @@ func (y *yielder) gain(enough bool) {
 
 func (m *Machine) isPaused() bool { return m.now < m.yielder.pausedUntil }
 
-// awaitsQuota reports whether the round cannot be saved until the quota has room.
+// awaitsQuota reports whether the round cannot be saved until the quota has room. After a yield, a
+// finished rank needs a worker too, since all others are new and lack what it sent.
 func (m *Machine) awaitsQuota() bool {
 	able, refused := 0, false
 	for r := range wire.Rank(len(m.ranks)) {
-		if s := &m.ranks[r]; s.incarnation != 0 || m.checkpoints[r] != nil {
+		if s := &m.ranks[r]; s.incarnation != 0 || m.checkpoints[r] != nil && m.yielder.hadEnough {
 			able++
 		} else {
 			refused = refused || s.throttled
