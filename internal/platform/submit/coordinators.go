@@ -104,6 +104,10 @@ type supervisor struct {
 	tries     int // of those, since a round was saved
 	takeBacks int
 	replaced  int // the most replacements of workers that any of them has told of
+	// roundAt is when the round began, or zero if none is open. A successor cannot know that until the store answers.
+	roundAt time.Time
+	// storeFailure is what the store keeps saying to one that has yet to take over.
+	storeFailure string
 	// lostAt is when one was first lost after the last round was saved or given up.
 	lostAt    time.Time
 	silences  int         // takeovers for silence since then
@@ -287,7 +291,9 @@ func (s *supervisor) follow(ctx context.Context) (*report.Report, error) {
 			err = context.Cause(ctx)
 		case <-ticker.C:
 			s.silentFor++
-			if s.silentFor >= silentTicks<<min(s.silences, mostDoublings) {
+			if timeout := s.job.Config.WithDefaults().RoundTimeout; s.storeFailure != "" && !s.roundAt.IsZero() && time.Since(s.roundAt) > timeout {
+				err = fmt.Errorf("round %d was not saved within %v: the job is waiting for the store: %s", s.saved.Round+1, timeout, s.storeFailure)
+			} else if s.silentFor >= silentTicks<<min(s.silences, mostDoublings) {
 				s.silences++
 				err = s.replace(fmt.Sprint("has been silent for ", time.Duration(s.silentFor)*tick), false)
 			}
@@ -306,6 +312,10 @@ func (s *supervisor) follow(ctx context.Context) (*report.Report, error) {
 	}
 }
 
+func (s *supervisor) isNewest(l *coordinatorProcess) bool {
+	return len(s.live) > 0 && s.live[len(s.live)-1] == l
+}
+
 // onEvent takes in a coordinator's event, and returns the job's report if the event carries it.
 func (s *supervisor) onEvent(from *coordinatorProcess, e event.Event) *report.Report {
 	from.hasWritten, s.silentFor = true, 0
@@ -313,8 +323,8 @@ func (s *supervisor) onEvent(from *coordinatorProcess, e event.Event) *report.Re
 	case event.TookOver:
 		from.epoch, s.epoch = e.Epoch, max(s.epoch, e.Epoch)
 		s.job.Config.Began = cmp.Or(s.job.Config.Began, time.Now())
-		if e.Round > s.saved.Round { // The log has a save that we never heard of.
-			s.lostAt = time.Time{}
+		if s.storeFailure = ""; e.Round > s.saved.Round { // The log has a save that we never heard of.
+			s.lostAt, s.roundAt = time.Time{}, time.Time{}
 		}
 	case event.Admitted:
 		s.count(&s.job.Config.Admissions, e.Rank)
@@ -326,26 +336,28 @@ func (s *supervisor) onEvent(from *coordinatorProcess, e event.Event) *report.Re
 			s.job.Config.Used.RaiseTo(p.Used)
 			s.replaced = max(s.replaced, p.Replacements)
 		}
+		if from.epoch == 0 && s.isNewest(from) {
+			s.storeFailure = p.StoreFailure
+		}
 	case event.Committed:
-		s.committed = true
+		s.committed, s.roundAt = true, time.Time{}
 	case event.Published:
 		s.committed, s.published, s.publishedBy = true, &report.Report{}, max(s.publishedBy, from.epoch)
 		_ = json.Unmarshal(e.Detail, s.published) // The figures are optional.
 		s.published.Status = report.Succeeded
 	case event.Opened:
-		s.openedBy = max(s.openedBy, from.epoch)
+		s.openedBy, s.roundAt = max(s.openedBy, from.epoch), cmp.Or(s.roundAt, time.Now())
 	case event.Saved:
-		s.tries, s.silences, s.lostAt = 0, 0, time.Time{}
+		s.tries, s.silences, s.lostAt, s.roundAt = 0, 0, time.Time{}, time.Now()
 	case event.Redone, event.RolledBack:
-		s.lostAt, s.openedBy = time.Time{}, max(s.openedBy, from.epoch)
+		s.lostAt, s.roundAt, s.openedBy = time.Time{}, time.Now(), max(s.openedBy, from.epoch)
 	case event.Fenced:
 		var successor coordinator.Successor
 		from.lostToStandby = s.hasStandbys && json.Unmarshal(e.Detail, &successor) == nil && successor.SameRun
 	case event.Ended:
 		var r report.Report
 		// A coordinator that was replaced may wake and find its workers gone, so only its success counts.
-		newest := len(s.live) > 0 && s.live[len(s.live)-1] == from
-		if json.Unmarshal(e.Detail, &r) == nil && (newest || r.Status == report.Succeeded) {
+		if json.Unmarshal(e.Detail, &r) == nil && (s.isNewest(from) || r.Status == report.Succeeded) {
 			if from.epoch == 0 && s.epoch > 0 && r.Status != report.Succeeded {
 				// It never got to take over, so it does not know that the job had begun.
 				r.Status, r.Job, r.RoundsSaved = report.Failed, s.saved.Job, int(s.saved.Round)

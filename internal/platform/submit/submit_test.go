@@ -374,6 +374,30 @@ func (s *scriptedSite) talk(a *actor, seconds int) {
 	}
 }
 
+func TestASilentStoreIsWaitedForOnlyUntilTheRoundTimesOut(t *testing.T) {
+	const timeout = 90 * time.Second
+	playJob(t, Job{Config: coordinator.Config{RoundTimeout: timeout}}, func(s *scriptedSite, first *actor) {
+		s.talk(first, 80)
+		first.say(event.Event{Kind: event.Saved})
+		saved := time.Now()
+		s.talk(first, 70)
+		first.exit <- role.ExitResigned
+		second := s.next()
+		detail, _ := json.Marshal(report.Progress{StoreFailure: "no answer from the store"})
+		for i := 0; i < 70 && len(s.result) == 0; i++ {
+			time.Sleep(time.Second)
+			second.say(event.Event{Kind: event.Progress, Detail: detail})
+		}
+		if len(s.result) == 0 {
+			second.end(report.Failed)
+		}
+		s.expect(report.Failed, "no answer from the store")
+		if took := time.Since(saved); took < timeout || took > timeout+2*dismissTimeout {
+			t.Errorf("it failed %v after its last round", took)
+		}
+	})
+}
+
 // The store may have the save, and only the successor can find that out.
 func TestARoundWhoseSaveGotNoAnswerIsNotTakenForUnsaved(t *testing.T) {
 	playJob(t, Job{Config: coordinator.Config{RoundTimeout: 100 * time.Second}}, func(s *scriptedSite, first *actor) {
