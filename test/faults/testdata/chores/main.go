@@ -43,7 +43,7 @@ func plan(_ context.Context, saved *lockstep.Saved) (*lockstep.Plan, error) {
 			present = append(present, rank)
 		}
 	}
-	next := &lockstep.Plan{State: encode(left), Shares: make([][]byte, saved.Ranks), Least: least, Commit: len(left) == 0}
+	next := &lockstep.Plan{State: encode(left), Shares: make([][]byte, saved.Ranks), Least: least, Done: int64(total - len(left)), Commit: len(left) == 0}
 	n := min(perRound, len(left))
 	for i, rank := range present {
 		next.Shares[rank] = encode(left[n*i/len(present) : n*(i+1)/len(present)])
