@@ -63,7 +63,7 @@ type Stage struct {
 	Sink      Sink
 }
 
-// A Source has exactly one of its fields set. A morsel is a range of its units: rows of a table, or slices of a set.
+// A Source has exactly one of its fields set. A morsel is a range of its units: rows of a table, or buckets of a set.
 type Source struct {
 	Scan *Scan `json:",omitempty"`
 	Load *Load `json:",omitempty"`
@@ -75,10 +75,6 @@ type Scan struct {
 	Fields []int  // in order, and with those that the filter reads
 	Where  string `json:",omitempty"`
 }
-
-// Slices is how many units a bucket is to a Load, each an equal part of its rows.
-// So a bucket that is too large for one rank can be shared, before anybody knows its size.
-const Slices = 1 << 16
 
 // Load reads a set's rows.
 type Load struct {
@@ -110,9 +106,6 @@ type Lookup struct {
 	// Pairs says that a row is given with each of its partners, and Alone which rows are given without one.
 	Pairs bool
 	Alone Unpaired `json:",omitzero"`
-	// Later, if not nil, gets the rows that the asker puts off because their bucket has no room. A later
-	// stage loads them, and has this operator and all after it. Only the copies that count fill it.
-	Later *SetID `json:",omitempty"`
 }
 
 // A Sink has exactly one of its fields set.
