@@ -53,8 +53,9 @@ type SavedRound struct {
 	*Save
 	Plan *Plan
 	At   time.Duration
-	// discarded is the Discard of the plan that followed.
+	// discarded is the Discard of the plan that followed. void says that a later one has DiscardAll.
 	discarded []string
+	void      bool
 	// uncounted is what the job's clock had left out by then.
 	uncounted time.Duration
 }
@@ -62,7 +63,7 @@ type SavedRound struct {
 // FilesOf returns the files of a rank that are part of the output.
 func (s SavedRound) FilesOf(rank int) []File {
 	files := s.Checkpoints[rank].Files
-	if len(s.discarded) == 0 {
+	if len(s.discarded) == 0 && !s.void {
 		return files
 	}
 	return slices.DeleteFunc(slices.Clone(files), s.discards)
@@ -70,7 +71,7 @@ func (s SavedRound) FilesOf(rank int) []File {
 
 func (s SavedRound) discards(f File) bool {
 	_, found := slices.BinarySearch(s.discarded, f.Key)
-	return found
+	return found || s.void
 }
 
 // Next returns the number of the next entry.
@@ -132,17 +133,18 @@ func (h *History) SavedSinceResume() (saved bool) {
 	return saved
 }
 
-// MadeIn returns the saved round that made the object with some key, or zero.
+// MadeIn returns the saved round that made the object with some key, or zero. Rounds whose files were all discarded
+// count as the first, since a job that went back to one of them would rely on the files of those before it.
 func (h *History) MadeIn(key string) wire.Round {
 	named := PutIn(h.Job, key) // No checkpoint lists what a worker has put and posted before it died.
+	lists := func(c Checkpoint) bool {
+		return slices.ContainsFunc(c.Objects(), func(o event.Object) bool { return o.Key == key })
+	}
 	for _, round := range h.Rounds {
-		if round.Attempt == named {
+		if made := round.Attempt == named || slices.ContainsFunc(round.Checkpoints, lists); made && round.void {
+			return 1
+		} else if made {
 			return round.Round
-		}
-		for _, c := range round.Checkpoints {
-			if slices.ContainsFunc(c.Objects(), func(o event.Object) bool { return o.Key == key }) {
-				return round.Round
-			}
 		}
 	}
 	return 0
@@ -197,7 +199,10 @@ func (h *History) Apply(e Entry) error {
 			h.Advanced, h.resumed, h.Earlier = e.At, h.Epoch, h.Wall(e.At)
 		}
 	case running && e.Save != nil && e.Next != nil && e.Save.Attempt == h.Attempt && len(e.Save.Checkpoints) == h.Leader.Ranks:
-		h.addRound(SavedRound{e.Save, h.Plan, e.At, e.Next.Discard, h.uncounted})
+		h.addRound(SavedRound{e.Save, h.Plan, e.At, e.Next.Discard, false, h.uncounted})
+		if e.Next.DiscardAll {
+			h.discardAll()
+		}
 		h.Saved, h.newest, h.Attempt, h.Plan = e.Save, e.Save, h.Attempt.Next(), e.Next
 		if !e.Save.Stalled {
 			h.Advanced = e.At
@@ -235,6 +240,13 @@ func (h *History) addRound(round SavedRound) {
 				h.Withdrawn = append(h.Withdrawn, f)
 			}
 		}
+	}
+}
+
+func (h *History) discardAll() {
+	h.Withdrawn, h.Rounds = append(h.Withdrawn, filesOf(h.Rounds)...), slices.Clone(h.Rounds)
+	for i := range h.Rounds {
+		h.Rounds[i].void = true
 	}
 }
 

@@ -118,7 +118,7 @@ func (j *judge) checkCoverage() {
 			j.shares[round] = append(j.shares[round], share{})
 			j.require(Coverage, json.Unmarshal(text, &j.shares[round][rank]) == nil, "rank %d's share of round %d cannot be read", rank, round)
 		}
-		if round <= j.Saved && j.checkRound(round, &t, &c) {
+		if round > j.log.void && round <= j.Saved && j.checkRound(round, &t, &c) {
 			all.To = t.Query.Tables[1].Rows
 		}
 	}

@@ -45,6 +45,10 @@ func (j *judge) checkClosing(c *coordinatorState, e Event) {
 
 // takeDiscards takes the files that a plan discards out of the output.
 func (j *judge) takeDiscards(e *entry) {
+	if e.Next.DiscardAll {
+		clear(j.log.files)
+		j.log.void = j.Saved
+	}
 	for _, key := range e.Next.Discard {
 		j.require(Manifest, e.Save != nil && j.log.made(e.Save.Round, key), "entry %d discards %s, which it does not save", e.Number, key)
 		delete(j.log.files, key)

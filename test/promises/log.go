@@ -46,12 +46,13 @@ func (e *entry) totals() (sent, received totals) {
 }
 
 type plan struct {
-	Label   string
-	Common  []byte
-	Shares  [][]byte
-	Least   int
-	Discard []string
-	Commit  bool
+	Label      string
+	Common     []byte
+	Shares     [][]byte
+	Least      int
+	Discard    []string
+	DiscardAll bool `json:"discard_all"`
+	Commit     bool
 }
 
 type checkpoint struct {
@@ -108,6 +109,7 @@ type history struct {
 	committed   map[string]*entry
 	withdrawn   map[string]*entry
 	firstCommit *entry
+	void        int // the last round after which all files were discarded
 	// everCommitted has the keys of the files that any commit has named.
 	everCommitted map[string]bool
 	holders       map[int]uint64 // by rank, in the last save
@@ -239,6 +241,7 @@ func (j *judge) takeRollback(e *entry) {
 		}
 		delete(h.saves, round)
 	}
+	h.void = min(h.void, from-1)
 	h.commit, j.Saved, j.Labels = nil, from-1, j.Labels[:from]
 }
 
