@@ -164,9 +164,7 @@ func around(wrap func(ctx context.Context, r *lockstep.Round, step lockstep.Step
 
 // altered returns the join with each round's task changed.
 func altered(alter func(*plan.Task)) lockstep.Program {
-	p := Program
-	p.Plan = func(ctx context.Context, s *lockstep.Saved) (*lockstep.Plan, error) {
-		next, err := Program.Plan(ctx, s)
+	change := func(next *lockstep.Plan, err error) (*lockstep.Plan, error) {
 		if err != nil || next.Commit {
 			return next, err
 		}
@@ -177,6 +175,13 @@ func altered(alter func(*plan.Task)) lockstep.Program {
 		alter(&o)
 		next.Common, err = json.Marshal(o)
 		return next, err
+	}
+	p := Program
+	p.Plan = func(ctx context.Context, s *lockstep.Saved) (*lockstep.Plan, error) {
+		return change(Program.Plan(ctx, s))
+	}
+	p.Replan = func(ctx context.Context, s *lockstep.Saved) (*lockstep.Plan, error) {
+		return change(Program.Replan(ctx, s))
 	}
 	return p
 }

@@ -5,9 +5,9 @@ import (
 	"math/rand/v2"
 	"testing"
 
-	"lockstep"
 	"lockstep/internal/data/columnar"
 	"lockstep/internal/engine/key"
+	"lockstep/internal/engine/place"
 	"lockstep/internal/engine/plan"
 	"lockstep/internal/engine/skew"
 	"lockstep/locksteptest"
@@ -51,21 +51,21 @@ func TestEveryKindIsExact(t *testing.T) {
 	}
 }
 
-// withRandomGrids returns the join with a grid of some shape for every key. Few
+// randomGrids gives every key a grid of some shape. Few
 // rows then reach the ranks that decide for their partners.
-func withRandomGrids(t *testing.T, c trial) lockstep.Program {
+func randomGrids(t *testing.T, c trial) func(*plan.Task) {
 	schema := columnar.Flat(columnar.Spec{Name: "key", Kind: c.left.keyKind(), Width: 8, Nullable: true})
 	all := columnar.NewBatch(schema)
 	for k := range int64(1000) {
 		c.left.appendKey(&all.Columns[0], k)
 	}
-	return altered(func(o *plan.Task) {
+	return func(o *plan.Task) {
 		formats, err := key.Pair(schema, schema, []string{"key"}, o.Query.Seed)
 		must(t, err)
 		var keys key.Keys
 		formats[0].Read(all, &keys)
 		var grids []skew.Grid
-		ranks, random := c.options.Ranks, rand.New(rand.NewPCG(1, 2))
+		ranks, random := o.Query.Sets[0].Buckets/place.Cut, rand.New(rand.NewPCG(1, 2))
 		for _, hash := range keys.Hashes {
 			lines := 1 + random.IntN(ranks)
 			g := skew.Grid{Class: skew.ClassOf(hash), First: uint16(random.IntN(ranks)), Lines: uint16(lines), Columns: uint16(1 + random.IntN(ranks/lines))}
@@ -74,7 +74,7 @@ func withRandomGrids(t *testing.T, c trial) lockstep.Program {
 		}
 		o.Query.Sets[0].Grids = skew.Marshal(grids)
 		o.Sizes.Pending, o.Sizes.Message = kib, 64
-	})
+	}
 }
 
 func TestEveryKindIsExactOnAnyGrid(t *testing.T) {
@@ -87,7 +87,7 @@ func TestEveryKindIsExactOnAnyGrid(t *testing.T) {
 		{name: "the left is smaller", left: fewTexts, right: largeTexts, args: Args{MinRounds: 2}},
 	} {
 		c.options.Ranks = 6
-		forEachKindAndPlan(t, c, func(t *testing.T, c trial) { c.check(t, c.start(t, withRandomGrids(t, c))) })
+		forEachKindAndPlan(t, c, func(t *testing.T, c trial) { c.check(t, c.start(t, altered(randomGrids(t, c)))) })
 	}
 }
 

@@ -11,6 +11,7 @@ import (
 
 	"lockstep"
 	"lockstep/internal/engine/plan"
+	"lockstep/internal/engine/skew"
 	"lockstep/locksteptest"
 )
 
@@ -121,5 +122,49 @@ func TestAKillInARoundThatIsGivenUpCostsOnlyThatRanksWork(t *testing.T) {
 				}
 			})
 		}
+	}
+}
+
+// Others have written rows by the time that anybody holds all of the heavy key's.
+func TestAHeavyKeyIsSpreadAlsoIfItsRankMissedTheBuild(t *testing.T) {
+	c, program := heavyInBytes(), Program
+	c.args.Plan, c.args.How, c.options.Memory = PlanShuffle, Full, gib
+	program.Plan = func(ctx context.Context, s *lockstep.Saved) (*lockstep.Plan, error) {
+		switch s.Round {
+		case 2:
+			s.Reports[1] = nil
+		case 3:
+			s.Reports[0] = lockstep.Encode(plan.Result{Overflow: plan.Overflow{Footprint: gib, Memory: gib, Lines: map[skew.KeyClass]int{1: 2}}})
+		}
+		return Program.Plan(ctx, s)
+	}
+	if result := c.check(t, c.start(t, program)); !strings.HasPrefix(labels(result), "sample join leftover join") {
+		t.Errorf("the rounds were %q", labels(result))
+	}
+}
+
+// A key whose probe rows stay where they are has a copy in each of the first workers' partitions.
+func TestABuildThatBeginsAnewOnOtherWorkersHasGridsForThose(t *testing.T) {
+	for _, ranks := range []int{9, 2} {
+		c, program := skewed(), Program
+		c.args.Plan, c.options.Out = PlanShuffle, t.TempDir()
+		c.args.Left, c.args.Right, c.args.On = c.left.write(t), c.right.write(t), []string{"key"}
+		c.options.Args, _ = json.Marshal(c.args)
+		program.Plan = func(ctx context.Context, s *lockstep.Saved) (*lockstep.Plan, error) {
+			switch {
+			case s.Round == 2:
+				s.Reports[1] = nil
+			case s.Round == 3 && s.Ranks != ranks:
+				return nil, lockstep.Fatal(errStopped)
+			case s.Round == 3:
+				s.Reports[1] = lockstep.Encode(plan.Result{Overflow: plan.Overflow{Footprint: 8 * gib, Memory: s.Memory, Lines: map[skew.KeyClass]int{1: 2}}})
+			}
+			return Program.Plan(ctx, s)
+		}
+		if _, err := locksteptest.Run(t, program, c.options).Wait(); err == nil {
+			t.Fatal("the job was not stopped")
+		}
+		c.options.Ranks = ranks
+		c.check(t, locksteptest.Run(t, program, c.options))
 	}
 }

@@ -139,6 +139,7 @@ func (t *Table) load(ctx context.Context, r *lockstep.Round, saved []plan.Stored
 
 // fetched is a table's pieces of one pass: as they came, and later as they are saved.
 type fetched struct {
+	id       uint64 // of the Filling
 	pass     int
 	pieces   []arrival
 	sections []section

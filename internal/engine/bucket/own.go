@@ -141,7 +141,6 @@ func (s *Server) Save(ctx context.Context) (done plan.Done, err error) {
 	}
 	var sections []section
 	holdings := s.given(s.Filling.Buckets)
-	done.Count = s.made
 	for _, h := range holdings {
 		done.Add(h.unsaved.done.Count)
 		if done.Footprint += h.unsaved.done.Footprint; !s.Saves {

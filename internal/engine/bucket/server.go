@@ -11,6 +11,7 @@ import (
 
 	"lockstep"
 	"lockstep/internal/engine/ask"
+	"lockstep/internal/engine/op/shuffle"
 	"lockstep/internal/engine/plan"
 	"lockstep/internal/engine/split"
 )
@@ -44,9 +45,7 @@ type Server struct {
 	// filled ends when the round's Filling is in. complete ends when the own tables have all their rows and flags, as far as the round needs them.
 	filled, complete *task
 	// posted is the Filling, if an earlier worker of this rank has saved it.
-	posted plan.Done
-	// made is the count of the rank's own morsels, which does not travel with their rows through the store.
-	made                plan.Count
+	posted              plan.Done
 	loading             time.Duration
 	received, uploading atomic.Int64 // rows and bytes
 
@@ -114,8 +113,8 @@ func NewServer(ctx context.Context, c Config, last *Server) *Server {
 		if !s.fills(buckets) {
 			h.unsaved = nil
 		}
-		h.set, h.ready, s.own[buckets] = c.Set, newTask(), h
-		s.ownRoom.used.Add(h.footprint)
+		h.set, h.ready, h.reserved, s.own[buckets] = c.Set, newTask(), 0, h
+		h.reserve(h.footprint, &s.ownRoom)
 	}
 	s.spareRoom.limit = int64(c.Sizes.BuildRoom(memory) - max(c.Sizes.Estimated, c.Sizes.Outgrown, c.Share.Footprint))
 	return s
@@ -140,15 +139,18 @@ func (s *Server) canUse(h *holding) bool {
 	case !s.fills(h.buckets):
 		return true
 	case slices.Contains(h.passes, s.Filling.Pass):
-		return h.unsaved != nil && h.unsaved.pass == s.Filling.Pass && (!s.Saves || h.unsaved.pieces != nil)
+		return h.unsaved != nil && h.unsaved.id == s.Filling.ID && (!s.Saves || h.unsaved.pieces != nil)
 	}
 	return h.Groups == nil
 }
 
-func (s *Server) newHolding(buckets split.Span) *holding {
+func (s *Server) expectedRows(buckets split.Span) float64 {
 	part := float64(buckets.Rows()) / float64(s.Layout.Buckets)
-	rows := part * max(s.Set.Rows, s.Sizes.Outgrown*float64(s.Layout.Ranks)/plan.Footprint(1, s.Set.RowBytes))
-	return &holding{Table: newTable(s.Set, buckets, rows, s.Sizes.Room(s.Round.Memory())), ready: newTask(), whole: true}
+	return part * max(s.Set.Rows, s.Sizes.Outgrown*float64(s.Layout.Ranks)/plan.Footprint(1, s.Set.RowBytes))
+}
+
+func (s *Server) newHolding(buckets split.Span) *holding {
+	return &holding{Table: newTable(s.Set, buckets, s.expectedRows(buckets), s.Sizes.Room(s.Round.Memory())), ready: newTask(), whole: true}
 }
 
 func (s *Server) fills(buckets split.Span) bool {
@@ -168,7 +170,7 @@ func change(validFrom int, do func() error, holdings ...*holding) error {
 func (s *Server) fetch(in *room, holdings ...*holding) error {
 	var ranges []split.Span
 	for _, h := range holdings {
-		ranges, h.unsaved, h.passes = append(ranges, h.buckets), &fetched{pass: s.Filling.Pass}, append(h.passes, s.Filling.Pass)
+		ranges, h.unsaved, h.passes = append(ranges, h.buckets), &fetched{id: s.Filling.ID, pass: s.Filling.Pass}, append(h.passes, s.Filling.Pass)
 	}
 	return change(s.Round.Number()+1, func() error {
 		counts, err := s.Fetch(s.ctx, ranges, func(i int, morsel int64, piece []byte) error {
@@ -179,11 +181,7 @@ func (s *Server) fetch(in *room, holdings ...*holding) error {
 			return holdings[i].receive(morsel, piece, s.Saves, in)
 		})
 		for i, count := range counts {
-			if s.About != nil {
-				holdings[i].unsaved.done.Add(count)
-			} else {
-				s.made.Add(count)
-			}
+			holdings[i].unsaved.done.Add(count)
 		}
 		return err
 	}, holdings...)
@@ -223,8 +221,8 @@ func (s *Server) Hold(ctx context.Context, buckets split.Span) (*Table, error) {
 	h := s.own[buckets]
 	if h != nil {
 		s.Start()
-	} else {
-		h = s.standIn(buckets)
+	} else if h = s.standIn(buckets); h == nil {
+		return nil, ask.ErrDeclined
 	}
 	return h.Table, h.ready.wait(ctx)
 }
@@ -235,20 +233,30 @@ func (s *Server) Awaits(buckets split.Span) bool {
 }
 
 // standIn begins to get another rank's buckets, unless it has. It goes on if the asker turns away, since others are likely to ask.
+// It returns nil if there is no room for the rows that it expects, and for the buffers that would bring them.
 func (s *Server) standIn(buckets split.Span) *holding {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.others[buckets] == nil {
-		h := s.newHolding(buckets)
-		s.others[buckets] = h
-		s.running.Go(func() {
-			if h.ready.end(s.copy(h)) != nil {
-				s.spareRoom.used.Add(-h.footprint)
-				*h.Table, h.whole = Table{}, false
-			}
-		})
+	rows, buffers := s.expectedRows(buckets), int64(0)
+	expected := int64(plan.Footprint(rows, rows*s.Set.RowBytes))
+	if s.fills(buckets) {
+		buffers = shuffle.Sizes{Piece: s.Sizes.BatchBytes, Pending: s.Sizes.Pending}.Fetching(buckets)
 	}
-	return s.others[buckets]
+	if s.others[buckets] != nil || s.spareRoom.used.Load()+expected+buffers > s.spareRoom.limit {
+		return s.others[buckets]
+	}
+	h := s.newHolding(buckets)
+	s.others[buckets] = h
+	h.reserve(expected, &s.spareRoom)
+	s.spareRoom.used.Add(buffers)
+	s.running.Go(func() {
+		err := s.copy(h)
+		if s.spareRoom.used.Add(-buffers); h.ready.end(err) != nil {
+			s.spareRoom.used.Add(-h.reserved)
+			*h.Table, h.whole = Table{}, false
+		}
+	})
+	return h
 }
 
 // copy fills the table of another rank's buckets: from the store as far as they are there, and otherwise from the makers.

@@ -52,6 +52,8 @@ type Table struct {
 	passes  []int // whose rows are in
 	// footprint counts all rows that came, also those that did not fit.
 	footprint int64
+	// reserved is what it has taken from its room, which is no less.
+	reserved int64
 	// weights takes the place of the rows and keys once they have outgrown their room.
 	weights keyWeights
 	// counts is nil unless the set combines rows. It has how many each stands for.
@@ -122,6 +124,12 @@ func (t *Table) overflowed() bool { return t.weights != nil }
 // nullKey is the number under which the rows with a NULL key are grouped.
 func (t *Table) nullKey() int32 { return int32(t.Keys.Len()) }
 
+// reserve raises the table's part of a room to so many bytes.
+func (t *Table) reserve(bytes int64, r *room) {
+	r.used.Add(max(bytes-t.reserved, 0))
+	t.reserved = max(t.reserved, bytes)
+}
+
 // add adds a piece's rows and bare keys.
 func (t *Table) add(from origin, piece []byte, r *room) error {
 	if err := t.set.Decode(piece, t.batch, &t.bareKeys); err != nil {
@@ -133,10 +141,10 @@ func (t *Table) add(from origin, piece []byte, r *room) error {
 		footprint += int64(t.batchKeys.Size()) // They are held twice.
 	}
 	t.footprint += footprint
-	if r.used.Add(footprint); len(t.keyOf)+t.batch.Rows() > plan.MaxPartitionRows {
+	if t.reserve(t.footprint, r); len(t.keyOf)+t.batch.Rows() > plan.MaxPartitionRows {
 		r.used.Store(max(r.used.Load(), r.limit+1))
 	}
-	if r.exceeded() {
+	if r.exceeded() || t.overflowed() { // Others may have left the room since.
 		t.weighInstead()
 		t.weighBatch()
 		return nil

@@ -1,6 +1,7 @@
 package bucket
 
 import (
+	"errors"
 	"math/rand/v2"
 	"runtime"
 	"slices"
@@ -8,6 +9,7 @@ import (
 
 	"lockstep/internal/data/columnar"
 	ct "lockstep/internal/data/columnar/columnartest"
+	"lockstep/internal/engine/ask"
 	"lockstep/internal/engine/key"
 	"lockstep/internal/engine/op/shuffle"
 	"lockstep/internal/engine/place"
@@ -101,5 +103,26 @@ func TestARangeHasOneOwnerAndTheSameWorkAndItsHeirsOwnItsPartsNext(t *testing.T)
 		Range{split.Span{From: 16, To: 20}, 1, false}, Range{split.Span{From: 20, To: 30}, 1, true}, Range{split.Span{From: 30, To: 32}, 1, true})
 	if got := NewLayout(task, 0, 5).Ranges; len(want) != 7 || !slices.Equal(got, append(want, before.Ranges[2:]...)) {
 		t.Errorf("the ranges are %v", got)
+	}
+}
+
+func TestATableThatHasOverflowedStaysSoWhenOthersLeaveItsRoom(t *testing.T) {
+	table, shared, empty := newTable(someSet, partition, 0, plan.GiB), &room{limit: 1}, []byte{0}
+	for _, others := range []int64{2, 0} {
+		shared.used.Store(others)
+		if ct.Check(t, table.add(origin{}, empty, shared)); !table.overflowed() {
+			t.Errorf("it takes rows while others have %d bytes", others)
+		}
+	}
+}
+
+func TestASecondServerDeclinesUnlessTheBuffersForTheRowsFitToo(t *testing.T) {
+	s := &Server{Config: Config{
+		Set: someSet, Layout: &Layout{Servers: place.Servers{Buckets: place.Cut, Ranks: 1}},
+		Sizes: &plan.Sizes{Pending: plan.MiB}, Filling: &plan.Work{Buckets: plan.Below(place.Cut)},
+	}}
+	s.spareRoom.limit = plan.MiB
+	if _, err := s.Hold(t.Context(), partition); !errors.Is(err, ask.ErrDeclined) {
+		t.Errorf("got %v", err)
 	}
 }

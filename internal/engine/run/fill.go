@@ -134,7 +134,7 @@ func (f feed) fetch(ctx context.Context, ranges []split.Span, each func(i int, m
 func (f feed) exchange(ctx context.Context, ranges []split.Span, each func(i int, morsel int64, piece []byte) error) ([]plan.Count, error) {
 	servers, cutter := f.buckets.Layout.Servers, f.from.Set.NewCutter(f.from.Sizes.Piece)
 	owned := servers.Owned(f.rank)
-	count, err := f.from.AllToAll(ctx, f.round, servers, func(first int, morsel int64, piece []byte) error {
+	byBucket, err := f.from.AllToAll(ctx, f.round, servers, func(first int, morsel int64, piece []byte) error {
 		if i := rangeOf(ranges, first); i >= 0 && ranges[i] == owned[rangeOf(owned, first)] {
 			return each(i, morsel, piece)
 		}
@@ -146,7 +146,11 @@ func (f feed) exchange(ctx context.Context, ranges []split.Span, each func(i int
 		})
 		return err
 	})
-	return []plan.Count{made(count)}, err
+	counts := make([]plan.Count, len(ranges))
+	for i, buckets := range ranges {
+		counts[i] = made(byBucket[int(buckets.From)])
+	}
+	return counts, err
 }
 
 // rangeOf returns which of some ranges in order has a bucket, or -1.

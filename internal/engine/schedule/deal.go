@@ -56,6 +56,8 @@ type Pass struct {
 	// Lacking are the buckets that have yet to take it, and Count is the sum of the others'.
 	Lacking plan.Ranges
 	Count   plan.Count
+	// Halvings is how often a round has been too long for it. Each time, a rank is given half as many of those buckets at once.
+	Halvings int
 }
 
 // Rows returns those of its morsels.
@@ -71,7 +73,7 @@ type Round struct {
 	Scanned []Morsel
 }
 
-// HasNewRows reports whether it takes any off the splits. Otherwise no smaller round could take its place.
+// HasNewRows reports whether it takes any off the splits.
 func (r *Round) HasNewRows() bool {
 	return slices.ContainsFunc(slices.Concat(r.Rows[:]...), func(rows int64) bool { return rows > 0 })
 }
@@ -90,11 +92,13 @@ type dealer struct {
 	*Progress
 	Order
 	shares []plan.Share
+	// putOff says, by skew.Side, that some buckets lack the open pass and are not given it.
+	putOff [2]bool
 }
 
 // Deal returns the next round's work and each rank's share, whose morsels have no pieces yet.
 func (p *Progress) Deal(o Order) ([]plan.Work, []plan.Share) {
-	d, set := dealer{p, o, make([]plan.Share, p.Ranks)}, &p.Set
+	d, set := dealer{Progress: p, Order: o, shares: make([]plan.Share, p.Ranks)}, &p.Set
 	p.Dealt = Round{}
 	if open := p.Tables[skew.Build].Open != nil; open || o.Reads[skew.Build] {
 		work := plan.Work{Action: plan.Filling, Stage: o.Fill, Set: o.Held, Pass: set.Passes}
@@ -120,7 +124,7 @@ func (p *Progress) Deal(o Order) ([]plan.Work, []plan.Share) {
 // allDealt reports whether the round has all rows of a table that remain.
 func (d *dealer) allDealt(side skew.Side) bool {
 	t := &d.Tables[side]
-	return !t.Unread() || len(t.Left) == 0 && slices.Equal(d.Slices(side), t.Splits)
+	return !d.putOff[side] && (!t.Unread() || len(t.Left) == 0 && slices.Equal(d.Slices(side), t.Splits))
 }
 
 func (d *dealer) probe() {
@@ -151,8 +155,32 @@ func (d *dealer) fill(side skew.Side, work plan.Work) plan.Ranges {
 		return nil
 	}
 	work.ID, work.Buckets = pass.ID, pass.Lacking
+	if pass.Halvings > 0 {
+		work.Buckets = d.halved(pass.Lacking, pass.Halvings)
+		d.putOff[side] = work.Buckets.Len() < pass.Lacking.Len()
+	}
 	d.add(work, pass.Morsels)
-	return pass.Lacking
+	return work.Buckets
+}
+
+// halved returns what remains of some buckets when each rank's are halved so many times, down to one.
+func (d *dealer) halved(buckets plan.Ranges, times int) (some plan.Ranges) {
+	for _, served := range d.served() {
+		own := slices.Collect(served.Within(buckets).All)
+		for _, bucket := range own[:(len(own)-1)>>times+1] {
+			some = append(some, plan.Range{From: bucket, To: bucket + 1})
+		}
+	}
+	return plan.Ranges(nil).Union(some)
+}
+
+// Overran notes that the round last dealt was too long.
+func (p *Progress) Overran() {
+	for _, t := range p.Tables {
+		if t.Open != nil {
+			t.Open.Halvings++
+		}
+	}
 }
 
 // cut takes the round's slices of a table, and returns their morsels.

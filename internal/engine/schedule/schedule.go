@@ -126,12 +126,9 @@ func (p *Progress) Fullest() float64 {
 // Begun reports whether any round of this epoch has been taken. That fixes the set's buckets.
 func (p *Progress) Begun() bool { return p.Tables[skew.Build].Rounds+p.Tables[skew.Probe].Rounds > 0 }
 
-// CanRestart reports whether nothing has counted that a new epoch could not take back.
-func (p *Progress) CanRestart() bool { return p.Written == 0 }
-
-// Restart begins a new epoch, in which nothing has been done. Attend must follow.
+// Restart begins a new epoch, in which nothing has been done, so the files so far must be discarded. Attend must follow, and may change the number of buckets.
 func (p *Progress) Restart() {
-	*p = Progress{Epoch: p.Epoch + 1, Ranks: p.Ranks, Late: p.Late, IDs: p.IDs}
+	*p = Progress{Epoch: p.Epoch + 1, Ranks: p.Ranks, Late: p.Late, IDs: p.IDs, Set: Set{Buckets: p.Set.Buckets}}
 }
 
 // A round may count nothing, if the few ranks that had work died. So that a job cannot go on like that for ever, no work may be left

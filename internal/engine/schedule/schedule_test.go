@@ -29,6 +29,8 @@ type world struct {
 	trouble float64
 	ranks   int
 	shuffle bool
+	// overruns says that rounds are given up for being too long.
+	overruns bool
 
 	objects []object // by Where
 	// joined and filled count, by bucket and row, how often that probe row's matches were written, and that build row was saved.
@@ -111,7 +113,10 @@ func (w *world) deal() ([]plan.Work, []plan.Share) {
 func (w *world) round() {
 	work, shares := w.deal()
 	if w.rareFault() {
-		if w.p.CanRestart() && w.fault() {
+		if w.overruns {
+			w.p.Overran()
+		}
+		if w.p.Written == 0 && w.fault() {
 			w.p.Restart()
 			w.forget()
 		}
@@ -349,6 +354,17 @@ func TestEveryRowMeetsEveryBucketOnceWhateverGoesWrong(t *testing.T) {
 	})
 }
 
+func TestPassesThatAreMadeSmallerStillReachEveryBucketOnce(t *testing.T) {
+	eachWorld(t, *seeds/4, func(w *world) {
+		w.trouble, w.overruns = 0.5, true
+		for rounds := 0; rounds < 15 && !w.finished(); rounds++ {
+			w.round()
+		}
+		w.trouble = 0
+		w.finish(30 + 2*w.p.Set.Buckets + len(w.p.Tables[0].Left) + len(w.p.Tables[1].Left))
+	})
+}
+
 func TestAJobWithoutFaultsTakesOneRound(t *testing.T) {
 	eachWorld(t, 100, func(w *world) { w.finish(1) })
 }
@@ -411,5 +427,23 @@ func TestARankThatStaysLateIsAwayForLongerEachTime(t *testing.T) {
 	}
 	if !slices.Equal(tried, []int{0, 2, 5, 10, 19}) {
 		t.Errorf("it got rows in the rounds %v", tried)
+	}
+}
+
+func TestAPassThatIsTooLongGetsFewerRowsOrElseFewerBuckets(t *testing.T) {
+	for taken, want := range map[bool][2]int{false: {50, 32}, true: {100, 8}} {
+		p := &Progress{}
+		deal := func(parts int) plan.Work {
+			p.Attend(Attendance{Ranks: 2, Least: 2}, [2]Source{groups{}, groups{{Rows: 100}}})
+			work, _ := p.Deal(Order{Stages: stages, Shuffle: true, Reads: [2]bool{skew.Probe: true}, Parts: parts, Morsels: func(_ skew.Side, s split.Span) []split.Span { return []split.Span{s} }})
+			return work[0]
+		}
+		deal(1)
+		_, err := p.Take([]plan.Result{{Done: []plan.Done{1: {OK: taken}}}, {}})
+		must(t, err)
+		p.Overran()
+		if w := deal(2); [2]int{int(w.Rows), w.Buckets.Len()} != want {
+			t.Errorf("it has %d rows for the buckets %v, want %v", w.Rows, w.Buckets, want)
+		}
 	}
 }

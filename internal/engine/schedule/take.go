@@ -53,9 +53,27 @@ func (p *Progress) Take(results []plan.Result) ([]Leaving, error) {
 	t.takeFlags()
 	if p.Stalled++; t.counted {
 		p.Stalled = 0
+	} else if !slices.ContainsFunc(p.Dealt.Work, func(w plan.Work) bool { return w.Action == plan.Scanning }) {
+		p.takeBack()
 	}
 	p.Dealt = Round{}
 	return t.leavers(), t.checkSaved()
+}
+
+// takeBack puts the rows of the round's new passes back in the splits. No bucket has them, so they can be cut smaller.
+func (p *Progress) takeBack() {
+	for side, pass := range p.Dealt.Passes {
+		if len(pass.Morsels) == 0 {
+			continue
+		}
+		t := &p.Tables[side]
+		for rank, rows := range p.Dealt.Rows[side] {
+			t.Splits[rank].From -= rows
+		}
+		if t.Open, t.Rounds = nil, t.Rounds-1; skew.Side(side) == skew.Build {
+			p.Set.Passes--
+		}
+	}
 }
 
 func (t *taker) take(at int, work *plan.Work) error {

@@ -67,7 +67,9 @@ type Router struct {
 func NewRouter(partitions int, data []byte) (*Router, error) {
 	grids := make([]Grid, len(data)/binary.Size(Grid{}))
 	n, err := binary.Decode(data, binary.LittleEndian, grids)
-	unfit := func(g Grid) bool { return int(g.First) >= partitions || g.Ranks() < 1 || g.Ranks() > partitions }
+	unfit := func(g Grid) bool {
+		return int(g.First) >= partitions || g.Ranks() < 1 || g.Ranks() > partitions || g.Stay && int(g.Columns) < partitions
+	}
 	if err != nil || n != len(data) || slices.ContainsFunc(grids, unfit) {
 		return nil, errors.New("the list of heavy keys is damaged")
 	}

@@ -51,6 +51,18 @@ type tier struct {
 	most     chan struct{} // closed when most have been fetched
 }
 
+// forReplies returns the two parts of that memory. A load has Pending bytes for all partitions, so the loads of as many makers have that much for one.
+func (z Sizes) forReplies(buckets split.Span) (even, large int64) {
+	loads := int64(z.Pending) * buckets.Rows() / place.Cut
+	return 2 * loads, max(loads, 2*int64(z.Piece))
+}
+
+// Fetching returns the memory that a Fetch of some buckets takes.
+func (z Sizes) Fetching(buckets split.Span) int64 {
+	even, large := z.forReplies(buckets)
+	return even + large
+}
+
 // largestPage keeps a link busy for many round trips.
 const largestPage = mib
 
@@ -59,9 +71,9 @@ func (f *Filling) newFetch(buckets split.Span, each func(int64, []byte) error) *
 	for _, morsels := range f.Morsels {
 		makers, tiers = makers+min(morsels, 1), max(tiers, morsels)
 	}
-	// A load has Pending bytes for all partitions, so the loads of as many makers have that much for one.
-	limit := min(2*f.Sizes.Pending/max(makers, 1), largestPage)
-	g := &fetch{Filling: f, each: each, giving: make(chan struct{}, 1), largeSize: int64(max(f.Sizes.Pending, 2*f.Sizes.Piece))}
+	even, large := f.Sizes.forReplies(buckets)
+	limit := min(even/int64(max(makers, 1)), largestPage)
+	g := &fetch{Filling: f, each: each, giving: make(chan struct{}, 1), largeSize: large}
 	g.request = request{Fill: f.ID, Partition: uint16(buckets.From / place.Cut), Buckets: mask((1<<buckets.Rows() - 1) << (buckets.From % place.Cut)), Limit: uint32(limit)}
 	g.large = semaphore.NewWeighted(g.largeSize)
 	for range tiers {

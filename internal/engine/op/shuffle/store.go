@@ -14,16 +14,18 @@ import (
 type label struct {
 	Morsel int64  // its first row
 	Bucket uint32 // the first that the piece is for
+	// Counted says that it follows the morsel's Count instead, which goes to the first bucket of its own partition.
+	Counted bool
 }
 
 // AllToAll takes the place of Start and Fetch if the exchange is through the store, where a request would cost two objects.
 // Every rank calls it. It reads its own morsels, and sends each bucket's rows to its owner, the same bytes in every attempt.
 //
-// each is as for Fetch, and is also told which range of servers.Owned the piece is for, by its first bucket. It may be
-// nil in a replay. The count is that of the rank's own morsels. If any rank has refused before, all get ErrRefused.
-func (f *Filling) AllToAll(ctx context.Context, r *lockstep.Round, servers place.Servers, each func(bucket int, morsel int64, piece []byte) error) (Count, error) {
+// each is as for Fetch, and is also told which range of servers.Owned the piece is for, by its first bucket.
+// The counts are by bucket, as Fetch would give them. If any rank has refused before, all get ErrRefused.
+func (f *Filling) AllToAll(ctx context.Context, r *lockstep.Round, servers place.Servers, each func(bucket int, morsel int64, piece []byte) error) (map[int]Count, error) {
 	s := &pusher{Filling: f, servers: servers}
-	givenUp := f.refused.Load()
+	givenUp, counts := f.refused.Load(), map[int]Count{}
 	receive := lockstep.EachBatch(func(_ lockstep.Rank, data []byte) error {
 		if givenUp = givenUp || len(data) == 0; givenUp {
 			return nil
@@ -33,16 +35,20 @@ func (f *Filling) AllToAll(ctx context.Context, r *lockstep.Round, servers place
 		if _, err := binary.Decode(data[end:], binary.LittleEndian, &l); err != nil {
 			return errMalformed
 		}
-		return each(int(l.Bucket), l.Morsel, slices.Clone(data[:end]))
+		if !l.Counted {
+			return each(int(l.Bucket), l.Morsel, slices.Clone(data[:end]))
+		}
+		var count Count
+		_, err := binary.Decode(data, binary.LittleEndian, &count)
+		count.Add(counts[int(l.Bucket)])
+		counts[int(l.Bucket)] = count
+		return err
 	})
-	if each == nil && r.Replaying() {
-		receive = nil
-	}
 	err := r.AllToAll(ctx, s.send, receive)
 	if err == nil && givenUp {
 		err = ErrRefused
 	}
-	return s.count, err
+	return counts, err
 }
 
 // A pusher is the sending side of an all-to-all.
@@ -50,7 +56,6 @@ type pusher struct {
 	*Filling
 	servers place.Servers
 	out     *lockstep.Sender
-	count   Count
 }
 
 func (s *pusher) send(ctx context.Context, out *lockstep.Sender) error {
@@ -79,7 +84,11 @@ func (s *pusher) refuse(ctx context.Context) error {
 
 func (s *pusher) unload(ctx context.Context, l load) error {
 	if l.last {
-		s.count.Add(l.count)
+		data, _ := binary.Append(nil, binary.LittleEndian, l.count) // Both have a fixed size.
+		data, _ = binary.Append(data, binary.LittleEndian, label{l.morsel, uint32(l.stay * place.Cut), true})
+		if err := s.out.Send(ctx, lockstep.Rank(s.servers.Owner(l.stay*place.Cut)), data); err != nil {
+			return err
+		}
 	}
 	for i := range s.Set.Partitions {
 		// Each rank begins with the next and ends with its own, so that they do not all turn to the same receiver.
@@ -118,8 +127,8 @@ func (s *pusher) sendPieces(ctx context.Context, to int, l load, buckets split.S
 		if err := CheckSize(piece); err != nil {
 			return err
 		}
-		end, _ := binary.Append(nil, binary.LittleEndian, label{l.morsel, uint32(buckets.From)}) // It has a fixed size.
-		if cap(piece)-len(piece) < len(end) {                                                    // append would add a quarter, which is held until the round ends.
+		end, _ := binary.Append(nil, binary.LittleEndian, label{l.morsel, uint32(buckets.From), false}) // It has a fixed size.
+		if cap(piece)-len(piece) < len(end) {                                                           // append would add a quarter, which is held until the round ends.
 			piece = append(make([]byte, 0, len(piece)+len(end)), piece...)
 		}
 		if err := s.out.Send(ctx, lockstep.Rank(to), append(piece, end...)); err != nil {

@@ -45,8 +45,10 @@ func TestAnAllToAllBringsTheSameRowsAlsoToFewerRanksThanPartitions(t *testing.T)
 			for _, buckets := range servers.Owned(int(r.Rank())) {
 				own[int(buckets.From)] = &harvest{rank: w.ranks[0], buckets: buckets}
 			}
-			count, err := f.AllToAll(ctx, r, servers, func(bucket int, morsel int64, piece []byte) error { return own[bucket].add(morsel, piece) })
-			own[-1-int(r.Rank())] = &harvest{count: count}
+			counts, err := f.AllToAll(ctx, r, servers, func(bucket int, morsel int64, piece []byte) error { return own[bucket].add(morsel, piece) })
+			for bucket, count := range counts {
+				own[bucket].count = count
+			}
 			mu.Lock()
 			defer mu.Unlock()
 			maps.Copy(all, own)

@@ -41,7 +41,7 @@ func (p *planner) lookupRetries() int {
 
 // makeRoom answers a round that was given up because a rank's buckets did not fit. It returns an error if it can do nothing.
 func (p *planner) makeRoom(o plan.Overflow) error {
-	if work := p.Progress.Dealt.Work; work[0].Action == plan.Filling && work[0].Set == heldSet && p.Progress.CanRestart() {
+	if work := p.Progress.Dealt.Work; work[0].Action == plan.Filling && work[0].Set == heldSet {
 		return p.buildAgain(o)
 	}
 	if p.lackedOnlyWhatOthersGot(o.Footprint) {
@@ -51,7 +51,7 @@ func (p *planner) makeRoom(o plan.Overflow) error {
 	if p.saved.Memory > o.Memory || p.useAllRanks() {
 		return nil
 	}
-	return p.partitionError(o.Footprint)
+	return p.buildAgain(o) // Several ranks may have shared them in the build.
 }
 
 // useAllRanks reports whether some ranks had the buckets of others. From now on none does.
@@ -73,7 +73,11 @@ const mostBuilds = 4
 func (p *planner) buildAgain(o plan.Overflow) error {
 	p.FailedBuilds++
 	hopeful := p.planForMore(o.Footprint) || p.Spread.Widen(o.Lines, p.Estimates.Grids) && p.FailedBuilds-p.Excused < mostBuilds ||
-		p.saved.Memory > o.Memory || p.useAllRanks() // The job may have been resumed with more memory.
+		p.saved.Memory > o.Memory || p.useAllRanks() || p.partitions() != p.saved.Ranks // The job may have been resumed with other workers.
+	if build := &p.Progress.Tables[skew.Build]; !build.Unread() && build.Open == nil { // The sample's grids are forgotten.
+		p.NeedsSampling = p.canSample()
+	}
+	p.discardAll = p.Progress.Written > 0
 	p.Progress.Restart()
 	if p.Tables[skew.Build].WholeFiles = false; hopeful {
 		return nil

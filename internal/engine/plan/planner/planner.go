@@ -78,9 +78,10 @@ type planner struct {
 	// Reaches are the inputs' globs that go through the output's location.
 	Reaches []table.Reach
 
-	saved   *lockstep.Saved
-	notes   map[string]any // for the next plan alone
-	discard []string       // likewise
+	saved      *lockstep.Saved
+	notes      map[string]any // for the next plan alone
+	discard    []string       // likewise
+	discardAll bool           // likewise
 }
 
 // Plan is the join's lockstep.Program.Plan.
@@ -114,8 +115,10 @@ func Replan(_ context.Context, s *lockstep.Saved) (*lockstep.Plan, error) {
 			return nil, lockstep.Refuse(err)
 		}
 	case s.Memory < s.Plan.Memory: // which says nothing of the pace
-	case p.Phase == finishing, p.Phase != sampling && !p.Progress.Dealt.HasNewRows(): // It has only one size.
+	case p.Phase == finishing, p.Phase != sampling && !p.Progress.Dealt.HasNewRows():
+		p.Progress.Overran()
 	case p.Phase != sampling:
+		p.Progress.Overran()
 		p.Pace.overran(p.aim(p.Phase))
 	case !p.SmallSample:
 		p.SmallSample = true
@@ -215,7 +218,7 @@ func (p *planner) encode(task plan.Task, shares []plan.Share) (round *lockstep.P
 	}
 	p.addPieces(&task, shares)
 	round = &lockstep.Plan{
-		Label: p.Phase.String(), MaxRows: p.MaxRows, Memory: p.saved.Memory, Least: p.leastFinishing(), Notes: p.roundNotes(), Discard: p.discard,
+		Label: p.Phase.String(), MaxRows: p.MaxRows, Memory: p.saved.Memory, Least: p.leastFinishing(), Notes: p.roundNotes(), Discard: p.discard, DiscardAll: p.discardAll,
 		Retry: p.catchesUp() || p.Progress.Tables[skew.Build].Open != nil, Done: p.Progress.Done(), Total: p.Job.Rows[skew.Build] + p.Job.Rows[skew.Probe],
 	}
 	if p.catchesUp() {

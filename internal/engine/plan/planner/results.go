@@ -36,7 +36,7 @@ func (p *planner) takeResults() error {
 		return fmt.Errorf("round %d of the join does not add up: %w", p.saved.Round, err)
 	}
 	p.SecondCopies.addLeft(p.saved.Round, left)
-	if isTimed {
+	if isTimed && p.Progress.Stalled == 0 { // Work that was left says nothing of how long it takes.
 		p.Pace.observe(p.life(), aim, slices.Max(p.saved.Took).Seconds(), worst.Loading.Seconds())
 	}
 	if !catchesUp {
@@ -44,7 +44,7 @@ func (p *planner) takeResults() error {
 	}
 	p.NeedsSampling = false // The routes are fixed now.
 	if build := &p.Progress.Tables[skew.Build]; !build.Unread() && build.Open == nil {
-		p.Estimates.Grids, p.Spread = nil, skew.Spread{} // Grids has all that is still needed of them.
+		p.Estimates.Grids = nil // Grids has all that is still needed of them.
 	}
 	if slices.ContainsFunc(results, func(r plan.Result) bool { return r.Left == plan.NoRoom || r.Swamped }) {
 		p.FailedLookups++ // which makes waves smaller
