@@ -83,4 +83,4 @@ The rank's buckets are always done again in a leftover round. That took 1.1 s if
 - With two ranks, nobody is late unless missing: there is no "most".
 - A share of one morsel, as at 1,000 ranks, has one second maker, who needs as long as the first.
 - The bytes of a second copy are those between ranks. What a second maker reads from the store is not counted.
-- A lookup through the store took 3 to 10 s more CPU than before, of 13 to 23, in most pairs of runs. Where we split it, the user time was equal.
+- A lookup through the store took 3 to 10 s more CPU than before, of 13 to 23, in most pairs of runs. Where we split it, the user time was equal, page faults were 6% more, and system time varied from 4 to 19 s in the old version alone. It needs a quiet machine.
