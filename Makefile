@@ -47,6 +47,7 @@ unit:
 	cd join && ../build/join.test -test.list '^(Test|Fuzz|Example)' > ../build/join.tests
 	cd join && xargs -P $(PROCESSES) -I NAME ../build/join.test $(FOUR_CORES) -test.timeout 40m -test.run '^NAME$$' < ../build/join.tests
 	$(GO_TEST) ./internal/location
+	$(GO_TEST) ./join -run OfALargeJob
 	$(GO_TEST) ./internal/sim -seeds 10000
 
 # The tests that start real servers, labs and DuckDB are a module of their own.

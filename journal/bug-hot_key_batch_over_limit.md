@@ -6,6 +6,6 @@
 
 **Fix.** A message ends once it has a batch's bytes of rows, and the rest follows in others. Bare keys, which had the same flaw, are cut likewise. Where the cuts fall depends only on the rows and the plan, so a replay sends the same bytes.
 
-**Test.** `TestWhatWaitsForOneRankIsSentInMessagesOfBoundedSize` in join/internal/exec. `TestAShuffleSendsAFullOutboxInSeveralMessages` in join checks the answer when messages are cut, and `TestAReplayCutsAShufflesMessagesInTheSamePlaces` that a death then costs no round.
+**Test.** `TestAHotKeyIsShuffledWithTheBuffersOfALargeJob` in join. `TestAShuffleSendsAFullOutboxInSeveralMessages` in join checks the answer when messages are cut, and `TestAReplayCutsAShufflesMessagesInTheSamePlaces` that a death then costs no round.
 
 **Cost.** None was measured. With evenly spread keys a message is smaller than a batch, and is not cut.

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"lockstep/internal/joblog"
+	"lockstep/internal/platform/launch"
 	"lockstep/internal/proto/control"
 	it "lockstep/internal/proto/identity/identitytest"
 	"lockstep/internal/proto/wire"
@@ -214,5 +215,27 @@ func TestAReportsTimesIncludeTheTimeWithoutACoordinator(t *testing.T) {
 	}
 	if len(times) != 6 || slices.Min(times) < time.Hour.Seconds() || slices.Max(times) > r.WallSeconds {
 		t.Errorf("a job of %g s has the times %v", r.WallSeconds, times)
+	}
+}
+
+// A job's first roster cannot fill, and its coordinator is replaced meanwhile. It must not keep its other workers waiting, at a cost.
+// If the quota is the cause, it dismisses them within a minute and waits without them. Otherwise it fails within three.
+func TestCaseATakeoverBeforeTheFirstRosterFills(t *testing.T) {
+	for _, answer := range []error{launch.ErrThrottled, nil} {
+		atQuota := answer != nil
+		s := newEmptyHarness(t, 2)
+		s.arrive(1, 0)
+		s.Launched(1, answer)
+		s.wait(5*time.Second, atQuota, answer)
+
+		s = s.takeOver()
+		s.Hello(1, control.Hello{Ticket: control.Ticket{Peer: wire.Peer{Incarnation: first(0)}}, Version: wire.Version}, Caller{Key: []byte("1"), Certified: true})
+		if atQuota {
+			if s.wait(time.Minute, true, answer); s.ranks[0].active() {
+				t.Error("a minute after the takeover, it still keeps its worker")
+			}
+		} else if _, reason := s.wait(3*time.Minute, false, nil); reason == "" || reason == resigned {
+			t.Errorf("three minutes after the takeover, it has ended for %q", reason)
+		}
 	}
 }

@@ -1,0 +1,43 @@
+//go:build !race
+
+// The race detector would make this take a minute and 5 GB.
+
+package join
+
+import (
+	"context"
+	"encoding/json"
+	"testing"
+
+	"lockstep"
+	"lockstep/internal/engine/plan"
+	"lockstep/locksteptest"
+)
+
+// Two ranks get the sizes of 1,100 workers of 8 GiB, with which more waits for one rank than a message may hold.
+func TestAHotKeyIsShuffledWithTheBuffersOfALargeJob(t *testing.T) {
+	c := trial{
+		left: rowsOf(320_000, func(int) int { return 5 }), right: rowsOf(1000, unique),
+		args: Args{Plan: PlanShuffle}, options: locksteptest.Options{Ranks: 2, Memory: 8 * gib},
+	}
+	c.left.padBytes, c.left.fileRows = func(int) int { return 2000 }, 20_000
+
+	var large plan.Task
+	program := altered(func(o *plan.Task) { o.Sizes = large.Sizes })
+	inner := program.Plan
+	program.Plan = func(ctx context.Context, s *lockstep.Saved) (*lockstep.Plan, error) {
+		if s.Plan == nil {
+			told := *s
+			told.Ranks, told.Listing = 1100, nil
+			first, err := Program.Plan(ctx, &told)
+			if err != nil {
+				return nil, err
+			}
+			if err := json.Unmarshal(first.Common, &large); err != nil {
+				return nil, err
+			}
+		}
+		return inner(ctx, s)
+	}
+	c.check(t, c.start(t, program))
+}
