@@ -87,3 +87,17 @@ A step that fills its worker fails its job after three kills, in Go and in Pytho
 
 If the store does not answer the command's last look, and the job had committed or has a standby, "failed" may be false. Status 0 would be a guess, and a new status would break schedules that retry on 1, which is the right thing to do here too.
 So the status stays 1, the reason begins with `cannot tell whether the job has succeeded`, and the report has `unsure`.
+
+## An independent review
+
+Joins of two workers ran behind a proxy, which failed every request from a chosen one on. One run each.
+
+| Found | Before | Now |
+|---|---|---|
+| `--max-cost` did not hold while a save waited for the store, which used to be a minute at most | It ran to its timeout, for 74 s | Stopped after 20 s, as it is within a round |
+| A silent outage that outlasts the workers makes the coordinator resign, and its successor had a whole timeout again | 187 s for a timeout of 100 | 103 s. The command knows when the round began, and ends the wait |
+
+What held: Ctrl-C at six moments, with 503s and with silence, ended the command in 3 to 6 s, or 11 s after the commit. A denial at those moments ended it within 0.3 s, and a store that never answered after 66 s.
+
+An elastic program that calls, puts, gets and discards a file in every round ran 24 drawn stories, half of them on versitygw: kills and freezes at a full quota, a takeover on an event such as a closing, and then
+a resume on another number of workers, in 16 with an object deleted. Every output was exact, and no discarded file, upload or object stayed behind.

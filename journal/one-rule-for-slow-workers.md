@@ -17,7 +17,7 @@ A shuffle of 1M by 150,000 rows on links of 80 Mbit/s takes 2 to 3 s clean on fo
 | All 4 lose a fifth for 40 s | 42, 44, 44; two healthy workers were replaced once | 42, 44, 44 |
 | **Two of 4 at 1 Mbit/s** | 30, 31, 57; both are replaced | **46, 52, 76** |
 
-Nobody was replaced in the last column. The last row is a loss: a rank leaves its work only once two thirds have finished. So is `--exchange store`, which has no second copies and now no rule either. We did not measure that.
+Nobody was replaced in the last column. The last row is a loss: a rank leaves its work only once two thirds have finished.
 And a round still waits for a slow worker's empty result. At 500 kbit/s that came 2.6 to 5.3 s after the median rank's in three rounds of four. Our guess is that it queues behind the requests that the worker goes on serving.
 
 ## What serves `ReplaceSlow`
@@ -80,3 +80,20 @@ The load may have hidden a gain, since it stretches the patience of four leases 
 
 The summary and the page now put the note `second_copies` into words. On real runs, a worker that had died silently was at first called slow, because those who ask give up on it
 before the coordinator does. So a death of that rank in that round takes the place of their reason.
+
+## An independent review
+
+`--exchange store` has no second copies, and at first had no rule either. A shuffle of 400,000 by 60,000 rows, on four workers at 80 Mbit/s, of which one had:
+
+| | 1 Mbit/s | 40% loss |
+|---|---|---|
+| 767092a9 | 16 | 16 |
+| No rule | 51 | 79 |
+| The join sets `ReplaceSlow` | 19, 55, 56 | 19, 19, 21 |
+| And only over twice the others' rows spare a worker | 16, 16, 16, 17 | Not run |
+
+Any row beyond the average had spared it, and half of all workers have one. Its lag then fell for 12 s, so the verdict took 36 s. Up to twice the rows need no exception, since the rule allows twice the time.
+Our first guess was that the slow worker looked as if it waited. A trace of the coordinator showed that it did not.
+
+**An outage did cost a worker.** If the store went out when half of the ranks had finished, another was replaced as slow, both with 503s and with silence. The rule asked whether a request of the coordinator's had been failing for 2 s,
+but its only request then is a poll that ends after one. It now goes by the poll, and by the workers' refusals. The same two runs replace nobody.

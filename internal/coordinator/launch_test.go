@@ -45,6 +45,17 @@ func withVacancy(t *testing.T) harness {
 	return s
 }
 
+func TestOnlyASuccessorIsToldThatItsRankLostAWorkerAndOnlyInThatRound(t *testing.T) {
+	s := withVacancy(t)
+	if s.arrive(3, 1); s.start(0).Replaced || !s.start(1).Replaced {
+		t.Errorf("they are told %+v and %+v", s.start(0), s.start(1))
+	}
+	s.finish(1, 3)
+	if s.save(); s.start(1).Replaced {
+		t.Error("it is told so in the next round")
+	}
+}
+
 func TestTheSlowestColdStartIsNotLaunchedTwice(t *testing.T) {
 	if launches, _ := withVacancy(t).wait(4500*time.Millisecond, false, nil); launches != 1 {
 		t.Errorf("%d launches", launches)
@@ -186,7 +197,7 @@ func TestWorkersThatEachHoldTheQuotaAndNeverComeEndTheJobOrItsCoordinator(t *tes
 			freed, second := s.wait(time.Second, false, nil)
 			total, reason = total+held+freed, cmp.Or(first, second)
 		}
-		asItShould := strings.Contains(reason, "not saved within 20m") && s.now < 21*time.Minute
+		asItShould := strings.Contains(reason, "not saved within 20m") && s.now < 21*time.Minute && total <= 40 // one for each free place
 		if name == "that lost all" {
 			asItShould = reason == resigned && total == resignAfter
 		}

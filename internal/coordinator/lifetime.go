@@ -70,8 +70,7 @@ func (m *Machine) outlasted(r wire.Rank) bool {
 	s := &m.ranks[r]
 	ending := s.deadline-m.now < min(s.life()/20, time.Second)
 	lastChance := s.deadline+s.life() > m.log.Advanced+m.config.RoundTimeout
-	refused := s.heartbeat.Store.Failure != "" && !s.heartbeat.Store.Unreached // A smaller round would be too.
-	return s.active() && ending && !refused && m.checkpoints[r] == nil && (s.hasWholeLife(m.opened) || lastChance)
+	return s.active() && ending && !s.isRefused() && m.checkpoints[r] == nil && (s.hasWholeLife(m.opened) || lastChance)
 }
 
 func (m *Machine) replanIfTooLong() {

@@ -22,10 +22,17 @@ const (
 // storeWatch is what a coordinator knows of the store.
 type storeWatch struct {
 	own store.Contact
+	// isOut says that the last poll got no answer. A poll is too short for own to tell of that.
+	isOut bool
 	// cutOffFor counts the polls that got no answer though a worker did.
 	cutOffFor int
 	// workerAnswered says that one did since the last poll, and workersReach that one ever has.
 	workerAnswered, workersReach bool
+}
+
+// isRefused reports whether the store keeps failing a worker's request, as it would any other worker's.
+func (h *holder) isRefused() bool {
+	return h.heartbeat.Store.Failure != "" && !h.heartbeat.Store.Unreached
 }
 
 // onContact is given what a heartbeat says of the store, before that replaces the last.
@@ -45,7 +52,7 @@ func (m *Machine) StorePolled(answered bool, own store.Contact) {
 	case own.Unreached:
 		m.resignIfCutOff()
 	}
-	w.own, w.workerAnswered = own, false
+	w.own, w.isOut, w.workerAnswered = own, !answered, false
 }
 
 func (m *Machine) replaceCutOff() {

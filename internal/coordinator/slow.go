@@ -38,14 +38,14 @@ func (m *Machine) isWaiting(r wire.Rank) bool {
 
 // replaceSlow is given the time since the last tick.
 func (m *Machine) replaceSlow(span time.Duration) {
-	if m.phase != running || !m.log.Plan.ReplaceSlow || span > detector.Overdue || m.store.own.Failure != "" {
+	if m.phase != running || !m.log.Plan.ReplaceSlow || span > detector.Overdue || m.store.isOut {
 		return // Neither a pause of the coordinator nor an outage of the store is a worker's fault.
 	}
 	var waiting, theirRows int64
 	for r := range wire.Rank(len(m.ranks)) {
 		h := &m.ranks[r].heartbeat
-		if (!h.Registered || h.Routes.Missing > 0 || m.detector.Late(r)) && !m.canDoWithout(r) {
-			return // Any rank may be held up by that, and the cure is the detector's.
+		if (!h.Registered || h.Routes.Missing > 0 || m.detector.Late(r) || m.ranks[r].isRefused()) && !m.canDoWithout(r) {
+			return // Any rank may be held up by that, and the cure lies elsewhere.
 		}
 		if m.isWaiting(r) {
 			waiting, theirRows = waiting+1, theirRows+h.RowsOut
@@ -65,7 +65,7 @@ func (m *Machine) replaceSlow(span time.Duration) {
 		if s.heartbeat.RowsOut != s.lag.rowsOut {
 			s.lag.rowsOut, s.lag.producedAt = s.heartbeat.RowsOut, m.now
 		}
-		hasMoreToDo := s.lag.rowsOut*waiting > theirRows && m.now-s.lag.producedAt < slowPatience
+		hasMoreToDo := s.lag.rowsOut*waiting > 2*theirRows && m.now-s.lag.producedAt < slowPatience // Its lead covers less.
 		if 2*waiting < int64(len(m.ranks)) || m.isWaiting(r) || hasMoreToDo {
 			s.lag.time -= span
 		} else {

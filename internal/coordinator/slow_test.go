@@ -24,7 +24,7 @@ func newSlowRound(t *testing.T) slowRound {
 	return slowRound{s}
 }
 
-// expect lets time pass, in which each rank works (w), works and produces rows (p), waits (.) or has no links (x).
+// expect lets time pass, in which each rank works (w), works and produces rows (p), waits (.), is refused by the store (r) or has no links (x).
 // It checks which ranks lose their workers, and after how many seconds. Successors come at once.
 func (s slowRound) expect(seconds int, states, want string) {
 	s.t.Helper()
@@ -35,6 +35,8 @@ func (s slowRound) expect(seconds int, states, want string) {
 			heartbeat := &control.Heartbeat{Registered: state != 'x', Waiting: state == '.', RowsOut: s.ranks[r].heartbeat.RowsOut}
 			if state == 'p' {
 				heartbeat.RowsOut++
+			} else if state == 'r' {
+				heartbeat.Store.Failure = "503"
 			}
 			s.Message(s.ranks[r].conn, control.Up{Attempt: s.log.Attempt, Heartbeat: heartbeat})
 		}
@@ -113,7 +115,12 @@ func TestAWorkerThatProducesMoreRowsThanTheOthersIsSparedUntilItStalls(t *testin
 	s := newSlowRound(t)
 	s.expect(5, "pppp", "")
 	s.expect(100, "..p.", "")
-	s.expect(200, "..w.", "2 at 141")
+	s.expect(200, "..w.", "2 at 131")
+
+	s = newSlowRound(t)
+	s.ranks[2].heartbeat.RowsOut = 10 // A few more are no excuse.
+	s.expect(5, "pppp", "")
+	s.expect(20, "..w.", "2 at 17")
 
 	s = newSlowRound(t)
 	s.ranks[0].heartbeat.RowsOut = 1e6
@@ -124,7 +131,10 @@ func TestNeitherAnOutageOfTheStoreNorAPauseOfTheCoordinatorMakesAWorkerSlow(t *t
 	s := newSlowRound(t)
 	s.StorePolled(false, store.Contact{Failure: "503"})
 	s.expect(100, "..w.", "")
+	s.StorePolled(false, store.Contact{}) // It has no other request.
+	s.expect(100, "..w.", "")
 	s.StorePolled(true, store.Contact{Answers: 1})
+	s.expect(100, "..r.", "")
 	s.expect(5, "..w.", "")
 	s.SetClock(s.now + time.Minute)
 	s.expect(10, "..w.", "")

@@ -186,6 +186,8 @@ func (p *planner) planRound() (*lockstep.Plan, error) {
 		return nil, err
 	}
 	round.Takes = duration(p.loading(p.Phase) + p.Pace.Planned*p.Pace.Slowdown)
+	// Through the store nobody can do a slow worker's work. In a longer round, the others would die before its successor had caught up.
+	round.ReplaceSlow = p.viaStore() && round.Takes < duration(p.life()/3)
 	// A build round's speed says too little about a probe round's to show a time left.
 	if probe := &p.Progress.Tables[skew.Probe]; p.Phase == probing && probe.Rounds > 0 && probe.Open == nil {
 		round.Left = round.Takes * time.Duration(rounds)
