@@ -100,6 +100,25 @@ func TestASecondServerIsAskedOnlyForWhatIsLateBesideItsSiblings(t *testing.T) {
 	}
 }
 
+func TestTheMoreAreLateTheLongerTheyAreWaitedFor(t *testing.T) {
+	for _, test := range []struct {
+		late   int
+		takes  time.Duration
+		copied bool
+	}{{2, 2 * time.Second, true}, {50, 2 * time.Second, false}, {50, never, true}} {
+		synctest.Test(t, func(t *testing.T) {
+			n := &network{takes: slices.Repeat([]time.Duration{tick}, 250)}
+			for i := range test.late {
+				n.takes[2*i] = test.takes
+			}
+			a := New(n)
+			if _, took := n.askAll(t, a); took >= never || len(a.Copies()) > 0 != test.copied {
+				t.Errorf("with %d that take %v, all took %v, with copies for %d", test.late, test.takes, took, len(a.Copies()))
+			}
+		})
+	}
+}
+
 func TestWhoWasLateIsNotWaitedForUntilItAnswersAgain(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		n := &network{takes: []time.Duration{never, tick, tick, tick}}

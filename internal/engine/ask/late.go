@@ -5,6 +5,9 @@ import "time"
 const (
 	// Patience is the least that a request waits beyond its siblings: a few lost packets, or a busy server's turn.
 	Patience = 500 * time.Millisecond
+	// That holds while only a few are open, and the wait grows with each one more. Second copies for many would add much load,
+	// and many are seldom late for a cause of their own. See journal/second-copies-at-scale.md.
+	few = 5
 	// Waiting is counted in ticks, and not read from the clock. So an asker that was paused or had no core blames nobody.
 	tick = 25 * time.Millisecond
 )
@@ -20,11 +23,12 @@ type Group struct {
 	// lacking is how many more must be answered to make most of them. took is the longest wait among those.
 	lacking int
 	took    time.Duration
+	open    int // all that are not answered
 }
 
 // Group begins a group of so many requests. work names them in the record of second copies.
 func (a *Asker) Group(work string, requests int) *Group {
-	return &Group{asker: a, work: work, lacking: (2*requests + 2) / 3}
+	return &Group{asker: a, work: work, lacking: (2*requests + 2) / 3, open: requests}
 }
 
 // Answered counts a sibling that needs no request. It reports whether that makes most of them.
@@ -34,7 +38,7 @@ func (g *Group) Answered(took time.Duration) (most bool) {
 	if g.lacking > 0 {
 		g.took = max(g.took, took)
 	}
-	g.lacking--
+	g.lacking, g.open = g.lacking-1, g.open-1
 	return g.lacking == 0
 }
 
@@ -45,7 +49,7 @@ func (q *Request) why() Why {
 		return why
 	}
 	// Each further server gets twice as long. It may have much to load, and all of them may be slow for one cause.
-	if g.lacking <= 0 && waited >= (g.took+max(g.took, g.Effort, Patience))<<q.timeouts {
+	if g.lacking <= 0 && waited >= (g.took+max(g.took, g.Effort, Patience*time.Duration(max(g.open, few))/few))<<q.timeouts {
 		q.timeouts++
 		return Slow
 	}
