@@ -82,6 +82,8 @@ Each says what was true when it was written. [docs/](../docs) says what is true 
 - [schedule](schedule.md): dealing morsels and buckets to whichever ranks are there, lost match flags, and why a job ends.
 - [match-flags](match-flags.md): an owner records which keys it has heard, and the rest are told in the next round, so a lost flag voids no file.
 - [filling-by-pull](filling-by-pull.md): rows are fetched from whoever can make them, when a request is late, and whom a maker waits for.
+- [second-copies-at-scale](second-copies-at-scale.md): on 1,000 workers needless second copies feed on themselves, so they are rationed.
+- [quick-evictions](quick-evictions.md): the rival design, which replaces a suspect at once, and why it lost.
 - [buckets-and-pages](buckets-and-pages.md): a partition is saved by bucket, and any server can give the next page of an answer.
 - [operators](operators.md): wants go to the source and batches to the sink, which unfused the matcher with the same CPU time and the same bytes.
 - [milestones](milestones.md): a replacement loads what its predecessor saved in the same round, and why ten deaths among 1,000 took so long.
