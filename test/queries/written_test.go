@@ -55,6 +55,7 @@ func TestCornersOfDuckDBsRules(t *testing.T) {
 			SELECT 1, sum(b) FROM t WHERE false GROUP BY 1
 			SELECT 1 FROM t GROUP BY ALL
 			SELECT 1 FROM t HAVING true
+			SELECT a FROM t WHERE ('' = '' OR d >= ''::DATE) AND NOT ('all' <> 'all' AND a > 'all')
 			SELECT 1 FROM t ORDER BY sum(a)
 			SELECT 1 z, z + 1::TINYINT FROM t
 			SELECT 1 z, z + 1::TINYINT FROM t GROUP BY z

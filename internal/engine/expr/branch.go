@@ -49,7 +49,7 @@ func (c compiler) condition(e *Expr) kernel {
 	for _, arg := range e.Args {
 		args = append(args, strict(e.Type, isTrue, c.condition(arg)))
 	}
-	return logic(e.Op, args)
+	return logic(e.Op, args, new(subset))
 }
 
 func isTrue(out *vector, args []*vector) {
@@ -60,9 +60,10 @@ func isTrue(out *vector, args []*vector) {
 	out.null = out.null[:0]
 }
 
+// logic returns the kernel of AND or OR. While an operand is computed, open has its rows.
+//
 //go:noinline
-func logic(op Op, args []kernel) kernel {
-	var open subset
+func logic(op Op, args []kernel, open *subset) kernel {
 	var flags []byte
 	out, decisive := new(vector), int64(mem.Bit(op == OpOr))
 	return func(columns []columnar.Column, rows []int32) *vector {
@@ -73,7 +74,7 @@ func logic(op Op, args []kernel) kernel {
 			for j, null := range v.null {
 				out.nulls()[open.places[j]] |= null
 			}
-			open.keep(&open, flagsOf(v, decisive, &flags), 0)
+			open.keep(open, flagsOf(v, decisive, &flags), 0)
 		}
 		results := out.ints
 		for i := range results {

@@ -122,6 +122,9 @@ func Common(a, b Type) (Type, error) {
 var errInterval = errors.New("an interval can only be added to a date or a timestamp, or subtracted from one")
 
 func mismatch(a, b Type) error {
+	if a.Kind.isNested() || b.Kind.isNested() { // No CAST takes these.
+		return fmt.Errorf("%v and %v have no common type; use their members or elements", a, b)
+	}
 	return fmt.Errorf("%v and %v have no common type; CAST one of them", a, b)
 }
 

@@ -8,6 +8,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"lockstep/internal/data/columnar"
 	"lockstep/internal/data/columnar/mem"
 )
 
@@ -95,23 +96,34 @@ func comparer(accepted byte) operation {
 }
 
 // in looks the value up among the constants of a list, and then compares it with the rest.
+// It compiles each operand once, or lists within lists would double the work at each level.
 func (c compiler) in(e *Expr) kernel {
-	value := e.Args[0]
-	constants, tests := newVector(value.Type), []kernel{nil}
+	var open subset
+	var values *vector
+	var others, tests []kernel
+	value, constants, picked := c.compile(e.Args[0]), newVector(e.Args[0].Type), new(vector)
 	for _, item := range e.Args[1:] {
-		if v, err := fold(item); err == nil && !v.isNull(0) {
-			constants.append(v)
+		if !item.isConstant() {
+			others = append(others, c.compile(item))
+		} else if k := (compiler{folding: true}).compile(item); try(func() { values = k(nil, All(1)) }) != nil || values.isNull(0) {
+			others = append(others, k)
 		} else {
-			tests = append(tests, c.compile(test(OpEqual, value, item)))
+			constants.append(values)
 		}
 	}
-	if value.Type.Kind.isNested() { // None is a constant.
-		return logic(OpOr, tests[1:])
+	// The first test has all the rows, and computes the value for the later ones.
+	next := func(columns []columnar.Column, rows []int32) *vector { values = value(columns, rows); return values }
+	again := func([]columnar.Column, []int32) *vector { return picked.pick(values, open.places) }
+	if constants.n > 0 { // No struct or list is a constant.
+		tests, next = append(tests, strict(e.Type, memberOf(constants), next)), again
 	}
-	if tests[0] = strict(e.Type, memberOf(constants), c.compile(value)); len(tests) == 1 {
+	for _, other := range others {
+		tests, next = append(tests, strict(e.Type, comparer(equal), next, other)), again
+	}
+	if len(tests) == 1 {
 		return tests[0]
 	}
-	return logic(OpOr, tests)
+	return logic(OpOr, tests, &open)
 }
 
 // memberOf returns the test for being one of some values, which are not nested or NULL.

@@ -85,16 +85,23 @@ func (v *Evaluator) Select(dst []int32, b *columnar.Batch, rows []int32) ([]int3
 }
 
 // Check returns the error of a part of e that reads no column, such as DATE '2024-13-01', so that a query
-// can be refused before it runs. It leaves out CASE and coalesce, whose branches no row may take.
-func (e *Expr) Check() (err error) {
-	e.Walk(func(n *Expr) bool {
-		if err == nil && n.isConstant() {
-			_, err = fold(n)
-			return false
+// can be refused before it runs. It leaves out CASE and coalesce, whose branches no row may take, and
+// what follows a constant that decides an AND or an OR: scripts guard a parameter that is not set in that way.
+func (e *Expr) Check() error {
+	if _, err := fold(e); !errors.Is(err, errNotConstant) {
+		return err
+	}
+	for i := 0; i < len(e.Args) && e.Op != OpCase && e.Op != "coalesce"; i++ {
+		if err := e.Args[i].Check(); err != nil {
+			return err
 		}
-		return err == nil && n.Op != OpCase && n.Op != "coalesce"
-	})
-	return err
+		if e.Op == OpAnd || e.Op == OpOr {
+			if v, err := fold(e.Args[i]); err == nil && v.is(int64(mem.Bit(e.Op == OpOr))) {
+				break
+			}
+		}
+	}
+	return nil
 }
 
 func (e *Expr) isConstant() bool {
@@ -203,7 +210,7 @@ func (c compiler) compile(e *Expr) kernel {
 	}
 	switch e.Op {
 	case OpAnd, OpOr:
-		return logic(e.Op, args)
+		return logic(e.Op, args, new(subset))
 	case OpCase:
 		return choose(e.Type, args)
 	case "coalesce":

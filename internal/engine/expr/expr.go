@@ -85,7 +85,7 @@ func constant(t Type, text string) *Expr { return &Expr{Op: OpConstant, Type: t,
 func Number(text string) (*Expr, error) {
 	text = strings.ReplaceAll(text, "_", "")
 	if _, err := strconv.ParseFloat(text, 64); err != nil || strings.Trim(text, "0123456789.eE+-") != "" {
-		return nil, fmt.Errorf("%s is no number, or is too large", text)
+		return nil, fmt.Errorf("%.50s is no number, or is too large", text)
 	}
 	if n, ok := new(big.Int).SetString(text, 10); ok {
 		text = n.String()

@@ -118,6 +118,18 @@ func TestATreeThatDoublesIsRefused(t *testing.T) {
 	}
 }
 
+// If an operand were compiled twice, these would take 2^60 steps.
+func TestListsWithinListsAreCompiledOnce(t *testing.T) {
+	x, s, b := columnOf(t, Boolean, "true", "NULL", "false", "true")
+	inValue, inItem := x, NullValue()
+	for range 60 {
+		inValue, inItem = call(OpIn, inValue, NullValue(), x), call(OpIn, Bool(true), inItem)
+	}
+	if got, err := must(Compile(call(OpOr, inItem, inValue), s)).Select(nil, b, All(4)); err != nil || !slices.Equal(got, []int32{0, 3}) {
+		t.Errorf("got %v, %v", got, err)
+	}
+}
+
 func TestABatchAllocatesNothing(t *testing.T) {
 	x, s, b := columnOf(t, Varchar, "12", "NULL", "7.5", "100")
 	price := must(Cast(x, decimal(15, 2)))

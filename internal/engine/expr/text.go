@@ -210,7 +210,7 @@ func parseExact(s string, to *Type) (x int128, ok bool) {
 
 // timePattern has fewer forms than DuckDB reads. A named time zone, for one, is a bad cast here.
 var timePattern = regexp.MustCompile(`^(?:(-?\d{2,7})([-/ ])(\d\d?)([-/ ])(\d\d?)( \((?i:BC)\))?(?:T|\s+|$))?` +
-	`(?:(\d\d?):(\d\d?)(?::(\d\d?)(?:\.(\d*))?(?:Z| UTC|([-+])(\d\d)(?::?(\d\d))?)?)?)?$`)
+	`(?:(\d\d?):(\d\d?)(?::(\d\d?)(?:\.(\d*))?)?(?:Z| (?i:UTC|GMT)|([-+])(\d\d)(?::?(\d\d))?)?)?$`)
 
 func parseTime(s string, k Kind) (_ int64, ok bool) {
 	s = strings.Trim(s, spaces)
@@ -224,7 +224,8 @@ func parseTime(s string, k Kind) (_ int64, ok bool) {
 		return int64(i%3-1) * infinity(k), k.hasDate()
 	}
 	parts := timePattern.FindStringSubmatch(s)
-	if parts == nil || s == "" || parts[2] != parts[4] || parts[1] == "" && k.hasDate() {
+	// With no date, a zone can only follow the seconds.
+	if parts == nil || s == "" || s[len(s)-1] == 'T' || parts[2] != parts[4] || parts[1] == "" && (k.hasDate() || parts[9] == "" && len(s) > len("12:30")) {
 		return 0, false
 	}
 	number := func(text string) int {

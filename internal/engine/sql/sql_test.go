@@ -87,6 +87,7 @@ var refusals = map[string]string{
 
 	"SELECT * FROM t, ^u, v WHERE t.n = v.n AND (t.n = u.n OR t.s = u.s)":             "equality",
 	"SELECT n // 10, count(*) FROM t GROUP BY ALL HAVING ^n > 0":                      "GROUP BY",
+	"SELECT n FROM t WHERE 1 = 1 AND day ^> '2024-13-01'":                             "cannot be cast",
 	"SELECT n FROM t UNION ALL ^SELECT n, s FROM u":                                   "number of columns",
 	"SELECT n FROM t WHERE n ^NOT IN (SELECT n FROM u)":                               "NOT EXISTS",
 	"SELECT n FROM t WHERE NOT (n ^IN (SELECT n FROM u))":                             "NOT EXISTS",
