@@ -63,7 +63,7 @@ const aboutFilters = "a filter compares a column with literals, by =, <>, <, <=,
 func (p *parser) filterOperand() *term {
 	t, after := p.peek(), p.peekAt(1)
 	literal := func(typeName, text string) *term {
-		return &term{kind: literalTerm, at: t.at, spelled: typeName, text: text}
+		return &term{kind: literalTerm, at: t.at, spelled: typeName, text: text, inFilter: true}
 	}
 	switch {
 	case t.key == "(":
@@ -93,7 +93,7 @@ func (p *parser) filterOperand() *term {
 	case after.key == "(" || after.key == ".":
 		refuse(t.at, "functions and the members of columns are not supported: %s", aboutFilters)
 	}
-	return &term{kind: nameTerm, at: t.at, path: []string{p.next().text}}
+	return &term{kind: nameTerm, at: t.at, path: []string{p.next().text}, inFilter: true}
 }
 
 func (p *parser) literalType() string {

@@ -91,7 +91,7 @@ func (p *parser) unexpected(others ...string) {
 // descend counts a level of recursion, until ascend.
 func (p *parser) descend() {
 	p.depth++
-	checkDepth(p.peek().at, p.depth)
+	checkDepth(p.peek().at, p.depth, p.lexer.filter)
 }
 
 func (p *parser) ascend() { p.depth-- }

@@ -21,6 +21,8 @@ import (
 const (
 	MaxLength = 1 << 20 // bytes of text
 	MaxDepth  = 1000    // of parentheses, operators and subqueries within each other, as in DuckDB
+	// A program may put each of a filter's thousands of regions in parentheses with those before it.
+	maxFilterDepth = 50_000
 	// A few lines can use a WITH table or an alias twice, that twice again, and so on. So these count every use.
 	MaxTables = 256     // tables and subqueries in all FROM clauses
 	MaxTerms  = 1 << 20 // columns, literals and operators

@@ -90,6 +90,7 @@ type term struct {
 
 	below, depth  int // how many terms are below it once it is written out, and how far
 	hasAggregates bool
+	inFilter      bool
 
 	// These are set once its names are resolved.
 	value     *expr.Expr
@@ -102,13 +103,13 @@ type term struct {
 func (t term) over(args ...*term) *term {
 	t.args, t.below, t.depth, t.hasAggregates = args, 0, 0, t.kind == aggregateTerm
 	for _, arg := range args {
-		t.hasAggregates = t.hasAggregates || arg.hasAggregates
+		t.hasAggregates, t.inFilter = t.hasAggregates || arg.hasAggregates, arg.inFilter
 		t.below, t.depth = t.below+arg.below+1, max(t.depth, arg.depth+1)
 	}
 	if t.is(expr.OpBetween) || t.kind == functionTerm && t.text == "nullif" {
 		t.below += args[0].below + 1 // which package expr uses twice
 	}
-	checkDepth(t.at, t.depth)
+	checkDepth(t.at, t.depth, t.inFilter)
 	t.below = min(t.below, MaxTerms+1)
 	return &t
 }
@@ -139,9 +140,13 @@ func operands(all []*term, t *term, op expr.Op) []*term {
 	return all
 }
 
-func checkDepth(at, depth int) {
-	if depth > MaxDepth {
-		refuse(at, "this is nested too deeply: the limit is %d levels", MaxDepth)
+func checkDepth(at, depth int, inFilter bool) {
+	limit := MaxDepth
+	if inFilter {
+		limit = maxFilterDepth
+	}
+	if depth > limit {
+		refuse(at, "this is nested too deeply: the limit is %d levels of parentheses and operators", limit)
 	}
 }
 

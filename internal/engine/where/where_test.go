@@ -53,6 +53,23 @@ func FuzzCompile(f *testing.F) {
 	})
 }
 
+func TestAGeneratedFilterMayNestDeeply(t *testing.T) {
+	s := columnar.Flat(columnar.Spec{Name: "n", Kind: columnar.Int, Width: 8})
+	b := columnar.NewBatch(s)
+	for n := range int64(3) {
+		columnar.AppendValue(&b.Columns[0], n)
+	}
+	for before, after := range map[string]string{"(": " OR n=2)", "n=2 OR (": ")"} {
+		nested := func(n int) string { return strings.Repeat(before, n) + "n=0" + strings.Repeat(after, n) }
+		if got := must(Compile(nested(15000), s, nil)).Reject(nil, b); !slices.Equal(got, []int32{1}) { // more than a flag holds
+			t.Errorf("%s rejects the rows %v", nested(2), got)
+		}
+		if _, err := Compile(nested(1e6), s, nil); !strings.Contains(fmt.Sprint(err), "the limit") {
+			t.Errorf("%s: %v", nested(2), err)
+		}
+	}
+}
+
 // In a query's WHERE, the casts of these values would overflow.
 func TestNoStoredValueMakesAFilterFail(t *testing.T) {
 	elements := columnar.Flat(columnar.Spec{Name: "end", Kind: columnar.Date}, columnar.Spec{Name: "tiny", Kind: columnar.Int, Width: 1},
