@@ -68,3 +68,17 @@ Typing a filter as a query does was rejected too. That casts columns, and a cast
 A filter never could, and `verify` has to agree with it. So a literal is still brought to the column's stored integers, as its floor or its ceiling.
 
 Before the old code went, 60,000 random filters on 41 types of column and on random schemas, and 14,000 on retyped partition columns, gave the same rows and the same refusals with both. None read a row group that the old code skipped.
+
+An independent review found one filter that 767092a9 took and this refused: one that a program nests, a pair of parentheses for each region. The queries' limit of 1,000 levels
+counts operators too, so 600 regions could pass it. A filter now has a limit of its own, since no planner walks it.
+
+The rest held. Of 900 filters on 18 columns, most named by keywords, `r.read` gave DuckDB's rows in all 5,327 readings of files from DuckDB, pyarrow and Polars. Twenty of them
+gave the same counts through both versions' `join`. These are a semi join of 3M rows on 2 workers, three times by turns, on a busy machine:
+
+| Filter | 767092a9, CPU seconds | Now | Largest worker, MiB |
+|---|--:|--:|--:|
+| `chrom = 'chr1' AND q < 30` | 0.73 to 0.74 | 0.63 to 0.71 | 84, now 88 |
+| A list of 13,000 numbers | 2.2 to 2.4 | 1.4 | 88, now 96 |
+| A list of 10,000 strings | 1.6 to 1.7 | 1.0 to 1.2 | 88, now 102 |
+| 100 regions | 6.8 to 7.7 | 2.4 to 2.6 | 78, now 88 |
+| 100 strings, joined by `OR` | 7.5 to 7.8 | 3.6 to 4.0 | 86, now 103 |

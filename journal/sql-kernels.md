@@ -64,3 +64,11 @@ both in the first way below.
 - These are refused: a quoted number or date in arithmetic, a cast between a string and a struct or a list, a difference of timestamps, `avg` of dates, an interval with a fraction.
 - A string with a named time zone is a bad cast. A date with a space after it is a good `TIMESTAMP`, and is not in DuckDB.
 - A `HUGEINT` of 39 digits fails when it is put in a column, which is a `DECIMAL(38,0)`.
+
+## An independent review
+
+`IN` compiled its value again for each item that is no constant, and an item that is NULL twice. Sixteen lists within each other did not finish in 40 s. Now each operand is compiled once, and the value
+is computed once for a row.
+
+Of about 450 expressions and casts written by hand, none gave another value than DuckDB's. A zone after the minutes, as in `2024-01-02T10:00Z`, was a bad cast, and `2024-01-02T` a good one;
+both now follow DuckDB. These are still bad casts only here: `1-1-1`, `nan(1)`, `-epoch`, and an offset after a space. `'-1e-5'::UTINYINT` is 0, and fails there.

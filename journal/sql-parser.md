@@ -46,7 +46,7 @@ so it becomes a left join whose counts default to zero, and not a semi join.
 | `SELECT 0x10` | 0, in a column called `x10` | Refuse |
 | `s AS user ... WHERE user = ''` | The session's user | Refuse |
 | `DISTINCT a ... ORDER BY b` | Any row's `b` | Refuse |
-| `DATE '2024-13-01'`, `1 % 0` | Fails only if a row gets there | Refuse, outside `CASE` and `coalesce`, before a worker starts |
+| `DATE '2024-13-01'`, `1 % 0` | Fails only if a row gets there | Refuse before a worker starts, but not in `CASE` or `coalesce`, or after a constant that decides an `AND` or `OR` |
 
 ## Checking it before anything can run it
 
@@ -64,3 +64,12 @@ and has DuckDB compare its rows with the query's. A third of the queries are dra
 | Answered differently | 0 |
 
 DuckDB 2.0.0 is a poor judge. It ignores the alias in `Pos AS pos`, fails on some calls of `greatest`, and gave other rows than 2.0.1 for a `UNION ALL` in parentheses.
+
+## An independent review
+
+It wrote about 150 queries by hand, as users write them and as other dialects do. None was answered differently, and what is outside the SQL was refused at its place.
+Reading the check of constants showed one false refusal, now gone: a script's `'' = '' OR day >= ''::DATE`, for a parameter that is not set. We take `a!=-2` and `a%-2` as written, where DuckDB
+sees an operator that it lacks.
+
+Queries past a limit were refused within 0.2 s. Some within the limits are slow to bind, since each level looks again at all below it: 300 sums of 900 terms took 5.5 s, and
+ten constants under 900 minus signs each took 18 s. That was left.
