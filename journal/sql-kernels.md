@@ -70,5 +70,5 @@ both in the first way below.
 `IN` compiled its value again for each item that is no constant, and an item that is NULL twice. Sixteen lists within each other did not finish in 40 s. Now each operand is compiled once, and the value
 is computed once for a row.
 
-Of about 450 expressions and casts written by hand, none gave another value than DuckDB's. A zone after the minutes, as in `2024-01-02T10:00Z`, was a bad cast, and `2024-01-02T` a good one;
+Of 425 expressions and casts written by hand, none gave another value than DuckDB's. A zone after the minutes, as in `2024-01-02T10:00Z`, was a bad cast, and `2024-01-02T` a good one;
 both now follow DuckDB. These are still bad casts only here: `1-1-1`, `nan(1)`, `-epoch`, and an offset after a space. `'-1e-5'::UTINYINT` is 0, and fails there.
