@@ -100,4 +100,6 @@ Joins of two workers ran behind a proxy, which failed every request from a chose
 What held: Ctrl-C at six moments, with 503s and with silence, ended the command in 3 to 6 s, or 11 s after the commit. A denial at those moments ended it within 0.3 s, and a store that never answered after 66 s.
 
 An elastic program that calls, puts, gets and discards a file in every round ran 24 drawn stories, half of them on versitygw: kills and freezes at a full quota, a takeover on an event such as a closing, and then
-a resume on another number of workers, in 16 with an object deleted. Every output was exact, and no discarded file, upload or object stayed behind.
+a resume on another number of workers, in 15 with an object deleted. Every output was exact, and no discarded file, upload or object stayed behind.
+
+Joins whose workers or coordinators all kept dying, or whose workers never reached each other, ended within a second of their timeout.
