@@ -114,3 +114,5 @@ These doubts come from reading. The first three changed the types, as the last s
 - **A `Load`'s unit is a slice,** a 65,536th of a bucket's rows. Rows as units would have needed the buckets' sizes before the round, which a shuffle that joins as it arrives does not have.
 
 Match flags stay with the set, since a stage and the one that finishes its spilled rows must share them. Two outer joins with one table need a set each. Flags by row are left for SQL's further conditions.
+
+An independent review deleted `Query.Needs`, `Query.Units`, `Slices` and `Lookup.Later`, which the join on the engine turned out not to use.

@@ -77,3 +77,22 @@ and a lookup that turns into a shuffle. It passed 100,000 seeds (`go test ./inte
 | A pass is done again for all buckets | 275 |
 
 The one bug was outside the model. Resuming real joins on 1, 3 and 11 workers showed that a second sampling round was sent the grids of the first, which named partitions that no longer existed.
+
+## An independent review
+
+It drew about 370 joins for the real command, on directories and on S3, and compared rows, order and the counts of unmatched rows with DuckDB's. They had kills, freezes, slow links, quotas and takeovers, and were resumed with other
+workers, memory and exchanges. None was wrong. `go test ./join -run Drawn -seeds N` does the like in one process, with tiny pages, a grid for every key and lost objects. One of its first 300 seeds failed, and none of 500 afterwards.
+The other faults below came from reading, and from `make memory` on a busy machine. Drawn tables were too small to find them.
+
+| Found | How it showed | Remedy |
+|---|---|---|
+| A build that began anew after a change of size kept the grids of the old partitions | 11,663 of 15,000 rows were decided. The last check caught that, but would not have without a grid of several lines | The grids are sampled again, and a router refuses a staying key that some partition lacks |
+| A pass that outlasted its workers was never made smaller | A shuffle with lives of 12 s failed, which had taken 53 s before the engine | A pass that nobody took goes back to the splits. Otherwise each rank gets half of its buckets. It took 53 s again |
+| An overflow after any row was written failed the job | The rank that gets a heavy key is also the one that is late, so this needs no fault | `Plan.DiscardAll`, and the job begins anew |
+| A second server's buffers were not counted, and one bucket had those of sixteen | With 40% of 64 workers frozen in turn, 74 were killed for their memory in 30 s | Buffers go by buckets, and are reserved with the expected rows before any are fetched. None was killed |
+| A table that had overflowed took rows again once another left its room | A nil pointer | It stays overflowed |
+| Through the store, a maker reported its own counts | A pass that was left open and resumed with `--exchange store` did not add up | Counts travel to one bucket, as with requests |
+
+For the late overflow, we also thought of counting no row until the whole build has fitted. That would make a slow link in the build cost a shuffle its whole round.
+
+It left one cost. After a change to far fewer workers, each old split still takes a round of its own, since a file has one range of rows.
