@@ -97,3 +97,6 @@ Our first guess was that the slow worker looked as if it waited. A trace of the 
 
 **An outage did cost a worker.** If the store went out when half of the ranks had finished, another was replaced as slow, both with 503s and with silence. The rule asked whether a request of the coordinator's had been failing for 2 s,
 but its only request then is a poll that ends after one. It now goes by the poll, and by the workers' refusals. The same two runs replace nobody.
+
+**Why the worker with a hundredth of a core was taken for frozen.** The test's program drew its 8 MB in one call, during which the process sent nothing for over 3 s. Probably the collector waits for that call with all else stopped.
+That happened in 7 of 10 runs, and in none of 20 that drew the same bytes 4 KiB at a time. The verdict was right, so the program was changed.

@@ -19,7 +19,9 @@ func plan(_ context.Context, saved *lockstep.Saved) (*lockstep.Plan, error) {
 
 func step(ctx context.Context, r *lockstep.Round) error {
 	data := make([]byte, size)
-	rand.Read(data)
+	for piece := range slices.Chunk(data, 4096) { // One call for all would silence a throttled worker, as if it were frozen.
+		rand.Read(piece)
+	}
 	for began := time.Now(); string(r.Common()) == "uneven" && r.Number() == 2 && r.Rank() == 2 && time.Since(began) < 20*time.Second; {
 		rand.Read(data)
 	}
