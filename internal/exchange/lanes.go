@@ -24,9 +24,9 @@ const (
 type lanes struct {
 	*endpoint
 	pacer  *pacer
-	to     []*lane  // by receiver; nil until it is used
-	ready  rotation // has every lane that may send a large message, and perhaps others
-	queued int      // messages in all lanes
+	to     []*lane // by receiver; nil until it is used
+	ready  turns   // has every lane that may send a large message, and perhaps others
+	queued int     // messages in all lanes
 	stall  stallWatch
 }
 
@@ -69,7 +69,7 @@ type parcel struct {
 }
 
 func newLanes(e *endpoint, t route.Topology, p *pacer) lanes {
-	return lanes{endpoint: e, pacer: p, to: make([]*lane, e.Ranks), ready: newRotation(e.Self.Rank, t)}
+	return lanes{endpoint: e, pacer: p, to: make([]*lane, e.Ranks), ready: newTurns(e.Self.Rank, t)}
 }
 
 func (l *lane) queueFor(m *parcel) *list.List {
@@ -119,13 +119,13 @@ func (ls *lanes) advance(to wire.Rank) {
 		ls.transmit(l.small.Front().Value.(*parcel), 0)
 	}
 	if l.large.Len() > 0 && ls.maySend(to) {
-		ls.ready.add(to)
+		ls.ready.add(to, l.large.Front().Value.(*parcel).Kind)
 	}
 }
 
 // next takes the next lane out of the rotation, and returns its first large message, or nil if no lane may send one.
 func (ls *lanes) next() *parcel {
-	for ls.ready.size > 0 {
+	for ls.ready.size() > 0 {
 		if to := ls.ready.take(); ls.to[to].large.Len() > 0 && ls.maySend(to) {
 			return ls.to[to].large.Front().Value.(*parcel)
 		}
@@ -196,7 +196,7 @@ func (ls *lanes) restart(to wire.Rank) {
 
 // sendMarkers gives bare markers to the next receivers in line, since all of the window's may have gone to slow or dead ones.
 func (ls *lanes) sendMarkers() {
-	for range min(spareMarkers, ls.ready.size) {
+	for range min(spareMarkers, ls.ready.size()) {
 		if m := ls.next(); m != nil {
 			ls.probe(m.to, ls.pacer.send(frameCost, ls.now))
 			ls.advance(m.to)

@@ -61,3 +61,31 @@ func (r *rotation) take() wire.Rank {
 		return r.rankAt(i*64 + bit)
 	}
 }
+
+// turns is a rotation for requests and one for replies, which alternate. Replies leave
+// along the column, so it is those for one row that can share a write.
+type turns struct {
+	requests, replies rotation
+	replied           bool // at the last turn
+}
+
+func newTurns(self wire.Rank, t route.Topology) turns {
+	return turns{requests: newRotation(self, t), replies: newRotation(self, route.NewTopology(int(t.Ranks), false))}
+}
+
+func (t *turns) size() int { return t.requests.size + t.replies.size }
+
+func (t *turns) add(rank wire.Rank, kind wire.Kind) {
+	if kind == wire.Reply {
+		t.replies.add(rank)
+	} else {
+		t.requests.add(rank)
+	}
+}
+
+func (t *turns) take() wire.Rank {
+	if t.replied = t.requests.size == 0 || t.replies.size > 0 && !t.replied; t.replied {
+		return t.replies.take()
+	}
+	return t.requests.take()
+}

@@ -148,7 +148,7 @@ func (v *worker) dispatch(f wire.Frame) {
 	v.meet(f.To)
 	var next *worker
 	if v.table != nil {
-		next = v.linkTo(v.table.Next(f.To.Rank)).to
+		next = v.linkTo(v.table.NextFor(f.Kind, f.To.Rank)).to
 	}
 	if next == nil {
 		v.waiting = append(v.waiting, f)

@@ -16,6 +16,9 @@ const (
 	slowTime   = 10 * time.Second
 )
 
+// pingGap, times its neighbours, is the least time between a rank's pings to one corner, since each answer costs a write.
+const pingGap = 25 * time.Millisecond
+
 // delayMeter finds the corners of the grid that hold frames up: those with a slow link, and those that are
 // frozen or dead. A ping follows some of the frames that a corner is to forward, and the corner's loop answers it.
 type delayMeter struct {
@@ -29,6 +32,7 @@ type delayMeter struct {
 // delay is what is known of one corner.
 type delay struct {
 	awaited   *link // on which the last ping went, until it is answered
+	used      bool  // by a call, since measure
 	pingedAt  moment
 	took      time.Duration // the last ping, so far
 	slowUntil moment
@@ -46,13 +50,18 @@ func (m *delayMeter) isSlow(p *peer) bool { return m.corners[p.index].slow }
 // forget gives a rank's new worker a fresh start.
 func (m *delayMeter) forget(p *peer) { m.corners[p.index] = delay{slow: m.isSlow(p)} }
 
-// measure pings the corner at the other end of l, unless that was done just now.
+// use notes that the corner at the other end of l is to forward a call's frame.
+func (m *delayMeter) use(l *link) { m.corners[l.peer.index].used = true }
+
+// measure pings that corner if it has been used, unless it was pinged just now.
 func (m *delayMeter) measure(l *link) {
-	if d := &m.corners[l.peer.index]; d.awaited == nil && (d.pingedAt == 0 || m.now >= d.pingedAt+checkInterval) {
+	d, gap := &m.corners[l.peer.index], max(checkInterval, pingGap*time.Duration(len(m.corners)))
+	if d.used && d.awaited == nil && (d.pingedAt == 0 || m.now >= d.pingedAt+gap) {
 		d.awaited, d.pingedAt = l, m.now
 		m.links.sendControl(l, wire.Frame{Kind: wire.Ping, Flags: wire.AckRequest})
 		m.timer.setBy(m.now + slowMargin)
 	}
+	d.used = false
 }
 
 func (m *delayMeter) onPing(l *link, flags wire.Flags) {

@@ -92,15 +92,11 @@ func newForwarder(c *clock, r *roster, routes *routeTable, links *transport, fen
 		// Both ends of a link must agree on the window, so it depends on the job alone.
 		window:   min(max(forwardMemory/int(r.Columns), minWindow), maxWindow),
 		backlogs: make([]backlog, len(r.neighbours)),
-		corner:   newCorner(c, r, routes, links),
 	}
 	fw.lossTimer, fw.delays = newTimer(fw.reportLosses), newDelayMeter(c, r, links, fw.avoid)
-	fw.parkTimer = newTimer(fw.park)
+	fw.parkTimer, fw.corner = newTimer(fw.park), newCorner(c, r, routes, links, fw.delays)
 	return fw
 }
-
-// nextHop returns the neighbour that takes frames towards a rank.
-func (fw *forwarder) nextHop(to wire.Rank) *peer { return fw.roster.peers[fw.routes.Next(to)] }
 
 // route moves a frame towards its receiver.
 func (fw *forwarder) route(f routedFrame) {
@@ -113,7 +109,7 @@ func (fw *forwarder) route(f routedFrame) {
 		fw.deliver(f.Frame)
 		return
 	}
-	next := fw.nextHop(f.To.Rank)
+	next := fw.roster.peers[fw.routes.NextFor(f.Kind, f.To.Rank)]
 	if f.source != nil {
 		next = fw.roster.peers[fw.routes.NextAlong(f.source.peer.axis, f.To.Rank)]
 	}
@@ -139,12 +135,15 @@ func (fw *forwarder) route(f routedFrame) {
 		fw.corner.send(l, f, fw.isShortOfCredit(&f))
 		return
 	}
-	if f.Kind > wire.Echo && f.Kind < wire.FirstLinkKind && l.peer == next {
-		fw.delays.measure(l)
-	}
 	ch := l.forwarding.channel(f.trail.Hops())
 	ch.blocked = append(ch.blocked, f)
 	fw.spendCredit(l, ch)
+	if f.Kind.IsOfCall() && l.peer == next {
+		fw.delays.use(l)
+	}
+	if l.dirty || l.full || len(ch.blocked) > 0 { // Otherwise the frame is held, and the ping waits for its release.
+		fw.delays.measure(l)
+	}
 }
 
 // isShortOfCredit reports whether the rank that f came from will soon have to wait.
@@ -313,7 +312,7 @@ func (fw *forwarder) reportLoss(f flow) {
 		fw.sendLoss(f.from, f.to)
 		return
 	}
-	next := fw.nextHop(f.to)
+	next := fw.roster.peers[fw.routes.Next(f.to)]
 	if fw.routes.Has(next.Rank) {
 		fw.lost(f.to)
 		fw.sendLoss(f.to, f.from)

@@ -82,12 +82,13 @@ type corner struct {
 	roster *roster
 	routes *routeTable
 	links  *transport
+	delays *delayMeter
 	timer  *timer
 	calls  callWait
 }
 
-func newCorner(c *clock, r *roster, routes *routeTable, links *transport) *corner {
-	k := &corner{clock: c, roster: r, routes: routes, links: links}
+func newCorner(c *clock, r *roster, routes *routeTable, links *transport, delays *delayMeter) *corner {
+	k := &corner{clock: c, roster: r, routes: routes, links: links, delays: delays}
 	k.timer = newTimer(k.release)
 	return k
 }
@@ -119,6 +120,7 @@ func (c *corner) release() {
 		case l == nil || l.out.merger.held == 0:
 		case l.out.merger.due <= c.now:
 			c.links.markDirty(l)
+			c.delays.measure(l)
 		default:
 			c.timer.setBy(l.out.merger.due)
 		}

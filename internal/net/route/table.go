@@ -123,13 +123,24 @@ func (t *Table) lacksCorner(from, to wire.Rank) bool {
 // Next returns the neighbour that takes this rank's frame towards another: that rank itself, or a
 // corner of the grid. It is the second corner only while that is the better one. If both are avoided, it is a
 // neighbour that has a corner. Only a frame's sender takes such a detour, so ranks that disagree make no loop.
-func (t *Table) Next(to wire.Rank) wire.Rank {
+func (t *Table) Next(to wire.Rank) wire.Rank { return t.first(Row, to) }
+
+// NextFor is Next for a kind of frame. What answers a call goes along the column first, and so back by the request's corner.
+// Requests that came in one write are then answered in one, and a call depends on one corner.
+func (t *Table) NextFor(kind wire.Kind, to wire.Rank) wire.Rank {
+	if kind == wire.Reply || kind == wire.Unknown {
+		return t.first(Column, to)
+	}
+	return t.Next(to)
+}
+
+func (t *Table) first(axis Axis, to wire.Rank) wire.Rank {
 	for i := 0; i < len(t.neighbours) && t.lacksCorner(t.self, to); i++ {
 		if by := t.neighbours[(int(t.self+to)+i)%len(t.neighbours)]; t.isUsable(by) && !t.lacksCorner(by, to) {
 			return by
 		}
 	}
-	return t.NextAlong(Row, to)
+	return t.NextAlong(axis, to)
 }
 
 // NextAlong is Next for a frame that has come along an axis, whose corner is then the first.
