@@ -25,7 +25,7 @@ const (
 // Calls have no operation whose end a corner could wait for. Instead a rank holds their frames, its own too, for as long
 // as it would need to catch up if it sent one in each callGap. So a few calls do not wait, and many share writes.
 // The longest wait grows with the columns, as does what it can gain.
-const callGap, callWaitPerColumn = time.Millisecond, 2 * time.Millisecond
+const callGap, callWaitPerColumn = 4 * time.Millisecond, 4 * time.Millisecond
 
 // callWait is that rule for one rank.
 type callWait struct{ until moment }
