@@ -22,7 +22,7 @@ Only the sender takes a detour. A forwarder that knows less, or more, uses its o
 |---|---|
 | A flag on a second request: take the other corner | The first request for every later wave would still wait half a second at the slow one, and the reply has another corner again |
 | Watch the credit that a corner returns | It comes only for each quarter of a window, and a corner also holds it while a *receiver* is slow |
-| **A ping behind the frames, which the corner's loop answers** | It sees a slow link, a frozen worker and a dead one alike. It shares a write with the frames, at most four times a second on a link that is in use |
+| **A ping behind the frames, which the corner's loop answers** | It sees a slow link, a frozen worker and a dead one alike. It shares a write with the frames, at most four times a second on a link that is in use, and [less often on a large grid](calls.md#the-join-on-1000-ranks) |
 
 The limit is relative to the median corner, so a worker whose own link is full avoids nobody. A wrong verdict costs next to nothing, since the other corner is as good.
 So it lasts for 10 s: a slow link answers at once when it is idle, and would be tried again in every wave. Collectives cause no pings, because their streams ask again for

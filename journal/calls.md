@@ -67,6 +67,25 @@ In the fetch of 70 kB every call is open for seconds, and every window seems stu
 With ten queries a second, and no spare markers for a while once a doubted marker is echoed after all, they are 0.5. Writes fell from 9.8 to 5.8 a pair, and CPU time from 459 to 379 s.
 We made the two changes together. The time did not fall: it was 9.5-11.0 s before. Simply spacing the spare markers saved as much, but failed the test with eight dead receivers.
 
+## The join on 1,000 ranks
+
+On 63 machines the join made 5.8-6.2 million writes where the all-to-all had made 1.6, and took 2,640-3,040 s of CPU against 1,590. We looked for the cause with 256 workers
+on the grid at 39 Mbit/s, 40,000 rows each and one wave, on a shared machine at loads of 35 to 120.
+
+| Each row adds to the one above | Writes, thousands | Link frames, thousands | Second copies | Job, s |
+|---|--:|--:|--:|--:|
+| The all-to-all, for comparison | 76, 76 | 0 | | 4.8, 4.4 |
+| Calls as above | 158, 140, 134 | 42, 37, 35 | 12, 7, 3 | 5.1, 4.5, 4.5 |
+| Replies retrace their requests, row by row. A ping waits for the held write, and comes once in 25 ms for each neighbour | 132, 148, 124 | 26, 28, 23 | 8, 103, 1 | 4.5, 4.8, 4.4 |
+| Frames are held from 250 a second, not 1,000, and for 4 ms a column, not 2 | 115, 138, 99 | 30, 39, 25 | 58, 500, 2 | 4.9, 5.4, 4.6 |
+
+The last row's runs followed the others, and did not alternate with them. The longer wait costs about 0.1 s a wave here, and may be why there were more second copies.
+Retracing by itself has only one run, at a load of 250, which says nothing: second copies doubled every count. At that load the unchanged calls once replaced 17 workers and had not ended after 70 s; we did not find out why.
+Rarer pings have a price: a corner that turns slow after it has answered one is found up to 1.5 s later at 1,000 ranks.
+
+**The all-to-all's counts are not reached,** nor its CPU time, which was 42 and 58 s against 75-103 for every row of calls. In a profile, writes have 6%, the growing of goroutines' stacks 4.4%,
+the tick that looks at every open request 3.5%, the exchange under its lock 2.7%, and decoding by reflection 0.8%. The long tails of the run on 1,000 did not appear on 256.
+
 ## What went
 
 Abandoned sends, their ledgers and the excuses from the totals were there only so that a join's rank could leave a collective. See [only-the-join-abandons](only-the-join-abandons.md).

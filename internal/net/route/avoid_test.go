@@ -73,3 +73,15 @@ func TestEveryPairIsWithinThreeHopsWhenRanksAreAbsent(t *testing.T) {
 		}
 	}
 }
+
+func TestAReplyReturnsByItsRequestsCorner(t *testing.T) {
+	grid := NewTopology(23, true)
+	for caller := range grid.Ranks {
+		for server := range grid.Ranks {
+			there, back := NewTable(grid, caller).NextFor(wire.Request, server), NewTable(grid, server).NextFor(wire.Reply, caller)
+			if grid.Shared(caller, server) == Apart && there != back {
+				t.Errorf("rank %d calls rank %d by %d, and is answered by %d", caller, server, there, back)
+			}
+		}
+	}
+}
