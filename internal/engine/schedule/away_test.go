@@ -1,6 +1,7 @@
 package schedule
 
 import (
+	"slices"
 	"testing"
 
 	"lockstep/internal/engine/plan"
@@ -14,6 +15,30 @@ func TestALateRankReturnsOnlyForARoundInWhichAllHaveWork(t *testing.T) {
 		p.Tables[skew.Probe] = Table{Splits: []split.Span{{To: 1}}, Open: open}
 		if away := p.away(Attendance{Ranks: 4}); away.Has(0) != (open != nil) {
 			t.Errorf("with the open pass %v, the ranks %v are away", open, away)
+		}
+	}
+}
+
+func TestRanksThatComeAfterTheTableWasSplitGetRows(t *testing.T) {
+	const each = 1000
+	for _, c := range []struct{ first, all int }{{7, 13}, {3, 4}, {12, 16}, {4, 8}} {
+		table := Table{source: slices.Repeat(groups{{Rows: 1, Bytes: 1}}, c.first*each)}
+		all := slices.Collect(plan.Below(c.all).All)
+		table.attend(c.all, all[:c.first], nil)
+		var longest, done int64
+		for table.Rounds = 1; table.Unread(); {
+			table.attend(c.all, all, nil)
+			heads, most := table.slices(1, false), int64(0)
+			for rank, head := range heads {
+				if most, done = max(most, head.Rows()), done+head.Rows(); table.Rounds == 1 && head.Rows() == 0 {
+					t.Errorf("%+v: rank %d has no rows", c, rank)
+				}
+			}
+			longest += most
+			table.advance(heads)
+		}
+		if longest > each*3/4 || done != int64(c.first*each) {
+			t.Errorf("%+v: %d rows take as long as %d", c, done, longest)
 		}
 	}
 }

@@ -61,7 +61,7 @@ func (t *Table) attend(ranks int, present []int, back plan.Ranges) {
 		}
 		return
 	}
-	// A rank has one range of rows, so that its file has. More ranks therefore help only once there are two for each split.
+	// A rank has one range of rows, so that its file has. All splits are therefore cut anew only once there are two ranks for each.
 	anew := ranks != len(t.Splits) || len(present) >= 2*t.Among
 	kept := make([]split.Span, ranks)
 	for rank, s := range t.Splits {
@@ -72,6 +72,10 @@ func (t *Table) attend(ranks int, present []int, back plan.Ranges) {
 		}
 	}
 	if t.Splits = kept; hasRows(kept) {
+		// With a third more ranks, the second halves that those cannot take are few enough to have two ranks each later. That saves a quarter of the time.
+		if 3*len(present) >= 4*t.Among {
+			back, t.Among = t.halve(present), len(present)
+		}
 		for rank := range back.All {
 			t.rejoin(rank)
 		}
@@ -85,6 +89,19 @@ func (t *Table) leave(s split.Span) {
 	if s.Rows() > 0 {
 		t.Left = append(t.Left, s)
 	}
+}
+
+// halve leaves the second half of each split, and returns the ranks that have none.
+func (t *Table) halve(present []int) (idle plan.Ranges) {
+	for _, rank := range present {
+		if s := t.Splits[rank]; s.Rows() == 0 {
+			idle.Add(rank)
+		} else {
+			t.Splits[rank] = t.source.Offsets().Head(s, 2)
+			t.leave(split.Span{From: t.Splits[rank].To, To: s.To})
+		}
+	}
+	return idle
 }
 
 // rejoin gives a rank some of what was left, and no more than another has.
