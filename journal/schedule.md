@@ -59,7 +59,7 @@ That rehearsal has one byte for where a rank's buckets are, and a real one has a
 What all ranks get grew from under 1 KiB to 1.8, since it now has the stages.
 
 A rank writes one range of rows in a round, so that its file keeps the table's order. That has a price after a change of size: going from 4 workers to 1 took four leftover rounds, and more workers
-help with the splits only when there are two for each. Several ranges a rank would cure both, for a file each.
+help with the splits only when there are two for each ([since then](a-slow-half.md#ranks-that-come-late), a third more). Several ranges a rank would cure both, for a file each.
 
 ## Tests
 

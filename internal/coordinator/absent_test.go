@@ -126,6 +126,17 @@ func TestARestEndsOnceNoRankThatIsNeededWorks(t *testing.T) {
 	}
 }
 
+func TestTheRanksOfAnElasticProgramHearWhenHalfHaveFinished(t *testing.T) {
+	s := newHarness(t, 6).needing(1)
+	for conn, want := range []int{0, 0, 3} {
+		s.finish(Conn(conn + 1))
+		s.Tick()
+		if s.Tick(); s.ranks[5].toldUnfinished != want {
+			t.Errorf("it is told of %d unfinished ranks, and not %d", s.ranks[5].toldUnfinished, want)
+		}
+	}
+}
+
 func TestARankThatHasRestedHearsWhenItIsTheLastToFinish(t *testing.T) {
 	s := newHarness(t, 3).needing(1)
 	s.Message(1, control.Up{Attempt: s.log.Attempt, Heartbeat: &control.Heartbeat{Rested: true}})

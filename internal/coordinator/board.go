@@ -70,15 +70,19 @@ func (m *Machine) tally() (t tally) {
 func (m *Machine) inform(r wire.Rank, changes []wire.Peer, t tally) {
 	s := &m.ranks[r]
 	down := control.Down{Changes: changes, Missing: m.missingNews(&s.holder)}
+	few := wire.Few(t.done + t.working)
+	if m.config.Elastic {
+		few = max(few, (t.done+t.working)/2)
+	}
 	switch {
 	case m.phase != running:
 	case t.working == 0 && s.heartbeat.Rested:
 		down.AllRested = m.log.Attempt
-	case !m.isDone(r) && t.done > 0 && t.working <= wire.Few(t.done+t.working):
+	case !m.isDone(r) && t.done > 0 && t.working <= few:
 		down.Unfinished = t.working
 	}
 	// What a rank does after its rest can make it late too.
-	if left := t.working + t.resting; m.phase == running && m.isDone(r) && m.checkpoints[r] == nil && left <= wire.Few(t.done+t.working) {
+	if left := t.working + t.resting; m.phase == running && m.isDone(r) && m.checkpoints[r] == nil && left <= few {
 		down.Unfinished = left
 	}
 	hasNews := len(changes) > 0 || down.Missing != nil || down.Unfinished != s.toldUnfinished || down.AllRested != s.toldRested

@@ -20,6 +20,7 @@ var stragglerFaults = map[string]scenario{
 	"a-straggler-short-of-cpu":    worksAround(shortOfCPU),
 	"a-straggler-on-a-slow-link":  worksAround(slowLink),
 	"a-straggler-on-a-lossy-link": worksAround(lossyLink),
+	"half-are-stragglers":         {s3: true, calm: true, script: goOnWithoutTheSlowHalf, faults: []string{on("shuffled", 2, `"do": "slow", "rate": "2mbit", "ranks": [1, 2, 5, 6]`)}},
 	"all-links-lossy-alike": {s3: true, calm: true, slow: true,
 		faults: []string{on("shuffled", 3, `"do": "lose", "share": 1, "loss": 0.1, "from": ["peers", "store"], "for": "8s"`)}},
 	"all-workers-short-of-cpu-alike": {s3: true, calm: true,
@@ -41,6 +42,15 @@ func worksAround(fault string) scenario {
 			s.Errorf("second copies: %+v", result.Notes.SecondCopies)
 		}
 	}}
+}
+
+func goOnWithoutTheSlowHalf(s *harness) {
+	result := s.succeed(s.start())
+	for _, rank := range []int{1, 2, 5, 6} {
+		if !s.hasLeft(0, rank) {
+			s.Errorf("every round waited for rank %d: %+v", rank, result.Notes.SecondCopies)
+		}
+	}
 }
 
 // evenFlags leave no spare place in the quota, so a slow worker has to end before its replacement can start.

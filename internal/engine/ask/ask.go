@@ -2,8 +2,8 @@
 // It is the one place that says what late means.
 //
 // Requests that are alike form a Group. One is late if its rank is missing, or if most of its siblings have been answered and
-// it has waited twice as long as they did, and longer by half a second and by what a second copy would take. So
-// when all are slow alike, nobody asks twice.
+// it has waited twice as long as they did, and longer by half a second and by what a second copy would take. If only
+// some have been answered, it waits over four times that. So when all are slow alike, nobody asks twice.
 // The first answer counts, so a doubt costs a little work and nobody has to be judged.
 package ask
 
@@ -14,6 +14,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"lockstep"
 )
@@ -41,6 +42,9 @@ type Handler func(ctx context.Context, from int, request []byte) (reply []byte, 
 
 // An Asker is one rank's requests and replies in one round. It is goroutine-safe, but for Handle.
 type Asker struct {
+	// Planned is how long the round should take. It is set before the first request.
+	Planned time.Duration
+
 	round    Round
 	handlers map[Kind]Handler
 
@@ -82,7 +86,7 @@ func (a *Asker) Call(ctx context.Context, to int, request []byte) ([]byte, error
 	return reply, err
 }
 
-// Late reports whether a rank is missing, or has lost to a later server and not answered first since.
+// Late reports whether a rank is missing, or has not answered first since it lost to a later server or was late among many.
 func (a *Asker) Late(rank int) bool {
 	a.mu.Lock()
 	defer a.mu.Unlock()

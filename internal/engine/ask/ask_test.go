@@ -80,6 +80,8 @@ func TestASecondServerIsAskedOnlyForWhatIsLateBesideItsSiblings(t *testing.T) {
 		"silent":                    {first: []time.Duration{never}, others: 100 * ms, winner: 1, copies: 1, took: 700 * ms},
 		"late, and still the first": {first: []time.Duration{2500 * ms}, others: time.Second, copies: 1, took: 2500 * ms},
 		"missing before the others": {first: []time.Duration{never}, others: 5 * time.Second, missingAfter: time.Second, winner: 1, copies: 1, took: 6 * time.Second},
+		"half are silent":           {first: []time.Duration{never, ms, never, ms, never, ms, never}, others: ms, winner: 1, copies: 4, took: 2 * time.Second},
+		"half have five times more": {first: slices.Repeat([]time.Duration{5 * time.Second}, 4), others: time.Second, took: 5 * time.Second},
 		"two are silent":            {first: []time.Duration{never, never}, others: ms, winner: 2, copies: 3, took: 500 * ms},
 	} {
 		synctest.Test(t, func(t *testing.T) {
@@ -100,12 +102,24 @@ func TestASecondServerIsAskedOnlyForWhatIsLateBesideItsSiblings(t *testing.T) {
 	}
 }
 
+func TestItsOwnAnswerDoesNotShowARankThatOthersAreLate(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n := &network{takes: []time.Duration{time.Minute, time.Minute}}
+		a := New(n)
+		g := a.Group("work", 3)
+		_, own := First(t.Context(), g, Each(slices.Values([]int{a.Rank()}), func(context.Context, int) (int, error) { return 0, nil }))
+		if _, err := First(t.Context(), g, n.from(a, 0)); own != nil || err != nil || len(a.Copies()) > 0 {
+			t.Error(own, err, a.Copies())
+		}
+	})
+}
+
 func TestTheMoreAreLateTheLongerTheyAreWaitedFor(t *testing.T) {
 	for _, test := range []struct {
 		late   int
 		takes  time.Duration
 		copied bool
-	}{{2, 2 * time.Second, true}, {50, 2 * time.Second, false}, {50, never, true}} {
+	}{{2, 2 * time.Second, true}, {50, 2*time.Second + tick/2, false}, {50, never, true}} { // No tick may fall among the 50 answers.
 		synctest.Test(t, func(t *testing.T) {
 			n := &network{takes: slices.Repeat([]time.Duration{tick}, 250)}
 			for i := range test.late {
@@ -141,7 +155,7 @@ func TestWaitsForPagesAddUpAndTheTimeBetweenThemDoesNot(t *testing.T) {
 		n := &network{takes: []time.Duration{Patience * 3 / 10, time.Millisecond}}
 		a := New(n)
 		g := a.Group("work", 1)
-		g.Answered(0)
+		g.Answered(g.Request())
 		var winners []byte
 		for q := g.Request(); len(winners) < 6; time.Sleep(time.Minute) {
 			reply, err := Page(t.Context(), q, n.from(a, 0))
@@ -173,7 +187,7 @@ func TestAServerThatWasPassedOverIsAskedAgainIfTheLastFallsSilent(t *testing.T) 
 		n := &network{takes: []time.Duration{time.Second, time.Millisecond}}
 		a := New(n)
 		g := a.Group("work", 1)
-		g.Answered(0)
+		g.Answered(g.Request())
 		var winners []byte
 		for q := g.Request(); len(winners) < 3; n.takes[1] = never {
 			reply, _ := Page(t.Context(), q, n.from(a, 0))
@@ -192,7 +206,7 @@ func TestNobodyIsLateByLessThanASecondCopyWouldTake(t *testing.T) {
 		for range 2 { // The second time, it is known to be late.
 			g, began := a.Group("work", 1), time.Now()
 			g.Effort = 3 * time.Second
-			g.Answered(0)
+			g.Answered(g.Request())
 			if _, err := First(t.Context(), g, n.from(a, 0)); err != nil || !near(time.Since(began), g.Effort) {
 				t.Errorf("got %v after %v", err, time.Since(began))
 			}

@@ -8,6 +8,10 @@ const (
 	// That holds while only a few are open, and the wait grows with each one more. Second copies for many would add much load,
 	// and many are seldom late for a cause of their own. See journal/second-copies-at-scale.md.
 	few = 5
+	// Unsure multiplies what it takes to be late while only a minority has been quick, since those may just have less to do.
+	Unsure = 4
+	// Replies that share a full link can also come one after another. So they get the round's planned time on top, up to longestTurn.
+	longestTurn = 12 * time.Second
 	// Waiting is counted in ticks, and not read from the clock. So an asker that was paused or had no core blames nobody.
 	tick = 25 * time.Millisecond
 )
@@ -24,6 +28,8 @@ type Group struct {
 	lacking int
 	took    time.Duration
 	open    int // all that are not answered
+	// peerAnswered says that another rank has answered one. Until then, the asker's own link may be the slow one.
+	peerAnswered bool
 }
 
 // Group begins a group of so many requests. work names them in the record of second copies.
@@ -31,26 +37,34 @@ func (a *Asker) Group(work string, requests int) *Group {
 	return &Group{asker: a, work: work, lacking: (2*requests + 2) / 3, open: requests}
 }
 
-// Answered counts a sibling that needs no request. It reports whether that makes most of them.
-func (g *Group) Answered(took time.Duration) (most bool) {
+// Answered counts a request that has all its pages. It reports whether that makes most of them.
+func (g *Group) Answered(q *Request) (most bool) {
 	g.asker.mu.Lock()
 	defer g.asker.mu.Unlock()
 	if g.lacking > 0 {
-		g.took = max(g.took, took)
+		g.took = max(g.took, q.waited)
 	}
 	g.lacking, g.open = g.lacking-1, g.open-1
+	g.peerAnswered = g.peerAnswered || q.byPeer
 	return g.lacking == 0
 }
 
 // why returns the reason to ask one more server, if there is one.
 func (q *Request) why() Why {
-	g, waited := q.group, q.waited-q.askedAt
-	if why := g.asker.doubt(q.servers[len(q.servers)-1].rank); why == Missing || why != "" && waited >= g.Effort {
+	g, waited, rank := q.group, q.waited-q.askedAt, q.servers[len(q.servers)-1].rank
+	if why := g.asker.doubt(rank); why == Missing || why != "" && waited >= g.Effort {
 		return why
 	}
+	limit := g.took + max(g.took, g.Effort, Patience*time.Duration(max(g.open, few))/few)
+	if g.lacking > 0 && q.timeouts == 0 {
+		limit = Unsure*limit + min(g.asker.Planned, longestTurn)
+	}
 	// Each further server gets twice as long. It may have much to load, and all of them may be slow for one cause.
-	if g.lacking <= 0 && waited >= (g.took+max(g.took, g.Effort, Patience*time.Duration(max(g.open, few))/few))<<q.timeouts {
+	if (g.lacking <= 0 || g.peerAnswered) && waited >= limit<<q.timeouts {
 		q.timeouts++
+		if g.lacking > 0 && rank != Several { // With so many late, it will be some other request's next server.
+			g.asker.late[rank] = true
+		}
 		return Slow
 	}
 	return ""

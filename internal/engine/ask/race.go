@@ -40,19 +40,20 @@ func First[T any](ctx context.Context, g *Group, tries iter.Seq[Try[T]]) (T, err
 	q := g.Request()
 	answer, err := Page(ctx, q, tries)
 	if err == nil {
-		g.Answered(q.Waited())
+		g.Answered(q)
 	}
 	return answer, err
 }
 
 // A Request is one whose answer comes in pages. The waits for those add up, and the time between them does not count.
-// When it has them all, the caller tells the group what it has Waited.
+// When it has them all, the caller tells the group that it is Answered.
 type Request struct {
 	group *Group
 	late  chan Why
 	// from is the server that answered the last page. Those before it are asked no more, unless the servers are exhausted.
 	from      int
 	exhausted bool
+	byPeer    bool // the last page came from another rank
 
 	// The rest is guarded by the asker's mutex.
 	servers         []server // those asked so far
@@ -69,9 +70,6 @@ type server struct {
 
 // Request begins one of the group's requests.
 func (g *Group) Request() *Request { return &Request{group: g, late: make(chan Why, 1)} }
-
-// Waited returns how long the request has waited for its pages. It is called between them.
-func (q *Request) Waited() time.Duration { return q.waited }
 
 // Page is First for the next page. tries must have the same ranks each time.
 func Page[T any](ctx context.Context, q *Request, tries iter.Seq[Try[T]]) (none T, _ error) {
@@ -186,6 +184,7 @@ func (q *Request) answeredBy(n int, others []int) {
 		}
 	}
 	delete(a.late, s.rank)
+	q.byPeer = s.rank != a.Rank()
 	if !q.exhausted {
 		q.from = n
 	}

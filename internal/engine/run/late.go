@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"lockstep"
+	"lockstep/internal/engine/ask"
 	"lockstep/store"
 )
 
@@ -59,6 +60,8 @@ type gauge struct {
 	bytes      int64
 	// short says that the round is mostly what any round costs, so that another would take about as long.
 	short bool
+	// halfTook is othersTook for half of the ranks, and planned is what the round should take.
+	halfTook, planned time.Duration
 }
 
 func newGauge() *gauge { return &gauge{whole: []progress{{}}, rows: []progress{{}}} }
@@ -96,6 +99,11 @@ func (g *gauge) timeLeft(sending bool) time.Duration {
 // shouldLeave is called after each note. Of the busy ranks, which have work in the round, so many have not finished: 0 if that is not known.
 func (g *gauge) shouldLeave(unfinished, busy int, cost time.Duration, sending bool) bool {
 	now := g.whole[len(g.whole)-1].at
+	if unfinished == 0 || unfinished > busy/2 {
+		g.halfTook = now
+	} else if g.isFarBehindHalf(cost, sending) {
+		return true
+	}
 	if unfinished == 0 || unfinished > busy/3 {
 		g.othersTook = now
 		return false
@@ -106,11 +114,24 @@ func (g *gauge) shouldLeave(unfinished, busy int, cost time.Duration, sending bo
 	return now >= max(leastWindow, g.othersTook+grace) && g.timeLeft(sending) > cost+g.othersTook*time.Duration(unfinished)/time.Duration(busy-unfinished)
 }
 
+// isFarBehindHalf needs only half of the ranks to have finished. Those may have had little to do, so it must take many times as long as they did.
+func (g *gauge) isFarBehindHalf(cost time.Duration, sending bool) bool {
+	now, left, took := g.whole[len(g.whole)-1].at, timeLeft(g.whole), max(g.halfTook, g.planned)
+	if !sending {
+		left = min(left, timeLeft(g.rows))
+	}
+	if now-g.whole[0].at < leastWindow { // Its speed is not known.
+		left = now - took
+	}
+	return now >= 2*took && left > cost+took && now-took+left > ask.Unsure*(cost+took)
+}
+
 // A watch tells a rank when leaving its work should end the job sooner.
 type watch struct {
 	round *lockstep.Round
 	busy  int           // the ranks that have work
 	cost  time.Duration // the Task's LeftoverCost
+	takes time.Duration // and its Takes
 	short bool          // see gauge
 	// done is about the part of its rows that it is through with, and bytes is what it has had to upload so far.
 	done  func() float64
@@ -120,7 +141,7 @@ type watch struct {
 // late waits until the rank should leave, and reports false if ctx ends first.
 func (w *watch) late(ctx context.Context) bool {
 	stores, g, began := store.ClientOf(ctx), newGauge(), time.Now()
-	g.short = w.short
+	g.short, g.planned = w.short, w.takes
 	sentBefore := stores.Requests().BytesWritten
 	for ticks := time.Tick(checkInterval); ; {
 		select {

@@ -76,12 +76,23 @@ func TestARankDoesNotLeaveAShortRoundForAnotherThatWouldTakeAsLong(t *testing.T)
 	const others = 3 * time.Second
 	for takes, want := range map[time.Duration]bool{5 * time.Second: false, 10 * time.Second: true} {
 		g := newGauge()
-		g.short, g.othersTook = true, others
+		g.short, g.halfTook, g.othersTook = true, others, others
 		for _, p := range history(takes, takes, others+grace) {
 			g.note(p.at, p.part, int64(1e8*p.part), int64(1e8*p.part))
 		}
 		if g.shouldLeave(1, 8, time.Second/2, true) != want {
 			t.Errorf("if it takes %v and the others %v, it leaves: %t", takes, others, !want)
+		}
+	}
+}
+
+func TestARankThatKeepsToThePlanStaysIfHalfHadNothingToDo(t *testing.T) {
+	const takes = time.Minute
+	g := newGauge()
+	g.planned = takes / 4
+	for _, p := range history(takes, takes, takes) {
+		if g.note(p.at, p.part, 0, 0); g.shouldLeave(2, 4, time.Second/2, false) {
+			t.Fatalf("it leaves after %v", p.at)
 		}
 	}
 }
@@ -107,6 +118,10 @@ func TestWhenARankLeavesItsWork(t *testing.T) {
 		"a moment behind in a short round":      {between(1300*time.Millisecond, 2*s), 1, 4, s, 1300 * time.Millisecond, never, never},
 		"waiting for good in a short round":     {between(30*s, 34*s), 1, 4, s, 34 * s, s, 3 * s / 2},
 		"with more rows than were estimated":    {between(2*s, 4*s), 1, 16, 6 * s, 8 * s, never, never},
+		"one of two slow ones of four":          {between(0, 40*s), 2, 4, s, 40 * s, 2*s - grace, 2*s + grace},
+		"the slow one of two":                   {between(0, 40*s), 1, 2, s, 40 * s, 2*s - grace, 2*s + grace},
+		"waiting for good, as half do":          {between(30*s, 34*s), 2, 4, s, 34 * s, 3 * s, 5 * s},
+		"given five times more, as half are":    {between(0, 10*s), 8, 16, 2 * s, 10 * s, never, never},
 		"as slow as the others that have a job": {between(2*s, 40*s), 10, 16, 0, 40 * s, never, never},
 	} {
 		g, left := newGauge(), never

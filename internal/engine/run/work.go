@@ -119,7 +119,7 @@ func (s *step) work(ctx context.Context) error {
 func (s *shift) watch(ctx context.Context) (stop func()) {
 	ctx, cancel := context.WithCancel(ctx)
 	stopped, saved, catchesUp := make(chan struct{}), s.buckets.Bytes(), s.newcomer && !s.whole
-	w := watch{round: s.round, busy: s.busy(), cost: s.LeftoverCost, short: s.LostLimit == 0, done: s.progress, bytes: func() int64 { return s.output.Load().bytes() + s.buckets.Bytes() - saved }}
+	w := watch{round: s.round, busy: s.busy(), cost: s.LeftoverCost, takes: s.Takes, short: s.LostLimit == 0, done: s.progress, bytes: func() int64 { return s.output.Load().bytes() + s.buckets.Bytes() - saved }}
 	go func() {
 		defer close(stopped)
 		if catchesUp { // It gets as far with its buckets as it can without holding the round up.

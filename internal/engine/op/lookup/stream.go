@@ -113,7 +113,7 @@ func (s *stream) run(ctx context.Context, siblings *ask.Group) error {
 			return err
 		}
 		if s.sent == len(s.numbers) && len(s.again) == 0 {
-			siblings.Answered(asking.Waited())
+			siblings.Answered(asking)
 			return s.tell()
 		}
 	}

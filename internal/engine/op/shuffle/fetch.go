@@ -2,7 +2,6 @@ package shuffle
 
 import (
 	"context"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
@@ -94,13 +93,13 @@ func (g *fetch) follow(ctx context.Context, running *errgroup.Group, maker int) 
 				answers = g.tiers[n:]
 			}
 			running.Go(func() error {
-				waited, err := g.morsel(ctx, maker, n)
+				asked, err := g.morsel(ctx, maker, n)
 				if err != nil {
 					return err
 				}
 				close(fetched)
 				for _, t := range answers {
-					if t.siblings.Answered(waited) {
+					if t.siblings.Answered(asked) {
 						close(t.most)
 					}
 				}
@@ -127,8 +126,8 @@ func (f *Filling) makersOf(maker, n int) (_ place.Servers, bucket int) {
 	return place.Servers{Buckets: ranks * place.Cut, Ranks: ranks, Away: f.Away}, maker*place.Cut + 7*n%place.Cut
 }
 
-// morsel fetches one, page by page, and returns how long it has waited for those.
-func (g *fetch) morsel(ctx context.Context, maker, n int) (time.Duration, error) {
+// morsel fetches one, page by page, and returns its request.
+func (g *fetch) morsel(ctx context.Context, maker, n int) (*ask.Request, error) {
 	makers, morsel := g.makersOf(maker, n)
 	asking, q := g.tiers[n].siblings.Request(), g.request
 	q.Maker, q.N = uint16(maker), uint16(n)
@@ -138,7 +137,7 @@ func (g *fetch) morsel(ctx context.Context, maker, n int) (time.Duration, error)
 		if q.Limit > g.Limit {
 			extra = min(int64(q.Limit), g.largeSize)
 			if err := g.large.Acquire(ctx, extra); err != nil {
-				return 0, err
+				return nil, err
 			}
 		}
 		p, err := ask.Page(ctx, asking, tries)
@@ -146,7 +145,7 @@ func (g *fetch) morsel(ctx context.Context, maker, n int) (time.Duration, error)
 			err = g.give(p)
 		}
 		if g.large.Release(extra); err != nil || p.State != more {
-			return asking.Waited(), err
+			return asking, err
 		}
 		q = p.Next
 		q.Limit = max(q.Limit, g.Limit)

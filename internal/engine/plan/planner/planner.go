@@ -181,11 +181,12 @@ func (p *planner) planRound() (*lockstep.Plan, error) {
 	if err := p.Pace.begin(p.life(), p.workSeconds(w), rounds); err != nil {
 		return nil, lockstep.Fatal(err)
 	}
+	task.Takes = duration(p.loading(p.Phase) + p.Pace.Planned*p.Pace.Slowdown)
 	round, err := p.encode(task, shares)
 	if err != nil {
 		return nil, err
 	}
-	round.Takes = duration(p.loading(p.Phase) + p.Pace.Planned*p.Pace.Slowdown)
+	round.Takes = task.Takes
 	// Through the store nobody can do a slow worker's work. In a longer round, the others would die before its successor had caught up.
 	round.ReplaceSlow = p.viaStore() && round.Takes < duration(p.life()/3)
 	// A build round's speed says too little about a probe round's to show a time left.
