@@ -124,6 +124,13 @@ func (series *Series) Open(ctx context.Context, s store.Store, o store.Object) (
 	return f, nil
 }
 
+// In returns a copy of f that reads from another store, which must have the same object.
+func (f *File) In(s store.Store) *File {
+	moved := *f
+	moved.store = s
+	return &moved
+}
+
 // Hold gives f its bytes from an offset on, before it is read. Readers decode the row groups that lie there in place.
 func (f *File) Hold(offset int64, data []byte) {
 	f.held = []response{{span{offset, offset + int64(len(data))}, data}}

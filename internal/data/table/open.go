@@ -54,20 +54,27 @@ type footer struct {
 // table's schema: a column that the file lacks is NULL, integers are widened, and
 // partition columns are constant. ReadOptions.Fields chooses among the table's columns.
 func (o *Opener) Open(ctx context.Context, f File) (*parquet.View, error) {
-	known := o.footerOf(f)
-	known.mu.Lock()
-	defer known.mu.Unlock()
-	if known.file == nil {
+	footer, err := o.footerOf(f).get(func() (*parquet.File, error) {
 		holder, object, err := o.stores.object(ctx, f)
 		if err != nil {
 			return nil, err
 		}
-		known.file, err = parquet.Open(ctx, holder, object)
-		if err != nil {
-			return nil, err
-		}
+		return parquet.Open(ctx, holder, object)
+	})
+	if err != nil {
+		return nil, err
 	}
-	return o.view(known.file, f)
+	return o.view(footer, f)
+}
+
+// get returns a footer, which is read only the first time.
+func (known *footer) get(read func() (*parquet.File, error)) (_ *parquet.File, err error) {
+	known.mu.Lock()
+	defer known.mu.Unlock()
+	if known.file == nil {
+		known.file, err = read()
+	}
+	return known.file, err
 }
 
 // Load is Open for a view that reads the bytes from to to out of memory. It fetches them
@@ -81,10 +88,17 @@ func (o *Opener) Load(ctx context.Context, f File, from, to int64) (*parquet.Vie
 	loaded.fill = sync.OnceValue(func() error { return holder.ReadAt(ctx, object, loaded.data, from) })
 	var filling errgroup.Group
 	filling.Go(loaded.fill)
-	footer, err := parquet.Open(ctx, loaded, object)
+	footer, err := o.footerOf(f).get(func() (*parquet.File, error) {
+		footer, err := parquet.Open(ctx, loaded, object)
+		if err != nil {
+			return nil, err
+		}
+		return footer.In(holder), nil // It outlasts the bytes.
+	})
 	if err := cmp.Or(filling.Wait(), err); err != nil {
 		return nil, err
 	}
+	footer = footer.In(loaded)
 	footer.Hold(from, loaded.data)
 	return o.view(footer, f)
 }
