@@ -86,6 +86,7 @@ Each says what was true when it was written. [docs/](../docs) says what is true 
 - [second-copies-at-scale](second-copies-at-scale.md): on 1,000 workers needless second copies feed on themselves, so they are rationed.
 - [quick-evictions](quick-evictions.md): the rival design, which replaces a suspect at once, and why it lost.
 - [buckets-and-pages](buckets-and-pages.md): a partition is saved by bucket, and any server can give the next page of an answer.
+- [requests-after-a-fault](requests-after-a-fault.md): five deaths cost 16 s because buckets were read in small ranges, and footers were read again for each morsel.
 - [operators](operators.md): wants go to the source and batches to the sink, which unfused the matcher with the same CPU time and the same bytes.
 - [milestones](milestones.md): a replacement loads what its predecessor saved in the same round, and why ten deaths among 1,000 took so long.
 - [planner-and-executor](planner-and-executor.md): two packages and one cost function, and what was tried for a shorter start.

@@ -28,6 +28,19 @@ One run each on a quiet machine, in seconds more than the clean run before it:
 | `4links-early` | 4.7 | 3.4 | 948 |
 | `5deaths-half` | 16.2 | 3.6 | 3,646 |
 
+## After them
+
+One run each on a busy machine, so trust the counts more than the seconds:
+
+| | Before | After |
+|---|--:|--:|
+| Clean: reads. It loads no bucket, so this is the footers alone | 555 | 404 |
+| `5deaths-half`: reads | 3,382 | 849 |
+| Reads of saved buckets in its first round, without retries. This is the ranges alone, against another run | 1,605 | 200 |
+| Seconds more than clean | 14.6 | 2.4 |
+
+That clean run was slow, and the leftover round alone took 4.6 s. So expect about 6 s on a quiet machine.
+
 ## Not tried
 
 - One request for neighbouring morsels of the build table. A share of the slice has about five, and one of the full job has one.
