@@ -70,7 +70,9 @@ func (s *ringStep) corking() uint64 { return s.state % corkings }
 func (s *ringStep) use(b exchange.Batch) { s.got += exchange.Sum(b.Data) }
 
 // tick notes that a step which stays corked is waiting all the same. A real one is corked only while it works.
-func (s *ringStep) tick() { s.v.waitsCorked = s.corking() == corkedThroughout && s.v.m.Expecting() }
+func (s *ringStep) tick() {
+	s.v.waitsCorked = s.corking() == corkedThroughout && len(s.outbox) == 0 && s.v.m.Expecting()
+}
 
 func (s *ringStep) advance() bool {
 	v, ranks := s.v, s.v.w.config.Ranks
