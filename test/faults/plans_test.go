@@ -86,7 +86,7 @@ func (j oneRound) kill(rank int, kind string) string {
 }
 
 // succeed requires that no rank's death made the others work again. Leftover rounds may follow, for the work and the match flags
-// of ranks that a fault has hit: one for each round that felt a fault. That is its own, and the next if it came too late for that one's plan.
+// of ranks that a fault has hit: at most one for each hit. It follows the round that felt the hit, or the next if that came too late for its plan.
 func (j oneRound) succeed(s *harness) {
 	j.requireLocalCost(s, s.succeed(s.start()))
 }
@@ -97,19 +97,43 @@ func (j oneRound) requireLocalCost(s *harness, result trial.Result) {
 	if result.Saved < j.round || result.Redone > 0 {
 		s.Errorf("%d rounds were saved and %d redone", result.Saved, result.Redone)
 	}
+	unspent := s.hits()
+	s.Logf("rounds %q, left by %v, told in %v, hits %v", verdict.Labels, verdict.Left, verdict.Told, unspent)
 	for round := j.round + 1; round <= result.Saved; round++ {
-		felt := s.count(func(e promises.Event) bool {
-			return (e.Kind == "fault" || e.Kind == "evicted") && e.Round < round && e.Round >= round-2
-		})
-		if felt == 0 || verdict.Labels[round-1] != "leftover" {
-			s.Errorf("no fault explains round %d of %q; work was left by %v", round, verdict.Labels, verdict.Left)
+		needed := slices.Contains(verdict.Told, round) || slices.ContainsFunc(verdict.Left, func(l promises.Leaving) bool { return l.Round == round-1 })
+		cause := slices.IndexFunc(unspent, func(h hit) bool { return h.from < round && h.to >= round-2 })
+		if !needed || cause < 0 || verdict.Labels[round-1] != "leftover" {
+			s.Fatalf("no fault of its own explains round %d", round)
 		}
+		unspent = slices.Delete(unspent, cause, cause+1)
 	}
 	for _, left := range verdict.Left {
 		if s.count(func(e promises.Event) bool { return e.Kind == "fault" && e.Rank == left.Rank }) == 0 {
 			s.Errorf("a healthy rank left its work: %+v", left)
 		}
 	}
+}
+
+// A hit is what one fault did to one process. It is felt from a round, and to that in which the victim was evicted, if it was.
+type hit struct{ rank, from, to int }
+
+// hits returns them in the order in which they ended.
+func (s *harness) hits() (hits []hit) {
+	events := s.events()
+	for _, fault := range events {
+		if fault.Kind != "fault" {
+			continue
+		}
+		h := hit{fault.Rank, fault.Round, fault.Round}
+		if i := slices.IndexFunc(events, func(e promises.Event) bool {
+			return e.Kind == "evicted" && e.Rank == fault.Rank && (e.Holder == fault.Holder || fault.Holder == promises.Holder{Rank: e.Rank} && e.Time.After(fault.Time))
+		}); i >= 0 {
+			h.to = max(h.to, events[i].Round)
+		}
+		hits = append(hits, h)
+	}
+	slices.SortStableFunc(hits, func(a, b hit) int { return a.to - b.to })
+	return hits
 }
 
 func (j oneRound) finishedRanksReplay(s *harness) {
