@@ -65,3 +65,17 @@ carried much better than our small frames. S3 itself may well be different, and 
 A reader that found an object gone was replaced, as for any error of the store. Its replacement was sent the same pointer, and the third failed the job.
 Only the writer can make the object again, so a loss now redoes the round, as a wrong checksum did. Redoing had no limit but the round's timeout, so a store
 that loses everything would have kept all workers busy for 20 minutes. The fifth loss in a round now fails the job.
+
+## A rank whose upload never gets through
+
+When the join moved to the engine, no rank could leave its rows here, since all go in step. So a file that the store never took failed the job, which had
+succeeded before. We changed `drawn-leftover-*` to expect that. It was the wrong answer, as two independent reviews found, and the test requires success again.
+
+| Option | Verdict |
+|---|---|
+| Leave any work at any time, as over links | Not built. It would end collectives that others wait in, and a replay would send what its predecessor had not |
+| Only replace the slow worker | No cure if the store refuses the file whoever writes it |
+| Leave only a lookup's rows, once the last wave is answered | Chosen, about 20 lines. Sends do not depend on time. The rank still saves its buckets and flags, however long that takes, so no keys are told again |
+
+A new worker still does its predecessor's rows itself, and nobody leaves in a shuffle.
+All eight seeds below 80 that draw the store pass, and in each only that rank left its rows. We have not timed what it gains on a slow link.

@@ -107,18 +107,16 @@ func drawLeftover(seed uint64) scenario {
 	j := drawnJob{draws: d, ranks: []int{6, 8, 13}[d.IntN(3)], probeRounds: []int{0, 0, 2, 3}[d.IntN(4)]}
 	faults, losesAFile := j.faults(), d.oneIn(3)
 	// The store never takes rank 5's first file of probe rows, whichever worker writes it.
-	stalled := fmt.Sprintf("part-00005-%04d-0-", job.round())
+	round := job.round()
 	if j.probeRounds > 0 {
-		stalled = "part-00005-0003-0-"
+		round = 3
 	}
-	flags := []string{
-		"--workers", strconv.Itoa(j.ranks), "--rounds", strconv.Itoa(j.probeRounds), "--compress", d.pick("on", "off"),
-		"--nat", d.pick("cone", "cone=70,symmetric=30"), "--exchange", d.pick("direct", "direct", "direct", "store"),
-	}
+	stalled := fmt.Sprintf("part-00005-%04d-0-", round)
 	var wrote atomic.Bool
-	job.spared = func() bool { return !wrote.Load() } // It was absent when the round was planned.
-	throughStore := slices.Contains(flags, "store")
-	sc := scenario{script: func(s *harness) {
+	job.spared = func(s *harness) bool { // Only an earlier fault can make it absent when the round is planned.
+		return !wrote.Load() && slices.ContainsFunc(s.hits(), func(h hit) bool { return h.rank == 5 && h.from < round })
+	}
+	sc := job.scenario(scenario{script: func(s *harness) {
 		var lost atomic.Bool
 		released := make(chan struct{})
 		defer close(released)
@@ -132,23 +130,10 @@ func drawLeftover(seed uint64) scenario {
 			}
 			return s3proxy.None
 		})
-		if !throughStore {
-			s.succeed(s.startWith(faults))
-			return
-		}
-		// No rank can leave its rows, so the job must say what it waits for.
-		s.fail(s.startWith(faults, "--round-timeout", "60s"), "the store stopped answering")
-		s.Proxy.SetRule(nil)
-		s.requireUnmatchedRows(s.succeed(s.start("--round-timeout", "0")))
-		s.requireTidy()
-		if job.sorted {
-			s.requireOrder()
-		}
-	}}
-	if throughStore {
-		return job.withTables(sc).with(flags...)
-	}
-	return job.scenario(sc).with(flags...)
+		s.succeed(s.startWith(faults))
+	}})
+	return sc.with("--workers", strconv.Itoa(j.ranks), "--rounds", strconv.Itoa(j.probeRounds), "--compress", d.pick("on", "off"),
+		"--nat", d.pick("cone", "cone=70,symmetric=30"), "--exchange", d.pick("direct", "direct", "direct", "store"))
 }
 
 func (s *harness) requireUnmatchedRows(result trial.Result) {

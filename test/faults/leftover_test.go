@@ -24,7 +24,7 @@ type leftoverJob struct {
 	// With around, filters leave out some row groups and some rows, and the output is partitioned.
 	around bool
 	// spared, if set, reports whether the rank that was to leave its rows was given none.
-	spared func() bool
+	spared func(*harness) bool
 }
 
 var leftoverFlags = []string{"--plan", "lookup", "--rounds", "0", "--link-rate", "8mbit"}
@@ -51,6 +51,9 @@ func leftoverFaults() map[string]scenario {
 	for i, story := range []string{"a-worker-is-late", "deaths-in-that-round"} {
 		j := leftoverJob{how: []string{"full", "anti"}[i], topology: "grid", sorted: i == 0, around: true}
 		all[j.name("filtered-and-partitioned-"+story)] = j.scenario(j.stories()[story])
+	}
+	for _, j := range []leftoverJob{{how: "inner", topology: "full", sorted: true}, {how: "full", topology: "grid"}} {
+		all[j.name("through-the-store-a-worker-is-late")] = j.scenario(j.stories()["a-worker-is-late"]).with("--exchange", "store")
 	}
 	return all
 }
@@ -169,7 +172,7 @@ func (j leftoverJob) scenario(sc scenario) scenario {
 		}
 		result, _ := s.runs[len(s.runs)-1].Wait()
 		s.requireUnmatchedRows(result)
-		if j.spared == nil || !j.spared() {
+		if j.spared == nil || !j.spared(s) {
 			s.requireLeftover()
 		}
 		s.requireTidy()

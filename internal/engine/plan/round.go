@@ -18,7 +18,7 @@ type Task struct {
 	// Epoch changes when the query begins anew. Nothing that a worker keeps from another epoch is of any use.
 	Epoch int
 	Sizes Sizes
-	// ThroughStore says that ranks exchange by collectives, in which all take part. Nobody is then late or Away.
+	// ThroughStore says that ranks exchange by collectives, in which all take part. Nobody is then Away, and only a lookup's rows are left for being late.
 	ThroughStore bool `json:",omitempty"`
 	// Away are the ranks that are given nothing, because they have no worker or have been late. The morsels of a Filling
 	// that is done again, or of a Telling, stay in their shares all the same, since their second makers may have kept those.

@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"lockstep"
 	"lockstep/internal/engine/ask"
 	"lockstep/store"
 )
@@ -128,7 +127,8 @@ func (g *gauge) isFarBehindHalf(cost time.Duration, sending bool) bool {
 
 // A watch tells a rank when leaving its work should end the job sooner.
 type watch struct {
-	round *lockstep.Round
+	unfinished func() int // see shouldLeave
+
 	busy  int           // the ranks that have work
 	cost  time.Duration // the Task's LeftoverCost
 	takes time.Duration // and its Takes
@@ -150,7 +150,7 @@ func (w *watch) late(ctx context.Context) bool {
 		case <-ticks:
 		}
 		g.note(time.Since(began), w.done(), w.bytes(), stores.Requests().BytesWritten-sentBefore)
-		if w.cost > 0 && g.shouldLeave(w.round.Unfinished(), w.busy, w.cost, stores.IsTransferring()) {
+		if w.cost > 0 && g.shouldLeave(w.unfinished(), w.busy, w.cost, stores.IsTransferring()) {
 			return true
 		}
 	}

@@ -21,9 +21,9 @@ import (
 // No rank depends on another's own work, so a rank may leave its own at any time. It goes on serving.
 type shift struct {
 	*step
-	// endAll ends the work that is under way. The cause is a leaving, or a failure.
-	endAll context.CancelCauseFunc
-	output atomic.Pointer[output] // the last that was begun
+	// endAll ends the work that is under way, and endRows that on its rows. The cause is a leaving, or a failure.
+	endAll, endRows context.CancelCauseFunc
+	output          atomic.Pointer[output] // the last that was begun
 	// whole says that the rank's buckets have all their rows, and the flags of earlier rounds.
 	whole bool
 }
@@ -71,7 +71,7 @@ func (s *step) work(ctx context.Context) error {
 	defer endAll(nil)
 	rows, endRows := context.WithCancelCause(all)
 	defer endRows(nil)
-	sh := &shift{step: s, endAll: endAll}
+	sh := &shift{step: s, endAll: endAll, endRows: endRows}
 	if s.newcomer {
 		endRows(leaving(plan.Replaced))
 	}
@@ -119,7 +119,11 @@ func (s *step) work(ctx context.Context) error {
 func (s *shift) watch(ctx context.Context) (stop func()) {
 	ctx, cancel := context.WithCancel(ctx)
 	stopped, saved, catchesUp := make(chan struct{}), s.buckets.Bytes(), s.newcomer && !s.whole
-	w := watch{round: s.round, busy: s.busy(), cost: s.LeftoverCost, takes: s.Takes, short: s.LostLimit == 0, done: s.progress, bytes: func() int64 { return s.output.Load().bytes() + s.buckets.Bytes() - saved }}
+	w := watch{unfinished: s.unfinished, busy: s.busy(), cost: s.LeftoverCost, takes: s.Takes, short: s.LostLimit == 0, done: s.progress, bytes: func() int64 { return s.output.Load().bytes() + s.buckets.Bytes() - saved }}
+	leave := s.endAll
+	if s.ThroughStore { // Nobody else can keep its buckets.
+		leave = s.endRows
+	}
 	go func() {
 		defer close(stopped)
 		if catchesUp { // It gets as far with its buckets as it can without holding the round up.
@@ -129,13 +133,22 @@ func (s *shift) watch(ctx context.Context) (stop func()) {
 			case <-ctx.Done():
 			}
 		} else if w.late(ctx) {
-			s.endAll(leaving(plan.Late))
+			leave(leaving(plan.Late))
 		}
 	}()
 	return func() {
 		cancel()
 		<-stopped
 	}
+}
+
+// unfinished is Round.Unfinished once the rank may be late. Through the store that is when a lookup
+// has all its answers, so that what the rank sends does not depend on time.
+func (s *step) unfinished() int {
+	if s.ThroughStore && (s.lookup == nil || !s.lookup.Exchanged() || s.round.Replaying()) {
+		return 0
+	}
+	return s.round.Unfinished()
 }
 
 // busy returns how many ranks have work that takes time.
@@ -193,7 +206,7 @@ func (s *shift) settle(ctx context.Context) error {
 	defer s.endAll(nil)
 	s.output.Store(nil)
 	defer s.watch(ctx)()
-	if s.result.Left == plan.Late {
+	if s.result.Left == plan.Late && !s.ThroughStore {
 		defer time.AfterFunc(lastWords, func() { s.endAll(leaving(plan.Late)) }).Stop()
 	}
 	if at := s.find(plan.Deciding); at >= 0 && unheard == nil && s.didAllFor(at) {

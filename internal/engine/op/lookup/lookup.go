@@ -17,6 +17,7 @@ package lookup
 import (
 	"context"
 	"errors"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
@@ -67,6 +68,7 @@ type Lookup struct {
 	answerers chan *answerer
 	hearing   *hearing
 	swamped   bool
+	exchanged atomic.Bool
 }
 
 // The errors of Apply that end only the rank's own work, besides memory.ErrTooLarge and bucket.ErrOverflow.

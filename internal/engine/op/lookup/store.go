@@ -59,8 +59,12 @@ func (l *Lookup) exchange(ctx context.Context, streams []*stream) error {
 			return lockstep.Fatal(fmt.Errorf("rank %d has not answered all keys that it was asked for", server))
 		}
 	}
+	l.exchanged.Store(l.waves >= len(l.Morsels))
 	return nil
 }
+
+// Exchanged reports whether the rank has the answers for its last morsel through the store. It is goroutine-safe.
+func (l *Lookup) Exchanged() bool { return l.exchanged.Load() }
 
 // Finish takes part in the waves for which the rank has no rows, or has given them up.
 // It reports whether it has had no room for the requests of some wave.

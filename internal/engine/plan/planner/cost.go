@@ -319,9 +319,9 @@ func (p *planner) remaking(side skew.Side, w *plan.Work) time.Duration {
 	return p.saved.Takes(lockstep.Phase{Read: int64(rows * t.RowBytes), CPU: duration(rows * t.Columns * secondsPerValue)}) - p.saved.Takes()
 }
 
-// leavingLimits returns a plan.Task's LostLimit and LeftoverCost. Through the store all ranks go in step, so none can leave.
+// leavingLimits returns a plan.Task's LostLimit and LeftoverCost. Through the store all ranks go in step, so a new worker must ask for its keys, however late it comes.
 func (p *planner) leavingLimits(w work) (lost, leftover time.Duration) {
-	if p.viaStore() || !p.Progress.MayLeave() || p.ranks() == 1 {
+	if !p.Progress.MayLeave() || p.ranks() == 1 {
 		return 0, 0
 	}
 	// The model is of a quiet machine, and no round that follows a fault is shorter than this.
@@ -338,7 +338,7 @@ func (p *planner) leavingLimits(w work) (lost, leftover time.Duration) {
 	}
 	leftover = max(p.takes(one), leastRound)
 	// In a short round, a new worker does its share sooner than another round could.
-	if p.takes(w)+duration(p.loadingPartition()) < 2*leftover {
+	if p.viaStore() || p.takes(w)+duration(p.loadingPartition()) < 2*leftover {
 		return 0, leftover
 	}
 	return leftover, leftover
