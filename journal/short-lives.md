@@ -96,3 +96,34 @@ Each cell is one run of 8 workers with 9 s lives, at a load average of 50 to 90.
 I expected this to cure a slow store, and it does not. A build needs about four requests one after another, however few rows it
 reads, and that is more than a sample needs. The change helps where the sample is slow for its size, or where the slowness passes.
 The review's reads of 6 s would still fail a job with 9 s lives.
+
+## On the engine, with little CPU
+
+An independent review ran a lookup of 30 partners a row with `--cores 0.1 --lifetime 12s --cold-start 1s`. Before the engine (af20621a) it took 87 to 115 s. On the engine it was about 95% done at 170 s,
+with 681 to 1,248 second requests. Its tables were gone, so I made others with those flags and that fan-out, and ran af20621a and b50a9bd6 side by side. Each pair ran once, on a busy machine.
+
+| Rows, left and right | Workers | Before | Engine | Planned again, before and now | Second requests |
+|---|---|---|---|---|---|
+| 4 million, 60,000 | 4 | 36 s | 38 s | | 0 |
+| 6 million, 600,000 | 8 | 43 s | 45 s | 0, 0 | 3 |
+| The same | 4 | 75 s | 87 s | 0, 0 | 5 |
+| 4 million, 3 million | 16 | 35 s | 40 s | 1, 1 | 2 |
+| The same | 8 | 70 s | 88 s | 1, 2 | 0 |
+| The same | 4 | 66% at 100 s | 80% at 100 s | 4, 2 | 1 |
+| 2 million, 900,000, with text | 8 | 97 s | 79% at 100 s | 1, 2 | 0 |
+| 6 million, 900,000 with text; load over 150 on 32 cores | 24 | 48% at 100 s | 32% at 100 s | | 4,121 |
+
+Four more pairs ran under that load for 100 s, with less memory, a full join or all partners at the table's end. The engine was behind in three.
+At 147454b0, 4 and 3 million rows on 24 workers of 512 MiB took 22 s, against 36 s for af20621a, which planned a round again.
+**No run that finished took twice as long**, so the review's cause is not proved. Three things showed:
+
+- **A lookup takes 1 to 8% more CPU**, in three profiles without short lives. These workers use over 90% of their quota, so all of it is time.
+- **One more round that outlasts its workers costs a life**, and the rounds after it are too small. The two pairs with one more lost a quarter or so, with no second request at all. It went the other way twice.
+- **A slow handover looks like a fault.** In the table's last pair a round was planned again, and all 24 workers were dismissed in the middle of their work. Twelve had gone after 0.5 s, and the others after 2.2 to 3.3 s. A successor starts only then.
+  The first twelve successors were told that those ranks were missing, presumably since a worker that is leaving falls silent. That made 3,970 of the 4,121 second requests. Ten of the twelve later ranks then left their shares,
+  317,354 rows, as new or late. The round took 11 s, against 10 s before the engine. This is the only run with as many second requests as the review's, so it is the likeliest cause.
+
+I had also suspected that leftover rounds mislead the pace, and saw no sign of it in the runs that finished. Handovers between rounds made hardly any second requests.
+
+Nothing was changed, and neither remedy has been tried. A rank could count as present while its dismissed worker leaves, but a frozen one would then hold the round up until it is evicted, so that needs the fault tests.
+And `leavingLimits` prices a leftover round by the model alone, which may say half a second, though here it costs a cold start and a load at a tenth of a core. It could take the pace's `Slowdown` and `Loading`.
