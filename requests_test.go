@@ -5,10 +5,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"runtime"
 	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
+	"weak"
 
 	"golang.org/x/sync/errgroup"
 
@@ -166,4 +168,18 @@ func TestWhatGoesWrongInACallFailsTheJobWithItsCause(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestWhatAHandlerHeldIsFreeInTheNextRound(t *testing.T) {
+	var last weak.Pointer[[1 << 20]byte]
+	program := calling(3, func(_ context.Context, r *lockstep.Round) error {
+		if runtime.GC(); last.Value() != nil {
+			return lockstep.Fatal(errors.New("the last round's table is still held"))
+		}
+		table := new([1 << 20]byte)
+		last = weak.Make(table)
+		r.Serve(func(context.Context, lockstep.Rank, []byte) ([]byte, error) { return table[:], nil })
+		return nil
+	})
+	succeed(t, locksteptest.Run(t, program, locksteptest.Options{Ranks: 1}))
 }

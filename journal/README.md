@@ -539,7 +539,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [waiting-hides-a-hang](bug-waiting-hides-a-hang.md): A Python thread that was stuck in `r.write` was never found to hang.
 - [waiting-thread-loses-its-own-file](bug-waiting-thread-loses-its-own-file.md): A Python thread that was no daemon was ended before it made its file, with status 0.
 - [wide-keys-overflow-four-times](bug-wide-keys-overflow-four-times.md): A job with many keys that were heavy in bytes failed at its fourth build.
-- [wide-rows-kill-workers-that-fill-by-pull](bug-wide-rows-kill-workers-that-fill-by-pull.md): Workers of 128 MiB are killed in a build with wide rows, which fitted before the engine.
+- [wide-rows-kill-workers-that-fill-by-pull](bug-wide-rows-kill-workers-that-fill-by-pull.md): Workers of 128 MiB were killed in a second build, since a finished round's handler kept its tables.
 - [wide-table-kills-small-workers](bug-wide-table-kills-small-workers.md): A table of hundreds of columns killed small workers, and the job was not refused.
 - [window-waits-for-a-replaced-worker](bug-window-waits-for-a-replaced-worker.md): After a lossy worker was replaced, a sender could wait half a minute before it sent anything to anybody.
 - [worker-with-more-to-compute-is-replaced](bug-worker-with-more-to-compute-is-replaced.md): A healthy worker was replaced in a clean run because it had more rows to produce than the others.

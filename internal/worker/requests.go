@@ -15,16 +15,20 @@ type requests struct {
 	*exchange.Calls
 	received atomic.Int64          // bytes of requests and replies
 	failed   atomic.Pointer[error] // the first error of a handler
+	// handler is dropped when the round ends. It reaches all that the step held, and the
+	// Round outlives that by far: its checkpoint is kept until the next one is made.
+	handler atomic.Pointer[exchange.Handler]
 }
 
 // Serve has h answer requests until the round is cancelled, which an error of h also does.
 func (r *Round) Serve(h exchange.Handler) {
+	r.requests.handler.CompareAndSwap(nil, &h) // A second call fails the round.
 	r.requests.Serve(func(ctx context.Context, from wire.Rank, request []byte) (reply []byte, err error) {
 		if err := r.awaitMesh(ctx); err != nil {
 			return nil, err
 		}
 		err = watchdog.CallStep(func() (err error) {
-			if reply, err = h(ctx, from, request); err != nil {
+			if reply, err = (*r.requests.handler.Load())(ctx, from, request); err != nil {
 				return err
 			}
 			return exchange.CheckSize("reply", reply)
@@ -64,6 +68,7 @@ func (r *Round) serveToTheEnd() {
 		r.w.reportFailure(r.Attempt, *err)
 	}
 	r.requests.Wait()
+	r.requests.handler.Store(nil)
 }
 
 // noteReceived counts a request or a reply.

@@ -52,7 +52,10 @@ func shapes() []hardTables {
 		isHeavy := fmt.Sprintf("i %% %d = 0", rows/heavy)
 		return rowsOf(rows, "if("+isHeavy+", 7, i + 10)", "if("+isHeavy+", "+noise(384_000)+", 'small')")
 	}
+	const unevenlyWide = "if(i % 50 = 49, repeat(md5(i::VARCHAR), (-2150 * ln((hash(i // 1000) % 10000 + 1) / 10001))::INT), '')"
 	return []hardTables{
+		{name: "wide keys that take several builds", left: rowsOf(3_000_000, "i - 200", noise(128)), right: rowsOf(200_000, "if(i % 50 = 49, -1 - i // 1000, i)", unevenlyWide),
+			workers: 16, memory: "128MiB", groupBytes: "1MB", quick: true},
 		{name: "a key heavy in bytes", left: rowsOf(2_000_000, "i", noise(64)), right: among(400_000, 200), workers: 8, memory: "128MiB", quick: true},
 		{name: "cells of 19 MB", left: rowsOf(12, "i", noise(19e6)), right: rowsOf(10, "i", noise(19e6)), workers: 8, memory: "256MiB", failure: "more memory", quick: true},
 		{name: "a semi join with each key 400 times", left: rowsOf(1_500_000, "i", noise(96)), right: rowsOf(8_000_000, "nullif(hash(i) % 20000 * 100, 0)::BIGINT", "1"),

@@ -105,9 +105,12 @@ func NewServer(ctx context.Context, c Config, last *Server) *Server {
 	if c.Filling != nil && c.Filling.Again == nil {
 		s.ownRoom.limit = int64(c.Sizes.BuildRoom(memory))
 	}
-	for _, buckets := range c.Layout.Given(int(c.Round.Rank()), plan.Below(c.Layout.Buckets)) {
+	given := c.Layout.Given(int(c.Round.Rank()), plan.Below(c.Layout.Buckets))
+	// Useless tables go first, since new ones need their memory.
+	maps.DeleteFunc(kept, func(buckets split.Span, h *holding) bool { return !slices.Contains(given, buckets) || !s.canUse(h) })
+	for _, buckets := range given {
 		h := kept[buckets]
-		if h == nil || !s.canUse(h) {
+		if h == nil {
 			h = s.newHolding(buckets)
 		}
 		if !s.fills(buckets) {
@@ -120,14 +123,16 @@ func NewServer(ctx context.Context, c Config, last *Server) *Server {
 	return s
 }
 
-// end returns the tables of a server whose round has ended.
+// end takes the tables from a server whose round has ended.
 func (s *Server) end() map[split.Span]*holding {
 	if s == nil {
 		return nil
 	}
 	s.running.Wait()
-	maps.Copy(s.others, s.own)
-	return s.others
+	tables := s.others
+	maps.Copy(tables, s.own)
+	s.own, s.others = nil, nil
+	return tables
 }
 
 // canUse reports whether a table from an earlier step is the beginning of what this round needs.

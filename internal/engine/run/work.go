@@ -207,7 +207,8 @@ func (s *shift) settle(ctx context.Context) error {
 	s.output.Store(nil)
 	defer s.watch(ctx)()
 	if s.result.Left == plan.Late && !s.ThroughStore {
-		defer time.AfterFunc(lastWords, func() { s.endAll(leaving(plan.Late)) }).Stop()
+		end := s.endAll // A stopped timer lingers, and must not keep the tables.
+		defer time.AfterFunc(lastWords, func() { end(leaving(plan.Late)) }).Stop()
 	}
 	if at := s.find(plan.Deciding); at >= 0 && unheard == nil && s.didAllFor(at) {
 		return s.unlessLeft(ctx, s.decide(ctx, at))

@@ -51,7 +51,7 @@ func (p *planner) sizes(w work) plan.Sizes {
 		Window:     part(96*crowded, max(scaled(4, 2*plan.MiB, 8*plan.MiB), 2*leastBatch)),
 		BatchRows:  max(4096, 16*p.partitions()),
 		BatchBytes: part(256, max(scaled(64, 512*plan.KiB, 4*plan.MiB), leastBatch)),
-		Pending:    part(24, int64(p.partitions())*message),
+		Pending:    int(min(mostPending(memory), int64(p.partitions())*message)),
 		Message:    part(256, message),
 		Matchers:   min(part(perMatcher, 8), p.matchers(w)),
 		GroupBytes: part(32*crowded, max(scaled(groupsToAShare, 2*plan.MiB, 16*plan.MiB), leastGroup)),
@@ -195,4 +195,11 @@ func (p *planner) checkFit() error {
 	}
 	return fmt.Errorf("the smaller table, %s, needs about %.0f MiB of memory and does not fit in %d workers of %d MiB: use at least %.0f workers, or more memory",
 		p.Job.URL(skew.Build), p.buildMemory()/plan.MiB, p.saved.Ranks, p.saved.Memory/plan.MiB, enough)
+}
+
+// mostPending bounds plan.Sizes.Pending. A worker holds that up to ten times: in two outboxes for its own morsels and two
+// for a late rank's, and in replies both ways. A small one has little left for those beside what does not shrink with it.
+func mostPending(memory int64) int64 {
+	const noneLeft = 112 * plan.MiB // beside full buckets, the executable, links, and two readers' codecs and pages
+	return max(min(memory/24, (memory-noneLeft)/16), memory/128, 1)
 }
