@@ -25,3 +25,7 @@ We did not take a fixed ration for each asker, since askers would spend theirs o
 
 **Calls cost more than streams even without second copies:** two thirds more CPU, and four times the writes. The fourth row is not the price of having no pings: in it the coordinator missed healthy
 workers, as it does when a machine stands still. Single runs on these machines differ by that much.
+
+## With the ration
+
+**The second question.** Does a clean run on 1,000 workers still tip over, with that rule and [fewer writes](calls.md)? On one machine, 256 workers never did.
