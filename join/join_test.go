@@ -172,7 +172,16 @@ func altered(alter func(*plan.Task)) lockstep.Program {
 		if err := json.Unmarshal(next.Common, &o); err != nil {
 			return nil, err
 		}
+		planned := o.Sizes
 		alter(&o)
+		for _, w := range o.Work {
+			if w.Again != nil && o.Sizes != planned { // A pass that is done again must have the sizes of its first round.
+				first := o
+				first.Sizes = *w.Again
+				alter(&first)
+				*w.Again = first.Sizes
+			}
+		}
 		next.Common, err = json.Marshal(o)
 		return next, err
 	}
