@@ -34,3 +34,45 @@ For one fault it is better than we had guessed, and no run replaced a healthy wo
 
 Every rank still needs every owner, so each death stops all of them, and steady deaths stop the job. It pays for spares that do nothing, and has no remedy once they or the quota are used up.
 It cannot run on fewer workers than it asked for. Second copies have none of these limits, and a wrong doubt costs them only a little work.
+
+**For one fault, though, the rival is no slower yet.** [Second copies](../docs/benchmarks.md#what-one-fault-cost), without spares and on a busier host, cost 6.2, 3.3 and 2.8 s for a slow link, and 3.1 to 3.9 for a death.
+They win where it fails: with a death every 2 s the job takes 27.5 to 31.8 s.
+
+## What second copies cost a clean slice
+
+af20621a and a440307d in turns, on a host that was short of CPU:
+
+| | Old, s | New, s | Requests a worker: old; new |
+|---|---|---|---|
+| `flat` | 14.0, 15.7, 13.2 | 15.7, 15.3, 14.8 | 32 to 33; 37 to 40 |
+| `burst` | 11.2, 11.6, 11.4 | 11.8, 12.2, 12.1 | 34 to 39; 39 to 53 |
+
+Second requests were next to none of the bytes. But one of the six runs had a leftover round, which moved 6% more bytes to and from the store.
+
+## What one fault cost before the engine
+
+`faults` at 78410e4: seconds over a clean run of 10.5 s. The goal is 5 s, and 7 for `death` and `nostore`. Those that miss it are bold.
+The figures of 159cb22 are of single runs on a busy machine.
+
+| | Early | Half way | Late | 159cb22 |
+|---|---|---|---|---|
+| `link` | 2.5 (3.9) | 2.8 (4.3) | 2.8 (4.0) | 4, 7, 21 |
+| `3links` | 4.0 (5.2) | **5.2** (5.2) | **6.5** (7.4) | 7, 7, 23 |
+| `4links` | 4.0 (4.0) | 4.5 (4.7) | **8.3** (9.5) | 20, 7, 24 |
+| `cpu` | 2.7 (3.2) | 1.2 (1.3) | 0.3 (0.8) | 0, 1, 1 |
+| `loss` | 3.0 (3.2) | 2.4 (2.5) | 1.7 (2.3) | 87, 85, 96 |
+| `death` | 3.0 (3.5) | 4.1 (4.2) | 5.6 (5.6) | 5, 7, 10 |
+| `nostore` | 2.6 (3.0) | 2.5 (2.6) | 1.2 (1.2) | 65, 68, 79 |
+
+A slow link then took about 2 s to find, and [now takes 12 s or more](bug-clean-run-replaces-a-healthy-worker.md), which every slow, lossy or storeless worker above would add. It took a replacement 1 s to load the partition, and the leftover round 1.2 to 3 s. The late ones turn slow as the
+last answers go out. With no transfer to the store just then, they are found only after those. [The journal](who-is-waited-for.md) has what was tried.
+
+`slice-faults` at 0fd91d1, one run each on a busy host, over clean runs of 12.3 to 13.2 s:
+
+| | `link` | `3links` | `4links` | `cpu` | `loss` | `death` | `nostore` |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| Early | 2.5 | 3.5 | 5.2 | 11.3 | 3.2 | 2.9 | 1.5 |
+| Half way | 3.5 | 4.6 | 6.6 | 8.5 | 2.5 | 3.5 | 3.6 |
+| Late | 1.7 | 3.5 | 4.3 | 2.3 | 1.5 | 6.0 | 3.2 |
+
+A worker short of CPU costs far more here than on the small job. It was replaced, early and half way, but we have not traced why that took so long.
