@@ -13,3 +13,11 @@
 **Tries that failed.** The queue first held 4,096. An independent tester read `--events` at 100 lines a second and pressed Ctrl-C. That took 35 s, the last events were lost, and the command counted hundreds of saved rounds too few. With so slow a reader it counted about 15 too few even without a queue, which is [a known issue](bug-status-falls-after-ctrl-c.md), and the queue adds to that.
 
 **Not chosen.** A socket in place of the pipe has no such limit, but a program could then not open `/dev/stdout` before it calls `lockstep.Main`.
+
+## A stopped command that died as it woke
+
+`an-orphan-exits` failed once at 7270dfcf, in a full run of the tests. The job had written its ten log entries while the command was stopped. The command then died of a signal, 30 s later
+and so about when it was woken. The test does not record which signal. 21 more runs, of which 20 were side by side, did not show it again.
+
+**The cause is not known.** One guess is a signal for a process that had ended: the machine has 32,768 ids for processes and threads, the fault runs use them up
+quickly, and both the lab and the tests signal by id. The next step is to have `trial.Run` name the signal.
