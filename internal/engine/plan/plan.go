@@ -5,10 +5,11 @@ package plan
 
 import (
 	"lockstep/internal/data/parquet"
+	"lockstep/internal/engine/expr"
 	"lockstep/internal/engine/skew"
 )
 
-// A Query is what the rounds are to compute. Within a Task's Epoch, a stage or a set keeps its number and its meaning.
+// A Query is what the rounds of one step are to compute: see package flow. Within a Task's Epoch, a stage or a set keeps its number and its meaning.
 type Query struct {
 	// Seed varies the hash of keys, and so their buckets.
 	Seed   uint64
@@ -34,11 +35,20 @@ type Table struct {
 // A bucket takes each morsel's rows once, whoever sends them, and keeps them in the order of stages and
 // morsels. So any rank that has it gives the same answers, and a morsel that fills a set is never cut anew.
 type Set struct {
+	// Name is the set's own in the whole job. A worker keeps a set from one epoch to the next if that has it too.
+	Name int `json:",omitempty"`
+	// Schema is that of the rows that fill it. Against has only the key's fields of the rows that are looked up in it, in the key's order.
+	Schema, Against []byte `json:",omitempty"`
 	// Key is the fields, of the rows that fill the set, whose hash decides a row's bucket.
 	Key     []int
 	Buckets int
 	// Saved says that all buckets go to the store. Otherwise a lost one is made again.
 	Saved bool
+	// Broadcast, if not nil, says that it has no buckets: every rank reads all of its rows.
+	Broadcast *Broadcast `json:",omitempty"`
+	// Scale, if not zero, says that the set has no Key and is only loaded. A row's last field is then its place, a uint64
+	// that is never NULL. The place times Scale, modulo 2^64, stands for the hash. So buckets in order have places in order.
+	Scale uint64 `json:",omitempty"`
 
 	// Side and Grids spread the heavy keys: see package skew. A set of the probe side goes by the Grids of the one in which its rows are looked up.
 	Side  skew.Side `json:",omitempty"`
@@ -53,10 +63,18 @@ type Set struct {
 	Rows, RowBytes float64
 }
 
+// A Broadcast is all rows of a small table, after some operators that ask no other rank.
+type Broadcast struct {
+	Scan      Scan
+	Pieces    []Piece    `json:",omitempty"`
+	Operators []Operator `json:",omitempty"`
+}
+
 // A SetID is an index into Query.Sets.
 type SetID int
 
 // A Stage takes morsels from a source, passes them through operators, and gives the result to a sink.
+// Only one that scans and does not fill may ask other ranks. One that loads an unsaved set begins with a lookup in the rank's own buckets.
 type Stage struct {
 	Source    Source
 	Operators []Operator
@@ -74,6 +92,10 @@ type Scan struct {
 	Table  int    // an index into Query.Tables
 	Fields []int  // in order, and with those that the filter reads
 	Where  string `json:",omitempty"`
+	// Filter is a condition whose columns are places in Fields.
+	Filter *expr.Expr `json:",omitempty"`
+	// Members has paths, each a place in Fields and then members of structs. Of a field that begins a path, only those members are ever read.
+	Members [][]int `json:",omitempty"`
 }
 
 // Load reads a set's rows.
@@ -84,34 +106,23 @@ type Load struct {
 	Only Unpaired `json:",omitzero"`
 }
 
-// An Operator has exactly one of its fields set, besides Schema.
-type Operator struct {
-	// Schema is that of the rows that it gives, as columnar.ParseSchema reads it.
-	Schema  []byte
-	Project *Project `json:",omitempty"`
-	Lookup  *Lookup  `json:",omitempty"`
-}
-
-// Project gives some fields of each row, with the types of the operator's Schema. Null stands for a field that is always NULL.
-// A type may change only as columnar.Common changes it.
-type Project struct{ Fields []int }
-
-// Null is in Project.Fields where an outer join pads a row.
-const Null = -1
-
-// Lookup finds each row's partners in a set. It gives the row's fields, followed by the partner's if it gives pairs.
-type Lookup struct {
-	Set SetID
-	Key []int
-	// Pairs says that a row is given with each of its partners, and Alone which rows are given without one.
-	Pairs bool
-	Alone Unpaired `json:",omitzero"`
-}
-
 // A Sink has exactly one of its fields set.
 type Sink struct {
 	Fill  *Fill  `json:",omitempty"`
 	Write *Write `json:",omitempty"`
+	Spool *Spool `json:",omitempty"`
+}
+
+// Spool writes rows to the store for a later step, which scans them as a table. They are removed with the job's checkpoints.
+type Spool struct {
+	// Parts, if above 1, divides the rows so that each part can be scanned by itself. A row's part is place.BucketOf its hash.
+	Parts int `json:",omitempty"`
+	// Key, Against and Scale are as in a Set, and give that hash with Seed. A row whose key is NULL may be in any part.
+	Key         []int  `json:",omitempty"`
+	Against     []byte `json:",omitempty"`
+	Scale, Seed uint64 `json:",omitempty"`
+	// Ordered is as in a Write.
+	Ordered bool `json:",omitempty"`
 }
 
 // Fill sends each row to its bucket of a set.

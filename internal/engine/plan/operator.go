@@ -1,0 +1,70 @@
+package plan
+
+import "lockstep/internal/engine/expr"
+
+// An Operator has exactly one of its fields set, besides Schema. The columns of its expressions are fields of its input.
+type Operator struct {
+	// Schema is that of the rows that it gives, as columnar.ParseSchema reads it. It has at least one field.
+	Schema  []byte
+	Project *Project `json:",omitempty"`
+	// Compute gives a field for each expression. One that is a column is passed on as it is, if Schema has its field unchanged.
+	Compute []*expr.Expr `json:",omitempty"`
+	// Filter keeps the rows for which it is true.
+	Filter *expr.Expr `json:",omitempty"`
+	Lookup *Lookup    `json:",omitempty"`
+
+	// Combine gives the Groups, a partial state for each of the Calls, and a place (see Set.Scale) that is a hash of
+	// the Groups, or 0 if there are none. It may give a group any number of times.
+	Combine *Aggregate `json:",omitempty"`
+	// Merge follows the Load of what its Combine gave. It gives each group once, with the results of the Calls.
+	// If there are no Groups, the set's first bucket gives one row, even if it is empty.
+	Merge *Aggregate `json:",omitempty"`
+
+	// Top may drop any row that is not among the first Limit of those that it has seen. With no Keys, any rows are the first.
+	Top *Order `json:",omitempty"`
+	// Sample gives one binary field, for about one row in Every: where that is in the order.
+	Sample *Order `json:",omitempty"`
+	// Place adds a place (see Set.Scale). A row that is earlier in the order never has a greater one. Places are spread evenly, also
+	// those of equal rows, by Samples: a broadcast set of what a Sample gave. If that is nil, all places are 0.
+	Place *Order `json:",omitempty"`
+	// Sort follows the Load of what its Place gave. It gives the rows in order, without their places, and at most Limit of a bucket.
+	Sort *Order `json:",omitempty"`
+}
+
+// Project gives some fields of each row, with the types of the operator's Schema. Null stands for a field that is always NULL.
+// A type may change only as columnar.Common changes it.
+type Project struct{ Fields []int }
+
+// Null is in Project.Fields where an outer join pads a row.
+const Null = -1
+
+// Lookup finds each row's partners in a set. It gives the row's fields, followed by the partner's if it gives pairs.
+type Lookup struct {
+	Set SetID
+	Key []int
+	// Condition, if not nil, must be true of partners too. Its columns are the row's fields, and then those that the set holds.
+	Condition *expr.Expr `json:",omitempty"`
+	// Pairs says that a row is given with each of its partners, and Alone which rows are given without one.
+	Pairs bool
+	Alone Unpaired `json:",omitzero"`
+}
+
+// An Aggregate groups rows. NULLs are equal in that, and so are NaNs.
+type Aggregate struct {
+	Groups []*expr.Expr      `json:",omitempty"`
+	Calls  []*expr.Aggregate `json:",omitempty"`
+}
+
+// An Order is that of an ORDER BY, with what the operator that has it needs.
+type Order struct {
+	Keys    []SortKey `json:",omitempty"`
+	Limit   *int64    `json:",omitempty"`
+	Every   int64     `json:",omitempty"`
+	Samples *SetID    `json:",omitempty"`
+}
+
+// A SortKey is one expression of an ORDER BY.
+type SortKey struct {
+	Value                  *expr.Expr
+	Descending, NullsFirst bool `json:",omitempty"`
+}
