@@ -1,0 +1,117 @@
+package pair
+
+import (
+	"context"
+	"slices"
+	"sync"
+
+	"lockstep/internal/data/columnar"
+	"lockstep/internal/engine/index"
+	"lockstep/internal/engine/op"
+)
+
+// Rejected stands for the key of a row that is among op.Batch.Rejected.
+const Rejected = index.None - 1
+
+// Answered returns rows with the partners that a lookup has got. keyOf, which it keeps and changes, has a number
+// for each row: its key's, index.None or Rejected. found flags the keys that have a partner. p is needed only for pairs.
+func (m *Matcher) Answered(in op.Rows, keyOf []int32, found index.Bitset, p *Partners) op.Rows {
+	var d decider
+	count := Count{Taken: int64(len(keyOf))}
+	a := &answered{matcher: m, in: in, keyOf: keyOf, partners: d.use(&m.lookup, p)}
+	for row, number := range keyOf {
+		if number == Rejected {
+			keyOf[row] = index.None
+			count.Rejected++
+		} else {
+			keyOf[row] = d.decide(number, found.Has(number))
+		}
+	}
+	m.add(count, &d)
+	a.marks = sync.OnceValue(a.mark)
+	return a
+}
+
+type answered struct {
+	matcher  *Matcher
+	in       op.Rows
+	keyOf    []int32 // by row, the key to match it with
+	partners *Partners
+	marks    func() []int64
+}
+
+func (a *answered) Schema() *columnar.Schema { return a.matcher.schema }
+
+// Read reads its input even if no row has a partner, so that a damaged file fails the job whatever its keys.
+func (a *answered) Read(ctx context.Context, want op.Want, to ...op.Consumer) error {
+	m := a.matcher
+	if !m.lookup.Pairs && !m.lookup.Alone.Any() {
+		want.Advance(len(a.keyOf))
+		return nil
+	}
+	columns, ours := m.columnsFor(want), want
+	ours.Fields, ours.Again, ours.Regroup, ours.Added = columns.fields, true, false, 0
+	if want.Copy != nil {
+		copying, later := *want.Copy, want.Copy.Passes
+		ours.Copy, copying.Passes = &copying, func(offset, rows int64) bool {
+			return a.passes(offset, rows) && (later == nil || later(a.before(offset), rows))
+		}
+	}
+	consumers := make([]op.Consumer, len(to))
+	for i, c := range to {
+		j := m.joiner(columns, want, c)
+		defer m.retire(j)
+		consumers[i] = j.consumer(func(b op.Batch) error {
+			if want.Again {
+				j.offset = a.before(b.Offset)
+			}
+			return j.match(ctx, b, a.partners, a.keyOf[b.Offset:][:b.Rows()])
+		})
+	}
+	return a.in.Read(ctx, ours, consumers...)
+}
+
+// given returns how many times a row with some key is given.
+func (a *answered) given(number int32) int {
+	switch groups := a.partners.Groups; {
+	case number == index.None:
+		return 0
+	case groups.AreSingle():
+		return 1
+	default:
+		return len(groups.Rows(number))
+	}
+}
+
+// passes reports whether each of some rows is given exactly once.
+func (a *answered) passes(offset, rows int64) bool {
+	for _, number := range a.keyOf[offset:][:rows] {
+		if a.given(number) != 1 {
+			return false
+		}
+	}
+	return true
+}
+
+// markRows is how far apart the rows are for which mark has the answer of before. Only a later lookup needs those.
+const markRows = 1024
+
+func (a *answered) mark() []int64 {
+	marks := make([]int64, 1, len(a.keyOf)/markRows+2)
+	for keys := range slices.Chunk(a.keyOf, markRows) {
+		marks = append(marks, marks[len(marks)-1]+a.sum(keys))
+	}
+	return marks
+}
+
+func (a *answered) sum(keys []int32) (rows int64) {
+	for _, number := range keys {
+		rows += int64(a.given(number))
+	}
+	return rows
+}
+
+// before returns how many rows are given for those of the input before some offset.
+func (a *answered) before(offset int64) int64 {
+	return a.marks()[offset/markRows] + a.sum(a.keyOf[offset/markRows*markRows:offset])
+}
