@@ -1,14 +1,47 @@
-// Package flow cuts a query into steps, each of which has at most one exchange of rows and fits in the workers' memory.
-// Steps run one after another, and pass rows on through spools: tables in the store. It does no I/O.
+// Package flow cuts a query into steps, each of which fills at most one set of buckets and fits in the workers' memory.
+// Steps run one after another, and pass rows on through spools: tables in the store. Each is cut when
+// the last is done, so it goes by the true sizes of what has been made. The package does no I/O.
+//
+//	node.go      a query as a tree
+//	step.go      a step
+//	flow.go      what remains of a query
+//	size.go      how many rows a node gives, and the memory for its set
+//	cut.go       rewrites the tree until a part of it is one step
+//	assemble.go  that part as a Step
+//	lower.go     groups, sorts and some joins, in terms of simpler nodes
+//	divide.go    spilling: a set that does not fit, in terms of smaller ones
 package flow
 
-import "lockstep/internal/engine/plan"
+import (
+	"slices"
+
+	"lockstep/internal/engine/plan"
+)
 
 // A Query is what remains to be done. It is plain data, which package exactjson carries.
 type Query struct {
-	Root *Node
 	// Step is the one that is under way, or nil if the query is done.
 	Step *Step
+
+	// Tables is how many the query has. The number of Spools[i] is Tables+i.
+	Tables int
+	Output Target
+	Spools []*Target
+	// Names counts those of sets. Kept has those that have been filled for a step that is yet to come.
+	Names int
+	Kept  []int `json:",omitempty"`
+	// For is the place among Spools of the target whose first branch the Step is for, or -1 for the Output.
+	For int
+}
+
+// A Target is the output or a spool.
+type Target struct {
+	// Branches give the rows that it still lacks.
+	Branches []*Node    `json:",omitempty"`
+	Sink     plan.Spool `json:",omitzero"`
+	Spills   bool       `json:",omitempty"`
+	// Made is what each of its parts has so far.
+	Made []Size `json:",omitempty"`
 }
 
 // Room is what the workers have for sets: so many Ranks, each with so many Bytes of plan.Footprint.
@@ -18,10 +51,27 @@ type Room struct {
 }
 
 // New begins a query of so many tables.
-func New(root *Node, tables int, room Room) (*Query, error) { panic("not yet") }
+func New(root *Node, tables int, room Room) (*Query, error) {
+	if err := root.check(); err != nil {
+		return nil, err
+	}
+	q := &Query{Tables: tables, Output: Target{Branches: []*Node{root.clone()}}}
+	return q, q.advance(room)
+}
 
 // Done ends the step and begins the next. made is what the step has added to each part of its spool, or else to its set or the output.
-func (q *Query) Done(made []Size, room Room) error { panic("not yet") }
+func (q *Query) Done(made []Size, room Room) error {
+	if s := q.Step; s.Probe == nil && s.Load == nil {
+		q.Kept = append(q.Kept, s.Sets[Own].Name)
+		return q.advance(room)
+	}
+	t := q.target(q.For)
+	t.Branches, q.Kept = t.Branches[1:], nil
+	for part := range min(len(made), len(t.Made)) {
+		t.Made[part] = t.Made[part].plus(made[part])
+	}
+	return q.advance(room)
+}
 
 // A Shortage says why a step is given up.
 type Shortage struct {
@@ -33,7 +83,104 @@ type Shortage struct {
 }
 
 // GiveUp puts smaller steps in place of the one that is under way, of which nothing counts.
-func (q *Query) GiveUp(why Shortage, room Room) error { panic("not yet") }
+func (q *Query) GiveUp(why Shortage, room Room) error {
+	set := &q.Step.Sets[why.Set]
+	n := q.target(q.For).Branches[0].find(set.Name)
+	verdict := notAlone
+	switch others := func(s Set) bool { return s.Name != set.Name && (s.Key != nil || s.Scale != 0) }; {
+	case n.Map != nil:
+		return errNoRoom("the sample of a sort")
+	case set.Whole != nil && !n.Join.FewKeys:
+		verdict = notBroadcast
+	case slices.ContainsFunc(q.Step.Sets, others) && n.Holding.Verdict < notBeside:
+		verdict = notBeside
+	}
+	n.Holding.Verdict, n.Holding.Footprint, n.Holding.Name, q.Kept = verdict, max(n.Holding.Footprint, why.Footprint), 0, nil
+	return q.advance(room)
+}
+
+// find returns the node whose set has a name.
+func (n *Node) find(name int) *Node {
+	if n.Holding.Name == name {
+		return n
+	}
+	for _, in := range n.Inputs {
+		if found := in.find(name); found != nil {
+			return found
+		}
+	}
+	return nil
+}
+
+// mostForecast bounds the steps of a Forecast, in case an estimate is wild.
+const mostForecast = 4096
 
 // Forecast returns the steps from this one on, as they would be if every estimate held. It changes nothing.
-func (q *Query) Forecast(room Room) ([]*Step, error) { panic("not yet") }
+func (q *Query) Forecast(room Room) (steps []*Step, err error) {
+	c := *q
+	c.Output, c.Spools, c.Kept = *q.Output.clone(), nil, slices.Clone(q.Kept)
+	for _, t := range q.Spools {
+		c.Spools = append(c.Spools, t.clone())
+	}
+	for c.Step != nil && err == nil && len(steps) < mostForecast {
+		steps = append(steps, c.Step)
+		parts := max(len(c.target(c.For).Made), 1)
+		err = c.Done(slices.Repeat([]Size{c.Step.times(1 / float64(parts))}, parts), room)
+	}
+	return steps, err
+}
+
+func (t *Target) clone() *Target {
+	c := &Target{Sink: t.Sink, Spills: t.Spills, Made: slices.Clone(t.Made)}
+	for _, n := range t.Branches {
+		c.Branches = append(c.Branches, n.clone())
+	}
+	return c
+}
+
+// output is the Output's place among the Spools.
+const output = -1
+
+func (q *Query) target(place int) *Target {
+	if place == output {
+		return &q.Output
+	}
+	return q.Spools[place]
+}
+
+// scanned returns the spool that a node scans, if it does.
+func (q *Query) scanned(n *Node) *Target {
+	if n.Scan == nil || n.Scan.Table < q.Tables {
+		return nil
+	}
+	return q.Spools[n.Scan.Table-q.Tables]
+}
+
+// spool has a node's rows go to a new spool, and puts a scan of that in its place.
+func (q *Query) spool(n *Node) *Target {
+	t := &Target{Branches: []*Node{new(*n)}, Sink: plan.Spool{Ordered: q.sorted(n)}, Made: make([]Size, 1)}
+	scan := &Scan{Scan: plan.Scan{Table: q.Tables + len(q.Spools), Fields: upTo(len(n.fields().Fields))}}
+	*n, q.Spools = Node{Schema: n.Schema, Size: n.Size, Scan: scan}, append(q.Spools, t)
+	return t
+}
+
+// sorted reports whether a node's rows are in the order of a sort.
+func (q *Query) sorted(n *Node) bool {
+	switch t := q.scanned(n); {
+	case t != nil:
+		return t.Sink.Ordered
+	case n.Sort != nil && len(n.Sort.Keys) > 0, n.Gather != nil && n.Gather.Operator.Sort != nil:
+		return true
+	case n.Sort != nil, n.Each != nil, n.Map != nil && (n.Map.Project != nil || n.Map.Compute != nil || n.Map.Filter != nil):
+		return q.sorted(n.Inputs[0])
+	}
+	return false
+}
+
+func upTo(n int) []int {
+	numbers := make([]int, n)
+	for i := range numbers {
+		numbers[i] = i
+	}
+	return numbers
+}

@@ -1,12 +1,17 @@
 package flow
 
 import (
+	"cmp"
+	"slices"
+
+	"lockstep/internal/data/columnar"
 	"lockstep/internal/engine/expr"
 	"lockstep/internal/engine/plan"
+	"lockstep/internal/engine/skew"
 	"lockstep/internal/engine/split"
 )
 
-// A Node says how some rows are made. It has exactly one of the fields from Scan on.
+// A Node says how some rows are made. It has exactly one of the fields from Scan to Each.
 type Node struct {
 	// Schema is that of its rows. It has at least one field.
 	Schema []byte
@@ -24,7 +29,41 @@ type Node struct {
 	Sort *plan.Order `json:",omitempty"`
 	// Union gives the rows of all its inputs, which have its Schema.
 	Union bool `json:",omitempty"`
+
+	// Only this package makes the rest.
+
+	// Gather sends the rows of one input to their places, where an operator loads them.
+	Gather *Gather `json:",omitempty"`
+	// Each is the union of what its one input gives for each of some parts of the spools that the input's own inputs scan.
+	Each *plan.Range `json:",omitempty"`
+	// Holding is what is known of the set that it needs.
+	Holding Holding `json:",omitzero"`
 }
+
+// A Gather has a Merge or a Sort, and its set's Scale.
+type Gather struct {
+	Operator plan.Operator
+	Scale    uint64
+}
+
+// Holding is what steps have shown of a set.
+type Holding struct {
+	Name      int     `json:",omitempty"`
+	Footprint float64 `json:",omitempty"`
+	Verdict   Verdict `json:",omitempty"`
+	// Lopsided says that its rows cannot be divided evenly by hash.
+	Lopsided bool `json:",omitempty"`
+}
+
+// A Verdict says where a set has not found room. Each implies those before it.
+type Verdict int
+
+const (
+	untried      Verdict = iota
+	notBroadcast         // in one rank
+	notBeside            // beside other sets
+	notAlone             // at all
+)
 
 // A Size is so many rows of so many bytes each in memory. That of a Node is an estimate, and decides only the speed.
 type Size struct{ Rows, RowBytes float64 }
@@ -32,6 +71,8 @@ type Size struct{ Rows, RowBytes float64 }
 // A Scan reads a table. Those of the query are numbered from 0, and spools come after them.
 type Scan struct {
 	plan.Scan
+	// Read is about how many rows it reads before its filter.
+	Read float64 `json:",omitempty"`
 	// Part is the one that is read of a spool that has several.
 	Part int `json:",omitempty"`
 	// Span, if not nil, is the only rows that are read of that part.
@@ -51,6 +92,83 @@ type Join struct {
 	// Fields are the projections that make the node's rows. That of the probe side reads what a plan.Lookup gives.
 	// That of the build side reads the Held fields of a row by itself, and is needed only if there are such rows.
 	Fields [2][]int
+	// FewKeys says that every wave would ask for most of the build rows, as it does if the key is a chromosome.
+	FewKeys bool `json:",omitempty"`
 	// Counted says that the rows with and without a partner are to be counted: see Step.Tally. At most one join of a query is.
 	Counted bool `json:",omitempty"`
+	// Uncounted are the outcomes that other pieces of a Counted join count. Only this package sets it.
+	Uncounted [2]plan.Unpaired `json:",omitzero"`
+}
+
+// tally returns the outcomes of one side that the join counts.
+func (j *Join) tally(side skew.Side) plan.Unpaired {
+	return plan.Unpaired{Matched: j.Counted && !j.Uncounted[side].Matched, Unmatched: j.Counted && !j.Uncounted[side].Unmatched}
+}
+
+// decides reports whether the join must know which rows of a side have a partner.
+func (j *Join) decides(side skew.Side) bool { return j.Alone[side].Any() || j.tally(side).Any() }
+
+// keysOnly reports whether the join needs nothing of the build rows but their distinct keys.
+func (j *Join) keysOnly() bool { return !j.Pairs && j.Condition == nil && !j.Alone[skew.Build].Any() }
+
+// streamed returns the input whose rows pass through a node, or nil if it has none.
+func (n *Node) streamed() *Node {
+	switch {
+	case n.Map != nil:
+		return n.Inputs[0]
+	case n.Join != nil:
+		return n.Inputs[skew.Probe]
+	}
+	return nil
+}
+
+// held returns the input that fills a node's set, or nil if it has none. The second input of a Map is the samples of its Place.
+func (n *Node) held() *Node {
+	switch {
+	case n.Join != nil:
+		return n.Inputs[skew.Build]
+	case n.Gather != nil:
+		return n.Inputs[0]
+	case n.Map != nil && len(n.Inputs) > 1:
+		return n.Inputs[1]
+	}
+	return nil
+}
+
+// spine returns the nodes through which rows stream to n, beginning with their source and ending with n.
+func (n *Node) spine() (nodes []*Node) {
+	for ; n != nil; n = n.streamed() {
+		nodes = append(nodes, n)
+	}
+	slices.Reverse(nodes)
+	return nodes
+}
+
+// clone copies a tree. What its nodes point to, other than nodes, is shared and so never changed.
+func (n *Node) clone() *Node {
+	c := *n
+	c.Inputs = nil
+	for _, in := range n.Inputs {
+		c.Inputs = append(c.Inputs, in.clone())
+	}
+	return &c
+}
+
+// fields returns the Schema. New has checked that it can be read.
+func (n *Node) fields() *columnar.Schema {
+	s, _ := columnar.ParseSchema(n.Schema)
+	return s
+}
+
+// keys returns the schema of a join's key on one side.
+func (n *Node) keys(side skew.Side) []byte {
+	return n.Inputs[side].fields().Select(n.Join.Keys[side]...).Marshal()
+}
+
+func (n *Node) check() error {
+	_, err := columnar.ParseSchema(n.Schema)
+	for _, in := range n.Inputs {
+		err = cmp.Or(err, in.check())
+	}
+	return err
 }

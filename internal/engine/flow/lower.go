@@ -1,0 +1,169 @@
+package flow
+
+import (
+	"fmt"
+	"slices"
+
+	"lockstep/internal/data/columnar"
+	"lockstep/internal/engine/expr"
+	"lockstep/internal/engine/plan"
+	"lockstep/internal/engine/skew"
+	"lockstep/internal/engine/split"
+)
+
+// placeBytes is what a place adds to a row, and stateBytes about what a partial state has beyond its result.
+const placeBytes, stateBytes = 8, 8
+
+var placeType = expr.Type{Kind: expr.UBigInt}
+
+func schemaOf(types ...expr.Type) *columnar.Schema {
+	var fields []columnar.Field
+	for i, t := range types {
+		fields = append(fields, t.Field(fmt.Sprint("_", i)))
+	}
+	return columnar.SchemaOf(fields...)
+}
+
+// gather makes n load some rows that have places.
+func (n *Node) gather(placed *Node, o plan.Operator) {
+	o.Schema = n.Schema
+	*n = Node{Schema: n.Schema, Size: n.Size, Inputs: []*Node{placed}, Gather: &Gather{Operator: o, Scale: 1}}
+}
+
+func (c *cutter) lowerAggregate(n *Node) {
+	var types []expr.Type
+	for _, group := range n.Aggregate.Groups {
+		types = append(types, group.Type)
+	}
+	for _, call := range n.Aggregate.Calls {
+		types = append(types, call.Partial())
+	}
+	size := Size{min(n.Inputs[0].Rows, n.Rows*float64(c.Ranks)), n.RowBytes + placeBytes + stateBytes*float64(len(n.Aggregate.Calls))}
+	combined := &Node{Schema: schemaOf(append(types, placeType)...).Marshal(), Size: size, Inputs: n.Inputs, Map: &plan.Operator{Combine: n.Aggregate}}
+	n.gather(combined, plan.Operator{Merge: n.Aggregate})
+}
+
+// A sort takes so many samples for each part of a rank's room that its rows fill, and for each rank. They have about sampleBytes each.
+const samplesPerRank, sampleBytes = 256, 24
+
+// lowerSort has a few rows sorted by one rank. Many are sampled first, and placed by that. A limit is a scan of a spool's first rows.
+func (c *cutter) lowerSort(n *Node) {
+	order, in := n.Sort, n.Inputs[0]
+	if limit := order.Limit; limit != nil && in.Rows > float64(*limit)*float64(c.Ranks) && (len(order.Keys) > 0 || !c.sorted(in)) {
+		*in = Node{Schema: in.Schema, Size: Size{float64(*limit) * float64(c.Ranks), in.RowBytes}, Inputs: []*Node{new(*in)}, Map: &plan.Operator{Top: order}}
+	}
+	if len(order.Keys) == 0 {
+		c.limit(n, in)
+		return
+	}
+	if !c.local(in) {
+		return
+	}
+	size := c.size(in)
+	load := plan.Footprint(size.Rows, size.Bytes()) / c.Bytes
+	placed := &Node{
+		Schema: in.fields().Concat(schemaOf(placeType)).Marshal(), Size: Size{in.Rows, in.RowBytes + placeBytes},
+		Inputs: []*Node{in}, Map: &plan.Operator{Place: &plan.Order{Keys: order.Keys}},
+	}
+	switch source := in.spine()[0]; {
+	case n.Holding.Verdict == untried && size.Rows <= tinyRows && load <= broadcastRoom:
+	case order.Limit != nil:
+		c.limit(n, &Node{Schema: n.Schema, Size: in.Size, Inputs: n.Inputs, Sort: &plan.Order{Keys: order.Keys}, Holding: n.Holding})
+		return
+	case source != in && in.Rows < source.Rows || source.Scan.Filter != nil: // It is read twice, and its size is not known.
+		c.spool(in)
+		return
+	default:
+		wanted := min(samplesPerRank*max(float64(c.Ranks), load/divideTo), broadcastRoom/2*c.Bytes/plan.Footprint(1, sampleBytes))
+		every := max(size.Rows/max(wanted, 1), 1)
+		samples := &Node{
+			Schema: schemaOf(expr.Type{Kind: expr.Blob}).Marshal(), Size: Size{in.Rows / every, sampleBytes},
+			Inputs: []*Node{in.clone()}, Map: &plan.Operator{Sample: &plan.Order{Keys: order.Keys, Every: int64(every)}},
+		}
+		c.spool(samples)
+		placed.Inputs = append(placed.Inputs, samples)
+	}
+	n.gather(placed, plan.Operator{Sort: order})
+}
+
+// limit makes a sort the first of some rows.
+func (c *cutter) limit(sort, rows *Node) {
+	c.spool(rows)
+	rows.Scan.Span = &split.Span{To: *sort.Sort.Limit}
+	*sort = Node{Schema: sort.Schema, Size: sort.Size, Scan: rows.Scan}
+}
+
+// sortsOnOne reports whether a node is a sort without samples.
+func (n *Node) sortsOnOne() bool {
+	return n.Gather != nil && n.Gather.Operator.Sort != nil && n.held().Map != nil && n.held().held() == nil
+}
+
+// lowerCondition rewrites a join that has a condition and gives build rows by themselves. Match flags
+// are of keys, and cannot tell which those are. So they become the probe rows of a join of their own.
+func lowerCondition(n *Node) {
+	j := n.Join
+	if !j.Alone[skew.Probe].Any() && (!j.Pairs || sameProjection(n)) {
+		*n = *swapped(n, j.Pairs)
+		return
+	}
+	rest := n.with(func(j *Join) { j.Alone[skew.Build] = plan.Unpaired{} })
+	n.unite(rest, swapped(n, false))
+}
+
+// sameProjection reports whether a build row by itself is projected as a pair is whose probe row is all NULL.
+func sameProjection(n *Node) bool {
+	width := len(n.streamed().fields().Fields)
+	return slices.EqualFunc(n.Join.Fields[skew.Probe], n.Join.Fields[skew.Build], func(paired, alone int) bool { return alone == max(paired-width, plan.Null) })
+}
+
+// swapped returns a join with the other table as its build side. It gives n's build rows by themselves, and perhaps the pairs.
+func swapped(n *Node, pairs bool) *Node {
+	j, build, probe := n.Join, n.held().clone(), n.streamed().clone()
+	buildWidth, probeWidth := len(build.fields().Fields), len(probe.fields().Fields)
+	moved := func(field int) int {
+		switch {
+		case field == plan.Null:
+			return field
+		case field < probeWidth:
+			return buildWidth + field
+		}
+		return j.Held[field-probeWidth]
+	}
+	var fields []int
+	for i, alone := range j.Fields[skew.Build] {
+		if pairs {
+			alone = moved(j.Fields[skew.Probe][i])
+		} else if alone != plan.Null {
+			alone = j.Held[alone]
+		}
+		fields = append(fields, alone)
+	}
+	all := upTo(probeWidth)
+	if padded, err := probe.fields().Nullable(all...); pairs && err == nil {
+		probe = &Node{Schema: padded.Marshal(), Size: probe.Size, Inputs: []*Node{probe}, Map: &plan.Operator{Project: &plan.Project{Fields: all}}}
+	}
+	return &Node{Schema: n.Schema, Size: n.Size, Inputs: []*Node{skew.Build: probe, skew.Probe: build}, Join: &Join{
+		Keys: [2][]int{skew.Build: j.Keys[skew.Probe], skew.Probe: j.Keys[skew.Build]}, Held: all, Condition: j.Condition.MapColumns(moved),
+		Pairs: pairs, Alone: [2]plan.Unpaired{skew.Probe: j.Alone[skew.Build]}, Fields: [2][]int{skew.Probe: fields}, FewKeys: j.FewKeys,
+	}}
+}
+
+// with returns a copy of a join in which something is changed.
+func (n *Node) with(change func(*Join)) *Node {
+	c := n.clone()
+	c.Join, c.Holding.Name = new(*n.Join), 0
+	change(c.Join)
+	return c
+}
+
+// unite makes n the union of some nodes, which share its estimate.
+func (n *Node) unite(inputs ...*Node) {
+	sum := 0.0
+	for _, in := range inputs {
+		sum += in.Rows
+	}
+	for _, in := range inputs {
+		in.Rows *= n.Rows / max(sum, 1)
+	}
+	*n = Node{Schema: n.Schema, Size: n.Size, Inputs: inputs, Union: true}
+}
