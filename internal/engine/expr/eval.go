@@ -237,6 +237,8 @@ func operationOf(e *Expr) operation {
 	switch first := e.Args[0].Type; {
 	case e.Op == OpCast:
 		return caster(first, e.Type)
+	case e.Op == OpKey:
+		return keyOperation
 	case e.Op == OpNot:
 		return not
 	case outcomes[e.Op] != 0:

@@ -28,6 +28,7 @@ const (
 	OpCast     Op = "cast"
 	OpCase     Op = "case"    // condition, result, condition, result..., and the result otherwise
 	OpExtract  Op = "extract" // the part that Text names
+	OpKey      Op = "key"     // see KeyOf
 
 	OpAdd          Op = "+" // also with one operand
 	OpSubtract     Op = "-" // also with one operand
