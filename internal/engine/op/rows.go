@@ -2,11 +2,13 @@ package op
 
 import (
 	"context"
+	"slices"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
 
 	"lockstep/internal/data/columnar"
+	"lockstep/internal/data/columnar/mem"
 	"lockstep/internal/data/parquet"
 	"lockstep/internal/engine/key"
 )
@@ -29,7 +31,7 @@ type Want struct {
 	Fields []int
 	// Last says that the rows will not be read again, so their input can go as it is read.
 	Last bool
-	// Again says that the reader knows the rows by their Offset from an earlier reading, and so which are Rejected.
+	// Again says that the reader knows the rows by their Offset from an earlier reading, which had one consumer.
 	Again bool
 	// Regroup allows any order within a batch that makes the output smaller. It excludes Again.
 	Regroup bool
@@ -58,7 +60,7 @@ type Batch struct {
 	// Offset is how many rows of the morsel come before it, rejected ones included. With several consumers it needs Want.Again.
 	Offset int64
 	// Rejected lists, in order, the rows that a filter has removed. They stay, since moving
-	// the others would copy every column. It is empty with Want.Again.
+	// the others would copy every column. They are the same in every reading.
 	Rejected []int32
 	// Bucket, for the rows of a set, is the first of the buckets that they were fetched for.
 	Bucket int
@@ -105,6 +107,21 @@ type Part struct {
 	Leaves []int
 }
 
+// Of returns the part for batches that have some of the columns of its own. One of those may be Computed.
+func (p Part) Of(columns []int) Part {
+	if p.Stored == nil {
+		return p
+	}
+	leaves := slices.Clone(columns)
+	for i, column := range columns {
+		if column != Computed {
+			leaves[i] = p.Leaves[column]
+		}
+	}
+	p.Leaves = leaves
+	return p
+}
+
 // Computed is in Part.Leaves for a column that is not in the file.
 const Computed = -1
 
@@ -134,6 +151,27 @@ func (w *Want) Advance(rows int) {
 	if w.Progress != nil {
 		w.Progress(int64(rows))
 	}
+}
+
+// FieldsOf returns the fields that are wanted of a schema, in a new slice.
+func (w *Want) FieldsOf(s *columnar.Schema) []int {
+	fields := slices.Clone(w.Fields)
+	for field := 0; len(w.Fields) == 0 && field < len(s.Fields); field++ {
+		fields = append(fields, field)
+	}
+	return fields
+}
+
+// Keep returns some distinct rows of src, given in order: src itself if those are all, or else a copy in scratch.
+func Keep(scratch, src *columnar.Batch, rows []int32) *columnar.Batch {
+	if len(rows) == src.Rows() {
+		return src
+	}
+	for i := range mem.Resize(&scratch.Columns, len(src.Columns)) {
+		scratch.Columns[i].Reset(src.Columns[i].Leaf)
+	}
+	scratch.Gather(src, rows)
+	return scratch
 }
 
 // Choose makes dst some columns of src, in their memory, and returns it.
