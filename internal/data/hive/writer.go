@@ -121,7 +121,7 @@ func (w *Writer) add(p *partition, sorted bool, put func(*parquet.Writer) error)
 			return lockstep.Fatal(fmt.Errorf("the output has too many small files for workers of %d MiB: one has written %d in this round, and has no memory for more: "+
 				"give several times the --memory, which makes the files larger, and the job resumes; or partition by columns with fewer values, and give --overwrite", memory>>20, len(w.files)))
 		}
-		f = &file{writer: w, partition: p}
+		f = &file{writer: w, partition: p, position: w.options.Position}
 		w.files, w.open[p], p.files = append(w.files, f), f, p.files+1
 		if f.parquet, err = parquet.NewWriter(f, w.layout.Stored, w.options.WriteOptions); err != nil {
 			return err
@@ -155,6 +155,16 @@ func (w *Writer) end(f *file) {
 	delete(w.open, f.partition)
 	w.held -= f.held
 	w.ending.Go(f.end)
+}
+
+// MoveTo ends the open files, and gives later ones another Position. The Streams must have been flushed.
+func (w *Writer) MoveTo(position int64) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for _, f := range w.open {
+		w.end(f)
+	}
+	w.options.Position = position
 }
 
 // Flush starts to send what the open files hold, where that is worth a request.
@@ -212,7 +222,7 @@ type file struct {
 	head                []byte
 	out                 *lockstep.File // nil while all is in head
 	bytes, groups, held int
-	rows                int64
+	rows, position      int64
 }
 
 func (f *file) Write(p []byte) (int, error) {
@@ -233,7 +243,7 @@ func (f *file) begin() (err error) {
 		return nil
 	}
 	w := f.writer
-	if f.out, err = w.round.OutputIn(w.ctx, f.partition.directory, w.options.Position, ".parquet"); err == nil {
+	if f.out, err = w.round.OutputIn(w.ctx, f.partition.directory, f.position, ".parquet"); err == nil {
 		_, err = f.out.Write(f.head)
 	}
 	f.head = nil

@@ -11,3 +11,11 @@ func Of(own *columnar.Schema, fields []int, other *columnar.Schema, otherFields 
 	}
 	return f
 }
+
+// Places returns the format of rows whose last field is a place: see plan.Set.Scale.
+func Places(s *columnar.Schema, scale uint64) *Format {
+	last := []int{len(s.Fields) - 1}
+	f := Of(s, last, s, last, 0)
+	f.scale = scale
+	return f
+}

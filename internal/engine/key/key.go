@@ -28,6 +28,7 @@ type Format struct {
 
 	components []component
 	seed       uint64
+	scale      uint64 // see Places
 	filter     *where.Filter
 }
 
@@ -90,7 +91,7 @@ func Pair(left, right *columnar.Schema, on []string, seed uint64) ([2]*Format, e
 
 // KeysOnly returns the format of batches that hold only the fields that it Needs, whose schema is s.
 func (f *Format) KeysOnly(s *columnar.Schema) *Format {
-	only := &Format{components: slices.Clone(f.components), seed: f.seed, filter: f.filter.On(s)}
+	only := &Format{components: slices.Clone(f.components), seed: f.seed, scale: f.scale, filter: f.filter.On(s)}
 	for i := range only.components {
 		only.Fields = append(only.Fields, i)
 		only.components[i].column = i
@@ -170,6 +171,12 @@ func (f *Format) Read(b *columnar.Batch, k *Keys) {
 	if f.isWord() {
 		p := &f.components[0]
 		p.readWords(&b.Columns[p.column], k.Hashes, k.Null)
+		if f.scale != 0 {
+			for row := range k.Hashes {
+				k.Hashes[row] *= f.scale
+			}
+			return
+		}
 		for row, w := range k.Hashes {
 			k.Hashes[row] = permute(w + f.seed)
 		}

@@ -129,7 +129,7 @@ func (s *shift) scan(ctx context.Context, at int, source *scan.Source, morsels [
 	for _, m := range own {
 		given += m.Rows()
 	}
-	return s.write(ctx, at, own[0].From, float64(given), func(out *output) (count plan.Count, err error) {
+	return s.write(ctx, at, 0, float64(given), func(out *output) (count plan.Count, err error) {
 		stage.Sink, stage.Idle = out, out.Flush
 		err = stage.Run(ctx, slices.Values(morsels))
 		matched := s.lookup.Matcher.Count()

@@ -16,7 +16,7 @@ import (
 
 // Options are what a Sink needs beside its plan.
 type Options struct {
-	// Position is the source's row at which the files belong, if they are Ordered.
+	// Position is added to a morsel's first unit, to say where its files belong if they are Ordered.
 	Position int64
 	// Streams is how many goroutines read and encode. Each holds a row group of GroupBytes.
 	Streams, GroupBytes int
@@ -34,6 +34,8 @@ type Sink struct {
 	want      op.Want
 	consumers []op.Consumer
 	taken     atomic.Int64
+	// position is that of the Options, or negative if there is no order. The open files go on with the unit next.
+	position, next int64
 }
 
 // New returns a Sink for rows of some schema, which lasts as long as ctx. A file is begun only when there is a row for it.
@@ -49,7 +51,7 @@ func New(ctx context.Context, r *lockstep.Round, w *plan.Write, schema *columnar
 	for _, field := range w.Unique {
 		unique[schema.Fields[field].Name] = true
 	}
-	s := &Sink{files: hive.NewWriter(ctx, r, layout, hive.Options{
+	s := &Sink{position: o.Position, files: hive.NewWriter(ctx, r, layout, hive.Options{
 		Position: o.Position, Room: o.Room, Streams: o.Streams,
 		WriteOptions: parquet.WriteOptions{Codec: w.Codec, Plain: w.Plain, Unique: unique, GroupBytes: o.GroupBytes, Metadata: w.Metadata},
 	})}
@@ -78,7 +80,13 @@ func New(ctx context.Context, r *lockstep.Round, w *plan.Write, schema *columnar
 }
 
 // Take encodes a morsel's rows. After an error the Sink must be discarded.
-func (s *Sink) Take(ctx context.Context, _ split.Span, in op.Rows) error {
+func (s *Sink) Take(ctx context.Context, morsel split.Span, in op.Rows) error {
+	if s.position >= 0 && morsel.Rows() > 0 {
+		if morsel.From != s.next { // Another rank's files may come between.
+			s.files.MoveTo(s.position + morsel.From)
+		}
+		s.next = morsel.To
+	}
 	return in.Read(ctx, s.want, s.consumers...)
 }
 
