@@ -199,6 +199,8 @@ func (c compiler) compile(e *Expr) kernel {
 		return func(columns []columnar.Column, rows []int32) *vector { return whole(columns, rows).children[e.Index] }
 	case OpIn:
 		return c.in(e)
+	case OpTrueIfFails:
+		return trueIfFails(c.condition(e.Args[0]))
 	}
 	args := make([]kernel, len(e.Args))
 	for i, arg := range e.Args {

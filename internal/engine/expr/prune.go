@@ -47,6 +47,8 @@ func (c compiler) outlook(e *Expr, want int64) outlook {
 	switch e.Op {
 	case OpNot:
 		return c.outlook(e.Args[0], want^1)
+	case OpTrueIfFails: // A row that fails would never be in the result.
+		return c.outlook(e.Args[0], want)
 	case OpAnd, OpOr:
 		var parts []outlook
 		for _, arg := range e.Args {

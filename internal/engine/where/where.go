@@ -129,19 +129,5 @@ func Prune(ctx context.Context, t *table.Table, expression string) ([]int, error
 	if filter == nil {
 		return nil, err
 	}
-	for i, f := range t.Files {
-		v, err := t.Open(ctx, f.File)
-		if err != nil {
-			return nil, err
-		}
-		t.Files[i].Groups = nil
-		for n, mayPass := range filter.MayPass(v) {
-			if g := f.Groups[n]; mayPass {
-				t.Files[i].Groups = append(t.Files[i].Groups, g)
-			} else {
-				t.Rows, t.Pruned, t.Bytes = t.Rows-g.Rows, t.Pruned+g.Rows, t.Bytes-float64(g.Size)
-			}
-		}
-	}
-	return filter.Fields(), nil
+	return filter.Fields(), t.Prune(ctx, filter.MayPass)
 }

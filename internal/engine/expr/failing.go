@@ -1,0 +1,91 @@
+package expr
+
+import (
+	"slices"
+
+	"lockstep/internal/data/columnar"
+)
+
+// OpTrueIfFails is that of TrueIfFails.
+const OpTrueIfFails Op = "true if it fails"
+
+// MayFail is false only if no row can make e fail.
+func (e *Expr) MayFail() bool {
+	fails, constant := e.mayFail()
+	return fails && (!constant || e.constantFails())
+}
+
+func (e *Expr) constantFails() bool {
+	_, err := fold(e)
+	return err != nil
+}
+
+// mayFail leaves it to the node above a constant to try it, so that each is computed once.
+func (e *Expr) mayFail() (fails, constant bool) {
+	var doubtful []*Expr
+	fails, constant = e.ownStepMayFail(), e.Op != OpColumn
+	for _, arg := range e.Args {
+		argFails, argIsConstant := arg.mayFail()
+		if argFails && argIsConstant {
+			doubtful = append(doubtful, arg)
+		}
+		fails, constant = fails || argFails && !argIsConstant, constant && argIsConstant
+	}
+	if constant {
+		return fails || doubtful != nil, true
+	}
+	return e.Op != OpTrueIfFails && (fails || slices.ContainsFunc(doubtful, (*Expr).constantFails)), false
+}
+
+func (e *Expr) ownStepMayFail() bool {
+	switch e.Op {
+	case OpColumn, OpNull, OpMember, OpElement, OpCase, OpExtract, OpAnd, OpOr, OpNot, OpIsNull, OpIn, OpLike, OpConcat,
+		"coalesce", "greatest", "least", "length", "lower", "nullif", "replace", "split_part", "starts_with", "upper":
+		return false
+	case OpConstant:
+		return !e.Literal && e.Type.Kind != Varchar
+	case OpCast:
+		return castMayFail(e.Args[0].Type, e.Type)
+	case OpAdd, OpSubtract, OpMultiply, OpDivide, "abs", "round":
+		return !e.Args[0].Type.Kind.isFloat()
+	}
+	return outcomes[e.Op] == 0
+}
+
+func castMayFail(from, to Type) bool {
+	f, t := from.Kind, to.Kind
+	switch {
+	case f == Null, t == Varchar:
+		return false
+	case t == Decimal:
+		return !f.isExact() || f == HugeInt || to.Scale < from.Scale || to.wholeDigits() < from.wholeDigits()
+	}
+	return !f.isNumber() || !widens(f, t)
+}
+
+// TrueIfFails returns a condition that cannot fail: it is true of the rows of which another is true or fails.
+// It can thus filter rows that the other must not be given, ahead of the other.
+func TrueIfFails(condition *Expr) *Expr {
+	if !condition.MayFail() {
+		return condition
+	}
+	return test(OpTrueIfFails, condition)
+}
+
+// trueIfFails takes the rows one by one if any fails, so that a row's result never depends on its neighbours.
+func trueIfFails(condition kernel) kernel {
+	out := new(vector)
+	condition = strict(Type{Kind: Boolean}, isTrue, condition)
+	return func(columns []columnar.Column, rows []int32) (all *vector) {
+		if try(func() { all = condition(columns, rows) }) == nil {
+			return all
+		}
+		out.reset(Boolean, len(rows))
+		for i := range rows {
+			if try(func() { out.ints[i] = condition(columns, rows[i:i+1]).ints[0] }) != nil {
+				out.ints[i] = 1
+			}
+		}
+		return out
+	}
+}

@@ -1,0 +1,107 @@
+package optimize
+
+import (
+	"slices"
+
+	"lockstep/internal/engine/expr"
+	"lockstep/internal/engine/sql"
+)
+
+// adoptAggregate leaves no count(DISTINCT). The rows are grouped by the counted value too, and those groups are counted.
+// Calls that cannot share such a pass each read the input again, and the passes' results are brought together by group.
+func (o *optimizer) adoptAggregate(b *sql.Aggregate) *node {
+	var inputs []*node
+	var branches [][]*expr.Expr
+	for _, p := range passesOf(b.Calls) {
+		n, values := o.adoptPass(b, p)
+		inputs, branches = append(inputs, n), append(branches, values)
+	}
+	if len(inputs) == 1 {
+		return o.extend(inputs[0], branches[0], b.Out)
+	}
+	all := o.unite(inputs, branches)
+	n := o.group(all, all.made[:len(b.Groups)])
+	values := slices.Clone(n.made)
+	for _, result := range all.made[len(b.Groups):] {
+		values = append(values, o.callOn(n, "max", result)) // It is NULL in all passes but one.
+	}
+	return o.extend(n, values, b.Out)
+}
+
+// A pass computes some calls from one reading of the input.
+type pass struct {
+	counted *expr.Expr // by those that are distinct, or nil
+	calls   []int
+}
+
+func passesOf(calls []sql.Call) (passes []pass) {
+	var plain pass
+	for i, c := range calls {
+		if !c.Distinct {
+			plain.calls = append(plain.calls, i)
+			continue
+		}
+		counted := c.Arg
+		if c.Filter != nil {
+			counted = must(expr.Case(c.Filter, c.Arg))
+		}
+		at := slices.IndexFunc(passes[:min(len(passes), maxScans)], func(p pass) bool { return p.counted.Equal(counted) })
+		if at < 0 {
+			at, passes = len(passes), append(passes, pass{counted: counted})
+		}
+		passes[at].calls = append(passes[at].calls, i)
+	}
+	// An average that is made from partial sums would be rounded twice.
+	if passes == nil || slices.ContainsFunc(calls, func(c sql.Call) bool { return c.Op == "avg" }) {
+		return append(passes, plain)
+	}
+	passes[0].calls = append(passes[0].calls, plain.calls...)
+	return passes
+}
+
+// adoptPass returns a value for each of b's columns. Those of other passes' calls are NULL.
+func (o *optimizer) adoptPass(b *sql.Aggregate, p pass) (n *node, values []*expr.Expr) {
+	n = o.adopt(b.Input, false)
+	groups := o.translateAll(b.Groups)
+	var finer *node
+	if p.counted != nil {
+		finer = o.group(n, append(groups, o.translate(p.counted)))
+		n, groups = finer, finer.made[:len(groups)]
+	}
+	n = o.group(n, groups)
+	results := mapped(b.Calls, func(c sql.Call) *expr.Expr { return must(expr.Cast(expr.NullValue(), c.Type)) })
+	for _, i := range p.calls {
+		switch c := b.Calls[i]; {
+		case finer == nil:
+			results[i] = o.call(n, rewriteCall(c.Aggregate, o.translate))
+		case c.Distinct:
+			results[i] = o.callOn(n, "count", finer.made[len(groups)])
+		case c.Op == "count":
+			sum := o.callOn(n, "sum", o.call(finer, rewriteCall(c.Aggregate, o.translate)))
+			results[i] = must(expr.Call("coalesce", must(expr.Cast(sum, c.Type)), must(expr.Number("0"))))
+		default:
+			results[i] = o.callOn(n, c.Op, o.call(finer, rewriteCall(c.Aggregate, o.translate)))
+		}
+	}
+	return n, slices.Concat(n.made, results)
+}
+
+func (o *optimizer) group(in *node, groups []*expr.Expr) *node {
+	n := o.maker(grouping, in)
+	for _, g := range groups {
+		n.made = append(n.made, o.define(n, g))
+	}
+	return n
+}
+
+func (o *optimizer) call(n *node, call *expr.Aggregate) *expr.Expr {
+	return o.add(column{maker: n, call: call}, call.Type)
+}
+
+func (o *optimizer) callOn(n *node, op expr.Op, arg *expr.Expr) *expr.Expr {
+	return o.call(n, must(expr.NewAggregate(op, arg, nil)))
+}
+
+func rewriteCall(c *expr.Aggregate, rewrite func(*expr.Expr) *expr.Expr) *expr.Aggregate {
+	return &expr.Aggregate{Op: c.Op, Type: c.Type, Arg: rewrite(c.Arg), Filter: rewrite(c.Filter)}
+}

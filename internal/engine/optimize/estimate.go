@@ -1,0 +1,173 @@
+package optimize
+
+import (
+	"lockstep/internal/engine/expr"
+	"lockstep/internal/engine/sql"
+)
+
+// unsampled is the guess at the part of the rows that pass conditions which are on no one table.
+const unsampled = 1.0 / 3
+
+// mostRows keeps products of estimates finite.
+const mostRows = 1e18
+
+// estimated sets the rows of a node, from those of its inputs.
+func (o *optimizer) estimated(n *node) *node {
+	n.rows = 0
+	for _, in := range n.inputs {
+		n.rows += in.rows
+	}
+	switch n.op {
+	case scanning:
+		n.rows = n.scan.passing()
+	case filtering:
+		n.rows *= unsampled
+	case joining:
+		n.rows = o.joinRows(n)
+	case grouping:
+		n.rows = min(n.rows, o.distinct(mapped(n.made, func(c *expr.Expr) *expr.Expr { return o.inline(n, c) })))
+	case sorting:
+		if n.order.Limit != nil {
+			n.rows = min(n.rows, float64(*n.order.Limit))
+		}
+	}
+	n.rows = min(max(n.rows, 1), mostRows)
+	return n
+}
+
+// joinRows takes the keys of the table that has fewer to be among the other's, and earlier joins to have dropped keys at random.
+func (o *optimizer) joinRows(n *node) float64 {
+	var rows, keys, matched [2]float64
+	for side, in := range n.inputs {
+		rows[side], keys[side] = in.rows, o.distinct(n.keys[side])
+	}
+	domain := max(keys[left], keys[right])
+	pairs := rows[left] * rows[right] / domain
+	if len(n.conditions) > 0 {
+		pairs *= unsampled
+	}
+	if isRange(n.conditions) {
+		pairs = min(pairs, max(rows[left], rows[right]))
+	}
+	for side := range matched {
+		matched[side] = min(pairs, rows[side]*min(rows[1-side], keys[1-side])/domain)
+	}
+	switch n.kind {
+	case sql.Semi:
+		return matched[left]
+	case sql.Anti:
+		return max(rows[left]-matched[left], rows[left]*unsampled) // Nobody asks for them who expects none.
+	}
+	for side := range matched {
+		if n.keeps(side) {
+			pairs += rows[side] - matched[side]
+		}
+	}
+	return pairs
+}
+
+// isRange reports whether some conditions have two bounds. Few intervals overlap, however many have the same key.
+func isRange(conditions []*expr.Expr) bool {
+	bounds := 0
+	for _, c := range conditions {
+		switch c.Op {
+		case expr.OpLess, expr.OpLessEqual, expr.OpGreater, expr.OpGreaterEqual:
+			bounds++
+		}
+	}
+	return bounds >= 2
+}
+
+// distinct estimates how many values some expressions have together, before any join drops rows.
+func (o *optimizer) distinct(list []*expr.Expr) float64 {
+	product := 1.0
+	for _, s := range o.sources(list) {
+		switch n := s.maker; n.op {
+		case scanning:
+			product *= n.scan.distinct(mapped(s.values, func(e *expr.Expr) *expr.Expr { return o.inline(n, e) }))
+		default:
+			values := mapped(columnsOf(s.values...), func(c int) *expr.Expr { return o.columns[c].value })
+			if all(values, func(e *expr.Expr) bool { return e != nil }) {
+				product *= min(n.rows, o.distinct(values)*float64(len(n.inputs)))
+			} else {
+				product *= n.rows
+			}
+		}
+	}
+	return min(max(product, 1), mostRows)
+}
+
+// A source is some expressions of the columns of one scan, grouping or union.
+type source struct {
+	maker  *node
+	values []*expr.Expr
+}
+
+// sources returns what decides the values of some expressions.
+func (o *optimizer) sources(list []*expr.Expr) (sources []*source) {
+	of, seen := map[*node]*source{}, map[int]bool{}
+	var visit func(e *expr.Expr)
+	visit = func(e *expr.Expr) {
+		columns := e.Columns()
+		if len(columns) == 0 {
+			return
+		}
+		if n := o.columns[columns[0]].maker; n.op != extending && all(columns, func(c int) bool { return o.columns[c].maker == n }) {
+			if of[n] == nil {
+				of[n] = &source{maker: n}
+				sources = append(sources, of[n])
+			}
+			of[n].values = append(of[n].values, e)
+			return
+		}
+		for _, number := range columns {
+			if c := o.columns[number]; !seen[number] {
+				if seen[number] = true; c.maker.op == extending {
+					visit(c.value)
+				} else {
+					visit(c.self)
+				}
+			}
+		}
+	}
+	for _, e := range list {
+		visit(e)
+	}
+	return sources
+}
+
+// chooseSampled finds the fields that decide the filters of scans, and the keys and the groups from n down.
+func (o *optimizer) chooseSampled(n *node) {
+	wanted := make([]bool, len(o.columns))
+	want := func(list ...*expr.Expr) {
+		for _, c := range columnsOf(list...) {
+			wanted[c] = true
+		}
+	}
+	var visit func(n *node)
+	visit = func(n *node) {
+		switch n.op {
+		case scanning:
+			want(n.conditions...)
+		case grouping:
+			want(n.made...)
+		case joining:
+			want(n.keys[left]...)
+			want(n.keys[right]...)
+		}
+		for _, in := range n.inputs {
+			visit(in)
+		}
+	}
+	visit(n)
+	for i := len(wanted) - 1; i >= 0; i-- { // A value reads only earlier columns.
+		if c := o.columns[i]; wanted[i] && c.maker.op == scanning {
+			c.maker.scan.Sampled = append(c.maker.scan.Sampled, c.value.Columns()...)
+		} else if wanted[i] {
+			want(c.value)
+		}
+	}
+	for _, s := range o.scans {
+		s.Sampled = union(s.Sampled)
+	}
+}

@@ -1,0 +1,126 @@
+// Package optimize turns a bound query into the tree that package flow runs. It does no I/O.
+//
+//	tree.go, distinct.go   a tree of its own, in which a column keeps one number however often it is renamed
+//	push.go                each condition goes as far down as it may
+//	order.go               joins are put in order, by the estimates of estimate.go
+//	lower.go, join.go      only the columns that are read become fields, and each join gets its build side
+//
+// One rule keeps a query from failing where its text would not: an expression
+// that may fail is never given a row that the text would have kept from it.
+package optimize
+
+import (
+	"fmt"
+
+	"lockstep/internal/data/columnar"
+	"lockstep/internal/engine/expr"
+	"lockstep/internal/engine/flow"
+	"lockstep/internal/engine/sql"
+)
+
+// A Result is a query that is ready to run.
+type Result struct {
+	Root *flow.Node
+	// Scans are by the number of the table in Root. Each is read in one place.
+	Scans []*Scan
+	// Origins has one for each field of the output.
+	Origins []Origin
+}
+
+// A Scan is one use of a table. Fields are numbered as in the whole table.
+type Scan struct {
+	Table string
+	// Schema is the table's. In a Result it allows NULL where a join pads rows.
+	Schema *columnar.Schema
+	Filter *expr.Expr // or nil
+	// Sampled is the fields that the estimates need, and Fields, in a Result, those that are read. Both are in order.
+	Sampled, Fields []int
+
+	// A Survey sets the rest.
+
+	Rows       float64 // in the row groups that Filter does not rule out
+	FieldBytes func(field int) float64
+	// Sample has a batch of the Sampled fields for each of some runs of rows, from all over those row groups.
+	Sample []*columnar.Batch
+}
+
+// A Survey looks at the tables.
+type Survey func([]*Scan) error
+
+// An Origin is the field of a table that the output has unchanged. Its Scan is -1 if there is none.
+type Origin struct {
+	Scan, Field int
+	Padded      bool
+}
+
+const (
+	// Copies of conditions are there only for speed, and may have so many terms in all. They could double at each subquery.
+	copiedTerms = 1 << 20
+	// Each count(DISTINCT) may read its input again, and so may those in that input.
+	maxScans = 4 * sql.MaxTables
+)
+
+// An optimizer has what the passes share.
+type optimizer struct {
+	schemas map[string]*columnar.Schema
+	columns []column
+	names   map[string]bool
+	bound   map[int]*expr.Expr // the columns, by the numbers that the binder gave them
+	scans   []*scanned
+	makers  int
+	spare   int // of copiedTerms
+}
+
+// Plan optimizes a query that was bound to some schemas. It calls survey once.
+func Plan(q *sql.Query, schemas map[string]*columnar.Schema, survey Survey) (_ *Result, err error) {
+	defer func() {
+		switch r := recover().(type) {
+		case nil:
+		case refusal:
+			err = r.error
+		default:
+			panic(r)
+		}
+	}()
+	o := &optimizer{schemas: schemas, names: map[string]bool{}, bound: map[int]*expr.Expr{}, spare: copiedTerms}
+	root := o.adopt(q.Root, true)
+	output := o.translateAll(q.Root.Columns())
+	root = o.push(root, nil)
+
+	o.chooseSampled(root)
+	result := &Result{}
+	for _, s := range o.scans {
+		result.Scans = append(result.Scans, &s.Scan)
+	}
+	if err := survey(result.Scans); err != nil {
+		return nil, err
+	}
+	root = o.order(root)
+
+	rows := o.lower(root, columnsOf(output...), false)
+	fields := o.fieldsFor(rows, output)
+	for i, c := range output {
+		fields[i].Name = q.Names[i]
+		result.Origins = append(result.Origins, o.origin(c, fields[i]))
+	}
+	result.Root = o.reshape(rows, output, fields).Node
+	return result, nil
+}
+
+func (o *optimizer) origin(e *expr.Expr, field columnar.Field) Origin {
+	c := o.columns[e.Index]
+	if s := c.maker.scan; s != nil && c.value.Op == expr.OpColumn && field.SameType(s.Schema.Fields[c.value.Index]) {
+		return Origin{s.number, c.value.Index, s.padded}
+	}
+	return Origin{Scan: -1}
+}
+
+// A refusal is the panic that ends Plan with an error.
+type refusal struct{ error }
+
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(refusal{fmt.Errorf("planning the query: %w", err)})
+	}
+	return v
+}

@@ -1,0 +1,119 @@
+package optimize
+
+import (
+	"slices"
+
+	"github.com/zeebo/xxh3"
+
+	"lockstep/internal/data/columnar"
+	"lockstep/internal/engine/expr"
+)
+
+// scanned is a Scan, with what has been worked out about it.
+type scanned struct {
+	Scan
+	number int
+	parts  map[string]*expr.Expr // the columns that are members and elements
+	padded bool
+
+	passed  [][]int32 // the rows of each batch of the Sample that pass the Filter
+	drawn   float64
+	counted []count
+}
+
+type count struct {
+	values   []*expr.Expr
+	distinct float64
+}
+
+func (s *scanned) compile(e *expr.Expr) *expr.Evaluator {
+	return must(expr.Compile(e.MapColumns(placeIn(s.Sampled)), s.Schema.Select(s.Sampled...)))
+}
+
+// placeIn returns a function that finds a number among some that are in order.
+func placeIn(sorted []int) func(int) int {
+	return func(n int) int {
+		place, _ := slices.BinarySearch(sorted, n)
+		return place
+	}
+}
+
+// passing filters the sample, and estimates the table's rows that pass.
+func (s *scanned) passing() float64 {
+	var filter *expr.Evaluator
+	if s.Filter != nil && len(s.Sample) > 0 {
+		filter = s.compile(s.Filter)
+	}
+	passed := 0.0
+	for _, b := range s.Sample {
+		rows := expr.All(b.Rows())
+		if filter != nil {
+			if chosen, err := filter.Select(nil, b, rows); err == nil { // An error is for the job to find, if it reads that row.
+				rows = chosen
+			}
+		}
+		s.passed, s.drawn, passed = append(s.passed, rows), s.drawn+float64(b.Rows()), passed+float64(len(rows))
+	}
+	if s.drawn >= s.Rows {
+		return passed
+	}
+	return s.Rows * (passed + 1) / (s.drawn + 1)
+}
+
+// distinct estimates how many values some expressions have together, in the rows that pass.
+func (s *scanned) distinct(values []*expr.Expr) float64 {
+	for _, c := range s.counted {
+		if slices.EqualFunc(c.values, values, (*expr.Expr).Equal) {
+			return c.distinct
+		}
+	}
+	distinct := s.Rows
+	if hashes, ok := s.hashes(values); ok {
+		distinct = extrapolate(hashes, s.drawn/s.Rows)
+	}
+	s.counted = append(s.counted, count{values, max(distinct, 1)})
+	return max(distinct, 1)
+}
+
+// hashes returns one for each row that passes, by batch.
+func (s *scanned) hashes(values []*expr.Expr) (hashes [][]uint64, ok bool) {
+	hashes = mapped(s.passed, func(rows []int32) []uint64 { return make([]uint64, len(rows)) })
+	for _, value := range values {
+		evaluator, results := s.compile(value), columnar.NewBatch(columnar.SchemaOf(value.Type.Field("value")))
+		for i, b := range s.Sample {
+			if results.Reset(); evaluator.Eval(results.Columns, b, s.passed[i]) != nil {
+				return nil, false
+			}
+			for leaf := range results.Columns {
+				c := &results.Columns[leaf]
+				for row := range hashes[i] {
+					for slot, end := c.SlotRange(row, row+1); slot < end; slot++ {
+						hashes[i][row] = xxh3.HashSeed(c.Bytes(slot), hashes[i][row])
+					}
+				}
+			}
+		}
+	}
+	return hashes, s.drawn > 0
+}
+
+// extrapolate estimates a table's distinct values from runs of rows that are some part of it. Those that were drawn once and
+// twice show how many were missed (Chao and Lin, 2012). Equal neighbours are one draw, since a table may be sorted.
+func extrapolate(runs [][]uint64, part float64) float64 {
+	draws := map[uint64]int{}
+	for _, run := range runs {
+		for i, hash := range slices.Compact(run) {
+			if draws[hash]++; i == 0 {
+				draws[hash] += 2 // A run begins with some value, however seldom the value changes.
+			}
+		}
+	}
+	var times [4]float64
+	for _, n := range draws {
+		times[min(n, 3)]++
+	}
+	if part >= 1 || times[1] == 0 {
+		return float64(len(draws))
+	}
+	return float64(len(draws)) + times[1]*times[1]/(2*times[2]+times[1]*part/(1-part))
+}

@@ -1,0 +1,237 @@
+package optimize
+
+import (
+	"fmt"
+	"math/big"
+	"slices"
+	"strings"
+
+	"lockstep/internal/engine/expr"
+	"lockstep/internal/engine/plan"
+	"lockstep/internal/engine/sql"
+)
+
+type operation int
+
+const (
+	scanning operation = iota
+	filtering
+	extending // adds columns to its input's
+	joining
+	grouping
+	sorting // also a limit
+	uniting
+)
+
+// The inputs of a join.
+const left, right = 0, 1
+
+// A node makes rows. Its columns are in no order.
+type node struct {
+	op     operation
+	inputs []*node
+	// below has the numbers of the nodes that make columns, from this one down.
+	number int
+	below  big.Int
+	rows   float64 // an estimate, once joins are ordered
+
+	scan       *scanned
+	conditions []*expr.Expr // of a scan, a filter or a join. Each is tested on the rows that pass those before it
+	kind       sql.JoinKind // never Right
+	keys       [2][]*expr.Expr
+	made       []*expr.Expr // the groups, or a union's columns
+	branches   [][]*expr.Expr
+	order      plan.Order
+}
+
+// A column is made by one node, as its value or its call. The value of a scan's column reads the table's fields.
+// That of a union's column is only the first branch's.
+type column struct {
+	self  *expr.Expr
+	name  string // its own in the query
+	maker *node
+	value *expr.Expr
+	call  *expr.Aggregate
+}
+
+func over(op operation, inputs ...*node) *node {
+	n := &node{op: op, inputs: inputs}
+	for _, in := range inputs {
+		n.below.Or(&n.below, &in.below)
+	}
+	return n
+}
+
+// maker is over for a node that makes columns.
+func (o *optimizer) maker(op operation, inputs ...*node) *node {
+	n := over(op, inputs...)
+	n.number = o.makers
+	n.below.SetBit(&n.below, n.number, 1)
+	o.makers++
+	return n
+}
+
+func (o *optimizer) add(c column, t expr.Type) *expr.Expr {
+	for c.name == "" || o.names[strings.ToLower(c.name)] {
+		c.name += fmt.Sprint("#", len(o.columns))
+	}
+	c.self, o.names[strings.ToLower(c.name)] = expr.Column(len(o.columns), t), true
+	o.columns = append(o.columns, c)
+	return c.self
+}
+
+func (o *optimizer) define(n *node, value *expr.Expr) *expr.Expr {
+	return o.add(column{maker: n, value: value}, value.Type)
+}
+
+func (o *optimizer) has(n *node, column int) bool {
+	return n.below.Bit(o.columns[column].maker.number) == 1
+}
+
+// within reports whether n has all columns that e reads.
+func (o *optimizer) within(n *node, e *expr.Expr) bool {
+	return !contains(e, func(e *expr.Expr) bool { return e.Op == expr.OpColumn && !o.has(n, e.Index) })
+}
+
+// inline returns e with the values of the columns that n makes.
+func (o *optimizer) inline(n *node, e *expr.Expr) *expr.Expr {
+	return replaceColumns(e, func(c *expr.Expr) *expr.Expr {
+		if o.columns[c.Index].maker == n {
+			return o.columns[c.Index].value
+		}
+		return c
+	})
+}
+
+// adopt copies a bound tree, with new columns each time. Ordered says whether the order of its rows matters.
+func (o *optimizer) adopt(bound sql.Node, ordered bool) *node {
+	switch b := bound.(type) {
+	case *sql.Scan:
+		return o.adoptScan(b)
+	case *sql.Filter:
+		n := over(filtering, o.adopt(b.Input, ordered))
+		n.conditions = o.translate(b.Condition).Conjuncts()
+		return n
+	case *sql.Project:
+		in := o.adopt(b.Input, ordered)
+		return o.extend(in, o.translateAll(b.Values), b.Out)
+	case *sql.Join:
+		n := over(joining, o.adopt(b.Left, false), o.adopt(b.Right, false))
+		n.kind, n.conditions = b.Kind, o.translate(b.Condition).Conjuncts()
+		n.keys = [2][]*expr.Expr{o.translateAll(b.LeftKeys), o.translateAll(b.RightKeys)}
+		if n.kind == sql.Right {
+			n.mirror()
+		}
+		return n
+	case *sql.Aggregate:
+		return o.adoptAggregate(b)
+	case *sql.Distinct:
+		return o.adoptAggregate(&sql.Aggregate{Input: b.Input, Groups: b.Columns(), Out: b.Columns()})
+	case *sql.Sort:
+		in := o.adopt(b.Input, false)
+		if !ordered {
+			return in
+		}
+		n := over(sorting, in)
+		for _, k := range b.Keys {
+			n.order.Keys = append(n.order.Keys, plan.SortKey{Value: o.translate(k.Value), Descending: k.Descending, NullsFirst: k.NullsFirst})
+		}
+		return n
+	case *sql.Limit:
+		n := over(sorting, o.adopt(b.Input, true))
+		n.order.Limit = &b.Rows
+		return n
+	case *sql.UnionAll:
+		var inputs []*node
+		var branches [][]*expr.Expr
+		for _, in := range b.Inputs {
+			inputs = append(inputs, o.adopt(in, false))
+			branches = append(branches, o.translateAll(in.Columns()))
+		}
+		n := o.unite(inputs, branches)
+		return o.extend(n, n.made, b.Out)
+	}
+	panic(fmt.Sprintf("optimize: a node of type %T", bound))
+}
+
+// mirror makes a left join that keeps the rows of what was the right input.
+func (n *node) mirror() {
+	n.kind = sql.Left
+	slices.Reverse(n.inputs)
+	slices.Reverse(n.keys[:])
+}
+
+func (o *optimizer) adoptScan(b *sql.Scan) *node {
+	if len(o.scans) == maxScans {
+		panic(refusal{fmt.Errorf("the query would read its tables more than %d times, once for each count(DISTINCT): divide it into several", maxScans)})
+	}
+	n := o.maker(scanning)
+	n.scan = &scanned{Scan: Scan{Table: b.Table, Schema: o.schemas[b.Table]}, number: len(o.scans), parts: map[string]*expr.Expr{}}
+	o.scans = append(o.scans, n.scan)
+	for i, c := range b.Out {
+		o.bound[c.Index] = o.add(column{name: n.scan.Schema.Fields[i].Name, maker: n, value: expr.Column(i, c.Type)}, c.Type)
+	}
+	return n
+}
+
+// extend makes some values the binder's columns out. It adds a node only if one of them is no column yet.
+func (o *optimizer) extend(in *node, values, out []*expr.Expr) *node {
+	n := in
+	for i, value := range values {
+		if value.Op != expr.OpColumn {
+			if n == in {
+				n = o.maker(extending, in)
+			}
+			value = o.define(n, value)
+		}
+		o.bound[out[i].Index] = value
+	}
+	return n
+}
+
+func (o *optimizer) unite(inputs []*node, branches [][]*expr.Expr) *node {
+	n := o.maker(uniting, inputs...)
+	n.branches = branches
+	for _, value := range branches[0] {
+		n.made = append(n.made, o.define(n, value))
+	}
+	return n
+}
+
+// inBranch returns an expression of a union's columns for one of its inputs.
+func (n *node) inBranch(input int, e *expr.Expr) *expr.Expr {
+	return replaceColumns(e, func(c *expr.Expr) *expr.Expr { return n.branches[input][c.Index-n.made[0].Index] })
+}
+
+// translate returns a bound expression with the tree's columns. A member or an element
+// of a table's column becomes a column of the scan, so that the rest of it goes no further.
+func (o *optimizer) translate(e *expr.Expr) *expr.Expr {
+	return e.Rewrite(func(e *expr.Expr) *expr.Expr {
+		if e.Op == expr.OpColumn {
+			return o.bound[e.Index]
+		}
+		if e.Op != expr.OpMember && (e.Op != expr.OpElement || e.Args[1].Op != expr.OpConstant) {
+			return nil
+		}
+		part := *e
+		part.Args = o.translateAll(e.Args)
+		if part.Args[0].Op != expr.OpColumn || o.columns[part.Args[0].Index].maker.op != scanning {
+			return &part
+		}
+		whole := o.columns[part.Args[0].Index]
+		n, name := whole.maker, fmt.Sprint(whole.self.Index, "#", e.Index, "#", e.Args[len(e.Args)-1].Text)
+		if n.scan.parts[name] == nil {
+			n.scan.parts[name] = o.add(column{name: whole.name, maker: n, value: o.inline(n, &part)}, e.Type)
+		}
+		return n.scan.parts[name]
+	})
+}
+
+func (o *optimizer) translateAll(all []*expr.Expr) []*expr.Expr { return mapped(all, o.translate) }
+
+func mapped[A, B any](all []A, f func(A) B) (results []B) {
+	for _, a := range all {
+		results = append(results, f(a))
+	}
+	return results
+}
