@@ -151,6 +151,8 @@ func (m Mark) String() string {
 
 // An Overflow says that the buckets that a rank was given did not fit.
 type Overflow struct {
+	// Set is the broadcast that was denied memory, or else the set that the round fills, or else the largest.
+	Set SetID `json:",omitempty"`
 	// Footprint is what they would have had, in a worker with so much Memory.
 	Footprint float64
 	Memory    int64

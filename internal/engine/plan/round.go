@@ -18,6 +18,8 @@ type Task struct {
 	// Epoch changes when the query begins anew. Nothing that a worker keeps from another epoch is of any use.
 	Epoch int
 	Sizes Sizes
+	// Position is added to that of each ordered file, so that it comes after those of earlier steps. A step has as many as its probe rows and its buckets, and one more.
+	Position int64 `json:",omitempty"`
 	// ThroughStore says that ranks exchange by collectives, in which all take part. Nobody is then Away, and only a lookup's rows are left for being late.
 	ThroughStore bool `json:",omitempty"`
 	// Away are the ranks that are given nothing, because they have no worker or have been late. The morsels of a Filling

@@ -65,7 +65,12 @@ func (p *planner) query() (plan.Query, error) {
 
 func (p *planner) set(side skew.Side) plan.Set {
 	j := &p.Job
+	read := func(side skew.Side) *columnar.Schema {
+		whole, _ := columnar.ParseSchema(j.Layout.Tables[j.Which(side)]) // joins reports an error
+		return whole.Select(j.Layout.Read[j.Which(side)]...)
+	}
 	return plan.Set{
+		Name: -1 - p.Progress.Epoch, Schema: read(side).Marshal(), Against: read(side.Other()).Select(j.Keys[j.Which(side.Other())]...).Marshal(),
 		Key: j.Keys[j.Which(side)], Buckets: p.Progress.Set.Buckets, Side: side,
 		KeepsNull: j.Unpaired(side).Unmatched, Rows: j.Passed(side), RowBytes: j.RowBytes[side],
 	}
