@@ -12,6 +12,7 @@ import (
 // its own directory tree and those of lower layers, never its neighbours.
 var layers = [][]string{
 	{"cmd", "bench", "examples"},
+	{"query"},
 	{"join", "input", "internal/programs", "internal/python", "internal/report/htmlreport", "internal/sim"},
 	{"internal/share"},
 	{"internal/engine"},
@@ -39,7 +40,7 @@ var layers = [][]string{
 // publicOnly are the programs that show the public API to be enough. Of the
 // internal packages they use only those in forTables, which are no part of the messaging layer.
 var (
-	publicOnly = []string{"examples", "join", "internal/engine", "internal/programs"}
+	publicOnly = []string{"examples", "join", "query", "internal/engine", "internal/programs"}
 	forTables  = []string{"internal/data/", "internal/engine/", "internal/exactjson"}
 )
 

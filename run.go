@@ -122,11 +122,14 @@ func (s *submission) finishedBefore(ctx context.Context) *report.Report {
 	return r
 }
 
-// size settles how many workers the job has, and refuses it if they would cost too much.
+// size settles how many workers the job has, and refuses it if they would cost too much or its program does.
 func (s *submission) size(ctx context.Context) (*report.Report, error) {
 	err := s.settleWorkers(ctx)
 	if err == nil && s.MaxCost > 0 && s.Program.Forecast != nil {
 		_, _, err = s.checkEstimate(ctx)
+	}
+	if err == nil && s.forecast == nil && s.Program.Check != nil {
+		err = s.Program.Check(ctx, newSaved(s.config(), nil, nil))
 	}
 	return nil, err
 }

@@ -73,7 +73,7 @@ func checkOutside(cmd *cobra.Command, flag, file, out string) error {
 }
 
 // inputFlags may name a file that a command reads.
-var inputFlags = []string{"left", "right", "faults", envFileFlag}
+var inputFlags = []string{"left", "right", "file", "faults", envFileFlag}
 
 // checkNoInput refuses a file of the command's own that would spoil an input. Any Parquet
 // file counts as one, since a table's files are not known until its job has listed them.
@@ -86,6 +86,12 @@ func checkNoInput(flags *pflag.FlagSet, flag, file string) error {
 	for _, name := range inputFlags {
 		if f := flags.Lookup(name); f != nil {
 			inputs = append(inputs, strings.TrimPrefix(f.Value.String(), "@"))
+		}
+	}
+	if f := flags.Lookup("table"); f != nil {
+		for _, given := range f.Value.(interface{ GetSlice() []string }).GetSlice() {
+			_, url, _ := strings.Cut(given, "=")
+			inputs = append(inputs, strings.TrimPrefix(url, "@"))
 		}
 	}
 	for _, path := range inputs {
@@ -208,6 +214,7 @@ func reportRefusal(cmd *cobra.Command, why error) {
 	for _, name := range inputFlags {
 		lenient.String(name, os.Getenv(variableFor(name)), "")
 	}
+	lenient.StringArray("table", []string{os.Getenv(variableFor("table"))}, "")
 	_ = lenient.Parse(os.Args[1:])
 	if checkOutside(cmd, "--report", *path, *out) != nil || checkNoInput(lenient, "--report", *path) != nil {
 		return

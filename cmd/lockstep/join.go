@@ -1,13 +1,9 @@
 package main
 
 import (
-	"io"
-
 	"github.com/spf13/cobra"
 
-	"lockstep"
 	"lockstep/internal/exactjson"
-	"lockstep/internal/report/display"
 	"lockstep/join"
 )
 
@@ -54,20 +50,7 @@ unless an input file has been added, changed or removed since.`,
 			if err != nil {
 				return err
 			}
-			r, err := job.run(cmd.Context(), join.Program, encoded, out)
-			if err != nil {
-				return err
-			}
-			if r.DryRun {
-				return printAnswer(cmd, func(w io.Writer) {
-					display.Estimate(w, r, out)
-					summarizeInputs(w, r)
-				})
-			}
-			// The output is committed, whether or not this can be printed.
-			display.Summary(cmd.OutOrStdout(), r, out)
-			summarizeInputs(cmd.OutOrStdout(), r)
-			return nil
+			return job.runEngine(cmd, join.Program, encoded, out)
 		},
 	}
 	flags := cmd.Flags()
@@ -75,26 +58,7 @@ unless an input file has been added, changed or removed since.`,
 	addTableFlag(flags, "right", &args.Right, &args.RightList)
 	addShapeFlags(cmd, &args.On, (*string)(&args.How), &args.LeftColumns, &args.RightColumns)
 	addAroundFlags(cmd, &args.LeftWhere, &args.RightWhere, &args.PartitionBy)
-	flags.StringVar(&out, "out", "", "the output's `URL`, which must hold nothing else")
-	// For the choices other than the default, see join.PlanKind.
-	choiceFlag(cmd, (*string)(&args.Plan), "plan", "how rows meet", "auto", "shuffle", "lookup")
-	// Off by default: see join.Args.PlainEncoding.
-	flags.BoolVar(&args.PlainEncoding, "plain-encoding", false, "write a larger output of plain pages alone, for a reader that knows no other encoding")
-	// Off by default: see join.Args.AnyOrder.
-	flags.BoolVar(&args.AnyOrder, "any-order", false, "let the join regroup rows by key, for a smaller output")
-	job.addOverwrite(cmd)
-	job.addForecast(cmd)
-	job.add(cmd)
-	section(flags, "Tuning", func() {
-		// Off by default: see join.Args.MinRounds.
-		flags.IntVar(&args.MinRounds, "rounds", 0, "probe in this many rounds, or more if memory or lifetime need it (default: one for each 512 MiB that a worker reads)")
-		job.Spares = lockstep.AutoSpares
-		flags.Var((*spareCount)(&job.Spares), "spares", "how many of the workers wait to take a slow starter's or a dead worker's rank; auto is 1 in 40, from 64 workers with cold starts")
-		// For the choices other than the default, see join.Args.Codec.
-		flags.StringVar(&args.Codec, "codec", "", "compress the output with snappy, zstd or none; auto takes zstd if links are the limit, and otherwise snappy (default auto)")
-		// For the choices other than the default, see join.Compression.
-		choiceFlag(cmd, (*string)(&args.Compress), "compress", "compress rows between workers", "auto", "on", "off")
-	})
+	job.addEngine(cmd, engineFlags{&out, &args.Codec, &args.Plan, &args.Compress, &args.PlainEncoding, &args.AnyOrder, &args.MinRounds})
 	require(cmd, "left", "right", "on", "out")
 	return cmd
 }
@@ -112,6 +76,10 @@ func addShapeFlags(cmd *cobra.Command, on *[]string, how *string, leftColumns, r
 func addAroundFlags(cmd *cobra.Command, left, right *string, partitionBy *[]string) {
 	cmd.Flags().Var((*filterFlag)(left), "left-where", "join only the left rows for which this SQL `expression` is true, such as \"filter = 'PASS' AND qual > 30\"; if repeated, all must be")
 	cmd.Flags().Var((*filterFlag)(right), "right-where", "the same `expression` for the right table")
+	addPartitionFlag(cmd, partitionBy)
+}
+
+func addPartitionFlag(cmd *cobra.Command, partitionBy *[]string) {
 	// Off by default: see join.Args.PartitionBy.
 	cmd.Flags().StringSliceVar(partitionBy, "partition-by", nil, "put the output in directories name=value, by these `columns` of it")
 }

@@ -13,7 +13,7 @@ import (
 
 // A flag may be given twice. Lists and filters then add up, and the later value of a setting replaces the
 // earlier, as is usual. The rest are refused, since whoever repeats one of them expects both to count.
-var givenOnce = []string{"args", envFileFlag, "faults", "requirements"}
+var givenOnce = []string{"args", envFileFlag, "faults", "file", "requirements"}
 
 // A filterFlag is an expression that is true where all that it was given are.
 type filterFlag string

@@ -13,10 +13,11 @@ import (
 	"lockstep/internal/python"
 	"lockstep/join"
 	"lockstep/lab"
+	"lockstep/query"
 )
 
 // programs are those that this executable's workers can run.
-var programs = []lockstep.Program{join.Program, workload.Program, verify.Program, benchmark.Collectives, python.Program}
+var programs = []lockstep.Program{join.Program, query.Program, workload.Program, verify.Program, benchmark.Collectives, python.Program}
 
 // roleCommands are in the help only. lockstep.Serve serves them, as it does in
 // anyone's own program.

@@ -25,7 +25,7 @@ Exit status: 0 done, 1 failed, 2 refused: nothing began, and trying again cannot
 	useSections(root)
 
 	// Jobs.
-	root.AddCommand(joinCommand(), runCommand(), deployCommand(), statusCommand(), reportCommand(), doctorCommand(), benchCommand())
+	root.AddCommand(joinCommand(), sqlCommand(), runCommand(), deployCommand(), statusCommand(), reportCommand(), doctorCommand(), benchCommand())
 
 	// Test data.
 	root.AddCommand(genCommand(), verifyCommand())

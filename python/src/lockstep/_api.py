@@ -91,6 +91,30 @@ def join(
     return _commit(out, flags, lambda job: _run("join", left, right, on, progress, job))
 
 
+def sql(
+    query: str,
+    *,
+    tables: Mapping[str, Table],
+    out: Location,
+    # Off by default: see Args.PartitionBy in internal/engine/plan/planner/args.go.
+    partition_by: str | Sequence[str] | None = None,
+    workers: int | Literal["auto"] | None = None,
+    # Off by default: see Job.Overwrite in job.go.
+    overwrite: bool = False,
+    progress: bool = True,
+    # For the switches among these, see the flags in cmd/lockstep.
+    **flags: Flag,
+) -> Result:
+    """Writes the result of one SELECT to `out` as Parquet. `tables` has those that it reads, by their names in it.
+
+    The query means what it does in DuckDB, or is refused: see docs/sql.md. Other keywords, exceptions and resuming are as for `join`.
+    """
+    flags.update(partition_by=partition_by, workers=workers, overwrite=overwrite)
+    if flags.get("dry_run"):
+        raise TypeError("sql() has no dry_run: call lockstep.dry_run_sql() with the same arguments")
+    return _commit(out, flags, lambda job: _run_sql(query, tables, progress, job))
+
+
 def run(
     program: Location,
     *,
@@ -144,12 +168,19 @@ def dry_run(left: Table, right: Table, *, on: Keys, out: Location, **flags: Flag
     The text has the output's schema, the plan, the workers, and an estimated time and cost.
     Raises Refused where `join` would.
     """
+    return _describe(out, flags, lambda progress, job: _run("join", left, right, on, progress, job))
+
+
+def dry_run_sql(query: str, *, tables: Mapping[str, Table], out: Location, **flags: Flag) -> str:
+    """Is `dry_run` for `sql`. The text also has the query's steps."""
+    return _describe(out, flags, lambda progress, job: _run_sql(query, tables, progress, job))
+
+
+def _describe(out: Location, flags: dict[str, Flag], command: Callable[[bool, dict[str, Flag]], _command.Outcome]) -> str:
     # Off here, since the answer is returned as text. Turn it on to see what the command prints meanwhile. No gain was
     # measured, and no journal entry discusses it.
     progress = bool(flags.pop("progress", False))
-    outcome, _ = _complete(
-        flags | {"out": out, "dry_run": True}, lambda job: _run("join", left, right, on, progress, job), Failed
-    )
+    outcome, _ = _complete(flags | {"out": out, "dry_run": True}, lambda job: command(progress, job), Failed)
     return outcome.stdout
 
 
@@ -189,6 +220,19 @@ def _run(verb: str, left: Table, right: Table, on: Keys, progress: bool, flags: 
         return _command.run([verb, *_spell_all(job | flags)], progress)
 
 
+def _run_sql(query: str, tables: Mapping[str, Table], progress: bool, flags: dict[str, Flag]) -> _command.Outcome:
+    with tempfile.TemporaryDirectory(prefix="lockstep-") as scratch:
+        file = Path(scratch, "query.sql")  # A command line has no room for a long one.
+        file.write_bytes(query.encode(errors="surrogatepass"))
+        may_be_read = (lambda column: True) if "*" in query.replace("(*)", "") else _named_in(query)
+        arguments = _spell_all(flags | {"file": file})
+        for number, (name, table) in enumerate(tables.items()):
+            if "=" in name:
+                raise Refused(f"a table's name cannot have an = in it, as {name!r} has")
+            arguments.append(f"--table={name}={_tables.argument(table, Path(scratch, str(number)), may_be_read)}")
+        return _command.run(["sql", *arguments], progress)
+
+
 def _may_be_read(side: str, keys: Flag, flags: Mapping[str, Flag]) -> Callable[[str], bool]:
     """Returns a test that is false only for a column of one table which the job neither names nor writes."""
     chosen = flags.get(f"{side}_columns")
@@ -197,7 +241,11 @@ def _may_be_read(side: str, keys: Flag, flags: Mapping[str, Flag]) -> Callable[[
     naming = {"on": keys, f"{side}_columns": chosen, f"{side}_where": flags.get(f"{side}_where")}
     if any(isinstance(value, Iterator) for value in naming.values()):  # Looking would use it up.
         return lambda column: True
-    words = set(re.findall(r"\w+", " ".join(_spell_all(naming)).casefold()))
+    return _named_in(" ".join(_spell_all(naming)))
+
+
+def _named_in(text: str) -> Callable[[str], bool]:
+    words = set(re.findall(r"\w+", text.casefold()))
     return lambda column: words.issuperset(re.findall(r"\w+", column.casefold()))
 
 

@@ -1,0 +1,108 @@
+package query
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+
+	"lockstep"
+	"lockstep/internal/data/columnar"
+	"lockstep/internal/data/table"
+	"lockstep/internal/engine/optimize"
+	"lockstep/internal/engine/plan/planner"
+	"lockstep/internal/engine/sql"
+	"lockstep/internal/exactjson"
+)
+
+// A request is a job's arguments, on their way to a plan.
+type request struct {
+	Args
+	statement *sql.Statement
+	names     []string // in order
+	sources   []table.Source
+
+	// These are set by bind.
+	bound   *sql.Query
+	tables  map[string]*table.Table
+	schemas map[string]*columnar.Schema
+}
+
+func parse(encoded []byte) (r *request, err error) {
+	r = &request{}
+	if err := exactjson.Unmarshal(encoded, &r.Args); err != nil {
+		return nil, fmt.Errorf("reading the query's arguments: %w", err)
+	}
+	if r.statement, err = sql.Parse(r.SQL); err != nil {
+		return nil, err
+	}
+	r.names = slices.Sorted(maps.Keys(r.Tables))
+	for _, name := range r.names {
+		r.sources = append(r.sources, table.Source(r.Tables[name]))
+	}
+	return r, nil
+}
+
+func inputs(ctx context.Context, encoded []byte) ([]lockstep.Input, any, error) {
+	r, err := parse(encoded)
+	if err != nil {
+		return nil, nil, err
+	}
+	return planner.List(ctx, r.sources)
+}
+
+func bind(ctx context.Context, s *lockstep.Saved) (*request, error) {
+	r, err := parse(s.Args)
+	if err != nil {
+		return nil, err
+	}
+	opened, err := planner.Open(ctx, s, r.sources)
+	if err != nil {
+		return nil, err
+	}
+	r.tables, r.schemas = map[string]*table.Table{}, map[string]*columnar.Schema{}
+	for i, name := range r.names {
+		r.tables[name], r.schemas[name] = opened[i], opened[i].Schema
+	}
+	r.bound, err = r.statement.Bind(r.schemas)
+	return r, err
+}
+
+func check(ctx context.Context, s *lockstep.Saved) error {
+	_, err := bind(ctx, s)
+	return err
+}
+
+func prepare(ctx context.Context, s *lockstep.Saved) (*planner.Query, error) {
+	r, err := bind(ctx, s)
+	if err != nil {
+		return nil, err
+	}
+	var scanned []*table.Table
+	planned, err := optimize.Plan(r.bound, r.schemas, func(scans []*optimize.Scan) (err error) {
+		scanned, err = survey(ctx, r.tables, scans)
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	q := &planner.Query{Root: planned.Root, Columns: make([]*table.Column, len(planned.Origins)), Options: planner.Options{
+		PartitionBy: r.PartitionBy, Plan: r.Plan, Codec: r.Codec, PlainEncoding: r.PlainEncoding, AnyOrder: r.AnyOrder, MinRounds: r.MinRounds, Compress: r.Compress,
+	}}
+	for i, from := range planned.Origins {
+		if from.Scan >= 0 {
+			q.Columns[i] = scanned[from.Scan].Columns[from.Field]
+		}
+		if from.Padded {
+			q.Columns[i] = q.Columns[i].Padded()
+		}
+	}
+	for i, scan := range planned.Scans {
+		t, err := planner.NewTable(ctx, scan.Table, scanned[i], scan.Schema, scan.Fields)
+		if err != nil {
+			return nil, err
+		}
+		q.Tables = append(q.Tables, t)
+	}
+	return q, nil
+}
