@@ -115,7 +115,7 @@ func compileKeys(values []*Expr, input *columnar.Schema) (kernels []kernel, err 
 // A SortKey is one expression of an ORDER BY.
 type SortKey struct {
 	Value                  *Expr
-	Descending, NullsFirst bool
+	Descending, NullsFirst bool `json:",omitempty"`
 }
 
 // Keys has bytes for each of some rows, which compare as an ORDER BY does. None begins with another, unless the two are equal.

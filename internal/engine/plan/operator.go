@@ -64,7 +64,4 @@ type Order struct {
 }
 
 // A SortKey is one expression of an ORDER BY.
-type SortKey struct {
-	Value                  *expr.Expr
-	Descending, NullsFirst bool `json:",omitempty"`
-}
+type SortKey = expr.SortKey

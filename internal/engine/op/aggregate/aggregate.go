@@ -1,0 +1,100 @@
+// Package aggregate is GROUP BY in two halves. Combine makes partial states of the rows that one consumer gets,
+// and Merge finishes the groups of a bucket to which all their states were sent. See journal/groups.md.
+package aggregate
+
+import (
+	"fmt"
+
+	"lockstep"
+	"lockstep/internal/data/columnar"
+	"lockstep/internal/data/columnar/mem"
+	"lockstep/internal/engine/expr"
+	"lockstep/internal/engine/plan"
+)
+
+// A half is what Combine and Merge have in common.
+type half struct {
+	*plan.Aggregate
+	in, out *columnar.Schema
+	sizes   *plan.Sizes
+}
+
+// checkPartial checks the schema of the rows that pass between the halves.
+func (h *half) checkPartial(s *columnar.Schema) error {
+	if want := len(h.Groups) + len(h.Calls) + 1; len(s.Fields) != want {
+		return fmt.Errorf("partial groups have %d columns, not %d", len(s.Fields), want)
+	}
+	return nil
+}
+
+// callColumns returns the columns that have the state or the result of a call, in a batch of some schema.
+func (h *half) callColumns(b *columnar.Batch, s *columnar.Schema, call int) []columnar.Column {
+	f := s.Fields[len(h.Groups)+call]
+	return b.Columns[f.First:f.End]
+}
+
+// A table has the groups of one consumer.
+type table struct {
+	*half
+	groups *expr.Groups
+	states []*expr.States // by call
+
+	numbers []int32
+	batch   *columnar.Batch
+}
+
+// newTable returns one for batches of h.in. The calls are evaluated on those only if args is that schema.
+func (h *half) newTable(by []*expr.Expr, args *columnar.Schema) (*table, error) {
+	groups, err := expr.NewGroups(by, h.in)
+	if err != nil {
+		return nil, err
+	}
+	t := &table{half: h, groups: groups, states: make([]*expr.States, len(h.Calls)), batch: columnar.NewBatch(h.out)}
+	for i, call := range h.Calls {
+		if t.states[i], err = expr.NewStates(call, args); err != nil {
+			return nil, err
+		}
+	}
+	return t, nil
+}
+
+// add finds the groups of some rows, and has the states of each call updated.
+func (t *table) add(b *columnar.Batch, rows []int32, update func(call int, groups []int32) error) (err error) {
+	t.numbers, err = t.groups.Find(t.numbers[:0], b, rows)
+	for call := 0; call < len(t.states) && err == nil; call++ {
+		t.states[call].Grow(t.groups.Len())
+		err = update(call, t.numbers)
+	}
+	return lockstep.Fatal(err)
+}
+
+func (t *table) size() int {
+	n := t.groups.Size()
+	for _, s := range t.states {
+		n += s.Size()
+	}
+	return n
+}
+
+// drain gives the first n groups in batches, which fill makes, and empties the table.
+func (t *table) drain(n int, fill func(groups []int32) error, give func(*columnar.Batch) error) error {
+	step := max(min(t.sizes.BatchRows, n*t.sizes.BatchBytes/t.size()), 1)
+	for first := 0; first < n; first += step {
+		groups := mem.Resize(&t.numbers, min(step, n-first))
+		for i := range groups {
+			groups[i] = int32(first + i)
+		}
+		t.batch.Reset()
+		if err := fill(groups); err != nil {
+			return lockstep.Fatal(err)
+		}
+		if err := give(t.batch); err != nil {
+			return err
+		}
+	}
+	t.groups.Reset()
+	for _, s := range t.states {
+		s.Reset()
+	}
+	return nil
+}

@@ -1,0 +1,118 @@
+package sort
+
+import (
+	"bytes"
+
+	"lockstep/internal/data/columnar"
+	"lockstep/internal/data/columnar/mem"
+	"lockstep/internal/engine/expr"
+	"lockstep/internal/engine/op"
+	"lockstep/internal/engine/op/stream"
+	"lockstep/internal/engine/plan"
+)
+
+// A Top is a plan.Operator's.
+type Top struct {
+	ordering
+	sizes *plan.Sizes
+	room  int
+}
+
+// NewTop returns one in which each consumer holds about room bytes at most. If the limit needs more, rows pass.
+func NewTop(o *plan.Order, in, out *columnar.Schema, z *plan.Sizes, room int) (*Top, error) {
+	t := &Top{ordering{o, in, out}, z, room}
+	return t, t.checkFields(len(in.Fields))
+}
+
+// Of returns some of the rows, among which are the first. Without keys they stay in their order.
+func (t *Top) Of(in op.Rows) op.Rows {
+	return stream.Of(in, t.out, func(want op.Want) stream.Reading {
+		wanted := want.FieldsOf(t.out)
+		fields := t.withKeys(wanted)
+		return stream.Reading{Fields: fields, Start: func(out *stream.Out) (stream.Worker, error) {
+			if len(t.Keys) == 0 || t.limit() == 0 {
+				return head(t.limit(), out), nil
+			}
+			all, err := t.keyer(t.Keys, fields)
+			if err != nil {
+				return stream.Worker{}, err
+			}
+			leading, err := t.keyer(t.Keys[:1], fields)
+			w := &topper{pile: newPile(all, t.out.Select(wanted...), t.sizes), leading: leading, limit: t.limit(), room: t.room, to: out}
+			return stream.Worker{Take: w.take, Flush: w.flush}, err
+		}}
+	})
+}
+
+// head passes on the first rows that it gets.
+func head(left int, out *stream.Out) stream.Worker {
+	var kept columnar.Batch
+	return stream.Worker{Take: func(in op.Batch, rows []int32) error {
+		rows = rows[:min(len(rows), left)]
+		left -= len(rows)
+		return out.Give(op.Keep(&kept, in.Batch, rows), rows)
+	}}
+}
+
+// A topper serves one consumer. Whenever it has twice the limit, it keeps the better half.
+type topper struct {
+	*pile
+	limit, room int
+	to          *stream.Out
+	// bar, unless it is empty, is a key that limit rows have met or beaten.
+	bar []byte
+
+	leading *keyer // of the first key alone, which is enough to drop most rows
+	other   expr.Keys
+	hopeful []int32
+}
+
+func (t *topper) take(in op.Batch, rows []int32) error {
+	if len(t.bar) > 0 {
+		t.other.Reset()
+		if err := t.leading.append(&t.other, in, rows); err != nil {
+			return err
+		}
+		hopeful, head := t.hopeful[:0], mem.Head(t.bar)
+		for i, row := range rows {
+			if key := t.other.At(i); mem.Head(key) <= head && bytes.Compare(key, t.bar) < 0 {
+				hopeful = append(hopeful, row)
+			}
+		}
+		t.hopeful, rows = hopeful, hopeful
+	}
+	if err := t.Take(in, rows); err != nil {
+		return err
+	}
+	if n := t.keys.Len(); n/2 >= t.limit || n >= t.limit && t.isFull() {
+		t.cut()
+	}
+	// Some room must be left, or every batch would cause a cut.
+	if t.keys.Len() <= t.limit && t.size() > t.room/4 {
+		return t.flush()
+	}
+	return nil
+}
+
+func (t *topper) size() int { return t.rows.Size() + t.keys.Size() + sorterBytes*t.keys.Len() }
+
+// isFull allows for the copy that a cut makes, and for slices that have grown ahead.
+func (t *topper) isFull() bool { return t.size() > t.room/3 }
+
+func (t *topper) cut() {
+	best := t.sorter.first(&t.keys, t.limit)
+	t.scratch.Reset()
+	t.scratch.Gather(t.rows, best)
+	t.other.Reset()
+	for _, row := range best {
+		t.other.Append(t.keys.At(int(row)))
+	}
+	t.rows, t.scratch, t.keys, t.other = t.scratch, t.rows, t.other, t.keys
+	if last := t.keys.At(t.limit - 1); len(t.bar) == 0 || bytes.Compare(last, t.bar) < 0 {
+		t.bar = append(t.bar[:0], last...)
+	}
+}
+
+func (t *topper) flush() error {
+	return t.drain(t.limit, func(b *columnar.Batch) error { return t.to.Give(b, nil) })
+}
