@@ -1,0 +1,204 @@
+package flow
+
+import (
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+
+	"lockstep/internal/engine/expr"
+	"lockstep/internal/engine/plan"
+	"lockstep/internal/engine/skew"
+	"lockstep/internal/exactjson"
+)
+
+var (
+	bigint    = expr.Type{Kind: expr.BigInt}
+	twoFields = schemaOf(bigint, bigint).Marshal()
+	byBoth    = []plan.SortKey{{Value: expr.Column(0, bigint)}, {Value: expr.Column(1, bigint)}}
+)
+
+func below(a, b int) *expr.Expr {
+	return &expr.Expr{Op: expr.OpLess, Args: []*expr.Expr{expr.Column(a, bigint), expr.Column(b, bigint)}}
+}
+
+func node(rows float64, inputs ...*Node) *Node {
+	return &Node{Schema: twoFields, Size: Size{rows, rowBytes}, Inputs: inputs}
+}
+
+func scan(table int, rows float64) *Node {
+	n := node(rows)
+	n.Scan = &Scan{Scan: plan.Scan{Table: table, Fields: []int{0, 1}}, Read: rows}
+	return n
+}
+
+func inner(build, probe *Node) *Node {
+	n := node(probe.Rows, build, probe)
+	n.Join = &Join{Keys: [2][]int{{0}, {0}}, Held: []int{1}, Pairs: true, Fields: [2][]int{skew.Probe: {0, 2}}}
+	return n
+}
+
+func drawJoin(r *rand.Rand) *Join {
+	j := &Join{Keys: [2][]int{{r.IntN(2)}, {r.IntN(2)}}, Held: []int{0, 1}, FewKeys: r.IntN(6) == 0}
+	if r.IntN(3) == 0 {
+		j.Condition = below(r.IntN(2), 2+r.IntN(2))
+	}
+	if r.IntN(3) == 0 {
+		side, semi := r.IntN(2), r.IntN(2) == 0
+		j.Fields[skew.Probe] = []int{plan.Null, plan.Null}
+		j.Alone[side], j.Fields[side] = plan.Unpaired{Matched: semi, Unmatched: !semi}, []int{1, 0}
+		return j
+	}
+	j.Pairs, j.Alone = true, [2]plan.Unpaired{{Unmatched: r.IntN(3) == 0}, {Unmatched: r.IntN(3) == 0}}
+	j.Fields = [2][]int{{r.IntN(2) - 1, 1}, {1, 3}}
+	return j
+}
+
+// draw returns a tree whose estimates are wild.
+func draw(r *rand.Rand, depth, tables int) *Node {
+	rows := []float64{0, 1, 30, 100, 300, 2000}[r.IntN(6)]
+	if depth == 0 {
+		return scan(r.IntN(tables), rows)
+	}
+	n := node(rows, draw(r, r.IntN(depth), tables))
+	switch r.IntN(9) {
+	case 0:
+		n.Map = &plan.Operator{Filter: below(0, 1)}
+	case 1:
+		count, _ := expr.NewAggregate("count", nil, nil)
+		n.Aggregate = &plan.Aggregate{Groups: []*expr.Expr{expr.Column(r.IntN(2), bigint)}, Calls: []*expr.Aggregate{count}}
+	case 2:
+		if n.Sort = (&plan.Order{Keys: byBoth}); r.IntN(2) == 0 {
+			n.Sort.Limit = new(r.Int64N(80))
+		} else if r.IntN(2) == 0 {
+			n = node(rows, n)
+			n.Sort = &plan.Order{Limit: new(r.Int64N(80))}
+		}
+	case 3:
+		n.Union, n.Inputs = true, append(n.Inputs, draw(r, depth-1, tables))
+	default:
+		n.Join, n.Inputs = drawJoin(r), append(n.Inputs, draw(r, depth-1, tables))
+	}
+	return n
+}
+
+func drawTable(r *rand.Rand) (rows []row) {
+	hot := r.IntN(3)
+	for range []int{0, 5, 60, 150}[r.IntN(4)] {
+		key := r.Int64N(120)
+		if r.IntN(8) < hot {
+			key = []int64{7, 7, null}[r.IntN(3)]
+		}
+		rows = append(rows, row{key, r.Int64N(120)})
+	}
+	return rows
+}
+
+func TestStepsGiveTheRowsOfTheTreeInAnyMemory(t *testing.T) {
+	seen := map[string]int{}
+	for seed := range uint64(3000) {
+		r := rand.New(rand.NewPCG(seed, 1))
+		tables := [][]row{drawTable(r), drawTable(r), drawTable(r)}
+		root := draw(r, 1+r.IntN(3), len(tables))
+		if j := root.Join; j != nil && j.Condition == nil {
+			j.Counted = r.IntN(3) == 0
+		}
+		reference := model{tables: tables}
+		want := slices.Clone(reference.direct(root))
+		if len(want) > 3000 {
+			continue
+		}
+		room := Room{1 + r.IntN(3), []float64{12, 400, 1e5}[r.IntN(3)] * plan.Footprint(1, rowBytes)}
+		if data, _ := exactjson.Marshal(root); strings.Contains(string(data), `"Sort"`) {
+			room.Bytes = max(room.Bytes, 400*plan.Footprint(1, rowBytes)) // for its samples
+		} else if strings.Contains(string(data), `"Aggregate"`) {
+			room.Bytes = max(room.Bytes, 60*plan.Footprint(1, rowBytes)) // for one group's row from every step before
+		}
+		m := model{tables: tables, room: room, spools: map[[2]int][]row{}}
+		q, err := New(root, len(tables), room)
+		for steps := 0; err == nil && q.Step != nil; steps++ {
+			if err := runnable(q.Step); err != nil || steps > 20_000 {
+				t.Fatalf("seed %d, step %d: %v", seed, steps, err)
+			}
+			if steps < 8 {
+				data, _ := exactjson.Marshal(q)
+				if q = new(Query); exactjson.Unmarshal(data, q) != nil {
+					t.Fatalf("seed %d: the state cannot be read", seed)
+				}
+			}
+			if b := q.Step.Build; b != nil && b.Scan.Span != nil && b.Scan.Span.From > 0 {
+				seen["by rows"]++
+			}
+			seen[q.Step.Label]++
+			if made, short := m.do(q.Step); short == nil {
+				err = q.Done(made, room)
+			} else {
+				seen["given up"]++
+				err = q.GiveUp(*short, room)
+			}
+		}
+		if err != nil {
+			t.Fatalf("seed %d: %v", seed, err)
+		}
+		if root.Sort == nil {
+			slices.SortFunc(want, slices.Compare)
+			slices.SortFunc(m.output, slices.Compare)
+		}
+		if !slices.EqualFunc(m.output, want, slices.Equal) || m.outcomes != reference.outcomes {
+			t.Fatalf("seed %d: %d rows and %v, want %d and %v", seed, len(m.output), m.outcomes, len(want), reference.outcomes)
+		}
+	}
+	for _, kind := range []string{"scan", "join", "hold", "group", "sort", "spill", "by rows", "given up"} {
+		if seen[kind] < 5 {
+			t.Errorf("too few steps were %q: %v", kind, seen)
+		}
+	}
+}
+
+func labels(t *testing.T, root *Node, room Room) string {
+	q, err := New(root, 5, room)
+	if err != nil {
+		t.Fatal(err)
+	}
+	before, _ := exactjson.Marshal(q)
+	steps, err := q.Forecast(room)
+	if after, _ := exactjson.Marshal(q); err != nil || !slices.Equal(before, after) {
+		t.Fatalf("the forecast has changed the query, or failed: %v", err)
+	}
+	var all []string
+	for _, s := range steps {
+		all = append(all, s.Label)
+	}
+	return strings.Join(all, " ")
+}
+
+func TestSeveralJoinsNeedNoIntermediate(t *testing.T) {
+	for rows, want := range map[float64]string{1e4: "scan", 1e8: "hold hold hold join"} {
+		root := scan(0, 1e9)
+		for table := 1; table <= 4; table++ {
+			root = inner(scan(table, rows), root)
+		}
+		if got := labels(t, root, Room{16, 4 * plan.GiB}); got != want {
+			t.Errorf("with tables of %g rows the steps are %q, want %q", rows, got, want)
+		}
+	}
+}
+
+func TestEachTableIsSpilledOnce(t *testing.T) {
+	got := labels(t, inner(scan(0, 9e8), scan(1, 6e9)), Room{10, 2 * plan.GiB})
+	if want := "spill spill" + strings.Repeat(" join", 7); got != want {
+		t.Errorf("the steps are %q, want %q", got, want)
+	}
+}
+
+func TestTheStateDoesNotGrowWithTheSquareOfTheParts(t *testing.T) {
+	room := Room{1, plan.MiB}
+	q, err := New(inner(scan(0, 1.5e6), scan(1, 1e7)), 2, room)
+	for err == nil && q.Step.Spool != nil {
+		parts := q.Step.Spool.Parts
+		err = q.Done(slices.Repeat([]Size{q.Step.times(1 / float64(parts))}, parts), room)
+	}
+	if data, _ := exactjson.Marshal(q); err != nil || len(q.Spools[0].Made) < 200 || len(data) > 32<<10 {
+		t.Errorf("with %d parts the state has %d bytes: %v", len(q.Spools[0].Made), len(data), err)
+	}
+}
