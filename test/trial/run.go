@@ -133,6 +133,7 @@ func (r *Run) watch(messages string) {
 		r.err = fmt.Errorf("it had not ended after %.0f s", r.result.Seconds)
 	case exit == -1:
 		r.job.lossy = true // It was what collected the events.
+		r.result.Messages += "\n" + r.cmd.ProcessState.String()
 	case unreadable != nil:
 		r.err = fmt.Errorf("exit status %d with no report", exit)
 	case r.result.Status != map[int]string{0: "succeeded", 1: "failed", 2: "refused"}[exit], exit == 0 && !r.job.Published():
