@@ -54,6 +54,23 @@ func (g *Groups) Rows(key int32) []int32 {
 	return g.rows[key+1:][:bit(g.rows[key+1] != None)]
 }
 
+// Len returns how many keys there are.
+func (g *Groups) Len() int {
+	if g.starts == nil {
+		return len(g.rows) - 1
+	}
+	return len(g.starts) - 1
+}
+
+// Most returns a number of rows that no key exceeds.
+func (g *Groups) Most() int {
+	most := int32(1)
+	for key := 1; key < len(g.starts); key++ {
+		most = max(most, g.starts[key]-g.starts[key-1])
+	}
+	return int(most)
+}
+
 // AreSingle reports whether no key has several rows.
 func (g *Groups) AreSingle() bool { return g.starts == nil }
 

@@ -157,10 +157,7 @@ func (f *Format) isWord() bool { return len(f.components) == 1 && f.components[0
 
 // Read replaces k with the keys of b's rows.
 func (f *Format) Read(b *columnar.Batch, k *Keys) {
-	n := b.Rows()
-	k.Hashes, k.Null = resize(k.Hashes, n), resize(k.Null, n)
-	k.data, k.ends = k.data[:0], k.ends[:0]
-	clear(k.Null)
+	k.reset(b.Rows())
 	k.Rejected = f.filter.Reject(k.Rejected[:0], b)
 	for _, row := range k.Rejected {
 		k.Null[row] = true
@@ -177,9 +174,7 @@ func (f *Format) Read(b *columnar.Batch, k *Keys) {
 			}
 			return
 		}
-		for row, w := range k.Hashes {
-			k.Hashes[row] = permute(w + f.seed)
-		}
+		f.HashWords(k)
 		return
 	}
 	f.readBytes(b, k)

@@ -131,8 +131,8 @@ func reference(probe, build []row, l plan.Lookup) (rows []row) {
 }
 
 func hold(build []row) *pair.Local {
-	schema := schemaOf(2)
-	l := &pair.Local{Partners: &pair.Partners{Rows: columnar.NewRowStore(schema, []int{0, 1}, nil)}, Keys: index.NewSet(0), Matched: index.NewBitset(keys)}
+	schema := schemaOf(len(build[0]))
+	l := &pair.Local{Partners: &pair.Partners{Rows: columnar.NewRowStore(schema, schema.LeavesOf(nil), nil)}, Keys: index.NewSet(0), Matched: index.NewBitset(keys)}
 	var k key.Keys
 	formatOf(schema, 0).Read(batchOf(build), &k)
 	keyOf := l.Keys.Add(nil, &k)
@@ -146,17 +146,20 @@ func formatOf(s *columnar.Schema, field int) *key.Format {
 	return key.Of(s, []int{field}, s, []int{field}, 1)
 }
 
-func matcherOf(in op.Rows, l plan.Lookup) *pair.Matcher {
-	out := in.Schema()
-	if l.Pairs {
-		out = schemaOf(len(out.Fields) + 2)
+func joinedSchema(in op.Rows, build []row, l plan.Lookup) *columnar.Schema {
+	if !l.Pairs {
+		return in.Schema()
 	}
-	return pair.NewMatcher(&l, in.Schema(), out, 64<<10)
+	return schemaOf(len(in.Schema().Fields) + len(build[0]))
+}
+
+func matcherOf(in op.Rows, build []row, l plan.Lookup) *pair.Matcher {
+	return must(pair.New(&l, in.Schema(), schemaOf(len(build[0])), joinedSchema(in, build, l), 64<<10))
 }
 
 // lookUp is a lookup whose answers are all of the build rows.
 func lookUp(t *testing.T, in op.Rows, build []row, l plan.Lookup) (op.Rows, *pair.Matcher) {
-	held, m, format := hold(build), matcherOf(in, l), formatOf(schemaOf(1), 0)
+	held, m, format := hold(build), matcherOf(in, build, l), formatOf(schemaOf(1), 0)
 	var keyOf []int32
 	var k key.Keys
 	columnartest.Check(t, in.Read(t.Context(), op.Want{Fields: l.Key}, op.Consumer{Take: func(b op.Batch) error {
@@ -359,7 +362,7 @@ func TestArrivingRowsMeetOnlyTheirOwnBucketsPartners(t *testing.T) {
 			}
 			return err
 		}}
-		held, m := []*pair.Local{hold(builds[0]), hold(builds[1])}, matcherOf(arriving, l)
+		held, m := []*pair.Local{hold(builds[0]), hold(builds[1])}, matcherOf(arriving, single, l)
 		held[1].Decides = func(uint64) bool { return false }
 		same(t, sorted(collect(t, m.Found(arriving, formatOf(arriving.Of, 1), func(bucket int) *pair.Local { return held[bucket] }), 3)), sorted(want))
 		if c := m.Count(); c.Taken != int64(len(probe)) || c.Given != int64(len(want)) || !held[0].Matched.Has(0) || !held[1].Matched.Has(0) {

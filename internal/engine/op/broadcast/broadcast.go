@@ -1,39 +1,197 @@
 // Package broadcast has a set that a rank holds whole, and the lookup in it, which asks no other rank.
+//
+//	broadcast.go  making the table
+//	find.go       numbering the keys of a batch
+//	bits.go       bitmaps that spare integer keys the hash table
 package broadcast
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync/atomic"
 
+	"lockstep"
 	"lockstep/internal/data/columnar"
+	"lockstep/internal/data/columnar/mem"
+	"lockstep/internal/data/huge"
+	"lockstep/internal/engine/index"
+	"lockstep/internal/engine/key"
 	"lockstep/internal/engine/op"
 	"lockstep/internal/engine/op/pair"
+	"lockstep/internal/engine/op/stream"
 	"lockstep/internal/engine/plan"
 )
 
-// A Table is all rows of a set. Goroutines may share it.
-type Table struct{}
+// A Table is all rows of a set, but for those whose key is NULL. Each key has its rows in the order in which they came. Goroutines may share it.
+type Table struct {
+	partners pair.Partners
+	// schema is that of the set's rows, and held, which may be nil, that of what is kept of them.
+	schema, held *columnar.Schema
+	key          []int
+	seed         uint64 // No result depends on it.
+	size         int64
+	padded       bool
 
-// An Overflow says that a table had outgrown its room after so many Rows, which took so many Bytes.
+	// Either dense or keys numbers the keys. sieve, which may be nil, goes before keys.
+	dense *dense
+	keys  *index.Set
+	sieve *sieve
+}
+
+// An Overflow says that a table had outgrown its room after so many Rows of its source, and then took so many Bytes.
 type Overflow struct{ Rows, Bytes int64 }
 
-func (o *Overflow) Error() string { return fmt.Sprint(*o) }
+func (o *Overflow) Error() string {
+	return fmt.Sprintf("a table that every worker is to hold does not fit: its first %d rows take %d bytes", o.Rows, o.Bytes)
+}
 
 // Build reads rows once, with one consumer, and indexes them. They have the set's Schema. Its error may be an *Overflow.
 func Build(ctx context.Context, rows op.Rows, set *plan.Set, room int64) (*Table, error) {
-	panic("not yet")
+	against, err := columnar.ParseSchema(set.Against)
+	if err != nil {
+		return nil, err
+	}
+	b := newBuilder(rows.Schema(), against, set, room)
+	var read atomic.Int64
+	err = rows.Read(ctx, op.Want{Last: true, Progress: func(rows int64) { read.Add(rows) }}, op.Consumer{Take: b.add})
+	if errors.Is(err, errNoRoom) {
+		return nil, &Overflow{Rows: max(read.Load(), 1), Bytes: b.size}
+	}
+	if err != nil {
+		return nil, err
+	}
+	return b.Table, b.finish()
 }
 
-// Size returns the bytes that it takes.
-func (t *Table) Size() int64 { panic("not yet") }
+// Size returns the most bytes that it takes, with the index for a lookup by ranges.
+func (t *Table) Size() int64 { return t.size }
+
+// A builder has what is needed only until a table is complete.
+type builder struct {
+	*Table
+	room   int64
+	format *key.Format
+	keyOf  []int32 // by row
+	// words has each row's value in each of the key's columns that is a word. If there is no other column, rows are numbered at the end.
+	words           [][]uint64
+	batchKeys, part key.Keys
+	kept            *columnar.Batch
+	passing, rows   []int32
+}
+
+var errNoRoom = errors.New("no room")
+
+func newBuilder(schema, against *columnar.Schema, set *plan.Set, room int64) *builder {
+	t := &Table{schema: schema, key: set.Key, seed: rand.Uint64(), padded: true}
+	b := &builder{Table: t, room: room, kept: columnar.NewBatch(schema), words: make([][]uint64, len(set.Key))}
+	b.format = key.Of(schema, set.Key, against, against.LeavesOf(nil), t.seed)
+	var columns []int
+	if len(set.Held) > 0 {
+		t.held, columns = schema.Select(set.Held...), schema.LeavesOf(set.Held)
+		t.padded = !slices.ContainsFunc(t.held.Types(), func(t columnar.Type) bool { return !t.Nullable })
+	}
+	// Memory that is never touched costs nothing, whereas growing copies.
+	const margin = 1.25
+	expected := min(margin*set.Rows, float64(room)/plan.Footprint(1, set.RowBytes))
+	t.partners.Rows = columnar.NewRowStore(schema, columns, huge.Make[byte](0, int(expected*set.RowBytes)))
+	t.partners.Rows.Limit(int(room / 2))
+	if len(set.Key) > 1 || !b.format.IsWord(0) {
+		t.keys = index.NewSet(0)
+	}
+	return b
+}
+
+func (b *builder) add(in op.Batch) error {
+	in.Keys(b.format, &b.batchKeys)
+	batch := in.Batch
+	if null := b.batchKeys.Null; slices.Contains(null, true) {
+		b.rows = slices.DeleteFunc(append(b.rows[:0], stream.Passing(in, &b.passing)...), func(row int32) bool { return null[row] })
+		batch = b.kept
+		batch.Reset()
+		batch.Gather(in.Batch, b.rows)
+		b.format.Read(batch, &b.batchKeys)
+	}
+	// The test comes first, since the rows may have to move to make room.
+	if b.weigh(batch.Rows(), batch.Size()); b.size > b.room || b.partners.Rows.Rows()+batch.Rows() > plan.MaxPartitionRows {
+		return errNoRoom
+	}
+	if b.keys != nil {
+		b.keyOf = b.keys.Add(b.keyOf, &b.batchKeys)
+	}
+	for part, field := range b.key {
+		if b.format.IsWord(part) {
+			b.format.ReadWords(part, &batch.Columns[b.schema.Fields[field].First], &b.part)
+			b.words[part] = append(mem.Grow(b.words[part], batch.Rows()), b.part.Hashes...)
+		}
+	}
+	return lockstep.Fatal(b.partners.Append(batch))
+}
+
+// weigh sets the size to what it would be with some more rows.
+func (b *builder) weigh(rows, bytes int) {
+	held := b.partners.Rows
+	b.size = int64(plan.Footprint(float64(held.Rows()+rows), float64(held.Size()-columnar.OffsetSize*held.Rows()+bytes)))
+	if b.size += int64(columnar.OffsetSize * (held.Rows() + rows)); b.keys != nil {
+		b.size += int64(b.keys.Keys.Size())
+	}
+}
+
+func (b *builder) finish() error {
+	if b.keys == nil {
+		b.dense = newDense(b.words[0])
+	}
+	if b.dense != nil {
+		b.keyOf, b.partners.Padding = make([]int32, len(b.words[0])), b.dense.len
+		for row, word := range b.words[0] {
+			b.keyOf[row] = b.dense.number(word)
+		}
+	} else {
+		b.hash()
+	}
+	keys := int(b.partners.Padding)
+	if b.padded {
+		b.keyOf, keys = append(b.keyOf, b.partners.Padding), keys+1
+		if err := b.partners.Append(pair.NullRow(b.schema)); err != nil {
+			return lockstep.Fatal(err)
+		}
+	}
+	b.partners.Groups = index.NewGroups(b.keyOf, keys, []index.Range{{To: int32(len(b.keyOf))}})
+	b.weigh(0, 0)
+	return nil
+}
+
+// hash completes a table whose keys are not dense.
+func (b *builder) hash() {
+	b.sieve = finestSieve(b.words)
+	if b.keys == nil {
+		all := key.Keys{Hashes: b.words[0], Null: make([]bool, len(b.words[0]))}
+		b.format.HashWords(&all)
+		b.keys = index.NewSet(b.sieve.distinct())
+		b.keyOf = b.keys.Add(nil, &all)
+	}
+	b.partners.Padding = int32(b.keys.Len())
+}
 
 // A Lookup is a plan.Lookup in a Table.
-type Lookup struct{ *pair.Matcher }
+type Lookup struct {
+	*pair.Matcher
+	table  *Table
+	format *key.Format
+}
 
-// Lookup returns one for rows of the schema in.
+// Lookup returns one for rows of the schema in. The rest is as in pair.New.
 func (t *Table) Lookup(l *plan.Lookup, in, out *columnar.Schema, batchBytes int) (*Lookup, error) {
-	panic("not yet")
+	if l.Pairs && l.Alone.Unmatched && !t.padded {
+		return nil, errors.New("a lookup pads rows, but its set has fields that cannot be NULL")
+	}
+	m, err := pair.New(l, in, t.held, out, batchBytes)
+	return &Lookup{m, t, key.Of(in, l.Key, t.schema, t.key, t.seed).KeysOnly(nil)}, err
 }
 
 // Of returns some rows with their partners.
-func (l *Lookup) Of(in op.Rows) op.Rows { panic("not yet") }
+func (l *Lookup) Of(in op.Rows) op.Rows {
+	return l.Streamed(in, func() pair.Finder { return (&finder{Table: l.table, format: l.format}).find })
+}

@@ -16,6 +16,9 @@ const Rejected = index.None - 1
 // Answered returns rows with the partners that a lookup has got. keyOf, which it keeps and changes, has a number
 // for each row: its key's, index.None or Rejected. found flags the keys that have a partner. p is needed only for pairs.
 func (m *Matcher) Answered(in op.Rows, keyOf []int32, found index.Bitset, p *Partners) op.Rows {
+	if m.condition != nil {
+		return m.answeredIf(in, keyOf, p)
+	}
 	var d decider
 	count := Count{Taken: int64(len(keyOf))}
 	a := &answered{matcher: m, in: in, keyOf: keyOf, partners: d.use(&m.lookup, p)}

@@ -24,6 +24,9 @@ type Local struct {
 // Found returns rows with the partners that it finds for them batch by batch, so it reads its input only when it is
 // read. format is of the input's keys. held returns the buckets for an op.Batch.Bucket, and goroutines call it at once.
 func (m *Matcher) Found(in op.Rows, format *key.Format, held func(bucket int) *Local) op.Rows {
+	if m.condition != nil {
+		return m.foundIf(in, format, held)
+	}
 	return &found{m, in, format, held}
 }
 

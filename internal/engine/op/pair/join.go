@@ -7,9 +7,11 @@ import (
 	"github.com/parquet-go/parquet-go/format"
 
 	"lockstep/internal/data/columnar"
+	"lockstep/internal/engine/expr"
 	"lockstep/internal/engine/index"
 	"lockstep/internal/engine/key"
 	"lockstep/internal/engine/op"
+	"lockstep/internal/engine/op/stream"
 	"lockstep/internal/engine/plan"
 )
 
@@ -24,10 +26,12 @@ type columns struct {
 	goesWithPartner []bool
 	// order has the joined columns as they are wanted.
 	order []int
+	// picks says that partners are worth giving as dictionary vectors: they will be encoded, or have strings.
+	picks bool
 }
 
 func (m *Matcher) columnsFor(want op.Want) *columns {
-	c, ownLeaves := new(columns), 0
+	c, ownLeaves := &columns{picks: want.GroupBytes > 0}, 0
 	wanted, placeOf := make([]bool, len(m.schema.Fields)), make([]int, len(m.schema.Leaves))
 	for _, field := range want.Fields {
 		wanted[field] = true
@@ -43,7 +47,7 @@ func (m *Matcher) columnsFor(want op.Want) *columns {
 			l := &m.schema.Leaves[leaf]
 			placeOf[leaf], c.leaves = len(c.leaves), append(c.leaves, l)
 			if field >= m.own {
-				c.picked = append(c.picked, leaf-ownLeaves)
+				c.picked, c.picks = append(c.picked, leaf-ownLeaves), c.picks || l.Width == 0
 				continue
 			}
 			// The padding is the partner of rows with any key. A decimal of no fixed width, or an INT96, has several spellings.
@@ -55,7 +59,7 @@ func (m *Matcher) columnsFor(want op.Want) *columns {
 		}
 	}
 	if len(c.fields) == 0 {
-		c.fields = m.lookup.Key // A batch of no columns has no rows.
+		c.fields = m.lookup.Key[:min(len(m.lookup.Key), 1)] // A batch of no columns has no rows.
 	}
 	for _, leaf := range m.schema.LeavesOf(want.Fields) {
 		c.order = append(c.order, placeOf[leaf])
@@ -68,9 +72,11 @@ type joiner struct {
 	*columns
 	want       op.Want
 	to         op.Consumer
+	out        *stream.Out // if not nil, batches go through it
 	batchBytes int
 	partners   *Partners
-	offset     int64 // of the next batch
+	store      *columnar.RowStore // their picked columns
+	offset     int64              // of the next batch
 	count      Count
 	decider    decider
 
@@ -78,6 +84,8 @@ type joiner struct {
 	keys          key.Keys
 	numbers       []int32
 	pairs         index.Pairs // room for rows of a batch, and their partners
+	hits          Hits
+	pending       index.Pairs
 	regrouper     regrouper
 	chunkRows     int
 	joined, given columnar.Batch
@@ -107,7 +115,7 @@ func (m *Matcher) retire(j *joiner) {
 	if j.want.Last {
 		m.add(j.count, &j.decider)
 	}
-	j.want, j.to, j.partners = op.Want{}, op.Consumer{}, nil
+	j.want, j.to, j.out, j.partners, j.store, j.hits.Partners = op.Want{}, op.Consumer{}, nil, nil, nil, nil
 	j.picker.Use(nil)
 	m.joiners.Put(j)
 }
@@ -133,12 +141,20 @@ func (j *joiner) consumer(take func(op.Batch) error) op.Consumer {
 	return c
 }
 
-// match gives all the matches of a batch, whose rows have the keys of p with these numbers.
-func (j *joiner) match(ctx context.Context, b op.Batch, p *Partners, keys []int32) error {
+// use says whose rows the next pairs have.
+func (j *joiner) use(p *Partners) {
 	if p != j.partners && p.Rows != nil {
-		j.picker.Use(p.Rows.Select(j.picked))
+		j.store = p.Rows.Select(j.picked)
+		if j.picks {
+			j.picker.Use(j.store)
+		}
 	}
 	j.partners = p
+}
+
+// match gives all the matches of a batch, whose rows have the keys of p with these numbers.
+func (j *joiner) match(ctx context.Context, b op.Batch, p *Partners, keys []int32) error {
+	j.use(p)
 	most := max(len(keys)+len(keys)/2, plan.ChunkRows)
 	return p.Groups.Match(keys, most, &j.pairs, func(pairs index.Pairs) error { return j.giveAll(ctx, b, pairs) })
 }
@@ -192,17 +208,30 @@ func (j *joiner) give(ctx context.Context, b op.Batch, p index.Pairs) error {
 	}
 	j.joined.Reset()
 	j.companions = j.companions[:0]
+	// In a chain of lookups that keep every row, each would otherwise copy all columns of those before it.
+	whole := j.out != nil && slices.Equal(p.Places, expr.All(b.Rows()))
 	for i, goesWithPartner := range j.goesWithPartner {
-		if dst, src := &j.joined.Columns[i], &b.Columns[i]; goesWithPartner {
+		if dst, src := &j.joined.Columns[i], &b.Columns[i]; goesWithPartner && j.want.GroupBytes > 0 {
 			j.companions = append(j.companions, columnar.Companion{Dst: dst, Src: src})
-		} else {
+		} else if !whole {
 			dst.Gather(src, p.Places)
 		}
 	}
-	if j.partners != onlyPadding {
+	if j.partners != onlyPadding && j.picks {
 		j.picker.Pick(j.joined.Columns[j.own:], p.Rows, j.companions, p.Places)
+	} else if len(j.picked) > 0 {
+		j.store.Gather(j.joined.Columns[j.own:], p.Rows)
 	}
 	chunk := op.Batch{Batch: op.Choose(&j.given, &j.joined, j.order), Offset: j.offset, Bucket: b.Bucket, Blank: p.Len()}
+	for i, column := range j.order {
+		if whole && column < j.own {
+			chunk.Columns[i] = b.Columns[column]
+			chunk.Columns[i].Leaf = j.leaves[column]
+		}
+	}
+	if j.out != nil {
+		return j.out.Give(chunk.Batch, p.Places)
+	}
 	j.offset += int64(p.Len())
 	return j.to.Take(chunk)
 }

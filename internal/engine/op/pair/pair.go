@@ -6,6 +6,7 @@ import (
 	"sync"
 
 	"lockstep/internal/data/columnar"
+	"lockstep/internal/engine/expr"
 	"lockstep/internal/engine/index"
 	"lockstep/internal/engine/op"
 	"lockstep/internal/engine/plan"
@@ -17,6 +18,7 @@ type Matcher struct {
 	schema     *columnar.Schema
 	own        int // of its fields are the input's, and the rest the partner's
 	batchBytes int
+	condition  *condition // or nil
 	joiners    op.Spares[joiner]
 
 	mu    sync.Mutex
@@ -39,7 +41,13 @@ func NewMatcher(l *plan.Lookup, in, out *columnar.Schema, batchBytes int) *Match
 
 // New is NewMatcher for a lookup that may have a Condition. held is the schema of the fields that the set holds, or nil if there are none.
 func New(l *plan.Lookup, in, held, out *columnar.Schema, batchBytes int) (*Matcher, error) {
-	return NewMatcher(l, in, out, batchBytes), nil
+	m := NewMatcher(l, in, out, batchBytes)
+	if l.Condition == nil {
+		return m, nil
+	}
+	m.condition = newCondition(l.Condition, in, held)
+	_, err := expr.Compile(l.Condition, m.condition.both)
+	return m, err
 }
 
 // Count leaves out the readings that are under way.

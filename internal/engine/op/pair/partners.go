@@ -3,6 +3,7 @@ package pair
 import (
 	"context"
 	"slices"
+	"sync"
 	"sync/atomic"
 
 	"lockstep/internal/data/columnar"
@@ -19,7 +20,12 @@ type Partners struct {
 	// Padding is the number of a made-up key whose one row is a NullRow. If a lookup gives both pairs
 	// and rows by themselves, those are matched with that, like any other pair.
 	Padding int32
+
+	indexing sync.Mutex
+	indexes  []indexed
 }
+
+func (p *Partners) paddingRow() int32 { return p.Groups.Rows(p.Padding)[0] }
 
 // Append adds some rows.
 func (p *Partners) Append(b *columnar.Batch) error {

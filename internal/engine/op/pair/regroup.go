@@ -25,10 +25,7 @@ func (g *regrouper) regroup(p index.Pairs) (repeated int) {
 	for i, partner := range p.Rows {
 		g.sorted[i], used = uint64(partner)<<32|uint64(p.Places[i]), used|partner
 	}
-	for shift := 0; shift < bits.Len32(uint32(used)); shift += digitBits {
-		sortByDigit(g.spare, g.sorted, 32+shift)
-		g.sorted, g.spare = g.spare, g.sorted
-	}
+	g.sorted, g.spare = index.SortByHighHalf(g.sorted, g.spare, bits.Len32(uint32(used)))
 
 	const nobody = 1<<64 - 1
 	sorted, singles, before := append(g.sorted, nobody), g.spare[:0], uint64(nobody)
@@ -42,28 +39,9 @@ func (g *regrouper) regroup(p index.Pairs) (repeated int) {
 		before = pair
 	}
 	// They are gathered fastest in about the order in which they were read.
-	sortByDigit(sorted, singles, max(bits.Len32(uint32(last))-digitBits, 0))
+	index.SortByDigit(sorted, singles, max(bits.Len32(uint32(last))-index.DigitBits, 0))
 	for i, pair := range sorted[:len(singles)] {
 		p.Places[repeated+i], p.Rows[repeated+i] = int32(pair), int32(pair>>32)
 	}
 	return repeated
-}
-
-const digitBits = 11
-
-// sortByDigit is one pass of a radix sort.
-func sortByDigit(dst, src []uint64, shift int) {
-	var next [1 << digitBits]int32
-	for _, v := range src {
-		next[v>>shift%(1<<digitBits)]++
-	}
-	at := int32(0)
-	for digit, count := range next {
-		next[digit], at = at, at+count
-	}
-	for _, v := range src {
-		digit := v >> shift % (1 << digitBits)
-		dst[next[digit]] = v
-		next[digit]++
-	}
 }

@@ -46,12 +46,20 @@ type rows struct {
 	in     op.Rows
 	schema *columnar.Schema
 	begin  func(op.Want) Reading
-	noted  atomic.Pointer[yields]
+	reader Reader
 }
 
 func (r *rows) Schema() *columnar.Schema { return r.schema }
 
 func (r *rows) Read(ctx context.Context, want op.Want, to ...op.Consumer) error {
+	return r.reader.Read(ctx, r.in, want, r.begin(want), to...)
+}
+
+// A Reader is Of for an operator that has a Read of its own. The zero value is ready for the readings of one morsel.
+type Reader struct{ noted atomic.Pointer[yields] }
+
+// Read is op.Rows.Read, for the rows that a Reading makes of others.
+func (r *Reader) Read(ctx context.Context, in op.Rows, want op.Want, reading Reading, to ...op.Consumer) error {
 	var known, noting *yields
 	if want.Again {
 		if known = r.noted.Load(); known == nil {
@@ -60,7 +68,6 @@ func (r *rows) Read(ctx context.Context, want op.Want, to ...op.Consumer) error 
 	} else if !want.Last && len(to) == 1 {
 		noting = new(yields)
 	}
-	reading := r.begin(want)
 	want.Fields, want.Added, want.Copy = reading.Fields, want.Added+reading.Added, nil
 	if len(want.Fields) == 0 {
 		want.Fields = []int{0}
@@ -86,7 +93,7 @@ func (r *rows) Read(ctx context.Context, want op.Want, to ...op.Consumer) error 
 			}
 		}
 	}
-	err := r.in.Read(ctx, want, consumers...)
+	err := in.Read(ctx, want, consumers...)
 	if err == nil && noting != nil {
 		noting.finish()
 		r.noted.Store(noting)

@@ -1,0 +1,27 @@
+package key
+
+import "lockstep/internal/data/columnar"
+
+// IsWord reports whether one of the key's columns is compared as 64 bits.
+func (f *Format) IsWord(part int) bool { return f.components[part].form == word }
+
+// ReadWords replaces k with the values of such a column, which are not hashed: integers that are near each other stay so.
+func (f *Format) ReadWords(part int, c *columnar.Column, k *Keys) {
+	k.reset(c.Rows())
+	markNulls(c, k.Null)
+	f.components[part].readWords(c, k.Hashes, k.Null)
+}
+
+// HashWords makes what ReadWords gave, for a key of one column, into what Read gives.
+func (f *Format) HashWords(k *Keys) {
+	for row, w := range k.Hashes {
+		k.Hashes[row] = permute(w + f.seed)
+	}
+}
+
+// reset makes room for so many keys, of which none is Null.
+func (k *Keys) reset(n int) {
+	k.Hashes, k.Null = resize(k.Hashes, n), resize(k.Null, n)
+	k.data, k.ends = k.data[:0], k.ends[:0]
+	clear(k.Null)
+}

@@ -1,0 +1,110 @@
+// Package interval finds, among the many partners of a key, those that a condition's inequalities allow. That takes about
+// log n steps for a row and one for each match, also if some intervals span all others.
+//
+// Each inequality between a row and a partner becomes a bound: the partner's word is at most the row's. One that points
+// the other way has both words inverted. A position within an interval, whichever side has it, and two intervals that
+// overlap are then the same thing: two bounds.
+//
+//	bounds.go  finding the bounds in a condition, and their values as words
+//	index.go   sorting each key's partners by one bound, and linking them by another
+//	search.go  finding the partners of rows
+package interval
+
+import (
+	"slices"
+
+	"lockstep/internal/data/columnar"
+	"lockstep/internal/data/columnar/mem"
+	"lockstep/internal/engine/expr"
+)
+
+// Bounds are the conjuncts of a condition that compare a value of the row with one of the partner, by <, <=, > or >=.
+type Bounds []bound
+
+type bound struct {
+	// The columns of partner count from the partner's first field.
+	row, partner *expr.Expr
+	// inverted says that the partner's value must be the greater.
+	inverted, strict bool
+}
+
+// mostBounds limits the words that an Index has for each partner.
+const mostBounds = 8
+
+// Split returns the bounds of a condition, and the rest of it, which may be nil. The first own of its columns are the row's.
+func Split(condition *expr.Expr, own int) (bounds Bounds, rest *expr.Expr) {
+	ofRow := func(e *expr.Expr) bool { c := e.Columns(); return len(c) > 0 && c[len(c)-1] < own }
+	ofPartner := func(e *expr.Expr) bool { c := e.Columns(); return len(c) > 0 && c[0] >= own }
+	var others []*expr.Expr
+	for _, e := range condition.Conjuncts() {
+		less, greater := e.Op == expr.OpLess || e.Op == expr.OpLessEqual, e.Op == expr.OpGreater || e.Op == expr.OpGreaterEqual
+		row, partner := slices.IndexFunc(e.Args, ofRow), slices.IndexFunc(e.Args, ofPartner)
+		if !less && !greater || row < 0 || partner < 0 || len(bounds) == mostBounds {
+			others = append(others, e)
+			continue
+		}
+		bounds = append(bounds, bound{
+			row: e.Args[row], partner: e.Args[partner].MapColumns(func(field int) int { return field - own }),
+			inverted: less == (row == 0), strict: e.Op == expr.OpLess || e.Op == expr.OpGreater,
+		})
+	}
+	return bounds, expr.And(others...)
+}
+
+// A scale has the distinct values of the partners in order, as expr.KeyOf writes them. It is for a type that does not fit a word.
+type scale []string
+
+// word returns an odd number for a value that the scale has, and for any other the even one between its neighbours'.
+func (s scale) word(value []byte) int64 {
+	place, found := slices.BinarySearch(s, string(value))
+	return int64(2*place + mem.Bit(found))
+}
+
+// A reader computes one side of a bound. One goroutine owns it.
+type reader struct {
+	value *expr.Evaluator
+	// keys is nil if the values fit words.
+	keys     *columnar.Batch
+	inverted bool
+}
+
+func newReader(e *expr.Expr, inverted bool, schema *columnar.Schema) (_ *reader, err error) {
+	r := &reader{inverted: inverted}
+	if !e.Type.FitsWord() {
+		if e, err = expr.KeyOf(e); err != nil {
+			return nil, err
+		}
+		r.keys = columnar.NewBatch(columnar.SchemaOf(e.Type.Field("")))
+	}
+	r.value, err = expr.Compile(e, schema)
+	return r, err
+}
+
+// eachKey is for values that do not fit words. For a NULL it only sets null.
+func (r *reader) eachKey(b *columnar.Batch, rows []int32, null []bool, do func(i int, value []byte)) error {
+	r.keys.Reset()
+	if err := r.value.Eval(r.keys.Columns, b, rows); err != nil {
+		return err
+	}
+	for i := range rows {
+		if c := &r.keys.Columns[0]; c.Null(i) {
+			null[i] = true
+		} else {
+			do(i, c.Bytes(i))
+		}
+	}
+	return nil
+}
+
+// read fills words with those of some rows, and sets null where the value is NULL. An error is the data's.
+func (r *reader) read(words []int64, null []bool, b *columnar.Batch, rows []int32, s scale) (err error) {
+	if r.keys == nil {
+		err = r.value.Words(words, null, b, rows)
+	} else {
+		err = r.eachKey(b, rows, null, func(i int, value []byte) { words[i] = s.word(value) })
+	}
+	for i := 0; r.inverted && i < len(rows); i++ {
+		words[i] = ^words[i]
+	}
+	return err
+}

@@ -1,0 +1,157 @@
+package interval
+
+import (
+	"cmp"
+	"math"
+	"math/bits"
+	"slices"
+
+	"lockstep/internal/data/columnar"
+	"lockstep/internal/data/columnar/mem"
+	"lockstep/internal/data/huge"
+	"lockstep/internal/engine/expr"
+	"lockstep/internal/engine/index"
+)
+
+// An Index has the partners of each key, sorted by one bound. So those that this allows are the first few, and they are
+// walked from the last. Where a second bound rules one out, links lead past all others that it rules out too.
+// The order of a key's matches depends only on that key's partners. Goroutines may share it.
+type Index struct {
+	scales []scale // by bound
+	keys   []span
+	// firsts and nodes go together. Both begin with a stand-in that no key has, and at which every chain of links ends.
+	firsts []int64
+	nodes  []node
+	// words, by bound and row, is kept only if there are more than two bounds.
+	words [][]int64
+}
+
+// A span is the nodes of one key, and the two bounds that they go by.
+type span struct {
+	from, to      int32
+	first, second uint8
+}
+
+type node struct {
+	second int64
+	row    int32
+	// parent is the nearest node before it whose second is less. jump is an ancestor further up,
+	// chosen as in Myers's random-access stack, so that any ancestor is reached in log n steps.
+	parent, jump, depth int32
+}
+
+// Partners are the rows that an Index is made of.
+type Partners struct {
+	Schema *columnar.Schema
+	Rows   int
+	Groups *index.Groups
+	// Read returns some rows from one on, of which there is at least one. The batch has at least the columns that the bounds read.
+	Read func(from int) (_ *columnar.Batch, rows int)
+}
+
+// Index leaves out the partners for which a bound is NULL. An error may be the data's, of a partner that no row would meet.
+func (bounds Bounds) Index(p Partners) (*Index, error) {
+	x, null := &Index{scales: make([]scale, len(bounds)), keys: make([]span, p.Groups.Len())}, make([]bool, p.Rows)
+	for i, b := range bounds {
+		x.words = append(x.words, make([]int64, p.Rows))
+		if err := b.readPartners(p, x.words[i], null, &x.scales[i]); err != nil {
+			return nil, err
+		}
+	}
+	x.firsts, x.nodes = huge.Make[int64](1, p.Rows+2), huge.Make[node](1, p.Rows+1)
+	x.nodes[0].second = math.MinInt64
+	var rows []int32
+	var s sorter
+	for key := range x.keys {
+		rows = slices.DeleteFunc(append(rows[:0], p.Groups.Rows(int32(key))...), func(row int32) bool { return null[row] })
+		first, second := choose(x.words, rows)
+		s.sort(rows, x.words[first])
+		x.keys[key] = span{int32(len(x.nodes)), int32(len(x.nodes) + len(rows)), uint8(first), uint8(second)}
+		x.link(rows, x.words[first], x.words[second])
+	}
+	if x.firsts = append(x.firsts, 0); len(bounds) <= 2 { // A search reads where an empty span begins.
+		x.words = nil
+	}
+	return x, nil
+}
+
+func (b bound) readPartners(p Partners, words []int64, null []bool, s *scale) error {
+	r, err := newReader(b.partner, b.inverted, p.Schema)
+	for from := 0; err == nil && r.keys != nil && from < p.Rows; {
+		batch, n := p.Read(from)
+		err = r.eachKey(batch, expr.All(n), null[from:], func(_ int, value []byte) { *s = append(*s, string(value)) })
+		from += n
+	}
+	slices.Sort(*s)
+	*s = slices.Compact(*s)
+	for from := 0; err == nil && from < p.Rows; {
+		batch, n := p.Read(from)
+		err = r.read(words[from:], null[from:], batch, expr.All(n), *s)
+		from += n
+	}
+	return err
+}
+
+// choose returns the two bounds that are most like the ends of intervals, by a sample of one key's partners. A later
+// start goes with a later end, whose word is inverted. So those are the two that most often put partners in opposite orders.
+func choose(words [][]int64, rows []int32) (first, second int) {
+	const sampled = 64
+	second, best := len(words)-1, 0
+	for a := 0; a < len(words) && len(words) > 2; a++ {
+		for b := a + 1; b < len(words); b++ {
+			opposed, half := 0, len(rows)/2
+			for i := 0; i < half; i += half/sampled + 1 {
+				p, q := rows[i], rows[half+i]
+				opposed += mem.Bit(cmp.Compare(words[a][p], words[a][q])*cmp.Compare(words[b][p], words[b][q]) < 0)
+			}
+			if opposed > best {
+				first, second, best = a, b, opposed
+			}
+		}
+	}
+	return first, second
+}
+
+// link adds the nodes of one key's rows, which are sorted.
+func (x *Index) link(rows []int32, firsts, seconds []int64) {
+	before := int32(0)
+	for _, row := range rows {
+		n := node{second: seconds[row], row: row, parent: before}
+		for n.parent != 0 && x.nodes[n.parent].second >= n.second {
+			n.parent = x.nodes[n.parent].parent
+		}
+		parent := &x.nodes[n.parent]
+		above := &x.nodes[parent.jump]
+		if n.depth, n.jump = parent.depth+1, n.parent; parent.depth-above.depth == above.depth-x.nodes[above.jump].depth {
+			n.jump = above.jump
+		}
+		before, x.nodes, x.firsts = int32(len(x.nodes)), append(x.nodes, n), append(x.firsts, firsts[row])
+	}
+}
+
+// A sorter holds scratch space.
+type sorter struct{ packed, spare []uint64 }
+
+// sort sorts rows by their words, and keeps the order of equal ones.
+func (s *sorter) sort(rows []int32, words []int64) {
+	const fewForRadix = 128
+	byWord := func(a, b int32) int { return cmp.Compare(words[a], words[b]) }
+	if len(rows) <= fewForRadix {
+		slices.SortStableFunc(rows, byWord)
+	}
+	if slices.IsSortedFunc(rows, byWord) {
+		return
+	}
+	least := words[slices.MinFunc(rows, byWord)]
+	width := bits.Len64(uint64(words[slices.MaxFunc(rows, byWord)] - least))
+	for shift := 0; shift < width; shift += 32 {
+		packed := mem.Resize(&s.packed, len(rows))
+		for i, row := range rows {
+			packed[i] = uint64(words[row]-least)>>shift<<32 | uint64(row)
+		}
+		s.packed, s.spare = index.SortByHighHalf(packed, mem.Resize(&s.spare, len(rows)), min(width-shift, 32))
+		for i, v := range s.packed {
+			rows[i] = int32(v)
+		}
+	}
+}
