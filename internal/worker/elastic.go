@@ -196,10 +196,14 @@ func (r *Round) Put(ctx context.Context, parts ...[]byte) (joblog.Blob, error) {
 	if err := r.w.out.Put(ctx, blob.Key, parts...); err != nil {
 		return joblog.Blob{}, fmt.Errorf("writing a checkpoint: %w", err)
 	}
+	r.addPut(blob)
+	return blob, nil
+}
+
+func (r *Round) addPut(blob joblog.Blob) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.puts = append(r.puts, blob)
-	return blob, nil
 }
 
 // Get reads a range of an object, which has its own hash.

@@ -26,6 +26,24 @@ func (s *Schema) Nullable(fields ...int) (*Schema, error) {
 	return fromFields(all), nil
 }
 
+// IsRequired reports whether the field is neither nullable nor a list of the old form.
+func (f Field) IsRequired() bool { return f.elements[0].RepetitionType.V == format.Required }
+
+// Requiring undoes Nullable for some fields.
+func (s *Schema) Requiring(required func(field int) bool) *Schema {
+	all, changed := slices.Clone(s.Fields), false
+	for i := range all {
+		if f := &all[i]; required(i) && !f.IsRequired() {
+			f.elements, changed = slices.Clone(f.elements), true
+			f.elements[0].RepetitionType.Set(format.Required)
+		}
+	}
+	if !changed {
+		return s
+	}
+	return fromFields(all)
+}
+
 // Common returns a nullable field, named as a, whose type holds the values of two
 // flat fields without rounding, if there is such a type.
 func Common(a, b Field) (_ Field, ok bool) {

@@ -131,6 +131,13 @@ func (f *File) In(s store.Store) *File {
 	return &moved
 }
 
+// Holding returns a copy of f that Holds its bytes from an offset on, which it reads into data.
+func (f *File) Holding(ctx context.Context, offset int64, data []byte) (*File, error) {
+	held := f.In(f.store)
+	held.Hold(offset, data)
+	return held, f.store.ReadAt(ctx, f.object, data, offset)
+}
+
 // Hold gives f its bytes from an offset on, before it is read. Readers decode the row groups that lie there in place.
 func (f *File) Hold(offset int64, data []byte) {
 	f.held = []response{{span{offset, offset + int64(len(data))}, data}}

@@ -85,6 +85,7 @@ type Writer struct {
 	groupBytes int
 	basic      bool
 	plain      bool
+	bare       bool
 	unique     map[string]bool
 	first      *RowGroupWriter
 
@@ -93,12 +94,13 @@ type Writer struct {
 	groupWriters []*RowGroupWriter
 	footer       format.FileMetaData
 	indexes      []format.OffsetIndex // for each column of each group
+	index        []byte               // of a bare file, whose rows have some size
+	size         int64
 	written      int64
 	err          error
 }
 
-// NewWriter begins a file.
-func NewWriter(w io.Writer, s *columnar.Schema, o WriteOptions) (*Writer, error) {
+func newWriter(w io.Writer, s *columnar.Schema, o WriteOptions) (*Writer, error) {
 	codec, ok := codecs[cmp.Or(o.Codec, Snappy)]
 	if !ok {
 		return nil, fmt.Errorf("there is no codec %q: use %s, %s or %s", o.Codec, Snappy, Zstd, Uncompressed)
@@ -106,7 +108,15 @@ func NewWriter(w io.Writer, s *columnar.Schema, o WriteOptions) (*Writer, error)
 	if len(s.Leaves) == 0 {
 		return nil, errors.New("a Parquet file needs a column")
 	}
-	writer := &Writer{schema: s, codec: codec, groupBytes: cmp.Or(o.GroupBytes, 16<<20), basic: o.Basic || o.Plain, plain: o.Plain, unique: o.Unique, out: w}
+	return &Writer{schema: s, codec: codec, groupBytes: cmp.Or(o.GroupBytes, 16<<20), basic: o.Basic || o.Plain, plain: o.Plain, unique: o.Unique, out: w}, nil
+}
+
+// NewWriter begins a file.
+func NewWriter(w io.Writer, s *columnar.Schema, o WriteOptions) (*Writer, error) {
+	writer, err := newWriter(w, s, o)
+	if err != nil {
+		return nil, err
+	}
 	// Java's reader distrusts the statistics of a writer whose name is not in this form.
 	writer.footer = format.FileMetaData{Version: 1, Schema: s.Elements(), RowGroups: []format.RowGroup{}, CreatedBy: "lockstep version 1.0.0"}
 	for _, key := range slices.Sorted(maps.Keys(o.Metadata)) {
@@ -143,7 +153,7 @@ func (w *Writer) NewRowGroupWriter() *RowGroupWriter {
 		gw.columns[i] = columnWriter{leaf: &w.schema.Leaves[i], codec: w.codec, basic: w.basic, pageBytes: pageBytes, scratch: &gw.scratch}
 		gw.columns[i].mayIndex = !w.plain && w.schema.Leaves[i].Physical != format.Boolean && !w.unique[w.schema.Leaves[i].Path[0]]
 		gw.columns[i].indexer.Limits = limits
-		if gw.columns[i].mayIndex && !w.basic && w.schema.Leaves[i].Kind == columnar.String {
+		if gw.columns[i].mayIndex && !w.basic && !w.bare && w.schema.Leaves[i].Kind == columnar.String {
 			// The row group ends once such a dictionary has taken its room.
 			gw.columns[i].mustIndex, gw.columns[i].indexer.Limits.Soft = true, true
 		}
@@ -195,6 +205,9 @@ func (w *Writer) put(b []byte) {
 func (w *Writer) putGroup(columns []columnWriter, rows int) error {
 	w.mu.Lock()
 	defer w.mu.Unlock()
+	if w.bare {
+		return w.putBareGroup(columns, int64(rows))
+	}
 	g := format.RowGroup{NumRows: int64(rows), FileOffset: w.written, Ordinal: int16(len(w.footer.RowGroups))}
 	g.Columns = make([]format.ColumnChunk, 0, len(columns))
 	for i := range columns {

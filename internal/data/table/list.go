@@ -56,6 +56,8 @@ type File struct {
 	Partition []PartitionValue `json:"partition,omitempty"`
 	// LargeFooter says that a worker has no room for many such footers, so none is read ahead or kept for long.
 	LargeFooter bool `json:"large_footer,omitempty"`
+	// Section, if not nil, is where the file is. Its URL is then only its name.
+	Section *Section `json:"section,omitempty"`
 
 	named bool // by the user, and not merely found in a directory
 }

@@ -54,17 +54,24 @@ type footer struct {
 // table's schema: a column that the file lacks is NULL, integers are widened, and
 // partition columns are constant. ReadOptions.Fields chooses among the table's columns.
 func (o *Opener) Open(ctx context.Context, f File) (*parquet.View, error) {
-	footer, err := o.footerOf(f).get(func() (*parquet.File, error) {
+	footer, err := o.footer(ctx, f)
+	if err != nil {
+		return nil, err
+	}
+	return o.view(footer, f)
+}
+
+func (o *Opener) footer(ctx context.Context, f File) (*parquet.File, error) {
+	return o.footerOf(f).get(func() (*parquet.File, error) {
+		if f.Section != nil {
+			return openSection(ctx, f, o.whole)
+		}
 		holder, object, err := o.stores.object(ctx, f)
 		if err != nil {
 			return nil, err
 		}
 		return parquet.Open(ctx, holder, object)
 	})
-	if err != nil {
-		return nil, err
-	}
-	return o.view(footer, f)
 }
 
 // get returns a footer, which is read only the first time.
@@ -80,6 +87,9 @@ func (known *footer) get(read func() (*parquet.File, error)) (_ *parquet.File, e
 // Load is Open for a view that reads the bytes from to to out of memory. It fetches them
 // in one request, which also brings the footer if they end where the file does.
 func (o *Opener) Load(ctx context.Context, f File, from, to int64) (*parquet.View, error) {
+	if f.Section != nil {
+		return o.loadSection(ctx, f, from, to)
+	}
 	holder, object, err := o.stores.object(ctx, f)
 	if err != nil {
 		return nil, err

@@ -38,3 +38,22 @@ func (c *Cursor) Prefixed() []byte {
 	}
 	return nil
 }
+
+// AppendNumbers appends a varint for each. Those that are not negative are short.
+func AppendNumbers(dst []byte, numbers ...int64) []byte {
+	for _, n := range numbers {
+		dst = binary.AppendUvarint(dst, uint64(n))
+	}
+	return dst
+}
+
+// Number takes one of those.
+func (c *Cursor) Number() int64 {
+	n, size := binary.Uvarint(c.Rest)
+	if size <= 0 {
+		c.Failed = true
+		return 0
+	}
+	c.Rest = c.Rest[size:]
+	return int64(n)
+}

@@ -1,54 +1,140 @@
 // Package spool passes rows from one step of a query to later ones, through the store.
+//
+// A rank writes one scratch object, however many parts the spool has. Each part is a table.Section of it, and
+// a later step scans the sections of one part, from all ranks, as a table. See journal/spools.md.
 package spool
 
 import (
 	"context"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
 
 	"lockstep"
 	"lockstep/internal/data/columnar"
-	"lockstep/internal/data/table"
+	"lockstep/internal/data/parquet"
 	"lockstep/internal/engine/op"
+	"lockstep/internal/engine/op/stream"
 	"lockstep/internal/engine/op/write"
 	"lockstep/internal/engine/plan"
 	"lockstep/internal/engine/split"
 )
 
-// A Sink is a plan.Spool as an op.Sink. It must be committed or discarded.
-type Sink struct{}
+const (
+	// mostGroupBytes lets a later step divide a few megabytes among its ranks without cutting a row group.
+	mostGroupBytes = 2 * plan.MiB
+	// leastRoomPart of a worker's memory is for dividing rows, whatever the plan gives. Less would make row groups of a few rows.
+	leastRoomPart = 16
+	// Goroutines take turns at one divider unless each can have leastPartRoom for every part, since each row group costs its reader a request.
+	leastPartRoom = 512 * plan.KiB
+)
 
-// New returns a Sink for rows of some schema, which lasts as long as ctx. seed is the query's.
-func New(ctx context.Context, r *lockstep.Round, p *plan.Spool, seed uint64, schema *columnar.Schema, o write.Options) (*Sink, error) {
-	panic("not yet")
+// A Sink is a plan.Spool as an op.Sink. It must be committed or discarded.
+type Sink struct {
+	objects   *objects
+	ordered   bool
+	want      op.Want
+	consumers []op.Consumer
+	// flushes pass on the rows that the encoders or the dividers hold.
+	flushes []func() error
+	taken   atomic.Int64
+
+	// origin is the position that the source's unit 0 would have. next is where the last morsel ended, if any has begun.
+	origin, next int64
+	begun        bool
 }
 
-// Take encodes a morsel's rows.
-func (s *Sink) Take(ctx context.Context, _ split.Span, in op.Rows) error { panic("not yet") }
+// New returns a Sink for rows of some schema, which lasts as long as ctx. seed is the query's.
+// o.Room is for dividing the rows into parts.
+func New(ctx context.Context, r *lockstep.Round, p *plan.Spool, seed uint64, schema *columnar.Schema, o write.Options) (*Sink, error) {
+	parts, streams, room := max(p.Parts, 1), max(o.Streams, 1), max(o.Room, int(r.Memory()/leastRoomPart))
+	lanes, options := streams, parquet.WriteOptions{Codec: parquet.Snappy, GroupBytes: mostGroupBytes}
+	if o.GroupBytes > 0 {
+		options.GroupBytes = min(o.GroupBytes, mostGroupBytes)
+	}
+	if parts > 1 {
+		if p.Ordered {
+			streams = 1
+		}
+		lanes = min(max(room/parts/leastPartRoom, 1), streams)
+	}
+	s := &Sink{ordered: p.Ordered, origin: o.Position}
+	s.objects = &objects{begin: func() *lockstep.ScratchWriter { return r.Scratch(ctx) }, schema: schema, options: options, mostIndex: room / 8, open: make([]*section, parts)}
+	s.want = op.Want{Last: true, GroupBytes: options.GroupBytes, Progress: o.Counting(&s.taken)}
+	var writes []func(*columnar.Batch) error
+	for i := range streams {
+		c := op.Consumer{Take: stream.WithoutRejected(func(b *columnar.Batch) error { return writes[i%lanes](b) })}
+		if i < lanes {
+			e, err := s.objects.newEncoder()
+			if err != nil {
+				return nil, err
+			}
+			add, flush := e.Write, e.Flush
+			if parts > 1 {
+				d, err := newDivider(p, seed, schema, room/lanes, e)
+				if err != nil {
+					return nil, err
+				}
+				add, flush = d.add, d.flush
+			} else if p.Ordered {
+				c.Begin, c.End, c.Done = e.begin, e.end, e.Flush
+			}
+			writes, s.flushes = append(writes, add), append(s.flushes, flush)
+		}
+		s.consumers = append(s.consumers, c)
+	}
+	return s, nil
+}
 
-// Taken is as for a write.Sink.
-func (s *Sink) Taken() int64 { panic("not yet") }
+// Take encodes a morsel's rows. After an error the Sink must be discarded.
+func (s *Sink) Take(ctx context.Context, morsel split.Span, in op.Rows) error {
+	if !s.begun || s.ordered && morsel.From != s.next { // Other ranks' rows belong between them.
+		if err := s.flush(); err != nil {
+			return err
+		}
+		s.objects.moveTo(s.origin + morsel.From)
+	}
+	s.begun, s.next = true, morsel.To
+	return in.Read(ctx, s.want, s.consumers...)
+}
 
-// Bytes is as for a write.Sink.
-func (s *Sink) Bytes() int64 { panic("not yet") }
+func (s *Sink) flush() error {
+	var all errgroup.Group
+	for _, flush := range s.flushes {
+		all.Go(flush)
+	}
+	return all.Wait()
+}
 
-// Flush is as for a write.Sink.
-func (s *Sink) Flush() { panic("not yet") }
+// Taken returns how many of the source's rows it is done with. It is goroutine-safe.
+func (s *Sink) Taken() int64 { return s.taken.Load() }
+
+// Bytes returns how many it has encoded so far, sent or not. It is goroutine-safe.
+func (s *Sink) Bytes() int64 { return s.objects.bytes.Load() }
+
+// Flush starts to send what is encoded, if that is worth a request. It is for when the next morsel is not ready.
+func (s *Sink) Flush() {
+	if s.objects.out != nil {
+		s.objects.out.Flush()
+	}
+}
 
 // Commit returns the rows once all are durable.
-func (s *Sink) Commit() (rows int64, err error) { panic("not yet") }
+func (s *Sink) Commit() (rows int64, err error) {
+	if err = s.flush(); err == nil {
+		err = s.objects.commit()
+	}
+	s.consumers, s.flushes = nil, nil
+	return s.objects.rows, err
+}
 
 // Where returns, after Commit, the bytes for plan.Done.Where. They are nil if there are no rows.
-func (s *Sink) Where() []byte { panic("not yet") }
+func (s *Sink) Where() []byte { return s.objects.where }
 
-// Discard gives up all rows.
-func (s *Sink) Discard() { panic("not yet") }
-
-// A Size is some rows, with their Bytes in memory and those that are Stored.
-type Size struct{ Rows, Bytes, Stored int64 }
-
-// Sizes returns what some sinks have added to each of a spool's parts.
-func Sizes(ctx context.Context, wheres [][]byte, parts int) ([]Size, error) { panic("not yet") }
-
-// Open returns one part of a spool as a table, or only a span of its rows if that is not nil.
-func Open(ctx context.Context, wheres [][]byte, schema *columnar.Schema, part int, span *split.Span) (*table.Table, error) {
-	panic("not yet")
+// Discard gives up all rows, also after a Commit that failed.
+func (s *Sink) Discard() {
+	if s.objects.out != nil {
+		s.objects.out.Discard()
+	}
+	s.consumers, s.flushes, s.objects.where = nil, nil, nil
 }

@@ -157,6 +157,13 @@ func Passing(b op.Batch, scratch *[]int32) []int32 {
 	return rows[:n]
 }
 
+// WithoutRejected returns the Take of one consumer that wants only the rows that pass.
+func WithoutRejected(take func(*columnar.Batch) error) func(op.Batch) error {
+	var rows []int32
+	var passing columnar.Batch
+	return func(b op.Batch) error { return take(op.Keep(&passing, b.Batch, Passing(b, &rows))) }
+}
+
 // Inputs collects the fields of a Reading. The zero value has none.
 type Inputs struct{ Fields []int }
 

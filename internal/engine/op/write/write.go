@@ -10,6 +10,7 @@ import (
 	"lockstep/internal/data/hive"
 	"lockstep/internal/data/parquet"
 	"lockstep/internal/engine/op"
+	"lockstep/internal/engine/op/stream"
 	"lockstep/internal/engine/plan"
 	"lockstep/internal/engine/split"
 )
@@ -26,6 +27,15 @@ type Options struct {
 	SlowLink bool
 	// Progress is as in op.Want.
 	Progress func(rows int64)
+}
+
+// Counting returns a Progress that also adds the rows to taken.
+func (o *Options) Counting(taken *atomic.Int64) func(rows int64) {
+	return func(rows int64) {
+		if taken.Add(rows); o.Progress != nil {
+			o.Progress(rows)
+		}
+	}
 }
 
 // A Sink is a plan.Write as an op.Sink: a file, or one for each directory. It must be committed or discarded.
@@ -55,11 +65,7 @@ func New(ctx context.Context, r *lockstep.Round, w *plan.Write, schema *columnar
 		Position: o.Position, Room: o.Room, Streams: o.Streams,
 		WriteOptions: parquet.WriteOptions{Codec: w.Codec, Plain: w.Plain, Unique: unique, GroupBytes: o.GroupBytes, Metadata: w.Metadata},
 	})}
-	s.want = op.Want{Last: true, Regroup: w.Regroup, GroupBytes: o.GroupBytes, Progress: func(rows int64) {
-		if s.taken.Add(rows); o.Progress != nil {
-			o.Progress(rows)
-		}
-	}}
+	s.want = op.Want{Last: true, Regroup: w.Regroup, GroupBytes: o.GroupBytes, Progress: o.Counting(&s.taken)}
 	if w.Ordered && len(w.PartitionBy) == 0 {
 		s.want.Copy = &op.Copy{Codec: w.Codec, Thrifty: o.SlowLink}
 	}
@@ -69,8 +75,8 @@ func New(ctx context.Context, r *lockstep.Round, w *plan.Write, schema *columnar
 		slack = 0.01
 	}
 	for range o.Streams {
-		one := &stream{Stream: s.files.NewStream(), schema: schema, slack: slack}
-		c := op.Consumer{Take: one.take, Done: one.Flush, Groups: one.Stream}
+		one := &lane{Stream: s.files.NewStream(), slack: slack}
+		c := op.Consumer{Take: stream.WithoutRejected(one.Write), Done: one.Flush, Groups: one.Stream}
 		if w.Ordered {
 			c.Begin, c.End = one.begin, one.end
 		}
@@ -108,45 +114,21 @@ func (s *Sink) Commit() (rows int64, err error) { return s.files.Commit() }
 // Discard gives up all files, also after a Commit that failed.
 func (s *Sink) Discard() { s.files.Discard() }
 
-// A stream is one goroutine's way into the files.
-type stream struct {
+// A lane is one goroutine's way into the files.
+type lane struct {
 	*hive.Stream
-	schema *columnar.Schema
-	slack  float64
-
-	passing *columnar.Batch // of a batch that has rejected rows
-	rows    []int32
+	slack float64
 }
 
 // begin gives a part row groups of its own, which are written only after those of the part before.
-func (s *stream) begin(p op.Part) error {
+func (s *lane) begin(p op.Part) error {
 	if s.Wait = p.Wait; p.Stored == nil {
 		return nil
 	}
 	return s.Copy(p.Stored, p.Leaves, s.slack)
 }
 
-func (s *stream) end() error {
+func (s *lane) end() error {
 	defer func() { s.Wait = nil }()
 	return s.Flush()
-}
-
-func (s *stream) take(b op.Batch) error {
-	if len(b.Rejected) == 0 {
-		return s.Write(b.Batch)
-	}
-	if s.passing == nil {
-		s.passing = columnar.NewBatch(s.schema)
-	}
-	s.rows = s.rows[:0]
-	for row := range int32(b.Rows()) {
-		if len(b.Rejected) > 0 && b.Rejected[0] == row {
-			b.Rejected = b.Rejected[1:]
-		} else {
-			s.rows = append(s.rows, row)
-		}
-	}
-	s.passing.Reset()
-	s.passing.Gather(b.Batch, s.rows)
-	return s.Write(s.passing)
 }
