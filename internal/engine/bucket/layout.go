@@ -37,7 +37,9 @@ func NewLayout(task *plan.Task, set plan.SetID, ranks int) *Layout {
 	}
 	addEdges(undecided)
 	for _, w := range task.Work {
-		addEdges(w.Buckets)
+		if w.Set == set || !task.Query.Sets[w.Set].Saved { // Rows that only pass go to the same buckets as their partners.
+			addEdges(w.Buckets)
+		}
 	}
 	for partition := range l.Buckets / place.Cut {
 		for buckets, owner := range l.Owners(partition) {

@@ -36,7 +36,7 @@ func (s *Server) getOwn() error {
 		lacking = lacking || slices.ContainsFunc(saved, h.lacks)
 	}
 	// Only lookups need the rows of earlier rounds. A new worker, which may not live to see those, goes on from their size.
-	loads := s.Used || s.Share.Footprint+s.fetchedFootprint() > float64(s.ownRoom.limit)
+	loads := s.Used || s.Share.Footprint+s.fetchedFootprint() > float64(s.Pool.own.limit)
 	var running errgroup.Group
 	for _, h := range s.own {
 		running.Go(func() error {
@@ -74,14 +74,14 @@ func (s *Server) fillOwn() (err error) {
 			return err
 		}
 	}
-	return s.fetch(&s.ownRoom, slices.DeleteFunc(s.given(s.Filling.Buckets), func(h *holding) bool { return slices.Contains(h.passes, s.Filling.Pass) })...)
+	return s.fetch(&s.Pool.own, slices.DeleteFunc(s.given(s.Filling.Buckets), func(h *holding) bool { return slices.Contains(h.passes, s.Filling.Pass) })...)
 }
 
 func (s *Server) prepare(h *holding) error {
-	switch err := s.load(h, s.Share, s.posted, &s.ownRoom); {
+	switch err := s.load(h, s.Share, s.posted, &s.Pool.own); {
 	case err != nil:
 		return err
-	case s.ownRoom.exceeded():
+	case s.Pool.own.exceeded():
 		return ErrOverflow
 	case !s.Used:
 		return nil
@@ -111,21 +111,23 @@ func (s *Server) Complete(ctx context.Context) error { return s.complete.wait(ct
 // Loading returns how long Complete tables took to load from the store.
 func (s *Server) Loading() time.Duration { return s.loading }
 
-// Overflow is for when Complete has returned nil or ErrOverflow.
-func (s *Server) Overflow() (o plan.Overflow) {
-	if s.ownRoom.exceeded() {
-		o.Footprint, o.Memory = float64(s.ownRoom.used.Load()), s.Round.Memory()
+// Footprint returns what the rank's own tables take, or would have taken. It is for when Complete has returned nil or ErrOverflow.
+func (s *Server) Footprint() (bytes int64) {
+	for _, h := range s.own {
+		bytes += h.footprint
 	}
-	if !o.Any() && (!s.Sizes.Weighs || s.Filling == nil) {
-		return o
-	}
-	o.Lines = map[skew.KeyClass]int{}
+	return bytes
+}
+
+// Lines is as in a plan.Overflow, for the same time.
+func (s *Server) Lines() map[skew.KeyClass]int {
+	all := map[skew.KeyClass]int{}
 	for _, h := range s.own {
 		for class, lines := range h.weigh().lines(s.Set.Routes, s.Set.Partitions, s.Sizes.Room(s.Round.Memory())) {
-			o.Lines[class] = max(o.Lines[class], lines)
+			all[class] = max(all[class], lines)
 		}
 	}
-	return o
+	return all
 }
 
 // Save returns the rank's part of the round's Filling, once that is in the store if it must be.
@@ -136,7 +138,7 @@ func (s *Server) Save(ctx context.Context) (done plan.Done, err error) {
 	if s.posted.OK {
 		return s.posted, nil
 	}
-	if s.ownRoom.exceeded() {
+	if s.Pool.own.exceeded() {
 		return done, ErrOverflow
 	}
 	var sections []section

@@ -24,6 +24,7 @@ type Config struct {
 	Round  *lockstep.Round
 	Sizes  *plan.Sizes
 	Share  *plan.Share
+	Pool   *Pool
 	// Filling is the round's work of that kind, if it has any. Fetch brings its pieces for some ranges, and returns what their makers have counted for each.
 	Filling *plan.Work
 	Fetch   func(ctx context.Context, ranges []split.Span, each func(i int, morsel int64, piece []byte) error) ([]plan.Count, error)
@@ -40,8 +41,7 @@ type Server struct {
 	running sync.WaitGroup
 	start   sync.Once
 
-	own     map[split.Span]*holding
-	ownRoom room
+	own map[split.Span]*holding
 	// filled ends when the round's Filling is in. complete ends when the own tables have all their rows and flags, as far as the round needs them.
 	filled, complete *task
 	// posted is the Filling, if an earlier worker of this rank has saved it.
@@ -49,9 +49,8 @@ type Server struct {
 	loading             time.Duration
 	received, uploading atomic.Int64 // rows and bytes
 
-	mu        sync.Mutex
-	others    map[split.Span]*holding
-	spareRoom room
+	mu     sync.Mutex
+	others map[split.Span]*holding
 }
 
 // A holding is a table, and the task that makes it fit for lookups.
@@ -100,11 +99,7 @@ func (t *task) ended() bool {
 // NewServer returns one that works until ctx ends. It takes over what it can use from the worker's last, if there is one, whose ctx must have ended.
 func NewServer(ctx context.Context, c Config, last *Server) *Server {
 	s := &Server{Config: c, ctx: ctx, own: map[split.Span]*holding{}, others: map[split.Span]*holding{}, filled: newTask(), complete: newTask()}
-	memory, kept := c.Round.Memory(), last.end()
-	s.ownRoom.limit = int64(c.Sizes.Room(memory))
-	if c.Filling != nil && c.Filling.Again == nil {
-		s.ownRoom.limit = int64(c.Sizes.BuildRoom(memory))
-	}
+	kept := last.end()
 	given := c.Layout.Given(int(c.Round.Rank()), plan.Below(c.Layout.Buckets))
 	// Useless tables go first, since new ones need their memory.
 	maps.DeleteFunc(kept, func(buckets split.Span, h *holding) bool { return !slices.Contains(given, buckets) || !s.canUse(h) })
@@ -117,9 +112,8 @@ func NewServer(ctx context.Context, c Config, last *Server) *Server {
 			h.unsaved = nil
 		}
 		h.set, h.ready, h.reserved, s.own[buckets] = c.Set, newTask(), 0, h
-		h.reserve(h.footprint, &s.ownRoom)
+		h.reserve(h.footprint, &s.Pool.own)
 	}
-	s.spareRoom.limit = int64(c.Sizes.BuildRoom(memory) - max(c.Sizes.Estimated, c.Sizes.Outgrown, c.Share.Footprint))
 	return s
 }
 
@@ -139,7 +133,7 @@ func (s *Server) end() map[split.Span]*holding {
 // A round that is done again may have been planned anew, so what it had filled is of no use.
 func (s *Server) canUse(h *holding) bool {
 	switch {
-	case !h.whole || h.overflowed() || h.validFrom > s.Round.Number():
+	case !h.whole || h.overflowed() || h.validFrom > s.Round.Number(), h.Groups != nil && h.set.Padded != s.Set.Padded:
 		return false
 	case !s.fills(h.buckets):
 		return true
@@ -179,7 +173,7 @@ func (s *Server) fetch(in *room, holdings ...*holding) error {
 	}
 	return change(s.Round.Number()+1, func() error {
 		counts, err := s.Fetch(s.ctx, ranges, func(i int, morsel int64, piece []byte) error {
-			if in == &s.spareRoom && in.exceeded() {
+			if in == &s.Pool.spare && in.exceeded() {
 				return ask.ErrDeclined // Only the owner goes on to weigh the rows.
 			}
 			defer func() { s.received.Add(int64(holdings[i].batch.Rows())) }()
@@ -187,6 +181,9 @@ func (s *Server) fetch(in *room, holdings ...*holding) error {
 		})
 		for i, count := range counts {
 			holdings[i].unsaved.done.Add(count)
+		}
+		if errors.Is(err, shuffle.ErrRefused) { // A maker has no room for a set that its rows are looked up in.
+			return ErrOverflow
 		}
 		return err
 	}, holdings...)
@@ -217,7 +214,7 @@ func (s *Server) about(rank int) (share *plan.Share, posted plan.Done, err error
 	return share, posted, err
 }
 
-// ErrOverflow says that a rank's own buckets do not fit, so that the round is given up.
+// ErrOverflow says that a rank's sets do not fit, so that the round is given up.
 var ErrOverflow = errors.New("a rank's buckets do not fit in its memory")
 
 // Hold returns the table of some buckets, once it is fit for lookups. If they are not a range
@@ -247,17 +244,17 @@ func (s *Server) standIn(buckets split.Span) *holding {
 	if s.fills(buckets) {
 		buffers = shuffle.Sizes{Piece: s.Sizes.BatchBytes, Pending: s.Sizes.Pending}.Fetching(buckets)
 	}
-	if s.others[buckets] != nil || s.spareRoom.used.Load()+expected+buffers > s.spareRoom.limit {
+	if s.others[buckets] != nil || s.Pool.spare.used.Load()+expected+buffers > s.Pool.spare.limit {
 		return s.others[buckets]
 	}
 	h := s.newHolding(buckets)
 	s.others[buckets] = h
-	h.reserve(expected, &s.spareRoom)
-	s.spareRoom.used.Add(buffers)
+	h.reserve(expected, &s.Pool.spare)
+	s.Pool.spare.used.Add(buffers)
 	s.running.Go(func() {
 		err := s.copy(h)
-		if s.spareRoom.used.Add(-buffers); h.ready.end(err) != nil {
-			s.spareRoom.used.Add(-h.reserved)
+		if s.Pool.spare.used.Add(-buffers); h.ready.end(err) != nil {
+			s.Pool.spare.used.Add(-h.reserved)
 			*h.Table, h.whole = Table{}, false
 		}
 	})
@@ -268,10 +265,10 @@ func (s *Server) standIn(buckets split.Span) *holding {
 func (s *Server) copy(h *holding) error {
 	share, posted, err := s.about(s.Layout.Owner(int(h.buckets.From)))
 	if err == nil && s.fills(h.buckets) && !posted.OK {
-		err = s.fetch(&s.spareRoom, h)
+		err = s.fetch(&s.Pool.spare, h)
 	}
 	if err == nil {
-		err = s.load(h, share, posted, &s.spareRoom)
+		err = s.load(h, share, posted, &s.Pool.spare)
 	}
 	switch {
 	case err != nil:

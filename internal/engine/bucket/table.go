@@ -1,6 +1,8 @@
-// Package bucket holds buckets of a saved set, so that keys can be looked up in them. Any rank can hold any bucket.
+// Package bucket holds buckets of a saved set, so that keys can be looked up in them or their rows loaded. Any rank can hold any bucket.
 //
 //	table.go    some buckets in memory
+//	placed.go   those of a set that has no key
+//	pool.go     the memory that all sets of a rank share
 //	weights.go  their heaviest keys, if they do not fit
 //	flags.go    which of their keys have been looked up
 //	object.go   their rows or flags in the store, where each bucket can be read alone
@@ -13,7 +15,6 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
-	"sync/atomic"
 
 	"lockstep"
 	"lockstep/internal/data/columnar"
@@ -34,6 +35,8 @@ type Set struct {
 	Held []int
 	// Padded says that a table needs pair.Partners.Padding.
 	Padded bool
+	// Placed says that the set has a plan.Set.Scale.
+	Placed bool
 	// Rows and RowBytes are estimates.
 	Rows, RowBytes float64
 }
@@ -56,6 +59,8 @@ type Table struct {
 	reserved int64
 	// weights takes the place of the rows and keys once they have outgrown their room.
 	weights keyWeights
+	// placed takes their place if the set is Placed.
+	placed *placed
 	// counts is nil unless the set combines rows. It has how many each stands for.
 	counts []int64
 	runs   []run
@@ -86,16 +91,11 @@ type run struct {
 	index.Range
 }
 
-// A room is the memory that some tables share. Pieces come in any order, but only their sum is tested, so a replacement decides the same.
-type room struct {
-	limit int64
-	used  atomic.Int64
-}
-
-func (r *room) exceeded() bool { return r.used.Load() > r.limit }
-
 // newTable returns an empty table that expects some rows, in a worker that has so much room for all of its tables.
 func newTable(s *Set, buckets split.Span, expected, room float64) *Table {
+	if s.Placed {
+		return &Table{set: s, buckets: buckets, batch: columnar.NewBatch(s.Schema), placed: &placed{}}
+	}
 	// Memory that is reserved and never touched costs nothing, whereas growing step by step copies.
 	const margin = 1.1
 	rows := int(margin * min(expected, room/plan.Footprint(1, s.RowBytes)))
@@ -135,7 +135,9 @@ func (t *Table) add(from origin, piece []byte, r *room) error {
 	if err := t.set.Decode(piece, t.batch, &t.bareKeys); err != nil {
 		return fmt.Errorf("reading the rows of bucket %d: %w", t.buckets.From, err)
 	}
-	t.set.Format.Read(t.batch, &t.batchKeys)
+	if !t.set.Placed {
+		t.set.Format.Read(t.batch, &t.batchKeys)
+	}
 	footprint := int64(plan.Footprint(float64(t.batch.Rows()), float64(t.batch.Size())))
 	if slices.ContainsFunc(t.set.Format.Fields, func(field int) bool { return slices.Contains(t.set.Held, field) }) {
 		footprint += int64(t.batchKeys.Size()) // They are held twice.
@@ -147,6 +149,10 @@ func (t *Table) add(from origin, piece []byte, r *room) error {
 	if r.exceeded() || t.overflowed() { // Others may have left the room since.
 		t.weighInstead()
 		t.weighBatch()
+		return nil
+	}
+	if t.set.Placed {
+		t.placed.add(t.set, t.batch)
 		return nil
 	}
 	t.Keys.Add(nil, &t.bareKeys)
@@ -162,6 +168,10 @@ func (t *Table) add(from origin, piece []byte, r *room) error {
 // group groups the rows of a complete table by key.
 func (t *Table) group() error {
 	if t.Groups != nil || t.overflowed() {
+		return nil
+	}
+	if t.set.Placed {
+		t.placed.drain()
 		return nil
 	}
 	for row, number := range t.keyOf {

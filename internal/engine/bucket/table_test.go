@@ -117,11 +117,11 @@ func TestATableThatHasOverflowedStaysSoWhenOthersLeaveItsRoom(t *testing.T) {
 }
 
 func TestASecondServerDeclinesUnlessTheBuffersForTheRowsFitToo(t *testing.T) {
-	s := &Server{Config: Config{
+	s := &Server{Config: Config{Pool: new(Pool), 
 		Set: someSet, Layout: &Layout{Servers: place.Servers{Buckets: place.Cut, Ranks: 1}},
 		Sizes: &plan.Sizes{Pending: plan.MiB}, Filling: &plan.Work{Buckets: plan.Below(place.Cut)},
 	}}
-	s.spareRoom.limit = plan.MiB
+	s.Pool.spare.limit = plan.MiB
 	if _, err := s.Hold(t.Context(), partition); !errors.Is(err, ask.ErrDeclined) {
 		t.Errorf("got %v", err)
 	}

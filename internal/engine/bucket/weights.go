@@ -47,7 +47,7 @@ func (w keyWeights) lines(routes *skew.Router, partitions int, room float64) map
 // weighInstead drops the rows, and keeps only the bytes of each key.
 func (t *Table) weighInstead() {
 	t.weights = t.weigh()
-	t.Partners, t.Keys, t.keyOf, t.counts, t.runs = pair.Partners{}, nil, nil, nil, nil
+	t.Partners, t.Keys, t.keyOf, t.counts, t.runs, t.placed = pair.Partners{}, nil, nil, nil, nil, nil
 }
 
 // weigh returns the bytes of each key.
@@ -56,6 +56,9 @@ func (t *Table) weigh() keyWeights {
 		return t.weights
 	}
 	weights := keyWeights{}
+	if t.set.Placed {
+		return weights
+	}
 	keyBytes := t.Keys.Keys.Size() / max(t.Rows.Rows(), 1)
 	for row, number := range t.keysByRow() {
 		if number != index.None {

@@ -3,6 +3,7 @@ package run
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"sort"
 	"sync"
@@ -10,6 +11,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"lockstep/internal/engine/bucket"
 	"lockstep/internal/engine/key"
 	"lockstep/internal/engine/op"
 	"lockstep/internal/engine/op/scan"
@@ -27,52 +29,92 @@ func (s *step) filling(id plan.SetID) int {
 // addFills makes the rank a maker for the round's Fillings and its Telling.
 func (s *step) addFills(ctx context.Context) {
 	exchange := shuffle.New(ctx, s.asker, s.pieces)
-	s.fills = map[int]*shuffle.Filling{}
+	s.fills = map[int]*feed{}
 	for at, w := range s.Work {
 		if w.Action == plan.Filling || w.Action == plan.Telling {
-			s.fills[at] = exchange.Add(s.fill(ctx, at))
+			f := &feed{step: s, at: at}
+			s.fills[at], f.from = f, exchange.Add(f.describe(ctx))
 		}
 	}
 }
 
-func (s *step) fill(ctx context.Context, at int) shuffle.Fill {
-	w, own := &s.Work[at], s.share.Morsels[at]
-	z, stage := cmp.Or(w.Again, &s.Sizes), s.stages[w.Stage]
-	f := shuffle.Fill{
-		ID: w.ID, Name: "rows", Set: stage.keyed, Remaking: w.Remaking, Away: slices.Collect(s.Away.All), Unasked: w.Again == nil && !s.newcomer, Progress: s.advancing(own),
-		Sizes: shuffle.Sizes{Piece: z.BatchBytes, Pending: z.Pending, Combiner: max(z.Lookup/2, z.Combiner), Compress: z.Compress},
-	}
-	if w.Action == plan.Telling {
-		f.Name, f.KeysOnly, f.Unasked, f.Progress = "keys", true, false, nil
-	}
-	for rank := range s.round.Ranks() {
-		f.Morsels = append(f.Morsels, w.Morsels(rank))
-	}
-	source := &scan.Source{Table: stage.table, Limits: s.limits(z, !f.KeysOnly)}
-	var ahead []split.Span
-	for n := 0; f.Unasked && n < len(own); n++ {
-		ahead = append(ahead, source.Add(ctx, &s.fetcher, own[n].Pieces))
+// A feed is a Filling or a Telling at one rank. It makes morsels, and brings pieces by requests or through the store.
+type feed struct {
+	*step
+	at     int // among the round's Work
+	from   *shuffle.Filling
+	source *scan.Source
+	// ahead are the rank's own morsels, if they are fetched before anybody asks.
+	ahead   []split.Span
+	refusal sync.Once
+}
+
+// sizes returns those that shape the pieces.
+func (f *feed) sizes() *plan.Sizes { return cmp.Or(f.Work[f.at].Again, &f.Sizes) }
+
+func (f *feed) describe(ctx context.Context) shuffle.Fill {
+	w, own, z := &f.Work[f.at], f.share.Morsels[f.at], f.sizes()
+	stage, fill := f.stages[w.Stage], shuffle.Fill{
+		ID: w.ID, Name: "rows", Set: f.sets[w.Set].Set, Remaking: w.Remaking, Away: slices.Collect(f.Away.All), Unasked: w.Again == nil && !f.newcomer, Progress: f.advancing(own),
+		Sizes: shuffle.Sizes{Piece: z.BatchBytes, Pending: z.Pending, Combiner: combinerRoom(z), Compress: z.Compress},
 	}
 	var asked map[split.Span]*key.Keys
-	if f.KeysOnly && s.asked != nil {
-		asked = s.asked.byMorsel
+	if w.Action == plan.Telling {
+		if fill.Name, fill.Set, fill.KeysOnly, fill.Unasked, fill.Progress = "keys", stage.links[0].keyed, true, false, nil; f.asked != nil {
+			asked = f.asked.byMorsel
+		}
 	}
-	f.Morsel = func(ctx context.Context, maker, n int) (_ shuffle.Morsel, err error) {
-		share := &s.share
-		if maker != s.rank {
-			if share, _, err = s.about(ctx, maker); err != nil {
+	for rank := range f.round.Ranks() {
+		fill.Morsels = append(fill.Morsels, w.Morsels(rank))
+	}
+	f.source = &scan.Source{Table: stage.table, Limits: f.limits(z, !fill.KeysOnly)}
+	for n := 0; fill.Unasked && n < len(own); n++ {
+		f.ahead = append(f.ahead, f.source.Add(ctx, &f.fetcher, own[n].Pieces))
+	}
+	fill.Morsel = func(ctx context.Context, maker, n int) (_ shuffle.Morsel, err error) {
+		share := &f.share
+		if maker != f.rank {
+			if share, _, err = f.about(ctx, maker); err != nil {
 				return shuffle.Morsel{}, err
 			}
 		}
-		m := share.Morsels[at][n]
+		m := share.Morsels[f.at][n]
 		return shuffle.Morsel{Span: m.Span, Stay: m.Stay, Keys: asked[m.Span], Open: func(ctx context.Context, unasked bool) (op.Rows, error) {
-			if unasked && ahead != nil {
-				return source.Open(ctx, op.Morsel{Span: ahead[n]})
+			operators, err := f.operators(ctx)
+			rows := f.source.Rows(m.Pieces)
+			if err == nil && unasked && f.ahead != nil {
+				rows, err = f.source.Open(ctx, op.Morsel{Span: f.ahead[n]})
 			}
-			return source.Rows(m.Pieces), nil
+			if err != nil {
+				return nil, err
+			}
+			return operators.Of(entire{rows, m.Rows()}), nil
 		}}, nil
 	}
-	return f
+	return fill
+}
+
+// operators returns those that come before the set. Each morsel gets new ones, so that its pieces cannot depend on what its maker has made before.
+// If a set that they need does not fit, the rank refuses the fill.
+func (f *feed) operators(ctx context.Context) (pipe, error) {
+	stage := f.stages[f.Work[f.at].Stage]
+	end := len(stage.Operators)
+	if len(stage.links) > 0 {
+		end = stage.links[0].at
+	}
+	operators, err := f.pipe(ctx, stage, 0, end, f.sizes())
+	if !errors.Is(err, bucket.ErrOverflow) {
+		return operators, err
+	}
+	f.refusal.Do(func() {
+		f.from.Refuse()
+		unread, release := context.WithCancel(ctx)
+		defer release()
+		for _, span := range f.ahead { // Later downloads wait for their room.
+			_, _ = f.source.Open(unread, op.Morsel{Span: span})
+		}
+	})
+	return nil, shuffle.ErrRefused
 }
 
 // advancing returns the function that is told of the rows that the rank reads of some morsels. If the first
@@ -107,15 +149,9 @@ func (a *askedKeys) keep(morsel split.Span, keys *key.Keys) {
 	}
 }
 
-// A feed brings the pieces of a fill, by requests or through the store.
-type feed struct {
-	*step
-	from *shuffle.Filling
-}
-
 // fetch calls each with the pieces for some ranges of buckets, at most one at a time for each range. The sum of
 // its counts is the rank's part of the fill's. Through the store every rank must call it, once.
-func (f feed) fetch(ctx context.Context, ranges []split.Span, each func(i int, morsel int64, piece []byte) error) ([]plan.Count, error) {
+func (f *feed) fetch(ctx context.Context, ranges []split.Span, each func(i int, morsel int64, piece []byte) error) ([]plan.Count, error) {
 	if f.ThroughStore {
 		return f.exchange(ctx, ranges, each)
 	}
@@ -131,7 +167,10 @@ func (f feed) fetch(ctx context.Context, ranges []split.Span, each func(i int, m
 	return counts, running.Wait()
 }
 
-func (f feed) exchange(ctx context.Context, ranges []split.Span, each func(i int, morsel int64, piece []byte) error) ([]plan.Count, error) {
+func (f *feed) exchange(ctx context.Context, ranges []split.Span, each func(i int, morsel int64, piece []byte) error) ([]plan.Count, error) {
+	if _, err := f.operators(ctx); err != nil && !errors.Is(err, shuffle.ErrRefused) { // A refusal must come before the first piece.
+		return nil, err
+	}
 	servers, cutter := f.buckets.Layout.Servers, f.from.Set.NewCutter(f.from.Sizes.Piece)
 	owned := servers.Owned(f.rank)
 	byBucket, err := f.from.AllToAll(ctx, f.round, servers, func(first int, morsel int64, piece []byte) error {

@@ -3,48 +3,99 @@ package run
 import (
 	"fmt"
 	"runtime"
-	"slices"
 
 	"lockstep/internal/data/columnar"
 	"lockstep/internal/engine/bucket"
+	"lockstep/internal/engine/flow"
 	"lockstep/internal/engine/key"
-	"lockstep/internal/engine/op"
 	"lockstep/internal/engine/op/pair"
-	"lockstep/internal/engine/op/project"
 	"lockstep/internal/engine/op/scan"
 	"lockstep/internal/engine/op/shuffle"
 	"lockstep/internal/engine/place"
 	"lockstep/internal/engine/plan"
 	"lockstep/internal/engine/skew"
+	"lockstep/internal/exactjson"
 )
 
-// A planned stage is a plan.Stage with its schemas read. It has at most one lookup, which is its first operator, and none before a Fill.
+// A planned stage is a plan.Stage with its schemas read.
 type planned struct {
 	*plan.Stage
-	table  *scan.Table // if it scans
-	lookup *plan.Lookup
+	table *scan.Table // if it scans
 	// schemas are those of the source's rows, and then of each operator's.
 	schemas []*columnar.Schema
-	// keyed says to which buckets the source's rows or their keys go, if to any.
-	keyed *shuffle.Set
+	// links are its lookups in sets of buckets. All other operators are local.
+	links []link
 }
 
-func (s *step) openStages() error {
-	for i := range s.Query.Stages {
-		st, err := s.openStage(&s.Query.Stages[i])
+// A link is the operator at some place of a stage.
+type link struct {
+	*plan.Lookup
+	at int
+	// keyed says to which buckets its keys go.
+	keyed   *shuffle.Set
+	matcher *pair.Matcher
+}
+
+// openQuery reads the sets and the stages.
+func (s *step) openQuery() (err error) {
+	q := &s.Query
+	if len(q.Sets) == 0 {
+		q.Sets = make([]plan.Set, 1)
+	}
+	s.sets, s.wholes = make([]*bucket.Set, len(q.Sets)), make([]*whole, len(q.Sets))
+	for id := range q.Sets {
+		if err := s.openSet(plan.SetID(id)); err != nil {
+			return fmt.Errorf("set %d: %w", id, err)
+		}
+	}
+	for id, w := range s.wholes {
+		if w == nil {
+			continue
+		}
+		b := w.Broadcast
+		if w.stage, err = s.openStage(&plan.Stage{Source: plan.Source{Scan: &b.Scan}, Operators: b.Operators, Sink: plan.Sink{Fill: &plan.Fill{Set: plan.SetID(id)}}}); err != nil {
+			return fmt.Errorf("set %d: %w", id, err)
+		}
+	}
+	for i := range q.Stages {
+		st, err := s.openStage(&q.Stages[i])
 		if err != nil {
 			return fmt.Errorf("stage %d: %w", i, err)
 		}
 		s.stages = append(s.stages, st)
 	}
-	for _, st := range s.stages {
-		if st.lookup == nil {
-			continue
-		}
-		if err := s.pairKeys(st); err != nil {
-			return err
-		}
+	return nil
+}
+
+func (s *step) openSet(id plan.SetID) (err error) {
+	p := &s.Query.Sets[id]
+	switch {
+	case p.Schema == nil: // The step does not use it.
+		p.Buckets = 0
+		return nil
+	case p.Broadcast != nil:
+		s.wholes[id] = &whole{Set: p, built: make(chan struct{})}
+		return nil
 	}
+	set := &shuffle.Set{Partitions: p.Buckets / place.Cut, Side: p.Side, KeepsNull: p.KeepsNull, Combines: p.Combines}
+	s.sets[id] = &bucket.Set{Set: set, Held: p.Held, Placed: p.Scale != 0, Rows: p.Rows, RowBytes: p.RowBytes}
+	if set.Schema, err = columnar.ParseSchema(p.Schema); err != nil {
+		return err
+	}
+	if id == flow.Passing {
+		set.Routes = s.sets[flow.Own].Routes
+	} else if set.Routes, err = skew.NewRouter(set.Partitions, p.Grids); err != nil {
+		return err
+	}
+	if p.Scale != 0 {
+		set.Format = key.Places(set.Schema, p.Scale)
+		return nil
+	}
+	against, err := columnar.ParseSchema(p.Against)
+	if err != nil {
+		return err
+	}
+	set.Format = key.Of(set.Schema, p.Key, against, against.LeavesOf(nil), s.Query.Seed) // Keys are flat.
 	return nil
 }
 
@@ -55,76 +106,46 @@ func (s *step) openStage(p *plan.Stage) (_ *planned, err error) {
 			return nil, err
 		}
 		st.schemas[0] = st.table.Schema
-	} else if st.schemas[0] = s.filler(load.Set).schemas[0]; s.Query.Sets[load.Set].Saved {
-		st.schemas[0] = st.schemas[0].Select(s.Query.Sets[load.Set].Held...)
+	} else if st.schemas[0] = s.sets[load.Set].Schema; load.Set == flow.Own && !s.sets[load.Set].Placed {
+		st.schemas[0] = st.schemas[0].Select(s.sets[load.Set].Held...)
 	}
 	for i, o := range p.Operators {
-		if p.Sink.Fill != nil || o.Lookup != nil && i > 0 {
-			return nil, fmt.Errorf("operator %d cannot be run in its place", i)
+		if st.schemas[i+1], err = columnar.ParseSchema(o.Schema); err == nil && o.Lookup != nil && s.wholes[o.Lookup.Set] == nil {
+			err = s.addLink(st, i)
 		}
-		if st.schemas[i+1], err = columnar.ParseSchema(o.Schema); err != nil {
-			return nil, err
+		if err != nil {
+			return nil, fmt.Errorf("operator %d: %w", i, err)
 		}
-		st.lookup = p.Operators[0].Lookup
+		if o.Place != nil && o.Place.Samples != nil {
+			s.wholes[*o.Place.Samples].isSample = true
+		}
 	}
 	return st, nil
 }
 
-func (s *step) openTable(p *plan.Scan) (_ *scan.Table, err error) {
-	name := fmt.Sprint(*p)
-	if s.tables[name] == nil {
-		s.tables[name], err = scan.Open(&s.Query.Tables[p.Table], p)
+func (s *step) addLink(st *planned, at int) (err error) {
+	if st.Sink.Fill != nil || st.table == nil && (at > 0 || st.Source.Load.Set != flow.Passing) {
+		return errMisplaced
 	}
-	return s.tables[name], err
+	l := link{Lookup: st.Operators[at].Lookup, at: at}
+	set, in := s.sets[l.Set], st.schemas[at]
+	set.Padded = set.Padded || l.Pairs && l.Alone.Any()
+	l.keyed = &shuffle.Set{Schema: in, Format: key.Of(in, l.Key, set.Schema, set.Format.Fields, s.Query.Seed), Partitions: set.Partitions, Routes: set.Routes, Side: set.Side.Other()}
+	var held *columnar.Schema
+	if len(set.Held) > 0 {
+		held = set.Schema.Select(set.Held...)
+	}
+	l.matcher, err = pair.New(l.Lookup, in, held, st.schemas[at+1], s.Sizes.BatchBytes)
+	st.links = append(st.links, l)
+	return err
 }
 
-// filler returns the stage that fills a set.
-func (s *step) filler(id plan.SetID) *planned {
-	return s.stages[slices.IndexFunc(s.stages, func(st *planned) bool { return st.Sink.Fill != nil && st.Sink.Fill.Set == id })]
-}
-
-// pairKeys gives a lookup and its set one form for their keys, and one router. A set whose rows are looked up goes by the same.
-func (s *step) pairKeys(st *planned) error {
-	set, filler := &s.Query.Sets[st.lookup.Set], s.filler(st.lookup.Set)
-	own, other, partitions := st.schemas[0], filler.schemas[0], set.Buckets/place.Cut
-	if filler.keyed == nil {
-		routes, err := skew.NewRouter(partitions, set.Grids)
-		if err != nil {
-			return err
-		}
-		filler.keyed = &shuffle.Set{
-			Schema: other, Format: key.Of(other, set.Key, own, st.lookup.Key, s.Query.Seed), Partitions: partitions, Routes: routes, Side: set.Side,
-			KeepsNull: set.KeepsNull, Combines: set.Combines,
-		}
+func (s *step) openTable(p *plan.Scan) (*scan.Table, error) {
+	name, err := exactjson.Marshal(p)
+	if err == nil && s.tables[string(name)] == nil {
+		s.tables[string(name)], err = scan.Open(&s.Query.Tables[p.Table], p)
 	}
-	st.keyed = &shuffle.Set{Schema: own, Format: key.Of(own, st.lookup.Key, other, set.Key, s.Query.Seed), Partitions: partitions, Routes: filler.keyed.Routes, Side: set.Side.Other()}
-	if load := st.Source.Load; load != nil {
-		st.keyed.KeepsNull, s.filler(load.Set).keyed = s.Query.Sets[load.Set].KeepsNull, st.keyed
-	}
-	return nil
-}
-
-// held says how a saved set's rows are held.
-func (s *step) held(id plan.SetID) *bucket.Set {
-	set := &s.Query.Sets[id]
-	pads := func(st *planned) bool {
-		return st.lookup != nil && st.lookup.Set == id && st.lookup.Pairs && st.lookup.Alone.Any()
-	}
-	return &bucket.Set{Set: s.filler(id).keyed, Held: set.Held, Padded: slices.ContainsFunc(s.stages, pads), Rows: set.Rows, RowBytes: set.RowBytes}
-}
-
-func (s *step) matcher(st *planned) *pair.Matcher {
-	return pair.NewMatcher(st.lookup, st.schemas[0], st.schemas[1], s.Sizes.BatchBytes)
-}
-
-// project applies the stage's projections, which follow its lookup.
-func (st *planned) project(rows op.Rows) op.Rows {
-	for i, o := range st.Operators {
-		if o.Project != nil {
-			rows = project.New(o.Project, st.schemas[i+1]).Of(rows)
-		}
-	}
-	return rows
+	return s.tables[string(name)], err
 }
 
 // matchers returns how many goroutines should write the output.

@@ -14,55 +14,81 @@ import (
 
 // A Stage is a plan.Stage that is ready to run.
 type Stage struct {
-	Source    op.Source
-	Operators []op.Operator
-	Sink      op.Sink
-	// Memory is for the morsels under way alone. One may wait for all of it, so sinks and buckets need another pool.
-	Memory *memory.Pool
+	Source op.Source
+	// Legs has at least one. Each is at another morsel, so that one lookup asks while the next reads its keys.
+	Legs []Leg
+	Sink op.Sink
 	// Idle, if not nil, is called when the sink must wait for its next morsel.
 	Idle func()
 }
 
-// mostAhead bounds the morsels that wait for the sink, if they reserve too little for memory to do that.
+// A Leg is some operators that one goroutine applies.
+type Leg struct {
+	Operators []op.Operator
+	// Memory is for what they add to the morsels under way, and nothing else. A morsel may wait for all of it, which
+	// only earlier ones have. With one pool for all legs, it could wait for a later one that waits behind it.
+	Memory *memory.Pool
+}
+
+// mostAhead bounds the morsels that wait for a leg or the sink, if they reserve too little for memory to do that.
 const mostAhead = 16
 
 // Run takes morsels until there are no more, so a rank that is late can stop giving them. morsels must not wait. While the sink takes
 // one, the next are opened and looked up, which keeps the link busy both ways. After an error,
 // what the sink has taken must be discarded. Either way, all of the morsels' memory has been released.
 func (s *Stage) Run(ctx context.Context, morsels iter.Seq[split.Span]) error {
-	var preparing atomic.Bool
-	ready := make(chan *flight, mostAhead)
+	var begun []*flight
+	var waiting atomic.Int64 // morsels that the sink has yet to take
 	running, ctx := errgroup.WithContext(ctx)
-	running.Go(func() error {
-		defer close(ready)
+	flights := func(yield func(*flight) bool) {
 		for span := range morsels {
-			preparing.Store(true)
-			f, err := s.begin(ctx, span)
-			if preparing.Store(false); err != nil {
-				return err
-			}
-			select {
-			case ready <- f:
-			case <-ctx.Done():
-				f.end()
-				return ctx.Err()
+			f := &flight{span: span}
+			f.ctx, f.cancel = context.WithCancel(ctx)
+			begun = append(begun, f)
+			if waiting.Add(1); !yield(f) {
+				return
 			}
 		}
-		return nil
-	})
+	}
+	var ready chan *flight
+	for _, leg := range s.Legs {
+		coming, going := flights, make(chan *flight, mostAhead)
+		ready = going
+		running.Go(func() error {
+			defer close(going)
+			for f := range coming {
+				if err := s.fly(f, leg); err != nil {
+					return err
+				}
+				select {
+				case going <- f:
+				case <-ctx.Done():
+					return ctx.Err()
+				}
+			}
+			return nil
+		})
+		flights = func(yield func(*flight) bool) {
+			for f := range going {
+				if !yield(f) {
+					return
+				}
+			}
+		}
+	}
 	running.Go(func() error {
-		for f := range ready {
+		for f := range flights {
 			if err := s.finish(ctx, f); err != nil {
 				return err
 			}
-			if s.Idle != nil && len(ready) == 0 && preparing.Load() {
+			if waiting.Add(-1) > 0 && s.Idle != nil && len(ready) == 0 {
 				s.Idle()
 			}
 		}
 		return nil
 	})
 	err := running.Wait()
-	for f := range ready {
+	for _, f := range begun {
 		f.end()
 	}
 	return err
@@ -72,26 +98,22 @@ func (s *Stage) Run(ctx context.Context, morsels iter.Seq[split.Span]) error {
 type flight struct {
 	span   split.Span
 	rows   op.Rows
-	held   *memory.Reservation
+	held   []*memory.Reservation // by leg
+	ctx    context.Context
 	cancel context.CancelFunc
 }
 
-func (s *Stage) begin(ctx context.Context, span split.Span) (_ *flight, err error) {
-	if err := ctx.Err(); err != nil {
-		return nil, err
+// fly takes a morsel through a leg. The first opens it.
+func (s *Stage) fly(f *flight, leg Leg) error {
+	f.held = append(f.held, leg.Memory.Reserve())
+	m, err := op.Morsel{Span: f.span, Memory: f.held[len(f.held)-1]}, f.ctx.Err()
+	if err == nil && len(f.held) == 1 {
+		f.rows, err = s.Source.Open(f.ctx, m)
 	}
-	f := &flight{span: span, held: s.Memory.Reserve()}
-	ctx, f.cancel = context.WithCancel(ctx)
-	m := op.Morsel{Span: span, Memory: f.held}
-	f.rows, err = s.Source.Open(ctx, m)
-	for i := 0; err == nil && i < len(s.Operators); i++ {
-		f.rows, err = s.Operators[i].Apply(ctx, m, f.rows)
+	for i := 0; err == nil && i < len(leg.Operators); i++ {
+		f.rows, err = leg.Operators[i].Apply(f.ctx, m, f.rows)
 	}
-	if err != nil {
-		f.end()
-		return nil, err
-	}
-	return f, nil
+	return err
 }
 
 func (s *Stage) finish(ctx context.Context, f *flight) error {
@@ -104,5 +126,8 @@ func (s *Stage) finish(ctx context.Context, f *flight) error {
 
 func (f *flight) end() {
 	f.cancel()
-	f.held.Release()
+	for _, held := range f.held {
+		held.Release()
+	}
+	f.rows, f.held = nil, nil
 }

@@ -44,10 +44,9 @@ func stage(visit func(place string, morsel int64, in traced) error) *Stage {
 		}
 	}
 	return &Stage{
-		Source:    source(func(ctx context.Context, m op.Morsel) (op.Rows, error) { return step("s")(ctx, m, traced{}) }),
-		Operators: []op.Operator{step("a"), step("b")},
-		Sink:      sink(func(_ context.Context, s split.Span, in op.Rows) error { return visit("sink", s.From, in.(traced)) }),
-		Memory:    memory.NewPool(10),
+		Source: source(func(ctx context.Context, m op.Morsel) (op.Rows, error) { return step("s")(ctx, m, traced{}) }),
+		Legs:   []Leg{{[]op.Operator{step("a"), step("b")}, memory.NewPool(10)}},
+		Sink:   sink(func(_ context.Context, s split.Span, in op.Rows) error { return visit("sink", s.From, in.(traced)) }),
 	}
 }
 
@@ -99,8 +98,8 @@ func TestAnErrorAnywhereEndsTheStageAndFreesItsMemory(t *testing.T) {
 					}
 					return nil
 				})
-				s.Memory = memory.NewPool(room)
-				if err := s.Run(t.Context(), slices.Values(spans(40))); !errors.Is(err, broken) || !s.Memory.Reserve().TryHold(room) {
+				s.Legs[0].Memory = memory.NewPool(room)
+				if err := s.Run(t.Context(), slices.Values(spans(40))); !errors.Is(err, broken) || !s.Legs[0].Memory.Reserve().TryHold(room) {
 					t.Fatalf("%s fails at morsel %d with room for %d: got %v, or memory is still held", where, failing, room, err)
 				}
 			}
@@ -125,7 +124,7 @@ func TestAStageThatIsCancelledDoesNotSucceed(t *testing.T) {
 func TestAMorselDoesNotWaitForMemoryThatItHoldsItself(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := stage(func(string, int64, traced) error { return nil })
-		s.Memory = memory.NewPool(2)
+		s.Legs[0].Memory = memory.NewPool(2)
 		if err := s.Run(t.Context(), slices.Values(spans(1))); !errors.Is(err, memory.ErrTooLarge) {
 			t.Errorf("got %v", err)
 		}

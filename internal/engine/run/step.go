@@ -2,9 +2,13 @@
 //
 //	step.go     reads the plan, and sets up what serves other ranks
 //	query.go    a plan's tables, sets and sizes, as the operators need them
+//	operators.go  the package of each operator that asks no other rank
+//	sets.go     the sets that a rank holds, in one pool of memory
 //	fill.go     makes and fetches the rows of a set
 //	work.go     the order of a rank's own work, and leaving it
-//	actions.go  each kind of that work
+//	scanning.go  a table's rows, through a chain of lookups
+//	actions.go  the other kinds of that work
+//	output.go  where their rows go
 //	stage.go    drives morsels through a stage
 //	late.go     says when others would do the work sooner
 package run
@@ -30,11 +34,13 @@ import (
 
 // A worker is what one holder of a rank keeps between rounds. All of it is a cache.
 type worker struct {
-	epoch   int
-	tables  map[string]*scan.Table // by plan.Scan, with their footers
-	pieces  *shuffle.Cache
-	servers map[plan.SetID]*bucket.Server // of the last round that had one
-	asked   *askedKeys                    // by the last round that had a Scanning
+	epoch  int
+	tables map[string]*scan.Table // by plan.Scan, with their footers
+	pieces *shuffle.Cache
+	asked  *askedKeys // by the last round that had a Scanning
+	// These are by plan.Set.Name, and outlast an epoch.
+	lastServers map[int]*bucket.Server
+	lastWholes  map[int]*whole
 	// fetched returns once the last round's downloads have ended.
 	fetched func()
 }
@@ -53,10 +59,18 @@ type step struct {
 	newcomer bool
 
 	fetcher scan.Fetcher
-	fills   map[int]*shuffle.Filling // by Work
-	lookup  *lookup.Lookup           // of the Scanning, if there is one
-	// buckets holds the saved set that the round fills or looks up.
+	fills   map[int]*feed // by Work
+	// chain has the lookups of the Scanning that ask other ranks. lookup is the one in the step's own set, if there is one.
+	chain  lookup.Chain
+	lookup *lookup.Lookup
+
+	// These are by plan.SetID, and nil for a set of another kind.
+	sets    []*bucket.Set
+	servers []*bucket.Server
+	wholes  []*whole
+	// buckets is the server of the step's own set. If there is no such set, it has no buckets.
 	buckets *bucket.Server
+	pool    *bucket.Pool
 
 	seeking atomic.Int64 // see plan.Result
 	mu      sync.Mutex
@@ -96,13 +110,14 @@ func (s *step) open() (err error) {
 		s.fetched()
 	}
 	if s.tables == nil || s.epoch != s.Epoch {
-		*s.worker = worker{epoch: s.Epoch, tables: map[string]*scan.Table{}, pieces: shuffle.NewCache(s.round.Memory()), servers: map[plan.SetID]*bucket.Server{}}
+		s.epoch, s.tables, s.pieces, s.asked = s.Epoch, map[string]*scan.Table{}, shuffle.NewCache(s.round.Memory()), nil
+		s.forgetSets()
 	}
 	s.newcomer = s.LostLimit > 0 && s.round.Elapsed() > s.LostLimit || s.round.Replaying() && !s.ThroughStore
 	s.fetcher = scan.Fetcher{Room: s.Sizes.Prefetch, LinkRate: s.round.LinkRate(), LinkBurst: s.round.LinkBurst()}
 	s.asker.Planned = s.Takes
 	s.result.Done = make([]plan.Done, len(s.Work))
-	return s.openStages()
+	return s.openQuery()
 }
 
 // find returns the place of the round's first work of some kind, or -1.
@@ -129,32 +144,10 @@ func (s *step) about(ctx context.Context, rank int) (*plan.Share, []byte, error)
 // setUp makes what other ranks may ask for. It works until ctx ends, whatever becomes of the rank's own work.
 func (s *step) setUp(ctx context.Context) {
 	s.addFills(ctx)
-	id := plan.SetID(slices.IndexFunc(s.Query.Sets, func(set plan.Set) bool { return set.Saved }))
-	scanning, deciding := s.find(plan.Scanning), s.find(plan.Deciding)
-	c := bucket.Config{
-		ID: id, Set: s.held(id), Layout: bucket.NewLayout(&s.Task, id, s.round.Ranks()), Round: s.round, Sizes: &s.Sizes, Share: &s.share,
-		Used:  slices.ContainsFunc(s.Work, func(w plan.Work) bool { return w.Action != plan.Filling }),
-		Saves: scanning >= 0 || deciding < 0, // Any rank may leave its rows, and others then ask for their partners.
+	s.holdSets(ctx)
+	if at := s.find(plan.Scanning); at >= 0 {
+		s.addChain(ctx, at)
 	}
-	if at := s.filling(id); at >= 0 {
-		c.Filling, c.Fetch = &s.Work[at], feed{s, s.fills[at]}.fetch
-	}
-	if !s.ThroughStore {
-		c.About = s.about
-	}
-	s.buckets = bucket.NewServer(ctx, c, s.servers[id])
-	s.servers[id] = s.buckets
-	if scanning < 0 {
-		return
-	}
-	s.asked = newAskedKeys(s.round.Memory())
-	const answerers = 2 // fill a link, and leave cores for the answers that come in
-	stage := s.stages[s.Work[scanning].Stage]
-	s.lookup = lookup.New(ctx, lookup.Config{
-		Plan: stage.lookup, Work: &s.Work[scanning], Sizes: &s.Sizes, Morsels: s.share.Morsels[scanning], Format: stage.keyed.Format, Matcher: s.matcher(stage),
-		Buckets: s.buckets, Asker: s.asker, Answerers: min(s.matchers(), answerers), Newcomer: s.newcomer, ThroughStore: s.ThroughStore, Mark: s.mark, Keep: s.asked.keep,
-	})
-	s.asker.Handle(ask.Lookup, s.lookup.Serve)
 }
 
 // secondCopies returns the largest of some, and one line for the rest.

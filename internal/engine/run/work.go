@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"lockstep/internal/engine/bucket"
+	"lockstep/internal/engine/flow"
 	"lockstep/internal/engine/memory"
 	"lockstep/internal/engine/op/lookup"
 	"lockstep/internal/engine/op/shuffle"
@@ -26,6 +27,8 @@ type shift struct {
 	output          atomic.Pointer[output] // the last that was begun
 	// whole says that the rank's buckets have all their rows, and the flags of earlier rounds.
 	whole bool
+	// denied is the set of the lookup at which it has left its rows.
+	denied plan.SetID
 }
 
 // leaving is a plan.Reason as an error.
@@ -55,6 +58,9 @@ func (s *shift) unlessLeft(ctx context.Context, err error) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.result.Left, s.result.Refused = cmp.Or(s.result.Left, why), s.result.Refused || errors.Is(err, lookup.ErrRefused)
+	if in, ok := errors.AsType[*lookup.Error](err); ok {
+		s.denied = in.Set
+	}
 	return nil
 }
 
@@ -83,14 +89,14 @@ func (s *step) work(ctx context.Context) error {
 			return nil
 		}
 		if at := s.filling(s.buckets.ID); at >= 0 {
-			s.fills[at].Start()
+			s.fills[at].from.Start()
 		}
 	}
-	s.buckets.Start()
+	s.startSets()
 
 	stop := sh.watch(all)
 	var running errgroup.Group
-	running.Go(func() error { return sh.unlessLeft(all, sh.keepBuckets(all)) })
+	running.Go(func() error { return sh.unlessLeft(all, sh.keepSets(all)) })
 	tell := func() error { return sh.unlessLeft(all, sh.tell(all)) }
 	running.Go(func() error {
 		err := sh.unlessLeft(rows, doRows())
@@ -111,6 +117,9 @@ func (s *step) work(ctx context.Context) error {
 	}
 	if at := s.filling(s.buckets.ID); at >= 0 && !s.buckets.Saves && !s.result.Done[s.find(plan.Deciding)].OK {
 		s.result.Done[at] = plan.Done{} // The rows are needed again after all.
+	}
+	if !s.result.Overflow.Any() {
+		s.result.Overflow.Set = sh.denied
 	}
 	return err
 }
@@ -142,10 +151,10 @@ func (s *shift) watch(ctx context.Context) (stop func()) {
 	}
 }
 
-// unfinished is Round.Unfinished once the rank may be late. Through the store that is when a lookup
+// unfinished is Round.Unfinished once the rank may be late. Through the store that is when a Scanning
 // has all its answers, so that what the rank sends does not depend on time.
 func (s *step) unfinished() int {
-	if s.ThroughStore && (s.lookup == nil || !s.lookup.Exchanged() || s.round.Replaying()) {
+	if s.ThroughStore && (s.find(plan.Scanning) < 0 || !s.chain.Exchanged() || s.round.Replaying()) {
 		return 0
 	}
 	return s.round.Unfinished()
@@ -191,11 +200,11 @@ const lastWords = 300 * time.Millisecond
 
 // settle decides the rank's buckets if they have heard all keys that there will be, and otherwise saves their flags.
 func (s *shift) settle(ctx context.Context) error {
-	var undecided plan.Ranges
-	if id := int(s.buckets.ID); id < len(s.Undecided) && s.buckets.Used {
-		undecided = s.Undecided[id]
+	undecided, at := s.undecided(), s.find(plan.Deciding)
+	if at >= 0 {
+		undecided = undecided.Union(s.Work[at].Buckets)
 	}
-	if len(s.buckets.Layout.Given(s.rank, undecided)) == 0 {
+	if !s.buckets.Used || len(s.buckets.Layout.Given(s.rank, undecided)) == 0 {
 		return nil
 	}
 	unheard, err := s.hear(ctx)
@@ -210,14 +219,25 @@ func (s *shift) settle(ctx context.Context) error {
 		end := s.endAll // A stopped timer lingers, and must not keep the tables.
 		defer time.AfterFunc(lastWords, func() { end(leaving(plan.Late)) }).Stop()
 	}
-	if at := s.find(plan.Deciding); at >= 0 && unheard == nil && s.didAllFor(at) {
+	if at >= 0 && unheard == nil && s.didAllFor(at) {
 		return s.unlessLeft(ctx, s.decide(ctx, at))
+	}
+	if s.buckets.Set.Placed {
+		return nil
 	}
 	where, err := s.buckets.SaveFlags(ctx, undecided)
 	if err == nil {
 		s.result.Flags = []plan.Flags{{Set: s.buckets.ID, Where: where, Unheard: unheard.Coarsened(plan.MostUnheard)}}
 	}
 	return s.unlessLeft(ctx, err)
+}
+
+// undecided returns the buckets of the step's own set whose match flags are needed.
+func (s *step) undecided() plan.Ranges {
+	if len(s.Undecided) == 0 {
+		return nil
+	}
+	return s.Undecided[flow.Own]
 }
 
 // hear waits until the rank's buckets have heard all keys of the round, or no more will come. It returns the askers of those that they lack.

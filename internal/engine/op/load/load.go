@@ -1,13 +1,16 @@
-// Package load begins a stage with the rows of a set, as they arrive from other ranks.
+// Package load begins a stage with the rows of a set, as they arrive from other ranks or once all are there.
 package load
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"sync/atomic"
 
 	"lockstep/internal/data/columnar"
 	"lockstep/internal/engine/op"
+	"lockstep/internal/engine/plan"
 )
 
 // Arriving are op.Rows that stream in as frames, in no order, and so have only a last reading.
@@ -67,6 +70,28 @@ func (a *Arriving) Read(ctx context.Context, want op.Want, to ...op.Consumer) er
 		}
 		return give()
 	})
+}
+
+// Frames are op.Rows that are at hand as frames, in no order. Like those that arrive, they have only last readings.
+type Frames struct {
+	Of         *columnar.Schema
+	BatchBytes int
+	All        [][]byte
+}
+
+// Schema is that of the frames.
+func (f *Frames) Schema() *columnar.Schema { return f.Of }
+
+// Read gives the rows of all frames.
+func (f *Frames) Read(ctx context.Context, want op.Want, to ...op.Consumer) error {
+	var taken atomic.Int64
+	a := Arriving{Of: f.Of, BatchRows: plan.ChunkRows, BatchBytes: f.BatchBytes, Receive: func(ctx context.Context, add func(int, []byte) error) (err error) {
+		for i := taken.Add(1) - 1; err == nil && i < int64(len(f.All)); i = taken.Add(1) - 1 {
+			err = cmp.Or(ctx.Err(), add(0, f.All[i]))
+		}
+		return err
+	}}
+	return a.Read(ctx, want, to...)
 }
 
 // runs passes frames on in long runs of one bucket, since large batches give a smaller output.

@@ -7,6 +7,7 @@
 //
 // While one wave is written the next is fetched and asked for, so the link is busy both ways.
 //
+//	chain.go    several lookups, through which each morsel goes in turn
 //	wave.go     a morsel's keys and their answers
 //	stream.go   asking for one range of buckets: its owner, and others if that is late
 //	message.go  requests and replies
@@ -48,10 +49,15 @@ type Config struct {
 	Newcomer bool
 	// ThroughStore says that ranks exchange by collectives.
 	ThroughStore bool
+	// Those come after the fill's, which Filled waits for. Held waits for all of the rank's sets, and may return bucket.ErrOverflow.
+	Filled, Held func(context.Context) error
 	Mark         func(plan.Mark)
 	// Keep, if not nil, is offered each morsel's distinct keys, which are not changed afterwards.
 	Keep func(split.Span, *key.Keys)
 }
+
+// needsRows reports whether an answer has a key's partners, and does not just say that there are some.
+func (c *Config) needsRows() bool { return c.Plan.Pairs || c.Plan.Condition != nil }
 
 // A Lookup is both sides of one: an op.Operator for the rank's own rows, and a server for everybody's.
 type Lookup struct {
@@ -59,6 +65,9 @@ type Lookup struct {
 	ctx     context.Context  // of the round
 	schema  *columnar.Schema // of an answer
 	rangeOf []int32          // by bucket: an index into the layout's ranges
+	link    int
+	// flags says that some of the set's buckets are undecided.
+	flags bool
 	// page is about the most bytes of a reply.
 	page    int
 	waves   int               // that have been asked for
@@ -78,6 +87,14 @@ var (
 	ErrSwamped  = errors.New("a rank has no room for the keys that it is asked for")
 )
 
+// An Error of Apply says in which set the rows were being looked up.
+type Error struct {
+	Set plan.SetID
+	error
+}
+
+func (e *Error) Unwrap() error { return e.error }
+
 // New returns a Lookup that works until ctx ends.
 func New(ctx context.Context, c Config) *Lookup {
 	// Each range has one request under way. Smaller pages would cost more than they carry.
@@ -88,7 +105,7 @@ func New(ctx context.Context, c Config) *Lookup {
 		schema: columnar.Flat(columnar.Spec{Name: "place", Kind: columnar.Int, Width: placeBytes}),
 		page:   min(max(2*c.Sizes.Pending/len(layout.Ranges), smallestPage), mostMessages*c.Sizes.Message),
 	}
-	if c.Plan.Pairs {
+	if c.needsRows() {
 		l.schema = set.Schema.Select(set.Held...).Concat(l.schema)
 	}
 	l.batch = columnar.NewBatch(l.schema)
@@ -103,12 +120,17 @@ func New(ctx context.Context, c Config) *Lookup {
 			}
 		}
 	}
-	l.hearing = newHearing(c.Work, layout.Given(c.Asker.Rank(), undecided))
+	l.flags, l.hearing = len(undecided) > 0, newHearing(c.Work, layout.Given(c.Asker.Rank(), undecided))
 	return l
 }
 
 // Apply reads a morsel's keys, and waits for their partners.
-func (l *Lookup) Apply(ctx context.Context, m op.Morsel, in op.Rows) (op.Rows, error) {
+func (l *Lookup) Apply(ctx context.Context, m op.Morsel, in op.Rows) (_ op.Rows, err error) {
+	defer func() {
+		if err != nil {
+			err = &Error{l.Plan.Set, err}
+		}
+	}()
 	w := &wave{Lookup: l, number: l.waves, morsel: m}
 	if err := w.readKeys(ctx, in); err != nil {
 		return nil, err

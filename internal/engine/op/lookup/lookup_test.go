@@ -124,6 +124,7 @@ func (x *trial) step(ctx context.Context, r *lockstep.Round) error {
 	}
 	buckets := bucket.NewServer(ctx, bucket.Config{
 		Set: x.set, Layout: bucket.NewLayout(&task, 0, ranks), Round: r, Sizes: &task.Sizes, Share: &plan.Share{}, Filling: &plan.Work{Buckets: all}, Fetch: x.fetch, Used: true,
+		Pool:  bucket.NewPool(&task.Sizes, r.Memory(), 0, true),
 		About: func(context.Context, int) (*plan.Share, []byte, error) { return &plan.Share{}, nil, nil },
 	}, nil)
 	p, out := &plan.Lookup{Key: []int{0}, Pairs: true}, schema.Concat(schema)

@@ -19,7 +19,7 @@ type request struct {
 }
 
 type header struct {
-	Set      uint16
+	Link     uint16 // the lookup's place in its Chain
 	From, To uint32 // buckets
 	// The asker's Wave has Total keys for the buckets. The request has those from Offset to End, and perhaps some earlier ones again.
 	Wave, Total, Offset, End uint32

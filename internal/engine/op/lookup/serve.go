@@ -15,7 +15,7 @@ import (
 	"lockstep/internal/engine/split"
 )
 
-// Serve is the ask.Handler for requests of kind ask.Lookup.
+// Serve answers one request.
 func (l *Lookup) Serve(ctx context.Context, from int, data []byte) ([]byte, error) {
 	var q request
 	if err := q.unmarshal(data); err != nil {
@@ -59,13 +59,15 @@ func (l *Lookup) answer(ctx context.Context, from int, q *request, yield func(re
 		return fmt.Errorf("reading rank %d's keys: %w", from, errMalformed)
 	}
 	a.numbers = t.Keys.Find(a.numbers[:0], &a.keys)
-	t.Matched.Set(a.numbers...)
-	l.hearing.note(from, &q.header)
-	if a.numbers = a.numbers[:q.Asked]; l.Plan.Pairs && t.AnyExceeds(a.numbers, int(l.Sizes.LargestWave())) {
+	if l.flags {
+		t.Matched.Set(a.numbers...)
+		l.hearing.note(from, &q.header)
+	}
+	if a.numbers = a.numbers[:q.Asked]; l.needsRows() && t.AnyExceeds(a.numbers, int(l.Sizes.LargestWave())) {
 		yield(reply{trailer: trailer{Status: refused}}) // The rank could not hold the answer, however small its wave.
 		return nil
 	}
-	a.table, a.request, a.pairs, a.compress = t, q, l.Plan.Pairs, l.Sizes.Compress && from != l.Asker.Rank()
+	a.table, a.request, a.pairs, a.compress = t, q, l.needsRows(), l.Sizes.Compress && from != l.Asker.Rank()
 	defer func() { a.table, a.request = nil, nil }()
 	for page := a.page(trailer{}); yield(page) && page.Done < int32(q.Asked); {
 		page = a.page(page.trailer)

@@ -41,7 +41,7 @@ func (l *Lookup) exchange(ctx context.Context, streams []*stream) error {
 		askers = append(askers, lockstep.Rank(asker))
 	}
 	l.waves++
-	if err := l.Buckets.Filled(l.ctx); err != nil {
+	if err := l.Filled(l.ctx); err != nil {
 		return err
 	}
 	// No server answers before it has everybody's requests, so a replacement sends its own first, and loads its buckets meanwhile.
@@ -61,18 +61,6 @@ func (l *Lookup) exchange(ctx context.Context, streams []*stream) error {
 	}
 	l.exchanged.Store(l.waves >= len(l.Morsels))
 	return nil
-}
-
-// Exchanged reports whether the rank has the answers for its last morsel through the store. It is goroutine-safe.
-func (l *Lookup) Exchanged() bool { return l.exchanged.Load() }
-
-// Finish takes part in the waves for which the rank has no rows, or has given them up.
-// It reports whether it has had no room for the requests of some wave.
-func (l *Lookup) Finish() (wasSwamped bool, err error) {
-	for l.ThroughStore && l.waves < len(l.Work.Makers) && err == nil {
-		err = l.exchange(l.ctx, nil)
-	}
-	return l.swamped, err
 }
 
 func (x *exchange) request(ctx context.Context, out *lockstep.Sender) error {
@@ -106,7 +94,7 @@ func (x *exchange) receive(ctx context.Context, in *lockstep.Receiver) error {
 
 func (x *exchange) reply(ctx context.Context, out *lockstep.Sender) error {
 	refusal := answered
-	switch err := x.Buckets.Complete(ctx); {
+	switch err := x.Held(ctx); {
 	case errors.Is(err, bucket.ErrOverflow):
 		refusal = overflowed
 	case err != nil:

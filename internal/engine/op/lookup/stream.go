@@ -50,7 +50,7 @@ type answer struct {
 }
 
 func (s *stream) header(buckets split.Span, limit int) header {
-	return header{Set: uint16(s.Plan.Set), From: uint32(buckets.From), To: uint32(buckets.To), Wave: uint32(s.number), Total: uint32(len(s.numbers)), Limit: uint32(limit)}
+	return header{Link: uint16(s.link), From: uint32(buckets.From), To: uint32(buckets.To), Wave: uint32(s.number), Total: uint32(len(s.numbers)), Limit: uint32(limit)}
 }
 
 // question completes a request for some keys.
@@ -89,7 +89,7 @@ const aim = 0.8
 
 func (s *stream) run(ctx context.Context, siblings *ask.Group) error {
 	asking, insists, most := siblings.Request(), false, len(s.numbers)
-	if s.Plan.Pairs {
+	if s.needsRows() {
 		most = int(aim*float64(s.page)/(s.Buckets.Set.RowBytes+placeBytes)) + 1
 	}
 	for {

@@ -37,7 +37,7 @@ type wave struct {
 // hold raises the wave's reservation to some bytes beside those of keyOf, and waits for earlier waves to free them.
 // The largest wave may exceed the pool, and then holds all of it.
 func (w *wave) hold(ctx context.Context, bytes int) error {
-	all := 4*w.morsel.Rows() + int64(bytes)
+	all := 4*max(w.morsel.Rows(), int64(len(w.keyOf))) + int64(bytes)
 	if all > w.Sizes.LargestWave() {
 		return memory.ErrTooLarge
 	}
@@ -101,7 +101,7 @@ func (w *wave) route(stay int) (streams []*stream) {
 func (w *wave) expectAnswers() {
 	const margin = 1.1
 	distinct, limit := len(w.keys.Hashes), int(w.Sizes.LargestWave())
-	if w.found = index.NewBitset(distinct); !w.Plan.Pairs {
+	if w.found = index.NewBitset(distinct); !w.needsRows() {
 		return
 	}
 	room := huge.Make[byte](0, min(int(margin*float64(distinct)*w.Buckets.Set.RowBytes), limit))
@@ -127,7 +127,7 @@ func (w *wave) collect(ctx context.Context, numbers []int32, r reply) error {
 		w.answerOf = append(w.answerOf, numbers[place])
 	}
 	w.found.Set(w.answerOf[before:]...)
-	if !w.Plan.Pairs {
+	if !w.needsRows() {
 		w.answerOf = w.answerOf[:before]
 		return nil
 	}
@@ -142,10 +142,10 @@ func (w *wave) collect(ctx context.Context, numbers []int32, r reply) error {
 
 // group groups all answers by key.
 func (w *wave) group() error {
-	if !w.Plan.Pairs {
+	if !w.needsRows() {
 		return nil
 	}
-	if w.Plan.Alone.Any() {
+	if w.Plan.Pairs && w.Plan.Alone.Any() {
 		w.answerOf = append(w.answerOf, w.answers.Padding)
 		if err := w.answers.Append(pair.NullRow(w.schema)); err != nil {
 			return lockstep.Fatal(err)

@@ -160,10 +160,16 @@ func (c *Cutter) Add(piece []byte) error {
 		c.key, _ = c.bare.Marshal(c.key[:0], []int32{int32(row)}, math.MaxInt)
 		c.outbox.addKey(c.set.BucketOf(hash), c.key)
 	}
-	if c.batch.Rows() == 0 {
-		return nil
+	c.AddRows(c.batch)
+	return nil
+}
+
+// AddRows is Add for the rows of a piece that has been decoded.
+func (c *Cutter) AddRows(b *columnar.Batch) {
+	if b.Rows() == 0 {
+		return
 	}
-	c.set.Format.Read(c.batch, &c.keys)
+	c.set.Format.Read(b, &c.keys)
 	c.rows, c.to = c.rows[:0], c.to[:0]
 	for row, hash := range c.keys.Hashes {
 		if c.keys.Null[row] {
@@ -171,8 +177,7 @@ func (c *Cutter) Add(piece []byte) error {
 		}
 		c.rows, c.to = append(c.rows, int32(row)), append(c.to, int32(c.set.BucketOf(hash)))
 	}
-	c.outbox.rows.Add(c.batch, c.rows, c.to)
-	return nil
+	c.outbox.rows.Add(b, c.rows, c.to)
 }
 
 // Size returns the bytes that it holds.

@@ -133,6 +133,9 @@ func (f *Filling) page(ctx context.Context, q request, forSelf bool) (page, erro
 		p.Next.Piece, p.Next.Sum = p.Next.Piece+1, next.piece.sum
 		f.cache.served(next.piece, q.Buckets, forSelf && q.Buckets == whole)
 	}
+	if errors.Is(err, ErrRefused) {
+		p.State, err = refused, nil
+	}
 	return p, err
 }
 

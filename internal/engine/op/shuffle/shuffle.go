@@ -61,6 +61,7 @@ type Morsel struct {
 	// Keys, if not nil, are its distinct keys in the order in which they first come. A fill of KeysOnly then need not read it.
 	Keys *key.Keys
 	// Open returns its rows, for one reading that ends with ctx. At most one call is unasked, and those come in order of morsels.
+	// They may be more or fewer than those of the Span. ErrRefused is passed on to all who fetch them.
 	Open func(ctx context.Context, unasked bool) (op.Rows, error)
 }
 
@@ -74,8 +75,8 @@ type Sizes struct {
 
 // A Count says what became of some morsels' rows.
 type Count struct {
-	Read  int64
-	Null  int64 // rows read that can match nothing
+	Read  int64 // of the morsels' Spans
+	Null  int64 // rows that can match nothing
 	Keyed int64 // the others
 	// Rejected and Unmatched are the Null rows that went nowhere: those that a filter removed, and the rest.
 	Rejected, Unmatched int64

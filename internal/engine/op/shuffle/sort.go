@@ -2,7 +2,6 @@ package shuffle
 
 import (
 	"context"
-	"fmt"
 	"math"
 	"slices"
 
@@ -82,7 +81,8 @@ func (s *sorter) read(ctx context.Context, m Morsel, unasked bool) error {
 	if err != nil {
 		return err
 	}
-	want, take := op.Want{Last: true}, func(b op.Batch) error { return s.sort(ctx, b, m.From+b.Offset) }
+	next := m.From
+	want, take := op.Want{Last: true}, func(b op.Batch) error { return s.sort(ctx, b, next) }
 	combined, sortCombined := combiner{}, func(b *columnar.Batch) error { return s.sort(ctx, op.Batch{Batch: b}, s.count.Sent) }
 	switch {
 	case s.fill.KeysOnly:
@@ -105,7 +105,7 @@ func (s *sorter) read(ctx context.Context, m Morsel, unasked bool) error {
 	}
 	err = rows.Read(reading, want, op.Consumer{
 		Take: func(b op.Batch) error {
-			s.count.Read += int64(b.Rows())
+			defer func() { next += int64(b.Rows()) }()
 			return take(b)
 		},
 		Done: func() error { return combined.drain(sortCombined) },
@@ -113,14 +113,11 @@ func (s *sorter) read(ctx context.Context, m Morsel, unasked bool) error {
 	if err != nil {
 		return err
 	}
-	if s.count.Read != m.Rows() {
-		return fmt.Errorf("a morsel has %d rows, but %d were read", m.Rows(), s.count.Read)
-	}
-	s.last = true
+	s.count.Read, s.last = m.Rows(), true
 	return s.handOver(ctx)
 }
 
-// sort routes a batch whose first row has that number in its table.
+// sort routes a batch whose first row has some number. The numbers only spread rows that may go to several partitions.
 func (s *sorter) sort(ctx context.Context, b op.Batch, first int64) error {
 	b.Keys(s.Format, &s.keys)
 	n := len(s.keys.Hashes)

@@ -1,0 +1,105 @@
+package run
+
+import (
+	"context"
+	"errors"
+
+	"lockstep"
+	"lockstep/internal/engine/op"
+	"lockstep/internal/engine/op/aggregate"
+	"lockstep/internal/engine/op/compute"
+	"lockstep/internal/engine/op/project"
+	"lockstep/internal/engine/op/sort"
+	"lockstep/internal/engine/plan"
+)
+
+// A local operator asks no other rank, and waits for nothing. A new one needs a field of plan.Operator, this method, and a line in planned.local.
+type local interface {
+	Of(in op.Rows) op.Rows
+}
+
+// A gatherer follows the Load of a set that has places. It gets adjacent buckets, and the number of the first.
+type gatherer interface {
+	Of(buckets []op.Rows, first int) op.Rows
+}
+
+var errMisplaced = errors.New("an operator cannot be run in its place")
+
+// local returns the operator at some place of a stage. set is the one that it needs whole, if any.
+func (st *planned) local(at int, set contents, z *plan.Sizes) (local, error) {
+	o, in, out := &st.Operators[at], st.schemas[at], st.schemas[at+1]
+	room := int(combinerRoom(z)) // for each consumer, of which a Fill has one
+	if st.Sink.Fill == nil {
+		room /= z.Matchers
+	}
+	switch {
+	case o.Project != nil:
+		return project.New(o.Project, out), nil
+	case o.Compute != nil:
+		return compute.New(o.Compute, in, out, z.BatchBytes)
+	case o.Filter != nil:
+		return compute.NewFilter(o.Filter, in)
+	case o.Lookup != nil:
+		return set.table.Lookup(o.Lookup, in, out, z.BatchBytes)
+	case o.Combine != nil:
+		return aggregate.NewCombine(o.Combine, in, out, z, room)
+	case o.Top != nil:
+		return sort.NewTop(o.Top, in, out, z, room)
+	case o.Sample != nil:
+		return sort.NewSample(o.Sample, in, out)
+	case o.Place != nil:
+		return sort.NewPlace(o.Place, in, out, set.samples)
+	}
+	return nil, errMisplaced
+}
+
+// gatherer returns the stage's first operator.
+func (st *planned) gatherer(z *plan.Sizes) (gatherer, error) {
+	switch o, in, out := &st.Operators[0], st.schemas[0], st.schemas[1]; {
+	case o.Merge != nil:
+		return aggregate.NewMerge(o.Merge, in, out, z)
+	case o.Sort != nil:
+		return sort.NewSort(o.Sort, in, out, z)
+	}
+	return nil, errMisplaced
+}
+
+// needs returns the broadcast set of an operator, or nil.
+func (s *step) needs(o *plan.Operator) *whole {
+	switch {
+	case o.Lookup != nil:
+		return s.wholes[o.Lookup.Set]
+	case o.Place != nil && o.Place.Samples != nil:
+		return s.wholes[*o.Place.Samples]
+	}
+	return nil
+}
+
+// combinerRoom returns the bytes for rows that are held back to be combined.
+func combinerRoom(z *plan.Sizes) int64 { return max(z.Lookup/2, z.Combiner) }
+
+// A pipe is local operators, one after another.
+type pipe []local
+
+func (p pipe) Of(rows op.Rows) op.Rows {
+	for _, o := range p {
+		rows = o.Of(rows)
+	}
+	return rows
+}
+
+// pipe returns a range of a stage's operators, once the rank has the sets that they need. Its error may be bucket.ErrOverflow.
+func (s *step) pipe(ctx context.Context, st *planned, from, to int, z *plan.Sizes) (p pipe, _ error) {
+	for at := from; at < to; at++ {
+		set, err := s.needs(&st.Operators[at]).await(ctx)
+		if err != nil {
+			return nil, err
+		}
+		o, err := st.local(at, set, z)
+		if err != nil {
+			return nil, lockstep.Fatal(err)
+		}
+		p = append(p, o)
+	}
+	return p, nil
+}

@@ -1,0 +1,101 @@
+package run
+
+import (
+	"context"
+	"slices"
+	"sync/atomic"
+
+	"lockstep/internal/engine/op"
+	"lockstep/internal/engine/op/spool"
+	"lockstep/internal/engine/op/write"
+	"lockstep/internal/engine/plan"
+	"lockstep/internal/engine/split"
+)
+
+// files are a plan.Write or a plan.Spool. See write.Sink.
+type files interface {
+	op.Sink
+	Taken() int64
+	Bytes() int64
+	Flush()
+	Commit() (rows int64, _ error)
+	Discard()
+}
+
+// An output is the files of some work.
+type output struct {
+	files
+	stage *planned
+	// expected is about how many rows of the source it will take.
+	expected float64
+	// units counts those of the morsels that it has taken, and made the rows that they have given.
+	units int64
+	made  atomic.Int64
+}
+
+func (o *output) Take(ctx context.Context, morsel split.Span, in op.Rows) error {
+	o.units += morsel.Rows()
+	return o.files.Take(ctx, morsel, counted{in, &o.made})
+}
+
+func (o *output) bytes() int64 {
+	if o == nil {
+		return 0
+	}
+	return o.Bytes()
+}
+
+// counted rows add to a sum as they are read.
+type counted struct {
+	op.Rows
+	sum *atomic.Int64
+}
+
+func (r counted) Read(ctx context.Context, want op.Want, to ...op.Consumer) error {
+	counters := slices.Clone(to)
+	for i, c := range to {
+		counters[i].Take = func(b op.Batch) error {
+			r.sum.Add(int64(b.Rows() - len(b.Rejected)))
+			return c.Take(b)
+		}
+	}
+	return r.Rows.Read(ctx, want, counters...)
+}
+
+// write does some work whose rows fill gives to an output. The rank's result has all of its files and counts, or none.
+func (s *shift) write(ctx context.Context, at int, expected float64, fill func(*output) (plan.Count, error)) (err error) {
+	out := &output{stage: s.stages[s.Work[at].Stage], expected: expected}
+	if out.files, err = s.begin(ctx, out.stage); err != nil {
+		return err
+	}
+	s.output.Store(out)
+	done := plan.Done{OK: true}
+	if done.Count, err = fill(out); err == nil {
+		s.mark(plan.MarkMatched)
+		done.Made = out.made.Load()
+		done.Written, err = out.Commit()
+	}
+	if err != nil {
+		out.Discard()
+		return err
+	}
+	if spooled, ok := out.files.(*spool.Sink); ok {
+		done.Where = spooled.Where()
+	}
+	s.mark(plan.MarkWritten)
+	s.result.Done[at] = done
+	return nil
+}
+
+func (s *step) begin(ctx context.Context, st *planned) (files, error) {
+	schema, options := st.schemas[len(st.Operators)], write.Options{
+		Position: s.Position, Streams: s.matchers(), GroupBytes: s.Sizes.GroupBytes, Room: s.Sizes.DirectoriesRoom(s.round.Memory()), SlowLink: plan.IsSlowLink(s.round.LinkRate()),
+	}
+	if st.table != nil {
+		options.Progress = s.round.Advance
+	}
+	if st.Sink.Spool != nil {
+		return spool.New(ctx, s.round, st.Sink.Spool, s.Query.Seed, schema, options)
+	}
+	return write.New(ctx, s.round, st.Sink.Write, schema, options)
+}

@@ -1,0 +1,236 @@
+package run
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"lockstep/internal/engine/bucket"
+	"lockstep/internal/engine/flow"
+	"lockstep/internal/engine/op/broadcast"
+	"lockstep/internal/engine/op/scan"
+	"lockstep/internal/engine/op/sort"
+	"lockstep/internal/engine/plan"
+)
+
+// forgetSets begins an epoch. It drops what the worker has of sets that the epoch lacks, or fills anew.
+func (s *step) forgetSets() {
+	useless := func(name int) bool {
+		return slices.IndexFunc(s.Query.Sets, func(set plan.Set) bool { return set.Name == name }) <= int(flow.Passing)
+	}
+	maps.DeleteFunc(s.lastServers, func(name int, _ *bucket.Server) bool { return useless(name) })
+	maps.DeleteFunc(s.lastWholes, func(name int, _ *whole) bool { return useless(name) })
+}
+
+// holdSets takes over what the worker has of the round's sets. The rest is got when it is first needed, under ctx.
+func (s *step) holdSets(ctx context.Context) {
+	filling := s.filling(flow.Own)
+	s.pool = bucket.NewPool(&s.Sizes, s.round.Memory(), s.share.Footprint, filling >= 0 && s.Work[filling].Again == nil)
+	s.servers = make([]*bucket.Server, len(s.sets))
+	servers, wholes := map[int]*bucket.Server{}, map[int]*whole{}
+	for id, set := range s.Query.Sets {
+		if w := s.wholes[id]; w != nil {
+			wholes[set.Name], w.start = w, sync.OnceFunc(func() { go s.build(ctx, w) })
+			if last := s.lastWholes[set.Name]; last != nil && last.isBuilt() && last.err == nil {
+				w.contents, w.built, w.start = last.contents, last.built, func() {}
+				s.pool.Take(w.size)
+			}
+		} else if set.Saved || id == int(flow.Own) {
+			s.servers[id] = bucket.NewServer(ctx, s.serving(plan.SetID(id)), s.lastServers[set.Name])
+			servers[set.Name] = s.servers[id]
+		}
+	}
+	s.buckets, s.lastServers, s.lastWholes = s.servers[flow.Own], servers, wholes
+}
+
+func (s *step) serving(id plan.SetID) bucket.Config {
+	scanning := s.find(plan.Scanning) >= 0
+	c := bucket.Config{
+		ID: id, Set: s.sets[id], Layout: bucket.NewLayout(&s.Task, id, s.round.Ranks()), Round: s.round, Sizes: &s.Sizes, Share: &s.share, Pool: s.pool,
+		Used:  scanning || id == flow.Own && slices.ContainsFunc(s.Work, func(w plan.Work) bool { return w.Action != plan.Filling }),
+		Saves: scanning || s.find(plan.Deciding) < 0, // Any rank may leave its rows, and others then ask for their partners.
+	}
+	if at := s.filling(id); at >= 0 {
+		c.Filling, c.Fetch = &s.Work[at], s.fills[at].fetch
+	}
+	if !s.ThroughStore {
+		c.About = s.about
+	}
+	return c
+}
+
+// needed returns the sets that the rank's own work needs.
+func (s *step) needed() (servers []*bucket.Server, wholes []*whole) {
+	for _, server := range s.servers {
+		if server == s.buckets || server != nil && server.Used {
+			servers = append(servers, server)
+		}
+	}
+	for _, w := range s.Work {
+		if w.Stage == plan.NoStage || s.Away.Has(s.rank) {
+			continue
+		}
+		for _, o := range s.stages[w.Stage].Operators {
+			if set := s.needs(&o); set != nil {
+				wholes = append(wholes, set)
+			}
+		}
+	}
+	return servers, wholes
+}
+
+// startSets begins to get those, side by side.
+func (s *step) startSets() {
+	servers, wholes := s.needed()
+	for _, w := range wholes {
+		w.start()
+	}
+	for _, server := range servers {
+		server.Start()
+	}
+}
+
+// held waits for them all, even if some do not fit. It then returns bucket.ErrOverflow.
+func (s *step) held(ctx context.Context) error {
+	var errs []error
+	servers, wholes := s.needed()
+	for _, w := range wholes {
+		_, err := w.await(ctx)
+		errs = append(errs, err)
+	}
+	failed := func(err error) bool { return err != nil && !errors.Is(err, bucket.ErrOverflow) }
+	for i := 0; i < len(servers) && !slices.ContainsFunc(errs, failed); i++ {
+		errs = append(errs, servers[i].Complete(ctx))
+	}
+	if i := slices.IndexFunc(errs, failed); i >= 0 {
+		return errs[i]
+	}
+	if _, exceeded := s.pool.Wanted(); exceeded || errors.Join(errs...) != nil {
+		return bucket.ErrOverflow
+	}
+	return nil
+}
+
+// overflow is for when held has returned nil or bucket.ErrOverflow. Which set was denied first depends on timing, so it
+// names a broadcast that has outgrown its part, or else the set that has grown in this round, or else the largest.
+func (s *step) overflow() (o plan.Overflow) {
+	var largest int64
+	for id, w := range s.wholes {
+		var size int64
+		switch {
+		case s.servers[id] != nil:
+			size = s.servers[id].Footprint()
+		case w == nil || !w.isBuilt():
+		case w.err != nil && w.size > 0:
+			return plan.Overflow{Set: plan.SetID(id), Footprint: float64(w.size), Memory: s.round.Memory()}
+		default:
+			size = w.size
+		}
+		if size > largest && s.buckets.Filling == nil {
+			largest, o.Set = size, plan.SetID(id)
+		}
+	}
+	if wanted, exceeded := s.pool.Wanted(); exceeded {
+		o.Footprint, o.Memory = float64(wanted), s.round.Memory()
+	}
+	if o.Set == flow.Own && (o.Any() || s.Sizes.Weighs && s.buckets.Filling != nil) {
+		o.Lines = s.buckets.Lines()
+	}
+	return o
+}
+
+// loading returns how long the rank's buckets took to load, once they are held.
+func (s *step) loading() (longest time.Duration) {
+	servers, _ := s.needed()
+	for _, server := range servers {
+		longest = max(longest, server.Loading())
+	}
+	return longest
+}
+
+// A whole is a broadcast set at one rank.
+type whole struct {
+	*plan.Set
+	stage    *planned // that makes its rows
+	isSample bool
+	start    func()
+
+	built chan struct{} // closed once the rest is set
+	contents
+	err error
+}
+
+// The contents of a broadcast set are a table or samples. size is what they take, or about what they would have taken.
+type contents struct {
+	table   *broadcast.Table
+	samples *sort.Samples
+	size    int64
+}
+
+func (w *whole) isBuilt() bool {
+	select {
+	case <-w.built:
+		return true
+	default:
+		return false
+	}
+}
+
+// await returns the contents, which are none if w is nil.
+func (w *whole) await(ctx context.Context) (none contents, _ error) {
+	if w == nil {
+		return none, nil
+	}
+	w.start()
+	select {
+	case <-w.built:
+	case <-ctx.Done():
+	}
+	if !w.isBuilt() {
+		return none, ctx.Err()
+	}
+	return w.contents, w.err
+}
+
+func (s *step) build(ctx context.Context, w *whole) {
+	defer close(w.built)
+	var operators pipe
+	if operators, w.err = s.pipe(ctx, w.stage, 0, len(w.stage.Operators), &s.Sizes); w.err != nil {
+		return
+	}
+	source, all := &scan.Source{Table: w.stage.table, Limits: s.limits(&s.Sizes, true)}, scan.Rows(w.Broadcast.Pieces)
+	rows := operators.Of(entire{source.Rows(w.Broadcast.Pieces), all})
+	if w.isSample {
+		if w.samples, w.err = sort.ReadSamples(ctx, rows); w.err == nil {
+			w.size = int64(w.samples.Size())
+		}
+	} else if w.table, w.err = broadcast.Build(ctx, rows, w.Set, s.roomFor(w)); w.err == nil {
+		w.size = w.table.Size()
+	}
+	s.pool.Take(w.size)
+	if o, ok := errors.AsType[*broadcast.Overflow](w.err); ok {
+		w.size, w.err = int64(float64(o.Bytes)*float64(all)/float64(max(o.Rows, 1))), bucket.ErrOverflow
+	}
+}
+
+// roomFor returns the bytes to which a broadcast may grow while the other sets do: its estimate, and
+// an even part of what all estimates leave. So whether it fits does not depend on which is built first.
+func (s *step) roomFor(w *whole) int64 {
+	var estimates, sets float64
+	for id, set := range s.Query.Sets {
+		estimate := plan.Footprint(set.Rows, set.Rows*set.RowBytes)
+		if s.wholes[id] != nil {
+			estimates, sets = estimates+estimate, sets+1
+		} else if set.Saved {
+			estimates, sets = estimates+estimate/float64(s.round.Ranks()), sets+1
+		}
+	}
+	own, room := plan.Footprint(w.Rows, w.Rows*w.RowBytes), s.Sizes.BuildRoom(s.round.Memory())
+	if estimates > room {
+		return int64(own * room / estimates)
+	}
+	return int64(own + (room-estimates)/sets)
+}
