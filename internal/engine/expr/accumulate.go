@@ -26,8 +26,12 @@ type counts struct{ byGroup[int64] }
 
 func (c *counts) update(v *vector, groups []int32) {
 	states := c.states
-	for _, g := range groups {
-		states[g]++
+	if len(states) == 1 {
+		states[0] += int64(len(groups))
+	} else {
+		for _, g := range groups {
+			states[g]++
+		}
 	}
 	for i, null := range v.null {
 		states[groups[i]] -= int64(null)
@@ -72,6 +76,14 @@ func (a *exactSums) update(v *vector, groups []int32) {
 		return
 	}
 	states, null := a.states, v.null
+	if len(states) == 1 && len(null) == 0 { // A register is quicker than one state, again and again.
+		var sum int128
+		for _, x := range v.ints {
+			sum, _ = sum.add(wide(x))
+		}
+		states[0].add(sum, int64(v.n))
+		return
+	}
 	for i, x := range v.ints[:len(groups)] {
 		s, count := &states[groups[i]], int64(1)
 		if i < len(null) {

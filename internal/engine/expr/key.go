@@ -62,7 +62,8 @@ func appendWord(dst []byte, x, sign uint64, more int) []byte {
 }
 
 func appendEscaped(dst []byte, s string) []byte {
-	if strings.IndexByte(s, 0) < 0 && strings.IndexByte(s, 1) < 0 {
+	const short = 8 // Three calls cost more than a loop over so many bytes.
+	if len(s) > short && strings.IndexByte(s, 0) < 0 && strings.IndexByte(s, 1) < 0 {
 		return append(dst, s...)
 	}
 	for _, b := range []byte(s) {

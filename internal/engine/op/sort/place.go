@@ -12,7 +12,7 @@ import (
 	"lockstep/internal/engine/plan"
 )
 
-// A Place is a plan.Operator's. A row's place depends only on its key, the samples, and how many rows its consumer got before it.
+// A Place is a plan.Operator's. A row's place depends only on the samples, and on the keys that its consumer has got.
 type Place struct {
 	ordering
 	samples *Samples
@@ -45,6 +45,7 @@ type placer struct {
 	ties   rand.PCG // Its seed is always the same.
 
 	keys               expr.Keys
+	heads              []head
 	places             columnar.Column
 	kept, wide, chosen columnar.Batch
 }
@@ -59,9 +60,7 @@ func (p *placer) take(in op.Batch, rows []int32) error {
 		if err := p.keyer.append(&p.keys, in, rows); err != nil {
 			return err
 		}
-		for i := range places {
-			places[i] = p.samples.place(p.keys.At(i), p.ties.Uint64())
-		}
+		p.samples.place(places, &p.keys, &p.ties, &p.heads)
 	}
 	all := stream.Widen(&p.wide, op.Keep(&p.kept, in.Batch, rows), p.out, p.keyer.leaves)
 	all.Columns[last] = p.places

@@ -1,6 +1,10 @@
 package sort
 
-import "lockstep/internal/data/columnar/mem"
+import (
+	"math/bits"
+
+	"lockstep/internal/data/columnar/mem"
+)
 
 // A ruler turns keys into numbers that have their order, as an arithmetic coder does. Taken as plain numbers, texts
 // would lie in clumps: digits use 10 of a byte's 256 values. It has marks for each position in a key; the last serve for all later ones.
@@ -54,4 +58,40 @@ func (r ruler) measure(key []byte, from int) (x uint64) {
 		x, rest = x+step*uint64(m[b]), step*uint64(m[b+1]-m[b])
 	}
 	return x
+}
+
+// A gap is the keys between two that were drawn, or beyond the outermost.
+type gap struct {
+	// They agree in so many bytes. From there on they measure from low to low+span.
+	shared    int
+	low, span uint64
+}
+
+// gapBefore returns the one before the ith of some keys, which may be one past the last.
+func (r ruler) gapBefore(drawn []draw, i int) (g gap) {
+	if i > 0 && i < len(drawn) {
+		g.shared = len(commonPrefix(drawn[i-1].key, drawn[i].key))
+	}
+	if i > 0 {
+		g.low = r.measure(drawn[i-1].key, g.shared)
+	}
+	if g.span = 1<<rulerBits - g.low; i < len(drawn) {
+		g.span = r.measure(drawn[i].key, g.shared) - g.low
+	}
+	return g
+}
+
+// divide returns how many of the gap's places lie before a key that measures x.
+func (g *gap) divide(places, x uint64) uint64 {
+	high, low := bits.Mul64(places, x-g.low)
+	before, _ := bits.Div64(high, low, g.span+1)
+	return before
+}
+
+func commonPrefix(a, b []byte) []byte {
+	n := 0
+	for n < min(len(a), len(b)) && a[n] == b[n] {
+		n++
+	}
+	return a[:n]
 }

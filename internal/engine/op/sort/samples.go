@@ -5,6 +5,7 @@ import (
 	"context"
 	"math"
 	"math/bits"
+	"math/rand/v2"
 	"slices"
 
 	"lockstep/internal/data/columnar/mem"
@@ -16,22 +17,21 @@ import (
 // Samples estimate what part of all rows comes before a key. They do not depend on the order in which they were
 // read, and use only integers, so every machine computes the same places. Goroutines may share them.
 type Samples struct {
+	// knots ends with one that is beyond all keys.
 	knots []knot
-	heads []uint64 // the first bytes of each knot's key, for a quick search
-	ruler ruler
-	// step is the usual distance between two knots on the ruler.
-	step uint64
-	size int
+	// All keys that were drawn begin with prefix. heads has what follows in each, for a quick search.
+	prefix []byte
+	heads  []head
+	ruler  ruler
+	size   int
 }
 
 // A knot is a key that was drawn.
 type knot struct {
 	key []byte
-	// Rows that have the key get the places from first to last. Those before it, back to the last knot's, are its gap.
+	// Rows that have the key get the places from first to last.
 	first, last uint64
-	// The keys in the gap agree in so many bytes. From there on they measure from low to low+span.
-	shared    int
-	low, span uint64
+	before      gap
 }
 
 // ReadSamples reads what a Sample gave.
@@ -49,8 +49,14 @@ func ReadSamples(ctx context.Context, rows op.Rows) (*Samples, error) {
 	}
 	drawn := tally(&keys)
 	s := &Samples{ruler: newRuler(drawn)}
-	s.tie(drawn)
-	const knotBytes = 72
+	drawn = weigh(drawn)
+	if s.tie(drawn); len(drawn) > 0 {
+		s.prefix = commonPrefix(drawn[0].key, drawn[len(drawn)-1].key)
+	}
+	for _, d := range drawn {
+		s.heads = append(s.heads, s.headOf(d.key))
+	}
+	const knotBytes = 96
 	s.size = keys.Size() + knotBytes*len(drawn) + len(s.ruler)*4*len(marks{})
 	return s, nil
 }
@@ -58,10 +64,10 @@ func ReadSamples(ctx context.Context, rows op.Rows) (*Samples, error) {
 // Size returns about the bytes that they take.
 func (s *Samples) Size() int { return s.size }
 
-// A draw is a key that was drawn so many times, each of which has so much weight.
+// A draw is a key that was drawn so many times. It stands for a weight of rows, of which some are its own. The rest are in the gap before it.
 type draw struct {
-	key           []byte
-	times, weight uint64
+	key                []byte
+	times, weight, own uint64
 }
 
 // unit is the weight of a sample, which is large so that it can be divided.
@@ -78,8 +84,9 @@ func tally(keys *expr.Keys) (drawn []draw) {
 	for _, key := range sorted {
 		if len(all) > 0 && bytes.Equal(all[len(all)-1].key, key) {
 			all[len(all)-1].times++
+			all[len(all)-1].weight += unit
 		} else {
-			all = append(all, draw{key, 1, unit})
+			all = append(all, draw{key: key, times: 1, weight: unit})
 		}
 	}
 	for i, d := range all {
@@ -88,7 +95,7 @@ func tally(keys *expr.Keys) (drawn []draw) {
 			times += all[end].times
 		}
 		for j := i + 1; j < end; j++ {
-			all[j].weight = unit * d.times / times
+			all[j].weight = d.weight * all[j].times / times
 		}
 		if times == 0 {
 			drawn = append(drawn, d)
@@ -97,88 +104,97 @@ func tally(keys *expr.Keys) (drawn []draw) {
 	return drawn
 }
 
-// tie makes the knots. A key that was drawn several times gets places for all its weight. One that was drawn once mostly
-// stands for keys that were not drawn, which lie in the gaps. Good and Turing's estimate says how much is its own.
-func (s *Samples) tie(drawn []draw) {
-	var once, twice uint64
+// weigh says how much of each key's weight is its own: all if it was drawn several times, and else what Good and Turing's estimate gives.
+// It also joins each few keys that were drawn once, since the gaps between single ones differ widely by chance.
+func weigh(drawn []draw) (kept []draw) {
+	const few = 4
+	var once, twice, carried uint64
 	for _, d := range drawn {
 		once, twice = once+uint64(mem.Bit(d.times == 1)), twice+uint64(mem.Bit(d.times == 2))
 	}
+	for i, d := range drawn {
+		if d.own = d.weight; d.times == 1 {
+			d.own = d.weight * min(2*twice, once) / once
+		}
+		if carried += d.weight; i%few == 0 || d.times > 1 || i == len(drawn)-1 {
+			d.weight, carried = carried, 0
+			kept = append(kept, d)
+		}
+	}
+	return kept
+}
+
+// tie makes the knots.
+func (s *Samples) tie(drawn []draw) {
 	const leastGap = unit / 16
 	var at uint64
 	for i, d := range drawn {
-		own := d.weight * d.times
-		if d.times == 1 {
-			own = own * min(2*twice, once) / once
-		}
-		k := knot{key: d.key, first: at + leastGap + d.weight*d.times - own}
-		if i > 0 {
-			before := drawn[i-1].key
-			for k.shared < min(len(before), len(d.key)) && before[k.shared] == d.key[k.shared] {
-				k.shared++
-			}
-			k.low = s.ruler.measure(before, k.shared)
-			k.span = s.ruler.measure(d.key, k.shared) - k.low
-		}
-		k.last = k.first + own
-		s.knots, s.heads, at = append(s.knots, k), append(s.heads, mem.Head(d.key)), k.last
+		at += leastGap + d.weight
+		s.knots = append(s.knots, knot{d.key, at - d.own, at, s.ruler.gapBefore(drawn, i)})
 	}
+	s.knots = append(s.knots, knot{first: at + unit, before: s.ruler.gapBefore(drawn, len(drawn))})
 	scale := math.MaxUint64 / (at + unit)
 	for i := range s.knots {
 		s.knots[i].first *= scale
 		s.knots[i].last *= scale
 	}
-	if n := len(drawn); n > 0 {
-		s.step = (s.ruler.measure(drawn[n-1].key, 0)-s.ruler.measure(drawn[0].key, 0))/uint64(n) + 1
+}
+
+// A head is 16 bytes of a key, as a number.
+type head struct{ high, low uint64 }
+
+func (s *Samples) headOf(key []byte) head {
+	rest, ok := bytes.CutPrefix(key, s.prefix)
+	if !ok {
+		beyond := -uint64(mem.Bit(bytes.Compare(key, s.prefix) > 0))
+		return head{beyond, beyond}
+	}
+	return head{mem.Head(rest), mem.Head(rest[min(len(rest), 8):])}
+}
+
+// below returns 1 if h is less than another, and else 0.
+func (h head) below(other head) uint64 {
+	_, borrow := bits.Sub64(h.low, other.low, 0)
+	_, borrow = bits.Sub64(h.high, other.high, borrow)
+	return borrow
+}
+
+// place gives each key a place. Of those that it may have, luck picks one.
+func (s *Samples) place(places []uint64, keys *expr.Keys, luck *rand.PCG, scratch *[]head) {
+	heads := mem.Resize(scratch, len(places))
+	for i := range heads {
+		heads[i], places[i] = s.headOf(keys.At(i)), 0
+	}
+	// All binary searches take each step together, so that none waits for its last load, or has a branch to mispredict.
+	for size := len(s.heads) + 1; size > 1; size -= size / 2 {
+		half := uint64(size / 2)
+		for i, h := range heads {
+			places[i] += half & -s.heads[places[i]+half-1].below(h)
+		}
+	}
+	for i, h := range heads {
+		key, at, found := keys.At(i), int(places[i]), false
+		if at < len(s.heads) && s.heads[at] == h {
+			at, found = s.search(key, at)
+		}
+		k, from := &s.knots[at], uint64(0)
+		if found {
+			offset, _ := bits.Mul64(k.last-k.first, luck.Uint64())
+			places[i] = k.first + offset
+			continue
+		}
+		if at > 0 {
+			from = s.knots[at-1].last
+		}
+		places[i] = from + k.before.divide(k.first-from, s.ruler.measure(key, k.before.shared))
 	}
 }
 
-// place returns that of a row. Of the places that its key may have, luck picks one.
-func (s *Samples) place(key []byte, luck uint64) uint64 {
-	if len(s.knots) == 0 {
-		return s.ruler.measure(key, 0) << (64 - rulerBits)
+// search returns the first knot, from some one on, whose key is not less than the given one.
+func (s *Samples) search(key []byte, from int) (_ int, found bool) {
+	if order := bytes.Compare(s.knots[from].key, key); order >= 0 {
+		return from, order == 0
 	}
-	i, found := s.search(key)
-	k := &s.knots[min(i, len(s.knots)-1)]
-	switch {
-	case found:
-		offset, _ := bits.Mul64(k.last-k.first, luck)
-		return k.first + offset
-	case i == 0: // The outer gaps have no end, so their places thin out with the distance.
-		return share(k.first, s.step, s.step+s.ruler.measure(k.key, 0)-s.ruler.measure(key, 0))
-	case i == len(s.knots):
-		return ^share(^k.last, s.step, s.step+s.ruler.measure(key, 0)-s.ruler.measure(k.key, 0))
-	}
-	from := s.knots[i-1].last
-	return from + share(k.first-from, s.ruler.measure(key, k.shared)-k.low, k.span+1)
-}
-
-// search returns the first knot whose key is not less than the given one.
-func (s *Samples) search(key []byte) (_ int, found bool) {
-	head := mem.Head(key)
-	from := countBelow(s.heads, head)
-	if from == len(s.heads) || s.heads[from] != head {
-		return from, false
-	}
-	alike := s.knots[from:]
-	if head < math.MaxUint64 {
-		alike = alike[:countBelow(s.heads[from:], head+1)]
-	}
-	i, found := slices.BinarySearchFunc(alike, key, func(k knot, key []byte) int { return bytes.Compare(k.key, key) })
+	i, found := slices.BinarySearchFunc(s.knots[from:len(s.heads)], key, func(k knot, key []byte) int { return bytes.Compare(k.key, key) })
 	return from + i, found
-}
-
-// countBelow is a binary search, in at least one number, without a branch to mispredict.
-func countBelow(sorted []uint64, x uint64) (n int) {
-	for size := len(sorted); size > 1; size -= size / 2 {
-		n += size / 2 & -mem.Bit(sorted[n+size/2-1] < x)
-	}
-	return n + mem.Bit(sorted[n] < x)
-}
-
-// share returns x*part/whole, for a part that is not above the whole.
-func share(x, part, whole uint64) uint64 {
-	high, low := bits.Mul64(x, part)
-	quotient, _ := bits.Div64(high, low, whole)
-	return quotient
 }

@@ -31,7 +31,7 @@ func (t *Top) Of(in op.Rows) op.Rows {
 		fields := t.withKeys(wanted)
 		return stream.Reading{Fields: fields, Start: func(out *stream.Out) (stream.Worker, error) {
 			if len(t.Keys) == 0 || t.limit() == 0 {
-				return head(t.limit(), out), nil
+				return firstRows(t.limit(), out), nil
 			}
 			all, err := t.keyer(t.Keys, fields)
 			if err != nil {
@@ -44,8 +44,8 @@ func (t *Top) Of(in op.Rows) op.Rows {
 	})
 }
 
-// head passes on the first rows that it gets.
-func head(left int, out *stream.Out) stream.Worker {
+// firstRows passes on the first rows that it gets.
+func firstRows(left int, out *stream.Out) stream.Worker {
 	var kept columnar.Batch
 	return stream.Worker{Take: func(in op.Batch, rows []int32) error {
 		rows = rows[:min(len(rows), left)]
