@@ -79,6 +79,7 @@ type worker struct {
 	// spokeAt is when its process last sent something, and ackedAt when its
 	// kernel had last acknowledged all that was sent to it.
 	spokeAt, ackedAt time.Duration
+	delays           delays // between its own messages
 	// lapse is how long retransmissions to it had gone unanswered at the last look,
 	// and lapses the most that they lately had before an answer came.
 	lapse  time.Duration

@@ -257,3 +257,24 @@ func TestAnOutageDoesNotDelayTheFindingOfDeathsForGood(t *testing.T) {
 		t.Errorf("the verdict is %v", failed)
 	}
 }
+
+func TestAWorkerIsNotSilentForAGapThatManyHaveComeBackFrom(t *testing.T) {
+	const ranks, gap = 100, 2 * time.Second
+	for delayed, want := range map[wire.Rank][]wire.Rank{1: {98, 99}, 10: {99}} {
+		d := newJob(t, ranks, true).Detector
+		for now := control.HeartbeatInterval; now <= 2*gap; now += control.HeartbeatInterval {
+			d.SetClock(now)
+			for r := range wire.Rank(ranks) {
+				if r < delayed && now < gap || r >= 98 && now > gap {
+					continue
+				}
+				d.Heard(r)
+			}
+		}
+		d.Probed(98, gap, 0)
+		d.Probed(99, gap, gap) // Its kernel is silent too, which no load explains.
+		if got := d.Silent(); !slices.Equal(got, want) {
+			t.Errorf("after %d were delayed, %v are silent", delayed, got)
+		}
+	}
+}

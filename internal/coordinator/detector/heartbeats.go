@@ -2,6 +2,7 @@ package detector
 
 import (
 	"slices"
+	"sync"
 	"time"
 
 	"lockstep/internal/proto/control"
@@ -30,6 +31,8 @@ const (
 	// lapsePeriod is the delayPeriod of a kernel's own lapses. It spans the pause between two
 	// bursts of data, and yet one outage does not delay the finding of deaths for good.
 	lapsePeriod = time.Minute
+	// It is load if one in loadedOneIn workers has been late, and at least leastLoaded. Any may then be loadFactor times as late.
+	loadedOneIn, leastLoaded, loadFactor = 20, 3, 3
 )
 
 // delays has the longest gap between any worker's messages, in this delayPeriod and
@@ -59,11 +62,12 @@ func (d *Detector) Late(r wire.Rank) bool {
 	return d.now-d.workers[r].spokeAt > 2*control.HeartbeatInterval
 }
 
-// Silent returns, in rising order, the ranks whose workers are Late. If most are, the network is the likelier cause, and it returns none.
+// Silent returns, in rising order, the ranks whose workers are Late by more than load explains, or whose kernels are too.
+// If most are, the network is the likelier cause, and it returns none.
 func (d *Detector) Silent() (ranks []wire.Rank) {
-	watched := 0
-	for r := range d.watched {
-		if watched++; d.Late(r) {
+	watched, excused := 0, sync.OnceValue(d.gapUnderLoad)
+	for r, w := range d.watched {
+		if watched++; d.Late(r) && (d.now-w.spokeAt > excused() || d.now-w.ackedAt > doubtAfter) {
 			ranks = append(ranks, r)
 		}
 	}
@@ -71,6 +75,21 @@ func (d *Detector) Silent() (ranks []wire.Rank) {
 		return nil
 	}
 	return ranks
+}
+
+// gapUnderLoad returns how long a healthy worker may be silent, going by the gaps that many have lately come back from.
+// A silent rank's work is done again by others. If load were taken for silence, that would add to the load, and silence more.
+func (d *Detector) gapUnderLoad() time.Duration {
+	var gaps []time.Duration
+	for _, w := range d.watched {
+		gaps = append(gaps, w.delays.longest())
+	}
+	many := max(leastLoaded, len(gaps)/loadedOneIn)
+	if many > len(gaps) {
+		return 0
+	}
+	slices.Sort(gaps)
+	return control.HeartbeatInterval + loadFactor*(gaps[len(gaps)-many]-control.HeartbeatInterval)
 }
 
 // Probed notes the result of control.Silence for a rank. A message that
@@ -83,7 +102,8 @@ func (d *Detector) Probed(r wire.Rank, sinceData, unanswered time.Duration) {
 	w.lapse = unanswered
 	w.ackedAt = max(w.ackedAt, d.now-unanswered)
 	if spokeAt := d.now - sinceData; spokeAt > w.spokeAt {
-		d.delays.current = max(d.delays.current, spokeAt-w.spokeAt)
+		w.delays.age(d.now, delayPeriod)
+		w.delays.current, d.delays.current = max(w.delays.current, spokeAt-w.spokeAt), max(d.delays.current, spokeAt-w.spokeAt)
 		w.spokeAt = spokeAt
 	}
 }
