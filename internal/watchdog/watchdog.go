@@ -132,13 +132,21 @@ func Wait(ctx context.Context, work func()) {
 // CallStep is Call for a step or a part of one, whose panic is an error too.
 func CallStep(step func() error) error {
 	return Call(func() (err error) {
-		defer func() {
-			if p := recover(); p != nil {
-				err = fmt.Errorf("the step panicked: %v\n%s", p, debug.Stack())
-			}
-		}()
-		return step()
+		Guard(step, func(result error) { err = result })
+		return err
 	})
+}
+
+// Guard is CallStep without another goroutine. It calls ended however the step ends, even if the caller's goroutine ends with it.
+func Guard(step func() error, ended func(error)) {
+	err := ErrExited
+	defer func() {
+		if p := recover(); p != nil {
+			err = fmt.Errorf("the step panicked: %v\n%s", p, debug.Stack())
+		}
+		ended(err)
+	}()
+	err = step()
 }
 
 // Call calls a program's own code, and returns ErrExited if that ends its goroutine. The caller's would end unseen.

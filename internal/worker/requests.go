@@ -27,16 +27,17 @@ func (r *Round) Serve(h exchange.Handler) {
 		if err := r.awaitMesh(ctx); err != nil {
 			return nil, err
 		}
-		err = watchdog.CallStep(func() (err error) {
+		watchdog.Guard(func() (err error) {
 			if reply, err = (*r.requests.handler.Load())(ctx, from, request); err != nil {
 				return err
 			}
 			return exchange.CheckSize("reply", reply)
+		}, func(result error) {
+			if err = result; err != nil && ctx.Err() == nil && r.ctx.Err() == nil { // The round's context ends a moment before the handler's.
+				r.requests.failed.CompareAndSwap(nil, new(err))
+				r.cancel()
+			}
 		})
-		if err != nil && ctx.Err() == nil && r.ctx.Err() == nil { // The round's context ends a moment before the handler's.
-			r.requests.failed.CompareAndSwap(nil, new(err))
-			r.cancel()
-		}
 		return reply, err
 	})
 }

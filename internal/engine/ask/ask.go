@@ -49,7 +49,9 @@ type Asker struct {
 	handlers map[Kind]Handler
 
 	mu       sync.Mutex
-	waiting  map[*Request]bool
+	waiting  []*Request
+	checked  int           // the last of those
+	now      time.Duration // in ticks
 	watching bool
 	late     map[int]bool
 	copies   map[cause]*tally
@@ -57,7 +59,7 @@ type Asker struct {
 
 // New returns the Asker of a round.
 func New(r Round) *Asker {
-	return &Asker{round: r, handlers: map[Kind]Handler{}, waiting: map[*Request]bool{}, late: map[int]bool{}, copies: map[cause]*tally{}}
+	return &Asker{round: r, handlers: map[Kind]Handler{}, late: map[int]bool{}, copies: map[cause]*tally{}}
 }
 
 // Rank returns this rank.

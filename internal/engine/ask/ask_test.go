@@ -213,3 +213,13 @@ func TestNobodyIsLateByLessThanASecondCopyWouldTake(t *testing.T) {
 		}
 	})
 }
+
+func TestAmongAThousandRequestsAMissingRankIsSoonNoticed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n := &network{takes: slices.Repeat([]time.Duration{5 * time.Second}, 1000), missingAt: map[int]time.Time{0: time.Now().Add(time.Second)}}
+		n.takes[0] = never
+		if winner, took := n.askAll(t, New(n)); winner != 1 || !near(took, 6*time.Second) {
+			t.Errorf("rank %d won after %v", winner, took)
+		}
+	})
+}

@@ -1,6 +1,9 @@
 package ask
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 const (
 	// Patience is the least that a request waits beyond its siblings: a few lost packets, or a busy server's turn.
@@ -14,6 +17,8 @@ const (
 	longestTurn = 12 * time.Second
 	// Waiting is counted in ticks, and not read from the clock. So an asker that was paused or had no core blames nobody.
 	tick = 25 * time.Millisecond
+	// If more requests wait, they take turns to be checked. So many are waited for much longer than a turn takes.
+	checksPerTick = 128
 )
 
 // A Group is requests that should take about equally long.
@@ -70,29 +75,44 @@ func (q *Request) why() Why {
 	return ""
 }
 
-// watch has a request's wait counted, and tells it when to ask another server, until stop is called.
-func (a *Asker) watch(q *Request) (stop func()) {
+// watch has a request's wait counted until unwatch, and wake called when it should ask another server.
+func (a *Asker) watch(q *Request, wake func()) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	a.waiting[q] = true
+	q.wake, q.countedAt, q.place, a.waiting = wake, a.now, len(a.waiting), append(a.waiting, q)
+	if q.late != "" {
+		go wake()
+	}
 	if !a.watching {
 		a.watching = true
 		time.AfterFunc(tick, a.tick)
 	}
-	return func() {
-		a.mu.Lock()
-		defer a.mu.Unlock()
-		delete(a.waiting, q)
+}
+
+func (a *Asker) unwatch(q *Request) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	q.count()
+	last := len(a.waiting) - 1
+	a.waiting[q.place], a.waiting[last].place = a.waiting[last], q.place
+	q.wake, a.waiting = nil, slices.Delete(a.waiting, last, last+1)
+}
+
+// count brings a request's wait up to date.
+func (q *Request) count() {
+	if now := q.group.asker.now; q.wake != nil {
+		q.waited, q.countedAt = q.waited+now-q.countedAt, now
 	}
 }
 
-// tick is one timer for all requests, of which a thousand may wait. It stops when none does.
+// tick is one timer for all requests. It stops when none waits.
 func (a *Asker) tick() {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	for q := range a.waiting {
-		q.waited += tick
-		q.check()
+	a.now += tick
+	for range min(len(a.waiting), checksPerTick) {
+		a.checked = (a.checked + 1) % len(a.waiting)
+		a.waiting[a.checked].check()
 	}
 	if a.watching = len(a.waiting) > 0; a.watching {
 		time.AfterFunc(tick, a.tick)
@@ -101,11 +121,19 @@ func (a *Asker) tick() {
 
 // check tells a request if it is late, once for each server.
 func (q *Request) check() {
-	if q.told {
+	if q.count(); q.told {
 		return
 	}
-	if why := q.why(); why != "" {
-		q.told = true
-		q.late <- why
+	q.late = q.why()
+	if q.told = q.late != ""; q.told && q.wake != nil {
+		go q.wake()
 	}
+}
+
+// takeLate returns why the last server is late, if it is and that is news.
+func (q *Request) takeLate() (why Why) {
+	q.group.asker.mu.Lock()
+	defer q.group.asker.mu.Unlock()
+	why, q.late = q.late, ""
+	return why
 }

@@ -49,17 +49,22 @@ func First[T any](ctx context.Context, g *Group, tries iter.Seq[Try[T]]) (T, err
 // When it has them all, the caller tells the group that it is Answered.
 type Request struct {
 	group *Group
-	late  chan Why
 	// from is the server that answered the last page. Those before it are asked no more, unless the servers are exhausted.
 	from      int
 	exhausted bool
 	byPeer    bool // the last page came from another rank
 
 	// The rest is guarded by the asker's mutex.
-	servers         []server // those asked so far
-	waited, askedAt time.Duration
-	timeouts        int
-	told            bool // that the last server is late
+	servers []server // those asked so far
+	// waited is as of countedAt on the asker's clock. askedAt is what it was when the last server was asked.
+	waited, countedAt, askedAt time.Duration
+	timeouts                   int
+	// told says that the last server is late. late is why, until another is asked.
+	told bool
+	late Why
+	// While a page is under way, it has a place among the asker's waiting requests, and wake is called if it is late.
+	place int
+	wake  func()
 }
 
 type server struct {
@@ -69,73 +74,113 @@ type server struct {
 }
 
 // Request begins one of the group's requests.
-func (g *Group) Request() *Request { return &Request{group: g, late: make(chan Why, 1)} }
+func (g *Group) Request() *Request { return &Request{group: g} }
 
 // Page is First for the next page. tries must have the same ranks each time.
-func Page[T any](ctx context.Context, q *Request, tries iter.Seq[Try[T]]) (none T, _ error) {
-	type result struct {
-		server int
-		answer T
-		err    error
-	}
-	var running sync.WaitGroup
-	defer running.Wait()
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
+func Page[T any](ctx context.Context, q *Request, tries iter.Seq[Try[T]]) (T, error) {
+	r := &race[T]{Request: q, tries: tries, next: q.from}
+	r.ctx, r.end = context.WithCancel(ctx)
+	defer r.end()
 
-	results, next, open := make(chan result), q.from, []int(nil)
-	start := func(server int, why Why) bool {
-		try, ok := nth(tries, server)
-		if !ok {
-			return false
-		}
-		ctx := q.asks(ctx, server, try.Rank, why)
-		open = append(open, server)
-		running.Go(func() {
-			answer, err := try.Do(ctx)
-			select {
-			case results <- result{server, answer, err}:
-			case <-ctx.Done():
-			}
-		})
-		return true
+	// Nearly every page needs only its first try, so that has no goroutine of its own. A thousand may be under way.
+	first, asked := r.enter(r.next, ""), len(q.servers)
+	if first == nil {
+		return r.answer, ErrDeclined
 	}
-	begin := func(why Why) {
-		if start(next, why) {
-			next++
+	r.mu.Lock()
+	r.next++
+	for range asked - r.next {
+		r.widen("")
+	}
+	r.mu.Unlock()
+	q.group.asker.watch(q, r.onLate)
+	first()
+	<-r.ctx.Done()
+	q.group.asker.unwatch(q)
+
+	r.mu.Lock() // No try begins after this.
+	if !r.decided {
+		r.err = ctx.Err()
+	}
+	r.mu.Unlock()
+	r.running.Wait()
+	return r.answer, r.err
+}
+
+// A race is the tries for one page.
+type race[T any] struct {
+	*Request
+	tries   iter.Seq[Try[T]]
+	ctx     context.Context // ends when it is decided
+	end     context.CancelFunc
+	running sync.WaitGroup
+
+	mu      sync.Mutex
+	next    int   // the server to ask
+	open    []int // those that have yet to answer
+	decided bool
+	answer  T
+	err     error
+}
+
+// enter returns the function that asks the nth server, or nil if there is no such server.
+func (r *race[T]) enter(server int, why Why) (run func()) {
+	try, ok := nth(r.tries, server)
+	if !ok {
+		return nil
+	}
+	ctx := r.asks(r.ctx, server, try.Rank, why)
+	r.open = append(r.open, server)
+	return func() {
+		answer, err := try.Do(ctx)
+		r.onResult(server, &answer, err)
+	}
+}
+
+// widen asks one more server. If there is none, those that were passed over are the last hope.
+func (r *race[T]) widen(why Why) {
+	if run := r.enter(r.next, why); run != nil {
+		r.next++
+		r.running.Go(run)
+		return
+	}
+	for r.exhausted = true; r.from > 0; {
+		r.from--
+		r.running.Go(r.enter(r.from, why))
+	}
+}
+
+func (r *race[T]) onLate() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.ctx.Err() != nil {
+		return
+	}
+	if why := r.takeLate(); why != "" {
+		r.widen(why)
+	}
+}
+
+func (r *race[T]) onResult(server int, answer *T, err error) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.ctx.Err() != nil {
+		return
+	}
+	r.open = slices.DeleteFunc(r.open, func(other int) bool { return other == server })
+	if err == nil {
+		r.answer = *answer
+		r.answeredBy(server, r.open)
+	} else if errors.Is(err, ErrDeclined) {
+		if server == r.next-1 {
+			r.widen(Declined)
+		}
+		if len(r.open) > 0 {
 			return
 		}
-		for q.exhausted = true; q.from > 0; { // Those that were passed over are the last hope.
-			q.from--
-			start(q.from, why)
-		}
 	}
-	for range max(len(q.servers)-q.from, 1) {
-		begin("")
-	}
-	if len(open) > 0 {
-		defer q.group.asker.watch(q)()
-	}
-	for len(open) > 0 {
-		select {
-		case <-ctx.Done():
-			return none, ctx.Err()
-		case why := <-q.late:
-			begin(why)
-		case r := <-results:
-			open = slices.DeleteFunc(open, func(server int) bool { return server == r.server })
-			switch {
-			case r.err == nil:
-				q.answeredBy(r.server, open)
-				return r.answer, nil
-			case !errors.Is(r.err, ErrDeclined):
-				return none, r.err
-			case r.server == next-1:
-				begin(Declined)
-			}
-		}
-	}
-	return none, ErrDeclined
+	r.decided, r.err = true, err
+	r.end()
 }
 
 func nth[T any](all iter.Seq[T], n int) (none T, ok bool) {
@@ -152,8 +197,8 @@ func (q *Request) asks(ctx context.Context, n, rank int, why Why) context.Contex
 	a := q.group.asker
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	if n == len(q.servers) {
-		q.servers, q.askedAt, q.told = append(q.servers, server{rank: rank}), q.waited, false
+	if q.count(); n == len(q.servers) {
+		q.servers, q.askedAt, q.told, q.late = append(q.servers, server{rank: rank}), q.waited, false, ""
 		if n > 0 {
 			c := cause{q.group.work, q.servers[0].rank, why}
 			if a.copies[c] == nil {
@@ -161,9 +206,6 @@ func (q *Request) asks(ctx context.Context, n, rank int, why Why) context.Contex
 			}
 			q.servers[n].tally = a.copies[c]
 			a.copies[c].asked++
-		}
-		if len(q.late) > 0 {
-			<-q.late // That was about the server before.
 		}
 		q.check()
 	}
