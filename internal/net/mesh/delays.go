@@ -7,13 +7,15 @@ import (
 	"lockstep/internal/proto/wire"
 )
 
-// A corner is slow if it takes slowMargin longer to answer a ping than slowFactor times what the median corner
-// takes. So none is slow if all are, as when this worker's own link is full. It then stays so for slowTime after its answer,
-// since a slow link is quick again as soon as nobody uses it.
+// A corner is slow if it takes slowMargin longer to answer a ping than slowFactor times what most corners
+// take. So none is slow if many are, as when this worker's own link is full or the machines are short of cores.
+// It then stays so for slowTime after its answer, since a slow link is quick again as soon as nobody uses it.
 const (
 	slowMargin = 400 * time.Millisecond
 	slowFactor = 3
 	slowTime   = 10 * time.Second
+	// Most are all but one in slowOneIn. Of few corners they are all but fewSlow, and at least half.
+	slowOneIn, fewSlow = 8, 3
 )
 
 // pingGap, times its neighbours, is the least time between a rank's pings to one corner, since each answer costs a write.
@@ -64,10 +66,8 @@ func (m *delayMeter) measure(l *link) {
 	d.used = false
 }
 
-func (m *delayMeter) onPing(l *link, flags wire.Flags) {
-	if flags.Has(wire.AckRequest) {
-		m.links.sendControl(l, wire.Frame{Kind: wire.Ping, Flags: wire.Fin})
-	} else if d := &m.corners[l.peer.index]; flags.Has(wire.Fin) && d.awaited == l {
+func (m *delayMeter) onAnswer(l *link) {
+	if d := &m.corners[l.peer.index]; d.awaited == l {
 		d.awaited, d.took = nil, m.now-d.pingedAt
 	}
 }
@@ -86,10 +86,10 @@ func (m *delayMeter) judge() {
 		}
 	}
 	slices.Sort(times)
-	changed := false
+	changed, most := false, max((len(times)-1)/2, len(times)-1-max(len(times)/slowOneIn, fewSlow))
 	for i := range m.corners {
 		d := &m.corners[i]
-		if d.awaited != nil && m.now-d.pingedAt >= slowMargin+slowFactor*times[(len(times)-1)/2] {
+		if d.awaited != nil && m.now-d.pingedAt >= slowMargin+slowFactor*times[most] {
 			d.slowUntil = m.now + slowTime
 		}
 		slow := m.now < d.slowUntil

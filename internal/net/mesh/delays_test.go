@@ -1,7 +1,9 @@
 package mesh
 
 import (
+	"slices"
 	"testing"
+	"time"
 
 	it "lockstep/internal/proto/identity/identitytest"
 	"lockstep/internal/proto/wire"
@@ -45,5 +47,20 @@ func TestAFrozenCornerIsLeftAndItsFramesAreReportedLost(t *testing.T) {
 	from.Send([]wire.Frame{request(from, to)})
 	if f := it.Await(t, to.frames); f.From != from.Peer {
 		t.Errorf("a frame came from %v", f.From)
+	}
+}
+
+func TestCornersAreSlowOnlyIfFewAre(t *testing.T) {
+	for _, test := range []struct{ corners, late, slow int }{{4, 2, 2}, {6, 3, 3}, {62, 7, 7}, {62, 20, 0}} {
+		m := newDelayMeter(&clock{now: 2 * time.Second}, &roster{neighbours: make([]*peer, test.corners)}, nil, func() {})
+		for i := range m.corners {
+			if m.corners[i].pingedAt = time.Second; i < test.late {
+				m.corners[i].awaited = new(link)
+			}
+		}
+		m.judge()
+		if slow := slices.DeleteFunc(m.corners, func(d delay) bool { return !d.slow }); len(slow) != test.slow {
+			t.Errorf("%+v: %d are slow", test, len(slow))
+		}
 	}
 }

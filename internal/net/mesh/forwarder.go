@@ -3,7 +3,6 @@ package mesh
 import (
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
 
 	"lockstep/internal/proto/wire"
@@ -260,11 +259,11 @@ func (fw *forwarder) retry(p *peer) {
 func (fw *forwarder) linkBroke(l *link) {
 	fw.reroute(new(l.out.pending()))
 	fw.unreported = append(fw.unreported, flow{fw.roster.self.Rank, l.peer.Rank})
-	fw.divert(l)
+	fw.divert(l, func(flow) bool { return true })
 	fw.lossTimer.setBy(fw.now + lossDelay)
 }
 
-// avoid keeps frames away from the corners that are absent or slow now. What such a corner has been given counts as lost.
+// avoid keeps frames away from the corners that are absent or slow now. What such a corner has been given for others counts as lost.
 func (fw *forwarder) avoid() {
 	avoided := make([]bool, fw.roster.Ranks)
 	for _, r := range fw.absent {
@@ -278,7 +277,7 @@ func (fw *forwarder) avoid() {
 		}
 	}
 	for _, l := range left {
-		fw.divert(l)
+		fw.divert(l, func(f flow) bool { return f.to != l.peer.Rank })
 		fw.lossTimer.setBy(fw.now)
 	}
 	for _, p := range fw.roster.neighbours {
@@ -286,15 +285,19 @@ func (fw *forwarder) avoid() {
 	}
 }
 
-// divert reroutes the frames that wait for l's credit, and notes the flows that l has carried for a report of their loss.
-func (fw *forwarder) divert(l *link) {
+// divert reroutes the frames that wait for l's credit, and notes some of the flows that l has carried for a report of their loss.
+func (fw *forwarder) divert(l *link, lost func(flow) bool) {
 	if channels := l.forwarding.channels; channels != nil {
 		for i := range channels {
 			fw.reroute(&channels[i].blocked)
 		}
 	}
-	fw.unreported = slices.AppendSeq(fw.unreported, maps.Keys(l.forwarding.carried))
-	l.forwarding.carried = nil
+	for f := range l.forwarding.carried {
+		if lost(f) {
+			fw.unreported = append(fw.unreported, f)
+			delete(l.forwarding.carried, f)
+		}
+	}
 }
 
 func (fw *forwarder) reportLosses() {
@@ -323,7 +326,9 @@ func (fw *forwarder) reportLoss(f flow) {
 
 func (fw *forwarder) sendLoss(to, about wire.Rank) {
 	receiver := wire.Peer{Rank: to, Incarnation: fw.roster.incarnations[to]}
-	fw.route(routedFrame{Frame: wire.LossFrame{About: about}.Frame().Addressed(fw.roster.job, fw.roster.self.Peer, receiver)})
+	report := wire.LossFrame{About: about}.Frame().Addressed(fw.roster.job, fw.roster.self.Peer, receiver)
+	report.Flags = wire.Merge // One corner has many flows.
+	fw.route(routedFrame{Frame: report})
 }
 
 // receiveLoss hears that frames between this rank and another may have been lost:

@@ -100,7 +100,7 @@ func (c *corner) send(l *link, f routedFrame, shortOfCredit bool) {
 	mayWait := false
 	switch {
 	case l != c.routes.direct(l.peer) || c.roster.corners() == nil:
-	case f.Kind.IsOfCall():
+	case f.Kind.IsOfCall() || f.Kind >= wire.FirstLinkKind:
 		mayWait = l.out.merger.addCall(&f, c.calls.next(c.roster.Columns, c.now), c.now)
 	case turnsHere && (f.Kind == wire.Data || f.Kind == wire.Offer):
 		mayWait = l.out.merger.add(&f, len(c.roster.axes[route.Row])+1, c.now)
@@ -110,6 +110,16 @@ func (c *corner) send(l *link, f routedFrame, shortOfCredit bool) {
 		c.timer.setBy(l.out.merger.due)
 	} else {
 		c.links.send(l, f)
+	}
+}
+
+// onPing takes an answer, or gives one. That may wait as a call's frames do, since it would cost a write of its own.
+func (c *corner) onPing(l *link, flags wire.Flags) {
+	if flags.Has(wire.AckRequest) {
+		answer := wire.Frame{Kind: wire.Ping, Flags: wire.Fin | wire.Merge}
+		c.send(l, routedFrame{Frame: answer.Addressed(c.roster.job, c.roster.self.Peer, l.peer.Peer)}, false)
+	} else if flags.Has(wire.Fin) {
+		c.delays.onAnswer(l)
 	}
 }
 

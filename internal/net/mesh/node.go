@@ -235,7 +235,7 @@ func (n *node) onControl(l *link, f *wire.Frame) error {
 	}
 	switch f.Kind {
 	case wire.Ping:
-		n.forwarder.delays.onPing(l, f.Flags)
+		n.forwarder.corner.onPing(l, f.Flags)
 	case wire.Credit:
 		return n.forwarder.receiveCredit(l, f.Credit())
 	case wire.Loss:
