@@ -14,10 +14,12 @@ func NewBatch(s *Schema) *Batch {
 
 // Rows returns the number of rows, which all columns must agree on.
 func (b *Batch) Rows() int {
-	if len(b.Columns) == 0 {
-		return 0
+	for i := range b.Columns {
+		if c := &b.Columns[i]; !c.Unread {
+			return c.Rows()
+		}
 	}
-	return b.Columns[0].Rows()
+	return 0
 }
 
 // Size returns the bytes that the rows take in memory. A dictionary vector counts
@@ -46,7 +48,9 @@ func (b *Batch) Widest() (size int) {
 // RangeSize returns the share of Size of rows from to to.
 func (b *Batch) RangeSize(from, to int) (n int) {
 	for i := range b.Columns {
-		n += b.Columns[i].RangeSize(from, to)
+		if c := &b.Columns[i]; !c.Unread {
+			n += c.RangeSize(from, to)
+		}
 	}
 	return n
 }
@@ -70,7 +74,9 @@ func (b *Batch) Append(src *Batch, from, to int) {
 // Gather appends the given rows of src, which may repeat.
 func (b *Batch) Gather(src *Batch, rows []int32) {
 	for i := range b.Columns {
-		b.Columns[i].Gather(&src.Columns[i], rows)
+		if b.Columns[i].Unread = src.Columns[i].Unread; !src.Columns[i].Unread {
+			b.Columns[i].Gather(&src.Columns[i], rows)
+		}
 	}
 }
 

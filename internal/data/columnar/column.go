@@ -22,6 +22,10 @@ type Column struct {
 	Dictionary *Dictionary
 	Indexes    []int32
 	merged     *dictionaryMerger // if Dictionary is the column's own
+
+	// Unread says that it is a member of a struct that a reader was told to leave out. It then has no
+	// rows. A Batch's Rows, RangeSize and Gather pass over it, and nothing else may be given it.
+	Unread bool
 }
 
 // Null reports whether a slot holds no value.

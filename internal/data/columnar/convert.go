@@ -35,6 +35,8 @@ type origin struct {
 	claimed bool
 	// constant, if not nil, is the value of an absent leaf in every row.
 	constant []byte
+	// unread is for a Column that is Unread.
+	unread bool
 }
 
 // NewConversion returns the conversion from a file's schema to its table's. Constants
@@ -60,6 +62,32 @@ func (v *Conversion) Select(fields ...int) *Conversion {
 	return chosen
 }
 
+// Members returns the conversion that reads only some members of structs. A path is a field, and then a
+// member at each depth. Of a field that begins a path, the leaves below no path are Unread.
+func (v *Conversion) Members(paths [][]int) *Conversion {
+	only, types := &Conversion{v.file, v.table, slices.Clone(v.origins)}, v.table.Types()
+	for _, path := range paths {
+		for _, leaf := range v.table.LeavesOf(path[:1]) {
+			only.origins[leaf] = origin{leaf: -1, unread: true}
+		}
+	}
+	for _, path := range paths {
+		t, first := types[path[0]], v.table.Fields[path[0]].First
+		for _, member := range path[1:] {
+			t, first = t.Children[member], first+countLeaves(t.Children[:member]...)
+		}
+		copy(only.origins[first:], v.origins[first:first+countLeaves(t)])
+	}
+	return only
+}
+
+func countLeaves(types ...Type) (n int) {
+	for _, t := range types {
+		n += mem.Bit(t.Form == Value) + countLeaves(t.Children...)
+	}
+	return n
+}
+
 // Table returns the schema that rows are converted to.
 func (v *Conversion) Table() *Schema { return v.table }
 
@@ -75,7 +103,7 @@ func (v *Conversion) FileLeaves(yield func(leaf int) bool) {
 // Unchanged returns the file's leaf for one of the table's, if the same pages would stand for both.
 func (v *Conversion) Unchanged(leaf int) (own int, ok bool) {
 	source := v.origins[leaf]
-	return source.leaf, !source.absent && v.file.Leaves[source.leaf].HasPagesOf(&v.table.Leaves[leaf])
+	return source.leaf, !source.absent && !source.unread && v.file.Leaves[source.leaf].HasPagesOf(&v.table.Leaves[leaf])
 }
 
 // HasPagesOf reports whether both leaves are flat fields whose pages mean the same.
@@ -197,6 +225,8 @@ func (r *Converter) Convert(b *Batch, read func(*Batch) (rows int, err error)) e
 	own := r.own.Columns
 	for i, source := range r.origins {
 		switch c := &b.Columns[i]; {
+		case source.unread:
+			c.Unread = true
 		case r.constants[i] != nil:
 			clear(mem.Extend(&c.Indexes, rows))
 			c.SettleIndexes(r.constants[i], rows)

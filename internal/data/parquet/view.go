@@ -49,6 +49,14 @@ func (v *View) Select(fields ...int) *View {
 	return &View{File: v.File, Schema: chosen.Table(), conversion: chosen, partial: true}
 }
 
+// Members is Select for members of structs: see columnar.Conversion.Members.
+func (v *View) Members(paths [][]int) *View {
+	if len(paths) == 0 {
+		return v
+	}
+	return &View{File: v.File, Schema: v.Schema, conversion: v.conversion.Members(paths), partial: true}
+}
+
 // Weigh returns the part of a row group's Bytes and Size that the view reads.
 func (v *View) Weigh(g *Group) (bytes, size int64) {
 	for leaf := range v.conversion.FileLeaves {

@@ -18,6 +18,8 @@ import (
 type Opener struct {
 	// Schema is that of the rows that are read: the chosen fields of the whole table.
 	Schema *columnar.Schema
+	// Members, if there are any, are all that is read of some of its structs: see parquet.View.Members. Set them before Table.Choose.
+	Members [][]int
 
 	whole   *columnar.Schema
 	chosen  []int
@@ -37,7 +39,9 @@ func (o *Opener) choose(whole *columnar.Schema, chosen []int) {
 	o.Schema, o.whole, o.chosen = whole.Select(chosen...), whole, chosen
 }
 
-func (o *Opener) readsAll() bool { return len(o.Schema.Fields) == len(o.whole.Fields) }
+func (o *Opener) readsAll() bool {
+	return len(o.Schema.Fields) == len(o.whole.Fields) && len(o.Members) == 0
+}
 
 // keptFooters bounds what Open remembers. A rank reads the same few files in every round.
 const keptFooters = 64
@@ -168,7 +172,7 @@ func (o *Opener) view(footer *parquet.File, f File) (*parquet.View, error) {
 	if err != nil || o.readsAll() {
 		return v, err
 	}
-	return v.Select(o.chosen...), nil
+	return v.Select(o.chosen...).Members(o.Members), nil
 }
 
 // Conflict returns how the table's files disagree on a field, which then cannot be read.

@@ -14,6 +14,7 @@ import (
 	"lockstep/internal/data/table"
 	"lockstep/internal/engine/key"
 	"lockstep/internal/engine/memory"
+	"lockstep/internal/engine/op/compute"
 	"lockstep/internal/engine/plan"
 	"lockstep/internal/engine/where"
 	"lockstep/store"
@@ -22,9 +23,10 @@ import (
 // A Table is an input as a query reads it.
 type Table struct {
 	*table.Opener
-	// Filter rejects some of a Source's rows.
-	Filter *where.Filter
-	Format *key.Format
+	// Filter rejects some of a Source's rows, which a join then counts. Condition drops some.
+	Filter    *where.Filter
+	Condition *compute.Filter
+	Format    *key.Format
 }
 
 // A Piece is rows of one file.
@@ -54,6 +56,9 @@ type Input struct {
 // Inputs returns the inputs for some pieces. Those that have Bytes must be added to a Fetcher.
 func (t *Table) Inputs(pieces []Piece) (inputs []*Input) {
 	for _, p := range pieces {
+		if len(t.Members) > 0 { // The other members lie between them.
+			p.Offset, p.Bytes = 0, 0
+		}
 		inputs = append(inputs, &Input{Piece: p, table: t, ready: make(chan struct{})})
 	}
 	return inputs

@@ -1,15 +1,19 @@
 package scan
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
 	"sync"
 
 	"lockstep/internal/data/columnar"
+	"lockstep/internal/data/columnar/mem"
 	"lockstep/internal/data/parquet"
 	"lockstep/internal/data/table"
 	"lockstep/internal/engine/op"
+	"lockstep/internal/engine/op/compute"
+	"lockstep/internal/engine/op/stream"
 	"lockstep/internal/engine/plan"
 	"lockstep/internal/engine/split"
 	"lockstep/internal/engine/where"
@@ -28,6 +32,11 @@ func Open(t *plan.Table, s *plan.Scan) (*Table, error) {
 		}
 	}
 	opened := &Table{Opener: table.NewOpener(whole, s.Fields)}
+	if opened.Members = s.Members; s.Filter != nil {
+		if opened.Condition, err = compute.NewFilter(s.Filter, opened.Schema); err != nil {
+			return nil, err
+		}
+	}
 	opened.Filter, err = where.Compile(s.Where, opened.Schema, own)
 	return opened, err
 }
@@ -72,7 +81,7 @@ func (s *Source) Open(ctx context.Context, m op.Morsel) (op.Rows, error) {
 		return nil, fmt.Errorf("the rows %d to %d are not a morsel of this scan", m.From, m.To)
 	}
 	context.AfterFunc(ctx, r.release)
-	return r, nil
+	return r.passing(), nil
 }
 
 // Rows returns the rows of some pieces without a Fetcher. Each reading fetches what it needs as it goes.
@@ -81,13 +90,26 @@ func (s *Source) Rows(pieces []Piece) op.Rows {
 	for _, in := range r.inputs {
 		in.Offset, in.Bytes = 0, 0
 	}
-	return r
+	return r.passing()
 }
 
 type rows struct {
 	source  *Source
 	inputs  []*Input
 	reading sync.RWMutex // keeps release from a reading that is being cancelled
+
+	mu sync.Mutex // for what earlier readings have found
+	// decoded has the fields that they have read.
+	decoded []int
+	// rejected is nil until one with a single consumer has ended.
+	rejected *stream.Marks
+}
+
+func (r *rows) passing() op.Rows {
+	if condition := r.source.Table.Condition; condition != nil {
+		return condition.Of(r)
+	}
+	return r
 }
 
 func (r *rows) release() {
@@ -111,48 +133,96 @@ func (r *rows) release() {
 
 func (r *rows) Schema() *columnar.Schema { return r.source.Table.Schema }
 
-// Read decodes all fields in the last reading, so that a damaged file fails the job whatever is wanted of it.
+// plan returns a reading for so many consumers, and the fields that it decodes. The last one has all that no other has
+// had, so that a damaged file fails the job whatever is wanted of it.
+func (r *rows) plan(want op.Want, consumers int) (all reading, fields []int) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	schema, filter := r.Schema(), r.source.Table.Filter
+	if all.known = r.rejected; all.known != nil {
+		filter = nil
+	} else if filter != nil && !want.Last && consumers == 1 {
+		all.noting = new(stream.Marks)
+	}
+	if r.source.Table.Filter != nil && !want.Again {
+		want.Copy = nil
+	}
+	wanted, needed := want.FieldsOf(schema), slices.Repeat([]bool{want.Last}, len(schema.Fields))
+	for _, field := range r.decoded {
+		needed[field] = false
+	}
+	for _, field := range slices.Concat(wanted, filter.Fields()) {
+		needed[field] = true
+	}
+	for field, is := range needed {
+		if is || want.Copy != nil {
+			fields = append(fields, field)
+		}
+	}
+	for i, field := range wanted {
+		wanted[i], _ = slices.BinarySearch(fields, field)
+	}
+	all.want, all.schema = want, schema.Select(fields...)
+	all.filter, all.columns = filter.On(all.schema), all.schema.LeavesOf(wanted)
+	return all, fields
+}
+
 func (r *rows) Read(ctx context.Context, want op.Want, to ...op.Consumer) error {
 	r.reading.RLock()
 	defer r.reading.RUnlock()
-	s, schema := r.source, r.Schema()
-	all, options := reading{want: want, columns: schema.LeavesOf(want.Fields)}, s.Limits.forRows(want, len(to))
-	if !want.Again {
-		all.filter = s.Table.Filter
+	all, fields := r.plan(want, len(to))
+	limits, batches := &r.source.Limits, &r.source.batches
+	options := limits.forRows(want, len(to))
+	if all.want.Copy != nil {
+		options.Copying = limits.copying(want.Copy, len(to))
+	} else if !want.Last && len(want.Fields) > 0 {
+		options, batches = limits.forKeys(len(to)), new(op.Spares[columnar.Batch])
 	}
-	batches := &s.batches
-	if !want.Last && len(want.Fields) > 0 {
-		fields := slices.Concat(want.Fields, slices.DeleteFunc(all.filter.Fields(), func(field int) bool { return slices.Contains(want.Fields, field) }))
-		schema, options, batches = schema.Select(fields...), s.Limits.forKeys(fields, len(to)), new(op.Spares[columnar.Batch])
-		all.filter, all.columns = all.filter.On(schema), schema.LeavesOf(nil)[:len(all.columns)]
-	} else if want.Copy != nil && all.filter == nil {
-		options.Copying = s.Limits.copying(want.Copy, len(to))
-	}
+	options.Fields = fields
 	all.scan = Start(ctx, r.inputs, options)
 	defer all.scan.Close()
-	return op.Feed(ctx, to, func(ctx context.Context, c op.Consumer) error {
+	err := op.Feed(ctx, to, func(ctx context.Context, c op.Consumer) error {
 		defer context.AfterFunc(ctx, all.scan.Cancel)()
 		one := all
 		one.to, one.batch = c, batches.Get()
 		defer batches.Put(one.batch)
-		if one.batch.Columns == nil {
-			*one.batch = *columnar.NewBatch(schema)
+		for i := range mem.Resize(&one.batch.Columns, len(all.schema.Leaves)) {
+			one.batch.Columns[i].Reset(&all.schema.Leaves[i])
 		}
 		return all.scan.EachSegment(func(s *Segment) error { return one.segment(ctx, s) })
 	})
+	if err == nil && !want.Last {
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		r.decoded, r.rejected = append(r.decoded, fields...), cmp.Or(r.rejected, all.noting)
+	}
+	return err
 }
 
 // A reading is one consumer's part of a Read.
 type reading struct {
 	want    op.Want
 	scan    *Scan
-	filter  *where.Filter
-	columns []int // of batch, that are wanted
+	schema  *columnar.Schema // of batch
+	columns []int            // of batch, that are wanted
+	// The rejected rows are known, or else filter finds them. They then go into noting, unless that is nil.
+	filter        *where.Filter
+	known, noting *stream.Marks
 
 	to       op.Consumer
 	batch    *columnar.Batch
 	chosen   columnar.Batch
 	rejected []int32
+}
+
+// reject finds the rejected rows of the batch, which has some offset.
+func (r *reading) reject(offset int64) []int32 {
+	if r.known != nil {
+		r.rejected = r.known.Among(r.rejected[:0], offset, r.batch.Rows())
+	} else if r.rejected = r.filter.Reject(r.rejected[:0], r.batch); r.noting != nil {
+		r.noting.Add(offset, r.rejected)
+	}
+	return r.rejected
 }
 
 func (r *reading) segment(ctx context.Context, s *Segment) error {
@@ -171,8 +241,8 @@ func (r *reading) segment(ctx context.Context, s *Segment) error {
 			}
 		}
 		defer r.want.Advance(r.batch.Rows())
-		r.rejected = r.filter.Reject(r.rejected[:0], r.batch)
-		return r.to.Take(op.Batch{Batch: op.Choose(&r.chosen, r.batch, r.columns), Offset: s.Offset + first - s.From, Rejected: r.rejected})
+		offset := s.Offset + first - s.From
+		return r.to.Take(op.Batch{Batch: op.Choose(&r.chosen, r.batch, r.columns), Offset: offset, Rejected: r.reject(offset)})
 	})
 	if err != nil || r.to.End == nil {
 		return err
@@ -200,9 +270,9 @@ func (l *Limits) forRows(want op.Want, readers int) Options {
 }
 
 // forKeys returns how some readers read a few fields. Those of a row group are a small read, and only segments are fetched side by side.
-func (l *Limits) forKeys(fields []int, readers int) Options {
+func (l *Limits) forKeys(readers int) Options {
 	return Options{SegmentBytes: 1 << 20, Ahead: mostFetches, ReadOptions: parquet.ReadOptions{
-		Fields: fields, BatchBytes: l.KeyBytes, Window: l.Window / 4, PageBytes: l.PageBytes / readers, RowBytes: l.RowBytes, Encoded: true,
+		BatchBytes: l.KeyBytes, Window: l.Window / 4, PageBytes: l.PageBytes / readers, RowBytes: l.RowBytes, Encoded: true,
 	}}
 }
 

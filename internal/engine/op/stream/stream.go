@@ -56,17 +56,17 @@ func (r *rows) Read(ctx context.Context, want op.Want, to ...op.Consumer) error 
 }
 
 // A Reader is Of for an operator that has a Read of its own. The zero value is ready for the readings of one morsel.
-type Reader struct{ noted atomic.Pointer[yields] }
+type Reader struct{ noted atomic.Pointer[Marks] }
 
 // Read is op.Rows.Read, for the rows that a Reading makes of others.
 func (r *Reader) Read(ctx context.Context, in op.Rows, want op.Want, reading Reading, to ...op.Consumer) error {
-	var known, noting *yields
+	var known, noting *Marks
 	if want.Again {
 		if known = r.noted.Load(); known == nil {
 			return errors.New("rows are asked for by their offsets, but no single consumer has read them before")
 		}
 	} else if !want.Last && len(to) == 1 {
-		noting = new(yields)
+		noting = new(Marks)
 	}
 	want.Fields, want.Added, want.Copy = reading.Fields, want.Added+reading.Added, nil
 	if len(want.Fields) == 0 {
@@ -106,7 +106,7 @@ type Out struct {
 	// To is there for its Groups. Batches go through Give.
 	To op.Consumer
 
-	noting *yields
+	noting *Marks
 	// base and bucket are of the batch that is being taken, and offset is that of the next one that is given.
 	base, offset int64
 	bucket       int
@@ -114,11 +114,11 @@ type Out struct {
 }
 
 // enter returns the rows of a batch that the Worker gets.
-func (o *Out) enter(b op.Batch, known *yields) []int32 {
+func (o *Out) enter(b op.Batch, known *Marks) []int32 {
 	if o.base, o.bucket = b.Offset, b.Bucket; known == nil {
 		return Passing(b, &o.rows)
 	}
-	o.offset, o.rows = known.before(b.Offset), known.givers(o.rows[:0], b.Offset, b.Rows())
+	o.offset, o.rows = known.before(b.Offset), known.Among(o.rows[:0], b.Offset, b.Rows())
 	if len(o.rows) == b.Rows() {
 		return expr.All(b.Rows())
 	}
@@ -133,7 +133,7 @@ func (o *Out) Give(b *columnar.Batch, from []int32) error {
 		return nil
 	}
 	if o.noting != nil {
-		o.noting.add(o.base, from)
+		o.noting.Add(o.base, from)
 	}
 	o.offset += int64(n)
 	return o.To.Take(op.Batch{Batch: b, Offset: o.offset - int64(n), Bucket: o.bucket, Blank: n})
