@@ -98,6 +98,7 @@ func prepare(ctx context.Context, s *lockstep.Saved) (*planner.Query, error) {
 		}
 	}
 	for i, scan := range planned.Scans {
+		scanned[i].Members = scan.Members
 		t, err := planner.NewTable(ctx, scan.Table, scanned[i], scan.Schema, scan.Fields)
 		if err != nil {
 			return nil, err

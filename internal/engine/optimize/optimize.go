@@ -35,6 +35,8 @@ type Scan struct {
 	Filter *expr.Expr // or nil
 	// Sampled is the fields that the estimates need, and Fields, in a Result, those that are read. Both are in order.
 	Sampled, Fields []int
+	// Members, in a Result, are as in a plan.Scan.
+	Members [][]int
 
 	// A Survey sets the rest.
 

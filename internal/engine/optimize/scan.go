@@ -30,7 +30,8 @@ func (o *optimizer) lowerScan(n *node, needed []int, padded bool) relation {
 		s.Schema = must(s.Schema.Nullable(columnsOf(slices.DeleteFunc(slices.Clone(values), func(v *expr.Expr) bool { return !isKept(v) })...)...))
 	}
 	place := placeIn(s.Fields)
-	spec := plan.Scan{Table: s.number, Fields: s.Fields, Filter: s.Filter.MapColumns(place), Members: members(read, place)}
+	s.Members = members(read, place)
+	spec := plan.Scan{Table: s.number, Fields: s.Fields, Filter: s.Filter.MapColumns(place), Members: s.Members}
 	// Until it is returned, the columns of rows are the table's fields.
 	fields := mapped(s.Fields, func(f int) *expr.Expr { return expr.Column(f, expr.Type{}) })
 	rows := finish(&flow.Node{Scan: &flow.Scan{Scan: spec, Read: s.Rows}}, n.rows, fields, pick(s.Schema.Fields, s.Fields), mapped(s.Fields, s.FieldBytes))
