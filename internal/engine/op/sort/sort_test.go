@@ -152,7 +152,7 @@ func TestPlacesAreEvenAmongMoreBucketsThanSamples(t *testing.T) {
 			return float64(counts[buckets-1-but]*buckets) / n
 		}
 		few, many, most := load(8, 0), load(300, 0), load(10_000, 100)
-		if t.Logf("%s: the loads are %.2f, %.2f and %.2f", name, few, many, most); few > 2 || many > 20 || most > 8 {
+		if t.Logf("%s: the loads are %.2f, %.2f and %.2f", name, few, many, most); few > 2 || many > 20 || most > 5 {
 			t.Fail()
 		}
 	}
