@@ -49,9 +49,16 @@ type Server struct {
 	loading             time.Duration
 	received, uploading atomic.Int64 // rows and bytes
 
+	// refetching has a token for each table of another rank's buckets that is being fetched from the makers.
+	refetching chan struct{}
+
 	mu     sync.Mutex
 	others map[split.Span]*holding
 }
+
+// Such a fetch asks every rank. So that they do not crowd out a rank's own, they have about mostRefetchCalls
+// together, and the rest wait their turn. By then their owners have often saved the rows.
+const mostRefetchCalls, leastRefetches = 1024, 2
 
 // A holding is a table, and the task that makes it fit for lookups.
 type holding struct {
@@ -99,6 +106,7 @@ func (t *task) ended() bool {
 // NewServer returns one that works until ctx ends. It takes over what it can use from the worker's last, if there is one, whose ctx must have ended.
 func NewServer(ctx context.Context, c Config, last *Server) *Server {
 	s := &Server{Config: c, ctx: ctx, own: map[split.Span]*holding{}, others: map[split.Span]*holding{}, filled: newTask(), complete: newTask()}
+	s.refetching = make(chan struct{}, max(mostRefetchCalls/c.Layout.Ranks, leastRefetches))
 	kept := last.end()
 	given := c.Layout.Given(int(c.Round.Rank()), plan.Below(c.Layout.Buckets))
 	// Useless tables go first, since new ones need their memory.
@@ -263,9 +271,19 @@ func (s *Server) standIn(buckets split.Span) *holding {
 
 // copy fills the table of another rank's buckets: from the store as far as they are there, and otherwise from the makers.
 func (s *Server) copy(h *holding) error {
-	share, posted, err := s.about(s.Layout.Owner(int(h.buckets.From)))
+	owner := s.Layout.Owner(int(h.buckets.From))
+	share, posted, err := s.about(owner)
 	if err == nil && s.fills(h.buckets) && !posted.OK {
-		err = s.fetch(&s.Pool.spare, h)
+		select {
+		case s.refetching <- struct{}{}:
+		default:
+			s.refetching <- struct{}{} // Those who have the tokens end with the round.
+			share, posted, err = s.about(owner)
+		}
+		if err == nil && !posted.OK {
+			err = s.fetch(&s.Pool.spare, h)
+		}
+		<-s.refetching
 	}
 	if err == nil {
 		err = s.load(h, share, posted, &s.Pool.spare)

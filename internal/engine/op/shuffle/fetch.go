@@ -87,23 +87,15 @@ func (f *Filling) newFetch(buckets split.Span, each func(int64, []byte) error) *
 // a maker that falls behind is late for that, and second makers keep up with the rest by working on its morsels side by side.
 func (g *fetch) follow(ctx context.Context, running *errgroup.Group, maker int) {
 	running.Go(func() error {
-		for n, t := range g.tiers[:g.Morsels[maker]] {
-			fetched, answers := make(chan struct{}), g.tiers[n:n+1]
-			if n == g.Morsels[maker]-1 {
-				answers = g.tiers[n:]
-			}
+		last := g.Morsels[maker] - 1
+		for n, t := range g.tiers[:last] {
+			fetched := make(chan struct{})
 			running.Go(func() error {
-				asked, err := g.morsel(ctx, maker, n)
-				if err != nil {
-					return err
+				err := g.answer(ctx, maker, n, g.tiers[n:n+1])
+				if err == nil {
+					close(fetched)
 				}
-				close(fetched)
-				for _, t := range answers {
-					if t.siblings.Answered(asked) {
-						close(t.most)
-					}
-				}
-				return nil
+				return err
 			})
 			select {
 			case <-fetched:
@@ -112,8 +104,22 @@ func (g *fetch) follow(ctx context.Context, running *errgroup.Group, maker int) 
 				return ctx.Err()
 			}
 		}
-		return nil
+		return g.answer(ctx, maker, last, g.tiers[last:])
 	})
+}
+
+// answer fetches a morsel, and counts it as its maker's answer in some tiers.
+func (g *fetch) answer(ctx context.Context, maker, n int, tiers []tier) error {
+	asked, err := g.morsel(ctx, maker, n)
+	if err != nil {
+		return err
+	}
+	for _, t := range tiers {
+		if t.siblings.Answered(asked) {
+			close(t.most)
+		}
+	}
+	return nil
 }
 
 // makersOf places the nth morsel of a first maker like a bucket of its partition, so that each has another second maker. Neighbouring
