@@ -1,16 +1,16 @@
 // Package run does one rank's share of a round, in a worker. It decides nothing but whether to leave its work to a later round.
 //
-//	step.go     reads the plan, and sets up what serves other ranks
-//	query.go    a plan's tables, sets and sizes, as the operators need them
+//	step.go       reads the plan, and sets up what serves other ranks
+//	query.go      a plan's tables, sets and sizes, as the operators need them
 //	operators.go  the package of each operator that asks no other rank
-//	sets.go     the sets that a rank holds, in one pool of memory
-//	fill.go     makes and fetches the rows of a set
-//	work.go     the order of a rank's own work, and leaving it
-//	scanning.go  a table's rows, through a chain of lookups
-//	actions.go  the other kinds of that work
-//	output.go  where their rows go
-//	stage.go    drives morsels through a stage
-//	late.go     says when others would do the work sooner
+//	sets.go       the sets that a rank holds, in one pool of memory
+//	fill.go       makes and fetches the rows of a set
+//	work.go       the order of a rank's own work, and leaving it
+//	scanning.go   a table's rows, through a chain of lookups
+//	actions.go    the other kinds of that work
+//	output.go     where their rows go
+//	stage.go      drives morsels through a stage
+//	late.go       says when others would do the work sooner
 package run
 
 import (
@@ -78,8 +78,10 @@ type step struct {
 }
 
 // Step is the engine's lockstep.Step.
-func Step(ctx context.Context, r *lockstep.Round) (err error) {
-	s := &step{worker: lockstep.Cached[worker](r), round: r, rank: int(r.Rank()), asker: ask.New(r), began: time.Now()}
+func Step(ctx context.Context, r *lockstep.Round) error { return stepWith(ctx, r, ask.New(r)) }
+
+func stepWith(ctx context.Context, r *lockstep.Round, asker *ask.Asker) (err error) {
+	s := &step{worker: lockstep.Cached[worker](r), round: r, rank: int(r.Rank()), asker: asker, began: time.Now()}
 	if err := s.open(); err != nil {
 		return lockstep.Fatal(fmt.Errorf("reading the round's plan: %w", err))
 	}
