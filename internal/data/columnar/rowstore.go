@@ -234,6 +234,13 @@ func (r *RowStore) gatherRepeated(dst []Column, rows []int32) {
 //go:noinline
 func (r *RowStore) fetch(starts []int, rows []int32) (sum byte) {
 	all, data, starts := r.starts, r.data, starts[:len(rows)]
+	if size := r.fixed; size > 0 && len(data) == size*r.Rows() { // Rows of one size take one miss less to find.
+		for i, row := range rows {
+			start := int(row) * size
+			starts[i], sum = start, sum+data[start]+data[start+size>>1]+data[start+size-1]
+		}
+		return sum
+	}
 	for i, row := range rows {
 		starts[i] = all[row]
 	}

@@ -7,6 +7,8 @@ type Groups struct {
 	// rows has each key's rows together, from starts[key] to starts[key+1]. If no
 	// key has several there are no starts, and rows[key+1] is its row or None.
 	rows, starts []int32
+	// inOrder says that the one row of each key has its number, which spares a cache miss.
+	inOrder bool
 }
 
 // Range is the rows From to To, not including To.
@@ -15,12 +17,12 @@ type Range struct{ From, To int32 }
 // NewGroups groups rows by their keys, which are numbers below n. A key's rows
 // come as they do in order, which must cover each row once.
 func NewGroups(keyOf []int32, n int, order []Range) *Groups {
-	g := &Groups{rows: slices.Repeat([]int32{None}, n+1)}
+	g := &Groups{rows: slices.Repeat([]int32{None}, n+1), inOrder: len(keyOf) == n}
 	for row, key := range keyOf {
 		if g.rows[key+1] != None {
 			return sortIntoGroups(keyOf, n, order)
 		}
-		g.rows[key+1] = int32(row)
+		g.rows[key+1], g.inOrder = int32(row), g.inOrder && int(key) == row
 	}
 	return g
 }
@@ -117,10 +119,14 @@ func (g *Groups) Match(keys []int32, most int, room *Pairs, do func(Pairs) error
 //go:noinline
 func (g *Groups) matchUnique(keys []int32, p Pairs) (n int) {
 	rows, found := g.rows, p.Rows[:len(keys)]
-	for place, key := range keys {
-		found[place] = rows[key+1]
+	if g.inOrder {
+		found = keys
+	} else {
+		for place, key := range keys {
+			found[place] = rows[key+1]
+		}
 	}
-	for place, row := range p.Rows[:len(keys)] {
+	for place, row := range found {
 		p.Places[n], p.Rows[n] = int32(place), row
 		n += bit(row != None)
 	}

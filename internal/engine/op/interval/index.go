@@ -22,6 +22,9 @@ type Index struct {
 	// firsts and nodes go together. Both begin with a stand-in that no key has, and at which every chain of links ends.
 	firsts []int64
 	nodes  []node
+	// A key's range of firsts is cut into as many equal bins as it has nodes. bins has the first node from each on.
+	// That leaves a binary search few steps, unless they crowd into a few.
+	bins []int32
 	// words, by bound and row, is kept only if there are more than two bounds.
 	words [][]int64
 }
@@ -30,6 +33,7 @@ type Index struct {
 type span struct {
 	from, to      int32
 	first, second uint8
+	shift         uint8 // A bin is 1<<shift wide.
 }
 
 type node struct {
@@ -58,7 +62,7 @@ func (bounds Bounds) Index(p Partners) (*Index, error) {
 			return nil, err
 		}
 	}
-	x.firsts, x.nodes = huge.Make[int64](1, p.Rows+2), huge.Make[node](1, p.Rows+1)
+	x.firsts, x.nodes, x.bins = huge.Make[int64](1, p.Rows+2), huge.Make[node](1, p.Rows+1), huge.Make[int32](1, p.Rows+3)
 	x.nodes[0].second = math.MinInt64
 	var rows []int32
 	var s sorter
@@ -66,10 +70,13 @@ func (bounds Bounds) Index(p Partners) (*Index, error) {
 		rows = slices.DeleteFunc(append(rows[:0], p.Groups.Rows(int32(key))...), func(row int32) bool { return null[row] })
 		first, second := choose(x.words, rows)
 		s.sort(rows, x.words[first])
-		x.keys[key] = span{int32(len(x.nodes)), int32(len(x.nodes) + len(rows)), uint8(first), uint8(second)}
+		from := len(x.nodes)
 		x.link(rows, x.words[first], x.words[second])
+		x.keys[key] = span{int32(from), int32(len(x.nodes)), uint8(first), uint8(second), x.cut(from)}
 	}
-	if x.firsts = append(x.firsts, 0); len(bounds) <= 2 { // A search reads where an empty span begins.
+	// A search reads where an empty span or bin begins.
+	x.firsts, x.bins = append(x.firsts, 0), append(x.bins, int32(len(x.nodes)), int32(len(x.nodes)))
+	if len(bounds) <= 2 {
 		x.words = nil
 	}
 	return x, nil
@@ -127,6 +134,23 @@ func (x *Index) link(rows []int32, firsts, seconds []int64) {
 		}
 		before, x.nodes, x.firsts = int32(len(x.nodes)), append(x.nodes, n), append(x.firsts, firsts[row])
 	}
+}
+
+// cut adds the bins of the last key, whose nodes begin at from, and returns their shift.
+func (x *Index) cut(from int) (shift uint8) {
+	firsts := x.firsts[from:]
+	if n := len(firsts); n > 0 {
+		shift = uint8(bits.Len64(uint64(firsts[n-1]-firsts[0]) / uint64(n)))
+	}
+	for i, word := range firsts {
+		for bin := from + int(uint64(word-firsts[0])>>shift); len(x.bins) <= bin; {
+			x.bins = append(x.bins, int32(from+i))
+		}
+	}
+	for len(x.bins) < len(x.nodes) {
+		x.bins = append(x.bins, int32(len(x.nodes)))
+	}
+	return shift
 }
 
 // A sorter holds scratch space.

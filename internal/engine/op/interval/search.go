@@ -63,15 +63,23 @@ func (s *Search) Begin(x *Index, b *columnar.Batch, rows, keys []int32) (exact b
 // blockRows is how many binary searches go on together, so that their cache misses overlap.
 const blockRows = 64
 
-// bisect finds, for some rows, the last node that the first bound allows. No branch depends on a word.
+// bisect finds, for some rows, the last node that the first bound allows. No branch waits for a bin or a node.
 func (s *Search) bisect(from, to int) {
 	var limits [blockRows]int64
-	var lengths [blockRows]int32
-	firsts, at, longest := s.index.firsts, s.next[from:to], int32(0)
+	var lengths [blockRows]int32 // At first they have all bits set for the rows that have a bin.
+	firsts, bins, at, longest := s.index.firsts, s.index.bins, s.next[from:to], int32(0)
 	for i, key := range s.keys[from:to] {
 		span := s.index.keys[key]
-		at[i], lengths[i], limits[i] = span.from, (span.to-span.from)*int32(mem.Bit(!s.null[from+i])), s.words[span.first][from+i]
-		longest = max(longest, lengths[i])
+		least, limit, isOpen := firsts[span.from], s.words[span.first][from+i], !s.null[from+i] && span.from < span.to
+		at[i], limits[i] = span.from, limit
+		if isOpen && limit >= least {
+			at[i], lengths[i] = span.from+int32(min(uint64(limit-least)>>(span.shift%64), uint64(span.to-span.from-1))), -1
+		}
+	}
+	for i, bin := range at {
+		at[i] = bins[bin]
+		lengths[i%blockRows] &= bins[bin+1] - bins[bin]
+		longest |= lengths[i%blockRows]
 	}
 	for ; longest > 1; longest -= longest / 2 {
 		for i, base := range at {
