@@ -236,3 +236,9 @@ memory:
 .PHONY: cliffs
 cliffs: build $(VENV)/pytest
 	$(VENV)/python bench/cliffs.py $(FLAGS)
+
+# The statements of examples/night and TPC-H's, by Lockstep and by DuckDB: FLAGS=--help says more.
+.PHONY: queries
+queries: build $(VENV)/pytest
+	$(VENV)/uv pip install -q --python $(VENV)/python tpchgen-cli==4.0.0
+	$(VENV)/python bench/queries.py $(FLAGS)

@@ -24,6 +24,7 @@ from collections.abc import Callable
 from typing import NamedTuple
 
 import duckdb
+
 from bench import HERE, ROOT, Bench, Failure, remove
 
 NIGHT = ROOT / "examples" / "night"
@@ -69,7 +70,10 @@ def check(ours: pathlib.Path, theirs: pathlib.Path, ordered: bool) -> None:
     types = [[str(t).replace("DECIMAL(38,0)", "DOUBLE") for t in side.types] for side in (a, b)]
     if a.columns != b.columns or types[0] != types[1]:
         raise Failure(f"the columns are {a.columns} {types[0]}, not {b.columns} {types[1]}")
-    a, b = (side.select(", ".join(f'"{name}"::{t} AS "{name}"' for name, t in zip(a.columns, types[0], strict=True))) for side in (a, b))
+    a, b = (
+        side.select(", ".join(f'"{name}"::{t} AS "{name}"' for name, t in zip(a.columns, types[0], strict=True)))
+        for side in (a, b)
+    )
     row = "row_number() OVER (), " * ordered + "*COLUMNS(*)"
     sums = [side.select(f"hash({row}) AS h").aggregate("count(*), sum(hash(h))").fetchall()[0] for side in (a, b)]
     if sums[0] == sums[1]:
@@ -77,7 +81,9 @@ def check(ours: pathlib.Path, theirs: pathlib.Path, ordered: bool) -> None:
     if sums[0][0] != sums[1][0] or sums[0][0] > 100_000:
         raise Failure(f"the {sums[0][0]} rows differ from the rival's {sums[1][0]}")
     for got, want in zip(*((side if ordered else side.order("ALL")).fetchall() for side in (a, b)), strict=True):
-        if not all(x == y or isinstance(x, float) and isinstance(y, float) and math.isclose(x, y) for x, y in zip(got, want, strict=True)):
+        if not all(
+            x == y or isinstance(x, float) and isinstance(y, float) and math.isclose(x, y) for x, y in zip(got, want, strict=True)
+        ):
             raise Failure(f"a row is {got}, not {want}")
 
 
@@ -96,11 +102,22 @@ class Contest:
 
     def generate(self, out: pathlib.Path) -> None:
         o = self.options
-        self.bench.run({
-            "night": [sys.executable, NIGHT / "generate.py", out, "--calls", o.calls, "--seed", o.seed],
-            "tpch": [pathlib.Path(sys.executable).with_name("tpchgen-cli"), "parquet", "-s", o.scale, "--parts", 8, "--output-dir", out],
-            "main": [o.binary, "gen", "--out", out, "--variants", o.calls, "--samples", o.calls * 3 // 20, "--seed", o.seed],
-        }[self.query.tables])
+        self.bench.run(
+            {
+                "night": [sys.executable, NIGHT / "generate.py", out, "--calls", o.calls, "--seed", o.seed],
+                "tpch": [
+                    pathlib.Path(sys.executable).with_name("tpchgen-cli"),
+                    "parquet",
+                    "-s",
+                    o.scale,
+                    "--parts",
+                    8,
+                    "--output-dir",
+                    out,
+                ],
+                "main": [o.binary, "gen", "--out", out, "--variants", o.calls, "--samples", o.calls * 3 // 20, "--seed", o.seed],
+            }[self.query.tables]
+        )
 
     def url(self, path: pathlib.Path) -> str:
         return str(self.bench.url(path.relative_to(self.bench.bucket), s3=True) if self.options.aws else path)
@@ -118,14 +135,18 @@ class Contest:
     def sql(self, out: pathlib.Path, *flags: str) -> Seconds:
         path = self.bench.dir / "query.sql"
         path.write_text(self.query.text)
-        return self.job(out, "sql", f"--file={path}", *(f"--table={name}={self.url(self.data / name)}" for name in self.names), *flags)
+        return self.job(
+            out, "sql", f"--file={path}", *(f"--table={name}={self.url(self.data / name)}" for name in self.names), *flags
+        )
 
     def through_store(self, out: pathlib.Path) -> Seconds:
         return self.sql(out, "--exchange", "store")
 
     def duckdb(self, out: pathlib.Path) -> Seconds:
         command = [sys.executable, HERE / "rivals" / "duckdb_sql.py", self.options.workers, self.bench.dir / "spill", out]
-        printed = self.bench.run([*command, self.query.for_duckdb or self.query.text, *(f"{name}={self.data / name}" for name in self.names)])
+        printed = self.bench.run(
+            [*command, self.query.for_duckdb or self.query.text, *(f"{name}={self.data / name}" for name in self.names)]
+        )
         return Seconds(*map(float, printed.split()))
 
     def join(self, out: pathlib.Path, left: pathlib.Path, right: str, *flags: str) -> Seconds:
@@ -136,7 +157,10 @@ class Contest:
 
     def four_joins(self, out: pathlib.Path) -> Seconds:
         places = [self.data / "calls", *(out.with_name(f"with-{name}") for name in CATALOGUES[:-1]), out]
-        times = [self.join(places[i + 1], places[i], name, "--how", "left", "--on", "chrom,pos,ref,alt") for i, name in enumerate(CATALOGUES)]
+        times = [
+            self.join(places[i + 1], places[i], name, "--how", "left", "--on", "chrom,pos,ref,alt")
+            for i, name in enumerate(CATALOGUES)
+        ]
         for between in places[1:-1]:
             remove(between)
         return Seconds(sum(t.wall for t in times), sum(t.cpu for t in times))
@@ -187,7 +211,10 @@ def main() -> int:
     options, queries = parse(), all_queries()
     rivals = dict.fromkeys(queries, Contest.through_store if options.aws else Contest.duckdb)
     if options.aws:
-        queries |= {"four-joins": queries["annotate"], "main-job": Query("main", "SELECT * FROM variants JOIN samples USING (sample_id)")}
+        queries |= {
+            "four-joins": queries["annotate"],
+            "main-job": Query("main", "SELECT * FROM variants JOIN samples USING (sample_id)"),
+        }
         rivals |= {"four-joins": Contest.four_joins, "main-job": Contest.main_join}
     chosen, results = [name for name in queries if any(fnmatch.fnmatch(name, pattern) for pattern in options.names)], {}
     print(f"new tables get the seed {options.seed}")

@@ -1,4 +1,5 @@
-"""A query in DuckDB: THREADS SPILL OUT QUERY NAME=DIRECTORY... Prints its seconds on the clock and on the CPUs, without Python's start."""
+"""A query in DuckDB: THREADS SPILL OUT QUERY NAME=DIRECTORY...
+Prints its seconds on the clock and on the CPUs, without Python's start."""
 
 import pathlib
 import sys

@@ -37,13 +37,17 @@ HAIL_KEY = "{{'contig': chrom, 'position': pos}} AS locus, [ref, alt] AS alleles
 TABLES = {
     "calls": "FROM calls",
     "sorted_calls": "FROM calls ORDER BY chrom, pos, call_id",
-    "samples": """SELECT sample_name(i) AS sample_id, 'cohort' || skewed(i, 'cohort', 12, 2) AS cohort, draw(i, 'case', 4) = 0 AS affected,
-                  DATE '1940-01-01' + draw(i, 'born', 25000)::INTEGER AS born FROM range({samples}) t(i)""",
-    "frequencies": "SELECT chrom, pos, ref, alt, (1 / (2 + site) ** 0.75)::FLOAT AS frequency FROM known WHERE draw(site, 'seen', 10) < 8",
+    "samples": """SELECT sample_name(i) AS sample_id, 'cohort' || skewed(i, 'cohort', 12, 2) AS cohort,
+                  draw(i, 'case', 4) = 0 AS affected, DATE '1940-01-01' + draw(i, 'born', 25000)::INTEGER AS born
+                  FROM range({samples}) t(i)""",
+    "frequencies": """SELECT chrom, pos, ref, alt, (1 / (2 + site) ** 0.75)::FLOAT AS frequency
+                      FROM known WHERE draw(site, 'seen', 10) < 8""",
     "names": "SELECT chrom, pos, ref, alt, 'rs' || draw(site, 'rs', 1e9) AS rsid FROM known WHERE draw(site, 'named', 10) < 9",
-    "effects": """SELECT chrom, pos, ref, alt, gene_of(exon) AS gene, ['low', 'moderate', 'high'][1 + skewed(site, 'impact', 3, 3)] AS impact
+    "effects": """SELECT chrom, pos, ref, alt, gene_of(exon) AS gene,
+                  ['low', 'moderate', 'high'][1 + skewed(site, 'impact', 3, 3)] AS impact
                   FROM known WHERE draw(site, 'coding', 10) < 4""",
-    "clinical": """SELECT chrom, pos, ref, alt, ['benign', 'uncertain', 'pathogenic'][1 + skewed(site, 'verdict', 3, 2)] AS verdict
+    "clinical": """SELECT chrom, pos, ref, alt,
+                   ['benign', 'uncertain', 'pathogenic'][1 + skewed(site, 'verdict', 3, 2)] AS verdict
                    FROM known WHERE draw(site, 'judged', 10) < 1""",
     "bare_names": "SELECT chrom[4:] AS chrom, pos, ref, alt, 'rs' || draw(site, 'rs', 1e9) AS rsid FROM known WHERE site % 2 = 0",
     "exons": """SELECT exon_chrom(i) AS chrom, exon_start(i) AS start, start + 40 + skewed(i, 'length', 600, 4)::INTEGER AS stop,

@@ -131,9 +131,13 @@ func (x *trial) step(ctx context.Context, r *lockstep.Round) error {
 	if !x.pairs {
 		p.Pairs, p.Alone.Matched, out = false, true, schema
 	}
+	matcher, err := pair.New(p, schema, schema, out, plan.MiB)
+	if err != nil {
+		return err
+	}
 	l := New(ctx, Config{
 		Plan: p, Work: &plan.Work{Makers: []plan.Ranges{plan.Below(ranks)}}, Sizes: &task.Sizes, Morsels: []plan.Morsel{{Stay: rank}}, Format: x.set.Format,
-		Matcher: pair.NewMatcher(p, schema, out, plan.MiB), Buckets: buckets, Asker: ask.New(r), Answerers: 2, Mark: func(plan.Mark) {},
+		Matcher: matcher, Buckets: buckets, Asker: ask.New(r), Answerers: 2, Mark: func(plan.Mark) {},
 	})
 	silence := x.asking.Wait
 	if x.heirsDecline {
@@ -146,7 +150,7 @@ func (x *trial) step(ctx context.Context, r *lockstep.Round) error {
 		return l.Serve(ctx, from, data)
 	})
 	r.Serve(l.Asker.Serve)
-	err := x.lookUp(ctx, l, keysOf(rank))
+	err = x.lookUp(ctx, l, keysOf(rank))
 	if x.asking.Done(); err != nil {
 		return lockstep.Fatal(err)
 	}

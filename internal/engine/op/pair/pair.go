@@ -1,5 +1,12 @@
 // Package pair gives rows together with their partners. It is the half of a lookup that
-// neither asks nor waits: the partners are at hand, as a lookup's answers or as buckets.
+// neither asks nor waits: the partners are at hand, as a lookup's answers, as buckets or as a broadcast.
+//
+//	answered.go     rows whose keys have been looked up
+//	found.go        rows that have come to their partners' buckets
+//	streamed.go     rows whose partners are found batch by batch, and perhaps tested
+//	conditional.go  the first two as the third, if there is a condition
+//	condition.go    testing pairs
+//	join.go         making batches of pairs
 package pair
 
 import (
@@ -33,15 +40,10 @@ type Count struct {
 	Given int64
 }
 
-// NewMatcher returns one for rows of the schema in. The schema out has their fields, and then the
-// partner's if there are pairs. Its batches have about batchBytes.
-func NewMatcher(l *plan.Lookup, in, out *columnar.Schema, batchBytes int) *Matcher {
-	return &Matcher{lookup: *l, schema: out, own: len(in.Fields), batchBytes: batchBytes}
-}
-
-// New is NewMatcher for a lookup that may have a Condition. held is the schema of the fields that the set holds, or nil if there are none.
+// New returns one for rows of the schema in. held is that of the fields that the set holds, or nil if there are none. The
+// schema out has the rows' fields, and then the partner's if there are pairs. Its batches have about batchBytes.
 func New(l *plan.Lookup, in, held, out *columnar.Schema, batchBytes int) (*Matcher, error) {
-	m := NewMatcher(l, in, out, batchBytes)
+	m := &Matcher{lookup: *l, schema: out, own: len(in.Fields), batchBytes: batchBytes}
 	if l.Condition == nil {
 		return m, nil
 	}
