@@ -71,6 +71,16 @@ func (f *feed) describe(ctx context.Context) shuffle.Fill {
 	for n := 0; fill.Unasked && n < len(own); n++ {
 		f.ahead = append(f.ahead, f.source.Add(ctx, &f.fetcher, own[n].Pieces))
 	}
+	// Whether batches are copied is in the plan. Only how many morsels are under way depends on the worker.
+	copies, cores, round := !fill.KeysOnly && z.Matchers > 1 && stage.computes(), min(z.Matchers, f.matchers()), ctx
+	if copies {
+		f.source.Limits.PageBytes /= cores
+	}
+	var begun []*early
+	var spares op.Spares[op.Batch]
+	begin := func(ctx context.Context, m plan.Morsel, n int, isAhead bool, progress func(int64)) *early {
+		return readEarly(ctx, fill.Set.Schema, &spares, progress, func(ctx context.Context) (op.Rows, error) { return f.open(ctx, m, n, isAhead) })
+	}
 	fill.Morsel = func(ctx context.Context, maker, n int) (_ shuffle.Morsel, err error) {
 		share := &f.share
 		if maker != f.rank {
@@ -80,18 +90,32 @@ func (f *feed) describe(ctx context.Context) shuffle.Fill {
 		}
 		m := share.Morsels[f.at][n]
 		return shuffle.Morsel{Span: m.Span, Stay: m.Stay, Keys: asked[m.Span], Open: func(ctx context.Context, unasked bool) (op.Rows, error) {
-			operators, err := f.operators(ctx)
-			rows := f.source.Rows(m.Pieces)
-			if err == nil && unasked && f.ahead != nil {
-				rows, err = f.source.Open(ctx, op.Morsel{Span: f.ahead[n]})
+			switch unasked = unasked && f.ahead != nil; {
+			case !copies:
+				return f.open(ctx, m, n, unasked)
+			case !unasked: // It is copied all the same, so that its batches are just like the first maker's.
+				return begin(ctx, m, n, false, nil), nil
 			}
-			if err != nil {
-				return nil, err
+			for len(begun) < min(n+cores, len(own)) {
+				begun = append(begun, begin(round, own[len(begun)], len(begun), true, fill.Progress))
 			}
-			return operators.Of(entire{rows, m.Rows()}), nil
+			return begun[n], nil
 		}}, nil
 	}
 	return fill
+}
+
+// open returns what a maker's nth morsel gives. If that is fetched ahead, it can be opened only once.
+func (f *feed) open(ctx context.Context, m plan.Morsel, n int, isAhead bool) (op.Rows, error) {
+	operators, err := f.operators(ctx)
+	rows := f.source.Rows(m.Pieces)
+	if err == nil && isAhead {
+		rows, err = f.source.Open(ctx, op.Morsel{Span: f.ahead[n]})
+	}
+	if err != nil {
+		return nil, err
+	}
+	return operators.Of(entire{rows, m.Rows()}), nil
 }
 
 // operators returns those that come before the set. Each morsel gets new ones, so that its pieces cannot depend on what its maker has made before.

@@ -3,6 +3,7 @@ package run
 import (
 	"context"
 	"errors"
+	"slices"
 
 	"lockstep"
 	"lockstep/internal/engine/op"
@@ -28,10 +29,7 @@ var errMisplaced = errors.New("an operator cannot be run in its place")
 // local returns the operator at some place of a stage. set is the one that it needs whole, if any.
 func (st *planned) local(at int, set contents, z *plan.Sizes) (local, error) {
 	o, in, out := &st.Operators[at], st.schemas[at], st.schemas[at+1]
-	room := int(combinerRoom(z)) // for each consumer, of which a Fill has one
-	if st.Sink.Fill == nil {
-		room /= z.Matchers
-	}
+	room := int(combinerRoom(z)) / z.Matchers
 	switch {
 	case o.Project != nil:
 		return project.New(o.Project, out), nil
@@ -62,6 +60,11 @@ func (st *planned) gatherer(z *plan.Sizes) (gatherer, error) {
 		return sort.NewSort(o.Sort, in, out, z)
 	}
 	return nil, errMisplaced
+}
+
+// computes reports whether a stage that scans does more with its rows than to choose fields.
+func (st *planned) computes() bool {
+	return st.Source.Scan.Filter != nil || slices.ContainsFunc(st.Operators, func(o plan.Operator) bool { return o.Project == nil })
 }
 
 // needs returns the broadcast set of an operator, or nil.

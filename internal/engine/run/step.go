@@ -5,6 +5,7 @@
 //	operators.go  the package of each operator that asks no other rank
 //	sets.go       the sets that a rank holds, in one pool of memory
 //	fill.go       makes and fetches the rows of a set
+//	ahead.go      makes several of their morsels at once
 //	work.go       the order of a rank's own work, and leaving it
 //	scanning.go   a table's rows, through a chain of lookups
 //	actions.go    the other kinds of that work
