@@ -4,8 +4,6 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
-	"regexp"
-	"strconv"
 	"strings"
 	"testing"
 
@@ -31,37 +29,31 @@ func (c trial) saved(t *testing.T) *lockstep.Saved {
 	return &lockstep.Saved{Args: args, Out: t.TempDir(), Ranks: c.options.Ranks, Limits: lockstep.Limits{Memory: c.options.Memory}}
 }
 
-func TestTheOtherTableIsHeldIfTheOneThatSeemedSmallerDoesNotFit(t *testing.T) {
+func TestATableThatSeemedToFitAndDoesNotIsSpilled(t *testing.T) {
 	for _, by := range plans {
 		c := trial{left: rowsOf(1000, func(row int) int { return row * 499 }), right: placeholdersFirst(66_000)}
 		c.args, c.options = Args{How: Semi, Plan: by, MinRounds: 2}, locksteptest.Options{Ranks: 2, Memory: 40 * mib}
-		// A replacement in the last round takes its routes from the store.
 		c.options.Kills = []locksteptest.Kill{{Rank: 1, Round: 6, BeforeStep: true}}
 		result := c.check(t, c.start(t, Program))
-		if result.Notes["build_side"] != "left" || fmt.Sprint(result.Notes["builds_given_up"]) == "0" {
+		if !gaveUpAndSpilled(result) {
 			t.Errorf("the rounds were %q, and the notes %v", labels(result), result.Notes)
 		}
 	}
 }
 
-func TestAfterAnOverflowEveryRankNamesItsHeavyKeys(t *testing.T) {
-	c := heavyInBytes()
-	c.args.Plan, c.options.Memory = PlanShuffle, 100*mib
-	named := 0
-	program := altered(func(task *plan.Task) { task.Sizes.Weighs = true })
-	planned := program.Plan
-	program.Plan = func(ctx context.Context, s *lockstep.Saved) (*lockstep.Plan, error) {
-		results, _ := lockstep.DecodeAll[plan.Result](s.Reports) // The planner does so too.
-		for _, r := range results {
-			if !r.Overflow.Any() {
-				named += len(r.Overflow.Lines)
-			}
-		}
-		return planned(ctx, s)
-	}
-	if c.check(t, c.start(t, program)); named == 0 {
-		t.Error("no rank that had room named the heavy key")
-	}
+func gaveUpAndSpilled(result lockstep.Result) bool {
+	return fmt.Sprint(result.Notes["builds_given_up"]) != "0" && strings.Contains(labels(result), "spill") && result.Notes["order_kept"] == false
+}
+
+// spills reports whether a job's first round would, and whether its forecast says so.
+func spills(t *testing.T, s *lockstep.Saved) (planned, forecast bool) {
+	first, err := Program.Plan(t.Context(), s)
+	must(t, err)
+	foresee, err := Program.Forecast(t.Context(), s)
+	must(t, err)
+	work, err := foresee(s.Ranks)
+	must(t, err)
+	return first.Label == "spill", fmt.Sprint(work.Notes["spilled"]) != "{0 0}"
 }
 
 func TestOnlyPairsThatWereSeenRefuseAJob(t *testing.T) {
@@ -86,7 +78,7 @@ func TestOnlyPairsThatWereSeenRefuseAJob(t *testing.T) {
 	}
 }
 
-func TestAForecastNeedsTheWorkersThatThePlanDoes(t *testing.T) {
+func TestAForecastSpillsWhereThePlanDoes(t *testing.T) {
 	// The footers show little of the first one's strings, and nothing of the second one's few keys.
 	long := rowsOf(40_000, unique)
 	long.padBytes = func(id int) int { return 2000 * min(id%50, 1) }
@@ -97,34 +89,23 @@ func TestAForecastNeedsTheWorkersThatThePlanDoes(t *testing.T) {
 		c.options.Memory = 64 * mib
 		s := c.saved(t)
 		for _, s.Ranks = range []int{1, 4, 16} {
-			_, refusal := Program.Plan(t.Context(), s)
-			forecast, err := Program.Forecast(t.Context(), s)
-			if err == nil {
-				_, err = forecast(s.Ranks)
-			}
-			if (err == nil) != (refusal == nil) {
-				t.Errorf("on %d ranks the plan says %v, and the forecast %v", s.Ranks, refusal, err)
+			if planned, forecast := spills(t, s); planned != forecast {
+				t.Errorf("on %d ranks the plan says %v, and the forecast %v", s.Ranks, planned, forecast)
 			}
 		}
 	}
 }
 
-func TestTheWorkersThatARefusalAsksForHoldLongKeys(t *testing.T) {
+func TestThePartsOfATableWithLongKeysFitAtTheFirstTry(t *testing.T) {
 	table := rowsOf(60_000, unique)
 	table.kind, table.keyBytes, table.shuffled = columnar.String, 400, true
 	c := trial{left: table, right: table, args: Args{How: Full}, options: locksteptest.Options{Ranks: 1, Memory: 64 * mib}}
-	_, err := Program.Plan(t.Context(), c.saved(t))
-	advice := regexp.MustCompile(`at least (\d+) workers`).FindStringSubmatch(fmt.Sprint(err))
-	if advice == nil {
-		t.Fatal(err)
-	}
-	c.options.Ranks, _ = strconv.Atoi(advice[1])
-	if result, err := c.start(t, Program).Wait(); err != nil || result.RowsOut != 60_000 || strings.Count(labels(result), "sample") > 1 {
+	if result, err := c.start(t, Program).Wait(); err != nil || result.RowsOut != 60_000 || fmt.Sprint(result.Notes["builds_given_up"]) != "0" || !strings.HasPrefix(labels(result), "spill") {
 		t.Errorf("%d workers gave %d rows in the rounds %q: %v", c.options.Ranks, result.RowsOut, labels(result), err)
 	}
 }
 
-func TestATableIsNotRefusedBecauseItsFirstRowsPassItsFilter(t *testing.T) {
+func TestATableIsNotSpilledBecauseItsFirstRowsPassItsFilter(t *testing.T) {
 	// Each file is one row group, whose rows are in the order of the column that is filtered by.
 	const fileRows, passing = 400_000, 35_000
 	table := rowsOf(8*fileRows-1, func(row int) int { return row % fileRows })
@@ -135,10 +116,8 @@ func TestATableIsNotRefusedBecauseItsFirstRowsPassItsFilter(t *testing.T) {
 	for below, fits := range map[int]bool{passing: true, 10 * passing: false} {
 		args.LeftWhere = fmt.Sprint("key < ", below)
 		s.Args, _ = json.Marshal(args)
-		_, refusal := Program.Plan(t.Context(), s)
-		_, err := Program.Forecast(t.Context(), s)
-		if (refusal == nil) != fits || (err == nil) != fits {
-			t.Errorf("with %s the plan says %v, and the forecast %v", args.LeftWhere, refusal, err)
+		if planned, forecast := spills(t, s); planned == fits || forecast == fits {
+			t.Errorf("with %s the plan says %v, and the forecast %v", args.LeftWhere, planned, forecast)
 		}
 	}
 }
@@ -184,7 +163,7 @@ func TestAPartitionThatIsLargerThanEstimatedTakesNoMemoryThatOthersWereGiven(t *
 	}
 }
 
-func TestACorrectedEstimateDoesNotMakeALookupLoseTheOrderForOneKey(t *testing.T) {
+func TestALookupThatHasNoRoomLeftForOneKeySaysThatItLostTheOrder(t *testing.T) {
 	const fileRows, leftRows, heavyRows, heavyKey = 125_000, 200_000, 60, 1
 	right := placeholdersFirst(fileRows)
 	right.groupBytes = gib
@@ -199,12 +178,10 @@ func TestACorrectedEstimateDoesNotMakeALookupLoseTheOrderForOneKey(t *testing.T)
 	}
 	left := rowsOf(leftRows, sometimes(leftRows/2, heavyKey, func(row int) int { return row%4*fileRows + fileRows - 1 - row/4 }))
 	c := trial{left: left, right: right, args: Args{Plan: PlanLookup, RightWhere: "key > 0"}, options: locksteptest.Options{Ranks: 2, Memory: 128 * mib}}
-	job := c.start(t, Program)
-	result, err := job.Wait()
-	if err != nil || result.RowsOut != leftRows+2*(heavyRows-1) || fmt.Sprint(result.Notes["builds_given_up"]) == "0" || result.Notes["plan"] != string(PlanLookup) {
+	result, err := c.start(t, Program).Wait()
+	if err != nil || result.RowsOut != leftRows+2*(heavyRows-1) || fmt.Sprint(result.Notes["builds_given_up"]) == "0" || result.Notes["order_kept"] != false {
 		t.Fatalf("the rounds %q gave %d rows, with the notes %v: %v", labels(result), result.RowsOut, result.Notes, err)
 	}
-	c.checkOrder(t, job)
 }
 
 func TestACorrectedEstimateDoesNotMakeASemiJoinCombineFewerRows(t *testing.T) {

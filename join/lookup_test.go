@@ -46,10 +46,10 @@ func TestRowsWhoseAnswersNeverFitAreShuffled(t *testing.T) {
 	}
 }
 
-func TestALookupKeepsTheOrderIfItsSmallestWavesFit(t *testing.T) {
+func TestALookupKeepsTheOrderIfSmallerWavesFit(t *testing.T) {
 	c := trial{left: rowsOf(60_000, unique), right: rowsOf(900, func(row int) int { return 66 * row }), args: Args{Plan: PlanLookup}, options: locksteptest.Options{Ranks: 2}}
 	job := c.start(t, altered(func(o *plan.Task) { o.Sizes.Lookup = 128 * kib }))
-	if result := c.check(t, job); labels(result) != "join leftover leftover" || result.Notes["plan"] != string(PlanLookup) {
+	if result := c.check(t, job); labels(result) != "join leftover" || result.Notes["plan"] != string(PlanLookup) {
 		t.Errorf("the rounds were %q, and the notes %v", labels(result), result.Notes)
 	}
 	c.checkOrder(t, job)
@@ -97,7 +97,7 @@ func TestRowsWhoseKeysDoNotFitAreLeftToALaterRound(t *testing.T) {
 	}
 }
 
-func TestAHeavyKeyThatThePlannersSampleMissedGetsASamplingRound(t *testing.T) {
+func TestAHeavyKeyThatThePlannersSampleMissedIsSpilled(t *testing.T) {
 	// The sample is from the beginnings of 16 equal parts of the table.
 	const ranks, rows = 6, 32_000
 	right := rowsOf(rows, func(row int) int {
@@ -110,7 +110,7 @@ func TestAHeavyKeyThatThePlannersSampleMissedGetsASamplingRound(t *testing.T) {
 	left := rowsOf(60_000, unique)
 	left.padBytes = right.padBytes
 	c := trial{left: left, right: right, args: Args{Plan: PlanLookup}, options: locksteptest.Options{Ranks: ranks, Memory: 70 * mib}}
-	if result := c.check(t, c.start(t, Program)); !strings.HasPrefix(labels(result), "join sample ") || fmt.Sprint(result.Notes["builds_given_up"]) != "1" {
+	if result := c.check(t, c.start(t, Program)); !strings.HasPrefix(labels(result), "join spill ") || !gaveUpAndSpilled(result) {
 		t.Errorf("the rounds were %q", labels(result))
 	}
 }

@@ -4,14 +4,12 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
-	"slices"
 	"strings"
 	"sync"
 	"testing"
 
 	"lockstep"
 	"lockstep/internal/engine/plan"
-	"lockstep/internal/engine/skew"
 	"lockstep/locksteptest"
 )
 
@@ -25,14 +23,14 @@ func heavyInBytes() trial {
 	return trial{left: left, right: right, options: locksteptest.Options{Ranks: 4, Memory: 70 * mib}}
 }
 
-func TestAKeyThatIsHeavyInBytesIsSpread(t *testing.T) {
+func TestAKeyThatIsHeavyInBytesIsSpilled(t *testing.T) {
 	for _, by := range plans {
 		for _, rounds := range []int{1, 2} {
 			t.Run(fmt.Sprintf("by %s in %d", by, rounds), func(t *testing.T) {
 				t.Parallel()
 				c := heavyInBytes()
 				c.args = Args{Plan: by, MinRounds: rounds}
-				if result := c.check(t, c.start(t, Program)); fmt.Sprint(result.Notes["builds_given_up"]) != "1" {
+				if result := c.check(t, c.start(t, Program)); !gaveUpAndSpilled(result) {
 					t.Errorf("the rounds were %q, and the notes %v", labels(result), result.Notes)
 				}
 			})
@@ -61,7 +59,7 @@ func TestWorkersThatAreNewInEveryBuildRoundStillFindAHeavyKey(t *testing.T) {
 		return ctx.Err()
 	}
 	job <- c.start(t, program)
-	if result := c.check(t, running()); fmt.Sprint(result.Notes["builds_given_up"]) != "1" || strings.Count(labels(result), "build") < 6 {
+	if result := c.check(t, running()); !gaveUpAndSpilled(result) || strings.Count(labels(result), "build") < 6 {
 		t.Errorf("the rounds were %q, and the notes %v", labels(result), result.Notes)
 	}
 }
@@ -80,23 +78,60 @@ func misled() lockstep.Program {
 	return p
 }
 
-func TestAPartitionThatNoKeyExplainsFailsTheJobUntilItHasMoreMemoryOrWorkers(t *testing.T) {
-	for i, chosen := range slices.Concat(plans, plans) {
-		c := trial{left: rowsOf(30_000, unique), right: rowsOf(20_000, unique), args: Args{Plan: chosen}, options: locksteptest.Options{Ranks: 2, Memory: 64 * mib, Out: t.TempDir()}}
-		c.left.padBytes = func(int) int { return 2000 }
-		c.right.padBytes = c.left.padBytes
-		c.args.Left, c.args.Right, c.args.On = c.left.write(t), c.right.write(t), []string{"key"}
-		c.options.Args, _ = json.Marshal(c.args)
-		result, err := locksteptest.Run(t, misled(), c.options).Wait()
-		if !strings.HasSuffix(fmt.Sprint(err), "use more workers or more memory") || result.Replacements > 0 || len(result.Rounds) > 3 {
-			t.Errorf("got %v after %d replacements and the rounds %q", err, result.Replacements, labels(result))
+// tooLarge has a smaller table whose rows need about three times the room of its workers.
+func tooLarge() trial {
+	c := trial{left: rowsOf(30_000, sometimes(7, null, below(25_000))), right: rowsOf(20_000, sometimes(9, null, below(25_000))), options: locksteptest.Options{Ranks: 2, Memory: 64 * mib}}
+	c.left.padBytes = func(int) int { return 2000 }
+	c.right.padBytes = c.left.padBytes
+	return c
+}
+
+func TestATableThatIsLargerThanItsFootersSayIsSpilled(t *testing.T) {
+	for _, by := range plans {
+		c := tooLarge()
+		c.args.Plan = by
+		if result := c.check(t, c.start(t, misled())); !gaveUpAndSpilled(result) || result.Replacements > 0 {
+			t.Errorf("the rounds were %q, with %d replacements", labels(result), result.Replacements)
 		}
-		if i < len(plans) {
-			c.options.Memory = gib
-		} else {
-			c.options.Ranks = 12
+	}
+}
+
+func TestEveryKindOfJoinSpills(t *testing.T) {
+	for i, how := range []Kind{Inner, Left, Right, Full, Semi, Anti} {
+		t.Run(string(how), func(t *testing.T) {
+			t.Parallel()
+			c := tooLarge()
+			if !how.Pairs() { // which hold only keys
+				c.left, c.right = rowsOf(900_000, sometimes(7, null, below(900_000))), rowsOf(800_000, sometimes(9, null, unique))
+			}
+			c.args.How, c.options.Exchange = how, []lockstep.Exchange{lockstep.ExchangeDirect, lockstep.ExchangeStore}[i%2]
+			c.options.Kills = []locksteptest.Kill{{Rank: 1, Round: 1}, {Rank: 0, Round: 4}}
+			if result := c.check(t, c.start(t, Program)); !strings.HasPrefix(labels(result), "spill") {
+				t.Errorf("the rounds were %q", labels(result))
+			}
+		})
+	}
+}
+
+func TestAStepThatIsGivenUpLeavesTheFilesOfThoseBeforeIt(t *testing.T) {
+	c, program, spared := tooLarge(), Program, 0
+	c.args = Args{How: Full, Plan: PlanLookup}
+	var joins []int // the epochs that have probed, once for each round
+	program.Plan = func(ctx context.Context, s *lockstep.Saved) (*lockstep.Plan, error) {
+		var task plan.Task
+		if s.ReplayBuffer = mib; s.Plan != nil && s.Plan.Label == "probe" && json.Unmarshal(s.Plan.Common, &task) == nil {
+			if joins = append(joins, task.Epoch); spared == 0 && task.Epoch != joins[0] && task.Epoch == joins[len(joins)-2] {
+				s.Reports[0] = lockstep.Encode(plan.Result{Overflow: plan.Overflow{Footprint: 20 * mib, Memory: s.Memory}})
+			}
 		}
-		c.check(t, locksteptest.Run(t, Program, c.options))
+		next, err := Program.Plan(ctx, s)
+		if err == nil && next.DiscardAll {
+			spared = next.SparedRounds
+		}
+		return next, err
+	}
+	if result := c.check(t, c.start(t, program)); spared == 0 {
+		t.Errorf("no files were discarded in the rounds %q", labels(result))
 	}
 }
 
@@ -117,7 +152,7 @@ func TestAKillInARoundThatIsGivenUpCostsOnlyThatRanksWork(t *testing.T) {
 				c := heavyInBytes()
 				c.args.Plan = by
 				const afterSampling = 2
-				if result := c.checkKill(t, afterSampling, when); fmt.Sprint(result.Notes["builds_given_up"]) != "1" {
+				if result := c.checkKill(t, afterSampling, when); !gaveUpAndSpilled(result) {
 					t.Errorf("no build was given up in the rounds %q", labels(result))
 				}
 			})
@@ -126,7 +161,7 @@ func TestAKillInARoundThatIsGivenUpCostsOnlyThatRanksWork(t *testing.T) {
 }
 
 // Others have written rows by the time that anybody holds all of the heavy key's.
-func TestAHeavyKeyIsSpreadAlsoIfItsRankMissedTheBuild(t *testing.T) {
+func TestAHeavyKeyIsSpilledAlsoIfItsRankMissedTheBuild(t *testing.T) {
 	c, program := heavyInBytes(), Program
 	c.args.Plan, c.args.How, c.options.Memory = PlanShuffle, Full, gib
 	program.Plan = func(ctx context.Context, s *lockstep.Saved) (*lockstep.Plan, error) {
@@ -134,11 +169,11 @@ func TestAHeavyKeyIsSpreadAlsoIfItsRankMissedTheBuild(t *testing.T) {
 		case 2:
 			s.Reports[1] = nil
 		case 3:
-			s.Reports[0] = lockstep.Encode(plan.Result{Overflow: plan.Overflow{Footprint: gib, Memory: gib, Lines: map[skew.KeyClass]int{1: 2}}})
+			s.Reports[0] = lockstep.Encode(plan.Result{Overflow: plan.Overflow{Footprint: gib, Memory: gib}})
 		}
 		return Program.Plan(ctx, s)
 	}
-	if result := c.check(t, c.start(t, program)); !strings.HasPrefix(labels(result), "sample join leftover join") {
+	if result := c.check(t, c.start(t, program)); !strings.HasPrefix(labels(result), "sample join leftover spill") {
 		t.Errorf("the rounds were %q", labels(result))
 	}
 }
@@ -157,7 +192,7 @@ func TestABuildThatBeginsAnewOnOtherWorkersHasGridsForThose(t *testing.T) {
 			case s.Round == 3 && s.Ranks != ranks:
 				return nil, lockstep.Fatal(errStopped)
 			case s.Round == 3:
-				s.Reports[1] = lockstep.Encode(plan.Result{Overflow: plan.Overflow{Footprint: 8 * gib, Memory: s.Memory, Lines: map[skew.KeyClass]int{1: 2}}})
+				s.Reports[1] = lockstep.Encode(plan.Result{Overflow: plan.Overflow{Footprint: 0.9 * plan.PartitionRoom(s.Memory), Memory: s.Memory}})
 			}
 			return Program.Plan(ctx, s)
 		}

@@ -20,9 +20,9 @@ var Program = lockstep.Program{
 	Version: "8",
 
 	Inputs:   planner.Inputs,
-	Plan:     planner.Plan,
+	Plan:     planner.Front(planner.Join).Plan,
 	Replan:   planner.Replan,
-	Forecast: planner.Forecast,
+	Forecast: planner.Front(planner.Join).Forecast,
 	Step:     run.Step,
 
 	Spellings:         planner.Spellings,

@@ -59,7 +59,7 @@ func TestBadInputIsRefusedByName(t *testing.T) {
 		{Args{Left: dangling, Right: dir}, "moved.parquet"},
 		{Args{Left: dir, Right: dir, Codec: "zip"}, `"zip"`},
 		{Args{Left: dir, Right: dir, Compress: "maybe"}, `"maybe"`},
-		{Args{Left: largeDir, Right: largeDir}, "use at least 4 workers"},
+		{Args{Left: largeDir, Right: largeDir}, "<nil>"},
 		{Args{Left: with("_cut.parquet", good, 9), Right: with(".cut.parquet", good, 9)}, "<nil>"},
 		{Args{Left: with("cut", good, 9), Right: dir}, "cut is not a readable"},
 		{Args{Left: with("whole", good, 0), Right: filepath.Join(dir, "000000000.parquet")}, "<nil>"},

@@ -42,6 +42,7 @@ func summarizeInputs(w io.Writer, r *report.Report) {
 		CodecReason string           `json:"codec_reason"`
 		Unmatched   map[string]int64 `json:"unmatched_rows"`
 		Passing     map[string]int64 `json:"passing_rows"`
+		stepNotes
 	}
 	data, _ := json.Marshal(r.Notes) // they were read from JSON
 	if json.Unmarshal(data, &notes) != nil {
@@ -51,21 +52,26 @@ func summarizeInputs(w io.Writer, r *report.Report) {
 	if r.DryRun {
 		likely, about = "probably ", "about "
 	}
-	fmt.Fprintf(w, "  %-8s  %s%s: %s\n", "plan", likely, notes.Plan, notes.Reason)
+	if notes.Plan != "" {
+		fmt.Fprintf(w, "  %-8s  %s%s: %s\n", "plan", likely, notes.Plan, notes.Reason)
+	}
 	if notes.Codec != "" { // An earlier release's report has none.
 		fmt.Fprintf(w, "  %-8s  %s%s: %s\n", "codec", likely, notes.Codec, notes.CodecReason)
 	}
 	if r.DryRun {
 		fmt.Fprintf(w, "  %-8s  about %s, by a sample of the keys\n", "rows", cardinality.Spell(notes.Expected))
 	}
+	notes.print(w, about)
 	for _, in := range notes.Inputs {
 		size := display.Count(in.Rows, "row") + " in " + display.Count(int64(in.Read), "file")
 		if r.DryRun {
 			fmt.Fprintf(w, "  %-8s  %s\n", in.Table, size)
+		} else if notes.Unmatched == nil {
+			fmt.Fprintf(w, "  %-8s  read %s\n", in.Table, size)
 		} else {
 			fmt.Fprintf(w, "  %-8s  read %s; %s found no partner\n", in.Table, size, display.Count(notes.Unmatched[in.Table], "row"))
 		}
-		if passing := notes.Passing[in.Table]; passing < in.Rows {
+		if passing, counted := notes.Passing[in.Table]; counted && passing < in.Rows {
 			fmt.Fprintf(w, "            the filter keeps %s%s, and rules out %s unread\n", about, display.Count(passing, "row"), display.Count(in.Pruned, "row"))
 		}
 		for _, directory := range in.NotColumns {
@@ -88,6 +94,38 @@ func summarizeInputs(w io.Writer, r *report.Report) {
 			column.Type += ", in the path"
 		}
 		fmt.Fprintf(table, "  %-8s  %s\t%s\n", heading, column.Name, column.Type)
+		heading = ""
+	}
+	table.Flush()
+}
+
+// stepNotes are what a job spills, and a dry run's steps.
+type stepNotes struct {
+	Spilled struct{ Rows, Bytes int64 }
+	Ordered bool `json:"order_kept"`
+	Steps   []struct {
+		Label       string
+		Times       int
+		Read        int64 `json:"rows_read"`
+		Rows, Bytes int64
+		Seconds     float64
+	}
+}
+
+func (n *stepNotes) print(w io.Writer, about string) {
+	if n.Spilled.Rows > 0 {
+		order := "the output does not keep the order of an input"
+		if n.Ordered {
+			order = "the output keeps its order"
+		}
+		fmt.Fprintf(w, "  %-8s  %s%s in %s, for want of memory; %s\n", "spilled", about, display.Count(n.Spilled.Rows, "row"), display.Bytes(n.Spilled.Bytes), order)
+	}
+	table, heading := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0), "steps"
+	for _, s := range n.Steps {
+		if s.Times > 1 {
+			s.Label += fmt.Sprintf(", %d times", s.Times)
+		}
+		fmt.Fprintf(table, "  %-8s  %s\treads %s\tgives about %s\t%s\t%.1f s\n", heading, s.Label, display.Count(s.Read, "row"), cardinality.Spell(float64(s.Rows)), display.Bytes(s.Bytes), s.Seconds)
 		heading = ""
 	}
 	table.Flush()

@@ -141,8 +141,9 @@ type Plan struct {
 	Retry bool `json:"retry,omitempty"`
 	// Discard has, in order, the keys of the files of this entry's Save that are not to be published.
 	Discard []string `json:"discard,omitempty"`
-	// DiscardAll says the same of all files up to this entry.
-	DiscardAll bool `json:"discard_all,omitempty"`
+	// DiscardAll says the same of all files up to this entry, but for those of the first SparedRounds.
+	DiscardAll   bool `json:"discard_all,omitempty"`
+	SparedRounds int  `json:"spared_rounds,omitempty"`
 	// Commit means that there is no such round. The job's output is the files
 	// that its Saves name, unless they are discarded or a rollback has withdrawn them.
 	Commit bool `json:"commit,omitempty"`

@@ -134,17 +134,19 @@ func (h *History) SavedSinceResume() (saved bool) {
 }
 
 // MadeIn returns the saved round that made the object with some key, or zero. Rounds whose files were all discarded
-// count as the first, since a job that went back to one of them would rely on the files of those before it.
+// count as the first of those, since a job that went back to one of them would rely on the files of those before it.
 func (h *History) MadeIn(key string) wire.Round {
 	named := PutIn(h.Job, key) // No checkpoint lists what a worker has put and posted before it died.
 	lists := func(c Checkpoint) bool {
 		return slices.ContainsFunc(c.Objects(), func(o event.Object) bool { return o.Key == key })
 	}
-	for _, round := range h.Rounds {
-		if made := round.Attempt == named || slices.ContainsFunc(round.Checkpoints, lists); made && round.void {
-			return 1
-		} else if made {
-			return round.Round
+	var first wire.Round
+	for i, round := range h.Rounds {
+		if i == 0 || !round.void || !h.Rounds[i-1].void {
+			first = round.Round
+		}
+		if round.Attempt == named || slices.ContainsFunc(round.Checkpoints, lists) {
+			return first
 		}
 	}
 	return 0
@@ -201,7 +203,7 @@ func (h *History) Apply(e Entry) error {
 	case running && e.Save != nil && e.Next != nil && e.Save.Attempt == h.Attempt && len(e.Save.Checkpoints) == h.Leader.Ranks:
 		h.addRound(SavedRound{e.Save, h.Plan, e.At, e.Next.Discard, false, h.uncounted})
 		if e.Next.DiscardAll {
-			h.discardAll()
+			h.discardAfter(min(max(e.Next.SparedRounds, 0), len(h.Rounds)))
 		}
 		h.Saved, h.newest, h.Attempt, h.Plan = e.Save, e.Save, h.Attempt.Next(), e.Next
 		if !e.Save.Stalled {
@@ -243,9 +245,9 @@ func (h *History) addRound(round SavedRound) {
 	}
 }
 
-func (h *History) discardAll() {
-	h.Withdrawn, h.Rounds = append(h.Withdrawn, filesOf(h.Rounds)...), slices.Clone(h.Rounds)
-	for i := range h.Rounds {
+func (h *History) discardAfter(spared int) {
+	h.Withdrawn, h.Rounds = append(h.Withdrawn, filesOf(h.Rounds[spared:])...), slices.Clone(h.Rounds)
+	for i := spared; i < len(h.Rounds); i++ {
 		h.Rounds[i].void = true
 	}
 }

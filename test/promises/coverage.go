@@ -27,8 +27,37 @@ type piece struct {
 
 // task is what a join's plan gives all ranks. Its tables are the build table and the probe table.
 type task struct {
-	Query *struct{ Tables [2]struct{ Rows int64 } }
-	Work  []struct{ Action string }
+	Query *struct {
+		Tables [2]struct{ Rows int64 }
+		Stages []stage
+	}
+	// Each step of a job has an Epoch of its own, and so has each try at one.
+	Epoch    int
+	Position int64
+	Work     []struct{ Action string }
+}
+
+type stage struct {
+	Source struct {
+		Scan *struct {
+			Filter any
+		}
+	}
+	Operators []struct{ Lookup *struct{ Set int } }
+	Sink      struct{ Spool any }
+}
+
+// decidesAll reports whether each probe row that is read is found to have a partner or none.
+func (t *task) decidesAll() bool {
+	return slices.ContainsFunc(t.Query.Stages, func(s stage) bool {
+		scan := s.Source.Scan
+		return scan != nil && scan.Filter == nil && len(s.Operators) > 0 && s.Operators[0].Lookup != nil && s.Operators[0].Lookup.Set == 0
+	})
+}
+
+// spools reports whether its rows go to a later step, and so to no file.
+func (t *task) spools() bool {
+	return slices.ContainsFunc(t.Query.Stages, func(s stage) bool { return s.Sink.Spool != nil })
 }
 
 // share is what it gives one rank.
@@ -64,9 +93,10 @@ func countOf(rows []span) (n int64) {
 
 // result is what a join's rank reports of a round.
 type result struct {
-	Done     []done // by work
-	Left     string
-	Overflow struct{ Footprint float64 }
+	Done             []done // by work
+	Left             string
+	Refused, Swamped bool
+	Overflow         struct{ Footprint float64 }
 }
 
 type done struct {
@@ -83,10 +113,16 @@ type pass struct {
 	read, decided, sent, received int64
 }
 
-// coverage is the probe rows that the saved rounds have done.
+// coverage is the probe rows that the saved rounds of one epoch have done.
 type coverage struct {
 	scanned []span
 	passes  map[string]*pass // by their rows
+	task    task
+	// all is the probe table, once any of it was given out.
+	all span
+	// files counts those that are kept. short says that a rank lacked memory in the last round.
+	files int
+	short bool
 }
 
 // position finds the first row in the name of a file of a sorted table.
@@ -104,11 +140,11 @@ func merged(spans []span) (all []span) {
 	return all
 }
 
-// checkCoverage requires of a join that each probe row is done exactly once in
-// the saved checkpoints, however many ranks it was given to.
+// checkCoverage requires of a join that each probe row of each step is done exactly once in
+// the saved checkpoints, however many ranks it was given to. Only a step that lacked memory may end early, and it leaves no file.
 func (j *judge) checkCoverage() {
 	j.shares = map[int][]share{}
-	c, all := coverage{passes: map[string]*pass{}}, span{}
+	var epochs []*coverage
 	for round := 1; round <= len(j.Labels); round++ {
 		var t task
 		if json.Unmarshal(j.log.plans[round].Common, &t) != nil || t.Query == nil {
@@ -118,19 +154,27 @@ func (j *judge) checkCoverage() {
 			j.shares[round] = append(j.shares[round], share{})
 			j.require(Coverage, json.Unmarshal(text, &j.shares[round][rank]) == nil, "rank %d's share of round %d cannot be read", rank, round)
 		}
-		if round > j.log.void && round <= j.Saved && j.checkRound(round, &t, &c) {
-			all.To = t.Query.Tables[1].Rows
+		if len(epochs) == 0 || epochs[len(epochs)-1].task.Epoch != t.Epoch {
+			epochs = append(epochs, &coverage{passes: map[string]*pass{}, task: t})
+		}
+		if c := epochs[len(epochs)-1]; round <= j.Saved && j.checkRound(round, &t, c) {
+			c.all.To = t.Query.Tables[1].Rows
 		}
 	}
-	if j.log.commit == nil || all.To == 0 {
-		return
+	for i, c := range epochs {
+		if givenUp := c.short && c.files == 0 && i < len(epochs)-1; j.log.commit != nil && c.all.To > 0 && !givenUp {
+			j.checkWhole(c)
+		}
 	}
+}
+
+func (j *judge) checkWhole(c *coverage) {
 	for _, p := range c.passes {
 		rows := countOf(p.rows)
-		j.require(Coverage, p.read == rows && p.decided == rows && p.sent == p.received, "the job is committed with a shuffle that does not add up: %+v", *p)
+		j.require(Coverage, p.read == rows && (p.decided == rows || !c.task.decidesAll()) && p.sent == p.received, "the job is committed with a shuffle that does not add up: %+v", *p)
 		c.scanned = append(c.scanned, p.rows...)
 	}
-	j.require(Coverage, slices.Equal(merged(c.scanned), []span{all}), "the job is committed with the probe rows %v done, of %v", merged(c.scanned), all)
+	j.require(Coverage, slices.Equal(merged(c.scanned), []span{c.all}), "the job is committed with the probe rows %v done, of %v", merged(c.scanned), c.all)
 }
 
 // checkRound adds a saved round to c, and reports whether it was given any probe rows.
@@ -141,12 +185,13 @@ func (j *judge) checkRound(round int, t *task, c *coverage) (probes bool) {
 	}
 	results := make([]result, len(checkpoints))
 	for rank, saved := range checkpoints {
-		if saved.Closed {
+		if c.files += len(j.kept(saved)); saved.Closed {
 			results[rank].Left = "closed"
 		} else {
 			j.require(Coverage, cbor.Unmarshal(saved.Report, &results[rank]) == nil, "rank %d's report of round %d cannot be read", rank, round)
 		}
 	}
+	c.short = slices.ContainsFunc(results, func(r result) bool { return r.Overflow.Footprint > 0 || r.Refused || r.Swamped || r.Left == "no room" })
 	for i, w := range t.Work {
 		probes = probes || w.Action == "scan" && rowsOf(i, shares...) != nil || w.Action == "load" && rowsOf(i-1, shares...) != nil
 		if w.Action == "tell" {
@@ -160,7 +205,7 @@ func (j *judge) checkRound(round int, t *task, c *coverage) (probes bool) {
 		return probes
 	}
 	for rank, r := range results {
-		j.checkFiles(Leaving{round, rank, r.Left}, j.kept(checkpoints[rank]), r, j.checkDone(round, rank, t, r, c), t.Query.Tables[1].Rows)
+		j.checkFiles(Leaving{round, rank, r.Left}, j.kept(checkpoints[rank]), r, j.checkDone(round, rank, t, r, c), t)
 	}
 	return probes
 }
@@ -181,7 +226,7 @@ func (j *judge) checkDone(round, rank int, t *task, r result, c *coverage) (scan
 		switch action := t.Work[i].Action; {
 		case d.OK && action == "scan":
 			scanned = rowsOf(i, j.shares[round][rank])
-			j.require(Coverage, d.Read == countOf(scanned) && d.decided() == d.Read, "rank %d was given the rows %v in round %d, and did %+v", rank, scanned, round, d)
+			j.require(Coverage, d.Read == countOf(scanned) && (d.decided() == d.Read || !t.decidesAll()), "rank %d was given the rows %v in round %d, and did %+v", rank, scanned, round, d)
 			c.scanned = append(c.scanned, scanned...)
 		case d.OK && action == "load":
 			rows := rowsOf(i-1, j.shares[round]...)
@@ -193,18 +238,19 @@ func (j *judge) checkDone(round, rank int, t *task, r result, c *coverage) (scan
 }
 
 // checkFiles requires that a rank's files be those of the work that it has done, and of none that it has left.
-// A file at the end of the probe table has build rows only.
-func (j *judge) checkFiles(at Leaving, files []stagedFile, r result, scanned []span, end int64) {
+// A file past the end of the probe table has build rows only.
+func (j *judge) checkFiles(at Leaving, files []stagedFile, r result, scanned []span, t *task) {
 	var written, reported int64
 	for _, f := range files {
 		written += f.Rows
 		if m := position.FindStringSubmatch(f.Key); m != nil && f.Rows > 0 {
 			first, _ := strconv.ParseInt(m[1], 10, 64)
-			j.require(Coverage, first == end || len(scanned) == 1 && scanned[0].From == first, "%s is of the rows %v", f.Key, scanned)
+			first -= t.Position
+			j.require(Coverage, first >= t.Query.Tables[1].Rows || len(scanned) == 1 && scanned[0].From == first, "%s is of the rows %v", f.Key, scanned)
 		}
 	}
 	for _, d := range r.Done {
-		if d.OK {
+		if d.OK && !t.spools() {
 			reported += d.Written
 		}
 	}

@@ -45,9 +45,12 @@ func (j *judge) checkClosing(c *coordinatorState, e Event) {
 
 // takeDiscards takes the files that a plan discards out of the output.
 func (j *judge) takeDiscards(e *entry) {
-	if e.Next.DiscardAll {
-		clear(j.log.files)
-		j.log.void = j.Saved
+	for round := e.Next.Spared + 1; e.Next.DiscardAll && round <= j.Saved; round++ {
+		for _, c := range j.log.saves[round].Save.Checkpoints {
+			for _, f := range c.Files {
+				delete(j.log.files, f.Key)
+			}
+		}
 	}
 	for _, key := range e.Next.Discard {
 		j.require(Manifest, e.Save != nil && j.log.made(e.Save.Round, key), "entry %d discards %s, which it does not save", e.Number, key)

@@ -52,6 +52,7 @@ type plan struct {
 	Least      int
 	Discard    []string
 	DiscardAll bool `json:"discard_all"`
+	Spared     int  `json:"spared_rounds"`
 	Commit     bool
 }
 
@@ -109,7 +110,6 @@ type history struct {
 	committed   map[string]*entry
 	withdrawn   map[string]*entry
 	firstCommit *entry
-	void        int // the last round after which all files were discarded
 	// everCommitted has the keys of the files that any commit has named.
 	everCommitted map[string]bool
 	holders       map[int]uint64 // by rank, in the last save
@@ -241,7 +241,6 @@ func (j *judge) takeRollback(e *entry) {
 		}
 		delete(h.saves, round)
 	}
-	h.void = min(h.void, from-1)
 	h.commit, j.Saved, j.Labels = nil, from-1, j.Labels[:from]
 }
 

@@ -12,7 +12,7 @@ import (
 
 // Stages says which of a query's stages and sets does what.
 type Stages struct {
-	// Fill puts the build table into the set Held. Lookup takes the probe table through that, and Decide loads it afterwards, or is plan.NoStage.
+	// Fill puts the build table into the set Held. Lookup takes the probe table through that, and Decide loads it afterwards. Any may be plan.NoStage.
 	Fill, Lookup, Decide int
 	// In a shuffle, Send puts the probe table into the set Passing, and Join takes that through Held.
 	Send, Join    int
@@ -78,6 +78,19 @@ func (r *Round) HasNewRows() bool {
 	return slices.ContainsFunc(slices.Concat(r.Rows[:]...), func(rows int64) bool { return rows > 0 })
 }
 
+// Waves returns the most morsels of its Scanning that a rank has, and the rows of the largest.
+func (r *Round) Waves() (waves int, rows int64) {
+	for _, w := range r.Work {
+		if w.Action == plan.Scanning {
+			waves = len(w.Makers)
+		}
+	}
+	for _, m := range r.Scanned {
+		rows = max(rows, m.Rows())
+	}
+	return waves, rows
+}
+
 // Slices returns, by rank, what the round last dealt takes off the splits of a table.
 func (p *Progress) Slices(side skew.Side) (heads []split.Span) {
 	for rank, rows := range p.Dealt.Rows[side] {
@@ -117,7 +130,7 @@ func (p *Progress) Deal(o Order) ([]plan.Work, []plan.Share) {
 			d.add(plan.Work{Action: plan.Deciding, Stage: o.Decide, Set: o.Held, Buckets: set.Undecided}, nil)
 		}
 	}
-	set.locate(d.shares, p.served())
+	p.Locate(set, o.Held, d.shares)
 	return slices.Clone(p.Dealt.Work), d.shares
 }
 
@@ -165,7 +178,7 @@ func (d *dealer) fill(side skew.Side, work plan.Work) plan.Ranges {
 
 // halved returns what remains of some buckets when each rank's are halved so many times, down to one.
 func (d *dealer) halved(buckets plan.Ranges, times int) (some plan.Ranges) {
-	for _, served := range d.served() {
+	for _, served := range d.served(&d.Set) {
 		own := slices.Collect(served.Within(buckets).All)
 		for _, bucket := range own[:(len(own)-1)>>times+1] {
 			some = append(some, plan.Range{From: bucket, To: bucket + 1})

@@ -20,16 +20,19 @@ import (
 	"lockstep/internal/engine/split"
 )
 
-// Progress is how far a query has got in which one table fills a set, and another's rows are looked up in that.
+// Progress is how far a step has got in which one table fills a set, and another's rows are looked up in that. Either may have no rows.
 // The zero value has done nothing. It is plain data, and travels in each round's plan.
 type Progress struct {
 	// Epoch, Ranks and Away are as in plan.Task, for the round that was last attended.
 	Epoch, Ranks int
 	Away         plan.Ranges
 
-	Tables  [2]Table // by skew.Side
-	Set     Set
+	Shape  Shape
+	Tables [2]Table // by skew.Side
+	Set    Set
+	// Written is the rows that the sink has taken. If that is a spool, Spooled says where they are.
 	Written int64
+	Spooled [][]byte
 	// Stalled is how many rounds in a row have counted nothing.
 	Stalled int
 
@@ -40,6 +43,14 @@ type Progress struct {
 	// Dealt is the round that was last dealt, and IDs counts the names that its plan.Work and earlier ones got.
 	Dealt Round
 	IDs   uint64
+}
+
+// A Shape says what a step lacks of a join that counts its rows.
+type Shape struct {
+	// NoDeciding says that nothing is done with the set's buckets after the lookups, so they need no match flags.
+	NoDeciding bool
+	// Uncounted says, by skew.Side, that a table's Outcomes need not add up to its rows.
+	Uncounted [2]bool
 }
 
 // A Rest keeps a late rank away for so many more Rounds. They double each time, so a rank
@@ -60,7 +71,9 @@ func (p *Progress) Attend(a Attendance, sources [2]Source) {
 		p.Away, p.Late, p.Lost = nil, nil, nil
 	}
 	if !p.Begun() {
-		p.Set = Set{Buckets: a.Ranks * place.Cut, Undecided: plan.Below(a.Ranks * place.Cut)}
+		if p.Set = (Set{Buckets: a.Ranks * place.Cut}); !p.Shape.NoDeciding {
+			p.Set.Undecided = plan.Below(p.Set.Buckets)
+		}
 	}
 	before := p.Away
 	p.Ranks, p.Away = a.Ranks, p.away(a)
@@ -103,10 +116,10 @@ func (p *Progress) away(a Attendance) (away plan.Ranges) {
 	return away
 }
 
-// served returns the buckets that each rank is given.
-func (p *Progress) served() []plan.Ranges {
-	servers, served := place.Servers{Buckets: p.Set.Buckets, Ranks: p.Ranks, Away: slices.Collect(p.Away.All)}, make([]plan.Ranges, p.Ranks)
-	for bucket := range p.Set.Buckets {
+// served returns the buckets of a set that each rank is given.
+func (p *Progress) served(s *Set) []plan.Ranges {
+	servers, served := place.Servers{Buckets: s.Buckets, Ranks: p.Ranks, Away: slices.Collect(p.Away.All)}, make([]plan.Ranges, p.Ranks)
+	for bucket := range s.Buckets {
 		served[servers.Owner(bucket)].Add(bucket)
 	}
 	return served
@@ -116,7 +129,7 @@ func (p *Progress) served() []plan.Ranges {
 func (p *Progress) Fullest() float64 {
 	most := (p.Set.Buckets + p.Ranks - 1) / p.Ranks
 	if len(p.Away) > 0 {
-		for _, buckets := range p.served() {
+		for _, buckets := range p.served(&p.Set) {
 			most = max(most, buckets.Len())
 		}
 	}
@@ -126,9 +139,9 @@ func (p *Progress) Fullest() float64 {
 // Begun reports whether any round of this epoch has been taken. That fixes the set's buckets.
 func (p *Progress) Begun() bool { return p.Tables[skew.Build].Rounds+p.Tables[skew.Probe].Rounds > 0 }
 
-// Restart begins a new epoch, in which nothing has been done, so the files so far must be discarded. Attend must follow, and may change the number of buckets.
+// Restart begins a new epoch, in which nothing has been done: for another step or another try at this one. Attend must follow, and may change the number of buckets.
 func (p *Progress) Restart() {
-	*p = Progress{Epoch: p.Epoch + 1, Ranks: p.Ranks, Late: p.Late, IDs: p.IDs, Set: Set{Buckets: p.Set.Buckets}}
+	*p = Progress{Epoch: p.Epoch + 1, Ranks: p.Ranks, Shape: p.Shape, Late: p.Late, IDs: p.IDs, Set: Set{Buckets: p.Set.Buckets}}
 }
 
 // A round may count nothing, if the few ranks that had work died. So that a job cannot go on like that for ever, no work may be left
@@ -159,14 +172,14 @@ func (p *Progress) Finished() bool {
 	return !build.Unread() && build.Open == nil && !probe.Unread() && probe.Open == nil && len(p.Set.Undecided) == 0
 }
 
-// Check is the last one before the commit. The morsels that have counted, which Take found free of overlaps, must be
+// Check is the last one of a step. The morsels that have counted, which Take found free of overlaps, must be
 // all of both tables. Each bucket must have every pass once, and each row must have been found to have a partner or none.
 func (p *Progress) Check(tables [2]plan.Table) error {
 	for side, t := range p.Tables {
 		switch rows, url := tables[side].Rows, tables[side].URL; {
 		case rows > 0 && !slices.Equal(t.Covered, []split.Span{{To: rows}}):
 			return fmt.Errorf("the saved rounds do not cover all %d rows of %s", rows, url)
-		case t.Outcomes.Rows() != rows:
+		case t.Outcomes.Rows() != rows && !p.Shape.Uncounted[side]:
 			return fmt.Errorf("%d rows were found to have a partner or none, but %s has %d", t.Outcomes.Rows(), url, rows)
 		}
 	}

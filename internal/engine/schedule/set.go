@@ -55,10 +55,18 @@ func (s *Set) replaceFlags(flags []plan.Stored) {
 	s.Flags = flags
 }
 
-// locate tells each rank where the rows and the flags of its buckets are.
-func (s *Set) locate(shares []plan.Share, served []plan.Ranges) {
+// Footprint returns the memory that all of its rows take.
+func (s *Set) Footprint() (bytes float64) {
+	for _, saved := range s.Saved {
+		bytes += saved.Footprint
+	}
+	return bytes
+}
+
+// Locate tells each rank where the rows and the flags of its buckets of a set are. Deal does so for the step's own.
+func (p *Progress) Locate(s *Set, id plan.SetID, shares []plan.Share) {
 	server := make([]int, s.Buckets)
-	for rank, buckets := range served {
+	for rank, buckets := range p.served(s) {
 		for bucket := range buckets.All {
 			server[bucket] = rank
 		}
@@ -67,7 +75,7 @@ func (s *Set) locate(shares []plan.Share, served []plan.Ranges) {
 		parts := map[int]plan.Stored{}
 		for bucket := range whole.Buckets.All {
 			part := whole
-			part.Buckets = parts[server[bucket]].Buckets
+			part.Set, part.Buckets = id, parts[server[bucket]].Buckets
 			part.Buckets.Add(bucket)
 			parts[server[bucket]] = part
 		}

@@ -38,7 +38,7 @@ func (p *Progress) Take(results []plan.Result) ([]Leaving, error) {
 	if len(results) != p.Ranks {
 		return nil, fmt.Errorf("%d ranks have reported, but it had %d", len(results), p.Ranks)
 	}
-	t := taker{Progress: p, results: results, served: p.served(), slices: p.Slices(skew.Probe), left: make([]Leaving, p.Ranks)}
+	t := taker{Progress: p, results: results, served: p.served(&p.Set), slices: p.Slices(skew.Probe), left: make([]Leaving, p.Ranks)}
 	for side, pass := range p.Dealt.Passes {
 		p.Tables[side].advance(p.Slices(skew.Side(side)))
 		if len(pass.Morsels) > 0 {
@@ -116,6 +116,9 @@ func (t *taker) done(rank, at int) (d plan.Done, _ error) {
 	if !d.OK && d.Written > 0 {
 		return d, fmt.Errorf("rank %d has left its work, but %d rows were written", rank, d.Written)
 	}
+	if d.Written > 0 && len(d.Where) > 0 {
+		t.Spooled = append(t.Spooled, d.Where)
+	}
 	return d, nil
 }
 
@@ -177,7 +180,7 @@ func (t *taker) takeScan(at int) error {
 			probe.leave(slice)
 		case d.Read != slice.Rows():
 			return fmt.Errorf("rank %d was given %d rows, but %d were read", rank, slice.Rows(), d.Read)
-		case d.Outcomes.Rows() != slice.Rows():
+		case d.Outcomes.Rows() != slice.Rows() && !t.Shape.Uncounted[skew.Probe]:
 			return fmt.Errorf("rank %d was given %d rows, but %d were found to have a partner or none", rank, slice.Rows(), d.Outcomes.Rows())
 		default:
 			t.counted = t.counted || slice.Rows() > 0

@@ -6,29 +6,31 @@ import (
 	"lockstep/internal/engine/plan"
 )
 
-// choose settles the plan, and then the codec unless the arguments name one. It comes only
+// choose settles the plan, and then the codec unless the arguments name one. That is chosen only
 // before the first row is written, so all files of a job have one codec, however it is resumed.
-func (p *planner) choose() {
-	if p.NamedCodec {
+func (p *step) choose() {
+	out := &p.job.Output
+	switch named := p.job.Codec; {
+	case named != "" && named != CodecAuto:
+		out.Codec, out.CodecReason = named, "it was asked for"
+	case p.writesOutput() && out.Written == 0 && (p.allRows() > 0 || out.Codec == ""):
+		out.Codec = string(parquet.Snappy)
 		p.choosePlan()
-		p.CodecReason = "it was asked for"
+		codec, reason := plan.ChooseCodec(*p.saved, func(c parquet.Codec) []lockstep.Phase {
+			out.Codec = string(c)
+			return p.cost(p.inWaves(p.rest(joining)))
+		})
+		out.Codec, out.CodecReason = string(codec), reason
 		return
 	}
-	p.Job.Codec = string(parquet.Snappy)
 	p.choosePlan()
-	codec, reason := plan.ChooseCodec(*p.saved, func(c parquet.Codec) []lockstep.Phase {
-		p.Job.Codec = string(c)
-		return p.cost(p.inWaves(p.rest(joining)))
-	})
-	p.Job.Codec, p.CodecReason = string(codec), reason
 }
 
 // written estimates the bytes that a rank writes, and the CPU seconds that the codec takes beyond Snappy's.
-func (p *planner) written(w work) (bytes, compressing float64) {
-	return plan.Written(parquet.Codec(p.Job.Codec), p.outputRows(w)*p.outputRowBytes(w.plan))
-}
-
-// choices returns the notes that say what choose has settled.
-func (p *planner) choices() map[string]any {
-	return map[string]any{"plan": p.Plan, "plan_reason": p.Reason, "codec": p.Job.Codec, "codec_reason": p.CodecReason}
+func (p *step) written(w work) (bytes, compressing float64) {
+	codec := parquet.Snappy
+	if p.writesOutput() {
+		codec = parquet.Codec(p.job.Output.Codec)
+	}
+	return plan.Written(codec, p.outputRows(w)*p.outputRowBytes(w.plan))
 }

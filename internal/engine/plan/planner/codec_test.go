@@ -8,16 +8,17 @@ import (
 	"lockstep/internal/engine/skew"
 )
 
-// mainJob returns a planner whose ranks each have a share of the main job, on a platform.
-func mainJob(t *testing.T, ranks int, on lockstep.Limits) *planner {
+// mainJob returns a step whose ranks each have a share of the main job, on a platform.
+func mainJob(t *testing.T, ranks int, on lockstep.Limits) *step {
 	h := rehearse(t, ranks, on.Memory, [2]int{skew.Build: ranks / 2, skew.Probe: 3 * ranks})
 	on.Lifetime, on.SlowStore = h.saved.Lifetime, !on.Directory
 	h.saved.Limits = on
-	p, err := resume(&h.saved)
+	p, err := resumeStep(&h.saved)
 	must(t, err)
-	p.Job.Plan, p.Estimates.Output = PlanLookup, 0.9*float64(p.Job.Rows[skew.Probe])
-	p.Tables[skew.Probe].Pilot = pilotSample{Rows: pilotRows, Distinct: 0.45 * pilotRows, Singles: 0.36 * pilotRows, KeyBytes: 8}
-	p.Tables[skew.Probe].RowBytes, p.Tables[skew.Build].RowBytes, p.Tables[skew.Build].KeyBytes = 45, 40, 8
+	p.job.Plan, p.Estimates.Output = PlanLookup, 0.9*float64(p.Sides[skew.Probe].Rows)
+	p.Sides[skew.Probe].Pilot = pilotSample{Rows: pilotRows, Distinct: 0.45 * pilotRows, Singles: 0.36 * pilotRows, KeyBytes: 8}
+	p.Sides[skew.Probe].Packed, p.Sides[skew.Build].Packed, p.Sides[skew.Build].KeyBytes = 45, 40, 8
+	p.tables[skew.Probe].Stored, p.tables[skew.Build].Stored = 45, 40
 	return p
 }
 
@@ -42,8 +43,8 @@ func TestZstandardIsChosenOnlyWhereTheLinkIsTheLimit(t *testing.T) {
 		"Lambda's small functions":    {1000, lambda(2 * plan.GiB), "snappy"},
 	} {
 		p := mainJob(t, c.ranks, c.on)
-		if p.choose(); p.Job.Codec != c.want {
-			t.Errorf("with %s it is %s: %s", name, p.Job.Codec, p.CodecReason)
+		if p.choose(); p.job.Output.Codec != c.want {
+			t.Errorf("with %s it is %s: %s", name, p.job.Output.Codec, p.job.Output.CodecReason)
 		}
 	}
 }

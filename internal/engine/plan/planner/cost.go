@@ -29,9 +29,9 @@ func (w work) part(n int) work {
 func (w work) waveRows() float64 { return w.rows[skew.Probe] / float64(max(w.waves, 1)) }
 
 // rest returns all that is left for rounds of some phase, as if it were one round of one wave.
-func (p *planner) rest(phase phase) work {
+func (p *step) rest(phase phase) work {
 	w := work{plan: p.Plan, phase: phase, waves: 1}
-	for side := range p.Tables {
+	for side := range p.Sides {
 		if phase.reads(skew.Side(side)) {
 			w.rows[side] = p.mostRows(skew.Side(side), p.Progress.Tables[side].Splits)
 		}
@@ -44,10 +44,10 @@ func (p *planner) rest(phase phase) work {
 }
 
 // mostRows returns the size of the largest span, in rows of the table's mean size.
-func (p *planner) mostRows(side skew.Side, spans []split.Span) (rows float64) {
-	offsets := p.Tables[side].Catalog.offsets()
+func (p *step) mostRows(side skew.Side, spans []split.Span) (rows float64) {
+	offsets := p.tables[side].Catalog.offsets()
 	for _, s := range spans {
-		rows = max(rows, float64(p.Job.Rows[side])/max(offsets.Bytes(offsets.All()), 1)*offsets.Bytes(s))
+		rows = max(rows, float64(p.Sides[side].Rows)/max(offsets.Bytes(offsets.All()), 1)*offsets.Bytes(s))
 	}
 	return rows
 }
@@ -56,10 +56,10 @@ func (p *planner) mostRows(side skew.Side, spans []split.Span) (rows float64) {
 // about secondsPerValue. Unpacking or compressing a stored byte takes secondsPerByte.
 const secondsPerValue, secondsPerByte = 25e-9, 2e-9
 
-// cost is the join's one cost function. It returns the phases of a round, which
+// cost is the one cost function. It returns the phases of a round, which
 // lockstep.Saved.Takes turns into time on the job's platform.
-func (p *planner) cost(w work) (phases []lockstep.Phase) {
-	build, probe := &p.Tables[skew.Build], &p.Tables[skew.Probe]
+func (p *step) cost(w work) (phases []lockstep.Phase) {
+	build, probe := &p.Sides[skew.Build], &p.Sides[skew.Probe]
 	add := func(allToAlls int, read, exchanged, written, seconds float64) {
 		exchanged *= 1 - 1/float64(p.ranks()) // The rest goes to the rank itself.
 		phases = append(phases, lockstep.Phase{
@@ -67,28 +67,31 @@ func (p *planner) cost(w work) (phases []lockstep.Phase) {
 			CPU: duration(seconds + (read+2*exchanged+written)*secondsPerByte),
 		})
 	}
-	if rows := w.rows[skew.Build]; w.phase.reads(skew.Build) {
+	if rows := w.rows[skew.Build]; w.phase.reads(skew.Build) && p.spec.Build != nil {
 		const steps = 3 // decode, partition, append
 		sent, checkpoint := rows*p.shuffledBytes(skew.Build), 0.0
 		if w.phase == building { // In a joining round it is written while the link has nothing else to send.
 			checkpoint = sent
 		}
-		add(1, rows*build.RowBytes, sent, checkpoint, steps*rows*build.Columns*secondsPerValue)
+		add(1, rows*build.table.Stored, sent, checkpoint, steps*rows*build.Columns*secondsPerValue)
 	}
 	if !w.phase.reads(skew.Probe) {
 		return phases
 	}
 	rows, matches := w.rows[skew.Probe], p.outputRows(w)
-	read := rows * probe.RowBytes
+	read := rows * probe.table.Stored
 	written, compressing := p.written(w)
 	// A probe row's values are decoded and encoded, and a partner's only encoded.
 	joining := (rows*probe.Columns+matches*(probe.Columns+build.Columns))*secondsPerValue + compressing
 	// A part is read before any of it is written. In a lookup that is a wave, and in a
 	// shuffle about as much as one request to the store.
-	part, exchanges, sent := 1/float64(w.waves), [2]int{2, 2 * (w.waves - 1)}, p.probeBytesSent(w)
-	sending := 2*rows + 2*float64(w.waves)*p.answers(w.waveRows())*build.Columns
+	lookups := len(p.asked())
+	part, exchanges, sent := 1/float64(w.waves), [2]int{2 * lookups, 2 * lookups * (w.waves - 1)}, p.probeBytesSent(w)
+	sending := 2*rows*float64(lookups) + 2*float64(w.waves)*p.answers(w.waveRows())*build.Columns
 	if w.plan == PlanShuffle {
 		part, exchanges, sending = 1.0/8, [2]int{1, 0}, 2*rows*probe.Columns
+	} else if lookups == 0 {
+		part = 1.0 / 8
 	}
 	add(exchanges[0], read*part, sent*part, 0, sending*secondsPerValue*part)
 	add(exchanges[1], read*(1-part), sent*(1-part), written*(1-part), (sending*secondsPerValue+joining)*(1-part))
@@ -97,81 +100,96 @@ func (p *planner) cost(w work) (phases []lockstep.Phase) {
 }
 
 // takes returns how long a round takes on workers that have their partitions.
-func (p *planner) takes(w work) time.Duration { return p.saved.Takes(p.cost(w)...) }
+func (p *step) takes(w work) time.Duration { return p.saved.Takes(p.cost(w)...) }
 
 // workSeconds returns the part of that which shrinks with the round.
-func (p *planner) workSeconds(w work) float64 {
+func (p *step) workSeconds(w work) float64 {
 	return max((p.takes(w) - p.takes(work{plan: w.plan, phase: w.phase, waves: w.waves})).Seconds(), 1e-6)
 }
 
 // sampling is the sampling round, which reads some windows of keys from each table.
-func (p *planner) sampling() lockstep.Phase {
+func (p *step) sampling() lockstep.Phase {
 	phase := lockstep.Phase{AllToAlls: 1}
 	for side, rows := range p.rest(joining).rows {
-		t := &p.Tables[side]
+		t := &p.Sides[side]
 		phase.Read += int64(min(rows, sample.Whole) * t.KeyBytes)
-		phase.Requests += 2 * min(len(t.Catalog.Groups)/p.ranks()+1, sample.Windows) // with their footers
+		phase.Requests += 2 * min(len(t.table.Catalog.Groups)/p.ranks()+1, sample.Windows) // with their footers
 	}
 	return phase
 }
 
-func (p *planner) storedBytes(w work) float64 {
-	return w.rows[skew.Build]*p.Tables[skew.Build].RowBytes + w.rows[skew.Probe]*p.Tables[skew.Probe].RowBytes
+func (p *step) storedBytes(w work) float64 {
+	return w.rows[skew.Build]*p.tables[skew.Build].Stored + w.rows[skew.Probe]*p.tables[skew.Probe].Stored
 }
 
 // sentBytes returns the size of a row between workers.
-func (p *planner) sentBytes(side skew.Side) float64 {
+func (p *step) sentBytes(side skew.Side) float64 {
 	if p.compresses() {
-		return p.Tables[side].RowBytes
+		return p.Sides[side].Packed
 	}
-	return p.Job.RowBytes[side]
+	return p.Sides[side].RowBytes
 }
 
 // shuffledBytes returns what a shuffle sends for each row that it reads.
-func (p *planner) shuffledBytes(side skew.Side) float64 {
-	return p.Job.Passing[side] * p.sentBytes(side)
+func (p *step) shuffledBytes(side skew.Side) float64 {
+	return p.Sides[side].Passing * p.sentBytes(side)
 }
 
 // probeBytesSent returns what a rank sends for probe rows: the rows, or keys and answers.
-func (p *planner) probeBytesSent(w work) float64 {
-	probe := &p.Tables[skew.Probe]
+func (p *step) probeBytesSent(w work) float64 {
+	probe := &p.Sides[skew.Probe]
 	if w.plan == PlanShuffle {
-		return w.rows[skew.Probe] * max(p.Job.Passing[skew.Probe]-probe.Pilot.Hot, 0) * p.sentBytes(skew.Probe)
+		return w.rows[skew.Probe] * max(p.Sides[skew.Probe].Passing-probe.Pilot.Hot, 0) * p.sentBytes(skew.Probe)
 	}
 	// A key and its answer together are about as large as a build row.
 	keys, rows := probe.Pilot.KeyBytes, w.waveRows()
-	return float64(w.waves) * (probe.Pilot.distinct(rows)*keys + p.answers(rows)*max(p.sentBytes(skew.Build)-keys, 1))
+	wave := probe.Pilot.distinct(rows)*keys + p.answers(rows)*max(p.sentBytes(skew.Build)-keys, 1)
+	for _, kept := range p.Kept {
+		wave += p.chained(rows, &kept) * kept.Set.RowBytes
+	}
+	return float64(w.waves) * wave
+}
+
+// chained estimates the rows that come back from a kept set for so many probe rows. No sample has shown its keys, so they are taken to be drawn evenly.
+func (p *step) chained(rows float64, kept *keptSet) float64 {
+	held := max(kept.Set.Rows, 1)
+	return -held * math.Expm1(-rows*p.Sides[skew.Probe].Passing/held)
 }
 
 // answers estimates the build rows that come back for so many probe rows.
-func (p *planner) answers(rows float64) float64 {
-	j, e := &p.Job, &p.Estimates
-	if !j.How.Pairs() || !p.canMatch() || rows == 0 {
+func (p *step) answers(rows float64) float64 {
+	e := &p.Estimates
+	if !p.pairs() || !p.canMatch() || rows == 0 {
 		return 0
 	}
-	held := j.Passed(skew.Build)
-	fanOut := max(e.Output-e.HeavyOutput, 0) / max(j.Passed(skew.Probe)-e.HeavyRows[skew.Probe], 1)
+	held := p.passed(skew.Build)
+	fanOut := max(e.Output-e.HeavyOutput, 0) / max(p.passed(skew.Probe)-e.HeavyRows[skew.Probe], 1)
 	// No spread of keys hits more build rows than an even one does.
-	light := min(p.Tables[skew.Probe].Pilot.distinct(rows)*fanOut, -held*math.Expm1(-rows*j.Passing[skew.Probe]*fanOut/held))
+	light := min(p.Sides[skew.Probe].Pilot.distinct(rows)*fanOut, -held*math.Expm1(-rows*p.Sides[skew.Probe].Passing*fanOut/held))
 	// Some rank may ask for all heavy keys, and the round ends with the last rank.
 	return min(light+e.HeavyRows[skew.Build], held)
 }
 
-// outputRows estimates the rows that a rank writes. The job's are the pairs, or all the rows
+// outputRows estimates the rows that a rank writes. Those of a plain join are the pairs, or all the rows
 // of a table if those are more and the join gives that table's rows by themselves too.
-func (p *planner) outputRows(w work) (rows float64) {
-	j := &p.Job
-	if j.How.Pairs() {
+func (p *step) outputRows(w work) (rows float64) {
+	switch {
+	case p.spec.Probe == nil && w.phase.reads(skew.Probe):
+		return p.spec.Rows * p.Fullest
+	case !p.isPlain():
+		return p.spec.Rows * w.rows[skew.Probe] / float64(max(p.Sides[skew.Probe].Rows, 1))
+	}
+	if p.pairs() {
 		rows = p.Estimates.Output
 	}
-	for side := range j.Rows {
-		if j.Unpaired(skew.Side(side)).Any() {
-			rows = max(rows, j.Passed(skew.Side(side)))
+	for side := range p.Sides {
+		if p.unpaired(skew.Side(side)).Any() {
+			rows = max(rows, p.passed(skew.Side(side)))
 		}
 	}
-	rows *= w.rows[skew.Probe] / float64(max(j.Rows[skew.Probe], 1))
+	rows *= w.rows[skew.Probe] / float64(max(p.Sides[skew.Probe].Rows, 1))
 	// A shuffle spreads a heavy key's output, and a lookup leaves it to the rank that asked.
-	if w.plan == PlanLookup && j.How.Pairs() && rows > 0 {
+	if w.plan == PlanLookup && p.pairs() && rows > 0 {
 		rows += p.Estimates.HeavyRows[skew.Build]
 	}
 	return rows
@@ -179,16 +197,21 @@ func (p *planner) outputRows(w work) (rows float64) {
 
 // outputRowBytes returns the stored size of a joined row, with Snappy. A row group holds each
 // partner's values once, and for each row an index into them for each column.
-func (p *planner) outputRowBytes(plan PlanKind) float64 {
-	if !p.Job.How.Pairs() {
-		return leftRight(&p.Job, p.Tables)[left].RowBytes
+func (p *step) outputRowBytes(plan PlanKind) float64 {
+	build, probe := &p.Sides[skew.Build], &p.Sides[skew.Probe]
+	switch {
+	case !p.isPlain():
+		return p.spec.RowBytes * max(build.table.packing(), probe.table.packing())
+	case !p.pairs() && p.spec.Load != nil:
+		return build.Packed
+	case !p.pairs():
+		return probe.Packed
 	}
-	build, probe := &p.Tables[skew.Build], &p.Tables[skew.Probe]
-	partner, partners, indices := max(build.RowBytes-build.KeyBytes, 0), probe.Pilot.distinct(groupRows), 0.0
-	if plan == PlanLookup && p.Job.KeepsOrder(plan) && !probe.Clustered { // otherwise a partner's rows lie together
+	partner, partners, indices := max(build.Packed-build.KeyBytes, 0), probe.Pilot.distinct(groupRows), 0.0
+	if plan == PlanLookup && p.keepsOrder(plan) && !probe.Clustered { // otherwise a partner's rows lie together
 		indices = build.Indexed * math.Log2(partners+1) / 8
 	}
-	return probe.RowBytes + min(partner*partners/groupRows+indices, partner)
+	return probe.Packed + min(partner*partners/groupRows+indices, partner)
 }
 
 // groupRows is the usual size of an output row group.
@@ -200,11 +223,13 @@ const groupRows = 1 << 17
 const lookupWorth, orderWorth = 1.2, 3
 
 // choosePlan takes the plan that should be faster.
-func (p *planner) choosePlan() {
-	j := &p.Job
+func (p *step) choosePlan() {
 	switch {
-	case j.Plan == PlanLookup || j.Plan == PlanShuffle:
-		p.Plan, p.Reason = j.Plan, "it was asked for"
+	case !p.spec.MayShuffle:
+		p.Plan, p.Reason = PlanLookup, "the step's rows must stay where they are read"
+		return
+	case p.job.Plan == PlanLookup || p.job.Plan == PlanShuffle:
+		p.Plan, p.Reason = p.job.Plan, "it was asked for"
 		return
 	case !p.canMatch():
 		p.Plan, p.Reason = PlanLookup, "a table is empty, so no row has to move"
@@ -220,8 +245,8 @@ func (p *planner) choosePlan() {
 	}
 	lookup, shuffle := seconds(PlanLookup), seconds(PlanShuffle)
 	p.Plan, p.Reason = PlanShuffle, fmt.Sprintf("a worker's rows would take about %.2g s by lookup and %.2g s by shuffle", lookup, shuffle)
-	if j.SortedBy != "" && lookup <= orderWorth*shuffle {
-		p.Plan, p.Reason = PlanLookup, fmt.Sprintf("it keeps the larger table's order by %s; %s", j.SortedBy, p.Reason)
+	if p.sortedBy() != "" && lookup <= orderWorth*shuffle {
+		p.Plan, p.Reason = PlanLookup, fmt.Sprintf("it keeps the larger table's order by %s; %s", p.sortedBy(), p.Reason)
 	} else if lookup <= lookupWorth*shuffle {
 		p.Plan = PlanLookup
 	}
@@ -230,12 +255,12 @@ func (p *planner) choosePlan() {
 // inWaves returns w in as many waves as memory needs, and more as long as each saves 1.5% of the time.
 // A key is asked for again in each wave, and each wave waits for the last rank. Only memory is
 // a reason to cut a row group, which then cannot be read in one request.
-func (p *planner) inWaves(w work) work {
+func (p *step) inWaves(w work) work {
 	if w.plan != PlanLookup || !w.phase.reads(skew.Probe) {
 		return w
 	}
 	const worthwhile = 0.985
-	table, share := &p.Tables[skew.Probe].Catalog, w.rows[skew.Probe]/float64(max(p.Job.Rows[skew.Probe], 1))
+	table, share := &p.tables[skew.Probe].Catalog, w.rows[skew.Probe]/float64(max(p.Sides[skew.Probe].Rows, 1))
 	files, groups := share*float64(len(table.Files)), share*float64(len(table.Groups))
 	for more := w; ; w.waves++ {
 		more.waves++
@@ -266,35 +291,35 @@ const (
 )
 
 // rounds returns how many it should take to do some work.
-func (p *planner) rounds(w work) int {
+func (p *step) rounds(w work) int {
 	n := max(p.outputRows(w)*p.outputRowBytes(w.plan)/roundOutput, 1)
 	// Each round asks for its keys again, so a part of the rows costs more than its part of the time.
 	lives := p.Pace.Slowdown / p.aim(w.phase)
 	parts := max(math.Ceil(lives*p.workSeconds(w)), 1)
 	n = max(n, lives*parts*p.workSeconds(w.part(int(parts))))
-	if p.Job.MinRounds == 0 || !w.phase.reads(skew.Probe) {
+	if p.job.MinRounds == 0 || p.tables[skew.Probe].Spooled || !w.phase.reads(skew.Probe) {
 		n = max(n, p.storedBytes(w)/roundInput)
 	} else if probe := &p.Progress.Tables[skew.Probe]; !probe.Leftover && probe.Open == nil {
-		n = max(n, float64(p.Job.MinRounds-probe.Rounds))
+		n = max(n, float64(p.job.MinRounds-probe.Rounds))
 	}
 	if p.saved.ReplayBuffer > 0 {
 		// Heavy keys' rows are left out: every round may send them again, so more rounds would not help.
 		light := *p
 		light.Estimates.HeavyRows[skew.Build] = 0
 		if p.isCrowded(w) { // which has no memory to spare if fewer rows stay where they are
-			light.Tables[skew.Probe].Pilot.Hot = 0
+			light.Sides[skew.Probe].Pilot.Hot = 0
 		}
 		sent := w.rows[skew.Build]*p.shuffledBytes(skew.Build) + light.probeBytesSent(w)
 		n = max(n, sent/max(p.replayRoom(w), leastSent))
 	}
 	// A round takes a row at least. Even tables with none may be asked for a build round and a probe round.
-	return int(math.Ceil(min(n, float64(max(p.Job.Rows[skew.Build], p.Job.Rows[skew.Probe], 2)))))
+	return int(math.Ceil(min(n, float64(max(p.Sides[skew.Build].Rows, p.Sides[skew.Probe].Rows, 2)))))
 }
 
 // replayRoom returns the bytes that a round is planned to send. A shuffle sends while it writes,
 // so what each column takes beyond its share of the buffers must come out of those. In either plan so must
 // what the exchange itself takes, as far as the partition leaves no room for it, as on a small worker.
-func (p *planner) replayRoom(w work) float64 {
+func (p *step) replayRoom(w work) float64 {
 	const bytesPerColumn, leastUsed = 8 * plan.KiB, 0.125
 	buffer := float64(p.saved.ReplayBuffer)
 	room := replayUsed * buffer
@@ -310,17 +335,17 @@ func (p *planner) replayRoom(w work) float64 {
 }
 
 // remaking returns a Filling's plan.Work.Remaking. The rank's own work takes half of its link and its core.
-func (p *planner) remaking(side skew.Side, w *plan.Work) time.Duration {
-	t, morsels := &p.Tables[side], 0
+func (p *step) remaking(side skew.Side, w *plan.Work) time.Duration {
+	t, morsels := &p.Sides[side], 0
 	for _, makers := range w.Makers {
 		morsels += makers.Len()
 	}
 	rows := 2 * float64(w.Rows) / float64(max(morsels, 1))
-	return p.saved.Takes(lockstep.Phase{Read: int64(rows * t.RowBytes), CPU: duration(rows * t.Columns * secondsPerValue)}) - p.saved.Takes()
+	return p.saved.Takes(lockstep.Phase{Read: int64(rows * t.table.Stored), CPU: duration(rows * t.Columns * secondsPerValue)}) - p.saved.Takes()
 }
 
 // leavingLimits returns a plan.Task's LostLimit and LeftoverCost. Through the store all ranks go in step, so a new worker must ask for its keys, however late it comes.
-func (p *planner) leavingLimits(w work) (lost, leftover time.Duration) {
+func (p *step) leavingLimits(w work) (lost, leftover time.Duration) {
 	if !p.Progress.MayLeave() || p.ranks() == 1 {
 		return 0, 0
 	}

@@ -3,35 +3,51 @@ package planner
 import (
 	"slices"
 
-	"lockstep/internal/data/table"
 	"lockstep/internal/engine/cardinality"
+	"lockstep/internal/engine/flow"
 	"lockstep/internal/engine/skew"
 )
 
 // An index takes about two bytes, so a dictionary of strings begins to pay once this part of the values are repeats.
 const fewRepeats = 0.1
 
-// chooseEncodings says which strings of the output are written plain: those that repeat neither in their table, nor because
+// uniqueFields says which strings of the output are written plain: those that repeat neither in their table, nor because
 // the join repeats their rows. No worker can decide that, since all files must agree. A wrong guess costs only bytes or time.
-func (p *planner) chooseEncodings(inputs [2]*table.Table, e cardinality.Estimate) {
-	j, probe := &p.Job, p.Tables[skew.Probe].Pilot
+func (p *step) uniqueFields(e cardinality.Estimate) (fields []int) {
+	s, pilot := p.spec, p.Sides[skew.Probe].Pilot
 	var repeats [2]bool
-	if j.How.Pairs() {
+	if p.pairs() {
 		repeats[skew.Probe] = (1-fewRepeats)*e.Pairs > e.Partnered[0]
 		repeats[skew.Build] = (1-fewRepeats)*e.Pairs > e.Partnered[1]
 		// A lookup repeats a partner only if its key comes twice within a row group, which is about as long as the sample.
 		// All of the sample's repeats may be among the rows that have a partner.
-		if passed := probe.Rows - probe.Rejected; p.Plan == PlanLookup {
-			repeats[skew.Build] = passed-probe.Distinct > fewRepeats*passed*e.Partnered[0]/max(j.Passed(skew.Probe), 1)
+		if passed := pilot.Rows - pilot.Rejected; p.Plan == PlanLookup {
+			repeats[skew.Build] = passed-pilot.Distinct > fewRepeats*passed*e.Partnered[0]/max(p.passed(skew.Probe), 1)
 		}
 	}
-	repeats = leftRight(j, repeats)
-	for field, origin := range j.Layout.Origins {
-		isUnique := func(which int) bool {
-			return origin[which] == noField || !repeats[which] && slices.Contains(inputs[which].Unique, origin[which])
+	isUnique := func(side skew.Side, pipe *flow.Pipe, field int) bool {
+		scanned := scannedFields(pipe, []int{field})
+		return !repeats[side] && scanned != nil && slices.Contains(p.tables[side].Unique, scanned[0])
+	}
+	isUniqueHeld := func(place int) bool {
+		held := s.Sets[flow.Own].Held
+		return place < len(held) && isUnique(skew.Build, s.Build, held[place])
+	}
+	width := 0
+	if s.Probe != nil {
+		width = len(fieldsOf(s.Probe.Schema).Fields)
+	}
+	for field := range fieldsOf(s.Schema).Fields {
+		var unique []bool // for each stage that gives the field from a table
+		if from := inputField(s.Paired, field); s.Probe != nil && from != noField {
+			unique = append(unique, from < width && isUnique(skew.Probe, s.Probe, from) || from >= width && p.pairs() && isUniqueHeld(from-width))
 		}
-		if isUnique(left) && isUnique(right) {
-			j.Unique = append(j.Unique, field)
+		if from := inputField(s.Loaded, field); s.Load != nil && from != noField {
+			unique = append(unique, isUniqueHeld(from))
+		}
+		if unique != nil && !slices.Contains(unique, false) {
+			fields = append(fields, field)
 		}
 	}
+	return fields
 }

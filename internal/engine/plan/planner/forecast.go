@@ -1,18 +1,19 @@
 package planner
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"math"
+	"slices"
 
 	"lockstep"
-	"lockstep/internal/data/columnar"
 	"lockstep/internal/data/table"
+	"lockstep/internal/engine/flow"
 	"lockstep/internal/engine/index"
-	"lockstep/internal/engine/key"
 	"lockstep/internal/engine/plan"
-	"lockstep/internal/engine/schedule"
 	"lockstep/internal/engine/skew"
+	"lockstep/internal/engine/split"
 )
 
 // columnNote is a line of a dry run's note "schema", which lists the output's columns.
@@ -21,100 +22,197 @@ type columnNote struct {
 	Type string `json:"type"`
 }
 
-// Forecast is the join's lockstep.Program.Forecast. It is the planner, with a guess from the footers in place of the
-// pilot sample, unless it is to be thorough. It must find the same size for the build table as the planner will, and
-// only a sample can show what is left of that by a filter, or by the combining of a semi or anti join.
-func Forecast(ctx context.Context, s *lockstep.Saved) (lockstep.Forecast, error) {
-	p, err := begin(ctx, s, func(ctx context.Context, j *job, in *table.Table, format *key.Format, t *tableState, ranks int) error {
-		if s.Thorough || format.Filters() || !j.How.Pairs() {
-			return readSample(ctx, j, in, format, t, ranks)
-		}
-		return in.Peek(ctx)
-	})
+// stepNote is a line of a dry run's note "steps": so many Times in a row, a step gives so many Rows and Bytes in memory.
+type stepNote struct {
+	Label   string  `json:"label"`
+	Times   int     `json:"times"`
+	Reads   int64   `json:"rows_read"`
+	Rows    int64   `json:"rows"`
+	Bytes   int64   `json:"bytes"`
+	Seconds float64 `json:"seconds"`
+}
+
+// Forecast is a lockstep.Program.Forecast. It is the planner, with a guess from the footers in place of each pilot sample that the Front has not drawn.
+func (f Front) Forecast(ctx context.Context, s *lockstep.Saved) (lockstep.Forecast, error) {
+	s = new(*s)
+	j, root, err := f.begin(ctx, s)
 	if err != nil {
 		return nil, lockstep.Refuse(err)
 	}
-	schema, err := columnar.ParseSchema(p.Job.Layout.Output)
+	var columns []columnNote
+	for _, field := range fieldsOf(root.Schema).Fields {
+		columns = append(columns, columnNote{field.Name, field.Type})
+	}
+	if j.plan.Notes["schema"] = columns; j.Totals.Counted {
+		j.plan.Notes["passing_rows"] = j.Totals.bySide(j.Totals.expected[skew.Build], j.Totals.expected[skew.Probe])
+	}
+	return func(ranks int) (*lockstep.Work, error) {
+		s.Ranks = ranks
+		return j.forecast(root)
+	}, nil
+}
+
+func (j *job) forecast(root *flow.Node) (_ *lockstep.Work, err error) {
+	if j.flow, err = flow.New(root, len(j.Tables), j.Setting.room()); err != nil {
+		return nil, err
+	}
+	steps, err := j.foresee()
+	for err == nil && steps[0].foreseenShortage() != nil {
+		if err = j.flow.GiveUp(*steps[0].foreseenShortage(), j.Setting.room()); err == nil {
+			steps, err = j.foresee()
+		}
+	}
 	if err != nil {
 		return nil, err
 	}
-	var columns []columnNote
-	for _, field := range schema.Fields {
-		columns = append(columns, columnNote{field.Name, field.Type})
+	work, ordered := &lockstep.Work{Notes: maps.Clone(j.plan.Notes)}, true
+	var lines []stepNote
+	var spills spilled
+	var sets float64
+	for i, p := range steps {
+		work.Rounds, work.Phases, work.Memory = work.Rounds+p.effort.rounds, append(work.Phases, p.effort.phases...), max(work.Memory, p.memoryNeeded())
+		maps.Copy(work.Notes, p.choices())
+		if ordered = ordered && (!p.writesOutput() || p.isOrdered(p.Plan)); p.spec.Spills {
+			spills.add(int64(p.spec.Rows), int64(p.spec.Rows*p.outputRowBytes(p.Plan)))
+		}
+		if i == 0 || p.step != steps[i-1].step {
+			lines = append(lines, stepNote{p.spec.Label, 0, p.allRows(), int64(p.size().Rows), int64(p.size().Bytes()), p.effort.Seconds})
+		}
+		lines[len(lines)-1].Times++
+		sets += p.budget().Estimated
 	}
-	p.notes["schema"] = columns
-	p.noteRows("passing_rows", func(side skew.Side) int64 { return int64(p.Job.Passed(side)) })
-	guesses := p.Tables[skew.Probe].Pilot.Rows == 0
-	return func(ranks int) (*lockstep.Work, error) { return p.forecast(ranks, guesses) }, nil
+	if spills.Rows > 0 { // It is then the memory with which nothing would be.
+		work.Memory = max(work.Memory, memoryFor(margin*sets))
+	}
+	work.Notes["steps"], work.Notes["spilled"], work.Notes["order_kept"] = lines, spills, ordered
+	return work, nil
 }
 
-func (p *planner) forecast(ranks int, guesses bool) (*lockstep.Work, error) {
-	p.saved.Ranks, p.Progress, p.Tables[skew.Build].WholeFiles = ranks, schedule.Progress{}, false
-	p.attend()
-	p.NeedsSampling = p.canSample()
-	if err := p.checkFit(); err != nil {
-		return nil, err
+// size returns that of the rows that the step gives to its sink, or else to its set.
+func (p *step) size() flow.Size {
+	if p.hasSink() {
+		return p.spec.Size
 	}
-	if guesses {
-		p.guessPilot()
+	return p.spec.Build.Size
+}
+
+// An effort is the Rows that some steps have yet to read, and their Seconds by the cost function.
+type effort struct {
+	Rows    int64
+	Seconds float64
+
+	rounds int
+	phases []lockstep.Phase
+}
+
+// effort returns what remains of the step.
+func (p *step) effort() effort {
+	e := effort{Rows: p.allRows()}
+	add := func(times int, phases ...lockstep.Phase) {
+		e.rounds, e.Seconds = e.rounds+times, e.Seconds+float64(times)*p.saved.Takes(phases...).Seconds()
+		if p.mustRead() {
+			e.phases = append(e.phases, slices.Repeat(phases, times)...)
+		}
 	}
-	p.choose()
-	work := &lockstep.Work{Memory: p.memoryNeeded(), Notes: p.choices()}
-	maps.Copy(work.Notes, p.notes)
-	phases := []phase{joining}
-	if p.rounds(p.rest(joining)) > 1 {
-		phases = []phase{building, probing}
+	after := *p
+	if after.NeedsSampling = false; p.nextPhase() == sampling {
+		add(1, p.sampling())
 	}
-	if p.nextPhase() == sampling {
-		work.Rounds, work.Phases = 1, append(work.Phases, p.sampling())
+	phases := []phase{after.nextPhase()}
+	if phases[0] == building && p.hasSink() {
+		phases = append(phases, probing)
 	}
 	for _, phase := range phases {
 		all := p.rest(phase)
 		rounds := p.rounds(all)
-		work.Rounds += rounds
-		for i := 0; i < rounds && p.mustRead(); i++ {
-			work.Phases = append(work.Phases, p.cost(p.inWaves(all.part(rounds)))...)
+		add(rounds, p.cost(p.inWaves(all.part(rounds)))...)
+	}
+	return e
+}
+
+// A foreseen step is planned from estimates alone.
+type foreseen struct {
+	*step
+	effort effort
+}
+
+// foresee plans the steps from the flow's on, as they would be if every estimate held. It reads nothing, and changes nothing of the job.
+func (j *job) foresee() (steps []foreseen, _ error) {
+	specs, err := j.flow.Forecast(j.Setting.room())
+	setting, made := j.Setting, map[[2]int]flow.Size{} // by spool and part
+	for i, spool := range j.flow.Spools {
+		for part, size := range spool.Made {
+			made[[2]int{j.flow.Tables + i, part}] = size
 		}
 	}
-	return work, nil
-}
-
-// memoryNeeded returns the memory in which the partition fits, and a worker's buffers have
-// their full size. With less of the second it runs too, but in more and smaller steps.
-func (p *planner) memoryNeeded() int64 {
-	// headroom allows for rows that turn out larger than the footers suggest, so that
-	// a run does not refuse the number of workers that was chosen for it.
-	const headroom, least, most = 1.5, 128 * plan.MiB, plan.GiB
-	ranks := float64(p.ranks())
-	buffers := min(least+float64(p.Job.Rows[skew.Probe])/ranks*(p.Job.RowBytes[skew.Probe]+index.KeyBytes), most)
-	return max(2*int64(headroom*p.buildMemory()/ranks+plan.FixedBytes), min(int64(buffers), p.saved.Memory))
-}
-
-// guessPilot makes up the pilot sample of the probe table that a rank's share would give.
-func (p *planner) guessPilot() {
-	pilot, share := &p.Tables[skew.Probe].Pilot, max(float64(p.Job.Rows[skew.Probe])/float64(p.ranks()), 1)
-	rows := min(share, groupRows)
-	*pilot = pilotSample{Rows: rows, Distinct: p.guessDistinct(rows), KeyBytes: max(pilot.KeyBytes, 8)}
-	more := max(share, 2*rows)
-	pilot.Singles = pilot.Distinct * math.Log(p.guessDistinct(more)/pilot.Distinct) / math.Log(more/rows)
-}
-
-// guessDistinct estimates the keys among so many consecutive probe rows, as if they
-// were drawn evenly from the build table's. If the probe table is in the order of
-// its key, they come from only as large a part of the build table.
-//
-// The build table's keys are taken to be unique. So if the probe table stores its own
-// in fewer bytes, that is because they repeat.
-func (p *planner) guessDistinct(rows float64) float64 {
-	// A repeat is stored as an index or a reference back, of about repeatBytes. Where
-	// that is nearly all of a key's size, the sizes say only that new keys are few.
-	const repeatBytes, few = 2.5, 0.1
-	build, probe := &p.Tables[skew.Build], &p.Tables[skew.Probe]
-	candidates, newKeys := max(float64(p.Job.Rows[skew.Build]), 1), 1.0
-	if probe.Clustered {
-		candidates = max(candidates*rows/float64(max(p.Job.Rows[skew.Probe], 1)), 1)
-	} else if probe.KeyBytes < build.KeyBytes && build.KeyBytes > repeatBytes {
-		newKeys = max((probe.KeyBytes-repeatBytes)/(build.KeyBytes-repeatBytes), few)
+	packing := map[int]float64{}
+	for i, spec := range specs {
+		if i > 0 && alike(spec, steps[i-1].spec) {
+			steps = append(steps, steps[i-1])
+		} else {
+			p := &step{Spools: map[int]*Table{}, Kept: map[int]keptSet{}, Pace: pace{Slowdown: firstSlowdown}}
+			for at, pipe := range pipesOf(spec) {
+				if scan := &pipe.Scan; j.Tables[scan.Table] == nil {
+					p.Spools[at] = j.Setting.imagine(scan, made[[2]int{scan.Table, scan.Part}], cmp.Or(packing[scan.Table], 1))
+				}
+			}
+			for _, set := range spec.Sets[flow.Passing+1:] {
+				if set.Whole == nil {
+					p.Kept[set.Name] = keptSet{Set: set.Set, Footprint: plan.Footprint(set.Rows, set.Rows*set.RowBytes)}
+				}
+			}
+			j.link(p, spec)
+			p.job = &setting
+			p.begin(j.expected)
+			steps = append(steps, foreseen{p, p.effort()})
+		}
+		if spec.Spool == nil {
+			continue
+		}
+		packing[spec.Into] = min(steps[i].outputRowBytes(steps[i].Plan)/max(spec.RowBytes, 1), 1)
+		for part := range max(spec.Spool.Parts, 1) {
+			made[[2]int{spec.Into, part}] = flow.Size{Rows: made[[2]int{spec.Into, part}].Rows + spec.Rows/float64(max(spec.Spool.Parts, 1)), RowBytes: spec.RowBytes}
+		}
 	}
-	return min(-candidates*math.Expm1(-rows/candidates), rows*newKeys)
+	return steps, err
+}
+
+// alike reports whether two steps do the same to about equal parts of the same spools.
+func alike(a, b *flow.Step) bool {
+	same := func(a, b *flow.Pipe) bool {
+		return a == b || a != nil && b != nil && a.Scan.Table == b.Scan.Table && math.Abs(a.Rows-b.Rows) <= 0.1*a.Rows
+	}
+	return a.Label == b.Label && a.Into == b.Into && same(a.Build, b.Build) && same(a.Probe, b.Probe)
+}
+
+// imagine returns what a scan would read of a part of a spool.
+func (s *setting) imagine(scan *flow.Scan, size flow.Size, packing float64) *Table {
+	rows := int64(min(size.Rows, 1<<50))
+	if span := scan.Span; span != nil {
+		rows = max(min(rows, span.To)-span.From, 0)
+	}
+	t := &Table{Table: plan.Table{Rows: rows, RowBytes: size.RowBytes}, Stored: size.RowBytes * packing, Columns: float64(len(scan.Fields)), Spooled: true}
+	groups := min(rows, int64(s.saved.Ranks)*mostWavesToPrefetch)
+	for i := range groups {
+		n := rows/groups + min(max(rows%groups-i, 0), 1)
+		t.Catalog.Groups = append(t.Catalog.Groups, split.Group{Rows: n, Bytes: n})
+	}
+	t.Catalog.Files = []plan.Piece{{File: table.File{URL: s.saved.Out}, Span: split.Span{To: rows}}}
+	return t
+}
+
+// memoryNeeded returns the memory in which the sets fit, and a worker's buffers have
+// their full size. With less of the second it runs too, but in more and smaller steps.
+func (p *step) memoryNeeded() int64 {
+	const least, most = 128 * plan.MiB, plan.GiB
+	ranks := float64(p.ranks())
+	buffers := min(least+float64(p.Sides[skew.Probe].Rows)/ranks*(p.Sides[skew.Probe].RowBytes+index.KeyBytes), most)
+	return max(memoryFor(p.buildMemory()/ranks+p.broadcastMemory()), min(int64(buffers), p.saved.Memory))
+}
+
+// memoryFor returns what a worker should have for sets of some footprint. It allows for rows that turn
+// out larger than the footers suggest, so that a run does not spill on the number of workers that was chosen for it.
+func memoryFor(footprint float64) int64 {
+	const headroom = 1.5
+	return 2 * int64(headroom*footprint+plan.FixedBytes)
 }

@@ -1,16 +1,19 @@
 package planner
 
 import (
+	"cmp"
 	"context"
+	"fmt"
+	"slices"
 
 	"lockstep"
-	"lockstep/internal/data/columnar"
+	"lockstep/internal/data/parquet"
 	"lockstep/internal/data/table"
 	"lockstep/internal/engine/flow"
-	"lockstep/internal/engine/plan"
+	"lockstep/internal/engine/skew"
 )
 
-// A Front makes a Query of a job's arguments. Its error refuses the job.
+// A Front makes a Query of a job's arguments. Its error refuses the job. It should spare the reading of samples unless s is Thorough.
 type Front func(ctx context.Context, s *lockstep.Saved) (*Query, error)
 
 // A Query is what a job is to compute.
@@ -19,7 +22,7 @@ type Query struct {
 	Root *flow.Node
 	// Tables has one for each Scan below Root, by its number.
 	Tables []*Table
-	// Columns says what the values of each of Root's fields mean.
+	// Columns says what the values of each of Root's fields mean. It is nil for a field that is computed.
 	Columns []*table.Column
 }
 
@@ -33,43 +36,57 @@ type Options struct {
 	Compress                Compression
 }
 
+func (o *Options) check(ranks int) error {
+	switch {
+	case !slices.Contains([]Compression{"", CompressAuto, CompressOn, CompressOff}, o.Compress):
+		return fmt.Errorf("%q is no choice of shuffle compression: use auto, on or off", o.Compress)
+	case !slices.Contains([]PlanKind{"", PlanAuto, PlanShuffle, PlanLookup}, o.Plan):
+		return fmt.Errorf("there is no plan %q: use auto, shuffle or lookup", o.Plan)
+	case !slices.Contains([]parquet.Codec{"", CodecAuto, parquet.Snappy, parquet.Zstd, parquet.Uncompressed}, parquet.Codec(o.Codec)):
+		return fmt.Errorf("there is no codec %q: use auto, snappy, zstd or none", o.Codec)
+	case ranks > skew.MaxRanks:
+		return fmt.Errorf("a join can use at most %d workers", skew.MaxRanks)
+	}
+	return nil
+}
+
 // Plan is a lockstep.Program.Plan.
-func (f Front) Plan(ctx context.Context, s *lockstep.Saved) (*lockstep.Plan, error) { panic("not yet") }
-
-// Forecast is a lockstep.Program.Forecast.
-func (f Front) Forecast(ctx context.Context, s *lockstep.Saved) (lockstep.Forecast, error) {
-	panic("not yet")
+func (f Front) Plan(ctx context.Context, s *lockstep.Saved) (*lockstep.Plan, error) {
+	if s.Plan == nil {
+		s = new(*s)
+		s.Thorough = true
+		j, root, err := f.begin(ctx, s)
+		if err == nil {
+			j.flow, err = flow.New(root, len(j.Tables), j.Setting.room())
+		}
+		if err == nil {
+			err = j.beginStep(ctx)
+		}
+		if err != nil {
+			return nil, lockstep.Refuse(err)
+		}
+		return j.next(ctx)
+	}
+	j, err := resume(s)
+	if err != nil {
+		return nil, err
+	}
+	if err := cmp.Or(lockstep.Fatal(j.checkNames()), j.takeResults(ctx)); err != nil {
+		return nil, err
+	}
+	return j.next(ctx)
 }
 
-// List does what a lockstep.Program.Inputs must for some tables.
-func List(ctx context.Context, sources []table.Source) ([]lockstep.Input, any, error) {
-	panic("not yet")
-}
-
-// Open reads the footers of the tables that List was given.
-func Open(ctx context.Context, s *lockstep.Saved, sources []table.Source) ([]*table.Table, error) {
-	panic("not yet")
-}
-
-// A Table is what one Scan reads.
-type Table struct{}
-
-// NewTable narrows a table, which must be pruned already, to some fields: see table.Table.Choose.
-func NewTable(ctx context.Context, name string, in *table.Table, whole *columnar.Schema, fields []int) (*Table, error) {
-	panic("not yet")
-}
-
-// An Estimate is of the rows that pass a scan's filters.
-type Estimate struct {
-	flow.Size
-	// Distinct is their keys.
-	Distinct float64
-	// Footprint is the most memory that they should take as a set. Of two tables, a join holds the one that has less.
-	Footprint float64
-}
-
-// Estimate reads a sample, which is kept for the step that scans the table. key, which may be empty, has places
-// in the scan's Fields, and against the fields with which those are compared, or is nil. Tables may be sampled side by side.
-func (t *Table) Estimate(ctx context.Context, scan *plan.Scan, key []int, against *columnar.Schema) (Estimate, error) {
-	panic("not yet")
+// Replan plans a round again that was too long, or planned for other workers. The planner's state moves on only
+// when a round is saved, so the same rows are still to be read.
+func Replan(ctx context.Context, s *lockstep.Saved) (*lockstep.Plan, error) {
+	j, err := resume(s)
+	if err != nil {
+		return nil, err
+	}
+	if err := j.Setting.check(s.Ranks); err != nil {
+		return nil, lockstep.Refuse(err)
+	}
+	j.Step.replan()
+	return j.next(ctx)
 }

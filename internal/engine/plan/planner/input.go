@@ -10,19 +10,13 @@ import (
 	"lockstep"
 	"lockstep/internal/data/table"
 	"lockstep/internal/engine/plan"
-	"lockstep/internal/exactjson"
 )
 
-// Inputs is the join's lockstep.Program.Inputs. It names the files of both tables.
-func Inputs(ctx context.Context, encoded []byte) ([]lockstep.Input, any, error) {
-	var args Args
-	if err := exactjson.Unmarshal(encoded, &args); err != nil {
-		return nil, nil, fmt.Errorf("reading the join's arguments: %w", err)
-	}
-	var files [2][]lockstep.Input
-	var listed [2]*table.Listing
+// List does what a lockstep.Program.Inputs must for some tables.
+func List(ctx context.Context, sources []table.Source) ([]lockstep.Input, any, error) {
+	files, listed := make([][]lockstep.Input, len(sources)), make([]*table.Listing, len(sources))
 	listings, ctx := errgroup.WithContext(ctx)
-	for i, source := range sources(&args) {
+	for i, source := range sources {
 		listings.Go(func() error {
 			listing, err := table.List(ctx, source)
 			if err == nil {
@@ -39,40 +33,41 @@ func Inputs(ctx context.Context, encoded []byte) ([]lockstep.Input, any, error) 
 		})
 	}
 	err := listings.Wait()
-	return append(files[left], files[right]...), listed, err
-}
-
-// sources returns the left and the right table's names.
-func sources(a *Args) [2]table.Source {
-	return [2]table.Source{{URL: a.Left, List: a.LeftList}, {URL: a.Right, List: a.RightList}}
+	return slices.Concat(files...), listed, err
 }
 
 // watchInputs refuses an output that will become a part of an input. Where that depends on the names
 // that its files get, checkNames decides.
-func (p *planner) watchInputs(sources [2]table.Source) error {
-	s := p.saved
-	p.Reaches = append(sources[left].Reaches(s.Out), sources[right].Reaches(s.Out)...)
-	for _, r := range p.Reaches {
-		if r.WillFind(table.Output{Ranks: s.Ranks, PartitionBy: p.Job.PartitionBy}) {
-			return fmt.Errorf("the output location %s is inside the input %s, and inputs are never written to", s.Out, r.Input)
+func watchInputs(s *lockstep.Saved, sources []table.Source, partitionBy []string) (reaches []table.Reach, _ error) {
+	for _, source := range sources {
+		reaches = append(reaches, source.Reaches(s.Out)...)
+	}
+	for _, r := range reaches {
+		if r.WillFind(table.Output{Ranks: s.Ranks, PartitionBy: partitionBy}) {
+			return nil, fmt.Errorf("the output location %s is inside the input %s, and inputs are never written to", s.Out, r.Input)
 		}
 	}
-	return nil
+	return reaches, nil
 }
 
 // checkNames keeps the files of the last round from being published if an input would have one of them.
-func (p *planner) checkNames() error {
-	for _, r := range p.Reaches {
-		if at := slices.IndexFunc(p.saved.Files, r.Reads); at >= 0 {
-			return fmt.Errorf("the output's file %s would be a part of the input %s, and inputs are never written to: choose another output location", p.saved.Files[at], r.Input)
+func (j *job) checkNames() error {
+	files := j.Setting.saved.Files
+	for _, r := range j.Reaches {
+		if at := slices.IndexFunc(files, r.Reads); at >= 0 {
+			return fmt.Errorf("the output's file %s would be a part of the input %s, and inputs are never written to: choose another output location", files[at], r.Input)
 		}
 	}
 	return nil
 }
 
-// inspect reads the footers of the left and the right table. It lists them first, unless inputs has.
-func inspect(ctx context.Context, sources [2]table.Source, s *lockstep.Saved) (tables [2]*table.Table, err error) {
-	listed, _ := s.Listing.([2]*table.Listing)
+// Open reads the footers of some tables. It lists them first, unless List has.
+func Open(ctx context.Context, s *lockstep.Saved, sources []table.Source) ([]*table.Table, error) {
+	tables := make([]*table.Table, len(sources))
+	listed, ok := s.Listing.([]*table.Listing)
+	if !ok {
+		listed = make([]*table.Listing, len(sources))
+	}
 	looks, ctx := errgroup.WithContext(ctx)
 	for i, source := range sources {
 		looks.Go(func() (err error) {
@@ -88,20 +83,22 @@ func inspect(ctx context.Context, sources [2]table.Source, s *lockstep.Saved) (t
 			return err
 		})
 	}
-	err = looks.Wait()
-	return tables, err
+	return tables, looks.Wait()
 }
 
 // fitFooters returns what the tables' footers take beyond their own share of a worker. It refuses those that alone would fill one.
-func fitFooters(tables [2]*table.Table, memory int64) (int64, error) {
-	leftKept, leftOpening := tables[left].FitFooters(memory)
-	rightKept, rightOpening := tables[right].FitFooters(memory)
-	need, room, larger := float64(leftKept+rightKept+max(leftOpening, rightOpening)), plan.PartitionRoom(memory), tables[left]
+func fitFooters(tables []*Table, memory int64) (int64, error) {
+	var allKept, mostKept, mostOpening int64
+	var larger *table.Table
+	for _, t := range tables {
+		kept, opening := t.in.FitFooters(memory)
+		if allKept, mostOpening = allKept+kept, max(mostOpening, opening); larger == nil || kept > mostKept {
+			larger, mostKept = t.in, kept
+		}
+	}
+	need, room := float64(allKept+mostOpening), plan.PartitionRoom(memory)
 	if need <= room {
 		return max(int64(need)-memory/table.ShareOfFooters, 0), nil
-	}
-	if rightKept > leftKept {
-		larger = tables[right]
 	}
 	return 0, fmt.Errorf("the footers of %s need about %.0f MiB of memory, and a worker of %d MiB has %.0f MiB for them: "+
 		"give the workers more memory, or write the table with fewer row groups in a file", larger.Source, need/plan.MiB, memory/plan.MiB, room/plan.MiB)
@@ -109,19 +106,22 @@ func fitFooters(tables [2]*table.Table, memory int64) (int64, error) {
 
 // checkWidth refuses tables whose columns would fill a worker with no rows in them: each has a place in
 // several schemas, batches and footers, a reader and a writer.
-func checkWidth(tables [2]*table.Table, memory int64) error {
+func checkWidth(tables []*Table, memory int64) error {
 	const columnBytes = 16 * plan.KiB
-	columns := int64(len(tables[left].Schema.Leaves) + len(tables[right].Schema.Leaves))
+	var columns int64
+	for _, t := range tables {
+		columns += int64(t.Columns)
+	}
 	if columns*columnBytes <= memory {
 		return nil
 	}
-	return fmt.Errorf("the tables' %d columns need workers with about %d MiB of memory, and these have %d: give the workers more memory, or choose fewer with --left-columns and --right-columns",
+	return fmt.Errorf("the tables' %d columns need workers with about %d MiB of memory, and these have %d: give the workers more memory, or choose fewer, as a join does with --left-columns and --right-columns",
 		columns, columns*columnBytes/plan.MiB+1, memory/plan.MiB)
 }
 
 // inputNote is what the report's note "inputs" says of a table.
 type inputNote struct {
-	Table   string `json:"table"`  // left or right
+	Table   string `json:"table"`  // its name
 	Source  string `json:"source"` // its URL, or how its list begins
 	Read    int    `json:"files_read"`
 	Skipped int    `json:"files_skipped"`
@@ -142,11 +142,15 @@ type skipNote struct {
 // are not Parquet come first: Spark leaves a hidden checksum beside every file.
 const listedSkips = 1000
 
-// inputNotes says which files of the left and the right table are read.
-func inputNotes(tables [2]*table.Table) map[string]any {
+// inputNotes says which files of some tables are read.
+func inputNotes(tables []*Table) map[string]any {
 	inputs, skipped := []inputNote{}, []skipNote{}
-	for i, t := range tables {
-		in := inputNote{Table: tableNames[i], Source: t.Source.String(), Read: len(t.Files), Rows: t.Rows + t.Pruned, Pruned: t.Pruned, NotColumns: t.NotColumns}
+	for _, scanned := range tables {
+		if slices.ContainsFunc(inputs, func(in inputNote) bool { return in.Table == scanned.name }) {
+			continue
+		}
+		t := scanned.in
+		in := inputNote{Table: scanned.name, Source: t.Source.String(), Read: len(t.Files), Rows: t.Rows + t.Pruned, Pruned: t.Pruned, NotColumns: t.NotColumns}
 		for n, s := range t.Skipped {
 			in.Skipped += s.Files
 			if n < listedSkips {

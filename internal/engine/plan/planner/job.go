@@ -1,120 +1,195 @@
+// Package planner plans the rounds of a query, in the coordinator. Package flow cuts the query into steps, and package schedule sees to it that
+// all work counts once. The planner decides what should be fast and should fit. It reads footers and a sample of rows when a step begins,
+// and otherwise does no I/O: each plan follows from the last one and the ranks' results.
+//
+// A job is what lasts from step to step:
+//
+//	front.go     what a front end gives it
+//	join.go      the front end of a join, whose columns layout.go settles
+//	begin.go     checks a query, and expect.go refuses one that would run away
+//	table.go     what is known of a table or a spool
+//	job.go       plans each round, and says when the job is done
+//	steps.go     begins a step, and ends it or gives it up
+//	forecast.go  the steps that are yet to come
+//
+// A step plans the rounds of one flow.Step:
+//
+//	step.go      its estimates, and its next round
+//	query.go     its stages and sets
+//	phase.go     what the next round does
+//	cost.go      what a round costs, and so which plan, how many waves and how many rounds
+//	memory.go    how a worker's memory is divided
+//	ranks.go     how many ranks there are, and must be
+//	shares.go    a table's splits, their morsels, and the requests for those
+//	results.go   takes in a round, also one in which something did not fit
 package planner
 
 import (
-	"cmp"
+	"bytes"
+	"compress/flate"
+	"context"
+	"encoding/gob"
+	"errors"
+	"fmt"
+	"maps"
 	"slices"
 
-	"lockstep/internal/data/columnar"
-	"lockstep/internal/data/hive"
-	"lockstep/internal/engine/key"
+	"lockstep"
+	"lockstep/internal/data/table"
+	"lockstep/internal/engine/cardinality"
+	"lockstep/internal/engine/flow"
 	"lockstep/internal/engine/plan"
-	"lockstep/internal/engine/skew"
+	"lockstep/internal/exactjson"
 )
 
-// The tables, where a pair is in the order of the command and not by skew.Side.
-const (
-	left  = 0
-	right = 1
-)
-
-// A job is what the planner decides once, from the arguments and the footers. Arrays are by skew.Side.
+// A job is all that the coordinator knows of a query between two rounds. It
+// travels in each round's plan, so any coordinator can carry on from the log. It keeps nothing that no later step needs.
 type job struct {
-	Args
-	Seed        uint64
-	BuildIsLeft bool
-	Layout      Layout
-	Keys        [2][]int   // of the left and the right table, among the fields that are read
-	Rows        [2]int64   // in the row groups that are read
-	Passing     [2]float64 // the part of those that passes the filter: an estimate
-	RowBytes    [2]float64 // in memory: an estimate
-	// Combines says that a rank sends one row for each build key that it reads, with a count of the
-	// rows that it stands for. That is all that a semi or anti join needs of its right table.
-	Combines bool
-	// Held is the build rows that all partitions will hold: an estimate if the job combines them.
-	Held float64
-	// Outgrown is the footprint that the largest partition has turned out to have, if that passed its BuildRoom.
-	Outgrown float64 `json:",omitempty"`
-	// Footers is the memory that large footers take from a worker's partition.
-	Footers int64 `json:",omitempty"`
-	// SortedBy names a column by which the probe table is sorted, if any.
-	SortedBy string
-	// Unique has the fields of the output whose strings are written plain, in every file. It never changes.
-	Unique []int `json:",omitempty"`
+	Setting setting
+	// Tables and Spools are those that are still to be read, by their numbers. A spool is the plan.Done.Where of its sinks.
+	Tables map[int]*Table
+	Spools map[int][][]byte
+	// Flow is the encoded flow. Its Step is the one of which Step plans the rounds.
+	Flow []byte
+	Step *step
+
+	// Reaches are the inputs' globs that go through the output's location.
+	Reaches []table.Reach
+	Totals  totals
+	// Later is the steps after this one.
+	Later effort
+
+	flow     *flow.Query
+	expected *cardinality.Estimate // of a query that is one join, for the first plan alone
+	// plan has the notes of the next plan, and what that discards.
+	plan lockstep.Plan
 }
 
-// leftRight turns a pair by skew.Side into left and right, and back.
-func leftRight[T any](j *job, pair [2]T) [2]T {
-	if j.BuildIsLeft {
-		return pair
+// A setting is what all steps of a job go by.
+type setting struct {
+	Options
+	Seed    uint64
+	MaxRows int64 // unless the job says otherwise
+	// Footers is the memory that large footers take from a worker's sets.
+	Footers int64
+	Output  output
+
+	saved *lockstep.Saved
+}
+
+// output is how the job's files are written. All must agree, so nothing of it changes once a step has written any.
+type output struct {
+	Schema             []byte
+	Codec, CodecReason string
+	// Unique and Metadata are as in a plan.Write.
+	Unique   []int
+	Metadata map[string]string
+	// Written is the rows of the steps that are done.
+	Written int64
+}
+
+// room returns what the workers have for sets.
+func (s *setting) room() flow.Room {
+	bytes := min(plan.Budget{Footers: s.Footers}.Room(s.saved.Memory), plan.Footprint(plan.MaxPartitionRows, 0))
+	return flow.Room{Ranks: s.saved.Ranks, Bytes: bytes / margin}
+}
+
+// takeResults takes in the round just saved.
+func (j *job) takeResults(ctx context.Context) error {
+	s, p := j.Setting.saved, j.Step
+	results, err := lockstep.DecodeAll[plan.Result](s.Reports)
+	if err != nil {
+		return lockstep.Fatal(fmt.Errorf("reading the ranks' reports: %w", err))
 	}
-	return [2]T{pair[1], pair[0]}
+	j.Totals.SecondCopies.addRequests(s.Round, results)
+	if p.Phase != sampling && p.Phase != finishing && !p.catchesUp() {
+		j.plan.Notes["stages"] = stageTimes(results)
+		j.Totals.Took, j.Totals.Modelled = j.Totals.Took+slices.Max(s.Took).Seconds(), j.Totals.Modelled+p.Modelled
+	}
+	taken, err := p.take(results)
+	if err != nil {
+		return lockstep.Fatal(fmt.Errorf("round %d of the join does not add up: %w", s.Round, err))
+	}
+	j.Totals.SecondCopies.addLeft(s.Round, taken.left)
+	if taken.void {
+		j.plan.Discard = s.Files
+	}
+	if !taken.anew && taken.shortage == nil {
+		return nil
+	}
+	j.Totals.GivenUp++
+	if p.Progress.Written > 0 && p.writesOutput() {
+		j.plan.DiscardAll, j.plan.SparedRounds = true, p.After
+	}
+	if taken.shortage == nil {
+		p.restart()
+		return nil
+	}
+	if err := j.flow.GiveUp(*taken.shortage, j.Setting.room()); err != nil {
+		return lockstep.Fatal(err)
+	}
+	return j.beginStep(ctx)
 }
 
-// Which returns left or right for a side.
-func (j *job) Which(side skew.Side) int { return leftRight(j, [2]int{left, right})[side] }
-
-// Unpaired returns the rows of a side that go to the output by themselves.
-func (j *job) Unpaired(side skew.Side) plan.Unpaired { return j.How.Unpaired()[j.Which(side)] }
-
-// Writes reports whether any of a side's rows can be in the output.
-func (j *job) Writes(side skew.Side) bool { return j.How.Pairs() || j.Unpaired(side).Any() }
-
-// Passed returns about how many rows of a side pass its filter.
-func (j *job) Passed(side skew.Side) float64 { return float64(j.Rows[side]) * j.Passing[side] }
-
-// KeepsOrder reports whether a rank writes probe rows in the order in which it gets them. In a lookup it does
-// unless AnyOrder is set: no sample can show that a table is in no order, since it may be sorted by the day of a time, or by a hash.
-func (j *job) KeepsOrder(plan PlanKind) bool {
-	return j.Writes(skew.Probe) && (plan == PlanLookup && !j.AnyOrder || j.SortedBy != "")
-}
-
-// URL names a side's table for people.
-func (j *job) URL(side skew.Side) string { return leftRight(j, [2]string{j.Left, j.Right})[side] }
-
-// Formats returns how to read the keys of the left and the right table.
-func (j *job) Formats(left, right *columnar.Schema) ([2]*key.Format, error) {
-	formats, err := key.Pair(left, right, j.On, j.Seed)
-	for i, s := range []*columnar.Schema{left, right} {
-		var own *columnar.Schema
-		if err == nil && j.Layout.Own[i] != nil {
-			own, err = columnar.ParseSchema(j.Layout.Own[i])
+// next plans a round of the first step that has work left, or else the commit.
+func (j *job) next(ctx context.Context) (*lockstep.Plan, error) {
+	for j.Step.attend(); j.flow.Step != nil && j.Step.finished(); {
+		maps.Copy(j.plan.Notes, j.roundNotes()) // It may have had no round.
+		if err := j.endStep(ctx); err != nil {
+			return nil, err
 		}
-		err = cmp.Or(err, formats[i].Filter(j.Where(i), s, own))
-	}
-	return formats, err
-}
-
-// A Layout says which fields of the left and the right table are read, and what the output makes of them.
-type Layout struct {
-	// Tables are the whole tables' schemas, with NULL allowed where the join pads a row.
-	Tables [2][]byte
-	Read   [2][]int
-	// Own are the tables' table.Table.Own, which their filters go by.
-	Own [2][]byte `json:",omitzero"`
-	// Partial says that a table has other fields too, which must not be fetched.
-	Partial [2]bool
-	// Output is the output's schema. Origins has, for each of its fields, the one
-	// among Read that it comes from.
-	Output   []byte
-	Origins  []Origin
-	InPath   []hive.Column     `json:",omitempty"` // the partition columns among them
-	Metadata map[string]string `json:",omitempty"` // for the footer of every output file
-}
-
-// An Origin is a field of the left table and one of the right, or noField. Only
-// the key of a full join has both.
-type Origin [2]int
-
-// noField is the part of an Origin for a table that does not give the field.
-const noField = -1
-
-// Given returns the fields of one table that the output has, in the table's order.
-func (l *Layout) Given(which int) (fields []int) {
-	for _, from := range l.Origins {
-		if from[which] != noField {
-			fields = append(fields, from[which])
+		if err := j.beginStep(ctx); err != nil {
+			return nil, err
 		}
 	}
-	slices.Sort(fields)
-	return fields
+	p, round := j.Step, &j.plan
+	if j.flow.Step == nil && (j.Setting.Output.Written > 0 || p.HasEmptyFile) {
+		maps.Copy(round.Notes, j.Totals.lastNotes())
+		round.Commit = true
+		return round, nil
+	}
+	if err := p.planRound(round); err != nil {
+		return nil, err
+	}
+	maps.Copy(round.Notes, j.roundNotes())
+	round.MaxRows, round.Done, round.Total = j.Setting.MaxRows, j.Totals.Read+p.Progress.Done(), j.Totals.Read+p.allRows()+j.Later.Rows
+	if t := &j.Totals; t.Modelled > 0 && (j.Later.Seconds > 0 || t.Steps > 0) {
+		if round.Left == 0 {
+			round.Left = duration(p.effort().Seconds * t.Took / t.Modelled)
+		}
+		round.Left += duration(j.Later.Seconds * t.Took / t.Modelled)
+	}
+	var err error
+	round.State, err = j.encode()
+	return round, err
+}
+
+// encode returns the state. That lists every input file and row group, and goes into the log with each round.
+func (j *job) encode() (_ []byte, err error) {
+	j.Flow, err = exactjson.Marshal(j.flow) // gob would lose a pointer to zero.
+	var state bytes.Buffer
+	packer, _ := flate.NewWriter(&state, flate.BestSpeed) // the level is valid
+	err = errors.Join(err, gob.NewEncoder(packer).Encode(j), packer.Close())
+	return state.Bytes(), err
+}
+
+// resume returns the job as it was when it made the last plan.
+func resume(s *lockstep.Saved) (*job, error) {
+	j := newJob(s)
+	err := gob.NewDecoder(flate.NewReader(bytes.NewReader(s.Plan.State))).Decode(j)
+	if err == nil {
+		err = exactjson.Unmarshal(j.Flow, &j.flow)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("reading the last round's plan: %w", err)
+	}
+	j.link(j.Step, j.spec())
+	return j, nil
+}
+
+func newJob(s *lockstep.Saved) *job {
+	return &job{
+		Setting: setting{saved: s}, Tables: map[int]*Table{}, Spools: map[int][][]byte{},
+		Totals: totals{Slowdowns: map[string]float64{}}, plan: lockstep.Plan{Notes: map[string]any{}},
+	}
 }

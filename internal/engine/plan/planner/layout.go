@@ -7,16 +7,50 @@ import (
 	"slices"
 
 	"lockstep/internal/data/columnar"
-	"lockstep/internal/data/hive"
 	"lockstep/internal/data/table"
 	"lockstep/internal/engine/key"
+	"lockstep/internal/engine/plan"
 	"lockstep/internal/engine/where"
+)
+
+// The tables, where a pair is in the order of the command and not by skew.Side.
+const (
+	left  = 0
+	right = 1
 )
 
 var tableNames = [2]string{left: "left", right: "right"}
 
+// A layout says which fields of the left and the right table are read, and what the output makes of them.
+type layout struct {
+	tables [2]*Table
+	read   [2][]int
+	// origins has, for each field of the output, the one among read that it comes from, and columns what its values mean.
+	output  *columnar.Schema
+	origins []origin
+	columns []*table.Column
+}
+
+// An origin is a field of the left table and one of the right, or noField. Only
+// the key of a full join has both.
+type origin [2]int
+
+// noField is the part of an origin for a table that does not give the field.
+const noField = plan.Null
+
+// given returns the fields of one table that the output has, in the table's order.
+func (l *layout) given(which int) (fields []int) {
+	for _, from := range l.origins {
+		if from[which] != noField {
+			fields = append(fields, from[which])
+		}
+	}
+	slices.Sort(fields)
+	return fields
+}
+
 // newLayout checks the keys and the chosen columns, and narrows the tables to what has to be read.
-func newLayout(ctx context.Context, args *Args, tables [2]*table.Table) (l Layout, err error) {
+func newLayout(ctx context.Context, args *Args, tables [2]*table.Table) (l layout, err error) {
 	for _, name := range args.On {
 		table.MatchTypes(tables, key.Fields(name, tables[left].Schema, tables[right].Schema))
 	}
@@ -33,8 +67,8 @@ func newLayout(ctx context.Context, args *Args, tables [2]*table.Table) (l Layou
 	if err != nil {
 		return l, err
 	}
-	l.Origins = slices.Concat(parts[left], parts[right])
-	if len(l.Origins) == 0 {
+	l.origins = slices.Concat(parts[left], parts[right])
+	if len(l.origins) == 0 {
 		return l, errors.New("no column is chosen for the output")
 	}
 	for i, t := range tables {
@@ -56,7 +90,7 @@ func isPadded(how Kind, which int) bool { return how.Pairs() && how.Unpaired()[1
 // outputOrigins returns the fields that each table gives, by their places in the
 // whole tables. A USING key comes once: where the left table gives it, or else
 // where the right one is asked for it.
-func outputOrigins(args *Args, tables [2]*table.Table, keys [2]*key.Format) (parts [2][]Origin, err error) {
+func outputOrigins(args *Args, tables [2]*table.Table, keys [2]*key.Format) (parts [2][]origin, err error) {
 	names := [2][]string{args.LeftColumns, args.RightColumns}
 	if !args.How.Pairs() {
 		if len(names[right]) > 0 {
@@ -70,7 +104,7 @@ func outputOrigins(args *Args, tables [2]*table.Table, keys [2]*key.Format) (par
 			return parts, err
 		}
 		for _, field := range fields {
-			from := Origin{noField, noField}
+			from := origin{noField, noField}
 			from[i] = field
 			if k := slices.Index(keys[i].Fields, field); k >= 0 && keys[i].Using[k] {
 				from = usingOrigin(args.How, keys[left].Fields[k], keys[right].Fields[k])
@@ -85,14 +119,14 @@ func outputOrigins(args *Args, tables [2]*table.Table, keys [2]*key.Format) (par
 }
 
 // usingOrigin takes a USING key from the table that has a part in every output row.
-func usingOrigin(how Kind, leftField, rightField int) Origin {
+func usingOrigin(how Kind, leftField, rightField int) origin {
 	switch how {
 	case Right:
-		return Origin{noField, rightField}
+		return origin{noField, rightField}
 	case Full:
-		return Origin{leftField, rightField}
+		return origin{leftField, rightField}
 	}
-	return Origin{leftField, noField}
+	return origin{leftField, noField}
 }
 
 // chosenFields returns all fields if names is nil.
@@ -116,8 +150,8 @@ func chosenFields(s *columnar.Schema, tableName string, names []string) (fields 
 }
 
 // narrow leaves a table only the fields that are needed and what the output has of it, and renumbers Origins to match.
-func narrow(ctx context.Context, l *Layout, which int, t *table.Table, needed []int, padded bool) (err error) {
-	whole, given := t.Schema, l.Given(which)
+func narrow(ctx context.Context, l *layout, which int, t *table.Table, needed []int, padded bool) (err error) {
+	whole, given := t.Schema, l.given(which)
 	if padded {
 		whole, err = whole.Nullable(given...)
 		if err != nil {
@@ -125,46 +159,28 @@ func narrow(ctx context.Context, l *Layout, which int, t *table.Table, needed []
 		}
 	}
 	read := slices.Compact(slices.Sorted(slices.Values(slices.Concat(given, needed))))
-	for i, from := range l.Origins {
-		l.Origins[i][which] = slices.Index(read, from[which]) // noField stays
+	for i, from := range l.origins {
+		l.origins[i][which] = slices.Index(read, from[which]) // noField stays
 	}
-	l.Tables[which], l.Read[which], l.Partial[which] = whole.Marshal(), read, len(read) < len(whole.Fields)
-	if t.Own != nil {
-		l.Own[which] = t.Own.Marshal()
-	}
-	return t.Choose(ctx, whole, read)
+	l.read[which] = read
+	l.tables[which], err = NewTable(ctx, tableNames[which], t, whole, read)
+	return err
 }
 
-// describeOutput settles the output's schema, and the metadata under which its
-// values mean what they did. Fields after the first leftFields may get a suffix.
-func describeOutput(l *Layout, args *Args, tables [2]*table.Table, leftFields int) (err error) {
-	fields, columns := make([]columnar.Field, len(l.Origins)), make([]*table.Column, len(l.Origins))
-	for i, from := range l.Origins {
+// describeOutput settles the output's schema. Fields after the first leftFields may get a suffix.
+func describeOutput(l *layout, args *Args, tables [2]*table.Table, leftFields int) (err error) {
+	fields, columns := make([]columnar.Field, len(l.origins)), make([]*table.Column, len(l.origins))
+	for i, from := range l.origins {
 		fields[i], columns[i], err = outputField(args.How, tables, from)
 		if err != nil {
 			return err
 		}
 	}
-	schema := columnar.SchemaOf(fields[:leftFields]...).Concat(columnar.SchemaOf(fields[leftFields:]...))
-	files, err := hive.NewLayout(schema, args.PartitionBy)
-	if err != nil {
-		return err
-	}
-	for _, i := range files.InPath {
-		if err := columns[i].CheckInPath(&schema.Leaves[schema.Fields[i].First]); err != nil {
-			return err
-		}
-	}
-	var stored []*table.Column
-	for _, i := range files.InFiles {
-		stored = append(stored, columns[i])
-	}
-	l.Output, l.InPath = schema.Marshal(), files.Columns()
-	l.Metadata, err = table.Metadata(files.Stored, stored)
-	return err
+	l.output, l.columns = columnar.SchemaOf(fields[:leftFields]...).Concat(columnar.SchemaOf(fields[leftFields:]...)), columns
+	return nil
 }
 
-func outputField(how Kind, tables [2]*table.Table, from Origin) (columnar.Field, *table.Column, error) {
+func outputField(how Kind, tables [2]*table.Table, from origin) (columnar.Field, *table.Column, error) {
 	for i, t := range tables {
 		if from[1-i] != noField {
 			continue

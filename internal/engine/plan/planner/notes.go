@@ -2,7 +2,6 @@ package planner
 
 import (
 	"cmp"
-	"maps"
 	"slices"
 	"time"
 
@@ -12,7 +11,7 @@ import (
 	"lockstep/internal/engine/skew"
 )
 
-// This file makes the notes that the report has of a join's rounds.
+// This file makes the notes that the report has of a job's rounds.
 
 // heavyKey is a line of the note "heavy_keys". Its rows are estimates from the sample.
 type heavyKey struct {
@@ -22,39 +21,92 @@ type heavyKey struct {
 	Ranks     int    `json:"ranks"`
 }
 
-// roundNotes returns the notes that every round's plan has.
-func (p *planner) roundNotes() map[string]any {
-	heavy := []heavyKey{}
-	for _, h := range p.Estimates.Heaviest {
-		rows := leftRight(&p.Job, h.Rows)
-		heavy = append(heavy, heavyKey{h.Key, int64(rows[left]), int64(rows[right]), h.Partitions})
+// totals are of the steps that are done.
+type totals struct {
+	Steps, GivenUp int
+	// Read is the rows that they have read.
+	Read    int64
+	Spilled spilled
+	// Unordered says that some of the output is in the order of no input and no sort.
+	Unordered bool
+	// Outcomes are those of the Counted join, if there is one, and Sides are the names of its tables. Both are by skew.Side.
+	Counted      bool
+	Sides        [2]string
+	Outcomes     [2]plan.Outcomes
+	SecondCopies secondCopies
+	// Took is the seconds of the rounds so far, and Modelled what the cost function gave them.
+	Took, Modelled float64
+	// Slowdowns has the pace.Slowdown with which the last step of each label ended.
+	Slowdowns map[string]float64
+
+	expected [2]int64 // the rows that should reach the Counted join, for a dry run
+}
+
+// spilled is the note of that name: what went to the store for want of memory.
+type spilled struct {
+	Rows  int64 `json:"rows"`
+	Bytes int64 `json:"bytes"`
+}
+
+func (s *spilled) add(rows, bytes int64) { s.Rows, s.Bytes = s.Rows+rows, s.Bytes+bytes }
+
+func (t *totals) add(p *step) {
+	t.Steps, t.Read, t.Slowdowns[p.spec.Label] = t.Steps+1, t.Read+p.allRows(), p.Pace.Slowdown
+	t.Unordered = t.Unordered || p.writesOutput() && !p.isOrdered(p.Plan)
+	for side, tally := range p.spec.Tally {
+		found := p.Progress.Tables[side].Outcomes
+		if !p.mustRead() {
+			found.Unmatched = p.Sides[side].Rows
+		}
+		if tally.Matched {
+			t.Outcomes[side].Matched += found.Matched
+		}
+		if tally.Unmatched {
+			t.Outcomes[side].Unmatched += found.Unmatched
+		}
 	}
-	notes := map[string]any{
-		"heavy_keys":         heavy,
-		"heavy_key_count":    p.Estimates.Heavy,
-		"builds_given_up":    p.FailedBuilds,
-		"build_side":         tableNames[p.Job.Which(skew.Build)],
-		"shuffle_compressed": p.compresses(),
-		"second_copies":      p.SecondCopies,
-	}
-	maps.Copy(notes, p.choices())
-	maps.Copy(notes, p.notes)
-	return notes
 }
 
 // lastNotes returns those of the commit.
-func (p *planner) lastNotes() map[string]any {
-	passing := func(side skew.Side) int64 { return p.Job.Rows[side] - p.Progress.Tables[side].Outcomes.Rejected }
-	p.noteRows("passing_rows", passing)
-	p.noteRows("unmatched_rows", func(side skew.Side) int64 { return passing(side) - p.Progress.Tables[side].Outcomes.Matched })
-	p.notes["second_copies"] = p.SecondCopies
-	return p.notes
+func (t *totals) lastNotes() map[string]any {
+	notes := map[string]any{"second_copies": t.SecondCopies, "steps_done": t.Steps, "spilled": t.Spilled, "order_kept": !t.Unordered}
+	if build, probe := t.Outcomes[skew.Build], t.Outcomes[skew.Probe]; t.Counted {
+		notes["passing_rows"] = t.bySide(build.Matched+build.Unmatched, probe.Matched+probe.Unmatched)
+		notes["unmatched_rows"] = t.bySide(build.Unmatched, probe.Unmatched)
+	}
+	return notes
 }
 
-// noteRows notes a count for each table.
-func (p *planner) noteRows(name string, count func(skew.Side) int64) {
-	rows := leftRight(&p.Job, [2]int64{count(skew.Build), count(skew.Probe)})
-	p.notes[name] = map[string]int64{tableNames[left]: rows[left], tableNames[right]: rows[right]}
+func (t *totals) bySide(build, probe int64) map[string]int64 {
+	return map[string]int64{t.Sides[skew.Build]: build, t.Sides[skew.Probe]: probe}
+}
+
+// roundNotes returns the notes that every round's plan has.
+func (j *job) roundNotes() map[string]any {
+	p, t := j.Step, &j.Totals
+	notes := p.choices()
+	notes["builds_given_up"], notes["second_copies"], notes["shuffle_compressed"], notes["spilled"] = t.GivenUp, t.SecondCopies, p.compresses(), t.Spilled
+	if !p.joins() {
+		return notes
+	}
+	heavy := []heavyKey{}
+	for _, h := range p.Estimates.Heaviest {
+		rows := t.bySide(int64(h.Rows[skew.Build]), int64(h.Rows[skew.Probe]))
+		heavy = append(heavy, heavyKey{h.Key, rows[tableNames[left]], rows[tableNames[right]], h.Partitions})
+	}
+	if notes["heavy_keys"], notes["heavy_key_count"] = heavy, p.Estimates.Heavy; t.Counted {
+		notes["build_side"] = t.Sides[skew.Build]
+	}
+	return notes
+}
+
+// choices returns the notes that say what choose has settled.
+func (p *step) choices() map[string]any {
+	notes := map[string]any{"codec": p.job.Output.Codec, "codec_reason": p.job.Output.CodecReason}
+	if p.joins() {
+		notes["plan"], notes["plan_reason"] = p.Plan, p.Reason
+	}
+	return notes
 }
 
 // stageTime is a line of the report's note "stages", which is of the last round but for

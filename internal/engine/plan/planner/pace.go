@@ -6,6 +6,8 @@ import (
 	"math"
 
 	"lockstep"
+	"lockstep/internal/engine/flow"
+	"lockstep/internal/engine/plan"
 	"lockstep/internal/engine/skew"
 )
 
@@ -41,10 +43,10 @@ type pace struct {
 	NetHalvings float64
 }
 
-func (p *planner) life() float64 { return cmp.Or(p.saved.Lifetime.Seconds(), math.Inf(1)) }
+func (p *step) life() float64 { return cmp.Or(p.saved.Lifetime.Seconds(), math.Inf(1)) }
 
 // loading returns the seconds that a new worker needs before it can start on a round's rows.
-func (p *planner) loading(phase phase) float64 {
+func (p *step) loading(phase phase) float64 {
 	seconds := p.Pace.Loading
 	if phase == probing && p.Progress.Tables[skew.Probe].Rounds == 0 {
 		seconds = p.loadingPartition()
@@ -52,14 +54,15 @@ func (p *planner) loading(phase phase) float64 {
 	return min(seconds, mostLoading*p.life())
 }
 
-// loadingPartition returns the seconds that it should take to load a rank's buckets from the store.
-func (p *planner) loadingPartition() float64 {
-	partition := lockstep.Phase{Read: int64(float64(p.Job.Rows[skew.Build]) * p.Fullest * p.shuffledBytes(skew.Build))}
+// loadingPartition returns the seconds that it should take to load a rank's sets from the store.
+func (p *step) loadingPartition() float64 {
+	others := (p.budget().Estimated - p.footprint(flow.Own)) / plan.Footprint(0, 1)
+	partition := lockstep.Phase{Read: int64(float64(p.Sides[skew.Build].Rows)*p.Fullest*p.shuffledBytes(skew.Build) + others)}
 	return (p.saved.Takes(partition) - p.saved.Takes()).Seconds()
 }
 
 // aim returns the seconds that a round has for its rows. It is not kept, since a job may be resumed with another lifetime.
-func (p *planner) aim(phase phase) float64 { return lifeUsed * (p.life() - p.loading(phase)) }
+func (p *step) aim(phase phase) float64 { return lifeUsed * (p.life() - p.loading(phase)) }
 
 // isHopeless reports whether smaller rounds have not become shorter, and too many would follow.
 func (p *pace) isHopeless(rounds int) bool {

@@ -5,7 +5,7 @@ import "lockstep/internal/engine/skew"
 // A phase is what a round does.
 type phase int
 
-// The phases come in this order, but a job begins to probe either in a joining round or after building rounds.
+// The phases come in this order, but a step begins to probe either in a joining round or after building rounds.
 const (
 	sampling  phase = iota // sample both tables' keys and give the heavy ones grids
 	joining                // build and probe
@@ -24,38 +24,61 @@ func (p phase) reads(side skew.Side) bool {
 // nextPhase returns what the next round does. It builds and probes in one round if that is
 // short enough. A lookup also leaves out the sampling round, unless the pilot sample has a
 // build key twice: only keys that are heavy in the build table slow a lookup down.
-func (p *planner) nextPhase() phase {
+func (p *step) nextPhase() phase {
 	build := &p.Progress.Tables[skew.Build]
-	single := build.Rounds == 0 && p.rounds(p.rest(joining)) == 1
+	single := p.spec.Build != nil && p.hasSink() && build.Rounds == 0 && p.rounds(p.rest(joining)) == 1
 	switch {
 	case p.NeedsSampling && (!single || p.samplesFor(p.Plan)):
 		return sampling
 	case single:
 		return joining
-	case build.Unread():
+	case build.Unread(), !p.hasSink():
 		return building
 	}
 	return probing
 }
 
-func (p *planner) samplesFor(kind PlanKind) bool {
-	return kind != PlanLookup || p.Tables[skew.Build].Pilot.repeats() || p.FailedBuilds > 0
+func (p *step) samplesFor(kind PlanKind) bool {
+	return kind != PlanLookup || p.Sides[skew.Build].Pilot.repeats()
 }
 
 // canSample is false if no sample could change anything.
-func (p *planner) canSample() bool { return p.saved.Ranks > 1 && p.canMatch() }
+func (p *step) canSample() bool {
+	return p.saved.Ranks > 1 && p.canMatch() && p.Sides[skew.Probe].Rows > 0 && p.seesKeys()
+}
 
-// canMatch is false if a table is empty. The build table then is, being the smaller.
-func (p *planner) canMatch() bool { return p.Job.Rows[skew.Build] > 0 }
+// seesKeys reports whether a sampling round could read the keys of both sides.
+func (p *step) seesKeys() bool { return p.joins() && isBare(p.spec.Build) && isBare(p.spec.Probe) }
 
-// mustRead is false if the footers show that the output is empty, and how many rows have no partner.
-func (p *planner) mustRead() bool {
-	j := &p.Job
-	return p.canMatch() || j.Rows[skew.Probe] > 0 && (j.Unpaired(skew.Probe).Unmatched || j.Where(j.Which(skew.Probe)) != "")
+// canMatch is false if the build table is empty.
+func (p *step) canMatch() bool { return p.Sides[skew.Build].Rows > 0 }
+
+// mustRead is false if the footers show that a join gives nothing, and how many rows have no partner.
+func (p *step) mustRead() bool {
+	if !p.joins() || p.canMatch() && p.Sides[skew.Probe].Rows > 0 {
+		return true
+	}
+	side := skew.Probe
+	if p.canMatch() {
+		side = skew.Build
+	}
+	pipe, _, _ := p.keyed(side)
+	return p.Sides[side].Rows > 0 && (p.unpaired(side).Unmatched || p.spec.Tally[side].Unmatched && (!isBare(pipe) || pipe.Scan.Where != ""))
+}
+
+// label names the round last planned.
+func (p *step) label() string {
+	switch {
+	case p.catchesUp():
+		return "leftover"
+	case p.joins(), p.Phase == finishing:
+		return p.Phase.String()
+	}
+	return p.spec.Label
 }
 
 // catchesUp reports whether the round last planned has only work that was left.
-func (p *planner) catchesUp() bool {
+func (p *step) catchesUp() bool {
 	probe := &p.Progress.Tables[skew.Probe]
 	return p.Phase == probing && (probe.Leftover || probe.Open != nil)
 }

@@ -2,7 +2,9 @@ package planner
 
 import (
 	"context"
+	"fmt"
 	"math"
+	"math/rand/v2"
 	"slices"
 
 	"lockstep/internal/data/parquet"
@@ -11,6 +13,7 @@ import (
 	"lockstep/internal/engine/key"
 	"lockstep/internal/engine/op/scan"
 	"lockstep/internal/engine/plan"
+	"lockstep/internal/engine/skew"
 	"lockstep/internal/engine/split"
 )
 
@@ -38,6 +41,44 @@ type pilotSample struct {
 	source *scan.Table
 	keys   *index.Set
 	sample *cardinality.Sample
+	name   string
+	common []float64 // how often each key was drawn, of those that were leastHot times
+}
+
+// pilotSeed is the same for all samples, so that their keys can be compared.
+var pilotSeed = rand.Uint64()
+
+// pilotName tells a table's samples apart. A key's form depends on the types that it is compared with.
+func pilotName(key []int, against []byte) string {
+	name := fmt.Sprint(key)
+	for i := range key {
+		name += fieldsOf(against).Fields[i].Type
+	}
+	return name
+}
+
+// pilot returns the pilot sample of a key among the fields that a scan reads. It is drawn once, and only of distinct fields.
+func (t *Table) pilot(ctx context.Context, s *plan.Scan, fields []int, against []byte) (pilotSample, error) {
+	name := pilotName(fields, against)
+	if t.sampled.name == name {
+		return t.sampled, nil
+	}
+	if len(slices.Compact(slices.Sorted(slices.Values(fields)))) < max(len(fields), 1) {
+		return pilotSample{}, nil
+	}
+	source, err := scan.Open(&plan.Table{Schema: t.Schema, Own: t.Own}, &plan.Scan{Fields: s.Fields, Where: s.Where})
+	if err != nil {
+		return pilotSample{}, err
+	}
+	if t.in != nil { // which has the footers
+		source.Opener = t.in.Opener
+	}
+	source.Format = key.Of(source.Schema, fields, fieldsOf(against), upTo(len(fields)), pilotSeed)
+	source.Format.SetFilter(source.Filter)
+	sample, err := drawPilot(ctx, source, &t.Catalog, 1)
+	sample.name = name
+	t.sampled = sample
+	return sample, err
 }
 
 func readKeys(ctx context.Context, s *scan.Table, c *catalog, spans []split.Span) *scan.Scan {
@@ -45,7 +86,7 @@ func readKeys(ctx context.Context, s *scan.Table, c *catalog, spans []split.Span
 }
 
 // drawPilot draws scale times the usual windows.
-func drawPilot(ctx context.Context, s *scan.Table, c *catalog, ranks, scale int) (pilotSample, error) {
+func drawPilot(ctx context.Context, s *scan.Table, c *catalog, scale int) (pilotSample, error) {
 	reading := readKeys(ctx, s, c, pilotSpans(c.Groups, scale))
 	defer reading.Close()
 	batch, format := s.KeyBatch()
@@ -72,17 +113,35 @@ func drawPilot(ctx context.Context, s *scan.Table, c *catalog, ranks, scale int)
 	sample.source, sample.keys, sample.sample = s, set, cardinality.NewSample(numbers, set.Len(), rows)
 	sample.Early = float64(slices.Max(append(slices.Clip(numbers[:len(numbers)/2]), 0)) + 1)
 	sample.KeyBytes = max(8, float64(set.Keys.Size())/max(sample.Distinct, 1))
-	// A shuffle leaves a key's probe rows where they are if the key is common enough for the
-	// sampling round to see it, and for copying its build row to every rank to pay.
-	hot := max(4, float64(ranks*ranks)*sample.Rows/float64(rows))
 	for _, count := range counts {
 		if count == 1 {
 			sample.Singles++
-		} else if count >= hot {
-			sample.Hot += count / sample.Rows
+		} else if count >= leastHot {
+			sample.common = append(sample.common, count)
 		}
 	}
 	return sample, err
+}
+
+const leastHot = 4
+
+// hot returns Hot for a table of so many rows. A shuffle leaves a key's probe rows where they are if the key is
+// common enough for the sampling round to see it, and for copying its build row to every rank to pay.
+func (s pilotSample) hot(ranks int, rows int64) (part float64) {
+	for _, count := range s.common {
+		if count >= float64(ranks*ranks)*s.Rows/float64(rows) {
+			part += count / s.Rows
+		}
+	}
+	return part
+}
+
+// thinned returns the sample as if its keys were those of the rows that pass, where only some part does.
+func (s pilotSample) thinned(passing float64) pilotSample {
+	passed := s.Rows - s.Rejected
+	s.Rows = passed / min(passing, 1)
+	s.Rejected = s.Rows - passed
+	return s
 }
 
 // pilotSpans returns the first rows of row groups that are spread over a table.
@@ -101,7 +160,8 @@ func pilotSpans(groups []split.Group, scale int) (spans []split.Span) {
 }
 
 // recount corrects Rejected by more windows, which begin anywhere. Those take longer to reach.
-func (s *pilotSample) recount(ctx context.Context, c *catalog) error {
+func (s *pilotSample) recount(ctx context.Context, t *Table) error {
+	c := &t.Catalog
 	if s.source == nil || !s.source.Format.Filters() {
 		return nil
 	}
@@ -116,6 +176,7 @@ func (s *pilotSample) recount(ctx context.Context, c *catalog) error {
 		return nil
 	})
 	s.Rejected = s.Rows * float64(rejected) / float64(max(read, 1))
+	t.sampled = *s
 	return err
 }
 
@@ -146,4 +207,33 @@ func (s pilotSample) distinct(rows float64) float64 {
 // mostDistinct takes the slope from the sample's halves, which holds too if equal keys lie together.
 func (s pilotSample) mostDistinct(rows float64) float64 {
 	return min(s.Distinct*math.Pow(max(rows/s.Rows, 1), math.Log2(s.Distinct/s.Early)), rows)
+}
+
+// guessPilot makes up the pilot sample of the probe table that a rank's share would give.
+func (p *step) guessPilot() {
+	pilot, share := &p.Sides[skew.Probe].Pilot, max(float64(p.Sides[skew.Probe].Rows)/float64(p.ranks()), 1)
+	rows := min(share, groupRows)
+	*pilot = pilotSample{Rows: rows, Distinct: p.guessDistinct(rows), KeyBytes: max(pilot.KeyBytes, 8)}
+	more := max(share, 2*rows)
+	pilot.Singles = pilot.Distinct * math.Log(p.guessDistinct(more)/pilot.Distinct) / math.Log(more/rows)
+}
+
+// guessDistinct estimates the keys among so many consecutive probe rows, as if they
+// were drawn evenly from the build table's. If the probe table is in the order of
+// its key, they come from only as large a part of the build table.
+//
+// The build table's keys are taken to be unique. So if the probe table stores its own
+// in fewer bytes, that is because they repeat.
+func (p *step) guessDistinct(rows float64) float64 {
+	// A repeat is stored as an index or a reference back, of about repeatBytes. Where
+	// that is nearly all of a key's size, the sizes say only that new keys are few.
+	const repeatBytes, few = 2.5, 0.1
+	build, probe := &p.Sides[skew.Build], &p.Sides[skew.Probe]
+	candidates, newKeys := max(float64(p.Sides[skew.Build].Rows), 1), 1.0
+	if probe.Clustered {
+		candidates = max(candidates*rows/float64(max(p.Sides[skew.Probe].Rows, 1)), 1)
+	} else if probe.KeyBytes < build.KeyBytes && build.KeyBytes > repeatBytes {
+		newKeys = max((probe.KeyBytes-repeatBytes)/(build.KeyBytes-repeatBytes), few)
+	}
+	return min(-candidates*math.Expm1(-rows/candidates), rows*newKeys)
 }

@@ -14,6 +14,7 @@ import (
 	"lockstep"
 	"lockstep/internal/data/columnar"
 	"lockstep/internal/data/table"
+	"lockstep/internal/engine/flow"
 	"lockstep/internal/engine/op/scan"
 	"lockstep/internal/engine/plan"
 	"lockstep/internal/engine/sample"
@@ -37,16 +38,36 @@ type rehearsal struct {
 	overruns int
 }
 
-// rehearse begins at the end of the sampling round of two tables with files of 2M rows.
+// rehearse begins at the end of the sampling round of an inner join of two tables with files of 2M rows. The smaller one fits any memory.
 func rehearse(t testing.TB, ranks int, memory int64, files [2]int) *rehearsal {
+	h := rehearseJoin(t, Inner, ranks, memory, files, flow.Room{Ranks: ranks, Bytes: math.MaxInt64})
+	h.change(t, func(p *step) { p.Held = 0 })
+	estimates := lockstep.Encode(plan.Result{Sample: &plan.Sample{Output: 2e6 * float64(files[skew.Probe])}})
+	h.saved.Reports, h.saved.Took = slices.Repeat([][]byte{estimates}, ranks), make([]time.Duration, ranks)
+	return h
+}
+
+// rehearseJoin plans the first round of a join whose steps are cut for some room.
+func rehearseJoin(t testing.TB, how Kind, ranks int, memory int64, files [2]int, room flow.Room) *rehearsal {
 	h := &rehearsal{saved: lockstep.Saved{
 		Ranks: ranks, ReplayBuffer: limits.BudgetOf(memory).ReplayBuffer, Limits: lockstep.Limits{Memory: memory, Lifetime: 15 * time.Minute},
 	}}
-	p := planner{saved: &h.saved, Pace: pace{Slowdown: firstSlowdown}, Plan: PlanShuffle, NeedsSampling: true}
-	p.Job = job{Args: Args{Plan: PlanShuffle}, RowBytes: [2]float64{70, 70}, Passing: [2]float64{1, 1}}
-	schema := columnar.Flat(columnar.Spec{Name: "k", Kind: columnar.Int, Width: 8}).Marshal()
-	p.Job.Layout.Tables = [2][]byte{schema, schema}
-	for side, n := range files {
+	j, root := madeUpJoin(&h.saved, how, files)
+	var err error
+	j.flow, err = flow.New(root, len(j.Tables), room)
+	must(t, err)
+	must(t, j.beginStep(t.Context()))
+	j.Step.NeedsSampling = j.Step.joins()
+	must(t, h.take(j.next(t.Context())))
+	return h
+}
+
+// madeUpJoin holds the right table. files is by skew.Side.
+func madeUpJoin(s *lockstep.Saved, how Kind, files [2]int) (*job, *flow.Node) {
+	j, schema := newJob(s), columnar.Flat(columnar.Spec{Name: "k", Kind: columnar.Int, Width: 8})
+	j.Setting.Plan, j.Setting.Output.Schema = PlanShuffle, schema.Marshal()
+	var both [2]operand
+	for which, n := range [2]int{left: files[skew.Probe], right: files[skew.Build]} {
 		var c catalog
 		for i := range int64(n) {
 			file := table.File{URL: fmt.Sprintf("s3://bucket/tables/variants/part-%05d.parquet", i), Size: 1e8 + i, Version: store.Hash(fmt.Append(nil, i))}
@@ -57,13 +78,14 @@ func rehearse(t testing.TB, ranks int, memory int64, files [2]int) *rehearsal {
 			}
 			c.Ends[len(c.Ends)-1] = file.Size
 		}
-		p.Tables[side] = tableState{Catalog: c, RowBytes: 50, Columns: 7, Indexed: 4.7, Pilot: pilotSample{Rows: 100, Distinct: 40, Singles: 38, KeyBytes: 8}}
-		p.Job.Rows[side] = 2e6 * int64(n)
+		key := []int{0}
+		j.Tables[which] = &Table{
+			Table: plan.Table{Rows: 2e6 * int64(n), RowBytes: 70, Schema: schema.Marshal()}, Catalog: c, Stored: 50, Columns: 7,
+			Fields: []field{{}, {Nested: 4}, {Stored: 1.4}}, sampled: pilotSample{Rows: 100, Distinct: 40, Singles: 38, KeyBytes: 8, name: pilotName(key, schema.Marshal())},
+		}
+		both[which] = operand{table: j.Tables[which], schema: schema, scan: plan.Scan{Table: which, Fields: key}, key: key}
 	}
-	must(t, h.take(p.next()))
-	estimates := lockstep.Encode(plan.Result{Sample: &plan.Sample{Output: 2e6 * float64(files[skew.Probe])}})
-	h.saved.Reports, h.saved.Took = slices.Repeat([][]byte{estimates}, ranks), make([]time.Duration, ranks)
-	return h
+	return j, joinTree(how, &layout{output: schema, origins: []origin{{0, noField}}}, &both, right)
 }
 
 // take makes a plan the last one.
@@ -74,21 +96,28 @@ func (h *rehearsal) take(plan *lockstep.Plan, err error) error {
 	return err
 }
 
-// change alters the planner's state.
-func (h *rehearsal) change(t testing.TB, alter func(*planner)) {
-	p, err := resume(&h.saved)
+// change alters the step's state.
+func (h *rehearsal) change(t testing.TB, alter func(*step)) {
+	j, err := resume(&h.saved)
 	must(t, err)
-	alter(p)
-	round, err := p.encode(plan.Task{}, nil)
+	alter(j.Step)
+	h.saved.Plan.State, err = j.encode()
 	must(t, err)
-	h.saved.Plan.State = round.State
+}
+
+func resumeStep(s *lockstep.Saved) (*step, error) {
+	j, err := resume(s)
+	if err != nil {
+		return nil, err
+	}
+	return j.Step, nil
 }
 
 // next plans a round and answers as ranks would that read a million rows a
 // second. It returns the rows of each, or nil at the end.
 func (h *rehearsal) next(t testing.TB) (rows []int64, err error) {
 	s := &h.saved
-	err = h.take(Plan(t.Context(), s))
+	err = h.take(Front(Join).Plan(t.Context(), s))
 	if err != nil || h.plan.Commit {
 		return nil, err
 	}
@@ -185,7 +214,7 @@ func BenchmarkPlanOneRoundOfTheMainJob(b *testing.B) {
 	h := rehearse(b, 1000, 8*plan.GiB, [2]int{450, 3000})
 	h.next(b)
 	for b.Loop() {
-		Plan(b.Context(), &h.saved)
+		Front(Join).Plan(b.Context(), &h.saved)
 	}
 	b.ReportMetric(float64(len(h.saved.Plan.State)), "state-bytes")
 }
@@ -276,70 +305,49 @@ func TestALongJobOutlivesManyOverrunsIfItsRoundsGrowAgain(t *testing.T) {
 	}
 }
 
-func TestALastTryAtTheOrderGivesWayToAShuffleOnlyIfItDoesNotFitALife(t *testing.T) {
-	for _, c := range []struct {
-		name       string
-		largeWaves bool
-		seeking    float64
-		want       PlanKind
-	}{
-		{"the smallest waves fit", false, 0.01, PlanLookup},
-		{"the smallest waves nearly fill a life", false, 0.21, PlanShuffle},
-		{"the smallest waves outlast a life", false, 1, PlanShuffle},
-		{"large waves fit", true, 0.01, PlanLookup},
-		{"large waves outlast a life", true, 20, PlanShuffle},
-	} {
+func TestALookupKeepsTheOrderIfItsSmallWavesOutlastALife(t *testing.T) {
+	for _, seeking := range []float64{0.01, 0.21, 1} {
 		h := withFixedCosts(t, 0, 0)
-		h.change(t, func(p *planner) { p.Job.Plan = PlanLookup })
+		h.change(t, func(p *step) { p.job.Plan = PlanLookup })
 		_, err := h.next(t)
 		must(t, err)
-		h.change(t, func(p *planner) {
-			if p.LargeWaves = c.largeWaves; !c.largeWaves {
-				p.FailedLookups = 2
-			}
-		})
-		h.seeking = c.seeking
+		h.change(t, func(p *step) { p.WaveRows = 100e3 })
+		h.seeking = seeking
 		var last any
 		for rows := []int64{}; rows != nil; rows, err = h.next(t) {
 			last = h.plan.Notes["plan"]
 		}
-		if err != nil || last != c.want {
-			t.Errorf("%s: the last plan was a %v, after %d overruns: %v", c.name, last, h.overruns, err)
+		if err != nil || last != PlanLookup {
+			t.Errorf("with %v s for each wave the last plan was a %v, after %d overruns: %v", seeking, last, h.overruns, err)
 		}
 	}
 }
 
-func TestALastTryWithLargeWavesHasFewerOfThem(t *testing.T) {
-	h := rehearse(t, 2, 256*plan.MiB, [2]int{1, 1})
-	h.change(t, func(p *planner) { p.Job.Plan, p.Job.Passing[skew.Build] = PlanLookup, 0.01 })
-	h.alter = func(_ int, r *plan.Result) { r.Swamped = true }
-	_, err := h.next(t)
-	must(t, err)
-	h.change(t, func(p *planner) {
-		w := p.rest(probing).part(4)
-		p.Job.Outgrown, p.Job.RowBytes[skew.Build] = p.budget().Room(p.saved.Memory), 200
-		before := p.inWaves(w).waves
-		p.FailedLookups = 2
-		must(t, p.takeResults())
-		if large := p.inWaves(w).waves; !p.LargeWaves || large >= before {
-			t.Errorf("%v waves before any failure, and %v in the last try (large: %v)", before, large, p.LargeWaves)
+func TestWavesShrinkUntilTheyAreTooManyAndThenTheRowsAreShuffled(t *testing.T) {
+	h := rehearse(t, 2, 8*plan.GiB, [2]int{1, 2})
+	h.change(t, func(p *step) { p.job.Plan = PlanLookup })
+	var waves []int
+	h.alter = func(rank int, r *plan.Result) {
+		work := h.task().Work
+		if at := slices.IndexFunc(work, func(w plan.Work) bool { return w.Action == plan.Scanning }); at >= 0 {
+			if r.Done, r.Left = r.Done[:at], plan.NoRoom; rank == 0 {
+				waves = append(waves, len(work[at].Makers))
+			}
 		}
-	})
+	}
+	if _, err := h.finish(t); err != nil || len(waves) > 3 || !slices.IsSorted(waves) || slices.Max(waves) != mostWaves || h.plan.Notes["order_kept"] != false {
+		t.Errorf("the rounds had %v waves, and the last notes are %v: %v", waves, h.plan.Notes, err)
+	}
 }
 
-func TestLargeWavesAreTriedIfTheSmallestOutlastALife(t *testing.T) {
-	h := rehearse(t, 2, 256*plan.MiB, [2]int{1, 1})
-	h.change(t, func(p *planner) { p.Job.Plan, p.Job.Passing[skew.Build], p.Job.MinRounds = PlanLookup, 0.01, 4 })
-	_, err := h.next(t)
+func TestTheMainJobIsForecastOnTenSmallWorkers(t *testing.T) {
+	s := &lockstep.Saved{Ranks: 10, ReplayBuffer: limits.BudgetOf(3 * plan.GiB).ReplayBuffer, Limits: lockstep.Lambda{}.Limits(lockstep.Job{Memory: 3 * plan.GiB})}
+	j, root := madeUpJoin(s, Inner, [2]int{450, 3000})
+	work, err := j.forecast(root)
 	must(t, err)
-	h.change(t, func(p *planner) { p.Job.Outgrown, p.FailedLookups = p.budget().Room(p.saved.Memory), 2 })
-	h.seeking = h.saved.Lifetime.Seconds() / 32
-	var last any
-	for rows := []int64{}; rows != nil; rows, err = h.next(t) {
-		last = h.plan.Notes["plan"]
-	}
-	if err != nil || last != PlanLookup || h.overruns != 1 {
-		t.Errorf("the last plan was a %v, after %d overruns: %v", last, h.overruns, err)
+	steps, spills := work.Notes["steps"].([]stepNote), work.Notes["spilled"].(spilled)
+	if len(steps) != 3 || steps[2].Times < 10 || spills.Rows != 3450*2e6 || math.Abs(float64(spills.Bytes)/float64(spills.Rows)-50) > 1 || work.Notes["order_kept"] != false {
+		t.Errorf("it has the steps %+v, and spills %+v", steps, spills)
 	}
 }
 
@@ -362,12 +370,13 @@ func TestTheLifetimeThatAJobAsksForLetsItResume(t *testing.T) {
 }
 
 func TestARoundThatIsPlannedAgainCountsNoBuildThatWasGivenUp(t *testing.T) {
-	h := rehearse(t, 1, 8*plan.GiB, [2]int{0, 1})
-	h.change(t, func(p *planner) { p.Job.How, p.Phase = Anti, sampling })
-	_, err := h.next(t)
+	h := rehearseJoin(t, Anti, 1, 8*plan.GiB, [2]int{0, 1}, flow.Room{Ranks: 1, Bytes: plan.GiB})
+	_, err := h.answer()
+	must(t, err)
+	_, err = h.next(t)
 	must(t, err)
 	for _, want := range []phase{joining, probing} {
-		p, err := resume(&h.saved)
+		p, err := resumeStep(&h.saved)
 		must(t, err)
 		if p.Phase != want || p.Progress.Begun() || p.Progress.Set.Passes > 0 {
 			t.Fatalf("a %s round begins with %+v", p.Phase, p.Progress)
@@ -393,7 +402,7 @@ func TestARoundThatIsPlannedAgainForLessMemoryIsNotTakenForTooLong(t *testing.T)
 		h.saved.Memory /= 2
 		err = h.take(Replan(t.Context(), &h.saved))
 		must(t, err)
-		p, err := resume(&h.saved)
+		p, err := resumeStep(&h.saved)
 		must(t, err)
 		if p.SmallSample || p.Pace.Overruns > 0 || h.saved.Plan.Memory != h.saved.Memory {
 			t.Errorf("a %s round for %d bytes has the pace %+v, and a small sample: %v", p.Phase, h.saved.Plan.Memory, p.Pace, p.SmallSample)
@@ -456,7 +465,7 @@ func TestTheFirstRoundFitsALifetimeOnASlowLink(t *testing.T) {
 func TestRowsThatALateRankLeftGoToTheOthers(t *testing.T) {
 	const late = 3
 	h := rehearse(t, 8, 8*plan.GiB, [2]int{2, 16})
-	h.change(t, func(p *planner) { p.Job.Plan = PlanLookup })
+	h.change(t, func(p *step) { p.job.Plan = PlanLookup })
 	h.alter = func(rank int, r *plan.Result) {
 		if rank == late && h.saved.Round == 1 {
 			r.Done[1], r.Left = plan.Done{}, plan.Late
@@ -472,7 +481,7 @@ func TestRowsThatALateRankLeftGoToTheOthers(t *testing.T) {
 func TestAShareIsFetchedOnceAndInFewRequests(t *testing.T) {
 	h := rehearse(t, 1000, 2*plan.GiB, [2]int{450, 3000})
 	h.saved.LinkRate = limits.LambdaLinkRate
-	h.change(t, func(p *planner) { p.Job.Plan = PlanLookup })
+	h.change(t, func(p *step) { p.job.Plan = PlanLookup })
 	_, err := h.next(t)
 	must(t, err)
 	for _, data := range h.saved.Plan.Shares {
@@ -510,7 +519,7 @@ func TestNoCommitUnlessEveryRowIsAccountedFor(t *testing.T) {
 		h := rehearse(t, 3, plan.GiB, [2]int{1, 20})
 		h.alter = func(rank int, r *plan.Result) {
 			if rank == 1 && h.saved.Round == 2 {
-				h.change(t, func(p *planner) { alter(&r.Done[1], &p.Progress.Tables[skew.Probe]) })
+				h.change(t, func(p *step) { alter(&r.Done[1], &p.Progress.Tables[skew.Probe]) })
 			}
 		}
 		if _, err := h.finish(t); err == nil || !strings.Contains(err.Error(), want) {
@@ -524,7 +533,7 @@ func TestTheFilesOfARoundThatWasGivenUpAreDiscarded(t *testing.T) {
 	h.saved.Files = []string{"part"}
 	h.alter = func(rank int, r *plan.Result) {
 		if rank == 1 && h.saved.Round == 1 {
-			r.Overflow = plan.Overflow{Footprint: 16 * plan.GiB, Memory: h.saved.Memory, Lines: map[skew.KeyClass]int{1: 3}}
+			r.Overflow = plan.Overflow{Footprint: 0.9 * plan.PartitionRoom(h.saved.Memory), Memory: h.saved.Memory}
 		}
 	}
 	for epoch := range 2 {
@@ -540,24 +549,31 @@ func TestTheFilesOfARoundThatWasGivenUpAreDiscarded(t *testing.T) {
 
 func TestARoundDoesWithoutRanksOnlyIfTheRestHoldTheBuildTable(t *testing.T) {
 	h := rehearse(t, 20, plan.GiB, [2]int{10, 20})
-	h.change(t, func(p *planner) { p.Job.Held = float64(p.Job.Rows[skew.Build]) })
+	h.change(t, func(p *step) { p.Held = float64(p.Sides[skew.Build].Rows) })
 	for rank := range lockstep.Rank(18) {
 		h.saved.Absent = append(h.saved.Absent, rank)
 	}
-	must(t, h.take(Plan(t.Context(), &h.saved)))
+	must(t, h.take(Front(Join).Plan(t.Context(), &h.saved)))
 	if task := h.task(); h.plan.Least > 14 || task.Away.Len() != 20-h.plan.Least || task.Sizes.Estimated > task.Sizes.Room(h.saved.Memory) {
 		t.Errorf("it needs %d ranks, %d are away, and one holds %.0f bytes", h.plan.Least, task.Away.Len(), task.Sizes.Estimated)
 	}
 	h.saved.Ranks, h.saved.Absent = 4, nil
-	if _, err := Replan(t.Context(), &h.saved); !strings.Contains(fmt.Sprint(err), "does not fit in 4 workers") {
-		t.Errorf("with too few ranks: %v", err)
+	must(t, h.take(Replan(t.Context(), &h.saved)))
+	h.alter = func(_ int, r *plan.Result) {
+		r.Overflow = plan.Overflow{Footprint: h.task().Sizes.Estimated, Memory: h.saved.Memory}
+	}
+	_, err := h.answer()
+	must(t, err)
+	_, err = h.next(t) // The grids of the last sample were for more ranks.
+	if must(t, errors.Join(err, h.take(Front(Join).Plan(t.Context(), &h.saved)))); h.plan.Label != "spill" {
+		t.Errorf("too few ranks go on with a %s round", h.plan.Label)
 	}
 }
 
 func TestPlansStaySmallWhenAThirdOfTheRanksAreClosed(t *testing.T) {
 	perRank := func(ranks int) int {
 		h := rehearse(t, ranks, 8*plan.GiB, [2]int{ranks / 2, 3 * ranks})
-		h.change(t, func(p *planner) { p.Job.Plan = PlanLookup })
+		h.change(t, func(p *step) { p.job.Plan = PlanLookup })
 		h.alter = func(rank int, r *plan.Result) {
 			r.Done[2].OK, r.SecondCopies = false, []plan.SecondCopy{{What: "answers", Of: rank, Asked: 1}}
 			if rank%3 == 0 {
@@ -565,7 +581,7 @@ func TestPlansStaySmallWhenAThirdOfTheRanksAreClosed(t *testing.T) {
 			}
 		}
 		_, err := h.next(t)
-		must(t, errors.Join(err, h.take(Plan(t.Context(), &h.saved))))
+		must(t, errors.Join(err, h.take(Front(Join).Plan(t.Context(), &h.saved))))
 		notes, err := json.Marshal(h.plan.Notes)
 		if must(t, err); h.plan.Label != "leftover" || len(notes) > 8*plan.KiB || len(h.plan.Common) > 3*plan.KiB+8*ranks {
 			t.Errorf("a %s round of %d ranks has %d bytes for all, and %d of notes", h.plan.Label, ranks, len(h.plan.Common), len(notes))
@@ -599,9 +615,9 @@ func TestRoundsThatAreMostlyLoadingGrowQuickly(t *testing.T) {
 
 func TestAShuffleOfVeryManyColumnsSendsLessInARound(t *testing.T) {
 	rounds := func(columns, hot float64) int {
-		p, err := resume(&rehearse(t, 2, 128*plan.MiB, [2]int{1, 4}).saved)
+		p, err := resumeStep(&rehearse(t, 2, 128*plan.MiB, [2]int{1, 4}).saved)
 		must(t, err)
-		p.Plan, p.Tables[skew.Probe].Columns, p.Tables[skew.Probe].Pilot.Hot = PlanShuffle, columns, hot
+		p.Plan, p.Sides[skew.Probe].Columns, p.Sides[skew.Probe].Pilot.Hot = PlanShuffle, columns, hot
 		p.saved.Lifetime = 0
 		return p.rounds(p.rest(probing))
 	}
@@ -612,12 +628,12 @@ func TestAShuffleOfVeryManyColumnsSendsLessInARound(t *testing.T) {
 
 func TestARoundSendsLessIfThePartitionFillsASmallWorker(t *testing.T) {
 	for memory, isSmall := range map[int64]bool{96 * plan.MiB: true, 512 * plan.MiB: false} {
-		p, err := resume(&rehearse(t, 2, memory, [2]int{1, 4}).saved)
+		p, err := resumeStep(&rehearse(t, 2, memory, [2]int{1, 4}).saved)
 		must(t, err)
 		for _, p.Plan = range []PlanKind{PlanLookup, PlanShuffle} {
-			p.Job.Held = 0
+			p.Held = 0
 			empty := p.replayRoom(p.rest(probing))
-			p.Job.Held = 0.8 * 2 * p.budget().Room(memory) / plan.Footprint(1, p.Job.RowBytes[skew.Build])
+			p.Held = 0.8 * 2 * p.budget().Room(memory) / plan.Footprint(1, p.Sides[skew.Build].RowBytes)
 			if full := p.replayRoom(p.rest(probing)); isSmall && full > empty/4 || !isSmall && full != empty {
 				t.Errorf("with %d MiB, a round of a %v sends %.0f bytes, and %.0f beside a large partition", memory/plan.MiB, p.Plan, empty, full)
 			}
@@ -627,11 +643,11 @@ func TestARoundSendsLessIfThePartitionFillsASmallWorker(t *testing.T) {
 
 func TestAShuffleThatBuildsAndProbesAtOnceSendsLessIfThePartitionFillsASmallWorker(t *testing.T) {
 	for memory, isSmall := range map[int64]bool{64 * plan.MiB: true, 512 * plan.MiB: false} {
-		p, err := resume(&rehearse(t, 2, memory, [2]int{1, 4}).saved)
+		p, err := resumeStep(&rehearse(t, 2, memory, [2]int{1, 4}).saved)
 		must(t, err)
 		p.Plan = PlanShuffle
 		for _, filled := range []float64{0.2, 0.8} {
-			p.Job.Held = filled * 2 * p.budget().Room(memory) / plan.Footprint(1, p.Job.RowBytes[skew.Build])
+			p.Held = filled * 2 * p.budget().Room(memory) / plan.Footprint(1, p.Sides[skew.Build].RowBytes)
 			room := p.replayRoom(p.rest(joining))
 			if isLess := room < replayUsed*float64(p.saved.ReplayBuffer); isLess != (isSmall && filled > 0.5) {
 				t.Errorf("with %d MiB and %v of the partition's room taken, the round sends %.0f bytes", memory/plan.MiB, filled, room)
@@ -641,9 +657,9 @@ func TestAShuffleThatBuildsAndProbesAtOnceSendsLessIfThePartitionFillsASmallWork
 }
 
 func TestAShuffleOfHundredsOfColumnsThatBuildsAndProbesAtOnceSendsNoMoreThanAProbeRound(t *testing.T) {
-	p, err := resume(&rehearse(t, 2, 64*plan.MiB, [2]int{1, 4}).saved)
+	p, err := resumeStep(&rehearse(t, 2, 64*plan.MiB, [2]int{1, 4}).saved)
 	must(t, err)
-	p.Plan, p.Job.Held, p.Tables[skew.Probe].Columns = PlanShuffle, 0, 800
+	p.Plan, p.Held, p.Sides[skew.Probe].Columns = PlanShuffle, 0, 800
 	if joining, probing := p.replayRoom(p.rest(joining)), p.replayRoom(p.rest(probing)); joining > probing {
 		t.Errorf("it sends %.0f bytes, and a probe round %.0f", joining, probing)
 	}
@@ -653,30 +669,12 @@ func TestNoMoreRoundsAreAskedForThanThereAreRows(t *testing.T) {
 	for lifetime, asked := range map[time.Duration]int{time.Hour: math.MaxInt, time.Nanosecond: 0} {
 		h := rehearse(t, 2, 8*plan.GiB, [2]int{1, 1})
 		h.saved.Lifetime = lifetime
-		h.change(t, func(p *planner) {
-			p.Job.MinRounds = asked
-			if n := p.rounds(p.rest(probing)); int64(n) != p.Job.Rows[skew.Probe] {
+		h.change(t, func(p *step) {
+			p.job.MinRounds = asked
+			if n := p.rounds(p.rest(probing)); int64(n) != p.Sides[skew.Probe].Rows {
 				t.Errorf("%d rounds for a lifetime of %v", n, lifetime)
 			}
 		})
-	}
-}
-
-func TestGapOneOverrunForAnyReasonEndsALastTryAtTheOrder(t *testing.T) {
-	h := withFixedCosts(t, 0, 0)
-	h.change(t, func(p *planner) { p.Job.Plan = PlanLookup })
-	_, err := h.next(t)
-	must(t, err)
-	h.change(t, func(p *planner) { p.FailedLookups = 2 })
-	for range 2 {
-		_, err = h.next(t)
-		must(t, err)
-	}
-	// The round fits a life, but something else has held it up.
-	again, err := Replan(t.Context(), &h.saved)
-	must(t, err)
-	if before, after := h.plan.Notes["plan"], again.Notes["plan"]; before != PlanLookup || after != PlanShuffle {
-		t.Errorf("a %v became a %v: if this gap has closed, take it off the known issues", before, after)
 	}
 }
 

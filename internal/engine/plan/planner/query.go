@@ -3,121 +3,101 @@ package planner
 import (
 	"slices"
 
-	"lockstep/internal/data/columnar"
 	"lockstep/internal/data/parquet"
+	"lockstep/internal/engine/flow"
 	"lockstep/internal/engine/plan"
 	"lockstep/internal/engine/schedule"
 	"lockstep/internal/engine/skew"
+	"lockstep/internal/engine/split"
 )
 
-// A join is these stages, where B is the build table and P the probe table:
+// stages numbers those of these that the step has:
 //
-//	scan B -> fill held
-//	scan P -> lookup held -> project -> write
-//	load held, only some -> project -> write       if the output has build rows by themselves
-//	scan P -> fill passing                         in a shuffle, these two
-//	load passing -> lookup held -> project -> write
+//	Build -> fill own
+//	Probe -> Paired -> sink
+//	load own -> Loaded -> sink
+//	Probe -> fill passing          in a shuffle, these two
+//	load passing -> Paired -> sink
 //
 // A shuffle has the second too, since a lookup may have given way to it.
-const heldSet, passingSet plan.SetID = 0, 1
-
-func (j *job) stages() schedule.Stages {
-	s := schedule.Stages{Fill: 0, Lookup: 1, Decide: plan.NoStage, Send: 2, Join: 3, Held: heldSet, Passing: passingSet}
-	if j.Unpaired(skew.Build).Any() {
-		s.Decide, s.Send, s.Join = 2, 3, 4
+func (p *step) stages() schedule.Stages {
+	next := 0
+	number := func(has bool) int {
+		if !has {
+			return plan.NoStage
+		}
+		next++
+		return next - 1
 	}
-	return s
+	s, shuffles := p.spec, p.Plan == PlanShuffle
+	return schedule.Stages{
+		Fill: number(s.Build != nil), Lookup: number(s.Probe != nil), Decide: number(s.Load != nil),
+		Send: number(shuffles), Join: number(shuffles), Held: flow.Own, Passing: flow.Passing,
+	}
 }
 
-// tables returns those of the query, by skew.Side.
-func (j *job) tables() (tables [2]plan.Table) {
-	for side := range skew.Side(len(tables)) {
-		tables[side] = plan.Table{URL: j.URL(side), Rows: j.Rows[side], RowBytes: j.RowBytes[side], Schema: j.Layout.Tables[j.Which(side)], Own: j.Layout.Own[j.Which(side)]}
+// query returns the step as the workers know it.
+func (p *step) query() plan.Query {
+	s := p.spec
+	q := plan.Query{Seed: p.job.Seed, Tables: make([]plan.Table, len(p.tables)), Sets: make([]plan.Set, len(s.Sets))}
+	for id, set := range s.Sets {
+		q.Sets[id] = p.Kept[set.Name].Set
 	}
-	return tables
-}
-
-// query returns the join as the workers know it.
-func (p *planner) query() (plan.Query, error) {
-	j, tables := &p.Job, p.Job.tables()
-	joins, err := j.joins()
-	fill := func(set plan.SetID) plan.Sink { return plan.Sink{Fill: &plan.Fill{Set: set}} }
-	held := p.set(skew.Build)
-	held.Saved, held.Grids, held.Combines, held.Held, held.Rows = true, p.Grids, j.Combines, j.held(), j.Held
-	q := plan.Query{Seed: j.Seed, Tables: tables[:], Sets: []plan.Set{heldSet: held}, Stages: []plan.Stage{
-		{Source: j.scan(skew.Build), Sink: fill(heldSet)},
-		{Source: j.scan(skew.Probe), Operators: joins, Sink: j.write(PlanLookup, j.How.Pairs())},
-	}}
-	if alone := j.Unpaired(skew.Build); alone.Any() {
-		q.Stages = append(q.Stages, plan.Stage{
-			Source:    plan.Source{Load: &plan.Load{Set: heldSet, Only: alone}},
-			Operators: []plan.Operator{j.project(plan.Null, 0)}, Sink: j.write(p.Plan, false),
-		})
+	var scans [2]plan.Source
+	for at, pipe := range pipesOf(s) {
+		scan, t := pipe.Scan.Scan, p.tables[at]
+		if scan.Table, q.Tables[at] = at, t.Table; at < len(scans) {
+			scans[at].Scan = &scan
+			continue
+		}
+		q.Sets[at] = s.Sets[at].Set
+		q.Sets[at].Broadcast = &plan.Broadcast{Scan: scan, Pieces: t.Catalog.pieces(split.Span{To: t.Rows}), Operators: pipe.Operators}
+	}
+	add := func(source plan.Source, operators []plan.Operator, sink plan.Sink) {
+		q.Stages = append(q.Stages, plan.Stage{Source: source, Operators: operators, Sink: sink})
+	}
+	if s.Build != nil {
+		q.Sets[flow.Own] = p.ownSet()
+		add(scans[skew.Build], s.Build.Operators, plan.Sink{Fill: &plan.Fill{Set: flow.Own}})
+	}
+	if s.Probe != nil {
+		add(scans[skew.Probe], slices.Concat(s.Probe.Operators, s.Paired), p.sink(PlanLookup, p.pairs()))
+	}
+	if s.Load != nil {
+		add(plan.Source{Load: s.Load}, s.Loaded, p.sink(p.Plan, false))
 	}
 	if p.Plan == PlanShuffle {
-		q.Sets = append(q.Sets, p.set(skew.Probe))
-		q.Stages = append(q.Stages,
-			plan.Stage{Source: j.scan(skew.Probe), Sink: fill(passingSet)},
-			plan.Stage{Source: plan.Source{Load: &plan.Load{Set: passingSet}}, Operators: joins, Sink: j.write(PlanShuffle, j.How.Pairs())})
-	}
-	return q, err
-}
-
-func (p *planner) set(side skew.Side) plan.Set {
-	j := &p.Job
-	read := func(side skew.Side) *columnar.Schema {
-		whole, _ := columnar.ParseSchema(j.Layout.Tables[j.Which(side)]) // joins reports an error
-		return whole.Select(j.Layout.Read[j.Which(side)]...)
-	}
-	return plan.Set{
-		Name: -1 - p.Progress.Epoch, Schema: read(side).Marshal(), Against: read(side.Other()).Select(j.Keys[j.Which(side.Other())]...).Marshal(),
-		Key: j.Keys[j.Which(side)], Buckets: p.Progress.Set.Buckets, Side: side,
-		KeepsNull: j.Unpaired(side).Unmatched, Rows: j.Passed(side), RowBytes: j.RowBytes[side],
-	}
-}
-
-// held returns the fields of the build table that the output has.
-func (j *job) held() []int { return j.Layout.Given(j.Which(skew.Build)) }
-
-func (j *job) scan(side skew.Side) plan.Source {
-	return plan.Source{Scan: &plan.Scan{Table: int(side), Fields: j.Layout.Read[j.Which(side)], Where: j.Where(j.Which(side))}}
-}
-
-// joins returns the operators that make rows of the output from probe rows.
-func (j *job) joins() ([]plan.Operator, error) {
-	var read [2]*columnar.Schema
-	for side := range skew.Side(len(read)) {
-		whole, err := columnar.ParseSchema(j.Layout.Tables[j.Which(side)])
-		if err != nil {
-			return nil, err
+		pipe, key, against := p.keyed(skew.Probe)
+		q.Sets[flow.Passing] = plan.Set{
+			Schema: pipe.Schema, Against: against, Key: key, Buckets: p.Progress.Set.Buckets, Side: skew.Probe,
+			KeepsNull: p.unpaired(skew.Probe).Unmatched, Rows: p.passed(skew.Probe), RowBytes: p.Sides[skew.Probe].RowBytes,
 		}
-		read[side] = whole.Select(j.Layout.Read[j.Which(side)]...)
+		add(scans[skew.Probe], pipe.Operators, plan.Sink{Fill: &plan.Fill{Set: flow.Passing}})
+		add(plan.Source{Load: &plan.Load{Set: flow.Passing}}, s.Paired, p.sink(PlanShuffle, p.pairs()))
 	}
-	found, partners := read[skew.Probe], plan.Null
-	if j.How.Pairs() {
-		found, partners = found.Concat(read[skew.Build].Select(j.held()...)), len(found.Fields)
-	}
-	lookup := &plan.Lookup{Set: heldSet, Key: j.Keys[j.Which(skew.Probe)], Pairs: j.How.Pairs(), Alone: j.Unpaired(skew.Probe)}
-	return []plan.Operator{{Schema: found.Marshal(), Lookup: lookup}, j.project(0, partners)}, nil
+	return q
 }
 
-// project returns the operator that makes the output of rows in which the probe table's fields and the held ones begin at some
-// places, or are plan.Null. A full join's key comes from the probe row if there is one.
-func (j *job) project(probeAt, heldAt int) plan.Operator {
-	fields, held := slices.Repeat([]int{plan.Null}, len(j.Layout.Origins)), j.held()
-	for i, origin := range j.Layout.Origins {
-		if from := leftRight(j, origin); probeAt != plan.Null && from[skew.Probe] != noField {
-			fields[i] = probeAt + from[skew.Probe]
-		} else if place, ok := slices.BinarySearch(held, from[skew.Build]); ok && heldAt != plan.Null {
-			fields[i] = heldAt + place
-		}
-	}
-	return plan.Operator{Schema: j.Layout.Output, Project: &plan.Project{Fields: fields}}
+// ownSet returns the one that the step fills. Each try at that has an epoch of its own, and so a name that is none of flow's.
+func (p *step) ownSet() plan.Set {
+	set := p.spec.Sets[flow.Own].Set
+	set.Name, set.Buckets, set.Saved, set.Grids = -1-p.Progress.Epoch, p.Progress.Set.Buckets, true, p.Grids
+	set.Combines, set.Rows, set.RowBytes = p.Combines, p.Held, p.Sides[skew.Build].RowBytes
+	return set
 }
 
-func (j *job) write(kind PlanKind, pairs bool) plan.Sink {
+// isOrdered reports whether the output's files have the rows in the order of a sort or of an input.
+func (p *step) isOrdered(kind PlanKind) bool {
+	return p.spec.Sorted || kind == PlanLookup && p.spec.Probe != nil && !p.tables[skew.Probe].Spooled && p.keepsOrder(kind)
+}
+
+func (p *step) sink(kind PlanKind, pairs bool) plan.Sink {
+	if p.spec.Spool != nil {
+		return plan.Sink{Spool: p.spec.Spool}
+	}
+	out := &p.job.Output
 	return plan.Sink{Write: &plan.Write{
-		PartitionBy: j.PartitionBy, Ordered: kind == PlanLookup && j.KeepsOrder(kind), Regroup: pairs && !j.KeepsOrder(kind),
-		Codec: parquet.Codec(j.Codec), Plain: j.PlainEncoding, Unique: j.Unique, Metadata: j.Layout.Metadata,
+		PartitionBy: p.job.PartitionBy, Ordered: p.isOrdered(kind), Regroup: pairs && !p.keepsOrder(kind),
+		Codec: parquet.Codec(out.Codec), Plain: p.job.PlainEncoding, Unique: out.Unique, Metadata: out.Metadata,
 	}}
 }

@@ -2,63 +2,120 @@ package planner
 
 import (
 	"cmp"
-	"fmt"
 	"slices"
 
-	"lockstep"
+	"lockstep/internal/engine/flow"
 	"lockstep/internal/engine/plan"
+	"lockstep/internal/engine/schedule"
 	"lockstep/internal/engine/skew"
 )
 
-// takeResults takes in the results of the round just saved.
-func (p *planner) takeResults() error {
-	results, err := lockstep.DecodeAll[plan.Result](p.saved.Reports)
-	if err != nil {
-		return fmt.Errorf("reading the ranks' reports: %w", err)
-	}
-	p.SecondCopies.addRequests(p.saved.Round, results)
+// taken is what the job must know of a round.
+type taken struct {
+	left []schedule.Leaving
+	// void says that nothing of the round counts, and anew that the step must begin again. With a shortage, it is given up.
+	void, anew bool
+	shortage   *flow.Shortage
+}
+
+// take takes in the results of the round just saved. Its error says what does not add up.
+func (p *step) take(results []plan.Result) (t taken, err error) {
 	worst := worstOf(results)
 	switch {
 	case p.Phase == sampling:
 		p.takeSample(worst.Sample)
-		return nil
+		return t, nil
 	case p.Phase == finishing:
 		p.Tries++
 		p.HasEmptyFile = slices.ContainsFunc(results, func(r plan.Result) bool { return len(r.Done) > 0 && r.Done[0].OK })
-		return nil
+		return t, nil
 	case worst.Overflow.Any():
-		p.discard = p.saved.Files
-		return p.makeRoom(worst.Overflow)
+		return p.takeOverflow(worst.Overflow), nil
 	}
-	aim, catchesUp, isTimed := p.aim(p.Phase), p.catchesUp(), p.Progress.Dealt.HasNewRows()
-	left, err := p.Progress.Take(results)
-	if err != nil {
-		return fmt.Errorf("round %d of the join does not add up: %w", p.saved.Round, err)
+	if p.joins() && (worst.Refused || worst.Swamped) {
+		t.shortage = p.shrinkWaves(worst.Overflow.Set, worst.Refused)
 	}
-	p.SecondCopies.addLeft(p.saved.Round, left)
+	aim, isTimed := p.aim(p.Phase), p.Progress.Dealt.HasNewRows()
+	if t.left, err = p.Progress.Take(results); err != nil {
+		return t, err
+	}
 	if isTimed && p.Progress.Stalled == 0 { // Work that was left says nothing of how long it takes.
 		p.Pace.observe(p.life(), aim, slices.Max(p.saved.Took).Seconds(), worst.Loading.Seconds())
-	}
-	if !catchesUp {
-		p.notes["stages"] = stageTimes(results)
 	}
 	p.NeedsSampling = false // The routes are fixed now.
 	if build := &p.Progress.Tables[skew.Build]; !build.Unread() && build.Open == nil {
 		p.Estimates.Grids = nil // Grids has all that is still needed of them.
 	}
-	if slices.ContainsFunc(results, func(r plan.Result) bool { return r.Left == plan.NoRoom || r.Swamped }) {
-		p.FailedLookups++ // which makes waves smaller
+	return t, nil
+}
+
+// takeOverflow answers a round in which a rank was denied memory for its sets. The step is given up, unless they
+// would have fitted but for what the rank held besides: the buckets of ranks that were away, or buffers that a low estimate gave their room to.
+func (p *step) takeOverflow(o plan.Overflow) taken {
+	work, need := p.Progress.Dealt.Work[0], o.Footprint
+	if p.spec.Sets[o.Set].Whole != nil {
+		return taken{void: true, shortage: &flow.Shortage{Set: o.Set, Footprint: need}}
 	}
-	if p.Plan == PlanLookup && (p.FailedLookups > p.lookupRetries() || worst.Refused) {
-		p.fallBack("the answers to a lookup did not fit in memory")
+	t := taken{void: true, anew: work.Action == plan.Filling && work.Set == flow.Own}
+	others := min(p.budget().Estimated-p.footprint(o.Set), need)
+	if t.anew { // The rest of the table is yet to come.
+		need = others + (need-others)*float64(p.Sides[skew.Build].Rows)/float64(p.Progress.Tables[skew.Build].Done()+work.Rows)
+	}
+	switch b := p.budget(); {
+	case need <= b.Room(p.saved.Memory) && (need > b.BuildRoom(p.saved.Memory) || p.saved.Memory > o.Memory):
+		p.Outgrown = need // The BuildRoom grows by over a third of the Room or to all of it, so this happens twice at most.
+	case len(p.Progress.Away) > 0 && need/p.Fullest/float64(p.saved.Ranks) <= b.Room(p.saved.Memory):
+		p.NeedsAll = true
+	default:
+		t.shortage = &flow.Shortage{Set: o.Set, Footprint: (need - others) / p.Fullest}
+	}
+	if build := &p.Sides[skew.Build]; t.anew && build.Passing < 1 && p.Outgrown > 0 { // More rows pass its filter than the sample showed.
+		build.Passing = max(build.Passing, min((need-others)/plan.Footprint(1, build.RowBytes)/p.Fullest/float64(build.Rows), 1))
+		p.Estimates.Output = max(p.Estimates.Output, p.passed(skew.Probe)*build.Passing)
+	}
+	return t
+}
+
+// foreseenShortage returns one for a set of distinct keys that will not fit. Flow cannot tell, since only the pilot sample shows how many those are.
+func (p *step) foreseenShortage() *flow.Shortage {
+	room, need := p.job.room(), p.footprint(flow.Own)/p.Fullest
+	if !p.spec.Sets[flow.Own].Combines || p.Sides[skew.Build].Pilot.Rows == 0 || need <= float64(room.Ranks)*room.Bytes || !p.mustRead() {
+		return nil
+	}
+	return &flow.Shortage{Set: flow.Own, Footprint: need}
+}
+
+// shrinkWaves answers a lookup whose keys or answers a rank had no room for. Waves shrink until they fit. If they cannot, or
+// one key's partners are too many, the rows go to their partners instead, or else the step is given up.
+func (p *step) shrinkWaves(set plan.SetID, oneKey bool) *flow.Shortage {
+	const shrink = 8
+	waves, rows := p.Progress.Dealt.Waves()
+	switch {
+	case waves == 0:
+	case !oneKey && waves < mostWaves && rows > 1:
+		p.WaveRows = min(float64(rows), cmp.Or(p.WaveRows, float64(rows))) / shrink
+	case p.spec.MayShuffle:
+		p.Plan, p.Reason = PlanShuffle, "the answers to a lookup did not fit in memory, so the rows that remained were shuffled, and lost their order"
+	default:
+		return &flow.Shortage{Set: set, OneKey: true}
 	}
 	return nil
+}
+
+// asked returns the sets about which a probe row's rank asks others, in order.
+func (p *step) asked() (sets []plan.SetID) {
+	for _, o := range p.spec.Paired {
+		if o.Lookup != nil && p.spec.Sets[o.Lookup.Set].Whole == nil {
+			sets = append(sets, o.Lookup.Set)
+		}
+	}
+	return sets
 }
 
 // mostTries is how often a sampling or a finishing round may lose its one result with a closed rank.
 const mostTries = 2
 
-func (p *planner) takeSample(s *plan.Sample) {
+func (p *step) takeSample(s *plan.Sample) {
 	if p.Tries++; s != nil {
 		p.Estimates = *s
 	} else if p.Tries < mostTries {
@@ -68,15 +125,13 @@ func (p *planner) takeSample(s *plan.Sample) {
 	p.choose()
 }
 
-// worstOf returns the largest overflow, with all ranks' heavy keys, the longest loading, any refusal and the sample.
+// worstOf returns the largest overflow, the longest loading, any refusal and the sample. It is Swamped if any wave had no room.
 func worstOf(results []plan.Result) (worst plan.Result) {
-	o := &worst.Overflow
-	o.Lines = map[skew.KeyClass]int{}
 	for _, r := range results {
 		worst.Loading, worst.Refused, worst.Sample = max(worst.Loading, r.Loading, r.Seeking), worst.Refused || r.Refused, cmp.Or(worst.Sample, r.Sample)
-		o.Footprint, o.Memory = max(o.Footprint, r.Overflow.Footprint), max(o.Memory, r.Overflow.Memory)
-		for class, lines := range r.Overflow.Lines {
-			o.Lines[class] = max(o.Lines[class], lines)
+		swamped := r.Swamped || r.Left == plan.NoRoom
+		if worst.Swamped = worst.Swamped || swamped; r.Overflow.Footprint > worst.Overflow.Footprint || (swamped || r.Refused) && !worst.Overflow.Any() {
+			worst.Overflow = r.Overflow
 		}
 	}
 	return worst

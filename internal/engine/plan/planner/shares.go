@@ -3,11 +3,8 @@ package planner
 import (
 	"cmp"
 	"math"
-	"slices"
 	"sort"
-	"strings"
 
-	"lockstep/internal/data/table"
 	"lockstep/internal/engine/place"
 	"lockstep/internal/engine/plan"
 	"lockstep/internal/engine/schedule"
@@ -15,67 +12,16 @@ import (
 	"lockstep/internal/engine/split"
 )
 
-// tableState is what is known of an input. It is a schedule.Source.
-type tableState struct {
-	Catalog catalog
-	Pilot   pilotSample
-	// RowBytes and KeyBytes are the means in the files.
-	RowBytes, KeyBytes float64
-	Columns            float64
-	// Indexed counts the columns but the keys, each by how much of an index's two bytes its values take in the files.
-	Indexed float64
-	// Clustered says that row groups hold different ranges of keys.
-	Clustered bool
-	// Pruned says that a filter has ruled out some row groups.
-	Pruned bool
-	// Combines and Held are the Job's if this is the build table, and the next two if it is the probe table.
-	Combines bool
-	Held     float64
-	SortedBy string
-	// TooLargeFor is the memory of the workers that could not hold it, if any have tried.
-	TooLargeFor int64
-	// KeyIsWritten says that the output has a key column of this table.
-	KeyIsWritten bool
-	// WholeFiles says that its splits are its files, if those are of the right size.
-	WholeFiles bool
-}
-
-func newTableState(in *table.Table, keys []int) tableState {
-	t := tableState{Columns: float64(len(in.Schema.Leaves)), Clustered: slices.ContainsFunc(keys, in.Clustered), Pruned: in.Pruned > 0}
-	t.Pilot.KeyBytes, t.KeyBytes = in.RowBytes(keys)
-	for i, field := range in.Schema.Fields {
-		if field.Nested {
-			t.Indexed += float64(field.End - field.First)
-		} else if !slices.Contains(keys, i) {
-			_, stored := in.RowBytes([]int{i})
-			t.Indexed += min(stored/2, 1)
-		}
-	}
-	c, rows := &t.Catalog, int64(0)
-	for _, file := range in.Files {
-		for i, g := range file.Groups {
-			if i == 0 || g.First != file.Groups[i-1].First+file.Groups[i-1].Rows {
-				c.Files = append(c.Files, plan.Piece{File: file.File, Span: split.Span{From: rows}, Base: rows - g.First})
-			}
-			// Bytes in the file cost link time, and bytes in memory CPU time.
-			c.Groups, c.Starts = append(c.Groups, split.Group{Rows: g.Rows, Bytes: (g.Bytes + g.Size) / 2}), append(c.Starts, g.Offset)
-			rows, t.RowBytes = rows+g.Rows, t.RowBytes+float64(g.Bytes)/float64(in.Rows)
-			c.Files[len(c.Files)-1].To, c.Ends = rows, append(c.Ends, g.End)
-		}
-	}
-	return t
-}
-
 // Offsets relates its rows to their bytes.
-func (t *tableState) Offsets() *split.Offsets { return t.Catalog.offsets() }
+func (t *feed) Offsets() *split.Offsets { return t.table.Catalog.offsets() }
 
 // Splits divides it among so many ranks.
-func (t *tableState) Splits(ranks int) []split.Span {
+func (t *feed) Splits(ranks int) []split.Span {
 	if files := t.wholeFiles(ranks); files != nil {
 		return files
 	}
 	rows, slack := t.Offsets(), split.Slack
-	if t.Pruned { // Few row groups may be left, and each rank that shares one may fetch all of it.
+	if t.table.Pruned { // Few row groups may be left, and each rank that shares one may fetch all of it.
 		const unevenBytes = 16 * plan.MiB
 		slack = max(slack, unevenBytes*float64(ranks)/max(rows.Bytes(rows.All()), 1))
 	}
@@ -84,13 +30,13 @@ func (t *tableState) Splits(ranks int) []split.Span {
 
 // wholeFiles gives each file to a rank of its own, if none is much larger than a share.
 // Half a file and half of the next would take two requests, and one more for a footer.
-func (t *tableState) wholeFiles(ranks int) []split.Span {
+func (t *feed) wholeFiles(ranks int) []split.Span {
 	const mostLarger = 1.125
-	if !t.WholeFiles || len(t.Catalog.Files) > ranks {
+	if !t.WholeFiles || len(t.table.Catalog.Files) > ranks {
 		return nil
 	}
 	rows, splits := t.Offsets(), make([]split.Span, ranks)
-	for i, file := range t.Catalog.Files {
+	for i, file := range t.table.Catalog.Files {
 		if rows.Bytes(file.Span) > mostLarger*rows.Bytes(rows.All())/float64(ranks) {
 			return nil
 		}
@@ -101,18 +47,18 @@ func (t *tableState) wholeFiles(ranks int) []split.Span {
 
 // morsels cuts a rank's slice of a table. A lookup's are its waves, which are even although that cuts files.
 // A fill's have different second makers, so that many can stand in for one that is late.
-func (p *planner) morsels(side skew.Side, slice split.Span, w work) []split.Span {
+func (p *step) morsels(side skew.Side, slice split.Span, w work) []split.Span {
 	// Each costs a request to the store, and a request and a reply for each partition.
 	const leastMorsel, leastPiece = 4 * plan.MiB, 128 * plan.KiB
-	rows, n := p.Tables[side].Offsets(), 1
+	rows, n := p.Sides[side].Offsets(), 1
 	switch {
 	case side == skew.Probe && w.plan == PlanLookup:
 		n = w.waves
-	case side == skew.Build && p.Job.Combines, p.viaStore(), slice.Rows() == 0:
+	case side == skew.Build && p.Combines, p.viaStore(), slice.Rows() == 0:
 	default:
 		first, _ := rows.Group(slice.From)
 		last, _ := rows.Group(slice.To - 1)
-		bytes := int(float64(slice.Rows()) * p.Tables[side].RowBytes * p.Job.Passing[side])
+		bytes := int(float64(slice.Rows()) * p.Sides[side].Packed * p.Sides[side].Passing)
 		n = max(min(place.Cut, last-first, bytes/max(leastMorsel, leastPiece*p.partitions())), 1)
 	}
 	return rows.Divide(slice, n, schedule.NearestEdge)
@@ -128,14 +74,14 @@ const (
 )
 
 // addPieces says which parts of which files each morsel of a round is. Work that reads only keys fetches nothing ahead.
-func (p *planner) addPieces(task *plan.Task, shares []plan.Share) {
+func (p *step) addPieces(task *plan.Task, shares []plan.Share) {
 	for at, work := range task.Work {
 		for _, share := range shares {
 			for i := range share.Morsels[at] {
 				m, side := &share.Morsels[at][i], skew.Side(task.Query.Stages[work.Stage].Source.Scan.Table)
-				m.Pieces = p.Tables[side].Catalog.pieces(m.Span)
-				if p.prefetches(side) && (work.Action == plan.Filling || work.Action == plan.Scanning) {
-					m.Pieces = p.Tables[side].fetches(m.Pieces, cmp.Or(work.Again, &task.Sizes), work.Action == plan.Scanning)
+				m.Pieces = p.tables[side].Catalog.pieces(m.Span)
+				if p.tables[side].prefetches() && (work.Action == plan.Filling || work.Action == plan.Scanning) {
+					m.Pieces = p.Sides[side].fetches(m.Pieces, cmp.Or(work.Again, &task.Sizes), work.Action == plan.Scanning)
 				}
 			}
 		}
@@ -143,14 +89,14 @@ func (p *planner) addPieces(task *plan.Task, shares []plan.Share) {
 }
 
 // fetches cuts a morsel's files into pieces of one request each, and says which are fetched ahead. A lookup holds all of those at once.
-func (t *tableState) fetches(files []plan.Piece, z *plan.Sizes, atOnce bool) (pieces []plan.Piece) {
+func (t *feed) fetches(files []plan.Piece, z *plan.Sizes, atOnce bool) (pieces []plan.Piece) {
 	offsets, held := t.Offsets(), int64(0)
 	for _, file := range files {
 		first, _ := offsets.Group(file.From)
 		last, _ := offsets.Group(file.To - 1)
-		parts := min(float64(file.Rows())*t.RowBytes/float64(min(z.Prefetch/2, largestFetch)), float64(1+last-first))
+		parts := min(float64(file.Rows())*t.table.Stored/float64(min(z.Prefetch/2, largestFetch)), float64(1+last-first))
 		for _, part := range offsets.Divide(file.Span, max(int(math.Ceil(parts)), 1), schedule.NearestEdge) {
-			for _, piece := range t.Catalog.fetches(file, part, z.Waste) {
+			for _, piece := range t.table.Catalog.fetches(file, part, z.Waste) {
 				if held+piece.Bytes > z.Prefetch || piece.LargeFooter { // of which each piece would have a copy
 					piece.Offset, piece.Bytes = 0, 0
 				} else if atOnce {
@@ -161,13 +107,6 @@ func (t *tableState) fetches(files []plan.Piece, z *plan.Sizes, atOnce bool) (pi
 		}
 	}
 	return pieces
-}
-
-// prefetches reports whether a table's pieces are fetched whole. They are not if that
-// would fetch other columns too, and local files are in the kernel's cache as it is.
-func (p *planner) prefetches(side skew.Side) bool {
-	files := p.Tables[side].Catalog.Files
-	return !p.Job.Layout.Partial[p.Job.Which(side)] && len(files) > 0 && strings.HasPrefix(files[0].URL, "s3://")
 }
 
 // catalog is an input table, pinned to the versions that its files had when
