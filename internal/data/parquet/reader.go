@@ -198,7 +198,8 @@ func (r *Reader) fillInSteps(b *columnar.Batch) error {
 			err = r.each(func(c *columnReader, i int) error { return c.read(&b.Columns[i], step) })
 		}
 		r.row += int64(step)
-		if g := &r.fetcher.file.Groups[r.group]; err == nil && r.row == g.First+g.Rows {
+		g := &r.fetcher.file.Groups[r.group]
+		if err == nil && r.row == g.First+g.Rows {
 			err = r.each(func(c *columnReader, _ int) error { return c.finish() })
 			r.group++
 		}
@@ -207,6 +208,10 @@ func (r *Reader) fillInSteps(b *columnar.Batch) error {
 		}
 		before := r.options.BatchRows - rows
 		rows, bytes = rows-step, bytes-b.RangeSize(before, before+step)
+		// Going on would merge two dictionaries, which costs more than a short batch after several whole ones.
+		if r.options.Encoded && r.row == r.stop && g.Rows >= 2*int64(r.options.BatchRows) {
+			break
+		}
 		if before == 0 && bytes > 0 {
 			r.reserve(b, r.options.BatchBytes-bytes)
 		}

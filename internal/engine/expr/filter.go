@@ -18,7 +18,7 @@ func (c compiler) filter(e *Expr) filter {
 		r := c.asRange(conjunct)
 		switch {
 		case r == nil:
-			steps, last = append(steps, whereTrue(c.condition(conjunct))), nil
+			steps, last = append(steps, c.byEntry(conjunct, whereTrue(c.condition(conjunct)))), nil
 		case last != nil && last.column == r.column:
 			last.least, last.greatest = max(last.least, r.least), min(last.greatest, r.greatest)
 		default:
@@ -50,6 +50,72 @@ func whereTrue(condition kernel) filter {
 		}
 		return passed[:n]
 	}
+}
+
+// byEntry returns a filter that asks another once for each entry of a dictionary, if their condition reads one column.
+func (c compiler) byEntry(e *Expr, general filter) filter {
+	input := e.onlyInput()
+	if input == nil || input.Type.Kind.isNested() {
+		return general
+	}
+	return (&entryFilter{general: general, column: c.layout(input.Path()).first}).run
+}
+
+// An entryFilter asks about an entry when a row first has it, as an entryCache does. After that a row costs one look at a table.
+type entryFilter struct {
+	general    filter
+	column     int
+	dictionary *columnar.Dictionary
+	verdicts   []byte  // by entry
+	judged     []int32 // the entries that have one
+
+	passed, entries, fresh []int32
+}
+
+// The bits of a verdict.
+const isJudged, passes = 1, 2
+
+func (f *entryFilter) run(columns []columnar.Column, rows []int32) []int32 {
+	c := &columns[f.column]
+	if c.Dictionary == nil || len(c.Def) > 0 {
+		return f.general(columns, rows)
+	}
+	if f.dictionary != c.Dictionary {
+		for _, entry := range f.judged {
+			f.verdicts[entry] = 0
+		}
+		f.dictionary, f.judged = c.Dictionary, f.judged[:0]
+	}
+	clear(mem.Extend(&f.verdicts, max(c.Dictionary.Len()-len(f.verdicts), 0)))
+	entries, passed := entriesOf(c, rows, &f.entries), mem.Resize(&f.passed, len(rows))
+	if n, all := byVerdict(passed, rows, entries, f.verdicts); all {
+		return passed[:n]
+	}
+	f.dictionary, f.fresh = nil, f.fresh[:0] // If a value fails, the verdicts are forgotten.
+	for i, entry := range entries {
+		if f.verdicts[entry] == 0 {
+			f.verdicts[entry], f.judged, f.fresh = isJudged, append(f.judged, entry), append(f.fresh, rows[i])
+		}
+	}
+	for _, row := range f.general(columns, f.fresh) {
+		f.verdicts[c.Indexes[row]] |= passes
+	}
+	f.dictionary = c.Dictionary
+	n, _ := byVerdict(passed, rows, entries, f.verdicts)
+	return passed[:n]
+}
+
+// byVerdict puts in passed the n rows whose entries pass, and reports whether all entries were judged.
+//
+//go:noinline
+func byVerdict(passed, rows, entries []int32, verdicts []byte) (n int, all bool) {
+	common := byte(isJudged)
+	for i, entry := range entries[:len(rows)] {
+		verdict := verdicts[entry]
+		passed[n] = rows[i]
+		n, common = n+int(verdict/passes), common&verdict
+	}
+	return n, common != 0
 }
 
 // againstConstant takes a comparison apart, if one side is a constant that can be

@@ -68,8 +68,12 @@ func Read[T byte | int32](d *Decoder, dst []T) error {
 			dst = dst[len(run):]
 		case len(d.unpacked) > 0:
 			n := min(len(dst), len(d.unpacked))
-			for i, v := range d.unpacked[:n] {
-				dst[i] = T(v)
+			if same, ok := any(dst).([]int32); ok {
+				copy(same, d.unpacked)
+			} else {
+				for i, v := range d.unpacked[:n] {
+					dst[i] = T(v)
+				}
 			}
 			d.unpacked, dst = d.unpacked[n:], dst[n:]
 		default:
