@@ -19,8 +19,7 @@ import (
 type divider struct {
 	parts  int
 	format *key.Format
-	// most is the bytes of rows at which it is full.
-	most int
+	room   int
 
 	mu      sync.Mutex
 	to      *encoder
@@ -41,8 +40,7 @@ const (
 )
 
 func newDivider(p *plan.Spool, seed uint64, schema *columnar.Schema, room int, to *encoder) (*divider, error) {
-	// The rest of the room is for the slack of growing columns, and for the indexes.
-	d := &divider{parts: p.Parts, most: room * 5 / 8, to: to, held: columnar.NewBatch(schema)}
+	d := &divider{parts: p.Parts, room: room, to: to, held: columnar.NewBatch(schema)}
 	if p.Scale != 0 {
 		d.format = key.Places(schema, p.Scale)
 		return d, nil
@@ -69,7 +67,7 @@ func (d *divider) add(b *columnar.Batch) error {
 		d.held.Append(b, from, to)
 		d.held.Flatten() // A dictionary may not outlast its batch.
 		d.partOf = append(d.partOf, parts[from:to]...)
-		if d.held.Size()+sortBytes*len(d.partOf) < d.most {
+		if d.held.Size()+sortBytes*len(d.partOf) < d.room/2 && capacity(d.held) <= d.room { // Columns grow by doubling.
 			continue
 		}
 		if err := d.flush(); err != nil {
@@ -77,6 +75,14 @@ func (d *divider) add(b *columnar.Batch) error {
 		}
 	}
 	return nil
+}
+
+func capacity(b *columnar.Batch) (bytes int) {
+	for i := range b.Columns {
+		c := &b.Columns[i]
+		bytes += cap(c.Data) + cap(c.Def) + cap(c.Rep) + columnar.OffsetSize*(cap(c.Offsets)+cap(c.Starts))
+	}
+	return bytes
 }
 
 func chunkRows(b *columnar.Batch) int { return max(chunkBytes*b.Rows()/max(b.Size(), 1), 1) }
@@ -119,7 +125,9 @@ func (d *divider) flush() error {
 		}
 		first = end
 	}
-	d.held.Reset()
+	if d.held.Reset(); capacity(d.held) > d.room { // Other columns were the large ones before.
+		d.held, d.chunk = d.held.Take(nil), columnar.Batch{}
+	}
 	d.partOf = d.partOf[:0]
 	return nil
 }

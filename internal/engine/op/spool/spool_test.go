@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"runtime"
 	"slices"
 	"sync/atomic"
 	"testing"
@@ -13,6 +14,8 @@ import (
 	"lockstep"
 	"lockstep/internal/data/columnar"
 	"lockstep/internal/data/columnar/columnartest"
+	"lockstep/internal/data/columnar/mem"
+	"lockstep/internal/data/parquet"
 	"lockstep/internal/data/table"
 	"lockstep/internal/engine/op"
 	"lockstep/internal/engine/op/scan"
@@ -234,4 +237,38 @@ func TestLargeIndexesBeginAnotherObject(t *testing.T) {
 	if _, err := locksteptest.Run(t, program, locksteptest.Options{Ranks: 1}).Wait(); err != nil {
 		t.Fatal(err)
 	}
+}
+
+func liveBytes() int {
+	var m runtime.MemStats
+	runtime.GC()
+	runtime.GC() // Pools are emptied by the second.
+	runtime.ReadMemStats(&m)
+	return int(m.HeapAlloc)
+}
+
+func TestDividingStaysWithinItsRoom(t *testing.T) {
+	const room, rows = 8 << 20, 2000
+	var specs []columnar.Spec
+	for i := range 12 {
+		specs = append(specs, columnar.Spec{Name: fmt.Sprint(i), Kind: columnar.String})
+	}
+	schema := columnar.Flat(specs...)
+	e, _ := (&objects{schema: schema, options: parquet.WriteOptions{GroupBytes: 1 << 20}}).newEncoder()
+	e.Deliver = func(func(*parquet.Writer) error) error { return nil }
+	d, _ := newDivider(&plan.Spool{Parts: 300, Key: []int{0}}, 0, schema, room, e)
+	before := liveBytes()
+	for turn := range 4 * (len(specs) - 1) { // Each column in turn has the long values.
+		b := columnar.NewBatch(schema)
+		for row := range rows {
+			for i := range b.Columns {
+				b.Columns[i].AppendBytes(fmt.Appendf(nil, "%*d", 1000*mem.Bit(i == 1+turn/4), row))
+			}
+		}
+		columnartest.Check(t, d.add(b))
+	}
+	if held := liveBytes() - before; held > room*3/2 {
+		t.Errorf("it holds %d bytes", held)
+	}
+	columnartest.Check(t, d.flush())
 }
