@@ -9,6 +9,7 @@
 //
 //	chain.go    several lookups, through which each morsel goes in turn
 //	wave.go     a morsel's keys and their answers
+//	again.go    those that the morsel before has too
 //	stream.go   asking for one range of buckets: its owner, and others if that is late
 //	message.go  requests and replies
 //	serve.go    answering, and following whose keys have been heard
@@ -71,6 +72,7 @@ type Lookup struct {
 	// page is about the most bytes of a reply.
 	page    int
 	waves   int               // that have been asked for
+	last    *wave             // that was answered, until the next has its keys
 	batch   *columnar.Batch   // for the answers of the wave that is asking
 	scratch op.Spares[[]byte] // for marshalling keys
 
@@ -128,7 +130,7 @@ func New(ctx context.Context, c Config) *Lookup {
 func (l *Lookup) Apply(ctx context.Context, m op.Morsel, in op.Rows) (_ op.Rows, err error) {
 	defer func() {
 		if err != nil {
-			err = &Error{l.Plan.Set, err}
+			l.last, err = nil, &Error{l.Plan.Set, err}
 		}
 	}()
 	w := &wave{Lookup: l, number: l.waves, morsel: m}
@@ -139,14 +141,19 @@ func (l *Lookup) Apply(ctx context.Context, m op.Morsel, in op.Rows) (_ op.Rows,
 	if l.Keep != nil {
 		l.Keep(m.Span, new(w.keys))
 	}
-	streams := w.route(l.Morsels[w.number].Stay)
 	w.expectAnswers()
-	if err := l.ask(ctx, streams); err != nil {
+	if err := w.recall(ctx); err != nil {
+		return nil, err
+	}
+	if err := l.ask(ctx, w.route(l.Morsels[w.number].Stay)); err != nil {
 		return nil, err
 	}
 	l.Mark(plan.MarkAnswered)
 	if err := w.group(); err != nil {
 		return nil, err
+	}
+	if l.waves < len(l.Morsels) {
+		l.last = w
 	}
 	return l.Matcher.Answered(in, w.keyOf, w.found, w.answers), nil
 }

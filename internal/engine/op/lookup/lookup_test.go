@@ -1,6 +1,7 @@
 package lookup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -77,13 +78,16 @@ func (r rows) Read(ctx context.Context, want op.Want, to ...op.Consumer) error {
 type trial struct {
 	pairs, heirsDecline bool
 	answersBeforeLate   int64
+	// firstWave, if not zero, is how many of its keys a rank looks up before all, with so much room.
+	firstWave int
+	room      int64
 
 	set    *bucket.Set
 	pieces map[int][][]byte // by bucket
 	late   int
 
-	answered, matched, secondsWon atomic.Int64
-	asking                        sync.WaitGroup
+	answered, askedFor, matched, secondsWon atomic.Int64
+	asking                                  sync.WaitGroup
 }
 
 func (x *trial) fill() {
@@ -118,7 +122,7 @@ func (x *trial) fetch(_ context.Context, ranges []split.Span, each func(int, int
 
 func (x *trial) step(ctx context.Context, r *lockstep.Round) error {
 	rank, all := int(r.Rank()), plan.Below(ranks*place.Cut)
-	task := plan.Task{Query: plan.Query{Sets: []plan.Set{{Buckets: all.Len()}}}, Undecided: []plan.Ranges{all}, Sizes: plan.Sizes{Lookup: 64 * plan.MiB, Message: plan.KiB}}
+	task := plan.Task{Query: plan.Query{Sets: []plan.Set{{Buckets: all.Len()}}}, Undecided: []plan.Ranges{all}, Sizes: plan.Sizes{Lookup: cmp.Or(x.room, 64*plan.MiB), Message: plan.KiB}}
 	if x.heirsDecline {
 		task.Sizes.Estimated = float64(r.Memory())
 	}
@@ -135,8 +139,10 @@ func (x *trial) step(ctx context.Context, r *lockstep.Round) error {
 	if err != nil {
 		return err
 	}
+	waves := 1 + min(x.firstWave, 1)
 	l := New(ctx, Config{
-		Plan: p, Work: &plan.Work{Makers: []plan.Ranges{plan.Below(ranks)}}, Sizes: &task.Sizes, Morsels: []plan.Morsel{{Stay: rank}}, Format: x.set.Format,
+		Plan: p, Work: &plan.Work{Makers: slices.Repeat([]plan.Ranges{plan.Below(ranks)}, waves)}, Sizes: &task.Sizes,
+		Morsels: slices.Repeat([]plan.Morsel{{Stay: rank}}, waves), Format: x.set.Format,
 		Matcher: matcher, Buckets: buckets, Asker: ask.New(r), Answerers: 2, Mark: func(plan.Mark) {},
 	})
 	silence := x.asking.Wait
@@ -147,10 +153,19 @@ func (x *trial) step(ctx context.Context, r *lockstep.Round) error {
 		if rank == x.late && x.answered.Add(1) > x.answersBeforeLate {
 			silence()
 		}
+		var q request
+		if err := q.unmarshal(data); err != nil {
+			return nil, err
+		}
+		x.askedFor.Add(int64(q.End - q.Offset))
 		return l.Serve(ctx, from, data)
 	})
 	r.Serve(l.Asker.Serve)
-	err = x.lookUp(ctx, l, keysOf(rank))
+	keys := keysOf(rank)
+	if waves > 1 {
+		err = x.lookUp(ctx, l, append([]int64{keys[len(keys)-1]}, keys[:x.firstWave-1]...)) // The last has no partner.
+	}
+	err = cmp.Or(err, x.lookUp(ctx, l, keys))
 	if x.asking.Done(); err != nil {
 		return lockstep.Fatal(err)
 	}
@@ -209,10 +224,12 @@ func TestAnswersAndFlagsAreExactWheneverTheOwnerFallsSilentAndWhetherOrNotHeirsH
 		matched += partnersOf(k)
 	}
 	for name, x := range map[string]*trial{
-		"at once":           {pairs: true},
-		"within a hot key":  {pairs: true, answersBeforeLate: 20},
-		"without pairs":     {answersBeforeLate: 1},
-		"heirs out of room": {pairs: true, answersBeforeLate: 20, heirsDecline: true},
+		"at once":             {pairs: true},
+		"within a hot key":    {pairs: true, answersBeforeLate: 20},
+		"in two waves":        {pairs: true, answersBeforeLate: 20, firstWave: 100},
+		"those without pairs": {answersBeforeLate: 1, firstWave: 100},
+		"without pairs":       {answersBeforeLate: 1},
+		"heirs out of room":   {pairs: true, answersBeforeLate: 20, heirsDecline: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -225,5 +242,23 @@ func TestAnswersAndFlagsAreExactWheneverTheOwnerFallsSilentAndWhetherOrNotHeirsH
 				t.Errorf("%d rows have their flag, of %d. Second servers won %d times", x.matched.Load(), matched, x.secondsWon.Load())
 			}
 		})
+	}
+}
+
+func TestAWaveAsksOnlyForKeysThatTheLastLackedIfThereIsRoomForBoth(t *testing.T) {
+	const firstWave = 100
+	for room, again := range map[int64]int{64 * plan.MiB: 0, plan.MiB / 2: firstWave} {
+		x, want := &trial{pairs: true, heirsDecline: true, answersBeforeLate: 1 << 40, firstWave: firstWave, room: room}, 0
+		for rank := range ranks {
+			want += len(keysOf(rank)) + again
+		}
+		x.fill()
+		x.asking.Add(ranks)
+		if _, err := locksteptest.Run(t, lockstep.Program{Name: "lookup", Step: x.step}, locksteptest.Options{Ranks: ranks}).Wait(); err != nil {
+			t.Fatal(err)
+		}
+		if got := x.askedFor.Load(); got != int64(want) {
+			t.Errorf("with room for %d bytes, %d keys were asked for, not %d", room, got, want)
+		}
 	}
 }

@@ -21,10 +21,12 @@ import (
 // A wave is a morsel whose keys are looked up together.
 type wave struct {
 	*Lookup
-	number int
-	morsel op.Morsel
-	keys   key.Keys // the distinct ones, by number
-	keyOf  []int32  // by row
+	number   int
+	morsel   op.Morsel
+	distinct *index.Set
+	keys     key.Keys     // those, by number
+	keyOf    []int32      // by row
+	recalled index.Bitset // flags the keys that need not be asked for
 
 	mu          sync.Mutex // for the rest, once keys are asked for
 	held        int64
@@ -41,6 +43,7 @@ func (w *wave) hold(ctx context.Context, bytes int) error {
 	if all > w.Sizes.LargestWave() {
 		return memory.ErrTooLarge
 	}
+	w.forgetUnlessRoom(all)
 	more := max(min(all, w.Sizes.Lookup)-w.held, 0)
 	w.held += more
 	return w.morsel.Memory.Grow(ctx, more)
@@ -62,7 +65,7 @@ func (w *wave) readKeys(ctx context.Context, in op.Rows) error {
 		}
 		return w.hold(ctx, distinct.Size())
 	}})
-	w.keys = distinct.Keys
+	w.distinct, w.keys = distinct, distinct.Keys
 	return err
 }
 
@@ -75,6 +78,9 @@ func (w *wave) route(stay int) (streams []*stream) {
 		asked[i] = make([]int32, 0, len(w.keys.Hashes)*int(r.Rows())/len(w.rangeOf)*9/8+16)
 	}
 	for number, hash := range w.keys.Hashes {
+		if w.recalled.Has(int32(number)) {
+			continue
+		}
 		within := set.BucketOf(hash)
 		targets := set.Routes.Of(skew.Probe, hash, int64(stay), stay)
 		for i := range targets.Count {
@@ -131,7 +137,12 @@ func (w *wave) collect(ctx context.Context, numbers []int32, r reply) error {
 		w.answerOf = w.answerOf[:before]
 		return nil
 	}
-	// Replies come in any order, but only their sum is tested, so a replacement decides the same.
+	return w.appendBatch(ctx)
+}
+
+// appendBatch adds the batch's rows to the answers. Replies come in any order, but only their sum is tested, so a replacement decides the same.
+func (w *wave) appendBatch(ctx context.Context) error {
+	batch := w.batch
 	const perAnswer = 24 // for its key, and its places in the store and in a group. Each column may add a byte for NULL.
 	w.answerBytes += batch.Size() + batch.Rows()*(perAnswer+len(batch.Columns)-placeBytes)
 	if err := w.hold(ctx, w.keys.Size()+w.answerBytes); err != nil {
