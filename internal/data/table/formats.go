@@ -151,7 +151,7 @@ func checkBelow(at searchPath, objects []store.Object, files []File) error {
 
 // checkAbove refuses a location that lies in a layout's table, whose log a listing of the location would not show. It also
 // refuses a partition whose table's log may not be looked for. Further up that shows nothing: access is often limited to a table.
-func (f *fileFinder) checkAbove(ctx context.Context, at searchPath) error {
+func (f *Finder) checkAbove(ctx context.Context, at searchPath) error {
 	var probes []func() error
 	probe := func(dir, child string, isPartition bool) {
 		for _, l := range layouts {
@@ -191,7 +191,7 @@ func (f *fileFinder) checkAbove(ctx context.Context, at searchPath) error {
 }
 
 // checkLinks is checkAbove for each directory that a symbolic link leads to, if some of files, which are sorted, lie there.
-func (f *fileFinder) checkLinks(ctx context.Context, at searchPath, files []File) (err error) {
+func (f *Finder) checkLinks(ctx context.Context, at searchPath, files []File) (err error) {
 	at.linksBelow("", func(link string) {
 		dir := at.root + "/" + link + "/"
 		first := sort.Search(len(files), func(i int) bool { return files[i].URL >= dir })
@@ -203,12 +203,12 @@ func (f *fileFinder) checkLinks(ctx context.Context, at searchPath, files []File
 }
 
 // checkLogOnce shares the answer among the thousands of links, or lines of a list, that may lead below one directory.
-func (f *fileFinder) checkLogOnce(ctx context.Context, dir string, of layout) error {
+func (f *Finder) checkLogOnce(ctx context.Context, dir string, of layout) error {
 	check, _ := f.logs.LoadOrStore(dir+"/"+of.log, sync.OnceValue(func() error { return f.checkLog(ctx, dir, of) }))
 	return check.(func() error)()
 }
 
-func (f *fileFinder) checkLog(ctx context.Context, dir string, of layout) error {
+func (f *Finder) checkLog(ctx context.Context, dir string, of layout) error {
 	objects, err := f.stores.list(ctx, dir+"/"+of.log, "")
 	if errors.Is(err, fs.ErrPermission) {
 		return f.checkUnlistedLog(ctx, dir, of)
@@ -228,7 +228,7 @@ var errBarred = errors.New("the log may not be looked for")
 
 // checkUnlistedLog refuses a log that may not be listed, but is seen to exist. Otherwise it
 // returns errBarred, since S3 refuses in the same words to list what does not exist.
-func (f *fileFinder) checkUnlistedLog(ctx context.Context, dir string, of layout) error {
+func (f *Finder) checkUnlistedLog(ctx context.Context, dir string, of layout) error {
 	log := dir + "/" + of.log
 	if info, err := os.Stat(log); err == nil && info.IsDir() {
 		return fmt.Errorf("%s may not be listed, so it must be assumed that %w", log, of.refuse(dir))

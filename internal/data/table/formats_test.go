@@ -32,7 +32,7 @@ func TestALogThatMayNotBeListedIsRefusedIfItIsSeenToExist(t *testing.T) {
 		w.Header().Set("ETag", "version")
 		w.Write([]byte("{}"))
 	})
-	f, delta, local := new(fileFinder), layouts[0], t.TempDir()
+	f, delta, local := new(Finder), layouts[0], t.TempDir()
 	if err := os.Mkdir(local+"/"+delta.log, 0); err != nil {
 		t.Fatal(err)
 	}
@@ -164,7 +164,7 @@ func TestALogIsLookedForOnceForAllTheDirectoriesBelowIt(t *testing.T) {
 		}
 		w.Write([]byte("<ListBucketResult><IsTruncated>false</IsTruncated></ListBucketResult>"))
 	})
-	f := new(fileFinder)
+	f := new(Finder)
 	for _, dir := range []string{"p=1", "p=2", "p=3"} {
 		if err := f.checkAbove(t.Context(), searchPath{root: "s3://bucket/lake/" + dir}); err != nil {
 			t.Fatal(err)

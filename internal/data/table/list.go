@@ -93,13 +93,15 @@ type Listing struct {
 
 // List finds a table's files. It refuses those of a layout that keeps dead files
 // among the live ones, as far as names show that. Inspect refuses the rest.
-func List(ctx context.Context, source Source) (*Listing, error) {
+func List(ctx context.Context, source Source) (*Listing, error) { return new(Finder).List(ctx, source) }
+
+// List is the function of that name.
+func (f *Finder) List(ctx context.Context, source Source) (*Listing, error) {
 	if source.String() == "" {
 		return nil, errors.New("a table has no name and no list of files: give its URL, or at least one file")
 	}
-	finder := &fileFinder{}
 	if len(source.List) == 0 {
-		l, err := finder.find(ctx, source.URL)
+		l, err := f.find(ctx, source.URL)
 		if err != nil {
 			return nil, err
 		}
@@ -114,7 +116,7 @@ func List(ctx context.Context, source Source) (*Listing, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := finder.listSharedDirectories(ctx, lines); err != nil {
+	if err := f.listSharedDirectories(ctx, lines); err != nil {
 		return nil, err
 	}
 	parts := make([]*Listing, len(lines))
@@ -122,7 +124,7 @@ func List(ctx context.Context, source Source) (*Listing, error) {
 	lookups.SetLimit(requestsAtOnce)
 	for i, line := range lines {
 		lookups.Go(func() (err error) {
-			parts[i], err = finder.findLine(ctx, line, len(columns) > 0)
+			parts[i], err = f.findLine(ctx, line, len(columns) > 0)
 			return err
 		})
 	}
@@ -285,8 +287,8 @@ func (at searchPath) prefix() string {
 // matches reports whether the glob names key, or a directory that holds it.
 func (at searchPath) matches(key string) bool { return store.MatchesGlob(at.glob, key) }
 
-// A fileFinder lists files.
-type fileFinder struct {
+// A Finder lists files. Tables that share one look only once at the directories that are above both. The zero value is ready.
+type Finder struct {
 	stores stores
 	known  sync.Map // of *store.Object by URL: what listSharedDirectories found
 	logs   sync.Map // of func() error by a log's URL: see checkLogOnce
@@ -298,7 +300,7 @@ type fileFinder struct {
 const manyLines = 256
 
 // listSharedDirectories saves a request for each line that names a file in such a directory.
-func (f *fileFinder) listSharedDirectories(ctx context.Context, lines []string) error {
+func (f *Finder) listSharedDirectories(ctx context.Context, lines []string) error {
 	counts := map[string]int{}
 	listings, ctx := errgroup.WithContext(ctx)
 	for _, line := range lines {
@@ -320,7 +322,7 @@ func (f *fileFinder) listSharedDirectories(ctx context.Context, lines []string) 
 }
 
 // findLine finds the files that a line of a list names.
-func (f *fileFinder) findLine(ctx context.Context, line string, declared bool) (*Listing, error) {
+func (f *Finder) findLine(ctx context.Context, line string, declared bool) (*Listing, error) {
 	fields := strings.Split(line, "\t")
 	var values []PartitionValue
 	for _, field := range fields[1:] {
@@ -347,7 +349,7 @@ func (f *fileFinder) findLine(ctx context.Context, line string, declared bool) (
 }
 
 // find finds the files that a URL of any kind names. There is at least one.
-func (f *fileFinder) find(ctx context.Context, url string) (*Listing, error) {
+func (f *Finder) find(ctx context.Context, url string) (*Listing, error) {
 	url = normal(url)
 	l, err := f.search(ctx, searchPath{root: url})
 	if l == nil && err == nil {
@@ -370,7 +372,7 @@ func noFiles(table string) error {
 }
 
 // findFile returns nil unless url names one file.
-func (f *fileFinder) findFile(ctx context.Context, url string) (_ *Listing, err error) {
+func (f *Finder) findFile(ctx context.Context, url string) (_ *Listing, err error) {
 	known, _ := f.known.Load(url)
 	o, ok := known.(*store.Object)
 	if !ok {
@@ -383,7 +385,7 @@ func (f *fileFinder) findFile(ctx context.Context, url string) (_ *Listing, err 
 }
 
 // search returns nil unless there are files at a location.
-func (f *fileFinder) search(ctx context.Context, at searchPath) (*Listing, error) {
+func (f *Finder) search(ctx context.Context, at searchPath) (*Listing, error) {
 	// The directories above are searched meanwhile, so that they cost no time.
 	above := make(chan error, 1)
 	go func() { above <- f.checkAbove(ctx, at) }()
