@@ -25,6 +25,9 @@ const (
 	probeTimeout = 5 * time.Second
 	// The pause after a failure is random up to a limit that doubles.
 	firstPause, longestPause = 50 * time.Millisecond, time.Second
+	// briefThrottling is how long a prefix's limit for one second can refuse a request. Until then only
+	// the window holds it back, since all ranks would wait for the one that drew the longest pause.
+	briefThrottling = time.Second
 	// completingPause is the longest pause while waiting for another caller's Publish.
 	completingPause = time.Second
 	// stuckCompletion is how long the store may be at work on a completion before it is asked to begin again.
@@ -267,6 +270,9 @@ func (r *race[T]) failed(ctx context.Context, err error, moved int64) error {
 	}
 	r.enter(ctx, rand.N(r.pause))
 	r.pause = min(2*r.pause, longestPause)
+	if errors.Is(err, errThrottled) && time.Since(r.firstFailure) < briefThrottling {
+		r.pause = min(r.pause, probeInterval)
+	}
 	return nil
 }
 
