@@ -91,9 +91,40 @@ func (b *bucket) ReadAt(ctx context.Context, o Object, p []byte, offset int64) e
 	if len(p) == 0 {
 		return nil
 	}
-	r := &rangedRead{bucket: b, object: o, offset: offset, p: p, version: o.Version}
+	return b.readParts(ctx, o, [][]byte{p}, offset, func(int) {})
+}
+
+// ReadParts is [Store.ReadAt] for the concatenation of parts, none of which is empty. A bucket gets one request. As soon as
+// a part is full it is set to nil in parts, and never touched again, and full is called with its number. full must not block.
+func ReadParts(ctx context.Context, s Store, o Object, parts [][]byte, offset int64, full func(part int)) error {
+	if b, ok := s.(*bucket); ok {
+		return b.readParts(ctx, o, parts, offset, full)
+	}
+	for i, p := range parts {
+		if err := s.ReadAt(ctx, o, p, offset); err != nil {
+			return err
+		}
+		parts[i], offset = nil, offset+int64(len(p))
+		full(i)
+	}
+	return nil
+}
+
+func (b *bucket) readParts(ctx context.Context, o Object, parts [][]byte, offset int64, full func(int)) error {
+	for i := range parts {
+		if !b.copyAhead(ctx, o, parts[i], offset) {
+			return b.download(ctx, o, parts[i:], offset, func(part int) { full(i + part) })
+		}
+		parts[i], offset = nil, offset+int64(len(parts[i]))
+		full(i)
+	}
+	return nil
+}
+
+func (b *bucket) download(ctx context.Context, o Object, parts [][]byte, offset int64, full func(int)) error {
+	r := &rangedRead{bucket: b, object: o, offset: offset, size: totalSize(parts), parts: parts, full: full, version: o.Version}
 	c := withoutValue(b.client.reading, r.try)
-	c.size, c.kept = int64(len(p)), &r.filled
+	c.size, c.kept = r.size, &r.filled
 	_, err := ask(ctx, b, o.Key, c)
 	switch {
 	case errors.Is(err, errPrecondition):
@@ -108,19 +139,21 @@ func (b *bucket) ReadAt(ctx context.Context, o Object, p []byte, offset int64) e
 // missing, and takes the caller's buffer over when its answer begins. So a hedge
 // needs no buffer of its own, and the range crosses the link about once.
 type rangedRead struct {
-	bucket *bucket
-	object Object
-	offset int64
-	filled atomic.Int64          // bytes at the start of p
-	reader atomic.Pointer[watch] // the try that was answered last
+	bucket       *bucket
+	object       Object
+	offset, size int64
+	filled       atomic.Int64          // bytes from the start
+	reader       atomic.Pointer[watch] // the try that was answered last
 
 	filling sync.Mutex
-	p       []byte
-	version string // of the bytes in p
+	parts   [][]byte // what is missing of each
+	next    int      // the first that is not full
+	full    func(part int)
+	version string // of the bytes so far
 }
 
 func (r *rangedRead) try(ctx context.Context, w *watch) error {
-	b, size := r.bucket, int64(len(r.p))
+	b, size := r.bucket, r.size
 	from := min(r.filled.Load(), size-1) // a range cannot be empty
 	in := s3.GetObjectInput{Bucket: &b.name, Key: b.object(r.object.Key), Range: byteRange(r.offset+from, size-from)}
 	in.IfMatch = ifMatch(r.object.Version)
@@ -149,11 +182,23 @@ func (r *rangedRead) try(ctx context.Context, w *watch) error {
 	case r.offset+from > 0 && out.ContentRange == nil:
 		return final{errors.New("the store does not honour ranged reads")}
 	}
-	for body := (watchedReader{w, out.Body}); from < size; {
-		n, err := body.Read(r.p[from:])
-		from += int64(n)
-		r.filled.Store(from)
-		if err != nil && from < size {
+	body := watchedReader{w, out.Body}
+	if _, err := io.CopyN(io.Discard, body, r.filled.Load()-from); err != nil { // Another try has got those meanwhile.
+		return err
+	}
+	return r.fill(body)
+}
+
+func (r *rangedRead) fill(body io.Reader) error {
+	for r.next < len(r.parts) {
+		n, err := body.Read(r.parts[r.next])
+		r.filled.Add(int64(n))
+		if r.parts[r.next] = r.parts[r.next][n:]; len(r.parts[r.next]) == 0 {
+			r.parts[r.next] = nil
+			r.full(r.next)
+			r.next++
+		}
+		if err != nil && r.next < len(r.parts) {
 			return err
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"math"
 	"net/http"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -27,6 +28,7 @@ type Client struct {
 	reads, writes, lists, retries, bytesRead, bytesWritten atomic.Int64
 
 	contact contact
+	ahead   sync.Map // of *readAhead, by Object with its whole URL
 
 	// The kinds of request to S3.
 	reading, listing, writing *kind

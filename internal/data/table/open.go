@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
@@ -90,31 +91,57 @@ func (known *footer) get(read func() (*parquet.File, error)) (_ *parquet.File, e
 
 // Load is Open for a view that reads the bytes from to to out of memory. It fetches them
 // in one request, which also brings the footer if they end where the file does.
-func (o *Opener) Load(ctx context.Context, f File, from, to int64) (*parquet.View, error) {
+func (o *Opener) Load(ctx context.Context, f File, from, to int64) (view *parquet.View, _ error) {
 	if f.Section != nil {
 		return o.loadSection(ctx, f, from, to)
 	}
+	err := o.LoadEach(ctx, f, []int64{from, to}, func(v *parquet.View) { view = v })
+	return view, err
+}
+
+// LoadEach is Load for the ranges between some edges of a file that is no Section. They share one
+// request, and each gets their views in order, as soon as their bytes are in.
+func (o *Opener) LoadEach(ctx context.Context, f File, edges []int64, each func(*parquet.View)) (err error) {
 	holder, object, err := o.stores.object(ctx, f)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	loaded := &loadedRange{Store: holder, from: from, data: huge.Make[byte](int(to-from), int(to-from))}
-	loaded.fill = sync.OnceValue(func() error { return holder.ReadAt(ctx, object, loaded.data, from) })
+	parts := make([][]byte, len(edges)-1)
+	for i := range parts {
+		size := int(edges[i+1] - edges[i])
+		parts[i] = huge.Make[byte](size, size)
+	}
+	filled, missing := make(chan error, len(edges)), slices.Clone(parts)
 	var filling errgroup.Group
-	filling.Go(loaded.fill)
-	footer, err := o.footerOf(f).get(func() (*parquet.File, error) {
-		footer, err := parquet.Open(ctx, loaded, object)
-		if err != nil {
-			return nil, err
-		}
-		return footer.In(holder), nil // It outlasts the bytes.
+	filling.Go(func() error {
+		err := store.ReadParts(ctx, holder, object, missing, edges[0], func(int) { filled <- nil })
+		filled <- err
+		return err
 	})
-	if err := cmp.Or(filling.Wait(), err); err != nil {
-		return nil, err
+	defer func() { err = cmp.Or(filling.Wait(), err) }()
+	known := o.footerOf(f)
+	for i := range parts {
+		loaded := &loadedRange{Store: holder, from: edges[i], data: parts[i], fill: sync.OnceValue(func() error { return <-filled })}
+		parts[i] = nil // It goes with its view.
+		footer, err := known.get(func() (*parquet.File, error) {
+			footer, err := parquet.Open(ctx, loaded, object)
+			if err != nil {
+				return nil, err
+			}
+			return footer.In(holder), nil // It outlasts the bytes.
+		})
+		if err := cmp.Or(loaded.fill(), err); err != nil {
+			return err
+		}
+		footer = footer.In(loaded)
+		footer.Hold(loaded.from, loaded.data)
+		view, err := o.view(footer, f)
+		if err != nil {
+			return err
+		}
+		each(view)
 	}
-	footer = footer.In(loaded)
-	footer.Hold(from, loaded.data)
-	return o.view(footer, f)
+	return nil
 }
 
 // A loadedRange stands before the store for one range of one object.

@@ -91,15 +91,16 @@ func Release(inputs ...*Input) {
 // The first are needed first, and connections share a link unevenly. So a request starts
 // only when those before it would not keep the link busy: when they are small, or have
 // ended, or when the store is so slow that the link has been idle for half of the time.
+// Neighbours in a file share a request, and each is ready as soon as its own bytes are in.
 type Fetcher struct {
 	// Room is the bytes that may be held until they are released. No input may have more.
 	Room int64
 	// LinkRate is zero if it is not known. All that there is room for is then asked for at once.
 	LinkRate, LinkBurst int64
 
-	inputs []*Input
-	began  time.Time
-	ended  chan int64 // has the bytes of each request that has ended
+	inputs  []*Input
+	due     time.Time // when all requests so far should have ended, with leastLinkUse
+	arrived chan arrival
 	// requests are in flight, for pending bytes. asked is the bytes of all so far.
 	requests       int
 	pending, asked int64
@@ -111,6 +112,12 @@ const (
 	// leastLinkUse is the part of its rate below which the link is not what holds the requests back.
 	leastLinkUse = 0.5
 	mostFetches  = 16
+	// connectionRate is the bytes a second of one request to S3.
+	connectionRate = 80e6
+	// burstRate is more than the largest worker can decode. More requests at once would only be refused, since all ranks begin together.
+	burstRate = 3 * connectionRate
+	// largestRun leaves a fast link enough requests to fill it.
+	largestRun = 64 * plan.MiB
 )
 
 // Add has some inputs fetched, unless ctx has ended by their turn.
@@ -126,45 +133,93 @@ func (f *Fetcher) Add(ctx context.Context, inputs []*Input) {
 func (f *Fetcher) Start() (wait func()) {
 	var running sync.WaitGroup
 	running.Go(func() {
-		f.ended, f.began = make(chan int64, len(f.inputs)), time.Now()
+		f.arrived, f.due = make(chan arrival, len(f.inputs)), time.Now()
 		pool := memory.NewPool(f.Room)
-		for _, in := range f.inputs {
+		for rest := f.inputs; len(rest) > 0; {
 			f.awaitTurn()
-			in.room = pool.Reserve()
-			in.err = in.room.Hold(in.ctx, in.Bytes)
-			f.requests, f.pending, f.asked = f.requests+1, f.pending+in.Bytes, f.asked+in.Bytes
-			running.Go(func() {
-				in.fetch()
-				f.ended <- in.Bytes
-			})
+			run := reserveRun(pool, rest)
+			for _, in := range run {
+				f.due = f.due.Add(time.Duration(float64(in.Bytes) / (leastLinkUse * max(f.rate(), 1)) * float64(time.Second)))
+				f.pending, f.asked = f.pending+in.Bytes, f.asked+in.Bytes
+			}
+			f.requests, rest = f.requests+1, rest[len(run):]
+			running.Go(func() { f.fetch(run) })
 		}
 	})
 	return running.Wait
 }
 
+// reserveRun waits for room for the first of some inputs. It returns that, and those that follow it in its file and have room now.
+func reserveRun(pool *memory.Pool, inputs []*Input) []*Input {
+	first := inputs[0]
+	first.room = pool.Reserve()
+	first.err = first.room.Hold(first.ctx, first.Bytes)
+	n, bytes := 1, first.Bytes
+	for _, in := range inputs[1:] {
+		follows := in.URL == first.URL && in.Offset == first.Offset+bytes && in.Section == nil && in.table == first.table && in.ctx == first.ctx
+		if in.room = pool.Reserve(); first.err != nil || !follows || bytes+in.Bytes > largestRun || !in.room.TryHold(in.Bytes) {
+			break
+		}
+		n, bytes = n+1, bytes+in.Bytes
+	}
+	return inputs[:n]
+}
+
+// rate is the bytes a second at which the next request should be served, with those that are in flight.
+func (f *Fetcher) rate() float64 {
+	if f.asked < f.LinkBurst {
+		return max(float64(f.LinkRate), burstRate)
+	}
+	return float64(f.LinkRate)
+}
+
+func (f *Fetcher) isBusy() bool {
+	return f.LinkRate > 0 && float64(f.pending) > busySeconds*f.rate() && float64(f.requests)*connectionRate >= f.rate()
+}
+
 func (f *Fetcher) awaitTurn() {
-	for rate := float64(f.LinkRate); f.requests == mostFetches || rate > 0 && float64(f.pending) > busySeconds*rate; {
+	for f.requests == mostFetches || f.isBusy() {
 		var overdue <-chan time.Time
 		if f.requests < mostFetches {
-			overdue = time.After(time.Duration(float64(f.asked-f.LinkBurst)/(leastLinkUse*rate)*float64(time.Second)) - time.Since(f.began))
+			overdue = time.After(time.Until(f.due))
 		}
 		select {
-		case bytes := <-f.ended:
-			f.requests, f.pending = f.requests-1, f.pending-bytes
+		case a := <-f.arrived:
+			if f.pending -= a.bytes; a.last {
+				f.requests--
+			}
 		case <-overdue:
 			return
 		}
 	}
 }
 
-func (in *Input) fetch() {
-	defer close(in.ready)
-	if in.err != nil {
-		return
+// An arrival is an input that is ready, and may be the last of its request.
+type arrival struct {
+	bytes int64
+	last  bool
+}
+
+func (f *Fetcher) fetch(run []*Input) {
+	first, err, edges := run[0], run[0].err, []int64{run[0].Offset}
+	for _, in := range run {
+		edges = append(edges, in.Offset+in.Bytes)
 	}
-	in.view, in.err = in.table.Load(in.ctx, in.File, in.Offset, in.Offset+in.Bytes)
-	if in.err != nil {
-		in.room.Release()
+	give := func(view *parquet.View, err error) {
+		in := run[0]
+		if in.view, in.err, run = view, err, run[1:]; err != nil {
+			in.room.Release()
+		}
+		close(in.ready)
+		f.arrived <- arrival{in.Bytes, len(run) == 0}
+	}
+	if err == nil && len(run) == 1 {
+		give(first.table.Load(first.ctx, first.File, edges[0], edges[1]))
+	} else if err == nil {
+		err = first.table.LoadEach(first.ctx, first.File, edges, func(view *parquet.View) { give(view, nil) })
+	}
+	for len(run) > 0 {
+		give(nil, err)
 	}
 }
 

@@ -1,0 +1,108 @@
+package store
+
+import (
+	"bytes"
+	"context"
+	"crypto/rand"
+	"errors"
+	"net/http"
+	"net/http/httptest"
+	"slices"
+	"strconv"
+	"sync/atomic"
+	"testing"
+	"time"
+)
+
+// serveOne serves an object. The first request gets half of it, and then whatever its handler does.
+func serveOne(t *testing.T, rest func(w http.ResponseWriter, half []byte)) (context.Context, Store, Object, []byte) {
+	data := make([]byte, 4*aheadPart)
+	_, _ = rand.Read(data)
+	var requests atomic.Int64
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if w.Header().Set("ETag", `"1"`); requests.Add(1) > 1 {
+			http.ServeContent(w, r, "", time.Time{}, bytes.NewReader(data))
+			return
+		}
+		w.Header().Set("Content-Length", strconv.Itoa(len(data)))
+		_, _ = w.Write(data[:len(data)/2])
+		w.(http.Flusher).Flush()
+		rest(w, data[len(data)/2:])
+	}))
+	t.Cleanup(server.Close)
+	for name, value := range map[string]string{"ENDPOINT_URL_S3": server.URL, "REGION": "here", "ACCESS_KEY_ID": "key", "SECRET_ACCESS_KEY": "secret"} {
+		t.Setenv("AWS_"+name, value)
+	}
+	ctx := WithClient(t.Context(), NewClient(Limits{}))
+	s, err := Open(ctx, "s3://bucket")
+	if err != nil {
+		t.Fatal(err)
+	}
+	return ctx, s, Object{Key: "a/b", Size: int64(len(data)), Version: "1"}, data
+}
+
+func sendRest(w http.ResponseWriter, half []byte) { _, _ = w.Write(half) }
+
+func breakOff(http.ResponseWriter, []byte) { panic(http.ErrAbortHandler) }
+
+func callsOf(ctx context.Context) int64 {
+	counts := ClientOf(ctx).Requests()
+	return counts.Reads - counts.Retries
+}
+
+func TestAPartIsGivenBeforeTheRestComesAndIsNeverWrittenAgain(t *testing.T) {
+	first := make(chan struct{})
+	ctx, s, o, data := serveOne(t, func(w http.ResponseWriter, half []byte) {
+		<-first
+		breakOff(w, half)
+	})
+	var got []byte
+	parts := slices.Collect(slices.Chunk(make([]byte, o.Size), aheadPart+7))
+	err := ReadParts(ctx, s, o, slices.Clone(parts), 0, func(part int) {
+		got = append(got, parts[part]...)
+		if clear(parts[part]); part == 0 {
+			close(first)
+		}
+	})
+	if err != nil || !bytes.Equal(got, data) || !bytes.Equal(slices.Concat(parts...), make([]byte, o.Size)) || callsOf(ctx) != 1 {
+		t.Errorf("%d calls gave %d bytes, which are wrong or were written twice: %v", callsOf(ctx), len(got), err)
+	}
+}
+
+func TestWhatIsReadAheadIsServedOnceAndOnlyAsItsOwnVersion(t *testing.T) {
+	ctx, s, o, data := serveOne(t, sendRest)
+	ReadAhead(ctx, Object{s.URL(o.Key), o.Size, o.Version})
+	got := make([]byte, o.Size)
+	if err := s.ReadAt(ctx, Object{o.Key, o.Size, "2"}, got, 0); !errors.Is(err, ErrChanged) {
+		t.Errorf("another version gave %v", err)
+	}
+	for _, calls := range []int64{2, 4} {
+		clear(got)
+		err := errors.Join(s.ReadAt(ctx, o, got[100:], 100), s.ReadAt(ctx, o, got[:100], 0))
+		if err != nil || !bytes.Equal(got, data) || callsOf(ctx) != calls {
+			t.Errorf("the bytes are wrong, or took %d calls for %d: %v", callsOf(ctx), calls, err)
+		}
+	}
+}
+
+func TestWhatAnEarlyDownloadLacksComesFromTheStore(t *testing.T) {
+	stop := make(chan context.CancelFunc, 1)
+	ctx, s, o, data := serveOne(t, func(w http.ResponseWriter, half []byte) {
+		(<-stop)()
+		breakOff(w, half)
+	})
+	early, cancel := context.WithCancel(ctx)
+	go ReadAhead(early, Object{s.URL(o.Key), o.Size, o.Version})
+	for i := 0; i < 10_000 && ClientOf(ctx).Requests().BytesRead < o.Size/2; i++ {
+		time.Sleep(time.Millisecond)
+	}
+	got := make([]byte, o.Size)
+	err := ReadParts(ctx, s, o, slices.Collect(slices.Chunk(got, aheadPart)), 0, func(part int) {
+		if part == 1 {
+			stop <- cancel
+		}
+	})
+	if err != nil || !bytes.Equal(got, data) {
+		t.Errorf("the bytes are wrong: %v", err)
+	}
+}
