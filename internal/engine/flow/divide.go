@@ -81,7 +81,8 @@ func (c *cutter) lopsided(n *Node) bool {
 	for _, part := range t.Made {
 		all = all.plus(part)
 	}
-	return t.Made[n.Scan.Part].Rows >= lopsidedShare*all.Rows/float64(len(t.Made))
+	part, limit := t.Made[n.Scan.Part], all.times(lopsidedShare/float64(len(t.Made)))
+	return part.Rows >= limit.Rows || part.Bytes() > limit.Bytes()
 }
 
 var everyRow = plan.Unpaired{Matched: true, Unmatched: true}
