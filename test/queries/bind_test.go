@@ -110,14 +110,20 @@ func (j judge) compare(q queries.Query) (string, error) {
 	if err := checkTree(bound.Root); err != nil {
 		return "", err
 	}
-	switch err := q.Compare(j.db, sqlOf(bound.Root)); {
-	case err == nil:
-		return same, nil
-	case !errors.Is(err, duck.ErrDiffers) && dataError.MatchString(err.Error()):
-		return failsOnData, nil
-	default:
-		return "", fmt.Errorf("%w\nThe tree is %s", err, sqlOf(bound.Root))
+	planned, err := j.optimized(bound, uint64(len(q.Text)))
+	if err != nil {
+		return "", err
 	}
+	for i, tree := range []sql.Node{bound.Root, planned} {
+		switch err := q.Compare(j.db, sqlOf(tree)); {
+		case err == nil:
+		case !errors.Is(err, duck.ErrDiffers) && dataError.MatchString(err.Error()):
+			return failsOnData, nil
+		default:
+			return "", fmt.Errorf("%w\nThe %s is %s", err, [...]string{"tree", "plan"}[i], sqlOf(tree))
+		}
+	}
+	return same, nil
 }
 
 // outside matches the refusals of what DuckDB has and Lockstep does not, as far as clashing names lead there.

@@ -98,6 +98,10 @@ func valueOf(e *expr.Expr) string {
 		return fmt.Sprintf("(%s)[%s]", args[0], args[1])
 	case expr.OpExtract:
 		return fmt.Sprintf("date_part('%s', %s)", e.Text, args[0])
+	case expr.OpTrueIfFails:
+		return "coalesce(TRY(" + args[0] + " IS TRUE), true)"
+	case "key":
+		return args[0]
 	case expr.OpIsNull:
 		return "(" + args[0] + " IS NULL)"
 	case expr.OpIn:

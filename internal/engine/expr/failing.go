@@ -89,3 +89,22 @@ func trueIfFails(condition kernel) kernel {
 		return out
 	}
 }
+
+// AsDates returns e with no cast where a date is compared with a constant midnight, such as another date plus an interval.
+// That cast takes time, and may fail.
+func (e *Expr) AsDates() *Expr {
+	return e.Rewrite(func(e *Expr) *Expr {
+		for i := 0; i < 2 && outcomes[e.Op] != 0; i++ {
+			cast := e.Args[i]
+			if cast.Op != OpCast || cast.Type.Kind != Timestamp || cast.Args[0].Type.Kind != Date {
+				continue
+			}
+			if v, err := fold(e.Args[1-i]); err == nil && !v.isNull(0) && v.ints[0]%ticksInDay(Timestamp) == 0 {
+				args := make([]*Expr, 2)
+				args[i], args[1-i] = cast.Args[0], must(Cast(e.Args[1-i], cast.Args[0].Type))
+				return test(e.Op, args...)
+			}
+		}
+		return nil
+	})
+}

@@ -110,14 +110,14 @@ func (o *optimizer) adopt(bound sql.Node, ordered bool) *node {
 		return o.adoptScan(b)
 	case *sql.Filter:
 		n := over(filtering, o.adopt(b.Input, ordered))
-		n.conditions = o.translate(b.Condition).Conjuncts()
+		n.conditions = o.translate(b.Condition).AsDates().Conjuncts()
 		return n
 	case *sql.Project:
 		in := o.adopt(b.Input, ordered)
 		return o.extend(in, o.translateAll(b.Values), b.Out)
 	case *sql.Join:
 		n := over(joining, o.adopt(b.Left, false), o.adopt(b.Right, false))
-		n.kind, n.conditions = b.Kind, o.translate(b.Condition).Conjuncts()
+		n.kind, n.conditions = b.Kind, o.translate(b.Condition).AsDates().Conjuncts()
 		n.keys = [2][]*expr.Expr{o.translateAll(b.LeftKeys), o.translateAll(b.RightKeys)}
 		if n.kind == sql.Right {
 			n.mirror()
