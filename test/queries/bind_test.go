@@ -36,11 +36,12 @@ func must(t *testing.T, err error) {
 // A judge has the same tables in DuckDB and as schemas.
 type judge struct {
 	db      *dbsql.DB
+	files   map[string]string
 	schemas map[string]*columnar.Schema
 }
 
 func newJudge(t *testing.T, db *dbsql.DB, files map[string]string) judge {
-	j := judge{db, map[string]*columnar.Schema{}}
+	j := judge{db, files, map[string]*columnar.Schema{}}
 	for name, path := range files {
 		s, err := store.Open(t.Context(), filepath.Dir(path))
 		must(t, err)

@@ -26,8 +26,7 @@ func (j judge) optimized(q *sql.Query, seed uint64) (sql.Node, error) {
 	if err != nil {
 		return nil, err
 	}
-	root := (&raiser{scans: result.Scans}).raise(result.Root)
-	return &sql.Project{Input: root, Values: root.Columns(), Out: root.Columns()}, nil
+	return (&raiser{scans: result.Scans}).raise(result.Root), nil
 }
 
 type raiser struct {
@@ -87,7 +86,7 @@ func (r *raiser) raise(n *flow.Node) sql.Node {
 		for _, c := range n.Aggregate.Calls {
 			a.Calls = append(a.Calls, sql.Call{Aggregate: &expr.Aggregate{Op: c.Op, Arg: on(columns, c.Arg)[0], Filter: on(columns, c.Filter)[0]}})
 		}
-		return a
+		return &sql.Project{Input: a, Values: out, Out: out}
 	case n.Sort != nil:
 		sort := &sql.Sort{Input: in}
 		for _, k := range n.Sort.Keys {

@@ -9,6 +9,7 @@ import (
 	"strings"
 	"testing"
 
+	"lockstep/locksteptest"
 	"lockstep/test/duck"
 	"lockstep/test/queries"
 )
@@ -146,7 +147,7 @@ var tpch = map[string]string{
 		['MAIL', 'SHIP', 'AIR', 'RAIL'][1 + $4] l_shipmode FROM range(4000)`,
 }
 
-func TestTPCHIsBound(t *testing.T) {
+func TestTPCHIsBoundAndAnswered(t *testing.T) {
 	tables := map[string]string{}
 	for name, columns := range tpch {
 		tables[name] = "SELECT " + regexp.MustCompile(`\$(\d+)`).ReplaceAllString(columns, "(hash(hash(i, $1)) % $1)::BIGINT") + " _(i)"
@@ -156,6 +157,7 @@ func TestTPCHIsBound(t *testing.T) {
 			text, err := os.ReadFile(fmt.Sprintf("testdata/tpch/%02d.sql", n))
 			must(t, err)
 			j.expect(t, same, string(text))
+			j.run(t, queries.Query{Text: string(text), Ordered: strings.Contains(string(text), "ORDER BY")}, locksteptest.Options{Ranks: 3}, nil)
 			var rows int
 			if err := j.db.QueryRow("SELECT count(#1) FROM (" + string(text) + ")").Scan(&rows); rows == 0 {
 				t.Errorf("query %d has no rows to compare (error %v)", n, err)

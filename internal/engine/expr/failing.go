@@ -6,7 +6,7 @@ import (
 	"lockstep/internal/data/columnar"
 )
 
-// OpTrueIfFails is that of TrueIfFails.
+// OpTrueIfFails is true where its operand is true or fails. Only Lenient makes it.
 const OpTrueIfFails Op = "true if it fails"
 
 // MayFail is false only if no row can make e fail.
@@ -46,7 +46,9 @@ func (e *Expr) ownStepMayFail() bool {
 		return !e.Literal && e.Type.Kind != Varchar
 	case OpCast:
 		return castMayFail(e.Args[0].Type, e.Type)
-	case OpAdd, OpSubtract, OpMultiply, OpDivide, "abs", "round":
+	case OpAdd, OpSubtract:
+		return !e.Args[0].Type.Kind.isFloat() && e.Text != widened
+	case OpMultiply, OpDivide, "abs", "round":
 		return !e.Args[0].Type.Kind.isFloat()
 	}
 	return outcomes[e.Op] == 0
@@ -63,13 +65,39 @@ func castMayFail(from, to Type) bool {
 	return !f.isNumber() || !widens(f, t)
 }
 
-// TrueIfFails returns a condition that cannot fail: it is true of the rows of which another is true or fails.
+// Lenient returns a condition that cannot fail, and agrees with another wherever that does not fail.
 // It can thus filter rows that the other must not be given, ahead of the other.
-func TrueIfFails(condition *Expr) *Expr {
+func Lenient(condition *Expr) *Expr {
 	if !condition.MayFail() {
 		return condition
 	}
+	if outcomes[condition.Op] != 0 && condition.Args[0].Type.Kind.isInteger() { // As a comparison it can still be a bound of a range join.
+		to := Type{Kind: BigInt}
+		if condition.Args[0].Type.wholeDigits() >= to.wholeDigits() {
+			to.Kind = HugeInt
+		}
+		if wide := test(condition.Op, widen(condition.Args[0], to), widen(condition.Args[1], to)); !wide.MayFail() {
+			return wide
+		}
+	}
 	return test(OpTrueIfFails, condition)
+}
+
+// widened marks a sum or a difference that is computed with twice the bits of its terms.
+const widened = "widened"
+
+func widen(e *Expr, to Type) *Expr {
+	switch {
+	case e.Op == OpCast && e.Args[0].Type.Kind.isInteger():
+		return widen(e.Args[0], to)
+	case e.Op != OpAdd && e.Op != OpSubtract, !e.Args[0].Type.Kind.isInteger(), e.Type.wholeDigits() >= to.wholeDigits():
+		return must(Cast(e, to))
+	}
+	wide := &Expr{Op: e.Op, Type: to, Text: widened}
+	for _, arg := range e.Args {
+		wide.Args = append(wide.Args, widen(arg, to))
+	}
+	return wide
 }
 
 // trueIfFails takes the rows one by one if any fails, so that a row's result never depends on its neighbours.

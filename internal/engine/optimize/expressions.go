@@ -95,7 +95,7 @@ func (o *optimizer) isNullWith(n *node, e *expr.Expr) bool {
 func (o *optimizer) implied(n *node, e *expr.Expr) *expr.Expr {
 	if e.Op != expr.OpAnd && e.Op != expr.OpOr {
 		if o.within(n, e) {
-			return expr.TrueIfFails(e)
+			return expr.Lenient(e)
 		}
 		return nil
 	}

@@ -64,13 +64,14 @@ const (
 
 // An optimizer has what the passes share.
 type optimizer struct {
-	schemas map[string]*columnar.Schema
-	columns []column
-	names   map[string]bool
-	bound   map[int]*expr.Expr // the columns, by the numbers that the binder gave them
-	scans   []*scanned
-	makers  int
-	spare   int // of copiedTerms
+	schemas   map[string]*columnar.Schema
+	columns   []column
+	names     map[string]bool
+	bound     map[int]*expr.Expr        // the columns, by the numbers that the binder gave them
+	originals map[*expr.Expr]*expr.Expr // of the conditions that others imply
+	scans     []*scanned
+	makers    int
+	spare     int // of copiedTerms
 }
 
 // Plan optimizes a query that was bound to some schemas. It calls survey once.
@@ -84,7 +85,7 @@ func Plan(q *sql.Query, schemas map[string]*columnar.Schema, survey Survey) (_ *
 			panic(r)
 		}
 	}()
-	o := &optimizer{schemas: schemas, names: map[string]bool{}, bound: map[int]*expr.Expr{}, spare: copiedTerms}
+	o := &optimizer{schemas: schemas, names: map[string]bool{}, bound: map[int]*expr.Expr{}, originals: map[*expr.Expr]*expr.Expr{}, spare: copiedTerms}
 	root := o.adopt(q.Root, true)
 	output := o.translateAll(q.Root.Columns())
 	root = o.push(root, nil)

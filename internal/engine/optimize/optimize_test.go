@@ -167,6 +167,11 @@ func TestPlans(t *testing.T) {
 			"a semi join goes to the table that it filters", "SELECT big.s FROM big JOIN mid USING (k) WHERE mid.j IN (SELECT k FROM tiny WHERE x = 1)",
 			"(big[k s] = (mid[k j]? = tiny[k x; x=1].project))",
 		},
+		{
+			"ranges with margins reach their own joins",
+			"SELECT b.s FROM big b JOIN mid m USING (j) JOIN mid n USING (j) WHERE b.x BETWEEN m.x - 9 AND m.x + 9 AND b.k BETWEEN n.k - 9 AND n.k + 9",
+			"((big[k j x s] =if mid[j x]) =if mid[k j])",
+		},
 		{"a small table is held for its semi join", "SELECT s FROM tiny SEMI JOIN big USING (k)", "(big[k] = tiny[k s]?)"},
 		{"a date is compared as a date", "SELECT k FROM big JOIN mid USING (k) WHERE mid.d < DATE '2024-01-31' + INTERVAL 1 MONTH", "(big[k] = mid[k d; d<cast(cast(cast(2024-01-31))+1 month)].project)"},
 		{"one distinct count takes one pass", "SELECT j, count(DISTINCT k), count(*), max(x) FROM big GROUP BY j", "big[k j x].group.group.compute"},

@@ -188,7 +188,7 @@ func (r *region) joined(m *move) *node {
 			conditions = append(conditions, l.Expr)
 		}
 	}
-	if conditions = safeFirst(conditions); m.leaf != nil {
+	if conditions = safeFirst(r.withoutCopies(conditions)); m.leaf != nil {
 		n.kind, n.keys, n.conditions = m.leaf.waits.kind, m.leaf.waits.keys, m.leaf.waits.conditions
 		return r.estimated(filtered(r.estimated(n), conditions))
 	}
@@ -200,6 +200,15 @@ func (r *region) joined(m *move) *node {
 		}
 	}
 	return r.estimated(n)
+}
+
+// withoutCopies leaves out the conditions that have got no further down than those which imply them.
+func (o *optimizer) withoutCopies(conditions []*expr.Expr) []*expr.Expr {
+	present := map[*expr.Expr]bool{}
+	for _, c := range conditions {
+		present[c] = true
+	}
+	return slices.DeleteFunc(conditions, func(c *expr.Expr) bool { return present[o.originals[c]] })
 }
 
 func (r *region) rowsAfter(m *move) float64 {

@@ -174,7 +174,7 @@ func (o *optimizer) sink(conditions []condition, in *node, allRows bool, below *
 	*below = append(*below, moved...)
 	for _, c := range stayed {
 		if part := o.implied(in, c.Expr); part != nil && o.afford(terms(part)) {
-			*below = append(*below, condition{part, c.hint})
+			*below, o.originals[part] = append(*below, condition{part, c.hint}), c.Expr
 		}
 	}
 	return stayed

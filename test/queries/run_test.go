@@ -1,0 +1,123 @@
+package queries_test
+
+import (
+	dbsql "database/sql"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"lockstep"
+	"lockstep/locksteptest"
+	"lockstep/query"
+	"lockstep/test/duck"
+	"lockstep/test/queries"
+)
+
+// The outcomes of a job that are no difference, besides same. Which rows meet an expression that may fail depends on the plan.
+const (
+	bothFail  = "fails on the data in both"
+	duckFails = "fails on the data in DuckDB only"
+	weFail    = "fails on the data, as it does in DuckDB without its optimizer"
+)
+
+// run runs a query as a job, and compares the output with DuckDB's answer. Meanwhile, if not nil, runs beside the job.
+func (j judge) run(t *testing.T, q queries.Query, options locksteptest.Options, meanwhile func(*locksteptest.Job)) (outcome string) {
+	args := query.Args{SQL: q.Text, Tables: map[string]query.Table{}}
+	for name, path := range j.files {
+		args.Tables[name] = query.Table{URL: path}
+	}
+	options.Args = args.Encode()
+	job := locksteptest.Run(t, query.Program, options)
+	defer os.RemoveAll(job.Out)
+	if meanwhile != nil {
+		meanwhile(job)
+	}
+	_, err := job.Wait()
+	if err == nil {
+		outcome, err = same, j.checkOutput(q, "FROM "+duck.Table(job.Out))
+	}
+	switch {
+	case errors.Is(err, queries.ErrFails):
+		return duckFails
+	case err != nil && outcome == "" && badConstant.MatchString(err.Error()):
+		if j.fails(q.Text) {
+			return bothFail
+		}
+		defer j.fails("PRAGMA enable_optimizer")
+		if j.fails("PRAGMA disable_optimizer;\n" + q.Text) {
+			return weFail
+		}
+	}
+	if err != nil {
+		t.Errorf("on %d ranks\n%s\n%v", options.Ranks, q.Text, err)
+		return ""
+	}
+	return outcome
+}
+
+func (j judge) fails(text string) bool {
+	_, err := j.db.Exec(text)
+	return err != nil && dataError.MatchString(err.Error())
+}
+
+func (j judge) checkOutput(q queries.Query, output string) error {
+	names, types, err := queries.Describe(j.db, q.Text)
+	if err != nil {
+		return fmt.Errorf("%w: %w", queries.ErrFails, err)
+	}
+	for i := range types {
+		types[i] = strings.NewReplacer("HUGEINT", "DECIMAL(38,0)", "NULL", "INTEGER").Replace(types[i])
+	}
+	if gotNames, gotTypes, err := queries.Describe(j.db, output); err != nil || !slices.Equal(gotNames, names) || !slices.Equal(gotTypes, types) {
+		return errors.Join(err, fmt.Errorf("the columns are %q %q, not %q %q", gotNames, gotTypes, names, types))
+	}
+	return q.Compare(j.db, output)
+}
+
+func TestDrawnQueriesAreAnsweredAsDuckDBAnswersThem(t *testing.T) {
+	const each = 40
+	var mu sync.Mutex
+	outcomes := map[string]uint64{}
+	t.Cleanup(func() {
+		if t.Log(outcomes); outcomes[same] < each/2**seeds {
+			t.Error("under half of the queries were compared in full")
+		}
+	})
+	for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+			t.Parallel()
+			must(t, duck.Session(func(db *dbsql.DB) error {
+				g, faults := queries.New(seed), rand.New(rand.NewPCG(seed, 0))
+				files, err := g.Load(db, t.TempDir())
+				must(t, err)
+				j := newJudge(t, db, files)
+				for i := range each {
+					q, ranks := g.Query(), []int{1, 3, 8}[i%3]
+					if _, err := j.bind(q.Text); err != nil {
+						continue // The test of the binder judges refusals.
+					}
+					var meanwhile func(*locksteptest.Job)
+					if after, rank := time.Duration(faults.IntN(200))*time.Millisecond, faults.IntN(ranks); i%5 == 0 {
+						meanwhile = func(job *locksteptest.Job) {
+							time.Sleep(after)
+							job.Kill(lockstep.Rank(rank))
+						}
+					}
+					t.Run(fmt.Sprint(i), func(t *testing.T) {
+						outcome := j.run(t, q, locksteptest.Options{Ranks: ranks}, meanwhile)
+						mu.Lock()
+						defer mu.Unlock()
+						outcomes[outcome]++
+					})
+				}
+				return nil
+			}))
+		})
+	}
+}
