@@ -55,7 +55,7 @@ def test_the_output_can_be_partitioned(night):
 
 def test_a_dry_run_shows_the_steps_and_writes_nothing(night):
     text = lockstep.dry_run_sql(COUNTS, tables=night[0], out="out")
-    assert "step 1" in text and "step 2" in text and "carriers" in text and "3,000 rows unread" in text
+    assert text.count("gives about") > 1 and "reads 6,000 rows" in text and "carriers" in text
     assert not os.path.exists("out")
 
 

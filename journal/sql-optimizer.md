@@ -1,0 +1,54 @@
+# From a bound query to a plan
+
+The binder's tree follows the text. Run as it stands, TPC-H's query 7 would join six whole tables and then keep 2 pairs of nations in 625.
+`internal/engine/optimize` pushes conditions down, orders joins and drops what is not read. Three decisions were not obvious.
+
+## Conditions that may fail
+
+`WHERE CAST(b.s AS INTEGER) > 5` over a join succeeds if only the rows with no partner have a bad `s`. Pushed into the scan, it fails.
+
+| Option | Result |
+|---|---|
+| Push everything | Fails queries that are right as written |
+| Push only what cannot fail | Any sum of integers may overflow. `pos BETWEEN start - 1000 AND stop + 1000` would stay above later joins, and its own join would be quadratic in a chromosome |
+| **Leave it, and push a copy that cannot fail** | Chosen. It costs a second test of the rows that pass, and their columns travel as far as the original |
+
+The copy is `expr.Lenient`. At first it was always the condition, taken as true where it fails. That hid a range's bounds from the interval index, so a comparison of sums
+is now computed with twice the bits instead. Passing a whole batch if one row fails would be faster than trying its rows one by one, but a morsel must give the same
+rows whoever makes it, however its batches are cut.
+
+We also overlooked that `date < DATE '1995-01-01' + INTERVAL 1 YEAR` casts the column to a timestamp, which may overflow. So such filters, which are common in TPC-H,
+stayed above their joins and cast every row. The comparison is now made between dates.
+
+## The order of joins
+
+Dynamic programming is out of reach at 256 tables, and would need a second method beside it. So there is only the greedy one: always make the join with the
+fewest rows. That lets small tables filter each other first, and the large one meet the most selective first. Left, semi and anti joins take part as tables that
+can only be attached to the ones that their conditions read.
+
+It needs the number of keys, which footers lack. A sample is 8 runs of 8,192 rows. Chao and Lin's estimator assumes independent draws, and in a table that is
+sorted by a key that repeats, no key is drawn just once, so it would see only the keys that were drawn. Counting equal neighbours as one draw mends that. On 60 million made-up rows:
+
+| Keys | True | Estimate |
+|---|--:|--:|
+| Unique | 60,000,000 | 59,992,684 |
+| Sorted, four rows each | 15,000,000 | 14,992,684 |
+| Random | 8,000,000 | 6,775,619 |
+| Random | 100,000 | 99,414 |
+| Random | 25 | 25 |
+| Sorted, like chromosomes | 20 | 8 |
+
+Filters after a join or a `HAVING` are guessed to keep a third. That can be far off: query 18's keeps a few in 100,000.
+
+Copies of a condition can double at each subquery, so all copies share one budget of 2^20 terms. Past it, conditions stay where they are.
+
+## count(DISTINCT)
+
+A set of values in each group's state would need its own way to spill. Instead the rows are grouped by the value too, and those groups are counted, so nothing is new
+in the engine. Sums, counts, minima and maxima ride along. An average would be rounded twice, and a second distinct value needs other groups, so each of those
+reads the input again, and a last grouping brings the passes together. An operator that repeats each row for each pass would spare those scans. It was not built or measured.
+
+## How it is checked
+
+`test/queries` spells each plan as SQL and has DuckDB run it beside the query's text. The tables' sizes are drawn between 1 and 10^9 rows, so that tiny tables meet every order and build side.
+It also runs drawn queries as jobs.
