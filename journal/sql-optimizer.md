@@ -38,6 +38,9 @@ sorted by a key that repeats, no key is drawn just once, so it would see only th
 | Random | 25 | 25 |
 | Sorted, like chromosomes | 20 | 8 |
 
+A key whose parts come from two tables was at first given the product of their counts. Query 9 at scale 1 then had 2,867 rows after its first join of
+`lineitem`, where about 320,000 pass. The count is now at most the rows of the largest of those tables.
+
 Filters after a join or a `HAVING` are guessed to keep a third. That can be far off: query 18's keeps a few in 100,000.
 
 Copies of a condition can double at each subquery, so all copies share one budget of 2^20 terms. Past it, conditions stay where they are.

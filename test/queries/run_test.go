@@ -26,14 +26,18 @@ const (
 	weFail    = "fails on the data, as it does in DuckDB without its optimizer"
 )
 
-// run runs a query as a job, and compares the output with DuckDB's answer. Meanwhile, if not nil, runs beside the job.
-func (j judge) run(t *testing.T, q queries.Query, options locksteptest.Options, meanwhile func(*locksteptest.Job)) (outcome string) {
-	args := query.Args{SQL: q.Text, Tables: map[string]query.Table{}}
+func (j judge) start(t *testing.T, text string, options locksteptest.Options) *locksteptest.Job {
+	args := query.Args{SQL: text, Tables: map[string]query.Table{}}
 	for name, path := range j.files {
 		args.Tables[name] = query.Table{URL: path}
 	}
 	options.Args = args.Encode()
-	job := locksteptest.Run(t, query.Program, options)
+	return locksteptest.Run(t, query.Program, options)
+}
+
+// run runs a query as a job, and compares the output with DuckDB's answer. Meanwhile, if not nil, runs beside the job.
+func (j judge) run(t *testing.T, q queries.Query, options locksteptest.Options, meanwhile func(*locksteptest.Job)) (outcome string) {
+	job := j.start(t, q.Text, options)
 	defer os.RemoveAll(job.Out)
 	if meanwhile != nil {
 		meanwhile(job)
@@ -120,4 +124,36 @@ func TestDrawnQueriesAreAnsweredAsDuckDBAnswersThem(t *testing.T) {
 			}))
 		})
 	}
+}
+
+// Each has a row that would fail, which its text keeps from the expression.
+func TestAMovedExpressionFailsOnNoOtherRows(t *testing.T) {
+	withTables(t, map[string]string{
+		"t": "SELECT i AS k, if(i = 3, 'x', i::VARCHAR) AS s, if(i = 3, 2147483647, i)::INT AS n FROM range(200) _(i)",
+		"u": "SELECT i % 50 * 2 AS k FROM range(3000) _(i)",
+		"v": "SELECT i AS j, i::INT AS m FROM range(9) _(i)",
+	}, func(j judge) {
+		for text := range strings.Lines(`SELECT k FROM t JOIN u USING (k) WHERE s::INT < 9
+			SELECT k FROM t JOIN u USING (k) WHERE n * 2 < 9 OR n + 1 > 90
+			SELECT k FROM t SEMI JOIN u USING (k) WHERE s::INT < 9
+			SELECT u.k, s FROM u LEFT JOIN t ON t.k = u.k AND s::INT < 9
+			SELECT k FROM t JOIN u USING (k) JOIN v ON s::INT = j
+			SELECT k FROM t JOIN u USING (k) JOIN v ON t.k = j AND n + m < 9
+			SELECT k FROM t JOIN u USING (k) JOIN v ON t.k = j WHERE m BETWEEN n - 1 AND n + 1
+			SELECT k FROM t JOIN v ON t.k = j JOIN u USING (k) WHERE m BETWEEN n - 1 AND n + 1 AND j BETWEEN n - 1 AND n + 1
+			SELECT k FROM t JOIN u USING (k) WHERE s::INT IN (SELECT j FROM v)
+			SELECT k FROM t, v WHERE k % 2 = 0 AND s::INT = j
+			SELECT k FROM (SELECT k, s FROM t GROUP BY ALL HAVING max(n) < 99) WHERE s::INT < 9`) {
+			// DuckDB may fail on some of them, and the answer is the same without that row.
+			want := queries.Query{Text: "WITH t AS MATERIALIZED (FROM main.t WHERE k <> 3 LIMIT 999) " + text}
+			job := j.start(t, text, locksteptest.Options{Ranks: 2})
+			_, err := job.Wait()
+			if err == nil {
+				err = j.checkOutput(want, "FROM "+duck.Table(job.Out))
+			}
+			if err != nil {
+				t.Errorf("%s\n%v", text, err)
+			}
+		}
+	})
 }

@@ -30,7 +30,7 @@ func (t *Table) Prune(ctx context.Context, mayPass func(*parquet.View) []bool) e
 // Clone returns a table that can be pruned and narrowed without changing t. They share their footers.
 func (t *Table) Clone() *Table {
 	c := *t
-	c.Opener, c.Files = NewOpener(t.whole, t.chosen), slices.Clone(t.Files)
+	c.Opener, c.Files = &Opener{Schema: t.Schema, whole: t.whole, chosen: t.chosen}, slices.Clone(t.Files)
 	for i, f := range c.Files {
 		c.Files[i].Groups = slices.Clone(f.Groups)
 	}

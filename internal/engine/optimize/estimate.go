@@ -39,7 +39,11 @@ func (o *optimizer) estimated(n *node) *node {
 func (o *optimizer) joinRows(n *node) float64 {
 	var rows, keys, matched [2]float64
 	for side, in := range n.inputs {
-		rows[side], keys[side] = in.rows, o.distinct(n.keys[side])
+		most := in.rows // The parts of a key that come from several tables are seldom independent.
+		for _, s := range o.sources(n.keys[side]) {
+			most = max(most, s.maker.rows)
+		}
+		rows[side], keys[side] = in.rows, min(o.distinct(n.keys[side]), most)
 	}
 	domain := max(keys[left], keys[right])
 	pairs := rows[left] * rows[right] / domain
