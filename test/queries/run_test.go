@@ -1,6 +1,7 @@
 package queries_test
 
 import (
+	"context"
 	dbsql "database/sql"
 	"errors"
 	"fmt"
@@ -154,6 +155,45 @@ func TestAMovedExpressionFailsOnNoOtherRows(t *testing.T) {
 			if err != nil {
 				t.Errorf("%s\n%v", text, err)
 			}
+		}
+	})
+}
+
+func TestAQueryThatIsStoppedAfterEachRoundIsResumed(t *testing.T) {
+	withTables(t, small, func(j judge) {
+		q := queries.Query{Text: "SELECT k, count(DISTINCT s), sum(u.a) FROM t FULL JOIN u USING (k) GROUP BY k ORDER BY k", Ordered: true}
+		args := query.Args{SQL: q.Text, Tables: map[string]query.Table{"t": {URL: j.files["t"]}, "u": {List: []string{j.files["u"]}}}}
+		job := lockstep.Job{Out: t.TempDir(), Workers: 2, Platform: new(lockstep.InProcess)}
+		planned, err := query.DryRun(t.Context(), args, job)
+		if written, _ := os.ReadDir(job.Out); err != nil || planned.Estimate == nil || len(written) > 0 {
+			t.Fatalf("the dry run estimated %v, wrote %v, and ended with %v", planned.Estimate, written, err)
+		}
+
+		job.Program, job.Args = query.Program, args.Encode()
+		stops := 0
+		for ; stops < 50; stops++ {
+			ctx, stop := context.WithCancel(t.Context())
+			last := stops + 1
+			job.Workers, job.Platform = 1+stops%3, new(lockstep.InProcess)
+			job.Program.Step = func(step context.Context, r *lockstep.Round) error {
+				if r.Number() <= last {
+					return query.Program.Step(step, r)
+				}
+				stop()
+				<-step.Done()
+				return step.Err()
+			}
+			_, err = lockstep.Run(ctx, job)
+			stopped := ctx.Err() != nil
+			if stop(); !stopped {
+				break
+			}
+		}
+		must(t, err)
+		must(t, j.checkOutput(q, "FROM "+duck.Table(job.Out)))
+		args.Codec = "auto"
+		if again, err := query.Run(t.Context(), args, job); err != nil || !again.AlreadyFinished || stops < 4 {
+			t.Errorf("after %d stops, the job is %s: %v", stops, again.Status, err)
 		}
 	})
 }
