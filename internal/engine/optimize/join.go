@@ -66,7 +66,7 @@ func (o *optimizer) lowerJoin(n *node, needed []int, padded bool) relation {
 		j.Fields[skew.Build] = nil
 	}
 	if !j.Pairs && !probe.alone.Any() {
-		j.Fields[skew.Probe] = nil
+		j.Fields[skew.Probe] = slices.Repeat([]int{plan.Null}, len(values))
 	}
 	return finish(&flow.Node{Inputs: []*flow.Node{skew.Build: build.Node, skew.Probe: probe.Node}, Join: j}, n.rows, values, fields, bytes)
 }
