@@ -56,6 +56,7 @@ func (j judge) run(t *testing.T, q queries.Query, options locksteptest.Options, 
 		}
 		defer j.fails("PRAGMA enable_optimizer")
 		if j.fails("PRAGMA disable_optimizer;\n" + q.Text) {
+			t.Logf("%s\n%v", q.Text, err)
 			return weFail
 		}
 	}
@@ -192,8 +193,8 @@ func TestAQueryThatIsStoppedAfterEachRoundIsResumed(t *testing.T) {
 		must(t, err)
 		must(t, j.checkOutput(q, "FROM "+duck.Table(job.Out)))
 		args.Codec = "auto"
-		if again, err := query.Run(t.Context(), args, job); err != nil || !again.AlreadyFinished || stops < 4 {
-			t.Errorf("after %d stops, the job is %s: %v", stops, again.Status, err)
+		if again, err := query.Run(t.Context(), args, job); err != nil || !again.AlreadyFinished || stops == 0 || stops != again.RoundsSaved-1 {
+			t.Errorf("after %d stops in %d rounds, the job is %s: %v", stops, again.RoundsSaved, again.Status, err)
 		}
 	})
 }
