@@ -37,14 +37,13 @@ type wave struct {
 }
 
 // hold raises the wave's reservation to some bytes beside those of keyOf, and waits for earlier waves to free them.
-// The largest wave may exceed the pool, and then holds all of it.
 func (w *wave) hold(ctx context.Context, bytes int) error {
 	all := 4*max(w.morsel.Rows(), int64(len(w.keyOf))) + int64(bytes)
-	if all > w.Sizes.LargestWave() {
+	if all > w.Sizes.Lookup {
 		return memory.ErrTooLarge
 	}
 	w.forgetUnlessRoom(all)
-	more := max(min(all, w.Sizes.Lookup)-w.held, 0)
+	more := max(all-w.held, 0)
 	w.held += more
 	return w.morsel.Memory.Grow(ctx, more)
 }
@@ -106,7 +105,7 @@ func (w *wave) route(stay int) (streams []*stream) {
 
 func (w *wave) expectAnswers() {
 	const margin = 1.1
-	distinct, limit := len(w.keys.Hashes), int(w.Sizes.LargestWave())
+	distinct, limit := len(w.keys.Hashes), int(w.Sizes.Lookup)
 	if w.found = index.NewBitset(distinct); !w.needsRows() {
 		return
 	}
