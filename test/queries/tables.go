@@ -13,6 +13,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"path/filepath"
+	"regexp"
 	"strings"
 
 	"lockstep/test/duck"
@@ -69,24 +70,36 @@ type Generator struct {
 	names    int // how many have been made up
 }
 
-// New draws the tables.
-func New(seed uint64) *Generator {
+// New draws tables of at most fewRows, in which values repeat.
+func New(seed uint64) *Generator { return generator(seed, 0, 1, 7, 12, 12, 20, 20, 30, 30, fewRows) }
+
+// NewLarge draws tables of up to manyRows. Beyond fewRows a value is rare or NULL, so that a join on it stays small.
+func NewLarge(seed uint64) *Generator { return generator(seed, fewRows, manyRows/5, manyRows, manyRows, manyRows) }
+
+const fewRows, manyRows = 40, 30_000
+
+func generator(seed uint64, sizes ...int) *Generator {
 	g := &Generator{Rand: rand.New(rand.NewPCG(seed, 43))}
 	for _, name := range []string{"calls", "Samples", "genes"} {
-		t, values := table{name: name}, []string{}
+		t, values, rare := table{name: name}, []string{}, []string{}
 		for _, i := range g.Perm(len(pool)) {
 			if c := pool[i]; i == 0 || g.oneIn(2) {
-				n := fmt.Sprintf("(hash(i, %d) %% %d)::BIGINT - 2", g.Uint32(), pick(g, 4, 8, 20))
+				n := fmt.Sprintf("((hash(i, %d) %% if(i < %d, %d, %d))::BIGINT - 2)", g.Uint32(), fewRows, pick(g, 4, 8, 20), manyRows)
 				isNull := fmt.Sprintf("hash(%d, i) %% 100 < %d", g.Uint32(), pick(g, 0, 0, 10, 10, 10, 40, 40, 100))
-				values = append(values, fmt.Sprintf("(SELECT if(%s, NULL, %s) FROM (SELECT %s AS n)) AS %s", isNull, pick(g, variants[c.class]...), n, g.anyCase(c.name)))
+				value, spelled := smallNumber.ReplaceAllLiteralString(pick(g, variants[c.class]...), n), g.anyCase(c.name)
+				values = append(values, fmt.Sprintf("if(%s, NULL, try(%s)) AS v%d", isNull, value, i))
+				rare = append(rare, fmt.Sprintf("if(i < %d OR count(*) OVER (PARTITION BY v%d) < 10, v%[2]d, NULL) AS %s", fewRows, i, spelled))
 				t.columns = append(t.columns, c)
 			}
 		}
 		g.stored = append(g.stored, t)
-		g.contents = append(g.contents, fmt.Sprintf("SELECT %s FROM range(%d) t(i) ORDER BY i", strings.Join(values, ", "), pick(g, 0, 1, 7, 12, 12, 20, 20, 30, 30, 40)))
+		g.contents = append(g.contents, fmt.Sprintf("SELECT %s FROM (SELECT i, %s FROM range(%d) t(i)) ORDER BY i",
+			strings.Join(rare, ", "), strings.Join(values, ", "), pick(g, sizes...)))
 	}
 	return g
 }
+
+var smallNumber = regexp.MustCompile(`\bn\b`)
 
 // Load makes the tables in a database and in a directory, and returns their files by name.
 // Queries use the former, since DuckDB loses NaNs when it skips a file's row groups.
@@ -94,7 +107,7 @@ func (g *Generator) Load(db *sql.DB, dir string) (map[string]string, error) {
 	files := map[string]string{}
 	for i, t := range g.stored {
 		files[t.name] = filepath.Join(dir, t.name+".parquet")
-		if _, err := db.Exec(fmt.Sprintf("CREATE OR REPLACE TABLE %s AS %s; COPY %[1]s TO %[3]s", t.name, g.contents[i], duck.Quote(files[t.name]))); err != nil {
+		if _, err := db.Exec(fmt.Sprintf("CREATE OR REPLACE TABLE %s AS %s; COPY %[1]s TO %[3]s (ROW_GROUP_SIZE 2048)", t.name, g.contents[i], duck.Quote(files[t.name]))); err != nil {
 			return nil, err
 		}
 	}
