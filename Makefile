@@ -242,3 +242,8 @@ cliffs: build $(VENV)/pytest
 queries: build $(VENV)/pytest
 	$(VENV)/uv pip install -q --python $(VENV)/python tpchgen-cli==4.0.0
 	$(VENV)/python bench/queries.py $(FLAGS)
+
+# About 20,000 drawn queries against DuckDB, a quarter of them with too little memory.
+.PHONY: drawn-queries
+drawn-queries:
+	cd test && go test -count=1 -timeout 0 ./queries -run TestDrawnQueriesAreAnswered -seeds 480 $(FLAGS)
