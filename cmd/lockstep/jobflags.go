@@ -41,7 +41,7 @@ func (j *jobFlags) add(cmd *cobra.Command) {
 	}
 	flags.Var((*size)(&j.Memory), "memory", "a worker's memory")
 	// For the choices other than the default, see lockstep.Topology.
-	choiceFlag(cmd, &j.Topology, "topology", "which workers are linked", lockstep.TopologyAuto, lockstep.TopologyFull, lockstep.TopologyGrid)
+	choiceFlag(cmd, &j.Topology, "topology", "which workers are linked", lockstep.TopologyAuto, lockstep.TopologyFull, lockstep.TopologyGrid, lockstep.TopologyHybrid)
 	// For the choices other than the default, see lockstep.Exchange.
 	choiceFlag(cmd, &j.Exchange, "exchange", "how rows move between workers", lockstep.ExchangeDirect, lockstep.ExchangeStore)
 	// Off by default: see lockstep.Job.RequireDirect.

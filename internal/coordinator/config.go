@@ -96,7 +96,7 @@ func (c Config) WithDefaults() Config {
 	switch {
 	case c.RequireDirect:
 		c.Topology = control.FullMesh
-	case c.Topology == control.FullMesh || c.Topology == control.Grid:
+	case c.Topology == control.FullMesh || c.Topology.HasGrid():
 	case c.PreferGrid(c.Ranks, c.Exchange == control.ViaStore):
 		c.Topology = control.Grid
 	default:

@@ -177,7 +177,7 @@ func (r *Round) Rest() <-chan struct{} {
 
 // Missing reports whether the coordinator has last said so of a rank, or of those that the ways to it lead through.
 func (r *Round) Missing(rank wire.Rank) bool {
-	topology := route.NewTopology(r.Settings.Ranks, r.Settings.Topology == control.Grid && !r.Settings.RequireDirect)
+	topology := route.NewTopology(r.Settings.Ranks, r.Settings.Topology.HasGrid() && !r.Settings.RequireDirect)
 	return r.saidMissing(rank) || r.MayClose && !topology.Reaches(r.Self.Rank, rank, r.saidMissing)
 }
 

@@ -24,6 +24,13 @@ func ForLinks(limit int) int { return limit - fixed - leastForStore }
 // ForStore returns how many connections or files so many links leave a worker's store.
 func ForStore(links int) int { return PerWorker - fixed - links }
 
+// ForShortcuts returns how many links a worker may add to those of its neighbours on the grid.
+// It leaves the store all that it wants, and the mesh enough to reach relays and to guess ports.
+func ForShortcuts(neighbours int) int {
+	const forStore, forRepairs = 64, 32
+	return PerWorker - fixed - forStore - forRepairs - neighbours
+}
+
 // ForWorkers returns how many workers a service with that limit may serve at once.
 func ForWorkers(limit int) int { return limit * 2 / 3 }
 

@@ -69,10 +69,10 @@ func (e *effort) suspectStaleEntry(t moment) {
 func newDialer(c *clock, r *roster, routes *routeTable, s *schedule, links *transport, port *port, client *rendezvous.Client, requireDirect bool) *dialer {
 	d := &dialer{
 		clock: c, roster: r, routes: routes, schedule: s, links: links, port: port, rendezvous: client, requireDirect: requireDirect,
-		efforts: make([]effort, len(r.neighbours)), pacer: newPacer(c, links, s),
+		efforts: make([]effort, len(r.all)), pacer: newPacer(c, links, s),
 	}
 	d.helpers = &helperSet{
-		clock: c, roster: r, routes: routes, schedule: s, efforts: d.efforts, chosen: make([]bool, len(r.neighbours)),
+		clock: c, roster: r, routes: routes, schedule: s, efforts: d.efforts, chosen: make([]bool, len(r.all)),
 		timer: newTimer(func() { d.helpers.choose(requireDirect) }),
 	}
 	return d
@@ -95,7 +95,7 @@ func (d *dialer) hasStalled(p *peer) bool { return d.effort(p).stalled }
 func (d *dialer) isBusy() bool {
 	missing := d.routes.Missing()
 	progressing := missing >= fewPending && d.now < d.routes.progressAt+checkInterval
-	firstHelpers := d.helpers.isUnsettled() && (!d.routes.wasComplete || missing == len(d.efforts))
+	firstHelpers := d.helpers.isUnsettled() && (!d.routes.wasComplete || missing == len(d.roster.neighbours))
 	return d.links.pending >= fewPending || progressing || firstHelpers
 }
 
@@ -290,8 +290,8 @@ func (d *dialer) considerMoving(p *peer) {
 	if d.port.isMoving() || d.schedule.postpone(p, staleAt) {
 		return
 	}
-	urgent := d.requireDirect || heal.MoveIsUrgent(d.routes.Missing(), len(d.efforts))
-	if !urgent && (d.schedule.postpone(p, staleAt+heal.MoveDelay) || !heal.WorthMoving(d.blockedPeers(), len(d.efforts))) {
+	urgent := d.requireDirect || heal.MoveIsUrgent(d.routes.Missing(), len(d.roster.neighbours))
+	if !urgent && (d.schedule.postpone(p, staleAt+heal.MoveDelay) || !heal.WorthMoving(d.blockedPeers(), len(d.roster.neighbours))) {
 		return
 	}
 	if d.isBusy() || d.port.beginMove() != nil {
@@ -303,7 +303,7 @@ func (d *dialer) considerMoving(p *peer) {
 
 func (d *dialer) blockedPeers() int {
 	n := 0
-	for i := range d.efforts {
+	for i := range d.roster.neighbours {
 		if d.efforts[i].staleAt != 0 {
 			n++
 		}

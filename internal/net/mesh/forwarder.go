@@ -108,6 +108,10 @@ func (fw *forwarder) route(f routedFrame) {
 		fw.deliver(f.Frame)
 		return
 	}
+	if l := fw.shortcut(&f); l != nil {
+		fw.links.send(l, f)
+		return
+	}
 	next := fw.roster.peers[fw.routes.NextFor(f.Kind, f.To.Rank)]
 	if f.source != nil {
 		next = fw.roster.peers[fw.routes.NextAlong(f.source.peer.axis, f.To.Rank)]
@@ -270,9 +274,10 @@ func (fw *forwarder) avoid() {
 		avoided[r] = true
 	}
 	var left []*link
-	for r, p := range fw.roster.peers {
+	for r := range fw.roster.Ranks {
+		p := fw.roster.neighbour(r)
 		is := avoided[r] || p != nil && fw.delays.isSlow(p)
-		if fw.routes.Avoid(wire.Rank(r), is) && is && p != nil && fw.routes.best(p) != nil {
+		if fw.routes.Avoid(r, is) && is && p != nil && fw.routes.best(p) != nil {
 			left = append(left, fw.routes.best(p))
 		}
 	}

@@ -18,6 +18,7 @@ type job struct {
 	it.Deployment
 	rendezvous []string
 	grid       bool
+	shortcuts  bool
 	ranks      []*rank
 }
 
@@ -46,7 +47,7 @@ func (j *job) tryStart(r wire.Rank, incarnation wire.Incarnation) (*rank, error)
 	k := &rank{Peer: credential.Name.Peer, frames: make(chan wire.Frame, 4096), lost: make(chan wire.Rank, 4096)}
 	var err error
 	k.Mesh, err = Start(ctx, Config{
-		Credential: credential, Ranks: len(j.ranks), Grid: j.grid, Rendezvous: j.rendezvous,
+		Credential: credential, Ranks: len(j.ranks), Grid: j.grid, Shortcuts: j.shortcuts, Rendezvous: j.rendezvous,
 		Deliver: func(f wire.Frame) { k.frames <- f },
 		Lost:    func(r wire.Rank) { k.lost <- r },
 	})

@@ -30,6 +30,10 @@ func (l *ladder) advance(p *peer) error {
 	if l.routes.direct(p) != nil || !l.roster.self.isRegistered() {
 		return nil
 	}
+	if p.isShortcut() {
+		l.dialer.advanceShortcut(p)
+		return nil
+	}
 	if !p.isRegistered() {
 		// It may be this worker that has lost the rendezvous. Others can then
 		// still forward to a replacement whose address it will never learn.

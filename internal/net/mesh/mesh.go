@@ -4,6 +4,7 @@
 // best of three: a direct link, a multi-hop route through other workers, or a tunnel
 // through a relay. A frame for any other rank goes to the neighbour at the grid's
 // corner, which forwards it, or to the other corner if that one is out of reach, absent or slow.
+// shortcuts.go adds direct links to the grid.
 //
 // Delivery is best effort. Frames in flight on a link that breaks are lost, and
 // their senders and receivers are told that some may have been.
@@ -50,8 +51,9 @@ import (
 type Config struct {
 	Credential *identity.Credential
 	Ranks      int
-	// Both are off by default: see lockstep.TopologyGrid and lockstep.Job.RequireDirect.
+	// All are off by default: see lockstep.TopologyGrid, lockstep.TopologyHybrid and lockstep.Job.RequireDirect.
 	Grid          bool // link to a row and a column, not to every rank
+	Shortcuts     bool // on the grid, also link to other ranks, as far as descriptors last
 	RequireDirect bool // fail rather than forward or relay; implies the full mesh
 	Rendezvous    []string
 

@@ -42,7 +42,7 @@ type linkHealth struct {
 func newMonitor(c *clock, r *roster, routes *routeTable, links *transport) *monitor {
 	m := &monitor{
 		clock: c, roster: r, routes: routes, links: links,
-		keepAlive: heal.NewKeepAlive(len(r.neighbours)), histories: make([]heal.History, len(r.neighbours)),
+		keepAlive: heal.NewKeepAlive(len(r.all)), histories: make([]heal.History, len(r.all)),
 	}
 	m.checkTimer, m.reviewTimer, m.pingTimer = newTimer(m.check), newTimer(m.reviewKeepAlive), newTimer(m.ping)
 	m.stuck.Store(new([]wire.Peer))
@@ -137,7 +137,7 @@ func (m *monitor) dependants(l *link) (peers []wire.Peer) {
 				peers = append(peers, p.Peer)
 			}
 		}
-	} else if l.peer != nil && (l.state == established || !m.routes.Has(l.peer.Rank)) {
+	} else if l.peer != nil && !l.peer.isShortcut() && (l.state == established || !m.routes.Has(l.peer.Rank)) {
 		peers = append(peers, l.peer.Peer)
 	}
 	return peers

@@ -42,14 +42,17 @@ func newNode(config Config, client *rendezvous.Client) (*node, error) {
 	if neighbours > capacity {
 		return nil, fmt.Errorf("%d links do not fit in %d descriptors: use the grid", neighbours, socket.Limit())
 	}
+	if config.Shortcuts {
+		r.addShortcuts(descriptors.ForShortcuts(2 * int(r.Columns)))
+	}
 	n := &node{clock: c, roster: r, routes: newRouteTable(c, r), config: config}
 	n.links = &transport{clock: c, roster: r, inbox: newInbox(), events: n, sockets: map[socket.Socket]*link{}, capacity: capacity}
 	var err error
-	n.port, err = openPort(c, n.links, neighbours)
+	n.port, err = openPort(c, n.links, len(r.all))
 	if err != nil {
 		return nil, err
 	}
-	n.schedule = newSchedule(c, neighbours, n.advanceDuePeers)
+	n.schedule = newSchedule(c, len(r.all), n.advanceDuePeers)
 	n.dialer = newDialer(c, r, n.routes, n.schedule, n.links, n.port, client, config.RequireDirect)
 	n.monitor = newMonitor(c, r, n.routes, n.links)
 	n.paths = &pathFinder{clock: c, roster: r, routes: n.routes, schedule: n.schedule, links: n.links, paths: make([]paths, neighbours)}
@@ -100,7 +103,7 @@ func (n *node) failIf(err error) {
 
 func (n *node) advanceDuePeers() {
 	n.dialer.pacer.clearBacklog()
-	n.schedule.forEachDue(n.roster.neighbours, func(p *peer) { n.failIf(n.ladder.advance(p)) })
+	n.schedule.forEachDue(n.roster.all, func(p *peer) { n.failIf(n.ladder.advance(p)) })
 }
 
 // reportRoutes publishes what Mesh.Routes returns.
@@ -130,6 +133,10 @@ func (n *node) onHandshake(l *link) {
 		return
 	}
 	p := n.roster.peers[l.claimed.Rank]
+	if p.isShortcut() {
+		n.onShortcut(p, l)
+		return
+	}
 	if !l.isTunnel() {
 		n.dialer.succeeded(p, l)
 		if old := n.routes.direct(p); old != nil {
@@ -157,6 +164,9 @@ func (n *node) onClosed(l *link, wasEstablished bool, why error) {
 	case l.isToRelay():
 		n.failIf(n.tunnels.relayClosed(l.relay, why))
 	case p == nil: // It never said who it was.
+	case wasEstablished && p.isShortcut():
+		n.onShortcutBroke(l)
+		return
 	case wasEstablished:
 		n.routes.setDirect(p, nil)
 		n.routes.restartWait(p)
@@ -213,6 +223,10 @@ func (n *node) onFrame(l *link, f routedFrame) error {
 		return nil
 	case f.trail.Hops() == 0 && f.From != l.peer.Peer:
 		return fmt.Errorf("%v sent a frame in the name of %v", l.peer.Peer, f.From)
+	case l.peer.isShortcut() && (f.To.Rank != n.roster.self.Rank || f.Kind > wire.Ping):
+		return fmt.Errorf("a frame of kind %d for %v does not belong on a shortcut", f.Kind, f.To)
+	case l.peer.isShortcut() && f.Kind == wire.Ping: // The kernel has answered it.
+		return nil
 	}
 	if l.isTunnel() {
 		f.trail |= wire.Relayed
@@ -241,7 +255,7 @@ func (n *node) onControl(l *link, f *wire.Frame) error {
 	case wire.Loss:
 		n.forwarder.receiveLoss(f.From.Rank, about.Rank)
 	case wire.Ask, wire.Distance:
-		p := n.roster.peers[about.Rank]
+		p := n.roster.neighbour(about.Rank)
 		if p == nil || p == l.peer || l.isTunnel() || !n.fence(about) {
 			break
 		}
@@ -296,7 +310,9 @@ func (n *node) replace(p *peer, id wire.Peer) {
 		}
 	}
 	n.dialer.forget(p)
-	p.replaceWith(id)
+	if p.replaceWith(id); p.isShortcut() {
+		return
+	}
 	n.routes.forget(p)
 	n.monitor.forget(p)
 	n.paths.forget(p)
@@ -369,7 +385,7 @@ func (n *node) onOwnEntry(e rendezvous.Entry) {
 		close(n.status.registered)
 	}
 	if !was.address.Same(e.Address) {
-		for _, p := range n.roster.neighbours {
+		for _, p := range n.roster.all {
 			n.addressChanged(p, was.address, e.Address)
 		}
 	}

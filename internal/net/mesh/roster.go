@@ -3,6 +3,7 @@ package mesh
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"lockstep/internal/net/punch"
 	"lockstep/internal/net/rendezvous"
@@ -11,11 +12,11 @@ import (
 	"lockstep/internal/proto/wire"
 )
 
-// peer is a neighbouring rank: who holds it, and where. What a part of the mesh
-// knows besides about a neighbour, it keeps in a slice of its own, by index.
+// peer is a neighbouring rank, or the other end of a shortcut: who holds it, and where. What a part of
+// the mesh knows besides about it, it keeps in a slice of its own, by index.
 type peer struct {
 	wire.Peer
-	index int // in roster.neighbours
+	index int // in roster.all
 	axis  route.Axis
 
 	// From its entry at the rendezvous. The version is zero until that has come.
@@ -39,9 +40,10 @@ type roster struct {
 	self       *peer
 
 	incarnations []wire.Incarnation  // the highest known, by rank
-	peers        []*peer             // by rank; nil unless a neighbour
+	peers        []*peer             // by rank; nil unless it is in all
 	neighbours   []*peer             // starting after this rank, so that no two ranks start alike
 	axes         [route.Axes][]*peer // the same, split into the row and the column
+	all          []*peer             // the neighbours, and then the shortcuts
 }
 
 func newRoster(credential *identity.Credential, topology route.Topology) *roster {
@@ -63,7 +65,16 @@ func newRoster(credential *identity.Credential, topology route.Topology) *roster
 		r.neighbours = append(r.neighbours, p)
 		r.axes[axis] = append(r.axes[axis], p)
 	}
+	r.all = slices.Clone(r.neighbours)
 	return r
+}
+
+// neighbour returns a rank's peer, or nil unless it is a neighbour.
+func (r *roster) neighbour(rank wire.Rank) *peer {
+	if p := r.peers[rank]; p != nil && !p.isShortcut() {
+		return p
+	}
+	return nil
 }
 
 // corners returns the neighbours that are corners of the grid: all of them, or none in a full mesh.

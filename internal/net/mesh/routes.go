@@ -33,7 +33,7 @@ type routeEntry struct {
 func newRouteTable(c *clock, r *roster) *routeTable {
 	t := &routeTable{
 		clock: c, Table: route.NewTable(r.Topology, r.self.Rank),
-		entries: make([]routeEntry, len(r.neighbours)), complete: make(chan struct{}),
+		entries: make([]routeEntry, len(r.all)), complete: make(chan struct{}),
 	}
 	if len(r.neighbours) == 0 {
 		close(t.complete)

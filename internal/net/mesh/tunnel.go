@@ -179,7 +179,7 @@ func (t *tunneler) checkRelays() {
 // trusted to start a handshake, and for nothing else.
 func (t *tunneler) receive(c *relayConn, f *wire.Frame) {
 	defer wire.Recycle(f.Payload)
-	p := t.roster.peers[f.From.Rank]
+	p := t.roster.neighbour(f.From.Rank)
 	if p == nil || p.Peer != f.From {
 		return
 	}

@@ -88,7 +88,7 @@ func describeNAT(kind string) string {
 }
 
 func (d Diagnosis) pairs() string {
-	topology := route.NewTopology(d.Workers, d.Topology == string(control.Grid))
+	topology := route.NewTopology(d.Workers, control.Topology(d.Topology).HasGrid())
 	var pairs int64
 	for a := range wire.Rank(d.Workers) {
 		for b := range a {
@@ -158,7 +158,7 @@ func (d Diagnosis) advice() (lines []string) {
 	switch {
 	case float64(u.BytesRelayed) > mostRelayed*total:
 		lines = append(lines, "Use --exchange store. Otherwise rows go through the relays, and all workers share the link of their machine")
-	case d.Topology != string(control.Grid) && float64(u.BytesForwarded) > mostForwarded*total:
+	case !control.Topology(d.Topology).HasGrid() && float64(u.BytesForwarded) > mostForwarded*total:
 		lines = append(lines, "Try --exchange store too, since most rows would go through another worker")
 	default:
 		lines = append(lines, "Keep the default, --exchange direct")
