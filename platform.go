@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 
 	"lockstep/internal/limits"
@@ -45,7 +46,8 @@ type Services = submit.Services
 // The command uses it only with --lambda, since it needs an account and a deployed function, and costs money. Choose it for
 // more workers than your machines hold. Its gain was not measured: journal/yardsticks.md has what stands in for it.
 type Lambda struct {
-	// Function is its name or ARN.
+	// Function is its name or ARN. Several with the same code, with commas between them, get equally many workers.
+	// Lambda starts 1,000 of each at once, and then 100 a second.
 	Function string
 	// Concurrency, if not zero, is the most workers that a job may have. Otherwise
 	// Lambda is asked for the function's quota.
@@ -59,6 +61,8 @@ func (l Lambda) Check(j Job) error {
 	switch {
 	case l.Function == "":
 		return errors.New("no Lambda function is named")
+	case slices.Contains(launch.Functions(l.Function), ""):
+		return fmt.Errorf("the list of Lambda functions %q has an empty name", l.Function)
 	case !strings.HasPrefix(j.Out, "s3://"):
 		return fmt.Errorf("workers on Lambda cannot write to %s: give an s3:// URL", j.Out)
 	case l.Advertise == "":
@@ -71,9 +75,9 @@ func (l Lambda) remote() submit.Remote {
 	return submit.Remote{Services: l.Services, Workers: launch.Config{Function: l.Function}}
 }
 
-func (Lambda) Limits(j Job) Limits {
+func (l Lambda) Limits(j Job) Limits {
 	resolved := j.StatedLimits()
-	resolved.Lambda, resolved.SlowStore = true, true
+	resolved.Lambda, resolved.SlowStore, resolved.MoreFunctions = true, true, len(launch.Functions(l.Function))-1
 	if j.LinkRate == 0 {
 		resolved.LinkRate, resolved.LinkBurst = limits.LambdaLinkRate, cmp.Or(j.LinkBurst, limits.LambdaLinkBurst)
 	}

@@ -53,7 +53,7 @@ function's runtime to Python. The source itself travels with each job.`,
 		},
 	}
 	flags := cmd.Flags()
-	flags.StringVar(&target.Function, "lambda", "", "replace the code of this `function`, and wait until it is ready")
+	flags.StringVar(&target.Function, "lambda", "", "replace the code of this `function`, or of several with commas, and wait until it is ready")
 	flags.StringVar(&target.Zip, "zip", "", "write the zip to this `URL`; Lambda takes one of over 50 MB only from s3://")
 	// For the choices other than the default, see deploy.Target.Arch.
 	choiceFlag(cmd, &target.Arch, "arch", "the function's processor", deploy.AMD64, deploy.ARM64)

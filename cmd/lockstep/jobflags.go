@@ -70,7 +70,7 @@ func (j *jobFlags) add(cmd *cobra.Command) {
 	section(flags, "The lab, which is started unless another platform is named", func() { j.lab.add(flags) })
 	section(flags, "Other platforms, whose limits --memory, --lifetime, --link-rate, --link-burst and --concurrency then describe", func() {
 		// Off by default: see lockstep.Lambda.
-		flags.StringVar(&j.function, "lambda", "", "run workers as this AWS Lambda `function`")
+		flags.StringVar(&j.function, "lambda", "", "run workers as this AWS Lambda `function`; for over 1,000, name several with commas")
 		// Off by default: see Hosts in package lockstep/lab.
 		flags.StringSliceVar(&j.hosts, "hosts", nil, "run workers on these lab hosts, each `host:port`, which share LOCKSTEP_SECRET")
 		flags.StringVar(&j.services.Advertise, "advertise", "", "this machine's `address` as workers reach it (default: the one facing --hosts)")

@@ -29,6 +29,8 @@ type Limits struct {
 	SharedMemory int64 `json:"shared_memory,omitempty"`
 	// Lambda says that workers start cold, and get cores in proportion to their memory.
 	Lambda bool `json:"lambda,omitempty"`
+	// MoreFunctions is how many the workers are divided among, beyond the first.
+	MoreFunctions int `json:"more_functions,omitempty"`
 	// SlowStore says that the store makes requests wait as S3 does, and
 	// SharedStore that it is a server which uses the shared cores too.
 	SlowStore   bool `json:"slow_store,omitempty"`
@@ -72,7 +74,7 @@ const (
 	UsualStart   = 2.0
 	SlowestStart = 4.0
 	SlowShare    = 0.02
-	// Lambda starts StartsAtOnce workers, and then StartsPerSecond.
+	// Of each function, Lambda starts StartsAtOnce workers, and then StartsPerSecond.
 	StartsAtOnce    = 1000
 	StartsPerSecond = 100
 

@@ -13,6 +13,7 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/lambda"
 	"github.com/aws/aws-sdk-go-v2/service/lambda/types"
 
+	"lockstep/internal/platform/launch"
 	"lockstep/store"
 )
 
@@ -25,7 +26,7 @@ var architectures = map[Arch]types.Architecture{AMD64: types.ArchitectureX8664, 
 type Target struct {
 	// Zip, if set, is the URL of the file to write.
 	Zip string
-	// Function, if set, is the name or ARN of the function whose code is replaced.
+	// Function, if set, is the name or ARN of the function whose code is replaced, or several with commas between them.
 	Function string
 	// Arch is AMD64 by default. Choose ARM64 for a function on Graviton. No gain was measured, and no journal entry discusses it.
 	Arch Arch
@@ -37,12 +38,15 @@ func (t Target) Deploy(ctx context.Context, code *Code) (size int, err error) {
 	if err == nil && t.Zip != "" {
 		err = t.write(ctx, packed)
 	}
-	if err == nil && t.Function != "" {
-		if err = t.update(ctx, packed, code.runtime()); err != nil {
-			err = fmt.Errorf("replacing the code of function %q: %w", t.Function, err)
+	if err != nil || t.Function == "" {
+		return len(packed), err
+	}
+	for _, function := range launch.Functions(t.Function) {
+		if err := t.update(ctx, function, packed, code.runtime()); err != nil {
+			return len(packed), fmt.Errorf("replacing the code of function %q: %w", function, err)
 		}
 	}
-	return len(packed), err
+	return len(packed), nil
 }
 
 func (t Target) write(ctx context.Context, packed []byte) error {
@@ -54,12 +58,12 @@ func (t Target) write(ctx context.Context, packed []byte) error {
 	return s.Put(ctx, name, packed)
 }
 
-func (t Target) update(ctx context.Context, packed []byte, runtime types.Runtime) error {
+func (t Target) update(ctx context.Context, name string, packed []byte, runtime types.Runtime) error {
 	settings, err := config.LoadDefaultConfig(ctx)
 	if err != nil {
 		return err
 	}
-	update := &lambda.UpdateFunctionCodeInput{FunctionName: &t.Function, Architectures: []types.Architecture{architectures[t.Arch]}}
+	update := &lambda.UpdateFunctionCodeInput{FunctionName: &name, Architectures: []types.Architecture{architectures[t.Arch]}}
 	if object, inS3 := strings.CutPrefix(store.Absolute(t.Zip), "s3://"); inS3 {
 		bucket, key, _ := strings.Cut(object, "/")
 		update.S3Bucket, update.S3Key = &bucket, &key
@@ -68,7 +72,7 @@ func (t Target) update(ctx context.Context, packed []byte, runtime types.Runtime
 	}
 	client := lambda.NewFromConfig(settings)
 	wait := func() error {
-		return lambda.NewFunctionUpdatedV2Waiter(client).Wait(ctx, &lambda.GetFunctionInput{FunctionName: &t.Function}, updateTimeout)
+		return lambda.NewFunctionUpdatedV2Waiter(client).Wait(ctx, &lambda.GetFunctionInput{FunctionName: &name}, updateTimeout)
 	}
 	function, err := client.UpdateFunctionCode(ctx, update)
 	if err == nil {
@@ -77,7 +81,7 @@ func (t Target) update(ctx context.Context, packed []byte, runtime types.Runtime
 	if err != nil || function.Runtime == runtime && (runtime == types.RuntimeProvidedal2023 || aws.ToString(function.Handler) == handler) {
 		return err
 	}
-	change := &lambda.UpdateFunctionConfigurationInput{FunctionName: &t.Function, Runtime: runtime, Handler: new(handler)}
+	change := &lambda.UpdateFunctionConfigurationInput{FunctionName: &name, Runtime: runtime, Handler: new(handler)}
 	if _, err := client.UpdateFunctionConfiguration(ctx, change); err != nil {
 		return err
 	}
@@ -87,7 +91,7 @@ func (t Target) update(ctx context.Context, packed []byte, runtime types.Runtime
 // askTimeout is how long a job waits to learn its function's processor.
 const askTimeout = 10 * time.Second
 
-// ArchOf returns a function's processor, or "" if Lambda does not say.
+// ArchOf returns a function's processor, or that of the first in a list, or "" if Lambda does not say.
 func ArchOf(ctx context.Context, function string) Arch {
 	ctx, cancel := context.WithTimeout(ctx, askTimeout)
 	defer cancel()
@@ -95,7 +99,7 @@ func ArchOf(ctx context.Context, function string) Arch {
 	if err != nil {
 		return ""
 	}
-	answer, err := lambda.NewFromConfig(settings).GetFunctionConfiguration(ctx, &lambda.GetFunctionConfigurationInput{FunctionName: &function})
+	answer, err := lambda.NewFromConfig(settings).GetFunctionConfiguration(ctx, &lambda.GetFunctionConfigurationInput{FunctionName: &launch.Functions(function)[0]})
 	for arch, name := range architectures {
 		if err == nil && slices.Contains(answer.Architectures, name) {
 			return arch

@@ -44,7 +44,7 @@ func TestLambdaIsToldTheKeyThatTheZipWasWrittenTo(t *testing.T) {
 		for name, value := range map[string]string{"ENDPOINT_URL_LAMBDA": aws.URL, "REGION": "here", "ACCESS_KEY_ID": "key", "SECRET_ACCESS_KEY": "secret"} {
 			t.Setenv("AWS_"+name, value)
 		}
-		err := Target{Function: "f", Zip: url, Arch: AMD64}.update(t.Context(), []byte("zip"), new(Code).runtime())
+		err := Target{Zip: url, Arch: AMD64}.update(t.Context(), "f", []byte("zip"), new(Code).runtime())
 		aws.Close()
 		if err != nil || told.S3Bucket != "code" || told.S3Key != "a.zip" {
 			t.Errorf("for %s, Lambda was told %+v: %v", url, told, err)

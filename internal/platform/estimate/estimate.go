@@ -161,7 +161,7 @@ func (m Model) lastStart() float64 {
 		return 0
 	}
 	n := float64(m.Ranks + m.Spares)
-	queued, above := max(n-limits.StartsAtOnce, 0)/limits.StartsPerSecond, float64(m.Spares+1)/(n+1)
+	queued, above := max(n/float64(1+m.MoreFunctions)-limits.StartsAtOnce, 0)/limits.StartsPerSecond, float64(m.Spares+1)/(n+1)
 	if above < limits.SlowShare {
 		return queued + limits.SlowestStart - (limits.SlowestStart-limits.UsualStart)*above/limits.SlowShare
 	}

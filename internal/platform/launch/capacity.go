@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"sync"
 
@@ -13,6 +14,7 @@ import (
 
 // Capacity returns how many workers the platform runs at once. On Lambda that is
 // the function's reserved concurrency, or else what the account has not reserved.
+// Several functions get equally many, so the one with the least counts for all.
 // Lab hosts that do not answer count for nothing.
 func (l *Launcher) Capacity(ctx context.Context) (int, error) {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
@@ -20,12 +22,20 @@ func (l *Launcher) Capacity(ctx context.Context) (int, error) {
 	if l.hosts != nil {
 		return l.hostsCapacity(ctx)
 	}
-	reserved, err := l.client.GetFunctionConcurrency(ctx, &lambda.GetFunctionConcurrencyInput{FunctionName: &l.function})
-	if err != nil {
-		return 0, err
+	each, unreserved := math.MaxInt32, 0
+	for _, function := range l.functions {
+		answer, err := l.client.GetFunctionConcurrency(ctx, &lambda.GetFunctionConcurrencyInput{FunctionName: &function})
+		if err != nil {
+			return 0, err
+		}
+		if reserved := answer.ReservedConcurrentExecutions; reserved != nil {
+			each = min(each, int(*reserved))
+		} else {
+			unreserved++
+		}
 	}
-	if reserved.ReservedConcurrentExecutions != nil {
-		return int(*reserved.ReservedConcurrentExecutions), nil
+	if unreserved == 0 {
+		return each * len(l.functions), nil
 	}
 	account, err := l.client.GetAccountSettings(ctx, nil)
 	if err != nil {
@@ -34,7 +44,7 @@ func (l *Launcher) Capacity(ctx context.Context) (int, error) {
 	if account.AccountLimit == nil {
 		return 0, errors.New("the account's settings name no limit")
 	}
-	return int(aws.ToInt32(account.AccountLimit.UnreservedConcurrentExecutions)), nil
+	return min(each, int(aws.ToInt32(account.AccountLimit.UnreservedConcurrentExecutions))/unreserved) * len(l.functions), nil
 }
 
 func (l *Launcher) hostsCapacity(ctx context.Context) (total int, _ error) {
@@ -42,7 +52,7 @@ func (l *Launcher) hostsCapacity(ctx context.Context) (total int, _ error) {
 	var asking sync.WaitGroup
 	for i, host := range l.hosts.all {
 		asking.Go(func() {
-			answer, err := l.client.GetFunctionConcurrency(ctx, &lambda.GetFunctionConcurrencyInput{FunctionName: &l.function}, at(host, 0))
+			answer, err := l.client.GetFunctionConcurrency(ctx, &lambda.GetFunctionConcurrencyInput{FunctionName: &l.functions[0]}, at(host, 0))
 			if err != nil {
 				errs[i] = fmt.Errorf("%s: %w", host, err)
 				return
@@ -60,21 +70,18 @@ func (l *Launcher) hostsCapacity(ctx context.Context) (total int, _ error) {
 	return total, nil
 }
 
-// Memory returns the bytes that the platform gives a worker, or zero if it does not say. Of lab hosts, the smallest counts.
+// Memory returns the bytes that the platform gives a worker, or zero if it does not say. Of several, the smallest counts.
 func (l *Launcher) Memory(ctx context.Context) int64 {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	ask := func(options ...func(*lambda.Options)) int64 {
-		function, err := l.client.GetFunctionConfiguration(ctx, &lambda.GetFunctionConfigurationInput{FunctionName: &l.function}, options...)
+	ask := func(name string, options ...func(*lambda.Options)) int64 {
+		function, err := l.client.GetFunctionConfiguration(ctx, &lambda.GetFunctionConfigurationInput{FunctionName: &name}, options...)
 		if err != nil {
 			return 0
 		}
 		return int64(aws.ToInt32(function.MemorySize)) << 20
 	}
-	if l.hosts == nil {
-		return ask()
-	}
-	sizes := slices.DeleteFunc(askHosts(l.hosts, ask), func(size int64) bool { return size == 0 })
+	sizes := slices.DeleteFunc(askAll(l, ask), func(size int64) bool { return size == 0 })
 	if len(sizes) == 0 {
 		return 0
 	}
@@ -85,7 +92,7 @@ func (l *Launcher) Memory(ctx context.Context) int64 {
 func (l *Launcher) HostsQuota(ctx context.Context) (total int) {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	for _, quota := range askHosts(l.hosts, func(options ...func(*lambda.Options)) int64 {
+	for _, quota := range askAll(l, func(_ string, options ...func(*lambda.Options)) int64 {
 		account, err := l.client.GetAccountSettings(ctx, nil, options...)
 		if err != nil || account.AccountLimit == nil {
 			return 0
@@ -100,12 +107,16 @@ func (l *Launcher) HostsQuota(ctx context.Context) (total int) {
 	return total
 }
 
-// askHosts puts a question to all lab hosts at once.
-func askHosts[T any](hosts *hosts, ask func(...func(*lambda.Options)) T) []T {
-	answers := make([]T, len(hosts.all))
+// askAll puts a question to all lab hosts at once, or on AWS about all functions.
+func askAll[T any](l *Launcher, ask func(function string, options ...func(*lambda.Options)) T) []T {
+	n, nth := len(l.functions), func(i int) T { return ask(l.functions[i]) }
+	if l.hosts != nil {
+		n, nth = len(l.hosts.all), func(i int) T { return ask(l.functions[0], at(l.hosts.all[i], 0)) }
+	}
+	answers := make([]T, n)
 	var asking sync.WaitGroup
-	for i, host := range hosts.all {
-		asking.Go(func() { answers[i] = ask(at(host, 0)) })
+	for i := range n {
+		asking.Go(func() { answers[i] = nth(i) })
 	}
 	asking.Wait()
 	return answers

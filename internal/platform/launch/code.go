@@ -21,7 +21,7 @@ const ImportsHeader = "X-Lockstep-Imports"
 const librariesTimeout = 30 * time.Second
 
 // Libraries returns a text that changes whenever the libraries do that workers have for these
-// Python imports: on Lambda, the function's code. Lab hosts that do not answer count for nothing.
+// Python imports: on Lambda, each function's code. Lab hosts that do not answer count for nothing.
 func (l *Launcher) Libraries(ctx context.Context, imports []string) (string, error) {
 	ctx, cancel := context.WithTimeout(ctx, librariesTimeout)
 	defer cancel()
@@ -29,8 +29,8 @@ func (l *Launcher) Libraries(ctx context.Context, imports []string) (string, err
 		code string
 		err  error
 	}
-	ask := func(options ...func(*lambda.Options)) answer {
-		function, err := l.client.GetFunctionConfiguration(ctx, &lambda.GetFunctionConfigurationInput{FunctionName: &l.function}, options...)
+	ask := func(name string, options ...func(*lambda.Options)) answer {
+		function, err := l.client.GetFunctionConfiguration(ctx, &lambda.GetFunctionConfigurationInput{FunctionName: &name}, options...)
 		if err != nil || function.CodeSha256 == nil {
 			return answer{err: err}
 		}
@@ -38,22 +38,26 @@ func (l *Launcher) Libraries(ctx context.Context, imports []string) (string, err
 		for _, layer := range function.Layers {
 			code += " " + aws.ToString(layer.Arn)
 		}
-		time.AfterFunc(callTimeout, cancel)
+		if l.hosts != nil {
+			time.AfterFunc(callTimeout, cancel)
+		}
 		return answer{code: code}
-	}
-	if l.hosts == nil {
-		a := ask(func(o *lambda.Options) { o.Retryer = retry.NewStandard() })
-		return a.code, a.err
 	}
 	var codes []string
 	var err error
-	for _, a := range askHosts(l.hosts, func(options ...func(*lambda.Options)) answer {
-		return ask(append(options, func(o *lambda.Options) {
+	for _, a := range askAll(l, func(name string, options ...func(*lambda.Options)) answer {
+		return ask(name, append(options, func(o *lambda.Options) {
+			if l.hosts == nil {
+				o.Retryer = retry.NewStandard()
+				return
+			}
 			o.APIOptions = append(o.APIOptions, smithyhttp.SetHeaderValue(ImportsHeader, strings.Join(imports, " ")))
 		})...)
 	}) {
 		if err = cmp.Or(err, a.err); a.code != "" {
 			codes = append(codes, a.code)
+		} else if l.hosts == nil {
+			return "", err
 		}
 	}
 	if len(codes) == 0 {

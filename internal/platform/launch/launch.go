@@ -9,6 +9,8 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net/http"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
@@ -35,34 +37,53 @@ const (
 
 // Config names a platform.
 type Config struct {
-	// Function is the name or ARN of the worker function.
+	// Function is the name or ARN of the worker function, or several as Functions reads them.
 	Function string `json:"function"`
 	// Endpoints are lab hosts, each as host:port. With none, the platform is
 	// AWS itself, found through the usual AWS settings.
 	Endpoints []string `json:"endpoints,omitempty"`
 }
 
+// Functions returns the names or ARNs in a list with commas between them, each once. There is always one, if only "".
+func Functions(list string) (functions []string) {
+	for name := range strings.SplitSeq(list, ",") {
+		if name = strings.TrimSpace(name); !slices.Contains(functions, name) {
+			functions = append(functions, name)
+		}
+	}
+	return functions
+}
+
+// A target is where a call goes. On AWS it has no host.
+type target struct{ function, host string }
+
 // Launcher starts workers. It is safe for concurrent use.
 type Launcher struct {
-	function string
-	client   *lambda.Client
-	hosts    *hosts // nil on AWS
-	starts   *rate.Limiter
-	calls    chan struct{}
-	quotas   map[string]*quota // by host, which is "" on AWS
+	functions []string // of lab hosts, only one
+	client    *lambda.Client
+	hosts     *hosts                   // nil on AWS
+	starts    map[string]*rate.Limiter // by function
+	calls     chan struct{}
+	quotas    map[target]*quota
 }
 
 // New returns a Launcher for a platform. Lab hosts obey only a caller with a
 // certificate from authority; AWS does not need it.
 func New(ctx context.Context, c Config, authority *identity.Authority) (*Launcher, error) {
 	l := &Launcher{
-		function: c.Function,
-		starts:   rate.NewLimiter(limits.StartsPerSecond, limits.StartsAtOnce),
-		calls:    make(chan struct{}, callsAtOnce),
-		quotas:   map[string]*quota{"": {}},
+		functions: Functions(c.Function),
+		starts:    map[string]*rate.Limiter{},
+		calls:     make(chan struct{}, callsAtOnce),
+		quotas:    map[target]*quota{},
+	}
+	for _, function := range l.functions {
+		l.starts[function] = rate.NewLimiter(limits.StartsPerSecond, limits.StartsAtOnce)
+		if len(c.Endpoints) == 0 {
+			l.quotas[target{function: function}] = &quota{}
+		}
 	}
 	for _, host := range c.Endpoints {
-		l.quotas[host] = &quota{}
+		l.quotas[target{l.functions[0], host}] = &quota{}
 	}
 	var settings aws.Config
 	var err error
@@ -87,12 +108,12 @@ func New(ctx context.Context, c Config, authority *identity.Authority) (*Launche
 // It returns once the platform has agreed, has throttled for about a second, or
 // has failed for a minute. The worker may yet start late, twice or never.
 func (l *Launcher) Launch(ctx context.Context, rank wire.Rank, payload []byte) error {
-	if err := l.starts.Wait(ctx); err != nil {
+	if err := l.starts[l.function(rank)].Wait(ctx); err != nil {
 		return err
 	}
 	giveUp := time.Now().Add(launchTimeout)
 	for try, pause := 0, firstPause; ; try, pause = try+1, min(2*pause, longPause) {
-		err := l.invoke(ctx, l.host(rank, try), rank, types.InvocationTypeEvent, payload)
+		err := l.invoke(ctx, l.target(rank, try), rank, types.InvocationTypeEvent, payload)
 		if err == nil {
 			return nil
 		}
@@ -100,11 +121,11 @@ func (l *Launcher) Launch(ctx context.Context, rank wire.Rank, payload []byte) e
 			return ctx.Err()
 		}
 		// Every lab host gets a try, since one may have room.
-		if status(err) == http.StatusTooManyRequests && (try >= throttledTries+len(l.quotas)-1 || time.Now().After(giveUp)) {
+		if status(err) == http.StatusTooManyRequests && (try >= throttledTries+l.choices()-1 || time.Now().After(giveUp)) {
 			return fmt.Errorf("%w: %w", ErrThrottled, err)
 		}
 		if !isTransient(err) || time.Now().After(giveUp) {
-			return fmt.Errorf("cannot start rank %d as function %q: %w", rank, l.function, err)
+			return fmt.Errorf("cannot start rank %d as function %q: %w", rank, l.function(rank), err)
 		}
 		select {
 		case <-time.After(pause/2 + rand.N(pause/2)):
@@ -114,15 +135,28 @@ func (l *Launcher) Launch(ctx context.Context, rank wire.Rank, payload []byte) e
 	}
 }
 
-// host returns the lab host for a try at launching a rank, or "" on AWS.
-func (l *Launcher) host(rank wire.Rank, try int) string {
-	if l.hosts == nil {
-		return ""
-	}
-	return l.hosts.pick(rank, try)
+// function returns the one that runs a rank's workers. Lambda's rate of starts is for each function, so they take turns.
+func (l *Launcher) function(rank wire.Rank) string {
+	return l.functions[uint(rank)%uint(len(l.functions))]
 }
 
-func (l *Launcher) invoke(ctx context.Context, host string, rank wire.Rank, how types.InvocationType, payload []byte) error {
+// target returns that of a try at launching a rank.
+func (l *Launcher) target(rank wire.Rank, try int) target {
+	if l.hosts == nil {
+		return target{function: l.function(rank)}
+	}
+	return target{l.functions[0], l.hosts.pick(rank, try)}
+}
+
+// choices returns how many targets a rank has.
+func (l *Launcher) choices() int {
+	if l.hosts == nil {
+		return 1
+	}
+	return len(l.hosts.all) + 1 // Its own host comes first, and again in turn.
+}
+
+func (l *Launcher) invoke(ctx context.Context, to target, rank wire.Rank, how types.InvocationType, payload []byte) error {
 	select {
 	case l.calls <- struct{}{}:
 		defer func() { <-l.calls }()
@@ -131,14 +165,14 @@ func (l *Launcher) invoke(ctx context.Context, host string, rank wire.Rank, how 
 	}
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	input := &lambda.InvokeInput{FunctionName: &l.function, InvocationType: how, Payload: payload}
+	input := &lambda.InvokeInput{FunctionName: &to.function, InvocationType: how, Payload: payload}
 	if l.hosts == nil {
 		_, err := l.client.Invoke(ctx, input)
 		return err
 	}
-	_, err := l.client.Invoke(ctx, input, at(host, rank))
+	_, err := l.client.Invoke(ctx, input, at(to.host, rank))
 	if err != nil && status(err) == 0 {
-		l.hosts.avoid(host)
+		l.hosts.avoid(to.host)
 	}
 	return err
 }

@@ -22,7 +22,7 @@ const (
 	quotaLasts = time.Second
 )
 
-// quota is what one platform, or one lab host, said last.
+// quota is what one function, or one lab host, said last.
 type quota struct {
 	mu      sync.Mutex
 	status  int
@@ -32,15 +32,15 @@ type quota struct {
 // AtQuota reports whether an invocation for a rank would have to wait for a
 // place. Of lab hosts, one with room is enough, and the rank's next launch goes there.
 func (l *Launcher) AtQuota(ctx context.Context, rank wire.Rank) (full bool) {
-	for try := range len(l.quotas) {
-		host := l.host(rank, try)
-		switch l.ask(ctx, host, rank) {
+	for try := range l.choices() {
+		to := l.target(rank, try)
+		switch l.ask(ctx, to, rank) {
 		case http.StatusTooManyRequests:
 			full = true
 		case 0: // It did not answer, which leaves it to the others.
 		default:
 			if l.hosts != nil {
-				l.hosts.sendNext(rank, host)
+				l.hosts.sendNext(rank, to.host)
 			}
 			return false
 		}
@@ -50,13 +50,13 @@ func (l *Launcher) AtQuota(ctx context.Context, rank wire.Rank) (full bool) {
 
 // ask returns the status with which a platform answers a call, or 0. Lambda tells only
 // a synchronous caller of its quota, so this calls the function with a payload that starts no worker.
-func (l *Launcher) ask(ctx context.Context, host string, rank wire.Rank) int {
-	q := l.quotas[host]
+func (l *Launcher) ask(ctx context.Context, to target, rank wire.Rank) int {
+	q := l.quotas[to]
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	if time.Now().After(q.expires) {
 		q.status = http.StatusOK
-		if err := l.invoke(ctx, host, rank, types.InvocationTypeRequestResponse, []byte(probePayload)); err != nil {
+		if err := l.invoke(ctx, to, rank, types.InvocationTypeRequestResponse, []byte(probePayload)); err != nil {
 			q.status = status(err)
 		}
 		q.expires = time.Now().Add(quotaLasts)
