@@ -1,6 +1,7 @@
 package join
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -110,6 +111,30 @@ func TestEveryKindOfJoinSpills(t *testing.T) {
 				t.Errorf("the rounds were %q", labels(result))
 			}
 		})
+	}
+}
+
+func TestProgressCoversAllStepsAndTheStateDoesNotGrowWithThem(t *testing.T) {
+	c, program := tooLarge(), Program
+	var made []*lockstep.Plan
+	program.Plan = func(ctx context.Context, s *lockstep.Saved) (*lockstep.Plan, error) {
+		next, err := Program.Plan(ctx, s)
+		if err == nil && !next.Commit {
+			made = append(made, next)
+		}
+		return next, err
+	}
+	c.check(t, c.start(t, program))
+	rows, firstJoin := int64(2*(len(c.left.keys)+len(c.right.keys))), 0
+	for i, p := range made {
+		if p.Total < rows*95/100 || p.Total > rows*105/100 || i > 0 && (p.Done < made[i-1].Done || p.Left == 0) {
+			t.Errorf("round %d has %d of %d rows done and %v left, and %d are read in all", i+1, p.Done, p.Total, p.Left, rows)
+		}
+		if p.Label == "join" {
+			if firstJoin = cmp.Or(firstJoin, len(p.State)); len(p.State) > firstJoin*11/10 {
+				t.Errorf("round %d has %d bytes of state, and the first join had %d", i+1, len(p.State), firstJoin)
+			}
+		}
 	}
 }
 

@@ -80,8 +80,6 @@ func TestADryRunRefusesAsARunDoes(t *testing.T) {
 	t.Parallel()
 	flags, out := tables(t)
 	data := filepath.Dir(out) + "/data"
-	flags[3] = data + "/variants" // so that the smaller table is too large for a small worker
-	flags[5] = "variant_id"
 	command.Succeed(t, nil, line("join", flags)...)
 	for phrase, wrong := range map[string][]string{
 		"another job":                           {"--rounds", "2"},
@@ -89,7 +87,6 @@ func TestADryRunRefusesAsARunDoes(t *testing.T) {
 		"inside the input":                      {"--out", data + "/variants/joined"},
 		"part-":                                 {"--out", data + "/samples/..", "--overwrite"},
 		"full mesh":                             {"--workers", "1001", "--topology", "full"},
-		"does not fit":                          {"--out", out + "2", "--workers", "1", "--memory", "64MiB"},
 		"--lifetime cannot be negative":         {"--lifetime", "-1s"},
 		"--window cannot be more than --memory": {"--window", "1TiB"},
 		"funnel":                                {"--nat", "funnel"},
@@ -97,10 +94,18 @@ func TestADryRunRefusesAsARunDoes(t *testing.T) {
 	} {
 		run := command.Run(t, nil, line("join", flags, wrong...)...)
 		expect(t, run, 2, phrase)
-		// A run also looks at some rows, so its figure for the memory may be a little higher.
-		sentence, _, _ := strings.Cut(run.Stderr, "needs about")
-		expect(t, command.Run(t, nil, line("join", flags, append(wrong, "--dry-run")...)...), 2, phrase, sentence)
+		expect(t, command.Run(t, nil, line("join", flags, append(wrong, "--dry-run")...)...), 2, phrase, run.Stderr)
 	}
+}
+
+func TestADryRunAndTheSummarySayWhatIsSpilled(t *testing.T) {
+	t.Parallel()
+	flags, out := tables(t)
+	flags[3], flags[5] = filepath.Dir(out)+"/data/variants", "variant_id" // so that the smaller table is too large for a small worker
+	join := line("join", flags, "--workers", "1", "--memory", "64MiB")
+	expect(t, command.Run(t, nil, append(join[:len(join):len(join)], "--dry-run")...), 0, "spilled   about 400,000 rows", "does not keep the order", " times")
+	expect(t, command.Run(t, nil, join...), 0, "spilled   400,000 rows", "does not keep the order")
+	expect(t, command.Run(t, nil, line("verify", flags)...), 0)
 }
 
 func TestTheExampleJoinsFromGo(t *testing.T) {

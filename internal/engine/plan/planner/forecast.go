@@ -76,7 +76,7 @@ func (j *job) forecast(root *flow.Node) (_ *lockstep.Work, err error) {
 			spills.add(int64(p.spec.Rows), int64(p.spec.Rows*p.outputRowBytes(p.Plan)))
 		}
 		if i == 0 || p.step != steps[i-1].step {
-			lines = append(lines, stepNote{p.spec.Label, 0, p.allRows(), int64(p.size().Rows), int64(p.size().Bytes()), p.effort.Seconds})
+			lines = append(lines, stepNote{p.spec.Label, 0, p.allRows(), int64(p.size().Rows), int64(p.size().Bytes()), p.effort.seconds})
 		}
 		lines[len(lines)-1].Times++
 		sets += p.budget().Estimated
@@ -96,20 +96,18 @@ func (p *step) size() flow.Size {
 	return p.spec.Build.Size
 }
 
-// An effort is the Rows that some steps have yet to read, and their Seconds by the cost function.
+// An effort is some rounds, and their seconds by the cost function.
 type effort struct {
-	Rows    int64
-	Seconds float64
-
-	rounds int
-	phases []lockstep.Phase
+	seconds float64
+	rounds  int
+	phases  []lockstep.Phase
 }
 
 // effort returns what remains of the step.
 func (p *step) effort() effort {
-	e := effort{Rows: p.allRows()}
+	var e effort
 	add := func(times int, phases ...lockstep.Phase) {
-		e.rounds, e.Seconds = e.rounds+times, e.Seconds+float64(times)*p.saved.Takes(phases...).Seconds()
+		e.rounds, e.seconds = e.rounds+times, e.seconds+float64(times)*p.saved.Takes(phases...).Seconds()
 		if p.mustRead() {
 			e.phases = append(e.phases, slices.Repeat(phases, times)...)
 		}
@@ -134,6 +132,7 @@ func (p *step) effort() effort {
 type foreseen struct {
 	*step
 	effort effort
+	rows   int64 // that it reads: its step may be that of another which is alike
 }
 
 // foresee plans the steps from the flow's on, as they would be if every estimate held. It reads nothing, and changes nothing of the job.
@@ -145,15 +144,19 @@ func (j *job) foresee() (steps []foreseen, _ error) {
 			made[[2]int{j.flow.Tables + i, part}] = size
 		}
 	}
-	packing := map[int]float64{}
+	packing, pilots := map[int]float64{}, map[int]pilotSample{}
 	for i, spec := range specs {
-		if i > 0 && alike(spec, steps[i-1].spec) {
-			steps = append(steps, steps[i-1])
-		} else {
+		switch {
+		case i == 0 && j.Step != nil:
+			steps = append(steps, foreseen{step: j.Step, effort: j.Step.effort()})
+		case i > 0 && alike(spec, steps[i-1].spec):
+			steps = append(steps, foreseen{step: steps[i-1].step, effort: steps[i-1].effort})
+		default:
 			p := &step{Spools: map[int]*Table{}, Kept: map[int]keptSet{}, Pace: pace{Slowdown: firstSlowdown}}
 			for at, pipe := range pipesOf(spec) {
 				if scan := &pipe.Scan; j.Tables[scan.Table] == nil {
 					p.Spools[at] = j.Setting.imagine(scan, made[[2]int{scan.Table, scan.Part}], cmp.Or(packing[scan.Table], 1))
+					p.Spools[at].sampled = pilots[scan.Table]
 				}
 			}
 			for _, set := range spec.Sets[flow.Passing+1:] {
@@ -164,12 +167,20 @@ func (j *job) foresee() (steps []foreseen, _ error) {
 			j.link(p, spec)
 			p.job = &setting
 			p.begin(j.expected)
-			steps = append(steps, foreseen{p, p.effort()})
+			steps = append(steps, foreseen{step: p, effort: p.effort()})
+		}
+		for side, pipe := range [2]*flow.Pipe{spec.Build, spec.Probe} {
+			if like, _, _ := steps[i].keyed(skew.Side(side)); pipe != nil {
+				steps[i].rows += int64(math.Round(float64(steps[i].Sides[side].Rows) * max(pipe.Rows, 1) / max(like.Rows, 1)))
+			}
 		}
 		if spec.Spool == nil {
 			continue
 		}
 		packing[spec.Into] = min(steps[i].outputRowBytes(steps[i].Plan)/max(spec.RowBytes, 1), 1)
+		if isBare(spec.Probe) && spec.Build == nil {
+			pilots[spec.Into] = steps[i].tables[skew.Probe].sampled.ofPart(max(spec.Spool.Parts, 1))
+		}
 		for part := range max(spec.Spool.Parts, 1) {
 			made[[2]int{spec.Into, part}] = flow.Size{Rows: made[[2]int{spec.Into, part}].Rows + spec.Rows/float64(max(spec.Spool.Parts, 1)), RowBytes: spec.RowBytes}
 		}
@@ -180,7 +191,7 @@ func (j *job) foresee() (steps []foreseen, _ error) {
 // alike reports whether two steps do the same to about equal parts of the same spools.
 func alike(a, b *flow.Step) bool {
 	same := func(a, b *flow.Pipe) bool {
-		return a == b || a != nil && b != nil && a.Scan.Table == b.Scan.Table && math.Abs(a.Rows-b.Rows) <= 0.1*a.Rows
+		return a == b || a != nil && b != nil && a.Scan.Table == b.Scan.Table && math.Abs(a.Rows-b.Rows) <= a.Rows/2
 	}
 	return a.Label == b.Label && a.Into == b.Into && same(a.Build, b.Build) && same(a.Probe, b.Probe)
 }

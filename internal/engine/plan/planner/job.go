@@ -15,6 +15,7 @@
 // A step plans the rounds of one flow.Step:
 //
 //	step.go      its estimates, and its next round
+//	feed.go      its build and probe table, and pilot.go their samples
 //	query.go     its stages and sets
 //	phase.go     what the next round does
 //	cost.go      what a round costs, and so which plan, how many waves and how many rounds
@@ -26,6 +27,7 @@ package planner
 
 import (
 	"bytes"
+	"cmp"
 	"compress/flate"
 	"context"
 	"encoding/gob"
@@ -56,8 +58,9 @@ type job struct {
 	// Reaches are the inputs' globs that go through the output's location.
 	Reaches []table.Reach
 	Totals  totals
-	// Later is the steps after this one.
-	Later effort
+	// The steps after this one will read about LaterRows, in LaterSeconds of the cost function for each label.
+	LaterRows    int64
+	LaterSeconds map[string]float64
 
 	flow     *flow.Query
 	expected *cardinality.Estimate // of a query that is one join, for the first plan alone
@@ -104,7 +107,8 @@ func (j *job) takeResults(ctx context.Context) error {
 	j.Totals.SecondCopies.addRequests(s.Round, results)
 	if p.Phase != sampling && p.Phase != finishing && !p.catchesUp() {
 		j.plan.Notes["stages"] = stageTimes(results)
-		j.Totals.Took, j.Totals.Modelled = j.Totals.Took+slices.Max(s.Took).Seconds(), j.Totals.Modelled+p.Modelled
+		v := j.Totals.Speeds[p.spec.Label]
+		j.Totals.Speeds[p.spec.Label] = speed{v.Took + slices.Max(s.Took).Seconds(), v.Modelled + p.Modelled, v.Slowdown}
 	}
 	taken, err := p.take(results)
 	if err != nil {
@@ -152,12 +156,12 @@ func (j *job) next(ctx context.Context) (*lockstep.Plan, error) {
 		return nil, err
 	}
 	maps.Copy(round.Notes, j.roundNotes())
-	round.MaxRows, round.Done, round.Total = j.Setting.MaxRows, j.Totals.Read+p.Progress.Done(), j.Totals.Read+p.allRows()+j.Later.Rows
-	if t := &j.Totals; t.Modelled > 0 && (j.Later.Seconds > 0 || t.Steps > 0) {
-		if round.Left == 0 {
-			round.Left = duration(p.effort().Seconds * t.Took / t.Modelled)
+	round.MaxRows, round.Done, round.Total = j.Setting.MaxRows, j.Totals.Read+p.Progress.Done(), j.Totals.Read+p.allRows()+j.LaterRows
+	if speeds := j.Totals.Speeds; len(speeds) > 0 && len(j.LaterSeconds)+j.Totals.Steps > 0 {
+		round.Left = cmp.Or(round.Left, speeds[p.spec.Label].takes(p.effort().seconds))
+		for label, seconds := range j.LaterSeconds {
+			round.Left += speeds[label].takes(seconds)
 		}
-		round.Left += duration(j.Later.Seconds * t.Took / t.Modelled)
 	}
 	var err error
 	round.State, err = j.encode()
@@ -190,6 +194,6 @@ func resume(s *lockstep.Saved) (*job, error) {
 func newJob(s *lockstep.Saved) *job {
 	return &job{
 		Setting: setting{saved: s}, Tables: map[int]*Table{}, Spools: map[int][][]byte{},
-		Totals: totals{Slowdowns: map[string]float64{}}, plan: lockstep.Plan{Notes: map[string]any{}},
+		Totals: totals{Speeds: map[string]speed{}}, plan: lockstep.Plan{Notes: map[string]any{}},
 	}
 }

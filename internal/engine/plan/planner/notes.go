@@ -34,12 +34,21 @@ type totals struct {
 	Sides        [2]string
 	Outcomes     [2]plan.Outcomes
 	SecondCopies secondCopies
-	// Took is the seconds of the rounds so far, and Modelled what the cost function gave them.
-	Took, Modelled float64
-	// Slowdowns has the pace.Slowdown with which the last step of each label ended.
-	Slowdowns map[string]float64
+	// Speeds is by the steps' labels, since the cost function errs in another way for each.
+	Speeds map[string]speed
 
 	expected [2]int64 // the rows that should reach the Counted join, for a dry run
+}
+
+// A speed is how long some rounds Took, the seconds that were Modelled for them, and the pace.Slowdown with which their last step ended.
+type speed struct{ Took, Modelled, Slowdown float64 }
+
+// takes returns how long it should take to do what the cost function gives some seconds.
+func (s speed) takes(seconds float64) time.Duration {
+	if s.Modelled > 0 {
+		seconds *= s.Took / s.Modelled
+	}
+	return duration(seconds)
 }
 
 // spilled is the note of that name: what went to the store for want of memory.
@@ -51,7 +60,8 @@ type spilled struct {
 func (s *spilled) add(rows, bytes int64) { s.Rows, s.Bytes = s.Rows+rows, s.Bytes+bytes }
 
 func (t *totals) add(p *step) {
-	t.Steps, t.Read, t.Slowdowns[p.spec.Label] = t.Steps+1, t.Read+p.allRows(), p.Pace.Slowdown
+	s := t.Speeds[p.spec.Label]
+	t.Steps, t.Read, t.Speeds[p.spec.Label] = t.Steps+1, t.Read+p.allRows(), speed{s.Took, s.Modelled, p.Pace.Slowdown}
 	t.Unordered = t.Unordered || p.writesOutput() && !p.isOrdered(p.Plan)
 	for side, tally := range p.spec.Tally {
 		found := p.Progress.Tables[side].Outcomes

@@ -144,6 +144,12 @@ func (s pilotSample) thinned(passing float64) pilotSample {
 	return s
 }
 
+// ofPart returns what the sample would be of one of so many parts, if the rows that pass were divided by their keys.
+func (s pilotSample) ofPart(parts int) pilotSample {
+	n := float64(parts)
+	return pilotSample{Rows: (s.Rows - s.Rejected) / n, Distinct: s.Distinct / n, Singles: s.Singles / n, Early: s.Early / n, KeyBytes: s.KeyBytes, name: s.name}
+}
+
 // pilotSpans returns the first rows of row groups that are spread over a table.
 func pilotSpans(groups []split.Group, scale int) (spans []split.Span) {
 	starts := make([]int64, len(groups)+1)

@@ -58,7 +58,7 @@ func (j *job) link(p *step, spec *flow.Step) {
 func (j *job) beginStep(ctx context.Context) error {
 	spec, last := j.spec(), j.Step
 	p := &step{Spools: map[int]*Table{}, Kept: map[int]keptSet{}, After: j.Setting.saved.Round}
-	p.Pace.Slowdown = cmp.Or(j.Totals.Slowdowns[spec.Label], firstSlowdown)
+	p.Pace.Slowdown = cmp.Or(j.Totals.Speeds[spec.Label].Slowdown, firstSlowdown)
 	if last != nil {
 		p.Progress, p.Position = last.Progress, last.Position+last.Sides[skew.Probe].Rows+int64(last.Progress.Set.Buckets)+1
 		p.Progress.Restart()
@@ -75,7 +75,7 @@ func (j *job) beginStep(ctx context.Context) error {
 	if err := p.sample(ctx); err != nil {
 		return err
 	}
-	j.Step, j.Later = p, effort{}
+	j.Step, j.LaterRows, j.LaterSeconds = p, 0, map[string]float64{}
 	if p.begin(j.expected); j.flow.Step == nil {
 		p.Phase = finishing
 		return nil
@@ -89,7 +89,8 @@ func (j *job) beginStep(ctx context.Context) error {
 	// An estimate may call for more than there is room for. If the truth does, that step says so.
 	steps, _ := j.foresee()
 	for _, later := range steps[1:] {
-		j.Later.Rows, j.Later.Seconds = j.Later.Rows+later.effort.Rows, j.Later.Seconds+later.effort.Seconds
+		j.LaterRows += later.rows
+		j.LaterSeconds[later.spec.Label] += later.effort.seconds
 	}
 	return nil
 }
