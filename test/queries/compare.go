@@ -51,17 +51,17 @@ func (q Query) rows(db *sql.DB, query string) ([][]any, error) {
 	if err != nil {
 		return nil, err
 	}
-	var values, exact, rounded []string
+	var values, exact, rounded, unrounded []string
 	for i, t := range types {
 		if c := fmt.Sprint("#", i+1); t == "FLOAT" || t == "DOUBLE" {
-			values, rounded = append(values, c+"::DOUBLE"), append(rounded, "round("+c+"::DOUBLE, 6)")
+			values, rounded, unrounded = append(values, c+"::DOUBLE"), append(rounded, "round("+c+"::DOUBLE, 6)"), append(unrounded, c)
 		} else {
 			values, exact = append(values, c+"::VARCHAR"), append(exact, c+"::VARCHAR")
 		}
 	}
 	query = "SELECT " + strings.Join(values, ", ") + " FROM (\n" + query + "\n)"
 	if !q.Ordered {
-		query += " ORDER BY " + strings.Join(append(exact, rounded...), ", ")
+		query += " ORDER BY " + strings.Join(slices.Concat(exact, rounded, unrounded), ", ")
 	}
 	return fetch(db, query)
 }
