@@ -17,6 +17,10 @@ The copy is `expr.Lenient`. At first it was always the condition, taken as true 
 is now computed with twice the bits instead. Passing a whole batch if one row fails would be faster than trying its rows one by one, but a morsel must give the same
 rows whoever makes it, however its batches are cut.
 
+DuckDB 2.0.1 does push that cast, and fails. We follow it for keys: an equality between two inputs is computed for all their rows, since as a condition it could take quadratic time.
+Several drawn queries that failed here and not there had a `LIMIT 0` or a constant that is false, under which DuckDB runs nothing. Now nothing is read under those here either.
+What remains is that DuckDB skips one side of a join if the other turns out to be empty.
+
 We also overlooked that `date < DATE '1995-01-01' + INTERVAL 1 YEAR` casts the column to a timestamp, which may overflow. So such filters, which are common in TPC-H,
 stayed above their joins and cast every row. The comparison is now made between dates.
 

@@ -26,6 +26,11 @@ func survey(ctx context.Context, tables map[string]*table.Table, scans []*optimi
 	var windows []func(context.Context) error
 	for _, s := range scans {
 		t := tables[s.Table].Clone()
+		for _, field := range s.Sampled {
+			if err := t.Conflict(field); err != nil {
+				return nil, err
+			}
+		}
 		if err := prune(ctx, t, s.Filter); err != nil {
 			return nil, err
 		}

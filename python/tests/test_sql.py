@@ -22,9 +22,13 @@ SMALL = {"out": "out", "workers": 2, "no_namespaces": True}
 def night():
     """Returns a partitioned directory and a Delta table, and what COUNTS makes of them."""
     db = duckdb.connect()
-    db.sql("CREATE TABLE calls AS SELECT i AS pos, nullif(i % 121, 7) AS sample_id, 'chr' || i % 3 AS chrom FROM range(9000) t(i)")
+    db.sql(
+        "CREATE TABLE calls AS SELECT i AS pos, nullif(i % 121, 7) AS sample_id, 'chr' || i % 3 AS chrom FROM range(9000) t(i)"
+    )
     db.sql("COPY calls TO 'calls' (FORMAT parquet, PARTITION_BY chrom)")
-    write_deltalake("samples", pa.table({"cohort": [f"c{i % 4}" for i in range(100)], "sample_id": range(100)}), partition_by=["cohort"])
+    write_deltalake(
+        "samples", pa.table({"cohort": [f"c{i % 4}" for i in range(100)], "sample_id": range(100)}), partition_by=["cohort"]
+    )
     DeltaTable("samples").delete("sample_id = 5")
     db.register("samples", DeltaTable("samples").to_pyarrow_table())
     return {"calls": "calls", "samples": DeltaTable("samples")}, db.sql(COUNTS).fetchall()

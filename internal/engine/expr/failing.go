@@ -2,6 +2,7 @@ package expr
 
 import (
 	"slices"
+	"strconv"
 
 	"lockstep/internal/data/columnar"
 )
@@ -48,6 +49,11 @@ func (e *Expr) ownStepMayFail() bool {
 		return castMayFail(e.Args[0].Type, e.Type)
 	case OpAdd, OpSubtract:
 		return !e.Args[0].Type.Kind.isFloat() && e.Text != widened
+	case OpQuotient, OpRemainder, "substring":
+		return slices.ContainsFunc(e.Args[1:], func(arg *Expr) bool {
+			n, err := strconv.ParseInt(arg.Text, 10, 32)
+			return arg.Op != OpConstant || err != nil || n <= 0
+		})
 	case OpMultiply, OpDivide, "abs", "round":
 		return !e.Args[0].Type.Kind.isFloat()
 	}

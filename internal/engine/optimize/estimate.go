@@ -159,6 +159,11 @@ func (o *optimizer) chooseSampled(n *node) {
 			want(n.keys[left]...)
 			want(n.keys[right]...)
 		}
+		for _, c := range n.conditions {
+			if c.Op == expr.OpEqual { // It may yet become a key.
+				want(c)
+			}
+		}
 		for _, in := range n.inputs {
 			visit(in)
 		}

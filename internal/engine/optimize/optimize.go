@@ -5,8 +5,8 @@
 //	order.go               joins are put in order, by the estimates of estimate.go
 //	lower.go, join.go      only the columns that are read become fields, and each join gets its build side
 //
-// One rule keeps a query from failing where its text would not: an expression
-// that may fail is never given a row that the text would have kept from it.
+// One rule keeps a query from failing where its text would not: an expression that may fail is never given a
+// row that the text would have kept from it. Only a join's keys are computed for all rows of its inputs.
 package optimize
 
 import (
@@ -71,7 +71,8 @@ type optimizer struct {
 	originals map[*expr.Expr]*expr.Expr // of the conditions that others imply
 	scans     []*scanned
 	makers    int
-	spare     int // of copiedTerms
+	spare     int  // of copiedTerms
+	unwanted  bool // while push is below a node that gives no rows
 }
 
 // Plan optimizes a query that was bound to some schemas. It calls survey once.

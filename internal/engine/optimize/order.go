@@ -192,7 +192,8 @@ func (r *region) joined(m *move) *node {
 		n.kind, n.keys, n.conditions = m.leaf.waits.kind, m.leaf.waits.keys, m.leaf.waits.conditions
 		return r.estimated(filtered(r.estimated(n), conditions))
 	}
-	n.kind, n.conditions = sql.Inner, conditions
+	// An equality that may fail is a key too, as it is in DuckDB. As a condition it could take quadratic time.
+	n.kind, n.conditions = sql.Inner, slices.DeleteFunc(conditions, func(c *expr.Expr) bool { return r.addKey(n, c) })
 	now := classes{}
 	for _, l := range m.keys {
 		if !l.isPlain() || now.merge(r.equated.find(l.Args[0].Index), r.equated.find(l.Args[1].Index)) {

@@ -38,6 +38,13 @@ func filtered(n *node, conditions []*expr.Expr) *node {
 
 // push returns the rows of n that pass some conditions, with those and n's own as far down as they may go.
 func (o *optimizer) push(n *node, conditions []condition) *node {
+	if !o.unwanted && n.isEmpty() {
+		o.unwanted = true
+		defer func() { o.unwanted = false }()
+	}
+	if o.unwanted { // Scripts ask for no rows to learn the columns. Nothing is read then.
+		conditions = []condition{{Expr: expr.Bool(false)}}
+	}
 	var below []condition
 	switch n.op {
 	case scanning:
@@ -66,6 +73,13 @@ func (o *optimizer) push(n *node, conditions []condition) *node {
 		n.inputs[0] = o.push(n.inputs[0], mapped(below, func(c condition) condition { return condition{o.inline(n, c.Expr), c.hint} }))
 	}
 	return filtered(n, tested(conditions))
+}
+
+// isEmpty reports whether n is a filter or a limit that no row can pass.
+func (n *node) isEmpty() bool {
+	return n.order.Limit != nil && *n.order.Limit == 0 || n.op == filtering && slices.ContainsFunc(n.conditions, func(c *expr.Expr) bool {
+		return len(c.Columns()) == 0 && !must(expr.NewPruner(c, nil)).MayPass(1, nil)[0]
+	})
 }
 
 // divide returns the conditions that move and those that stay. One that may fail stays behind any that might guard it.

@@ -11,4 +11,20 @@ from lockstep._errors import Error, Failed, Refused, Wrong
 from lockstep._round import Round
 from lockstep._tables import Table
 
-__all__ = ["Error", "Failed", "How", "Keys", "Refused", "Result", "Round", "Table", "Wrong", "dry_run", "dry_run_sql", "join", "run", "sql", "verify"]
+__all__ = [
+    "Error",
+    "Failed",
+    "How",
+    "Keys",
+    "Refused",
+    "Result",
+    "Round",
+    "Table",
+    "Wrong",
+    "dry_run",
+    "dry_run_sql",
+    "join",
+    "run",
+    "sql",
+    "verify",
+]

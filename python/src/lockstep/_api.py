@@ -107,7 +107,8 @@ def sql(
 ) -> Result:
     """Writes the result of one SELECT to `out` as Parquet. `tables` has those that it reads, by their names in it.
 
-    The query means what it does in DuckDB, or is refused: see docs/sql.md. Other keywords, exceptions and resuming are as for `join`.
+    The query means what it does in DuckDB, or is refused: see docs/sql.md.
+    Other keywords, exceptions and resuming are as for `join`.
     """
     flags.update(partition_by=partition_by, workers=workers, overwrite=overwrite)
     if flags.get("dry_run"):
