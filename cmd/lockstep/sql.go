@@ -29,7 +29,7 @@ WITH and UNION ALL: docs/sql.md lists all that it may have, and the rest is refu
 
 Tables are given as they are to join, and a job is resumed in the same way.`,
 		Example: `  lockstep sql --table variants=data/variants --table samples=data/samples --out counts \
-      "SELECT population, count(*) AS calls FROM variants JOIN samples USING (sample_id) GROUP BY ALL"
+      "SELECT cohort, count(*) AS calls FROM variants JOIN samples USING (sample_id) GROUP BY ALL"
 
   # What steps would it take, and how long?
   lockstep sql --table calls='s3://b/calls/*.parquet' --table genes=@genes.txt --file night.sql --out s3://b/night --dry-run`,
