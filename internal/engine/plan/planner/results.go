@@ -94,7 +94,7 @@ func (p *step) shrinkWaves(set plan.SetID, oneKey bool) *flow.Shortage {
 	case waves == 0:
 	case !oneKey && waves < mostWaves && rows > 1:
 		p.WaveRows = min(float64(rows), cmp.Or(p.WaveRows, float64(rows))) / shrink
-	case p.spec.MayShuffle:
+	case p.spec.MayShuffle && p.Outgrown == 0: // A set that has outgrown its estimate has the waves' room, which smaller ones give back.
 		p.Plan, p.Reason = PlanShuffle, "the answers to a lookup did not fit in memory, so the rows that remained were shuffled, and lost their order"
 	default:
 		return &flow.Shortage{Set: set, OneKey: true}
