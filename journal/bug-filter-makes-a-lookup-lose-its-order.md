@@ -22,3 +22,5 @@ the tester's job takes 11 s.
 **Open.** A round that outlasts its workers for another reason ends the try too, and the order is lost: `TestGapOneOverrunForAnyReasonEndsALastTryAtTheOrder`.
 
 **Rejected.** Multiplying the estimate again and again would repeat the same waves for many rounds if it is near zero. A fairer sample would mend only one reason for a low estimate.
+
+**Closed.** Waves are now [bounded by their rows](planning-steps.md), so a shorter round has fewer, and no overrun ends a lookup: `TestALookupKeepsTheOrderIfItsSmallWavesOutlastALife`.

@@ -47,3 +47,5 @@ A lookup that can never fit may take two more rounds, or one more lifetime, befo
 `large-waves-outlast-the-workers.py` in `test/known` shows it. More `--memory` resumes such a job. The fix stays, since the bug that it mends needs only a filter, and no heavy key, large row or short life.
 
 **Rejected.** Counting the passing rows again before every job with a filter mends only one reason for a low estimate, and would refuse jobs that fit without the planner's margin.
+
+**Since spilling.** Large waves are gone, and such a lookup is [spilled](planning-steps.md), not shuffled. With lives of 4 s on a busy machine the script's job finished in two runs of three, as it did before. In the third a round outlasted its workers four times.

@@ -27,6 +27,16 @@ func Inputs(ctx context.Context, encoded []byte) ([]lockstep.Input, any, error) 
 	return List(ctx, args.sources())
 }
 
+// Plan is the join's lockstep.Program.Plan. Only a plain function counts as a part of the library, which any build of that may run.
+func Plan(ctx context.Context, s *lockstep.Saved) (*lockstep.Plan, error) {
+	return Front(Join).Plan(ctx, s)
+}
+
+// Forecast is the join's lockstep.Program.Forecast.
+func Forecast(ctx context.Context, s *lockstep.Saved) (lockstep.Forecast, error) {
+	return Front(Join).Forecast(ctx, s)
+}
+
 func (a *Args) sources() []table.Source {
 	return []table.Source{left: {URL: a.Left, List: a.LeftList}, right: {URL: a.Right, List: a.RightList}}
 }
