@@ -9,7 +9,7 @@ from bench import NONE, STORE, Data
 from lives import short_lives
 from sides import (balance, bill, collectives, estimated, frames, from_python, join, late_deaths, layout, link_budget,
                    mpi, phases, redone, relatives, rival, routes, stages, tenth_of_cpu)
-from yardsticks import BURST, COLD, GIGABYTE, REUSED, SHUFFLED, SLICE, STEPS, clean, fault_sides, fault_table, with_memory
+from yardsticks import BURST, COLD, GIGABYTE, REUSED, SHUFFLED, SLICE, STEPS, clean, fault_sides, fault_table, fewer_sides, with_memory
 
 # The summary compares the other sides with one named "clean". A table takes the summary's place.
 # If a case is light, --labs of its sides may run at once, after the first.
@@ -84,6 +84,7 @@ ALL = {
     "slice-faults": Case("the same on the slice, with a flat link", fault_sides(SLICE), table=fault_table),
     "shuffle-faults": Case("the case faults with the shuffle plan", fault_sides(SHUFFLED), table=fault_table, light=True),
     "burst-faults": Case("the case slice-faults with the burst", fault_sides(BURST), table=fault_table),
+    "fewer": Case("the job of the case faults with 70% of the workers that it asks for, also on the grid", fewer_sides(GIGABYTE), light=True),
     "lives": Case("20M x 3M rows with wide, nested build rows on 32 workers at 8 Mbit/s: lives of 60 s, and a bad store too",
                   short_lives(32), repeats=1),
     "lives-groups": Case("the same with row groups that take most of a life to read", short_lives(32, group_rows=122_880), repeats=1),

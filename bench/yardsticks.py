@@ -47,6 +47,12 @@ def with_memory(job, gib):
     return dataclasses.replace(job, gib=gib, flags=(*job.flags, "--cores", round(gib * CORES_PER_GIB, 2)))
 
 
+def fewer_sides(job):
+    """A job that asks for 20 workers and gets 14, beside one that asks for 14."""
+    return {name + suffix: clean(dataclasses.replace(job, workers=asked, flags=(*job.flags, "--concurrency", 14, "--topology", topology)))
+            for suffix, topology in (("", "full"), ("-grid", "grid")) for name, asked in (("clean", 14), ("short", 20))}
+
+
 def faults_of(job):
     """Each lasts for the workers that it hits, but not for their replacements."""
     cores = min(job.gib * CORES_PER_GIB, os.cpu_count() / WORKERS)
