@@ -79,6 +79,12 @@ func (r *RowStore) Select(columns []int) *RowStore {
 	return &some
 }
 
+// Reset removes all rows, and keeps their memory.
+func (r *RowStore) Reset() {
+	r.data, r.starts = r.data[:0], r.starts[:1]
+	r.repeated.Reset()
+}
+
 // Rows returns the number of rows.
 func (r *RowStore) Rows() int { return len(r.starts) - 1 }
 

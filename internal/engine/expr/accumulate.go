@@ -1,6 +1,7 @@
 package expr
 
 import (
+	"encoding/binary"
 	"errors"
 	"math"
 	"math/big"
@@ -15,12 +16,12 @@ type byGroup[T any] struct{ states []T }
 
 func (g *byGroup[T]) resize(groups int) {
 	if groups == 0 {
-		g.states = nil
+		g.states = g.states[:0]
 	}
 	clear(mem.Extend(&g.states, groups-len(g.states)))
 }
 
-func (g *byGroup[T]) size() int { return cap(g.states) * int(unsafe.Sizeof(*new(T))) }
+func (g *byGroup[T]) size() int { return len(g.states) * int(unsafe.Sizeof(*new(T))) }
 
 type counts struct{ byGroup[int64] }
 
@@ -76,12 +77,7 @@ func (a *exactSums) update(v *vector, groups []int32) {
 		return
 	}
 	states, null := a.states, v.null
-	if len(states) == 1 && len(null) == 0 { // A register is quicker than one state, again and again.
-		var sum int128
-		for _, x := range v.ints {
-			sum, _ = sum.add(wide(x))
-		}
-		states[0].add(sum, int64(v.n))
+	if len(states) <= fewGroups && len(null) == 0 && a.updateFew(v.ints, groups) {
 		return
 	}
 	for i, x := range v.ints[:len(groups)] {
@@ -98,9 +94,55 @@ func (a *exactSums) update(v *vector, groups []int32) {
 	}
 }
 
+const fewGroups = 32
+
+// updateFew is one addition for each value, to a word that has both a sum and a count. Neighbours use different
+// words, so that none waits for another's store. It reports whether the values were small enough for that.
+func (a *exactSums) updateFew(values []int64, groups []int32) bool {
+	const lanes, countBits = 4, 11 // for chunkRows
+	var words [fewGroups * lanes]int64
+	var all int64
+	for i, x := range values[:len(groups)] {
+		words[uint(int(groups[i])*lanes+i&(lanes-1))%uint(len(words))] += x<<countBits + 1
+		all |= x ^ x>>63
+	}
+	if all>>(63-2*countBits) != 0 {
+		return false
+	}
+	for g := range a.states {
+		var word int64
+		for _, lane := range words[g*lanes:][:lanes] {
+			word += lane
+		}
+		a.states[g].add(wide(word>>countBits), word&(1<<countBits-1))
+	}
+	return true
+}
+
+// partial gives varints, since most states that travel are of a few small values: the count, the low half, and the high half if that is no mere sign.
+func (a *exactSums) partial(out *vector, groups []int32) {
+	data := out.data[:0]
+	for i, g := range groups {
+		s := &a.states[g]
+		out.starts[i], data = len(data), binary.AppendVarint(binary.AppendUvarint(data, uint64(s.count)), int64(s.sum.low))
+		if !s.sum.isNarrow() {
+			data = binary.AppendVarint(data, s.sum.high)
+		}
+		out.ends[i] = len(data)
+	}
+	out.data = data
+}
+
 func (a *exactSums) merge(v *vector, groups []int32) {
 	for i, g := range groups {
-		a.states[g].add(memberPair(v, 1, i), v.children[0].ints[i])
+		state := v.data[v.starts[i]:v.ends[i]]
+		count, n := binary.Uvarint(state)
+		low, m := binary.Varint(state[n:])
+		sum := wide(low)
+		if n+m < len(state) {
+			sum.high, _ = binary.Varint(state[n+m:])
+		}
+		a.states[g].add(sum, int64(count))
 	}
 }
 
@@ -116,12 +158,6 @@ func setMembers(out *vector, i int, values ...int64) {
 			member.reset(member.kind, out.n)
 		}
 		member.ints[i] = values[j]
-	}
-}
-
-func (a *exactSums) partial(out *vector, groups []int32) {
-	for i, g := range groups {
-		setMembers(out, i, a.states[g].count, a.states[g].sum.high, int64(a.states[g].sum.low))
 	}
 }
 

@@ -52,15 +52,22 @@ func (a *Aggregate) Equal(b *Aggregate) bool {
 	return a.Op == b.Op && a.Arg.Equal(b.Arg) && a.Filter.Equal(b.Filter)
 }
 
+// SameStates reports whether two aggregates have the same partial states, as the sum and the avg of one value do.
+func (a *Aggregate) SameStates(b *Aggregate) bool {
+	return (a.Op == b.Op || a.sums() && b.sums()) && a.Arg.Equal(b.Arg) && a.Filter.Equal(b.Filter)
+}
+
+func (a *Aggregate) sums() bool { return a.Op == "sum" || a.Op == "avg" }
+
 // Partial returns the type of a group's state, in whose Field it is sent or spilled.
 func (a *Aggregate) Partial() Type {
-	if a.Op != "sum" && a.Op != "avg" {
+	if !a.sums() {
 		return a.Type
 	}
-	names := []string{"count", "high", "low"}
-	if a.Arg.Type.Kind.isFloat() {
-		names = append(names, "lower_high", "lower_low", "bin")
+	if !a.Arg.Type.Kind.isFloat() {
+		return Type{Kind: Blob}
 	}
+	names := []string{"count", "high", "low", "lower_high", "lower_low", "bin"}
 	return Type{Kind: Struct, Names: names, Children: slices.Repeat([]Type{{Kind: BigInt}}, len(names))}
 }
 
@@ -99,9 +106,9 @@ func NewStates(a *Aggregate, input *columnar.Schema) (*States, error) {
 	switch t, isMax := a.Type, mem.Bit(a.Op == "max"); {
 	case a.Op == "count":
 		s.accumulator = new(counts)
-	case (a.Op == "sum" || a.Op == "avg") && a.Arg.Type.Kind.isFloat():
+	case a.sums() && a.Arg.Type.Kind.isFloat():
 		s.accumulator = &floatSums{average: a.Op == "avg"}
-	case a.Op == "sum" || a.Op == "avg":
+	case a.sums():
 		s.accumulator = &exactSums{scale: a.Arg.Type.Scale}
 	case t.Kind.isBytes() || t.Kind.isNested() || t.Kind == HugeInt || t.Kind == UBigInt || t.Precision > wordDigits:
 		s.accumulator = &extremes{better: 2*isMax - 1, kept: newVector(t), t: t}
@@ -130,7 +137,7 @@ func (s *States) Grow(groups int) {
 	s.accumulator.resize(s.groups)
 }
 
-// Reset removes all groups, and lets go of their memory.
+// Reset removes all groups, and keeps most of their memory.
 func (s *States) Reset() {
 	s.groups = 0
 	s.accumulator.resize(0)

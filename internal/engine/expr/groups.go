@@ -19,13 +19,15 @@ type Groups struct {
 	// inputs has the column that each expression reads, if each reads only one.
 	inputs []int
 
-	n     int
-	kept  []*vector // the values of the groups
-	slots []slot
+	n    int
+	kept []*vector // the values of the groups
+	// keptWords has, for each expression that is a string, the wordsOf the groups.
+	keptWords [][]int64
+	slots     []slot
 
 	values                    []*vector
 	picked                    []vector
-	words                     []int64
+	words                     [][]int64
 	hashes                    []uint64
 	key, differs              []byte
 	heads, runs, found, fresh []int32
@@ -46,6 +48,7 @@ func NewGroups(by []*Expr, input *columnar.Schema) (*Groups, error) {
 		return nil, err
 	}
 	g := &Groups{kernels: kernels, values: make([]*vector, len(by)), picked: make([]vector, len(by))}
+	g.words, g.keptWords = make([][]int64, len(by)), make([][]int64, len(by))
 	for _, e := range by {
 		g.kept, g.writers = append(g.kept, newVector(e.Type)), append(g.writers, newWriter(e.Type))
 		if only := e.onlyInput(); only != nil && !only.Type.Kind.isNested() {
@@ -61,8 +64,8 @@ func (g *Groups) Len() int { return g.n }
 // Size returns about the bytes that they take.
 func (g *Groups) Size() int {
 	n := 8 * slotsFor(g.n)
-	for _, v := range g.kept {
-		n += v.size()
+	for j, v := range g.kept {
+		n += v.size() + 8*len(g.keptWords[j])
 	}
 	return n
 }
@@ -74,8 +77,9 @@ func slotsFor(groups int) int { return 1 << bits.Len(uint(2*groups)) }
 func (g *Groups) Reset() {
 	g.slots, g.n = g.slots[:min(len(g.slots), slotsFor(g.n+chunkRows))], 0
 	clear(g.slots)
-	for _, v := range g.kept {
+	for j, v := range g.kept {
 		v.clear()
+		g.keptWords[j] = g.keptWords[j][:0]
 	}
 }
 
@@ -142,14 +146,14 @@ func (g *Groups) findHashed(groups []int32, b *columnar.Batch, rows []int32) err
 		clear(hashes)
 		for j, k := range g.kernels {
 			g.values[j] = k(b.Columns, rows[from:to])
-			g.addHashes(hashes, g.values[j])
+			g.addHashes(hashes, j, g.values[j])
 		}
 		g.reserve(g.n + len(groups))
 		g.guess(groups, hashes)
 		differs := mem.Resize(&g.differs, len(groups))
 		clear(differs)
 		for j, v := range g.values {
-			markDifferent(differs, v, g.kept[j], groups)
+			g.markDifferent(differs, j, v, groups)
 		}
 		for i, wrong := 0, mem.Count(differs, 1); wrong > 0; i++ {
 			if differs[i] != 0 {
@@ -215,6 +219,9 @@ func (g *Groups) guess(groups []int32, hashes []uint64) {
 func (g *Groups) keep(places []int32) {
 	for j := 0; j < len(g.values) && len(places) > 0; j++ {
 		g.kept[j].append(g.picked[j].pick(g.values[j], places))
+		if g.values[j].kind.isBytes() {
+			convert(mem.Extend(&g.keptWords[j], len(places)), g.words[j], places)
+		}
 	}
 	g.n += len(places)
 }
@@ -238,14 +245,17 @@ func (g *Groups) findAgain(i int, hash uint64) int32 {
 	}
 }
 
-// markDifferent sets differs[i] to 1 where the ith value of v is not the one at places[i] in kept.
-func markDifferent(differs []byte, v, kept *vector, places []int32) {
+// markDifferent sets differs[i] to 1 where the ith value of v is not the one at places[i] in g.kept[j].
+func (g *Groups) markDifferent(differs []byte, j int, v *vector, places []int32) {
+	kept := g.kept[j]
 	differs = differs[:len(places)]
 	switch nulls := len(v.null) > 0 || len(kept.null) > 0; {
 	case v.kind.isBytes():
+		xs, ys := g.words[j][:len(places)], g.keptWords[j]
 		for i, place := range places {
-			null := v.isNull(i)
-			differs[i] |= byte(mem.Bit(null != kept.isNull(int(place)) || !null && v.text(i) != kept.text(int(place))))
+			if xs[i] != ys[place] || byte(xs[i]) == longString && v.text(i) != kept.text(int(place)) {
+				differs[i] = 1
+			}
 		}
 	case v.kind.isNested() || v.isWide() || kept.isWide():
 		for i, place := range places {
@@ -268,19 +278,41 @@ func mix(hash, word uint64) uint64 {
 	return high ^ low
 }
 
-// addHashes mixes each value into a hash. Equal values change it in the same way, whatever form their vectors have.
-func (g *Groups) addHashes(hashes []uint64, v *vector) {
-	const nullWord = 0x5bd1e9955bd1e995
-	var words []int64
-	if v.kind.isNested() {
-		words = mem.Resize(&g.words, v.n)
+// A string of up to 7 bytes is one word, whose lowest byte is its length. A longer one has a hash above longString.
+const longString, nullWord = 0xff, 0x5bd1e9955bd1e995
+
+// wordsOf returns numbers that are equal for equal values, and only for equal strings if those are short or NULL.
+func (g *Groups) wordsOf(v *vector, room *[]int64) []int64 {
+	words := mem.Resize(room, v.n)
+	switch {
+	case v.kind.isBytes():
+		starts, ends, data := v.starts[:len(words)], v.ends[:len(words)], v.data
+		for i := range words {
+			if s := data[starts[i]:ends[i]]; len(s) < 8 {
+				words[i] = int64(mem.Head(s)) | int64(len(s))
+			} else {
+				words[i] = int64(xxh3.Hash(s)) | longString
+			}
+		}
+		for i, null := range v.null {
+			if null != 0 {
+				words[i] = nullWord
+			}
+		}
+	case v.kind.isNested():
 		for i := range words {
 			g.key = appendKey(g.key[:0], v, i)
 			words[i] = int64(xxh3.Hash(g.key))
 		}
-	} else {
-		words = hashKeys(v, &g.words)
+	default:
+		return hashKeys(v, room)
 	}
+	return words
+}
+
+// addHashes mixes each value of the jth expression into a hash. Equal values change it in the same way, whatever form their vectors have.
+func (g *Groups) addHashes(hashes []uint64, j int, v *vector) {
+	words := g.wordsOf(v, &g.words[j])
 	null, high := v.null, v.high
 	for i, word := range words[:len(hashes)] {
 		if i < len(high) && high[i] != word>>63 {
@@ -302,7 +334,7 @@ func (g *Groups) Append(dst []columnar.Column, hashes []uint64, groups []int32) 
 		for j, w := range g.writers {
 			v := g.picked[j].pick(g.kept[j], groups[from:to])
 			if w.write(columns, v); hashes != nil {
-				g.addHashes(hashes[from:to], v)
+				g.addHashes(hashes[from:to], j, v)
 			}
 			columns = columns[w.layout.end:]
 		}

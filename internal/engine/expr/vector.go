@@ -189,9 +189,14 @@ func (v *vector) appendRange(src *vector, from, to int) {
 			member.appendRange(src.children[i], from, to)
 		}
 	case v.kind.isBytes():
-		for i := from; i < to; i++ {
-			v.starts, v.data = append(v.starts, len(v.data)), append(v.data, src.text(i)...)
-			v.ends = append(v.ends, len(v.data))
+		starts, ends, at := mem.Extend(&v.starts, to-from), mem.Extend(&v.ends, to-from), len(v.data)
+		for i := range starts {
+			starts[i], at = at, at+src.ends[from+i]-src.starts[from+i]
+			ends[i] = at
+		}
+		v.data = mem.Grow(v.data, at-len(v.data))[:at]
+		for i, start := range starts {
+			copy(v.data[start:], src.text(from+i))
 		}
 	case v.hasRanges():
 		for i, elements := from, v.children[0]; i < to; i++ {
@@ -205,7 +210,7 @@ func (v *vector) appendRange(src *vector, from, to int) {
 		} else if v.isWide() {
 			v.high = appendSigns(v.high, src.ints[from:to])
 		}
-		v.ints = append(v.ints, src.ints[from:to]...)
+		v.ints = append(mem.Grow(v.ints, to-from), src.ints[from:to]...)
 	}
 	v.n, v.bound = v.n+to-from, 0
 }

@@ -62,10 +62,15 @@ func (h *half) newTable(by []*expr.Expr, args *columnar.Schema) (*table, error) 
 func (t *table) add(b *columnar.Batch, rows []int32, update func(call int, groups []int32) error) (err error) {
 	t.numbers, err = t.groups.Find(t.numbers[:0], b, rows)
 	for call := 0; call < len(t.states) && err == nil; call++ {
-		t.states[call].Grow(t.groups.Len())
 		err = update(call, t.numbers)
 	}
 	return lockstep.Fatal(err)
+}
+
+// grown returns the states of a call, with one for each group.
+func (t *table) grown(call int) *expr.States {
+	t.states[call].Grow(t.groups.Len())
+	return t.states[call]
 }
 
 func (t *table) size() int {

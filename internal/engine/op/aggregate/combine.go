@@ -1,6 +1,8 @@
 package aggregate
 
 import (
+	"slices"
+
 	"lockstep/internal/data/columnar"
 	"lockstep/internal/data/columnar/mem"
 	"lockstep/internal/engine/op"
@@ -25,11 +27,16 @@ const (
 type Combine struct {
 	half
 	room int
+	// first has, for each call, the first that has the same states. Only that one's are kept.
+	first []int
 }
 
 // NewCombine returns one in which each consumer holds about room bytes of groups at most.
 func NewCombine(a *plan.Aggregate, in, out *columnar.Schema, z *plan.Sizes, room int) (*Combine, error) {
-	c := &Combine{half{a, in, out, z}, room}
+	c := &Combine{half: half{a, in, out, z}, room: room}
+	for _, call := range a.Calls {
+		c.first = append(c.first, slices.IndexFunc(a.Calls, call.SameStates))
+	}
 	return c, c.checkPartial(out)
 }
 
@@ -49,7 +56,7 @@ func (c *Combine) Of(in op.Rows) op.Rows {
 	return stream.Of(in, c.out, func(want op.Want) stream.Reading {
 		return stream.Reading{Fields: inputs.Fields, Start: func(out *stream.Out) (stream.Worker, error) {
 			t, err := c.newTable(c.Groups, c.in)
-			w := &combiner{table: t, room: c.room, read: c.in.LeavesOf(inputs.Fields), wanted: c.out.LeavesOf(want.Fields), to: out}
+			w := &combiner{table: t, room: c.room, first: c.first, read: c.in.LeavesOf(inputs.Fields), wanted: c.out.LeavesOf(want.Fields), to: out}
 			return stream.Worker{Take: w.take, Flush: w.flush}, err
 		}}
 	})
@@ -59,6 +66,7 @@ func (c *Combine) Of(in op.Rows) op.Rows {
 type combiner struct {
 	*table
 	room         int
+	first        []int
 	read, wanted []int // leaves
 	to           *stream.Out
 
@@ -69,7 +77,12 @@ type combiner struct {
 
 func (c *combiner) take(in op.Batch, rows []int32) error {
 	b, before := stream.Widen(&c.wide, in.Batch, c.in, c.read), c.groups.Len()
-	err := c.add(b, rows, func(call int, groups []int32) error { return c.states[call].Update(b, rows, groups) })
+	err := c.add(b, rows, func(call int, groups []int32) error {
+		if c.first[call] != call {
+			return nil
+		}
+		return c.grown(call).Update(b, rows, groups)
+	})
 	if err != nil {
 		return err
 	}
@@ -95,8 +108,8 @@ func (c *combiner) flush() error {
 }
 
 func (c *combiner) fill(groups []int32) error {
-	for call, s := range c.states {
-		if err := s.AppendPartial(c.callColumns(c.batch, c.out, call), groups); err != nil {
+	for call, first := range c.first {
+		if err := c.states[first].AppendPartial(c.callColumns(c.batch, c.out, call), groups); err != nil {
 			return err
 		}
 	}

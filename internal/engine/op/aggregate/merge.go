@@ -33,7 +33,7 @@ type merger struct{ *table }
 
 func (m merger) Take(in op.Batch, rows []int32) error {
 	return m.add(in.Batch, rows, func(call int, groups []int32) error {
-		return m.states[call].Merge(m.callColumns(in.Batch, m.in, call), rows, groups)
+		return m.grown(call).Merge(m.callColumns(in.Batch, m.in, call), rows, groups)
 	})
 }
 

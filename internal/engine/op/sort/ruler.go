@@ -19,7 +19,7 @@ const (
 )
 
 func newRuler(drawn []draw) ruler {
-	counts := make([][256]int, 1)
+	counts := [][256]int{{}}
 	for _, d := range drawn {
 		for at, b := range d.key {
 			if at = min(at, sampleBytes); at == len(counts) {

@@ -68,23 +68,23 @@ func (k *keyer) append(dst *expr.Keys, b op.Batch, rows []int32) error {
 type pile struct {
 	sizes *plan.Sizes
 	keyer *keyer
-	rows  *columnar.Batch
+	rows  *columnar.RowStore
 	keys  expr.Keys
 
 	sorter  sorter
 	scratch *columnar.Batch
+	kept    columnar.Batch
 }
 
 // newPile returns one that holds the first columns of batches, which are those of a schema.
 func newPile(k *keyer, held *columnar.Schema, z *plan.Sizes) *pile {
-	return &pile{sizes: z, keyer: k, rows: columnar.NewBatch(held), scratch: columnar.NewBatch(held)}
+	return &pile{sizes: z, keyer: k, rows: columnar.NewRowStore(held, held.LeavesOf(nil), nil), scratch: columnar.NewBatch(held)}
 }
 
 func (p *pile) Take(in op.Batch, rows []int32) error {
-	for i := range p.rows.Columns {
-		p.rows.Columns[i].Gather(&in.Columns[i], rows)
+	if err := p.rows.Append(op.Keep(&p.kept, in.Batch, rows)); err != nil {
+		return lockstep.Fatal(err)
 	}
-	p.rows.Flatten() // A dictionary need not outlast its batch.
 	return p.keyer.append(&p.keys, in, rows)
 }
 
@@ -96,7 +96,7 @@ func (p *pile) drain(limit int, give func(*columnar.Batch) error) error {
 			n /= 2
 		}
 		p.scratch.Reset()
-		p.scratch.Gather(p.rows, rest[:n])
+		p.rows.Gather(p.scratch.Columns, rest[:n])
 		if err := give(p.scratch); err != nil {
 			return err
 		}

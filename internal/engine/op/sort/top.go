@@ -85,7 +85,9 @@ func (t *topper) take(in op.Batch, rows []int32) error {
 		return err
 	}
 	if n := t.keys.Len(); n/2 >= t.limit || n >= t.limit && t.isFull() {
-		t.cut()
+		if err := t.cut(); err != nil {
+			return err
+		}
 	}
 	// Some room must be left, or every batch would cause a cut.
 	if t.keys.Len() <= t.limit && t.size() > t.room/4 {
@@ -99,18 +101,20 @@ func (t *topper) size() int { return t.rows.Size() + t.keys.Size() + sorterBytes
 // isFull allows for the copy that a cut makes, and for slices that have grown ahead.
 func (t *topper) isFull() bool { return t.size() > t.room/3 }
 
-func (t *topper) cut() {
+func (t *topper) cut() error {
 	best := t.sorter.first(&t.keys, t.limit)
 	t.scratch.Reset()
-	t.scratch.Gather(t.rows, best)
+	t.rows.Gather(t.scratch.Columns, best)
 	t.other.Reset()
 	for _, row := range best {
 		t.other.Append(t.keys.At(int(row)))
 	}
-	t.rows, t.scratch, t.keys, t.other = t.scratch, t.rows, t.other, t.keys
+	t.keys, t.other = t.other, t.keys
 	if last := t.keys.At(t.limit - 1); len(t.bar) == 0 || bytes.Compare(last, t.bar) < 0 {
 		t.bar = append(t.bar[:0], last...)
 	}
+	t.rows.Reset()
+	return t.rows.Append(t.scratch)
 }
 
 func (t *topper) flush() error {
