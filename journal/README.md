@@ -83,6 +83,7 @@ Each says what was true when it was written. [docs/](../docs) says what is true 
 - [spools](spools.md): a rank keeps all parts of a spool in one object, with a sum in every block and a small index for each part.
 - [selective-scans](selective-scans.md): filters drop rows and are evaluated once, and a scan's time was in copying and checking indexes.
 - [planning-steps](planning-steps.md): the planner plans one step at a time, and gives up one that does not fit.
+- [running-a-step](running-a-step.md): each lookup of a chain has its own goroutine and memory, and a fill uses more cores by making several morsels at once.
 - [steps](steps.md): a query is a sequence of joins' worth of work, and spilling is a rewrite into more of them.
 - [schedule](schedule.md): dealing morsels and buckets to whichever ranks are there, lost match flags, and why a job ends.
 - [match-flags](match-flags.md): an owner records which keys it has heard, and the rest are told in the next round, so a lost flag voids no file.

@@ -130,3 +130,25 @@ func TestAMorselDoesNotWaitForMemoryThatItHoldsItself(t *testing.T) {
 		}
 	})
 }
+
+func TestALegGoesOnWhileTheNextWaitsAndNeverTakesItsMemory(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var begun atomic.Int64
+		s := stage(func(place string, morsel int64, _ traced) error {
+			switch place {
+			case "a":
+				begun.Add(1)
+			case "b":
+				if synctest.Wait(); begun.Load() != min(morsel+5, 9) {
+					t.Errorf("%d morsels are through the first leg while the second is at number %d", begun.Load(), morsel)
+				}
+			}
+			return nil
+		})
+		both := s.Legs[0].Operators
+		s.Legs = []Leg{{both[:1], memory.NewPool(10)}, {both[1:], memory.NewPool(1)}}
+		if err := s.Run(t.Context(), slices.Values(spans(9))); err != nil {
+			t.Error(err)
+		}
+	})
+}
