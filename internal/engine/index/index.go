@@ -3,7 +3,6 @@
 package index
 
 import (
-	"bytes"
 	"math/bits"
 	"slices"
 
@@ -95,7 +94,7 @@ func (s *Set) search(keys *key.Keys, row int, add bool) int32 {
 		b := &s.buckets[i]
 		for m := b.matches(hash); m != 0; m &= m - 1 {
 			n := b.numbers[bits.TrailingZeros64(m)/8]
-			if s.Keys.Hashes[n] == hash && (keys.Words() || bytes.Equal(s.Keys.Bytes(int(n)), keys.Bytes(row))) {
+			if s.Keys.Hashes[n] == hash && (keys.Words() || s.Keys.Equal(int(n), keys, row)) {
 				return n
 			}
 		}
@@ -131,7 +130,7 @@ func (s *Set) guess(found []int32, keys *key.Keys, first int, doubts *[blockKeys
 	}
 	s.Keys.Prefetch(found)
 	for i, n := range found {
-		if n != None && !bytes.Equal(s.Keys.Bytes(int(n)), keys.Bytes(first+i)) {
+		if n != None && !s.Keys.Equal(int(n), keys, first+i) {
 			found[i] = None
 		}
 	}

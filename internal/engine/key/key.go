@@ -108,49 +108,14 @@ type Keys struct {
 	// Rejected lists the rows that do not pass the filter. They are Null too.
 	Rejected []int32
 
-	data  []byte // the keys that are not words
+	// These are the keys that are not words. Those that are too long for their cells have so many bytes of data.
+	cells []cell
+	data  []byte
+	long  int
+
 	ends  []int
 	words [][]uint64 // by part
 	wide  wideNumber
-}
-
-// Words reports whether equal hashes mean equal keys. If not, compare Bytes.
-func (k *Keys) Words() bool { return len(k.ends) == 0 }
-
-// Bytes returns a row's key, if keys are not words.
-func (k *Keys) Bytes(row int) []byte { return k.data[k.ends[row]:k.ends[row+1]] }
-
-// Size returns the bytes that keys take which are not words.
-func (k *Keys) Size() int { return len(k.data) + 8*len(k.ends) }
-
-// AppendRow adds the key of one of other's rows, which is not Null. Both must
-// come from the same Format.
-func (k *Keys) AppendRow(other *Keys, row int) {
-	k.Hashes, k.Null = append(k.Hashes, other.Hashes[row]), append(k.Null, false)
-	if other.Words() {
-		return
-	}
-	if len(k.ends) == 0 {
-		k.ends = append(make([]int, 0, cap(k.Hashes)+1), 0)
-	}
-	key := other.Bytes(row)
-	if need := len(k.data) + len(key); need > cap(k.data) { // Each step touches all of it again, so there are few.
-		k.data = append(make([]byte, 0, max(need+need/4, min(8*need, need/len(k.Hashes)*cap(k.Hashes)))), k.data...)
-	}
-	k.data = append(k.data, key...)
-	k.ends = append(k.ends, len(k.data))
-}
-
-// Prefetch reads both ends of some rows' keys, which are not words. A row may be negative.
-// The result is only there so that the reads are not optimised away.
-//
-//go:noinline
-func (k *Keys) Prefetch(rows []int32) (sum byte) {
-	for i := 0; i < len(rows) && len(k.data) > 0; i++ {
-		row := rows[i] &^ (rows[i] >> 31) // max would be a branch
-		sum += k.data[k.ends[row]] + k.data[k.ends[row+1]-1]
-	}
-	return sum
 }
 
 func (f *Format) isWord() bool { return len(f.components) == 1 && f.components[0].form == word }
@@ -200,8 +165,7 @@ func (f *Format) readBytes(b *columnar.Batch, k *Keys) {
 		k.words[i] = resize(k.words[i], n)
 		parts[i].read(&b.Columns[parts[i].column], k.words[i], k.Null)
 	}
-	k.ends = resize(k.ends, n+1)
-	k.ends[0] = 0
+	k.ends = resize(k.ends, n)
 	data, words, room := k.data, k.words, 9*len(parts)
 	for row := range n {
 		data = slices.Grow(data, room)
@@ -220,9 +184,10 @@ func (f *Format) readBytes(b *columnar.Batch, k *Keys) {
 				data = slices.Grow(k.appendLong(data, &parts[i], b, row), room)
 			}
 		}
-		k.ends[row+1] = len(data)
+		k.ends[row] = len(data)
 	}
 	k.data = data
+	k.divide()
 	// Hashing a key right after its stores would wait for them.
 	for row := range n {
 		k.Hashes[row] = xxh3.HashSeed(k.Bytes(row), f.seed)

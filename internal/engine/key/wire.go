@@ -31,13 +31,14 @@ func (k *Keys) Marshal(dst []byte, rows []int32, limit int) (_ []byte, rest []in
 
 // Unmarshal replaces k with the keys that Marshal wrote, for either table.
 func (f *Format) Unmarshal(data []byte, k *Keys) error {
-	k.Hashes, k.data, k.ends = k.Hashes[:0], k.data[:0], k.ends[:0]
+	k.reset(0)
 	if f.isWord() {
 		for ; len(data) >= 8; data = data[8:] {
 			k.Hashes = append(k.Hashes, binary.LittleEndian.Uint64(data))
 		}
 	} else {
 		data = k.unmarshalBytes(data, f.seed)
+		k.divide()
 	}
 	k.Null = resize(k.Null, len(k.Hashes))
 	clear(k.Null)
@@ -49,7 +50,6 @@ func (f *Format) Unmarshal(data []byte, k *Keys) error {
 
 // unmarshalBytes returns what it could not read.
 func (k *Keys) unmarshalBytes(data []byte, seed uint64) []byte {
-	k.ends = append(k.ends, 0)
 	for {
 		length, n := binary.Uvarint(data)
 		if n <= 0 || length > uint64(len(data)-n) {

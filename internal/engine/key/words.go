@@ -22,6 +22,6 @@ func (f *Format) HashWords(k *Keys) {
 // reset makes room for so many keys, of which none is Null.
 func (k *Keys) reset(n int) {
 	k.Hashes, k.Null = resize(k.Hashes, n), resize(k.Null, n)
-	k.data, k.ends = k.data[:0], k.ends[:0]
+	k.cells, k.data, k.ends, k.long = k.cells[:0], k.data[:0], k.ends[:0], 0
 	clear(k.Null)
 }

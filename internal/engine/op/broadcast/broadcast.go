@@ -99,7 +99,7 @@ func newBuilder(schema, against *columnar.Schema, set *plan.Set, room int64) *bu
 	t.partners.Rows = columnar.NewRowStore(schema, columns, huge.Make[byte](0, int(expected*set.RowBytes)))
 	t.partners.Rows.Limit(int(room / 2))
 	if len(set.Key) > 1 || !b.format.IsWord(0) {
-		t.keys = index.NewSet(0)
+		t.keys = index.NewSet(int(expected))
 	}
 	return b
 }

@@ -1,0 +1,95 @@
+package key
+
+import (
+	"bytes"
+	"encoding/binary"
+	"slices"
+	"unsafe"
+
+	"lockstep/internal/data/huge"
+)
+
+// A cell is a key that is not a word. Its last byte is the key's length, and those before are the key, padded with zeros. So most
+// keys cost one cache miss, and are compared as two words. If a key is longer, they are its place in Keys.data, and its length plus outside.
+type cell struct{ low, high uint64 }
+
+const (
+	cellBytes = 16
+	outside   = cellBytes << 56
+)
+
+// Words reports whether equal hashes mean equal keys. If not, compare Bytes.
+func (k *Keys) Words() bool { return len(k.cells) == 0 }
+
+// Bytes returns a row's key, if keys are not words.
+func (k *Keys) Bytes(row int) []byte {
+	c := &k.cells[row]
+	if c.high >= outside {
+		return k.data[c.low:][:c.high-outside]
+	}
+	return (*[cellBytes]byte)(unsafe.Pointer(c))[:c.high>>56]
+}
+
+// Equal reports whether a row's key, which is not a word, is that of one of other's rows.
+func (k *Keys) Equal(row int, other *Keys, otherRow int) bool {
+	a, b := k.cells[row], other.cells[otherRow]
+	if a.high < outside || a.high != b.high {
+		return (a.low^b.low)|(a.high^b.high) == 0
+	}
+	return bytes.Equal(k.Bytes(row), other.Bytes(otherRow))
+}
+
+// Size returns the bytes that keys take which are not words.
+func (k *Keys) Size() int { return cellBytes*len(k.cells) + k.long }
+
+// divide makes the cells of keys that lie in data one after another, up to ends.
+func (k *Keys) divide() {
+	k.data, k.cells = slices.Grow(k.data, cellBytes), resize(k.cells, len(k.ends))
+	from := 0
+	for row, end := range k.ends {
+		if n := uint64(end - from); n < cellBytes {
+			key, inHigh := k.data[from:from+cellBytes], (n-8)&-(n/8)
+			k.cells[row] = cell{binary.LittleEndian.Uint64(key) & (1<<(8*n) - 1), binary.LittleEndian.Uint64(key[8:])&(1<<(8*inHigh)-1) | n<<56}
+		} else {
+			k.cells[row], k.long = cell{uint64(from), outside + n}, k.long+end-from
+		}
+		from = end
+	}
+}
+
+// AppendRow adds the key of one of other's rows, which is not Null. Both must
+// come from the same Format.
+func (k *Keys) AppendRow(other *Keys, row int) {
+	k.Hashes, k.Null = append(k.Hashes, other.Hashes[row]), append(k.Null, false)
+	if other.Words() {
+		return
+	}
+	if len(k.cells) == cap(k.cells) {
+		k.cells = append(huge.Make[cell](0, cap(k.Hashes)), k.cells...)
+	}
+	c := other.cells[row]
+	if c.high >= outside {
+		key := other.Bytes(row)
+		if need := len(k.data) + len(key); need > cap(k.data) { // Each step touches all of it again, so there are few.
+			k.data = append(make([]byte, 0, max(need+need/4, min(8*need, need/len(k.Hashes)*cap(k.Hashes)))), k.data...)
+		}
+		c.low, k.data, k.long = uint64(len(k.data)), append(k.data, key...), k.long+len(key)
+	}
+	k.cells = append(k.cells, c)
+}
+
+// Prefetch reads some rows' keys, which are not words. A row may be negative.
+// The result is only there so that the reads are not optimised away.
+//
+//go:noinline
+func (k *Keys) Prefetch(rows []int32) (sum uint64) {
+	for i := 0; i < len(rows) && len(k.cells) > 0; i++ {
+		sum += k.cells[rows[i]&^(rows[i]>>31)].high // max would be a branch
+	}
+	for i := 0; i < len(rows) && k.long > 0; i++ {
+		c := k.cells[rows[i]&^(rows[i]>>31)]
+		isLong := -(c.high / outside)
+		sum += uint64(k.data[c.low&isLong] + k.data[(c.low+c.high-outside-1)&isLong])
+	}
+	return sum
+}
