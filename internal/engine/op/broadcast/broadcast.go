@@ -193,5 +193,5 @@ func (t *Table) Lookup(l *plan.Lookup, in, out *columnar.Schema, batchBytes int)
 
 // Of returns some rows with their partners.
 func (l *Lookup) Of(in op.Rows) op.Rows {
-	return l.Streamed(in, func() pair.Finder { return (&finder{Table: l.table, format: l.format}).find })
+	return l.Streamed(in, &l.table.partners, func() pair.Finder { return (&finder{Table: l.table, format: l.format}).find })
 }

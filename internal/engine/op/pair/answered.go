@@ -54,6 +54,10 @@ func (a *answered) Read(ctx context.Context, want op.Want, to ...op.Consumer) er
 	}
 	columns, ours := m.columnsFor(want), want
 	ours.Fields, ours.Again, ours.Regroup, ours.Added = columns.fields, true, false, 0
+	if len(columns.picked) == 0 && !want.Last && a.passes(0, int64(len(a.keyOf))) { // as when a later lookup reads its keys
+		want.Again, want.Regroup = true, false
+		return a.in.Read(ctx, want, to...)
+	}
 	if want.Copy != nil {
 		copying, later := *want.Copy, want.Copy.Passes
 		ours.Copy, copying.Passes = &copying, func(offset, rows int64) bool {
@@ -64,7 +68,7 @@ func (a *answered) Read(ctx context.Context, want op.Want, to ...op.Consumer) er
 	for i, c := range to {
 		j := m.joiner(columns, want, c)
 		defer m.retire(j)
-		consumers[i] = j.consumer(func(b op.Batch) error {
+		consumers[i] = j.consumer(c, func(b op.Batch) error {
 			if want.Again {
 				j.offset = a.before(b.Offset)
 			}

@@ -18,7 +18,7 @@ func (m *Matcher) answeredIf(in op.Rows, keyOf []int32, p *Partners) op.Rows {
 		hits.pick(rows, keyOf[b.Offset:])
 		return nil
 	}
-	return m.Streamed(reread{in, keyOf}, func() Finder { return find })
+	return m.Streamed(reread{in, keyOf}, nil, func() Finder { return find })
 }
 
 // reread are rows whose keys have been read. Every reading has their offsets, and those that are rejected.
@@ -50,7 +50,7 @@ var errDivided = errors.New("a key's partners are divided among buckets, so none
 
 func (m *Matcher) foundIf(in op.Rows, format *key.Format, held func(bucket int) *Local) op.Rows {
 	format = format.KeysOnly(nil)
-	return m.Streamed(in, func() Finder {
+	return m.Streamed(in, nil, func() Finder {
 		var keys key.Keys
 		var numbers []int32
 		return func(b op.Batch, rows []int32, hits *Hits) error {

@@ -50,7 +50,7 @@ func (f *found) Read(ctx context.Context, want op.Want, to ...op.Consumer) error
 	for i, c := range to {
 		j, chosen := m.joiner(columns, want, c), new(columnar.Batch)
 		defer m.retire(j)
-		consumers[i] = j.consumer(func(b op.Batch) error {
+		consumers[i] = j.consumer(c, func(b op.Batch) error {
 			local := f.held(b.Bucket)
 			partners := j.decider.use(&m.lookup, local.Partners)
 			f.find(j, b, local)

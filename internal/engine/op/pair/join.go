@@ -120,25 +120,25 @@ func (m *Matcher) retire(j *joiner) {
 	m.joiners.Put(j)
 }
 
-// consumer returns the joiner as a consumer of the input, whose batches go to take.
-func (j *joiner) consumer(take func(op.Batch) error) op.Consumer {
-	c := j.to
-	if c.Take = take; c.Begin == nil {
-		return c
+// consumer makes a consumer of the joined rows into one of the input, whose batches go to take.
+func (c *columns) consumer(to op.Consumer, take func(op.Batch) error) op.Consumer {
+	begin := to.Begin
+	if to.Take = take; begin == nil {
+		return to
 	}
-	c.Begin = func(p op.Part) error {
+	to.Begin = func(p op.Part) error {
 		if p.Stored != nil {
-			leaves := slices.Repeat([]int{op.Computed}, len(j.order))
-			for i, column := range j.order {
-				if column < j.own {
+			leaves := slices.Repeat([]int{op.Computed}, len(c.order))
+			for i, column := range c.order {
+				if column < c.own {
 					leaves[i] = p.Leaves[column]
 				}
 			}
 			p.Leaves = leaves
 		}
-		return j.to.Begin(p)
+		return begin(p)
 	}
-	return c
+	return to
 }
 
 // use says whose rows the next pairs have.

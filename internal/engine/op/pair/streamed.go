@@ -42,8 +42,9 @@ func (h *Hits) pick(rows, byRow []int32) {
 type Finder func(keys op.Batch, rows []int32, hits *Hits) error
 
 // Streamed returns rows with the partners that finders find for them batch by batch, one for each consumer. They can be read in every way.
-func (m *Matcher) Streamed(in op.Rows, finder func() Finder) op.Rows {
-	return &streamed{matcher: m, in: in, finder: finder}
+// all is the partners, if they are the same for every batch, or else nil.
+func (m *Matcher) Streamed(in op.Rows, all *Partners, finder func() Finder) op.Rows {
+	return &streamed{matcher: m, in: in, finder: finder, once: all != nil && all.Groups.AreSingle() && m.lookup.Pairs && m.lookup.Alone.Unmatched}
 }
 
 type streamed struct {
@@ -51,28 +52,40 @@ type streamed struct {
 	in      op.Rows
 	finder  func() Finder
 	reader  stream.Reader
-	// counted says that a reading has counted the outcomes. It must be the first: with Want.Again the rows that gave nothing are left out.
+	// once says that each row that is not rejected is given exactly once.
+	once bool
+	// counted says that a reading has counted the outcomes. It is the first that looks: with Want.Again the rows that gave nothing are left out.
 	counted atomic.Bool
 }
 
 func (s *streamed) Schema() *columnar.Schema { return s.matcher.schema }
 
 func (s *streamed) Read(ctx context.Context, want op.Want, to ...op.Consumer) error {
-	m, in, counts := s.matcher, s.in.Schema(), !s.counted.Swap(true)
+	m, in := s.matcher, s.in.Schema()
 	want.Regroup = want.Regroup && want.Last
 	columns, ours := m.columnsFor(want), want
 	ours.Regroup, ours.Added = false, 0
 	var read stream.Inputs
-	needed := slices.Concat(columns.fields, m.lookup.Key)
-	if m.condition != nil {
+	looks, needed := !s.once || want.Last || len(columns.picked) > 0, columns.fields
+	if looks {
+		needed = slices.Concat(needed, m.lookup.Key)
+	}
+	if looks && m.condition != nil {
 		needed = append(needed, m.condition.fields...)
+	}
+	counts, consumers := looks && !s.counted.Swap(true), make([]op.Consumer, len(to))
+	for i, c := range to {
+		consumers[i] = columns.consumer(c, c.Take)
 	}
 	for _, field := range needed {
 		read.Add(field)
 	}
-	return s.reader.Read(ctx, s.in, ours, stream.Reading{Fields: read.Fields, Start: func(out *stream.Out) (_ stream.Worker, err error) {
-		w := &walker{ctx: ctx, lookup: &m.lookup, find: s.finder(), in: in, leaves: in.LeavesOf(read.Fields), keyLeaves: in.LeavesOf(m.lookup.Key)}
-		if m.condition != nil {
+	return s.reader.Read(ctx, s.in, ours, stream.Reading{Fields: read.Fields, Copies: s.once, Start: func(out *stream.Out) (_ stream.Worker, err error) {
+		w := &walker{ctx: ctx, lookup: &m.lookup, in: in, leaves: in.LeavesOf(read.Fields), keyLeaves: in.LeavesOf(m.lookup.Key)}
+		if looks {
+			w.find = s.finder()
+		}
+		if looks && m.condition != nil {
 			if w.tester, err = m.condition.tester(ctx, m.batchBytes); err != nil {
 				return stream.Worker{}, err
 			}
@@ -84,14 +97,14 @@ func (s *streamed) Read(ctx context.Context, want op.Want, to ...op.Consumer) er
 				m.add(w.count, &w.outcomes)
 			}
 		}}, nil
-	}}, to...)
+	}}, consumers...)
 }
 
 // A walker takes one consumer's batches from their keys to a joiner.
 type walker struct {
 	ctx               context.Context
 	lookup            *plan.Lookup
-	find              Finder
+	find              Finder  // nil if the partners make no difference
 	tester            *tester // nil without a condition
 	joiner            *joiner
 	in                *columnar.Schema
@@ -110,6 +123,9 @@ func (w *walker) take(b op.Batch, rows []int32) (err error) {
 	stream.Widen(&w.wide, b.Batch, w.in, w.leaves)
 	w.own.Columns = b.Columns[:w.joiner.own]
 	w.batch, w.left = op.Batch{Batch: &w.own, Blank: b.Rows()}, rows
+	if w.find == nil {
+		return w.give(rows)
+	}
 	b.Batch = op.Choose(&w.keys, &w.wide, w.keyLeaves)
 	if err := w.find(b, rows, hits); err != nil {
 		return err
@@ -146,8 +162,13 @@ func (w *walker) giveAlone(matched []int32) (_ int, err error) {
 	case alone.Unmatched:
 		rows = without(&w.joiner.pending, w.left, matched, w.batch.Rows())
 	}
+	return len(matched), w.give(rows)
+}
+
+// give gives some rows by themselves.
+func (w *walker) give(rows []int32) error {
 	w.joiner.use(onlyPadding)
-	return len(matched), w.joiner.giveAll(w.ctx, w.batch, index.Pairs{Places: rows, Rows: rows}) // No partner is read.
+	return w.joiner.giveAll(w.ctx, w.batch, index.Pairs{Places: rows, Rows: rows}) // No partner is read.
 }
 
 // without returns some rows of a batch of n, less some others, in the memory of room.
