@@ -21,9 +21,9 @@ type Groups struct {
 
 	n    int
 	kept []*vector // the values of the groups
-	// keptWords has, for each expression that is a string, the wordsOf the groups.
-	keptWords [][]int64
-	slots     []slot
+	// packed takes the place of kept for an expression that is a string.
+	packed []packedStrings
+	slots  []slot
 
 	values                    []*vector
 	picked                    []vector
@@ -48,7 +48,7 @@ func NewGroups(by []*Expr, input *columnar.Schema) (*Groups, error) {
 		return nil, err
 	}
 	g := &Groups{kernels: kernels, values: make([]*vector, len(by)), picked: make([]vector, len(by))}
-	g.words, g.keptWords = make([][]int64, len(by)), make([][]int64, len(by))
+	g.words, g.packed = make([][]int64, len(by)), make([]packedStrings, len(by))
 	for _, e := range by {
 		g.kept, g.writers = append(g.kept, newVector(e.Type)), append(g.writers, newWriter(e.Type))
 		if only := e.onlyInput(); only != nil && !only.Type.Kind.isNested() {
@@ -65,7 +65,7 @@ func (g *Groups) Len() int { return g.n }
 func (g *Groups) Size() int {
 	n := 8 * slotsFor(g.n)
 	for j, v := range g.kept {
-		n += v.size() + 8*len(g.keptWords[j])
+		n += v.size() + 8*len(g.packed[j].words) + len(g.packed[j].data)
 	}
 	return n
 }
@@ -79,7 +79,7 @@ func (g *Groups) Reset() {
 	clear(g.slots)
 	for j, v := range g.kept {
 		v.clear()
-		g.keptWords[j] = g.keptWords[j][:0]
+		g.packed[j] = packedStrings{g.packed[j].words[:0], g.packed[j].data[:0]}
 	}
 }
 
@@ -218,9 +218,10 @@ func (g *Groups) guess(groups []int32, hashes []uint64) {
 // keep makes groups of some of g.values.
 func (g *Groups) keep(places []int32) {
 	for j := 0; j < len(g.values) && len(places) > 0; j++ {
-		g.kept[j].append(g.picked[j].pick(g.values[j], places))
-		if g.values[j].kind.isBytes() {
-			convert(mem.Extend(&g.keptWords[j], len(places)), g.words[j], places)
+		if v := g.values[j]; v.kind.isBytes() {
+			g.packed[j].append(v, g.words[j], places)
+		} else {
+			g.kept[j].append(g.picked[j].pick(v, places))
 		}
 	}
 	g.n += len(places)
@@ -237,7 +238,11 @@ func (g *Groups) findAgain(i int, hash uint64) int32 {
 		}
 		same := true
 		for j, v := range g.values {
-			same = same && compareValues(v, i, g.kept[j], int(s.group-1)) == 0
+			if v.kind.isBytes() {
+				same = same && g.packed[j].equal(s.group-1, v, i, g.words[j][i])
+			} else {
+				same = same && compareValues(v, i, g.kept[j], int(s.group-1)) == 0
+			}
 		}
 		if same {
 			return s.group - 1
@@ -251,9 +256,9 @@ func (g *Groups) markDifferent(differs []byte, j int, v *vector, places []int32)
 	differs = differs[:len(places)]
 	switch nulls := len(v.null) > 0 || len(kept.null) > 0; {
 	case v.kind.isBytes():
-		xs, ys := g.words[j][:len(places)], g.keptWords[j]
+		xs, ys := g.words[j][:len(places)], g.packed[j].words
 		for i, place := range places {
-			if xs[i] != ys[place] || byte(xs[i]) == longString && v.text(i) != kept.text(int(place)) {
+			if (xs[i] != ys[place] || byte(xs[i]) == longString) && !g.packed[j].equal(place, v, i, xs[i]) {
 				differs[i] = 1
 			}
 		}
@@ -278,27 +283,12 @@ func mix(hash, word uint64) uint64 {
 	return high ^ low
 }
 
-// A string of up to 7 bytes is one word, whose lowest byte is its length. A longer one has a hash above longString.
-const longString, nullWord = 0xff, 0x5bd1e9955bd1e995
-
-// wordsOf returns numbers that are equal for equal values, and only for equal strings if those are short or NULL.
+// wordsOf returns numbers that are equal for equal values.
 func (g *Groups) wordsOf(v *vector, room *[]int64) []int64 {
 	words := mem.Resize(room, v.n)
 	switch {
 	case v.kind.isBytes():
-		starts, ends, data := v.starts[:len(words)], v.ends[:len(words)], v.data
-		for i := range words {
-			if s := data[starts[i]:ends[i]]; len(s) < 8 {
-				words[i] = int64(mem.Head(s)) | int64(len(s))
-			} else {
-				words[i] = int64(xxh3.Hash(s)) | longString
-			}
-		}
-		for i, null := range v.null {
-			if null != 0 {
-				words[i] = nullWord
-			}
-		}
+		stringWords(words, v)
 	case v.kind.isNested():
 		for i := range words {
 			g.key = appendKey(g.key[:0], v, i)
@@ -325,6 +315,13 @@ func (g *Groups) addHashes(hashes []uint64, j int, v *vector) {
 	}
 }
 
+func (g *Groups) valuesOf(j int, groups []int32) *vector {
+	if kind := g.kept[j].kind; kind.isBytes() {
+		return g.packed[j].unpack(&g.picked[j], kind, groups)
+	}
+	return g.picked[j].pick(g.kept[j], groups)
+}
+
 // Append appends the values of some groups to the leaves of the Fields of their types, with which dst begins.
 // If hashes is not nil, it gets a hash of each group, which is the same on every machine.
 func (g *Groups) Append(dst []columnar.Column, hashes []uint64, groups []int32) error {
@@ -332,7 +329,7 @@ func (g *Groups) Append(dst []columnar.Column, hashes []uint64, groups []int32) 
 	return inChunks(len(groups), func(from, to int) {
 		columns := dst
 		for j, w := range g.writers {
-			v := g.picked[j].pick(g.kept[j], groups[from:to])
+			v := g.valuesOf(j, groups[from:to])
 			if w.write(columns, v); hashes != nil {
 				g.addHashes(hashes[from:to], j, v)
 			}

@@ -27,7 +27,8 @@ func drawVector(r *rand.Rand, t Type, n int) *vector {
 			one.ends[0] = r.IntN(3)
 			one.children[0] = drawVector(r, t.Children[0], one.ends[0])
 		case t.Kind.isBytes():
-			for one.ends[0] = r.IntN(4); len(one.data) < one.ends[0]; {
+			one.data = []byte("abcdef"[:6*r.IntN(2)])
+			for one.ends[0] = len(one.data) + r.IntN(4); len(one.data) < one.ends[0]; {
 				one.data = append(one.data, "\x00\x01\x02a\xff"[r.IntN(5)])
 			}
 		case t.Kind.isFloat():
@@ -100,19 +101,23 @@ func TestRowsShareAGroupAndAKeyIfTheyAreEqual(t *testing.T) {
 	})
 }
 
-// Among a million groups, over a hundred pairs have one tag.
+// Among half a million groups, about 30 pairs have one tag.
 func TestGroupsWithOneTagStayApart(t *testing.T) {
-	const n = 1 << 20
+	const n = 1 << 19
 	schema := columnar.Flat(columnar.Spec{Name: "x", Kind: columnar.Int, Width: 8})
 	b := columnar.NewBatch(schema)
 	for i := range int64(2 * n) {
-		columnar.AppendValue(&b.Columns[0], i%n)
+		columnar.AppendValue(&b.Columns[0], i%n*37) // As texts, half are short.
 	}
-	g := must(NewGroups([]*Expr{Column(0, Type{Kind: BigInt})}, schema))
-	groups := must(g.Find(nil, b, All(2*n)))
-	for i := range n {
-		if g.Len() != n || groups[i] != groups[i+n] {
-			t.Fatalf("%d has the groups %d and %d, of %d", i, groups[i], groups[i+n], g.Len())
+	number := Column(0, Type{Kind: BigInt})
+	text := must(Cast(number, Type{Kind: Varchar}))
+	for _, e := range []*Expr{number, text} {
+		g := must(NewGroups([]*Expr{e}, schema))
+		groups := must(g.Find(nil, b, All(2*n)))
+		for i := range n {
+			if g.Len() != n || groups[i] != groups[i+n] {
+				t.Fatalf("%v %d has the groups %d and %d, of %d", e.Type, i, groups[i], groups[i+n], g.Len())
+			}
 		}
 	}
 }
