@@ -3,6 +3,8 @@ package lockstep
 import (
 	"context"
 
+	"lockstep/internal/net/route"
+	"lockstep/internal/proto/control"
 	"lockstep/internal/proto/wire"
 )
 
@@ -26,4 +28,13 @@ func (r *Round) Serve(h func(ctx context.Context, from Rank, request []byte) (re
 // Only the caller bounds the memory that its replies take, by how much it asks for at once.
 func (r *Round) Call(ctx context.Context, to Rank, request []byte) (reply []byte, err error) {
 	return r.r.Call(ctx, wire.Rank(to), request)
+}
+
+// GridColumns returns how many ranks stand in each row of [TopologyGrid], in order, or zero in another topology.
+// A call within a row or a column crosses one link, and any other two.
+func (r *Round) GridColumns() int {
+	if r.r.Settings.Topology != control.Grid {
+		return 0
+	}
+	return int(route.NewTopology(r.Ranks(), true).Columns)
 }

@@ -35,6 +35,9 @@ const (
 	Fill   Kind = 'f'
 	Lookup Kind = 'l'
 	Sample Kind = 's'
+	// These carry others: see merged.go.
+	toCorner   Kind = 'c'
+	fromCorner Kind = 'm'
 )
 
 // A Handler answers requests, which it gets without their Kind. It may run twice for one. Its error is that of its own rank's step.
@@ -44,9 +47,12 @@ type Handler func(ctx context.Context, from int, request []byte) (reply []byte, 
 type Asker struct {
 	// Planned is how long the round should take. It is set before the first request.
 	Planned time.Duration
+	// Columns is the width of the grid, if calls are forwarded at its corners. It is set before the first request is made or served.
+	Columns int
 
 	round    Round
 	handlers map[Kind]Handler
+	corner   corner
 
 	mu       sync.Mutex
 	waiting  []*Request
@@ -59,7 +65,9 @@ type Asker struct {
 
 // New returns the Asker of a round.
 func New(r Round) *Asker {
-	return &Asker{round: r, handlers: map[Kind]Handler{}, late: map[int]bool{}, copies: map[cause]*tally{}}
+	a := &Asker{round: r, corner: corner{topics: map[Topic]*topic{}}, late: map[int]bool{}, copies: map[cause]*tally{}}
+	a.handlers = map[Kind]Handler{toCorner: a.serveBundle, fromCorner: a.serveBatch}
+	return a
 }
 
 // Rank returns this rank.

@@ -21,6 +21,10 @@ const (
 	checksPerTick = 128
 )
 
+func most(of int) int { return (2*of + 2) / 3 }
+
+func patienceFor(open int) time.Duration { return Patience * time.Duration(max(open, few)) / few }
+
 // A Group is requests that should take about equally long.
 type Group struct {
 	// Effort is how long a second server needs for what the first has at hand, if each request costs that anew.
@@ -39,7 +43,7 @@ type Group struct {
 
 // Group begins a group of so many requests. work names them in the record of second copies.
 func (a *Asker) Group(work string, requests int) *Group {
-	return &Group{asker: a, work: work, lacking: (2*requests + 2) / 3, open: requests}
+	return &Group{asker: a, work: work, lacking: most(requests), open: requests}
 }
 
 // Answered counts a request that has all its pages. It reports whether that makes most of them.
@@ -60,7 +64,7 @@ func (q *Request) why() Why {
 	if why := g.asker.doubt(rank); why == Missing || why != "" && waited >= g.Effort {
 		return why
 	}
-	limit := g.took + max(g.took, g.Effort, Patience*time.Duration(max(g.open, few))/few)
+	limit := g.took + max(g.took, g.Effort, patienceFor(g.open))
 	if g.lacking > 0 && q.timeouts == 0 {
 		limit = Unsure*limit + min(g.asker.Planned, longestTurn)
 	}

@@ -198,8 +198,9 @@ func (q *Request) asks(ctx context.Context, n, rank int, why Why) context.Contex
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	if q.count(); n == len(q.servers) {
-		q.servers, q.askedAt, q.told, q.late = append(q.servers, server{rank: rank}), q.waited, false, ""
+		q.servers, q.told, q.late = append(q.servers, server{rank: rank}), false, ""
 		if n > 0 {
+			q.askedAt = q.waited
 			c := cause{q.group.work, q.servers[0].rank, why}
 			if a.copies[c] == nil {
 				a.copies[c] = &tally{}

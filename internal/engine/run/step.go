@@ -118,7 +118,7 @@ func (s *step) open() (err error) {
 	}
 	s.newcomer = s.LostLimit > 0 && s.round.Elapsed() > s.LostLimit || s.round.Replaying() && !s.ThroughStore
 	s.fetcher = scan.Fetcher{Room: s.Sizes.Prefetch, LinkRate: s.round.LinkRate(), LinkBurst: s.round.LinkBurst()}
-	s.asker.Planned = s.Takes
+	s.asker.Planned, s.asker.Columns = s.Takes, s.round.GridColumns()
 	s.result.Done = make([]plan.Done, len(s.Work))
 	return s.openQuery()
 }

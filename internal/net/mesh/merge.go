@@ -100,6 +100,7 @@ func (c *corner) send(l *link, f routedFrame, shortOfCredit bool) {
 	mayWait := false
 	switch {
 	case l != c.routes.direct(l.peer) || c.roster.corners() == nil:
+	case f.Kind.IsOfCall() && f.source == nil && l.peer.Rank == f.To.Rank && l.out.merger.held == 0: // It is for a neighbour, and only joins others.
 	case f.Kind.IsOfCall() || f.Kind >= wire.FirstLinkKind:
 		mayWait = l.out.merger.addCall(&f, c.calls.next(c.roster.Columns, c.now), c.now)
 	case turnsHere && (f.Kind == wire.Data || f.Kind == wire.Offer):

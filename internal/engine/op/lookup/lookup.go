@@ -165,8 +165,58 @@ func (l *Lookup) ask(ctx context.Context, streams []*stream) error {
 	l.waves++
 	siblings := l.Asker.Group("answers", len(streams))
 	running, ctx := errgroup.WithContext(ctx)
+	if l.merges(streams) {
+		running.Go(func() error { return l.askMerged(ctx, running, siblings, streams) })
+		return running.Wait()
+	}
 	for _, s := range streams {
-		running.Go(func() error { return s.run(ctx, siblings) })
+		running.Go(func() error { return s.run(ctx, siblings, siblings.Request()) })
 	}
 	return running.Wait()
+}
+
+// keyAnswerBytes is about the size of one key's answer.
+func (l *Lookup) keyAnswerBytes() float64 {
+	if l.needsRows() {
+		return l.Buckets.Set.RowBytes + placeBytes
+	}
+	return placeBytes
+}
+
+// merges reports whether a wave's answers should be small enough to merge. A corner holds as many as an asker does, so they must leave it room.
+func (l *Lookup) merges(streams []*stream) bool {
+	keys := 0
+	for _, s := range streams {
+		keys += len(s.numbers)
+	}
+	return l.Asker.Merges() && float64(keys)*(l.keyAnswerBytes()+keyBytes) <= float64(len(streams)*min(ask.SmallReply, l.page/2))
+}
+
+// askMerged asks for each stream's first page in bundles, and runs those that need more.
+func (l *Lookup) askMerged(ctx context.Context, running *errgroup.Group, siblings *ask.Group, streams []*stream) (err error) {
+	questions, requests, limit := make([]question, len(streams)), make([]ask.Parcel, len(streams)), min(l.page, ask.LargestMerged)
+	for i, s := range streams {
+		if questions[i], err = s.next(s.keysFor(limit), limit, false); err != nil {
+			return err
+		}
+		requests[i] = ask.Parcel{Rank: s.Owner, Data: questions[i].data}
+	}
+	topic := ask.Topic{Kind: ask.Lookup, Number: uint64(l.link)<<32 | uint64(l.waves)}
+	return siblings.Merged(ctx, topic, requests, func(i int, asking *ask.Request, data []byte) error {
+		s, q := streams[i], questions[i]
+		if data != nil {
+			r, err := check(data, s.Owner, checksum(q.data[1:]))
+			if err == nil {
+				err = s.take(ctx, q, []answer{{q.numbers, r}}, true)
+			}
+			if err == nil && s.isAnswered() {
+				siblings.Answered(asking)
+				return nil
+			} else if err != nil && !errors.Is(err, ask.ErrDeclined) {
+				return err
+			}
+		}
+		running.Go(func() error { return s.run(ctx, siblings, asking) })
+		return nil
+	})
 }

@@ -66,11 +66,11 @@ func (l *Lookup) exchange(ctx context.Context, streams []*stream) error {
 func (x *exchange) request(ctx context.Context, out *lockstep.Sender) error {
 	for _, s := range x.streams {
 		for first := true; first || s.sent < len(s.numbers); first = false {
-			q, _, fresh, err := s.next(len(s.numbers), true)
+			q, err := s.next(len(s.numbers), s.page, true)
 			if err != nil {
 				return err
 			}
-			s.sent, x.open[s.Owner] = s.sent+fresh, append(x.open[s.Owner], pending{s, q.numbers, checksum(q.data[1:])})
+			s.sent, x.open[s.Owner] = s.sent+q.fresh, append(x.open[s.Owner], pending{s, q.numbers, checksum(q.data[1:])})
 			if err := out.Send(ctx, lockstep.Rank(s.Owner), q.data[1:]); err != nil {
 				return err
 			}

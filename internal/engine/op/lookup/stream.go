@@ -33,6 +33,8 @@ type stream struct {
 	// again are the keys that a page had no room to answer, and got has the rows so far of those that were begun.
 	again []int32
 	got   map[int32]int32
+	// most is how many keys the next page should have, going by the last.
+	most int
 	// declined is called if a server declines the page that is under way.
 	declined func()
 }
@@ -41,6 +43,8 @@ type stream struct {
 type question struct {
 	numbers []int32
 	data    []byte
+	// Of all its keys, so many are asked again and so many are new.
+	again, fresh int
 }
 
 // An answer is a question's keys and the reply.
@@ -62,12 +66,12 @@ func (s *stream) question(q request, numbers []int32) (question, error) {
 	}
 	q.Asked = uint32(len(numbers))
 	data, err := q.marshal()
-	return question{numbers, data}, err
+	return question{numbers: numbers, data: data}, err
 }
 
-// next returns the owner's next question, of at most so many keys, and how many of them are asked again and how many are new.
-func (s *stream) next(most int, insists bool) (_ question, again, fresh int, _ error) {
-	again = min(len(s.again), most)
+// next returns the owner's next question, of at most so many keys and for about so many bytes.
+func (s *stream) next(most, limit int, insists bool) (question, error) {
+	again := min(len(s.again), most)
 	numbers := s.numbers[s.sent:min(s.sent+most-again, len(s.numbers))]
 	if again > 0 {
 		numbers = slices.Concat(s.again[:again], numbers)
@@ -77,23 +81,28 @@ func (s *stream) next(most int, insists bool) (_ question, again, fresh int, _ e
 	keys, rest := s.keys.Marshal((*scratch)[:0], numbers, s.Sizes.Message)
 	*scratch = keys
 	again = min(again, len(numbers)-len(rest))
-	fresh = len(numbers) - len(rest) - again
-	q := request{header: s.header(s.Span, s.page), keys: keys}
+	fresh := len(numbers) - len(rest) - again
+	q := request{header: s.header(s.Span, limit), keys: keys}
 	q.Offset, q.End, q.Insists = uint32(s.sent), uint32(s.sent+fresh), insists
 	asking, err := s.question(q, numbers[:again+min(fresh, max(s.asked-s.sent, 0))])
-	return asking, again, fresh, err
+	asking.again, asking.fresh = again, fresh
+	return asking, err
 }
 
 // aim is the part of a page that the answers to a request should fill, so that few keys have to be sent again.
 const aim = 0.8
 
-func (s *stream) run(ctx context.Context, siblings *ask.Group) error {
-	asking, insists, most := siblings.Request(), false, len(s.numbers)
+// keysFor returns how many keys a first request should have, if its answer may have so many bytes.
+func (s *stream) keysFor(limit int) int {
 	if s.needsRows() {
-		most = int(aim*float64(s.page)/(s.Buckets.Set.RowBytes+placeBytes)) + 1
+		return int(aim*float64(limit)/s.keyAnswerBytes()) + 1
 	}
-	for {
-		q, again, fresh, err := s.next(most, insists)
+	return len(s.numbers)
+}
+
+func (s *stream) run(ctx context.Context, siblings *ask.Group, asking *ask.Request) error {
+	for insists := false; ; {
+		q, err := s.next(cmp.Or(s.most, s.keysFor(s.page)), s.page, insists)
 		if err != nil {
 			return err
 		}
@@ -104,28 +113,31 @@ func (s *stream) run(ctx context.Context, siblings *ask.Group) error {
 		} else if err != nil {
 			return err
 		}
-		if byOwner && s.told == s.sent {
-			s.told += fresh
-			s.heard = s.told == len(s.numbers)
-		}
-		s.again, s.sent = s.again[again:], s.sent+fresh
-		if most, err = s.take(ctx, answers); err != nil {
+		if err := s.take(ctx, q, answers, byOwner); err != nil {
 			return err
 		}
-		if s.sent == len(s.numbers) && len(s.again) == 0 {
+		if s.isAnswered() {
 			siblings.Answered(asking)
 			return s.tell()
 		}
 	}
 }
 
-// take collects the answers to a page. It returns how many keys the next should have.
-func (s *stream) take(ctx context.Context, answers []answer) (most int, err error) {
+// isAnswered reports whether no page need follow the last.
+func (s *stream) isAnswered() bool { return s.sent == len(s.numbers) && len(s.again) == 0 }
+
+// take collects the answers to a page.
+func (s *stream) take(ctx context.Context, q question, answers []answer, byOwner bool) error {
+	if byOwner && s.told == s.sent {
+		s.told += q.fresh
+		s.heard = s.told == len(s.numbers)
+	}
+	s.again, s.sent = s.again[q.again:], s.sent+q.fresh
 	var again []int32
 	keys, size := 1, 1
 	for _, a := range answers {
 		if err := s.collect(ctx, a.numbers, a.reply); err != nil {
-			return 0, err
+			return err
 		}
 		again, keys, size = append(again, a.numbers[a.Done:]...), keys+int(a.Done), size+int(a.Size)
 		if a.Rows > 0 {
@@ -136,7 +148,8 @@ func (s *stream) take(ctx context.Context, answers []answer) (most int, err erro
 		}
 	}
 	s.again = append(again, s.again...)
-	return max(int(aim*float64(s.page)*float64(keys)/float64(size)), place.Cut), nil
+	s.most = max(int(aim*float64(s.page)*float64(keys)/float64(size)), place.Cut)
+	return nil
 }
 
 // ask gets a page from the owner, or else from the second servers of its buckets.
@@ -262,8 +275,8 @@ func (s *stream) tell() error {
 	}
 	var requests [][]byte
 	for s.sent, s.asked = s.told, 0; requests == nil || s.sent < len(s.numbers); {
-		q, _, fresh, err := s.next(len(s.numbers), true)
-		if s.sent, requests = s.sent+fresh, append(requests, q.data); err != nil {
+		q, err := s.next(len(s.numbers), s.page, true)
+		if s.sent, requests = s.sent+q.fresh, append(requests, q.data); err != nil {
 			return err
 		}
 	}

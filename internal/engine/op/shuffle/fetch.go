@@ -2,6 +2,7 @@ package shuffle
 
 import (
 	"context"
+	"slices"
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
@@ -19,11 +20,17 @@ func (f *Filling) Fetch(ctx context.Context, buckets split.Span, each func(morse
 	f.Start()
 	g := f.newFetch(buckets, each)
 	running, ctx := errgroup.WithContext(ctx)
+	var makers []int
 	for i := range f.Morsels {
 		// Each rank begins with the next, so that they do not all turn to the same maker.
-		if maker := (f.asker.Rank() + 1 + i) % len(f.Morsels); f.Morsels[maker] > 0 {
+		if maker := (f.asker.Rank() + 1 + i) % len(f.Morsels); g.merges(maker) {
+			makers = append(makers, maker)
+		} else if f.Morsels[maker] > 0 {
 			g.follow(ctx, running, maker)
 		}
+	}
+	if makers != nil {
+		running.Go(func() error { return g.askMerged(ctx, running, makers) })
 	}
 	err := running.Wait()
 	return g.count, err
@@ -37,6 +44,8 @@ type fetch struct {
 	large     *semaphore.Weighted
 	largeSize int64
 	tiers     []tier
+	// small says that replies should be worth merging. A corner holds as many as a fetcher does, so they must leave it room.
+	small bool
 
 	giving chan struct{} // has a token while each is called, so that makers take turns
 	each   func(morsel int64, piece []byte) error
@@ -74,6 +83,7 @@ func (f *Filling) newFetch(buckets split.Span, each func(int64, []byte) error) *
 	limit := min(even/int64(max(makers, 1)), largestPage)
 	g := &fetch{Filling: f, each: each, giving: make(chan struct{}, 1), largeSize: large}
 	g.request = request{Fill: f.ID, Partition: uint16(buckets.From / place.Cut), Buckets: mask((1<<buckets.Rows() - 1) << (buckets.From % place.Cut)), Limit: uint32(limit)}
+	g.small = f.asker.Merges() && g.Buckets == whole && f.Bytes > 0 && f.Bytes <= float64(makers*f.Set.Partitions)*float64(min(ask.SmallReply, limit/2))
 	g.large = semaphore.NewWeighted(g.largeSize)
 	for range tiers {
 		siblings := f.asker.Group(f.Name, makers)
@@ -81,6 +91,46 @@ func (f *Filling) newFetch(buckets split.Span, each func(int64, []byte) error) *
 		g.tiers = append(g.tiers, tier{siblings, make(chan struct{})})
 	}
 	return g
+}
+
+// merges reports whether the request for a maker's morsel is worth merging.
+func (g *fetch) merges(maker int) bool {
+	_, away := slices.BinarySearch(g.Away, maker)
+	return g.small && len(g.tiers) == 1 && g.Morsels[maker] == 1 && !away
+}
+
+// askMerged asks for the first page of some makers' only morsels in bundles, and goes on to fetch those that have more.
+func (g *fetch) askMerged(ctx context.Context, running *errgroup.Group, makers []int) error {
+	first := func(maker int) request {
+		q := g.firstOf(maker, 0)
+		q.Limit = min(q.Limit, ask.LargestMerged)
+		return q
+	}
+	requests := make([]ask.Parcel, len(makers))
+	for i, maker := range makers {
+		requests[i] = ask.Parcel{Rank: maker, Data: first(maker).marshal()}
+	}
+	return g.tiers[0].siblings.Merged(ctx, ask.Topic{Kind: ask.Fill, Number: g.ID}, requests, func(i int, asking *ask.Request, data []byte) error {
+		next := first(makers[i])
+		if data != nil {
+			p, err := next.check(makers[i], data)
+			if err == nil {
+				err = g.give(p, asking, g.tiers)
+			}
+			if next = p.Next; err != nil || p.State != more {
+				return err
+			}
+		}
+		running.Go(func() error { return g.morsel(ctx, next, asking, g.tiers) })
+		return nil
+	})
+}
+
+// firstOf returns the request for the first page of a maker's nth morsel.
+func (g *fetch) firstOf(maker, n int) request {
+	q := g.request
+	q.Maker, q.N = uint16(maker), uint16(n)
+	return q
 }
 
 // follow fetches a first maker's morsels. It turns to the next when it has one, or has most of that one's siblings. So
@@ -91,7 +141,7 @@ func (g *fetch) follow(ctx context.Context, running *errgroup.Group, maker int) 
 		for n, t := range g.tiers[:last] {
 			fetched := make(chan struct{})
 			running.Go(func() error {
-				err := g.answer(ctx, maker, n, g.tiers[n:n+1])
+				err := g.morsel(ctx, g.firstOf(maker, n), t.siblings.Request(), g.tiers[n:n+1])
 				if err == nil {
 					close(fetched)
 				}
@@ -104,22 +154,8 @@ func (g *fetch) follow(ctx context.Context, running *errgroup.Group, maker int) 
 				return ctx.Err()
 			}
 		}
-		return g.answer(ctx, maker, last, g.tiers[last:])
+		return g.morsel(ctx, g.firstOf(maker, last), g.tiers[last].siblings.Request(), g.tiers[last:])
 	})
-}
-
-// answer fetches a morsel, and counts it as its maker's answer in some tiers.
-func (g *fetch) answer(ctx context.Context, maker, n int, tiers []tier) error {
-	asked, err := g.morsel(ctx, maker, n)
-	if err != nil {
-		return err
-	}
-	for _, t := range tiers {
-		if t.siblings.Answered(asked) {
-			close(t.most)
-		}
-	}
-	return nil
 }
 
 // makersOf places the nth morsel of a first maker like a bucket of its partition, so that each has another second maker. Neighbouring
@@ -132,33 +168,31 @@ func (f *Filling) makersOf(maker, n int) (_ place.Servers, bucket int) {
 	return place.Servers{Buckets: ranks * place.Cut, Ranks: ranks, Away: f.Away}, maker*place.Cut + 7*n%place.Cut
 }
 
-// morsel fetches one, page by page, and returns its request.
-func (g *fetch) morsel(ctx context.Context, maker, n int) (*ask.Request, error) {
-	makers, morsel := g.makersOf(maker, n)
-	asking, q := g.tiers[n].siblings.Request(), g.request
-	q.Maker, q.N = uint16(maker), uint16(n)
+// morsel fetches one from a request on, page by page.
+func (g *fetch) morsel(ctx context.Context, q request, asking *ask.Request, tiers []tier) error {
+	makers, morsel := g.makersOf(int(q.Maker), int(q.N))
 	tries := ask.Each(makers.Of(morsel), func(ctx context.Context, rank int) (page, error) { return g.call(ctx, rank, q) })
 	for {
 		var extra int64
-		if q.Limit > g.Limit {
+		if q.Limit = max(q.Limit, g.Limit); q.Limit > g.Limit {
 			extra = min(int64(q.Limit), g.largeSize)
 			if err := g.large.Acquire(ctx, extra); err != nil {
-				return nil, err
+				return err
 			}
 		}
 		p, err := ask.Page(ctx, asking, tries)
 		if err == nil {
-			err = g.give(p)
+			err = g.give(p, asking, tiers)
 		}
 		if g.large.Release(extra); err != nil || p.State != more {
-			return asking, err
+			return err
 		}
 		q = p.Next
-		q.Limit = max(q.Limit, g.Limit)
 	}
 }
 
-func (g *fetch) give(p page) error {
+// give passes a page on. A morsel's last counts as its maker's answer in some tiers.
+func (g *fetch) give(p page, asked *ask.Request, tiers []tier) error {
 	if p.State == refused {
 		return ErrRefused
 	}
@@ -168,6 +202,11 @@ func (g *fetch) give(p page) error {
 	for _, piece := range p.pieces {
 		if g.failed == nil {
 			g.failed = g.each(p.Morsel, piece)
+		}
+	}
+	for _, t := range tiers {
+		if p.State != more && g.failed == nil && t.siblings.Answered(asked) {
+			close(t.most)
 		}
 	}
 	return g.failed

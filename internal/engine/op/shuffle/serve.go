@@ -76,10 +76,20 @@ func (f *Filling) call(ctx context.Context, rank int, q request) (p page, err er
 	if rank == f.asker.Rank() {
 		return f.page(ctx, q, true)
 	}
-	data, _ := binary.Append([]byte{ask.Fill}, binary.LittleEndian, q)
-	if data, err = f.asker.Call(ctx, rank, data); err != nil {
+	data, err := f.asker.Call(ctx, rank, q.marshal())
+	if err != nil {
 		return p, err
 	}
+	return q.check(rank, data)
+}
+
+func (q request) marshal() []byte {
+	data, _ := binary.Append([]byte{ask.Fill}, binary.LittleEndian, q) // It has a fixed size.
+	return data
+}
+
+// check returns the page that a rank has replied with.
+func (q request) check(rank int, data []byte) (p page, err error) {
 	p, err = parsePage(data)
 	if q.Piece, q.Sum, q.Limit = p.Next.Piece, p.Next.Sum, p.Next.Limit; err == nil && q != p.Next {
 		err = fmt.Errorf("rank %d has sent other rows than it was asked for", rank)

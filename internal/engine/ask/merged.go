@@ -1,0 +1,76 @@
+package ask
+
+import (
+	"context"
+	"encoding/binary"
+	"slices"
+	"time"
+)
+
+// When every rank has a small request for every other, a call for each pair costs far more than it carries. So on the grid an asker
+// gives all of its requests for one column to a corner there, as one bundle. The corner merges its row's bundles into one call
+// for each server, and divides the replies again. A rank's calls then grow with the square root of the ranks.
+//
+// That is only a first try. A corner gives up on a server that is overdue, and an asker on a corner. Those requests are then made
+// one by one, as any others. Only they show who is late. See journal/merged-requests.md.
+const (
+	// Requests are worth merging if replies should have SmallReply bytes at most.
+	SmallReply = 16 << 10
+	// LargestMerged is the most that such a request may have, and should ask for. A reply of twice that is not passed on.
+	LargestMerged = 2 * SmallReply
+)
+
+// A Parcel is a request or a reply, with its server or, on the way from a corner, its asker.
+type Parcel struct {
+	Rank int
+	Data []byte
+}
+
+// A Topic is the same for the requests that ranks make at one point of their work. A server answers those one after
+// another, so the answer to none may depend on another's being received.
+type Topic struct {
+	Kind   Kind
+	Number uint64
+}
+
+// Merges reports whether small requests are worth merging.
+func (a *Asker) Merges() bool { return a.Columns > 1 }
+
+// Merged tries to get the first page of some of the group's requests, in bundles. It calls each once for every one, from the caller's
+// goroutine, with the Request to go on with. If reply is nil, that page must still be asked for.
+func (g *Group) Merged(ctx context.Context, topic Topic, requests []Parcel, each func(i int, q *Request, reply []byte) error) error {
+	a := g.asker
+	byColumn := make([]*bundle, a.Columns) // beginning with the next
+	for i, r := range requests {
+		if r.Rank == a.Rank() || len(r.Data) > LargestMerged || a.Late(r.Rank) {
+			if err := each(i, g.Request(), nil); err != nil {
+				return err
+			}
+			continue
+		}
+		b := &byColumn[(r.Rank+a.Columns-1-a.Rank()%a.Columns)%a.Columns]
+		if *b == nil {
+			*b = &bundle{}
+		}
+		(*b).add(i, r)
+	}
+	bundles := slices.DeleteFunc(byColumn, func(b *bundle) bool { return b == nil })
+	for _, b := range bundles {
+		b.to = a.cornerFor(b.parcels)
+	}
+	head := binary.LittleEndian.AppendUint64([]byte{toCorner, topic.Kind}, topic.Number)
+	return a.callAll(ctx, head, bundles, 1, func(i int, reply []byte, took time.Duration) error {
+		return each(i, &Request{group: g, waited: took, byPeer: reply != nil}, reply)
+	})
+}
+
+// cornerFor returns the corner for some requests of one column. It is this rank or one of the servers, so that
+// the asker depends on nobody else: the one in its own row, or else in the next that has one.
+func (a *Asker) cornerFor(requests []Parcel) int {
+	column := a.Rank() % a.Columns
+	if requests[0].Rank%a.Columns == column {
+		return a.Rank()
+	}
+	distance := func(p Parcel) int { return (p.Rank - (a.Rank() - column) + a.Ranks()) % a.Ranks() }
+	return slices.MinFunc(requests, func(p, q Parcel) int { return distance(p) - distance(q) }).Rank
+}
