@@ -278,3 +278,18 @@ func TestAWorkerIsNotSilentForAGapThatManyHaveComeBackFrom(t *testing.T) {
 		}
 	}
 }
+
+func TestTheMoreWorkersAreLateTheLongerItTakesToBeSilent(t *testing.T) {
+	for _, test := range []struct{ late, afterSeconds, silent int }{{8, 1, 8}, {16, 1, 0}, {16, 2, 16}} {
+		d := newJob(t, 100, true).Detector
+		for second := range test.afterSeconds {
+			d.SetClock(time.Duration(second+1) * time.Second)
+			for r := test.late; r < 100; r++ {
+				d.Watch(wire.Peer{Rank: wire.Rank(r), Incarnation: 1})
+			}
+		}
+		if got := d.Silent(); len(got) != test.silent {
+			t.Errorf("%+v: %v are silent", test, got)
+		}
+	}
+}

@@ -33,6 +33,8 @@ const (
 	lapsePeriod = time.Minute
 	// It is load if one in loadedOneIn workers has been late, and at least leastLoaded. Any may then be loadFactor times as late.
 	loadedOneIn, leastLoaded, loadFactor = 20, 3, 3
+	// Many are seldom late at once for a cause of their own. So beyond eight, each adds this to what all are excused.
+	gapPerLate = control.HeartbeatInterval / 4
 )
 
 // delays has the longest gap between any worker's messages, in this delayPeriod and
@@ -67,7 +69,7 @@ func (d *Detector) Late(r wire.Rank) bool {
 func (d *Detector) Silent() (ranks []wire.Rank) {
 	watched, excused := 0, sync.OnceValue(d.gapUnderLoad)
 	for r, w := range d.watched {
-		if watched++; d.Late(r) && (d.now-w.spokeAt > excused() || d.now-w.ackedAt > doubtAfter) {
+		if watched++; d.Late(r) && (d.now-w.spokeAt > excused() || w.lapse > doubtAfter) {
 			ranks = append(ranks, r)
 		}
 	}
@@ -77,19 +79,22 @@ func (d *Detector) Silent() (ranks []wire.Rank) {
 	return ranks
 }
 
-// gapUnderLoad returns how long a healthy worker may be silent, going by the gaps that many have lately come back from.
+// gapUnderLoad returns how long a healthy worker may be silent, going by how many are Late, and by the gaps that many have lately come back from.
 // A silent rank's work is done again by others. If load were taken for silence, that would add to the load, and silence more.
 func (d *Detector) gapUnderLoad() time.Duration {
 	var gaps []time.Duration
-	for _, w := range d.watched {
-		gaps = append(gaps, w.delays.longest())
+	var together time.Duration
+	for r, w := range d.watched {
+		if gaps = append(gaps, w.delays.longest()); d.Late(r) {
+			together += gapPerLate
+		}
 	}
 	many := max(leastLoaded, len(gaps)/loadedOneIn)
 	if many > len(gaps) {
 		return 0
 	}
 	slices.Sort(gaps)
-	return control.HeartbeatInterval + loadFactor*(gaps[len(gaps)-many]-control.HeartbeatInterval)
+	return max(together, control.HeartbeatInterval+loadFactor*(gaps[len(gaps)-many]-control.HeartbeatInterval))
 }
 
 // Probed notes the result of control.Silence for a rank. A message that

@@ -269,15 +269,26 @@ func (s *Server) standIn(buckets split.Span) *holding {
 	return h
 }
 
+// awaitTurn takes a token of refetching, and reports whether it has had to wait. Among many ranks the own fill comes first, for a while:
+// until that is in, the owner's is hardly overdue.
+func (s *Server) awaitTurn() (waited bool) {
+	const manyRanks, waitPerRank = 64, 10 * time.Millisecond
+	if waited = s.Layout.Ranks > manyRanks && !s.filled.ended(); waited {
+		ctx, cancel := context.WithTimeout(s.ctx, waitPerRank*time.Duration(s.Layout.Ranks-manyRanks))
+		defer cancel()
+		_ = s.filled.wait(ctx)
+	}
+	waited = waited || len(s.refetching) == cap(s.refetching)
+	s.refetching <- struct{}{} // Those who have the tokens end with the round.
+	return waited
+}
+
 // copy fills the table of another rank's buckets: from the store as far as they are there, and otherwise from the makers.
 func (s *Server) copy(h *holding) error {
 	owner := s.Layout.Owner(int(h.buckets.From))
 	share, posted, err := s.about(owner)
 	if err == nil && s.fills(h.buckets) && !posted.OK {
-		select {
-		case s.refetching <- struct{}{}:
-		default:
-			s.refetching <- struct{}{} // Those who have the tokens end with the round.
+		if s.awaitTurn() {
 			share, posted, err = s.about(owner)
 		}
 		if err == nil && !posted.OK {
