@@ -171,7 +171,7 @@ func (g generator) attempt(f family, depth int) (string, *expr.Expr, error) {
 		infix(g.word("+ -"), times, pick(g.Rand, integers, times))
 	default:
 		name, parameters := g.word("BOOLEAN TINYINT SMALLINT INT BIGINT HUGEINT UTINYINT UINTEGER UBIGINT DECIMAL DECIMAL DECIMAL FLOAT DOUBLE TEXT TEXT BLOB UUID "+
-			"DATE DATE TIMESTAMP TIMESTAMP_NS TIMESTAMPTZ TIME"), []int{}
+			"DATE DATE TIMESTAMP TIMESTAMP_NS TIMESTAMPTZ TIMESTAMPTZ_NS TIME"), []int{}
 		if digits := 1 + g.IntN(38); name == "DECIMAL" {
 			parameters = []int{digits, g.IntN(1 + g.IntN(digits+1))}
 		}

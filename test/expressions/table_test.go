@@ -55,6 +55,7 @@ var columns = [][2]string{
 	{"STRUCT(contig VARCHAR, pos INTEGER)", "{contig: chr1, pos: 1}|{contig: chr1, pos: 2}|{contig: NULL, pos: 1}|{contig: a, pos: NULL}"},
 	{"STRUCT(contig VARCHAR, pos DOUBLE)", "{contig: chr1, pos: 1}|{contig: chr1, pos: nan}|{contig: NULL, pos: NULL}"},
 	{"STRUCT(xs DECIMAL(22,2)[], s STRUCT(d DATE))[]", "[]|[NULL]|[{xs: [1.5,NULL], s: {d: 2024-02-29}},{xs: NULL, s: NULL}]|[{xs: [], s: {d: NULL}},{xs: [99999999999999999999], s: NULL}]"},
+	{"TIMESTAMPTZ_NS", "2024-02-29|2024-02-29 12:30:45.123456789+02|1969-12-31 23:59:59.9999995|2262-01-01|infinity"},
 }
 
 const tableRows = 60

@@ -17,8 +17,9 @@ var signatures = map[Op][][]Kind{
 	OpAdd: {
 		{Date, Date, Integer}, {Date, Integer, Date}, {Timestamp, Timestamp, Interval}, {Timestamp, Interval, Timestamp},
 		{TimestampTZ, TimestampTZ, Interval}, {TimestampTZ, Interval, TimestampTZ}, {TimestampNS, TimestampNS, Interval}, {TimestampNS, Interval, TimestampNS},
+		{TimestampTZNS, TimestampTZNS, Interval}, {TimestampTZNS, Interval, TimestampTZNS},
 	},
-	OpSubtract:    {{BigInt, Date, Date}, {Date, Date, Integer}, {Timestamp, Timestamp, Interval}, {TimestampTZ, TimestampTZ, Interval}, {TimestampNS, TimestampNS, Interval}},
+	OpSubtract:    {{BigInt, Date, Date}, {Date, Date, Integer}, {Timestamp, Timestamp, Interval}, {TimestampTZ, TimestampTZ, Interval}, {TimestampNS, TimestampNS, Interval}, {TimestampTZNS, TimestampTZNS, Interval}},
 	OpLike:        {{Boolean, Varchar, Varchar}},
 	"length":      {{BigInt, Varchar}},
 	"lower":       {{Varchar, Varchar}},

@@ -77,7 +77,7 @@ func widens(from, to Kind) bool {
 	case from.isNumber():
 		return to.isNumber() && to > from && (from.isUnsigned() || !to.isUnsigned())
 	}
-	return (from == Date || from == Timestamp) && to.hasDate() && to > from
+	return (from == Date || from == Timestamp || from == TimestampTZ) && to.hasDate() && to > from
 }
 
 // never is the cost of a cast that is not made unasked.

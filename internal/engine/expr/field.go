@@ -61,6 +61,8 @@ func kindOf(l *columnar.Leaf) Kind {
 		return Timestamp
 	case l.Precision > mostDigits, l.Kind == columnar.Time && l.Zoned:
 		return Other
+	case l.Kind == columnar.Timestamp && l.Zoned && l.Unit == 1:
+		return TimestampTZNS
 	case l.Kind == columnar.Timestamp && l.Zoned:
 		return TimestampTZ
 	case l.Kind == columnar.Timestamp && l.Unit == 1:
@@ -148,8 +150,8 @@ func (t Type) elements(name string) []format.SchemaElement {
 		set(format.Int32, &format.DateType{}, deprecated.Date)
 	case Timestamp, TimestampTZ:
 		set(format.Int64, &format.TimestampType{IsAdjustedToUTC: k == TimestampTZ, Unit: micros}, deprecated.TimestampMicros)
-	case TimestampNS:
-		set(format.Int64, &format.TimestampType{Unit: nanos}, none)
+	case TimestampNS, TimestampTZNS:
+		set(format.Int64, &format.TimestampType{IsAdjustedToUTC: k.hasZone(), Unit: nanos}, none)
 	case Time:
 		set(format.Int64, &format.TimeType{Unit: micros}, deprecated.TimeMicros)
 	case TimeNS:

@@ -113,7 +113,7 @@ func appendTime(dst []byte, x int64, k Kind) []byte {
 		}
 		dst = append(dst, ' ')
 	}
-	if dst = t.AppendFormat(dst, "15:04:05.999999999"); k == TimestampTZ {
+	if dst = t.AppendFormat(dst, "15:04:05.999999999"); k.hasZone() {
 		return append(dst, "+00"...)
 	}
 	return dst
@@ -248,8 +248,8 @@ func parseTime(s string, k Kind) (_ int64, ok bool) {
 		return days, ok && max(days, -days) < infinity(Date)
 	case k.isTimeOfDay():
 		return clock % ticksInDay(k), true
-	case k == TimestampTZ:
-		clock -= int64(number(parts[11]+parts[12])*60+number(parts[11]+cmp.Or(parts[13], "0"))) * 60e6
+	case k.hasZone():
+		clock -= int64(number(parts[11]+parts[12])*60+number(parts[11]+cmp.Or(parts[13], "0"))) * 60 * (ticksInDay(k) / secondsInDay)
 	}
 	return ticks(days, ticksInDay(k), clock), true
 }

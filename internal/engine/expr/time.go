@@ -18,7 +18,7 @@ func ticksInDay(k Kind) int64 {
 	switch k {
 	case Date:
 		return 1
-	case TimestampNS, TimeNS:
+	case TimestampNS, TimestampTZNS, TimeNS:
 		return nanosInDay
 	}
 	return microsInDay
@@ -64,7 +64,7 @@ func castTime(x int64, from, to Kind) int64 {
 	switch {
 	case isInfinite(x, from):
 		return (x>>63 | 1) * infinity(to)
-	case have == nanosInDay:
+	case have == nanosInDay && want != nanosInDay:
 		micros, _ := wide(x).shift(-3)
 		x, have = int64(micros.low), microsInDay
 	}
@@ -213,6 +213,9 @@ func extractor(name string) operation {
 				out.nulls()[i] = 1
 			case part == nil && k == Date:
 				out.floats()[i] = float64(x * secondsInDay)
+			case part == nil && k.hasZone(): // DuckDB rounds twice then.
+				millis, micros := floorDivide(civil(x, k).UnixMicro(), 1000)
+				out.floats()[i] = float64(millis)/1e3 + float64(micros)/1e6
 			case part == nil:
 				out.floats()[i] = float64(civil(x, k).UnixMicro()) / 1e6
 			case k == Time && name == "hour": // It can be 24.

@@ -32,6 +32,7 @@ const (
 	Timestamp
 	TimestampNS
 	TimestampTZ // its time zone is UTC
+	TimestampTZNS
 	Time
 	TimeNS
 	Interval // only as a constant that is added or subtracted
@@ -43,7 +44,7 @@ const (
 
 var kindNames = [...]string{
 	"NULL", "BOOLEAN", "TINYINT", "SMALLINT", "INTEGER", "BIGINT", "HUGEINT", "UTINYINT", "USMALLINT", "UINTEGER", "UBIGINT", "DECIMAL", "FLOAT", "DOUBLE",
-	"VARCHAR", "BLOB", "UUID", "DATE", "TIMESTAMP", "TIMESTAMP_NS", "TIMESTAMP WITH TIME ZONE", "TIME", "TIME_NS", "INTERVAL", "STRUCT", "LIST", "MAP", "OPAQUE",
+	"VARCHAR", "BLOB", "UUID", "DATE", "TIMESTAMP", "TIMESTAMP_NS", "TIMESTAMP WITH TIME ZONE", "TIMESTAMPTZ_NS", "TIME", "TIME_NS", "INTERVAL", "STRUCT", "LIST", "MAP", "OPAQUE",
 }
 
 var kindAliases = map[string]Kind{
@@ -59,7 +60,8 @@ func (k Kind) isExact() bool     { return TinyInt <= k && k <= Decimal }
 func (k Kind) isFloat() bool     { return k == Float || k == Double }
 func (k Kind) isNumber() bool    { return TinyInt <= k && k <= Double }
 func (k Kind) isBytes() bool     { return Varchar <= k && k <= UUID || k == Other }
-func (k Kind) hasDate() bool     { return Date <= k && k <= TimestampTZ }
+func (k Kind) hasDate() bool     { return Date <= k && k <= TimestampTZNS }
+func (k Kind) hasZone() bool     { return k == TimestampTZ || k == TimestampTZNS }
 func (k Kind) isTimeOfDay() bool { return k == Time || k == TimeNS }
 func (k Kind) isNested() bool    { return Struct <= k && k <= Map }
 func (k Kind) floatBits() int    { return 32 << (k - Float) }

@@ -41,13 +41,9 @@ func passesOf(calls []sql.Call) (passes []pass) {
 			plain.calls = append(plain.calls, i)
 			continue
 		}
-		counted := c.Arg
-		if c.Filter != nil {
-			counted = must(expr.Case(c.Filter, c.Arg))
-		}
-		at := slices.IndexFunc(passes[:min(len(passes), maxScans)], func(p pass) bool { return p.counted.Equal(counted) })
+		at := slices.IndexFunc(passes[:min(len(passes), maxScans)], func(p pass) bool { return p.counted.Equal(c.Arg) })
 		if at < 0 {
-			at, passes = len(passes), append(passes, pass{counted: counted})
+			at, passes = len(passes), append(passes, pass{counted: c.Arg})
 		}
 		passes[at].calls = append(passes[at].calls, i)
 	}
@@ -59,26 +55,50 @@ func passesOf(calls []sql.Call) (passes []pass) {
 	return passes
 }
 
+// guarded returns the counted value. If that may fail, it is NULL for the rows that pass no call's filter.
+func (p pass) guarded(calls []sql.Call) *expr.Expr {
+	var filters []*expr.Expr
+	for _, c := range pick(calls, p.calls) {
+		if c.Distinct {
+			filters = append(filters, c.Filter)
+		}
+	}
+	if slices.Contains(filters, nil) || !p.counted.MayFail() {
+		return p.counted
+	}
+	var branches []*expr.Expr
+	for _, filter := range filters {
+		branches = append(branches, filter, p.counted)
+	}
+	return must(expr.Case(branches...))
+}
+
 // adoptPass returns a value for each of b's columns. Those of other passes' calls are NULL.
 func (o *optimizer) adoptPass(b *sql.Aggregate, p pass) (n *node, values []*expr.Expr) {
 	n = o.adopt(b.Input, false)
 	groups := o.translateAll(b.Groups)
 	var finer *node
 	if p.counted != nil {
-		finer = o.group(n, append(groups, o.translate(p.counted)))
+		finer = o.group(n, append(groups, o.translate(p.guarded(b.Calls))))
 		n, groups = finer, finer.made[:len(groups)]
 	}
 	n = o.group(n, groups)
 	results := mapped(b.Calls, func(c sql.Call) *expr.Expr { return must(expr.Cast(expr.NullValue(), c.Type)) })
+	zero := must(expr.Number("0"))
 	for _, i := range p.calls {
 		switch c := b.Calls[i]; {
 		case finer == nil:
 			results[i] = o.call(n, rewriteCall(c.Aggregate, o.translate))
 		case c.Distinct:
-			results[i] = o.callOn(n, "count", finer.made[len(groups)])
+			var passes *expr.Expr
+			if c.Filter != nil {
+				passes = o.call(finer, must(expr.NewAggregate("count", nil, o.translate(c.Filter))))
+				passes = must(expr.Call(expr.OpGreater, passes, zero))
+			}
+			results[i] = o.call(n, must(expr.NewAggregate("count", finer.made[len(groups)], passes)))
 		case c.Op == "count":
 			sum := o.callOn(n, "sum", o.call(finer, rewriteCall(c.Aggregate, o.translate)))
-			results[i] = must(expr.Call("coalesce", must(expr.Cast(sum, c.Type)), must(expr.Number("0"))))
+			results[i] = must(expr.Call("coalesce", must(expr.Cast(sum, c.Type)), zero))
 		default:
 			results[i] = o.callOn(n, c.Op, o.call(finer, rewriteCall(c.Aggregate, o.translate)))
 		}

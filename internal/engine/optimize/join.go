@@ -144,9 +144,8 @@ func comparesAsStored(t expr.Type, a, b *columnar.Leaf) bool {
 	switch t.Kind {
 	case expr.Boolean, expr.Varchar, expr.Blob, expr.UUID, expr.Date, expr.Time, expr.TimeNS:
 		return true
-	case expr.Timestamp, expr.TimestampNS, expr.TimestampTZ:
-		rounded := t.Kind != expr.TimestampNS && min(a.Unit, b.Unit) < 1000
-		return a.Kind == columnar.Timestamp && b.Kind == columnar.Timestamp && a.UTC == b.UTC && !rounded
+	case expr.Timestamp, expr.TimestampNS, expr.TimestampTZ, expr.TimestampTZNS: // DuckDB drops the nanoseconds of an INT96.
+		return a.Kind == columnar.Timestamp && b.Kind == columnar.Timestamp && a.UTC == b.UTC
 	}
 	return isExactNumber(t)
 }

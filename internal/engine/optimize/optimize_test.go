@@ -178,7 +178,8 @@ func TestPlans(t *testing.T) {
 		{"a small table is held for its semi join", "SELECT s FROM tiny SEMI JOIN big USING (k)", "(big[k] = tiny[k s]?)"},
 		{"a date is compared as a date", "SELECT k FROM big JOIN mid USING (k) WHERE mid.d < DATE '2024-01-31' + INTERVAL 1 MONTH", "(big[k] = mid[k d; d<cast(cast(cast(2024-01-31))+1 month)].project)"},
 		{"one distinct count takes one pass", "SELECT j, count(DISTINCT k), count(*), max(x) FROM big GROUP BY j", "big[k j x].group.group.compute"},
-		{"two take two", "SELECT count(DISTINCT k), count(DISTINCT j) FROM big", "union(big[k].group.group.compute, big[j].group.group.compute).group"},
+		{"so do two of one value", "SELECT count(DISTINCT k) FILTER (WHERE x > 1), count(DISTINCT k) FROM big", "big[k x].group.group"},
+		{"two values take two", "SELECT count(DISTINCT k), count(DISTINCT j) FROM big", "union(big[k].group.group.compute, big[j].group.group.compute).group"},
 	} {
 		if r := planOf(t, c.text); r.spell(r.Root) != c.want {
 			t.Errorf("%s: the plan is\n%s, not\n%s", c.claim, r.spell(r.Root), c.want)
