@@ -39,6 +39,8 @@ func (c *cutter) prepared(top *Node) bool {
 			c.lowerSort(n)
 		case n.Join != nil && n.Join.Condition != nil && n.Join.decides(skew.Build):
 			lowerCondition(n)
+		case n.Join != nil && c.worthSifting(n):
+			c.sift(n)
 		case n.held() == nil || c.local(n.held()) && c.readOnce(n):
 			continue
 		}

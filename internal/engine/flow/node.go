@@ -96,6 +96,8 @@ type Join struct {
 	FewKeys bool `json:",omitempty"`
 	// Counted says that the rows with and without a partner are to be counted: see Step.Tally. At most one join of a query is.
 	Counted bool `json:",omitempty"`
+	// Selective says that few probe rows are expected to have a partner.
+	Selective bool `json:",omitempty"`
 	// Uncounted are the outcomes that other pieces of a Counted join count. Only this package sets it.
 	Uncounted [2]plan.Unpaired `json:",omitzero"`
 }

@@ -35,9 +35,10 @@ func (o *optimizer) estimated(n *node) *node {
 	return n
 }
 
-// joinRows takes the keys of the table that has fewer to be among the other's, and earlier joins to have dropped keys at random.
+// joinRows also sets matched. It takes the keys of the table that has fewer to be among the other's, and earlier joins to have dropped keys at random.
 func (o *optimizer) joinRows(n *node) float64 {
-	var rows, keys, matched [2]float64
+	var rows, keys [2]float64
+	matched := &n.matched
 	for side, in := range n.inputs {
 		most := in.rows // The parts of a key that come from several tables are seldom independent.
 		for _, s := range o.sources(n.keys[side]) {

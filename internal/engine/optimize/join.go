@@ -14,6 +14,9 @@ import (
 // fewKeys is so few that a wave of probe rows has most of them. A genome has some thousands of contigs.
 const fewKeys = 4096
 
+// A join is selective if at most this part of its probe rows match.
+const selective = 0.25
+
 // A joinInput is one side of a join.
 type joinInput struct {
 	relation
@@ -21,6 +24,7 @@ type joinInput struct {
 	key      []int // fields
 	alone    plan.Unpaired
 	distinct float64 // keys
+	matched  float64 // rows
 }
 
 func (o *optimizer) lowerJoin(n *node, needed []int, padded bool) relation {
@@ -32,7 +36,8 @@ func (o *optimizer) lowerJoin(n *node, needed []int, padded bool) relation {
 	j := &flow.Join{
 		Keys: [2][]int{skew.Build: build.key, skew.Probe: probe.key}, Held: union(mapped(build.given, build.place)),
 		Pairs: n.pairs(), Alone: [2]plan.Unpaired{skew.Build: build.alone, skew.Probe: probe.alone},
-		FewKeys: max(build.distinct, probe.distinct) <= fewKeys && (n.pairs() || len(n.conditions) > 0),
+		Selective: probe.matched <= selective*probe.Rows,
+		FewKeys:   max(build.distinct, probe.distinct) <= fewKeys && (n.pairs() || len(n.conditions) > 0),
 	}
 	held := func(column int) int {
 		if place, ok := build.places[column]; ok {
@@ -90,7 +95,7 @@ func (o *optimizer) joinInputs(n *node, columns []int, padded bool) (sides [2]jo
 		s := &sides[side]
 		s.given = slices.DeleteFunc(slices.Clone(columns), func(c int) bool { return !o.has(in, c) })
 		s.relation = o.lower(in, union(s.given, columnsOf(n.keys[side]...)), padded || n.pads(side))
-		s.distinct = o.distinct(n.keys[side])
+		s.distinct, s.matched = o.distinct(n.keys[side]), n.matched[side]
 		s.alone = plan.Unpaired{Matched: side == left && n.kind == sql.Semi, Unmatched: n.keeps(side)}
 	}
 	var keys [2][]*expr.Expr

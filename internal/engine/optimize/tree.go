@@ -33,7 +33,9 @@ type node struct {
 	// below has the numbers of the nodes that make columns, from this one down.
 	number int
 	below  big.Int
-	rows   float64 // an estimate, once joins are ordered
+	// These are estimates, once joins are ordered: its rows, and those of each input of a join that have a partner.
+	rows    float64
+	matched [2]float64
 
 	scan       *scanned
 	conditions []*expr.Expr // of a scan, a filter or a join. Each is tested on the rows that pass those before it
