@@ -1,4 +1,5 @@
-package query
+// Package prepare takes a query from its text to the planner: it opens the tables, binds, samples and optimizes.
+package prepare
 
 import (
 	"context"
@@ -43,7 +44,8 @@ func parse(encoded []byte) (r *request, err error) {
 	return r, nil
 }
 
-func inputs(ctx context.Context, encoded []byte) ([]lockstep.Input, any, error) {
+// Inputs is a lockstep.Program.Inputs.
+func Inputs(ctx context.Context, encoded []byte) ([]lockstep.Input, any, error) {
 	r, err := parse(encoded)
 	if err != nil {
 		return nil, nil, err
@@ -68,7 +70,18 @@ func bind(ctx context.Context, s *lockstep.Saved) (*request, error) {
 	return r, err
 }
 
-func check(ctx context.Context, s *lockstep.Saved) error {
+// Plan is a lockstep.Program.Plan.
+func Plan(ctx context.Context, s *lockstep.Saved) (*lockstep.Plan, error) {
+	return planner.Front(prepare).Plan(ctx, s)
+}
+
+// Forecast is a lockstep.Program.Forecast.
+func Forecast(ctx context.Context, s *lockstep.Saved) (lockstep.Forecast, error) {
+	return planner.Front(prepare).Forecast(ctx, s)
+}
+
+// Check is a lockstep.Program.Check.
+func Check(ctx context.Context, s *lockstep.Saved) error {
 	_, err := bind(ctx, s)
 	return err
 }
