@@ -40,6 +40,7 @@ func inner(build, probe *Node) *Node {
 
 func drawJoin(r *rand.Rand) *Join {
 	j := &Join{Keys: [2][]int{{r.IntN(2)}, {r.IntN(2)}}, Held: []int{0, 1}, FewKeys: r.IntN(6) == 0}
+	j.Selective = j.Keys[0][0] > j.Keys[1][0]
 	if r.IntN(3) == 0 {
 		j.Condition = below(r.IntN(2), 2+r.IntN(2))
 	}
@@ -181,6 +182,19 @@ func TestSeveralJoinsNeedNoIntermediate(t *testing.T) {
 		if got := labels(t, root, Room{16, 4 * plan.GiB}); got != want {
 			t.Errorf("with tables of %g rows the steps are %q, want %q", rows, got, want)
 		}
+	}
+}
+
+func TestASelectiveJoinIsSiftedByItsBroadcastKeys(t *testing.T) {
+	n := inner(scan(0, 1e5), scan(1, 1e8))
+	n.Join.Alone[skew.Build].Unmatched, n.Join.Fields[skew.Build], n.Join.Selective = true, []int{0, 1}, true
+	room, spooled := Room{8, 1e9}, n.held().Size
+	q, err := New(n, 2, room)
+	if err == nil {
+		err = q.Done([]Size{spooled}, room)
+	}
+	if err != nil || len(q.Step.Probe.Operators) == 0 || q.Step.Sets[q.Step.Probe.Operators[0].Lookup.Set].Whole == nil {
+		t.Errorf("its probe rows are not first looked up in a broadcast: %v", err)
 	}
 }
 

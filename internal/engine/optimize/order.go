@@ -214,7 +214,11 @@ func (o *optimizer) withoutCopies(conditions []*expr.Expr) []*expr.Expr {
 
 func (r *region) rowsAfter(m *move) float64 {
 	if _, known := r.rows[m.parts]; !known {
-		r.rows[m.parts] = r.joined(m).rows
+		n := r.joined(m)
+		if n.op == filtering { // What that keeps is a mere guess, and no reason to make a left join early.
+			n = n.inputs[0]
+		}
+		r.rows[m.parts] = n.rows
 	}
 	return r.rows[m.parts]
 }
