@@ -98,6 +98,7 @@ Each says what was true when it was written. [docs/](../docs) says what is true 
 - [deletions](deletions.md): the mechanisms that the redesign replaced, and what going without each costs; a later search for dead and repeated code, which found 100 lines.
 - [filters](filters.md): literals are brought to the stored values, so a filter cannot fail on a row, and a rejected row is one with no key.
 - [sql-parser](sql-parser.md): a small parser that refuses what it could misread, DuckDB's rules for names, and a bound tree checked by running it in DuckDB.
+- [sql-optimizer](sql-optimizer.md): a condition that may fail sends down a copy that cannot, joins are ordered greedily by a sample, and count(DISTINCT) is two groupings.
 - [sql-kernels](sql-kernels.md): every exact number is an int64 until a value needs more, and a generator holds types, values and errors to DuckDB.
 - [sql-sums-of-floats](sql-sums-of-floats.md): two fixed bins give the same bits in any order, for twice the time of plain addition.
 - [groups](groups.md): a table that finds a group by its hash and compares afterwards, and why combining shrinks but never stops.
