@@ -43,7 +43,10 @@ Beginning the whole query anew would have needed no change to the log, but costs
 | 128 MiB | 10 | 36, and about 55 in a second run | 3.1 GB |
 | 128 MiB, and lives of 30 s | 10 | 36 | 3.1 GB |
 
-The dry run first said 75 s in 26 rounds, since it took a part's keys to be drawn evenly. A part has its share of the pilot sample's keys, with all their repeats. With that it says 40 s in 10 rounds, and 3.1 GB.
+Through S3 the price is higher, and misses the goal of twice the time. Half of that job on 5 workers at 160 Mbit/s took 42 s with 1 GiB, 122 s with 128 MiB, and 126 s if those lived for 23 s. The dry run said 52 s.
+Spilling the larger table took 33 s, where its bytes need 14 s each way. So downloads and uploads seem hardly to overlap in so little memory. The load was 150, and the cause was not isolated.
+
+On the directory, the dry run first said 75 s in 26 rounds, since it took a part's keys to be drawn evenly. A part has its share of the pilot sample's keys, with all their repeats. With that it says 40 s in 10 rounds, and 3.1 GB.
 
 The time left first went by one ratio of real to modelled time. The spilling steps took three times what was modelled, and the joins less, so it said 6 minutes when 26 s were left. Each kind of step now has its own ratio, and
 it said 39 s when 46 were left.
