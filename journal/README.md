@@ -103,6 +103,7 @@ Each says what was true when it was written. [docs/](../docs) says what is true 
 - [sql-sums-of-floats](sql-sums-of-floats.md): two fixed bins give the same bits in any order, for twice the time of plain addition.
 - [groups](groups.md): a table that finds a group by its hash and compares afterwards, and why combining shrinks but never stops.
 - [sorting](sorting.md): places that stay even between samples, for hot keys and long ones too.
+- [drawn-queries](drawn-queries.md): tables that really spill without a hook, and the errors that only Lockstep meets.
 - [partitioned-output](partitioned-output.md): one encoder for all partitions, and a rank's files count together or not at all.
 - [runaway-jobs](runaway-jobs.md): the textbook's estimate is 1,700 times too high on the main job's keys; the coordinator enforces what no sample shows.
 - [kinds-of-join](kinds-of-join.md): one copy of each row decides whether it has a partner, and readers tell that rank which keys exist.

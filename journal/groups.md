@@ -41,3 +41,19 @@ cache and absorbs hot keys and runs.
 "Rows for each group" is the wrong test for the large table: query 18 has 4, and the small table gets all of that gain. What counts is the rows
 that find a group which the small table would have lost. From 32,768 groups on, there must be one for each 40 groups. With keys that are drawn evenly
 that holds up to about half a million of them. These thresholds were reasoned, not tuned. They go only by counts, never by time.
+
+## What whole queries showed
+
+We expected the table to cost most. In query 18 at scale 10, over half of the samples were copies into fresh memory: states that were freed at each
+flush, and 40 bytes for each partial group at every hop. The times below are single runs under the same load, in which unchanged code varied up to twofold.
+
+| Change | Gain |
+|---|---|
+| States keep their memory, and an exact sum travels as varints, in about 5 bytes and not 24 (measured together) | Different integers: 51 to 23 ns to combine, 82 to 38 to merge |
+| With few groups, one addition updates a sum and its count, in one of four words. This replaced the register | Two dictionary columns: 6.5 to 4.7 |
+| `sum` and `avg` of one value share their states | Query 1 updates 6 states, not 8. Not timed by itself |
+| A string of up to 7 bytes is hashed and compared as one word | 4 groups of text: 20 to 13 |
+| It is kept as that word too, in 8 bytes and not 24 and its text | `alleles.sql`, alternately: 11.9, 11.8 and 11.9 s of user time, then 12.1, 11.2 and 11.4. Kept for the memory |
+
+The goal is not met. Whole jobs on 8 workers took 1.4 times DuckDB's CPU for query 1, 2.2 for query 18 and 2.8 for `alleles.sql`. Much of the rest is still fresh
+memory: a table for each morsel, and four copies of each partial group on its way to its bucket.

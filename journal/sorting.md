@@ -47,3 +47,5 @@ bytes, half of them equal, the fullest of 8 buckets had 1.08 to 1.34 times its s
 | Linear gaps, and every fourth sample | 88 | 114 | 102 |
 
 Sorting buckets of 131,000 rows, with the copies in and out, took 117 to 136, 263 to 290 and 154 to 171.
+In `sorted.sql` a quarter of the samples were then in fetching strings, one column at a time. A sort now holds its rows in a `RowStore`, where a row's cells
+lie together. With the benchmark's three columns that made no clear difference. The whole job went from 1.2 to 0.76 times DuckDB's CPU, in single runs between which other things changed too.

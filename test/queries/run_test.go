@@ -68,7 +68,10 @@ func (j judge) run(t *testing.T, q queries.Query, options locksteptest.Options, 
 }
 
 func (j judge) fails(text string) bool {
-	_, err := j.db.Exec(text)
+	// Without its optimizer, DuckDB makes every pair of rows for a comma.
+	ctx, cancel := context.WithTimeout(context.Background(), 10*time.Second)
+	defer cancel()
+	_, err := j.db.ExecContext(ctx, text)
 	return err != nil && dataError.MatchString(err.Error())
 }
 

@@ -1,0 +1,22 @@
+# Drawn queries that do not fit
+
+## The problem
+
+The generator's tables have at most 40 rows. All are broadcast, so a job on them never spills, and hardly meets a set of buckets or a sampled sort.
+
+| Option | Why not, or why |
+|---|---|
+| Tell the planner of a few kilobytes of room | It never plans for under 1 MiB, so that needs a hook in the product |
+| Inflate the estimates | It needs a hook too, and no set would really be denied memory |
+| More rows of the same few values | A join of three tables on 4 values has trillions of rows |
+| 30,000 rows whose further values are rare or NULL, on workers with 1 MiB for their sets | Chosen. A query is left out if DuckDB makes a million rows on the way, or takes 2 s |
+
+Of the first 575 jobs, 161 spilled and 121 lost a worker. At 32 MiB a worker had no room for DuckDB's pages, so it has 34, and the files have small row groups.
+
+## What it found
+
+About 1,600 jobs gave no wrong answer. Two differences were the comparison's own: it sorted floats by six places, and paired those that tied by chance.
+
+Seven jobs failed on an overflow, a bad cast or a division by zero, in a query that DuckDB answers. Small tables show this too, about once in 500.
+In those that we read, the bad value seems to be where DuckDB never looks: below `LIMIT 0`, beside an empty side of a join, or in rows of a correlated subquery that no outer
+row asks for. The test counts these as failures, so `make drawn-queries` does not pass yet. It has not been run to its end.
