@@ -99,6 +99,8 @@ Each says what was true when it was written. [docs/](../docs) says what is true 
 - [filters](filters.md): literals are brought to the stored values, so a filter cannot fail on a row, and a rejected row is one with no key.
 - [sql-parser](sql-parser.md): a small parser that refuses what it could misread, DuckDB's rules for names, and a bound tree checked by running it in DuckDB.
 - [sql-optimizer](sql-optimizer.md): a condition that may fail sends down a copy that cannot, joins are ordered greedily by a sample, and count(DISTINCT) is two groupings.
+- [broadcast](broadcast.md): bitmaps say no cheaply in a table that every rank holds, and a short key lies in one cell.
+- [ranges](ranges.md): every range join is two bounds on words, and jump pointers pass over the intervals that have ended.
 - [sql-kernels](sql-kernels.md): every exact number is an int64 until a value needs more, and a generator holds types, values and errors to DuckDB.
 - [sql-sums-of-floats](sql-sums-of-floats.md): two fixed bins give the same bits in any order, for twice the time of plain addition.
 - [groups](groups.md): a table that finds a group by its hash and compares afterwards, and why combining shrinks but never stops.
