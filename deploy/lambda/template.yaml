@@ -184,7 +184,9 @@ Resources:
           - Sid: StartWorkers
             Effect: Allow
             Action: [lambda:InvokeFunction, lambda:GetFunctionConcurrency, lambda:GetFunctionConfiguration]
-            Resource: !GetAtt Worker.Arn
+            Resource:
+              - !GetAtt Worker.Arn
+              - !Sub "${Worker.Arn}-?" # its copies, for over 1,000 workers
           - Sid: ReadTheQuota
             Effect: Allow
             Action: lambda:GetAccountSettings

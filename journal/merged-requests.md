@@ -1,0 +1,44 @@
+# Requests that corners merge, and three loops that fed on load
+
+**The problem.** Since fills and lookups became [calls](calls.md), the scale model's workers took 2,440 s of CPU where they had taken 1,620. We set out to profile that on one machine,
+and the first two clean joins, on 400 and 256 ranks, never ended. The first replaced 274 healthy workers in two minutes. That is the run which [we could not explain](second-copies-at-scale.md).
+
+*Tiny* is 2M x 300k rows by lookup. *Capped* is 60M x 9M on 400 ranks at 12 Mbit/s. Both are on the grid, with a directory for a store.
+
+## Three loops
+
+| Under load | Which costs | Now |
+|---|---|---|
+| A heartbeat is 0.4 s late, so the rank is missing | Every asker turns to 16 second servers, and each of those asks every maker: 32 calls for each rank of the job. Thousands of goroutines then stand before the next heartbeat | A worker whose kernel answers is excused by how many are late with it, and by the gaps that many have come back from. A death is noticed as soon as before |
+| Second servers fetch all at once | They crowd out the owners' fetches, so more owners are late. After 30 s one owner of 256 had its rows | They have about 1,024 calls open in a rank. Above 64 ranks the rank's own fill comes first, for up to 10 ms a rank. They then look again whether the owner has saved the rows |
+| A corner answers a ping 0.4 s later than three times the median | Every flow through it is reported lost, in a write of its own, to both ends, and they query each other | At most an eighth of the corners are slow. Flows that end at the corner are not reported, since they have no other way. Reports and the answers to pings share writes |
+
+We also gave a call one goroutine at each end, where it had four or five in all, and let a tick check 128 requests and not all. Growing stacks had been a fifth of the collapsing run's profile.
+
+On 256 ranks and 12 busy cores, the job first ended with the excuse for past gaps and fewer goroutines, which we did not try apart. The corners' rules by themselves then took its writes from
+342, 399 and 440 thousand to 231 and 175, and its queries from 87 to 152 thousand to 24 and 17.
+
+## Merging
+
+That left a call for each pair. With tiny tables one carried 133 bytes each way, and no part of its cost stood out: writes had 17% of the profile, allocation 19%, and stacks 7%.
+
+| Design | |
+|---|---|
+| A frame that holds the frames of one write | Fewer frames by name only. Each would still be routed, and have its goroutines. It saves 45 bytes a frame, or 0.2 s of the scale model's link. Not built |
+| Longer waits at the corner | Saves only writes, and a call is held four times. Not built |
+| Corners that sort rows, and merge their row's keys | The only one with no work for each pair. But a second maker could no longer continue at a piece, and every answer would depend on a corner. Not built |
+| **Bundles of requests, as a first try** | One call for each column, and from the corner one for each server. A pair costs a handler's turn in a loop. Requests may be handled twice anyway, so whatever is overdue is just asked for again by itself, and the rules for second copies stay as they were |
+
+- **Only small messages.** A corner holds a column's replies until it has all, so large ones would need memory and leave links idle. The main job's 1,000 ranks have about 90 kB for each pair, and merge nothing. The scale model and 4,000 ranks should.
+- **A corner sends what it has after 100 ms,** unless its last batch is still unanswered. So batches grow by themselves when the servers are busy.
+- **Our first version let only the asker give up,** on a whole column if any of its ranks was missing. A few missing ranks would then undo all merging. Now the corner gives up on one server, in half the time that its askers give it.
+- Grids of any size merge, so that the fault tests on nine ranks run what a thousand do.
+
+On 32 quiet cores, *tiny* on 500 ranks took 185, 203 and 267 s of CPU without merging, and 106, 107 and 109 with it.
+
+## Looked at, and left
+
+- **Compressing tiny pieces** is the largest cost that is left in *capped*: 13% to pack and 5% to unpack, of which Zstandard has 11. Cutting a partition into buckets has 4%, partly the same.
+  But the scale model waits for its links, so bytes are dearer there.
+- **The coordinator** is not what grows. At 300 ranks no process had over 0.5 s of CPU. The log has 0.7 kB a rank for a plan, and 1.3 kB for its results.
+- **Planning** 5,000 files took 1.5 s and 3.2 s of CPU as a dry run, for 16, 1,000 and 4,000 workers alike. Half of that reads footers. On many machines it and publishing go [at the test store's pace](start-and-end.md).
