@@ -20,6 +20,8 @@ const (
 	leastProgress = 0.01
 	// It has grace to show what it can do once the others no longer compete for its makers' links.
 	grace = 3 * checkInterval
+	// resending is how long the store's client takes to notice that a part has stalled, and to send it again, with some to spare.
+	resending = 2 * time.Second
 )
 
 // A progress is the part of its share that a rank had done at some time.
@@ -55,8 +57,10 @@ func timeLeftSince(history []progress, since time.Duration) time.Duration {
 type gauge struct {
 	whole, rows []progress
 	// othersTook is when most ranks had finished, or the last moment if they have not.
-	othersTook time.Duration
-	bytes      int64
+	othersTook  time.Duration
+	bytes, sent int64
+	// keptPace is the last time that it sent at half of its mean rate or more, if only bytes that it had sent before.
+	keptPace time.Duration
 	// short says that the round is mostly what any round costs, so that another would take about as long.
 	short bool
 	// halfTook is othersTook for half of the ranks, and planned is what the round should take.
@@ -68,6 +72,10 @@ func newGauge() *gauge { return &gauge{whole: []progress{{}}, rows: []progress{{
 // note takes the part of the rows that is done, and the bytes so far and how many of those are sent.
 func (g *gauge) note(now time.Duration, done float64, bytes, sent int64) {
 	last := g.rows[len(g.rows)-1].part
+	if since := now - g.rows[len(g.rows)-1].at; 2*float64(sent-g.sent)*now.Seconds() > float64(sent)*since.Seconds() {
+		g.keptPace = now
+	}
+	g.sent = sent
 	// The rows may be an estimate. If bytes still come after all of them, it was too low, and that is no stall.
 	outgrown := last == 1 && bytes > g.bytes
 	done, g.bytes = max(min(done, 1), last), bytes
@@ -110,7 +118,13 @@ func (g *gauge) shouldLeave(unfinished, busy int, cost time.Duration, sending bo
 	if g.short {
 		cost = max(cost, g.othersTook)
 	}
-	return now >= max(leastWindow, g.othersTook+grace) && g.timeLeft(sending) > cost+g.othersTook*time.Duration(unfinished)/time.Duration(busy-unfinished)
+	return now >= max(leastWindow, g.othersTook+grace) && !g.isResending() && g.timeLeft(sending) > cost+g.othersTook*time.Duration(unfinished)/time.Duration(busy-unfinished)
+}
+
+// isResending reports whether all that is left is a part that is well on its way for the second time. Among many ranks some last part always stalls.
+func (g *gauge) isResending() bool {
+	last := g.rows[len(g.rows)-1]
+	return last.part == 1 && g.sent > g.bytes && last.at-g.keptPace <= grace && stall(g.whole) < resending
 }
 
 // isFarBehindHalf needs only half of the ranks to have finished. Those may have had little to do, so it must take many times as long as they did.

@@ -141,3 +141,18 @@ func TestWhenARankLeavesItsWork(t *testing.T) {
 		}
 	}
 }
+
+func TestARankStaysWhileItsLastPartIsSentAgainAtFullSpeed(t *testing.T) {
+	const takes, hedged, ends, rate = 6 * time.Second, 6700 * time.Millisecond, 7500 * time.Millisecond, 70e6
+	for again, want := range map[float64]bool{rate: false, rate / 10: true} {
+		g, left := newGauge(), false
+		for now := checkInterval; now <= ends; now += checkInterval {
+			bytes := rate * min(now, takes).Seconds()
+			g.note(now, float64(now)/float64(takes), int64(bytes), int64(bytes+again*max(now-hedged, 0).Seconds()))
+			left = g.shouldLeave(min(int(now/takes), 1), 16, time.Second/2, true) || left
+		}
+		if left != want {
+			t.Errorf("at %g bytes a second, it leaves: %t", again, left)
+		}
+	}
+}
