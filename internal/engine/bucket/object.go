@@ -163,27 +163,47 @@ func (t *Table) receive(morsel int64, piece []byte, keep bool, in *room) error {
 	return err
 }
 
-// cut returns the unsaved pass by bucket, in pieces of about so many bytes. It lets go of each piece as it is cut.
-func (t *Table) cut(pieceBytes int, compress bool) ([]section, error) {
+// cut returns the unsaved pass by bucket, in pieces of about so many bytes. The uplink has little else to send
+// until it is done, so several goroutines may cut.
+func (t *Table) cut(pieceBytes, goroutines int, compress bool) ([]section, error) {
 	f := t.unsaved
 	if f.sections != nil {
 		return f.sections, nil
 	}
-	var parts [place.Cut][][]byte
-	cutter := t.set.NewCutter(pieceBytes)
 	slices.SortStableFunc(f.pieces, func(a, b arrival) int { return a.compare(b.origin) })
-	for i := range f.pieces {
-		if err := cutter.Add(f.pieces[i].piece); err != nil {
-			return nil, err
+	cut := make([][place.Cut][][]byte, goroutines)
+	var cutting errgroup.Group
+	for i := range cut {
+		cutting.Go(func() (err error) {
+			cut[i], err = t.cutPieces(f.pieces[i*len(f.pieces)/goroutines:(i+1)*len(f.pieces)/goroutines], pieceBytes, compress)
+			return err
+		})
+	}
+	if err := cutting.Wait(); err != nil {
+		return nil, err
+	}
+	for bucket := int(t.buckets.From); bucket < int(t.buckets.To); bucket++ {
+		s := section{bucket: bucket}
+		for i := range cut {
+			s.parts = append(s.parts, cut[i][bucket%place.Cut]...)
 		}
-		if f.pieces[i].piece = nil; cutter.Size() >= pieceBytes || i == len(f.pieces)-1 {
+		f.sections = append(f.sections, s)
+	}
+	return f.sections, nil
+}
+
+// cutPieces lets go of each piece as it is cut.
+func (t *Table) cutPieces(pieces []arrival, pieceBytes int, compress bool) (parts [place.Cut][][]byte, _ error) {
+	cutter := t.set.NewCutter(pieceBytes)
+	for i := range pieces {
+		if err := cutter.Add(pieces[i].piece); err != nil {
+			return parts, err
+		}
+		if pieces[i].piece = nil; cutter.Size() >= pieceBytes || i == len(pieces)-1 {
 			cutter.Drain(compress, func(bucket int, piece []byte) {
 				parts[bucket] = append(parts[bucket], binary.LittleEndian.AppendUint32(nil, uint32(len(piece))), piece)
 			})
 		}
 	}
-	for bucket := int(t.buckets.From); bucket < int(t.buckets.To); bucket++ {
-		f.sections = append(f.sections, section{bucket, parts[bucket%place.Cut]})
-	}
-	return f.sections, nil
+	return parts, nil
 }

@@ -137,7 +137,7 @@ func (s *Server) Save(ctx context.Context) (done plan.Done, err error) {
 			continue
 		}
 		// Every new worker loads the rows, so on a slow link they are compressed even if the shuffle is not.
-		cut, err := h.cut(s.Sizes.BatchBytes, s.Sizes.Compress || plan.IsSlowLink(s.Round.LinkRate()))
+		cut, err := h.cut(s.Sizes.BatchBytes, max(s.Sizes.Matchers, 1), s.Sizes.Compress || plan.IsSlowLink(s.Round.LinkRate()))
 		if sections = append(sections, cut...); err != nil {
 			return plan.Done{}, err
 		}

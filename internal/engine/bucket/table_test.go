@@ -67,7 +67,7 @@ func TestABucketHasTheSameRowsAndFlagsWhoeverSavedEach(t *testing.T) {
 	for number := int32(0); number < flagger.nullKey(); number += 3 {
 		flagger.Matched.Set(number)
 	}
-	sections, err := saver.cut(plan.KiB, true)
+	sections, err := saver.cut(plan.KiB, 3, true)
 	ct.Check(t, err)
 	keys := 0
 	for bucket, flags := range flagger.flags() {

@@ -70,7 +70,7 @@ func (s *shift) scan(ctx context.Context, at int, source op.Source, morsels []sp
 		given += m.Rows()
 	}
 	return s.write(ctx, at, float64(given), func(out *output) (count plan.Count, err error) {
-		stage.Sink, stage.Idle = out, out.Flush
+		stage.Sink, stage.Between = out, out.Flush // A wave's row groups end together, so a part that is not full would wait for all of the next.
 		if err = stage.Run(ctx, slices.Values(morsels)); s.lookup != nil {
 			count.Outcomes = outcomes(s.lookup.Matcher)
 		}

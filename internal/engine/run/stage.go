@@ -18,8 +18,8 @@ type Stage struct {
 	// Legs has at least one. Each is at another morsel, so that one lookup asks while the next reads its keys.
 	Legs []Leg
 	Sink op.Sink
-	// Idle, if not nil, is called when the sink must wait for its next morsel.
-	Idle func()
+	// Between, if not nil, is called when the sink has taken a morsel and another is to come.
+	Between func()
 }
 
 // A Leg is some operators that one goroutine applies.
@@ -50,10 +50,8 @@ func (s *Stage) Run(ctx context.Context, morsels iter.Seq[split.Span]) error {
 			}
 		}
 	}
-	var ready chan *flight
 	for _, leg := range s.Legs {
 		coming, going := flights, make(chan *flight, mostAhead)
-		ready = going
 		running.Go(func() error {
 			defer close(going)
 			for f := range coming {
@@ -81,8 +79,8 @@ func (s *Stage) Run(ctx context.Context, morsels iter.Seq[split.Span]) error {
 			if err := s.finish(ctx, f); err != nil {
 				return err
 			}
-			if waiting.Add(-1) > 0 && s.Idle != nil && len(ready) == 0 {
-				s.Idle()
+			if waiting.Add(-1) > 0 && s.Between != nil {
+				s.Between()
 			}
 		}
 		return nil
