@@ -32,6 +32,7 @@ func ChooseCodec(job lockstep.Saved, work func(parquet.Codec) []lockstep.Phase) 
 	if cores := job.WorkerCores(job.Ranks); !math.IsInf(cores, 0) {
 		job.BusyCores = trustedShare * min(cores, mostCores)
 	}
+	job.SharedCores = int(math.Ceil(trustedShare * float64(job.SharedCores))) // A store on the same machine takes some of those.
 	if job.Takes(work(parquet.Zstd)...).Seconds() < zstdWorth*job.Takes(work(parquet.Snappy)...).Seconds() {
 		return parquet.Zstd, "the workers would wait for their links, and have the CPU to write fewer bytes"
 	}

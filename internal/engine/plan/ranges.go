@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/base64"
 	"encoding/binary"
+	"encoding/json"
 	"errors"
 	"slices"
 	"sort"
@@ -127,4 +128,29 @@ func (s Ranges) MarshalText() ([]byte, error) {
 func (s *Ranges) UnmarshalText(text []byte) error {
 	data, err := base64.RawStdEncoding.AppendDecode(nil, text)
 	return cmp.Or(err, s.UnmarshalBinary(data))
+}
+
+// Tiers are Ranges of which none is empty, and most equal the one before. Those are left empty in JSON.
+type Tiers []Ranges
+
+// MarshalJSON writes them so.
+func (t Tiers) MarshalJSON() ([]byte, error) {
+	brief := make([]Ranges, len(t))
+	for i := range t {
+		if i == 0 || !slices.Equal(t[i], t[i-1]) {
+			brief[i] = t[i]
+		}
+	}
+	return json.Marshal(brief)
+}
+
+// UnmarshalJSON reads what MarshalJSON wrote.
+func (t *Tiers) UnmarshalJSON(data []byte) error {
+	err := json.Unmarshal(data, (*[]Ranges)(t))
+	for i, tier := range *t {
+		if i > 0 && len(tier) == 0 {
+			(*t)[i] = (*t)[i-1]
+		}
+	}
+	return err
 }

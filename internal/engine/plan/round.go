@@ -47,7 +47,7 @@ type Work struct {
 	// Pass numbers, from 0, the groups of morsels that fill a set. A pass that is done again for some buckets has the same morsels.
 	Pass int
 	// Makers has, for each n, the ranks whose shares have more than n morsels. Rows is the rows of all those.
-	Makers []Ranges `json:",omitempty"`
+	Makers Tiers `json:",omitempty"`
 	Rows   int64
 	// Expected is about how many rows a Filling brings to all of its set's buckets.
 	Expected float64 `json:",omitempty"`

@@ -262,6 +262,9 @@ func (p *step) inWaves(w work) work {
 	const worthwhile = 0.985
 	table, share := &p.tables[skew.Probe].Catalog, w.rows[skew.Probe]/float64(max(p.Sides[skew.Probe].Rows, 1))
 	files, groups := share*float64(len(table.Files)), share*float64(len(table.Groups))
+	if p.wantsSmallWaves() {
+		w.waves = max(w.waves, int(min(math.Round(w.rows[skew.Probe]*p.tables[skew.Probe].Stored/largestWave), groups, roundInput/largestWave)))
+	}
 	for more := w; ; w.waves++ {
 		more.waves++
 		if p.hasRoomFor(w) && (float64(more.waves) > groups || p.takes(more).Seconds() >= worthwhile*p.takes(w).Seconds()) {

@@ -159,7 +159,18 @@ func (p *step) matchers(w work) int {
 	if w.plan == PlanLookup && p.spec.Probe != nil { // where a matcher takes whole row groups, and has its part of the room for pages
 		n = min(n, 1+math.Floor(w.waveRows()/float64(max(p.Sides[skew.Probe].Rows, 1))*float64(len(p.tables[skew.Probe].Catalog.Groups))))
 	}
-	return int(n + 0.5)
+	return max(int(n+0.5), p.makers(skew.Build, w), p.makers(skew.Probe, w))
+}
+
+// makers returns how many morsels of a table a rank should make at once, if they fill a set after some operators.
+// Each morsel gives its own partial groups, so there are no more than a large function has cores for.
+func (p *step) makers(side skew.Side, w work) int {
+	const least, most = 64 * plan.MiB, 4
+	pipe := [2]*flow.Pipe{skew.Build: p.spec.Build, skew.Probe: p.spec.Probe}[side]
+	if isBare(pipe) || side == skew.Probe && w.plan == PlanLookup || side == skew.Build && p.Combines {
+		return 1
+	}
+	return int(min(1+w.rows[side]*p.tables[side].RowBytes/least, most))
 }
 
 // margin is what planning leaves for partitions above the mean, and for copies. Some keys are held

@@ -28,10 +28,12 @@ func (t *feed) Splits(ranks int) []split.Span {
 	return rows.Divide(rows.All(), ranks, slack)
 }
 
+// mostLarger times a share is the largest file that a rank is given whole.
+const mostLarger = 1.125
+
 // wholeFiles gives each file to a rank of its own, if none is much larger than a share.
 // Half a file and half of the next would take two requests, and one more for a footer.
 func (t *feed) wholeFiles(ranks int) []split.Span {
-	const mostLarger = 1.125
 	if !t.WholeFiles || len(t.table.Catalog.Files) > ranks {
 		return nil
 	}
@@ -53,7 +55,7 @@ func (p *step) morsels(side skew.Side, slice split.Span, w work) []split.Span {
 	rows, n := p.Sides[side].Offsets(), 1
 	switch {
 	case side == skew.Probe && w.plan == PlanLookup:
-		n = w.waves
+		return p.waves(slice, w)
 	case side == skew.Build && p.Combines, p.viaStore(), slice.Rows() == 0:
 	default:
 		first, _ := rows.Group(slice.From)
@@ -61,10 +63,32 @@ func (p *step) morsels(side skew.Side, slice split.Span, w work) []split.Span {
 		bytes := int(float64(slice.Rows()) * p.Sides[side].Packed * p.Sides[side].Passing)
 		n = max(min(place.Cut, last-first, bytes/max(leastMorsel, leastPiece*p.partitions())), 1)
 	}
-	return rows.Divide(slice, n, schedule.NearestEdge)
+	return rows.Divide(slice, max(n, p.makers(side, w)), schedule.NearestEdge)
+}
+
+// wantsSmallWaves reports whether waves are downloaded whole, and one more costs little. Through the store each
+// costs requests, and if ranks are away, each lists the others in the plan that all get.
+func (p *step) wantsSmallWaves() bool {
+	return p.tables[skew.Probe].prefetches() && !p.viaStore() && len(p.Progress.Away) == 0
+}
+
+// waves cuts a rank's slice of the probe table into so many. The uplink waits for the first,
+// and everything else for the upload of the last, so those are cut again if they are large.
+// The halves of a file share a request.
+func (p *step) waves(slice split.Span, w work) []split.Span {
+	const leastGroups = 4
+	rows, t := p.Sides[skew.Probe].Offsets(), p.tables[skew.Probe]
+	waves, groups := rows.Divide(slice, w.waves, schedule.NearestEdge), w.waveRows()/float64(max(t.Rows, 1))*float64(len(t.Catalog.Groups))
+	if !p.wantsSmallWaves() || w.waveRows()*t.Stored < largestWave/2 || groups < leastGroups {
+		return waves
+	}
+	waves = append(rows.Divide(waves[0], 2, schedule.NearestEdge), waves[1:]...)
+	return append(waves[:w.waves], rows.Divide(waves[w.waves], 2, schedule.NearestEdge)...)
 }
 
 const (
+	// largestWave of stored bytes is fetched in under a second. A rank's cores wait for its first wave, and its link for the last, whichever is the limit.
+	largestWave = 64 * plan.MiB
 	// largestFetch keeps the wait for a rank's first rows short.
 	largestFetch = 128 * plan.MiB
 	// A row group that a rank shares is fetched whole if that wastes at most wasteShare of the
