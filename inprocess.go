@@ -99,7 +99,7 @@ func (p *InProcess) Run(ctx context.Context, job Job, s submit.Submission) (*rep
 	}
 	c := coordinator.Coordinator{
 		Config: s.Config, Build: s.Config.Build, Authority: authority, Events: event.NewRecorder(events, string(identity.Coordinator)),
-		Listener: forCoordinator, Address: forCoordinator.Addr().String(), Inputs: program.Inputs, Plan: program.Plan,
+		Listener: forCoordinator, Address: forCoordinator.Addr().String(), Inputs: program.Inputs, Ahead: program.Ahead, Plan: program.Plan,
 		Launch: func(_ context.Context, r wire.Rank, payload []byte) error {
 			var invocation control.Invocation
 			if err := json.Unmarshal(payload, &invocation); err != nil {

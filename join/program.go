@@ -20,9 +20,10 @@ var Program = lockstep.Program{
 	Version: "8",
 
 	Inputs:   planner.Inputs,
-	Plan:     planner.Front(planner.Join).Plan,
+	Ahead:    planner.Ahead,
+	Plan:     planner.Plan,
 	Replan:   planner.Replan,
-	Forecast: planner.Front(planner.Join).Forecast,
+	Forecast: planner.Forecast,
 	Step:     run.Step,
 
 	Spellings:         planner.Spellings,

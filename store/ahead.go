@@ -11,10 +11,10 @@ const aheadPart = 1 << 20
 
 // readAhead is an object that is being downloaded, or has been, before anybody has asked for it.
 type readAhead struct {
-	data   []byte
-	full   []chan struct{} // by part
-	ended  chan struct{}
-	copied atomic.Int64
+	data  []byte
+	full  []chan struct{} // by part
+	ended chan struct{}
+	taken atomic.Int64
 }
 
 // ReadAhead downloads an object in S3, whose Key is its whole URL, and returns when that has ended. Reads of that version through
@@ -35,19 +35,23 @@ func ReadAhead(ctx context.Context, o Object) {
 	held := &b.client.ahead
 	held.Store(o, a)
 	context.AfterFunc(ctx, func() { held.Delete(o) })
-	_ = b.download(ctx, Object{Size: o.Size, Version: o.Version}, parts, 0, func(part int) { close(a.full[part]) })
+	coming := a.full
+	_ = b.download(ctx, Object{Size: o.Size, Version: o.Version}, parts, 0, func([]byte) {
+		close(coming[0])
+		coming = coming[1:]
+	})
 }
 
-// copyAhead fills p from an object that is read ahead, and reports whether it could.
-func (b *bucket) copyAhead(ctx context.Context, o Object, p []byte, offset int64) bool {
+// takeAhead returns a range of an object that is read ahead, or nil.
+func (b *bucket) takeAhead(ctx context.Context, o Object, from, to int64) []byte {
 	o.Key = b.URL(o.Key)
 	held, ok := b.client.ahead.Load(o)
-	if !ok || offset < 0 || offset+int64(len(p)) > o.Size {
-		return false
+	if !ok || from < 0 || to > o.Size {
+		return nil
 	}
 	a := held.(*readAhead)
-	full := a.full[(offset+int64(len(p))-1)/aheadPart]
-	if len(p) >= aheadPart { // Less, such as a footer, comes sooner by a request of its own.
+	full := a.full[(to-1)/aheadPart]
+	if to-from >= aheadPart { // Less, such as a footer, comes sooner by a request of its own.
 		select {
 		case <-full:
 		case <-a.ended:
@@ -57,10 +61,10 @@ func (b *bucket) copyAhead(ctx context.Context, o Object, p []byte, offset int64
 	select {
 	case <-full:
 	default:
-		return false
+		return nil
 	}
-	if a.copied.Add(int64(copy(p, a.data[offset:]))) >= o.Size {
+	if a.taken.Add(to-from) >= o.Size {
 		b.client.ahead.Delete(o)
 	}
-	return true
+	return a.data[from:to:to]
 }

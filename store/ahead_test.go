@@ -58,11 +58,12 @@ func TestAPartIsGivenBeforeTheRestComesAndIsNeverWrittenAgain(t *testing.T) {
 	})
 	var got []byte
 	parts := slices.Collect(slices.Chunk(make([]byte, o.Size), aheadPart+7))
-	err := ReadParts(ctx, s, o, slices.Clone(parts), 0, func(part int) {
-		got = append(got, parts[part]...)
-		if clear(parts[part]); part == 0 {
+	err := ReadParts(ctx, s, o, slices.Clone(parts), 0, func(part []byte) {
+		if got == nil {
 			close(first)
 		}
+		got = append(got, part...)
+		clear(part)
 	})
 	if err != nil || !bytes.Equal(got, data) || !bytes.Equal(slices.Concat(parts...), make([]byte, o.Size)) || callsOf(ctx) != 1 {
 		t.Errorf("%d calls gave %d bytes, which are wrong or were written twice: %v", callsOf(ctx), len(got), err)
@@ -96,9 +97,9 @@ func TestWhatAnEarlyDownloadLacksComesFromTheStore(t *testing.T) {
 	for i := 0; i < 10_000 && ClientOf(ctx).Requests().BytesRead < o.Size/2; i++ {
 		time.Sleep(time.Millisecond)
 	}
-	got := make([]byte, o.Size)
-	err := ReadParts(ctx, s, o, slices.Collect(slices.Chunk(got, aheadPart)), 0, func(part int) {
-		if part == 1 {
+	var got []byte
+	err := ReadParts(ctx, s, o, slices.Collect(slices.Chunk(make([]byte, o.Size), aheadPart)), 0, func(part []byte) {
+		if got = append(got, part...); len(got) == len(data)/2 {
 			stop <- cancel
 		}
 	})

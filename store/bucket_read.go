@@ -91,12 +91,13 @@ func (b *bucket) ReadAt(ctx context.Context, o Object, p []byte, offset int64) e
 	if len(p) == 0 {
 		return nil
 	}
-	return b.readParts(ctx, o, [][]byte{p}, offset, func(int) {})
+	return b.readParts(ctx, o, [][]byte{p}, offset, func(data []byte) { copy(p, data) })
 }
 
 // ReadParts is [Store.ReadAt] for the concatenation of parts, none of which is empty. A bucket gets one request. As soon as
-// a part is full it is set to nil in parts, and never touched again, and full is called with its number. full must not block.
-func ReadParts(ctx context.Context, s Store, o Object, parts [][]byte, offset int64, full func(part int)) error {
+// a part is full it is set to nil in parts, never touched again, and passed to full, which must not block. For a part that
+// was read ahead, full gets the bytes where they lie, and must not change them.
+func ReadParts(ctx context.Context, s Store, o Object, parts [][]byte, offset int64, full func([]byte)) error {
 	if b, ok := s.(*bucket); ok {
 		return b.readParts(ctx, o, parts, offset, full)
 	}
@@ -105,23 +106,25 @@ func ReadParts(ctx context.Context, s Store, o Object, parts [][]byte, offset in
 			return err
 		}
 		parts[i], offset = nil, offset+int64(len(p))
-		full(i)
+		full(p)
 	}
 	return nil
 }
 
-func (b *bucket) readParts(ctx context.Context, o Object, parts [][]byte, offset int64, full func(int)) error {
+func (b *bucket) readParts(ctx context.Context, o Object, parts [][]byte, offset int64, full func([]byte)) error {
 	for i := range parts {
-		if !b.copyAhead(ctx, o, parts[i], offset) {
-			return b.download(ctx, o, parts[i:], offset, func(part int) { full(i + part) })
+		end := offset + int64(len(parts[i]))
+		data := b.takeAhead(ctx, o, offset, end)
+		if data == nil {
+			return b.download(ctx, o, parts[i:], offset, full)
 		}
-		parts[i], offset = nil, offset+int64(len(parts[i]))
-		full(i)
+		parts[i], offset = nil, end
+		full(data)
 	}
 	return nil
 }
 
-func (b *bucket) download(ctx context.Context, o Object, parts [][]byte, offset int64, full func(int)) error {
+func (b *bucket) download(ctx context.Context, o Object, parts [][]byte, offset int64, full func([]byte)) error {
 	r := &rangedRead{bucket: b, object: o, offset: offset, size: totalSize(parts), parts: parts, full: full, version: o.Version}
 	c := withoutValue(b.client.reading, r.try)
 	c.size, c.kept = r.size, &r.filled
@@ -146,9 +149,10 @@ type rangedRead struct {
 	reader       atomic.Pointer[watch] // the try that was answered last
 
 	filling sync.Mutex
-	parts   [][]byte // what is missing of each
-	next    int      // the first that is not full
-	full    func(part int)
+	parts   [][]byte
+	done    int // bytes of the next
+	next    int // the first that is not full
+	full    func([]byte)
 	version string // of the bytes so far
 }
 
@@ -191,12 +195,11 @@ func (r *rangedRead) try(ctx context.Context, w *watch) error {
 
 func (r *rangedRead) fill(body io.Reader) error {
 	for r.next < len(r.parts) {
-		n, err := body.Read(r.parts[r.next])
+		n, err := body.Read(r.parts[r.next][r.done:])
 		r.filled.Add(int64(n))
-		if r.parts[r.next] = r.parts[r.next][n:]; len(r.parts[r.next]) == 0 {
-			r.parts[r.next] = nil
-			r.full(r.next)
-			r.next++
+		if r.done += n; r.done == len(r.parts[r.next]) {
+			r.full(r.parts[r.next])
+			r.parts[r.next], r.next, r.done = nil, r.next+1, 0
 		}
 		if err != nil && r.next < len(r.parts) {
 			return err

@@ -48,6 +48,8 @@ type Coordinator struct {
 	Launch func(ctx context.Context, r wire.Rank, payload []byte) error
 	// Inputs is nil if the job is known by its arguments alone.
 	Inputs Lister
+	// Ahead, if not nil, returns what each rank is likely to read first. It is called after Inputs.
+	Ahead func(Config) []store.Object
 	// AtQuota reports whether a rank's worker would have to wait for a place. It is nil if there is no quota.
 	AtQuota func(ctx context.Context, r wire.Rank) bool
 	// Crash says what a lost worker did to end its own process, if anything. It is nil if workers have no processes of their own.
@@ -322,6 +324,7 @@ func (c *Coordinator) takeOver(ctx context.Context, found *location.Found, submi
 				return refusal("%w", err)
 			}
 			watchdog.Feed(ctx)
+			defer c.tellAhead(ctx, log.Job)()
 			e.Next, err = c.Plan(ctx, c.Config, Plan{})
 			return cmp.Or(err, ctx.Err()) // A plan that comes too late must not begin the job.
 		})

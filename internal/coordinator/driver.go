@@ -98,7 +98,7 @@ func (d *driver) run(interrupted context.Context) error {
 	s := &server{job: d.log.Job, epoch: d.log.Epoch, ranks: d.Config.Ranks, authority: d.Authority, driver: d}
 	if !d.Config.Stop { // Otherwise tellOfStop has the listener, and no worker is wanted.
 		d.spawn(ctx, func() func() {
-			err := s.serve(ctx, d.Listener)
+			err := s.serve(ctx, d.Listener, s.handle)
 			return func() { d.fail(err) }
 		})
 	}

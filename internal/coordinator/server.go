@@ -59,7 +59,7 @@ func (s *server) revocationSignature(r control.Revocation) []byte {
 }
 
 // serve accepts connections until ctx ends.
-func (s *server) serve(ctx context.Context, l net.Listener) error {
+func (s *server) serve(ctx context.Context, l net.Listener, handle func(context.Context, Conn, *listener.Conn, *tls.Config)) error {
 	credential, err := s.authority.Issue(identity.Name{Role: identity.Coordinator})
 	if err != nil {
 		return err
@@ -81,7 +81,7 @@ func (s *server) serve(ctx context.Context, l net.Listener) error {
 	var ids atomic.Uint64
 	acceptor := listener.NewAcceptor(2*s.ranks + spareUnauthenticated)
 	return acceptor.Serve(ctx, []net.Listener{l}, func(ctx context.Context, raw *listener.Conn) {
-		s.handle(ctx, Conn(ids.Add(1)), raw, config)
+		handle(ctx, Conn(ids.Add(1)), raw, config)
 	})
 }
 

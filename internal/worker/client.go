@@ -39,6 +39,8 @@ const (
 
 var errOrphaned = errors.New("it has found no coordinator for " + orphanedAfter.String())
 
+var errPlanned = errors.New("the coordinator has planned the job, and must be dialled again")
+
 var errLauncherGone = errors.New("the coordinator that launched it has gone")
 
 // dismissal is a coordinator's reason for ending a worker that is not at fault.
@@ -67,6 +69,8 @@ type coordinatorClient struct {
 	arrived time.Time
 	// standing returns what a Hello says of the worker's place in the job.
 	standing func() (_ wire.Attempt, fullRoster bool)
+	// ahead is called if the job is still being planned, which it is until planning ends.
+	ahead func(planning context.Context, _ *control.Ahead)
 
 	// inbox has what coordinators send, in order.
 	inbox   chan control.Down
@@ -84,10 +88,18 @@ type coordinatorClient struct {
 // to wait as a spare, or if a message arrives on the existing connection first.
 func (c *coordinatorClient) connect(ctx context.Context) (*control.Welcome, error) {
 	search, cancel := context.WithTimeoutCause(ctx, orphanedAfter, errOrphaned)
+	defer cancel()
+	for {
+		if welcome, err := c.search(ctx, search); !errors.Is(err, errPlanned) {
+			return welcome, err
+		}
+	}
+}
+
+func (c *coordinatorClient) search(ctx, search context.Context) (*control.Welcome, error) {
 	search, giveUp := context.WithCancelCause(search)
 	var dialers sync.WaitGroup
 	defer dialers.Wait()
-	defer cancel()
 	defer giveUp(nil)
 	dialed := make(chan *controlConn)
 	for i, address := range c.invocation.Coordinators {
@@ -104,6 +116,10 @@ func (c *coordinatorClient) connect(ctx context.Context) (*control.Welcome, erro
 		case conn := <-dialed:
 			// An answer that is arriving may outlast the search.
 			down, err := c.sendHello(ctx, conn)
+			if err == nil && down.Ahead != nil {
+				giveUp(errPlanned)
+				return nil, c.awaitPlan(ctx, conn, down.Ahead)
+			}
 			inCharge := err == nil && down.Epoch >= c.epoch
 			if inCharge && (down.Welcome != nil || down.Wait) {
 				c.epoch, c.arrived = down.Epoch, cmp.Or(c.arrived, time.Now())
@@ -117,6 +133,16 @@ func (c *coordinatorClient) connect(ctx context.Context) (*control.Welcome, erro
 			}
 		}
 	}
+}
+
+// awaitPlan returns errPlanned when the coordinator hangs up.
+func (c *coordinatorClient) awaitPlan(ctx context.Context, conn *controlConn, ahead *control.Ahead) error {
+	planning, end := context.WithTimeoutCause(ctx, orphanedAfter, errOrphaned)
+	defer end()
+	context.AfterFunc(planning, func() { control.Reset(conn.tcp) })
+	c.ahead(planning, ahead)
+	_, _ = conn.receive(conn.tls)
+	return cmp.Or(context.Cause(planning), errPlanned)
 }
 
 // awaitRank waits as a spare. Its ticket is spent, so it cannot connect again.

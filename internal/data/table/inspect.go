@@ -179,9 +179,9 @@ func readFooters(ctx context.Context, s *stores, files []File) ([]*parquet.File,
 	var schemas schemaPool
 	var series parquet.Series
 	// All that are under way are refused if the store's limit is reached, so no more are than it takes to be quick.
-	const turns = 8
+	const turns, least = 8, 24
 	reads, readCtx := errgroup.WithContext(ctx)
-	reads.SetLimit(min(max(len(files)/turns, turns), requestsAtOnce))
+	reads.SetLimit(min(max(len(files)/turns, least), requestsAtOnce))
 	for i := 0; i < len(files) && readCtx.Err() == nil; i++ {
 		reads.Go(func() (err error) {
 			footers[i], err = readFooter(readCtx, s, &series, files[i])

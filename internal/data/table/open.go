@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"slices"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
@@ -111,18 +110,21 @@ func (o *Opener) LoadEach(ctx context.Context, f File, edges []int64, each func(
 		size := int(edges[i+1] - edges[i])
 		parts[i] = huge.Make[byte](size, size)
 	}
-	filled, missing := make(chan error, len(edges)), slices.Clone(parts)
+	filled := make(chan []byte, len(parts))
 	var filling errgroup.Group
 	filling.Go(func() error {
-		err := store.ReadParts(ctx, holder, object, missing, edges[0], func(int) { filled <- nil })
-		filled <- err
-		return err
+		defer close(filled)
+		return store.ReadParts(ctx, holder, object, parts, edges[0], func(data []byte) { filled <- data })
 	})
 	defer func() { err = cmp.Or(filling.Wait(), err) }()
 	known := o.footerOf(f)
 	for i := range parts {
-		loaded := &loadedRange{Store: holder, from: edges[i], data: parts[i], fill: sync.OnceValue(func() error { return <-filled })}
-		parts[i] = nil // It goes with its view.
+		loaded := &loadedRange{Store: holder, from: edges[i], to: edges[i+1], data: sync.OnceValues(func() ([]byte, error) {
+			if data, ok := <-filled; ok {
+				return data, nil
+			}
+			return nil, filling.Wait()
+		})}
 		footer, err := known.get(func() (*parquet.File, error) {
 			footer, err := parquet.Open(ctx, loaded, object)
 			if err != nil {
@@ -130,11 +132,12 @@ func (o *Opener) LoadEach(ctx context.Context, f File, edges []int64, each func(
 			}
 			return footer.In(holder), nil // It outlasts the bytes.
 		})
-		if err := cmp.Or(loaded.fill(), err); err != nil {
+		data, failed := loaded.data()
+		if err := cmp.Or(failed, err); err != nil {
 			return err
 		}
 		footer = footer.In(loaded)
-		footer.Hold(loaded.from, loaded.data)
+		footer.Hold(loaded.from, data)
 		view, err := o.view(footer, f)
 		if err != nil {
 			return err
@@ -147,17 +150,18 @@ func (o *Opener) LoadEach(ctx context.Context, f File, edges []int64, each func(
 // A loadedRange stands before the store for one range of one object.
 type loadedRange struct {
 	store.Store
-	from int64
-	data []byte
-	fill func() error
+	from, to int64
+	data     func() ([]byte, error)
 }
 
 func (l *loadedRange) ReadAt(ctx context.Context, o store.Object, p []byte, offset int64) error {
-	if offset < l.from || offset+int64(len(p)) > l.from+int64(len(l.data)) {
+	if offset < l.from || offset+int64(len(p)) > l.to {
 		return l.Store.ReadAt(ctx, o, p, offset)
 	}
-	err := l.fill()
-	copy(p, l.data[offset-l.from:])
+	data, err := l.data()
+	if err == nil {
+		copy(p, data[offset-l.from:])
+	}
 	return err
 }
 

@@ -146,7 +146,7 @@ func (f coordinatorFlags) lead(ctx context.Context, config coordinator.Config, a
 	c := coordinator.Coordinator{
 		Config: config, Build: f.shown(config), Authority: authority, Events: event.NewRecorder(f.events, string(identity.Coordinator)),
 		Listener: listener, Address: cmp.Or(f.advertise, listener.Addr().String()),
-		Launch: launcher.Launch, AtQuota: launcher.AtQuota, Crash: launcher.Crash, Inputs: programs[i].Inputs, Plan: programs[i].Plan,
+		Launch: launcher.Launch, AtQuota: launcher.AtQuota, Crash: launcher.Crash, Inputs: programs[i].Inputs, Ahead: programs[i].Ahead, Plan: programs[i].Plan,
 	}
 	return c.Run(ctx)
 }

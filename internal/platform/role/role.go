@@ -15,6 +15,7 @@ import (
 	"lockstep/internal/joblog"
 	"lockstep/internal/proto/identity"
 	"lockstep/internal/worker"
+	"lockstep/store"
 )
 
 // The exit statuses of a coordinator, beyond those of report.Status.
@@ -37,6 +38,7 @@ type Program struct {
 	Name, Version string
 	Step          worker.Step
 	Inputs        func(context.Context, coordinator.Config) ([]joblog.Input, error)
+	Ahead         func(coordinator.Config) []store.Object
 	Plan          coordinator.Planner
 }
 

@@ -15,10 +15,11 @@ import (
 // List does what a lockstep.Program.Inputs must for some tables.
 func List(ctx context.Context, sources []table.Source) ([]lockstep.Input, any, error) {
 	files, listed := make([][]lockstep.Input, len(sources)), make([]*table.Listing, len(sources))
+	var finder table.Finder
 	listings, ctx := errgroup.WithContext(ctx)
 	for i, source := range sources {
 		listings.Go(func() error {
-			listing, err := table.List(ctx, source)
+			listing, err := finder.List(ctx, source)
 			if err == nil {
 				err = listing.SkipOthers(ctx)
 			}

@@ -76,13 +76,16 @@ func (p *step) wantsSmallWaves() bool {
 // and everything else for the upload of the last, so those are cut again if they are large.
 // The halves of a file share a request.
 func (p *step) waves(slice split.Span, w work) []split.Span {
-	const leastGroups = 4
+	const leastGroups, connectionRate = 4, 80e6
 	rows, t := p.Sides[skew.Probe].Offsets(), p.tables[skew.Probe]
 	waves, groups := rows.Divide(slice, w.waves, schedule.NearestEdge), w.waveRows()/float64(max(t.Rows, 1))*float64(len(t.Catalog.Groups))
 	if !p.wantsSmallWaves() || w.waveRows()*t.Stored < largestWave/2 || groups < leastGroups {
 		return waves
 	}
 	waves = append(rows.Divide(waves[0], 2, schedule.NearestEdge), waves[1:]...)
+	if s := p.saved; s.LinkRate > 0 && s.LinkRate <= connectionRate && s.LinkBurst == 0 { // Two parts are then sent no sooner than one.
+		return waves
+	}
 	return append(waves[:w.waves], rows.Divide(waves[w.waves], 2, schedule.NearestEdge)...)
 }
 

@@ -1,0 +1,67 @@
+package planner
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+
+	"lockstep"
+	"lockstep/internal/data/table"
+	"lockstep/internal/engine/plan"
+	"lockstep/internal/engine/split"
+	"lockstep/internal/exactjson"
+	"lockstep/store"
+)
+
+// Ahead is the join's lockstep.Program.Ahead. By the sizes of files alone, it guesses the first that each rank will fetch whole.
+// A second would take the store's reads from the footers, and so delay the plan. See journal/downloads-before-the-plan.md.
+func Ahead(s *lockstep.Saved) (objects []store.Object) {
+	// A smaller file comes soon enough after the plan.
+	const leastFile = 16 * plan.MiB
+	var a Args
+	tables, _ := s.Listing.([]*table.Listing)
+	if exactjson.Unmarshal(s.Args, &a) != nil || !a.How.Pairs() || a.LeftColumns != nil || a.RightColumns != nil || a.LeftWhere+a.RightWhere != "" {
+		return nil
+	}
+	var share int64
+	for i, t := range slices.SortedStableFunc(slices.Values(tables), func(a, b *table.Listing) int { return cmp.Compare(listedBytes(a), listedBytes(b)) }) {
+		if share += listedBytes(t) / int64(s.Ranks); share > roundInput {
+			break
+		}
+		for n, rank := range likelyReaders(t, s.Ranks, i == 0) {
+			if f := t.Files[n]; rank != shared && f.Size >= leastFile && strings.HasPrefix(f.URL, "s3://") {
+				objects = append(objects, make([]store.Object, s.Ranks-len(objects))...)
+				objects[rank] = cmp.Or(objects[rank], store.Object{Key: f.URL, Size: f.Size, Version: f.Version})
+			}
+		}
+	}
+	return objects
+}
+
+func listedBytes(t *table.Listing) (bytes int64) {
+	for _, f := range t.Files {
+		bytes += f.Size
+	}
+	return bytes
+}
+
+// shared is in likelyReaders for a file that several ranks will read.
+const shared = -1
+
+// likelyReaders returns the rank that Splits is likely to give each file to.
+func likelyReaders(t *table.Listing, ranks int, builds bool) (readers []int) {
+	share := float64(listedBytes(t)+1) / float64(ranks)
+	oneEach := builds && len(t.Files) <= ranks && !slices.ContainsFunc(t.Files, func(f table.File) bool { return float64(f.Size) > mostLarger*share })
+	var from float64 // in shares
+	for i, f := range t.Files {
+		to := from + float64(f.Size)/share
+		rank := int((from + to) / 2)
+		if oneEach {
+			rank = i
+		} else if from < float64(rank)-split.Slack || to > float64(rank+1)+split.Slack {
+			rank = shared
+		}
+		readers, from = append(readers, rank), to
+	}
+	return readers
+}
