@@ -17,6 +17,9 @@ Of the first 575 jobs, 161 spilled and 121 lost a worker. At 32 MiB a worker had
 
 About 1,600 jobs gave no wrong answer. Two differences were the comparison's own: it sorted floats by six places, and paired those that tied by chance.
 
-Seven jobs failed on an overflow, a bad cast or a division by zero, in a query that DuckDB answers. Small tables show this too, about once in 500.
+Seven jobs failed on an overflow, a bad cast or a division by zero, in a query that DuckDB answers. So did 22 of about 7,400 on small tables.
 In those that we read, the bad value seems to be where DuckDB never looks: below `LIMIT 0`, beside an empty side of a join, or in rows of a correlated subquery that no outer
 row asks for. The test counts these as failures, so `make drawn-queries` does not pass yet. It has not been run to its end.
+
+In 2 more on small tables, DuckDB's `*` had a `USING` column twice and ours had it once. Each had an anti join with another join on its right,
+which makes DuckDB forget a `USING` on its left.

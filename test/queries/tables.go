@@ -74,7 +74,9 @@ type Generator struct {
 func New(seed uint64) *Generator { return generator(seed, 0, 1, 7, 12, 12, 20, 20, 30, 30, fewRows) }
 
 // NewLarge draws tables of up to manyRows. Beyond fewRows a value is rare or NULL, so that a join on it stays small.
-func NewLarge(seed uint64) *Generator { return generator(seed, fewRows, manyRows/5, manyRows, manyRows, manyRows) }
+func NewLarge(seed uint64) *Generator {
+	return generator(seed, fewRows, manyRows/5, manyRows, manyRows, manyRows)
+}
 
 const fewRows, manyRows = 40, 30_000
 
