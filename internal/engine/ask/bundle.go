@@ -23,7 +23,7 @@ func (b *bundle) add(place int, request Parcel) {
 
 // callAll sends some bundles, each after a head. It calls each once for every request, with its reply or nil, and with how long the last
 // bundle that came has taken. It gives one up if its rank is doubted, or after the part 1/haste of bundlePatience.
-func (a *Asker) callAll(ctx context.Context, head []byte, open []*bundle, haste time.Duration, each func(place int, reply []byte, took time.Duration) error) (err error) {
+func (a *Asker) callAll(ctx context.Context, head []byte, open []*bundle, haste int, each func(place int, reply []byte, took time.Duration) error) (err error) {
 	var calling sync.WaitGroup
 	defer calling.Wait()
 	ctx, cancel := context.WithCancel(ctx)
@@ -57,7 +57,7 @@ func (a *Asker) callAll(ctx context.Context, head []byte, open []*bundle, haste 
 			}
 		case <-ticks:
 			waited += lookEvery
-			overdue := len(ended) == 0 && haste*(waited-took) >= bundlePatience(took, answered, len(open), all)
+			overdue := len(ended) == 0 && time.Duration(haste)*(waited-took) >= bundlePatience(took, answered, len(open), all)
 			open = slices.DeleteFunc(open, func(b *bundle) bool {
 				if !overdue && !a.Late(b.to) {
 					return false
