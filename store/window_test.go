@@ -132,3 +132,15 @@ func TestRefusedReadsDoNotHoldWritesBack(t *testing.T) {
 		}
 	})
 }
+
+func TestWhatAFirstSpellOfRefusalsHasHeldUpGoesTogether(t *testing.T) {
+	const spell = 600 * time.Millisecond
+	onFakeClock(t, 512, func(t caller) {
+		start := time.Now()
+		t.load(20, 1, refusing(func(*rand.Rand) bool { return time.Since(start) < spell }))
+		// A refusal, the wait for the next probe, its answer, and the others'.
+		if took := time.Since(start); took > spell+probeInterval+4*50*time.Millisecond {
+			t.Errorf("they took %v", took)
+		}
+	})
+}

@@ -241,3 +241,39 @@ func TestAnErrorThatWrapsEOFDoesNotEndASegment(t *testing.T) {
 		t.Errorf("the scan of %d rows ended well after %v", fileRows, read)
 	}
 }
+
+func TestNeighboursInAFileShareARequestAsFarAsThereIsRoom(t *testing.T) {
+	for room, ranges := range map[int64]int{3: 1, 2: 2, 1: 3} {
+		b := newBucket(t, 1)
+		b.open()
+		var asked sync.Map
+		scantest.Serve(t, func(_ string, r *http.Request) { asked.Store(r.Header.Get("Range"), true) })
+		const bytes = 1000 // The rest is read as it is needed.
+		pieces := slices.Repeat([]Piece{b.inputs[0].Piece}, 3)
+		for i := range int64(3) {
+			pieces[i].Span, pieces[i].Offset, pieces[i].Bytes = split.Span{From: i * fileRows / 3, To: (i + 1) * fileRows / 3}, i*bytes, bytes
+		}
+		b.inputs = b.table.Inputs(pieces)
+		b.fetch(Fetcher{Room: room * bytes})
+		b.mustScan(true, b.inputs...)
+		got := 0
+		for span := range asked.Range {
+			if from, _, _ := strings.Cut(span.(string), "-"); slices.Contains([]string{"bytes=0", "bytes=1000", "bytes=2000"}, from) {
+				got++
+			}
+		}
+		if got != ranges {
+			t.Errorf("with room for %d of 3 pieces, they took %d requests", room, got)
+		}
+	}
+}
+
+func TestABurstGetsOnlyAFewLargeRequestsAtOnce(t *testing.T) {
+	f := Fetcher{LinkRate: 78e6, LinkBurst: 300 << 20}
+	for ; !f.isBusy(); f.requests++ {
+		f.pending, f.asked = f.pending+45e6, f.asked+45e6
+	}
+	if f.requests != 3 {
+		t.Errorf("it gets %d", f.requests)
+	}
+}

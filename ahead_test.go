@@ -1,0 +1,57 @@
+package lockstep_test
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"net/http"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"lockstep"
+	"lockstep/internal/engine/op/scan/scantest"
+	"lockstep/locksteptest"
+	"lockstep/store"
+)
+
+func TestWorkersDownloadWhileTheJobIsPlannedAndKeepTheirTickets(t *testing.T) {
+	const ranks = 4
+	path, content := filepath.Join(t.TempDir(), "input"), []byte("some rows")
+	if err := os.WriteFile(path, content, 0o600); err != nil {
+		t.Fatal(err)
+	}
+	asked := make(chan string, 100)
+	scantest.Serve(t, func(path string, _ *http.Request) { asked <- path })
+	input := store.Object{Key: scantest.Bucket + path, Size: int64(len(content)), Version: "1"}
+	gone := store.Object{Key: input.Key + "-gone", Size: 1, Version: "1"}
+	program := lockstep.Program{Name: "ahead", Inputs: lockstep.NoInputs}
+	program.Ahead = func(*lockstep.Saved) []store.Object { return []store.Object{input, gone, {}} }
+	program.Plan = func(_ context.Context, saved *lockstep.Saved) (*lockstep.Plan, error) {
+		for seen := map[string]bool{}; saved.Round == 0 && len(seen) < 2; {
+			select {
+			case path := <-asked:
+				seen[path] = true
+			case <-time.After(20 * time.Second):
+				return nil, errors.New("nothing is downloaded before the plan")
+			}
+		}
+		return &lockstep.Plan{Commit: saved.Round > 0}, nil
+	}
+	program.Step = func(ctx context.Context, r *lockstep.Round) error {
+		got := make([]byte, input.Size)
+		s, err := store.Open(ctx, input.Key)
+		if err == nil {
+			err = s.ReadAt(ctx, store.Object{Size: input.Size, Version: input.Version}, got, 0)
+		}
+		counts := store.ClientOf(ctx).Requests()
+		if err != nil || !bytes.Equal(got, content) || counts.Reads-counts.Retries != [ranks]int64{1, 2, 1, 1}[r.Rank()] {
+			t.Errorf("rank %d has read %q with %+v: %v", r.Rank(), got, counts, err)
+		}
+		return nil
+	}
+	if result, err := locksteptest.Run(t, program, locksteptest.Options{Ranks: ranks}).Wait(); err != nil || result.Replacements != 0 {
+		t.Errorf("%d workers were replaced: %v", result.Replacements, err)
+	}
+}

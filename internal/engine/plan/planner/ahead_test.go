@@ -1,0 +1,64 @@
+package planner
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"lockstep"
+	"lockstep/internal/data/table"
+	"lockstep/internal/engine/plan"
+	"lockstep/internal/engine/skew"
+	"lockstep/internal/engine/split"
+)
+
+func TestEachRankIsToldOfTheFirstFileThatItShouldFetchWhole(t *testing.T) {
+	listing := func(name string, files int, mib int64) *table.Listing {
+		l := new(table.Listing)
+		for i := range files {
+			l.Files = append(l.Files, table.File{URL: fmt.Sprint(name, i), Size: mib * plan.MiB})
+		}
+		return l
+	}
+	large := listing("s3://l", 9, 40)
+	for name, c := range map[string]struct {
+		left, right *table.Listing
+		args, want  string
+	}{
+		"a file each":             {large, listing("s3://r", 3, 40), `{}`, "r0 r1 r2"},
+		"the smaller on the left": {listing("s3://l", 6, 20), listing("s3://r", 9, 40), `{}`, "l0 l2 l4"},
+		"files that ranks share":  {large, listing("s3://r", 4, 40), `{}`, "r0 l3 r3"},
+		"small files":             {large, listing("s3://r", 3, 1), `{}`, "l0 l3 l6"},
+		"several rounds":          {listing("s3://l", 90, 40), listing("s3://r", 3, 1), `{}`, ""},
+		"directories":             {listing("/l", 9, 40), listing("/r", 3, 40), `{}`, ""},
+		"a filter":                {large, large, `{"left_where": "a = 1"}`, ""},
+		"some columns":            {large, large, `{"right_columns": []}`, ""},
+		"only keys":               {large, large, `{"how": "semi"}`, ""},
+	} {
+		var got []string
+		for _, o := range Ahead(&lockstep.Saved{Args: []byte(c.args), Ranks: 3, Listing: []*table.Listing{c.left, c.right}}) {
+			got = append(got, strings.TrimPrefix(o.Key, "s3://"))
+		}
+		if strings.Join(got, " ") != c.want {
+			t.Errorf("with %s they are told of %q", name, got)
+		}
+	}
+}
+
+func TestTheMainJobHasSmallWavesOnAnyLinkAndASmallerFirst(t *testing.T) {
+	const mbit = 1e6 / 8
+	for _, on := range []lockstep.Limits{{LinkRate: 625 * mbit}, {LinkRate: 625 * mbit, LinkBurst: 300 * plan.MiB}, {LinkRate: 2400 * mbit}} {
+		on.Memory = 8 * plan.GiB
+		p := mainJob(t, 16, on)
+		p.choose()
+		share := p.Sides[skew.Probe].Splits(16)[3]
+		waves := p.morsels(skew.Probe, share, p.inWaves(p.rest(joining)))
+		if all, err := split.Union(waves); err != nil || !slices.Equal(all, []split.Span{share}) {
+			t.Errorf("the waves of %v are %v", share, waves)
+		}
+		if usual := waves[len(waves)/2].Rows(); float64(usual)*p.tables[skew.Probe].Stored > 1.5*largestWave || waves[0].Rows() > usual*2/3 {
+			t.Errorf("with %+v the waves are %v", on, waves)
+		}
+	}
+}
