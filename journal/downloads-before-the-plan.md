@@ -1,0 +1,36 @@
+# Downloads before the plan, and few requests after it
+
+**Problem.** On the slice, workers were up after 0.4 s and got their round after 1.4 to 2.3. The build then took 1.3 to 2.2 s more. We logged every request and each link's bytes.
+
+Planning is not slow for its chain of requests, as we had thought. It is bound by the store's limit: 160 reads, of which 112 are footers, at 88 a second. At full size the footers alone take as long.
+The workers then found the limit used up. Each asked for its build file in six requests, and with a burst for all of its files at once. Up to 168 were refused, and all waited for the one that had drawn the longest pause.
+
+## One file while the job is planned
+
+The coordinator guesses from the listing which file each rank will fetch first. It tells the workers that come early, and the store's client serves later reads of that version from memory, as the bytes arrive.
+
+| How a worker hears of it | |
+|---|---|
+| In its invocation | The launch would wait for the listing, which has a page for each 1,000 files. A worker that starts late would download in vain |
+| It gets its rank early | No rank may be given before the log's first entry, and that has the plan |
+| **The coordinator answers its hello with the name, and hangs up once it has the plan** | No ticket is spent, and the state machine knows nothing of it. The worker dials again while the location is claimed |
+
+So links are still punched only after the plan, which takes 0.1 s here.
+
+**A wrong guess:** that a worker should go on downloading for as long as it waits. Each file is one more read for every worker, and so 0.2 s of the limit. The round then began after a median of 2.3 s, in 21 runs, where it had begun after 1.9.
+While the footers wait for the limit, so does any other read. Only the first file gains, since the build needs it at once.
+
+Not built: planning the build without the larger table's footers. That would take about 0.8 s more off, by our estimate. But the keys' types, the refusals and the numbers of rows all come from every footer.
+
+## Fewer requests, and shorter waits for refused ones
+
+| Change | By itself |
+|---|---|
+| Neighbouring morsels of a file share a request, and each is ready when its own bytes are in | A build file takes two reads for six, or one if it came early |
+| A burst gets three large requests at a time, and not sixteen | With the row above, 25 to 87 of the workers' reads are refused, for 117 to 168 |
+| Tables look only once at the directories above both | 7 reads fewer |
+| For a second, the pause after a refusal does not grow past 100 ms | Not timed alone. It costs about two more refusals a worker |
+| The first answer after refusals reopens the window | Growing from one request again took a planner 0.3 to 0.5 s. Reopening every second made 1,000 reads at 88 a second take 1.84 tries each, so it is once in 10 s |
+| 24 footers at a time at least, and not 8 | The first second's reads were not used up before it ended. Not timed alone |
+
+[The roofline](roofline.md) has what they add up to.
