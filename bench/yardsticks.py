@@ -95,7 +95,8 @@ def run(bench, job, faults=()):
         events = [json.loads(line) for line in (files / "events").read_text().splitlines()]
     figures = {"seed": bench.seed, "job": report["wall_seconds"], "replaced": report["replacements"],
                "out_mb": report["bytes_out"] / job.workers / 1e6, "worker_cpu": report["worker_cpu_seconds"],
-               "rounds": report["rounds_saved"], **traffic(job, report)}
+               "rounds": report["rounds_saved"], "took": "/".join(f"{r['saved'] - r['opened']:.1f}" for r in report["rounds"]),
+               **traffic(job, report)}
     if lacking:
         figures["without"] = ",".join(sorted(lacking))
     if bench.options.keep:
