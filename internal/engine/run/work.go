@@ -6,12 +6,10 @@ import (
 	"errors"
 	"slices"
 	"sync/atomic"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"lockstep/internal/engine/bucket"
-	"lockstep/internal/engine/flow"
 	"lockstep/internal/engine/memory"
 	"lockstep/internal/engine/op/lookup"
 	"lockstep/internal/engine/op/shuffle"
@@ -86,6 +84,9 @@ func (s *step) work(ctx context.Context) error {
 	s.fetched = s.fetcher.Start()
 	if !s.ThroughStore {
 		if s.round.Serve(s.asker.Serve); s.round.Replaying() {
+			if s.find(plan.Scanning) >= 0 { // Every asker of the next round would wait for them.
+				s.startSets()
+			}
 			return nil
 		}
 		if at := s.filling(s.buckets.ID); at >= 0 {
@@ -193,76 +194,4 @@ func (s *step) expected(w *plan.Work) (rows float64) {
 		rows += w.Expected * float64(buckets.Rows()) / float64(s.buckets.Layout.Buckets)
 	}
 	return rows
-}
-
-// lastWords is how long a rank that was late may take to save its flags. That spares all others reading their keys again.
-const lastWords = 300 * time.Millisecond
-
-// settle decides the rank's buckets if they have heard all keys that there will be, and otherwise saves their flags.
-func (s *shift) settle(ctx context.Context) error {
-	undecided, at := s.undecided(), s.find(plan.Deciding)
-	if at >= 0 {
-		undecided = undecided.Union(s.Work[at].Buckets)
-	}
-	if !s.buckets.Used || len(s.buckets.Layout.Given(s.rank, undecided)) == 0 {
-		return nil
-	}
-	unheard, err := s.hear(ctx)
-	if err != nil {
-		return err
-	}
-	ctx, s.endAll = context.WithCancelCause(ctx)
-	defer s.endAll(nil)
-	s.output.Store(nil)
-	defer s.watch(ctx)()
-	if s.result.Left == plan.Late && !s.ThroughStore {
-		end := s.endAll // A stopped timer lingers, and must not keep the tables.
-		defer time.AfterFunc(lastWords, func() { end(leaving(plan.Late)) }).Stop()
-	}
-	if at >= 0 && unheard == nil && s.didAllFor(at) {
-		return s.unlessLeft(ctx, s.decide(ctx, at))
-	}
-	if s.buckets.Set.Placed {
-		return nil
-	}
-	where, err := s.buckets.SaveFlags(ctx, undecided)
-	if err == nil {
-		s.result.Flags = []plan.Flags{{Set: s.buckets.ID, Where: where, Unheard: unheard.Coarsened(plan.MostUnheard)}}
-	}
-	return s.unlessLeft(ctx, err)
-}
-
-// undecided returns the buckets of the step's own set whose match flags are needed.
-func (s *step) undecided() plan.Ranges {
-	if len(s.Undecided) == 0 {
-		return nil
-	}
-	return s.Undecided[flow.Own]
-}
-
-// hear waits until the rank's buckets have heard all keys of the round, or no more will come. It returns the askers of those that they lack.
-func (s *shift) hear(ctx context.Context) (unheard plan.Ranges, _ error) {
-	if s.lookup == nil {
-		return nil, nil
-	}
-	// It rests only if it must wait. Until then it counts as unfinished, and can learn that it is late.
-	if s.lookup.Unheard() != nil && !s.ThroughStore {
-		select {
-		case <-s.lookup.Heard():
-		case <-s.round.Rest():
-		case <-ctx.Done():
-		}
-	}
-	return s.lookup.Unheard(), ctx.Err()
-}
-
-// didAllFor reports whether the rank has done all that its buckets need before some work.
-func (s *shift) didAllFor(at int) bool {
-	for i := range s.Work[:at] {
-		w := &s.Work[i]
-		if passing := w.Action == plan.Filling && w.Set != s.buckets.ID; !passing && !s.result.Done[i].OK && len(s.given(w)) > 0 {
-			return false
-		}
-	}
-	return true
 }
