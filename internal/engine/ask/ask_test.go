@@ -223,3 +223,32 @@ func TestAmongAThousandRequestsAMissingRankIsSoonNoticed(t *testing.T) {
 		}
 	})
 }
+
+func TestTheTimeThatAllMakersNeedDoesNotPutOffADoubt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const making = 10 * time.Second
+		n := &network{takes: []time.Duration{never, making, making}}
+		a := New(n)
+		g, began := a.Group("work", 3), time.Now()
+		g.Effort = time.Second
+		var asking sync.WaitGroup
+		for rank := range n.takes {
+			asking.Go(func() { _, _ = First(t.Context(), g, n.from(a, rank)) })
+		}
+		if asking.Wait(); !near(time.Since(began), making+g.Effort+making) {
+			t.Errorf("it took %v", time.Since(began))
+		}
+	})
+}
+
+func TestWhatIsCopiedAlreadyIsNotWaitedFor(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n := &network{takes: []time.Duration{never, 4 * tick, tick}}
+		a := New(n)
+		q, began := a.Group("work", 3).Request(), time.Now()
+		q.Copied = true
+		if reply, err := Page(t.Context(), q, n.from(a, 0)); err != nil || reply[0] != 1 || time.Since(began) != 4*tick {
+			t.Errorf("got %v and %v after %v", reply, err, time.Since(began))
+		}
+	})
+}

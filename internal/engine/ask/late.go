@@ -1,6 +1,7 @@
 package ask
 
 import (
+	"math"
 	"slices"
 	"time"
 )
@@ -33,17 +34,17 @@ type Group struct {
 
 	asker *Asker
 	work  string
-	// lacking is how many more must be answered to make most of them. took is the longest wait among those.
-	lacking int
-	took    time.Duration
-	open    int // all that are not answered
+	// lacking is how many more must be answered to make most of them. quickest and took are the shortest and the longest wait among those.
+	lacking        int
+	quickest, took time.Duration
+	open           int // all that are not answered
 	// peerAnswered says that another rank has answered one. Until then, the asker's own link may be the slow one.
 	peerAnswered bool
 }
 
 // Group begins a group of so many requests. work names them in the record of second copies.
 func (a *Asker) Group(work string, requests int) *Group {
-	return &Group{asker: a, work: work, lacking: most(requests), open: requests}
+	return &Group{asker: a, work: work, lacking: most(requests), open: requests, quickest: math.MaxInt64}
 }
 
 // Answered counts a request that has all its pages. It reports whether that makes most of them.
@@ -51,11 +52,19 @@ func (g *Group) Answered(q *Request) (most bool) {
 	g.asker.mu.Lock()
 	defer g.asker.mu.Unlock()
 	if g.lacking > 0 {
-		g.took = max(g.took, q.waited)
+		g.quickest, g.took = min(g.quickest, q.waited), max(g.took, q.waited)
 	}
 	g.lacking, g.open = g.lacking-1, g.open-1
 	g.peerAnswered = g.peerAnswered || q.byPeer
 	return g.lacking == 0
+}
+
+// spread returns by how much the group's waits differ for no fault. If answers must first be made, all wait alike for that.
+func (g *Group) spread() time.Duration {
+	if g.Effort > 0 && g.lacking <= 0 {
+		return g.took - g.quickest
+	}
+	return g.took
 }
 
 // why returns the reason to ask one more server, if there is one.
@@ -64,7 +73,10 @@ func (q *Request) why() Why {
 	if why := g.asker.doubt(rank); why == Missing || why != "" && waited >= g.Effort {
 		return why
 	}
-	limit := g.took + max(g.took, g.Effort, patienceFor(g.open))
+	if q.Copied && len(q.servers) == 1 {
+		return Slow
+	}
+	limit := g.took + max(g.spread(), g.Effort, patienceFor(g.open))
 	if g.lacking > 0 && q.timeouts == 0 {
 		limit = Unsure*limit + min(g.asker.Planned, longestTurn)
 	}

@@ -48,6 +48,9 @@ func First[T any](ctx context.Context, g *Group, tries iter.Seq[Try[T]]) (T, err
 // A Request is one whose answer comes in pages. The waits for those add up, and the time between them does not count.
 // When it has them all, the caller tells the group that it is Answered.
 type Request struct {
+	// Copied says that a second server has the answer at hand already, so that the first is not waited for. It is set before the first page.
+	Copied bool
+
 	group *Group
 	// from is the server that answered the last page. Those before it are asked no more, unless the servers are exhausted.
 	from      int

@@ -7,6 +7,7 @@
 //	fill.go       makes and fetches the rows of a set
 //	ahead.go      makes several of their morsels at once
 //	work.go       the order of a rank's own work, and leaving it
+//	settle.go     what becomes of its match flags
 //	scanning.go   a table's rows, through a chain of lookups
 //	actions.go    the other kinds of that work
 //	output.go     where their rows go

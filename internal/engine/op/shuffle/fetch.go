@@ -171,7 +171,14 @@ func (f *Filling) makersOf(maker, n int) (_ place.Servers, bucket int) {
 // morsel fetches one from a request on, page by page.
 func (g *fetch) morsel(ctx context.Context, q request, asking *ask.Request, tiers []tier) error {
 	makers, morsel := g.makersOf(int(q.Maker), int(q.N))
-	tries := ask.Each(makers.Of(morsel), func(ctx context.Context, rank int) (page, error) { return g.call(ctx, rank, q) })
+	name, first := [2]uint16{q.Maker, q.N}, makers.Owner(morsel)
+	_, asking.Copied = g.remade.Load(name)
+	tries := ask.Each(makers.Of(morsel), func(ctx context.Context, rank int) (page, error) {
+		if rank != first {
+			g.remade.Store(name, true)
+		}
+		return g.call(ctx, rank, q)
+	})
 	for {
 		var extra int64
 		if q.Limit = max(q.Limit, g.Limit); q.Limit > g.Limit {

@@ -115,6 +115,7 @@ type Filling struct {
 	started sync.Once
 	refused atomic.Bool
 	morsels sync.Map // of func() (*source, error), by maker and number
+	remade  sync.Map // has those for which this rank has turned to a second maker
 	cutters op.Spares[Cutter]
 
 	readers []*reader // guarded by the cache's mutex
