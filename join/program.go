@@ -55,6 +55,8 @@ type (
 	Args = planner.Args
 	// Kind says which rows a join gives.
 	Kind = planner.Kind
+	// An Expectation says how many partners a row may have.
+	Expectation = planner.Expectation
 	// PlanKind is a way to bring matching rows together.
 	PlanKind = planner.PlanKind
 	// Compression is a choice of whether to compress rows between workers.
@@ -69,6 +71,7 @@ const (
 	Full         = planner.Full
 	Semi         = planner.Semi
 	Anti         = planner.Anti
+	ManyToOne    = planner.ManyToOne
 	PlanAuto     = planner.PlanAuto
 	PlanShuffle  = planner.PlanShuffle
 	PlanLookup   = planner.PlanLookup

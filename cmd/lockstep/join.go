@@ -1,6 +1,10 @@
 package main
 
 import (
+	"errors"
+	"strconv"
+	"strings"
+
 	"github.com/spf13/cobra"
 
 	"lockstep/internal/exactjson"
@@ -37,6 +41,10 @@ unless an input file has been added, changed or removed since.`,
   lockstep join --left data/variants --right data/samples --on sample_id --out annotated --workers 32 \
       --how left --right-columns population,age
 
+  # Match chr1 with 1, and fail if the catalogue has an allele twice or few of the calls
+  lockstep join --left calls --right catalogue --on "replace(chrom, 'chr', '')=chrom,pos,ref,alt" --out known \
+      --expect many-to-one --min-matched 50%
+
   # Behind harder NATs and slower links, with a report to look at afterwards
   lockstep join --left a --right b --on id,day --out ab --workers 100 \
       --nat cone=90,symmetric=10 --link-rate 625mbit --report run.json
@@ -58,15 +66,36 @@ unless an input file has been added, changed or removed since.`,
 	addTableFlag(flags, "right", &args.Right, &args.RightList)
 	addShapeFlags(cmd, &args.On, (*string)(&args.How), &args.LeftColumns, &args.RightColumns)
 	addAroundFlags(cmd, &args.LeftWhere, &args.RightWhere, &args.PartitionBy)
+	// Both are off by default: see join.Args.Expect.
+	flags.Var(choice[join.Expectation]{&args.Expect, []string{string(join.ManyToOne)}}, "expect", "with `many-to-one`, fail before the commit if a left row has more than one partner")
+	flags.Var((*fraction)(&args.MinMatched), "min-matched", "fail before the commit if less than this `part` of the left rows, such as 1%, has a partner")
 	job.addEngine(cmd, engineFlags{&out, &args.Codec, &args.Plan, &args.Compress, &args.PlainEncoding, &args.AnyOrder, &args.MinRounds})
 	require(cmd, "left", "right", "on", "out")
 	return cmd
 }
 
+// fraction is a flag for a part of a whole: 1% or 0.01.
+type fraction float64
+
+func (f *fraction) Type() string   { return "part" }
+func (f *fraction) String() string { return strconv.FormatFloat(float64(*f), 'g', -1, 64) }
+
+func (f *fraction) Set(text string) error {
+	if percent, ok := strings.CutSuffix(text, "%"); ok {
+		text = strings.TrimSpace(percent) + "e-2" // Dividing would round twice.
+	}
+	n, err := strconv.ParseFloat(text, 64)
+	if err != nil || !(n >= 0 && n <= 1) {
+		return errors.New("give a percentage up to 100%, such as 1%, or a number up to 1, such as 0.01")
+	}
+	*f = fraction(n)
+	return nil
+}
+
 // addShapeFlags adds the flags that say what the result is, which join and verify share.
 func addShapeFlags(cmd *cobra.Command, on *[]string, how *string, leftColumns, rightColumns *[]string) {
 	flags := cmd.Flags()
-	flags.StringSliceVar(on, "on", nil, "the `keys`, separated by commas: each a column of both tables, or LEFT=RIGHT")
+	flags.StringSliceVar(on, "on", nil, "the `keys`, separated by commas: each a column or SQL expression of both tables, or LEFT=RIGHT")
 	choiceFlag(cmd, how, "how", "the kind of join", "inner", "left", "right", "full", "semi", "anti")
 	flags.StringSliceVar(leftColumns, "left-columns", nil, "the only `columns` that the left table gives, in order (default: all)")
 	flags.StringSliceVar(rightColumns, "right-columns", nil, "the only `columns` that the right table gives, in order (default: all)")

@@ -9,6 +9,8 @@ import (
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
+
+	"lockstep/internal/engine/sql"
 )
 
 // A flag may be given twice. Lists and filters then add up, and the later value of a setting replaces the
@@ -40,6 +42,9 @@ func dropNothing(cmd *cobra.Command) {
 		case f.Value.Type() == "stringSlice":
 			f.Value, f.DefValue = listValue{f.Value}, strings.TrimPrefix(f.DefValue, "[]") // The help shows no empty default.
 		}
+		if f.Name == "on" {
+			f.Value = keysValue{f.Value}
+		}
 	})
 	for _, below := range cmd.Commands() {
 		dropNothing(below)
@@ -60,6 +65,38 @@ func (v listValue) Set(text string) error {
 		if err := v.Value.Set(text[from:lines.InputOffset()]); err != nil || text == "" {
 			return err
 		}
+	}
+}
+
+// A keysValue is a listValue whose items may be SQL. It keeps an expression's double quotes and line breaks from being read as those of CSV.
+type keysValue struct{ pflag.Value }
+
+func (v keysValue) Set(text string) error {
+	lines := csv.NewReader(strings.NewReader(text))
+	lines.FieldsPerRecord = -1
+	records, err := lines.ReadAll()
+	names, keys := slices.Concat(records...), expressionsOf(text)
+	// Pieces that have lost nothing stay apart, since they may be names. The planner puts them together if they are not.
+	if keys == nil || err == nil && (len(names) <= len(keys) || strings.Join(names, ",") == text || !strings.ContainsAny(text, "([")) {
+		return v.Value.Set(text)
+	}
+	for i, key := range keys {
+		keys[i] = `"` + strings.ReplaceAll(key, `"`, `""`) + `"`
+	}
+	return v.Value.Set(strings.Join(keys, ","))
+}
+
+// expressionsOf returns the items of a list in SQL, or nil if a text is none.
+func expressionsOf(text string) (all []string) {
+	for {
+		key, err := sql.ParseKey(text)
+		if err != nil {
+			return nil
+		}
+		if all = append(all, key.Text); key.Text == text {
+			return all
+		}
+		text = text[len(key.Text)+1:]
 	}
 }
 

@@ -28,7 +28,7 @@ func TestBadInputGetsOneSentence(t *testing.T) {
 		{"no Parquet file", func(t *testing.T, j *job) { must(t, os.Remove(j.Right+"/a.parquet")) }, refused, "samples"},
 		{"missing column", func(_ *testing.T, j *job) { j.On = []string{"absent"} }, refused, "absent"},
 		{"keys that cannot be compared", func(_ *testing.T, j *job) { j.On = []string{"mixed"} }, refused, "mixed"},
-		{"nested key", func(_ *testing.T, j *job) { j.On = []string{"listed"} }, refused, "listed"},
+		{"a list against a number", func(_ *testing.T, j *job) { j.On = []string{"listed=k"} }, refused, "listed"},
 		{"schemas that differ", func(t *testing.T, j *job) {
 			write(t, j.Left+"/odd.parquet", "SELECT 1::BIGINT AS k, 'x' AS mixed, [1::BIGINT] AS listed")
 		}, refused, "odd.parquet"},

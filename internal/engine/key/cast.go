@@ -17,7 +17,7 @@ func Cast(dst, src *columnar.Column, rows []int32) error {
 	chosen.Gather(src, rows)
 	if row, fits := dst.Cast(&chosen); !fits {
 		return fmt.Errorf("the key %s does not fit in the type of the other table's column %q: join on LEFT=RIGHT, which keeps both columns",
-			text(src.Leaf, chosen.Bytes(row)), dst.Leaf.Path[0])
+			Text(src.Leaf, chosen.Bytes(row)), dst.Leaf.Path[0])
 	}
 	return nil
 }

@@ -17,10 +17,10 @@ func columnNames(key string, left, right *columnar.Schema) (names [2]string, usi
 	return [2]string{leftName, rightName}, false
 }
 
-// Fields returns a key's field in the left and the right table, or -1.
-func Fields(key string, left, right *columnar.Schema) [2]int {
-	names, _ := columnNames(key, left, right)
-	return [2]int{find(left, names[0]), find(right, names[1])}
+// Fields returns a key's field in the left and the right table, or -1, and whether it names them once for both.
+func Fields(key string, left, right *columnar.Schema) (_ [2]int, using bool) {
+	names, using := columnNames(key, left, right)
+	return [2]int{find(left, names[0]), find(right, names[1])}, using
 }
 
 // find ignores spaces around a name, unless a column has them too.

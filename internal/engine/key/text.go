@@ -16,12 +16,13 @@ const textBytes = 48
 func (f *Format) Text(b *columnar.Batch, row int) string {
 	values := make([]string, len(f.components))
 	for i, p := range f.components {
-		values[i] = text(p.leaf, b.Columns[p.column].Bytes(row))
+		values[i] = Text(p.leaf, b.Columns[p.column].Bytes(row))
 	}
 	return strings.Join(values, ", ")
 }
 
-func text(l *columnar.Leaf, stored []byte) string {
+// Text returns for people one value of a key's column.
+func Text(l *columnar.Leaf, stored []byte) string {
 	family := familyOf(l)
 	switch {
 	case family == booleans:

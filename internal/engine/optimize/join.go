@@ -100,11 +100,11 @@ func (o *optimizer) joinInputs(n *node, columns []int, padded bool) (sides [2]jo
 	}
 	var keys [2][]*expr.Expr
 	for i := range n.keys[left] {
-		a, b := withoutWidening(n.keys[left][i]), withoutWidening(n.keys[right][i])
-		if !comparesAsStored(n.keys[left][i].Type, sides[left].leafOf(a), sides[right].leafOf(b)) {
-			a, b = must(expr.KeyOf(n.keys[left][i])), must(expr.KeyOf(n.keys[right][i]))
-		}
-		keys[left], keys[right] = append(keys[left], a), append(keys[right], b)
+		pair := must(expr.JoinKeys([2]*expr.Expr{n.keys[left][i], n.keys[right][i]}, func(side, column int) *columnar.Leaf {
+			r := sides[side].relation
+			return &r.schema.Leaves[r.schema.Fields[r.place(column)].First]
+		}))
+		keys[left], keys[right] = append(keys[left], pair[left]), append(keys[right], pair[right])
 	}
 	for side := range sides {
 		s, read := &sides[side], columnsOf(keys[side]...)
@@ -124,33 +124,4 @@ func (o *optimizer) joinInputs(n *node, columns []int, padded bool) (sides [2]jo
 		s.relation = o.compute(s.relation, values).as(s.given)
 	}
 	return sides
-}
-
-func isExactNumber(t expr.Type) bool { return t.Kind >= expr.TinyInt && t.Kind <= expr.Decimal }
-
-// withoutWidening leaves out a cast that changes no value, since package key compares integers and decimals by value.
-func withoutWidening(e *expr.Expr) *expr.Expr {
-	if e.Op == expr.OpCast && isExactNumber(e.Type) && isExactNumber(e.Args[0].Type) && e.Type.Scale >= e.Args[0].Type.Scale && !e.MayFail() {
-		return e.Args[0]
-	}
-	return e
-}
-
-// leafOf returns the first leaf of the field that a value has or would get.
-func (r relation) leafOf(e *expr.Expr) *columnar.Leaf {
-	if isColumn(e) {
-		return &r.schema.Leaves[r.schema.Fields[r.place(e.Index)].First]
-	}
-	return &columnar.SchemaOf(e.Type.Field("key")).Leaves[0]
-}
-
-// comparesAsStored reports whether package key finds the values of two leaves equal just where DuckDB does.
-func comparesAsStored(t expr.Type, a, b *columnar.Leaf) bool {
-	switch t.Kind {
-	case expr.Boolean, expr.Varchar, expr.Blob, expr.UUID, expr.Date, expr.Time, expr.TimeNS:
-		return true
-	case expr.Timestamp, expr.TimestampNS, expr.TimestampTZ, expr.TimestampTZNS: // DuckDB drops the nanoseconds of an INT96.
-		return a.Kind == columnar.Timestamp && b.Kind == columnar.Timestamp && a.UTC == b.UTC
-	}
-	return isExactNumber(t)
 }

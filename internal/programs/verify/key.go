@@ -55,6 +55,9 @@ func adoptKeyTypes(on []string, left, right *table) {
 	}
 }
 
+// Checking any other key would take a second evaluator of SQL.
+const aboutKeys = "verify checks only joins on plain columns, and none on expressions, members of structs, structs or lists"
+
 // matchKeys finds the key columns of two tables.
 func matchKeys(on []string, left, right *table, salt uint64) (keys [2][]keyColumn, err error) {
 	if len(on) == 0 || len(on) > countMask {
@@ -66,10 +69,10 @@ func matchKeys(on []string, left, right *table, salt uint64) (keys [2][]keyColum
 		for side, t := range []*table{left, right} {
 			at, err := t.column(names[side])
 			if err != nil {
-				return keys, err
+				return keys, fmt.Errorf("%w; %s", err, aboutKeys)
 			}
 			if t.Columns[at].isGroup() || t.Columns[at].Repeated {
-				return keys, fmt.Errorf("column %q of %s is nested, so it cannot be a key", name, t.Name)
+				return keys, fmt.Errorf("column %q of %s is nested; %s", name, t.Name, aboutKeys)
 			}
 			positions[side] = at
 		}

@@ -69,6 +69,9 @@ def join(
     right_columns: Sequence[str] | None = None,
     left_where: str | None = None,
     right_where: str | None = None,
+    # Both are off by default: see Args.Expect in internal/engine/plan/planner/args.go.
+    expect: Literal["many-to-one"] | None = None,
+    min_matched: str | float | None = None,
     # Off by default: see Args.PartitionBy in internal/engine/plan/planner/args.go.
     partition_by: str | Sequence[str] | None = None,
     workers: int | Literal["auto"] | None = None,
@@ -80,12 +83,14 @@ def join(
 ) -> Result:
     """Writes `SELECT * FROM left JOIN right USING (on)` to `out` as Parquet.
 
+    A key may be a SQL expression. `min_matched` is a part of the left rows, such as "1%" or 0.01.
     Any other flag of `lockstep join` is a keyword: `link_rate="625mbit"`, `lambda_="lockstep-worker"`.
     Raises Refused if nothing began, and Failed if the job did not finish. After that, or after
     Ctrl-C, the same call resumes the job. If it had finished, the same call returns its result.
     """
     flags.update(how=how, left_columns=left_columns, right_columns=right_columns, workers=workers, overwrite=overwrite)
     flags.update(left_where=left_where, right_where=right_where, partition_by=partition_by)
+    flags.update(expect=expect, min_matched=min_matched)
     if flags.get("dry_run"):
         raise TypeError("join() has no dry_run: call lockstep.dry_run() with the same arguments")
     return _commit(out, flags, lambda job: _run("join", left, right, on, progress, job))

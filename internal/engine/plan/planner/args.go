@@ -12,10 +12,16 @@ type Args struct {
 	LeftList  []string `json:"left_list,omitempty"`
 	RightList []string `json:"right_list,omitempty"`
 	// On names the keys. Each is a column of both tables, which the output has
-	// once, or LEFT=RIGHT, and then it has both.
+	// once, or LEFT=RIGHT, and then it has both. What names no columns is read as SQL:
+	// an expression that both tables can compute, or one for each with = between them.
 	On []string `json:"on"`
 	// How is the kind of join.
 	How Kind `json:"how,omitempty"`
+	// Expect and MinMatched fail the job before its commit: if the tables are not related so, or if a smaller part of
+	// the left rows, from 0 to 1, has a partner. They catch a catalogue with a key twice, and chr1 against 1. They are off
+	// because only the user knows what is wrong. Set them for a job that nobody watches. See journal/guards.md.
+	Expect     Expectation `json:"expect,omitempty"`
+	MinMatched float64     `json:"min_matched,omitempty"`
 	// LeftColumns and RightColumns, unless nil, are the only columns that a table
 	// gives to the output, in that order. A key need not be among them.
 	LeftColumns  []string `json:"left_columns,omitzero"`
@@ -53,6 +59,12 @@ type Args struct {
 	// Compress says whether rows are compressed between workers.
 	Compress Compression `json:"compress,omitempty"`
 }
+
+// An Expectation says how many partners a row may have. The zero value allows any number.
+type Expectation string
+
+// ManyToOne allows a left row one partner at most.
+const ManyToOne Expectation = "many-to-one"
 
 // CodecAuto is the Codec that takes zstd where the workers' links are the limit, and otherwise snappy.
 const CodecAuto = "auto"

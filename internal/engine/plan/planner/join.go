@@ -11,8 +11,8 @@ import (
 	"lockstep"
 	"lockstep/internal/data/columnar"
 	"lockstep/internal/data/table"
+	"lockstep/internal/engine/expr"
 	"lockstep/internal/engine/flow"
-	"lockstep/internal/engine/key"
 	"lockstep/internal/engine/plan"
 	"lockstep/internal/engine/skew"
 	"lockstep/internal/exactjson"
@@ -41,41 +41,48 @@ func (a *Args) sources() []table.Source {
 	return []table.Source{left: {URL: a.Left, List: a.LeftList}, right: {URL: a.Right, List: a.RightList}}
 }
 
+func (a *Args) options() Options {
+	return Options{a.PartitionBy, a.Plan, a.Codec, a.PlainEncoding, a.AnyOrder, a.MinRounds, a.Compress}
+}
+
+func (a *Args) guard() guard { return guard{a.How, a.Expect, a.MinMatched} }
+
 // Join is the Front whose arguments are Args.
 func Join(ctx context.Context, s *lockstep.Saved) (*Query, error) {
+	a, l, err := openJoin(ctx, s)
+	if err != nil {
+		return nil, err
+	}
+	both := l.operands()
+	both[right].keysOnly = !a.How.Pairs()
+	build, err := chooseBuildSide(ctx, s, &both)
+	q := &Query{Options: a.options(), Root: joinTree(a.How, l, &both, build), Tables: l.tables[:], Columns: l.columns}
+	if err == nil && a.Expect == ManyToOne && !a.How.Pairs() {
+		q.Root, err = withSurplus(q.Root, l, &both)
+	}
+	return q, err
+}
+
+// openJoin checks the arguments, and reads the tables' footers.
+func openJoin(ctx context.Context, s *lockstep.Saved) (*Args, *layout, error) {
 	var a Args
 	if err := exactjson.Unmarshal(s.Args, &a); err != nil {
-		return nil, fmt.Errorf("reading the join's arguments: %w", err)
+		return nil, nil, fmt.Errorf("reading the join's arguments: %w", err)
 	}
 	if !slices.Contains([]Kind{"", Inner, Left, Right, Full, Semi, Anti}, a.How) {
-		return nil, fmt.Errorf("there is no %q join: use inner, left, right, full, semi or anti", a.How)
+		return nil, nil, fmt.Errorf("there is no %q join: use inner, left, right, full, semi or anti", a.How)
 	}
-	options := Options{a.PartitionBy, a.Plan, a.Codec, a.PlainEncoding, a.AnyOrder, a.MinRounds, a.Compress}
+	options := a.options()
 	_, err := watchInputs(s, a.sources(), a.PartitionBy) // These need no footer, so they come first.
-	if err := cmp.Or(options.check(s.Ranks), err); err != nil {
-		return nil, err
+	if err := cmp.Or(options.check(s.Ranks), a.guard().check(), err); err != nil {
+		return nil, nil, err
 	}
 	opened, err := Open(ctx, s, a.sources())
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	l, err := newLayout(ctx, &a, [2]*table.Table(opened))
-	if err != nil {
-		return nil, err
-	}
-	formats, err := key.Pair(opened[left].Schema, opened[right].Schema, a.On, 0)
-	if err != nil {
-		return nil, err
-	}
-	var both [2]operand
-	for i, t := range l.tables {
-		both[i] = operand{
-			table: t, scan: plan.Scan{Table: i, Fields: l.read[i], Where: a.Where(i)}, keysOnly: i == right && !a.How.Pairs(),
-			schema: opened[i].Schema, key: formats[i].Fields, against: opened[1-i].Schema.Select(formats[1-i].Fields...).Marshal(),
-		}
-	}
-	build, err := chooseBuildSide(ctx, s, &both)
-	return &Query{Options: options, Root: joinTree(a.How, &l, &both, build), Tables: l.tables[:], Columns: l.columns}, err
+	return &a, &l, err
 }
 
 // joinTree returns a join as flow takes it. build is left or right.
@@ -87,7 +94,7 @@ func joinTree(how Kind, l *layout, both *[2]operand, build int) *flow.Node {
 	}
 	for side, which := range [2]int{skew.Build: build, skew.Probe: 1 - build} {
 		o := &both[which]
-		in := &flow.Node{Schema: o.schema.Marshal(), Size: flow.Size{Rows: o.passed(), RowBytes: o.table.RowBytes}, Scan: &flow.Scan{Scan: o.scan, Read: float64(o.table.Rows)}}
+		in := o.node()
 		n.Inputs, j.Keys[side], j.Alone[side] = append(n.Inputs, in), o.key, how.Unpaired()[which]
 		if j.Alone[side].Any() {
 			n.Rows = max(n.Rows, in.Rows)
@@ -103,7 +110,7 @@ func joinTree(how Kind, l *layout, both *[2]operand, build int) *flow.Node {
 			alone = place
 		}
 		if paired == noField && j.Pairs {
-			paired = len(l.read[1-build]) + alone
+			paired = len(both[1-build].schema.Fields) + alone
 		}
 		j.Fields[skew.Probe], j.Fields[skew.Build] = append(j.Fields[skew.Probe], paired), append(j.Fields[skew.Build], alone)
 	}
@@ -115,11 +122,48 @@ type operand struct {
 	table   *Table
 	scan    plan.Scan
 	schema  *columnar.Schema
+	added   []*expr.Expr // its last fields, which are computed
 	key     []int
 	against []byte
 	// keysOnly says that the join needs only its distinct keys.
 	keysOnly bool
 	pilot    pilotSample
+}
+
+// operands returns the left and the right one, with no samples yet.
+func (l *layout) operands() (both [2]operand) {
+	for i, t := range l.tables {
+		o := operand{table: t, scan: plan.Scan{Table: i, Fields: l.read[i], Where: l.where[i]}, schema: t.in.Schema}
+		for _, k := range l.keys {
+			value := l.onScan(k.values[i], i)
+			if value.Op == expr.OpColumn && !slices.Contains(o.key, value.Index) { // No field is in a key twice.
+				o.key = append(o.key, value.Index)
+			} else {
+				o.key = append(o.key, o.add(value))
+			}
+		}
+		both[i] = o
+	}
+	for i, o := range both {
+		both[1-i].against = o.schema.Select(o.key...).Marshal()
+	}
+	return both
+}
+
+// onScan returns a value of a whole table as one of the fields that are read.
+func (l *layout) onScan(value *expr.Expr, which int) *expr.Expr {
+	return value.MapColumns(func(field int) int { return slices.Index(l.read[which], field) })
+}
+
+// node returns its rows as flow takes them.
+func (o *operand) node() *flow.Node {
+	const keyBytes = 16 // a guess
+	n := &flow.Node{Schema: o.scanned().Marshal(), Size: flow.Size{Rows: o.passed(), RowBytes: o.table.RowBytes}, Scan: &flow.Scan{Scan: o.scan, Read: float64(o.table.Rows)}}
+	if o.added == nil {
+		return n
+	}
+	size := flow.Size{Rows: n.Rows, RowBytes: n.RowBytes + keyBytes*float64(len(o.added))}
+	return &flow.Node{Schema: o.schema.Marshal(), Size: size, Inputs: []*flow.Node{n}, Map: &plan.Operator{Compute: o.values()}}
 }
 
 func (o *operand) passed() float64 { return float64(o.table.Rows) * o.pilot.passing() }
@@ -142,7 +186,7 @@ func chooseBuildSide(ctx context.Context, s *lockstep.Saved, both *[2]operand) (
 		o := &both[i]
 		looks.Go(func() error { return o.table.peek(looking) })
 		looks.Go(func() (err error) {
-			if s.Thorough || o.scan.Where != "" || both[right].keysOnly {
+			if o.added == nil && (s.Thorough || o.scan.Where != "" || both[right].keysOnly) {
 				o.pilot, err = o.table.pilot(looking, &o.scan, o.key, o.against)
 			}
 			return err

@@ -8,6 +8,7 @@ import (
 
 	"lockstep/internal/data/columnar"
 	"lockstep/internal/data/table"
+	"lockstep/internal/engine/expr"
 	"lockstep/internal/engine/key"
 	"lockstep/internal/engine/plan"
 	"lockstep/internal/engine/where"
@@ -25,6 +26,8 @@ var tableNames = [2]string{left: "left", right: "right"}
 type layout struct {
 	tables [2]*Table
 	read   [2][]int
+	where  [2]string
+	keys   []joinKey
 	// origins has, for each field of the output, the one among read that it comes from, and columns what its values mean.
 	output  *columnar.Schema
 	origins []origin
@@ -51,19 +54,10 @@ func (l *layout) given(which int) (fields []int) {
 
 // newLayout checks the keys and the chosen columns, and narrows the tables to what has to be read.
 func newLayout(ctx context.Context, args *Args, tables [2]*table.Table) (l layout, err error) {
-	for _, name := range args.On {
-		table.MatchTypes(tables, key.Fields(name, tables[left].Schema, tables[right].Schema))
-	}
-	keys, err := key.Pair(tables[left].Schema, tables[right].Schema, args.On, 0)
-	if err != nil {
+	if l.keys, err = bindKeys(args.On, tables); err != nil {
 		return l, err
 	}
-	for i := range args.On {
-		if err := table.Comparable(tables[left].Columns[keys[left].Fields[i]], tables[right].Columns[keys[right].Fields[i]]); err != nil {
-			return l, err
-		}
-	}
-	parts, err := outputOrigins(args, tables, keys)
+	parts, err := outputOrigins(args, tables, l.keys)
 	if err != nil {
 		return l, err
 	}
@@ -72,11 +66,12 @@ func newLayout(ctx context.Context, args *Args, tables [2]*table.Table) (l layou
 		return l, errors.New("no column is chosen for the output")
 	}
 	for i, t := range tables {
-		filtered, err := where.Prune(ctx, t, args.Where(i))
+		l.where[i] = args.Where(i)
+		filtered, err := where.Prune(ctx, t, l.where[i])
 		if err != nil {
 			return l, fmt.Errorf("in the filter of the %s table, %w", tableNames[i], err)
 		}
-		if err := narrow(ctx, &l, i, t, slices.Concat(keys[i].Fields, filtered), isPadded(args.How, i)); err != nil {
+		if err := narrow(ctx, &l, i, t, slices.Concat(keyFields(l.keys, i), filtered), isPadded(args.How, i)); err != nil {
 			return l, err
 		}
 	}
@@ -90,7 +85,7 @@ func isPadded(how Kind, which int) bool { return how.Pairs() && how.Unpaired()[1
 // outputOrigins returns the fields that each table gives, by their places in the
 // whole tables. A USING key comes once: where the left table gives it, or else
 // where the right one is asked for it.
-func outputOrigins(args *Args, tables [2]*table.Table, keys [2]*key.Format) (parts [2][]origin, err error) {
+func outputOrigins(args *Args, tables [2]*table.Table, keys []joinKey) (parts [2][]origin, err error) {
 	names := [2][]string{args.LeftColumns, args.RightColumns}
 	if !args.How.Pairs() {
 		if len(names[right]) > 0 {
@@ -106,8 +101,8 @@ func outputOrigins(args *Args, tables [2]*table.Table, keys [2]*key.Format) (par
 		for _, field := range fields {
 			from := origin{noField, noField}
 			from[i] = field
-			if k := slices.Index(keys[i].Fields, field); k >= 0 && keys[i].Using[k] {
-				from = usingOrigin(args.How, keys[left].Fields[k], keys[right].Fields[k])
+			if k := slices.IndexFunc(keys, func(k joinKey) bool { return k.using && k.fields[i] == field }); k >= 0 {
+				from = usingOrigin(args.How, keys[k].fields[left], keys[k].fields[right])
 				if i == right && (names[right] == nil || slices.Contains(parts[left], from)) {
 					continue
 				}
@@ -180,6 +175,14 @@ func describeOutput(l *layout, args *Args, tables [2]*table.Table, leftFields in
 	return nil
 }
 
+// sameNesting reports whether the leaves of two nested fields can stand for each other. Writers differ in which members may be NULL.
+func sameNesting(a, b columnar.Field) bool {
+	ours, theirs := columnar.SchemaOf(a), columnar.SchemaOf(b)
+	return a.Type == b.Type || expr.TypesOf(ours)[0].Equal(expr.TypesOf(theirs)[0]) && slices.EqualFunc(ours.Leaves, theirs.Leaves, func(x, y columnar.Leaf) bool {
+		return int(x.MaxDef) == len(x.Path) && int(y.MaxDef) == len(y.Path) && x.MaxDef == y.MaxDef && x.StoresLike(&y)
+	})
+}
+
 func outputField(how Kind, tables [2]*table.Table, from origin) (columnar.Field, *table.Column, error) {
 	for i, t := range tables {
 		if from[1-i] != noField {
@@ -191,7 +194,10 @@ func outputField(how Kind, tables [2]*table.Table, from origin) (columnar.Field,
 		return t.Schema.Fields[from[i]], t.Columns[from[i]], nil
 	}
 	a, b := tables[left].Schema.Fields[from[left]], tables[right].Schema.Fields[from[right]]
-	field, ok := columnar.Common(a, b)
+	field, ok := a, sameNesting(a, b)
+	if !a.Nested && !b.Nested {
+		field, ok = columnar.Common(a, b)
+	}
 	if !ok {
 		return field, nil, fmt.Errorf("key %q is %s on the left and %s on the right, and a full join has no type that holds both: "+
 			"join on %s=%s, which keeps both columns", a.Name, a.Type, b.Type, a.Name, b.Name)

@@ -178,6 +178,9 @@ func (j *job) endStep(ctx context.Context) error {
 	}
 	maps.DeleteFunc(j.Tables, func(number int, _ *Table) bool { return j.scanOf(number) == nil })
 	maps.DeleteFunc(j.Spools, func(number int, _ [][]byte) bool { return j.scanOf(number) == nil })
+	if j.flow.Step == nil && j.Totals.Counted {
+		return lockstep.Fatal(j.checkGuard(ctx))
+	}
 	return nil
 }
 
