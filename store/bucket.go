@@ -15,7 +15,6 @@ import (
 	"strings"
 	"sync"
 	"syscall"
-	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 	v4 "github.com/aws/aws-sdk-go-v2/aws/signer/v4"
@@ -24,7 +23,6 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/smithy-go"
 	"github.com/aws/smithy-go/logging"
-	"github.com/aws/smithy-go/middleware"
 	"golang.org/x/sync/semaphore"
 )
 
@@ -312,65 +310,6 @@ var (
 	// The SDK corrects its clock by the reply that tells it of a skew.
 	transientCodes = []string{"RequestTimeout", "RequestTimeTooSkewed", "BadDigest", "XAmzContentChecksumMismatch", "IncompleteBody"}
 )
-
-func (b *bucket) List(ctx context.Context, prefix string) ([]Object, error) {
-	return b.list(ctx, prefix, nil)
-}
-
-// list adds each object's time to touched, unless that is nil.
-func (b *bucket) list(ctx context.Context, prefix string, touched map[string]time.Time) ([]Object, error) {
-	var objects []Object
-	var racy bool
-	add := func(key string, quotedETag *string, size *int64, modified *time.Time, answer middleware.Metadata) {
-		objects = append(objects, Object{key, aws.ToInt64(size), objectVersion(quotedETag, size, modified)})
-		if touched != nil {
-			touched[key] = aws.ToTime(modified).Truncate(time.Second)
-			quotedETag = nil // The next write must change the time, whatever the ETag does.
-		}
-		racy = racy || isRacy(quotedETag, modified, answer)
-	}
-	var asked, lastKeys markers // A store may make up a new token for a page that it has sent before.
-	in := s3.ListObjectsV2Input{Bucket: &b.name, Prefix: new(b.under(prefix))}
-	for more := true; more; {
-		page, err := requestPage(ctx, b, prefix, b.api.ListObjectsV2, in, func(page *s3.ListObjectsV2Output) bool {
-			return asked.saysWhatFollows(page.IsTruncated, aws.ToString(page.NextContinuationToken)) &&
-				(len(page.Contents) == 0 || lastKeys.saysWhatFollows(page.IsTruncated, lastKey(page)))
-		})
-		if err != nil {
-			return nil, err
-		}
-		for _, o := range page.Contents {
-			// A key that ends in a slash stands for a folder.
-			if key := aws.ToString(o.Key); strings.HasPrefix(key, *in.Prefix) && !strings.HasSuffix(key, "/") {
-				add(key[len(b.under("")):], o.ETag, o.Size, o.LastModified, page.ResultMetadata)
-			}
-		}
-		in.ContinuationToken, more = page.NextContinuationToken, aws.ToBool(page.IsTruncated)
-		asked, lastKeys = append(asked, aws.ToString(in.ContinuationToken)), append(lastKeys, lastKey(page))
-	}
-	if len(objects) == 0 && prefix == "" && b.root != "" {
-		head, err := b.head(ctx, "")
-		if err != nil {
-			return nil, unlessNotFound(err)
-		}
-		add("", head.ETag, head.ContentLength, head.LastModified, head.ResultMetadata)
-	}
-	if racy {
-		if err := outwaitRace(ctx); err != nil {
-			return nil, err
-		}
-	}
-	slices.SortFunc(objects, byKey) // stores built on directories have an order of their own
-	// Pages may overlap, and a file that is listed twice would be read twice.
-	return slices.CompactFunc(objects, func(a, b Object) bool { return a.Key == b.Key }), nil
-}
-
-func lastKey(page *s3.ListObjectsV2Output) string {
-	if len(page.Contents) == 0 {
-		return ""
-	}
-	return aws.ToString(page.Contents[len(page.Contents)-1].Key)
-}
 
 func etag(quoted *string) string { return strings.Trim(aws.ToString(quoted), `"`) }
 

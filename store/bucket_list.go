@@ -1,0 +1,219 @@
+package store
+
+import (
+	"context"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+	"unicode"
+
+	"github.com/aws/aws-sdk-go-v2/aws"
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/aws/aws-sdk-go-v2/service/s3/types"
+	"github.com/aws/smithy-go/middleware"
+	"golang.org/x/sync/errgroup"
+)
+
+// A listing follows the pages of one prefix. Each names the next, so a long listing is cut into stretches that are followed side by side.
+//
+// A stretch begins after a key that the store has returned, and ends only where the store's own pages reach the start of a later
+// one, or their end. So whatever the store's order is, and however bad the guesses at where to cut are, no key is missed.
+type listing struct {
+	bucket    *bucket
+	prefix    string
+	stretches *errgroup.Group
+
+	mu      sync.Mutex
+	starts  map[string]bool
+	running int
+	pages   [][]Object
+	touched map[string]time.Time
+	racy    bool
+}
+
+const (
+	// A stretch looks for places to cut after so many pages, so a short listing takes no more requests than it has pages.
+	pagesBetweenCuts = 3
+	// enoughStretches fill a link of 625 Mbit/s, if a page takes the store 150 ms.
+	enoughStretches = 32
+)
+
+func (b *bucket) List(ctx context.Context, prefix string) ([]Object, error) {
+	return b.list(ctx, prefix, nil)
+}
+
+// list adds each object's time to touched, unless that is nil.
+func (b *bucket) list(ctx context.Context, prefix string, touched map[string]time.Time) ([]Object, error) {
+	stretches, following := errgroup.WithContext(ctx)
+	l := &listing{bucket: b, prefix: prefix, stretches: stretches, starts: map[string]bool{}, touched: touched}
+	l.begin(following, "", "")
+	if err := stretches.Wait(); err != nil {
+		return nil, err
+	}
+	objects := slices.Concat(l.pages...)
+	if len(objects) == 0 && prefix == "" && b.root != "" {
+		head, err := b.head(ctx, "")
+		if err != nil {
+			return nil, unlessNotFound(err)
+		}
+		objects = append(objects, l.note("", head.ETag, head.ContentLength, head.LastModified, head.ResultMetadata))
+	}
+	if l.racy {
+		if err := outwaitRace(ctx); err != nil {
+			return nil, err
+		}
+	}
+	slices.SortFunc(objects, byKey) // stores built on directories have an order of their own
+	// Pages may overlap, and a file that is listed twice would be read twice.
+	return slices.CompactFunc(objects, func(a, b Object) bool { return a.Key == b.Key }), nil
+}
+
+func (l *listing) note(key string, quotedETag *string, size *int64, modified *time.Time, answer middleware.Metadata) Object {
+	o := Object{key, aws.ToInt64(size), objectVersion(quotedETag, size, modified)}
+	if l.touched != nil {
+		l.touched[key] = aws.ToTime(modified).Truncate(time.Second)
+		quotedETag = nil // The next write must change the time, whatever the ETag does.
+	}
+	l.racy = l.racy || isRacy(quotedETag, modified, answer)
+	return o
+}
+
+// begin has a stretch followed, unless it is already. The next one starts at until, if that is not empty.
+func (l *listing) begin(ctx context.Context, start, until string) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if !l.starts[start] {
+		l.starts[start], l.running = true, l.running+1
+		l.stretches.Go(func() error { return l.follow(ctx, start, until) })
+	}
+}
+
+func (l *listing) after(key string) s3.ListObjectsV2Input {
+	in := s3.ListObjectsV2Input{Bucket: &l.bucket.name, Prefix: new(l.bucket.under(l.prefix))}
+	if key != "" {
+		in.StartAfter = &key
+	}
+	return in
+}
+
+func (l *listing) follow(ctx context.Context, start, until string) error {
+	var asked, lastKeys markers // A store may make up a new token for a page that it has sent before.
+	for in := l.after(start); ; {
+		page, err := requestPage(ctx, l.bucket, l.prefix, l.bucket.api.ListObjectsV2, in, func(page *s3.ListObjectsV2Output) bool {
+			return asked.saysWhatFollows(page.IsTruncated, aws.ToString(page.NextContinuationToken)) &&
+				(len(page.Contents) == 0 || lastKeys.saysWhatFollows(page.IsTruncated, lastKey(page)))
+		})
+		if err != nil {
+			return err
+		}
+		ended, running := l.take(page, start)
+		if ended {
+			return nil
+		}
+		in.StartAfter, in.ContinuationToken = nil, page.NextContinuationToken
+		asked, lastKeys = append(asked, aws.ToString(in.ContinuationToken)), append(lastKeys, lastKey(page))
+		if len(asked)%pagesBetweenCuts != 0 || len(page.Contents) == 0 || running >= enoughStretches {
+			continue
+		}
+		for _, cut := range slices.Backward(l.findCuts(ctx, page.Contents, until)) {
+			l.begin(ctx, cut, until)
+			until = cut
+		}
+	}
+}
+
+// take adds a page of the stretch that has some start, and reports whether that has ended, and how many have not.
+func (l *listing) take(page *s3.ListObjectsV2Output, start string) (ended bool, running int) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	root, objects := l.bucket.under(""), make([]Object, 0, len(page.Contents))
+	for _, o := range page.Contents {
+		key := aws.ToString(o.Key)
+		// A key that ends in a slash stands for a folder.
+		if own, ok := strings.CutPrefix(key, root); ok && strings.HasPrefix(own, l.prefix) && !strings.HasSuffix(key, "/") {
+			objects = append(objects, l.note(own, o.ETag, o.Size, o.LastModified, page.ResultMetadata))
+		}
+		if ended = key > start && l.starts[key]; ended {
+			break
+		}
+	}
+	if ended = ended || !aws.ToBool(page.IsTruncated); ended {
+		l.running--
+	}
+	l.pages = append(l.pages, objects)
+	return ended, l.running
+}
+
+// findCuts returns, in order, some keys that lie between a page and until. It finds the first place in
+// which any of those differs from the page's last, and asks for a key with each of the page's characters there.
+func (l *listing) findCuts(ctx context.Context, page []types.Object, until string) []string {
+	last := aws.ToString(page[len(page)-1].Key)
+	// Keys that differ only further on are too few for a stretch.
+	from, to := max(sharedStart(last, until), len(l.bucket.under(l.prefix))), sharedStart(last, aws.ToString(page[len(page)/2].Key))
+	var guesses []string
+	for at := from; at <= to && at < len(last); at++ {
+		if last[at] < '~' {
+			guesses = append(guesses, last[:at]+string(rune(last[at]+1)))
+		}
+	}
+	cuts := l.keysAfter(ctx, guesses, last, until)
+	if len(cuts) == 0 {
+		return nil
+	}
+	furthest := cuts[len(cuts)-1]
+	var used [unicode.MaxLatin1 + 1]bool
+	for _, o := range page {
+		key := aws.ToString(o.Key)
+		for _, c := range []byte(key[sharedStart(key, last):]) {
+			used[c] = true
+		}
+	}
+	at := sharedStart(last, furthest)
+	guesses = nil
+	for c := rune(furthest[at]) + 1; c < unicode.MaxASCII; c++ {
+		if used[c] {
+			guesses = append(guesses, last[:at]+string(c))
+		}
+	}
+	return slices.Compact(append(cuts, l.keysAfter(ctx, guesses, furthest, until)...))
+}
+
+// keysAfter returns, in order and each once, the first keys after some guesses, as far as they lie between
+// from and until. A store that cannot tell has its pages followed in turn, so errors do not count.
+func (l *listing) keysAfter(ctx context.Context, guesses []string, from, until string) []string {
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	keys := make([]string, len(guesses))
+	var looks errgroup.Group
+	looks.SetLimit(enoughStretches)
+	for i, guess := range guesses {
+		looks.Go(func() error {
+			in := l.after(guess)
+			in.MaxKeys = new(int32(1))
+			page, err := request(ctx, l.bucket, l.prefix, l.bucket.client.listing, l.bucket.api.ListObjectsV2, in)
+			if err == nil {
+				keys[i] = lastKey(page)
+			}
+			return err
+		})
+	}
+	_ = looks.Wait()
+	keys = slices.DeleteFunc(keys, func(key string) bool { return key <= from || until != "" && key >= until })
+	return slices.Compact(slices.Sorted(slices.Values(keys)))
+}
+
+// sharedStart returns how many bytes two keys begin with alike.
+func sharedStart(a, b string) (n int) {
+	for n < min(len(a), len(b)) && a[n] == b[n] {
+		n++
+	}
+	return n
+}
+
+func lastKey(page *s3.ListObjectsV2Output) string {
+	if len(page.Contents) == 0 {
+		return ""
+	}
+	return aws.ToString(page.Contents[len(page.Contents)-1].Key)
+}
