@@ -12,17 +12,25 @@ import (
 	"lockstep/internal/net/listener"
 	"lockstep/internal/proto/control"
 	"lockstep/internal/proto/wire"
+	"lockstep/store"
 )
 
-// tellAhead tells the workers that come while a job is planned what they may download meanwhile. It spends no ticket and
-// gives no rank. stop hangs up on them, and they dial again, to wait in the listener's queue as any early worker does.
-func (c *Coordinator) tellAhead(ctx context.Context, job wire.Job) (stop func()) {
-	tcp, ok := c.Listener.(*net.TCPListener)
-	if !ok || c.Ahead == nil || c.Config.RequireDirect { // A job that may be refused for its links must not begin.
-		return func() {}
+// planningInterval is how often a worker hears that its job is still being planned. It gives up after six times as long without a word.
+const planningInterval = 5 * time.Second
+
+// objectsAhead returns what each rank may download while the job is planned.
+func (c *Coordinator) objectsAhead() []store.Object {
+	if c.Ahead == nil || c.Config.RequireDirect { // A job that may be refused for its links must not begin.
+		return nil
 	}
-	objects := c.Ahead(c.Config)
-	if len(objects) == 0 {
+	return c.Ahead(c.Config)
+}
+
+// tellAhead keeps the workers that come while a job is planned, and tells them which of some objects they may download meanwhile. It spends
+// no ticket and gives no rank. stop hangs up on them, and they dial again, to wait in the listener's queue as any early worker does.
+func (c *Coordinator) tellAhead(ctx context.Context, job wire.Job, objects []store.Object) (stop func()) {
+	tcp, ok := c.Listener.(*net.TCPListener)
+	if !ok {
 		return func() {}
 	}
 	s := &server{job: job, ranks: c.Config.Ranks, authority: c.Authority}
@@ -30,6 +38,9 @@ func (c *Coordinator) tellAhead(ctx context.Context, job wire.Job) (stop func())
 	lent := &lentListener{TCPListener: tcp}
 	var serving sync.WaitGroup
 	serving.Go(func() {
+		if len(objects) == 0 && !outlastsInterval(ctx) { // A short plan is spared their second handshake.
+			return
+		}
 		// Whatever goes wrong here goes wrong again when the job is served.
 		_ = s.serve(ctx, lent, func(ctx context.Context, _ Conn, raw *listener.Conn, config *tls.Config) {
 			conn := tls.Server(raw, config)
@@ -46,8 +57,8 @@ func (c *Coordinator) tellAhead(ctx context.Context, job wire.Job) (stop func())
 			if int(hello.Rank) < len(objects) {
 				ahead.Object = objects[hello.Rank]
 			}
-			if control.Write(conn, control.Down{Ahead: ahead}) == nil {
-				<-ctx.Done()
+			for control.Write(conn, control.Down{Ahead: ahead}) == nil && outlastsInterval(ctx) {
+				_ = raw.SetDeadline(time.Now().Add(helloTimeout))
 			}
 		})
 	})
@@ -55,6 +66,15 @@ func (c *Coordinator) tellAhead(ctx context.Context, job wire.Job) (stop func())
 		cancel()
 		serving.Wait()
 		_ = tcp.SetDeadline(time.Time{})
+	}
+}
+
+func outlastsInterval(ctx context.Context) bool {
+	select {
+	case <-ctx.Done():
+		return false
+	case <-time.After(planningInterval):
+		return true
 	}
 }
 

@@ -319,12 +319,14 @@ func (c *Coordinator) takeOver(ctx context.Context, found *location.Found, submi
 			// The inputs are named before the plan looks at them. If it lists them again
 			// and they have changed, a later command is refused; the other way round, it
 			// would take a file that was never read for a part of the result.
+			stopTelling := c.tellAhead(ctx, log.Job, nil)
 			e.Inputs, err = submission.Inputs()
+			stopTelling()
 			if err != nil {
 				return refusal("%w", err)
 			}
 			watchdog.Feed(ctx)
-			defer c.tellAhead(ctx, log.Job)()
+			defer c.tellAhead(ctx, log.Job, c.objectsAhead())()
 			e.Next, err = c.Plan(ctx, c.Config, Plan{})
 			return cmp.Or(err, ctx.Err()) // A plan that comes too late must not begin the job.
 		})

@@ -87,16 +87,16 @@ type coordinatorClient struct {
 // connect finds a coordinator, and returns its welcome. It returns nil if the worker is
 // to wait as a spare, or if a message arrives on the existing connection first.
 func (c *coordinatorClient) connect(ctx context.Context) (*control.Welcome, error) {
-	search, cancel := context.WithTimeoutCause(ctx, orphanedAfter, errOrphaned)
-	defer cancel()
 	for {
-		if welcome, err := c.search(ctx, search); !errors.Is(err, errPlanned) {
+		if welcome, err := c.search(ctx); !errors.Is(err, errPlanned) {
 			return welcome, err
 		}
 	}
 }
 
-func (c *coordinatorClient) search(ctx, search context.Context) (*control.Welcome, error) {
+func (c *coordinatorClient) search(ctx context.Context) (*control.Welcome, error) {
+	search, cancel := context.WithTimeoutCause(ctx, orphanedAfter, errOrphaned)
+	defer cancel()
 	search, giveUp := context.WithCancelCause(search)
 	var dialers sync.WaitGroup
 	defer dialers.Wait()
@@ -135,14 +135,19 @@ func (c *coordinatorClient) search(ctx, search context.Context) (*control.Welcom
 	}
 }
 
-// awaitPlan returns errPlanned when the coordinator hangs up.
+// awaitPlan returns errPlanned when the coordinator hangs up, and errOrphaned if it falls silent.
 func (c *coordinatorClient) awaitPlan(ctx context.Context, conn *controlConn, ahead *control.Ahead) error {
-	planning, end := context.WithTimeoutCause(ctx, orphanedAfter, errOrphaned)
-	defer end()
+	planning, end := context.WithCancelCause(ctx)
+	defer end(nil)
 	context.AfterFunc(planning, func() { control.Reset(conn.tcp) })
 	c.ahead(planning, ahead)
-	_, _ = conn.receive(conn.tls)
-	return cmp.Or(context.Cause(planning), errPlanned)
+	for {
+		silence := time.AfterFunc(orphanedAfter, func() { end(errOrphaned) })
+		_, err := conn.receive(conn.tls)
+		if silence.Stop(); err != nil {
+			return cmp.Or(context.Cause(planning), errPlanned)
+		}
+	}
 }
 
 // awaitRank waits as a spare. Its ticket is spent, so it cannot connect again.
