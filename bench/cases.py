@@ -6,6 +6,7 @@ import fnmatch
 import math
 
 from bench import NONE, STORE, Data
+from files import DAYS, FLAT, many_files
 from lives import short_lives
 from sides import (balance, bill, collectives, estimated, frames, from_python, join, late_deaths, layout, link_budget,
                    mpi, phases, redone, relatives, rival, routes, stages, tenth_of_cpu)
@@ -157,6 +158,9 @@ ALL = {
         "spark-hash": rival("spark_join.py", MAIN),
         "spark-merge": rival("spark_join.py", MAIN, "join=merge"),
         "spark-uncompressed": rival("spark_join.py", MAIN, "spark.shuffle.compress=false"),
+    }),
+    "files": Case("200,000 files of 50 rows on 16 workers: in 400 partitions, by SQL too, and in one directory", {
+        "join": many_files(200_000, DAYS), "sql": many_files(200_000, DAYS, sql=True), "flat": many_files(200_000, FLAT),
     }),
     "link": Case("16 workers with their full shares, on capped links, through S3", {
         "16": join(share_each(16), 16, *CAPPED, show=[link_budget, phases]),

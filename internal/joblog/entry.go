@@ -132,6 +132,8 @@ type Plan struct {
 	MaxRows int64         `json:"max_rows,omitempty"`
 	Memory  int64         `json:"memory,omitempty"`
 	Notes   report.Notes  `json:"notes,omitempty"`
+	// Constant is stored only in the first entry. A History gives it to every later plan.
+	Constant []byte `json:"constant,omitempty"`
 	// ReplaceSlow has a worker replaced if it holds the others up.
 	// Off by default: see lockstep.Plan.ReplaceSlow.
 	ReplaceSlow bool `json:"replace_slow,omitempty"`

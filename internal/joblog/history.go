@@ -189,6 +189,10 @@ func (h *History) Replans() (n int) {
 func (h *History) Apply(e Entry) error {
 	first := len(h.Entries) == 0
 	running := !first && !h.Committed()
+	if !first && e.Next != nil && h.Plan.Constant != nil {
+		e.Next = new(*e.Next)
+		e.Next.Constant = h.Plan.Constant
+	}
 	switch {
 	case e.Number != h.Next() || h.Job != 0 && e.Job != h.Job:
 		return fmt.Errorf("it calls itself entry %d of job %s", e.Number, e.Job)
@@ -354,11 +358,8 @@ func Write(ctx context.Context, s store.Store, e Entry) error {
 	if err != nil {
 		return err
 	}
-	data, err := json.Marshal(envelope{store.Hash(body), body})
-	if err != nil {
-		return err
-	}
-	return s.Create(ctx, Key(e.Job, e.Number), append(data, '\n'))
+	// This is an envelope. Package json would check the body again and copy it twice, and it may have 50 MB.
+	return s.Create(ctx, Key(e.Job, e.Number), slices.Concat(fmt.Appendf(nil, `{"hash":%q,"entry":`, store.Hash(body)), body, []byte("}\n")))
 }
 
 // Objects lists what c names in the store, for events.

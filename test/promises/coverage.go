@@ -1,9 +1,12 @@
 package promises
 
 import (
+	"bytes"
 	"cmp"
+	"compress/gzip"
 	"encoding/json"
 	"fmt"
+	"io"
 	"regexp"
 	"slices"
 	"strconv"
@@ -151,6 +154,9 @@ func (j *judge) checkCoverage() {
 			return // The program is not the join.
 		}
 		for rank, text := range j.log.plans[round].Shares {
+			if packed, err := gzip.NewReader(bytes.NewReader(text)); err == nil { // as a long one is
+				text, _ = io.ReadAll(packed)
+			}
 			j.shares[round] = append(j.shares[round], share{})
 			j.require(Coverage, json.Unmarshal(text, &j.shares[round][rank]) == nil, "rank %d's share of round %d cannot be read", rank, round)
 		}

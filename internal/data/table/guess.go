@@ -28,16 +28,30 @@ func (t *Table) RowBytes(fields []int) (inMemory, stored float64) {
 	return inMemory, stored
 }
 
-// chunks returns a flat field's chunks, in the files that store it.
+// chunks returns a flat field's chunks, in the files that store it. Among very many files, a small one stands for its neighbours too.
 func (t *Table) chunks(field int) (chunks []parquet.ChunkSummary) {
+	const enoughFiles = 4096
+	step, rows := int64(1), int64(0)
+	if len(t.Files) > enoughFiles {
+		step = max(t.Rows/enoughFiles, 1)
+	}
 	for _, f := range t.Files {
-		footer := f.footer
-		own := footer.Schema.Find(t.Schema.Fields[field].Name)
-		if own < 0 || footer.Schema.Fields[own].Nested {
+		before := rows
+		for _, g := range f.Groups {
+			rows += g.Rows
+		}
+		if rows/step == before/step {
+			continue
+		}
+		schema, scale := f.footer.Schema, max(float64(step)/float64(rows-before), 1)
+		own := schema.Find(t.Schema.Fields[field].Name)
+		if own < 0 || schema.Fields[own].Nested {
 			continue
 		}
 		for _, g := range f.Groups {
-			chunks = append(chunks, g.Summary(footer.Schema.Fields[own].First))
+			c := g.Summary(schema.Fields[own].First)
+			c.Bytes, c.Size, c.Encoded = int64(scale*float64(c.Bytes)), int64(scale*float64(c.Size)), int64(scale*float64(c.Encoded))
+			chunks = append(chunks, c)
 		}
 	}
 	return chunks

@@ -54,12 +54,20 @@ type File struct {
 	Size      int64            `json:"size"`
 	Version   string           `json:"version"`
 	Partition []PartitionValue `json:"partition,omitempty"`
-	// LargeFooter says that a worker has no room for many such footers, so none is read ahead or kept for long.
-	LargeFooter bool `json:"large_footer,omitempty"`
 	// Section, if not nil, is where the file is. Its URL is then only its name.
 	Section *Section `json:"section,omitempty"`
+	// LargeFooter says that a worker has no room for many such footers, so none is read ahead or kept for long.
+	LargeFooter bool `json:"large_footer,omitempty"`
 
 	named bool // by the user, and not merely found in a directory
+}
+
+// smallFile is twice what is fetched in the hope that it holds a footer.
+const smallFile = 128 << 10
+
+// IsSmall reports whether a file is best fetched whole, in one request, whatever is wanted of it.
+func (f File) IsSmall() bool {
+	return f.Size <= smallFile && f.Section == nil && strings.HasPrefix(f.URL, "s3://")
 }
 
 // Skipped is a file that is no part of a table, or a directory of such files.
@@ -402,7 +410,8 @@ func (f *Finder) search(ctx context.Context, at searchPath) (*Listing, error) {
 		case hidden != "":
 			l.skipHidden(at.root + "/" + hidden)
 		default:
-			l.Files = append(l.Files, File{URL: at.root + "/" + o.Key, Size: o.Size, Version: o.Version, Partition: partitionsOf(o.Key)})
+			url := at.root + "/" + o.Key // Partitions are parts of this, or they would keep the key in memory too.
+			l.Files = append(l.Files, File{URL: url, Size: o.Size, Version: o.Version, Partition: partitionsOf(url[len(at.root)+1:])})
 		}
 	}
 	return l, cmp.Or(managed, checkBelow(at, objects, l.Files), f.checkLinks(ctx, at, l.Files), checkFiles(l.Files, nil))

@@ -67,10 +67,11 @@ func (c *cutter) local(top *Node) bool {
 	return true
 }
 
-// readOnce spools the rows of a broadcast if every rank would otherwise read many more to find them.
+// readOnce spools the rows of a broadcast if every rank would otherwise read many more to find them, or too many files.
 func (c *cutter) readOnce(n *Node) bool {
 	source := n.held().spine()[0]
-	if read := max(source.Scan.Read, c.size(source).Rows); c.Ranks > 1 && c.broadcasts(n) && read > 2*max(c.size(n.held()).Rows, tinyRows) {
+	read, files := max(source.Scan.Read, c.size(source).Rows), source.Scan.Files
+	if c.Ranks > 1 && c.broadcasts(n) && (read > 2*max(c.size(n.held()).Rows, tinyRows) || !c.canAllRead(files) && files > 2*c.spoolFiles(n.held())) {
 		c.spool(n.held())
 		return false
 	}

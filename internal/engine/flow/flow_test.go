@@ -216,3 +216,16 @@ func TestTheStateDoesNotGrowWithTheSquareOfTheParts(t *testing.T) {
 		t.Errorf("with %d parts the state has %d bytes: %v", len(q.Spools[0].Made), len(data), err)
 	}
 }
+
+func TestASmallTableOfManyFilesIsNotReadByEveryRank(t *testing.T) {
+	for _, c := range []struct {
+		ranks, files int
+		want         string
+	}{{16, 10, "scan"}, {16, 5000, "scan scan"}, {1000, 10, "scan"}, {1000, 100, "join"}, {1000, 5000, "join"}, {1, 5000, "scan"}} {
+		small := scan(1, 1e4)
+		small.Scan.Files = c.files
+		if got := labels(t, inner(small, scan(0, 1e9)), Room{c.ranks, 4 * plan.GiB}); got != c.want {
+			t.Errorf("%+v has the steps %q", c, got)
+		}
+	}
+}

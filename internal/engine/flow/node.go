@@ -73,6 +73,8 @@ type Scan struct {
 	plan.Scan
 	// Read is about how many rows it reads before its filter.
 	Read float64 `json:",omitempty"`
+	// Files is how many it reads, unless it is of a spool.
+	Files int `json:",omitempty"`
 	// Part is the one that is read of a spool that has several.
 	Part int `json:",omitempty"`
 	// Span, if not nil, is the only rows that are read of that part.

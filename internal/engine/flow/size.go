@@ -71,7 +71,24 @@ func (c *cutter) broadcasts(n *Node) bool {
 	}
 	build, probe := c.size(n.held()), c.size(n.streamed())
 	return n.Holding.Verdict == untried && build.Bytes() <= broadcastBytes && c.footprint(n) <= broadcastRoom*c.Bytes &&
-		(build.Rows <= tinyRows || float64(c.Ranks-2)*build.Rows <= probe.Rows)
+		(build.Rows <= tinyRows || float64(c.Ranks-2)*build.Rows <= probe.Rows) && c.canAllRead(c.fewestFiles(n.held()))
+}
+
+// canAllRead reports whether every rank should ask for so many files. One gets 128 in the time of a short
+// round, and S3 answers 16,384 requests in 3 s, which is less than sending a large table to buckets would take.
+func (c *cutter) canAllRead(files int) bool {
+	return c.Ranks == 1 || files <= 1<<7 && c.Ranks*files <= 1<<14
+}
+
+// spoolFiles returns how many a spool of a node's rows would have: each rank writes its own.
+func (c *cutter) spoolFiles(n *Node) int { return int(min(float64(c.Ranks), c.size(n).Rows)) }
+
+// fewestFiles returns from how few a node's rows can be read, as they are or once they are spooled.
+func (c *cutter) fewestFiles(n *Node) int {
+	if scan := n.spine()[0].Scan; scan != nil && scan.Table < c.Tables {
+		return min(scan.Files, c.spoolFiles(n))
+	}
+	return c.spoolFiles(n)
 }
 
 // load returns the part of each rank's room that a node's set is expected to take.

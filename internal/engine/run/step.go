@@ -107,7 +107,7 @@ func (s *step) open() (err error) {
 	if err := exactjson.Unmarshal(s.round.Common(), &s.Task); err != nil {
 		return err
 	}
-	if err := exactjson.Unmarshal(s.round.Share(), &s.share); err != nil {
+	if err := s.share.Decode(s.round.Share()); err != nil {
 		return err
 	}
 	if s.fetched != nil {

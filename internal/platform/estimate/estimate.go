@@ -118,6 +118,9 @@ func (m Model) traffic(p Phase) (read, exchanged, written float64) {
 	return float64(p.Read), m.hops() * float64(p.Exchanged), float64(p.Written)
 }
 
+// rankReads is how many small reads a rank does in a second, with 16 in flight.
+const rankReads = 400
+
 // workSeconds adds up, for each phase, the time of whichever is busiest: the link, a
 // worker's cores, or those of the whole machine.
 func (m Model) workSeconds(phases []Phase) (total float64) {
@@ -132,7 +135,7 @@ func (m Model) workSeconds(phases []Phase) (total float64) {
 			seconds = max(seconds, n*(cpu+(read+written)*storeCPUPerByte)/float64(m.SharedCores))
 		}
 		if m.SlowStore {
-			seconds = max(seconds, max(read, written)/(busyConnections*limits.ConnectionRate), n*float64(p.Requests)/limits.PrefixReads)
+			seconds = max(seconds, max(read, written)/(busyConnections*limits.ConnectionRate), float64(p.Requests)/min(limits.PrefixReads/n, rankReads))
 		}
 		if m.Directory {
 			read, written = 0, 0

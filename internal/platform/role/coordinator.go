@@ -11,10 +11,12 @@ import (
 	"net"
 	"os"
 	"os/signal"
+	"runtime/debug"
 	"slices"
 
 	"lockstep/internal/build"
 	"lockstep/internal/coordinator"
+	"lockstep/internal/joblog"
 	"lockstep/internal/location"
 	"lockstep/internal/platform/launch"
 	"lockstep/internal/proto/identity"
@@ -146,7 +148,19 @@ func (f coordinatorFlags) lead(ctx context.Context, config coordinator.Config, a
 	c := coordinator.Coordinator{
 		Config: config, Build: f.shown(config), Authority: authority, Events: event.NewRecorder(f.events, string(identity.Coordinator)),
 		Listener: listener, Address: cmp.Or(f.advertise, listener.Addr().String()),
-		Launch: launcher.Launch, AtQuota: launcher.AtQuota, Crash: launcher.Crash, Inputs: programs[i].Inputs, Ahead: programs[i].Ahead, Plan: programs[i].Plan,
+		Launch: launcher.Launch, AtQuota: launcher.AtQuota, Crash: launcher.Crash, Inputs: sparingMemory(programs[i].Inputs), Ahead: programs[i].Ahead, Plan: programs[i].Plan,
 	}
 	return c.Run(ctx)
+}
+
+// sparingMemory has garbage collected sooner in a job of many files. What is known of those would otherwise take twice its size.
+func sparingMemory(list coordinator.Lister) coordinator.Lister {
+	const manyFiles, garbagePercent = 50_000, 25
+	return func(ctx context.Context, c coordinator.Config) ([]joblog.Input, error) {
+		inputs, err := list(ctx, c)
+		if len(inputs) > manyFiles {
+			debug.SetGCPercent(garbagePercent)
+		}
+		return inputs, err
+	}
 }

@@ -25,7 +25,9 @@ func (f Front) begin(ctx context.Context, s *lockstep.Saved) (*job, *flow.Node, 
 	var sources []table.Source
 	for number, t := range q.Tables {
 		j.Tables[number], sources = t, append(sources, t.in.Source)
-		t.Partial = t.Partial || find([]*flow.Node{q.Root}, func(n *flow.Node) bool { return n.Scan != nil && n.Scan.Table == number && n.Scan.Members != nil }) != nil
+		if n := find([]*flow.Node{q.Root}, func(n *flow.Node) bool { return n.Scan != nil && n.Scan.Table == number }); n != nil {
+			t.Partial, n.Scan.Files = t.Partial || n.Scan.Members != nil, len(t.Catalog.Files)
+		}
 	}
 	j.Reaches, err = watchInputs(s, sources, q.PartitionBy)
 	if err := cmp.Or(q.check(s.Ranks), err, j.describeOutput(q), checkWidth(q.Tables, s.Memory)); err != nil {

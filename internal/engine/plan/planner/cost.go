@@ -74,6 +74,7 @@ func (p *step) cost(w work) (phases []lockstep.Phase) {
 			checkpoint = sent
 		}
 		add(1, rows*build.table.Stored, sent, checkpoint, steps*rows*build.Columns*secondsPerValue)
+		phases[0].Requests = build.table.requests(rows)
 	}
 	if !w.phase.reads(skew.Probe) {
 		return phases
@@ -95,6 +96,7 @@ func (p *step) cost(w work) (phases []lockstep.Phase) {
 	}
 	add(exchanges[0], read*part, sent*part, 0, sending*secondsPerValue*part)
 	add(exchanges[1], read*(1-part), sent*(1-part), written*(1-part), (sending*secondsPerValue+joining)*(1-part))
+	phases[len(phases)-1].Requests = probe.table.requests(rows)
 	add(0, 0, 0, written*part, joining*part)
 	return phases
 }

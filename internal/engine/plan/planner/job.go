@@ -152,6 +152,12 @@ func (j *job) next(ctx context.Context) (*lockstep.Plan, error) {
 		round.Commit = true
 		return round, nil
 	}
+	for _, t := range j.Tables { // The footers make room for the plan.
+		t.in, t.sampled = nil, pilotSample{}
+	}
+	for side := range p.Sides {
+		p.Sides[side].Pilot.source = nil
+	}
 	if err := p.planRound(round); err != nil {
 		return nil, err
 	}
@@ -163,24 +169,46 @@ func (j *job) next(ctx context.Context) (*lockstep.Plan, error) {
 			round.Left += speeds[label].takes(seconds)
 		}
 	}
-	var err error
-	round.State, err = j.encode()
-	return round, err
+	return round, j.encode(round)
 }
 
-// encode returns the state. That lists every input file and row group, and goes into the log with each round.
-func (j *job) encode() (_ []byte, err error) {
-	j.Flow, err = exactjson.Marshal(j.flow) // gob would lose a pointer to zero.
-	var state bytes.Buffer
-	packer, _ := flate.NewWriter(&state, flate.BestSpeed) // the level is valid
-	err = errors.Join(err, gob.NewEncoder(packer).Encode(j), packer.Close())
-	return state.Bytes(), err
+// encode gives a plan its state. The inputs' catalogs list every file and row group, so they are its Constant.
+func (j *job) encode(round *lockstep.Plan) error {
+	state, catalogs := *j, map[int]catalog{}
+	state.Tables = map[int]*Table{}
+	for number, t := range j.Tables {
+		state.Tables[number], catalogs[number] = new(*t), t.Catalog
+		state.Tables[number].Catalog = catalog{}
+	}
+	var failures [3]error
+	if last := j.Setting.saved.Plan; last != nil {
+		round.Constant = last.Constant
+	} else {
+		round.Constant, failures[0] = pack(catalogs)
+	}
+	state.Flow, failures[1] = exactjson.Marshal(j.flow) // gob would lose a pointer to zero.
+	round.State, failures[2] = pack(&state)
+	return errors.Join(failures[:]...)
+}
+
+func pack(value any) ([]byte, error) {
+	var packed bytes.Buffer
+	packer, _ := flate.NewWriter(&packed, flate.BestSpeed) // the level is valid
+	err := errors.Join(gob.NewEncoder(packer).Encode(value), packer.Close())
+	return packed.Bytes(), err
+}
+
+func unpack(packed []byte, value any) error {
+	return gob.NewDecoder(flate.NewReader(bytes.NewReader(packed))).Decode(value)
 }
 
 // resume returns the job as it was when it made the last plan.
 func resume(s *lockstep.Saved) (*job, error) {
-	j := newJob(s)
-	err := gob.NewDecoder(flate.NewReader(bytes.NewReader(s.Plan.State))).Decode(j)
+	j, catalogs := newJob(s), map[int]catalog{}
+	err := errors.Join(unpack(s.Plan.State, j), unpack(s.Plan.Constant, &catalogs))
+	for number, t := range j.Tables {
+		t.Catalog = catalogs[number]
+	}
 	if err == nil {
 		err = exactjson.Unmarshal(j.Flow, &j.flow)
 	}

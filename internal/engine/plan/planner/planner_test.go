@@ -101,8 +101,9 @@ func (h *rehearsal) change(t testing.TB, alter func(*step)) {
 	j, err := resume(&h.saved)
 	must(t, err)
 	alter(j.Step)
-	h.saved.Plan.State, err = j.encode()
-	must(t, err)
+	var changed lockstep.Plan
+	must(t, j.encode(&changed))
+	h.saved.Plan.State = changed.State
 }
 
 func resumeStep(s *lockstep.Saved) (*step, error) {
@@ -150,7 +151,7 @@ func (h *rehearsal) answer() (rows []int64, err error) {
 	s.Reports, s.Took = nil, nil
 	for rank, data := range s.Plan.Shares {
 		var mine plan.Share
-		if err := json.Unmarshal(data, &mine); err != nil {
+		if err := mine.Decode(data); err != nil {
 			return nil, err
 		}
 		r, read, seconds := plan.Result{Flags: []plan.Flags{{}}}, int64(0), h.fixed

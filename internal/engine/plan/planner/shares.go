@@ -3,7 +3,6 @@ package planner
 import (
 	"cmp"
 	"math"
-	"sort"
 
 	"lockstep/internal/engine/place"
 	"lockstep/internal/engine/plan"
@@ -119,6 +118,10 @@ func (p *step) addPieces(task *plan.Task, shares []plan.Share) {
 func (t *feed) fetches(files []plan.Piece, z *plan.Sizes, atOnce bool) (pieces []plan.Piece) {
 	offsets, held := t.Offsets(), int64(0)
 	for _, file := range files {
+		if t.table.Partial && !file.IsSmall() {
+			pieces = append(pieces, file)
+			continue
+		}
 		first, _ := offsets.Group(file.From)
 		last, _ := offsets.Group(file.To - 1)
 		parts := min(float64(file.Rows())*t.table.Stored/float64(min(z.Prefetch/2, largestFetch)), float64(1+last-first))
@@ -132,57 +135,6 @@ func (t *feed) fetches(files []plan.Piece, z *plan.Sizes, atOnce bool) (pieces [
 				pieces = append(pieces, piece)
 			}
 		}
-	}
-	return pieces
-}
-
-// catalog is an input table, pinned to the versions that its files had when
-// the job began.
-type catalog struct {
-	// Files are those with rows. One is there twice if row groups in its middle are pruned.
-	Files        []plan.Piece
-	Groups       []split.Group
-	Starts, Ends []int64 // by group: its offsets in its file
-
-	sums *split.Offsets
-}
-
-func (c *catalog) offsets() *split.Offsets {
-	if c.sums == nil {
-		c.sums = split.NewOffsets(c.Groups)
-	}
-	return c.sums
-}
-
-// pieces returns the parts of files that spans stand for.
-func (c *catalog) pieces(spans ...split.Span) (pieces []plan.Piece) {
-	for _, s := range spans {
-		for i := sort.Search(len(c.Files), func(i int) bool { return c.Files[i].To > s.From }); s.Rows() > 0; i++ {
-			p := c.Files[i]
-			p.Span = split.Span{From: s.From, To: min(s.To, p.To)}
-			pieces = append(pieces, p)
-			s.From = p.To
-		}
-	}
-	return pieces
-}
-
-// fetches returns some rows of a file as one piece with its bytes. A row group at either end
-// becomes a piece without bytes if fetching it would waste more than so many.
-func (c *catalog) fetches(file plan.Piece, rows split.Span, waste int64) (pieces []plan.Piece) {
-	for rows.Rows() > 0 {
-		i, group := c.offsets().Group(rows.From)
-		piece := file
-		piece.Span = split.Span{From: rows.From, To: min(rows.To, group.To)}
-		if bytes := c.Ends[i] - c.Starts[i]; float64(bytes)*(1-float64(piece.Rows())/float64(group.Rows())) <= float64(waste) {
-			piece.Offset, piece.Bytes = c.Starts[i], max(bytes, 0)
-		}
-		if n := len(pieces) - 1; n >= 0 && piece.Bytes > 0 && pieces[n].Bytes > 0 {
-			pieces[n].To, pieces[n].Bytes = piece.To, pieces[n].Bytes+piece.Bytes
-		} else {
-			pieces = append(pieces, piece)
-		}
-		rows.From = piece.To
 	}
 	return pieces
 }

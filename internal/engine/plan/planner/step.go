@@ -262,7 +262,7 @@ func (p *step) planRound(round *lockstep.Plan) (err error) {
 	round.Retry = p.catchesUp() || p.Progress.Tables[skew.Build].Open != nil
 	round.Common, err = exactjson.Marshal(task)
 	for _, share := range shares {
-		data, shareErr := exactjson.Marshal(share)
+		data, shareErr := share.Encode()
 		round.Shares, err = append(round.Shares, data), errors.Join(err, shareErr)
 	}
 	return err

@@ -21,6 +21,7 @@ type Table struct {
 	// Pruned says that a filter has ruled out some row groups, and Partial that the files have other columns too, which must not be fetched.
 	Pruned, Partial bool
 	Spooled         bool
+	SmallFiles      int // of the Catalog
 	// Clustered has, for the fields that were asked about, whether row groups hold different ranges of them.
 	Clustered map[int]bool
 	// SortedBy and Unique are as in a table.Table.
@@ -67,17 +68,24 @@ func (t *Table) choose(ctx context.Context, in *table.Table, whole *columnar.Sch
 	return nil
 }
 
+// requestBytes take a worker about as long to read as one more file does, however small.
+const requestBytes = 128 * plan.KiB
+
 // list makes the Catalog.
 func (t *Table) list() {
 	c, rows := catalog{}, int64(0)
-	t.Stored = 0
+	t.Stored, t.SmallFiles = 0, 0
 	for _, file := range t.in.Files {
 		for i, g := range file.Groups {
+			// Bytes in the file cost link time, and bytes in memory CPU time.
+			weight := (g.Bytes + g.Size) / 2
 			if i == 0 || g.First != file.Groups[i-1].First+file.Groups[i-1].Rows {
 				c.Files = append(c.Files, plan.Piece{File: file.File, Span: split.Span{From: rows}, Base: rows - g.First})
+				if file.IsSmall() {
+					t.SmallFiles, weight = t.SmallFiles+1, max(weight, requestBytes)
+				}
 			}
-			// Bytes in the file cost link time, and bytes in memory CPU time.
-			c.Groups, c.Starts = append(c.Groups, split.Group{Rows: g.Rows, Bytes: (g.Bytes + g.Size) / 2}), append(c.Starts, g.Offset)
+			c.Groups, c.Starts = append(c.Groups, split.Group{Rows: g.Rows, Bytes: weight}), append(c.Starts, g.Offset)
 			rows, t.Stored = rows+g.Rows, t.Stored+float64(g.Bytes)/float64(t.Rows)
 			c.Files[len(c.Files)-1].To, c.Ends = rows, append(c.Ends, g.End)
 		}
@@ -104,8 +112,13 @@ func (t *Table) clustered(field int) bool {
 	return t.Clustered[field]
 }
 
-// prefetches reports whether its pieces are fetched whole. They are not if that
-// would fetch other columns too, and local files are in the kernel's cache as it is.
+// prefetches reports whether its pieces are fetched whole. They are not if that would fetch other
+// columns too, unless most files are small. Local files are in the kernel's cache as it is.
 func (t *Table) prefetches() bool {
-	return !t.Partial && len(t.Catalog.Files) > 0 && strings.HasPrefix(t.Catalog.Files[0].URL, "s3://")
+	return (!t.Partial || 2*t.SmallFiles > len(t.Catalog.Files)) && len(t.Catalog.Files) > 0 && strings.HasPrefix(t.Catalog.Files[0].URL, "s3://")
+}
+
+// requests returns the least that it takes to read so many of its rows.
+func (t *Table) requests(rows float64) int {
+	return int(rows / float64(max(t.Rows, 1)) * float64(len(t.Catalog.Files)))
 }

@@ -80,9 +80,16 @@ func Forecast(ctx context.Context, s *lockstep.Saved) (lockstep.Forecast, error)
 	return planner.Front(prepare).Forecast(ctx, s)
 }
 
-// Check is a lockstep.Program.Check.
+// Check is a lockstep.Program.Check. Plan reads all footers again and refuses the same, so many are left to that.
 func Check(ctx context.Context, s *lockstep.Saved) error {
-	_, err := bind(ctx, s)
+	const manyFiles = 500
+	files, listing, err := Inputs(ctx, s.Args)
+	if err != nil || len(files) > manyFiles {
+		return err
+	}
+	s = new(*s)
+	s.Listing = listing
+	_, err = bind(ctx, s)
 	return err
 }
 

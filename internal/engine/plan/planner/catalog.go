@@ -1,0 +1,59 @@
+package planner
+
+import (
+	"sort"
+
+	"lockstep/internal/engine/plan"
+	"lockstep/internal/engine/split"
+)
+
+// catalog is an input table, pinned to the versions that its files had when
+// the job began.
+type catalog struct {
+	// Files are those with rows. One is there twice if row groups in its middle are pruned.
+	Files        []plan.Piece
+	Groups       []split.Group
+	Starts, Ends []int64 // by group: its offsets in its file
+
+	sums *split.Offsets
+}
+
+func (c *catalog) offsets() *split.Offsets {
+	if c.sums == nil {
+		c.sums = split.NewOffsets(c.Groups)
+	}
+	return c.sums
+}
+
+// pieces returns the parts of files that spans stand for.
+func (c *catalog) pieces(spans ...split.Span) (pieces []plan.Piece) {
+	for _, s := range spans {
+		for i := sort.Search(len(c.Files), func(i int) bool { return c.Files[i].To > s.From }); s.Rows() > 0; i++ {
+			p := c.Files[i]
+			p.Span = split.Span{From: s.From, To: min(s.To, p.To)}
+			pieces = append(pieces, p)
+			s.From = p.To
+		}
+	}
+	return pieces
+}
+
+// fetches returns some rows of a file as one piece with its bytes. A row group at either end
+// becomes a piece without bytes if fetching it would waste more than so many.
+func (c *catalog) fetches(file plan.Piece, rows split.Span, waste int64) (pieces []plan.Piece) {
+	for rows.Rows() > 0 {
+		i, group := c.offsets().Group(rows.From)
+		piece := file
+		piece.Span = split.Span{From: rows.From, To: min(rows.To, group.To)}
+		if bytes := c.Ends[i] - c.Starts[i]; float64(bytes)*(1-float64(piece.Rows())/float64(group.Rows())) <= float64(waste) {
+			piece.Offset, piece.Bytes = c.Starts[i], max(bytes, 0)
+		}
+		if n := len(pieces) - 1; n >= 0 && piece.Bytes > 0 && pieces[n].Bytes > 0 {
+			pieces[n].To, pieces[n].Bytes = piece.To, pieces[n].Bytes+piece.Bytes
+		} else {
+			pieces = append(pieces, piece)
+		}
+		rows.From = piece.To
+	}
+	return pieces
+}
