@@ -126,9 +126,9 @@ func TestARestEndsOnceNoRankThatIsNeededWorks(t *testing.T) {
 	}
 }
 
-func TestTheRanksOfAnElasticProgramHearWhenHalfHaveFinished(t *testing.T) {
-	s := newHarness(t, 6).needing(1)
-	for conn, want := range []int{0, 0, 3} {
+func TestTheRanksOfAnElasticProgramHearWhenAnEighthHaveFinished(t *testing.T) {
+	s := newHarness(t, 16).needing(1)
+	for conn, want := range []int{0, 14, 13} {
 		s.finish(Conn(conn + 1))
 		s.Tick()
 		if s.Tick(); s.ranks[5].toldUnfinished != want {

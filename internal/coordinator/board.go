@@ -71,14 +71,15 @@ func (m *Machine) inform(r wire.Rank, changes []wire.Peer, t tally) {
 	s := &m.ranks[r]
 	down := control.Down{Changes: changes, Missing: m.missingNews(&s.holder)}
 	few := wire.Few(t.done + t.working)
+	some := few
 	if m.config.Elastic {
-		few = max(few, (t.done+t.working)/2)
+		few, some = max(few, (t.done+t.working)/2), max(few, (t.done+t.working)*7/8)
 	}
 	switch {
 	case m.phase != running:
 	case t.working == 0 && s.heartbeat.Rested:
 		down.AllRested = m.log.Attempt
-	case !m.isDone(r) && t.done > 0 && t.working <= few:
+	case !m.isDone(r) && t.done > 0 && t.working <= some:
 		down.Unfinished = t.working
 	}
 	// What a rank does after its rest can make it late too.

@@ -38,8 +38,8 @@ type Group struct {
 	lacking        int
 	quickest, took time.Duration
 	open           int // all that are not answered
-	// peerAnswered says that another rank has answered one. Until then, the asker's own link may be the slow one.
-	peerAnswered bool
+	// linkWorks says that one was answered over the asker's own link, which may be the slow one until then. What takes an Effort is read over it.
+	linkWorks bool
 }
 
 // Group begins a group of so many requests. work names them in the record of second copies.
@@ -55,7 +55,7 @@ func (g *Group) Answered(q *Request) (most bool) {
 		g.quickest, g.took = min(g.quickest, q.waited), max(g.took, q.waited)
 	}
 	g.lacking, g.open = g.lacking-1, g.open-1
-	g.peerAnswered = g.peerAnswered || q.byPeer
+	g.linkWorks = g.linkWorks || q.byPeer || g.Effort > 0
 	return g.lacking == 0
 }
 
@@ -81,7 +81,7 @@ func (q *Request) why() Why {
 		limit = Unsure*limit + min(g.asker.Planned, longestTurn)
 	}
 	// Each further server gets twice as long. It may have much to load, and all of them may be slow for one cause.
-	if (g.lacking <= 0 || g.peerAnswered) && waited >= limit<<q.timeouts {
+	if (g.lacking <= 0 || g.linkWorks) && waited >= limit<<q.timeouts {
 		q.timeouts++
 		if g.lacking > 0 && rank != Several { // With so many late, it will be some other request's next server.
 			g.asker.late[rank] = true

@@ -63,8 +63,9 @@ type gauge struct {
 	keptPace time.Duration
 	// short says that the round is mostly what any round costs, so that another would take about as long.
 	short bool
-	// halfTook is othersTook for half of the ranks, and planned is what the round should take.
-	halfTook, planned time.Duration
+	// someTook is when some ranks had finished, and someNeed how long those would take for the work of the rest. They are those
+	// for which that is least, up to half of the ranks. planned is what the round should take.
+	someTook, someNeed, planned time.Duration
 }
 
 func newGauge() *gauge { return &gauge{whole: []progress{{}}, rows: []progress{{}}} }
@@ -106,10 +107,15 @@ func (g *gauge) timeLeft(sending bool) time.Duration {
 // shouldLeave is called after each note. Of the busy ranks, which have work in the round, so many have not finished: 0 if that is not known.
 func (g *gauge) shouldLeave(unfinished, busy int, cost time.Duration, sending bool) bool {
 	now := g.whole[len(g.whole)-1].at
-	if unfinished == 0 || unfinished > busy/2 {
-		g.halfTook = now
-	} else if g.isFarBehindHalf(cost, sending) {
-		return true
+	if finished := busy - unfinished; unfinished > 0 && finished > 0 && (finished >= unfinished || g.planned > 0) {
+		// They may have had little to do, or have spent most of their time waiting for the rest.
+		took := max(now-checkInterval, g.planned)
+		if need := took + max(g.planned, cost)*time.Duration(max(unfinished-finished, 0))/time.Duration(finished); g.someNeed == 0 || need < g.someNeed {
+			g.someTook, g.someNeed = took, need
+		}
+		if g.isFarBehindSome(cost, sending) {
+			return true
+		}
 	}
 	if unfinished == 0 || unfinished > busy/3 {
 		g.othersTook = now
@@ -127,16 +133,16 @@ func (g *gauge) isResending() bool {
 	return last.part == 1 && g.sent > g.bytes && last.at-g.keptPace <= grace && stall(g.whole) < resending
 }
 
-// isFarBehindHalf needs only half of the ranks to have finished. Those may have had little to do, so it must take many times as long as they did.
-func (g *gauge) isFarBehindHalf(cost time.Duration, sending bool) bool {
-	now, left, took := g.whole[len(g.whole)-1].at, timeLeft(g.whole), max(g.halfTook, g.planned)
+// isFarBehindSome needs only an eighth of the ranks to have finished. Few witnesses prove little, so it must take many times as long as they would.
+func (g *gauge) isFarBehindSome(cost time.Duration, sending bool) bool {
+	now, left, took := g.whole[len(g.whole)-1].at, timeLeft(g.whole), g.someTook
 	if !sending {
 		left = min(left, timeLeft(g.rows))
 	}
 	if now-g.whole[0].at < leastWindow { // Its speed is not known.
 		left = now - took
 	}
-	return now >= 2*took && left > cost+took && now-took+left > ask.Unsure*(cost+took)
+	return now >= 2*took && left > cost+g.someNeed && now-took+left > ask.Unsure*(cost+g.someNeed)
 }
 
 // A watch tells a rank when leaving its work should end the job sooner.

@@ -76,7 +76,7 @@ func TestARankDoesNotLeaveAShortRoundForAnotherThatWouldTakeAsLong(t *testing.T)
 	const others = 3 * time.Second
 	for takes, want := range map[time.Duration]bool{5 * time.Second: false, 10 * time.Second: true} {
 		g := newGauge()
-		g.short, g.halfTook, g.othersTook = true, others, others
+		g.short, g.othersTook = true, others
 		for _, p := range history(takes, takes, others+grace) {
 			g.note(p.at, p.part, int64(1e8*p.part), int64(1e8*p.part))
 		}
@@ -153,6 +153,29 @@ func TestARankStaysWhileItsLastPartIsSentAgainAtFullSpeed(t *testing.T) {
 		}
 		if left != want {
 			t.Errorf("at %g bytes a second, it leaves: %t", again, left)
+		}
+	}
+}
+
+func TestARankLeavesToAMinorityOnlyIfThatWouldBeFarSoonerWithAllTheWork(t *testing.T) {
+	const s = time.Second
+	for name, c := range map[string]struct {
+		unfinished, busy int
+		takes            time.Duration
+		leaves           bool
+	}{
+		"three of four take forty times the plan":   {3, 4, 40 * s, true},
+		"three of four take ten times the plan":     {3, 4, 10 * s, false},
+		"seven of eight take twenty times the plan": {7, 8, 20 * s, false},
+	} {
+		g, leaves := newGauge(), false
+		g.planned = s
+		for _, p := range history(c.takes, c.takes, c.takes) {
+			g.note(p.at, p.part, 0, 0)
+			leaves = g.shouldLeave(c.unfinished, c.busy, s/2, false) || leaves
+		}
+		if leaves != c.leaves {
+			t.Errorf("if %s, it leaves: %t", name, leaves)
 		}
 	}
 }

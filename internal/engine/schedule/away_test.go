@@ -42,3 +42,12 @@ func TestRanksThatComeAfterTheTableWasSplitGetRows(t *testing.T) {
 		}
 	}
 }
+
+func TestMostRanksAreAwayIfTheyWereLateAndTheRestCanHoldTheSet(t *testing.T) {
+	for least, want := range map[int]int{1: 3, 2: 0} {
+		p := Progress{Late: map[int]Rest{0: {1, 1}, 1: {1, 1}, 2: {1, 1}}}
+		if away := p.away(Attendance{Ranks: 4, Least: least}); away.Len() != want {
+			t.Errorf("if the set needs %d, the ranks %v are away", least, away)
+		}
+	}
+}

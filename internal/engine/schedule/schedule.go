@@ -85,7 +85,7 @@ func (p *Progress) Attend(a Attendance, sources [2]Source) {
 }
 
 // away returns the absent ranks, and those that would hold the round up: the late ones, and in a round that only
-// catches up also the new workers, whose buckets their second servers have already. Those are never most of the ranks.
+// catches up also the new workers, whose buckets their second servers have already. The latter are never most of the ranks.
 func (p *Progress) away(a Attendance) (away plan.Ranges) {
 	spare := a.Ranks - max(a.Least, 1)
 	for rank := range a.Absent.All {
@@ -104,14 +104,11 @@ func (p *Progress) away(a Attendance) (away plan.Ranges) {
 			late.Add(rank)
 		}
 	}
-	slow := []plan.Ranges{late}
-	if catchesUp {
-		slow = append(slow, p.Lost)
+	if more := away.Union(late); more.Len() <= away.Len()+spare {
+		away = more
 	}
-	for _, ranks := range slow {
-		if more := away.Union(ranks); more.Len() <= most {
-			away = more
-		}
+	if more := away.Union(p.Lost); catchesUp && more.Len() <= most {
+		away = more
 	}
 	return away
 }
