@@ -24,12 +24,18 @@ func Ahead(s *lockstep.Saved) (objects []store.Object) {
 		return nil
 	}
 	var share int64
+	// All wait for a rank's part of a shared build file, so its link must be free for that.
+	anyShared := false
 	for i, t := range slices.SortedStableFunc(slices.Values(tables), func(a, b *table.Listing) int { return cmp.Compare(listedBytes(a), listedBytes(b)) }) {
-		if share += listedBytes(t) / int64(s.Ranks); share > roundInput {
+		if share += listedBytes(t) / int64(s.Ranks); share > roundInput || anyShared {
 			break
 		}
 		for n, rank := range likelyReaders(t, s.Ranks, i == 0) {
-			if f := t.Files[n]; rank != shared && f.Size >= leastFile && strings.HasPrefix(f.URL, "s3://") {
+			switch f := t.Files[n]; {
+			case f.Size < leastFile || !strings.HasPrefix(f.URL, "s3://"):
+			case rank == shared:
+				anyShared = true
+			default:
 				objects = append(objects, make([]store.Object, s.Ranks-len(objects))...)
 				objects[rank] = cmp.Or(objects[rank], store.Object{Key: f.URL, Size: f.Size, Version: f.Version})
 			}
