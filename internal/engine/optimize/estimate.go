@@ -73,14 +73,7 @@ func (o *optimizer) joinRows(n *node) float64 {
 
 // isRange reports whether some conditions have two bounds. Few intervals overlap, however many have the same key.
 func isRange(conditions []*expr.Expr) bool {
-	bounds := 0
-	for _, c := range conditions {
-		switch c.Op {
-		case expr.OpLess, expr.OpLessEqual, expr.OpGreater, expr.OpGreaterEqual:
-			bounds++
-		}
-	}
-	return bounds >= 2
+	return len(conditions) > 0 && len(expr.And(conditions...).Inequalities()) >= 2
 }
 
 // distinct estimates how many values some expressions have together, before any join drops rows.

@@ -18,7 +18,7 @@ import (
 	"lockstep/internal/engine/expr"
 )
 
-// Bounds are the conjuncts of a condition that compare a value of the row with one of the partner, by <, <=, > or >=.
+// Bounds compare a value of the row with one of the partner, by <, <=, > or >=. They are conjuncts of a condition, or follow from those.
 type Bounds []bound
 
 type bound struct {
@@ -35,18 +35,28 @@ const mostBounds = 8
 func Split(condition *expr.Expr, own int) (bounds Bounds, rest *expr.Expr) {
 	ofRow := func(e *expr.Expr) bool { c := e.Columns(); return len(c) > 0 && c[len(c)-1] < own }
 	ofPartner := func(e *expr.Expr) bool { c := e.Columns(); return len(c) > 0 && c[0] >= own }
-	var others []*expr.Expr
-	for _, e := range condition.Conjuncts() {
+	add := func(e *expr.Expr) bool {
 		less, greater := e.Op == expr.OpLess || e.Op == expr.OpLessEqual, e.Op == expr.OpGreater || e.Op == expr.OpGreaterEqual
 		row, partner := slices.IndexFunc(e.Args, ofRow), slices.IndexFunc(e.Args, ofPartner)
 		if !less && !greater || row < 0 || partner < 0 || len(bounds) == mostBounds {
-			others = append(others, e)
-			continue
+			return false
 		}
 		bounds = append(bounds, bound{
 			row: e.Args[row], partner: e.Args[partner].MapColumns(func(field int) int { return field - own }),
 			inverted: less == (row == 0), strict: e.Op == expr.OpLess || e.Op == expr.OpGreater,
 		})
+		return true
+	}
+	var others []*expr.Expr
+	for _, e := range condition.Conjuncts() {
+		if !add(e) {
+			others = append(others, e)
+		}
+	}
+	for _, e := range others {
+		for _, implied := range e.Inequalities() {
+			add(implied)
+		}
 	}
 	return bounds, expr.And(others...)
 }
@@ -96,15 +106,33 @@ func (r *reader) eachKey(b *columnar.Batch, rows []int32, null []bool, do func(i
 	return nil
 }
 
-// read fills words with those of some rows, and sets null where the value is NULL. An error is the data's.
-func (r *reader) read(words []int64, null []bool, b *columnar.Batch, rows []int32, s scale) (err error) {
-	if r.keys == nil {
-		err = r.value.Words(words, null, b, rows)
-	} else {
-		err = r.eachKey(b, rows, null, func(i int, value []byte) { words[i] = s.word(value) })
+// around calls do for ranges that cover those of so many rows for which it does not fail. It returns the others.
+func around(rows int, do func(from, to int) error) (failed []int) {
+	if do(0, rows) == nil {
+		return nil
 	}
+	for i := range rows {
+		if do(i, i+1) != nil {
+			failed = append(failed, i)
+		}
+	}
+	return failed
+}
+
+// read fills words with those of some rows, and sets null where the value is NULL. It returns the places of those
+// that cannot be computed. That is an error only if the whole condition gets to them, so the bound must allow them.
+func (r *reader) read(words []int64, null []bool, b *columnar.Batch, rows []int32, s scale) (failed []int) {
+	failed = around(len(rows), func(from, to int) error {
+		if r.keys == nil {
+			return r.value.Words(words[from:to], null[from:to], b, rows[from:to])
+		}
+		return r.eachKey(b, rows[from:to], null[from:to], func(i int, value []byte) { words[from+i] = s.word(value) })
+	})
 	for i := 0; r.inverted && i < len(rows); i++ {
 		words[i] = ^words[i]
 	}
-	return err
+	for _, i := range failed {
+		words[i] = 0
+	}
+	return failed
 }

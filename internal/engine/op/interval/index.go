@@ -27,6 +27,8 @@ type Index struct {
 	bins []int32
 	// words, by bound and row, is kept only if there are more than two bounds.
 	words [][]int64
+	// open says that a bound of some partner cannot be computed.
+	open bool
 }
 
 // A span is the nodes of one key, and the two bounds that they go by.
@@ -53,12 +55,12 @@ type Partners struct {
 	Read func(from int) (_ *columnar.Batch, rows int)
 }
 
-// Index leaves out the partners for which a bound is NULL. An error may be the data's, of a partner that no row would meet.
+// Index leaves out the partners for which a bound is NULL.
 func (bounds Bounds) Index(p Partners) (*Index, error) {
 	x, null := &Index{scales: make([]scale, len(bounds)), keys: make([]span, p.Groups.Len())}, make([]bool, p.Rows)
 	for i, b := range bounds {
 		x.words = append(x.words, make([]int64, p.Rows))
-		if err := b.readPartners(p, x.words[i], null, &x.scales[i]); err != nil {
+		if err := x.read(b, p, x.words[i], null, &x.scales[i]); err != nil {
 			return nil, err
 		}
 	}
@@ -82,21 +84,28 @@ func (bounds Bounds) Index(p Partners) (*Index, error) {
 	return x, nil
 }
 
-func (b bound) readPartners(p Partners, words []int64, null []bool, s *scale) error {
+func (x *Index) read(b bound, p Partners, words []int64, null []bool, s *scale) error {
 	r, err := newReader(b.partner, b.inverted, p.Schema)
-	for from := 0; err == nil && r.keys != nil && from < p.Rows; {
-		batch, n := p.Read(from)
-		err = r.eachKey(batch, expr.All(n), null[from:], func(_ int, value []byte) { *s = append(*s, string(value)) })
-		from += n
+	if err != nil {
+		return err
+	}
+	for at := 0; r.keys != nil && at < p.Rows; {
+		batch, n := p.Read(at)
+		around(n, func(from, to int) error {
+			return r.eachKey(batch, expr.All(n)[from:to], null[at+from:], func(_ int, value []byte) { *s = append(*s, string(value)) })
+		})
+		at += n
 	}
 	slices.Sort(*s)
 	*s = slices.Compact(*s)
-	for from := 0; err == nil && from < p.Rows; {
-		batch, n := p.Read(from)
-		err = r.read(words[from:], null[from:], batch, expr.All(n), *s)
-		from += n
+	for at := 0; at < p.Rows; {
+		batch, n := p.Read(at)
+		for _, i := range r.read(words[at:], null[at:], batch, expr.All(n), *s) {
+			words[at+i], x.open = math.MinInt64, true
+		}
+		at += n
 	}
-	return err
+	return nil
 }
 
 // choose returns the two bounds that are most like the ends of intervals, by a sample of one key's partners. A later

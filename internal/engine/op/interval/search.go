@@ -35,22 +35,20 @@ func (bounds Bounds) Search(schema *columnar.Schema) (*Search, error) {
 }
 
 // Begin begins with some rows of a batch, and the numbers of their keys. It reports false if a bound cannot be computed, which
-// another conjunct may guard against. Take then gives all of the index's partners of a row's key, in the usual order.
+// another conjunct may guard against. Take then also gives the pairs that only such a bound could rule out.
 func (s *Search) Begin(x *Index, b *columnar.Batch, rows, keys []int32) (exact bool) {
-	s.index, s.keys, exact = x, keys, true
+	s.index, s.keys, exact = x, keys, !x.open
 	null := mem.Resize(&s.null, len(rows))
 	clear(null)
 	for i, r := range s.readers {
 		words := mem.Resize(&s.words[i], len(rows))
-		exact = exact && r.read(words, null, b, rows, x.scales[i]) == nil
+		failed := r.read(words, null, b, rows, x.scales[i])
 		for row := 0; s.bounds[i].strict && row < len(words); row++ {
 			null[row] = null[row] || words[row] == math.MinInt64
 			words[row]--
 		}
-	}
-	for row := 0; !exact && row < len(rows); row++ {
-		for _, words := range s.words {
-			words[row], null[row] = math.MaxInt64, false
+		for _, row := range failed {
+			words[row], exact = math.MaxInt64, false
 		}
 	}
 	mem.Resize(&s.next, len(rows))

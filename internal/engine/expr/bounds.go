@@ -1,0 +1,85 @@
+package expr
+
+import (
+	"math"
+	"slices"
+	"strconv"
+)
+
+// opposites has the inequalities, each with the one that is true where it is false.
+var opposites = map[Op]Op{OpLess: OpGreaterEqual, OpLessEqual: OpGreater, OpGreater: OpLessEqual, OpGreaterEqual: OpLess}
+
+// Inequalities returns some that are true wherever a condition is, unless they fail. It knows the other ways to spell a range:
+// NOT (a < b OR c > d), and for integers a - b <= c, abs(a - b) <= c and greatest(a, b) <= least(c, d).
+func (e *Expr) Inequalities() []*Expr { return e.inequalities(true) }
+
+func (e *Expr) inequalities(holds bool) (all []*Expr) {
+	switch {
+	case e.Op == OpNot:
+		return e.Args[0].inequalities(!holds)
+	case holds && (e.Op == OpAnd || e.Op == OpTrueIfFails), !holds && e.Op == OpOr:
+		for _, arg := range e.Args {
+			all = append(all, arg.inequalities(holds)...)
+		}
+		return all
+	case opposites[e.Op] == "":
+		return nil
+	case !holds:
+		e = test(opposites[e.Op], e.Args...)
+	}
+	low, high := uncast(e.Args[0]), uncast(e.Args[1])
+	if outcomes[e.Op]&greater != 0 {
+		low, high = high, low
+	}
+	switch {
+	case !e.Args[0].Type.Kind.isInteger():
+	case low.Op == "abs" && isDifference(uncast(low.Args[0])):
+		terms := uncast(low.Args[0]).Args
+		all = slices.Concat(atMost(terms[0], terms[1], OpAdd, high), atMost(terms[1], terms[0], OpAdd, high))
+	case isDifference(low):
+		all = atMost(low.Args[0], low.Args[1], OpAdd, high)
+	case isDifference(high):
+		all = atMost(high.Args[1], high.Args[0], OpSubtract, low)
+	case low.Op == "greatest" || high.Op == "least":
+		all = atMost(low, high, OpAdd, bigConstant(0))
+	}
+	return append(all, e)
+}
+
+// atMost returns inequalities that hold if low is at most high, plus or minus a margin.
+func atMost(low, high *Expr, op Op, margin *Expr) (all []*Expr) {
+	shifted := func(e *Expr) *Expr { return must(Call(op, asBig(e), asBig(margin))) }
+	for _, l := range contenders(uncast(low), "greatest", math.MinInt64, asBig) {
+		for _, h := range contenders(uncast(high), "least", math.MaxInt64, shifted) {
+			all = append(all, test(OpLessEqual, l, h))
+		}
+	}
+	return all
+}
+
+// contenders returns a value for the two operands of a least or a greatest, or else for e. Those functions pass over a NULL, so that becomes a number that loses.
+func contenders(e *Expr, function Op, loser int64, value func(*Expr) *Expr) (all []*Expr) {
+	if e.Op != function || len(e.Args) != 2 {
+		return []*Expr{value(e)}
+	}
+	for _, arg := range e.Args {
+		all = append(all, must(Call("coalesce", value(arg), bigConstant(loser))))
+	}
+	return all
+}
+
+func asBig(e *Expr) *Expr { return must(Cast(e, Type{Kind: BigInt})) }
+
+func bigConstant(n int64) *Expr { return constant(Type{Kind: BigInt}, strconv.FormatInt(n, 10)) }
+
+func isDifference(e *Expr) bool {
+	return e.Op == OpSubtract && len(e.Args) == 2 && e.Args[0].Type.Kind.isInteger()
+}
+
+// uncast leaves out the casts from one integer to another.
+func uncast(e *Expr) *Expr {
+	for e.Op == OpCast && e.Type.Kind.isInteger() && e.Args[0].Type.Kind.isInteger() {
+		e = e.Args[0]
+	}
+	return e
+}
