@@ -47,14 +47,12 @@ func (e *Expr) ownStepMayFail() bool {
 		return !e.Literal && e.Type.Kind != Varchar
 	case OpCast:
 		return castMayFail(e.Args[0].Type, e.Type)
-	case OpAdd, OpSubtract:
-		return !e.Args[0].Type.Kind.isFloat() && e.Text != widened
 	case OpQuotient, OpRemainder, "substring":
 		return slices.ContainsFunc(e.Args[1:], func(arg *Expr) bool {
 			n, err := strconv.ParseInt(arg.Text, 10, 32)
 			return arg.Op != OpConstant || err != nil || n <= 0
 		})
-	case OpMultiply, OpDivide, "abs", "round":
+	case OpAdd, OpSubtract, OpMultiply, OpDivide, "abs", "round":
 		return !e.Args[0].Type.Kind.isFloat()
 	}
 	return outcomes[e.Op] == 0
@@ -77,33 +75,7 @@ func Lenient(condition *Expr) *Expr {
 	if !condition.MayFail() {
 		return condition
 	}
-	if outcomes[condition.Op] != 0 && condition.Args[0].Type.Kind.isInteger() { // As a comparison it can still be a bound of a range join.
-		to := Type{Kind: BigInt}
-		if condition.Args[0].Type.wholeDigits() >= to.wholeDigits() {
-			to.Kind = HugeInt
-		}
-		if wide := test(condition.Op, widen(condition.Args[0], to), widen(condition.Args[1], to)); !wide.MayFail() {
-			return wide
-		}
-	}
 	return test(OpTrueIfFails, condition)
-}
-
-// widened marks a sum or a difference that is computed with twice the bits of its terms.
-const widened = "widened"
-
-func widen(e *Expr, to Type) *Expr {
-	switch {
-	case e.Op == OpCast && e.Args[0].Type.Kind.isInteger():
-		return widen(e.Args[0], to)
-	case e.Op != OpAdd && e.Op != OpSubtract, !e.Args[0].Type.Kind.isInteger(), e.Type.wholeDigits() >= to.wholeDigits():
-		return must(Cast(e, to))
-	}
-	wide := &Expr{Op: e.Op, Type: to, Text: widened}
-	for _, arg := range e.Args {
-		wide.Args = append(wide.Args, widen(arg, to))
-	}
-	return wide
 }
 
 // trueIfFails takes the rows one by one if any fails, so that a row's result never depends on its neighbours.

@@ -91,6 +91,7 @@ func (x *Index) read(b bound, p Partners, words []int64, null []bool, s *scale) 
 	}
 	for at := 0; r.keys != nil && at < p.Rows; {
 		batch, n := p.Read(at)
+		*s = slices.Grow(*s, p.Rows-at)
 		around(n, func(from, to int) error {
 			return r.eachKey(batch, expr.All(n)[from:to], null[at+from:], func(_ int, value []byte) { *s = append(*s, string(value)) })
 		})
