@@ -211,6 +211,11 @@ func (j Join) DigestOfOutput(out string) (Digest, error) {
 // DigestOf returns the digest of the table at a path.
 func DigestOf(out string) (Digest, error) { return digest("SELECT * FROM " + Table(out)) }
 
+// DigestInOrder returns the digest of a query's rows, each with its number.
+func DigestInOrder(query string) (Digest, error) {
+	return digest("SELECT *, row_number() OVER () FROM (" + query + ")")
+}
+
 func digest(query string) (d Digest, err error) {
 	err = with(func(db *sql.DB) error {
 		columns, err := types(db, query)

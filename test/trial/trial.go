@@ -84,6 +84,7 @@ type Data struct {
 	name    string
 	gen     []string
 	shape   duck.Join // without its tables
+	query   string    // if not empty, it takes the place of the join
 }
 
 // Generate makes the nightly workload.
@@ -230,8 +231,12 @@ func (d *Data) NewJobAt(name, location string, onS3 bool, flags ...string) (*Job
 		}
 		url, j.env = s3URL, s3server.Env(j.Proxy.Endpoint)
 	}
-	j.args = slices.Concat([]string{"join", "--left", url(d.name + "/variants"), "--right", url(d.name + "/samples"),
-		"--out", url(j.prefix), "--events", j.file("events.jsonl")}, d.join().Flags(), flags)
+	left, right := url(d.name+"/variants"), url(d.name+"/samples")
+	work := append([]string{"join", "--left", left, "--right", right}, d.join().Flags()...)
+	if d.query != "" {
+		work = []string{"sql", "--table", "variants=" + left, "--table", "samples=" + right, d.query}
+	}
+	j.args = slices.Concat(work, []string{"--out", url(j.prefix), "--events", j.file("events.jsonl")}, flags)
 	return j, nil
 }
 
@@ -347,7 +352,7 @@ func (j *Job) Judge() (*promises.Verdict, error) {
 		wrong = errors.Join(wrong, errors.New("the output's files changed after _SUCCESS appeared"))
 	}
 	if verdict.Published {
-		if got, err := j.data.join().DigestOfOutput(j.Out); err != nil || got != j.data.Want || got.Rows != verdict.Rows {
+		if got, err := j.data.digestOfOutput(j.Out); err != nil || got != j.data.Want || got.Rows != verdict.Rows {
 			wrong = errors.Join(wrong, err, fmt.Errorf("the output is %+v, _SUCCESS says %d rows, and DuckDB's is %+v", got, verdict.Rows, j.data.Want))
 		}
 	}
