@@ -16,6 +16,7 @@ import (
 	"slices"
 
 	"lockstep/internal/engine/plan"
+	"lockstep/internal/engine/skew"
 )
 
 // A Query is what remains to be done. It is plain data, which package exactjson carries.
@@ -50,13 +51,38 @@ type Room struct {
 	Bytes float64
 }
 
-// New begins a query of so many tables.
+// New begins a query of so many tables. A node that is an input of several is computed once.
 func New(root *Node, tables int, room Room) (*Query, error) {
 	if err := root.check(); err != nil {
 		return nil, err
 	}
-	q := &Query{Tables: tables, Output: Target{Branches: []*Node{root.clone()}}}
+	q := &Query{Tables: tables}
+	q.Output.Branches = []*Node{q.adopt(root)}
 	return q, q.advance(room)
+}
+
+// adopt copies a tree, and spools the nodes that it has twice. So it does with a limit that lowerCondition may copy, since the copy might pick other rows.
+func (q *Query) adopt(root *Node) *Node {
+	copies := map[*Node]*Node{}
+	var visit func(n *Node, copied bool) *Node
+	visit = func(n *Node, copied bool) *Node {
+		if first := copies[n]; first != nil {
+			if q.scanned(first) == nil {
+				q.spool(first)
+			}
+			return first.clone()
+		}
+		c := new(*n)
+		copies[n], c.Inputs = c, nil
+		for _, in := range n.Inputs {
+			c.Inputs = append(c.Inputs, visit(in, copied || n.Join != nil && n.Join.Condition != nil && n.Join.decides(skew.Build)))
+		}
+		if copied && n.Sort != nil && n.Sort.Limit != nil {
+			q.spool(c)
+		}
+		return c
+	}
+	return visit(root, false)
 }
 
 // Done ends the step and begins the next. made is what the step has added to each part of its spool, or else to its set or the output.

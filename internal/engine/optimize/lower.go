@@ -1,6 +1,7 @@
 package optimize
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -235,6 +236,9 @@ func (o *optimizer) lowerGroups(n *node, needed []int) relation {
 }
 
 func (o *optimizer) lowerUnion(n *node, needed []int) relation {
+	if n.shared != 0 {
+		needed = columnsOf(n.made...)
+	}
 	united, out := &flow.Node{Union: true}, o.values(needed)
 	fields, bytes := o.computedFields(out), make([]float64, len(out))
 	for i, input := range n.inputs {
@@ -244,6 +248,11 @@ func (o *optimizer) lowerUnion(n *node, needed []int) relation {
 		for f := range bytes {
 			bytes[f] += in.bytes[f] * input.rows / n.rows
 		}
+	}
+	if n.shared != 0 {
+		o.lowered[n.shared] = cmp.Or(o.lowered[n.shared], united.Inputs[0])
+		all := &plan.Project{Fields: mapped(needed, placeIn(needed))}
+		united = &flow.Node{Inputs: []*flow.Node{o.lowered[n.shared]}, Map: &plan.Operator{Project: all}}
 	}
 	return finish(united, n.rows, out, fields, bytes)
 }

@@ -2,6 +2,7 @@
 //
 //	tree.go, distinct.go   a tree of its own, in which a column keeps one number however often it is renamed
 //	push.go                each condition goes as far down as it may
+//	limit.go               a limit picks its rows once, and may shorten scans
 //	order.go               joins are put in order, by the estimates of estimate.go
 //	lower.go, join.go      only the columns that are read become fields, and each join gets its build side
 //
@@ -21,7 +22,7 @@ import (
 // A Result is a query that is ready to run.
 type Result struct {
 	Root *flow.Node
-	// Scans are by the number of the table in Root. Each is read in one place.
+	// Scans are by the number of the table in Root. Each is read in one place at most.
 	Scans []*Scan
 	// Origins has one for each field of the output.
 	Origins []Origin
@@ -33,6 +34,8 @@ type Scan struct {
 	// Schema is the table's. In a Result it allows NULL where a join pads rows.
 	Schema *columnar.Schema
 	Filter *expr.Expr // or nil
+	// Enough, if not 0, says that no more than the first so many rows are needed.
+	Enough int64
 	// Sampled is the fields that the estimates need, and Fields, in a Result, those that are read. Both are in order.
 	Sampled, Fields []int
 	// Members, in a Result, are as in a plan.Scan.
@@ -73,6 +76,16 @@ type optimizer struct {
 	makers    int
 	spare     int  // of copiedTerms
 	unwanted  bool // while push is below a node that gives no rows
+	// copies says how many the tree has of each limit, by its place in the text, and adopted how many so far.
+	copies, adopted map[int]int
+	lowered         map[int]*flow.Node // the one copy that is run
+}
+
+func newOptimizer(schemas map[string]*columnar.Schema, copies map[int]int) *optimizer {
+	return &optimizer{
+		schemas: schemas, names: map[string]bool{}, bound: map[int]*expr.Expr{}, originals: map[*expr.Expr]*expr.Expr{},
+		spare: copiedTerms, copies: copies, adopted: map[int]int{}, lowered: map[int]*flow.Node{},
+	}
 }
 
 // Plan optimizes a query that was bound to some schemas. It calls survey once.
@@ -86,7 +99,9 @@ func Plan(q *sql.Query, schemas map[string]*columnar.Schema, survey Survey) (_ *
 			panic(r)
 		}
 	}()
-	o := &optimizer{schemas: schemas, names: map[string]bool{}, bound: map[int]*expr.Expr{}, originals: map[*expr.Expr]*expr.Expr{}, spare: copiedTerms}
+	counting := newOptimizer(schemas, nil)
+	counting.adopt(q.Root, true)
+	o := newOptimizer(schemas, counting.adopted)
 	root := o.adopt(q.Root, true)
 	output := o.translateAll(q.Root.Columns())
 	root = o.push(root, nil)

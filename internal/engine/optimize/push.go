@@ -56,7 +56,10 @@ func (o *optimizer) push(n *node, conditions []condition) *node {
 	case joining:
 		return o.pushJoin(n, conditions)
 	case uniting:
-		below, conditions = divide(conditions, func(e *expr.Expr) bool { return o.afford(terms(e) * (len(n.inputs) - 1)) })
+		if o.unwanted {
+			n.shared = 0
+		}
+		below, conditions = divide(conditions, func(e *expr.Expr) bool { return n.shared == 0 && o.afford(terms(e)*(len(n.inputs)-1)) })
 		for i, in := range n.inputs {
 			n.inputs[i] = o.push(in, mapped(below, func(c condition) condition { return condition{n.inBranch(i, c.Expr), c.hint} }))
 		}
@@ -75,11 +78,23 @@ func (o *optimizer) push(n *node, conditions []condition) *node {
 	return filtered(n, tested(conditions))
 }
 
-// isEmpty reports whether n is a filter or a limit that no row can pass.
+// isEmpty reports whether n gives no rows, whatever the tables hold.
 func (n *node) isEmpty() bool {
-	return n.order.Limit != nil && *n.order.Limit == 0 || n.op == filtering && slices.ContainsFunc(n.conditions, func(c *expr.Expr) bool {
+	if n.empty != nil {
+		return *n.empty
+	}
+	never := n.order.Limit != nil && *n.order.Limit == 0 || slices.ContainsFunc(n.conditions, func(c *expr.Expr) bool {
 		return len(c.Columns()) == 0 && !must(expr.NewPruner(c, nil)).MayPass(1, nil)[0]
 	})
+	switch {
+	case n.op == joining:
+		alone := func(side int) bool { return n.keeps(side) && !n.inputs[side].isEmpty() }
+		never = (never || slices.ContainsFunc(n.inputs, (*node).isEmpty)) && !alone(left) && !alone(right)
+	case n.op != scanning && (n.op != grouping || len(n.made) > 0):
+		never = never || all(n.inputs, (*node).isEmpty)
+	}
+	n.empty = &never
+	return never
 }
 
 // divide returns the conditions that move and those that stay. One that may fail stays behind any that might guard it.
@@ -109,21 +124,6 @@ func (o *optimizer) affordInline(n *node, e *expr.Expr) bool {
 		value := o.columns[e.Index].value
 		return value == nil || o.spare < 0 || !o.afford(terms(value)-1)
 	})
-}
-
-// limited returns the first rows of n. A sort does less if it knows the limit.
-func limited(n *node, rows int64) *node {
-	if n.op == extending {
-		n.inputs[0] = limited(n.inputs[0], rows)
-		return n
-	}
-	if n.op != sorting {
-		n = over(sorting, n)
-	}
-	if n.order.Limit == nil || rows < *n.order.Limit {
-		n.order.Limit = &rows
-	}
-	return n
 }
 
 // keeps reports whether a join gives the rows of an input that have no partner.

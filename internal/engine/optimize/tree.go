@@ -44,6 +44,8 @@ type node struct {
 	made       []*expr.Expr // the groups, or a union's columns
 	branches   [][]*expr.Expr
 	order      plan.Order
+	shared     int   // of a union: the place of the limit whose copies share its rows
+	empty      *bool // once it is known
 }
 
 // A column is made by one node, as its value or its call. The value of a scan's column reads the table's fields.
@@ -140,9 +142,7 @@ func (o *optimizer) adopt(bound sql.Node, ordered bool) *node {
 		}
 		return n
 	case *sql.Limit:
-		n := over(sorting, o.adopt(b.Input, true))
-		n.order.Limit = &b.Rows
-		return n
+		return o.adoptLimit(b)
 	case *sql.UnionAll:
 		var inputs []*node
 		var branches [][]*expr.Expr
@@ -211,6 +211,9 @@ func (o *optimizer) translate(e *expr.Expr) *expr.Expr {
 	return e.Rewrite(func(e *expr.Expr) *expr.Expr {
 		if e.Op == expr.OpColumn {
 			return o.bound[e.Index]
+		}
+		if e.Op == expr.OpOr { // A script may switch a test off with OR TRUE.
+			return test(e.Op, safeFirst(o.translateAll(e.Args))...)
 		}
 		if e.Op != expr.OpMember && (e.Op != expr.OpElement || e.Args[1].Op != expr.OpConstant) {
 			return nil

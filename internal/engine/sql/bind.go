@@ -119,7 +119,7 @@ func sorted(node Node, q *query, keys []*expr.Expr) Node {
 		node = sort
 	}
 	if q.limit != nil {
-		node = &Limit{node, *q.limit}
+		node = &Limit{node, *q.limit, q.limitAt}
 	}
 	return node
 }

@@ -43,8 +43,7 @@ func (p *parser) queryAfter(q *query) *query {
 		if err != nil || p.peek().kind != numberToken {
 			p.unexpected("a whole number of rows")
 		}
-		p.next()
-		q.limit = &rows
+		q.limit, q.limitAt = &rows, p.next().at
 	}
 	return q
 }

@@ -121,22 +121,34 @@ func (k *block) starred(t *term) []column {
 }
 
 func (k *block) bindWhere(parts []Node, env environment, correlated *scope) {
-	var subqueries, others []*term
+	var terms, subqueries []*term
 	if where := k.selection.where; where != nil {
-		subqueries, others = partition(operands(nil, where, expr.OpAnd), isSubquery)
+		terms = operands(nil, where, expr.OpAnd)
 	}
-	r := k.resolver
+	r, own := k.resolver, ownersOf(parts...)
 	r.correlated = correlated
 	var conditions []*expr.Expr
-	for _, t := range others {
-		conditions = append(conditions, k.condition(r.resolve(t), nil).Conjuncts()...)
+	guarded := map[int][]*expr.Expr{}
+	for _, t := range terms {
+		if isSubquery(t) {
+			subqueries = append(subqueries, t)
+			continue
+		}
+		for _, c := range k.condition(r.resolve(t), nil).Conjuncts() {
+			switch owners := own.of(c); {
+			case slices.Contains(owners, -1):
+				k.correlation = append(k.correlation, c)
+			case subqueries != nil && len(owners) == 1 && c.MayFail(): // It waits for the subqueries before it, which may guard it.
+				guarded[len(subqueries)-1] = append(guarded[len(subqueries)-1], c)
+			default:
+				conditions = append(conditions, c)
+			}
+		}
 	}
-	own := ownersOf(parts...)
-	k.correlation, conditions = partition(conditions, func(c *expr.Expr) bool { return slices.Contains(own.of(c), -1) })
 	k.input = joinCommas(k.selection.from, parts, conditions)
 	env.outer = append(slices.Clip(env.outer), k.scope)
-	for _, t := range subqueries {
-		k.input = k.joinSubquery(t, env)
+	for i, t := range subqueries {
+		k.input = filtered(k.joinSubquery(t, env), guarded[i])
 	}
 }
 

@@ -4,12 +4,13 @@ import "lockstep/internal/engine/expr"
 
 // A query is one SELECT, or the UNION ALL of other queries.
 type query struct {
-	at     int
-	with   []withTable
-	single *selection
-	parts  []*query
-	order  []orderItem
-	limit  *int64
+	at      int
+	with    []withTable
+	single  *selection
+	parts   []*query
+	order   []orderItem
+	limit   *int64
+	limitAt int
 }
 
 type withTable struct {

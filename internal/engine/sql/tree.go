@@ -96,6 +96,8 @@ type SortKey struct {
 type Limit struct {
 	Input Node
 	Rows  int64
+	// At is its place in the text, and so the same in all its copies.
+	At int
 }
 
 // UnionAll gives the rows of all its inputs, whose columns have the types of Out, in order.

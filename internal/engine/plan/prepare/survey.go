@@ -34,6 +34,9 @@ func survey(ctx context.Context, tables map[string]*table.Table, scans []*optimi
 		if err := prune(ctx, t, s.Filter); err != nil {
 			return nil, err
 		}
+		if s.Enough > 0 {
+			t.KeepFirst(s.Enough)
+		}
 		groups, err := spread(ctx, t)
 		if err != nil {
 			return nil, err

@@ -1,0 +1,49 @@
+package optimize
+
+import (
+	"lockstep/internal/engine/expr"
+	"lockstep/internal/engine/sql"
+)
+
+// adoptLimit has the copies of one limit share their rows, since each might pick others. A union
+// of one input stands between them and the rest of the query, so that all copies stay alike.
+func (o *optimizer) adoptLimit(b *sql.Limit) *node {
+	n := over(sorting, o.adopt(b.Input, true))
+	n.order.Limit = &b.Rows
+	if o.adopted[b.At]++; o.copies[b.At] < 2 {
+		return n
+	}
+	n = o.unite([]*node{n}, [][]*expr.Expr{o.translateAll(b.Columns())})
+	n.shared = b.At
+	return o.extend(n, n.made, b.Columns())
+}
+
+// limited returns the first rows of n. A sort does less if it knows the limit.
+func limited(n *node, rows int64) *node {
+	if n.op == extending {
+		n.inputs[0] = limited(n.inputs[0], rows)
+		return n
+	}
+	if n.op != sorting {
+		n.readAtMost(rows)
+		n = over(sorting, n)
+	}
+	if n.order.Limit == nil || rows < *n.order.Limit {
+		n.order.Limit = &rows
+	}
+	return n
+}
+
+// readAtMost shortens the scans of which each row gives a row of n, since any so many of those will do.
+func (n *node) readAtMost(rows int64) {
+	switch {
+	case n.op == scanning && n.scan.Filter == nil:
+		n.scan.Enough = rows
+	case n.op == extending, n.op == joining && n.kind == sql.Left:
+		n.inputs[left].readAtMost(rows)
+	case n.op == uniting && n.shared == 0:
+		for _, in := range n.inputs {
+			in.readAtMost(rows)
+		}
+	}
+}

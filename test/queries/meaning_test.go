@@ -1,0 +1,93 @@
+package queries_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"lockstep/locksteptest"
+	"lockstep/test/duck"
+	"lockstep/test/queries"
+)
+
+// answers requires that a job succeeds, with what DuckDB gives for another query.
+func (j judge) answers(t *testing.T, text, want string) {
+	t.Helper()
+	job := j.start(t, text, locksteptest.Options{Ranks: 3})
+	_, err := job.Wait()
+	if err == nil {
+		err = queries.Query{Text: want}.Compare(j.db, "FROM "+duck.Table(job.Out))
+	}
+	if err != nil {
+		t.Errorf("%s\n%v", text, err)
+	}
+}
+
+func TestALimitPicksTheSameRowsWhereverTheyAreUsed(t *testing.T) {
+	withTables(t, map[string]string{"t": "SELECT i AS k, md5(i::VARCHAR) AS s, {'x': i, 'm': MAP {i: 1}} AS st FROM range(200000) _(i)"}, func(j judge) {
+		for _, some := range []string{
+			"SELECT s, count(*) c, max(k) k FROM t GROUP BY s ORDER BY c LIMIT 100",
+			"SELECT * FROM t JOIN t u USING (k) WHERE t.st.x <> u.k + 1 LIMIT 100",
+		} {
+			for text := range strings.Lines(`SELECT count(x.k) FROM a x JOIN a y USING (s)
+				SELECT count(*) FROM (SELECT k FROM (SELECT k FROM a UNION ALL SELECT k FROM a WHERE s <> '' UNION ALL SELECT k FROM a WHERE false) GROUP BY k)
+				SELECT count(*) FROM (SELECT count(DISTINCT s) m, count(DISTINCT -k) n FROM a GROUP BY k) WHERE m = n
+				SELECT count(a.k) + count(*) - 200000 FROM a FULL JOIN t ON a.k = t.k AND a.s <= t.s`) {
+				j.answers(t, fmt.Sprintf("WITH a AS (%s) %s", some, text), "SELECT 100")
+			}
+		}
+		j.answers(t, "WITH a AS (SELECT * FROM t ORDER BY s LIMIT 9) SELECT * FROM (SELECT * FROM a LIMIT 4) x JOIN a ON a.st.x = x.k",
+			"SELECT *, * FROM t ORDER BY s LIMIT 4")
+	})
+}
+
+// The last row of t cannot be cast.
+func TestRowsThatCannotMatterFailNoQuery(t *testing.T) {
+	withTables(t, map[string]string{
+		"t": "SELECT i AS k, if(i = 299999, 'x', '1') AS s FROM range(300000) _(i)",
+		"u": "SELECT i AS k FROM range(9) _(i)",
+	}, func(j judge) {
+		for text, want := range map[string]int{
+			"SELECT k FROM t WHERE k IN (SELECT k FROM u) AND s::INT = 1":                 9,
+			"SELECT k FROM t WHERE s::INT = 1 OR 'all' = 'all'":                           300000,
+			"SELECT k FROM t WHERE s::INT IN (SELECT k FROM u LIMIT 0)":                   0,
+			"SELECT t.k FROM (SELECT k FROM u WHERE 1 = 2) e LEFT JOIN t ON s::INT = e.k": 0,
+			"SELECT u.k FROM (SELECT k FROM u WHERE 1 = 2) e FULL JOIN u USING (k)":       9,
+			"SELECT k FROM (SELECT count(*) k FROM u WHERE 1 = 2) JOIN u USING (k)":       1,
+			"SELECT u.k FROM u LEFT JOIN t ON u.k = t.k AND 1 = 2":                        9,
+			"SELECT k FROM (SELECT t.k FROM t LEFT JOIN u ON s::INT = u.k LIMIT 200000)":  200000,
+		} {
+			j.answers(t, "SELECT count(k) FROM ("+text+")", fmt.Sprint("SELECT ", want))
+		}
+	})
+}
+
+var rangeSpellings = []string{
+	"NOT (a.e < b.s OR a.s > b.e)",
+	"NOT a.e <= b.s AND NOT (a.s >= b.e)",
+	"greatest(a.s, b.s) <= least(a.e, b.e)",
+	"least(a.e, b.e) - greatest(a.s, b.s) > 2",
+	"greatest(a.s, b.s) - least(a.e, b.e) < -2",
+	"abs(a.s - b.s) < 12",
+	"a.s - b.s BETWEEN -3 AND b.e - b.s",
+}
+
+func TestARangeMeansTheSameHoweverItIsSpelled(t *testing.T) {
+	const table = "SELECT i %% 2 AS c, nullif(i * %d %% 301 - 150, i %% 50 - 25)::%[2]s AS s, if(i %% 31 = 0, NULL, coalesce(s, 0) + i %% 9 - 1)::%[2]s AS e FROM range(600) _(i)"
+	withTables(t, map[string]string{"a": fmt.Sprintf(table, 17, "INT"), "b": fmt.Sprintf(table, 23, "BIGINT")}, func(j judge) {
+		for _, condition := range rangeSpellings {
+			text := "SELECT * FROM a FULL JOIN b ON a.c = b.c AND " + condition
+			j.answers(t, text, text)
+		}
+	})
+}
+
+// Testing all 250 billion pairs would outlast the test.
+func TestNoSpellingOfARangeTestsEveryPair(t *testing.T) {
+	const table = "SELECT 1 AS c, (i * 100)::INT AS s, s + 5 AS e FROM range(500000) _(i)"
+	withTables(t, map[string]string{"a": table, "b": table + " UNION ALL SELECT 2, 0, 2147483647"}, func(j judge) {
+		for _, condition := range append([]string{"a.s BETWEEN b.s - 1 AND b.e + 1"}, rangeSpellings...) {
+			j.answers(t, "SELECT count(b.s) FROM a LEFT JOIN b ON a.c = b.c AND "+condition, "SELECT 500000")
+		}
+	})
+}
