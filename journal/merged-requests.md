@@ -34,7 +34,32 @@ That left a call for each pair. With tiny tables one carried 133 bytes each way,
 - **Our first version let only the asker give up,** on a whole column if any of its ranks was missing. A few missing ranks would then undo all merging. Now the corner gives up on one server, in half the time that its askers give it.
 - Grids of any size merge, so that the fault tests on nine ranks run what a thousand do.
 
-On 32 quiet cores, *tiny* on 500 ranks took 185, 203 and 267 s of CPU without merging, and 106, 107 and 109 with it.
+## What each gained
+
+On 32 cores with nothing else to do. Each pair of rows ran in turns, on one machine. Frames include the forwarded ones.
+
+| | Seconds | Workers' CPU, s | Frames, millions | Writes, thousands | Second requests |
+|---|---|---|---|---|---|
+| *Tiny* on 500, at first | Stopped at 22, three times | Over 480 | | | |
+| With the loops cut, and fewer goroutines | 8.7, 7.8, 8.1 | 201, 173, 183 | 2.3 to 2.8 | 410 to 505 | 157 to 1,355 |
+| The same | 11.7, 8.7, 8.1 | 267, 203, 185 | 2.2 to 2.7 | 409 to 476 | 471 to 1,289 |
+| Merged | 5.6, 5.6, 5.3 | 109, 106, 107 | 0.3 | 199 to 213 | 0 |
+| *Capped*, at first | 15.3, 13.6, 16.1 | 385, 339, 411 | 2.2 to 3.7 | 744 to 1,030 | 4,073 to 24,377 |
+| With the loops cut, and fewer goroutines | 13.8, 13.1, 13.5 | 328, 314, 330 | 1.8 to 1.9 | 589 to 617 | 1,313 to 2,719 |
+| The same | 15.9, 13.4, 13.5 | 412, 330, 340 | 1.8 to 2.2 | 590 to 641 | 1,235 to 3,408 |
+| Merged, as about half of its calls were | 14.3, 13.8, 14.5 | 338, 317, 327 | 1.0 | 489 to 515 | 1 to 34 |
+
+So merging gained no time in *capped*, and may have lost a little. On 100 ranks an early death took 5.5 s with it and 5.1 without, and a slow link 13.5 and 14.7, in single runs.
+
+**We have not shown that 2,000 ranks cost at most nine times what 500 do.** A test shows that merged calls grow with the square root. But 1,000 ranks on those cores took 20 to 25 s, 496 to 614 s of CPU and
+3.3 to 4.8 million frames, since some were always late, and second copies are not merged. The excuse for workers that are late together, and filling the own buckets first, came after that.
+On a machine whose host withheld a sixth to two fifths of its time, they left the frames at 3.2 to 3.3 million:
+
+| *Tiny*, seconds (CPU) | 767092a9, with all-to-alls | Now |
+|---|---|---|
+| 500 | 20.3 (250), 11.8 (146), 9.9 (132) | 17.8 (242), 12.1 (181), 10.1 (162) |
+| 1,000, verified | 45.7 (663), 30.8 (506) | 52.2 (875), 31.1 (658) |
+| 2,000 | Stopped at 80 s, of which the launch took 77 | The same |
 
 ## Looked at, and left
 

@@ -43,7 +43,7 @@ The ration and the changes to calls came together, so we cannot say what each ga
 - **The faults cost two leftover rounds,** of 2.6 and 3.8 s, while the first round was only 1.7 s longer. We have not traced why there was a second, or why either took so long.
 - **A clean run with a stalled upload pays for a leftover round,** 1.8 s, about what the old engine waited for that upload.
 - **Half as much CPU again,** and 6,000 to 9,000 more reads, presumably by second servers. In the clean runs fewer than one in ten second requests won.
-- **One run that we cannot explain.** On one machine at a load near 250, a clean join on 256 workers replaced 17 and had not ended after 70 s. af20621a took 4.8 s straight afterwards. Its log was not kept.
+- **One run that we cannot explain.** On one machine at a load near 250, a clean join on 256 workers replaced 17 and had not ended after 70 s. af20621a took 4.8 s straight afterwards. Its log was not kept. We later met [the like, and found three causes](merged-requests.md).
 
 ## The scale model before the engine
 

@@ -61,3 +61,17 @@ With the lookup plan on 64 test machines, 1,000 ranks took 34 s to punch a full 
 On the grid they had them after 13 to 18 s. The jobs took 109 s and 76 s, one run each, though the second also sent fewer parts twice. A full mesh of that size also leaves
 six connections to the store. So from 500 ranks `auto` takes the grid whatever the links' rate. The 500 is a guess: we measured 256, where the two were alike, and 1,000. On real
 functions, with cores to spare and no tunnel, the second hop should cost about 1.5 s and the mesh less, and `--topology full` may win.
+
+## Shortcuts
+
+The full mesh's rows wait for its links, and the grid's cross two. `--topology hybrid` starts on the grid, and punches the other links beside the work. Nothing depends on one, so
+it has no fallback and is never repaired. Only calls take it: a stream drops a frame that overtakes another. The 27 fault scenarios for the grid passed with shortcuts switched on.
+
+| 12M x 1.8M rows, 64 workers at 10 Mbit/s, in turns on 12 busy cores | Seconds | Bytes forwarded |
+|---|---|--:|
+| Grid | 8.6, 8.5, 8.9 | 78% |
+| Hybrid | 6.3, 7.1, 6.0 | 7 to 8% |
+| Full mesh | 5.1, 7.5, 6.2 | 0 |
+
+The store was a directory, so the links carried only the exchange, which flatters both. **It is not the default.** At this size `auto` already takes the full mesh. On 1,000 ranks a worker
+has some 800 more handshakes, and nothing is [merged](merged-requests.md), so it must gain more on its link than it loses on its cores. Only many machines can show that.
