@@ -29,6 +29,10 @@ type (
 	Phase = estimate.Phase
 )
 
+// TransferTime returns the time for which the workers cost as much as the transfer in some phases does, at
+// [Job.TransferPrice]. A plan that weighs cost adds it to [Saved.Takes]. It is zero if the job names no price.
+func (s *Saved) TransferTime(phases ...Phase) time.Duration { return s.model().TransferTime(phases) }
+
 // DryRun says what [Run] would do. It starts no process and writes nothing. The
 // result has the number of workers, an Estimate, and the notes of the program's Forecast.
 //
@@ -63,7 +67,7 @@ func (s *submission) dryRun(ctx context.Context) (*report.Report, error) {
 	}
 	r.Status, r.DryRun, r.AlreadyFinished = report.Succeeded, true, found.Published
 	r.Program, r.Workers, r.Spares, r.Memory = config.Program, config.Ranks, config.Spares, config.Memory
-	r.Topology, r.Exchange = string(config.Topology), string(config.Exchange)
+	r.Topology, r.Exchange, r.TransferPrice = string(config.Topology), string(config.Exchange), config.TransferPrice
 	return r, err
 }
 

@@ -64,7 +64,7 @@ type Estimate struct {
 	// MemoryNeeded is what a worker should have, in bytes.
 	MemoryNeeded int64 `json:"memory_needed_bytes"`
 	// These are at AWS's list prices. TransferDollars is what data transfer between
-	// workers adds, if AWS charges for it.
+	// workers adds, if AWS charges for it, or at the job's TransferPrice if that is set.
 	LambdaDollars   float64 `json:"lambda_dollars"`
 	S3Dollars       float64 `json:"s3_dollars"`
 	TransferDollars float64 `json:"transfer_dollars"`

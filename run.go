@@ -180,6 +180,7 @@ func (j Job) do(ctx context.Context, action func(*submission, context.Context) (
 		return newResult(submit.Stopped(j.config(), report.Refused, errors.New("the job names no Platform: for this machine, give a lab.Local")))
 	}
 	j.limits = j.Platform.Limits(j)
+	j.limits.TransferPrice = j.TransferPrice
 	s := &submission{Job: j, began: time.Now(), progress: display.NewProgress(cmp.Or(j.Progress, io.Discard))}
 	defer s.progress.Clear()
 

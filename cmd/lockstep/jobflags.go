@@ -49,6 +49,8 @@ func (j *jobFlags) add(cmd *cobra.Command) {
 	// For when to set this and --max-cost, see lockstep.Job.MaxRows.
 	flags.Var((*rowCount)(&j.MaxRows), "max-rows", "refuse or stop a job whose output has more rows (a join's default: 100 times its inputs', or a billion)")
 	flags.Float64Var(&j.MaxCost, "max-cost", 0, "refuse or stop a job whose workers and requests cost more `dollars` at AWS's list prices")
+	// Off by default: see lockstep.Job.TransferPrice.
+	flags.Float64Var(&j.TransferPrice, "transfer-price", 0, "the `dollars` for a GB between workers, which the plan and --max-cost then count")
 	// It is off because it needs a file's name, and the job stores its report with the output anyway. Give it to a job whose
 	// result a script reads. No gain was measured. journal/report-page.md has the page that is drawn from it.
 	flags.StringVar(&j.report, "report", "", "write the job's report to this `file` as JSON, also on failure")

@@ -18,7 +18,7 @@ func (m *Machine) enforceLimits() (failed bool) {
 	}
 	if most := cmp.Or(m.config.MaxRows, m.log.Plan.MaxRows); most > 0 && m.phase == running && m.rowsOut() > most {
 		m.fail(fmt.Sprintf("the job was stopped, since its output has passed %s rows: if that is meant, raise --max-rows, and it resumes", humanize.Comma(most)))
-	} else if most := m.config.MaxCost; most > 0 && m.usage().Cost().Dollars() > most {
+	} else if most := m.config.MaxCost; most > 0 && m.usage().Cost(m.config.TransferPrice).Dollars() > most {
 		m.fail(fmt.Sprintf("the job was stopped, since it has cost over $%g: raise --max-cost, and it resumes", most))
 	}
 	return m.phase == over

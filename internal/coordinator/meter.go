@@ -88,6 +88,7 @@ func (m *Machine) Progress() report.Progress {
 func (m *Machine) Report() *report.Report {
 	r := m.log.Report()
 	joblog.AddIncidents(r, m.incidents)
+	r.TransferPrice = m.config.TransferPrice
 	r.Spares, r.Memory, r.Topology, r.Exchange = m.config.Spares, m.config.Memory, string(m.config.Topology), string(m.config.Exchange)
 	r.WallSeconds, r.LaunchSeconds, r.Usage = m.log.Wall(m.now).Seconds(), max(m.gatheredAt-m.began, 0).Seconds(), m.usage()
 	r.MeshSeconds = max(m.meter.meshed.at-m.meter.registered.at, 0).Seconds()

@@ -14,15 +14,12 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"lockstep/internal/limits"
 	"lockstep/internal/proto/wire"
 	"lockstep/store"
 )
 
 const (
-	// An object is written once it has this many bytes, or this many for each rank
-	// of the job: then all ranks' links together, at 625 Mbit/s, make 2,400 writes a
-	// second, where a prefix allows 3,500.
-	minObjectSize, objectSizePerRank = 2 << 20, 32 << 10
 	// These are enough requests at once to fill a link, although each waits for its first byte.
 	storeWriters, storeReaders = 8, 16
 	// A pointer to a range is its offset, its length, its Sum, and the object's key.
@@ -123,7 +120,7 @@ type objectRange struct {
 
 func newObjectWriter(ctx context.Context, x *Exchange, via ShuffleStore, h hop, local func(message) error) *objectWriter {
 	w := &objectWriter{
-		x: x, via: via, hop: h, size: max(minObjectSize, objectSizePerRank*x.ranks), local: local,
+		x: x, via: via, hop: h, size: limits.ObjectSize(x.ranks), local: local,
 		pending: map[wire.Rank]*pendingRange{}, writing: x.newByteLimit(),
 	}
 	w.uploads, w.ctx = errgroup.WithContext(ctx)

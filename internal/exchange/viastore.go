@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
+	"lockstep/internal/limits"
 	"lockstep/internal/proto/wire"
 	"lockstep/store"
 )
@@ -24,7 +25,7 @@ import (
 // read while others still write, and shares the direct exchange's recovery: an object is
 // named by its hash, so a replacement that writes the same bytes sends the same pointers.
 const (
-	twoLevelsFrom = 144
+	twoLevelsFrom = limits.TwoLevelsFrom
 	// arrivalsAhead is how many batches may wait for the program.
 	arrivalsAhead = 64
 )

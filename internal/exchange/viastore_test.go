@@ -13,6 +13,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"lockstep/internal/limits"
 	"lockstep/internal/proto/wire"
 	"lockstep/store"
 )
@@ -82,7 +83,7 @@ func eachBatch(f func(Batch) error) func(context.Context, Inlet) error {
 }
 
 func TestTheStoreCarriesEachPairsBatchesInOrderAndNoneToOneself(t *testing.T) {
-	for _, test := range []struct{ ranks, batches, size, hops int }{{3, 7, minObjectSize / 2, 1}, {twoLevelsFrom + 2, 2, 300, 2}} {
+	for _, test := range []struct{ ranks, batches, size, hops int }{{3, 7, limits.ObjectSize(1) / 2, 1}, {twoLevelsFrom + 2, 2, 300, 2}} {
 		batch := func(from, to wire.Rank, n int) []byte {
 			return append(make([]byte, test.size-3), byte(from), byte(to), byte(n))
 		}
@@ -119,7 +120,7 @@ func TestABatchArrivesThroughTheStoreWhileItsSenderStillProduces(t *testing.T) {
 	viaStore(t, 2, func(self wire.Rank) Shuffle {
 		return Shuffle{
 			Send: func(ctx context.Context, out Outlet) error {
-				err := out(ctx, 1-self, make([]byte, minObjectSize), false)
+				err := out(ctx, 1-self, make([]byte, limits.ObjectSize(1)), false)
 				select {
 				case <-arrived:
 				case <-ctx.Done():
@@ -157,7 +158,7 @@ func TestFewLargeBatchesAreHeldOnTheirWayToAndFromTheStore(t *testing.T) {
 			return Shuffle{
 				Send: func(ctx context.Context, out Outlet) (err error) {
 					for self == 0 && sent < batches && err == nil {
-						sent, err = sent+1, out(ctx, 1, bytes.Repeat([]byte{byte(sent)}, minObjectSize), false)
+						sent, err = sent+1, out(ctx, 1, bytes.Repeat([]byte{byte(sent)}, limits.ObjectSize(1)), false)
 						mostUnwritten = max(mostUnwritten, sent-counted.writes.Load())
 					}
 					return err

@@ -37,6 +37,8 @@ type Limits struct {
 	SharedStore bool `json:"shared_store,omitempty"`
 	// Directory says that the store is one, whose bytes do not cross a worker's link.
 	Directory bool `json:"directory,omitempty"`
+	// Off by default: see lockstep.Job.TransferPrice.
+	TransferPrice float64 `json:"transfer_price,omitempty"`
 }
 
 // WorkerCores returns the CPU that each of so many workers has, which is infinite if nothing is known of it.
@@ -88,6 +90,13 @@ const (
 	// PrefixReads is how many S3 answers in a second under one prefix.
 	PrefixReads = 5500
 )
+
+// TwoLevelsFrom is the number of ranks from which an exchange through the store goes along the rows of a grid and then down its columns.
+const TwoLevelsFrom = 144
+
+// ObjectSize returns the bytes at which such an exchange writes an object. They grow with the job, so
+// that all ranks' links together, at 625 Mbit/s, make 2,400 writes a second, where a prefix allows 3,500.
+func ObjectSize(ranks int) int { return max(2*mib, 32<<10*ranks) }
 
 const (
 	// gridFrom is the number of ranks from which the grid is better, unless links

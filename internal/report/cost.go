@@ -1,5 +1,7 @@
 package report
 
+import "cmp"
+
 // AWS's list prices in dollars, for us-east-1 and x86, without the free tier.
 const (
 	priceGBSecond   = 0.0000166667
@@ -7,7 +9,7 @@ const (
 	priceWrite      = 0.005 / 1e3
 	priceRead       = 0.0004 / 1e3
 	// Traffic between public addresses in one region costs a cent a GB at each end.
-	priceTransfer = 0.02 / 1e9
+	priceTransfer = 0.02
 )
 
 // Cost is in dollars. It leaves out storage, and the machine that the services run on.
@@ -17,18 +19,29 @@ type Cost struct {
 	// Transfer is what the bytes between workers add, if AWS charges for them as it
 	// does between instances. Those to and from a bucket in the same region are free.
 	Transfer float64 `json:"transfer_dollars"`
+	// Priced says that the job was told the price of transfer.
+	Priced bool `json:"transfer_priced,omitempty"`
 }
 
-// Dollars returns what a limit on cost counts. It is not certain that AWS charges for the transfer.
-func (c Cost) Dollars() float64 { return c.Lambda + c.S3 }
+// Dollars returns what a limit on cost counts. It is not certain that AWS charges for the transfer, unless that is Priced.
+func (c Cost) Dollars() float64 {
+	if c.Priced {
+		return c.Lambda + c.S3 + c.Transfer
+	}
+	return c.Lambda + c.S3
+}
 
-// Cost estimates what the usage would cost on AWS.
-func (u Usage) Cost() Cost {
+// Cost is that of the job's usage.
+func (r *Report) Cost() Cost { return r.Usage.Cost(r.TransferPrice) }
+
+// Cost estimates what the usage would cost on AWS. transferPrice is for a GB, or zero if it is not known.
+func (u Usage) Cost(transferPrice float64) Cost {
 	return Cost{
 		Lambda: u.GBSeconds*priceGBSecond + float64(u.Invocations)*priceInvocation,
 		S3:     float64(u.StoreWrites)*priceWrite + float64(u.StoreReads)*priceRead,
 		// What is forwarded or relayed makes at least two hops.
-		Transfer: float64(u.BytesDirect+2*(u.BytesForwarded+u.BytesRelayed)) * priceTransfer,
+		Transfer: float64(u.BytesDirect+2*(u.BytesForwarded+u.BytesRelayed)) / 1e9 * cmp.Or(transferPrice, priceTransfer),
+		Priced:   transferPrice > 0,
 	}
 }
 

@@ -47,6 +47,8 @@ type Report struct {
 	Memory   int64  `json:"memory_bytes"`
 	Topology string `json:"topology"`
 	Exchange string `json:"exchange"`
+	// TransferPrice is the job's, in dollars a GB.
+	TransferPrice float64 `json:"transfer_price,omitempty"`
 
 	RowsOut  int64 `json:"rows_out"`
 	BytesOut int64 `json:"bytes_out"`

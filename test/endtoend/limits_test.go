@@ -73,3 +73,19 @@ func TestAJobThatPassesALimitIsStoppedAndCanBeResumed(t *testing.T) {
 		t.Error(result)
 	}
 }
+
+func TestAPriceForTransferCountsTowardsTheLimitAndChangesThePlan(t *testing.T) {
+	parallel(t)
+	j := newJob(t, false)
+	// Every rank asks for nearly all of the wide rows, so a lookup sends far more than a shuffle.
+	write(t, j.Left+"/a.parquet", "SELECT i, hash(i) % 5000 AS k FROM range(400000) t(i)")
+	write(t, j.Right+"/a.parquet", "SELECT i::UBIGINT AS k, (SELECT string_agg(md5(i || '-' || n), '') FROM range(20) u(n)) AS wide FROM range(5000) t(i)")
+	j.On = []string{"k"}
+	free, priced := j.run(t, 8, "--max-cost", "0.5"), j.run(t, 8, "--max-cost", "0.5", "--transfer-price", "1", "--overwrite")
+	if priced.BytesDirect > free.BytesDirect/2 {
+		t.Errorf("%d bytes were sent at a price, and %d without", priced.BytesDirect, free.BytesDirect)
+	}
+	if result, r := j.attempt(t, 8, "--max-cost", "0.5", "--transfer-price", "1000", "--overwrite"); result.Status != 2 || !strings.Contains(r.Reason, "--max-cost is $0.5") {
+		t.Error(result)
+	}
+}

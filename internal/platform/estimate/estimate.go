@@ -81,9 +81,12 @@ func (m Model) Job(work Work) *report.Estimate {
 	e.WaitSeconds = float64(work.Rounds)*(read+2*write) + publishSteps*write
 	e.Seconds = e.LaunchSeconds + e.WorkSeconds + e.WaitSeconds
 
+	var storeReads, storeWrites float64
 	for _, phase := range work.Phases {
 		in, exchanged, out := m.traffic(phase)
 		e.BytesRead, e.BytesExchanged, e.BytesWritten = e.BytesRead+int64(n*in), e.BytesExchanged+int64(n*exchanged), e.BytesWritten+int64(n*out)
+		reads, writes := m.exchangeRequests(phase)
+		storeReads, storeWrites = storeReads+n*(reads+float64(phase.Read)/requestBytes), storeWrites+n*(writes+float64(phase.Written)/requestBytes)
 	}
 	// A worker is billed from its own start, which is halfway through the launch on average.
 	billed := float64(m.Ranks+m.Spares) * (e.Seconds - e.LaunchSeconds/2)
@@ -91,8 +94,8 @@ func (m Model) Job(work Work) *report.Estimate {
 	others := int64(m.Ranks * work.Rounds * requestsPerRound)
 	e.Cost = report.Usage{
 		Invocations: m.Ranks + m.Spares, GBSeconds: report.GBSeconds(billed, m.Memory), BytesDirect: e.BytesExchanged,
-		StoreReads: e.BytesRead/requestBytes + others, StoreWrites: e.BytesWritten/requestBytes + others,
-	}.Cost()
+		StoreReads: int64(storeReads) + others, StoreWrites: int64(storeWrites) + others,
+	}.Cost(m.TransferPrice)
 	return e
 }
 
@@ -103,8 +106,33 @@ func (m Model) Round(phases []Phase) time.Duration {
 	return time.Duration((m.workSeconds(phases) + read + 2*write) * float64(time.Second))
 }
 
+// TransferTime returns how long a worker runs for the TransferPrice of what it sends in some phases.
+func (m Model) TransferTime(phases []Phase) time.Duration {
+	if m.TransferPrice == 0 {
+		return 0
+	}
+	second := report.Usage{GBSeconds: report.GBSeconds(1, m.Memory)}
+	for _, p := range phases {
+		_, exchanged, _ := m.traffic(p)
+		second.BytesDirect += int64(exchanged)
+	}
+	cost := second.Cost(m.TransferPrice)
+	return time.Duration(min(cost.Transfer/cost.Lambda*float64(time.Second), float64(limits.LongestLifetime)))
+}
+
+// exchangeRequests returns those that a rank makes to exchange through the store. At each hop of each all-to-all it writes
+// an object, and reads a range from every rank that sends to it. Each further object is one more of both.
+func (m Model) exchangeRequests(p Phase) (reads, writes float64) {
+	if !m.ViaStore || m.Ranks == 1 {
+		return 0, 0
+	}
+	senders := math.Ceil(math.Pow(float64(m.Ranks), 1/m.hops())) - 1
+	further := float64(p.Exchanged) / float64(limits.ObjectSize(m.Ranks))
+	return m.hops() * (float64(p.AllToAlls)*senders + further), m.hops() * (float64(p.AllToAlls) + further)
+}
+
 func (m Model) hops() float64 {
-	if m.Grid {
+	if m.Grid && !m.ViaStore || m.ViaStore && m.Ranks >= limits.TwoLevelsFrom {
 		return 2
 	}
 	return 1
@@ -113,7 +141,7 @@ func (m Model) hops() float64 {
 // traffic returns a phase's bytes from the store, to or from peers, and to the store.
 func (m Model) traffic(p Phase) (read, exchanged, written float64) {
 	if m.ViaStore {
-		return float64(p.Read + p.Exchanged), 0, float64(p.Written + p.Exchanged)
+		return float64(p.Read) + m.hops()*float64(p.Exchanged), 0, float64(p.Written) + m.hops()*float64(p.Exchanged)
 	}
 	return float64(p.Read), m.hops() * float64(p.Exchanged), float64(p.Written)
 }
@@ -135,6 +163,8 @@ func (m Model) workSeconds(phases []Phase) (total float64) {
 			seconds = max(seconds, n*(cpu+(read+written)*storeCPUPerByte)/float64(m.SharedCores))
 		}
 		if m.SlowStore {
+			reads, _ := m.exchangeRequests(p) // Its writes are fewer, and never the limit.
+			seconds = max(seconds, n*(reads+float64(p.Requests))/limits.PrefixReads)
 			seconds = max(seconds, max(read, written)/(busyConnections*limits.ConnectionRate), float64(p.Requests)/min(limits.PrefixReads/n, rankReads))
 		}
 		if m.Directory {

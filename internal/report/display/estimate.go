@@ -30,7 +30,9 @@ func Estimate(w io.Writer, r *report.Report, out string) {
 
 func cost(w io.Writer, c report.Cost) {
 	fmt.Fprintf(w, "  cost      about %s on Lambda and %s in S3 requests, at list prices\n", Dollars(c.Lambda), Dollars(c.S3))
-	if c.Transfer > 0 {
+	if c.Priced {
+		fmt.Fprintf(w, "            and %s for data transfer between workers\n", Dollars(c.Transfer))
+	} else if c.Transfer > 0 {
 		fmt.Fprintf(w, "            data transfer between workers may add %s\n", Dollars(c.Transfer))
 	}
 }

@@ -39,7 +39,7 @@ func Write(w io.Writer, r *report.Report) error {
 	cost := r.Cost()
 	return page.Execute(w, map[string]any{
 		"Report":    r,
-		"Cost":      display.Dollars(cost.Lambda + cost.S3),
+		"Cost":      display.Dollars(cost.Dollars()),
 		"Inputs":    inputsOf(r),
 		"Causes":    causesOf(r, barriers),
 		"Timeline":  timelineOf(r),

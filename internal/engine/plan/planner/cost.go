@@ -109,6 +109,12 @@ func (p *step) workSeconds(w work) float64 {
 	return max((p.takes(w) - p.takes(work{plan: w.plan, phase: w.phase, waves: w.waves})).Seconds(), 1e-6)
 }
 
+// weighs returns the seconds that a round takes, and those that cost as much as its transfer.
+func (p *step) weighs(w work) float64 {
+	phases := p.cost(w)
+	return (p.saved.Takes(phases...) + p.saved.TransferTime(phases...)).Seconds()
+}
+
 // sampling is the sampling round, which reads some windows of keys from each table.
 func (p *step) sampling() lockstep.Phase {
 	phase := lockstep.Phase{AllToAlls: 1}
@@ -240,13 +246,18 @@ func (p *step) choosePlan() {
 	seconds := func(plan PlanKind) float64 {
 		w := p.rest(joining)
 		w.plan = plan
+		w = p.inWaves(w)
+		extra := p.saved.TransferTime(p.cost(w)...)
 		if p.NeedsSampling && p.samplesFor(plan) {
-			return p.workSeconds(p.inWaves(w)) + p.saved.Takes(p.sampling()).Seconds()
+			extra += p.saved.Takes(p.sampling())
 		}
-		return p.workSeconds(p.inWaves(w))
+		return p.workSeconds(w) + extra.Seconds()
 	}
 	lookup, shuffle := seconds(PlanLookup), seconds(PlanShuffle)
 	p.Plan, p.Reason = PlanShuffle, fmt.Sprintf("a worker's rows would take about %.2g s by lookup and %.2g s by shuffle", lookup, shuffle)
+	if p.saved.TransferPrice > 0 {
+		p.Reason += ", counting their transfer as the time that costs as much"
+	}
 	if p.sortedBy() != "" && lookup <= orderWorth*shuffle {
 		p.Plan, p.Reason = PlanLookup, fmt.Sprintf("it keeps the larger table's order by %s; %s", p.sortedBy(), p.Reason)
 	} else if lookup <= lookupWorth*shuffle {
@@ -269,7 +280,7 @@ func (p *step) inWaves(w work) work {
 	}
 	for more := w; ; w.waves++ {
 		more.waves++
-		if p.hasRoomFor(w) && (float64(more.waves) > groups || p.takes(more).Seconds() >= worthwhile*p.takes(w).Seconds()) {
+		if p.hasRoomFor(w) && (float64(more.waves) > groups || p.weighs(more) >= worthwhile*p.weighs(w)) {
 			break
 		}
 	}
