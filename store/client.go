@@ -78,6 +78,7 @@ type budget struct {
 	connections prioritySemaphore
 	parts       prioritySemaphore // of uploads, that are being sent
 	partSize    int64             // a multiple of chunkSize
+	onePart     bool              // is all that there is memory for, so none is filled while one is sent
 	rate        float64           // of the link, or zero
 }
 
@@ -114,7 +115,7 @@ func (c *Client) SetLimits(l Limits) {
 	c.budget.Store(&budget{
 		connections: newPrioritySemaphore(connections),
 		parts:       newPrioritySemaphore(min(connections/2, int(memory/size)-1)), partSize: size,
-		rate: float64(l.LinkRate),
+		onePart: memory < 2*size, rate: float64(l.LinkRate),
 	})
 }
 

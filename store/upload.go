@@ -102,6 +102,9 @@ func (u *upload) send() {
 			chunks.Put((*[chunkSize]byte)(chunk[:chunkSize]))
 		}
 	})
+	if u.budget.onePart {
+		u.sending.Wait()
+	}
 }
 
 func (u *upload) Finish() (Staged, error) {

@@ -29,6 +29,9 @@ const zstdWorth, trustedShare, mostCores = 0.98, 0.67, 6
 // ChooseCodec returns the codec with which a job's workers should finish sooner, and the reason.
 // work returns what the busiest of them does with a codec.
 func ChooseCodec(job lockstep.Saved, work func(parquet.Codec) []lockstep.Phase) (_ parquet.Codec, reason string) {
+	if job.Memory > 0 && job.Memory < smallWorker {
+		return parquet.Snappy, "the workers have no memory to spare for zstd"
+	}
 	if cores := job.WorkerCores(job.Ranks); !math.IsInf(cores, 0) {
 		job.BusyCores = trustedShare * min(cores, mostCores)
 	}

@@ -68,9 +68,19 @@ func Footprint(rows, bytes float64) float64 { return 2*bytes + rows*index.RowByt
 // FixedBytes is taken off the partition's room, for what does not shrink with a worker.
 const FixedBytes = 16 * MiB
 
+// The parts of a worker's memory leave enough for its emptyWorker only if it has smallWorker at least. That is
+// for its executable, Go's runtime, its links and the least part of an upload. See journal/spilling-reviewed.md.
+const smallWorker, emptyWorker = 128 * MiB, 48 * MiB
+
+// Divisible returns the memory of which a worker's buffers are parts. Below that of a smallWorker, they shrink faster than it does.
+func Divisible(memory int64) int64 {
+	return min(memory, max((memory-emptyWorker)/MiB*smallWorker/(smallWorker-emptyWorker)*MiB, memory/4))
+}
+
 // PartitionRoom is the largest footprint that a worker has room for.
 func PartitionRoom(memory int64) float64 {
-	return float64(max(lockstep.ProgramMemory(memory)-FixedBytes, MiB))
+	ample := max(memory, smallWorker)
+	return max(float64(lockstep.ProgramMemory(ample)-FixedBytes)*(float64(Divisible(memory))/float64(ample)), MiB)
 }
 
 // MaxPartitionRows keeps row numbers, and the slots for them, within 32 bits.
@@ -109,7 +119,7 @@ func (b Budget) SpareRoom(memory int64) int64 {
 // SharedRoom returns what Prefetch, Lookup and Directories may have of the SpareRoom, after the
 // pipeline's quarter. They have the least even if the buckets fill their room.
 func (b Budget) SharedRoom(memory int64) (room, least int64) {
-	least = memory / 16
+	least = Divisible(memory) / 16
 	return max(b.SpareRoom(memory)-lockstep.ProgramMemory(memory)/4, least), least
 }
 

@@ -9,6 +9,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"lockstep/internal/engine/place"
+	"lockstep/internal/engine/plan"
 	"lockstep/internal/engine/split"
 )
 
@@ -38,7 +39,7 @@ func NewCache(memory int64) *Cache {
 	readers := min(max(memory/memoryToAReader, 1), mostReaders)
 	// A sixth of that part is left for the replies that the worker fetches, and some more for a second reader's codecs, which do not shrink with it.
 	const codecs = 16 * mib
-	size := max(memory/4-codecs, memory/8)
+	size := max(memory/4-codecs, plan.Divisible(memory)/8)
 	return &Cache{size: size, rereading: make(chan struct{}, readers), cutting: make(chan struct{}, readers), morsels: map[morselName]*made{}}
 }
 

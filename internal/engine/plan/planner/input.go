@@ -108,16 +108,18 @@ func fitFooters(tables []*Table, memory int64) (int64, error) {
 // checkWidth refuses tables whose columns would fill a worker with no rows in them: each has a place in
 // several schemas, batches and footers, a reader and a writer.
 func checkWidth(tables []*Table, memory int64) error {
-	const columnBytes = 16 * plan.KiB
+	// A column takes half of columnBytes. The other half is for the rest of a worker, which needs restBytes however small it is.
+	const columnBytes, restBytes = 16 * plan.KiB, 44 * plan.MiB
 	var columns int64
 	for _, t := range tables {
 		columns += int64(t.Columns)
 	}
-	if columns*columnBytes <= memory {
+	need := max(columns*columnBytes, restBytes+columns*columnBytes/2)
+	if need <= memory {
 		return nil
 	}
 	return fmt.Errorf("the tables' %d columns need workers with about %d MiB of memory, and these have %d: give the workers more memory, or choose fewer, as a join does with --left-columns and --right-columns",
-		columns, columns*columnBytes/plan.MiB+1, memory/plan.MiB)
+		columns, need/plan.MiB+1, memory/plan.MiB)
 }
 
 // inputNote is what the report's note "inputs" says of a table.

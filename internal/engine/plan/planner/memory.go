@@ -28,7 +28,7 @@ func (p *step) sizes(w work) plan.Sizes {
 	memory, written := p.saved.Memory, p.outputRows(w)*p.outputRowBytes(w.plan)
 	share := max(p.storedBytes(w), written, w.rows[skew.Probe]*p.Sides[skew.Probe].RowBytes/2)
 	scaled := func(divisor float64, least, most int64) int64 { return min(max(int64(share/divisor), least), most) }
-	part := func(divisor, most int64) int { return int(max(min(memory/divisor, most), 1)) }
+	part := func(divisor, most int64) int { return int(max(min(plan.Divisible(memory)/divisor, most), 1)) }
 	// Messages should be this large, since between machines even a small one costs several packets.
 	const message = 256 * plan.KiB
 	// Large batches and row groups make the output smaller, which is worth their memory if the link is slow.
@@ -227,5 +227,5 @@ func (p *step) ranksFilled() float64 {
 // for a late rank's, and in replies both ways. A small one has little left for those beside what does not shrink with it.
 func mostPending(memory int64) int64 {
 	const noneLeft = 112 * plan.MiB // beside full buckets, the executable, links, and two readers' codecs and pages
-	return max(min(memory/24, (memory-noneLeft)/16), memory/128, 1)
+	return max(min(memory/24, (memory-noneLeft)/16), plan.Divisible(memory)/128, 1)
 }
