@@ -38,7 +38,7 @@ func newFeed(t *Table, pipe *flow.Pipe, key []int, against []byte) feed {
 			s.Indexed += float64(f.Nested) + min(f.Stored/2, 1)
 		}
 	}
-	drawn := t.sampled.name == pilotName(key, against)
+	drawn := t.sampled.Name == pilotName(key, against)
 	if drawn {
 		s.Pilot = t.sampled
 	}

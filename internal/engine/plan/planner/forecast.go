@@ -135,7 +135,7 @@ type foreseen struct {
 	rows   int64 // that it reads: its step may be that of another which is alike
 }
 
-// foresee plans the steps from the flow's on, as they would be if every estimate held. It reads nothing, and changes nothing of the job.
+// foresee plans the steps from the flow's on, as they would be if every estimate held. It reads nothing, and changes only the job's Pilots.
 func (j *job) foresee() (steps []foreseen, _ error) {
 	specs, err := j.flow.Forecast(j.Setting.room())
 	setting, made := j.Setting, map[[2]int]flow.Size{} // by spool and part
@@ -144,7 +144,8 @@ func (j *job) foresee() (steps []foreseen, _ error) {
 			made[[2]int{j.flow.Tables + i, part}] = size
 		}
 	}
-	packing, pilots := map[int]float64{}, map[int]pilotSample{}
+	packing := map[int]float64{}
+	j.Pilots = maps.Collect(maps.All(j.Pilots)) // gob makes an empty map nil
 	for i, spec := range specs {
 		switch {
 		case i == 0 && j.Step != nil:
@@ -156,7 +157,7 @@ func (j *job) foresee() (steps []foreseen, _ error) {
 			for at, pipe := range pipesOf(spec) {
 				if scan := &pipe.Scan; j.Tables[scan.Table] == nil {
 					p.Spools[at] = j.Setting.imagine(scan, made[[2]int{scan.Table, scan.Part}], cmp.Or(packing[scan.Table], 1))
-					p.Spools[at].sampled = pilots[scan.Table]
+					p.Spools[at].sampled = j.Pilots[scan.Table]
 				}
 			}
 			for _, set := range spec.Sets[flow.Passing+1:] {
@@ -178,8 +179,8 @@ func (j *job) foresee() (steps []foreseen, _ error) {
 			continue
 		}
 		packing[spec.Into] = min(steps[i].outputRowBytes(steps[i].Plan)/max(spec.RowBytes, 1), 1)
-		if isBare(spec.Probe) && spec.Build == nil {
-			pilots[spec.Into] = steps[i].tables[skew.Probe].sampled.ofPart(max(spec.Spool.Parts, 1))
+		if sample := steps[i].tables[skew.Probe].sampled; isBare(spec.Probe) && spec.Build == nil && sample.Rows > 0 {
+			j.Pilots[spec.Into] = sample.ofPart(max(spec.Spool.Parts, 1))
 		}
 		for part := range max(spec.Spool.Parts, 1) {
 			made[[2]int{spec.Into, part}] = flow.Size{Rows: made[[2]int{spec.Into, part}].Rows + spec.Rows/float64(max(spec.Spool.Parts, 1)), RowBytes: spec.RowBytes}

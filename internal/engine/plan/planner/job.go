@@ -61,6 +61,8 @@ type job struct {
 	// The steps after this one will read about LaterRows, in LaterSeconds of the cost function for each label.
 	LaterRows    int64
 	LaterSeconds map[string]float64
+	// Pilots has, by spool, what the sample of the table that is spilled says of each part.
+	Pilots map[int]pilotSample
 
 	flow     *flow.Query
 	expected *cardinality.Estimate // of a query that is one join, for the first plan alone

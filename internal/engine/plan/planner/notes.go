@@ -43,10 +43,12 @@ type totals struct {
 // A speed is how long some rounds Took, the seconds that were Modelled for them, and the pace.Slowdown with which their last step ended.
 type speed struct{ Took, Modelled, Slowdown float64 }
 
-// takes returns how long it should take to do what the cost function gives some seconds.
+// takes returns how long it should take to do what the cost function gives some seconds. A short round says little
+// of many long ones, so the cost function counts as if it had been right about a part of those.
 func (s speed) takes(seconds float64) time.Duration {
+	const trusted = 0.1
 	if s.Modelled > 0 {
-		seconds *= s.Took / s.Modelled
+		seconds *= (s.Took + trusted*seconds) / (s.Modelled + trusted*seconds)
 	}
 	return duration(seconds)
 }

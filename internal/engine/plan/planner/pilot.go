@@ -28,6 +28,7 @@ const (
 
 // A pilotSample is what that sample shows of a table's keys.
 type pilotSample struct {
+	Name     string // see pilotName
 	Rows     float64
 	Distinct float64
 	Singles  float64 // keys that were drawn once
@@ -41,7 +42,6 @@ type pilotSample struct {
 	source *scan.Table
 	keys   *index.Set
 	sample *cardinality.Sample
-	name   string
 	common []float64 // how often each key was drawn, of those that were leastHot times
 }
 
@@ -60,7 +60,7 @@ func pilotName(key []int, against []byte) string {
 // pilot returns the pilot sample of a key among the fields that a scan reads. It is drawn once, and only of distinct fields.
 func (t *Table) pilot(ctx context.Context, s *plan.Scan, fields []int, against []byte) (pilotSample, error) {
 	name := pilotName(fields, against)
-	if t.sampled.name == name {
+	if t.sampled.Name == name {
 		return t.sampled, nil
 	}
 	if len(slices.Compact(slices.Sorted(slices.Values(fields)))) < max(len(fields), 1) {
@@ -76,7 +76,7 @@ func (t *Table) pilot(ctx context.Context, s *plan.Scan, fields []int, against [
 	source.Format = key.Of(source.Schema, fields, fieldsOf(against), upTo(len(fields)), pilotSeed)
 	source.Format.SetFilter(source.Filter)
 	sample, err := drawPilot(ctx, source, &t.Catalog, 1)
-	sample.name = name
+	sample.Name = name
 	t.sampled = sample
 	return sample, err
 }
@@ -147,7 +147,7 @@ func (s pilotSample) thinned(passing float64) pilotSample {
 // ofPart returns what the sample would be of one of so many parts, if the rows that pass were divided by their keys.
 func (s pilotSample) ofPart(parts int) pilotSample {
 	n := float64(parts)
-	return pilotSample{Rows: (s.Rows - s.Rejected) / n, Distinct: s.Distinct / n, Singles: s.Singles / n, Early: s.Early / n, KeyBytes: s.KeyBytes, name: s.name}
+	return pilotSample{Rows: (s.Rows - s.Rejected) / n, Distinct: s.Distinct / n, Singles: s.Singles / n, Early: s.Early / n, KeyBytes: s.KeyBytes, Name: s.Name}
 }
 
 // pilotSpans returns the first rows of row groups that are spread over a table.

@@ -81,7 +81,7 @@ func madeUpJoin(s *lockstep.Saved, how Kind, files [2]int) (*job, *flow.Node) {
 		key := []int{0}
 		j.Tables[which] = &Table{
 			Table: plan.Table{Rows: 2e6 * int64(n), RowBytes: 70, Schema: schema.Marshal()}, Catalog: c, Stored: 50, Columns: 7,
-			Fields: []field{{}, {Nested: 4}, {Stored: 1.4}}, sampled: pilotSample{Rows: 100, Distinct: 40, Singles: 38, KeyBytes: 8, name: pilotName(key, schema.Marshal())},
+			Fields: []field{{}, {Nested: 4}, {Stored: 1.4}}, sampled: pilotSample{Rows: 100, Distinct: 40, Singles: 38, KeyBytes: 8, Name: pilotName(key, schema.Marshal())},
 		}
 		both[which] = operand{table: j.Tables[which], schema: schema, scan: plan.Scan{Table: which, Fields: key}, key: key}
 	}
