@@ -9,7 +9,7 @@ from bench import NONE, STORE, Data
 from files import DAYS, FLAT, many_files
 from lives import short_lives
 from sides import (balance, bill, collectives, estimated, frames, from_python, join, late_deaths, layout, link_budget,
-                   mpi, phases, redone, relatives, rival, routes, stages, tenth_of_cpu)
+                   mpi, phases, redone, relatives, rival, routes, spilled, stages, tenth_of_cpu)
 from yardsticks import BURST, COLD, GIGABYTE, REUSED, SHUFFLED, SLICE, STEPS, clean, fault_sides, fault_table, fewer_sides, with_memory
 
 # The summary compares the other sides with one named "clean". A table takes the summary's place.
@@ -46,6 +46,9 @@ ONE_PERCENT = [{"on": {"event": "shuffled", "nth": 500}, "do": "kill-silently", 
 ONE_SLOW = [{"on": {"event": "meshed"}, "do": "slow", "ranks": [2], "rate": "125mbit"}]
 SLOW_MIDWAY = [{"on": {"event": "opened"}, "at": "4s", "do": "slow", "ranks": [2], "rate": "62500kbit"}]
 LATE_DEATH = [{"on": {"event": "shuffled"}, "at": "1500ms", "do": "kill"}]
+HUNDREDTH, TEN_SLOW = share_each(10), ("--workers", 10, "--link-rate", "40mbit")
+SIX = dataclasses.replace(SLICE, data=share_each(6), workers=6)
+TEN_SHARES = dataclasses.replace(SIX, data=share_each(60))
 
 WORKLOADS = {
     "nightly": Data(100 * M),
@@ -151,6 +154,20 @@ ALL = {
         f"{name}-{workers}": estimated(WORKLOADS[name], *CAPPED, "--workers", workers)
         for name in ("nightly", "annotated", "alleles") for workers in (16, "auto")
     }),
+    "quota": Case("a hundredth of the main job on 10 workers at 40 Mbit/s: with room, spilled, and with lives of 90 s", {
+        "room": estimated(HUNDREDTH, *TEN_SLOW, "--memory", "1GiB", model=STORE),
+        "spilled": estimated(HUNDREDTH, *TEN_SLOW, "--memory", "128MiB", model=STORE),
+        "lives": estimated(HUNDREDTH, *TEN_SLOW, "--memory", "128MiB", "--lifetime", "90s", model=STORE),
+    }, repeats=1),
+    "spill": Case("a smaller table of ten times the memory of 2 workers, and the same workers with room for it", {
+        name: join(Data(32 * M, "uniform", s3=True, samples=32 * M), 2, "--link-rate", "320mbit", "--memory", memory, model=NONE, show=[spilled])
+        for name, memory in (("room", "10GiB"), ("spilled", "128MiB"))
+    }, repeats=1),
+    "ten-shares": Case("6 of the slice's workers with their own share, and with ten times that", {
+        "plain": clean(SIX),
+        "8GiB": clean(TEN_SHARES),
+        "2GiB": clean(with_memory(TEN_SHARES, 2)),
+    }, repeats=1),
     "tuning": Case("the settings that were tried for the rivals", {
         "duckdb": rival("duckdb_join.py", MAIN),
         "duckdb-small-dictionaries": rival("duckdb_join.py", MAIN, "DICTIONARY_SIZE_LIMIT 512"),

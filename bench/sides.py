@@ -51,13 +51,13 @@ def join(data, workers, *flags, faults=None, baseline=False, model=CLOUD, show=(
     return side
 
 
-def estimated(data, *flags):
-    """A join under the model of AWS, after its own dry run. Ratio is the estimate over the measured time."""
+def estimated(data, *flags, model=CLOUD):
+    """A join after its own dry run. Ratio is the estimate over the measured time."""
 
     def side(bench):
         bench.prepare(dataclasses.replace(data, s3=True))
         path = bench.dir / "estimate.json"
-        bench.run([bench.timed, "join", *bench.tables(True), "--cloud", "aws", "--dry-run", "--report", path,
+        bench.run([bench.timed, "join", *bench.tables(True), *(["--cloud", "aws"] if model == CLOUD else []), "--dry-run", "--report", path,
                    *flags, *bench.options.flags.split()])
         planned = json.loads(path.read_text())
         estimate = planned["estimate"]
@@ -68,7 +68,7 @@ def estimated(data, *flags):
                     "plans": f"{planned['notes']['plan']}/{report['notes']['plan']}",
                     "out_ratio": estimate["bytes_written"] / report["bytes_out"]}
 
-        return join(data, planned["workers"], *flags, show=[compare, phases])(bench)
+        return join(data, planned["workers"], *flags, model=model, show=[compare, phases, spilled])(bench)
 
     return side
 
@@ -139,6 +139,10 @@ def bill(_, report):
     gb_seconds = report["worker_seconds"] * report["memory_bytes"] / 2**30
     return {"reads": report["store_reads"], "writes": report["store_writes"],
             "usd": dollars(gb_seconds, report["store_reads"], report["store_writes"])}
+
+
+def spilled(_: object, report: dict) -> dict:
+    return {"spilled_mb": report["notes"].get("spilled", {}).get("bytes", 0) / 1e6, "saved": report["rounds_saved"], "reads": report["store_reads"]}
 
 
 def redone(_, report):
