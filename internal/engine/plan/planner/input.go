@@ -108,13 +108,13 @@ func fitFooters(tables []*Table, memory int64) (int64, error) {
 // checkWidth refuses tables whose columns would fill a worker with no rows in them: each has a place in
 // several schemas, batches and footers, a reader and a writer.
 func checkWidth(tables []*Table, memory int64) error {
-	// A column takes half of columnBytes. The other half is for the rest of a worker, which needs restBytes however small it is.
-	const columnBytes, restBytes = 16 * plan.KiB, 44 * plan.MiB
+	// A column takes usedBytes. What is left of columnBytes is for the rest of a worker, and is too little in the smallest.
+	const columnBytes, usedBytes = 16 * plan.KiB, 10 * plan.KiB
 	var columns int64
 	for _, t := range tables {
 		columns += int64(t.Columns)
 	}
-	need := max(columns*columnBytes, restBytes+columns*columnBytes/2)
+	need := max(columns*columnBytes, memory-plan.Divisible(memory)+columns*usedBytes)
 	if need <= memory {
 		return nil
 	}
