@@ -69,3 +69,12 @@ Usage came from heartbeats and was kept in memory, so a resumed job reported onl
 a resuming coordinator starts from the last report, or else from that. The total is in GB-seconds too, since a job may be resumed with other
 memory. Our first test of it lost two thirds of the saved rounds' bytes: the last heartbeat was up to 400 ms old when a round was saved.
 A worker now sends one just before its checkpoint.
+
+## Requests through the store, and a price for transfer
+
+The model gave an all-to-all through the store one slow write and one slow read, and no requests. But each rank reads a range from every sender, and from 144 ranks each byte
+goes twice. It now counts both. Seven all-to-alls of 1,000 ranks are 434,000 reads, or 79 s of a prefix's 5,500 a second; that size was not run. For 8M x 1.2M rows on 32 workers,
+the estimate of the requests' cost went from $0.00079 to $0.0033, and one run's was $0.0035. It is too high if few ranks have anything for each other.
+
+A price for transfer could have been an objective beside time, with a weight for the user to choose. But a worker's time has a price too, so the transfer becomes the seconds that cost as much,
+and the planner's comparisons stay as they were. At $0.02, a gigabyte is 150 s of a worker of 8 GiB. That is far more than compressing it takes, so any price turns compression on.
