@@ -297,8 +297,9 @@ func (p *step) deal(round *lockstep.Plan, task *plan.Task) (shares []plan.Share,
 	if err := p.Pace.begin(p.life(), p.workSeconds(w), rounds); err != nil {
 		return nil, err
 	}
-	task.Takes = duration(p.loading(p.Phase) + p.Pace.Planned*p.Pace.Slowdown)
-	round.Takes, p.Modelled = task.Takes, p.takes(w).Seconds()
+	round.Takes, p.Modelled = duration(p.loading(p.Phase)+p.Pace.Planned*p.Pace.Slowdown), p.takes(w).Seconds()
+	// The pace is that of the slowest rank, which must not be the measure of its own lateness.
+	task.Takes = min(round.Takes, duration(firstSlowdown*(p.loadingPartition()+p.Pace.Planned)))
 	// Through the store nobody can do a slow worker's work. In a longer round, the others would die before its successor had caught up.
 	round.ReplaceSlow = p.viaStore() && round.Takes < duration(p.life()/3)
 	// A build round's speed says too little about a probe round's to show a time left.
