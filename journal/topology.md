@@ -75,3 +75,6 @@ it has no fallback and is never repaired. Only calls take it: a stream drops a f
 
 The store was a directory, so the links carried only the exchange, which flatters both. **It is not the default.** At this size `auto` already takes the full mesh. On 1,000 ranks a worker
 has some 800 more handshakes, and nothing is [merged](merged-requests.md), so it must gain more on its link than it loses on its cores. Only many machines can show that.
+
+Where cores are short it loses. With 2M rows on 256 workers, at a load of 400, both of its runs were stopped after 30 s, and one of the grid's two. One had sent 18 requests and replies a pair
+where four are needed, presumably for second copies. So requests that are not merged can still feed on load. In two later runs on four busy cores the grid ended, after 43 and 48 s, with under two a pair.
