@@ -82,13 +82,19 @@ func Of(executable string) (string, error) {
 
 // OfLibrary returns the Library for Lockstep's source, whose tests do not count.
 func OfLibrary(source fs.FS) (string, error) {
-	sum := xxh3.New()
+	sum, file, buffer := xxh3.New(), xxh3.New(), make([]byte, 32<<10)
 	err := fs.WalkDir(source, ".", func(name string, entry fs.DirEntry, err error) error {
 		if err != nil || entry.IsDir() || strings.HasSuffix(name, "_test.go") {
 			return err
 		}
-		content, err := fs.ReadFile(source, name)
-		fmt.Fprintf(sum, "%q %x\n", name, xxh3.Hash128(content).Bytes())
+		f, err := source.Open(name) // Every process does this, and copies of all files would be megabytes of garbage.
+		if err != nil {
+			return err
+		}
+		defer f.Close()
+		file.Reset()
+		_, err = io.CopyBuffer(file, f, buffer)
+		fmt.Fprintf(sum, "%q %x\n", name, file.Sum128().Bytes())
 		return err
 	})
 	return digits(sum), err
