@@ -25,7 +25,8 @@ type RowStore struct {
 	fixed    int // bytes in a row's cells
 	data     []byte
 	limit    int
-	starts   []int // of each row, and the end of the last
+	starts   []int // of each row, and the end of the last; nil if no value varies, so that all rows have one size
+	rows     int
 	repeated Batch
 	flat     Column // scratch space for Append
 }
@@ -46,7 +47,7 @@ const (
 // NewRowStore returns a store for some columns of a schema's batches. It puts
 // them in room for as long as they fit.
 func NewRowStore(s *Schema, columns []int, room []byte) *RowStore {
-	r := &RowStore{data: room[:0], starts: []int{0}}
+	r := &RowStore{data: room[:0]}
 	before := -1
 	for _, source := range columns {
 		c := cell{leaf: &s.Leaves[source], source: source, before: before}
@@ -57,7 +58,7 @@ func NewRowStore(s *Schema, columns []int, room []byte) *RowStore {
 			c.at = r.fixed + int(min(c.leaf.MaxDef, 1))
 			r.fixed = c.at + c.leaf.Width
 			if c.leaf.Width == 0 {
-				r.fixed, before = c.at+endSize, c.at
+				r.fixed, before, r.starts = c.at+endSize, c.at, []int{0}
 			}
 		}
 		r.cells = append(r.cells, c)
@@ -68,6 +69,13 @@ func NewRowStore(s *Schema, columns []int, room []byte) *RowStore {
 // Limit says how many bytes the rows are expected to take at most. A store that
 // outgrows its room then moves in few steps, which end there: each step holds the rows twice.
 func (r *RowStore) Limit(bytes int) { r.limit = bytes }
+
+// Expect makes room for the places of so many more rows.
+func (r *RowStore) Expect(rows int) {
+	if r.starts != nil && cap(r.starts)-len(r.starts) < rows {
+		r.starts = append(make([]int, 0, len(r.starts)+rows), r.starts...)
+	}
+}
 
 // Select returns the rows so far as a store that holds only some of r's columns, in r's memory. It cannot be appended to.
 func (r *RowStore) Select(columns []int) *RowStore {
@@ -81,30 +89,75 @@ func (r *RowStore) Select(columns []int) *RowStore {
 
 // Reset removes all rows, and keeps their memory.
 func (r *RowStore) Reset() {
-	r.data, r.starts = r.data[:0], r.starts[:1]
+	r.data, r.starts, r.rows = r.data[:0], r.starts[:min(len(r.starts), 1)], 0
 	r.repeated.Reset()
 }
 
 // Rows returns the number of rows.
-func (r *RowStore) Rows() int { return len(r.starts) - 1 }
+func (r *RowStore) Rows() int { return r.rows }
 
 // Size returns the bytes that the rows take.
 func (r *RowStore) Size() int { return len(r.data) + OffsetSize*r.Rows() + r.repeated.Size() }
 
 // RowSize returns about what a row takes in a batch.
 func (r *RowStore) RowSize(row int) int {
-	return r.starts[row+1] - r.starts[row] + endSize*len(r.cells) + r.repeated.RowSize(row)
+	size := r.fixed
+	if r.starts != nil {
+		size = r.starts[row+1] - r.starts[row]
+	}
+	return size + endSize*len(r.cells) + r.repeated.RowSize(row)
 }
 
 // SizeOf returns the sum of the RowSizes of some rows, which may repeat.
 func (r *RowStore) SizeOf(rows []int32) int {
-	return spans(r.starts, rows) + endSize*len(r.cells)*len(rows) + r.repeated.SizeOf(rows)
+	size := r.fixed * len(rows)
+	if r.starts != nil {
+		size = spans(r.starts, rows)
+	}
+	return size + endSize*len(r.cells)*len(rows) + r.repeated.SizeOf(rows)
 }
 
 // Append appends all of b's rows. After an error r is of no use.
 func (r *RowStore) Append(b *Batch) error {
-	n, first := b.Rows(), r.Rows()
-	sizes := mem.Extend(&r.starts, n)
+	n, first := b.Rows(), r.rows
+	r.rows += n
+	need := r.fixed * r.rows
+	if r.starts != nil {
+		if err := r.addStarts(b); err != nil {
+			return err
+		}
+		need = r.starts[r.rows]
+	}
+	if need > cap(r.data) && need <= r.limit {
+		r.data = append(make([]byte, 0, nextRoom(need, r.limit)), r.data...)
+	}
+	mem.Extend(&r.data, need-len(r.data))
+	for _, c := range r.cells {
+		if src := &b.Columns[c.source]; c.leaf.MaxRep > 0 {
+			r.repeated.Columns[c.at].AppendSlots(src, 0, src.Slots())
+		}
+	}
+	var buffer [stretchRows]int
+	for from := 0; from < n && r.fixed > 0; from += stretchRows {
+		starts := buffer[:min(stretchRows, n-from)]
+		if r.starts != nil {
+			starts = r.starts[first+from:][:len(starts)]
+		} else {
+			for i := range starts {
+				starts[i] = (first + from + i) * r.fixed
+			}
+		}
+		for i := range r.cells {
+			if c := &r.cells[i]; c.leaf.MaxRep == 0 {
+				r.put(c, &b.Columns[c.source], from, starts)
+			}
+		}
+	}
+	return nil
+}
+
+func (r *RowStore) addStarts(b *Batch) error {
+	end, sizes := len(r.data), mem.Extend(&r.starts, b.Rows())
 	for i := range sizes {
 		sizes[i] = r.fixed
 	}
@@ -113,28 +166,12 @@ func (r *RowStore) Append(b *Batch) error {
 			addLengths(sizes, &b.Columns[c.source])
 		}
 	}
-	starts := r.starts[first:]
 	for i, size := range sizes {
 		if size > math.MaxUint32 {
 			return errors.New("a row is too large to hold")
 		}
-		starts[i+1] += starts[i]
-	}
-	if need := starts[n]; need > cap(r.data) && need <= r.limit {
-		r.data = append(make([]byte, 0, nextRoom(need, r.limit)), r.data...)
-	}
-	mem.Extend(&r.data, starts[n]-len(r.data))
-	for _, c := range r.cells {
-		if src := &b.Columns[c.source]; c.leaf.MaxRep > 0 {
-			r.repeated.Columns[c.at].AppendSlots(src, 0, src.Slots())
-		}
-	}
-	for from := 0; from < n; from += stretchRows {
-		for i := range r.cells {
-			if c := &r.cells[i]; c.leaf.MaxRep == 0 {
-				r.put(c, &b.Columns[c.source], from, starts[from:min(from+stretchRows, n)])
-			}
-		}
+		end += size
+		sizes[i] = end
 	}
 	return nil
 }
@@ -240,9 +277,9 @@ func (r *RowStore) gatherRepeated(dst []Column, rows []int32) {
 //go:noinline
 func (r *RowStore) fetch(starts []int, rows []int32) (sum byte) {
 	all, data, starts := r.starts, r.data, starts[:len(rows)]
-	if size := r.fixed; size > 0 && len(data) == size*r.Rows() { // Rows of one size take one miss less to find.
-		for i, row := range rows {
-			start := int(row) * size
+	if size := r.fixed; all == nil {
+		for i := 0; i < len(rows) && size > 0; i++ {
+			start := int(rows[i]) * size
 			starts[i], sum = start, sum+data[start]+data[start+size>>1]+data[start+size-1]
 		}
 		return sum
@@ -250,11 +287,9 @@ func (r *RowStore) fetch(starts []int, rows []int32) (sum byte) {
 	for i, row := range rows {
 		starts[i] = all[row]
 	}
-	if r.fixed > 0 {
-		for i, row := range rows {
-			start, last := starts[i], min(all[row+1]+mem.ShortValue/2, len(data))-1
-			sum += data[start] + data[(start+last)>>1] + data[last]
-		}
+	for i, row := range rows {
+		start, last := starts[i], min(all[row+1]+mem.ShortValue/2, len(data))-1
+		sum += data[start] + data[(start+last)>>1] + data[last]
 	}
 	return sum
 }

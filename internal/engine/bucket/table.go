@@ -111,6 +111,7 @@ func newTable(s *Set, buckets split.Span, expected, room float64) *Table {
 	t := &Table{set: s, buckets: buckets, Keys: index.NewSet(rows), keyOf: make([]int32, 0, rows), batch: columnar.NewBatch(s.PieceSchema())}
 	t.Rows = columnar.NewRowStore(s.Schema, columns, huge.Make[byte](0, bytes))
 	t.Rows.Limit(most)
+	t.Rows.Expect(rows)
 	return t
 }
 
