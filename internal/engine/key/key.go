@@ -139,7 +139,7 @@ func (f *Format) Read(b *columnar.Batch, k *Keys) {
 			}
 			return
 		}
-		f.HashWords(k)
+		f.hashWords(k)
 		return
 	}
 	f.readBytes(b, k)
@@ -165,8 +165,14 @@ func (f *Format) readBytes(b *columnar.Batch, k *Keys) {
 		k.words[i] = resize(k.words[i], n)
 		parts[i].read(&b.Columns[parts[i].column], k.words[i], k.Null)
 	}
+	f.joinParts(b, k.words, k)
+}
+
+// joinParts needs b only for the values that did not fit in their words.
+func (f *Format) joinParts(b *columnar.Batch, words [][]uint64, k *Keys) {
+	n, parts := len(k.Hashes), f.components
 	k.ends = resize(k.ends, n)
-	data, words, room := k.data, k.words, 9*len(parts)
+	data, room := k.data, 9*len(parts)
 	for row := range n {
 		data = slices.Grow(data, room)
 		for i := range parts {

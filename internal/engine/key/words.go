@@ -12,8 +12,17 @@ func (f *Format) ReadWords(part int, c *columnar.Column, k *Keys) {
 	f.components[part].readWords(c, k.Hashes, k.Null)
 }
 
-// HashWords makes what ReadWords gave, for a key of one column, into what Read gives.
-func (f *Format) HashWords(k *Keys) {
+// OfWords replaces k with what Read gives, for keys that are not Null and whose columns are all words, as ReadWords gave them.
+func (f *Format) OfWords(words [][]uint64, k *Keys) {
+	if k.reset(len(words[0])); !f.isWord() {
+		f.joinParts(nil, words, k)
+		return
+	}
+	copy(k.Hashes, words[0])
+	f.hashWords(k)
+}
+
+func (f *Format) hashWords(k *Keys) {
 	for row, w := range k.Hashes {
 		k.Hashes[row] = permute(w + f.seed)
 	}

@@ -3,24 +3,27 @@ package broadcast
 import (
 	"math/bits"
 
+	"lockstep/internal/data/columnar"
 	"lockstep/internal/data/columnar/mem"
 	"lockstep/internal/data/huge"
+	"lockstep/internal/engine/index"
 	"lockstep/internal/engine/key"
 )
 
 // A dense numbers integers that lie close together, in their order. It has a bit for each in their range, so it is exact, and keys that
 // come in order are found in order.
 type dense struct {
+	part  int // of the key
 	least uint64
 	len   int32
-	// A block has the bits of 32 integers in its low half, and in its high half how many bits are set before it. The last is empty.
+	// blocks has the bits, and before how many are set before each block. The last is empty.
 	blocks []uint64
+	before []int32
 }
 
-// newDense returns nil if the words are too far apart.
+// newDense returns nil if the words are so far apart that it would be larger than a hash table, and than a core's cache.
 func newDense(words []uint64) *dense {
-	// With 3 blocks for each row it is still smaller than a hash table. A few thousand stay in a core's cache.
-	const blocksForARow, fewBlocks = 3, 4096
+	const blockBytes = 8 + 4
 	var least, greatest int64
 	for i, w := range words {
 		if i == 0 {
@@ -28,16 +31,16 @@ func newDense(words []uint64) *dense {
 		}
 		least, greatest = min(least, int64(w)), max(greatest, int64(w))
 	}
-	blocks := uint64(greatest-least)/32 + 2
-	if blocks > uint64(blocksForARow*len(words)+fewBlocks) {
+	blocks := int(uint64(greatest-least)/64 + 2)
+	if blockBytes*blocks > max(index.KeyBytes*len(words), columnar.CachedBytes) {
 		return nil
 	}
-	d := &dense{least: uint64(least), blocks: huge.Make[uint64](int(blocks), int(blocks))}
+	d := &dense{least: uint64(least), blocks: huge.Make[uint64](blocks, blocks), before: huge.Make[int32](blocks, blocks)}
 	for _, w := range words {
-		d.blocks[(w-d.least)/32] |= 1 << ((w - d.least) % 32)
+		d.blocks[(w-d.least)/64] |= 1 << ((w - d.least) % 64)
 	}
 	for i, block := range d.blocks {
-		d.blocks[i] |= uint64(d.len) << 32
+		d.before[i] = d.len
 		d.len += int32(bits.OnesCount64(block))
 	}
 	return d
@@ -46,8 +49,7 @@ func newDense(words []uint64) *dense {
 // number is for a word that it has.
 func (d *dense) number(word uint64) int32 {
 	at := word - d.least
-	block := d.blocks[at/32]
-	return int32(block>>32) + int32(bits.OnesCount32(uint32(block)&(1<<(at%32)-1)))
+	return d.before[at/64] + int32(bits.OnesCount64(d.blocks[at/64]&(1<<(at%64)-1)))
 }
 
 // keep fills dst with the places of the keys that it has.
@@ -56,9 +58,9 @@ func (d *dense) keep(dst *[]int32, k *key.Keys) []int32 {
 	blocks, least, last, null := d.blocks, d.least, uint64(len(d.blocks)-1), k.Null[:len(k.Hashes)]
 	for i, word := range k.Hashes {
 		at := word - least
-		inside := -uint64(mem.Bit(at/32 < last)) // min would be a branch
+		inside := -uint64(mem.Bit(at/64 < last)) // min would be a branch
 		kept[n] = int32(i)
-		n += int(uint32(blocks[last+(at/32-last)&inside])>>(at%32)&1) &^ mem.Bit(null[i])
+		n += int(blocks[last+(at/64-last)&inside]>>(at%64)&1) &^ mem.Bit(null[i])
 	}
 	return kept[:n]
 }

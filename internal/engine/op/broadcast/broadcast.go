@@ -39,6 +39,8 @@ type Table struct {
 	dense *dense
 	keys  *index.Set
 	sieve *sieve
+	// others has the words of the key's other columns, by part and by number, if dense tells all keys apart by one.
+	others [][]uint64
 }
 
 // An Overflow says that a table had outgrown its room after so many Rows of its source, and then took so many Bytes.
@@ -98,22 +100,45 @@ func newBuilder(schema, against *columnar.Schema, set *plan.Set, room int64) *bu
 	expected := min(margin*set.Rows, float64(room)/plan.Footprint(1, set.RowBytes))
 	t.partners.Rows = columnar.NewRowStore(schema, columns, huge.Make[byte](0, int(expected*set.RowBytes)))
 	t.partners.Rows.Limit(int(room / 2))
-	if len(set.Key) > 1 || !b.format.IsWord(0) {
-		t.keys = index.NewSet(int(expected))
+	t.partners.Rows.Expect(int(expected))
+	for part := range set.Key {
+		if b.format.IsWord(part) {
+			b.words[part] = make([]uint64, 0, int(expected))
+		} else if t.keys == nil {
+			t.keys, b.keyOf = index.NewSet(int(expected)), make([]int32, 0, int(expected))
+		}
 	}
 	return b
 }
 
-func (b *builder) add(in op.Batch) error {
-	in.Keys(b.format, &b.batchKeys)
-	batch := in.Batch
-	if null := b.batchKeys.Null; slices.Contains(null, true) {
-		b.rows = slices.DeleteFunc(append(b.rows[:0], stream.Passing(in, &b.passing)...), func(row int32) bool { return null[row] })
-		batch = b.kept
-		batch.Reset()
-		batch.Gather(in.Batch, b.rows)
-		b.format.Read(batch, &b.batchKeys)
+// keyed returns the rows of a batch that can match. If there is a hash table, batchKeys then has their keys.
+func (b *builder) keyed(in op.Batch) *columnar.Batch {
+	all := b.keys == nil && len(in.Rejected) == 0
+	for part := range b.key {
+		all = all && !slices.Contains(b.readWords(in.Batch, part).Null, true)
 	}
+	if all {
+		return in.Batch
+	}
+	in.Keys(b.format, &b.batchKeys)
+	null := b.batchKeys.Null
+	if !slices.Contains(null, true) {
+		return in.Batch
+	}
+	b.rows = slices.DeleteFunc(append(b.rows[:0], stream.Passing(in, &b.passing)...), func(row int32) bool { return null[row] })
+	b.kept.Reset()
+	b.kept.Gather(in.Batch, b.rows)
+	b.format.Read(b.kept, &b.batchKeys)
+	return b.kept
+}
+
+func (b *builder) readWords(batch *columnar.Batch, part int) *key.Keys {
+	b.format.ReadWords(part, &batch.Columns[b.schema.Fields[b.key[part]].First], &b.part)
+	return &b.part
+}
+
+func (b *builder) add(in op.Batch) error {
+	batch := b.keyed(in)
 	// The test comes first, since the rows may have to move to make room.
 	if b.weigh(batch.Rows(), batch.Size()); b.size > b.room || b.partners.Rows.Rows()+batch.Rows() > plan.MaxPartitionRows {
 		return errNoRoom
@@ -121,10 +146,9 @@ func (b *builder) add(in op.Batch) error {
 	if b.keys != nil {
 		b.keyOf = b.keys.Add(b.keyOf, &b.batchKeys)
 	}
-	for part, field := range b.key {
+	for part := range b.key {
 		if b.format.IsWord(part) {
-			b.format.ReadWords(part, &batch.Columns[b.schema.Fields[field].First], &b.part)
-			b.words[part] = append(mem.Grow(b.words[part], batch.Rows()), b.part.Hashes...)
+			b.words[part] = append(mem.Grow(b.words[part], batch.Rows()), b.readWords(batch, part).Hashes...)
 		}
 	}
 	return lockstep.Fatal(b.partners.Append(batch))
@@ -140,15 +164,10 @@ func (b *builder) weigh(rows, bytes int) {
 }
 
 func (b *builder) finish() error {
-	if b.keys == nil {
-		b.dense = newDense(b.words[0])
+	for part := 0; part < len(b.key) && b.keys == nil && b.dense == nil; part++ {
+		b.tryDense(part)
 	}
-	if b.dense != nil {
-		b.keyOf, b.partners.Padding = make([]int32, len(b.words[0])), b.dense.len
-		for row, word := range b.words[0] {
-			b.keyOf[row] = b.dense.number(word)
-		}
-	} else {
+	if b.dense == nil {
 		b.hash()
 	}
 	keys := int(b.partners.Padding)
@@ -163,14 +182,45 @@ func (b *builder) finish() error {
 	return nil
 }
 
+// tryDense completes a table of words if one of the key's columns is dense, and is the only one or has no value twice.
+func (b *builder) tryDense(part int) {
+	d := newDense(b.words[part])
+	if d == nil || len(b.key) > 1 && int(d.len) < len(b.words[part]) {
+		return
+	}
+	b.keyOf = make([]int32, len(b.words[part]), len(b.words[part])+1)
+	for row, word := range b.words[part] {
+		b.keyOf[row] = d.number(word)
+	}
+	d.part, b.dense, b.partners.Padding, b.others = part, d, d.len, make([][]uint64, len(b.key))
+	spare := b.words[part]
+	for other, words := range b.words {
+		if other != part {
+			for row, word := range words {
+				spare[b.keyOf[row]] = word
+			}
+			b.others[other], spare = spare, words
+		}
+	}
+}
+
 // hash completes a table whose keys are not dense.
 func (b *builder) hash() {
 	b.sieve = finestSieve(b.words)
 	if b.keys == nil {
-		all := key.Keys{Hashes: b.words[0], Null: make([]bool, len(b.words[0]))}
-		b.format.HashWords(&all)
-		b.keys = index.NewSet(b.sieve.distinct())
-		b.keyOf = b.keys.Add(nil, &all)
+		rows, some := len(b.words[0]), make([][]uint64, len(b.key))
+		expected := rows
+		if len(b.key) == 1 {
+			expected = b.sieve.distinct()
+		}
+		b.keys, b.keyOf = index.NewSet(expected), make([]int32, 0, rows+1)
+		for from := 0; from < rows; from += plan.ChunkRows {
+			for part, words := range b.words {
+				some[part] = words[from:min(from+plan.ChunkRows, rows)]
+			}
+			b.format.OfWords(some, &b.batchKeys)
+			b.keyOf = b.keys.Add(b.keyOf, &b.batchKeys)
+		}
 	}
 	b.partners.Padding = int32(b.keys.Len())
 }

@@ -31,12 +31,13 @@ func (f *finder) find(b op.Batch, rows []int32, hits *pair.Hits) error {
 	mem.Resize(&f.gathered.Columns, len(b.Columns))
 	switch {
 	case f.dense != nil:
-		places := f.dense.keep(&hits.Rows, f.words(b.Batch, 0, rows))
+		places := f.dense.keep(&hits.Rows, f.words(b.Batch, f.dense.part, rows))
 		numbers := mem.Resize(&hits.Keys, len(places))
 		for i, place := range places {
 			numbers[i], places[i] = f.dense.number(f.read.Hashes[place]), rows[place]
 		}
 		hits.Rows = places
+		f.compareOthers(b.Batch, hits)
 	case len(b.Columns) == 1 && f.numberEntries(&b.Columns[0], len(rows)):
 		c, numbers := &b.Columns[0], mem.Resize(&f.numbers, len(rows))
 		for i, row := range rows {
@@ -56,6 +57,20 @@ func (f *finder) find(b op.Batch, rows []int32, hits *pair.Hits) error {
 		hits.Keep(rows, f.numbers)
 	}
 	return nil
+}
+
+// compareOthers keeps the hits whose keys are equal in the columns that dense has not looked at.
+func (f *finder) compareOthers(b *columnar.Batch, hits *pair.Hits) {
+	for part, held := range f.others {
+		if part == f.dense.part {
+			continue
+		}
+		k := f.words(b, part, hits.Rows)
+		for i, number := range hits.Keys {
+			hits.Keys[i] |= -int32(mem.Bit(held[number] != k.Hashes[i]) | mem.Bit(k.Null[i]))
+		}
+		hits.Keep(hits.Rows, hits.Keys)
+	}
 }
 
 // gather returns some rows of one of the key's columns.
