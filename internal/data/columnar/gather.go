@@ -8,7 +8,7 @@ import (
 )
 
 // Gather appends the given rows of src, which may repeat. Of a dictionary vector
-// it moves only the indexes, unless c already has flat rows.
+// it moves only the indexes, unless c already has flat rows or the dictionary is Lent.
 func (c *Column) Gather(src *Column, rows []int32) {
 	if c.Leaf.MaxRep > 0 {
 		c.gatherLists(src, rows)
@@ -50,12 +50,19 @@ func (c *Column) gatherSlots(src *Column, slots []int32) {
 	} else {
 		c.AppendDef(nil, len(slots))
 	}
-	if src.Dictionary != nil {
-		gatherFixed(mem.Extend(&c.Indexes, len(slots)), src.Indexes, slots)
-		c.SettleIndexes(src.Dictionary, len(slots))
-	} else if len(slots) > 0 {
+	switch d := src.Dictionary; {
+	case len(slots) == 0:
+	case d == nil:
 		c.Flatten()
 		c.GatherValues(src, slots)
+	case d.Lent:
+		c.Flatten()
+		gatherFixed(mem.Resize(&c.Indexes, len(slots)), src.Indexes, slots)
+		c.GatherValues(&d.Entries, c.Indexes)
+		c.Indexes = c.Indexes[:0]
+	default:
+		gatherFixed(mem.Extend(&c.Indexes, len(slots)), src.Indexes, slots)
+		c.SettleIndexes(d, len(slots))
 	}
 }
 

@@ -11,13 +11,15 @@ import "lockstep/internal/data/columnar/mem"
 // the same pointer. Entries need not be distinct, and some may be in no row.
 //
 // A dictionary that a reader or a merge made is valid for as long as anything refers to
-// it, and all of it stays in memory for that long. A Picker's is valid until its next Pick.
+// it, unless it is Lent, and all of it stays in memory for that long. A Picker's is valid until its next Pick.
 type Dictionary struct {
 	// Entries is a flat column. Whether a row is null is for the row's own
 	// level to say; the entry of such a row is zero or empty.
 	Entries Column
 	// Longest is a length that no entry exceeds, of those that a row refers to.
 	Longest int
+	// Lent says that it is valid only as long as the batch that it came with. Rows that are copied from that are flat.
+	Lent bool
 }
 
 // Len returns the number of entries.
@@ -61,6 +63,11 @@ func (c *Column) expandedSize(from, to int) int {
 
 // appendEntries appends the given entries of d, and no levels. A column that has flat rows stays flat.
 func (c *Column) appendEntries(d *Dictionary, indexes []int32) {
+	if d.Lent {
+		c.Flatten()
+		c.GatherValues(&d.Entries, indexes)
+		return
+	}
 	copy(mem.Extend(&c.Indexes, len(indexes)), indexes)
 	c.SettleIndexes(d, len(indexes))
 }

@@ -17,6 +17,7 @@ type columnReader struct {
 	unopened    int64 // slots in later pages, at most
 	dictionary  dictionaryValues
 	sharedBytes int  // the pages of a smaller dictionary become dictionary vectors
+	lends       bool // see ReadOptions.Lends
 	wholePage   int  // a larger one is expanded as it is read, if it can be
 	room        *int // bytes left for the pages of all the Reader's columns
 	limited     bool // by ReadOptions.PageBytes
@@ -154,13 +155,13 @@ func (c *columnReader) ready(limit int) (int, error) {
 }
 
 // sizeOf returns about the bytes that some ready rows take. A page of indexes has no useful average, so it
-// assumes the longest entry in every slot. Only if that makes more than enough does it decode them twice.
+// assumes the longest entry in every slot. Only if that may be far off, and makes more than enough, does it decode them twice.
 func (c *columnReader) sizeOf(rows, enough int) int {
 	slots := rows
 	if c.leaf.MaxRep > 0 {
 		slots, _ = mem.Pass(c.nextReps, 0, rows)
 	}
-	if slots*c.slotSize > enough && c.leaf.Width == 0 && c.values == values(&c.dictionary) {
+	if slots*c.slotSize > enough && c.leaf.Width == 0 && c.values == values(&c.dictionary) && c.dictionary.longest > columnar.OffsetSize {
 		return slots*(c.slotSize-c.dictionary.longest) + c.measureEntries(slots)
 	}
 	return slots * c.slotSize

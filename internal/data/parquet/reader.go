@@ -34,6 +34,9 @@ type ReadOptions struct {
 	// Together with the writer's larger dictionaries and deltas, it took a row of `nightly` from 488 ns to 392. It is off
 	// because the caller must handle such vectors. Turn it on if it does. See journal/dictionary-vectors.md.
 	Encoded bool
+	// Lends lets those dictionaries be Lent, and so use their memory again. That takes a quarter off the memory of a scan of TPC-H. It is off
+	// because a batch is then valid only until the next call of Next or Close. Turn it on if none is kept. See journal/cpu-of-queries.md.
+	Lends bool
 
 	exact bool // never fetch the columns that lie between the chosen ones
 }
@@ -108,7 +111,7 @@ func (r *Reader) makeColumns(wholePages bool) {
 	r.columns = make([]columnReader, len(r.fetcher.leaves))
 	for i, leaf := range r.fetcher.leaves {
 		c := &r.columns[i]
-		c.row, c.limited = &r.longRow, r.options.PageBytes > 0
+		c.row, c.limited, c.lends = &r.longRow, r.options.PageBytes > 0, r.options.Lends
 		c.leaf, c.room, c.wholePage = &f.Schema.Leaves[leaf], &room, min(largePage, room/len(r.columns)/2)
 		if len(r.columns) > 1 { // It adds up, and the columns can be read one at a time instead.
 			c.overhead = columnBytes + windowsAtOnce*int(r.fetcher.least)
@@ -126,6 +129,9 @@ func (r *Reader) makeColumns(wholePages bool) {
 // end depends only on the file, the range and the options.
 func (r *Reader) Next(b *columnar.Batch) error {
 	b.Reset()
+	for i := range r.columns {
+		r.columns[i].dictionary.reclaim()
+	}
 	switch {
 	case r.err != nil:
 	case r.row == r.fetcher.to:
@@ -312,6 +318,7 @@ func (r *Reader) release() {
 	for i := range r.columns {
 		mem.Put(r.columns[i].expanded)
 		r.columns[i].dictionary.release(r.columns[i].leaf)
+		r.columns[i].dictionary.reclaim()
 	}
 	r.part, r.ahead, r.columns = nil, nil, nil
 }

@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"hash/crc32"
 	"math/bits"
-	"slices"
 
 	"github.com/parquet-go/parquet-go/format"
 
@@ -124,28 +123,24 @@ func (c *columnReader) openDictionary(h *format.PageHeader, body []byte) error {
 	}
 	d.release(c.leaf)
 	c.forgetCompressed()
-	if c.leaf.Width > 0 {
-		err := newPlain(c.leaf, data).read(&d.entries, entries)
-		mem.Put(c.expanded) // Pages of indexes are far smaller.
-		c.expanded = nil
-		return err
+	if c.leaf.Physical == format.Boolean {
+		return newPlain(c.leaf, data).read(&d.entries, entries)
 	}
-	// A dictionary of large cells must not be held twice, so they are moved together within the page's own buffer.
+	// A dictionary must not be held twice, so it stays in the page's own buffer.
 	if c.chunk.codec == format.Uncompressed {
 		data = append(mem.Get(len(data))[:0], data...)
 	} else {
 		c.expanded = nil
 	}
-	in := mem.Cursor{Rest: data}
-	d.entries.Data, d.entries.Offsets = data[:0], slices.Grow(d.entries.Offsets, min(entries, len(data)/4)+1) // one for NULLs
-	for range entries {
-		v := in.Prefixed()
-		if in.Failed {
-			return errShortPage
-		}
-		d.entries.AppendBytes(v)
-		d.longest = max(d.longest, len(v))
+	if c.leaf.Width == 0 {
+		return d.takeStrings(data, entries)
 	}
+	if entries*c.leaf.Width > len(data) {
+		return errShortPage
+	}
+	// Fresh memory for each dictionary costs more than copying numbers does, unless each is in many rows.
+	const widestNumber, manyRows = 8, 8
+	d.entries.Data, d.lent = data[:entries*c.leaf.Width], c.lends && c.leaf.Width <= widestNumber && manyRows*int64(entries) > c.chunk.slots
 	return nil
 }
 

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 	"unsafe"
 
 	"github.com/parquet-go/parquet-go/format"
@@ -133,15 +134,56 @@ type dictionaryValues struct {
 	decoder rle.Decoder
 	indexes []int32
 	shared  *columnar.Dictionary // entries and one for nulls, once a batch refers to them
+	// lent says that shared is Lent. spent has the memory of earlier such ones, to which the latest batch may refer.
+	lent  bool
+	spent [][]byte
+}
+
+// reclaim is for when no batch refers to an earlier dictionary.
+func (v *dictionaryValues) reclaim() {
+	for _, data := range v.spent {
+		mem.Put(data)
+	}
+	v.spent = nil
 }
 
 func (v *dictionaryValues) release(leaf *columnar.Leaf) {
 	if v.shared != nil {
+		if v.lent {
+			v.spent = append(v.spent, v.entries.Data)
+		}
 		v.entries, v.shared = columnar.Column{}, nil
 	}
 	mem.Put(v.entries.Data)
-	v.entries.Data, v.longest = nil, 0
+	v.entries.Data, v.longest, v.lent = nil, 0, false
 	v.entries.Reset(leaf)
+}
+
+// takeStrings makes n entries of a page, by moving them together within its memory.
+func (v *dictionaryValues) takeStrings(page []byte, n int) error {
+	if 4*n > len(page) {
+		return errShortPage
+	}
+	offsets := slices.Grow(v.entries.Offsets, n+1)[:n+1] // with room for the entry of NULLs
+	from, to, longest := 0, 0, 0
+	for i := range n {
+		if from += 4; from > len(page) {
+			return errShortPage
+		}
+		length := int(binary.LittleEndian.Uint32(page[from-4:]))
+		switch {
+		case length > len(page)-from:
+			return errShortPage
+		case from-to >= mem.ShortValue:
+			mem.CopyValue(page[to:], page[from:], length)
+		default:
+			copy(page[to:], page[from:from+length])
+		}
+		from, to, longest = from+length, to+length, max(longest, length)
+		offsets[i+1] = to
+	}
+	v.entries.Data, v.entries.Offsets, v.longest = page[:to], offsets, longest
+	return nil
 }
 
 func (v *dictionaryValues) read(dst *columnar.Column, n int) error {
@@ -156,7 +198,7 @@ func (v *dictionaryValues) read(dst *columnar.Column, n int) error {
 // readIndexes appends the next values to dst as entries, with a slot for each of levels if there are nulls.
 func (v *dictionaryValues) readIndexes(dst *columnar.Column, levels []byte, present int) error {
 	if v.shared == nil {
-		v.shared = &columnar.Dictionary{Entries: v.entries, Longest: v.longest}
+		v.shared = &columnar.Dictionary{Entries: v.entries, Longest: v.longest, Lent: v.lent}
 		if v.entries.Leaf.MaxDef > 0 {
 			v.shared.Entries.AppendBytes(make([]byte, v.entries.Leaf.Width))
 			v.entries.Data = v.shared.Entries.Data[:len(v.entries.Data)] // not to be held twice

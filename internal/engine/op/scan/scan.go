@@ -57,6 +57,7 @@ type Segment struct {
 // Start starts a scan, which the caller must close.
 func Start(ctx context.Context, inputs []*Input, o Options) *Scan {
 	ctx, cancel := context.WithCancel(ctx)
+	o.Lends = true // Segment.Read gives a batch only for the time of a call.
 	if !slices.ContainsFunc(inputs, func(in *Input) bool { return in.Bytes == 0 && strings.HasPrefix(in.URL, "s3://") }) {
 		o.Ahead = 1 // There is no wait to hide, and each segment that is begun touches fresh memory.
 	}

@@ -77,12 +77,27 @@ func Read[T byte | int32](d *Decoder, dst []T) error {
 			}
 			d.unpacked, dst = d.unpacked[n:], dst[n:]
 		default:
-			if err := d.refill(); err != nil {
+			same, _ := any(dst).([]int32)
+			if n := d.unpackInto(same); n > 0 {
+				dst = dst[n:]
+			} else if err := d.refill(); err != nil {
 				return err
 			}
 		}
 	}
 	return nil
+}
+
+// unpackInto spares whole groups of eight the way through the buffer. It returns how many values they have.
+func (d *Decoder) unpackInto(dst []int32) int {
+	n := min(d.packed, len(dst)) &^ 7
+	size := n / 8 * d.width
+	if n == 0 || size+bitpack.PaddingInt32 > len(d.data) {
+		return 0
+	}
+	bitpack.Unpack(dst[:n], d.data[:size+bitpack.PaddingInt32], uint(d.width))
+	d.data, d.packed = d.data[size:], d.packed-n
+	return n
 }
 
 func (d *Decoder) refill() error {
