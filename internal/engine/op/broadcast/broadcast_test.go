@@ -104,6 +104,29 @@ func TestKeysAtTheEndsOfTheIntegersAreFound(t *testing.T) {
 	}
 }
 
+func TestAKeyOfSeveralIntegersMatchesInAllOfThem(t *testing.T) {
+	r := rand.New(rand.NewPCG(1, 2))
+	for turn := range 32 { // One column has no value twice, or none has.
+		unique, apart := turn%4, []int64{1, 1 << 40}[turn/4%2]
+		draw := func(i int64) row {
+			values := [4]int64{r.Int64N(2), r.Int64N(2) * apart, r.Int64N(2) - 1}
+			values[unique] = i * 7 % 50
+			return row(values[:3])
+		}
+		build, probe := drawn(30, draw), drawn(200, draw)
+		var want []row
+		for _, p := range probe {
+			want = append(want, slices.DeleteFunc(slices.Clone(build), func(b row) bool { return b != p })...)
+		}
+		rows, _ := join(t.Context(), inMemory(probe), inMemory(build), plan.Lookup{Key: []int{0, 1, 2}, Pairs: true})
+		for field := range 6 {
+			if got := texts(t, rows, field); len(want) == 0 || !slices.Equal(got, texts(t, inMemory(want), field%3)) {
+				t.Fatalf("in turn %d, field %d has %x, and the matches are %v", turn, field, got, want)
+			}
+		}
+	}
+}
+
 func TestAKeysDictionaryMayGrowOrChange(t *testing.T) {
 	schema := columnar.Flat(columnar.Spec{Name: "key", Kind: columnar.String, Nullable: true})
 	probe, held := &batches{schema: schema}, columnar.NewBatch(schema)
