@@ -16,6 +16,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	_ "lockstep/internal/collector/early" // A job starts this executable once for each worker and service.
 	"lockstep/internal/platform/submit"
 	"lockstep/internal/proto/control"
 	"lockstep/internal/report"

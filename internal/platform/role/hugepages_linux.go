@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"os"
 	"runtime"
+	"runtime/debug"
 	"strings"
 	"unsafe"
 
@@ -25,6 +26,8 @@ func useHugePages(memory int64) {
 	if memory < 2*hugeHeap || !bytes.Contains(mode, []byte("[madvise]")) {
 		return
 	}
+	defer debug.SetGCPercent(debug.SetGCPercent(-1)) // The block would start a collection that cannot free it yet.
+
 	var block strings.Builder // make would clear it, and so touch all of it, if its first page had been used before
 	block.Grow(hugeHeap)
 	block.WriteByte(0)

@@ -10,6 +10,7 @@ import (
 	"runtime/pprof"
 
 	"lockstep/internal/build"
+	"lockstep/internal/collector"
 	"lockstep/internal/limits"
 	"lockstep/internal/net/descriptors"
 	"lockstep/internal/platform/launch"
@@ -41,7 +42,6 @@ func work(programs []Program, own build.ID) int {
 		fmt.Fprintf(os.Stderr, "A worker is started by a function platform or the lab, which sets %s.\n", launch.RuntimeVariable)
 		return exitUsage
 	}
-	forgetConstants()
 	// Its connections, and what it has learnt of the store, last from one invocation to the next.
 	stores := store.NewClient(store.Limits{})
 	host := worker.Host{
@@ -94,9 +94,15 @@ func prepare(s *control.Settings, stores *store.Client) {
 	}
 	memory := limits.BudgetOf(s.Memory)
 	stores.SetLimits(store.Limits{Connections: conns, UploadMemory: memory.Uploads, LinkRate: s.LinkRate, Window: firstRequests})
+	if collector.Pace(s.Memory >= roomyMemory); s.Memory < roomyMemory {
+		forgetConstants()
+	}
 	useHugePages(s.Memory)
 	debug.SetMemoryLimit(memory.Heap)
 }
+
+// A worker with roomyMemory spends a few megabytes to save time, and a smaller one time to save memory.
+const roomyMemory = 1 << 30
 
 // profile starts a CPU profile if one is wanted, and returns what ends it.
 func profile(invocation control.Invocation) (stop func()) {
