@@ -67,3 +67,8 @@ On a machine whose host withheld a sixth to two fifths of its time, they left th
   But the scale model waits for its links, so bytes are dearer there.
 - **The coordinator** is not what grows. At 300 ranks no process had over 0.5 s of CPU. The log has 0.7 kB a rank for a plan, and 1.3 kB for its results.
 - **Planning** 5,000 files took 1.5 s and 3.2 s of CPU as a dry run, for 16, 1,000 and 4,000 workers alike. Half of that reads footers. On many machines it and publishing go [at the test store's pace](start-and-end.md).
+
+## On 1,000 workers
+
+**The question.** One machine cannot run 1,000 workers without starving them. With cores enough, on the scale model: what do merging and the shorter start gain against b816a44,
+does `--topology hybrid` beat the grid, and where do the seconds of ten late deaths go?
