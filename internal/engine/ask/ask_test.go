@@ -227,9 +227,10 @@ func TestAmongAThousandRequestsAMissingRankIsSoonNoticed(t *testing.T) {
 func TestTheTimeThatAllMakersNeedDoesNotPutOffADoubt(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const making = 10 * time.Second
-		n := &network{takes: []time.Duration{never, making, making}}
+		n := &network{takes: slices.Repeat([]time.Duration{making}, 16)}
+		n.takes[0] = never
 		a := New(n)
-		g, began := a.Group("work", 3), time.Now()
+		g, began := a.Group("work", len(n.takes)), time.Now()
 		g.Effort = time.Second
 		var asking sync.WaitGroup
 		for rank := range n.takes {

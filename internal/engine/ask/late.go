@@ -32,8 +32,9 @@ type Group struct {
 	// No request is late by less, unless its rank is missing. It is set before the first is made.
 	Effort time.Duration
 
-	asker *Asker
-	work  string
+	asker    *Asker
+	work     string
+	requests int
 	// lacking is how many more must be answered to make most of them. quickest and took are the shortest and the longest wait among those.
 	lacking        int
 	quickest, took time.Duration
@@ -44,7 +45,7 @@ type Group struct {
 
 // Group begins a group of so many requests. work names them in the record of second copies.
 func (a *Asker) Group(work string, requests int) *Group {
-	return &Group{asker: a, work: work, lacking: most(requests), open: requests, quickest: math.MaxInt64}
+	return &Group{asker: a, work: work, requests: requests, lacking: most(requests), open: requests, quickest: math.MaxInt64}
 }
 
 // Answered counts a request that has all its pages. It reports whether that makes most of them.
@@ -60,8 +61,9 @@ func (g *Group) Answered(q *Request) (most bool) {
 }
 
 // spread returns by how much the group's waits differ for no fault. If answers must first be made, all wait alike for that.
+// A few say too little about the rest of the wait.
 func (g *Group) spread() time.Duration {
-	if g.Effort > 0 && g.lacking <= 0 {
+	if g.Effort > 0 && g.lacking <= 0 && most(g.requests) > few {
 		return g.took - g.quickest
 	}
 	return g.took
