@@ -110,7 +110,7 @@ type Store interface {
 // the background with bounded memory.
 type Upload interface {
 	io.Writer
-	// Flush starts to send what is buffered, if that is at least half a part.
+	// Flush starts to send what is buffered, if that is at least a third of a part.
 	Flush()
 	// Finish returns once all that was written is durable.
 	Finish() (Staged, error)

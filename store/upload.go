@@ -74,7 +74,7 @@ func (u *upload) Write(p []byte) (int, error) {
 }
 
 func (u *upload) Flush() {
-	if u.size-u.filling.offset >= max(u.budget.partSize/2, smallestPart) {
+	if u.size-u.filling.offset >= max(u.budget.partSize/3, smallestPart) {
 		u.send()
 	}
 }

@@ -157,9 +157,9 @@ func TestAPartThatHasOtherBytesIsNotPublished(t *testing.T) {
 	p.refusesAsDamaged(staged)
 }
 
-func TestFlushSendsHalfAPartAndNeverLessThanS3Takes(t *testing.T) {
+func TestFlushSendsAThirdOfAPartAndNeverLessThanS3Takes(t *testing.T) {
 	const mib = 1 << 20
-	for limits, least := range map[store.Limits]int{{}: 8 * mib, {LinkRate: 39e6 / 8}: 5 * mib} {
+	for limits, least := range map[store.Limits]int{{}: 16 * mib / 3, {LinkRate: 39e6 / 8}: 5 * mib} {
 		p, proxy := proxied(t)
 		p.shared.SetLimits(limits)
 		upload := p.begin("k")
