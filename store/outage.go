@@ -60,6 +60,16 @@ func (c *Client) Contact() Contact {
 	return now
 }
 
+// IsThrottled reports whether a call is waiting because the store has refused it for too many requests.
+func (c *Client) IsThrottled() bool {
+	for _, value := range c.contact.failing.Range {
+		if errors.Is(value.(failure).err, errThrottled) {
+			return true
+		}
+	}
+	return false
+}
+
 // patience returns how long a call may go on failing with err.
 func (c *Client) patience(ctx context.Context, err error) time.Duration {
 	patience, _ := ctx.Value(patienceKey{}).(time.Duration)
