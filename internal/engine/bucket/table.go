@@ -107,6 +107,8 @@ func newTable(s *Set, buckets split.Span, expected, room float64) *Table {
 	var columns []int
 	if len(s.Held) > 0 {
 		columns = s.Schema.LeavesOf(s.Held)
+	} else {
+		bytes = 0 // Go's limit counts it, touched or not.
 	}
 	t := &Table{set: s, buckets: buckets, Keys: index.NewSet(rows), keyOf: make([]int32, 0, rows), batch: columnar.NewBatch(s.PieceSchema())}
 	t.Rows = columnar.NewRowStore(s.Schema, columns, huge.Make[byte](0, bytes))
