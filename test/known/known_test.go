@@ -22,10 +22,8 @@ const (
 
 // byChance are the scripts that show their bug in some runs only.
 var byChance = map[string]bool{
-	"heavy-rows-kill-small-workers.py":               true,
 	"large-dictionary-kills-small-workers.py":        true,
 	"large-waves-outlast-the-workers.py":             true,
-	"wide-table-kills-the-smallest-workers.py":       true,
 	"many-rendezvous-leave-python-no-descriptors.py": true,
 	"queued-data-starves-the-control-connection.py":  true,
 }

@@ -3,6 +3,7 @@ package hive
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"maps"
@@ -25,7 +26,15 @@ type Options struct {
 	// Room is the bytes that it may hold beyond those of a Writer of one file. Half is for rows
 	// that wait in its Streams, and half for what open files have yet to send.
 	Room, Streams int
+	// MaySort says that the caller can have the rows sorted by partition, if it gets ErrScattered.
+	MaySort bool
 }
+
+// ErrScattered says that rows of so many partitions come in no order that their files are too many.
+var ErrScattered = errors.New("the rows would make too many small files")
+
+// With MaySort, files may count for this share of the worker's memory, which leaves its sets their room. mostKept keeps their names within a checkpoint's message.
+const shareOfFiles, mostKept = 4, 256 << 20
 
 // A rank writes at most mostValues partitions in a round, which is ten years of days. Each may
 // cost every rank a file, and all ranks together should not have over mostFiles.
@@ -117,7 +126,9 @@ func (w *Writer) add(p *partition, sorted bool, put func(*parquet.Writer) error)
 	f := w.open[p]
 	if f == nil {
 		w.kept += int64(fileBytes + nameCopies*len(p.directory))
-		if memory := w.round.Memory(); memory > 0 && w.kept > memory {
+		if memory := w.round.Memory(); w.options.MaySort && w.kept > min(memory/shareOfFiles, mostKept) && p.files > 0 {
+			return ErrScattered
+		} else if memory > 0 && w.kept > memory {
 			return lockstep.Fatal(fmt.Errorf("the output has too many small files for workers of %d MiB: one has written %d in this round, and has no memory for more: "+
 				"give several times the --memory, which makes the files larger, and the job resumes; or partition by columns with fewer values, and give --overwrite", memory>>20, len(w.files)))
 		}

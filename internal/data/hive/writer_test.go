@@ -123,19 +123,17 @@ func TestARankEndsNoMoreFilesThanItsMemoryCanName(t *testing.T) {
 	}
 }
 
-func TestGapTheLimitOnARanksFilesIgnoresTheBuildTableAndTheCheckpoint(t *testing.T) {
+func TestRowsThatMayBeSortedAreBeforeTheirFilesFillAWorkerOrACheckpoint(t *testing.T) {
 	layout, err := NewLayout(columnar.Flat(columnar.Spec{Name: "n", Kind: columnar.Int, Width: 8}), nil)
 	ct.Check(t, err)
 	const memory, checkpoint = 1 << 30, 64 << 20
 	step := func(ctx context.Context, r *lockstep.Round) error {
-		w := NewWriter(ctx, r, layout, Options{Streams: 1})
+		w := NewWriter(ctx, r, layout, Options{Streams: 1, MaySort: true})
 		defer w.Discard()
-		p := &partition{directory: strings.Repeat("a", longestPath)}
-		// Files with such paths have taken all but the last of the memory. A build table would have none left.
-		each := int64(fileBytes + nameCopies*longestPath)
-		w.kept = memory - each
-		if err := w.add(p, false, func(*parquet.Writer) error { return nil }); err != nil || memory/each*longestPath <= checkpoint {
-			t.Errorf("got %v: if this gap has closed, take it off the known issues", err)
+		p := &partition{directory: strings.Repeat("a", longestPath), files: checkpoint / 2 / longestPath}
+		w.kept = int64(p.files * (fileBytes + nameCopies*longestPath))
+		if err := w.add(p, false, func(*parquet.Writer) error { return nil }); !errors.Is(err, ErrScattered) || w.kept > memory/2 {
+			t.Errorf("with %d bytes for files: %v", w.kept, err)
 		}
 		return nil
 	}

@@ -1,6 +1,7 @@
 package flow
 
 import (
+	"math"
 	"slices"
 
 	"lockstep/internal/engine/plan"
@@ -100,7 +101,7 @@ func (c *cutter) fitted(top *Node) bool {
 			c.spool(n.streamed()).Spills = crowded
 			return false
 		}
-		used, mayAsk, asks = used+load, mayAsk && !flags, asks || asking
+		used, mayAsk, asks = used+max(load, math.SmallestNonzeroFloat64), mayAsk && !flags, asks || asking // A set that should be empty need not be.
 	}
 	return true
 }

@@ -33,6 +33,8 @@ type Query struct {
 	Kept  []int `json:",omitempty"`
 	// For is the place among Spools of the target whose first branch the Step is for, or -1 for the Output.
 	For int
+	// Resorted says that some of the output was sorted for want of memory, and so has lost any order that it had.
+	Resorted bool `json:",omitempty"`
 }
 
 // A Target is the output or a spool.
@@ -106,10 +108,16 @@ type Shortage struct {
 	Footprint float64
 	// OneKey says that the set fits, but a rank has no room for the partners of one key.
 	OneKey bool
+	// SortBy, if not nil, says that all sets fit. The output has no room for its files, unless its rows are sorted by these fields.
+	SortBy []int
 }
 
 // GiveUp puts smaller steps in place of the one that is under way, of which nothing counts.
 func (q *Query) GiveUp(why Shortage, room Room) error {
+	if why.SortBy != nil {
+		q.sortOutput(why.SortBy)
+		return q.advance(room)
+	}
 	set := &q.Step.Sets[why.Set]
 	n := q.target(q.For).Branches[0].find(set.Name)
 	verdict := notAlone
@@ -121,6 +129,7 @@ func (q *Query) GiveUp(why Shortage, room Room) error {
 	case slices.ContainsFunc(q.Step.Sets, others) && n.Holding.Verdict < notBeside:
 		verdict = notBeside
 	}
+	n.Holding.Lopsided = n.Holding.Lopsided || why.OneKey && q.scanned(n.held()) != nil // No hash would part its rows.
 	n.Holding.Verdict, n.Holding.Footprint, n.Holding.Name, q.Kept = verdict, max(n.Holding.Footprint, why.Footprint), 0, nil
 	return q.advance(room)
 }

@@ -131,10 +131,14 @@ func TestStepsGiveTheRowsOfTheTreeInAnyMemory(t *testing.T) {
 				seen["by rows"]++
 			}
 			seen[q.Step.Label]++
-			if made, short := m.do(q.Step); short == nil {
+			if s := q.Step; s.Spool == nil && s.Schema != nil && root.Sort == nil && !s.Sorted && room.Bytes >= 400*plan.Footprint(1, rowBytes) && r.IntN(8) == 0 {
+				seen["scattered"]++
+				err = q.GiveUp(Shortage{SortBy: []int{0}}, room)
+			} else if made, short := m.do(s); short == nil {
 				err = q.Done(made, room)
 			} else {
 				seen["given up"]++
+				short.OneKey = s.Sets[short.Set].Key != nil && r.IntN(8) == 0
 				err = q.GiveUp(*short, room)
 			}
 		}
@@ -149,7 +153,7 @@ func TestStepsGiveTheRowsOfTheTreeInAnyMemory(t *testing.T) {
 			t.Fatalf("seed %d: %d rows and %v, want %d and %v", seed, len(m.output), m.outcomes, len(want), reference.outcomes)
 		}
 	}
-	for _, kind := range []string{"scan", "join", "hold", "group", "sort", "spill", "by rows", "given up"} {
+	for _, kind := range []string{"scan", "join", "hold", "group", "sort", "spill", "by rows", "given up", "scattered"} {
 		if seen[kind] < 5 {
 			t.Errorf("too few steps were %q: %v", kind, seen)
 		}

@@ -131,6 +131,8 @@ type Fill struct{ Set SetID }
 // Write makes the job's output. Several stages may write, with one schema.
 type Write struct {
 	PartitionBy []string `json:",omitempty"`
+	// MaySort says that the planner would answer Result.Scattered.
+	MaySort bool `json:",omitempty"`
 	// Ordered says that the files in order of name have the rows in the source's order.
 	Ordered bool `json:",omitempty"`
 	// Regroup lets a lookup put the rows with one partner together, which takes fewer bytes. It excludes Ordered.

@@ -17,6 +17,8 @@ type Result struct {
 
 	// Overflow, at any rank, means that nothing of the round counts.
 	Overflow Overflow `json:",omitzero"`
+	// Scattered says that its rows would make too many files, unless they are sorted by partition. Nothing of the step then counts.
+	Scattered bool `json:",omitempty"`
 	// Swamped says that it had no room for the requests that it got as a server.
 	Swamped bool `json:",omitempty"`
 	// Refused says that it was asked for a key with more rows than any rank has room for.

@@ -2,9 +2,12 @@ package run
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"sync/atomic"
 
+	"lockstep/internal/data/hive"
+	"lockstep/internal/engine/memory"
 	"lockstep/internal/engine/op"
 	"lockstep/internal/engine/op/spool"
 	"lockstep/internal/engine/op/write"
@@ -74,6 +77,9 @@ func (s *shift) write(ctx context.Context, at int, expected float64, fill func(*
 		s.mark(plan.MarkMatched)
 		done.Made = out.made.Load()
 		done.Written, err = out.Commit()
+	}
+	if errors.Is(err, hive.ErrScattered) {
+		s.result.Scattered, err = true, memory.ErrTooLarge
 	}
 	if err != nil {
 		out.Discard()

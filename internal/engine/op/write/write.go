@@ -62,7 +62,7 @@ func New(ctx context.Context, r *lockstep.Round, w *plan.Write, schema *columnar
 		unique[schema.Fields[field].Name] = true
 	}
 	s := &Sink{position: o.Position, files: hive.NewWriter(ctx, r, layout, hive.Options{
-		Position: o.Position, Room: o.Room, Streams: o.Streams,
+		Position: o.Position, Room: o.Room, Streams: o.Streams, MaySort: w.MaySort,
 		WriteOptions: parquet.WriteOptions{Codec: w.Codec, Plain: w.Plain, Unique: unique, GroupBytes: o.GroupBytes, Metadata: w.Metadata},
 	})}
 	s.want = op.Want{Last: true, Regroup: w.Regroup, GroupBytes: o.GroupBytes, Progress: o.Counting(&s.taken)}

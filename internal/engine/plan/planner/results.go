@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"lockstep/internal/data/hive"
 	"lockstep/internal/engine/flow"
 	"lockstep/internal/engine/plan"
 	"lockstep/internal/engine/schedule"
@@ -31,6 +32,12 @@ func (p *step) take(results []plan.Result) (t taken, err error) {
 		return t, nil
 	case worst.Overflow.Any():
 		return p.takeOverflow(worst.Overflow), nil
+	case slices.ContainsFunc(results, func(r plan.Result) bool { return r.Scattered }):
+		files, err := hive.NewLayout(fieldsOf(p.spec.Schema), p.job.PartitionBy)
+		if err != nil {
+			return t, err
+		}
+		return taken{void: true, shortage: &flow.Shortage{SortBy: files.InPath}}, nil
 	}
 	if p.joins() && (worst.Refused || worst.Swamped) {
 		t.shortage = p.shrinkWaves(worst.Overflow.Set, worst.Refused)

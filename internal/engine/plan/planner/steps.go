@@ -173,6 +173,7 @@ func (j *job) endStep(ctx context.Context) error {
 		p.Kept[spec.Sets[flow.Own].Name] = keptSet{p.ownSet(), p.Progress.Set, p.Progress.Set.Footprint()}
 	}
 	j.Totals.add(p)
+	j.Totals.Unordered = j.Totals.Unordered || j.flow.Resorted
 	if err := j.flow.Done(made, j.Setting.room()); err != nil {
 		return lockstep.Fatal(err)
 	}
