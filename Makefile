@@ -231,6 +231,7 @@ kinds: $(VENV)/pytest
 .PHONY: memory
 memory:
 	cd test && $(GO_TEST) ./endtoend -run TestNoWorkerIsKilledForItsMemory -parallel 2 -all-shapes
+	$(FAULTS) -run TestFaults/^spilled -times-memory 10
 
 # Drawn tables, joined by Lockstep and by DuckDB, with the worst ratios last: FLAGS=--help says more.
 .PHONY: cliffs

@@ -122,6 +122,11 @@ var wholeJobFaults = map[string]scenario{
 // killEverything kills the command and all of its processes in a round.
 func (s *harness) killEverything(round int, flags ...string) {
 	r, _ := s.startUntilShuffled(round, flags...)
+	s.kill(r)
+}
+
+// kill kills a command and all of its processes.
+func (s *harness) kill(r *trial.Run) {
 	pids := r.Processes("")
 	r.Signal(syscall.SIGKILL)
 	s.signal(syscall.SIGKILL, pids...)

@@ -58,6 +58,8 @@ type scenario struct {
 	repeatedKeys bool
 	// heavyKey gives one build key more bytes than a worker of 128 MiB has room for.
 	heavyKey bool
+	// longer is added to hangTimeout, for tables beyond the usual size.
+	longer time.Duration
 	// how is the kind of join, if not inner.
 	how string
 	// tables, if set, makes tables for this scenario alone.
@@ -138,7 +140,7 @@ func (sc scenario) play(t *testing.T, name string, data *trial.Data) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	ctx, cancel := context.WithTimeout(t.Context(), hangTimeout)
+	ctx, cancel := context.WithTimeout(t.Context(), hangTimeout+sc.longer)
 	s := &harness{T: t, Job: job, scenario: sc, data: data, ctx: ctx}
 	defer func() {
 		cancel()
@@ -282,7 +284,7 @@ func onNth(kind string, round, nth int, what string) string {
 
 func allScenarios() map[string]scenario {
 	all := map[string]scenario{}
-	for _, group := range []map[string]scenario{workerFaults, networkFaults, coordinatorFaults(), wholeJobFaults, storeFaults, stragglerFaults, platformFaults(), planFaults(), combinedFaults(), lastingFaults(), kindFaults(), fetchFaults(), drawnFaults(), spareFaults(), leftoverFaults(), bucketFaults(), copyFaults(), limitFaults()} {
+	for _, group := range []map[string]scenario{workerFaults, networkFaults, coordinatorFaults(), wholeJobFaults, storeFaults, stragglerFaults, platformFaults(), planFaults(), combinedFaults(), lastingFaults(), kindFaults(), fetchFaults(), drawnFaults(), spareFaults(), leftoverFaults(), bucketFaults(), copyFaults(), limitFaults(), spillFaults()} {
 		maps.Copy(all, group)
 	}
 	return all

@@ -55,7 +55,10 @@ type Result struct {
 	Notes        struct {
 		BuildsGivenUp int       `json:"builds_given_up"`
 		Unmatched     Unmatched `json:"unmatched_rows,omitzero"`
-		SecondCopies  struct {
+		Spilled       struct {
+			Rows int64 `json:"rows"`
+		} `json:"spilled,omitzero"`
+		SecondCopies struct {
 			Work []SecondCopy `json:"work"`
 		} `json:"second_copies,omitzero"`
 	} `json:"notes,omitzero"`
