@@ -82,6 +82,7 @@ Each says what was true when it was written. [docs/](../docs) says what is true 
 - [leftover-or-stealing](leftover-or-stealing.md): discarding a late rank's file, keeping a part of it, and stealing within the round, side by side.
 - [late-in-any-stage](late-in-any-stage.md): what keeps a healthy rank from leaving its work while it waits for the network or knows its rows only roughly.
 - [engine-types](engine-types.md): plans that name no rank, rows that are read again and not held, and which copies of some work count.
+- [spilling-reviewed](spilling-reviewed.md): spilling was exact under faults, but killed the smallest workers; and what it costs.
 - [spools](spools.md): a rank keeps all parts of a spool in one object, with a sum in every block and a small index for each part.
 - [selective-scans](selective-scans.md): filters drop rows and are evaluated once, and a scan's time was in copying and checking indexes.
 - [planning-steps](planning-steps.md): the planner plans one step at a time, and gives up one that does not fit.
@@ -295,7 +296,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [hang-timeout-forbids-resume](bug-hang-timeout-forbids-resume.md): A Python job that failed for its `--hang-timeout` could not be resumed with a longer one.
 - [healthy_workers_replaced](bug-healthy_workers_replaced.md): The simulator allowed one wrong verdict on a straggler in 250 seeds.
 - [heartbeats-in-pairs-cost-healthy-workers](bug-heartbeats-in-pairs-cost-healthy-workers.md): Workers that were slow alike were replaced, because their heartbeats came in pairs or their lag was old.
-- [heavy-rows-kill-small-workers](bug-heavy-rows-kill-small-workers.md): Keys that are heavy in bytes killed workers while they built, and still can at 96 MiB or less.
+- [heavy-rows-kill-small-workers](bug-heavy-rows-kill-small-workers.md): Keys that are heavy in bytes killed workers while they built.
 - [hedges-starve-a-slow-link](bug-hedges-starve-a-slow-link.md): Transfers that shared a very slow link failed, because their own hedges took the link from them.
 - [hellos-grow-with-the-ranks](bug-hellos-grow-with-the-ranks.md): Every worker's hello carried a revocation for every rank that had been replaced in its life.
 - [hot_key_batch_over_limit](bug-hot_key_batch_over_limit.md): A hot key failed every attempt of a shuffle from about 1,008 ranks.

@@ -1,4 +1,4 @@
-# Keys that are heavy in bytes killed workers while they built, and still can at 96 MiB or less.
+# Keys that are heavy in bytes killed workers while they built
 
 **How it showed.** In 3 of about 90 drawn joins whose smaller table had 25 to 55 MB under a few keys, a worker of 96 MiB was killed for its memory in a build round.
 All three had rows of 200 kB. Two went on to an exact output after one replacement. The third, with `--exchange store`, lost ten workers and failed. b816a44 loses workers on such tables too.
@@ -21,3 +21,5 @@ Such a partition takes up to a sixth of its room more than it needs.
 **Open.** One of those twenty runs, on a loaded machine, still lost a worker. A full partition, the ranges and the input's pages together come to about the whole heap of a worker of 96 MiB.
 A smaller room for the partition would refuse jobs that are exact now.
 `heavy-rows-kill-small-workers.py` in test/known shows it with twelve workers of 64 MiB, where one was killed in 7 runs of 14. Five more runs of that job all committed, and b816a44 failed four of five.
+
+**Closed.** A smaller room no longer refuses a job, so workers under 128 MiB got one. The script's tables are now a shape of `TestNoWorkerIsKilledForItsMemory`. See [the review of spilling](spilling-reviewed.md).

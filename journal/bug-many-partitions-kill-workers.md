@@ -17,3 +17,5 @@
 **Tests.** `TestAFinishedFileKeepsNoUploadAndCountsOnlyIfItIsCommitted` in `internal/worker`, `TestARankEndsNoMoreFilesThanItsMemoryCanName` in `internal/hive`, and `TestAPartitionedOutputUsesTheMemoryThatAResumeAdds` in `join/internal/exec`. `test/known/testdata/many-partitions-fail-small-workers.py` shows what is open.
 
 **Cost.** A round's plan has one more number, `PlannedFor`. A plan without it runs as before. The failed job's staged files stay until it is resumed or overwritten.
+
+**Closed.** At a quarter of the limit, the step is given up and its rows are sorted by partition. The script's job is now a shape of `TestNoWorkerIsKilledForItsMemory`. See [the review of spilling](spilling-reviewed.md).

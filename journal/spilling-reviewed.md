@@ -1,0 +1,32 @@
+# An independent review of spilling
+
+**Method.** Real processes joined tables that do not fit, by every kind, on 2 to 4 workers of 64 MiB, which is the least that a job may have. Keys were 160 bytes long, so that
+a semi join spills too, and several had a tenth of a table each. Filters, partitions, the plan, the exchange, the store and the faults were drawn. Some jobs were
+killed twice and resumed on other numbers and sizes of workers, and some had their spools damaged. These are `spilled-*` in test/faults.
+
+No row or count was ever wrong. But all of the first six jobs failed, since their workers were killed for their memory.
+
+## Why workers were killed
+
+| Cause | How we knew | Change | By itself |
+|---|---|---|---|
+| Every buffer was a fraction of the whole memory. At 64 MiB those add up to more than the heap of 30 | Heap profiles had 31 to 34 MB in twenty places | Below 128 MiB they are fractions of what lies above 48. One part is uploaded at a time, and the codec is Snappy | Two jobs that had failed after 14 and 20 kills had none, and peaks of 52 and 51 MiB. The test still failed |
+| The whole executable was resident | Workers of the test had 40 MiB of file pages, and the same build by hand 27. Ten bytes read of a file cost 640 KiB after `cp`, and 20 MiB if it had been written in one call, which gives the page cache folios of 2 MiB | A worker splits its mappings into stripes, and gives back its code as well as its constants | All six passed. Giving back the code had gained 3 MiB |
+| A set of keys alone reserved room for rows | At 128 MiB an anti join had two empty stores of 10 MB | It reserves none | Not measured apart |
+
+The second would not kill a worker on Lambda, which can drop clean pages. It did in the lab, where every job on one machine runs. We left the lab's measure as it is.
+
+One guess was wrong: that the 32 cores of a lab's worker, each with its own spans, were what the test added. The same build with the same cores passed by hand.
+
+## Other findings
+
+**Too many files** failed a job. It is now one more shortage: the step is given up, and flow puts a sort by the partition columns above all that the output lacks. Planning more rounds was the other option. It
+would have made 800,000 tiny files of the job that first showed this.
+
+**One key's partners** that fit no wave were divided by hash, which cannot part them. They are now cut by rows as soon as they are in a spool. Drawing that shortage in flow's model
+found that a set which is estimated to be empty counted as no set, so another was never moved out of its step.
+
+**The time left** said 5 min 58 s when 2 min 7 s were left. The pilot sample lasted only for the first plan, and one build round of 3 s set the ratio of real to modelled time for eight joins.
+The job now keeps the sample, and the model counts as right about a tenth of what it is asked for.
+
+**A handover** loads only its rank's buckets of the part at hand, and nothing in a round that spills or builds. That needed no change.
