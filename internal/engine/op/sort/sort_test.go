@@ -151,8 +151,8 @@ func TestPlacesAreEvenAmongMoreBucketsThanSamples(t *testing.T) {
 			slices.Sort(counts)
 			return float64(counts[buckets-1-but]*buckets) / n
 		}
-		few, many, most := load(8, 0), load(300, 0), load(10_000, 100)
-		if t.Logf("%s: the loads are %.2f, %.2f and %.2f", name, few, many, most); few > 2 || many > 20 || most > 5 {
+		few, many, most, worst := load(8, 0), load(300, 0), load(10_000, 100), load(10_000, 0)
+		if t.Logf("%s: the loads are %.2f, %.2f, %.2f and %.2f", name, few, many, most, worst); few > 2 || many > 10 || most > 5 || worst > 100 {
 			t.Fail()
 		}
 	}
