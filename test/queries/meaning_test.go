@@ -49,6 +49,7 @@ func TestRowsThatCannotMatterFailNoQuery(t *testing.T) {
 	}, func(j judge) {
 		for text, want := range map[string]int{
 			"SELECT k FROM t WHERE k IN (SELECT k FROM u) AND s::INT = 1":                 9,
+			"SELECT k FROM u WHERE k IN (SELECT s::INT FROM t WHERE t.k = u.k)":           1,
 			"SELECT k FROM t WHERE s::INT = 1 OR 'all' = 'all'":                           300000,
 			"SELECT k FROM t WHERE s::INT IN (SELECT k FROM u LIMIT 0)":                   0,
 			"SELECT t.k FROM (SELECT k FROM u WHERE 1 = 2) e LEFT JOIN t ON s::INT = e.k": 0,
@@ -89,5 +90,6 @@ func TestNoSpellingOfARangeTestsEveryPair(t *testing.T) {
 		for _, condition := range append([]string{"a.s BETWEEN b.s - 1 AND b.e + 1"}, rangeSpellings...) {
 			j.answers(t, "SELECT count(b.s) FROM a LEFT JOIN b ON a.c = b.c AND "+condition, "SELECT 500000")
 		}
+		j.answers(t, "SELECT count(*) FROM a WHERE s IN (SELECT e + 95 FROM b WHERE a.c = b.c)", "SELECT 499999")
 	})
 }

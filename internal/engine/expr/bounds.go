@@ -10,7 +10,7 @@ import (
 var opposites = map[Op]Op{OpLess: OpGreaterEqual, OpLessEqual: OpGreater, OpGreater: OpLessEqual, OpGreaterEqual: OpLess}
 
 // Inequalities returns some that are true wherever a condition is, unless they fail. It knows the other ways to spell a range:
-// NOT (a < b OR c > d), and for integers a - b <= c, abs(a - b) <= c and greatest(a, b) <= least(c, d).
+// a = b, NOT (a < b OR c > d), and for integers a - b <= c, abs(a - b) <= c and greatest(a, b) <= least(c, d).
 func (e *Expr) Inequalities() []*Expr { return e.inequalities(true) }
 
 func (e *Expr) inequalities(holds bool) (all []*Expr) {
@@ -22,6 +22,8 @@ func (e *Expr) inequalities(holds bool) (all []*Expr) {
 			all = append(all, arg.inequalities(holds)...)
 		}
 		return all
+	case holds && e.Op == OpEqual:
+		return []*Expr{test(OpLessEqual, e.Args...), test(OpGreaterEqual, e.Args...)}
 	case opposites[e.Op] == "":
 		return nil
 	case !holds:

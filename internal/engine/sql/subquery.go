@@ -93,6 +93,10 @@ func (k *block) joinCorrelated(kind JoinKind, t *term, inner *block) Node {
 // keyed adds the equality of an IN, if there is one, to the keys of a subquery's join.
 func keyed(at int, join *Join, member []*expr.Expr) *Join {
 	for _, equality := range member {
+		if join.LeftKeys != nil && equality.Args[1].MayFail() { // A key would be computed also for the rows that no outer row asks for.
+			join.Condition = expr.And(append(join.Condition.Conjuncts(), equality)...)
+			continue
+		}
 		join.LeftKeys, join.RightKeys = append(join.LeftKeys, equality.Args[0]), append(join.RightKeys, equality.Args[1])
 	}
 	if join.LeftKeys == nil {
