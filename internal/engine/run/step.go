@@ -142,7 +142,7 @@ func (s *step) about(ctx context.Context, rank int) (*plan.Share, []byte, error)
 		return &s.share, note, err
 	}
 	var share plan.Share
-	return &share, note, lockstep.Fatal(exactjson.Unmarshal(encoded, &share))
+	return &share, note, lockstep.Fatal(share.Decode(encoded))
 }
 
 // setUp makes what other ranks may ask for. It works until ctx ends, whatever becomes of the rank's own work.
