@@ -137,7 +137,12 @@ func TestWhatAFirstSpellOfRefusalsHasHeldUpGoesTogether(t *testing.T) {
 	const spell = 600 * time.Millisecond
 	onFakeClock(t, 512, func(t caller) {
 		start := time.Now()
+		during := make(chan bool, 1)
+		time.AfterFunc(spell/2, func() { during <- t.kind.client.IsThrottled() })
 		t.load(20, 1, refusing(func(*rand.Rand) bool { return time.Since(start) < spell }))
+		if !<-during || t.kind.client.IsThrottled() {
+			t.Error("the client does not know for how long it is throttled")
+		}
 		// A refusal, the wait for the next probe, its answer, and the others'.
 		if took := time.Since(start); took > spell+probeInterval+4*50*time.Millisecond {
 			t.Errorf("they took %v", took)

@@ -15,6 +15,9 @@ import (
 	"lockstep/store"
 )
 
+// throttlePoll is less than one read takes.
+const throttlePoll = 10 * time.Millisecond
+
 // planningInterval is how often a worker hears that its job is still being planned. It gives up after six times as long without a word.
 const planningInterval = 5 * time.Second
 
@@ -36,6 +39,7 @@ func (c *Coordinator) tellAhead(ctx context.Context, job wire.Job, objects []sto
 	s := &server{job: job, ranks: c.Config.Ranks, authority: c.Authority}
 	ctx, cancel := context.WithCancel(ctx)
 	lent := &lentListener{TCPListener: tcp}
+	var polling sync.Mutex
 	var serving sync.WaitGroup
 	serving.Go(func() {
 		if len(objects) == 0 && !outlastsInterval(ctx) { // A short plan is spared their second handshake.
@@ -53,6 +57,11 @@ func (c *Coordinator) tellAhead(ctx context.Context, job wire.Job, objects []sto
 				return
 			}
 			raw.Authenticated()
+			polling.Lock()
+			for ctx.Err() == nil && store.ClientOf(ctx).IsThrottled() { // The worker would only be refused too.
+				time.Sleep(throttlePoll)
+			}
+			polling.Unlock()
 			ahead := &control.Ahead{Settings: c.Config.forWorkers()}
 			if int(hello.Rank) < len(objects) {
 				ahead.Object = objects[hello.Rank]
