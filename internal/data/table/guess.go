@@ -7,7 +7,7 @@ import "lockstep/internal/data/parquet"
 func (t *Table) Clustered(field int) bool {
 	// A position starts again with each chromosome, so many ranges may overlap even so.
 	const groupsForEachApart = 4
-	chunks, apart := t.chunks(field), 0
+	chunks, apart := t.Chunks(field), 0
 	for i, c := range chunks {
 		next, far := chunks[(i+1)%len(chunks)], chunks[(i+len(chunks)/2)%len(chunks)]
 		if c.Apart(next) || c.Apart(far) {
@@ -21,15 +21,15 @@ func (t *Table) Clustered(field int) bool {
 func (t *Table) RowBytes(fields []int) (inMemory, stored float64) {
 	rows := float64(max(t.Rows, 1))
 	for _, field := range fields {
-		for _, c := range t.chunks(field) {
+		for _, c := range t.Chunks(field) {
 			inMemory, stored = inMemory+float64(c.Size)/rows, stored+float64(c.Bytes)/rows
 		}
 	}
 	return inMemory, stored
 }
 
-// chunks returns a flat field's chunks, in the files that store it. Among very many files, a small one stands for its neighbours too.
-func (t *Table) chunks(field int) (chunks []parquet.ChunkSummary) {
+// Chunks returns a flat field's chunks, in the files that store it. Among very many files, a small one stands for its neighbours too.
+func (t *Table) Chunks(field int) (chunks []parquet.ChunkSummary) {
 	const enoughFiles = 4096
 	step, rows := int64(1), int64(0)
 	if len(t.Files) > enoughFiles {

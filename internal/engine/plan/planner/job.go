@@ -5,7 +5,8 @@
 // A job is what lasts from step to step:
 //
 //	front.go     what a front end gives it
-//	join.go      the front end of a join, whose columns layout.go settles
+//	join.go      the front end of a join, whose keys keys.go settles, and its columns layout.go
+//	guard.go     fails a join that is not as expected, and examples.go finds keys that show why
 //	begin.go     checks a query, and expect.go refuses one that would run away
 //	table.go     what is known of a table or a spool
 //	job.go       plans each round, and says when the job is done
@@ -22,6 +23,7 @@
 //	memory.go    how a worker's memory is divided
 //	ranks.go     how many ranks there are, and must be
 //	shares.go    a table's splits, their morsels, and the requests for those
+//	spread.go    deals a table so that each rank writes as much, and density.go finds where its matches are
 //	results.go   takes in a round, also one in which something did not fit
 package planner
 
@@ -153,6 +155,9 @@ func (j *job) next(ctx context.Context) (*lockstep.Plan, error) {
 		maps.Copy(round.Notes, j.Totals.lastNotes())
 		round.Commit = true
 		return round, nil
+	}
+	if err := p.spreadMatches(ctx); err != nil {
+		return nil, err
 	}
 	for _, t := range j.Tables { // The footers make room for the plan.
 		t.in, t.sampled = nil, pilotSample{}

@@ -14,7 +14,7 @@ import (
 func (p *step) slowLink() bool { return plan.IsSlowLink(p.saved.LinkRate) }
 
 func (p *step) compresses() bool {
-	return p.job.Compress == CompressOn || p.job.Compress != CompressOff && p.slowLink()
+	return p.job.Compress == CompressOn || p.job.Compress != CompressOff && (p.slowLink() || p.saved.TransferPrice > 0)
 }
 
 // regroupRows is how many rows are regrouped at a time. The more there are, the

@@ -11,11 +11,14 @@ import (
 	"lockstep/internal/engine/split"
 )
 
-// Offsets relates its rows to their bytes.
-func (t *feed) Offsets() *split.Offsets { return t.table.Catalog.offsets() }
+// Offsets relates its rows, in its Order, to their bytes.
+func (t *feed) Offsets() *split.Offsets { return t.Order.offsets(t.table.Catalog.offsets()) }
 
 // Splits divides it among so many ranks.
 func (t *feed) Splits(ranks int) []split.Span {
+	if t.Order != nil && len(t.Order.Splits) == ranks {
+		return t.Order.Splits
+	}
 	if files := t.wholeFiles(ranks); files != nil {
 		return files
 	}
@@ -54,7 +57,7 @@ func (p *step) morsels(side skew.Side, slice split.Span, w work) []split.Span {
 	rows, n := p.Sides[side].Offsets(), 1
 	switch {
 	case side == skew.Probe && w.plan == PlanLookup:
-		return p.waves(slice, w)
+		return p.Sides[side].Order.cut(p.waves(slice, w))
 	case side == skew.Build && p.Combines, p.viaStore(), slice.Rows() == 0:
 	default:
 		first, _ := rows.Group(slice.From)
@@ -105,6 +108,12 @@ func (p *step) addPieces(task *plan.Task, shares []plan.Share) {
 		for _, share := range shares {
 			for i := range share.Morsels[at] {
 				m, side := &share.Morsels[at][i], skew.Side(task.Query.Stages[work.Stage].Source.Scan.Table)
+				order := p.Sides[side].Order
+				if order != nil && work.Action != plan.Scanning {
+					m.Pieces = order.pieces(&p.tables[side].Catalog, m.Span)
+					continue
+				}
+				m.Span = order.rows(m.Span)[0] // A wave has only one run. Its files are named by the table's own numbers.
 				m.Pieces = p.tables[side].Catalog.pieces(m.Span)
 				if p.tables[side].prefetches() && (work.Action == plan.Filling || work.Action == plan.Scanning) {
 					m.Pieces = p.Sides[side].fetches(m.Pieces, cmp.Or(work.Again, &task.Sizes), work.Action == plan.Scanning)
@@ -116,7 +125,7 @@ func (p *step) addPieces(task *plan.Task, shares []plan.Share) {
 
 // fetches cuts a morsel's files into pieces of one request each, and says which are fetched ahead. A lookup holds all of those at once.
 func (t *feed) fetches(files []plan.Piece, z *plan.Sizes, atOnce bool) (pieces []plan.Piece) {
-	offsets, held := t.Offsets(), int64(0)
+	offsets, held := t.table.Catalog.offsets(), int64(0)
 	for _, file := range files {
 		if t.table.Partial && !file.IsSmall() {
 			pieces = append(pieces, file)
