@@ -60,6 +60,9 @@ func randomGrids(t *testing.T, c trial) func(*plan.Task) {
 		c.left.appendKey(&all.Columns[0], k)
 	}
 	return func(o *plan.Task) {
+		if o.Query.Sets[0].Buckets == 0 { // It only writes an empty output's file.
+			return
+		}
 		formats, err := key.Pair(schema, schema, []string{"key"}, o.Query.Seed)
 		must(t, err)
 		var keys key.Keys
