@@ -30,6 +30,10 @@ func (r *Round) Call(ctx context.Context, to Rank, request []byte) (reply []byte
 	return r.r.Call(ctx, wire.Rank(to), request)
 }
 
+// Incarnation numbers the newest worker of a rank that this one knows of. A replacement has a higher number.
+// Calls are checked by it. A program that passes messages on for others can send it along, to check them at their end too.
+func (r *Round) Incarnation(of Rank) uint64 { return uint64(r.r.Exchange.Holder(wire.Rank(of))) }
+
 // GridColumns returns how many ranks stand in each row of [TopologyGrid], in order, or zero in another topology.
 // A call within a row or a column crosses one link, and any other two.
 func (r *Round) GridColumns() int {

@@ -72,3 +72,9 @@ On a machine whose host withheld a sixth to two fifths of its time, they left th
 
 **The question.** One machine cannot run 1,000 workers without starving them. With cores enough, on the scale model: what do merging and the shorter start gain against b816a44,
 does `--topology hybrid` beat the grid, and where do the seconds of ten late deaths go?
+
+## An independent review
+
+At first each hop checked only the call that it got. An older attempt could not get through, since every hop compares it. But a corner holds a reply until the rest of the bundle has come. So an asker could take one from a
+worker that it knew to be replaced, and a server a request. No answer was wrong by that, since any holder of a bucket gives the same. It did break the fourth promise as it is worded.
+Each request and reply now carries its author's incarnation, in about 5 bytes. One that is dropped is asked for again singly.

@@ -136,6 +136,16 @@ func (x *Exchange) Lost(r wire.Rank) { x.do(func() { x.m.Lost(r) }) }
 // Meet is Machine.Meet.
 func (x *Exchange) Meet(p wire.Peer) { x.do(func() { x.m.Meet(p) }) }
 
+// Holder returns the newest incarnation of a rank that it has met.
+func (x *Exchange) Holder(r wire.Rank) wire.Incarnation {
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	if r == x.self {
+		return x.m.Self.Incarnation
+	}
+	return x.m.roster[r]
+}
+
 // Begin starts an attempt. Nothing may still be using the attempt before.
 func (x *Exchange) Begin(attempt wire.Attempt) {
 	x.do(func() {

@@ -25,6 +25,7 @@ type Round interface {
 	Ranks() int
 	Call(ctx context.Context, to lockstep.Rank, request []byte) ([]byte, error)
 	Missing(lockstep.Rank) bool
+	Incarnation(lockstep.Rank) uint64
 }
 
 // A Kind is the first byte of a request, and picks its handler.

@@ -21,9 +21,9 @@ func (b *bundle) add(place int, request Parcel) {
 	b.places, b.parcels = append(b.places, place), append(b.parcels, request)
 }
 
-// callAll sends some bundles, each after a head. It calls each once for every request, with its reply or nil, and with how long the last
+// callAll sends some bundles, each after a head. It calls each once for every request, with its reply or an empty one, and with how long the last
 // bundle that came has taken. It gives one up if its rank is doubted, or after the part 1/haste of bundlePatience.
-func (a *Asker) callAll(ctx context.Context, head []byte, open []*bundle, haste int, each func(place int, reply []byte, took time.Duration) error) (err error) {
+func (a *Asker) callAll(ctx context.Context, head []byte, open []*bundle, haste int, each func(place int, reply Parcel, took time.Duration) error) (err error) {
 	var calling sync.WaitGroup
 	defer calling.Wait()
 	ctx, cancel := context.WithCancel(ctx)
@@ -43,7 +43,7 @@ func (a *Asker) callAll(ctx context.Context, head []byte, open []*bundle, haste 
 	hand := func(b *bundle, replies []Parcel) {
 		replies = append(replies, make([]Parcel, len(b.places)-len(replies))...)
 		for i := 0; i < len(b.places) && err == nil; i++ {
-			err = each(b.places[i], replies[i].Data, took)
+			err = each(b.places[i], replies[i], took)
 		}
 	}
 	for ticks, answered := time.Tick(lookEvery), 0; len(open) > 0 && err == nil; {
@@ -94,15 +94,18 @@ func (a *Asker) callWith(ctx context.Context, head []byte, b *bundle) {
 	}
 }
 
-// appendParcels writes each as its rank, its length and its data. Empty data is read as nil.
+// appendParcels writes each as its rank, its author, its length and its data. Empty data is read as nil.
 func appendParcels(data []byte, parcels []Parcel) []byte {
 	size := 0
 	for _, p := range parcels {
-		size += 2*binary.MaxVarintLen32 + len(p.Data)
+		size += 2*binary.MaxVarintLen32 + binary.MaxVarintLen64 + len(p.Data)
 	}
 	data = slices.Grow(data, size)
 	for _, p := range parcels {
-		data = append(binary.AppendUvarint(binary.AppendUvarint(data, uint64(p.Rank)), uint64(len(p.Data))), p.Data...)
+		for _, n := range [...]uint64{uint64(p.Rank), p.author, uint64(len(p.Data))} {
+			data = binary.AppendUvarint(data, n)
+		}
+		data = append(data, p.Data...)
 	}
 	return data
 }
@@ -111,13 +114,18 @@ var errMalformed = errors.New("a bundle of requests is malformed")
 
 func parseParcels(data []byte) (parcels []Parcel, _ error) {
 	for len(data) > 0 {
-		rank, n := binary.Uvarint(data)
-		size, m := binary.Uvarint(data[max(n, 0):])
-		if n <= 0 || m <= 0 || size > uint64(len(data)-n-m) {
-			return nil, errMalformed
+		var head [3]uint64
+		for i := range head {
+			var n int
+			if head[i], n = binary.Uvarint(data); n <= 0 {
+				return nil, errMalformed
+			}
+			data = data[n:]
 		}
-		p := Parcel{Rank: int(rank)}
-		if data = data[n+m:]; size > 0 {
+		p, size := Parcel{Rank: int(head[0]), author: head[1]}, head[2]
+		if size > uint64(len(data)) {
+			return nil, errMalformed
+		} else if size > 0 {
 			p.Data = data[:size:size]
 		}
 		parcels, data = append(parcels, p), data[size:]

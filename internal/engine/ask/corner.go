@@ -121,7 +121,7 @@ func (a *Asker) gather(ctx context.Context, b *batch) (visits []*visit) {
 func (a *Asker) pass(ctx context.Context, t *topic, visits []*visit) {
 	type slot struct {
 		*visit
-		reply *[]byte
+		reply *Parcel
 	}
 	var calls []*bundle
 	var slots []slot
@@ -133,8 +133,8 @@ func (a *Asker) pass(ctx context.Context, t *topic, visits []*visit) {
 				byServer[p.Rank] = &bundle{to: p.Rank}
 				calls = append(calls, byServer[p.Rank])
 			}
-			byServer[p.Rank].add(len(slots), Parcel{v.asker, p.Data})
-			slots, p.Data = append(slots, slot{v, &p.Data}), nil
+			byServer[p.Rank].add(len(slots), Parcel{v.asker, p.Data, p.author})
+			slots, p.Data = append(slots, slot{v, p}), nil
 		}
 	}
 	mostAnswered, lacking := sync.OnceFunc(func() {
@@ -143,9 +143,9 @@ func (a *Asker) pass(ctx context.Context, t *topic, visits []*visit) {
 		t.underWay--
 	}), most(len(slots))
 	defer mostAnswered()
-	_ = a.callAll(ctx, []byte{fromCorner}, calls, 2, func(place int, reply []byte, _ time.Duration) error { // It fails only when nobody waits.
+	_ = a.callAll(ctx, []byte{fromCorner}, calls, 2, func(place int, reply Parcel, _ time.Duration) error { // It fails only when nobody waits.
 		s := slots[place]
-		if *s.reply, s.lacking = reply, s.lacking-1; s.lacking == 0 {
+		if s.reply.Data, s.reply.author, s.lacking = reply.Data, reply.author, s.lacking-1; s.lacking == 0 {
 			close(s.answered)
 		}
 		if lacking--; lacking == 0 {
@@ -158,8 +158,11 @@ func (a *Asker) pass(ctx context.Context, t *topic, visits []*visit) {
 // serveBatch is the Handler for fromCorner.
 func (a *Asker) serveBatch(ctx context.Context, _ int, data []byte) ([]byte, error) {
 	parcels, err := parseParcels(data)
-	for i := 0; i < len(parcels) && err == nil; i++ {
+	for i, author := 0, a.incarnation(); i < len(parcels) && err == nil; i++ {
 		p := &parcels[i]
+		if *p = (Parcel{p.Rank, a.current(*p), author}); p.Data == nil {
+			continue
+		}
 		if p.Data, err = a.Serve(ctx, lockstep.Rank(p.Rank), p.Data); len(p.Data) > 2*LargestMerged {
 			p.Data = nil
 		}

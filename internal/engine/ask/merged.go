@@ -5,6 +5,8 @@ import (
 	"encoding/binary"
 	"slices"
 	"time"
+
+	"lockstep"
 )
 
 // When every rank has a small request for every other, a call for each pair costs far more than it carries. So on the grid an asker
@@ -24,7 +26,19 @@ const (
 type Parcel struct {
 	Rank int
 	Data []byte
+	// author is the incarnation of the worker that made it.
+	author uint64
 }
+
+// current returns the data of a parcel that has come by a corner, or nil if its author has been replaced. The corner may not have known.
+func (a *Asker) current(p Parcel) []byte {
+	if uint(p.Rank) >= uint(a.Ranks()) || p.author < a.round.Incarnation(lockstep.Rank(p.Rank)) {
+		return nil
+	}
+	return p.Data
+}
+
+func (a *Asker) incarnation() uint64 { return a.round.Incarnation(a.round.Rank()) }
 
 // A Topic is the same for the requests that ranks make at one point of their work. A server answers those one after
 // another, so the answer to none may depend on another's being received.
@@ -39,7 +53,7 @@ func (a *Asker) Merges() bool { return a.Columns > 1 }
 // Merged tries to get the first page of some of the group's requests, in bundles. It calls each once for every one, from the caller's
 // goroutine, with the Request to go on with. If reply is nil, that page must still be asked for.
 func (g *Group) Merged(ctx context.Context, topic Topic, requests []Parcel, each func(i int, q *Request, reply []byte) error) error {
-	a := g.asker
+	a, author := g.asker, g.asker.incarnation()
 	byColumn := make([]*bundle, a.Columns) // beginning with the next
 	for i, r := range requests {
 		if r.Rank == a.Rank() || len(r.Data) > LargestMerged || a.Late(r.Rank) {
@@ -52,14 +66,15 @@ func (g *Group) Merged(ctx context.Context, topic Topic, requests []Parcel, each
 		if *b == nil {
 			*b = &bundle{}
 		}
-		(*b).add(i, r)
+		(*b).add(i, Parcel{r.Rank, r.Data, author})
 	}
 	bundles := slices.DeleteFunc(byColumn, func(b *bundle) bool { return b == nil })
 	for _, b := range bundles {
 		b.to = a.cornerFor(b.parcels)
 	}
 	head := binary.LittleEndian.AppendUint64([]byte{toCorner, topic.Kind}, topic.Number)
-	return a.callAll(ctx, head, bundles, 1, func(i int, reply []byte, took time.Duration) error {
+	return a.callAll(ctx, head, bundles, 1, func(i int, p Parcel, took time.Duration) error {
+		reply := a.current(p)
 		return each(i, &Request{group: g, waited: took, byPeer: reply != nil}, reply)
 	})
 }

@@ -20,6 +20,8 @@ type grid struct {
 	silent, missing []int
 	startOf         func(rank int) time.Duration
 	padding         int // of each reply
+	// knownReplaced has, for some ranks, one that they alone know to be replaced.
+	knownReplaced map[int]int
 
 	askers         []*Asker
 	began          time.Time
@@ -37,6 +39,15 @@ func (g *grid) Ranks() int             { return g.ranks }
 func (g *grid) Missing(r lockstep.Rank) bool {
 	return time.Since(g.began) > tick && slices.Contains(g.missing, int(r))
 }
+
+func (r gridRank) Incarnation(of lockstep.Rank) uint64 {
+	if replaced, ok := r.knownReplaced[r.rank]; ok && replaced == int(of) {
+		return 1<<32 + uint64(of) + 1
+	}
+	return 1<<32 + uint64(of)
+}
+
+func (*network) Incarnation(lockstep.Rank) uint64 { return 1 }
 
 func (r gridRank) Call(ctx context.Context, to lockstep.Rank, request []byte) ([]byte, error) {
 	if r.calls.Add(1); slices.Contains(r.silent, int(to)) {
@@ -68,7 +79,7 @@ func (g *grid) run(t *testing.T) (took time.Duration) {
 			}
 			requests, handed := make([]Parcel, g.ranks), make([]int, g.ranks)
 			for to := range requests {
-				requests[to] = Parcel{to, fmt.Append([]byte{Lookup}, rank, to)}
+				requests[to] = Parcel{Rank: to, Data: fmt.Append([]byte{Lookup}, rank, to)}
 			}
 			asking.Go(func() {
 				if g.startOf != nil {
@@ -134,6 +145,13 @@ func TestBundlesAreGivenUpEvenIfNearlyNobodyAnswers(t *testing.T) {
 	}
 }
 
+func TestNothingIsTakenThroughACornerFromAWorkerThatIsKnownToBeReplaced(t *testing.T) {
+	g := &grid{ranks: 9, columns: 3, knownReplaced: map[int]int{0: 4}}
+	if g.run(t); g.singles.Load() != 2 {
+		t.Errorf("%d requests are left, and not one each way between the two", g.singles.Load())
+	}
+}
+
 func TestACornerIsNotGivenLargeReplies(t *testing.T) {
 	g := &grid{ranks: 12, columns: 6, padding: 2 * LargestMerged}
 	if g.run(t); g.singles.Load() != 12*11 {
@@ -142,7 +160,7 @@ func TestACornerIsNotGivenLargeReplies(t *testing.T) {
 }
 
 func TestAMalformedBundleIsAnError(t *testing.T) {
-	for _, data := range []string{"c", "c123456789", "c123456789\x01\x05ab", "m\x80", "m\x01\x00"} {
+	for _, data := range []string{"c", "c123456789", "c123456789\x01\x01\x05ab", "m\x80", "m\x01\x00"} {
 		if _, err := New(&network{}).Serve(t.Context(), 0, []byte(data)); err == nil {
 			t.Errorf("%q was answered", data)
 		}
