@@ -57,8 +57,9 @@ func (c *Coordinator) tellAhead(ctx context.Context, job wire.Job, objects []sto
 				return
 			}
 			raw.Authenticated()
+			came := time.Now()
 			polling.Lock()
-			for ctx.Err() == nil && store.ClientOf(ctx).IsThrottled() { // The worker would only be refused too.
+			for ctx.Err() == nil && time.Since(came) < planningInterval && store.ClientOf(ctx).IsThrottled() { // The worker would only be refused too.
 				time.Sleep(throttlePoll)
 			}
 			polling.Unlock()
