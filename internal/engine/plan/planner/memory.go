@@ -60,8 +60,14 @@ func (p *step) sizes(w work) plan.Sizes {
 		PlannedFor: memory,
 	}
 	z.Prefetch, z.Lookup, z.Directories = p.rooms()
-	if p.Combines && p.Outgrown > 0 { // A smaller combiner would make the partitions larger still.
+	switch {
+	case p.Combines && p.Outgrown > 0: // A smaller combiner would make the partitions larger still.
 		z.Combiner = p.firstLookupRoom() / 2
+	case p.joins(): // Any other step has no waves, and better uses for their room.
+	case isBare(p.spec.Probe) && p.divides():
+		z.Directories = min(z.Directories+z.Lookup, plan.MostDirectories)
+	default:
+		z.Combiner = z.Lookup
 	}
 	z.MatchRows, z.MatchBytes = plan.ChunkRows, z.BatchBytes
 	if !p.keepsOrder(w.plan) {
