@@ -111,6 +111,7 @@ Each says what was true when it was written. [docs/](../docs) says what is true 
 - [sorting](sorting.md): places that stay even between samples, for hot keys and long ones too.
 - [drawn-queries](drawn-queries.md): tables that really spill without a hook, and the errors that only Lockstep meets.
 - [partitioned-output](partitioned-output.md): one encoder for all partitions, and a rank's files count together or not at all.
+- [even-writing](even-writing.md): where matches cluster, each rank gets dense and sparse rows, and the busiest writes 1.01 to 1.13 times the mean.
 - [guards](guards.md): counts that every join keeps decide `--expect` and `--min-matched`; a job with other guards is another job.
 - [computed-keys](computed-keys.md): `--on` takes SQL, and every spelling that named columns still does.
 - [runaway-jobs](runaway-jobs.md): the textbook's estimate is 1,700 times too high on the main job's keys; the coordinator enforces what no sample shows.
