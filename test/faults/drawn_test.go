@@ -30,6 +30,7 @@ func drawnFaults() map[string]scenario {
 	all := map[string]scenario{}
 	for seed := *firstSeed; seed < *firstSeed+*drawnRuns; seed++ {
 		all[fmt.Sprint("drawn-", seed)] = drawJob(seed)
+		all[fmt.Sprint("drawn-query-", seed)] = drawQuery(seed)
 		all[fmt.Sprint("drawn-spilled-", seed)] = drawSpill(seed)
 		if seed%2 == 0 {
 			all[fmt.Sprint("drawn-leftover-", seed)] = drawLeftover(seed)

@@ -284,7 +284,7 @@ func onNth(kind string, round, nth int, what string) string {
 
 func allScenarios() map[string]scenario {
 	all := map[string]scenario{}
-	for _, group := range []map[string]scenario{workerFaults, networkFaults, coordinatorFaults(), wholeJobFaults, storeFaults, stragglerFaults, platformFaults(), planFaults(), combinedFaults(), lastingFaults(), kindFaults(), fetchFaults(), drawnFaults(), spareFaults(), leftoverFaults(), bucketFaults(), copyFaults(), limitFaults(), spillFaults()} {
+	for _, group := range []map[string]scenario{workerFaults, networkFaults, coordinatorFaults(), wholeJobFaults, storeFaults, stragglerFaults, platformFaults(), planFaults(), combinedFaults(), lastingFaults(), kindFaults(), fetchFaults(), drawnFaults(), spareFaults(), leftoverFaults(), bucketFaults(), copyFaults(), limitFaults(), queryFaults(), spillFaults()} {
 		maps.Copy(all, group)
 	}
 	return all
