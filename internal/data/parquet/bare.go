@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"math"
+	"slices"
 	"unsafe"
 
 	"github.com/parquet-go/parquet-go/format"
@@ -71,23 +72,23 @@ func OpenBare(s store.Store, o store.Object, schema *columnar.Schema, index []by
 	in := mem.Cursor{Rest: index}
 	codec, required := format.CompressionCodec(in.Number()), in.Take(len(schema.Fields))
 	f := &File{store: s, object: o, Schema: schema.Requiring(func(field int) bool { return !in.Failed && required[field] == 1 })}
-	for range f.Schema.Leaves {
-		f.extents = append(f.extents, extent{valued: true, uncounted: true, least: math.MinInt64, most: math.MaxInt64})
-	}
 	var at int64
 	for len(in.Rest) > 0 && !in.Failed {
-		g := Group{First: f.Rows, Rows: in.Number(), Offset: at, chunks: make([]chunk, len(f.Schema.Leaves))}
-		for i := range g.chunks {
-			c := chunk{span: span{at, at + in.Number()}, codec: codec, expanded: in.Number(), slots: g.Rows + in.Number()}
-			c.summary = ChunkSummary{Bytes: c.size(), Size: in.Number(), Encoded: c.expanded, least: math.MinInt64, greatest: math.MaxInt64}
+		g, chunks := Group{First: f.Rows, Rows: in.Number(), Offset: at}, make([]chunk, len(f.Schema.Leaves))
+		for i := range chunks {
+			c := chunk{span: span{at, at + in.Number()}, codec: codec}
+			expanded := in.Number()
+			c.slots = g.Rows + in.Number()
+			c.summary = ChunkSummary{Bytes: c.size(), Size: in.Number(), Encoded: expanded, least: math.MinInt64, greatest: math.MaxInt64}
 			c.statistics = statistics{nulls: f.Schema.Leaves[i].MaxDef > 0, values: true}
-			g.chunks[i], g.Size, at = c, g.Size+c.summary.Size, c.to
+			chunks[i], g.Size, at = c, g.Size+c.summary.Size, c.to
 		}
-		g.End, g.Bytes = at, at-g.Offset
-		f.Groups, f.Rows, f.Footprint = append(f.Groups, g), f.Rows+g.Rows, f.Footprint+int64(len(g.chunks))*int64(unsafe.Sizeof(chunk{}))
+		g.End, g.Bytes, g.chunks = at, at-g.Offset, packChunks(chunks)
+		f.Groups, f.Rows, f.Footprint = append(f.Groups, g), f.Rows+g.Rows, f.Footprint+int64(len(chunks))*int64(unsafe.Sizeof(chunk{}))
 	}
 	if in.Failed || at != o.Size {
 		return nil, f.explain(errors.New("its index does not suit its schema"))
 	}
+	f.setExtents(slices.Repeat([]extent{{valued: true, uncounted: true, least: math.MinInt64, most: math.MaxInt64}}, len(f.Schema.Leaves)))
 	return f, nil
 }

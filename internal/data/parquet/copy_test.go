@@ -8,6 +8,7 @@ import (
 	"io"
 	"math"
 	"math/rand/v2"
+	"reflect"
 	"slices"
 	"testing"
 
@@ -83,7 +84,7 @@ func TestACopiedChunkHasTheRowsAndStatisticsOfAnEncodedOne(t *testing.T) {
 		from := r.Int64N(rows) // which goes by the index of pages
 		ct.SameRows(t, readRows(t, got, 0, rows, ReadOptions{}), ct.Spell(b)[:rows])
 		ct.SameRows(t, readRows(t, got, from, rows, ReadOptions{Window: 1, Waste: 1}), ct.Spell(b)[from:rows])
-		if len(got.Groups) == 1 && !slices.EqualFunc(got.Groups[0].chunks, f.Groups[0].chunks, func(a, b chunk) bool { return a.statistics == b.statistics }) {
+		if len(got.Groups) == 1 && !slices.EqualFunc(chunksOf(got.Groups[0]), chunksOf(f.Groups[0]), func(a, b chunk) bool { return reflect.DeepEqual(a.statistics, b.statistics) }) {
 			t.Fatalf("the statistics differ, with %v copied", copied)
 		}
 	}
@@ -152,7 +153,7 @@ func TestADamagedChunkIsNotPassedOn(t *testing.T) {
 	s, b := fourColumns(false, 8)
 	data := write(t, s, WriteOptions{Plain: true}, b)
 	f := open(t, data)
-	data[f.Groups[0].chunks[1].to-1]++
+	data[f.Groups[0].chunk(1).to-1]++
 	out, copied, err := passage{slack: 0.02}.run(t, f)
 	if _, corrupt := errors.AsType[*CorruptError](err); !corrupt || len(out) > len(magic) || !slices.Contains(copied, "random") {
 		t.Errorf("with %v copied, %d bytes are written, and the error is %v", copied, len(out), err)

@@ -45,7 +45,7 @@ func TestAFlippedBitInOurPagesNeverChangesARow(t *testing.T) {
 	s := columnar.Flat(columnar.Spec{Name: "n", Kind: columnar.Int, Width: 8, Nullable: true}, columnar.Spec{Name: "s", Kind: columnar.String, Nullable: true})
 	b := ct.RandomBatch(r, s, 60)
 	data, want := write(t, s, WriteOptions{}, b), ct.Spell(b)
-	for _, c := range open(t, data).Groups[0].chunks {
+	for _, c := range chunksOf(open(t, data).Groups[0]) {
 		in := pageStream{view: data[c.from:c.to]}
 		for !in.ended() {
 			h, _, err := in.header()
@@ -68,7 +68,7 @@ func TestAFlippedBitInOurPagesNeverChangesARow(t *testing.T) {
 // withoutChecksums lets damage through to the decoders.
 func withoutChecksums(t testing.TB, data []byte) []byte {
 	for _, g := range open(t, data).Groups {
-		for _, c := range g.chunks {
+		for _, c := range chunksOf(g) {
 			for in := (pageStream{view: data[c.from:c.to]}); !in.ended(); {
 				header := in.view
 				h, _, err := in.header()
@@ -141,7 +141,7 @@ func FuzzFile(f *testing.F) {
 // Columns that slip against each other would give wrong rows, which is worse than none.
 func TestAMiscountedPageIsNoticed(t *testing.T) {
 	data := numbered(t, 500_000)
-	c := open(t, data).Groups[0].chunks[0]
+	c := open(t, data).Groups[0].chunk(0)
 	in := pageStream{view: data[c.from:c.to]}
 	for page := range 3 {
 		at := in.view

@@ -43,16 +43,12 @@ func (e *extent) add(m *meta.ColumnMetaData) {
 	}
 	switch {
 	case low == nil:
-	case e.low.value == nil: // Copies, or they keep a whole footer alive.
-		e.low, e.high = bound{bytes.Clone(low), s.MinIsExact}, bound{bytes.Clone(high), s.MaxIsExact}
+	case e.low.value == nil:
+		e.low, e.high = bound{low, s.MinIsExact}, bound{high, s.MaxIsExact}
 	case !bytes.Equal(low, e.low.value) || !bytes.Equal(high, e.high.value):
 		e.varies = true
 	}
-	least := integerBound(low, m.Type, math.MinInt64)
-	most := integerBound(high, m.Type, math.MaxInt64)
-	if most < least { // It is unsigned, and too large for a signed integer.
-		most = math.MaxInt64
-	}
+	least, most := integerBounds(low, high, m.Type)
 	if !e.valued || most > e.most {
 		e.most = most
 	}
@@ -61,35 +57,43 @@ func (e *extent) add(m *meta.ColumnMetaData) {
 	}
 }
 
+func integerBounds(low, high []byte, physical format.Type) (least, most int64) {
+	least, most = integerBound(low, physical, math.MinInt64), integerBound(high, physical, math.MaxInt64)
+	if most < least { // It is unsigned, and too large for a signed integer.
+		most = math.MaxInt64
+	}
+	return least, most
+}
+
 // HasNulls reports whether the footer shows a NULL in a flat field, and whether it shows enough to tell.
 func (f *File) HasNulls(field int) (has, known bool) {
 	leaf := f.Schema.Fields[field].First
 	if f.Schema.Leaves[leaf].MaxDef == 0 {
 		return false, true
 	}
-	return f.extents[leaf].nulls, !f.extents[leaf].uncounted
+	return f.extent(leaf).nulls, !f.extent(leaf).uncounted
 }
 
 // AllNull reports whether the footer shows that a field is NULL in every row.
 func (f *File) AllNull(field int) bool {
 	column := f.Schema.Fields[field]
-	return f.Rows == 0 || !column.Nested && f.Schema.Leaves[column.First].MaxDef > 0 && !f.extents[column.First].valued
+	return f.Rows == 0 || !column.Nested && f.Schema.Leaves[column.First].MaxDef > 0 && !f.extent(column.First).valued
 }
 
 // NoValues reports whether the footer shows that a leaf has none. Writers differ
 // on what they count as NULL in a nested column, so the count alone is not believed.
-func (f *File) NoValues(leaf int) bool { return !f.extents[leaf].valued && !f.extents[leaf].bounded }
+func (f *File) NoValues(leaf int) bool { return !f.extent(leaf).valued && !f.extent(leaf).bounded }
 
 // MayBeBelow reports whether the footer leaves it open that a leaf of signed
 // integers, dates or times has a value below limit.
 func (f *File) MayBeBelow(leaf int, limit int64) bool {
-	return f.extents[leaf].valued && f.extents[leaf].least < limit
+	return f.extent(leaf).valued && f.extent(leaf).least < limit
 }
 
 // IsWithin reports whether the footer shows that a leaf of integers has no value outside of low to high.
 // For an unsigned leaf, low must not be negative.
 func (f *File) IsWithin(leaf int, low, high int64) bool {
-	e := &f.extents[leaf]
+	e := f.extent(leaf)
 	return f.NoValues(leaf) || e.valued && low <= e.least && e.most <= high
 }
 
@@ -98,7 +102,7 @@ func (f *File) IsWithin(leaf int, low, high int64) bool {
 // a string or a boolean, or of a date, an integer or a double in little-endian order.
 func (f *File) MayBeConstant(field int, value []byte) bool {
 	leaf := f.Schema.Fields[field].First
-	e, physical := &f.extents[leaf], f.Schema.Leaves[leaf].Physical
+	e, physical := f.extent(leaf), f.Schema.Leaves[leaf].Physical
 	hasNulls, counted := f.HasNulls(field)
 	switch {
 	case f.AllNull(field):
@@ -133,7 +137,7 @@ func floatBound(b []byte) float64 {
 // Varies reports whether the footer shows two values, or a value and a NULL, in a flat field that is stored as integers.
 func (f *File) Varies(field int) bool {
 	leaf := f.Schema.Fields[field].First
-	e, physical := &f.extents[leaf], f.Schema.Leaves[leaf].Physical
+	e, physical := f.extent(leaf), f.Schema.Leaves[leaf].Physical
 	return (physical == format.Int32 || physical == format.Int64) && (e.nulls && e.bounded || e.varies || e.high.value != nil && !bytes.Equal(e.low.value, e.high.value))
 }
 

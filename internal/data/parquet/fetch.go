@@ -90,8 +90,8 @@ func (p *part) release() {
 
 func (f *fetcher) startPart(group int) future[*part] {
 	return start(&f.running, func() (*part, error) {
-		chunks := f.file.Groups[group].chunks
-		if !slices.ContainsFunc(f.leaves, func(leaf int) bool { return !f.file.holds(chunks[leaf].span) }) {
+		g := &f.file.Groups[group]
+		if !slices.ContainsFunc(f.leaves, func(leaf int) bool { return !f.file.holds(g.chunk(leaf).span) }) {
 			return &part{end: group + 1, blocks: f.file.held, held: true}, nil
 		}
 		whole, end := f.wholeGroups(group)
@@ -119,7 +119,7 @@ func (f *fetcher) runs(groups []Group) (runs []response) {
 	var chunks []span
 	for _, g := range groups {
 		for _, leaf := range f.leaves {
-			chunks = append(chunks, g.chunks[leaf].span)
+			chunks = append(chunks, g.chunk(leaf).span)
 		}
 	}
 	slices.SortFunc(chunks, func(a, b span) int { return cmp.Compare(a.from, b.from) })
@@ -139,7 +139,7 @@ func (f *fetcher) runs(groups []Group) (runs []response) {
 // wanted returns the rows to be read, counted from the start of g, and the bytes in the chosen columns.
 func (f *fetcher) wanted(g *Group) (from, to, bytes int64) {
 	for _, leaf := range f.leaves {
-		bytes += g.chunks[leaf].size()
+		bytes += g.chunk(leaf).size()
 	}
 	return max(f.from-g.First, 0), min(f.to-g.First, g.Rows), bytes
 }
@@ -156,7 +156,7 @@ func (f *fetcher) wholeGroups(group int) (whole span, end int) {
 	for end = group; end < len(groups) && groups[end].First < f.to; end++ {
 		g, wider := &groups[end], whole
 		for _, leaf := range f.leaves {
-			wider = wider.cover(g.chunks[leaf].span)
+			wider = wider.cover(g.chunk(leaf).span)
 		}
 		from, to, bytes := f.wanted(g)
 		useful += g.portion(bytes, to-from)
@@ -184,7 +184,7 @@ func (f *fetcher) streamGroup(group int) (*part, error) {
 	var columns errgroup.Group
 	columns.SetLimit(columnsAtOnce)
 	for i, leaf := range f.leaves {
-		c := &g.chunks[leaf]
+		c := new(g.chunk(leaf))
 		s := &pageStream{fetcher: f, spans: []span{c.span}}
 		s.window = max(f.least, f.window/int64(2*len(f.leaves)), int64(float64(f.window)*float64(c.size())/float64(bytes)))
 		p.streams[i] = s
@@ -212,7 +212,7 @@ func (f *fetcher) pageIndexes(g *Group, rows int64) ([][]format.PageLocation, er
 	indexes := make([][]format.PageLocation, len(f.leaves))
 	var all span
 	for _, leaf := range f.leaves {
-		if index := g.chunks[leaf].index; index.size() > 0 {
+		if index := g.chunk(leaf).index; index.size() > 0 {
 			all = all.cover(index)
 		}
 	}
@@ -225,7 +225,7 @@ func (f *fetcher) pageIndexes(g *Group, rows int64) ([][]format.PageLocation, er
 	}
 	defer mem.Put(data)
 	for i, leaf := range f.leaves {
-		c := &g.chunks[leaf]
+		c := new(g.chunk(leaf))
 		if c.index.size() == 0 {
 			continue
 		}

@@ -1,15 +1,12 @@
 package parquet
 
 import (
-	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"math"
 	"slices"
-	"strings"
-	"sync/atomic"
+	"unique"
 	"unsafe"
 
 	"github.com/parquet-go/parquet-go/format"
@@ -27,8 +24,6 @@ const (
 	encryptedMagic = "PARE"
 	trailerSize    = 8 // the footer's length, and the magic
 	maxFooter      = 256 << 20
-	// The bytes that are fetched in the hope that they hold the footer.
-	leastGuess, firstGuess, mostGuess = 8 << 10, 64 << 10, 512 << 10
 )
 
 // CorruptError says that a file is not valid Parquet, or uses a part of the
@@ -59,11 +54,12 @@ type File struct {
 	Metadata map[string]string
 	// Writer is the program that wrote the file, in its own words.
 	Writer string
-	// Footprint is about the memory that f holds. While it was opened, its footer's FooterBytes were held too.
+	// Footprint is the memory that f would hold unpacked, which leaves room for reading it. While it was opened, its footer's FooterBytes were held too.
 	Footprint, FooterBytes int64
 
-	extents []extent   // by leaf
-	held    []response // see Hold
+	extents records
+	blanks  unique.Handle[string] // says which leaves have no values, and how that is known
+	held    []response            // see Hold
 	store   store.Store
 	object  store.Object
 }
@@ -76,7 +72,7 @@ type Group struct {
 	Bytes       int64 // in the file
 	Size        int64 // in batches: an estimate, which can be low for strings in a dictionary
 
-	chunks []chunk // one for each leaf
+	chunks records
 }
 
 // chunk is one column of a row group.
@@ -85,6 +81,7 @@ type chunk struct {
 	index      span // of the page offsets, if any
 	codec      format.CompressionCodec
 	slots      int64
+	physical   format.Type
 	expanded   int64 // bytes in all its pages, at most
 	summary    ChunkSummary
 	statistics statistics
@@ -110,20 +107,6 @@ func Open(ctx context.Context, s store.Store, o store.Object) (*File, error) {
 	return new(Series).Open(ctx, s, o)
 }
 
-// A Series opens files that are alike. It fetches a little more of each than the largest footer so
-// far, so thousands of small footers take few bytes, and large ones one request each.
-// Goroutines may share it.
-type Series struct{ largest atomic.Int64 }
-
-// Open reads a file's footer.
-func (series *Series) Open(ctx context.Context, s store.Store, o store.Object) (*File, error) {
-	f := &File{store: s, object: o}
-	if err := f.readFooter(ctx, series); err != nil {
-		return nil, f.explain(err)
-	}
-	return f, nil
-}
-
 // In returns a copy of f that reads from another store, which must have the same object.
 func (f *File) In(s store.Store) *File {
 	moved := *f
@@ -145,10 +128,6 @@ func (f *File) Hold(offset int64, data []byte) {
 
 func (f *File) holds(s span) bool {
 	return slices.ContainsFunc(f.held, func(r response) bool { return r.holds(s) })
-}
-
-func (series *Series) guess() int64 {
-	return min(max(cmp.Or(series.largest.Load()*5/4, firstGuess), leastGuess), mostGuess)
 }
 
 // URL returns the file's name for people.
@@ -189,6 +168,10 @@ func (f *File) explain(err error) error {
 // fetch returns a span's bytes in a buffer from mem.Get.
 func (f *File) fetch(ctx context.Context, s span) ([]byte, error) {
 	b := mem.Get(int(s.size()))
+	if f.holds(s) {
+		copy(b, f.held[0].data[s.from-f.held[0].from:])
+		return b, nil
+	}
 	if err := f.store.ReadAt(ctx, f.object, b, s.from); err != nil {
 		return nil, fetchError{err}
 	}
@@ -200,7 +183,8 @@ func (f *File) readFooter(ctx context.Context, series *Series) error {
 	if end <= int64(len(magic)) {
 		return fmt.Errorf("it has only %d bytes", f.object.Size)
 	}
-	tail, err := f.fetch(ctx, span{max(0, f.object.Size-series.guess()), f.object.Size})
+	// The magic at the start is left out, so whoever has loaded the row groups of a small file has all of this.
+	tail, err := f.fetch(ctx, span{max(int64(len(magic)), f.object.Size-series.guess()), f.object.Size})
 	if err != nil {
 		return err
 	}
@@ -232,21 +216,18 @@ func (f *File) readFooter(ctx context.Context, series *Series) error {
 	if err != nil {
 		return fmt.Errorf("in its footer, %w", err)
 	}
-	f.Schema, err = columnar.NewSchema(footer.Schema)
+	f.Schema, err = series.schemaOf(&footer)
 	if err != nil {
 		return err
 	}
-	f.Metadata, f.extents = map[string]string{}, make([]extent, len(f.Schema.Leaves))
-	for _, entry := range footer.Metadata {
-		f.Metadata[strings.Clone(entry.Key)] = strings.Clone(entry.Value) // or they keep a whole footer alive
-	}
-	f.Writer = strings.Clone(footer.CreatedBy)
+	f.Metadata, f.Writer = series.metadataOf(&footer), series.text(footer.CreatedBy)
+	extents := make([]extent, len(f.Schema.Leaves))
 	f.FooterBytes, f.Footprint = length, int64(len(rest))
 	for i, encoded := range groups {
 		var group meta.RowGroup
 		_, err := safethrift.Decode(encoded, &group)
 		if err == nil {
-			err = f.addGroup(&group, span{int64(len(magic)), end - length}, footer.CreatedBy)
+			err = f.addGroup(&group, extents, span{int64(len(magic)), end - length}, footer.CreatedBy)
 		}
 		if err != nil {
 			return fmt.Errorf("in row group %d, %w", i, err)
@@ -255,6 +236,7 @@ func (f *File) readFooter(ctx context.Context, series *Series) error {
 	if f.Rows != footer.NumRows && footer.NumRows != 0 { // an early writer left it at 0
 		return fmt.Errorf("it claims %d rows but its row groups hold %d", footer.NumRows, f.Rows)
 	}
+	f.setExtents(extents)
 	return nil
 }
 
@@ -279,26 +261,27 @@ func mendRepetitions(schema []format.SchemaElement, footer []byte) error {
 	return nil
 }
 
-func (f *File) addGroup(rg *meta.RowGroup, body span, writer string) error {
+func (f *File) addGroup(rg *meta.RowGroup, extents []extent, body span, writer string) error {
 	if rg.NumRows == 0 {
 		return nil
 	}
 	if rg.NumRows < 0 || rg.NumRows > 1<<40 || len(rg.Columns) != len(f.Schema.Leaves) {
 		return fmt.Errorf("there are %d rows of %d columns", rg.NumRows, len(rg.Columns))
 	}
-	g := Group{First: f.Rows, Rows: rg.NumRows, Offset: body.to, End: f.object.Size, chunks: make([]chunk, len(rg.Columns))}
+	g, chunks := Group{First: f.Rows, Rows: rg.NumRows, Offset: body.to, End: f.object.Size}, make([]chunk, len(rg.Columns))
 	for i := range rg.Columns {
 		leaf := &f.Schema.Leaves[i]
 		c, err := newChunk(&rg.Columns[i], leaf, g.Rows, body)
 		if err != nil {
 			return fmt.Errorf("column %q %w", leaf.Name(), err)
 		}
-		f.extents[i].add(&rg.Columns[i].MetaData)
+		extents[i].add(&rg.Columns[i].MetaData)
 		c.summary, c.statistics = summarize(&rg.Columns[i].MetaData, leaf, g.Rows), newStatistics(&rg.Columns[i].MetaData, leaf, writer)
-		f.Footprint += int64(unsafe.Sizeof(c)) + int64(len(c.statistics.bounds))
+		f.Footprint += int64(unsafe.Sizeof(c)) + int64(len(c.statistics.least)+len(c.statistics.greatest))
 		g.Offset = min(g.Offset, c.from)
-		g.chunks[i], g.Bytes, g.Size = c, g.Bytes+c.size(), g.Size+c.summary.Size
+		chunks[i], g.Bytes, g.Size = c, g.Bytes+c.size(), g.Size+c.summary.Size
 	}
+	g.chunks = packChunks(chunks)
 	if n := len(f.Groups); n > 0 {
 		f.Groups[n-1].End = g.Offset
 	}
@@ -312,10 +295,7 @@ func newChunk(cc *meta.ColumnChunk, leaf *columnar.Leaf, rows int64, body span) 
 	if m.DictionaryPageOffset > 0 {
 		from = min(from, m.DictionaryPageOffset)
 	}
-	c := chunk{span: span{from, from + m.TotalCompressedSize}, codec: m.Codec, slots: m.NumValues, expanded: m.TotalUncompressedSize}
-	if c.expanded == 0 { // some writers do not count it
-		c.expanded = math.MaxInt64
-	}
+	c := chunk{span: span{from, from + m.TotalCompressedSize}, codec: m.Codec, slots: m.NumValues, physical: m.Type}
 	index := (span{cc.OffsetIndexOffset, cc.OffsetIndexOffset + int64(cc.OffsetIndexLength)})
 	if body.holds(index) {
 		c.index = index

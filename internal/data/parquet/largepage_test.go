@@ -34,7 +34,7 @@ func largePages(t *testing.T, codec compress.Codec) []byte {
 	}
 	var out bytes.Buffer
 	ct.Check(t, parquetgo.Write(&out, rows, parquetgo.Compression(codec), parquetgo.DataPageVersion(1), parquetgo.PageBufferSize(1<<26)))
-	for _, c := range open(t, out.Bytes()).Groups[0].chunks {
+	for _, c := range chunksOf(open(t, out.Bytes()).Groups[0]) {
 		var h format.PageHeader
 		page := out.Bytes()[c.from:]
 		_, err := safethrift.Decode(page, &h)

@@ -3,6 +3,7 @@ package parquet
 import (
 	"bytes"
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
@@ -97,10 +98,10 @@ func checkRanges(t *testing.T, r *rand.Rand, f *File, want []string) {
 	for range 4 {
 		from := r.Int64N(f.Rows + 1)
 		to := from + r.Int64N(f.Rows-from+1)
-		for _, g := range f.Groups {
-			for i := range g.chunks {
+		for g := range f.Groups {
+			for i := range f.Schema.Leaves {
 				if r.IntN(3) == 0 {
-					g.chunks[i].index = span{}
+					forgetIndex(&f.Groups[g], i)
 				}
 			}
 		}
@@ -149,9 +150,9 @@ func TestASliceOfALargeRowGroupFetchesLittle(t *testing.T) {
 		m := &memoryStore{data: data}
 		f, err := m.open()
 		ct.Check(t, err)
-		for i := range f.Groups[0].chunks {
+		for i := range f.Schema.Leaves {
 			if !indexed {
-				f.Groups[0].chunks[i].index = span{}
+				forgetIndex(&f.Groups[0], i)
 			}
 		}
 		next := int64(800_000)
@@ -269,7 +270,7 @@ func TestRowsThatSpanPages(t *testing.T) {
 	groups.rows = b.Rows()
 	ct.Check(t, w.Close())
 	f, want := open(t, out.Bytes()), ct.Spell(b)
-	f.Groups[0].chunks[0].index = span{}
+	forgetIndex(&f.Groups[0], 0)
 	for from := range f.Rows {
 		to := min(from+9, f.Rows)
 		ct.SameRows(t, readRows(t, f, from, to, ReadOptions{BatchRows: 4}), want[from:to])
@@ -304,4 +305,18 @@ func TestSchemasSurviveMarshalling(t *testing.T) {
 	if !reflect.DeepEqual(s, again) {
 		t.Errorf("%v became %v", s, again)
 	}
+}
+
+func chunksOf(g Group) (chunks []chunk) {
+	for leaf := range int(binary.LittleEndian.Uint32(g.chunks)) / offsetSize {
+		chunks = append(chunks, g.chunk(leaf))
+	}
+	return chunks
+}
+
+// forgetIndex makes it seem that a chunk has no index of its pages.
+func forgetIndex(g *Group, leaf int) {
+	chunks := chunksOf(*g)
+	chunks[leaf].index = span{}
+	g.chunks = packChunks(chunks)
 }

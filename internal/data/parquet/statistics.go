@@ -20,9 +20,8 @@ type Bounds struct {
 
 // statistics are those of a chunk that can be trusted.
 type statistics struct {
-	nulls, values bool
-	bounds        string // the least value and then the greatest, if they are known
-	middle        int32
+	nulls, values   bool
+	least, greatest []byte // nil unless both are known
 }
 
 // Longer bounds would take too much memory in a table of many row groups.
@@ -47,7 +46,7 @@ func newStatistics(m *meta.ColumnMetaData, leaf *columnar.Leaf, writer string) s
 	case leaf.Unit > 0 && leaf.MaxDef == 0 && strings.HasPrefix(writer, "fastparquet"):
 		// pandas' NaT is then stored as the least integer, and is left out of the bounds.
 	default:
-		s.bounds, s.middle = string(least)+string(greatest), int32(len(least))
+		s.least, s.greatest = least, greatest
 	}
 	return s
 }
@@ -69,11 +68,11 @@ func (v *View) Bounds(field int) []Bounds {
 			if len(converter.Leaves) == 0 {
 				return 2, nil
 			}
-			s := g.chunks[converter.Leaves[0]].statistics
+			s := g.chunk(converter.Leaves[0]).statistics
 			all[i].Nulls, all[i].Values = s.nulls, s.values
-			if own.Reset(); s.bounds != "" {
-				own.Columns[0].AppendBytes([]byte(s.bounds[:s.middle]))
-				own.Columns[0].AppendBytes([]byte(s.bounds[s.middle:]))
+			if own.Reset(); s.greatest != nil {
+				own.Columns[0].AppendBytes(s.least)
+				own.Columns[0].AppendBytes(s.greatest)
 			}
 			return own.Rows(), nil
 		})

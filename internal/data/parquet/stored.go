@@ -21,7 +21,7 @@ func (v *View) MayCopy(g *Group, codec Codec) bool {
 		return false
 	}
 	for leaf := range v.Schema.Leaves {
-		if own, ok := v.conversion.Unchanged(leaf); ok && g.chunks[own].codec == codecs[cmp.Or(codec, Snappy)] {
+		if own, ok := v.conversion.Unchanged(leaf); ok && g.chunk(own).codec == codecs[cmp.Or(codec, Snappy)] {
 			return true
 		}
 	}
@@ -96,11 +96,11 @@ type storedPage struct {
 // leaf and codec. It reads only their headers, and leaves any damage for the reader to report.
 func (s *Stored) chunk(leaf int, as *columnar.Leaf, codec format.CompressionCodec) *storedChunk {
 	own, ok := s.view.conversion.Unchanged(leaf)
-	if !ok || !s.file.Schema.Leaves[own].HasPagesOf(as) || s.group.chunks[own].codec != codec {
+	if !ok || !s.file.Schema.Leaves[own].HasPagesOf(as) || s.group.chunk(own).codec != codec {
 		return nil
 	}
 	c := &storedChunk{leaf: own}
-	in := (&part{blocks: s.file.held}).stream(0, &s.group.chunks[own])
+	in := (&part{blocks: s.file.held}).stream(0, new(s.group.chunk(own)))
 	rows := int64(0)
 	for !in.ended() {
 		h, _, err := in.header()

@@ -23,7 +23,7 @@ type ChunkSummary struct {
 }
 
 // Summary returns the summary of a leaf.
-func (g Group) Summary(leaf int) ChunkSummary { return g.chunks[leaf].summary }
+func (g Group) Summary(leaf int) ChunkSummary { return g.chunk(leaf).summary }
 
 // Apart reports whether the statistics show all values of one chunk to be below those of the other.
 func (c ChunkSummary) Apart(other ChunkSummary) bool {
@@ -35,6 +35,13 @@ func summarize(m *meta.ColumnMetaData, leaf *columnar.Leaf, rows int64) ChunkSum
 		Bytes: m.TotalCompressedSize, Size: estimateSize(m, leaf, rows), Encoded: m.TotalUncompressedSize,
 		least: orderOf(m.Statistics.MinValue, m.Type, math.MinInt64), greatest: orderOf(m.Statistics.MaxValue, m.Type, math.MaxInt64),
 	}
+}
+
+// rangedByBounds returns c's summary with the range of its statistics, which is the one that it usually has.
+func (c *chunk) rangedByBounds() ChunkSummary {
+	s := c.summary
+	s.least, s.greatest = orderOf(c.statistics.least, c.physical, math.MinInt64), orderOf(c.statistics.greatest, c.physical, math.MaxInt64)
+	return s
 }
 
 // orderOf returns a number that sorts as a bound in the statistics does.

@@ -4,18 +4,22 @@ import (
 	"context"
 	"errors"
 	"io"
+	"slices"
 
 	"lockstep/internal/data/columnar"
 )
 
 // Union returns the schema of files that are read as one table. columnar.Unite has the rules.
 func Union(files []*File) (_ *columnar.Schema, conflicts []error, err error) {
-	parts := make([]columnar.TablePart, len(files))
-	for i, f := range files {
-		parts[i] = f.tablePart()
+	var parts []columnar.TablePart
+	for _, f := range slices.CompactFunc(slices.Clone(files), (*File).isLike) {
+		parts = append(parts, f.tablePart())
 	}
 	return columnar.Unite(parts)
 }
+
+// isLike reports whether two files of a Series are the same to a table's schema.
+func (f *File) isLike(other *File) bool { return f.Schema == other.Schema && f.blanks == other.blanks }
 
 func (f *File) tablePart() columnar.TablePart {
 	return columnar.TablePart{Name: f.URL(), Schema: f.Schema, AllNull: f.AllNull, NoValues: f.NoValues}
@@ -42,6 +46,14 @@ func (f *File) View(s *columnar.Schema, constants map[int][]byte) (*View, error)
 	return &View{File: f, Schema: s, conversion: conversion}, nil
 }
 
+// Of returns the same view of another file, with the same constants, or nil unless that file is like v's.
+func (v *View) Of(f *File) *View {
+	if !f.isLike(v.File) {
+		return nil
+	}
+	return &View{File: f, Schema: v.Schema, conversion: v.conversion, partial: v.partial}
+}
+
 // Select returns a view of some fields. Its readers fetch no byte of the others,
 // even where that would save requests.
 func (v *View) Select(fields ...int) *View {
@@ -60,7 +72,8 @@ func (v *View) Members(paths [][]int) *View {
 // Weigh returns the part of a row group's Bytes and Size that the view reads.
 func (v *View) Weigh(g *Group) (bytes, size int64) {
 	for leaf := range v.conversion.FileLeaves {
-		bytes, size = bytes+g.chunks[leaf].size(), size+g.chunks[leaf].summary.Size
+		c := g.Summary(leaf)
+		bytes, size = bytes+c.Bytes, size+c.Size
 	}
 	return bytes, size
 }

@@ -225,7 +225,7 @@ func TestEveryPageOfStringsUsesADictionary(t *testing.T) {
 		data := write(t, s, WriteOptions{GroupBytes: groupBytes}, b)
 		ct.SameRows(t, readRows(t, open(t, data), 0, int64(b.Rows()), ReadOptions{}), ct.Spell(b))
 		for _, g := range open(t, data).Groups {
-			for _, c := range g.chunks {
+			for _, c := range chunksOf(g) {
 				for pages := data[c.from:c.to]; len(pages) > 0; {
 					var h format.PageHeader
 					n, err := safethrift.Decode(pages, &h)

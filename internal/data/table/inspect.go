@@ -8,7 +8,6 @@ import (
 	"path"
 	"slices"
 	"strings"
-	"sync"
 
 	"golang.org/x/sync/errgroup"
 
@@ -39,19 +38,23 @@ type Table struct {
 	SortedBy string
 	// Unique has the fields of strings that Peek found not to repeat.
 	Unique []int
+	// Sketched says that Sketch has made up most of its Files.
+	Sketched bool
 }
 
 // DataFile is a file of a table.
 type DataFile struct {
 	File
-	// Groups are those that have rows, and are not pruned. Their sizes count only the chosen fields.
+	// Groups are those that have rows, and are not pruned. Their sizes count only the chosen fields. They may be shared, so none is ever changed.
 	Groups []parquet.Group
 
 	footer *parquet.File
 }
 
 // Inspect reads the footers of the listed files, and refuses them unless they are what their writers committed.
-func Inspect(ctx context.Context, l *Listing) (*Table, error) {
+func Inspect(ctx context.Context, l *Listing) (*Table, error) { return l.inspect(ctx, l.Files) }
+
+func (l *Listing) inspect(ctx context.Context, listed []File) (*Table, error) {
 	opener := &Opener{footers: map[string]*footer{}}
 	// The records of commits are read meanwhile, so that they cost no time.
 	var committed *commits
@@ -60,13 +63,13 @@ func Inspect(ctx context.Context, l *Listing) (*Table, error) {
 		committed, err = l.readCommits(ctx, &opener.stores)
 		return err
 	})
-	footers, err := readFooters(ctx, &opener.stores, l.Files)
+	footers, err := readFooters(ctx, &opener.stores, listed)
 	if err := cmp.Or(records.Wait(), err); err != nil {
 		return nil, err
 	}
 	t := &Table{Opener: opener, Source: l.Source}
-	var files []File
-	for i, f := range l.Files {
+	files := make([]File, 0, len(listed))
+	for i, f := range listed {
 		if footers[i] == nil {
 			t.Skipped = append(t.Skipped, Skipped{f.URL, 1, NotParquet})
 		} else {
@@ -113,11 +116,9 @@ func Inspect(ctx context.Context, l *Listing) (*Table, error) {
 		t.Columns[t.Schema.Find(field.Name)].guessed = columnar.Flat(l.declared.typed...).Find(field.Name) < 0
 	}
 
+	t.Files = make([]DataFile, 0, len(files))
 	for i, f := range files {
-		t.Files, t.Rows = append(t.Files, DataFile{f, slices.Clone(footers[i].Groups), footers[i]}), t.Rows+footers[i].Rows
-		for _, g := range footers[i].Groups {
-			t.Bytes += float64(g.Size)
-		}
+		t.add(DataFile{f, footers[i].Groups, footers[i]})
 		opener.footers[f.URL] = &footer{file: footers[i]}
 	}
 	for _, p := range l.above {
@@ -126,6 +127,13 @@ func Inspect(ctx context.Context, l *Listing) (*Table, error) {
 		}
 	}
 	return t, nil
+}
+
+func (t *Table) add(f DataFile) {
+	t.Files = append(t.Files, f)
+	for _, g := range f.Groups {
+		t.Rows, t.Bytes = t.Rows+g.Rows, t.Bytes+float64(g.Size)
+	}
 }
 
 // checkDistinct refuses a file that is reached twice, by one name or through a symbolic link.
@@ -158,48 +166,50 @@ func (t *Table) Choose(ctx context.Context, whole *columnar.Schema, fields []int
 	for _, field := range fields {
 		t.Columns = append(t.Columns, all[field])
 	}
-	for _, part := range t.Files {
-		v, err := t.Open(ctx, part.File)
-		if err != nil {
-			return err
-		}
+	return t.eachView(ctx, func(part *DataFile, v *parquet.View) {
+		part.Groups = slices.Clone(part.Groups)
 		for i := range part.Groups {
 			g := &part.Groups[i]
 			bytes, size := v.Weigh(g)
 			g.Bytes, g.Size = bytes, max(size, g.Rows) // a partition column is in no file
 			t.Bytes += float64(g.Size)
 		}
+	})
+}
+
+// eachView calls do for each file in turn. Working a view out takes far longer than reading its statistics, so neighbours that are alike share that.
+func (t *Table) eachView(ctx context.Context, do func(*DataFile, *parquet.View)) (err error) {
+	var v *parquet.View
+	for i := range t.Files {
+		f := &t.Files[i]
+		if i > 0 {
+			v = v.Of(f.footer)
+		}
+		if v == nil || !slices.Equal(f.Partition, t.Files[i-1].Partition) {
+			if v, err = t.view(f.footer, f.File); err != nil {
+				return err
+			}
+		}
+		do(f, v)
 	}
-	return nil
+	return ctx.Err()
 }
 
 // readFooters returns each file's footer, or nil if it is not Parquet.
 func readFooters(ctx context.Context, s *stores, files []File) ([]*parquet.File, error) {
 	footers := make([]*parquet.File, len(files))
-	var schemas schemaPool
 	var series parquet.Series
 	// All that are under way are refused if the store's limit is reached, so no more are than it takes to be quick.
-	const turns, least = 8, 24
+	const turns, least = 4, 24
 	reads, readCtx := errgroup.WithContext(ctx)
 	reads.SetLimit(min(max(len(files)/turns, least), requestsAtOnce))
 	for i := 0; i < len(files) && readCtx.Err() == nil; i++ {
 		reads.Go(func() (err error) {
 			footers[i], err = readFooter(readCtx, s, &series, files[i])
-			if footers[i] != nil {
-				footers[i].Schema = schemas.share(footers[i].Schema)
-			}
 			return err
 		})
 	}
 	return footers, errors.Join(reads.Wait(), ctx.Err())
-}
-
-// schemaPool lets the files that have equal schemas share one.
-type schemaPool struct{ sync.Map }
-
-func (p *schemaPool) share(s *columnar.Schema) *columnar.Schema {
-	first, _ := p.LoadOrStore(string(s.Marshal()), s)
-	return first.(*columnar.Schema)
 }
 
 func (f File) isMeantAsParquet() bool {
@@ -234,7 +244,7 @@ func (l *Listing) SkipOthers(ctx context.Context) error {
 	if err := reads.Wait(); err != nil {
 		return err
 	}
-	var files []File
+	files := make([]File, 0, len(l.Files))
 	var skipped []Skipped
 	for i, f := range l.Files {
 		if others[i] {

@@ -65,10 +65,11 @@ type File struct {
 // smallFile is twice what is fetched in the hope that it holds a footer.
 const smallFile = 128 << 10
 
+// IsTiny reports whether a file is too small to be worth a segment of a scan, or a row group of the output.
+func (f File) IsTiny() bool { return f.Size <= smallFile && f.Section == nil && !f.LargeFooter }
+
 // IsSmall reports whether a file is best fetched whole, in one request, whatever is wanted of it.
-func (f File) IsSmall() bool {
-	return f.Size <= smallFile && f.Section == nil && strings.HasPrefix(f.URL, "s3://")
-}
+func (f File) IsSmall() bool { return f.IsTiny() && strings.HasPrefix(f.URL, "s3://") }
 
 // Skipped is a file that is no part of a table, or a directory of such files.
 type Skipped struct {

@@ -36,8 +36,9 @@ type Column struct {
 	byNewSpark   bool // some file was written by newSpark or a later one
 	geo          map[string]any
 	sparkVersion string
-	orderedIn    string // a file in which it is an ordered categorical
-	files        int    // whose metadata was read
+	orderedIn    string      // a file in which it is an ordered categorical
+	files        int         // whose metadata was read
+	last         *statements // of the last of those
 }
 
 // assertions are by topic.
@@ -63,6 +64,11 @@ func (all assertions) add(topic string, c assertion) error {
 // says nothing, as to most readers.
 type parsedFooter struct {
 	*parquet.File
+	*statements
+}
+
+// statements are what a footer says whatever its values are. Files that are alike share them.
+type statements struct {
 	types  []columnar.Type
 	empty  map[*columnar.Leaf]bool // the leaves of nested fields that have no values
 	arrow  []arrow.Field           // by field, or nil
@@ -71,13 +77,18 @@ type parsedFooter struct {
 	geo    struct{ Columns map[string]map[string]any }
 }
 
-func parseFooter(f *parquet.File) *parsedFooter {
-	w := &parsedFooter{File: f, types: f.Schema.Types(), empty: map[*columnar.Leaf]bool{}}
+// parseFooter is given the footer before, if there is one.
+func parseFooter(f *parquet.File, last *parsedFooter) *parsedFooter {
+	empty := map[*columnar.Leaf]bool{}
 	for i := range f.Schema.Leaves {
 		if leaf := &f.Schema.Leaves[i]; len(leaf.Path) > 1 && f.Rows > 0 && f.NoValues(i) {
-			w.empty[leaf] = true
+			empty[leaf] = true
 		}
 	}
+	if last != nil && f.Schema == last.Schema && maps.Equal(f.Metadata, last.Metadata) && maps.Equal(empty, last.empty) {
+		return &parsedFooter{f, last.statements}
+	}
+	w := &parsedFooter{f, &statements{types: f.Schema.Types(), empty: empty}}
 	stated, _ := arrow.Decode(f.Metadata[arrow.Key])
 	if len(stated) == len(w.types) {
 		w.arrow = stated
@@ -102,19 +113,21 @@ func describe(schema, partitions *columnar.Schema, files []File, footers []*parq
 	}
 	fallbacks := map[*Column]statement{}
 	withRows, withoutNulls := 0, map[*Column]int{} // counts of files
+	var w *parsedFooter
+	placesOf := map[*columnar.Schema][]int{}
 	for i, footer := range footers {
-		w := parseFooter(footer)
-		if err := checkPandasIndex(w); err != nil {
-			return nil, err
+		w = parseFooter(footer, w)
+		err := checkPandasIndex(w)
+		if err == nil && placesOf[w.Schema] == nil {
+			placesOf[w.Schema], err = w.Schema.PlacesIn(schema)
 		}
-		places, err := footer.Schema.PlacesIn(schema)
 		if err != nil {
 			return nil, err
 		}
 		if footer.Rows > 0 {
 			withRows++
 		}
-		for field, place := range places {
+		for field, place := range placesOf[w.Schema] {
 			c, own := columns[place], footer.Schema.Fields[field]
 			if footer.Rows > 0 && !w.hasNulls(field) {
 				withoutNulls[c]++
@@ -156,13 +169,16 @@ func (w *parsedFooter) hasNulls(field int) bool {
 
 // read takes in what a file says of one of its fields.
 func (c *Column) read(w *parsedFooter, field int) error {
-	c.files++
+	c.files, c.large = c.files+1, c.large || w.hasLargeMembers(field)
+	if c.last == w.statements {
+		return c.readCalendar(w, field)
+	}
+	c.last = w.statements
 	var stated *arrow.Field
 	if w.arrow != nil {
 		stated, c.byArrow = &w.arrow[field], true
 	}
 	t := w.types[field]
-	c.large = c.large || w.hasLargeMembers(field)
 	return cmp.Or(c.readArrow(w, t, stated, ""), c.readPandas(w, t), c.readSpark(w, t), c.readCalendar(w, field), c.readGeo(w, t.Name))
 }
 

@@ -21,11 +21,13 @@ type Opener struct {
 	// Members, if there are any, are all that is read of some of its structs: see parquet.View.Members. Set them before Table.Choose.
 	Members [][]int
 
-	whole   *columnar.Schema
-	chosen  []int
-	stores  stores
-	mu      sync.Mutex
-	footers map[string]*footer // by URL
+	whole  *columnar.Schema
+	chosen []int
+	stores stores
+	mu     sync.Mutex
+	// footers are by URL. When they are many they become the older, so those that were just read ahead are not forgotten.
+	footers, older map[string]*footer
+	small          *parquet.Series
 }
 
 // NewOpener returns an Opener that reads some fields of a table, given in order.
@@ -73,6 +75,9 @@ func (o *Opener) footer(ctx context.Context, f File) (*parquet.File, error) {
 		holder, object, err := o.stores.object(ctx, f)
 		if err != nil {
 			return nil, err
+		}
+		if f.IsSmall() {
+			return o.seriesOf(f).OpenWhole(ctx, holder, object)
 		}
 		return parquet.Open(ctx, holder, object)
 	})
@@ -126,7 +131,7 @@ func (o *Opener) LoadEach(ctx context.Context, f File, edges []int64, each func(
 			return nil, filling.Wait()
 		})}
 		footer, err := known.get(func() (*parquet.File, error) {
-			footer, err := parquet.Open(ctx, loaded, object)
+			footer, err := o.seriesOf(f).Open(ctx, loaded, object)
 			if err != nil {
 				return nil, err
 			}
@@ -169,12 +174,27 @@ func (o *Opener) footerOf(f File) *footer {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	if o.footers[f.URL] == nil {
-		if o.footers == nil || len(o.footers) >= keptFooters || f.LargeFooter {
-			o.footers = map[string]*footer{}
+		known := cmp.Or(o.older[f.URL], new(footer))
+		if f.LargeFooter {
+			o.footers, o.older = map[string]*footer{}, nil
+		} else if o.footers == nil || len(o.footers) >= keptFooters/2 {
+			o.footers, o.older = map[string]*footer{}, o.footers
+			o.small = nil // It keeps all that it has seen.
 		}
-		o.footers[f.URL] = new(footer)
+		o.footers[f.URL] = known
 	}
 	return o.footers[f.URL]
+}
+
+// seriesOf lets small files share a schema, which may be larger than they are. Thousands are held at once.
+func (o *Opener) seriesOf(f File) *parquet.Series {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if !f.IsSmall() {
+		return new(parquet.Series)
+	}
+	o.small = cmp.Or(o.small, new(parquet.Series))
+	return o.small
 }
 
 // FitFooters marks the files whose footers are large for a worker with so much memory. It returns

@@ -3,6 +3,7 @@ package planner
 import (
 	"cmp"
 	"context"
+	"errors"
 	"maps"
 	"math"
 	"slices"
@@ -14,6 +15,7 @@ import (
 	"lockstep/internal/engine/plan"
 	"lockstep/internal/engine/skew"
 	"lockstep/internal/engine/split"
+	"lockstep/store"
 )
 
 // columnNote is a line of a dry run's note "schema", which lists the output's columns.
@@ -36,6 +38,10 @@ type stepNote struct {
 func (f Front) Forecast(ctx context.Context, s *lockstep.Saved) (lockstep.Forecast, error) {
 	s = new(*s)
 	j, root, err := f.begin(ctx, s)
+	if !s.Thorough && (err != nil && !errors.Is(err, store.ErrUnavailable) || err == nil && j.isSketchy()) { // Only all footers can tell.
+		s.Thorough = true
+		j, root, err = f.begin(ctx, s)
+	}
 	if err != nil {
 		return nil, lockstep.Refuse(err)
 	}
@@ -50,6 +56,17 @@ func (f Front) Forecast(ctx context.Context, s *lockstep.Saved) (lockstep.Foreca
 		s.Ranks = ranks
 		return j.forecast(root)
 	}, nil
+}
+
+// isSketchy reports whether a filter has left too little of a sketched table to go by.
+func (j *job) isSketchy() bool {
+	const prunedForEachKept = 16
+	for _, t := range j.Tables {
+		if t.in.Sketched && t.in.Pruned > prunedForEachKept*t.Rows {
+			return true
+		}
+	}
+	return false
 }
 
 func (j *job) forecast(root *flow.Node) (_ *lockstep.Work, err error) {

@@ -62,12 +62,16 @@ func (j *job) checkNames() error {
 	return nil
 }
 
-// Open reads the footers of some tables. It lists them first, unless List has.
+// Open reads the footers of some tables. It lists them first, unless List has. A forecast that is not Thorough gets sketches.
 func Open(ctx context.Context, s *lockstep.Saved, sources []table.Source) ([]*table.Table, error) {
 	tables := make([]*table.Table, len(sources))
 	listed, ok := s.Listing.([]*table.Listing)
 	if !ok {
 		listed = make([]*table.Listing, len(sources))
+	}
+	inspect := table.Sketch
+	if s.Thorough {
+		inspect = table.Inspect
 	}
 	looks, ctx := errgroup.WithContext(ctx)
 	for i, source := range sources {
@@ -80,7 +84,7 @@ func Open(ctx context.Context, s *lockstep.Saved, sources []table.Source) ([]*ta
 			if err := listed[i].SetOutput(s.Out); err != nil {
 				return err
 			}
-			tables[i], err = table.Inspect(ctx, listed[i])
+			tables[i], err = inspect(ctx, listed[i])
 			return err
 		})
 	}

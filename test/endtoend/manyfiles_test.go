@@ -1,0 +1,48 @@
+package endtoend
+
+import (
+	"encoding/json"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"lockstep/test/command"
+	"lockstep/test/s3proxy"
+	"lockstep/test/s3server"
+)
+
+func TestASmallFileTakesOneRequestToPlanAndOneToRead(t *testing.T) {
+	const files, forSamples = 1000, 200
+	parallel(t)
+	j := nightly(t, true, 40_000, "--variant-files", "700", "--sample-files", "300")
+	sql := func(query string) []string {
+		return []string{"sql", query, "--table", "v=" + j.url(j.Left), "--table", "s=" + j.url(j.Right), "--out", j.url(j.out)}
+	}
+	want := value[int64](t, "SELECT count(*) FROM '"+j.Left+"/*.parquet' JOIN '"+j.Right+"/*.parquet' USING (sample_id)")
+	for name, args := range map[string][]string{
+		"a join":                  j.args("join"),
+		"a shuffle":               j.args("join", "--plan", "shuffle"),
+		"a query":                 sql("SELECT * FROM v JOIN s USING (sample_id)"),
+		"a query of some columns": sql("SELECT position FROM v JOIN s USING (sample_id)"),
+	} {
+		proxy, err := s3proxy.Start(j.server.Endpoint, nil)
+		must(t, err)
+		defer proxy.Close()
+		path := filepath.Join(t.TempDir(), "report.json")
+		command.Succeed(t, s3server.Env(proxy.Endpoint), append(args, "--workers", "4", "--overwrite", "--report", path)...)
+		var r struct {
+			sentRequests
+			Rows int64 `json:"rows_out"`
+		}
+		data, err := os.ReadFile(path)
+		must(t, err)
+		must(t, json.Unmarshal(data, &r))
+		reads := len(slices.DeleteFunc(proxy.Records(), func(r s3proxy.Record) bool { return r.Op != "get" || strings.HasPrefix(r.Key, "out/") })) - int(r.Retries)
+		t.Logf("%s takes %d reads", name, reads)
+		if r.Rows != want || reads > 2*files+forSamples {
+			t.Errorf("%s gave %d of %d rows, in %d reads of %d files", name, r.Rows, want, reads, files)
+		}
+	}
+}
