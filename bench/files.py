@@ -74,11 +74,11 @@ def coordinators_memory(bench: Bench, figures: Figures) -> Iterator[None]:
         coordinator = None
         while not done.wait(0.2):
             for process in [coordinator] if coordinator else pathlib.Path("/proc").glob("[0-9]*"):
-                with contextlib.suppress(OSError, KeyError):
-                    status = {name: int(number) for name, number in re.findall(r"(\w+):\s+(\d+)", (process / "status").read_text())}
-                    is_ours = status["PPid"] in [command.pid for command in list(bench.running)]
+                with contextlib.suppress(OSError):
+                    is_ours = os.getsid(int(process.name)) in [command.pid for command in list(bench.running)]
                     if is_ours and (process / "cmdline").read_bytes().startswith(b"lockstep\0coordinator"):
-                        coordinator, figures["coordinator_mb"] = process, status["VmHWM"] * 1024 / 1e6
+                        for peak in re.findall(r"VmHWM:\s+(\d+)", (process / "status").read_text()):
+                            coordinator, figures["coordinator_mb"] = process, int(peak) * 1024 / 1e6
 
     watching = threading.Thread(target=watch)
     watching.start()

@@ -298,7 +298,7 @@ func (r *Reader) enterGroup() (err error) {
 	g := &groups[r.group]
 	r.stop = min(r.fetcher.to, g.First+g.Rows)
 	return r.each(func(c *columnReader, i int) error {
-		chunk := &g.chunks[r.fetcher.leaves[i]]
+		chunk := new(g.chunk(r.fetcher.leaves[i]))
 		in := r.part.stream(i, chunk)
 		c.start(chunk, in)
 		return c.skip(r.row - g.First - in.firstRow)

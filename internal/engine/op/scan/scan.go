@@ -1,6 +1,7 @@
 package scan
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"strings"
@@ -43,15 +44,15 @@ type Scan struct {
 	running  sync.WaitGroup
 }
 
-// A Segment is whole row groups of an input. Whoever takes it from a scan must read it.
+// A Segment is whole row groups of an input, or several tiny inputs. Whoever takes it from a scan must read it.
 type Segment struct {
 	split.Span       // of the table
 	Offset     int64 // how many rows of the scan come before it
 	// Done is closed by whoever takes the segment. Previous is the Done of the segment before.
 	Done, Previous chan struct{}
 
-	url    string
-	reader *parquet.ViewReader
+	files  []stretch
+	reader *parquet.ViewReader // of the first
 }
 
 // Start starts a scan, which the caller must close.
@@ -72,20 +73,10 @@ func Start(ctx context.Context, inputs []*Input, o Options) *Scan {
 	return sc
 }
 
-func (sc *Scan) run(ctx context.Context, inputs []*Input, o Options) error {
-	previous, offset, opening := make(chan struct{}), int64(0), 1
-	close(previous)
-	send := func(in *Input, span split.Span, reader *parquet.ViewReader) error {
-		next := &Segment{Span: span, Offset: offset, Done: make(chan struct{}), Previous: previous, url: in.URL, reader: reader}
-		select {
-		case sc.segments <- next:
-			previous, offset = next.Done, offset+span.Rows()
-			return nil
-		case <-ctx.Done():
-			reader.Close()
-			return ctx.Err()
-		}
-	}
+func (sc *Scan) run(ctx context.Context, inputs []*Input, o Options) (err error) {
+	out, opening := sender{to: sc.segments, previous: make(chan struct{})}, 1
+	close(out.previous)
+	defer func() { err = cmp.Or(err, out.flush(ctx)) }()
 	for i, in := range inputs {
 		for ; opening < min(i+footersAhead, len(inputs)); opening++ {
 			later := inputs[opening]
@@ -98,16 +89,7 @@ func (sc *Scan) run(ctx context.Context, inputs []*Input, o Options) error {
 			return markFatal(ctx, err, in.URL)
 		}
 		for _, span := range o.segments(view, in.Piece) {
-			own := split.Span{From: span.From - in.Base, To: span.To - in.Base}
-			groups := o.wholeGroups(view, own, offset)
-			if groups == nil {
-				err = send(in, span, view.Read(ctx, own.From, own.To, o.ReadOptions))
-			}
-			for j := 0; j < len(groups) && err == nil; j++ {
-				g := &groups[j]
-				err = send(in, split.Span{From: in.Base + g.First, To: in.Base + g.First + g.Rows}, view.ReadStored(ctx, g, o.ReadOptions))
-			}
-			if err != nil {
+			if err := out.add(ctx, in, view, span, o); err != nil {
 				return err
 			}
 		}
@@ -198,11 +180,16 @@ func (sc *Scan) Close() {
 // Read fills b with batch after batch, and calls do with the number in the table
 // of each one's first row.
 func (s *Segment) Read(ctx context.Context, b *columnar.Batch, do func(first int64) error) error {
-	defer s.reader.Close()
+	reader, files := s.reader, s.files
+	defer func() { reader.Close() }()
 	// Only the count of rows ends a segment. No error does, whatever it wraps.
 	for first := s.From; first < s.To; first += int64(b.Rows()) {
-		if err := s.reader.Next(b); err != nil {
-			return markFatal(ctx, err, s.url)
+		if first == files[0].end {
+			reader.Close()
+			reader, files = files[1].read(), files[1:]
+		}
+		if err := reader.Next(b); err != nil {
+			return markFatal(ctx, err, files[0].url)
 		}
 		if err := do(first); err != nil {
 			return err

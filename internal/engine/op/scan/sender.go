@@ -1,0 +1,71 @@
+package scan
+
+import (
+	"context"
+
+	"lockstep/internal/data/parquet"
+	"lockstep/internal/engine/split"
+)
+
+// A sender hands out a scan's segments.
+type sender struct {
+	to       chan<- *Segment
+	previous chan struct{}
+	offset   int64
+	// open is a segment that may get more files, and has so many bytes.
+	open  *Segment
+	bytes int64
+}
+
+// A stretch is the rows of one file in a segment, up to some row of the table.
+type stretch struct {
+	url  string
+	end  int64
+	read func() *parquet.ViewReader
+}
+
+// add takes some rows of an input.
+func (s *sender) add(ctx context.Context, in *Input, view *parquet.View, span split.Span, o Options) (err error) {
+	// A segment becomes a row group of the output, so tiny files share one. Each holds its footer meanwhile.
+	const mostFiles = 256
+	own := split.Span{From: span.From - in.Base, To: span.To - in.Base}
+	file := stretch{in.URL, span.To, func() *parquet.ViewReader { return view.Read(ctx, own.From, own.To, o.ReadOptions) }}
+	if open := s.open; open != nil && in.IsTiny() && open.To == span.From && s.bytes < int64(o.SegmentBytes) && len(open.files) < mostFiles {
+		open.To, open.files, s.bytes = span.To, append(open.files, file), s.bytes+in.Size
+		return nil
+	}
+	if err := s.flush(ctx); err != nil {
+		return err
+	}
+	groups := o.wholeGroups(view, own, s.offset)
+	if groups == nil {
+		s.open, s.bytes = &Segment{Span: span, files: []stretch{file}, reader: file.read()}, in.Size
+	}
+	for i := 0; i < len(groups) && err == nil; i++ {
+		g := &groups[i]
+		file.end = in.Base + g.First + g.Rows
+		s.open = &Segment{Span: split.Span{From: file.end - g.Rows, To: file.end}, files: []stretch{file}, reader: view.ReadStored(ctx, g, o.ReadOptions)}
+		err = s.flush(ctx)
+	}
+	if err != nil || in.IsTiny() {
+		return err
+	}
+	return s.flush(ctx)
+}
+
+// flush sends the open segment, if there is one.
+func (s *sender) flush(ctx context.Context) error {
+	next := s.open
+	if s.open = nil; next == nil {
+		return nil
+	}
+	next.Offset, next.Done, next.Previous = s.offset, make(chan struct{}), s.previous
+	select {
+	case s.to <- next:
+		s.previous, s.offset = next.Done, s.offset+next.Rows()
+		return nil
+	case <-ctx.Done():
+		next.reader.Close()
+		return ctx.Err()
+	}
+}
