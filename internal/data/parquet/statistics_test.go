@@ -19,8 +19,8 @@ func TestTheBoundsOfFastparquetsCategoricalsAreNotTrusted(t *testing.T) {
 	}{{fastparquet, 4, false}, {fastparquet, 0, true}, {"parquet-mr", 4, true}} {
 		m := meta.ColumnMetaData{Type: format.Int32, NumValues: 3, DictionaryPageOffset: test.dictionaryAt}
 		m.Statistics.Min, m.Statistics.Max = []byte{1, 0, 0, 0}, []byte{2, 0, 0, 0}
-		if s := newStatistics(&m, leaf, test.writer); (s.bounds != "") != test.trusted {
-			t.Errorf("%+v has the bounds %q", test, s.bounds)
+		if s := newStatistics(&m, leaf, test.writer); (s.greatest != nil) != test.trusted {
+			t.Errorf("%+v has the bounds %q", test, s.greatest)
 		}
 	}
 }
@@ -39,8 +39,8 @@ func TestTheBoundsOfFastparquetsRequiredTimesAreNotTrusted(t *testing.T) {
 		leaf := &columnar.Flat(columnar.Spec{Kind: test.kind, Width: 8, Nullable: test.nullable}).Leaves[0]
 		m := meta.ColumnMetaData{Type: format.Int64, NumValues: 3}
 		m.Statistics.Min, m.Statistics.Max = make([]byte, 8), make([]byte, 8)
-		if s := newStatistics(&m, leaf, test.writer); (s.bounds != "") != test.trusted {
-			t.Errorf("%+v has the bounds %q", test, s.bounds)
+		if s := newStatistics(&m, leaf, test.writer); (s.greatest != nil) != test.trusted {
+			t.Errorf("%+v has the bounds %q", test, s.greatest)
 		}
 	}
 }

@@ -57,7 +57,7 @@ func TestIntervalsOfIntegersAreFloatsToPandasWhereTheyMayBeNull(t *testing.T) {
 
 func TestPaddedIntervalsAreReadAsIntervalsOfIntegersAgain(t *testing.T) {
 	bounds := columnar.Flat(columnar.Spec{Name: "left", Kind: columnar.Int, Width: 8}, columnar.Spec{Name: "right", Kind: columnar.Int, Width: 8}).Types()
-	w := &parsedFooter{types: []columnar.Type{{Name: "band", Form: columnar.Struct, Children: bounds}}, arrow: make([]arrow.Field, 1)}
+	w := &parsedFooter{statements: &statements{types: []columnar.Type{{Name: "band", Form: columnar.Struct, Children: bounds}}, arrow: make([]arrow.Field, 1)}}
 	w.pandas.Columns = []pandasColumn{{FieldName: "band", NumpyType: "interval[float64, left]"}}
 	w.restoreIntervals()
 	const want = `the extension pandas.interval{"subtype": "int64", "closed": "left"}`
