@@ -148,19 +148,27 @@ func (f coordinatorFlags) lead(ctx context.Context, config coordinator.Config, a
 	c := coordinator.Coordinator{
 		Config: config, Build: f.shown(config), Authority: authority, Events: event.NewRecorder(f.events, string(identity.Coordinator)),
 		Listener: listener, Address: cmp.Or(f.advertise, listener.Addr().String()),
-		Launch: launcher.Launch, AtQuota: launcher.AtQuota, Crash: launcher.Crash, Inputs: sparingMemory(programs[i].Inputs), Ahead: programs[i].Ahead, Plan: programs[i].Plan,
+		Launch: launcher.Launch, AtQuota: launcher.AtQuota, Crash: launcher.Crash, Inputs: programs[i].Inputs, Ahead: programs[i].Ahead, Plan: programs[i].Plan,
 	}
+	spareMemory(&c)
 	return c.Run(ctx)
 }
 
-// sparingMemory has garbage collected sooner in a job of many files. What is known of those would otherwise take twice its size.
-func sparingMemory(list coordinator.Lister) coordinator.Lister {
-	const manyFiles, garbagePercent = 50_000, 25
-	return func(ctx context.Context, c coordinator.Config) ([]joblog.Input, error) {
+// spareMemory has garbage collected sooner in a job of many files. What is known of those would otherwise take twice its size.
+func spareMemory(c *coordinator.Coordinator) {
+	const manyFiles, garbagePercent = 50_000, 30
+	list, plan, many := c.Inputs, c.Plan, false
+	c.Inputs = func(ctx context.Context, c coordinator.Config) ([]joblog.Input, error) {
 		inputs, err := list(ctx, c)
-		if len(inputs) > manyFiles {
+		if many = len(inputs) > manyFiles; many {
 			debug.SetGCPercent(garbagePercent)
 		}
 		return inputs, err
+	}
+	c.Plan = func(ctx context.Context, c coordinator.Config, asked coordinator.Plan) (*joblog.Plan, error) {
+		if asked.Last == nil && many {
+			defer debug.FreeOSMemory() // The footers make room for the log's first entry.
+		}
+		return plan(ctx, c, asked)
 	}
 }

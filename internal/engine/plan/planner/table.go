@@ -2,6 +2,7 @@ package planner
 
 import (
 	"context"
+	"slices"
 	"strings"
 
 	"lockstep/internal/data/columnar"
@@ -73,7 +74,7 @@ const requestBytes = 128 * plan.KiB
 
 // list makes the Catalog.
 func (t *Table) list() {
-	c, rows := catalog{}, int64(0)
+	c, rows := catalog{Files: slices.Grow(t.Catalog.Files[:0], len(t.in.Files))}, int64(0)
 	t.Stored, t.SmallFiles = 0, 0
 	for _, file := range t.in.Files {
 		for i, g := range file.Groups {
