@@ -32,7 +32,8 @@ func TestASmallFileTakesOneRequestToPlanAndOneToRead(t *testing.T) {
 		must(t, err)
 		defer proxy.Close()
 		path := filepath.Join(t.TempDir(), "report.json")
-		command.Succeed(t, s3server.Env(proxy.Endpoint), slices.Insert(args, 1, "--workers", "4", "--overwrite", "--report", path)...)
+		// Among several workers, the clock would decide whether one reads the files of another again.
+		command.Succeed(t, s3server.Env(proxy.Endpoint), slices.Insert(args, 1, "--workers", "1", "--concurrency", "1", "--overwrite", "--report", path)...)
 		var r struct {
 			sentRequests
 			Rows int64 `json:"rows_out"`
@@ -43,6 +44,9 @@ func TestASmallFileTakesOneRequestToPlanAndOneToRead(t *testing.T) {
 		reads := len(slices.DeleteFunc(proxy.Records(), func(r s3proxy.Record) bool { return r.Op != "get" || strings.HasPrefix(r.Key, "out/") })) - int(r.Retries)
 		if slices.Contains(args, "auto") {
 			reads -= forSketches
+		}
+		if slices.Contains(args, "shuffle") { // Its sampling round reads all keys of tables this small.
+			reads -= files
 		}
 		t.Logf("%s takes %d reads", name, reads)
 		if r.Rows != want || reads > 2*files+forSamples {
