@@ -55,3 +55,17 @@ func TestWorkersDownloadWhileTheJobIsPlannedAndKeepTheirTickets(t *testing.T) {
 		t.Errorf("%d workers were replaced: %v", result.Replacements, err)
 	}
 }
+
+func TestWorkersWaitForAPlanThatTakesLongerThanTheyWouldLookForACoordinator(t *testing.T) {
+	t.Parallel()
+	program := once(returnEarly)
+	program.Plan = func(_ context.Context, saved *lockstep.Saved) (*lockstep.Plan, error) {
+		if saved.Round == 0 {
+			time.Sleep(37 * time.Second)
+		}
+		return &lockstep.Plan{Commit: saved.Round > 0}, nil
+	}
+	if result, err := locksteptest.Run(t, program, locksteptest.Options{Ranks: 2}).Wait(); err != nil || result.Replacements != 0 {
+		t.Errorf("%d workers were launched again: %v", result.Replacements, err)
+	}
+}
