@@ -277,6 +277,9 @@ func (p *step) inWaves(w work) work {
 	files, groups := share*float64(len(table.Files)), share*float64(len(table.Groups))
 	if p.wantsSmallWaves() {
 		w.waves = max(w.waves, int(min(math.Round(w.rows[skew.Probe]*p.tables[skew.Probe].Stored/largestWave), groups, roundInput/largestWave)))
+		// A rank shows no progress until its first wave has come, and would be taken for late. So many files take two seconds.
+		const waveFiles = 800
+		w.waves = max(w.waves, int(files/waveFiles))
 	}
 	for more := w; ; w.waves++ {
 		more.waves++
