@@ -3,6 +3,7 @@ package lockstep_test
 import (
 	"bytes"
 	"context"
+	"encoding/json"
 	"errors"
 	"net/http"
 	"os"
@@ -65,7 +66,9 @@ func TestWorkersWaitForAPlanThatTakesLongerThanTheyWouldLookForACoordinator(t *t
 		}
 		return &lockstep.Plan{Commit: saved.Round > 0}, nil
 	}
-	if result, err := locksteptest.Run(t, program, locksteptest.Options{Ranks: 2}).Wait(); err != nil || result.Replacements != 0 {
-		t.Errorf("%d workers were launched again: %v", result.Replacements, err)
+	result, err := locksteptest.Run(t, program, locksteptest.Options{Ranks: 2}).Wait()
+	var r struct{ Invocations int }
+	if err := errors.Join(err, json.Unmarshal(result.Report, &r)); err != nil || r.Invocations != 2 {
+		t.Errorf("%d workers were launched: %v", r.Invocations, err)
 	}
 }
