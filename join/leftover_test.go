@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"os"
 	"slices"
 	"strings"
 	"sync"
@@ -98,6 +99,7 @@ func stalling(round int, rank lockstep.Rank) lockstep.Program {
 		return next, alterProbeRows(next, rank, func(m *plan.Morsel) {
 			for i := range m.Pieces {
 				m.Pieces[i].URL = scantest.Bucket + m.Pieces[i].URL
+				m.Pieces[i].LargeFooter = true // or so small a file would come in one request
 			}
 		})
 	}
@@ -106,8 +108,9 @@ func stalling(round int, rank lockstep.Rank) lockstep.Program {
 
 func TestOthersFinishTheRowsOfAWorkerThatIsLate(t *testing.T) {
 	// Footers and keys can be read, but not the first column, which follows 4 bytes.
-	scantest.Serve(t, func(_ string, r *http.Request) {
-		if strings.HasPrefix(r.Header.Get("Range"), "bytes=4-") {
+	scantest.Serve(t, func(path string, r *http.Request) {
+		file, err := os.Stat(path)
+		if end, ok := strings.CutPrefix(r.Header.Get("Range"), "bytes=4-"); err == nil && ok && end != fmt.Sprint(file.Size()-1) {
 			<-r.Context().Done()
 		}
 	})

@@ -36,9 +36,9 @@ A stretch ends only when its own pages reach the key at which a later one began.
 
 **The coordinator still reads them.** We had planned to give that to the workers. But 256 requests of 32 ms are 8,000 a second, and 5,500 tails of 8 KiB are 360 Mbit/s.
 It takes 0.45 ms of CPU for each, so 2.5 cores. Workers would have to begin the job before it can be refused, and what they found would have to cross the coordinator's link and the log.
-They would pay where footers pass 11 KB, which is about 60 columns, on a link of 625 Mbit/s, or for a coordinator with fewer cores.
+They would pay where footers pass 11 KB, which is about 50 columns, on a link of 625 Mbit/s, or for a coordinator with fewer cores.
 
-**They are kept packed.** A column of a file took 260 bytes in two structs, with its bounds three times. It now takes 29. Keeping less would have been smaller still,
+**They are kept packed.** A column of a file took about 270 bytes in two structs, with its bounds three times. It now takes 46. Keeping less would have been smaller still,
 but pruning and many refusals need each file's statistics, and a packing that loses nothing changes none of them. Files share their schema and their metadata.
 
 **Neighbours that are alike share the work.** Uniting schemas and parsing Arrow's, pandas' and Spark's metadata fell from 8.2 CPU-seconds to 1.5. Estimates look at 4,096 files.
