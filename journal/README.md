@@ -77,6 +77,7 @@ Each says what was true when it was written. [docs/](../docs) says what is true 
 - [wrong-plan](wrong-plan.md): the lookup that took 20 times a shuffle was a frame that compressed too well.
 - [waves](waves.md): each file is read once in one request, and one wave is written while the next comes in.
 - [answers again](answers-again.md): a wave copies what the one before was answered.
+- [many files](many-files.md): listings side by side, packed footers, one request for a small file, and why the coordinator still reads the footers.
 - [downloads before the plan](downloads-before-the-plan.md): planning is bound by the limit on reads, so a worker fetches one file meanwhile, and no more.
 - [leftover-round](leftover-round.md): a rank that is replaced, late or out of memory leaves its rows to the others.
 - [leftover-or-stealing](leftover-or-stealing.md): discarding a late rank's file, keeping a part of it, and stealing within the round, side by side.
