@@ -15,7 +15,7 @@ so the footers need 36 s, and the rows as long again. This run was on a busy mac
 
 A query read every footer once more before that, to check its names, and so did `--workers auto`.
 
-RESULTS
+`bench/run files` repeats this job.
 
 ## Listing
 

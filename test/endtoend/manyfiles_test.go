@@ -45,9 +45,6 @@ func TestASmallFileTakesOneRequestToPlanAndOneToRead(t *testing.T) {
 		if slices.Contains(args, "auto") {
 			reads -= forSketches
 		}
-		if slices.Contains(args, "shuffle") { // Its sampling round reads all keys of tables this small.
-			reads -= files
-		}
 		t.Logf("%s takes %d reads", name, reads)
 		if r.Rows != want || reads > 2*files+forSamples {
 			t.Errorf("%s gave %d of %d rows, in %d reads of %d files", name, r.Rows, want, reads, files)
