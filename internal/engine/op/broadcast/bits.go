@@ -6,7 +6,6 @@ import (
 	"lockstep/internal/data/columnar"
 	"lockstep/internal/data/columnar/mem"
 	"lockstep/internal/data/huge"
-	"lockstep/internal/engine/index"
 	"lockstep/internal/engine/key"
 )
 
@@ -21,8 +20,8 @@ type dense struct {
 	before []int32
 }
 
-// newDense returns nil if the words are so far apart that it would be larger than a hash table, and than a core's cache.
-func newDense(words []uint64) *dense {
+// newDense returns nil if the words are so far apart that it would take more than so many bytes for each, and than a core's cache.
+func newDense(words []uint64, wordBytes int) *dense {
 	const blockBytes = 8 + 4
 	var least, greatest int64
 	for i, w := range words {
@@ -32,7 +31,7 @@ func newDense(words []uint64) *dense {
 		least, greatest = min(least, int64(w)), max(greatest, int64(w))
 	}
 	blocks := int(uint64(greatest-least)/64 + 2)
-	if blockBytes*blocks > max(index.KeyBytes*len(words), columnar.CachedBytes) {
+	if blockBytes*blocks > max(wordBytes*len(words), columnar.CachedBytes) {
 		return nil
 	}
 	d := &dense{least: uint64(least), blocks: huge.Make[uint64](blocks, blocks), before: huge.Make[int32](blocks, blocks)}
@@ -70,6 +69,8 @@ type sieve struct {
 	part   int
 	blocks []uint64
 	set    int // bits
+	// exact takes the place of blocks, if the column is dense and that stays in a core's cache.
+	exact *dense
 }
 
 // A word sets so many bits, all in one block. With at least 8 bits for each, at most 4% of absent words pass.
@@ -97,6 +98,9 @@ func finestSieve(columns [][]uint64) (finest *sieve) {
 			finest = s
 		}
 	}
+	if finest != nil && len(columns) > 1 {
+		finest.exact = newDense(columns[finest.part], 0)
+	}
 	return finest
 }
 
@@ -110,6 +114,9 @@ func (s *sieve) distinct() int {
 
 // keep fills dst with the places of the keys that it may have.
 func (s *sieve) keep(dst *[]int32, k *key.Keys) []int32 {
+	if s.exact != nil {
+		return s.exact.keep(dst, k)
+	}
 	kept, n := mem.Resize(dst, len(k.Hashes)), 0
 	for i, word := range k.Hashes {
 		block, mask := s.at(word)

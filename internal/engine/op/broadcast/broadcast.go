@@ -184,7 +184,7 @@ func (b *builder) finish() error {
 
 // tryDense completes a table of words if one of the key's columns is dense, and is the only one or has no value twice.
 func (b *builder) tryDense(part int) {
-	d := newDense(b.words[part])
+	d := newDense(b.words[part], index.KeyBytes)
 	if d == nil || len(b.key) > 1 && int(d.len) < len(b.words[part]) {
 		return
 	}
