@@ -57,6 +57,7 @@ const (
 	tinyRows       = 1 << 16
 	broadcastBytes = 64 * plan.MiB
 	broadcastRoom  = 0.25
+	askingCost     = 2 // of a row, in rows that are hashed
 )
 
 // broadcasts reports whether every rank is to hold all of a node's set.
@@ -71,7 +72,7 @@ func (c *cutter) broadcasts(n *Node) bool {
 	}
 	build, probe := c.size(n.held()), c.size(n.streamed())
 	return n.Holding.Verdict == untried && build.Bytes() <= broadcastBytes && c.footprint(n) <= broadcastRoom*c.Bytes &&
-		(build.Rows <= tinyRows || float64(c.Ranks-2)*build.Rows <= probe.Rows) && c.canAllRead(c.fewestFiles(n.held()))
+		(build.Rows <= tinyRows || float64(c.Ranks-2)*build.Rows <= askingCost*probe.Rows) && c.canAllRead(c.fewestFiles(n.held()))
 }
 
 // canAllRead reports whether every rank should ask for so many files. One gets 128 in the time of a short
