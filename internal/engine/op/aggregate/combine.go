@@ -16,7 +16,7 @@ const (
 	// smallGroups is how many a small table has when it is flushed.
 	smallGroups = 4096
 	// A large table is on trial from trialGroups on. At least one row in worthwhile must then have found a group that a small
-	// table would have lost. With keys that are drawn evenly, that holds up to about half a million of them.
+	// table would have lost, and more as it grows. With keys that are drawn evenly, that holds up to about half a million of them.
 	trialGroups = 8 * smallGroups
 	worthwhile  = 40
 	// smallTurns is how many small tables come before the next trial, in case the rows have changed.
@@ -94,7 +94,7 @@ func (c *combiner) take(in op.Batch, rows []int32) error {
 	switch n := c.groups.Len(); {
 	case c.small > 0 && n >= smallGroups:
 		c.small--
-	case n >= trialGroups && c.distant*worthwhile < n:
+	case n >= trialGroups && c.distant*worthwhile < n*min(n/trialGroups, worthwhile):
 		c.small = smallTurns
 	case 2*c.size() < c.room: // Slices double as they grow.
 		return nil
