@@ -1,6 +1,8 @@
 package optimize
 
 import (
+	"slices"
+
 	"lockstep/internal/engine/expr"
 	"lockstep/internal/engine/sql"
 )
@@ -134,14 +136,47 @@ func (o *optimizer) sources(list []*expr.Expr) (sources []*source) {
 	return sources
 }
 
-// chooseSampled finds the fields that decide the filters of scans, and the keys and the groups from n down.
-func (o *optimizer) chooseSampled(n *node) {
-	wanted := make([]bool, len(o.columns))
-	want := func(list ...*expr.Expr) {
+// flags returns one for each column, and a function that sets those which some expressions read.
+func (o *optimizer) flags() ([]bool, func(...*expr.Expr)) {
+	flags := make([]bool, len(o.columns))
+	return flags, func(list ...*expr.Expr) {
 		for _, c := range columnsOf(list...) {
-			wanted[c] = true
+			flags[c] = true
 		}
 	}
+}
+
+// weighCarried sets each scan's carried.
+func (o *optimizer) weighCarried(output []*expr.Expr) {
+	wanted, want := o.flags()
+	want(output...)
+	for i, c := range slices.Backward(o.columns) { // A value reads only earlier columns.
+		switch {
+		case !wanted[i] && c.maker.op != grouping:
+		case c.call != nil:
+			want(c.call.Arg, c.call.Filter)
+		case c.maker.op != scanning:
+			want(c.value)
+		case isColumn(c.value):
+			c.maker.scan.carried += c.maker.scan.FieldBytes(c.value.Index)
+		}
+	}
+}
+
+// carriedBytes adds up that of the scans from n down, as far as groupings.
+func carriedBytes(n *node) (bytes float64) {
+	if n.op == scanning {
+		return n.scan.carried
+	}
+	for i := 0; i < len(n.inputs) && n.op != grouping; i++ {
+		bytes += carriedBytes(n.inputs[i])
+	}
+	return bytes
+}
+
+// chooseSampled finds the fields that decide the filters of scans, and the keys and the groups from n down.
+func (o *optimizer) chooseSampled(n *node) {
+	wanted, want := o.flags()
 	var visit func(n *node)
 	visit = func(n *node) {
 		switch n.op {

@@ -114,6 +114,7 @@ func Plan(q *sql.Query, schemas map[string]*columnar.Schema, survey Survey) (_ *
 	if err := survey(result.Scans); err != nil {
 		return nil, err
 	}
+	o.weighCarried(output)
 	root = o.order(root)
 
 	rows := o.lower(root, columnsOf(output...), false)

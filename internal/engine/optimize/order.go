@@ -16,12 +16,12 @@ func (o *optimizer) order(n *node) *node {
 		}
 		return o.estimated(n)
 	}
-	r := &region{optimizer: o, equal: classes{}, equated: classes{}, rows: map[[2]*node]float64{}}
+	r := &region{optimizer: o, equal: classes{}, equated: classes{}, bytes: map[[2]*node]float64{}}
 	r.gather(n)
 	r.addImplied()
 	for range len(r.leaves) - 1 {
 		// Small tables thus filter each other first, and a large one meets the most selective of them first.
-		r.apply(slices.MinFunc(r.moves(), func(a, b *move) int { return cmp.Compare(r.rowsAfter(a), r.rowsAfter(b)) }))
+		r.apply(slices.MinFunc(r.moves(), func(a, b *move) int { return cmp.Compare(r.bytesAfter(a), r.bytesAfter(b)) }))
 	}
 	return r.leaves[0].part
 }
@@ -38,7 +38,7 @@ type region struct {
 	links  []*link // that are not tested yet, in the text's order
 	// equal has the columns that will be equal in the end, and equated those that are so far.
 	equal, equated classes
-	rows           map[[2]*node]float64 // of joins that were considered
+	bytes          map[[2]*node]float64 // of joins that were considered
 }
 
 type leaf struct {
@@ -212,15 +212,19 @@ func (o *optimizer) withoutCopies(conditions []*expr.Expr) []*expr.Expr {
 	return slices.DeleteFunc(conditions, func(c *expr.Expr) bool { return present[o.originals[c]] })
 }
 
-func (r *region) rowsAfter(m *move) float64 {
-	if _, known := r.rows[m.parts]; !known {
+// A row of up to narrowRow bytes costs a join the same cache misses, whatever it carries.
+const narrowRow = 64
+
+// bytesAfter weighs what a move would make. Wide tables thus join late, and fewer joins carry their columns.
+func (r *region) bytesAfter(m *move) float64 {
+	if _, known := r.bytes[m.parts]; !known {
 		n := r.joined(m)
 		if n.op == filtering { // What that keeps is a mere guess, and no reason to make a left join early.
 			n = n.inputs[0]
 		}
-		r.rows[m.parts] = n.rows
+		r.bytes[m.parts] = n.rows * max(narrowRow, carriedBytes(n))
 	}
-	return r.rows[m.parts]
+	return r.bytes[m.parts]
 }
 
 func (r *region) apply(m *move) {

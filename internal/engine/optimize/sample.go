@@ -15,6 +15,8 @@ type scanned struct {
 	number int
 	parts  map[string]*expr.Expr // the columns that are members and elements
 	padded bool
+	// carried is the bytes of a row that reach a grouping or the output.
+	carried float64
 
 	passed  [][]int32 // the rows of each batch of the Sample that pass the Filter
 	drawn   float64
