@@ -60,7 +60,8 @@ func (k *Keys) divide() {
 // AppendRow adds the key of one of other's rows, which is not Null. Both must
 // come from the same Format.
 func (k *Keys) AppendRow(other *Keys, row int) {
-	k.Hashes, k.Null = append(k.Hashes, other.Hashes[row]), append(k.Null, false)
+	k.Hashes = append(k.Hashes, other.Hashes[row])
+	k.Null = append(k.Null, false)
 	if other.Words() {
 		return
 	}

@@ -22,6 +22,10 @@ func (k *Keys) Marshal(dst []byte, rows []int32, limit int) (_ []byte, rest []in
 		if k.Words() {
 			dst = binary.LittleEndian.AppendUint64(dst, k.Hashes[row])
 		} else {
+			const ahead = 64
+			if i%ahead == 0 {
+				k.Prefetch(rows[i:min(i+ahead, len(rows))])
+			}
 			key := k.Bytes(int(row))
 			dst = append(binary.AppendUvarint(dst, uint64(len(key))), key...)
 		}

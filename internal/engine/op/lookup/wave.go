@@ -112,6 +112,7 @@ func (w *wave) expectAnswers() {
 	room := huge.Make[byte](0, min(int(margin*float64(distinct)*w.Buckets.Set.RowBytes), limit))
 	w.answers = &pair.Partners{Rows: columnar.NewRowStore(w.schema, w.schema.LeavesOf(nil)[:len(w.schema.Leaves)-1], room), Padding: int32(distinct)}
 	w.answers.Rows.Limit(limit)
+	w.answers.Rows.Expect(distinct + 1)
 	w.answerOf = make([]int32, 0, distinct+1)
 }
 

@@ -9,6 +9,8 @@ import (
 
 	"lockstep"
 	"lockstep/internal/data/columnar"
+	"lockstep/internal/data/columnar/mem"
+	"lockstep/internal/engine/expr"
 	"lockstep/internal/engine/key"
 	"lockstep/internal/engine/place"
 	"lockstep/internal/engine/skew"
@@ -142,7 +144,7 @@ type Cutter struct {
 
 	batch      *columnar.Batch
 	keys, bare key.Keys
-	rows, to   []int32
+	to         []int32
 	key        []byte
 }
 
@@ -170,14 +172,14 @@ func (c *Cutter) AddRows(b *columnar.Batch) {
 		return
 	}
 	c.set.Format.Read(b, &c.keys)
-	c.rows, c.to = c.rows[:0], c.to[:0]
+	to := mem.Resize(&c.to, b.Rows())
 	for row, hash := range c.keys.Hashes {
 		if c.keys.Null[row] {
 			hash = 0
 		}
-		c.rows, c.to = append(c.rows, int32(row)), append(c.to, int32(c.set.BucketOf(hash)))
+		to[row] = int32(c.set.BucketOf(hash))
 	}
-	c.outbox.rows.Add(b, c.rows, c.to)
+	c.outbox.rows.Add(b, expr.All(len(to)), to)
 }
 
 // Size returns the bytes that it holds.

@@ -8,6 +8,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"lockstep/internal/data/columnar"
+	"lockstep/internal/engine/expr"
 	"lockstep/internal/engine/index"
 	"lockstep/internal/engine/key"
 	"lockstep/internal/engine/op"
@@ -138,6 +139,10 @@ func (s *sorter) sort(ctx context.Context, b op.Batch, first int64) error {
 				return err
 			}
 		}
+	}
+	if !slices.Contains(s.keys.Null, true) {
+		s.rows, s.to, s.count.Keyed = append(s.rows, expr.All(n)...), append(s.to, s.owners...), s.count.Keyed+int64(n)
+		return s.flush(ctx, b.Batch)
 	}
 	rejected := s.keys.Rejected
 	for row, null := range s.keys.Null {
