@@ -4,7 +4,9 @@ package mem
 
 import (
 	"math/bits"
+	"strings"
 	"sync"
+	"unsafe"
 )
 
 // Large buffers are used again, because fresh memory costs a page fault and a
@@ -27,7 +29,15 @@ func Get(n int) []byte {
 			return (*b)[:n]
 		}
 	}
-	return make([]byte, n, size)
+	return Fresh(size)[:n]
+}
+
+// Fresh returns n bytes that are neither zeroed nor touched. If a block's first page has been used before, make clears all of it.
+func Fresh(n int) []byte {
+	var block strings.Builder          // Go has no other way to ask.
+	block.Grow(max(n, smallestBuffer)) // A tiny one would not be aligned.
+	block.WriteByte(0)
+	return unsafe.Slice(unsafe.StringData(block.String()), n)
 }
 
 // Put takes any slice that nothing refers to any more.
