@@ -37,7 +37,7 @@ var hotKeys = []struct{ key, inLeft, inRight string }{
 
 // spillingTables each have about so many bytes, and rows without a partner. Keys are long, so that they do not fit even by themselves.
 func (d draws) spillingTables(how string, bytes int) hardTables {
-	const rowBytes = 400
+	const rowBytes, mostGroups = 400, 700 // With thousands, a file's footer is too large for these workers, and the job is refused.
 	var inLeft, inRight strings.Builder
 	for _, hot := range hotKeys {
 		if !d.oneIn(3) {
@@ -55,7 +55,8 @@ func (d draws) spillingTables(how string, bytes int) hardTables {
 	}
 	h := hardTables{
 		left: table(inLeft.String(), "(hash(i) % n)::BIGINT"), right: table(inRight.String(), "n // 3 + i"),
-		options: d.pick("ROW_GROUP_SIZE 10000", smallGroups), shape: duck.Join{How: how, LeftWhere: d.filter(), RightWhere: d.filter()},
+		options: fmt.Sprint("ROW_GROUP_SIZE ", max([]int{10_000, 2048}[d.IntN(2)], bytes/rowBytes/mostGroups)),
+		shape:   duck.Join{How: how, LeftWhere: d.filter(), RightWhere: d.filter()},
 	}
 	if d.oneIn(3) {
 		h.shape.PartitionBy = []string{"day"}
