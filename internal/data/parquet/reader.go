@@ -24,6 +24,8 @@ type ReadOptions struct {
 	// journal/bug-long-list-kills-workers.md.
 	PageBytes int // for those pages. Past it, reading is slow; past 1.5 times it in one column, ErrLargePages. Default: no limit
 	RowBytes  int // a larger row is ErrLargeRow. Default: no limit
+	// Exceeding, if not nil, is called before a Reader takes twice PageBytes, for a page that is larger than that.
+	Exceeding func()
 	// Crowded leaves several columns only half of PageBytes. One that is read by itself has as much as ever.
 	// It helps a shuffle of very many columns to fit a small worker; that gain was not measured by itself. It is off because
 	// reading may be slower. The planner turns it on for such a shuffle. See journal/bug-wide-table-kills-small-workers.md.

@@ -17,7 +17,8 @@ import (
 type slab struct {
 	rows, step columnar.Batch
 	next       int
-	size       int // rows to try for
+	size       int  // rows to try for
+	exceeds    bool // see ReadOptions.Exceeding
 }
 
 var errSlabFull = errors.New("the slab is full")
@@ -28,6 +29,10 @@ func (r *Reader) fillFromSlab(b *columnar.Batch) error {
 		err := r.loadSlab(b)
 		if errors.Is(err, errSlabFull) {
 			s.rows, s.size = columnar.Batch{}, max(s.size/2, 1)
+		} else if errors.Is(err, ErrLargePages) && !s.exceeds {
+			if s.rows, s.exceeds = (columnar.Batch{}), true; r.options.Exceeding != nil {
+				r.options.Exceeding()
+			}
 		} else if err != nil {
 			return err
 		}
@@ -62,7 +67,9 @@ func (r *Reader) loadSlab(like *columnar.Batch) error {
 
 func (r *Reader) loadColumn(c *columnar.Column, leaf int, to int64, room int) error {
 	o := r.options
-	o.PageBytes, o.Encoded = o.PageBytes*3/2, false // with the slab's half, twice PageBytes in all
+	if o.Encoded = false; r.slab.exceeds {
+		o.PageBytes = o.PageBytes * 3 / 2 // with the slab's half, twice PageBytes in all
+	}
 	one := r.fetcher.file.read(r.fetcher.ctx, r.row, to, []int{leaf}, o)
 	defer one.Close()
 	b := &r.slab.step

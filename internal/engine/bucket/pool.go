@@ -33,5 +33,8 @@ func NewPool(z *plan.Sizes, memory int64, saved float64, grows bool) *Pool {
 // Take counts the bytes of a set that has no buckets.
 func (p *Pool) Take(bytes int64) { p.own.used.Add(bytes) }
 
+// TakeForPages counts what a reader needs beyond its own part. It leaves the sets half of their room, so that smaller ones will fit.
+func (p *Pool) TakeForPages(bytes int64) { p.Take(min(bytes, p.own.limit/2)) }
+
 // Wanted returns what the rank's own sets take, or would have taken, and whether that is too much.
 func (p *Pool) Wanted() (bytes int64, exceeded bool) { return p.own.used.Load(), p.own.exceeded() }

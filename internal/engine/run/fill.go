@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"lockstep/internal/engine/bucket"
+	"lockstep/internal/engine/flow"
 	"lockstep/internal/engine/key"
 	"lockstep/internal/engine/op"
 	"lockstep/internal/engine/op/scan"
@@ -69,6 +70,9 @@ func (f *feed) describe(ctx context.Context) shuffle.Fill {
 		fill.Morsels = append(fill.Morsels, w.Morsels(rank))
 	}
 	f.source = &scan.Source{Table: stage.table, Limits: f.limits(z, !fill.KeysOnly)}
+	if w.Action == plan.Filling && w.Set == flow.Own {
+		f.source.Limits.Exceeding = sync.OnceFunc(func() { f.pool.TakeForPages(int64(plan.PageBytes(f.round.Memory(), 1))) })
+	}
 	for n := 0; fill.Unasked && n < len(own); n++ {
 		f.ahead = append(f.ahead, f.source.Add(ctx, &f.fetcher, own[n].Pieces))
 	}
