@@ -29,15 +29,35 @@ func (c trial) saved(t *testing.T) *lockstep.Saved {
 	return &lockstep.Saved{Args: args, Out: t.TempDir(), Ranks: c.options.Ranks, Limits: lockstep.Limits{Memory: c.options.Memory}}
 }
 
-func TestATableThatSeemedToFitAndDoesNotIsSpilled(t *testing.T) {
+func TestALookupHoldsTheOtherTableIfTheOneThatSeemedSmallerDoesNotFit(t *testing.T) {
 	for _, by := range plans {
 		c := trial{left: rowsOf(1000, func(row int) int { return row * 499 }), right: placeholdersFirst(66_000)}
 		c.args, c.options = Args{How: Semi, Plan: by, MinRounds: 2}, locksteptest.Options{Ranks: 2, Memory: 40 * mib}
 		c.options.Kills = []locksteptest.Kill{{Rank: 1, Round: 6, BeforeStep: true}}
 		result := c.check(t, c.start(t, Program))
-		if !gaveUpAndSpilled(result) {
+		if by == PlanLookup && (result.Notes["build_side"] != "left" || strings.Contains(labels(result), "spill")) || by == PlanShuffle && !gaveUpAndSpilled(result) {
 			t.Errorf("the rounds were %q, and the notes %v", labels(result), result.Notes)
 		}
+	}
+}
+
+func TestAfterAnOverflowEveryRankNamesItsHeavyKeys(t *testing.T) {
+	c := heavyAndUnwanted()
+	c.args.Plan, c.options.Memory = PlanLookup, 100*mib
+	named := 0
+	program := altered(func(task *plan.Task) { task.Sizes.Weighs = true })
+	planned := program.Plan
+	program.Plan = func(ctx context.Context, s *lockstep.Saved) (*lockstep.Plan, error) {
+		results, _ := lockstep.DecodeAll[plan.Result](s.Reports) // The planner does so too.
+		for _, r := range results {
+			if !r.Overflow.Any() {
+				named += len(r.Overflow.Lines)
+			}
+		}
+		return planned(ctx, s)
+	}
+	if c.check(t, c.start(t, program)); named == 0 {
+		t.Error("no rank that had room named the heavy key")
 	}
 }
 
@@ -163,7 +183,7 @@ func TestAPartitionThatIsLargerThanEstimatedTakesNoMemoryThatOthersWereGiven(t *
 	}
 }
 
-func TestALookupThatHasNoRoomLeftForOneKeySaysThatItLostTheOrder(t *testing.T) {
+func TestACorrectedEstimateDoesNotMakeALookupLoseTheOrderForOneKey(t *testing.T) {
 	const fileRows, leftRows, heavyRows, heavyKey = 125_000, 200_000, 60, 1
 	right := placeholdersFirst(fileRows)
 	right.groupBytes = gib
@@ -178,10 +198,12 @@ func TestALookupThatHasNoRoomLeftForOneKeySaysThatItLostTheOrder(t *testing.T) {
 	}
 	left := rowsOf(leftRows, sometimes(leftRows/2, heavyKey, func(row int) int { return row%4*fileRows + fileRows - 1 - row/4 }))
 	c := trial{left: left, right: right, args: Args{Plan: PlanLookup, RightWhere: "key > 0"}, options: locksteptest.Options{Ranks: 2, Memory: 128 * mib}}
-	result, err := c.start(t, Program).Wait()
-	if err != nil || result.RowsOut != leftRows+2*(heavyRows-1) || fmt.Sprint(result.Notes["builds_given_up"]) == "0" || result.Notes["order_kept"] != false {
+	job := c.start(t, Program)
+	result, err := job.Wait()
+	if err != nil || result.RowsOut != leftRows+2*(heavyRows-1) || fmt.Sprint(result.Notes["builds_given_up"]) == "0" || result.Notes["plan"] != string(PlanLookup) {
 		t.Fatalf("the rounds %q gave %d rows, with the notes %v: %v", labels(result), result.RowsOut, result.Notes, err)
 	}
+	c.checkOrder(t, job)
 }
 
 func TestACorrectedEstimateDoesNotMakeASemiJoinCombineFewerRows(t *testing.T) {

@@ -68,7 +68,7 @@ func TestGuardsAreExactWhenATableIsSpilled(t *testing.T) {
 			t.Parallel()
 			c.args.How, c.options.Ranks, c.options.Memory = how, 2, 64*mib
 			if heavy := heavyInBytes(); how == Left { // The left table has a key that must be cut by rows.
-				c.left, c.right.padBytes, c.options = heavy.right, heavy.left.padBytes, heavy.options
+				c.left, c.right.padBytes, c.options, c.args.Plan = heavy.right, heavy.left.padBytes, heavy.options, PlanShuffle
 			} else if how == Full {
 				c.left.padBytes, c.right.padBytes = tooLarge().left.padBytes, tooLarge().right.padBytes
 			}

@@ -129,7 +129,7 @@ func TestAKeyThatIsHeavyInBytesIsDecidedOnce(t *testing.T) {
 			c := heavyInBytes()
 			c.left.keys[5], c.right.keys[1] = null, null // so the heavy key has no partner
 			c.args = Args{How: Full, Plan: by}
-			if result := c.check(t, c.start(t, Program)); !gaveUpAndSpilled(result) {
+			if result := c.check(t, c.start(t, Program)); !c.madeRoom(result) {
 				t.Errorf("no build was given up in the rounds %q", labels(result))
 			}
 		})

@@ -97,7 +97,7 @@ func TestRowsWhoseKeysDoNotFitAreLeftToALaterRound(t *testing.T) {
 	}
 }
 
-func TestAHeavyKeyThatThePlannersSampleMissedIsSpilled(t *testing.T) {
+func TestAHeavyKeyThatThePlannersSampleMissedGetsASamplingRound(t *testing.T) {
 	// The sample is from the beginnings of 16 equal parts of the table.
 	const ranks, rows = 6, 32_000
 	right := rowsOf(rows, func(row int) int {
@@ -110,7 +110,7 @@ func TestAHeavyKeyThatThePlannersSampleMissedIsSpilled(t *testing.T) {
 	left := rowsOf(60_000, unique)
 	left.padBytes = right.padBytes
 	c := trial{left: left, right: right, args: Args{Plan: PlanLookup}, options: locksteptest.Options{Ranks: ranks, Memory: 70 * mib}}
-	if result := c.check(t, c.start(t, Program)); !strings.HasPrefix(labels(result), "join spill ") || !gaveUpAndSpilled(result) {
+	if result := c.check(t, c.start(t, Program)); !strings.HasPrefix(labels(result), "join sample ") || fmt.Sprint(result.Notes["builds_given_up"]) != "1" {
 		t.Errorf("the rounds were %q", labels(result))
 	}
 }

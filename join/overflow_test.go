@@ -24,14 +24,38 @@ func heavyInBytes() trial {
 	return trial{left: left, right: right, options: locksteptest.Options{Ranks: 4, Memory: 70 * mib}}
 }
 
-func TestAKeyThatIsHeavyInBytesIsSpilled(t *testing.T) {
+func heavyAndUnwanted() trial {
+	c := heavyInBytes()
+	c.left.keys[5] = null
+	return c
+}
+
+// madeRoom reports whether a lookup has spread the heavy key at the first try, or a shuffle has spilled it.
+func (c trial) madeRoom(result lockstep.Result) bool {
+	if c.args.Plan == PlanLookup {
+		return fmt.Sprint(result.Notes["builds_given_up"]) == "1" && !strings.Contains(labels(result), "spill")
+	}
+	return gaveUpAndSpilled(result)
+}
+
+func TestALookupKeepsTheOrderBesideAKeyThatIsHeavyInBytes(t *testing.T) {
+	c := heavyAndUnwanted()
+	c.args.Plan = PlanLookup
+	job := c.start(t, Program)
+	if result := c.check(t, job); !c.madeRoom(result) || result.Notes["order_kept"] != true {
+		t.Errorf("the rounds were %q, and the notes %v", labels(result), result.Notes)
+	}
+	c.checkOrder(t, job)
+}
+
+func TestAKeyThatIsHeavyInBytesIsSpreadOrSpilled(t *testing.T) {
 	for _, by := range plans {
 		for _, rounds := range []int{1, 2} {
 			t.Run(fmt.Sprintf("by %s in %d", by, rounds), func(t *testing.T) {
 				t.Parallel()
 				c := heavyInBytes()
 				c.args = Args{Plan: by, MinRounds: rounds}
-				if result := c.check(t, c.start(t, Program)); !gaveUpAndSpilled(result) {
+				if result := c.check(t, c.start(t, Program)); !c.madeRoom(result) {
 					t.Errorf("the rounds were %q, and the notes %v", labels(result), result.Notes)
 				}
 			})
@@ -40,8 +64,14 @@ func TestAKeyThatIsHeavyInBytesIsSpilled(t *testing.T) {
 }
 
 func TestWorkersThatAreNewInEveryBuildRoundStillFindAHeavyKey(t *testing.T) {
+	for _, by := range plans {
+		findHeavyKeyWithNewWorkers(t, by)
+	}
+}
+
+func findHeavyKeyWithNewWorkers(t *testing.T, by PlanKind) {
 	c, program, job := heavyInBytes(), Program, make(chan *locksteptest.Job, 1)
-	c.args.Plan = PlanShuffle
+	c.args.Plan = by
 	program.Plan = func(ctx context.Context, s *lockstep.Saved) (*lockstep.Plan, error) {
 		told := *s
 		told.ReplayBuffer = mib // for several build rounds
@@ -60,7 +90,7 @@ func TestWorkersThatAreNewInEveryBuildRoundStillFindAHeavyKey(t *testing.T) {
 		return ctx.Err()
 	}
 	job <- c.start(t, program)
-	if result := c.check(t, running()); !gaveUpAndSpilled(result) || strings.Count(labels(result), "build") < 6 {
+	if result := c.check(t, running()); !c.madeRoom(result) || strings.Count(labels(result), "build") < 6 {
 		t.Errorf("the rounds were %q, and the notes %v", labels(result), result.Notes)
 	}
 }
@@ -177,7 +207,7 @@ func TestAKillInARoundThatIsGivenUpCostsOnlyThatRanksWork(t *testing.T) {
 				c := heavyInBytes()
 				c.args.Plan = by
 				const afterSampling = 2
-				if result := c.checkKill(t, afterSampling, when); !gaveUpAndSpilled(result) {
+				if result := c.checkKill(t, afterSampling, when); !c.madeRoom(result) {
 					t.Errorf("no build was given up in the rounds %q", labels(result))
 				}
 			})

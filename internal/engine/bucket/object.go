@@ -157,7 +157,7 @@ func (t *Table) receive(morsel int64, piece []byte, keep bool, in *room) error {
 	f, before := t.unsaved, t.footprint
 	err := t.add(origin{f.pass, morsel}, piece, in)
 	f.done.Received, f.done.Footprint = f.done.Received+int64(t.batch.Rows()), f.done.Footprint+float64(t.footprint-before)
-	if f.pieces = append(f.pieces, arrival{origin{f.pass, morsel}, piece}); t.overflowed || !keep {
+	if f.pieces = append(f.pieces, arrival{origin{f.pass, morsel}, piece}); t.overflowed() || !keep {
 		f.pieces = nil
 	}
 	return err

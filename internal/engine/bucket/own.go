@@ -9,6 +9,7 @@ import (
 
 	"lockstep"
 	"lockstep/internal/engine/plan"
+	"lockstep/internal/engine/skew"
 	"lockstep/internal/engine/split"
 )
 
@@ -116,6 +117,17 @@ func (s *Server) Footprint() (bytes int64) {
 		bytes += h.footprint
 	}
 	return bytes
+}
+
+// Lines is as in a plan.Overflow, for the same time.
+func (s *Server) Lines() map[skew.KeyClass]int {
+	all := map[skew.KeyClass]int{}
+	for _, h := range s.own {
+		for class, lines := range h.weigh().lines(s.Set.Routes, s.Set.Partitions, s.Sizes.Room(s.Round.Memory())) {
+			all[class] = max(all[class], lines)
+		}
+	}
+	return all
 }
 
 // Save returns the rank's part of the round's Filling, once that is in the store if it must be.

@@ -141,7 +141,7 @@ func (s *Server) end() map[split.Span]*holding {
 // A round that is done again may have been planned anew, so what it had filled is of no use.
 func (s *Server) canUse(h *holding) bool {
 	switch {
-	case !h.whole || h.overflowed || h.validFrom > s.Round.Number(), h.Groups != nil && h.set.Padded != s.Set.Padded:
+	case !h.whole || h.overflowed() || h.validFrom > s.Round.Number(), h.Groups != nil && h.set.Padded != s.Set.Padded:
 		return false
 	case !s.fills(h.buckets):
 		return true
@@ -182,7 +182,7 @@ func (s *Server) fetch(in *room, holdings ...*holding) error {
 	return change(s.Round.Number()+1, func() error {
 		counts, err := s.Fetch(s.ctx, ranges, func(i int, morsel int64, piece []byte) error {
 			if in == &s.Pool.spare && in.exceeded() {
-				return ask.ErrDeclined // Only the owner goes on to count the rows.
+				return ask.ErrDeclined // Only the owner goes on to weigh the rows.
 			}
 			defer func() { s.received.Add(int64(holdings[i].batch.Rows())) }()
 			return holdings[i].receive(morsel, piece, s.Saves, in)
@@ -302,7 +302,7 @@ func (s *Server) copy(h *holding) error {
 	switch {
 	case err != nil:
 		return err
-	case h.overflowed:
+	case h.overflowed():
 		return ask.ErrDeclined
 	}
 	return h.group()

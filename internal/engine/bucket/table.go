@@ -3,6 +3,7 @@
 //	table.go    some buckets in memory
 //	placed.go   those of a set that has no key
 //	pool.go     the memory that all sets of a rank share
+//	weights.go  their heaviest keys, if they do not fit
 //	flags.go    which of their keys have been looked up
 //	object.go   their rows or flags in the store, where each bucket can be read alone
 //	layout.go   which ranges of buckets a round has, and who is asked for each
@@ -56,8 +57,8 @@ type Table struct {
 	footprint int64
 	// reserved is what it has taken from its room, which is no less.
 	reserved int64
-	// overflowed says that the rows and keys have outgrown their room, and are gone.
-	overflowed bool
+	// weights takes the place of the rows and keys once they have outgrown their room.
+	weights keyWeights
 	// placed takes their place if the set is Placed.
 	placed *placed
 	// counts is nil unless the set combines rows. It has how many each stands for.
@@ -120,6 +121,9 @@ func newTable(s *Set, buckets split.Span, expected, room float64) *Table {
 // Partition returns that of the table's buckets.
 func (t *Table) Partition() int { return int(t.buckets.From) / place.Cut }
 
+// overflowed reports whether the rows have outgrown their room, and are gone.
+func (t *Table) overflowed() bool { return t.weights != nil }
+
 // nullKey is the number under which the rows with a NULL key are grouped.
 func (t *Table) nullKey() int32 { return int32(t.Keys.Len()) }
 
@@ -145,8 +149,9 @@ func (t *Table) add(from origin, piece []byte, r *room) error {
 	if t.reserve(t.footprint, r); len(t.keyOf)+t.batch.Rows() > plan.MaxPartitionRows {
 		r.used.Store(max(r.used.Load(), r.limit+1))
 	}
-	if r.exceeded() || t.overflowed { // Others may have left the room since.
-		t.overflowed, t.Partners, t.Keys, t.keyOf, t.counts, t.runs, t.placed = true, pair.Partners{}, nil, nil, nil, nil, nil
+	if r.exceeded() || t.overflowed() { // Others may have left the room since.
+		t.weighInstead()
+		t.weighBatch()
 		return nil
 	}
 	if t.set.Placed {
@@ -165,7 +170,7 @@ func (t *Table) add(from origin, piece []byte, r *room) error {
 
 // group groups the rows of a complete table by key.
 func (t *Table) group() error {
-	if t.Groups != nil || t.overflowed {
+	if t.Groups != nil || t.overflowed() {
 		return nil
 	}
 	if t.set.Placed {

@@ -110,14 +110,14 @@ func TestATableThatHasOverflowedStaysSoWhenOthersLeaveItsRoom(t *testing.T) {
 	table, shared, empty := newTable(someSet, partition, 0, plan.GiB), &room{limit: 1}, []byte{0}
 	for _, others := range []int64{2, 0} {
 		shared.used.Store(others)
-		if ct.Check(t, table.add(origin{}, empty, shared)); !table.overflowed {
+		if ct.Check(t, table.add(origin{}, empty, shared)); !table.overflowed() {
 			t.Errorf("it takes rows while others have %d bytes", others)
 		}
 	}
 }
 
 func TestASecondServerDeclinesUnlessTheBuffersForTheRowsFitToo(t *testing.T) {
-	s := &Server{Config: Config{Pool: new(Pool),
+	s := &Server{Config: Config{Pool: new(Pool), 
 		Set: someSet, Layout: &Layout{Servers: place.Servers{Buckets: place.Cut, Ranks: 1}},
 		Sizes: &plan.Sizes{Pending: plan.MiB}, Filling: &plan.Work{Buckets: plan.Below(place.Cut)},
 	}}

@@ -15,7 +15,7 @@ type Result struct {
 	// Flags are the match flags that it has saved, for each set of which it was given buckets and has not decided them.
 	Flags []Flags `json:",omitempty"`
 
-	// Overflow, at any rank, means that nothing of the round counts.
+	// Overflow, at any rank, means that nothing of the round counts. Its Lines are wanted without one too, if Sizes.Weighs is set.
 	Overflow Overflow `json:",omitzero"`
 	// Scattered says that its rows would make too many files, unless they are sorted by partition. Nothing of the step then counts.
 	Scattered bool `json:",omitempty"`
@@ -151,14 +151,15 @@ func (m Mark) String() string {
 	return [...]string{"built", "keys read", "answered", "matched", "written"}[m]
 }
 
-// An Overflow says that a rank's sets did not fit.
+// An Overflow says that the buckets that a rank was given did not fit.
 type Overflow struct {
 	// Set is the broadcast that was denied memory, or else the set that the round fills, or else the largest.
-	// If there is no overflow, it is the set of the lookup at which the rank has left its rows.
 	Set SetID `json:",omitempty"`
 	// Footprint is what they would have had, in a worker with so much Memory.
 	Footprint float64
 	Memory    int64
+	// Lines has their heaviest keys, and how many lines the grid of each needs.
+	Lines map[skew.KeyClass]int
 }
 
 // Any is false for the zero value.

@@ -19,6 +19,9 @@ const (
 // arrive. The pipeline's buffers have about a quarter. Prefetch, Lookup and Directories share the rest.
 type Sizes struct {
 	Budget
+	// Weighs is set once a rank's buckets have overflowed. All ranks then name their heavy keys: spreading
+	// only those of the fullest ranks would make the next ones overflow.
+	Weighs bool `json:",omitempty"`
 	// Distinct is about how many keys a morsel looks up.
 	Distinct int
 
@@ -26,7 +29,7 @@ type Sizes struct {
 	Prefetch int64
 	// Waste is the bytes of others' rows that are worth fetching, to get a shared row group in one request. Only the planner reads it.
 	Waste int64 `json:"-"`
-	// Lookup is the bytes for the keys and the answers of all waves that are under way. It bounds the answer for one key.
+	// Lookup is the bytes for the keys and the answers of all waves that are under way.
 	Lookup int64
 	// Directories is the bytes for the rows and the files of a partitioned output.
 	Directories int64
@@ -34,6 +37,8 @@ type Sizes struct {
 	PlannedFor int64 `json:",omitempty"`
 	// Combiner is the bytes for combining build rows, if that is more than half of Lookup.
 	Combiner int64 `json:",omitempty"`
+	// Wave is the bytes for a wave while no other is under way, if that is more than Lookup.
+	Wave int64 `json:",omitempty"`
 
 	Window     int // bytes that a reader takes at a time
 	BatchRows  int
@@ -49,6 +54,9 @@ type Sizes struct {
 	// Off by default: see parquet.ReadOptions.Crowded.
 	Crowded bool `json:",omitempty"`
 }
+
+// LargestWave bounds one wave's keys and answers, and so the answer for one key.
+func (z *Sizes) LargestWave() int64 { return max(z.Lookup, z.Wave) }
 
 // compressBelow is the link rate, in bytes a second, under which compressing
 // rows saves more time than it takes.

@@ -136,6 +136,9 @@ func (s *step) overflow() (o plan.Overflow) {
 	if wanted, exceeded := s.pool.Wanted(); exceeded {
 		o.Footprint, o.Memory = float64(wanted), s.round.Memory()
 	}
+	if o.Set == flow.Own && (o.Any() || s.Sizes.Weighs && s.buckets.Filling != nil) {
+		o.Lines = s.buckets.Lines()
+	}
 	return o
 }
 

@@ -171,3 +171,23 @@ func FuzzGrids(f *testing.F) {
 		}
 	})
 }
+
+func TestASpreadWidensGridsAndThenGivesUpCopies(t *testing.T) {
+	const ranks = 8
+	sampled := []Grid{{Class: 1, Lines: 1, Columns: ranks, Stay: true}, {Class: 2, First: 3, Lines: 2, Columns: 2}}
+	var s Spread
+	for _, step := range []struct {
+		lines map[KeyClass]int
+		want  []Grid
+	}{
+		{map[KeyClass]int{1: 3, 9: 5}, []Grid{sampled[1], {Class: 1, Lines: 3, Columns: 2}, {Class: 9, First: 6, Lines: 5, Columns: 1}}},
+		{map[KeyClass]int{9: 5}, []Grid{{Class: 2, First: 3, Lines: 2, Columns: 1}, {Class: 1, Lines: 3, Columns: 1}, {Class: 9, First: 3, Lines: 5, Columns: 1}}},
+	} {
+		if !s.Widen(step.lines, sampled) || !slices.Equal(s.Apply(sampled, ranks), step.want) {
+			t.Errorf("after %v the grids are %v", step.lines, s.Apply(sampled, ranks))
+		}
+	}
+	if s.Widen(nil, sampled) {
+		t.Error("it would try the same again")
+	}
+}

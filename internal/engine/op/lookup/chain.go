@@ -18,7 +18,7 @@ func NewChain(ctx context.Context, configs []Config) (chain Chain) {
 	}
 	for link, c := range configs {
 		if z, part := *c.Sizes, c.waveBytes()/all; len(configs) > 1 {
-			z.Lookup, z.Pending = int64(part*float64(z.Lookup)), z.Pending/len(configs)
+			z.Lookup, z.Wave, z.Pending = int64(part*float64(z.Lookup)), int64(part*float64(z.Wave)), z.Pending/len(configs)
 			z.Distinct, c.Sizes = min(z.Distinct, int(c.Buckets.Set.Rows), int(z.Lookup/(4*keyBytes))), &z
 		}
 		chain = append(chain, New(ctx, c))

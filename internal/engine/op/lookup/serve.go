@@ -63,7 +63,7 @@ func (l *Lookup) answer(ctx context.Context, from int, q *request, yield func(re
 		t.Matched.Set(a.numbers...)
 		l.hearing.note(from, &q.header)
 	}
-	if a.numbers = a.numbers[:q.Asked]; l.needsRows() && t.AnyExceeds(a.numbers, int(l.Sizes.Lookup)) {
+	if a.numbers = a.numbers[:q.Asked]; l.needsRows() && t.AnyExceeds(a.numbers, int(l.Sizes.LargestWave())) {
 		yield(reply{trailer: trailer{Status: refused}}) // The rank could not hold the answer, however small its wave.
 		return nil
 	}

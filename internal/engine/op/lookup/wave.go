@@ -37,13 +37,14 @@ type wave struct {
 }
 
 // hold raises the wave's reservation to some bytes beside those of keyOf, and waits for earlier waves to free them.
+// The largest wave may exceed the pool, and then holds all of it.
 func (w *wave) hold(ctx context.Context, bytes int) error {
 	all := 4*max(w.morsel.Rows(), int64(len(w.keyOf))) + int64(bytes)
-	if all > w.Sizes.Lookup {
+	if all > w.Sizes.LargestWave() {
 		return memory.ErrTooLarge
 	}
 	w.forgetUnlessRoom(all)
-	more := max(all-w.held, 0)
+	more := max(min(all, w.Sizes.Lookup)-w.held, 0)
 	w.held += more
 	return w.morsel.Memory.Grow(ctx, more)
 }
@@ -105,7 +106,7 @@ func (w *wave) route(stay int) (streams []*stream) {
 
 func (w *wave) expectAnswers() {
 	const margin = 1.1
-	distinct, limit := len(w.keys.Hashes), int(w.Sizes.Lookup)
+	distinct, limit := len(w.keys.Hashes), int(w.Sizes.LargestWave())
 	if w.found = index.NewBitset(distinct); !w.needsRows() {
 		return
 	}

@@ -12,6 +12,7 @@ import (
 	"lockstep/internal/data/hive"
 	"lockstep/internal/data/table"
 	"lockstep/internal/engine/flow"
+	"lockstep/internal/exactjson"
 )
 
 // begin makes the query, and checks it and its inputs. The job has no step yet.
@@ -34,6 +35,9 @@ func (f Front) begin(ctx context.Context, s *lockstep.Saved) (*job, *flow.Node, 
 		return nil, nil, err
 	}
 	if j.Setting.Footers, err = fitFooters(q.Tables, s.Memory); err != nil {
+		return nil, nil, err
+	}
+	if j.Mirror, err = exactjson.Marshal(q.Mirror); err != nil {
 		return nil, nil, err
 	}
 	j.Totals.Sides = [2]string{tableNames[right], tableNames[left]}

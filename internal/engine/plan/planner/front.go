@@ -20,6 +20,8 @@ type Front func(ctx context.Context, s *lockstep.Saved) (*Query, error)
 type Query struct {
 	Options
 	Root *flow.Node
+	// Mirror, if not nil, is the same Counted join as Root, with the other table as its build side.
+	Mirror *flow.Node
 	// Tables has one for each Scan below Root, by its number.
 	Tables []*Table
 	// Columns says what the values of each of Root's fields mean. It is nil for a field that is computed.

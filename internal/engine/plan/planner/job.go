@@ -25,6 +25,7 @@
 //	shares.go    a table's splits, their morsels, and the requests for those
 //	spread.go    deals a table so that each rank writes as much, and density.go finds where its matches are
 //	results.go   takes in a round, also one in which something did not fit
+//	order.go     what a lookup tries before it spills
 package planner
 
 import (
@@ -56,6 +57,8 @@ type job struct {
 	// Flow is the encoded flow. Its Step is the one of which Step plans the rounds.
 	Flow []byte
 	Step *step
+	// Mirror is the encoded Query.Mirror, until a step is given up.
+	Mirror []byte
 
 	// Reaches are the inputs' globs that go through the output's location.
 	Reaches []table.Reach
@@ -132,6 +135,9 @@ func (j *job) takeResults(ctx context.Context) error {
 	if taken.shortage == nil {
 		p.restart()
 		return nil
+	}
+	if j.holdOtherTable(taken.shortage) {
+		return j.beginStep(ctx)
 	}
 	if err := j.flow.GiveUp(*taken.shortage, j.Setting.room()); err != nil {
 		return lockstep.Fatal(err)

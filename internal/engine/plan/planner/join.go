@@ -59,6 +59,8 @@ func Join(ctx context.Context, s *lockstep.Saved) (*Query, error) {
 	q := &Query{Options: a.options(), Root: joinTree(a.How, l, &both, build), Tables: l.tables[:], Columns: l.columns}
 	if err == nil && a.Expect == ManyToOne && !a.How.Pairs() {
 		q.Root, err = withSurplus(q.Root, l, &both)
+	} else {
+		q.Mirror = joinTree(a.How, l, &both, 1-build)
 	}
 	return q, err
 }

@@ -58,6 +58,7 @@ func (p *step) sizes(w work) plan.Sizes {
 		Compress:   p.compresses(),
 		Crowded:    crowded > 1,
 		PlannedFor: memory,
+		Weighs:     p.Spreads > 0,
 	}
 	z.Prefetch, z.Lookup, z.Directories = p.rooms()
 	switch {
@@ -68,6 +69,9 @@ func (p *step) sizes(w work) plan.Sizes {
 		z.Directories = min(z.Directories+z.Lookup, plan.MostDirectories)
 	default:
 		z.Combiner = z.Lookup
+	}
+	if p.LargeWaves {
+		z.Wave = p.firstLookupRoom()
 	}
 	z.MatchRows, z.MatchBytes = plan.ChunkRows, z.BatchBytes
 	if !p.keepsOrder(w.plan) {
@@ -144,6 +148,9 @@ func (p *step) hasRoomFor(w work) bool {
 		need += p.chained(rows, &kept) * (kept.Set.RowBytes + index.KeyBytes)
 	}
 	prefetch, lookup, _ := p.rooms()
+	if p.LargeWaves {
+		lookup = p.firstLookupRoom()
+	}
 	return w.waves >= mostWaves || rows <= 1 || (p.WaveRows == 0 || rows <= p.WaveRows) &&
 		2*need <= float64(lookup) && (2*rows*probe.table.Stored <= float64(prefetch) || !p.tables[skew.Probe].prefetches() || w.waves >= mostWavesToPrefetch)
 }

@@ -39,7 +39,7 @@ func (p *step) nextPhase() phase {
 }
 
 func (p *step) samplesFor(kind PlanKind) bool {
-	return kind != PlanLookup || p.Sides[skew.Build].Pilot.repeats()
+	return kind != PlanLookup || p.Sides[skew.Build].Pilot.repeats() || p.Spreads > 0
 }
 
 // canSample is false if no sample could change anything.

@@ -16,7 +16,7 @@ func (p *step) attend() {
 	p.Progress.Attend(a, [2]schedule.Source{&p.Sides[skew.Build], &p.Sides[skew.Probe]})
 	p.Fullest = p.Progress.Fullest()
 	if buckets != 0 && buckets != p.Progress.Set.Buckets { // The grids were for other partitions.
-		p.Grids, p.Estimates.Grids, p.NeedsSampling = nil, nil, p.canSample()
+		p.Grids, p.Estimates.Grids, p.Spread, p.Spreads, p.NeedsSampling = nil, nil, skew.Spread{}, 0, p.canSample()
 	}
 }
 

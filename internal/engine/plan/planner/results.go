@@ -73,6 +73,8 @@ func (p *step) takeOverflow(o plan.Overflow) taken {
 		p.Outgrown = need // The BuildRoom grows by over a third of the Room or to all of it, so this happens twice at most.
 	case len(p.Progress.Away) > 0 && need/p.Fullest/float64(p.saved.Ranks) <= b.Room(p.saved.Memory):
 		p.NeedsAll = true
+	case p.spreadHeavyKeys(o):
+		return taken{void: true, anew: true}
 	default:
 		t.shortage = &flow.Shortage{Set: o.Set, Footprint: (need - others) / p.Fullest}
 	}
@@ -101,6 +103,7 @@ func (p *step) shrinkWaves(set plan.SetID, oneKey bool) *flow.Shortage {
 	case waves == 0:
 	case !oneKey && waves < mostWaves && rows > 1:
 		p.WaveRows = min(float64(rows), cmp.Or(p.WaveRows, float64(rows))) / shrink
+	case p.enlargeWaves():
 	case p.spec.MayShuffle && p.Outgrown == 0: // A set that has outgrown its estimate has the waves' room, which smaller ones give back.
 		p.Plan, p.Reason = PlanShuffle, "the answers to a lookup did not fit in memory, so the rows that remained were shuffled, and lost their order"
 	default:
@@ -132,14 +135,19 @@ func (p *step) takeSample(s *plan.Sample) {
 	p.choose()
 }
 
-// worstOf returns the largest overflow, the longest loading, any refusal and the sample. It is Swamped if any wave had no room.
+// worstOf returns the largest overflow with all ranks' heavy keys, the longest loading, any refusal and the sample. It is Swamped if any wave had no room.
 func worstOf(results []plan.Result) (worst plan.Result) {
+	heavy := map[skew.KeyClass]int{}
 	for _, r := range results {
+		for class, lines := range r.Overflow.Lines {
+			heavy[class] = max(heavy[class], lines)
+		}
 		worst.Loading, worst.Refused, worst.Sample = max(worst.Loading, r.Loading, r.Seeking), worst.Refused || r.Refused, cmp.Or(worst.Sample, r.Sample)
 		swamped := r.Swamped || r.Left == plan.NoRoom
 		if worst.Swamped = worst.Swamped || swamped; r.Overflow.Footprint > worst.Overflow.Footprint || (swamped || r.Refused) && !worst.Overflow.Any() {
 			worst.Overflow = r.Overflow
 		}
 	}
+	worst.Overflow.Lines = heavy
 	return worst
 }

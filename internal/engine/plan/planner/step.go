@@ -56,6 +56,10 @@ type step struct {
 	Grids []byte
 	// WaveRows bounds a lookup's waves, once a rank has had no room for one.
 	WaveRows float64
+	// Spread corrects the grids after so many Spreads, and LargeWaves is set by enlargeWaves.
+	Spread     skew.Spread
+	Spreads    int
+	LargeWaves bool
 	// NeedsAll says that the ranks have had no room for each other's buckets.
 	NeedsAll     bool
 	HasEmptyFile bool
@@ -271,7 +275,7 @@ func (p *step) planRound(round *lockstep.Plan) (err error) {
 // deal plans a round that takes the next slice of every split, or catches up with what was left.
 func (p *step) deal(round *lockstep.Plan, task *plan.Task) (shares []plan.Share, _ error) {
 	if !p.Progress.Begun() {
-		p.Grids = skew.Marshal(p.Estimates.Grids)
+		p.Grids = skew.Marshal(p.Spread.Apply(p.Estimates.Grids, p.partitions()))
 	}
 	all := p.rest(p.Phase)
 	rounds := p.rounds(all)
