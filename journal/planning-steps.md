@@ -33,6 +33,14 @@ One key of 64 rows of 200 KiB among 40,000 rows took three divisions while only 
 **Files.** A step can be given up after it has written some, when a rank missed the build or the job is resumed on less memory. A plan could discard the last round's files or all. It can now spare the first rounds, whose spools and files stay valid.
 Beginning the whole query anew would have needed no change to the log, but costs hours in a long job.
 
+## An independent review: the order is worth three fallbacks
+
+The release before kept a lookup's order in three cases that now lost it, with status 0: a build key that is heavy in bytes and that no probe row has, a sample that took the larger table for the smaller,
+and a heavy key beside a set that had outgrown its estimate. The tests of all three had been changed to expect a spill. In each the tables fit, so `order.go` has those remedies again, in about 250 lines with the weighing of keys.
+They are tried only by a plain lookup that has an order to lose, and each ends in a spill, not in a failure. A shuffle, and any step on spilled rows, spills at once.
+
+One rule in their place would be to number the probe rows, spill, and sort the output by that number. We did not build it. It sends the output through the store and the mesh once more, and a row that only a lookup can carry would fail the job.
+
 ## Figures
 
 60 million rows with 9 million, of `nightly`, on 10 workers at 40 Mbit/s. The store was a directory, so spilled bytes crossed no capped link. These are single runs on a machine with a load over 100.
