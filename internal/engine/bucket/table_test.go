@@ -117,7 +117,7 @@ func TestATableThatHasOverflowedStaysSoWhenOthersLeaveItsRoom(t *testing.T) {
 }
 
 func TestASecondServerDeclinesUnlessTheBuffersForTheRowsFitToo(t *testing.T) {
-	s := &Server{Config: Config{Pool: new(Pool), 
+	s := &Server{Config: Config{Pool: new(Pool),
 		Set: someSet, Layout: &Layout{Servers: place.Servers{Buckets: place.Cut, Ranks: 1}},
 		Sizes: &plan.Sizes{Pending: plan.MiB}, Filling: &plan.Work{Buckets: plan.Below(place.Cut)},
 	}}

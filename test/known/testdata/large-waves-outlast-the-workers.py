@@ -1,5 +1,5 @@
 """A lookup has a heavy key, a row of 9 MB and a partition that is built again, on workers that live for 4 s. It should finish.
-It is spilled. A round of that can outlast the workers, and a shuffle of a part cannot carry the row (step.shrinkWaves, internal/engine/plan/planner/results.go).
+Its large waves, or the spill that follows, can outlast the workers, and a shuffle of a part cannot carry the row (step.shrinkWaves, internal/engine/plan/planner/results.go).
 """
 import duckdb
 from case import *
