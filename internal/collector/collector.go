@@ -16,6 +16,8 @@ const (
 	// Between collections the heap grows by leastGarbage, by a part of what is live, or by some times what must be
 	// scanned, whichever is most. The last is never more than Go's own rule gives.
 	leastGarbage, partOfLive, timesScanned = 32 << 20, 2, 8
+	// sparingPart takes the place of the last two after Spare.
+	sparingPart = 4
 	// smallestHeap is what Go takes a smaller one to be, and usualPercent is its own rule.
 	smallestHeap, usualPercent = 4 << 20, 100
 )
@@ -23,6 +25,7 @@ const (
 var (
 	mu      sync.Mutex
 	pacing  bool
+	sparing bool
 	awaited bool // a cleanup is waiting for the next collection
 )
 
@@ -37,6 +40,15 @@ func Pace(on bool) {
 		adjust()
 	} else {
 		debug.SetGCPercent(usualPercent)
+	}
+}
+
+// Spare has the rule leave less garbage from now on, whatever that costs in scanning. It is for a process that holds much and mostly waits.
+func Spare() {
+	mu.Lock()
+	defer mu.Unlock()
+	if sparing = true; pacing {
+		adjust()
 	}
 }
 
@@ -61,6 +73,8 @@ func collected(struct{}) {
 
 // percent returns by how much a heap may grow.
 func percent(live, scanned uint64) int {
-	live = max(live, smallestHeap)
+	if live = max(live, smallestHeap); sparing {
+		return int(100 * max(leastGarbage, live/sparingPart) / live)
+	}
 	return int(100 * max(leastGarbage, live/partOfLive, min(timesScanned*scanned, live)) / live)
 }

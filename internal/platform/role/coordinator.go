@@ -15,6 +15,7 @@ import (
 	"slices"
 
 	"lockstep/internal/build"
+	"lockstep/internal/collector"
 	"lockstep/internal/coordinator"
 	"lockstep/internal/joblog"
 	"lockstep/internal/location"
@@ -156,12 +157,12 @@ func (f coordinatorFlags) lead(ctx context.Context, config coordinator.Config, a
 
 // spareMemory has garbage collected sooner in a job of many files. What is known of those would otherwise take twice its size.
 func spareMemory(c *coordinator.Coordinator) {
-	const manyFiles, garbagePercent = 50_000, 30
+	const manyFiles = 50_000
 	list, plan, many := c.Inputs, c.Plan, false
 	c.Inputs = func(ctx context.Context, c coordinator.Config) ([]joblog.Input, error) {
 		inputs, err := list(ctx, c)
 		if many = len(inputs) > manyFiles; many {
-			debug.SetGCPercent(garbagePercent)
+			collector.Spare()
 		}
 		return inputs, err
 	}
