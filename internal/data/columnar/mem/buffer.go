@@ -6,7 +6,9 @@ import (
 	"math/bits"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"unsafe"
+	"weak"
 )
 
 // Large buffers are used again, because fresh memory costs a page fault and a
@@ -24,6 +26,13 @@ func bufferClass(n int) (class, size int) {
 // Get returns n bytes that are not zeroed.
 func Get(n int) []byte {
 	class, size := bufferClass(n)
+	if size >= giant {
+		if last := lastGiant.Swap(nil); last != nil {
+			if b := last.Value(); b != nil && cap(*b) >= n && cap(*b) <= 2*size {
+				return (*b)[:n]
+			}
+		}
+	}
 	for larger := range 4 { // Up to twice the size is better than fresh memory.
 		if b, ok := buffers[class+larger].Get().(*[]byte); ok {
 			return (*b)[:n]
@@ -42,7 +51,14 @@ func Fresh(n int) []byte {
 
 // Put takes any slice that nothing refers to any more.
 func Put(b []byte) {
-	if class, size := bufferClass(cap(b)); size == cap(b) {
+	if class, size := bufferClass(cap(b)); size == cap(b) && size >= giant {
+		lastGiant.Store(new(weak.Make(&b)))
+	} else if size == cap(b) {
 		buffers[class].Put(&b)
 	}
 }
+
+// A sync.Pool keeps a buffer from other cores and, for a while, from the collector. A small worker has no room for a second giant one beside it.
+const giant = 32 << 20
+
+var lastGiant atomic.Pointer[weak.Pointer[[]byte]]
