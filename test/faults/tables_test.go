@@ -45,11 +45,7 @@ type hardTables struct {
 }
 
 func (h hardTables) make(f *trial.Fixture, name string) (*trial.Data, error) {
-	data, err := f.FromSQL(name, h.left, h.right, h.options)
-	if err != nil {
-		return data, err
-	}
-	return data.Shaped(h.shape)
+	return f.FromSQLAs(h.shape, name, h.left, h.right, h.options)
 }
 
 // draws makes choices from a seed.

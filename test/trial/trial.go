@@ -100,8 +100,13 @@ func (f *Fixture) Generate(ctx context.Context, name string, variants int, seed 
 
 // FromSQL makes the tables from two queries, which both have a sample_id.
 // Options are for DuckDB's COPY.
-func (f *Fixture) FromSQL(name, variants, samples, options string) (d *Data, err error) {
-	d = &Data{Dir: f.path(name), fixture: f, name: name}
+func (f *Fixture) FromSQL(name, variants, samples, options string) (*Data, error) {
+	return f.FromSQLAs(duck.Join{}, name, variants, samples, options)
+}
+
+// FromSQLAs is FromSQL and then Shaped, for tables whose inner join may be far too large.
+func (f *Fixture) FromSQLAs(shape duck.Join, name, variants, samples, options string) (d *Data, err error) {
+	d = &Data{Dir: f.path(name), fixture: f, name: name, shape: shape}
 	for dir, query := range map[string]string{d.join().Left: variants, d.join().Right: samples} {
 		err = errors.Join(err, os.MkdirAll(dir, 0o777), duck.Exec("SET preserve_insertion_order = false",
 			fmt.Sprintf("COPY (%s) TO %s (%s)", query, duck.Quote(dir+"/part-00000.parquet"), options)))
