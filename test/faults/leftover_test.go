@@ -85,6 +85,8 @@ func (j leftoverJob) stories() map[string]scenario {
 		}}
 	}
 	killedLate, next := afterAccepting(1, `"do": "kill", "ranks": [5]`), oneRound{round: round + 1}
+	// Rank 5 has no work in that round, and may be accepted by the first coordinator before that is killed.
+	secondAccepted := fmt.Sprintf(`{"on": {"event": "accepted", "round": %d, "nth": 2}, %s}`, round+1, killSelf)
 	late := stalled()
 	late.calm = true
 	return map[string]scenario{
@@ -97,7 +99,7 @@ func (j leftoverJob) stories() map[string]scenario {
 		"a-late-worker-wakes":          stalled(afterAccepting(1, `"do": "freeze", "ranks": [5], "for": "1500ms"`)),
 		"a-replaced-worker-wakes":      stalled(afterAccepting(1, `"do": "freeze", "ranks": [5], "for": "4s"`)),
 		"deaths-in-that-round":         stalled(killedLate, next.kill(1, "began"), next.kill(2, "shuffled"), next.kill(5, "stepped"), next.kill(4, "finished")),
-		"takeovers-in-that-round":      stalled(killedLate, on("opened", round+1, killSelf), on("accepted", round+1, killSelf)),
+		"takeovers-in-that-round":      stalled(killedLate, on("opened", round+1, killSelf), secondAccepted),
 		"owners-die-as-it-is-replaced": {faults: []string{of5("shuffled", vanishSelf), on("fencing", round, `"at": "300ms", "every": "700ms", "times": 5, "do": "kill"`)}},
 		"resumed-in-that-round": {faults: []string{killedLate}, script: func(s *harness) {
 			defer s.holdUploadsOfRank5(fmt.Sprintf("%04d-0-", round))()
