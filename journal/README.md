@@ -42,6 +42,7 @@ Each says what was true when it was written. [docs/](../docs) says what is true 
 - [stragglers](stragglers.md): workers report what they get of CPU and link, and one far below the median is replaced; what a late death costs.
 - [who-is-waited-for](who-is-waited-for.md): a worker lags while it has work in hand and moves few bytes, whatever the cause.
 - [one-rule-for-slow-workers](one-rule-for-slow-workers.md): the join judges nobody, `ReplaceSlow` needs two constants, and why starvation and probes stay.
+- [seconds-of-a-fault](seconds-of-a-fault.md): where a fault's seconds go, and a slow link in the build.
 - [a-slow-half](a-slow-half.md): a join goes on without half of its workers, and ranks that come late get rows.
 - [giving-up](giving-up.md): outages and deaths end a job only at its deadline, and only what its steps do is counted.
 - [quota](quota.md): a synchronous call tells a queued invocation from a lost one, and a failed worker's process exits.

@@ -41,6 +41,31 @@ Clean shuffles of four workers at 8 Mbit/s show more: 4 of 16 had a leftover rou
 **A slow rank without work** still holds each round up, by 1.3 to 2.6 s at 500 kbit/s. Its step takes a millisecond, but the round's start takes 1.2 s to reach it and its result up to 1.5 s to return, probably behind the data of earlier rounds.
 The cure is to save a round without a living worker. Today only a rank whose holders are barred is closed, and the log's judge and the simulator rest on that. It was not built.
 
+## More than half, again
+
+These have a quarter of the rows, and the same links and load. A timeline showed that our guess above was not the first trouble: with 3 of 4 or 1 of 2, the healthy rank never doubted anybody.
+
+| Job | Before | Now |
+|---|---|---|
+| Shuffle, 3 of 4 | 146, 163 | 47, 53 |
+| 1 of 2 | 160, 168 | 41, 42 |
+| 2 of 4 | 38, 40 | 37, 38 |
+| All 4 | 114, 117 | 121, 123 |
+| Lookup in five rounds, 4 of 8 | 51, 53 | 34, 36, 49 |
+
+The shuffles needed three changes, which we did not time apart:
+
+- **A rank's own morsel is a witness,** since it was read over that rank's link. Its own answer to a lookup still is none.
+- **A rank may leave once an eighth have finished.** It must be behind by four times what those would need for all that is left. Most of their time went on waiting for it, so each further share counts as the planned time.
+- **Most ranks may be away,** if they were late and the rest can hold the set.
+
+With only those, the lookup took 39, 69, 71, 77 and 77. A slow rank that had once finished set the planner's pace, so a round of 0.7 s was planned to take 12, and nobody was far beyond that.
+Lateness now goes by at most three times the cost function, as in a first round.
+
+About 9 s of each shuffle are the sampling round, which nobody may leave. Up to 30 more pass while the slow ranks wait three times as long as the healthy one took.
+
+**A lone busy rank** is still never late. Its only measure would be the cost function, and on a loaded machine every small job is far behind that.
+
 ## Ranks that come late
 
 With 7 splits and 13 ranks, six had no rows for the whole job, since splits were cut anew only for twice the ranks. Now a third more ranks halve every split, and take a half each.
