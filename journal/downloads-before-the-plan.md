@@ -27,10 +27,11 @@ Not built: planning the build without the larger table's footers. That would tak
 | Change | By itself |
 |---|---|
 | Neighbouring morsels of a file share a request, and each is ready when its own bytes are in | A build file takes two reads for six, or one if it came early |
-| A burst gets three large requests at a time, and not sixteen | With the row above, 25 to 87 of the workers' reads are refused, for 117 to 168 |
+| A burst gets three large requests at a time, and not sixteen | With the row above, 6 to 107 of the workers' reads are refused, for 117 to 168 |
 | Tables look only once at the directories above both | 7 reads fewer |
 | For a second, the pause after a refusal does not grow past 100 ms | Not timed alone. It costs about two more refusals a worker |
 | The first answer after refusals reopens the window | Growing from one request again took a planner 0.3 to 0.5 s. Reopening every second made 1,000 reads at 88 a second take 1.84 tries each, so it is once in 10 s |
+| Workers are told what to download only while the coordinator's own reads are taken | On a flat link, 9 to 57 of theirs are refused, for 0 to 63. We had expected it to halve them |
 | 24 footers at a time at least, and not 8 | The first second's reads were not used up before it ended. Not timed alone |
 
 [The roofline](roofline.md) has what they add up to.

@@ -1,10 +1,58 @@
 # Where the slice's seconds go
 
-**Problem.** The slice took 32.8 s at 767092a9, where b816a44 took about 11.5 and the uplink needs 6.6. Three changes were made before the new engine:
-[the model of AWS](cloud-model.md), [the recheck](recheck.md), and the output's [dictionaries](partner-dictionaries.md), [codec](output-codec.md) and [copied chunks](copied-chunks.md).
-This is what they add up to. [Every run](../bench/results/slice-against-b816a44.txt) is kept.
+**Problem.** The slice took 32.8 s at 767092a9, where b816a44 took about 11.5 and the uplink needs 6.4. Without [the recheck](recheck.md), and on the new engine, it still took 1.2 times b816a44's time.
+So we logged every request, each link's bytes and the machine's busy cores, ten times a second, in a build that was patched for that.
 
-## Against 767092a9
+## Now
+
+At 5d70fd53, in that build, on 32 quiet cores. Medians of three turns; [every run](../bench/results/slice-against-b816a44.txt) is kept. *Before* is 2c15e72b, against b816a44 in other turns.
+
+| | b816a44, s | Now, s | Ratio | Before | Aim | Requests a worker | Before | Aim |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| Flat | 11.9 | 11.5 | 0.96 | 1.23 | 0.72 | 38 | 38 | 35 |
+| With the burst | 10.1 | 9.1 | 0.90 | 1.11 | 0.62 | 43 | 47 | 35 |
+| 2 GiB | 11.4 | 11.2 | 0.98 | | 0.75 | 37 | | 35 |
+
+**No aim is met.** b816a44's own median was 10.6 s and 9.6 in the earlier turns, so the ratios are good to about a tenth. Our own times fell from 13.1 s and 10.7.
+Of the requests, 34 or 35 are served, and the rest refused in the first two seconds.
+
+## Each second that is left
+
+Means of those runs. What is within the first and last rows comes from single traces.
+
+| Flat | Burst | 2 GiB | What | What would take it away |
+|--:|--:|--:|---|---|
+| 1.7 | 1.5 | 1.5 | **Planning.** Starting the lab and listing take 0.3 s, the footers 0.2, the sample 0.2, and the claim's five requests in a row 0.3. The rest is waiting for the store's limit on reads | [Planning the build without the larger table's footers](downloads-before-the-plan.md) |
+| 6.4 | | 6.4 | **The uplink is busy** with 498 MB: 368 of output, 92 to other ranks, 33 of the saved partition, and headers | Zstandard saves 0.6 s where there are cores for it. `--any-order` saves as much |
+| 1.1 | | 1.6 | **The uplink is short of bytes.** Links take 0.1 s. The build takes 0.6, and fills it by half. The first wave is written after 1.6 s, and for 3 s more the downlink and the cores bring only nine tenths of what it could send | Less CPU |
+| | 5.3 | | **All cores are busy.** The workers take 120 CPU-seconds, and the S3 server, its model and the network about 35 | A function's own cores. Four workers took 3.1 s for this, once |
+| 0.8 | 0.6 | 0.7 | **The last rank, and the log's entry.** Every other run has a part that stalls, and is sent again in 0.7 s. With the burst it is the last part's way up, at one connection's rate | Smaller parts, for which the limit on writes has no room |
+| 1.6 | 1.5 | 1.5 | **Publishing.** versitygw copies the files together for about 0.7 s. Its inventory takes 0.5. Checks, `_SUCCESS` and the report take 0.3 | Amazon's S3 needs no inventory |
+| 11.5 | 9.0 | 11.6 | | |
+
+The aims were 8.6, 6.3 and 8.5 s. With the rows in order, the busy uplink and publishing alone take 8.0 s here, and with the burst the cores and publishing take 6.8.
+
+We left the claim's and the commit's chains as they are. Nearly each step's order is one of [the location's rules](../docs/location.md#the-rules). The four that could overlap would save about 0.25 s, most of it only on stores that need an inventory.
+
+## What changed
+
+One run differs from the next by a second, so most changes were judged by the part of the trace that they touch, and not by the job's time.
+
+| Change | By itself |
+|---|---|
+| [A download before the plan, and fewer requests](downloads-before-the-plan.md) | The build takes 0.7 s, for 1.3 to 2.2. The round begins after 1.4 s, for 1.9, as medians |
+| [Answers are kept for the next wave](answers-again.md) | 12 MB a worker |
+| A wave has about 64 MiB at most | With the burst the planner took one, since its model saw only the keys that more would ask for again. The cores then waited for the download, and the uplink for the cores |
+| The first wave is halved | It is written 1.0 s after the build, for 1.5, though that was with Zstandard. It costs two requests |
+| So is the last, on a fast link | The last upload takes 0.4 s, for 0.7. Two more requests |
+| What a wave has written is sent at its end, from a third of a part | A wave's row groups end together, so 53 MB waited for all of the next wave to fill a part of 54. With Zstandard, the upload ended 0.5 to 1.1 s after the rows, for 1.3 to 1.7, though on a busier host |
+| Several goroutines cut the partition that is saved | It fills the uplink between the build and the first wave. Not timed alone |
+| A rank stays while its last part is sent again at full speed | Two of three runs with the burst had a leftover round, which cost 2 s or more. None of 33 runs on all sides has had one since |
+| The choice of codec trusts only two thirds of a shared machine's cores too | The flat slice now takes Snappy. Zstandard saved 46 MB for 30 CPU-seconds more, and its round took 8.2, 8.8 and, on cold memory, 11.9 s against 8.0 to 8.5. That was before a wave was sent at its end, and we have no quiet comparison since |
+
+**Wrong guesses.** We took the round's idle uplink for gaps between waves. Most of it was the machine: 28 to 30 of its 32 cores were busy. We tried the burst without compressing between ranks, which sent 78 MB more and gained nothing that we could see.
+
+## Before the new engine
 
 Medians of three, in turns, on a flat link, at 32b2719.
 
@@ -16,25 +64,6 @@ Medians of three, in turns, on a flat link, at 32b2719.
 
 So nearly all of the gain is the recheck that Amazon's S3 never needed. The dictionaries save a quarter of the CPU, and perhaps 0.8 s of the round, which is within its range. Zstandard saves 46 MB, or 0.6 s of the link, and no time that we can see.
 We had expected fewer bytes to show at once. They do not, since the uplink is not what the round waits for: 16 workers share 32 cores here, and the link is idle for a third of the round.
-
-## Against b816a44
-
-It is still faster. Medians of nine turns, over three commits that differ little: 13.2 s against 11.6 on a flat link, 10.6 against 10.3 with the burst, and 12.9 against 12.1 with 2 GiB.
-The aims are 0.72, 0.62 and 0.75 of the old time, and we are at 1.14, 1.03 and 1.07. About 0.65 s of the difference is the inventory and the start, as [the recheck's entry](recheck.md) measured.
-b816a44 also regroups its rows, so it writes 320 MB with Snappy. We keep their order, and need Zstandard for that.
-
-## The seconds above the roofline
-
-With Zstandard a worker sends about 450 MB: 322 of output, and 129 of build rows, keys, answers and its saved partition. That is 5.8 s. The stages' times are the report's, and the split of the round is an estimate from them.
-
-| Seconds | What | What would take it away |
-|--:|---|---|
-| 5.8 | The uplink is busy | |
-| about 2 | Listing, footers, the pilot sample and the workers' start, with all links idle | Downloads that begin from the listing |
-| about 3.8 | The uplink waits within the round. The build ends at 1.3 s, and nothing is written until the first wave has been fetched, asked for and encoded. The last wave's keys are read only at 6.4 s, and its file is durable 2.8 s later | A small first wave, and a lookup that does not wait for all ranks |
-| 1.5 | Publishing, of which the inventory is about 0.45 s | Nothing is known for the rest. Amazon's S3 needs no inventory |
-
-With the burst the planner takes one wave. The build ends at 2.1 s and the answers at 3.2, and encoding then takes 2.9 s with nothing beside it. Three waves gained 0.6 s in a prototype.
 
 With `--recheck always` the slice took 2.5, 3.2 and 4.8 s more, as medians of three at each of the three commits. The aim is 1.5. A copy meets the model's stalls like any other transfer, and the worst run took 21.5 s.
 
