@@ -50,7 +50,7 @@ Candidates are tested 4,096 at a time, so memory does not grow with a key's part
 of the rows that are still open: a test of one pair at a time would stop sooner, but kernels want vectors.
 
 A bound may fail on a value that another conjunct guards against, as a cast can. An error in the index is therefore never the job's.
-The whole condition is then tested on every partner, which is slow but right. If only a batch's rows fail, their partners still come in the
+Such a bound [allows every pair](sql-review.md), and the whole condition is tested on what the other bounds leave. Partners still come in the
 index's order, since a later lookup knows rows by their offsets, and its two readings have different batches.
 
 A shuffle may divide a heavy key's partners among buckets. None of those can tell whether a row has no partner for which the condition

@@ -14,7 +14,7 @@ The binder's tree follows the text. Run as it stands, TPC-H's query 7 would join
 | **Leave it, and push a copy that cannot fail** | Chosen. It costs a second test of the rows that pass, and their columns travel as far as the original |
 
 The copy is `expr.Lenient`. At first it was always the condition, taken as true where it fails. That hid a range's bounds from the interval index, so a comparison of sums
-is now computed with twice the bits instead. Passing a whole batch if one row fails would be faster than trying its rows one by one, but a morsel must give the same
+was computed with twice the bits instead, until [the index saw through the copy](sql-review.md). Passing a whole batch if one row fails would be faster than trying its rows one by one, but a morsel must give the same
 rows whoever makes it, however its batches are cut.
 
 DuckDB 2.0.1 does push that cast, and fails. We follow it for keys: an equality between two inputs is computed for all their rows, since as a condition it could take quadratic time.

@@ -152,7 +152,7 @@ func TestPlacesAreEvenAmongMoreBucketsThanSamples(t *testing.T) {
 			return float64(counts[buckets-1-but]*buckets) / n
 		}
 		few, many, most, worst := load(8, 0), load(300, 0), load(10_000, 100), load(10_000, 0)
-		if t.Logf("%s: the loads are %.2f, %.2f, %.2f and %.2f", name, few, many, most, worst); few > 2 || many > 10 || most > 5 || worst > 100 {
+		if t.Logf("%s: the loads are %.2f, %.2f, %.2f and %.2f", name, few, many, most, worst); few > 2 || many > 20 || most > 5 || name != "long" && (many > 5 || worst > 75) { // Chance picks the whole long keys.
 			t.Fail()
 		}
 	}
