@@ -73,6 +73,26 @@ On a machine whose host withheld a sixth to two fifths of its time, they left th
 **The question.** One machine cannot run 1,000 workers without starving them. With cores enough, on the scale model: what do merging and the shorter start gain against b816a44,
 does `--topology hybrid` beat the grid, and where do the seconds of ten late deaths go?
 
+64 machines of 8 cores, one run each. The first three rows are from one set of machines, at df2eb0e7, and were verified. The others are from another, at 229476c8, and were not.
+
+| | Seconds | The first round, s | Built: median, last | Workers' CPU, s | Data frames, millions |
+|---|--:|--:|---|--:|--:|
+| b816a44 | 26.0 | | | | |
+| Merged up to 16 KiB | **39.3** | | | | |
+| The same, with the faults | 53.1 | | | | |
+| Merged up to 16 KiB | 29.7 | 20.5 | 4.7, 8.6 | 2,140 | 3.0 |
+| Not merged | 25.0 | 17.3 | 4.4, 5.2 | 2,251 | 8.0 |
+| The same, with the faults | 32.5 | 18.8, and 2.6 for a leftover round | 5.6, 7.1 | 2,559 | 9.0 |
+| The same, clean, with `--topology hybrid` | Stopped after 70 | | The first at 39 | | |
+
+The reports of the first set were lost: we gave the machines back before we had seen that fetching them had failed. A hybrid run did not end there either.
+
+- **Merging lost where it was meant to win.** It saved 5% of the CPU, and cost 3 s. We suppose that is because a bundle is stored and forwarded whole, four times, and waits for the slowest of 32 ranks twice.
+  *Capped* on one machine had hinted at that. Only replies of up to 512 bytes are now merged, as in *tiny*, where it won. The scale model's have 1 to 2 kB.
+- **Shortcuts collapse** when 16 workers share a machine. We did not find out why: the cores were half idle. They stay off.
+- **The faults now cost one leftover round, not two.** The rounds took 4.1 s longer. The other 3.4 s were before and after them, at the test store's pace.
+- **Of the clean 25 s,** 5.8 pass before the round, while the store's leader is the busiest process on the coordinator's machine. The median rank has written at 13.9 s and the last at 17.1. Publishing and tidying take 1.9.
+
 ## An independent review
 
 At first each hop checked only the call that it got. An older attempt could not get through, since every hop compares it. But a corner holds a reply until the rest of the bundle has come. So an asker could take one from a

@@ -16,10 +16,11 @@ import (
 // That is only a first try. A corner gives up on a server that is overdue, and an asker on a corner. Those requests are then made
 // one by one, as any others. Only they show who is late. See journal/merged-requests.md.
 const (
-	// Requests are worth merging if replies should have SmallReply bytes at most.
-	SmallReply = 16 << 10
+	// Requests are worth merging if replies should have SmallReply bytes at most. With a few kilobytes the
+	// links matter more than the calls, and they stand idle while a corner waits for a whole column.
+	SmallReply = 512
 	// LargestMerged is the most that such a request may have, and should ask for. A reply of twice that is not passed on.
-	LargestMerged = 2 * SmallReply
+	LargestMerged = 32 << 10
 )
 
 // A Parcel is a request or a reply, with its server or, on the way from a corner, its asker.
