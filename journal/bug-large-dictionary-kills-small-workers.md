@@ -28,3 +28,7 @@ One of the tester's drawn joins had no such page: a full join on four workers of
 
 **With `--partition-by`.** The same tester's right join with 200 values on two workers of 128 MiB failed in three runs of three.
 After [the fix for many partitions](bug-many-partitions-kill-workers.md) it had no kill in four runs.
+
+**With spilling.** A page beyond a reader's room now counts against the set that it fills, so the step spills. On a loaded machine the tester's job had failed in two runs of four,
+and then failed in one of twelve, with kills in three. A pool also kept a freed page from other cores, which took a second one. A buffer of 32 MiB or more
+is now passed on by one weak pointer. With both, none of eight runs failed, and two had kills. With those pages in the larger table, kills went from four runs of four to none of four. The cause of the rest was not found.

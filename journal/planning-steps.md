@@ -52,7 +52,7 @@ One rule in their place would be to number the probe rows, spill, and sort the o
 | 128 MiB, and lives of 30 s | 10 | 36 | 3.1 GB |
 
 Through S3 the price is higher, and misses the goal of twice the time. Half of that job on 5 workers at 160 Mbit/s took 42 s with 1 GiB, 122 s with 128 MiB, and 126 s if those lived for 23 s. The dry run said 52 s.
-Spilling the larger table took 33 s, where its bytes need 14 s each way. So downloads and uploads seem hardly to overlap in so little memory. The load was 150, and the cause was not isolated.
+Spilling the larger table took 33 s, where its bytes need 14 s each way. So downloads and uploads seem hardly to overlap in so little memory. The load was 150, and the cause was not isolated. [Later runs](spilling-reviewed.md#figures) met the goal.
 
 On the directory, the dry run first said 75 s in 26 rounds, since it took a part's keys to be drawn evenly. A part has its share of the pilot sample's keys, with all their repeats. With that it says 40 s in 10 rounds, and 3.1 GB.
 

@@ -30,3 +30,33 @@ found that a set which is estimated to be empty counted as no set, so another wa
 The job now keeps the sample, and the model counts as right about a tenth of what it is asked for.
 
 **A handover** loads only its rank's buckets of the part at hand, and nothing in a round that spills or builds. That needed no change.
+
+**A step without waves** left their room unused. Its spool now has it, which took a join in about 60 parts from 24,967 reads to 16,034, or else its combiner, with which
+100,000 groups of 18 million rows spill 7.4 million partial rows on three workers of 128 MiB, and not 13.2.
+
+## What held
+
+After these changes the six jobs and 24 more on new seeds were exact, with no kill and nothing left in the store. With tables of ten times the workers' memory, a left join that was resumed twice and an anti join were too,
+in 258 and 153 rounds. A right and a full join had lost no worker for its memory when we stopped them, after 17 minutes and over 400 rounds each. An inner join was refused for a footer of thousands of row groups, which is a stated limit, so
+the test's largest files now have fewer.
+
+## Figures
+
+Single runs, on a machine with a load of 100 to 400. Links were the limit, and the store had no waits unless it says so.
+
+| Job | With room, s | Spilled, s | Ratio |
+|---|--:|--:|--:|
+| 32M x 32M rows on 2 workers at 320 Mbit/s, with 10 GiB and 128 MiB. The smaller table is ten times the latter's memory | 100 | 185 | 1.85 |
+| 18M x 2.7M on 3 at 160 Mbit/s, with 1 GiB and 128 MiB | 33 | 56 | 1.70 |
+| 60M x 9M on 10 at 40 Mbit/s, likewise | 150 | 212 | 1.41 |
+| The same with lives of 90 s, for which the dry run said 201 | | 222 | |
+
+The last three ran before the changes above. The runs with room are not at their links' limit: in the third a worker sends about 410 MB, which need 82 s. 767092a9 is no faster on the second. Were that mended, these ratios would pass two.
+
+`bench/run ten-shares` ran with an eighth of its rows, memory and link, under the model of S3. The plain share took 10.4 s, ten shares 93.3 s, and with a quarter of the memory 132 s.
+
+## Left as it is
+
+- Partial groups are merged only when they are loaded, so many groups in no order spill though the groups themselves would fit.
+- A table that just fails to fit is spilled whole. Reading the probe table once for each piece would save its upload, but not for a join that counts the rows without a partner, as `lockstep join` does: each piece must pass those on.
+- A key that is cut into pieces reads its part's probe rows again for each. With hundreds of parts on workers of 64 MiB, a read is a few KB.
