@@ -321,7 +321,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [lambda-memory-is-not-the-functions](bug-lambda-memory-is-not-the-functions.md): A job on Lambda planned for 8 GiB whatever its function had, and its workers were killed.
 - [lambda-runs-old-code](bug-lambda-runs-old-code.md): A function that was not deployed again ran its old code, and the result was logged as the edited program's.
 - [large-checkpoint-on-a-slow-link](bug-large-checkpoint-on-a-slow-link.md): A checkpoint that needed more than 10 s to send was sent again and again, and never arrived.
-- [large-dictionary-kills-small-workers](bug-large-dictionary-kills-small-workers.md): A dictionary page of tens of megabytes killed small workers, and still can if their partitions are nearly full.
+- [large-dictionary-kills-small-workers](bug-large-dictionary-kills-small-workers.md): A dictionary page of tens of megabytes killed small workers, and now and then still does.
 - [large-footer-kills-workers](bug-large-footer-kills-workers.md): Workers were killed for their memory while they decoded a large footer.
 - [largest-numbers-overflow](bug-largest-numbers-overflow.md): The largest values of `--rounds`, `--lifetime` and `--nat-timeout` crashed or refused a job.
 - [lasting-loss-replaces-every-worker](bug-lasting-loss-replaces-every-worker.md): When all links lost a fifth of their packets for good, the workers were replaced one after another.

@@ -1,4 +1,4 @@
-# A dictionary page of tens of megabytes killed small workers, and still can if their partitions are nearly full
+# A dictionary page of tens of megabytes killed small workers, and now and then still does
 
 **How it showed.** An independent tester found that a join was refused on four workers of 192 MiB with "use at least 5 workers", and then failed on five in four runs of four,
 with 22 to 31 kills for memory. DuckDB had written the smaller table with dictionary pages of 59 MB. Of 136 drawn joins on workers of 128 to 256 MiB, six had kills.
