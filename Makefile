@@ -231,7 +231,11 @@ kinds: $(VENV)/pytest
 .PHONY: memory
 memory:
 	cd test && $(GO_TEST) ./endtoend -run TestNoWorkerIsKilledForItsMemory -parallel 2 -all-shapes
-	$(FAULTS) -run TestFaults/^spilled -times-memory 10
+
+# Every kind of join under faults, on tables of ten times the workers' memory: up to an hour.
+.PHONY: spilling
+spilling:
+	$(FAULTS) -timeout 0 -run TestFaults/^spilled -times-memory 10
 
 # Drawn tables, joined by Lockstep and by DuckDB, with the worst ratios last: FLAGS=--help says more.
 .PHONY: cliffs

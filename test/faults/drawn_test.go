@@ -21,7 +21,7 @@ var (
 	// where 7 of 8 such jobs caught one bug that was planted.
 	drawnRuns = flag.Uint64("drawn", 0, "also run this many jobs whose tables, kind of join, flags and faults are drawn from a seed")
 	firstSeed = flag.Uint64("seed", 0, "the first seed of those")
-	// Tables of half that size spill into over a dozen parts. `make memory` gives it 10, which takes minutes. See journal/spilling-reviewed.md.
+	// Tables of half that size spill into over a dozen parts. `make spilling` gives it 10, which is slow. See journal/spilling-reviewed.md.
 	timesMemory = flag.Float64("times-memory", 0.5, "the size of each table of a job that spills, over the memory of all its workers")
 )
 
