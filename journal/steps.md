@@ -47,3 +47,8 @@ One limit stays: the partial rows of one group, one for each time that a combine
 `flow` does no I/O, so a model runs its steps on rows of integers, in a memory that it counts, and compares rows and counts with
 those of the tree itself. Trees, tables and rooms are drawn, down to 12 rows a rank, and the estimates are wild on purpose. 40,000 seeds agree, and CI runs 3,000.
 The first run failed at seed 129, on the limit above: a group had more partial rows than those 12. Trees with groups now get room for 60.
+
+## On separate machines
+
+**The question.** The lab's faults hit one worker, on one kernel. Do spools, kept sets and sorted steps stay exact when a whole machine's workers are cut off, paused or lose power together?
+Five machines are enough to answer that.
