@@ -44,7 +44,8 @@ but pruning and many refusals need each file's statistics, and a packing that lo
 **Neighbours that are alike share the work.** Uniting schemas and parsing Arrow's, pandas' and Spark's metadata fell from 8.2 CPU-seconds to 1.5. Estimates look at 4,096 files.
 Files that differ in which columns are all NULL are still united one by one.
 
-**The collector** runs when the heap has grown by a quarter in a job of over 50,000 files, and once more before the first entry is written.
+**The collector** lets the heap pass 320 MiB only by a fifth of what is live, in a job of over 50,000 files, and runs once more before the first entry is written.
+Without that, the coordinator took 757 MB. A quarter from the start gave 487 MB, but on the busy machine the footers then took 76 s for 54.
 
 **Before the job.** A query with over 500 files leaves its check to the plan. Choosing the workers reads 256 footers of a table with over 512, drawn by size, and all only if those
 give an error or a filter leaves under a sixteenth of them. A dry run and `--max-cost` still read all.

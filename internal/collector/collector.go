@@ -16,8 +16,8 @@ const (
 	// Between collections the heap grows by leastGarbage, by a part of what is live, or by some times what must be
 	// scanned, whichever is most. The last is never more than Go's own rule gives.
 	leastGarbage, partOfLive, timesScanned = 32 << 20, 2, 8
-	// sparingPart takes the place of the last two after Spare.
-	sparingPart = 4
+	// After Spare, it grows beyond sparedHeap only by this part of what is live.
+	sparedHeap, sparingPart = 320 << 20, 5
 	// smallestHeap is what Go takes a smaller one to be, and usualPercent is its own rule.
 	smallestHeap, usualPercent = 4 << 20, 100
 )
@@ -73,8 +73,10 @@ func collected(struct{}) {
 
 // percent returns by how much a heap may grow.
 func percent(live, scanned uint64) int {
-	if live = max(live, smallestHeap); sparing {
-		return int(100 * max(leastGarbage, live/sparingPart) / live)
+	live = max(live, smallestHeap)
+	garbage := max(leastGarbage, live/partOfLive, min(timesScanned*scanned, live))
+	if sparing {
+		garbage = min(garbage, max(live/sparingPart, sparedHeap-min(live, sparedHeap)))
 	}
-	return int(100 * max(leastGarbage, live/partOfLive, min(timesScanned*scanned, live)) / live)
+	return int(100 * garbage / live)
 }
