@@ -15,7 +15,20 @@ so the footers need 36 s, and the rows as long again. This run was on a busy mac
 
 A query read every footer once more before that, to check its names, and so did `--workers auto`.
 
-`bench/run files` repeats this job.
+## Where it stands
+
+`bench/run files:join`, three runs on an idle machine of 32 cores, each verified. The old code was not run there, so its times above are too long by an unknown part.
+
+| | Now | Goal |
+|---|---|---|
+| Until round 1 opens | 50.0, 50.3 and 50.9 s | 51.4: met, narrowly |
+| The coordinator's memory | 505, 528 and 561 MB | 500: **missed** |
+| Workers launched | 16 | 16 |
+| The round | 38.0 to 38.2 s. One run had a second, of 3.2 s | The store demands 36.4 |
+| Reads, with those refused | 416,000 to 431,000 | They were 710,000 |
+
+About 260 MB are live. The peak comes in the last seconds, as the first plan and its log entry are encoded. Compressing the inputs' names there is the next thing to try.
+The side `flat` has been run only at a hundredth of the size, and `sql` at full size only on the busy machine.
 
 ## Listing
 
