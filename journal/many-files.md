@@ -58,7 +58,7 @@ but pruning and many refusals need each file's statistics, and a packing that lo
 Files that differ in which columns are all NULL are still united one by one.
 
 **The collector** lets the heap pass 320 MiB only by a fifth of what is live, in a job of over 50,000 files, and runs once more before the first entry is written.
-Without that, the coordinator took 757 MB. A quarter from the start gave 487 MB, but on the busy machine the footers then took 76 s for 54.
+Without that, the coordinator took 757 MB. A quarter from the start gave 487 MB, but on the busy machine the footers then took 76 s for 54. That may have been only its load.
 
 **Before the job.** A query with over 500 files leaves its check to the plan. Choosing the workers reads 256 footers of a table with over 512, drawn by size, and all only if those
 give an error or a filter leaves under a sixteenth of them. A dry run and `--max-cost` still read all.
