@@ -143,7 +143,7 @@ func TestATableIsNotSpilledBecauseItsFirstRowsPassItsFilter(t *testing.T) {
 }
 
 func TestAPartitionThatIsLargerThanEstimatedTakesNoMemoryThatOthersWereGiven(t *testing.T) {
-	const memory, fileRows, leftRows = 96 * mib, 125_000, 200_000
+	const memory, fileRows, leftRows = 104 * mib, 125_000, 200_000
 	// No row that the pilot sample reads passes the filter.
 	right := placeholdersFirst(fileRows)
 	right.groupBytes = gib
@@ -174,7 +174,7 @@ func TestAPartitionThatIsLargerThanEstimatedTakesNoMemoryThatOthersWereGiven(t *
 		}
 		c := trial{left: left, right: right, args: args, options: locksteptest.Options{Ranks: 2, Memory: memory}}
 		result, err := c.start(t, program).Wait()
-		if err != nil || result.RowsOut != leftRows || result.Notes["build_side"] != "right" {
+		if err != nil || result.RowsOut != leftRows || result.Notes["build_side"] != "right" || strings.Contains(labels(result), "spill") {
 			t.Fatalf("%+v gave %d rows, with the notes %v: %v", args, result.RowsOut, result.Notes, err)
 		}
 		if room := plan.PartitionRoom(memory) + memory/16; most > room {
