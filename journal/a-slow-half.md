@@ -70,3 +70,11 @@ About 9 s of each shuffle are the sampling round, which nobody may leave. Up to 
 
 With 7 splits and 13 ranks, six had no rows for the whole job, since splits were cut anew only for twice the ranks. Now a third more ranks halve every split, and take a half each.
 The other halves get two ranks or more each in a leftover round. On paper that takes at most three quarters of the time; it was not timed. With fewer new ranks, halving gains nothing.
+
+## An independent review
+
+A drawn fault slowed two links of four from 6 Mbit/s to 0.5 for good, in a full join by lookup that takes 11 s. Nobody left, and the job failed at its `--round-timeout` of 90 s. The same command then finished it, exactly.
+The round was planned at 38 s, three times the cost function. A rank must be behind by four times that, so the two margins multiply to twelve.
+
+Counting only half of the planned time would let those ranks leave. But then a healthy rank also leaves at four times the plan if the others had nothing to do, which a test forbids. So the rule is unchanged.
+The cure is to tell a rank how much work the finished ranks did, so that the plan need not stand in for that.

@@ -97,6 +97,17 @@ func TestARankThatKeepsToThePlanStaysIfHalfHadNothingToDo(t *testing.T) {
 	}
 }
 
+func TestGapASlowHalfStaysAtTenTimesTheOthersTime(t *testing.T) {
+	const others = 11 * time.Second
+	g := newGauge()
+	g.planned = 3 * others // as in a first round
+	for _, p := range history(10*others, 10*others, 10*others) {
+		if g.note(p.at, p.part, 0, 0); p.at >= others && g.shouldLeave(2, 4, time.Second, false) {
+			t.Fatalf("it leaves after %v: if this gap has closed, take it off the known issues", p.at)
+		}
+	}
+}
+
 func TestWhenARankLeavesItsWork(t *testing.T) {
 	const s, never = time.Second, time.Minute
 	between := func(from, to time.Duration) func(time.Duration) float64 {
