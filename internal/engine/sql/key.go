@@ -44,6 +44,10 @@ func (k *Key) Bind(tables [2]*columnar.Schema) (operands [2]*expr.Expr, err erro
 		if operands[i] = b.typed(resolved, nil); !resolved.hasColumn {
 			refuse(resolved.at, "each side of a key must read a column of its table; a comparison with a constant belongs in a filter")
 		}
+		// "a=a AND b=b" would be true of every row, and so match all with all.
+		if t := k.sides[i]; t == k.sides[1-i] && t.kind != nameTerm && operands[i].Type.Kind == expr.Boolean {
+			refuse(t.at, "a key is a value or LEFT=RIGHT, and not a condition: put commas between keys, or use lockstep sql")
+		}
 	}
 	return [2]*expr.Expr(call(0, expr.OpEqual, operands[:]...).Args), nil
 }

@@ -75,7 +75,7 @@ func notAKey(text string, leftSchema, rightSchema *columnar.Schema, asExpression
 	switch _, asColumns := key.Pair(leftSchema, rightSchema, []string{text}, 0); {
 	case asColumns == nil || strings.ContainsAny(text, "(["):
 		return fmt.Errorf("a key names no columns, and as an expression it is refused: %w", asExpression)
-	case strings.ContainsAny(text, `'".:+-*/%|<>`):
+	case strings.ContainsAny(text, `'".:+-*/%|<>!`) || strings.Count(text, "=") > 1:
 		return fmt.Errorf("%w. As an expression: %w", asColumns, asExpression)
 	default:
 		return asColumns
