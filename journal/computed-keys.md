@@ -23,3 +23,11 @@ The first version found the partner's fields by the number that are read, and so
 
 Samples read only stored keys, so a computed one has no estimate and no grids. A struct is read whole for one member. The verifier shares no code with the engine,
 and would need its own evaluator, so it refuses these keys.
+
+## An independent review
+
+It ran 69 joins on odd keys through the command, against DuckDB. `--on "k=k AND j=j"` gave 3,610 rows where the user means 52, with status 0: the whole text was one
+expression of both tables, and true of every row. `k<=k` and `k and j` were alike. The last release refused all three. So a key that both tables compute may not be a boolean,
+unless it is a column or a member. `(a<b)=(a<b)` says that it is meant.
+
+The rest matched or was refused: NULLs, NaN and -0 in lists, lists of other widths, units and scales, lists of structs, `['a','bc']` against `['ab','c']`, members in another order, and subqueries.

@@ -33,3 +33,8 @@ So guards are among the arguments. No command can then succeed without its own g
 
 `TestGuardsAreExactToTheRow` passes each kind, plan and held table at its exact bound and fails it by one row, with two workers killed. `TestGuardsAreExactWhenATableIsSpilled` does so
 with too little memory. `TestAGuardFailsTheJobAndNoRerunGetsPastIt` goes through the reruns.
+
+## An independent review
+
+About 100 drawn joins had `--expect`, and a `--min-matched` half a row above or below DuckDB's count. They drew the kind, the plan, filters, partitions, the store's exchange, empty tables,
+and keys that were lists or expressions, repeated as NULL, or repeated with no partner. Each got the right verdict, and none of those that failed had `_SUCCESS`.
