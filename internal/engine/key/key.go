@@ -23,8 +23,6 @@ import (
 type Format struct {
 	// Fields are the key columns' places in the table's schema.
 	Fields []int
-	// Using says of each whether it was named once for both tables, as in SQL's USING.
-	Using []bool
 
 	components []component
 	seed       uint64
@@ -59,7 +57,7 @@ func Pair(left, right *columnar.Schema, on []string, seed uint64) ([2]*Format, e
 		return formats, errors.New("no key column is named")
 	}
 	for _, name := range on {
-		names, using := columnNames(name, left, right)
+		names, _ := columnNames(name, left, right)
 		var leaves [2]*columnar.Leaf
 		var fields [2]columnar.Field
 		for side, schema := range []*columnar.Schema{left, right} {
@@ -75,7 +73,7 @@ func Pair(left, right *columnar.Schema, on []string, seed uint64) ([2]*Format, e
 			if field.Nested || familyOf(&schema.Leaves[field.First]) == unusable {
 				return formats, fmt.Errorf("column %q of the %s table is %s, which cannot be a key", field.Name, table, field.Type)
 			}
-			formats[side].Fields, formats[side].Using = append(formats[side].Fields, i), append(formats[side].Using, using)
+			formats[side].Fields = append(formats[side].Fields, i)
 			fields[side], leaves[side] = field, &schema.Leaves[field.First]
 		}
 		if !matchable(leaves[0], leaves[1]) {
