@@ -15,6 +15,8 @@ A finder gives only the rows that have partners. All later work is on those, and
 | Any other with an integer in it | A Bloom filter of the integer column with the most values, and then the hash table. The filter pauses if it lets two thirds through |
 | The rest | The hash table |
 
+[Later](cpu-of-queries.md) the bitmap came to span 149 times the rows, and to serve keys of several integers.
+
 `BenchmarkLookup` gave these, in ns a row with one column of each side. The machine had up to five busy threads a core, so compare only within a line.
 
 | | Without | With |

@@ -2,3 +2,44 @@
 
 TPC-H took 2.4 times DuckDB's CPU, although the [scans](selective-scans.md) alone were faster than DuckDB's. A count of 25 rows on 8 workers took 1.3 CPU-seconds,
 as much as DuckDB needs for query 6. In a profile of all 13 queries, 29% was page faults and 7% the collector.
+
+## What each change gains by itself
+
+User seconds of the whole command, and a worker's mean peak memory. They are medians of three alternating runs, or of five to seven for the empty job, at scale 10 on 8 workers.
+The 32 cores had a load of 70 to 350, and runs differ by a tenth, so compare only within a line. System time varied threefold with [how cold the memory was](cpu-profile.md), and is left out.
+
+| Change | How we knew | Job | Before | After |
+|---|---|---|---|---|
+| The source is hashed without a copy, a large worker keeps its constants, and it collects later (measured together) | A quarter of the empty job was the collector, and a tenth those two | Query 6 | 2.08 | 1.73 |
+| The collector's rule holds from the start of every process | Each of 15 collected before `main` | Empty | 0.49 | 0.36 |
+| A dictionary of numbers that seldom repeat is copied from, so that its memory is used again; indexes are unpacked in place | Those dictionaries caused a quarter of the faults | Query 6 | 1.73, 120 MB | 1.67, 81 MB |
+| | | Query 4 | 3.37 | 3.03 |
+| It is lent to the batch instead, and only rows that pass are copied | That copy was now second to Snappy | Query 6 | 1.54 | 1.37 |
+| | | Query 7 | 5.20 | 5.10 |
+| A broadcast's bitmap is smaller and serves several integers; rows of one size have no list of places (together) | Hash tables of dense keys, and lists that grew by quarters | Query 4 | 3.03 | 2.55 |
+| | | Query 5 | 5.15, 260 MB | 4.48, 193 MB |
+| Such a bitmap takes the place of the Bloom filter | That was 8% | Query 9 | 11.4 (9.2 to 11.7) | 10.1 (8.9 to 11.3) |
+| Tables of twice as many rows are broadcast | Most keys that were asked for had no partner | Query 9 | 10.1, 482 MB | 9.2, 306 MB |
+| A combiner's table must pay more as it grows | Cache misses in its columns | alleles | 11.3, 447 MB | 10.6, 418 MB |
+| Joins are ordered by rows times width | Customers' comments went through two exchanges | Query 10 | 7.4 | 4.8 |
+| Reserved room is not cleared | 9% of a join was faults in the allocation itself | A join in which few rows match | 494 MB | 424 MB |
+| Rows are routed without an `append` each, and keys read ahead as they are sent | 2% each in profiles | prefix | 8.1 | 8.3: no gain seen |
+
+We had believed that memory costs nothing until it is touched. But Go clears a whole block if its first page has been used before, which is usual once there has been a collection.
+
+## When to collect
+
+A worker's heap has few pointers, so a collection takes milliseconds, while garbage is fresh memory. The heap may now grow by 32 MB, by half of what is live, or by eight times what must be scanned up to Go's own doubling, whichever is most.
+We first took a quarter. That saved 13 to 28% of the peak in the larger jobs, but alleles went from 10.6 user seconds to 12.3. With half it took 11.2 in other turns, and 453 MB for 515.
+A worker under 1 GiB keeps Go's rule, since its limit decides anyway.
+
+## What did not help
+
+| Tried | Result |
+|---|---|
+| Another decoder of Snappy, which is up to a quarter of a query | On five of lineitem's dictionaries the library gives 890 to 1,510 MB/s, golang/snappy the same, and a loop of our own in Go 720 to 1,360 |
+| `GOAMD64=v3` | No faster in any of five jobs |
+| Copying tiny strings as one word | Nothing beyond the noise |
+| Testing a bitmap in one loop, and collecting the rows in another | The same |
+| Weighing a join as rows times (64 + width) | burden went from 6.5 to 8.2, since a narrow join then came before one that drops rows. So widths up to 64 bytes count alike |
+| A combiner that needs one row in 4 to pay, and not in 40 | alleles 10.1 for 10.6, but it would give up on 100,000 even groups. Not taken |
