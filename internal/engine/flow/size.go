@@ -42,6 +42,12 @@ func (q *Query) size(n *Node) Size {
 	if expected == 0 {
 		return Size{max(n.Rows, found), n.RowBytes}
 	}
+	// Fewer build rows match fewer probe rows. In a part of a divided join, though, both sides are smaller by the same keys.
+	if j := n.Join; j != nil && inputs[0] == n.streamed() && !j.Alone[skew.Probe].Unmatched && n.held().Rows > 0 {
+		if held := q.size(n.held()).Rows / n.held().Rows; held < 1 {
+			return n.times(min(held, found/expected))
+		}
+	}
 	return n.times(found / expected)
 }
 
