@@ -22,6 +22,7 @@ The 32 cores had a load of 70 to 350, and runs differ by a tenth, so compare onl
 | Tables of twice as many rows are broadcast | Most keys that were asked for had no partner | Query 9 | 10.1, 482 MB | 9.2, 306 MB |
 | A combiner's table must pay more as it grows | Cache misses in its columns | alleles | 11.3, 447 MB | 10.6, 418 MB |
 | Joins are ordered by rows times width | Customers' comments went through two exchanges | Query 10 | 7.4 | 4.8 |
+| A small build side lowers a join's estimate | The wider rule for broadcasts had taken query 18 from 6.9 to 10.5: a spool that showed the true size was gone. We saw that only in the last full run | Query 18 | 11.8 | 7.9 |
 | Reserved room is not cleared | 9% of a join was faults in the allocation itself | A join in which few rows match | 494 MB | 424 MB |
 | Rows are routed without an `append` each, and keys read ahead as they are sent | 2% each in profiles | prefix | 8.1 | 8.3: no gain seen |
 
@@ -43,3 +44,25 @@ A worker under 1 GiB keeps Go's rule, since its limit decides anyway.
 | Testing a bitmap in one loop, and collecting the rows in another | The same |
 | Weighing a join as rows times (64 + width) | burden went from 6.5 to 8.2, since a narrow join then came before one that drops rows. So widths up to 64 bytes count alike |
 | A combiner that needs one row in 4 to pay, and not in 40 | alleles 10.1 for 10.6, but it would give up on 100,000 even groups. Not taken |
+
+## Where that leaves us
+
+No goal is met. These are ratios to DuckDB's CPU on the same overloaded machine, and no quiet one was free. Every answer was checked, and so were those of 23 queries on new, smaller tables and 5 workers.
+
+| | Before | After | Goal |
+|---|---|---|---|
+| TPC-H, geometric mean of three turns | 2.38, 2.49, 2.34 | 1.95, 1.87, 1.73. After the last change, in other runs: 1.83, and at worst 2.43 | 1.25 and 2 |
+| TPC-H at scale 2 on 5 workers, one run | | 2.55 | |
+| [The night](../bench/results/queries.txt) | | 0.5 to 1.8, and burden 4.3 | 1 |
+| `nightly` with 50M rows on 32 workers, medians | | 1.13, and the left join 0.99 | 0.9 and 0.75 |
+| `make cliffs`, seeds 7100 to 7115, one run each, before reserved room was left alone | | Median 1.41, worst 10.6, 3.1 and 2.6 | 0.8 and 2 |
+
+The joins' user time has not changed. Their system time was half of the older version's, but they always ran just after it, on warm memory, so that shows nothing.
+
+What is left, the largest first:
+
+1. Fresh memory, a fifth to a half of most jobs. A worker of `nightly` had 530 MB live: 155 of answers, 125 of its table, 58 of pieces that it had sent, and 50 of input. A row that travels is allocated three times.
+2. An empty job still takes 0.8 CPU-seconds, most of it to start 15 processes and the lab's network. That is half of DuckDB's time for a small query.
+3. Seed 7108 has DuckDB's [large pages](large-pages.md) in LZ4, which are not streamed, and 316 columns that are read in slabs. Expanding pages again and again is 45% of it.
+4. Seeds 7102 and 7114 match one row in a thousand. `lockstep join` counts the unmatched rows, and so neither broadcasts nor sifts.
+5. Query 13 spools 15 million joined rows that could have been counted before the join. A lookup that asks other ranks decodes its keys twice.
