@@ -58,12 +58,20 @@ func TestWhatACancelledRequestHasNotSentIsNeverSent(t *testing.T) {
 	defer listener.Close()
 	s3server.Setenv(t, "http://"+listener.Addr().String())
 	p := open(t, "s3://bucket")
-	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
-	p.expect(context.DeadlineExceeded, p.Put(ctx, "k", random(30<<20)))
+	put := make(chan error, 1)
+	go func() {
+		defer listener.Close()
+		put <- p.Put(ctx, "k", random(30<<20))
+	}()
 	conn, err := listener.Accept()
 	p.expect(nil, err)
 	defer conn.Close()
+	_, err = conn.Read(make([]byte, 1))
+	p.expect(nil, err)
+	time.AfterFunc(time.Second, cancel) // The socket's buffers fill meanwhile.
+	p.expect(context.Canceled, <-put)
 	if n, err := io.Copy(io.Discard, conn); !errors.Is(err, syscall.ECONNRESET) {
 		t.Errorf("the connection delivered all of the %d bytes in it, and ended with %v", n, err)
 	}
