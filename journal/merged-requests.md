@@ -100,3 +100,7 @@ worker that it knew to be replaced, and a server a request. No answer was wrong 
 Each request and reply now carries its author's incarnation, in about 5 bytes. One that is dropped is asked for again singly.
 
 On the real system, 76 joins on 3 to 17 ranks of the grid or the hybrid topology were exact under drawn faults. For 39 of them the planner was made to spill, and to download files of any size ahead. Ten of those were rolled back.
+
+## With only tiny replies merged
+
+**The question.** Is the loss gone, in turns against b816a44 and verified, and what do the burst and the faults take now?

@@ -52,3 +52,16 @@ The first run failed at seed 129, on the limit above: a group had more partial r
 
 **The question.** The lab's faults hit one worker, on one kernel. Do spools, kept sets and sorted steps stay exact when a whole machine's workers are cut off, paused or lose power together?
 Five machines are enough to answer that.
+
+They do. At 84e623be, one machine had the store and the coordinator, and four had 8 workers of 128 MiB at 200 Mbit/s. The tables had 6M and 4M rows. In 250 s,
+one of the four at a time lost power nine times, was paused for 6 s seven times, and was cut off for 6 s five times. Every job succeeded at its first try, and had DuckDB's rows.
+
+| Job | Seconds | Workers replaced |
+|---|---|---|
+| A left join, grouped and sorted, which spills. Its order was compared too. It takes 19.9 s without faults | 22.9, 25.9, 25.6, 38.7, 26.9 | 2, 4, 2, 10, 4 |
+| A full join that spills | 13.9, 22.0, 21.1, 19.7, 21.2 | 0, 5, 2, 2, 2 |
+
+## What every rank reads
+
+Each rank writes its own file of a spool. A sort's samples are a spool that all read, so that was a million requests on 1,000 ranks. We had overlooked it.
+Such rows now pass through one rank first, as a sort by a constant, which needs no new operator. On 140 workers a sort's reads fell from 20,309 to 989, for one more round. It took 2.7 s for 3.3, in one run each on a directory.

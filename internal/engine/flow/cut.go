@@ -76,6 +76,11 @@ func (c *cutter) readOnce(n *Node) bool {
 		c.spool(n.held())
 		return false
 	}
+	// A part stays as it is, so that it can still be found lopsided.
+	if t := c.scanned(source); t != nil && !t.OneWriter && !t.Spills && c.broadcasts(n) && c.load(n) <= broadcastRoom && !c.canAllRead(c.spoolFiles(source)) {
+		c.spool(n.held().onOneRank()).OneWriter = true
+		return false
+	}
 	return true
 }
 

@@ -43,6 +43,8 @@ type Target struct {
 	Branches []*Node    `json:",omitempty"`
 	Sink     plan.Spool `json:",omitzero"`
 	Spills   bool       `json:",omitempty"`
+	// OneWriter says that one rank makes all its rows, so that it has few files.
+	OneWriter bool `json:",omitempty"`
 	// Made is what each of its parts has so far.
 	Made []Size `json:",omitempty"`
 }
@@ -166,7 +168,7 @@ func (q *Query) Forecast(room Room) (steps []*Step, err error) {
 }
 
 func (t *Target) clone() *Target {
-	c := &Target{Sink: t.Sink, Spills: t.Spills, Made: slices.Clone(t.Made)}
+	c := &Target{Sink: t.Sink, Spills: t.Spills, OneWriter: t.OneWriter, Made: slices.Clone(t.Made)}
 	for _, n := range t.Branches {
 		c.Branches = append(c.Branches, n.clone())
 	}

@@ -202,6 +202,16 @@ func TestASelectiveJoinIsSiftedByItsBroadcastKeys(t *testing.T) {
 	}
 }
 
+func TestManyRanksDoNotEachReadEveryRanksSamples(t *testing.T) {
+	root := node(1e8, scan(0, 1e8))
+	root.Sort = &plan.Order{Keys: byBoth}
+	for ranks, want := range map[int]string{16: "scan sort", 1000: "scan sort sort"} {
+		if got := labels(t, root, Room{ranks, 4 * plan.GiB}); got != want {
+			t.Errorf("on %d ranks the steps are %q, want %q", ranks, got, want)
+		}
+	}
+}
+
 func TestEachTableIsSpilledOnce(t *testing.T) {
 	got := labels(t, inner(scan(0, 9e8), scan(1, 6e9)), Room{10, 2 * plan.GiB})
 	if want := "spill spill" + strings.Repeat(" join", 7); got != want {

@@ -61,10 +61,7 @@ func (c *cutter) lowerSort(n *Node) {
 	}
 	size := c.size(in)
 	load := plan.Footprint(size.Rows, size.Bytes()) / c.Bytes
-	placed := &Node{
-		Schema: in.fields().Concat(schemaOf(placeType)).Marshal(), Size: Size{in.Rows, in.RowBytes + placeBytes},
-		Inputs: []*Node{in}, Map: &plan.Operator{Place: &plan.Order{Keys: order.Keys}},
-	}
+	placed := in.placed(order.Keys)
 	switch source := in.spine()[0]; {
 	case n.Holding.Verdict == untried && size.Rows <= tinyRows && load <= broadcastRoom:
 	case order.Limit != nil:
@@ -84,6 +81,21 @@ func (c *cutter) lowerSort(n *Node) {
 		placed.Inputs = append(placed.Inputs, samples)
 	}
 	n.gather(placed, plan.Operator{Sort: order})
+}
+
+// placed returns n's rows with places, which are all 0 until it is given samples.
+func (n *Node) placed(keys []plan.SortKey) *Node {
+	return &Node{
+		Schema: n.fields().Concat(schemaOf(placeType)).Marshal(), Size: Size{n.Rows, n.RowBytes + placeBytes},
+		Inputs: []*Node{n}, Map: &plan.Operator{Place: &plan.Order{Keys: keys}},
+	}
+}
+
+// onOneRank has all of n's rows go to one rank, as a sort by a constant does. It returns n.
+func (n *Node) onOneRank() *Node {
+	keys := []plan.SortKey{{Value: expr.Bool(true)}}
+	n.gather(new(*n).placed(keys), plan.Operator{Sort: &plan.Order{Keys: keys}})
+	return n
 }
 
 // limit makes a sort the first of some rows.
