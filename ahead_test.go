@@ -57,6 +57,43 @@ func TestWorkersDownloadWhileTheJobIsPlannedAndKeepTheirTickets(t *testing.T) {
 	}
 }
 
+func TestADownloadBeforeThePlanServesNoRoundButTheFirst(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "input")
+	if err := os.WriteFile(path, []byte("x"), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	asked := make(chan struct{}, 100)
+	scantest.Serve(t, func(string, *http.Request) { asked <- struct{}{} })
+	input := store.Object{Key: scantest.Bucket + path, Size: 1, Version: "1"}
+	program := lockstep.Program{Name: "ahead", Inputs: lockstep.NoInputs}
+	program.Ahead = func(*lockstep.Saved) []store.Object { return []store.Object{input} }
+	program.Plan = func(_ context.Context, saved *lockstep.Saved) (*lockstep.Plan, error) {
+		if saved.Round == 0 {
+			select {
+			case <-asked:
+				time.Sleep(200 * time.Millisecond) // for the answer
+			case <-time.After(20 * time.Second):
+				return nil, errors.New("nothing is downloaded before the plan")
+			}
+		}
+		return &lockstep.Plan{Commit: saved.Round == 2}, nil
+	}
+	program.Step = func(ctx context.Context, r *lockstep.Round) error {
+		s, err := store.Open(ctx, input.Key)
+		if err != nil || r.Number() == 1 {
+			return err
+		}
+		before := len(asked)
+		if err = s.ReadAt(ctx, store.Object{Size: 1, Version: input.Version}, make([]byte, 1), 0); len(asked) == before {
+			t.Error("round 2 has used what was read before round 1")
+		}
+		return err
+	}
+	if _, err := locksteptest.Run(t, program, locksteptest.Options{Ranks: 1}).Wait(); err != nil {
+		t.Error(err)
+	}
+}
+
 func TestWorkersWaitForAPlanThatTakesLongerThanTheyWouldLookForACoordinator(t *testing.T) {
 	t.Parallel()
 	program := once(returnEarly)

@@ -22,6 +22,17 @@ While the footers wait for the limit, so does any other read. Only the first fil
 
 Not built: planning the build without the larger table's footers. That would take about 0.8 s more off, by our estimate. But the keys' types, the refusals and the numbers of rows all come from every footer.
 
+### A guess must not outlast the first round
+
+An independent review found that this broke promise 3, by which reading ahead is starting. The guess can be a file of a later round. With a store that refused the download,
+two workers asked for it 253 times after round 1 had begun, for a minute. And for 5 s any round could use the bytes.
+
+Now a worker sends no request for it once the coordinator has hung up, and gives up one that is not yet answered. An answer that has begun goes on. All of it is dropped when the first step ends.
+A round asks for what is missing itself. The fault scenarios `early-downloads-*` test that.
+
+A request that left before the worker heard of the plan can still reach the store after the log's first entry, if it is delayed for all of the claim's requests.
+If the guess was wrong, the checker would report that, though no round uses the bytes. We have not seen it, and left the checker's rule as it is.
+
 ## Fewer requests, and shorter waits for refused ones
 
 | Change | By itself |

@@ -4,6 +4,8 @@ import (
 	"context"
 	"slices"
 	"sync/atomic"
+
+	"github.com/aws/aws-sdk-go-v2/service/s3"
 )
 
 // aheadPart is how much of an object that is read ahead becomes available at a time.
@@ -11,6 +13,7 @@ const aheadPart = 1 << 20
 
 // readAhead is an object that is being downloaded, or has been, before anybody has asked for it.
 type readAhead struct {
+	kept  context.Context
 	data  []byte
 	full  []chan struct{} // by part
 	ended chan struct{}
@@ -20,13 +23,15 @@ type readAhead struct {
 // ReadAhead downloads an object in S3, whose Key is its whole URL, and returns when that has ended. Reads of that version through
 // the same [Client] are served from memory as its bytes arrive, until they have taken as many as it has, or ctx ends.
 // If the download fails, they ask the store, and so meet the error themselves.
-func ReadAhead(ctx context.Context, o Object) {
+//
+// Once asking has ended, no request is sent or waited for. Only an answer that has begun goes on.
+func ReadAhead(ctx, asking context.Context, o Object) {
 	s, _ := Open(ctx, o.Key)
 	b, ok := s.(*bucket)
 	if !ok || o.Size == 0 || o.Version == "" {
 		return
 	}
-	a := &readAhead{data: make([]byte, o.Size), ended: make(chan struct{})}
+	a := &readAhead{kept: ctx, data: make([]byte, o.Size), ended: make(chan struct{})}
 	defer close(a.ended)
 	parts := slices.Collect(slices.Chunk(a.data, aheadPart))
 	for range parts {
@@ -34,12 +39,23 @@ func ReadAhead(ctx context.Context, o Object) {
 	}
 	held := &b.client.ahead
 	held.Store(o, a)
-	context.AfterFunc(ctx, func() { held.Delete(o) })
+	context.AfterFunc(ctx, func() { held.CompareAndDelete(o, a) })
 	coming := a.full
-	_ = b.download(ctx, Object{Size: o.Size, Version: o.Version}, parts, 0, func([]byte) {
+	r := b.rangedRead(Object{Size: o.Size, Version: o.Version}, parts, 0, func([]byte) {
 		close(coming[0])
 		coming = coming[1:]
 	})
+	downloading, giveUp := context.WithCancel(ctx)
+	defer giveUp()
+	r.get = func(ctx context.Context, in *s3.GetObjectInput, options ...func(*s3.Options)) (*s3.GetObjectOutput, error) {
+		if asking.Err() != nil {
+			giveUp()
+			return nil, asking.Err()
+		}
+		defer context.AfterFunc(asking, giveUp)()
+		return b.api.GetObject(ctx, in, options...)
+	}
+	_ = r.run(downloading)
 }
 
 // takeAhead returns a range of an object that is read ahead, or nil.
@@ -50,6 +66,9 @@ func (b *bucket) takeAhead(ctx context.Context, o Object, from, to int64) []byte
 		return nil
 	}
 	a := held.(*readAhead)
+	if a.kept.Err() != nil {
+		return nil
+	}
 	full := a.full[(to-1)/aheadPart]
 	if to-from >= aheadPart { // Less, such as a footer, comes sooner by a request of its own.
 		select {

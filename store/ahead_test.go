@@ -72,7 +72,7 @@ func TestAPartIsGivenBeforeTheRestComesAndIsNeverWrittenAgain(t *testing.T) {
 
 func TestWhatIsReadAheadIsServedOnceAndOnlyAsItsOwnVersion(t *testing.T) {
 	ctx, s, o, data := serveOne(t, sendRest)
-	ReadAhead(ctx, Object{s.URL(o.Key), o.Size, o.Version})
+	ReadAhead(ctx, ctx, Object{s.URL(o.Key), o.Size, o.Version})
 	got := make([]byte, o.Size)
 	if err := s.ReadAt(ctx, Object{o.Key, o.Size, "2"}, got, 0); !errors.Is(err, ErrChanged) {
 		t.Errorf("another version gave %v", err)
@@ -93,7 +93,7 @@ func TestWhatAnEarlyDownloadLacksComesFromTheStore(t *testing.T) {
 		breakOff(w, half)
 	})
 	early, cancel := context.WithCancel(ctx)
-	go ReadAhead(early, Object{s.URL(o.Key), o.Size, o.Version})
+	go ReadAhead(early, ctx, Object{s.URL(o.Key), o.Size, o.Version})
 	for i := 0; i < 10_000 && ClientOf(ctx).Requests().BytesRead < o.Size/2; i++ {
 		time.Sleep(time.Millisecond)
 	}
@@ -105,5 +105,28 @@ func TestWhatAnEarlyDownloadLacksComesFromTheStore(t *testing.T) {
 	})
 	if err != nil || !bytes.Equal(got, data) {
 		t.Errorf("the bytes are wrong: %v", err)
+	}
+}
+
+func TestAnEarlyDownloadGoesOnButAsksNoMoreOnceItsTimeIsOver(t *testing.T) {
+	for name, rest := range map[string]func(http.ResponseWriter, []byte){"whole": sendRest, "broken off": breakOff} {
+		t.Run(name, func(t *testing.T) {
+			asking, end := context.WithCancel(t.Context())
+			ctx, s, o, _ := serveOne(t, func(w http.ResponseWriter, half []byte) {
+				<-asking.Done()
+				rest(w, half)
+			})
+			go func() {
+				defer end()
+				for ctx.Err() == nil && ClientOf(ctx).Requests().BytesRead == 0 {
+					time.Sleep(time.Millisecond)
+				}
+			}()
+			ClientOf(ctx).reading.usualWait = time.Minute // no hedges
+			ReadAhead(ctx, asking, Object{s.URL(o.Key), o.Size, o.Version})
+			if counts := ClientOf(ctx).Requests(); (counts.BytesRead >= o.Size) != (name == "whole") {
+				t.Errorf("%d of %d bytes were read", counts.BytesRead, o.Size)
+			}
+		})
 	}
 }

@@ -116,7 +116,7 @@ func (b *bucket) readParts(ctx context.Context, o Object, parts [][]byte, offset
 		end := offset + int64(len(parts[i]))
 		data := b.takeAhead(ctx, o, offset, end)
 		if data == nil {
-			return b.download(ctx, o, parts[i:], offset, full)
+			return b.rangedRead(o, parts[i:], offset, full).run(ctx)
 		}
 		parts[i], offset = nil, end
 		full(data)
@@ -124,8 +124,12 @@ func (b *bucket) readParts(ctx context.Context, o Object, parts [][]byte, offset
 	return nil
 }
 
-func (b *bucket) download(ctx context.Context, o Object, parts [][]byte, offset int64, full func([]byte)) error {
-	r := &rangedRead{bucket: b, object: o, offset: offset, size: totalSize(parts), parts: parts, full: full, version: o.Version}
+func (b *bucket) rangedRead(o Object, parts [][]byte, offset int64, full func([]byte)) *rangedRead {
+	return &rangedRead{bucket: b, get: b.api.GetObject, object: o, offset: offset, size: totalSize(parts), parts: parts, full: full, version: o.Version}
+}
+
+func (r *rangedRead) run(ctx context.Context) error {
+	b, o := r.bucket, r.object
 	c := withoutValue(b.client.reading, r.try)
 	c.size, c.kept = r.size, &r.filled
 	_, err := ask(ctx, b, o.Key, c)
@@ -143,6 +147,7 @@ func (b *bucket) download(ctx context.Context, o Object, parts [][]byte, offset 
 // needs no buffer of its own, and the range crosses the link about once.
 type rangedRead struct {
 	bucket       *bucket
+	get          func(context.Context, *s3.GetObjectInput, ...func(*s3.Options)) (*s3.GetObjectOutput, error)
 	object       Object
 	offset, size int64
 	filled       atomic.Int64          // bytes from the start
@@ -161,7 +166,7 @@ func (r *rangedRead) try(ctx context.Context, w *watch) error {
 	from := min(r.filled.Load(), size-1) // a range cannot be empty
 	in := s3.GetObjectInput{Bucket: &b.name, Key: b.object(r.object.Key), Range: byteRange(r.offset+from, size-from)}
 	in.IfMatch = ifMatch(r.object.Version)
-	out, err := b.api.GetObject(ctx, &in)
+	out, err := r.get(ctx, &in)
 	if err != nil {
 		return err
 	}

@@ -13,13 +13,14 @@ import (
 const aheadPart, aheadKept = 16, 5 * time.Second
 
 // readAhead downloads what the first round is likely to read. planning ends when that round is planned.
+// The guess may be a later round's input, and reading ahead is starting. So nothing is asked for after the plan, and ctx must end with the first round.
 func readAhead(ctx, planning context.Context, ahead *control.Ahead) {
 	if ahead.Object.Size > ahead.Settings.Memory/aheadPart {
 		return
 	}
 	ctx, drop := context.WithCancel(ctx)
 	defer drop()
-	store.ReadAhead(ctx, ahead.Object)
+	store.ReadAhead(ctx, planning, ahead.Object)
 	<-planning.Done()
 	select {
 	case <-ctx.Done():

@@ -22,7 +22,8 @@ import (
 func roundOf(t *testing.T, out store.Store, start control.Start) *Round {
 	t.Helper()
 	w := &worker{
-		Host: Host{Events: event.NewRecorder(io.Discard, "worker")}, self: wire.Peer{Incarnation: 1}, out: out, cache: newStateCache(),
+		dropAhead: func() {},
+		Host:      Host{Events: event.NewRecorder(io.Discard, "worker")}, self: wire.Peer{Incarnation: 1}, out: out, cache: newStateCache(),
 		settings: &control.Settings{Ranks: 2, Limits: limits.Limits{Memory: 1 << 20}},
 	}
 	w.exchange = exchange.New(exchange.Config{Self: w.self, Ranks: 2, Window: 1 << 20, ReceiveBuffer: 1 << 20}, func([]wire.Frame) {}, w.Events.Record)
