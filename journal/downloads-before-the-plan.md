@@ -27,7 +27,7 @@ Not built: planning the build without the larger table's footers. That would tak
 An independent review found that this broke promise 3, by which reading ahead is starting. The guess can be a file of a later round. With a store that refused the download,
 two workers asked for it 253 times after round 1 had begun, for a minute. And for 5 s any round could use the bytes.
 
-Now a worker sends no request for it once the coordinator has hung up, and gives up one that is not yet answered. An answer that has begun goes on. All of it is dropped when the first step ends.
+Now a worker sends no request for it once the coordinator has hung up, not even a hedge. One that is under way goes on: cancelling it would not take it back, and made the round ask twice. All of it is dropped when the first step ends.
 A round asks for what is missing itself. The fault scenarios `early-downloads-*` test that.
 
 A request that left before the worker heard of the plan can still reach the store after the log's first entry, if it is delayed for all of the claim's requests.

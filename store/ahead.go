@@ -24,7 +24,7 @@ type readAhead struct {
 // the same [Client] are served from memory as its bytes arrive, until they have taken as many as it has, or ctx ends.
 // If the download fails, they ask the store, and so meet the error themselves.
 //
-// Once asking has ended, no request is sent or waited for. Only an answer that has begun goes on.
+// Once asking has ended, no more requests are sent. The download then ends if it needs another.
 func ReadAhead(ctx, asking context.Context, o Object) {
 	s, _ := Open(ctx, o.Key)
 	b, ok := s.(*bucket)
@@ -52,7 +52,6 @@ func ReadAhead(ctx, asking context.Context, o Object) {
 			giveUp()
 			return nil, asking.Err()
 		}
-		defer context.AfterFunc(asking, giveUp)()
 		return b.api.GetObject(ctx, in, options...)
 	}
 	_ = r.run(downloading)
