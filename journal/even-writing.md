@@ -38,3 +38,8 @@ for the closer look. The gain should come where each worker's own link or core i
 
 A cluster that lies between the pilot's windows, which begin with row groups: so any in a table of one row group. Two sorted tables whose overlapping row groups have too many keys. An unsorted
 build table so large that the two samples share only a few dozen keys.
+
+## An independent review
+
+Fourteen clustered joins matched DuckDB: every kind, partitioned inputs and outputs, filters, `--any-order` and guards. But two fault runs broke the checker's rule of coverage, although their rows were right.
+It knew one range for each rank, and one numbering of a table's rows, while a lookup that turns into a shuffle now has two. It now goes by the rows' numbers in their files, which are what a worker reads.

@@ -26,6 +26,7 @@ type span struct{ From, To int64 }
 type piece struct {
 	URL string
 	span
+	Base int64 // the number that the file's first row has, as span counts
 }
 
 // task is what a join's plan gives all ranks. Its tables are the build table and the probe table.
@@ -118,14 +119,23 @@ type pass struct {
 
 // coverage is the probe rows that the saved rounds of one epoch have done.
 type coverage struct {
-	scanned []span
-	passes  map[string]*pass // by their rows
-	task    task
+	// done has them by file, and by their numbers in it. Where matches cluster, a lookup and a shuffle number the table's differently.
+	done   map[string][]span
+	passes map[string]*pass // by their rows
+	task   task
 	// all is the probe table, once any of it was given out.
 	all span
 	// files counts those that are kept. short says that a rank lacked memory in the last round.
 	files int
 	short bool
+}
+
+func (c *coverage) add(work int, shares ...share) {
+	for _, s := range shares {
+		for _, p := range s.pieces(work) {
+			c.done[p.URL] = append(c.done[p.URL], span{p.From - p.Base, p.To - p.Base})
+		}
+	}
 }
 
 // position finds the first row in the name of a file of a sorted table.
@@ -161,7 +171,7 @@ func (j *judge) checkCoverage() {
 			j.require(Coverage, json.Unmarshal(text, &j.shares[round][rank]) == nil, "rank %d's share of round %d cannot be read", rank, round)
 		}
 		if len(epochs) == 0 || epochs[len(epochs)-1].task.Epoch != t.Epoch {
-			epochs = append(epochs, &coverage{passes: map[string]*pass{}, task: t})
+			epochs = append(epochs, &coverage{done: map[string][]span{}, passes: map[string]*pass{}, task: t})
 		}
 		if c := epochs[len(epochs)-1]; round <= j.Saved && j.checkRound(round, &t, c) {
 			c.all.To = t.Query.Tables[1].Rows
@@ -178,9 +188,17 @@ func (j *judge) checkWhole(c *coverage) {
 	for _, p := range c.passes {
 		rows := countOf(p.rows)
 		j.require(Coverage, p.read == rows && (p.decided == rows || !c.task.decidesAll()) && p.sent == p.received, "the job is committed with a shuffle that does not add up: %+v", *p)
-		c.scanned = append(c.scanned, p.rows...)
 	}
-	j.require(Coverage, slices.Equal(merged(c.scanned), []span{c.all}), "the job is committed with the probe rows %v done, of %v", merged(c.scanned), c.all)
+	var total int64
+	for file, spans := range c.done {
+		rows, end := merged(spans), int64(0)
+		for _, s := range rows {
+			j.require(Coverage, s.From >= end, "the job is committed with the rows %v of %s done", rows, file)
+			end = s.To
+		}
+		total += countOf(rows)
+	}
+	j.require(Coverage, total == c.all.To, "the job is committed with %d probe rows done, of %d: %v", total, c.all.To, c.done)
 }
 
 // checkRound adds a saved round to c, and reports whether it was given any probe rows.
@@ -200,6 +218,11 @@ func (j *judge) checkRound(round int, t *task, c *coverage) (probes bool) {
 	c.short = slices.ContainsFunc(results, func(r result) bool { return r.Overflow.Footprint > 0 || r.Refused || r.Swamped || r.Left == "no room" })
 	for i, w := range t.Work {
 		probes = probes || w.Action == "scan" && rowsOf(i, shares...) != nil || w.Action == "load" && rowsOf(i-1, shares...) != nil
+		if w.Action == "scan" || i+1 < len(t.Work) && t.Work[i+1].Action == "load" && t.Query.Tables[1].Rows > 0 {
+			for _, s := range rowsOf(i, shares...) {
+				j.require(Coverage, s.From >= 0 && s.To <= t.Query.Tables[1].Rows, "round %d gives out the probe rows %v, of %d", round, s, t.Query.Tables[1].Rows)
+			}
+		}
 		if w.Action == "tell" {
 			j.Told = append(j.Told, round)
 		}
@@ -233,9 +256,12 @@ func (j *judge) checkDone(round, rank int, t *task, r result, c *coverage) (scan
 		case d.OK && action == "scan":
 			scanned = rowsOf(i, j.shares[round][rank])
 			j.require(Coverage, d.Read == countOf(scanned) && (d.decided() == d.Read || !t.decidesAll()), "rank %d was given the rows %v in round %d, and did %+v", rank, scanned, round, d)
-			c.scanned = append(c.scanned, scanned...)
+			c.add(i, j.shares[round][rank])
 		case d.OK && action == "load":
 			rows := rowsOf(i-1, j.shares[round]...)
+			if c.passes[fmt.Sprint(rows)] == nil {
+				c.add(i-1, j.shares[round]...)
+			}
 			p := cmp.Or(c.passes[fmt.Sprint(rows)], &pass{rows: rows})
 			c.passes[fmt.Sprint(rows)] = &pass{rows, p.read + d.Read, p.decided + d.decided(), p.sent + d.Sent, p.received + d.Received}
 		}
@@ -252,7 +278,7 @@ func (j *judge) checkFiles(at Leaving, files []stagedFile, r result, scanned []s
 		if m := position.FindStringSubmatch(f.Key); m != nil && f.Rows > 0 {
 			first, _ := strconv.ParseInt(m[1], 10, 64)
 			first -= t.Position
-			j.require(Coverage, first >= t.Query.Tables[1].Rows || len(scanned) == 1 && scanned[0].From == first, "%s is of the rows %v", f.Key, scanned)
+			j.require(Coverage, first >= t.Query.Tables[1].Rows || slices.ContainsFunc(scanned, func(s span) bool { return s.From == first }), "%s is of the rows %v", f.Key, scanned)
 		}
 	}
 	for _, d := range r.Done {

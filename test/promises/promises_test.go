@@ -98,6 +98,13 @@ func TestDoctoredRecordsAreCaught(t *testing.T) {
 			s.rewrite(lastSave, `"kept"`, `"files"`)
 		}},
 		{"another rank's rows done", Coverage, func(s *fakeRecord) { s.rewrite(2, encode(shareOf(1)), encode(shareOf(0))) }},
+		{"another rank's rows done by other numbers", Coverage, func(s *fakeRecord) {
+			s.rewrite(2, encode(shareOf(1)), encode([]byte(strings.Replace(string(shareOf(1)), `"From"`, `"Base": 1, "From"`, 1))))
+		}},
+		{"rows past the table's end done", Coverage, func(s *fakeRecord) {
+			s.rewrite(2, encode(shareOf(1)), encode(shareOf(2)))
+			s.shuffle(lastSave, 5)
+		}},
 		{"fewer rows done than given", Coverage, func(s *fakeRecord) { s.report(lastSave, 1, strings.Replace(reportOf(1), `"Read": 5`, `"Read": 4`, 1)) }},
 		{"a file out of its place", Coverage, func(s *fakeRecord) { s.rewrite(lastSave, "5-00001", "4-00001") }},
 		{"a report that cannot be read", Coverage, func(s *fakeRecord) { s.report(lastSave, 1, "[]") }},
