@@ -46,7 +46,7 @@ func largePages(t *testing.T, codec compress.Codec) []byte {
 }
 
 func TestALargePageIsExpandedAsItIsRead(t *testing.T) {
-	for _, codec := range []compress.Codec{&parquetgo.Uncompressed, &parquetgo.Zstd, &parquetgo.Gzip, &parquetgo.Snappy} {
+	for _, codec := range []compress.Codec{&parquetgo.Uncompressed, &parquetgo.Zstd, &parquetgo.Gzip, &parquetgo.Lz4Raw, &parquetgo.Snappy} {
 		t.Run(codec.String(), func(t *testing.T) {
 			t.Parallel()
 			data := largePages(t, codec)

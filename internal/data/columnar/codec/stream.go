@@ -13,8 +13,8 @@ import (
 	"github.com/parquet-go/parquet-go/format"
 )
 
-// Streams reports whether NewStream knows c.
-func Streams(c format.CompressionCodec) bool { return c != format.Lz4 && c != format.Lz4Raw }
+// Streams reports whether NewStream knows c. With the old LZ4, only all of a page shows how it is framed.
+func Streams(c format.CompressionCodec) bool { return c != format.Lz4 }
 
 // A Stream expands a page as it is read. An error need not mean that the page is damaged: only Expand can tell.
 type Stream struct {
@@ -31,6 +31,8 @@ func NewStream(c format.CompressionCodec, src io.Reader) (s Stream, err error) {
 	case format.Zstd:
 		d := zstdDecoders.Get().(*zstd.Decoder)
 		s.Reader, err = d, d.Reset(src)
+	case format.Lz4Raw:
+		s.Reader = newLZ4Stream(src)
 	case format.Gzip:
 		s.Reader, err = gzip.NewReader(src)
 	case format.Brotli:
