@@ -3,6 +3,8 @@ package parquet
 import (
 	"bytes"
 	"math/rand/v2"
+	"strconv"
+	"strings"
 	"testing"
 
 	parquetgo "github.com/parquet-go/parquet-go"
@@ -40,4 +42,30 @@ func TestRowsCopiedFromALentDictionaryOutlastIt(t *testing.T) {
 		ct.SameRows(t, ct.Spell(appended), want)
 		ct.SameRows(t, ct.Spell(gathered), want)
 	}
+}
+
+func TestBatchesOutlastTheDictionariesThatWereMergedIntoThem(t *testing.T) {
+	type row struct {
+		Text string `parquet:"text,dict,optional,zstd"`
+	}
+	rows := make([]row, 5000)
+	for i := range rows {
+		rows[i].Text = strings.Repeat(strconv.Itoa(i/20), i%3*500)
+	}
+	var file bytes.Buffer
+	ct.Check(t, parquetgo.Write(&file, rows, parquetgo.MaxRowsPerRowGroup(100)))
+	f := open(t, file.Bytes())
+	r := f.Read(t.Context(), 0, f.Rows, ReadOptions{Encoded: true, BatchRows: 333})
+	var batches []*columnar.Batch
+	for read := 0; read < len(rows); {
+		b := columnar.NewBatch(f.Schema)
+		ct.Check(t, r.Next(b))
+		batches, read = append(batches, b), read+b.Rows()
+	}
+	r.Close()
+	all := columnar.NewBatch(f.Schema)
+	for _, b := range batches {
+		all.Append(b, 0, b.Rows())
+	}
+	ct.SameRows(t, ct.Spell(all), libraryRows(t, file.Bytes()))
 }

@@ -94,8 +94,9 @@ func (c *columnReader) expand(body []byte, size int) (_ []byte, err error) {
 	if c.chunk.codec == format.Uncompressed {
 		return body, nil
 	}
+	const smallPage = 1 << 20
 	// For a higher ratio the codec allocates only as it goes. That takes a large page twice over, so a size within the limit is trusted.
-	if size > cap(c.expanded) && (size <= 32*len(body) || c.limited && size > largePage) {
+	if size > cap(c.expanded) && (size <= max(32*len(body), smallPage) || c.limited && size > largePage) {
 		mem.Put(c.expanded)
 		c.expanded = mem.Get(size)
 	}

@@ -133,7 +133,8 @@ type dictionaryValues struct {
 	longest int
 	decoder rle.Decoder
 	indexes []int32
-	shared  *columnar.Dictionary // entries and one for nulls, once a batch refers to them
+	shared  *columnar.Dictionary // entries and one for nulls, once a batch has had indexes into them
+	given   bool                 // A batch has referred to shared, and not just copied from it.
 	// lent says that shared is Lent. spent has the memory of earlier such ones, to which the latest batch may refer.
 	lent  bool
 	spent [][]byte
@@ -148,14 +149,14 @@ func (v *dictionaryValues) reclaim() {
 }
 
 func (v *dictionaryValues) release(leaf *columnar.Leaf) {
-	if v.shared != nil {
+	if v.given {
 		if v.lent {
 			v.spent = append(v.spent, v.entries.Data)
 		}
-		v.entries, v.shared = columnar.Column{}, nil
+		v.entries = columnar.Column{}
 	}
 	mem.Put(v.entries.Data)
-	v.entries.Data, v.longest, v.lent = nil, 0, false
+	v.entries.Data, v.longest, v.shared, v.given, v.lent = nil, 0, nil, false, false
 	v.entries.Reset(leaf)
 }
 
@@ -210,6 +211,7 @@ func (v *dictionaryValues) readIndexes(dst *columnar.Column, levels []byte, pres
 	}
 	dst.SpreadIndexes(levels, present, int32(v.entries.Slots()))
 	dst.SettleIndexes(v.shared, len(indexes))
+	v.given = v.given || dst.Dictionary == v.shared
 	return nil
 }
 
