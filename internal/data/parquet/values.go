@@ -90,11 +90,7 @@ func (v *plainBooleans) read(dst *columnar.Column, n int) error {
 	if v.next+n > 8*len(v.data) {
 		return errShortPage
 	}
-	out := mem.Extend(&dst.Data, n)
-	for i := range out {
-		bit := uint(v.next + i)
-		out[i] = v.data[bit/8] >> (bit % 8) & 1
-	}
+	rle.UnpackBits(mem.Extend(&dst.Data, n), v.data, v.next)
 	v.next += n
 	return nil
 }

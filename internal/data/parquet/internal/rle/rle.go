@@ -77,8 +77,7 @@ func Read[T byte | int32](d *Decoder, dst []T) error {
 			}
 			d.unpacked, dst = d.unpacked[n:], dst[n:]
 		default:
-			same, _ := any(dst).([]int32)
-			if n := d.unpackInto(same); n > 0 {
+			if n := unpackInto(d, dst); n > 0 {
 				dst = dst[n:]
 			} else if err := d.refill(); err != nil {
 				return err
@@ -89,16 +88,45 @@ func Read[T byte | int32](d *Decoder, dst []T) error {
 }
 
 // unpackInto spares whole groups of eight the way through the buffer. It returns how many values they have.
-func (d *Decoder) unpackInto(dst []int32) int {
+func unpackInto[T byte | int32](d *Decoder, dst []T) int {
 	n := min(d.packed, len(dst)) &^ 7
 	size := n / 8 * d.width
-	if n == 0 || size+bitpack.PaddingInt32 > len(d.data) {
+	if n == 0 || size > len(d.data) {
 		return 0
 	}
-	bitpack.Unpack(dst[:n], d.data[:size+bitpack.PaddingInt32], uint(d.width))
+	if wide, ok := any(dst).([]int32); ok && size+bitpack.PaddingInt32 <= len(d.data) {
+		bitpack.Unpack(wide[:n], d.data[:size+bitpack.PaddingInt32], uint(d.width))
+	} else if narrow, ok := any(dst).([]byte); ok && d.width == 1 {
+		UnpackBits(narrow[:n], d.data, 0)
+	} else {
+		return 0
+	}
 	d.data, d.packed = d.data[size:], d.packed-n
 	return n
 }
+
+// UnpackBits gives each byte of dst a bit of src, from bit first on.
+func UnpackBits(dst, src []byte, first int) {
+	for ; len(dst) > 0 && first%8 > 0; dst, first = dst[1:], first+1 {
+		dst[0] = bitsOf[src[first/8]][first%8]
+	}
+	for src = src[first/8:]; len(dst) >= 8; dst, src = dst[8:], src[1:] {
+		*(*[8]byte)(dst) = bitsOf[src[0]]
+	}
+	if len(dst) > 0 {
+		copy(dst, bitsOf[src[0]][:])
+	}
+}
+
+// bitsOf has those of each byte, the lowest first.
+var bitsOf = func() (all [256][8]byte) {
+	for b := range all {
+		for bit := range all[b] {
+			all[b][bit] = byte(b >> bit & 1)
+		}
+	}
+	return all
+}()
 
 func (d *Decoder) refill() error {
 	if d.packed > 0 {
