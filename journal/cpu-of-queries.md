@@ -24,6 +24,8 @@ The 32 cores had a load of 70 to 350, and runs differ by a tenth, so compare onl
 | Joins are ordered by rows times width | Customers' comments went through two exchanges | Query 10 | 7.4 | 4.8 |
 | A small build side lowers a join's estimate | The wider rule for broadcasts had taken query 18 from 6.9 to 10.5: a spool that showed the true size was gone. We saw that only in the last full run | Query 18 | 11.8 | 7.9 |
 | Reserved room is not cleared | 9% of a join was faults in the allocation itself | A join in which few rows match | 494 MB | 424 MB |
+| A dictionary that was only merged into a batch has its memory used again, and so has a small page that expands greatly (together) | Each of a small row group's dictionaries took fresh memory | Seed 7114 | 14.8 | 13.9 |
+| Booleans and one-bit levels are unpacked eight at a time | They were a tenth of a profile | Seed 7114 | 13.2 | 12.9: within the noise |
 | Rows are routed without an `append` each, and keys read ahead as they are sent | 2% each in profiles | prefix | 8.1 | 8.3: no gain seen |
 
 We had believed that memory costs nothing until it is touched. But Go clears a whole block if its first page has been used before, which is usual once there has been a collection.
@@ -63,6 +65,7 @@ What is left, the largest first:
 
 1. Fresh memory, a fifth to a half of most jobs. A worker of `nightly` had 530 MB live: 155 of answers, 125 of its table, 58 of pieces that it had sent, and 50 of input. A row that travels is allocated three times.
 2. An empty job still takes 0.8 CPU-seconds, most of it to start 15 processes and the lab's network. That is half of DuckDB's time for a small query.
-3. Seed 7108 has DuckDB's [large pages](large-pages.md) in LZ4, which are not streamed, and 316 columns that are read in slabs. Expanding pages again and again is 45% of it.
-4. Seeds 7102 and 7114 match one row in a thousand. `lockstep join` counts the unmatched rows, and so neither broadcasts nor sifts.
+3. burden has no one cause. We blamed a new table of groups for each morsel, but all the work in those tables is 8%, and new ones keep a morsel's pieces the same on every maker.
+   Making and finding keys of four columns is 28%. It took 2.9 times DuckDB's CPU on warm memory and 5.3 on cold.
+4. Seeds 7102, 7114 and, now that its [large pages](large-pages.md) are streamed, 7108 take 2.5, 2.4 and 4.4 times DuckDB's CPU. They match one row in a thousand. `lockstep join` counts the unmatched rows, and so neither broadcasts nor sifts.
 5. Query 13 spools 15 million joined rows that could have been counted before the join. A lookup that asks other ranks decodes its keys twice.

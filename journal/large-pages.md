@@ -23,7 +23,20 @@ Over half of the time was the kernel's, on fresh memory. Long keys in ordinary r
 The second table's pages are under 1 MB, but together they did not fit, and it was read 21 times over in slabs. Such pages are now streamed too, and a
 lookup no longer divides the room for pages among more matchers than it has row groups.
 
+## LZ4
+
+Seed 7108 of `make cliffs` has 316 columns with pages of 2 MB in LZ4. They did not fit together, so the table was read in slabs, and 45% of the time went on expanding pages again.
+A page is one block with no cuts, and the library expands only whole blocks. But a match reaches back 64 KiB at most, so a decoder of our own needs only that window, and no way out.
+Giving the library whole sequences, with the window as its dictionary, would still have needed ours for long literals and matches. That was not built.
+
+| Three turns, every answer verified | User seconds | System seconds | MiB read |
+|---|--:|--:|--:|
+| Whole pages | 35.3, 32.5, 34.7 | 29.5, 23.2, 22.0 | 13,160 |
+| Streamed | 20.0, 19.9, 20.9 | 8.1, 11.3, 9.5 | 3,470 |
+
+That is still 4.4 times DuckDB's CPU. Eight workers share three row groups, and LZ4 cannot skip, so a quarter of the time goes on rows before a worker's first.
+
 ## What is left
 
-Only plain pages of version 1 without a checksum are streamed, which is what DuckDB writes unless told otherwise. Its version 2 encodings and LZ4 are still expanded whole.
+Only plain pages of version 1 without a checksum are streamed, which is what DuckDB writes unless told otherwise. Its version 2 encodings and Hadoop's older LZ4 are still expanded whole.
 Strings and lists before a worker's first row are still expanded, to be counted.
