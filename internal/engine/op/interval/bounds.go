@@ -53,12 +53,14 @@ func Split(condition *expr.Expr, own int) (bounds Bounds, rest *expr.Expr) {
 			others = append(others, e)
 		}
 	}
+	written := len(bounds)
 	for _, e := range others {
 		for _, implied := range e.Inequalities() {
 			add(implied)
 		}
 	}
-	return bounds, expr.And(others...)
+	// Those that follow from one conjunct, such as an equality, belong together. An Index takes the first two that look best.
+	return slices.Concat(bounds[written:], bounds[:written]), expr.And(others...)
 }
 
 // A scale has the distinct values of the partners in order, as expr.KeyOf writes them. It is for a type that does not fit a word.
