@@ -91,6 +91,39 @@ func TestNoSpellingOfARangeTestsEveryPair(t *testing.T) {
 			j.answers(t, "SELECT count(b.s) FROM a LEFT JOIN b ON a.c = b.c AND "+condition, "SELECT 500000")
 		}
 		j.answers(t, "SELECT count(*) FROM a WHERE s IN (SELECT e + 95 FROM b WHERE a.c = b.c)", "SELECT 499999")
+		for _, further := range []string{"a.s > b.s", "-a.s < -b.s"} {
+			j.answers(t, "SELECT count(*) FROM a WHERE s IN (SELECT s * 2 FROM b WHERE a.c = b.c AND "+further+")", "SELECT 249999")
+		}
+	})
+}
+
+func TestJSONStaysJSONUntilItMeetsAnotherString(t *testing.T) {
+	withTables(t, map[string]string{"t": "SELECT i AS k, nullif(i % 3, 0)::JSON AS js, {'a': [js]} AS st, i::VARCHAR AS s FROM range(9) _(i)"}, func(j judge) {
+		for text := range strings.Lines(`SELECT js, st, count(DISTINCT k) n FROM t GROUP BY ALL
+			SELECT js, st.a[1] e, CASE WHEN k > 3 THEN js END c, upper(js) u, js || 'x' x, js::VARCHAR v, js::INT n FROM t WHERE js <> '2'
+			SELECT js, st FROM t UNION ALL SELECT js, st FROM t UNION ALL SELECT NULL, NULL FROM t
+			WITH a AS (SELECT * FROM t ORDER BY js, k LIMIT 5) SELECT js, b.st FROM a JOIN a b USING (js)
+			SELECT a.js, b.k FROM t a JOIN t b ON a.js = b.s`) {
+			if outcome := j.run(t, queries.Query{Text: text}, locksteptest.Options{Ranks: 2}, nil); outcome != same {
+				t.Errorf("%s: %s", text, outcome)
+			}
+		}
+		job := j.start(t, "SELECT coalesce(js, '{') c, js FROM t UNION ALL SELECT js, s FROM t", locksteptest.Options{Ranks: 1})
+		_, err := job.Wait()
+		must(t, err)
+		must(t, j.checkOutput(queries.Query{Text: "SELECT coalesce(js::VARCHAR, '{') c, js::VARCHAR js FROM t UNION ALL SELECT js::VARCHAR, s FROM t"}, "FROM "+duck.Table(job.Out)))
+	})
+}
+
+// See journal/bug-keys-fail-that-duckdb-skips.md.
+func TestGapAKeyIsComputedThoughTheOtherSideHasNoRows(t *testing.T) {
+	withTables(t, map[string]string{"t": "SELECT (2147483647 - i)::INT AS n FROM range(3000) _(i)", "u": "SELECT i::INT AS k FROM range(9) _(i)"}, func(j judge) {
+		const text = "SELECT n FROM t SEMI JOIN (SELECT k FROM u WHERE k * k = 2) u ON n + 1 = k"
+		_, err := j.start(t, text, locksteptest.Options{Ranks: 1}).Wait()
+		if err == nil || !badConstant.MatchString(err.Error()) || j.fails(text) {
+			t.Errorf("this bug no longer shows as it did, so change the known issues: %v", err)
+		}
+		t.Log("expected failure:", err)
 	})
 }
 

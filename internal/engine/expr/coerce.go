@@ -139,6 +139,7 @@ func unify(op Op, args []*Expr) ([]*Expr, error) {
 		}
 		t, ok := common(all.Type, arg.Type)
 		switch {
+		case t.Kind == Varchar && ok: // It is JSON only if all are.
 		case yields(all, arg):
 			t = arg.Type
 		case yields(arg, all):
@@ -175,6 +176,8 @@ func common(a, b Type) (_ Type, ok bool) {
 			a.Children[i], ok = common(a.Children[i], b.Children[i])
 		}
 		return a, ok
+	case a.Kind == Varchar && b.Kind == Varchar:
+		return Type{Kind: Varchar, JSON: a.JSON && b.JSON}, true
 	case a.Kind == b.Kind:
 		return a, a.Equal(b)
 	case widens(a.Kind, b.Kind):

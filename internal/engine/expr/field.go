@@ -37,7 +37,8 @@ func typeOf(stored columnar.Type) Type {
 	}
 	leaf := stored.Leaf
 	if kind := kindOf(leaf); kind != Other {
-		return Type{Kind: kind, Precision: leaf.Precision, Scale: leaf.Scale}
+		_, isJSON := stored.Annotation.(*format.JsonType)
+		return Type{Kind: kind, Precision: leaf.Precision, Scale: leaf.Scale, JSON: isJSON}
 	}
 	e := format.SchemaElement{Type: thrift.New(leaf.Physical), RepetitionType: thrift.New(format.Optional)}
 	e.LogicalType.Value, _ = stored.Annotation.(format.LogicalTypeValue)
@@ -141,7 +142,9 @@ func (t Type) elements(name string) []format.SchemaElement {
 	case Double:
 		set(format.Double, nil, none)
 	case Varchar:
-		set(format.ByteArray, &format.StringType{}, deprecated.UTF8)
+		if set(format.ByteArray, &format.StringType{}, deprecated.UTF8); t.JSON {
+			set(format.ByteArray, &format.JsonType{}, deprecated.Json)
+		}
 	case Blob:
 		set(format.ByteArray, nil, none)
 	case UUID:

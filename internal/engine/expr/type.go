@@ -77,6 +77,7 @@ type Type struct {
 	Children  []Type   `json:",omitempty"` // a Struct's members, a List's element, or a Map's Struct of key and value
 	Names     []string `json:",omitempty"` // of a Struct's members
 	Stored    []byte   `json:",omitempty"` // of Other: a marshalled schema of one such column
+	JSON      bool     `json:",omitempty"` // of a Varchar that a file says is JSON. No other value is cast to it.
 }
 
 // ParseType returns the type that a CAST names, in any case, such as "double precision", or "DECIMAL" with 15 and 2.
@@ -119,7 +120,7 @@ func (t Type) wholeDigits() int {
 
 // Equal reports whether two types are the same.
 func (t Type) Equal(u Type) bool {
-	return t.Kind == u.Kind && t.Precision == u.Precision && t.Scale == u.Scale &&
+	return t.Kind == u.Kind && t.Precision == u.Precision && t.Scale == u.Scale && t.JSON == u.JSON &&
 		slices.EqualFunc(t.Children, u.Children, Type.Equal) && slices.Equal(t.Names, u.Names) && slices.Equal(t.Stored, u.Stored)
 }
 
@@ -130,6 +131,9 @@ func (t Type) Ordered() bool {
 
 // String spells the type as DuckDB does, but quotes no names.
 func (t Type) String() string {
+	if t.JSON {
+		return "JSON"
+	}
 	switch t.Kind {
 	case Decimal:
 		return fmt.Sprintf("DECIMAL(%d,%d)", t.Precision, t.Scale)
