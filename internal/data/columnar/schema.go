@@ -43,7 +43,9 @@ func NewSchema(elements []format.SchemaElement) (*Schema, error) {
 	if len(elements) < 2 {
 		return nil, errors.New("the schema has no columns")
 	}
-	s, rest := &Schema{}, slices.Clone(elements[1:])
+	rest := slices.Clone(elements[1:])
+	fields := min(max(int(elements[0].NumChildren.V), 0), len(rest))
+	s := &Schema{Fields: make([]Field, 0, fields), Leaves: make([]Leaf, 0, fields)}
 	for range elements[0].NumChildren.V {
 		first, all := len(s.Leaves), rest
 		text, err := s.walk(&rest, Leaf{})

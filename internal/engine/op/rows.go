@@ -176,7 +176,7 @@ func Keep(scratch, src *columnar.Batch, rows []int32) *columnar.Batch {
 
 // Choose makes dst some columns of src, in their memory, and returns it.
 func Choose(dst, src *columnar.Batch, columns []int) *columnar.Batch {
-	dst.Columns = dst.Columns[:0]
+	dst.Columns = slices.Grow(dst.Columns[:0], len(columns))
 	for _, column := range columns {
 		dst.Columns = append(dst.Columns, src.Columns[column])
 	}

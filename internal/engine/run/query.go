@@ -1,6 +1,7 @@
 package run
 
 import (
+	"crypto/sha256"
 	"fmt"
 	"runtime"
 
@@ -43,6 +44,7 @@ func (s *step) openQuery() (err error) {
 		q.Sets = make([]plan.Set, 1)
 	}
 	s.sets, s.wholes = make([]*bucket.Set, len(q.Sets)), make([]*whole, len(q.Sets))
+	s.parsed = schemas{}
 	for id := range q.Sets {
 		if err := s.openSet(plan.SetID(id)); err != nil {
 			return fmt.Errorf("set %d: %w", id, err)
@@ -67,6 +69,17 @@ func (s *step) openQuery() (err error) {
 	return nil
 }
 
+// schemas has equal ones once, since one of thousands of columns takes megabytes.
+type schemas map[[sha256.Size]byte]*columnar.Schema
+
+func (s schemas) parse(marshalled []byte) (_ *columnar.Schema, err error) {
+	name := sha256.Sum256(marshalled)
+	if s[name] == nil {
+		s[name], err = columnar.ParseSchema(marshalled)
+	}
+	return s[name], err
+}
+
 func (s *step) openSet(id plan.SetID) (err error) {
 	p := &s.Query.Sets[id]
 	switch {
@@ -79,7 +92,7 @@ func (s *step) openSet(id plan.SetID) (err error) {
 	}
 	set := &shuffle.Set{Partitions: p.Buckets / place.Cut, Side: p.Side, KeepsNull: p.KeepsNull, Combines: p.Combines}
 	s.sets[id] = &bucket.Set{Set: set, Held: p.Held, Placed: p.Scale != 0, Rows: p.Rows, RowBytes: p.RowBytes}
-	if set.Schema, err = columnar.ParseSchema(p.Schema); err != nil {
+	if set.Schema, err = s.parsed.parse(p.Schema); err != nil {
 		return err
 	}
 	if id == flow.Passing {
@@ -91,7 +104,7 @@ func (s *step) openSet(id plan.SetID) (err error) {
 		set.Format = key.Places(set.Schema, p.Scale)
 		return nil
 	}
-	against, err := columnar.ParseSchema(p.Against)
+	against, err := s.parsed.parse(p.Against)
 	if err != nil {
 		return err
 	}
@@ -110,7 +123,7 @@ func (s *step) openStage(p *plan.Stage) (_ *planned, err error) {
 		st.schemas[0] = st.schemas[0].Select(s.sets[load.Set].Held...)
 	}
 	for i, o := range p.Operators {
-		if st.schemas[i+1], err = columnar.ParseSchema(o.Schema); err == nil && o.Lookup != nil && s.wholes[o.Lookup.Set] == nil {
+		if st.schemas[i+1], err = s.parsed.parse(o.Schema); err == nil && o.Lookup != nil && s.wholes[o.Lookup.Set] == nil {
 			err = s.addLink(st, i)
 		}
 		if err != nil {

@@ -55,6 +55,7 @@ type step struct {
 	rank   int
 	share  plan.Share
 	stages []*planned
+	parsed schemas
 	asker  *ask.Asker
 	began  time.Time
 	// newcomer says that it has come so late that others will do its rows.

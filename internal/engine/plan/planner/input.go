@@ -113,7 +113,7 @@ func fitFooters(tables []*Table, memory int64) (int64, error) {
 // several schemas, batches and footers, a reader and a writer.
 func checkWidth(tables []*Table, memory int64) error {
 	// A column takes usedBytes. What is left of columnBytes is for the rest of a worker, and is too little in the smallest.
-	const columnBytes, usedBytes = 16 * plan.KiB, 10 * plan.KiB
+	const columnBytes, usedBytes = 16 * plan.KiB, 17 * plan.KiB / 2
 	var columns int64
 	for _, t := range tables {
 		columns += int64(t.Columns)
