@@ -112,6 +112,7 @@ Each says what was true when it was written. [docs/](../docs) says what is true 
 - [groups](groups.md): a table that finds a group by its hash and compares afterwards, and why combining shrinks but never stops.
 - [sorting](sorting.md): places that stay even between samples, for hot keys and long ones too.
 - [drawn-queries](drawn-queries.md): tables that really spill without a hook, and the errors that only Lockstep meets.
+- [buffers-and-files-reviewed](buffers-and-files-reviewed.md): poisoned buffers, listings of odd names, and memory that wide tables had lost.
 - [sql-review](sql-review.md): a limit that picked its rows twice, ranges in other spellings, and what held.
 - [partitioned-output](partitioned-output.md): one encoder for all partitions, and a rank's files count together or not at all.
 - [even-writing](even-writing.md): where matches cluster, each rank gets dense and sparse rows, and the busiest writes 1.01 to 1.13 times the mean.
@@ -346,6 +347,8 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [long-listing-on-a-slow-link](bug-long-listing-on-a-slow-link.md): A listing was given up as silent while its page was arriving.
 - [long-log-outlasts-the-workers](bug-long-log-outlasts-the-workers.md): A takeover could need longer to read the log than the workers wait for a coordinator.
 - [long-sort-keys-that-begin-alike](bug-long-sort-keys-that-begin-alike.md): A sort cannot divide keys of many kilobytes that differ only at their end.
+- [long-computed-strings-kill-small-workers](bug-long-computed-strings-kill-small-workers.md): The values between an expression's steps are not counted.
+- [keys-fail-that-duckdb-skips](bug-keys-fail-that-duckdb-skips.md): A key is computed although the join's other side has no rows.
 - [long_round_times_out](bug-long_round_times_out.md): A round that was too long for any worker timed out instead of being planned again.
 - [long-welcome-is-taken-for-a-freeze](bug-long-welcome-is-taken-for-a-freeze.md): A worker that needed more than 3 s to read its Welcome was replaced as frozen.
 - [look-and-removal-share-one-silence](bug-look-and-removal-share-one-silence.md): `_SUCCESS` could not be removed from a store whose replies each took 20 s.

@@ -45,7 +45,7 @@ At 128 MiB: groups, `DISTINCT` and sorts of 5 million rows with a hot key, rows 
 - At 128 MiB a spilling query refuses rows of 1.9 MB, and joining eight copies of such a string killed the workers. The values between an expression's steps are not counted.
 - Nor are the ranks of bounds that fit no word. With 3 million such intervals the peak was 109 MiB for strings, and 126 for `UBIGINT`.
 - A partition column that is a key keeps its type, as in DuckDB. `chrom=1/` against `chr1` thus fails, which is better than matching nothing.
-- Grouping, a union or a shared limit turns `JSON` into `VARCHAR`, and the null type into `INTEGER`.
+- Grouping, a union or a shared limit turns the null type into `INTEGER`. It did turn `JSON` into `VARCHAR`, until [a later review](buffers-and-files-reviewed.md).
 - A worker that dies before its hello costs 10 s, since no platform tells of that. One drawn query that seemed to hang had a large join below a limit with many uses, and now ends.
 
 ## Tests that had been changed
