@@ -15,8 +15,8 @@ import (
 // Program is the join. An executable that runs joins must pass it to [lockstep.Serve].
 var Program = lockstep.Program{
 	Name: "join",
-	// Any build may resume or report a join, though each run has only one. Raise this when one
-	// would misread another's plans or checkpoints, or an earlier one may have saved a wrong answer.
+	// Any build may resume or report a join, though each run has only one. Raise this when an earlier one may have saved a wrong answer.
+	// If one would only misread another's plans or checkpoints, raise joblog's revision, so that finished joins are still reported.
 	Version: "8",
 
 	Inputs:   planner.Inputs,

@@ -28,3 +28,7 @@ All workers of a run are one build, so little had been kept for them. `deadcode`
 A join of 767092a9 is reported by its command, also through Python. A Python job of either release is refused as another job, which the manual now says.
 One bug: `status` told of an unfinished job of those releases that "the same command resumes it". It now gives the command's refusal. One cost of reading no list of uploads without its hash: where b816a44 was killed on MinIO as it published its files, `--overwrite` is refused until some uploads are aborted. Of the deleted tests, two claims still hold and are tested again: what JSON hides of a note
 does not reach the log, and a cycle or too deep a note fails the job.
+
+**Revision 2.** When a join's plans became steps, neither number was raised. An independent review resumed a lookup and a shuffle of 492dab3b, and the coordinator crashed on both.
+Raising the join's `Version` would have refused the finished joins of 767092a9 too, so the revision rose. Unfinished jobs of b816a44, 767092a9 and 492dab3b are now all refused in one sentence.
+Their finished outputs still open for `status`, for `report` and as inputs.

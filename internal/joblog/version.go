@@ -18,8 +18,8 @@ const oldestVersion = 4
 const ChangeTimesSince = 5
 
 // revision rises with a release that cannot go on with the jobs of the one before, though it reads their logs.
-// Until 1, a plan could keep its state in its notes, and any step could abandon its sends.
-const revision = 1
+// Until 1, a plan could keep its state in its notes, and any step could abandon its sends. Until 2, a join's plan had no steps.
+const revision = 2
 
 // Resumable reports whether this release can go on with the job.
 func (h *History) Resumable() bool {

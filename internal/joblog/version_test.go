@@ -28,6 +28,13 @@ func TestAnEntryOfAnotherVersionIsRefusedByName(t *testing.T) {
 	}
 }
 
+func TestAJobFromBeforePlansHadStepsIsReadButNotResumed(t *testing.T) {
+	e, err := decode([]byte(`{"version":6,"revision":1,"number":1,"takeover":{"ranks":1}}`))
+	if h := (History{Entries: []Entry{e}}); err != nil || h.Resumable() {
+		t.Errorf("it is resumable: %t, with the error %v", h.Resumable(), err)
+	}
+}
+
 func TestASaveOfAnEarlierFormatOpensThoughItsRanksAbandonedSends(t *testing.T) {
 	for _, format := range []int{4, 5} {
 		e, err := decode(fmt.Appendf(nil, `{"version":%d,"number":2,"save":{"round":1,"checkpoints":[`+
