@@ -174,10 +174,10 @@ func TestAPartitionThatIsLargerThanEstimatedTakesNoMemoryThatOthersWereGiven(t *
 		}
 		c := trial{left: left, right: right, args: args, options: locksteptest.Options{Ranks: 2, Memory: memory}}
 		result, err := c.start(t, program).Wait()
-		if err != nil || result.RowsOut != leftRows || result.Notes["build_side"] != "right" || strings.Contains(labels(result), "spill") {
+		if err != nil || result.RowsOut != leftRows || result.Notes["build_side"] != "right" || strings.Contains(labels(result), "spill") || fmt.Sprint(result.Notes["builds_given_up"]) == "0" {
 			t.Fatalf("%+v gave %d rows, with the notes %v: %v", args, result.RowsOut, result.Notes, err)
 		}
-		if room := plan.PartitionRoom(memory) + memory/16; most > room {
+		if room := plan.PartitionRoom(memory) + memory/16; most == 0 || most > room {
 			t.Errorf("in the rounds %q, a partition and the buffers had %.0f MiB of %.0f", labels(result), most/mib, room/mib)
 		}
 	}

@@ -79,6 +79,15 @@ func TestGuardsAreExactWhenATableIsSpilled(t *testing.T) {
 	}
 }
 
+func TestGuardsAreExactWhenALookupBuildsAgain(t *testing.T) {
+	t.Parallel()
+	c, heavy := guarded(40_000, 150_000), heavyInBytes()
+	c.left, c.right.padBytes, c.options, c.args.How = heavy.right, heavy.left.padBytes, heavy.options, Left
+	if rounds := c.checkGuards(t); !strings.Contains(rounds, "join join") {
+		t.Errorf("the rounds were %q", rounds)
+	}
+}
+
 func TestMinMatchedAtItsEdges(t *testing.T) {
 	c := trial{left: rowsOf(100, unique), right: rowsOf(7, unique), args: Args{MinMatched: 0.07}, options: locksteptest.Options{Ranks: 2}}
 	c.check(t, c.start(t, Program))

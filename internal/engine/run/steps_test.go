@@ -71,15 +71,21 @@ func TestAChainGivesItsRowsInOrderAndLoadsNoSetThatItsWorkersHaveFilled(t *testi
 
 func TestSecondCopiesStandInForASilentMakerAndForAServerInTheMiddleOfAChain(t *testing.T) {
 	t.Parallel()
-	var pages atomic.Int64
-	w := newWorld(t, lockstep.ExchangeDirect)
-	w.calling = func(ctx context.Context, r *lockstep.Round, to lockstep.Rank, request []byte) {
-		if to == victim && r.Rank() != victim && r.Number() == 3 && (inTheMiddle(request) || request[0] == ask.Fill && pages.Add(1) > 3) {
-			<-ctx.Done()
-		}
-	}
-	if w.chain(); w.won("rows") == 0 || w.won("answers") == 0 {
-		t.Errorf("second makers have won %d times, and second servers %d", w.won("rows"), w.won("answers"))
+	for name, long := range map[string]bool{"short shares": false, "compressed shares": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			var pages atomic.Int64
+			w := newWorld(t, lockstep.ExchangeDirect)
+			w.longShares = long
+			w.calling = func(ctx context.Context, r *lockstep.Round, to lockstep.Rank, request []byte) {
+				if to == victim && r.Rank() != victim && r.Number() == 3 && (inTheMiddle(request) || request[0] == ask.Fill && pages.Add(1) > 3) {
+					<-ctx.Done()
+				}
+			}
+			if w.chain(); w.won("rows") == 0 || w.won("answers") == 0 {
+				t.Errorf("second makers have won %d times, and second servers %d", w.won("rows"), w.won("answers"))
+			}
+		})
 	}
 }
 

@@ -61,6 +61,8 @@ type world struct {
 	stepped func(ctx context.Context, r *lockstep.Round)
 	job     chan *locksteptest.Job
 
+	longShares bool
+
 	rounds  []plan.Task
 	results [][]plan.Result
 	saved   map[int][]plan.Stored // by the set's name
@@ -244,7 +246,13 @@ func (w *world) plan(_ context.Context, saved *lockstep.Saved) (*lockstep.Plan, 
 	}
 	p := new(lockstep.Plan)
 	for _, share := range w.deal(&w.rounds[saved.Round]) {
-		p.Shares = append(p.Shares, must(exactjson.Marshal(share)))
+		if w.longShares {
+			share.Morsels = append(share.Morsels, make([]plan.Morsel, 5000)) // of no work
+		}
+		encoded := must(share.Encode())
+		if p.Shares = append(p.Shares, encoded); w.longShares && encoded[0] == '{' {
+			w.Error("a share is too short to be compressed")
+		}
 	}
 	p.Common = must(exactjson.Marshal(w.rounds[saved.Round]))
 	return p, nil
