@@ -56,6 +56,10 @@ func (r *Round) Missing(rank Rank) bool { return r.r.Missing(wire.Rank(rank)) }
 // by it that others would do its share sooner.
 func (r *Round) Elapsed() time.Duration { return r.r.Elapsed() }
 
+// MostDone returns the most rows that a finished rank has given to [Round.Advance], and to [Round.Produce], or zeros while
+// [Round.Unfinished] is zero. They may lag. A step can tell by them whether it is slow, or only has more to do.
+func (r *Round) MostDone() (advanced, produced int64) { return r.r.MostDone() }
+
 // Rest says that this rank's own share is done or left, so that it counts as finished in the [Round.Unfinished] of those that still work.
 // The channel is closed once every rank has rested or finished, or is one that the round can
 // do without (see [Plan.Least]). It is not closed when the step's context ends.

@@ -78,3 +78,23 @@ The round was planned at 38 s, three times the cost function. A rank must be beh
 
 Counting only half of the planned time would let those ranks leave. But then a healthy rank also leaves at four times the plan if the others had nothing to do, which a test forbids. So the rule is unchanged.
 The cure is to tell a rank how much work the finished ranks did, so that the plan need not stand in for that.
+
+## What the others did
+
+That cure is now built. With the number of unfinished ranks, the coordinator sends the most rows that a finished rank has read, and has written. Heartbeats had both already.
+A rank divides each by its own share's, and scales the others' time by the smaller part. The result is at most the planned time, as before, and at least a third of it, which in a first round is the cost function.
+So where the work is even, only the margin of four is left.
+
+| | Before | Now |
+|---|---|---|
+| The review's job | Timed out at 90 s, both times | Exact in 3 runs of 3, of 45 to 50 s with their checks |
+| 18 clean joins at 8 Mbit/s, in turns: even, with a hot key, and with a filter that empties half the table | No leftover round | None |
+| 62 drawn clean joins, on 1 to 17 workers | | None |
+
+Those clean jobs take 2 to 17 s, at a load of about 200. In a trace of the slow job, the healthy two finished at 14.3 s with 1.1 times a slow rank's rows, and the slow two left at 29 s.
+
+We weighed taking the others' time itself as a sign of their work, which needs no message. But the quicker they were, the longer a slow rank would then have stayed.
+The mean of their rows would fall when a slow rank leaves, and so hold the next one back. That is why it is the most.
+
+**Still open.** With three of four slow, the healthy one would need three times its own time, and four times that is twelve again.
+And a rank that has not finished one row assumes that each will give one. If the others wrote far fewer, or wrote to a later step and to no file, the plan stands in as before.

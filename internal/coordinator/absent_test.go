@@ -137,6 +137,16 @@ func TestTheRanksOfAnElasticProgramHearWhenAnEighthHaveFinished(t *testing.T) {
 	}
 }
 
+func TestOnlyTheRowsOfRanksThatAreDoneAreAMeasureForTheRest(t *testing.T) {
+	s := newHarness(t, 4).needing(1)
+	for i, h := range []control.Heartbeat{{Rested: true, Rows: 7, RowsOut: 2}, {Rested: true, Rows: 5, RowsOut: 3}, {Rows: 100, RowsOut: 100}} {
+		s.Message(Conn(i+1), control.Up{Attempt: s.log.Attempt, Heartbeat: &h})
+	}
+	if got := s.tally().mostDone; got != (control.RowCounts{Rows: 7, RowsOut: 3}) {
+		t.Errorf("the most done is %+v", got)
+	}
+}
+
 func TestARankThatHasRestedHearsWhenItIsTheLastToFinish(t *testing.T) {
 	s := newHarness(t, 3).needing(1)
 	s.Message(1, control.Up{Attempt: s.log.Attempt, Heartbeat: &control.Heartbeat{Rested: true}})

@@ -50,12 +50,18 @@ func (m *Machine) isDone(r wire.Rank) bool {
 
 // tally counts the ranks that are done and those that still work. Those that the round can do without are neither.
 // Of those that are done, some are resting and have yet to finish.
-type tally struct{ done, working, resting int }
+type tally struct {
+	done, working, resting int
+	mostDone               control.RowCounts
+}
 
 func (m *Machine) tally() (t tally) {
 	for r := range wire.Rank(len(m.ranks)) {
 		if m.isDone(r) {
 			t.done++
+			if s := &m.ranks[r]; s.heartbeatAttempt == m.log.Attempt {
+				t.mostDone.Rows, t.mostDone.RowsOut = max(t.mostDone.Rows, s.heartbeat.Rows), max(t.mostDone.RowsOut, s.heartbeat.RowsOut)
+			}
 		} else if !m.canDoWithout(r) {
 			t.working++
 		}
@@ -85,6 +91,9 @@ func (m *Machine) inform(r wire.Rank, changes []wire.Peer, t tally) {
 	// What a rank does after its rest can make it late too.
 	if left := t.working + t.resting; m.phase == running && m.isDone(r) && m.checkpoints[r] == nil && left <= few {
 		down.Unfinished = left
+	}
+	if down.Unfinished > 0 {
+		down.MostDone = t.mostDone
 	}
 	hasNews := len(changes) > 0 || down.Missing != nil || down.Unfinished != s.toldUnfinished || down.AllRested != s.toldRested
 	if hasNews || m.now-s.sentAt >= control.HeartbeatInterval {

@@ -27,6 +27,8 @@ const (
 // board is what a step tells the other ranks through the coordinator, and what it asks about them.
 type board struct {
 	rested atomic.Bool
+	// mostRows and mostRowsOut are the last Down.MostDone.
+	mostRows, mostRowsOut atomic.Int64
 	// allRested is closed by noteAllRested.
 	allRested     chan struct{}
 	noteAllRested func()
@@ -84,9 +86,16 @@ func (b *board) answer(about control.About) {
 	}
 }
 
+// MostDone returns the highest counts of Advance and Produce among the ranks that have finished.
+func (r *Round) MostDone() (advanced, produced int64) {
+	return r.board.mostRows.Load(), r.board.mostRowsOut.Load()
+}
+
 // hear takes what a coordinator's message says of the round.
 func (r *Round) hear(down control.Down) {
 	if down.Unfinished > 0 {
+		r.board.mostRows.Store(down.MostDone.Rows)
+		r.board.mostRowsOut.Store(down.MostDone.RowsOut)
 		r.unfinished.Store(int64(down.Unfinished))
 	}
 	if down.Missing != nil {

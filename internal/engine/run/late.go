@@ -20,6 +20,8 @@ const (
 	leastProgress = 0.01
 	// It has grace to show what it can do once the others no longer compete for its makers' links.
 	grace = 3 * checkInterval
+	// planMargin is the most that a planned time has in hand. No rank is expected to be quicker than without that.
+	planMargin = 3
 	// resending is how long the store's client takes to notice that a part has stalled, and to send it again, with some to spare.
 	resending = 2 * time.Second
 )
@@ -63,9 +65,35 @@ type gauge struct {
 	keptPace time.Duration
 	// short says that the round is mostly what any round costs, so that another would take about as long.
 	short bool
-	// someTook is when some ranks had finished, and someNeed how long those would take for the work of the rest. They are those
-	// for which that is least, up to half of the ranks. planned is what the round should take.
-	someTook, someNeed, planned time.Duration
+	// some are the finished ranks that would need least for the work of the rest.
+	some witnesses
+	// othersDid is the witnesses' did as of now, and planned what the round should take.
+	othersDid float64
+	planned   time.Duration
+}
+
+// witnesses are the ranks that had finished at some time.
+type witnesses struct {
+	at                   time.Duration
+	finished, unfinished int
+	// did is the work of the busiest, as a part of this rank's.
+	did float64
+}
+
+// took returns how long some witnesses would have taken for this rank's work.
+// The plan has a margin of its own, so it stands in only if they have had little to do.
+func (g *gauge) took(w witnesses) time.Duration {
+	longest := max(w.at, g.planned)
+	if w.did*float64(longest) <= float64(w.at) {
+		return longest
+	}
+	return max(time.Duration(float64(w.at)/min(w.did, 1)), g.planned/planMargin)
+}
+
+// need returns how long they would take for the work of all the rest. They may have spent most of their time waiting for those.
+func (g *gauge) need(w witnesses, cost time.Duration) time.Duration {
+	took := g.took(w)
+	return took + max(min(took, g.planned), cost)*time.Duration(max(w.unfinished-w.finished, 0))/time.Duration(w.finished)
 }
 
 func newGauge() *gauge { return &gauge{whole: []progress{{}}, rows: []progress{{}}} }
@@ -108,10 +136,13 @@ func (g *gauge) timeLeft(sending bool) time.Duration {
 func (g *gauge) shouldLeave(unfinished, busy int, cost time.Duration, sending bool) bool {
 	now := g.whole[len(g.whole)-1].at
 	if finished := busy - unfinished; unfinished > 0 && finished > 0 && (finished >= unfinished || g.planned > 0) {
-		// They may have had little to do, or have spent most of their time waiting for the rest.
-		took := max(now-checkInterval, g.planned)
-		if need := took + max(g.planned, cost)*time.Duration(max(unfinished-finished, 0))/time.Duration(finished); g.someNeed == 0 || need < g.someNeed {
-			g.someTook, g.someNeed = took, need
+		// Their counts come late, and its own work is an estimate. But what later ranks did is not to their credit.
+		if finished == g.some.finished || g.othersDid < g.some.did {
+			g.some.did = g.othersDid
+		}
+		latest := witnesses{max(now-checkInterval, 0), finished, unfinished, g.othersDid}
+		if g.some.finished == 0 || g.need(latest, cost) < g.need(g.some, cost) {
+			g.some = latest
 		}
 		if g.isFarBehindSome(cost, sending) {
 			return true
@@ -135,19 +166,21 @@ func (g *gauge) isResending() bool {
 
 // isFarBehindSome needs only an eighth of the ranks to have finished. Few witnesses prove little, so it must take many times as long as they would.
 func (g *gauge) isFarBehindSome(cost time.Duration, sending bool) bool {
-	now, left, took := g.whole[len(g.whole)-1].at, timeLeft(g.whole), g.someTook
+	now, left := g.whole[len(g.whole)-1].at, timeLeft(g.whole)
+	took, need := g.took(g.some), cost+g.need(g.some, cost)
 	if !sending {
 		left = min(left, timeLeft(g.rows))
 	}
 	if now-g.whole[0].at < leastWindow { // Its speed is not known.
 		left = now - took
 	}
-	return now >= 2*took && left > cost+g.someNeed && now-took+left > ask.Unsure*(cost+g.someNeed)
+	return now >= 2*took && left > need && now-took+left > ask.Unsure*need
 }
 
 // A watch tells a rank when leaving its work should end the job sooner.
 type watch struct {
-	unfinished func() int // see shouldLeave
+	unfinished func() int     // see shouldLeave
+	othersDid  func() float64 // see gauge
 
 	busy  int           // the ranks that have work
 	cost  time.Duration // the Task's LeftoverCost
@@ -170,6 +203,7 @@ func (w *watch) late(ctx context.Context) bool {
 		case <-ticks:
 		}
 		g.note(time.Since(began), w.done(), w.bytes(), stores.Requests().BytesWritten-sentBefore)
+		g.othersDid = w.othersDid()
 		if w.cost > 0 && g.shouldLeave(w.unfinished(), w.busy, w.cost, stores.IsTransferring()) {
 			return true
 		}

@@ -97,12 +97,46 @@ func TestARankThatKeepsToThePlanStaysIfHalfHadNothingToDo(t *testing.T) {
 	}
 }
 
-func TestGapASlowHalfStaysAtTenTimesTheOthersTime(t *testing.T) {
+func TestASlowHalfLeavesUnlessTheOthersHadLessToDo(t *testing.T) {
+	const others = 11 * time.Second
+	for name, c := range map[string]struct {
+		takes time.Duration
+		// What the others did seems to be atFirst for a second.
+		atFirst, did float64
+		leaves       bool
+	}{
+		"ten times as long for the same work":             {10 * others, 1, 1, true},
+		"ten times as long, and hears their counts late":  {10 * others, 0, 0.8, true},
+		"three times as long for the same work":           {3 * others, 1, 1, false},
+		"three times as long for less work":               {3 * others, 5, 5, false},
+		"ten times as long for ten times the work":        {10 * others, 0.1, 0.1, false},
+		"ten times as long for work that seemed the same": {10 * others, 1, 0.1, false},
+	} {
+		g, leaves := newGauge(), false
+		g.planned, g.othersDid = 3*others, c.atFirst // as in a first round
+		for _, p := range history(c.takes, c.takes, c.takes) {
+			if p.at > others+time.Second {
+				g.othersDid = c.did
+			}
+			if g.note(p.at, p.part, 0, 0); p.at >= others && g.shouldLeave(2, 4, time.Second, false) {
+				if leaves = true; p.at > 3*others {
+					t.Errorf("if it takes %s, it leaves only after %v", name, p.at)
+				}
+				break
+			}
+		}
+		if leaves != c.leaves {
+			t.Errorf("if it takes %s, it leaves: %t", name, leaves)
+		}
+	}
+}
+
+func TestGapASlowMajorityStaysAtTenTimesTheOthersTime(t *testing.T) {
 	const others = 11 * time.Second
 	g := newGauge()
-	g.planned = 3 * others // as in a first round
+	g.planned, g.othersDid = 3*others, 1
 	for _, p := range history(10*others, 10*others, 10*others) {
-		if g.note(p.at, p.part, 0, 0); p.at >= others && g.shouldLeave(2, 4, time.Second, false) {
+		if g.note(p.at, p.part, 0, 0); p.at >= others && g.shouldLeave(3, 4, time.Second, false) {
 			t.Fatalf("it leaves after %v: if this gap has closed, take it off the known issues", p.at)
 		}
 	}

@@ -129,7 +129,7 @@ func (s *step) work(ctx context.Context) error {
 func (s *shift) watch(ctx context.Context) (stop func()) {
 	ctx, cancel := context.WithCancel(ctx)
 	stopped, saved, catchesUp := make(chan struct{}), s.buckets.Bytes(), s.newcomer && !s.whole
-	w := watch{unfinished: s.unfinished, busy: s.busy(), cost: s.LeftoverCost, takes: s.Takes, short: s.LostLimit == 0, done: s.progress, bytes: func() int64 { return s.output.Load().bytes() + s.buckets.Bytes() - saved }}
+	w := watch{unfinished: s.unfinished, othersDid: s.othersDid, busy: s.busy(), cost: s.LeftoverCost, takes: s.Takes, short: s.LostLimit == 0, done: s.progress, bytes: func() int64 { return s.output.Load().bytes() + s.buckets.Bytes() - saved }}
 	leave := s.endAll
 	if s.ThroughStore { // Nobody else can keep its buckets.
 		leave = s.endRows
@@ -186,6 +186,21 @@ func (s *shift) progress() float64 {
 		return 0
 	}
 	return float64(s.buckets.Received()) / max(s.expected(s.buckets.Filling), 1)
+}
+
+// othersDid returns the work of the busiest rank that has finished, as a part of all that this one has. It is 0 if that is not known.
+func (s *shift) othersDid() float64 {
+	rows, rowsOut := s.round.MostDone()
+	if o := s.output.Load(); o != nil {
+		// Until it knows better, each row gives one.
+		taken, made := float64(o.Taken()+1), float64(o.made.Load()+1)
+		all := max(o.expected, taken)
+		return min(float64(rows)/all, float64(rowsOut+1)/(all*made/taken))
+	}
+	if s.buckets.Used {
+		return 0
+	}
+	return float64(rows) / max(s.expected(s.buckets.Filling), float64(s.buckets.Received()), 1)
 }
 
 // expected returns about how many rows a Filling brings to the rank.
