@@ -78,3 +78,9 @@ give an error or a filter leaves under a sixteenth of them. A dry run and `--max
 
 **Broadcasts.** Every rank reads all files of one, so 1,000 ranks and 1,000 files would take three minutes. Past 128 files, or 16,384 requests, the table is spooled first if that halves its files.
 But each rank writes its own part of a spool, so on over 128 ranks it goes to buckets. A join that must be broadcast, having very few keys, and a sort's samples still cost the square of the ranks there.
+
+## Guesses can be slow
+
+On the scale model, planning took 5.8 s where b816a44 took 3.1. On versitygw the two were alike, so we timed a dry run on SeaweedFS, while it was busy. Listing 4,096 files took 6.7 s
+with cuts, and 0.5 and 0.7 s without. In other dry runs the loss was 1.7 s. The listing had stopped after three of its five pages to guess at places to cut, and waited up to 5 s for those answers.
+It now makes its first cut after nine pages, and waits 1 s for a guess. That adds six pages in turn to a long listing, which we have not timed.

@@ -33,8 +33,10 @@ type listing struct {
 }
 
 const (
-	// A stretch looks for places to cut after so many pages, so a short listing takes no more requests than it has pages.
-	pagesBetweenCuts = 3
+	// A stretch looks for places to cut after so many pages. Some stores take seconds to answer a guess, so a
+	// listing is not cut before it has taken about as long as it may wait for those. See journal/many-files.md.
+	pagesBetweenCuts, pagesBeforeCuts = 3, 9
+	guessTimeout                      = time.Second
 	// enoughStretches fill a link of 625 Mbit/s, if a page takes the store 150 ms.
 	enoughStretches = 32
 )
@@ -113,7 +115,7 @@ func (l *listing) follow(ctx context.Context, start, until string) error {
 		}
 		in.StartAfter, in.ContinuationToken = nil, page.NextContinuationToken
 		asked, lastKeys = append(asked, aws.ToString(in.ContinuationToken)), append(lastKeys, lastKey(page))
-		if len(asked)%pagesBetweenCuts != 0 || len(page.Contents) == 0 || running >= enoughStretches {
+		if len(asked)%pagesBetweenCuts != 0 || start == "" && len(asked) < pagesBeforeCuts || len(page.Contents) == 0 || running >= enoughStretches {
 			continue
 		}
 		for _, cut := range slices.Backward(l.findCuts(ctx, page.Contents, until)) {
@@ -182,7 +184,7 @@ func (l *listing) findCuts(ctx context.Context, page []types.Object, until strin
 // keysAfter returns, in order and each once, the first keys after some guesses, as far as they lie between
 // from and until. A store that cannot tell has its pages followed in turn, so errors do not count.
 func (l *listing) keysAfter(ctx context.Context, guesses []string, from, until string) []string {
-	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	ctx, cancel := context.WithTimeout(ctx, guessTimeout)
 	defer cancel()
 	keys := make([]string, len(guesses))
 	var looks errgroup.Group
