@@ -99,13 +99,14 @@ func (o *Opener) Load(ctx context.Context, f File, from, to int64) (view *parque
 	if f.Section != nil {
 		return o.loadSection(ctx, f, from, to)
 	}
-	err := o.LoadEach(ctx, f, []int64{from, to}, func(v *parquet.View) { view = v })
+	err := o.LoadEach(ctx, f, []int64{from, to}, nil, func(v *parquet.View) { view = v })
 	return view, err
 }
 
 // LoadEach is Load for the ranges between some edges of a file that is no Section. They share one
-// request, and each gets their views in order, as soon as their bytes are in.
-func (o *Opener) LoadEach(ctx context.Context, f File, edges []int64, each func(*parquet.View)) (err error) {
+// request, and each gets their views in order, as soon as their bytes are in. If the last range has the footer,
+// the others wait for that, until wanted is closed. The footer then takes a request of its own.
+func (o *Opener) LoadEach(ctx context.Context, f File, edges []int64, wanted <-chan struct{}, each func(*parquet.View)) (err error) {
 	holder, object, err := o.stores.object(ctx, f)
 	if err != nil {
 		return err
@@ -115,14 +116,26 @@ func (o *Opener) LoadEach(ctx context.Context, f File, edges []int64, each func(
 		size := int(edges[i+1] - edges[i])
 		parts[i] = huge.Make[byte](size, size)
 	}
-	filled := make(chan []byte, len(parts))
+	filled, ended := make(chan []byte, len(parts)), make(chan struct{})
+	var last []byte
 	var filling errgroup.Group
 	filling.Go(func() error {
+		defer close(ended)
 		defer close(filled)
-		return store.ReadParts(ctx, holder, object, parts, edges[0], func(data []byte) { filled <- data })
+		return store.ReadParts(ctx, holder, object, parts, edges[0], func(data []byte) {
+			last = data
+			filled <- data
+		})
 	})
 	defer func() { err = cmp.Or(filling.Wait(), err) }()
-	known := o.footerOf(f)
+	known, rest := o.footerOf(f), holder
+	if n := len(parts); n > 1 && edges[n] == f.Size {
+		select {
+		case <-wanted:
+		case <-ended:
+			rest = &loadedRange{Store: holder, from: edges[n-1], to: edges[n], data: func() ([]byte, error) { return last, filling.Wait() }}
+		}
+	}
 	for i := range parts {
 		loaded := &loadedRange{Store: holder, from: edges[i], to: edges[i+1], data: sync.OnceValues(func() ([]byte, error) {
 			if data, ok := <-filled; ok {
@@ -131,7 +144,7 @@ func (o *Opener) LoadEach(ctx context.Context, f File, edges []int64, each func(
 			return nil, filling.Wait()
 		})}
 		footer, err := known.get(func() (*parquet.File, error) {
-			footer, err := o.seriesOf(f).Open(ctx, loaded, object)
+			footer, err := o.seriesOf(f).Open(ctx, &loadedRange{rest, loaded.from, loaded.to, loaded.data}, object)
 			if err != nil {
 				return nil, err
 			}

@@ -51,6 +51,9 @@ type Input struct {
 	view  *parquet.View
 	err   error
 	room  *memory.Reservation
+	// wanted ends when a scan first asks for it.
+	wanted context.Context
+	want   func()
 }
 
 // Inputs returns the inputs for some pieces. Those that have Bytes must be added to a Fetcher.
@@ -59,7 +62,9 @@ func (t *Table) Inputs(pieces []Piece) (inputs []*Input) {
 		if len(t.Members) > 0 { // The other members lie between them.
 			p.Offset, p.Bytes = 0, 0
 		}
-		inputs = append(inputs, &Input{Piece: p, table: t, ready: make(chan struct{})})
+		in := &Input{Piece: p, table: t, ready: make(chan struct{})}
+		in.wanted, in.want = context.WithCancel(context.Background())
+		inputs = append(inputs, in)
 	}
 	return inputs
 }
@@ -68,6 +73,7 @@ func (in *Input) open(ctx context.Context) (*parquet.View, error) {
 	if in.Bytes == 0 {
 		return in.table.Open(ctx, in.File)
 	}
+	in.want()
 	select {
 	case <-in.ready:
 		return in.view, in.err
@@ -216,7 +222,12 @@ func (f *Fetcher) fetch(run []*Input) {
 	if err == nil && len(run) == 1 {
 		give(first.table.Load(first.ctx, first.File, edges[0], edges[1]))
 	} else if err == nil {
-		err = first.table.LoadEach(first.ctx, first.File, edges, func(view *parquet.View) { give(view, nil) })
+		wanted, want := context.WithCancel(first.ctx)
+		defer want()
+		for _, in := range run {
+			defer context.AfterFunc(in.wanted, want)()
+		}
+		err = first.table.LoadEach(first.ctx, first.File, edges, wanted.Done(), func(view *parquet.View) { give(view, nil) })
 	}
 	for len(run) > 0 {
 		give(nil, err)

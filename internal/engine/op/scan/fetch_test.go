@@ -268,6 +268,32 @@ func TestNeighboursInAFileShareARequestAsFarAsThereIsRoom(t *testing.T) {
 	}
 }
 
+func TestAFooterTakesItsOwnRequestOnlyIfAScanWaitsForIt(t *testing.T) {
+	for _, waits := range []bool{false, true} {
+		b := newBucket(t, 1)
+		footerAsked, askFooter := context.WithCancel(t.Context())
+		scantest.Serve(t, func(_ string, r *http.Request) {
+			if !strings.HasPrefix(r.Header.Get("Range"), "bytes=0-") {
+				askFooter()
+			} else if waits {
+				<-footerAsked.Done()
+			}
+		})
+		pieces, edge := slices.Repeat([]Piece{b.inputs[0].Piece}, 2), int64(4) // The second has all the pages.
+		pieces[0].Span, pieces[0].Bytes = split.Span{To: 1}, edge
+		pieces[1].From, pieces[1].Offset, pieces[1].Bytes = 1, edge, b.size-edge
+		b.inputs = b.table.Inputs(pieces)
+		b.fetch(Fetcher{Room: b.size})
+		if !waits {
+			<-b.inputs[1].ready
+		}
+		if b.mustScan(true, b.inputs[1]); (footerAsked.Err() != nil) != waits {
+			t.Error("the footer was asked for, though it came with the rows in time")
+		}
+		askFooter()
+	}
+}
+
 func TestABurstGetsOnlyAFewLargeRequestsAtOnce(t *testing.T) {
 	f := Fetcher{LinkRate: 78e6, LinkBurst: 300 << 20}
 	for ; !f.isBusy(); f.requests++ {
