@@ -46,3 +46,27 @@ If the guess was wrong, the checker would report that, though no round uses the 
 | 24 footers at a time at least, and not 8 | The first second's reads were not used up before it ended. Not timed alone |
 
 [The roofline](roofline.md) has what they add up to.
+
+## Each request that is left
+
+Of the flat slice's 16 workers and coordinator together, from four traces. The aim of 35 a worker is 560.
+
+| Requests | For |
+|--:|---|
+| 26 | Listings, looks for other engines' logs, and the claim |
+| 111 + 20 | The planner's footers, and its samples |
+| 111 | Downloads, one a file |
+| 15 | The footer of each rank's first file, which two waves share. With the burst the last is shared too |
+| 176 | 16 partitions, and 16 uploads of nine parts |
+| 12 to 17 | The log, and polling |
+| 74 to 77 | Publishing and tidying. Only three completions are hedged, where we had expected all |
+| 46 to 71 | Refused, about 30 of them the planner's. With the burst, 53 to 226 |
+
+**A worker now asks for a footer only once a scan waits for the file.** If the download ends first, the footer is taken from that. Three workers with the burst, whose waves cut nearly each of 20 files, read 5, 7 and 7 footers, for 16, 15 and 15.
+On a flat link their scans wait for the downloads, and one run read 16 for 17. The slice's reads a worker fell from 22.1 to 20.9 with the burst, and from 22.4 to 21.1 flat, as medians of three turns.
+That host was short of cores, which favours the change, and its times of 15 to 26 s decide nothing. Nor do those of the three workers, on a busy machine: 7.1, 7.6 and 9.0 s, for 7.2, 6.4 and 8.0.
+
+Not built, by estimates from the traces: 12 footers at a time would save one refusal a worker and cost 0.08 s, and 64 would gain that time for two or three more. Overlapping the inventory's requests would save 0.1 to 0.2 s, and nothing on Amazon's S3.
+
+**On 1,000 workers** the reads rose from 16,200 to about 26,000. The coordinator's stayed at 6,070. A worker made 10.8 on 64 ranks, where three requests went to a second server, and 19.8 and 20.6 on 1,000, where 10,818 and 15,815 did.
+By the code, a second server loads the bucket from its owner's saved object, in one read for the head and one for the section. The 1 GB more that was read fits that. We did not trace it.

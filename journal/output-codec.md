@@ -57,6 +57,9 @@ The last two have 4 workers, each held to the 4.63 cores of a function of 8 GiB,
 The slice's worker writes 328 MB for 377. **On a flat link that gains no time there**, since two cores are nearly as busy as the link. The gain needs a function's own cores: 0.6 to 1 s.
 Half the burst is about what the grid's forwarding leaves for the output at 1,000 ranks.
 
+On the new engine, `auto` takes Snappy for the flat slice, and four turns agree with that. Snappy took 13.6, 12.3, 15.3 and 12.5 s for 368 MB, and Zstandard 15.6, 12.5, 13.5 and 12.6 for 322. The host was short of cores in the first and third.
+In the other two, Zstandard took about 38 CPU-seconds more, and its round 0.5 to 0.6 s longer. Its first part left 0.4 to 1.1 s later. Using it only for the later row groups could save about 0.3 s of the link, by calculation, and was not built.
+
 ## The rule
 
 [`plan.ChooseCodec`](../internal/engine/plan/codec.go) asks the model of time about both codecs, and knows nothing of joins. The planner asks it whenever it chooses the plan, which is always before the first row is written.
