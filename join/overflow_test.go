@@ -31,9 +31,11 @@ func heavyAndUnwanted() trial {
 }
 
 // madeRoom reports whether a lookup has spread the heavy key at the first try, or a shuffle has spilled it.
+// If a rank was late and has left, the first try is without its memory, so there may be a second.
 func (c trial) madeRoom(result lockstep.Result) bool {
 	if c.args.Plan == PlanLookup {
-		return fmt.Sprint(result.Notes["builds_given_up"]) == "1" && !strings.Contains(labels(result), "spill")
+		tries, late := fmt.Sprint(result.Notes["builds_given_up"]), strings.Contains(fmt.Sprint(result.Notes["second_copies"]), "rows:0 what:share why:late")
+		return (tries == "1" || tries == "2" && late) && !strings.Contains(labels(result), "spill")
 	}
 	return gaveUpAndSpilled(result)
 }
@@ -43,6 +45,25 @@ func TestALookupKeepsTheOrderBesideAKeyThatIsHeavyInBytes(t *testing.T) {
 	c.args.Plan = PlanLookup
 	job := c.start(t, Program)
 	if result := c.check(t, job); !c.madeRoom(result) || result.Notes["order_kept"] != true {
+		t.Errorf("the rounds were %q, and the notes %v", labels(result), result.Notes)
+	}
+	c.checkOrder(t, job)
+}
+
+func TestAHeavyKeyIsSpreadThoughItsRankIsLateAndLeaves(t *testing.T) {
+	c, program := heavyAndUnwanted(), Program
+	c.args = Args{Plan: PlanLookup, MinRounds: 2}
+	program.Plan = func(ctx context.Context, s *lockstep.Saved) (*lockstep.Plan, error) {
+		results, _ := lockstep.DecodeAll[plan.Result](s.Reports)
+		for rank, r := range results {
+			if s.Round == 2 && r.Overflow.Any() {
+				s.Reports[rank] = lockstep.Encode(plan.Result{Left: plan.Late})
+			}
+		}
+		return Program.Plan(ctx, s)
+	}
+	job := c.start(t, program)
+	if result := c.check(t, job); !c.madeRoom(result) || !strings.HasPrefix(labels(result), "sample build probe build") {
 		t.Errorf("the rounds were %q, and the notes %v", labels(result), result.Notes)
 	}
 	c.checkOrder(t, job)

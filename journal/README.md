@@ -349,6 +349,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [long-sort-keys-that-begin-alike](bug-long-sort-keys-that-begin-alike.md): A sort cannot divide keys of many kilobytes that differ only at their end.
 - [long-computed-strings-kill-small-workers](bug-long-computed-strings-kill-small-workers.md): The values between an expression's steps are not counted.
 - [keys-fail-that-duckdb-skips](bug-keys-fail-that-duckdb-skips.md): A key is computed although the join's other side has no rows.
+- [large-pieces-stall-at-every-page](bug-large-pieces-stall-at-every-page.md): After a rank had left, each page of a heavy key could cost 3 s.
 - [long_round_times_out](bug-long_round_times_out.md): A round that was too long for any worker timed out instead of being planned again.
 - [long-welcome-is-taken-for-a-freeze](bug-long-welcome-is-taken-for-a-freeze.md): A worker that needed more than 3 s to read its Welcome was replaced as frozen.
 - [look-and-removal-share-one-silence](bug-look-and-removal-share-one-silence.md): `_SUCCESS` could not be removed from a store whose replies each took 20 s.

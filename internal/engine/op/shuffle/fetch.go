@@ -3,6 +3,7 @@ package shuffle
 import (
 	"context"
 	"slices"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
@@ -179,20 +180,33 @@ func (g *fetch) morsel(ctx context.Context, q request, asking *ask.Request, tier
 		}
 		return g.call(ctx, rank, q)
 	})
+	// A request for a large piece may wait for a reader that is queued behind another, whose own asker waits for the memory. If they
+	// took turns, each page would cost longestStall. So one that has stalled takes all of it, and keeps it for the rest of its morsel.
+	extra, stalled := int64(0), false
+	defer func() { g.large.Release(extra) }()
 	for {
-		var extra int64
-		if q.Limit = max(q.Limit, g.Limit); q.Limit > g.Limit {
-			extra = min(int64(q.Limit), g.largeSize)
-			if err := g.large.Acquire(ctx, extra); err != nil {
+		if q.Limit = max(q.Limit, g.Limit); q.Limit > g.Limit && extra == 0 {
+			want := min(int64(q.Limit), g.largeSize)
+			if stalled {
+				want = g.largeSize
+			}
+			if err := g.large.Acquire(ctx, want); err != nil {
 				return err
 			}
+			extra = want
 		}
+		asked := time.Now()
 		p, err := ask.Page(ctx, asking, tries)
+		waited := time.Since(asked)
 		if err == nil {
 			err = g.give(p, asking, tiers)
 		}
-		if g.large.Release(extra); err != nil || p.State != more {
+		if err != nil || p.State != more {
 			return err
+		}
+		if !stalled {
+			g.large.Release(extra)
+			extra, stalled = 0, extra > 0 && waited >= longestStall
 		}
 		q = p.Next
 	}
