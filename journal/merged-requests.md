@@ -104,3 +104,10 @@ On the real system, 76 joins on 3 to 17 ranks of the grid or the hybrid topology
 ## With only tiny replies merged
 
 **The question.** Is the loss gone, in turns against b816a44 and verified, and what do the burst and the faults take now?
+
+At b1445565, in turns and verified: 24.1, 24.6 and 27.0 s, against b816a44's 21.2, 20.9 and 20.6. With the faults, 29.7 and 27.1.
+[These runs](../bench/results/scale-model-steps.json) are kept, and so are [those of 6687ac4d](../bench/results/scale-model-engine.json).
+
+- **The first round is about as fast as the old one's:** 15.8, 15.7 and 16.7 s, against 15.6, 16.0 and 14.9. Its median rank has written 0.3 to 1.3 s sooner.
+- **The loss is around it.** Two runs had a leftover round, and [the listing was slow](many-files.md#guesses-can-be-slow). Our dry runs that found this were meant to fall between the timed runs, and may have touched one.
+- **The burst has no figure,** and neither has the changed listing: [the store stopped returning the tables](bug-seaweedfs-lost-files-at-a-vacuum.md). b816a44 had just taken 17.5 s with the burst, which could not be verified.
