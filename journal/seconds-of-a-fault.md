@@ -56,4 +56,4 @@ Neither shows on 16 workers, and we have not timed them on more.
 
 - **Why 1,000 workers took two leftover rounds.** Five runs on 96 and 128 workers, with late deaths and a slow link, had only one. On 128, at a load of 300, a link that was slow from the start put the first answers off by 6 to 10 s. We did not find out why.
 - **A death every 2 s has a long tail:** 21, 24 and 30 s. A round of 1.3 s is hit more often than not, then waits 1.5 s for the verdict, and ranks that wait to hear the dead one's keys may die meanwhile.
-- **A leftover round costs more than the planner says:** 1.3 s against 0.8, since helpers fetch whole row groups. That may be why two of six runs without a fault, on a grid of 14, had one. None of 65 clean shuffles on four workers did.
+- **A leftover round costs more than the planner says:** 1.3 s against 0.8, since the other ranks fetch whole row groups. That may be why two of six runs without a fault, on a grid of 14, had one. None of 65 clean shuffles on four workers did.

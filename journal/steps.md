@@ -65,3 +65,4 @@ one of the four at a time lost power nine times, was paused for 6 s seven times,
 
 Each rank writes its own file of a spool. A sort's samples are a spool that all read, so that was a million requests on 1,000 ranks. We had overlooked it.
 Such rows now pass through one rank first, as a sort by a constant, which needs no new operator. On 140 workers a sort's reads fell from 20,309 to 989, for one more round. It took 2.7 s for 3.3, in one run each on a directory.
+An independent review found that this could go on adding spools if that rank were denied room every time. It saw that only in the model, since the rows take at most a quarter of the room.
