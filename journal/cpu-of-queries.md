@@ -61,6 +61,8 @@ No goal is met. These are ratios to DuckDB's CPU on the same overloaded machine,
 
 The joins' user time has not changed. Their system time was half of the older version's, but they always ran just after it, on warm memory, so that shows nothing.
 
+The load was not the cause. [On a quiet machine](../docs/benchmarks.md#sql) TPC-H gave 1.77, `nightly` 1.26 and its left join 1.16, and most of the night's ratios were worse: alleles went from 1.8 to 2.5.
+
 What is left, the largest first:
 
 1. Fresh memory, a fifth to a half of most jobs. A worker of `nightly` had 530 MB live: 155 of answers, 125 of its table, 58 of pieces that it had sent, and 50 of input. A row that travels is allocated three times.
