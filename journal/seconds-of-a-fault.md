@@ -57,3 +57,23 @@ Neither shows on 16 workers, and we have not timed them on more.
 - **Why 1,000 workers took two leftover rounds.** Five runs on 96 and 128 workers, with late deaths and a slow link, had only one. On 128, at a load of 300, a link that was slow from the start put the first answers off by 6 to 10 s. We did not find out why.
 - **A death every 2 s has a long tail:** 21, 24 and 30 s. A round of 1.3 s is hit more often than not, then waits 1.5 s for the verdict, and ranks that wait to hear the dead one's keys may die meanwhile.
 - **A leftover round costs more than the planner says:** 1.3 s against 0.8, since the other ranks fetch whole row groups. That may be why two of six runs without a fault, on a grid of 14, had one. None of 65 clean shuffles on four workers did.
+
+## Every side, at c1d7d335
+
+Seconds of three turns, with four labs at once. A clean job took 10.3 in each. The host withheld almost nothing in the first turn, but a fifth and a quarter of the cores' time in the others.
+
+| | Early | Half way | Late |
+|---|---|---|---|
+| link | 15.2, 13.9, 16.3 | 12.8, 12.9, 14.7 | 12.9, 12.0, 14.6 |
+| 3links | 18.4, 17.3, 20.6 | 13.9, 14.3, 17.6 | 13.7, 14.8, 16.3 |
+| 4links | 18.4, 17.2, 20.3 | 15.5, 14.8, 17.5 | 15.4, 14.8, 16.8 |
+| cpu | 11.9, 12.7, 14.9 | 11.8, 13.1, 13.8 | 10.4, 14.8, 14.8 |
+| loss | 12.0, 16.9, 16.1 | 11.8, 14.9, 14.2 | 12.1, 15.3, 14.9 |
+| death | 12.1, 14.3, 15.5 | 12.3, 15.0, 15.9 | 12.4, 14.6, 15.7 |
+| 5deaths | 16.4, 17.8, 18.3 | 14.6, 17.8, 18.1 | 17.5, 18.4, 20.1 |
+| every2s | 33.0, 45.1, 38.6 | 21.3, 28.3, 31.6 | 15.6, 23.8, 19.4 |
+| freeze | 11.7, 12.7, 14.1 | 12.1, 14.5, 14.7 | 11.8, 14.3, 15.7 |
+| nostore | 12.7, 16.2, 17.9 | 12.1, 13.8, 15.7 | 11.7, 12.5, 13.0 |
+
+This is worse than the figures above. Even the first turn misses the aims for links that are slow early, for four links, for five deaths early or late, and for a death every 2 s from the start.
+And a host that does not slow a clean job at all may double what a fault costs, though the clean side ran first in each turn and may have been spared.
