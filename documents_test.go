@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 )
@@ -15,7 +16,8 @@ func TestRelativeLinksLeadSomewhere(t *testing.T) {
 	link := regexp.MustCompile(`\]\(([^)#:]*)(?:#([^)]*))?\)`)
 	top, _ := filepath.Glob("*.md")
 	below, _ := filepath.Glob("*/*.md")
-	for _, document := range append(top, below...) {
+	bugs, _ := filepath.Glob("journal/bugs/*.md")
+	for _, document := range slices.Concat(top, below, bugs) {
 		for _, match := range link.FindAllSubmatch(read(t, document), -1) {
 			target, anchor := document, string(match[2])
 			if len(match[1]) > 0 {
@@ -87,12 +89,14 @@ func TestTheWalkthroughNamesWhatItsLinksDeclare(t *testing.T) {
 }
 
 func TestEveryJournalEntryIsInTheIndex(t *testing.T) {
-	const index = "journal/README.md"
-	listed := read(t, index)
-	entries, _ := filepath.Glob("journal/*.md")
-	for _, entry := range entries {
-		if entry != index && !bytes.Contains(listed, []byte("("+filepath.Base(entry)+")")) {
-			t.Errorf("%s needs a line in %s", entry, index)
+	for _, folder := range []string{"journal", "journal/bugs"} {
+		index := filepath.Join(folder, "README.md")
+		listed := read(t, index)
+		entries, _ := filepath.Glob(filepath.Join(folder, "*.md"))
+		for _, entry := range entries {
+			if entry != index && !bytes.Contains(listed, []byte("("+filepath.Base(entry)+")")) {
+				t.Errorf("%s needs a line in %s", entry, index)
+			}
 		}
 	}
 }

@@ -183,395 +183,4 @@ Each says what was true when it was written. [docs/](../docs) says what is true 
 
 ## Bugs
 
-An entry for each bug that was found after b816a44, most of them by an independent review. Those still open are among the [known issues](../README.md#known-issues).
-
-- [a-fault-came-after-the-job](bug-a-fault-came-after-the-job.md): A test of the collectives failed on a busy machine, because one of its faults had not been injected.
-- [a-fill-through-the-store-outlasts-its-step](bug-a-fill-through-the-store-outlasts-its-step.md): With `--exchange store`, a worker took a batch of an attempt that was given up, after it had begun the next.
-- [a-leftover-round-resets-the-count-of-rollbacks](bug-a-leftover-round-resets-the-count-of-rollbacks.md): A store that lost every upload made a job go back more than three times, if one of its runs had a leftover round.
-- [a-rank-that-has-rested-is-never-late](bug-a-rank-that-has-rested-is-never-late.md): A rank that had waited for the others' keys could no longer find itself late, and held its round up for 65 s.
-- [a-note-changes-another](bug-a-note-changes-another.md): One note of a plan decided whether another was copied, and whether others stayed together.
-- [abandoners-grow-with-ranks-squared](bug-abandoners-grow-with-ranks-squared.md): An entry of the log grew with the square of the ranks, if many of them left their rows.
-- [abandonment-hides-a-step-that-is-not-deterministic](bug-abandonment-hides-a-step-that-is-not-deterministic.md): A rank that abandoned its sends hid that a step was not deterministic.
-- [absurd-repeats-panic](bug-absurd-repeats-panic.md): An absurd `bench --repeats` failed with a step's panic, where it should be refused.
-- [adopted-workers-do-not-hand-over](bug-adopted-workers-do-not-hand-over.md): Workers that a new coordinator had adopted did not hand over before their deadline.
-- [advice-that-makes-another-job](bug-advice-that-makes-another-job.md): Following the advice of a failed job got the next command refused.
-- [advised_lifetime_fails_again](bug-advised_lifetime_fails_again.md): A job that was resumed with the lifetime that it had asked for failed again, and asked for more.
-- [advised-workers-do-not-do](bug-advised-workers-do-not-do.md): A join ran out of memory with the number of workers that its refusal had asked for.
-- [all-null-file-changes-the-type](bug-all-null-file-changes-the-type.md): A column that was all NULL in one file gave the table a type that could not hold the others' values.
-- [alleles-on-changed-input](bug-alleles-on-changed-input.md): A Python program was resumed on other input files, and committed a mix of both.
-- [another-range-is-taken-for-the-first](bug-another-range-is-taken-for-the-first.md): A read from an object's start accepted a reply with another range.
-- [array-of-a-library-s-type-arrives-as-bytes](bug-array-of-a-library-s-type-arrives-as-bytes.md): A NumPy array whose type another library defines arrived as bare bytes.
-- [arrays-of-different-lengths](bug-arrays-of-different-lengths.md): A Python reduction stretched an array of one element over the others.
-- [arrow-changes-rare-layouts](bug-arrow-changes-rare-layouts.md): Three rare Arrow layouts reached another rank, or the output, with other values.
-- [async-step-never-ends](bug-async-step-never-ends.md): A Python step that was a coroutine or a generator saved empty rounds without end.
-- [auto-chooses-workers-that-are-refused](bug-auto-chooses-workers-that-are-refused.md): `--workers auto` chose a number that the job then refused as too few.
-- [auto-refuses-a-semi-join-that-fits](bug-auto-refuses-a-semi-join-that-fits.md): `--workers auto` refused a semi join that ran when the number was given.
-- [batch-changed-after-send](bug-batch-changed-after-send.md): A step that reused a batch's memory got a wrong answer if the batch was for its own rank or went through the store.
-- [bit-flipped-in-a-staged-part](bug-bit-flipped-in-a-staged-part.md): A bit that changed in a staged part on the server's disk was committed with status 0.
-- [blocked-producer-is-lost](bug-blocked-producer-is-lost.md): A Python thread that waited to put into a queue, or for a signal, was dropped with status 0.
-- [bounds-in-the-order-of-categories](bug-bounds-in-the-order-of-categories.md): A filter lost rows of a categorical of numbers that fastparquet wrote.
-- [categorical-of-times-loses-its-type](bug-categorical-of-times-loses-its-type.md): Durations came out as integers for pyarrow if a table's first file had them as a categorical.
-- [categorical-of-zoned-times-is-refused](bug-categorical-of-zoned-times-is-refused.md): A table was refused if a column of zoned times was a categorical in one file and plain in another.
-- [caught-timeout-shifts-answers](bug-caught-timeout-shifts-answers.md): After a caught alarm, each Python collective gave the answer of the one before.
-- [checkpoint-that-minio-cannot-return](bug-checkpoint-that-minio-cannot-return.md): A checkpoint that was damaged on MinIO's disk failed the job, where other stores cost it a round.
-- [clean-run-replaces-a-healthy-worker](bug-clean-run-replaces-a-healthy-worker.md): A join with no fault replaced healthy workers as "far slower than the other workers".
-- [closed-pipe-ends-the-command](bug-closed-pipe-ends-the-command.md): A command whose reader had gone died of SIGPIPE, with its job and without a report.
-- [collective-after-an-error](bug-collective-after-an-error.md): A collective that followed one which had failed got the other's batches, or made a passing fault fail the job.
-- [collectives-at-once-hang](bug-collectives-at-once-hang.md): A Go step that began a collective during another hung its job.
-- [column-names-that-are-not-utf8](bug-column-names-that-are-not-utf8.md): Two columns whose names differed only in bytes that are not UTF-8 became one.
-- [command-without-its-store-misses-a-standbys-success](bug-command-without-its-store-misses-a-standbys-success.md): The command exits with 1 if only its machine loses the store, while a standby finishes the job.
-- [completion-fails-for-good](bug-completion-fails-for-good.md): An upload whose completion the store always answered with 500 failed every resume.
-- [cores-that-are-no-number](bug-cores-that-are-no-number.md): `--cores inf` hung the command.
-- [cost-of-an-outage-is-not-counted](bug-cost-of-an-outage-is-not-counted.md): What workers cost during an outage of the store was neither reported nor held to `--max-cost`.
-- [crawling-download-costs-a-healthy-worker](bug-crawling-download-costs-a-healthy-worker.md): On links of 6 Mbit/s, a healthy worker's download could crawl for so long that the worker was replaced.
-- [cut-replies-withdraw-saved-rounds](bug-cut-replies-withdraw-saved-rounds.md): A reply that broke off was taken for a checkpoint that was cut short, and a saved round was withdrawn.
-- [damaged-decimal-scale](bug-damaged-decimal-scale.md): A decimal with a damaged scale crashed the coordinator or hung the command.
-- [damaged-inventory-blocks-a-location](bug-damaged-inventory-blocks-a-location.md): One damaged copy of an inventory failed a committed job, and every later command in its location.
-- [damaged-map-is-passed-on](bug-damaged-map-is-passed-on.md): A map with more keys than values went through the join into an output that pyarrow could not read.
-- [damaged-repetition-gives-other-values](bug-damaged-repetition-gives-other-values.md): One flipped bit in an input's footer could give other values, with status 0.
-- [damaged-report-fails-status](bug-damaged-report-fails-status.md): `lockstep status` failed for a finished job whose stored report was damaged.
-- [damaged-success-outlives-its-coordinator](bug-damaged-success-outlives-its-coordinator.md): A damaged `_SUCCESS` stayed if its coordinator died, and the job could not be finished.
-- [damaged-verdict-drops-a-job](bug-damaged-verdict-drops-a-job.md): One flipped bit in a verdict cost a job its location.
-- [dataset-partition-loses-to-file](bug-dataset-partition-loses-to-file.md): A dataset was joined with the values that its files stored, where pyarrow takes those of its directories.
-- [dataset-wraps-int96](bug-dataset-wraps-int96.md): `result.dataset()` turned Spark's timestamp 9999-12-31 into one of 1816.
-- [dead-relay-spares-a-lossy-worker](bug-dead-relay-spares-a-lossy-worker.md): In a job of two workers whose relays could not be reached, a lossy worker stalled the job.
-- [death-in-a-long-outage](bug-death-in-a-long-outage.md): A worker's death failed the job if the store was down for over a minute.
-- [decoded_time_differs](bug-decoded_time_differs.md): A time in a zone with seconds in its offset was decoded as another instant.
-- [deep-note-comes-apart](bug-deep-note-comes-apart.md): A note with a long linked list stopped sharing memory after a takeover.
-- [default-codec-makes-another-job](bug-default-codec-makes-another-job.md): A join that names a default is another job than one that leaves it out.
-- [deliver-drops-messages](bug-deliver-drops-messages.md): Python's deliver dropped messages whose ranks were Arrow scalars.
-- [deliver_to_other_ranks_hangs](bug-deliver_to_other_ranks_hangs.md): A rank waited until the round timed out for a stream that a replacement would never send.
-- [delta-log-from-another-variable](bug-delta-log-from-another-variable.md): With `ENDPOINT` or `ENDPOINT_URL` set, Python could join an old version of a Delta table, with status 0.
-- [delta-log-is-read-without-the-credentials-file](bug-delta-log-is-read-without-the-credentials-file.md): A Delta table on another S3 server than AWS's is loaded without the keys in the credentials file.
-- [delta-log-that-cannot-be-listed-or-read](bug-delta-log-that-cannot-be-listed-or-read.md): On S3, a partition of a Delta table is joined with its dead files if its log may be neither listed nor read.
-- [delta-log-that-cannot-be-listed](bug-delta-log-that-cannot-be-listed.md): A Delta table whose log could not be listed was joined as plain files, with its dead ones.
-- [delta-table-by-s3a-url-is-refused](bug-delta-table-by-s3a-url-is-refused.md): From Python, a Delta table was refused if its URL began with `s3a://`.
-- [deploy-drops-build-tags](bug-deploy-drops-build-tags.md): deploy built a program without the tags that go env -w had set.
-- [deploy_keeps_the_handler](bug-deploy_keeps_the_handler.md): deploy left a Python function with a handler that the zip does not have.
-- [deploy-names-another-key](bug-deploy-names-another-key.md): `deploy` told Lambda of another object than the zip that it had written.
-- [detached-process-hangs-the-command](bug-detached-process-hangs-the-command.md): The command waited for as long as a process lived that a step had detached.
-- [dotdot-through-symlink](bug-dotdot-through-symlink.md): `..` after a symbolic link named another directory than it does for every other program.
-- [doubled-slash-hides-what-a-location-holds](bug-doubled-slash-hides-what-a-location-holds.md): A job wrote into somebody else's table if its output's URL had a doubled slash.
-- [doubled-slash-replaces-input](bug-doubled-slash-replaces-input.md): A job replaced its own input if the output's URL had a doubled slash.
-- [dry-run-refuses-a-finished-job](bug-dry-run-refuses-a-finished-job.md): A dry run refused a finished job for `--max-rows`, though a run reports it as done.
-- [dry-run-setting-passes-for-a-join](bug-dry-run-setting-passes-for-a-join.md): Python's join returned a result although a setting had made it a dry run.
-- [duckdb-array-with-null-is-damaged](bug-duckdb-array-with-null-is-damaged.md): A DuckDB table with a NULL in an array column of a fixed size was refused as damaged.
-- [early-resignation-shortens-an-outage](bug-early-resignation-shortens-an-outage.md): A job that had lost all of its workers gave up sooner than it used to if no new one could reach a coordinator.
-- [edited-module-not-noticed](bug-edited-module-not-noticed.md): After an edit of a Python program's module, the old answer was reported as the new job's.
-- [empty-200-is-taken-for-a-write](bug-empty-200-is-taken-for-a-write.md): A gateway's empty 200 was taken for the store's word that an object was written or removed.
-- [empty-dictionary-stops-fastparquet](bug-empty-dictionary-stops-fastparquet.md): With `--codec none`, fastparquet could not read an output with a long run of NULLs.
-- [empty-file-blanks-a-nested-column](bug-empty-file-blanks-a-nested-column.md): A file with no rows, and another type inside a list, map or struct, turned the other files' values into NULLs.
-- [empty-pages-are-followed-for-ever](bug-empty-pages-are-followed-for-ever.md): A listing never ends if the store sends empty pages with new tokens without end.
-- [empty-success-refuses-its-job](bug-empty-success-refuses-its-job.md): A `_SUCCESS` that the store had emptied or cut made its own job's command refuse.
-- [empty-table-name-reads-the-root](bug-empty-table-name-reads-the-root.md): A table with no name was taken to be the root of the file system.
-- [empty-table-replanned](bug-empty-table-replanned.md): A join against an empty table crashed every worker once its round was planned again.
-- [emptyings-use-up-an-inventory](bug-emptyings-use-up-an-inventory.md): On MinIO and versitygw, repeated emptyings can leave an empty location refused.
-- [encode_loses_fields](bug-encode_loses_fields.md): Encode dropped exported fields without a word.
-- [env-file-strips-a-values-own-quotes](bug-env-file-strips-a-values-own-quotes.md): A value in --env-file lost the quotes that it began or ended with.
-- [escaped-default-partition](bug-escaped-default-partition.md): An escaped `__HIVE_DEFAULT_PARTITION__` was read as NULL, although the escape marks it as a string.
-- [estimate-refuses-a-join-within-its-limit](bug-estimate-refuses-a-join-within-its-limit.md): Daily snapshots with the same keys were refused for an estimate 60 times too high.
-- [executable-rebuilt-in-mid-job](bug-executable-rebuilt-in-mid-job.md): In the lab, a replacement ran an executable that had been built again while the job ran.
-- [expired-credentials-are-not-renewed](bug-expired-credentials-are-not-renewed.md): Credentials that expired on the way to the store failed a call, though they could be renewed.
-- [false-count-of-nulls-loses-values](bug-false-count-of-nulls-loses-values.md): A column's values became NULL if its statistics counted only NULLs and its type differed from the table's.
-- [fastparquet-cannot-open-plain-output](bug-fastparquet-cannot-open-plain-output.md): fastparquet could not open an output that had columns from pandas and a date from elsewhere.
-- [fastparquet-misreads-the-default-output](bug-fastparquet-misreads-the-default-output.md): fastparquet silently read wrong values from the default output.
-- [file_before_milestone](bug-file_before_milestone.md): A file that a step wrote before a milestone was lost if its worker died.
-- [file-lost-just-before-success](bug-file-lost-just-before-success.md): A visible file that is lost just before `_SUCCESS` appears goes unnoticed by the job.
-- [file-that-the-store-cannot-return](bug-file-that-the-store-cannot-return.md): A file that the store failed to return stopped the job until it was removed.
-- [filter-makes-a-lookup-lose-its-order](bug-filter-makes-a-lookup-lose-its-order.md): A filter could make a lookup shuffle, and lose a sorted table's order.
-- [filter-makes-the-larger-table-the-build](bug-filter-makes-the-larger-table-the-build.md): A join that worked failed for want of memory once a filter dropped 5% of it.
-- [filter-that-is-not-utf8](bug-filter-that-is-not-utf8.md): A filter in Latin-1 was silently changed on its way to the workers.
-- [filter-whose-first-rows-pass](bug-filter-whose-first-rows-pass.md): A join was refused for a table that fitted, because the first rows of its files passed the filter.
-- [finished-job-interrupted-again](bug-finished-job-interrupted-again.md): A command that was run again on its finished job had status 1 if it was interrupted, and 2 with a lower --max-cost.
-- [finished-overwrite-destroys-a-restored-output](bug-finished-overwrite-destroys-a-restored-output.md): A job that had finished with `--overwrite` replaced a restored output, without that flag.
-- [flipped-inventory-goes-unnoticed](bug-flipped-inventory-goes-unnoticed.md): Damage to an inventory that left it JSON went unnoticed.
-- [first-log-entry-lost](bug-first-log-entry-lost.md): A takeover took the loss of the log's first entry for an emptied location, and destroyed the job's staged files.
-- [forgotten-report-name-spoils-the-program](bug-forgotten-report-name-spoils-the-program.md): `lockstep run --report program.py` wrote its refusal over the program.
-- [four-deaths-before-the-first-hello](bug-four-deaths-before-the-first-hello.md): A job fails if a rank's first four workers all die before their hello.
-- [frozen-worker-with-auto-workers](bug-frozen-worker-with-auto-workers.md): With --workers auto, one frozen worker stalled a small job for its whole lifetime.
-- [full-join-key-loses-its-meaning](bug-full-join-key-loses-its-meaning.md): A full join wrote a key of durations or periods as plain integers, and `verify` passed it.
-- [full-partition-kills-small-workers](bug-full-partition-kills-small-workers.md): A join whose partition nearly filled workers of 96 MiB lost them while it probed, and could fail.
-- [function-keeps-an-old-c-library](bug-function-keeps-an-old-c-library.md): A function's old build is accepted after a change to a C library outside the program's modules, or to the build's tools.
-- [function-runs-old-code-that-the-hash-misses](bug-function-runs-old-code-that-the-hash-misses.md): A function's old code ran, with status 0, after an edit that the hash of the source left out.
-- [fuzz-fails-at-its-time-limit](bug-fuzz-fails-at-its-time-limit.md): `make fuzz` could fail with nothing wrong, just as a target's time ran out.
-- [gateway-404-keeps-the-earlier-success](bug-gateway-404-keeps-the-earlier-success.md): A gateway's 404 to a `HEAD` left the earlier `_SUCCESS` standing over the files that replaced its own.
-- [grid_short_row_hop_limit](bug-grid_short_row_hop_limit.md): On a grid with a short last row, some frames were dropped every time although every route was up.
-- [half-done-copy-to-s3-is-stuck](bug-half-done-copy-to-s3-is-stuck.md): An unfinished job that was copied from a directory to S3 failed at publishing on every run.
-- [handover-lost-with-its-coordinator](bug-handover-lost-with-its-coordinator.md): A report did not count handovers that began just before their coordinator was lost.
-- [hang-timeout-forbids-resume](bug-hang-timeout-forbids-resume.md): A Python job that failed for its `--hang-timeout` could not be resumed with a longer one.
-- [healthy_workers_replaced](bug-healthy_workers_replaced.md): The simulator allowed one wrong verdict on a straggler in 250 seeds.
-- [heartbeats-in-pairs-cost-healthy-workers](bug-heartbeats-in-pairs-cost-healthy-workers.md): Workers that were slow alike were replaced, because their heartbeats came in pairs or their lag was old.
-- [heavy-rows-kill-small-workers](bug-heavy-rows-kill-small-workers.md): Keys that are heavy in bytes killed workers while they built.
-- [hedges-starve-a-slow-link](bug-hedges-starve-a-slow-link.md): Transfers that shared a very slow link failed, because their own hedges took the link from them.
-- [hellos-grow-with-the-ranks](bug-hellos-grow-with-the-ranks.md): Every worker's hello carried a revocation for every rank that had been replaced in its life.
-- [hot_key_batch_over_limit](bug-hot_key_batch_over_limit.md): A hot key failed every attempt of a shuffle from about 1,008 ranks.
-- [hot-key-first-is-refused](bug-hot-key-first-is-refused.md): A join of 37.6 million rows was refused as one of tens of billions.
-- [iceberg-manifest-raises-a-bare-error](bug-iceberg-manifest-raises-a-bare-error.md): A join from Python raised a bare OSError if an Iceberg manifest or a bucket's region could not be read.
-- [impossible-name-fails-the-commit](bug-impossible-name-fails-the-commit.md): An output file with a name that a directory cannot hold failed only when the job was published.
-- [input-restored-within-a-round](bug-input-restored-within-a-round.md): A Python program committed what it read from an input that was replaced and then restored.
-- [input-rewritten-same-time](bug-input-rewritten-same-time.md): An input that was rewritten in place with the same size and time passed for the old one.
-- [input-without-etag](bug-input-without-etag.md): An input that its server lists without an ETag could be replaced unnoticed.
-- [interrupted-after-success](bug-interrupted-after-success.md): A command that was interrupted just after _SUCCESS had appeared said that its job had failed.
-- [job-and-its-copy-share-a-rendezvous](bug-job-and-its-copy-share-a-rendezvous.md): A job and its copy can stall each other if both are resumed at once through one rendezvous.
-- [job-without-rounds-is-passed-over](bug-job-without-rounds-is-passed-over.md): A job that was committed without any round could be passed over, and then remove files under `_SUCCESS`.
-- [join-function-of-older-build](bug-join-function-of-older-build.md): A function with an older build of the join committed a wrong answer that had been mended.
-- [killed-host-leaves-a-router](bug-killed-host-leaves-a-router.md): A lab host that was killed left its machine forwarding packets.
-- [killed-verify-blocks-location](bug-killed-verify-blocks-location.md): What a killed `verify` left behind made the location refuse every command.
-- [lab-host-takes-impossible-sizes](bug-lab-host-takes-impossible-sizes.md): `lab-host` accepted `--memory 0` and `--workers -1`.
-- [lab-waits-for-the-metadata-service](bug-lab-waits-for-the-metadata-service.md): With `AWS_DEFAULTS_MODE=auto`, the lab waited for an instance's metadata service.
-- [lambda-memory-is-not-the-functions](bug-lambda-memory-is-not-the-functions.md): A job on Lambda planned for 8 GiB whatever its function had, and its workers were killed.
-- [lambda-runs-old-code](bug-lambda-runs-old-code.md): A function that was not deployed again ran its old code, and the result was logged as the edited program's.
-- [large-checkpoint-on-a-slow-link](bug-large-checkpoint-on-a-slow-link.md): A checkpoint that needed more than 10 s to send was sent again and again, and never arrived.
-- [large-dictionary-kills-small-workers](bug-large-dictionary-kills-small-workers.md): A dictionary page of tens of megabytes killed small workers, and now and then still does.
-- [large-footer-kills-workers](bug-large-footer-kills-workers.md): Workers were killed for their memory while they decoded a large footer.
-- [largest-numbers-overflow](bug-largest-numbers-overflow.md): The largest values of `--rounds`, `--lifetime` and `--nat-timeout` crashed or refused a job.
-- [lasting-loss-replaces-every-worker](bug-lasting-loss-replaces-every-worker.md): When all links lost a fifth of their packets for good, the workers were replaced one after another.
-- [late-delete-removes-the-next-success-on-minio](bug-late-delete-removes-the-next-success-on-minio.md): On MinIO and LocalStack, a delayed removal of an old `_SUCCESS` can remove a later job's.
-- [late-first-claim-refuses-the-next-job](bug-late-first-claim-refuses-the-next-job.md): A delayed copy of a location's first claim could get the next job refused.
-- [late-process-leaves-working-files](bug-late-process-leaves-working-files.md): A process that wakes after its job has ended can leave a checkpoint or an upload behind.
-- [late-rows-pass-the-filter-kill-workers](bug-late-rows-pass-the-filter-kill-workers.md): Workers were killed for their memory if the smaller table was much larger than estimated.
-- [late-unlink-removes-the-next-success](bug-late-unlink-removes-the-next-success.md): A job that was paused as it removed a directory's `_SUCCESS` removed a later job's instead.
-- [lateness-swallows-a-write-error](bug-lateness-swallows-a-write-error.md): A rank that was found late just after its upload had failed reported neither its rows nor that it had left them.
-- [lifetime-ends-in-a-long-outage](bug-lifetime-ends-in-a-long-outage.md): Workers that reached their lifetime in a long outage of the store failed the job.
-- [link-claimed-for-a-dead-worker](bug-link-claimed-for-a-dead-worker.md): A live link from a reused address was closed with the dead worker that had had the address, and stayed in the routes.
-- [link-into-a-delta-table](bug-link-into-a-delta-table.md): A directory with a symbolic link to a partition of a Delta table was joined with that partition's dead files.
-- [link-local-needs-root](bug-link-local-needs-root.md): `+link-local` gateways started no worker without root, so `make test` failed for an ordinary user.
-- [links-that-drop-large-packets](bug-links-that-drop-large-packets.md): A worker whose path dropped large packets stalled the job until the end of its life.
-- [list-flag-is-cut-at-a-newline](bug-list-flag-is-cut-at-a-newline.md): A list of keys with one on each line was cut after the first, and the join was on that alone.
-- [list-in-a-note-gains-an-element](bug-list-in-a-note-gains-an-element.md): A plan's note that pointed into itself was copied wrongly, with or without a fault.
-- [listing-cut-before-its-body](bug-listing-cut-before-its-body.md): A page of a listing that had no body was taken for the last, and files were left out of the join.
-- [listing-repeats-its-first-page](bug-listing-repeats-its-first-page.md): A listing never ended if the store sent the same page again.
-- [loaded_state_shares_memory](bug-loaded_state_shares_memory.md): Changing what one Load returned changed what another would.
-- [log-gone-claim-kept](bug-log-gone-claim-kept.md): A job whose log had been deleted ran again under its old id, and swapped the files under its old `_SUCCESS`.
-- [long-list-kills-workers](bug-long-list-kills-workers.md): Workers were killed for their memory while they decoded one very long list.
-- [long-listing-on-a-slow-link](bug-long-listing-on-a-slow-link.md): A listing was given up as silent while its page was arriving.
-- [long-log-outlasts-the-workers](bug-long-log-outlasts-the-workers.md): A takeover could need longer to read the log than the workers wait for a coordinator.
-- [long-sort-keys-that-begin-alike](bug-long-sort-keys-that-begin-alike.md): A sort cannot divide keys of many kilobytes that differ only at their end.
-- [long-computed-strings-kill-small-workers](bug-long-computed-strings-kill-small-workers.md): The values between an expression's steps are not counted.
-- [keys-fail-that-duckdb-skips](bug-keys-fail-that-duckdb-skips.md): A key is computed although the join's other side has no rows.
-- [large-pieces-stall-at-every-page](bug-large-pieces-stall-at-every-page.md): After a rank had left, each page of a heavy key could cost 3 s.
-- [long_round_times_out](bug-long_round_times_out.md): A round that was too long for any worker timed out instead of being planned again.
-- [long-welcome-is-taken-for-a-freeze](bug-long-welcome-is-taken-for-a-freeze.md): A worker that needed more than 3 s to read its Welcome was replaced as frozen.
-- [look-and-removal-share-one-silence](bug-look-and-removal-share-one-silence.md): `_SUCCESS` could not be removed from a store whose replies each took 20 s.
-- [lossy-broadcast-replaces-healthy-workers](bug-lossy-broadcast-replaces-healthy-workers.md): The rule for links that deliver next to nothing replaced healthy workers, in a broadcast and in a job of two.
-- [lossy-worker-found-too-late](bug-lossy-worker-found-too-late.md): A worker on a lossy link was sometimes found only just before its job ended.
-- [lossy-worker-stalls-a-program](bug-lossy-worker-stalls-a-program.md): A worker that lost half of its packets stalled a Python program until the end of its life.
-- [lossy-worker-taken-for-frozen](bug-lossy-worker-taken-for-frozen.md): A worker that lost a fifth of its packets was now and then replaced as one that had "stopped running".
-- [lost-answer-has-status-0](bug-lost-answer-has-status-0.md): `status`, `verify` and `--dry-run` had status 0 when their answer could not be printed.
-- [lost-commit-entry-destroys-the-output](bug-lost-commit-entry-destroys-the-output.md): A finished job whose log had lost its last entry destroyed its own output when its command was run again.
-- [lost-commit-entry-doubles-rows](bug-lost-commit-entry-doubles-rows.md): If the store lost the entry that commits, the last round's rows were published twice.
-- [many-collectives-exhaust-memory](bug-many-collectives-exhaust-memory.md): A round of very many collectives had its workers killed for their memory.
-- [many-cuts-overflow-a-timeout](bug-many-cuts-overflow-a-timeout.md): After 32 silences in one ranged read, its tries get too little time.
-- [many-partitions-kill-workers](bug-many-partitions-kill-workers.md): Thousands of partitions in no order killed small workers, for the files that they had ended.
-- [many-rendezvous-leave-python-no-descriptors](bug-many-rendezvous-leave-python-no-descriptors.md): In the largest full mesh, many rendezvous leave a worker too few descriptors to start Python again.
-- [matrix-uses-up-spare-capacity](bug-matrix-uses-up-spare-capacity.md): A matrix in a note took the capacity of the slices after it.
-- [max-cost-forgotten-in-a-takeover](bug-max-cost-forgotten-in-a-takeover.md): Each takeover forgot what the job had cost, so `--max-cost` did not stop it.
-- [max-rows-refuses-a-small-join](bug-max-rows-refuses-a-small-join.md): A join of 30,000 rows was refused under a limit of a million.
-- [max-with-nan](bug-max-with-nan.md): A NaN on one rank made a Python maximum lose other ranks' values.
-- [mesh-is-never-noted-after-an-early-death](bug-mesh-is-never-noted-after-an-early-death.md): If a worker died at the start, no worker recorded that the mesh was complete.
-- [milestone_forgets_abandoners](bug-milestone_forgets_abandoners.md): A replacement that began at a milestone forgot which sends had been abandoned before it.
-- [most-workers-lossy-are-kept](bug-most-workers-lossy-are-kept.md): When most workers lost half of their packets, they were kept until the round timed out.
-- [names-fold-beyond-ascii](bug-names-fold-beyond-ascii.md): Columns such as `Δ` and `δ` were merged, or one of them was dropped.
-- [names_not_utf8](bug-names_not_utf8.md): Partitions, inputs and versions that were not UTF-8 were silently given other names.
-- [nat-outside-fastparquets-bounds](bug-nat-outside-fastparquets-bounds.md): A filter kept or lost a row with pandas' `NaT` according to its row group, if fastparquet wrote the column as required.
-- [nat-timeout-of-one-second](bug-nat-timeout-of-one-second.md): Behind `--nat-timeout 1s`, healthy workers were replaced as cut off until the job failed.
-- [nested-below-a-partition](bug-nested-below-a-partition.md): A job could write below another output's partition, or into one whose `_lockstep` was gone.
-- [nested-outputs-at-once](bug-nested-outputs-at-once.md): Two jobs, one in a partition of the other, both succeeded if the inner one was slow to plan.
-- [newest-entry-lost-in-a-takeover](bug-newest-entry-lost-in-a-takeover.md): After the loss of the log's newest entry, a new coordinator and its workers waited for each other.
-- [no-descriptors-to-start-python](bug-no-descriptors-to-start-python.md): In the largest full mesh, a worker had too few descriptors to start Python again, and the job failed.
-- [no-receive-function-through-the-store](bug-no-receive-function-through-the-store.md): Through the store, `ManyToMany` failed if a rank that is no receiver gave no receive function.
-- [notes-change-on-the-way](bug-notes-change-on-the-way.md): A plan's notes had other types after a takeover, and the report rounded large integers.
-- [nothing-judged-the-order-of-syncs](bug-nothing-judged-the-order-of-syncs.md): No test failed if a directory was synced too early, or one of its syncs was left out.
-- [null-maps-of-an-extension-type-cannot-be-written](bug-null-maps-of-an-extension-type-cannot-be-written.md): A Python program's write raised for a column of maps of UUIDs that were all NULL.
-- [null-member-changes-the-unit](bug-null-member-changes-the-unit.md): A nested column that was all NULL in one file could make another file's timestamps unreadable.
-- [null-member-sets-others-at-odds](bug-null-member-sets-others-at-odds.md): A member that was all NULL in one file could refuse a table, or change what an empty file adds to it.
-- [one_sided_route_never_gets_a_relay](bug-one_sided_route_never_gets_a_relay.md): A pair with a route in one direction only never got a tunnel for the other.
-- [opposite_directions](bug-opposite_directions.md): Ranks that disagreed on who sends and who receives waited until the round timed out.
-- [out-not-utf8](bug-out-not-utf8.md): A job whose output location was not UTF-8 wrote to another directory, and succeeded.
-- [outer-join-of-pandas-intervals](bug-outer-join-of-pandas-intervals.md): After an outer join, pandas read invented intervals in the rows that had no partner.
-- [output-files-with-different-schemas](bug-output-files-with-different-schemas.md): A Python program committed files that readers then rounded or dropped columns of.
-- [output-footer-kills-workers](bug-output-footer-kills-workers.md): Workers were killed for the memory that their output's footer took.
-- [output-inside-input-glob](bug-output-inside-input-glob.md): An output was accepted although the input's glob would find its files.
-- [over-1000-uploads](bug-over-1000-uploads.md): A location with over 1,000 uploads could not be listed on versitygw, so `--overwrite` failed after its commit.
-- [overlapping-refusals-cost-a-job-its-rounds](bug-overlapping-refusals-cost-a-job-its-rounds.md): Two commands with `--overwrite` that were both refused, and overlapped, cost an unfinished job its saved rounds.
-- [overwrite-before-checking-staged](bug-overwrite-before-checking-staged.md): `--overwrite` removed the earlier output before it found that one of its own files was damaged.
-- [overwrite-deletes-through-a-planted-link](bug-overwrite-deletes-through-a-planted-link.md): `--overwrite` deleted files outside its location, through a link that someone had planted there.
-- [overwrite-drops-saved-rounds](bug-overwrite-drops-saved-rounds.md): `--overwrite` threw its own saved rounds away if the store refused to return one log entry.
-- [overwrite-needs-permission-to-abort](bug-overwrite-needs-permission-to-abort.md): On versitygw, `--overwrite` failed with credentials that may not abort uploads.
-- [overwrite-stuck-without-old-log](bug-overwrite-stuck-without-old-log.md): An overwrite that stopped among its deletions could never be finished if the earlier output had no log.
-- [overwrite-withdraws-success-before-damage-shows](bug-overwrite-withdraws-success-before-damage-shows.md): On S3, `--overwrite` has removed the earlier `_SUCCESS` by the time that a flipped bit shows.
-- [pandas-dtype-of-one-file-cuts-the-others](bug-pandas-dtype-of-one-file-cuts-the-others.md): pandas' metadata in the output could cut times to seconds, or leave large integers to be rounded.
-- [pandas-rounds-a-column-that-a-file-lacks](bug-pandas-rounds-a-column-that-a-file-lacks.md): pandas rounded large integers in a column that one of the table's files lacked.
-- [pandas-takes-a-replaced-column-for-booleans](bug-pandas-takes-a-replaced-column-for-booleans.md): pandas could not read an outer join's output if an input's metadata still called a replaced column `bool`.
-- [pandas-takes-durations-for-integers](bug-pandas-takes-durations-for-integers.md): pandas could not read a full join's output if one table had its key of durations as a categorical.
-- [panic-is-taken-for-goexit](bug-panic-is-taken-for-goexit.md): A plan that panicked could fail its job for having called runtime.Goexit.
-- [partition-by-a-period](bug-partition-by-a-period.md): `--partition-by` named a month of pandas by the integer that stores it.
-- [partition-by-writes-the-word-null](bug-partition-by-writes-the-word-null.md): `--partition-by` wrote the string NULL as `code=NULL/`, which readers take for NULL.
-- [partition-filter-compares-as-text](bug-partition-filter-compares-as-text.md): A filter compared a partition column's numbers as text when the other table's key was a string.
-- [partition-value-not-utf8](bug-partition-value-not-utf8.md): Partition values that are not UTF-8 all became one string.
-- [partitions-differ-in-case](bug-partitions-differ-in-case.md): On a file system that ignores case, the partitions `A` and `a` became one.
-- [path-that-statistics-contradict](bug-path-that-statistics-contradict.md): A partition's path could contradict its file's statistics without the refusal that is promised.
-- [paused-overwrite-empties-a-restored-output](bug-paused-overwrite-empties-a-restored-output.md): A paused command with `--overwrite` could remove the files of a restored output.
-- [plain-lab-gives-tickets-to-other-users](bug-plain-lab-gives-tickets-to-other-users.md): Without namespaces, any user of the machine could take a worker's ticket and be sent a rank's data.
-- [plan-that-hangs-is-taken-over](bug-plan-that-hangs-is-taken-over.md): A plan that hung was run again by up to twenty coordinators.
-- [planning-never-times-out](bug-planning-never-times-out.md): A job whose first plan never returned waited for ever.
-- [pointer-to-the-zero-time-comes-back-nil](bug-pointer-to-the-zero-time-comes-back-nil.md): A pointer to the zero time was decoded as nil.
-- [polars-objects-become-addresses](bug-polars-objects-become-addresses.md): A Polars column of Python objects was shuffled and written as the objects' addresses.
-- [port-is-taken-before-its-service-listens](bug-port-is-taken-before-its-service-listens.md): A job failed because another process took a port that it had set aside.
-- [print-swallows-events](bug-print-swallows-events.md): What a Go program printed without a newline swallowed the next event.
-- [probe-poisons-location](bug-probe-poisons-location.md): A location that was once refused for a store without create-once stayed refused when the store had it.
-- [process-outlives-its-step](bug-process-outlives-its-step.md): A process that a Python step had started in a group of its own outlived the job.
-- [profile-endpoint-is-out-of-the-labs-reach](bug-profile-endpoint-is-out-of-the-labs-reach.md): A job in the lab got nowhere if only an AWS profile named its S3 server.
-- [program-behind-a-symlink-is-refused](bug-program-behind-a-symlink-is-refused.md): `lockstep run` refused a link to a program's directory.
-- [program-s-integers-are-rounded](bug-program-s-integers-are-rounded.md): pandas rounded the large integers of a Python program's output, with status 0.
-- [publishing-ignores-the-round-timeout](bug-publishing-ignores-the-round-timeout.md): A job whose files the store would not publish went on for twenty coordinators, whatever its timeout.
-- [python-args-that-are-not-utf8](bug-python-args-that-are-not-utf8.md): A Python program's arguments were changed if they were not UTF-8.
-- [python-cuts-a-name-at-a-line-break](bug-python-cuts-a-name-at-a-line-break.md): From Python, a column whose name has a line break was taken for two.
-- [python-finds-another-server](bug-python-finds-another-server.md): The Python package could read from another S3 server than its job.
-- [python-output-layouts-make-pyarrow-raise](bug-python-output-layouts-make-pyarrow-raise.md): A Python program committed files that pyarrow could not read as one table.
-- [python-output-of-mixed-numbers-is-refused](bug-python-output-of-mixed-numbers-is-refused.md): A Python program failed for files whose numbers had different types, though they read back exactly.
-- [python-source-pins-the-machine](bug-python-source-pins-the-machine.md): A Python program that touched sys.path had whole folders of the machine hashed as its source.
-- [python-takes-an-empty-name-for-the-directory](bug-python-takes-an-empty-name-for-the-directory.md): From Python, an empty name in a list of files added the current directory to the table.
-- [python-takes-arguments-apart](bug-python-takes-arguments-apart.md): From Python, a program's arguments were changed if they were bytes or a mapping.
-- [python-verify-passes-without-a-status](bug-python-verify-passes-without-a-status.md): From Python, `verify` passed a wrong output in a process that ignores SIGCHLD.
-- [python-version-is-not-checked](bug-python-version-is-not-checked.md): `lockstep deploy` packed a function for any `--python-version`.
-- [queued-data-starves-the-control-connection](bug-queued-data-starves-the-control-connection.md): On links of 350 kbit/s or less, healthy workers were replaced as "stopped answering", and some still are as "cut off".
-- [quota-asked-of-one-host](bug-quota-asked-of-one-host.md): A replacement waited for a place on its own lab host while another host had one.
-- [queue-is-not-found](bug-queue-is-not-found.md): A lost Python thread's tasks were dropped, with status 0, if its queue was in a `defaultdict`.
-- [record-that-minio-cannot-return](bug-record-that-minio-cannot-return.md): A `_SUCCESS`, claim or log entry that MinIO finds damaged is taken for an outage.
-- [redeploy-in-mid-job](bug-redeploy-in-mid-job.md): After a deployment in mid-job, a replacement ran the new code beside the old workers.
-- [redo-forgotten-in-a-takeover](bug-redo-forgotten-in-a-takeover.md): A new coordinator dropped a worker's call for a redo, and the job stood still.
-- [reductions-in-another-order](bug-reductions-in-another-order.md): Python ranks that gave a reduction different ops got neither's result.
-- [refusal-keeps-the-location](bug-refusal-keeps-the-location.md): A job that was refused for its links kept the location.
-- [refusal-revives-a-void-claim](bug-refusal-revives-a-void-claim.md): After a refusal, a void claim could hide a job, or let its files be removed under `_SUCCESS`.
-- [refused-after-saved-rounds](bug-refused-after-saved-rounds.md): A job that had saved rounds could end as refused.
-- [refused-overwrite-deletes-output](bug-refused-overwrite-deletes-output.md): A command with `--overwrite` that was refused had already deleted the earlier output.
-- [refused-overwrite-displaces-a-job](bug-refused-overwrite-displaces-a-job.md): A command with `--overwrite` that was refused for its links cost an unfinished job all its saved rounds.
-- [regained-job-gives-way-later](bug-regained-job-gives-way-later.md): A job that had regained its location lost it for good when the next `--overwrite` was refused.
-- [relatives-misreads-its-table](bug-relatives-misreads-its-table.md): The example `relatives` read a DECIMAL kinship of 0.01 as 1, and a NULL as sample 0.
-- [relay-drops-a-slow-receiver](bug-relay-drops-a-slow-receiver.md): A relay dropped a worker that was reading steadily, but slowly.
-- [relay-keeps-quiet-about-its-clock](bug-relay-keeps-quiet-about-its-clock.md): A relay whose clock was ahead turned every worker away without a word.
-- [relay-names-resolved-by-the-rendezvous](bug-relay-names-resolved-by-the-rendezvous.md): Workers were given relay addresses that only the rendezvous could reach.
-- [rendezvous_max_workers](bug-rendezvous_max_workers.md): A rendezvous with `--max-workers 4` served only three workers.
-- [repetition-written-as-a-boolean](bug-repetition-written-as-a-boolean.md): A file that fastparquet wrote with `has_nulls="infer"` was joined with other values than it holds.
-- [replaced-worker-gets-its-rank-back](bug-replaced-worker-gets-its-rank-back.md): A worker that had been replaced got its rank back from the next coordinator.
-- [replacements-before-the-first-save-are-not-counted](bug-replacements-before-the-first-save-are-not-counted.md): A report did not count replacements for workers that were lost with their coordinator.
-- [replacements-lost-with-the-store](bug-replacements-lost-with-the-store.md): A job that failed without its log reported no replacements.
-- [report-beside-the-inputs](bug-report-beside-the-inputs.md): A join whose report or events lay in an input's directory could not be run again.
-- [report-empties-an-input](bug-report-empties-an-input.md): A `--report` that named an input emptied it.
-- [report-forgets-replacements-in-a-takeover](bug-report-forgets-replacements-in-a-takeover.md): A report left out the deaths and replacements that a lost coordinator had not logged.
-- [report-inside-the-output](bug-report-inside-the-output.md): A report that was asked for inside an output spoilt that output.
-- [report-named-in-bytes](bug-report-named-in-bytes.md): Python's `report=b"x.json"` wrote a file named `b'x.json'`.
-- [report-times-leave-out-the-gap](bug-report-times-leave-out-the-gap.md): The times in a report left out the time without a coordinator.
-- [require-direct-fails-where-it-should-refuse](bug-require-direct-fails-where-it-should-refuse.md): A job that `--require-direct` should refuse could fail instead, and keep its location.
-- [resume-keeps-an-earlier-versions-wrong-rows](bug-resume-keeps-an-earlier-versions-wrong-rows.md): A join that an earlier build had begun was resumed, and committed that build's wrong values with status 0.
-- [resume-keeps-wrong-pandas-metadata](bug-resume-keeps-wrong-pandas-metadata.md): A join that an earlier build had begun was resumed, and committed with that build's wrong pandas metadata.
-- [resume-refused-after-a-rollback](bug-resume-refused-after-a-rollback.md): A job that was stopped after a rollback could not be resumed, since its own visible files were taken for a stranger's.
-- [resume-with-less-memory](bug-resume-with-less-memory.md): A join that was resumed with less memory ran the round that was planned for more, and its workers were killed.
-- [rollback-missing-from-the-events](bug-rollback-missing-from-the-events.md): The events could show saved rounds run again with no rollback to explain it.
-- [rollback_with_a_changed_plan](bug-rollback_with_a_changed_plan.md): A Plan that changed what it was given changed the plan that a rollback ran.
-- [rounds_shrink_for_ever](bug-rounds_shrink_for_ever.md): Rounds shrank to one row a rank, and the job neither finished nor failed.
-- [rounds-that-are-mostly-loading](bug-rounds-that-are-mostly-loading.md): Rounds that were nearly all loading grew by only 18% each, and each cost another load.
-- [row-group-numbers-wrap](bug-row-group-numbers-wrap.md): An output file could have more row groups than its footer can number.
-- [row-over-a-message](bug-row-over-a-message.md): A row that no message or page could hold was tried again by one worker after another.
-- [rows-only-calls-another-decimal-storage-wrong](bug-rows-only-calls-another-decimal-storage-wrong.md): `verify --rows-only` called a right output wrong for the way it stored a decimal.
-- [run-with-the-race-detector-is-refused](bug-run-with-the-race-detector-is-refused.md): With GOFLAGS=-race, lockstep run refused a directory.
-- [save-needs-five-times-the-state](bug-save-needs-five-times-the-state.md): Saving a Python state of half of r.memory killed every worker.
-- [saves-before-a-milestone](bug-saves-before-a-milestone.md): State that a step saved before a milestone was lost if its worker died.
-- [schema-fuzz-test](bug-schema-fuzz-test.md): The fuzz test of Arrow schemas failed by its own mistake.
-- [seaweedfs-lost-files-at-a-vacuum](bug-seaweedfs-lost-files-at-a-vacuum.md): Committed files on SeaweedFS became unreadable when it vacuumed, once, and we do not know why.
-- [second-ctrl-c-lets-the-standby-finish](bug-second-ctrl-c-lets-the-standby-finish.md): A second Ctrl-C let a standby finish the job that the first had stopped.
-- [second-filter-drops-the-first](bug-second-filter-drops-the-first.md): A second `--left-where` silently replaced the first.
-- [second-refusal-hides-a-job-that-went-on](bug-second-refusal-hides-a-job-that-went-on.md): A job that took its location back for the second time could have its files removed under `_SUCCESS`.
-- [semi-join-holds-the-larger-table](bug-semi-join-holds-the-larger-table.md): A semi join of a small table with a large one failed for want of memory.
-- [server-killed-in-four-completions](bug-server-killed-in-four-completions.md): If versitygw is killed during four completions of one upload, the job needs another location.
-- [server-killed-in-two-completions](bug-server-killed-in-two-completions.md): If versitygw was killed during two completions of one upload, every resume failed.
-- [services_share_a_port](bug-services_share_a_port.md): Two of a job's services were now and then given the same port.
-- [shuffle-changes-frame-index](bug-shuffle-changes-frame-index.md): A frame lost its index in a shuffle or a write if its labels were evenly spaced.
-- [shuffle-corrupts-matrix-column](bug-shuffle-corrupts-matrix-column.md): A Python shuffle gave rows other rows' matrices.
-- [shuffle-rounds-decimals](bug-shuffle-rounds-decimals.md): A rank with no rows made a Python shuffle round all ranks' decimals to floats.
-- [shuffle-scrambles-ordered-categories](bug-shuffle-scrambles-ordered-categories.md): A Python shuffle put ordered categories in the order of the ranks.
-- [shuffle-splits-widened-keys](bug-shuffle-splits-widened-keys.md): Keys that came out of a Python shuffle equal lay on two ranks.
-- [silent-platform-is-blamed-on-the-workers](bug-silent-platform-is-blamed-on-the-workers.md): A job whose platform could not be reached said to check the workers' route to the coordinator.
-- [silent-store-outlasts-the-round-timeout](bug-silent-store-outlasts-the-round-timeout.md): A job waited for a silent store for more than twice its `--round-timeout`.
-- [six-launches-at-the-quota-end-after-a-minute](bug-six-launches-at-the-quota-end-after-a-minute.md): A job near its quota failed if a replacement could not reach the coordinator for a minute.
-- [slow-completion-in-an-emptied-location](bug-slow-completion-in-an-emptied-location.md): A completion that was still running outlived the emptying of its location, and landed in the next job's output.
-- [slow-completion-lands-after-success](bug-slow-completion-lands-after-success.md): A file that the store was slow to complete was taken for lost, and appeared under the `_SUCCESS` of its replacement.
-- [slow-job-is-restarted-again-and-again](bug-slow-job-is-restarted-again-and-again.md): The rule for starved workers undid the work of a slow job that was moving, where new workers could not help.
-- [small-wrong-verdicts](bug-small-wrong-verdicts.md): Three commands ended with the wrong status.
-- [sorted-by-day-loses-its-order](bug-sorted-by-day-loses-its-order.md): A lookup mixed the rows of a sorted table whose first rows did not show the order.
-- [source-not-found-after-a-plain-build](bug-source-not-found-after-a-plain-build.md): A Go program was refused by a function that had been deployed from its very source.
-- [spark-schema-loses-types](bug-spark-schema-loses-types.md): Beside an interval or a variant, Spark read a geometry as binary and a time as a number.
-- [spark-skips-a-copying-partition](bug-spark-skips-a-copying-partition.md): Spark skipped a partition whose value ends in `._COPYING_`.
-- [spawned-processes-cannot-import](bug-spawned-processes-cannot-import.md): A Python step could not give its functions to processes that were not forked.
-- [staged-success-is-lost](bug-staged-success-is-lost.md): A job failed if the store lost the staged upload of `_SUCCESS`.
-- [staggered-lives-are-never-replanned](bug-staggered-lives-are-never-replanned.md): With `--recovery round`, one death could keep a round that was too long from being planned again.
-- [stalled-body-is-read-for-ever](bug-stalled-body-is-read-for-ever.md): A ranged read never ended if every reply had its headers and no body.
-- [stalled-success-outlives-a-rollback](bug-stalled-success-outlives-a-rollback.md): On versitygw, a `_SUCCESS` from before a rollback could appear over the files that replaced its own.
-- [stalled-upload-never-makes-a-rank-late](bug-stalled-upload-never-makes-a-rank-late.md): A rank whose last upload the store never answered did not leave its rows, and held its round up for 93 s.
-- [standby-miscounts-the-gap](bug-standby-miscounts-the-gap.md): A standby's takeover counted the time since the log's last entry as 5.5 s, whatever it was.
-- [standby-refuses-an-s3a-url](bug-standby-refuses-an-s3a-url.md): A standby refused the `s3a://` URL that its job had taken.
-- [standby-restarts-a-job-stopped-in-an-outage](bug-standby-restarts-a-job-stopped-in-an-outage.md): A standby finished a job that Ctrl-C had stopped, if both the coordinator and the store were away.
-- [standby-restarts-a-stopped-job](bug-standby-restarts-a-stopped-job.md): A standby ran and committed a job that Ctrl-C had stopped.
-- [standby-takes-the-job-from-a-live-coordinator](bug-standby-takes-the-job-from-a-live-coordinator.md): A standby took the job from a coordinator that had just taken over, and the command reported a failure while the job committed.
-- [standby-works-in-the-old-location](bug-standby-works-in-the-old-location.md): A standby on a copy of a job finished it in the original location.
-- [starved-worker-found-too-late](bug-starved-worker-found-too-late.md): A worker that was short of CPU could finish its job before it was found.
-- [state_name_not_utf8](bug-state_name_not_utf8.md): State under a name that was not UTF-8 was saved, and then not found.
-- [status-falls-after-ctrl-c](bug-status-falls-after-ctrl-c.md): After Ctrl-C, `status` could count fewer saved rounds than before.
-- [status-finds-no-job-during-an-overwrite](bug-status-finds-no-job-during-an-overwrite.md): `status` said that there was no job in a location that held a committed output.
-- [status-misreports-a-finished-job](bug-status-misreports-a-finished-job.md): status gave a job's time wrongly after takeovers, and called a finished job with a gap in its log unfinished.
-- [status-of-deleted-files](bug-status-of-deleted-files.md): `status` said that a job had succeeded although its files were gone.
-- [step-that-calls-goexit-hangs](bug-step-that-calls-goexit-hangs.md): A step or a plan that called t.Fatal hung the job until its round timed out.
-- [stopped-command-stalls-a-normal-users-job](bug-stopped-command-stalls-a-normal-users-job.md): For a user with many labs, a job stood still within two rounds of its command being stopped.
-- [store-denies-everything-after-success](bug-store-denies-everything-after-success.md): The command exits with 1 if the store denies every request from the moment that `_SUCCESS` appears.
-- [store-exchange-hides-an-abandonment](bug-store-exchange-hides-an-abandonment.md): Through the store, a round was saved although a receiver lacked sends that their rank said it had made.
-- [store-hangs-up-rows-skipped](bug-store-hangs-up-rows-skipped.md): A connection that the store closed was taken for the end of the rows, and the round was saved without them.
-- [store-model-prints-a-password](bug-store-model-prints-a-password.md): `--cloud aws` printed a password that was in the S3 server's URL.
-- [store-outage-is-a-refusal](bug-store-outage-is-a-refusal.md): An outage of the store at the start of a job had status 2, on which a schedule stops trying.
-- [storm-outlasts-the-round-timeout](bug-storm-outlasts-the-round-timeout.md): Six replacements that died before their hello failed a job, though a rank may lose ten workers.
-- [stray-file-fails-an-overwrite-too-late](bug-stray-file-fails-an-overwrite-too-late.md): `--overwrite` removed the earlier output, and then failed for a file that it could have seen before.
-- [stuck-command-ignores-ctrl-c](bug-stuck-command-ignores-ctrl-c.md): Ctrl-C did not end a command whose lab or terminal was stuck.
-- [submitter-deadlocks-in-a-takeover](bug-submitter-deadlocks-in-a-takeover.md): The command hung for good, deaf to Ctrl-C, if many events came while it started a coordinator.
-- [success-alone-in-an-emptied-location](bug-success-alone-in-an-emptied-location.md): `_SUCCESS` can appear alone in an S3 location that has just been emptied.
-- [success-is-not-synced-after-a-takeover](bug-success-is-not-synced-after-a-takeover.md): A job was reported committed although nobody had synced its `_SUCCESS`.
-- [successor-uses-up-an-inventory](bug-successor-uses-up-an-inventory.md): On versitygw and MinIO, one emptying just after a takeover could leave a location refused for good.
-- [table-with-no-columns-spoils-the-output](bug-table-with-no-columns-spoils-the-output.md): One rank's empty data frame made a Python program's whole output unreadable for DuckDB.
-- [takeover_before_roster](bug-takeover_before_roster.md): After a takeover, a first roster that could not fill kept its workers waiting for 20 minutes.
-- [takeover-by-another-version](bug-takeover-by-another-version.md): A coordinator of another version took a job over, and planned for the old version's workers.
-- [test-loses-its-port](bug-test-loses-its-port.md): A test failed now and then because another process took the port that it had chosen.
-- [thread-of-an-earlier-step-is-dropped](bug-thread-of-an-earlier-step-is-dropped.md): The work of a Python thread that an earlier step had left to run was lost with its worker, with status 0.
-- [thread-that-ends-with-python-fails-the-job](bug-thread-that-ends-with-python-fails-the-job.md): A Python job that had been exact failed at its end for a thread that had nothing left to do.
-- [ticking-thread-hangs-the-last-step](bug-ticking-thread-hangs-the-last-step.md): A Python thread that ticked for ever hung the last step of a job that had been exact.
-- [tidying-forgets-a-job-that-went-on](bug-tidying-forgets-a-job-that-went-on.md): A finished job removed the log that kept it from publishing again, and could then lose its files under `_SUCCESS`.
-- [time-of-day-is-written-as-utc](bug-time-of-day-is-written-as-utc.md): With pyarrow 21, a time of day that a Python step wrote was read back as one in UTC.
-- [trickles-add-up-in-a-large-job](bug-trickles-add-up-in-a-large-job.md): In a large job, workers that lost half of their packets were kept for minutes.
-- [two-failures-a-minute-apart](bug-two-failures-a-minute-apart.md): Two failures a minute apart failed a long transfer that was making progress.
-- [two-jobs-fail-after-a-refusal](bug-two-jobs-fail-after-a-refusal.md): A refused job that went on, and the job that it had given way to, could both fail after the old output had been removed.
-- [two-ranks-without-a-way-wait-for-each-other](bug-two-ranks-without-a-way-wait-for-each-other.md): On a small grid with absent ranks, two live ranks had no way to each other, and each waited for the other for ever.
-- [two-slow-workers-of-four-are-kept](bug-two-slow-workers-of-four-are-kept.md): Two workers of four on very slow links were never replaced, and the round timed out.
-- [uncompressed-partitions-fill-short-lives](bug-uncompressed-partitions-fill-short-lives.md): With `--compress off` on a slow link, workers with short lives did little but load their partitions.
-- [unedited-go-program-is-another-job-elsewhere](bug-unedited-go-program-is-another-job-elsewhere.md): The same source was refused as a changed program when it was run from another directory.
-- [unsent-bytes-make-a-rank-late](bug-unsent-bytes-make-a-rank-late.md): A rank that was nearly done left its rows, because bytes that waited for their part to fill counted as a slow upload.
-- [usurped-job-goes-back](bug-usurped-job-goes-back.md): A job that had lost its location took its missing checkpoints for damage, and ran its saved rounds again.
-- [verify-calls-a-right-geometry-wrong](bug-verify-calls-a-right-geometry-wrong.md): `verify --rows-only` called another engine's right output wrong if it had a column of geometries.
-- [verify-calls-a-wider-type-wrong](bug-verify-calls-a-wider-type-wrong.md): `verify` called an earlier version's exact output wrong, for a type that only a file without values had asked for.
-- [verify-calls-an-output-wrong-on-a-full-disk](bug-verify-calls-an-output-wrong-on-a-full-disk.md): verify ended with status 1, which calls the output wrong, when its report could not be created.
-- [verify-compares-all-column-names](bug-verify-compares-all-column-names.md): `verify` compared each column's name with all the others, several times for every file.
-- [verify-expands-shared-prefixes](bug-verify-expands-shared-prefixes.md): `verify` called a sound file damaged, if one of its pages stood for over 4 GiB.
-- [verify-keeps-stale-report](bug-verify-keeps-stale-report.md): verify and gen left an earlier --report in place unless they had --workers.
-- [verify-long-list-kills-workers](bug-verify-long-list-kills-workers.md): `verify --workers` lost its workers to a page that none could hold.
-- [verify-memory-grows-with-the-filter](bug-verify-memory-grows-with-the-filter.md): `verify` needed 8 bytes a row for every comparison in a filter.
-- [verify-refuses-a-declared-column-of-nulls](bug-verify-refuses-a-declared-column-of-nulls.md): `verify` refused a list that declares a type for a column of NULLs, which the join had taken.
-- [very-slow-transfers-are-cut-off](bug-very-slow-transfers-are-cut-off.md): Transfers fail if each gets only about a kilobyte a second.
-- [void-claim-comes-to-count-and-hides-a-job](bug-void-claim-comes-to-count-and-hides-a-job.md): Two late claims could hide a refused job that had gone on, which then removed files under `_SUCCESS`.
-- [waiting-hides-a-hang](bug-waiting-hides-a-hang.md): A Python thread that was stuck in `r.write` was never found to hang.
-- [waiting-thread-loses-its-own-file](bug-waiting-thread-loses-its-own-file.md): A Python thread that was no daemon was ended before it made its file, with status 0.
-- [wide-keys-overflow-four-times](bug-wide-keys-overflow-four-times.md): A job with many keys that were heavy in bytes failed at its fourth build.
-- [wide-rows-kill-workers-that-fill-by-pull](bug-wide-rows-kill-workers-that-fill-by-pull.md): Workers of 128 MiB were killed in a second build, since a finished round's handler kept its tables.
-- [wide-table-kills-small-workers](bug-wide-table-kills-small-workers.md): A table of hundreds of columns killed small workers, and the job was not refused.
-- [window-waits-for-a-replaced-worker](bug-window-waits-for-a-replaced-worker.md): After a lossy worker was replaced, a sender could wait half a minute before it sent anything to anybody.
-- [worker-with-more-to-compute-is-replaced](bug-worker-with-more-to-compute-is-replaced.md): A healthy worker was replaced in a clean run because it had more rows to produce than the others.
-- [workers-that-nobody-can-tell-of](bug-workers-that-nobody-can-tell-of.md): A report can leave out workers that were lost with their coordinator, and what they cost.
-- [working-directory-is-a-glob](bug-working-directory-is-a-glob.md): A relative glob could join another directory's files, with status 0.
-- [wrapper-script-is-refused-as-another-build](bug-wrapper-script-is-refused-as-another-build.md): A script that starts a Go program was refused as another build.
-- [write-from-a-late-thread-is-lost](bug-write-from-a-late-thread-is-lost.md): A file that a Python thread wrote after its step had returned could be lost.
+Each bug has an entry in [bugs/](bugs/README.md).

@@ -1,7 +1,7 @@
 # A Go program is its bytes
 
 **The problem.** A function was accepted if it had the submitter's *source*. Go records no such thing, so we worked it out: five listings of the packages, the flags of each tool, includes in assembly and C,
-pkg-config, and a second build to see whether a directory was an executable's source. That was 600 lines, and each review [found another input](bug-function-keeps-an-old-c-library.md) that it missed.
+pkg-config, and a second build to see whether a directory was an executable's source. That was 600 lines, and each review [found another input](bugs/function-keeps-an-old-c-library.md) that it missed.
 Every miss was an old answer with status 0.
 
 **The rule.** A job names the hash of its workers' executable, and a worker shows the hash of its own. One function, `build.Compile`, builds for `run` and for `deploy`, with `-trimpath` and `-buildvcs=false`.

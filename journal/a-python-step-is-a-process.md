@@ -11,7 +11,7 @@ Four known issues were left, two of them silent losses. No rule closes those whi
 ## The process
 
 A parent that never imports the program forks a process for each step. It adopts orphans, and kills all its children after each step, which also closes
-[process-outlives-its-step](bug-process-outlives-its-step.md). The step has a process group of its own, and the worker's death kills that group, so the parent is left to kill the rest.
+[process-outlives-its-step](bugs/process-outlives-its-step.md). The step has a process group of its own, and the worker's death kills that group, so the parent is left to kill the rest.
 If a step dies, the parent dies in the same way, so the worker's messages did not change.
 
 Milliseconds from one step to the next, on one worker with a directory as its store. Each is the median of a run, and three runs of each kind took turns, on 32 cores that other work kept busy.

@@ -49,5 +49,5 @@ senders' estimates of the bandwidth. [The rule for a crawl](who-is-waited-for.md
 | 16 | 0, 1, 4, 5 | 15.6 to 24.4 |
 | **One for each 400 KiB/s of the link, and at least six** | 0, 0, 0, 1 | 16.4 to 22.8 |
 
-So this is no worse than it was, and was not cured until [the rule grew more patient](bug-clean-run-replaces-a-healthy-worker.md). Fewer than six would leave the link idle on a slow store.
-The crawl itself was [traced later](bug-crawling-download-costs-a-healthy-worker.md), and the least buffer of a download is now smaller.
+So this is no worse than it was, and was not cured until [the rule grew more patient](bugs/clean-run-replaces-a-healthy-worker.md). Fewer than six would leave the link idle on a slow store.
+The crawl itself was [traced later](bugs/crawling-download-costs-a-healthy-worker.md), and the least buffer of a download is now smaller.

@@ -20,7 +20,7 @@ One rule for the row group, and one for each of its chunks. Whatever fails them 
 |---|---|
 | Be of a flat column that the file has, with the output's type, nullability and codec | Anything else has other bytes |
 | Have plain or dictionary pages of version 1, of at most 4 MiB each | Every reader knows those, and the smallest worker can hold them. Even our own deltas are left out: older ones are too wide for fastparquet |
-| Keep to the job's choice for its strings, all dictionary or all plain, and to `--plain-encoding` | [fastparquet](bug-fastparquet-misreads-the-default-output.md) |
+| Keep to the job's choice for its strings, all dictionary or all plain, and to `--plain-encoding` | [fastparquet](bugs/fastparquet-misreads-the-default-output.md) |
 | Be at most 8% larger than our own would be, and 1% on a slow link | A sorted integer of pyarrow's took 243,687 bytes, and ours 597 |
 
 **Only the bodies of pages are taken.** The rows are still decoded and passed to the writer, which counts NULLs and finds the bounds. It makes the pages' headers,

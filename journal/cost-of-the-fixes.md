@@ -11,11 +11,11 @@ The figures are medians, with their ranges.
 | A sorted join of 100M rows on 8 workers, seconds | 8.7 (8.6 to 8.7) | 16.2 (15.5 to 17.5) |
 
 The rounds take as long as before. What grew is the time outside them, and the reads: the coordinator now reads every output file back before `_SUCCESS`, in order to
-[find damage on the store's disk](bug-bit-flipped-in-a-staged-part.md). It does so on every S3 server but Amazon's, and the benchmarks' server is not Amazon's, although it is given S3's delays and limits.
+[find damage on the store's disk](bugs/bit-flipped-in-a-staged-part.md). It does so on every S3 server but Amazon's, and the benchmarks' server is not Amazon's, although it is given S3's delays and limits.
 We have not timed the same commit without that step, so the figures do not show what Amazon's S3 would take.
 
-The output grew too. With 5M rows, `nightly`'s went from 252 MB to 268 [for fastparquet's sake](bug-fastparquet-misreads-the-default-output.md), and then to 301
-once [every lookup kept its table's order](bug-sorted-by-day-loses-its-order.md). That last change came after 6637674, so the times above are without it.
+The output grew too. With 5M rows, `nightly`'s went from 252 MB to 268 [for fastparquet's sake](bugs/fastparquet-misreads-the-default-output.md), and then to 301
+once [every lookup kept its table's order](bugs/sorted-by-day-loses-its-order.md). That last change came after 6637674, so the times above are without it.
 
 ## After the later fixes
 
@@ -46,4 +46,4 @@ And last with f8ffc3c, which changes none of that.
 | Requests for each worker | 31 | 152 |
 | The sorted join, seconds | 8.9 (8.7 to 8.9) | 16.6 (16.5 to 16.9) |
 
-Each bug's entry has its own costs. Those of [very wide tables](bug-wide-table-kills-small-workers.md) and of [links that all lose packets](bug-lossy-worker-stalls-a-program.md) are the largest.
+Each bug's entry has its own costs. Those of [very wide tables](bugs/wide-table-kills-small-workers.md) and of [links that all lose packets](bugs/lossy-worker-stalls-a-program.md) are the largest.

@@ -50,7 +50,7 @@ We had guessed that much was dead, or kept for old builds. Hardly any is.
 | Passing over the claim of a job that was refused | 320 | A refused job must leave its location as it was |
 | The forwarder's own `splice` | 120 | The standard library's holds two pipes for each connection |
 | Encoding a pointer to the zero time, in `kept.go` | 75 | It works at 767092a9, and users would gain nothing by a break |
-| Python's reading of the AWS settings | 55 | To ask the command would save half, and would turn to Amazon when the settings cannot be loaded. See [the bug](bug-python-finds-another-server.md) |
+| Python's reading of the AWS settings | 55 | To ask the command would save half, and would turn to Amazon when the settings cannot be loaded. See [the bug](bugs/python-finds-another-server.md) |
 | `verify`'s acceptance of wider types | 55 | It accepts the outputs of b816a44 |
 | Finding the program behind a wrapper | 55 | `Job.Executable` may be a script |
 | A worker's check of `Program.Version` | 15 | A version may be computed at run time, so the same bytes do not imply it |

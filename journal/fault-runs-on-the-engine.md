@@ -27,12 +27,12 @@ They stall half of the ranks now, since none is late while more than a third are
 
 | Bug | Found by |
 |---|---|
-| [A stalled upload never made a rank late](bug-stalled-upload-never-makes-a-rank-late.md) | An old run |
-| [The mesh was never noted](bug-mesh-is-never-noted-after-an-early-death.md) | Two old runs, since every fault must be injected |
-| [Rollbacks were counted anew](bug-a-leftover-round-resets-the-count-of-rollbacks.md) | An old run, by shuffle and under load |
-| [Two ranks waited for each other for ever](bug-two-ranks-without-a-way-wait-for-each-other.md) | A new run. A program with the same faults had passed, since its ranks send nothing |
-| [A fill outlasted its step](bug-a-fill-through-the-store-outlasts-its-step.md) | An old run, by the rule *barrier* |
-| [A rank that had rested was never late](bug-a-rank-that-has-rested-is-never-late.md) | A new run |
+| [A stalled upload never made a rank late](bugs/stalled-upload-never-makes-a-rank-late.md) | An old run |
+| [The mesh was never noted](bugs/mesh-is-never-noted-after-an-early-death.md) | Two old runs, since every fault must be injected |
+| [Rollbacks were counted anew](bugs/a-leftover-round-resets-the-count-of-rollbacks.md) | An old run, by shuffle and under load |
+| [Two ranks waited for each other for ever](bugs/two-ranks-without-a-way-wait-for-each-other.md) | A new run. A program with the same faults had passed, since its ranks send nothing |
+| [A fill outlasted its step](bugs/a-fill-through-the-store-outlasts-its-step.md) | An old run, by the rule *barrier* |
+| [A rank that had rested was never late](bugs/a-rank-that-has-rested-is-never-late.md) | A new run |
 
 ## Leaving a short round
 

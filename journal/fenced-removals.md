@@ -1,7 +1,7 @@
 # A removal is fenced before the look that allows it
 
-**The problem.** A job looks at its claim and its log, and then removes files. Three bugs were a pause between the two: [in a directory](bug-late-unlink-removes-the-next-success.md),
-[on MinIO](bug-late-delete-removes-the-next-success-on-minio.md) and [with restored files](bug-paused-overwrite-empties-a-restored-output.md). The first two had a mechanism each, for `_SUCCESS` only, and
+**The problem.** A job looks at its claim and its log, and then removes files. Three bugs were a pause between the two: [in a directory](bugs/late-unlink-removes-the-next-success.md),
+[on MinIO](bugs/late-delete-removes-the-next-success-on-minio.md) and [with restored files](bugs/paused-overwrite-empties-a-restored-output.md). The first two had a mechanism each, for `_SUCCESS` only, and
 both began after the job's own look. The third stayed open: a restored object has its old name and ETag, so no condition on a delete tells it from the one that was listed.
 
 **The rule.** The remover opens a fence, then looks, and removes only through the fence. Every job closes all fences before it publishes `_SUCCESS`, and has by then written a claim or a log entry.

@@ -78,7 +78,7 @@ A step that fills its worker fails its job after three kills, in Go and in Pytho
 
 ## What stays
 
-- [The first roster's minute](bug-four-deaths-before-the-first-hello.md), since a wrong `--advertise` must be told quickly.
+- [The first roster's minute](bugs/four-deaths-before-the-first-hello.md), since a wrong `--advertise` must be told quickly.
 - Links that deliver nothing through two generations of workers still fail the job. That is how a wrong MTU shows, and it may show only after some rounds.
 - A directory's errors, such as `EIO`, count as the step's. A write that has failed there cannot be repeated. A mount that hangs is waited for.
 - An object that the store fails on for ever, without saying that it is damaged, now holds a job until its deadline.

@@ -5,8 +5,8 @@ the list of what is promised, with the rule or run that judges each item.
 [docs/faults.md](../docs/faults.md) has the commands and the results. Every time here was taken on one
 32-core machine that others were using too, at load averages from 100 to 900.
 
-Outcomes and tests' names are as they stood at each review. Of the findings that are called open there, [13](bug-status-misreports-a-finished-job.md), 20, 21 and 22 have been fixed.
-In 12 the job now waits for the place, and that and 19 are [known to be weak](../docs/faults.md#known-to-be-weak). What is left of 27 is [a known issue](bug-healthy_workers_replaced.md). 17 was seen once.
+Outcomes and tests' names are as they stood at each review. Of the findings that are called open there, [13](bugs/status-misreports-a-finished-job.md), 20, 21 and 22 have been fixed.
+In 12 the job now waits for the place, and that and 19 are [known to be weak](../docs/faults.md#known-to-be-weak). What is left of 27 is [a known issue](bugs/healthy_workers_replaced.md). 17 was seen once.
 
 ## How to judge a record without a clock
 

@@ -30,6 +30,6 @@ when we stopped it after 550, before slices stopped at the edge. Giving out row 
 
 ## Wrong guesses
 
-- With loading taken off, a quick round seemed to allow one four times as large, which overran. Its reading had been hidden in the loading. The factor now falls below 1 only slowly, or [as far as the whole round shows to be safe](bug-rounds-that-are-mostly-loading.md).
+- With loading taken off, a quick round seemed to allow one four times as large, which overran. Its reading had been hidden in the loading. The factor now falls below 1 only slowly, or [as far as the whole round shows to be safe](bugs/rounds-that-are-mostly-loading.md).
 - Counting every round over its aim towards failing would have failed long jobs by chance, since half of all rounds are.
 - Stopping at the edge made the planner overrun in its own tests, until it timed a round against the rows that it had really given out.

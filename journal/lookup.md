@@ -70,7 +70,7 @@ last one ends alone. For the same reason two matchers beat five (6.69 against 6.
 Their number now follows from the link's rate.
 
 A table counts as sorted if some column of its first 4,096 rows nearly always moves one way. Its rows are not regrouped, and its row
-groups are let out in order. That guess [lost orders](bug-sorted-by-day-loses-its-order.md), so a lookup no longer regroups at all.
+groups are let out in order. That guess [lost orders](bugs/sorted-by-day-loses-its-order.md), so a lookup no longer regroups at all.
 
 ## A wrong guess about branches
 

@@ -110,4 +110,4 @@ At b1445565, in turns and verified: 24.1, 24.6 and 27.0 s, against b816a44's 21.
 
 - **The first round is about as fast as the old one's:** 15.8, 15.7 and 16.7 s, against 15.6, 16.0 and 14.9. Its median rank has written 0.3 to 1.3 s sooner.
 - **The loss is around it.** Two runs had a leftover round, and [the listing was slow](many-files.md#guesses-can-be-slow). Our dry runs that found this were meant to fall between the timed runs, and may have touched one.
-- **The burst has no figure,** and neither has the changed listing: [the store stopped returning the tables](bug-seaweedfs-lost-files-at-a-vacuum.md). b816a44 had just taken 17.5 s with the burst, which could not be verified.
+- **The burst has no figure,** and neither has the changed listing: [the store stopped returning the tables](bugs/seaweedfs-lost-files-at-a-vacuum.md). b816a44 had just taken 17.5 s with the burst, which could not be verified.

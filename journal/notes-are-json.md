@@ -1,7 +1,7 @@
 # Notes are JSON for the report
 
 **Problem.** A plan was given its last plan's notes, which were any Go values. A coordinator that takes over has only the log, so the log had to copy any value exactly: cycles, overlapping slices, unexported fields, locks.
-[Fix after fix](bug-notes-change-on-the-way.md) grew to 1,433 lines, with `unsafe`, `go:linkname` and unreadable memory for the parts that could not be kept. Three known issues were left, and a plan could still act on another value after a fault.
+[Fix after fix](bugs/notes-change-on-the-way.md) grew to 1,433 lines, with `unsafe`, `go:linkname` and unreadable memory for the parts that could not be kept. Three known issues were left, and a plan could still act on another value after a fault.
 None of our own programs read a note. `State` already carries bytes to the next plan.
 
 **Decision.** A note is turned into JSON as its plan returns, and only the report reads it. A program that read one must fail loudly, so the question was how.

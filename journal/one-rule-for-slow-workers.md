@@ -66,11 +66,11 @@ A join needs the rule too when over a third of its workers are lossy: with two a
 
 | Issue | What we saw | So |
 |---|---|---|
-| [A crawling download](bug-crawling-download-costs-a-healthy-worker.md), and [all slow or lossy alike](bug-healthy_workers_replaced.md) | Joins with all links at 2 Mbit/s, or losing a fifth, replaced nobody. The short queue was not tried again | Gone with the rule that caused them |
-| [Most are lossy, with no relay](bug-most-workers-lossy-are-kept.md) | With three of four, a program took 66, 98 and 115 s and a join 39, 58 and 146. The healthy worker went in three of the six | Stays: every link has a lossy end |
-| [Trickles add up](bug-trickles-add-up-in-a-large-job.md) | Seven of 36 cost a join a few seconds, and a program over two minutes | Stays for programs |
-| [Links of 200 kbit/s](bug-queued-data-starves-the-control-connection.md) | Workers were replaced in a join and in a program, with one such link and with four | Stays: seconds of silence look like a death |
-| [The other end of a bad link](bug-lossy-broadcast-replaces-healthy-workers.md) | Only as in the second row | Stays: both ends look the same |
+| [A crawling download](bugs/crawling-download-costs-a-healthy-worker.md), and [all slow or lossy alike](bugs/healthy_workers_replaced.md) | Joins with all links at 2 Mbit/s, or losing a fifth, replaced nobody. The short queue was not tried again | Gone with the rule that caused them |
+| [Most are lossy, with no relay](bugs/most-workers-lossy-are-kept.md) | With three of four, a program took 66, 98 and 115 s and a join 39, 58 and 146. The healthy worker went in three of the six | Stays: every link has a lossy end |
+| [Trickles add up](bugs/trickles-add-up-in-a-large-job.md) | Seven of 36 cost a join a few seconds, and a program over two minutes | Stays for programs |
+| [Links of 200 kbit/s](bugs/queued-data-starves-the-control-connection.md) | Workers were replaced in a join and in a program, with one such link and with four | Stays: seconds of silence look like a death |
+| [The other end of a bad link](bugs/lossy-broadcast-replaces-healthy-workers.md) | Only as in the second row | Stays: both ends look the same |
 
 **A try that failed.** Against the trickles, we divided the worth of the job's bytes by the number of stuck links that have no end in common, since each would need a full link of its own if congestion were the cause.
 That closed the gap in the detector's test, and four congested jobs of 36 and 150 workers replaced nobody in 170 s. But the real program took 134, 135 and 137 s, against 130, 134 and 135 without it.

@@ -1,7 +1,7 @@
 # Only the join may abandon its sends
 
 **Problem.** Once a rank has abandoned its sends, two workers of another rank may rightly send different things, so the round's totals cannot all be compared.
-That [hid a step that was not deterministic](bug-abandonment-hides-a-step-that-is-not-deterministic.md) in 23 of 842 runs. Two fixes narrowed it, and that entry shows why no third can close it for every program.
+That [hid a step that was not deterministic](bugs/abandonment-hides-a-step-that-is-not-deterministic.md) in 23 of 842 runs. Two fixes narrowed it, and that entry shows why no third can close it for every program.
 
 **Decision.** `Abandon` and `Round.Lost`, which served only to decide on it, are now in `internal/abandon`, which no other module can import. No example and no other program of ours used either.
 

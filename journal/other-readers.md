@@ -11,7 +11,7 @@ choose our users' readers, so the writer avoids what it cheaply can.
 | Polars 2.2 | A required, delta-coded member of a nullable struct or fixed-size list | Such a leaf is never delta-coded |
 | pandas | A required categorical in a struct that is NULL throughout a row group | It is declared as its values |
 | fastparquet | A categorical, silently: it reads all row groups by the last one's dictionary | pandas' metadata no longer names categoricals. pyarrow has them from the Arrow schema |
-| fastparquet | Delta-coded integers: wrong values, or a crash. Strings with a dictionary for only some rows: NULLs, under pandas 3 | `--plain-encoding` at first. [Now the default avoids both](bug-fastparquet-misreads-the-default-output.md) |
+| fastparquet | Delta-coded integers: wrong values, or a crash. Strings with a dictionary for only some rows: NULLs, under pandas 3 | `--plain-encoding` at first. [Now the default avoids both](bugs/fastparquet-misreads-the-default-output.md) |
 
 Plain encoding is not the default because the upload is the main job's longest step. It costs 12% on `nightly`: 294 MB for 263, at 5M rows.
 

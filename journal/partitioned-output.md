@@ -9,7 +9,7 @@ two matchers that is 2 GB. Sorting a rank's rows by partition first, as Spark do
 
 Each matcher has one encoder instead, which serves one partition at a time. A batch that is all of one partition goes straight to it, so a sorted table is never copied, and
 a flat output is the case of no partition columns. Other rows wait unencoded, and when their room is full the partition with the most is encoded. A finished row group goes to its partition's open file.
-When open files hold too much, the fullest are ended. So too little memory gives smaller files, [up to a limit](bug-many-partitions-kill-workers.md): 3 million rows in 1,500 partitions on two workers are
+When open files hold too much, the fullest are ended. So too little memory gives smaller files, [up to a limit](bugs/many-partitions-kill-workers.md): 3 million rows in 1,500 partitions on two workers are
 3,000 files with 2 GiB each, and 23,777 with 128 MiB. No file holds a descriptor between writes.
 
 ## Time

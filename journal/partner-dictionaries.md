@@ -3,7 +3,7 @@
 ## The problem
 
 A profile of `nightly` had 36% of the workers' CPU in hashing values for the output's dictionaries. A partner with a thousand
-matches was copied and hashed a thousand times in each of its columns. And since [fastparquet](bug-fastparquet-misreads-the-default-output.md) needs a
+matches was copied and hashed a thousand times in each of its columns. And since [fastparquet](bugs/fastparquet-misreads-the-default-output.md) needs a
 column's strings to be all dictionary or all plain, even `annotation`, which never repeats, was hashed, paid 1.8 bytes a row for its indexes, and ended row groups at half their size.
 
 The CPU times below are user seconds of 24M x 3.6M rows on 4 workers at 625 Mbit/s, in turns, on a machine with a load of 40 to 300.

@@ -3,8 +3,8 @@
 ## The problem
 
 A program had to list, split and decode its tables itself, and both examples that did so gave wrong answers with status 0. `alleles` counted the dead
-files of a compacted Delta table twice, and earlier [mixed two nights' files](bug-alleles-on-changed-input.md). `relatives`
-[read NULL as sample 0](bug-relatives-misreads-its-table.md). Each fix taught one example one more thing that the join already knew. So the join's reader is now
+files of a compacted Delta table twice, and earlier [mixed two nights' files](bugs/alleles-on-changed-input.md). `relatives`
+[read NULL as sample 0](bugs/relatives-misreads-its-table.md). Each fix taught one example one more thing that the join already knew. So the join's reader is now
 the programs' too: `r.read` in Python, and package `input` in Go. Both are thin layers on `internal/share`.
 
 ## How a rank learns its share

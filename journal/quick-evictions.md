@@ -28,7 +28,7 @@ The spare does not load the suspect's partition ahead, as the full design would.
 | A silent death every 2 s | **Unfinished after 70 s, all three times** | | |
 
 For one fault it is better than we had guessed, and no run replaced a healthy worker. We did not try it on an overloaded machine or on lossy links, which is
-[where short waits once did](bug-clean-run-replaces-a-healthy-worker.md).
+[where short waits once did](bugs/clean-run-replaces-a-healthy-worker.md).
 
 ## Why it lost
 
@@ -64,7 +64,7 @@ The figures of 159cb22 are of single runs on a busy machine.
 | `death` | 3.0 (3.5) | 4.1 (4.2) | 5.6 (5.6) | 5, 7, 10 |
 | `nostore` | 2.6 (3.0) | 2.5 (2.6) | 1.2 (1.2) | 65, 68, 79 |
 
-A slow link then took about 2 s to find, and [now takes 12 s or more](bug-clean-run-replaces-a-healthy-worker.md), which every slow, lossy or storeless worker above would add. It took a replacement 1 s to load the partition, and the leftover round 1.2 to 3 s. The late ones turn slow as the
+A slow link then took about 2 s to find, and [now takes 12 s or more](bugs/clean-run-replaces-a-healthy-worker.md), which every slow, lossy or storeless worker above would add. It took a replacement 1 s to load the partition, and the leftover round 1.2 to 3 s. The late ones turn slow as the
 last answers go out. With no transfer to the store just then, they are found only after those. [The journal](who-is-waited-for.md) has what was tried.
 
 `slice-faults` at 0fd91d1, one run each on a busy host, over clean runs of 12.3 to 13.2 s:

@@ -62,4 +62,4 @@ and owners that decide by their match flags. With heartbeats that say whom a ran
 
 Two wrong verdicts remained, and cost only time. A healthy worker can be replaced when a fault that no heartbeat shows holds it
 up, such as a frozen peer. And when all workers slow down together in mid-job, the one with most to do can be. The
-simulator allowed both, and [no longer does](bug-healthy_workers_replaced.md).
+simulator allowed both, and [no longer does](bugs/healthy_workers_replaced.md).

@@ -41,7 +41,7 @@ At 128 MiB: groups, `DISTINCT` and sorts of 5 million rows with a hot key, rows 
 
 ## What was left
 
-- [Long sort keys that begin alike](bug-long-sort-keys-that-begin-alike.md).
+- [Long sort keys that begin alike](bugs/long-sort-keys-that-begin-alike.md).
 - At 128 MiB a spilling query refuses rows of 1.9 MB, and joining eight copies of such a string killed the workers. The values between an expression's steps are not counted.
 - Nor are the ranks of bounds that fit no word. With 3 million such intervals the peak was 109 MiB for strings, and 126 for `UBIGINT`.
 - A partition column that is a key keeps its type, as in DuckDB. `chrom=1/` against `chr1` thus fails, which is better than matching nothing.

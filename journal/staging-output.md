@@ -48,4 +48,4 @@ both servers; [docs/store.md](../docs/store.md#damage) has the results.
 | Send the whole file's CRC-32 with the completion | Useless. Both servers compare it with the parts' *recorded* checksums, not with their bytes, and accepted the flipped byte |
 | Ask for a full-object checksum instead of a composite one | Taken. It costs us nothing, since the store joins the parts' CRCs, and AWS's SDKs check it on a whole download. The composite one they skip |
 | Send the size with the completion | Taken. A part that had lost its end used to be noticed only after the file had appeared. SeaweedFS ignores it |
-| Read every file back, or have the store copy it to get a fresh checksum | Not built at first, and [built later](bug-bit-flipped-in-a-staged-part.md). It is the only way to catch the flip on versitygw, but it moves the whole output again between the commit and `_SUCCESS`, and a byte that flips a second later is missed all the same. `lockstep verify` does it for whoever wants it |
+| Read every file back, or have the store copy it to get a fresh checksum | Not built at first, and [built later](bugs/bit-flipped-in-a-staged-part.md). It is the only way to catch the flip on versitygw, but it moves the whole output again between the commit and `_SUCCESS`, and a byte that flips a second later is missed all the same. `lockstep verify` does it for whoever wants it |

@@ -61,6 +61,6 @@ is told who holds a rank, it takes frames from any incarnation of it. That costs
 Neither breaks a promise.
 
 - If the coordinator dies before the log or any surviving worker has heard of an eviction, the next one may adopt the evicted worker. Since
-  [evictions are logged](bug-replaced-worker-gets-its-rank-back.md) before a successor is admitted, that worker was never replaced, and its rank has had no other holder.
+  [evictions are logged](bugs/replaced-worker-gets-its-rank-back.md) before a successor is admitted, that worker was never replaced, and its rank has had no other holder.
   A replaced worker is barred by the log. Only if the store has also lost that entry does it hold its rank until the first witness's hello, and no round is saved before that.
 - Workers have the store's credentials. These rules keep the protocol's word; they do not confine a hostile process.

@@ -74,7 +74,7 @@ whose NAT has dropped its control connection is just as silent, and needs 1.2 s 
 SYN is lost. Peers cannot confirm a death sooner, since their kernels have the same evidence.
 
 Links that keep coming up and then carry nothing are not reported as missing. The old rule would have found that worker. To the
-new one it is infinitely slow. That was left to the rule for stragglers, which [was not enough](bug-links-that-drop-large-packets.md).
+new one it is infinitely slow. That was left to the rule for stragglers, which [was not enough](bugs/links-that-drop-large-packets.md).
 
 ## Clean runs
 

@@ -71,6 +71,6 @@ We looked for a simpler rule and found none. "The one worker that is still busy"
 With 10% loss on all links and 80 jobs at once on one machine, 3 replaced a worker that all the others waited for. Two were crawls that had begun in the round before,
 so the rule for a crawl now spares a round's first 2 s, as the others do. The third had lagged for 1.9 s on one lossy connection, which no heartbeat tells from a slow link.
 
-**Since then** the rule for a crawl and the several patiences have given way to [one long patience](bug-clean-run-replaces-a-healthy-worker.md).
+**Since then** the rule for a crawl and the several patiences have given way to [one long patience](bugs/clean-run-replaces-a-healthy-worker.md).
 
 **Still wrong** at the time: that last case. And a slow link that has only peers' traffic left is found late, and then costs up to 9 s.

@@ -115,7 +115,7 @@ func TestJSONStaysJSONUntilItMeetsAnotherString(t *testing.T) {
 	})
 }
 
-// See journal/bug-keys-fail-that-duckdb-skips.md.
+// See journal/bugs/keys-fail-that-duckdb-skips.md.
 func TestGapAKeyIsComputedThoughTheOtherSideHasNoRows(t *testing.T) {
 	withTables(t, map[string]string{"t": "SELECT (2147483647 - i)::INT AS n FROM range(3000) _(i)", "u": "SELECT i::INT AS k FROM range(9) _(i)"}, func(j judge) {
 		const text = "SELECT n FROM t SEMI JOIN (SELECT k FROM u WHERE k * k = 2) u ON n + 1 = k"
@@ -127,7 +127,7 @@ func TestGapAKeyIsComputedThoughTheOtherSideHasNoRows(t *testing.T) {
 	})
 }
 
-// See journal/bug-long-sort-keys-that-begin-alike.md.
+// See journal/bugs/long-sort-keys-that-begin-alike.md.
 func TestGapASortCannotDivideLongKeysThatDifferOnlyAtTheirEnd(t *testing.T) {
 	withTables(t, map[string]string{"t": "SELECT i AS k, repeat(md5((i % 2)::VARCHAR), 2000) AS s FROM range(200) _(i)"}, func(j judge) {
 		_, err := j.start(t, "SELECT k FROM t ORDER BY s, k", locksteptest.Options{Ranks: 1, Memory: scarceMemory}).Wait()

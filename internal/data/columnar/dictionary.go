@@ -16,11 +16,11 @@ type DictionaryLimits struct {
 	// Soft says that it is never full, and is only expected to stay within about Bytes.
 	// Every page of a column can then use the dictionary, as fastparquet needs for strings; no gain in time or size was
 	// measured. It is off because the caller must then bound the memory. See
-	// journal/bug-fastparquet-misreads-the-default-output.md.
+	// journal/bugs/fastparquet-misreads-the-default-output.md.
 	Soft bool
 	// Dense says that memory matters more than speed, as when there are thousands of dictionaries.
 	// What it saves was not measured by itself. It is off because a fuller table is slower. The writer turns it on for a
-	// column with under 128 KiB of a row group. See journal/bug-wide-table-kills-small-workers.md.
+	// column with under 128 KiB of a row group. See journal/bugs/wide-table-kills-small-workers.md.
 	Dense bool
 }
 

@@ -21,14 +21,14 @@ type ReadOptions struct {
 	Window     int   // bytes to fetch at a time; default 16 MiB. A Reader holds three times that, and a page of each column
 	// PageBytes and RowBytes keep large pages and rows from killing a worker; no gain in time was measured. They are off
 	// because only the caller knows its memory. Set them in a worker. See journal/large-pages.md and
-	// journal/bug-long-list-kills-workers.md.
+	// journal/bugs/long-list-kills-workers.md.
 	PageBytes int // for those pages. Past it, reading is slow; past 1.5 times it in one column, ErrLargePages. Default: no limit
 	RowBytes  int // a larger row is ErrLargeRow. Default: no limit
 	// Exceeding, if not nil, is called before a Reader takes twice PageBytes, for a page that is larger than that.
 	Exceeding func()
 	// Crowded leaves several columns only half of PageBytes. One that is read by itself has as much as ever.
 	// It helps a shuffle of very many columns to fit a small worker; that gain was not measured by itself. It is off because
-	// reading may be slower. The planner turns it on for such a shuffle. See journal/bug-wide-table-kills-small-workers.md.
+	// reading may be slower. The planner turns it on for such a shuffle. See journal/bugs/wide-table-kills-small-workers.md.
 	Crowded bool
 	// Waste is how many bytes that are not wanted may be fetched to save requests. Default: 512 KiB.
 	Waste int

@@ -106,7 +106,7 @@ func (c *Column) checkSparkKey(both assertions) error {
 }
 
 // sparkSchema returns nil unless a column needs Spark's schema. Spark then goes by that alone, so it has to
-// describe every column. A column for which no type is sure to be right is refused: see journal/bug-spark-schema-loses-types.md.
+// describe every column. A column for which no type is sure to be right is refused: see journal/bugs/spark-schema-loses-types.md.
 func sparkSchema(types []columnar.Type, columns []*Column) (map[string]any, error) {
 	needy := slices.IndexFunc(columns, func(c *Column) bool { return c.spark != nil || narrowSparkType.MatchString(c.sparkHint.stated) })
 	if needy < 0 {

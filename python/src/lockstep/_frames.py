@@ -34,7 +34,7 @@ def as_table(value: Any, to_shuffle: bool = False) -> pa.Table:
             continue  # The metadata is left from a table that this one was made of.
         is_bare = level["name"] is None and len(levels) == 1
         # to_shuffle keeps rows with their labels, and is off because a file needs no column for them. No gain was measured.
-        # See journal/bug-shuffle-changes-frame-index.md.
+        # See journal/bugs/shuffle-changes-frame-index.md.
         if is_bare and not to_shuffle:
             return table
         if not is_bare or not isinstance(value, pa.Table) and labels != range(len(labels)):

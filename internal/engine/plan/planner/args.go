@@ -44,7 +44,7 @@ type Args struct {
 	// that lack them. The output is larger.
 	// It gains only such readers, and is off because the upload is the main job's longest step: the output was 12% larger
 	// (journal/other-readers.md), before the default's own grew by 6%
-	// (journal/bug-fastparquet-misreads-the-default-output.md). Turn it on if a reader fails on the default.
+	// (journal/bugs/fastparquet-misreads-the-default-output.md). Turn it on if a reader fails on the default.
 	PlainEncoding bool `json:"plain_encoding,omitempty"`
 	// AnyOrder lets a lookup put the rows with one partner side by side, within a row group, unless the table looks sorted.
 	// The output of `nightly` is then 14% smaller. It is off because a table may have an order that no sample shows, and its

@@ -1,15 +1,0 @@
-# A DuckDB table with a NULL in an array column of a fixed size was refused as damaged.
-
-**How it showed.** An independent tester found that a column such as `FLOAT[3]` with one NULL ended the job with "a list goes on although it is empty". DuckDB and Polars read the file.
-
-**Cause.** Against the format, DuckDB gives a NULL array a slot for each element that it would have. The check from [damaged-map-is-passed-on](bug-damaged-map-is-passed-on.md) took those for damage.
-
-**Fix.** In a file whose footer names DuckDB as its writer, the reader drops a slot that goes on with an absent list and repeats the definition level of the slot before it. The output has an ordinary NULL, which pyarrow reads too. `verify` passes over the same slots. All other such levels are still refused, and so are these from any other writer.
-
-**Test.** `TestOnlyDuckDBMayRepeatTheSlotOfANullArray`, in the reader and in `verify`.
-
-**Review.** A tester of the fix flipped one bit, and all of a column's lists became empty, with status 0. The slots of an empty list were dropped too, though an array is never empty. Now only those of a NULL are.
-
-**Cost.** One more pass over the levels of DuckDB's lists that have NULLs.
-
-**Open.** Damage to a DuckDB file that happens to leave just these levels is not noticed, as when another tester's flipped bit emptied the outer lists of a list of lists: `TestGapDamageThatLooksLikeDuckDBsNullArrayIsNotNoticed`.

@@ -1,15 +1,0 @@
-# On S3, `--overwrite` has removed the earlier `_SUCCESS` by the time that a flipped bit shows
-
-**How it showed.** An independent review flipped a bit of a staged part on versitygw's disk. While the job made that file again, the location had no `_SUCCESS`, and both jobs' files.
-
-**Cause.** S3 returns no byte of an upload until it is completed, and that makes it visible under its final name. The earlier `_SUCCESS` must go first, or it would stand over a mixture.
-
-**Open.** Nothing is lost. The earlier files stay until all of the new ones have been read back, a copy of their `_SUCCESS` is kept under `_lockstep`, and the same command finishes the job.
-
-No order of requests avoids it. The bytes that readers will get can be read only once they are visible, and they may be visible only once the earlier `_SUCCESS` has gone. Checking any other copy of them says nothing about this one.
-
-**Test.** `TestGapOnS3TheEarlierSuccessGoesBeforeTheNewFilesAreReadBack` in `internal/location` shows the gap. `TestEarlierFilesStayUntilTheNewOnesHaveBeenPublished` in `internal/location` holds the rest.
-
-**Cost.** None.
-
-**Tries that failed.** Neither was built. Files could be completed under hidden names, read back and then copied, but a copy can be damaged as a part can, and [nothing fences a late one](bug-success-alone-in-an-emptied-location.md). Putting the earlier `_SUCCESS` back would need the new files removed first, and those of the rounds that the rollback keeps exist nowhere else.
