@@ -181,6 +181,15 @@ Each says what was true when it was written. [docs/](../docs) says what is true 
 
 - [cost-of-the-fixes](cost-of-the-fixes.md): the rounds take as long as before, but reading the output back more than doubles the slice's time.
 
+## Details and past figures
+
+What the manual once held, and now leaves out.
+
+- [details-tables](details-tables.md): how each layout is recognised, and the rarer rules for types and metadata.
+- [details-store](details-store.md): when a request is hedged, what counts as an answer, and what each server does with damage.
+- [details-lambda](details-lambda.md): deploying, the quota, and what transfer would cost for the full job.
+- [past-runs-on-machines](past-runs-on-machines.md): the scale model, and Spark and Daft on 17 machines.
+
 ## Bugs
 
 Each bug has an entry in [bugs/](bugs/README.md).
