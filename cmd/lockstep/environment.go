@@ -52,7 +52,7 @@ func loadEnvironment(path string, known []string) error {
 		return err
 	}
 	values := map[string]string{}
-	for n, line := range strings.Split(string(text), "\n") {
+	for n, line := range strings.Split(strings.TrimPrefix(string(text), "\ufeff"), "\n") {
 		line = strings.TrimPrefix(strings.TrimSpace(line), "export ")
 		if line == "" || strings.HasPrefix(line, "#") {
 			continue
@@ -61,7 +61,7 @@ func loadEnvironment(path string, known []string) error {
 		if !found || name == "" {
 			return fmt.Errorf("line %d of %s is not NAME=value", n+1, path)
 		}
-		value = unquote(value)
+		value = unquote(withoutComment(value))
 		if err := checkSpelling(name, known); err != nil {
 			return fmt.Errorf("line %d of %s: %w", n+1, path, err)
 		}
@@ -77,6 +77,16 @@ func loadEnvironment(path string, known []string) error {
 		}
 	}
 	return nil
+}
+
+// beforeComment matches a value up to a # that follows a space, outside quotes.
+var beforeComment = regexp.MustCompile(`^((?:"[^"]*"|'[^']*'|[^"'])*?)\s+#`)
+
+func withoutComment(value string) string {
+	if before := beforeComment.FindStringSubmatch(value); before != nil && (unquote(value) == value || unquote(before[1]) != before[1]) {
+		return before[1]
+	}
+	return value
 }
 
 // closedEarly matches a value whose first quote is around its first word alone, as in "a" = "b" or "a","b".

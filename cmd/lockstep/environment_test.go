@@ -60,6 +60,8 @@ func TestAValueLosesOnlyThePairOfQuotesAroundIt(t *testing.T) {
 	for written, want := range map[string]string{
 		`"a" = "b"`: `"a" = "b"`, `"a","b c"`: `"a","b c"`, `'a b' 'c'`: `'a b' 'c'`, `'f = 'PASS''`: `f = 'PASS'`, `"{"a": 1}"`: `{"a": 1}`, `""a" > 1"`: `"a" > 1`,
 		`"f = 'PASS'"`: `f = 'PASS'`, `f = 'PASS'`: `f = 'PASS'`, `'"a"'`: `"a"`, `"a" = 'b'`: `"a" = 'b'`, `"`: `"`, `''`: ``,
+		`8GiB  # it's enough`: `8GiB`, "\"a b\"\t# say \"hi\"": `a b`, `"key=" # "x"`: `key=`, ` # nothing`: ``, `a#b`: `a#b`,
+		`f = 'lot #1' # the first`: `f = 'lot #1'`, `"a # b"`: `a # b`, `"{"a": "lot #1"}"`: `{"a": "lot #1"}`,
 	} {
 		t.Setenv("LOCKSTEP_ARGS", "") // so that it is put back
 		os.Unsetenv("LOCKSTEP_ARGS")

@@ -1,6 +1,7 @@
 package table
 
 import (
+	"bytes"
 	"fmt"
 	"os"
 	"strings"
@@ -40,13 +41,29 @@ func readList(file string) (lines []string, _ error) {
 	if err != nil {
 		return nil, err
 	}
-	for line := range strings.Lines(string(list)) {
+	if bytes.IndexByte(list, 0) >= 0 {
+		return nil, fmt.Errorf("%s is not a list of files in UTF-8: if it is in UTF-16, save it again", file)
+	}
+	for line := range strings.Lines(strings.TrimPrefix(string(list), "\ufeff")) {
 		if strings.TrimSpace(line) != "" {
-			lines = append(lines, strings.TrimRight(line, "\r\n"))
+			lines = append(lines, withoutSpaces(strings.TrimRight(line, "\r\n")))
 		}
 	}
 	if len(lines) == 0 {
 		return nil, fmt.Errorf("%s lists no files", file)
 	}
 	return lines, nil
+}
+
+// withoutSpaces drops the spaces around each field of a line, except those that a local file really has in its name.
+func withoutSpaces(line string) string {
+	fields := strings.Split(line, "\t")
+	for i, field := range fields {
+		if fields[i] = strings.Trim(field, " "); i == 0 && fields[i] != field {
+			if _, err := os.Lstat(normal(field)); err == nil {
+				fields[i] = field
+			}
+		}
+	}
+	return strings.Join(fields, "\t")
 }
