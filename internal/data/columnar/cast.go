@@ -44,7 +44,31 @@ func (l *Leaf) StoresLike(other *Leaf) bool {
 	return l.Physical == other.Physical && l.Width == other.Width && l.Decimals() == other.Decimals()
 }
 
-// Cast appends src's slots to c, whose type Unite or Common made of src's and another. It stops
+// casts reports whether both are leaves, and t can be given own's values. Beyond what Unite
+// does, that is so where Delta and Iceberg let a file's type differ from its table's.
+func casts(t, own *node) bool {
+	if t.form() != Value || own.form() != Value {
+		return false
+	}
+	var to, from Leaf
+	_, _ = to.describe(&t.SchemaElement), from.describe(&own.SchemaElement) // their schemas have been checked
+	isBytes := func(l Leaf) bool { return l.Kind == String || l.Kind == Binary || l.Kind == UUID }
+	switch {
+	case t.holds(own):
+		return true
+	case isBytes(to):
+		return isBytes(from) && (to.Width == 0 || to.Width == from.Width)
+	case to.Kind == Timestamp:
+		return from.Kind == Timestamp || from.Kind == Date || from.Physical == format.Int96
+	case to.Kind == Decimal:
+		return from.wholeDigits() >= 0 && from.wholeDigits() <= to.wholeDigits() && from.Scale <= to.Scale
+	case to.Kind == Float:
+		return to.Width == 8 && from.Bits > 0 && from.Bits <= 32
+	}
+	return to.Kind == Time && from.Kind == Time
+}
+
+// Cast appends src's slots to c, whose type is declared, or was made of src's and another by Unite or Common. It stops
 // at a value that does not fit, such as a time too far from 1970 for c's finer unit, and returns its slot.
 func (c *Column) Cast(src *Column) (misfit int, ok bool) {
 	to, from := c.Leaf, src.Leaf
@@ -58,6 +82,13 @@ func (c *Column) Cast(src *Column) (misfit int, ok bool) {
 		switch {
 		case src.Null(slot):
 			clear(out)
+		case to.Kind == Float && from.Kind != Float:
+			binary.LittleEndian.PutUint64(out, math.Float64bits(float64(int64(readNumber(from, value).low))))
+		case to.Unit > 0 && from.Unit < to.Unit:
+			ticks, fits := to.ticksOf(from, value)
+			if !fits || !(int128{ticks >> 63, uint64(ticks)}).put(to, out) {
+				return slot, false
+			}
 		case to.Kind == Float:
 			binary.LittleEndian.PutUint64(out, math.Float64bits(float64(math.Float32frombits(binary.LittleEndian.Uint32(value)))))
 		case to.Width == 0:
@@ -76,6 +107,25 @@ func (c *Column) Cast(src *Column) (misfit int, ok bool) {
 		}
 	}
 	return 0, true
+}
+
+// ticksOf returns a date, an INT96 or a finer time in l's unit. It drops the finer digits, as Delta's and Iceberg's readers do.
+func (l *Leaf) ticksOf(from *Leaf, stored []byte) (ticks int64, fits bool) {
+	const nanosInDay, julianDayOf1970 = 86400e9, 2440588
+	var days int64
+	switch {
+	case from.Physical == format.Int96:
+		days, ticks = int64(int32(binary.LittleEndian.Uint32(stored[8:])))-julianDayOf1970, int64(binary.LittleEndian.Uint64(stored))/l.Unit
+	case from.Kind == Date:
+		days = int64(readNumber(from, stored).low)
+	default:
+		if ticks = int64(readNumber(from, stored).low); !from.IsInfinite(ticks) {
+			ticks /= l.Unit / from.Unit
+		}
+		return ticks, true
+	}
+	inDay := nanosInDay / l.Unit
+	return days*inDay + ticks, math.Abs(float64(days)*float64(inDay)+float64(ticks)) < math.MaxInt64
 }
 
 // An int128 holds any decimal of up to 38 digits, in two's complement.

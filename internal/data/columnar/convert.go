@@ -152,7 +152,7 @@ func holdsLeaf(t, own *node) bool {
 }
 
 func (v *Conversion) traceLeaf(t, own *node, levels []byte) error {
-	if t.form() != own.form() || t.rep != own.rep || t.def < own.def || !t.holds(own) {
+	if t.rep != own.rep || t.def < own.def || !casts(t, own) {
 		return fmt.Errorf("column %q is %v, not %v", v.file.Leaves[own.leaf].Name(), own, t)
 	}
 	if t.def == own.def {

@@ -31,6 +31,8 @@ type Type struct {
 	Children []Type
 	// Annotation is one of package format's logical types, or nil.
 	Annotation fmt.Stringer
+
+	element *format.SchemaElement
 }
 
 // Types returns the type of each field.
@@ -111,14 +113,14 @@ func (n *node) flatten(elements []format.SchemaElement) []format.SchemaElement {
 // logical returns the type of n, which is a list if n is repeated.
 func (n *node) logical(s *Schema) Type {
 	if n.is(format.Repeated) {
-		return Type{Name: n.Name, Form: List, Children: []Type{n.single(s)}}
+		return Type{Name: n.Name, Form: List, Children: []Type{n.single(s)}, element: &n.SchemaElement}
 	}
 	return n.single(s)
 }
 
 // single returns the type of one occurrence of n.
 func (n *node) single(s *Schema) Type {
-	t, members := Type{Name: n.Name, Nullable: n.is(format.Optional), Form: n.form(), Annotation: annotation(&n.SchemaElement)}, n.children
+	t, members := Type{Name: n.Name, Nullable: n.is(format.Optional), Form: n.form(), Annotation: annotation(&n.SchemaElement), element: &n.SchemaElement}, n.children
 	switch {
 	case t.Form == Value:
 		t.Leaf = &s.Leaves[n.leaf]

@@ -13,16 +13,25 @@ import (
 func Union(files []*File) (_ *columnar.Schema, conflicts []error, err error) {
 	var parts []columnar.TablePart
 	for _, f := range slices.CompactFunc(slices.Clone(files), (*File).isLike) {
-		parts = append(parts, f.tablePart())
+		parts = append(parts, f.tablePart(f.Schema))
 	}
 	return columnar.Unite(parts)
+}
+
+// Fit is Union for a table with a declared schema. Renamed has what that makes of each file's.
+func Fit(d *columnar.Declared, files []*File, renamed map[*columnar.Schema]*columnar.Schema) (_ *columnar.Schema, conflicts []error, err error) {
+	var parts []columnar.TablePart
+	for _, f := range slices.CompactFunc(slices.Clone(files), (*File).isLike) {
+		parts = append(parts, f.tablePart(renamed[f.Schema]))
+	}
+	return d.Fit(parts)
 }
 
 // isLike reports whether two files of a Series are the same to a table's schema.
 func (f *File) isLike(other *File) bool { return f.Schema == other.Schema && f.blanks == other.blanks }
 
-func (f *File) tablePart() columnar.TablePart {
-	return columnar.TablePart{Name: f.URL(), Schema: f.Schema, AllNull: f.AllNull, NoValues: f.NoValues}
+func (f *File) tablePart(own *columnar.Schema) columnar.TablePart {
+	return columnar.TablePart{Name: f.URL(), Schema: own, AllNull: f.AllNull, NoValues: f.NoValues}
 }
 
 // A View is a file as a part of a table, whose schema is the Union of the file's
@@ -39,7 +48,12 @@ type View struct {
 // fields of s one value in all rows, whatever the file holds: its bytes, or nil
 // for NULL.
 func (f *File) View(s *columnar.Schema, constants map[int][]byte) (*View, error) {
-	conversion, err := columnar.NewConversion(f.tablePart(), s, constants)
+	return f.ViewRenamed(f.Schema, s, constants)
+}
+
+// ViewRenamed is View for a file whose schema a columnar.Declared has renamed to own.
+func (f *File) ViewRenamed(own, s *columnar.Schema, constants map[int][]byte) (*View, error) {
+	conversion, err := columnar.NewConversion(f.tablePart(own), s, constants)
 	if err != nil {
 		return nil, err
 	}
