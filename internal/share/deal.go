@@ -12,6 +12,7 @@ import (
 	"lockstep"
 	"lockstep/internal/data/table"
 	"lockstep/internal/engine/op/scan"
+	"lockstep/internal/engine/plan"
 	"lockstep/internal/engine/split"
 	"lockstep/internal/proto/control"
 )
@@ -168,5 +169,6 @@ func (r run) slice(offsets *split.Offsets, rows split.Span) (part run) {
 		p.Span = split.Span{From: from, To: min(to, p.To)}
 		part.Pieces, from = append(part.Pieces, p), p.To
 	}
+	part.Pieces = plan.TrimDeletions(part.Pieces)
 	return part
 }

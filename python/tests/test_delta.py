@@ -4,13 +4,17 @@ import datetime
 import json
 import os
 import pathlib
+import struct
 import subprocess
 import sys
+import uuid
+import zlib
 
 import pyarrow as pa
 import pytest
 from deltalake import DeltaTable, Field, write_deltalake
 from deltalake.schema import ArrayType, PrimitiveType
+from pyroaring import BitMap
 
 import lockstep
 from lockstep import _delta, _storage
@@ -61,13 +65,32 @@ def test_columns_that_few_files_have_or_none(joins_as, refuses):
     refuses(table, "'tags' .* no file has it")
 
 
-def test_deletion_vectors_are_refused_once_a_file_has_one(joins_as, refuses):
-    write_deltalake("t", ROWS, configuration={"delta.enableDeletionVectors": "true"})
-    joins_as(DeltaTable("t"), ROWS)
+def delete_rows(add, rows):
+    """Gives a file a deletion vector, which is kept in the file that this returns."""
+    data = struct.pack("<IQI", 1681511377, 1, 0) + BitMap(rows).serialize()
+    path = pathlib.Path(f"t/deletion_vector_{uuid.uuid4()}.bin").absolute()
+    path.write_bytes(struct.pack(">BI", 1, len(data)) + data + struct.pack(">I", zlib.crc32(data)))
+    remove = {"path": add["path"], "dataChange": True, "deletionVector": add.get("deletionVector")}
+    where = {"storageType": "p", "pathOrInlineDv": path.as_uri(), "offset": 1}
+    add["deletionVector"] = where | {"sizeInBytes": len(data), "cardinality": len(rows)}
+    commit({"remove": remove}, {"add": add})
+    return path
+
+
+def test_deletion_vectors_are_applied_as_of_the_loaded_version(joins_as, refuses, keys):
+    rows = pa.table({"k": range(20), "site": ["a b/%41é"] * 20})
+    write_deltalake("t", rows, partition_by=["site"], configuration={"delta.enableDeletionVectors": "true"})
+    joins_as(DeltaTable("t"), rows)
     add = first_action("add")
-    vector = {"storageType": "u", "pathOrInlineDv": "ab^-aqEH.-t@S}K{vb[*k^", "offset": 1, "sizeInBytes": 36, "cardinality": 2}
-    remove = {"path": add["path"], "dataChange": True}
-    refuses(commit({"remove": remove}, {"add": add | {"deletionVector": vector}}), "deletion vectors")
+    for deleted in [0, 7, 8], [0, 7, 8, 19], range(20):
+        vector = delete_rows(add, deleted)
+        with pytest.raises(lockstep.Refused, match="parquet was changed"):
+            lockstep.join("t", keys, on="k", out="out", workers=2)
+        joins_as("t", rows.filter([k not in deleted for k in range(20)]))
+    gone = lockstep.join(DeltaTable("t", version=1), DeltaTable("t", version=2), on="k", how="anti", out="gone", workers=2)
+    assert gone.dataset().to_table()["k"].to_pylist() == [19]
+    vector.unlink()
+    refuses("t", "cannot read the deletion vectors")
 
 
 def test_column_mapping_is_refused(refuses):

@@ -117,14 +117,31 @@ def test_a_name_that_passed_to_another_column(joins_as, refuses, table, change):
         refuses(table, "'depth' .* has been (renamed|dropped)")
 
 
-@pytest.mark.parametrize("content", [DataFileContent.POSITION_DELETES, DataFileContent.EQUALITY_DELETES])
-def test_delete_files_are_refused(refuses, empty, monkeypatch, content):
-    empty.append(ROWS)
-    pq.write_table(pa.table({"file_path": empty.inspect.files()["file_path"], "pos": [0]}), "deletes.parquet")
-    with monkeypatch.context() as patch:  # pyiceberg reads manifests of delete files, but writes none
+def delete_rows(table, path, files, rows, content=DataFileContent.POSITION_DELETES):
+    pq.write_table(pa.table({"file_path": files, "pos": rows}), path)
+    with pytest.MonkeyPatch.context() as patch:  # pyiceberg reads manifests of delete files, but writes none
         patch.setattr(ManifestWriterV2, "content", lambda _: ManifestContent.DELETES)
-        append_file(empty, "deletes.parquet", content=content, partition=Record(), file_size_in_bytes=1, equality_ids=[2])
-    refuses(empty, "delete")
+        append_file(table, path, content=content, partition=Record(), file_size_in_bytes=1, equality_ids=[2])
+
+
+def test_position_deletes_are_applied(joins_as, refuses, table):
+    (first,) = table.inspect.files()["file_path"].to_pylist()
+    table.append(ROWS.set_column(1, "k", pa.array(range(4, 8))))
+    (second,) = set(table.inspect.files()["file_path"].to_pylist()) - {first}
+    delete_rows(table, "a.parquet", [first, second, "compacted.parquet"], [0, 3, 1])
+    delete_rows(table, "b.parquet", [first, first], [2, 0])
+    assert sorted(table.scan().to_arrow()["k"].to_pylist()) == [1, 3, 4, 5, 6]
+    joins_as(table, table.scan().to_arrow())
+    delete_rows(table, "c.parquet", [first], [4])
+    refuses(table, "names the row 4")
+    os.remove("c.parquet")
+    refuses(table, "cannot read the delete file")
+
+
+def test_equality_deletes_are_refused(refuses, empty):
+    empty.append(ROWS)
+    delete_rows(empty, "deletes.parquet", empty.inspect.files()["file_path"], [0], DataFileContent.EQUALITY_DELETES)
+    refuses(empty, "equality deletes.*rewrite_data_files")
 
 
 def test_a_scan_is_refused_and_its_filter_can_be_given_apart(table, keys, refuses):

@@ -57,11 +57,12 @@ type File struct {
 	// Footprint is the memory that f would hold unpacked, which leaves room for reading it. While it was opened, its footer's FooterBytes were held too.
 	Footprint, FooterBytes int64
 
-	extents records
-	blanks  unique.Handle[string] // says which leaves have no values, and how that is known
-	held    []response            // see Hold
-	store   store.Store
-	object  store.Object
+	extents   records
+	blanks    unique.Handle[string] // says which leaves have no values, and how that is known
+	held      []response            // see Hold
+	shortened *shortened            // see Without
+	store     store.Store
+	object    store.Object
 }
 
 // Group describes a row group.
@@ -72,7 +73,8 @@ type Group struct {
 	Bytes       int64 // in the file
 	Size        int64 // in batches: an estimate, which can be low for strings in a dictionary
 
-	chunks records
+	chunks  records
+	deleted int64 // the rows that it stores beside Rows
 }
 
 // chunk is one column of a row group.

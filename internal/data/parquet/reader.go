@@ -78,7 +78,8 @@ type Reader struct {
 	longRow   rowSize
 	part      *part
 	ahead     future[*part]
-	slab      *slab // in place of columns, once their pages have proved too large
+	slab      *slab  // in place of columns, once their pages have proved too large
+	sieve     *sieve // nil unless the file has deleted rows
 	err       error
 }
 
@@ -88,6 +89,9 @@ func (f *File) Read(ctx context.Context, from, to int64, o ReadOptions) *Reader 
 }
 
 func (f *File) read(ctx context.Context, from, to int64, leaves []int, o ReadOptions) *Reader {
+	if f.shortened != nil && 0 <= from && from < to && to <= f.Rows {
+		return f.readShortened(ctx, from, to, leaves, o)
+	}
 	r := &Reader{options: o.withDefaults(), row: from}
 	r.fetcher = &fetcher{file: f, to: to, window: int64(cmp.Or(o.Window, 16<<20)), waste: int64(cmp.Or(o.Waste, cheapFetch)), leaves: leaves, exact: o.exact}
 	r.fetcher.least = leastWindow(len(leaves), o.room(len(leaves)))
@@ -130,6 +134,17 @@ func (r *Reader) makeColumns(wholePages bool) {
 // Next replaces b's rows with the next ones, or returns io.EOF. Where batches
 // end depends only on the file, the range and the options.
 func (r *Reader) Next(b *columnar.Batch) error {
+	for {
+		if err := r.nextStored(b); err != nil || r.sieve == nil {
+			return err
+		}
+		if r.sieve.sift(b); b.Rows() > 0 {
+			return nil
+		}
+	}
+}
+
+func (r *Reader) nextStored(b *columnar.Batch) error {
 	b.Reset()
 	for i := range r.columns {
 		r.columns[i].dictionary.reclaim()

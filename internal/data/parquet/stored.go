@@ -17,7 +17,7 @@ var copiedWriters = []string{"lockstep version", "parquet-cpp-arrow version", "D
 
 // MayCopy reports whether the footer leaves it open that a Writer with some codec copies a chunk of a row group.
 func (v *View) MayCopy(g *Group, codec Codec) bool {
-	if g.Rows > maxGroupRows || !slices.ContainsFunc(copiedWriters, func(name string) bool { return strings.HasPrefix(v.File.Writer, name) }) {
+	if g.deleted > 0 || g.Rows > maxGroupRows || !slices.ContainsFunc(copiedWriters, func(name string) bool { return strings.HasPrefix(v.File.Writer, name) }) {
 		return false
 	}
 	for leaf := range v.Schema.Leaves {
@@ -71,7 +71,7 @@ func (r *ViewReader) Stored() *Stored {
 	// Even if the reader has to start again, it decodes the very bytes that are copied.
 	holder := *r.source
 	holder.held, r.kept, p.held = p.blocks, *p, true
-	r.stored.file, r.file.fetcher.file = &holder, &holder
+	r.stored.file, r.file.fetcher.file = &holder, holder.whole()
 	return r.stored
 }
 

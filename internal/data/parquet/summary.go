@@ -23,7 +23,11 @@ type ChunkSummary struct {
 }
 
 // Summary returns the summary of a leaf.
-func (g Group) Summary(leaf int) ChunkSummary { return g.chunk(leaf).summary }
+func (g Group) Summary(leaf int) ChunkSummary {
+	s := g.chunk(leaf).summary
+	s.Size, s.Encoded = g.ofLeft(s.Size), g.ofLeft(s.Encoded)
+	return s
+}
 
 // Apart reports whether the statistics show all values of one chunk to be below those of the other.
 func (c ChunkSummary) Apart(other ChunkSummary) bool {

@@ -82,7 +82,7 @@ func (l *Listing) inspect(ctx context.Context, listed []File) (*Table, error) {
 		return nil, noFiles(l.Source.String())
 	}
 
-	if err := cmp.Or(checkDistinct(files), checkFiles(files, footers), committed.check(files, footers)); err != nil {
+	if err := cmp.Or(checkDistinct(files), checkFiles(files, footers), committed.check(files, footers), l.setDeleted(files, footers)); err != nil {
 		return nil, err
 	}
 	contradicted := leaveStoredPartitions(files, footers)
@@ -118,7 +118,7 @@ func (l *Listing) inspect(ctx context.Context, listed []File) (*Table, error) {
 
 	t.Files = make([]DataFile, 0, len(files))
 	for i, f := range files {
-		t.add(DataFile{f, footers[i].Groups, footers[i]})
+		t.add(DataFile{f, footers[i].Without(f.Deleted).Groups, footers[i]})
 		opener.footers[f.URL] = &footer{file: footers[i]}
 	}
 	for _, p := range l.above {
@@ -190,7 +190,7 @@ func (t *Table) eachView(ctx context.Context, do func(*DataFile, *parquet.View))
 				return err
 			}
 		}
-		do(f, v)
+		do(f, v.Without(f.Deleted))
 	}
 	return ctx.Err()
 }

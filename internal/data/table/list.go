@@ -23,6 +23,7 @@ import (
 	"github.com/bmatcuk/doublestar/v4"
 	"golang.org/x/sync/errgroup"
 
+	"lockstep/internal/data/parquet"
 	"lockstep/store"
 )
 
@@ -35,7 +36,7 @@ type Source struct {
 	// URL is a directory, one file, an s3:// prefix or a glob.
 	URL string
 	// List takes the place of URL. Each line is a URL, and then a tab and
-	// name=value for each partition column. The first may be that of columnsMark.
+	// name=value for each partition column, and perhaps deletedMark. The first may be that of columnsMark.
 	List []string
 }
 
@@ -56,6 +57,8 @@ type File struct {
 	Partition []PartitionValue `json:"partition,omitempty"`
 	// Section, if not nil, is where the file is. Its URL is then only its name.
 	Section *Section `json:"section,omitempty"`
+	// Deleted are the rows that its line in a list takes away. Inspect sets it.
+	Deleted *parquet.Deletions `json:"deleted,omitempty"`
 	// LargeFooter says that a worker has no room for many such footers, so none is read ahead or kept for long.
 	LargeFooter bool `json:"large_footer,omitempty"`
 
@@ -92,6 +95,7 @@ type Listing struct {
 	Skipped []Skipped
 
 	declared declaration
+	deleted  map[string]string // by URL: see deletedMark
 	// above are the name=value directories that the root ends in. They are not yet in Files.
 	above  []PartitionValue
 	isGlob bool
@@ -125,6 +129,7 @@ func (f *Finder) List(ctx context.Context, source Source) (*Listing, error) {
 	if err != nil {
 		return nil, err
 	}
+	lines, deleted := cutDeleted(lines)
 	if err := f.listSharedDirectories(ctx, lines); err != nil {
 		return nil, err
 	}
@@ -140,13 +145,13 @@ func (f *Finder) List(ctx context.Context, source Source) (*Listing, error) {
 	if err := lookups.Wait(); err != nil {
 		return nil, err
 	}
-	l := &Listing{Source: source, declared: declared}
+	l := &Listing{Source: source, declared: declared, deleted: deleted}
 	for _, part := range parts {
 		l.Files, l.Skipped = append(l.Files, part.Files...), append(l.Skipped, part.Skipped...)
 		l.searches, l.marked = append(l.searches, part.searches...), append(l.marked, part.marked...)
 	}
 	slices.SortFunc(l.Files, func(a, b File) int { return cmp.Compare(a.URL, b.URL) })
-	return l, nil
+	return l, l.checkDeleted()
 }
 
 // addPartitions is for files that were picked out of a table, whose partitions

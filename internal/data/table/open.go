@@ -58,7 +58,7 @@ type footer struct {
 
 // Open reads a file's footer, unless it has lately. The view's rows are in the
 // table's schema: a column that the file lacks is NULL, integers are widened, and
-// partition columns are constant. ReadOptions.Fields chooses among the table's columns.
+// partition columns are constant. Deleted rows are not there. ReadOptions.Fields chooses among the table's columns.
 func (o *Opener) Open(ctx context.Context, f File) (*parquet.View, error) {
 	footer, err := o.footer(ctx, f)
 	if err != nil {
@@ -233,8 +233,11 @@ func (o *Opener) view(footer *parquet.File, f File) (*parquet.View, error) {
 		constants[field], _ = p.encodeAs(&schema.Leaves[schema.Fields[field].First]) // Inspect has seen that it fits
 	}
 	v, err := footer.View(schema, constants)
-	if err != nil || o.readsAll() {
-		return v, err
+	if err != nil {
+		return nil, err
+	}
+	if v = v.Without(f.Deleted); o.readsAll() {
+		return v, nil
 	}
 	return v.Select(o.chosen...).Members(o.Members), nil
 }

@@ -124,6 +124,16 @@ type Piece struct {
 	Offset, Bytes int64 `json:",omitempty"`
 }
 
+// TrimDeletions leaves each of some pieces only the deletions of its own row groups, so that those of a large file are not
+// sent with every part of it. The pieces may be cut further, but must not grow.
+func TrimDeletions(pieces []Piece) []Piece {
+	for i := range pieces {
+		p := &pieces[i]
+		p.Deleted = p.Deleted.For(p.From-p.Base, p.To-p.Base)
+	}
+	return pieces
+}
+
 // Stored says where the rows of one pass, or the match flags, of some buckets are.
 type Stored struct {
 	Set     SetID

@@ -55,7 +55,9 @@ func (s *scanner) withFile(ctx context.Context, from store.Store, o store.Object
 // rowGroups visits the row groups that begin between two offsets.
 func (s *scanner) rowGroups(from, to int64, visit func(rowGroup) error) error {
 	var chosen []rowGroup
+	var rows int64
 	for i, g := range s.Groups {
+		g.first, rows = rows, rows+g.Rows
 		start, end := g.extent()
 		switch {
 		case g.Rows == 0:

@@ -33,6 +33,8 @@ type rowGroup struct {
 		Chunk     chunk  `thrift:"3,required"`
 	} `thrift:"1,required"`
 	Rows int64 `thrift:"3,required"`
+
+	first int64 // its first row in the file, as rowGroups counts it
 }
 
 // A chunk is one leaf's pages in one row group.

@@ -33,12 +33,16 @@ func (in *input) scan(ctx context.Context, s *scanner, p piece, use func([]entry
 	}
 	err = s.withFile(ctx, opened, p.Object, func() error {
 		bindings := bind(in.Columns, s.fields)
+		deleted, err := s.deletedBitmap(p.Deleted)
+		if err != nil {
+			return err
+		}
 		return s.rowGroups(p.From, p.To, func(g rowGroup) error {
 			arrays, err := s.zeroed(4+in.filter.words, g)
 			if err != nil {
 				return err
 			}
-			sums := rowSums{arrays[0], [2][]uint64(arrays[1:3]), arrays[3], arrays[4:]}
+			sums := rowSums{arrays[0], [2][]uint64(arrays[1:3]), arrays[3], arrays[4:], deletedRows{deleted, g.first}}
 			for i, l := range s.leaves {
 				var into []accumulator
 				for _, b := range bindings[i] {
@@ -75,6 +79,7 @@ type rowSums struct {
 	key       [2][]uint64
 	coalesced []uint64
 	places    [][]uint64 // the filter's words
+	deleted   deletedRows
 }
 
 // rulers returns the filter's accumulator for a leaf that is stored as type t, if it reads that column.
@@ -110,7 +115,7 @@ func (in *input) accumulators(sums rowSums, b binding, t valueType) []accumulato
 func (in *input) entries(buffer *[]entry, sums rowSums, from, to int) (_ []entry, all digest) {
 	entries := resize(buffer, to-from)[:0]
 	for i := from; i < to; i++ {
-		if in.filter.root(sums.places, i) != isTrue {
+		if sums.deleted.has(i) || in.filter.root(sums.places, i) != isTrue {
 			continue
 		}
 		hash := in.rowHash(sums.contents[i])

@@ -188,13 +188,17 @@ func (s *stores) checkAncestors(ctx context.Context, directory string) error {
 func (s *stores) locateList(ctx context.Context, lines []string, isDeclared bool) ([]inputFile, error) {
 	found := make([][]inputFile, len(lines))
 	err := each(ctx, len(lines), requestsAtOnce, func(ctx context.Context, _ *scanner, i int) (err error) {
-		fields := strings.Split(lines[i], "\t")
+		line, deleted, hasDeleted := strings.Cut(lines[i], deletedField)
+		fields := strings.Split(line, "\t")
 		partition := parsePartition(fields[1:])
 		if len(partition) != len(fields)-1 {
-			return fmt.Errorf("the line %q has something other than name=value after a tab", lines[i])
+			return fmt.Errorf("the line %q has something other than name=value after a tab", line)
 		}
 		found[i], err = s.locate(ctx, fields[0])
 		for j, f := range found[i] {
+			if found[i][j].Deleted = deleted; hasDeleted && (deleted == "" || f.below != "") {
+				return fmt.Errorf("the line of %s must name one file, and have a bitmap of its deleted rows", fields[0])
+			}
 			if !isDeclared {
 				f.Partition = slices.Concat(f.partitionAbove(), f.Partition)
 			}

@@ -37,6 +37,7 @@ type inputFile struct {
 	Store     string           `json:"store"`
 	Object    store.Object     `json:"object"`
 	Partition []partitionValue `json:"partition,omitempty"`
+	Deleted   string           `json:"deleted,omitempty"` // as a list has it
 
 	url     string
 	below   string // its path below what was listed; empty if it is that itself

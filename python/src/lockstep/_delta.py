@@ -7,7 +7,7 @@ import pyarrow as pa
 from deltalake import DeltaTable
 from deltalake.exceptions import DeltaError
 
-from lockstep import _storage
+from lockstep import _deleted, _storage, _urls
 from lockstep._errors import Refused, unreadable
 from lockstep._snapshot import Snapshot, read_files
 
@@ -48,15 +48,13 @@ def snapshot(table: DeltaTable) -> Snapshot:
     name = f"the Delta table {root.removeprefix('file://')}"
     _check_protocol(table, name)
     actions = pa.table(table.get_add_actions())
-    if "deletionVectors" in (table.protocol().reader_features or []) and _has_deletion_vectors(actions):
-        raise Refused(
-            f"{name} has deletion vectors, so its files hold deleted rows: purge them with REORG TABLE ... APPLY (PURGE)"
-        )
     paths = [unquote(path) for path in actions["path"].to_pylist()]
     # A shallow clone names the files of another table.
     urls = [path if "://" in path or path.startswith("/") else f"{root}/{path}" for path in paths]
     values = actions["partition"].to_pylist() if table.metadata().partition_columns else [{}] * len(urls)
-    return Snapshot(name, pa.schema(table.schema().to_arrow()), read_files(list(zip(urls, values, strict=True))))
+    files = read_files(list(zip(urls, values, strict=True)))
+    deleted = _deletion_vectors(table, name, actions, {file.url for file in files})
+    return Snapshot(name, pa.schema(table.schema().to_arrow()), files, deleted)
 
 
 def _check_protocol(table: DeltaTable, name: str) -> None:
@@ -68,6 +66,25 @@ def _check_protocol(table: DeltaTable, name: str) -> None:
         raise Refused(f"{name} uses column mapping, so its files do not have its columns' names: copy it to a table without")
 
 
-def _has_deletion_vectors(actions: pa.Table) -> bool:
-    """An older deltalake does not say which files have one, so any may."""
-    return "deletion_vector" not in actions.column_names or actions["deletion_vector"].null_count < len(actions)
+def _deletion_vectors(table: DeltaTable, name: str, actions: pa.Table, urls: set[str]) -> dict[str, str]:
+    """Returns a Snapshot's deleted."""
+    # An older deltalake does not say which files have one, so any may.
+    if "deletion_vector" in actions.column_names:
+        may_have = actions["deletion_vector"].null_count < len(actions)
+    else:
+        may_have = "deletionVectors" in (table.protocol().reader_features or [])
+    if not may_have:
+        return {}
+    if not hasattr(table, "deletion_vectors"):
+        raise Refused(f"{name} may have deletion vectors, which this version of deltalake cannot give: upgrade it")
+    try:
+        deleted = {
+            _urls.url(unquote(url.as_py())): _deleted.all_but(kept.values)
+            for batch in pa.RecordBatchReader.from_stream(table.deletion_vectors())
+            for url, kept in zip(batch["filepath"], batch["selection_vector"], strict=True)
+        }
+    except (OSError, DeltaError, pa.ArrowException) as error:
+        raise unreadable(f"cannot read the deletion vectors of {name}", error) from error
+    if strays := deleted.keys() - urls:
+        raise Refused(f"{name} has a deletion vector for {min(strays)}, which is not how its log names any file")
+    return deleted

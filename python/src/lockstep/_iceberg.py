@@ -1,37 +1,60 @@
 """The live files of an Iceberg table's current snapshot."""
 
 import pyarrow as pa
-from pyiceberg.io.pyarrow import pyarrow_to_schema
-from pyiceberg.manifest import DataFile, FileFormat
+from pyiceberg.io.pyarrow import _read_deletes, pyarrow_to_schema
+from pyiceberg.manifest import DataFile, DataFileContent, FileFormat
 from pyiceberg.schema import index_name_by_id
-from pyiceberg.table import Table
+from pyiceberg.table import FileScanTask, Table
 from pyiceberg.transforms import IdentityTransform
+from pyiceberg.utils.concurrent import ExecutorFactory
 
+from lockstep import _deleted, _urls
 from lockstep._errors import Refused, unreadable
 from lockstep._snapshot import REWRITE, File, Snapshot, read_files
+
+COMPACT = "compact it with rewrite_data_files"
 
 
 def snapshot(table: Table) -> Snapshot:
     name = "the Iceberg table " + ".".join(table.name())
     try:
         tasks = list(table.scan().plan_files())
-    except (ValueError, NotImplementedError) as error:  # as for equality deletes
-        raise Refused(f"the files of {name} cannot be listed: {error}") from error
+    except (ValueError, NotImplementedError) as error:
+        advice = f": {COMPACT}" if "equality deletes" in str(error) else ""
+        raise Refused(f"the files of {name} cannot be listed: {error}{advice}") from error
     except OSError as error:
         raise unreadable(f"the files of {name} cannot be listed", error) from error
     for task in tasks:
-        if task.delete_files:
-            raise Refused(
-                f"{name} has delete files, so {task.file.file_path} may hold deleted rows: compact it with rewrite_data_files"
-            )
         if task.file.file_format != FileFormat.PARQUET:
             raise Refused(f"{task.file.file_path} of {name} is not a Parquet file")
     schema = table.schema().as_arrow()
     files = read_files([(_url(task.file), _partition(table, schema, task.file)) for task in tasks])
-    result = Snapshot(name, schema, files)
+    result = Snapshot(name, schema, files, _position_deletes(table, name, tasks))
     for file in result.layouts():
         _check_field_ids(table, name, file)
     return result
+
+
+def _position_deletes(table: Table, name: str, tasks: list[FileScanTask]) -> dict[str, str]:
+    """Returns a Snapshot's deleted. A delete file may name files that it does not apply to."""
+    applies_to: dict[DataFile, dict[str, DataFile]] = {}
+    for task in tasks:
+        for deletes in task.delete_files:
+            if deletes.content != DataFileContent.POSITION_DELETES:
+                raise Refused(f"{name} has equality deletes: {COMPACT}")
+            applies_to.setdefault(deletes, {})[task.file.file_path] = task.file
+
+    def read(deletes: DataFile) -> dict[str, pa.ChunkedArray]:
+        try:
+            return _read_deletes(table.io, deletes)
+        except (OSError, ValueError, LookupError) as error:
+            raise unreadable(f"cannot read the delete file {deletes.file_path} of {name}", error) from error
+
+    positions: dict[DataFile, list[pa.ChunkedArray]] = {}
+    for files, found in zip(applies_to.values(), ExecutorFactory.get_or_create().map(read, applies_to), strict=True):
+        for path in found.keys() & files.keys():
+            positions.setdefault(files[path], []).append(found[path])
+    return {_urls.url(_url(file)): _deleted.at(lists, file.record_count, file.file_path) for file, lists in positions.items()}
 
 
 def _url(file: DataFile) -> str:

@@ -5,7 +5,7 @@ elsewhere. This module declares what the files cannot show, and refuses a table 
 """
 
 from collections.abc import Callable, Mapping, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from urllib.parse import quote
 
 import pyarrow as pa
@@ -54,6 +54,7 @@ class Snapshot:
     name: str  # for messages
     schema: pa.Schema
     files: Sequence[File]
+    deleted: Mapping[str, str] = field(default_factory=dict)  # by URL, the last field of a line: see _deleted
 
     def lines(self, partition_overrules: Callable[[str], bool] = lambda column: False) -> list[str]:
         """partition_overrules picks the columns for which the owner goes by the partition, whatever a file stores."""
@@ -132,6 +133,8 @@ class Snapshot:
                 raise Refused(f"the partition value of {file.url} is the text {NULL}, which a list of files takes for NULL")
             text = NULL if value is None else str(value).lower() if isinstance(value, bool) else str(value)
             fields.append(f"{quote(name, safe='')}={quote(text, safe='')}")
+        if file.url in self.deleted:
+            fields.append(self.deleted[file.url])
         return "\t".join(fields)
 
 

@@ -224,10 +224,12 @@ func (f *Fetcher) fetch(run []*Input) {
 	} else if err == nil {
 		wanted, want := context.WithCancel(first.ctx)
 		defer want()
+		file := first.File
 		for _, in := range run {
+			file.Deleted = file.Deleted.And(in.Deleted)
 			defer context.AfterFunc(in.wanted, want)()
 		}
-		err = first.table.LoadEach(first.ctx, first.File, edges, wanted.Done(), func(view *parquet.View) { give(view, nil) })
+		err = first.table.LoadEach(first.ctx, file, edges, wanted.Done(), func(view *parquet.View) { give(view, nil) })
 	}
 	for len(run) > 0 {
 		give(nil, err)

@@ -48,7 +48,7 @@ func (c *catalog) fetches(file plan.Piece, rows split.Span, waste int64) (pieces
 		if bytes := c.Ends[i] - c.Starts[i]; float64(bytes)*(1-float64(piece.Rows())/float64(group.Rows())) <= float64(waste) {
 			piece.Offset, piece.Bytes = c.Starts[i], max(bytes, 0)
 		}
-		if n := len(pieces) - 1; n >= 0 && piece.Bytes > 0 && pieces[n].Bytes > 0 {
+		if n := len(pieces) - 1; n >= 0 && piece.Bytes > 0 && pieces[n].Bytes > 0 && pieces[n].Offset+pieces[n].Bytes == piece.Offset {
 			pieces[n].To, pieces[n].Bytes = piece.To, pieces[n].Bytes+piece.Bytes
 		} else {
 			pieces = append(pieces, piece)

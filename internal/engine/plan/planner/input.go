@@ -28,7 +28,7 @@ func List(ctx context.Context, sources []table.Source) ([]lockstep.Input, any, e
 			}
 			listed[i] = listing
 			for _, f := range listing.Files {
-				files[i] = append(files[i], lockstep.Input{Name: f.URL, Version: f.Version})
+				files[i] = append(files[i], lockstep.Input{Name: f.URL, Version: listing.VersionOf(f)})
 			}
 			return nil
 		})

@@ -110,7 +110,7 @@ func (p *step) addPieces(task *plan.Task, shares []plan.Share) {
 				m, side := &share.Morsels[at][i], skew.Side(task.Query.Stages[work.Stage].Source.Scan.Table)
 				order := p.Sides[side].Order
 				if order != nil && work.Action != plan.Scanning {
-					m.Pieces = order.pieces(&p.tables[side].Catalog, m.Span)
+					m.Pieces = plan.TrimDeletions(order.pieces(&p.tables[side].Catalog, m.Span))
 					continue
 				}
 				m.Span = order.rows(m.Span)[0] // A wave has only one run. Its files are named by the table's own numbers.
@@ -118,6 +118,7 @@ func (p *step) addPieces(task *plan.Task, shares []plan.Share) {
 				if p.tables[side].prefetches() && (work.Action == plan.Filling || work.Action == plan.Scanning) {
 					m.Pieces = p.Sides[side].fetches(m.Pieces, cmp.Or(work.Again, &task.Sizes), work.Action == plan.Scanning)
 				}
+				m.Pieces = plan.TrimDeletions(m.Pieces)
 			}
 		}
 	}

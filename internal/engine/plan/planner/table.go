@@ -91,6 +91,7 @@ func (t *Table) list() {
 			c.Files[len(c.Files)-1].To, c.Ends = rows, append(c.Ends, g.End)
 		}
 	}
+	c.Files = plan.TrimDeletions(c.Files)
 	t.Catalog = c
 }
 
