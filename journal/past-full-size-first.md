@@ -1,11 +1,11 @@
 # The main job at full size, before the lookup plan
 
-This is the first version's record. [full-size.md](full-size.md) has the present one's.
+This is the first version's record. [full-size.md](past-full-size.md) has the present one's.
 
 6,000,000,000 x 900,000,000 rows on 1,000 workers behind NAT, on 64 test machines of 8 cores: 316 GB in, 5.4 billion
 rows and 316 GB out, **committed in 112 to 124 seconds** and verified. That is under the five minutes allowed and
 **misses the link budget**. The reports are in [full-size.json](../bench/results/full-size.json), the commands in
-[machines.md](machines.md), and the way here in [the journal](../journal/full-size.md). None of this ran on AWS.
+[machines.md](../docs/machines.md), and the way here in [the journal](full-size.md). None of this ran on AWS.
 
 ## The runs
 
@@ -55,7 +55,7 @@ being read, slows when the shuffle's small frames take over, and ends with most 
 Exchange through the store was only 1.1 times slower, where the aim was twice. It moved twice the bytes between machines, and made
 501,000 requests against 144,000. But it moves them in large pieces, which this network likes, and it needs no full mesh. This store answers
 in milliseconds and never throttles; S3 itself was not measured. The rival has since been
-[made fairer](../journal/exchange-through-the-store.md), so even this ratio flatters the direct exchange.
+[made fairer](exchange-through-the-store.md), so even this ratio flatters the direct exchange.
 
 ## The same share on fewer machines
 

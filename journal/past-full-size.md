@@ -1,11 +1,11 @@
 # The main job at full size
 
-These runs are from before the join was redesigned. [The scale model](../journal/past-runs-on-machines.md#what-it-showed) has later ones.
+These runs are from before the join was redesigned. [The scale model](past-runs-on-machines.md#what-it-showed) has later ones.
 
 6,000,000,000 x 900,000,000 rows on 1,000 workers behind NAT, on 64 test machines of 8 cores: 316 GB in, 5.4 billion rows and 344 GB out,
 **committed in 89 seconds** by the median of 3 runs, and verified. That misses the aim of a minute. Every run is in
-[machines.json](../bench/results/machines.json), the command in [machines.md](machines.md), and the way here in
-[the journal](../journal/full-size-again.md). None of this ran on AWS.
+[machines.json](../bench/results/machines.json), the command in [machines.md](../docs/machines.md), and the way here in
+[the journal](full-size-again.md). None of this ran on AWS.
 
 ![Where the time goes](time.svg)
 
@@ -33,7 +33,7 @@ In this order, on the same machines and tables. Plain TCP is what `bench/tcpprob
 | The model makes it at most 1.3 times as long | 1.03, in one run | Met |
 | Deaths and a slow worker add at most a quarter, or 10 s | -3.7 s, -4%, in one run | Met |
 
-**The ratio flatters us.** On an earlier set of machines, whose network was about half as fast again, the first version took [112 to 124 s](full-size-before.md). On this
+**The ratio flatters us.** On an earlier set of machines, whose network was about half as fast again, the first version took [112 to 124 s](past-full-size-first.md). On this
 one it needed over a minute for its first round alone, and replaced workers that we had not harmed. Against its earlier figure we are at 0.78.
 
 **How this differs from production.** Workers have 3 GiB, not 8, and under half a core, not 4.6. The store, SeaweedFS, keeps one unsynced copy and runs on the same
@@ -54,14 +54,14 @@ The aim was 1.3 at 250, and is **missed**. Four workers and the store's side of 
 The slowest machine's rate halves from the first row to the last, so these runs cannot tell how much of the growth is ours.
 
 **A projection, not a measurement.** Each fourfold step added about 5 s, which gives **28 s for 1,000 functions** on a store like this one. One prefix of S3 would add up to 8 s, going by
-[64 workers under its limit](../journal/share-cache.md). If instead the growth is all the test machines', it is 12 s and that, so about 20 s.
+[64 workers under its limit](share-cache.md). If instead the growth is all the test machines', it is 12 s and that, so about 20 s.
 
 | At list prices, for 20 to 36 s | Lambda | S3's requests | Together |
 |---|--:|--:|--:|
 | Workers of 8 GiB | $2.70 to 4.80 | $0.11 | $2.80 to 4.90 |
-| Workers of 2 GiB, which were [as fast on one machine](production.md) | $0.67 to 1.20 | $0.11 | $0.80 to 1.30 |
+| Workers of 2 GiB, which were [as fast on one machine](../docs/production.md) | $0.67 to 1.20 | $0.11 | $0.80 to 1.30 |
 
-[Data transfer](lambda.md#what-data-transfer-may-add) may add more than either.
+[Data transfer](../docs/lambda.md#what-data-transfer-may-add) may add more than either.
 
 ## Faults of whole machines
 
@@ -75,4 +75,4 @@ judged each from all machines' events and the output; the store's requests were 
 | Left, by shuffle | A machine of workers paused for 15 s, then the coordinator's for 12 s | 64 | 4 | 0 | yes |
 | Right, by lookup | Power loss on a machine of workers, then on the coordinator's; the same command run again | 54 | 4 | 0 | yes |
 
-The store's own machine was not harmed. [The first version's runs](full-size-before.md#faults-of-whole-machines) did that too.
+The store's own machine was not harmed. [The first version's runs](past-full-size-first.md#faults-of-whole-machines) did that too.
