@@ -209,7 +209,7 @@ lambda-lint:
 	build/cfn-lint/bin/pip install -q cfn-lint
 	build/cfn-lint/bin/cfn-lint deploy/lambda/template.yaml
 
-# The figures of docs/nat.md.
+# The figures of journal/details-nat.md.
 .PHONY: nat-table
 nat-table:
 	cd test && go run ./links/measure table
@@ -227,7 +227,7 @@ simulate:
 kinds: $(VENV)/pytest
 	cd test && $(GO_TEST) ./endtoend -run TestKindsOfJoin -every-kind -seeds 4 $(FLAGS)
 
-# Tables that are hard on a worker's memory, by both plans: see docs/join.md.
+# Tables that are hard on a worker's memory, by both plans: see journal/details-join.md.
 .PHONY: memory
 memory:
 	cd test && $(GO_TEST) ./endtoend -run TestNoWorkerIsKilledForItsMemory -parallel 2 -all-shapes

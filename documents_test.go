@@ -17,7 +17,7 @@ func TestRelativeLinksLeadSomewhere(t *testing.T) {
 	top, _ := filepath.Glob("*.md")
 	below, _ := filepath.Glob("*/*.md")
 	bugs, _ := filepath.Glob("journal/bugs/*.md")
-	for _, document := range slices.Concat(top, below, bugs) {
+	for _, document := range slices.Concat(top, below, bugs, []string{"test/promises/README.md"}) {
 		for _, match := range link.FindAllSubmatch(read(t, document), -1) {
 			target, anchor := document, string(match[2])
 			if len(match[1]) > 0 {
@@ -42,7 +42,7 @@ func anchors(document []byte) map[string]bool {
 }
 
 func TestThePromisesAreAllThereAndNameTestsThatExist(t *testing.T) {
-	const promised, name = 99, `(?:Test|Fuzz|test_)\w+`
+	const promised, name = 103, `(?:Test|Fuzz|test_)\w+`
 	tests, declaration := map[string]bool{}, regexp.MustCompile(`(?m)^(?:func|def) (`+name+`)\(`)
 	err := filepath.WalkDir(".", func(path string, entry fs.DirEntry, err error) error {
 		switch {
@@ -67,7 +67,7 @@ func TestThePromisesAreAllThereAndNameTestsThatExist(t *testing.T) {
 		}
 	}
 	for n := 1; n <= promised; n++ {
-		reserved := n == 90 || n == 93
+		reserved := n == 93
 		if !reserved && !bytes.Contains(document, fmt.Appendf(nil, "\n| P%d | ", n)) {
 			t.Errorf("docs/promises.md has lost P%d", n)
 		}

@@ -185,9 +185,19 @@ Each says what was true when it was written. [docs/](../docs) says what is true 
 
 What the manual once held, and now leaves out.
 
+- [a-shorter-manual](a-shorter-manual.md): what stayed in docs/, what moved here, and why.
 - [details-tables](details-tables.md): how each layout is recognised, and the rarer rules for types and metadata.
 - [details-store](details-store.md): when a request is hedged, what counts as an answer, and what each server does with damage.
 - [details-lambda](details-lambda.md): deploying, the quota, and what transfer would cost for the full job.
+- [details-join](details-join.md): waves, copied chunks, when work is late, and how memory is divided.
+- [details-programs](details-programs.md): types in `shuffle` and `write`, the elastic API, and what makes a library.
+- [details-protocol](details-protocol.md): flow control, every failure with its timer, and the detector's rules.
+- [details-nat](details-nat.md): healing, limits on strangers, and the times to link each pair of NATs and 4,000 ranks.
+- [details-location](details-location.md): every key, and why claims and fences are enough.
+- [details-production](details-production.md): standbys, what counts as one build, and what older releases left.
+- [details-lab](details-lab.md): the gateways' rules, and the model's distributions.
+- [past-fault-runs](past-fault-runs.md): each review's and campaign's results, and what the suites draw.
+- [past-full-size](past-full-size.md) and [past-full-size-first](past-full-size-first.md): the whole job on 64 machines, in two earlier versions.
 - [past-runs-on-machines](past-runs-on-machines.md): the scale model, and Spark and Daft on 17 machines.
 
 ## Bugs

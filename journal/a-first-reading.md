@@ -7,8 +7,8 @@ checked four answers against the code.
 |---|---|---|
 | Where does a row go? | The walkthrough answered it. But three of its names had been renamed in the code, and it said "split" for what the code calls a segment | Corrected. A test checks those names, so it was failing at that commit |
 | Where is each promise kept? | No page said. `promises.md` tells how each is *checked*, and the best map of the code was the list in `test/mutants` | [A table](../docs/walkthrough.md#where-each-promise-is-kept), whose names the same test checks |
-| What would a new kind of NAT touch? | `nat.md` named package `punch`. A search found more: the rendezvous rejects a mapping that it does not know, and the lab and `doctor` have lists of their own | [A list](../docs/nat.md#a-new-kind-of-nat) |
-| What would a new kind of join touch? | `join/kind.go` was easy to find. The lists in the planner, the command, the Python package and the verifier took a search | [A list](../docs/join.md#a-new-kind-of-join) |
+| What would a new kind of NAT touch? | `nat.md` named package `punch`. A search found more: the rendezvous rejects a mapping that it does not know, and the lab and `doctor` have lists of their own | [A list](details-nat.md#a-new-kind-of-nat) |
+| What would a new kind of join touch? | `join/kind.go` was easy to find. The lists in the planner, the command, the Python package and the verifier took a search | [A list](details-join.md#a-new-kind-of-join) |
 
 ## What else got in the way
 

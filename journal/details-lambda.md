@@ -26,7 +26,7 @@ A submitter without `lambda:GetFunctionConfiguration` cannot tell, and refuses a
 The cost that a job prints is that of Lambda's time and S3's requests. **Data transfer, which it gives apart, may be
 the larger part.** S3 charges none within a region. But workers reach each other at public addresses, and we have no bill that
 shows how AWS counts that between two functions. These are projections from us-east-1's list prices, for the 244 GB that
-[the full-size job](../docs/full-size.md) exchanged, each byte counted on both hops of the grid:
+[the full-size job](past-full-size.md) exchanged, each byte counted on both hops of the grid:
 
 | If it is billed as | A gigabyte | That night |
 |---|---|---|
@@ -36,7 +36,7 @@ shows how AWS counts that between two functions. These are projections from us-e
 
 A job's summary, and a dry run, use the middle row, and count twice what is forwarded or relayed. Look at
 the first night's bill for usage types with `DataTransfer` in their names. If there are any, give their dollars for a gigabyte as `--transfer-price 0.02`.
-The summary and `--max-cost` then count that. A join or a query compresses what it sends, and chooses its [plan](../docs/join.md#two-plans) and its waves by
+The summary and `--max-cost` then count that. A join or a query compresses what it sends, and chooses its [plan](details-join.md#two-plans) and its waves by
 the cost of time and transfer together. The topology and the number of workers still go by time. `--exchange store` sends all rows through S3, for the price of more requests.
 
 The submitting machine adds about $0.20 an hour at its default size, or $150 a month unless you stop it between nights.

@@ -81,7 +81,7 @@ number. It stays within Lambda's quota for the function, what lab hosts expect w
 A job that is resumed keeps its number. Choosing lists the tables, and reads a few rows and up to 512 footers of each (all, if a filter leaves too few of those), before the first worker is launched,
 so a number that you give saves that time. One that is over the quota is cut to it for a join, and refused for a program that needs its ranks.
 
-From 64 workers, on Lambda or its model, one in 40 of a join's workers is a [spare](../docs/protocol.md#spares), so 1,000 give 975 ranks. `--spares` names
+From 64 workers, on Lambda or its model, one in 40 of a join's workers is a [spare](details-protocol.md#spares), so 1,000 give 975 ranks. `--spares` names
 another number. The report counts them apart, as `workers` and `spares`. A job that is resumed keeps its ranks.
 
 `--dry-run` lists the inputs and the output location, reads the footers and a sample of each table, and starts and writes nothing. It prints the files and rows,

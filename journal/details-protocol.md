@@ -20,8 +20,8 @@ This is how things stood at 835bd5d0, in more detail than the manual keeps. [pro
 | stream | The batches from one rank to another in one operation |
 | call | A request from one rank to another, and its reply |
 | link, route | A link is a connection between two workers. A route is their link, or a way through other workers or a relay |
-| grid, corner | A [topology](../docs/nat.md#topologies) in which a rank has links only to its own row and column. The corner is the rank that forwards between two that share neither. A [heavy key's grid](../docs/join.md#heavy-keys) is another thing |
-| plan | What the program decides for one round. The join's `--plan` is another thing: [shuffle or lookup](../docs/join.md#two-plans) |
+| grid, corner | A [topology](../docs/nat.md#topologies) in which a rank has links only to its own row and column. The corner is the rank that forwards between two that share neither. A [heavy key's grid](details-join.md#heavy-keys) is another thing |
+| plan | What the program decides for one round. The join's `--plan` is another thing: [shuffle or lookup](details-join.md#two-plans) |
 | create-once | A write that fails if the object exists already |
 | staged, published | An output file is staged while it is in the store but no reader sees it. Publishing makes it visible |
 | the main job | The join that the system is designed for: 6,000M x 900M rows on 1,000 workers |
@@ -67,7 +67,7 @@ job's, and removes the checkpoints. Every one of these steps can be repeated, by
 
 ## Work that changes rank
 
-A step may report work as not done, so that the next plan gives it to other ranks. [The join's lookup](../docs/join.md#rows-that-are-left) does.
+A step may report work as not done, so that the next plan gives it to other ranks. [The join's lookup](details-join.md#rows-that-are-left) does.
 
 | The step calls | For |
 |---|---|
@@ -114,7 +114,7 @@ damaged, or the coordinator finds that of a staged file, **the job goes back to 
 
 1. The coordinator logs a redo that names the object and that round. It withdraws the saves from there on, and the commit.
 2. Every rank runs those rounds again under a new attempt, and they are planned again as they come. A step that runs again may put its rows in other files, so no file of a withdrawn round is kept. The new ones have other names.
-3. Before the job is published, the withdrawn files are [destroyed](../docs/location.md#after-a-rollback), staged or visible.
+3. Before the job is published, the withdrawn files are [destroyed](details-location.md#after-a-rollback), staged or visible.
 
 If the plan finds that of the round which it was about to save, only that round is run again, up to five attempts in all.
 If a round needs something that is lost too, the job goes back further. After three rollbacks to one round in which it got no further than before, it fails,
@@ -180,7 +180,7 @@ The report counts requests and replies as data, and a call's other frames as gra
 
 | Part | Has | Of 512 | Of 10,240 | When it is full |
 |---|---|--:|--:|---|
-| The program's share, `lockstep.ProgramMemory` | Half | 256 | 5120 | The program sees to that. [The join](../docs/join.md#memory) divides it further |
+| The program's share, `lockstep.ProgramMemory` | Half | 256 | 5120 | The program sees to that. [The join](details-join.md#memory) divides it further |
 | Replay buffer | 30% | 153 | 3072 | Acknowledged batches and finished streams are discarded, and a death then restarts the round |
 | Receive buffer | A sixteenth, up to 128 | 32 | 128 | Senders wait |
 | Uploads on their way to the store | An eighth, up to 512 | 64 | 512 | Writers wait |

@@ -79,3 +79,8 @@ succeeded before. We changed `drawn-leftover-*` to expect that. It was the wrong
 
 A new worker still does its predecessor's rows itself, and nobody leaves in a shuffle.
 All eight seeds below 80 that draw the store pass, and in each only that rank left its rows. We have not timed what it gains on a slow link.
+
+## Many small exchanges
+
+Direct exchange gains most where exchanges are many and small. At 78410e4, on 32 workers under the model of AWS, [examples/relatives](../examples/relatives/main.go) was 9 to 14 times as fast
+as through the store with 130 to 230 exchanges, and twice as fast with 17. For the join that ratio was 1.2, at cc7d2c7.

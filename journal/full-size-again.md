@@ -1,7 +1,7 @@
 # The second version on 64 machines
 
 **Problem.** The lookup plan had halved the job on 16 workers, and we expected under a minute on 1,000. Its first run took 109 s, which is what
-the first version had taken. [The figures](../docs/full-size.md) are those of the end of this story.
+the first version had taken. [The figures](past-full-size.md) are those of the end of this story.
 
 We logged every worker's samples of its CPU and link, and read their mean over time beside the report's stages. Each row is one run, none verified.
 

@@ -1,7 +1,7 @@
 # What 64 real machines showed
 
 **Problem.** On eight machines the job worked at the first try, and 125 workers took 54 s for their full share. The same share on
-1,000 workers took 190 s, and replaced 43 healthy workers. It now takes 112 to 124 s ([the figures](../docs/full-size-before.md)).
+1,000 workers took 190 s, and replaced 43 healthy workers. It now takes 112 to 124 s ([the figures](past-full-size-first.md)).
 
 We logged each machine's CPU time, traffic and retransmissions every second, and read the least, median and most side by side.
 That found every problem below; a job's own report shows only that all ranks finish late together. Every figure is a single run on machines

@@ -6,7 +6,7 @@ the list of what is promised, with the rule or run that judges each item.
 32-core machine that others were using too, at load averages from 100 to 900.
 
 Outcomes and tests' names are as they stood at each review. Of the findings that are called open there, [13](bugs/status-misreports-a-finished-job.md), 20, 21 and 22 have been fixed.
-In 12 the job now waits for the place, and that and 19 are [known to be weak](../docs/faults.md#known-to-be-weak). What is left of 27 is [a known issue](bugs/healthy_workers_replaced.md). 17 was seen once.
+In 12 the job now waits for the place, and that and 19 are [known to be weak](past-fault-runs.md#known-to-be-weak). What is left of 27 is [a known issue](bugs/healthy_workers_replaced.md). 17 was seen once.
 
 ## How to judge a record without a clock
 
@@ -205,7 +205,7 @@ could otherwise finish first. That is as strict. `everything-killed` still has t
 ## A third review: the new ways of recovering, together
 
 The reviewer wrote none of the code under review. Unlike the earlier ones it fixed what it found, so the two changes to
-`internal/coordinator/straggler` and the rewritten tests below still need another reader. [The counts](../docs/faults.md#earlier-checks) are with the
+`internal/coordinator/straggler` and the rewritten tests below still need another reader. [The counts](past-fault-runs.md#earlier-checks) are with the
 other runs. **No run gave a wrong answer or broke one of the five promises.**
 
 **Promises that nothing judged.** The checker could not judge `--overwrite` at all, since it forbade every deletion; it now has a rule for
@@ -305,13 +305,13 @@ it was replaced as frozen and not as a straggler. That is open.
 
 ## A fourth review: every kind of join
 
-The reviewer wrote none of the code under review, and changed none of it. [The counts](../docs/faults.md#the-check-before-the-redesign) are with the other runs.
+The reviewer wrote none of the code under review, and changed none of it. [The counts](past-fault-runs.md#the-check-before-the-redesign) are with the other runs.
 
 **What no run reached.** The fault runs had gained the kinds of join, but only on the benchmark's tables, which have no NULL key and no heavy build key. So no worker had
 died with a notice in flight. No fault run had chosen columns, a key of two columns, a cached share or the new rule for lossy links.
 And a match flag is the first state whose loss the planner cannot see: its receipts count decisions, and a wrong decision counts like a right one.
 
-There were two ways to reach these. More fixed scenarios would each try one combination. [Drawn jobs](../docs/faults.md#drawn-jobs) try
+There were two ways to reach these. More fixed scenarios would each try one combination. [Drawn jobs](past-fault-runs.md#drawn-jobs) try
 many, but are too slow for `make test`, and pass just as well if they miss their aim. We wrote both, and broke the system on purpose to see what they reach.
 
 | Broken | Seen by |
@@ -361,7 +361,7 @@ The review's own additions need another reader. It changed no scenario, but gave
 The new rule *coverage* adds up the probe rows from the plans and reports in the log. The rule *read-ahead* had taken the new plans for another program's,
 and checked nothing; `nothing-goes-wrong` requires that every rule checks something.
 
-[The new scenarios](../docs/faults.md#rows-that-change-rank) were tried on a system broken on purpose. With owners that decide before they have heard every rank, 12 of 12 failed.
+[The new scenarios](past-fault-runs.md#rows-that-change-rank) were tried on a system broken on purpose. With owners that decide before they have heard every rank, 12 of 12 failed.
 With files not named by their first row, all 7 with a sorted table did.
 
 | | What happened | Outcome |
@@ -402,7 +402,7 @@ The review's own changes need another reader:
 
 ## A sixth review: the redesign's last fixes
 
-[The runs](../docs/faults.md#the-check-after-the-redesign) gave no wrong answer.
+[The runs](past-fault-runs.md#the-check-after-the-redesign) gave no wrong answer.
 
 | | What happened | Outcome |
 |---|---|---|
@@ -440,7 +440,7 @@ The review's own change needs another reader:
 
 ## A seventh review: milestones, filters and limits
 
-[The runs](../docs/faults.md#the-check-before-the-fixes) gave no wrong answer. Reading the code gave one.
+[The runs](past-fault-runs.md#the-check-before-the-fixes) gave no wrong answer. Reading the code gave one.
 
 | | What happened | Outcome |
 |---|---|---|

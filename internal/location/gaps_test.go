@@ -14,7 +14,7 @@ import (
 	"lockstep/store"
 )
 
-// These tests show what docs/location.md leaves open. Each is expected to fail.
+// These tests show what journal/details-location.md leaves open. Each is expected to fail.
 func expectGap(w *world, shows bool, what string) {
 	if !shows {
 		w.violate("this gap has closed, so make a promise of it: %s", what)

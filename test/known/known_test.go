@@ -1,4 +1,4 @@
-// Package known shows those of the README's known issues that take whole processes. Each script in
+// Package known shows the issues of docs/known-issues.md that take whole processes. Each script in
 // testdata is expected to fail. Once its bug is fixed, it gives way to a test beside the code.
 //
 // The other known issues have tests whose names begin with TestGap.

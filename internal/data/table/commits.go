@@ -23,7 +23,7 @@ import (
 )
 
 var (
-	// jobsFile matches a file of a job's output, as docs/location.md has it. The group is how many partitions down it lies.
+	// jobsFile matches a file of a job's output, as journal/details-location.md has it. The group is how many partitions down it lies.
 	jobsFile = re(`/part-(?:at\d+-)?(?:\d+-){3,4}[0-9a-f]{16}(?:-depth(\d+)\.)?[^/]*$`)
 	// jobsMark matches what a job keeps in its location, which is the group.
 	jobsMark    = re(`^(.*?)/(?:_lockstep/[0-9a-f]{16}/log/.*|_SUCCESS)$`)

@@ -14,7 +14,7 @@ import (
 	"lockstep/internal/report"
 )
 
-// CopiesNote is the name of the note that Copies is read from. docs/join.md describes it.
+// CopiesNote is the name of the note that Copies is read from. docs/engine.md says when work is done twice.
 const CopiesNote = "second_copies"
 
 // Copies puts into words which work of a job was done twice, why, and who won.

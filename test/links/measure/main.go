@@ -1,4 +1,4 @@
-// Command measure takes the figures of docs/nat.md.
+// Command measure takes the figures of journal/details-nat.md.
 //
 //	measure table   a table of pairs of NAT kinds
 //	measure mesh    one large mesh: its start, barriers, an all-to-all and faults
