@@ -79,7 +79,7 @@ func (l *Listing) inspect(ctx context.Context, listed []File) (*Table, error) {
 	t.Skipped = append(t.Skipped, l.Skipped...)
 	footers = slices.DeleteFunc(footers, func(f *parquet.File) bool { return f == nil })
 	if len(files) == 0 {
-		return nil, noFiles(l.Source.String())
+		return nil, noParquet(l.Source.String(), t.Skipped)
 	}
 
 	if err := cmp.Or(checkDistinct(files), checkFiles(files, footers), committed.check(files, footers), l.setDeleted(files, footers)); err != nil {
@@ -280,8 +280,11 @@ func readFooter(ctx context.Context, s *stores, series *parquet.Series, f File) 
 	}
 	footer, unreadable := series.Open(ctx, holder, object)
 	_, corrupt := errors.AsType[*parquet.CorruptError](unreadable)
-	if !corrupt || f.isMeantAsParquet() {
+	if !corrupt {
 		return footer, unreadable
+	}
+	if f.isMeantAsParquet() {
+		return nil, cmp.Or(refuseText(f.URL), unreadable)
 	}
 	resembles, err := parquet.Resembles(ctx, holder, object)
 	if resembles {

@@ -395,6 +395,9 @@ func (f *Finder) findFile(ctx context.Context, url string) (_ *Listing, err erro
 	if o == nil {
 		return nil, err
 	}
+	if IsStaged(url) {
+		o = &store.Object{Size: o.Size}
+	}
 	return &Listing{Files: []File{{URL: url, Size: o.Size, Version: o.Version, named: true}}, above: partitionsAtEnd(path.Dir(url))}, nil
 }
 
