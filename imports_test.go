@@ -17,7 +17,7 @@ var layers = [][]string{
 	{"internal/share"},
 	{"internal/engine"},
 	{"internal/data/table"},
-	{"internal/data/hive", "internal/data/arrow", "internal/data/huge"},
+	{"internal/data/hive", "internal/data/fit", "internal/data/arrow", "internal/data/huge"},
 	{"internal/data/parquet"},
 	{"internal/data/columnar"},
 	{"lab"},

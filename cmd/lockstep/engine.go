@@ -2,6 +2,7 @@ package main
 
 import (
 	"io"
+	"os"
 
 	"github.com/spf13/cobra"
 
@@ -12,7 +13,7 @@ import (
 
 // engineFlags says where the flags go that join and sql share.
 type engineFlags struct {
-	out, codec              *string
+	out, codec, into        *string
 	plan                    *join.PlanKind
 	compress                *join.Compression
 	plainEncoding, anyOrder *bool
@@ -29,6 +30,13 @@ func (j *jobFlags) addEngine(cmd *cobra.Command, f engineFlags) {
 	flags.BoolVar(f.plainEncoding, "plain-encoding", false, "write a larger output of plain pages alone, for a reader that knows no other encoding")
 	// Off by default: see join.Args.AnyOrder.
 	flags.BoolVar(f.anyOrder, "any-order", false, "let the join regroup rows by key, for a smaller output")
+	// For the Python package: see join.Args.Into.
+	flags.Func("into", "give the files the form of the table that this `file` describes", func(file string) error {
+		description, err := os.ReadFile(file)
+		*f.into = string(description)
+		return err
+	})
+	flags.Lookup("into").Hidden = true
 	j.addOverwrite(cmd)
 	j.addForecast(cmd)
 	j.add(cmd)

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"path"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -49,10 +50,16 @@ func isRefusal(err error) bool {
 	return err != nil && control.FailureOf(err, control.Fail).Recovery == control.Refuse
 }
 
+// inTable matches the locations whose files the Python package commits to a table. They are then the table's to remove.
+var inTable = regexp.MustCompile(`/lockstep-[0-9a-f]{32}-\d+/*$`)
+
 // Submit returns the job that a submission stands for: the one that is in the
 // location, or else a new one. It refuses a location that holds anything else,
 // unless that is earlier output which is to be overwritten. It writes nothing.
 func Submit(ctx context.Context, s store.Store, sub Submission) (*Found, error) {
+	if sub.Overwrite && inTable.MatchString(store.Canonical(s.URL(""))) {
+		return nil, refusal("%s is a part of a Delta or Iceberg table, and is never overwritten", s.URL(""))
+	}
 	// Listing comes first: the log then accounts for every file that is listed.
 	c, err := list(ctx, s)
 	if err != nil {

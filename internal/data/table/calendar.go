@@ -97,3 +97,8 @@ func calendarMetadata(columns []*Column) (map[string]string, error) {
 	}
 	return metadata, nil
 }
+
+// HasLegacyCalendar reports whether some of the column's values are right only for a reader that rebases them.
+func (c *Column) HasLegacyCalendar() bool {
+	return c.calendar[datesTopic].value == legacy || c.calendar[int96Topic].value == legacy
+}

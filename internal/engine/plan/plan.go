@@ -131,6 +131,8 @@ type Fill struct{ Set SetID }
 // Write makes the job's output. Several stages may write, with one schema.
 type Write struct {
 	PartitionBy []string `json:",omitempty"`
+	// Into, unless empty, describes a table to fit.New. PartitionBy then has its fit.Directories.
+	Into string `json:",omitempty"`
 	// MaySort says that the planner would answer Result.Scattered.
 	MaySort bool `json:",omitempty"`
 	// Ordered says that the files in order of name have the rows in the source's order.

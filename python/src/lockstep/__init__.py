@@ -6,7 +6,7 @@ result = lockstep.run("program.py", out="counts", workers=8)
 result.rows, result.report, result.dataset()
 """
 
-from lockstep._api import How, Keys, Result, dry_run, dry_run_sql, join, run, sql, verify
+from lockstep._api import How, Keys, Mode, Result, dry_run, dry_run_sql, join, run, sql, verify
 from lockstep._errors import Error, Failed, Refused, Wrong
 from lockstep._round import Round
 from lockstep._tables import Table
@@ -16,6 +16,7 @@ __all__ = [
     "Failed",
     "How",
     "Keys",
+    "Mode",
     "Refused",
     "Result",
     "Round",

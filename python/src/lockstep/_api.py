@@ -7,10 +7,10 @@ import json
 import os
 import re
 import tempfile
-from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Collection, Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
-from typing import TYPE_CHECKING, Any, Literal, TypeAlias
+from typing import TYPE_CHECKING, Any, Literal, TypeAlias, Union, get_args
 
 from lockstep import _command, _tables, _urls
 from lockstep._errors import Error, Failed, Refused, Wrong
@@ -18,11 +18,17 @@ from lockstep._tables import Table
 from lockstep._urls import Location
 
 if TYPE_CHECKING:
+    import deltalake
     import pyarrow.dataset
+    import pyiceberg.table
+
+    from lockstep._target import Write
 
 How: TypeAlias = Literal["inner", "left", "right", "full", "semi", "anti"]
 # A column of both tables, several, or the left table's names mapped to the right's.
 Keys: TypeAlias = str | Sequence[str] | Mapping[str, str]
+Out: TypeAlias = Union[Location, "deltalake.DeltaTable", "pyiceberg.table.Table"]
+Mode: TypeAlias = Literal["append", "overwrite", "replace-partitions"]
 Flag: TypeAlias = Location | float | Sequence[str] | None
 
 EXIT_REFUSED = 2
@@ -39,11 +45,9 @@ class Result:
 
     def files(self) -> list[str]:
         """Returns the URLs of the committed files, as `_SUCCESS` lists them."""
-        from lockstep import _storage
+        from lockstep import _written
 
-        filesystem, path = _storage.locate(self.out)
-        with filesystem.open_input_stream(path + "/_SUCCESS") as stream:
-            manifest = json.loads(stream.read())
+        manifest = _written.manifest(self.out)
         if manifest["job"] != self.report["job"]:
             raise Error(f"another job has overwritten {self.out}")
         return [f"{self.out}/{file['name']}" for file in manifest["files"]]
@@ -58,12 +62,27 @@ class Result:
         return _storage.dataset(self.out, self.files(), self.report.get("notes", {}).get("partition_columns", []))
 
 
+@dataclass(frozen=True)
+class _Commit(Result):
+    """A commit to a table. Its files are those that the table still had when the call returned."""
+
+    _write: Write = field(repr=False, compare=False)
+
+    def files(self) -> list[str]:
+        return self._write.files()
+
+    def dataset(self) -> pyarrow.dataset.Dataset:
+        return self._write.target.dataset(self.files())
+
+
 def join(
     left: Table,
     right: Table,
     *,
     on: Keys,
-    out: Location,
+    out: Out,
+    mode: Mode | None = None,
+    txn: str | None = None,
     how: How = "inner",
     left_columns: Sequence[str] | None = None,
     right_columns: Sequence[str] | None = None,
@@ -87,20 +106,28 @@ def join(
     Any other flag of `lockstep join` is a keyword: `link_rate="625mbit"`, `lambda_="lockstep-worker"`.
     Raises Refused if nothing began, and Failed if the job did not finish. After that, or after
     Ctrl-C, the same call resumes the job. If it had finished, the same call returns its result.
+
+    If `out` is a Delta or an Iceberg table, the rows are one commit to it, in a `mode` that is "append" unless you say
+    otherwise. A `txn`, such as a night's date, is committed only once. Without one, each call is a new job and a new commit.
     """
     flags.update(how=how, left_columns=left_columns, right_columns=right_columns, workers=workers, overwrite=overwrite)
     flags.update(left_where=left_where, right_where=right_where, partition_by=partition_by)
     flags.update(expect=expect, min_matched=min_matched)
     if flags.get("dry_run"):
         raise TypeError("join() has no dry_run: call lockstep.dry_run() with the same arguments")
-    return _commit(out, flags, lambda job: _run("join", left, right, on, progress, job))
+    if txn is not None:
+        left, right, on, *values = _repeatable([left, right, on, *flags.values()])
+        flags = dict(zip(flags, values, strict=True))
+    return _deliver(out, mode, txn, [left, right], flags, lambda job: _run("join", left, right, on, progress, job))
 
 
 def sql(
     query: str,
     *,
     tables: Mapping[str, Table],
-    out: Location,
+    out: Out,
+    mode: Mode | None = None,
+    txn: str | None = None,
     # Off by default: see Args.PartitionBy in internal/engine/plan/planner/args.go.
     partition_by: str | Sequence[str] | None = None,
     workers: int | Literal["auto"] | None = None,
@@ -118,7 +145,9 @@ def sql(
     flags.update(partition_by=partition_by, workers=workers, overwrite=overwrite)
     if flags.get("dry_run"):
         raise TypeError("sql() has no dry_run: call lockstep.dry_run_sql() with the same arguments")
-    return _commit(out, flags, lambda job: _run_sql(query, tables, progress, job))
+    if txn is not None:
+        tables, flags = (dict(zip(given, _repeatable(given.values()), strict=True)) for given in (tables, flags))
+    return _deliver(out, mode, txn, tables.values(), flags, lambda job: _run_sql(query, tables, progress, job))
 
 
 def run(
@@ -139,6 +168,45 @@ def run(
     """
     flags.update(workers=workers, args=args, overwrite=overwrite)
     return _commit(out, flags, lambda job: _command.run(["run", _urls.absolute(program), *_spell_all(job)], progress))
+
+
+def _repeatable(arguments: Collection[Any]) -> list[Any]:
+    """Reads the iterators among them. The command runs twice if an earlier call with the same txn has left another job."""
+    import pyarrow
+
+    iterators = {id(one): one for one in arguments if isinstance(one, Iterator)}
+    read = {key: pyarrow.table(one) if hasattr(one, "__arrow_c_stream__") else list(one) for key, one in iterators.items()}
+    return [read.get(id(one), one) for one in arguments]
+
+
+def _deliver(
+    out: Any,
+    mode: Mode | None,
+    txn: str | None,
+    inputs: Iterable[Table],
+    flags: dict[str, Flag],
+    command: Callable[[dict[str, Flag]], _command.Outcome],
+) -> Result:
+    write = _write_to(out, mode, txn, flags)
+    if write is None:
+        return _commit(out, flags, command)
+    report = write.run(inputs, lambda location, into: _commit(location, flags | {"into": into}, command).report)
+    return _Commit(write.target.root, report["rows_out"], report, write)
+
+
+def _write_to(out: Any, mode: Any, txn: object, flags: Mapping[str, Flag]) -> Write | None:
+    """Returns None if `out` is a plain location."""
+    if isinstance(out, str | os.PathLike) and mode is None and txn is None:
+        return None
+    if mode not in (None, *get_args(Mode)):
+        raise Refused(f"there is no mode {mode!r}: use one of {get_args(Mode)}")
+    if txn is not None and not (isinstance(txn, str) and txn and txn.isprintable()):
+        raise Refused(f'a txn is a line of text, such as "2027-01-08", and not {txn!r}')
+    if flags.get("overwrite"):
+        raise Refused('overwrite is for a directory: to replace the rows of a table, say mode="overwrite"')
+    from lockstep import _target
+
+    return _target.Write(_target.of(out), mode or "append", txn)
 
 
 def _commit(out: Location, flags: dict[str, Flag], command: Callable[[dict[str, Flag]], _command.Outcome]) -> Result:
@@ -168,7 +236,7 @@ def _complete(
     return outcome, report
 
 
-def dry_run(left: Table, right: Table, *, on: Keys, out: Location, **flags: Flag) -> str:
+def dry_run(left: Table, right: Table, *, on: Keys, out: Out, **flags: Flag) -> str:
     """Describes what `join` would do with these arguments, from the tables' metadata and a sample of their keys.
 
     The text has the output's schema, the plan, the workers, and an estimated time and cost.
@@ -177,17 +245,24 @@ def dry_run(left: Table, right: Table, *, on: Keys, out: Location, **flags: Flag
     return _describe(out, flags, lambda progress, job: _run("join", left, right, on, progress, job))
 
 
-def dry_run_sql(query: str, *, tables: Mapping[str, Table], out: Location, **flags: Flag) -> str:
+def dry_run_sql(query: str, *, tables: Mapping[str, Table], out: Out, **flags: Flag) -> str:
     """Is `dry_run` for `sql`. The text also has the query's steps."""
     return _describe(out, flags, lambda progress, job: _run_sql(query, tables, progress, job))
 
 
-def _describe(out: Location, flags: dict[str, Flag], command: Callable[[bool, dict[str, Flag]], _command.Outcome]) -> str:
+def _describe(out: Any, flags: dict[str, Flag], command: Callable[[bool, dict[str, Flag]], _command.Outcome]) -> str:
     # Off here, since the answer is returned as text. Turn it on to see what the command prints meanwhile. No gain was
     # measured, and no journal entry discusses it.
     progress = bool(flags.pop("progress", False))
-    outcome, _ = _complete(flags | {"out": out, "dry_run": True}, lambda job: command(progress, job), Failed)
-    return outcome.stdout
+    write = _write_to(out, flags.pop("mode", None), flags.pop("txn", None), flags)
+
+    def describe(location: Location, into: str | None) -> str:
+        outcome, _ = _complete(
+            flags | {"out": location, "into": into, "dry_run": True}, lambda job: command(progress, job), Failed
+        )
+        return outcome.stdout
+
+    return write.describe(describe) if write else describe(out, None)
 
 
 def verify(

@@ -50,7 +50,11 @@ type Sink struct {
 
 // New returns a Sink for rows of some schema, which lasts as long as ctx. A file is begun only when there is a row for it.
 func New(ctx context.Context, r *lockstep.Round, w *plan.Write, schema *columnar.Schema, o Options) (*Sink, error) {
-	layout, err := hive.NewLayout(schema, w.PartitionBy)
+	into, err := newTarget(schema, w.Into)
+	if err != nil {
+		return nil, err
+	}
+	layout, err := hive.NewLayout(into.schema, w.PartitionBy)
 	if err != nil {
 		return nil, err
 	}
@@ -59,7 +63,7 @@ func New(ctx context.Context, r *lockstep.Round, w *plan.Write, schema *columnar
 	}
 	unique := map[string]bool{}
 	for _, field := range w.Unique {
-		unique[schema.Fields[field].Name] = true
+		unique[into.name(field)] = true
 	}
 	s := &Sink{position: o.Position, files: hive.NewWriter(ctx, r, layout, hive.Options{
 		Position: o.Position, Room: o.Room, Streams: o.Streams, MaySort: w.MaySort,
@@ -75,8 +79,8 @@ func New(ctx context.Context, r *lockstep.Round, w *plan.Write, schema *columnar
 		slack = 0.01
 	}
 	for range o.Streams {
-		one := &lane{Stream: s.files.NewStream(), slack: slack}
-		c := op.Consumer{Take: stream.WithoutRejected(one.Write), Done: one.Flush, Groups: one.Stream}
+		one := &lane{Stream: s.files.NewStream(), into: into, slack: slack}
+		c := op.Consumer{Take: stream.WithoutRejected(into.fitting(one.Write)), Done: one.Flush, Groups: one.Stream}
 		if w.Ordered {
 			c.Begin, c.End = one.begin, one.end
 		}
@@ -117,6 +121,7 @@ func (s *Sink) Discard() { s.files.Discard() }
 // A lane is one goroutine's way into the files.
 type lane struct {
 	*hive.Stream
+	into  target
 	slack float64
 }
 
@@ -125,7 +130,7 @@ func (s *lane) begin(p op.Part) error {
 	if s.Wait = p.Wait; p.Stored == nil {
 		return nil
 	}
-	return s.Copy(p.Stored, p.Leaves, s.slack)
+	return s.Copy(p.Stored, s.into.part(p).Leaves, s.slack)
 }
 
 func (s *lane) end() error {

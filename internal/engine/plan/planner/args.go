@@ -34,6 +34,9 @@ type Args struct {
 	// order takes 1.31 to 1.41 times as long (a sorted one, 0.89 to 1.02). Set it if readers select by those columns. See
 	// journal/partitioned-output.md.
 	PartitionBy []string `json:"partition_by,omitempty"`
+	// Into, unless empty, describes a Delta or an Iceberg table, whose columns, types and partitions the files are to have.
+	// The Python package sets it, and commits the files. See journal/commit-to-tables.md.
+	Into string `json:"into,omitempty"`
 	// Plan says how the rows of the two tables meet.
 	Plan PlanKind `json:"plan,omitempty"`
 	// Codec compresses the output: snappy, zstd or none. Empty means CodecAuto.

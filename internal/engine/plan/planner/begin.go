@@ -3,12 +3,14 @@ package planner
 import (
 	"cmp"
 	"context"
+	"errors"
 	"math/rand/v2"
 
 	"golang.org/x/sync/errgroup"
 
 	"lockstep"
 	"lockstep/internal/data/columnar"
+	"lockstep/internal/data/fit"
 	"lockstep/internal/data/hive"
 	"lockstep/internal/data/table"
 	"lockstep/internal/engine/flow"
@@ -20,6 +22,12 @@ func (f Front) begin(ctx context.Context, s *lockstep.Saved) (*job, *flow.Node, 
 	q, err := f(ctx, s)
 	if err != nil {
 		return nil, nil, err
+	}
+	if q.Into != "" {
+		if len(q.PartitionBy) > 0 {
+			return nil, nil, errors.New("a table has its own partitions: leave out partition_by")
+		}
+		q.PartitionBy = fit.Directories(q.Into)
 	}
 	j := newJob(s)
 	j.Setting.Options, j.Setting.Seed, j.plan.Notes = q.Options, rand.Uint64(), inputNotes(q.Tables)
@@ -69,6 +77,9 @@ func (j *job) describeOutput(q *Query) error {
 	if err != nil {
 		return err
 	}
+	if j.Setting.Output.Schema = q.Root.Schema; q.Into != "" {
+		return checkFit(schema, q)
+	}
 	files, err := hive.NewLayout(schema, q.PartitionBy)
 	if err != nil {
 		return err
@@ -83,7 +94,7 @@ func (j *job) describeOutput(q *Query) error {
 	for _, i := range files.InFiles {
 		stored = append(stored, column(i))
 	}
-	j.Setting.Output.Schema, j.plan.Notes["partition_columns"] = q.Root.Schema, files.Columns()
+	j.plan.Notes["partition_columns"] = files.Columns()
 	j.Setting.Output.Metadata, err = table.Metadata(files.Stored, stored)
 	return err
 }

@@ -36,6 +36,7 @@ type Options struct {
 	PlainEncoding, AnyOrder bool
 	MinRounds               int
 	Compress                Compression
+	Into                    string `json:",omitempty"`
 }
 
 func (o *Options) check(ranks int) error {

@@ -42,7 +42,7 @@ func (a *Args) sources() []table.Source {
 }
 
 func (a *Args) options() Options {
-	return Options{a.PartitionBy, a.Plan, a.Codec, a.PlainEncoding, a.AnyOrder, a.MinRounds, a.Compress}
+	return Options{a.PartitionBy, a.Plan, a.Codec, a.PlainEncoding, a.AnyOrder, a.MinRounds, a.Compress, a.Into}
 }
 
 func (a *Args) guard() guard { return guard{a.How, a.Expect, a.MinMatched} }

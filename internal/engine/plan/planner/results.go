@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"slices"
 
-	"lockstep/internal/data/hive"
 	"lockstep/internal/engine/flow"
 	"lockstep/internal/engine/plan"
 	"lockstep/internal/engine/schedule"
@@ -33,11 +32,8 @@ func (p *step) take(results []plan.Result) (t taken, err error) {
 	case worst.Overflow.Any():
 		return p.takeOverflow(worst.Overflow), nil
 	case slices.ContainsFunc(results, func(r plan.Result) bool { return r.Scattered }):
-		files, err := hive.NewLayout(fieldsOf(p.spec.Schema), p.job.PartitionBy)
-		if err != nil {
-			return t, err
-		}
-		return taken{void: true, shortage: &flow.Shortage{SortBy: files.InPath}}, nil
+		fields, err := p.job.dividingFields(fieldsOf(p.spec.Schema))
+		return taken{void: true, shortage: &flow.Shortage{SortBy: fields}}, err
 	}
 	if p.joins() && (worst.Refused || worst.Swamped) {
 		t.shortage = p.shrinkWaves(worst.Overflow.Set, worst.Refused)

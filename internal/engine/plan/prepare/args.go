@@ -15,6 +15,7 @@ type Args struct {
 	Tables map[string]Table `json:"tables"`
 
 	PartitionBy   []string            `json:"partition_by,omitempty"`
+	Into          string              `json:"into,omitempty"`
 	Plan          planner.PlanKind    `json:"plan,omitempty"`
 	Codec         string              `json:"codec,omitempty"`
 	PlainEncoding bool                `json:"plain_encoding,omitempty"`

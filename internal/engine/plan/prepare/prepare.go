@@ -108,6 +108,7 @@ func prepare(ctx context.Context, s *lockstep.Saved) (*planner.Query, error) {
 	}
 	q := &planner.Query{Root: planned.Root, Columns: make([]*table.Column, len(planned.Origins)), Options: planner.Options{
 		PartitionBy: r.PartitionBy, Plan: r.Plan, Codec: r.Codec, PlainEncoding: r.PlainEncoding, AnyOrder: r.AnyOrder, MinRounds: r.MinRounds, Compress: r.Compress,
+		Into: r.Into,
 	}}
 	for i, from := range planned.Origins {
 		if from.Scan >= 0 {

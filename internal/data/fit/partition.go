@@ -1,0 +1,127 @@
+package fit
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+	"math"
+	"math/big"
+	"time"
+	"unicode/utf8"
+
+	"github.com/twmb/murmur3"
+
+	"lockstep/internal/data/columnar"
+)
+
+// A partition is a column and one of Iceberg's transforms: identity, year, month, day, hour, bucket or truncate.
+//
+// A table has its partitions' values in its own metadata, so a directory's name only carries the value to whoever
+// commits the file. It is the number that Parquet would store, or textMark and a string, which may then be empty.
+type partition struct {
+	Column, Transform string
+	// By is the number of buckets, or the width to truncate to.
+	By int64
+}
+
+const textMark = '_'
+
+type partitioner struct {
+	leaf  int    // of the table
+	gives string // long or string
+	apply func(dst, value []byte) []byte
+}
+
+func (p partition) bind(table *columnar.Schema, field int) (partitioner, error) {
+	at := table.Fields[field].First
+	leaf := &table.Leaves[at]
+	if leaf.Kind == columnar.String && (p.Transform == "identity" || p.Transform == "truncate") {
+		return partitioner{at, "string", p.appendText}, nil
+	}
+	if compute := p.numbering(leaf); compute != nil {
+		return partitioner{at, "long", func(dst, value []byte) []byte { return binary.LittleEndian.AppendUint64(dst, uint64(compute(value))) }}, nil
+	}
+	return partitioner{}, fmt.Errorf("the table is partitioned by %s(%s), which cannot be written for a column of the type %s", p.Transform, p.Column, table.Fields[field].Type)
+}
+
+func (p partition) appendText(dst, value []byte) []byte {
+	end := len(value)
+	if p.Transform == "truncate" {
+		end = 0
+		for range min(p.By, int64(len(value))) {
+			_, size := utf8.DecodeRune(value[end:])
+			end += size
+		}
+	}
+	return append(append(dst, textMark), value[:end]...)
+}
+
+// numbering returns a transform that gives a number, or nil if there is none for the leaf.
+func (p partition) numbering(l *columnar.Leaf) func(value []byte) int64 {
+	day := func(value []byte) int64 {
+		if l.Kind == columnar.Date {
+			return integer(l, value)
+		}
+		return floorDivide(integer(l, value), microsInDay)
+	}
+	month := func(value []byte) int64 {
+		year, month, _ := time.Unix(day(value)*24*60*60, 0).UTC().Date()
+		return int64(year-1970)*12 + int64(month-1)
+	}
+	switch {
+	case p.Transform == "bucket" && p.By > 0:
+		return func(value []byte) int64 { return int64(hash(l, value)&math.MaxInt32) % p.By }
+	case l.BigEndian() || l.Kind == columnar.Float:
+		return nil
+	case p.Transform == "truncate" && p.By > 0:
+		return func(value []byte) int64 { return floorDivide(integer(l, value), p.By) * p.By }
+	}
+	return map[string]func([]byte) int64{
+		"identity": func(value []byte) int64 { return integer(l, value) },
+		"hour":     func(value []byte) int64 { return floorDivide(integer(l, value), microsInHour) },
+		"day":      day,
+		"month":    month,
+		"year":     func(value []byte) int64 { return floorDivide(month(value), 12) },
+	}[p.Transform]
+}
+
+func floorDivide(n, by int64) int64 {
+	if n%by < 0 {
+		return n/by - 1
+	}
+	return n / by
+}
+
+// hash is Iceberg's: of an integer in 8 bytes, of a decimal in as few as hold it, and of other values as they are.
+func hash(l *columnar.Leaf, value []byte) uint32 {
+	var word [8]byte
+	switch {
+	case l.Kind == columnar.Decimal:
+		n := number(l, value)
+		bits := n.BitLen()
+		if n.Sign() < 0 {
+			bits = new(big.Int).Not(n).BitLen()
+		}
+		value = make([]byte, bits/8+1)
+		putBigEndian(value, n)
+	case !l.BigEndian():
+		putInteger(word[:], integer(l, value))
+		value = word[:]
+	}
+	return murmur3.Sum32(value)
+}
+
+// fill appends the partition of each of src's rows to dst.
+func (p partitioner) fill(dst, src *columnar.Column) {
+	var last, result []byte
+	for row := range src.Rows() {
+		if src.Null(row) {
+			dst.AppendNull()
+			continue
+		}
+		if value := src.Bytes(row); result == nil || !bytes.Equal(value, last) {
+			last, result = value, p.apply(result[:0], value)
+		}
+		dst.AppendBytes(result)
+	}
+}

@@ -1,0 +1,246 @@
+"""A Delta table as the target of a commit."""
+
+import json
+import math
+import os
+import re
+import time
+from collections.abc import Sequence
+from dataclasses import replace
+from datetime import UTC, date, datetime, timedelta
+from typing import Any
+from urllib.parse import unquote
+
+import pyarrow as pa
+import pyarrow.dataset
+from deltalake import CommitProperties, DeltaTable, Transaction
+from deltalake.exceptions import CommitFailedError, DeltaError
+from deltalake.fs import DeltaStorageHandler
+from deltalake.transaction import AddAction, RemoveAction
+
+from lockstep import _urls
+from lockstep._api import Mode
+from lockstep._errors import Refused
+from lockstep._target import Conflict, Partition, Shape
+from lockstep._written import Column, Leaf, Written
+
+# Features that ask nothing of a writer of whole files, or whose use is checked here.
+KNOWN_WRITER_FEATURES = {
+    "appendOnly",
+    "changeDataFeed",
+    "checkConstraints",
+    "columnMapping",
+    "deletionVectors",
+    "generatedColumns",
+    "invariants",
+    "timestampNtz",
+    "v2Checkpoint",
+    "variantType",
+}
+# What a column's metadata may demand of its values, by how the key begins. The workers do not speak Spark's SQL.
+RULES = {
+    "delta.invariants": "an invariant",
+    "delta.generationExpression": "a generated value",
+    "delta.identity.": "a generated identity",
+    "__CHAR_VARCHAR_TYPE_STRING": "a limit on its length",
+}
+TYPES = {"integer": "int", "timestamp": "timestamptz", "timestamp_ntz": "timestamp"}
+# deltalake may try an append again at once. It does not after a commit that has the same txn, or changes the schema.
+APPEND_RETRIES = 15
+INDEXED_COLUMNS = 32
+LONGEST_BOUND = 64
+# Readers take the log's numbers for doubles.
+EXACT_DIGITS = 15
+EPOCH = datetime(1970, 1, 1)
+
+
+class DeltaTarget:
+    errors: tuple[type[Exception], ...] = (OSError, DeltaError, pa.ArrowException)
+
+    def __init__(self, table: DeltaTable) -> None:
+        self.root = _root(table)
+        self.name = f"the Delta table {self.root}"
+        self._callers = self._table = table
+
+    def refresh(self) -> None:
+        if self._table is self._callers:  # That may be an input too, at the version that it has.
+            self._table = DeltaTable(self._callers.table_uri, storage_options=self._callers._storage_options)
+        else:
+            self._table.update_incremental()
+
+    def show(self) -> None:
+        self._callers.update_incremental()
+
+    def version(self) -> int:
+        return self._table.version()
+
+    def version_read(self, table: object) -> int | None:
+        if isinstance(table, DeltaTable):
+            return table.version() if table.metadata().id == self._table.metadata().id else None
+        is_ours = isinstance(table, str | os.PathLike) and os.path.realpath(_urls.url(table)) == os.path.realpath(self.root)
+        return self.version() if is_ours else None
+
+    def log(self) -> str:
+        return f"{self.root}/_delta_log"
+
+    def rows_of(self, txn: str) -> int | None:
+        return self._table.transaction_version(_application(txn))
+
+    def shape(self, mode: Mode) -> Shape:
+        metadata = self._table.metadata()
+        settings, partitions = metadata.configuration, metadata.partition_columns
+        if unknown := sorted(set(self._table.protocol().writer_features or []) - KNOWN_WRITER_FEATURES):
+            raise Refused(f"{self.name} needs a writer with the features {unknown}")
+        if constraints := sorted(key for key in settings if key.lower().startswith("delta.constraints.")):
+            raise Refused(f"{self.name} has constraints that the workers cannot check: {constraints}")
+        if mode != "append" and settings.get("delta.appendOnly", "").lower() == "true":
+            raise Refused(f"{self.name} may only be appended to")
+        is_mapped = settings.get("delta.columnMapping.mode", "none").lower() != "none"
+        columns = [self._member(field, is_mapped) for field in json.loads(self._table.schema().to_json())["fields"]]
+        return Shape([replace(c, omitted=c.name in partitions) for c in columns], [Partition(name) for name in partitions])
+
+    def _member(self, field: dict[str, Any], is_mapped: bool) -> Column:
+        name, metadata = field["name"], field["metadata"]
+        for start, rule in RULES.items():
+            if any(key.startswith(start) for key in metadata):
+                raise Refused(f"column {name!r} of {self.name} has {rule}, which the workers cannot honour")
+        column = self._column(name, field["type"], field["nullable"], is_mapped)
+        if is_mapped:
+            return replace(column, stored=metadata["delta.columnMapping.physicalName"], id=metadata["delta.columnMapping.id"])
+        return column
+
+    def _column(self, name: str, kind: Any, nullable: bool, is_mapped: bool) -> Column:
+        if isinstance(kind, str):
+            if digits := re.fullmatch(r"decimal\((\d+), *(\d+)\)", kind):
+                return Column(name, name, 0, "decimal", not nullable, precision=int(digits[1]), scale=int(digits[2]))
+            return Column(name, name, 0, TYPES.get(kind, kind), not nullable)
+        if kind["type"] == "struct":
+            return Column(name, name, 0, "struct", not nullable, [self._member(field, is_mapped) for field in kind["fields"]])
+        if kind["type"] == "array":
+            form, parts = "list", [("element", kind["elementType"], kind["containsNull"])]
+        else:
+            form, parts = "map", [("key", kind["keyType"], False), ("value", kind["valueType"], kind["valueContainsNull"])]
+        return Column(name, name, 0, form, not nullable, [self._column(*part, is_mapped) for part in parts])
+
+    def commit(self, files: Sequence[Written], mode: Mode, txn: str | None) -> None:
+        table, now = self._table, int(time.time() * 1000)
+        metadata, version = table.metadata(), table.version()
+        columns = {column.name: column for column in self.shape(mode).columns}
+        by = [columns[name] for name in metadata.partition_columns]
+        indexed = int(metadata.configuration.get("delta.dataSkippingNumIndexedCols", INDEXED_COLUMNS))
+        added = []
+        for file in files:
+            values = {column.stored: _spell(column, _typed(column, one)) for column, one in zip(by, file.partition, strict=True)}
+            statistics = _statistics(file.rows, file.leaves if indexed < 0 else file.leaves[:indexed])
+            added.append(AddAction(file.url.removeprefix(self.root + "/"), file.size, values, now, True, statistics))
+        store = DeltaStorageHandler(table.table_uri, table._storage_options)
+        if added and not store.get_file_info([added[0].path])[0].is_file:
+            raise Refused(f"the storage_options of {self.name} lead to another store than the workers have written to")
+        removed = self._in_partitions_of(added, by, now) if mode == "replace-partitions" else []
+        # A txn is an application of its own, since nights come in any order. That leaves its version free for the rows.
+        recorded = [] if txn is None else [Transaction(_application(txn), sum(file.rows for file in files), now)]
+        properties = CommitProperties(max_commit_retries=APPEND_RETRIES if mode == "append" else 0, app_transactions=recorded)
+        how = "overwrite" if mode == "overwrite" else "append"
+        try:
+            table.create_write_transaction(
+                [*added, *removed], how, table.schema(), metadata.partition_columns, commit_properties=properties
+            )
+        except CommitFailedError as error:
+            self.refresh()
+            if self.version() == version:
+                raise
+            raise Conflict from error
+
+    def _in_partitions_of(self, added: Sequence[AddAction], by: Sequence[Column], now: int) -> list[RemoveAction]:
+        partitions, removed = {tuple(action.partition_values.values()) for action in added}, []
+        live = pa.table(self._table.get_add_actions())
+        for file in live.drop_columns([name for name in ("min", "max", "null_count") if name in live.column_names]).to_pylist():
+            values = {column.stored: _spell(column, file["partition"][column.name]) for column in by}
+            if tuple(values.values()) not in partitions:
+                continue
+            if file.get("deletion_vector"):  # A removal that does not name it removes nothing.
+                raise Refused(
+                    f"deltalake cannot replace {file['path']} of {self.name}, which has a deletion vector: "
+                    "purge it with REORG TABLE ... APPLY (PURGE)"
+                )
+            removed.append(RemoveAction(unquote(file["path"]), True, now, file["size_bytes"], values))
+        return removed
+
+    def files(self) -> list[str]:
+        return [f"{self.root}/{unquote(path)}" for path in pa.table(self._table.get_add_actions())["path"].to_pylist()]
+
+    def dataset(self, urls: Sequence[str]) -> pyarrow.dataset.Dataset:
+        whole, wanted = self._table.to_pyarrow_dataset(), set(urls)
+        ours = [fragment for fragment in whole.get_fragments() if f"{self.root}/{fragment.path}" in wanted]
+        return pyarrow.dataset.FileSystemDataset(ours, whole.schema, whole.format, whole.filesystem)
+
+
+def _root(table: DeltaTable) -> str:
+    return _urls.url(unquote(table.table_uri))
+
+
+def _application(txn: str) -> str:
+    return f"lockstep:{txn}"
+
+
+def _typed(column: Column, stored: Any) -> Any:
+    """Returns a partition's value as deltalake would give it."""
+    try:
+        return _moment(column, stored) if stored is not None and _is_moment(column) else column.value(stored)
+    except OverflowError:
+        raise Refused(f"the partition column {column.name!r} has a value outside the years 1 to 9999") from None
+
+
+def _is_moment(column: Column) -> bool:
+    return column.type in ("date", "timestamp", "timestamptz")
+
+
+def _moment(column: Column, stored: int) -> date:
+    return EPOCH.date() + timedelta(days=stored) if column.type == "date" else EPOCH + timedelta(microseconds=stored)
+
+
+def _spell(column: Column, value: Any) -> str | None:
+    """Returns a partition's value as the log has it."""
+    if value == "":
+        raise Refused(f"the partition column {column.name!r} has an empty string, which Delta would read as NULL")
+    if value is None:
+        return None
+    if isinstance(value, datetime):
+        naive = value.astimezone(UTC).replace(tzinfo=None) if value.tzinfo else value
+        # Without the Z, Spark would take it for a time in its own zone.
+        return (
+            naive.isoformat("T", "microseconds") + "Z" if column.type == "timestamptz" else naive.isoformat(" ", "microseconds")
+        )
+    return {"boolean": json.dumps, "decimal": "{:f}".format}.get(column.type, str)(value)
+
+
+def _statistics(rows: int, leaves: Sequence[Leaf]) -> str:
+    statistics: dict[str, Any] = {"numRecords": rows, "minValues": {}, "maxValues": {}, "nullCount": {}}
+    for leaf in leaves:
+        for key, value in zip(("nullCount", "minValues", "maxValues"), (leaf.nulls, *_bounds(leaf)), strict=False):
+            at = statistics[key]
+            for step in leaf.path[:-1]:
+                at = at.setdefault(step.stored, {})
+            at[leaf.path[-1].stored] = value
+    return json.dumps(statistics, separators=(",", ":"))
+
+
+def _bounds(leaf: Leaf) -> Sequence[object]:
+    """Returns two values for JSON between which all of a leaf's lie, or nothing."""
+    column = leaf.path[-1]
+    if leaf.bounds is None or column.type == "binary" or column.precision > EXACT_DIGITS:
+        return ()
+    low, high = leaf.bounds
+    if column.type == "string":
+        return (low[:LONGEST_BOUND], high) if len(high) <= LONGEST_BOUND else ()
+    if column.type in ("float", "double", "decimal"):
+        return (float(low), float(high)) if math.isfinite(low) and math.isfinite(high) else ()
+    if not _is_moment(column):
+        return low, high
+    try:
+        if column.type == "date":
+            return str(_moment(column, low)), str(_moment(column, high))
+        zone = "Z" if column.type == "timestamptz" else ""
+        return [(EPOCH + timedelta(microseconds=n)).isoformat("T", "milliseconds") + zone for n in (low, high + 999)]
+    except OverflowError:
+        return ()

@@ -1,0 +1,191 @@
+"""An Iceberg table as the target of a commit."""
+
+import copy
+import re
+from collections.abc import Iterator, Sequence
+from typing import Any, cast
+
+import pyarrow.dataset
+from pyiceberg.catalog import Catalog
+from pyiceberg.exceptions import CommitFailedException
+from pyiceberg.expressions import AlwaysTrue
+from pyiceberg.io.pyarrow import MetricModeTypes, PrimitiveToPhysicalType, StatsAggregator, compute_statistics_plan
+from pyiceberg.manifest import DataFile, DataFileContent, FileFormat, ManifestContent, ManifestFile
+from pyiceberg.partitioning import PartitionField
+from pyiceberg.schema import visit
+from pyiceberg.table import StaticTable, Table
+from pyiceberg.transforms import VoidTransform
+from pyiceberg.typedef import Record
+from pyiceberg.types import DecimalType, FixedType, ListType, MapType, NestedField, StructType
+
+from lockstep import _storage, _urls
+from lockstep._api import Mode
+from lockstep._errors import Refused
+from lockstep._target import Conflict, Partition, Shape
+from lockstep._written import Column, Written
+
+# pyiceberg writes no later one.
+LATEST_FORMAT = 2
+# A txn is a property of the table, since a snapshot's summary expires with it.
+TXN = "lockstep.txn"
+
+
+class IcebergTarget:
+    # Each catalog raises what its own client does.
+    errors: tuple[type[Exception], ...] = (Exception,)
+
+    def __init__(self, table: Table) -> None:
+        self.name = "the Iceberg table " + ".".join(table.name())
+        if isinstance(table, StaticTable):
+            raise Refused(f"{self.name} has no catalog to commit to")
+        # The table names its files as it spells its own location.
+        self._spelled = table.location_provider().data_path.rstrip("/")
+        self.root = _url(self._spelled)
+        self._callers, self._table = table, copy.copy(table)  # That may be an input too, at the snapshot that it has.
+        self._table.catalog = cast(Catalog, _TriedOnce(table.catalog))
+
+    def refresh(self) -> None:
+        self._table.refresh()
+
+    def show(self) -> None:
+        self._callers.refresh()
+
+    def version(self) -> object:
+        return self.version_read(self._table)
+
+    def version_read(self, table: object) -> object:
+        if isinstance(table, Table) and table.metadata.table_uuid == self._table.metadata.table_uuid:
+            return table.metadata.current_snapshot_id or 0
+        return None
+
+    def log(self) -> str:
+        return _url(self._table.metadata_location)
+
+    def rows_of(self, txn: str) -> int | None:
+        rows = self._table.properties.get(f"{TXN}.{txn}")
+        return None if rows is None else int(rows)
+
+    def shape(self, mode: Mode) -> Shape:
+        table = self._table
+        if table.format_version > LATEST_FORMAT:
+            raise Refused(f"{self.name} has format version {table.format_version}, which pyiceberg cannot write")
+        if "encryption.key-id" in table.properties:
+            raise Refused(f"{self.name} is encrypted, and the workers' files would not be")
+        if mode == "replace-partitions" and any(one.partition_spec_id != table.spec().spec_id for one in self._manifests()):
+            raise Refused(f"{self.name} has files that are partitioned in an earlier way: rewrite them with rewrite_data_files")
+        partitions = []
+        for field in self._partition_fields():
+            transform, *by = re.findall(r"\w+", str(field.transform))  # as in bucket[16]
+            partitions.append(Partition(table.schema().find_column_name(field.source_id) or field.name, transform, *map(int, by)))
+        return Shape([_column(field) for field in table.schema().fields], partitions)
+
+    def _partition_fields(self) -> list[PartitionField]:
+        return [field for field in self._table.spec().fields if not isinstance(field.transform, VoidTransform)]
+
+    def commit(self, files: Sequence[Written], mode: Mode, txn: str | None) -> None:
+        added = list(self._describe(files))
+        if added and not self._table.io.new_input(added[0].file_path).exists():
+            raise Refused(f"the catalog of {self.name} leads to another store than the workers have written to")
+        partitions = {file.partition for file in added}
+        removed = [] if mode == "append" else [one for one in self._live() if mode == "overwrite" or one.partition in partitions]
+        with self._table.transaction() as transaction:
+            update = transaction.update_snapshot({} if txn is None else {TXN: txn})
+            with update.overwrite() if removed else update.fast_append() as snapshot:
+                if removed:
+                    snapshot.delete_by_predicate(AlwaysTrue())  # In an overwrite, this only says which manifests to search.
+                for file in removed:
+                    snapshot.delete_data_file(file)
+                for file in added:
+                    snapshot.append_data_file(file)
+            if txn is not None:
+                transaction.set_properties({f"{TXN}.{txn}": str(sum(file.rows for file in files))})
+
+    def _describe(self, files: Sequence[Written]) -> Iterator[DataFile]:
+        table, spec, fields = self._table, self._table.spec(), self._partition_fields()
+        plan = compute_statistics_plan(table.schema(), table.properties)
+        sources = {field.field_id: _column(table.schema().find_field(field.source_id)) for field in fields}
+        for file in files:
+            values = {
+                field.field_id: stored if str(field.transform).startswith("bucket") else sources[field.field_id].value(stored)
+                for field, stored in zip(fields, file.partition, strict=True)
+            }
+            leaves = {leaf.path[-1].id: leaf for leaf in file.leaves if plan[leaf.path[-1].id].mode.type != MetricModeTypes.NONE}
+            bounds = {}
+            for number, leaf in leaves.items():
+                kind, metrics = plan[number].iceberg_type, plan[number].mode
+                if leaf.bounds and metrics.type != MetricModeTypes.COUNTS:
+                    bounds[number] = StatsAggregator(kind, visit(kind, PrimitiveToPhysicalType()), metrics.length)
+                    bounds[number].update_min(leaf.bounds[0])
+                    bounds[number].update_max(leaf.bounds[1])
+            described = DataFile.from_args(
+                content=DataFileContent.DATA,
+                file_path=self._spelled + file.url.removeprefix(self.root),
+                file_format=FileFormat.PARQUET,
+                partition=Record(*(values.get(field.field_id) for field in spec.fields)),
+                record_count=file.rows,
+                file_size_in_bytes=file.size,
+                column_sizes={number: leaf.size for number, leaf in leaves.items()},
+                value_counts={number: leaf.values for number, leaf in leaves.items()},
+                null_value_counts={number: leaf.nulls for number, leaf in leaves.items()},
+                nan_value_counts={},
+                lower_bounds={number: both.min_as_bytes() for number, both in bounds.items()},
+                upper_bounds={number: high for number, both in bounds.items() if (high := both.max_as_bytes()) is not None},
+            )
+            described.spec_id = spec.spec_id
+            yield described
+
+    def _manifests(self) -> list[ManifestFile]:
+        """Returns those that have live data files."""
+        snapshot = self._table.current_snapshot()
+        manifests = snapshot.manifests(self._table.io) if snapshot else []
+        return [
+            one
+            for one in manifests
+            if one.content == ManifestContent.DATA and (one.has_added_files() or one.has_existing_files())
+        ]
+
+    def _live(self) -> list[DataFile]:
+        return [entry.data_file for manifest in self._manifests() for entry in manifest.fetch_manifest_entry(self._table.io)]
+
+    def files(self) -> list[str]:
+        return [_url(file.file_path) for file in self._live()]
+
+    def dataset(self, urls: Sequence[str]) -> pyarrow.dataset.Dataset:
+        paths, filesystem = [_storage.split(url)[1] for url in urls], _storage.locate(self.root)[0]
+        return pyarrow.dataset.dataset(paths, self._table.schema().as_arrow(), "parquet", filesystem)
+
+
+class _TriedOnce:
+    """A catalog whose conflicts pyiceberg does not know. It would try again without a look at the txn, and commit that twice."""
+
+    def __init__(self, catalog: Catalog) -> None:
+        self._catalog = catalog
+
+    def __getattr__(self, name: str) -> Any:
+        return getattr(self._catalog, name)
+
+    def commit_table(self, *arguments: Any) -> Any:
+        try:
+            return self._catalog.commit_table(*arguments)
+        except CommitFailedException as error:
+            raise Conflict from error
+
+
+def _url(location: str) -> str:
+    """Java spells a local file with one slash."""
+    return _urls.url(re.sub(r"^file:(//)?", "", location))
+
+
+def _column(field: NestedField) -> Column:
+    kind, same = field.field_type, (field.name, field.name, field.field_id)
+    if isinstance(kind, StructType):
+        return Column(*same, "struct", field.required, [_column(member) for member in kind.fields])
+    if isinstance(kind, ListType):
+        return Column(*same, "list", field.required, [_column(kind.element_field)])
+    if isinstance(kind, MapType):
+        return Column(*same, "map", field.required, [_column(kind.key_field), _column(kind.value_field)])
+    if isinstance(kind, DecimalType):
+        return Column(*same, "decimal", field.required, precision=kind.precision, scale=kind.scale)
+    if isinstance(kind, FixedType):
+        return Column(*same, "fixed", field.required, length=len(kind))
+    return Column(*same, str(kind), field.required)

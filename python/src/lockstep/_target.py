@@ -1,0 +1,234 @@
+"""Commits a job's output to a Delta or an Iceberg table. journal/commit-to-tables.md has the reasons.
+
+The job is an ordinary one, whose location is a directory inside the table. No reader of the table sees its files until
+one commit names them all. That commit also records the txn, and holds only if the table has not recorded it meanwhile.
+Nothing here ever removes a file: a job that cannot be used is left to the table's vacuum, and the next directory is taken.
+"""
+
+from __future__ import annotations
+
+import hashlib
+import json
+import os
+import random
+import tempfile
+import time
+import uuid
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from contextlib import contextmanager
+from dataclasses import asdict, dataclass
+from typing import TYPE_CHECKING, Any, Protocol
+
+import pyarrow.fs
+
+from lockstep import _storage, _tables, _urls, _written
+from lockstep._errors import Error, Failed, Refused, unreadable
+from lockstep._written import Column, Written
+
+if TYPE_CHECKING:
+    import pyarrow.dataset
+
+    from lockstep._api import Mode
+
+# Each try that fails is another writer's commit.
+COMMIT_TRIES = 100
+LONGEST_PAUSE_SECONDS = 0.5
+# The shortest default for which a vacuum spares files that no commit names is Iceberg's three days.
+RESUME_SECONDS = 24 * 3600
+
+
+@dataclass(frozen=True)
+class Partition:
+    column: str
+    transform: str = "identity"
+    by: int = 0
+
+
+@dataclass(frozen=True)
+class Shape:
+    """What the workers must know of a table. internal/data/fit reads it."""
+
+    columns: Sequence[Column]
+    partitions: Sequence[Partition]
+
+
+class Conflict(Exception):
+    """Another writer's commit came first."""
+
+
+class Target(Protocol):
+    """A table at one version, which only `refresh` changes."""
+
+    name: str
+    #: The directory for its files.
+    root: str
+    #: What its library raises.
+    errors: tuple[type[Exception], ...]
+
+    def refresh(self) -> None: ...
+
+    def version(self) -> object: ...
+
+    def version_read(self, table: object) -> object:
+        """Returns the version at which an input reads this table, or None if it is another."""
+
+    def log(self) -> str:
+        """Returns the URL of something that shows the table to be there."""
+
+    def shape(self, mode: Mode) -> Shape:
+        """Raises Refused if the table cannot be written so."""
+
+    def rows_of(self, txn: str) -> int | None:
+        """Returns None unless the txn is committed."""
+
+    def commit(self, files: Sequence[Written], mode: Mode, txn: str | None) -> None:
+        """Raises Conflict if another commit since this version matters."""
+
+    def show(self) -> None:
+        """Brings the caller's own object up to date."""
+
+    def files(self) -> list[str]: ...
+
+    def dataset(self, urls: Sequence[str]) -> pyarrow.dataset.Dataset: ...
+
+
+def of(table: Any) -> Target:
+    # These imports are slow, and their libraries need not be installed.
+    if isinstance(table, str | os.PathLike) and _tables._is_delta(os.fspath(table)):
+        from lockstep import _delta
+
+        table = _delta.load(_urls.url(table))
+    if _tables._is(table, "deltalake", "DeltaTable"):
+        from lockstep._delta_target import DeltaTarget
+
+        return DeltaTarget(table)
+    if _tables._is(table, "pyiceberg.table", "Table"):
+        from lockstep._iceberg_target import IcebergTarget
+
+        return IcebergTarget(table)
+    raise Refused(f"out must be a path, or for a mode or a txn, a Delta or an Iceberg table that exists, and is {table!r}")
+
+
+class Write:
+    """One call's write to a table."""
+
+    def __init__(self, target: Target, mode: Mode, txn: str | None) -> None:
+        self.target, self._mode, self._txn = target, mode, txn
+        key = uuid.uuid4().hex if txn is None else hashlib.sha256(txn.encode()).hexdigest()[:32]
+        self._prefix = f"{target.root}/lockstep-{key}-"  # The command knows this name, and never overwrites it.
+
+    def files(self) -> list[str]:
+        return [url for url in self.target.files() if url.startswith(self._prefix)]
+
+    def describe(self, job: Callable[[str, str], str]) -> str:
+        """Returns what a dry run gives for a location and a file for --into."""
+        with self._before_the_job():
+            self.target.refresh()
+            shape = self.target.shape(self._mode)
+            location = self._locations()[-1]
+        with _described(shape) as into:
+            return job(location, into)
+
+    def run(self, inputs: Iterable[object], job: Callable[[str, str], dict[str, Any]]) -> dict[str, Any]:
+        """Runs a job on a location and a file for --into, unless the txn is committed. Returns a report."""
+        with self._before_the_job():
+            self.target.refresh()
+            if earlier := self._earlier():
+                return earlier
+            shape = self.target.shape(self._mode)
+            read = {self.target.version_read(table) for table in inputs} - {None}
+            *used, fresh = self._locations()
+        failures: tuple[type[Exception], ...] = (Error, *self.target.errors)
+        try:
+            with _described(shape) as into:
+                report, files = _finish(lambda location: job(location, into), used[-1:], fresh, shape)
+            return self._commit(files, shape, read) or report
+        except failures as error:
+            return self._after(error)
+
+    @contextmanager
+    def _before_the_job(self) -> Iterator[None]:
+        try:
+            yield
+        except Error:
+            raise
+        except self.target.errors as error:
+            raise unreadable(f"cannot load {self.target.name}", error) from error
+
+    def _after(self, error: Exception) -> dict[str, Any]:
+        """Raises, unless the txn is committed all the same: an answer was lost, or another caller took the job over."""
+        try:
+            self.target.refresh()
+            if earlier := self._earlier():
+                return earlier
+        except self.target.errors:
+            pass
+        if isinstance(error, Error):
+            raise error
+        advice = "look at the table before you call again" if self._txn is None else "the same call makes sure"
+        raise Failed(f"the commit to {self.target.name} may not have been made, and {advice}: {error}") from error
+
+    def _earlier(self) -> dict[str, Any] | None:
+        if self._txn is None or (rows := self.target.rows_of(self._txn)) is None:
+            return None
+        self.target.show()
+        return {"status": "succeeded", "rows_out": rows, "already_committed": True}
+
+    def _locations(self) -> list[str]:
+        """Returns those that calls with this txn have used, and one more."""
+        if not _exists(self.target.log()):
+            raise Refused(f"{self.target.log()} is not found with the usual AWS settings, which the workers write with")
+        locations = [f"{self._prefix}0"]
+        while _exists(locations[-1]):
+            locations.append(f"{self._prefix}{len(locations)}")
+        return locations
+
+    def _commit(self, files: Sequence[Written], shape: Shape, read: set[object]) -> dict[str, Any] | None:
+        """Returns a report if another call has made the commit."""
+        target = self.target
+        for tries in range(COMMIT_TRIES):
+            target.refresh()
+            if earlier := self._earlier():
+                return earlier
+            if tries and self._txn is None and self.files():  # The commit was sent twice, and came before itself.
+                break
+            if target.shape(self._mode) != shape:
+                raise Failed(f"the columns or partitions of {target.name} changed during the job, so nothing was committed")
+            if self._mode != "append" and read - {target.version()}:
+                raise Failed(f"{target.name} has changed since the job read it, and that change would be lost: load it again")
+            try:
+                target.commit(files, self._mode, self._txn)
+                target.refresh()
+                break
+            except Conflict:
+                time.sleep(random.uniform(0, min(0.01 * 2**tries, LONGEST_PAUSE_SECONDS)))
+        else:
+            raise Failed(f"other writers to {target.name} came first {COMMIT_TRIES} times, so nothing was committed")
+        target.show()
+        return None
+
+
+def _finish(
+    job: Callable[[str], dict[str, Any]], used: Sequence[str], fresh: str, shape: Shape
+) -> tuple[dict[str, Any], list[Written]]:
+    """Resumes the job in a used location, unless that has another job, or a vacuum may have come for its files."""
+    for location in used:
+        if _written.oldest(location) > time.time() - RESUME_SECONDS and not _written.has_lost_files(location):
+            try:
+                return job(location), _written.read(location, shape.columns)
+            except Refused:  # If the location is not the cause, it is refused again.
+                pass
+    return job(fresh), _written.read(fresh, shape.columns)
+
+
+def _exists(url: str) -> bool:
+    filesystem, path = _storage.locate(url)
+    return bool(filesystem.get_file_info(path).type != pyarrow.fs.FileType.NotFound)
+
+
+@contextmanager
+def _described(shape: Shape) -> Iterator[str]:
+    with tempfile.NamedTemporaryFile("w", prefix="lockstep-") as file:
+        json.dump(asdict(shape), file)
+        file.flush()
+        yield file.name

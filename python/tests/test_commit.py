@@ -1,0 +1,217 @@
+"""What a commit to a Delta or an Iceberg table holds, and what is refused."""
+
+import glob
+import os
+from datetime import datetime
+
+import pyarrow as pa
+import pyarrow.compute as pc
+import pyarrow.parquet as pq
+import pytest
+from deltalake import DeltaTable
+from lakes import Delta, Iceberg, by_k, every_type
+from pyiceberg.catalog.sql import SqlCatalog
+
+import lockstep
+
+both = pytest.mark.parametrize("lake", [Delta(), Iceberg()], ids=["delta", "iceberg"])
+NIGHTS = pa.table({"k": [0, 1, 2, 3], "night": ["a b+é:%", "a b+é:%", None, "c"], "lane": [1, 2, 1, 2]})
+
+
+def write(rows, out, query="SELECT * FROM rows", parquet=None, **keywords):
+    pq.write_table(rows, "rows.parquet", **parquet or {})
+    return lockstep.sql(query, tables={"rows": "rows.parquet"}, out=out, workers=2, no_namespaces=True, **keywords)
+
+
+def no_job_began():
+    return not glob.glob("**/lockstep-*", recursive=True)
+
+
+@both
+@pytest.mark.parametrize("by", [[], ["text", "flag", "day", "wider"], ["naive", "zoned", "price"]])
+def test_rows_get_the_types_and_the_partitions_of_the_table(lake, by, keys):
+    ours, theirs = every_type()
+    pq.write_table(ours, "rows.parquet")
+    table = lake.create(theirs.schema, by)
+    assert "estimate" in lockstep.dry_run("rows.parquet", keys, on="k", out=table, txn="1").lower() and no_job_began()
+    result = lockstep.join("rows.parquet", keys, on="k", out=table, mode="append", txn="1", workers=2)
+    assert (result.rows, lake.commits()) == (3, 1)
+    assert by_k(result.dataset().to_table()) == by_k(theirs)
+    assert by_k(lake.read()) == by_k(theirs)
+    for where in "day > '2000-01-01'", "price > 999.980", "text = 'NULL'", "naive >= '2027-01-08T01:02:03.004'", "wider > 5":
+        assert lake.read(where)["k"].to_pylist() == [2], where
+
+
+@pytest.mark.parametrize(
+    "by",
+    [
+        ["year:day", "month:naive", "day:zoned", "truncate[13]:text", "truncate[10]:wider", "truncate[50]:price"],
+        ["month:day", "hour:naive", "year:zoned", "void:k"],
+        [f"bucket[1000]:{column}" for column in ("k", "wider", "text", "bytes", "day", "zoned", "price", "debt")],
+    ],
+)
+def test_transforms_are_those_of_pyiceberg(by):
+    ours, theirs = every_type()
+    table = Iceberg().create(theirs.schema, by)
+    write(ours, table)
+    assert by_k(table.scan().to_arrow()) == by_k(theirs)
+    for task in table.scan().plan_files():
+        for row in pq.ParquetFile(task.file.file_path.removeprefix("file://")).read().to_pylist():
+            for at, field in enumerate(table.spec().fields):
+                source = table.schema().find_field(field.source_id)
+                assert task.file.partition[at] == field.transform.transform(source.field_type)(row[source.name]), field
+
+
+@both
+def test_modes(lake):
+    table = lake.create(NIGHTS.schema, ["night", "lane"])
+    lake.append(NIGHTS)
+    later = "SELECT k + {} AS K, night, lane FROM rows WHERE k IN ({})"
+    for commits, (mode, query, left) in enumerate(
+        [
+            ("replace-partitions", later.format(10, "0, 3"), [1, 2, 10, 13]),
+            ("replace-partitions", later.format(20, "0, 2"), [1, 13, 20, 22]),
+            ("replace-partitions", later.format(0, "9"), [1, 13, 20, 22]),
+            ("append", later.format(30, "1"), [1, 13, 20, 22, 31]),
+            ("overwrite", later.format(40, "3"), [43]),
+            ("overwrite", later.format(0, "9"), []),
+        ],
+        start=2,
+    ):
+        write(NIGHTS, table, query, mode=mode, txn=str(commits))
+        assert (sorted(lake.read()["k"].to_pylist()), lake.commits()) == (left, commits)
+
+
+@both
+@pytest.mark.parametrize("mode", ["overwrite", "replace-partitions"])
+def test_a_table_without_partitions_is_replaced_whole(lake, mode):
+    table = lake.create(NIGHTS.schema)
+    for rows in NIGHTS, NIGHTS[:1]:
+        write(rows, table, mode=mode)
+        assert by_k(lake.read()) == by_k(rows)
+
+
+@both
+def test_statistics_rule_out_files_and_never_a_row(lake):
+    rows = pa.table({"k": range(40_000), "x": [1.0] * 39_998 + [float("nan"), 9.0], "s": ["a"] * 39_998 + ["z" * 2000, "m"]})
+    write(rows, lake.create(rows.schema), parquet={"row_group_size": 5000})
+    assert lake.files("k > 39998") and not lake.files("k > 39999") and not lake.files("k IS NULL")
+    for where in "x = 9.0", "s = 'm'":
+        assert lake.read(where)["k"].to_pylist() == [39_999]
+    if isinstance(lake, Delta):  # Its other reader uses them in its own way.
+        assert lake.load().to_pyarrow_dataset().to_table(filter=pc.field("x") == 9)["k"].to_pylist() == [39_999]
+
+
+def test_delta_with_column_mapping():
+    lake = Delta()
+    lake.create(NIGHTS.schema, ["night"], **{"delta.columnMapping.mode": "name"})
+    lake.append(NIGHTS)
+    write(NIGHTS[1:], "delta", mode="replace-partitions")
+    assert by_k(lake.read()) == by_k(NIGHTS[1:])
+
+
+def test_iceberg_finds_the_columns_by_their_ids():
+    lake = Iceberg()
+    table = lake.create(NIGHTS.schema, **{"format-version": "1"})
+    table.update_schema().delete_column("lane").commit()
+    table.update_schema().union_by_name(NIGHTS.schema).commit()
+    write(NIGHTS, table)
+    table.update_schema().rename_column("night", "the day").commit()
+    assert by_k(lake.read()) == by_k(NIGHTS.rename_columns({"night": "the day"}))
+
+
+@both
+def test_sparks_timestamps_and_sums_fit(lake):
+    rows = pa.table({"t": [datetime(1969, 1, 1, 0, 0, 0, 1)] * 2, "k": [-1, -2]})
+    query = "SELECT t, sum(k) AS k FROM rows GROUP BY t"
+    write(rows, lake.create(rows.schema), parquet={"use_deprecated_int96_timestamps": True})
+    write(rows, lake.load(), query)
+    assert by_k(lake.read()) == [{"t": rows["t"][0].as_py(), "k": k} for k in (-3, -2, -1)]
+
+
+@both
+def test_what_cannot_fit_is_refused_before_the_job(lake):
+    schema = pa.schema([pa.field("k", pa.int64(), nullable=False), ("night", pa.string()), ("t", pa.timestamp("us", "UTC"))])
+    table = lake.create(schema, ["night"])
+    for columns, keywords, reason in [
+        ("*", {}, 'no column "lane"'),
+        ("night", {}, '"k" is NOT NULL'),
+        ("k", {}, 'partitioned by "night"'),
+        ("k / 2 AS k, night", {}, '"k" is long in the table'),
+        ("k, night, TIMESTAMP '2027-01-08 00:00:00' AS t", {}, "with a zone"),
+        ("k, night", {"partition_by": "k"}, "its own partitions"),
+        ("k, night", {"overwrite": True}, 'mode="overwrite"'),
+        ("k, night", {"mode": "merge"}, "no mode"),
+        ("k, night", {"txn": ""}, "a txn is"),
+    ]:
+        with pytest.raises(lockstep.Refused, match=reason):
+            write(NIGHTS, table, f"SELECT {columns} FROM rows", **keywords)
+    with pytest.raises(lockstep.Refused, match="table that exists"):
+        write(NIGHTS, "directory", mode="append")
+    assert no_job_began() and lake.commits() == 0
+
+
+@both
+@pytest.mark.parametrize(
+    ("field", "bad", "good", "reason"),
+    [
+        (pa.field("v", pa.int64(), nullable=False), [1, None], [1], "NOT NULL"),
+        (pa.field("v", pa.list_(pa.field("element", pa.int64(), nullable=False))), [[1, None]], [[1], [], None], "NOT NULL"),
+        (pa.field("v", pa.int32()), [2**31], [-(2**31)], "too large"),
+        (pa.field("v", pa.timestamp("us")), pa.array([1], pa.timestamp("ns")), [datetime(2027, 1, 8)], "too precise"),
+    ],
+)
+def test_a_value_that_does_not_fit_commits_nothing_and_leaves_the_txn_free(lake, field, bad, good, reason):
+    table = lake.create(pa.schema([field]))
+    with pytest.raises(lockstep.Failed, match=reason):
+        write(pa.table({"v": bad}), table, txn="night")
+    assert lake.commits() == 0
+    write(pa.table({"v": good}), table, txn="night")
+    assert sorted(lake.read()["v"].to_pylist(), key=str) == sorted(good, key=str)
+
+
+def test_deltas_rules_are_not_passed_over():
+    table = Delta().create(NIGHTS.schema, ["night"], **{"delta.appendOnly": "true"})
+    with pytest.raises(lockstep.Refused, match="only be appended"):
+        write(NIGHTS, table, mode="overwrite")
+    generated = pa.schema([("k", pa.int64()), pa.field("g", pa.int64(), metadata={"delta.generationExpression": "k + 1"})])
+    with pytest.raises(lockstep.Refused, match="generated"):
+        write(NIGHTS.select(["k"]), DeltaTable.create("generated", generated))
+    checked = DeltaTable.create("checked", NIGHTS.schema)
+    checked.alter.add_constraint({"positive": "k > 0"})
+    with pytest.raises(lockstep.Refused, match="constraints"):
+        write(NIGHTS, checked)
+    assert no_job_began()
+    with pytest.raises(lockstep.Refused, match="empty string"):
+        write(NIGHTS, table, "SELECT k, '' AS night FROM rows")
+    assert Delta().commits() == 0
+
+
+@both
+def test_no_later_job_removes_committed_files(lake):
+    result = write(NIGHTS, lake.create(NIGHTS.schema), txn="night")
+    for out in os.path.dirname(result.files()[0]), result.out:
+        with pytest.raises(lockstep.Refused):
+            write(NIGHTS[:1], out, overwrite=True)
+    assert by_k(lake.read()) == by_k(NIGHTS)
+
+
+def test_tables_on_s3(start_s3):
+    server = start_s3()
+    options = {"AWS_ENDPOINT_URL": server, "AWS_ENDPOINT_URL_S3": server, "AWS_ALLOW_HTTP": "true"}
+    delta = DeltaTable.create("s3://test/delta", NIGHTS.schema, partition_by=["night"], storage_options=options)
+    settings = {"s3.endpoint": server, "s3.region": "us-east-1"}
+    catalog = SqlCatalog("lab", uri="sqlite:///catalog.db", warehouse="s3://test/iceberg", **settings)
+    catalog.create_namespace("lab")
+    iceberg = catalog.create_table("lab.t", NIGHTS.schema)
+    iceberg.update_spec().add_identity("night").commit()
+    for txn in "1", "2", "2":
+        write(NIGHTS, iceberg, mode="replace-partitions", txn=txn)
+        result = write(NIGHTS, delta, mode="replace-partitions", txn=txn)
+    assert delta.version() == 2 and by_k(result.dataset().to_table()) == by_k(delta.to_pyarrow_dataset().to_table()) == by_k(
+        NIGHTS
+    )
+    assert len(iceberg.snapshots()) == 2 and by_k(iceberg.scan().to_arrow()) == by_k(NIGHTS)
+    start_s3()
+    with pytest.raises(lockstep.Refused, match="usual AWS settings"):
+        write(NIGHTS, delta)

@@ -1,0 +1,174 @@
+"""A txn is committed once, whatever happens to its callers."""
+
+import glob
+import os
+import signal
+import subprocess
+import sys
+import time
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+from lakes import Delta, Iceberg
+
+import lockstep
+from lockstep._delta_target import DeltaTarget
+from lockstep._iceberg_target import IcebergTarget
+
+ROWS = pa.table({"k": range(100)})
+OTHER = pa.table({"k": [-1]})
+ONCE = list(range(100))
+
+
+@pytest.fixture(params=[Delta, Iceberg])
+def lake(request, keys):
+    request.param().create(ROWS.schema)
+    return request.param()
+
+
+def call(lake, left="keys.parquet", txn="night", **keywords):
+    return lockstep.join(left, "keys.parquet", on="k", out=lake.load(), txn=txn, workers=2, no_namespaces=True, **keywords)
+
+
+def held(lake):
+    return sorted(lake.read()["k"].to_pylist())
+
+
+@pytest.fixture
+def at_the_commit(lake, monkeypatch):
+    """Has a function run in place of the next commit, after the last look at the table. It is given that commit."""
+    target = DeltaTarget if isinstance(lake, Delta) else IcebergTarget
+    commit = target.commit
+
+    def arrange(instead):
+        def once(*arguments):
+            monkeypatch.setattr(target, "commit", commit)
+            instead(lambda: commit(*arguments))
+
+        monkeypatch.setattr(target, "commit", once)
+
+    return arrange
+
+
+@pytest.fixture
+def uncommitted(lake, at_the_commit):
+    """The files of a call that ended between its job and its commit."""
+    at_the_commit(sys.exit)
+    with pytest.raises(SystemExit):
+        call(lake)
+    assert held(lake) == []
+    return sorted(map(os.path.abspath, glob.glob("**/lockstep-*/*.parquet", recursive=True)))
+
+
+def test_a_txn_is_remembered_after_its_rows_and_its_history_have_gone(lake):
+    assert "already_committed" not in call(lake).report
+    call(lake, txn="earlier night", mode="overwrite", left_where="k = 0")
+    table = lake.load()
+    if isinstance(lake, Delta):
+        table.create_checkpoint()
+        table.vacuum(0, dry_run=False, enforce_retention_duration=False, full=True)
+    else:
+        table.maintenance.expire_snapshots().by_id(table.snapshots()[0].snapshot_id).commit()
+    again = call(lake, left="gone.parquet")
+    assert (again.rows, again.report["already_committed"], held(lake)) == (100, True, [0])
+
+
+def test_without_a_txn_each_call_commits(lake):
+    call(lake, txn=None)
+    call(lake, txn=None)
+    assert held(lake) == sorted(2 * ONCE)
+
+
+def test_a_finished_job_is_not_run_again(lake, uncommitted):
+    assert sorted(call(lake).files()) == uncommitted and held(lake) == ONCE
+
+
+@pytest.mark.parametrize("vacuum", [os.remove, lambda file: os.utime(file, (0, time.time() - 2 * 86400))], ids=["came", "is due"])
+def test_files_are_made_again_if_a_vacuum(lake, uncommitted, vacuum):
+    vacuum(uncommitted[0])
+    assert not set(call(lake).files()) & set(uncommitted) and held(lake) == ONCE
+
+
+def test_files_of_other_inputs_are_not_committed(lake, uncommitted):
+    pq.write_table(ROWS[:3], "keys.parquet")
+    call(lake, left=Path().glob("keys.parquet"))
+    assert held(lake) == [0, 1, 2]
+
+
+@pytest.mark.parametrize("mode", ["append", "overwrite", "replace-partitions"])
+def test_a_second_caller_comes_first(lake, at_the_commit, mode):
+    at_the_commit(lambda commit: (call(lake, mode=mode), lake.append(OTHER), commit()))
+    assert call(lake, mode=mode).rows == 100
+    assert (held(lake), lake.commits()) == ([-1, *ONCE], 2)
+
+
+@pytest.mark.parametrize(("mode", "others"), [("append", [-1]), ("overwrite", []), ("replace-partitions", [])])
+def test_another_writer_comes_first(lake, at_the_commit, mode, others):
+    at_the_commit(lambda commit: (lake.append(OTHER), commit()))
+    call(lake, mode=mode)
+    assert held(lake) == others + ONCE
+
+
+def test_a_table_is_not_overwritten_from_a_stale_reading_of_itself(lake, at_the_commit):
+    lake.append(ROWS)
+    at_the_commit(lambda commit: (lake.append(OTHER), commit()))
+    with pytest.raises(lockstep.Failed, match="has changed since"):
+        call(lake, left=lake.load(), how="left", left_where="k < 2", mode="overwrite")
+    call(lake, left=lake.load(), how="left", left_where="k < 2", mode="overwrite")
+    assert held(lake) == [-1, 0, 1]
+
+
+def test_a_constraint_that_comes_during_the_job_holds(keys, monkeypatch):
+    table, commit = Delta().create(ROWS.schema), DeltaTarget.commit
+    monkeypatch.setattr(DeltaTarget, "commit", lambda *given: (table.alter.add_constraint({"c": "k > 0"}), commit(*given)))
+    with pytest.raises(lockstep.Refused, match="constraints"):
+        call(Delta())
+    assert held(Delta()) == []
+
+
+def test_the_answer_to_the_commit_is_lost(lake, at_the_commit):
+    def lose(commit):
+        commit()
+        raise TimeoutError
+
+    at_the_commit(lose)
+    assert call(lake).rows == 100 and held(lake) == ONCE
+
+
+CALLER = """
+import os, sys, lakes, lockstep
+from lockstep import _delta_target, _iceberg_target, _written
+kind, night, step = sys.argv[1:]
+for owner in _delta_target.DeltaTarget, _iceberg_target.IcebergTarget, _written:
+    setattr(owner, step, lambda *_: os.kill(os.getpid(), 9))
+lockstep.sql(f"SELECT k + 100 * {night} AS k FROM t", tables={"t": "keys.parquet"}, out=getattr(lakes, kind)().load(), txn=night,
+             workers=2, no_namespaces=True, events=f"events-{os.getpid()}")
+"""
+
+
+def start(lake, night, killed_at="no step"):
+    command = [sys.executable, "-c", CALLER, type(lake).__name__, str(night), killed_at]
+    return subprocess.Popen(command, env=os.environ | {"PYTHONPATH": os.path.dirname(__file__)})
+
+
+def test_killed_at_each_step_and_repeated_by_two_callers_beside_other_nights(lake):
+    steps = ["started", "saved", "committed", "read", "commit", "show"]  # The first three are events of the job.
+
+    def night(number):
+        caller = start(lake, number, steps[number])
+        events = Path(f"events-{caller.pid}")
+        for _ in range(60_000):
+            if caller.poll() is not None or number < 3 and events.exists() and f'"{steps[number]}"' in events.read_text():
+                break
+            time.sleep(0.002)
+        caller.kill()
+        assert caller.wait() in (0, -signal.SIGKILL)
+        return [caller.wait(300) for caller in [start(lake, number), start(lake, number)]]
+
+    with ThreadPoolExecutor(3) as pool:
+        statuses = list(pool.map(night, range(len(steps))))
+    assert (held(lake), lake.commits()) == (list(range(100 * len(steps))), len(steps))
+    assert statuses == [[0, 0]] * len(steps)
