@@ -54,6 +54,7 @@ func (s *submission) run(ctx context.Context) (*report.Report, error) {
 		return nil, err
 	}
 	config := s.config()
+	config.Access = store.ClientOf(ctx).Access()
 	config.StoreAnswered = store.ClientOf(ctx).Contact().Answers > 0
 	if config.Build, err = s.build(ctx); err != nil {
 		return nil, err
@@ -189,6 +190,7 @@ func (j Job) do(ctx context.Context, action func(*submission, context.Context) (
 	}
 	// A forecast reads as many footers as a coordinator does.
 	ctx = store.WithClient(ctx, store.NewClient(store.Limits{Connections: role.CoordinatorConnections}))
+	store.ClientOf(ctx).SetAccess(j.access())
 	r, err := action(s, ctx)
 	switch {
 	case err == nil:
@@ -206,7 +208,7 @@ func (j Job) config() coordinator.Config {
 		Settings: control.Settings{
 			Out: j.Out, Program: j.Program.Name, Args: j.Args, Ranks: j.ranks(), Limits: j.limits, Window: j.Window, HangTimeout: j.HangTimeout,
 			Topology: control.Topology(j.Topology), Exchange: control.ExchangeMode(j.Exchange), RequireDirect: j.RequireDirect,
-			Recheck: store.Recheck(j.Recheck), Elastic: j.Program.Elastic,
+			Recheck: store.Recheck(j.Recheck), Elastic: j.Program.Elastic, Access: j.access(),
 		},
 		Recovery: coordinator.RecoveryMode(j.Recovery), RoundTimeout: j.RoundTimeout, Overwrite: j.Overwrite,
 		Spares: j.spares(), MaxRows: j.MaxRows, MaxCost: j.MaxCost,

@@ -14,6 +14,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
@@ -84,7 +85,7 @@ func Server(ctx context.Context) string {
 }
 
 func newBucket(client *Client, api *s3.Client, name, root string) *bucket {
-	api = s3.New(api.Options(), func(o *s3.Options) { o.HTTPClient = withoutPages{o.HTTPClient} })
+	api = s3.New(api.Options(), client.accessTo(name), func(o *s3.Options) { o.HTTPClient = withoutPages{o.HTTPClient} })
 	return &bucket{
 		client: client, api: api, name: name, root: root,
 		checksItsDisks: isAmazons(api.Options().BaseEndpoint), readingBack: semaphore.NewWeighted(readBackMemory),
@@ -152,8 +153,13 @@ func (b *bucket) URL(key string) string { return "s3://" + b.name + "/" + *b.obj
 func ask[T any](ctx context.Context, b *bucket, key string, c call[T]) (T, error) {
 	try := c.try
 	c.about = b.URL(key)
+	var moves atomic.Int32 // Each try that is running may be sent on once. Two regions that name each other end there.
 	c.try = func(ctx context.Context, w *watch) (T, error) {
+		region := b.client.regionOf(b.name)
 		value, err := try(ctx, w)
+		if b.learnRegion(err, region) && moves.Add(1) <= mostTries {
+			return value, errMoved
+		}
 		if err = classify(err); errors.Is(err, errExpired) && !b.renewCredentials(ctx) {
 			err = final{err}
 		}
@@ -163,6 +169,9 @@ func ask[T any](ctx context.Context, b *bucket, key string, c call[T]) (T, error
 	if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) && !errors.Is(err, ErrShort) {
 		// It is a connection that has ended, which no reader may take for the end of the data.
 		err = fmt.Errorf("%w: %s", ErrSilent, err.Error())
+	}
+	if err != nil && (c.kind == b.client.reading || c.kind == b.client.listing) {
+		err = b.withAdvice(err)
 	}
 	if err != nil {
 		return value, fmt.Errorf("%s: %w", c.about, err)
@@ -257,7 +266,10 @@ func classify(err error) error {
 		return err
 	}
 	reply, ok := errors.AsType[*awshttp.ResponseError](err)
-	if !ok { // it was never sent, for want of credentials say
+	if !ok && strings.Contains(err.Error(), "get identity") { // The SDK has no type for that.
+		return final{fmt.Errorf("%w: %w", errNoCredentials, err)}
+	}
+	if !ok { // it was never sent
 		return final{err}
 	}
 	answer, ok := errors.AsType[smithy.APIError](err)
@@ -285,6 +297,12 @@ func classify(err error) error {
 		return final{errPrecondition}
 	case status == http.StatusRequestedRangeNotSatisfiable:
 		return final{ErrShort}
+	case status == http.StatusMovedPermanently, status == http.StatusTemporaryRedirect, code == "AuthorizationHeaderMalformed" && strings.Contains(answer.ErrorMessage(), "region"):
+		return final{fmt.Errorf("%w: %w", errMoved, err)}
+	case code == "InvalidPart" && strings.Contains(answer.ErrorMessage(), "same length"):
+		return final{fmt.Errorf("%w (%w)", ErrEqualParts, err)}
+	case status == http.StatusBadRequest && strings.HasPrefix(operation.OperationName, "List") && strings.Contains(answer.ErrorMessage(), "delimiter"):
+		return final{fmt.Errorf("%w (%w)", ErrOnlyFolders, err)}
 	case code == "InvalidPart", code == "InvalidRequest", code == "EntityTooSmall":
 		return final{fmt.Errorf("%w: %w", errInvalid, err)}
 	case status == http.StatusNotImplemented:

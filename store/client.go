@@ -27,6 +27,9 @@ type Client struct {
 
 	reads, writes, lists, retries, bytesRead, bytesWritten atomic.Int64
 
+	accessMu sync.Mutex
+	access   Access
+
 	contact contact
 	ahead   sync.Map // of *readAhead, by Object with its whole URL
 
@@ -87,7 +90,7 @@ func (b *budget) usableRate() float64 { return min(cmp.Or(b.rate, connectionRate
 
 // NewClient returns a Client that has sent no request.
 func NewClient(l Limits) *Client {
-	c := new(Client)
+	c := &Client{access: Access{Regions: map[string]string{}}}
 	reads, writes := &window{turn: newPrioritySemaphore(1)}, &window{turn: newPrioritySemaphore(1)}
 	newKind := func(w *window, counter *atomic.Int64, usualWait, leastSilence time.Duration, hedgeTokens float64) *kind {
 		return &kind{client: c, window: w, counter: counter, usualWait: usualWait, leastSilence: leastSilence, hedgeTokens: hedgeTokens}

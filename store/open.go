@@ -3,7 +3,6 @@ package store
 import (
 	"bytes"
 	"context"
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -14,9 +13,6 @@ import (
 
 	"github.com/zeebo/xxh3"
 )
-
-// ErrNoCreateOnce is CheckCreateOnce's verdict on a store that cannot hold a log.
-var ErrNoCreateOnce = errors.New("the store does not honour create-once writes (If-None-Match: *), so a job's log would not be safe in it")
 
 // Open returns the store at url: a directory, one file, or s3://bucket/prefix
 // with the usual AWS settings. It sends no request and creates nothing. The store
@@ -112,25 +108,6 @@ func Hash(parts ...[]byte) string {
 
 func hashText(h *xxh3.Hasher) string {
 	return fmt.Sprintf("xxh128:%x", h.Sum128().Bytes())
-}
-
-// CheckCreateOnce tries to overwrite key with Create, and returns
-// ErrNoCreateOnce if the store lets it. The key stays, and any number of
-// callers may use it again.
-func CheckCreateOnce(ctx context.Context, s Store, key string) error {
-	// Create succeeds if it finds the same bytes, so the second are ones that no earlier test has left.
-	first, second := []byte("first\n"), []byte(rand.Text()+"\n")
-	if err := s.Create(ctx, key, first); err != nil && !errors.Is(err, ErrExists) {
-		return err
-	}
-	err := s.Create(ctx, key, second)
-	if err == nil {
-		return fmt.Errorf("%s: %w", s.URL(""), ErrNoCreateOnce)
-	}
-	if !errors.Is(err, ErrExists) {
-		return err
-	}
-	return nil
 }
 
 // DiscardUnder destroys the uploads that ListStaged returns for prefix.

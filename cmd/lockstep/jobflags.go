@@ -56,6 +56,7 @@ func (j *jobFlags) add(cmd *cobra.Command) {
 	flags.StringVar(&j.report, "report", "", "write the job's report to this `file` as JSON, also on failure")
 	// Off by default: see lockstep.Job.Events.
 	flags.StringVar(&j.events, "events", "", "append every process's events to this `file` as JSON lines")
+	addBucketFlags(flags, &j.UnsignedBuckets, &j.RequesterPaysBuckets)
 
 	section(flags, "Tuning", func() {
 		// For the choices other than the default, see lockstep.Recovery.

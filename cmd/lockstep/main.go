@@ -60,7 +60,7 @@ func execute() int {
 	understood := false
 	root := rootCommand()
 	root.PersistentPreRunE = func(cmd *cobra.Command, _ []string) error {
-		err := cmp.Or(fillFromEnvironment(cmd), cmd.ValidateRequiredFlags(), cmd.ValidateFlagGroups())
+		err := cmp.Or(fillFromEnvironment(cmd), cmd.ValidateRequiredFlags(), cmd.ValidateFlagGroups(), useBucketFlags(cmd))
 		understood = err == nil
 		standbys, _ := cmd.Flags().GetStringSlice("standbys") // Most commands have no such flag.
 		hasStandbys.Store(len(standbys) > 0)

@@ -49,6 +49,7 @@ traffic by rank and route, and the heavy keys.`,
 		},
 	}
 	cmd.Flags().StringVar(&path, "html", "", "write the page to this `FILE` (default: beside the report or the output directory, or else here)")
+	addBucketFlags(cmd.Flags(), new([]string), new([]string))
 	return cmd
 }
 

@@ -42,6 +42,7 @@ job runs or after. It exits with 2 if there is no job there.`,
 	// It is off because the text is for people. Turn it on in a script. No gain was measured, and no journal entry discusses it.
 	cmd.Flags().BoolVar(&asJSON, "json", false, "print one JSON object")
 	require(cmd, "out")
+	addBucketFlags(cmd.Flags(), new([]string), new([]string))
 	return cmd
 }
 

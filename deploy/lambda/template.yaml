@@ -23,6 +23,12 @@ Parameters:
   SecondInputPrefix:
     Type: String
     Default: ""
+  # Off, so that workers can read no more than they must. Set it for inputs in more than two places, such as a bucket whose
+  # readers pay. One that is read unsigned needs no permission. See journal/each-buckets-own-way.md.
+  MoreInputArns:
+    Type: CommaDelimitedList
+    Default: ""
+    Description: Further inputs, in any region or account, each as a bucket and its objects, such as arn:aws:s3:::refs,arn:aws:s3:::refs/hg38/*
   OutputBucket:
     Type: String
   OutputPrefix:
@@ -76,6 +82,7 @@ Rules:
 
 Conditions:
   HasSecondInput: !Not [!Equals [!Ref SecondInputBucket, ""]]
+  HasMoreInputs: !Not [!Equals [!Join ["", !Ref MoreInputArns], ""]]
   HasKey: !Not [!Equals [!Ref KmsKeyArn, ""]]
   HasSubmitter: !And [!Not [!Equals [!Ref VpcId, ""]], !Not [!Equals [!Ref SubnetId, ""]]]
   IsArm: !Equals [!Ref Architecture, arm64]
@@ -165,13 +172,20 @@ Resources:
               - !If [HasSecondInput, !Sub "arn:${AWS::Partition}:s3:::${SecondInputBucket}", !Ref AWS::NoValue]
               - !Sub "arn:${AWS::Partition}:s3:::${OutputBucket}"
           - !If
+            - HasMoreInputs
+            - Sid: ReadMoreInputs
+              Effect: Allow
+              Action: [s3:GetObject, s3:ListBucket]
+              Resource: !Ref MoreInputArns
+            - !Ref AWS::NoValue
+          - !If
             - HasKey
             - Sid: UseTheKeyThroughS3
               Effect: Allow
               Action: [kms:Decrypt, kms:GenerateDataKey]
               Resource: !Ref KmsKeyArn
               Condition:
-                StringEquals: {kms:ViaService: !Sub "s3.${AWS::Region}.${AWS::URLSuffix}"}
+                StringLike: {kms:ViaService: !Sub "s3.*.${AWS::URLSuffix}"} # A key is in its bucket's region.
             - !Ref AWS::NoValue
 
   SubmitterPolicy:

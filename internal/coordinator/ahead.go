@@ -64,6 +64,7 @@ func (c *Coordinator) tellAhead(ctx context.Context, job wire.Job, objects []sto
 			}
 			polling.Unlock()
 			ahead := &control.Ahead{Settings: c.Config.forWorkers()}
+			ahead.Settings.Access = store.ClientOf(ctx).Access()
 			if int(hello.Rank) < len(objects) {
 				ahead.Object = objects[hello.Rank]
 			}

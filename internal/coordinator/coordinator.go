@@ -81,6 +81,7 @@ func (c *Coordinator) Run(ctx context.Context) (*report.Report, error) {
 func (c *Coordinator) run(ctx context.Context) (*report.Report, error) {
 	c.Config, c.Plan = c.Config.WithDefaults(), c.Plan.withSizeLimit()
 	ctx = store.WithPatience(store.WithClient(ctx, store.ClientOf(ctx)), c.Config.RoundTimeout)
+	store.ClientOf(ctx).SetAccess(c.Config.Access)
 	if c.Config.StoreAnswered || c.Config.Job != 0 {
 		store.ClientOf(ctx).AssumeReachable()
 	}
@@ -114,9 +115,10 @@ func (c *Coordinator) run(ctx context.Context) (*report.Report, error) {
 		return c.announceEnd(found.Log, r, nil), nil
 	}
 
-	log := found.Log
+	log, config := found.Log, c.Config
+	config.Access = store.ClientOf(ctx).Access()
 	d := &driver{
-		Coordinator: c, owner: found.Owner, log: log, machine: NewMachine(c.Config, log), early: early,
+		Coordinator: c, owner: found.Owner, log: log, machine: NewMachine(config, log), early: early,
 		conns: map[Conn]workerConn{}, calls: make(chan func(), c.Config.Ranks),
 	}
 	err = d.run(ctx)

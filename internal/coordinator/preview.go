@@ -50,7 +50,7 @@ func (c Config) checkCurrent(log *joblog.History) error {
 // job's ranks would resume or report it. Otherwise it returns the zero Claim.
 func EarlierClaim(ctx context.Context, c Config, inputs Lister, same location.Spellings) (location.Claim, error) {
 	out, err := store.Open(ctx, c.Out)
-	if err != nil {
+	if err != nil || store.CheckName(out) != nil {
 		return location.Claim{}, nil //nolint:nilerr // the coordinator will say what is wrong
 	}
 	sub := c.submission(ctx, inputs)
@@ -60,6 +60,13 @@ func EarlierClaim(ctx context.Context, c Config, inputs Lister, same location.Sp
 
 // open returns the output location, unless the job cannot be run at all.
 func (c Config) open(ctx context.Context) (store.Store, error) {
+	out, err := store.Open(ctx, c.Out)
+	if err == nil {
+		err = store.CheckName(out)
+	}
+	if err != nil {
+		return nil, refusal("cannot use %s for the output: %w", c.Out, err)
+	}
 	if err := location.CheckNotNested(ctx, c.Out); err != nil {
 		return nil, err
 	}
@@ -69,10 +76,6 @@ func (c Config) open(ctx context.Context) (store.Store, error) {
 	if c.Topology == control.FullMesh && c.Ranks > descriptors.MaxFullMesh {
 		return nil, refusal("a full mesh of %d workers needs more descriptors than a worker has: "+
 			"use the grid, or at most %d workers", c.Ranks, descriptors.MaxFullMesh)
-	}
-	out, err := store.Open(ctx, c.Out)
-	if err != nil {
-		return nil, refusal("cannot use %s for the output: %w", c.Out, err)
 	}
 	return out, nil
 }

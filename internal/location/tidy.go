@@ -20,6 +20,7 @@ func (o *Owner) Tidy(ctx context.Context) error {
 	var g errgroup.Group
 	g.Go(func() error { return o.discardStaged(ctx, o.Check, inventory.removeIfPublished, nil) })
 	g.Go(func() error { return store.DiscardUnder(ctx, o.Store, store.ScratchKey) }) // of a coordinator that died in a recheck
+	g.Go(func() error { return store.DiscardUnder(ctx, o.Store, probeKey) })         // or in its test of the store
 	g.Go(func() error { return o.deleteWorkingFiles(ctx) })
 	return g.Wait()
 }

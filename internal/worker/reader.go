@@ -19,9 +19,7 @@ func (w *worker) readBack(ctx context.Context) error {
 	if welcome == nil {
 		return cmp.Or(err, error(errNothingToRead))
 	}
-	if w.Prepare != nil {
-		w.Prepare(welcome.Settings)
-	}
+	w.prepare(welcome.Settings)
 	out, err := store.Open(ctx, welcome.Settings.Out)
 	if err != nil {
 		return err

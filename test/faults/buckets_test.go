@@ -76,7 +76,7 @@ func (m milestoneStory) play(s *harness, j leftoverJob) {
 		switch {
 		case r.Op == "part" && m.replay && strings.Contains(withoutPosition(r.Key), "part-00001-"):
 			<-passed
-		case r.Op == "part":
+		case r.Op == "part" && !strings.HasSuffix(r.Key, "/create-once"):
 			<-replaced
 		case r.Op == "get" && m.damage != "" && strings.Contains(r.Key, "/state/1/"):
 			once.Do(func() {

@@ -2,6 +2,7 @@ package faults
 
 import (
 	"slices"
+	"strings"
 	"sync"
 	"syscall"
 
@@ -79,7 +80,7 @@ func changeInputBeforeARollback(s *harness) {
 	swap = sync.OnceValue(swap)
 	lose := s.loseUploads("part-00003-0005-0-" + firstAttempt)
 	s.Proxy.SetRule(func(r s3proxy.Record) s3proxy.Fault {
-		if r.Op == "complete" {
+		if r.Op == "complete" && !strings.HasSuffix(r.Key, "/create-once") {
 			_ = swap() // It is checked below.
 		}
 		return lose(r)

@@ -125,7 +125,7 @@ func TestWorkersReadALargeOutputBackIfTheServerCannotSumIt(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			var damage sync.Once
 			proxy.SetRule(func(r s3proxy.Record) s3proxy.Fault {
-				if r.Op == "complete" && test.isDamaged {
+				if r.Op == "complete" && !strings.HasSuffix(r.Key, "/create-once") && test.isDamaged {
 					damage.Do(func() {
 						if err := flipABit(largeParts(server.Dir)); err != nil {
 							t.Error(err)
