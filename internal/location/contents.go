@@ -7,8 +7,10 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"path"
 	"regexp"
 	"slices"
+	"strings"
 
 	"lockstep/internal/joblog"
 	"lockstep/internal/proto/wire"
@@ -127,6 +129,7 @@ func list(ctx context.Context, s store.Store) (c *contents, err error) {
 	if err != nil {
 		return nil, err
 	}
+	c.objects = slices.DeleteFunc(c.objects, isMarker)
 	if at := slices.IndexFunc(c.objects, isSuccess); at >= 0 {
 		if c.success, err = readManifest(ctx, s); c.success.heldBack {
 			c.success.text = make([]byte, c.objects[at].Size) // Only its size can tell whose it is.
@@ -137,6 +140,16 @@ func list(ctx context.Context, s store.Store) (c *contents, err error) {
 	}
 	return c, err
 }
+
+// isMarker reports whether o is what a scheduler or a file browser leaves in any directory, and no reader minds: a file or
+// directory whose name begins with a dot, or an empty file whose name begins with an underscore. It is let be, as if it were not there.
+func isMarker(o store.Object) bool {
+	hidden := strings.Contains("/"+o.Key, "/.") || o.Size == 0 && strings.HasPrefix(path.Base(o.Key), "_")
+	return hidden && !mattersToReaders(o.Key) && !isWorkingFile(o.Key)
+}
+
+// mattersToReaders matches hidden names that a glob for Parquet files finds, or that another writer commits its files by.
+var mattersToReaders = regexp.MustCompile(`(?i:\.(parquet|parq|pq))$|(^|/)(\.hoodie/|_[^/=]*/|_SUCCESS$|_started_|_committed_)`).MatchString
 
 func isSuccess(o store.Object) bool { return o.Key == SuccessKey }
 
