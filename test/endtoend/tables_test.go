@@ -277,6 +277,7 @@ func TestVariantsThatAreShreddedDifferentlyAreRefused(t *testing.T) {
 	for _, other := range []string{"{'af': i, 'DP': 1}", "{'DP': 1}"} {
 		c.put("b.parquet", "i AS k, "+other+"::VARIANT AS info")
 		c.bothRefuse(c.at(""), `"info"`, "AF", "a.parquet", "b.parquet")
+		c.refuses(c.at(""), "leave that column out", "writeShredding.enabled=false")
 	}
 }
 

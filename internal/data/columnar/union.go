@@ -147,7 +147,8 @@ func unite(a, b *node, path string) (*node, error) {
 	case a.form() == Value && b.form() == Value:
 		ok = n.widen(b)
 	case a.shredding() != b.shredding():
-		return nil, fmt.Errorf("the variant %q is shredded as %.200s in one and as %.200s in the other: write the files again together",
+		return nil, fmt.Errorf("the variant %q is shredded as %.200s in one and as %.200s in the other: leave that column out, "+
+			"or write the table again as one file or without shredding (in Spark, with spark.sql.variant.writeShredding.enabled=false)",
 			path, cmp.Or(a.shredding(), "nothing"), cmp.Or(b.shredding(), "nothing"))
 	case a.wrapper == b.wrapper && a.groupType() == b.groupType():
 		return &n, n.uniteChildren(b, path)

@@ -310,7 +310,7 @@ func newChunk(cc *meta.ColumnChunk, leaf *columnar.Leaf, rows int64, body span) 
 	case m.Type != leaf.Physical:
 		return c, errors.New("does not have the schema's type")
 	case !codec.Supported(m.Codec):
-		return c, fmt.Errorf("is compressed with %v, which is not supported", m.Codec)
+		return c, fmt.Errorf("is compressed with %v, which is not supported (its number is %[1]d)", m.Codec)
 	case !body.holds(c.span):
 		return c, errors.New("lies outside the file")
 	case c.slots < rows || (leaf.MaxRep == 0 && c.slots != rows):

@@ -117,7 +117,7 @@ func (c *columnReader) openDictionary(h *format.PageHeader, body []byte) error {
 	}
 	d, entries := &c.dictionary, int(h.DictionaryPageHeader.V.NumValues)
 	if e := h.DictionaryPageHeader.V.Encoding; e != format.Plain && e != format.PlainDictionary {
-		return fmt.Errorf("a dictionary has the encoding %v", e)
+		return fmt.Errorf("a dictionary has %s", nameEncoding(e))
 	}
 	if entries < 0 || entries > 8*len(data) {
 		return errShortPage
@@ -152,6 +152,11 @@ func (c *columnReader) openV1(h *format.PageHeader, body []byte) error {
 	}
 	c.forgetCompressed()
 	in, page := mem.Cursor{Rest: data}, &h.DataPageHeader.V
+	if e := page.DefinitionLevelEncoding; c.leaf.MaxDef > 0 && e > format.ByteStreamSplit {
+		return fmt.Errorf("a page's levels have %s", nameEncoding(e))
+	} else if e := page.RepetitionLevelEncoding; c.leaf.MaxRep > 0 && e > format.ByteStreamSplit {
+		return fmt.Errorf("a page's levels have %s", nameEncoding(e))
+	}
 	rep := levelsV1(&in, page.RepetitionLevelEncoding, c.leaf.MaxRep, int(page.NumValues))
 	def := levelsV1(&in, page.DefinitionLevelEncoding, c.leaf.MaxDef, int(page.NumValues))
 	if in.Failed {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"unsafe"
 
 	"github.com/parquet-go/parquet-go/format"
@@ -53,7 +54,19 @@ func (c *columnReader) newValues(e format.Encoding, data []byte, slots int) (_ v
 	case e == format.DeltaByteArray && (physical == format.ByteArray || physical == format.FixedLenByteArray):
 		return newDeltaStrings(data, slots)
 	}
-	return nil, 0, fmt.Errorf("a page of %v has the encoding %v", physical, e)
+	return nil, 0, fmt.Errorf("a page of %v has %s", physical, nameEncoding(e))
+}
+
+// nameEncoding names one that a page cannot be read in, which may be newer than the library.
+func nameEncoding(e format.Encoding) string {
+	const alp, advice = 10, ", which is not supported: write the file again without it"
+	switch {
+	case e == alp:
+		return "the encoding ALP" + advice
+	case strings.Contains(e.String(), "?"):
+		return fmt.Sprintf("the encoding with the number %d%s", e, advice)
+	}
+	return "the encoding " + e.String()
 }
 
 func newPlain(leaf *columnar.Leaf, data []byte) values {

@@ -58,7 +58,7 @@ func (v *values) decode(encoding format.Encoding, body []byte, t valueType, n in
 	case encoding == format.DeltaLengthByteArray:
 		v.decoded, v.offsets, err = new(delta.LengthByteArrayEncoding).DecodeByteArray(v.decoded, body, v.offsets)
 	default:
-		return fmt.Errorf("%v is no encoding for %v", encoding, t.Physical)
+		return fmt.Errorf("the encoding with the number %d is not known for %v", encoding, t.Physical)
 	}
 	if err != nil {
 		return err
