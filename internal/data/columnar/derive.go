@@ -13,20 +13,17 @@ import (
 func SchemaOf(fields ...Field) *Schema { return fromFields(fields) }
 
 // Nullable returns s with NULL allowed in some fields. A View reads files in it as it does in s.
-func (s *Schema) Nullable(fields ...int) (*Schema, error) {
+func (s *Schema) Nullable(fields ...int) *Schema {
 	all := slices.Clone(s.Fields)
 	for _, i := range fields {
 		f := &all[i]
-		if f.elements[0].RepetitionType.V == format.Repeated {
-			return nil, fmt.Errorf("column %q is a list of an old form that cannot be NULL", f.Name)
-		}
 		f.elements = slices.Clone(f.elements)
 		f.elements[0].RepetitionType.Set(format.Optional)
 	}
-	return fromFields(all), nil
+	return fromFields(all)
 }
 
-// IsRequired reports whether the field is neither nullable nor a list of the old form.
+// IsRequired reports whether the field cannot be NULL.
 func (f Field) IsRequired() bool { return f.elements[0].RepetitionType.V == format.Required }
 
 // Requiring undoes Nullable for some fields.

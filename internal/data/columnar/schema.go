@@ -27,7 +27,7 @@ type Field struct {
 	Nested     bool   // a list, struct or map
 	Type       string // for people
 
-	elements []format.SchemaElement // as the file had them
+	elements []format.SchemaElement
 }
 
 // SameType reports whether two fields have one type, whether or not both may be NULL.
@@ -38,7 +38,7 @@ func (f Field) SameType(other Field) bool {
 // Levels are kept in bytes.
 const maxNesting = 250
 
-// NewSchema checks a schema in Parquet's own form, root first.
+// NewSchema checks a schema in Parquet's own form, root first. Its lists and maps get the standard form.
 func NewSchema(elements []format.SchemaElement) (*Schema, error) {
 	if len(elements) < 2 {
 		return nil, errors.New("the schema has no columns")
@@ -60,6 +60,11 @@ func NewSchema(elements []format.SchemaElement) (*Schema, error) {
 	}
 	if len(rest) > 0 {
 		return nil, errors.New("the schema has columns outside its root")
+	}
+	if s.repeats() {
+		if root := s.tree(); root.standardize() {
+			return NewSchema(root.flatten(nil))
+		}
 	}
 	return s, nil
 }

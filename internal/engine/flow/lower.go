@@ -151,8 +151,8 @@ func swapped(n *Node, pairs bool) *Node {
 		fields = append(fields, alone)
 	}
 	all := upTo(probeWidth)
-	if padded, err := probe.fields().Nullable(all...); pairs && err == nil {
-		probe = &Node{Schema: padded.Marshal(), Size: probe.Size, Inputs: []*Node{probe}, Map: &plan.Operator{Project: &plan.Project{Fields: all}}}
+	if pairs {
+		probe = &Node{Schema: probe.fields().Nullable(all...).Marshal(), Size: probe.Size, Inputs: []*Node{probe}, Map: &plan.Operator{Project: &plan.Project{Fields: all}}}
 	}
 	return &Node{Schema: n.Schema, Size: n.Size, Inputs: []*Node{skew.Build: probe, skew.Probe: build}, Join: &Join{
 		Keys: [2][]int{skew.Build: j.Keys[skew.Probe], skew.Probe: j.Keys[skew.Build]}, Held: all, Condition: j.Condition.MapColumns(moved),

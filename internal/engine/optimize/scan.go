@@ -18,16 +18,8 @@ func (o *optimizer) lowerScan(n *node, needed []int, padded bool) relation {
 	if s.Fields, s.padded = columnsOf(read...), padded; len(s.Fields) == 0 {
 		s.Fields = []int{s.cheapest()}
 	}
-	// A list of the oldest form cannot be NULL, and so is copied to one that can.
-	isKept := func(v *expr.Expr) bool {
-		if !isColumn(v) || !padded {
-			return isColumn(v)
-		}
-		_, err := s.Schema.Select(v.Index).Nullable(0)
-		return err == nil
-	}
 	if padded {
-		s.Schema = must(s.Schema.Nullable(columnsOf(slices.DeleteFunc(slices.Clone(values), func(v *expr.Expr) bool { return !isKept(v) })...)...))
+		s.Schema = s.Schema.Nullable(columnsOf(slices.DeleteFunc(slices.Clone(values), func(v *expr.Expr) bool { return !isColumn(v) })...)...)
 	}
 	place := placeIn(s.Fields)
 	s.Members = members(read, place)
@@ -35,7 +27,7 @@ func (o *optimizer) lowerScan(n *node, needed []int, padded bool) relation {
 	// Until it is returned, the columns of rows are the table's fields.
 	fields := mapped(s.Fields, func(f int) *expr.Expr { return expr.Column(f, expr.Type{}) })
 	rows := finish(&flow.Node{Scan: &flow.Scan{Scan: spec, Read: s.Rows}}, n.rows, fields, pick(s.Schema.Fields, s.Fields), mapped(s.Fields, s.FieldBytes))
-	if spec.Members == nil && all(values, isKept) {
+	if spec.Members == nil && all(values, isColumn) {
 		rows.places = map[int]int{}
 		for i, c := range needed {
 			rows.places[c] = place(values[i].Index)
@@ -44,7 +36,7 @@ func (o *optimizer) lowerScan(n *node, needed []int, padded bool) relation {
 	}
 	out := o.computedFields(o.values(needed))
 	for i, v := range values {
-		if name := out[i].Name; isKept(v) {
+		if name := out[i].Name; isColumn(v) {
 			out[i] = s.Schema.Fields[v.Index]
 			out[i].Name = name
 		}

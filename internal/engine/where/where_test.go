@@ -146,7 +146,7 @@ func TestRowGroupsThatCannotPassAreRuledOut(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	table, _ := schema.Nullable(3, 4)
+	table := schema.Nullable(3, 4)
 	view, err := f.View(table, map[int][]byte{2: []byte("chr1")})
 	if err != nil {
 		t.Fatal(err)

@@ -9,6 +9,7 @@ import (
 	"unicode"
 	"unicode/utf8"
 
+	"github.com/parquet-go/parquet-go/deprecated"
 	"github.com/parquet-go/parquet-go/format"
 )
 
@@ -37,6 +38,7 @@ func parseSchema(elements []format.SchemaElement) ([]node, error) {
 	if len(rest) > 0 || len(root.Children) == 0 {
 		return nil, errors.New("its schema is damaged")
 	}
+	root = root.inThreeLevels()
 	for _, l := range leavesOf(root.Children) {
 		const mostDigits = 1000 // in any engine
 		if isDecimal := strings.HasPrefix(l.Logical, "DECIMAL"); isDecimal && (l.Scale < 0 || l.Scale > l.Digits || l.Digits > mostDigits) {
@@ -54,15 +56,8 @@ func parseNode(elements []format.SchemaElement) (node, []format.SchemaElement) {
 		child, rest = parseNode(rest)
 		n.Children = append(n.Children, child)
 	}
-	// Writers disagree on what to call the inner parts of a list or map, and no reader shows the names.
-	if (n.Logical == "LIST" || n.Logical == "MAP") && len(n.Children) == 1 {
-		inner := &n.Children[0]
-		if len(inner.Children) == 1 || n.Logical == "MAP" {
-			for i := range inner.Children {
-				inner.Children[i].Name = ""
-			}
-		}
-		inner.Name = ""
+	if e.ConvertedType.Valid && e.ConvertedType.V == deprecated.MapKeyValue && len(n.Children) == 1 && n.Children[0].Repeated {
+		n.valueType = groupType(&format.MapType{}) // as early writers marked a map
 	}
 	return n, rest
 }

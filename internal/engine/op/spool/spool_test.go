@@ -167,7 +167,7 @@ func numbered(morsels, rows int) (all []batches) {
 
 func TestEachRowIsInOnePartWithAllOthersOfItsKey(t *testing.T) {
 	const rows, scale = 600_000, 1 << 44
-	padded, _ := keyed.Nullable(1, 2)
+	padded := keyed.Nullable(1, 2)
 	for _, p := range []plan.Spool{{Parts: 300, Key: []int{0}, Against: keyed.Select(2).Marshal()}, {Parts: 2, Key: []int{0}}, {Parts: 64, Scale: scale}} {
 		spooled(t, &p, numbered(12, rows/12), func(ctx context.Context, wheres [][]byte) error {
 			sizes, err := Sizes(ctx, wheres, p.Parts)

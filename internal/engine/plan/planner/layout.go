@@ -148,10 +148,7 @@ func chosenFields(s *columnar.Schema, tableName string, names []string) (fields 
 func narrow(ctx context.Context, l *layout, which int, t *table.Table, needed []int, padded bool) (err error) {
 	whole, given := t.Schema, l.given(which)
 	if padded {
-		whole, err = whole.Nullable(given...)
-		if err != nil {
-			return fmt.Errorf("in the %s table, %w, as this kind of join needs: leave it out, or write the table again", tableNames[which], err)
-		}
+		whole = whole.Nullable(given...)
 	}
 	read := slices.Compact(slices.Sorted(slices.Values(slices.Concat(given, needed))))
 	for i, from := range l.origins {
