@@ -253,3 +253,26 @@ func TestWhatIsCopiedAlreadyIsNotWaitedFor(t *testing.T) {
 		}
 	})
 }
+
+func TestGraceIsForASlowRankAndNotForAMissingOne(t *testing.T) {
+	const grace = 2 * time.Second
+	for missing, want := range map[bool]time.Duration{false: Patience + grace, true: tick} {
+		synctest.Test(t, func(t *testing.T) {
+			n := &network{takes: []time.Duration{never, tick, tick}}
+			if missing {
+				n.missingAt = map[int]time.Time{0: time.Now()}
+			}
+			a, began := New(n), time.Now()
+			g := a.Group("work", len(n.takes))
+			g.Grace = grace
+			for rank := range slices.Backward(n.takes) {
+				if _, err := First(t.Context(), g, n.from(a, rank)); err != nil {
+					t.Fatal(err)
+				}
+			}
+			if took := time.Since(began); !near(took, want) {
+				t.Errorf("missing: %t; all took %v", missing, took)
+			}
+		})
+	}
+}

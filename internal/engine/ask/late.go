@@ -31,6 +31,8 @@ type Group struct {
 	// Effort is how long a second server needs for what the first has at hand, if each request costs that anew.
 	// No request is late by less, unless its rank is missing. It is set before the first is made.
 	Effort time.Duration
+	// Grace is added to the wait for a rank that is not in doubt. It is set before the first request is made.
+	Grace time.Duration
 
 	asker    *Asker
 	work     string
@@ -81,6 +83,9 @@ func (q *Request) why() Why {
 	limit := g.took + max(g.spread(), g.Effort, patienceFor(g.open))
 	if g.lacking > 0 && q.timeouts == 0 {
 		limit = Unsure*limit + min(g.asker.Planned, longestTurn)
+	}
+	if q.timeouts == 0 {
+		limit += g.Grace
 	}
 	// Each further server gets twice as long. It may have much to load, and all of them may be slow for one cause.
 	if (g.lacking <= 0 || g.linkWorks) && waited >= limit<<q.timeouts {

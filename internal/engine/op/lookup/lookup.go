@@ -20,6 +20,7 @@ import (
 	"context"
 	"errors"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -158,12 +159,19 @@ func (l *Lookup) Apply(ctx context.Context, m op.Morsel, in op.Rows) (_ op.Rows,
 	return l.Matcher.Answered(in, w.keyOf, w.found, w.answers), nil
 }
 
+// The first wave comes while the last owners are still filling. Their second servers would each have to ask every
+// maker, so the more ranks there are, the longer it pays to wait. See journal/the-tail-of-a-thousand.md.
+const gracePerRank = 2 * time.Millisecond
+
 func (l *Lookup) ask(ctx context.Context, streams []*stream) error {
 	if l.ThroughStore {
 		return l.exchange(ctx, streams)
 	}
 	l.waves++
 	siblings := l.Asker.Group("answers", len(streams))
+	if l.waves == 1 && l.Buckets.Filling != nil {
+		siblings.Grace = gracePerRank * time.Duration(l.Asker.Ranks())
+	}
 	running, ctx := errgroup.WithContext(ctx)
 	if l.merges(streams) {
 		running.Go(func() error { return l.askMerged(ctx, running, siblings, streams) })

@@ -141,7 +141,7 @@ func (f *Filling) page(ctx context.Context, q request, forSelf bool) (page, erro
 		}
 		p.pieces, room = append(p.pieces, parts...), room-sizeOf(parts)
 		p.Next.Piece, p.Next.Sum = p.Next.Piece+1, next.piece.sum
-		f.cache.served(next.piece, q.Buckets, forSelf && q.Buckets == whole)
+		f.cache.served(next.piece, q.Buckets, forSelf && q.Buckets == whole && f.Set.Partitions <= fewPartitions)
 	}
 	if errors.Is(err, ErrRefused) {
 		p.State, err = refused, nil
@@ -156,11 +156,15 @@ func sizeOf(pieces [][]byte) (bytes int) {
 	return bytes
 }
 
-// served releases a piece. What a rank has served itself is not worth keeping: others need it only if that rank is late or gone.
-func (c *Cache) served(p *piece, buckets mask, toSelf bool) {
+// Others need what a rank has served itself only if that rank is late. Of fewPartitions, it is too much to keep for that.
+// Of more it is little, and one that is late already would have to read its morsels again.
+const fewPartitions = 16
+
+// served releases a piece.
+func (c *Cache) served(p *piece, buckets mask, drop bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.release(buckets, p); toSelf {
+	if c.release(buckets, p); drop {
 		c.dropIfSpare(p)
 	}
 }

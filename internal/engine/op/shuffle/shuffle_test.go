@@ -224,3 +224,20 @@ func TestRepliesStayWithinBoundsAndASmallMorselTakesOneRequest(t *testing.T) {
 		})
 	}
 }
+
+func TestALateOwnerAmongManyReadsNothingAgainForItsSecondServers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t, 2*fewPartitions, 1, 500, 8)
+		w.begin()
+		w.finish()
+		w.Unasked = false
+		w.begin()
+		h := &harvest{rank: w.ranks[1], buckets: split.Span{From: 3, To: 9}}
+		if err := h.fetch(); err != nil {
+			t.Fatal(err)
+		}
+		if w.check([]*harvest{h}); w.reread.Load() > 0 {
+			t.Errorf("%d rows were read again", w.reread.Load())
+		}
+	})
+}
