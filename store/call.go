@@ -59,6 +59,10 @@ const probes = 7
 // thousands of requests, some hedge is likely to be slow as well.
 const mostTries = 3
 
+// A body that has been sent while no other is under way counts as so many times smaller, since its copy takes the link from nobody.
+// It still counts, since the store may need longer for a larger one.
+const idleDiscount = 3
+
 // mostStalled tries of a call may be displaced by a hedge, or cut off within their body, without progress. Then there are no
 // more hedges, or no try would live to see a body that is slow to follow its headers, or get enough of a slow link.
 const mostStalled = 4
@@ -287,7 +291,11 @@ func (r *race[T]) review(ctx context.Context) {
 	if best.lag < r.kind.threshold(0) && r.drop(func(other reading) bool { return other.bytes < best.bytes }) {
 		r.kind.learn(best.longest) // a silence that it has come through
 	}
-	if best.lag >= r.kind.threshold(r.size) && len(r.tries) < mostTries && r.stalled < mostStalled && !r.isOutOfTime() && r.kind.takeTokens() {
+	size := r.size
+	if best.bytes == size && r.kind.running.Load() == 1 {
+		size /= idleDiscount
+	}
+	if best.lag >= r.kind.threshold(size) && len(r.tries) < mostTries && r.stalled < mostStalled && !r.isOutOfTime() && r.kind.takeTokens() {
 		r.kind.client.CloseIdleConnections() // If a NAT has dropped this connection, it has dropped them too.
 		r.enter(ctx, 0)
 	}

@@ -293,3 +293,40 @@ func TestAWatchdogIsFedWhileOneLargeFileIsHashed(t *testing.T) {
 		t.Errorf("fed %d times: %v", ctx.feeds, err)
 	}
 }
+
+func TestOtherTrafficExcusesACrawlButNotAStall(t *testing.T) {
+	const rate = 5e6
+	for name, c := range map[string]struct {
+		others float64
+		first  try
+		tries  int64
+	}{
+		"a crawl on a full link":  {0.9 * rate, moving(rate / 20), 1},
+		"a crawl on an idle link": {0, moving(rate / 50), 2},
+		"a stall on a full link":  {0.9 * rate, waiting(3 * time.Second), 2},
+	} {
+		onFakeClock(t, 0, func(t caller) {
+			t.kind.client.SetLimits(Limits{LinkRate: rate})
+			began := time.Now()
+			ctx := WithSharedLink(t.Context(), func() int64 { return int64(c.others * time.Since(began).Seconds()) })
+			if _, err := t.run(ctx, 1, inOrder(c.first, moving(rate))); err != nil || t.tries() != c.tries {
+				t.Errorf("%s took %d tries: %v", name, t.tries(), err)
+			}
+		})
+	}
+}
+
+func TestTheOnlyBodyIsSentAgainSoonIfItIsNotAnswered(t *testing.T) {
+	const rate, size = 8 << 20, 8 << 20
+	onFakeClock(t, 0, func(t caller) {
+		t.kind.client.SetLimits(Limits{LinkRate: rate})
+		stalling := func(ctx context.Context, w *watch) error {
+			return errors.Join(moving(rate)(ctx, w), sleep(ctx, time.Hour))
+		}
+		c, began := withoutValue(t.kind, inOrder(stalling, moving(rate))), time.Now()
+		c.size = size
+		if _, err := c.run(t.Context()); err != nil || time.Since(began) > 2500*time.Millisecond {
+			t.Errorf("two tries of a second took %v: %v", time.Since(began), err)
+		}
+	})
+}

@@ -13,6 +13,14 @@ const progressBytes = 32 << 10
 // errLost ends a try whose call no longer needs it.
 var errLost = errors.New("another try of the request came first")
 
+type linkKey struct{}
+
+// WithSharedLink returns a context whose requests know that other traffic shares their link. moved counts its bytes.
+// A transfer is then not hedged for the time that those take, if [Limits] has the link's rate.
+func WithSharedLink(ctx context.Context, moved func() int64) context.Context {
+	return context.WithValue(ctx, linkKey{}, moved)
+}
+
 // A watch follows the progress of one try, and cuts it off after a long silence.
 //
 // Its measure is the try's lag: how far it has fallen behind its kind's pace.
@@ -30,6 +38,8 @@ type watch struct {
 	moving         time.Duration // from its start until then
 	bytes, counted int64         // moved by now, and by then
 	withdrawn      bool
+	others         func() int64 // see WithSharedLink; nil if there are none
+	othersCounted  int64        // when the last silence ended
 }
 
 // start begins the try's clock, and reports whether it may still be sent. ctx must end with the try.
@@ -37,6 +47,9 @@ func (w *watch) start(ctx context.Context) bool {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.heard = time.Now()
+	if w.others, _ = ctx.Value(linkKey{}).(func() int64); w.others != nil {
+		w.othersCounted = w.others()
+	}
 	go w.cutWhenSilent(ctx)
 	return !w.withdrawn
 }
@@ -61,11 +74,21 @@ func (w *watch) moved(n int) error {
 	}
 	if w.bytes += int64(n); w.bytes-w.counted >= progressBytes {
 		silence := time.Since(w.heard)
-		w.lag = max(w.lag+silence-w.kind.progress(w.bytes-w.counted, silence), 0)
+		w.lag = max(w.lag+silence-w.kind.progress(w.bytes-w.counted, silence)-w.takeOthersTime(), 0)
 		w.moving += silence
 		w.heard, w.longest, w.counted = w.heard.Add(silence), max(w.longest, silence), w.bytes
 	}
 	return nil
+}
+
+// takeOthersTime returns what the link's other traffic excuses of the silence that has ended. Its bytes keep the pace as the try's own do.
+func (w *watch) takeOthersTime() time.Duration {
+	rate, before := w.kind.client.budget.Load().rate, w.othersCounted
+	if w.others == nil || rate == 0 {
+		return 0
+	}
+	w.othersCounted = w.others()
+	return seconds(float64(w.othersCounted-before) / (paceShare * rate))
 }
 
 // answered ends the silence of a try that makes several requests, when one of them has been answered.

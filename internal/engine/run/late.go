@@ -1,6 +1,7 @@
 package run
 
 import (
+	"cmp"
 	"context"
 	"math"
 	"slices"
@@ -22,7 +23,7 @@ const (
 	grace = 3 * checkInterval
 	// planMargin is the most that a planned time has in hand. No rank is expected to be quicker than without that.
 	planMargin = 3
-	// resending is how long the store's client takes to notice that a part has stalled, and to send it again, with some to spare.
+	// resending is how long the store's client takes to send a part again, with some to spare.
 	resending = 2 * time.Second
 )
 
@@ -62,7 +63,8 @@ type gauge struct {
 	othersTook  time.Duration
 	bytes, sent int64
 	// keptPace is the last time that it sent at half of its mean rate or more, if only bytes that it had sent before.
-	keptPace time.Duration
+	// resumed is the first such time since its last progress, or zero.
+	keptPace, resumed time.Duration
 	// short says that the round is mostly what any round costs, so that another would take about as long.
 	short bool
 	// some are the finished ranks that would need least for the work of the rest.
@@ -116,6 +118,11 @@ func (g *gauge) note(now time.Duration, done float64, bytes, sent int64) {
 		whole = max(whole, g.whole[len(g.whole)-1].part)
 	}
 	g.whole, g.rows = append(g.whole, progress{now, whole}), append(g.rows, progress{now, done})
+	if stall(g.whole) == 0 {
+		g.resumed = 0
+	} else if g.resumed == 0 && g.keptPace == now {
+		g.resumed = now
+	}
 }
 
 // timeLeft holds unsent bytes against a rank only while it is sending. Otherwise they just wait for their part to fill.
@@ -161,7 +168,7 @@ func (g *gauge) shouldLeave(unfinished, busy int, cost time.Duration, sending bo
 // isResending reports whether all that is left is a part that is well on its way for the second time. Among many ranks some last part always stalls.
 func (g *gauge) isResending() bool {
 	last := g.rows[len(g.rows)-1]
-	return last.part == 1 && g.sent > g.bytes && last.at-g.keptPace <= grace && stall(g.whole) < resending
+	return last.part == 1 && g.sent > g.bytes && last.at-g.keptPace <= grace && last.at-cmp.Or(g.resumed, last.at) < resending
 }
 
 // isFarBehindSome needs only an eighth of the ranks to have finished. Few witnesses prove little, so it must take many times as long as they would.

@@ -224,3 +224,15 @@ func TestARankLeavesToAMinorityOnlyIfThatWouldBeFarSoonerWithAllTheWork(t *testi
 		}
 	}
 }
+
+func TestARankStaysForTheWholeOfAPartThatASlowLinkSendsAgain(t *testing.T) {
+	const takes, hedged, ends, rate = 12 * time.Second, 13300 * time.Millisecond, 14500 * time.Millisecond, 5e6
+	g := newGauge()
+	for now := checkInterval; now <= ends; now += checkInterval {
+		bytes := rate * min(now, takes).Seconds()
+		g.note(now, float64(now)/float64(takes), int64(bytes), int64(bytes+rate*max(now-hedged, 0).Seconds()))
+		if g.shouldLeave(min(int(now/takes), 1), 1000, 1500*time.Millisecond, true) {
+			t.Fatalf("it leaves %v before its end", ends-now)
+		}
+	}
+}

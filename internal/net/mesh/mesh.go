@@ -182,6 +182,9 @@ func (m *Mesh) Routes() route.Report {
 	return routes
 }
 
+// Arrived returns the bytes of frames with data that have come, for this rank or for others.
+func (m *Mesh) Arrived() int64 { return m.status.arrivals.arrived.Load() }
+
 // Stats returns the figures so far.
 func (m *Mesh) Stats() Stats {
 	stats := m.status.stats()
