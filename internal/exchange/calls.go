@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"slices"
 	"sync"
 
 	"lockstep/internal/proto/wire"
@@ -127,10 +128,13 @@ func (c *Calls) callSelf(self wire.Rank, request []byte, replied chan []byte) (c
 	return cancel
 }
 
-// take returns a copy of a payload that the program may keep. A frame's buffer can be twice as large.
+// take returns a payload that the program may keep. That is a copy if a frame's buffer is much larger, or if it is the sender's own.
 func (c *Calls) take(from wire.Rank, payload []byte) []byte {
 	c.received(len(payload))
 	if from != c.x.self {
+		if cap(payload)-len(payload) <= len(payload)/8 {
+			return slices.Clip(payload)
+		}
 		defer wire.Recycle(payload)
 	}
 	return bytes.Clone(payload)
