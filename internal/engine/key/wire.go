@@ -3,8 +3,13 @@ package key
 import (
 	"encoding/binary"
 	"errors"
+	"math/bits"
+	"slices"
 
+	"github.com/parquet-go/bitpack"
 	"github.com/zeebo/xxh3"
+
+	"lockstep/internal/data/columnar/mem"
 )
 
 // Between ranks a word travels as the 8 bytes of its hash, and any other key as
@@ -63,4 +68,44 @@ func (k *Keys) unmarshalBytes(data []byte, seed uint64) []byte {
 		k.data, data = append(k.data, key...), data[n+int(length):]
 		k.Hashes, k.ends = append(k.Hashes, xxh3.HashSeed(key, seed)), append(k.ends, len(k.data))
 	}
+}
+
+// Pack shortens what Marshal wrote for one range of buckets, whose hashes are near each other: by 10 bits a word, if there
+// are 1,000 ranges. Words become a count, the least hash and a width, and then each hash's distance from the least.
+func (f *Format) Pack(marshalled []byte) []byte {
+	if !f.isWord() || len(marshalled) == 0 {
+		return marshalled
+	}
+	hashes := make([]uint64, len(marshalled)/8)
+	for i := range hashes {
+		hashes[i] = binary.LittleEndian.Uint64(marshalled[8*i:])
+	}
+	least := slices.Min(hashes)
+	width := max(bits.Len64(slices.Max(hashes)-least), 1)
+	for i := range hashes {
+		hashes[i] -= least
+	}
+	packed := mem.AppendNumbers(nil, int64(len(hashes)), int64(least), int64(width))
+	head, size := len(packed), (len(hashes)*width+7)/8
+	packed = append(packed, make([]byte, size+bitpack.PaddingInt64)...)
+	bitpack.Pack(packed[head:], hashes, uint(width))
+	return packed[:head+size]
+}
+
+// Unpack is Unmarshal for what Pack returned.
+func (f *Format) Unpack(data []byte, k *Keys) error {
+	if !f.isWord() || len(data) == 0 {
+		return f.Unmarshal(data, k)
+	}
+	in := mem.Cursor{Rest: data}
+	n, least, width := uint64(in.Number()), uint64(in.Number()), uint64(in.Number())
+	if size := uint64(len(in.Rest)); in.Failed || width == 0 || width > 64 || n > 8*size || (n*width+7)/8 != size {
+		return errMalformed
+	}
+	k.reset(int(n))
+	bitpack.Unpack(k.Hashes, slices.Concat(in.Rest, make([]byte, bitpack.PaddingInt64)), uint(width))
+	for i := range k.Hashes {
+		k.Hashes[i] += least
+	}
+	return nil
 }

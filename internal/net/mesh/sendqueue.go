@@ -9,6 +9,8 @@ type sendQueue struct {
 	next   int // the first frame of the queue that is not all in TLS records
 	done   int // bytes of that one that are
 	merger merger
+
+	envelope [wire.EnvelopeSize]byte // the last that was sent
 }
 
 // maxIdleQueue is the largest queue that an idle link keeps for next time.
@@ -26,20 +28,23 @@ func (q *sendQueue) push(f routedFrame) {
 }
 
 // fill copies queued frames into room, and returns how many bytes. It calls sent for each
-// frame whose last byte it has copied. sent may push more frames.
-func (q *sendQueue) fill(room []byte, sent func(routedFrame)) int {
+// frame whose last byte it has copied. sent may push more frames. short says that envelopes may be, which a relay does not read.
+func (q *sendQueue) fill(room []byte, short bool, sent func(routedFrame)) int {
 	n := 0
 	for n < len(room) && q.next < len(q.queue) {
 		f := &q.queue[q.next]
-		if q.done < wire.EnvelopeSize {
-			var envelope [wire.EnvelopeSize]byte
-			copied := copy(room[n:], f.AppendEnvelope(envelope[:0], f.trail)[q.done:])
-			n, q.done = n+copied, q.done+copied
+		if q.done == 0 {
+			if len(room)-n < wire.EnvelopeSize {
+				break
+			}
+			if q.done = wire.EnvelopeSize; short {
+				n = len(f.AppendShort(room[:n], f.trail, &q.envelope))
+			} else {
+				n = len(f.AppendEnvelope(room[:n], f.trail))
+			}
 		}
-		if q.done >= wire.EnvelopeSize {
-			copied := copy(room[n:], f.Payload[q.done-wire.EnvelopeSize:])
-			n, q.done = n+copied, q.done+copied
-		}
+		copied := copy(room[n:], f.Payload[q.done-wire.EnvelopeSize:])
+		n, q.done = n+copied, q.done+copied
 		if q.done == f.size() {
 			finished := *f
 			*f, q.next, q.done = routedFrame{}, q.next+1, 0

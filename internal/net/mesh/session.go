@@ -27,7 +27,7 @@ type session struct {
 	conn *tls.Conn
 	raw  rawConn
 
-	envelope  [wire.EnvelopeSize]byte // the reading goroutine's
+	envelope  [wire.EnvelopeSize]byte // the last that came; the reading goroutine's
 	encrypted int64                   // bytes; the loop's
 }
 
@@ -61,7 +61,7 @@ type arrivals struct{ arrived, wasted atomic.Int64 }
 
 // readFrame counts the bytes of a frame with data as they come, since a large one may take long.
 func readFrame(r io.Reader, envelope *[wire.EnvelopeSize]byte, count *arrivals) (routedFrame, error) {
-	if _, err := io.ReadFull(r, envelope[:]); err != nil {
+	if err := wire.ReadEnvelope(r, envelope); err != nil {
 		return routedFrame{}, err
 	}
 	f, trail, size, err := wire.ParseEnvelope(envelope)

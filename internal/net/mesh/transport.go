@@ -285,7 +285,7 @@ func (t *transport) flush(l *link, b *buffers) (err error) {
 	out, borrowed := w.unsent, len(w.unsent) == 0
 	if borrowed && l.state == established {
 		sent := func(f routedFrame) { t.events.onSent(l, f) }
-		out, err = l.session.encrypt(b.cipher[:0], plain[:w.fill(plain, sent)])
+		out, err = l.session.encrypt(b.cipher[:0], plain[:w.fill(plain, !l.isToRelay(), sent)])
 		if err != nil {
 			return err
 		}

@@ -6,7 +6,7 @@ import (
 )
 
 // Frame is what one rank sends another. On a link it is an envelope of 67
-// bytes, little-endian, followed by the payload:
+// bytes, little-endian, or the shorter form in short.go, followed by the payload:
 //
 //	 0 trail        1 kind               2 flags    3 payload length
 //	 7 job

@@ -45,10 +45,11 @@ func (c *Config) waveBytes() float64 {
 
 // Serve is the ask.Handler for requests of kind ask.Lookup.
 func (c Chain) Serve(ctx context.Context, from int, data []byte) ([]byte, error) {
-	if len(data) < 2 || int(binary.LittleEndian.Uint16(data)) >= len(c) {
+	link, n := binary.Uvarint(data)
+	if n <= 0 || link >= uint64(len(c)) {
 		return nil, fmt.Errorf("reading rank %d's request: %w", from, errMalformed)
 	}
-	return c[binary.LittleEndian.Uint16(data)].Serve(ctx, from, data)
+	return c[link].Serve(ctx, from, data)
 }
 
 // Exchanged reports whether the rank has all answers for its last morsel through the store. It is goroutine-safe.

@@ -6,6 +6,7 @@ import (
 	"hash/crc32"
 	"slices"
 
+	"lockstep/internal/data/columnar/mem"
 	"lockstep/internal/engine/ask"
 	"lockstep/internal/engine/op/shuffle"
 	"lockstep/internal/engine/split"
@@ -27,7 +28,6 @@ type header struct {
 	Asked, Limit uint32
 	// Insists says that no other server has room.
 	Insists bool
-	Skips   uint32
 }
 
 // A skip says that the asker has the first Rows of the key at some Place in the request.
@@ -37,27 +37,50 @@ func (h *header) buckets() split.Span { return split.Span{From: int64(h.From), T
 
 var errMalformed = errors.New("a lookup's message is malformed")
 
+// appendFields appends a varint for each. Among many ranks, fields of a fixed size would be a twentieth of a request.
+func appendFields(dst []byte, fields ...uint32) []byte {
+	for _, field := range fields {
+		dst = binary.AppendUvarint(dst, uint64(field))
+	}
+	return dst
+}
+
+func readFields[T uint16 | int32 | uint32 | status](in *mem.Cursor, fields ...*T) {
+	for _, field := range fields {
+		*field = T(in.Number())
+	}
+}
+
 func (q *request) marshal() ([]byte, error) {
-	q.Skips = uint32(len(q.skips))
-	head, _ := binary.Append([]byte{ask.Lookup}, binary.LittleEndian, q.header) // Both have a fixed size.
-	head, _ = binary.Append(head, binary.LittleEndian, q.skips)
+	head := append(make([]byte, 0, 64), ask.Lookup)
+	head = appendFields(head, uint32(q.Link), q.From, q.To, q.Wave, q.Total, q.Offset, q.End, q.Asked, q.Limit, uint32(mem.Bit(q.Insists)), uint32(len(q.skips)))
+	for _, s := range q.skips {
+		head = appendFields(head, uint32(s.Place), uint32(s.Rows))
+	}
 	data := slices.Concat(head, q.keys)
 	return data, shuffle.CheckSize(data)
 }
 
 // unmarshal reads a request without its first byte.
 func (q *request) unmarshal(data []byte) error {
-	n, err := binary.Decode(data, binary.LittleEndian, &q.header)
-	if err != nil || int(q.Skips) > len(data) {
+	in := &mem.Cursor{Rest: data}
+	var insists, skips uint32
+	readFields(in, &q.Link)
+	readFields(in, &q.From, &q.To, &q.Wave, &q.Total, &q.Offset, &q.End, &q.Asked, &q.Limit, &insists, &skips)
+	if int(skips) > len(data) {
 		return errMalformed
 	}
-	q.skips = make([]skip, q.Skips)
-	m, err := binary.Decode(data[n:], binary.LittleEndian, q.skips)
-	q.keys = data[n+m:]
-	return err
+	q.Insists, q.skips = insists != 0, make([]skip, skips)
+	for i := range q.skips {
+		readFields(in, &q.skips[i].Place, &q.skips[i].Rows)
+	}
+	if q.keys = in.Rest; in.Failed {
+		return errMalformed
+	}
+	return nil
 }
 
-// A reply is a frame of rows, and a trailer. Each row has the fields that the set holds, and the place of
+// A reply is a frame of rows, a trailer, and a byte of that one's length. Each row has the fields that the set holds, and the place of
 // its key in the request. A lookup that gives no pairs needs only the place, and only once for each key.
 type reply struct {
 	frame []byte
@@ -84,16 +107,24 @@ const (
 )
 
 func (r *reply) marshal() ([]byte, error) {
-	data, _ := binary.Append(r.frame, binary.LittleEndian, r.trailer) // It has a fixed size.
+	data := appendFields(r.frame, uint32(r.Status), r.Checksum, uint32(r.Done), uint32(r.Rows), r.Sent, r.Size)
+	data = append(data, byte(len(data)-len(r.frame)))
 	return data, shuffle.CheckSize(data)
 }
 
 func (r *reply) unmarshal(data []byte) error {
-	end := max(len(data)-binary.Size(r.trailer), 0)
-	if _, err := binary.Decode(data[end:], binary.LittleEndian, &r.trailer); err != nil {
+	last := len(data) - 1
+	if last < 0 || int(data[last]) > last {
 		return errMalformed
 	}
-	r.frame = data[:end]
+	r.frame = data[:last-int(data[last])]
+	in := &mem.Cursor{Rest: data[len(r.frame):last]}
+	readFields(in, &r.Status)
+	readFields(in, &r.Checksum)
+	readFields(in, &r.Done, &r.Rows)
+	if readFields(in, &r.Sent, &r.Size); in.Failed {
+		return errMalformed
+	}
 	return nil
 }
 

@@ -55,7 +55,11 @@ func (l *Lookup) answer(ctx context.Context, from int, q *request, yield func(re
 	case <-ctx.Done():
 		return ctx.Err()
 	}
-	if err := l.Buckets.Set.Format.Unmarshal(q.keys, &a.keys); err != nil || int(q.Asked) > len(a.keys.Hashes) {
+	unmarshal := l.Buckets.Set.Format.Unmarshal
+	if l.Sizes.Compress {
+		unmarshal = l.Buckets.Set.Format.Unpack
+	}
+	if err := unmarshal(q.keys, &a.keys); err != nil || int(q.Asked) > len(a.keys.Hashes) {
 		return fmt.Errorf("reading rank %d's keys: %w", from, errMalformed)
 	}
 	a.numbers = t.Keys.Find(a.numbers[:0], &a.keys)

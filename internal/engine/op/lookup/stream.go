@@ -64,7 +64,9 @@ func (s *stream) question(q request, numbers []int32) (question, error) {
 			q.skips = append(q.skips, skip{int32(place), rows})
 		}
 	}
-	q.Asked = uint32(len(numbers))
+	if q.Asked = uint32(len(numbers)); s.Sizes.Compress {
+		q.keys = s.Buckets.Set.Format.Pack(q.keys)
+	}
 	data, err := q.marshal()
 	return question{numbers: numbers, data: data}, err
 }
