@@ -95,6 +95,7 @@ Each says what was true when it was written. [docs/](../docs) says what is true 
 - [filling-by-pull](filling-by-pull.md): rows are fetched from whoever can make them, when a request is late, and whom a maker waits for.
 - [second-copies-at-scale](second-copies-at-scale.md): on 1,000 workers needless second copies feed on themselves, so they are rationed.
 - [merged-requests](merged-requests.md): corners merge small requests, and three loops in which load made more load.
+- [the-tail-of-a-thousand](the-tail-of-a-thousand.md): why the last of 1,000 ranks were late, and what small calls cost.
 - [quick-evictions](quick-evictions.md): the rival design, which replaces a suspect at once, and why it lost.
 - [buckets-and-pages](buckets-and-pages.md): a partition is saved by bucket, and any server can give the next page of an answer.
 - [requests-after-a-fault](requests-after-a-fault.md): five deaths cost 16 s because buckets were read in small ranges, and footers were read again for each morsel.
