@@ -63,6 +63,7 @@ Exit status: 0 the output is right, 1 it is wrong, 2 it could not be checked, or
 	flags.StringVar(&claim.Out, "out", "", "the output to check")
 	// Off by default: see verify.Job.RowsOnly.
 	flags.BoolVar(&claim.RowsOnly, "rows-only", false, "ignore _SUCCESS and the statistics, for an output that another engine wrote")
+	staging(cmd)
 	// With --workers, 125 of them checked 750M x 112.5M rows in 35 s; one process was not timed on those. It is off because
 	// it starts a job. Give it for an output that is too large for one machine. See journal/verifying-without-joining.md.
 	job.add(cmd)

@@ -135,7 +135,7 @@ def test_refusals(keys, refuses):
     with pytest.raises(lockstep.Refused):
         lockstep.verify(keys, "nowhere", on="k", out="out")
     with pytest.raises(TypeError, match="not a table"):
-        lockstep.join(pa.table({"k": [1]}), keys, **SMALL)
+        lockstep.join({"k": [1]}, keys, **SMALL)
     refuses([], "empty")
     refuses(["a\tb=c"], "tab")
 

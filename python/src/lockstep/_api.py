@@ -14,6 +14,7 @@ from typing import TYPE_CHECKING, Any, Literal, TypeAlias, Union, get_args
 
 from lockstep import _command, _tables, _urls
 from lockstep._errors import Error, Failed, Refused, Wrong
+from lockstep._stage import Stage
 from lockstep._tables import Table
 from lockstep._urls import Location
 
@@ -293,12 +294,14 @@ def verify(
 def _run(verb: str, left: Table, right: Table, on: Keys, progress: bool, flags: dict[str, Flag]) -> _command.Outcome:
     keys = [a if a == b else f"{a}={b}" for a, b in on.items()] if isinstance(on, Mapping) else on
     with tempfile.TemporaryDirectory(prefix="lockstep-") as scratch:
+        is_read_here = verb == "verify" and not flags.get("workers")  # The output may then be read-only.
+        stage = Stage(Path(scratch, "staged"), None if is_read_here else _text(flags["out"]))
         job: dict[str, Flag] = {
-            "left": _tables.argument(left, Path(scratch, "left"), _may_be_read("left", keys, flags)),
-            "right": _tables.argument(right, Path(scratch, "right"), _may_be_read("right", keys, flags)),
+            "left": _tables.argument(stage.take(left), Path(scratch, "left"), _may_be_read("left", keys, flags)),
+            "right": _tables.argument(stage.take(right), Path(scratch, "right"), _may_be_read("right", keys, flags)),
             "on": keys,
         }
-        return _command.run([verb, *_spell_all(job | flags)], progress)
+        return _command.run([verb, *_spell_all(job | flags), *stage.arguments()], progress)
 
 
 def _run_sql(query: str, tables: Mapping[str, Table], progress: bool, flags: dict[str, Flag]) -> _command.Outcome:
@@ -307,11 +310,12 @@ def _run_sql(query: str, tables: Mapping[str, Table], progress: bool, flags: dic
         file.write_bytes(query.encode(errors="surrogatepass"))
         may_be_read = (lambda column: True) if "*" in query.replace("(*)", "") else _named_in(query)
         arguments = _spell_all(flags | {"file": file})
+        stage = Stage(Path(scratch, "staged"), _text(flags["out"]))
         for number, (name, table) in enumerate(tables.items()):
             if "=" in name:
                 raise Refused(f"a table's name cannot have an = in it, as {name!r} has")
-            arguments.append(f"--table={name}={_tables.argument(table, Path(scratch, str(number)), may_be_read)}")
-        return _command.run(["sql", *arguments], progress)
+            arguments.append(f"--table={name}={_tables.argument(stage.take(table), Path(scratch, str(number)), may_be_read)}")
+        return _command.run(["sql", *arguments, *stage.arguments()], progress)
 
 
 def _may_be_read(side: str, keys: Flag, flags: Mapping[str, Flag]) -> Callable[[str], bool]:

@@ -1,0 +1,142 @@
+"""Tables that are in memory, or in files of text."""
+
+import gzip
+import os
+import pathlib
+import shutil
+import signal
+import subprocess
+import sys
+import time
+
+import duckdb
+import pandas as pd
+import polars as pl
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+from deltalake import DeltaTable, write_deltalake
+
+import lockstep
+from lockstep import _stage
+
+SMALL = {"workers": 2, "no_namespaces": True}
+SHEET = {"k": [1, 7, 500], "id": ["007", None, "1E5"]}
+MATCHED = [{"k": 1, "id": "007"}, {"k": 7, "id": None}]
+KINDS = {
+    "pyarrow": lambda: pa.table(SHEET),
+    "reader": lambda: pa.table(SHEET).to_reader(1),
+    "pandas": lambda: pd.DataFrame(SHEET),
+    "pandas with row labels": lambda: pd.DataFrame(SHEET, index=[5, 3, 9]),
+    "pandas with a named index": lambda: pd.DataFrame(SHEET).set_index("k"),
+    "pandas with categories": lambda: pd.DataFrame(SHEET).astype({"id": "category"}),
+    "polars": lambda: pl.DataFrame(SHEET),
+    "polars with categories": lambda: pl.DataFrame(SHEET, schema_overrides={"id": pl.Categorical}),
+    "duckdb": lambda: duckdb.from_arrow(pa.table(SHEET)),
+}
+
+
+def rows(result):
+    return sorted(result.dataset().to_table().to_pylist(), key=lambda row: row["k"])
+
+
+def staged(below="."):
+    return list(pathlib.Path(below).glob("**/_lockstep/tables/*"))
+
+
+@pytest.mark.parametrize("kind", KINDS)
+def test_a_table_in_memory_is_joined_verified_and_queried(keys, kind):
+    make = KINDS[kind]
+    result = lockstep.join(keys, make(), on="k", out="out[1]", **SMALL)
+    assert rows(result) == MATCHED
+    lockstep.verify(keys, make(), on="k", out="out[1]")
+    assert lockstep.join(keys, make(), on="k", out="out[1]", **SMALL).report["job"] == result.report["job"]
+    same = make()
+    assert rows(lockstep.sql("SELECT a.* FROM a JOIN b USING (k) WHERE k < 9", tables={"a": same, "b": same}, out="q")) == MATCHED
+    assert not staged()
+
+
+def test_other_rows_are_another_job(keys):
+    other = pa.table(SHEET | {"id": ["7", None, "1E5"]})
+    lockstep.join(keys, pa.table(SHEET), on="k", out="out", **SMALL)
+    with pytest.raises(lockstep.Refused, match="another job"):
+        lockstep.join(keys, other, on="k", out="out", **SMALL)
+    with pytest.raises(lockstep.Wrong):
+        lockstep.verify(keys, other, on="k", out="out", **SMALL)
+    assert not staged()
+    assert lockstep.join(keys, other[:0], on="k", out="out", overwrite=True, **SMALL).dataset().schema.names == ["k", "id"]
+
+
+def test_a_table_in_memory_leaves_nothing_in_a_delta_table(keys):
+    write_deltalake("all", pa.table(SHEET)[:0])
+    for _ in range(2):
+        assert rows(lockstep.join(keys, pl.DataFrame(SHEET), on="k", out=DeltaTable("all"), txn="night", **SMALL)) == MATCHED
+    assert DeltaTable("all").version() == 1 and not staged()
+
+
+def test_a_dry_run_and_a_refusal_leave_nothing(keys):
+    assert "3 rows" in lockstep.dry_run(keys, pa.table(SHEET), on="k", out="new/out")
+    used = pa.table(SHEET).to_reader()
+    used.read_all()
+    for table, words in [(pa.table({"j": [1]}), "k"), (used, "open it again"), (pd.DataFrame({"k": [1, "a"]}), "column k")]:
+        with pytest.raises(lockstep.Refused, match=words):
+            lockstep.join(keys, table, on="k", out="new/out", **SMALL)
+    assert os.listdir() == [keys.name]
+
+
+def test_an_interrupted_job_resumes_with_the_same_rows_in_other_batches():
+    count = 2 * _stage.ROWS_IN_A_FILE + 5
+    job = {"on": "k", "out": "out", "rounds": 40, "workers": 2, "link_rate": "20mbit"}
+    call = f"import lockstep, pyarrow as pa; t = pa.table({{'k': range({count})}}); lockstep.join(t, t, events='events', **{job})"
+    events = pathlib.Path("events")
+    events.touch()
+    with subprocess.Popen([sys.executable, "-c", "import signal; signal.signal(2, signal.default_int_handler);" + call]) as first:
+        while '"saved"' not in events.read_text():
+            assert first.poll() is None
+            time.sleep(0.01)
+        first.send_signal(signal.SIGINT)
+    assert len(staged()) == 3 and not os.path.exists("out/_SUCCESS")
+    shutil.rmtree("out/_lockstep/tables")  # Even that costs nothing.
+    table = pa.table({"k": range(count)})
+    result = lockstep.join(table.to_reader(1000), table.to_reader(77_777), **job | {"link_rate": None})
+    assert result.report["job"] in events.read_text()
+    assert result.dataset().to_table().sort_by("k") == table and not staged()
+
+
+def test_a_bucket_needs_only_the_command_s_settings(keys, start_s3, tmp_path_factory, monkeypatch):
+    pathlib.Path("settings").write_text(f"AWS_ENDPOINT_URL_S3={start_s3()}  # the lab's own\n")
+    with monkeypatch.context() as settings:
+        settings.setenv("AWS_ENDPOINT_URL", os.environ["AWS_ENDPOINT_URL_S3"] + "/not-this")
+        settings.delenv("AWS_ENDPOINT_URL_S3")
+        result = lockstep.join(keys, pa.table(SHEET), on="k", out="s3://test/out", env_file="settings", **SMALL)
+    lockstep.verify(keys, pa.table(SHEET), on="k", out="s3://test/out", **SMALL)
+    assert rows(result) == MATCHED and not list(tmp_path_factory.getbasetemp().glob("s3*/test/out/_lockstep/tables/*"))
+
+
+SAMPLES = [{"id": "007", "ref": "T", "lot": "1E5"}, {"id": "8", "ref": "T", "lot": "1.10"}]
+REGIONS = [{"chrom": "01", "chromStart": 5, "chromEnd": 9}, {"chrom": "2", "chromStart": 0, "chromEnd": 3}]
+
+
+@pytest.mark.parametrize(
+    "name, text, want",
+    [
+        ("it's $a [1]!.CSV", "\ufeffid,ref,lot\r\n007,T,1E5\r\n8,T,1.10\r\n", SAMPLES),
+        ("excel.csv", "id;ref;lot\n007;T;1E5\n8;T;1.10\n", SAMPLES),
+        ("sheets/a.tsv.gz", "id\tref\tlot\n007\tT\t1E5\n8\tT\t1.10\n", SAMPLES),
+        ("a.bed", 'browser position chr1:1-9\ntrack name="a b"\n# made today\n01\t5\t9\n2\t0\t3\n', REGIONS),
+        ("a.bed.bgz", "#chrom\tstart\tend\n01\t5\t9\n2\t0\t3\n", REGIONS),
+        ("b.bed.gz", "01\t5\t9\t007\n2\t0\t3\t007\n", [region | {"column3": "007"} for region in REGIONS]),
+        ("c.bed", "01\t5\t9\tL1#LINE\n2\t0\t3\tL1#LINE\n", [region | {"column3": "L1#LINE"} for region in REGIONS]),
+    ],
+)
+def test_the_advice_for_a_file_of_text_keeps_its_text(keys, name, text, want):
+    file = pathlib.Path(name)
+    file.parent.mkdir(exist_ok=True)
+    file.write_bytes(gzip.compress(text.encode()) if name.endswith("gz") else text.encode())
+    with pytest.raises(lockstep.Refused, match="is text, not Parquet") as refusal:
+        lockstep.join(keys, file.parts[0], on="k", out="out", **SMALL)
+    (line,) = str(refusal.value).splitlines()
+    stand_in = f'duckdb() {{ "{sys.executable}" -c "import duckdb, sys; duckdb.sql(sys.argv[1])" "$2"; }}; '
+    subprocess.run(stand_in + line.partition(" by: ")[2], shell=True, check=True)
+    (converted,) = set(pathlib.Path().glob("*.parquet")) - {pathlib.Path(keys.name)}
+    assert pq.read_table(converted).to_pylist() == want
