@@ -23,6 +23,8 @@ type description struct {
 	// Refusal says why it is no table. The rest is then empty.
 	Refusal string
 	Schema  []byte
+	// Declared is its table.Source.Declared.
+	Declared string
 	// Conflicts has, by field, how the files disagree on it.
 	Conflicts map[int]string
 	// Metadata is a footer's for all fields but those of Conflicts and Undescribed, which has the reason for each.
@@ -108,7 +110,7 @@ func inspect(ctx context.Context, saved *lockstep.Saved, in Input) (t *table.Tab
 }
 
 func describe(name string, t *table.Table) description {
-	d := description{Name: name, Schema: t.Schema.Marshal(), Conflicts: map[int]string{}, Undescribed: map[int]string{}}
+	d := description{Name: name, Schema: t.Schema.Marshal(), Declared: t.Source.Declared(), Conflicts: map[int]string{}, Undescribed: map[int]string{}}
 	var fields []int
 	var columns []*table.Column
 	for field := range t.Schema.Fields {

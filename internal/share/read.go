@@ -133,7 +133,7 @@ func Open(ctx context.Context, r *lockstep.Round, q Query) (*Reader, error) {
 	if err := refusal(reader.description.Conflicts, read); err != nil {
 		return nil, err
 	}
-	reader.Schema, reader.opener = whole.Select(reader.fields...), table.NewOpener(whole, read)
+	reader.Schema, reader.opener = whole.Select(reader.fields...), table.NewOpener(whole, read).Declare(reader.description.Declared)
 	reader.filter = filter.On(reader.opener.Schema)
 	for _, field := range reader.fields {
 		at, _ := slices.BinarySearch(read, field)

@@ -1,6 +1,7 @@
 """A Delta table is joined as deltalake reads it, or refused."""
 
 import datetime
+import decimal
 import json
 import os
 import pathlib
@@ -11,8 +12,9 @@ import uuid
 import zlib
 
 import pyarrow as pa
+import pyarrow.parquet as pq
 import pytest
-from deltalake import DeltaTable, Field, write_deltalake
+from deltalake import DeltaTable, Field, QueryBuilder, write_deltalake
 from deltalake.schema import ArrayType, PrimitiveType
 from pyroaring import BitMap
 
@@ -54,7 +56,7 @@ def test_live_files_with_partition_values_of_their_own_types(joins_as):
     joins_as(table, table.to_pyarrow_dataset().to_table())
 
 
-def test_columns_that_few_files_have_or_none(joins_as, refuses):
+def test_columns_that_few_files_have_or_none(joins_as):
     write_deltalake("t", ROWS)
     later = pa.table({"k": [7], "call": [{"depth": 2, "alleles": ["C"], "phase": True}], "merged": ["yes"]})
     write_deltalake("t", later, mode="append", schema_mode="merge")
@@ -62,7 +64,7 @@ def test_columns_that_few_files_have_or_none(joins_as, refuses):
     table.alter.add_columns(Field("added", PrimitiveType("double")))
     joins_as(table, table.to_pyarrow_dataset().to_table())
     table.alter.add_columns(Field("tags", ArrayType(PrimitiveType("string"))))
-    refuses(table, "'tags' .* no file has it")
+    joins_as(table, table.to_pyarrow_dataset().to_table())
 
 
 def delete_rows(add, rows):
@@ -93,21 +95,74 @@ def test_deletion_vectors_are_applied_as_of_the_loaded_version(joins_as, refuses
     refuses("t", "cannot read the deletion vectors")
 
 
-def test_column_mapping_is_refused(refuses):
-    write_deltalake("t", ROWS.select(["k"]))
-    mapping = {"delta.columnMapping.id": 1, "delta.columnMapping.physicalName": "k"}
-    schema = {"type": "struct", "fields": [{"name": "renamed", "type": "long", "nullable": True, "metadata": mapping}]}
-    settings = {"delta.columnMapping.mode": "name", "delta.columnMapping.maxColumnId": "1"}
-    metadata = first_action("metaData") | {"schemaString": json.dumps(schema), "configuration": settings}
-    refuses(commit({"protocol": {"minReaderVersion": 2, "minWriterVersion": 5}}, {"metaData": metadata}), "column mapping")
+def read(table):
+    return pa.table(QueryBuilder().register("t", table).execute("SELECT * FROM t").read_all())
 
 
-@pytest.mark.parametrize(
-    ("change", "pattern"), [({"partition_by": ["at"]}, "partitioned by 'at'"), ({"data": ROWS[:0]}, "no files")]
-)
-def test_other_refusals(refuses, change, pattern):
-    write_deltalake("t", **{"data": ROWS} | change)
-    refuses(DeltaTable("t"), pattern)
+def struct_of(*fields):
+    """Each field is its name, type, id and physical name."""
+    keys = "delta.columnMapping.id", "delta.columnMapping.physicalName"
+    fields = [{"name": n, "type": t, "nullable": True, "metadata": dict(zip(keys, rest, strict=True))} for n, t, *rest in fields]
+    return {"type": "struct", "fields": fields}
+
+
+@pytest.mark.parametrize("mode", ["name", "id"])
+def test_column_mapping(joins_as, mode):
+    def field(name, t, number):
+        return pa.field(name, t, metadata={"PARQUET:field_id": str(number)})
+
+    call = pa.struct([field("x", pa.int32(), 5), field("y", pa.string(), 6)])
+    schema = pa.schema([field("k", pa.int64(), 1), field("a", pa.int64(), 2), field("b", pa.string(), 3), field("c", call, 4)])
+    rows = pa.table([[7, 8], [1, 2], ["dropped"] * 2, [{"x": 1, "y": "dropped"}, None]], schema)
+    write_deltalake("t", rows.append_column("p", [["q"] * 2]), partition_by=["p"])
+    add = first_action("add")
+    pq.write_table(rows, f"t/{add['path']}")
+    call = struct_of(("y", "string", 8, "y2"), ("depth", "long", 5, "x"))
+    columns = [("site", "string", 9, "p"), ("a", "long", 1, "k"), ("k", "long", 2, "a"), ("b", "long", 7, "b2")]
+    schema = json.dumps(struct_of(*columns, ("a call", call, 4, "c")))
+    settings = {"delta.columnMapping.mode": mode, "delta.columnMapping.maxColumnId": "9"}
+    table = commit(
+        {"protocol": {"minReaderVersion": 2, "minWriterVersion": 5}},
+        {
+            "metaData": first_action("metaData")
+            | {"schemaString": schema, "configuration": settings, "partitionColumns": ["site"]}
+        },
+        {"add": add | {"size": os.path.getsize(f"t/{add['path']}"), "stats": None}},
+    )
+    assert read(table).to_pylist()[0] == {"site": "q", "a": 7, "k": 1, "b": None, "a call": {"y": None, "depth": 1}}
+    joins_as(table, read(table))
+
+
+def test_partitions_of_any_type(joins_as, keys):
+    values = {
+        "at": pa.array([-1_500_000, None], pa.timestamp("us", "UTC")),
+        "local": pa.array([1, 2], pa.timestamp("us")),
+        "price": pa.array([decimal.Decimal("1.50"), decimal.Decimal("0.05")], pa.decimal128(5, 2)),
+        "large": pa.array([decimal.Decimal(10**30), None], pa.decimal128(38, 0)),
+        "quality": pa.array([0.1, float("inf")], pa.float32()),
+        "score": [-1e-7, 2.5],
+    }
+    write_deltalake("t", pa.table({"k": [0, 1], **values}), partition_by=list(values))
+    joins_as("t", read(DeltaTable("t")))
+    flags = {"on": "k", "out": "some", "left_where": "price > 1 AND quality < 1 AND local < '1971-01-01' AND large > 5"}
+    assert lockstep.join("t", keys, workers=2, **flags).rows == 1
+    lockstep.verify("t", keys, **flags)
+
+
+def test_a_partition_value_counts_whatever_the_file_holds(joins_as):
+    write_deltalake("t", ROWS[:2], partition_by=["batch"])
+    pq.write_table(ROWS[:2].set_column(0, "batch", [[1, 2]]), f"t/{first_action('add')['path']}")
+    joins_as("t", ROWS[:2])
+
+
+def test_a_table_with_no_files(joins_as, keys):
+    DeltaTable.create("t", ROWS.schema, partition_by=["batch"])
+    joins_as("t", ROWS[:0])
+    padded = lockstep.join(keys, "t", on="k", how="full", out="full", workers=2).dataset().to_table()
+    lockstep.verify(keys, "t", on="k", how="full", out="full")
+    assert padded["call"].null_count == len(padded) == 100
+    counted = lockstep.sql("SELECT count(*) AS n, max(lane) AS lane FROM t", tables={"t": "t"}, out="counted", workers=2)
+    assert counted.dataset().to_table().to_pylist() == [{"n": 0, "lane": None}]
 
 
 def test_on_s3(joins_as, start_s3):

@@ -11,7 +11,7 @@ from pyiceberg.catalog.sql import SqlCatalog
 from pyiceberg.manifest import DataFile, DataFileContent, FileFormat, ManifestContent, ManifestWriterV2
 from pyiceberg.transforms import BucketTransform
 from pyiceberg.typedef import Record
-from pyiceberg.types import DoubleType, LongType, StringType
+from pyiceberg.types import DecimalType, DoubleType, LongType, StringType
 
 import lockstep
 
@@ -65,7 +65,7 @@ def test_live_files_under_a_schema_and_partitions_that_changed(joins_as, table):
     joins_as(table, table.scan().to_arrow())
 
 
-def test_files_that_leave_a_column_to_their_partition(joins_as, refuses, empty):
+def test_files_that_leave_a_column_to_their_partition(joins_as, empty):
     with empty.update_spec() as spec:
         spec.add_identity("batch").add_identity("day")
     with empty.transaction() as transaction:
@@ -77,24 +77,31 @@ def test_files_that_leave_a_column_to_their_partition(joins_as, refuses, empty):
 
     with empty.update_spec() as spec:
         spec.remove_field("batch")
-    empty.append(ROWS)
-    refuses(empty, "'batch' .* only a partition value of other files")
+    empty.append(ROWS.set_column(1, "k", pa.array(range(4, 8))))
+    joins_as(empty, empty.scan().to_arrow())
 
 
 CHANGES = {
-    "renamed": (lambda s: s.rename_column("depth", "coverage"), "'depth'"),
-    "a member renamed": (lambda s: s.rename_column("call.phase", "phased"), "phase"),
-    "dropped": (lambda s: s.delete_column("depth"), "'depth' .* dropped"),
-    "float to double": (lambda s: s.update_column("quality", DoubleType()), "'quality' is double"),
-    "a member that no file has": (lambda s: s.add_column(("call", "new"), LongType()), "'call' .* no file has it"),
-    "a default": (lambda s: s.add_column("new", LongType(), default_value=7), "default"),
+    "renamed": lambda s: s.rename_column("depth", "read depth"),
+    "a member renamed": lambda s: s.rename_column("call.phase", "phased"),
+    "a member dropped": lambda s: s.delete_column("call.alleles"),
+    "a member moved": lambda s: s.move_first("call.phase"),
+    "dropped": lambda s: s.delete_column("depth"),
+    "float to double": lambda s: s.update_column("quality", DoubleType()),
+    "more digits": lambda s: s.update_column("price", DecimalType(30, 2)),
+    "a member that no file has": lambda s: s.add_column(("call", "new"), LongType()),
+    "a default": lambda s: s.add_column("new", LongType(), default_value=7),
 }
 
 
-@pytest.mark.parametrize(("change", "pattern"), CHANGES.values(), ids=CHANGES)
-def test_a_change_that_the_files_do_not_show_is_refused(refuses, table, change, pattern):
+@pytest.mark.parametrize("change", CHANGES.values(), ids=CHANGES)
+def test_a_change_that_the_files_do_not_show(joins_as, table, change):
     change(table.update_schema()).commit()
-    refuses(table, pattern)
+    joins_as(table, table.scan().to_arrow())
+
+
+def test_a_table_with_no_files(joins_as, empty):
+    joins_as(empty, ROWS[:0])
 
 
 def swap(table):
@@ -108,13 +115,10 @@ def add_again(table):
 
 
 @pytest.mark.parametrize("change", [swap, add_again])
-def test_a_name_that_passed_to_another_column(joins_as, refuses, table, change):
+def test_a_name_that_passed_to_another_column(joins_as, table, change):
     """Files without field ids are read by name, and pyiceberg gives a name to the column that has it now."""
     change(table)
-    if table.name_mapping():
-        joins_as(table, table.scan().to_arrow())
-    else:
-        refuses(table, "'depth' .* has been (renamed|dropped)")
+    joins_as(table, table.scan().to_arrow())
 
 
 def delete_rows(table, path, files, rows, content=DataFileContent.POSITION_DELETES):

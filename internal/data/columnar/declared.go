@@ -48,9 +48,9 @@ func (d *Declared) storedNames() []string {
 	return d.Stored
 }
 
-func (d *Declared) form() Form {
-	return map[string]Form{"struct": Struct, "list": List, "map": Map}[d.Type]
-}
+var declaredForms = map[string]Form{"struct": Struct, "list": List, "map": Map}
+
+func (d *Declared) form() Form { return declaredForms[d.Type] }
 
 // node returns the field as a table with no files has it.
 func (d *Declared) node() (_ *node, err error) {
@@ -76,7 +76,9 @@ func (d *Declared) node() (_ *node, err error) {
 			return nil, err
 		}
 	}
-	return standardNode(e, !d.Required || d.Type == "", d.form(), children), nil
+	n := standardNode(e, !d.Required || d.Type == "", d.form(), children)
+	n.null = d.Type == ""
+	return n, nil
 }
 
 // NamedTypes are the flat types that a list of files can declare by a plain name.

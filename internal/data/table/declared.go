@@ -11,8 +11,7 @@ import (
 )
 
 // columnsMark begins the first line of a list that declares its table's columns.
-// Delta and Iceberg keep a schema apart from their files, and the files cannot show
-// its order, the types of partition columns, or a column added after they were written.
+// It adds what the files cannot show: their order, the types of partition columns, or a column that none has yet.
 const columnsMark = "#columns"
 
 // declaration is what such a line says. The zero value says nothing.
@@ -21,18 +20,13 @@ type declaration struct {
 	typed []columnar.Spec // those that were given as name:type
 }
 
-var declarableTypes = map[string]columnar.Spec{
-	"boolean": {Kind: columnar.Bool}, "string": {Kind: columnar.String}, "binary": {Kind: columnar.Binary},
-	"int8": {Kind: columnar.Int, Width: 1}, "int16": {Kind: columnar.Int, Width: 2},
-	"int32": {Kind: columnar.Int, Width: 4}, "int64": {Kind: columnar.Int, Width: 8},
-	"float": {Kind: columnar.Float, Width: 4}, "double": {Kind: columnar.Float, Width: 8},
-	"date": {Kind: columnar.Date}, "timestamp": {Kind: columnar.Timestamp},
-}
-
 // parts returns the columns that a list declares, if it does, and its other lines.
 func (s Source) parts() (columns, lines []string) {
 	if len(s.List) > 0 && strings.HasPrefix(s.List[0], columnsMark+"\t") {
 		return strings.Split(s.List[0], "\t")[1:], s.List[1:]
+	}
+	if s.Declared() != "" {
+		return nil, s.List[1:]
 	}
 	return nil, s.List
 }
@@ -48,9 +42,9 @@ func parseDeclaration(columns []string) (d declaration, err error) {
 		if !hasType {
 			continue
 		}
-		spec, known := declarableTypes[typeName]
+		spec, known := columnar.NamedTypes[typeName]
 		if !known {
-			return d, fmt.Errorf("%s gives the column %q the type %q: choose from %s", columnsMark, name, typeName, strings.Join(slices.Sorted(maps.Keys(declarableTypes)), ", "))
+			return d, fmt.Errorf("%s gives the column %q the type %q: choose from %s", columnsMark, name, typeName, strings.Join(slices.Sorted(maps.Keys(columnar.NamedTypes)), ", "))
 		}
 		spec.Name, spec.Nullable = name, true
 		d.typed = append(d.typed, spec)

@@ -1,6 +1,10 @@
 package table
 
-import "lockstep/internal/data/parquet"
+import (
+	"cmp"
+
+	"lockstep/internal/data/parquet"
+)
 
 // Clustered reports whether the footers show row groups to hold different ranges
 // of a field's values. In a table that is in no order, nearly all ranges overlap.
@@ -43,7 +47,7 @@ func (t *Table) Chunks(field int) (chunks []parquet.ChunkSummary) {
 		if rows/step == before/step {
 			continue
 		}
-		schema, scale := f.footer.Schema, max(float64(step)/float64(rows-before), 1)
+		schema, scale := cmp.Or(t.inspected[f.footer.Schema], f.footer.Schema), max(float64(step)/float64(rows-before), 1)
 		own := schema.Find(t.Schema.Fields[field].Name)
 		if own < 0 || schema.Fields[own].Nested {
 			continue

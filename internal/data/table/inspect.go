@@ -78,42 +78,20 @@ func (l *Listing) inspect(ctx context.Context, listed []File) (*Table, error) {
 	}
 	t.Skipped = append(t.Skipped, l.Skipped...)
 	footers = slices.DeleteFunc(footers, func(f *parquet.File) bool { return f == nil })
-	if len(files) == 0 {
+	if len(files) == 0 && l.Source.Declared() == "" {
 		return nil, noParquet(l.Source.String(), t.Skipped)
 	}
 
 	if err := cmp.Or(checkDistinct(files), checkFiles(files, footers), committed.check(files, footers), l.setDeleted(files, footers)); err != nil {
 		return nil, err
 	}
-	contradicted := leaveStoredPartitions(files, footers)
-	partitions, err := partitionColumns(files, l.declared)
+	if l.Source.Declared() != "" {
+		err = t.fitFiles(files, footers)
+	} else {
+		err = t.uniteFiles(files, footers, l.declared)
+	}
 	if err != nil {
 		return nil, err
-	}
-	stored, conflicts, err := parquet.Union(footers)
-	if err != nil {
-		return nil, err
-	}
-	// As in Spark and DuckDB, the path overrules a column of the same name in some of the files.
-	opener.whole, err = l.declared.apply(stored.With(partitions), files, footers)
-	if err != nil {
-		return nil, err
-	}
-	opener.Schema = opener.whole
-	t.Columns, err = describe(t.Schema, partitions, files, footers)
-	if err != nil {
-		return nil, err
-	}
-	for field, conflict := range conflicts {
-		if name := stored.Fields[field].Name; conflict != nil && partitions.Find(name) < 0 {
-			t.Columns[t.Schema.Find(name)].conflict = conflict
-		}
-	}
-	for name, conflict := range contradicted {
-		t.Columns[t.Schema.Find(name)].conflict = conflict
-	}
-	for _, field := range partitions.Fields {
-		t.Columns[t.Schema.Find(field.Name)].guessed = columnar.Flat(l.declared.typed...).Find(field.Name) < 0
 	}
 
 	t.Files = make([]DataFile, 0, len(files))
@@ -127,6 +105,41 @@ func (l *Listing) inspect(ctx context.Context, listed []File) (*Table, error) {
 		}
 	}
 	return t, nil
+}
+
+// uniteFiles gives t the columns of its files and their paths.
+func (t *Table) uniteFiles(files []File, footers []*parquet.File, declared declaration) error {
+	contradicted := leaveStoredPartitions(files, footers)
+	partitions, err := partitionColumns(files, declared)
+	if err != nil {
+		return err
+	}
+	stored, conflicts, err := parquet.Union(footers)
+	if err != nil {
+		return err
+	}
+	// As in Spark and DuckDB, the path overrules a column of the same name in some of the files.
+	t.whole, err = declared.apply(stored.With(partitions), files, footers)
+	if err != nil {
+		return err
+	}
+	t.Schema = t.whole
+	t.Columns, err = describe(t.Schema, partitions, files, footers)
+	if err != nil {
+		return err
+	}
+	for field, conflict := range conflicts {
+		if name := stored.Fields[field].Name; conflict != nil && partitions.Find(name) < 0 {
+			t.Columns[t.Schema.Find(name)].conflict = conflict
+		}
+	}
+	for name, conflict := range contradicted {
+		t.Columns[t.Schema.Find(name)].conflict = conflict
+	}
+	for _, field := range partitions.Fields {
+		t.Columns[t.Schema.Find(field.Name)].guessed = columnar.Flat(declared.typed...).Find(field.Name) < 0
+	}
+	return nil
 }
 
 func (t *Table) add(f DataFile) {

@@ -36,13 +36,15 @@ type Source struct {
 	// URL is a directory, one file, an s3:// prefix or a glob.
 	URL string
 	// List takes the place of URL. Each line is a URL, and then a tab and
-	// name=value for each partition column, and perhaps deletedMark. The first may be that of columnsMark.
+	// name=value for each partition column, and perhaps deletedMark. The first may be that of columnsMark or schemaMark.
 	List []string
 }
 
 func (s Source) String() string {
 	_, lines := s.parts()
-	if len(lines) == 0 {
+	if len(lines) == 0 && s.Declared() != "" {
+		return "the list with no files"
+	} else if len(lines) == 0 {
 		return s.URL
 	}
 	first, _, _ := strings.Cut(lines[0], "\t")
@@ -138,7 +140,7 @@ func (f *Finder) List(ctx context.Context, source Source) (*Listing, error) {
 	lookups.SetLimit(requestsAtOnce)
 	for i, line := range lines {
 		lookups.Go(func() (err error) {
-			parts[i], err = f.findLine(ctx, line, len(columns) > 0)
+			parts[i], err = f.findLine(ctx, line, len(lines) < len(source.List))
 			return err
 		})
 	}

@@ -18,7 +18,7 @@ func Named(text string) (Source, error) {
 	}
 	lines, err := readList(path)
 	for i, line := range lines {
-		if url, _, _ := strings.Cut(line, "\t"); url != columnsMark {
+		if url, _, _ := strings.Cut(line, "\t"); url != columnsMark && url != schemaMark {
 			lines[i] = store.AbsoluteGlob(url) + line[len(url):]
 		}
 	}
@@ -29,7 +29,7 @@ func Named(text string) (Source, error) {
 func ListedIn(file string) (urls []string, _ error) {
 	lines, err := readList(file)
 	for _, line := range lines {
-		if url, _, _ := strings.Cut(line, "\t"); url != columnsMark {
+		if url, _, _ := strings.Cut(line, "\t"); url != columnsMark && url != schemaMark {
 			urls = append(urls, url)
 		}
 	}

@@ -28,6 +28,9 @@ type Opener struct {
 	// footers are by URL. When they are many they become the older, so those that were just read ahead are not forgotten.
 	footers, older map[string]*footer
 	small          *parquet.Series
+	// declared is nil unless the table has a schemaMark. Inspect keeps what it makes of each file's schema in inspected.
+	declared  func() (*columnar.Declared, error)
+	inspected map[*columnar.Schema]*columnar.Schema
 }
 
 // NewOpener returns an Opener that reads some fields of a table, given in order.
@@ -232,7 +235,11 @@ func (o *Opener) view(footer *parquet.File, f File) (*parquet.View, error) {
 		}
 		constants[field], _ = p.encodeAs(&schema.Leaves[schema.Fields[field].First]) // Inspect has seen that it fits
 	}
-	v, err := footer.View(schema, constants)
+	own, err := o.renamed(footer)
+	if err != nil {
+		return nil, err
+	}
+	v, err := footer.ViewRenamed(own, schema, constants)
 	if err != nil {
 		return nil, err
 	}

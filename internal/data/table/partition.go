@@ -22,6 +22,8 @@ type PartitionValue struct {
 	Name string `json:"name"`
 	// Value is spelled as in a path. Its escapes matter: a writer has them to tell a string from a spelling of NULL.
 	Value string `json:"value"`
+	// AsStored is set in a table with a schemaMark: see encodeStored.
+	AsStored bool `json:"as_stored,omitempty"`
 }
 
 func (p PartitionValue) sameColumn(other PartitionValue) bool {
@@ -55,7 +57,7 @@ func partitionsAtEnd(dir string) []PartitionValue {
 
 func parsePartition(text string) (_ PartitionValue, ok bool) {
 	name, value, ok := strings.Cut(text, "=")
-	return PartitionValue{unescape(name), value}, ok && name != ""
+	return PartitionValue{Name: unescape(name), Value: value}, ok && name != ""
 }
 
 // unescape undoes each %XX. Any other % stands for itself, as in Hive.
@@ -79,12 +81,14 @@ func (p PartitionValue) encode(kind columnar.Kind) (value []byte, ok bool) {
 // A number or a date must have its usual spelling, so that nothing is lost.
 func (p PartitionValue) encodeAs(leaf *columnar.Leaf) (value []byte, ok bool) {
 	switch text := unescape(p.Value); {
-	case p.Value == nullPartition, p.Value == nullWord && leaf.Kind != columnar.String:
+	case p.Value == nullPartition, p.Value == nullWord && leaf.Kind != columnar.String && !p.AsStored:
 		return nil, true
 	case leaf.Kind == columnar.Bool && text == "true":
 		return []byte{1}, true
 	case leaf.Kind == columnar.Bool:
 		return []byte{0}, text == "false"
+	case p.AsStored:
+		return encodeStored(text, leaf)
 	case leaf.Kind == columnar.Int:
 		n, err := strconv.ParseInt(text, 10, leaf.Bits)
 		return binary.LittleEndian.AppendUint64(nil, uint64(n))[:leaf.Width], err == nil && strconv.FormatInt(n, 10) == text
@@ -224,7 +228,7 @@ func MatchTypes(tables [2]*Table, fields [2]int) {
 }
 
 func (t *Table) adoptType(field int, other columnar.Field) bool {
-	for _, spec := range declarableTypes {
+	for _, spec := range columnar.NamedTypes {
 		spec.Name, spec.Nullable = t.Schema.Fields[field].Name, true
 		typed, fits := columnar.Flat(spec), t.Columns[field].guessed
 		for i := 0; i < len(t.Files) && fits; i++ {

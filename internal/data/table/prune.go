@@ -26,7 +26,7 @@ func (t *Table) Prune(ctx context.Context, mayPass func(*parquet.View) []bool) e
 // Clone returns a table that can be pruned and narrowed without changing t. They share their footers.
 func (t *Table) Clone() *Table {
 	c := *t
-	c.Opener, c.Files = &Opener{Schema: t.Schema, whole: t.whole, chosen: t.chosen}, slices.Clone(t.Files)
+	c.Opener, c.Files = &Opener{Schema: t.Schema, whole: t.whole, chosen: t.chosen, declared: t.declared, inspected: t.inspected}, slices.Clone(t.Files)
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	c.footers = maps.Clone(t.footers)

@@ -29,6 +29,8 @@ type Table struct {
 	Schema []byte
 	// Own is its table.Table.Own, which filters go by.
 	Own []byte `json:",omitempty"`
+	// Declared is its table.Source.Declared, by which its columns are found in its files.
+	Declared string `json:",omitempty"`
 }
 
 // A Set is rows that are divided into buckets by the hash of a key. It never changes once it is filled.

@@ -32,7 +32,7 @@ func (in *input) scan(ctx context.Context, s *scanner, p piece, use func([]entry
 		return all, transientError{err}
 	}
 	err = s.withFile(ctx, opened, p.Object, func() error {
-		bindings := bind(in.Columns, s.fields)
+		bindings := bind(in.Columns, renamed(in.Schema, s.fields))
 		deleted, err := s.deletedBitmap(p.Deleted)
 		if err != nil {
 			return err
@@ -47,7 +47,7 @@ func (in *input) scan(ctx context.Context, s *scanner, p piece, use func([]entry
 				var into []accumulator
 				for _, b := range bindings[i] {
 					if !slices.Contains(in.FromPath, b.column) {
-						into = slices.Concat(into, in.accumulators(sums, b, l.valueType), in.rulers(sums, b, l.valueType))
+						into = append(into, in.readers(sums, b, l.valueType)...)
 					}
 				}
 				if err := s.readChunk(g, i, into); err != nil {
@@ -55,7 +55,7 @@ func (in *input) scan(ctx context.Context, s *scanner, p piece, use func([]entry
 				}
 			}
 			for _, value := range p.Partition {
-				if at := findColumn(in.Columns, value.Name); slices.Contains(in.FromPath, at) {
+				if at := findColumn(in.Columns, value.Name); value.AsStored || slices.Contains(in.FromPath, at) {
 					t, own := in.Columns[at].valueType, in.asFiltered(at).valueType
 					value.addTo(in.accumulators(sums, binding{column: at}, t), t)
 					if !value.isNullIn(t) {

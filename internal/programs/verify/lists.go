@@ -39,7 +39,7 @@ func (n node) inThreeLevels() node {
 	}
 	for i, child := range n.Children {
 		if n.Children[i] = child.inThreeLevels(); child.Repeated {
-			n.Children[i] = node{Name: child.Name, valueType: groupType(&format.ListType{}), Children: []node{asEntry(n.Children[i])}}
+			n.Children[i] = node{Name: child.Name, id: child.id, valueType: groupType(&format.ListType{}), Children: []node{asEntry(n.Children[i])}}
 		}
 	}
 	return n

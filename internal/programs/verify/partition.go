@@ -17,6 +17,8 @@ type partitionValue struct {
 	Text []byte `json:"text"` // nil for NULL
 	// IsBare says that the path has nullWord without an escape, which would make it the word.
 	IsBare bool `json:"bare,omitempty"`
+	// AsStored says that it is for a column of a Schema that the file lacks: see storedValue.
+	AsStored bool `json:"as_stored,omitempty"`
 }
 
 var escape = regexp.MustCompile(`%[[:xdigit:]]{2}`)
@@ -38,7 +40,7 @@ func parsePartition(steps []string) []partitionValue {
 		case text == "__HIVE_DEFAULT_PARTITION__":
 			partition = append(partition, partitionValue{Name: unescape(name)})
 		default:
-			partition = append(partition, partitionValue{unescape(name), append([]byte{}, unescape(text)...), text == nullWord})
+			partition = append(partition, partitionValue{Name: unescape(name), Text: append([]byte{}, unescape(text)...), IsBare: text == nullWord})
 		}
 	}
 	return partition
@@ -111,7 +113,9 @@ func (p partitionValue) addTo(into []accumulator, t valueType) {
 		return
 	}
 	v := values{data: p.Text, spans: []span{{0, uint32(len(p.Text))}}}
-	if t.Family != familyBytes {
+	if p.AsStored {
+		v, _ = storedValue(string(p.Text), t) // follow has checked it
+	} else if t.Family != familyBytes {
 		_, word := p.parse()
 		if string(p.Text) == "true" {
 			word = 1

@@ -28,6 +28,7 @@ type node struct {
 	// AllNull says that no file has a value in the column, whose type is then only a writer's guess.
 	AllNull bool `json:"all_null,omitempty"`
 
+	id      int32 // its field id in a file, or 0
 	isEmpty bool  // it is a leaf below a column, and is said to have no values
 	guess   *node // the union of such leaves in other files, until the types of all values are known
 }
@@ -50,7 +51,7 @@ func parseSchema(elements []format.SchemaElement) ([]node, error) {
 
 func parseNode(elements []format.SchemaElement) (node, []format.SchemaElement) {
 	e, rest := &elements[0], elements[1:]
-	n := node{Name: e.Name, Optional: e.RepetitionType.V == format.Optional, Repeated: e.RepetitionType.V == format.Repeated, valueType: typeOf(e)}
+	n := node{Name: e.Name, Optional: e.RepetitionType.V == format.Optional, Repeated: e.RepetitionType.V == format.Repeated, valueType: typeOf(e), id: e.FieldID}
 	for range e.NumChildren.V {
 		var child node
 		child, rest = parseNode(rest)

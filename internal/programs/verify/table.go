@@ -21,6 +21,8 @@ type table struct {
 	Name    string `json:"name"`
 	Rows    int64  `json:"rows"`
 	Columns []node `json:"columns"`
+	// Schema is that of the table's list, if it has one. It finds the Columns in each file.
+	Schema []ownersField `json:"schema,omitempty"`
 	// FromPath are the positions of those whose values are in the files' paths.
 	FromPath []int `json:"from_path,omitempty"`
 	// Own has, by position, the types that partition columns had before they took those of the other table's keys.
@@ -39,13 +41,19 @@ type table struct {
 // or neither its name nor its bytes suggest Parquet. Anything else stops the check.
 func (s *stores) inspectTable(ctx context.Context, side, url string, list []string) (*table, error) {
 	t := &table{Name: "the " + side + " table", Own: map[int]valueType{}}
+	var err error
+	if t.Schema, list, err = cutSchema(list); err != nil {
+		return nil, fmt.Errorf("in the schema of %s, %w", t.Name, err)
+	} else if t.Schema != nil && len(list) == 0 {
+		return t, t.follow(nil)
+	}
 	declared, list := cutDeclaration(list)
 	if url == "" && len(list) == 0 {
 		return nil, fmt.Errorf("%s has no name and no list of files", t.Name)
 	}
 	locate := func() ([]inputFile, error) { return s.locateTable(ctx, url) }
 	if len(list) > 0 {
-		locate = func() ([]inputFile, error) { return s.locateList(ctx, list, len(declared) > 0) }
+		locate = func() ([]inputFile, error) { return s.locateList(ctx, list, len(declared) > 0 || t.Schema != nil) }
 	}
 	sources, err := locate()
 	if err != nil {
@@ -79,6 +87,9 @@ func (s *stores) inspectTable(ctx context.Context, side, url string, list []stri
 	}
 	if err := cmp.Or(t.checkEachOnce(), checkOrigins(t.files, counted), s.checkCommitted(ctx, t.files, counted)); err != nil {
 		return nil, err
+	}
+	if t.Schema != nil {
+		return t, t.follow(counted)
 	}
 	t.Columns = uniteFiles(counted)
 	t.addPartitionColumns(counted)

@@ -1,15 +1,18 @@
 """The live files of a Delta table, at the version that it has loaded."""
 
+import json
 import os
+import re
+from typing import Any
 from urllib.parse import unquote
 
 import pyarrow as pa
+import pyarrow.compute as pc
 from deltalake import DeltaTable
 from deltalake.exceptions import DeltaError
 
-from lockstep import _deleted, _storage, _urls
+from lockstep import _deleted, _schema, _storage, _urls
 from lockstep._errors import Refused, unreadable
-from lockstep._snapshot import Snapshot, read_files
 
 # Features that only concern the log, or whose use is checked here or against the footers.
 KNOWN_READER_FEATURES = {
@@ -17,11 +20,18 @@ KNOWN_READER_FEATURES = {
     "deletionVectors",
     "timestampNtz",
     "typeWidening",
+    "typeWidening-preview",
     "v2Checkpoint",
     "vacuumProtocolCheck",
     "variantType",
+    "variantType-preview",
 }
 LATEST_READER_VERSION = 3
+# Any other, such as variant, is left to the files.
+TYPES = {"byte": "int8", "short": "int16", "integer": "int32", "long": "int64"} | {
+    name: name for name in ("boolean", "float", "double", "string", "binary", "date", "timestamp", "timestamp_ntz")
+}
+ABSOLUTE = re.compile(r"(\w+:)?/")
 # deltalake obeys these also where the command does not, and in small letters too.
 SERVER_VARIABLES = "AWS_ENDPOINT", "AWS_ENDPOINT_URL", "AWS_ENDPOINT_URL_S3", "ENDPOINT", "ENDPOINT_URL"
 
@@ -43,18 +53,56 @@ def _options(url: str) -> dict[str, str] | None:
     return dict.fromkeys(ignored, _storage.amazon(url)) if ignored else None
 
 
-def snapshot(table: DeltaTable) -> Snapshot:
-    root = unquote(table.table_uri).rstrip("/")
-    name = f"the Delta table {root.removeprefix('file://')}"
+def lines(table: DeltaTable) -> list[str]:
+    root = _urls.url(unquote(table.table_uri))
+    name = f"the Delta table {root}"
     _check_protocol(table, name)
-    actions = pa.table(table.get_add_actions())
+    metadata = table.metadata()
+    mapping = metadata.configuration.get("delta.columnMapping.mode", "none").lower()
+    columns = [_field(field, mapping) for field in json.loads(table.schema().to_json())["fields"]]
+    for column in columns:
+        if column["name"] in metadata.partition_columns:
+            column |= {"id": None, "stored": []}  # The log's value counts, whatever a file holds.
+    try:
+        actions = pa.table(table.get_add_actions())
+    except (OSError, DeltaError, pa.ArrowException) as error:
+        raise unreadable(f"the files of {name} cannot be listed", error) from error
     paths = [unquote(path) for path in actions["path"].to_pylist()]
     # A shallow clone names the files of another table.
-    urls = [path if "://" in path or path.startswith("/") else f"{root}/{path}" for path in paths]
-    values = actions["partition"].to_pylist() if table.metadata().partition_columns else [{}] * len(urls)
-    files = read_files(list(zip(urls, values, strict=True)))
-    deleted = _deletion_vectors(table, name, actions, {file.url for file in files})
-    return Snapshot(name, pa.schema(table.schema().to_arrow()), files, deleted)
+    urls = [_schema.url(path) if ABSOLUTE.match(path) else f"{root}/{path}" for path in paths]
+    values = {column: _stored(pc.struct_field(actions["partition"], [column])) for column in metadata.partition_columns if urls}
+    files = ((url, {column: of_all[i] for column, of_all in values.items()}) for i, url in enumerate(urls))
+    return _schema.lines(columns, files, _deletion_vectors(table, name, actions, set(urls)))
+
+
+def _field(field: dict[str, Any], mapping: str) -> _schema.Field:
+    declared, metadata = {"name": field["name"], **_type(field["type"], field["nullable"], mapping)}, field["metadata"]
+    if mapping != "none":
+        declared["stored"] = [metadata.get("delta.columnMapping.physicalName", field["name"])]
+    if mapping == "id":
+        declared["id"] = metadata.get("delta.columnMapping.id")
+    return declared
+
+
+def _type(t: str | dict[str, Any], nullable: bool, mapping: str) -> _schema.Field:
+    if isinstance(t, str):
+        if t.startswith("interval "):  # It counts months, or microseconds.
+            t = "integer" if t.endswith(("year", "month")) else "long"
+        return {"type": t.replace(" ", "") if t.startswith("decimal") else TYPES.get(t, ""), "required": not nullable}
+    if t["type"] == "struct":
+        fields = [_field(field, mapping) for field in t["fields"]]
+    elif t["type"] == "array":
+        fields = [_type(t["elementType"], t["containsNull"], mapping)]
+    else:
+        fields = [_type(t["keyType"], False, mapping), _type(t["valueType"], t["valueContainsNull"], mapping)]
+    return {"type": t["type"].replace("array", "list"), "required": not nullable, "fields": fields}
+
+
+def _stored(values: pa.ChunkedArray) -> list[object]:
+    """Turns dates and timestamps into their integers. Python's own end at the year 9999."""
+    if pa.types.is_temporal(values.type):
+        values = values.cast(pa.int32() if values.type == pa.date32() else pa.int64())
+    return list(values.to_pylist())
 
 
 def _check_protocol(table: DeltaTable, name: str) -> None:
@@ -62,12 +110,10 @@ def _check_protocol(table: DeltaTable, name: str) -> None:
     unknown = sorted(set(protocol.reader_features or []) - KNOWN_READER_FEATURES)
     if unknown or protocol.min_reader_version > LATEST_READER_VERSION:
         raise Refused(f"{name} needs a reader of version {protocol.min_reader_version} with the features {unknown}")
-    if table.metadata().configuration.get("delta.columnMapping.mode", "none") != "none":
-        raise Refused(f"{name} uses column mapping, so its files do not have its columns' names: copy it to a table without")
 
 
 def _deletion_vectors(table: DeltaTable, name: str, actions: pa.Table, urls: set[str]) -> dict[str, str]:
-    """Returns a Snapshot's deleted."""
+    """Returns the deleted rows by URL."""
     # An older deltalake does not say which files have one, so any may.
     if "deletion_vector" in actions.column_names:
         may_have = actions["deletion_vector"].null_count < len(actions)

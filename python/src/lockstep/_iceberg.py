@@ -1,21 +1,36 @@
 """The live files of an Iceberg table's current snapshot."""
 
+from collections.abc import Sequence
+from datetime import date, datetime, time
+from uuid import UUID
+
 import pyarrow as pa
-from pyiceberg.io.pyarrow import _read_deletes, pyarrow_to_schema
+from pyiceberg.io.pyarrow import _read_deletes
 from pyiceberg.manifest import DataFile, DataFileContent, FileFormat
-from pyiceberg.schema import index_name_by_id
+from pyiceberg.partitioning import PartitionSpec
 from pyiceberg.table import FileScanTask, Table
+from pyiceberg.table.name_mapping import MappedField
 from pyiceberg.transforms import IdentityTransform
+from pyiceberg.types import DecimalType, FixedType, IcebergType, ListType, MapType, NestedField, StructType
 from pyiceberg.utils.concurrent import ExecutorFactory
+from pyiceberg.utils.datetime import date_to_days, datetime_to_micros, time_to_micros
 
-from lockstep import _deleted, _urls
+from lockstep import _deleted, _schema
 from lockstep._errors import Refused, unreadable
-from lockstep._snapshot import REWRITE, File, Snapshot, read_files
 
+# Any other, such as geometry, is left to the files.
+TYPES = {name: name for name in ("boolean", "float", "double", "string", "binary", "uuid", "date", "time")} | {
+    "int": "int32",
+    "long": "int64",
+    "timestamp": "timestamp_ntz",
+    "timestamptz": "timestamp",
+    "timestamp_ns": "timestamp_ntz_ns",
+    "timestamptz_ns": "timestamp_ns",
+}
 COMPACT = "compact it with rewrite_data_files"
 
 
-def snapshot(table: Table) -> Snapshot:
+def lines(table: Table) -> list[str]:
     name = "the Iceberg table " + ".".join(table.name())
     try:
         tasks = list(table.scan().plan_files())
@@ -27,16 +42,63 @@ def snapshot(table: Table) -> Snapshot:
     for task in tasks:
         if task.file.file_format != FileFormat.PARQUET:
             raise Refused(f"{task.file.file_path} of {name} is not a Parquet file")
-    schema = table.schema().as_arrow()
-    files = read_files([(_url(task.file), _partition(table, schema, task.file)) for task in tasks])
-    result = Snapshot(name, schema, files, _position_deletes(table, name, tasks))
-    for file in result.layouts():
-        _check_field_ids(table, name, file)
-    return result
+    schema, specs = table.schema(), table.specs()
+    partitions = [_partition(specs[task.file.spec_id], task.file) for task in tasks]
+    mapping = table.name_mapping()
+    columns = [_field(column, mapping.root if mapping else [], set().union(*partitions)) for column in schema.fields]
+    names = {column.field_id: column.name for column in schema.fields}
+    files = (
+        (_schema.url(task.file.file_path), {names[source]: value for source, value in values.items() if source in names})
+        for task, values in zip(tasks, partitions, strict=True)
+    )
+    return _schema.lines(columns, files, _position_deletes(table, name, tasks))
+
+
+def _field(field: NestedField, mapping: Sequence[MappedField], partitions: set[int], is_member: bool = False) -> _schema.Field:
+    """Mapping has the names of the field and its siblings in files without field ids."""
+    t, own = field.field_type, next((mapped for mapped in mapping if mapped.field_id == field.field_id), None)
+    declared: _schema.Field = {"name": field.name, "id": field.field_id, "required": field.required}
+    declared["type"], parts = _type(t)
+    if parts:
+        declared["fields"] = [_field(part, [] if own is None else own.fields, partitions, is_member=True) for part in parts]
+    if own is not None:
+        declared["stored"] = own.names
+    # The command cannot give a member its partition's value. With a default it refuses a file that lacks the member.
+    if field.initial_default is not None or is_member and field.field_id in partitions:
+        declared["default"] = _schema.spell(_stored(field.initial_default))
+    return declared
+
+
+def _type(t: IcebergType) -> tuple[str, Sequence[NestedField]]:
+    if isinstance(t, StructType):
+        return "struct", t.fields
+    if isinstance(t, ListType):
+        return "list", [t.element_field]
+    if isinstance(t, MapType):
+        return "map", [t.key_field, t.value_field]
+    if isinstance(t, DecimalType):
+        return f"decimal({t.precision},{t.scale})", []
+    return f"fixed({len(t)})" if isinstance(t, FixedType) else TYPES.get(str(t), ""), []
+
+
+def _partition(spec: PartitionSpec, file: DataFile) -> dict[int, object]:
+    """Returns the fields that are partitioned by their very values, by id. A file that was added as it was may lack them."""
+    fields = enumerate(spec.fields)
+    return {field.source_id: _stored(file.partition[i]) for i, field in fields if isinstance(field.transform, IdentityTransform)}
+
+
+def _stored(value: object) -> object:
+    if isinstance(value, datetime):
+        return datetime_to_micros(value)
+    if isinstance(value, date):
+        return date_to_days(value)
+    if isinstance(value, time):
+        return time_to_micros(value)
+    return value.bytes if isinstance(value, UUID) else value
 
 
 def _position_deletes(table: Table, name: str, tasks: list[FileScanTask]) -> dict[str, str]:
-    """Returns a Snapshot's deleted. A delete file may name files that it does not apply to."""
+    """Returns the deleted rows by URL. A delete file may name files that it does not apply to."""
     applies_to: dict[DataFile, dict[str, DataFile]] = {}
     for task in tasks:
         for deletes in task.delete_files:
@@ -54,41 +116,6 @@ def _position_deletes(table: Table, name: str, tasks: list[FileScanTask]) -> dic
     for files, found in zip(applies_to.values(), ExecutorFactory.get_or_create().map(read, applies_to), strict=True):
         for path in found.keys() & files.keys():
             positions.setdefault(files[path], []).append(found[path])
-    return {_urls.url(_url(file)): _deleted.at(lists, file.record_count, file.file_path) for file, lists in positions.items()}
-
-
-def _url(file: DataFile) -> str:
-    """Java spells a local file with one slash."""
-    return file.file_path.removeprefix("file://").removeprefix("file:")
-
-
-def _partition(table: Table, schema: pa.Schema, file: DataFile) -> dict[str, object]:
-    """Returns the columns that are partitioned by their very values. A file that was added as it was may lack them."""
-    names = {column.field_id: column.name for column in table.schema().fields}
-    values = {}
-    for position, field in enumerate(table.specs()[file.spec_id].fields):
-        if isinstance(field.transform, IdentityTransform) and field.source_id in names:
-            name, value = names[field.source_id], file.partition[position]
-            is_date = pa.types.is_date(schema.field(name).type)
-            values[name] = pa.scalar(value, pa.date32()).as_py() if is_date else value
-    return values
-
-
-def _check_field_ids(table: Table, name: str, file: File) -> None:
-    """Iceberg finds a column by its number, and the command by its name. Refuses a file in which they disagree."""
-    try:
-        schema = pyarrow_to_schema(file.schema, table.name_mapping(), format_version=table.format_version)
-    except (ValueError, TypeError) as error:
-        raise Refused(f"{file.url} does not fit the schema of {name}: {error}") from error
-    stored, current = index_name_by_id(schema), index_name_by_id(table.schema())
-    for field_id, column in stored.items():
-        if field_id not in current:
-            raise Refused(f"column {column!r} of {file.url} has been dropped from {name}, and perhaps added again: {REWRITE}")
-        if current[field_id] != column:
-            raise Refused(
-                f"column {column!r} of {file.url} has been renamed to {current[field_id]!r} in {name}, "
-                f"or has a name that Iceberg escapes and must be given a plain one: {REWRITE}"
-            )
-    for field_id, column in current.items():
-        if field_id not in stored and table.schema().find_field(field_id).initial_default is not None:
-            raise Refused(f"{file.url} lacks the column {column!r}, which has a default value in {name}: {REWRITE}")
+    return {
+        _schema.url(file.file_path): _deleted.at(lists, file.record_count, file.file_path) for file, lists in positions.items()
+    }

@@ -1,11 +1,11 @@
-"""A table as its owner describes it, turned into a list of files with declared columns (docs/tables.md).
+"""A pyarrow dataset, turned into a list of files with declared columns (docs/tables.md).
 
-The command reads files by the names of their columns. The owner's reader goes by a schema that is kept
+The command reads files by the names of their columns. A dataset goes by a schema that is kept
 elsewhere. This module declares what the files cannot show, and refuses a table where the two would still differ.
 """
 
 from collections.abc import Callable, Mapping, Sequence
-from dataclasses import dataclass, field
+from dataclasses import dataclass
 from urllib.parse import quote
 
 import pyarrow as pa
@@ -54,9 +54,8 @@ class Snapshot:
     name: str  # for messages
     schema: pa.Schema
     files: Sequence[File]
-    deleted: Mapping[str, str] = field(default_factory=dict)  # by URL, the last field of a line: see _deleted
 
-    def lines(self, partition_overrules: Callable[[str], bool] = lambda column: False) -> list[str]:
+    def lines(self, partition_overrules: Callable[[str], bool]) -> list[str]:
         """partition_overrules picks the columns for which the owner goes by the partition, whatever a file stores."""
         if not self.files:
             raise Refused(f"{self.name} has no files")
@@ -133,8 +132,6 @@ class Snapshot:
                 raise Refused(f"the partition value of {file.url} is the text {NULL}, which a list of files takes for NULL")
             text = NULL if value is None else str(value).lower() if isinstance(value, bool) else str(value)
             fields.append(f"{quote(name, safe='')}={quote(text, safe='')}")
-        if file.url in self.deleted:
-            fields.append(self.deleted[file.url])
         return "\t".join(fields)
 
 

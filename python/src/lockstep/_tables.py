@@ -51,11 +51,11 @@ def _lines(table: Any, may_be_read: Callable[[str], bool]) -> list[str]:
     if _is(table, "deltalake", "DeltaTable"):
         from lockstep import _delta
 
-        return _delta.snapshot(table).lines(partition_overrules=may_be_read)
+        return _delta.lines(table)
     if _is(table, "pyiceberg.table", "Table"):
         from lockstep import _iceberg
 
-        return _iceberg.snapshot(table).lines()
+        return _iceberg.lines(table)
     if _is(table, "pyiceberg.table", "TableScan"):
         raise Refused(
             "an Iceberg scan may have a filter, a limit or chosen columns, which the join would ignore: "

@@ -31,7 +31,7 @@ func Open(t *plan.Table, s *plan.Scan) (*Table, error) {
 			return nil, err
 		}
 	}
-	opened := &Table{Opener: table.NewOpener(whole, s.Fields)}
+	opened := &Table{Opener: table.NewOpener(whole, s.Fields).Declare(t.Declared)}
 	if opened.Members = s.Members; s.Filter != nil {
 		if opened.Condition, err = compute.NewFilter(s.Filter, opened.Schema); err != nil {
 			return nil, err

@@ -50,7 +50,7 @@ func NewTable(ctx context.Context, name string, in *table.Table, whole *columnar
 
 func (t *Table) choose(ctx context.Context, in *table.Table, whole *columnar.Schema, fields []int) error {
 	t.in, t.URL, t.Schema, t.Partial, t.Clustered = in, in.Source.String(), whole.Marshal(), len(fields) < len(whole.Fields), map[int]bool{}
-	if in.Own != nil {
+	if t.Declared = in.Source.Declared(); in.Own != nil {
 		t.Own = in.Own.Marshal()
 	}
 	if err := in.Choose(ctx, whole, fields); err != nil {
