@@ -1,5 +1,5 @@
-// Package lab has the platforms that stand in for Lambda: [Local] on this machine,
-// and [Hosts] on several. It is a package of its own so that a function need not link it.
+// Package lab has the platforms that stand in for Lambda: [Local] on this machine, [Hosts] on several,
+// and [Launcher] under a scheduler. It is a package of its own so that a function need not link it.
 package lab
 
 import (

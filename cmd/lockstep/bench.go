@@ -88,7 +88,7 @@ func (b *benchFlags) add(cmd *cobra.Command) {
 
 func (b *benchFlags) measure(ctx context.Context, args benchmark.Args) (*report.Report, []benchmark.Result, error) {
 	if b.scratch == "" {
-		if b.isRemote() {
+		if b.isRemote() || b.launcher != "" {
 			return nil, nil, refusal{errors.New("workers elsewhere need a store that they can reach: give --scratch s3://bucket/prefix")}
 		}
 		var err error

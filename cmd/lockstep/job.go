@@ -178,6 +178,8 @@ func (j *jobFlags) complete() (closeEvents func(), err error) {
 func (j *jobFlags) platform() lockstep.Platform {
 	l := j.lab
 	switch {
+	case j.launcher != "":
+		return lab.Launcher{Command: j.launcher, Concurrency: l.Concurrency, Advertise: j.services.Advertise, FirstPort: j.services.FirstPort}
 	case len(j.hosts) > 0:
 		return lab.Hosts{Addresses: j.hosts, Concurrency: l.Concurrency, ModelAWS: l.Cloud, Services: j.services}
 	case j.function != "":

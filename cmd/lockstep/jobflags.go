@@ -21,6 +21,7 @@ type jobFlags struct {
 	lockstep.Job
 	lab      labFlags
 	function string
+	launcher string
 	hosts    []string
 	services lockstep.Services
 	relays   int
@@ -76,7 +77,9 @@ func (j *jobFlags) add(cmd *cobra.Command) {
 		flags.StringVar(&j.function, "lambda", "", "run workers as this AWS Lambda `function`; for over 1,000, name several with commas")
 		// Off by default: see Hosts in package lockstep/lab.
 		flags.StringSliceVar(&j.hosts, "hosts", nil, "run workers on these lab hosts, each `host:port`, which share LOCKSTEP_SECRET")
-		flags.StringVar(&j.services.Advertise, "advertise", "", "this machine's `address` as workers reach it (default: the one facing --hosts)")
+		// Off by default: see Launcher in package lockstep/lab.
+		flags.StringVar(&j.launcher, "launcher", "", "start each worker with this shell `command`, such as 'srun -n1 -c4 --mem=8G'")
+		flags.StringVar(&j.services.Advertise, "advertise", "", "this machine's `address` as workers reach it (default: the one facing --hosts, or its name under --launcher)")
 		flags.IntVar(&j.services.FirstPort, "first-port", 0, "services here listen on 6 ports from this one, and one more for each relay (default: any free)")
 		// Off by default: see submit.Services.Rendezvous.
 		flags.StringSliceVar(&j.services.Rendezvous, "rendezvous", nil, "use the rendezvous at these `addresses`, and its relays, instead of starting them")
@@ -112,6 +115,8 @@ func (j *jobFlags) check() error {
 		return errors.New("--workers must be at least 1")
 	case j.function != "" && len(j.hosts) > 0:
 		return errors.New("--lambda and --hosts are different platforms: give one of them")
+	case j.launcher != "" && (j.isRemote() || j.lab.Cloud || j.lab.NAT+j.lab.faults != "" || len(j.services.Rendezvous)+len(j.services.Standbys) > 0):
+		return errors.New("--launcher is a platform of its own, and ends with this command: leave out --lambda, --hosts, --cloud, --nat, --faults, --rendezvous and --standbys")
 	case !j.isRemote() && len(j.services.Rendezvous)+len(j.services.Standbys) > 0:
 		return errors.New("the lab has no route to outside services: --rendezvous and --standbys need --hosts or --lambda")
 	case j.isRemote() && j.lab.faults != "":

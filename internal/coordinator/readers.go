@@ -19,6 +19,8 @@ import (
 const (
 	// smallOutput is the most that a coordinator reads back itself, since a worker could not start in that time.
 	smallOutput = 64 << 20
+	// smallIfScheduled is that where workers are queued: at 1 Gbit/s, about as long as it would wait for them.
+	smallIfScheduled = 4 << 30
 	// readerTries may fail for one file, before the coordinator reads it itself.
 	readerTries = 3
 	// A file waits idleWait for a reader that has just finished another, and a reader readerIdle for a file.
@@ -64,7 +66,7 @@ func (r *readers) forPublishing(ctx context.Context, log *joblog.History) contex
 		size += f.Size
 	}
 	// Workers on this machine would read a directory with the same disk and cores.
-	if size <= smallOutput || r.Config.SharedCores > 0 && path.IsAbs(store.Absolute(r.Config.Out)) {
+	if size <= smallOutput || r.Config.Platform.Scheduled && size <= smallIfScheduled || r.Config.SharedCores > 0 && path.IsAbs(store.Absolute(r.Config.Out)) {
 		return ctx
 	}
 	return store.WithReader(ctx, r.read)

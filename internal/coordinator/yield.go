@@ -11,6 +11,7 @@ import (
 // Jobs that share a quota can each hold a part of it, and wait for the rest for ever. So a job that
 // the quota leaves too few workers yields: it dismisses those that it has, and asks for all again
 // after a pause. Both waits are drawn at random, so that one job yields first and the other gets its places.
+// Under a batch scheduler it keeps them: they come free one at a time, so it would never have all.
 
 const (
 	// A job yields after one or two firstPatience. Once it has had enough workers, it has work to lose, and waits longPatience.
@@ -69,7 +70,7 @@ func (m *Machine) yieldIfStuck() {
 	}
 	y.throttledAt = m.now
 	switch {
-	case !slices.ContainsFunc(m.ranks, func(s rankState) bool { return s.active() }):
+	case m.config.Platform.Scheduled, !slices.ContainsFunc(m.ranks, func(s rankState) bool { return s.active() }):
 		y.dueAt = 0
 	case y.dueAt == 0 && y.hadEnough:
 		y.dueAt = m.now + y.oneOrTwo(longPatience)

@@ -42,6 +42,9 @@ type Config struct {
 	// Endpoints are lab hosts, each as host:port. With none, the platform is
 	// AWS itself, found through the usual AWS settings.
 	Endpoints []string `json:"endpoints,omitempty"`
+	// Scheduled says that workers wait in a batch scheduler's queue. A start may take
+	// minutes there, and a place that is given back goes to whoever is next.
+	Scheduled bool `json:"scheduled,omitempty"`
 }
 
 // Functions returns the names or ARNs in a list with commas between them, each once. There is always one, if only "".

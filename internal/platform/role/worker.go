@@ -38,9 +38,15 @@ const exitUnfit = 1
 func onPlatform() bool { return os.Getenv(launch.RuntimeVariable) != "" }
 
 func work(programs []Program, own build.ID) int {
+	serve := launch.Serve
 	if !onPlatform() {
-		fmt.Fprintf(os.Stderr, "A worker is started by a function platform or the lab, which sets %s.\n", launch.RuntimeVariable)
-		return exitUsage
+		ticket, found := launch.TakeTicket()
+		if !found {
+			fmt.Fprintf(os.Stderr, "A worker is started by a function platform or the lab, which sets %s, "+
+				"or by --launcher, whose command must pass on %s or its standard input.\n", launch.RuntimeVariable, launch.TicketVariable)
+			return exitUsage
+		}
+		serve = ticket.Serve
 	}
 	// Its connections, and what it has learnt of the store, last from one invocation to the next.
 	stores := store.NewClient(store.Limits{})
@@ -57,7 +63,7 @@ func work(programs []Program, own build.ID) int {
 	for _, p := range programs {
 		host.Programs[p.Name] = worker.Program{Version: p.Version, Step: p.Step}
 	}
-	launch.Serve(func(ctx context.Context, payload []byte) error {
+	serve(func(ctx context.Context, payload []byte) error {
 		var invocation control.Invocation
 		if err := json.Unmarshal(payload, &invocation); err != nil {
 			return fmt.Errorf("the payload is not an invocation: %w", err)
