@@ -133,6 +133,8 @@ Each says what was true when it was written. [docs/](../docs) says what is true 
 - [what-a-table-is](what-a-table-is.md): a file or a column is read, reported or refused, and metadata is rebuilt column by column.
 - [committed-files](committed-files.md): a table is its committed files or is refused, and a file's name says where the record is, so a plain table pays nothing.
 - [tables-from-python](tables-from-python.md): a list declares what Delta and Iceberg keep apart from their files, and what it cannot declare is refused.
+- [deleted-rows](deleted-rows.md): the reader shows a file with deleted rows as a shorter one, so no count or operator knows of them.
+- [forms-of-inputs](forms-of-inputs.md): old lists are rewritten in the schema alone; what helps with shredded variants; which hidden files an output may hold.
 - [parquet-pages](parquet-pages.md): our own page reader and writer, on the library's metadata.
 - [partner-dictionaries](partner-dictionaries.md): a partner is copied and hashed once for a row group, and the plan says which strings are plain.
 - [dictionary-vectors](dictionary-vectors.md): columns stay encoded from page to page, and a dictionary is kept for as long as it pays.
