@@ -2,7 +2,10 @@
 
 import datetime
 import decimal
+import json
 import os
+import pathlib
+import struct
 
 import pyarrow as pa
 import pyarrow.parquet as pq
@@ -12,6 +15,7 @@ from pyiceberg.manifest import DataFile, DataFileContent, FileFormat, ManifestCo
 from pyiceberg.transforms import BucketTransform
 from pyiceberg.typedef import Record
 from pyiceberg.types import DecimalType, DoubleType, LongType, StringType
+from pyroaring import BitMap
 
 import lockstep
 
@@ -47,9 +51,9 @@ def table(empty, request):
     return empty
 
 
-def append_file(table, path, **fields):
+def append_file(table, path, file_format=FileFormat.PARQUET, **fields):
     """Commits a file, with what pyiceberg would not say of it."""
-    file = DataFile.from_args(file_path=os.path.abspath(path), file_format=FileFormat.PARQUET, record_count=1, **fields)
+    file = DataFile.from_args(file_path=os.path.abspath(path), file_format=file_format, record_count=1, **fields)
     file.spec_id = table.spec().spec_id
     with table.transaction() as transaction, transaction.update_snapshot().fast_append() as append:
         append.append_data_file(file)
@@ -123,9 +127,13 @@ def test_a_name_that_passed_to_another_column(joins_as, table, change):
 
 def delete_rows(table, path, files, rows, content=DataFileContent.POSITION_DELETES):
     pq.write_table(pa.table({"file_path": files, "pos": rows}), path)
+    append_deletes(table, path, content=content)
+
+
+def append_deletes(table, path, **fields):
     with pytest.MonkeyPatch.context() as patch:  # pyiceberg reads manifests of delete files, but writes none
         patch.setattr(ManifestWriterV2, "content", lambda _: ManifestContent.DELETES)
-        append_file(table, path, content=content, partition=Record(), file_size_in_bytes=1, equality_ids=[2])
+        append_file(table, path, partition=Record(), file_size_in_bytes=1, equality_ids=[2], **fields)
 
 
 def test_position_deletes_are_applied(joins_as, refuses, table):
@@ -140,6 +148,20 @@ def test_position_deletes_are_applied(joins_as, refuses, table):
     refuses(table, "names the row 4")
     os.remove("c.parquet")
     refuses(table, "cannot read the delete file")
+
+
+def test_a_deletion_vector_is_applied_unless_it_is_damaged(joins_as, refuses, table):
+    vector = struct.pack("<IQI", 1681511377, 1, 0) + BitMap([1, 2]).serialize()
+    blob = {"type": "deletion-vector-v1", "fields": [], "snapshot-id": -1, "sequence-number": -1, "offset": 4}
+    blob |= {"length": len(vector) + 8, "properties": {"referenced-data-file": table.inspect.files()["file_path"][0].as_py()}}
+    footer = json.dumps({"blobs": [blob]}).encode()
+    head, tail = b"PFA1" + struct.pack(">I", len(vector)), struct.pack(">I", zlib.crc32(vector))
+    tail += b"PFA1" + footer + struct.pack("<II", len(footer), 0) + b"PFA1"
+    pathlib.Path("a.puffin").write_bytes(head + vector + tail)
+    append_deletes(table, "a.puffin", content=DataFileContent.POSITION_DELETES, file_format=FileFormat.PUFFIN)
+    joins_as(table, ROWS.take([0, 3]))
+    pathlib.Path("a.puffin").write_bytes(head + vector[:-2] + b"\3\0" + tail)
+    refuses(table, "checksum")
 
 
 def test_equality_deletes_are_refused(refuses, empty):

@@ -1,5 +1,6 @@
 """The live files of an Iceberg table's current snapshot."""
 
+import zlib
 from collections.abc import Sequence
 from datetime import date, datetime, time
 from uuid import UUID
@@ -10,6 +11,7 @@ from pyiceberg.manifest import DataFile, DataFileContent, FileFormat
 from pyiceberg.partitioning import PartitionSpec
 from pyiceberg.table import FileScanTask, Table
 from pyiceberg.table.name_mapping import MappedField
+from pyiceberg.table.puffin import PuffinFile
 from pyiceberg.transforms import IdentityTransform
 from pyiceberg.types import DecimalType, FixedType, IcebergType, ListType, MapType, NestedField, StructType
 from pyiceberg.utils.concurrent import ExecutorFactory
@@ -97,6 +99,14 @@ def _stored(value: object) -> object:
     return value.bytes if isinstance(value, UUID) else value
 
 
+def _check_vectors(puffin: bytes) -> None:
+    """pyiceberg passes over their checksums."""
+    for blob in PuffinFile(puffin).footer.blobs:
+        data = puffin[blob.offset : blob.offset + blob.length]
+        if blob.compression_codec is None and zlib.crc32(data[4:-4]) != int.from_bytes(data[-4:], "big"):
+            raise ValueError("a deletion vector does not match its checksum")
+
+
 def _position_deletes(table: Table, name: str, tasks: list[FileScanTask]) -> dict[str, str]:
     """Returns the deleted rows by URL. A delete file may name files that it does not apply to."""
     applies_to: dict[DataFile, dict[str, DataFile]] = {}
@@ -108,6 +118,9 @@ def _position_deletes(table: Table, name: str, tasks: list[FileScanTask]) -> dic
 
     def read(deletes: DataFile) -> dict[str, pa.ChunkedArray]:
         try:
+            if deletes.file_format == FileFormat.PUFFIN:
+                with table.io.new_input(deletes.file_path).open() as file:
+                    _check_vectors(file.read())
             return _read_deletes(table.io, deletes)
         except (OSError, ValueError, LookupError) as error:
             raise unreadable(f"cannot read the delete file {deletes.file_path} of {name}", error) from error
