@@ -3,6 +3,7 @@
 import glob
 import os
 from datetime import datetime
+from pathlib import Path
 
 import pyarrow as pa
 import pyarrow.compute as pc
@@ -185,6 +186,16 @@ def test_deltas_rules_are_not_passed_over():
     with pytest.raises(lockstep.Refused, match="empty string"):
         write(NIGHTS, table, "SELECT k, '' AS night FROM rows")
     assert Delta().commits() == 0
+
+
+@pytest.mark.parametrize("mode", ["overwrite", "replace-partitions"])
+def test_a_file_that_deltalake_would_fail_to_remove(mode):
+    Delta().create(NIGHTS.schema, ["night"])
+    write(NIGHTS, "delta")
+    log = Path("delta/_delta_log/00000000000000000001.json")
+    log.write_text(log.read_text().replace("%C3%A9", "é"))  # as Spark has it
+    with pytest.raises(lockstep.Refused, match="cannot remove"):
+        write(NIGHTS, "delta", mode=mode)
 
 
 @both

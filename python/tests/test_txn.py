@@ -15,6 +15,7 @@ import pytest
 from lakes import Delta, Iceberg
 
 import lockstep
+from lockstep import _written
 from lockstep._delta_target import DeltaTarget
 from lockstep._iceberg_target import IcebergTarget
 
@@ -26,6 +27,7 @@ ONCE = list(range(100))
 @pytest.fixture(params=[Delta, Iceberg])
 def lake(request, keys):
     request.param().create(ROWS.schema)
+    pq.write_table(ROWS, keys, row_group_size=10)  # so that both workers write
     return request.param()
 
 
@@ -110,6 +112,24 @@ def test_another_writer_comes_first(lake, at_the_commit, mode, others):
     at_the_commit(lambda commit: (lake.append(OTHER), commit()))
     call(lake, mode=mode)
     assert held(lake) == others + ONCE
+
+
+def test_callers_that_take_the_job_from_each_other_all_return(lake):
+    pq.write_table(pa.table({"k": range(1_000_000)}), "keys.parquet")
+    with ThreadPoolExecutor(3) as pool:
+        assert list(pool.map(lambda _: call(lake).rows, range(3))) == [1_000_000] * 3
+    assert (len(lake.read()), lake.commits()) == (1_000_000, 1)
+
+
+def test_a_caller_that_wakes_after_a_vacuum_removes_nothing(lake, uncommitted, monkeypatch):
+    def paused(_):
+        monkeypatch.setattr(_written, "has_lost_files", lambda _: False)
+        call(lake)
+        os.remove(uncommitted[0])
+
+    monkeypatch.setattr(_written, "has_lost_files", paused)
+    assert call(lake).report["already_committed"]
+    assert len(uncommitted) > 1 and all(map(os.path.exists, uncommitted[1:]))
 
 
 def test_a_table_is_not_overwritten_from_a_stale_reading_of_itself(lake, at_the_commit):

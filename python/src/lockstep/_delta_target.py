@@ -2,6 +2,7 @@
 
 import json
 import math
+import operator
 import os
 import re
 import time
@@ -9,7 +10,7 @@ from collections.abc import Sequence
 from dataclasses import replace
 from datetime import UTC, date, datetime, timedelta
 from typing import Any
-from urllib.parse import unquote
+from urllib.parse import quote, unquote
 
 import pyarrow as pa
 import pyarrow.dataset
@@ -31,12 +32,15 @@ KNOWN_WRITER_FEATURES = {
     "checkConstraints",
     "columnMapping",
     "deletionVectors",
+    "domainMetadata",
     "generatedColumns",
     "invariants",
     "timestampNtz",
     "v2Checkpoint",
+    "vacuumProtocolCheck",
     "variantType",
 }
+WITH_IDENTITIES = 6  # the one writer version that implies another feature
 # What a column's metadata may demand of its values, by how the key begins. The workers do not speak Spark's SQL.
 RULES = {
     "delta.invariants": "an invariant",
@@ -89,12 +93,16 @@ class DeltaTarget:
     def shape(self, mode: Mode) -> Shape:
         metadata = self._table.metadata()
         settings, partitions = metadata.configuration, metadata.partition_columns
-        if unknown := sorted(set(self._table.protocol().writer_features or []) - KNOWN_WRITER_FEATURES):
+        protocol = self._table.protocol()
+        features = ["identityColumns"] if protocol.min_writer_version == WITH_IDENTITIES else protocol.writer_features
+        if unknown := sorted(set(features or []) - KNOWN_WRITER_FEATURES):
             raise Refused(f"{self.name} needs a writer with the features {unknown}")
         if constraints := sorted(key for key in settings if key.lower().startswith("delta.constraints.")):
             raise Refused(f"{self.name} has constraints that the workers cannot check: {constraints}")
         if mode != "append" and settings.get("delta.appendOnly", "").lower() == "true":
             raise Refused(f"{self.name} may only be appended to")
+        if mode == "overwrite":
+            self._check_removable(self._paths())
         is_mapped = settings.get("delta.columnMapping.mode", "none").lower() != "none"
         columns = [self._member(field, is_mapped) for field in json.loads(self._table.schema().to_json())["fields"]]
         return Shape([replace(c, omitted=c.name in partitions) for c in columns], [Partition(name) for name in partitions])
@@ -136,14 +144,13 @@ class DeltaTarget:
         store = DeltaStorageHandler(table.table_uri, table._storage_options)
         if added and not store.get_file_info([added[0].path])[0].is_file:
             raise Refused(f"the storage_options of {self.name} lead to another store than the workers have written to")
-        removed = self._in_partitions_of(added, by, now) if mode == "replace-partitions" else []
+        how, filters, removed = self._replacing(added, by, now) if mode == "replace-partitions" else (mode, None, [])
         # A txn is an application of its own, since nights come in any order. That leaves its version free for the rows.
         recorded = [] if txn is None else [Transaction(_application(txn), sum(file.rows for file in files), now)]
         properties = CommitProperties(max_commit_retries=APPEND_RETRIES if mode == "append" else 0, app_transactions=recorded)
-        how = "overwrite" if mode == "overwrite" else "append"
         try:
             table.create_write_transaction(
-                [*added, *removed], how, table.schema(), metadata.partition_columns, commit_properties=properties
+                [*added, *removed], how, table.schema(), metadata.partition_columns, filters, commit_properties=properties
             )
         except CommitFailedError as error:
             self.refresh()
@@ -151,23 +158,46 @@ class DeltaTarget:
                 raise
             raise Conflict from error
 
-    def _in_partitions_of(self, added: Sequence[AddAction], by: Sequence[Column], now: int) -> list[RemoveAction]:
-        partitions, removed = {tuple(action.partition_values.values()) for action in added}, []
-        live = pa.table(self._table.get_add_actions())
-        for file in live.drop_columns([name for name in ("min", "max", "null_count") if name in live.column_names]).to_pylist():
-            values = {column.stored: _spell(column, file["partition"][column.name]) for column in by}
-            if tuple(values.values()) not in partitions:
-                continue
-            if file.get("deletion_vector"):  # A removal that does not name it removes nothing.
+    def _replacing(self, added: Sequence[AddAction], by: Sequence[Column], now: int) -> tuple[str, Any, list[RemoveAction]]:
+        """Returns the mode, the filters and the removals with which deltalake drops what the files' partitions hold."""
+        if not added:
+            return "append", None, []
+        partitions = {tuple(action.partition_values.values()) for action in added}
+        actions = pa.table(self._table.get_add_actions())
+        actions = actions.drop_columns([name for name in ("min", "max", "null_count") if name in actions.column_names])
+        live = [(file, tuple(_spell(column, file["partition"][column.name]) for column in by)) for file in actions.to_pylist()]
+        replaced = [(file, values) for file, values in live if values in partitions]
+        self._check_removable([file["path"] for file, _ in replaced])
+        # Filters name each column's values by themselves, so with several columns they may take in other partitions too.
+        each = [set(values) for values in zip(*partitions, strict=True)]
+        if all(values in partitions for _, values in live if all(map(operator.contains, each, values))):
+            return (
+                "overwrite",
+                [(c.name, "in", [one or "" for one in some]) for c, some in zip(by, each, strict=True)] or None,
+                [],
+            )
+        if any(file.get("deletion_vector") for file, _ in replaced):  # A RemoveAction cannot name one, and would remove nothing.
+            raise Refused(f"these partitions of {self.name} have deletion vectors: replace them one at a time")
+        names = [column.stored for column in by]
+        removed = [
+            RemoveAction(unquote(file["path"]), True, now, file["size_bytes"], dict(zip(names, values, strict=True)))
+            for file, values in replaced
+        ]
+        return "append", None, removed
+
+    def _check_removable(self, paths: Sequence[str]) -> None:
+        """deltalake escapes a removed file's name in its own way. If the log has it in another, the file silently stays."""
+        for path in paths:
+            if quote(unquote(path), safe="/!$&'()+,:;=@") != path:
                 raise Refused(
-                    f"deltalake cannot replace {file['path']} of {self.name}, which has a deletion vector: "
-                    "purge it with REORG TABLE ... APPLY (PURGE)"
+                    f"deltalake cannot remove {path} from {self.name}: first delete its rows with the engine that wrote it"
                 )
-            removed.append(RemoveAction(unquote(file["path"]), True, now, file["size_bytes"], values))
-        return removed
+
+    def _paths(self) -> list[str]:
+        return list(pa.table(self._table.get_add_actions())["path"].to_pylist())
 
     def files(self) -> list[str]:
-        return [f"{self.root}/{unquote(path)}" for path in pa.table(self._table.get_add_actions())["path"].to_pylist()]
+        return [f"{self.root}/{unquote(path)}" for path in self._paths()]
 
     def dataset(self, urls: Sequence[str]) -> pyarrow.dataset.Dataset:
         whole, wanted = self._table.to_pyarrow_dataset(), set(urls)

@@ -35,6 +35,8 @@ COMMIT_TRIES = 100
 LONGEST_PAUSE_SECONDS = 0.5
 # The shortest default for which a vacuum spares files that no commit names is Iceberg's three days.
 RESUME_SECONDS = 24 * 3600
+# In seconds. That caller may have died, so each wait ends. They grow, so that two callers let a long job finish.
+WAITS_FOR_ANOTHER_CALLER = 30, 60, 120, 240, 480, 960
 
 
 @dataclass(frozen=True)
@@ -141,7 +143,7 @@ class Write:
         failures: tuple[type[Exception], ...] = (Error, *self.target.errors)
         try:
             with _described(shape) as into:
-                report, files = _finish(lambda location: job(location, into), used[-1:], fresh, shape)
+                report, files = _finish(lambda location: _see_through(job, location, into), used[-1:], fresh, shape)
             return self._commit(files, shape, read) or report
         except failures as error:
             return self._after(error)
@@ -156,7 +158,7 @@ class Write:
             raise unreadable(f"cannot load {self.target.name}", error) from error
 
     def _after(self, error: Exception) -> dict[str, Any]:
-        """Raises, unless the txn is committed all the same: an answer was lost, or another caller took the job over."""
+        """Raises, unless the txn is committed all the same: an answer was lost, or another caller has made the commit."""
         try:
             self.target.refresh()
             if earlier := self._earlier():
@@ -219,6 +221,21 @@ def _finish(
             except Refused:  # If the location is not the cause, it is refused again.
                 pass
     return job(fresh), _written.read(fresh, shape.columns)
+
+
+def _see_through(job: Callable[[str, str], dict[str, Any]], location: str, into: str) -> dict[str, Any]:
+    """Runs a job. If another caller takes it over, waits for that, and then has the command report the job or resume it."""
+    for seconds in WAITS_FOR_ANOTHER_CALLER:
+        try:
+            return job(location, into)
+        except Failed as error:
+            if "has taken the job over" not in str(error):
+                raise
+        for _ in range(seconds):
+            if _exists(f"{location}/_SUCCESS"):
+                break
+            time.sleep(1)
+    return job(location, into)
 
 
 def _exists(url: str) -> bool:
