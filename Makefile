@@ -154,6 +154,17 @@ interop: build
 	build/interop/bin/python -m pytest -q -p no:cacheprovider test/interop
 	build/interop/bin/python internal/data/parquet/interop/check.py --spark
 
+# Spark's reading of commits to Delta and Iceberg tables. Needs Java and Maven.
+.PHONY: interop-commits
+COMMITS := $(CURDIR)/build/interop-commits
+TABLE_JARS := io.delta:delta-spark_2.13:4.0.0 io.delta:delta-storage:4.0.0 org.apache.iceberg:iceberg-spark-runtime-4.0_2.13:1.10.0
+
+interop-commits: $(VENV)/pytest
+	$(VENV)/pip install -q --force-reinstall --no-deps ./python
+	$(VENV)/uv pip install -q --python $(VENV)/python --target $(COMMITS)/spark pyspark==4.0.1
+	for jar in $(TABLE_JARS); do mvn -q dependency:copy -Dartifact=$$jar -DoutputDirectory=$(COMMITS)/jars || exit 1; done
+	TABLE_JARS=$(COMMITS)/jars PYTHONPATH=$(COMMITS)/spark $(VENV)/pytest -q -p no:cacheprovider -n 3 test/interop/test_commits.py
+
 # The store, the reuse of a location and the template's policies on two more S3 servers: see docs/store.md.
 .PHONY: stores
 MINIO := github.com/minio/minio@v0.0.0-20260212201848-7aac2a2c5b7c
