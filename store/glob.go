@@ -18,7 +18,10 @@ var (
 // AbsoluteGlob is Absolute for a URL that may be a glob. It escapes the wildcards in the name of the working directory.
 func AbsoluteGlob(url string) string {
 	absolute, given := Absolute(url), filepath.Clean(strings.TrimPrefix(url, "file://"))
-	if _, err := os.Lstat(absolute); err == nil || filepath.IsAbs(given) || !filepath.IsAbs(absolute) {
+	if filepath.IsAbs(given) || !filepath.IsAbs(absolute) {
+		return absolute
+	}
+	if _, err := os.Lstat(absolute); err == nil {
 		return absolute
 	}
 	for strings.HasPrefix(given, "../") {

@@ -80,6 +80,12 @@ def test_int96_of_any_year_keeps_its_calendar(joins_as):
     assert b"org.apache.spark.legacyDateTime" in pq.read_metadata(next(pathlib.Path("out").glob("*.parquet"))).metadata
 
 
+def test_the_schema_decides_where_writers_describe_a_column_differently(joins_as):
+    zones = enumerate(["Asia/Tokyo", "UTC", "Europe/Paris"])
+    files = [write(f"{k}.parquet", {"k": [k], "t": pa.array([k], pa.timestamp("us", zone))}) for k, zone in zones]
+    joins_as(listed([K, {"name": "t", "type": "timestamp"}], *files), pa.table({"k": range(3), "t": pa.array(range(3), INSTANT)}))
+
+
 def nested():
     """Returns a table in whose lists and maps members were renamed, dropped and added, and its rows."""
     old = [{"a": 1, "b": "x"}, None, {"a": None, "b": "y"}]
@@ -177,3 +183,8 @@ def test_a_column_that_does_not_fit_refuses_only_a_job_that_reads_it(refuses, ke
 )
 def test_refused_schemas(refuses, columns, pattern):
     refuses(listed(columns, write("a.parquet", {"k": [1]})), pattern)
+
+
+def test_a_line_names_one_file(refuses):
+    write("a.parquet", {"k": [1]})
+    refuses(listed([K], "[a].parquet"), "does not exist or is no file")

@@ -140,7 +140,7 @@ func (f *Finder) List(ctx context.Context, source Source) (*Listing, error) {
 	lookups.SetLimit(requestsAtOnce)
 	for i, line := range lines {
 		lookups.Go(func() (err error) {
-			parts[i], err = f.findLine(ctx, line, len(lines) < len(source.List))
+			parts[i], err = f.findLine(ctx, line, len(columns) > 0, source.Declared() != "")
 			return err
 		})
 	}
@@ -192,6 +192,9 @@ func (r Reach) Reads(key string) bool { return hiddenPart(path.Join(r.Dir, key))
 
 // Reaches returns every way in which the search for the table's files goes through the location out.
 func (s Source) Reaches(out string) (reaches []Reach) {
+	if s.Declared() != "" {
+		return nil // It names each file, and searches nowhere.
+	}
 	add := func(at searchPath) {
 		if dir, below := keyIn(at.root, out); below {
 			reaches = append(reaches, Reach{s.String(), dir, at.glob})
@@ -337,8 +340,8 @@ func (f *Finder) listSharedDirectories(ctx context.Context, lines []string) erro
 	return listings.Wait()
 }
 
-// findLine finds the files that a line of a list names.
-func (f *Finder) findLine(ctx context.Context, line string, declared bool) (*Listing, error) {
+// findLine finds the files that a line of a list names. In a list with a schema, that must be one file.
+func (f *Finder) findLine(ctx context.Context, line string, hasColumns, hasSchema bool) (*Listing, error) {
 	fields := strings.Split(line, "\t")
 	var values []PartitionValue
 	for _, field := range fields[1:] {
@@ -351,13 +354,15 @@ func (f *Finder) findLine(ctx context.Context, line string, declared bool) (*Lis
 	}
 	// Most lines name a file, and it takes fewer requests to try that first.
 	l, err := f.findFile(ctx, normal(fields[0]))
-	if l == nil && err == nil {
+	if l == nil && err == nil && hasSchema {
+		err = fmt.Errorf("%s does not exist or is no file, though its table lists it", fields[0])
+	} else if l == nil && err == nil {
 		l, err = f.find(ctx, fields[0])
 	}
 	if err != nil {
 		return nil, err
 	}
-	if declared {
+	if hasColumns || hasSchema {
 		l.above = nil
 	}
 	l.addPartitions(values)

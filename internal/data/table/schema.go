@@ -144,6 +144,7 @@ func encodeStored(text string, leaf *columnar.Leaf) (value []byte, ok bool) {
 
 // describeDeclared is describe for a declared table. A writer's metadata is about the column as that writer
 // knew it, so it is dropped, but for the calendar, if any file has the column in another type than the table.
+// So it is if the files disagree, unless on a type of Spark's, such as a collation, that the declared one does not show.
 func (t *Table) describeDeclared(files []File, footers []*parquet.File) {
 	for _, field := range t.Schema.Fields {
 		t.Columns = append(t.Columns, &Column{name: field.Name, assertions: assertions{}, calendar: assertions{}, arrow: map[string]*arrowHint{}})
@@ -168,13 +169,16 @@ func (t *Table) describeDeclared(files []File, footers []*parquet.File) {
 		}
 		w, withRows = parseFooter(footer, w), withRows+1
 		for field, c := range columnsOf[footer.Schema] {
-			switch {
-			case c == nil || footer.AllNull(field):
+			if c == nil || footer.AllNull(field) {
 				continue
-			case changed[c]:
+			}
+			if !changed[c] {
+				if c.conflict = cmp.Or(c.conflict, c.read(w, field)); c.conflict != nil && c.spark == nil {
+					changed[c], *c = true, Column{name: c.name, calendar: c.calendar, sparkVersion: c.sparkVersion}
+				}
+			}
+			if changed[c] {
 				c.conflict = cmp.Or(c.conflict, c.readCalendar(w, field))
-			default:
-				c.conflict = cmp.Or(c.conflict, c.read(w, field))
 			}
 			if !w.hasNulls(field) {
 				withoutNulls[c]++

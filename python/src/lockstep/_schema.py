@@ -6,6 +6,7 @@ No file is opened here. The command reads every footer anyway, and holds it agai
 import json
 from collections.abc import Iterable, Mapping
 from decimal import Decimal
+from functools import lru_cache
 from typing import Any, TypeAlias
 from urllib.parse import quote
 
@@ -19,7 +20,7 @@ def lines(columns: list[Field], files: Iterable[tuple[str, Mapping[str, object]]
     """Files are URLs, each with the values of the columns that it may lack. Deleted is by URL: see _deleted."""
     listed = []
     for url, values in files:
-        fields = [_urls.line(url), *(f"{quote(name, safe='')}={spell(value)}" for name, value in values.items())]
+        fields = [_urls.line(url), *(f"{_quote(name)}={spell(value)}" for name, value in values.items())]
         listed.append("\t".join([*fields, deleted[url]] if url in deleted else fields))
     return ["#schema\t" + json.dumps(columns, separators=(",", ":")), *sorted(listed)]
 
@@ -35,5 +36,10 @@ def spell(value: object) -> str:
         return NULL
     if isinstance(value, Decimal):  # It has its column's scale.
         value = int(format(value, "f").replace(".", ""))
-    text = quote(value if isinstance(value, str | bytes) else str(value).lower(), safe="")
+    text = _quote(value if isinstance(value, str | bytes) else str(value).lower())
     return text.replace("_", "%5F") if text == NULL else text
+
+
+@lru_cache(maxsize=4096)  # Many files share each name and value.
+def _quote(text: str | bytes) -> str:
+    return quote(text, safe="")

@@ -36,6 +36,6 @@ def absolute(path: Location) -> str:
 
 def line(file: str) -> str:
     """Returns a file's URL, if a list can hold it."""
-    if any(character in file for character in "\t\r\n"):
+    if "\t" in file or "\r" in file or "\n" in file:
         raise Refused(f"{file!r} has a tab or a line break in its name, which a list of files cannot hold")
     return file
