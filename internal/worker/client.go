@@ -159,7 +159,7 @@ func (c *coordinatorClient) awaitRank(ctx context.Context) (*control.Welcome, er
 		case <-c.current().broken:
 			return nil, errNotNeeded
 		case <-time.After(pollInterval):
-			if data, _, err := control.Silence(c.current().tcp); err != nil || data > spareTimeout {
+			if data, _, err := c.current().silence(); err != nil || data > spareTimeout {
 				return nil, errNotNeeded
 			}
 		case down := <-c.inbox:
@@ -213,7 +213,7 @@ func (c *coordinatorClient) dial(ctx context.Context, address string) (*controlC
 	}
 	conn := &controlConn{address: address, tcp: tcp.(*net.TCPConn), broken: make(chan struct{})}
 	control.ResendSteadily(conn.tcp)
-	conn.tls = tls.Client(socket.PatientWriter{Conn: tcp, Timeout: stallTimeout}, c.credential.TLS(identity.Only(identity.Coordinator)))
+	conn.tls = tls.Client(socket.PatientWriter{Conn: timedReader{tcp, &conn.readAt}, Timeout: stallTimeout}, c.credential.TLS(identity.Only(identity.Coordinator)))
 	ctx, cancel := context.WithTimeout(ctx, stallTimeout)
 	defer cancel()
 	if err := conn.tls.HandshakeContext(ctx); err != nil {
@@ -294,7 +294,7 @@ func (conn *controlConn) state() (heard, pathWorks bool) {
 	case <-conn.broken:
 		return false, false
 	default:
-		data, unanswered, err := control.Silence(conn.tcp)
+		data, unanswered, err := conn.silence()
 		return err == nil && data < redialAfter, err == nil && unanswered < redialAfter
 	}
 }

@@ -5,8 +5,10 @@ import (
 	"crypto/tls"
 	"io"
 	"net"
+	"sync/atomic"
 	"time"
 
+	"lockstep/internal/net/socket"
 	"lockstep/internal/proto/control"
 	"lockstep/internal/proto/wire"
 )
@@ -18,6 +20,39 @@ type controlConn struct {
 	tcp     *net.TCPConn
 	tls     *tls.Conn
 	broken  chan struct{}
+	readAt  atomic.Pointer[time.Time]
+}
+
+// timedReader notes when a connection last gave data.
+type timedReader struct {
+	net.Conn
+	readAt *atomic.Pointer[time.Time]
+}
+
+func (r timedReader) Read(b []byte) (int, error) {
+	n, err := r.Conn.Read(b)
+	if n > 0 {
+		r.readAt.Store(new(time.Now()))
+	}
+	return n, err
+}
+
+// silence is control.Silence. Where TCP_INFO is denied, it goes by the last read, and by whether anything sent is unacknowledged.
+func (conn *controlConn) silence() (data, unanswered time.Duration, err error) {
+	if data, unanswered, err = control.Silence(conn.tcp); data != control.NoEvidence {
+		return data, unanswered, err
+	}
+	raw, err := conn.tcp.SyscallConn()
+	if err != nil {
+		return 0, 0, err
+	}
+	err = raw.Control(func(fd uintptr) {
+		info := new(socket.Tally).Estimate(socket.Socket(fd), time.Since(*conn.readAt.Load()))
+		if data = info.SinceData; info.Owed {
+			unanswered = data
+		}
+	})
+	return data, unanswered, err
 }
 
 // receive reads the next message from in, which reads from conn. While a long one arrives

@@ -17,7 +17,7 @@ import (
 // seccomp profile does. The filter belongs to one thread, which ends with the goroutine.
 func forbidNamespaces(t *testing.T) {
 	const callAt, firstArgumentAt = 0, 16 // in struct seccomp_data
-	program, err := bpf.Assemble([]bpf.Instruction{
+	restrict(t, []bpf.Instruction{
 		bpf.LoadAbsolute{Off: callAt, Size: 4},
 		bpf.JumpIf{Val: unix.SYS_CLONE3, SkipFalse: 1},
 		bpf.RetConstant{Val: unix.SECCOMP_RET_ERRNO | uint32(unix.ENOSYS)},
@@ -28,6 +28,24 @@ func forbidNamespaces(t *testing.T) {
 		bpf.RetConstant{Val: unix.SECCOMP_RET_ERRNO | uint32(unix.EPERM)},
 		bpf.RetConstant{Val: unix.SECCOMP_RET_ALLOW},
 	})
+}
+
+func denyTCPInfo(t *testing.T) {
+	const callAt, secondArgumentAt, thirdArgumentAt = 0, 24, 32
+	restrict(t, []bpf.Instruction{
+		bpf.LoadAbsolute{Off: callAt, Size: 4},
+		bpf.JumpIf{Val: unix.SYS_GETSOCKOPT, SkipFalse: 5},
+		bpf.LoadAbsolute{Off: secondArgumentAt, Size: 4},
+		bpf.JumpIf{Val: unix.IPPROTO_TCP, SkipFalse: 3},
+		bpf.LoadAbsolute{Off: thirdArgumentAt, Size: 4},
+		bpf.JumpIf{Val: unix.TCP_INFO, SkipFalse: 1},
+		bpf.RetConstant{Val: unix.SECCOMP_RET_ERRNO | uint32(unix.EPERM)},
+		bpf.RetConstant{Val: unix.SECCOMP_RET_ALLOW},
+	})
+}
+
+func restrict(t *testing.T, instructions []bpf.Instruction) {
+	program, err := bpf.Assemble(instructions)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -64,5 +82,25 @@ func TestAJoinRunsWhereNamespacesAreForbidden(t *testing.T) {
 			}
 			expect(t, command.Run(t, nil, line("verify", flags)...), 0)
 		})
+	}
+}
+
+func TestWorkersKeepTheirSpareAndMendTheirLinksWhereTCPInfoIsDenied(t *testing.T) {
+	t.Parallel()
+	flags, _ := tables(t)
+	denyTCPInfo(t)
+	expect(t, command.Run(t, nil, "doctor", "--workers=2"), 0, "lacks TCP_INFO")
+
+	faults, events := t.TempDir()+"/faults", t.TempDir()+"/events"
+	os.WriteFile(faults, []byte(`{"faults": [{"on": {"event": "saved"}, "do": "flush"}]}`), 0o666)
+	shape := []string{"--workers=5", "--spares=1", "--memory=1GiB", "--rounds=3", "--link-rate=10mbit", "--faults", faults, "--events", events}
+	expect(t, command.Run(t, nil, line("join", flags, shape...)...), 0, "Committed")
+	command.Succeed(t, nil, line("verify", flags)...)
+
+	// A flush costs a spare its one connection anywhere, so this job has none.
+	os.Remove(events)
+	expect(t, command.Run(t, nil, line("join", flags, append(shape[:5], "--events", events, "--overwrite")...)...), 0, "Committed")
+	if text, _ := os.ReadFile(events); !strings.Contains(string(text), `"waiting"`) || strings.Contains(string(text), "has lost its coordinator") {
+		t.Errorf("the spare did not wait until the end:\n%s", text)
 	}
 }

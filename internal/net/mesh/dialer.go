@@ -156,7 +156,7 @@ func (d *dialer) dialEnded(l *link) {
 	err, p := l.socket.Err(), l.peer
 	if p != nil && errors.Is(err, syscall.ECONNREFUSED) && d.roster.plan(p).Method == punch.Simultaneous {
 		e, crowded := d.effort(p), d.links.pending >= 4*fewPending
-		e.dialAt = d.now + e.open.Refused(l.client, l.socket.TCPInfo().Resent > 0, crowded)
+		e.dialAt = d.now + e.open.Refused(l.client, l.info(d.now).Resent > 0, crowded)
 		err = errUnneeded
 	}
 	if err != nil {
@@ -255,7 +255,7 @@ func (d *dialer) keepWaiting(l *link) bool {
 	if d.schedule.postpone(l.peer, l.since+synResendTime) {
 		return true
 	}
-	if l.socket.TCPInfo().HalfOpen {
+	if l.info(d.now).HalfOpen {
 		// A SYN has crossed a reset, and the socket is answering a connection that is gone.
 		d.effort(l.peer).suspectStaleEntry(d.now)
 		return false
@@ -380,7 +380,7 @@ func (d *dialer) addCandidate(p *peer, l *link, client bool) {
 // expire closes a candidate, unless it has connected and the loop has yet to hear,
 // and reports whether it did.
 func (d *dialer) expire(l *link) bool {
-	if l.socket.TCPInfo().Connected {
+	if l.info(d.now).Connected {
 		d.dialEnded(l)
 		d.schedule.wake(l.peer)
 		return false

@@ -3,6 +3,7 @@ package mesh
 import (
 	"errors"
 	"syscall"
+	"time"
 
 	"lockstep/internal/net/heal"
 	"lockstep/internal/net/socket"
@@ -41,6 +42,7 @@ type link struct {
 	file       socket.File
 	relayed    *tunnelInput // instead of file, for a tunnel
 	out        sendQueue
+	tally      socket.Tally
 
 	// What other parts keep for each link. Each is touched by that part alone.
 	health     linkHealth // the monitor
@@ -51,6 +53,19 @@ type link struct {
 func (l *link) isTunnel() bool { return l.socket == socket.None }
 
 func (l *link) isToRelay() bool { return l.relay != nil && !l.isTunnel() }
+
+// info returns what the kernel knows of l's socket, or else an estimate of that.
+func (l *link) info(now moment) socket.TCPInfo {
+	info, answered := l.socket.TCPInfo()
+	if answered || l.isTunnel() {
+		return info
+	}
+	l.tally.ReadAt = max(l.tally.ReadAt, l.since)
+	if info = l.tally.Estimate(l.socket, now); l.state == connecting && now-l.since >= time.Second {
+		info.Resent = 1 // That is when the kernel repeats a SYN.
+	}
+	return info
+}
 
 // isPending reports whether l has a connected socket and an unfinished handshake.
 func (l *link) isPending() bool {

@@ -73,7 +73,7 @@ func (m *monitor) ping() {
 	}
 	for _, p := range m.roster.neighbours {
 		if l := m.routes.direct(p); l != nil && !l.dirty && !l.full {
-			if info := l.socket.TCPInfo(); !info.Waiting && info.Silent >= heal.PingInterval/2 {
+			if info := l.info(m.now); !info.Waiting && info.Silent >= heal.PingInterval/2 {
 				m.links.sendControl(l, wire.Frame{Kind: wire.Ping})
 				l.onlyProbed = true
 			}
@@ -104,7 +104,7 @@ func (m *monitor) check() {
 		if l.peer != nil {
 			history = m.histories[l.peer.index]
 		}
-		info := l.socket.TCPInfo()
+		info := l.info(m.now)
 		info.Owed = info.Owed && !l.onlyProbed // Or probes would keep up the suspicion that they are to settle.
 		sample := heal.Sample{Unacknowledged: info.Waiting, Retransmitting: info.TimedOut, Silence: info.Silent, Idle: l.onlyProbed}
 		// A relay is always to be heard from, and it alone would know of bytes that are stuck on their way here.

@@ -105,7 +105,7 @@ func (p *prober) probe(w *witness) {
 		w.probes.Note(true)
 		return
 	}
-	info := l.socket.TCPInfo()
+	info := l.info(p.now)
 	if l == w.link {
 		w.probes.Note(info.Resent != w.seen.Resent || info.Owed && info.Acked == w.seen.Acked)
 	}

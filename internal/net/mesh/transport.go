@@ -219,6 +219,7 @@ func (t *transport) receive(l *link, f routedFrame) {
 	if l.state != established {
 		return
 	}
+	l.tally.ReadAt = t.now
 	t.events.onRead(l)
 	if err := t.events.onFrame(l, f); err != nil {
 		t.close(l, err)
@@ -336,5 +337,6 @@ func (t *transport) transmit(l *link, out []byte) ([]byte, error) {
 	t.events.onWrite(l)
 	t.writes.Add(1)
 	n, err := l.socket.Write(out)
+	l.tally.Written += uint64(n)
 	return out[n:], err
 }

@@ -163,7 +163,7 @@ func (t *tunneler) disconnect(c *relayConn) {
 func (t *tunneler) checkRelays() {
 	for _, c := range t.relays {
 		if c.isUp() {
-			c.heardAt = t.now - c.link.socket.TCPInfo().SinceData
+			c.heardAt = t.now - c.link.info(t.now).SinceData
 		}
 		switch {
 		case c.link == nil:

@@ -162,11 +162,11 @@ func (s Socket) ResendSoon() { s.set(unix.IPPROTO_TCP, tcpRTOMaxMS, 1000) }
 
 const tcpRTOMaxMS = 44
 
-// TCPInfo asks the kernel.
-func (s Socket) TCPInfo() TCPInfo {
+// TCPInfo asks the kernel, which a sandbox may keep from answering. See Tally.
+func (s Socket) TCPInfo() (_ TCPInfo, answered bool) {
 	info, err := option[unix.TCPInfo](s, unix.IPPROTO_TCP, unix.TCP_INFO)
 	if err != nil {
-		return TCPInfo{}
+		return TCPInfo{}, false
 	}
 	return TCPInfo{
 		Connected: info.State == unix.BPF_TCP_ESTABLISHED,
@@ -178,5 +178,16 @@ func (s Socket) TCPInfo() TCPInfo {
 		Acked:     info.Bytes_acked,
 		SinceData: time.Duration(info.Last_data_recv) * time.Millisecond,
 		Silent:    time.Duration(info.Last_ack_recv) * time.Millisecond,
-	}
+	}, true
+}
+
+// queues takes one that it cannot see for empty, which closes no link.
+func (s Socket) queues() (q queues) {
+	fd := int(s)
+	_, noPeer := unix.Getpeername(fd)
+	q.connected = noPeer == nil && isReady(uintptr(fd), unix.POLLOUT)
+	q.unacknowledged, _ = unix.IoctlGetInt(fd, unix.SIOCOUTQ)
+	q.unsent, _ = unix.IoctlGetInt(fd, unix.SIOCOUTQNSD)
+	q.unread, _ = unix.IoctlGetInt(fd, unix.SIOCINQ)
+	return q
 }

@@ -52,6 +52,7 @@ func Dialer(uint16, time.Duration) *net.Dialer { return &net.Dialer{} }
 
 func (Socket) Accept() (Socket, netip.AddrPort, error) { return None, netip.AddrPort{}, errNeedsLinux }
 func (Socket) Write([]byte) (int, error)               { return 0, errNeedsLinux }
-func (Socket) TCPInfo() TCPInfo                        { return TCPInfo{} }
+func (Socket) TCPInfo() (TCPInfo, bool)                { return TCPInfo{}, false }
+func (Socket) queues() queues                          { return queues{} }
 func (Socket) KeepAlive(time.Duration)                 {}
 func (Socket) ResendSoon()                             {}

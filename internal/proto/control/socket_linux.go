@@ -23,7 +23,7 @@ func Silence(c *net.TCPConn) (data, unanswered time.Duration, err error) {
 		return 0, 0, closed
 	}
 	if err != nil {
-		return 0, 0, err
+		return NoEvidence, 0, nil //nolint:nilerr // A sandbox denies it.
 	}
 	// On a link that is full, it takes a few round trips to make up for a loss.
 	excused := 4 * time.Duration(info.Rtt) * time.Microsecond

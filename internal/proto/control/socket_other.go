@@ -3,7 +3,6 @@
 package control
 
 import (
-	"math"
 	"net"
 	"time"
 )
@@ -11,7 +10,7 @@ import (
 // Silence has no evidence to give on other systems: it knows of no data, and of
 // nothing unanswered. A coordinator there takes a dead worker for a frozen one, a little later.
 func Silence(*net.TCPConn) (data, unanswered time.Duration, err error) {
-	return math.MaxInt64, 0, nil
+	return NoEvidence, 0, nil
 }
 
 // ResendSteadily does nothing on other systems.
