@@ -12,7 +12,7 @@ from dataclasses import dataclass, field
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, Literal, TypeAlias, Union, get_args
 
-from lockstep import _command, _tables, _urls
+from lockstep import _buckets, _command, _tables, _urls
 from lockstep._errors import Error, Failed, Refused, Wrong
 from lockstep._stage import Stage
 from lockstep._tables import Table
@@ -224,10 +224,12 @@ def _complete(
     flags: dict[str, Flag], command: Callable[[dict[str, Flag]], _command.Outcome], on_status_1: type[Error]
 ) -> tuple[_command.Outcome, dict[str, Any] | None]:
     """Runs a command with a report, and raises unless it succeeded."""
+    buckets = {name: list(value) if isinstance(value := flags.get(name), Iterator) else value for name in _buckets.FLAGS}
     with tempfile.TemporaryDirectory(prefix="lockstep-") as scratch:
         report_file = Path(_text(flags.get("report") or Path(scratch, "report.json")))
         try:
-            outcome = command(flags | {"report": report_file})
+            with _buckets.as_in(_spell_all(buckets)):
+                outcome = command(flags | buckets | {"report": report_file})
         except OSError as error:
             if error.errno != errno.E2BIG:
                 raise

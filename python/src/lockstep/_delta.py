@@ -11,7 +11,7 @@ import pyarrow.compute as pc
 from deltalake import DeltaTable
 from deltalake.exceptions import DeltaError
 
-from lockstep import _deleted, _schema, _storage, _urls
+from lockstep import _buckets, _deleted, _schema, _storage, _urls
 from lockstep._errors import Refused, unreadable
 
 # Features that only concern the log, or whose use is checked here or against the footers.
@@ -44,13 +44,34 @@ def load(url: str) -> DeltaTable:
         raise unreadable(f"cannot load the Delta table {url}", error) from error
 
 
+def exists(url: str) -> bool:
+    """Reports whether a table is known to be at a URL on S3."""
+    try:
+        _storage.region(_storage.split(url)[0])
+        return DeltaTable.is_deltatable(url, _options(url))
+    except (OSError, DeltaError):
+        return False
+
+
 def _options(url: str) -> dict[str, str] | None:
+    """Returns what has deltalake ask a bucket as the command does."""
+    bucket, options = _storage.split(url)[0], _server_options(url)
+    if region := _storage.known_region(bucket):
+        options["AWS_REGION"] = region
+    if _buckets.is_unsigned(bucket):
+        options["AWS_SKIP_SIGNATURE"] = "true"
+    if _buckets.is_paid_for(bucket):
+        options["AWS_REQUEST_PAYER"] = "true"
+    return options or None
+
+
+def _server_options(url: str) -> dict[str, str]:
     """Returns what leads deltalake to the command's server."""
     if server := _storage.endpoint():
         return {"AWS_ENDPOINT_URL": server, "AWS_ENDPOINT_URL_S3": server, "AWS_ALLOW_HTTP": "true"}
     # Only those that are set are replaced, since some make deltalake ignore the credentials file.
     ignored = [name for name in os.environ if name.upper() in SERVER_VARIABLES]
-    return dict.fromkeys(ignored, _storage.amazon(url)) if ignored else None
+    return dict.fromkeys(ignored, _storage.amazon(url)) if ignored else {}
 
 
 def lines(table: DeltaTable) -> list[str]:

@@ -2,8 +2,11 @@
 
 import os
 import re
+import urllib.error
+import urllib.request
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
+from http.client import HTTPException
 from typing import TypeVar
 
 import pyarrow as pa
@@ -12,7 +15,7 @@ import pyarrow.dataset
 import pyarrow.fs
 import pyarrow.parquet as pq
 
-from lockstep import _int96
+from lockstep import _buckets, _int96
 from lockstep._errors import Error, Refused, unreadable
 
 T = TypeVar("T")
@@ -23,6 +26,10 @@ INT96 = pa.timestamp("s")
 # How many whole milliseconds on either side of 1970 a count of nanoseconds holds.
 NANOSECONDS_REACH = 2**63 // 1_000_000
 COMMENT = re.compile(r"[ \t][#;]")
+REGION_SECONDS = 3
+
+# By server and bucket. Not every server names one.
+_regions: dict[tuple[str | None, str], str | None] = {}
 
 
 def split(url: str) -> tuple[str, str]:
@@ -40,14 +47,39 @@ def locate(url: str) -> tuple[pyarrow.fs.FileSystem, str]:
     bucket, path = split(url)
     if not bucket:
         return pyarrow.fs.LocalFileSystem(), path
-    if endpoint():
-        return pyarrow.fs.S3FileSystem(endpoint_override=endpoint()), path
-    return pyarrow.fs.S3FileSystem(region=pyarrow.fs.resolve_s3_region(bucket)), path
+    return pyarrow.fs.S3FileSystem(
+        endpoint_override=endpoint(), region=region(bucket), anonymous=_buckets.is_unsigned(bucket)
+    ), path
+
+
+def region(bucket: str) -> str | None:
+    """Asks a bucket for its region, once and without credentials. Neither pyarrow nor deltalake follows a redirect to it."""
+    server = endpoint()
+    if (server, bucket) not in _regions:
+        _regions[server, bucket] = _region_at(server, bucket) if server else pyarrow.fs.resolve_s3_region(bucket)
+    return known_region(bucket)
+
+
+def known_region(bucket: str) -> str | None:
+    return _regions.get((endpoint(), bucket))
+
+
+def _region_at(server: str, bucket: str) -> str | None:
+    try:
+        reply = urllib.request.urlopen(
+            urllib.request.Request(f"{server.rstrip('/')}/{bucket}", method="HEAD"), timeout=REGION_SECONDS
+        )
+    except urllib.error.HTTPError as refusal:
+        reply = refusal
+    except (OSError, ValueError, HTTPException):  # The next request will say what is wrong.
+        return None
+    with reply:
+        return str(reply.headers.get("x-amz-bucket-region", "")) or None
 
 
 def amazon(url: str) -> str:
     """Returns the server of AWS's own that holds a URL."""
-    return f"https://s3.{pyarrow.fs.resolve_s3_region(split(url)[0])}.amazonaws.com"
+    return f"https://s3.{region(split(url)[0])}.amazonaws.com"
 
 
 def endpoint() -> str | None:

@@ -9,6 +9,7 @@ from collections.abc import Callable, Iterable, Iterator
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, TypeAlias, Union
 
+from lockstep import _buckets
 from lockstep._errors import Refused
 from lockstep._urls import Location, glob, line, url
 
@@ -43,6 +44,10 @@ def _is_delta(location: str) -> bool:
         return os.path.isdir(log)
     from lockstep import _storage
 
+    if _buckets.is_paid_for(_storage.split(log)[0]):  # pyarrow has no way to say so.
+        from lockstep import _delta
+
+        return _delta.exists(url(location))
     return _storage.is_directory(log)
 
 

@@ -1,0 +1,97 @@
+import threading
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from pathlib import Path
+from urllib.parse import parse_qsl, unquote, urlsplit
+
+import pyarrow as pa
+import pytest
+from deltalake import write_deltalake
+
+import lockstep
+
+ROWS = pa.table({"k": [1, 2], "v": ["a", "b"]})
+SMALL = {"on": "k", "out": "out", "workers": 2, "no_namespaces": True}
+
+
+class Buckets(BaseHTTPRequestHandler):
+    """Serves the working directory as any bucket, in eu-west-2. `open` takes no credentials, and `paid` wants payment."""
+
+    def do_GET(self):
+        url = urlsplit(self.path)
+        bucket, _, key = unquote(url.path)[1:].partition("/")
+        signature = self.headers.get("Authorization")
+        if signature:
+            self.server.signed.add(bucket)
+        if signature and "/eu-west-2/" not in signature:
+            self.reply(301, b"<Error><Code>PermanentRedirect</Code></Error>")
+        elif bool(signature) == (bucket == "open") or (bucket == "paid") != ("x-amz-request-payer" in self.headers):
+            self.reply(403, b"<Error><Code>AccessDenied</Code></Error>")
+        elif not key:
+            self.list(dict(parse_qsl(url.query)))
+        elif not Path(key).is_file():
+            self.reply(404, b"<Error><Code>NoSuchKey</Code></Error>")
+        elif "Range" in self.headers:
+            data, (first, last) = Path(key).read_bytes(), map(int, self.headers["Range"][6:].split("-"))
+            self.reply(206, data[first : last + 1], ("Content-Range", f"bytes {first}-{last}/{len(data)}"))
+        else:
+            self.reply(200, Path(key).read_bytes())
+
+    do_HEAD = do_GET
+
+    def list(self, query):
+        entries = "".join(
+            f'<Contents><Key>{file}</Key><Size>{file.stat().st_size}</Size><ETag>"1"</ETag>'
+            "<LastModified>2020-01-01T00:00:00.000Z</LastModified></Contents>"
+            for file in sorted(Path().rglob("*.*"))
+            if str(file).startswith(query.get("prefix", "")) and str(file) > query.get("start-after", "")
+        )
+        entries += f"<KeyCount>{entries.count('<Key>')}</KeyCount>"
+        self.reply(200, f"<ListBucketResult><IsTruncated>false</IsTruncated>{entries}</ListBucketResult>".encode())
+
+    def reply(self, status, body, *more):
+        self.send_response(status)
+        usual = {"ETag": '"1"', "Last-Modified": "Wed, 01 Jan 2020 00:00:00 GMT", "x-amz-bucket-region": "eu-west-2"}
+        for name, value in (*usual.items(), ("Content-Length", str(len(body))), *more):
+            self.send_header(name, value)
+        self.end_headers()
+        if self.command == "GET":
+            self.wfile.write(body)
+
+
+@pytest.fixture
+def signed(monkeypatch):
+    """The buckets that have got credentials. Each has a Delta table t."""
+    write_deltalake("t", ROWS)
+    with ThreadingHTTPServer(("127.0.0.1", 0), Buckets) as server:
+        server.signed = set()
+        threading.Thread(target=server.serve_forever).start()
+        monkeypatch.setenv("AWS_ENDPOINT_URL_S3", f"http://127.0.0.1:{server.server_port}")
+        monkeypatch.setenv("AWS_ACCESS_KEY_ID", "key")
+        monkeypatch.setenv("AWS_SECRET_ACCESS_KEY", "secret")
+        monkeypatch.setenv("AWS_REGION", "us-east-1")
+        monkeypatch.setenv("AWS_EC2_METADATA_DISABLED", "true")
+        yield server.signed
+        server.shutdown()
+
+
+@pytest.mark.parametrize("bucket", ["ours", "open", "paid"])
+def test_a_delta_table_is_read_in_its_buckets_own_way(signed, keys, bucket):
+    flags = {"unsigned_bucket": ["other", "open"], "requester_pays_bucket": "paid"}
+    result = lockstep.join(f"s3://{bucket}/t", keys, **SMALL, **flags)
+    lockstep.verify(f"s3://{bucket}/t", keys, on="k", out="out", **flags)
+    assert lockstep.dry_run_sql("SELECT k FROM t", tables={"t": f"s3://{bucket}/t"}, out="none", **flags)
+    assert result.dataset().to_table().sort_by("k").to_pylist() == ROWS.to_pylist()
+    assert signed == {bucket} - {"open"}
+
+
+@pytest.mark.parametrize("variable", ["LOCKSTEP_UNSIGNED_BUCKET=open", "LOCKSTEP_ENV_FILE=settings"])
+def test_the_environment_keeps_credentials_from_a_bucket_too(signed, keys, monkeypatch, variable):
+    Path("settings").write_text('export LOCKSTEP_UNSIGNED_BUCKET="other,open"\n')
+    monkeypatch.setenv(*variable.split("="))
+    assert lockstep.join("s3://open/t", keys, **SMALL).rows == 2
+    assert not signed
+
+
+def test_a_403_says_what_to_try(signed, keys):
+    with pytest.raises(lockstep.Refused, match="unsigned-bucket open"):
+        lockstep.join("s3://open/t", keys, **SMALL)
