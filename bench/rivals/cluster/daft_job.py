@@ -1,4 +1,4 @@
-"""The join in Daft on a Ray cluster. A setting is any of daft.set_execution_config's, or one of these:
+"""The join or a query in Daft on a Ray cluster. A setting is any of daft.set_execution_config's, or for the join one of these:
 
     join=hash|broadcast   the strategy
     partitions=N          hash partitions (default: one for each core)
@@ -57,7 +57,13 @@ def main():
         # After a shuffle Daft has no statistics, and builds its hash table on the table that is named first.
         right.join(left, on=options.on, strategy=strategy).select(*columns).write_parquet(out, compression="snappy")
 
-    job.measure(join, options, rival="daft", version=daft.__version__, cores=cores, partitions=partitions)
+    def query(out: str, share: float) -> None:
+        tables = {name: daft.read_parquet(f"{url}/*.parquet") for name, url in options.table}
+        if share < 1:
+            tables = {name: table.sample(share) for name, table in tables.items()}
+        daft.sql(options.file.read_text(), register_globals=False, **tables).write_parquet(out, compression="snappy")
+
+    job.measure(query if options.file else join, options, rival="daft", version=daft.__version__, cores=cores, partitions=partitions)
 
 
 if __name__ == "__main__":

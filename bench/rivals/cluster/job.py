@@ -1,24 +1,29 @@
-"""What the distributed rivals share: their arguments, and how a join is timed."""
+"""What the distributed rivals share: their arguments, and how a join or a query is timed."""
 
 import argparse
 import json
+import pathlib
 import sys
 import time
 
-# The share of the left table that is joined first, untimed, so that code is compiled and connections are open.
+# The share of the left table, or of each table of a query, that is joined first, untimed, so that code is compiled and connections are open.
 WARM_UP_SHARE = 0.1
 START_TIMEOUT_SECONDS = 120
 
 
 def arguments(about):
     parser = argparse.ArgumentParser(description=about, formatter_class=argparse.RawDescriptionHelpFormatter)
-    parser.add_argument("--left", required=True, metavar="URL")
-    parser.add_argument("--right", required=True, metavar="URL")
-    parser.add_argument("--on", required=True, type=lambda keys: keys.split(","), metavar="KEYS")
+    parser.add_argument("--left", metavar="URL")
+    parser.add_argument("--right", metavar="URL")
+    parser.add_argument("--on", type=lambda keys: keys.split(","), metavar="KEYS")
+    parser.add_argument("--file", type=pathlib.Path, help="a query to run instead of the join")
+    parser.add_argument("--table", action="append", type=lambda table: table.split("=", 1), metavar="NAME=URL")
     parser.add_argument("--out", required=True, metavar="URL", help="must be new; the warm-up writes to URL-warm-up")
     parser.add_argument("--machines", required=True, type=int, help="how many work, not counting the leader")
     parser.add_argument("settings", nargs="*", type=lambda setting: setting.split("=", 1), metavar="SETTING=VALUE")
     options = parser.parse_args()
+    if not (options.table if options.file else options.left and options.right and options.on):
+        parser.error("give --left, --right and --on, or --file and --table")
     options.settings = dict(options.settings)
     return options
 
@@ -33,7 +38,7 @@ def await_machines(count, wanted):
 
 
 def measure(join, options, **facts):
-    """Prints one JSON line. join(out, share) lists the tables, joins that share of the left one, and commits."""
+    """Prints one JSON line. join(out, share) lists the tables, joins that share, and commits."""
 
     def seconds(out, share):
         began = time.monotonic()

@@ -2,7 +2,7 @@
 # Spark in standalone mode, or Daft on Ray, across machines. RIVAL is spark or daft.
 #
 #   rival.sh start RIVAL DIR SELF LEADER BUNDLE   on every machine: unpack BUNDLE into DIR, and start the daemon
-#   rival.sh join  RIVAL DIR ARGUMENT...          on the leader: time one join; --help lists the arguments
+#   rival.sh join  RIVAL DIR ARGUMENT...          on the leader: time one join or query; --help lists the arguments
 #   rival.sh stop  RIVAL DIR                      on every machine
 #
 # SELF and LEADER are names or addresses. The leader schedules, and the others work with all their cores.

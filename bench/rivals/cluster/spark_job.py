@@ -1,10 +1,11 @@
-"""The join on a Spark cluster. A setting is any of Spark's, or one of these:
+"""The join or a query on a Spark cluster. A setting is any of Spark's, or one of these:
 
-    join=shuffle_hash|merge|broadcast   the hint for the right table
+    join=shuffle_hash|merge|broadcast   the hint for the right table, or for every join of a query
     partitions=N                        shuffle partitions (default: three for each core)
 """
 
 import os
+import re
 
 from pyspark.sql import SparkSession
 
@@ -75,7 +76,15 @@ def main():
         columns = left.columns + [name for name in right.columns if name not in options.on]
         left.join(right.hint(strategy), options.on).select(columns).write.parquet(out)
 
-    job.measure(join, options, rival="spark", version=spark.version, cores=cores, partitions=partitions)
+    def query(out: str, share: float) -> None:
+        for name, url in options.table:
+            table = spark.read.parquet(url)
+            (table.sample(share) if share < 1 else table).createOrReplaceTempView(name)
+        text = options.file.read_text()
+        joined = ", ".join(re.findall(r"(\w+) ON ", text))
+        spark.sql(text.replace("SELECT", f"SELECT /*+ {strategy}({joined}) */", 1)).write.parquet(out)
+
+    job.measure(query if options.file else join, options, rival="spark", version=spark.version, cores=cores, partitions=partitions)
     spark.stop()
 
 
