@@ -61,7 +61,10 @@ func coordinate(args []string, programs []Program, own build.ID) int {
 	flags.StringVar(&f.out, "out", "", "the output `URL` of the job to stand by for")
 	flags.Usage = func() {
 		fmt.Fprintf(flags.Output(), "%s\n\nFlags:\n", CoordinatorHelp)
-		flags.PrintDefaults()
+		flags.VisitAll(func(each *flag.Flag) { // With two dashes, as the other commands print theirs.
+			value, usage := flag.UnquoteUsage(each)
+			fmt.Fprintf(flags.Output(), "      --%-19s %s\n", each.Name+" "+value, usage)
+		})
 	}
 	if err := flags.Parse(args); errors.Is(err, flag.ErrHelp) {
 		return 0
