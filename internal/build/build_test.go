@@ -154,9 +154,6 @@ func TestAProgramIsBuiltForAnyProcessorAndNeedsNoLibrary(t *testing.T) {
 }
 
 func TestAChangedHeaderOfTheSystemIsBuiltInDespiteGosCache(t *testing.T) {
-	if _, err := exec.LookPath("gcc"); err != nil {
-		t.Skip(err)
-	}
 	system := t.TempDir()
 	t.Setenv("C_INCLUDE_PATH", system) // Neither Go nor any flag knows of it.
 	t.Setenv("CGO_ENABLED", "")

@@ -46,8 +46,10 @@ func TestKnownIssuesStillShow(t *testing.T) {
 			switch {
 			case err != nil:
 				t.Fatal(err)
-			case result.Status == showsBug && strings.Contains(result.Stdout, "BUG: "), result.Status == cannotTell:
+			case result.Status == showsBug && strings.Contains(result.Stdout, "BUG: "):
 				t.Log("expected failure:", result.Stdout)
+			case result.Status == cannotTell:
+				t.Errorf("the script has not reached its bug, so mend it: %s", result)
 			case result.Status == holds && byChance[filepath.Base(script)]:
 			case result.Status == holds:
 				t.Errorf("this bug no longer shows, so take it off the known issues: %s", result)

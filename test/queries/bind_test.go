@@ -130,6 +130,21 @@ func (j judge) compare(q queries.Query) (string, error) {
 // outside matches the refusals of what DuckDB has and Lockstep does not, as far as clashing names lead there.
 var outside = regexp.MustCompile(`needs an equality|a whole row|belongs to an outer query|two tables are called|USER is not supported|must be selected|after UNION ALL|only in equalities|no common type|a cast from|not supported for|has no member`)
 
+func isOutside(q queries.Query, refusal error) bool {
+	return q.Careless && outside.MatchString(refusal.Error())
+}
+
+// checkRefusal reports whether the binder refuses a query, and fails the test if it should not.
+func (j judge) checkRefusal(t *testing.T, q queries.Query) (refused bool) {
+	if _, err := j.bind(q.Text); err == nil {
+		return false
+	}
+	if outcome, err := j.compare(q); outcome == weRefuse && !isOutside(q, err) {
+		t.Errorf("%s\n%s: %v", q.Text, weRefuse, err)
+	}
+	return true
+}
+
 func TestDrawnQueriesAreBoundAsDuckDBBindsThem(t *testing.T) {
 	var mu sync.Mutex
 	outcomes := map[string]uint64{}
@@ -149,7 +164,7 @@ func TestDrawnQueriesAreBoundAsDuckDBBindsThem(t *testing.T) {
 				for range 100 {
 					q := g.Query()
 					outcome, err := j.compare(q)
-					if outcome == "" || outcome == weRefuse && (!q.Careless || !outside.MatchString(err.Error())) {
+					if outcome == "" || outcome == weRefuse && !isOutside(q, err) {
 						t.Errorf("%s\n%v", q.Text, err)
 					}
 					mu.Lock()

@@ -108,8 +108,8 @@ func TestDrawnQueriesAreAnsweredAsDuckDBAnswersThem(t *testing.T) {
 				j := newJudge(t, db, files)
 				for i := range each {
 					q, ranks := g.Query(), []int{1, 3, 8}[i%3]
-					if _, err := j.bind(q.Text); err != nil {
-						continue // The test of the binder judges refusals.
+					if j.checkRefusal(t, q) {
+						continue
 					}
 					var meanwhile func(*locksteptest.Job)
 					if after, rank := time.Duration(faults.IntN(200))*time.Millisecond, faults.IntN(ranks); i%5 == 0 {

@@ -67,8 +67,8 @@ func TestDrawnQueriesAreAnsweredWithTooLittleMemoryAndDeaths(t *testing.T) {
 					}
 					kill := drawKills(r, options.Ranks)
 					t.Run(fmt.Sprint(i), func(t *testing.T) {
-						if _, err := j.bind(q.Text); err != nil || !j.isModest(t, q) {
-							t.Skip("it is refused, fails, or makes too many rows")
+						if j.checkRefusal(t, q) || !j.isModest(t, q) {
+							t.Skip("it is rightly refused, or DuckDB fails or makes too many rows")
 						}
 						var result lockstep.Result
 						outcome := j.run(t, q, options, func(job *locksteptest.Job) {
