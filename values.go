@@ -2,26 +2,9 @@ package lockstep
 
 import (
 	"context"
-	"errors"
 	"fmt"
-	"math"
-	"reflect"
-	"time"
 
-	"github.com/fxamacker/cbor/v2"
-)
-
-// The options of both are valid.
-var (
-	encoder, _ = func() (cbor.EncMode, error) {
-		options := cbor.CoreDetEncOptions()
-		options.Time = cbor.TimeRFC3339Nano
-		return options.EncMode()
-	}()
-	decoder, _ = cbor.DecOptions{
-		MaxArrayElements: math.MaxInt32, MaxMapPairs: math.MaxInt32, MaxNestedLevels: math.MaxUint16, UTF8: cbor.UTF8DecodeInvalid,
-		DupMapKey: cbor.DupMapKeyEnforcedAPF, // Of keys that differ only in what is not kept, one would be lost.
-	}.DecMode()
+	"lockstep/internal/value"
 )
 
 // Encode returns the bytes of a value, for a plan, a report, a batch or saved
@@ -42,30 +25,9 @@ func Encode(value any) []byte {
 	return data
 }
 
-func encode(value any) (data []byte, err error) {
-	defer func() {
-		// A struct that embeds a pointer to a time, say, has that type's methods, and a new one has a nil there.
-		if p := recover(); p != nil {
-			err = Fatal(fmt.Errorf("a value of type %T cannot be encoded and decoded: if a struct in it embeds a pointer, give that field a name (%v)", value, p))
-		}
-	}()
-	if pointsToZeroTime(value) {
-		value = time.Time{}.Format(time.RFC3339) // So it comes back in UTC.
-	}
-	data, err = encoder.Marshal(value)
-	if err == nil {
-		err = checkKept(reflect.ValueOf(value))
-	}
-	if errors.Is(err, errZeroTime) {
-		own := withZeroTimesAsText(reflect.ValueOf(value))
-		if err = checkKept(own); err == nil {
-			data, err = encoder.Marshal(own.Interface())
-		}
-	}
-	if err != nil {
-		return nil, Fatal(fmt.Errorf("encoding a value of type %T: %w", value, err))
-	}
-	return data, nil
+func encode(v any) ([]byte, error) {
+	data, err := value.Encode(v)
+	return data, Fatal(err)
 }
 
 func encodeAll[T any](values []T) (all [][]byte, err error) {
@@ -82,14 +44,14 @@ func encodeAll[T any](values []T) (all [][]byte, err error) {
 // The bytes do not name Go's types, so T must. What is decoded into an any has the encoding's
 // own: an integer is a uint64 or, if negative, an int64, a float is a float64, a time a string,
 // a slice a []any, and a map or a struct a map[any]any. The same holds for the collectives on values.
-func Decode[T any](data []byte) (value T, err error) {
+func Decode[T any](data []byte) (v T, err error) {
 	if len(data) == 0 {
-		return value, nil
+		return v, nil
 	}
-	if err := decoder.Unmarshal(data, &value); err != nil {
-		return value, fmt.Errorf("decoding a value of type %T: %w", value, err)
+	if err := value.Decode(data, &v); err != nil {
+		return v, fmt.Errorf("decoding a value of type %T: %w", v, err)
 	}
-	return value, nil
+	return v, nil
 }
 
 // DecodeAll decodes several values, such as [Saved.Reports].

@@ -6,6 +6,6 @@
 
 **Fix.** They count too, once the log has withdrawn anything.
 
-**Test.** `TestAJobResumesAfterARollbackThatLeftFilesVisible` in `recovery_test.go`.
+**Test.** `TestAJobResumesAfterARollbackThatLeftFilesVisible` in `test/api/recovery_test.go`.
 
 **Cost.** None.

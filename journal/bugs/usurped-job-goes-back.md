@@ -6,6 +6,6 @@
 
 **Fix.** The coordinator reads its claim before it logs any loss, and ends if the location is not its own.
 
-**Test.** `TestAJobThatHasLostItsLocationDoesNotGoBackForItsCheckpoints` in `recovery_test.go`.
+**Test.** `TestAJobThatHasLostItsLocationDoesNotGoBackForItsCheckpoints` in `test/api/recovery_test.go`.
 
 **Cost.** Up to three requests for each rollback.

@@ -34,6 +34,7 @@ const (
 	take     = "internal/engine/schedule/take.go"
 	schedule = "./internal/engine/schedule"
 	leftover = "./join -run TestOthersFinish|TestMatchFlags"
+	api      = "-C test ./api"
 	admit    = "internal/exchange/machine.go"
 )
 
@@ -41,7 +42,7 @@ var mutants = []mutant{
 	{1, "skip the conservation check", rounds, "if sent != received {", "if false {", machines},
 	{1, "trust a replacement's stream", "internal/exchange/receiver.go", "case mix(s.digest, sum) != d.Digest:", "case false:", machines},
 	{1, "take a batch twice", "internal/exchange/receiver.go", "case d.Seq < s.accepted:", "case false:", machines},
-	{1, "leave out a file that was not closed", "internal/worker/checkpoint.go", `err = errors.New("the step left an output file open")`, "", "."},
+	{1, "leave out a file that was not closed", "internal/worker/checkpoint.go", `err = errors.New("the step left an output file open")`, "", api},
 	{1, "commit without covering the input", "internal/engine/plan/planner/steps.go", "p.mustRead() && err != nil", "false && err != nil", "./internal/engine/plan/planner"},
 	{1, "count a morsel twice", take, "probe.Outcomes.Add(d.Outcomes)", "probe.Outcomes.Add(d.Outcomes)\nif rank == 0 && !probe.Leftover { probe.leave(slice) }", schedule},
 	{1, "give a bucket a pass twice", deal, "work.ID, work.Buckets = pass.ID, pass.Lacking", "work.ID, work.Buckets = pass.ID, plan.Below(d.Set.Buckets)", schedule},
@@ -68,13 +69,13 @@ var mutants = []mutant{
 	{1, "destroy uploads without reading the claim", begin, "if err := check(ctx); err != nil {", "if err := ctx.Err(); err != nil {", location},
 	{2, "skip the sync of a file", "store/directory.go", "totalSize(parts))\n\treturn f.Sync()", "totalSize(parts))\n\treturn nil", "./store"},
 	{2, "skip the sync of a directory", "store/directory.go", "defer f.Close()\n\treturn f.Sync()", "defer f.Close()\n\treturn nil", "./store"},
-	{2, "report a checkpoint whose write failed", "internal/worker/round.go", "err, cancelled = uploadErr,", "_, cancelled = uploadErr,", "."},
-	{2, "use a corrupt checkpoint", "internal/worker/checkpoint.go", "case !intact:", "case false:", "."},
-	{2, "drop the log's fence", "internal/joblog/history.go", "s.Create(ctx, Key(e.Job", "s.Put(ctx, Key(e.Job", "."},
+	{2, "report a checkpoint whose write failed", "internal/worker/round.go", "err, cancelled = uploadErr,", "_, cancelled = uploadErr,", api},
+	{2, "use a corrupt checkpoint", "internal/worker/checkpoint.go", "case !intact:", "case false:", api},
+	{2, "drop the log's fence", "internal/joblog/history.go", "s.Create(ctx, Key(e.Job", "s.Put(ctx, Key(e.Job", api},
 	{2, "accept an older attempt's checkpoint", rounds, "m.phase == writing || attempt != m.log.Attempt ||", "m.phase == writing ||", machines},
 	{3, "open the next round before it is logged", rounds, "m.do(Append{e})", "m.do(Append{e})\nm.Appended(e)", machines},
 	{3, "count one rank's checkpoint twice", rounds, "attempt != m.log.Attempt || m.checkpoints[r] != nil {", "attempt != m.log.Attempt {", machines},
-	{3, "open a barrier early", "internal/exchange/collectives.go", "_, err := x.AllReduce(ctx, nil, concatenate)", "_, err := x.Broadcast(ctx, 0, nil)", "."},
+	{3, "open a barrier early", "internal/exchange/collectives.go", "_, err := x.AllReduce(ctx, nil, concatenate)", "_, err := x.Broadcast(ctx, 0, nil)", api},
 	{4, "take a replaced worker's frames", admit, "case f.From.Incarnation < m.roster[f.From.Rank]:", "case false:", machines},
 	{4, "take an answer from a replaced worker", admit, "case f.From.Incarnation < m.roster[f.From.Rank]:", "case f.From.Incarnation < m.roster[f.From.Rank] && f.Kind != wire.Reply:", machines},
 	{4, "answer a replaced worker's request to its successor", admit, "m.server.restart(p.Rank)", "", machines},
@@ -136,7 +137,7 @@ func (m mutant) run() ([]string, error) {
 
 	ctx, cancel := context.WithTimeout(context.Background(), 10*time.Minute)
 	defer cancel()
-	test := exec.CommandContext(ctx, "go", append([]string{"test", "-vet=off", "-overlay", overlay}, strings.Fields(m.packages)...)...)
+	test := exec.CommandContext(ctx, "go", slices.Concat([]string{"test"}, strings.Fields(m.packages), []string{"-vet=off", "-overlay", overlay})...)
 	test.Dir = ".."
 	output, _ := test.CombinedOutput() // It is meant to fail.
 	var caught []string

@@ -1,4 +1,4 @@
-package lockstep_test
+package api_test
 
 import (
 	"strings"

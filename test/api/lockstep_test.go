@@ -1,4 +1,5 @@
-package lockstep_test
+// Package api_test tests package lockstep from outside, as a program uses it.
+package api_test
 
 import (
 	"bytes"
