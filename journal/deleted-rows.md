@@ -3,7 +3,7 @@
 ## The problem
 
 Delta's deletion vectors and Iceberg's position deletes leave dead rows in live files. Such tables were refused, so one `DELETE` meant rewriting a table before it could be joined.
-Twelve public test tables of delta-rs and delta-kernel-rs have a vector.
+Thirteen public test tables of delta-rs and delta-kernel-rs have a vector.
 
 ## Where the rows are dropped
 
@@ -44,7 +44,7 @@ At 10%, planning took 0.7 s more, and the log's first entry had 15 MB: about 5 b
 A rank's part of a plan may have 45 MiB, so a table with hundreds of millions of scattered deletions should be compacted first.
 
 Both plans also gave the right rows at 10% with a worker killed, the coordinator killed and a worker frozen, and from S3 with workers of 256 MiB.
-Of 154 versions of the public Delta tables with vectors, 117 gave deltalake's table. The others failed for their schemas (column mapping, change feeds, INT96, no files), which were not yet dealt with.
+All 154 versions of those public Delta tables gave deltalake's table. Of duckdb-iceberg's seven tables with delete files, pyiceberg could read one, and the join agreed with it.
 
 ## What went wrong
 

@@ -6,6 +6,7 @@ import json
 import os
 import pathlib
 import struct
+import zlib
 
 import pyarrow as pa
 import pyarrow.parquet as pq

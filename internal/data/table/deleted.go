@@ -64,7 +64,7 @@ func (l *Listing) setDeleted(files []File, footers []*parquet.File) error {
 		if text, has := l.deleted[f.URL]; has {
 			decoding.Go(func() (err error) {
 				if files[i].Deleted, err = decodeDeleted(text, footers[i]); err != nil {
-					return fmt.Errorf("what follows %s is no bitmap of the rows of %s: %v", deletedMark, f.URL, err)
+					return fmt.Errorf("what follows %s is no bitmap of the rows of %s: %w", deletedMark, f.URL, err)
 				}
 				return nil
 			})

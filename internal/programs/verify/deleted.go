@@ -44,7 +44,7 @@ func (s *scanner) deletedBitmap(text string) (bitmap []byte, err error) {
 		err = errors.New("it has fewer rows")
 	}
 	if err != nil {
-		return nil, fmt.Errorf("its deleted rows cannot be read from the list: %v", err)
+		return nil, fmt.Errorf("its deleted rows cannot be read from the list: %w", err)
 	}
 	return bitmap, nil
 }
