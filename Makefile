@@ -263,3 +263,9 @@ queries: build $(VENV)/pytest
 .PHONY: drawn-queries
 drawn-queries:
 	cd test && go test -count=1 -timeout 0 ./queries -run TestDrawnQueriesAreAnswered -seeds 480 $(FLAGS)
+
+# --launcher under a real Slurm, and those of its examples whose tools are on the PATH. The script says what it needs.
+.PHONY: slurm
+slurm: $(VENV)/pytest
+	$(VENV)/pip install -q --force-reinstall --no-deps ./python
+	test/slurm/with-slurm.sh $(VENV)/pytest -q -rs -p no:cacheprovider python/tests/test_launcher.py

@@ -133,6 +133,7 @@ Each says what was true when it was written. [docs/](../docs) says what is true 
 - [what-a-table-is](what-a-table-is.md): a file or a column is read, reported or refused, and metadata is rebuilt column by column.
 - [committed-files](committed-files.md): a table is its committed files or is refused, and a file's name says where the record is, so a plain table pays nothing.
 - [tables-from-python](tables-from-python.md): a list declares what Delta and Iceberg keep apart from their files, and what it cannot declare is refused.
+- [tables-in-memory](tables-in-memory.md): a frame becomes files that are named after their bytes, and the command converts no text.
 - [deleted-rows](deleted-rows.md): the reader shows a file with deleted rows as a shorter one, so no count or operator knows of them.
 - [forms-of-inputs](forms-of-inputs.md): old lists are rewritten in the schema alone; what helps with shredded variants; which hidden files an output may hold.
 - [parquet-pages](parquet-pages.md): our own page reader and writer, on the library's metadata.
@@ -158,6 +159,7 @@ Each says what was true when it was written. [docs/](../docs) says what is true 
 - [yardsticks](yardsticks.md): a slice of the main job and a scale model of it stand in for a thousand functions.
 - [roofline](roofline.md): the slice from 33 s to 11.5, what each change gained, and each second that is left.
 - [lab-machines](lab-machines.md): on many machines each gateway gets a block of its machine's ports.
+- [launcher](launcher.md): the submitter runs a scheduler's command for each worker, and a queue is not a quota.
 
 ## Checking
 

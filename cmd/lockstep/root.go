@@ -21,7 +21,7 @@ Exit status: 0 done, 1 failed, 2 refused: nothing began, and trying again cannot
 		SilenceErrors: true,
 		SilenceUsage:  true,
 	}
-	root.PersistentFlags().String(envFileFlag, "", "take more of the environment, such as LOCKSTEP_SECRET, from this `file` of NAME=value lines; one pair of quotes around a value is dropped")
+	root.PersistentFlags().String(envFileFlag, "", "take more of the environment, such as LOCKSTEP_SECRET, from this `file` of NAME=value lines; a # comment, and one pair of quotes around a value, are dropped")
 	useSections(root)
 
 	// Jobs.
