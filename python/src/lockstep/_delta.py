@@ -1,4 +1,7 @@
-"""The live files of a Delta table, at the version that it has loaded."""
+"""The live files of a Delta table, at the version that it has loaded.
+
+pyarrow is imported only where it is needed. With pandas, which it brings in, that takes longer than listing 50,000 files.
+"""
 
 import json
 import os
@@ -6,12 +9,11 @@ import re
 from typing import Any
 from urllib.parse import unquote
 
-import pyarrow as pa
-import pyarrow.compute as pc
+from arro3.core import ChunkedArray, DataType, Table, struct_field
 from deltalake import DeltaTable
 from deltalake.exceptions import DeltaError
 
-from lockstep import _buckets, _deleted, _schema, _storage, _urls
+from lockstep import _buckets, _schema, _urls
 from lockstep._errors import Refused, unreadable
 
 # Features that only concern the log, or whose use is checked here or against the footers.
@@ -46,6 +48,8 @@ def load(url: str) -> DeltaTable:
 
 def exists(url: str) -> bool:
     """Reports whether a table is known to be at a URL on S3."""
+    from lockstep import _storage
+
     try:
         _storage.region(_storage.split(url)[0])
         return DeltaTable.is_deltatable(url, _options(url))
@@ -55,6 +59,8 @@ def exists(url: str) -> bool:
 
 def _options(url: str) -> dict[str, str] | None:
     """Returns what has deltalake ask a bucket as the command does."""
+    from lockstep import _storage
+
     bucket, options = _storage.split(url)[0], _server_options(url)
     if region := _storage.known_region(bucket):
         options["AWS_REGION"] = region
@@ -67,6 +73,8 @@ def _options(url: str) -> dict[str, str] | None:
 
 def _server_options(url: str) -> dict[str, str]:
     """Returns what leads deltalake to the command's server."""
+    from lockstep import _storage
+
     if server := _storage.endpoint():
         return {"AWS_ENDPOINT_URL": server, "AWS_ENDPOINT_URL_S3": server, "AWS_ALLOW_HTTP": "true"}
     # Only those that are set are replaced, since some make deltalake ignore the credentials file.
@@ -85,13 +93,13 @@ def lines(table: DeltaTable) -> list[str]:
         if column["name"] in metadata.partition_columns:
             column |= {"id": None, "stored": []}  # The log's value counts, whatever a file holds.
     try:
-        actions = pa.table(table.get_add_actions())
-    except (OSError, DeltaError, pa.ArrowException) as error:
+        actions = Table.from_arrow(table.get_add_actions())
+    except (OSError, DeltaError) as error:
         raise unreadable(f"the files of {name} cannot be listed", error) from error
     paths = [unquote(path) for path in actions["path"].to_pylist()]
     # A shallow clone names the files of another table.
     urls = [_schema.url(path) if ABSOLUTE.match(path) else f"{root}/{path}" for path in paths]
-    values = {column: _stored(pc.struct_field(actions["partition"], [column])) for column in metadata.partition_columns if urls}
+    values = {column: _partition_values(actions["partition"], column) for column in metadata.partition_columns if urls}
     files = ((url, {column: of_all[i] for column, of_all in values.items()}) for i, url in enumerate(urls))
     return _schema.lines(columns, files, _deletion_vectors(table, name, actions, set(urls)))
 
@@ -119,11 +127,10 @@ def _type(t: str | dict[str, Any], nullable: bool, mapping: str) -> _schema.Fiel
     return {"type": t["type"].replace("array", "list"), "required": not nullable, "fields": fields}
 
 
-def _stored(values: pa.ChunkedArray) -> list[object]:
-    """Turns dates and timestamps into their integers. Python's own end at the year 9999."""
-    if pa.types.is_temporal(values.type):
-        values = values.cast(pa.int32() if values.type == pa.date32() else pa.int64())
-    return list(values.to_pylist())
+def _partition_values(partitions: ChunkedArray, column: str) -> list[object]:
+    """Gives dates and timestamps as their integers."""
+    values = struct_field(partitions.combine_chunks(), [field.name for field in partitions.type.fields].index(column))
+    return list((values.cast(DataType.int64()) if DataType.is_temporal(values.type) else values).to_pylist())
 
 
 def _check_protocol(table: DeltaTable, name: str) -> None:
@@ -133,7 +140,7 @@ def _check_protocol(table: DeltaTable, name: str) -> None:
         raise Refused(f"{name} needs a reader of version {protocol.min_reader_version} with the features {unknown}")
 
 
-def _deletion_vectors(table: DeltaTable, name: str, actions: pa.Table, urls: set[str]) -> dict[str, str]:
+def _deletion_vectors(table: DeltaTable, name: str, actions: Table, urls: set[str]) -> dict[str, str]:
     """Returns the deleted rows by URL."""
     # An older deltalake does not say which files have one, so any may.
     if "deletion_vector" in actions.column_names:
@@ -144,6 +151,10 @@ def _deletion_vectors(table: DeltaTable, name: str, actions: pa.Table, urls: set
         return {}
     if not hasattr(table, "deletion_vectors"):
         raise Refused(f"{name} may have deletion vectors, which this version of deltalake cannot give: upgrade it")
+    import pyarrow as pa
+
+    from lockstep import _deleted
+
     try:
         deleted = {
             _urls.url(unquote(url.as_py())): _deleted.all_but(kept.values)
