@@ -6,7 +6,8 @@
     make cliffs FLAGS="--plans --count 20"             on capped links, auto against both plans
 
 A table grows until DuckDB needs 5 CPU-seconds for it, or with --plans until a worker's share of it
-is 3 seconds of its link. Every answer is verified. The exit status is 1 if a goal is missed.
+is 3 seconds of its link, unless writing it would take over 5 CPU-minutes.
+Every answer is verified. The exit status is 1 if a goal is missed.
 """
 
 import argparse
@@ -21,11 +22,14 @@ import shutil
 import signal
 import statistics
 import sys
+import time
 
 import drawn
 from bench import Bench, Failure, remove, size_of
 
 WORKERS, DUCKDB_SECONDS, LINK_SECONDS = 8, 5, 3
+# A semi join reads only the keys of a wide table, which would take hours to grow that far.
+WRITING_SECONDS = 300
 # The most that each ratio may be: its median, and its worst.
 GOALS = {"cpu": (1, 2), "size": (math.inf, 1.5), "read": (math.inf, math.inf), "auto": (math.inf, 1.25)}
 
@@ -54,12 +58,14 @@ class Trial:
         rows = options.rows or 1 << round(math.log2(2e5 * options.scale / width + 1000))
         while True:
             remove(self.data)
+            began = time.process_time()
             drawn.write(self.join, rows, self.data)
+            room = WRITING_SECONDS / (time.process_time() - began)
             short = goal * options.scale / measure()
-            if short <= 1 or options.rows:
+            if short <= 1 or room < 2 or options.rows:
                 return rows
             # In whole steps, so that a seed nearly always gives the same table again.
-            rows = round(rows * 2 ** (math.ceil(2 * math.log2(min(1.1 * short, 16))) / 2))
+            rows = round(rows * 2 ** (min(math.ceil(2 * math.log2(min(1.1 * short, 16))), int(2 * math.log2(room))) / 2))
 
     def cpu(self, command):
         """Returns a command's output, and the CPU seconds of it and all that it started."""
