@@ -1,6 +1,7 @@
 package bucket
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"fmt"
@@ -56,8 +57,11 @@ func put(ctx context.Context, r *lockstep.Round, sections []section) (where, err
 	return where{object, len(head), int64(len(parts[0])), store.Hash(parts[0])}, err
 }
 
-// smallObject takes about as long to read as a request does to begin.
-const smallObject = plan.MiB
+// smallObject returns the size that takes about as long to read as a request does to begin, over a link of some rate if that is known.
+func smallObject(linkRate int64) int64 {
+	const requestsPerSecond = 30
+	return min(cmp.Or(linkRate/requestsPerSecond, plan.MiB), plan.MiB)
+}
 
 // get returns the sections of some buckets.
 func get(ctx context.Context, r *lockstep.Round, encoded []byte, buckets plan.Ranges) (map[int][]byte, error) {
@@ -66,7 +70,7 @@ func get(ctx context.Context, r *lockstep.Round, encoded []byte, buckets plan.Ra
 		return nil, lockstep.Fatal(err)
 	}
 	size, hash := w.HeadSize, w.HeadHash
-	if w.Object.Size <= smallObject || 2*buckets.Len() > w.Sections {
+	if w.Object.Size <= smallObject(r.LinkRate()) || 2*buckets.Len() > w.Sections {
 		size, hash = w.Object.Size, w.Object.Hash
 	}
 	data, err := r.Get(ctx, w.Object, 0, size, hash)
