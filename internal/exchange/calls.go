@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"lockstep/internal/proto/wire"
 )
@@ -20,6 +21,9 @@ type Calls struct {
 	received func(bytes int)
 	serving  chan struct{} // closed once handler is set
 	handlers sync.WaitGroup
+	// So many of those are idle, and wait for next.
+	idle atomic.Int32
+	next chan func()
 
 	// The rest is under the Exchange's lock.
 	handler Handler
@@ -33,7 +37,7 @@ func (x *Exchange) Calls(ctx context.Context, received func(bytes int)) *Calls {
 	x.mu.Lock()
 	defer x.mu.Unlock()
 	x.calls = &Calls{
-		x: x, ctx: ctx, received: received, serving: make(chan struct{}),
+		x: x, ctx: ctx, received: received, serving: make(chan struct{}), next: make(chan func()),
 		running: map[*Request]context.CancelFunc{}, open: map[CallID]chan []byte{},
 	}
 	return x.calls
@@ -162,7 +166,7 @@ func (c *Calls) carryOut(e *Effects) {
 func (c *Calls) start(r *Request) {
 	ctx, cancel := context.WithCancel(c.ctx)
 	c.running[r] = cancel
-	c.handlers.Go(func() {
+	c.handle(func() {
 		defer cancel()
 		request := c.take(r.From, r.Data)
 		r.Data = nil
@@ -175,4 +179,34 @@ func (c *Calls) start(r *Request) {
 			}
 		})
 	})
+}
+
+// mostIdle goroutines are enough for the requests of a few writes.
+const mostIdle = 64
+
+// handle runs work in a goroutine that has no other. It prefers one that has handled a request before, since growing
+// a new one's stack takes about as long as a small request does.
+func (c *Calls) handle(work func()) {
+	select {
+	case c.next <- work:
+		return
+	default:
+	}
+	c.handlers.Go(func() {
+		for ; work != nil; work = c.awaitWork() {
+			work()
+		}
+	})
+}
+
+// awaitWork returns nil if enough others are waiting, or once the attempt is over.
+func (c *Calls) awaitWork() (work func()) {
+	defer c.idle.Add(-1)
+	if c.idle.Add(1) <= mostIdle {
+		select {
+		case work = <-c.next:
+		case <-c.ctx.Done():
+		}
+	}
+	return work
 }

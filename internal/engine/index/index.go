@@ -72,6 +72,9 @@ func (s *Set) resize(keys int) {
 	s.buckets = huge.Make[bucket](keys/keysToABucket+1, keys/keysToABucket+1)
 	s.Keys.Hashes = append(huge.Make[uint64](0, keys), s.Keys.Hashes...)
 	for number, hash := range s.Keys.Hashes {
+		if number%blockKeys == 0 {
+			s.prefetchBuckets(s.Keys.Hashes[number:min(number+blockKeys, s.Len())])
+		}
 		s.place(hash, int32(number))
 	}
 }
