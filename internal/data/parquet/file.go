@@ -227,7 +227,7 @@ func (f *File) readFooter(ctx context.Context, series *Series) error {
 	f.FooterBytes, f.Footprint = length, int64(len(rest))
 	for i, encoded := range groups {
 		var group meta.RowGroup
-		_, err := safethrift.Decode(encoded, &group)
+		err := encoded.Decode(&group)
 		if err == nil {
 			err = f.addGroup(&group, extents, span{int64(len(magic)), end - length}, footer.CreatedBy)
 		}

@@ -2,7 +2,9 @@ package table
 
 import (
 	"cmp"
+	"math"
 
+	"lockstep/internal/data/columnar"
 	"lockstep/internal/data/parquet"
 )
 
@@ -11,7 +13,7 @@ import (
 func (t *Table) Clustered(field int) bool {
 	// A position starts again with each chromosome, so many ranges may overlap even so.
 	const groupsForEachApart = 4
-	chunks, apart := t.Chunks(field), 0
+	chunks, apart := t.chunks(field, enoughChunks), 0
 	for i, c := range chunks {
 		next, far := chunks[(i+1)%len(chunks)], chunks[(i+len(chunks)/2)%len(chunks)]
 		if c.Apart(next) || c.Apart(far) {
@@ -25,37 +27,51 @@ func (t *Table) Clustered(field int) bool {
 func (t *Table) RowBytes(fields []int) (inMemory, stored float64) {
 	rows := float64(max(t.Rows, 1))
 	for _, field := range fields {
-		for _, c := range t.Chunks(field) {
+		for _, c := range t.chunks(field, enoughChunks) {
 			inMemory, stored = inMemory+float64(c.Size)/rows, stored+float64(c.Bytes)/rows
 		}
 	}
 	return inMemory, stored
 }
 
-// Chunks returns a flat field's chunks, in the files that store it. Among very many files, a small one stands for its neighbours too.
-func (t *Table) Chunks(field int) (chunks []parquet.ChunkSummary) {
-	const enoughFiles = 4096
-	step, rows := int64(1), int64(0)
-	if len(t.Files) > enoughFiles {
-		step = max(t.Rows/enoughFiles, 1)
+// Chunks returns a flat field's chunks, in the files that store it.
+func (t *Table) Chunks(field int) []parquet.ChunkSummary { return t.chunks(field, math.MaxInt) }
+
+// enoughChunks serve for an estimate. Unpacking every column of 38,000 row groups keeps all workers waiting for half a second.
+const enoughChunks = 2048
+
+// chunks is Chunks for about so many at most. Of more, each stands for its neighbours too.
+func (t *Table) chunks(field, most int) []parquet.ChunkSummary {
+	step, groups := int64(1), 0
+	for i := range t.Files {
+		groups += len(t.Files[i].Groups)
 	}
+	if groups > most {
+		step = max(t.Rows/int64(most), 1)
+	}
+	chunks := make([]parquet.ChunkSummary, 0, min(groups, most))
+	// One row is drawn in each step. Its place moves on by the golden ratio, so that files that are alike do not all give the same group.
+	drawn := func(n int64) int64 { return n*step + int64(math.Mod(float64(n)*math.Phi, 1)*float64(step)) }
+	var schema *columnar.Schema
+	var own int
+	var rows, wanted, counted int64 // so far, the next that is drawn, and what the chunks stand for
 	for _, f := range t.Files {
-		before := rows
-		for _, g := range f.Groups {
-			rows += g.Rows
-		}
-		if rows/step == before/step {
-			continue
-		}
-		schema, scale := cmp.Or(t.inspected[f.footer.Schema], f.footer.Schema), max(float64(step)/float64(rows-before), 1)
-		own := schema.Find(t.Schema.Fields[field].Name)
-		if own < 0 || schema.Fields[own].Nested {
-			continue
+		if next := cmp.Or(t.inspected[f.footer.Schema], f.footer.Schema); next != schema {
+			schema, own = next, next.Find(t.Schema.Fields[field].Name)
 		}
 		for _, g := range f.Groups {
-			c := g.Summary(schema.Fields[own].First)
-			c.Bytes, c.Size, c.Encoded = int64(scale*float64(c.Bytes)), int64(scale*float64(c.Size)), int64(scale*float64(c.Encoded))
-			chunks = append(chunks, c)
+			if rows += g.Rows; rows <= wanted {
+				continue
+			}
+			if wanted = drawn(rows / step); wanted < rows {
+				wanted = drawn(rows/step + 1)
+			}
+			stands := wanted/step*step - counted
+			if counted += stands; own >= 0 && !schema.Fields[own].Nested {
+				c, scale := g.Summary(schema.Fields[own].First), float64(stands)/float64(g.Rows)
+				c.Bytes, c.Size, c.Encoded = int64(scale*float64(c.Bytes)), int64(scale*float64(c.Size)), int64(scale*float64(c.Encoded))
+				chunks = append(chunks, c)
+			}
 		}
 	}
 	return chunks

@@ -95,7 +95,7 @@ func (t *Table) uniqueStrings(b *columnar.Batch) (fields []int) {
 			continue
 		}
 		var encoded int64
-		for _, chunk := range t.Chunks(i) {
+		for _, chunk := range t.chunks(i, enoughChunks) {
 			encoded += chunk.Encoded
 		}
 		if plain := float64(values.VariableBytes()+lengthBytes*n) / float64(c.Slots()); float64(encoded) >= plainShare*plain*float64(t.Rows) {

@@ -31,15 +31,23 @@ func Decode(data []byte, v any) (int, error) {
 		return 0, w.err
 	}
 	n := len(data) - len(w.data)
-	if err := thrift.NewDecoder(new(thrift.CompactProtocol).NewReaderFromBytes(data[:n])).Decode(v); err != nil {
-		return 0, fmt.Errorf("%w: %w", errInvalid, err)
+	return n, Element(data[:n]).Decode(v)
+}
+
+// An Element is a structure that has been walked already.
+type Element []byte
+
+// Decode is like the function of that name.
+func (e Element) Decode(v any) error {
+	if err := thrift.NewDecoder(new(thrift.CompactProtocol).NewReaderFromBytes(e)).Decode(v); err != nil {
+		return fmt.Errorf("%w: %w", errInvalid, err)
 	}
-	return n, nil
+	return nil
 }
 
 // CutList returns a structure in which one field, a list of structures, is left empty, and that list's elements
 // as they are encoded. A long list can so be decoded one element at a time.
-func CutList(data []byte, field int64) (rest []byte, elements [][]byte, err error) {
+func CutList(data []byte, field int64) (rest []byte, elements []Element, err error) {
 	w, id := walker{data: data}, int64(0)
 	passed := func(from []byte) []byte { return from[:len(from)-len(w.data)] }
 	for header := w.skip(1); header != 0; header = w.skip(1) {
