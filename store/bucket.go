@@ -39,10 +39,10 @@ type bucket struct {
 	lateCompletions pending // losing tries that complete uploads, by id
 	beginnings      pending // uploads that are being begun or given up, by key
 
-	checksItsDisks bool                // and so what is published needs no recheck
-	readingBack    *semaphore.Weighted // of bytes
-	scratchMu      sync.Mutex
-	scratch        *scratch // while any recheck uses it
+	isAmazons   bool                // which checks its disks, so that what is published needs no recheck
+	readingBack *semaphore.Weighted // of bytes
+	scratchMu   sync.Mutex
+	scratch     *scratch // while any recheck uses it
 }
 
 func openBucket(ctx context.Context, location string) (Store, error) {
@@ -88,7 +88,7 @@ func newBucket(client *Client, api *s3.Client, name, root string) *bucket {
 	api = s3.New(api.Options(), client.accessTo(name), func(o *s3.Options) { o.HTTPClient = withoutPages{o.HTTPClient} })
 	return &bucket{
 		client: client, api: api, name: name, root: root,
-		checksItsDisks: isAmazons(api.Options().BaseEndpoint), readingBack: semaphore.NewWeighted(readBackMemory),
+		isAmazons: isAmazons(api.Options().BaseEndpoint), readingBack: semaphore.NewWeighted(readBackMemory),
 	}
 }
 

@@ -90,7 +90,13 @@ func (m *multipart) complete(ctx context.Context, size int64, ifNoneMatch *strin
 // askToComplete leaves it to its caller to ask again after errInternal.
 func (m *multipart) askToComplete(ctx context.Context, size int64, ifNoneMatch *string) error {
 	b, parts := m.bucket, slices.Clone(m.parts) // a loser may still read them
-	c := withoutValue(b.client.settling, func(ctx context.Context, _ *watch) error {
+	k := b.client.settling
+	if m.hasLatePart.Load() && !b.isAmazons {
+		// SeaweedFS keeps every copy of a part, and a completion deletes all but the newest that it sees.
+		// If a copy lands between two completions that overlap, the second deletes what the first publishes.
+		k = b.client.settlingAlone
+	}
+	c := withoutValue(k, func(ctx context.Context, _ *watch) error {
 		_, err := b.api.CompleteMultipartUpload(ctx, &s3.CompleteMultipartUploadInput{
 			Bucket: &b.name, Key: b.object(m.key), UploadId: &m.id, IfNoneMatch: ifNoneMatch,
 			MultipartUpload: &types.CompletedMultipartUpload{Parts: parts}, MpuObjectSize: &size,

@@ -83,7 +83,7 @@ func (b *bucket) ReadOwn(ctx context.Context, key string, p []byte, offset int64
 
 func (b *bucket) readOwn(ctx context.Context, key string, p []byte, offset int64) error {
 	err := b.ReadAt(ctx, Object{Key: key}, p, offset)
-	if !b.checksItsDisks && isUnanswered(err) && b.findsNoSoundCopy(ctx, key, offset, int64(len(p))) {
+	if !b.isAmazons && isUnanswered(err) && b.findsNoSoundCopy(ctx, key, offset, int64(len(p))) {
 		return fmt.Errorf("%s: %w", err.Error(), ErrUnreadable)
 	}
 	return err

@@ -3,14 +3,17 @@ package store
 import (
 	"context"
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	awsmiddleware "github.com/aws/aws-sdk-go-v2/aws/middleware"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
+	"github.com/aws/smithy-go"
 	"golang.org/x/sync/errgroup"
 )
 
@@ -26,6 +29,8 @@ type multipart struct {
 	begun         chan struct{} // closed once id or beginErr is set
 	beginErr      error
 	begunAt       time.Time // by the store's clock, if it tells that
+	// hasLatePart is whether the store got a whole part and did not answer, so that it may still store that copy.
+	hasLatePart atomic.Bool
 
 	mu    sync.Mutex
 	parts []types.CompletedPart
@@ -78,7 +83,7 @@ func (m *multipart) abortTwin(answer <-chan outcome[creation]) {
 
 func (b *bucket) Stage(ctx context.Context, key string) (Upload, error) {
 	u := newUpload(ctx, b.client, key, b.begin(ctx, key))
-	if rechecks(ctx, b.checksItsDisks) {
+	if rechecks(ctx, b.isAmazons) {
 		u.sums = newSpanSums()
 	}
 	return u, nil
@@ -95,9 +100,13 @@ func (m *multipart) write(ctx context.Context, p part) error {
 		return m.beginErr
 	}
 	out, err := ask(ctx, b, m.key, call[*s3.UploadPartOutput]{kind: b.client.writingOf(p.data), size: totalSize(p.data), try: func(ctx context.Context, w *watch) (*s3.UploadPartOutput, error) {
-		return b.api.UploadPart(ctx, &s3.UploadPartInput{
+		out, err := b.api.UploadPart(ctx, &s3.UploadPartInput{
 			Bucket: &b.name, Key: b.object(m.key), UploadId: &m.id, PartNumber: number, Body: body(w, p.data), ChecksumCRC32: sum,
 		}, unsigned)
+		if _, isRefusal := errors.AsType[smithy.APIError](err); err != nil && !isRefusal && w.read().bytes >= totalSize(p.data) {
+			m.hasLatePart.Store(true)
+		}
+		return out, err
 	}})
 	if err != nil {
 		return err
@@ -111,12 +120,18 @@ func (m *multipart) write(ctx context.Context, p part) error {
 	return nil
 }
 
+// latePart ends the handle of an upload that has one.
+const latePart = " late"
+
 // handle is the upload's id and mark, then each part's ETag and checksum. The
 // store completes the upload only if it still holds exactly those parts.
 func (m *multipart) handle() string {
 	fields := []string{m.id, m.mark}
 	for _, p := range m.parts {
 		fields = append(fields, etag(p.ETag), *p.ChecksumCRC32)
+	}
+	if m.hasLatePart.Load() {
+		return strings.Join(fields, " ") + latePart
 	}
 	return strings.Join(fields, " ")
 }
@@ -158,7 +173,7 @@ func (b *bucket) publish(ctx context.Context, s Staged) (err error) {
 	if err != nil {
 		return err
 	}
-	if !rechecks(ctx, b.checksItsDisks) {
+	if !rechecks(ctx, b.isAmazons) {
 		return m.complete(ctx, s.Size, new("*"))
 	}
 	var copies *scratch
@@ -177,11 +192,13 @@ func (b *bucket) publish(ctx context.Context, s Staged) (err error) {
 
 // resume is the reverse of handle. An upload that another kind of store has staged is gone.
 func (b *bucket) resume(s Staged) (*multipart, error) {
-	fields := strings.Split(s.Handle, " ")
+	handle, hasLatePart := strings.CutSuffix(s.Handle, latePart)
+	fields := strings.Split(handle, " ")
 	if len(fields) < 4 || len(fields)%2 != 0 {
 		return nil, fmt.Errorf("publishing %s: %q is not an upload to S3: %w", b.URL(s.Key), s.Handle, errStagedGone)
 	}
 	m := &multipart{bucket: b, key: s.Key, id: s.ID(), mark: fields[1]}
+	m.hasLatePart.Store(hasLatePart)
 	for i := 2; i < len(fields); i += 2 {
 		m.parts = append(m.parts, types.CompletedPart{PartNumber: new(int32(i / 2)), ETag: new(`"` + fields[i] + `"`), ChecksumCRC32: &fields[i+1]})
 	}

@@ -37,6 +37,7 @@ type Client struct {
 	reading, listing, writing *kind
 	uploading                 *kind // a write with a large body
 	settling                  *kind // the store may have much to do before it answers
+	settlingAlone             *kind // the same, with a hedge that costs more tokens than there are
 	copying                   *kind // it has a whole span to read and to write
 	copyingLess               *kind // a file's last span, beside which the whole ones would all seem overdue
 }
@@ -100,6 +101,7 @@ func NewClient(l Limits) *Client {
 	c.writing = newKind(writes, &c.writes, 100*time.Millisecond, 4*time.Second, 1)
 	c.uploading = newKind(writes, &c.writes, 65*time.Millisecond, 10*time.Second, 2)
 	c.settling = newKind(writes, &c.writes, 165*time.Millisecond, 10*time.Second, 1)
+	c.settlingAlone = newKind(writes, &c.writes, c.settling.usualWait, c.settling.leastSilence, mostTokens+1)
 	c.copying = newKind(writes, &c.writes, seconds(spanSize/connectionRate), longestSilence, 1)
 	c.copyingLess = newKind(writes, &c.writes, c.copying.usualWait, longestSilence, 1)
 	c.SetLimits(l)

@@ -60,9 +60,8 @@ start_leader() {
 		echo $! >etcd.pid
 		printf '[etcd]\nenabled = true\nservers = "%s"\ntimeout = "30s"\n' "$(each %:2379)" >filer.toml
 	fi
-	# No share of garbage starts a vacuum. See journal/bugs/seaweedfs-lost-files-at-a-vacuum.md.
 	serve master -ip="$self" -ip.bind=0.0.0.0 -port=9333 -port.grpc=9334 -mdir=master -peers="$peers" \
-		-defaultReplication=$copies -electionTimeout=2s -telemetry=false -garbageThreshold=2
+		-defaultReplication=$copies -electionTimeout=2s -telemetry=false
 	[[ $self == "${leaders[0]}" ]] || return 0
 	if ((replicated)); then
 		web "http://$self:2379/health"

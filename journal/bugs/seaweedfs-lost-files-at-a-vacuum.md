@@ -1,20 +1,40 @@
 # Files on SeaweedFS became unreadable at a vacuum
 
-**What we saw, once.** On 64 machines with SeaweedFS 4.53, `lockstep gen` wrote the scale model's tables, and nine joins read them. About twelve minutes later the store vacuumed their volumes.
-Within that second its gateways began to get 404 for chunks of those files, on at least three volumes, and answered 500. That had not changed nine minutes later. The `verify` that was running waited,
-and so did the next join, whose progress named the file. Nothing gave a wrong answer.
+**What we saw.** On 64 machines with SeaweedFS 4.53, `lockstep gen` wrote the scale model's tables, and nine joins read them. About twelve minutes later the store vacuumed their volumes.
+Its gateways then got 404 for chunks of those files, for good. Nothing gave a wrong answer, but committed files were lost.
 
-**Why there was a vacuum.** `gen` rechecks its output by having the store copy it into a scratch upload. Those copies become garbage. On five machines they were 40% of each volume, and the store vacuums from 30%.
-With `--recheck never` there was none. (That `gen` also took 8.5 s, and 28 with the recheck.)
+## Wrong guesses
 
-**The cause is not known.** Either the vacuum dropped live chunks, or something had deleted them before, which does not show until a vacuum since the gateways read deleted chunks too.
-So we cannot rule out that one of our requests, such as a copy or a completion that was sent twice, makes this server delete a file's chunks.
+We suspected the recheck, whose scratch copies are the garbage that starts a vacuum, and then the vacuum itself. Forced vacuums lost nothing on one machine (8 and 400 files)
+or on five (1,024 files, with the recheck and without). Those runs could not have shown it: their store was not overloaded, so hardly a request was sent twice.
 
-| Tried, with a forced vacuum | Readable afterwards |
+## The cause
+
+The gateways also read chunks that are deleted, until a vacuum removes them. So we asked the volume servers directly, straight after `gen` on 64 machines.
+**84 of the 9,092 chunks were already deleted.** The filer's log of changes told the same story for each of the three files that we followed:
+
+| Second | |
+|--:|---|
+| 0.0 | A part is stored |
+| 0.5 | A second copy of it is stored. This was our hedge, which had lost and been cancelled |
+| 0.9 | The first copy is deleted, with its chunks |
+| 1.2 | The upload is completed, with the first copy's chunks |
+
+This server keeps every copy of a part. A completion lists them, deletes all but the newest, and then commits, with no lock around the three steps.
+We hedged completions too. By the server's code, the first listed one copy, the second listed both and deleted the older, and the first committed.
+That is a bug of the server's, since S3 allows each of these requests. But our defaults brought it about, and no recheck can notice it.
+
+## Options
+
+| | |
 |---|---|
-| One machine, 8 files, written by this version and by 767092a9 | All, with the same sums |
-| One machine, 400 files | All |
-| Five machines, 1,024 files with the recheck and 1,024 without, read during the vacuum | All. One read during it failed or timed out |
+| Never hedge a part | Parts are where S3 stalls, and a part that is cut off and sent again lands twice as well |
+| Never hedge a completion | Simplest. But the slowest of thousands of completions would then set the time of every job |
+| Give each try its own part number | Checksums of whole objects need consecutive numbers |
+| Have the worker wait for the losing part's answer | That undoes the hedge |
+| **Do not hedge the completion of an upload that has an unanswered part** | Chosen. The upload's handle says so, since another process completes it. Amazon's S3 is exempt |
 
-**For now** `seaweed.sh` turns the automatic vacuum off. That is not a fix, and we have not shown that it helps. Next: on 64 machines, compare each volume's deleted
-chunks with the files' own straight after `gen`, with the recheck and without.
+With the change, two more runs of `gen` on the same machines lost 0 and 0 of 9,092 chunks. Without it, both runs on 64 machines had lost some. The vacuum is on again.
+
+**What is left.** Two completions can still overlap if the first is silent for 10 s and is sent again, or if a second coordinator takes over. A loss then also needs a part that lands
+between their listings, and the older completion to win. Only the server can close that. We have not run the released version on this store at this size, but it hedges both requests too.

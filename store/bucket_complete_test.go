@@ -1,0 +1,53 @@
+package store
+
+import (
+	"net/http"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+)
+
+func TestCompletionsOverlapOnlyIfNoCopyOfAPartCanStillLand(t *testing.T) {
+	for _, firstPartTakes := range []time.Duration{0, 5 * time.Second} {
+		synctest.Test(t, func(t *testing.T) {
+			s := &smallStore{objects: map[string][]byte{}}
+			var parts, completing atomic.Int64
+			var overlapped atomic.Bool
+			slow := func(r *http.Request) (*http.Response, error) {
+				reply, err := s.Do(r)
+				var wait time.Duration
+				switch query := r.URL.Query(); {
+				case query.Has("partNumber") && parts.Add(1) == 1:
+					wait = firstPartTakes
+				case query.Has("uploadId") && r.Method == http.MethodPost:
+					wait = 3 * time.Second
+					overlapped.CompareAndSwap(false, completing.Add(1) > 1)
+					defer completing.Add(-1)
+				}
+				if err := sleep(r.Context(), wait); err != nil {
+					return nil, err
+				}
+				return reply, err
+			}
+			api := s3.New(s3.Options{Region: "here", BaseEndpoint: new("http://store"), UsePathStyle: true, RetryMaxAttempts: 1, HTTPClient: doFunc(slow)})
+			worker, coordinator := newBucket(NewClient(Limits{}), api, "test", ""), newBucket(NewClient(Limits{}), api, "test", "")
+			ctx := WithRecheck(t.Context(), RecheckNever)
+			upload, _ := worker.Stage(ctx, "new")
+			_, _ = upload.Write(someRows)
+			staged, err := upload.Finish()
+			if err == nil {
+				err = coordinator.Publish(ctx, staged)
+			}
+			if err != nil {
+				t.Fatal(err)
+			}
+			if isLate := firstPartTakes > 0; isLate != (parts.Load() > 1) || isLate == overlapped.Load() {
+				t.Errorf("a part that took %s was sent %d times, and completions overlapped: %t", firstPartTakes, parts.Load(), overlapped.Load())
+			}
+			time.Sleep(time.Minute) // for the losers
+		})
+	}
+}
