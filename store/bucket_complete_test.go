@@ -47,6 +47,9 @@ func TestCompletionsOverlapOnlyIfNoCopyOfAPartCanStillLand(t *testing.T) {
 			if isLate := firstPartTakes > 0; isLate != (parts.Load() > 1) || isLate == overlapped.Load() {
 				t.Errorf("a part that took %s was sent %d times, and completions overlapped: %t", firstPartTakes, parts.Load(), overlapped.Load())
 			}
+			if sent := worker.client.Requests(); sent.BytesWritten-sent.BytesResent != int64(len(someRows)) {
+				t.Errorf("of %d bytes, %d count as sent again", sent.BytesWritten, sent.BytesResent)
+			}
 			time.Sleep(time.Minute) // for the losers
 		})
 	}

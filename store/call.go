@@ -110,12 +110,13 @@ type outcome[T any] struct {
 	err   error
 }
 
-// A race is the state of a call while it runs. Only the caller's goroutine changes it.
+// A race is the state of a call while it runs. Only the caller's goroutine changes it, but for body.
 type race[T any] struct {
 	call[T]
 	tries []*runningTry[T]
 	ended chan *runningTry[T] // says whose answer is ready
 	over  chan struct{}       // closed when the call returns
+	body  frontier            // the tries move it on
 
 	entered, cuts int
 	pause         time.Duration
@@ -173,7 +174,7 @@ func (c call[T]) run(ctx context.Context) (value T, err error) {
 // enter starts a try after a pause.
 func (r *race[T]) enter(ctx context.Context, pause time.Duration) {
 	ctx, cancel := context.WithCancelCause(context.WithoutCancel(ctx)) // a loser may outlive the call
-	e, isRepeat := &runningTry[T]{watch{kind: r.kind, cuts: r.cuts, cancel: cancel}, make(chan outcome[T], 1)}, r.entered > 0
+	e, isRepeat := &runningTry[T]{watch{kind: r.kind, cuts: r.cuts, cancel: cancel, body: &r.body}, make(chan outcome[T], 1)}, r.entered > 0
 	r.tries = append(r.tries, e)
 	r.entered++
 	go func() {

@@ -25,7 +25,7 @@ type Client struct {
 	openConnections atomic.Int64
 	roundTrip       atomic.Int64 // the shortest that a handshake took, as a time.Duration
 
-	reads, writes, lists, retries, bytesRead, bytesWritten atomic.Int64
+	reads, writes, lists, retries, bytesRead, bytesWritten, bytesResent atomic.Int64
 
 	accessMu sync.Mutex
 	access   Access
@@ -157,13 +157,14 @@ type Counts struct {
 	Retries      int64 `json:"retries"`
 	BytesRead    int64 `json:"bytes_read"`
 	BytesWritten int64 `json:"bytes_written"`
+	BytesResent  int64 `json:"bytes_resent"` // those of BytesWritten that another try had sent before
 }
 
 // Requests returns the counts so far.
 func (c *Client) Requests() Counts {
 	return Counts{
 		Reads: c.reads.Load(), Writes: c.writes.Load(), Lists: c.lists.Load(), Retries: c.retries.Load(),
-		BytesRead: c.bytesRead.Load(), BytesWritten: c.bytesWritten.Load(),
+		BytesRead: c.bytesRead.Load(), BytesWritten: c.bytesWritten.Load(), BytesResent: c.bytesResent.Load(),
 	}
 }
 

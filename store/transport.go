@@ -103,8 +103,25 @@ func (b watchedParts) ReadAt(p []byte, offset int64) (n int, _ error) {
 	if err := b.watch.moved(n); err != nil {
 		return 0, err
 	}
-	b.watch.kind.client.bytesWritten.Add(int64(n))
+	client := b.watch.kind.client
+	client.bytesResent.Add(int64(n) - b.watch.body.advance(offset+int64(n)))
+	client.bytesWritten.Add(int64(n))
 	return n, nil
+}
+
+// A frontier is how much of a body the furthest of a call's tries has sent.
+type frontier struct {
+	mu   sync.Mutex
+	sent int64
+}
+
+// advance returns how many of the bytes before end are new.
+func (f *frontier) advance(end int64) int64 {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	fresh := max(end-f.sent, 0)
+	f.sent += fresh
+	return fresh
 }
 
 // cut returns up to size bytes from an offset of the concatenation of parts,

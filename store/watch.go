@@ -31,6 +31,7 @@ type watch struct {
 	kind   *kind
 	cuts   int // how many earlier tries of its call were cut off
 	cancel context.CancelCauseFunc
+	body   *frontier
 
 	mu             sync.Mutex
 	heard          time.Time     // when the last silence ended; zero until the try starts

@@ -62,6 +62,8 @@ type gauge struct {
 	// othersTook is when most ranks had finished, or the last moment if they have not.
 	othersTook  time.Duration
 	bytes, sent int64
+	// resent is how many of the sent bytes were sent before, as of the next note.
+	resent int64
 	// keptPace is the last time that it sent at half of its mean rate or more, if only bytes that it had sent before.
 	// resumed is the first such time since its last progress, or zero.
 	keptPace, resumed time.Duration
@@ -111,7 +113,7 @@ func (g *gauge) note(now time.Duration, done float64, bytes, sent int64) {
 	outgrown := last == 1 && bytes > g.bytes
 	done, g.bytes = max(min(done, 1), last), bytes
 	// Half of the work is to do the rows, and half to send the bytes. To send them again is no progress.
-	whole := done * (1 + float64(min(sent, bytes))/float64(bytes+1)) / 2
+	whole := done * (1 + float64(min(sent-g.resent, bytes))/float64(bytes+1)) / 2
 	if done == 0 || outgrown {
 		g.whole, g.rows = g.whole[:0], g.rows[:0]
 	} else {
@@ -202,14 +204,16 @@ type watch struct {
 func (w *watch) late(ctx context.Context) bool {
 	stores, g, began := store.ClientOf(ctx), newGauge(), time.Now()
 	g.short, g.planned = w.short, w.takes
-	sentBefore := stores.Requests().BytesWritten
+	before := stores.Requests()
 	for ticks := time.Tick(checkInterval); ; {
 		select {
 		case <-ctx.Done():
 			return false
 		case <-ticks:
 		}
-		g.note(time.Since(began), w.done(), w.bytes(), stores.Requests().BytesWritten-sentBefore)
+		now := stores.Requests()
+		g.resent = now.BytesResent - before.BytesResent
+		g.note(time.Since(began), w.done(), w.bytes(), now.BytesWritten-before.BytesWritten)
 		g.othersDid = w.othersDid()
 		if w.cost > 0 && g.shouldLeave(w.unfinished(), w.busy, w.cost, stores.IsTransferring()) {
 			return true

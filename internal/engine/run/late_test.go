@@ -72,6 +72,21 @@ func TestARankLeavesIfTheStoreNeverAnswersItsLastBytes(t *testing.T) {
 	t.Error("it waits on")
 }
 
+func TestARankThatResentPartsEarlierStaysWhileItSendsItsLast(t *testing.T) {
+	const rowsTake, others, takes, bytes = 80 * time.Second, 96 * time.Second, 104 * time.Second, 400e6
+	g := newGauge()
+	for now := checkInterval; now < takes; now += checkInterval {
+		rows, part, unfinished := min(float64(now)/float64(rowsTake), 1), float64(now)/float64(takes), 0
+		if now >= others {
+			unfinished = 100
+		}
+		g.resent = int64(bytes * min(part, 0.25))
+		if g.note(now, rows, int64(bytes*rows), int64(bytes*part)+g.resent); g.shouldLeave(unfinished, 1000, time.Second, true) {
+			t.Fatalf("it leaves after %v", now)
+		}
+	}
+}
+
 func TestARankDoesNotLeaveAShortRoundForAnotherThatWouldTakeAsLong(t *testing.T) {
 	const others = 3 * time.Second
 	for takes, want := range map[time.Duration]bool{5 * time.Second: false, 10 * time.Second: true} {
