@@ -181,6 +181,7 @@ Each says what was true when it was written. [docs/](../docs) says what is true 
 - [exchange-through-the-store](exchange-through-the-store.md): the rival, made fair, ties on 16 workers.
 - [distributed-rivals](distributed-rivals.md): how Spark and Daft are tuned and timed; Daft builds on whichever table is named first.
 - [report-page](report-page.md): at most 125 lines, each with its fastest and slowest rank, and no script.
+- [last-measurements](last-measurements.md): The redesign on 17 and 64 machines, with the full job.
 
 ## Correctness before speed
 
