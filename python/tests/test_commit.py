@@ -191,7 +191,7 @@ def test_deltas_rules_are_not_passed_over():
 @pytest.mark.parametrize("mode", ["overwrite", "replace-partitions"])
 def test_a_file_that_deltalake_would_fail_to_remove(mode):
     Delta().create(NIGHTS.schema, ["night"])
-    write(NIGHTS, "delta")
+    write(NIGHTS, "delta", mode="append")
     log = Path("delta/_delta_log/00000000000000000001.json")
     log.write_text(log.read_text().replace("%C3%A9", "é"))  # as Spark has it
     with pytest.raises(lockstep.Refused, match="cannot remove"):
