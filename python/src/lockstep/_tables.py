@@ -11,6 +11,7 @@ from typing import TYPE_CHECKING, Any, TypeAlias, Union
 
 from lockstep import _buckets
 from lockstep._errors import Refused
+from lockstep._stage import InMemory
 from lockstep._urls import Location, glob, line, url
 
 if TYPE_CHECKING:
@@ -18,7 +19,9 @@ if TYPE_CHECKING:
     import pyarrow.dataset
     import pyiceberg.table
 
-Table: TypeAlias = Union[Location, Iterable[Location], "pyarrow.dataset.Dataset", "deltalake.DeltaTable", "pyiceberg.table.Table"]
+Table: TypeAlias = Union[
+    Location, Iterable[Location], InMemory, "pyarrow.dataset.Dataset", "deltalake.DeltaTable", "pyiceberg.table.Table"
+]
 
 
 def argument(table: Table, list_file: Path, may_be_read: Callable[[str], bool] = lambda column: True) -> str:
@@ -78,11 +81,11 @@ def _is(table: object, module: str, name: str) -> bool:
 
 
 def _file_lines(files: object) -> list[str]:
-    # A data frame can be iterated over too, and gives the names of its columns.
+    # A dict can be iterated over too, and gives the names of its columns.
     if not isinstance(files, list | tuple | set | Iterator):
         raise TypeError(
             f"a {type(files).__name__} is not a table that workers can read: give a path, a list of files, "
-            "a pyarrow dataset, a DeltaTable or a pyiceberg Table"
+            "a pyarrow table or dataset, a data frame, a DeltaTable or a pyiceberg Table"
         )
     lines = [line(glob(file)) for file in sorted(files, key=lambda file: line(url(file)))]
     if not lines:
