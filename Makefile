@@ -7,7 +7,8 @@ MODULES := . test
 GO_TEST := go test -count=1 -timeout 40m
 VENV := $(CURDIR)/build/python/bin
 
-.PHONY: build demo test test-go test-python lint unit system clean
+.PHONY: build demo quick test test-python lint unit system clean
+.PHONY: heavy joins-then-servers packages test-store test-api joins simulations endtoend servers
 
 build:
 	CGO_ENABLED=0 go build -o bin/lockstep ./cmd/lockstep
@@ -21,11 +22,42 @@ demo: build
 	bin/lockstep join $(DEMO_JOIN) --workers 32 --report $(DEMO)/run.json
 	bin/lockstep verify $(DEMO_JOIN)
 
-test:
-	$(MAKE) -j2 test-go test-python
+# One for every four cores.
+PROCESSES := $(shell echo $$((($$(getconf _NPROCESSORS_ONLN) + 3) / 4)))
 
-test-go: $(VENV)/pytest
-	$(MAKE) -j1 lint unit system
+# Go's tests without the race detector, a server, the few that take long, and most of the join's.
+SLOW := AChangedHeaderOfTheSystem|WorkersWaitForAPlanThatTakesLonger|AThousandLargeFiles|AFifthRefused|APatientCaller
+
+quick:
+	$(MAKE) -j$(PROCESSES) quick-packages quick-api quick-joins
+
+.PHONY: quick-packages quick-api quick-joins
+quick-packages:
+	go test $$(go list ./... | grep -vE '^lockstep/(internal/location|join)$$') -skip '$(SLOW)' $(FOUR_CORES)
+
+quick-api:
+	go test -C test ./api ./repository -skip '$(SLOW)' $(FOUR_CORES)
+
+quick-joins:
+	go test ./join -run '^TestTheOutputIsTheJoin$$' $(FOUR_CORES)
+
+# What fills the machine takes turns, and what mostly waits runs beside it: see journal/test-time.md.
+# The fault runs have the machine to themselves: a worker that lives for 9 s gets
+# nothing done if it shares 32 cores with 500 others.
+test: $(VENV)/pytest
+	$(MAKE) -j$(PROCESSES) lint heavy test-python test-store test-api simulations
+	$(FAULTS)
+
+heavy: packages
+	$(MAKE) endtoend joins-then-servers
+
+joins-then-servers: joins
+	$(MAKE) servers
+
+unit: packages test-store test-api joins simulations
+
+system: endtoend servers
+	$(FAULTS)
 
 lint: $(LINTER)
 	for module in $(MODULES); do (cd $$module && $(LINTER) run ./...) || exit 1; done
@@ -37,32 +69,41 @@ lint: $(LINTER)
 # With GORACE, a buffer of up to 64 MiB is forgotten without mapping its shadow anew.
 export GORACE := clear_shadow_mmap_threshold=67108864
 FOUR_CORES := -test.cpu 4 -test.parallel 4
-PROCESSES := $(shell echo $$((($$(getconf _NPROCESSORS_ONLN) + 3) / 4)))
 
-# The simulations of a location run one step at a time, and take minutes under the race
-# detector. The root package's tests take the same code through it.
-unit:
-	$(GO_TEST) -race $$(go list ./... | grep -v -e /internal/location -e '/join$$') $(FOUR_CORES)
+packages:
+	$(GO_TEST) -race $$(go list ./... | grep -vE '^lockstep/(internal/location|join|store)$$') $(FOUR_CORES)
+
+test-store:
+	$(GO_TEST) -race ./store $(FOUR_CORES)
+
+test-api:
+	cd test && $(GO_TEST) -race ./api $(FOUR_CORES)
+
+joins:
 	go test -race -c -o build/join.test ./join
 	cd join && ../build/join.test -test.list '^(Test|Fuzz|Example)' > ../build/join.tests
 	cd join && xargs -P $(PROCESSES) -I NAME ../build/join.test $(FOUR_CORES) -test.timeout 40m -test.run '^NAME$$' < ../build/join.tests
-	$(GO_TEST) ./internal/location
 	$(GO_TEST) ./join -run OfALargeJob
-	$(GO_TEST) ./internal/sim -seeds 10000
+
+# They have clocks of their own, so they can take whatever CPU is left. Those of a location would
+# take minutes under the race detector, and test/api takes the same code through it.
+simulations:
+	GOGC=1600 GOMEMLIMIT=2GiB nice $(GO_TEST) ./internal/location
+	GOGC=1600 GOMEMLIMIT=2GiB nice $(GO_TEST) ./internal/sim -seeds 10000
 
 # The tests that start real servers, labs and DuckDB are a module of their own.
-# The fault runs have the machine to themselves: a worker that lives for 9 s gets
-# nothing done if it shares 32 cores with 500 others.
-system: $(VENV)/pytest
-	cd test && $(GO_TEST) $$(go list ./... | grep -v '/faults$$')
-	$(FAULTS)
+endtoend: $(VENV)/pytest
+	cd test && $(GO_TEST) ./endtoend
+
+servers: $(VENV)/pytest
+	cd test && $(GO_TEST) $$(go list ./... | grep -vE '^lockstep/test/(api|endtoend|faults)$$')
 
 # The Python package is tested as pip installs it. uv fetches the tests' libraries several times as fast.
 test-python: $(VENV)/pytest $(VENV)/versitygw
 	$(VENV)/pip install -q --force-reinstall --no-deps ./python
 	cd python && $(VENV)/ruff check --no-cache && $(VENV)/ruff format --no-cache --check
 	cd python && $(VENV)/mypy --cache-dir $(VENV)/../mypy
-	cd python && PATH="$(VENV):$$PATH" pytest -q -p no:cacheprovider -n 4
+	cd python && PATH="$(VENV):$$PATH" pytest -q -p no:cacheprovider -n $$(($(PROCESSES) > 4 ? $(PROCESSES) : 4))
 
 $(VENV)/pytest: python/requirements-test.txt | $(VENV)/pip
 	$(VENV)/pip install -q uv
