@@ -1,3 +1,6 @@
+import os
+import subprocess
+import sys
 import threading
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
@@ -95,3 +98,15 @@ def test_the_environment_keeps_credentials_from_a_bucket_too(signed, keys, monke
 def test_a_403_says_what_to_try(signed, keys):
     with pytest.raises(lockstep.Refused, match="unsigned-bucket open"):
         lockstep.join("s3://open/t", keys, **SMALL)
+
+
+@pytest.mark.parametrize("bucket", ["ours", "paid"])
+def test_a_buckets_options_do_not_hide_the_credentials_file(signed, bucket):
+    Path("credentials").write_text("[default]\naws_access_key_id = key\naws_secret_access_key = secret\n")
+    settings = {name: value for name, value in os.environ.items() if "ACCESS_KEY" not in name}
+    settings |= {"AWS_SHARED_CREDENTIALS_FILE": "credentials", "AWS_METADATA_ENDPOINT": settings["AWS_ENDPOINT_URL_S3"]}
+    script = f"""from lockstep import _delta
+_delta._server_options = lambda _: {{}}  # as for Amazon's S3
+assert _delta.exists("s3://{bucket}/t")"""
+    settings |= {"AWS_ALLOW_HTTP": "true", "LOCKSTEP_REQUESTER_PAYS_BUCKET": "paid"}
+    subprocess.run([sys.executable, "-c", script], env=settings, check=True)
