@@ -23,14 +23,16 @@ const (
 // limitFlight bounds a new connection's bytes in flight, if the link's rate is known. Left to
 // itself, TCP overflows the link's queue. Each packet that a peer's short stream loses there
 // holds up an all-to-all for a retransmission timeout. journal/bytes-in-flight.md has the measurements.
-func (c *Client) limitFlight(fd int, isRepeat bool) {
-	info, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO)
+func (c *Client) limitFlight(fd int, dialed time.Duration, isRepeat bool) {
 	rate := c.budget.Load().rate
-	if err != nil || rate == 0 {
+	if rate == 0 {
 		return
 	}
+	roundTrip := int64(dialed) // That is at least one, and must do where TCP_INFO is denied.
+	if info, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
+		roundTrip = int64(time.Duration(info.Rtt+1) * time.Microsecond)
+	}
 	// Later handshakes wait in the queue, so the shortest counts.
-	roundTrip := int64(time.Duration(info.Rtt+1) * time.Microsecond)
 	c.roundTrip.Store(min(cmp.Or(c.roundTrip.Load(), roundTrip), roundTrip))
 	path := 2 * time.Duration(c.roundTrip.Load())
 	// The kernel doubles what it is given, for its own overhead.
@@ -39,7 +41,7 @@ func (c *Client) limitFlight(fd int, isRepeat bool) {
 		send, receive := max(size, leastSocketBuffer), max(size, leastReceiveBuffer)
 		// A sender waits for a timer if no whole packet fits, as on loopback, or if it loses one of only two.
 		// A try that had to be repeated is the sign of a link that loses packets.
-		if info.Snd_mss > leastReceiveBuffer || isRepeat {
+		if packet, _ := unix.GetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_MAXSEG); packet > leastReceiveBuffer || isRepeat {
 			receive = send
 		}
 		_ = unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_RCVBUF, int(min(receive, most)))

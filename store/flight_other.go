@@ -2,5 +2,7 @@
 
 package store
 
+import "time"
+
 // limitFlight has nothing to do where no worker runs.
-func (*Client) limitFlight(int, bool) {}
+func (*Client) limitFlight(int, time.Duration, bool) {}

@@ -11,6 +11,7 @@ import (
 	"net"
 	"net/http"
 	"sync"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -56,23 +57,24 @@ func (c *Client) dial(ctx context.Context, network, address string) (net.Conn, e
 			return nil, err
 		}
 	}
+	began := time.Now()
 	conn, err := new(net.Dialer).DialContext(ctx, network, address)
 	if err != nil {
 		c.openConnections.Add(-1)
 		return nil, err
 	}
 	if socket, err := conn.(*net.TCPConn).SyscallConn(); err == nil {
-		_ = socket.Control(func(fd uintptr) { c.limitBuffers(fd, ctx.Value(repeatKey{}) != nil) }) // Without that it is only slower.
+		_ = socket.Control(func(fd uintptr) { c.limitBuffers(fd, time.Since(began), ctx.Value(repeatKey{}) != nil) }) // Without that it is only slower.
 	}
 	return &connection{Conn: conn, client: c}, nil
 }
 
 // limitBuffers keeps megabytes from queueing in a socket, where a watch would take them for sent.
 // It also has Close discard what is unsent, which would go on using the link after a cancellation.
-func (c *Client) limitBuffers(fd uintptr, isRepeat bool) {
+func (c *Client) limitBuffers(fd uintptr, dialed time.Duration, isRepeat bool) {
 	_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, chunkSize)
 	_ = unix.SetsockoptLinger(int(fd), unix.SOL_SOCKET, unix.SO_LINGER, &unix.Linger{Onoff: 1})
-	c.limitFlight(int(fd), isRepeat)
+	c.limitFlight(int(fd), dialed, isRepeat)
 }
 
 type connection struct {
