@@ -14,6 +14,7 @@ Each says what was true when it was written. [docs/](../docs) says what is true 
 - [topology](topology.md): the full mesh where links are the limit, and the grid where cores are.
 - [absent-corners](absent-corners.md): frames go around a corner that is absent or slow, by three hops if they must.
 - [healing-links](healing-links.md): the kernel's retransmissions, not pings, tell a dead link from a slow worker.
+- [without-tcp-info](without-tcp-info.md): the socket's queues stand in for it, so the rules of healing stay the same.
 - [doctor](doctor.md): counts and measurements in place of a table, and how to time a link that has a burst.
 - [other-places](other-places.md): plain processes where namespaces are forbidden, and services that need only POSIX, for a Mac.
 - [shared-services](shared-services.md): what one certificate or one address can take from a service, and where versions go.
@@ -64,6 +65,8 @@ Each says what was true when it was written. [docs/](../docs) says what is true 
 - [fenced-removals](fenced-removals.md): a delete passes a fence that is opened before the look, and only a job that follows an interrupted one waits.
 - [whose-location](whose-location.md): a claim fences a job whose log was deleted, and the chains of requests at a job's two ends.
 - [other-stores](other-stores.md): on MinIO a job leaves an inventory of its uploads, and a claim names the one before it.
+- [each-buckets-own-way](each-buckets-own-way.md): the coordinator learns each region for the workers, and no credentials or payment are guessed.
+- [stores-that-cannot-work](stores-that-cannot-work.md): which tests of a store every job can afford, and which only `doctor`.
 - [recheck](recheck.md): the store sums spans that it has never summed, workers read where it cannot, and one inventory serves for two.
 - [store-requests](store-requests.md): a request is sent again when it stops moving, not at a deadline.
 - [slow links](slow-links.md): few downloads at once, and what a replacement does first in a lookup.

@@ -121,7 +121,7 @@ func (d Diagnosis) rate() string {
 // without says what becomes of jobs on a kernel that lacks a feature.
 var without = map[string]string{
 	"SO_REUSEPORT":     "no link can be punched",
-	"TCP_INFO":         "a worker whose link only loses some packets is not replaced",
+	"TCP_INFO":         "a worker whose link only loses some packets may go unnoticed",
 	"TCP_USER_TIMEOUT": "a gateway that drops its mappings is noticed late",
 	"IP_MINTTL":        "punching fails at gateways that reset",
 	"CUBIC":            "the kernel's own congestion control may hold links back",
