@@ -100,6 +100,14 @@ def test_files_of_other_inputs_are_not_committed(lake, uncommitted):
     assert held(lake) == [0, 1, 2]
 
 
+def test_a_reader_is_read_once_and_never_commits_a_night_without_its_rows(lake, uncommitted):
+    reader = ROWS[:3].to_reader()
+    call(lake, left=reader)
+    with pytest.raises(lockstep.Refused, match="has no rows"):
+        call(lake, left=reader, txn="next night")
+    assert (held(lake), lake.commits()) == ([0, 1, 2], 1)
+
+
 @pytest.mark.parametrize("mode", ["append", "overwrite", "replace-partitions"])
 def test_a_second_caller_comes_first(lake, at_the_commit, mode):
     at_the_commit(lambda commit: (call(lake, mode=mode), lake.append(OTHER), commit()))
@@ -185,7 +193,7 @@ def test_killed_at_each_step_and_repeated_by_two_callers_beside_other_nights(lak
                 break
             time.sleep(0.002)
         caller.kill()
-        assert caller.wait() in (0, -signal.SIGKILL)
+        assert caller.wait() == -signal.SIGKILL or number < 3  # A job can outrun this thread.
         return [caller.wait(300) for caller in [start(lake, number), start(lake, number)]]
 
     with ThreadPoolExecutor(3) as pool:

@@ -177,7 +177,7 @@ def _repeatable(arguments: Collection[Any]) -> list[Any]:
 
     iterators = {id(one): one for one in arguments if isinstance(one, Iterator)}
     read = {key: pyarrow.table(one) if hasattr(one, "__arrow_c_stream__") else list(one) for key, one in iterators.items()}
-    return [read.get(id(one), one) for one in arguments]
+    return [read.get(id(one)) or one for one in arguments]  # One that was used up is refused for that.
 
 
 def _deliver(
