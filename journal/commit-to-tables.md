@@ -1,0 +1,59 @@
+# Committing to a Delta or an Iceberg table
+
+## The problem
+
+A lab keeps all nights in one table. To add a join's result, a user read it and wrote it again with the table's library. Every row passed through one machine, and a retry doubled the night.
+
+## Who gives the files the table's form
+
+| Option | Outcome |
+|---|---|
+| Commit a job's ordinary files, as pyiceberg's `add_files` does | Not built. The types would have to match already, which pandas' nanoseconds and a sum's `DECIMAL(38,0)` do not. The files carry their inputs' field ids, which mean other columns in this table. There is no `day(t)` or `bucket(k)` |
+| Wrap the job in a query of casts | Not built. A join is no SQL text, and a cast may round |
+| Convert in the sink, by a description of the table | Chosen: [`internal/data/fit`](../internal/data/fit/fit.go). It serves joins and queries alike |
+
+Its rule is that a value is written only if the table's type holds it exactly. Types that cannot match are refused when the job is planned. A NULL or a number that does not fit fails the job, and nothing is committed.
+NOT NULL cannot be judged beforehand, since nearly every Parquet column is declared nullable. A column whose bytes stay the same keeps its dictionary, and its chunks may still be copied.
+
+The submitter reads only footers. pyiceberg's own summary of a footer passes over a row group without bounds. Our writer omits bounds at a NaN or a very long string, so that would give a file false ones. We drop the file's bounds instead.
+
+Delta's constraints, invariants and generated columns are in Spark's SQL. Ours is DuckDB's, and a check that means something else is worse than none, so such tables are refused.
+
+## Once for each txn
+
+The job's location is `lockstep-HASH-N` inside the table, with the hash of the txn. So no file is moved, and the same call finds the job again. The commit records the txn, and holds only on a version that lacks it.
+
+| Question | Answer | Why not the obvious |
+|---|---|---|
+| Delta's record | A `txn` action with an application of its own | One application has one rising version, and nights are backfilled in any order. It lasts as long as `delta.setTransactionRetentionDuration`, by default for ever |
+| Iceberg's record | A property of the table | A snapshot's summary expires |
+| A conflict in Iceberg | Our loop looks at the txn again | pyiceberg retries an append by itself, and both callers would commit. So its catalog is wrapped, and it never sees the conflict |
+| The location has another job, as after a query was corrected | The next N | `--overwrite` could remove files that a paused caller is about to commit. The command refuses it for such a name |
+| Files are missing, or the job is over a day old | The next N | A vacuum removes files that no commit names, by default after 3 days in Iceberg and 7 in Delta, and could do so during our commit |
+| Another writer appends during an overwrite | The later commit wins | If the job has read the table itself, it fails, since that writer's rows would be lost |
+| Tidying after the commit | None | A second caller's coordinator removes files that its log does not commit, so the log must stay |
+
+## What went wrong
+
+- We expected callers that share a job all to see it end. With three at once, 11 of 18 calls raised `Failed`, because another had taken the job over. Each night was there once. They now wait for `_SUCCESS`, and resume the job if that does not come.
+- We trusted deltalake's overwrite. Spark leaves `é` in the log's paths as it is, deltalake 1.8 writes `%C3%A9` in the removal, and the old file stayed in the table beside the new. Only a table written by Spark showed it. A removal is now refused unless its path would be spelled the same.
+- Removing files one by one cannot name a deletion vector. deltalake's partition filters can, but they list each column's values by themselves. They are used where they take in no other partition, and single removals otherwise.
+- 400,000 of 2 million rows seemed wrong in Iceberg. pyiceberg 0.12 gives an empty list for a NULL list of structs, also after its own `append`. DuckDB found the files right.
+
+## Other readers
+
+`make interop-commits` has Spark 4.0.1, with Delta 4.0.0 and Iceberg 1.10.0, read 17 columns after each mode, under identity partitions and five transforms, whole and through filters. It gave the same rows as deltalake and pyiceberg.
+It also covers tables that Spark made, with deletion vectors and both kinds of column mapping, and Spark's `VACUUM`.
+
+## Time
+
+[`bench/commits.py`](../bench/commits.py) joins `gen`'s tables into a directory and both tables in turn, and compares their rows. These are seconds for the whole call, and in brackets the part outside the job.
+The 32 cores had a load of 130 to 190 from other work, so only the brackets tell much.
+
+| Rows, workers, files | Directory | Delta | Iceberg |
+|---|---|---|---|
+| 100,000, 4, 4 | 0.52, 0.70, 0.46 (0.05 to 0.07) | 0.61, 0.61, 0.57 (0.09 to 0.15) | 0.62, 0.63, 0.75 (0.13 to 0.16) |
+| 20 million, 8, 8 | 8.37, 5.97, 2.41 (0.06 to 0.07) | 6.18, 7.46, 1.85 (0.10 to 0.19) | 6.63, 4.81, 1.69 (0.12 to 0.15) |
+| The same by chromosome, 264 files | 5.72, 5.34, 8.11 (0.05 to 0.08) | 6.19, 5.44, 6.22 (0.69 to 0.77) | 7.02, 6.63, 8.31 (0.95 to 1.14) |
+
+A commit costs 2 to 4 ms a file. A call whose txn is committed returns in 0.02 s or less. S3 was not timed.
