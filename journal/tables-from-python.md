@@ -60,3 +60,5 @@ reads there. The check goes through the table's mapping, so it should also refus
 
 The tests' tables are written by deltalake and pyiceberg. Those write no deletion vectors, column mapping or delete
 files here, so the tests put such entries into the logs themselves. No table written by Spark or a warehouse has been tried through the package.
+
+**Since then,** a Delta or Iceberg table is read by [its own schema](declared-schema.md). The refusals for columns and partitions above hold only for a dataset.

@@ -11,8 +11,10 @@ import zlib
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
+from pyiceberg import types
 from pyiceberg.catalog.sql import SqlCatalog
 from pyiceberg.manifest import DataFile, DataFileContent, FileFormat, ManifestContent, ManifestWriterV2
+from pyiceberg.partitioning import partition_record_value
 from pyiceberg.transforms import BucketTransform
 from pyiceberg.typedef import Record
 from pyiceberg.types import DecimalType, DoubleType, LongType, StringType
@@ -84,6 +86,32 @@ def test_files_that_leave_a_column_to_their_partition(joins_as, empty):
         spec.remove_field("batch")
     empty.append(ROWS.set_column(1, "k", pa.array(range(4, 8))))
     joins_as(empty, empty.scan().to_arrow())
+
+
+def test_partition_values_and_defaults_of_any_type(joins_as, refuses, empty):
+    values = {
+        "price": (DecimalType(20, 2), decimal.Decimal("-0.50")),
+        "quality": (types.FloatType(), -1e-7),
+        "at": (types.TimestamptzType(), datetime.datetime(1969, 1, 1, 1, tzinfo=datetime.UTC)),
+        "local": (types.TimestampType(), datetime.datetime(2020, 1, 1, 1)),
+        "time": (types.TimeType(), datetime.time(1, 2, 3)),
+        "bytes": (types.BinaryType(), b"\0\t\xff"),
+        "text": (StringType(), "__HIVE_DEFAULT_PARTITION__"),
+    }
+    table = empty.catalog.create_table("lab.any", ROWS.select(["k"]).schema)
+    with table.update_schema() as schema:
+        for name, (t, value) in values.items():
+            schema.add_column(name, t).add_column(f"default_{name}", t, default_value=value)
+    with table.update_spec() as spec:
+        for name in values:
+            spec.add_identity(name)
+    pq.write_table(ROWS.select(["k"]).cast(table.schema().select("k").as_arrow()), "k.parquet")
+    partition = Record(*(partition_record_value(field, values[field.name][1], table.schema()) for field in table.spec().fields))
+    append_file(table, "k.parquet", content=DataFileContent.DATA, partition=partition, file_size_in_bytes=1)
+    row = {prefix + name: value for name, (_, value) in values.items() for prefix in ("", "default_")}
+    joins_as(table, pa.Table.from_pylist([{"k": k, **row} for k in range(4)], table.schema().as_arrow()))
+    table.update_schema().update_column("quality", DoubleType()).commit()
+    refuses(table, 'lacks the column "quality"')  # pyiceberg cannot tell its value exactly
 
 
 CHANGES = {

@@ -13,7 +13,7 @@ from pyiceberg.table import FileScanTask, Table
 from pyiceberg.table.name_mapping import MappedField
 from pyiceberg.table.puffin import PuffinFile
 from pyiceberg.transforms import IdentityTransform
-from pyiceberg.types import DecimalType, FixedType, IcebergType, ListType, MapType, NestedField, StructType
+from pyiceberg.types import DecimalType, DoubleType, FixedType, IcebergType, ListType, MapType, NestedField, StructType
 from pyiceberg.utils.concurrent import ExecutorFactory
 from pyiceberg.utils.datetime import date_to_days, datetime_to_micros, time_to_micros
 
@@ -46,6 +46,11 @@ def lines(table: Table) -> list[str]:
             raise Refused(f"{task.file.file_path} of {name} is not a Parquet file")
     schema, specs = table.schema(), table.specs()
     partitions = [_partition(specs[task.file.spec_id], task.file) for task in tasks]
+    # pyiceberg rounds a manifest's doubles to floats. What is no number refuses a file only if that lacks the column.
+    for source in (column.field_id for column in schema.fields if isinstance(column.field_type, DoubleType)):
+        for values in partitions:
+            if values.get(source) is not None:
+                values[source] = f"~{values[source]}"
     mapping = table.name_mapping()
     columns = [_field(column, mapping.root if mapping else [], set().union(*partitions)) for column in schema.fields]
     names = {column.field_id: column.name for column in schema.fields}
