@@ -136,6 +136,7 @@ Each says what was true when it was written. [docs/](../docs) says what is true 
 - [what-a-table-is](what-a-table-is.md): a file or a column is read, reported or refused, and metadata is rebuilt column by column.
 - [committed-files](committed-files.md): a table is its committed files or is refused, and a file's name says where the record is, so a plain table pays nothing.
 - [tables-from-python](tables-from-python.md): a list declares what Delta and Iceberg keep apart from their files, and what it cannot declare is refused.
+- [declared-schema](declared-schema.md): a Delta or Iceberg table's schema renames and widens each file's fields; 234 of 238 public tables, and 50,000 files in 5 s.
 - [tables-in-memory](tables-in-memory.md): a frame becomes files that are named after their bytes, and the command converts no text.
 - [deleted-rows](deleted-rows.md): the reader shows a file with deleted rows as a shorter one, so no count or operator knows of them.
 - [forms-of-inputs](forms-of-inputs.md): old lists are rewritten in the schema alone; what helps with shredded variants; which hidden files an output may hold.

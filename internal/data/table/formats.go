@@ -72,7 +72,7 @@ const (
 )
 
 func listLive(source string) string {
-	return holdsDead + "write its live files, as " + source + " gives them, into a file, one a line with any partition values as tab-separated name=value, " +
+	return holdsDead + "give it to the Python package, or write its live files, as " + source + " gives them, into a file, one a line with any partition values as tab-separated name=value, " +
 		"after a line of " + columnsMark + " and the columns' names, also tab-separated, and pass @FILE (if rows were deleted without rewriting their files, compact the table first)"
 }
 
