@@ -43,11 +43,11 @@ const uuid = `[0-9a-f]{8}(?:-[0-9a-f]{4}){3}-[0-9a-f]{12}`
 var re = regexp.MustCompile
 
 var layouts = []layout{
-	{what: "a Delta table", advice: listLive("DeltaTable.file_uris() of the deltalake package"),
+	{what: "a Delta table", advice: listLive("DeltaTable.file_uris() of the deltalake package") + orFromPython,
 		log: "_delta_log", entry: re(``), usual: []string{"00000000000000000000.json", "_last_checkpoint"},
 		file: re(``), wrote: func(f *parquet.File) bool { return strings.HasPrefix(f.Writer, "delta-rs") }},
 	// Iceberg's field ids and Hudi's columns are carried into copies of their rows, so the name must be theirs too.
-	{what: "an Iceberg table", advice: listLive("Table.scan().plan_files() of pyiceberg"),
+	{what: "an Iceberg table", advice: listLive("Table.scan().plan_files() of pyiceberg") + orFromPython,
 		log: "metadata", entry: re(`\.metadata\.json`), usual: []string{"version-hint.text"}, beside: re(`^data$|[=*?[{]`),
 		file: re(`/(\d{5,}-\d+-` + uuid + `|\d{8}_\d{6}_\d{5}_\w{5}-` + uuid + `|snow_)[^/]*$`), wrote: hasFieldIDs},
 	{what: "a Hudi table", advice: listLive("DataFrame.inputFiles() in Spark"),
@@ -72,9 +72,11 @@ const (
 )
 
 func listLive(source string) string {
-	return holdsDead + "give it to the Python package, or write its live files, as " + source + " gives them, into a file, one a line with any partition values as tab-separated name=value, " +
+	return holdsDead + "write its live files, as " + source + " gives them, into a file, one a line with any partition values as tab-separated name=value, " +
 		"after a line of " + columnsMark + " and the columns' names, also tab-separated, and pass @FILE (if rows were deleted without rewriting their files, compact the table first)"
 }
+
+const orFromPython = "; or, more simply, give the table to Lockstep's Python package, which applies its schema and deletions"
 
 func hasFieldIDs(f *parquet.File) bool {
 	return slices.ContainsFunc(f.Schema.Elements(), func(e format.SchemaElement) bool { return e.FieldID > 0 })
