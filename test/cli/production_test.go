@@ -184,3 +184,8 @@ func TestAJobGoesByItsHostsMemoryAndQuota(t *testing.T) {
 	// On such slow links every further worker saves time.
 	expect(t, command.Run(t, d.env, line("join", flags, "--hosts", host, "--link-rate", "1mbit", "--dry-run")...), 0, "workers   2;", "has 512 MiB")
 }
+
+func TestTheCoordinatorsHelpSpellsFlagsAsTheOtherCommandsDo(t *testing.T) {
+	t.Parallel()
+	expect(t, command.Run(t, nil, "coordinator", "--help"), 0, " --config JSON ", " --listen address ")
+}
