@@ -184,6 +184,7 @@ Each says what was true when it was written. [docs/](../docs) says what is true 
 - [full-size-again](full-size-again.md): what the second version met on 64 machines, and what is left between it and a minute.
 - [full-size](full-size.md): on 64 machines packets were the cost, and a thousand ranks must not all ask the slowest.
 - [exchange-through-the-store](exchange-through-the-store.md): the rival, made fair, ties on 16 workers.
+- [query-against-rivals](query-against-rivals.md): the query that is timed against Spark and Daft, its size, and how its answers are checked.
 - [distributed-rivals](distributed-rivals.md): how Spark and Daft are tuned and timed; Daft builds on whichever table is named first.
 - [report-page](report-page.md): at most 125 lines, each with its fastest and slowest rank, and no script.
 - [last-measurements](last-measurements.md): The redesign on 17 and 64 machines, with the full job.

@@ -16,3 +16,22 @@ without, so they now run without it.
 
 With all system tests at once, scenarios whose workers live for 9 s failed on an overloaded machine. The fault scenarios now run after the
 others, 24 at a time. `make test` takes 12 minutes, which is over our aim of 10.
+
+## Side by side
+
+With queries, `make test` had grown to 831 s on 32 cores. It used 12,970 CPU-seconds, so 405 s is the least that any order could take.
+Its steps ran one after another:
+
+| Step | Took, s | Change |
+|---|---|---|
+| Lint, and most packages | 205 | The store's tests (180 s) and the public API's (127 s) kept the next step waiting, when the others took 98 s or less. They and the linter now run beside the rest |
+| The join's tests | about 100 | Run beside the end-to-end tests, which use about five labs at a time |
+| Simulations | 128 | Run beside everything at low priority, since their clocks are their own |
+| Tests with servers | 195 | The end-to-end tests start first, since the others took 100 s or less |
+| Fault runs | 186 | None. They now also wait for Python's tests, which had ended in time only by luck |
+
+Python's tests took 308 s in four processes, and now get eight on 32 cores. Collecting garbage less often saves the simulations nearly half of their CPU:
+300 seeds took 19.8, 14.0 and 11.2 CPU-seconds with a `GOGC` of 100, 400 and 1,600, and one test of a location 6.7, 4.6 and 3.3.
+From these figures we expect about nine minutes. That is an estimate, since no quiet machine was free when the order was changed.
+
+`make quick` leaves out the race detector, servers, Python, the simulations of a location, all but one of the join's tests, and five tests that take long.
