@@ -39,7 +39,7 @@ func (j *jobFlags) addEngine(cmd *cobra.Command, f engineFlags) {
 	flags.Lookup("into").Hidden = true
 	j.addOverwrite(cmd)
 	j.addForecast(cmd)
-	staging(cmd)
+	j.staging(cmd)
 	j.add(cmd)
 	section(flags, "Tuning", func() {
 		// Off by default: see join.Args.MinRounds.

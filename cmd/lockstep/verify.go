@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"lockstep/internal/data/table"
 	"lockstep/internal/programs/verify"
 	"lockstep/store"
 )
@@ -40,6 +42,10 @@ Exit status: 0 the output is right, 1 it is wrong, 2 it could not be checked, or
 				if strings.Contains(err.Error(), verify.ErrWrong.Error()) {
 					return err
 				}
+				if strings.Contains(err.Error(), "Parquet") { // Only the advice is the join's.
+					err = cmp.Or(table.RefuseText(cmd.Context(), table.Source{URL: claim.Left, List: claim.LeftList}),
+						table.RefuseText(cmd.Context(), table.Source{URL: claim.Right, List: claim.RightList}), err)
+				}
 				return unchecked{err}
 			}
 			err = printAnswer(cmd, func(w io.Writer) {
@@ -63,7 +69,7 @@ Exit status: 0 the output is right, 1 it is wrong, 2 it could not be checked, or
 	flags.StringVar(&claim.Out, "out", "", "the output to check")
 	// Off by default: see verify.Job.RowsOnly.
 	flags.BoolVar(&claim.RowsOnly, "rows-only", false, "ignore _SUCCESS and the statistics, for an output that another engine wrote")
-	staging(cmd)
+	job.staging(cmd)
 	// With --workers, 125 of them checked 750M x 112.5M rows in 35 s; one process was not timed on those. It is off because
 	// it starts a job. Give it for an output that is too large for one machine. See journal/verifying-without-joining.md.
 	job.add(cmd)

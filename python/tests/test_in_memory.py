@@ -56,6 +56,28 @@ def test_a_table_in_memory_is_joined_verified_and_queried(keys, kind):
     assert not staged()
 
 
+def test_a_named_index_of_evenly_spaced_numbers_and_bins_are_columns(keys):
+    frame = pd.DataFrame({"k": [1, 7], "age": pd.cut([5, 99], [0, 18])}, index=pd.RangeIndex(10, 12, name="sample"))
+    assert rows(lockstep.join(keys, frame, on="k", out="out", **SMALL)) == [
+        {"k": 1, "age": {"left": 0, "right": 18}, "sample": 10},
+        {"k": 7, "age": None, "sample": 11},
+    ]
+
+
+def test_a_job_whose_files_another_call_removes_stages_them_again(keys):
+    once = "mkdir removed 2>/dev/null && rm -r out/_lockstep/tables; env"
+    assert (
+        rows(lockstep.join(keys, pa.table(SHEET), on="k", out="out", workers=1, launcher=once, advertise="127.0.0.1")) == MATCHED
+    )
+    assert os.path.exists("removed") and not staged()
+
+
+def test_a_failed_job_leaves_no_copy_of_the_table(keys):
+    with pytest.raises(lockstep.Failed):
+        lockstep.join(keys, pa.table(SHEET), on="k", out="out", launcher="false", advertise="127.0.0.1")
+    assert not staged()
+
+
 def test_other_rows_are_another_job(keys):
     other = pa.table(SHEET | {"id": ["7", None, "1E5"]})
     lockstep.join(keys, pa.table(SHEET), on="k", out="out", **SMALL)
@@ -136,6 +158,10 @@ def test_the_advice_for_a_file_of_text_keeps_its_text(keys, name, text, want):
     with pytest.raises(lockstep.Refused, match="is text, not Parquet") as refusal:
         lockstep.join(keys, file.parts[0], on="k", out="out", **SMALL)
     (line,) = str(refusal.value).splitlines()
+    lockstep.join(keys, keys, on="k", out="out", **SMALL)
+    with pytest.raises(lockstep.Refused) as unchecked:
+        lockstep.verify(keys, file.parts[0], on="k", out="out")
+    assert line.endswith(str(unchecked.value))
     stand_in = f'duckdb() {{ "{sys.executable}" -c "import duckdb, sys; duckdb.sql(sys.argv[1])" "$2"; }}; '
     subprocess.run(stand_in + line.partition(" by: ")[2], shell=True, check=True)
     (converted,) = set(pathlib.Path().glob("*.parquet")) - {pathlib.Path(keys.name)}

@@ -1,6 +1,8 @@
 package table
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"regexp"
 	"strings"
@@ -24,6 +26,20 @@ var inAdvice = strings.NewReplacer(`'`, `''`, `"`, `\"`, `\`, `\\`, `$`, `\$`, "
 // noGlob keeps DuckDB from taking a file's name for a glob.
 var noGlob = strings.NewReplacer(`[`, `[[]`, `*`, `[*]`, `?`, `[?]`).Replace
 
+var errText = errors.New("is text, not Parquet")
+
+// RefuseText returns the error of a table that cannot be read because it is text, and nil for any other.
+func RefuseText(ctx context.Context, source Source) error {
+	l, err := List(ctx, source)
+	if err == nil {
+		_, err = Inspect(ctx, l)
+	}
+	if errors.Is(err, errText) {
+		return err
+	}
+	return nil
+}
+
 // refuseText is for a file that is not Parquet. If its name is that of a table of text, the error says how to convert it.
 func refuseText(url string) error {
 	name := textName.FindStringSubmatch(url)
@@ -37,8 +53,8 @@ func refuseText(url string) error {
 	} else if name[3] != "" {
 		options += ", compression='gzip'"
 	}
-	return fmt.Errorf(`%s is text, not Parquet. Convert it (all columns stay text, unless you add types={'age':'INT'} or the like) by: `+
-		`%sduckdb -c "COPY (FROM read_csv('%s', all_varchar=true, %s)) TO '%s.parquet'"`, url, filter, inAdvice(from), options, inAdvice(name[1]+"."+name[2]))
+	return fmt.Errorf(`%s %w. Convert it (all columns stay text, unless you add types={'age':'INT'} or the like) by: `+
+		`%sduckdb -c "COPY (FROM read_csv('%s', all_varchar=true, %s)) TO '%s.parquet'"`, url, errText, filter, inAdvice(from), options, inAdvice(name[1]+"."+name[2]))
 }
 
 // noParquet is the error of a table all of whose files were skipped.

@@ -11,9 +11,9 @@ from collections.abc import Iterator
 from concurrent.futures import Future, ThreadPoolExecutor
 from dataclasses import dataclass, field
 from pathlib import Path
-from typing import TYPE_CHECKING, Protocol, runtime_checkable
+from typing import TYPE_CHECKING, Any, Protocol, cast, runtime_checkable
 
-from lockstep import _urls
+from lockstep import _tables, _urls
 from lockstep._errors import Refused
 
 if TYPE_CHECKING:
@@ -60,6 +60,12 @@ class Stage:
         def write(number: int, rows: pa.Table) -> str:
             sink = pa.BufferOutputStream()
             rows = _without_row_labels(rows)
+            for at, t in enumerate(rows.schema.types):
+                if pa.types.is_dictionary(t) and isinstance(
+                    t.value_type, pa.ExtensionType
+                ):  # as from pandas.cut; no cast does it
+                    values = pa.chunked_array([chunk.dictionary_decode() for chunk in rows[at].chunks], t.value_type)
+                    rows = rows.set_column(at, rows.field(at).with_type(t.value_type), values)
             schema = pa.schema(map(_writable, rows.schema), rows.schema.metadata)
             pq.write_table(rows.cast(schema).combine_chunks(), sink, write_page_checksum=True)
             data = sink.getvalue()
@@ -75,7 +81,7 @@ class Stage:
                         names[-FILES_AT_ONCE].result()
                     names.append(pool.submit(write, number, rows))
             return [name.result() for name in names]
-        except pa.ArrowException as error:
+        except (pa.ArrowException, TypeError, ValueError, OverflowError) as error:
             raise Refused(f"the {type(table).__name__} cannot be written as Parquet: {error}") from error
 
 
@@ -83,6 +89,8 @@ def _pieces(table: InMemory) -> Iterator[pa.Table]:
     """Cuts a table at the same rows whatever its batches are. There is at least one piece."""
     import pyarrow as pa
 
+    if _tables._is(table, "pandas", "DataFrame"):  # Its own stream leaves out an index of evenly spaced numbers, named or not.
+        table = pa.Table.from_pandas(table, preserve_index=any(name is not None for name in cast(Any, table).index.names))
     reader = pa.RecordBatchReader.from_stream(table)
     held: list[pa.RecordBatch] = []
     rows = 0
