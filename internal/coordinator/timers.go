@@ -112,6 +112,9 @@ func (m *Machine) waitingFor() string {
 	}
 	// After a pause it takes a while to find the quota used up again.
 	if at := m.yielder.throttledAt; !m.hasEnough() && (m.throttled() > 0 || at > 0 && m.now-at < longestGrace) {
+		if m.config.Platform.Scheduled {
+			return fmt.Sprintf("%d of %d ranks have no worker: the scheduler has not started them, or they cannot reach this machine", len(m.ranks)-m.held, len(m.ranks))
+		}
 		return fmt.Sprintf("%d of %d ranks have no worker, because the platform's concurrency quota is used up: "+
 			"raise it, or run fewer workers%s", len(m.ranks)-m.held, len(m.ranks), m.toResize())
 	}

@@ -32,7 +32,8 @@ def home(in_a_directory_of_its_own, monkeypatch):
     with tempfile.TemporaryDirectory(prefix="lock step-") as directory:
         monkeypatch.chdir(directory)
         os.chmod(".", 0o777)
-        shutil.copy(EXECUTABLE, ".")
+        for file in [EXECUTABLE, *EXAMPLES.iterdir()]:
+            shutil.copy(file, ".")
         monkeypatch.setenv("PATH", f"{directory}:{os.environ['PATH']}")
         monkeypatch.setenv("LOCKSTEP_ADVERTISE", "127.0.0.1")
         monkeypatch.setenv("STARTED_IN", directory)
@@ -104,6 +105,7 @@ def test_a_fault_costs_only_time_and_no_argument_has_a_ticket(role, fault):
         'later() { "$@" & }; later',
         f"mkdir busy 2>/dev/null && exit 1; {START}",
         pytest.param("""printf '#!/bin/sh\\nexec "$@"' | sbatch --quiet --wait /dev/stdin""", marks=needs_slurm),
+        pytest.param("./sbatch-worker.sh", marks=needs_slurm),
     ],
 )
 def test_commands_of_several_kinds_start_workers(launcher):
@@ -129,6 +131,32 @@ def test_queued_workers_end_with_the_command(end):
     until(lambda: not processes() and not queue())
 
 
+@needs_slurm
+def test_the_example_for_sbatch_leaves_the_queue():
+    job = join("./sbatch-worker.sh", "--workers", "8", "--rounds", "1000")  # There is room for four.
+    until(lambda: len(queue()) == 8)
+    job.kill()
+    job.wait()
+    until(lambda: not processes())
+    assert not subprocess.check_output(["squeue", "--noheader", "--states=PENDING,RUNNING"])
+
+
+def test_a_command_that_only_submits_is_not_repeated_at_once():
+    job = join("echo >>submitted", "--round-timeout", "15s", stderr=subprocess.PIPE, text=True)
+    assert "the scheduler has not started them" in job.communicate(timeout=120)[1]
+    assert len(pathlib.Path("submitted").read_text().splitlines()) == 4
+
+
+def test_three_kills_for_memory_end_the_job_with_the_scheduler_s_words():
+    pathlib.Path("p.py").write_text(
+        "import os, time\ndef step(r):\n"
+        + ("    held = b'x' * (600 << 20)\n    time.sleep(100)\n" if SLURM else "    os.kill(int(os.environ['WORKER']), 9)\n")
+    )
+    stand_in = """f() { sh -c 'WORKER=$$ exec "$@"' - "$@" || { echo task 0: Out Of Memory >&2; exit 1; }; }; f"""
+    with pytest.raises(lockstep.Failed, match=r"3 workers in a row.*killed for its memory.*(memory limit|Out Of Memory)"):
+        lockstep.run("p.py", out="out", workers=1, launcher="srun -n1 --mem=300M" if SLURM else stand_in, round_timeout="90s")
+
+
 def test_a_python_program_runs_and_sees_no_secret(monkeypatch):
     monkeypatch.setenv("LOCKSTEP_SECRET", "a1" * 32)
     pathlib.Path("p.py").write_text(
@@ -145,6 +173,4 @@ def test_a_python_program_runs_and_sees_no_secret(monkeypatch):
 def test_an_example_joins(line):
     if not shutil.which(line.split()[0]):
         pytest.skip("it is not installed")
-    for file in EXAMPLES.iterdir():
-        shutil.copy(file, ".")
     assert is_right(subprocess.Popen(line.split()))

@@ -16,6 +16,7 @@ import (
 	"net/http"
 	"os"
 	"os/exec"
+	"regexp"
 	"slices"
 	"strings"
 	"sync"
@@ -45,6 +46,9 @@ const (
 	exitPanic = 2
 )
 
+// overMemory matches how Slurm, LSF, PBS, Kubernetes and the kernel tell of such a kill. The status is that of any other.
+var overMemory = regexp.MustCompile(`(?i)out.of.memory|\boom.?kill|mem(ory )?limit|mem \S+ exceeded`)
+
 // Host runs the workers of one job.
 type Host struct {
 	// Command is a line for sh, to which Executable and "worker" are added as arguments.
@@ -59,20 +63,28 @@ type Host struct {
 	running sync.WaitGroup
 
 	mu                sync.Mutex
-	launches          []*attempt // whose commands have not ended
+	launches          []*attempt                // whose commands have not ended
+	queued            map[wire.Incarnation]wait // by ticket. A command such as sbatch ends while its worker still waits.
 	workers           map[wire.Incarnation]*attempt
 	hasWorked, closed bool
 }
 
+// A wait is that of a ticket whose worker has not come.
+type wait struct {
+	since    time.Time // its last launch
+	patience time.Duration
+}
+
 // An attempt is one invocation. Host.mu guards what changes.
 type attempt struct {
-	rank  wire.Rank
-	since time.Time
-	end   context.CancelFunc
-	ended chan struct{}
+	ticket wire.Incarnation
+	end    context.CancelFunc
+	ended  chan struct{}
 
-	spoke, panicked bool
-	complaint       string // the last line of its standard error
+	spoke     bool
+	complaint string // the last line of its standard error
+	crash     string // what its worker did wrong, if it fails
+	left      string // why its worker gave up before it had joined
 }
 
 // Listen begins to answer coordinators that have a secret, and returns how they reach it.
@@ -89,7 +101,8 @@ func (h *Host) Listen(secret string) (launch.Config, error) {
 	if err != nil {
 		return launch.Config{}, err
 	}
-	h.workers, h.server.Handler, h.server.ErrorLog = map[wire.Incarnation]*attempt{}, function.Invoker(functionName, h), log.New(io.Discard, "", 0)
+	h.workers, h.queued = map[wire.Incarnation]*attempt{}, map[wire.Incarnation]wait{}
+	h.server.Handler, h.server.ErrorLog = function.Invoker(functionName, h), log.New(io.Discard, "", 0)
 	h.running.Go(func() { _ = h.server.Serve(listener.TLS(l, credential.TLS(identity.Only(identity.Coordinator)))) })
 	return launch.Config{Function: functionName, Endpoints: []string{l.Addr().String()}, Scheduled: true}, nil
 }
@@ -114,7 +127,10 @@ func (h *Host) Close() {
 func (h *Host) Watch(e event.Event) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	h.hasWorked = h.hasWorked || e.Kind == event.Admitted
+	if e.Kind == event.Admitted {
+		h.hasWorked = true
+		delete(h.queued, e.Incarnation)
+	}
 	if a := h.workers[e.Incarnation]; a != nil && e.Kind == event.Evicted {
 		time.AfterFunc(reapTime, a.end) // If it is frozen, it holds a place that its replacement may need.
 	}
@@ -128,7 +144,10 @@ func (h *Host) Invoke(call function.Invocation) error {
 		return function.ErrThrottled
 	}
 	ctx, end := context.WithCancel(context.Background())
-	a := &attempt{rank: call.Rank, since: time.Now(), end: end, ended: make(chan struct{})}
+	var invocation control.Invocation
+	_ = json.Unmarshal(call.Payload, &invocation) // It is our coordinator's.
+	a := &attempt{ticket: invocation.Incarnation, end: end, ended: make(chan struct{})}
+	h.queued[a.ticket] = wait{time.Now(), max(queuedFor, 2*h.queued[a.ticket].patience)}
 	h.launches = append(h.launches, a)
 	h.running.Go(func() {
 		defer end()
@@ -150,31 +169,40 @@ func (h *Host) run(ctx context.Context, a *attempt, ticket string) error {
 	cmd := exec.Command("/bin/sh", "-c", strings.TrimSpace(h.Command)+` "$@"`, "launcher", h.Executable, string(identity.Worker))
 	cmd.Env = slices.DeleteFunc(os.Environ(), func(v string) bool { return strings.HasPrefix(v, identity.SecretVariable+"=") })
 	cmd.Env, cmd.Stdin = append(cmd.Env, launch.TicketVariable+"="+ticket, submit.ChildVariable+"=1"), strings.NewReader(ticket+"\n")
-	g, err := startGroup(cmd, func(line []byte) { h.takeOutput(a, line) }, func(line []byte) {
+	complain := func(line []byte) {
 		if ctx.Err() != nil {
 			return // It only says that we have cancelled it.
 		}
 		_, _ = h.Stderr.Write(line)
 		h.mu.Lock()
 		defer h.mu.Unlock()
-		a.complaint = ": " + string(bytes.TrimSpace(line))
-	})
+		if a.complaint = ": " + string(bytes.TrimSpace(line)); overMemory.Match(line) {
+			a.crash = "was killed for its memory: ask the scheduler for more, or lower --memory" + a.complaint
+		}
+	}
+	g, err := startGroup(cmd, func(line []byte) { h.takeOutput(a, line) }, complain)
 	if err != nil {
 		return err
 	}
-	return g.wait(ctx)
+	if err = g.wait(ctx); err != nil && a.left != "" { // Its output has been read, so nothing changes that.
+		complain(fmt.Appendf(nil, "A worker could not join, because %s. Its machine must reach this one: see --advertise.\n", a.left))
+	}
+	return err
 }
 
 func (h *Host) takeOutput(a *attempt, line []byte) {
 	_, _ = h.Stdout.Write(line) // The job goes on even if its events cannot be written.
 	var e event.Event
 	has := func(k event.Kind) bool { return bytes.Contains(line, []byte(`"`+k+`"`)) } // There may be millions of others.
-	if !has(event.Started) && !has(event.Waiting) || json.Unmarshal(line, &e) != nil {
+	if !has(event.Started) && !has(event.Waiting) && !has(event.Left) || json.Unmarshal(line, &e) != nil {
 		return
 	}
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	if a.spoke = true; e.Kind == event.Started {
+	delete(h.queued, a.ticket)
+	if a.spoke = a.spoke || e.Kind != event.Left; !a.spoke {
+		a.left = e.Reason
+	} else if e.Kind == event.Started {
 		h.workers[e.Incarnation] = a
 	}
 }
@@ -186,8 +214,14 @@ func (h *Host) settle(a *attempt, err error, last bool) bool {
 	if err != nil && !h.hasWorked && !last {
 		return false
 	}
-	exit, exited := errors.AsType[*exec.ExitError](err)
-	a.panicked = exited && exit.ExitCode() == exitPanic
+	if exit, exited := errors.AsType[*exec.ExitError](err); exited && exit.ExitCode() == exitPanic && a.crash == "" {
+		a.crash = "crashed: see what it printed"
+	}
+	if err != nil {
+		delete(h.queued, a.ticket)
+	} else {
+		a.crash = ""
+	}
 	close(a.ended)
 	h.launches = slices.DeleteFunc(h.launches, func(other *attempt) bool { return other == a })
 	if err != nil && !h.hasWorked && !h.closed && len(h.launches) == 0 {
@@ -196,19 +230,14 @@ func (h *Host) settle(a *attempt, err error, last bool) bool {
 	return true
 }
 
-// AtQuota implements function.Platform. The scheduler has no room as long as it keeps a command waiting.
+// AtQuota implements function.Platform. The scheduler has no room as long as it keeps a worker waiting.
 func (h *Host) AtQuota() bool {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	earlier := map[wire.Rank]int{}
-	for _, a := range h.launches {
-		if a.spoke {
-			continue
-		}
-		if time.Since(a.since)>>earlier[a.rank] < queuedFor {
+	for _, w := range h.queued {
+		if time.Since(w.since) < w.patience {
 			return true
 		}
-		earlier[a.rank]++
 	}
 	return false
 }
@@ -223,12 +252,11 @@ func (h *Host) Crash(_ string, worker wire.Incarnation) (crash string, known boo
 	}
 	select {
 	case <-a.ended:
-		if a.panicked {
-			return "crashed: see what it printed", true
-		}
 	case <-time.After(reapTime):
 	}
-	return "", true
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return a.crash, true
 }
 
 // Capacity, Quota and Memory are asked for only by a submitter, and this one does not.
