@@ -2,6 +2,7 @@ package store
 
 import (
 	"net/http"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -51,6 +52,28 @@ func TestCompletionsOverlapOnlyIfNoCopyOfAPartCanStillLand(t *testing.T) {
 				t.Errorf("of %d bytes, %d count as sent again", sent.BytesWritten, sent.BytesResent)
 			}
 			time.Sleep(time.Minute) // for the losers
+		})
+	}
+}
+
+func TestAPartThatAGatewayGaveUpOnCanStillLand(t *testing.T) {
+	for status, isLate := range map[int]bool{http.StatusGatewayTimeout: true, http.StatusServiceUnavailable: false} {
+		synctest.Test(t, func(t *testing.T) {
+			s := &smallStore{objects: map[string][]byte{}}
+			var parts atomic.Int64
+			gateway := func(r *http.Request) (*http.Response, error) {
+				reply, err := s.Do(r)
+				if r.URL.Query().Has("partNumber") && parts.Add(1) == 1 {
+					reply.StatusCode = status
+				}
+				return reply, err
+			}
+			api := s3.New(s3.Options{Region: "here", BaseEndpoint: new("http://store"), UsePathStyle: true, RetryMaxAttempts: 1, HTTPClient: doFunc(gateway)})
+			upload, _ := newBucket(NewClient(Limits{}), api, "test", "").Stage(t.Context(), "new")
+			_, _ = upload.Write(someRows)
+			if staged, err := upload.Finish(); err != nil || strings.HasSuffix(staged.Handle, latePart) != isLate {
+				t.Errorf("after a %d the handle is %q: %v", status, staged.Handle, err)
+			}
 		})
 	}
 }

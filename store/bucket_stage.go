@@ -13,7 +13,6 @@ import (
 	awsmiddleware "github.com/aws/aws-sdk-go-v2/aws/middleware"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
-	"github.com/aws/smithy-go"
 	"golang.org/x/sync/errgroup"
 )
 
@@ -29,7 +28,7 @@ type multipart struct {
 	begun         chan struct{} // closed once id or beginErr is set
 	beginErr      error
 	begunAt       time.Time // by the store's clock, if it tells that
-	// hasLatePart is whether the store got a whole part and did not answer, so that it may still store that copy.
+	// hasLatePart is whether the store got a whole part and neither took nor throttled it, so that it may still store that copy.
 	hasLatePart atomic.Bool
 
 	mu    sync.Mutex
@@ -103,7 +102,7 @@ func (m *multipart) write(ctx context.Context, p part) error {
 		out, err := b.api.UploadPart(ctx, &s3.UploadPartInput{
 			Bucket: &b.name, Key: b.object(m.key), UploadId: &m.id, PartNumber: number, Body: body(w, p.data), ChecksumCRC32: sum,
 		}, unsigned)
-		if _, isRefusal := errors.AsType[smithy.APIError](err); err != nil && !isRefusal && w.read().bytes >= totalSize(p.data) {
+		if err != nil && !errors.Is(classify(err), errThrottled) && w.read().bytes >= totalSize(p.data) {
 			m.hasLatePart.Store(true)
 		}
 		return out, err

@@ -38,3 +38,5 @@ With the change, two more runs of `gen` on the same machines lost 0 and 0 of 9,0
 
 **What is left.** Two completions can still overlap if the first is silent for 10 s and is sent again, or if a second coordinator takes over. A loss then also needs a part that lands
 between their listings, and the older completion to win. Only the server can close that. We have not run the released version on this store at this size, but it hedges both requests too.
+
+An independent review found that any error reply counted as the part's refusal, though a copy can still land after a gateway's 504. Now only throttling does.
