@@ -65,6 +65,9 @@ func loadEnvironment(path string, known []string) error {
 		if err := checkSpelling(name, known); err != nil {
 			return fmt.Errorf("line %d of %s: %w", n+1, path, err)
 		}
+		if strings.ContainsAny(name, " \t\x00") {
+			return fmt.Errorf("line %d of %s is not NAME=value, in UTF-8 and with no space before the =", n+1, path)
+		}
 		if first, twice := values[name]; twice && first != value && slices.Contains(known, name) {
 			return fmt.Errorf("line %d of %s gives %s a second value, and only one can count", n+1, path, name)
 		}
@@ -79,8 +82,8 @@ func loadEnvironment(path string, known []string) error {
 	return nil
 }
 
-// beforeComment matches a value up to a # that follows a space, outside quotes.
-var beforeComment = regexp.MustCompile(`^((?:"[^"]*"|'[^']*'|[^"'])*?)\s+#`)
+// beforeComment matches a value up to a # that follows a space, outside quotes. An apostrophe within a word opens none.
+var beforeComment = regexp.MustCompile(`^((?:"[^"]*"|'[^']*'|\b'\b|[^"'])*?)\s+#`)
 
 func withoutComment(value string) string {
 	if before := beforeComment.FindStringSubmatch(value); before != nil && (unquote(value) == value || unquote(before[1]) != before[1]) {

@@ -42,6 +42,7 @@ func TestAMisspeltSettingIsRefused(t *testing.T) {
 	for name, advice := range map[string]string{
 		"LOCKSTEP_LINKRATE": "LOCKSTEP_LINK_RATE?", "LOKSTEP_LAMBDA": "LOCKSTEP_LAMBDA?", "lockstep_secret": "LOCKSTEP_SECRET?",
 		"LOCKSTEP_ADVERTISE ": "LOCKSTEP_ADVERTISE?", "LOCKSTEP_BANDWIDTH": "named after a flag",
+		"AWS_ENDPOINT_URL_S3 ": "no space", "\xff\xfeA\x00": "UTF-8",
 	} {
 		file := filepath.Join(t.TempDir(), "settings")
 		os.WriteFile(file, []byte(name+"=1\n"), 0o600)
@@ -61,6 +62,7 @@ func TestAValueLosesOnlyThePairOfQuotesAroundIt(t *testing.T) {
 		`"a" = "b"`: `"a" = "b"`, `"a","b c"`: `"a","b c"`, `'a b' 'c'`: `'a b' 'c'`, `'f = 'PASS''`: `f = 'PASS'`, `"{"a": 1}"`: `{"a": 1}`, `""a" > 1"`: `"a" > 1`,
 		`"f = 'PASS'"`: `f = 'PASS'`, `f = 'PASS'`: `f = 'PASS'`, `'"a"'`: `"a"`, `"a" = 'b'`: `"a" = 'b'`, `"`: `"`, `''`: ``,
 		`8GiB  # it's enough`: `8GiB`, "\"a b\"\t# say \"hi\"": `a b`, `"key=" # "x"`: `key=`, ` # nothing`: ``, `a#b`: `a#b`,
+		`/data/bob's # his`: `/data/bob's`, `#a`: `#a`, "'a #b'\r": `a #b`,
 		`f = 'lot #1' # the first`: `f = 'lot #1'`, `"a # b"`: `a # b`, `"{"a": "lot #1"}"`: `{"a": "lot #1"}`,
 	} {
 		t.Setenv("LOCKSTEP_ARGS", "") // so that it is put back
