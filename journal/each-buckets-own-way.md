@@ -46,3 +46,8 @@ So the counts are sound, and the times show only that nothing is large.
 | | After, three buckets | 7.91, 8.38, 8.00 | 691, 709, 692 | 8, 8, 2 |
 
 Five of the new requests are the coordinator's [test of the store](stores-that-cannot-work.md). The large job's count varies by 14 from run to run, and we did not trace the rest.
+
+## An independent review
+
+It found nothing wrong. On a mock, a 301 with no region, a malformed one, the one just tried, or two that name each other was refused within 2 s, with advice.
+A list of files in a public, a paid and an ordinary bucket was joined under `--launcher` and verified by workers, and a public one was read with no credentials or region.

@@ -27,7 +27,7 @@ Since a command may also be stuck, another starts beside it after 30 s, and then
 | A job that has too few workers gives them back, lest two jobs block each other | With one start every 12 s, a program of 4 ranks had not gathered them after 100 s: each was dismissed before the next came | It keeps them, and took 48 s. Two jobs that block each other end at `--round-timeout` |
 | New workers read an output of over 64 MiB back | With `--begin=now+75`, the coordinator waited 30 s for them in vain. 4 workers took 24 submissions and 124 s | It reads up to 4 GiB itself: 12 submissions and 93 s |
 
-Exit status 2, a panic, counts as a crash, and three in a row fail the job. Any other may be the scheduler's, so a worker that is killed for its memory is replaced until the round times out.
+Exit status 2, a panic, counts as a crash, and three in a row fail the job. Any other may be the scheduler's.
 
 ## What was run
 
@@ -44,3 +44,15 @@ Seconds for a whole call from Python with 4 workers, run in turn. The 32 cores h
 | The lab, without namespaces | 0.22, 0.33, 0.27 | 3.1, 4.9, 12.4 |
 | `--launcher env` | 0.20, 0.31, 0.28 | 8.9, 5.0, 8.2 |
 | `--launcher 'srun -n1 -c2'`, with an empty queue | 0.25, 0.23, 0.22 | 5.4, 5.4, 4.3 |
+
+## An independent review
+
+| Found | Now |
+|---|---|
+| Slurm killed a worker for its memory 25 times in 40 s, until the round timed out with no word of memory | A command that fails after a line about memory counts as a crash, and the reason quotes the line. Counting every SIGKILL would let three pre-emptions fail a job. A kill that nobody explains is still retried until the timeout. Only Slurm's own poller was run, and not a cgroup's killer or another scheduler |
+| A command that submits and ends, as plain `sbatch` does, was run 16 times in 40 s for 4 workers | A ticket counts as queued until its worker comes or its command fails |
+| `sbatch` leaves its workers queued | Only the user's command knows how to cancel. `examples/schedulers/sbatch-worker.sh` does |
+| A worker that could not reach the coordinator was reported as a used-up quota | Its reason is printed, with `--advertise`, and the job's reason names both causes |
+
+Sixteen joins of 150 rounds, four of them under Slurm, each took up to 14 signals: workers were killed, terminated or frozen, and the coordinator, the rendezvous and the submitter killed.
+All passed `verify` and the checker of promises, which had `--lossy` under Slurm and where the submitter was killed. No process was left, and no argument or file of the job's had a ticket or a secret.

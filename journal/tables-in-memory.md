@@ -14,8 +14,7 @@ Writing it to a temporary file does not do: workers elsewhere cannot read that, 
 | **There, uploaded by the command, until the job has finished** | Chosen |
 
 A file in `OUT/_lockstep/tables/` is named by its place in the table and its SHA-256, and has no version. So the same call stages it again, and finds its own job, finished or not.
-An interrupted or failed call leaves its files, since another call may have taken the job over. A refusal, a dry run and `verify` remove what they added. A job that finishes also removes what it found.
-Two calls at once with the same table and output can remove each other's files. The one that then fails resumes when it is repeated.
+A call that is interrupted, or cannot tell how its job has ended, leaves its files, since the job may go on. A failure, a refusal, a dry run and `verify` remove what they added. A job that finishes also removes what it found.
 
 The table is cut at every 262,144th row whatever its batches are, so a reader's block size does not matter. The order of rows and pyarrow's version do: they make another job.
 
@@ -43,3 +42,18 @@ Seconds for a whole call from Python with 4 workers, run in turn. The 32 cores h
 | A CSV file of 28 kB or 285 MB, until the advice | 0.02, 0.03, 0.03 | 0.05, 0.05, 0.04 |
 | Writing and hashing alone, one file at a time | under 0.01 | 5.3, 4.8, 4.8 |
 | The same, eight at a time, as chosen | under 0.01 | 1.02, 0.95, 1.07 |
+
+## An independent review
+
+It joined about 45 odd frames and tables, and killed and repeated eight calls, to S3 and to a Delta table. Those resumed to the right rows.
+
+| Found | Now |
+|---|---|
+| **A named index was lost with status 0** if its numbers were evenly spaced, as after `set_index` on 4, 5, 6. pandas makes that a range, and streams it only as metadata | A frame is converted with `preserve_index` |
+| `pd.cut`'s bins were refused, and some of pandas' own errors were not `Refused` | The bins are decoded, and the errors wrapped |
+| A dry run beside a join removed the files that both had staged, and 9 of 20 joins were refused | A call whose file is gone stages it again and goes on: 0 of 20. A lease for each call would need clocks, and a name for each would make another job |
+| A failed job left the whole table, also inside a Delta table, where no later call looks | It removes what it added |
+| `verify` called a CSV file cut short | It asks the join's code for the advice, once its own has failed |
+| In an `--env-file`, `AWS_ENDPOINT_URL_S3 = ...` would have been ignored, and `/data/bob's # his` kept its comment | The first is refused, as UTF-16 is. The second loses it |
+
+Two things stay. If Python is killed before the command has taken its files, they remain in a private folder of `TMPDIR`. A Polars column of type `Object` arrives as the addresses that Polars exports for it.
