@@ -44,6 +44,10 @@ func (s *shift) prepareRows(ctx context.Context) func() error {
 		return func() error { return s.load(ctx) }
 	}
 	source := &scan.Source{Table: s.stages[s.Work[at].Stage].table, Limits: s.limits(&s.Sizes, false)}
+	if s.round.GridColumns() > 0 && !s.ThroughStore { // Without corners the exchange is too short to be worth an idle moment. See journal/the-tail-of-a-thousand.md.
+		const hops, margin = 2, 1.5
+		source.Yield = hops * margin * s.Sizes.Urgent
+	}
 	var morsels []split.Span
 	for _, m := range s.share.Morsels[at] {
 		morsels = append(morsels, source.Add(ctx, &s.fetcher, m.Pieces))
