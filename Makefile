@@ -29,16 +29,18 @@ PROCESSES := $(shell echo $$((($$(getconf _NPROCESSORS_ONLN) + 3) / 4)))
 SLOW := AChangedHeaderOfTheSystem|WorkersWaitForAPlanThatTakesLonger|AThousandLargeFiles|AFifthRefused|APatientCaller
 
 quick:
-	$(MAKE) -j$(PROCESSES) quick-packages quick-api quick-joins
+	$(MAKE) -j$(PROCESSES) quick-packages quick-api quick-others
 
-.PHONY: quick-packages quick-api quick-joins
+.PHONY: quick-packages quick-api quick-others
 quick-packages:
 	go test $$(go list ./... | grep -vE '^lockstep/(internal/location|join)$$') -skip '$(SLOW)' $(FOUR_CORES)
 
 quick-api:
-	go test -C test ./api ./repository -skip '$(SLOW)' $(FOUR_CORES)
+	go test -C test ./api -skip '$(SLOW)' $(FOUR_CORES)
 
-quick-joins:
+# Go's cache would miss a change of what the repository's tests read outside their module.
+quick-others:
+	go test -C test -count=1 ./repository
 	go test ./join -run '^TestTheOutputIsTheJoin$$' $(FOUR_CORES)
 
 # What fills the machine takes turns, and what mostly waits runs beside it: see journal/test-time.md.
