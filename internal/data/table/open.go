@@ -108,7 +108,7 @@ func (o *Opener) Load(ctx context.Context, f File, from, to int64) (view *parque
 
 // LoadEach is Load for the ranges between some edges of a file that is no Section. They share one
 // request, and each gets their views in order, as soon as their bytes are in. If the last range has the footer,
-// the others wait for that, until wanted is closed. The footer then takes a request of its own.
+// the others wait for that, until the first is in and wanted is closed. The footer then takes a request of its own.
 func (o *Opener) LoadEach(ctx context.Context, f File, edges []int64, wanted <-chan struct{}, each func(*parquet.View)) (err error) {
 	holder, object, err := o.stores.object(ctx, f)
 	if err != nil {
@@ -120,23 +120,31 @@ func (o *Opener) LoadEach(ctx context.Context, f File, edges []int64, wanted <-c
 		parts[i] = huge.Make[byte](size, size)
 	}
 	filled, ended := make(chan []byte, len(parts)), make(chan struct{})
+	awaitingFirst, firstIsIn := context.WithCancel(ctx)
 	var last []byte
 	var filling errgroup.Group
 	filling.Go(func() error {
+		defer firstIsIn()
 		defer close(ended)
 		defer close(filled)
 		return store.ReadParts(ctx, holder, object, parts, edges[0], func(data []byte) {
 			last = data
 			filled <- data
+			firstIsIn()
 		})
 	})
 	defer func() { err = cmp.Or(filling.Wait(), err) }()
 	known, rest := o.footerOf(f), holder
 	if n := len(parts); n > 1 && edges[n] == f.Size {
+		<-awaitingFirst.Done() // A store that refuses the download would refuse the footer too.
 		select {
 		case <-wanted:
 		case <-ended:
+		}
+		select {
+		case <-ended:
 			rest = &loadedRange{Store: holder, from: edges[n-1], to: edges[n], data: func() ([]byte, error) { return last, filling.Wait() }}
+		default:
 		}
 	}
 	for i := range parts {

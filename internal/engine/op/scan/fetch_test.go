@@ -14,6 +14,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -271,11 +272,19 @@ func TestNeighboursInAFileShareARequestAsFarAsThereIsRoom(t *testing.T) {
 func TestAFooterTakesItsOwnRequestOnlyIfAScanWaitsForIt(t *testing.T) {
 	for _, waits := range []bool{false, true} {
 		b := newBucket(t, 1)
+		var answered atomic.Bool
 		footerAsked, askFooter := context.WithCancel(t.Context())
 		scantest.Serve(t, func(_ string, r *http.Request) {
-			if !strings.HasPrefix(r.Header.Get("Range"), "bytes=0-") {
+			switch from, _, _ := strings.Cut(r.Header.Get("Range"), "-"); {
+			case from != "bytes=0" && from != "bytes=4":
 				askFooter()
-			} else if waits {
+			case waits && from == "bytes=0": // The answer breaks off after the first input.
+				if time.Sleep(20 * time.Millisecond); footerAsked.Err() != nil && !answered.Load() {
+					t.Error("the footer was asked for before any rows had come")
+				}
+				answered.Store(true)
+				r.Header.Set("Range", "bytes=0-3")
+			case waits:
 				<-footerAsked.Done()
 			}
 		})
