@@ -9,6 +9,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"lockstep/internal/watchdog"
 )
 
@@ -80,10 +82,12 @@ const (
 // budget enforces Limits.
 type budget struct {
 	connections prioritySemaphore
-	parts       prioritySemaphore // of uploads, that are being sent
-	partSize    int64             // a multiple of chunkSize
-	onePart     bool              // is all that there is memory for, so none is filled while one is sent
-	rate        float64           // of the link, or zero
+	parts       prioritySemaphore   // of uploads, that are being sent
+	partBytes   *semaphore.Weighted // of those
+	partSize    int64               // a multiple of chunkSize
+	longestPart int64               // the same, for an upload that is flushed
+	onePart     bool                // is all that there is memory for, so none is filled while one is sent
+	rate        float64             // of the link, or zero
 }
 
 // usableRate is the most bytes a second that one request can count on.
@@ -115,11 +119,16 @@ func (c *Client) SetLimits(l Limits) {
 	// There is memory for two parts to be sent while a third is filled.
 	size := min(cmp.Or(int64(float64(l.LinkRate)*partTime.Seconds()), defaultPart), memory/3, largestPart)
 	size = max(size-size%chunkSize, smallestPart)
+	longest := size + (leastFlushed(size)+chunkSize-1)/chunkSize*chunkSize
+	if longest > memory/3 {
+		longest = size
+	}
 	c.reading.window.open(cmp.Or(float64(l.Window), math.Inf(1)))
 	c.writing.window.open(cmp.Or(float64(l.Window), math.Inf(1)))
 	c.budget.Store(&budget{
 		connections: newPrioritySemaphore(connections),
 		parts:       newPrioritySemaphore(min(connections/2, int(memory/size)-1)), partSize: size,
+		partBytes: semaphore.NewWeighted(max(memory-longest, longest)), longestPart: longest,
 		onePart: memory < 2*size, rate: float64(l.LinkRate),
 	})
 }

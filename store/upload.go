@@ -3,6 +3,7 @@ package store
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync"
 
 	"github.com/zeebo/xxh3"
@@ -42,6 +43,7 @@ type upload struct {
 	sums    *spanSums // or nil
 	size    int64
 	filling part
+	flushed bool // at any time
 	sending sync.WaitGroup
 	ended   sync.Once
 }
@@ -66,24 +68,43 @@ func (u *upload) Write(p []byte) (int, error) {
 		_, _ = u.hash.Write(piece) // never fails
 		written += len(piece)
 		u.size += int64(len(piece))
-		if u.size-u.filling.offset == u.budget.partSize {
-			u.send()
+		if u.isFull() {
+			u.send(u.budget.partSize)
 		}
 	}
 	return written, context.Cause(u.ctx)
 }
 
+func (u *upload) buffered() int64 { return u.size - u.filling.offset }
+
+// isFull reports whether a part must be cut off. A writer that flushes comes in spurts, and the rest of one that
+// was too small to flush would wait for all of the next. So its part is cut off only if that leaves enough.
+func (u *upload) isFull() bool {
+	if u.flushed {
+		return u.buffered() == u.budget.longestPart
+	}
+	return u.buffered() == u.budget.partSize
+}
+
+// leastFlushed returns the fewest bytes that are worth a request before their part is full.
+func leastFlushed(partSize int64) int64 { return max(partSize/3, smallestPart) }
+
 func (u *upload) Flush() {
-	if u.size-u.filling.offset >= max(u.budget.partSize/3, smallestPart) {
-		u.send()
+	if u.flushed = true; u.buffered() >= leastFlushed(u.budget.partSize) {
+		u.send(u.buffered())
 	}
 }
 
-// send hands the current part over, once the client has room for it.
-func (u *upload) send() {
-	p := u.filling
-	u.filling = part{index: p.index + 1, offset: u.size}
+// send hands over a part of some size, once the client has room for it. That is whole chunks, or all that is buffered.
+func (u *upload) send(size int64) {
+	p, n := u.filling, (size+chunkSize-1)/chunkSize
+	u.filling = part{index: p.index + 1, offset: p.offset + size, data: slices.Clone(p.data[n:])}
+	p.data = p.data[:n]
 	if u.budget.parts.take(u.ctx, false) != nil {
+		return
+	}
+	if u.budget.partBytes.Acquire(u.ctx, size) != nil {
+		u.budget.parts.give()
 		return
 	}
 	var summed <-chan struct{}
@@ -92,6 +113,7 @@ func (u *upload) send() {
 	}
 	u.sending.Go(func() {
 		defer u.budget.parts.give()
+		defer u.budget.partBytes.Release(size)
 		if err := u.sink.write(u.ctx, p); err != nil {
 			u.cancel(err)
 		}
@@ -109,7 +131,7 @@ func (u *upload) send() {
 
 func (u *upload) Finish() (Staged, error) {
 	if len(u.filling.data) > 0 || u.size == 0 {
-		u.send()
+		u.send(u.buffered())
 	}
 	u.sending.Wait()
 	if err := context.Cause(u.ctx); err != nil {
