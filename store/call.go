@@ -266,6 +266,9 @@ func (r *race[T]) failed(ctx context.Context, err error, moved int64) error {
 	r.noteFailure(ctx, err)
 	r.drop(func(other reading) bool { return r.isOutOfTime() && other.bytes == 0 })
 	if len(r.tries) > 0 {
+		if errors.Is(err, errThrottled) && moved == 0 {
+			r.kind.returnTokens()
+		}
 		return nil
 	}
 	if r.isOutOfTime() && r.stalled >= mostStalled {

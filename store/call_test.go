@@ -149,6 +149,22 @@ func TestTheVeryFirstRequestIsHedgedAndSoIsItsHedge(t *testing.T) {
 	onFakeClock(t, 6, func(t caller) { t.within(700*time.Millisecond, inOrder(stuck, stuck, usual)) })
 }
 
+func TestAStuckRequestIsHedgedAsSoonAsTheStoreStopsRefusing(t *testing.T) {
+	onFakeClock(t, 6, func(t caller) {
+		const refusing = time.Second
+		start := time.Now()
+		t.within(refusing+250*time.Millisecond, inOrder(waiting(time.Hour), func(context.Context, *watch) error {
+			if time.Since(start) < refusing {
+				return errThrottled
+			}
+			return nil
+		}))
+		if t.tries() > int64(refusing/probeInterval)+2 {
+			t.Errorf("it took %d tries", t.tries())
+		}
+	})
+}
+
 func TestTheDelayFollowsTheStore(t *testing.T) {
 	for _, usual := range []time.Duration{40 * time.Millisecond, 400 * time.Millisecond} {
 		onFakeClock(t, 6, func(t caller) {

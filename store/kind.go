@@ -86,4 +86,12 @@ func (k *kind) takeTokens() bool {
 	return true
 }
 
+// returnTokens is for a hedge that was refused, and took nothing of the link. The window paces
+// those. If they cost tokens too, none would be left when the store takes requests again.
+func (k *kind) returnTokens() {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	k.spent -= k.hedgeTokens
+}
+
 func seconds(s float64) time.Duration { return time.Duration(s * float64(time.Second)) }
