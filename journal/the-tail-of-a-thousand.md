@@ -44,7 +44,8 @@ Only the first row was timed alone. The others' gains are counts from those repo
 | Build files of 2.8 MB are [downloaded before the plan](downloads-before-the-plan.md) | 15.8, 15.2, 15.2 | 11.4, 11.2, 10.9 | 100, 107, 92 |
 | Both | 14.5, 14.5, 15.2 | 10.9, 10.7, 11.7 | 63, 31, 378 |
 
-We nearly did not try this, since [it had gained nothing on the slice](waves.md), and we had reasoned that 61 links must win against one download anyway.
+**We first read that as a second gained, and that was too much.** Later runs showed that the build takes from 2.7 to 4.3 s with or without the wait, perhaps by the last cold start, since these jobs had no spares.
+Between runs whose builds took equally long, the wait gains about 0.25 s after a quick build, and nothing after a slow one. [It had gained nothing on the slice](waves.md).
 The wait leaves the downlink idle for a moment, so it is only for jobs that write about as much as they read, and not within a burst.
 
 We left out the early download. Beside the wait, the ranks ended no sooner for it, and on 1,000 workers its 900 requests would delay the footers.
@@ -57,6 +58,12 @@ On 32 quiet cores, against 835bd5d0, every answer verified. *A quarter* is 256 w
 |---|---|---|---|
 | *A quarter*, at 835bd5d0 | 24.3, 24.3, 24.0 | 1.52, 1.32, 1.31 | 3,355, 2,415, 1,988 |
 | In turns with that, the second to sixth changes and the planner's | 23.9, 22.1, 22.5 | 1.35, 1.15, 1.20 | 1,829, 1,430, 1,694 |
+| All changes, on another machine and not in turns | 18.1, 18.8, 18.3 | 1.06, 1.02, 1.02 | 1,558, 891, 1,141 |
+| 100 workers, at 835bd5d0 | 16.5, 14.7, 16.1 | 1.83, 1.37, 1.33 | 233, 22, 166 |
+| In turns with that, all changes | 16.0, 14.5, 14.9 | 1.36, 1.36, 1.38 | 327, 100, 166 |
+
+*All changes* also sends the whole of a wave at its end. None of those six runs had a leftover round, where four of the first six had one. In *a quarter* the reads fell from about 11,000 to 4,900.
+Much of its gain should be the smaller loads of second servers, which the scale model does not share. On 100 workers the ranges overlap. None of this ran on 1,000.
 
 ## The CPU, which we could not bring down
 
