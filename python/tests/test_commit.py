@@ -107,8 +107,18 @@ def test_delta_with_column_mapping():
     lake = Delta()
     lake.create(NIGHTS.schema, ["night"], **{"delta.columnMapping.mode": "name"})
     lake.append(NIGHTS)
-    write(NIGHTS[1:], "delta", mode="replace-partitions")
+    result = write(NIGHTS[1:], "delta", mode="replace-partitions")
     assert by_k(lake.read()) == by_k(NIGHTS[1:])
+    with pytest.raises(lockstep.Error, match="read the table itself"):
+        result.dataset()
+
+
+@both
+def test_a_commits_dataset_is_the_next_jobs_input(lake, keys):
+    table = lake.create(NIGHTS.schema, ["night"], **{"delta.enableDeletionVectors": "true"})
+    lake.append(NIGHTS)
+    joined = lockstep.join(write(NIGHTS[1:], table).dataset(), keys, on="k", out="out", workers=1, no_namespaces=True)
+    assert by_k(joined.dataset().to_table()) == by_k(NIGHTS[1:])
 
 
 def test_iceberg_finds_the_columns_by_their_ids():
@@ -116,8 +126,9 @@ def test_iceberg_finds_the_columns_by_their_ids():
     table = lake.create(NIGHTS.schema, **{"format-version": "1"})
     table.update_schema().delete_column("lane").commit()
     table.update_schema().union_by_name(NIGHTS.schema).commit()
-    write(NIGHTS, table)
+    write(NIGHTS, table, txn="1")
     table.update_schema().rename_column("night", "the day").commit()
+    assert by_k(write(NIGHTS, table, txn="1").dataset().to_table()) == by_k(NIGHTS)
     assert by_k(lake.read()) == by_k(NIGHTS.rename_columns({"night": "the day"}))
 
 

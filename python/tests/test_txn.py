@@ -15,7 +15,7 @@ import pytest
 from lakes import Delta, Iceberg
 
 import lockstep
-from lockstep import _written
+from lockstep import _target, _written
 from lockstep._delta_target import DeltaTarget
 from lockstep._iceberg_target import IcebergTarget
 
@@ -127,6 +127,19 @@ def test_callers_that_take_the_job_from_each_other_all_return(lake):
     with ThreadPoolExecutor(3) as pool:
         assert list(pool.map(lambda _: call(lake).rows, range(3))) == [1_000_000] * 3
     assert (len(lake.read()), lake.commits()) == (1_000_000, 1)
+
+
+def test_a_caller_knows_that_its_job_was_taken_over(lake, monkeypatch):
+    def exists(url, real=_target._exists):
+        if url.endswith("/_SUCCESS"):  # No worker starts until one caller waits for the other.
+            Path("go").touch()
+        return real(url)
+
+    monkeypatch.setattr(_target, "_exists", exists)
+    launcher = "for i in $(seq 1200); do [ -e go ] || sleep 0.1; done;"
+    with ThreadPoolExecutor(2) as pool:
+        assert list(pool.map(lambda _: call(lake, launcher=launcher, advertise="127.0.0.1").rows, range(2))) == [100, 100]
+    assert os.path.exists("go") and held(lake) == ONCE
 
 
 def test_a_caller_that_wakes_after_a_vacuum_removes_nothing(lake, uncommitted, monkeypatch):

@@ -19,9 +19,9 @@ from deltalake.exceptions import CommitFailedError, DeltaError
 from deltalake.fs import DeltaStorageHandler
 from deltalake.transaction import AddAction, RemoveAction
 
-from lockstep import _urls
+from lockstep import _storage, _urls
 from lockstep._api import Mode
-from lockstep._errors import Refused
+from lockstep._errors import Error, Refused
 from lockstep._target import Conflict, Partition, Shape
 from lockstep._written import Column, Leaf, Written
 
@@ -103,9 +103,12 @@ class DeltaTarget:
             raise Refused(f"{self.name} may only be appended to")
         if mode == "overwrite":
             self._check_removable(self._paths())
-        is_mapped = settings.get("delta.columnMapping.mode", "none").lower() != "none"
+        is_mapped = self._is_mapped()
         columns = [self._member(field, is_mapped) for field in json.loads(self._table.schema().to_json())["fields"]]
         return Shape([replace(c, omitted=c.name in partitions) for c in columns], [Partition(name) for name in partitions])
+
+    def _is_mapped(self) -> bool:
+        return self._table.metadata().configuration.get("delta.columnMapping.mode", "none").lower() != "none"
 
     def _member(self, field: dict[str, Any], is_mapped: bool) -> Column:
         name, metadata = field["name"], field["metadata"]
@@ -163,9 +166,7 @@ class DeltaTarget:
         if not added:
             return "append", None, []
         partitions = {tuple(action.partition_values.values()) for action in added}
-        actions = pa.table(self._table.get_add_actions())
-        actions = actions.drop_columns([name for name in ("min", "max", "null_count") if name in actions.column_names])
-        live = [(file, tuple(_spell(column, file["partition"][column.name]) for column in by)) for file in actions.to_pylist()]
+        live = [(file, tuple(_spell(column, file["partition"][column.name]) for column in by)) for file in self._live()]
         replaced = [(file, values) for file, values in live if values in partitions]
         self._check_removable([file["path"] for file, _ in replaced])
         # Filters name each column's values by themselves, so with several columns they may take in other partitions too.
@@ -193,6 +194,10 @@ class DeltaTarget:
                     f"deltalake cannot remove {path} from {self.name}: first delete its rows with the engine that wrote it"
                 )
 
+    def _live(self) -> list[dict[str, Any]]:
+        actions = pa.table(self._table.get_add_actions())
+        return list(actions.drop_columns({"min", "max", "null_count"} & set(actions.column_names)).to_pylist())
+
     def _paths(self) -> list[str]:
         return list(pa.table(self._table.get_add_actions())["path"].to_pylist())
 
@@ -200,9 +205,18 @@ class DeltaTarget:
         return [f"{self.root}/{unquote(path)}" for path in self._paths()]
 
     def dataset(self, urls: Sequence[str]) -> pyarrow.dataset.Dataset:
-        whole, wanted = self._table.to_pyarrow_dataset(), set(urls)
-        ours = [fragment for fragment in whole.get_fragments() if f"{self.root}/{fragment.path}" in wanted]
-        return pyarrow.dataset.FileSystemDataset(ours, whole.schema, whole.format, whole.filesystem)
+        # deltalake's own refuses a table that allows deletion vectors, and cannot be the next job's input.
+        if self._is_mapped():
+            raise Error(f"{self.name} has column mapping, which a pyarrow dataset cannot follow: read the table itself")
+        schema, where = pa.schema(self._table.schema().to_arrow()), dict.fromkeys(urls, pyarrow.dataset.scalar(True))
+        for file in self._live():
+            if (url := f"{self.root}/{unquote(file['path'])}") in where:
+                for name, value in file.get("partition", {}).items():
+                    column = pyarrow.dataset.field(name)
+                    where[url] &= column.is_null() if value is None else column == pa.scalar(value, schema.field(name).type)
+        paths, filesystem = [_storage.split(url)[1] for url in urls], _storage.locate(self.root)[0]
+        parquet = pyarrow.dataset.ParquetFileFormat()
+        return pyarrow.dataset.FileSystemDataset.from_paths(paths, schema, parquet, filesystem, list(where.values()))
 
 
 def _root(table: DeltaTable) -> str:

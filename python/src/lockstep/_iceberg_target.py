@@ -152,7 +152,8 @@ class IcebergTarget:
 
     def dataset(self, urls: Sequence[str]) -> pyarrow.dataset.Dataset:
         paths, filesystem = [_storage.split(url)[1] for url in urls], _storage.locate(self.root)[0]
-        return pyarrow.dataset.dataset(paths, self._table.schema().as_arrow(), "parquet", filesystem)
+        # With the table's schema, a column that has been renamed since would be read as NULL.
+        return pyarrow.dataset.dataset(paths, None if paths else self._table.schema().as_arrow(), "parquet", filesystem)
 
 
 class _TriedOnce:

@@ -120,7 +120,7 @@ class Write:
         self._prefix = f"{target.root}/lockstep-{key}-"  # The command knows this name, and never overwrites it.
 
     def files(self) -> list[str]:
-        return [url for url in self.target.files() if url.startswith(self._prefix)]
+        return sorted(url for url in self.target.files() if url.startswith(self._prefix))
 
     def describe(self, job: Callable[[str, str], str]) -> str:
         """Returns what a dry run gives for a location and a file for --into."""
@@ -229,7 +229,7 @@ def _see_through(job: Callable[[str, str], dict[str, Any]], location: str, into:
         try:
             return job(location, into)
         except Failed as error:
-            if "has taken the job over" not in str(error):
+            if "has taken the job over" not in str(error):  # errTakenOver in internal/platform/submit
                 raise
         for _ in range(seconds):
             if _exists(f"{location}/_SUCCESS"):
