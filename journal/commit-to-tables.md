@@ -57,3 +57,32 @@ The 32 cores had a load of 130 to 190 from other work, so only the brackets tell
 | The same by chromosome, 264 files | 5.72, 5.34, 8.11 (0.05 to 0.08) | 6.19, 5.44, 6.22 (0.69 to 0.77) | 7.02, 6.63, 8.31 (0.95 to 1.14) |
 
 A commit costs 2 to 4 ms a file. A call whose txn is committed returns in 0.02 s or less. S3 was not timed.
+
+## An independent review
+
+It checked these promises: a txn is committed once, a call that returns has committed, a reader sees a night whole or not at all, another writer's rows stay, and no committed file is removed.
+
+Each of 12 nights of 200,000 rows was called five times, mostly two at once, on both formats, on a directory and on versitygw. Workers, coordinators and callers were killed or frozen, at a load of 200 to 350 on 32 cores.
+Beside them ran another writer, a reader, and Delta's compaction, checkpoints and vacuums or Iceberg's expiry of snapshots. Uncommitted files were kept for an hour. The run was made before and after the fixes below, with one seed.
+
+| Run | Calls | Returned | Raised | Killed | Faults inside jobs | Readings | Wrong |
+|---|---|---|---|---|---|---|---|
+| Before | 240 | 208 | 0 | 32 | 175 | 167 | 0 |
+| After | 240 | 211 | 0 | 29 | 159 | 221 | 0 |
+
+Three of the 32 were not meant to die. They were frozen just as the test's shell ended, and a stopped `sleep` died of SIGHUP in the same way.
+
+| Found | Outcome |
+|---|---|
+| `result.dataset()` raised for a Delta table that allows deletion vectors, and was refused as the next job's input | It is now made from the commit's files. Under column mapping it says why it cannot be |
+| For a repeated txn in Iceberg, it took the table's present names, which a renamed column does not have in the files | It has the files' own schema |
+| Only a race tested the text by which a caller knows a takeover | A test forces one. The report's `unsure` would not do: an outage of the store sets it too |
+| An overwrite from a list of the table's own files drops what another writer appends meanwhile | Documented. A list names no version |
+| After a rollback, the txn still counts as committed | Documented. The night needs a new txn |
+| A partition's text must fit a directory's name, and the message calls the column `p0` | The limit is documented |
+| A file removed between the reading of footers and the commit leaves the table unreadable | Only a vacuum below the documented retention does that, and no check could close the gap |
+| Iceberg's `truncate` of a type's least values leaves the type. The commit fails for `int` and decimals. A `long` wraps, and pyiceberg's filter then misses the row | Left |
+| pyiceberg cannot round up a bound whose 16th character is U+D7FF, and the commit fails | Left |
+
+These held: filters on the extremes of 17 kinds of column, also inside a struct, in deltalake and pyiceberg, and of seven in Spark; partitions of each type under replacement, checkpoint and vacuum; 70 pairs of integer and decimal types at their limits;
+sorts, groups and joins of 2.5 million rows in 256 MiB; empty results in each mode; odd characters in the table's path; and replacing partitions of Spark's tables with position deletes or deletion vectors.

@@ -12,6 +12,7 @@ import pytest
 from deltalake import DeltaTable
 from lakes import Delta, Iceberg, by_k, every_type
 from pyiceberg.catalog.sql import SqlCatalog
+from pyiceberg.expressions import EqualTo
 
 import lockstep
 
@@ -61,6 +62,14 @@ def test_transforms_are_those_of_pyiceberg(by):
             for at, field in enumerate(table.spec().fields):
                 source = table.schema().find_field(field.source_id)
                 assert task.file.partition[at] == field.transform.transform(source.field_type)(row[source.name]), field
+
+
+@pytest.mark.xfail(strict=True, raises=(lockstep.Failed, AssertionError))
+@pytest.mark.parametrize("value", [-(2**63), "\ud7ff" * 17], ids=["least", "text"])
+def test_gap_in_iceberg_for_extreme_values(value):
+    rows = pa.table({"v": [value]})
+    write(rows, Iceberg().create(rows.schema, ["truncate[10]:v"]))
+    assert len(Iceberg().read(EqualTo("v", value))) == 1
 
 
 @both
