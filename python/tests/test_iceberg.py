@@ -133,6 +133,13 @@ def test_a_change_that_the_files_do_not_show(joins_as, table, change):
     joins_as(table, table.scan().to_arrow())
 
 
+def test_integers_that_pyiceberg_stores_unsigned(joins_as, empty):
+    rows = pa.table({"k": pa.array([1, 2], pa.uint32())})
+    table = empty.catalog.create_table("lab.unsigned", rows.schema)
+    table.append(rows)
+    joins_as(table, rows.cast(table.schema().as_arrow()))
+
+
 def test_a_table_with_no_files(joins_as, empty):
     joins_as(empty, ROWS[:0])
 

@@ -47,6 +47,7 @@ CASTS = [
     (repeated([3, 5], pa.time32("ms")), "time", pa.time64("us")),
     (repeated([b"a", b""], pa.binary()), "string", pa.string()),
     (repeated([b"ab", b"cd"], pa.binary(2)), "binary", pa.binary()),
+    *((repeated([2 ** (n - 1) - 1, 7], f"uint{n}"), f"int{n}", f"int{n}") for n in (8, 16, 32, 64)),
 ]
 
 
@@ -68,6 +69,13 @@ def test_values_get_the_declared_types(joins_as):
     flags = {"on": keys, "how": "full", "out": "by-all", "left_where": "c1 > 0 AND c2 = 7 AND c7 > '2000-01-01'"}
     assert lockstep.join(table, write("b.parquet", wanted.select(keys)[:2]), workers=2, **flags).rows == 21
     lockstep.verify(table, "b.parquet", **flags)
+
+
+@pytest.mark.parametrize("bits", [8, 16, 32, 64])
+def test_an_unsigned_value_never_becomes_negative(keys, bits):
+    file = write("a.parquet", {"k": range(60), "n": repeated([2 ** (bits - 1), 7], f"uint{bits}")})
+    with pytest.raises(lockstep.Error, match='"n" has a value that does not fit'):
+        lockstep.join(listed([K, {"name": "n", "type": f"int{bits}"}], file), keys, on="k", left_where="n > 7", out="out")
 
 
 def test_int96_of_any_year_keeps_its_calendar(joins_as):

@@ -44,6 +44,12 @@ func (l *Leaf) StoresLike(other *Leaf) bool {
 	return l.Physical == other.Physical && l.Width == other.Width && l.Decimals() == other.Decimals()
 }
 
+// signs reports whether l is the signed integer with as many bits as an unsigned one, and so holds only half of its values.
+// Delta and Iceberg have no unsigned types. Their libraries declare such a column as signed, and leave its files as they are.
+func (l *Leaf) signs(from *Leaf) bool {
+	return l.Kind == Int && from.Kind == Uint && l.Bits == from.Bits
+}
+
 // casts reports whether both are leaves, and t can be given own's values. Beyond what Unite
 // does, that is so where Delta and Iceberg let a file's type differ from its table's.
 func casts(t, own *node) bool {
@@ -54,7 +60,7 @@ func casts(t, own *node) bool {
 	_, _ = to.describe(&t.SchemaElement), from.describe(&own.SchemaElement) // their schemas have been checked
 	isBytes := func(l Leaf) bool { return l.Kind == String || l.Kind == Binary || l.Kind == UUID }
 	switch {
-	case t.holds(own):
+	case t.holds(own), to.signs(&from):
 		return true
 	case isBytes(to):
 		return isBytes(from) && (to.Width == 0 || to.Width == from.Width)
@@ -98,7 +104,7 @@ func (c *Column) Cast(src *Column) (misfit int, ok bool) {
 			if !from.IsInfinite(int64(n.low)) {
 				n, fits = n.shift(digits)
 			}
-			if !fits || !n.put(to, out) {
+			if !fits || !n.put(to, out) || to.signs(from) && n.low>>(to.Bits-1) != 0 {
 				return slot, false
 			}
 		}

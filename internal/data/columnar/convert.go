@@ -205,8 +205,8 @@ func (v *Conversion) Converter(fields []int, encoded bool) *Converter {
 	return r
 }
 
-// ErrMisfit is for a time that is too far from 1970.
-var ErrMisfit = errors.New("a value that does not fit in the finer unit of its table's other files")
+// ErrMisfit is for a time that is too far from 1970, or an unsigned integer that is too large.
+var ErrMisfit = errors.New("a value that does not fit in the finer unit, or the signed integer, that its table has for it")
 
 // ErrNotNull is for a file that was given its place in a table on the word of false statistics.
 var ErrNotNull = errors.New("a value, though its statistics count only NULLs, and its table's other files have another type")
@@ -253,13 +253,15 @@ func (r *Converter) swap(b *Batch) {
 			continue
 		}
 		c, d := &b.Columns[i], &own[0]
-		if !source.absent && c.Leaf.StoresLike(d.Leaf) {
+		if !source.absent && c.Leaf.takesAsIs(d.Leaf) {
 			*c, *d = *d, *c
 			c.Leaf, d.Leaf = d.Leaf, c.Leaf
 		}
 		own = own[1:]
 	}
 }
+
+func (l *Leaf) takesAsIs(own *Leaf) bool { return l.StoresLike(own) && !l.signs(own) }
 
 // convert completes c from the file's column, unless that was read into c's own memory. It reports whether all values fit.
 func (c *Column) convert(source origin, own *Column) bool {
@@ -269,7 +271,7 @@ func (c *Column) convert(source origin, own *Column) bool {
 			c.appendAbsent(source, own, slot)
 		}
 		return true
-	case !c.Leaf.StoresLike(own.Leaf):
+	case !c.Leaf.takesAsIs(own.Leaf):
 		if _, ok := c.Cast(own); !ok {
 			return false
 		}

@@ -220,6 +220,8 @@ func readsAs(stored, t valueType) bool {
 		return t.Digits-t.Scale >= len(strconv.FormatUint(1<<(stored.Bits-1), 10))
 	case t.Physical == format.Double && stored.Bits > 0:
 		return stored.Bits <= 32
+	case stored.Unsigned && stored.Bits == t.Bits:
+		return true // No job publishes a value that is too large for it.
 	}
 	united, ok := uniteTypes(t, stored)
 	return ok && united == t
