@@ -61,3 +61,19 @@ We had guessed that the footers were all of the difference. The rest was found o
 | 0.5 s to make paths absolute, with an `lstat` for each | None for a path that is absolute |
 
 It was not timed on S3, where a directory with under 256 listed files costs one more request for each.
+
+## An independent review
+
+**Unsigned integers were refused.** Twenty-five Arrow types went through pyiceberg's `append` and `add_files`, `write_deltalake` and `convert_to_deltalake`. All but the third
+declare a `uint32` or `uint64` as signed, and leave it unsigned in the file. Taking the bytes as they are would turn a large value negative, and statistics may be missing.
+So each value is cast, and one that is too large fails the job. Every other type that a library accepted gave its values.
+
+**Drawn tables held.** 298 Iceberg tables had columns and members renamed, swapped, moved, dropped, added again and widened between appends, and most had position deletes.
+Seven queries on each, with filters, members, counts and an outer join, gave what DuckDB did on pyiceberg's rows. So did a filtered full join of 99 of them. pyiceberg could not read two more.
+
+Three things were left:
+
+- An Iceberg table with columns `a` and `A` is refused if a file has only one. Conversions match names regardless of case, and will not guess.
+- An empty string as a Delta partition is NULL, as the protocol says and deltalake's list of files has it. Its DataFusion reader gives the empty string.
+- A join of such a table that 767092a9 finished had another list, so it is another job. Its output and status open, but `verify` expects microseconds where it has INT96.
+  Finished joins of a file, a directory, a glob and three kinds of list are reported as finished, and verified.

@@ -52,3 +52,11 @@ All 154 versions of those public Delta tables gave deltalake's table. Of duckdb-
   a row group whose runs it lacks. Such a row group now needs none.
 - Neighbouring row groups were taken to touch in the file when their fetches were merged. With a dead one between them they do not.
 - pyiceberg does not check a vector's checksum, so a flipped bit would delete another row. The package checks it.
+
+## An independent review
+
+Nothing was misread. Three Delta tables of 1.45 million stored rows had vectors, swapped and widened columns, structs, lists, a row group of 700,000 rows, and dead row groups and files.
+93 drawn joins and queries gave what DuckDB did on deltalake's rows. Of those, 56 were on S3, 63 had a schedule of faults, 10 were interrupted and resumed, 17 spilled, 19 had a leftover round and 30 asked for second copies.
+
+Chunks of swapped columns were copied rightly beside row groups with deletions. A table of either format that was both input and output was right in all three modes.
+Two workers counted the right rows of 400 million, with 40 million scattered deletions, in 47 s on a busy machine. The location then held 455 MB.

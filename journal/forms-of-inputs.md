@@ -24,3 +24,7 @@ The library prints any encoding that it does not know as `Encoding(?)`. The mess
 Snakemake touches `.snakemake_timestamp` in an output directory, after which the same command was refused. Ignoring every hidden name would have been the shortest rule, but it lets a job write into an empty Delta or Hudi table,
 or beside a Spark job's `_temporary/`, and DuckDB's `*.parquet` finds `.copy.parquet`. So a location's listing leaves out names that begin with a dot, and empty files that begin with an underscore, except those kinds.
 They are never removed.
+
+## An independent review
+
+Nine files of parquet-testing with lists and maps gave pyarrow's and DuckDB's rows. They also gave pyarrow's beside a standard copy, and as a converted Delta table. Markers outlived an overwrite.
