@@ -163,6 +163,7 @@ Each says what was true when it was written. [docs/](../docs) says what is true 
 - [cloud-model](cloud-model.md): a splicing proxy for S3, and signals, not cgroups, for a share of the CPU.
 - [yardsticks](yardsticks.md): a slice of the main job and a scale model of it stand in for a thousand functions.
 - [roofline](roofline.md): the slice from 33 s to 11.5, what each change gained, and each second that is left.
+- [last-seconds-of-the-slice](last-seconds-of-the-slice.md): the final code's timeline and each second of it; two requests fewer, and six things that gained no time.
 - [lab-machines](lab-machines.md): on many machines each gateway gets a block of its machine's ports.
 - [launcher](launcher.md): the submitter runs a scheduler's command for each worker, and a queue is not a quota.
 
