@@ -66,8 +66,10 @@ func (b *Batch) Reset() {
 func (b *Batch) Append(src *Batch, from, to int) {
 	for i := range b.Columns {
 		c := &src.Columns[i]
-		first, end := c.SlotRange(from, to)
-		b.Columns[i].AppendSlots(c, first, end)
+		if b.Columns[i].Unread = c.Unread; !c.Unread {
+			first, end := c.SlotRange(from, to)
+			b.Columns[i].AppendSlots(c, first, end)
+		}
 	}
 }
 

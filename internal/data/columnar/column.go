@@ -24,7 +24,7 @@ type Column struct {
 	merged     *dictionaryMerger // if Dictionary is the column's own
 
 	// Unread says that it is a member of a struct that a reader was told to leave out. It then has no
-	// rows. A Batch's Rows, RangeSize and Gather pass over it, and nothing else may be given it.
+	// rows. A Batch's Rows, RangeSize, Append and Gather pass over it, and nothing else may be given it.
 	Unread bool
 }
 

@@ -6,7 +6,6 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"lockstep/internal/data/columnar"
-	"lockstep/internal/engine/expr"
 	"lockstep/internal/engine/op"
 	"lockstep/internal/engine/plan"
 )
@@ -49,7 +48,7 @@ func (e *early) keep(ctx context.Context, b op.Batch) error {
 		kept.Batch = columnar.NewBatch(e.schema)
 	}
 	kept.Reset()
-	kept.Gather(b.Batch, expr.All(b.Rows()))
+	kept.Append(b.Batch, 0, b.Rows())
 	kept.Flatten() // A dictionary need not outlast its batch.
 	kept.Offset, kept.Rejected = b.Offset, append(kept.Rejected[:0], b.Rejected...)
 	if err := e.room.Acquire(ctx, weight(kept)); err != nil {
