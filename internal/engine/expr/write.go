@@ -87,14 +87,7 @@ func appendValues(c *columnar.Column, v *vector) {
 	out := mem.Extend(&c.Data, width*v.n)
 	switch {
 	case width == 0:
-		ends, data := mem.Extend(&c.Offsets, v.n), c.Data
-		for i := range ends {
-			if !v.isNull(i) {
-				data = append(data, v.text(i)...)
-			}
-			ends[i] = len(data)
-		}
-		c.Data = data
+		appendStrings(c, v)
 	case v.kind.isBytes():
 		for i := range v.present {
 			copy(out[i*width:], v.text(i))
@@ -122,4 +115,21 @@ func appendValues(c *columnar.Column, v *vector) {
 			clear(out[i*width:][:width])
 		}
 	}
+}
+
+// appendStrings copies together the strings that lie end to end, as all do that a kernel has built.
+func appendStrings(c *columnar.Column, v *vector) {
+	offsets := mem.Extend(&c.Offsets, v.n)
+	starts, ends, data := v.starts[:len(offsets)], v.ends[:len(offsets)], c.Data
+	from, to := 0, 0 // what is still to be copied
+	for i := range offsets {
+		if !v.isNull(i) {
+			if starts[i] != to {
+				data, from = append(data, v.data[from:to]...), starts[i]
+			}
+			to = ends[i]
+		}
+		offsets[i] = len(data) + to - from
+	}
+	c.Data = append(mem.Grow(data, to-from), v.data[from:to]...)
 }
