@@ -1,11 +1,13 @@
 package optimize
 
 import (
+	"math/bits"
 	"slices"
 
 	"github.com/zeebo/xxh3"
 
 	"lockstep/internal/data/columnar"
+	"lockstep/internal/data/columnar/mem"
 	"lockstep/internal/engine/expr"
 )
 
@@ -102,20 +104,29 @@ func (s *scanned) hashes(values []*expr.Expr) (hashes [][]uint64, ok bool) {
 // extrapolate estimates a table's distinct values from runs of rows that are some part of it. Those that were drawn once and
 // twice show how many were missed (Chao and Lin, 2012). Equal neighbours are one draw, since a table may be sorted.
 func extrapolate(runs [][]uint64, part float64) float64 {
-	draws := map[uint64]int{}
+	const often = 3
+	hashes := 0
+	for i := range runs {
+		runs[i] = slices.Compact(runs[i])
+		hashes += len(runs[i])
+	}
+	// With a map, this was half of all planning.
+	mask := uint64(1)<<bits.Len(uint(hashes+hashes/2)) - 1
+	held, draws := make([]uint64, mask+1), make([]byte, mask+1)
 	for _, run := range runs {
-		for i, hash := range slices.Compact(run) {
-			if draws[hash]++; i == 0 {
-				draws[hash] += 2 // A run begins with some value, however seldom the value changes.
+		for i, hash := range run {
+			at := hash & mask
+			for draws[at] != 0 && held[at] != hash {
+				at = (at + 1) & mask
+			}
+			if held[at], draws[at] = hash, min(draws[at]+1, often); i == 0 {
+				draws[at] = often // A run begins with some value, however seldom the value changes.
 			}
 		}
 	}
-	var times [4]float64
-	for _, n := range draws {
-		times[min(n, 3)]++
+	seen, once, twice := float64(len(draws)-mem.Count(draws, 0)), float64(mem.Count(draws, 1)), float64(mem.Count(draws, 2))
+	if part >= 1 || once == 0 {
+		return seen
 	}
-	if part >= 1 || times[1] == 0 {
-		return float64(len(draws))
-	}
-	return float64(len(draws)) + times[1]*times[1]/(2*times[2]+times[1]*part/(1-part))
+	return seen + once*once/(2*twice+once*part/(1-part))
 }
