@@ -96,11 +96,8 @@ func (o *optimizer) adoptPass(b *sql.Aggregate, p pass) (n *node, values []*expr
 				passes = must(expr.Call(expr.OpGreater, passes, zero))
 			}
 			results[i] = o.call(n, must(expr.NewAggregate("count", finer.made[len(groups)], passes)))
-		case c.Op == "count":
-			sum := o.callOn(n, "sum", o.call(finer, rewriteCall(c.Aggregate, o.translate)))
-			results[i] = must(expr.Call("coalesce", must(expr.Cast(sum, c.Type)), zero))
 		default:
-			results[i] = o.callOn(n, c.Op, o.call(finer, rewriteCall(c.Aggregate, o.translate)))
+			results[i] = o.total(n, c.Aggregate, o.call(finer, rewriteCall(c.Aggregate, o.translate)))
 		}
 	}
 	return n, slices.Concat(n.made, results)
@@ -120,6 +117,14 @@ func (o *optimizer) call(n *node, call *expr.Aggregate) *expr.Expr {
 
 func (o *optimizer) callOn(n *node, op expr.Op, arg *expr.Expr) *expr.Expr {
 	return o.call(n, must(expr.NewAggregate(op, arg, nil)))
+}
+
+// total returns a call's result for n's groups, from its results for finer ones. It is no avg.
+func (o *optimizer) total(n *node, call *expr.Aggregate, finer *expr.Expr) *expr.Expr {
+	if call.Op != "count" {
+		return o.callOn(n, call.Op, finer)
+	}
+	return must(expr.Call("coalesce", must(expr.Cast(o.callOn(n, "sum", finer), call.Type)), must(expr.Number("0"))))
 }
 
 func rewriteCall(c *expr.Aggregate, rewrite func(*expr.Expr) *expr.Expr) *expr.Aggregate {

@@ -174,7 +174,7 @@ func (o *optimizer) lower(n *node, needed []int, padded bool) relation {
 	case extending:
 		values := mapped(needed, func(c int) *expr.Expr { return o.inline(n, o.self(c)) })
 		in := o.lower(n.inputs[0], columnsOf(values...), padded)
-		if all(values, isColumn) {
+		if all(needed, func(c int) bool { return o.columns[c].maker != n }) {
 			return in
 		}
 		return o.compute(in, values).as(needed)

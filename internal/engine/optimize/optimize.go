@@ -4,6 +4,7 @@
 //	push.go                each condition goes as far down as it may
 //	limit.go               a limit picks its rows once, and may shorten scans
 //	order.go               joins are put in order, by the estimates of estimate.go
+//	early.go               an input of a join may be grouped first
 //	lower.go, join.go      only the columns that are read become fields, and each join gets its build side
 //
 // One rule keeps a query from failing where its text would not: an expression that may fail is never given a

@@ -14,7 +14,7 @@ import (
 )
 
 // Each table has the columns k, j, x, f, s, d and st. The first two count from 0 to so many keys, again and again.
-var sizes = map[string]struct{ rows, k, j int }{"big": {20_000, 1000, 50}, "mid": {1000, 1000, 10}, "other": {50, 50, 50}, "tiny": {10, 10, 10}}
+var sizes = map[string]struct{ rows, k, j int }{"huge": {1e7, 1000, 50}, "big": {20_000, 1000, 50}, "mid": {1000, 1000, 10}, "other": {50, 50, 50}, "tiny": {10, 10, 10}}
 
 var schema = func() *columnar.Schema {
 	of := func(k expr.Kind) expr.Type { return expr.Type{Kind: k} }
@@ -31,7 +31,7 @@ func survey(scans []*Scan) error {
 		}
 		b := columnar.NewBatch(schema.Select(s.Sampled...))
 		for i := range b.Columns {
-			for row, c := 0, &b.Columns[i]; row < size.rows; row++ {
+			for row, c := 0, &b.Columns[i]; row < min(size.rows, 20_000); row++ {
 				switch c.Leaf.Path[0] {
 				case "k":
 					columnar.AppendValue(c, int64(row%size.k))
@@ -177,6 +177,10 @@ func TestPlans(t *testing.T) {
 		{"no rows need no reading", "SELECT count(*) FROM big LIMIT 0", "big[k; false].group.filter/limit.filter.project"},
 		{"a small table is held for its semi join", "SELECT s FROM tiny SEMI JOIN big USING (k)", "(big[k] = tiny[k s]?)"},
 		{"a date is compared as a date", "SELECT k FROM big JOIN mid USING (k) WHERE mid.d < DATE '2024-01-31' + INTERVAL 1 MONTH", "(big[k] = mid[k d; d<cast(cast(cast(2024-01-31))+1 month)].project)"},
+		{"a huge table is grouped before its join", "SELECT m.x, count(*) FROM mid m LEFT JOIN huge USING (k) GROUP BY 1", "(mid[k x]+ = huge[k].group).group.compute"},
+		{"but not for a few groups", "SELECT m.j, count(*) FROM mid m JOIN huge USING (k) GROUP BY 1", "(huge[k] = mid[k j]).group"},
+		{"nor if most of it has no partner", "SELECT k, count(*) FROM tiny JOIN huge USING (k) GROUP BY 1", "(huge[k] = tiny[k]).group"},
+		{"nor for a sum of floats", "SELECT k, sum(huge.f) FROM mid JOIN huge USING (k) GROUP BY 1", "(huge[k f] = mid[k]).group"},
 		{"one distinct count takes one pass", "SELECT j, count(DISTINCT k), count(*), max(x) FROM big GROUP BY j", "big[k j x].group.group.compute"},
 		{"so do two of one value", "SELECT count(DISTINCT k) FILTER (WHERE x > 1), count(DISTINCT k) FROM big", "big[k x].group.group"},
 		{"two values take two", "SELECT count(DISTINCT k), count(DISTINCT j) FROM big", "union(big[k].group.group.compute, big[j].group.group.compute).group"},

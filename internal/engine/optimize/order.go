@@ -14,7 +14,10 @@ func (o *optimizer) order(n *node) *node {
 		for i, in := range n.inputs {
 			n.inputs[i] = o.order(in)
 		}
-		return o.estimated(n)
+		if o.estimated(n); n.op == grouping {
+			o.groupEarly(n)
+		}
+		return n
 	}
 	r := &region{optimizer: o, equal: classes{}, equated: classes{}, bytes: map[[2]*node]float64{}}
 	r.gather(n)

@@ -1,0 +1,98 @@
+package optimize
+
+import (
+	"slices"
+
+	"lockstep/internal/engine/expr"
+	"lockstep/internal/engine/sql"
+)
+
+// An input of a join is grouped first if it has earlyRows, which pay for another step, and enough rows for each key to pay for grouping
+// twice. Fewer do if the join keeps all of its other input, since that is then not broadcast. See journal/cpu-of-queries.md.
+const earlyRows, rowsToAKey, rowsToAKeptKey = 2 << 20, 32, 8
+
+// groupEarly takes a grouping whose input is in order. If that is a join, and the calls read only one side of it,
+// then it may group that side by its keys first. The join then has one row of it for each key.
+func (o *optimizer) groupEarly(n *node) {
+	j := n.inputs[0]
+	if j.op != joining || len(j.conditions) > 0 || j.kind != sql.Inner && j.kind != sql.Left {
+		return
+	}
+	calls := slices.DeleteFunc(slices.Clone(o.columns), func(c column) bool { return c.maker != n || c.call == nil })
+	for side := range j.inputs {
+		if o.mayGroupEarly(n, side, calls) && o.paysToGroupEarly(n, side) {
+			o.groupTwice(n, side, calls)
+			return
+		}
+	}
+}
+
+// isCountable reports whether a type is an exact number whose sums cannot overflow.
+func isCountable(t expr.Type) bool {
+	return expr.TinyInt <= t.Kind && t.Kind <= expr.Decimal && t.FitsWord()
+}
+
+// mayGroupEarly reports whether the result would be the same. Rows without a partner are then grouped too, so nothing may fail on them.
+func (o *optimizer) mayGroupEarly(n *node, side int, calls []column) bool {
+	j := n.inputs[0]
+	in, keys := j.inputs[side], j.keys[side]
+	isSafe := func(e *expr.Expr) bool { return e == nil || o.within(in, e) && !e.MayFail() }
+	isPlainKey := func(k *expr.Expr) bool { return isSafe(k) && (isCountable(k.Type) || k.Type.Kind == expr.Varchar) }
+	survives := func(c int) bool { return !o.has(in, c) || slices.ContainsFunc(keys, o.self(c).Equal) }
+	divides := func(c column) bool {
+		switch op, arg, filter := c.call.Op, c.call.Arg, c.call.Filter; {
+		case op == "avg" || !isSafe(arg) || !isSafe(filter):
+			return false
+		case arg == nil: // A padded row must be known to count.
+			return filter == nil || !j.pads(side)
+		case j.pads(side) && !isColumn(arg): // Here it must be known not to.
+			return false
+		case op == "sum": // Floats would be rounded twice.
+			return isCountable(arg.Type)
+		default:
+			return arg.Type.FitsWord() || arg.Type.Kind == expr.Varchar
+		}
+	}
+	return !j.keeps(side) && len(keys) > 0 && all(keys, isPlainKey) && all(calls, divides) &&
+		all(n.made, func(g *expr.Expr) bool { return all(o.inline(n, g).Columns(), survives) })
+}
+
+// paysToGroupEarly also requires that most rows would reach the grouping anyway, and make about as many groups there.
+func (o *optimizer) paysToGroupEarly(n *node, side int) bool {
+	j := n.inputs[0]
+	rows, keys := j.inputs[side].rows, o.distinct(j.keys[side])
+	shrinks := rows >= rowsToAKey*keys || j.keeps(1-side) && rows >= rowsToAKeptKey*keys
+	return rows >= earlyRows && shrinks && j.matched[side] >= rows/2 && min(n.rows, j.inputs[1-side].rows) >= keys/2
+}
+
+// groupTwice leaves n as the maker of its columns, which it computes from those of the second grouping.
+func (o *optimizer) groupTwice(n *node, side int, calls []column) {
+	old := n.inputs[0]
+	first, inputs := o.group(old.inputs[side], old.keys[side]), slices.Clone(old.inputs)
+	inputs[side] = o.estimated(first)
+	j := over(joining, inputs...)
+	j.kind, j.keys = old.kind, old.keys
+	j.keys[side] = first.made
+
+	second := o.group(o.estimated(j), mapped(n.made, func(g *expr.Expr) *expr.Expr {
+		return replaceColumns(o.inline(n, g), func(c *expr.Expr) *expr.Expr {
+			if key := slices.IndexFunc(old.keys[side], c.Equal); key >= 0 {
+				return first.made[key]
+			}
+			return c
+		})
+	}))
+	for i, g := range n.made {
+		o.columns[g.Index].value = second.made[i]
+	}
+	for _, c := range calls {
+		value := o.call(first, c.call)
+		if c.call.Arg == nil && j.pads(side) {
+			value = must(expr.Call("coalesce", value, must(expr.Number("1"))))
+		}
+		value = o.total(second, c.call, value)
+		o.columns[c.self.Index].call, o.columns[c.self.Index].value = nil, value
+	}
+	n.op, n.inputs[0], n.made, second.rows = extending, second, nil, n.rows
+	n.below.Or(&n.below, &second.below)
+}
