@@ -71,3 +71,40 @@ What is left, the largest first:
    Making and finding keys of four columns is 28%. It took 2.9 times DuckDB's CPU on warm memory and 5.3 on cold.
 4. Seeds 7102, 7114 and, now that its [large pages](large-pages.md) are streamed, 7108 take 2.5, 2.4 and 4.4 times DuckDB's CPU. They match one row in a thousand. `lockstep join` counts the unmatched rows, and so neither broadcasts nor sifts.
 5. Query 13 spools 15 million joined rows that could have been counted before the join. A lookup that asks other ranks decodes its keys twice.
+
+## A second look
+
+Profiles with the kernel in them showed no hot spot. Clearing cold pages was 14 to 38% of the night's queries, from dozens of places. Snappy was 12% of TPC-H,
+and apart from the search of `exons` and the long keys of `hail`, no function of ours passed 7%. **The goals are still missed.**
+
+The night had 19 million calls, and TPC-H scale 2, on 8 workers. The load was 250 to 900, so both versions ran at the same moment, three times.
+
+| Change | Measured | Before | After |
+|---|---|---|---|
+| An input of a join is grouped first | Query 13, user seconds | 2.66, 2.63, 2.72 | 2.46, 2.30, 2.11 |
+| | Counts and sums of calls for each sample, likewise | 2.59, 2.86, 2.35 | 1.48, 1.24, 1.45 |
+| A morsel's early batches are copied whole, not row by row | alleles, ms in that copy. The last turn was mostly page faults | 454, 1,111, 2,327 | 154, 231, 2,287 |
+| Computed strings that lie end to end are written with one copy | alleles, ms in writing values. prefix gained nothing | 418, 460, 697 | 271, 291, 514 |
+| The sample's values are counted in a flat table, not a map | Query 9, ms in which every worker waits | 49, 50, 95 | 8, 12, 12 |
+
+### Grouping before a join
+
+If all calls read one input of a join, that can be grouped by the join's keys, and the results added up afterwards. Rows without a partner are then grouped too, so nothing that may fail is moved.
+Averages and sums of floats stay where they are, since they would be rounded twice. It costs a step, whose delay on S3 we did not measure, so the input must have 2 million rows.
+
+We first asked for 8 rows to a key. But where the other table is broadcast and its keys are dense, the join is nearly free. Lineitem by part then went from 2.5 user seconds to 2.7 with 10 rows to a key,
+and from 4.5 to 4.2 with 30. By supplier, with 600, it went from 1.38 to 1.20. So it takes 32, or 8 if the other input is kept by a left join, as in query 13.
+
+The general generator seldom draws this shape. With the test of cost taken out, 600 drawn queries of just this shape gave DuckDB's answers.
+
+### What did not help this time
+
+| Tried | Result |
+|---|---|
+| `LIKE` testing eight places at once, by a piece's first and last byte | 57 to 70 ns for a comment, for 55 to 65 |
+| Gathering strings of under 16 bytes with one move | 3.6 to 4.0 ns each, for 3.8 to 5.9. The medians are equal |
+| Making keys of several columns a column at a time, straight into their cells | 21 to 24 ns a key, for 21 to 22 |
+| Reading a short string's word without making a slice | The same |
+| Sparing the table from a key's number to its row, while the first keys are numbered as their rows | 225 to 239 ms of prefix, for 191 to 236 |
+| Smaller batches | A wrong guess: these queries do not regroup their rows, so theirs are small already |
+| A combiner that always gives up after its trial | alleles 10.3 to 11.2 user seconds for 11.3 to 12.0, and 4% more bytes sent. Not taken: it would give up on 50,000 even groups |
