@@ -11,7 +11,17 @@ We traced 42 runs on 32 cores that ran nothing else: every request at the model 
 | With the burst | 9.4, 9.8, 10.4 | 9.8, 10.3, 10.5 | 1.05 | 0.62 | 33.9, 35.5, 40.1 |
 | 2 GiB | 11.8, 12.4, 13.0 | 11.1, 11.8, 12.7 | 0.95 | 0.75 | 34.1, 36.3, 37.8 |
 
-With the burst, each of our three runs drew a stall of the store, and none of b816a44's did. The host's speed varies too: the same work took 110 to 144 CPU-seconds within an hour.
+With the burst, each of our three runs drew a stall of the store, and none of b816a44's did. The host's speed varies too: the same work took 110 to 147 CPU-seconds within an hour.
+
+**With the burst it may have become slower.** Five more turns, against 835bd5d0, have a median of 11.0 s for 9.9, at the same CPU. Stalls are in brackets.
+
+| | The job, s | Its round | The two ends |
+|---|---|---|---|
+| 835bd5d0 | 10.5, 9.6, 10.4, 9.8, 9.9 | 7.5 (2), 6.7, 7.1 (1), 6.9, 6.3 (1) | 3.0, 2.9, 3.3, 2.9, 3.6 |
+| de1465a3 | 11.0, 10.3, 11.1, 11.3, 9.4 | 7.2, 6.6, 7.9 (2), 8.3 (2), 6.5 | 3.8, 3.7, 3.2, 3.0, 2.9 |
+
+Rounds without a stall are alike. Many other changes lie between the two, and we did not find a cause. One suspect is [the new test of the store](stores-that-cannot-work.md), which
+lengthens the claim by about 0.06 s and adds a read. Planning makes almost all the reads that two seconds allow, and one too many waits for a third.
 
 ## One run
 
