@@ -204,6 +204,8 @@ def test_a_round_is_run_again_if_a_library_with_hard_links_was_written_but_not_i
     put(f"{SITE}/rates.py", "v = 1")
     put("new", "v = 2")
     os.link(f"{SITE}/rates.py", "cached")
+    os.mkdir(f"{SITE}/__pycache__")  # Its making would look like a replaced file.
+    monkeypatch.delenv("PYTHONDONTWRITEBYTECODE", raising=False)
     monkeypatch.setenv("F", f"{SITE}/rates.py")
     put("home/program.py", f"import os, rates\ndef step(r): os.path.exists('mark') or os.system({command!r} + '; touch mark')")
     assert run().report["rounds_redone"] == redone
