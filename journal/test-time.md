@@ -35,3 +35,11 @@ Python's tests took 308 s in four processes, and now get eight on 32 cores. Coll
 From these figures we expect about nine minutes. That is an estimate, since no quiet machine was free when the order was changed.
 
 `make quick` leaves out the race detector, servers, Python, the simulations of a location, all but one of the join's tests, and five tests that take long.
+
+## An independent review of the new order
+
+No test was lost. But the steps that take turns depend on each other, so after a failure `make -k test` leaves out the later ones, and the fault runs. Run those by name.
+
+The review ran as an ordinary user, with Debian's Python and an empty environment, at a load of 500 to 1,200. That says nothing about the nine minutes. One test [depended on the environment](what-makes-the-same-job.md).
+`TestEveryFrameArrivesWhicheverPairsCanPunch` lacked routes after a minute. Alone it takes 6 s, and 13 s of CPU. It passed in four runs of four that each had half a core, and failed in four of four with a quarter.
+Our first guess was a tunnel's lost hello, since its leader ignores invitations for a minute. But one of those runs failed with no invitation ignored for as long as 20 s. In each, workers gave up a silent relay over 200 times, and the relays run in the same starved process. The test is unchanged.

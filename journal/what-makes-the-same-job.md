@@ -55,6 +55,7 @@ Treating hosts as unknown was simpler, but would have refused every finished job
 - **Hard links.** uv and conda share a file among environments: one of pandas' had 13 names here. Making another environment set its change time, so a running job did its round again, and would have failed the third time.
   The change time still says when to read a library again. Whether a file with several names was *written* is now told by its own time of modification and its directory's change time.
   That misses such a file that is edited in place and put back with its old time, within one round.
+  An independent review found that a new `__pycache__` also changes the directory. So if a library is first imported in a job, a further name can still cost one round. The test had passed only with `PYTHONDONTWRITEBYTECODE` set.
 - **An output inside a declared input** ran a round, failed as changed and advised `--overwrite`, which could not help. It is refused at once.
 - **A library that writes into its own folder**, such as a log, fails the job, since that cannot be told from an edit of its data. The message now names the file. Numba's cache and Matplotlib passed.
 - **A temporary file in a declared directory** fails a job that 767092a9 ran, and SQLite in WAL mode makes one just to read. It stays so, since a step that lists the directory may have read such a file. The message now mentions it.
