@@ -108,3 +108,9 @@ The general generator seldom draws this shape. With the test of cost taken out, 
 | Sparing the table from a key's number to its row, while the first keys are numbered as their rows | 225 to 239 ms of prefix, for 191 to 236 |
 | Smaller batches | A wrong guess: these queries do not regroup their rows, so theirs are small already |
 | A combiner that always gives up after its trial | alleles 10.3 to 11.2 user seconds for 11.3 to 12.0, and 4% more bytes sent. Not taken: it would give up on 50,000 even groups |
+
+## An independent review of the second look
+
+It found no wrong answer. Small tables never reach the grouping before a join, so it built a command in which that always pays, and compared 720 drawn queries with DuckDB's.
+They had outer joins, computed and constant keys, NULL, NaN, sums beyond 64 bits, filters that pass nothing, and groupings under joins, unions and limits. It did not count how many were rewritten.
+The usual build also gave DuckDB's answers to 23 queries that write NULL, empty and cut strings, and to four on 2.4 million rows with lists and partly read structs: with 256 MiB, as a shuffle, and on a grid of 64 with deaths.

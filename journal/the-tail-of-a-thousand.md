@@ -81,3 +81,15 @@ We kept none. Four of the worst tables of `make cliffs` are also mostly fresh me
 One has 753 columns of which a thousandth of the rows match, and we decode them all.
 
 **Seed 91000 did not hang in a join.** It is a semi join with a table of 399 columns, which was to grow until DuckDB needs 5 s. At 80,000 rows DuckDB took 0.5 s, Lockstep 1.6, and writing the tables 24. A table now stops growing before it would take five CPU-minutes to write.
+
+## An independent review
+
+It found no wrong answer.
+
+| Suspected | Tried |
+|---|---|
+| Packed keys have widths of 54 to 63 bits, and the library has other code for those on arm64 | The test of all widths passes under QEMU |
+| A flush leaves a part under S3's least size | 300 drawn uploads, with any rate, memory, writes and flushes. Every part but the last had 5 MiB, and all had the right bytes |
+| Short envelopes, packed keys or second copies go wrong after a fault | Seven joins on a grid of 64 through S3, at 20 and 100 Mbit/s. Six had deaths or pauses, three had 256 MiB, and one had symmetric NATs. All gave DuckDB's rows, as did one through the store |
+| A reused goroutine or buffer is still in use | The race detector finds nothing in the tests of the exchange, the lookup, the scan and the store |
+| A hedged last part's loser marks the upload only after its handle is made | A wrong guess: the call waits for a loser that it cancels |
