@@ -56,4 +56,4 @@ It joined about 45 odd frames and tables, and killed and repeated eight calls, t
 | `verify` called a CSV file cut short | It asks the join's code for the advice, once its own has failed |
 | In an `--env-file`, `AWS_ENDPOINT_URL_S3 = ...` would have been ignored, and `/data/bob's # his` kept its comment | The first is refused, as UTF-16 is. The second loses it |
 
-Two things stay. If Python is killed before the command has taken its files, they remain in a private folder of `TMPDIR`. A Polars column of type `Object` arrives as the addresses that Polars exports for it.
+One thing stays. If Python is killed before the command has taken its files, they remain in a private folder of `TMPDIR`. A Polars column of type `Object` arrived as the addresses that Polars exports for it, and is now refused.

@@ -166,3 +166,9 @@ def test_the_advice_for_a_file_of_text_keeps_its_text(keys, name, text, want):
     subprocess.run(stand_in + line.partition(" by: ")[2], shell=True, check=True)
     (converted,) = set(pathlib.Path().glob("*.parquet")) - {pathlib.Path(keys.name)}
     assert pq.read_table(converted).to_pylist() == want
+
+
+def test_a_column_of_python_objects_is_refused(tmp_path):
+    frame = pl.DataFrame({"k": [1], "o": pl.Series([object()], dtype=pl.Object)})
+    with pytest.raises(lockstep.Refused, match="'o' holds Python objects"):
+        lockstep.join(frame, frame, on="k", out=tmp_path / "out")

@@ -61,9 +61,8 @@ class Stage:
             sink = pa.BufferOutputStream()
             rows = _without_row_labels(rows)
             for at, t in enumerate(rows.schema.types):
-                if pa.types.is_dictionary(t) and isinstance(
-                    t.value_type, pa.ExtensionType
-                ):  # as from pandas.cut; no cast does it
+                # As from pandas.cut. No cast does it.
+                if pa.types.is_dictionary(t) and isinstance(t.value_type, pa.ExtensionType):
                     values = pa.chunked_array([chunk.dictionary_decode() for chunk in rows[at].chunks], t.value_type)
                     rows = rows.set_column(at, rows.field(at).with_type(t.value_type), values)
             schema = pa.schema(map(_writable, rows.schema), rows.schema.metadata)
@@ -91,6 +90,10 @@ def _pieces(table: InMemory) -> Iterator[pa.Table]:
 
     if _tables._is(table, "pandas", "DataFrame"):  # Its own stream leaves out an index of evenly spaced numbers, named or not.
         table = pa.Table.from_pandas(table, preserve_index=any(name is not None for name in cast(Any, table).index.names))
+    if _tables._is(table, "polars", "DataFrame"):  # Its stream has such objects' addresses.
+        for name, kind in cast(Any, table).schema.items():
+            if kind.is_object():
+                raise Refused(f"column {name!r} holds Python objects: convert or drop it")
     reader = pa.RecordBatchReader.from_stream(table)
     held: list[pa.RecordBatch] = []
     rows = 0
