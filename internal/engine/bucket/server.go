@@ -1,9 +1,11 @@
 package bucket
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"maps"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -54,6 +56,8 @@ type Server struct {
 
 	mu     sync.Mutex
 	others map[split.Span]*holding
+	// wanted has, for another rank's buckets, what ends the askers' hesitation.
+	wanted map[split.Span]*task
 }
 
 // Such a fetch asks every rank. So that they do not crowd out a rank's own, they have about mostRefetchCalls
@@ -106,6 +110,7 @@ func (t *task) ended() bool {
 // NewServer returns one that works until ctx ends. It takes over what it can use from the worker's last, if there is one, whose ctx must have ended.
 func NewServer(ctx context.Context, c Config, last *Server) *Server {
 	s := &Server{Config: c, ctx: ctx, own: map[split.Span]*holding{}, others: map[split.Span]*holding{}, filled: newTask(), complete: newTask()}
+	s.wanted = map[split.Span]*task{}
 	s.refetching = make(chan struct{}, max(mostRefetchCalls/c.Layout.Ranks, leastRefetches))
 	kept := last.end()
 	given := c.Layout.Given(int(c.Round.Rank()), plan.Below(c.Layout.Buckets))
@@ -231,10 +236,38 @@ func (s *Server) Hold(ctx context.Context, buckets split.Span) (*Table, error) {
 	h := s.own[buckets]
 	if h != nil {
 		s.Start()
+	} else if err := s.hesitate(ctx, buckets); err != nil {
+		return nil, err
 	} else if h = s.standIn(buckets); h == nil {
 		return nil, ask.ErrDeclined
 	}
 	return h.Table, h.ready.wait(ctx)
+}
+
+// crowdWait is how long a second copy may be put off for there being so many ranks.
+func (s *Server) crowdWait() time.Duration {
+	const manyRanks, waitPerRank = 64, 10 * time.Millisecond
+	return waitPerRank * time.Duration(max(s.Layout.Ranks-manyRanks, 0))
+}
+
+// hesitate returns when another rank's buckets are worth getting. Among many askers, some find any owner late, and most of those
+// are soon answered. So each draws a wait, and the shortest counts: at once if all ask. See journal/last-measurements.md.
+func (s *Server) hesitate(ctx context.Context, buckets split.Span) error {
+	if s.crowdWait() == 0 {
+		return nil
+	}
+	s.mu.Lock()
+	wanted := cmp.Or(s.wanted[buckets], newTask())
+	s.wanted[buckets] = wanted
+	s.mu.Unlock()
+	defer time.AfterFunc(rand.N(s.crowdWait()), func() {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		if !wanted.ended() {
+			_ = wanted.end(nil)
+		}
+	}).Stop()
+	return wanted.wait(ctx)
 }
 
 // Awaits reports whether some buckets are a range of the rank's own, for which Hold would wait.
@@ -272,9 +305,8 @@ func (s *Server) standIn(buckets split.Span) *holding {
 // awaitTurn takes a token of refetching, and reports whether it has had to wait. Among many ranks the own fill comes first, for a while:
 // until that is in, the owner's is hardly overdue.
 func (s *Server) awaitTurn() (waited bool) {
-	const manyRanks, waitPerRank = 64, 10 * time.Millisecond
-	if waited = s.Layout.Ranks > manyRanks && !s.filled.ended(); waited {
-		ctx, cancel := context.WithTimeout(s.ctx, waitPerRank*time.Duration(s.Layout.Ranks-manyRanks))
+	if waited = s.crowdWait() > 0 && !s.filled.ended(); waited {
+		ctx, cancel := context.WithTimeout(s.ctx, s.crowdWait())
 		defer cancel()
 		_ = s.filled.wait(ctx)
 	}

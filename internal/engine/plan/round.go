@@ -33,6 +33,8 @@ type Task struct {
 	// A rank may leave its work to a later round. One that comes over LostLimit into the round does so at once. One that
 	// is late does so if it needs longer than that round would, whose fixed cost is LeftoverCost. Zero means never.
 	LostLimit, LeftoverCost time.Duration
+	// CatchesUp says that this is itself such a later round. Most of its time is what another would cost too, and that would lack more ranks.
+	CatchesUp bool `json:",omitempty"`
 	// Takes is how long the round is expected to take. While most ranks are unfinished, none is late unless it is far beyond that.
 	Takes time.Duration `json:",omitempty"`
 }

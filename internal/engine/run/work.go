@@ -129,7 +129,7 @@ func (s *step) work(ctx context.Context) error {
 func (s *shift) watch(ctx context.Context) (stop func()) {
 	ctx, cancel := context.WithCancel(ctx)
 	stopped, saved, catchesUp := make(chan struct{}), s.buckets.Bytes(), s.newcomer && !s.whole
-	w := watch{unfinished: s.unfinished, othersDid: s.othersDid, busy: s.busy(), cost: s.LeftoverCost, takes: s.Takes, short: s.LostLimit == 0, done: s.progress, bytes: func() int64 { return s.output.Load().bytes() + s.buckets.Bytes() - saved }}
+	w := watch{unfinished: s.unfinished, othersDid: s.othersDid, busy: s.busy(), cost: s.LeftoverCost, takes: s.Takes, short: s.LostLimit == 0 || s.CatchesUp, done: s.progress, bytes: func() int64 { return s.output.Load().bytes() + s.buckets.Bytes() - saved }}
 	leave := s.endAll
 	if s.ThroughStore { // Nobody else can keep its buckets.
 		leave = s.endRows

@@ -290,6 +290,7 @@ func (p *step) deal(round *lockstep.Plan, task *plan.Task) (shares []plan.Share,
 		Morsels: func(side skew.Side, slice split.Span) []split.Span { return p.morsels(side, slice, w) },
 		InStep:  p.viaStore(), Shuffle: p.Plan == PlanShuffle, Sizes: task.Sizes,
 	})
+	task.CatchesUp = p.catchesUp()
 	for id, set := range p.spec.Sets {
 		if kept, ok := p.Kept[set.Name]; ok {
 			p.Progress.Locate(&kept.Filled, plan.SetID(id), shares)
