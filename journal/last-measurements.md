@@ -23,5 +23,27 @@ The full job showed two things that no smaller run had.
 
 ## The question before the second cluster
 
-Do the changes for [1,000 ranks](README.md#the-join) and the count of resent bytes end the leftover rounds, and how does the full job stand against b816a44 on the same machines?
+Do the changes for [1,000 ranks](the-tail-of-a-thousand.md) and the count of resent bytes end the leftover rounds, and how does the full job stand against b816a44 on the same machines?
 There is still time to act on the answer.
+
+These machines were slower still: plain TCP gave the median one 114 to 142 MB/s, and the slowest 70. None of these runs was verified.
+
+| In this order | Seconds | |
+|---|--:|---|
+| The scale model, b816a44 | 32.1 | 20.9 on earlier machines, so here even the model is held by the network |
+| The scale model, with the changes | 33.5 | |
+| The full job, with the changes | 220.0 | One of the store's gateways was killed for its memory in mid-job. The first round took 140 s |
+| The full job, b816a44 | failed | That gateway was still dead, which we had not noticed |
+| The full job, with the two changes below | about 340 | With that gateway dead, and then a second. We gave the machines back as it began to publish |
+
+So the comparison failed, but the accident showed two collapses.
+
+**Leftover rounds fed on themselves.** 114 ranks left the first round, rightly. Others had to load their buckets, which made more ranks late: 256 were away in the next round, and then 473.
+The last round joined 2 million rows in 26 s, and read 130 GB in 300,000 requests. Each rank had compared its wait with the model's cost of another round, half a second.
+Now a rank in a leftover round takes another to last as long as this one has. In the last run 60, 106 and 122 were away, with twice the damage.
+
+**Every bucket was loaded several times over.** The first round read 166 GB more than the tables hold, for a build table of 38 GB. Each of a thousand askers judges lateness alone, and any one of them had a second server load the bucket.
+A quorum of askers would leave a lone asker stuck. So each asker's request now draws a wait of up to 10 ms for each rank beyond 64, and the first to run out begins the load. If all ask, that is at once.
+The last run cannot show what this gains, since its first round was spent on the build.
+
+**Not mended:** with a machine cut off from the store from the start, that build took 140 s, and the round was then done again. We did not find out why a tenth of the build rows were late, when only a sixtieth of the ranks were cut off.

@@ -77,7 +77,8 @@ start() {
 	serve volume -ip="$self" -ip.bind=0.0.0.0 -port=8080 -port.grpc=8081 -master="$masters" \
 		-dir=volume -max=100 -preStopSeconds=0
 	await "${leaders[0]}" 8889
-	serve s3 -ip="$self" -ip.bind=0.0.0.0 -port=8333 -port.grpc=8334 -filer="$filer" \
+	# Without a limit, a gateway beside 16 workers grew to 8 GB and was killed.
+	GOMEMLIMIT=4GiB serve s3 -ip="$self" -ip.bind=0.0.0.0 -port=8333 -port.grpc=8334 -filer="$filer" \
 		-port.iceberg=0 -port.lance=0 -iam=false -autoCreateBucket=false
 	await 127.0.0.1 8333
 }
