@@ -22,9 +22,8 @@ import (
 
 // The outcomes of a job that are no difference, besides same. Which rows meet an expression that may fail depends on the plan.
 const (
-	bothFail  = "fails on the data in both"
 	duckFails = "fails on the data in DuckDB only"
-	weFail    = "fails on the data, as it does in DuckDB without its optimizer"
+	weFail    = "fails on a value that its text computes"
 )
 
 func (j judge) start(t *testing.T, text string, options locksteptest.Options) *locksteptest.Job {
@@ -50,15 +49,8 @@ func (j judge) run(t *testing.T, q queries.Query, options locksteptest.Options, 
 	switch {
 	case errors.Is(err, queries.ErrFails):
 		return duckFails
-	case err != nil && outcome == "" && badConstant.MatchString(err.Error()):
-		if j.fails(q.Text) {
-			return bothFail
-		}
-		defer j.fails("PRAGMA enable_optimizer")
-		if j.fails("PRAGMA disable_optimizer;\n" + q.Text) {
-			t.Logf("%s\n%v", q.Text, err)
-			return weFail
-		}
+	case err != nil && outcome == "" && badConstant.MatchString(err.Error()) && j.failsAsWritten(t, q.Text):
+		return weFail
 	}
 	if err != nil {
 		t.Errorf("on %d ranks\n%s\n%v", options.Ranks, q.Text, err)
@@ -67,8 +59,16 @@ func (j judge) run(t *testing.T, q queries.Query, options locksteptest.Options, 
 	return outcome
 }
 
+// failsAsWritten reports whether DuckDB fails on the data if it computes each clause of a query in full, where the text has it.
+// Only then may a job fail. DuckDB's own plan is no guide: it skips some of those values, and computes others.
+func (j judge) failsAsWritten(t *testing.T, text string) bool {
+	bound, err := j.bind(text)
+	must(t, err)
+	defer j.fails("PRAGMA enable_optimizer")
+	return slices.ContainsFunc(clausesOf(bound.Root), func(clause string) bool { return j.fails("PRAGMA disable_optimizer;\n" + clause) })
+}
+
 func (j judge) fails(text string) bool {
-	// Without its optimizer, DuckDB makes every pair of rows for a comma.
 	ctx, cancel := context.WithTimeout(context.Background(), 10*time.Second)
 	defer cancel()
 	_, err := j.db.ExecContext(ctx, text)
@@ -149,6 +149,9 @@ func TestAMovedExpressionFailsOnNoOtherRows(t *testing.T) {
 			SELECT k FROM t JOIN u USING (k) WHERE s::INT IN (SELECT j FROM v)
 			SELECT k FROM t, v WHERE k % 2 = 0 AND s::INT = j
 			SELECT k FROM (SELECT k, s FROM t GROUP BY ALL HAVING max(n) < 99) WHERE s::INT < 9`) {
+			if j.failsAsWritten(t, text) {
+				t.Errorf("%s\na drawn query like this would be allowed to fail", text)
+			}
 			// DuckDB may fail on some of them, and the answer is the same without that row.
 			want := queries.Query{Text: "WITH t AS MATERIALIZED (FROM main.t WHERE k <> 3 LIMIT 999) " + text}
 			job := j.start(t, text, locksteptest.Options{Ranks: 2})

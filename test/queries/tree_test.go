@@ -2,6 +2,7 @@ package queries_test
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 
 	"lockstep/internal/engine/expr"
@@ -25,7 +26,9 @@ func sqlOf(node sql.Node) string {
 		for i := range n.LeftKeys {
 			on = append(on, valueOf(n.LeftKeys[i])+" = "+valueOf(n.RightKeys[i]))
 		}
-		on = append(on, valuesOf(n.Condition.Conjuncts())...)
+		if rest := valuesOf(n.Condition.Conjuncts()); rest != nil { // Without the CASE, DuckDB would test rows that have no partner.
+			on = append(on, "CASE WHEN "+strings.Join(slices.Concat(on, rest), " AND ")+" THEN true END")
+		}
 		return fmt.Sprintf("%s %s JOIN (%s) ON %s", from(n.Left), n.Kind, sqlOf(n.Right), strings.Join(on, " AND "))
 	case *sql.Aggregate:
 		values, groups := valuesOf(n.Groups), []string{"()"}
@@ -53,6 +56,55 @@ func sqlOf(node sql.Node) string {
 		parts = append(parts, from(input))
 	}
 	return as(strings.Join(parts, " UNION ALL "))
+}
+
+// clausesOf returns a query for each node of a tree, from its leaves up. A join has its keys for all rows, and its condition for all pairs with equal keys.
+func clausesOf(node sql.Node) (all []string) {
+	switch n := node.(type) {
+	case *sql.Filter:
+		n.Input = guarded(n.Input, n.Condition) // for the nodes above it too
+		all = clausesOf(n.Input)
+	case *sql.Project:
+		all = clausesOf(n.Input)
+	case *sql.Aggregate:
+		all = clausesOf(n.Input)
+	case *sql.Distinct:
+		all = clausesOf(n.Input)
+	case *sql.Sort:
+		all = clausesOf(n.Input)
+	case *sql.Limit:
+		all = clausesOf(n.Input)
+	case *sql.UnionAll:
+		for _, input := range n.Inputs {
+			all = append(all, clausesOf(input)...)
+		}
+	case *sql.Join:
+		side := func(input sql.Node, keys []*expr.Expr) []string {
+			return append(clausesOf(input), "SELECT "+commas(valuesOf(keys))+" FROM ("+sqlOf(input)+")")
+		}
+		pairs := *n
+		pairs.Kind = sql.Inner
+		all = append(slices.Concat(side(n.Left, n.LeftKeys), side(n.Right, n.RightKeys)), sqlOf(&pairs))
+	}
+	return append(all, sqlOf(node))
+}
+
+// guarded gives each side of an inner join its own parts of the WHERE, as far as they do not fail, since a comma's keys stand beside them.
+func guarded(node sql.Node, where *expr.Expr) sql.Node {
+	join, ok := node.(*sql.Join)
+	if !ok || join.Kind != sql.Inner {
+		return node
+	}
+	join = new(*join)
+	for _, side := range []*sql.Node{&join.Left, &join.Right} {
+		lacks := func(column int) bool { return !slices.Contains(valuesOf((*side).Columns()), fmt.Sprint("c", column)) }
+		for _, c := range where.Conjuncts() {
+			if !slices.ContainsFunc(c.Columns(), lacks) {
+				*side = &sql.Filter{Input: *side, Condition: expr.Lenient(c)}
+			}
+		}
+	}
+	return join
 }
 
 func commas(all []string) string { return strings.Join(all, ", ") }
