@@ -84,6 +84,9 @@ func drawSpill(seed uint64) scenario {
 		if result.Notes.Spilled.Rows == 0 || len(s.injections()) == 0 {
 			s.Errorf("%d rows were spilled, and %d faults injected", result.Notes.Spilled.Rows, len(s.injections()))
 		}
+		if verdict, err := s.Judge(); err == nil && verdict.Unread != 0 { // Both tables have rows in every part.
+			s.Errorf("%d rows were spilled and never read", verdict.Unread)
+		}
 		for _, r := range s.runs {
 			if ended, _ := r.Wait(); strings.Contains(ended.Messages, "for using more than") {
 				s.Errorf("a worker was killed for its memory:\n%s", ended.Messages)

@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"math"
 	"regexp"
 	"slices"
 	"strconv"
@@ -26,13 +27,20 @@ type span struct{ From, To int64 }
 type piece struct {
 	URL string
 	span
-	Base int64 // the number that the file's first row has, as span counts
+	Base    int64 // the number that the file's first row has, as span counts
+	Section any   // not nil if an earlier step spooled it
 }
+
+func (p piece) inFile() span { return span{p.From - p.Base, p.To - p.Base} }
 
 // task is what a join's plan gives all ranks. Its tables are the build table and the probe table.
 type task struct {
 	Query *struct {
 		Tables [2]struct{ Rows int64 }
+		Sets   []struct {
+			Buckets   int64
+			Broadcast struct{ Pieces []piece }
+		}
 		Stages []stage
 	}
 	// Each step of a job has an Epoch of its own, and so has each try at one.
@@ -47,15 +55,18 @@ type stage struct {
 			Filter any
 		}
 	}
-	Operators []struct{ Lookup *struct{ Set int } }
+	Operators []map[string]any
 	Sink      struct{ Spool any }
 }
 
 // decidesAll reports whether each probe row that is read is found to have a partner or none.
 func (t *task) decidesAll() bool {
 	return slices.ContainsFunc(t.Query.Stages, func(s stage) bool {
-		scan := s.Source.Scan
-		return scan != nil && scan.Filter == nil && len(s.Operators) > 0 && s.Operators[0].Lookup != nil && s.Operators[0].Lookup.Set == 0
+		if scan := s.Source.Scan; scan == nil || scan.Filter != nil || len(s.Operators) == 0 {
+			return false
+		}
+		lookup, _ := s.Operators[0]["Lookup"].(map[string]any)
+		return lookup["Set"] == 0.0
 	})
 }
 
@@ -100,7 +111,20 @@ type result struct {
 	Done             []done // by work
 	Left             string
 	Refused, Swamped bool
+	Scattered        bool
 	Overflow         struct{ Footprint float64 }
+}
+
+// voids reports whether nothing of its round counts.
+func (r result) voids() bool { return r.Overflow.Footprint > 0 || r.Scattered }
+
+func (r result) written() (rows int64) {
+	for _, d := range r.Done {
+		if d.OK {
+			rows += d.Written
+		}
+	}
+	return rows
 }
 
 type done struct {
@@ -120,20 +144,26 @@ type pass struct {
 // coverage is the probe rows that the saved rounds of one epoch have done.
 type coverage struct {
 	// done has them by file, and by their numbers in it. Where matches cluster, a lookup and a shuffle number the table's differently.
-	done   map[string][]span
-	passes map[string]*pass // by their rows
-	task   task
+	done map[string][]span
+	// numbered has them by the action that did them, and by its numbers.
+	numbered map[string][]span
+	passes   map[string]*pass // by their rows
+	// spooled has the rows of earlier steps that were given out, on any side. written counts those that its sink took.
+	spooled map[string][]span
+	written int64
+	task    task
 	// all is the probe table, once any of it was given out.
 	all span
-	// files counts those that are kept. short says that a rank lacked memory in the last round.
-	files int
-	short bool
+	// kept and discarded count its files. short says that a rank lacked memory in the last round, and void that this undid the round.
+	kept, discarded int
+	short, void     bool
 }
 
-func (c *coverage) add(work int, shares ...share) {
+func (c *coverage) add(action string, work int, shares ...share) {
 	for _, s := range shares {
 		for _, p := range s.pieces(work) {
-			c.done[p.URL] = append(c.done[p.URL], span{p.From - p.Base, p.To - p.Base})
+			c.done[p.URL] = append(c.done[p.URL], p.inFile())
+			c.numbered[action] = append(c.numbered[action], p.span)
 		}
 	}
 }
@@ -171,16 +201,14 @@ func (j *judge) checkCoverage() {
 			j.require(Coverage, json.Unmarshal(text, &j.shares[round][rank]) == nil, "rank %d's share of round %d cannot be read", rank, round)
 		}
 		if len(epochs) == 0 || epochs[len(epochs)-1].task.Epoch != t.Epoch {
-			epochs = append(epochs, &coverage{done: map[string][]span{}, passes: map[string]*pass{}, task: t})
+			epochs = append(epochs, &coverage{done: map[string][]span{}, numbered: map[string][]span{}, spooled: map[string][]span{}, passes: map[string]*pass{}, task: t})
 		}
 		if c := epochs[len(epochs)-1]; round <= j.Saved && j.checkRound(round, &t, c) {
 			c.all.To = t.Query.Tables[1].Rows
 		}
 	}
-	for i, c := range epochs {
-		if givenUp := c.short && c.files == 0 && i < len(epochs)-1; j.log.commit != nil && c.all.To > 0 && !givenUp {
-			j.checkWhole(c)
-		}
+	if j.log.commit != nil {
+		j.checkSteps(epochs)
 	}
 }
 
@@ -189,16 +217,29 @@ func (j *judge) checkWhole(c *coverage) {
 		rows := countOf(p.rows)
 		j.require(Coverage, p.read == rows && (p.decided == rows || !c.task.decidesAll()) && p.sent == p.received, "the job is committed with a shuffle that does not add up: %+v", *p)
 	}
-	var total int64
 	for file, spans := range c.done {
-		rows, end := merged(spans), int64(0)
-		for _, s := range rows {
-			j.require(Coverage, s.From >= end, "the job is committed with the rows %v of %s done", rows, file)
-			end = s.To
+		rows, known := j.InputRows[file]
+		if !known {
+			j.require(Coverage, j.InputRows == nil || c.spooled[file] != nil, "the job is committed with rows of %s, which is no input", file)
+			rows = math.MaxInt64
 		}
-		total += countOf(rows)
+		j.checkOnce(spans, rows, file)
 	}
-	j.require(Coverage, total == c.all.To, "the job is committed with %d probe rows done, of %d: %v", total, c.all.To, c.done)
+	for action, spans := range c.numbered {
+		j.checkOnce(spans, c.all.To, "the probe table, by a "+action)
+	}
+	j.require(Coverage, c.count() == c.all.To, "the job is committed with %d probe rows done, of %d: %v", c.count(), c.all.To, c.done)
+}
+
+func (c *coverage) count() int64 { return countOf(c.numbered["scan"]) + countOf(c.numbered["load"]) }
+
+// checkOnce requires that spans lie within so many rows, and do not overlap.
+func (j *judge) checkOnce(spans []span, rows int64, of string) {
+	spans, end := merged(spans), int64(0)
+	for _, s := range spans {
+		j.require(Coverage, end <= s.From && s.To <= rows, "the job is committed with the rows %v done, of the %d of %s", spans, rows, of)
+		end = s.To
+	}
 }
 
 // checkRound adds a saved round to c, and reports whether it was given any probe rows.
@@ -209,13 +250,15 @@ func (j *judge) checkRound(round int, t *task, c *coverage) (probes bool) {
 	}
 	results := make([]result, len(checkpoints))
 	for rank, saved := range checkpoints {
-		if c.files += len(j.kept(saved)); saved.Closed {
+		if c.kept += len(j.kept(saved)); saved.Closed {
 			results[rank].Left = "closed"
 		} else {
 			j.require(Coverage, cbor.Unmarshal(saved.Report, &results[rank]) == nil, "rank %d's report of round %d cannot be read", rank, round)
 		}
 	}
-	c.short = slices.ContainsFunc(results, func(r result) bool { return r.Overflow.Footprint > 0 || r.Refused || r.Swamped || r.Left == "no room" })
+	c.addSpooled(t, shares)
+	c.void = slices.ContainsFunc(results, result.voids)
+	c.short = c.void || slices.ContainsFunc(results, func(r result) bool { return r.Refused || r.Swamped || r.Left == "no room" })
 	for i, w := range t.Work {
 		probes = probes || w.Action == "scan" && rowsOf(i, shares...) != nil || w.Action == "load" && rowsOf(i-1, shares...) != nil
 		if w.Action == "scan" || i+1 < len(t.Work) && t.Work[i+1].Action == "load" && t.Query.Tables[1].Rows > 0 {
@@ -227,14 +270,16 @@ func (j *judge) checkRound(round int, t *task, c *coverage) (probes bool) {
 			j.Told = append(j.Told, round)
 		}
 	}
-	if slices.ContainsFunc(results, func(r result) bool { return r.Overflow.Footprint > 0 }) {
+	if c.void {
 		for rank, saved := range checkpoints {
 			j.require(Coverage, j.kept(saved) == nil, "round %d was given up, and has a file of rank %d", round, rank)
 		}
 		return probes
 	}
 	for rank, r := range results {
-		j.checkFiles(Leaving{round, rank, r.Left}, j.kept(checkpoints[rank]), r, j.checkDone(round, rank, t, r, c), t)
+		files := checkpoints[rank].Files
+		c.discarded, c.written = c.discarded+len(files)-len(j.kept(checkpoints[rank])), c.written+r.written()
+		j.checkFiles(Leaving{round, rank, r.Left}, files, r, j.checkDone(round, rank, t, r, c), t)
 	}
 	return probes
 }
@@ -256,11 +301,11 @@ func (j *judge) checkDone(round, rank int, t *task, r result, c *coverage) (scan
 		case d.OK && action == "scan":
 			scanned = rowsOf(i, j.shares[round][rank])
 			j.require(Coverage, d.Read == countOf(scanned) && (d.decided() == d.Read || !t.decidesAll()), "rank %d was given the rows %v in round %d, and did %+v", rank, scanned, round, d)
-			c.add(i, j.shares[round][rank])
+			c.add(action, i, j.shares[round][rank])
 		case d.OK && action == "load":
 			rows := rowsOf(i-1, j.shares[round]...)
 			if c.passes[fmt.Sprint(rows)] == nil {
-				c.add(i-1, j.shares[round]...)
+				c.add(action, i-1, j.shares[round]...)
 			}
 			p := cmp.Or(c.passes[fmt.Sprint(rows)], &pass{rows: rows})
 			c.passes[fmt.Sprint(rows)] = &pass{rows, p.read + d.Read, p.decided + d.decided(), p.sent + d.Sent, p.received + d.Received}
@@ -270,7 +315,7 @@ func (j *judge) checkDone(round, rank int, t *task, r result, c *coverage) (scan
 }
 
 // checkFiles requires that a rank's files be those of the work that it has done, and of none that it has left.
-// A file past the end of the probe table has build rows only.
+// A file past the end of the probe table has build rows only, and is placed by their bucket.
 func (j *judge) checkFiles(at Leaving, files []stagedFile, r result, scanned []span, t *task) {
 	var written, reported int64
 	for _, f := range files {
@@ -278,13 +323,12 @@ func (j *judge) checkFiles(at Leaving, files []stagedFile, r result, scanned []s
 		if m := position.FindStringSubmatch(f.Key); m != nil && f.Rows > 0 {
 			first, _ := strconv.ParseInt(m[1], 10, 64)
 			first -= t.Position
-			j.require(Coverage, first >= t.Query.Tables[1].Rows || slices.ContainsFunc(scanned, func(s span) bool { return s.From == first }), "%s is of the rows %v", f.Key, scanned)
+			bucket := first - t.Query.Tables[1].Rows
+			j.require(Coverage, bucket == 0 || bucket > 0 && len(t.Query.Sets) > 0 && bucket < t.Query.Sets[0].Buckets || slices.ContainsFunc(scanned, func(s span) bool { return s.From == first }), "%s is of the rows %v", f.Key, scanned)
 		}
 	}
-	for _, d := range r.Done {
-		if d.OK && !t.spools() {
-			reported += d.Written
-		}
+	if !t.spools() {
+		reported = r.written()
 	}
 	j.require(Coverage, written == reported, "rank %d reports %d rows in round %d, and its files have %d", at.Rank, reported, at.Round, written)
 	if r.Left != "" {

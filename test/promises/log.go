@@ -17,6 +17,7 @@ type entry struct {
 	Number   int
 	Job      string
 	Takeover *struct {
+		Program          string
 		Ranks            int
 		Elastic, Resumed bool
 	}

@@ -50,6 +50,8 @@ type Record struct {
 	// a request's key, ending in a slash.
 	Output Location
 	Prefix string
+	// InputRows, if not nil, has the length of each input file, by its URL.
+	InputRows map[string]int64
 	// Lossy says that events may be missing, as when their collector was killed.
 	// What is there must still agree.
 	// Off, since it checks less. Turn it on only for such a run. No gain measured; no journal entry.
@@ -89,6 +91,9 @@ type Verdict struct {
 	Left []Leaving
 	// Told has those in which keys were sent again, for match flags that were lost.
 	Told []int
+	// Unread counts the rows that a committed job spooled, and gave to no later step. That is right
+	// past a limit, or if the other side of a join has no rows in their part. The record does not show either.
+	Unread int64
 }
 
 // Err returns the first few violations as an error, or nil.

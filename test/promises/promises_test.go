@@ -101,6 +101,16 @@ func TestDoctoredRecordsAreCaught(t *testing.T) {
 		{"another rank's rows done by other numbers", Coverage, func(s *fakeRecord) {
 			s.rewrite(2, encode(shareOf(1)), encode([]byte(strings.Replace(string(shareOf(1)), `"From"`, `"Base": 1, "From"`, 1))))
 		}},
+		{"rows past a file's end done", Coverage, func(s *fakeRecord) {
+			s.rewrite(2, encode(shareOf(1)), encode([]byte(strings.Replace(string(shareOf(1)), `"From"`, `"Base": -1, "From"`, 1))))
+		}},
+		{"rows of two files done by the same numbers", Coverage, func(s *fakeRecord) {
+			s.rewrite(2, encode(shareOf(1)), encode(bytes.Replace(shareOf(0), []byte("b.parquet"), []byte("a.parquet"), 1)))
+		}},
+		{"rows of a file that is no input done", Coverage, func(s *fakeRecord) {
+			s.rewrite(2, encode(shareOf(1)), encode(bytes.Replace(shareOf(1), []byte("b.parquet"), []byte("c.parquet"), 1)))
+		}},
+		{"a file past the last bucket", Coverage, func(s *fakeRecord) { s.rewrite(lastSave, "05-00001", "11-00001") }},
 		{"rows past the table's end done", Coverage, func(s *fakeRecord) {
 			s.rewrite(2, encode(shareOf(1)), encode(shareOf(2)))
 			s.shuffle(lastSave, 5)

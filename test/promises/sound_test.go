@@ -213,7 +213,8 @@ func (s *fakeRecord) save(round int, next map[string]any) {
 }
 
 func (s *fakeRecord) record() Record {
-	return Record{Events: [][]Event{s.events}, Requests: [][]Request{s.requests}, Output: Files{s.files}, Prefix: testPrefix}
+	inputs := map[string]int64{"s3://bucket/in/a.parquet": 5, "s3://bucket/in/b.parquet": 10}
+	return Record{Events: [][]Event{s.events}, Requests: [][]Request{s.requests}, Output: Files{s.files}, Prefix: testPrefix, InputRows: inputs}
 }
 
 // event returns the last event of a kind.

@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/sha256"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -161,6 +162,17 @@ func (d *Data) Unmatched() (u Unmatched, err error) {
 		u.Right, err = count(right, left)
 	}
 	return u, err
+}
+
+// rowsByFile returns what DuckDB finds in the footers, by both of a file's URLs.
+func (d *Data) rowsByFile() (rows map[string]int64, err error) {
+	text, err := duck.Value[string](fmt.Sprintf(`SELECT json_group_object(url, num_rows)::VARCHAR
+		FROM parquet_file_metadata(%s), unnest([file_name, replace(file_name, %s, %s)]) _(url)`,
+		duck.Quote(d.Dir+"/**/*.parquet"), duck.Quote(d.Dir), duck.Quote(s3URL(d.name))))
+	if err == nil {
+		err = json.Unmarshal([]byte(text), &rows)
+	}
+	return rows, err
 }
 
 func (d *Data) generate(ctx context.Context, name string, seed uint64) error {
@@ -347,6 +359,11 @@ func (j *Job) Judge() (*promises.Verdict, error) {
 			return nil, err
 		}
 		record.Requests = append(record.Requests, requests)
+	}
+	if _, err := os.Stat(filepath.Join(j.Out, "_SUCCESS")); err == nil { // A job that failed may have damaged inputs.
+		if record.InputRows, err = j.data.rowsByFile(); err != nil {
+			return nil, err
+		}
 	}
 	verdict, err := promises.Judge(record)
 	if err != nil {
