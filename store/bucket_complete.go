@@ -51,7 +51,7 @@ func (m *multipart) complete(ctx context.Context, size int64, ifNoneMatch *strin
 			err = m.checkObject(ctx, size)
 		}
 		// Without a condition, another object under the key is only the one to be replaced.
-		isAbsent := errors.Is(err, ErrNotFound) || ifNoneMatch == nil && errors.Is(err, ErrExists) && refusal != nil
+		isAbsent := errors.Is(err, ErrNotFound) || ifNoneMatch == nil && errors.Is(err, ErrExists)
 		switch {
 		case !isAbsent:
 			return err

@@ -139,6 +139,27 @@ func TestAHedgeThatIsToldDoneWaitsForItsTwin(t *testing.T) {
 	p.holds("k", data)
 }
 
+// After a part whose reply was lost, a completion gets no hedge. It is cut off and sent again.
+func TestASecondTryThatIsToldDoneWaitsForTheFirst(t *testing.T) {
+	p, proxy := proxied(t)
+	p.put("k", []byte("old"))
+	var tries atomic.Int64
+	loseAReply := firstOfEach(s3proxy.LostReply, "part")
+	proxy.SetRule(func(r s3proxy.Record) s3proxy.Fault {
+		if r.Op != "complete" {
+			return loseAReply(r)
+		}
+		if tries.Add(1) > 1 {
+			return s3proxy.FalseCompletion
+		}
+		eventually(func() bool { return tries.Load() > 2 })
+		return s3proxy.None
+	})
+	data := random(33 << 20)
+	p.put("k", data)
+	p.holds("k", data)
+}
+
 // With some kinds of encryption, S3 gives a part a new ETag each time that it is sent.
 func TestAPartWhoseETagALoserChangedIsPublished(t *testing.T) {
 	p, staged, file := stagedOnDisk(t, []byte("rows"))
