@@ -58,16 +58,17 @@ func sqlOf(node sql.Node) string {
 	return as(strings.Join(parts, " UNION ALL "))
 }
 
-// clausesOf returns a query for each node of a tree, from its leaves up. A join has its keys for all rows, and its condition for all pairs with equal keys.
-func clausesOf(node sql.Node) (all []string) {
+// clausesOf returns a query for each node of a tree, from its leaves up, and one for some values of all its rows.
+// A join has its keys for all rows, and its condition for all pairs with equal keys.
+func clausesOf(node sql.Node, values ...*expr.Expr) (all []string) {
 	switch n := node.(type) {
 	case *sql.Filter:
 		n.Input = guarded(n.Input, n.Condition) // for the nodes above it too
-		all = clausesOf(n.Input)
+		all = clausesOf(n.Input, n.Condition)
 	case *sql.Project:
-		all = clausesOf(n.Input)
+		all = clausesOf(n.Input, n.Values...)
 	case *sql.Aggregate:
-		all = clausesOf(n.Input)
+		all = clausesOf(n.Input, n.Groups...)
 	case *sql.Distinct:
 		all = clausesOf(n.Input)
 	case *sql.Sort:
@@ -79,14 +80,25 @@ func clausesOf(node sql.Node) (all []string) {
 			all = append(all, clausesOf(input)...)
 		}
 	case *sql.Join:
-		side := func(input sql.Node, keys []*expr.Expr) []string {
-			return append(clausesOf(input), "SELECT "+commas(valuesOf(keys))+" FROM ("+sqlOf(input)+")")
-		}
 		pairs := *n
 		pairs.Kind = sql.Inner
-		all = append(slices.Concat(side(n.Left, n.LeftKeys), side(n.Right, n.RightKeys)), sqlOf(&pairs))
+		all = append(slices.Concat(clausesOf(n.Left, n.LeftKeys...), clausesOf(n.Right, n.RightKeys...)), sqlOf(&pairs))
 	}
-	return append(all, sqlOf(node))
+	return append(all, "SELECT "+commas(append(operandsOf(values), "*"))+" FROM ("+sqlOf(node)+")")
+}
+
+// operandsOf returns some values, and those parts of them that no condition guards. DuckDB skips an operand if another is all NULL.
+func operandsOf(values []*expr.Expr) (all []string) {
+	for _, e := range values {
+		switch all = append(all, valueOf(e)); e.Op {
+		case expr.OpTrueIfFails:
+		case expr.OpCase, expr.OpAnd, expr.OpOr, expr.OpIn, "coalesce":
+			all = append(all, operandsOf(e.Args[:1])...)
+		default:
+			all = append(all, operandsOf(e.Args)...)
+		}
+	}
+	return all
 }
 
 // guarded gives each side of an inner join its own parts of the WHERE, as far as they do not fail, since a comma's keys stand beside them.
