@@ -90,13 +90,16 @@ func (s share) pieces(work int) (all []piece) {
 }
 
 // rowsOf returns the rows that some shares have of one work.
-func rowsOf(work int, shares ...share) (rows []span) {
+func rowsOf(work int, shares ...share) []span { return merged(runsOf(work, shares...)) }
+
+// runsOf has them in the order in which they are read. A sorted table's file ends where that order jumps.
+func runsOf(work int, shares ...share) (rows []span) {
 	for _, s := range shares {
 		for _, p := range s.pieces(work) {
 			rows = append(rows, p.span)
 		}
 	}
-	return merged(rows)
+	return joined(rows)
 }
 
 func countOf(rows []span) (n int64) {
@@ -172,8 +175,12 @@ func (c *coverage) add(action string, work int, shares ...share) {
 var position = regexp.MustCompile(`(?:^|/)part-at(\d+)-`)
 
 // merged sorts spans, and joins those that touch. Those that overlap stay apart.
-func merged(spans []span) (all []span) {
-	for _, s := range slices.SortedFunc(slices.Values(spans), func(a, b span) int { return cmp.Compare(a.From, b.From) }) {
+func merged(spans []span) []span {
+	return joined(slices.SortedFunc(slices.Values(spans), func(a, b span) int { return cmp.Compare(a.From, b.From) }))
+}
+
+func joined(spans []span) (all []span) {
+	for _, s := range spans {
 		if last := len(all) - 1; last >= 0 && all[last].To == s.From {
 			all[last].To = s.To
 		} else {
@@ -299,7 +306,7 @@ func (j *judge) checkDone(round, rank int, t *task, r result, c *coverage) (scan
 	for i, d := range r.Done[:min(len(r.Done), len(t.Work))] {
 		switch action := t.Work[i].Action; {
 		case d.OK && action == "scan":
-			scanned = rowsOf(i, j.shares[round][rank])
+			scanned = runsOf(i, j.shares[round][rank])
 			j.require(Coverage, d.Read == countOf(scanned) && (d.decided() == d.Read || !t.decidesAll()), "rank %d was given the rows %v in round %d, and did %+v", rank, scanned, round, d)
 			c.add(action, i, j.shares[round][rank])
 		case d.OK && action == "load":
