@@ -23,3 +23,22 @@ row asks for. The test counts these as failures, so `make drawn-queries` does no
 
 In 2 more on small tables, DuckDB's `*` had a `USING` column twice and ours had it once. Each had an anti join with another join on its right,
 which makes DuckDB forget a `USING` on its left.
+
+## When a query may fail
+
+The test accepted a failure on the data if DuckDB had one too, with its optimizer or without. So DuckDB's plan was the judge, and it erred both ways.
+It skips a side of a join whose other side is empty, and an operand beside one that is all NULL. It also moves a cast ahead of the join that guards it:
+of the 11 queries in `TestAMovedExpressionFailsOnNoOtherRows`, none of which may fail, that rule would have excused 9.
+
+| Option | |
+|---|---|
+| Skip what DuckDB skips | Which side it reads first depends on its estimates. We would have to copy its plans, or hold each error back until its row reaches the output |
+| Accept any failure on the data | That hides a condition that was moved too far |
+| Draw no value that overflows | So does that |
+| **A job may fail only on a value that the query's text computes** | Chosen |
+
+DuckDB now runs each node of the bound tree by itself, without its optimizer. It computes a join's keys for all rows of each side, its condition for all pairs with equal keys,
+and every operand that no condition guards. A failure is accepted only if one of those fails. The tree is the one from before our optimizer, so a mistake of the binder's in where it puts a value would pass.
+
+This rule excuses none of the 11. It accepts the three drawn queries that were known to fail: 356/1, 83/9 and 107/12. Our first version had no operands, and blamed 144/8 for `nullif(nullif(c, c), c % c + c)`.
+Nothing changes for users: [such a query still fails](bugs/keys-fail-that-duckdb-skips.md). The full 480 seeds have not been run to their end.

@@ -283,3 +283,17 @@ A frozen worker keeps its place in the platform's concurrency quota. With none t
 waits until it wakes or its lifetime ends, which can be 15 minutes: Lambda has no call that ends an invocation.
 A join goes on without it. A job that needs every rank says what it waits for, and goes on by itself (`a-replacement-is-*-through-the-store`), or fails
 at `--round-timeout` and can be resumed. `--workers auto` and spares leave a place for the replacement.
+
+## The long suites on the new engine
+
+An independent review ran them at load averages of 200 to 940 on 32 cores. No output was seen to differ from DuckDB's. Above about 600, dozens of runs reached their limit of three minutes.
+Those that we read were still saving rounds, and their workers had had 1% of a core. They were not repeated.
+
+| Found | Done |
+|---|---|
+| In 3 of 100 drawn joins the checker of coverage blamed a right name. Two of a rank's ranges touched, but were read the other way round, and so made two files | It joins ranges only in the order in which they are read |
+| That checker had become looser than for the old join. It passed rows beyond a file's end, two files with the same numbers, a file far past the table, and a step that counted twice | Each is now caught, with a doctored record to show it. The files' lengths come from DuckDB |
+| Nor did it compare what was spooled with what was read | No more may be read. Less is right past a limit or beside an empty part, which the log does not show, so only `spilled-*` require that all is read |
+| By its code, it would have blamed a step that was rightly given up after it had written files | A step must keep all its files or none |
+| On a slow LocalStack, a large `Put` failed with "the object exists already". Its completion was cut off after 10 s, the next try was told that it was done, and the old object was still there. We could repeat that on versitygw | It waits, as it does if there is no old object. If another writer replaces the object at that very moment, its error can now take a minute |
+| A slow LocalStack also left an empty object, and stopped returning another. Both came with exceptions of its own, probably from hedges | Left: docs/store.md warns of the first |
