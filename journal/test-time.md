@@ -43,3 +43,6 @@ No test was lost. But the steps that take turns depend on each other, so after a
 The review ran as an ordinary user, with Debian's Python and an empty environment, at a load of 500 to 1,200. That says nothing about the nine minutes. One test [depended on the environment](what-makes-the-same-job.md).
 `TestEveryFrameArrivesWhicheverPairsCanPunch` lacked routes after a minute. Alone it takes 6 s, and 13 s of CPU. It passed in four runs of four that each had half a core, and failed in four of four with a quarter.
 Our first guess was a tunnel's lost hello, since its leader ignores invitations for a minute. But one of those runs failed with no invitation ignored for as long as 20 s. In each, workers gave up a silent relay over 200 times, and the relays run in the same starved process. The test is unchanged.
+
+At a load of about 500, 26 fault runs failed. 19 Go programs had begun no job after their 180 s, and were presumably still compiling from an empty cache. Two Python programs also ran out of that time, and two jobs outlasted workers that live for 9 s.
+In two the slow rank was not overtaken in full, and in one a healthy rank left its work. None reported a wrong answer as a success. We ran them once more, unchanged, at a load below 80 and with a warm cache, and all passed in 190 s.
