@@ -47,3 +47,21 @@ A quorum of askers would leave a lone asker stuck. So each asker's request now d
 The last run cannot show what this gains, since its first round was spent on the build.
 
 **Not mended:** with a machine cut off from the store from the start, that build took 140 s, and the round was then done again. We did not find out why a tenth of the build rows were late, when only a sixtieth of the ranks were cut off.
+
+## An independent review
+
+By its code, a server's hesitation cannot hold up lookups of its own buckets. It waits without the lock, before it takes an answerer, and only for a timer. A batch is answered in order, but has only requests to owners.
+
+Four lookups of 10 million rows in 1.5 million ran on versitygw, once each and at the same time on one machine. Each had 100 workers, and was verified. The first three had links of 100 Mbit/s.
+
+| Faults | Seconds | Rounds |
+|---|--:|--:|
+| A silent death, a freeze, and a link of 1 Mbit/s | 21.0 | 2 |
+| Three such links. Then, as the leftover round opened, a freeze and two links of 300 kbit/s | 37.3 | 3 |
+| Two workers' packets to the store are dropped once the first worker has its mesh | 13.0 | 2 |
+| The store refuses two workers' connections from their start | 11.2 | 2 |
+
+In the second, the leftover round took 16 s, against the first round's 13. The frozen worker was replaced after 9 s, and both slow ones were found late.
+
+The last two did not show the long build: only 200,000 rows and 32 buckets were given out again. Its cause stays unknown. These runs say little about the waits themselves, which are at most 0.36 s for 100 ranks and 9.4 s for 1,000.
+A lone asker can meet that wait twice at a server, in `hesitate` and in `awaitTurn`.
