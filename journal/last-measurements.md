@@ -65,3 +65,8 @@ In the second, the leftover round took 16 s, against the first round's 13. The f
 
 The last two did not show the long build: only 200,000 rows and 32 buckets were given out again. Its cause stays unknown. These runs say little about the waits themselves, which are at most 0.36 s for 100 ranks and 9.4 s for 1,000.
 A lone asker can meet that wait twice at a server, in `hesitate` and in `awaitTurn`.
+
+## The questions before the last clusters
+
+On 17 machines: how do the join and a query of three joins stand against Spark, Daft, b816a44 and the baseline? On five: is the answer exact when whole machines are cut off, paused and lose power?
+On 64: what do the scale model and the full job take on the final code, in turns with b816a44?
