@@ -209,6 +209,7 @@ What the manual once held, and now leaves out.
 - [details-location](details-location.md): every key, and why claims and fences are enough.
 - [details-production](details-production.md): standbys, what counts as one build, and what older releases left.
 - [details-lab](details-lab.md): the gateways' rules, and the model's distributions.
+- [past-benchmarks](past-benchmarks.md): earlier figures from one machine, also for links, skew, meshes and the dry run.
 - [past-fault-runs](past-fault-runs.md): each review's and campaign's results, and what the suites draw.
 - [past-full-size](past-full-size.md) and [past-full-size-first](past-full-size-first.md): the whole job on 64 machines, in two earlier versions.
 - [past-runs-on-machines](past-runs-on-machines.md): the scale model, and Spark and Daft on 17 machines.

@@ -43,5 +43,5 @@ These messages are not corked. A corner holds a corked batch until its whole row
 
 ## What they gain
 
-[examples/relatives](../docs/benchmarks.md#direct-exchange-against-the-store) was to be ten times as fast as through the store. It was 5.3 to 9.6 times with about 150 exchanges,
+[examples/relatives](past-benchmarks.md#direct-exchange-against-the-store) was to be ten times as fast as through the store. It was 5.3 to 9.6 times with about 150 exchanges,
 and 2.1 times with 17. An exchange through the store took 0.3 s, and the direct job has 3 to 4 s of starting, reading and writing whatever their number.

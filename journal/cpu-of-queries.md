@@ -61,7 +61,7 @@ No goal is met. These are ratios to DuckDB's CPU on the same overloaded machine,
 
 The joins' user time has not changed. Their system time was half of the older version's, but they always ran just after it, on warm memory, so that shows nothing.
 
-The load was not the cause. [On a quiet machine](../docs/benchmarks.md#sql) TPC-H gave 1.77, `nightly` 1.26 and its left join 1.16, and most of the night's ratios were worse: alleles went from 1.8 to 2.5.
+The load was not the cause. [On a quiet machine](past-benchmarks.md#sql) TPC-H gave 1.77, `nightly` 1.26 and its left join 1.16, and most of the night's ratios were worse: alleles went from 1.8 to 2.5.
 
 What is left, the largest first:
 

@@ -93,8 +93,8 @@ With `--report` these are `workers`, `estimate` and `notes` in a report that has
 - It refuses what a run would refuse, by the same code, except where that takes writing or reading rows: a store that is read-only or ignores
   create-once, a damaged page, or a row that is too large for a worker.
 
-For the main job's share of 6M rows a worker, [measured under the model of AWS](../docs/benchmarks.md#memory-and-cost) before the join was redesigned.
-[The slice](../docs/benchmarks.md#what-the-slice-showed) has since confirmed that 2 GiB is the cheapest, and nearly as fast:
+For the main job's share of 6M rows a worker, [measured under the model of AWS](past-benchmarks.md#memory-and-cost) before the join was redesigned.
+[The slice](past-benchmarks.md#what-the-slice-showed) has since confirmed that 2 GiB is the cheapest, and nearly as fast:
 
 - **The cheapest is 2 GiB.** At 625 Mbit/s, workers of 2, 4 and 8 GiB all take 11.0 to 11.3 s, and those of 2 GiB cost 40% of what those of 8 GiB do.
 - **The fastest is 8 GiB with a link of 2,400 Mbit/s,** which AWS gives on request: 8.3 s, for 1.7 times the lowest cost. Without a faster link it is 4 GiB, by 3%.

@@ -40,7 +40,7 @@ which add about a second. The plan was predicted rightly in all four.
 | nightly | 96M | 16 | 14.7 | 11.0 | 1.34 |
 
 We had seen these times while writing the model, so they are no blind test. `bench/run estimate` compares like with like, on 100M rows.
-On a quiet machine its [18 runs](../docs/benchmarks.md#the-dry-runs-estimate) had ratios of 0.81 to 1.32. The model overrates what more workers gain there:
+On a quiet machine its [18 runs](past-benchmarks.md#the-dry-runs-estimate) had ratios of 0.81 to 1.32. The model overrates what more workers gain there:
 for nightly it expects 32 workers to save 4.3 s over 16, and they saved 0.6 s. On a machine with a load of 60 to 90 for its 32 cores, jobs of 25M rows took
 twice the estimate (ratios 0.49 to 0.55, with 15 ns for a value): the model assumes that the machine is the job's alone.
 

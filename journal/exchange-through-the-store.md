@@ -38,7 +38,7 @@ turn under much more load gave 21.4 s for direct and 17.2 s for the store, which
 | Store | 11.4 | 4.1 | 2,784 | 1,281 |
 | Store, first version (with a slightly older join) | 12.8 | 5.2 | 2,557 | 995 |
 
-We took that for a tie. On a quiet machine, [three turns](../docs/benchmarks.md#direct-exchange-against-the-store) gave 9.9 s direct and 11.4 s through the store,
+We took that for a tie. On a quiet machine, [three turns](past-benchmarks.md#direct-exchange-against-the-store) gave 9.9 s direct and 11.4 s through the store,
 and on 100 workers 11.7 s and 14.7 s, with 13 times the reads. **Direct links win, by 1.15 and 1.26 times,** and not by two.
 
 ## What we measured with the first version

@@ -22,7 +22,7 @@ With `--previous`, each step runs that version and then the current one. The dea
 started workers to the last saved round, in the same version's last clean run, which must therefore come first. A run's record lists the faults that hit.
 
 Every join gets `--recheck never` if its version has that flag, since the runs stand for Amazon's S3. An older version needs
-[today's model](../docs/benchmarks.md#the-slice-and-what-one-fault-costs), as its lab hosts bring their own.
+[today's model](past-benchmarks.md#the-slice-and-what-one-fault-costs), as its lab hosts bring their own.
 
 The model overstates handshakes, frames' headers and S3's least part of 5 MiB. It understates stalls, most of which come with
 the bytes, and the limit on one connection, which is not scaled.

@@ -35,7 +35,7 @@ For one fault it is better than we had guessed, and no run replaced a healthy wo
 Every rank still needs every owner, so each death stops all of them, and steady deaths stop the job. It pays for spares that do nothing, and has no remedy once they or the quota are used up.
 It cannot run on fewer workers than it asked for. Second copies have none of these limits, and a wrong doubt costs them only a little work.
 
-**For one fault, though, the rival is no slower yet.** [Second copies](../docs/benchmarks.md#what-one-fault-cost), without spares and on a busier host, cost 6.2, 3.3 and 2.8 s for a slow link, and 3.1 to 3.9 for a death.
+**For one fault, though, the rival is no slower yet.** [Second copies](past-benchmarks.md#what-one-fault-cost), without spares and on a busier host, cost 6.2, 3.3 and 2.8 s for a slow link, and 3.1 to 3.9 for a death.
 They win where it fails: with a death every 2 s the job takes 27.5 to 31.8 s.
 
 ## What second copies cost a clean slice

@@ -13,7 +13,7 @@
 ## Much of that was the measuring
 
 Four faulty runs had shared a host that was short of CPU, while the clean one ran alone. Three at a time on a quiet machine, and before any change below, a death cost 1.5 to 2.0 s,
-a slow link half way 2.2, and three 4.4. Only a slow link in the build missed, with 5.2. [The benchmarks](../docs/benchmarks.md#what-one-fault-cost) have today's figures.
+a slow link half way 2.2, and three 4.4. Only a slow link in the build missed, with 5.2. [The benchmarks](past-benchmarks.md#what-one-fault-cost) have today's figures.
 
 ## Where they go
 
