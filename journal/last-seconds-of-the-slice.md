@@ -20,8 +20,20 @@ With the burst, each of our three runs drew a stall of the store, and none of b8
 | 835bd5d0 | 10.5, 9.6, 10.4, 9.8, 9.9 | 7.5 (2), 6.7, 7.1 (1), 6.9, 6.3 (1) | 3.0, 2.9, 3.3, 2.9, 3.6 |
 | de1465a3 | 11.0, 10.3, 11.1, 11.3, 9.4 | 7.2, 6.6, 7.9 (2), 8.3 (2), 6.5 | 3.8, 3.7, 3.2, 3.0, 2.9 |
 
-Rounds without a stall are alike. Many other changes lie between the two, and we did not find a cause. One suspect is [the new test of the store](stores-that-cannot-work.md), which
-lengthens the claim by about 0.06 s and adds a read. Planning makes almost all the reads that two seconds allow, and one too many waits for a third.
+**More turns show no loss of a second. One of 0.4 s is at the edge of the noise.** We ran 835bd5d0, 417b9a7c, and the latter with four suspects undone: [the test of publishing once](stores-that-cannot-work.md),
+22b713da's shared link and idle discount, the whole wave, and the later footer. The order changed with each turn and the data with every second, and all 56 answers were verified.
+These are means of 17 turns. They leave out the first, in which 835bd5d0 met a cold machine and took 13.6 s, and an incomplete last one. [All runs](../bench/results/slice-against-b816a44.txt) are kept.
+
+| | The job, s | The median rank | From it to the round's end | Runs with over 0.7 s of that | The two ends | Stalls in all |
+|---|---|--:|--:|--:|--:|--:|
+| 835bd5d0 | 9.44 (8.3 to 11.2) | 5.89 | 0.34 | 2 | 3.21 | 19 |
+| 417b9a7c | 9.80 (8.4 to 12.0) | 5.96 | 0.54 | 7 | 3.31 | 17 |
+| undone | 9.59 (8.4 to 10.8) | 5.96 | 0.50 | 3 | 3.12 | 23 |
+
+Turn by turn, with 95% confidence, 417b9a7c takes 0.37 ± 0.38 s more than 835bd5d0, and 0.22 ± 0.49 more than with the suspects undone.
+We had guessed that the test of the store pushes planning into another second, but the ends differ by only 0.1 s. Half of the difference is the wait for the last rank, and every long wait was in a run with a stall.
+So a stall may cost more, though the mean wait is nearly as long with the suspects undone. A whole wave makes longer parts to send again, and the shared link may delay a hedge. We did not time those apart, and reverted neither:
+each has a gain of its own, and undoing all four gained no more than the noise. Timing each alone, with a stall forced on a late part, would settle it.
 
 ## One run
 
