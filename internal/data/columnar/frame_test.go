@@ -91,7 +91,8 @@ func TestMovingRowsAllocatesOnlyTheFrame(t *testing.T) {
 	s := ct.RandomSchema(t, r)
 	src, dst, scatter := ct.RandomBatch(r, s, 1000), columnar.NewBatch(s), columnar.NewScatter(1)
 	rows, to := ct.RandomRows(200, 1000, r.Int32N), make([]int32, 200)
-	if n := testing.AllocsPerRun(10, func() {
+	// Under the race detector a pool drops buffers at random, so the mean needs many runs.
+	if n := testing.AllocsPerRun(300, func() {
 		dst.Reset()
 		dst.Gather(src, rows)
 		scatter.Add(dst, to, to)
