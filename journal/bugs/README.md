@@ -392,3 +392,4 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [working-directory-is-a-glob](working-directory-is-a-glob.md): A relative glob could join another directory's files, with status 0.
 - [wrapper-script-is-refused-as-another-build](wrapper-script-is-refused-as-another-build.md): A script that starts a Go program was refused as another build.
 - [write-from-a-late-thread-is-lost](write-from-a-late-thread-is-lost.md): A file that a Python thread wrote after its step had returned could be lost.
+- [a-reader-began-as-its-round-ended](a-reader-began-as-its-round-ended.md): A new round could miss a reader of the last one when it waited for them.

@@ -98,6 +98,9 @@ type piece struct {
 
 // beginRound waits for the last round's readers, and drops what that round did not use.
 func (c *Cache) beginRound() {
+	// Readers begin under the mutex, and only while their round lasts. A fetch for another rank's buckets may be beginning one now.
+	c.mu.Lock()
+	c.mu.Unlock() //nolint:staticcheck // It only waits for that.
 	c.running.Wait()
 	c.dropUnused()
 	c.mu.Lock()

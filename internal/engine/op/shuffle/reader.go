@@ -69,6 +69,9 @@ func (f *Filling) Start() {
 		f.cache.dropUnused()
 		f.cache.mu.Lock()
 		defer f.cache.mu.Unlock()
+		if f.ctx.Err() != nil {
+			return
+		}
 		if len(own) > 0 {
 			f.startReader(true, own...)
 		} else if f.next != nil {
