@@ -77,3 +77,31 @@ func TestAPartThatAGatewayGaveUpOnCanStillLand(t *testing.T) {
 		})
 	}
 }
+
+func TestACompletionOnLocalStackIsNotHedged(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := &smallStore{objects: map[string][]byte{}}
+		var completions atomic.Int64
+		localStack := func(r *http.Request) (*http.Response, error) {
+			if r.URL.Query().Has("uploadId") && r.Method == http.MethodPost && completions.Add(1) == 1 {
+				time.Sleep(4 * time.Second)
+			}
+			reply, err := s.Do(r)
+			if err == nil {
+				reply.Header.Set("X-Localstack", "true")
+			}
+			return reply, err
+		}
+		api := s3.New(s3.Options{Region: "here", BaseEndpoint: new("http://store"), UsePathStyle: true, RetryMaxAttempts: 1, HTTPClient: doFunc(localStack)})
+		ctx := WithRecheck(t.Context(), RecheckNever)
+		upload, _ := newBucket(NewClient(Limits{}), api, "test", "").Stage(ctx, "new")
+		_, _ = upload.Write(someRows)
+		staged, err := upload.Finish()
+		if err == nil {
+			err = newBucket(NewClient(Limits{}), api, "test", "").Publish(ctx, staged)
+		}
+		if time.Sleep(time.Minute); err != nil || completions.Load() != 1 {
+			t.Errorf("it was completed %d times: %v", completions.Load(), err)
+		}
+	})
+}

@@ -13,6 +13,7 @@ import (
 	awsmiddleware "github.com/aws/aws-sdk-go-v2/aws/middleware"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
+	smithyhttp "github.com/aws/smithy-go/transport/http"
 	"golang.org/x/sync/errgroup"
 )
 
@@ -109,6 +110,10 @@ func (m *multipart) write(ctx context.Context, p part) error {
 	}})
 	if err != nil {
 		return err
+	}
+	// On LocalStack the later of two completions empties the object, so there every upload is spared that hedge.
+	if reply, ok := awsmiddleware.GetRawResponse(out.ResultMetadata).(*smithyhttp.Response); ok && reply.Header.Get("X-Localstack") != "" {
+		m.hasLatePart.Store(true)
 	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
