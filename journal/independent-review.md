@@ -476,3 +476,35 @@ The review's own change needs another reader:
 |---|---|
 | `TestOverwriteWithAFrozenCoordinator` | It held the frozen coordinator's hedges for 100 ms. It now holds them until its successor writes to the log |
 | `TestReuse`'s watch on `_SUCCESS` | It compares it with the latest claim, and not the first |
+
+## The check of the finished code
+
+A reviewer who wrote none of the code ran these side by side, on new seeds, at load averages of up to 160.
+
+| What | Commit | Result |
+|---|---|---|
+| Jobs under faults, judged by what their clients saw | 021c6009 | 311 of 311 exact, and no promise broken. 953 faults landed before `_SUCCESS` |
+| The same, with changes of size and more rules | 4c3e9738 | 137 of 137, with 381 faults |
+| The 162 cases of earlier bugs | 021c6009 | 153 hold. Nine no longer compile or set up, and their updated copies hold |
+| `make stores`, and `make drawn DRAWN=25` | 021c6009 | Passed |
+| `make drawn-queries` | 4c3e9738 | 16 seeds. 532 queries passed, and 175 more with too little memory. We stopped one, 1799450119007/6, after 8 minutes: on one worker of 34 MiB it had spilled 413M rows, and was 85% done |
+
+**On LocalStack a job could lose a file, with status 0.** `make stores` had failed there under load more than once, with an empty object. We hoped that the recheck would
+always catch that. But LocalStack begins each completion by emptying the object. We made it stall inside one: the hedge won, the job committed, and the first
+request then left 0 bytes. `verify` and `status` named the file.
+
+| The stall | With the hedge | Without it |
+|---|---|---|
+| 4 s | An empty file | Exact, as with 2 s and 8 s |
+| 15 s | An empty file | An empty file, since a request is sent again after 10 s |
+
+So a completion is no longer hedged if the server's replies say that it is LocalStack. Never to hedge one, or always to wait for the loser, would
+[slow every store](bugs/seaweedfs-lost-files-at-a-vacuum.md). The long stall is still open and has no test, and LocalStack stays for tests only.
+An object that was empty from the start got no `_SUCCESS`: its headers were malformed, and the job was waiting for the store when we stopped it after 90 s.
+
+| Changed test | Verdict, by reading |
+|---|---|
+| Libraries with hard links | As strict. It steps round a small cost: a library's first `__pycache__` has a round run again |
+| `TestMovingRowsAllocatesOnlyTheFrame` | The same bound, on the mean of 300 runs and not of 10 |
+| When a drawn query may fail | Rows are compared as before. Stricter where only DuckDB's plan fails, and looser where DuckDB skips a value, as [sql.md](../docs/sql.md) allows. The excuse now rests on our own binder |
+| The rule *coverage* | Stricter: it bounds each file's rows, and counts each step once. Only the runs that spill require that every spooled row is read |
