@@ -42,7 +42,7 @@ So the comparison failed, but the accident showed two collapses.
 The last round joined 2 million rows in 26 s, and read 130 GB in 300,000 requests. Each rank had compared its wait with the model's cost of another round, half a second.
 Now a rank in a leftover round takes another to last as long as this one has. In the last run 60, 106 and 122 were away, with twice the damage.
 
-**Every bucket was loaded several times over.** The first round read 166 GB more than the tables hold, for a build table of 38 GB. Each of a thousand askers judges lateness alone, and any one of them had a second server load the bucket.
+**Every bucket was loaded several times over.** That is our reading of the 166 GB that the first round read beyond the tables, for a build table of about 38 GB; hedged reads are in that too. Each of a thousand askers judges lateness alone, and any one of them had a second server load the bucket.
 A quorum of askers would leave a lone asker stuck. So each asker's request now draws a wait of up to 10 ms for each rank beyond 64, and the first to run out begins the load. If all ask, that is at once.
 The last run cannot show what this gains, since its first round was spent on the build.
 
@@ -70,3 +70,25 @@ A lone asker can meet that wait twice at a server, in `hesitate` and in `awaitTu
 
 On 17 machines: how do the join and a query of three joins stand against Spark, Daft, b816a44 and the baseline? On five: is the answer exact when whole machines are cut off, paused and lose power?
 On 64: what do the scale model and the full job take on the final code, in turns with b816a44?
+
+[The figures](../docs/benchmarks.md) are in the manual. What they taught:
+
+- **The redesign made faults cheap, and a clean run no faster.** On the slice, on 17 machines and at full size it is level with b816a44. An earlier 0.88 on the slice came from that version's slow turns: three turns cannot tell 10%.
+- **The cascade did not return** in the first full job, which had one leftover round, of 19 s. But 1.1 billion rows were given out again, and it moved 1,337 GB where b816a44 moved 1,031, on nearly twice the CPU.
+  A rank that leaves loses all of its round. To keep the waves that it has finished is the next thing to try.
+- **Every clean run of the scale model has a leftover round,** of 1 to 2 s. The changes that ended those on 256 ranks did not on 1,000.
+- Daft's query ran twice, and so did each side of the full job, for lack of time. The scale model's faults did not run on b816a44, and Spark's query was not tried with a merge join.
+
+On five machines, eight workers of 128 MiB ran nine jobs in a row: a full join, and a grouped and sorted query that spills. Meanwhile a machine was cut off, one was paused, one lost power,
+one was cut off one way, and the machine with the store and the coordinator was paused. All nine succeeded at the first call, and matched DuckDB.
+
+## What the full test runs found
+
+The fifth run passed, in 557 s. Each of the four before it failed one test.
+
+| Test | Cause | Done |
+|---|---|---|
+| `TestMovingRowsAllocatesOnlyTheFrame` | The race detector makes pools drop buffers. With that seed it failed 86 times of 300, and never without the detector | The same bound, on a mean of 300 runs |
+| `TestOthersFinishTheRowsOfADeadWorker` | [A data race](bugs/a-reader-began-as-its-round-ended.md) | Fixed |
+| `queued-data-starves-the-control-connection.py`, an expected failure | Its bug had not shown after 90 s, and its bytes alone take 72 s, so it could not tell | Its job now has 170 s. 24 of 24 runs then showed the bug. Nobody else has checked this change |
+| `TestAThrottledWorkerIsSlowAndCanStillBeFrozenFromOutside` | Probably that the lab looks for a pending stop and then wakes the process, in two steps. 24 other labs were running | **Nothing.** It may fail again |
