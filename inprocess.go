@@ -3,6 +3,7 @@ package lockstep
 import (
 	"cmp"
 	"context"
+	"crypto/rand"
 	"encoding/json"
 	"errors"
 	"io"
@@ -111,7 +112,7 @@ func (p *InProcess) Run(ctx context.Context, job Job, s submit.Submission) (*rep
 			return nil
 		},
 	}
-	c.Config.Rendezvous = []string{forRendezvous.Addr().String()}
+	c.Config.Run, c.Config.Rendezvous = rand.Text(), []string{forRendezvous.Addr().String()}
 	r, err := c.Run(ctx)
 	return r, Fatal(err) // another coordinator has the job now, so it was not refused
 }

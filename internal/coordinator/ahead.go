@@ -36,7 +36,7 @@ func (c *Coordinator) tellAhead(ctx context.Context, job wire.Job, objects []sto
 	if !ok {
 		return func() {}
 	}
-	s := &server{job: job, ranks: c.Config.Ranks, authority: c.Authority}
+	s := &server{job: job, run: c.Config.run(), ranks: c.Config.Ranks, authority: c.Authority}
 	ctx, cancel := context.WithCancel(ctx)
 	lent := &lentListener{TCPListener: tcp}
 	var polling sync.Mutex

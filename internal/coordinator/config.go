@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"time"
 
+	"github.com/zeebo/xxh3"
+
 	"lockstep/internal/build"
 	"lockstep/internal/joblog"
 	"lockstep/internal/limits"
@@ -32,7 +34,7 @@ type Config struct {
 	// Coordinators are all the addresses at which workers look for one.
 	Coordinators []string      `json:"coordinators"`
 	Platform     launch.Config `json:"platform"`
-	// Run is the same for all coordinators of one run of a command, its standbys included.
+	// Run is the same for all coordinators of one run of a command, its standbys included. Only those share workers.
 	Run string `json:"run,omitempty"`
 	// Takeover says that an earlier coordinator's workers may still be running.
 	Takeover bool `json:"takeover"`
@@ -80,6 +82,14 @@ func (c Config) forWorkers() *control.Settings {
 		c.Args = nil
 	}
 	return &c.Settings
+}
+
+// run is Run as workers know it, or zero if there is none.
+func (c Config) run() wire.Run {
+	if c.Run == "" {
+		return 0
+	}
+	return wire.Run(xxh3.HashString(c.Run))
 }
 
 func (c Config) spec() joblog.Spec {

@@ -95,7 +95,7 @@ func (d *driver) run(interrupted context.Context) error {
 	d.lastSeen = time.Now()
 	d.origin = d.lastSeen.Add(-d.log.Clock())
 	d.readers = newReaders(d.Coordinator, d.log.Job)
-	s := &server{job: d.log.Job, epoch: d.log.Epoch, ranks: d.Config.Ranks, authority: d.Authority, driver: d}
+	s := &server{job: d.log.Job, run: d.Config.run(), epoch: d.log.Epoch, ranks: d.Config.Ranks, authority: d.Authority, driver: d}
 	if !d.Config.Stop { // Otherwise tellOfStop has the listener, and no worker is wanted.
 		d.spawn(ctx, func() func() {
 			err := s.serve(ctx, d.Listener, s.handle)
@@ -339,7 +339,7 @@ func (c *Coordinator) launch(ctx context.Context, ticket control.Ticket) error {
 			addresses = append(addresses, a)
 		}
 	}
-	ticket.Signature = ticketSignature(c.Authority, ticket)
+	ticket.Signature = ticketSignature(c.Authority, ticket, c.Config.run())
 	payload, err := json.Marshal(control.Invocation{Ticket: ticket, Root: c.Authority.Root(), Coordinators: addresses, ShowExecutable: c.Config.Build.Executable != ""})
 	if err != nil {
 		return err

@@ -43,19 +43,20 @@ type workerConn struct {
 // server turns connections into calls on the driver's loop.
 type server struct {
 	job       wire.Job
+	run       wire.Run
 	epoch     wire.Epoch
 	ranks     int
 	authority *identity.Authority
 	driver    *driver
 }
 
-func ticketSignature(a *identity.Authority, t control.Ticket) []byte {
-	return a.Token(fmt.Sprintf("ticket %s %d %d", t.Job, t.Rank, t.Incarnation))
+func ticketSignature(a *identity.Authority, t control.Ticket, run wire.Run) []byte {
+	return a.Token(fmt.Sprintf("ticket %s %d %d", t.Job.In(run), t.Rank, t.Incarnation))
 }
 
 // revocationSignature is cut to 16 bytes, to save traffic: every worker is sent every revocation.
 func (s *server) revocationSignature(r control.Revocation) []byte {
-	return s.authority.Token(fmt.Sprintf("revocation %s %d %d %d", s.job, r.Rank, r.Floor, r.Epoch))[:16]
+	return s.authority.Token(fmt.Sprintf("revocation %s %d %d %d", s.job.In(s.run), r.Rank, r.Floor, r.Epoch))[:16]
 }
 
 // serve accepts connections until ctx ends.
@@ -144,16 +145,16 @@ func (s *server) readHello(raw *listener.Conn, conn *tls.Conn) (hello control.He
 	if err := wire.ReadMessage(conn, limit, &hello); err != nil {
 		return hello, caller, err
 	}
-	if hello.Job != s.job || !hmac.Equal(hello.Signature, ticketSignature(s.authority, hello.Ticket)) {
-		return hello, caller, errors.New("not a ticket of this job")
+	if hello.Job != s.job || !hmac.Equal(hello.Signature, ticketSignature(s.authority, hello.Ticket, s.run)) {
+		return hello, caller, errors.New("not a ticket of this run")
 	}
 	for _, r := range hello.Revocations {
 		if !hmac.Equal(r.Signature, s.revocationSignature(r)) {
-			return hello, caller, errors.New("not a revocation of this job")
+			return hello, caller, errors.New("not a revocation of this run")
 		}
 	}
 	key, usable := state.PeerCertificates[0].PublicKey.(ed25519.PublicKey)
-	if !usable || certified && (name.Job != s.job || name.Peer != hello.Peer) {
+	if !usable || certified && (name.Job != s.job.In(s.run) || name.Peer != hello.Peer) {
 		return hello, caller, errors.New("not the certificate of this ticket")
 	}
 	return hello, Caller{Key: key, Certified: certified}, nil
@@ -172,8 +173,8 @@ func (s *server) sign(down *control.Down, subject certificateSubject) (err error
 		down.Revocations[i].Signature = s.revocationSignature(r)
 	}
 	if w := down.Welcome; w != nil {
-		name := identity.Name{Role: identity.Worker, Job: s.job, Peer: w.Peer, Ranks: s.ranks, Expires: subject.expires}
-		w.Signature = ticketSignature(s.authority, w.Ticket)
+		name := identity.Name{Role: identity.Worker, Job: s.job.In(s.run), Peer: w.Peer, Ranks: s.ranks, Expires: subject.expires}
+		w.Run, w.Signature = s.run, ticketSignature(s.authority, w.Ticket, s.run)
 		w.Certificate, err = s.authority.Sign(name, subject.key)
 	}
 	return err

@@ -137,9 +137,9 @@ func TestOnlyATicketOfThisJobAndRankGetsARank(t *testing.T) {
 		"another rank's ticket":        func(p *fakeWorker) { p.hello.Rank = 1 - ticket.Rank },
 		"another incarnation's ticket": func(p *fakeWorker) { p.hello.Incarnation++ },
 		"another job's ticket": func(p *fakeWorker) {
-			p.hello.Signature = ticketSignature(g.Authority, control.Ticket{Job: ticket.Job + 1, Peer: ticket.Peer})
+			p.hello.Signature = ticketSignature(g.Authority, control.Ticket{Job: ticket.Job + 1, Peer: ticket.Peer}, 0)
 		},
-		"another deployment's ticket":       func(p *fakeWorker) { p.hello.Signature = ticketSignature(foreign.Authority, ticket) },
+		"another deployment's ticket":       func(p *fakeWorker) { p.hello.Signature = ticketSignature(foreign.Authority, ticket, 0) },
 		"no key":                            func(p *fakeWorker) { p.credential = &identity.Credential{Root: g.Root()} },
 		"another job's certificate":         func(p *fakeWorker) { certify(p, g.Deployment, ticket.Job+1, ticket.Incarnation) },
 		"another incarnation's certificate": func(p *fakeWorker) { certify(p, g.Deployment, ticket.Job, ticket.Incarnation+1) },
@@ -244,7 +244,7 @@ func TestOnlyAWorkerWithACertificateMaySendALongHello(t *testing.T) {
 	s := &server{job: 1, ranks: ranks, authority: d.Authority, driver: &driver{Coordinator: &Coordinator{}, calls: make(chan func(), 1)}}
 	address, _ := it.Serve(t, func(ctx context.Context, l ...net.Listener) error { return s.serve(ctx, l[0], s.handle) }, it.AnyPort)
 	hello := control.Hello{Ticket: control.Ticket{Job: s.job, Peer: firstHolder(0)}}
-	hello.Signature = ticketSignature(d.Authority, hello.Ticket)
+	hello.Signature = ticketSignature(d.Authority, hello.Ticket, s.run)
 	for r := range wire.Rank(ranks) {
 		revocation := control.Revocation{Rank: r, Floor: first(r), Epoch: 1}
 		revocation.Signature = s.revocationSignature(revocation)

@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"context"
+	"crypto/rand"
 	"crypto/tls"
 	"encoding/json"
 	"errors"
@@ -101,11 +102,27 @@ func Standby(ctx context.Context, url string, job wire.Job, authority *identity.
 		}
 		// The log of a copy names the original. Another name of the same place may be one that only this machine has.
 		if store.Canonical(config.Out) != store.Canonical(url) {
-			config.Out = url
+			config.Out, config.Run, config.Coordinators = url, rand.Text(), nil
 		}
 		config.Takeover, config.Job, config.Succeeds, config.Began = true, log.Job, len(log.Entries), start.began(config.Began)
 		return config, context.Cause(ctx)
 	}
+}
+
+// ForStandbyAt returns what Standby has returned, for a standby with some address. If the workers do not look for
+// a coordinator there, it begins a run of its own: its location may be a copy with the same name, on another server.
+func (c Config) ForStandbyAt(address string) Config {
+	if !slices.Contains(c.Coordinators, address) && !slices.ContainsFunc(c.Coordinators, func(dialled string) bool { return reaches(dialled, address) }) {
+		c.Run = rand.Text()
+	}
+	return c
+}
+
+// reaches reports whether dialled is another spelling of an address, which may have no host.
+func reaches(dialled, address string) bool {
+	from, errFrom := net.ResolveTCPAddr("tcp", dialled)
+	to, errTo := net.ResolveTCPAddr("tcp", address)
+	return errFrom == nil && errTo == nil && from.Port == to.Port && (to.IP == nil || to.IP.IsUnspecified() || to.IP.Equal(from.IP))
 }
 
 // runStart is when a run began by a standby's own clock, which need not agree with the leader's.

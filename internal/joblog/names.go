@@ -28,10 +28,10 @@ func Key(job wire.Job, n uint32) string { return fmt.Sprintf("%s%08d.json", LogP
 // StatePrefix begins the keys of a job's checkpoints.
 func StatePrefix(job wire.Job) string { return JobPrefix(job) + "state/" }
 
-// StateKey returns the key of the nth object that a worker saves or puts in an attempt. No other writer can have it.
-// The rank comes first, so that a thousand uploads do not share one prefix's request rate.
-func StateKey(job wire.Job, writer wire.Peer, attempt wire.Attempt, n int64) string {
-	return fmt.Sprintf("%s%d/%d.%d-%x-%d", StatePrefix(job), writer.Rank, attempt.Round, attempt.Number, uint64(writer.Incarnation), n)
+// StateKey returns the key of the nth object that a worker saves or puts in an attempt. No other writer can have it,
+// not even in a copy of the location. The rank comes first, so that a thousand uploads do not share one prefix's request rate.
+func StateKey(job wire.Job, run wire.Run, writer wire.Peer, attempt wire.Attempt, n int64) string {
+	return fmt.Sprintf("%s%d/%d.%d-%x-%x-%d", StatePrefix(job), writer.Rank, attempt.Round, attempt.Number, uint64(writer.Incarnation), uint64(run), n)
 }
 
 // PutSuffix follows the StateKey of an object that belongs to no rank.

@@ -4,4 +4,4 @@
 
 **Cause.** Both have one job id and resume at the same log entry, so their workers have the same names. The rendezvous keeps one roster for them, in which they displace each other. They may also link. Only the round's totals would then show that a rank had the other run's rows.
 
-**Open.** `TestGapAJobAndItsCopyShareARoster` shows the one roster. A worker's certificate would have to name its run, in a way that a takeover keeps and a copy does not. That changes the protocol for every service, and was not tried.
+**Fix.** It was first left open, in the belief that it only stalls and that a fix would change every service. Both were wrong: see [job-takes-replies-from-its-copy](job-takes-replies-from-its-copy.md).

@@ -318,13 +318,3 @@ func TestWorkersChooseTheSameRelayOfANameWithSeveralAddresses(t *testing.T) {
 		}
 	}
 }
-
-// This known issue is expected to fail. A job and its copy resume in one epoch, so their workers have the same names.
-func TestGapAJobAndItsCopyShareARoster(t *testing.T) {
-	f := start(t, Options{})
-	f.join(1, 0, 2)
-	ofTheCopy := f.join(1, 1, 2)
-	if len(ofTheCopy.roster(t)) != 2 {
-		t.Error("this gap has closed, so take it off the known issues")
-	}
-}

@@ -119,7 +119,7 @@ func (f coordinatorFlags) run(ctx context.Context, programs []Program) (r *repor
 		if !config.Build.AcceptsCoordinator(f.shown(config)) {
 			return nil, coordinator.ErrOtherBuild
 		}
-		r, err = f.lead(ctx, config, authority, programs)
+		r, err = f.lead(ctx, config.ForStandbyAt(cmp.Or(f.advertise, f.listen)), authority, programs)
 		if !errors.Is(err, coordinator.ErrFenced) && !errors.Is(err, coordinator.ErrResigned) {
 			break
 		}

@@ -52,7 +52,7 @@ type Name struct {
 	// Version is the wire.Version of its owner. Sign fills it in.
 	Version int
 
-	// The remaining fields are set only for a worker. Ranks is the size of its job.
+	// The remaining fields are set only for a worker. Job is as wire.Job.In gives it, and Ranks is its size.
 	Job     wire.Job
 	Peer    wire.Peer
 	Ranks   int

@@ -10,7 +10,7 @@ import (
 // Version is that of all that passes between processes: frames, and messages
 // to and from the services. Raise it with any change that an older process would
 // misread. Certificates and hellos carry it, and only equal versions work together.
-const Version = 9
+const Version = 10
 
 // Job tells one job from every other. It is drawn at random and never changes,
 // not even when the job is resumed.
@@ -27,6 +27,14 @@ func (j *Job) UnmarshalText(text []byte) error {
 	*j = Job(n)
 	return err
 }
+
+// Run tells apart the commands that have begun or resumed a job. A job and a copy of its location have
+// the same id, and go on to the same epochs and incarnations, so nothing else tells their workers apart.
+type Run uint64
+
+// In returns the id that the job has on the network during a run. Tickets, certificates and frames have this
+// one, so to coordinators, workers, the rendezvous and the relays, another run is another job.
+func (j Job) In(r Run) Job { return j ^ Job(r) }
 
 // Rank is a place in a job, from 0. Workers come and go; ranks stay.
 type Rank int32
