@@ -1,5 +1,6 @@
 """A Delta and an Iceberg table in the working directory, behind one interface, and rows of every type for them."""
 
+import glob
 import os
 from datetime import UTC, date, datetime
 from decimal import Decimal
@@ -29,6 +30,18 @@ class Delta:
     def files(self, where=None):
         return self.load().file_uris(file_pruning_predicate=where)
 
+    def version(self):
+        return self.load().version()
+
+    def restore(self, version):
+        self.load().restore(version)
+
+    def forget_history(self):
+        self.load().create_checkpoint()
+        for version in range(self.version()):
+            for file in glob.glob(f"delta/_delta_log/{version:020}.*"):
+                os.remove(file)
+
 
 class Iceberg:
     def catalog(self):
@@ -57,6 +70,15 @@ class Iceberg:
 
     def files(self, where="true"):
         return [task.file.file_path.removeprefix("file://") for task in self.load().scan(where).plan_files()]
+
+    def version(self):
+        return self.load().current_snapshot().snapshot_id
+
+    def restore(self, version):
+        self.load().manage_snapshots().set_current_snapshot(version).commit()
+
+    def forget_history(self):
+        self.load().maintenance.expire_snapshots().older_than(datetime.max).commit()
 
 
 def by_k(table):

@@ -92,6 +92,14 @@ def test_modes(lake):
         assert (sorted(lake.read()["k"].to_pylist()), lake.commits()) == (left, commits)
 
 
+def test_deltas_null_partition_is_replaced_however_the_log_spells_it():
+    lake = Delta()
+    lake.create(NIGHTS.schema, ["night"])
+    lake.append(NIGHTS.set_column(1, "night", [["", None, "", "c"]]))
+    write(NIGHTS[2:3], "delta", mode="replace-partitions")
+    assert by_k(lake.read()) == by_k(NIGHTS[2:])
+
+
 @both
 @pytest.mark.parametrize("mode", ["overwrite", "replace-partitions"])
 def test_a_table_without_partitions_is_replaced_whole(lake, mode):

@@ -1,6 +1,7 @@
 """A txn is committed once, whatever happens to its callers."""
 
 import glob
+import hashlib
 import os
 import signal
 import subprocess
@@ -10,12 +11,13 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pyarrow as pa
+import pyarrow.dataset
 import pyarrow.parquet as pq
 import pytest
 from lakes import Delta, Iceberg
 
 import lockstep
-from lockstep import _target, _written
+from lockstep import _delta_target, _target, _written
 from lockstep._delta_target import DeltaTarget
 from lockstep._iceberg_target import IcebergTarget
 
@@ -129,6 +131,18 @@ def test_callers_that_take_the_job_from_each_other_all_return(lake):
     assert (len(lake.read()), lake.commits()) == (1_000_000, 1)
 
 
+def test_a_second_caller_with_other_inputs_takes_the_same_fresh_location(lake, at_the_commit, monkeypatch):
+    def after_the_other(*given, see_through=_target._see_through):
+        monkeypatch.setattr(_target, "_see_through", see_through)
+        at_the_commit(sys.exit)
+        with pytest.raises(SystemExit):
+            call(lake, left_where="k = 0")
+        return see_through(*given)
+
+    monkeypatch.setattr(_target, "_see_through", after_the_other)
+    assert call(lake).rows == 100 and held(lake) == ONCE
+
+
 def test_a_caller_knows_that_its_job_was_taken_over(lake, monkeypatch):
     def exists(url, real=_target._exists):
         if url.endswith("/_SUCCESS"):  # No worker starts until one caller waits for the other.
@@ -160,6 +174,181 @@ def test_a_table_is_not_overwritten_from_a_stale_reading_of_itself(lake, at_the_
         call(lake, left=lake.load(), how="left", left_where="k < 2", mode="overwrite")
     call(lake, left=lake.load(), how="left", left_where="k < 2", mode="overwrite")
     assert held(lake) == [-1, 0, 1]
+
+
+def linked(files):
+    for number, file in enumerate(files):
+        os.symlink(file, f"link{len(files)}-{number}.parquet")
+    return glob.glob(f"link{len(files)}-*")
+
+
+def in_a_list_file(files):
+    Path("list").write_text("".join(f" {os.path.relpath(file)}\r\n" for file in files))
+    return "@list"
+
+
+@pytest.mark.parametrize("name", [list, iter, linked, in_a_list_file, pyarrow.dataset.dataset])
+def test_a_table_is_not_overwritten_from_a_stale_list_of_its_files(lake, at_the_commit, name):
+    lake.append(ROWS)
+    at_the_commit(lambda commit: (lake.append(OTHER), commit()))
+    with pytest.raises(lockstep.Failed, match="has changed since"):
+        call(lake, left=name(lake.files()), how="left", left_where="k < 2", mode="overwrite")
+    call(lake, left=name(lake.files()), how="left", left_where="k < 2", mode="overwrite")
+    assert held(lake) == [-1, 0, 1]
+
+
+@pytest.mark.parametrize("mode", ["overwrite", "replace-partitions"])
+def test_a_list_that_was_stale_before_the_call_replaces_nothing(lake, mode):
+    lake.append(ROWS)
+    stale = lake.files()
+    for change in lambda: lake.append(OTHER), lambda: lake.load().delete("k >= 0"):
+        change()
+        with pytest.raises(lockstep.Failed, match="has changed since"):
+            call(lake, left=stale, mode=mode)
+    assert held(lake) == [-1]
+
+
+def test_a_list_may_leave_out_files_that_are_older_than_its_own(lake):
+    lake.append(OTHER)
+    older = lake.files()
+    lake.append(ROWS)
+    call(lake, left=set(lake.files()) - set(older), mode="overwrite")
+    assert held(lake) == ONCE
+
+
+def test_tables_in_one_directory_share_no_files(keys):
+    lake = Iceberg()
+    lake.create(ROWS.schema)
+    call(lake)
+    lake.catalog().rename_table("lab.t", "lab.old")
+    lake.catalog().create_table("lab.t", ROWS.schema)
+    call(lake)
+    lake.catalog().purge_table("lab.old")
+    assert held(lake) == ONCE
+
+
+def test_a_txn_that_was_rolled_back_is_not_called_committed(lake):
+    lake.append(OTHER)
+    before = lake.version()
+    call(lake)
+    lake.load().delete("k >= 0")
+    after = lake.version()
+    lake.append(OTHER)
+    lake.append(OTHER)
+    later = lake.version()
+    lake.restore(after)
+    assert call(lake).report["already_committed"]
+    call(lake, txn="next", mode="overwrite")
+    for version in before, later:
+        lake.restore(version)
+        lake.append(OTHER)
+        with pytest.raises(lockstep.Refused, match="rolled back"):
+            call(lake, txn="next")
+    assert call(lake).report["already_committed"] and held(lake) == [-1] * 4
+
+
+@pytest.mark.parametrize("version", ["1", "2"])
+def test_a_rollback_is_known_after_the_snapshot_of_the_txn_has_expired(keys, version):
+    lake = Iceberg()
+    lake.create(ROWS.schema, **{"format-version": version}).append(OTHER)
+    before = lake.version()
+    call(lake)
+    lake.load().delete("k >= 0")
+    assert call(lake).report["already_committed"]
+    lake.restore(before)
+    lake.forget_history()
+    with pytest.raises(lockstep.Refused, match="rolled back"):
+        call(lake)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception)
+def test_gap_for_a_rollback_that_the_table_has_forgotten(lake):
+    lake.append(OTHER)
+    before = lake.version()
+    call(lake)
+    lake.restore(before)
+    lake.append(OTHER)
+    lake.forget_history()
+    with pytest.raises(lockstep.Refused, match="rolled back"):
+        call(lake)
+
+
+def test_a_repeated_txn_gives_all_its_files_or_none(lake):
+    files = call(lake).files()
+    assert call(lake).files() == files
+    lake.load().delete("k = 0")
+    with pytest.raises(lockstep.Error, match="read the table itself"):
+        call(lake).dataset()
+
+
+@pytest.fixture
+def as_release_08eb69c1(monkeypatch):
+    """Calls as that release did: the txn alone names the location, and its record has the time of the commit."""
+
+    def old_call(lake):
+        with monkeypatch.context() as patch:
+            key = hashlib.sha256(b"night").hexdigest()[:32]
+            patch.setattr(_target, "_prefix", lambda target, _: f"{target.root}/lockstep-{key}-")
+            patch.setattr(_delta_target, "NEVER_EXPIRES", int(time.time() - 3600) * 1000)
+            return call(lake)
+
+    return old_call
+
+
+def test_a_txn_of_the_last_release_is_committed_and_has_its_files(lake, as_release_08eb69c1):
+    files = as_release_08eb69c1(lake).files()
+    again = call(lake)
+    assert (again.report["already_committed"], again.files(), held(lake)) == (True, files, ONCE)
+
+
+def test_a_txn_outlasts_deltas_retention(keys):
+    lake = Delta()
+    lake.create(ROWS.schema, **{"delta.setTransactionRetentionDuration": "interval 1 millisecond"})
+    call(lake)
+    lake.append(OTHER)
+    lake.load().optimize.compact()
+    lake.forget_history()
+    assert call(lake).report["already_committed"] and held(lake) == [-1, *ONCE]
+
+
+def test_an_expired_txn_of_the_last_release_is_not_committed_again(keys, as_release_08eb69c1):
+    Delta().create(ROWS.schema, **{"delta.setTransactionRetentionDuration": "interval 1 second"})
+    as_release_08eb69c1(Delta())
+    Delta().forget_history()
+    with pytest.raises(lockstep.Refused, match="may have committed"):
+        call(Delta())
+
+
+def remove_a_file_of_the_job():
+    os.remove(min(glob.glob("**/lockstep-*/*.parquet", recursive=True), key=lambda file: -pq.read_metadata(file).num_rows))
+
+
+def test_a_file_that_is_vacuumed_before_the_commit_is_written_again(lake, monkeypatch):
+    with monkeypatch.context() as patch, pytest.raises(lockstep.Failed, match="nothing was committed"):
+        patch.setattr(_written, "read", lambda *given, read=_written.read: (read(*given), remove_a_file_of_the_job())[0])
+        call(lake)
+    call(lake)
+    assert (held(lake), lake.commits()) == (ONCE, 1)
+
+
+@pytest.mark.parametrize(("mode", "others"), [("append", []), ("append", [-1]), ("overwrite", [-1])])
+def test_a_commit_whose_file_was_vacuumed_meanwhile_is_undone(lake, at_the_commit, mode, others):
+    if others:
+        lake.append(OTHER)
+    at_the_commit(lambda commit: (remove_a_file_of_the_job(), commit()))
+    for error in lockstep.Failed, lockstep.Refused:
+        with pytest.raises(error, match="rolled back"):
+            call(lake, mode=mode)
+        assert held(lake) == others
+
+
+def test_undoing_a_commit_never_takes_another_writers_with_it(lake, at_the_commit):
+    at_the_commit(lambda commit: (remove_a_file_of_the_job(), commit(), lake.append(OTHER)))
+    with pytest.raises(lockstep.Failed, match="cannot be read"):
+        call(lake)
+    with pytest.raises(lockstep.Refused, match="is gone"):
+        call(lake)
+    assert lake.commits() == 2
 
 
 def test_a_constraint_that_comes_during_the_job_holds(keys, monkeypatch):

@@ -31,6 +31,8 @@ Keys: TypeAlias = str | Sequence[str] | Mapping[str, str]
 Out: TypeAlias = Union[Location, "deltalake.DeltaTable", "pyiceberg.table.Table"]
 Mode: TypeAlias = Literal["append", "overwrite", "replace-partitions"]
 Flag: TypeAlias = Location | float | Sequence[str] | None
+# Is told of each input, and of what the command is given for it.
+Observer: TypeAlias = Callable[[Table, str], None]
 
 EXIT_REFUSED = 2
 
@@ -65,12 +67,12 @@ class Result:
 
 @dataclass(frozen=True)
 class _Commit(Result):
-    """A commit to a table. Its files are those that the table still had when the call returned."""
+    """A commit to a table. `files` and `dataset` raise Error unless the table still had all its files when the call returned."""
 
     _write: Write = field(repr=False, compare=False)
 
     def files(self) -> list[str]:
-        return self._write.files()
+        return self._write.files(self.rows)
 
     def dataset(self) -> pyarrow.dataset.Dataset:
         return self._write.target.dataset(self.files())
@@ -119,7 +121,7 @@ def join(
     if txn is not None:
         left, right, on, *values = _repeatable([left, right, on, *flags.values()])
         flags = dict(zip(flags, values, strict=True))
-    return _deliver(out, mode, txn, [left, right], flags, lambda job: _run("join", left, right, on, progress, job))
+    return _deliver(out, mode, txn, flags, lambda job, observe: _run("join", left, right, on, progress, job, observe))
 
 
 def sql(
@@ -148,7 +150,7 @@ def sql(
         raise TypeError("sql() has no dry_run: call lockstep.dry_run_sql() with the same arguments")
     if txn is not None:
         tables, flags = (dict(zip(given, _repeatable(given.values()), strict=True)) for given in (tables, flags))
-    return _deliver(out, mode, txn, tables.values(), flags, lambda job: _run_sql(query, tables, progress, job))
+    return _deliver(out, mode, txn, flags, lambda job, observe: _run_sql(query, tables, progress, job, observe))
 
 
 def run(
@@ -180,18 +182,21 @@ def _repeatable(arguments: Collection[Any]) -> list[Any]:
     return [read.get(id(one)) or one for one in arguments]  # One that was used up is refused for that.
 
 
+def _ignore(table: Table, argument: str) -> None:
+    pass
+
+
 def _deliver(
     out: Any,
     mode: Mode | None,
     txn: str | None,
-    inputs: Iterable[Table],
     flags: dict[str, Flag],
-    command: Callable[[dict[str, Flag]], _command.Outcome],
+    command: Callable[[dict[str, Flag], Observer], _command.Outcome],
 ) -> Result:
     write = _write_to(out, mode, txn, flags)
     if write is None:
-        return _commit(out, flags, command)
-    report = write.run(inputs, lambda location, into: _commit(location, flags | {"into": into}, command).report)
+        return _commit(out, flags, lambda job: command(job, _ignore))
+    report = write.run(lambda at, into: _commit(at, flags | {"into": into}, lambda job: command(job, write.note_input)).report)
     return _Commit(write.target.root, report["rows_out"], report, write)
 
 
@@ -293,20 +298,23 @@ def verify(
     _complete(flags, lambda job: _run("verify", left, right, on, progress, job), Wrong)
 
 
-def _run(verb: str, left: Table, right: Table, on: Keys, progress: bool, flags: dict[str, Flag]) -> _command.Outcome:
+def _run(
+    verb: str, left: Table, right: Table, on: Keys, progress: bool, flags: dict[str, Flag], observe: Observer = _ignore
+) -> _command.Outcome:
     keys = [a if a == b else f"{a}={b}" for a, b in on.items()] if isinstance(on, Mapping) else on
     with tempfile.TemporaryDirectory(prefix="lockstep-") as scratch:
         is_read_here = verb == "verify" and not flags.get("workers")  # The output may then be read-only.
         stage = Stage(Path(scratch, "staged"), None if is_read_here else _text(flags["out"]))
-        job: dict[str, Flag] = {
-            "left": _tables.argument(stage.take(left), Path(scratch, "left"), _may_be_read("left", keys, flags)),
-            "right": _tables.argument(stage.take(right), Path(scratch, "right"), _may_be_read("right", keys, flags)),
-            "on": keys,
-        }
-        return _command.run([verb, *_spell_all(job | flags), *stage.arguments()], progress)
+        job: dict[str, Flag] = {}
+        for side, table in ("left", left), ("right", right):
+            job[side] = argument = _tables.argument(stage.take(table), Path(scratch, side), _may_be_read(side, keys, flags))
+            observe(table, argument)
+        return _command.run([verb, *_spell_all(job | {"on": keys} | flags), *stage.arguments()], progress)
 
 
-def _run_sql(query: str, tables: Mapping[str, Table], progress: bool, flags: dict[str, Flag]) -> _command.Outcome:
+def _run_sql(
+    query: str, tables: Mapping[str, Table], progress: bool, flags: dict[str, Flag], observe: Observer = _ignore
+) -> _command.Outcome:
     with tempfile.TemporaryDirectory(prefix="lockstep-") as scratch:
         file = Path(scratch, "query.sql")  # A command line has no room for a long one.
         file.write_bytes(query.encode(errors="surrogatepass"))
@@ -316,7 +324,9 @@ def _run_sql(query: str, tables: Mapping[str, Table], progress: bool, flags: dic
         for number, (name, table) in enumerate(tables.items()):
             if "=" in name:
                 raise Refused(f"a table's name cannot have an = in it, as {name!r} has")
-            arguments.append(f"--table={name}={_tables.argument(stage.take(table), Path(scratch, str(number)), may_be_read)}")
+            argument = _tables.argument(stage.take(table), Path(scratch, str(number)), may_be_read)
+            observe(table, argument)
+            arguments.append(f"--table={name}={argument}")
         return _command.run(["sql", *arguments, *stage.arguments()], progress)
 
 

@@ -96,12 +96,15 @@ def lines(table: DeltaTable) -> list[str]:
         actions = Table.from_arrow(table.get_add_actions())
     except (OSError, DeltaError) as error:
         raise unreadable(f"the files of {name} cannot be listed", error) from error
-    paths = [unquote(path) for path in actions["path"].to_pylist()]
-    # A shallow clone names the files of another table.
-    urls = [_schema.url(path) if ABSOLUTE.match(path) else f"{root}/{path}" for path in paths]
+    urls = [file_url(root, path) for path in actions["path"].to_pylist()]
     values = {column: _partition_values(actions["partition"], column) for column in metadata.partition_columns if urls}
     files = ((url, {column: of_all[i] for column, of_all in values.items()}) for i, url in enumerate(urls))
     return _schema.lines(columns, files, _deletion_vectors(table, name, actions, set(urls)))
+
+
+def file_url(root: str, logged: str) -> str:
+    path = unquote(logged)
+    return _schema.url(path) if ABSOLUTE.match(path) else f"{root}/{path}"  # A shallow clone names the files of another table.
 
 
 def _field(field: dict[str, Any], mapping: str) -> _schema.Field:

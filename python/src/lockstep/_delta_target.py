@@ -6,7 +6,8 @@ import operator
 import os
 import re
 import time
-from collections.abc import Sequence
+from bisect import bisect_left
+from collections.abc import Iterator, Sequence
 from dataclasses import replace
 from datetime import UTC, date, datetime, timedelta
 from typing import Any
@@ -19,9 +20,10 @@ from deltalake.exceptions import CommitFailedError, DeltaError
 from deltalake.fs import DeltaStorageHandler
 from deltalake.transaction import AddAction, RemoveAction
 
-from lockstep import _storage, _urls
+from lockstep import _delta, _storage, _urls
 from lockstep._api import Mode
-from lockstep._errors import Error, Refused
+from lockstep._errors import Error, Failed, Refused, unreadable
+from lockstep._reading import canonical
 from lockstep._target import Conflict, Partition, Shape
 from lockstep._written import Column, Leaf, Written
 
@@ -56,6 +58,8 @@ LONGEST_BOUND = 64
 # Readers take the log's numbers for doubles.
 EXACT_DIGITS = 15
 EPOCH = datetime(1970, 1, 1)
+# A txn's record is dated the year 9999, so that no retention drops it. Spark would drop one without a date at once.
+NEVER_EXPIRES = 253_370_764_800_000
 
 
 class DeltaTarget:
@@ -64,6 +68,7 @@ class DeltaTarget:
     def __init__(self, table: DeltaTable) -> None:
         self.root = _root(table)
         self.name = f"the Delta table {self.root}"
+        self.identity = str(table.metadata().id)
         self._callers = self._table = table
 
     def refresh(self) -> None:
@@ -81,7 +86,7 @@ class DeltaTarget:
     def version_read(self, table: object) -> int | None:
         if isinstance(table, DeltaTable):
             return table.version() if table.metadata().id == self._table.metadata().id else None
-        is_ours = isinstance(table, str | os.PathLike) and os.path.realpath(_urls.url(table)) == os.path.realpath(self.root)
+        is_ours = isinstance(table, str | os.PathLike) and canonical(os.fspath(table)) == canonical(self.root)
         return self.version() if is_ours else None
 
     def log(self) -> str:
@@ -89,6 +94,47 @@ class DeltaTarget:
 
     def rows_of(self, txn: str) -> int | None:
         return self._table.transaction_version(_application(txn))
+
+    def drops_old_records(self) -> bool:
+        return "delta.setTransactionRetentionDuration" in self._table.metadata().configuration
+
+    def is_undone(self, txn: str) -> bool:
+        def is_recorded(version: int) -> bool:
+            return (table := self._at(version)) is not None and table.transaction_version(_application(txn)) is not None
+
+        # The table has the rows of this version, and of later writes.
+        source = self.version()
+        first = bisect_left(range(source), True, key=is_recorded)
+        for commit in self._table.history(source - first + 1):
+            if commit.get("operation") == "RESTORE" and first < commit["version"] <= source:
+                # It may name a time in an unknown zone, so its files must show where it led.
+                restored, since = self._files_at(commit["version"]), reversed(range(first, commit["version"]))
+                source = next((version for version in since if self._files_at(version) == restored), -1)
+        return source < first
+
+    def _at(self, version: int) -> DeltaTable | None:
+        """Returns None for a version that has been cleared from the log."""
+        try:
+            return DeltaTable(self._table.table_uri, version, self._table._storage_options)
+        except (OSError, DeltaError) as error:
+            if isinstance(unreadable(self.name, error), Failed):
+                raise
+            return None
+
+    def _files_at(self, version: int) -> list[str] | None:
+        return None if (table := self._at(version)) is None else sorted(map(self._url, _paths(table)))
+
+    def earlier_files(self) -> Iterator[list[str]]:
+        for version in reversed(range(self.version())):
+            if (files := self._files_at(version)) is None:
+                return
+            yield files
+
+    def undo(self, before: int) -> bool:
+        if self.version() != before + 1:
+            return False
+        self._table.restore(before, commit_properties=CommitProperties(max_commit_retries=0))
+        return True
 
     def shape(self, mode: Mode) -> Shape:
         metadata = self._table.metadata()
@@ -102,7 +148,7 @@ class DeltaTarget:
         if mode != "append" and settings.get("delta.appendOnly", "").lower() == "true":
             raise Refused(f"{self.name} may only be appended to")
         if mode == "overwrite":
-            self._check_removable(self._paths())
+            self._check_removable(_paths(self._table))
         is_mapped = self._is_mapped()
         columns = [self._member(field, is_mapped) for field in json.loads(self._table.schema().to_json())["fields"]]
         return Shape([replace(c, omitted=c.name in partitions) for c in columns], [Partition(name) for name in partitions])
@@ -136,20 +182,19 @@ class DeltaTarget:
     def commit(self, files: Sequence[Written], mode: Mode, txn: str | None) -> None:
         table, now = self._table, int(time.time() * 1000)
         metadata, version = table.metadata(), table.version()
-        columns = {column.name: column for column in self.shape(mode).columns}
-        by = [columns[name] for name in metadata.partition_columns]
+        by = self._partition_columns(mode)
         indexed = int(metadata.configuration.get("delta.dataSkippingNumIndexedCols", INDEXED_COLUMNS))
         added = []
         for file in files:
-            values = {column.stored: _spell(column, _typed(column, one)) for column, one in zip(by, file.partition, strict=True)}
+            values = {column.stored: value for column, value in zip(by, _partition(file, by), strict=True)}
             statistics = _statistics(file.rows, file.leaves if indexed < 0 else file.leaves[:indexed])
             added.append(AddAction(file.url.removeprefix(self.root + "/"), file.size, values, now, True, statistics))
         store = DeltaStorageHandler(table.table_uri, table._storage_options)
-        if added and not store.get_file_info([added[0].path])[0].is_file:
+        if added and not any(store.get_file_info([action.path])[0].is_file for action in added):
             raise Refused(f"the storage_options of {self.name} lead to another store than the workers have written to")
-        how, filters, removed = self._replacing(added, by, now) if mode == "replace-partitions" else (mode, None, [])
+        how, filters, removed = self._replacing(files, by, now) if mode == "replace-partitions" else (mode, None, [])
         # A txn is an application of its own, since nights come in any order. That leaves its version free for the rows.
-        recorded = [] if txn is None else [Transaction(_application(txn), sum(file.rows for file in files), now)]
+        recorded = [] if txn is None else [Transaction(_application(txn), sum(file.rows for file in files), NEVER_EXPIRES)]
         properties = CommitProperties(max_commit_retries=APPEND_RETRIES if mode == "append" else 0, app_transactions=recorded)
         try:
             table.create_write_transaction(
@@ -161,24 +206,36 @@ class DeltaTarget:
                 raise
             raise Conflict from error
 
-    def _replacing(self, added: Sequence[AddAction], by: Sequence[Column], now: int) -> tuple[str, Any, list[RemoveAction]]:
+    def _partition_columns(self, mode: Mode) -> list[Column]:
+        columns = {column.name: column for column in self.shape(mode).columns}
+        return [columns[name] for name in self._table.metadata().partition_columns]
+
+    def replaced_by(self, files: Sequence[Written], mode: Mode) -> list[str]:
+        if mode == "overwrite":
+            return self.files()
+        by = self._partition_columns(mode)
+        partitions = {_partition(file, by) for file in files}
+        return [self._url(file["path"]) for file, values in self._partitioned(by) if values in partitions]
+
+    def _partitioned(self, by: Sequence[Column]) -> list[tuple[dict[str, Any], tuple[str | None, ...]]]:
+        return [(file, tuple(_spell(column, file["partition"][column.name]) for column in by)) for file in self._live()]
+
+    def _replacing(self, added: Sequence[Written], by: Sequence[Column], now: int) -> tuple[str, Any, list[RemoveAction]]:
         """Returns the mode, the filters and the removals with which deltalake drops what the files' partitions hold."""
         if not added:
             return "append", None, []
-        partitions = {tuple(action.partition_values.values()) for action in added}
-        live = [(file, tuple(_spell(column, file["partition"][column.name]) for column in by)) for file in self._live()]
+        partitions, live = {_partition(file, by) for file in added}, self._partitioned(by)
         replaced = [(file, values) for file, values in live if values in partitions]
         self._check_removable([file["path"] for file, _ in replaced])
         # Filters name each column's values by themselves, so with several columns they may take in other partitions too.
         each = [set(values) for values in zip(*partitions, strict=True)]
         if all(values in partitions for _, values in live if all(map(operator.contains, each, values))):
-            return (
-                "overwrite",
-                [(c.name, "in", [one or "" for one in some]) for c, some in zip(by, each, strict=True)] or None,
-                [],
-            )
+            filters: Any = [(c.name, "in", [one or "" for one in some]) for c, some in zip(by, each, strict=True)] or None
+            # They may also miss files, such as those whose NULL the log spells as an empty string.
+            if len(self._table.file_uris(file_pruning_predicate=filters)) == len(replaced):
+                return "overwrite", filters, []
         if any(file.get("deletion_vector") for file, _ in replaced):  # A RemoveAction cannot name one, and would remove nothing.
-            raise Refused(f"these partitions of {self.name} have deletion vectors: replace them one at a time")
+            raise Refused(f"these partitions of {self.name} have deletion vectors: compact it first")
         names = [column.stored for column in by]
         removed = [
             RemoveAction(unquote(file["path"]), True, now, file["size_bytes"], dict(zip(names, values, strict=True)))
@@ -198,11 +255,11 @@ class DeltaTarget:
         actions = pa.table(self._table.get_add_actions())
         return list(actions.drop_columns({"min", "max", "null_count"} & set(actions.column_names)).to_pylist())
 
-    def _paths(self) -> list[str]:
-        return list(pa.table(self._table.get_add_actions())["path"].to_pylist())
+    def _url(self, path: str) -> str:
+        return _delta.file_url(self.root, path)
 
     def files(self) -> list[str]:
-        return [f"{self.root}/{unquote(path)}" for path in self._paths()]
+        return list(map(self._url, _paths(self._table)))
 
     def dataset(self, urls: Sequence[str]) -> pyarrow.dataset.Dataset:
         # deltalake's own refuses a table that allows deletion vectors, and cannot be the next job's input.
@@ -210,7 +267,7 @@ class DeltaTarget:
             raise Error(f"{self.name} has column mapping, which a pyarrow dataset cannot follow: read the table itself")
         schema, where = pa.schema(self._table.schema().to_arrow()), dict.fromkeys(urls, pyarrow.dataset.scalar(True))
         for file in self._live():
-            if (url := f"{self.root}/{unquote(file['path'])}") in where:
+            if (url := self._url(file["path"])) in where:
                 for name, value in file.get("partition", {}).items():
                     column = pyarrow.dataset.field(name)
                     where[url] &= column.is_null() if value is None else column == pa.scalar(value, schema.field(name).type)
@@ -221,6 +278,14 @@ class DeltaTarget:
 
 def _root(table: DeltaTable) -> str:
     return _urls.url(unquote(table.table_uri))
+
+
+def _paths(table: DeltaTable) -> list[str]:
+    return list(pa.table(table.get_add_actions())["path"].to_pylist())
+
+
+def _partition(file: Written, by: Sequence[Column]) -> tuple[str | None, ...]:
+    return tuple(_spell(column, _typed(column, one)) for column, one in zip(by, file.partition, strict=True))
 
 
 def _application(txn: str) -> str:

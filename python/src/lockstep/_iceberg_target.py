@@ -1,6 +1,7 @@
 """An Iceberg table as the target of a commit."""
 
 import copy
+import json
 import re
 from collections.abc import Iterator, Sequence
 from typing import Any, cast
@@ -14,6 +15,8 @@ from pyiceberg.manifest import DataFile, DataFileContent, FileFormat, ManifestCo
 from pyiceberg.partitioning import PartitionField
 from pyiceberg.schema import visit
 from pyiceberg.table import StaticTable, Table
+from pyiceberg.table.refs import MAIN_BRANCH
+from pyiceberg.table.snapshots import Snapshot, ancestors_of
 from pyiceberg.transforms import VoidTransform
 from pyiceberg.typedef import Record
 from pyiceberg.types import DecimalType, FixedType, ListType, MapType, NestedField, StructType
@@ -28,6 +31,8 @@ from lockstep._written import Column, Written
 LATEST_FORMAT = 2
 # A txn is a property of the table, since a snapshot's summary expires with it.
 TXN = "lockstep.txn"
+# So is the place of its snapshot among the others.
+PLACE = "lockstep.place"
 
 
 class IcebergTarget:
@@ -41,6 +46,7 @@ class IcebergTarget:
         # The table names its files as it spells its own location.
         self._spelled = table.location_provider().data_path.rstrip("/")
         self.root = _url(self._spelled)
+        self.identity = str(table.metadata.table_uuid)
         self._callers, self._table = table, copy.copy(table)  # That may be an input too, at the snapshot that it has.
         self._table.catalog = cast(Catalog, _TriedOnce(table.catalog))
 
@@ -65,6 +71,30 @@ class IcebergTarget:
         rows = self._table.properties.get(f"{TXN}.{txn}")
         return None if rows is None else int(rows)
 
+    def drops_old_records(self) -> bool:
+        return False
+
+    def is_undone(self, txn: str) -> bool:
+        places = [_place(one) for one in self._table.snapshots() if one.summary and one.summary[TXN] == txn]
+        if recorded := self._table.properties.get(f"{PLACE}.{txn}"):
+            places = [json.loads(recorded)]
+        # If the ancestors that have not expired are all later, nothing shows what came before them.
+        ancestors = list(map(_place, self._ancestors()))
+        return any(place not in ancestors and (not ancestors or ancestors[-1] < place) for place in places)
+
+    def _ancestors(self) -> list[Snapshot]:
+        return list(ancestors_of(self._table.current_snapshot(), self._table.metadata))
+
+    def earlier_files(self) -> Iterator[list[str]]:
+        return ([_url(file.file_path) for file in self._live(snapshot)] for snapshot in self._ancestors()[1:])
+
+    def undo(self, before: int) -> bool:
+        if (self._ancestors()[0].parent_snapshot_id or 0) != before:
+            return False
+        snapshots = self._table.manage_snapshots()
+        (snapshots.rollback_to_snapshot(before) if before else snapshots.remove_branch(MAIN_BRANCH)).commit()
+        return True
+
     def shape(self, mode: Mode) -> Shape:
         table = self._table
         if table.format_version > LATEST_FORMAT:
@@ -84,10 +114,9 @@ class IcebergTarget:
 
     def commit(self, files: Sequence[Written], mode: Mode, txn: str | None) -> None:
         added = list(self._describe(files))
-        if added and not self._table.io.new_input(added[0].file_path).exists():
+        if added and not any(self._table.io.new_input(file.file_path).exists() for file in added):
             raise Refused(f"the catalog of {self.name} leads to another store than the workers have written to")
-        partitions = {file.partition for file in added}
-        removed = [] if mode == "append" else [one for one in self._live() if mode == "overwrite" or one.partition in partitions]
+        removed = self._replaced(added, mode)
         with self._table.transaction() as transaction:
             update = transaction.update_snapshot({} if txn is None else {TXN: txn})
             with update.overwrite() if removed else update.fast_append() as snapshot:
@@ -98,7 +127,15 @@ class IcebergTarget:
                 for file in added:
                     snapshot.append_data_file(file)
             if txn is not None:
-                transaction.set_properties({f"{TXN}.{txn}": str(sum(file.rows for file in files))})
+                rows, place = sum(file.rows for file in files), _place(transaction.table_metadata.snapshots[-1])
+                transaction.set_properties({f"{TXN}.{txn}": str(rows), f"{PLACE}.{txn}": json.dumps(place)})
+
+    def replaced_by(self, files: Sequence[Written], mode: Mode) -> list[str]:
+        return [_url(file.file_path) for file in self._replaced(list(self._describe(files)), mode)]
+
+    def _replaced(self, added: Sequence[DataFile], mode: Mode) -> list[DataFile]:
+        partitions = {file.partition for file in added}
+        return [] if mode == "append" else [one for one in self._live() if mode == "overwrite" or one.partition in partitions]
 
     def _describe(self, files: Sequence[Written]) -> Iterator[DataFile]:
         table, spec, fields = self._table, self._table.spec(), self._partition_fields()
@@ -134,9 +171,9 @@ class IcebergTarget:
             described.spec_id = spec.spec_id
             yield described
 
-    def _manifests(self) -> list[ManifestFile]:
-        """Returns those that have live data files."""
-        snapshot = self._table.current_snapshot()
+    def _manifests(self, snapshot: Snapshot | None = None) -> list[ManifestFile]:
+        """Returns those that have live data files, by default in the current snapshot."""
+        snapshot = snapshot or self._table.current_snapshot()
         manifests = snapshot.manifests(self._table.io) if snapshot else []
         return [
             one
@@ -144,8 +181,8 @@ class IcebergTarget:
             if one.content == ManifestContent.DATA and (one.has_added_files() or one.has_existing_files())
         ]
 
-    def _live(self) -> list[DataFile]:
-        return [entry.data_file for manifest in self._manifests() for entry in manifest.fetch_manifest_entry(self._table.io)]
+    def _live(self, snapshot: Snapshot | None = None) -> list[DataFile]:
+        return [entry.data_file for one in self._manifests(snapshot) for entry in one.fetch_manifest_entry(self._table.io)]
 
     def files(self) -> list[str]:
         return [_url(file.file_path) for file in self._live()]
@@ -170,6 +207,11 @@ class _TriedOnce:
             return self._catalog.commit_table(*arguments)
         except CommitFailedException as error:
             raise Conflict from error
+
+
+def _place(snapshot: Snapshot) -> list[int]:
+    """Is greater for a later snapshot. Format 1 has no sequence numbers."""
+    return [snapshot.sequence_number or 0, snapshot.timestamp_ms]
 
 
 def _url(location: str) -> str:

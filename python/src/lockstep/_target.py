@@ -15,7 +15,7 @@ import tempfile
 import time
 import uuid
 from collections.abc import Callable, Iterable, Iterator, Sequence
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from dataclasses import asdict, dataclass
 from typing import TYPE_CHECKING, Any, Protocol
 
@@ -23,6 +23,7 @@ import pyarrow.fs
 
 from lockstep import _storage, _tables, _urls, _written
 from lockstep._errors import Error, Failed, Refused, unreadable
+from lockstep._reading import Reading
 from lockstep._written import Column, Written
 
 if TYPE_CHECKING:
@@ -37,6 +38,8 @@ LONGEST_PAUSE_SECONDS = 0.5
 RESUME_SECONDS = 24 * 3600
 # In seconds. That caller may have died, so each wait ends. They grow, so that two callers let a long job finish.
 WAITS_FOR_ANOTHER_CALLER = 30, 60, 120, 240, 480, 960
+# Each that fails is taken by a caller with the same txn and another job.
+LOCATION_TRIES = 100
 
 
 @dataclass(frozen=True)
@@ -58,12 +61,18 @@ class Conflict(Exception):
     """Another writer's commit came first."""
 
 
+class _Vacuumed(Failed):
+    """The commit was made, and named a file that is gone."""
+
+
 class Target(Protocol):
     """A table at one version, which only `refresh` changes."""
 
     name: str
     #: The directory for its files.
     root: str
+    #: What no other table has, not even one in the same directory.
+    identity: str
     #: What its library raises.
     errors: tuple[type[Exception], ...]
 
@@ -81,15 +90,30 @@ class Target(Protocol):
         """Raises Refused if the table cannot be written so."""
 
     def rows_of(self, txn: str) -> int | None:
-        """Returns None unless the txn is committed."""
+        """Returns None unless the table has a record of the txn. That outlives a rollback."""
+
+    def drops_old_records(self) -> bool:
+        """Reports whether the record of a txn that release 08eb69c1 committed may have expired."""
+
+    def is_undone(self, txn: str) -> bool:
+        """Reports whether the table's history shows that it was rolled back to before a recorded txn."""
+
+    def replaced_by(self, files: Sequence[Written], mode: Mode) -> list[str]:
+        """Returns the files that a commit would remove."""
 
     def commit(self, files: Sequence[Written], mode: Mode, txn: str | None) -> None:
         """Raises Conflict if another commit since this version matters."""
+
+    def undo(self, before: Any) -> bool:
+        """Rolls the table back to a version, unless more than one commit has come since."""
 
     def show(self) -> None:
         """Brings the caller's own object up to date."""
 
     def files(self) -> list[str]: ...
+
+    def earlier_files(self) -> Iterator[list[str]]:
+        """Yields those of each earlier version that the table remembers, the latest first."""
 
     def dataset(self, urls: Sequence[str]) -> pyarrow.dataset.Dataset: ...
 
@@ -116,11 +140,31 @@ class Write:
 
     def __init__(self, target: Target, mode: Mode, txn: str | None) -> None:
         self.target, self._mode, self._txn = target, mode, txn
-        key = uuid.uuid4().hex if txn is None else hashlib.sha256(txn.encode()).hexdigest()[:32]
-        self._prefix = f"{target.root}/lockstep-{key}-"  # The command knows this name, and never overwrites it.
+        self._reading = Reading(target)
+        self._failures: tuple[type[Exception], ...] = (Error, Conflict, *target.errors)
+        name = uuid.uuid4().hex if txn is None else txn
+        self._prefix = _prefix(target, f"{target.identity}\n{name}")
+        self._old_prefix = _prefix(target, name)  # Release 08eb69c1 put the txn's files there.
 
-    def files(self) -> list[str]:
-        return sorted(url for url in self.target.files() if url.startswith(self._prefix))
+    def note_input(self, table: object, argument: str) -> None:
+        if self._mode != "append":
+            self._reading.note(table, argument)
+
+    def files(self, rows: int) -> list[str]:
+        """Returns all the files of the commit, which had so many rows, or raises."""
+        files = self._live_files()
+        if sum(_storage.read_each(files, "the footer", lambda _, file: file.metadata.num_rows, "ns")) != rows:
+            raise Error(f"later commits to {self.target.name} have rewritten or removed files of this one: read the table itself")
+        return files
+
+    def _live_files(self) -> list[str]:
+        return sorted(url for url in self.target.files() if url.startswith((self._prefix, self._old_prefix)))
+
+    def _missing(self, urls: Iterable[str]) -> set[str]:
+        """Returns those of a job's files that are no longer in the store."""
+        wanted = set(urls)
+        locations = {url[: url.index("/", len(self._prefix))] for url in wanted}
+        return wanted.difference(*map(_written.present, locations))
 
     def describe(self, job: Callable[[str, str], str]) -> str:
         """Returns what a dry run gives for a location and a file for --into."""
@@ -131,21 +175,24 @@ class Write:
         with _described(shape) as into:
             return job(location, into)
 
-    def run(self, inputs: Iterable[object], job: Callable[[str, str], dict[str, Any]]) -> dict[str, Any]:
+    def run(self, job: Callable[[str, str], dict[str, Any]]) -> dict[str, Any]:
         """Runs a job on a location and a file for --into, unless the txn is committed. Returns a report."""
         with self._before_the_job():
             self.target.refresh()
             if earlier := self._earlier():
+                if missing := self._missing(self._live_files()):
+                    raise Refused(f"{min(missing)} is committed, and is gone: restore it, or roll the table back")
                 return earlier
             shape = self.target.shape(self._mode)
-            read = {self.target.version_read(table) for table in inputs} - {None}
+            self._check_not_forgotten()
             *used, fresh = self._locations()
-        failures: tuple[type[Exception], ...] = (Error, *self.target.errors)
         try:
             with _described(shape) as into:
-                report, files = _finish(lambda location: _see_through(job, location, into), used[-1:], fresh, shape)
-            return self._commit(files, shape, read) or report
-        except failures as error:
+                report, files = self._finish(lambda location: _see_through(job, location, into), used[-1:], fresh, shape)
+            return self._commit(files, shape) or report
+        except _Vacuumed:
+            raise
+        except self._failures as error:
             return self._after(error)
 
     @contextmanager
@@ -163,7 +210,7 @@ class Write:
             self.target.refresh()
             if earlier := self._earlier():
                 return earlier
-        except self.target.errors:
+        except self._failures:
             pass
         if isinstance(error, Error):
             raise error
@@ -173,8 +220,18 @@ class Write:
     def _earlier(self) -> dict[str, Any] | None:
         if self._txn is None or (rows := self.target.rows_of(self._txn)) is None:
             return None
+        name = self.target.name
+        if not self._live_files() and self.target.is_undone(self._txn):
+            raise Refused(f"{name} was rolled back to before the txn {self._txn!r}: to commit its rows again, give a new txn")
         self.target.show()
         return {"status": "succeeded", "rows_out": rows, "already_committed": True}
+
+    def _check_not_forgotten(self) -> None:
+        if self.target.drops_old_records() and _exists(f"{self._old_prefix}0"):
+            raise Refused(
+                f"an earlier release may have committed the txn {self._txn!r}, and {self.target.name} lets that record expire: "
+                "look for its rows, and give a new txn if they are not there"
+            )
 
     def _locations(self) -> list[str]:
         """Returns those that calls with this txn have used, and one more."""
@@ -185,42 +242,69 @@ class Write:
             locations.append(f"{self._prefix}{len(locations)}")
         return locations
 
-    def _commit(self, files: Sequence[Written], shape: Shape, read: set[object]) -> dict[str, Any] | None:
+    def _finish(
+        self, job: Callable[[str], dict[str, Any]], used: Sequence[str], fresh: str, shape: Shape
+    ) -> tuple[dict[str, Any], list[Written]]:
+        """Resumes the job in a used location, unless that has another job, or a vacuum may have come for its files."""
+        for location in used:
+            if _written.oldest(location) > time.time() - RESUME_SECONDS and not _written.has_lost_files(location):
+                try:
+                    return job(location), _written.read(location, shape.columns)
+                except Refused:  # If the location is not the cause, it is refused again.
+                    pass
+        for _ in range(LOCATION_TRIES):
+            try:
+                return job(fresh), _written.read(fresh, shape.columns)
+            except Refused as refusal:
+                if "location, or give --overwrite" not in str(refusal):  # internal/location says so of another job's.
+                    raise
+            fresh = self._locations()[-1]
+        raise Failed(f"other callers with this txn came first {LOCATION_TRIES} times, so nothing was committed")
+
+    def _commit(self, files: Sequence[Written], shape: Shape) -> dict[str, Any] | None:
         """Returns a report if another call has made the commit."""
-        target = self.target
+        target, urls = self.target, [file.url for file in files]
         for tries in range(COMMIT_TRIES):
             target.refresh()
             if earlier := self._earlier():
                 return earlier
-            if tries and self._txn is None and self.files():  # The commit was sent twice, and came before itself.
+            if tries and self._txn is None and self._live_files():  # The commit was sent twice, and came before itself.
                 break
             if target.shape(self._mode) != shape:
                 raise Failed(f"the columns or partitions of {target.name} changed during the job, so nothing was committed")
-            if self._mode != "append" and read - {target.version()}:
-                raise Failed(f"{target.name} has changed since the job read it, and that change would be lost: load it again")
+            if self._mode != "append":
+                self._reading.check(lambda: target.replaced_by(files, self._mode))
+            if missing := self._missing(urls):
+                raise Failed(f"{min(missing)} is gone, as after a vacuum, so nothing was committed: call again")
+            before = target.version()
             try:
                 target.commit(files, self._mode, self._txn)
-                target.refresh()
                 break
             except Conflict:
                 time.sleep(random.uniform(0, min(0.01 * 2**tries, LONGEST_PAUSE_SECONDS)))
         else:
             raise Failed(f"other writers to {target.name} came first {COMMIT_TRIES} times, so nothing was committed")
+        self._undo_if_vacuumed(urls, before)
         target.show()
         return None
 
+    def _undo_if_vacuumed(self, urls: Sequence[str], before: object) -> None:
+        """A table that names a missing file cannot be read at all."""
+        missing = self._missing(urls)
+        self.target.refresh()  # A later commit may have replaced them.
+        if missing and missing.intersection(self.target.files()):
+            state = "cannot be read until it is rolled back or repaired"
+            with suppress(*self._failures):
+                state = "has been rolled back" if self.target.undo(before) else state
+            raise _Vacuumed(
+                f"{min(missing)} was removed during the commit, so {self.target.name} {state}: "
+                "have its vacuum spare new files for longer, and give a new txn"
+            )
 
-def _finish(
-    job: Callable[[str], dict[str, Any]], used: Sequence[str], fresh: str, shape: Shape
-) -> tuple[dict[str, Any], list[Written]]:
-    """Resumes the job in a used location, unless that has another job, or a vacuum may have come for its files."""
-    for location in used:
-        if _written.oldest(location) > time.time() - RESUME_SECONDS and not _written.has_lost_files(location):
-            try:
-                return job(location), _written.read(location, shape.columns)
-            except Refused:  # If the location is not the cause, it is refused again.
-                pass
-    return job(fresh), _written.read(fresh, shape.columns)
+
+def _prefix(target: Target, key: str) -> str:
+    """Returns a location without its number. The command knows such names, and never overwrites them."""
+    return f"{target.root}/lockstep-{hashlib.sha256(key.encode()).hexdigest()[:32]}-"
 
 
 def _see_through(job: Callable[[str, str], dict[str, Any]], location: str, into: str) -> dict[str, Any]:

@@ -85,6 +85,10 @@ def oldest(location: str) -> float:
     return min((float(file.mtime_ns) / 1e9 for file in _listing(location).values()), default=float("inf"))
 
 
+def present(location: str) -> set[str]:
+    return {f"{location}/{name}" for name in _listing(location)}
+
+
 def has_lost_files(location: str) -> bool:
     try:
         files = manifest(location)["files"]
@@ -129,7 +133,8 @@ def _leaf(path: Sequence[Column], chunks: Sequence[pq.ColumnChunkMetaData]) -> L
     # A chunk with a NaN or a very long string has no bounds, and then the file has none.
     if valued and all(one.has_min_max for one in valued):
         try:
-            bounds = path[-1].value(min(one.min_raw for one in valued)), path[-1].value(max(one.max_raw for one in valued))
+            value = path[-1].value  # The bytes of decimals are not in their order.
+            bounds = min(value(one.min_raw) for one in valued), max(value(one.max_raw) for one in valued)
         except UnicodeDecodeError:
             bounds = None
     size, values = sum(chunk.total_compressed_size for chunk in chunks), sum(chunk.num_values for chunk in chunks)
