@@ -44,6 +44,9 @@ func (r *Round) Post(note []byte, objects ...Object) {
 // rank in this attempt, or nil. The caller must not change them.
 func (r *Round) About(ctx context.Context, rank Rank) (share, note []byte, err error) {
 	about, err := r.r.About(ctx, wire.Rank(rank))
+	for i := 0; i < len(r.unwrappers) && err == nil; i++ {
+		about.Share, err = r.unwrappers[i](about.Share)
+	}
 	return about.Share, about.Note, err
 }
 

@@ -175,7 +175,7 @@ type submission struct {
 // do checks a job, has action run or estimate it, and returns the result. An
 // error from action refuses the job, unless it may pass or says itself that it fails it.
 func (j Job) do(ctx context.Context, action func(*submission, context.Context) (*report.Report, error)) (Result, error) {
-	j.Out, j.Args = store.Absolute(j.Out), slices.Clone(j.Args)
+	j.Program, j.Out, j.Args = j.Program.attached(), store.Absolute(j.Out), slices.Clone(j.Args)
 	j.Memory, j.Lifetime = cmp.Or(j.Memory, limits.DefaultMemory), min(cmp.Or(j.Lifetime, limits.DefaultLifetime), limits.LongestLifetime)
 	if j.Platform == nil {
 		return newResult(submit.Stopped(j.config(), report.Refused, errors.New("the job names no Platform: for this machine, give a lab.Local")))

@@ -20,7 +20,8 @@ func Serve(programs ...Program) {
 	}
 	adapted := make([]role.Program, len(programs))
 	for i, p := range programs {
-		adapted[i] = p.adapt()
+		programs[i] = p.attached()
+		adapted[i] = programs[i].adapt()
 	}
 	os.Exit(role.Main(os.Args[1:], adapted, ownBuild(programs)))
 }

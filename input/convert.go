@@ -12,6 +12,7 @@ import (
 	"github.com/parquet-go/parquet-go/format"
 
 	"lockstep/internal/data/columnar"
+	"lockstep/internal/share"
 )
 
 // Value is what a column can be read as. No value is changed on the way: where that would be needed, it is an error.
@@ -73,10 +74,7 @@ func convertersOf(l *columnar.Leaf) []any {
 		}}
 	}
 	if l.Physical == format.Int96 {
-		const julianEpoch = 2440588
-		return []any{func(v []byte) (time.Time, error) {
-			return day(signed(v[8:]) - julianEpoch).Add(time.Duration(signed(v[:8]))), nil
-		}}
+		return []any{func(v []byte) (time.Time, error) { return share.Int96(v), nil }}
 	}
 	return nil
 }

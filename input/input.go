@@ -18,6 +18,7 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"slices"
 
 	"golang.org/x/sync/errgroup"
 
@@ -30,30 +31,38 @@ import (
 // a directory, a file, an s3:// URL, a glob or @FILE. It runs where [lockstep.Program.Inputs] does, and the tables'
 // files are added to those inputs. So if they change it is another job, and a table that a join would
 // refuse refuses the job before any step.
+//
+// If an Elastic job is resumed with another number of ranks, the shares that it began with are divided among those, whole.
+// Each [Options.Part] then still has the same rows over all ranks, though a rank may have several shares, or none.
 func Declare(p lockstep.Program, urls func(args []byte) []string) lockstep.Program {
-	type listing struct {
-		own    any
-		tables []share.Input
-	}
+	earlier, _ := p.Tables.(declarations)
+	p.Tables = append(slices.Clip(earlier), urls)
+	return p
+}
+
+// declarations has what each call of Declare was given.
+type declarations []func(args []byte) []string
+
+func (d declarations) Attach(p lockstep.Program) lockstep.Program {
 	ownInputs := p.Inputs
 	p.Inputs = func(ctx context.Context, args []byte) (files []lockstep.Input, _ any, err error) {
-		var l listing
-		if l.tables, err = list(ctx, urls(args)); err == nil && ownInputs != nil {
-			files, l.own, err = ownInputs(ctx, args)
+		var urls []string
+		for _, named := range d {
+			urls = append(urls, named(args)...)
+		}
+		var l share.Listing
+		if l.Inputs, err = list(ctx, urls); err == nil && ownInputs != nil {
+			files, l.Own, err = ownInputs(ctx, args)
 		}
 		if err != nil {
 			return nil, nil, err
 		}
-		for _, t := range l.tables {
+		for _, t := range l.Inputs {
 			files = append(files, t.Versions()...)
 		}
 		return files, l, nil
 	}
-	return share.Attach(p, func(saved *lockstep.Saved) ([]share.Input, error) {
-		l, _ := saved.Listing.(listing)
-		saved.Listing = l.own
-		return l.tables, nil
-	})
+	return share.Attach(p)
 }
 
 func list(ctx context.Context, urls []string) ([]share.Input, error) {

@@ -16,6 +16,7 @@ import (
 	"lockstep/internal/location"
 	"lockstep/internal/proto/wire"
 	"lockstep/internal/python/library"
+	"lockstep/internal/share"
 	"lockstep/store"
 )
 
@@ -68,7 +69,11 @@ func inputs(ctx context.Context, encoded []byte) (all []lockstep.Input, _ any, e
 	if err := json.Unmarshal(encoded, &args); err != nil {
 		return nil, nil, err
 	}
-	files, marks, err := listInputs(ctx, args.Inputs)
+	found, err := listInputs(ctx, args.Inputs)
+	if err != nil {
+		return nil, nil, err
+	}
+	tables, err := declaredInputs(args.Inputs, found.byInput)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -96,7 +101,8 @@ func inputs(ctx context.Context, encoded []byte) (all []lockstep.Input, _ any, e
 	for _, name := range slices.Sorted(maps.Keys(versions)) {
 		all = append(all, lockstep.Input{Name: name, Version: versions[name]})
 	}
-	return append(all, files...), watch{Listed: store.Hash(lockstep.Encode(files)), Marks: marks, Code: watchLibraries(libraries)}, nil
+	first := watch{Listed: store.Hash(lockstep.Encode(found.files)), Marks: found.marks, Code: watchLibraries(libraries)}
+	return append(all, found.files...), share.Listing{Own: first, Inputs: tables}, nil
 }
 
 // A watch is what a plan knows of the files that steps open by themselves. Nothing
@@ -117,14 +123,14 @@ func (w *watch) look(ctx context.Context, encoded []byte, thorough bool) (touche
 	if err := json.Unmarshal(encoded, &args); err != nil {
 		return false, lockstep.Fatal(err)
 	}
-	files, marks, err := listInputs(ctx, args.Inputs)
+	found, err := listInputs(ctx, args.Inputs)
 	if err != nil {
 		return false, lockstep.Fatal(err)
 	}
-	if store.Hash(lockstep.Encode(files)) != w.Listed {
+	if store.Hash(lockstep.Encode(found.files)) != w.Listed {
 		return false, changed("the files of " + strings.Join(args.Inputs, " or "))
 	}
-	touched, w.Marks = marks.TouchedSince(w.Marks), marks
+	touched, w.Marks = found.marks.TouchedSince(w.Marks), found.marks
 	rewritten, err := w.Code.look(ctx, args.localProgram(), thorough)
 	return touched || rewritten, err
 }
@@ -136,11 +142,18 @@ func changed(what string) error {
 // listedAtOnce is how many URLs are listed together.
 const listedAtOnce = 64
 
-// listInputs returns the files that the declared URLs name. Unlike a table's, they may be of any kind, and hidden ones count.
-func listInputs(ctx context.Context, declared []string) (files []lockstep.Input, marks store.Marks, _ error) {
-	urls, err := withListed(declared)
+// A listing has the files that the declared URLs name. Unlike a table's, they may be of any kind, and hidden ones count.
+type listing struct {
+	files []lockstep.Input
+	marks store.Marks
+	// byInput has the files of each declaration. Those of an @FILE are the ones that it lists.
+	byInput [][]store.Object
+}
+
+func listInputs(ctx context.Context, declared []string) (l listing, _ error) {
+	urls, inputOf, err := withListed(declared)
 	if err != nil {
-		return nil, marks, err
+		return l, err
 	}
 	found, marked := make([][]store.Object, len(urls)), make([]store.Marks, len(urls))
 	listings, ctx := errgroup.WithContext(ctx)
@@ -154,29 +167,34 @@ func listInputs(ctx context.Context, declared []string) (files []lockstep.Input,
 		})
 	}
 	if err := listings.Wait(); err != nil {
-		return nil, marks, err
+		return l, err
 	}
+	l.byInput = make([][]store.Object, len(declared))
 	for i, objects := range found {
-		marks.Add(marked[i])
+		l.marks.Add(marked[i])
 		for _, o := range objects {
-			files = append(files, lockstep.Input{Name: o.Key, Version: fmt.Sprint(o.Size, " ", o.Version)})
+			l.files = append(l.files, lockstep.Input{Name: o.Key, Version: fmt.Sprint(o.Size, " ", o.Version)})
+		}
+		if input := inputOf[i]; input >= 0 {
+			l.byInput[input] = append(l.byInput[input], objects...)
 		}
 	}
-	return files, marks, nil
+	return l, nil
 }
 
-// withListed replaces each @FILE by that file and the URLs in it.
-func withListed(declared []string) (urls []string, _ error) {
-	for _, text := range declared {
+// withListed replaces each @FILE by that file and the URLs in it. inputOf has each URL's place in declared, or -1 for such a file.
+func withListed(declared []string) (urls []string, inputOf []int, _ error) {
+	for i, text := range declared {
 		file, isList := strings.CutPrefix(wire.Unescape(text), "@")
 		if urls = append(urls, file); !isList {
+			inputOf = append(inputOf, i)
 			continue
 		}
 		lines, err := table.ListedIn(file)
 		if err != nil {
-			return nil, lockstep.Refuse(fmt.Errorf("the program names %s as an input: %w", text, err))
+			return nil, nil, lockstep.Refuse(fmt.Errorf("the program names %s as an input: %w", text, err))
 		}
-		urls = append(urls, lines...)
+		urls, inputOf = append(urls, lines...), append(append(inputOf, -1), slices.Repeat([]int{i}, len(lines))...)
 	}
-	return urls, nil
+	return urls, inputOf, nil
 }

@@ -14,25 +14,22 @@ import (
 	"lockstep/internal/data/table"
 	"lockstep/internal/proto/wire"
 	"lockstep/internal/share"
+	"lockstep/store"
 )
 
 // The worker reads a table for r.read, and hands its rows on as small Parquet files with no compression.
 // So pyarrow alone decides which of its types each column has, as it would for the table's own files.
 // journal/programs-read-through-lockstep.md compares other ways.
 
-// declaredInputs returns what a program's comments name. Any of them may be no table.
-func declaredInputs(saved *lockstep.Saved) (inputs []share.Input, _ error) {
-	var args Args
-	if err := json.Unmarshal(saved.Args, &args); err != nil {
-		return nil, err
-	}
-	for _, escaped := range args.Inputs {
+// declaredInputs returns what a program's comments name, given the files of each. Any of them may be no table.
+func declaredInputs(declared []string, files [][]store.Object) (inputs []share.Input, _ error) {
+	for i, escaped := range declared {
 		name := wire.Unescape(escaped)
 		source, err := table.Named(name)
 		if err != nil {
 			return nil, err
 		}
-		inputs = append(inputs, share.Input{Name: name, Source: source})
+		inputs = append(inputs, share.Input{Name: name, Source: source, Pinned: files[i], CountsInt96: true})
 	}
 	return inputs, nil
 }
@@ -56,7 +53,7 @@ type reader struct {
 }
 
 // start is given a query, its URL, and the readers that Python has dropped. It answers with
-// the new reader's number and a file with no rows, or with what is wrong with the query.
+// the new reader's number, a file with no rows and the columns whose INT96 is in microseconds, or with what is wrong with the query.
 func (rs *readers) start(ctx context.Context, r *lockstep.Round, call message) (message, error) {
 	var query share.Query
 	var dropped []int64
@@ -85,7 +82,8 @@ func (rs *readers) start(ctx context.Context, r *lockstep.Round, call message) (
 		rs.open = map[int64]*reader{}
 	}
 	rs.open[rs.opened] = opened
-	return message{number: rs.opened, parts: [][]byte{empty}}, err
+	inMicros, _ := json.Marshal(source.InMicros()) // They are plain numbers.
+	return message{number: rs.opened, parts: [][]byte{empty, inMicros}}, err
 }
 
 // next answers with a reader's next file, or with nothing after the last.
@@ -140,6 +138,9 @@ func (r *reader) run(ctx context.Context) error {
 		}
 	}
 	for batch, err := range r.Batches(ctx) {
+		if err == nil {
+			err = r.FitInt96(batch)
+		}
 		if err != nil {
 			return err
 		}

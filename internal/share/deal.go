@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"sort"
+	"strings"
 
 	"golang.org/x/sync/errgroup"
 
@@ -15,6 +16,7 @@ import (
 	"lockstep/internal/engine/plan"
 	"lockstep/internal/engine/split"
 	"lockstep/internal/proto/control"
+	"lockstep/store"
 )
 
 // A description is what every rank is told of a declared input.
@@ -30,6 +32,8 @@ type description struct {
 	// Metadata is a footer's for all fields but those of Conflicts and Undescribed, which has the reason for each.
 	Metadata    map[string]string
 	Undescribed map[int]string
+	// InMicros are the fields whose INT96 timestamps are counted in microseconds, and not in nanoseconds.
+	InMicros []int `cbor:",omitempty"`
 }
 
 // A run is consecutive rows of a table.
@@ -53,15 +57,20 @@ func deal(ctx context.Context, saved *lockstep.Saved, inputs []Input) (dealt, er
 		looks.Go(func() error {
 			t, refusal, err := inspect(ctx, saved, in)
 			switch {
+			case errors.Is(err, errChanged):
+				return lockstep.Fatal(err)
 			case err != nil, refusal != nil && (in.Listing != nil || control.MayPass(refusal)):
 				return lockstep.Refuse(cmp.Or(err, refusal))
 			case refusal != nil:
 				tables[i] = description{Name: in.Name, Refusal: refusal.Error()}
 				return nil
 			}
-			tables[i] = describe(in.Name, t)
-			for rank, share := range runOf(t).divide(saved.Ranks) {
+			all := runOf(t)
+			for rank, share := range all.divide(saved.Ranks) {
 				runs[rank][i] = share
+			}
+			if tables[i] = describe(in.Name, t); in.CountsInt96 {
+				return tables[i].chooseUnits(ctx, all)
 			}
 			return nil
 		})
@@ -102,11 +111,47 @@ func inspect(ctx context.Context, saved *lockstep.Saved, in Input) (t *table.Tab
 	} else if refusal != nil {
 		return nil, refusal, nil
 	}
+	if in.Listing == nil {
+		if url := otherThanPinned(t, in.Pinned); url != "" {
+			return nil, nil, fmt.Errorf("%s %w", url, errChanged)
+		}
+	}
 	if kept, opening := t.FitFooters(saved.Memory); kept+opening > lockstep.ProgramMemory(saved.Memory) {
 		return nil, fmt.Errorf("the footers of %s need about %d MiB of memory: give the workers more, or write the table with fewer row groups in a file",
 			in.Source, (kept+opening)>>20), nil
 	}
 	return t, nil, nil
+}
+
+var errChanged = errors.New("was added, changed or removed while the job began: run the same command again")
+
+// otherThanPinned names a file by which a table differs from what the job's identity has of it, if there is one.
+// The two were listed at different times, and the shares must be of the files that the job is known by.
+func otherThanPinned(t *table.Table, pinned []store.Object) string {
+	unseen, skipped := make(map[string]store.Object, len(pinned)), map[string]bool{}
+	for _, o := range pinned {
+		unseen[store.Absolute(o.Key)] = o
+	}
+	for _, s := range t.Skipped {
+		skipped[store.Absolute(s.URL)] = true
+	}
+	for _, f := range t.Files {
+		url := store.Absolute(f.URL)
+		if o, found := unseen[url]; !found || o.Size != f.Size || o.Version != f.Version && !table.IsStaged(f.URL) {
+			return url
+		}
+		delete(unseen, url)
+	}
+	for url, o := range unseen {
+		within := url
+		for within != "" && !skipped[within] {
+			within = within[:max(strings.LastIndexByte(within, '/'), 0)]
+		}
+		if within == "" && o.Size > 0 { // The marker of a folder in a bucket is not even skipped.
+			return url
+		}
+	}
+	return ""
 }
 
 func describe(name string, t *table.Table) description {

@@ -3,11 +3,11 @@
 // The coordinator lists each table and reads its footers once, for the job's first plan. It cuts the
 // rows into a run for each rank, and that plan carries the runs with their files' versions. A rank
 // saves its own as state, so later plans carry nothing, and a replacement reads what its predecessor did.
+// The ranks of an Elastic program have no state, so all of its plans carry the runs.
 package share
 
 import (
 	"context"
-	"slices"
 
 	"lockstep"
 	"lockstep/internal/data/table"
@@ -22,24 +22,36 @@ type Input struct {
 	// Listing is nil unless the input is known to be a table. If it then proves to be none,
 	// only a step that reads it is refused: a program may open its inputs by itself.
 	Listing *table.Listing
+	// Pinned goes with a nil Listing. It has the input's files, of whatever kind, that are in the job's identity. Their keys are whole URLs.
+	Pinned []store.Object
+	// CountsInt96 says that the program reads INT96 timestamps as 64-bit counts: see [Reader.FitInt96].
+	CountsInt96 bool
 }
 
-// A frame is the Common or a share of a plan: the program's own, and in the first round ours.
-type frame struct{ Own, Ours []byte }
+// A Listing is what the Inputs of a program with tables must return.
+type Listing struct {
+	// Own is what the program's own functions get as Saved.Listing.
+	Own    any
+	Inputs []Input
+}
 
-// Attach returns p with steps that can [Open] some inputs. It asks for those before the first plan.
-func Attach(p lockstep.Program, declared func(*lockstep.Saved) ([]Input, error)) lockstep.Program {
+// takeInputs leaves in saved what the program has listed, and returns the rest.
+func takeInputs(saved *lockstep.Saved) []Input {
+	l, _ := saved.Listing.(Listing)
+	saved.Listing = l.Own
+	return l.Inputs
+}
+
+// Attach returns p with steps that can [Open] the inputs in its [Listing]. Nothing else changes for p's functions.
+func Attach(p lockstep.Program) lockstep.Program {
 	attached := p
 	attached.Plan = func(ctx context.Context, saved *lockstep.Saved) (*lockstep.Plan, error) {
 		var ours dealt
 		var err error
 		if saved.Round == 0 {
-			var inputs []Input
-			if inputs, err = declared(saved); err == nil {
-				ours, err = deal(ctx, saved, inputs)
-			}
-		} else {
-			_, err = unwrap(saved.Plan)
+			ours, err = deal(ctx, saved, takeInputs(saved))
+		} else if ours, err = unwrap(saved); !p.Elastic {
+			ours = dealt{}
 		}
 		switch {
 		case err != nil:
@@ -50,81 +62,36 @@ func Attach(p lockstep.Program, declared func(*lockstep.Saved) ([]Input, error))
 		next, err := p.Plan(ctx, saved)
 		return ours.wrap(next), err
 	}
-	if p.Replan != nil {
-		attached.Replan = func(ctx context.Context, saved *lockstep.Saved) (*lockstep.Plan, error) {
-			ours, err := unwrap(saved.Plan)
-			if err != nil {
-				return nil, err
-			}
-			next, err := p.Replan(ctx, saved)
-			return ours.wrap(next), err
+	attached.Replan = func(ctx context.Context, saved *lockstep.Saved) (*lockstep.Plan, error) {
+		ours, err := unwrap(saved)
+		switch {
+		case err != nil:
+			return nil, err
+		case p.Replan == nil:
+			return ours.wrap(saved.Plan.Again()), nil
+		}
+		next, err := p.Replan(ctx, saved)
+		return ours.wrap(next), err
+	}
+	if p.Ahead != nil {
+		attached.Ahead = func(saved *lockstep.Saved) []store.Object {
+			takeInputs(saved)
+			return p.Ahead(saved)
 		}
 	}
 	if p.Step != nil {
 		attached.Step = func(ctx context.Context, r *lockstep.Round) error {
-			if err := receive(r); err != nil {
-				return err
+			state, err := receive(r)
+			if err != nil {
+				return lockstep.Fatal(err)
+			}
+			if state != nil && !p.Elastic {
+				r.SaveLarge(stateName, state)
 			}
 			return p.Step(ctx, r)
 		}
 	}
 	return attached
-}
-
-// dealt is our part of a plan: the encoded descriptions of the tables, and each rank's runs. It is empty after the first round.
-type dealt struct {
-	tables []byte
-	runs   [][]byte
-}
-
-func (d dealt) wrap(own *lockstep.Plan) *lockstep.Plan {
-	if own == nil || own.Commit || d.tables != nil && own.Shares != nil && len(own.Shares) != len(d.runs) {
-		return own // If that is no valid plan, the job fails and says why.
-	}
-	next := *own
-	next.Common = lockstep.Encode(frame{own.Common, d.tables})
-	if d.tables != nil {
-		next.Shares = make([][]byte, len(d.runs))
-		copy(next.Shares, own.Shares)
-		for rank, runs := range d.runs {
-			next.Shares[rank] = lockstep.Encode(frame{next.Shares[rank], runs})
-		}
-	}
-	return &next
-}
-
-// unwrap leaves in a plan what the program put there, and returns the rest.
-func unwrap(plan *lockstep.LastPlan) (d dealt, _ error) {
-	common, err := lockstep.Decode[frame](plan.Common)
-	if plan.Common, d.tables = common.Own, common.Ours; d.tables == nil {
-		return d, err
-	}
-	shares, err := lockstep.DecodeAll[frame](plan.Shares)
-	plan.Shares = nil
-	for _, share := range shares {
-		plan.Shares, d.runs = append(plan.Shares, share.Own), append(d.runs, share.Ours)
-	}
-	if !slices.ContainsFunc(plan.Shares, func(share []byte) bool { return share != nil }) {
-		plan.Shares = nil
-	}
-	return d, err
-}
-
-// receive takes our part out of a round's plan.
-func receive(r *lockstep.Round) error {
-	common, err := lockstep.Decode[frame](r.Common())
-	if err != nil || common.Ours == nil {
-		r.SetPlan(common.Own, r.Share())
-		return lockstep.Fatal(err)
-	}
-	share, err := lockstep.Decode[frame](r.Share())
-	if err != nil {
-		return lockstep.Fatal(err)
-	}
-	r.SetPlan(common.Own, share.Own)
-	state := lockstep.Encode(pinned{common.Ours, share.Ours})
-	r.SaveLarge(stateName, state)
-	return lockstep.Fatal(lockstep.Cached[holdings](r).set(state))
 }
 
 // Versions returns what a job's identity has of a table that is listed. A list may give the same files other partition values.

@@ -25,7 +25,8 @@ import (
 // stateName is that of the state in which a rank keeps what the first plan gave it.
 const stateName = "lockstep/tables"
 
-// pinned is that state: a description of each table, and the rank's run of each.
+// pinned is that state: a description of each table, and the rank's run of each. If an
+// Elastic job has changed its size, the rank has any number of such sets of runs, one after another.
 type pinned struct{ Tables, Runs []byte }
 
 // holdings are a worker's copy of that state.
@@ -68,6 +69,14 @@ func (h *holdings) find(name string) int {
 		return store.AbsoluteGlob(name)
 	}
 	return slices.IndexFunc(h.tables, func(t description) bool { return absolute(t.Name) == absolute(name) })
+}
+
+// part returns the rows of a table that a query chooses.
+func (h *holdings) part(table int, q Query) (pieces []scan.Piece) {
+	for i := table; i < len(h.runs); i += len(h.tables) {
+		pieces = append(pieces, h.runs[i].divide(q.Parts)[q.Part].Pieces...)
+	}
+	return pieces
 }
 
 // A Query says what a step reads.
@@ -117,11 +126,16 @@ func Open(ctx context.Context, r *lockstep.Round, q Query) (*Reader, error) {
 	case q.Part < 0 || q.Part >= q.Parts || q.Parts > mostParts:
 		return nil, Mistake{fmt.Errorf("there is no part %d of %d: parts count from 0, and there can be %d", q.Part, q.Parts, mostParts)}
 	}
-	whole, err := columnar.ParseSchema(h.tables[i].Schema)
+	return h.tables[i].open(q, h.part(i, q), int(r.Memory()))
+}
+
+// open returns a reader of some rows of the table, for a process with so many bytes of memory.
+func (d *description) open(q Query, pieces []scan.Piece, memory int) (*Reader, error) {
+	whole, err := columnar.ParseSchema(d.Schema)
 	if err != nil {
 		return nil, lockstep.Fatal(err)
 	}
-	reader := &Reader{description: &h.tables[i], pieces: h.runs[i].divide(q.Parts)[q.Part].Pieces, memory: int(r.Memory())}
+	reader := &Reader{description: d, pieces: pieces, memory: memory}
 	if reader.fields, err = chosenFields(whole, q); err != nil {
 		return nil, Mistake{err}
 	}

@@ -203,3 +203,38 @@ def test_the_example_refuses_a_delta_table_and_other_files_than_it_began_on():
     DeltaTable("data/variants").optimize.compact()
     with pytest.raises(lockstep.Refused, match="Delta"):
         count("delta")
+
+
+def test_a_declared_table_may_have_no_column_that_can_be_read():
+    write("t/a.parquet", {"id": [1]})
+    write("t/b.parquet", {"id": ["BRCA1"]})
+    run("def step(r): pass", "t")
+    with pytest.raises(lockstep.Refused, match='"id"'):
+        run("def step(r): r.read(r.args)", "t", out="other")
+
+
+@pytest.mark.parametrize("store_schema", [False, True])
+def test_int96_is_read_in_a_unit_that_holds_it_and_the_same_at_every_rank(store_schema):
+    far = [datetime.datetime(1965, 5, 1, 12), None, datetime.datetime(1, 1, 1, 1), datetime.datetime(9999, 12, 31, 23, 59, 59, 999999)]
+    table = pa.table({"fine": pa.array([1, -1, None, 2**62], "timestamp[ns]"), "far": far, "nested": [[{"at": at}] for at in far]})
+    write("wanted.parquet", table)
+    write("t/a.parquet", table, use_deprecated_int96_timestamps=True, store_schema=store_schema, row_group_size=1)
+    program = """
+        def step(r):
+            for columns in None, ["nested", "fine"]:
+                got = pa.concat_tables(r.all_gather(r.read(r.args, columns).read_all()))
+                assert got == pq.read_table("wanted.parquet", columns=columns), got
+    """
+    run(program, "t")
+
+
+def test_int96_that_its_unit_would_change_fails_the_job_and_the_advice_works():
+    write("t/a.parquet", {"at": pa.array([1], "timestamp[ns]")}, use_deprecated_int96_timestamps=True, store_schema=False)
+    write("t/b.parquet", {"at": [datetime.datetime(9999, 12, 31)]}, use_deprecated_int96_timestamps=True, store_schema=False)
+    with pytest.raises(lockstep.Failed, match=r'column "at" .* 9999-12-31'):
+        run("def step(r): r.read(r.args).read_all()", "t")
+    near = run("""def step(r): r.write(r.read(r.args, where="at < '2000-01-01'"))""", "t", out="near")
+    assert near.dataset().to_table()["at"].cast("int64").to_pylist() == [1]
+    duckdb.sql("COPY (FROM 't/*.parquet') TO 'cast.parquet'")
+    copy = run("def step(r): r.write(r.read(r.args))", "cast.parquet", out="copy")
+    assert max(copy.dataset().to_table()["at"].to_pylist()) == datetime.datetime(9999, 12, 31)

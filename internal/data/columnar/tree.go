@@ -36,7 +36,12 @@ type Type struct {
 }
 
 // Types returns the type of each field.
-func (s *Schema) Types() []Type { return s.tree().logical(s).Children }
+func (s *Schema) Types() []Type {
+	if len(s.Fields) == 0 { // The root would be taken for a leaf.
+		return nil
+	}
+	return s.tree().logical(s).Children
+}
 
 // node is an element of a schema with everything below it.
 type node struct {

@@ -29,13 +29,14 @@ def read(
     with turns.take() as worker:
         dropped = json.dumps([_dropped.popleft() for _ in range(len(_dropped))])
         reply = worker.call("read", 0, [[query.encode()], [name], [dropped.encode()]])
-    schema = _table_in(_checked(reply)[0]).schema
-    return pa.RecordBatchReader.from_batches(schema, _Batches(turns, reply.number))
+    empty, places = _checked(reply)
+    in_micros = json.loads(bytes(places)) or []
+    return pa.RecordBatchReader.from_batches(_table_in(empty, in_micros).schema, _Batches(turns, reply.number, in_micros))
 
 
 class _Batches(Iterator[pa.RecordBatch]):
-    def __init__(self, turns: Turns, number: int) -> None:
-        self._turns, self._number = turns, number
+    def __init__(self, turns: Turns, number: int, in_micros: list[int]) -> None:
+        self._turns, self._number, self._in_micros = turns, number, in_micros
         self._ready: deque[pa.RecordBatch] = deque()
         self._ended = False
 
@@ -48,7 +49,7 @@ class _Batches(Iterator[pa.RecordBatch]):
                 reply = worker.call("read_next", self._number)
             self._ended = not reply.parts
             for file in _checked(reply):
-                self._ready += _table_in(file).to_batches()
+                self._ready += _table_in(file, self._in_micros).to_batches()
         return self._ready.popleft()
 
     def __del__(self) -> None:
@@ -61,6 +62,17 @@ def _checked(reply: Message) -> list[Data]:
     return reply.parts
 
 
-def _table_in(file: Data) -> pa.Table:
-    # With threads, it could wait for a pool in which an engine waits for this batch.
-    return pq.ParquetFile(pa.BufferReader(pa.py_buffer(file)), pre_buffer=False).read(use_threads=False)
+def _table_in(file: Data, in_micros: list[int]) -> pa.Table:
+    """in_micros has the places of the columns whose INT96 timestamps need that unit. pyarrow takes one unit for a whole file."""
+
+    def read_in(unit: str) -> pa.Table:
+        # With threads, it could wait for a pool in which an engine waits for this batch.
+        source = pa.BufferReader(pa.py_buffer(file))
+        return pq.ParquetFile(source, pre_buffer=False, coerce_int96_timestamp_unit=unit).read(use_threads=False)
+
+    table = read_in("ns")
+    if in_micros:
+        coarse = read_in("us")
+        for place in in_micros:
+            table = table.set_column(place, coarse.field(place), coarse.column(place))
+    return table

@@ -1,0 +1,159 @@
+package share
+
+import (
+	"context"
+	"encoding/binary"
+	"fmt"
+	"iter"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/parquet-go/parquet-go/format"
+	"golang.org/x/sync/errgroup"
+
+	"lockstep"
+	"lockstep/internal/data/columnar"
+	"lockstep/internal/proto/control"
+)
+
+// An INT96 timestamp has nanoseconds in any year. Arrow's have 64 bits, which hold either nanoseconds from 1677 to 2262 or
+// microseconds in any year. Every rank must use the same unit, and know it before its first row, but INT96 has no statistics.
+// So the coordinator chooses by a sample, and each reader checks every value.
+
+// A unit is one in which timestamps are counted, or a set of them.
+type unit uint8
+
+const (
+	nanos unit = 1 << iota
+	micros
+)
+
+// The sample is the first batch at each of samples places, as a worker with sampleMemory would read it.
+const samples, samplesAtOnce, sampleMemory = 16, 4, 1 << 30
+
+const julianDayOf1970, secondsInDay = 2_440_588, 24 * 60 * 60
+
+// Int96 returns the time that is stored as the nanoseconds of a day, and then its Julian number.
+func Int96(stored []byte) time.Time {
+	day := int64(int32(binary.LittleEndian.Uint32(stored[8:]))) - julianDayOf1970
+	return time.Unix(day*secondsInDay, int64(binary.LittleEndian.Uint64(stored))).UTC()
+}
+
+// unfit returns the units that would change a time.
+func unfit(t time.Time) (units unit) {
+	if !time.Unix(0, t.UnixNano()).Equal(t) {
+		units |= nanos
+	}
+	if !time.UnixMicro(t.UnixMicro()).Equal(t) {
+		units |= micros
+	}
+	return units
+}
+
+// int96Leaves returns those of a field.
+func int96Leaves(s *columnar.Schema, field int) []int {
+	return slices.DeleteFunc(s.LeavesOf([]int{field}), func(leaf int) bool { return s.Leaves[leaf].Physical != format.Int96 })
+}
+
+// int96s yields the INT96 values in one of r's batches, each with the place of its field in r.Schema. They may be changed.
+func (r *Reader) int96s(b *columnar.Batch) iter.Seq2[int, []byte] {
+	return func(yield func(int, []byte) bool) {
+		for i := range r.fields {
+			for _, leaf := range int96Leaves(r.Schema, i) {
+				c := &b.Columns[leaf]
+				c.Flatten()
+				for slot := range c.Slots() {
+					if !c.Null(slot) && !yield(i, c.Bytes(slot)) {
+						return
+					}
+				}
+			}
+		}
+	}
+}
+
+// chooseUnits sets InMicros to the fields whose sample fits only that unit.
+func (d *description) chooseUnits(ctx context.Context, all run) error {
+	schema, err := columnar.ParseSchema(d.Schema)
+	if err != nil {
+		return err
+	}
+	q := Query{URL: d.Name}
+	for field, f := range schema.Fields {
+		if _, conflicts := d.Conflicts[field]; !conflicts && len(int96Leaves(schema, field)) > 0 {
+			q.Columns = append(q.Columns, f.Name)
+		}
+	}
+	if q.Columns == nil {
+		return nil
+	}
+	var mu sync.Mutex
+	ruledOut := make([]unit, len(schema.Fields))
+	sample := func(place run) error {
+		r, err := d.open(q, place.Pieces, sampleMemory)
+		if err != nil {
+			return err
+		}
+		for batch, err := range r.Batches(ctx) {
+			if err == nil {
+				mu.Lock()
+				for i, stored := range r.int96s(batch) {
+					ruledOut[r.fields[i]] |= unfit(Int96(stored))
+				}
+				mu.Unlock()
+			}
+			return err
+		}
+		return nil
+	}
+	var sampling errgroup.Group
+	sampling.SetLimit(samplesAtOnce)
+	for _, place := range all.divide(samples) {
+		sampling.Go(func() error {
+			if err := sample(place); control.MayPass(err) {
+				return err
+			}
+			return nil // Any other error is for the step that reads those rows, if one does.
+		})
+	}
+	err = sampling.Wait()
+	for field, units := range ruledOut {
+		if units == nanos {
+			d.InMicros = append(d.InMicros, field)
+		}
+	}
+	return err
+}
+
+// InMicros returns the places in r.Schema of the fields whose INT96 timestamps must be counted in microseconds. The others' are in nanoseconds.
+func (r *Reader) InMicros() (places []int) {
+	for i, field := range r.fields {
+		if slices.Contains(r.description.InMicros, field) {
+			places = append(places, i)
+		}
+	}
+	return places
+}
+
+// FitInt96 fails unless each INT96 timestamp in one of r's batches can be counted in its unit. It also gives each
+// its usual form: some writers count back from the next day, which pyarrow misreads in microseconds.
+func (r *Reader) FitInt96(b *columnar.Batch) error {
+	units := slices.Repeat([]unit{nanos}, len(r.fields))
+	for _, i := range r.InMicros() {
+		units[i] = micros
+	}
+	for i, stored := range r.int96s(b) {
+		t := Int96(stored)
+		if unfit(t)&units[i] != 0 {
+			chosen := map[unit]string{nanos: "nanoseconds, which reach from 1677 to 2262", micros: "microseconds, for its far dates"}[units[i]]
+			return lockstep.Fatal(fmt.Errorf("column %q of %s has the INT96 timestamp %s, but by a sample it is read in %s: "+
+				"filter such rows out with where, or first rewrite the table in microseconds, as DuckDB's COPY does",
+				r.Schema.Fields[i].Name, r.description.Name, t.Format("2006-01-02 15:04:05.999999999"), chosen))
+		}
+		midnight := t.Truncate(secondsInDay * time.Second)
+		binary.LittleEndian.PutUint64(stored, uint64(t.Sub(midnight)))
+		binary.LittleEndian.PutUint32(stored[8:], uint32(midnight.Unix()/secondsInDay+julianDayOf1970))
+	}
+	return nil
+}

@@ -1,0 +1,24 @@
+# `r.read` turned 9999-12-31 into 1816
+
+`r.read` wrapped every INT96 timestamp outside the years 1677 to 2262, and the job ended with status 0.
+
+**Found by** an independent review of users' programs, on a table that marks open rows with 9999-12-31, as Spark's often do.
+
+**Cause.** The worker hands INT96 on as it is, and pyarrow read it in nanoseconds. [`dataset()`](dataset-wraps-int96.md) had the same bug, and was fixed alone.
+
+**Fix.** The coordinator reads the first batch at 16 places of the table. A column whose sample fits microseconds, and not nanoseconds, is read in microseconds at every rank. The worker then checks every value
+against its column's unit, and fails the job on one that would change. It also rewrites times that are counted back from the next day, which pyarrow misreads in microseconds.
+
+| Option | Why not |
+|---|---|
+| Always microseconds | Fails tables with nanoseconds that were read exactly, and changes the type that every other program sees |
+| Always nanoseconds, and fail | Refuses the commonest such table, which can be read exactly |
+| Each rank chooses by its share | The ranks would have different schemas, which would depend on their number |
+| The coordinator reads the whole column | One process would read a part of every row of the table before any step |
+
+**What is left.** A far date that the sample misses, or one beside nanoseconds in the same column, fails the job. The error first advised a `CAST` to `TIMESTAMP` in `lockstep sql`. The test showed that this
+passes INT96 through, so it now advises a filter, or DuckDB.
+
+**Cost.** Up to 16 reads of a batch before round 1, only for Python programs on tables with INT96. Batches that have a column in microseconds are decoded twice.
+
+**Tests.** `test_int96_is_read_in_a_unit_that_holds_it_and_the_same_at_every_rank`, `test_int96_that_its_unit_would_change_fails_the_job_and_the_advice_works`.
