@@ -139,7 +139,8 @@ func TestARoundIsNotSavedWithRowsThatARankDidNotAccountFor(t *testing.T) {
 		}
 		return nil
 	}
-	for by, want := range map[PlanKind]string{PlanLookup: "but has read 0", PlanShuffle: "but 0 were read"} {
+	const want = "a morsel has 4500 rows, but 0 were read"
+	for _, by := range []PlanKind{PlanLookup, PlanShuffle} {
 		c := trial{left: rowsOf(9000, below(100)), right: rowsOf(100, unique), args: Args{Plan: by, MinRounds: 2}, options: locksteptest.Options{Ranks: 1}}
 		if result, err := c.start(t, p).Wait(); !strings.Contains(fmt.Sprint(err), want) || strings.Contains(labels(result), "probe") {
 			t.Errorf("by %s, it saved the rounds %q, and ended with %v", by, labels(result), err)

@@ -10,7 +10,7 @@ import (
 
 // A Range is buckets of one partition that have one owner, and the same work to do in a round. It is normally the whole partition.
 type Range struct {
-	split.Span
+	split.BucketSpan
 	Owner int
 	// Undecided says that its match flags are still needed.
 	Undecided bool
@@ -45,7 +45,7 @@ func NewLayout(task *plan.Task, set plan.SetID, ranks int) *Layout {
 		for buckets, owner := range l.Owners(partition) {
 			for b := buckets.From; b < buckets.To; b++ {
 				if b == buckets.From || edges[b] {
-					l.Ranges = append(l.Ranges, Range{split.Span{From: b, To: b}, owner, undecided.Has(int(b))})
+					l.Ranges = append(l.Ranges, Range{split.BucketSpan{From: b, To: b}, owner, undecided.Has(int(b))})
 				}
 				l.Ranges[len(l.Ranges)-1].To++
 			}
@@ -55,10 +55,10 @@ func NewLayout(task *plan.Task, set plan.SetID, ranks int) *Layout {
 }
 
 // Given returns a rank's ranges among some buckets of the round's Task.
-func (l *Layout) Given(rank int, buckets plan.Ranges) (given []split.Span) {
+func (l *Layout) Given(rank int, buckets plan.Ranges) (given []split.BucketSpan) {
 	for _, r := range l.Ranges {
 		if r.Owner == rank && buckets.Has(int(r.From)) {
-			given = append(given, r.Span)
+			given = append(given, r.BucketSpan)
 		}
 	}
 	return given
@@ -72,7 +72,7 @@ func (l *Layout) Heirs(r Range) (parts []Range) {
 				continue
 			}
 			if len(parts) == 0 || parts[len(parts)-1].Owner != heir {
-				parts = append(parts, Range{Span: split.Span{From: b, To: b}, Owner: heir})
+				parts = append(parts, Range{BucketSpan: split.BucketSpan{From: b, To: b}, Owner: heir})
 			}
 			parts[len(parts)-1].To++
 			break

@@ -203,7 +203,7 @@ func (s *Server) Bytes() int64 { return s.uploading.Load() }
 func (s *Server) Received() int64 { return s.received.Load() }
 
 // Own returns the tables of some of the rank's ranges, for use once they are Complete.
-func (s *Server) Own(ranges []split.Span) (tables []*Table) {
+func (s *Server) Own(ranges []split.BucketSpan) (tables []*Table) {
 	for _, buckets := range ranges {
 		tables = append(tables, s.own[buckets].Table)
 	}

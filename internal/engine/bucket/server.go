@@ -29,7 +29,7 @@ type Config struct {
 	Pool   *Pool
 	// Filling is the round's work of that kind, if it has any. Fetch brings its pieces for some ranges, and returns what their makers have counted for each.
 	Filling *plan.Work
-	Fetch   func(ctx context.Context, ranges []split.Span, each func(i int, morsel int64, piece []byte) error) ([]plan.Count, error)
+	Fetch   func(ctx context.Context, ranges []split.BucketSpan, each func(i int, morsel int64, piece []byte) error) ([]plan.Count, error)
 	// About returns a rank's share, and its note. It is nil if ranks do not stand in for each other.
 	About func(ctx context.Context, rank int) (*plan.Share, []byte, error)
 	// Used says that the round looks keys up, or decides. Saves says that a later round may need what it fills.
@@ -43,7 +43,7 @@ type Server struct {
 	running sync.WaitGroup
 	start   sync.Once
 
-	own map[split.Span]*holding
+	own map[split.BucketSpan]*holding
 	// filled ends when the round's Filling is in. complete ends when the own tables have all their rows and flags, as far as the round needs them.
 	filled, complete *task
 	// posted is the Filling, if an earlier worker of this rank has saved it.
@@ -55,9 +55,9 @@ type Server struct {
 	refetching chan struct{}
 
 	mu     sync.Mutex
-	others map[split.Span]*holding
+	others map[split.BucketSpan]*holding
 	// wanted has, for another rank's buckets, what ends the askers' hesitation.
-	wanted map[split.Span]*task
+	wanted map[split.BucketSpan]*task
 }
 
 // Such a fetch asks every rank. So that they do not crowd out a rank's own, they have about mostRefetchCalls
@@ -109,13 +109,15 @@ func (t *task) ended() bool {
 
 // NewServer returns one that works until ctx ends. It takes over what it can use from the worker's last, if there is one, whose ctx must have ended.
 func NewServer(ctx context.Context, c Config, last *Server) *Server {
-	s := &Server{Config: c, ctx: ctx, own: map[split.Span]*holding{}, others: map[split.Span]*holding{}, filled: newTask(), complete: newTask()}
-	s.wanted = map[split.Span]*task{}
+	s := &Server{Config: c, ctx: ctx, own: map[split.BucketSpan]*holding{}, others: map[split.BucketSpan]*holding{}, filled: newTask(), complete: newTask()}
+	s.wanted = map[split.BucketSpan]*task{}
 	s.refetching = make(chan struct{}, max(mostRefetchCalls/c.Layout.Ranks, leastRefetches))
 	kept := last.end()
 	given := c.Layout.Given(int(c.Round.Rank()), plan.Below(c.Layout.Buckets))
 	// Useless tables go first, since new ones need their memory.
-	maps.DeleteFunc(kept, func(buckets split.Span, h *holding) bool { return !slices.Contains(given, buckets) || !s.canUse(h) })
+	maps.DeleteFunc(kept, func(buckets split.BucketSpan, h *holding) bool {
+		return !slices.Contains(given, buckets) || !s.canUse(h)
+	})
 	for _, buckets := range given {
 		h := kept[buckets]
 		if h == nil {
@@ -131,7 +133,7 @@ func NewServer(ctx context.Context, c Config, last *Server) *Server {
 }
 
 // end takes the tables from a server whose round has ended.
-func (s *Server) end() map[split.Span]*holding {
+func (s *Server) end() map[split.BucketSpan]*holding {
 	if s == nil {
 		return nil
 	}
@@ -156,16 +158,16 @@ func (s *Server) canUse(h *holding) bool {
 	return h.Groups == nil
 }
 
-func (s *Server) expectedRows(buckets split.Span) float64 {
+func (s *Server) expectedRows(buckets split.BucketSpan) float64 {
 	part := float64(buckets.Rows()) / float64(s.Layout.Buckets)
 	return part * max(s.Set.Rows, s.Sizes.Outgrown*float64(s.Layout.Ranks)/plan.Footprint(1, s.Set.RowBytes))
 }
 
-func (s *Server) newHolding(buckets split.Span) *holding {
+func (s *Server) newHolding(buckets split.BucketSpan) *holding {
 	return &holding{Table: newTable(s.Set, buckets, s.expectedRows(buckets), s.Sizes.Room(s.Round.Memory())), ready: newTask(), whole: true}
 }
 
-func (s *Server) fills(buckets split.Span) bool {
+func (s *Server) fills(buckets split.BucketSpan) bool {
 	return s.Filling != nil && s.Filling.Buckets.Has(int(buckets.From))
 }
 
@@ -180,7 +182,7 @@ func change(validFrom int, do func() error, holdings ...*holding) error {
 
 // fetch adds the round's Filling to some tables, from its makers.
 func (s *Server) fetch(in *room, holdings ...*holding) error {
-	var ranges []split.Span
+	var ranges []split.BucketSpan
 	for _, h := range holdings {
 		ranges, h.unsaved, h.passes = append(ranges, h.buckets), &fetched{id: s.Filling.ID, pass: s.Filling.Pass}, append(h.passes, s.Filling.Pass)
 	}
@@ -232,7 +234,7 @@ var ErrOverflow = errors.New("a rank's buckets do not fit in its memory")
 
 // Hold returns the table of some buckets, once it is fit for lookups. If they are not a range
 // of the rank's own it gets them, or returns ask.ErrDeclined for want of room.
-func (s *Server) Hold(ctx context.Context, buckets split.Span) (*Table, error) {
+func (s *Server) Hold(ctx context.Context, buckets split.BucketSpan) (*Table, error) {
 	h := s.own[buckets]
 	if h != nil {
 		s.Start()
@@ -252,7 +254,7 @@ func (s *Server) crowdWait() time.Duration {
 
 // hesitate returns when another rank's buckets are worth getting. Among many askers, some find any owner late, and most of those
 // are soon answered. So each draws a wait, and the shortest counts: at once if all ask. See journal/last-measurements.md.
-func (s *Server) hesitate(ctx context.Context, buckets split.Span) error {
+func (s *Server) hesitate(ctx context.Context, buckets split.BucketSpan) error {
 	if s.crowdWait() == 0 {
 		return nil
 	}
@@ -271,13 +273,13 @@ func (s *Server) hesitate(ctx context.Context, buckets split.Span) error {
 }
 
 // Awaits reports whether some buckets are a range of the rank's own, for which Hold would wait.
-func (s *Server) Awaits(buckets split.Span) bool {
+func (s *Server) Awaits(buckets split.BucketSpan) bool {
 	return s.own[buckets] != nil && !s.own[buckets].ready.ended()
 }
 
 // standIn begins to get another rank's buckets, unless it has. It goes on if the asker turns away, since others are likely to ask.
 // It returns nil if there is no room for the rows that it expects, and for the buffers that would bring them.
-func (s *Server) standIn(buckets split.Span) *holding {
+func (s *Server) standIn(buckets split.BucketSpan) *holding {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	rows, buffers := s.expectedRows(buckets), int64(0)

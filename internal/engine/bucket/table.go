@@ -51,7 +51,7 @@ type Table struct {
 	Matched index.Bitset
 
 	set     *Set
-	buckets split.Span
+	buckets split.BucketSpan
 	passes  []int // whose rows are in
 	// footprint counts all rows that came, also those that did not fit.
 	footprint int64
@@ -92,7 +92,7 @@ type run struct {
 }
 
 // newTable returns an empty table that expects some rows, in a worker that has so much room for all of its tables.
-func newTable(s *Set, buckets split.Span, expected, room float64) *Table {
+func newTable(s *Set, buckets split.BucketSpan, expected, room float64) *Table {
 	if s.Placed {
 		return &Table{set: s, buckets: buckets, batch: columnar.NewBatch(s.Schema), placed: &placed{}}
 	}

@@ -35,7 +35,7 @@ func TestRowsThatNearlyFillTheirRoomAreNotMovedWhenMoreComeThanWerePlanned(t *te
 }
 
 var (
-	partition = split.Span{To: place.Cut}
+	partition = split.BucketSpan{To: place.Cut}
 	numbered  = columnar.Flat(columnar.Spec{Name: "key", Kind: columnar.Int, Width: 8}, columnar.Spec{Name: "row", Kind: columnar.Int, Width: 8})
 	someSet   = &Set{Set: &shuffle.Set{Schema: numbered, Format: key.Of(numbered, []int{0}, numbered, []int{0}, 1), Partitions: 1}, Held: []int{1}, RowBytes: 16}
 )
@@ -71,7 +71,7 @@ func TestABucketHasTheSameRowsAndFlagsWhoeverSavedEach(t *testing.T) {
 	ct.Check(t, err)
 	keys := 0
 	for bucket, flags := range flagger.flags() {
-		heir := newTable(someSet, split.Span{From: int64(bucket), To: int64(bucket + 1)}, 0, plan.GiB)
+		heir := newTable(someSet, split.BucketSpan{From: int64(bucket), To: int64(bucket + 1)}, 0, plan.GiB)
 		for sized := range slices.Chunk(sections[bucket].parts, 2) {
 			ct.Check(t, heir.add(origin{}, sized[1], &room{limit: plan.GiB}))
 		}
@@ -100,7 +100,7 @@ func TestARangeHasOneOwnerAndTheSameWorkAndItsHeirsOwnItsPartsNext(t *testing.T)
 	before := NewLayout(task, 0, 5)
 	task.Away, task.Undecided, task.Work = plan.Below(1), []plan.Ranges{{{From: 20, To: 32}}}, []plan.Work{{Buckets: plan.Ranges{{From: 30, To: 48}}}}
 	want := append(before.Heirs(before.Ranges[0]),
-		Range{split.Span{From: 16, To: 20}, 1, false}, Range{split.Span{From: 20, To: 30}, 1, true}, Range{split.Span{From: 30, To: 32}, 1, true})
+		Range{split.BucketSpan{From: 16, To: 20}, 1, false}, Range{split.BucketSpan{From: 20, To: 30}, 1, true}, Range{split.BucketSpan{From: 30, To: 32}, 1, true})
 	if got := NewLayout(task, 0, 5).Ranges; len(want) != 7 || !slices.Equal(got, append(want, before.Ranges[2:]...)) {
 		t.Errorf("the ranges are %v", got)
 	}

@@ -10,9 +10,9 @@ import (
 	"lockstep/internal/engine/split"
 )
 
-// A Morsel is a range of a source's units, on its way through a stage.
+// A Morsel is a plan.Morsel on its way through a stage.
 type Morsel struct {
-	split.Span
+	split.PlaceSpan
 	// Memory is one memory.Reservation for the source and all operators, so that a morsel never waits for what it holds itself.
 	// It is released when the sink has taken the morsel or it is given up. Use it only within Open or Apply.
 	// Only there may one wait for memory, since earlier morsels then go on and free theirs.
@@ -38,5 +38,5 @@ type Operator interface {
 // A Sink ends a stage. Nothing that it has taken counts until the log says so.
 type Sink interface {
 	// Take reads a morsel's rows for the last time. It is called for one morsel at a time, in the order that they were begun.
-	Take(ctx context.Context, morsel split.Span, in Rows) error
+	Take(ctx context.Context, at split.PositionSpan, in Rows) error
 }

@@ -227,7 +227,7 @@ func written(t *testing.T, in op.Rows, w plan.Write) (_ []row, taken int64) {
 	out := t.TempDir()
 	program := lockstep.Program{Name: "write", Step: func(ctx context.Context, r *lockstep.Round) error {
 		sink := must(write.New(ctx, r, &w, in.Schema(), write.Options{Streams: 3, GroupBytes: 128 << 10}))
-		if err := errors.Join(sink.Take(ctx, split.Span{}, in), sink.WriteEmpty()); err != nil {
+		if err := errors.Join(sink.Take(ctx, split.PositionSpan{}, in), sink.WriteEmpty()); err != nil {
 			return lockstep.Fatal(err)
 		}
 		taken = sink.Taken()
@@ -403,13 +403,15 @@ func TestAMorselThatIsGivenUpMakesRoomForTheNext(t *testing.T) {
 	first, second := pieces[0], pieces[0]
 	first.To, second.From = 4000, 4000
 	fetcher := &scan.Fetcher{Room: first.Bytes}
-	spans := []split.Span{source.Add(t.Context(), fetcher, []scan.Piece{first}), source.Add(t.Context(), fetcher, []scan.Piece{second})}
+	spans := []split.PlaceSpan{split.PlaceSpan(first.Span), split.PlaceSpan(second.Span)}
+	source.Add(t.Context(), fetcher, plan.Morsel{PlaceSpan: spans[0], Pieces: []scan.Piece{first}})
+	source.Add(t.Context(), fetcher, plan.Morsel{PlaceSpan: spans[1], Pieces: []scan.Piece{second}})
 	t.Cleanup(fetcher.Start())
 	ctx, giveUp := context.WithCancel(t.Context())
 	stop := op.Consumer{Take: func(op.Batch) error { return io.ErrShortWrite }}
-	if err := must(source.Open(ctx, op.Morsel{Span: spans[0]})).Read(ctx, op.Want{}, stop, stop); !errors.Is(err, io.ErrShortWrite) {
+	if err := must(source.Open(ctx, op.Morsel{PlaceSpan: spans[0]})).Read(ctx, op.Want{}, stop, stop); !errors.Is(err, io.ErrShortWrite) {
 		t.Errorf("a consumer's error became %v", err)
 	}
 	giveUp()
-	same(t, collect(t, must(source.Open(t.Context(), op.Morsel{Span: spans[1]})), 1), probe[4000:])
+	same(t, collect(t, must(source.Open(t.Context(), op.Morsel{PlaceSpan: spans[1]})), 1), probe[4000:])
 }

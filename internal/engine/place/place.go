@@ -33,7 +33,7 @@ func (s Servers) Owner(bucket int) (owner int) {
 }
 
 // Owned returns the buckets of which a rank is the Owner, in order. Each range is within one partition.
-func (s Servers) Owned(rank int) (owned []split.Span) {
+func (s Servers) Owned(rank int) (owned []split.BucketSpan) {
 	for partition := range (s.Buckets + Cut - 1) / Cut {
 		for buckets, owner := range s.Owners(partition) {
 			if owner == rank {
@@ -45,14 +45,14 @@ func (s Servers) Owned(rank int) (owned []split.Span) {
 }
 
 // Owners yields a partition's buckets, in ranges that have one Owner.
-func (s Servers) Owners(partition int) iter.Seq2[split.Span, int] {
-	return func(yield func(split.Span, int) bool) {
+func (s Servers) Owners(partition int) iter.Seq2[split.BucketSpan, int] {
+	return func(yield func(split.BucketSpan, int) bool) {
 		for to, end := partition*Cut, min((partition+1)*Cut, s.Buckets); to < end; {
 			from, owner := to, s.Owner(to)
 			for to < end && s.Owner(to) == owner {
 				to++
 			}
-			if !yield(split.Span{From: int64(from), To: int64(to)}, owner) {
+			if !yield(split.BucketSpan{From: int64(from), To: int64(to)}, owner) {
 				return
 			}
 		}

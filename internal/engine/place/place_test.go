@@ -9,12 +9,12 @@ import (
 )
 
 // whole returns a rank's buckets as one range.
-func whole(s Servers, rank int) split.Span {
+func whole(s Servers, rank int) split.BucketSpan {
 	owned := s.Owned(rank)
 	if len(owned) == 0 {
-		return split.Span{}
+		return split.BucketSpan{}
 	}
-	return split.Span{From: owned[0].From, To: owned[len(owned)-1].To}
+	return split.BucketSpan{From: owned[0].From, To: owned[len(owned)-1].To}
 }
 
 var shapes = []Servers{{1, 1, nil}, {16, 1, nil}, {32, 2, nil}, {3, 8, nil}, {256, 16, nil}, {256, 11, nil}, {256, 300, nil}, {1600, 70, nil}, {1600, 100, nil}}

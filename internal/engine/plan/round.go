@@ -108,12 +108,20 @@ type Share struct {
 	Footprint float64 `json:",omitempty"`
 }
 
-// A Morsel is a range of a table's rows, which may be empty.
+// A Morsel is some rows of a table, which may be none. Their places identify it, in every round and every kind of Work.
 type Morsel struct {
-	split.Span
+	split.PlaceSpan
 	Pieces []Piece `json:",omitempty"`
 	// Stay is the partition for its rows that may go to any. It is the same whoever makes the morsel.
 	Stay int `json:",omitempty"`
+}
+
+// Position returns where the rows that a Scanning makes of it belong: where they are in the table, whatever their places.
+func (m *Morsel) Position() split.PositionSpan {
+	if len(m.Pieces) == 0 {
+		return split.PositionSpan{}
+	}
+	return split.PositionSpan{From: m.Pieces[0].From, To: m.Pieces[len(m.Pieces)-1].To}
 }
 
 // A Piece is rows of one file.

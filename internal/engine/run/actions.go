@@ -19,7 +19,9 @@ import (
 )
 
 // given returns the rank's ranges among the buckets of some work. Rows that pass have as many buckets as the step's own set.
-func (s *step) given(w *plan.Work) []split.Span { return s.buckets.Layout.Given(s.rank, w.Buckets) }
+func (s *step) given(w *plan.Work) []split.BucketSpan {
+	return s.buckets.Layout.Given(s.rank, w.Buckets)
+}
 
 // keepSets gets the rank's sets, and saves what the round fills its buckets with.
 func (s *shift) keepSets(ctx context.Context) error {
@@ -115,7 +117,7 @@ func (s *shift) load(ctx context.Context) error {
 	rows := matcher.Found(arriving, stage.links[0].keyed.Format, func(table int) *pair.Local { return tables[table].Local() })
 	return s.write(ctx, at, s.expected(&s.Work[fill]), func(out *output) (count plan.Count, _ error) {
 		both, ctx := errgroup.WithContext(ctx)
-		both.Go(func() error { return s.give(ctx, out, 1, split.Span{}, rows) })
+		both.Go(func() error { return s.give(ctx, out, 1, split.PositionSpan{}, rows) })
 		both.Go(func() (err error) {
 			defer close(arrivals)
 			count, err = s.receive(ctx, fill, func(table int, frame []byte) error {
@@ -165,7 +167,7 @@ func (s *shift) decide(ctx context.Context, at int) error {
 		}
 	}
 	return s.write(ctx, at, float64(rows), func(out *output) (plan.Count, error) {
-		return count, s.give(ctx, out, 0, split.Span{From: after, To: after + 1}, pair.Chosen(out.stage.schemas[0], s.Sizes.BatchBytes, chosen...))
+		return count, s.give(ctx, out, 0, split.PositionSpan{From: after, To: after + 1}, pair.Chosen(out.stage.schemas[0], s.Sizes.BatchBytes, chosen...))
 	})
 }
 
@@ -186,7 +188,7 @@ func (s *shift) gather(ctx context.Context, at int) error {
 			return none, lockstep.Fatal(err)
 		}
 		for _, r := range runs {
-			if err := s.give(ctx, out, 1, split.Span{From: int64(r.From), To: int64(r.To)}, first.Of(buckets[:r.To-r.From], r.From)); err != nil {
+			if err := s.give(ctx, out, 1, split.PositionSpan{From: int64(r.From), To: int64(r.To)}, first.Of(buckets[:r.To-r.From], r.From)); err != nil {
 				return none, err
 			}
 			buckets = buckets[r.To-r.From:]
@@ -196,12 +198,12 @@ func (s *shift) gather(ctx context.Context, at int) error {
 }
 
 // give takes some rows through a stage's operators from one on, to its output.
-func (s *shift) give(ctx context.Context, out *output, from int, morsel split.Span, rows op.Rows) error {
+func (s *shift) give(ctx context.Context, out *output, from int, at split.PositionSpan, rows op.Rows) error {
 	operators, err := s.pipe(ctx, out.stage, from, len(out.stage.Operators), &s.Sizes)
 	if err != nil {
 		return err
 	}
-	return out.Take(ctx, morsel, operators.Of(rows))
+	return out.Take(ctx, at, operators.Of(rows))
 }
 
 // writeEmpty is a Finishing.

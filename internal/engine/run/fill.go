@@ -46,7 +46,7 @@ type feed struct {
 	from   *shuffle.Filling
 	source *scan.Source
 	// ahead are the rank's own morsels, if they are fetched before anybody asks.
-	ahead   []split.Span
+	ahead   []plan.Morsel
 	refusal sync.Once
 }
 
@@ -60,7 +60,7 @@ func (f *feed) describe(ctx context.Context) shuffle.Fill {
 		Bytes: cmp.Or(w.Expected, float64(w.Rows)) * f.sets[w.Set].RowBytes,
 		Sizes: shuffle.Sizes{Piece: z.BatchBytes, Pending: z.Pending, Combiner: combinerRoom(z), Compress: z.Compress},
 	}
-	var asked map[split.Span]*key.Keys
+	var asked map[split.PlaceSpan]*key.Keys
 	if w.Action == plan.Telling {
 		if fill.Name, fill.Set, fill.KeysOnly, fill.Unasked, fill.Progress = "keys", stage.links[0].keyed, true, false, nil; f.asked != nil {
 			asked = f.asked.byMorsel
@@ -73,8 +73,11 @@ func (f *feed) describe(ctx context.Context) shuffle.Fill {
 	if w.Action == plan.Filling && w.Set == flow.Own {
 		f.source.Limits.Exceeding = sync.OnceFunc(func() { f.pool.TakeForPages(int64(plan.PageBytes(f.round.Memory(), 1))) })
 	}
-	for n := 0; fill.Unasked && n < len(own); n++ {
-		f.ahead = append(f.ahead, f.source.Add(ctx, &f.fetcher, own[n].Pieces))
+	if fill.Unasked {
+		f.ahead = own
+	}
+	for _, m := range f.ahead {
+		f.source.Add(ctx, &f.fetcher, m)
 	}
 	// Whether batches are copied is in the plan. Only how many morsels are under way depends on the worker.
 	copies, cores, round := !fill.KeysOnly && z.Matchers > 1 && stage.computes(), min(z.Matchers, f.matchers()), ctx
@@ -83,8 +86,8 @@ func (f *feed) describe(ctx context.Context) shuffle.Fill {
 	}
 	var begun []*early
 	var spares op.Spares[op.Batch]
-	begin := func(ctx context.Context, m plan.Morsel, n int, isAhead bool, progress func(int64)) *early {
-		return readEarly(ctx, fill.Set.Schema, &spares, progress, func(ctx context.Context) (op.Rows, error) { return f.open(ctx, m, n, isAhead) })
+	begin := func(ctx context.Context, m plan.Morsel, isAhead bool, progress func(int64)) *early {
+		return readEarly(ctx, fill.Set.Schema, &spares, progress, func(ctx context.Context) (op.Rows, error) { return f.open(ctx, m, isAhead) })
 	}
 	fill.Morsel = func(ctx context.Context, maker, n int) (_ shuffle.Morsel, err error) {
 		share := &f.share
@@ -94,15 +97,15 @@ func (f *feed) describe(ctx context.Context) shuffle.Fill {
 			}
 		}
 		m := share.Morsels[f.at][n]
-		return shuffle.Morsel{Span: m.Span, Stay: m.Stay, Keys: asked[m.Span], Open: func(ctx context.Context, unasked bool) (op.Rows, error) {
+		return shuffle.Morsel{PlaceSpan: m.PlaceSpan, Stay: m.Stay, Keys: asked[m.PlaceSpan], Open: func(ctx context.Context, unasked bool) (op.Rows, error) {
 			switch unasked = unasked && f.ahead != nil; {
 			case !copies:
-				return f.open(ctx, m, n, unasked)
+				return f.open(ctx, m, unasked)
 			case !unasked: // It is copied all the same, so that its batches are just like the first maker's.
-				return begin(ctx, m, n, false, nil), nil
+				return begin(ctx, m, false, nil), nil
 			}
 			for len(begun) < min(n+cores, len(own)) {
-				begun = append(begun, begin(round, own[len(begun)], len(begun), true, fill.Progress))
+				begun = append(begun, begin(round, own[len(begun)], true, fill.Progress))
 			}
 			return begun[n], nil
 		}}, nil
@@ -110,12 +113,12 @@ func (f *feed) describe(ctx context.Context) shuffle.Fill {
 	return fill
 }
 
-// open returns what a maker's nth morsel gives. If that is fetched ahead, it can be opened only once.
-func (f *feed) open(ctx context.Context, m plan.Morsel, n int, isAhead bool) (op.Rows, error) {
+// open returns what a morsel gives. If that is fetched ahead, it can be opened only once.
+func (f *feed) open(ctx context.Context, m plan.Morsel, isAhead bool) (op.Rows, error) {
 	operators, err := f.operators(ctx)
 	rows := f.source.Rows(m.Pieces)
 	if err == nil && isAhead {
-		rows, err = f.source.Open(ctx, op.Morsel{Span: f.ahead[n]})
+		rows, err = f.source.Open(ctx, op.Morsel{PlaceSpan: m.PlaceSpan})
 	}
 	if err != nil {
 		return nil, err
@@ -139,8 +142,8 @@ func (f *feed) operators(ctx context.Context) (pipe, error) {
 		f.from.Refuse()
 		unread, release := context.WithCancel(ctx)
 		defer release()
-		for _, span := range f.ahead { // Later downloads wait for their room.
-			_, _ = f.source.Open(unread, op.Morsel{Span: span})
+		for _, m := range f.ahead { // Later downloads wait for their room.
+			_, _ = f.source.Open(unread, op.Morsel{PlaceSpan: m.PlaceSpan})
 		}
 	})
 	return nil, shuffle.ErrRefused
@@ -164,15 +167,15 @@ func (s *step) advancing(own []plan.Morsel) func(rows int64) {
 // have set are lost, the next round can tell them without reading the table again.
 type askedKeys struct {
 	room     int
-	byMorsel map[split.Span]*key.Keys
+	byMorsel map[split.PlaceSpan]*key.Keys
 }
 
 // newAskedKeys takes a small part of the memory for a shuffle's pieces, of which a lookup has few.
 func newAskedKeys(memory int64) *askedKeys {
-	return &askedKeys{int(memory / 64), map[split.Span]*key.Keys{}}
+	return &askedKeys{int(memory / 64), map[split.PlaceSpan]*key.Keys{}}
 }
 
-func (a *askedKeys) keep(morsel split.Span, keys *key.Keys) {
+func (a *askedKeys) keep(morsel split.PlaceSpan, keys *key.Keys) {
 	if a.room -= 8*cap(keys.Hashes) + cap(keys.Null) + 2*keys.Size(); a.room >= 0 {
 		a.byMorsel[morsel] = keys
 	}
@@ -180,7 +183,7 @@ func (a *askedKeys) keep(morsel split.Span, keys *key.Keys) {
 
 // fetch calls each with the pieces for some ranges of buckets, at most one at a time for each range. The sum of
 // its counts is the rank's part of the fill's. Through the store every rank must call it, once.
-func (f *feed) fetch(ctx context.Context, ranges []split.Span, each func(i int, morsel int64, piece []byte) error) ([]plan.Count, error) {
+func (f *feed) fetch(ctx context.Context, ranges []split.BucketSpan, each func(i int, morsel int64, piece []byte) error) ([]plan.Count, error) {
 	if f.ThroughStore {
 		return f.exchange(ctx, ranges, each)
 	}
@@ -196,7 +199,7 @@ func (f *feed) fetch(ctx context.Context, ranges []split.Span, each func(i int, 
 	return counts, running.Wait()
 }
 
-func (f *feed) exchange(ctx context.Context, ranges []split.Span, each func(i int, morsel int64, piece []byte) error) ([]plan.Count, error) {
+func (f *feed) exchange(ctx context.Context, ranges []split.BucketSpan, each func(i int, morsel int64, piece []byte) error) ([]plan.Count, error) {
 	if _, err := f.operators(ctx); err != nil && !errors.Is(err, shuffle.ErrRefused) { // A refusal must come before the first piece.
 		return nil, err
 	}
@@ -222,7 +225,7 @@ func (f *feed) exchange(ctx context.Context, ranges []split.Span, each func(i in
 }
 
 // rangeOf returns which of some ranges in order has a bucket, or -1.
-func rangeOf(ranges []split.Span, bucket int) int {
+func rangeOf(ranges []split.BucketSpan, bucket int) int {
 	i := sort.Search(len(ranges), func(i int) bool { return ranges[i].To > int64(bucket) })
 	if i == len(ranges) || ranges[i].From > int64(bucket) {
 		return -1

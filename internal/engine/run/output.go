@@ -36,9 +36,9 @@ type output struct {
 	made  atomic.Int64
 }
 
-func (o *output) Take(ctx context.Context, morsel split.Span, in op.Rows) error {
-	o.units += morsel.Rows()
-	return o.files.Take(ctx, morsel, counted{in, &o.made})
+func (o *output) Take(ctx context.Context, at split.PositionSpan, in op.Rows) error {
+	o.units += at.Rows()
+	return o.files.Take(ctx, at, counted{in, &o.made})
 }
 
 func (o *output) bytes() int64 {

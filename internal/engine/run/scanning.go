@@ -48,9 +48,9 @@ func (s *shift) prepareRows(ctx context.Context) func() error {
 		const hops, margin = 2, 1.5
 		source.Yield = hops * margin * s.Sizes.Urgent
 	}
-	var morsels []split.Span
-	for _, m := range s.share.Morsels[at] {
-		morsels = append(morsels, source.Add(ctx, &s.fetcher, m.Pieces))
+	morsels := s.share.Morsels[at]
+	for _, m := range morsels {
+		source.Add(ctx, &s.fetcher, m)
 	}
 	return func() (err error) {
 		if len(morsels) == 0 {
@@ -64,13 +64,13 @@ func (s *shift) prepareRows(ctx context.Context) func() error {
 }
 
 // scan is a Scanning.
-func (s *shift) scan(ctx context.Context, at int, source op.Source, morsels []split.Span) error {
+func (s *shift) scan(ctx context.Context, at int, source op.Source, morsels []plan.Morsel) error {
 	stage := Stage{Source: source, Legs: s.legs(s.stages[s.Work[at].Stage]), Sink: nowhere{}}
 	if s.round.Replaying() {
 		return stage.Run(ctx, slices.Values(morsels))
 	}
 	var given int64
-	for _, m := range s.share.Morsels[at] {
+	for _, m := range morsels {
 		given += m.Rows()
 	}
 	return s.write(ctx, at, float64(given), func(out *output) (count plan.Count, err error) {
@@ -121,7 +121,7 @@ func (s *stretch) Apply(ctx context.Context, _ op.Morsel, in op.Rows) (_ op.Rows
 // nowhere is the sink of a replay, which only has to ask.
 type nowhere struct{}
 
-func (nowhere) Take(context.Context, split.Span, op.Rows) error { return nil }
+func (nowhere) Take(context.Context, split.PositionSpan, op.Rows) error { return nil }
 
 // entirely opens morsels as entire rows.
 type entirely struct{ op.Source }

@@ -9,7 +9,7 @@ import (
 
 	"lockstep/internal/engine/memory"
 	"lockstep/internal/engine/op"
-	"lockstep/internal/engine/split"
+	"lockstep/internal/engine/plan"
 )
 
 // A Stage is a plan.Stage that is ready to run.
@@ -36,13 +36,13 @@ const mostAhead = 16
 // Run takes morsels until there are no more, so a rank that is late can stop giving them. morsels must not wait. While the sink takes
 // one, the next are opened and looked up, which keeps the link busy both ways. After an error,
 // what the sink has taken must be discarded. Either way, all of the morsels' memory has been released.
-func (s *Stage) Run(ctx context.Context, morsels iter.Seq[split.Span]) error {
+func (s *Stage) Run(ctx context.Context, morsels iter.Seq[plan.Morsel]) error {
 	var begun []*flight
 	var waiting atomic.Int64 // morsels that the sink has yet to take
 	running, ctx := errgroup.WithContext(ctx)
 	flights := func(yield func(*flight) bool) {
-		for span := range morsels {
-			f := &flight{span: span}
+		for m := range morsels {
+			f := &flight{morsel: m}
 			f.ctx, f.cancel = context.WithCancel(ctx)
 			begun = append(begun, f)
 			if waiting.Add(1); !yield(f) {
@@ -94,7 +94,7 @@ func (s *Stage) Run(ctx context.Context, morsels iter.Seq[split.Span]) error {
 
 // A flight is a morsel that has been begun.
 type flight struct {
-	span   split.Span
+	morsel plan.Morsel
 	rows   op.Rows
 	held   []*memory.Reservation // by leg
 	ctx    context.Context
@@ -104,7 +104,7 @@ type flight struct {
 // fly takes a morsel through a leg. The first opens it.
 func (s *Stage) fly(f *flight, leg Leg) error {
 	f.held = append(f.held, leg.Memory.Reserve())
-	m, err := op.Morsel{Span: f.span, Memory: f.held[len(f.held)-1]}, f.ctx.Err()
+	m, err := op.Morsel{PlaceSpan: f.morsel.PlaceSpan, Memory: f.held[len(f.held)-1]}, f.ctx.Err()
 	if err == nil && len(f.held) == 1 {
 		f.rows, err = s.Source.Open(f.ctx, m)
 	}
@@ -119,7 +119,7 @@ func (s *Stage) finish(ctx context.Context, f *flight) error {
 	if err := ctx.Err(); err != nil {
 		return err
 	}
-	return s.Sink.Take(ctx, f.span, f.rows)
+	return s.Sink.Take(ctx, f.morsel.Position(), f.rows)
 }
 
 func (f *flight) end() {

@@ -11,6 +11,7 @@ import (
 
 	"lockstep/internal/engine/memory"
 	"lockstep/internal/engine/op"
+	"lockstep/internal/engine/plan"
 	"lockstep/internal/engine/split"
 )
 
@@ -24,14 +25,14 @@ type traced struct {
 type (
 	source   func(context.Context, op.Morsel) (op.Rows, error)
 	operator func(context.Context, op.Morsel, op.Rows) (op.Rows, error)
-	sink     func(context.Context, split.Span, op.Rows) error
+	sink     func(context.Context, split.PositionSpan, op.Rows) error
 )
 
 func (f source) Open(ctx context.Context, m op.Morsel) (op.Rows, error) { return f(ctx, m) }
 func (f operator) Apply(ctx context.Context, m op.Morsel, in op.Rows) (op.Rows, error) {
 	return f(ctx, m, in)
 }
-func (f sink) Take(ctx context.Context, s split.Span, in op.Rows) error { return f(ctx, s, in) }
+func (f sink) Take(ctx context.Context, s split.PositionSpan, in op.Rows) error { return f(ctx, s, in) }
 
 // stage reserves 3 bytes of 10 for each morsel, and calls visit at each place that one passes.
 func stage(visit func(place string, morsel int64, in traced) error) *Stage {
@@ -46,13 +47,15 @@ func stage(visit func(place string, morsel int64, in traced) error) *Stage {
 	return &Stage{
 		Source: source(func(ctx context.Context, m op.Morsel) (op.Rows, error) { return step("s")(ctx, m, traced{}) }),
 		Legs:   []Leg{{[]op.Operator{step("a"), step("b")}, memory.NewPool(10)}},
-		Sink:   sink(func(_ context.Context, s split.Span, in op.Rows) error { return visit("sink", s.From, in.(traced)) }),
+		Sink: sink(func(_ context.Context, s split.PositionSpan, in op.Rows) error {
+			return visit("sink", s.From, in.(traced))
+		}),
 	}
 }
 
-func spans(n int64) (all []split.Span) {
+func spans(n int64) (all []plan.Morsel) {
 	for i := range n {
-		all = append(all, split.Span{From: i, To: i + 1})
+		all = append(all, plan.Morsel{PlaceSpan: split.PlaceSpan{From: i, To: i + 1}, Pieces: []plan.Piece{{Span: split.Span{From: i, To: i + 1}}}})
 	}
 	return all
 }

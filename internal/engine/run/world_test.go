@@ -211,7 +211,7 @@ func (w *world) deal(task *plan.Task) []plan.Share {
 		for i, n := int64(0), int64(waves*present.Len()); i < n; i++ {
 			rank := slices.Collect(present.All)[i/waves]
 			piece.Span = split.Span{From: work.Rows * i / n, To: work.Rows * (i + 1) / n}
-			shares[rank].Morsels[at] = append(shares[rank].Morsels[at], plan.Morsel{Span: piece.Span, Pieces: []plan.Piece{piece}, Stay: rank})
+			shares[rank].Morsels[at] = append(shares[rank].Morsels[at], plan.Morsel{PlaceSpan: split.PlaceSpan(piece.Span), Pieces: []plan.Piece{piece}, Stay: rank})
 		}
 	}
 	for id, set := range task.Query.Sets {
@@ -277,9 +277,12 @@ func (w *world) kill(rank lockstep.Rank) {
 	job.Kill(rank)
 }
 
-func (w *world) run() {
+func (w *world) run() { w.runAs(lockstep.Program{Plan: w.plan}) }
+
+// runAs runs a program's plans with the engine's step.
+func (w *world) runAs(p lockstep.Program) {
 	w.Out = w.TempDir()
-	job := locksteptest.Run(w, lockstep.Program{Name: "steps", Plan: w.plan, Step: func(ctx context.Context, r *lockstep.Round) error {
+	p.Name, p.Step = "steps", func(ctx context.Context, r *lockstep.Round) error {
 		err := stepWith(ctx, r, ask.New(tapped{r, w}))
 		if err == nil && w.stepped != nil {
 			w.stepped(ctx, r)
@@ -288,7 +291,8 @@ func (w *world) run() {
 			return lockstep.Fatal(err) // A second try would hide it.
 		}
 		return err
-	}}, w.Options)
+	}
+	job := locksteptest.Run(w, p, w.Options)
 	w.job <- job
 	if _, err := job.Wait(); err != nil {
 		w.Fatal(err)

@@ -26,7 +26,7 @@ type Order struct {
 	Reads [2]bool
 	Parts int
 	// Morsels cuts a rank's slice of a table. Empty ones are dropped, unless the ranks go InStep through the probe table's.
-	Morsels func(side skew.Side, slice split.Span) []split.Span
+	Morsels func(side skew.Side, slice split.PlaceSpan) []split.PlaceSpan
 	InStep  bool
 	Shuffle bool
 	Sizes   plan.Sizes
@@ -34,7 +34,7 @@ type Order struct {
 
 // A Morsel is a plan.Morsel with its first Maker. If the job has fewer ranks by now, that wraps around.
 type Morsel struct {
-	split.Span
+	split.PlaceSpan
 	Maker, Stay int
 }
 
@@ -92,10 +92,10 @@ func (r *Round) Waves() (waves int, rows int64) {
 }
 
 // Slices returns, by rank, what the round last dealt takes off the splits of a table.
-func (p *Progress) Slices(side skew.Side) (heads []split.Span) {
+func (p *Progress) Slices(side skew.Side) (heads []split.PlaceSpan) {
 	for rank, rows := range p.Dealt.Rows[side] {
 		from := p.Tables[side].Splits[rank].From
-		heads = append(heads, split.Span{From: from, To: from + rows})
+		heads = append(heads, split.PlaceSpan{From: from, To: from + rows})
 	}
 	return heads
 }
@@ -218,7 +218,7 @@ func (d *dealer) add(work plan.Work, morsels []Morsel) {
 	}
 	for _, m := range morsels {
 		own := &d.shares[m.Maker%d.Ranks].Morsels[at]
-		*own = append(*own, plan.Morsel{Span: m.Span, Stay: m.Stay})
+		*own = append(*own, plan.Morsel{PlaceSpan: m.PlaceSpan, Stay: m.Stay})
 	}
 	for rank, share := range d.shares {
 		for n := range share.Morsels[at] {

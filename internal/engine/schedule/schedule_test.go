@@ -45,11 +45,11 @@ type object map[int]uint64
 // groups is a table of up to 63 rows.
 type groups []split.Group
 
-func (g groups) Offsets() *split.Offsets   { return split.NewOffsets(g) }
-func (g groups) Splits(n int) []split.Span { return g.Offsets().Divide(g.all(), n, split.Slack) }
-func (g groups) all() split.Span           { return g.Offsets().All() }
+func (g groups) Offsets() *split.PlaceOffsets   { return split.NewPlaceOffsets(g) }
+func (g groups) Splits(n int) []split.PlaceSpan { return g.Offsets().Divide(g.all(), n, split.Slack) }
+func (g groups) all() split.PlaceSpan           { return g.Offsets().All() }
 
-func bitsOf(s split.Span) uint64 { return 1<<s.To - 1<<s.From }
+func bitsOf(s split.PlaceSpan) uint64 { return 1<<s.To - 1<<s.From }
 
 var stages = Stages{Fill: 0, Lookup: 1, Decide: 2, Send: 3, Join: 4, Held: 0, Passing: 1}
 
@@ -98,7 +98,7 @@ func (w *world) deal() ([]plan.Work, []plan.Share) {
 		o.Parts = 1 + w.IntN(3)
 		o.Reads[skew.Probe] = !o.Reads[skew.Build] || w.IntN(2) == 0
 	}
-	o.Morsels = func(side skew.Side, s split.Span) []split.Span {
+	o.Morsels = func(side skew.Side, s split.PlaceSpan) []split.PlaceSpan {
 		return w.tables[side].Offsets().Divide(s, 1+w.IntN(3), NearestEdge)
 	}
 	work, shares := w.p.Deal(o)
@@ -214,9 +214,9 @@ func (s *step) fetch(at int, buckets plan.Ranges, into object, times map[[2]int]
 	for maker, share := range s.shares {
 		for _, m := range share.Morsels[at][:s.work[at].Morsels(maker)] {
 			for bucket := range buckets.All {
-				into[bucket] |= bitsOf(m.Span)
+				into[bucket] |= bitsOf(m.PlaceSpan)
 				c.Received += m.Rows()
-				countRows(times, bucket, m.Span)
+				countRows(times, bucket, m.PlaceSpan)
 			}
 			if buckets.Has(m.Stay * place.Cut) {
 				c.Add(plan.Count{Read: m.Rows(), Sent: m.Rows() * int64(s.p.Set.Buckets)})
@@ -226,7 +226,7 @@ func (s *step) fetch(at int, buckets plan.Ranges, into object, times map[[2]int]
 	return c
 }
 
-func countRows(times map[[2]int]int, bucket int, rows split.Span) {
+func countRows(times map[[2]int]int, bucket int, rows split.PlaceSpan) {
 	for row := rows.From; row < rows.To; row++ {
 		times[[2]int{bucket, int(row)}]++
 	}
@@ -256,7 +256,7 @@ func (s *step) scan(at int, leaves bool) (d plan.Done) {
 		}
 		for _, m := range share.Morsels[at] {
 			for bucket := range s.buckets.All {
-				s.flags[bucket] |= bitsOf(m.Span)
+				s.flags[bucket] |= bitsOf(m.PlaceSpan)
 			}
 		}
 	}
@@ -265,10 +265,10 @@ func (s *step) scan(at int, leaves bool) (d plan.Done) {
 	}
 	for _, m := range s.shares[s.rank].Morsels[at] {
 		if m.Rows() > 0 && s.p.Away.Has(s.rank) {
-			s.Fatalf("rank %d is away, but is to write the rows %v", s.rank, m.Span)
+			s.Fatalf("rank %d is away, but is to write the rows %v", s.rank, m.PlaceSpan)
 		}
 		for bucket := range s.p.Set.Buckets {
-			countRows(s.joined, bucket, m.Span)
+			countRows(s.joined, bucket, m.PlaceSpan)
 		}
 		d.Add(plan.Count{Read: m.Rows(), Outcomes: plan.Outcomes{Matched: m.Rows()}, Made: m.Rows(), Written: m.Rows()})
 	}
@@ -414,7 +414,7 @@ func TestARankThatStaysLateIsAwayForLongerEachTime(t *testing.T) {
 	var tried []int
 	for round := range 20 {
 		p.Attend(Attendance{Ranks: 4}, [2]Source{groups{}, table})
-		p.Deal(Order{Reads: [2]bool{skew.Probe: true}, Parts: 100, Morsels: func(_ skew.Side, s split.Span) []split.Span { return []split.Span{s} }})
+		p.Deal(Order{Reads: [2]bool{skew.Probe: true}, Parts: 100, Morsels: func(_ skew.Side, s split.PlaceSpan) []split.PlaceSpan { return []split.PlaceSpan{s} }})
 		var results []plan.Result
 		for _, s := range p.Slices(skew.Probe) {
 			results = append(results, plan.Result{Done: []plan.Done{{OK: true, Count: plan.Count{Read: s.Rows(), Outcomes: plan.Outcomes{Matched: s.Rows()}}}}})
@@ -435,7 +435,7 @@ func TestAPassThatIsTooLongGetsFewerRowsOrElseFewerBuckets(t *testing.T) {
 		p := &Progress{}
 		deal := func(parts int) plan.Work {
 			p.Attend(Attendance{Ranks: 2, Least: 2}, [2]Source{groups{}, groups{{Rows: 100}}})
-			work, _ := p.Deal(Order{Stages: stages, Shuffle: true, Reads: [2]bool{skew.Probe: true}, Parts: parts, Morsels: func(_ skew.Side, s split.Span) []split.Span { return []split.Span{s} }})
+			work, _ := p.Deal(Order{Stages: stages, Shuffle: true, Reads: [2]bool{skew.Probe: true}, Parts: parts, Morsels: func(_ skew.Side, s split.PlaceSpan) []split.PlaceSpan { return []split.PlaceSpan{s} }})
 			return work[0]
 		}
 		deal(1)

@@ -107,7 +107,7 @@ func (x *trial) fill() {
 	}
 }
 
-func (x *trial) fetch(_ context.Context, ranges []split.Span, each func(int, int64, []byte) error) (_ []plan.Count, err error) {
+func (x *trial) fetch(_ context.Context, ranges []split.BucketSpan, each func(int, int64, []byte) error) (_ []plan.Count, err error) {
 	for i, buckets := range ranges {
 		for b := buckets.From; b < buckets.To; b++ {
 			for _, piece := range x.pieces[int(b)] {
@@ -184,7 +184,7 @@ func (x *trial) step(ctx context.Context, r *lockstep.Round) error {
 
 // lookUp fails unless each key comes once with each of its partners, or by itself if it has any.
 func (x *trial) lookUp(ctx context.Context, l *Lookup, keys []int64) error {
-	morsel := op.Morsel{Span: split.Span{To: int64(len(keys))}, Memory: memory.NewPool(l.Sizes.Lookup).Reserve()}
+	morsel := op.Morsel{PlaceSpan: split.PlaceSpan{To: int64(len(keys))}, Memory: memory.NewPool(l.Sizes.Lookup).Reserve()}
 	paired, err := l.Apply(ctx, morsel, rows{batchOf(keys, func(int64) int64 { return 1 })})
 	if err != nil {
 		return err

@@ -33,7 +33,9 @@ type header struct {
 // A skip says that the asker has the first Rows of the key at some Place in the request.
 type skip struct{ Place, Rows int32 }
 
-func (h *header) buckets() split.Span { return split.Span{From: int64(h.From), To: int64(h.To)} }
+func (h *header) buckets() split.BucketSpan {
+	return split.BucketSpan{From: int64(h.From), To: int64(h.To)}
+}
 
 var errMalformed = errors.New("a lookup's message is malformed")
 

@@ -197,7 +197,7 @@ type hearing struct {
 	// lacking counts, by asker, the waves that some buckets have not heard in full, and all is closed when none are left.
 	lacking map[int]int
 	all     chan struct{}
-	ranges  map[split.Span]bool
+	ranges  map[split.BucketSpan]bool
 }
 
 type heardKeys struct {
@@ -207,8 +207,8 @@ type heardKeys struct {
 
 const everything = 1<<32 - 1
 
-func newHearing(work *plan.Work, undecided []split.Span) *hearing {
-	h := &hearing{heard: map[heardKeys]uint32{}, lacking: map[int]int{}, all: make(chan struct{}), ranges: map[split.Span]bool{}}
+func newHearing(work *plan.Work, undecided []split.BucketSpan) *hearing {
+	h := &hearing{heard: map[heardKeys]uint32{}, lacking: map[int]int{}, all: make(chan struct{}), ranges: map[split.BucketSpan]bool{}}
 	for _, buckets := range undecided {
 		h.ranges[buckets] = true
 		for _, makers := range work.Makers {

@@ -53,7 +53,7 @@ type answer struct {
 	reply
 }
 
-func (s *stream) header(buckets split.Span, limit int) header {
+func (s *stream) header(buckets split.BucketSpan, limit int) header {
 	return header{Link: uint16(s.link), From: uint32(buckets.From), To: uint32(buckets.To), Wave: uint32(s.number), Total: uint32(len(s.numbers)), Limit: uint32(limit)}
 }
 
@@ -84,7 +84,7 @@ func (s *stream) next(most, limit int, insists bool) (question, error) {
 	*scratch = keys
 	again = min(again, len(numbers)-len(rest))
 	fresh := len(numbers) - len(rest) - again
-	q := request{header: s.header(s.Span, limit), keys: keys}
+	q := request{header: s.header(s.BucketSpan, limit), keys: keys}
 	q.Offset, q.End, q.Insists = uint32(s.sent), uint32(s.sent+fresh), insists
 	asking, err := s.question(q, numbers[:again+min(fresh, max(s.asked-s.sent, 0))])
 	asking.again, asking.fresh = again, fresh
@@ -219,7 +219,7 @@ func (s *stream) askHeirs(ctx context.Context, numbers []int32) ([]answer, error
 		running.Go(func() error {
 			keys, _ := s.keys.Marshal(nil, byPart[i], everything)
 			// Keys fall unevenly, so each may give twice its part.
-			q, err := s.question(request{header: s.header(part.Span, min(2*s.page/len(parts)+1, s.page)), keys: keys}, byPart[i])
+			q, err := s.question(request{header: s.header(part.BucketSpan, min(2*s.page/len(parts)+1, s.page)), keys: keys}, byPart[i])
 			if err != nil {
 				return err
 			}

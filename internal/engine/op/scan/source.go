@@ -59,36 +59,36 @@ type Source struct {
 	// Yield is the bytes of other traffic that each morsel causes. The next is fetched only after their time, unless it is opened first.
 	Yield int64
 
-	added   map[split.Span][]*Input
+	added   map[split.PlaceSpan][]*Input
 	batches op.Spares[columnar.Batch]
 }
 
-// Add makes some pieces a morsel that can be opened once, and returns its span. f fetches them, unless ctx has ended by their turn.
-func (s *Source) Add(ctx context.Context, f *Fetcher, pieces []Piece) split.Span {
-	if len(pieces) == 0 {
-		return split.Span{}
+// Add lets a morsel be opened, once. f fetches its pieces, unless ctx has ended by their turn.
+func (s *Source) Add(ctx context.Context, f *Fetcher, m plan.Morsel) {
+	if m.Rows() == 0 {
+		return
 	}
 	if s.added == nil {
-		s.added = map[split.Span][]*Input{}
+		s.added = map[split.PlaceSpan][]*Input{}
 	}
-	span := split.Span{From: pieces[0].From, To: pieces[len(pieces)-1].To}
-	s.added[span] = s.Table.Inputs(pieces)
+	inputs := s.Table.Inputs(m.Pieces)
+	s.added[m.PlaceSpan] = inputs
 	if s.Yield > 0 && len(s.added) > 1 {
 		p := &pause{bytes: s.Yield}
 		p.over, p.end = context.WithCancel(context.Background())
-		for _, in := range s.added[span] {
+		for _, in := range inputs {
 			in.pause = p
 		}
 	}
-	f.Add(ctx, s.added[span])
-	return span
+	f.Add(ctx, inputs)
 }
 
 // Open returns the rows of a morsel that was added. What was fetched for it is freed by the last reading, or when ctx ends.
 func (s *Source) Open(ctx context.Context, m op.Morsel) (op.Rows, error) {
-	r := &rows{source: s, inputs: s.added[m.Span]}
-	if r.inputs == nil && m.Rows() > 0 {
-		return nil, fmt.Errorf("the rows %d to %d are not a morsel of this scan", m.From, m.To)
+	inputs, added := s.added[m.PlaceSpan]
+	r := &rows{source: s, inputs: inputs}
+	if !added && m.Rows() > 0 {
+		return nil, fmt.Errorf("the places %d to %d are not a morsel of this scan", m.From, m.To)
 	}
 	if len(r.inputs) > 0 && r.inputs[0].pause != nil {
 		r.inputs[0].pause.end()

@@ -17,7 +17,7 @@ import (
 // A morsel's pieces come in order, with the number of its first row. each may keep a piece but not change it.
 //
 // It returns the count of the morsels whose own partition begins with one of the buckets. So the counts of all buckets add up to that of the fill.
-func (f *Filling) Fetch(ctx context.Context, buckets split.Span, each func(morsel int64, piece []byte) error) (Count, error) {
+func (f *Filling) Fetch(ctx context.Context, buckets split.BucketSpan, each func(morsel int64, piece []byte) error) (Count, error) {
 	f.Start()
 	g := f.newFetch(buckets, each)
 	running, ctx := errgroup.WithContext(ctx)
@@ -61,13 +61,13 @@ type tier struct {
 }
 
 // forReplies returns the two parts of that memory. A load has Pending bytes for all partitions, so the loads of as many makers have that much for one.
-func (z Sizes) forReplies(buckets split.Span) (even, large int64) {
+func (z Sizes) forReplies(buckets split.BucketSpan) (even, large int64) {
 	loads := int64(z.Pending) * buckets.Rows() / place.Cut
 	return 2 * loads, max(loads, 2*int64(z.Piece))
 }
 
 // Fetching returns the memory that a Fetch of some buckets takes.
-func (z Sizes) Fetching(buckets split.Span) int64 {
+func (z Sizes) Fetching(buckets split.BucketSpan) int64 {
 	even, large := z.forReplies(buckets)
 	return even + large
 }
@@ -75,7 +75,7 @@ func (z Sizes) Fetching(buckets split.Span) int64 {
 // largestPage keeps a link busy for many round trips.
 const largestPage = mib
 
-func (f *Filling) newFetch(buckets split.Span, each func(int64, []byte) error) *fetch {
+func (f *Filling) newFetch(buckets split.BucketSpan, each func(int64, []byte) error) *fetch {
 	makers, tiers := 0, 0
 	for _, morsels := range f.Morsels {
 		makers, tiers = makers+min(morsels, 1), max(tiers, morsels)

@@ -57,13 +57,13 @@ type Fill struct {
 
 // A Morsel is some rows of a Fill.
 type Morsel struct {
-	split.Span
+	split.PlaceSpan
 	// Stay is the partition for rows that may go to any.
 	Stay int
 	// Keys, if not nil, are its distinct keys in the order in which they first come. A fill of KeysOnly then need not read it.
 	Keys *key.Keys
 	// Open returns its rows, for one reading that ends with ctx. At most one call is unasked, and those come in order of morsels.
-	// They may be more or fewer than those of the Span. ErrRefused is passed on to all who fetch them.
+	// They may be more or fewer than its places. ErrRefused is passed on to all who fetch them.
 	Open func(ctx context.Context, unasked bool) (op.Rows, error)
 }
 
@@ -77,7 +77,7 @@ type Sizes struct {
 
 // A Count says what became of some morsels' rows.
 type Count struct {
-	Read  int64 // of the morsels' Spans
+	Read  int64 // the morsels' own rows
 	Null  int64 // rows that can match nothing
 	Keyed int64 // the others
 	// Rejected and Unmatched are the Null rows that went nowhere: those that a filter removed, and the rest.

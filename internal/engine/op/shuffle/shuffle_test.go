@@ -144,7 +144,7 @@ func TestBucketsThatAreGivenToOthersComeFromTheCaches(t *testing.T) {
 		w.finish()
 		w.Unasked = false
 		w.begin()
-		h := &harvest{rank: w.ranks[1], buckets: split.Span{From: 3, To: 9}}
+		h := &harvest{rank: w.ranks[1], buckets: split.BucketSpan{From: 3, To: 9}}
 		if err := h.fetch(); err != nil {
 			t.Fatal(err)
 		}
@@ -180,7 +180,7 @@ func TestARefusalStopsThoseWhoFetch(t *testing.T) {
 		w := newWorld(t, 3, 1, 100, 1)
 		w.begin()
 		w.ranks[2].filling.Refuse()
-		if err := (&harvest{rank: w.ranks[0], buckets: split.Span{To: place.Cut}}).fetch(); !errors.Is(err, ErrRefused) {
+		if err := (&harvest{rank: w.ranks[0], buckets: split.BucketSpan{To: place.Cut}}).fetch(); !errors.Is(err, ErrRefused) {
 			t.Errorf("got %v", err)
 		}
 	})
@@ -192,7 +192,7 @@ func TestASecondMakerThatMakesOtherPiecesIsNoticed(t *testing.T) {
 		w.begin()
 		w.ranks[0].filling.Sizes.Pending *= 2
 		w.ranks[1].dieAfter(50 * w.batchTime)
-		if err := (&harvest{rank: w.ranks[0], buckets: split.Span{To: place.Cut}}).fetch(); !errors.Is(err, errDiverged) {
+		if err := (&harvest{rank: w.ranks[0], buckets: split.BucketSpan{To: place.Cut}}).fetch(); !errors.Is(err, errDiverged) {
 			t.Errorf("got %v", err)
 		}
 	})
@@ -212,7 +212,7 @@ func TestRepliesStayWithinBoundsAndASmallMorselTakesOneRequest(t *testing.T) {
 			r := w.ranks[slices.IndexFunc(rows, func(rows []int64) bool { return len(rows) > 0 })/place.Cut]
 			ctx, cancel := context.WithTimeout(r.ctx, time.Minute)
 			defer cancel()
-			_, _ = r.filling.Fetch(ctx, split.Span{From: int64(r.number * place.Cut), To: int64((r.number + 1) * place.Cut)}, func(int64, []byte) error {
+			_, _ = r.filling.Fetch(ctx, split.BucketSpan{From: int64(r.number * place.Cut), To: int64((r.number + 1) * place.Cut)}, func(int64, []byte) error {
 				if hot { // It takes nothing, so the replies pile up.
 					<-ctx.Done()
 				}
@@ -232,7 +232,7 @@ func TestALateOwnerAmongManyReadsNothingAgainForItsSecondServers(t *testing.T) {
 		w.finish()
 		w.Unasked = false
 		w.begin()
-		h := &harvest{rank: w.ranks[1], buckets: split.Span{From: 3, To: 9}}
+		h := &harvest{rank: w.ranks[1], buckets: split.BucketSpan{From: 3, To: 9}}
 		if err := h.fetch(); err != nil {
 			t.Fatal(err)
 		}

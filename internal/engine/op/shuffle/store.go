@@ -122,7 +122,7 @@ func (s *pusher) push(ctx context.Context, l load, partition int) error {
 	return nil
 }
 
-func (s *pusher) sendPieces(ctx context.Context, to int, l load, buckets split.Span, pieces ...[]byte) error {
+func (s *pusher) sendPieces(ctx context.Context, to int, l load, buckets split.BucketSpan, pieces ...[]byte) error {
 	for _, piece := range pieces {
 		if err := CheckSize(piece); err != nil {
 			return err

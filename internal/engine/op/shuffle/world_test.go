@@ -63,7 +63,7 @@ func newWorld(t *testing.T, ranks, morsels, morselRows int, room float64) *world
 	}}
 	w.Morsel = func(_ context.Context, maker, n int) (Morsel, error) {
 		from := int64((maker*morsels + n) * morselRows)
-		span := split.Span{From: from, To: from + int64(morselRows)}
+		span := split.PlaceSpan{From: from, To: from + int64(morselRows)}
 		return Morsel{span, maker, w.kept(span), func(_ context.Context, unasked bool) (op.Rows, error) { return rows{w, span, unasked}, nil }}, nil
 	}
 	for row := range ranks * morsels * morselRows {
@@ -92,7 +92,7 @@ func (w *world) batch(from, to int64) (b op.Batch) {
 }
 
 // kept returns a morsel's distinct keys for half of its makers, who must make the same pieces as those who read it.
-func (w *world) kept(morsel split.Span) *key.Keys {
+func (w *world) kept(morsel split.PlaceSpan) *key.Keys {
 	if !w.KeysOnly || w.opened.Add(1)%2 == 0 {
 		return nil
 	}
@@ -105,7 +105,7 @@ func (w *world) kept(morsel split.Span) *key.Keys {
 
 type rows struct {
 	*world
-	split.Span
+	split.PlaceSpan
 	unasked bool
 }
 
@@ -198,7 +198,7 @@ func (w *world) begin() {
 // A harvest is what a rank has fetched of some buckets.
 type harvest struct {
 	rank    *rank
-	buckets split.Span
+	buckets split.BucketSpan
 	rows    []int64
 	weight  int64 // the rows that those stand for, if they are combined
 	bare    []uint64

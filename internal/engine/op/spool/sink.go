@@ -87,14 +87,14 @@ func New(ctx context.Context, r *lockstep.Round, p *plan.Spool, seed uint64, sch
 }
 
 // Take encodes a morsel's rows. After an error the Sink must be discarded.
-func (s *Sink) Take(ctx context.Context, morsel split.Span, in op.Rows) error {
-	if !s.begun || s.ordered && morsel.From != s.next { // Other ranks' rows belong between them.
+func (s *Sink) Take(ctx context.Context, at split.PositionSpan, in op.Rows) error {
+	if !s.begun || s.ordered && at.From != s.next { // Other ranks' rows belong between them.
 		if err := s.flush(); err != nil {
 			return err
 		}
-		s.objects.moveTo(s.origin + morsel.From)
+		s.objects.moveTo(s.origin + at.From)
 	}
-	s.begun, s.next = true, morsel.To
+	s.begun, s.next = true, at.To
 	return in.Read(ctx, s.want, s.consumers...)
 }
 

@@ -67,7 +67,7 @@ func spooled(t testing.TB, p *plan.Spool, morsels []batches, check func(ctx cont
 	step := func(ctx context.Context, r *lockstep.Round) error {
 		s, err := New(ctx, r, p, 7, morsels[0].schema, write.Options{Position: 100, Streams: 3, GroupBytes: 64 << 10})
 		for i := int64(r.Rank()); i < int64(len(morsels)) && err == nil; i += 3 {
-			err = s.Take(ctx, split.Span{From: i, To: i + 1}, morsels[i])
+			err = s.Take(ctx, split.PositionSpan{From: i, To: i + 1}, morsels[i])
 		}
 		if err == nil {
 			_, err = s.Commit()
@@ -105,7 +105,9 @@ func read(ctx context.Context, wheres [][]byte, schema *columnar.Schema, part in
 	text, _ := json.Marshal(planned)
 	_ = json.Unmarshal(text, &pieces)
 	source, fetcher := &scan.Source{Table: &scan.Table{Opener: table.NewOpener(schema, new(op.Want).FieldsOf(schema))}}, scan.Fetcher{Room: 1 << 30}
-	rows, err := source.Open(ctx, op.Morsel{Span: source.Add(ctx, &fetcher, pieces)})
+	morsel := split.PlaceSpan{To: row}
+	source.Add(ctx, &fetcher, plan.Morsel{PlaceSpan: morsel, Pieces: pieces})
+	rows, err := source.Open(ctx, op.Morsel{PlaceSpan: morsel})
 	if err != nil || row != t.Rows {
 		return nil, fmt.Errorf("a table of %d rows has %d in its groups: %w", t.Rows, row, err)
 	}
@@ -225,7 +227,7 @@ func TestLargeIndexesBeginAnotherObject(t *testing.T) {
 		s, _ := New(ctx, r, &plan.Spool{}, 0, keyed, write.Options{GroupBytes: 4 << 10})
 		s.objects.mostIndex = 100
 		in := numbered(1, 20_000)[0]
-		err := s.Take(ctx, split.Span{}, in)
+		err := s.Take(ctx, split.PositionSpan{}, in)
 		rows, commitErr := s.Commit()
 		opened, _ := Open(ctx, [][]byte{s.Where()}, keyed, 0, nil)
 		got, readErr := read(ctx, [][]byte{nil, s.Where()}, keyed, 0, nil)

@@ -17,7 +17,7 @@ import (
 
 // Options are what a Sink needs beside its plan.
 type Options struct {
-	// Position is added to a morsel's first unit, to say where its files belong if they are Ordered.
+	// Position is added to that of a morsel, to say where its files belong if they are Ordered.
 	Position int64
 	// Streams is how many goroutines read and encode. Each holds a row group of GroupBytes.
 	Streams, GroupBytes int
@@ -44,7 +44,7 @@ type Sink struct {
 	want      op.Want
 	consumers []op.Consumer
 	taken     atomic.Int64
-	// position is that of the Options, or negative if there is no order. The open files go on with the unit next.
+	// position is that of the Options, or negative if there is no order. The open files go on at next.
 	position, next int64
 }
 
@@ -90,12 +90,12 @@ func New(ctx context.Context, r *lockstep.Round, w *plan.Write, schema *columnar
 }
 
 // Take encodes a morsel's rows. After an error the Sink must be discarded.
-func (s *Sink) Take(ctx context.Context, morsel split.Span, in op.Rows) error {
-	if s.position >= 0 && morsel.Rows() > 0 {
-		if morsel.From != s.next { // Another rank's files may come between.
-			s.files.MoveTo(s.position + morsel.From)
+func (s *Sink) Take(ctx context.Context, at split.PositionSpan, in op.Rows) error {
+	if s.position >= 0 && at.Rows() > 0 {
+		if at.From != s.next { // Another rank's files may come between.
+			s.files.MoveTo(s.position + at.From)
 		}
-		s.next = morsel.To
+		s.next = at.To
 	}
 	return in.Read(ctx, s.want, s.consumers...)
 }

@@ -12,10 +12,10 @@ import (
 )
 
 // Offsets relates its rows, in its Order, to their bytes.
-func (t *feed) Offsets() *split.Offsets { return t.Order.offsets(t.table.Catalog.offsets()) }
+func (t *feed) Offsets() *split.PlaceOffsets { return t.Order.offsets(t.table.Catalog.offsets()) }
 
 // Splits divides it among so many ranks.
-func (t *feed) Splits(ranks int) []split.Span {
+func (t *feed) Splits(ranks int) []split.PlaceSpan {
 	if t.Order != nil && len(t.Order.Splits) == ranks {
 		return t.Order.Splits
 	}
@@ -35,23 +35,22 @@ const mostLarger = 1.125
 
 // wholeFiles gives each file to a rank of its own, if none is much larger than a share.
 // Half a file and half of the next would take two requests, and one more for a footer.
-func (t *feed) wholeFiles(ranks int) []split.Span {
-	if !t.WholeFiles || len(t.table.Catalog.Files) > ranks {
+func (t *feed) wholeFiles(ranks int) []split.PlaceSpan {
+	if !t.WholeFiles || t.Order != nil || len(t.table.Catalog.Files) > ranks {
 		return nil
 	}
-	rows, splits := t.Offsets(), make([]split.Span, ranks)
+	rows, splits := t.Offsets(), make([]split.PlaceSpan, ranks)
 	for i, file := range t.table.Catalog.Files {
-		if rows.Bytes(file.Span) > mostLarger*rows.Bytes(rows.All())/float64(ranks) {
+		if splits[i] = split.PlaceSpan(file.Span); rows.Bytes(splits[i]) > mostLarger*rows.Bytes(rows.All())/float64(ranks) {
 			return nil
 		}
-		splits[i] = file.Span
 	}
 	return splits
 }
 
 // morsels cuts a rank's slice of a table. A lookup's are its waves, which are even although that cuts files.
 // A fill's have different second makers, so that many can stand in for one that is late.
-func (p *step) morsels(side skew.Side, slice split.Span, w work) []split.Span {
+func (p *step) morsels(side skew.Side, slice split.PlaceSpan, w work) []split.PlaceSpan {
 	// Each costs a request to the store, and a request and a reply for each partition.
 	const leastMorsel, leastPiece = 4 * plan.MiB, 128 * plan.KiB
 	rows, n := p.Sides[side].Offsets(), 1
@@ -77,7 +76,7 @@ func (p *step) wantsSmallWaves() bool {
 // waves cuts a rank's slice of the probe table into so many. The uplink waits for the first,
 // and everything else for the upload of the last, so those are cut again if they are large.
 // The halves of a file share a request.
-func (p *step) waves(slice split.Span, w work) []split.Span {
+func (p *step) waves(slice split.PlaceSpan, w work) []split.PlaceSpan {
 	const leastGroups, connectionRate = 4, 80e6
 	rows, t := p.Sides[skew.Probe].Offsets(), p.tables[skew.Probe]
 	waves, groups := rows.Divide(slice, w.waves, schedule.NearestEdge), w.waveRows()/float64(max(t.Rows, 1))*float64(len(t.Catalog.Groups))
@@ -108,13 +107,7 @@ func (p *step) addPieces(task *plan.Task, shares []plan.Share) {
 		for _, share := range shares {
 			for i := range share.Morsels[at] {
 				m, side := &share.Morsels[at][i], skew.Side(task.Query.Stages[work.Stage].Source.Scan.Table)
-				order := p.Sides[side].Order
-				if order != nil && work.Action != plan.Scanning {
-					m.Pieces = plan.TrimDeletions(order.pieces(&p.tables[side].Catalog, m.Span))
-					continue
-				}
-				m.Span = order.rows(m.Span)[0] // A wave has only one run. Its files are named by the table's own numbers.
-				m.Pieces = p.tables[side].Catalog.pieces(m.Span)
+				m.Pieces = p.tables[side].Catalog.pieces(p.Sides[side].Order.rows(m.PlaceSpan)...)
 				if p.tables[side].prefetches() && (work.Action == plan.Filling || work.Action == plan.Scanning) {
 					m.Pieces = p.Sides[side].fetches(m.Pieces, cmp.Or(work.Again, &task.Sizes), work.Action == plan.Scanning)
 				}

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"sort"
 
-	"lockstep/internal/engine/plan"
 	"lockstep/internal/engine/split"
 )
 
@@ -18,9 +17,9 @@ type order struct {
 	Runs []split.Span
 	Ends []int64
 	// Splits are the places for each of the ranks that it was made for.
-	Splits []split.Span
+	Splits []split.PlaceSpan
 
-	sums *split.Offsets
+	sums *split.PlaceOffsets
 }
 
 func (o *order) len() int64 {
@@ -39,9 +38,9 @@ func (o *order) add(rows split.Span) {
 }
 
 // rows returns those at some places.
-func (o *order) rows(places split.Span) (runs []split.Span) {
+func (o *order) rows(places split.PlaceSpan) (runs []split.Span) {
 	if o == nil || places.Rows() == 0 {
-		return []split.Span{places}
+		return []split.Span{split.Span(places)}
 	}
 	for i := sort.Search(len(o.Ends), func(i int) bool { return o.Ends[i] > places.From }); places.Rows() > 0; i++ {
 		shift, to := o.Runs[i].To-o.Ends[i], min(places.To, o.Ends[i])
@@ -51,29 +50,19 @@ func (o *order) rows(places split.Span) (runs []split.Span) {
 }
 
 // cut cuts some spans of places wherever their rows are not adjacent.
-func (o *order) cut(spans []split.Span) (parts []split.Span) {
+func (o *order) cut(spans []split.PlaceSpan) (parts []split.PlaceSpan) {
 	for _, s := range spans {
 		for _, run := range o.rows(s) {
-			parts, s.From = append(parts, split.Span{From: s.From, To: s.From + run.Rows()}), s.From+run.Rows()
+			parts, s.From = append(parts, split.PlaceSpan{From: s.From, To: s.From + run.Rows()}), s.From+run.Rows()
 		}
 	}
 	return parts
 }
 
-// pieces returns the parts of files at some places, numbered by those.
-func (o *order) pieces(c *catalog, places split.Span) []plan.Piece {
-	pieces := c.pieces(o.rows(places)...)
-	for i, p := range pieces {
-		pieces[i].Base, pieces[i].Span = p.Base+places.From-p.From, split.Span{From: places.From, To: places.From + p.Rows()}
-		places.From += p.Rows()
-	}
-	return pieces
-}
-
 // offsets relates its places to their bytes.
-func (o *order) offsets(table *split.Offsets) *split.Offsets {
+func (o *order) offsets(table *split.Offsets) *split.PlaceOffsets {
 	if o == nil {
-		return table
+		return (*split.PlaceOffsets)(table)
 	}
 	if o.sums == nil {
 		var groups []split.Group
@@ -84,7 +73,7 @@ func (o *order) offsets(table *split.Offsets) *split.Offsets {
 				groups, run.From = append(groups, split.Group{Rows: part.Rows(), Bytes: int64(table.Bytes(part))}), part.To
 			}
 		}
-		o.sums = split.NewOffsets(groups)
+		o.sums = split.NewPlaceOffsets(groups)
 	}
 	return o.sums
 }
@@ -108,7 +97,7 @@ func spread(table *split.Offsets, classes []order, ranks int) *order {
 		for _, run := range share {
 			o.add(run)
 		}
-		o.Splits = append(o.Splits, split.Span{From: from, To: o.len()})
+		o.Splits = append(o.Splits, split.PlaceSpan{From: from, To: o.len()})
 	}
 	return o
 }

@@ -1,0 +1,83 @@
+package run
+
+import (
+	"context"
+	"encoding/json"
+	"slices"
+	"testing"
+
+	"lockstep"
+	"lockstep/internal/engine/ask"
+	"lockstep/internal/engine/plan"
+	"lockstep/internal/engine/plan/planner"
+	"lockstep/internal/exactjson"
+)
+
+// joinPastADeafOwner runs a join by the real planner. One rank hears no keys from the others, and they are away in the
+// next round, so it tells itself their morsels. It returns the outcomes of the smaller table's rows.
+func (w *world) joinPastADeafOwner(args planner.Args, deaf lockstep.Rank) (decided plan.Outcomes) {
+	args.Plan, w.Memory = planner.PlanLookup, 2*plan.GiB
+	w.Args = must(json.Marshal(args))
+	w.calling = func(ctx context.Context, r *lockstep.Round, to lockstep.Rank, request []byte) {
+		if to == deaf && r.Rank() != deaf && request[0] == ask.Lookup {
+			<-ctx.Done()
+		}
+	}
+	var told []plan.Morsel
+	w.runAs(lockstep.Program{Elastic: true, Plan: func(ctx context.Context, s *lockstep.Saved) (*lockstep.Plan, error) {
+		var task plan.Task
+		if s.Round > 0 {
+			must(0, exactjson.Unmarshal(s.Plan.Common, &task))
+		}
+		for at, work := range task.Work {
+			for rank, data := range s.Plan.Shares {
+				var share plan.Share
+				switch must(0, share.Decode(data)); work.Action {
+				case plan.Scanning:
+					s.Absent = slices.Delete([]lockstep.Rank{0, 1, 2, 3}, int(deaf), int(deaf)+1)
+				case plan.Telling:
+					told = append(told, share.Morsels[at]...)
+				case plan.Deciding:
+					decided.Add(must(lockstep.Decode[plan.Result](s.Reports[rank])).Done[at].Outcomes)
+				}
+			}
+		}
+		p, err := planner.Plan(ctx, s)
+		if err == nil && !p.Commit { // No rank may leave its rows, however busy the machine is.
+			task = plan.Task{}
+			must(0, exactjson.Unmarshal(p.Common, &task))
+			task.LostLimit, task.LeftoverCost = 0, 0
+			p.Common = must(exactjson.Marshal(task))
+		}
+		return p, err
+	}})
+	if !slices.ContainsFunc(told, func(m plan.Morsel) bool { return m.From != m.Pieces[0].From-m.Pieces[0].Base }) {
+		w.Fatalf("of the %d morsels that were told, none is out of its table's order", len(told))
+	}
+	return decided
+}
+
+func TestLostFlagsAreToldTheKeysOfTheirOwnMorselsInATableThatIsDealtInAnotherOrder(t *testing.T) {
+	// Only the second half of the larger table has partners, from a first row on. That is chosen so that both halves are cut
+	// alike. The row numbers of one of the deaf rank's morsels are then the places of a morsel whose keys it needs.
+	const rows, unasked = 1 << 17, 100
+	for how, c := range map[planner.Kind]struct {
+		first int64
+		deaf  lockstep.Rank
+	}{planner.Right: {rows/2 + 1024, 3}, planner.Semi: {rows/2 + 1024, 0}, planner.Anti: {rows / 2, 1}} {
+		first, paired := c.first, (rows-c.first)/4
+		t.Run(string(how), func(t *testing.T) {
+			t.Parallel()
+			w := newWorld(t, lockstep.ExchangeDirect)
+			large := w.scan(rows, func(i int64) row { return row{i / 4} })
+			small := w.scan(paired+unasked, func(i int64) row { return row{first/4 + i} })
+			args := planner.Args{Left: w.tables[0].URL, Right: w.tables[1].URL, On: []string{"n0"}, How: how}
+			if got := w.joinPastADeafOwner(args, c.deaf); got != (plan.Outcomes{Matched: paired, Unmatched: unasked}) {
+				t.Errorf("the report and the guards are given %+v", got)
+			}
+			w.expect(map[planner.Kind][]row{
+				planner.Right: slices.Concat(large.rows[first:], small.rows[paired:]), planner.Semi: large.rows[first:], planner.Anti: large.rows[:first],
+			}[how], 0)
+		})
+	}
+}
