@@ -22,6 +22,20 @@ The table is cut at every 262,144th row whatever its batches are, so a reader's 
 - pandas exports an unnamed index, such as a filter leaves, as a column. That is dropped. A named one stays.
 - pyarrow cannot write Polars' categories, which we learnt from the first test. They are cast.
 
+## Who writes the files
+
+At first every table went through its Arrow stream and pyarrow, with corrections by hand. An independent review found six bugs in those corrections, and a seventh in DuckDB's stream.
+In each, the file that the table's own library writes gave the right output.
+
+| Option | Verdict |
+|---|---|
+| One more correction for each | The next type would need another. Not built |
+| One file from the library, as a user would write it | Its bytes can depend on batches and threads, so the same rows might not resume their job. Not built |
+| **Cut at the same rows as before, and let the library write each piece** | Chosen |
+
+Polars and DuckDB write their pieces. pandas' own writer is pyarrow, whose metadata now stays. What is left by hand is the unnamed index, dictionaries that pyarrow cannot merge or write,
+and DuckDB's integers of 128 bits. The cost: Polars and DuckDB write no checksums of pages, as in their own files.
+
 ## Text
 
 The command reads no CSV: that would need a parser in the join and another in `verify`, and rules for guessing types. It prints one line for DuckDB, with `all_varchar`.

@@ -1,0 +1,132 @@
+"""Cuts a table in memory into pieces that its own library writes as Parquet, so that it means what its file would.
+
+The cuts, and so the bytes, do not depend on the batches that the rows came in. There is at least one piece.
+"""
+
+from __future__ import annotations
+
+import json
+import re
+from collections.abc import Callable, Iterator
+from functools import partial
+from pathlib import Path
+from typing import TYPE_CHECKING, Any, TypeAlias
+
+import pyarrow as pa
+import pyarrow.parquet as pq
+
+from lockstep import _frames, _tables
+from lockstep._errors import Refused
+
+if TYPE_CHECKING:
+    import duckdb
+    import polars
+
+#: Writes one piece to a path.
+Piece: TypeAlias = Callable[[Path], None]
+
+
+def cut(table: Any, size: int, scratch: Path) -> Iterator[Piece]:
+    """Yields pieces of `size` rows. They may need the directory `scratch` until they are written."""
+    if _tables._is(table, "polars", "DataFrame"):
+        return _of_polars(table, size)
+    if _tables._is(table, "duckdb", "DuckDBPyRelation"):
+        return _of_duckdb(table, size, scratch / "whole")
+    if _tables._is(table, "pandas", "DataFrame"):  # As in to_parquet, which may keep an index in the metadata alone.
+        table = pa.Table.from_pandas(table, preserve_index=any(name is not None for name in table.index.names))
+    elif isinstance(table, pa.Table | pa.RecordBatch):
+        table = _frames.as_table(table)
+    return (partial(_write_arrow, rows) for rows in _slices(table, size))
+
+
+def _of_polars(frame: polars.DataFrame, size: int) -> Iterator[Piece]:
+    for name, kind in frame.schema.items():
+        if kind.is_object():
+            raise Refused(f"column {name!r} holds Python objects: convert or drop it")
+    for first in range(0, max(len(frame), 1), size):
+        yield partial(frame.slice(first, size).rechunk().write_parquet, row_group_size=size, compression="snappy")
+
+
+def _of_duckdb(relation: duckdb.DuckDBPyRelation, size: int, whole: Path) -> Iterator[Piece]:
+    """Runs the relation once. Its threads decide where that file's row groups end, so the pieces are copied from it."""
+    import duckdb
+
+    def write(first: int, path: Path) -> None:
+        with duckdb.connect(config={"threads": 1}) as db:
+            rows = db.read_parquet(str(whole), hive_partitioning=False).limit(size, first)
+            rows.write_parquet(str(path), row_group_size=2 * size)
+
+    columns = []
+    for number, (name, kind) in enumerate(zip(relation.columns, relation.types, strict=True), 1):
+        # A sum of integers has 128 bits, and DuckDB would write it as a rounded DOUBLE.
+        exact = re.sub(r"""("[^"]*"|'[^']*')|\bU?HUGEINT\b(?! )""", lambda found: found[1] or "DECIMAL(38, 0)", str(kind))
+        columns.append(duckdb.SQLExpression(f"#{number}" if exact == str(kind) else f"#{number}::{exact}").alias(name))
+    relation.select(*columns).write_parquet(str(whole))
+    with duckdb.connect() as db:
+        count = len(db.read_parquet(str(whole)))
+    for first in range(0, max(count, 1), size):
+        yield partial(write, first)
+
+
+def _slices(stream: object, size: int) -> Iterator[pa.Table]:
+    reader = pa.RecordBatchReader.from_stream(stream)
+    held: list[pa.RecordBatch] = []
+    rows = 0
+    for batch in reader:
+        while len(batch) > 0:
+            held.append(batch[: size - rows % size])
+            batch, rows = batch[len(held[-1]) :], rows + len(held[-1])
+            if rows % size == 0:
+                yield pa.Table.from_batches(held)
+                held = []
+    if rows == 0 and isinstance(stream, Iterator):
+        raise Refused("the reader has no rows, as after an earlier call has read it: open it again, or give an empty table")
+    if held or rows == 0:
+        yield pa.Table.from_batches(held, reader.schema)
+
+
+def _write_arrow(rows: pa.Table, path: Path) -> None:
+    rows = _without_row_labels(rows)
+    for at, column in enumerate(rows.schema):
+        t = column.type
+        if pa.types.is_dictionary(t) and isinstance(t.value_type, pa.ExtensionType):  # As from pandas.cut. No cast does it.
+            values = pa.chunked_array([chunk.dictionary_decode() for chunk in rows[at].chunks], t.value_type)
+            rows = rows.set_column(at, column.with_type(t.value_type), values)
+        elif (writable := _writable(column)).type != t:
+            rows = rows.set_column(at, writable, rows[at].cast(writable.type))
+    pq.write_table(rows.combine_chunks(), path, write_page_checksum=True)
+
+
+def _without_row_labels(rows: pa.Table) -> pa.Table:
+    """Drops an index of pandas that has no name, such as the row numbers that a filter leaves. A named one is a column."""
+    if not (described := rows.schema.pandas_metadata):
+        return rows
+    index = _frames.index_of(rows.schema)
+    labels = [entry for entry in described["columns"] if entry["name"] is None and entry.get("field_name") in index]
+    unnamed = [entry["field_name"] for entry in labels]
+    described["columns"] = [entry for entry in described["columns"] if entry not in labels]
+    described["index_columns"] = [
+        level for level in described["index_columns"] if (level not in unnamed if isinstance(level, str) else level["name"])
+    ]
+    return rows.drop_columns(unnamed).replace_schema_metadata(rows.schema.metadata | {b"pandas": json.dumps(described)})
+
+
+def _writable(column: pa.Field) -> pa.Field:
+    """Gives dictionaries a type in which pyarrow can merge those of several batches, and write them."""
+    t = column.type
+    if pa.types.is_dictionary(t):
+        # Polars' index is wide enough for all of its categories, and it reads nested ones with no other.
+        is_kept = t.index_type.bit_width >= 32 or any(key.startswith(b"_PL_") for key in column.metadata or {})
+        values = pa.large_string() if t.value_type == pa.string_view() else t.value_type
+        t = pa.dictionary(t.index_type if is_kept else pa.int32(), values, t.ordered)
+    elif pa.types.is_struct(t):
+        t = pa.struct(map(_writable, t))
+    elif pa.types.is_map(t):
+        t = pa.map_(_writable(t.key_field), _writable(t.item_field), t.keys_sorted)
+    elif pa.types.is_list(t):
+        t = pa.list_(_writable(t.value_field))
+    elif pa.types.is_large_list(t):
+        t = pa.large_list(_writable(t.value_field))
+    elif pa.types.is_fixed_size_list(t):
+        t = pa.list_(_writable(t.value_field), t.list_size)
+    return column.with_type(t)

@@ -1,0 +1,137 @@
+"""A table in memory gives what the file that its own library writes of it would."""
+
+import datetime as dt
+import decimal
+
+import duckdb
+import pandas as pd
+import polars as pl
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+
+import lockstep
+from lockstep import _stage
+
+SMALL = {"workers": 1, "no_namespaces": True}
+LARGE = 2**60 + 1
+K = {"k": [1, 2]}
+NOON = dt.datetime(2024, 5, 1, 12)
+
+
+def categories(first):
+    genes = pa.array(pd.Categorical([f"g{k}" for k in range(first, first + 100)]))
+    return pa.table({"k": range(first, first + 100), "gene": genes, "genes": pa.ListArray.from_arrays(range(101), genes)})
+
+
+def of_polars():
+    return pl.DataFrame(
+        K
+        | {
+            "alleles": [["A", "T"], ["G"]],
+            "bytes": [[b"a"], None],
+            "list": pl.Series([["a"], ["b", "a"]], dtype=pl.List(pl.Categorical)),
+            "enums": pl.Series([["a"], ["b", "a"]], dtype=pl.List(pl.Enum(["b", "a"]))),
+            "array": pl.Series([["a"], ["b"]], dtype=pl.Array(pl.Categorical, 1)),
+            "struct": pl.Series([{"c": "a"}, {"c": "b"}], dtype=pl.Struct({"c": pl.Categorical})),
+            "took": [dt.timedelta(1), None],
+            "at": pl.Series([NOON, None]).dt.replace_time_zone("Asia/Tokyo"),
+        }
+    )
+
+
+FRAMES = {
+    "pandas' dtypes": lambda: pd.DataFrame(
+        K
+        | {
+            "barcode": pd.array([None, LARGE], dtype="Int64"),
+            "lims": [LARGE, LARGE + 1],
+            "passed": [True, False],
+            "name": pd.array(["a", None], dtype="string[python]"),
+            "month": pd.period_range("2024-01", periods=2, freq="M"),
+            "at": pd.to_datetime([NOON, None]).tz_localize("Asia/Tokyo"),
+        }
+    ),
+    "an index with a column's name": lambda: pd.DataFrame(K | {"depth": [2, 1]}, index=pd.Index([30.5, 45], name="depth")),
+    "polars": of_polars,
+    "several categoricals": lambda: pa.concat_tables(map(categories, [0, 100, 200])),
+    "only nulls in a list": lambda: pa.table(K | {"x": [[None, None]] * 2, "y": [[{"a": "A", "note": None}] * 2] * 2}),
+    "nulls beside categories": lambda: pa.table(
+        K
+        | {"x": pa.array([[{"c": "A"}] * 2] * 2, pa.list_(pa.struct({"c": pa.dictionary(pa.int8(), pa.utf8()), "n": pa.null()})))}
+    ),
+    "duckdb": lambda: duckdb.sql(
+        """SELECT 1::BIGINT AS k, md5('a')::UUID AS "an ""id"".", '{"a": 1}'::JSON AS j,
+        '12:00:00+02'::TIMETZ AS t, INTERVAL 1 DAY i"""
+    ),
+}
+
+
+def write(frame, path):
+    if isinstance(frame, pa.Table):
+        pq.write_table(frame, path)
+    else:
+        (frame.to_parquet if isinstance(frame, pd.DataFrame) else frame.write_parquet)(path)
+
+
+@pytest.mark.parametrize("kind", FRAMES)
+def test_a_frame_gives_what_its_own_file_does(kind):
+    frame = FRAMES[kind]()
+    write(frame, "own.parquet")
+    pq.write_table(pa.table({"k": range(301)}), "left.parquet")
+    how = "inner" if kind == "polars" else "left"  # pyarrow cannot read an array of a fixed size that is NULL.
+    got, want = (
+        [pq.ParquetFile(file) for file in lockstep.join("left.parquet", right, on="k", how=how, out=out, **SMALL).files()]
+        for right, out in [(frame, "got"), ("own.parquet", "want")]
+    )
+    assert got[0].schema == want[0].schema
+    assert got[0].metadata.metadata == want[0].metadata.metadata
+    assert rows(got) == rows(want)
+
+
+def rows(files):
+    return sorted((row for file in files for row in file.read().to_pylist()), key=lambda row: row["k"])
+
+
+def test_polars_wide_integers_are_joined(keys):
+    frame = pl.DataFrame(K | {"x": pl.Series([2**100, None], dtype=pl.Int128)})
+    assert pl.read_parquet(lockstep.join(frame, keys, on="k", out="out", **SMALL).files()).equals(frame)
+
+
+def test_polars_reads_its_categories_after_they_came_through_pyarrow(keys):
+    frame = of_polars().select("k", "list", "enums", "array", "struct")
+    result = lockstep.join(pa.table(frame), keys, on="k", out="out", **SMALL)
+    assert pl.read_parquet(result.files()).equals(frame)
+
+
+def test_only_the_named_levels_of_an_index_are_columns(keys):
+    frame = pd.DataFrame(K, index=pd.MultiIndex.from_arrays([[7, 9], ["a", "b"]], names=[None, "lane"]))
+    ranged = pa.table(pd.DataFrame(K, index=pd.RangeIndex(4, 6, name="lane")))
+    for out, table, lanes in [("frame", frame, ["a", "b"]), ("table", pa.table(frame), ["a", "b"]), ("range", ranged, [4, 5])]:
+        assert lockstep.join(table, keys, on="k", out=out, **SMALL).dataset().to_table().to_pydict() == K | {"lane": lanes}
+
+
+def test_duckdb_s_sums_stay_exact(keys):
+    sums = duckdb.sql(f"SELECT 1 AS k, sum({LARGE}) AS total, [{{'HUGEINT': total}}] AS nested")
+    (row,) = lockstep.join(sums, keys, on="k", out="out", **SMALL).dataset().to_table().to_pylist()
+    assert row == {"k": 1, "total": decimal.Decimal(LARGE), "nested": [{"HUGEINT": decimal.Decimal(LARGE)}]}
+    with pytest.raises(lockstep.Refused, match=str(2**128 - 1)):
+        lockstep.join(duckdb.sql(f"SELECT 1 AS k, {2**128 - 1}::UHUGEINT AS x"), keys, on="k", out="wide", **SMALL)
+
+
+def test_tables_that_are_made_one_at_a_time_each_have_their_own_rows(tmp_path):
+    stage = _stage.Stage(tmp_path / "staged", None)
+    files = [stage.take(pa.table({"month": [month]})) for month in range(100)]
+    assert [pq.read_table(file)["month"].to_pylist() for (file,) in files] == [[month] for month in range(100)]
+
+
+def test_the_same_rows_in_other_batches_make_the_same_files(tmp_path):
+    count = _stage.ROWS_IN_A_FILE + 5000
+    frame = pl.select(k=pl.int_range(2 * count)).with_columns(s=(pl.col("k") % 99).cast(pl.String).cast(pl.Categorical))
+    stage = _stage.Stage(tmp_path / "staged", None)
+    assert stage.take(frame) == stage.take(pl.concat(frame.iter_slices(7777), rechunk=False))
+    for rows in (5000, 77_777):
+        frame.write_parquet(f"{rows}.parquet", row_group_size=rows)
+    first, second = (stage.take(duckdb.sql(f"FROM '{rows}.parquet' WHERE k % 2 = 0")) for rows in (5000, 77_777))
+    assert first == second
+    assert pl.read_parquet(first)["k"].to_list() == list(range(0, 2 * count, 2))
