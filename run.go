@@ -13,7 +13,6 @@ import (
 	"lockstep/internal/coordinator"
 	"lockstep/internal/limits"
 	"lockstep/internal/location"
-	"lockstep/internal/platform/role"
 	"lockstep/internal/platform/submit"
 	"lockstep/internal/proto/control"
 	"lockstep/internal/report"
@@ -188,10 +187,15 @@ func (j Job) do(ctx context.Context, action func(*submission, context.Context) (
 	if err := cmp.Or(j.check(), j.Platform.Check(j)); err != nil {
 		return newResult(submit.Stopped(s.config(), report.Refused, err))
 	}
-	// A forecast reads as many footers as a coordinator does.
-	ctx = store.WithClient(ctx, store.NewClient(store.Limits{Connections: role.CoordinatorConnections}))
-	store.ClientOf(ctx).SetAccess(j.access())
-	r, err := action(s, ctx)
+	ctx = withStore(ctx, j.access())
+	var r *report.Report
+	var err error
+	if j.Executable != "" && j.Program.Step == nil {
+		s.Program, err = s.standIn(ctx)
+	}
+	if err == nil {
+		r, err = action(s, ctx)
+	}
 	switch {
 	case err == nil:
 	case ctx.Err() != nil:

@@ -3,7 +3,9 @@ package lockstep
 import (
 	"fmt"
 	"os"
+	"slices"
 
+	"lockstep/internal/build"
 	"lockstep/internal/platform/role"
 )
 
@@ -23,7 +25,22 @@ func Serve(programs ...Program) {
 		programs[i] = p.attached()
 		adapted[i] = programs[i].adapt()
 	}
+	if slices.Equal(os.Args[1:], build.Question) {
+		replyToSubmitter(programs)
+	}
 	os.Exit(role.Main(os.Args[1:], adapted, ownBuild(programs)))
+}
+
+func replyToSubmitter(programs []Program) {
+	replies := *os.Stdout
+	err := build.Reply(os.Stdin, &replies, func(q question) reply {
+		*os.Stdout = *os.Stderr // There goes what a program prints, in every process.
+		return q.answer(programs)
+	})
+	if *os.Stdout = replies; err != nil {
+		fmt.Fprintln(os.Stderr, "lockstep: the submitter's question is not understood:", err)
+		os.Exit(1)
+	}
 }
 
 // Main is the whole main function of an executable that leaves starting its jobs

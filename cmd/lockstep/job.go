@@ -31,7 +31,7 @@ func (j *jobFlags) reporting(action func(*cobra.Command, []string) error) func(*
 		signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE)
 		out, _ := cmd.Flags().GetString("out") // Some commands have none.
 		check := func(flag, file string) error {
-			return cmp.Or(checkOutside(cmd, flag, file, out), checkNoInput(cmd.Flags(), flag, file))
+			return cmp.Or(checkOutside(cmd, flag, file, out), checkNoInput(cmd.Flags(), flag, file), checkNoProgramsInput(cmd, cmd.Flags(), flag, file))
 		}
 		if err := check("--report", j.report); err != nil {
 			return err
@@ -73,7 +73,7 @@ func checkOutside(cmd *cobra.Command, flag, file, out string) error {
 }
 
 // inputFlags may name a file that a command reads.
-var inputFlags = []string{"left", "right", "file", "faults", envFileFlag}
+var inputFlags = []string{"left", "right", "file", "args", "faults", envFileFlag}
 
 // checkNoInput refuses a file of the command's own that would spoil an input. Any Parquet
 // file counts as one, since a table's files are not known until its job has listed them.
@@ -218,7 +218,7 @@ func reportRefusal(cmd *cobra.Command, why error) {
 	}
 	lenient.StringArray("table", []string{os.Getenv(variableFor("table"))}, "")
 	_ = lenient.Parse(os.Args[1:])
-	if checkOutside(cmd, "--report", *path, *out) != nil || checkNoInput(lenient, "--report", *path) != nil {
+	if cmp.Or(checkOutside(cmd, "--report", *path, *out), checkNoInput(lenient, "--report", *path), checkNoProgramsInput(cmd, lenient, "--report", *path)) != nil {
 		return
 	}
 	// If the report's name was left out, this is the next word of the line, such as the program.

@@ -42,7 +42,7 @@ func NewArgs(file, text, out string, remote func(imports []string) (*Remote, err
 		return nil, err
 	}
 	for i, url := range args.Inputs {
-		if url = strings.ReplaceAll(url, "{args}", text); hasLogOf(url, out) {
+		if url = strings.ReplaceAll(url, "{args}", text); wouldHave(url, store.Absolute(out)+"/_lockstep") { // It would change in every round.
 			return nil, fmt.Errorf("the output location %s is inside the input %s, and inputs are never written to", out, url)
 		}
 		args.Inputs[i] = wire.Escape(url)
@@ -53,14 +53,24 @@ func NewArgs(file, text, out string, remote func(imports []string) (*Remote, err
 	return json.Marshal(args)
 }
 
-// hasLogOf reports whether an input would have the log of an output location, and so change in every round.
-func hasLogOf(input, out string) bool {
+// Declares reports whether a file is among the inputs of a program with some --args, or would be if it were written.
+func Declares(program, text, file string) bool {
+	source, _ := readSource(program) // A program that cannot be read declares nothing, and will be refused.
+	urls, _, _ := source.declarations()
+	return slices.ContainsFunc(urls, func(url string) bool {
+		listed, _, _ := withListed([]string{wire.Escape(strings.ReplaceAll(url, "{args}", text))})
+		return slices.ContainsFunc(listed, func(input string) bool { return wouldHave(input, file) })
+	})
+}
+
+// wouldHave reports whether an input has a file, if that exists.
+func wouldHave(input, file string) bool {
 	root, glob, isGlob := store.CutGlob(input)
 	if !isGlob {
 		root, glob = input, ""
 	}
-	below, inside := strings.CutPrefix(store.Canonical(out)+"/", store.Canonical(cmp.Or(root, "."))+"/")
-	return input != "" && inside && store.MatchesGlob(glob, below+"_lockstep")
+	below, inside := strings.CutPrefix(store.Canonical(file)+"/", store.Canonical(cmp.Or(root, "."))+"/")
+	return input != "" && inside && store.MatchesGlob(glob, strings.TrimSuffix(below, "/"))
 }
 
 // inputs has the program's files, so that a refusal can name the one that was edited, its libraries, and what it reads.

@@ -1,0 +1,51 @@
+package main
+
+import (
+	"encoding/json"
+	"fmt"
+	"os"
+	"slices"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"lockstep/internal/python"
+)
+
+// ownMembers are some that the first JSON object of a file has, if the flag has written it.
+var ownMembers = map[string][]string{"--report": {"status", "job", "ranks"}, "--events": {"event", "job", "incarnation"}}
+
+// checkNoProgramsInput is checkNoInput for run. A program may read a file of any kind, and only its
+// own code may know which. So a file that holds anything is written only if the same flag has made it.
+func checkNoProgramsInput(cmd *cobra.Command, flags *pflag.FlagSet, flag, file string) error {
+	if cmd.Name() != "run" || file == "" {
+		return nil
+	}
+	text, _ := flags.GetString("args")
+	if slices.ContainsFunc(flags.Args(), func(program string) bool { return isPython(program) && python.Declares(program, text, file) }) {
+		return refusal{fmt.Errorf("%s %s is among the program's inputs, which it would spoil: put it elsewhere", flag, file)}
+	}
+	if startOf(file) != "" && !isStandardStream(file) && !beginsWithMembers(file, ownMembers[flag]) {
+		return refusal{fmt.Errorf("%s %s holds something else, which the program may read: remove it, or name another file", flag, file)}
+	}
+	return nil
+}
+
+// isStandardStream reports whether a name such as /dev/stdout leads to a file that the command prints to anyway.
+func isStandardStream(file string) bool {
+	info, _ := os.Stat(file) // Nil is the same as no file.
+	return slices.ContainsFunc([]*os.File{os.Stdout, os.Stderr}, func(stream *os.File) bool {
+		own, _ := stream.Stat()
+		return os.SameFile(info, own)
+	})
+}
+
+func beginsWithMembers(file string, members []string) bool {
+	f, err := os.Open(file)
+	if err != nil {
+		return false
+	}
+	defer f.Close()
+	var object map[string]json.RawMessage
+	return json.NewDecoder(f).Decode(&object) == nil && !slices.ContainsFunc(members, func(name string) bool { return object[name] == nil })
+}

@@ -1,0 +1,221 @@
+package lockstep
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"iter"
+	"slices"
+	"time"
+
+	"lockstep/internal/build"
+	"lockstep/internal/platform/role"
+	"lockstep/internal/platform/submit"
+	"lockstep/internal/proto/control"
+	"lockstep/internal/report"
+	"lockstep/store"
+)
+
+// A submitter may know its program only by an executable, as `lockstep run` does. It then submits a stand-in,
+// whose functions start that executable and have it call the real ones. So [Run] treats both kinds of job alike.
+
+// A question asks an executable to call a Function of a Program or, if that is empty, to describe the program.
+type question struct {
+	Program, Function string
+	Saved             Saved
+	Access            store.Access
+	// Patience is how long an outage of the store is waited out.
+	Patience time.Duration
+	// EveryRanks asks a Forecast about each number of ranks up to that of Saved.
+	EveryRanks bool
+}
+
+// A reply has the fields that its question is about.
+type reply struct {
+	Program   *outline
+	Inputs    []Input
+	Spellings [][]byte
+	Forecasts map[int]forecastReply
+	Err       *repliedError
+}
+
+// An outline is what a submitter needs of a program's fields.
+type outline struct {
+	Name, Version                               string
+	Elastic, Inputs, Forecast, Check, Spellings bool
+}
+
+type forecastReply struct {
+	Work  Work
+	Notes report.Notes
+	Err   *repliedError
+}
+
+// A repliedError is an error with what decides whether it refuses or fails a job.
+type repliedError struct {
+	Text     string
+	Recovery *control.RecoveryAction
+	MayPass  bool
+}
+
+func replyWith(err error) *repliedError {
+	if err == nil {
+		return nil
+	}
+	e := &repliedError{Text: err.Error(), MayPass: control.MayPass(err)}
+	if f, ok := errors.AsType[*control.Failure](err); ok {
+		e.Recovery = &f.Recovery
+	}
+	return e
+}
+
+func (e *repliedError) Error() string { return e.Text }
+
+func (e *repliedError) Unwrap() (causes []error) {
+	if e.Recovery != nil {
+		causes = append(causes, &control.Failure{Recovery: *e.Recovery, Reason: e.Text})
+	}
+	if e.MayPass {
+		causes = append(causes, store.ErrUnavailable)
+	}
+	return causes
+}
+
+// withStore gives a submitter's context its client. A forecast reads as many footers as a coordinator does.
+func withStore(ctx context.Context, access store.Access) context.Context {
+	client := store.NewClient(store.Limits{Connections: role.CoordinatorConnections})
+	client.SetAccess(access)
+	return store.WithClient(ctx, client)
+}
+
+// answer is the executable's side.
+func (q question) answer(programs []Program) (r reply) {
+	i := slices.IndexFunc(programs, func(p Program) bool { return p.Name == q.Program || q.Program == "" && len(programs) == 1 })
+	if i < 0 {
+		return r
+	}
+	var err error
+	switch p, ctx := programs[i], store.WithPatience(withStore(context.Background(), q.Access), q.Patience); q.Function {
+	case "Inputs":
+		r.Inputs, _, err = p.Inputs(ctx, q.Saved.Args)
+	case "Forecast":
+		r.Forecasts, err = q.forecasts(ctx, p)
+	case "Check":
+		err = p.Check(ctx, &q.Saved)
+	case "Spellings":
+		for spelling := range p.Spellings(q.Saved.Args) {
+			r.Spellings = append(r.Spellings, slices.Clone(spelling))
+		}
+	default:
+		r.Program = &outline{p.Name, p.Version, p.Elastic, p.Inputs != nil, p.Forecast != nil, p.Check != nil, p.Spellings != nil}
+	}
+	r.Err = replyWith(err)
+	return r
+}
+
+func (q question) forecasts(ctx context.Context, p Program) (map[int]forecastReply, error) {
+	least, most := q.Saved.Ranks, q.Saved.Ranks
+	if q.EveryRanks {
+		least = 1
+	}
+	forecast, err := p.Forecast(ctx, &q.Saved)
+	if err != nil {
+		return nil, err
+	}
+	all := map[int]forecastReply{}
+	for ranks := least; ranks <= most; ranks++ {
+		var f forecastReply
+		work, err := forecast(ranks)
+		if err == nil {
+			f.Work = *work
+			f.Notes, err = report.NotesOf(work.Notes)
+		}
+		f.Work.Notes, f.Err = nil, replyWith(err)
+		all[ranks] = f
+	}
+	return all, nil
+}
+
+// ask returns the reply of the job's executable, or the error in that.
+func (s *submission) ask(ctx context.Context, q question) (reply, error) {
+	var r reply
+	if err := build.Ask(ctx, s.Executable, q, &r, s.progress.Log); err != nil {
+		return r, Fatal(fmt.Errorf("%s was asked about its program, which it must give to lockstep.Main or lockstep.Serve: %w", s.Executable, err))
+	}
+	if r.Err != nil {
+		return r, r.Err
+	}
+	return r, nil
+}
+
+// standIn returns the job's program, with whatever it lacks of the one in the job's executable.
+func (s submission) standIn(ctx context.Context) (Program, error) {
+	p := s.Program
+	about := question{Program: p.Name, Access: s.access(), Patience: s.config().WithDefaults().RoundTimeout, EveryRanks: s.Workers == 0}
+	call := func(ctx context.Context, function string, saved *Saved) (reply, error) {
+		q := about
+		q.Function, q.Saved = function, *saved
+		return s.ask(ctx, q)
+	}
+	// Run looks for a finished job even if ctx has ended, and these calls have no other context.
+	callLate := func(function string, args []byte) (reply, error) {
+		late, cancel := context.WithTimeout(context.WithoutCancel(ctx), about.Patience)
+		defer cancel()
+		defer context.AfterFunc(ctx, func() { time.AfterFunc(submit.LookTimeout, cancel) })()
+		return call(late, function, &Saved{Args: args})
+	}
+	described, err := callLate("", nil)
+	theirs := described.Program
+	if errors.Is(err, build.ErrNoReply) || err == nil && theirs == nil {
+		return p, nil // Starting the job will show what is wrong.
+	} else if err != nil {
+		return p, err
+	}
+	p.Name, p.Version, p.Elastic = theirs.Name, theirs.Version, theirs.Elastic
+	p.Step = func(context.Context, *Round) error { return errors.New("the step is only in the job's executable") }
+	if p.Inputs == nil && theirs.Inputs {
+		p.Inputs = func(ctx context.Context, args []byte) ([]Input, any, error) {
+			r, err := call(ctx, "Inputs", &Saved{Args: args})
+			return r.Inputs, nil, err
+		}
+	}
+	if p.Forecast == nil && theirs.Forecast {
+		p.Forecast = func(ctx context.Context, saved *Saved) (Forecast, error) {
+			r, err := call(ctx, "Forecast", saved)
+			return r.forecast, err
+		}
+	}
+	if own := p.Check; theirs.Check {
+		p.Check = func(ctx context.Context, saved *Saved) error {
+			if _, err := call(ctx, "Check", saved); err != nil || own == nil {
+				return err
+			}
+			return own(ctx, saved)
+		}
+	}
+	if p.Spellings == nil && theirs.Spellings {
+		p.Spellings = func(args []byte) iter.Seq[[]byte] {
+			r, err := callLate("Spellings", args)
+			if err != nil { // With no spellings, an earlier job counts as another.
+				s.progress.Log(err.Error())
+			}
+			return slices.Values(r.Spellings)
+		}
+	}
+	return p, nil
+}
+
+func (r reply) forecast(ranks int) (*Work, error) {
+	f, asked := r.Forecasts[ranks]
+	switch {
+	case !asked:
+		return nil, fmt.Errorf("the program has no forecast for %d ranks", ranks)
+	case f.Err != nil:
+		return nil, f.Err
+	}
+	f.Work.Notes = map[string]any{}
+	for name, note := range f.Notes {
+		f.Work.Notes[name] = note
+	}
+	return &f.Work, nil
+}
