@@ -10,10 +10,8 @@ import (
 	"github.com/spf13/pflag"
 
 	"lockstep/internal/python"
+	"lockstep/internal/report"
 )
-
-// ownMembers are some that the first JSON object of a file has, if the flag has written it.
-var ownMembers = map[string][]string{"--report": {"status", "job", "ranks"}, "--events": {"event", "job", "incarnation"}}
 
 // checkNoProgramsInput is checkNoInput for run. A program may read a file of any kind, and only its
 // own code may know which. So a file that holds anything is written only if the same flag has made it.
@@ -25,7 +23,7 @@ func checkNoProgramsInput(cmd *cobra.Command, flags *pflag.FlagSet, flag, file s
 	if slices.ContainsFunc(flags.Args(), func(program string) bool { return isPython(program) && python.Declares(program, text, file) }) {
 		return refusal{fmt.Errorf("%s %s is among the program's inputs, which it would spoil: put it elsewhere", flag, file)}
 	}
-	if startOf(file) != "" && !isStandardStream(file) && !beginsWithMembers(file, ownMembers[flag]) {
+	if startOf(file) != "" && !isStandardStream(file) && !isWrittenBy(flag, file) {
 		return refusal{fmt.Errorf("%s %s holds something else, which the program may read: remove it, or name another file", flag, file)}
 	}
 	return nil
@@ -40,12 +38,20 @@ func isStandardStream(file string) bool {
 	})
 }
 
-func beginsWithMembers(file string, members []string) bool {
+// isWrittenBy reports whether a file begins with a report or with an event, as the flag's would.
+func isWrittenBy(flag, file string) bool {
 	f, err := os.Open(file)
 	if err != nil {
 		return false
 	}
 	defer f.Close()
-	var object map[string]json.RawMessage
-	return json.NewDecoder(f).Decode(&object) == nil && !slices.ContainsFunc(members, func(name string) bool { return object[name] == nil })
+	var first struct {
+		Status             report.Status
+		Event, Incarnation json.RawMessage
+	}
+	_ = json.NewDecoder(f).Decode(&first) // Anything else leaves it empty.
+	if flag == "--events" {
+		return first.Event != nil && first.Incarnation != nil
+	}
+	return slices.Contains([]report.Status{report.Succeeded, report.Failed, report.Refused}, first.Status)
 }
