@@ -3,21 +3,35 @@ package lockstep
 import (
 	"context"
 
+	"lockstep/internal/exchange"
 	"lockstep/internal/net/route"
 	"lockstep/internal/proto/control"
 	"lockstep/internal/proto/wire"
 )
 
 // Serve answers the ranks' calls until the round is saved or given up, also after the step has
-// returned, and in a replay. A step calls it at most once. Requests that come before that wait.
+// returned. A step calls it at most once. Requests that come before that wait.
 //
 // Each request has a goroutine of its own, in which h may block. It must return once its context ends, as it
 // does when the caller gives up. The request is h's to keep, and the reply must not be changed afterwards.
 // Any other error of h counts as this rank's step's, so a refusal that the caller should see is a reply.
+//
+// Calls are not replayed, so if any worker dies in a round in which a step calls Serve, all ranks run that round again.
 func (r *Round) Serve(h func(ctx context.Context, from Rank, request []byte) (reply []byte, err error)) {
-	r.r.Serve(func(ctx context.Context, from wire.Rank, request []byte) ([]byte, error) {
+	r.r.Serve(handlerOf(h))
+}
+
+// ServeConfined takes the place of [Round.Serve], and has a death run only the dead rank's step again. That must serve
+// too, also in a replay, and is never sent the requests that were answered before. So it is for a handler
+// that keeps nothing of a request, or for a program that itself makes up for what a dead worker had kept.
+func (r *Round) ServeConfined(h func(ctx context.Context, from Rank, request []byte) (reply []byte, err error)) {
+	r.r.ServeConfined(handlerOf(h))
+}
+
+func handlerOf(h func(context.Context, Rank, []byte) ([]byte, error)) exchange.Handler {
+	return func(ctx context.Context, from wire.Rank, request []byte) ([]byte, error) {
 		return h(ctx, Rank(from), request)
-	})
+	}
 }
 
 // Call sends a request to a rank, which may be this one, and waits for the reply or until ctx ends. It may be

@@ -138,6 +138,7 @@ type Machine struct {
 	checkpoints []*joblog.Checkpoint
 	finished    int
 	calls       callOrder
+	loss        workerLoss
 	diverged    int               // attempts at this round that did not add up
 	losses      int               // and those in which the store lost an exchanged object
 	touched     int               // and those in which an input was touched
@@ -217,6 +218,9 @@ func (m *Machine) Message(c Conn, up control.Up) {
 		return // Its sender lost its rank, or has a newer connection.
 	}
 	m.detector.Heard(r)
+	if up.Serves && up.Attempt == m.log.Attempt {
+		m.onServing()
+	}
 	switch {
 	case up.Receiving:
 		m.detector.Receiving(r)

@@ -301,14 +301,17 @@ func (m *Machine) welcome(r wire.Rank, c Conn) {
 
 // begin opens the round for the ranks that have been gathered.
 func (m *Machine) begin() {
+	if m.config.Takeover && len(m.unsavedRevocations()) > 0 {
+		// There may have been no coordinator to redo the round when that worker was lost.
+		m.loss.reason = "a rank lost its worker around a takeover"
+	}
 	switch {
 	case m.earlyRedo != nil:
 		m.sendRoster()
 		m.onRedo(m.earlyRedo)
-	case m.config.Takeover && m.config.Recovery == RedoRound && len(m.unsavedRevocations()) > 0:
-		// There may have been no coordinator to redo the round when that worker was lost.
+	case m.lossCostsRound():
 		m.sendRoster()
-		m.redo("a rank lost its worker around a takeover", nil)
+		m.redo(m.loss.reason, nil)
 	default:
 		m.open()
 	}
@@ -407,13 +410,16 @@ func (m *Machine) evict(r wire.Rank, reason string) {
 		m.noteIncident(report.Death, r, reason)
 		s.absent, s.deaths, s.lastDeath, m.hadDeath = true, s.deaths+1, reason, true
 	}
-	redoes := !planned && m.phase == running && m.config.Recovery == RedoRound
+	if !planned && m.phase == running {
+		m.loss.reason = fmt.Sprintf("rank %d lost its worker", r)
+	}
+	redoes := m.phase == running && m.lossCostsRound()
 	// Workers of different ages would each end an attempt in turn, and none would show that the round is too long.
 	outOfStep := func(h holder) bool { return redoes && aged && !h.hasWholeLife(m.now) }
 	m.dismissSpares(tooOld, outOfStep)
 	m.relaunch(r)
 	if redoes {
-		m.redo(fmt.Sprintf("rank %d lost its worker", r), nil)
+		m.redo(m.loss.reason, nil)
 		m.handOver(outOfStep)
 	}
 }

@@ -41,12 +41,14 @@ func (w *worker) heartbeat() {
 		u.BytesDirect, u.BytesForwarded, u.BytesRelayed = s.Direct, s.Forwarded, s.Relayed
 		u.Frames = s.Frames
 	}
+	up := control.Up{Attempt: status.Attempt, Heartbeat: heartbeat}
 	if r := w.round.Load(); r != nil && r.Attempt == status.Attempt {
+		up.Serves = r.requests.serves.Load()
 		heartbeat.Rows, heartbeat.RowsOut = r.rows.Load(), r.rowsOut.Load()
 		heartbeat.Calls, heartbeat.Milestone = r.calls.take(w.client.current()), r.passed.Load()
 		heartbeat.Post, heartbeat.Rested = r.board.takePost(w.client.current()), r.board.rested.Load()
 	}
-	w.client.send(control.Up{Attempt: status.Attempt, Heartbeat: heartbeat})
+	w.client.send(up)
 }
 
 func functionMemory() int64 {

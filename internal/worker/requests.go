@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 
 	"lockstep/internal/exchange"
+	"lockstep/internal/proto/control"
 	"lockstep/internal/proto/wire"
 	"lockstep/internal/report/event"
 	"lockstep/internal/watchdog"
@@ -15,13 +16,26 @@ type requests struct {
 	*exchange.Calls
 	received atomic.Int64          // bytes of requests and replies
 	failed   atomic.Pointer[error] // the first error of a handler
+	serves   atomic.Bool           // for Up.Serves
 	// handler is dropped when the round ends. It reaches all that the step held, and the
 	// Round outlives that by far: its checkpoint is kept until the next one is made.
 	handler atomic.Pointer[exchange.Handler]
 }
 
-// Serve has h answer requests until the round is cancelled, which an error of h also does.
+// Serve is ServeConfined for a round that a death is to cost. If there has been one, the step is cancelled
+// here, since it would lack what earlier requests have left, and so would the replies of h.
 func (r *Round) Serve(h exchange.Handler) {
+	r.requests.serves.Store(true)
+	if r.AfterLoss {
+		r.cancel()
+		r.w.reportFailure(r.Attempt, &control.Failure{Recovery: control.Redo, Reason: "a round with calls lost a worker"})
+		return
+	}
+	r.ServeConfined(h)
+}
+
+// ServeConfined has h answer requests until the round is cancelled, which an error of h also does.
+func (r *Round) ServeConfined(h exchange.Handler) {
 	r.requests.handler.CompareAndSwap(nil, &h) // A second call fails the round.
 	r.requests.Serve(func(ctx context.Context, from wire.Rank, request []byte) (reply []byte, err error) {
 		if err := r.awaitMesh(ctx); err != nil {

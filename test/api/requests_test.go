@@ -30,7 +30,7 @@ func signed(r *lockstep.Round, from, to lockstep.Rank, request []byte) []byte {
 }
 
 func serveSigned(r *lockstep.Round) {
-	r.Serve(func(_ context.Context, from lockstep.Rank, request []byte) ([]byte, error) {
+	r.ServeConfined(func(_ context.Context, from lockstep.Rank, request []byte) ([]byte, error) {
 		return signed(r, from, r.Rank(), request), nil
 	})
 }
@@ -72,7 +72,7 @@ func TestARankServesAfterItsStepAndInAReplay(t *testing.T) {
 			serveSigned(r)
 			return callSigned(ctx, r, 1, 5)
 		}
-		r.Serve(func(ctx context.Context, from lockstep.Rank, request []byte) ([]byte, error) {
+		r.ServeConfined(func(ctx context.Context, from lockstep.Rank, request []byte) ([]byte, error) {
 			time.Sleep(200 * time.Millisecond) // for the checkpoint to be accepted
 			if served.Add(1) == 1 {
 				(<-jobs).Kill(1)

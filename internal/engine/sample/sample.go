@@ -55,7 +55,7 @@ func Run(ctx context.Context, r *lockstep.Round, task *plan.Task, share *plan.Sh
 		return nil, lockstep.Fatal(fmt.Errorf("reading the round's plan: %w", err))
 	}
 	s.asker.Handle(ask.Sample, s.serve)
-	r.Serve(s.asker.Serve)
+	r.ServeConfined(s.asker.Serve)
 
 	// A rank that is still drawing when the root has finished is of no more use.
 	var sample *plan.Sample

@@ -25,7 +25,7 @@ func lookUp(ctx context.Context, r *lockstep.Round, args Args) (Result, error) {
 
 // measureCalls times a call for each batch, which is its reply. A request is so many bytes, and then the batch's number.
 func (t traffic) measureCalls(ctx context.Context, r *lockstep.Round, asked int) (Result, error) {
-	r.Serve(func(_ context.Context, from lockstep.Rank, request []byte) ([]byte, error) {
+	r.ServeConfined(func(_ context.Context, from lockstep.Rank, request []byte) ([]byte, error) {
 		n := int(binary.LittleEndian.Uint64(request[asked:]))
 		return patternOf(r, r.Rank(), from, n).bytes(t.size), patternOf(r, from, r.Rank(), ^n).check(request[:asked], asked, from)
 	})
