@@ -142,6 +142,7 @@ Resources:
                 Action: s3:PutObject
                 Resource:
                   - !Sub "arn:${AWS::Partition}:s3:::${OutputBucket}/${OutputPrefix}*_lockstep/*/log/*"
+                  - !Sub "arn:${AWS::Partition}:s3:::${OutputBucket}/${OutputPrefix}*_lockstep/*/log-copy/*"
                   - !Sub "arn:${AWS::Partition}:s3:::${OutputBucket}/${OutputPrefix}*_lockstep/claims/*"
                   - !Sub "arn:${AWS::Partition}:s3:::${OutputBucket}/${OutputPrefix}*_lockstep/verdict-*"
                   - !Sub "arn:${AWS::Partition}:s3:::${OutputBucket}/${OutputPrefix}*_SUCCESS"

@@ -349,6 +349,9 @@ func (c *Coordinator) takeOver(ctx context.Context, found *location.Found, submi
 	if e.Takeover.Resumed && log.Leader != nil {
 		e.Usage = usageSoFar(ctx, found)
 	}
+	if err := log.Mend(ctx, found.Store); err != nil {
+		return fmt.Errorf("writing the job's log: %w", err)
+	}
 	if err := joblog.Write(ctx, found.Store, e); err != nil {
 		return fmt.Errorf("writing the job's log: %w", err)
 	}

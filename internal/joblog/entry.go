@@ -1,5 +1,5 @@
 // Package joblog is a job's durable state: numbered entries in the store, each
-// written once.
+// written once and kept in two objects.
 //
 // Whoever writes entry n has read the n-1 before it, so writing is also the
 // fence: a coordinator that has been replaced finds its next number taken.

@@ -1,17 +1,13 @@
 package joblog
 
 import (
-	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"slices"
-	"sync"
 	"time"
 
 	"lockstep/internal/proto/wire"
 	"lockstep/internal/report/event"
-	"lockstep/store"
 )
 
 // History is what a log's entries add up to. With nothing but Job set, it
@@ -46,6 +42,8 @@ type History struct {
 	uncounted time.Duration
 	// floors has the highest that any entry names for a rank.
 	floors map[wire.Rank]wire.Incarnation
+	// uncopied has the numbers of the entries that were read without a sound copy.
+	uncopied []uint32
 }
 
 // SavedRound is a round's save, with its plan and the time of its entry.
@@ -264,102 +262,6 @@ func (h *History) rollBack(to wire.Round) {
 	if len(kept) > 0 {
 		h.Saved = kept[len(kept)-1].Save
 	}
-}
-
-// envelope is an entry as it is stored. The hash shows whether it is damaged.
-type envelope struct {
-	Hash  string          `json:"hash"`
-	Entry json.RawMessage `json:"entry"`
-}
-
-// UnusableError says that the store has answered, and that the job cannot go on from what it holds.
-type UnusableError struct{ Err error }
-
-func (e UnusableError) Error() string { return e.Err.Error() }
-func (e UnusableError) Unwrap() error { return e.Err }
-
-// Deaths and handovers can make a log of thousands of entries, which a new coordinator must read
-// before its workers give up. So for every readAheadPer entries that CatchUp has found, it asks for one more at once.
-const readAheadPer, mostReadsAtOnce = 8, 128
-
-// reply is what the store said of one entry.
-type reply struct {
-	data []byte
-	err  error
-}
-
-// readAhead asks for the next n entries together.
-func (h *History) readAhead(ctx context.Context, s store.Store, n int) []reply {
-	replies := make([]reply, n)
-	get := func(i int) { replies[i].data, replies[i].err = s.Get(ctx, Key(h.Job, h.Next()+uint32(i))) }
-	var reading sync.WaitGroup
-	defer reading.Wait()
-	for i := 1; i < n; i++ {
-		reading.Go(func() { get(i) })
-	}
-	get(0)
-	return replies
-}
-
-// CatchUp applies the entries in s that h does not have yet.
-func (h *History) CatchUp(ctx context.Context, s store.Store) error {
-	var replies []reply
-	for found := 0; ; found, replies = found+1, replies[1:] {
-		if len(replies) == 0 {
-			replies = h.readAhead(ctx, s, min(max(found/readAheadPer, 1), mostReadsAtOnce))
-		}
-		key, data, err := Key(h.Job, h.Next()), replies[0].data, replies[0].err
-		if errors.Is(err, store.ErrNotFound) {
-			return nil
-		}
-		if errors.Is(err, store.ErrHeldBack) {
-			return UnusableError{fmt.Errorf("the log entry %s is damaged: the store cannot read it", s.URL(key))}
-		}
-		if err != nil {
-			return fmt.Errorf("reading the job's log: %w", err)
-		}
-		e, err := openEnvelope(data)
-		if _, other := errors.AsType[versionError](err); other {
-			return UnusableError{fmt.Errorf("cannot read the log entry %s: %w", s.URL(key), err)}
-		}
-		if err == nil {
-			err = h.Apply(e)
-		}
-		if err != nil {
-			return UnusableError{fmt.Errorf("the log entry %s is damaged: %w", s.URL(key), err)}
-		}
-	}
-}
-
-// Read returns a job's entry number n, whatever comes before it.
-func Read(ctx context.Context, s store.Store, job wire.Job, n uint32) (Entry, error) {
-	data, err := s.Get(ctx, Key(job, n))
-	if err != nil {
-		return Entry{}, err
-	}
-	return openEnvelope(data)
-}
-
-func openEnvelope(data []byte) (e Entry, err error) {
-	var s envelope
-	if err := json.Unmarshal(data, &s); err != nil {
-		return e, err
-	}
-	if store.Hash(s.Entry) != s.Hash {
-		return e, errors.New("its hash does not match")
-	}
-	return decode(s.Entry)
-}
-
-// Write stores e. It returns store.ErrExists if another coordinator has taken
-// e's number.
-func Write(ctx context.Context, s store.Store, e Entry) error {
-	body, err := json.Marshal(versioned{version, revision, e})
-	if err != nil {
-		return err
-	}
-	// This is an envelope. Package json would check the body again and copy it twice, and it may have 50 MB.
-	return s.Create(ctx, Key(e.Job, e.Number), slices.Concat(fmt.Appendf(nil, `{"hash":%q,"entry":`, store.Hash(body)), body, []byte("}\n")))
 }
 
 // Objects lists what c names in the store, for events.

@@ -59,6 +59,9 @@ func newDistantStore(t *testing.T, entries uint32) *distantStore {
 }
 
 func (s *distantStore) Create(_ context.Context, key string, data []byte) error {
+	if s.entries[key] != nil {
+		return store.ErrExists
+	}
 	s.entries[key] = data
 	return nil
 }
@@ -84,7 +87,7 @@ func TestALongLogIsReadWellBeforeTheWorkersGiveUp(t *testing.T) {
 		}
 		// A standby does this twice a second.
 		s.reads.Store(0)
-		if err := h.CatchUp(t.Context(), s); err != nil || s.reads.Load() != 1 {
+		if err := h.CatchUp(t.Context(), s); err != nil || s.reads.Load() != 2 { // one for each of the next entry's objects
 			t.Errorf("%d reads to find nothing new: %v", s.reads.Load(), err)
 		}
 	})
@@ -94,11 +97,12 @@ func TestALogEndsAtItsFirstGapOrErrorWhateverWasReadAhead(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		for n := uint32(100); n < 120; n++ {
 			s, h := newDistantStore(t, 200), History{Job: 1}
-			s.broken = Key(1, n)
+			s.broken = CopyKey(1, n)
 			if err := h.CatchUp(t.Context(), s); !errors.Is(err, store.ErrSilent) || h.Next() != n {
 				t.Errorf("entry %d cannot be read: stopped at %d with %v", n, h.Next(), err)
 			}
 			delete(s.entries, Key(1, n-1))
+			delete(s.entries, CopyKey(1, n-1))
 			h = History{Job: 1}
 			if err := h.CatchUp(t.Context(), s); err != nil || h.Next() != n-1 {
 				t.Errorf("entry %d is not there: stopped at %d with %v", n-1, h.Next(), err)

@@ -25,6 +25,17 @@ func LogPrefix(job wire.Job) string { return JobPrefix(job) + "log/" }
 // Key returns where a job's entry number n is kept.
 func Key(job wire.Job, n uint32) string { return fmt.Sprintf("%s%08d.json", LogPrefix(job), n) }
 
+// CopyKey returns where that entry's copy is kept.
+func CopyKey(job wire.Job, n uint32) string {
+	return fmt.Sprintf("%slog-copy/%08d.json", JobPrefix(job), n)
+}
+
+// BeginsLog reports whether a key is that of a job's first entry, or of its copy.
+func BeginsLog(key string) bool {
+	job := JobOf(key)
+	return key == Key(job, 1) || key == CopyKey(job, 1)
+}
+
 // StatePrefix begins the keys of a job's checkpoints.
 func StatePrefix(job wire.Job) string { return JobPrefix(job) + "state/" }
 

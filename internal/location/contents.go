@@ -247,7 +247,7 @@ func (c *contents) successIsAJobs(ctx context.Context) (bool, error) {
 		return true, nil
 	}
 	for _, o := range c.objects {
-		if job := joblog.JobOf(o.Key); o.Key == joblog.Key(job, 1) {
+		if job := joblog.JobOf(o.Key); joblog.BeginsLog(o.Key) {
 			log := &joblog.History{Job: job}
 			if err := log.CatchUp(ctx, c.store); err != nil && !isUnusable(err) {
 				return false, err

@@ -36,7 +36,16 @@ func (w *world) untilCommit(name string, overwrite bool) *process {
 	return p
 }
 
-func (w *world) dropLastEntry(p *process) { w.drop(slices.Max(w.keys(joblog.LogPrefix(p.job)))) }
+// dropEntries loses some entries of a log, and their copies.
+func (w *world) dropEntries(keys ...string) {
+	for _, key := range keys {
+		w.drop(key, copyOf(key))
+	}
+}
+
+func copyOf(entry string) string { return strings.Replace(entry, "/log/", "/log-copy/", 1) }
+
+func (w *world) dropLastEntry(p *process) { w.dropEntries(slices.Max(w.keys(joblog.LogPrefix(p.job)))) }
 
 // meddling is a store that fails the requests for which refuse returns an error.
 type meddling struct {
@@ -230,7 +239,7 @@ func TestAnOverwriteThatStoppedAmongTheDeletionsNeedsNoEarlierLog(t *testing.T) 
 func TestOverwriteDoesNotReplaceAJobThatItCouldNotRead(t *testing.T) {
 	simulate(t, modelOfS3, 0, func(w *world) {
 		w.untilCommit("job", true)
-		if _, err := location.Submit(w.Context(), refusing(w.store, "get", "log/00000002"), submission("job", true)); !errors.Is(err, errExpired) {
+		if _, err := location.Submit(w.Context(), refusing(w.store, "get", "log-copy/00000002"), submission("job", true)); !errors.Is(err, errExpired) {
 			w.violate("got %v", err)
 		}
 		// Without the claim, a command that chooses its number of workers would become another job.
@@ -243,7 +252,7 @@ func TestOverwriteDoesNotReplaceAJobThatItCouldNotRead(t *testing.T) {
 func TestAFinishedOutputOutlivesItsLog(t *testing.T) {
 	for name, lose := range map[string]func(*world, *process){
 		"the last entry": (*world).dropLastEntry,
-		"every entry":    func(w *world, p *process) { w.drop(w.keys(joblog.LogPrefix(p.job))...) },
+		"every entry":    func(w *world, p *process) { w.dropEntries(w.keys(joblog.LogPrefix(p.job))...) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			simulate(t, modelOfS3, 0, func(w *world) {

@@ -100,7 +100,7 @@ func Submit(ctx context.Context, s store.Store, sub Submission) (*Found, error) 
 func (c *contents) overwrittenBy(o *Owner) map[wire.Job]bool {
 	jobs := map[wire.Job]bool{}
 	for _, object := range c.objects {
-		if job := joblog.JobOf(object.Key); o.Overwrite && o.Follows != 0 && object.Key == joblog.Key(job, 1) {
+		if job := joblog.JobOf(object.Key); o.Overwrite && o.Follows != 0 && joblog.BeginsLog(object.Key) {
 			jobs[job] = true
 		}
 	}

@@ -68,7 +68,7 @@ func TestStatusNamesWhatIsGoneFromAFinishedJobsLog(t *testing.T) {
 			w.finish("job", false)
 			entries := slices.DeleteFunc(w.keys(""), func(key string) bool { return !strings.Contains(key, "/log/") })
 			slices.Sort(entries)
-			delete(w.store.(*bucket).objects, entries[(from+len(entries))%len(entries)])
+			w.dropEntries(entries[(from+len(entries))%len(entries)])
 			if status, err := location.ReadStatus(w.Context(), w.store); !strings.Contains(fmt.Sprint(err), "is gone") {
 				w.violate("got %+v and %v", status, err)
 			}
@@ -85,7 +85,7 @@ func TestALostFirstEntryIsNamedAndTheJobGoesOnOnceItIsBack(t *testing.T) {
 		}
 		key := joblog.Key(p.job, 1)
 		entry, _ := w.store.Get(w.Context(), key)
-		w.drop(key)
+		w.dropEntries(key)
 		_, takeover := location.Continue(w.Context(), w.store, p.job)
 		_, again := location.Submit(w.Context(), w.store, submission("job", true))
 		for _, err := range []error{takeover, again} {
@@ -173,15 +173,13 @@ func TestStatusIsNotMisledByALaterJobThatRemovesTheLog(t *testing.T) {
 	}
 }
 
-func TestGapALogWhoseOnlyEntryIsLostLooksLikeAnEmptiedLocation(t *testing.T) {
+func TestALogWhoseOnlyEntryIsLostIsNoEmptiedLocation(t *testing.T) {
 	simulate(t, modelOfS3, 0, func(w *world) {
-		p := w.submit("job", false, 0)
-		for w.run(); len(w.keys(joblog.LogPrefix(p.job))) == 0; w.run() {
-			p.steps = 1
-		}
-		w.dropLastEntry(p)
-		if _, err := location.Continue(w.Context(), w.store, p.job); !errors.Is(err, location.ErrLost) {
-			w.Errorf("got %v: if this gap has closed, take it off the known issues", err)
+		w.untilLog("job", false)
+		job := w.processes[0].job
+		w.drop(joblog.Key(job, 1))
+		if _, err := location.Continue(w.Context(), w.store, job); err != nil {
+			w.Error(err)
 		}
 		w.empty()
 	})

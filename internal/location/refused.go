@@ -141,7 +141,7 @@ func Reclaim(ctx context.Context, s store.Store, job wire.Job) *Owner {
 
 // tryReclaim returns store.ErrExists if the location is a job's that may yet be refused.
 func tryReclaim(ctx context.Context, s store.Store, job wire.Job) (*Owner, error) {
-	if _, err := s.Get(ctx, joblog.Key(job, 1)); err != nil {
+	if err := joblog.Find(ctx, s, job, 1); err != nil {
 		return nil, err // The location was emptied, or a later job has finished.
 	}
 	claims, err := s.List(ctx, claimPrefix)
@@ -223,7 +223,10 @@ const regained, gaveWay = "regained\n", "gave way\n"
 
 const verdictPrefix = joblog.WorkPrefix + "verdict-"
 
-func (o *Owner) verdictKey() string { return fmt.Sprintf("%s%s-%d", verdictPrefix, o.Job, o.Number) }
+func (o *Owner) verdictKeys() joblog.Twice {
+	key := fmt.Sprintf("%s%s-%d", verdictPrefix, o.Job, o.Number)
+	return joblog.Twice{First: key, Copy: key + "-copy"}
+}
 
 // wasGivenWay reports whether the job has claimed again, in a location where some claim has given way.
 func (o *Owner) wasGivenWay(ctx context.Context) (bool, error) {
@@ -244,11 +247,18 @@ func (o *Owner) readVerdict(ctx context.Context) (string, error) {
 	if !o.Again {
 		return "", nil
 	}
-	verdict, err := o.Store.Get(ctx, o.verdictKey())
-	if v := string(verdict); v == regained || v == gaveWay {
-		return v, err
+	var verdict string
+	_, err := o.verdictKeys().Read(ctx, o.Store, func(data []byte) error {
+		if string(data) != regained && string(data) != gaveWay {
+			return errDamaged
+		}
+		verdict = string(data)
+		return nil
+	})
+	if isUnusable(err) {
+		return "", nil
 	}
-	return "", unlessNotFound(unlessHeldBack(err))
+	return verdict, unlessNotFound(err)
 }
 
 // settle is checkRegained with a verdict that lasts. It comes before anything is done under the claim.
@@ -258,7 +268,7 @@ func (o *Owner) settle(ctx context.Context) error {
 	}
 	verdict, err := o.judge(ctx)
 	if err == nil && verdict != "" {
-		err = o.Store.Create(ctx, o.verdictKey(), []byte(verdict))
+		err = o.verdictKeys().Create(ctx, o.Store, []byte(verdict))
 	}
 	if err != nil && !errors.Is(err, store.ErrExists) {
 		return err

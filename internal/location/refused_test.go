@@ -640,7 +640,7 @@ func TestAJobDoesNotRegainItsLocationFromOneThatIsCommittedWithoutARound(t *test
 	})
 }
 
-func TestGapADamagedVerdictBesideALateSaveCostsAJobItsRounds(t *testing.T) {
+func TestADamagedVerdictBesideALateSaveCostsNoRound(t *testing.T) {
 	simulate(t, modelOfS3, 0, func(w *world) {
 		job := w.untilCommit("job", true).job
 		w.refuseLate("refused", true)
@@ -650,8 +650,8 @@ func TestGapADamagedVerdictBesideALateSaveCostsAJobItsRounds(t *testing.T) {
 		w.run()
 		_ = w.store.Put(w.Context(), w.keys("_lockstep/verdict-")[0], []byte("regainee\n"))
 		again := w.submit("job", false, forever)
-		if w.run(); again.err == nil || !strings.Contains(again.err.Error(), "give --overwrite") {
-			w.Errorf("the job's command has ended with %v: if this gap has closed, take it off the known issues", again.err)
+		if w.run(); again.err != nil || again.job != job {
+			w.Errorf("the job's command has ended with %v", again.err)
 		}
 		w.finish("job", true)
 	})

@@ -19,7 +19,7 @@ var (
 )
 
 // mostSteps is more requests than any simulated process makes.
-const mostSteps = 110
+const mostSteps = 120
 
 // A reuse is a way in which a location passes from an old job to a new one.
 type reuse struct {

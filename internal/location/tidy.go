@@ -64,7 +64,7 @@ func Abandon(ctx context.Context, s store.Store, job wire.Job) error {
 		err = s.Discard(ctx, successes)
 	}
 	_, takeErr := takeOwnSuccessBack(ctx, s, job)
-	if _, logErr := s.Get(ctx, joblog.Key(job, 1)); !errors.Is(logErr, store.ErrNotFound) && o.checkUnclaimed(ctx) != nil {
+	if logErr := joblog.Find(ctx, s, job, 1); !errors.Is(logErr, store.ErrNotFound) && o.checkUnclaimed(ctx) != nil {
 		return errors.Join(err, takeErr, logErr)
 	}
 	uploads, listErr := s.ListStaged(ctx, "")

@@ -31,7 +31,7 @@ func (o *Owner) checkNoEntry(ctx context.Context, n uint32, exists error) error 
 	g, ctx := errgroup.WithContext(ctx)
 	g.Go(func() error { return o.Check(ctx) })
 	g.Go(func() error {
-		switch _, err := o.Store.Get(ctx, joblog.Key(o.Job, n)); {
+		switch err := joblog.Find(ctx, o.Store, o.Job, n); {
 		case err == nil:
 			return exists
 		case errors.Is(err, store.ErrNotFound):

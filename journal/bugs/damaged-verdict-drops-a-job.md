@@ -11,4 +11,4 @@ Its command ended with status 2 and "was given to another job", though no other 
 
 **Cost.** None.
 
-**Open.** If the refused job has also gone on and saved a round, the logs cannot show that it was too late, and the job's command needs `--overwrite`, as it does if the verdict is missing: `TestGapADamagedVerdictBesideALateSaveCostsAJobItsRounds`.
+**Second fix.** If the refused job had also gone on and saved a round, the logs could not show that it was too late, and the job's command needed `--overwrite`. A verdict is now [kept twice](one-bad-log-entry-costs-saved-rounds.md): `TestADamagedVerdictBesideALateSaveCostsNoRound`.

@@ -10,6 +10,6 @@
 
 **Cost.** A few requests as such a takeover fails. One that comes in the middle of an emptying, with the claim and later entries still there, names the entry, and leaves the job's uploads for the next job to destroy.
 
-**Open.** A log whose only entry is lost still looks like an emptied location: `TestGapALogWhoseOnlyEntryIsLostLooksLikeAnEmptiedLocation`. Such a job has saved nothing.
+**Second fix.** A log whose only entry was lost still looked like an emptied location. Each entry now has [a copy](one-bad-log-entry-costs-saved-rounds.md): `TestALogWhoseOnlyEntryIsLostIsNoEmptiedLocation`.
 
 **Rejected.** Having `Abandon` keep the files of a job that has later entries. It runs only once the claim is lost, and an entry may land after an emptying.

@@ -248,8 +248,8 @@ func TestADamagedLogIsNeverUsed(t *testing.T) {
 		damage func(string) error
 		reason string
 	}{
-		{"*/log/00000003.json", spoil, "is damaged"},
-		{"*/log/00000002.json", os.Remove, "is gone"},
+		{"*/log*/00000003.json", spoil, "is damaged"},
+		{"*/log*/00000002.json", os.Remove, "is gone"},
 	} {
 		t.Run(test.reason, func(t *testing.T) {
 			t.Parallel()
@@ -257,6 +257,55 @@ func TestADamagedLogIsNeverUsed(t *testing.T) {
 			damage(t, out, test.files, test.damage)
 			c := counter{midway: func(*lockstep.Round) {}}
 			failWith(t, c.run(t, locksteptest.Options{Ranks: 3, Out: out}), "failed", test.reason)
+		})
+	}
+}
+
+func TestOneBadObjectOfTheLogCostsNoRound(t *testing.T) {
+	t.Parallel()
+	stopped := interrupted(t)
+	for _, entries := range []string{"log/00000003.json", "log/*", "log-copy/00000003.json", "log-copy/*"} {
+		for how, harm := range map[string]func(string) error{"damaged": spoil, "lost": os.Remove} {
+			o := locksteptest.Options{Ranks: 3, Out: t.TempDir()}
+			if err := os.CopyFS(o.Out, os.DirFS(stopped)); err != nil {
+				t.Fatal(err)
+			}
+			damage(t, o.Out, "*/"+entries, harm)
+			c := counter{midway: func(r *lockstep.Round) {
+				if r.Number() != 3 {
+					t.Errorf("with %s %s, round %d ran again", entries, how, r.Number())
+				}
+			}}
+			succeed(t, c.run(t, o))
+			checkCounted(t, o.Out, 3)
+			if !succeed(t, c.run(t, o)).AlreadyFinished {
+				t.Errorf("with %s %s, the finished job ran again", entries, how)
+			}
+		}
+	}
+}
+
+func TestTheTotalsOfALateAllToAllAreCompared(t *testing.T) {
+	for _, via := range []lockstep.Exchange{lockstep.ExchangeDirect, lockstep.ExchangeStore} {
+		t.Run(string(via), func(t *testing.T) {
+			t.Parallel()
+			var runs atomic.Int64
+			program := once(func(ctx context.Context, r *lockstep.Round) error {
+				values := make([]int64, r.Ranks())
+				for n := range 10 {
+					if n == 9 && r.Rank() == 0 {
+						values[r.Ranks()-1] = runs.Add(1)
+					}
+					if _, err := lockstep.AllToAll(ctx, r, values); err != nil {
+						return err
+					}
+				}
+				return r.Barrier(ctx)
+			})
+			o := locksteptest.Options{Ranks: 3, Exchange: via, Kills: []locksteptest.Kill{{Rank: 0, Round: 1}}}
+			if succeed(t, locksteptest.Run(t, program, o)).RoundsRedone == 0 {
+				t.Error("the round was saved, though a replacement had sent another value")
+			}
 		})
 	}
 }

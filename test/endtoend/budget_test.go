@@ -19,7 +19,7 @@ import (
 const (
 	busiestWorkerRequests = 9
 	meanWorkerRequests    = 9
-	coordinatorRequests   = 99 // all that the store saw and no worker reported, so the command's own too
+	coordinatorRequests   = 111 // all that the store saw and no worker reported, so the command's own too
 	outputBytes           = 229291395
 )
 

@@ -99,7 +99,7 @@ func TestTheTemplateLetsNoWorkerSaveCommitDeleteOrInvoke(t *testing.T) {
 			}
 		}
 	}
-	for _, key := range []string{"*_lockstep/claims/*", "*_lockstep/verdict-*", "*_lockstep/*/log/*", "*_SUCCESS"} {
+	for _, key := range []string{"*_lockstep/claims/*", "*_lockstep/verdict-*", "*_lockstep/*/log/*", "*_lockstep/*/log-copy/*", "*_SUCCESS"} {
 		if !slices.Contains(denied, output+key) {
 			t.Errorf("workers may write %s", key)
 		}

@@ -551,7 +551,7 @@ func TestTheLocationHasTheLastWordOnAJobWhoseCoordinatorDidNotSayThatItPublished
 	// A damaged log fails the job for status and for the same command, whatever a coordinator has said.
 	s := supervisor{saved: event.Event{Job: found.Job}, published: &report.Report{Status: report.Succeeded}}
 	s.job.Config.Out = dir
-	_ = out.Put(t.Context(), joblog.Key(found.Job, 1))
+	_, _ = out.Put(t.Context(), joblog.Key(found.Job, 1)), out.Put(t.Context(), joblog.CopyKey(found.Job, 1))
 	if r := s.unlessPublished(t.Context(), &report.Report{Status: report.Failed}); r.Status != report.Failed {
 		t.Errorf("with a damaged log the job has %s", r.Status)
 	}

@@ -1,0 +1,143 @@
+package joblog
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"lockstep/internal/proto/wire"
+	"lockstep/store"
+)
+
+// envelope is an entry as it is stored. The hash shows whether it is damaged.
+type envelope struct {
+	Hash  string          `json:"hash"`
+	Entry json.RawMessage `json:"entry"`
+}
+
+// UnusableError says that the store has answered, and that the job cannot go on from what it holds.
+type UnusableError struct{ Err error }
+
+func (e UnusableError) Error() string { return e.Err.Error() }
+func (e UnusableError) Unwrap() error { return e.Err }
+
+// Deaths and handovers can make a log of thousands of entries, which a new coordinator must read
+// before its workers give up. So for every readAheadPer entries that CatchUp has found, it asks for one more at once.
+const readAheadPer, mostReadsAtOnce = 8, 128
+
+// reply is what the store said of one entry.
+type reply struct {
+	entry Entry
+	key   string
+	err   error
+}
+
+func keysOf(job wire.Job, n uint32) Twice { return Twice{Key(job, n), CopyKey(job, n)} }
+
+func read(ctx context.Context, s store.Store, job wire.Job, n uint32) (r reply) {
+	r.key, r.err = keysOf(job, n).Read(ctx, s, func(data []byte) (err error) {
+		r.entry, err = openEnvelope(data)
+		return err
+	})
+	return r
+}
+
+// readAhead asks for the next n entries together.
+func (h *History) readAhead(ctx context.Context, s store.Store, n int) []reply {
+	replies := make([]reply, n)
+	get := func(i int) { replies[i] = read(ctx, s, h.Job, h.Next()+uint32(i)) }
+	var reading sync.WaitGroup
+	defer reading.Wait()
+	for i := 1; i < n; i++ {
+		reading.Go(func() { get(i) })
+	}
+	get(0)
+	return replies
+}
+
+// CatchUp applies the entries in s that h does not have yet.
+func (h *History) CatchUp(ctx context.Context, s store.Store) error {
+	var replies []reply
+	for found := 0; ; found, replies = found+1, replies[1:] {
+		if len(replies) == 0 {
+			replies = h.readAhead(ctx, s, min(max(found/readAheadPer, 1), mostReadsAtOnce))
+		}
+		e, key, err := replies[0].entry, replies[0].key, replies[0].err
+		if errors.Is(err, store.ErrNotFound) {
+			return nil
+		}
+		if _, unusable := errors.AsType[UnusableError](err); err != nil && !unusable {
+			return fmt.Errorf("reading the job's log: %w", err)
+		}
+		if _, other := errors.AsType[versionError](err); other {
+			return UnusableError{fmt.Errorf("cannot read the log entry %s: %w", s.URL(key), err)}
+		}
+		if err == nil {
+			err = h.Apply(e)
+		}
+		if err != nil {
+			return UnusableError{fmt.Errorf("the log entry %s is damaged: %w", s.URL(key), err)}
+		}
+		if key != CopyKey(h.Job, e.Number) {
+			h.uncopied = append(h.uncopied, e.Number)
+		}
+	}
+}
+
+// Mend writes the copies that CatchUp has found missing, as one is whose coordinator died before it.
+func (h *History) Mend(ctx context.Context, s store.Store) error {
+	copying, ctx := errgroup.WithContext(ctx)
+	copying.SetLimit(mostReadsAtOnce)
+	for _, n := range h.uncopied {
+		copying.Go(func() error {
+			data, err := s.Get(ctx, Key(h.Job, n))
+			if err == nil {
+				err = s.Create(ctx, CopyKey(h.Job, n), data)
+			}
+			if errors.Is(err, store.ErrExists) { // It is damaged, and no entry is ever written over.
+				return nil
+			}
+			return err
+		})
+	}
+	return copying.Wait()
+}
+
+// Read returns a job's entry number n, whatever comes before it.
+func Read(ctx context.Context, s store.Store, job wire.Job, n uint32) (Entry, error) {
+	r := read(ctx, s, job, n)
+	return r.entry, r.err
+}
+
+// Find returns store.ErrNotFound unless a job has an entry number n, sound or not.
+func Find(ctx context.Context, s store.Store, job wire.Job, n uint32) error {
+	_, err := keysOf(job, n).Read(ctx, s, func([]byte) error { return nil })
+	return err
+}
+
+func openEnvelope(data []byte) (e Entry, err error) {
+	var s envelope
+	if err := json.Unmarshal(data, &s); err != nil {
+		return e, err
+	}
+	if store.Hash(s.Entry) != s.Hash {
+		return e, errors.New("its hash does not match")
+	}
+	return decode(s.Entry)
+}
+
+// Write stores e. It returns store.ErrExists if another coordinator has taken
+// e's number.
+func Write(ctx context.Context, s store.Store, e Entry) error {
+	body, err := json.Marshal(versioned{version, revision, e})
+	if err != nil {
+		return err
+	}
+	// This is an envelope. Package json would check the body again and copy it twice, and it may have 50 MB.
+	return keysOf(e.Job, e.Number).Create(ctx, s, slices.Concat(fmt.Appendf(nil, `{"hash":%q,"entry":`, store.Hash(body)), body, []byte("}\n")))
+}

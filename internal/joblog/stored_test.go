@@ -1,0 +1,41 @@
+package joblog
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"testing"
+	"testing/synctest"
+
+	"lockstep/store"
+)
+
+func TestTheLossOfAnEntryNeitherFreesItsNumberNorLiftsItsBar(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, h := newDistantStore(t, 2), History{Job: 1}
+		delete(s.entries, Key(1, 2))
+		if err := Write(t.Context(), s, Entry{Number: 2, Job: 1, Takeover: &Takeover{}}); !errors.Is(err, store.ErrExists) {
+			t.Errorf("a late writer gets %v", err)
+		}
+		if err := h.CatchUp(t.Context(), s); err != nil || h.Floor(0) != 2 || h.Epoch != 1 {
+			t.Errorf("the log has the floor %d and the epoch %d: %v", h.Floor(0), h.Epoch, err)
+		}
+	})
+}
+
+func TestALogWithoutCopiesOpensAndIsGivenThem(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		for _, format := range []int{4, 5, 6} {
+			s, h := newDistantStore(t, 0), History{Job: 1}
+			body := fmt.Appendf(nil, `{"version":%d,"number":1,"job":"1","takeover":{"ranks":1},"next":{}}`, format)
+			s.entries[Key(1, 1)], _ = json.Marshal(envelope{store.Hash(body), body})
+			if err := errors.Join(h.CatchUp(t.Context(), s), h.Mend(t.Context(), s)); err != nil || h.Leader == nil {
+				t.Fatalf("format %d does not open: %v", format, err)
+			}
+			delete(s.entries, Key(1, 1))
+			if e, err := Read(t.Context(), s, 1, 1); err != nil || e.Format != format {
+				t.Errorf("the copy of format %d has format %d: %v", format, e.Format, err)
+			}
+		}
+	})
+}
