@@ -83,7 +83,7 @@ func (s *step) work(ctx context.Context) error {
 	doRows := sh.prepareRows(rows)
 	s.fetched = s.fetcher.Start()
 	if !s.ThroughStore {
-		if s.round.Serve(s.asker.Serve); s.round.Replaying() {
+		if s.round.ServeConfined(s.asker.Serve); s.round.Replaying() {
 			if s.find(plan.Scanning) >= 0 { // Every asker of the next round would wait for them.
 				s.startSets()
 			}
