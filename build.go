@@ -27,6 +27,8 @@ var library = sync.OnceValue(func() string {
 	return hash
 })
 
+func init() { build.Library = library }
+
 // ownBuild is what a process with these programs shows to every run.
 func ownBuild(programs []Program) build.ID {
 	id := build.ID{Library: library()}

@@ -6,6 +6,7 @@ import (
 	"context"
 
 	"lockstep"
+	"lockstep/internal/build"
 	"lockstep/internal/engine/plan/planner"
 	"lockstep/internal/engine/run"
 	"lockstep/internal/exactjson"
@@ -15,9 +16,8 @@ import (
 // Program is the join. An executable that runs joins must pass it to [lockstep.Serve].
 var Program = lockstep.Program{
 	Name: "join",
-	// Any build may resume or report a join, though each run has only one. Raise this when an earlier one may have saved a wrong answer.
-	// If one would only misread another's plans or checkpoints, raise joblog's revision, so that finished joins are still reported.
-	Version: "8",
+	// A wrong answer can come from any part of Lockstep. So only the source that began a join resumes or reports it, in any executable.
+	Version: build.Library(),
 
 	Inputs:   planner.Inputs,
 	Ahead:    planner.Ahead,

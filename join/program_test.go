@@ -11,7 +11,10 @@ import (
 	"testing"
 
 	"lockstep"
+	"lockstep/internal/joblog"
+	"lockstep/internal/location"
 	"lockstep/locksteptest"
+	"lockstep/store"
 )
 
 func TestRunJoinsWhatDryRunOnlyPlans(t *testing.T) {
@@ -72,6 +75,25 @@ func expectAnotherVersion(t *testing.T, version string) {
 
 func TestAJoinOfAVersionThatCouldPlanWrongPandasMetadataIsNotTakenForThisOnes(t *testing.T) {
 	expectAnotherVersion(t, "7")
+}
+
+func TestAJoinIsKnownByLockstepsSource(t *testing.T) {
+	expectAnotherVersion(t, "8")
+	left, right := overlapping()
+	job := lockstep.Job{Out: t.TempDir(), Workers: 1, Platform: new(lockstep.InProcess)}
+	_, err := Run(t.Context(), Args{Left: left.write(t), Right: right.write(t), On: []string{"key"}}, job)
+	must(t, err)
+	s, err := store.Open(t.Context(), job.Out)
+	must(t, err)
+	status, err := location.ReadStatus(t.Context(), s)
+	must(t, err)
+	first, err := joblog.Read(t.Context(), s, status.Job, 1)
+	must(t, err)
+	var config struct{ Build struct{ Library string } }
+	must(t, json.Unmarshal(first.Takeover.Config, &config))
+	if got := first.Inputs[0]; got.Version == "" || got != (joblog.Input{Name: joblog.ProgramInput, Version: config.Build.Library}) {
+		t.Errorf("the join is known by %v, and the source by %q", got, config.Build.Library)
+	}
 }
 
 func TestAnotherProgramOfTheJoinsNameIsKnownByAllOfItsArguments(t *testing.T) {

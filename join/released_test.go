@@ -24,8 +24,9 @@ import (
 
 // Each release wrote an archive in testdata/released. In it, join/ is the output of its `lockstep join`, own/ that of
 // own.go on two workers, and unfinished/ the same with `--args fail`. The JSON files are what its `status --json` printed.
+// For 08eb69c1, own.go also had Inputs: lockstep.NoInputs.
 func eachRelease(t *testing.T, test func(t *testing.T, release, dir string)) {
-	for _, release := range []string{"b816a44", "767092a9"} {
+	for _, release := range []string{"b816a44", "767092a9", "08eb69c1"} {
 		t.Run(release, func(t *testing.T) {
 			archive, err := zip.OpenReader("testdata/released/" + release + ".zip")
 			must(t, err)
@@ -78,7 +79,7 @@ func TestAReleasesOutputHasItsStatusAndItsNotes(t *testing.T) {
 var own = lockstep.Program{Name: "own", Version: "1", Inputs: lockstep.NoInputs, Step: func(context.Context, *lockstep.Round) error { return nil }}
 
 func TestAReleasesFinishedJobIsReportedByItsCommand(t *testing.T) {
-	eachRelease(t, func(t *testing.T, release, dir string) {
+	eachRelease(t, func(t *testing.T, _, dir string) {
 		result, err := locksteptest.Run(t, own, locksteptest.Options{Ranks: 2, Out: dir + "/own"}).Wait()
 		must(t, err)
 		expectFields(t, result.Report, dir+"/own.json", fieldsInTheLog...)
@@ -104,10 +105,7 @@ func TestAReleasesFinishedJobIsReportedByItsCommand(t *testing.T) {
 			return inputs, nil, nil
 		}
 		result, err = locksteptest.Run(t, program, locksteptest.Options{Ranks: 2, Out: dir + "/join", Args: first.Takeover.Args}).Wait()
-		if release != "b816a44" {
-			must(t, err)
-			expectFields(t, result.Report, dir+"/join.json", fieldsInTheLog...)
-		} else if !errors.Is(err, lockstep.ErrRefused) || !strings.Contains(result.Reason, "another version") { // That join could lose values.
+		if !errors.Is(err, lockstep.ErrRefused) || !strings.Contains(result.Reason, "another version") { // Each could commit wrong rows.
 			t.Errorf("the join ended with %v", err)
 		}
 	})

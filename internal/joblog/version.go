@@ -19,7 +19,8 @@ const ChangeTimesSince = 5
 
 // revision rises with a release that cannot go on with the jobs of the one before, though it reads their logs.
 // Until 1, a plan could keep its state in its notes, and any step could abandon its sends. Until 2, a join's plan had no steps.
-const revision = 2
+// Until 3, a saved round could lack the calls that a dead worker had answered.
+const revision = 3
 
 // Resumable reports whether this release can go on with the job.
 func (h *History) Resumable() bool {
