@@ -100,6 +100,14 @@ def test_a_403_says_what_to_try(signed, keys):
         lockstep.join("s3://open/t", keys, **SMALL)
 
 
+def test_a_delta_table_on_another_server_with_keys_in_the_credentials_file(signed):
+    Path("credentials").write_text("[lab]\naws_access_key_id = key\naws_secret_access_key = secret\n")
+    settings = {name: value for name, value in os.environ.items() if "ACCESS_KEY" not in name}
+    settings |= {"AWS_SHARED_CREDENTIALS_FILE": "credentials", "AWS_METADATA_ENDPOINT": settings["AWS_ENDPOINT_URL_S3"]}
+    script = "from lockstep import _delta; assert _delta.exists('s3://ours/t')"
+    subprocess.run([sys.executable, "-c", script], env=settings | {"AWS_PROFILE": "lab"}, check=True)
+
+
 @pytest.mark.parametrize("bucket", ["ours", "paid"])
 def test_a_buckets_options_do_not_hide_the_credentials_file(signed, bucket):
     Path("credentials").write_text("[default]\naws_access_key_id = key\naws_secret_access_key = secret\n")

@@ -3,8 +3,10 @@
 import glob
 import os
 from datetime import datetime
+from decimal import Decimal
 from pathlib import Path
 
+import polars as pl
 import pyarrow as pa
 import pyarrow.compute as pc
 import pyarrow.parquet as pq
@@ -64,12 +66,93 @@ def test_transforms_are_those_of_pyiceberg(by):
                 assert task.file.partition[at] == field.transform.transform(source.field_type)(row[source.name]), field
 
 
-@pytest.mark.xfail(strict=True, raises=(lockstep.Failed, AssertionError))
-@pytest.mark.parametrize("value", [-(2**63), "\ud7ff" * 17], ids=["least", "text"])
-def test_gap_in_iceberg_for_extreme_values(value):
+@pytest.mark.parametrize("value", [-(2**63) + 8, "\ud7ff" * 17], ids=["least that has a partition", "text"])
+def test_iceberg_finds_extreme_values(value):
     rows = pa.table({"v": [value]})
     write(rows, Iceberg().create(rows.schema, ["truncate[10]:v"]))
     assert len(Iceberg().read(EqualTo("v", value))) == 1
+
+
+@pytest.mark.parametrize(
+    ("kind", "least"), [(pa.int64(), -(2**63) + 7), (pa.int32(), -(2**31)), (pa.decimal128(5, 2), Decimal("-999.91"))]
+)
+def test_a_value_that_truncate_would_take_out_of_its_type_commits_nothing(kind, least):
+    rows = pa.table({"v": pa.array([least], kind)})
+    with pytest.raises(lockstep.Failed, match='"v" has a value so small'):
+        write(rows, Iceberg().create(rows.schema, ["truncate[10]:v"]))
+    assert Iceberg().commits() == 0
+
+
+@both
+def test_a_partition_column_that_the_result_lacks_is_null(lake):
+    write(NIGHTS, lake.create(NIGHTS.schema, ["night", "lane"]), "SELECT k FROM rows")
+    assert by_k(lake.read()) == [{"k": k, "night": None, "lane": None} for k in range(4)]
+
+
+@both
+def test_a_partition_may_be_a_long_text(lake):
+    rows = pa.table({"k": range(3), "night": ["é" * 93, "é" * 120, "x" * 250]})
+    write(rows, lake.create(rows.schema, ["night"]))
+    assert by_k(lake.read()) == by_k(rows)
+
+
+@pytest.mark.parametrize("version", ["1", "2"])
+def test_iceberg_after_its_partition_column_was_dropped(version):
+    table = Iceberg().create(NIGHTS.schema, ["night", "lane"], **{"format-version": version})
+    table.append(NIGHTS)
+    table.update_spec().remove_field("lane").commit()
+    table.update_schema().delete_column("lane").commit()
+    for mode, left in ("append", [0, 0, 1, 2, 3]), ("overwrite", [0]):
+        write(NIGHTS[:1].drop_columns("lane"), table, mode=mode)
+        assert sorted(Iceberg().read()["k"].to_pylist()) == left
+
+
+def test_icebergs_names_with_dots(keys):
+    rows = pa.table({"k": [1, 2], "a.b": [3, 4], "s": [{"c.d": [{"e.f": "x"}]}, {"c.d": []}]})
+    result = write(rows, Iceberg().create(rows.schema))
+    assert by_k(Iceberg().read(EqualTo("a.b", 3))) == by_k(rows[:1])
+    joined = lockstep.join(result.dataset(), keys, on="k", out="out", workers=1, no_namespaces=True)
+    assert by_k(result.dataset().to_table()) == by_k(joined.dataset().to_table()) == by_k(rows)
+
+
+@both
+def test_a_commits_files_are_an_input_without_an_invented_column(lake, keys):
+    write(NIGHTS, lake.create(NIGHTS.schema, ["lane"]))
+    files, job = lake.files("lane = 2"), {"on": "k", "out": "out", "workers": 1, "no_namespaces": True}
+    os.remove(lake.files("lane = 1")[0])  # as a vacuum would
+    if isinstance(lake, Delta):
+        with pytest.raises(lockstep.Refused, match="only in its Delta table's log"):
+            lockstep.join(files, keys, **job)
+        assert lockstep.join(files, keys, left_columns=["k"], **job).rows == 2
+    else:
+        assert by_k(lockstep.join(files, keys, **job).dataset().to_table()) == by_k(NIGHTS.take([1, 3]))
+        lockstep.verify(files, keys, on="k", out="out")
+
+
+@both
+def test_a_table_is_read_and_verified_after_a_vacuum(lake, joins_as):
+    table = lake.create(NIGHTS.schema, ["lane"])
+    written = write(NIGHTS, table).files()
+    table.delete("lane = 1")
+    for file in set(written) - set(lake.files()):
+        os.remove(file)
+    joins_as(table, NIGHTS.take([1, 3]))
+
+
+def test_a_directory_of_icebergs_files_is_no_table(refuses):
+    write(NIGHTS, Iceberg().create(NIGHTS.schema, **{"write.data.path": os.path.abspath("apart")}))
+    for name in "apart", "apart/*/*.parquet", *glob.glob("apart/*"):
+        refuses(name, "a Delta or an Iceberg table")
+
+
+def test_polars_reads_deltas_partitions_on_s3(start_s3):
+    options = {"AWS_ENDPOINT_URL": start_s3(), "AWS_ALLOW_HTTP": "true"}
+    rows = pa.table({"k": range(3), "night": ["whole blood", "Zürich", "<`}>%"]})
+    table = DeltaTable.create("s3://test/delta", rows.schema, partition_by=["night"], storage_options=options)
+    write(rows, table)
+    with pytest.raises(lockstep.Refused, match="too long"):
+        write(pa.table({"night": ["é" * 120]}), table)
+    assert by_k(pl.read_delta("s3://test/delta", storage_options=options).to_arrow()) == by_k(rows)
 
 
 @both
@@ -165,7 +248,6 @@ def test_what_cannot_fit_is_refused_before_the_job(lake):
     for columns, keywords, reason in [
         ("*", {}, 'no column "lane"'),
         ("night", {}, '"k" is NOT NULL'),
-        ("k", {}, 'partitioned by "night"'),
         ("k / 2 AS k, night", {}, '"k" is long in the table'),
         ("k, night, TIMESTAMP '2027-01-08 00:00:00' AS t", {}, "with a zone"),
         ("k, night", {"partition_by": "k"}, "its own partitions"),
@@ -221,7 +303,7 @@ def test_a_file_that_deltalake_would_fail_to_remove(mode):
     Delta().create(NIGHTS.schema, ["night"])
     write(NIGHTS, "delta", mode="append")
     log = Path("delta/_delta_log/00000000000000000001.json")
-    log.write_text(log.read_text().replace("%C3%A9", "é"))  # as Spark has it
+    log.write_text(log.read_text().replace("p0=b", "p0=é"))  # Spark leaves such a letter as it is.
     with pytest.raises(lockstep.Refused, match="cannot remove"):
         write(NIGHTS, "delta", mode=mode)
 

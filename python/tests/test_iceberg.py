@@ -114,6 +114,16 @@ def test_partition_values_and_defaults_of_any_type(joins_as, refuses, empty):
     refuses(table, 'lacks the column "quality"')  # pyiceberg cannot tell its value exactly
 
 
+def test_a_decimal_default_that_lacks_its_last_zeros(joins_as, empty):
+    table = empty.catalog.create_table("lab.any", ROWS.select(["k"]).schema)
+    table.append(ROWS.select(["k"]))
+    table.update_schema().add_column("price", DecimalType(20, 2), default_value=decimal.Decimal("1.50")).commit()
+    metadata = pathlib.Path(table.metadata_location.removeprefix("file://"))
+    metadata.write_text(metadata.read_text().replace('"1.50"', '"1.5"'))
+    rows = {"k": range(4), "price": [decimal.Decimal("1.50")] * 4}
+    joins_as(table.refresh(), pa.table(rows, table.schema().as_arrow()))
+
+
 CHANGES = {
     "renamed": lambda s: s.rename_column("depth", "read depth"),
     "a member renamed": lambda s: s.rename_column("call.phase", "phased"),
@@ -184,6 +194,19 @@ def test_position_deletes_are_applied(joins_as, refuses, table):
     refuses(table, "names the row 4")
     os.remove("c.parquet")
     refuses(table, "cannot read the delete file")
+
+
+def test_position_deletes_in_a_partition_that_is_nan(empty, keys, monkeypatch):
+    empty.update_spec().add_identity("quality").commit()
+    files, nan = [os.path.abspath(name) for name in ("a.parquet", "b.parquet")], {"partition": Record(float("nan"))}
+    for file, rows in zip(files, (ROWS[:2], ROWS[2:]), strict=True):
+        pq.write_table(rows.select(["k"]).cast(empty.schema().select("k").as_arrow()), file)
+        append_file(empty, file, content=DataFileContent.DATA, file_size_in_bytes=1, **nan)
+    pq.write_table(pa.table({"file_path": files, "pos": [0, 0]}), "deletes.parquet")
+    monkeypatch.setattr(ManifestWriterV2, "content", lambda _: ManifestContent.DELETES)
+    append_file(empty, "deletes.parquet", content=DataFileContent.POSITION_DELETES, file_size_in_bytes=1, **nan)
+    result = lockstep.join(empty, keys, on="k", out="out", workers=1, no_namespaces=True)
+    assert sorted(result.dataset().to_table()["k"].to_pylist()) == [1, 3]
 
 
 def test_a_deletion_vector_is_applied_unless_it_is_damaged(joins_as, refuses, table):

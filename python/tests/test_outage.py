@@ -5,9 +5,10 @@ from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 import pyarrow.dataset
 import pyarrow.fs
 import pytest
+from deltalake import write_deltalake
 
 import lockstep
-from lockstep import _dataset, _delta, _storage
+from lockstep import _dataset, _delta, _storage, _tables
 
 
 @pytest.fixture
@@ -52,6 +53,27 @@ def test_a_delta_table_is_refused_only_for_an_answer_that_will_last(store, statu
     store.status = status
     with pytest.raises(verdict, match="cannot load the Delta table"):
         _delta.load("s3://bucket/table")
+
+
+def test_an_outage_does_not_say_that_an_output_is_no_table(store, keys):
+    store.status = 503
+    with pytest.raises(lockstep.Failed, match="cannot look for"):
+        lockstep.join(keys, keys, on="k", out="s3://bucket/table", mode="append")
+
+
+def test_an_outage_that_hides_a_delta_table_does_not_refuse_it(keys, monkeypatch):
+    def during_the_outage(_, real=_tables._is_delta):
+        monkeypatch.setattr(_tables, "_is_delta", real)
+        return False
+
+    write_deltalake("delta", pyarrow.table({"k": [1]}))
+    for call in (
+        lambda: lockstep.join("delta", keys, on="k", out="out", workers=1),
+        lambda: lockstep.sql("SELECT * FROM t", tables={"t": "delta"}, out="out", workers=1),
+    ):
+        monkeypatch.setattr(_tables, "_is_delta", during_the_outage)
+        with pytest.raises(lockstep.Failed, match="an outage hid"):
+            call()
 
 
 @pytest.mark.parametrize(("status", "verdict"), [(503, lockstep.Failed), (408, lockstep.Failed), (403, lockstep.Refused)])

@@ -84,6 +84,20 @@ def test_spark_reads_every_type(spark, write, lake, by):
         assert [row.k for row in frame.where(where).select("k").collect()] == [2], where
 
 
+def test_a_txn_outlasts_sparks_checkpoint_and_not_its_restore(spark, write):
+    name, rows = f"delta.`{os.path.abspath('delta')}`", pa.table({"k": [1]})
+    settings = "delta.setTransactionRetentionDuration = 'interval 1 millisecond', delta.checkpointInterval = 1"
+    spark.sql(f"CREATE TABLE {name} (k BIGINT) USING delta TBLPROPERTIES ({settings})")
+    for _ in range(2):
+        write(rows, "delta", txn="1")
+        spark.sql(f"INSERT INTO {name} VALUES (0)")
+        spark.sql(f"OPTIMIZE {name}")
+    assert sorted(row.k for row in spark.table(name).collect()) == [0, 0, 1]
+    spark.sql(f"RESTORE TABLE {name} TO VERSION AS OF 0")
+    with pytest.raises(lockstep.Refused, match="rolled back"):
+        write(rows, "delta", txn="1")
+
+
 @pytest.mark.parametrize("mapping", ["none", "name", "id"])
 def test_a_delta_table_that_spark_writes_and_vacuums(spark, write, mapping):
     name = f"delta.`{os.path.abspath('delta')}`"

@@ -60,15 +60,15 @@ func New(result *columnar.Schema, description string) (*Fit, error) {
 	var written []column
 	for i, p := range t.Partitions {
 		field := slices.IndexFunc(t.Columns, func(c column) bool { return c.Name == p.Column && len(c.Children) == 0 })
-		if field < 0 || places[field] < 0 {
-			return nil, fmt.Errorf("the table is partitioned by %q, which is no column of the result", p.Column)
+		if field < 0 {
+			return nil, fmt.Errorf("the table is partitioned by %q, which is not one of its top-level columns", p.Column)
 		}
 		one, err := p.bind(f.table, field)
 		if err != nil {
 			return nil, err
 		}
 		f.partitions, written = append(f.partitions, one), append(written, column{Name: directory(i), Type: one.gives})
-		if !slices.Contains(f.Dividing, places[field]) {
+		if places[field] >= 0 && !slices.Contains(f.Dividing, places[field]) {
 			f.Dividing = append(f.Dividing, places[field])
 		}
 	}
@@ -223,7 +223,10 @@ func (r *Fitter) Rows(b *columnar.Batch) (*columnar.Batch, error) {
 	r.out.Columns = r.out.Columns[:0]
 	for i, p := range r.fit.partitions {
 		r.parts[i].Reset(&r.fit.Schema.Leaves[i])
-		p.fill(&r.parts[i], &r.table[p.leaf])
+		if !p.fill(&r.parts[i], &r.table[p.leaf]) {
+			return nil, fmt.Errorf("the result does not fit the table: column %q has a value so small that its type cannot hold its partition: "+
+				"filter such rows out", r.fit.origins[p.leaf].name)
+		}
 		r.out.Columns = append(r.out.Columns, r.parts[i])
 	}
 	for _, leaf := range r.fit.stored {

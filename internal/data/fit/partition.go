@@ -2,10 +2,12 @@ package fit
 
 import (
 	"bytes"
+	"encoding/base64"
 	"encoding/binary"
 	"fmt"
 	"math"
 	"math/big"
+	"regexp"
 	"time"
 	"unicode/utf8"
 
@@ -17,19 +19,27 @@ import (
 // A partition is a column and one of Iceberg's transforms: identity, year, month, day, hour, bucket or truncate.
 //
 // A table has its partitions' values in its own metadata, so a directory's name only carries the value to whoever
-// commits the file. It is the number that Parquet would store, or textMark and a string, which may then be empty.
+// commits the file. It is the number that Parquet would store, or a mark and a string, which may then be empty.
 type partition struct {
 	Column, Transform string
 	// By is the number of buckets, or the width to truncate to.
 	By int64
 }
 
-const textMark = '_'
+// A string follows textMark as it is, and codedMark in base64 for URLs. Readers disagree on how to escape a path,
+// so only plainText stays as it is, and what would be too long for a directory's name if it were coded.
+const (
+	textMark, codedMark = '_', 'b'
+	longestCoded        = 186 // bytes
+)
+
+var plainText = regexp.MustCompile(`^[\w.-]*$`)
 
 type partitioner struct {
 	leaf  int    // of the table
 	gives string // long or string
-	apply func(dst, value []byte) []byte
+	// apply appends a value's partition, and reports whether the table can have it.
+	apply func(dst, value []byte) ([]byte, bool)
 }
 
 func (p partition) bind(table *columnar.Schema, field int) (partitioner, error) {
@@ -39,12 +49,19 @@ func (p partition) bind(table *columnar.Schema, field int) (partitioner, error) 
 		return partitioner{at, "string", p.appendText}, nil
 	}
 	if compute := p.numbering(leaf); compute != nil {
-		return partitioner{at, "long", func(dst, value []byte) []byte { return binary.LittleEndian.AppendUint64(dst, uint64(compute(value))) }}, nil
+		least := int64(math.MinInt64)
+		if p.Transform == "truncate" && isExact(leaf) { // It rounds down, and keeps the column's type.
+			ofType, _ := extremes(leaf)
+			least = ofType.Int64() / p.By * p.By
+		}
+		return partitioner{at, "long", func(dst, value []byte) ([]byte, bool) {
+			return binary.LittleEndian.AppendUint64(dst, uint64(compute(value))), p.Transform != "truncate" || integer(leaf, value) >= least
+		}}, nil
 	}
 	return partitioner{}, fmt.Errorf("the table is partitioned by %s(%s), which cannot be written for a column of the type %s", p.Transform, p.Column, table.Fields[field].Type)
 }
 
-func (p partition) appendText(dst, value []byte) []byte {
+func (p partition) appendText(dst, value []byte) ([]byte, bool) {
 	end := len(value)
 	if p.Transform == "truncate" {
 		end = 0
@@ -53,7 +70,10 @@ func (p partition) appendText(dst, value []byte) []byte {
 			end += size
 		}
 	}
-	return append(append(dst, textMark), value[:end]...)
+	if end > longestCoded || plainText.Match(value[:end]) {
+		return append(append(dst, textMark), value[:end]...), true
+	}
+	return base64.RawURLEncoding.AppendEncode(append(dst, codedMark), value[:end]), true
 }
 
 // numbering returns a transform that gives a number, or nil if there is none for the leaf.
@@ -111,8 +131,8 @@ func hash(l *columnar.Leaf, value []byte) uint32 {
 	return murmur3.Sum32(value)
 }
 
-// fill appends the partition of each of src's rows to dst.
-func (p partitioner) fill(dst, src *columnar.Column) {
+// fill appends the partition of each of src's rows to dst, and reports whether each has one.
+func (p partitioner) fill(dst, src *columnar.Column) (ok bool) {
 	var last, result []byte
 	for row := range src.Rows() {
 		if src.Null(row) {
@@ -120,8 +140,12 @@ func (p partitioner) fill(dst, src *columnar.Column) {
 			continue
 		}
 		if value := src.Bytes(row); result == nil || !bytes.Equal(value, last) {
-			last, result = value, p.apply(result[:0], value)
+			if result, ok = p.apply(result[:0], value); !ok {
+				return false
+			}
+			last = value
 		}
 		dst.AppendBytes(result)
 	}
+	return true
 }

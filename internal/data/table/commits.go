@@ -99,6 +99,9 @@ type commits struct {
 
 func (l *Listing) readCommits(ctx context.Context, s *stores) (*commits, error) {
 	c := &commits{stores: s, found: map[string]File{}, skipped: map[string]bool{}, searches: map[string][]searchPath{}}
+	if l.Source.Declared() != "" {
+		return c, nil // A table's log has named the files, and its vacuum may have removed the job's others.
+	}
 	for _, other := range l.Skipped {
 		c.skipped[other.URL] = true
 	}
@@ -112,7 +115,7 @@ func (l *Listing) readCommits(ctx context.Context, s *stores) (*commits, error) 
 	for _, f := range l.Files {
 		for _, url := range slices.Compact([]string{f.URL, canonical(f.URL)}) {
 			c.found[url] = f
-			if dir, ok := locationOf(url); ok {
+			if dir, ok := locationOf(url); ok && (!f.named || !inTable.MatchString(url)) {
 				isRead[dir] = true
 			}
 		}

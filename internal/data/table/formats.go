@@ -42,6 +42,9 @@ const uuid = `[0-9a-f]{8}(?:-[0-9a-f]{4}){3}-[0-9a-f]{12}`
 
 var re = regexp.MustCompile
 
+// inTable matches the URL of a file that a job wrote for the Python package to commit to a Delta or an Iceberg table.
+var inTable = re(`/lockstep-[0-9a-f]{32}-\d+/`)
+
 var layouts = []layout{
 	{what: "a Delta table", advice: listLive("DeltaTable.file_uris() of the deltalake package") + orFromPython,
 		log: "_delta_log", entry: re(``), usual: []string{"00000000000000000000.json", "_last_checkpoint"},
@@ -50,6 +53,7 @@ var layouts = []layout{
 	{what: "an Iceberg table", advice: listLive("Table.scan().plan_files() of pyiceberg") + orFromPython,
 		log: "metadata", entry: re(`\.metadata\.json`), usual: []string{"version-hint.text"}, beside: re(`^data$|[=*?[{]`),
 		file: re(`/(\d{5,}-\d+-` + uuid + `|\d{8}_\d{6}_\d{5}_\w{5}-` + uuid + `|snow_)[^/]*$`), wrote: hasFieldIDs},
+	{what: "a Delta or an Iceberg table", advice: listLive("its library") + orFromPython, file: inTable},
 	{what: "a Hudi table", advice: listLive("DataFrame.inputFiles() in Spark"),
 		log: ".hoodie", entry: re(`hoodie\.properties`), usual: []string{"hoodie.properties"},
 		file: re(`_\d+-\d+-\d+_\d{14,17}\.parquet$`), wrote: func(f *parquet.File) bool { return f.Schema.Find("_hoodie_commit_time") >= 0 }},

@@ -107,7 +107,7 @@ func (p PartitionValue) encodeAs(leaf *columnar.Leaf) (value []byte, ok bool) {
 // all of them store as well, as Polars has them do. The files know such a
 // column's type, and a path does not. It returns, by name, why a column has no one meaning.
 func leaveStoredPartitions(files []File, footers []*parquet.File) map[string]error {
-	conflicts := map[string]error{}
+	conflicts := leaveTablesDirectories(files, footers)
 	for _, first := range files[0].Partition {
 		if slices.ContainsFunc(footers, func(f *parquet.File) bool { return f.Schema.Find(first.Name) < 0 }) {
 			continue
@@ -118,6 +118,29 @@ func leaveStoredPartitions(files []File, footers []*parquet.File) map[string]err
 					"correct one, or list the files in an @FILE that declares the columns, which reads what they hold", f.URL, first.Name)
 			}
 			files[i].Partition = slices.DeleteFunc(slices.Clone(f.Partition), first.sameColumn)
+		}
+	}
+	return conflicts
+}
+
+// leaveTablesDirectories is for the directories in which a job puts the partitions of a Delta or an Iceberg table. They are no
+// columns. Iceberg's files have all columns themselves. Delta's lack some, so a job that reads every column is refused.
+func leaveTablesDirectories(files []File, footers []*parquet.File) map[string]error {
+	conflicts := map[string]error{}
+	for i, f := range files {
+		if len(f.Partition) == 0 || !inTable.MatchString(f.URL) {
+			continue
+		}
+		own := partitionsAtEnd(path.Dir(f.URL))
+		if hasFieldIDs(footers[i]) {
+			files[i].Partition = slices.DeleteFunc(slices.Clone(f.Partition), func(p PartitionValue) bool { return slices.Contains(own, p) })
+			continue
+		}
+		for _, p := range f.Partition {
+			if slices.Contains(own, p) {
+				conflicts[p.Name] = fmt.Errorf("the partition columns of %s are only in its Delta table's log: "+
+					"give the Python package the table or a result's dataset(), or choose the columns to read", f.URL)
+			}
 		}
 	}
 	return conflicts

@@ -21,6 +21,9 @@ import (
 
 const anyUUID = `[[:xdigit:]]{8}-([[:xdigit:]]{4}-){3}[[:xdigit:]]{12}`
 
+// inTable matches a file that Lockstep wrote for a Delta or an Iceberg table, whose log counts in place of the job's _SUCCESS.
+var inTable = regexp.MustCompile(`/lockstep-[0-9a-f]{32}-\d+/`)
+
 // origins are the paths that give away a file which may be dead. Some count only with a sign in the footer: see scanner.signs.
 var origins = []struct {
 	what, sign string
@@ -28,6 +31,7 @@ var origins = []struct {
 }{
 	{"a file of a Delta table", "delta-rs", regexp.MustCompile(`$`)},
 	{"a file of an Iceberg table", "field ids", regexp.MustCompile(`/((\d{5,}-\d+|\d{8}_\d{6}_\d{5}_\w{5})-` + anyUUID + `|snow_)[^/]*$`)},
+	{"a file of a Delta or an Iceberg table", "", inTable},
 	{"a file of a Hudi table", "commit time", regexp.MustCompile(`_(\d+-){2}\d+_\d{14,17}\.parquet$`)},
 	{"a file of a Paimon table", "", regexp.MustCompile(`/bucket-\d+/[^/]*` + anyUUID + `-\d+\.[^/]*$`)},
 	{"a file of a DuckLake table", "", regexp.MustCompile(`/ducklake-` + anyUUID + `[^/]*$`)},
@@ -185,7 +189,7 @@ func (s *stores) checkCommitted(ctx context.Context, files []inputFile, found []
 	isLive := map[string]func(name string) bool{}
 	for _, f := range files {
 		for _, location := range []string{locationFor(f.url), locationFor(store.Canonical(f.url))} {
-			if _, seen := isFinished[location]; seen {
+			if _, seen := isFinished[location]; seen || inTable.MatchString(location+"/") {
 				continue
 			}
 			listed, err := s.listedIn(ctx, location)

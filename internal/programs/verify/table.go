@@ -85,11 +85,19 @@ func (s *stores) inspectTable(ctx context.Context, side, url string, list []stri
 	if len(aside) > 0 {
 		t.Remarks = []string{fmt.Sprintf("Parquet files that are left out of %s for their hidden names: %d, such as %s.", t.Name, len(aside), aside[0])}
 	}
-	if err := cmp.Or(t.checkEachOnce(), checkOrigins(t.files, counted), s.checkCommitted(ctx, t.files, counted)); err != nil {
+	if err := cmp.Or(t.checkEachOnce(), checkOrigins(t.files, counted)); err != nil {
 		return nil, err
 	}
 	if t.Schema != nil {
 		return t, t.follow(counted)
+	}
+	if err := s.checkCommitted(ctx, t.files, counted); err != nil {
+		return nil, err
+	}
+	for i, f := range t.files {
+		if inTable.MatchString(f.url) && counted[i].signs["field ids"] { // The directories of an Iceberg table are no columns.
+			t.files[i].Partition = slices.DeleteFunc(f.Partition, func(p partitionValue) bool { return strings.Contains(f.url, "/"+p.Name+"=") })
+		}
 	}
 	t.Columns = uniteFiles(counted)
 	t.addPartitionColumns(counted)

@@ -305,11 +305,13 @@ def _run(
     with tempfile.TemporaryDirectory(prefix="lockstep-") as scratch:
         is_read_here = verb == "verify" and not flags.get("workers")  # The output may then be read-only.
         stage = Stage(Path(scratch, "staged"), None if is_read_here else _text(flags["out"]))
-        job: dict[str, Flag] = {}
+        inputs: dict[str, str] = {}
         for side, table in ("left", left), ("right", right):
-            job[side] = argument = _tables.argument(stage.take(table), Path(scratch, side), _may_be_read(side, keys, flags))
-            observe(table, argument)
-        return _command.run([verb, *_spell_all(job | {"on": keys} | flags), *stage.arguments()], progress)
+            inputs[side] = _tables.argument(stage.take(table), Path(scratch, side), _may_be_read(side, keys, flags))
+            observe(table, inputs[side])
+        outcome = _command.run([verb, *_spell_all({**inputs, "on": keys, **flags}), *stage.arguments()], progress)
+    _tables.check_none_was_hidden(inputs.values(), outcome.reason)
+    return outcome
 
 
 def _run_sql(
@@ -319,15 +321,17 @@ def _run_sql(
         file = Path(scratch, "query.sql")  # A command line has no room for a long one.
         file.write_bytes(query.encode(errors="surrogatepass"))
         may_be_read = (lambda column: True) if "*" in query.replace("(*)", "") else _named_in(query)
-        arguments = _spell_all(flags | {"file": file})
+        arguments, inputs = _spell_all(flags | {"file": file}), []
         stage = Stage(Path(scratch, "staged"), _text(flags["out"]))
         for number, (name, table) in enumerate(tables.items()):
             if "=" in name:
                 raise Refused(f"a table's name cannot have an = in it, as {name!r} has")
-            argument = _tables.argument(stage.take(table), Path(scratch, str(number)), may_be_read)
-            observe(table, argument)
-            arguments.append(f"--table={name}={argument}")
-        return _command.run(["sql", *arguments, *stage.arguments()], progress)
+            inputs.append(_tables.argument(stage.take(table), Path(scratch, str(number)), may_be_read))
+            observe(table, inputs[-1])
+            arguments.append(f"--table={name}={inputs[-1]}")
+        outcome = _command.run(["sql", *arguments, *stage.arguments()], progress)
+    _tables.check_none_was_hidden(inputs, outcome.reason)
+    return outcome
 
 
 def _may_be_read(side: str, keys: Flag, flags: Mapping[str, Flag]) -> Callable[[str], bool]:

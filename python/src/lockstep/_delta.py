@@ -14,7 +14,7 @@ from deltalake import DeltaTable
 from deltalake.exceptions import DeltaError
 
 from lockstep import _buckets, _schema, _urls
-from lockstep._errors import Refused, unreadable
+from lockstep._errors import Refused, raise_if_outage, unreadable
 
 # Features that only concern the log, or whose use is checked here or against the footers.
 KNOWN_READER_FEATURES = {
@@ -47,13 +47,14 @@ def load(url: str) -> DeltaTable:
 
 
 def exists(url: str) -> bool:
-    """Reports whether a table is known to be at a URL on S3."""
+    """Reports whether a table is known to be at a URL on S3. Raises Failed in an outage."""
     from lockstep import _storage
 
     try:
         _storage.region(_storage.split(url)[0])
         return DeltaTable.is_deltatable(url, _options(url))
-    except (OSError, DeltaError):
+    except (OSError, DeltaError) as error:
+        raise_if_outage(f"cannot look for the Delta table {url}", error)
         return False
 
 
@@ -75,8 +76,8 @@ def _server_options(url: str) -> dict[str, str]:
     """Returns what leads deltalake to the command's server."""
     from lockstep import _storage
 
-    if server := _storage.endpoint():
-        return {"AWS_ENDPOINT_URL": server, "AWS_ENDPOINT_URL_S3": server, "AWS_ALLOW_HTTP": "true"}
+    if server := _storage.endpoint():  # Once it is told of one, it does not read AWS's files.
+        return {"AWS_ENDPOINT_URL": server, "AWS_ENDPOINT_URL_S3": server, "AWS_ALLOW_HTTP": "true"} | _storage.stored_keys()
     # Only those that are set are replaced, since some make deltalake ignore the credentials file.
     ignored = [name for name in os.environ if name.upper() in SERVER_VARIABLES]
     return dict.fromkeys(ignored, _storage.amazon(url)) if ignored else {}

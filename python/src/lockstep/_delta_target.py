@@ -22,7 +22,7 @@ from deltalake.transaction import AddAction, RemoveAction
 
 from lockstep import _delta, _storage, _urls
 from lockstep._api import Mode
-from lockstep._errors import Error, Failed, Refused, unreadable
+from lockstep._errors import Error, Refused, raise_if_outage
 from lockstep._reading import canonical
 from lockstep._target import Conflict, Partition, Shape
 from lockstep._written import Column, Leaf, Written
@@ -117,8 +117,7 @@ class DeltaTarget:
         try:
             return DeltaTable(self._table.table_uri, version, self._table._storage_options)
         except (OSError, DeltaError) as error:
-            if isinstance(unreadable(self.name, error), Failed):
-                raise
+            raise_if_outage(f"cannot load version {version} of {self.name}", error)
             return None
 
     def _files_at(self, version: int) -> list[str] | None:
@@ -189,6 +188,9 @@ class DeltaTarget:
             values = {column.stored: value for column, value in zip(by, _partition(file, by), strict=True)}
             statistics = _statistics(file.rows, file.leaves if indexed < 0 else file.leaves[:indexed])
             added.append(AddAction(file.url.removeprefix(self.root + "/"), file.size, values, now, True, statistics))
+        # Only a text that is too long to be coded leaves such a character in a name. deltalake would give readers another key.
+        if "://" in self.root and any(quote(action.path, safe="/=%") != action.path for action in added):
+            raise Refused(f"a partition of {self.name} would have a text that is too long for Polars to find it: shorten it")
         store = DeltaStorageHandler(table.table_uri, table._storage_options)
         if added and not any(store.get_file_info([action.path])[0].is_file for action in added):
             raise Refused(f"the storage_options of {self.name} lead to another store than the workers have written to")

@@ -37,3 +37,8 @@ def unreadable(what: str, error: Exception) -> Error:
     said = ARROW.sub(": ", str(error))
     may_pass = getattr(error, "errno", None) in PASSING_ERRNOS or OUTAGE.search(said)
     return (Failed if may_pass else Refused)(f"{what}: {said}")
+
+
+def raise_if_outage(what: str, error: Exception) -> None:
+    if isinstance(verdict := unreadable(what, error), Failed):
+        raise verdict from error

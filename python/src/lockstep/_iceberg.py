@@ -3,6 +3,7 @@
 import zlib
 from collections.abc import Sequence
 from datetime import date, datetime, time
+from decimal import Decimal
 from uuid import UUID
 
 import pyarrow as pa
@@ -13,6 +14,7 @@ from pyiceberg.table import FileScanTask, Table
 from pyiceberg.table.name_mapping import MappedField
 from pyiceberg.table.puffin import PuffinFile
 from pyiceberg.transforms import IdentityTransform
+from pyiceberg.typedef import Record
 from pyiceberg.types import DecimalType, DoubleType, FixedType, IcebergType, ListType, MapType, NestedField, StructType
 from pyiceberg.utils.concurrent import ExecutorFactory
 from pyiceberg.utils.datetime import date_to_days, datetime_to_micros, time_to_micros
@@ -35,7 +37,7 @@ COMPACT = "compact it with rewrite_data_files"
 def lines(table: Table) -> list[str]:
     name = "the Iceberg table " + ".".join(table.name())
     try:
-        tasks = list(table.scan().plan_files())
+        tasks = _tasks(table)
     except (ValueError, NotImplementedError) as error:
         advice = f": {COMPACT}" if "equality deletes" in str(error) else ""
         raise Refused(f"the files of {name} cannot be listed: {error}{advice}") from error
@@ -61,6 +63,27 @@ def lines(table: Table) -> list[str]:
     return _schema.lines(columns, files, _position_deletes(table, name, tasks))
 
 
+def _tasks(table: Table) -> list[FileScanTask]:
+    """pyiceberg finds a file's deletes by its partition, and so none if that is NaN. Then they are found by its spelling."""
+    tasks, snapshot = list(table.scan().plan_files()), table.current_snapshot()
+    if snapshot is None or not any("nan" in _spelled(task.file) for task in tasks):
+        return tasks
+    from pyiceberg.table.delete_file_index import DeleteFileIndex  # An older pyiceberg lacks it, and reads other tables.
+
+    index, data = DeleteFileIndex(), []
+    for manifest in snapshot.manifests(table.io):
+        for entry in manifest.fetch_manifest_entry(table.io):
+            if entry.data_file.content == DataFileContent.DATA:
+                data.append((entry.sequence_number or 0, entry.data_file))
+            else:
+                index.add_delete_file(entry, Record(*_spelled(entry.data_file)))
+    return [FileScanTask(file, index.for_data_file(number, file, Record(*_spelled(file)))) for number, file in data]
+
+
+def _spelled(file: DataFile) -> list[str]:
+    return [repr(file.partition[i]) for i in range(len(file.partition))]
+
+
 def _field(field: NestedField, mapping: Sequence[MappedField], partitions: set[int], is_member: bool = False) -> _schema.Field:
     """Mapping has the names of the field and its siblings in files without field ids."""
     t, own = field.field_type, next((mapped for mapped in mapping if mapped.field_id == field.field_id), None)
@@ -72,8 +95,14 @@ def _field(field: NestedField, mapping: Sequence[MappedField], partitions: set[i
         declared["stored"] = own.names
     # The command cannot give a member its partition's value. With a default it refuses a file that lacks the member.
     if field.initial_default is not None or is_member and field.field_id in partitions:
-        declared["default"] = _schema.spell(_stored(field.initial_default))
+        declared["default"] = _schema.spell(_default(field))
     return declared
+
+
+def _default(field: NestedField) -> object:
+    if isinstance(field.field_type, DecimalType) and field.initial_default is not None:  # It may lack its last zeros.
+        return Decimal(f"{field.initial_default:.{field.field_type.scale}f}")
+    return _stored(field.initial_default)
 
 
 def _type(t: IcebergType) -> tuple[str, Sequence[NestedField]]:

@@ -6,6 +6,7 @@ import re
 from collections.abc import Iterator, Sequence
 from typing import Any, cast
 
+import pyarrow as pa
 import pyarrow.dataset
 from pyiceberg.catalog import Catalog
 from pyiceberg.exceptions import CommitFailedException
@@ -13,7 +14,7 @@ from pyiceberg.expressions import AlwaysTrue
 from pyiceberg.io.pyarrow import MetricModeTypes, PrimitiveToPhysicalType, StatsAggregator, compute_statistics_plan
 from pyiceberg.manifest import DataFile, DataFileContent, FileFormat, ManifestContent, ManifestFile
 from pyiceberg.partitioning import PartitionField
-from pyiceberg.schema import visit
+from pyiceberg.schema import Schema, make_compatible_name, visit
 from pyiceberg.table import StaticTable, Table
 from pyiceberg.table.refs import MAIN_BRANCH
 from pyiceberg.table.snapshots import Snapshot, ancestors_of
@@ -120,6 +121,7 @@ class IcebergTarget:
         with self._table.transaction() as transaction:
             update = transaction.update_snapshot({} if txn is None else {TXN: txn})
             with update.overwrite() if removed else update.fast_append() as snapshot:
+                snapshot.schema = self._schema_for_partitions  # type: ignore[method-assign]
                 if removed:
                     snapshot.delete_by_predicate(AlwaysTrue())  # In an overwrite, this only says which manifests to search.
                 for file in removed:
@@ -129,6 +131,14 @@ class IcebergTarget:
             if txn is not None:
                 rows, place = sum(file.rows for file in files), _place(transaction.table_metadata.snapshots[-1])
                 transaction.set_properties({f"{TXN}.{txn}": str(rows), f"{PLACE}.{txn}": json.dumps(place)})
+
+    def _schema_for_partitions(self) -> Schema:
+        """Adds the dropped columns that the table was once partitioned by. pyiceberg writes no manifest without their types."""
+        schema, schemas = self._table.schema(), sorted(self._table.schemas().items())
+        dropped = {field.source_id for spec in self._table.specs().values() for field in spec.fields} - schema.field_ids
+        types = {number: earlier.find_type(number) for _, earlier in schemas for number in dropped & earlier.field_ids}
+        added = (NestedField(number, f"_dropped_{number}", kind) for number, kind in types.items())
+        return Schema(*schema.fields, *added, schema_id=schema.schema_id, identifier_field_ids=schema.identifier_field_ids)
 
     def replaced_by(self, files: Sequence[Written], mode: Mode) -> list[str]:
         return [_url(file.file_path) for file in self._replaced(list(self._describe(files)), mode)]
@@ -166,7 +176,7 @@ class IcebergTarget:
                 null_value_counts={number: leaf.nulls for number, leaf in leaves.items()},
                 nan_value_counts={},
                 lower_bounds={number: both.min_as_bytes() for number, both in bounds.items()},
-                upper_bounds={number: high for number, both in bounds.items() if (high := both.max_as_bytes()) is not None},
+                upper_bounds={number: high for number, both in bounds.items() if (high := _upper_bound(both)) is not None},
             )
             described.spec_id = spec.spec_id
             yield described
@@ -190,7 +200,21 @@ class IcebergTarget:
     def dataset(self, urls: Sequence[str]) -> pyarrow.dataset.Dataset:
         paths, filesystem = [_storage.split(url)[1] for url in urls], _storage.locate(self.root)[0]
         # With the table's schema, a column that has been renamed since would be read as NULL.
-        return pyarrow.dataset.dataset(paths, None if paths else self._table.schema().as_arrow(), "parquet", filesystem)
+        files = pyarrow.dataset.dataset(paths, None if paths else self._table.schema().as_arrow(), "parquet", filesystem)
+        fields = (schema.find_field(number) for schema in self._table.schemas().values() for number in schema.field_ids)
+        names = {_stored_name(field.name): field.name for field in fields}
+        schema = pa.schema(_renamed(field, names) for field in files.schema)
+        if schema == files.schema:
+            return files
+        columns = zip(files.to_table().columns, schema.types, strict=True)
+        return _Rows(pa.table([pa.chunked_array([part.view(t) for part in column.chunks], t) for column, t in columns], schema))
+
+
+class _Rows(pyarrow.dataset.InMemoryDataset):  # type: ignore[misc]
+    """A dataset of files cannot rename their columns. Like that, this can be the next job's input."""
+
+    def __arrow_c_stream__(self, requested_schema: object = None) -> object:
+        return self.to_table().__arrow_c_stream__(requested_schema)
 
 
 class _TriedOnce:
@@ -219,8 +243,31 @@ def _url(location: str) -> str:
     return _urls.url(re.sub(r"^file:(//)?", "", location))
 
 
+def _upper_bound(statistics: StatsAggregator) -> bytes | None:
+    try:
+        return statistics.max_as_bytes()
+    except UnicodeEncodeError:  # pyiceberg rounds U+D7FF up to half of a surrogate pair.
+        return None
+
+
+def _stored_name(name: str) -> str:
+    """pyiceberg's filters take a dot in a file's column for a struct's member, so it is escaped as Iceberg's writers do."""
+    return make_compatible_name(name) if "." in name else name
+
+
+def _renamed(field: pa.Field, names: dict[str, str]) -> pa.Field:
+    kind = field.type
+    if pa.types.is_struct(kind):
+        kind = pa.struct(_renamed(member, names) for member in kind)
+    elif pa.types.is_map(kind):
+        kind = pa.map_(_renamed(kind.key_field, names), _renamed(kind.item_field, names))
+    elif pa.types.is_list(kind):
+        kind = pa.list_(_renamed(kind.value_field, names))
+    return field.with_name(names.get(field.name, field.name)).with_type(kind)
+
+
 def _column(field: NestedField) -> Column:
-    kind, same = field.field_type, (field.name, field.name, field.field_id)
+    kind, same = field.field_type, (field.name, _stored_name(field.name), field.field_id)
     if isinstance(kind, StructType):
         return Column(*same, "struct", field.required, [_column(member) for member in kind.fields])
     if isinstance(kind, ListType):

@@ -16,7 +16,7 @@ import pyarrow.fs
 import pyarrow.parquet as pq
 
 from lockstep import _buckets, _int96
-from lockstep._errors import Error, Refused, unreadable
+from lockstep._errors import Error, Refused, raise_if_outage, unreadable
 
 T = TypeVar("T")
 
@@ -88,9 +88,7 @@ def endpoint() -> str | None:
     It must be the one that the command finds, so this has the rules of Go's SDK, with which test/stores compares it.
     """
     variable = os.environ.get
-    config = _sections(variable("AWS_CONFIG_FILE") or os.path.expanduser("~/.aws/config"))
-    credentials = _sections(variable("AWS_SHARED_CREDENTIALS_FILE") or os.path.expanduser("~/.aws/credentials"))
-    name = variable("AWS_PROFILE") or variable("AWS_DEFAULT_PROFILE") or "default"
+    name, config, credentials = _settings()
     # The credentials file adds none of these settings to a section that the config file has.
     profile = config.get(f"profile {name}", (credentials | config if name == "default" else credentials).get(name, {}))
     services = (credentials | config).get(f"services {profile.get('services', '')}", {})
@@ -100,6 +98,23 @@ def endpoint() -> str | None:
     if "AWS_ENDPOINT_URL" in os.environ and "AWS_ENDPOINT_URL_S3" not in os.environ:  # Here an empty variable counts.
         return for_all or None
     return variable("AWS_ENDPOINT_URL_S3") or services.get("s3\nendpoint_url", for_all) or None
+
+
+def stored_keys() -> dict[str, str]:
+    """Returns the profile's keys from AWS's files, unless the environment or a role comes before them."""
+    name, config, credentials = _settings()
+    profile = config.get(f"profile {name}", config.get(name, {}) if name == "default" else {}) | credentials.get(name, {})
+    if "role_arn" in profile or any(map(os.environ.get, ("AWS_ACCESS_KEY_ID", "AWS_WEB_IDENTITY_TOKEN_FILE"))):
+        return {}
+    return {key: profile[key] for key in ("aws_access_key_id", "aws_secret_access_key", "aws_session_token") if profile.get(key)}
+
+
+def _settings() -> tuple[str, dict[str, dict[str, str]], dict[str, dict[str, str]]]:
+    """Returns the profile's name, and the sections of the config file and of the credentials file."""
+    variable = os.environ.get
+    config = _sections(variable("AWS_CONFIG_FILE") or os.path.expanduser("~/.aws/config"))
+    credentials = _sections(variable("AWS_SHARED_CREDENTIALS_FILE") or os.path.expanduser("~/.aws/credentials"))
+    return variable("AWS_PROFILE") or variable("AWS_DEFAULT_PROFILE") or "default", config, credentials
 
 
 def _sections(path: str) -> dict[str, dict[str, str]]:
@@ -135,11 +150,12 @@ def _sections(path: str) -> dict[str, dict[str, str]]:
 
 
 def is_directory(url: str) -> bool:
-    """Reports whether anything is known to lie below a URL."""
+    """Reports whether anything is known to lie below a URL. Raises Failed in an outage."""
     try:
         filesystem, path = locate(url)
         return bool(filesystem.get_file_info(path).type == pyarrow.fs.FileType.Directory)
-    except (OSError, pa.ArrowException):
+    except (OSError, pa.ArrowException) as error:
+        raise_if_outage(f"cannot look for {url}", error)
         return False
 
 

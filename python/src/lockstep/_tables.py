@@ -10,7 +10,7 @@ from pathlib import Path
 from typing import TYPE_CHECKING, Any, TypeAlias, Union
 
 from lockstep import _buckets
-from lockstep._errors import Refused
+from lockstep._errors import Failed, Refused
 from lockstep._stage import InMemory
 from lockstep._urls import Location, glob, line, url
 
@@ -26,7 +26,7 @@ Table: TypeAlias = Union[
 
 def argument(table: Table, list_file: Path, may_be_read: Callable[[str], bool] = lambda column: True) -> str:
     """Returns a URL or a glob as it is. For any other table it writes list_file, and returns @list_file."""
-    if isinstance(table, str | os.PathLike) and _is_delta(os.fspath(table)):
+    if isinstance(table, str | os.PathLike) and _is_known_as_delta(os.fspath(table)):
         from lockstep import _delta
 
         table = _delta.load(url(table))
@@ -38,8 +38,21 @@ def argument(table: Table, list_file: Path, may_be_read: Callable[[str], bool] =
     return f"@{list_file}"
 
 
+def check_none_was_hidden(arguments: Iterable[str], reason: str | None) -> None:
+    """Raises Failed if the command has refused a Delta table that it was given only because of an outage."""
+    if reason and "is a Delta table" in reason and (hidden := next(filter(_is_delta, arguments), None)):
+        raise Failed(f"an outage hid that {hidden} is a Delta table: call again")
+
+
+def _is_known_as_delta(location: str) -> bool:
+    try:
+        return _is_delta(location)
+    except Failed:  # Most inputs are plain files, and the command waits for the store.
+        return False
+
+
 def _is_delta(location: str) -> bool:
-    """Reports whether a Delta table is there that can be loaded. If that cannot be told, the command will tell."""
+    """Reports whether a Delta table is there that can be loaded. Raises Failed in an outage."""
     if location.startswith("@") or importlib.util.find_spec("deltalake") is None:
         return False
     log = url(location) + "/_delta_log"

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import json
+from base64 import urlsafe_b64decode
 from collections.abc import Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
@@ -17,7 +18,7 @@ from lockstep import _storage
 
 NULL = "__HIVE_DEFAULT_PARTITION__"
 # See internal/data/fit/partition.go.
-TEXT_MARK = "_"
+TEXT_MARK, CODED_MARK = "_", "b"
 
 
 @dataclass(frozen=True)
@@ -123,6 +124,8 @@ def _paths(columns: Sequence[Column]) -> Iterator[tuple[Column, ...]]:
 def _value(text: str) -> int | str | None:
     if text == NULL:
         return None
+    if text.startswith(CODED_MARK):
+        return urlsafe_b64decode(text[1:] + "==").decode()
     return unquote(text[1:]) if text.startswith(TEXT_MARK) else int(text)
 
 
