@@ -71,7 +71,7 @@ var mutants = []mutant{
 	{2, "skip the sync of a directory", "store/directory.go", "defer f.Close()\n\treturn f.Sync()", "defer f.Close()\n\treturn nil", "./store"},
 	{2, "report a checkpoint whose write failed", "internal/worker/round.go", "err, cancelled = uploadErr,", "_, cancelled = uploadErr,", api},
 	{2, "use a corrupt checkpoint", "internal/worker/checkpoint.go", "case !intact:", "case false:", api},
-	{2, "drop the log's fence", "internal/joblog/history.go", "s.Create(ctx, Key(e.Job", "s.Put(ctx, Key(e.Job", api},
+	{2, "drop the log's fence", "internal/joblog/stored.go", "keysOf(e.Job, e.Number).Create(ctx, s,", "s.Put(ctx, Key(e.Job, e.Number),", api},
 	{2, "accept an older attempt's checkpoint", rounds, "m.phase == writing || attempt != m.log.Attempt ||", "m.phase == writing ||", machines},
 	{3, "open the next round before it is logged", rounds, "m.do(Append{e})", "m.do(Append{e})\nm.Appended(e)", machines},
 	{3, "count one rank's checkpoint twice", rounds, "attempt != m.log.Attempt || m.checkpoints[r] != nil {", "attempt != m.log.Attempt {", machines},
