@@ -299,3 +299,22 @@ func TestAConditionFailsOnBadDataOrWhereNoBucketCanDecide(t *testing.T) {
 		t.Error("a bucket with some of a key's partners has padded rows")
 	}
 }
+
+func TestOnlyOneOfTheBucketsThatGetACopyOfARowCountsIt(t *testing.T) {
+	probe, build := ranges(1)
+	for name, condition := range map[string]*expr.Expr{"without a condition": nil, "with a condition": withinAs(expr.BigInt)} {
+		count := func(decides func(hash uint64) bool) pair.Count {
+			in, held := scanned(t, stored(t, probe), ""), hold(build)
+			held.Decides = decides
+			m := matcherOf(in, build, plan.Lookup{Key: []int{ownKey}, Pairs: true, Condition: condition})
+			collect(t, m.Found(in, formatOf(in.Schema(), ownKey), func(int) *pair.Local { return held }), 2)
+			return m.Count()
+		}
+		all, keyless := count(nil), count(func(uint64) bool { return false })
+		odd, even := count(func(hash uint64) bool { return hash%2 == 1 }), count(func(hash uint64) bool { return hash%2 == 0 })
+		if all.Matched == 0 || keyless.Matched != 0 || keyless.Given != all.Given ||
+			odd.Matched+even.Matched != all.Matched || odd.Unmatched+even.Unmatched-keyless.Unmatched != all.Unmatched {
+			t.Errorf("%s, the buckets that decide for all, no, odd and even keys count %+v, %+v, %+v and %+v", name, all, keyless, odd, even)
+		}
+	}
+}

@@ -126,6 +126,7 @@ func (t *tester) begin(b *columnar.Batch, hits *Hits) {
 		t.partners, t.store = hits.Partners, hits.Partners.Rows.Select(t.heldLeaves)
 		t.index = t.sharedIndex()
 	}
+	clear(mem.Resize(&t.matched, len(hits.Rows)))
 	if t.test = t.wholeTest; t.index == nil {
 		t.candidates, t.everyone.groups, t.everyone.keys = &t.everyone, t.partners.Groups, hits.Keys
 		clear(mem.Resize(&t.everyone.taken, len(hits.Keys)))
@@ -232,25 +233,22 @@ func (t *tester) filter(p index.Pairs) (_ index.Pairs, err error) {
 	return p.Slice(0, len(t.passed)), err
 }
 
-// all calls do with all pairs that pass, a few at a time and in order. It returns how many rows they have.
-func (t *tester) all(do func(index.Pairs) error) (matched int, err error) {
-	last := int32(-1)
-	err = t.each(expr.All(len(t.hits.Rows)), math.MaxInt32, func(p index.Pairs) error {
+// all calls do with all pairs that pass, a few at a time and in order. It returns their rows, in the memory of the hits.
+func (t *tester) all(do func(index.Pairs) error) ([]int32, error) {
+	err := t.each(expr.All(len(t.hits.Rows)), math.MaxInt32, func(p index.Pairs) error {
 		for _, place := range p.Places {
-			matched, last = matched+mem.Bit(place != last), place
+			t.matched[place] = true
 		}
 		return do(p)
 	})
-	return matched, err
+	return t.matchedRows(), err
 }
 
 // some returns the rows for which any partner passes, in the memory of the hits. Each turn tests twice as many
 // partners of the rows that are still open, so a row costs at most about twice the tests that it needs.
 func (t *tester) some() ([]int32, error) {
-	rows := t.hits.Rows
-	matched := mem.Resize(&t.matched, len(rows))
-	clear(matched)
-	t.open = append(t.open[:0], expr.All(len(rows))...)
+	matched := t.matched
+	t.open = append(t.open[:0], expr.All(len(matched))...)
 	for most := 1; len(t.open) > 0; most = min(2*most, testedPairs/2) {
 		err := t.each(t.open, most, func(p index.Pairs) error {
 			for _, place := range p.Places {
@@ -263,10 +261,14 @@ func (t *tester) some() ([]int32, error) {
 		}
 		t.open = slices.DeleteFunc(t.open, func(place int32) bool { return matched[place] || !t.candidates.HasMore(place) })
 	}
-	n := 0
+	return t.matchedRows(), nil
+}
+
+func (t *tester) matchedRows() []int32 {
+	rows, n := t.hits.Rows, 0
 	for place, row := range rows {
 		rows[n] = row
-		n += mem.Bit(matched[place])
+		n += mem.Bit(t.matched[place])
 	}
-	return rows[:n], nil
+	return rows[:n]
 }

@@ -52,12 +52,12 @@ func (m *Matcher) foundIf(in op.Rows, format *key.Format, held func(bucket int) 
 	format = format.KeysOnly(nil)
 	return m.Streamed(in, nil, func() Finder {
 		var keys key.Keys
-		var numbers []int32
+		var numbers, copies []int32
 		return func(b op.Batch, rows []int32, hits *Hits) error {
 			local := held(b.Bucket)
 			b.Keys(format, &keys)
-			isCopy := func(row int32) bool { return !keys.Null[row] && !local.Decides(keys.Hashes[row]) }
-			if local.Decides != nil && m.lookup.Alone.Any() && slices.ContainsFunc(rows, isCopy) {
+			copies = slices.DeleteFunc(append(copies[:0], rows...), func(row int32) bool { return !local.hasCopy(&keys, int(row)) })
+			if hits.copies = copies; len(copies) > 0 && m.lookup.Alone.Any() {
 				return lockstep.Fatal(errDivided)
 			}
 			hits.Partners, numbers = local.Partners, local.Keys.Find(numbers[:0], &keys)

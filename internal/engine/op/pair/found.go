@@ -21,6 +21,11 @@ type Local struct {
 	Decides func(hash uint64) bool
 }
 
+// hasCopy reports whether a row with one of some keys is only a copy, which is paired here but neither counted nor given by itself.
+func (l *Local) hasCopy(keys *key.Keys, row int) bool {
+	return l.Decides != nil && !keys.Null[row] && !l.Decides(keys.Hashes[row])
+}
+
 // Found returns rows with the partners that it finds for them batch by batch, so it reads its input only when it is
 // read. format is of the input's keys. held returns the buckets for an op.Batch.Bucket, and goroutines call it at once.
 func (m *Matcher) Found(in op.Rows, format *key.Format, held func(bucket int) *Local) op.Rows {
@@ -68,7 +73,7 @@ func (f *found) find(j *joiner, b op.Batch, local *Local) {
 	local.Matched.Set(j.numbers...)
 	for row, number := range j.numbers {
 		switch {
-		case local.Decides == nil || j.keys.Null[row] || local.Decides(j.keys.Hashes[row]):
+		case !local.hasCopy(&j.keys, row):
 			j.numbers[row] = j.decider.decide(number, number != index.None)
 		case !f.matcher.lookup.Pairs:
 			j.numbers[row] = index.None

@@ -10,9 +10,11 @@
 package pair
 
 import (
+	"slices"
 	"sync"
 
 	"lockstep/internal/data/columnar"
+	"lockstep/internal/data/columnar/mem"
 	"lockstep/internal/engine/expr"
 	"lockstep/internal/engine/index"
 	"lockstep/internal/engine/op"
@@ -104,4 +106,14 @@ func (d *decider) decide(number int32, hasPartner bool) int32 {
 	v := &d[i]
 	v.rows++
 	return number&v.own | v.other
+}
+
+// countAll counts some rows, of which the matched ones have a partner. It leaves out the copies. All are in order.
+func (d *decider) countAll(rows, matched, copies []int32) {
+	d[0].rows += int64(len(rows) - len(matched))
+	d[1].rows += int64(len(matched))
+	for _, row := range copies {
+		_, hasPartner := slices.BinarySearch(matched, row)
+		d[mem.Bit(hasPartner)].rows--
+	}
 }

@@ -17,6 +17,8 @@ import (
 type Hits struct {
 	Partners   *Partners
 	Rows, Keys []int32
+	// copies are the rows of the batch, in order, that other buckets decide for. See Local.hasCopy.
+	copies []int32
 }
 
 // Keep makes them those of some rows that have a key's number, and not a negative one. Both may be in their own memory.
@@ -133,7 +135,7 @@ func (w *walker) take(b op.Batch, rows []int32) (err error) {
 	if w.tester != nil {
 		w.tester.begin(&w.wide, hits)
 	}
-	var matched int
+	var matched []int32
 	if w.lookup.Pairs {
 		matched, err = w.givePairs(hits)
 	} else {
@@ -141,16 +143,15 @@ func (w *walker) take(b op.Batch, rows []int32) (err error) {
 	}
 	w.count.Taken += int64(b.Rows())
 	w.count.Rejected += int64(b.Rows() - len(rows))
-	w.outcomes[0].rows += int64(len(rows) - matched)
-	w.outcomes[1].rows += int64(matched)
+	w.outcomes.countAll(rows, matched, hits.copies)
 	return err
 }
 
-// giveAlone is for a lookup that gives no pairs. It returns how many rows have a partner.
-func (w *walker) giveAlone(matched []int32) (_ int, err error) {
+// giveAlone is for a lookup that gives no pairs. It returns the rows that have a partner.
+func (w *walker) giveAlone(matched []int32) (_ []int32, err error) {
 	if w.tester != nil {
 		if matched, err = w.tester.some(); err != nil {
-			return 0, err
+			return nil, err
 		}
 	}
 	var rows []int32
@@ -162,7 +163,7 @@ func (w *walker) giveAlone(matched []int32) (_ int, err error) {
 	case alone.Unmatched:
 		rows = without(&w.joiner.pending, w.left, matched, w.batch.Rows())
 	}
-	return len(matched), w.give(rows)
+	return matched, w.give(rows)
 }
 
 // give gives some rows by themselves.
@@ -185,8 +186,8 @@ func without(room *index.Pairs, rows, others []int32, n int) []int32 {
 	return kept[:at]
 }
 
-// givePairs returns how many rows have a partner. It holds pairs back until they fill a chunk, since a condition may leave few at a time.
-func (w *walker) givePairs(hits *Hits) (matched int, err error) {
+// givePairs returns the rows that have a partner. It holds pairs back until they fill a chunk, since a condition may leave few at a time.
+func (w *walker) givePairs(hits *Hits) (matched []int32, err error) {
 	j, most := w.joiner, max(len(w.left)+len(w.left)/2, plan.ChunkRows)
 	j.use(hits.Partners)
 	j.pending = j.pending.Slice(0, 0)
@@ -208,10 +209,10 @@ func (w *walker) givePairs(hits *Hits) (matched int, err error) {
 	if w.tester != nil {
 		matched, err = w.tester.all(add)
 	} else {
-		matched, err = len(hits.Rows), hits.Partners.Groups.Match(hits.Keys, plan.ChunkRows, &j.pairs, add)
+		matched, err = hits.Rows, hits.Partners.Groups.Match(hits.Keys, plan.ChunkRows, &j.pairs, add)
 	}
 	if err != nil {
-		return 0, err
+		return nil, err
 	}
 	if w.lookup.Alone.Unmatched {
 		padding := j.partners.paddingRow()
