@@ -24,6 +24,9 @@ type ReadOptions struct {
 	// journal/bugs/long-list-kills-workers.md.
 	PageBytes int // for those pages. Past it, reading is slow; past 1.5 times it in one column, ErrLargePages. Default: no limit
 	RowBytes  int // a larger row is ErrLargeRow. Default: no limit
+	// ColumnBytes, if it is more than PageBytes, takes their place once columns are read one at a time. So it
+	// decides whether a file can be read, but not where its batches end.
+	ColumnBytes int
 	// Exceeding, if not nil, is called before a Reader takes twice PageBytes, for a page that is larger than that.
 	Exceeding func()
 	// Crowded leaves several columns only half of PageBytes. One that is read by itself has as much as ever.

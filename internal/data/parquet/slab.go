@@ -67,6 +67,7 @@ func (r *Reader) loadSlab(like *columnar.Batch) error {
 
 func (r *Reader) loadColumn(c *columnar.Column, leaf int, to int64, room int) error {
 	o := r.options
+	o.PageBytes = max(o.PageBytes, o.ColumnBytes)
 	if o.Encoded = false; r.slab.exceeds {
 		o.PageBytes = o.PageBytes * 3 / 2 // with the slab's half, twice PageBytes in all
 	}

@@ -3,6 +3,7 @@ package parquet
 import (
 	"bytes"
 	"fmt"
+	"slices"
 	"testing"
 
 	parquetgo "github.com/parquet-go/parquet-go"
@@ -27,5 +28,17 @@ func TestAReaderSaysWhenAPageExceedsItsRoom(t *testing.T) {
 		if ct.Check(t, eachBatch(open(t, out.Bytes()), 0, entries, o, func(*columnar.Batch) {})); calls != want {
 			t.Errorf("with room for %d%% of the page, it said so %d times", percent, calls)
 		}
+	}
+}
+
+func TestMoreRoomForOneColumnLetsAFileBeReadButMovesNoBatch(t *testing.T) {
+	f := open(t, numbered(t, 200_000))
+	batches := func(columnBytes int) (rows []int) {
+		o := ReadOptions{PageBytes: largestPage / 4, ColumnBytes: columnBytes}
+		ct.Check(t, eachBatch(f, 0, f.Rows, o, func(b *columnar.Batch) { rows = append(rows, b.Rows()) }))
+		return rows
+	}
+	if some, ample := batches(2*largestPage), batches(1<<30); !slices.Equal(some, ample) {
+		t.Errorf("the batches have %v rows, and with more room %v", some, ample)
 	}
 }

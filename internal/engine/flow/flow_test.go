@@ -243,3 +243,21 @@ func TestASmallTableOfManyFilesIsNotReadByEveryRank(t *testing.T) {
 		}
 	}
 }
+
+func TestRowsArePlacedBySamplesBeforeATopReordersThem(t *testing.T) {
+	joined := inner(scan(0, 100), scan(1, 4e5))
+	joined.Rows = 8e6
+	root, room := node(22e4, joined), Room{4, plan.GiB}
+	root.Sort = &plan.Order{Keys: byBoth, Limit: new(int64(root.Rows))}
+	q, err := New(root, 2, room)
+	if err == nil {
+		err = q.Done([]Size{q.Step.Size}, room) // the samples
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	operators := q.Step.Build.Operators
+	if last := operators[len(operators)-2:]; last[0].Place == nil || last[0].Place.Samples == nil || last[1].Top == nil {
+		t.Errorf("the sort's last operators are %+v", last)
+	}
+}

@@ -78,7 +78,7 @@ func (c *cutter) lowerSort(n *Node) {
 			Inputs: []*Node{in.clone()}, Map: &plan.Operator{Sample: &plan.Order{Keys: order.Keys, Every: int64(every)}},
 		}
 		c.spool(samples)
-		placed.Inputs = append(placed.Inputs, samples)
+		placed = in.placedBy(samples, order.Keys)
 	}
 	n.gather(placed, plan.Operator{Sort: order})
 }
@@ -89,6 +89,18 @@ func (n *Node) placed(keys []plan.SortKey) *Node {
 		Schema: n.fields().Concat(schemaOf(placeType)).Marshal(), Size: Size{n.Rows, n.RowBytes + placeBytes},
 		Inputs: []*Node{n}, Map: &plan.Operator{Place: &plan.Order{Keys: keys}},
 	}
+}
+
+// placedBy returns n's rows with places that go by some samples. Equal keys are placed by the order in which they come, and
+// a Top's order depends on where its batches end. So rows get their places before a Top, in an order that the table alone decides.
+func (n *Node) placedBy(samples *Node, keys []plan.SortKey) *Node {
+	placed := n.placed(keys)
+	if n.Map != nil && n.Map.Top != nil {
+		placed.Inputs, placed.Map = []*Node{n.Inputs[0].placedBy(samples, keys)}, n.Map
+	} else {
+		placed.Inputs = append(placed.Inputs, samples)
+	}
+	return placed
 }
 
 // onOneRank has all of n's rows go to one rank, as a sort by a constant does. It returns n.
@@ -107,7 +119,7 @@ func (c *cutter) limit(sort, rows *Node) {
 
 // sortsOnOne reports whether a node is a sort without samples.
 func (n *Node) sortsOnOne() bool {
-	return n.Gather != nil && n.Gather.Operator.Sort != nil && n.held().Map != nil && n.held().held() == nil
+	return n.Gather != nil && n.Gather.Operator.Sort != nil && n.held().Map != nil && n.held().Map.Place != nil && n.held().held() == nil
 }
 
 // lowerCondition rewrites a join that has a condition and gives build rows by themselves. Match flags

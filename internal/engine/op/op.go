@@ -1,7 +1,7 @@
 // Package op says what a source, an operator and a sink must implement. Each one is a package below this.
 //
-// What a morsel gives must depend only on the morsel and on buckets: not on the rank,
-// the number of cores, or the order in which replies arrive. Any rank can then do it again.
+// What a morsel gives must depend only on the logged plan and on buckets: not on the rank, its memory,
+// its cores, what it has done before, or the order in which replies arrive. Any rank can then do it again.
 package op
 
 import (

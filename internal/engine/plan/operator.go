@@ -31,6 +31,11 @@ type Operator struct {
 	Sort *Order `json:",omitempty"`
 }
 
+// IgnoresBatches reports whether it gives the same rows in the same order, wherever its batches end and whatever room it has.
+func (o *Operator) IgnoresBatches() bool {
+	return o.Project != nil || o.Compute != nil || o.Filter != nil || o.Lookup != nil
+}
+
 // Project gives some fields of each row, with the types of the operator's Schema. Null stands for a field that is always NULL.
 // A type may change only as columnar.Common changes it.
 type Project struct{ Fields []int }

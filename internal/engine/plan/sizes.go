@@ -35,7 +35,7 @@ type Sizes struct {
 	Lookup int64
 	// Directories is the bytes for the rows and the files of a partitioned output.
 	Directories int64
-	// PlannedFor is the worker's memory that was divided. A job may be resumed with more.
+	// PlannedFor is the worker's memory that was divided, also for the pages of a Filling. A job may be resumed with more.
 	PlannedFor int64 `json:",omitempty"`
 	// Combiner is the bytes for combining build rows, if that is more than half of Lookup.
 	Combiner int64 `json:",omitempty"`

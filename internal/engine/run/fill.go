@@ -53,6 +53,25 @@ type feed struct {
 // sizes returns those that shape the pieces.
 func (f *feed) sizes() *plan.Sizes { return cmp.Or(f.Work[f.at].Again, &f.Sizes) }
 
+// atOnce returns how many morsels the plan lets a rank make at once, and how many this worker does.
+func (f *feed) atOnce() (planned, here int) {
+	if w := &f.Work[f.at]; w.Action == plan.Telling || !f.stages[w.Stage].computes() {
+		return 1, 1
+	}
+	return f.sizes().Matchers, min(f.sizes().Matchers, f.matchers())
+}
+
+// scanLimits take all that decides where a Filling's batches end from its plan, since operators act between batches.
+// The worker's own memory decides only what is too large to read. A Telling's pieces do not depend on batches.
+func (f *feed) scanLimits() scan.Limits {
+	z, fills := f.sizes(), f.Work[f.at].Action == plan.Filling
+	l := f.limits(z, fills)
+	if planned, here := f.atOnce(); fills {
+		l.PageBytes, l.ColumnBytes = plan.PageBytes(z.PlannedFor, planned), l.PageBytes/here
+	}
+	return l
+}
+
 func (f *feed) describe(ctx context.Context) shuffle.Fill {
 	w, own, z := &f.Work[f.at], f.share.Morsels[f.at], f.sizes()
 	stage, fill := f.stages[w.Stage], shuffle.Fill{
@@ -69,7 +88,7 @@ func (f *feed) describe(ctx context.Context) shuffle.Fill {
 	for rank := range f.round.Ranks() {
 		fill.Morsels = append(fill.Morsels, w.Morsels(rank))
 	}
-	f.source = &scan.Source{Table: stage.table, Limits: f.limits(z, !fill.KeysOnly)}
+	f.source = &scan.Source{Table: stage.table, Limits: f.scanLimits()}
 	if w.Action == plan.Filling && w.Set == flow.Own {
 		f.source.Limits.Exceeding = sync.OnceFunc(func() { f.pool.TakeForPages(int64(plan.PageBytes(f.round.Memory(), 1))) })
 	}
@@ -79,11 +98,8 @@ func (f *feed) describe(ctx context.Context) shuffle.Fill {
 	for _, m := range f.ahead {
 		f.source.Add(ctx, &f.fetcher, m)
 	}
-	// Whether batches are copied is in the plan. Only how many morsels are under way depends on the worker.
-	copies, cores, round := !fill.KeysOnly && z.Matchers > 1 && stage.computes(), min(z.Matchers, f.matchers()), ctx
-	if copies {
-		f.source.Limits.PageBytes /= cores
-	}
+	planned, cores := f.atOnce()
+	copies, round := planned > 1, ctx
 	var begun []*early
 	var spares op.Spares[op.Batch]
 	begin := func(ctx context.Context, m plan.Morsel, isAhead bool, progress func(int64)) *early {

@@ -164,8 +164,8 @@ func (s *step) openTable(p *plan.Scan) (*scan.Table, error) {
 // matchers returns how many goroutines should write the output.
 func (s *step) matchers() int { return min(runtime.GOMAXPROCS(0), s.Sizes.Matchers) }
 
-// limits returns those of a scan whose rows travel to other ranks, or else are paired where they are. The limits on
-// pages and rows are not in the plan, so that a job that fails for want of them can be resumed with more memory.
+// limits returns those of a scan whose rows travel to other ranks, or else are paired where they are. The limits at
+// which it fails are not in the plan, so that such a job can be resumed with more memory.
 func (s *step) limits(z *plan.Sizes, travels bool) scan.Limits {
 	memory := s.round.Memory()
 	l := scan.Limits{

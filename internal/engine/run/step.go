@@ -89,6 +89,7 @@ func stepWith(ctx context.Context, r *lockstep.Round, asker *ask.Asker) (err err
 		return lockstep.Fatal(fmt.Errorf("reading the round's plan: %w", err))
 	}
 	switch {
+	case len(s.Work) == 0:
 	case s.find(plan.Sampling) >= 0:
 		s.result.Sample, err = sample.Run(ctx, r, &s.Task, &s.share)
 	case s.find(plan.Finishing) >= 0:

@@ -185,7 +185,7 @@ func (w *world) add(sets []plan.Set, stages []plan.Stage, work ...plan.Work) *pl
 		Query: plan.Query{Seed: 1, Sets: sets, Stages: stages}, Epoch: sets[0].Name, ThroughStore: w.Exchange == lockstep.ExchangeStore, Work: work,
 		Sizes: plan.Sizes{
 			Prefetch: 16 * plan.MiB, Lookup: 16 * plan.MiB, Window: 32 * plan.KiB, BatchRows: 700, BatchBytes: 16 * plan.KiB, Pending: 32 * plan.KiB,
-			Message: 4 * plan.KiB, Matchers: 3, MatchRows: 900, MatchBytes: 32 * plan.KiB, GroupBytes: 64 * plan.KiB,
+			Message: 4 * plan.KiB, Matchers: 3, MatchRows: 900, MatchBytes: 32 * plan.KiB, GroupBytes: 64 * plan.KiB, PlannedFor: 128 * plan.MiB,
 		},
 	})
 	return &w.rounds[len(w.rounds)-1]

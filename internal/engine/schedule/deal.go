@@ -187,6 +187,12 @@ func (d *dealer) halved(buckets plan.Ranges, times int) (some plan.Ranges) {
 	return plan.Ranges(nil).Union(some)
 }
 
+// Resize gives an open pass other sizes. Its morsels then give other pieces, so it gets another ID.
+func (p *Progress) Resize(pass *Pass, z plan.Sizes) {
+	p.IDs++
+	pass.ID, pass.Sizes = p.IDs, z
+}
+
 // Overran notes that the round last dealt was too long.
 func (p *Progress) Overran() {
 	for _, t := range p.Tables {

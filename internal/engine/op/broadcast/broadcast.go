@@ -179,6 +179,11 @@ func (b *builder) finish() error {
 	}
 	b.partners.Groups = index.NewGroups(b.keyOf, keys, []index.Range{{To: int32(len(b.keyOf))}})
 	b.weigh(0, 0)
+	// The bound so far depends on the batches in which the rows came. It says where a lookup's batches end, so every rank must have the same.
+	b.partners.Widest = 0
+	for row := range b.partners.Rows.Rows() {
+		b.partners.Widest = max(b.partners.Widest, b.partners.Rows.RowSize(row))
+	}
 	return nil
 }
 

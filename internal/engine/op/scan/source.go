@@ -46,10 +46,10 @@ type Limits struct {
 	Window int // bytes that a reader takes at a time
 	// BatchRows and BatchBytes are for the last reading, and KeyBytes is for a batch of an earlier one.
 	BatchRows, BatchBytes, KeyBytes int
-	// PageBytes, which the consumers share, RowBytes, Crowded and Exceeding are as in parquet.ReadOptions.
-	PageBytes, RowBytes int
-	Crowded             bool
-	Exceeding           func()
+	// The rest are as in parquet.ReadOptions. The consumers share PageBytes.
+	PageBytes, ColumnBytes, RowBytes int
+	Crowded                          bool
+	Exceeding                        func()
 }
 
 // A Source is a plan.Scan as an op.Source. Goroutines may share it, once all morsels are added.
@@ -278,7 +278,8 @@ func (l *Limits) segmentBytes() int { return max(l.Window*3/4, l.BatchBytes*3/8)
 func (l *Limits) forRows(want op.Want, readers int) Options {
 	// No row group spans segments. One holds several times its input, with the partners and its dictionaries.
 	return Options{SegmentBytes: max(l.segmentBytes(), want.GroupBytes/4), Ahead: segmentsAhead, Release: want.Last, ReadOptions: parquet.ReadOptions{
-		BatchRows: l.BatchRows, BatchBytes: l.BatchBytes, Window: l.Window, PageBytes: l.PageBytes / readers, RowBytes: l.RowBytes, Encoded: true, Crowded: l.Crowded, Exceeding: l.Exceeding,
+		BatchRows: l.BatchRows, BatchBytes: l.BatchBytes, Window: l.Window, PageBytes: l.PageBytes / readers, ColumnBytes: l.ColumnBytes,
+		RowBytes: l.RowBytes, Encoded: true, Crowded: l.Crowded, Exceeding: l.Exceeding,
 	}}
 }
 

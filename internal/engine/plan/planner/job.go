@@ -24,6 +24,7 @@
 //	ranks.go     how many ranks there are, and must be
 //	shares.go    a table's splits, their morsels, and the requests for those
 //	spread.go    deals a table so that each rank writes as much, and density.go finds where its matches are
+//	passes.go    those that larger workers have left unfinished
 //	results.go   takes in a round, also one in which something did not fit
 //	order.go     what a lookup tries before it spills
 package planner

@@ -12,9 +12,12 @@ const (
 	building               // fill the set with the build table, and save it
 	probing                // write the matches of some probe rows, and catch up with what was left
 	finishing              // only if nothing matched: write one file with no rows
+	undoing                // at any time: nothing, and then the step begins again. See passes.go
 )
 
-func (p phase) String() string { return [...]string{"sample", "join", "build", "probe", "finish"}[p] }
+func (p phase) String() string {
+	return [...]string{"sample", "join", "build", "probe", "finish", "undo"}[p]
+}
 
 // reads reports whether a phase consumes a table's rows, which sampling does not.
 func (p phase) reads(side skew.Side) bool {
@@ -28,6 +31,8 @@ func (p *step) nextPhase() phase {
 	build := &p.Progress.Tables[skew.Build]
 	single := p.spec.Build != nil && p.hasSink() && build.Rounds == 0 && p.rounds(p.rest(joining)) == 1
 	switch {
+	case p.mustBeginAgain():
+		return undoing
 	case p.NeedsSampling && (!single || p.samplesFor(p.Plan)):
 		return sampling
 	case single:
@@ -71,7 +76,7 @@ func (p *step) label() string {
 	switch {
 	case p.catchesUp():
 		return "leftover"
-	case p.joins(), p.Phase == finishing:
+	case p.joins(), p.Phase == finishing, p.Phase == undoing:
 		return p.Phase.String()
 	}
 	return p.spec.Label

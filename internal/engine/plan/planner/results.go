@@ -25,6 +25,8 @@ func (p *step) take(results []plan.Result) (t taken, err error) {
 	case p.Phase == sampling:
 		p.takeSample(worst.Sample)
 		return t, nil
+	case p.Phase == undoing:
+		return taken{void: true, anew: true}, nil
 	case p.Phase == finishing:
 		p.Tries++
 		p.HasEmptyFile = slices.ContainsFunc(results, func(r plan.Result) bool { return len(r.Done) > 0 && r.Done[0].OK })

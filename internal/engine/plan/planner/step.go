@@ -218,7 +218,7 @@ func (p *step) replan() {
 	switch s := p.saved; {
 	case s.Ranks != p.Progress.Ranks:
 		p.resize()
-	case s.Memory < s.Plan.Memory: // which says nothing of the pace
+	case s.Memory < s.Plan.Memory, p.Phase == undoing: // which says nothing of the pace
 	case p.Phase == finishing, p.Phase != sampling && !p.Progress.Dealt.HasNewRows():
 		p.Progress.Overran()
 	case p.Phase != sampling:
@@ -243,6 +243,8 @@ func (p *step) planRound(round *lockstep.Plan) (err error) {
 	task := plan.Task{ThroughStore: p.viaStore(), Epoch: p.Progress.Epoch, Away: p.Progress.Away, Position: p.Position}
 	var shares []plan.Share
 	switch p.Phase {
+	case undoing:
+		shares = make([]plan.Share, p.saved.Ranks)
 	case finishing:
 		task.Sizes = p.sizes(work{})
 		task.Work, shares = p.Progress.DealFinish(p.stages())
@@ -312,18 +314,4 @@ func (p *step) deal(round *lockstep.Plan, task *plan.Task) (shares []plan.Share,
 		round.Left = round.Takes * time.Duration(rounds)
 	}
 	return shares, nil
-}
-
-// fitOpenPasses gives other sizes to a pass that was begun by larger workers. Its buckets then get the same rows, if in another
-// order. That does not hold for rows that are combined, dropped or placed, since the sizes decide which are.
-func (p *step) fitOpenPasses(z plan.Sizes) {
-	bySizes := func(o plan.Operator) bool { return o.Combine != nil || o.Top != nil || o.Place != nil }
-	for side, t := range p.Progress.Tables {
-		if t.Open == nil || t.Open.Sizes.PlannedFor <= z.PlannedFor || skew.Side(side) == skew.Build && p.Combines {
-			continue
-		}
-		if pipe, _, _ := p.keyed(skew.Side(side)); !slices.ContainsFunc(pipe.Operators, bySizes) {
-			t.Open.Sizes = z
-		}
-	}
 }
