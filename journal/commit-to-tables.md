@@ -21,11 +21,11 @@ Delta's constraints, invariants and generated columns are in Spark's SQL. Ours i
 
 ## Once for each txn
 
-The job's location is `lockstep-HASH-N` inside the table, with the hash of the txn. So no file is moved, and the same call finds the job again. The commit records the txn, and holds only on a version that lacks it.
+The job's location is `lockstep-HASH-N` inside the table, with the hash of the table's id and the txn. So no file is moved, and the same call finds the job again. The commit records the txn, and holds only on a version that lacks it.
 
 | Question | Answer | Why not the obvious |
 |---|---|---|
-| Delta's record | A `txn` action with an application of its own | One application has one rising version, and nights are backfilled in any order. It lasts as long as `delta.setTransactionRetentionDuration`, by default for ever |
+| Delta's record | A `txn` action with an application of its own | One application has one rising version, and nights are backfilled in any order. It is [dated so that it never expires](bugs/delta-txn-expires.md) |
 | Iceberg's record | A property of the table | A snapshot's summary expires |
 | A conflict in Iceberg | Our loop looks at the txn again | pyiceberg retries an append by itself, and both callers would commit. So its catalog is wrapped, and it never sees the conflict |
 | The location has another job, as after a query was corrected | The next N | `--overwrite` could remove files that a paused caller is about to commit. The command refuses it for such a name |
@@ -77,12 +77,12 @@ Three of the 32 were not meant to die. They were frozen just as the test's shell
 | `result.dataset()` raised for a Delta table that allows deletion vectors, and was refused as the next job's input | It is now made from the commit's files. Under column mapping it says why it cannot be |
 | For a repeated txn in Iceberg, it took the table's present names, which a renamed column does not have in the files | It has the files' own schema |
 | Only a race tested the text by which a caller knows a takeover | A test forces one. The report's `unsure` would not do: an outage of the store sets it too |
-| An overwrite from a list of the table's own files drops what another writer appends meanwhile | Documented. A list names no version |
-| After a rollback, the txn still counts as committed | Documented. The night needs a new txn |
+| An overwrite from a list of the table's own files drops what another writer appends meanwhile | Documented, since a list names no version. [Fixed later](bugs/overwrite-from-own-files-drops-an-append.md) |
+| After a rollback, the txn still counts as committed | Documented, and [later refused](bugs/txn-is-called-committed-after-a-rollback.md) |
 | A partition's text must fit a directory's name, and the message calls the column `p0` | The limit is documented |
-| A file removed between the reading of footers and the commit leaves the table unreadable | Only a vacuum below the documented retention does that, and no check could close the gap |
-| Iceberg's `truncate` of a type's least values leaves the type. The commit fails for `int` and decimals. A `long` wraps, and pyiceberg's filter then misses the row | Left |
-| pyiceberg cannot round up a bound whose 16th character is U+D7FF, and the commit fails | Left |
+| A file removed between the reading of footers and the commit leaves the table unreadable | Only a vacuum below the documented retention does that, and no check could close the gap. [Such a commit is now undone](bugs/vacuum-during-a-commit.md) |
+| Iceberg's `truncate` of a type's least values leaves the type. The commit fails for `int` and decimals. A `long` wraps, and pyiceberg's filter then misses the row | [Fixed later](bugs/iceberg-truncate-leaves-the-type.md) |
+| pyiceberg cannot round up a bound whose 16th character is U+D7FF, and the commit fails | Fixed with it |
 
 These held: filters on the extremes of 17 kinds of column, also inside a struct, in deltalake and pyiceberg, and of seven in Spark; partitions of each type under replacement, checkpoint and vacuum; 70 pairs of integer and decimal types at their limits;
 sorts, groups and joins of 2.5 million rows in 256 MiB; empty results in each mode; odd characters in the table's path; and replacing partitions of Spark's tables with position deletes or deletion vectors.

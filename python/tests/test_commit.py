@@ -1,6 +1,7 @@
 """What a commit to a Delta or an Iceberg table holds, and what is refused."""
 
 import glob
+import json
 import os
 from datetime import datetime
 from decimal import Decimal
@@ -201,6 +202,19 @@ def test_statistics_rule_out_files_and_never_a_row(lake):
         assert lake.read(where)["k"].to_pylist() == [39_999]
     if isinstance(lake, Delta):  # Its other reader uses them in its own way.
         assert lake.load().to_pyarrow_dataset().to_table(filter=pc.field("x") == 9)["k"].to_pylist() == [39_999]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError)
+def test_gap_for_a_partition_that_spark_reads_in_its_own_zone():
+    rows = pa.table({"k": [1], "t": pa.array([0], pa.timestamp("us", "UTC"))})
+    Delta().create(rows.schema, ["t"])
+    Delta().append(rows)
+    log = Path("delta/_delta_log/00000000000000000001.json")
+    log.write_text(log.read_text().replace("T00:00:00.000000Z", " 00:00:00"))
+    lockstep.sql("SELECT * FROM t", tables={"t": "delta"}, out="delta", mode="replace-partitions", workers=1, no_namespaces=True)
+    logs = (Path(f"delta/_delta_log/{version:020}.json").read_text().splitlines() for version in (1, 2))
+    before, after = (line["add"]["partitionValues"] for log in logs for line in map(json.loads, log) if "add" in line)
+    assert before == after
 
 
 def test_delta_with_column_mapping():

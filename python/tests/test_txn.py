@@ -177,9 +177,10 @@ def test_a_table_is_not_overwritten_from_a_stale_reading_of_itself(lake, at_the_
 
 
 def linked(files):
+    os.mkdir(directory := f"links{len(files)}")
     for number, file in enumerate(files):
-        os.symlink(file, f"link{len(files)}-{number}.parquet")
-    return glob.glob(f"link{len(files)}-*")
+        os.symlink(file, f"{directory}/{number}.parquet")
+    return glob.glob(f"{directory}/*")
 
 
 def in_a_list_file(files):
@@ -206,6 +207,16 @@ def test_a_list_that_was_stale_before_the_call_replaces_nothing(lake, mode):
         with pytest.raises(lockstep.Failed, match="has changed since"):
             call(lake, left=stale, mode=mode)
     assert held(lake) == [-1]
+
+
+@pytest.mark.parametrize("name", ["links1", "links1/*.parquet"])
+def test_a_directory_of_links_is_a_list_too(keys, name):
+    lake = Iceberg()
+    lake.create(ROWS.schema).append(ROWS)
+    linked(lake.files())
+    lake.append(OTHER)
+    with pytest.raises(lockstep.Failed, match="has changed since"):
+        call(lake, left=name, mode="overwrite")
 
 
 def test_a_list_may_leave_out_files_that_are_older_than_its_own(lake):
@@ -247,10 +258,11 @@ def test_a_txn_that_was_rolled_back_is_not_called_committed(lake):
     assert call(lake).report["already_committed"] and held(lake) == [-1] * 4
 
 
-@pytest.mark.parametrize("version", ["1", "2"])
-def test_a_rollback_is_known_after_the_snapshot_of_the_txn_has_expired(keys, version):
-    lake = Iceberg()
-    lake.create(ROWS.schema, **{"format-version": version}).append(OTHER)
+@pytest.mark.parametrize(("kind", "settings"), [(Delta, {}), (Iceberg, {}), (Iceberg, {"format-version": "1"})])
+def test_a_rollback_is_known_after_the_version_of_the_txn_has_expired(keys, kind, settings):
+    lake = kind()
+    lake.create(ROWS.schema, **settings)
+    lake.append(OTHER)
     before = lake.version()
     call(lake)
     lake.load().delete("k >= 0")

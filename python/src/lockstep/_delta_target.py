@@ -106,7 +106,7 @@ class DeltaTarget:
         source = self.version()
         first = bisect_left(range(source), True, key=is_recorded)
         for commit in self._table.history(source - first + 1):
-            if commit.get("operation") == "RESTORE" and first < commit["version"] <= source:
+            if commit.get("operation") == "RESTORE" and first <= commit["version"] <= source:
                 # It may name a time in an unknown zone, so its files must show where it led.
                 restored, since = self._files_at(commit["version"]), reversed(range(first, commit["version"]))
                 source = next((version for version in since if self._files_at(version) == restored), -1)

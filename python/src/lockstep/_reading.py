@@ -2,9 +2,10 @@
 
 from __future__ import annotations
 
+import glob
 import os
 import re
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Iterator
 from functools import lru_cache
 from pathlib import Path
 from typing import TYPE_CHECKING
@@ -34,7 +35,7 @@ class Reading:
         if (version := self._target.version_read(table)) is not None:
             self._versions.add(version)
         else:
-            self._names |= self._all(_names(argument))
+            self._names |= self._all(name for name in _names(argument) if "/_lockstep/" not in name)  # That was in memory.
 
     def check(self, replaced: Callable[[], Iterable[str]]) -> None:
         """Raises if removing these files from the target's present version could undo a commit that the job has not seen."""
@@ -73,11 +74,19 @@ class Reading:
 def _names(argument: str) -> list[str]:
     """Returns the files, directories and globs in a value of --left."""
     if not argument.startswith("@"):
-        return [argument]
+        return [argument, *_links_in(argument)]
     if not os.path.isfile(argument[1:]):  # A pipe can be read only once, and could name any file.
         return ["/*", "s3://*"]
     lines = os.fsdecode(Path(argument[1:]).read_bytes()).removeprefix("\ufeff").split("\n")
-    return [name for line in lines if (name := line.partition("\t")[0].strip())]
+    names = [name for line in lines if (name := line.partition("\t")[0].strip())]
+    return names + [link for name in names for link in _links_in(name)]
+
+
+def _links_in(name: str) -> Iterator[str]:
+    """Yields the symbolic links that a local directory or glob has."""
+    for match in {name, *glob.glob(name.removeprefix("file://"), recursive=True)}:
+        below = (os.path.join(at, one) for at, directories, files in os.walk(match) for one in directories + files)
+        yield from filter(os.path.islink, (match, *below))
 
 
 def canonical(name: str) -> str:

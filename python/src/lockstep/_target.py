@@ -40,6 +40,7 @@ RESUME_SECONDS = 24 * 3600
 WAITS_FOR_ANOTHER_CALLER = 30, 60, 120, 240, 480, 960
 # Each that fails is taken by a caller with the same txn and another job.
 LOCATION_TRIES = 100
+LOOK_FOR_ROWS = "look for its rows, and give a new txn if they are not there"
 
 
 @dataclass(frozen=True)
@@ -222,7 +223,7 @@ class Write:
             return None
         name = self.target.name
         if not self._live_files() and self.target.is_undone(self._txn):
-            raise Refused(f"{name} was rolled back to before the txn {self._txn!r}: to commit its rows again, give a new txn")
+            raise Refused(f"{name} has been rolled back since the txn {self._txn!r}: {LOOK_FOR_ROWS}")
         self.target.show()
         return {"status": "succeeded", "rows_out": rows, "already_committed": True}
 
@@ -230,7 +231,7 @@ class Write:
         if self.target.drops_old_records() and _exists(f"{self._old_prefix}0"):
             raise Refused(
                 f"an earlier release may have committed the txn {self._txn!r}, and {self.target.name} lets that record expire: "
-                "look for its rows, and give a new txn if they are not there"
+                + LOOK_FOR_ROWS
             )
 
     def _locations(self) -> list[str]:
