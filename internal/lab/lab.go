@@ -43,6 +43,7 @@ var errEnded = errors.New("the lab has ended")
 type Lab struct {
 	config     Config
 	supervisor *exec.Cmd
+	killed     sync.Once
 	endpoint   string
 	done       chan struct{}
 	err        error // set before done is closed
@@ -152,7 +153,10 @@ func privileged() bool {
 	return err == nil && held[0].Effective&needed == needed
 }
 
-func (l *Lab) killAll() { _ = syscall.Kill(-l.supervisor.Process.Pid, syscall.SIGKILL) }
+// killAll is called before the supervisor is reaped, and does nothing afterwards, when the group's number may be a stranger's.
+func (l *Lab) killAll() {
+	l.killed.Do(func() { _ = syscall.Kill(-l.supervisor.Process.Pid, syscall.SIGKILL) })
+}
 
 func (l *Lab) handleNotice(n notice) {
 	l.mu.Lock()

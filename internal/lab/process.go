@@ -234,9 +234,10 @@ func (p *process) signal(s syscall.Signal) {
 
 // signalTree signals p and its descendants, under the lock.
 func (p *process) signalTree(s syscall.Signal) {
-	for _, pid := range p.treeLocked() {
-		_ = syscall.Kill(pid, s)
-	}
+	descendants := p.treeLocked().Descendants()
+	defer descendants.Release()
+	_ = syscall.Kill(p.pid, s) // The number is p's until watch has marked it as ended.
+	descendants.Signal(s)
 }
 
 // tree returns p and its descendants, which share its limits.

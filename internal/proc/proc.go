@@ -65,13 +65,6 @@ func TreeOf(pid int) Tree {
 	return tree
 }
 
-// Kill kills the processes. They have to be listed first, since nothing leads to a child whose parent has died.
-func (t Tree) Kill() {
-	for _, pid := range t {
-		_ = syscall.Kill(pid, syscall.SIGKILL) // It may have ended.
-	}
-}
-
 // Lender is the name of a process that only waits for its fork, whose memory includes its own.
 const Lender = "lockstep-lender"
 

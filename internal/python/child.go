@@ -85,11 +85,12 @@ func command(ctx context.Context, source Source) *exec.Cmd {
 	cmd.Stdin, cmd.Stdout, cmd.Stderr = bytes.NewReader(job), os.Stderr, os.Stderr // The worker's own output is its events.
 	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
 	cmd.Cancel = func() error {
-		descendants := proc.TreeOf(cmd.Process.Pid)[1:] // Some may have left the group, as timeout(1) does.
+		descendants := proc.TreeOf(cmd.Process.Pid).Descendants() // Some may have left the group, as timeout(1) does.
+		defer descendants.Release()
 		if err := cmd.Process.Kill(); err != nil {
 			return err // It has been waited for, so the list may be that of another process with its number.
 		}
-		descendants.Kill()
+		descendants.Signal(syscall.SIGKILL)
 		return nil
 	}
 	return cmd

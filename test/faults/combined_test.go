@@ -67,7 +67,7 @@ func killCoordinatorAtTheEviction(s *harness, round int) {
 	vanished := s.await(r, "fault", round).Holder
 	for s.await(r, "evicted", 0).Holder != vanished {
 	}
-	s.signal(syscall.SIGKILL, r.Processes("coordinator")...)
+	r.Processes("coordinator").Signal(syscall.SIGKILL)
 	s.await(r, "took_over", 0)
 	held()()
 	s.succeed(r)

@@ -60,12 +60,12 @@ func replacedWorkerComesFirst(s *harness) {
 	r, held := s.startHeld(hold{event: "opened", round: lastRound, spare: 1})
 	s.await(r, "fencing", 0)
 	replaced := s.injections()[0].Pid
-	others := slices.DeleteFunc(r.Processes("worker"), func(pid int) bool { return pid == replaced })
-	s.signal(syscall.SIGSTOP, others...)
-	s.signal(syscall.SIGKILL, r.Processes("coordinator")...)
+	others := slices.DeleteFunc(r.Processes("worker"), func(p *os.Process) bool { return p.Pid == replaced })
+	others.Signal(syscall.SIGSTOP)
+	r.Processes("coordinator").Signal(syscall.SIGKILL)
 	s.await(r, "took_over", 0)
 	time.Sleep(2500 * time.Millisecond)
-	s.signal(syscall.SIGCONT, others...)
+	others.Signal(syscall.SIGCONT)
 	held()()
 	s.succeed(r)
 }
@@ -127,12 +127,12 @@ func (s *harness) killEverything(round int, flags ...string) {
 
 // kill kills a command and all of its processes.
 func (s *harness) kill(r *trial.Run) {
-	pids := r.Processes("")
+	all := r.Processes("")
 	r.Signal(syscall.SIGKILL)
-	s.signal(syscall.SIGKILL, pids...)
+	all.Signal(syscall.SIGKILL)
 	s.end(r, -1)
-	for _, pid := range pids {
-		for trial.Alive(pid) && s.ctx.Err() == nil {
+	for _, p := range all {
+		for trial.Running(p) && s.ctx.Err() == nil {
 			time.Sleep(time.Millisecond)
 		}
 	}

@@ -67,7 +67,7 @@ func (s *harness) release(r *trial.Run) {
 	wake := func() (never bool) {
 		if now := s.freezings(); now > seen {
 			seen = now
-			s.signal(syscall.SIGCONT, slices.DeleteFunc(r.Processes("worker"), func(pid int) bool { return asleep[pid] })...)
+			slices.DeleteFunc(r.Processes("worker"), func(p *os.Process) bool { return asleep[p.Pid] }).Signal(syscall.SIGCONT)
 		}
 		return false
 	}

@@ -23,7 +23,7 @@ type leftoverJob struct {
 	sorted bool
 	// With around, filters leave out some row groups and some rows, and the output is partitioned.
 	around bool
-	// spared, if set, reports whether the rank that was to leave its rows was given none.
+	// spared, if set, reports whether no rank had a reason to leave its rows after all.
 	spared func(*harness) bool
 }
 
@@ -40,8 +40,14 @@ func leftoverFaults() map[string]scenario {
 		stories := j.stories()
 		for k, name := range slices.Sorted(maps.Keys(stories)) {
 			if *everyLeftover || k%len(jobs) == i {
+				if j.spared = nil; name == "all-workers-killed-late" {
+					j.spared = j.replacedTogether
+				}
 				all[j.name(name)] = j.scenario(stories[name])
 			}
+		}
+		if i == 4 || *everyLeftover {
+			all[j.name("all-workers-killed-late-and-one-stays-late")] = j.scenario(j.allKilledAndOneStaysLate())
 		}
 	}
 	for _, j := range []leftoverJob{{how: "right", topology: "full", sorted: true}, {how: "full", topology: "grid"}} {
@@ -107,6 +113,29 @@ func (j leftoverJob) stories() map[string]scenario {
 			s.succeed(s.start())
 		}},
 	}
+}
+
+// replacedTogether reports whether every new worker with rows to do began when over three ranks had lost their first.
+// Such workers are not behind most others, so they rightly keep their rows. It depends on the order in which deaths are noticed.
+func (j leftoverJob) replacedTogether(s *harness) bool {
+	events, lost := s.events(), map[int]bool{}
+	slices.SortStableFunc(events, func(a, b promises.Event) int { return a.Time.Compare(b.Time) })
+	for _, e := range events {
+		if e.Kind == "evicted" {
+			lost[e.Rank] = true
+		} else if e.Kind == "began" && e.Round == j.round() && e.Reason != "replay" && lost[e.Rank] && workers-len(lost) >= 2*workers/3 {
+			return false
+		}
+	}
+	return len(lost) == workers
+}
+
+// allKilledAndOneStaysLate lets no worker of rank 5 finish the round, so rows change rank however the deaths are noticed.
+func (j leftoverJob) allKilledAndOneStaysLate() scenario {
+	return scenario{faults: j.stories()["all-workers-killed-late"].faults, script: func(s *harness) {
+		defer s.holdUploadsOfRank5While(fmt.Sprintf("%04d-0-", j.round()), func() bool { return true })()
+		s.succeed(s.start())
+	}}
 }
 
 // forgottenLeaving has every owner finish without the keys of ranks 5 and 6, whose second workers leave their rows.
@@ -215,9 +244,13 @@ func (s *harness) requireOrder() {
 // Round is as in the names of files.
 func (s *harness) holdUploadsOfRank5(round string) (release func()) {
 	evicted := func(e promises.Event) bool { return e.Kind == "evicted" && e.Rank == 5 }
+	return s.holdUploadsOfRank5While(round, func() bool { return s.count(evicted) == 0 })
+}
+
+func (s *harness) holdUploadsOfRank5While(round string, holds func() bool) (release func()) {
 	released := make(chan struct{})
 	s.Proxy.SetRule(func(r s3proxy.Record) s3proxy.Fault {
-		if r.Op == "part" && strings.Contains(withoutPosition(r.Key), "part-00005-"+round) && s.count(evicted) == 0 {
+		if r.Op == "part" && strings.Contains(withoutPosition(r.Key), "part-00005-"+round) && holds() {
 			<-released
 		}
 		return s3proxy.None

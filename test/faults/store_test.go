@@ -99,7 +99,7 @@ var storeFaults = map[string]scenario{
 		case <-held:
 		case <-s.ctx.Done():
 		}
-		s.signal(syscall.SIGKILL, r.Processes("coordinator")...)
+		r.Processes("coordinator").Signal(syscall.SIGKILL)
 		s.await(r, "took_over", 0)
 		late()
 		s.succeed(r)
@@ -330,7 +330,7 @@ func oldPublishersWake(s *harness) {
 	s.await(r, "rolled_back", 5)
 	s.check(r.Until(s.Published))
 	late()
-	s.signal(syscall.SIGCONT, trial.Injections(s.events())[0].Pid)
+	r.Process(trial.Injections(s.events())[0].Pid).Signal(syscall.SIGCONT)
 	s.succeed(r)
 	time.Sleep(2 * time.Second)
 	s.requireRollbacks(1)

@@ -79,7 +79,7 @@ var workerFaults = map[string]scenario{
 			s.await(r, "fault", 0)
 			s.await(r, "admitted", 0)
 			s.await(r, "fencing", 0)
-			s.signal(syscall.SIGCONT, s.injections()[i].Pid)
+			r.Process(s.injections()[i].Pid).Signal(syscall.SIGCONT)
 		}
 		s.succeed(r)
 	}},
@@ -90,12 +90,12 @@ var workerFaults = map[string]scenario{
 		script: func(s *harness) {
 			r := s.start()
 			s.await(r, "fault", 0)
-			orphan := trial.Injections(s.events())[0].Pid
+			orphan := r.Process(trial.Injections(s.events())[0].Pid)[0]
 			s.await(r, "evicted", 0)
 			r.Signal(syscall.SIGSTOP) // or the lab would end, and the orphan with it
 			began := time.Now()
-			s.check(r.Until(func() bool { return !trial.Alive(orphan) || time.Since(began) > time.Minute }))
-			if trial.Alive(orphan) {
+			s.check(r.Until(func() bool { return !trial.Running(orphan) || time.Since(began) > time.Minute }))
+			if trial.Running(orphan) {
 				s.Error("a worker with no coordinator is still running after a minute")
 			}
 			r.Signal(syscall.SIGCONT)
@@ -115,12 +115,6 @@ var workerFaults = map[string]scenario{
 	"the-sample-outlasts-its-workers": {slow: true, s3: true, flags: []string{"--lifetime", "9s"}, script: outlastTheSample},
 }
 
-func (s *harness) signal(signal syscall.Signal, pids ...int) {
-	for _, pid := range pids {
-		_ = syscall.Kill(pid, signal) // It may have ended.
-	}
-}
-
 // wakeAfterCleanUp wakes what the faults froze once the job is published and
 // tidied. Stopping the command keeps its lab up until then.
 func wakeAfterCleanUp(s3 bool, faults ...string) scenario {
@@ -135,7 +129,7 @@ func wakeAfterCleanUp(s3 bool, faults ...string) scenario {
 			if !trial.Alive(l.Pid) {
 				s.Fatalf("the frozen %s is gone", l.Role)
 			}
-			s.signal(syscall.SIGCONT, l.Pid)
+			r.Process(l.Pid).Signal(syscall.SIGCONT)
 		}
 		time.Sleep(3 * time.Second)
 		r.Signal(syscall.SIGCONT)

@@ -19,6 +19,7 @@ import (
 	"testing"
 	"time"
 
+	"lockstep/internal/proc"
 	"lockstep/test/promises"
 	"lockstep/test/s3proxy"
 	"lockstep/test/trial"
@@ -223,22 +224,24 @@ func pause(ctx context.Context, t *testing.T, job *trial.Job, at pausePoint, vic
 		_, err = r.Await(func(e promises.Event) bool { return e.Kind == at.event && (at.round == 0 || e.Round == at.round) })
 	}
 	must(t, err)
-	var pids []int
+	var victims proc.Held
 	switch victim {
 	case "submitter":
-		pids = []int{r.Pid()}
+		victims = r.Command()
 	case "coordinator", "worker":
-		pids = r.Processes(victim)
+		victims = r.Processes(victim)
 	default:
-		pids = append([]int{r.Pid()}, r.Processes("")...)
+		victims = append(r.Command(), r.Processes("")...)
 		held.everything.Store(true) // also what has been sent and has yet to arrive
 	}
-	resume := stop(pids)
+	resume := stop(victims)
 	// What the victims have begun, in the kernel or at the store, must end before the location is emptied.
 	// The lab writes nothing there, and cannot stop while it waits for a child that has been stopped.
 	lab := r.Processes("lab")
-	running := func(pid int) bool { return !trial.Stopped(pid) && !slices.Contains(lab, pid) }
-	for slices.ContainsFunc(pids, running) || held.everything.Load() && held.inFlight(job) {
+	running := func(p *os.Process) bool {
+		return !trial.Stopped(p.Pid) && !slices.ContainsFunc(lab, func(l *os.Process) bool { return l.Pid == p.Pid })
+	}
+	for slices.ContainsFunc(victims, running) || held.everything.Load() && held.inFlight(job) {
 		if ctx.Err() != nil {
 			resume()
 			t.Fatal("the old job did not come to rest")
@@ -251,14 +254,9 @@ func pause(ctx context.Context, t *testing.T, job *trial.Job, at pausePoint, vic
 	})
 }
 
-func stop(pids []int) (resume func()) {
-	signal := func(s syscall.Signal) {
-		for _, pid := range pids {
-			_ = syscall.Kill(pid, s)
-		}
-	}
-	signal(syscall.SIGSTOP)
-	return func() { signal(syscall.SIGCONT) }
+func stop(victims proc.Held) (resume func()) {
+	victims.Signal(syscall.SIGSTOP)
+	return func() { victims.Signal(syscall.SIGCONT) }
 }
 
 // A gate keeps one of a job's requests from S3 until it is released.

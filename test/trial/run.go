@@ -15,6 +15,7 @@ import (
 	"syscall"
 	"time"
 
+	"lockstep/internal/proc"
 	"lockstep/test/command"
 	"lockstep/test/promises"
 )
@@ -194,23 +195,29 @@ func (r *Run) Await(matches func(promises.Event) bool) (e promises.Event, err er
 	return e, err
 }
 
-// Pid returns the process of the command itself.
-func (r *Run) Pid() int { return r.cmd.Process.Pid }
+// Command returns the process of the command itself.
+func (r *Run) Command() proc.Held { return proc.Held{r.cmd.Process} }
 
 // Signal signals the command itself.
 func (r *Run) Signal(s syscall.Signal) { _ = r.cmd.Process.Signal(s) }
 
 // Processes returns the command's descendants that show in ps as "lockstep
 // role", or all of them if role is empty.
-func (r *Run) Processes(role string) (pids []int) {
-	for queue := Children(r.cmd.Process.Pid); len(queue) > 0; queue = queue[1:] {
-		queue = append(queue, Children(queue[0])...)
-		if role == "" || hasRole(queue[0], role) {
-			pids = append(pids, queue[0])
-		}
+func (r *Run) Processes(role string) proc.Held {
+	all := proc.TreeOf(r.cmd.Process.Pid).Descendants()
+	if !Running(r.cmd.Process) { // Its number may be a stranger's.
+		return nil
 	}
-	return pids
+	return slices.DeleteFunc(all, func(p *os.Process) bool { return role != "" && !hasRole(p.Pid, role) })
 }
+
+// Process returns the descendant that has this number, if there is one.
+func (r *Run) Process(pid int) proc.Held {
+	return slices.DeleteFunc(r.Processes(""), func(p *os.Process) bool { return p.Pid != pid })
+}
+
+// Running is Alive, and is not misled by another process that has got the number.
+func Running(p *os.Process) bool { return Alive(p.Pid) && p.Signal(syscall.Signal(0)) == nil }
 
 // Children asks the kernel, since looking at every process of a busy machine
 // can take longer than the rest of the job.

@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"runtime/debug"
 	"runtime/pprof"
+	"syscall"
 
 	"lockstep/internal/build"
 	"lockstep/internal/collector"
@@ -56,7 +57,7 @@ func work(programs []Program, own build.ID) int {
 		Programs: map[string]worker.Program{},
 		Prepare:  func(s *control.Settings) { prepare(s, stores) },
 		Exit: func() {
-			proc.TreeOf(os.Getpid())[1:].Kill() // those that a step has started
+			proc.TreeOf(os.Getpid()).Descendants().Signal(syscall.SIGKILL) // those that a step has started
 			os.Exit(exitUnfit)
 		},
 	}

@@ -1,0 +1,14 @@
+# A fault test demanded that rows change rank where none need to
+
+`leftover-all-workers-killed-late-inner-join-on-the-grid` failed now and then with an exact output, because no rank had left its rows.
+
+**Found by** a full run of our tests at 08eb69c1. At a load of 80 to 120 it failed once in 49 runs.
+
+**Cause.** The test held rank 5's first worker back, killed all eight, and took it for sure that a new worker would be late. But a worker is late only against most others: those that come together
+keep their rows, or a job with short lives would never do any. So a replacement leaves its rows only if it begins while five dead workers still count as alive, which depends on the order in which the deaths are noticed.
+In the record of a run that passed, the first two replacements left, and the five that came 0.4 s later did not. Rank 5 left in only 8 of 19 runs. We lost the failed run's record, so its cause is inferred from those.
+
+**Fix.** The system is right, and the test was wrong. It keeps its faults and its tables, and still demands that rows change rank unless its events show that no replacement began behind most others.
+A new scenario, `leftover-all-workers-killed-late-and-one-stays-late-*`, has the same fault and lets no worker of rank 5 finish, so it demands that always.
+
+**A try that failed.** Killing the workers silently was meant to have all deaths noticed at once, and so to force the failure. In 12 runs of 12, rank 5 left as late.
