@@ -42,12 +42,15 @@ const (
 	queuedFor = 30 * time.Second
 	// reapTime is how long a command may take to end after its worker.
 	reapTime = 2 * time.Second
+	// lastWords is how long before its end a command may have told of a kill for memory. It has outlived any earlier trouble.
+	lastWords = 10 * time.Second
 	// exitPanic is the status of a Go program that has panicked. Any other may be the scheduler's own.
 	exitPanic = 2
 )
 
 // overMemory matches how Slurm, LSF, PBS, Kubernetes and the kernel tell of such a kill. The status is that of any other.
-var overMemory = regexp.MustCompile(`(?i)out.of.memory|\boom.?kill|mem(ory )?limit|mem \S+ exceeded`)
+// It must not match a warning that only speaks of a limit, or of the OOM killer.
+var overMemory = regexp.MustCompile(`(?i)out.of.memory|\boom.?kill(ed\b| event|:)|TERM_MEMLIMIT|exceeded (\S+ )?memory limit|mem \S+ exceeded`)
 
 // Host runs the workers of one job.
 type Host struct {
@@ -85,6 +88,23 @@ type attempt struct {
 	complaint string // the last line of its standard error
 	crash     string // what its worker did wrong, if it fails
 	left      string // why its worker gave up before it had joined
+	// blamedAt is when a line of its standard error last set crash.
+	blamedAt time.Time
+}
+
+// hear takes a line of the command's standard error.
+func (a *attempt) hear(line []byte) {
+	if a.complaint = ": " + string(bytes.TrimSpace(line)); overMemory.Match(line) {
+		a.crash, a.blamedAt = "was killed for its memory: ask the scheduler for more, or lower --memory"+a.complaint, time.Now()
+	}
+}
+
+// forgetOldBlame is for when the worker is found to have ended.
+func (a *attempt) forgetOldBlame() {
+	if !a.blamedAt.IsZero() && time.Since(a.blamedAt) > lastWords {
+		a.crash = ""
+	}
+	a.blamedAt = time.Time{}
 }
 
 // Listen begins to answer coordinators that have a secret, and returns how they reach it.
@@ -176,9 +196,7 @@ func (h *Host) run(ctx context.Context, a *attempt, ticket string) error {
 		_, _ = h.Stderr.Write(line)
 		h.mu.Lock()
 		defer h.mu.Unlock()
-		if a.complaint = ": " + string(bytes.TrimSpace(line)); overMemory.Match(line) {
-			a.crash = "was killed for its memory: ask the scheduler for more, or lower --memory" + a.complaint
-		}
+		a.hear(line)
 	}
 	g, err := startGroup(cmd, func(line []byte) { h.takeOutput(a, line) }, complain)
 	if err != nil {
@@ -214,6 +232,7 @@ func (h *Host) settle(a *attempt, err error, last bool) bool {
 	if err != nil && !h.hasWorked && !last {
 		return false
 	}
+	a.forgetOldBlame()
 	if exit, exited := errors.AsType[*exec.ExitError](err); exited && exit.ExitCode() == exitPanic && a.crash == "" {
 		a.crash = "crashed: see what it printed"
 	}
@@ -256,6 +275,7 @@ func (h *Host) Crash(_ string, worker wire.Incarnation) (crash string, known boo
 	}
 	h.mu.Lock()
 	defer h.mu.Unlock()
+	a.forgetOldBlame()
 	return a.crash, true
 }
 
