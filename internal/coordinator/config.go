@@ -36,6 +36,8 @@ type Config struct {
 	Platform     launch.Config `json:"platform"`
 	// Run is the same for all coordinators of one run of a command, its standbys included. Only those share workers.
 	Run string `json:"run,omitempty"`
+	// Root is the public key of the coordinator's secret, by which a standby can tell that it has another.
+	Root []byte `json:"root,omitempty"`
 	// Takeover says that an earlier coordinator's workers may still be running.
 	Takeover bool `json:"takeover"`
 	// Job is the job to continue. It is zero only for the coordinators that a

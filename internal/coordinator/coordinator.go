@@ -80,6 +80,7 @@ func (c *Coordinator) Run(ctx context.Context) (*report.Report, error) {
 
 func (c *Coordinator) run(ctx context.Context) (*report.Report, error) {
 	c.Config, c.Plan = c.Config.WithDefaults(), c.Plan.withSizeLimit()
+	c.Config.Root = c.Authority.Root()
 	ctx = store.WithPatience(store.WithClient(ctx, store.ClientOf(ctx)), c.Config.RoundTimeout)
 	store.ClientOf(ctx).SetAccess(c.Config.Access)
 	if c.Config.StoreAnswered || c.Config.Job != 0 {

@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"bytes"
 	"context"
 	"crypto/rand"
 	"crypto/tls"
@@ -26,6 +27,8 @@ const (
 // ErrOver is what Standby returns when a job has ended without it, or has
 // left its location.
 var ErrOver = errors.New("the job has ended")
+
+var errOtherSecret = errors.New("the job's coordinator has another secret than this standby: give it the job's " + identity.SecretVariable)
 
 // Standby waits for a job's coordinator to stop answering, and returns the
 // configuration with which to take over. If job is zero, it first waits for a
@@ -71,7 +74,14 @@ func Standby(ctx context.Context, url string, job wire.Job, authority *identity.
 			continue
 		}
 		log.Job = owner.Job
-		gone := log.Leader != nil && !leader.answers(ctx, log.Leader.Address)
+		var unanswered error
+		if log.Leader != nil {
+			unanswered = leader.call(ctx, log.Leader.Address)
+		}
+		// With the right secret, this is some other process that has got a dead leader's port.
+		if errors.Is(unanswered, identity.ErrOtherSecret) && !bytes.Equal(config.Root, authority.Root()) {
+			return Config{}, errOtherSecret
+		}
 		next := log.Next()
 		err = log.CatchUp(ctx, out)
 		if err == nil {
@@ -85,7 +95,7 @@ func Standby(ctx context.Context, url string, job wire.Job, authority *identity.
 			endWatch()
 			endWatch = watchForStop(ctx, authority, log.Job, config.Coordinators, stop)
 		}
-		if err != nil || log.Next() != next || !gone {
+		if err != nil || log.Next() != next || unanswered == nil {
 			seen = time.Now()
 		}
 		if time.Since(seen) < leaderTimeout {
@@ -166,7 +176,7 @@ type leaderWatch struct {
 	conns []net.Conn
 }
 
-func (l *leaderWatch) answers(ctx context.Context, address string) bool {
+func (l *leaderWatch) call(ctx context.Context, address string) error {
 	ctx, cancel := context.WithTimeout(ctx, leaderTimeout)
 	defer cancel()
 	conn, err := l.dialer.DialContext(ctx, "tcp", address)
@@ -174,7 +184,7 @@ func (l *leaderWatch) answers(ctx context.Context, address string) bool {
 		l.keep(1)
 		l.conns = append(l.conns, conn)
 	}
-	return err == nil
+	return err
 }
 
 // keep closes all but the last n connections.

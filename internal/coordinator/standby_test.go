@@ -198,3 +198,23 @@ func TestAStandbyKnowsWhenTheRunBeganWhateverTheLeadersClockSays(t *testing.T) {
 		})
 	}
 }
+
+func TestAStandbyWithAnotherSecretSaysSoAndLeavesALiveJobAlone(t *testing.T) {
+	t.Parallel()
+	g := newLiveJob(t)
+	g.adjust = func(c *Coordinator) { c.Address = g.address }
+	g.startCoordinator()
+	if _, err := Standby(t.Context(), g.out, 0, it.New().Authority); !errors.Is(err, errOtherSecret) {
+		t.Errorf("it takes the job over, or fails: %v", err)
+	}
+}
+
+func TestAStandbyTakesOverThoughAnotherDeploymentHasItsLeadersPort(t *testing.T) {
+	t.Parallel()
+	g, other := newLiveJob(t), newLiveJob(t).startCoordinator()
+	g.adjust = func(c *Coordinator) { c.Address = other.address }
+	g.startCoordinator()
+	if _, err := Standby(t.Context(), g.out, 0, g.Authority); err != nil {
+		t.Error(err)
+	}
+}

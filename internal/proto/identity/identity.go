@@ -126,6 +126,9 @@ func NewApplicant(root ed25519.PublicKey) (*Credential, error) {
 	return credential, err
 }
 
+// ErrOtherSecret fails a handshake whose other end has a certificate of another deployment.
+var ErrOtherSecret = errors.New("the certificate is not of this deployment")
+
 // Credential proves a name to others and checks theirs.
 type Credential struct {
 	Name        Name
@@ -171,7 +174,7 @@ func (c *Credential) TLSKnowing(known func(Name, Fingerprint) bool, accept func(
 			}
 			leaf := state.PeerCertificates[0]
 			if len(c.Root) != ed25519.PublicKeySize || !ed25519.Verify(c.Root, leaf.RawTBSCertificate, leaf.Signature) {
-				return errors.New("the certificate is not of this deployment")
+				return ErrOtherSecret
 			}
 			return accept(name)
 		},
