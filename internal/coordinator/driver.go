@@ -132,8 +132,12 @@ func (d *driver) run(interrupted context.Context) error {
 		if time.Since(d.lastSeen) > detector.Overdue && d.fenced(ctx) {
 			return ErrFenced
 		}
+		before := d.lastSeen
 		d.lastSeen = time.Now()
 		d.machine.SetClock(d.lastSeen.Sub(d.origin))
+		if d.lastSeen.Sub(before) > detector.Overdue {
+			d.machine.Woke()
+		}
 		next()
 	}
 	return d.result

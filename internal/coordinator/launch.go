@@ -148,7 +148,7 @@ func (m *Machine) Launched(r wire.Rank, err error) {
 		m.awaitQuota(r)
 	case m.goesOnWithout(r) && (err != nil || s.launches > gentleAfter):
 		s.throttled, s.launches, s.launchAt = false, gentleAfter, m.now+longestGrace
-	case err != nil && (!m.rosterWasFull() || !control.MayPass(err)):
+	case err != nil && (!m.hasHadWorker() && m.wokeAt == 0 || !control.MayPass(err)): // A pause uses up a launch's time too.
 		m.noWorker(fmt.Sprintf("cannot launch a worker for rank %d: %v", r, err))
 	default:
 		s.throttled, s.launchError = false, err

@@ -74,15 +74,16 @@ func TestAJobWaitsForTheQuotaUntilItsTimeoutAndSaysSo(t *testing.T) {
 	}
 }
 
-func TestAJobWhoseFirstRosterNeverFillsEndsAfterAMinute(t *testing.T) {
+func TestOnceAWorkerHasComeTheOthersAreLaunchedUntilTheTimeout(t *testing.T) {
 	for _, s := range []harness{newEmptyHarness(t, 2), newHarness(t, 2).resume()} {
 		s.Actions = nil
 		s.arrive(1, 0)
 		s.Launched(1, nil)
-		if _, reason := s.wait(59*time.Second, false, nil); reason != "" {
-			t.Errorf("ended early for %q", reason)
+		s.ranks[0].deadline = time.Hour
+		if launches, reason := s.wait(20*time.Minute-time.Second, false, nil); launches < 55 || launches > 70 || reason != "" {
+			t.Errorf("%d launches, ended for %q", launches, reason)
 		}
-		if _, reason := s.wait(2*time.Second, false, nil); !strings.Contains(reason, "1 of 2 ranks") {
+		if _, reason := s.wait(2*time.Second, false, nil); !strings.Contains(reason, "no worker came for rank 1") {
 			t.Errorf("ended for %q", reason)
 		}
 	}

@@ -159,6 +159,7 @@ type Machine struct {
 	detector *detector.Detector
 	probing  bool // for Down.Probe
 	tickedAt time.Duration
+	wokeAt   time.Duration // zero unless the process has been paused
 	meter    meter
 	yielder  yielder
 	store    storeWatch

@@ -67,7 +67,7 @@ func TestAnAdoptedWorkerHandsOverAsItWouldHaveWithoutTheTakeover(t *testing.T) {
 	s.expect("save, retired 0")
 }
 
-func TestATakeoverDoesNotLengthenTheWaitForTheFirstRoster(t *testing.T) {
+func TestATakeoverDoesNotLengthenTheWaitForTheFirstWorker(t *testing.T) {
 	saved := func() harness {
 		s := newHarness(t, 2)
 		s.finish(1, 2)
@@ -93,7 +93,6 @@ func TestATakeoverDoesNotLengthenTheWaitForTheFirstRoster(t *testing.T) {
 		"which a save shows to be full":        {saved(), false},
 	} {
 		s := c.before.takeOver()
-		s.comeBack(1, helloOf(0, wire.NewIncarnation(s.log.Epoch-1, 1)))
 		if s.yielder.hadEnough == c.ends {
 			t.Errorf("%s: it is as patient with the quota as if it had been full: %t", name, s.yielder.hadEnough)
 		}
@@ -234,8 +233,11 @@ func TestCaseATakeoverBeforeTheFirstRosterFills(t *testing.T) {
 			if s.wait(time.Minute, true, answer); s.ranks[0].active() {
 				t.Error("a minute after the takeover, it still keeps its worker")
 			}
-		} else if _, reason := s.wait(3*time.Minute, false, nil); reason == "" || reason == resigned {
-			t.Errorf("three minutes after the takeover, it has ended for %q", reason)
+			continue
+		}
+		s.ranks[0].deadline = time.Hour
+		if _, reason := s.wait(s.config.RoundTimeout+time.Second, false, nil); !strings.Contains(reason, "not saved within 20m0s: no worker came for rank 1") {
+			t.Errorf("by its timeout, it has ended for %q", reason)
 		}
 	}
 }

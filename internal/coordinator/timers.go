@@ -21,8 +21,8 @@ const (
 	// firstArrivalGrace replaces arrivalGrace until the first worker has arrived.
 	// After that, no launch is repeated while more of the first workers keep arriving.
 	firstArrivalGrace = 10 * time.Second
-	// rosterTimeout is how long a command's first workers may wait, at a cost, for the
-	// next of them. It counts from the last arrival, as Lambda starts only 100 a second.
+	// rosterTimeout is how long a command waits for its first worker. If none comes, none is likely to: they cannot
+	// reach the coordinator. Once one has come, those that do not are taken to have died.
 	rosterTimeout = time.Minute
 	// slowEntry is how long an entry of the log may take before the store is blamed for a round that times out.
 	slowEntry = 5 * time.Second
@@ -60,12 +60,15 @@ func (m *Machine) SetClock(now time.Duration) {
 	m.detector.SetClock(now)
 }
 
+// Woke says that the process has been paused until now, so that no worker can have reached it.
+func (m *Machine) Woke() { m.wokeAt = m.now }
+
 // Tick does whatever is due.
 func (m *Machine) Tick() {
 	if m.phase == over || m.enforceLimits() || m.enforceDeadline() {
 		return
 	}
-	if !m.rosterWasFull() && m.now-max(m.arrivedAt, m.yielder.throttledAt) > rosterTimeout {
+	if !m.hasHadWorker() && m.now-max(m.arrivedAt, m.wokeAt, m.yielder.throttledAt) > rosterTimeout {
 		m.noWorker(m.whyRosterIsShort())
 		return
 	}
@@ -144,13 +147,17 @@ func (m *Machine) toResize() string {
 
 func (m *Machine) rosterWasFull() bool { return m.wasFull || m.gathered }
 
+// hasHadWorker reports whether any has come in this run, which shows that launching works.
+func (m *Machine) hasHadWorker() bool {
+	return m.arrivals > 0 || m.wasFull || slices.ContainsFunc(m.ranks, func(s rankState) bool { return s.inherited })
+}
+
 func (m *Machine) whyRosterIsShort() string {
-	if m.meter.invocations == 0 && m.arrivals == 0 { // Its launches are tried for as long, so their error may be yet to come.
+	if m.meter.invocations == 0 { // Its launches are tried for as long, so their error may be yet to come.
 		platform := cmp.Or(strings.Join(m.config.Platform.Endpoints, ", "), "Lambda")
 		return fmt.Sprintf("no worker came for %v, since the platform has accepted no launch: check that this machine can reach %s", rosterTimeout, platform)
 	}
-	return fmt.Sprintf("no worker came for %v, and %d of %d ranks have had none: check that workers can reach %v",
-		rosterTimeout, len(m.ranks)-m.arrivals, len(m.ranks), m.config.Coordinators)
+	return fmt.Sprintf("no worker came for %v: check that workers can reach %v", rosterTimeout, m.config.Coordinators)
 }
 
 func (m *Machine) launchDue(r wire.Rank) bool {

@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"context"
 	"strings"
 	"testing"
 	"time"
@@ -18,5 +19,18 @@ func TestAPlatformThatAcceptsNoLaunchIsBlamedAndNotTheWorkers(t *testing.T) {
 		if end, ok := s.Actions[len(s.Actions)-1].(End); !ok || !strings.Contains(end.Failure.Reason, want) {
 			t.Errorf("with a launch accepted: %v, the job ends with %v", accepted, end.Failure)
 		}
+	}
+}
+
+func TestAPauseIsNoPartOfTheWaitForTheFirstWorker(t *testing.T) {
+	s := newEmptyHarness(t, 1)
+	s.SetClock(2 * rosterTimeout)
+	s.Woke()
+	s.Launched(0, context.DeadlineExceeded)
+	if _, reason := s.wait(rosterTimeout-time.Second, false, nil); reason != "" {
+		t.Errorf("ended early for %q", reason)
+	}
+	if _, reason := s.wait(2*time.Second, false, nil); !strings.Contains(reason, "no worker came") {
+		t.Errorf("ended for %q", reason)
 	}
 }

@@ -10,3 +10,5 @@ A resumed job begins in the same way.
 **Open.** `TestGapFourDeathsBeforeTheFirstHelloFailAJob` shows it. The [rule for replacements](storm-outlasts-the-round-timeout.md), ten launches in 95 s, does not fit into the minute.
 To launch faster or wait longer would only raise the number, and a job of 1,000 workers behind a firewall would pay for 10,000 invocations where it pays for 4,000. Neither was built.
 To tell the two apart, the platform would have to report how an invocation ended. No saved work is lost.
+
+**Narrowed.** This now takes the first four workers of every rank: see [deaths-end-a-working-job-after-a-minute](deaths-end-a-working-job-after-a-minute.md).
