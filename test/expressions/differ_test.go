@@ -142,6 +142,7 @@ func (tb *table) compareExpression(t *testing.T, e term) (difference string) {
 		return fmt.Sprintf("DuckDB fails: %.200q", err)
 	}
 	defer rows.Close()
+	differences := map[int]string{}
 	for range tableRows {
 		var id int
 		var ours, theirs sql.NullString
@@ -151,10 +152,13 @@ func (tb *table) compareExpression(t *testing.T, e term) (difference string) {
 		if fails && (errs[id] != nil || skipsOperands(e.Expr)) || !fails && errs[id] == nil && ours == theirs || errs[id] != nil && tb.failsBesideNull(t, e.Expr, id) {
 			continue
 		}
-		rows.Close()
-		return fmt.Sprintf("got %v (%v), and DuckDB %v (fails: %v), for%s", ours, errs[id], theirs, fails, tb.spellRow(t, id, e.Columns()))
+		differences[id] = fmt.Sprintf("got %v (%v), and DuckDB %v (fails: %v)", ours, errs[id], theirs, fails)
 	}
-	return ""
+	rows.Close()
+	for id, text := range differences {
+		difference += "\n" + text + ", for" + tb.spellRow(t, id, e.Columns())
+	}
+	return difference
 }
 
 func written(text string, t expr.Type) string {
@@ -189,9 +193,9 @@ func (tb *table) failsBesideNull(t *testing.T, e *expr.Expr, id int) bool {
 
 func (tb *table) spellRow(t *testing.T, id int, fields []int) (text string) {
 	for _, field := range fields {
-		var value string
-		ct.Check(t, tb.db.QueryRow(fmt.Sprintf("SELECT coalesce(c%d::VARCHAR, 'NULL') FROM t WHERE id = %d", field, id)).Scan(&value))
-		text += fmt.Sprintf(" c%d = %s %q", field, columns[field][0], value)
+		var kind, value string
+		ct.Check(t, tb.db.QueryRow(fmt.Sprintf("SELECT typeof(c%d), coalesce(c%[1]d::VARCHAR, 'NULL') FROM t WHERE id = %d", field, id)).Scan(&kind, &value))
+		text += fmt.Sprintf(" c%d = %s %q", field, kind, value)
 	}
 	return text
 }

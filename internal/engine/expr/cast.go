@@ -17,8 +17,10 @@ func caster(from, to Type) operation {
 			clear(mem.Resize(&places, out.n))
 			out.pick(null, places)
 		}
-	case from.Equal(to):
+	case from.Equal(to), from.Kind == Varchar && to.Kind == Varchar:
 		return func(out *vector, args []*vector) { out.pick(args[0], All(out.n)) }
+	case from.JSON:
+		return jsonCaster(to)
 	case to.Kind.isNested():
 		return nestedCaster(from, to)
 	case to.Kind == Varchar:

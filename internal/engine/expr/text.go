@@ -208,9 +208,9 @@ func parseExact(s string, to *Type) (x int128, ok bool) {
 	return x, ok && fits
 }
 
-// timePattern has fewer forms than DuckDB reads. A named time zone, for one, is a bad cast here.
+// timePattern ends in an offset or in the name of a zone. As in DuckDB, a cast to a type with no zone ignores both.
 var timePattern = regexp.MustCompile(`^(?:(-?\d{2,7})([-/ ])(\d\d?)([-/ ])(\d\d?)( \((?i:BC)\))?(?:T|\s+|$))?` +
-	`(?:(\d\d?):(\d\d?)(?::(\d\d?)(?:\.(\d*))?)?(?:Z| (?i:UTC|GMT)|([-+])(\d\d)(?::?(\d\d))?)?)?$`)
+	`(?:(\d\d?):(\d\d?)(?::(\d\d?)(?:\.(\d*))?)?(?:Z|([-+])(\d\d)(?::?(\d\d)(?::(\d\d))?)?| ([\w/:+-]+))?)?$`)
 
 func parseTime(s string, k Kind) (_ int64, ok bool) {
 	s = strings.Trim(s, spaces)
@@ -224,8 +224,8 @@ func parseTime(s string, k Kind) (_ int64, ok bool) {
 		return int64(i%3-1) * infinity(k), k.hasDate()
 	}
 	parts := timePattern.FindStringSubmatch(s)
-	// With no date, a zone can only follow the seconds.
-	if parts == nil || s == "" || s[len(s)-1] == 'T' || parts[2] != parts[4] || parts[1] == "" && (k.hasDate() || parts[9] == "" && len(s) > len("12:30")) {
+	// With no date, only an offset can follow the seconds.
+	if parts == nil || s == "" || s[len(s)-1] == 'T' && parts[7] == "" || parts[2] != parts[4] || parts[1] == "" && (k.hasDate() || parts[15] != "" || parts[9] == "" && len(s) > len("12:30")) {
 		return 0, false
 	}
 	number := func(text string) int {
@@ -249,7 +249,15 @@ func parseTime(s string, k Kind) (_ int64, ok bool) {
 	case k.isTimeOfDay():
 		return clock % ticksInDay(k), true
 	case k.hasZone():
-		clock -= int64(number(parts[11]+parts[12])*60+number(parts[11]+cmp.Or(parts[13], "0"))) * 60 * (ticksInDay(k) / secondsInDay)
+		offset := offsetSeconds(parts[11], parts[12], parts[13], parts[14])
+		if name := parts[15]; name != "" {
+			zone := namedZone(name)
+			if zone == nil {
+				return 0, false
+			}
+			offset = offsetAt(zone, t.Add(time.Duration(nanos)))
+		}
+		clock -= int64(offset) * (ticksInDay(k) / secondsInDay)
 	}
 	return ticks(days, ticksInDay(k), clock), true
 }

@@ -64,6 +64,9 @@ func castTime(x int64, from, to Kind) int64 {
 	switch {
 	case isInfinite(x, from):
 		return (x>>63 | 1) * infinity(to)
+	case from.hasZone() && to == Date: // DuckDB rounds to microseconds first in every other cast.
+		days, _ := floorDivide(x, have)
+		return days
 	case have == nanosInDay && want != nanosInDay:
 		micros, _ := wide(x).shift(-3)
 		x, have = int64(micros.low), microsInDay
@@ -77,7 +80,7 @@ func castTime(x int64, from, to Kind) int64 {
 	return ticks(x, want/have, 0)
 }
 
-// An interval is added in this order: months, days, microseconds.
+// An interval has months, days and microseconds.
 type interval [3]int64
 
 var intervalUnits = map[string]interval{
@@ -127,6 +130,8 @@ func parseInterval(text string) (sum interval, ok bool) {
 func dateArithmetic(e *Expr) operation {
 	sign, k := int64(1-2*mem.Bit(e.Op == OpSubtract)), e.Type.Kind
 	step, _ := parseInterval(e.Args[1].Text)
+	// DuckDB adds the parts in their order. But with a zone, the microseconds come first if any part goes back in time.
+	clockFirst := k.hasZone() && min(sign*step[0], sign*step[1], sign*step[2]) < 0
 	return func(out *vector, args []*vector) {
 		for i := range out.present {
 			switch x, y := args[0].ints[i], args[1].ints[i]; {
@@ -141,7 +146,11 @@ func dateArithmetic(e *Expr) operation {
 			default:
 				days, clock := floorDivide(x, ticksInDay(k))
 				more, micros := floorDivide(sign*step[2], microsInDay)
-				out.ints[i] = ticks(addMonths(days, sign*step[0])+sign*step[1]+more, ticksInDay(k), clock+micros*(ticksInDay(k)/microsInDay))
+				carried, clock := floorDivide(clock+micros*(ticksInDay(k)/microsInDay), ticksInDay(k))
+				if more += carried; clockFirst {
+					days, more = days+more, 0
+				}
+				out.ints[i] = ticks(addMonths(days, sign*step[0])+sign*step[1]+more, ticksInDay(k), clock)
 			}
 		}
 	}
