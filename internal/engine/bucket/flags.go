@@ -76,10 +76,12 @@ func (t *Table) addFlags(saved map[int][]byte) error {
 }
 
 // Decide counts the rows with and without a partner, but for the copies that other partitions decide for. It returns those that only picks.
-func (t *Table) Decide(only plan.Unpaired, outcomes *plan.Outcomes) pair.Choice {
+func (t *Table) Decide(only plan.Unpaired, done *plan.Done) pair.Choice {
 	chosen := pair.Choice{Partners: &t.Partners}
 	decide := func(number int32, matched bool) {
-		outcomes.Count(matched, t.rowsOf(number))
+		if done.Outcomes.Count(matched, t.rowsOf(number)); matched {
+			done.Matched.Add(t.Keys.Keys.Hashes[number])
+		}
 		if only.Include(matched) {
 			chosen.Keys = append(chosen.Keys, number)
 		}

@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"lockstep"
+	"lockstep/internal/engine/key"
 	"lockstep/internal/engine/place"
 	"lockstep/internal/engine/plan"
 	"lockstep/store"
@@ -159,12 +160,24 @@ type arrival struct {
 // receive adds a piece that has come from a maker. With keep, it can be saved.
 func (t *Table) receive(morsel int64, piece []byte, keep bool, in *room) error {
 	f, before := t.unsaved, t.footprint
-	err := t.add(origin{f.pass, morsel}, piece, in)
+	if err := t.add(origin{f.pass, morsel}, piece, in); err != nil {
+		return err
+	}
 	f.done.Received, f.done.Footprint = f.done.Received+int64(t.batch.Rows()), f.done.Footprint+float64(t.footprint-before)
+	f.done.KeyBalance -= t.lastKeys().Sum()
 	if f.pieces = append(f.pieces, arrival{origin{f.pass, morsel}, piece}); t.overflowed() || !keep {
 		f.pieces = nil
 	}
-	return err
+	return nil
+}
+
+// lastKeys returns those of the rows that were last added.
+func (t *Table) lastKeys() *key.Keys {
+	if !t.set.Placed {
+		return &t.batchKeys
+	}
+	t.set.Format.Read(t.batch, &t.places)
+	return &t.places
 }
 
 // cut returns the unsaved pass by bucket, in pieces of about so many bytes. The uplink has little else to send

@@ -70,9 +70,9 @@ type Table struct {
 	flagsFrom string
 
 	// These last only until the rows are grouped.
-	keyOf               []int32 // by row; None for a NULL key
-	batch               *columnar.Batch
-	batchKeys, bareKeys key.Keys
+	keyOf                       []int32 // by row; None for a NULL key
+	batch                       *columnar.Batch
+	batchKeys, bareKeys, places key.Keys
 }
 
 // An origin is where a piece comes from. Saved pieces are in order already, and have no morsel.

@@ -42,6 +42,10 @@ type Done struct {
 	// Where is for a Filling: see Stored. Footprint is the memory that the rows of this pass take.
 	Where     []byte  `json:",omitempty"`
 	Footprint float64 `json:",omitempty"`
+	// Matched has the keys that have a partner in the step's own set: as a Scanning or a Loading has found, or as the flags of a Deciding say.
+	Matched Sketch `json:",omitempty"`
+	// Asked has the Morsel.Asked of each morsel of a Scanning, if match flags are needed.
+	Asked []uint64 `json:",omitempty"`
 }
 
 // A Count says what became of some rows of one table.
@@ -52,6 +56,9 @@ type Count struct {
 	Read int64 `json:",omitempty"`
 	// Sent and Received count a fill's rows, with their copies.
 	Sent, Received int64 `json:",omitempty"`
+	// Makers add to these balances and buckets subtract, modulo 2^64, so a pass leaves both at zero. KeyBalance is of the hashes of those rows'
+	// keys. PieceBalance is of the hashes of a partition's pieces, once for each of its buckets. It is not kept through the store.
+	KeyBalance, PieceBalance uint64 `json:",omitempty"`
 	// Outcomes are of the rows that were decided here, whoever read them.
 	Outcomes Outcomes `json:",omitzero"`
 	// Made is the rows that were given to a Write, and Written those in its files.
@@ -63,6 +70,8 @@ func (c *Count) Add(other Count) {
 	c.Read += other.Read
 	c.Sent += other.Sent
 	c.Received += other.Received
+	c.KeyBalance += other.KeyBalance
+	c.PieceBalance += other.PieceBalance
 	c.Made += other.Made
 	c.Written += other.Written
 	c.Outcomes.Add(other.Outcomes)

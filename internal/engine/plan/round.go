@@ -3,6 +3,8 @@ package plan
 import (
 	"time"
 
+	"github.com/zeebo/xxh3"
+
 	"lockstep/internal/data/table"
 	"lockstep/internal/engine/split"
 )
@@ -51,6 +53,8 @@ type Work struct {
 	// Makers has, for each n, the ranks whose shares have more than n morsels. Rows is the rows of all those.
 	Makers Tiers `json:",omitempty"`
 	Rows   int64
+	// Tags is the sum of those morsels' Tags. Whoever has fetched them all can so tell that it has got no others.
+	Tags uint64 `json:",omitempty"`
 	// Expected is about how many rows a Filling brings to all of its set's buckets.
 	Expected float64 `json:",omitempty"`
 	// Remaking is about how long a rank needs for one morsel of a Filling, beside its own work.
@@ -114,7 +118,12 @@ type Morsel struct {
 	Pieces []Piece `json:",omitempty"`
 	// Stay is the partition for its rows that may go to any. It is the same whoever makes the morsel.
 	Stay int `json:",omitempty"`
+	// Asked, unless it is zero, is the key.Keys.Sum of the distinct keys that its Scanning has asked for. A Telling must tell just those.
+	Asked uint64 `json:",omitempty"`
 }
+
+// Tag returns a hash of a morsel's first place.
+func Tag(first int64) uint64 { return xxh3.HashSeed(nil, uint64(first)) }
 
 // Position returns where the rows that a Scanning makes of it belong: where they are in the table, whatever their places.
 func (m *Morsel) Position() split.PositionSpan {

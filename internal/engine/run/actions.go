@@ -4,11 +4,13 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"sync"
 
 	"golang.org/x/sync/errgroup"
 
 	"lockstep"
 	"lockstep/internal/engine/bucket"
+	"lockstep/internal/engine/index"
 	"lockstep/internal/engine/key"
 	"lockstep/internal/engine/op"
 	"lockstep/internal/engine/op/load"
@@ -114,13 +116,18 @@ func (s *shift) load(ctx context.Context) error {
 		}
 		return nil
 	}
-	rows := matcher.Found(arriving, stage.links[0].keyed.Format, func(table int) *pair.Local { return tables[table].Local() })
-	return s.write(ctx, at, s.expected(&s.Work[fill]), func(out *output) (count plan.Count, _ error) {
+	var got arrivedKeys
+	rows := matcher.Found(arriving, stage.links[0].keyed.Format, func(table int) *pair.Local {
+		local := tables[table].Local()
+		local.Record = got.record
+		return local
+	})
+	return s.write(ctx, at, s.expected(&s.Work[fill]), func(out *output) (done plan.Done, _ error) {
 		both, ctx := errgroup.WithContext(ctx)
 		both.Go(func() error { return s.give(ctx, out, 1, split.PositionSpan{}, rows) })
 		both.Go(func() (err error) {
 			defer close(arrivals)
-			count, err = s.receive(ctx, fill, func(table int, frame []byte) error {
+			done.Count, err = s.receive(ctx, fill, func(table int, frame []byte) error {
 				select {
 				case arrivals <- arrival{table, frame}:
 					return nil
@@ -131,10 +138,31 @@ func (s *shift) load(ctx context.Context) error {
 			return err
 		})
 		err := both.Wait()
-		count.Outcomes.Add(outcomes(matcher))
-		count.Received = matcher.Count().Taken
-		return count, err
+		done.Outcomes.Add(outcomes(matcher))
+		done.Received, done.KeyBalance, done.Matched = matcher.Count().Taken, done.KeyBalance-got.sum, got.matched
+		return done, err
 	})
+}
+
+// arrivedKeys are those of the rows that a Loading has looked up.
+type arrivedKeys struct {
+	mu      sync.Mutex
+	sum     uint64
+	matched plan.Sketch
+}
+
+func (a *arrivedKeys) record(keys *key.Keys, numbers []int32) {
+	var matched plan.Sketch
+	for row, number := range numbers {
+		if number != index.None {
+			matched.Add(keys.Hashes[row])
+		}
+	}
+	sum := keys.Sum()
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.sum += sum
+	a.matched.Merge(matched)
 }
 
 // decide is a Deciding. Its files come after those of the rows that were looked up.
@@ -146,18 +174,18 @@ func (s *shift) decide(ctx context.Context, at int) error {
 	if w.Stage != plan.NoStage {
 		only = cmp.Or(s.stages[w.Stage].Source.Load.Only, plan.Unpaired{Matched: true, Unmatched: true})
 	}
-	var count plan.Count
+	done := plan.Done{OK: true}
 	var chosen []pair.Choice
 	rows := 0
 	for _, t := range s.buckets.Own(s.given(w)) {
-		choice := t.Decide(only, &count.Outcomes)
+		choice := t.Decide(only, &done)
 		for _, number := range choice.Keys {
 			rows += len(t.Groups.Rows(number))
 		}
 		chosen = append(chosen, choice)
 	}
 	if rows == 0 {
-		s.result.Done[at] = plan.Done{OK: true, Count: count}
+		s.result.Done[at] = done
 		return nil
 	}
 	var after int64
@@ -166,8 +194,8 @@ func (s *shift) decide(ctx context.Context, at int) error {
 			after = s.Query.Tables[st.Source.Scan.Table].Rows
 		}
 	}
-	return s.write(ctx, at, float64(rows), func(out *output) (plan.Count, error) {
-		return count, s.give(ctx, out, 0, split.PositionSpan{From: after, To: after + 1}, pair.Chosen(out.stage.schemas[0], s.Sizes.BatchBytes, chosen...))
+	return s.write(ctx, at, float64(rows), func(out *output) (plan.Done, error) {
+		return done, s.give(ctx, out, 0, split.PositionSpan{From: after, To: after + 1}, pair.Chosen(out.stage.schemas[0], s.Sizes.BatchBytes, chosen...))
 	})
 }
 
@@ -182,7 +210,7 @@ func (s *shift) gather(ctx context.Context, at int) error {
 		placed, n := t.Placed(s.Sizes.BatchBytes)
 		buckets, rows = append(buckets, placed...), rows+n
 	}
-	return s.write(ctx, at, float64(rows), func(out *output) (none plan.Count, _ error) {
+	return s.write(ctx, at, float64(rows), func(out *output) (none plan.Done, _ error) {
 		first, err := out.stage.gatherer(&s.Sizes)
 		if err != nil {
 			return none, lockstep.Fatal(err)
@@ -211,5 +239,5 @@ func (s *step) writeEmpty(ctx context.Context, at int) error {
 	if len(s.share.Morsels[at]) == 0 {
 		return nil
 	}
-	return (&shift{step: s}).write(ctx, at, 0, func(out *output) (plan.Count, error) { return plan.Count{}, out.files.(*write.Sink).WriteEmpty() })
+	return (&shift{step: s}).write(ctx, at, 0, func(out *output) (plan.Done, error) { return plan.Done{}, out.files.(*write.Sink).WriteEmpty() })
 }

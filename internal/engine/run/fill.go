@@ -75,7 +75,7 @@ func (f *feed) scanLimits() scan.Limits {
 func (f *feed) describe(ctx context.Context) shuffle.Fill {
 	w, own, z := &f.Work[f.at], f.share.Morsels[f.at], f.sizes()
 	stage, fill := f.stages[w.Stage], shuffle.Fill{
-		ID: w.ID, Name: "rows", Set: f.sets[w.Set].Set, Remaking: w.Remaking, Away: slices.Collect(f.Away.All), Unasked: w.Again == nil && !f.newcomer, Progress: f.advancing(own),
+		ID: w.ID, Tags: w.Tags, Name: "rows", Set: f.sets[w.Set].Set, Remaking: w.Remaking, Away: slices.Collect(f.Away.All), Unasked: w.Again == nil && !f.newcomer, Progress: f.advancing(own),
 		Bytes: cmp.Or(w.Expected, float64(w.Rows)) * f.sets[w.Set].RowBytes,
 		Sizes: shuffle.Sizes{Piece: z.BatchBytes, Pending: z.Pending, Combiner: combinerRoom(z), Compress: z.Compress},
 	}
@@ -113,7 +113,7 @@ func (f *feed) describe(ctx context.Context) shuffle.Fill {
 			}
 		}
 		m := share.Morsels[f.at][n]
-		return shuffle.Morsel{PlaceSpan: m.PlaceSpan, Stay: m.Stay, Keys: asked[m.PlaceSpan], Open: func(ctx context.Context, unasked bool) (op.Rows, error) {
+		return shuffle.Morsel{PlaceSpan: m.PlaceSpan, Stay: m.Stay, Keys: asked[m.PlaceSpan], Asked: m.Asked, Open: func(ctx context.Context, unasked bool) (op.Rows, error) {
 			switch unasked = unasked && f.ahead != nil; {
 			case !copies:
 				return f.open(ctx, m, unasked)
@@ -250,5 +250,8 @@ func rangeOf(ranges []split.BucketSpan, bucket int) int {
 }
 
 func made(c shuffle.Count) plan.Count {
-	return plan.Count{Read: c.Read, Sent: c.Sent, Outcomes: plan.Outcomes{Unmatched: c.Unmatched, Rejected: c.Rejected}}
+	return plan.Count{
+		Read: c.Read, Sent: c.Sent, KeyBalance: c.KeyBalance, PieceBalance: c.PieceBalance,
+		Outcomes: plan.Outcomes{Unmatched: c.Unmatched, Rejected: c.Rejected},
+	}
 }

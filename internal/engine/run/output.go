@@ -66,16 +66,16 @@ func (r counted) Read(ctx context.Context, want op.Want, to ...op.Consumer) erro
 }
 
 // write does some work whose rows fill gives to an output. The rank's result has all of its files and counts, or none.
-func (s *shift) write(ctx context.Context, at int, expected float64, fill func(*output) (plan.Count, error)) (err error) {
+func (s *shift) write(ctx context.Context, at int, expected float64, fill func(*output) (plan.Done, error)) (err error) {
 	out := &output{stage: s.stages[s.Work[at].Stage], expected: expected}
 	if out.files, err = s.begin(ctx, out.stage); err != nil {
 		return err
 	}
 	s.output.Store(out)
-	done := plan.Done{OK: true}
-	if done.Count, err = fill(out); err == nil {
+	done, err := fill(out)
+	if err == nil {
 		s.mark(plan.MarkMatched)
-		done.Made = out.made.Load()
+		done.OK, done.Made = true, out.made.Load()
 		done.Written, err = out.Commit()
 	}
 	if errors.Is(err, hive.ErrScattered) {

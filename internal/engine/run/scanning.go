@@ -73,16 +73,16 @@ func (s *shift) scan(ctx context.Context, at int, source op.Source, morsels []pl
 	for _, m := range morsels {
 		given += m.Rows()
 	}
-	return s.write(ctx, at, float64(given), func(out *output) (count plan.Count, err error) {
+	return s.write(ctx, at, float64(given), func(out *output) (done plan.Done, err error) {
 		stage.Sink, stage.Between = out, out.Flush // A wave's row groups end together, so a part that is not full would wait for all of the next.
 		if err = stage.Run(ctx, slices.Values(morsels)); s.lookup != nil {
-			count.Outcomes = outcomes(s.lookup.Matcher)
+			done.Outcomes, done.Matched, done.Asked = outcomes(s.lookup.Matcher), s.lookup.Found, s.lookup.Asked
 		}
 		// The planner checks this too, but by then the round is saved, and every resume would fail in the same way.
-		if count.Read = out.units; err == nil && count.Read != given {
-			err = fmt.Errorf("the rank was given %d rows of %s, but has read %d", given, s.Query.Tables[out.stage.Source.Scan.Table].URL, count.Read)
+		if done.Read = out.units; err == nil && done.Read != given {
+			err = fmt.Errorf("the rank was given %d rows of %s, but has read %d", given, s.Query.Tables[out.stage.Source.Scan.Table].URL, done.Read)
 		}
-		return count, err
+		return done, err
 	})
 }
 

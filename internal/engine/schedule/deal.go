@@ -36,6 +36,7 @@ type Order struct {
 type Morsel struct {
 	split.PlaceSpan
 	Maker, Stay int
+	Asked       uint64
 }
 
 func byRows(a, b Morsel) int { return cmp.Compare(a.From, b.From) }
@@ -56,6 +57,8 @@ type Pass struct {
 	// Lacking are the buckets that have yet to take it, and Count is the sum of the others'.
 	Lacking plan.Ranges
 	Count   plan.Count
+	// Recut says that its buckets need not all get their rows in the same pieces: it was resized, or went through the store.
+	Recut bool
 	// Halvings is how often a round has been too long for it. Each time, a rank is given half as many of those buckets at once.
 	Halvings int
 }
@@ -167,6 +170,7 @@ func (d *dealer) fill(side skew.Side, work plan.Work) plan.Ranges {
 	} else {
 		return nil
 	}
+	pass.Recut = pass.Recut || d.InStep
 	work.ID, work.Buckets = pass.ID, pass.Lacking
 	if pass.Halvings > 0 {
 		work.Buckets = d.halved(pass.Lacking, pass.Halvings)
@@ -190,7 +194,7 @@ func (d *dealer) halved(buckets plan.Ranges, times int) (some plan.Ranges) {
 // Resize gives an open pass other sizes. Its morsels then give other pieces, so it gets another ID.
 func (p *Progress) Resize(pass *Pass, z plan.Sizes) {
 	p.IDs++
-	pass.ID, pass.Sizes = p.IDs, z
+	pass.ID, pass.Sizes, pass.Recut = p.IDs, z, true
 }
 
 // Overran notes that the round last dealt was too long.
@@ -210,7 +214,7 @@ func (d *dealer) cut(side skew.Side, keepEmpty bool) (morsels []Morsel) {
 		stay := (2*rank + 1) * d.Set.Buckets / place.Cut / (2 * d.Ranks)
 		for _, span := range d.Morsels(side, slice) {
 			if span.Rows() > 0 || keepEmpty {
-				morsels = append(morsels, Morsel{span, rank, stay})
+				morsels = append(morsels, Morsel{PlaceSpan: span, Maker: rank, Stay: stay})
 			}
 		}
 	}
@@ -224,7 +228,8 @@ func (d *dealer) add(work plan.Work, morsels []Morsel) {
 	}
 	for _, m := range morsels {
 		own := &d.shares[m.Maker%d.Ranks].Morsels[at]
-		*own = append(*own, plan.Morsel{PlaceSpan: m.PlaceSpan, Stay: m.Stay})
+		*own = append(*own, plan.Morsel{PlaceSpan: m.PlaceSpan, Stay: m.Stay, Asked: m.Asked})
+		work.Tags += plan.Tag(m.From)
 	}
 	for rank, share := range d.shares {
 		for n := range share.Morsels[at] {
@@ -244,7 +249,7 @@ func (p *Progress) DealSample(s Stages, small bool) ([]plan.Work, []plan.Share) 
 	for side, stage := range [2]int{skew.Build: s.Fill, skew.Probe: s.Lookup} {
 		var morsels []Morsel
 		for rank := range plan.Below(p.Ranks).Without(p.Away).All {
-			morsels = append(morsels, Morsel{p.Tables[side].Splits[rank], rank, rank})
+			morsels = append(morsels, Morsel{PlaceSpan: p.Tables[side].Splits[rank], Maker: rank, Stay: rank})
 		}
 		d.add(plan.Work{Action: plan.Sampling, Stage: stage, Set: s.Held, Small: small}, morsels)
 	}

@@ -6,7 +6,7 @@
 //
 //	Attend   who is there, and so who has which rows   schedule.go, table.go
 //	Deal     the round's work and shares               deal.go
-//	Take     what counts, and whether it adds up       take.go, set.go
+//	Take     what counts, and whether it adds up       take.go, set.go, contents.go
 package schedule
 
 import (
@@ -33,6 +33,8 @@ type Progress struct {
 	// Written is the rows that the sink has taken. If that is a spool, Spooled says where they are.
 	Written int64
 	Spooled [][]byte
+	// Found has the keys of the counted probe rows that have a partner, and Flagged those that the decided buckets had flags for.
+	Found, Flagged plan.Sketch
 	// Stalled is how many rounds in a row have counted nothing.
 	Stalled int
 

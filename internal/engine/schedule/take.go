@@ -57,7 +57,7 @@ func (p *Progress) Take(results []plan.Result) ([]Leaving, error) {
 		p.takeBack()
 	}
 	p.Dealt = Round{}
-	return t.leavers(), t.checkSaved()
+	return t.leavers(), cmp.Or(t.checkSaved(), p.checkFlags())
 }
 
 // takeBack puts the rows of the round's new passes back in the splits. No bucket has them, so they can be cut smaller.
@@ -134,7 +134,12 @@ func (t *taker) takeBuckets(at int, work *plan.Work) (done plan.Ranges, sum plan
 		case len(buckets) > 0:
 			done, t.counted = append(done, buckets...), true
 			sum.Add(d.Count)
-			if work.Action == plan.Filling {
+			switch work.Action {
+			case plan.Loading:
+				t.Found.Merge(d.Matched)
+			case plan.Deciding:
+				t.Flagged.Merge(d.Matched)
+			case plan.Filling:
 				t.Set.Saved = append(t.Set.Saved, Saved{plan.Stored{Set: work.Set, Pass: work.Pass, Buckets: buckets, Where: d.Where}, d.Footprint})
 			}
 		case d.Count != plan.Count{}:
@@ -166,11 +171,11 @@ func (t *Table) deliver(buckets plan.Ranges, count plan.Count) error {
 		return fmt.Errorf("%d rows were sent, but %d were received", pass.Count.Sent, pass.Count.Received)
 	}
 	t.Open = nil
-	return t.cover(pass.Morsels)
+	return cmp.Or(t.cover(pass.Morsels), pass.checkContents())
 }
 
 func (t *taker) takeScan(at int) error {
-	probe := &t.Tables[skew.Probe]
+	probe, asked := &t.Tables[skew.Probe], make([][]uint64, t.Ranks)
 	for rank, slice := range t.slices {
 		switch d, err := t.done(rank, at); {
 		case err != nil:
@@ -185,6 +190,13 @@ func (t *taker) takeScan(at int) error {
 		default:
 			t.counted = t.counted || slice.Rows() > 0
 			probe.Outcomes.Add(d.Outcomes)
+			t.Found.Merge(d.Matched)
+			asked[rank] = d.Asked
+		}
+	}
+	for i, m := range t.Dealt.Scanned {
+		if sums := asked[m.Maker]; len(sums) > 0 {
+			t.Dealt.Scanned[i].Asked, asked[m.Maker] = sums[0], sums[1:]
 		}
 	}
 	t.scanned = slices.DeleteFunc(t.Dealt.Scanned, func(m Morsel) bool { return m.Rows() == 0 || t.left[m.Maker].Rows > 0 })

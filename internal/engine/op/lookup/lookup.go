@@ -77,6 +77,10 @@ type Lookup struct {
 	batch   *columnar.Batch   // for the answers of the wave that is asking
 	scratch op.Spares[[]byte] // for marshalling keys
 
+	// Found has the keys of the waves so far that have a partner. Asked is as in a plan.Done.
+	Found plan.Sketch
+	Asked []uint64
+
 	answerers chan *answerer
 	hearing   *hearing
 	swamped   bool
@@ -150,6 +154,7 @@ func (l *Lookup) Apply(ctx context.Context, m op.Morsel, in op.Rows) (_ op.Rows,
 		return nil, err
 	}
 	l.Mark(plan.MarkAnswered)
+	l.record(w)
 	if err := w.group(); err != nil {
 		return nil, err
 	}
@@ -157,6 +162,18 @@ func (l *Lookup) Apply(ctx context.Context, m op.Morsel, in op.Rows) (_ op.Rows,
 		l.last = w
 	}
 	return l.Matcher.Answered(in, w.keyOf, w.found, w.answers), nil
+}
+
+// record notes the keys of a wave that is answered, against which the match flags are checked.
+func (l *Lookup) record(w *wave) {
+	for number, hash := range w.keys.Hashes {
+		if w.found.Has(int32(number)) {
+			l.Found.Add(hash)
+		}
+	}
+	if l.flags {
+		l.Asked = append(l.Asked, w.keys.Sum())
+	}
 }
 
 // The first wave comes while the last owners are still filling. Their second servers would each have to ask every

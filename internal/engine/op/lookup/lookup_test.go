@@ -176,9 +176,9 @@ func (x *trial) step(ctx context.Context, r *lockstep.Round) error {
 	case <-l.Heard():
 	case <-ctx.Done():
 	}
-	var outcomes plan.Outcomes
-	buckets.Own(buckets.Layout.Given(rank, all))[0].Decide(plan.Unpaired{}, &outcomes)
-	x.matched.Add(outcomes.Matched)
+	var decided plan.Done
+	buckets.Own(buckets.Layout.Given(rank, all))[0].Decide(plan.Unpaired{}, &decided)
+	x.matched.Add(decided.Outcomes.Matched)
 	return ctx.Err()
 }
 

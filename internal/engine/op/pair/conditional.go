@@ -60,7 +60,7 @@ func (m *Matcher) foundIf(in op.Rows, format *key.Format, held func(bucket int) 
 			if hits.copies = copies; len(copies) > 0 && m.lookup.Alone.Any() {
 				return lockstep.Fatal(errDivided)
 			}
-			hits.Partners, numbers = local.Partners, local.Keys.Find(numbers[:0], &keys)
+			hits.Partners, numbers = local.Partners, local.find(numbers, &keys)
 			hits.pick(rows, numbers)
 			return nil
 		}

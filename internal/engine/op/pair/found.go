@@ -19,6 +19,16 @@ type Local struct {
 	// Decides reports whether it is these buckets that say if a row with a heavy key has
 	// a partner. The others have a copy of the row only to pair it. Nil means always.
 	Decides func(hash uint64) bool
+	// Record, if not nil, is told of each batch's keys, and of their numbers among Keys. Goroutines call it at once.
+	Record func(keys *key.Keys, numbers []int32)
+}
+
+// find returns the numbers of a batch's keys, in the memory of some others.
+func (l *Local) find(numbers []int32, keys *key.Keys) []int32 {
+	if numbers = l.Keys.Find(numbers[:0], keys); l.Record != nil {
+		l.Record(keys, numbers)
+	}
+	return numbers
 }
 
 // hasCopy reports whether a row with one of some keys is only a copy, which is paired here but neither counted nor given by itself.
@@ -69,7 +79,7 @@ func (f *found) Read(ctx context.Context, want op.Want, to ...op.Consumer) error
 // find makes j.numbers the keys to match a batch's rows with.
 func (f *found) find(j *joiner, b op.Batch, local *Local) {
 	b.Keys(f.format, &j.keys)
-	j.numbers = local.Keys.Find(j.numbers[:0], &j.keys)
+	j.numbers = local.find(j.numbers, &j.keys)
 	local.Matched.Set(j.numbers...)
 	for row, number := range j.numbers {
 		switch {

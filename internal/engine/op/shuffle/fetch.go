@@ -2,6 +2,7 @@ package shuffle
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -10,6 +11,7 @@ import (
 
 	"lockstep/internal/engine/ask"
 	"lockstep/internal/engine/place"
+	"lockstep/internal/engine/plan"
 	"lockstep/internal/engine/split"
 )
 
@@ -34,8 +36,13 @@ func (f *Filling) Fetch(ctx context.Context, buckets split.BucketSpan, each func
 		running.Go(func() error { return g.askMerged(ctx, running, makers) })
 	}
 	err := running.Wait()
+	if err == nil && g.tags != f.Tags {
+		err = errOtherMorsels
+	}
 	return g.count, err
 }
+
+var errOtherMorsels = errors.New("the makers have sent other morsels than the plan has")
 
 // A fetch has one request under way to each maker. Each has an even part of the memory for replies. A hot key
 // can make every maker's pieces larger than that, so a request for such a piece first waits its turn for more.
@@ -52,6 +59,7 @@ type fetch struct {
 	each   func(morsel int64, piece []byte) error
 	failed error // of each, which is then called no more
 	count  Count
+	tags   uint64 // of the morsels that it has got
 }
 
 // A tier is the nth morsels of all makers, which should take about equally long.
@@ -219,7 +227,10 @@ func (g *fetch) give(p page, asked *ask.Request, tiers []tier) error {
 	}
 	g.giving <- struct{}{}
 	defer func() { <-g.giving }()
-	g.count.Add(p.count)
+	if g.count.Add(p.count); p.State != more {
+		g.tags += plan.Tag(p.Morsel)
+		g.count.PieceBalance -= uint64(g.Buckets.count()) * p.Next.Sum
+	}
 	for _, piece := range p.pieces {
 		if g.failed == nil {
 			g.failed = g.each(p.Morsel, piece)

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"lockstep/internal/engine/ask"
+	"lockstep/internal/engine/place"
 )
 
 // A source is a morsel of a fill, and what the worker has of it.
@@ -186,6 +187,9 @@ func (r *reader) unload(ctx context.Context, l load) error {
 		t.next[f.partition]++
 	}
 	if l.last {
+		for partition, n := range t.next {
+			l.count.PieceBalance += place.Cut * t.sumBefore(partition, n)
+		}
 		t.complete, t.count, r.turns = true, l.count, r.turns[1:]
 	}
 	c.makeRoom(0)

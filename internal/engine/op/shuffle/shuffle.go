@@ -39,6 +39,8 @@ type Fill struct {
 
 	// Morsels has, by rank, of how many it is the first maker.
 	Morsels []int
+	// Tags is as in a plan.Work.
+	Tags uint64
 	// Morsel returns the nth of a first maker, who may be another rank. It is called once for each, by several goroutines.
 	Morsel func(ctx context.Context, maker, n int) (Morsel, error)
 	// Away has, in order, the ranks that are asked for a morsel only after all others.
@@ -62,6 +64,8 @@ type Morsel struct {
 	Stay int
 	// Keys, if not nil, are its distinct keys in the order in which they first come. A fill of KeysOnly then need not read it.
 	Keys *key.Keys
+	// Asked is as in a plan.Morsel.
+	Asked uint64
 	// Open returns its rows, for one reading that ends with ctx. At most one call is unasked, and those come in order of morsels.
 	// They may be more or fewer than its places. ErrRefused is passed on to all who fetch them.
 	Open func(ctx context.Context, unasked bool) (op.Rows, error)
@@ -83,11 +87,16 @@ type Count struct {
 	// Rejected and Unmatched are the Null rows that went nowhere: those that a filter removed, and the rest.
 	Rejected, Unmatched int64
 	Sent                int64 // rows in pieces, with their copies
+	// These are as in a plan.Count.
+	KeyBalance, PieceBalance uint64
 }
 
 // Add adds another count.
 func (c *Count) Add(o Count) {
-	*c = Count{c.Read + o.Read, c.Null + o.Null, c.Keyed + o.Keyed, c.Rejected + o.Rejected, c.Unmatched + o.Unmatched, c.Sent + o.Sent}
+	*c = Count{
+		c.Read + o.Read, c.Null + o.Null, c.Keyed + o.Keyed, c.Rejected + o.Rejected, c.Unmatched + o.Unmatched, c.Sent + o.Sent,
+		c.KeyBalance + o.KeyBalance, c.PieceBalance + o.PieceBalance,
+	}
 }
 
 // An Exchange is one rank's fills in one round.

@@ -241,3 +241,36 @@ func TestALateOwnerAmongManyReadsNothingAgainForItsSecondServers(t *testing.T) {
 		}
 	})
 }
+
+func TestAMakerOfAnotherMorselThanThePlanHasIsNoticed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t, 2, 1, 100, 4)
+		w.begin()
+		w.ranks[1].filling.Morsel = func(ctx context.Context, _, n int) (Morsel, error) { return w.Morsel(ctx, 0, n) }
+		if err := (&harvest{rank: w.ranks[0], buckets: split.BucketSpan{To: place.Cut}}).fetch(); !errors.Is(err, errOtherMorsels) {
+			t.Errorf("got %v", err)
+		}
+	})
+}
+
+func TestATellingOfOtherKeysThanWereAskedForIsNoticed(t *testing.T) {
+	for askedOf, want := range map[split.PlaceSpan]error{{To: 100}: nil, {To: 99}: errOtherKeys} {
+		for opened := range int64(2) { // The keys are kept, or are read again.
+			synctest.Test(t, func(t *testing.T) {
+				w := newWorld(t, 1, 1, 100, 4)
+				w.KeysOnly = true
+				asked, morsel := w.kept(askedOf).Sum(), w.Morsel
+				w.Morsel = func(ctx context.Context, maker, n int) (Morsel, error) {
+					m, err := morsel(ctx, maker, n)
+					m.Asked = asked
+					return m, err
+				}
+				w.opened.Store(opened)
+				w.begin()
+				if err := (&harvest{rank: w.ranks[0], buckets: split.BucketSpan{To: place.Cut}}).fetch(); !errors.Is(err, want) {
+					t.Errorf("after the keys of %v were asked for: %v", askedOf, err)
+				}
+			})
+		}
+	}
+}

@@ -2,6 +2,7 @@ package shuffle
 
 import (
 	"context"
+	"errors"
 	"math"
 	"slices"
 
@@ -35,6 +36,8 @@ type sorter struct {
 	empty <-chan *outbox
 	// told has the bare keys that have been sent, or some of them.
 	told *index.Set
+	// toldSum is the key.Keys.Sum of them all, with KeysOnly.
+	toldSum uint64
 
 	keys             key.Keys
 	bare             []byte
@@ -53,7 +56,7 @@ func (f *Fill) sortMorsels(ctx context.Context, morsels []Morsel, unasked bool, 
 	stages.Go(func() error {
 		defer close(full)
 		for _, m := range morsels {
-			s.load, s.told = load{outbox: s.outbox, morsel: m.From, stay: m.Stay}, nil
+			s.load, s.told, s.toldSum = load{outbox: s.outbox, morsel: m.From, stay: m.Stay}, nil, 0
 			if err := s.read(ctx, m, unasked); err != nil {
 				return err
 			}
@@ -113,6 +116,16 @@ func (s *sorter) read(ctx context.Context, m Morsel, unasked bool) error {
 	})
 	if err != nil {
 		return err
+	}
+	return s.finish(ctx, m)
+}
+
+var errOtherKeys = errors.New("a morsel has told other keys than it had asked for")
+
+// finish hands over a morsel's last load. No fetch of the morsel ends without that.
+func (s *sorter) finish(ctx context.Context, m Morsel) error {
+	if m.Asked != 0 && s.toldSum != m.Asked {
+		return errOtherKeys
 	}
 	s.count.Read, s.last = m.Rows(), true
 	return s.handOver(ctx)
@@ -218,12 +231,12 @@ func (s *sorter) tellKept(ctx context.Context, m Morsel) error {
 			return err
 		}
 	}
-	s.count.Read, s.last = m.Rows(), true
-	return s.handOver(ctx)
+	return s.finish(ctx, m)
 }
 
 func (s *sorter) tellAsAsked(ctx context.Context, keys *key.Keys, row int) error {
 	hash := keys.Hashes[row]
+	s.toldSum += hash
 	return s.tell(ctx, keys, int32(row), s.Routes.Of(s.Side, hash, int64(s.stay), s.stay), s.Routes.Deciders(s.Side, hash))
 }
 
@@ -246,6 +259,9 @@ func (s *sorter) copyOut(ctx context.Context, b *columnar.Batch, row int32, targ
 func (s *sorter) flush(ctx context.Context, b *columnar.Batch) error {
 	s.outbox.rows.Add(b, s.rows, s.to)
 	s.count.Sent += int64(len(s.rows))
+	for _, row := range s.rows {
+		s.count.KeyBalance += s.keys.Addend(int(row))
+	}
 	s.rows, s.to, s.copied = s.rows[:0], s.to[:0], 0
 	return s.handOverIfFull(ctx)
 }

@@ -18,6 +18,7 @@ import (
 	"lockstep/internal/engine/key"
 	"lockstep/internal/engine/op"
 	"lockstep/internal/engine/place"
+	"lockstep/internal/engine/plan"
 	"lockstep/internal/engine/skew"
 	"lockstep/internal/engine/split"
 )
@@ -64,7 +65,7 @@ func newWorld(t *testing.T, ranks, morsels, morselRows int, room float64) *world
 	w.Morsel = func(_ context.Context, maker, n int) (Morsel, error) {
 		from := int64((maker*morsels + n) * morselRows)
 		span := split.PlaceSpan{From: from, To: from + int64(morselRows)}
-		return Morsel{span, maker, w.kept(span), func(_ context.Context, unasked bool) (op.Rows, error) { return rows{w, span, unasked}, nil }}, nil
+		return Morsel{span, maker, w.kept(span), 0, func(_ context.Context, unasked bool) (op.Rows, error) { return rows{w, span, unasked}, nil }}, nil
 	}
 	for row := range ranks * morsels * morselRows {
 		w.keys = append(w.keys, int64(row))
@@ -186,6 +187,12 @@ func (r *rank) dieAfter(d time.Duration) {
 
 // begin begins a round.
 func (w *world) begin() {
+	w.Tags = 0
+	for maker, morsels := range w.Morsels {
+		for n := range morsels {
+			w.Tags += plan.Tag(int64((maker*slices.Max(w.Morsels) + n) * w.morselRows))
+		}
+	}
 	for _, r := range w.ranks {
 		if r.diedAt.Load() == nil {
 			r.ctx, r.end = context.WithTimeout(w.Context(), 10*time.Minute)

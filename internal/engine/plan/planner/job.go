@@ -123,6 +123,9 @@ func (j *job) takeResults(ctx context.Context) error {
 		return lockstep.Fatal(fmt.Errorf("round %d of the join does not add up: %w", s.Round, err))
 	}
 	j.Totals.SecondCopies.addLeft(s.Round, taken.left)
+	if taken.mismatch != nil {
+		j.Totals.Mismatches = append(j.Totals.Mismatches, fmt.Sprintf("round %d: %v", s.Round, taken.mismatch))
+	}
 	if taken.void {
 		j.plan.Discard = s.Files
 	}

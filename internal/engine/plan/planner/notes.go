@@ -23,6 +23,8 @@ type heavyKey struct {
 
 // totals are of the steps that are done.
 type totals struct {
+	// Mismatches says, for each step that began again because its contents did not add up, what was wrong.
+	Mismatches     []string
 	Steps, GivenUp int
 	// Read is the rows that they have read.
 	Read    int64
@@ -98,6 +100,9 @@ func (j *job) roundNotes() map[string]any {
 	p, t := j.Step, &j.Totals
 	notes := p.choices()
 	notes["builds_given_up"], notes["second_copies"], notes["shuffle_compressed"], notes["spilled"] = t.GivenUp, t.SecondCopies, p.compresses(), t.Spilled
+	if len(t.Mismatches) > 0 {
+		notes["mismatches"] = t.Mismatches
+	}
 	if !p.joins() {
 		return notes
 	}

@@ -2,6 +2,7 @@ package planner
 
 import (
 	"cmp"
+	"errors"
 	"slices"
 
 	"lockstep/internal/engine/flow"
@@ -16,6 +17,8 @@ type taken struct {
 	// void says that nothing of the round counts, and anew that the step must begin again. With a shortage, it is given up.
 	void, anew bool
 	shortage   *flow.Shortage
+	// mismatch is the schedule.ErrContents for which it must begin again, if any.
+	mismatch error
 }
 
 // take takes in the results of the round just saved. Its error says what does not add up.
@@ -41,7 +44,10 @@ func (p *step) take(results []plan.Result) (t taken, err error) {
 		t.shortage = p.shrinkWaves(worst.Overflow.Set, worst.Refused)
 	}
 	aim, isTimed := p.aim(p.Phase), p.Progress.Dealt.HasNewRows()
-	if t.left, err = p.Progress.Take(results); err != nil {
+	if t.left, err = p.Progress.Take(results); errors.Is(err, schedule.ErrContents) && !p.Mismatched {
+		p.Mismatched = true
+		return taken{void: true, anew: true, mismatch: err}, nil
+	} else if err != nil {
 		return t, err
 	}
 	if isTimed && p.Progress.Stalled == 0 { // Work that was left says nothing of how long it takes.

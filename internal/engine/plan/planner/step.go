@@ -52,6 +52,8 @@ type step struct {
 	SmallSample bool
 	// Tries counts the sampling or the finishing rounds in a row.
 	Tries int
+	// Mismatched says that the step has begun again because its contents did not add up. A second time fails the job.
+	Mismatched bool
 	// Grids are those of the set that is being filled.
 	Grids []byte
 	// WaveRows bounds a lookup's waves, once a rank has had no room for one.

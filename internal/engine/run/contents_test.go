@@ -1,0 +1,129 @@
+package run
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"encoding/json"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"lockstep"
+	"lockstep/internal/engine/ask"
+	"lockstep/internal/engine/plan"
+	"lockstep/internal/engine/plan/planner"
+	"lockstep/internal/exactjson"
+	"lockstep/locksteptest"
+)
+
+// A sabotage stands in for a bug that leaves all counts right. Any of its fields may be zero.
+type sabotage struct {
+	by planner.PlanKind
+	// garbled is the work whose Filling's replies have a key changed.
+	garbled plan.Action
+	// losesReport says that rank 1's first report of joined rows is lost.
+	losesReport bool
+	alter       func(task *plan.Task, share *plan.Share)
+	noticedAs   string
+}
+
+// firstKey is so large that no other bytes of a reply look like a key.
+const firstKey = 0x1234_5678_0000
+
+// garbling is a round in whose replies some keys turn into the next.
+type garbling struct {
+	*lockstep.Round
+	fill uint64
+}
+
+func (r garbling) Call(ctx context.Context, to lockstep.Rank, request []byte) ([]byte, error) {
+	word := func(n uint64) []byte { return binary.LittleEndian.AppendUint64(nil, n) }
+	reply, err := r.Round.Call(ctx, to, request)
+	for key := uint64(firstKey); key < firstKey+100 && bytes.HasPrefix(request, append([]byte{ask.Fill}, word(r.fill)...)); key += 2 {
+		reply = bytes.ReplaceAll(reply, word(key), word(key+1))
+	}
+	return reply, err
+}
+
+// program is a join that is sabotaged in its first so many epochs.
+func (b sabotage) program(epochs int) lockstep.Program {
+	next := func(ctx context.Context, s *lockstep.Saved) (*lockstep.Plan, error) {
+		var lost []string
+		if b.losesReport && len(s.Files) > 0 {
+			lost = slices.DeleteFunc(slices.Clone(s.Files), func(name string) bool { return !strings.HasPrefix(name, "part-00001-") })
+			b.losesReport, s.Reports[1] = false, nil
+		}
+		p, err := planner.Plan(ctx, s)
+		if err != nil || p.Commit {
+			return p, err
+		}
+		var task plan.Task
+		must(0, exactjson.Unmarshal(p.Common, &task))
+		for rank := 0; rank < ranks && task.Epoch < epochs && b.alter != nil; rank++ {
+			var share plan.Share
+			must(0, share.Decode(p.Shares[rank]))
+			b.alter(&task, &share)
+			p.Shares[rank] = must(share.Encode())
+		}
+		task.LostLimit, task.LeftoverCost = 0, 0
+		p.Common, p.Discard = must(exactjson.Marshal(task)), append(p.Discard, lost...)
+		return p, nil
+	}
+	return lockstep.Program{Name: "join", Elastic: true, Plan: next, Step: func(ctx context.Context, r *lockstep.Round) error {
+		var task plan.Task
+		must(0, exactjson.Unmarshal(r.Common(), &task))
+		network := garbling{Round: r}
+		if at := slices.IndexFunc(task.Work, func(w plan.Work) bool { return w.Action == b.garbled }); at >= 0 && task.Epoch < epochs {
+			network.fill = task.Work[(&step{Task: task}).filling(task.Work[at].Set)].ID
+		}
+		lockstep.Cached[worker](r).lastServers = nil // Flags must come from the store.
+		return stepWith(ctx, r, ask.New(network))
+	}}
+}
+
+func (w *world) rightJoin(b sabotage, epochs int) (want []row, _ lockstep.Result, _ error) {
+	large := w.scan(20_000, func(i int64) row { return row{firstKey + i/10} })
+	small := w.scan(2500, func(i int64) row { return row{firstKey + i} })
+	w.Out, w.Args = w.TempDir(), must(json.Marshal(planner.Args{
+		Left: w.tables[0].URL, Right: w.tables[1].URL, On: []string{"n0"}, How: planner.Right, Plan: b.by, MinRounds: 2, Compress: planner.CompressOff,
+	}))
+	result, err := locksteptest.Run(w, b.program(epochs), w.Options).Wait()
+	return slices.Concat(large.rows, small.rows[2000:]), result, err
+}
+
+func loseFlags(_ *plan.Task, share *plan.Share) { share.Flags = nil }
+
+func TestAStepWhoseCountsAddUpButNotItsContentsBeginsAgain(t *testing.T) {
+	remakeOtherwise := func(task *plan.Task, _ *plan.Share) {
+		if w := &task.Work[0]; w.Again != nil {
+			w.ID, w.Again.BatchRows = 1000, 100
+		}
+	}
+	for name, b := range map[string]sabotage{
+		"build rows change":          {by: planner.PlanLookup, garbled: plan.Filling, noticedAs: "other keys"},
+		"probe rows change":          {by: planner.PlanShuffle, garbled: plan.Loading, noticedAs: "other keys"},
+		"a morsel is made otherwise": {by: planner.PlanShuffle, losesReport: true, alter: remakeOtherwise, noticedAs: "other pieces"},
+		"a lookup loses flags":       {by: planner.PlanLookup, alter: loseFlags, noticedAs: "match flags"},
+		"a shuffle loses flags":      {by: planner.PlanShuffle, alter: loseFlags, noticedAs: "match flags"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w := newWorld(t, lockstep.ExchangeDirect)
+			want, result, err := w.rightJoin(b, 1)
+			if noted := fmt.Sprint(result.Notes["mismatches"]); err != nil || !strings.Contains(noted, b.noticedAs) {
+				t.Errorf("it noted %s, and ended with %v", noted, err)
+			}
+			w.expect(want, 0)
+		})
+	}
+}
+
+func TestAJobFailsIfTheContentsOfAStepDoNotAddUpTwice(t *testing.T) {
+	t.Parallel()
+	_, _, err := newWorld(t, lockstep.ExchangeDirect).rightJoin(sabotage{by: planner.PlanLookup, alter: loseFlags}, 2)
+	if !strings.Contains(fmt.Sprint(err), "match flags") {
+		t.Errorf("it ended with %v", err)
+	}
+}
