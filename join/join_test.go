@@ -48,6 +48,9 @@ func (c trial) check(t *testing.T, job *locksteptest.Job) lockstep.Result {
 	if noted := fmt.Sprint(result.Notes["unmatched_rows"]); noted != fmt.Sprintf("map[left:%d right:%d]", unmatched[0], unmatched[1]) {
 		t.Errorf("the rows with no partner are %v, not %s", unmatched, noted)
 	}
+	if mismatches := result.Notes["mismatches"]; mismatches != nil {
+		t.Errorf("the join is right only because a step began again: %v", mismatches)
+	}
 	return result
 }
 

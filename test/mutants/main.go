@@ -33,6 +33,8 @@ const (
 	deal     = "internal/engine/schedule/deal.go"
 	take     = "internal/engine/schedule/take.go"
 	schedule = "./internal/engine/schedule"
+	fill     = "internal/engine/run/fill.go"
+	running  = "./internal/engine/run -run TestLostFlags|MadeAgain|OpenPass"
 	leftover = "./join -run TestOthersFinish|TestMatchFlags"
 	api      = "-C test ./api"
 	admit    = "internal/exchange/machine.go"
@@ -50,6 +52,11 @@ var mutants = []mutant{
 	{1, "lose the match flags of a dead server", take, "set.lack(lost, t.scanned)", "", schedule},
 	{1, "lose the match flags that a second server set", take, "if t.anyScanned(f.Unheard) {", "if false {", schedule},
 	{1, "lose the saved match flags", "internal/engine/bucket/flags.go", "t.Matched.Set(numbers...)", "", leftover},
+	{1, "set match flags that were not saved", "internal/engine/bucket/flags.go", "flags[bucket][bit/8]>>(bit%8)&1 != 0", "flags[bucket][bit/8] != 0", leftover},
+	{1, "tell the keys of another morsel", fill, "Keys: asked[m.PlaceSpan]", "Keys: asked[split.PlaceSpan(m.Position())]", running},
+	{1, "end batches by the worker's memory", fill, "plan.PageBytes(z.PlannedFor, planned)", "l.PageBytes / planned", running},
+	{1, "send one row twice and another not at all", "internal/engine/op/shuffle/sort.go", "s.outbox.rows.Add(b, s.rows, s.to)",
+		"wrong := slices.Clone(s.rows)\nif len(wrong) > 1 { wrong[0] = wrong[1] }\ns.outbox.rows.Add(b, wrong, s.to)", running},
 	{1, "decide before the last probe rows", deal, "len(set.Undecided) > 0 && d.allDealt(skew.Probe)", "len(set.Undecided) > 0", leftover},
 	{1, "decide while rows are left", deal, "len(t.Left) == 0 && slices.Equal", "slices.Equal", schedule},
 	{1, "give left rows out to nobody", "internal/engine/schedule/table.go", "t.Splits[ranks[i*len(ranks)/len(parts)]] = part", "_, _ = i, part", leftover},

@@ -42,7 +42,10 @@ func (j judge) run(t *testing.T, q queries.Query, options locksteptest.Options, 
 	if meanwhile != nil {
 		meanwhile(job)
 	}
-	_, err := job.Wait()
+	result, err := job.Wait()
+	if mismatches := result.Notes["mismatches"]; mismatches != nil {
+		err = fmt.Errorf("a step began again: %v", mismatches)
+	}
 	if err == nil {
 		outcome, err = same, j.checkOutput(q, "FROM "+duck.Table(job.Out))
 	}

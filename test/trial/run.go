@@ -55,6 +55,7 @@ type Result struct {
 	Takeovers    int    `json:"takeovers"`
 	Notes        struct {
 		BuildsGivenUp int       `json:"builds_given_up"`
+		Mismatches    []string  `json:"mismatches,omitempty"`
 		Unmatched     Unmatched `json:"unmatched_rows,omitzero"`
 		Spilled       struct {
 			Rows int64 `json:"rows"`
@@ -140,6 +141,8 @@ func (r *Run) watch(messages string) {
 		r.result.Messages += "\n" + r.cmd.ProcessState.String()
 	case unreadable != nil:
 		r.err = fmt.Errorf("exit status %d with no report", exit)
+	case len(r.result.Notes.Mismatches) > 0: // The job has recovered from a bug.
+		r.err = fmt.Errorf("%w: a step began again: %v", ErrWrong, r.result.Notes.Mismatches)
 	case r.result.Status != map[int]string{0: "succeeded", 1: "failed", 2: "refused"}[exit], exit == 0 && !r.job.Published():
 		r.err = fmt.Errorf("%w: exit status %d for a job that has %s, published: %t", ErrWrong, exit, r.result.Status, r.job.Published())
 	}
