@@ -2,6 +2,7 @@ package lockstep
 
 import (
 	"context"
+	"errors"
 	"fmt"
 
 	"lockstep/internal/value"
@@ -16,17 +17,17 @@ import (
 // value would not come back: it has a struct of which no field would be kept, a field that
 // another of the same name or an embedded type's own encoding hides, or a time whose
 // offset is not whole minutes.
-// As with encoding/json, a pointer to a nil slice, map or pointer comes back nil itself.
-func Encode(value any) []byte {
-	data, err := encode(value)
+// The tags omitempty and omitzero leave out only what comes back the same, but omitempty makes an empty slice or map nil.
+func Encode(v any) []byte {
+	data, err := value.Encode(v)
 	if err != nil {
-		panic(err)
+		panic(Fatal(err))
 	}
 	return data
 }
 
-func encode(v any) ([]byte, error) {
-	data, err := value.Encode(v)
+func encode[T any](v T) ([]byte, error) {
+	data, err := value.EncodeAs(v)
 	return data, Fatal(err)
 }
 
@@ -41,17 +42,24 @@ func encodeAll[T any](values []T) (all [][]byte, err error) {
 // Decode returns the value that [Encode] was given. No bytes at all, as from a
 // Load before the first Save, are the zero value.
 //
-// The bytes do not name Go's types, so T must. What is decoded into an any has the encoding's
+// The bytes do not name Go's types, so T must. If T is any, the value has the encoding's
 // own: an integer is a uint64 or, if negative, an int64, a float is a float64, a time a string,
-// a slice a []any, and a map or a struct a map[any]any. The same holds for the collectives on values.
+// a slice a []any, and a map or a struct a map[any]any.
+//
+// It is an error, which fails the job, if an interface in the value held any other type and T has an interface in it, as
+// for an int in a map[string]any. So it is if a pointer to a nil slice, map or pointer would come back nil itself.
+// The collectives on values refuse the same, also if their T is any.
 func Decode[T any](data []byte) (v T, err error) {
 	if len(data) == 0 {
 		return v, nil
 	}
-	if err := value.Decode(data, &v); err != nil {
-		return v, fmt.Errorf("decoding a value of type %T: %w", v, err)
+	if err = value.Decode(data, &v); err != nil {
+		err = fmt.Errorf("decoding a value of type %T: %w", v, err)
 	}
-	return v, nil
+	if errors.Is(err, value.ErrChanged) {
+		err = Fatal(err)
+	}
+	return v, err
 }
 
 // DecodeAll decodes several values, such as [Saved.Reports].
@@ -144,7 +152,7 @@ func onBytes[T any](combine func(a, b T) T) func(a, b []byte) []byte {
 }
 
 // onValue makes a collective work on a value. One that cannot be encoded fails the job.
-func onValue[Encoded, Result any](value any, decode func(Encoded) (Result, error), collective func([]byte) (Encoded, error)) (zero Result, _ error) {
+func onValue[T, Encoded, Result any](value T, decode func(Encoded) (Result, error), collective func([]byte) (Encoded, error)) (zero Result, _ error) {
 	data, err := encode(value)
 	if err != nil {
 		return zero, err

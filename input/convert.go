@@ -61,7 +61,13 @@ func convertersOf(l *columnar.Leaf) []any {
 	case columnar.Binary, columnar.UUID:
 		return []any{asBytes}
 	case columnar.Date:
-		return []any{func(v []byte) (time.Time, error) { return day(signed(v)), nil }}
+		return []any{func(v []byte) (time.Time, error) {
+			day := signed(v)
+			if day == math.MaxInt32 || day == -math.MaxInt32 { // as DuckDB writes them
+				return time.Time{}, errInfinite
+			}
+			return time.Unix(day*24*60*60, 0).UTC(), nil
+		}}
 	case columnar.Time:
 		return []any{func(v []byte) (time.Duration, error) { return time.Duration(signed(v) * l.Unit), nil }}
 	case columnar.Timestamp:
@@ -80,8 +86,6 @@ func convertersOf(l *columnar.Leaf) []any {
 }
 
 var errInfinite = errors.New("it has an infinite time")
-
-func day(since1970 int64) time.Time { return time.Unix(since1970*24*60*60, 0).UTC() }
 
 func signed(v []byte) int64 {
 	if len(v) == 4 {

@@ -283,10 +283,11 @@ func TestValuesAreReadExactlyOrNotAtAll(t *testing.T) {
 		Call    *call            `parquet:"call"`
 		Tags    map[string]int64 `parquet:"tags"`
 		Nothing float64          `parquet:"nan"`
+		Never   int32            `parquet:"never,date"`
 	}
 	at, minus15 := time.UnixMilli(-1500).UTC(), [9]byte{255, 255, 255, 255, 255, 255, 255, 255, 241}
 	file := write(t, filepath.Join(t.TempDir(), "0.parquet"), []typed{
-		{math.MaxUint64, -3, 1, minus15, new("a"), at, -1, true, &call{new(int32(7)), []string{"A", "C"}}, map[string]int64{"k": 5}, math.NaN()},
+		{math.MaxUint64, -3, 1, minus15, new("a"), at, -1, true, &call{new(int32(7)), []string{"A", "C"}}, map[string]int64{"k": 5}, math.NaN(), math.MaxInt32},
 		{At: at, Call: &call{}},
 		{At: at},
 	})
@@ -329,6 +330,7 @@ func TestValuesAreReadExactlyOrNotAtAll(t *testing.T) {
 			fails("-3")(input.Values[uint64](b, "whole"))
 			fails("0.01")(input.Values[int64](b, "price"))
 			fails("NaN")(input.Values[int64](b, "nan"))
+			fails("infinite")(input.Values[time.Time](b, "never"))
 			fails("NULL")(input.Values[string](b, "name"))
 			fails("type is")(input.Values[int64](b, "day"))
 			fails("name a member")(input.Values[int64](b, "call"))

@@ -9,9 +9,7 @@ import (
 
 // A frame is the Common or a share of a plan: the program's own, and perhaps ours.
 type frame struct {
-	// Own comes back nil if it is empty, as it does from a plan that has no frame.
-	Own  []byte `cbor:",omitempty"`
-	Ours []byte
+	Own, Ours []byte
 	// HasShares says, in the Common, that the program's plan has Shares, if only empty ones.
 	HasShares bool `cbor:",omitempty"`
 }
@@ -26,11 +24,11 @@ func (d dealt) wrap(own *lockstep.Plan) *lockstep.Plan {
 	if own == nil || own.Commit || d.tables != nil && own.Shares != nil && len(own.Shares) != len(d.runs) {
 		return own // If that is no valid plan, the job fails and says why.
 	}
-	next := *own
-	next.Common = lockstep.Encode(frame{own.Common, d.tables, own.Shares != nil})
+	next, given := *own, own.Last() // What is empty arrives as nil, as it does with no frame.
+	next.Common = lockstep.Encode(frame{given.Common, d.tables, own.Shares != nil})
 	if d.tables != nil {
 		next.Shares = make([][]byte, len(d.runs))
-		copy(next.Shares, own.Shares)
+		copy(next.Shares, given.Shares)
 		for rank, runs := range d.runs {
 			next.Shares[rank] = lockstep.Encode(frame{Own: next.Shares[rank], Ours: runs})
 		}

@@ -2,243 +2,174 @@ package value
 
 import (
 	"cmp"
-	"encoding"
-	"errors"
 	"fmt"
-	"math/big"
+	"math"
 	"reflect"
-	"slices"
-	"strconv"
-	"strings"
-	"sync"
 	"time"
-
-	"github.com/fxamacker/cbor/v2"
 )
 
-// checkKept refuses a value of which the encoding would silently lose or change a part.
-func checkKept(v reflect.Value) error {
+// A keeper goes through a value, for what the encoding would silently lose or change.
+type keeper struct {
+	// refusal is set for a part that cannot be kept.
+	refusal error
+	doubts  doubts
+}
+
+// keep returns what must be encoded in place of v so that v comes back, or nil if that is v itself.
+func (k *keeper) keep(v reflect.Value) any {
 	if !v.IsValid() {
 		return nil
 	}
 	s := shapeOf(v.Type())
-	if s.refusal != nil || !s.dependsOnValue {
-		return s.refusal
+	if k.refusal = cmp.Or(k.refusal, s.refusal); k.refusal != nil || !s.dependsOnValue && v.CanInterface() {
+		return nil
 	}
 	switch v.Kind() {
 	case reflect.Pointer, reflect.Interface:
-		if v.CanInterface() && pointsToZeroTime(v.Interface()) {
-			return errZeroTime
+		k.doubts |= doubtsOf(v)
+		if v.Type() == reflect.TypeFor[*time.Time]() && !v.IsNil() && v.Interface().(*time.Time).IsZero() {
+			return time.Time{}.Format(time.RFC3339) // It would be encoded as nil is.
 		}
-		return checkKept(v.Elem())
+		return k.keep(v.Elem())
 	case reflect.Struct:
-		return s.checkStruct(v)
+		return k.keepStruct(s, v)
+	case reflect.Map:
+		return k.keepMap(v)
+	case reflect.Float32:
+		k.refusal = checkQuiet(v)
+		return nil
 	}
-	for key, element := range v.Seq2() {
-		if err := cmp.Or(checkKept(key), checkKept(element)); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// pointsToZeroTime reports whether a pointer is set, and yet is encoded as nil is.
-func pointsToZeroTime(value any) bool {
-	t, _ := value.(*time.Time)
-	return t != nil && t.IsZero()
-}
-
-var errZeroTime = errors.New("a pointer to the zero time would come back nil: make it nil, or use a time.Time")
-
-// zeroTimeAsText is decoded as the zero time, but is not encoded as null. It is a second
-// earlier, in a zone that is a second ahead, and the text of an offset has no seconds.
-var zeroTimeAsText = time.Date(1, time.January, 1, 0, 0, 0, 0, time.FixedZone("", 1))
-
-// withZeroTimesAsText returns a copy of v whose pointers to the zero time point to zeroTimeAsText.
-func withZeroTimesAsText(v reflect.Value) reflect.Value {
-	own := reflect.New(v.Type()).Elem()
-	own.Set(v)
-	replaceZeroTimes(own)
-	return own
-}
-
-// replaceZeroTimes changes v, but nothing that v refers to, which is the program's.
-func replaceZeroTimes(v reflect.Value) {
-	if !shapeOf(v.Type()).dependsOnValue || v.IsZero() || encodesItself(v.Type()) || !v.CanSet() && v.Kind() != reflect.Struct {
-		return
-	}
-	switch v.Kind() {
-	case reflect.Pointer:
-		if pointsToZeroTime(v.Interface()) {
-			v.Set(reflect.ValueOf(new(zeroTimeAsText)))
-		} else {
-			v.Set(withZeroTimesAsText(v.Elem()).Addr())
-		}
-	case reflect.Interface:
-		v.Set(withZeroTimesAsText(v.Elem()))
-	case reflect.Struct:
-		for f, field := range v.Fields() {
-			if tagOf(f) != "-" {
-				replaceZeroTimes(field)
+	var list []any
+	for i := range v.Len() {
+		if kept := k.keep(v.Index(i)); kept != nil || list != nil {
+			for len(list) < i {
+				list = append(list, v.Index(len(list)).Interface())
 			}
+			list = append(list, orItself(kept, v.Index(i)))
 		}
-	case reflect.Slice:
-		v.Set(reflect.AppendSlice(reflect.MakeSlice(v.Type(), 0, v.Len()), v))
-		fallthrough
-	case reflect.Array:
-		for _, element := range v.Seq2() {
-			replaceZeroTimes(element)
-		}
-	case reflect.Map:
-		own := reflect.MakeMap(v.Type())
-		for key, element := range v.Seq2() {
-			own.SetMapIndex(withZeroTimesAsText(key), withZeroTimesAsText(element))
-		}
-		v.Set(own)
 	}
+	if list == nil {
+		return nil
+	}
+	return list
 }
 
-// shape is what a type alone says about that.
-type shape struct {
-	refusal error
-	// dependsOnValue is set if there is an interface, a time or a doubtful field anywhere in the type.
-	dependsOnValue bool
-	// fields are a struct's, and doubtful those of them that the encoding may leave out.
-	fields, doubtful []reflect.StructField
+func orItself(kept any, v reflect.Value) any {
+	if kept != nil || !v.IsValid() {
+		return kept
+	}
+	return v.Interface()
 }
 
-var shapes sync.Map // by type
+// An encodedKey lets a map have keys that Go cannot compare.
+type encodedKey string
 
-func shapeOf(t reflect.Type) *shape {
-	if known, ok := shapes.Load(t); ok {
-		return known.(*shape)
+func (e encodedKey) MarshalCBOR() ([]byte, error) { return []byte(e), nil }
+
+func (k *keeper) keepMap(v reflect.Value) any {
+	type entry struct {
+		key, element         reflect.Value
+		keptKey, keptElement any
 	}
-	s := new(shape)
-	s.fields, s.doubtful = fieldsOf(t)
-	s.include(t, map[reflect.Type]bool{})
-	shapes.Store(t, s)
-	return s
+	entries, differs := make([]entry, 0, v.Len()), false
+	for key, element := range v.Seq2() {
+		e := entry{key, element, k.keep(key), k.keep(element)}
+		entries, differs = append(entries, e), differs || e.keptKey != nil || e.keptElement != nil
+	}
+	if !differs {
+		return nil
+	}
+	kept := map[encodedKey]any{}
+	for _, e := range entries {
+		key, err := encoder.Marshal(orItself(e.keptKey, e.key))
+		kept[encodedKey(key)], k.refusal = orItself(e.keptElement, e.element), cmp.Or(k.refusal, err)
+	}
+	if len(kept) < len(entries) {
+		k.refusal = fmt.Errorf("two keys of a %v differ only in what is not kept", v.Type())
+	}
+	return kept
 }
 
-// include takes in a type that is a part of s, and all of its own parts.
-func (s *shape) include(t reflect.Type, seen map[reflect.Type]bool) {
-	if seen[t] {
-		return
-	}
-	seen[t] = true
-	fields, doubtful := fieldsOf(t)
-	s.dependsOnValue = s.dependsOnValue || t.Kind() == reflect.Interface || t == reflect.TypeFor[time.Time]() || len(doubtful) > 0
-	if encodesItself(t) {
-		return
-	}
-	switch t.Kind() {
-	case reflect.Pointer, reflect.Slice, reflect.Array:
-		s.include(t.Elem(), seen)
-	case reflect.Map:
-		s.include(t.Key(), seen)
-		s.include(t.Elem(), seen)
-	case reflect.Struct:
-		if len(fields) == 0 && t.Size() > 0 {
-			s.refusal = fmt.Errorf("%v has no exported fields, so its value would be lost: begin their names with capitals", t)
-		}
-		for _, f := range fields {
-			s.include(f.Type, seen)
+func (k *keeper) keepStruct(s *shape, v reflect.Value) any {
+	differs := !v.CanInterface() // It is embedded under an unexported name, so only its fields can be handed on.
+	if !differs {
+		if k.refusal = cmp.Or(checkOffset(v), s.checkDoubtful(v)); k.refusal != nil || encodesItself(v.Type()) {
+			return nil
 		}
 	}
+	list := make([]any, len(s.fields))
+	for i, f := range s.fields {
+		field := fieldOf(v, f.StructField)
+		list[i] = k.keep(field)
+		differs = differs || list[i] != nil || f.mayBeMissed && field.IsValid() && isMissed(f, v, field)
+	}
+	if !differs {
+		return nil
+	}
+	named := map[any]any{}
+	for i, f := range s.fields {
+		field := fieldOf(v, f.StructField)
+		list[i] = orItself(list[i], field)
+		// checkDoubtful has shown that no other field hides one that is not empty.
+		if field.IsValid() && (!f.isDoubtful || !isEmpty(field)) && (!isOptional(f.StructField) || !isEmpty(field) || isMissed(f, v, field)) {
+			named[f.key] = list[i]
+		}
+	}
+	if s.asArray {
+		return list
+	}
+	return named
 }
 
-// encodesItself reports whether a type's fields are not what is encoded.
-func encodesItself(t reflect.Type) bool {
-	switch reflect.New(t).Interface().(type) {
-	case cbor.Marshaler, encoding.BinaryMarshaler, *big.Int:
+// isMissed reports whether a field of v may be left out for its tag, though v would then not come back.
+// That an empty slice or map becomes nil is what omitempty asks for.
+func isMissed(f field, v, field reflect.Value) bool {
+	if (field.IsZero() || f.judgesItself) && !isZero(field) {
 		return true
+	}
+	for depth := 1; depth < len(f.Index) && isEmpty(field); depth++ {
+		if v.FieldByIndex(f.Index[:depth]).Kind() == reflect.Pointer {
+			return true
+		}
 	}
 	return false
 }
 
-// fieldsOf returns the fields that the encoding of a struct should keep. A field is doubtful if another has its
-// name. All are if one is opaque: it is then either all that is kept, or not kept at all.
-func fieldsOf(t reflect.Type) (fields, doubtful []reflect.StructField) {
-	if t.Kind() != reflect.Struct {
-		return nil, nil
-	}
-	fields = flatten(t, nil, nil)
-	if slices.ContainsFunc(fields, isOpaque) {
-		return fields, fields
-	}
-	if encodesItself(t) {
-		return nil, nil
-	}
-	uses := map[string]int{}
-	for _, f := range fields {
-		uses[cmp.Or(nameInTag(f), f.Name)]++
-	}
-	return fields, slices.DeleteFunc(slices.Clone(fields), func(f reflect.StructField) bool { return uses[cmp.Or(nameInTag(f), f.Name)] == 1 })
-}
-
-// isOpaque reports whether a field that flatten lists is embedded, and either encodes itself or is a struct that embeds itself.
-func isOpaque(f reflect.StructField) bool {
-	inner := pointee(f.Type)
-	return f.Anonymous && (encodesItself(inner) || inner.Kind() == reflect.Struct && nameInTag(f) == "")
-}
-
-// flatten lists the exported fields of a struct, with those of an embedded struct in its place.
-// Unlike reflect.VisibleFields, it includes those that others hide.
-func flatten(t reflect.Type, index []int, within []reflect.Type) (fields []reflect.StructField) {
-	within = append(within, t)
-	for f := range t.Fields() {
-		f.Index = slices.Concat(index, f.Index)
-		inner := pointee(f.Type)
-		embedded := f.Anonymous && inner.Kind() == reflect.Struct
-		switch {
-		case tagOf(f) == "-":
-		case embedded && nameInTag(f) == "" && !encodesItself(inner) && !slices.Contains(within, inner):
-			fields = append(fields, flatten(inner, f.Index, within)...)
-		case f.IsExported() || embedded || f.Anonymous && encodesItself(inner):
-			fields = append(fields, f)
+// isZero is v.IsZero, but false for -0.0 anywhere in v.
+func isZero(v reflect.Value) bool {
+	zero := v.IsZero()
+	switch {
+	case v.CanFloat():
+		return zero && !math.Signbit(v.Float())
+	case v.Kind() == reflect.Struct:
+		for i := 0; zero && i < v.NumField(); i++ {
+			zero = isZero(v.Field(i))
+		}
+	case v.Kind() == reflect.Array:
+		for i := 0; zero && i < v.Len(); i++ {
+			zero = isZero(v.Index(i))
 		}
 	}
-	return fields
+	return zero
 }
 
-func tagOf(f reflect.StructField) string { return cmp.Or(f.Tag.Get("cbor"), f.Tag.Get("json")) }
-
-func nameInTag(f reflect.StructField) string {
-	name, options, _ := strings.Cut(tagOf(f), ",")
-	if n, err := strconv.Atoi(name); err == nil && slices.Contains(strings.Split(options, ","), "keyasint") {
-		return strconv.Itoa(n) // "01" is the same key as "1".
+// checkQuiet refuses a float32 that is a signalling NaN. It is decoded by way of a float64, which makes it quiet.
+func checkQuiet(v reflect.Value) error {
+	const quiet = 1 << 22
+	if !math.IsNaN(v.Float()) {
+		return nil
 	}
-	return name
+	if bits := math.Float32bits(v.Convert(reflect.TypeFor[float32]()).Interface().(float32)); bits&quiet == 0 {
+		return fmt.Errorf("the float32 with the bits %#x is a signalling NaN, and would become a quiet one: pass its math.Float32bits", bits)
+	}
+	return nil
 }
 
-func pointee(t reflect.Type) reflect.Type {
-	if t.Kind() == reflect.Pointer {
-		return t.Elem()
-	}
-	return t
-}
-
-func (s *shape) checkStruct(v reflect.Value) error {
-	if !v.CanInterface() { // It is embedded under an unexported name.
-		return s.checkFields(v)
-	}
-	if t, ok := reflect.TypeAssert[time.Time](v); ok {
-		// RFC 3339 has no seconds in an offset. The zero time is encoded apart.
-		if _, offset := t.Zone(); offset%60 != 0 && !t.IsZero() && t != zeroTimeAsText {
-			return fmt.Errorf("the offset of the time %v is not whole minutes, so its instant would change: pass its UTC()", t)
-		}
-	}
-	if err := s.checkDoubtful(v); err != nil || encodesItself(v.Type()) {
-		return err
-	}
-	return s.checkFields(v)
-}
-
-func (s *shape) checkFields(v reflect.Value) error {
-	for _, f := range s.fields {
-		if err := checkKept(fieldOf(v, f)); err != nil {
-			return err
-		}
+func checkOffset(v reflect.Value) error {
+	// RFC 3339 has no seconds in an offset. The zero time is encoded apart.
+	t, _ := reflect.TypeAssert[time.Time](v)
+	if _, offset := t.Zone(); offset%60 != 0 && !t.IsZero() {
+		return fmt.Errorf("the offset of the time %v is not whole minutes, so its instant would change: pass its UTC()", t)
 	}
 	return nil
 }

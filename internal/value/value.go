@@ -2,11 +2,9 @@
 package value
 
 import (
-	"errors"
 	"fmt"
 	"math"
 	"reflect"
-	"time"
 
 	"github.com/fxamacker/cbor/v2"
 )
@@ -15,7 +13,7 @@ import (
 var (
 	encoder, _ = func() (cbor.EncMode, error) {
 		options := cbor.CoreDetEncOptions()
-		options.Time = cbor.TimeRFC3339Nano
+		options.Time, options.NaNConvert = cbor.TimeRFC3339Nano, cbor.NaNConvertNone
 		return options.EncMode()
 	}()
 	decoder, _ = cbor.DecOptions{
@@ -32,24 +30,34 @@ func Encode(value any) (data []byte, err error) {
 			err = fmt.Errorf("a value of type %T cannot be encoded and decoded: if a struct in it embeds a pointer, give that field a name (%v)", value, p)
 		}
 	}()
-	if pointsToZeroTime(value) {
-		value = time.Time{}.Format(time.RFC3339) // So it comes back in UTC.
-	}
-	data, err = encoder.Marshal(value)
-	if err == nil {
-		err = checkKept(reflect.ValueOf(value))
-	}
-	if errors.Is(err, errZeroTime) {
-		own := withZeroTimesAsText(reflect.ValueOf(value))
-		if err = checkKept(own); err == nil {
-			data, err = encoder.Marshal(own.Interface())
+	var k keeper
+	if data, err = encoder.Marshal(value); err == nil {
+		kept := k.keep(reflect.ValueOf(value))
+		if err = k.refusal; err == nil && kept != nil {
+			data, err = encoder.Marshal(kept)
 		}
 	}
 	if err != nil {
 		return nil, fmt.Errorf("encoding a value of type %T: %w", value, err)
 	}
-	return data, nil
+	return k.doubts.mark(data), nil
 }
 
-// Decode sets what a pointer points to.
-func Decode(data []byte, pointer any) error { return decoder.Unmarshal(data, pointer) }
+// EncodeAs is Encode for a value that will be decoded as a T, even if that is an interface.
+func EncodeAs[T any](value T) ([]byte, error) {
+	data, err := Encode(value)
+	if d, _ := cutDoubts(data); err == nil && reflect.TypeFor[T]().Kind() == reflect.Interface && any(value) != nil && (d != 0 || !keepsItsType(value)) {
+		return nil, fmt.Errorf("encoding a value of type %v: %w", reflect.TypeFor[T](), errTypeInAny)
+	}
+	return data, err
+}
+
+// Decode sets what a pointer points to. If that is an any, it gets the encoding's own types, as its caller has asked.
+func Decode(data []byte, pointer any) error {
+	d, data := cutDoubts(data)
+	err := decoder.Unmarshal(data, pointer)
+	if _, isAny := pointer.(*any); isAny || err != nil {
+		return err
+	}
+	return d.check(reflect.ValueOf(pointer).Elem())
+}

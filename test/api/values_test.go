@@ -319,3 +319,79 @@ func TestWhatIsDecodedIntoAnyHasTheTypesThatDecodeNames(t *testing.T) {
 		t.Errorf("got %#v, %v", got, err)
 	}
 }
+
+// unset calls itself zero when it is -1.
+type unset int
+
+func (u unset) IsZero() bool { return u == -1 }
+
+func TestATagLeavesOutOnlyWhatComesBack(t *testing.T) {
+	type Counts struct {
+		N int `json:"n,omitempty"`
+	}
+	type tagged struct {
+		*Counts
+		Float float64    `json:"f,omitempty"`
+		Pair  [2]float32 `json:",omitzero"`
+		List  []int      `cbor:"7,keyasint,omitempty"`
+		Unset unset      `json:",omitzero"`
+		Plain string
+	}
+	type listed struct {
+		_    struct{} `cbor:",toarray"`
+		N    int
+		Rows map[[1]int][]*tagged
+	}
+	minusZero := math.Copysign(0, -1)
+	for _, v := range []tagged{{}, {Counts: &Counts{}}, {Float: minusZero}, {Pair: [2]float32{1: float32(minusZero)}}, {Float: minusZero, List: []int{1}}, {Unset: -1}} {
+		v.Plain = "a"
+		want := listed{N: 3, Rows: map[[1]int][]*tagged{{1}: {nil, {Float: 2}, &v, {}}, {2}: nil}}
+		got, err := lockstep.Decode[listed](lockstep.Encode(want))
+		if err != nil || !reflect.DeepEqual(got, want) {
+			t.Errorf("%+v has changed (%v)", v, err)
+		} else if back := got.Rows[[1]int{1}][2]; fmt.Sprint(back.Float, back.Pair) != fmt.Sprint(v.Float, v.Pair) {
+			t.Errorf("%+v has lost a sign", v)
+		}
+	}
+}
+
+func TestANaNKeepsItsBits(t *testing.T) {
+	for _, bits := range []uint64{0x7ff80000000007a2, 0x7ff00000000007a2, 0xfff8000000000000} {
+		if got, err := lockstep.Decode[[]float64](lockstep.Encode([]float64{math.Float64frombits(bits)})); err != nil || math.Float64bits(got[0]) != bits {
+			t.Errorf("%x has changed (%v)", bits, err)
+		}
+	}
+	if got, err := lockstep.Decode[float32](lockstep.Encode(math.Float32frombits(0xffc00001))); err != nil || math.Float32bits(got) != 0xffc00001 {
+		t.Errorf("a float32 has become %x (%v)", math.Float32bits(got), err)
+	}
+	if comesBack(t, []float32{math.Float32frombits(0x7f800001)}) {
+		t.Error("a signalling float32 was not refused")
+	}
+}
+
+func TestAnInterfaceOrAPointerComesBackTheSameOrIsAnError(t *testing.T) {
+	type holder struct {
+		Any  any
+		List *[]int
+	}
+	for i, back := range []bool{
+		comesBack(t, map[string]any{"count": 1}), comesBack(t, map[any]int{int64(1): 1}), comesBack(t, []holder{{Any: []any{float32(1)}}}),
+		comesBack(t, &holder{Any: []int(nil)}), comesBack(t, holder{List: new([]int)}), comesBack(t, new(*int)), comesBack(t, []*any{new(any)}),
+	} {
+		if back {
+			t.Errorf("value %d was not refused", i)
+		}
+	}
+	if !comesBack(t, holder{[]any{nil, "a", 0.5, true, uint64(1), int64(-1), []byte{1}, map[any]any{"k": "v"}}, &[]int{}}) {
+		t.Error("a value that can be kept was refused")
+	}
+	named, namedErr := lockstep.Decode[map[string]int](lockstep.Encode(map[string]any{"count": 1}))
+	_, listErr := lockstep.Decode[[]int](lockstep.Encode(new([]int)))
+	if err := errors.Join(namedErr, listErr); err != nil || named["count"] != 1 {
+		t.Errorf("types that have no interface and no pointer gave %v, %v", named, err)
+	}
+	failWith(t, locksteptest.Run(t, once(func(ctx context.Context, r *lockstep.Round) error {
+		_, err := lockstep.Broadcast[any](ctx, r, 0, 1)
+		return err
+	}), locksteptest.Options{Ranks: 2}), "failed", "would come back changed")
+}
