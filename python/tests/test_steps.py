@@ -186,6 +186,40 @@ def orphan():
 """
 
 
+# A Python for which prctl(PR_SET_CHILD_SUBREAPER) fails, by a seccomp filter, as it does on Lambda.
+NO_SUBREAPER = f"""#!{sys.executable}
+import ctypes, os, struct, sys
+PRCTL, SUBREAPER, EPERM, ALLOW = dict(x86_64=157, aarch64=167)[os.uname().machine], 36, 0x50001, 0x7FFF0000
+LOAD, IF_EQUAL, RETURN, NO_NEW_PRIVS, SECCOMP = 0x20, 0x15, 6, 38, 22
+rules = (LOAD, 0, 0, 0), (IF_EQUAL, 0, 3, PRCTL), (LOAD, 0, 0, 16), (IF_EQUAL, 0, 1, SUBREAPER)
+code = b"".join(struct.pack("HBBI", *rule) for rule in (*rules, (RETURN, 0, 0, EPERM), (RETURN, 0, 0, ALLOW)))
+prctl, number, kept = ctypes.CDLL(None).prctl, ctypes.c_ulong, ctypes.create_string_buffer(code)
+assert prctl(NO_NEW_PRIVS, *map(number, (1, 0, 0, 0))) == 0
+assert prctl(SECCOMP, number(2), struct.pack("HP", len(code) // 8, ctypes.addressof(kept))) == 0
+os.execv(sys.executable, [sys.executable, *sys.argv[1:]])
+"""
+
+
+@pytest.mark.parametrize("then", ["pass", "first(r, 0) and os._exit(9)"])
+def test_no_process_outlives_its_step_where_a_subreaper_is_forbidden(run, monkeypatch, then):
+    pathlib.Path("python").write_text(NO_SUBREAPER)
+    os.chmod("python", 0o755)
+    monkeypatch.setenv("LOCKSTEP_PYTHON", os.path.abspath("python"))
+    program = f"""
+        import fcntl
+        def step(r):
+            lock = open(HERE / f"lock{{r.rank}}", "w")
+            fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)  # An earlier step's tool would still hold it.
+            tool = subprocess.Popen(["/bin/sleep", "100"], stdin=lock, env={{}}, start_new_session=True)
+            note(tool.pid), r.barrier()
+            {then}
+            r.barrier(), time.sleep(0.2 * r.rank)
+            assert tool.poll() is None  # The end of another rank's step has spared it.
+            return r.number < 2
+        """
+    run(program, workers=2)
+
+
 @pytest.mark.parametrize("then", ["pass", "first(r, 0) and os._exit(9)"])
 def test_no_process_outlives_its_step(run, then):
     program = f"""

@@ -12,10 +12,12 @@ import signal
 from typing import NoReturn
 
 from lockstep import _step
+from lockstep._mark import Mark
 from lockstep._preload import Preload, Settings, leading_imports
 from lockstep._worker import Worker
 
 PR_SET_NAME, PR_GET_NAME, PR_SET_CHILD_SUBREAPER = 15, 16, 36
+CHILDREN = "/proc/thread-self/children"
 # Under this name its memory is not counted, since the step's includes it: proc.Lender in internal/proc.
 LENDER = b"lockstep-lender"
 FAREWELL = 16 << 20  # bytes, several times the largest environment. Only those in use take memory.
@@ -24,7 +26,11 @@ FAREWELL = 16 << 20  # bytes, several times the largest environment. Only those 
 def serve(descriptor: int, lifeline: int, program: str, source: bytes, own_modules: set[str]) -> NoReturn:
     """Runs a step whenever the worker says so, until the worker ends this process."""
     worker, preload, prctl = Worker(descriptor), Preload(), ctypes.CDLL(None).prctl
-    prctl(PR_SET_CHILD_SUBREAPER, ctypes.c_ulong(1))  # A process whose parent ends becomes a child of this one.
+    # A process whose parent ends becomes a child of this one. Lambda forbids that, and not every kernel lists children.
+    adopts = prctl(PR_SET_CHILD_SUBREAPER, ctypes.c_ulong(1)) == 0 and os.path.exists(CHILDREN)
+    mark = None if adopts else Mark()
+    if mark:
+        mark.kill_all()  # The worker may have ended an earlier Python in the middle of a step.
     prctl(PR_GET_NAME, name := ctypes.create_string_buffer(16))
     with contextlib.suppress(Exception):  # The step meets the same mistake, and reports it.
         preload.load(dict.fromkeys(leading_imports(source, own_modules), Settings.now()))
@@ -35,6 +41,8 @@ def serve(descriptor: int, lifeline: int, program: str, source: bytes, own_modul
                 try:
                     os.setpgid(0, 0)
                     _tie_group_to(lifeline)
+                    if mark:
+                        mark.take()
                     preload.begin_step()
                     _step.run(worker, descriptor, worker.receive(), program)
                     farewell.write(pickle.dumps(preload.used()))
@@ -45,6 +53,8 @@ def serve(descriptor: int, lifeline: int, program: str, source: bytes, own_modul
                 pass
             prctl(PR_SET_NAME, name)
             _kill_the_rest(pid)
+            if mark:
+                mark.kill_all()
             if not farewell[0]:
                 _end_likewise(ended[1])
             _tie_group_to(lifeline)
@@ -74,7 +84,7 @@ def _kill_the_rest(group: int) -> None:
 
 
 def _children() -> list[int]:
-    with open(f"/proc/self/task/{os.getpid()}/children") as listed:
+    with open(CHILDREN) as listed:
         return [int(child) for child in listed.read().split()]
 
 
