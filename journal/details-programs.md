@@ -49,10 +49,10 @@ columns, [filters](../docs/join.md#filters) and refusals. In Go, `input.Declare`
 - NumPy arrays and Arrow tables travel as their buffers. Other values are pickled.
 - `"min"` and `"max"`, or `min` and `max`, pass NaN on, as NumPy does. Arrays that are combined must have one shape.
 - `shuffle` and `write` take whatever `pyarrow.table` does, such as a DuckDB query or a data frame. A frame's index becomes a column, unless it has no name and is 0, 1, 2 or, for `write`, any range.
-- Readers take the first file's columns for those of the whole output. If the files' types differ, the job has one more round that compares them,
-  and fails if a column would be lost, a value or the order of categories changed, or pyarrow could not read the files as one table.
+- Readers take the first file's columns for those of the whole output. If the files' types differ, the job has one more round that rewrites them with those,
+  and fails if a column would be lost, or a value or the order of categories changed.
   If any file is from a pandas frame, it also fails if pandas would round integers, in a column, a list or a struct, that it reads exactly from its own file.
-  A later file may lack columns, which DuckDB allows only with `union_by_name`.
+  A later file may lack columns, which are then NULL.
   Floats and decimals mix only where converting them rounds nothing. Views are written as plain arrays. Files with no rows come last, and a table with no columns makes none.
 - A key's rank depends on its value alone, not on its type's width, unit or encoding, so two shuffled tables can be joined. NULLs go together, as do NaNs.
   A string goes with the number, boolean, UUID, or ISO date or time that it spells, such as `'007'` with 7, and the decimal 0.1 with the double 0.1.

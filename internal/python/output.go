@@ -8,19 +8,27 @@ import (
 	"slices"
 	"strconv"
 
+	"golang.org/x/sync/errgroup"
+
 	"lockstep"
 	"lockstep/internal/joblog"
 	"lockstep/internal/proto/wire"
 	"lockstep/store"
 )
 
-// Python infers a file's types from its values, so the files of one output may differ, and
-// readers take the first file's columns for all. Ranks report only a hash of their files'
-// types, since a table may have thousands of columns. If the hashes differ, the job has one
-// more round, in which Python judges whether reading the files together would lose anything.
+// Python infers a file's types from its values, so the files of one output may differ. Ranks report only a hash of
+// their files' types, since a table may have thousands of columns. If the hashes differ, the job discards all files,
+// and has one more round in which Python writes them again in one schema. A staged file cannot be read, so each is also Put.
 
-// filesName is that of the state in which a rank describes the files that it has written.
+// filesName is that of the state in which a rank keeps its ownFiles.
 const filesName = "files"
+
+// ownFiles describes the files that a rank has written.
+type ownFiles struct {
+	Kinds []writtenFile
+	// Copies has each of them, in order.
+	Copies []lockstep.Object
+}
 
 // writtenFile stands for all files of a rank that have the same Contents, which only Python reads.
 type writtenFile struct {
@@ -30,23 +38,36 @@ type writtenFile struct {
 	Rank lockstep.Rank
 }
 
+// positionOf puts a file with no rows after the others, since its types were inferred from nothing.
+func positionOf(rows int64) int64 {
+	if rows == 0 {
+		return 0
+	}
+	return joblog.NoPosition
+}
+
 // write is given a file, its types and its contents.
 func (s *session) write(ctx context.Context, call message) error {
-	rows, position := call.number, int64(joblog.NoPosition)
-	if rows == 0 {
-		position = 0 // Its types were inferred from nothing. Files with a position come after the others.
-	} else {
-		s.types = append(s.types, store.Hash(call.parts[1]))
-		name := joblog.FileKey(0, "", position, wire.Rank(s.Rank()), wire.Attempt{Round: wire.Round(s.Number())}, s.writes, "")
-		s.files = distinct(s.files, []writtenFile{{call.parts[2], name, s.Rank()}})
+	if s.Replaying() {
+		return nil
 	}
-	s.writes++
-	file, err := s.OutputAt(ctx, position, ".parquet")
+	name := joblog.FileKey(0, "", positionOf(call.number), wire.Rank(s.Rank()), wire.Attempt{Round: wire.Round(s.Number())}, len(s.files.Copies), "")
+	s.types = append(s.types, store.Hash(call.parts[1]))
+	s.files.Kinds = distinct(s.files.Kinds, []writtenFile{{call.parts[2], name, s.Rank()}})
+	var staging errgroup.Group
+	staging.Go(func() error { return s.stage(ctx, call.number, call.first()) })
+	duplicate, err := s.Put(ctx, call.first())
+	s.files.Copies = append(s.files.Copies, duplicate)
+	return cmp.Or(staging.Wait(), err)
+}
+
+func (s *session) stage(ctx context.Context, rows int64, data []byte) error {
+	file, err := s.OutputAt(ctx, positionOf(rows), ".parquet")
 	if err != nil {
 		return err
 	}
 	defer file.Discard()
-	if _, err := file.Write(call.first()); err != nil {
+	if _, err := file.Write(data); err != nil {
 		return err
 	}
 	return file.Commit(rows)
@@ -63,42 +84,65 @@ func distinct(a, b []writtenFile) []writtenFile {
 	return slices.SortedFunc(maps.Values(first), func(a, b writtenFile) int { return cmp.Compare(a.Name, b.Name) })
 }
 
-func (s *session) earlierFiles(ctx context.Context) ([]writtenFile, error) {
+func (s *session) earlierFiles(ctx context.Context) (ownFiles, error) {
 	data, err := s.Load(ctx, filesName)
 	if err != nil {
-		return nil, err
+		return ownFiles{}, err
 	}
-	return lockstep.Decode[[]writtenFile](data)
+	return lockstep.Decode[ownFiles](data)
 }
 
 // saveFiles adds this step's files to the rank's state.
 func (s *session) saveFiles(ctx context.Context) error {
-	if len(s.files) == 0 || s.Replaying() {
+	if len(s.files.Copies) == 0 {
 		return nil
 	}
 	earlier, err := s.earlierFiles(ctx)
 	if err == nil {
-		s.Save(filesName, lockstep.Encode(distinct(earlier, s.files)))
+		s.Save(filesName, lockstep.Encode(ownFiles{distinct(earlier.Kinds, s.files.Kinds), append(earlier.Copies, s.files.Copies...)}))
 	}
 	return err
 }
 
-// compareFiles is the step of the round that is added if the files' types differ.
-func (s *session) compareFiles(ctx context.Context) error {
-	files, err := s.earlierFiles(ctx)
-	if err == nil {
-		files, err = lockstep.Reduce(ctx, s.Round, 0, files, distinct)
-	}
-	if err != nil || s.Rank() != 0 {
+// rewriteFiles is the step of the round that is added if the files' types differ.
+func (s *session) rewriteFiles(ctx context.Context) error {
+	own, err := s.earlierFiles(ctx)
+	if err != nil {
 		return err
 	}
-	question := message{name: "compare_files"}
-	for _, f := range files {
-		question.parts = append(question.parts, []byte(strconv.Itoa(int(f.Rank))), f.Contents)
+	kinds, err := lockstep.AllReduce(ctx, s.Round, own.Kinds, distinct)
+	if err != nil {
+		return err
 	}
-	verdict, err := s.ask(question)
-	if err == nil && len(verdict.first()) > 0 {
-		err = lockstep.Fatal(errors.New(string(verdict.first())))
+	start := message{name: "rewrite_files", number: int64(s.Rank())}
+	for _, f := range kinds {
+		start.parts = append(start.parts, []byte(strconv.Itoa(int(f.Rank))), f.Contents)
+	}
+	misfit, err := s.serveRewrite(ctx, start, own.Copies)
+	if err == nil { // The lowest rank's is told, so that every run says the same.
+		misfit, err = lockstep.Reduce(ctx, s.Round, 0, misfit, func(a, b string) string { return cmp.Or(a, b) })
+	}
+	if err == nil && misfit != "" {
+		err = lockstep.Fatal(errors.New(misfit))
 	}
 	return err
+}
+
+// serveRewrite hands Python each copy, and stages what it makes of them. misfit says why that could not be done.
+func (s *session) serveRewrite(ctx context.Context, reply message, copies []lockstep.Object) (misfit string, _ error) {
+	for {
+		call, err := s.ask(reply)
+		switch reply = answer(); {
+		case err != nil, call.name == "stepped":
+			return string(call.first()), err
+		case call.name == "rewritten":
+			err = s.stage(ctx, call.number, call.first())
+		case len(copies) > 0:
+			reply, err = optional(s.Get(ctx, copies[0], 0, copies[0].Size, copies[0].Hash))
+			copies = copies[1:]
+		}
+		if err != nil {
+			return "", err
+		}
+	}
 }

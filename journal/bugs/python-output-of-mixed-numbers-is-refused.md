@@ -12,4 +12,6 @@
 
 **Review.** Half floats and binaries of a fixed size, in the first file, took only their own type, and a category that no row used could refuse a file. Values now decide there too, and the same two tests have the cases. Of about 39,000 pairs of all kinds of types, the only accepted ones that a reader changed had a decimal of more than 38 digits, which DuckDB reads as a float in any file.
 
-**Open.** Some pairs are refused although both readers get them back, and they were committed before the files were compared. One kind is a float and a decimal whose roundings happen to cancel, as in 26 of the 2,177 pairs: 10000.0 survives a decimal(38, 18), and 12345.125 does not. Telling those apart takes each reader's own arithmetic, which is not ours to rely on. The others are JSON with strings, floats of 2^63 or more with integers, and lists that are all empty with lists of another type. Each would take a rule of its own, and none was tried. `exact-mix-of-float-and-decimal-is-refused.py` in `test/known` shows the first kind.
+**Left open then.** Some pairs are refused although both readers get them back, and they were committed before the files were compared. One kind is a float and a decimal whose roundings happen to cancel, as in 26 of the 2,177 pairs: 10000.0 survives a decimal(38, 18), and 12345.125 does not. Telling those apart takes each reader's own arithmetic, which is not ours to rely on. The others are JSON with strings, floats of 2^63 or more with integers, and lists that are all empty with lists of another type.
+
+**Fixed later.** The files are now [rewritten in one schema](polars-cannot-read-a-programs-output.md), so no reader's arithmetic matters, and `_holds` is gone. JSON beside strings still fails the job, since they are different types.

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Review.** With an empty index, such a frame has one column, the index, and DuckDB still raised. It makes no file either. A later file that has some of the first one's columns is still committed: pyarrow reads NULL for the others, and DuckDB does so with `union_by_name` and raises without. No reader gets a wrong value, so to refuse it would only end jobs that work. `test_a_later_file_may_lack_a_column`.
+**Review.** With an empty index, such a frame has one column, the index, and DuckDB still raised. It makes no file either. A later file that had only some of the first one's columns was still committed, and DuckDB raised on it without `union_by_name`. It is now [rewritten with NULLs in the others](polars-cannot-read-a-programs-output.md).

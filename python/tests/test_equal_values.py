@@ -1,5 +1,6 @@
 """Values that readers call equal or tell apart, where their types or their bytes say otherwise."""
 
+import contextlib
 import pathlib
 import textwrap
 
@@ -61,6 +62,47 @@ def test_tables_that_are_shuffled_by_keys_of_two_types_join_as_the_whole_tables_
                 assert r.all_reduce(mine, "sum") == wanted > 0, pair
         """
     run(program, workers=5)
+
+
+@pytest.mark.parametrize(
+    ("first", "second", "is_refused"),
+    [
+        ("(i / 10)::FLOAT", "(i / 10)::DECIMAL(9, 1)", True),
+        ("i || '.1'", "(i || '.1')::FLOAT", True),
+        ("i", "i || '.4'", True),
+        ("[i || '.45']", "[i::DECIMAL(9, 1)]", True),
+        ("i + 9007199254740993", "(i + 9007199254740993)::DOUBLE", True),
+        ("(i + 16777217)::FLOAT", "i + 16777217", True),
+        ("(i / 10)::FLOAT", "(i / 10)::DOUBLE", False),
+        ("if(i = 9, 'word', i || '.4')", "i", False),
+        ("i + 9007199254740993", "i::DOUBLE", False),
+    ],
+)
+def test_a_step_cannot_shuffle_by_one_key_in_types_that_are_compared_by_rounding(first, second, is_refused):
+    program = f"""
+        import duckdb
+        def step(r):
+            for key in {first!r}, {second!r}:
+                r.shuffle(duckdb.sql(f"SELECT {{key}} AS k FROM range({{r.rank}}, 10, {{r.ranks}}) t(i)"), by="k")
+        """
+    if is_refused:
+        with pytest.raises(lockstep.Failed, match="cast both keys to one type"):
+            run(program, workers=2)
+    else:
+        run(program, workers=2)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a shuffle cannot know what it will be joined with")
+def test_gap_keys_of_two_names_that_round_alike_are_joined_or_refused():
+    program = """
+        import duckdb
+        def step(r):
+            own = range(r.rank, 100, r.ranks)
+            a, b = r.shuffle({"x": [f"{i}.4" for i in own]}, by="x"), r.shuffle({"y": own}, by="y")
+            r.write(duckdb.sql("FROM a JOIN b ON x = y"))
+        """
+    with contextlib.suppress(lockstep.Failed):
+        assert run(program, workers=3).rows == 100
 
 
 def test_strings_that_nearly_spell_values_are_spread_over_the_ranks():

@@ -11,6 +11,7 @@ import textwrap
 import time
 
 import duckdb
+import polars
 import pyarrow.fs
 import pyarrow.parquet as pq
 import pytest
@@ -151,18 +152,17 @@ def test_a_job_keeps_the_source_that_it_was_submitted_with(run):
         ("import decimal; r.write({'d': [decimal.Decimal('0.1250' if r.rank else '1.25')]})", "column d as decimal"),
         ("import decimal; r.write({'d': [decimal.Decimal('-10.0' if r.rank else '1.25')]})", "column d as decimal"),
         (
-            "import pyarrow as a; r.write({'d': a.array([382], a.decimal128(19, 16) if r.rank else a.decimal32(9, 1))})",
+            "import pyarrow as a; r.write({'d': a.array([r.rank << 32], a.decimal128(19, 1) if r.rank else a.decimal32(9, 1))})",
             "column d as decimal",
         ),
         ("import decimal; r.write({'d': [decimal.Decimal('0.1') if r.rank else 0.5]})", "column d as decimal"),
         ("import decimal; r.write({'d': [0.125 if r.rank else decimal.Decimal('1.25')]})", "column d as double"),
-        ("import pyarrow as a; r.write({'d': [0.5] if r.rank else a.array([1], a.decimal128(38, 25))})", "column d as double"),
-        ("import pyarrow as a; r.write({'d': [7] if r.rank else a.array([1], a.decimal128(18, 2))})", "column d as int64"),
-        (
-            "import pyarrow as a; r.write({'v': [[1, 2]] if r.rank else a.array([[1]], a.list_(a.int64(), 1))})",
-            "column v as list",
-        ),
-        ("import pyarrow as a; r.write({'v': a.nulls(1, a.list_(a.int8())) if r.rank else ['a']})", "column v as list"),
+        ("import pyarrow as a; r.write({'d': [0.1] if r.rank else a.array([1], a.decimal128(38, 25))})", "column d as double"),
+        ("import pyarrow as a; r.write({'d': [10**16] if r.rank else a.array([1], a.decimal128(18, 2))})", "column d as int64"),
+        ("import pyarrow as a; r.write({'v': [[0.5]] if r.rank else a.array([[1]], a.list_(a.int64(), 1))})", "v.element as"),
+        ("import pyarrow as a; r.write({'v': a.array([[]], a.list_(a.int8())) if r.rank else ['a']})", "column v as list"),
+        ("r.write({'v': [7 if r.rank else '7']})", "column v as int64"),
+        ("r.write({'v': [{'a': 1, 'b': 2} if r.rank else {'a': 1}]})", "column v.b as int64.*no such column"),
         (
             "import pyarrow as a; t = a.struct([a.field('n', 'i8', False)]); "
             "r.write({'v': [{'n': None}] if r.rank else a.array([(1,)], t)})",
@@ -171,19 +171,46 @@ def test_a_job_keeps_the_source_that_it_was_submitted_with(run):
         ("import numpy; r.write({'v': [2049] if r.rank else numpy.float16([1])})", "column v as int64"),
         ("import numpy; r.write({'v': [0.1] if r.rank else numpy.float16([1])})", "column v as double"),
         ("import pyarrow as a; r.write({'v': [b'ab', b'c'] if r.rank else a.array([b'ab'], a.binary(2))})", "column v as binary"),
-        ("r.write({'v': [[] if r.rank else 'text']})", "no such column"),
+        ("r.write({'v': [[] if r.rank else 'text']})", "column v as list"),
         ("import numpy; r.write({'m': [[{'n': 128 if r.rank else numpy.int8(1)}]]})", "column m.element.n as int64"),
         ("import numpy; r.write({'t': numpy.array([1], 'M8[ns]' if r.rank else 'M8[us]')})", "column t as timestamp"),
         ("import pandas; r.write({'c': pandas.Categorical(list('bc' if r.rank else 'ad'), ordered=True)})", "ordered categ"),
         ("import numpy; r.all_reduce(numpy.ones(3 if r.rank else 1), numpy.add)", "different shapes"),
         ("r.scan([1], (lambda a, b: [n + 1 for n in a]) if r.rank else (lambda a, b: [n - 1 for n in a]))", "same collectives"),
         ("op = max if r.rank else min; r.all_reduce([1], lambda a, b: list(map(op, a, b)))", "same collectives"),
+        ("[r.all_reduce([1, 2], lambda a, b: a if a[c] > b[c] else b) for c in (r.rank % 2, ~r.rank % 2)]", "different orders"),
+        (
+            "import functools as f, operator as o; "
+            "[r.scan([1, 2, 3], f.partial(max, key=o.itemgetter((r.rank + i) % 3))) for i in range(3)]",
+            "different orders",
+        ),
     ],
 )
 def test_a_mistake_fails_the_job_at_once(run, statement, message):
     with pytest.raises(lockstep.Failed, match=message) as caught:
         run(f"def step(r):\n    {statement}")
     assert caught.value.report["replacements"] == 0 and not os.path.exists("out/_SUCCESS")
+
+
+def test_an_op_may_be_bound_to_values_that_are_its_rank_s_own(run):
+    program = """
+        def step(r):
+            log, rank = f"log-{r.rank}", r.rank
+            for n in range(4):
+                assert r.all_reduce(1, lambda a, b: (log, rank, n) and a + b) == r.all_reduce(1, lambda a, b, _=rank + n: a + b)
+        """
+    run(program)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a right program makes the very same calls")
+def test_gap_equal_collectives_in_another_order_fail_the_job(run):
+    program = """
+        def step(r):
+            counts = {"rows": 1, "bytes": 1000} if r.rank else {"bytes": 1000, "rows": 1}
+            print({name: r.all_reduce(n, "sum") for name, n in counts.items()})
+        """
+    with pytest.raises(lockstep.Failed):
+        run(program)
 
 
 def test_a_call_that_is_interrupted_fails_the_job_even_if_the_step_goes_on(run):
@@ -267,6 +294,16 @@ def test_the_first_file_s_types_need_to_hold_only_the_values_that_were_written(r
         ("[0.5], pa.float16()", "[-2048]"),
         ("[b'ab'], pa.binary(2)", "[b'cd', None]"),
         ("[1], pa.int8()", "pa.DictionaryArray.from_arrays([0], [2, 1000])"),
+        ("[382], pa.decimal32(9, 1)", "[382], pa.decimal128(19, 16)"),
+        ("[1], pa.decimal128(38, 25)", "[0.5]"),
+        ("[1], pa.decimal128(38, 18)", "[10000.0, 12345.125]"),
+        ("[1], pa.decimal128(18, 2)", "[7]"),
+        ("[1], pa.uint64()", "[2.0**63]"),
+        ("[[1]], pa.list_(pa.int64(), 1)", "[[1, 2]]"),
+        ("[30]", "[40.0, None]"),
+        ("['a']", "[None], pa.list_(pa.int8())"),
+        ("[['a']]", "[[]], pa.list_(pa.int8())"),
+        ("[{'a': 1, 'b': 'x'}]", "[{'b': 'y', 'a': 2.0}]"),
     ],
 )
 def test_files_of_different_types_are_committed_if_pyarrow_and_duckdb_get_every_value_back(run, first, second):
@@ -279,12 +316,41 @@ def test_files_of_different_types_are_committed_if_pyarrow_and_duckdb_get_every_
     want = [v for a in eval(written, {"pa": pyarrow, "D": decimal.Decimal}) for v in a.to_pylist()]
     assert run(program, workers=2).dataset().to_table()["v"].to_pylist() == want
     assert [v for (v,) in duckdb.sql("FROM 'out/*.parquet'").fetchall()] == want
+    assert len({pq.read_schema(file).remove_metadata() for file in pathlib.Path("out").glob("*.parquet")}) == 1
 
 
-def test_a_later_file_may_lack_a_column(run):
-    result = run("def step(r): r.write({'a': [2]} if r.rank else {'a': [1], 'b': [1]})", workers=2)
-    assert result.dataset().to_table().to_pydict() == {"a": [1, 2], "b": [1, None]}
-    assert duckdb.sql("FROM read_parquet('out/*.parquet', union_by_name = true)").fetchall() == [(1, 1), (2, None)]
+@pytest.mark.parametrize(
+    ("later", "rows"),
+    [
+        ("{'a': [2]}", [(2, None)]),
+        ("{'b': [None], 'a': [2.0]}", [(2, None)]),
+        ("pd.DataFrame({'a': [2, None], 'b': 'y'})", [(2, "y"), (None, "y")]),
+        ("pd.DataFrame({'a': 2, 'b': 'y'}, index=['label'])", [(2, "y")]),
+        ("{'a': [], 'other': []}", []),
+    ],
+)
+def test_every_reader_and_the_next_job_read_files_that_were_written_with_other_columns(run, later, rows):
+    program = f"""
+        import pandas as pd, pyarrow as pa
+        def step(r):
+            required = pa.schema([pa.field("a", "int64", False), pa.field("b", "string", False)])
+            r.write({later} if r.rank else pa.table([[r.number], ["x"]], schema=required))
+            return r.number < 2
+        """
+    want = [(1, "x"), (2, "x"), *rows, *rows]
+    assert [tuple(row.values()) for row in run(program, workers=2, max_rows=len(want)).dataset().to_table().to_pylist()] == want
+    assert duckdb.sql("FROM 'out/*.parquet'").fetchall() == polars.read_parquet("out/*.parquet").rows() == want
+    assert lockstep.sql("SELECT * FROM t", tables={"t": "out"}, out="next", workers=1, progress=False).rows == len(want)
+
+
+def test_files_are_given_one_schema_with_their_labels_though_a_worker_dies_meanwhile(run):
+    pathlib.Path("f").write_text('{"faults": [{"on": {"event": "began", "round": 2, "rank": 1}, "do": "kill", "self": true}]}')
+    program = """
+        import pandas as pd
+        def step(r): r.write(pd.DataFrame({"v": 1.0}, range(3, 5)) if r.rank else pd.DataFrame({"v": 0}, [9, 2, 7]))
+        """
+    assert run(program, workers=2, faults="f").report["replacements"] == 1
+    assert pq.read_table("out").to_pandas()["v"].to_dict() == {9: 0, 2: 0, 7: 0, 3: 1, 4: 1}
 
 
 def test_maps_of_an_extension_type_can_be_written_if_all_are_null(run):

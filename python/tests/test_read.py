@@ -215,8 +215,15 @@ def test_a_declared_table_may_have_no_column_that_can_be_read():
 
 @pytest.mark.parametrize("store_schema", [False, True])
 def test_int96_is_read_in_a_unit_that_holds_it_and_the_same_at_every_rank(store_schema):
-    far = [datetime.datetime(1965, 5, 1, 12), None, datetime.datetime(1, 1, 1, 1), datetime.datetime(9999, 12, 31, 23, 59, 59, 999999)]
-    table = pa.table({"fine": pa.array([1, -1, None, 2**62], "timestamp[ns]"), "far": far, "nested": [[{"at": at}] for at in far]})
+    far = [
+        datetime.datetime(1965, 5, 1, 12),
+        None,
+        datetime.datetime(1, 1, 1, 1),
+        datetime.datetime(9999, 12, 31, 23, 59, 59, 999999),
+    ]
+    table = pa.table(
+        {"fine": pa.array([1, -1, None, 2**62], "timestamp[ns]"), "far": far, "nested": [[{"at": at}] for at in far]}
+    )
     write("wanted.parquet", table)
     write("t/a.parquet", table, use_deprecated_int96_timestamps=True, store_schema=store_schema, row_group_size=1)
     program = """

@@ -50,6 +50,16 @@ def numbered(table: pa.Table) -> pa.Table:
     return table.replace_schema_metadata(_with(table.schema, described | {"index_columns": [UNNAMED_INDEX]}))
 
 
+def with_labels(table: pa.Table) -> pa.Table:
+    """Makes a column of the evenly spaced labels that a file has only in its metadata."""
+    described = table.schema.pandas_metadata or {}
+    match described.get("index_columns"):
+        case [{"start": start, "stop": stop, "step": step}] if len(range(start, stop, step)) == table.num_rows:
+            table = _with_level(table, described, 0, None, range(start, stop, step))
+            return table.replace_schema_metadata(_with(table.schema, described | {"index_columns": [UNNAMED_INDEX]}))
+    return table
+
+
 def _with_level(table: pa.Table, described: dict[str, Any], number: int, name: Any, labels: range) -> pa.Table:
     """Adds the column that pyarrow makes of one level of an index, and its description."""
     column = f"__index_level_{number}__" if name is None or str(name) in table.column_names else str(name)

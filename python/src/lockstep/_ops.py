@@ -2,12 +2,15 @@
 
 import contextlib
 import functools
+import hashlib
 import inspect
+import itertools
 import operator
 import sys
 import zlib
-from collections.abc import Callable
-from types import CodeType, FunctionType, MethodType
+from collections import Counter
+from collections.abc import Callable, Iterable
+from types import BuiltinFunctionType, CodeType, FunctionType, MethodType
 from typing import Any, Literal, TypeAlias, TypeVar
 
 T = TypeVar("T")
@@ -15,6 +18,8 @@ Op: TypeAlias = Literal["sum", "min", "max"] | Callable[[T, T], T]
 
 # How far the functions that an op is bound to are followed. One that calls itself is bound to itself.
 DEEPEST = 2
+# How much of the other values counts. An op may be bound to a whole table, and is looked at in every call.
+DEEPEST_VALUE, MOST_PARTS, LONGEST = 3, 16, 1024
 
 
 def function(op: Op[Any]) -> Callable[[Any, Any], Any]:
@@ -41,17 +46,65 @@ def describe(op: Any, depth: int = DEEPEST) -> str:
     if isinstance(name := _by_name(op), str):
         return f'the op "{name}"'
     if isinstance(op, functools.partial):
-        own, bound = describe(op.func, depth), [*op.args, *(v for _, v in sorted(op.keywords.items()))]
+        own = describe(op.func, depth)
     elif isinstance(op, FunctionType | MethodType) and hasattr(op, "__code__"):
         own = f"a function whose code has the hash {zlib.crc32(ascii(_essence(op.__code__, op.__doc__)).encode()):08x}"
-        bound = [*(getattr(op, "__defaults__", None) or ())]
-        for cell in getattr(op, "__closure__", None) or ():
-            with contextlib.suppress(ValueError):  # It is not set yet.
-                bound.append(cell.cell_contents)
     else:
         return f"the function {getattr(op, '__name__', type(op).__name__)}"
-    used = [describe(v, depth - 1) for v in bound if depth and (inspect.isroutine(v) or type(v).__name__ == "ufunc")]
+    used = [describe(v, depth - 1) for v in _bound(op) if depth and (inspect.isroutine(v) or type(v).__name__ == "ufunc")]
     return f"{own} ({', '.join(used)})" if used else own
+
+
+def _bound(op: Any) -> list[Any]:
+    if isinstance(op, functools.partial):
+        return [*op.args, *(v for _, v in sorted(op.keywords.items()))]
+    bound = [*(getattr(op, "__defaults__", None) or ()), *(getattr(op, "__kwdefaults__", None) or {}).values()]
+    for cell in getattr(op, "__closure__", None) or ():
+        with contextlib.suppress(ValueError):  # It is not set yet.
+            bound.append(cell.cell_contents)
+    return bound
+
+
+def binding(op: Any) -> str:
+    """Returns a hash of the plain values that an op is bound to, such as the name of a column."""
+    return hashlib.blake2b(ascii(_plain(_by_name(op), DEEPEST_VALUE)).encode(), digest_size=8).hexdigest()
+
+
+def _plain(v: Any, depth: int) -> object:
+    if isinstance(v, str | bytes):
+        return v[:LONGEST]
+    if isinstance(v, int):
+        return hex(v)  # Python refuses to spell a long one in decimal.
+    if isinstance(v, float | operator.itemgetter | operator.attrgetter):
+        return v
+    parts: Iterable[Any] = ()
+    if isinstance(v, tuple | list):
+        parts = v
+    elif isinstance(v, functools.partial):
+        parts = v.func, *_bound(v)
+    elif isinstance(v, FunctionType):
+        parts = _bound(v)
+    elif callable(v) and not isinstance(v, type | BuiltinFunctionType):
+        parts = list(getattr(v.__self__ if isinstance(v, MethodType) else v, "__dict__", {}).values())
+    return [_plain(part, depth - 1) for part in itertools.islice(parts, MOST_PARTS if depth else 0)]
+
+
+class Order:
+    """Notices that another rank has made the same reductions as this one in another order.
+
+    That two ranks' bindings differ in one call shows nothing, since a value may be a rank's own.
+    """
+
+    def __init__(self) -> None:
+        self._surplus: dict[object, Counter[str]] = {}
+
+    def add(self, peer: object, own: str, theirs: str) -> bool:
+        """Takes in a call. Returns False if the two ranks, though they differ in it, have now used just the same bindings."""
+        if own == theirs:
+            return True
+        surplus = self._surplus.setdefault(peer, Counter())
+        surplus.update({own: 1, theirs: -1})
+        return any(surplus.values())
 
 
 def _essence(code: CodeType, doc: str | None = None) -> tuple[Any, ...]:

@@ -27,10 +27,10 @@ def run(worker: Worker, descriptor: int, start: Message, program: str) -> None:
         if old := _old_pyarrow():
             raise old
         more, verdict = False, list[Part]()
-        if start.name == "compare_files":
-            from lockstep import _output
+        if start.name == "rewrite_files":
+            from lockstep import _rewrite
 
-            verdict.append([_output.misfit(start.parts).encode()])
+            verdict.append([_rewrite.rewrite(worker, start.number, start.parts).encode()])
         else:
             r = Round(turns, args=str(start.parts[1], "utf-8", "surrogateescape"), **json.loads(bytes(start.parts[0])))
             ending = Ending(r)
