@@ -13,7 +13,7 @@ from arro3.core import ChunkedArray, DataType, Table, struct_field
 from deltalake import DeltaTable
 from deltalake.exceptions import DeltaError
 
-from lockstep import _buckets, _schema, _urls
+from lockstep import _buckets, _releases, _schema, _urls
 from lockstep._errors import Refused, raise_if_outage, unreadable
 
 # Features that only concern the log, or whose use is checked here or against the footers.
@@ -98,6 +98,8 @@ def lines(table: DeltaTable) -> list[str]:
     except (OSError, DeltaError) as error:
         raise unreadable(f"the files of {name} cannot be listed", error) from error
     urls = [file_url(root, path) for path in actions["path"].to_pylist()]
+    if urls and metadata.partition_columns:
+        _releases.require("deltalake", "1.2.0", "reading a Delta table with partitions")
     values = {column: _partition_values(actions["partition"], column) for column in metadata.partition_columns if urls}
     files = ((url, {column: of_all[i] for column, of_all in values.items()}) for i, url in enumerate(urls))
     return _schema.lines(columns, files, _deletion_vectors(table, name, actions, set(urls)))

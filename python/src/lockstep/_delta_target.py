@@ -20,7 +20,7 @@ from deltalake.exceptions import CommitFailedError, DeltaError
 from deltalake.fs import DeltaStorageHandler
 from deltalake.transaction import AddAction, RemoveAction
 
-from lockstep import _delta, _storage, _urls
+from lockstep import _delta, _releases, _storage, _urls
 from lockstep._api import Mode
 from lockstep._errors import Error, Refused, raise_if_outage
 from lockstep._reading import canonical
@@ -236,8 +236,10 @@ class DeltaTarget:
             # They may also miss files, such as those whose NULL the log spells as an empty string.
             if len(self._table.file_uris(file_pruning_predicate=filters)) == len(replaced):
                 return "overwrite", filters, []
+        if replaced and "deletionVectors" in (self._table.protocol().reader_features or []):
+            _releases.require("deltalake", "1.7.0", "finding the deletion vectors of these partitions")
         if any(file.get("deletion_vector") for file, _ in replaced):  # A RemoveAction cannot name one, and would remove nothing.
-            raise Refused(f"these partitions of {self.name} have deletion vectors: compact it first")
+            raise Refused(f"these partitions of {self.name} have deletion vectors: replace them one at a time, or rewrite them")
         names = [column.stored for column in by]
         removed = [
             RemoveAction(unquote(file["path"]), True, now, file["size_bytes"], dict(zip(names, values, strict=True)))

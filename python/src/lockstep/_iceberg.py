@@ -8,7 +8,7 @@ from uuid import UUID
 
 import pyarrow as pa
 from pyiceberg.io.pyarrow import _read_deletes
-from pyiceberg.manifest import DataFile, DataFileContent, FileFormat
+from pyiceberg.manifest import DataFile, DataFileContent, FileFormat, ManifestContent
 from pyiceberg.partitioning import PartitionSpec
 from pyiceberg.table import FileScanTask, Table
 from pyiceberg.table.name_mapping import MappedField
@@ -19,7 +19,7 @@ from pyiceberg.types import DecimalType, DoubleType, FixedType, IcebergType, Lis
 from pyiceberg.utils.concurrent import ExecutorFactory
 from pyiceberg.utils.datetime import date_to_days, datetime_to_micros, time_to_micros
 
-from lockstep import _deleted, _schema
+from lockstep import _deleted, _releases, _schema
 from lockstep._errors import Refused, unreadable
 
 # Any other, such as geometry, is left to the files.
@@ -68,7 +68,10 @@ def _tasks(table: Table) -> list[FileScanTask]:
     tasks, snapshot = list(table.scan().plan_files()), table.current_snapshot()
     if snapshot is None or not any("nan" in _spelled(task.file) for task in tasks):
         return tasks
-    from pyiceberg.table.delete_file_index import DeleteFileIndex  # An older pyiceberg lacks it, and reads other tables.
+    if all(manifest.content == ManifestContent.DATA for manifest in snapshot.manifests(table.io)):
+        return tasks
+    _releases.require("pyiceberg", "0.12.0", "applying deletes in a partition that is NaN")
+    from pyiceberg.table.delete_file_index import DeleteFileIndex
 
     index, data = DeleteFileIndex(), []
     for manifest in snapshot.manifests(table.io):

@@ -22,7 +22,7 @@ from pyiceberg.transforms import VoidTransform
 from pyiceberg.typedef import Record
 from pyiceberg.types import DecimalType, FixedType, ListType, MapType, NestedField, StructType
 
-from lockstep import _storage, _urls
+from lockstep import _releases, _storage, _urls
 from lockstep._api import Mode
 from lockstep._errors import Refused
 from lockstep._target import Conflict, Partition, Shape
@@ -98,6 +98,8 @@ class IcebergTarget:
 
     def shape(self, mode: Mode) -> Shape:
         table = self._table
+        if mode != "append":
+            _releases.require("pyiceberg", "0.12.0", "replacing rows of an Iceberg table")
         if table.format_version > LATEST_FORMAT:
             raise Refused(f"{self.name} has format version {table.format_version}, which pyiceberg cannot write")
         if "encryption.key-id" in table.properties:

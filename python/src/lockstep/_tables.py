@@ -9,7 +9,7 @@ from collections.abc import Callable, Iterable, Iterator
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, TypeAlias, Union
 
-from lockstep import _buckets
+from lockstep import _buckets, _releases
 from lockstep._errors import Failed, Refused
 from lockstep._stage import InMemory
 from lockstep._urls import Location, glob, line, url
@@ -74,6 +74,7 @@ def _lines(table: Any, may_be_read: Callable[[str], bool]) -> list[str]:
 
         return _delta.lines(table)
     if _is(table, "pyiceberg.table", "Table"):
+        _releases.require("pyiceberg", "0.10.0", "reading an Iceberg table")
         from lockstep import _iceberg
 
         return _iceberg.lines(table)

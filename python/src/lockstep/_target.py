@@ -21,7 +21,7 @@ from typing import TYPE_CHECKING, Any, Protocol
 
 import pyarrow.fs
 
-from lockstep import _storage, _tables, _urls, _written
+from lockstep import _releases, _storage, _tables, _urls, _written
 from lockstep._errors import Error, Failed, Refused, unreadable
 from lockstep._reading import Reading
 from lockstep._written import Column, Written
@@ -126,10 +126,12 @@ def of(table: Any) -> Target:
 
         table = _delta.load(_urls.url(table))
     if _tables._is(table, "deltalake", "DeltaTable"):
+        _releases.require("deltalake", "1.6.6", "committing to a Delta table")
         from lockstep._delta_target import DeltaTarget
 
         return DeltaTarget(table)
     if _tables._is(table, "pyiceberg.table", "Table"):
+        _releases.require("pyiceberg", "0.10.0", "committing to an Iceberg table")
         from lockstep._iceberg_target import IcebergTarget
 
         return IcebergTarget(table)
