@@ -2,13 +2,10 @@ package main
 
 import (
 	"context"
-	"crypto/rand"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"os"
-	"strings"
 	"text/tabwriter"
 	"time"
 
@@ -98,11 +95,7 @@ func (b *benchFlags) measure(ctx context.Context, args benchmark.Args) (*report.
 		}
 		defer os.RemoveAll(b.scratch)
 	}
-	encoded, err := json.Marshal(args)
-	if err != nil {
-		return nil, nil, err
-	}
-	r, err := b.run(ctx, benchmark.Collectives, encoded, store.Absolute(b.scratch)+"/"+strings.ToLower(rand.Text()))
+	r, err := b.runInScratch(ctx, benchmark.Collectives, args, store.Absolute(b.scratch))
 	if err != nil {
 		return nil, nil, err
 	}

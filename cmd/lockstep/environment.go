@@ -51,35 +51,46 @@ func loadEnvironment(path string, known []string) error {
 	if err != nil {
 		return err
 	}
+	const shown = 3
+	var errs []error // The lines after a bad one are read too, since one may say where to report it.
 	values := map[string]string{}
 	for n, line := range strings.Split(strings.TrimPrefix(string(text), "\ufeff"), "\n") {
 		line = strings.TrimPrefix(strings.TrimSpace(line), "export ")
 		if line == "" || strings.HasPrefix(line, "#") {
 			continue
 		}
-		name, value, found := strings.Cut(line, "=")
-		if !found || name == "" {
-			return fmt.Errorf("line %d of %s is not NAME=value", n+1, path)
-		}
-		value = unquote(withoutComment(value))
-		if err := checkSpelling(name, known); err != nil {
-			return fmt.Errorf("line %d of %s: %w", n+1, path, err)
-		}
-		if strings.ContainsAny(name, " \t\x00") {
-			return fmt.Errorf("line %d of %s is not NAME=value, in UTF-8 and with no space before the =", n+1, path)
-		}
-		if first, twice := values[name]; twice && first != value && slices.Contains(known, name) {
-			return fmt.Errorf("line %d of %s gives %s a second value, and only one can count", n+1, path, name)
-		}
-		values[name] = value
-		if _, set := os.LookupEnv(name); set {
-			continue
-		}
-		if err := os.Setenv(name, value); err != nil {
-			return fmt.Errorf("line %d of %s: %w", n+1, path, err)
+		if err := loadSetting(line, known, values); err != nil {
+			errs = append(errs, fmt.Errorf("line %d of %s: %w", n+1, path, err))
 		}
 	}
-	return nil
+	return errors.Join(errs[:min(len(errs), shown)]...)
+}
+
+// loadSetting adds one to values, which has those of the earlier lines.
+func loadSetting(line string, known []string, values map[string]string) error {
+	name, value, found := strings.Cut(line, "=")
+	if !found || name == "" {
+		return errors.New("it is not NAME=value")
+	}
+	if err := checkSpelling(name, known); err != nil {
+		return err
+	}
+	value = unquote(strings.TrimSpace(withoutComment(value)))
+	first, twice := values[name]
+	exported, isExported := os.LookupEnv(name)
+	switch values[name] = value; {
+	case strings.ContainsAny(name, " \t\x00"):
+		return errors.New("it is not NAME=value, in UTF-8 and with no space before the =")
+	case name == variableFor(envFileFlag):
+		return errors.New("it names a file of settings, and only one file is read: copy that one's lines here")
+	case twice && first != value && slices.Contains(known, name):
+		return fmt.Errorf("it gives %s a second value, and only one can count", name)
+	case isExported && exported == "" && value != "" && slices.Contains(known, name):
+		return fmt.Errorf("%s is also in the environment, but empty: unset it there for this line to count, or remove the line", name)
+	case isExported:
+		return nil
+	}
+	return os.Setenv(name, value)
 }
 
 // beforeComment matches a value up to a # that follows a space, outside quotes. An apostrophe within a word opens none.

@@ -57,12 +57,24 @@ func TestAMisspeltSettingIsRefused(t *testing.T) {
 	}
 }
 
+func TestASettingThatWouldBeDroppedIsRefused(t *testing.T) {
+	t.Setenv("LOCKSTEP_LEFT_WHERE", "")
+	t.Setenv("LOCKSTEP_ENV_FILE", "the first")
+	for text, advice := range map[string]string{"LOCKSTEP_LEFT_WHERE=k < 10": "unset", "LOCKSTEP_ENV_FILE=/etc/site.env": "one file"} {
+		file := filepath.Join(t.TempDir(), "settings")
+		os.WriteFile(file, []byte(text), 0o600)
+		if err := loadEnvironment(file, variablesOf(rootCommand())); err == nil || !strings.Contains(err.Error(), advice) {
+			t.Errorf("%q gave %v", text, err)
+		}
+	}
+}
+
 func TestAValueLosesOnlyThePairOfQuotesAroundIt(t *testing.T) {
 	for written, want := range map[string]string{
 		`"a" = "b"`: `"a" = "b"`, `"a","b c"`: `"a","b c"`, `'a b' 'c'`: `'a b' 'c'`, `'f = 'PASS''`: `f = 'PASS'`, `"{"a": 1}"`: `{"a": 1}`, `""a" > 1"`: `"a" > 1`,
 		`"f = 'PASS'"`: `f = 'PASS'`, `f = 'PASS'`: `f = 'PASS'`, `'"a"'`: `"a"`, `"a" = 'b'`: `"a" = 'b'`, `"`: `"`, `''`: ``,
 		`8GiB  # it's enough`: `8GiB`, "\"a b\"\t# say \"hi\"": `a b`, `"key=" # "x"`: `key=`, ` # nothing`: ``, `a#b`: `a#b`,
-		`/data/bob's # his`: `/data/bob's`, `#a`: `#a`, "'a #b'\r": `a #b`,
+		`/data/bob's # his`: `/data/bob's`, `#a`: `#a`, ` /out`: `/out`, ` " a" # b`: ` a`, "'a #b'\r": `a #b`,
 		`f = 'lot #1' # the first`: `f = 'lot #1'`, `"a # b"`: `a # b`, `"{"a": "lot #1"}"`: `{"a": "lot #1"}`,
 	} {
 		t.Setenv("LOCKSTEP_ARGS", "") // so that it is put back

@@ -208,9 +208,13 @@ func reportRefusal(cmd *cobra.Command, why error) {
 	if cmd.Flags().Lookup("report") == nil {
 		return
 	}
-	// The command's own parser may have stopped before it came to this flag.
-	lenient := pflag.NewFlagSet("", pflag.ContinueOnError)
-	lenient.ParseErrorsAllowlist.UnknownFlags = true
+	// The command's own parser may have stopped before it came to this flag, or to the file that sets it.
+	first, lenient := pflag.NewFlagSet("", pflag.ContinueOnError), pflag.NewFlagSet("", pflag.ContinueOnError)
+	first.ParseErrorsAllowlist.UnknownFlags, lenient.ParseErrorsAllowlist.UnknownFlags = true, true
+	settings := first.String(envFileFlag, os.Getenv(variableFor(envFileFlag)), "")
+	if _ = first.Parse(os.Args[1:]); startOf(*settings) != "" {
+		_ = loadEnvironment(*settings, variablesOf(cmd.Root())) // The user has had an error already.
+	}
 	path := lenient.String("report", os.Getenv(variableFor("report")), "")
 	out := lenient.String("out", os.Getenv(variableFor("out")), "")
 	for _, name := range inputFlags {

@@ -6,10 +6,12 @@ import os
 import pathlib
 import pty
 import re
+import select
 import signal
 import subprocess
 import sys
 import termios
+import time
 import types
 
 import duckdb
@@ -181,6 +183,24 @@ def test_ctrl_c_at_a_terminal_leaves_a_job_that_resumes(keys, slow):
     result = lockstep.join("wide.parquet", keys, **job)
     assert result.rows == 4000 and result.report["earlier_seconds"] > 0
     lockstep.verify("wide.parquet", keys, on="k", out="out")
+
+
+@pytest.mark.parametrize("how", [signal.SIGTERM, signal.SIGKILL])
+def test_a_job_stops_when_its_script_is_ended(keys, slow, how):
+    job = slow | {"rounds": 4, "link_rate": "1mbit", "events": "events"}
+    events = pathlib.Path("events")
+    events.touch()
+    call = f"import lockstep; lockstep.join('wide.parquet', {str(keys)!r}, **{job})"
+    with subprocess.Popen([sys.executable, "-c", call]) as script:
+        while '"saved"' not in events.read_text():
+            assert script.poll() is None
+            time.sleep(0.01)
+        (command,) = pathlib.Path(f"/proc/{script.pid}/task/{script.pid}/children").read_text().split()
+        ended = os.pidfd_open(int(command))
+        script.send_signal(how)
+    assert select.select([ended], [], [], 120)[0]
+    os.close(ended)
+    assert not os.path.exists("out/_SUCCESS")
 
 
 def test_a_partitioned_output_keeps_the_types_of_its_partition_columns(keys):

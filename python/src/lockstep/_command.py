@@ -87,13 +87,16 @@ def run(arguments: Sequence[str], show_progress: bool) -> Outcome:
     progress = Progress(sys.stderr if show_progress else None)
     columns = _columns(sys.stderr) if show_progress else 0
     ours, theirs = _terminal(columns) if columns else os.pipe()
-    with open(ours, "rb"), tempfile.TemporaryFile() as stdout:
+    # Nothing is written to the lifeline. However this process ends, that closes it, and the command then stops its job.
+    lifeline, held = os.pipe()
+    with open(ours, "rb"), open(held, "wb"), tempfile.TemporaryFile() as stdout:
         # In a session of its own it does not get the terminal's Ctrl-C as well as ours, which would make two.
-        with open(theirs, "wb"):
+        with open(theirs, "wb"), open(lifeline, "rb"):
             process = subprocess.Popen(
                 ["lockstep", *arguments],
                 executable=EXECUTABLE,
-                env=_environment(),
+                env=_environment() | {"LOCKSTEP_LIFELINE": str(lifeline)},
+                pass_fds=[lifeline],
                 stdin=subprocess.DEVNULL,
                 stdout=stdout,
                 stderr=theirs,
