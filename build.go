@@ -27,7 +27,8 @@ var library = sync.OnceValue(func() string {
 	return hash
 })
 
-func init() { build.Library = library }
+// SourceHash names Lockstep's own source in this executable. It is the [Program.Version] of the join and the query.
+func SourceHash() string { return library() }
 
 // ownBuild is what a process with these programs shows to every run.
 func ownBuild(programs []Program) build.ID {

@@ -6,7 +6,6 @@ import (
 	"context"
 
 	"lockstep"
-	"lockstep/internal/build"
 	"lockstep/internal/engine/plan/planner"
 	"lockstep/internal/engine/run"
 	"lockstep/internal/exactjson"
@@ -17,7 +16,7 @@ import (
 var Program = lockstep.Program{
 	Name: "join",
 	// A wrong answer can come from any part of Lockstep. So only the source that began a join resumes or reports it, in any executable.
-	Version: build.Library(),
+	Version: lockstep.SourceHash(),
 
 	Inputs:   planner.Inputs,
 	Ahead:    planner.Ahead,

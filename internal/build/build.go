@@ -80,9 +80,6 @@ func Of(executable string) (string, error) {
 	return digits(sum), err
 }
 
-// Library returns the hash of the source in this executable. Package lockstep sets it, since only the root can embed all of that.
-var Library func() string
-
 // OfLibrary returns the Library for Lockstep's source, whose tests do not count.
 func OfLibrary(source fs.FS) (string, error) {
 	sum, file, buffer := xxh3.New(), xxh3.New(), make([]byte, 32<<10)
