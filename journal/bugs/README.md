@@ -5,10 +5,12 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [a-fault-came-after-the-job](a-fault-came-after-the-job.md): A test of the collectives failed on a busy machine, because one of its faults had not been injected.
 - [a-fill-through-the-store-outlasts-its-step](a-fill-through-the-store-outlasts-its-step.md): With `--exchange store`, a worker took a batch of an attempt that was given up, after it had begun the next.
 - [a-leftover-round-resets-the-count-of-rollbacks](a-leftover-round-resets-the-count-of-rollbacks.md): A store that lost every upload made a job go back more than three times, if one of its runs had a leftover round.
+- [a-named-index-is-lost-if-a-column-has-its-name](a-named-index-is-lost-if-a-column-has-its-name.md): The index of `groupby("depth").agg({"depth": "count"})` was missing from the output, with status 0.
 - [a-rank-that-has-rested-is-never-late](a-rank-that-has-rested-is-never-late.md): A rank that had waited for the others' keys could no longer find itself late, and held its round up for 65 s.
 - [a-note-changes-another](a-note-changes-another.md): One note of a plan decided whether another was copied, and whether others stayed together.
 - [abandoners-grow-with-ranks-squared](abandoners-grow-with-ranks-squared.md): An entry of the log grew with the square of the ranks, if many of them left their rows.
 - [abandonment-hides-a-step-that-is-not-deterministic](abandonment-hides-a-step-that-is-not-deterministic.md): A rank that abandoned its sends hid that a step was not deterministic.
+- [about-gives-a-wrapped-share](about-gives-a-wrapped-share.md): In a Go program that declares a table, `r.About` gave other bytes than the plan's share in round 1, which `Decode` turned into a zero value.
 - [absurd-repeats-panic](absurd-repeats-panic.md): An absurd `bench --repeats` failed with a step's panic, where it should be refused.
 - [adopted-workers-do-not-hand-over](adopted-workers-do-not-hand-over.md): Workers that a new coordinator had adopted did not hand over before their deadline.
 - [advice-that-makes-another-job](advice-that-makes-another-job.md): Following the advice of a failed job got the next command refused.
@@ -37,6 +39,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [collectives-at-once-hang](collectives-at-once-hang.md): A Go step that began a collective during another hung its job.
 - [column-names-that-are-not-utf8](column-names-that-are-not-utf8.md): Two columns whose names differed only in bytes that are not UTF-8 became one.
 - [command-without-its-store-misses-a-standbys-success](command-without-its-store-misses-a-standbys-success.md): The command exits with 1 if only its machine loses the store, while a standby finishes the job.
+- [commits-files-gain-a-column](commits-files-gain-a-column.md): A list of the files that Lockstep had committed to a partitioned table was read with an extra column `p0`, and for Delta without the partition column.
 - [completion-fails-for-good](completion-fails-for-good.md): An upload whose completion the store always answered with 500 failed every resume.
 - [cores-that-are-no-number](cores-that-are-no-number.md): `--cores inf` hung the command.
 - [cost-of-an-outage-is-not-counted](cost-of-an-outage-is-not-counted.md): What workers cost during an outage of the store was neither reported nor held to `--max-cost`.
@@ -51,11 +54,16 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [damaged-verdict-drops-a-job](damaged-verdict-drops-a-job.md): One flipped bit in a verdict cost a job its location.
 - [dataset-partition-loses-to-file](dataset-partition-loses-to-file.md): A dataset was joined with the values that its files stored, where pyarrow takes those of its directories.
 - [dataset-wraps-int96](dataset-wraps-int96.md): `result.dataset()` turned Spark's timestamp 9999-12-31 into one of 1816.
+- [dead-iceberg-files-of-lockstep-are-read](dead-iceberg-files-of-lockstep-are-read.md): A query of an Iceberg table's separate data directory succeeded with overwritten and uncommitted rows, if Lockstep had written the files.
 - [dead-relay-spares-a-lossy-worker](dead-relay-spares-a-lossy-worker.md): In a job of two workers whose relays could not be reached, a lossy worker stalled the job.
 - [death-in-a-long-outage](death-in-a-long-outage.md): A worker's death failed the job if the store was down for over a minute.
+- [death-of-a-server-loses-answered-calls](death-of-a-server-loses-answered-calls.md): A Go program whose handler kept what it was sent ended with status 0 and too little, if a worker died in the round.
+- [deaths-end-a-working-job-after-a-minute](deaths-end-a-working-job-after-a-minute.md): A job failed after a minute if one rank's first five workers died in their cold start, though another rank's had shown that workers can come.
+- [declared-files-panic-the-coordinator](declared-files-panic-the-coordinator.md): The coordinator panicked if every column of a declared input had conflicting types or could not be described, even for a program that opens the files itself.
 - [decoded_time_differs](decoded_time_differs.md): A time in a zone with seconds in its offset was decoded as another instant.
 - [deep-note-comes-apart](deep-note-comes-apart.md): A note with a long linked list stopped sharing memory after a takeover.
 - [default-codec-makes-another-job](default-codec-makes-another-job.md): A join that names a default is another job than one that leaves it out.
+- [deleted-rows-of-a-nan-partition-return](deleted-rows-of-a-nan-partition-return.md): Iceberg's position deletes were not applied in a partition whose value is NaN, if a delete file covered several data files.
 - [deliver-drops-messages](deliver-drops-messages.md): Python's deliver dropped messages whose ranks were Arrow scalars.
 - [deliver_to_other_ranks_hangs](deliver_to_other_ranks_hangs.md): A rank waited until the round timed out for a stream that a replacement would never send.
 - [delta-log-from-another-variable](delta-log-from-another-variable.md): With `ENDPOINT` or `ENDPOINT_URL` set, Python could join an old version of a Delta table, with status 0.
@@ -63,18 +71,24 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [delta-log-that-cannot-be-listed-or-read](delta-log-that-cannot-be-listed-or-read.md): On S3, a partition of a Delta table is joined with its dead files if its log may be neither listed nor read.
 - [delta-log-that-cannot-be-listed](delta-log-that-cannot-be-listed.md): A Delta table whose log could not be listed was joined as plain files, with its dead ones.
 - [delta-table-by-s3a-url-is-refused](delta-table-by-s3a-url-is-refused.md): From Python, a Delta table was refused if its URL began with `s3a://`.
+- [delta-timestamp-partition-without-a-zone](delta-timestamp-partition-without-a-zone.md): A Delta partition whose timestamp the log spells without a zone is read as UTC, where Spark reads it in its session's zone.
+- [delta-txn-expires](delta-txn-expires.md): On a Delta table with `delta.setTransactionRetentionDuration`, a txn that was repeated after that time was committed twice.
 - [deploy-drops-build-tags](deploy-drops-build-tags.md): deploy built a program without the tags that go env -w had set.
 - [deploy_keeps_the_handler](deploy_keeps_the_handler.md): deploy left a Python function with a handler that the zip does not have.
 - [deploy-names-another-key](deploy-names-another-key.md): `deploy` told Lambda of another object than the zip that it had written.
 - [detached-process-hangs-the-command](detached-process-hangs-the-command.md): The command waited for as long as a process lived that a step had detached.
+- [doctor-blocks-the-location-that-it-tests](doctor-blocks-the-location-that-it-tests.md): `doctor --scratch URL` left a finished job there, for which every later job in that location was refused.
 - [dotdot-through-symlink](dotdot-through-symlink.md): `..` after a symbolic link named another directory than it does for every other program.
 - [doubled-slash-hides-what-a-location-holds](doubled-slash-hides-what-a-location-holds.md): A job wrote into somebody else's table if its output's URL had a doubled slash.
 - [doubled-slash-replaces-input](doubled-slash-replaces-input.md): A job replaced its own input if the output's URL had a doubled slash.
 - [dry-run-refuses-a-finished-job](dry-run-refuses-a-finished-job.md): A dry run refused a finished job for `--max-rows`, though a run reports it as done.
 - [dry-run-setting-passes-for-a-join](dry-run-setting-passes-for-a-join.md): Python's join returned a result although a setting had made it a dry run.
 - [duckdb-array-with-null-is-damaged](duckdb-array-with-null-is-damaged.md): A DuckDB table with a NULL in an array column of a fixed size was refused as damaged.
+- [duckdb-relation-loses-its-types](duckdb-relation-loses-its-types.md): A relation's UUID, JSON, GEOMETRY and TIMETZ columns got other types than its own file has, and the greatest UHUGEINT became -1.
 - [early-resignation-shortens-an-outage](early-resignation-shortens-an-outage.md): A job that had lost all of its workers gave up sooner than it used to if no new one could reach a coordinator.
+- [edited-engine-passes-for-the-old-one](edited-engine-passes-for-the-old-one.md): Joins and queries were known by a version that somebody had to raise, so a build with a fix could pass an earlier build's wrong rows as its own.
 - [edited-module-not-noticed](edited-module-not-noticed.md): After an edit of a Python program's module, the old answer was reported as the new job's.
+- [elastic-program-cannot-read-after-a-death](elastic-program-cannot-read-after-a-death.md): An `Elastic` Go program that calls `input.Read` failed for good once a worker died after round 1, or the job was resumed.
 - [empty-200-is-taken-for-a-write](empty-200-is-taken-for-a-write.md): A gateway's empty 200 was taken for the store's word that an object was written or removed.
 - [empty-dictionary-stops-fastparquet](empty-dictionary-stops-fastparquet.md): With `--codec none`, fastparquet could not read an output with a long run of NULLs.
 - [empty-file-blanks-a-nested-column](empty-file-blanks-a-nested-column.md): A file with no rows, and another type inside a list, map or struct, turned the other files' values into NULLs.
@@ -84,6 +98,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [empty-table-replanned](empty-table-replanned.md): A join against an empty table crashed every worker once its round was planned again.
 - [emptyings-use-up-an-inventory](emptyings-use-up-an-inventory.md): On MinIO and versitygw, repeated emptyings can leave an empty location refused.
 - [encode_loses_fields](encode_loses_fields.md): Encode dropped exported fields without a word.
+- [env-file-settings-are-dropped](env-file-settings-are-dropped.md): A filter in an `--env-file` was dropped without a word, and the unfiltered join committed, if its variable was exported but empty, or its file was named by another.
 - [env-file-strips-a-values-own-quotes](env-file-strips-a-values-own-quotes.md): A value in --env-file lost the quotes that it began or ended with.
 - [escaped-default-partition](escaped-default-partition.md): An escaped `__HIVE_DEFAULT_PARTITION__` was read as NULL, although the escape marks it as a string.
 - [estimate-refuses-a-join-within-its-limit](estimate-refuses-a-join-within-its-limit.md): Daily snapshots with the same keys were refused for an estimate 60 times too high.
@@ -105,6 +120,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [first-log-entry-lost](first-log-entry-lost.md): A takeover took the loss of the log's first entry for an emptied location, and destroyed the job's staged files.
 - [forgotten-report-name-spoils-the-program](forgotten-report-name-spoils-the-program.md): `lockstep run --report program.py` wrote its refusal over the program.
 - [four-deaths-before-the-first-hello](four-deaths-before-the-first-hello.md): A job fails if a rank's first four workers all die before their hello.
+- [frame-in-memory-loses-its-dtypes](frame-in-memory-loses-its-dtypes.md): pandas read the `Int64` barcodes of a left join's output as floats, which were all one number, if the table was given as a frame.
 - [frozen-worker-with-auto-workers](frozen-worker-with-auto-workers.md): With --workers auto, one frozen worker stalled a small job for its whole lifetime.
 - [full-join-key-loses-its-meaning](full-join-key-loses-its-meaning.md): A full join wrote a key of durations or periods as plain integers, and `verify` passed it.
 - [full-partition-kills-small-workers](full-partition-kills-small-workers.md): A join whose partition nearly filled workers of 96 MiB lost them while it probed, and could fail.
@@ -112,30 +128,42 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [function-runs-old-code-that-the-hash-misses](function-runs-old-code-that-the-hash-misses.md): A function's old code ran, with status 0, after an edit that the hash of the source left out.
 - [fuzz-fails-at-its-time-limit](fuzz-fails-at-its-time-limit.md): `make fuzz` could fail with nothing wrong, just as a target's time ran out.
 - [gateway-404-keeps-the-earlier-success](gateway-404-keeps-the-earlier-success.md): A gateway's 404 to a `HEAD` left the earlier `_SUCCESS` standing over the files that replaced its own.
+- [go-values-change-without-an-error](go-values-change-without-an-error.md): An infinite date was read as one in the year 5881580, a -0.0 with `omitempty` lost its sign, and a NaN lost its payload.
 - [grid_short_row_hop_limit](grid_short_row_hop_limit.md): On a grid with a short last row, some frames were dropped every time although every route was up.
 - [half-done-copy-to-s3-is-stuck](half-done-copy-to-s3-is-stuck.md): An unfinished job that was copied from a directory to S3 failed at publishing on every run.
 - [handover-lost-with-its-coordinator](handover-lost-with-its-coordinator.md): A report did not count handovers that began just before their coordinator was lost.
 - [hang-timeout-forbids-resume](hang-timeout-forbids-resume.md): A Python job that failed for its `--hang-timeout` could not be resumed with a longer one.
 - [healthy_workers_replaced](healthy_workers_replaced.md): The simulator allowed one wrong verdict on a straggler in 250 seeds.
 - [heartbeats-in-pairs-cost-healthy-workers](heartbeats-in-pairs-cost-healthy-workers.md): Workers that were slow alike were replaced, because their heartbeats came in pairs or their lag was old.
+- [heavy-key-with-a-condition-fails](heavy-key-with-a-condition-fails.md): An inner join by shuffle with a condition and a heavy build key did all its work and then failed its own count, in every run.
 - [heavy-rows-kill-small-workers](heavy-rows-kill-small-workers.md): Keys that are heavy in bytes killed workers while they built.
 - [hedges-starve-a-slow-link](hedges-starve-a-slow-link.md): Transfers that shared a very slow link failed, because their own hedges took the link from them.
 - [hellos-grow-with-the-ranks](hellos-grow-with-the-ranks.md): Every worker's hello carried a revocation for every rank that had been replaced in its life.
 - [hot_key_batch_over_limit](hot_key_batch_over_limit.md): A hot key failed every attempt of a shuffle from about 1,008 ranks.
 - [hot-key-first-is-refused](hot-key-first-is-refused.md): A join of 37.6 million rows was refused as one of tens of billions.
+- [iceberg-bounds-of-a-wide-decimal](iceberg-bounds-of-a-wide-decimal.md): A committed file's bounds for a decimal of over 18 digits could leave out its negative or its positive values, so filters skipped the file.
+- [iceberg-column-with-a-dot-breaks-filters](iceberg-column-with-a-dot-breaks-filters.md): After Lockstep's commit, pyiceberg raised for any filter on a column such as `locus.position`.
+- [iceberg-decimal-default-is-misread](iceberg-decimal-default-is-misread.md): A default of "1.5" for an Iceberg decimal with two places was read as 0.15.
 - [iceberg-manifest-raises-a-bare-error](iceberg-manifest-raises-a-bare-error.md): A join from Python raised a bare OSError if an Iceberg manifest or a bucket's region could not be read.
+- [iceberg-overwrite-after-a-dropped-partition-column](iceberg-overwrite-after-a-dropped-partition-column.md): If an Iceberg table had once been partitioned by a column that was since dropped, an overwrite ran its whole job and then always failed.
+- [iceberg-truncate-leaves-the-type](iceberg-truncate-leaves-the-type.md): Under Iceberg's `truncate`, the least `long` was committed to a partition in which pyiceberg's filters did not find it.
 - [impossible-name-fails-the-commit](impossible-name-fails-the-commit.md): An output file with a name that a directory cannot hold failed only when the job was published.
 - [input-restored-within-a-round](input-restored-within-a-round.md): A Python program committed what it read from an input that was replaced and then restored.
 - [input-rewritten-same-time](input-rewritten-same-time.md): An input that was rewritten in place with the same size and time passed for the old one.
 - [input-without-etag](input-without-etag.md): An input that its server lists without an ETag could be replaced unnoticed.
 - [interrupted-after-success](interrupted-after-success.md): A command that was interrupted just after _SUCCESS had appeared said that its job had failed.
 - [job-and-its-copy-share-a-rendezvous](job-and-its-copy-share-a-rendezvous.md): A job and its copy can stall each other if both are resumed at once through one rendezvous.
+- [job-outlives-a-terminated-python](job-outlives-a-terminated-python.md): When a scheduler terminated a script, its job ran on unseen, and replaced the earlier output.
+- [job-takes-replies-from-its-copy](job-takes-replies-from-its-copy.md): A job and a copy of its location, resumed at once through one rendezvous, linked to each other's workers and committed each other's replies.
 - [job-without-rounds-is-passed-over](job-without-rounds-is-passed-over.md): A job that was committed without any round could be passed over, and then remove files under `_SUCCESS`.
+- [join-beside-its-copy-commits-wrong-rows](join-beside-its-copy-commits-wrong-rows.md): A full join that was resumed beside a copy of its location, through one rendezvous, could write right rows that have a partner as having none.
 - [join-function-of-older-build](join-function-of-older-build.md): A function with an older build of the join committed a wrong answer that had been mended.
+- [json-column-is-escaped-like-a-blob](json-column-is-escaped-like-a-blob.md): Used as text, a JSON column had `\x22` for each quote, so `=` and `LIKE` found no row.
 - [killed-host-leaves-a-router](killed-host-leaves-a-router.md): A lab host that was killed left its machine forwarding packets.
 - [killed-verify-blocks-location](killed-verify-blocks-location.md): What a killed `verify` left behind made the location refuse every command.
 - [lab-host-takes-impossible-sizes](lab-host-takes-impossible-sizes.md): `lab-host` accepted `--memory 0` and `--workers -1`.
 - [lab-waits-for-the-metadata-service](lab-waits-for-the-metadata-service.md): With `AWS_DEFAULTS_MODE=auto`, the lab waited for an instance's metadata service.
+- [lambda-lets-a-steps-tool-outlive-it](lambda-lets-a-steps-tool-outlive-it.md): Where `prctl(PR_SET_CHILD_SUBREAPER)` is refused, as it is reported to be on Lambda, a process that left a Python step's group ran on into later steps.
 - [lambda-memory-is-not-the-functions](lambda-memory-is-not-the-functions.md): A job on Lambda planned for 8 GiB whatever its function had, and its workers were killed.
 - [lambda-runs-old-code](lambda-runs-old-code.md): A function that was not deployed again ran its old code, and the result was logged as the edited program's.
 - [large-checkpoint-on-a-slow-link](large-checkpoint-on-a-slow-link.md): A checkpoint that needed more than 10 s to send was sent again and again, and never arrived.
@@ -149,6 +177,8 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [late-rows-pass-the-filter-kill-workers](late-rows-pass-the-filter-kill-workers.md): Workers were killed for their memory if the smaller table was much larger than estimated.
 - [late-unlink-removes-the-next-success](late-unlink-removes-the-next-success.md): A job that was paused as it removed a directory's `_SUCCESS` removed a later job's instead.
 - [lateness-swallows-a-write-error](lateness-swallows-a-write-error.md): A rank that was found late just after its upload had failed reported neither its rows nor that it had left them.
+- [launcher-warning-is-a-kill-for-memory](launcher-warning-is-a-kill-for-memory.md): Under `--launcher`, a warning with the words "memory limit" made any later death of that worker count as a kill for memory, and the third failed the job.
+- [leftover-keeps-the-old-memory](leftover-keeps-the-old-memory.md): A query that was resumed with less memory in a leftover round had its workers killed for their memory, in every rerun.
 - [lifetime-ends-in-a-long-outage](lifetime-ends-in-a-long-outage.md): Workers that reached their lifetime in a long outage of the store failed the job.
 - [link-claimed-for-a-dead-worker](link-claimed-for-a-dead-worker.md): A live link from a reused address was closed with the dead worker that had had the address, and stayed in the routes.
 - [link-into-a-delta-table](link-into-a-delta-table.md): A directory with a symbolic link to a partition of a Delta table was joined with that partition's dead files.
@@ -177,6 +207,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [lost-answer-has-status-0](lost-answer-has-status-0.md): `status`, `verify` and `--dry-run` had status 0 when their answer could not be printed.
 - [lost-commit-entry-destroys-the-output](lost-commit-entry-destroys-the-output.md): A finished job whose log had lost its last entry destroyed its own output when its command was run again.
 - [lost-commit-entry-doubles-rows](lost-commit-entry-doubles-rows.md): If the store lost the entry that commits, the last round's rows were published twice.
+- [lost-flags-are-told-other-keys](lost-flags-are-told-other-keys.md): After one pause or death of a worker, a right join by lookup committed thousands of matched rows a second time, padded with NULLs, with status 0.
 - [many-collectives-exhaust-memory](many-collectives-exhaust-memory.md): A round of very many collectives had its workers killed for their memory.
 - [many-cuts-overflow-a-timeout](many-cuts-overflow-a-timeout.md): After 32 silences in one ranged read, its tries get too little time.
 - [many-partitions-kill-workers](many-partitions-kill-workers.md): Thousands of partitions in no order killed small workers, for the files that they had ended.
@@ -187,6 +218,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [max-with-nan](max-with-nan.md): A NaN on one rank made a Python maximum lose other ranks' values.
 - [mesh-is-never-noted-after-an-early-death](mesh-is-never-noted-after-an-early-death.md): If a worker died at the start, no worker recorded that the mesh was complete.
 - [milestone_forgets_abandoners](milestone_forgets_abandoners.md): A replacement that began at a milestone forgot which sends had been abandoned before it.
+- [missing-partition-column-is-refused](missing-partition-column-is-refused.md): A result that lacked a table's nullable partition column was refused, though missing columns are promised to be NULL.
 - [most-workers-lossy-are-kept](most-workers-lossy-are-kept.md): When most workers lost half of their packets, they were kept until the round timed out.
 - [names-fold-beyond-ascii](names-fold-beyond-ascii.md): Columns such as `Δ` and `δ` were merged, or one of them was dropped.
 - [names_not_utf8](names_not_utf8.md): Partitions, inputs and versions that were not UTF-8 were silently given other names.
@@ -202,9 +234,12 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [null-maps-of-an-extension-type-cannot-be-written](null-maps-of-an-extension-type-cannot-be-written.md): A Python program's write raised for a column of maps of UUIDs that were all NULL.
 - [null-member-changes-the-unit](null-member-changes-the-unit.md): A nested column that was all NULL in one file could make another file's timestamps unreadable.
 - [null-member-sets-others-at-odds](null-member-sets-others-at-odds.md): A member that was all NULL in one file could refuse a table, or change what an empty file adds to it.
+- [older-table-libraries-raise-bare-errors](older-table-libraries-raise-bare-errors.md): With an older deltalake or pyiceberg, a call raised `KeyError` or `ImportError`, or ran its whole job and then failed to commit.
+- [one-bad-log-entry-costs-saved-rounds](one-bad-log-entry-costs-saved-rounds.md): If the store lost or damaged one object of a job's log, a saved round was run again without a word, or the job could never resume.
 - [one_sided_route_never_gets_a_relay](one_sided_route_never_gets_a_relay.md): A pair with a route in one direction only never got a tunnel for the other.
 - [opposite_directions](opposite_directions.md): Ranks that disagreed on who sends and who receives waited until the round timed out.
 - [out-not-utf8](out-not-utf8.md): A job whose output location was not UTF-8 wrote to another directory, and succeeded.
+- [outage-says-that-a-delta-table-is-none](outage-says-that-a-delta-table-is-none.md): A short outage of S3 made a call with a Delta table's URL raise `Refused`, so that a scheduler did not try again.
 - [outer-join-of-pandas-intervals](outer-join-of-pandas-intervals.md): After an outer join, pandas read invented intervals in the rows that had no partner.
 - [output-files-with-different-schemas](output-files-with-different-schemas.md): A Python program committed files that readers then rounded or dropped columns of.
 - [output-footer-kills-workers](output-footer-kills-workers.md): Workers were killed for the memory that their output's footer took.
@@ -214,9 +249,11 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [overwrite-before-checking-staged](overwrite-before-checking-staged.md): `--overwrite` removed the earlier output before it found that one of its own files was damaged.
 - [overwrite-deletes-through-a-planted-link](overwrite-deletes-through-a-planted-link.md): `--overwrite` deleted files outside its location, through a link that someone had planted there.
 - [overwrite-drops-saved-rounds](overwrite-drops-saved-rounds.md): `--overwrite` threw its own saved rounds away if the store refused to return one log entry.
+- [overwrite-from-own-files-drops-an-append](overwrite-from-own-files-drops-an-append.md): A job that read a list of a table's files and then overwrote the table removed the rows that another writer had committed meanwhile.
 - [overwrite-needs-permission-to-abort](overwrite-needs-permission-to-abort.md): On versitygw, `--overwrite` failed with credentials that may not abort uploads.
 - [overwrite-stuck-without-old-log](overwrite-stuck-without-old-log.md): An overwrite that stopped among its deletions could never be finished if the earlier output had no log.
 - [overwrite-withdraws-success-before-damage-shows](overwrite-withdraws-success-before-damage-shows.md): On S3, `--overwrite` has removed the earlier `_SUCCESS` by the time that a flipped bit shows.
+- [pandas-cannot-read-the-join-of-a-polars-frame](pandas-cannot-read-the-join-of-a-polars-frame.md): pandas raised on an output that had a Polars frame's list of strings.
 - [pandas-dtype-of-one-file-cuts-the-others](pandas-dtype-of-one-file-cuts-the-others.md): pandas' metadata in the output could cut times to seconds, or leave large integers to be rounded.
 - [pandas-rounds-a-column-that-a-file-lacks](pandas-rounds-a-column-that-a-file-lacks.md): pandas rounded large integers in a column that one of the table's files lacked.
 - [pandas-takes-a-replaced-column-for-booleans](pandas-takes-a-replaced-column-for-booleans.md): pandas could not read an outer join's output if an input's metadata still called a replaced column `bool`.
@@ -228,11 +265,15 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [partition-value-not-utf8](partition-value-not-utf8.md): Partition values that are not UTF-8 all became one string.
 - [partitions-differ-in-case](partitions-differ-in-case.md): On a file system that ignores case, the partitions `A` and `a` became one.
 - [path-that-statistics-contradict](path-that-statistics-contradict.md): A partition's path could contradict its file's statistics without the refusal that is promised.
+- [pause-at-the-start-fails-the-job](pause-at-the-start-fails-the-job.md): A job whose machine was paused for a minute, before every rank had had a worker, failed as it woke and blamed the network.
 - [paused-overwrite-empties-a-restored-output](paused-overwrite-empties-a-restored-output.md): A paused command with `--overwrite` could remove the files of a restored output.
 - [plain-lab-gives-tickets-to-other-users](plain-lab-gives-tickets-to-other-users.md): Without namespaces, any user of the machine could take a worker's ticket and be sent a rank's data.
 - [plan-that-hangs-is-taken-over](plan-that-hangs-is-taken-over.md): A plan that hung was run again by up to twenty coordinators.
 - [planning-never-times-out](planning-never-times-out.md): A job whose first plan never returned waited for ever.
 - [pointer-to-the-zero-time-comes-back-nil](pointer-to-the-zero-time-comes-back-nil.md): A pointer to the zero time was decoded as nil.
+- [polars-cannot-read-a-delta-partition-with-a-space](polars-cannot-read-a-delta-partition-with-a-space.md): After Lockstep committed a partition whose text had a space or a letter beyond ASCII, Polars could not read that Delta table on S3.
+- [polars-cannot-read-a-programs-output](polars-cannot-read-a-programs-output.md): A Python job committed files of different schemas, on which Polars, DuckDB or the next Lockstep job raised.
+- [polars-cannot-read-its-own-nested-categories](polars-cannot-read-its-own-nested-categories.md): Polars panicked on an output that had its categories in a list, an array or a struct.
 - [polars-objects-become-addresses](polars-objects-become-addresses.md): A Polars column of Python objects was shuffled and written as the objects' addresses.
 - [port-is-taken-before-its-service-listens](port-is-taken-before-its-service-listens.md): A job failed because another process took a port that it had set aside.
 - [print-swallows-events](print-swallows-events.md): What a Go program printed without a newline swallowed the next event.
@@ -255,9 +296,12 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [queued-data-starves-the-control-connection](queued-data-starves-the-control-connection.md): On links of 350 kbit/s or less, healthy workers were replaced as "stopped answering", and some still are as "cut off".
 - [quota-asked-of-one-host](quota-asked-of-one-host.md): A replacement waited for a place on its own lab host while another host had one.
 - [queue-is-not-found](queue-is-not-found.md): A lost Python thread's tasks were dropped, with status 0, if its queue was in a `defaultdict`.
+- [read-misses-a-partition-that-was-away](read-misses-a-partition-that-was-away.md): If a partition was moved out of a table just after a Python job had listed it, and back during round 1, the job succeeded without its rows.
+- [read-wraps-far-int96-dates](read-wraps-far-int96-dates.md): `r.read` wrapped every INT96 timestamp outside the years 1677 to 2262, and the job ended with status 0.
 - [record-that-minio-cannot-return](record-that-minio-cannot-return.md): A `_SUCCESS`, claim or log entry that MinIO finds damaged is taken for an outage.
 - [redeploy-in-mid-job](redeploy-in-mid-job.md): After a deployment in mid-job, a replacement ran the new code beside the old workers.
 - [redo-forgotten-in-a-takeover](redo-forgotten-in-a-takeover.md): A new coordinator dropped a worker's call for a redo, and the job stood still.
+- [reduction-ops-bound-to-other-values](reduction-ops-bound-to-other-values.md): Python ranks that reduced by closures of one function, bound to the same columns in different orders, committed a result that was neither op's.
 - [reductions-in-another-order](reductions-in-another-order.md): Python ranks that gave a reduction different ops got neither's result.
 - [refusal-keeps-the-location](refusal-keeps-the-location.md): A job that was refused for its links kept the location.
 - [refusal-revives-a-void-claim](refusal-revives-a-void-claim.md): After a refusal, a void claim could hide a job, or let its files be removed under `_SUCCESS`.
@@ -269,16 +313,22 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [relay-drops-a-slow-receiver](relay-drops-a-slow-receiver.md): A relay dropped a worker that was reading steadily, but slowly.
 - [relay-keeps-quiet-about-its-clock](relay-keeps-quiet-about-its-clock.md): A relay whose clock was ahead turned every worker away without a word.
 - [relay-names-resolved-by-the-rendezvous](relay-names-resolved-by-the-rendezvous.md): Workers were given relay addresses that only the rendezvous could reach.
+- [remade-groups-do-not-add-up](remade-groups-do-not-add-up.md): A `GROUP BY` whose morsels were made again in a leftover round, or with more memory, failed for good with "N rows were sent, but M were received".
+- [remade-ties-are-sorted-twice](remade-ties-are-sorted-twice.md): An `ORDER BY` with many ties and a large `LIMIT`, resumed with more memory in a leftover round, committed some rows twice and lost as many, with status 0.
 - [rendezvous_max_workers](rendezvous_max_workers.md): A rendezvous with `--max-workers 4` served only three workers.
+- [repeated-txn-gives-a-part-of-its-rows](repeated-txn-gives-a-part-of-its-rows.md): After a compaction, the result of a repeated txn silently gave only those of its files that were left.
 - [repetition-written-as-a-boolean](repetition-written-as-a-boolean.md): A file that fastparquet wrote with `has_nulls="infer"` was joined with other values than it holds.
+- [replaced-null-partition-keeps-rows](replaced-null-partition-keeps-rows.md): `replace-partitions` left a Delta file in place if the log spelled its NULL partition as an empty string, so its rows were doubled.
 - [replaced-worker-gets-its-rank-back](replaced-worker-gets-its-rank-back.md): A worker that had been replaced got its rank back from the next coordinator.
 - [replacements-before-the-first-save-are-not-counted](replacements-before-the-first-save-are-not-counted.md): A report did not count replacements for workers that were lost with their coordinator.
 - [replacements-lost-with-the-store](replacements-lost-with-the-store.md): A job that failed without its log reported no replacements.
 - [report-beside-the-inputs](report-beside-the-inputs.md): A join whose report or events lay in an input's directory could not be run again.
+- [report-empties-a-programs-input](report-empties-a-programs-input.md): If `--report` or `--events` named a file that a program reads, `lockstep run` destroyed or changed it, and the job committed a wrong count.
 - [report-empties-an-input](report-empties-an-input.md): A `--report` that named an input emptied it.
 - [report-forgets-replacements-in-a-takeover](report-forgets-replacements-in-a-takeover.md): A report left out the deaths and replacements that a lost coordinator had not logged.
 - [report-inside-the-output](report-inside-the-output.md): A report that was asked for inside an output spoilt that output.
 - [report-named-in-bytes](report-named-in-bytes.md): Python's `report=b"x.json"` wrote a file named `b'x.json'`.
+- [report-of-an-env-file-stays-last-nights](report-of-an-env-file-stays-last-nights.md): After a refusal, a report that only an `--env-file` named still said that the job had succeeded.
 - [report-times-leave-out-the-gap](report-times-leave-out-the-gap.md): The times in a report left out the time without a coordinator.
 - [require-direct-fails-where-it-should-refuse](require-direct-fails-where-it-should-refuse.md): A job that `--require-direct` should refuse could fail instead, and keep its location.
 - [resume-keeps-an-earlier-versions-wrong-rows](resume-keeps-an-earlier-versions-wrong-rows.md): A join that an earlier build had begun was resumed, and committed that build's wrong values with status 0.
@@ -292,11 +342,14 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [row-group-numbers-wrap](row-group-numbers-wrap.md): An output file could have more row groups than its footer can number.
 - [row-over-a-message](row-over-a-message.md): A row that no message or page could hold was tried again by one worker after another.
 - [rows-only-calls-another-decimal-storage-wrong](rows-only-calls-another-decimal-storage-wrong.md): `verify --rows-only` called a right output wrong for the way it stored a decimal.
+- [run-skips-the-programs-check](run-skips-the-programs-check.md): `lockstep run` never called a Go program's `Check`, so a job that should have been refused ran, and with `--overwrite` replaced an output.
 - [run-with-the-race-detector-is-refused](run-with-the-race-detector-is-refused.md): With GOFLAGS=-race, lockstep run refused a directory.
 - [save-needs-five-times-the-state](save-needs-five-times-the-state.md): Saving a Python state of half of r.memory killed every worker.
+- [saved-go-value-comes-back-changed](saved-go-value-comes-back-changed.md): An `int` in a `map[string]any` came back a `uint64`, and a pointer to a nil slice came back nil, both without an error.
 - [saves-before-a-milestone](saves-before-a-milestone.md): State that a step saved before a milestone was lost if its worker died.
 - [schema-fuzz-test](schema-fuzz-test.md): The fuzz test of Arrow schemas failed by its own mistake.
 - [seaweedfs-lost-files-at-a-vacuum](seaweedfs-lost-files-at-a-vacuum.md): Committed files on SeaweedFS became unreadable when it vacuumed, since a hedged completion had deleted their chunks.
+- [second-caller-of-a-txn-is-refused](second-caller-of-a-txn-is-refused.md): Of two callers that began one txn at once from different inputs, one was refused, though the same call then succeeded.
 - [second-ctrl-c-lets-the-standby-finish](second-ctrl-c-lets-the-standby-finish.md): A second Ctrl-C let a standby finish the job that the first had stopped.
 - [second-filter-drops-the-first](second-filter-drops-the-first.md): A second `--left-where` silently replaced the first.
 - [second-refusal-hides-a-job-that-went-on](second-refusal-hides-a-job-that-went-on.md): A job that took its location back for the second time could have its files removed under `_SUCCESS`.
@@ -308,7 +361,9 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [shuffle-corrupts-matrix-column](shuffle-corrupts-matrix-column.md): A Python shuffle gave rows other rows' matrices.
 - [shuffle-rounds-decimals](shuffle-rounds-decimals.md): A rank with no rows made a Python shuffle round all ranks' decimals to floats.
 - [shuffle-scrambles-ordered-categories](shuffle-scrambles-ordered-categories.md): A Python shuffle put ordered categories in the order of the ranks.
+- [shuffle-separates-keys-that-round-alike](shuffle-separates-keys-that-round-alike.md): Two shuffled tables whose keys DuckDB equates only by rounding, such as `'7.4'` and 7, joined to fewer rows on four workers than on one.
 - [shuffle-splits-widened-keys](shuffle-splits-widened-keys.md): Keys that came out of a Python shuffle equal lay on two ranks.
+- [signal-reaches-a-stranger](signal-reaches-a-stranger.md): The lab, a worker and the fault tests signalled processes by numbers that they had listed earlier, and that could be another process's by then.
 - [silent-platform-is-blamed-on-the-workers](silent-platform-is-blamed-on-the-workers.md): A job whose platform could not be reached said to check the workers' route to the coordinator.
 - [silent-store-outlasts-the-round-timeout](silent-store-outlasts-the-round-timeout.md): A job waited for a silent store for more than twice its `--round-timeout`.
 - [six-launches-at-the-quota-end-after-a-minute](six-launches-at-the-quota-end-after-a-minute.md): A job near its quota failed if a replacement could not reach the coordinator for a minute.
@@ -318,6 +373,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [small-wrong-verdicts](small-wrong-verdicts.md): Three commands ended with the wrong status.
 - [sorted-by-day-loses-its-order](sorted-by-day-loses-its-order.md): A lookup mixed the rows of a sorted table whose first rows did not show the order.
 - [source-not-found-after-a-plain-build](source-not-found-after-a-plain-build.md): A Go program was refused by a function that had been deployed from its very source.
+- [spark-cannot-read-an-iceberg-commit](spark-cannot-read-an-iceberg-commit.md): Spark with Iceberg 1.9 failed on any query of a column that Lockstep had committed in delta encoding.
 - [spark-schema-loses-types](spark-schema-loses-types.md): Beside an interval or a variant, Spark read a geometry as binary and a time as a number.
 - [spark-skips-a-copying-partition](spark-skips-a-copying-partition.md): Spark skipped a partition whose value ends in `._COPYING_`.
 - [spawned-processes-cannot-import](spawned-processes-cannot-import.md): A Python step could not give its functions to processes that were not forked.
@@ -331,6 +387,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [standby-restarts-a-job-stopped-in-an-outage](standby-restarts-a-job-stopped-in-an-outage.md): A standby finished a job that Ctrl-C had stopped, if both the coordinator and the store were away.
 - [standby-restarts-a-stopped-job](standby-restarts-a-stopped-job.md): A standby ran and committed a job that Ctrl-C had stopped.
 - [standby-takes-the-job-from-a-live-coordinator](standby-takes-the-job-from-a-live-coordinator.md): A standby took the job from a coordinator that had just taken over, and the command reported a failure while the job committed.
+- [standby-with-another-secret-takes-a-live-job](standby-with-another-secret-takes-a-live-job.md): A standby whose secret was not the job's took the job from a healthy coordinator again and again, until the command gave up.
 - [standby-works-in-the-old-location](standby-works-in-the-old-location.md): A standby on a copy of a job finished it in the original location.
 - [starved-worker-found-too-late](starved-worker-found-too-late.md): A worker that was short of CPU could finish its job before it was found.
 - [state_name_not_utf8](state_name_not_utf8.md): State under a name that was not UTF-8 was saved, and then not found.
@@ -352,10 +409,16 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [success-alone-in-an-emptied-location](success-alone-in-an-emptied-location.md): `_SUCCESS` can appear alone in an S3 location that has just been emptied.
 - [success-is-not-synced-after-a-takeover](success-is-not-synced-after-a-takeover.md): A job was reported committed although nobody had synced its `_SUCCESS`.
 - [successor-uses-up-an-inventory](successor-uses-up-an-inventory.md): On versitygw and MinIO, one emptying just after a takeover could leave a location refused for good.
+- [sums-in-a-maps-order-are-mixed-up](sums-in-a-maps-order-are-mixed-up.md): A Go step that calls `AllReduce` for each entry of a map adds different counters together, since each rank has its own order, and this cannot be told from a right program.
+- [sums-in-another-order-are-mixed-up](sums-in-another-order-are-mixed-up.md): If ranks make two collectives of the same kind, root and op in different orders, their values are mixed and the job succeeds, which cannot be told from a right program.
+- [table-of-several-categoricals-is-refused](table-of-several-categoricals-is-refused.md): A pyarrow table was refused if its batches had more categories together than their index of 8 bits can number.
 - [table-with-no-columns-spoils-the-output](table-with-no-columns-spoils-the-output.md): One rank's empty data frame made a Python program's whole output unreadable for DuckDB.
+- [table-with-only-nulls-in-a-list-is-refused](table-with-only-nulls-in-a-list-is-refused.md): A pyarrow table was refused if a list's elements, or a member of them, had Arrow's null type.
+- [tables-from-a-lazy-mapping-are-mixed-up](tables-from-a-lazy-mapping-are-mixed-up.md): With a mapping that loads each table when it is asked, such as a shelve, a query summed an earlier month's rows under a later month's name.
 - [takeover_before_roster](takeover_before_roster.md): After a takeover, a first roster that could not fill kept its workers waiting for 20 minutes.
 - [takeover-by-another-version](takeover-by-another-version.md): A coordinator of another version took a job over, and planned for the old version's workers.
 - [test-loses-its-port](test-loses-its-port.md): A test failed now and then because another process took the port that it had chosen.
+- [text-with-a-named-zone-cannot-be-cast](text-with-a-named-zone-cannot-be-cast.md): A query failed on `'2024-01-02 10:00:00 CET'`, which DuckDB casts.
 - [thread-of-an-earlier-step-is-dropped](thread-of-an-earlier-step-is-dropped.md): The work of a Python thread that an earlier step had left to run was lost with its worker, with status 0.
 - [thread-that-ends-with-python-fails-the-job](thread-that-ends-with-python-fails-the-job.md): A Python job that had been exact failed at its end for a thread that had nothing left to do.
 - [ticking-thread-hangs-the-last-step](ticking-thread-hangs-the-last-step.md): A Python thread that ticked for ever hung the last step of a job that had been exact.
@@ -363,13 +426,17 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [time-of-day-is-written-as-utc](time-of-day-is-written-as-utc.md): With pyarrow 21, a time of day that a Python step wrote was read back as one in UTC.
 - [trickles-add-up-in-a-large-job](trickles-add-up-in-a-large-job.md): In a large job, workers that lost half of their packets were kept for minutes.
 - [two-failures-a-minute-apart](two-failures-a-minute-apart.md): Two failures a minute apart failed a long transfer that was making progress.
+- [two-iceberg-tables-share-a-txns-files](two-iceberg-tables-share-a-txns-files.md): Two Iceberg tables in one directory got the same files for the same txn, so dropping one destroyed the other's rows.
 - [two-jobs-fail-after-a-refusal](two-jobs-fail-after-a-refusal.md): A refused job that went on, and the job that it had given way to, could both fail after the old output had been removed.
 - [two-ranks-without-a-way-wait-for-each-other](two-ranks-without-a-way-wait-for-each-other.md): On a small grid with absent ranks, two live ranks had no way to each other, and each waited for the other for ever.
 - [two-slow-workers-of-four-are-kept](two-slow-workers-of-four-are-kept.md): Two workers of four on very slow links were never replaced, and the round timed out.
+- [txn-is-called-committed-after-a-rollback](txn-is-called-committed-after-a-rollback.md): After a table was rolled back to before a txn, the repeated call returned as a success though the table had none of its rows.
 - [uncompressed-partitions-fill-short-lives](uncompressed-partitions-fill-short-lives.md): With `--compress off` on a slow link, workers with short lives did little but load their partitions.
 - [unedited-go-program-is-another-job-elsewhere](unedited-go-program-is-another-job-elsewhere.md): The same source was refused as a changed program when it was run from another directory.
 - [unsent-bytes-make-a-rank-late](unsent-bytes-make-a-rank-late.md): A rank that was nearly done left its rows, because bytes that waited for their part to fill counted as a slow upload.
 - [usurped-job-goes-back](usurped-job-goes-back.md): A job that had lost its location took its missing checkpoints for damage, and ran its saved rounds again.
+- [vacuum-during-a-commit](vacuum-during-a-commit.md): If a vacuum removed a job's file between the reading of its footer and the commit, the call succeeded and the table could not be read.
+- [vacuumed-table-is-refused](vacuumed-table-is-refused.md): Once a vacuum had removed a dead file that Lockstep wrote, Lockstep refused to read the table.
 - [verify-calls-a-right-geometry-wrong](verify-calls-a-right-geometry-wrong.md): `verify --rows-only` called another engine's right output wrong if it had a column of geometries.
 - [verify-calls-a-wider-type-wrong](verify-calls-a-wider-type-wrong.md): `verify` called an earlier version's exact output wrong, for a type that only a file without values had asked for.
 - [verify-calls-an-output-wrong-on-a-full-disk](verify-calls-an-output-wrong-on-a-full-disk.md): verify ended with status 1, which calls the output wrong, when its report could not be created.
@@ -388,8 +455,11 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [wide-table-kills-small-workers](wide-table-kills-small-workers.md): A table of hundreds of columns killed small workers, and the job was not refused.
 - [window-waits-for-a-replaced-worker](window-waits-for-a-replaced-worker.md): After a lossy worker was replaced, a sender could wait half a minute before it sent anything to anybody.
 - [worker-with-more-to-compute-is-replaced](worker-with-more-to-compute-is-replaced.md): A healthy worker was replaced in a clean run because it had more rows to produce than the others.
+- [workers-replaced-together-keep-their-rows](workers-replaced-together-keep-their-rows.md): `leftover-all-workers-killed-late-inner-join-on-the-grid` failed now and then with an exact output, because no rank had left its rows.
 - [workers-that-nobody-can-tell-of](workers-that-nobody-can-tell-of.md): A report can leave out workers that were lost with their coordinator, and what they cost.
 - [working-directory-is-a-glob](working-directory-is-a-glob.md): A relative glob could join another directory's files, with status 0.
 - [wrapper-script-is-refused-as-another-build](wrapper-script-is-refused-as-another-build.md): A script that starts a Go program was refused as another build.
 - [write-from-a-late-thread-is-lost](write-from-a-late-thread-is-lost.md): A file that a Python thread wrote after its step had returned could be lost.
 - [a-reader-began-as-its-round-ended](a-reader-began-as-its-round-ended.md): A new round could miss a reader of the last one when it waited for them.
+- [zoned-nanoseconds-cast-to-the-next-day](zoned-nanoseconds-cast-to-the-next-day.md): A time with a zone in the last 500 ns of a day became the next day's DATE.
+- [zoned-time-minus-months-and-hours](zoned-time-minus-months-and-hours.md): `taken - INTERVAL '1 month 12 hours'` was up to two days off DuckDB's answer near a month's end, if the time had a zone.
