@@ -147,7 +147,11 @@ func onBytes[T any](combine func(a, b T) T) func(a, b []byte) []byte {
 		if err != nil {
 			return b
 		}
-		return Encode(combine(first, second))
+		combined, err := encode(combine(first, second))
+		if err != nil {
+			panic(err) // as Encode does
+		}
+		return combined
 	}
 }
 

@@ -394,4 +394,8 @@ func TestAnInterfaceOrAPointerComesBackTheSameOrIsAnError(t *testing.T) {
 		_, err := lockstep.Broadcast[any](ctx, r, 0, 1)
 		return err
 	}), locksteptest.Options{Ranks: 2}), "failed", "would come back changed")
+	failWith(t, locksteptest.Run(t, once(func(ctx context.Context, r *lockstep.Round) error {
+		_, err := lockstep.AllReduce[any](ctx, r, "kept", func(_, _ any) any { return 1 })
+		return err
+	}), locksteptest.Options{Ranks: 2}), "failed", "would come back changed")
 }
