@@ -19,6 +19,7 @@ value that would change fails the job. That replaces the rules which foresaw two
 rewriting process saw plain integers. Each file's extension types are now noted when it is written.
 
 **Cost.** Every Python job sends its output to the store twice, side by side, and needs room for both until it has succeeded. A rank's state grows by about 100 bytes a file. If types differ, the output is read and written once more.
+Two workers that write 265 MB to a directory took 3.2 to 4.4 s, and 3.3 to 5.1 s before, in three alternating runs under a load of 100 on 32 cores. Where the link is the limit, writing should take twice as long, which was not measured.
 
 **Tests.** `test_every_reader_and_the_next_job_read_files_that_were_written_with_other_columns`, `test_files_are_given_one_schema_with_their_labels_though_a_worker_dies_meanwhile`, and
 `test_files_of_different_types_are_committed_if_pyarrow_and_duckdb_get_every_value_back`, which now asks for one schema. Five exact mixes moved there from `test_a_mistake_fails_the_job_at_once`, which has values that would change in their place.
