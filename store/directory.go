@@ -30,6 +30,12 @@ type directory struct {
 	root   string
 }
 
+// IsDirectory reports whether s is what [Open] returns for a path.
+func IsDirectory(s Store) bool {
+	_, is := s.(directory)
+	return is
+}
+
 func (d directory) URL(key string) string {
 	// Cleaned as if from the top, no key can lead out of the root.
 	return filepath.Join(d.root, path.Clean("/"+key))
@@ -186,6 +192,10 @@ func (d directory) Create(ctx context.Context, key string, data []byte) error {
 // write syncs parts to a temporary file beside key, and has place name it.
 func (d directory) write(ctx context.Context, key string, parts [][]byte, place func(temp, name string) error) error {
 	name := d.URL(key)
+	// Working files that are reached through a link are those of another location.
+	if link := d.linkAbove(key); strings.HasPrefix(link+"/", path.Dir(stagedDir)+"/") {
+		return errThroughLink(name, d.URL(link))
+	}
 	temp := filepath.Join(filepath.Dir(name), tempPrefix+rand.Text())
 	return d.client.withFile(ctx, &d.client.writes, func() error {
 		err := createEmpty(temp)

@@ -63,6 +63,8 @@ type Config struct {
 	// Overwrite lets a new job replace an earlier one's output.
 	// Off by default: see lockstep.Job.Overwrite.
 	Overwrite bool `json:"overwrite,omitempty"`
+	// Given, if it is known, is when the command was given, by its machine's clock. It overwrites nothing later.
+	Given time.Time `json:"given,omitzero"`
 	// WithholdArgs keeps Args from the workers, whose program does not read them.
 	// Off by default: see lockstep.Program.OnlyPlanReadsArgs.
 	WithholdArgs bool `json:"-"`

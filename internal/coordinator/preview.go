@@ -67,7 +67,10 @@ func (c Config) open(ctx context.Context) (store.Store, error) {
 	if err != nil {
 		return nil, refusal("cannot use %s for the output: %w", c.Out, err)
 	}
-	if err := location.CheckNotNested(ctx, c.Out); err != nil {
+	if err = location.CheckNotNested(ctx, c.Out); err == nil && c.Job == 0 {
+		err = location.CheckNotInOutput(ctx, out)
+	}
+	if err != nil {
 		return nil, err
 	}
 	if c.Ranks < 1 || c.Ranks > wire.MaxRanks {
@@ -83,7 +86,7 @@ func (c Config) open(ctx context.Context) (store.Store, error) {
 // submission returns the job as its location sees it. inputs may be nil.
 func (c Config) submission(ctx context.Context, inputs Lister) location.Submission {
 	return location.Submission{
-		Spec: c.spec(), Spares: c.Spares, Overwrite: c.Overwrite,
+		Spec: c.spec(), Spares: c.Spares, Overwrite: c.Overwrite, Given: c.Given,
 		Inputs: sync.OnceValues(func() ([]joblog.Input, error) {
 			if inputs == nil {
 				return nil, nil

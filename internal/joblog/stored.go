@@ -139,5 +139,18 @@ func Write(ctx context.Context, s store.Store, e Entry) error {
 		return err
 	}
 	// This is an envelope. Package json would check the body again and copy it twice, and it may have 50 MB.
-	return keysOf(e.Job, e.Number).Create(ctx, s, slices.Concat(fmt.Appendf(nil, `{"hash":%q,"entry":`, store.Hash(body)), body, []byte("}\n")))
+	data := slices.Concat(fmt.Appendf(nil, `{"hash":%q,"entry":`, store.Hash(body)), body, []byte("}\n"))
+	if err := keysOf(e.Job, e.Number).Create(ctx, s, data); err != nil || e.Number == 1 || !store.IsDirectory(s) {
+		return err
+	}
+	// While a file system is unmounted, its path leads to the directory below it, which takes writes too.
+	// So an entry counts only once it is seen beside the one before it.
+	for _, n := range []uint32{e.Number - 1, e.Number} {
+		if err := Find(ctx, s, e.Job, n); errors.Is(err, store.ErrNotFound) {
+			return fmt.Errorf("%s is not there: if its file system was unmounted, mount it and run the same command again", s.URL(Key(e.Job, n)))
+		} else if err != nil {
+			return err
+		}
+	}
+	return nil
 }

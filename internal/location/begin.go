@@ -6,6 +6,7 @@ import (
 	"errors"
 	"slices"
 	"strings"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -86,11 +87,17 @@ func (f *Found) claim(ctx context.Context) error {
 	})
 	claiming.Go(func() error {
 		if f.unclaimed {
+			age := time.Since(f.given)
 			if err := f.Store.Put(ctx, inUseKey(f.Job)); err != nil {
 				return refusal("cannot use %s for the output: %w", f.Store.URL(""), err)
 			}
 			if err := f.checkListed(ctx, inUseKey(f.Job)); err != nil {
 				return err
+			}
+			if f.replaces != nil { // Whoever has begun since the listing has taken the claim's number.
+				if err := f.checkReplacesNothingLater(ctx, age); err != nil {
+					return err
+				}
 			}
 			if err := f.writeClaim(ctx); err != nil {
 				return err

@@ -21,6 +21,7 @@
 package location
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -51,7 +52,7 @@ type Claim struct {
 	Number uint32   `json:"number"`
 	Job    wire.Job `json:"job"`
 	// Follows is the job of the claim before this one. Without that claim this one
-	// is void: it is a request that arrived after the location was emptied.
+	// is void: it is a request that arrived after the location was emptied. But see checkNotVoid.
 	Follows wire.Job `json:"follows,omitempty"`
 	// Command is the hash of the job's Spec, which may be too long to read often.
 	Command string `json:"command"`
@@ -167,7 +168,19 @@ func (o *Owner) checkNotVoid(ctx context.Context) error {
 	if o.Follows == 0 {
 		return nil
 	}
-	return o.checkClaim(ctx, o.Number-1, o.Follows)
+	void := o.checkClaim(ctx, o.Number-1, o.Follows)
+	if !errors.Is(void, ErrLost) {
+		return void
+	}
+	// A rule that expires old files takes all the earlier claims, and leaves the job's log. An emptying
+	// takes the log too, and whoever then finds the location empty writes a lower claim, which voids this one.
+	if earlier, err := o.claimsBelow(ctx); len(earlier) > 0 || err != nil {
+		return cmp.Or(err, void)
+	}
+	if err := joblog.Find(ctx, o.Store, o.Job, 1); !errors.Is(err, store.ErrNotFound) {
+		return err
+	}
+	return void
 }
 
 // checkClaim returns ErrLost unless claim n is there, and is job's.

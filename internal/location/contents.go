@@ -191,8 +191,10 @@ func (c *contents) besides(job wire.Job, log *joblog.History) []store.Object {
 	if log != nil {
 		own.addLog(log)
 	}
+	// Until _SUCCESS is there, a file of the wrong size is damaged like any other, and is made again.
+	mends := log != nil && !c.published(log)
 	return slices.DeleteFunc(slices.Clone(c.objects), func(o store.Object) bool {
-		return isWorkingFile(o.Key) || own.has(o) || isSuccess(o) && c.succeeded(job)
+		return isWorkingFile(o.Key) || own.has(o) || mends && own.names(o.Key) || isSuccess(o) && c.succeeded(job)
 	})
 }
 

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"strings"
 	"testing"
 
@@ -61,34 +60,6 @@ func TestGapALateRemovalThatTheStoreAcceptsCanTakeALaterSuccess(t *testing.T) {
 			w.violate("its command has not put that back")
 		}
 	})
-}
-
-func TestGapAFileCanGoJustBeforeSuccessAppears(t *testing.T) {
-	simulate(t, modelOfS3, 0, func(w *world) {
-		b := w.store.(*bucket)
-		p := w.submit("job", false, forever)
-		p.slow = "publish _SUCCESS"
-		w.run()
-		file := w.keys("part-")[0]
-		// Only the job sees the loss, since the world would not let it pass.
-		p.Store = withoutFile{b, file}
-		w.wakeAll()
-		w.run()
-		expectGap(w, p.err == nil, "the job succeeds although a file has gone")
-		if _, err := location.Submit(w.Context(), p.Store, submission("job", false)); !strings.Contains(fmt.Sprint(err), file) {
-			w.violate("the same command does not name the file: %v", err)
-		}
-	})
-}
-
-type withoutFile struct {
-	store.Store
-	key string
-}
-
-func (s withoutFile) List(ctx context.Context, prefix string) ([]store.Object, error) {
-	objects, err := s.Store.List(ctx, prefix)
-	return slices.DeleteFunc(objects, func(o store.Object) bool { return o.Key == s.key }), err
 }
 
 func TestGapOnS3TheEarlierSuccessGoesBeforeTheNewFilesAreReadBack(t *testing.T) {

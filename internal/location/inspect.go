@@ -11,6 +11,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"time"
 
 	"lockstep/internal/joblog"
 	"lockstep/internal/proto/control"
@@ -24,6 +25,8 @@ type Submission struct {
 	Spares int
 	// Off by default: see lockstep.Job.Overwrite.
 	Overwrite bool
+	// Given, if it is known, is when the command was given, by this machine's clock. It overwrites nothing later.
+	Given time.Time
 	// Inputs returns what the job would read if it began now. It is called only
 	// if there is a job to compare with, or an output to replace.
 	Inputs func() ([]joblog.Input, error)
@@ -40,6 +43,9 @@ type Found struct {
 
 	unclaimed  bool              // its claim has yet to be written
 	overwrites map[wire.Job]bool // the earlier jobs whose logs are in the location
+	// These are set for a new job that overwrites, if its command's time is known.
+	replaces *contents
+	given    time.Time
 }
 
 func refusal(format string, args ...any) error {
@@ -93,7 +99,11 @@ func Submit(ctx context.Context, s store.Store, sub Submission) (*Found, error) 
 	if err := sub.checkNotRead(s, earlier); err != nil {
 		return nil, err
 	}
-	return &Found{Owner: o, Log: &joblog.History{Job: o.Job}, unclaimed: true, overwrites: c.overwrittenBy(o)}, nil
+	found = &Found{Owner: o, Log: &joblog.History{Job: o.Job}, unclaimed: true, overwrites: c.overwrittenBy(o)}
+	if sub.Overwrite && len(c.objects) > 0 && !sub.Given.IsZero() {
+		found.replaces, found.given = c, sub.Given
+	}
+	return found, nil
 }
 
 // overwrittenBy returns the jobs whose logs are in the location, if o may replace them.
@@ -109,7 +119,7 @@ func (c *contents) overwrittenBy(o *Owner) map[wire.Job]bool {
 
 // find returns the job that a submission would resume or report, or store.ErrNotFound if the location is free for a new one.
 func (c *contents) find(ctx context.Context, owner *Owner, sub Submission) (*Found, error) {
-	standing, err := owner.standing(ctx)
+	standing, err := sub.standing(ctx, owner)
 	if err != nil {
 		return nil, err
 	}
@@ -125,6 +135,28 @@ func (c *contents) find(ctx context.Context, owner *Owner, sub Submission) (*Fou
 	}
 	standing.Follows, err = c.lastClaimant(ctx, owner)
 	return found, err
+}
+
+// standing is Owner.standing, but a command without Overwrite also passes over its own claim with Overwrite, if that has
+// no log. Such a claim names no inputs, so it would let the command replace an output whatever has become of those.
+func (sub Submission) standing(ctx context.Context, o *Owner) (_ *Owner, err error) {
+	for {
+		if o, err = o.standing(ctx); err != nil || sub.Overwrite || !o.Overwrite || !sub.spelledAs(o.Claim).isCommandOf(o.Claim) {
+			return o, err
+		}
+		if begun, err := o.hasBegun(ctx); begun || err != nil {
+			return o, err
+		}
+		if o, err = o.displaced(ctx); err != nil {
+			return nil, err
+		}
+	}
+}
+
+// spelledAs returns the submission with a claim's ranks, and with its spelling of the arguments.
+func (sub Submission) spelledAs(claim Claim) Submission {
+	sub.Ranks, sub.Args = claim.Ranks, claim.Spelling(sub.Program, sub.Args, sub.Spellings)
+	return sub
 }
 
 // cannotResume reports whether err is about what the location holds. Any other
@@ -165,7 +197,7 @@ func (c *contents) lastClaimant(ctx context.Context, owner *Owner) (wire.Job, er
 func EarlierClaim(ctx context.Context, s store.Store, sub Submission) (Claim, error) {
 	o, err := ReadOwner(ctx, s)
 	if err == nil {
-		o, err = o.standing(ctx)
+		o, err = sub.standing(ctx, o)
 	}
 	if err != nil {
 		if !errors.Is(err, store.ErrNotFound) && !cannotResume(err) {
@@ -173,8 +205,7 @@ func EarlierClaim(ctx context.Context, s store.Store, sub Submission) (Claim, er
 		}
 		return Claim{}, nil
 	}
-	sub.Ranks, sub.Args = o.Ranks, o.Spelling(sub.Program, sub.Args, sub.Spellings)
-	if hashOf(sub.Spec) != o.Command {
+	if sub = sub.spelledAs(o.Claim); !sub.isCommandOf(o.Claim) {
 		return Claim{}, nil
 	}
 	if sub.Overwrite {

@@ -4,8 +4,12 @@ import (
 	"context"
 	"errors"
 	"io/fs"
+	"iter"
+	"path"
 	"slices"
 	"strings"
+
+	"golang.org/x/sync/errgroup"
 
 	"lockstep/internal/joblog"
 	"lockstep/store"
@@ -14,25 +18,58 @@ import (
 // CheckNotNested refuses a location that is in a partition of another job's
 // location, whose readers would take its files for that job's.
 func CheckNotNested(ctx context.Context, url string) error {
-	for _, name := range slices.Compact([]string{store.Absolute(url), store.Canonical(url)}) {
-		for end := strings.LastIndex(name, "/"); end >= 0; end = strings.LastIndex(name, "/") {
-			child := name[end+1:]
-			name = name[:end]
-			if isHidden(child) || name == "s3:/" {
-				break
-			}
-			if !joblog.IsPartition(child) {
-				continue
-			}
-			switch held, err := holdsOutput(ctx, name+"/"); {
-			case err != nil:
-				return err
-			case held:
-				return refusal("%s would be a partition of the output in %s, and add rows to it: choose another output location", url, name)
-			}
+	for dir, child := range above(url) {
+		if !joblog.IsPartition(child) {
+			continue
+		}
+		switch held, err := holdsOutput(ctx, dir+"/"); {
+		case err != nil:
+			return err
+		case held:
+			return refusal("%s would be a partition of the output in %s, and add rows to it: choose another output location", url, dir)
 		}
 	}
 	return nil
+}
+
+// CheckNotInOutput refuses a new job anywhere below a finished output, since many readers take every folder for a part of that.
+func CheckNotInOutput(ctx context.Context, s store.Store) error {
+	url := s.URL("")
+	if inTable.MatchString(store.Canonical(url)) {
+		return nil // The table may have been made of an output. Its readers go by its log.
+	}
+	g, ctx := errgroup.WithContext(ctx)
+	for dir := range above(url) {
+		g.Go(func() error {
+			if finished, err := holdsFinishedOutput(ctx, dir+"/"); !finished {
+				return err
+			}
+			if begun, err := isHeld(ctx, s); begun || err != nil {
+				return err
+			}
+			return refusal("%s would be a folder of the output in %s, and add rows to it: choose another output location", url, dir)
+		})
+	}
+	return g.Wait()
+}
+
+// above yields each directory whose readers would find files at url, with the name in it that leads there.
+func above(url string) iter.Seq2[string, string] {
+	return func(yield func(dir, child string) bool) {
+		for _, name := range slices.Compact([]string{store.Absolute(url), store.Canonical(url)}) {
+			name = strings.TrimRight(name, "/")
+			for end := strings.LastIndex(name, "/"); end >= 0; end = strings.LastIndex(name, "/") {
+				child := name[end+1:]
+				name = name[:end]
+				if isHidden(child) || strings.HasSuffix(name, ":/") {
+					break
+				}
+				if !yield(name, child) {
+					return
+				}
+			}
+		}
+	}
 }
 
 func (o *Owner) checkNotNested(ctx context.Context) error {
@@ -50,6 +87,26 @@ func holdsOutput(ctx context.Context, url string) (bool, error) {
 	if held || err != nil && !errors.Is(err, fs.ErrPermission) {
 		return held, err
 	}
+	return hasJobsSuccess(ctx, s)
+}
+
+// holdsFinishedOutput lists a bucket first, so that as a rule it asks for no object that it may not read.
+func holdsFinishedOutput(ctx context.Context, url string) (bool, error) {
+	s, err := store.Open(ctx, url)
+	if err != nil {
+		return false, refusal("%w", err)
+	}
+	if !path.IsAbs(url) {
+		if listed, err := s.List(ctx, SuccessKey); errors.Is(err, fs.ErrPermission) {
+			return false, nil
+		} else if len(listed) == 0 {
+			return false, err
+		}
+	}
+	return hasJobsSuccess(ctx, s)
+}
+
+func hasJobsSuccess(ctx context.Context, s store.Store) (bool, error) {
 	m, err := readManifest(ctx, s)
 	if errors.Is(err, fs.ErrPermission) {
 		return false, nil

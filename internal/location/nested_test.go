@@ -101,3 +101,23 @@ func TestALocationThatTheStoreDoesNotListIsRefused(t *testing.T) {
 		}
 	}
 }
+
+func TestNoJobBeginsInAFolderOfAFinishedOutput(t *testing.T) {
+	ours, theirs, links := t.TempDir(), t.TempDir(), t.TempDir()
+	if err := errors.Join(
+		beginIn(t.Context(), ours+"/begun", directly, noPlan),
+		os.WriteFile(ours+"/_SUCCESS", []byte(`{"job": "0000000000000001"}`), 0o666), os.WriteFile(theirs+"/_SUCCESS", nil, 0o666),
+		os.Mkdir(ours+"/a", 0o777), os.Symlink(ours+"/a", links+"/link"),
+	); err != nil {
+		t.Fatal(err)
+	}
+	for dir, refused := range map[string]bool{
+		ours + "/sample": true, ours + "/a/b/c": true, links + "/link/b": true,
+		ours: false, ours + "/_hidden/a": false, ours + "/begun": false, theirs + "/a": false, ours + "/lockstep-" + strings.Repeat("0", 32) + "-1": false,
+	} {
+		s, _ := store.Open(t.Context(), dir)
+		if err := location.CheckNotInOutput(t.Context(), s); (err != nil) != refused {
+			t.Errorf("%s: %v", dir, err)
+		}
+	}
+}

@@ -347,17 +347,17 @@ func (o *Owner) removeDamagedSuccess(ctx context.Context, log *joblog.History, s
 	return o.removeIfInCharge(ctx, log, objects[:1])
 }
 
-// confirm takes _SUCCESS back if the location was emptied just before it
-// appeared. Only a new job's claim could have kept it from appearing.
+// confirm takes _SUCCESS back if a file was lost, or the location emptied, just before it appeared. No store
+// can make it depend on them. If the output is whole, the job has succeeded whatever has become of its claim.
 func (o *Owner) confirm(ctx context.Context) error {
-	loss := o.Check(ctx)
-	if !errors.Is(loss, ErrLost) {
-		return nil
+	c, err := list(ctx, o.Store)
+	if err != nil || !c.lacksFilesOf(o.Job) {
+		return nil //nolint:nilerr // _SUCCESS stands, and the last listing that was answered had every file
 	}
-	// If the output was complete, it has succeeded whatever has become of it since.
-	taken, err := takeOwnSuccessBack(ctx, o.Store, o.Job)
-	if taken {
-		return errors.Join(loss, err)
+	gone := fmt.Errorf("%s went as _SUCCESS appeared: run the same command again", o.Store.URL(c.missing()[0]))
+	err = c.takeSuccessBack(ctx, func(context.Context) error { return nil })
+	if loss := o.Check(ctx); errors.Is(loss, ErrLost) {
+		gone = loss
 	}
-	return err
+	return errors.Join(gone, err)
 }

@@ -85,7 +85,11 @@ func (o *Owner) hasLeftAnything(ctx context.Context) (bool, error) {
 	if _, err := o.Store.Get(ctx, inUseKey(o.Job)); !errors.Is(err, store.ErrNotFound) {
 		return true, err
 	}
-	// An output of log version 4 has no such mark.
+	return o.hasBegun(ctx) // An output of log version 4 has no such mark.
+}
+
+// hasBegun reports whether the location has any of the job's log, working files or output.
+func (o *Owner) hasBegun(ctx context.Context) (bool, error) {
 	objects, err := o.Store.List(ctx, "")
 	return slices.ContainsFunc(objects, func(x store.Object) bool { return joblog.JobOf(x.Key) == o.Job }), err
 }

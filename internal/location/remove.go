@@ -60,10 +60,10 @@ func (c *contents) takeSuccessBack(ctx context.Context, check func(context.Conte
 func (c *contents) lacksFilesOf(job wire.Job) bool { return c.succeeded(job) && !c.whole() }
 
 // takeOwnSuccessBack removes a job's _SUCCESS if that stands without its files.
-func takeOwnSuccessBack(ctx context.Context, s store.Store, job wire.Job) (taken bool, _ error) {
+func takeOwnSuccessBack(ctx context.Context, s store.Store, job wire.Job) error {
 	c, err := list(ctx, s)
 	if err != nil || !c.lacksFilesOf(job) {
-		return false, err
+		return err
 	}
-	return true, c.takeSuccessBack(ctx, func(context.Context) error { return nil })
+	return c.takeSuccessBack(ctx, func(context.Context) error { return nil })
 }

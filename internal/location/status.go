@@ -1,6 +1,7 @@
 package location
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"encoding/json"
@@ -172,7 +173,8 @@ func (o *Owner) ReadReport(ctx context.Context) (*report.Report, error) {
 		return nil, err
 	}
 	r := &report.Report{}
-	if json.Unmarshal(data, r) != nil {
+	// The reports of earlier releases have no hash.
+	if at := bytes.LastIndex(data, []byte(reportHash)); at >= 0 && !bytes.Equal(data, withHash(data[:at])) || json.Unmarshal(data, r) != nil {
 		return nil, store.ErrNotFound
 	}
 	return r, nil
@@ -184,5 +186,13 @@ func (o *Owner) WriteReport(ctx context.Context, r *report.Report) error {
 	if err != nil {
 		return err
 	}
-	return o.Store.Put(ctx, joblog.ReportKey(o.Job), data)
+	return o.Store.Put(ctx, joblog.ReportKey(o.Job), withHash(bytes.TrimSuffix(data, []byte("}"))))
+}
+
+// reportHash begins a stored report's last member, which is the hash of all the text before it.
+const reportHash = `,"report_hash":`
+
+// withHash ends a JSON object that lacks its closing brace.
+func withHash(members []byte) []byte {
+	return slices.Concat(members, []byte(reportHash+`"`+store.Hash(members)+`"}`))
 }

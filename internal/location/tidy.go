@@ -63,7 +63,7 @@ func Abandon(ctx context.Context, s store.Store, job wire.Job) error {
 	if len(successes) > 0 && o.checkUnclaimed(ctx) == nil {
 		err = s.Discard(ctx, successes)
 	}
-	_, takeErr := takeOwnSuccessBack(ctx, s, job)
+	takeErr := takeOwnSuccessBack(ctx, s, job)
 	if logErr := joblog.Find(ctx, s, job, 1); !errors.Is(logErr, store.ErrNotFound) && o.checkUnclaimed(ctx) != nil {
 		return errors.Join(err, takeErr, logErr)
 	}

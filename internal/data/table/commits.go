@@ -220,16 +220,31 @@ func (c *commits) readSuccess(ctx context.Context, dir string, isRead bool) erro
 func (c *commits) check(files []File, footers []*parquet.File) error {
 	for i, f := range files {
 		listed, isListed := c.files.Load(f.URL)
-		if isListed && listed.(committedFile).Rows == footers[i].Rows || f.named && !jobsFile.MatchString(f.URL) {
+		isCommitted := isListed && listed.(committedFile).Rows == footers[i].Rows
+		if f.named && (isCommitted || !jobsFile.MatchString(f.URL)) {
 			continue
 		}
-		for dir, _, ok := cutLast(f.URL, "/"); ok; dir, _, ok = cutLast(dir, "/") {
-			if _, finished := c.locations.Load(dir); finished {
+		added := f.URL
+		if isCommitted { // Its whole output may have been put in another.
+			added = strings.TrimSuffix(f.URL, "/"+listed.(committedFile).Name)
+		}
+		for dir, _, ok := cutLast(added, "/"); ok; dir, _, ok = cutLast(dir, "/") {
+			if _, finished := c.locations.Load(dir); finished && (!isCommitted || !c.isSoughtBelow(dir, f.URL)) {
 				return fmt.Errorf("%s is not a file that %s/_SUCCESS lists: move it out of that output", f.URL, dir)
 			}
 		}
 	}
 	return nil
+}
+
+// isSoughtBelow reports whether the table names a folder below dir that has the file at url.
+func (c *commits) isSoughtBelow(dir, url string) bool {
+	for root, _, _ := cutLast(url, "/"); len(root) > len(dir); root, _, _ = cutLast(root, "/") {
+		if len(c.searches[root]) > 0 {
+			return true
+		}
+	}
+	return false
 }
 
 // checkDatabricks refuses the files of a write that began and did not commit them, and those that a later one removed. A write

@@ -1,0 +1,48 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"time"
+
+	"github.com/aws/aws-sdk-go-v2/aws"
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+)
+
+// kernelTick is how far a file's time may lag, on a file system that keeps fractions of a second.
+const kernelTick = 20 * time.Millisecond
+
+// WrittenBetween returns the times between which an object was put in place, by the clock of a store that [Open] returned.
+// They are zero after an error. S3 may date a staged object by the start of its upload.
+func WrittenBetween(ctx context.Context, s Store, key string) (from, to time.Time, _ error) {
+	switch s := s.(type) {
+	case directory:
+		info, err := os.Lstat(s.URL(key))
+		if missing(err) {
+			err = fmt.Errorf("%s: %w", s.URL(key), ErrNotFound)
+		}
+		if err != nil {
+			return from, to, err
+		}
+		// A copy may keep the time of modification, but not this one.
+		if from = time.Unix(0, ChangeTime(info)); from.Nanosecond() != 0 {
+			return from, from.Add(kernelTick), nil
+		}
+	case *bucket:
+		// Unlike a HEAD, a listing is answered for an object that is damaged.
+		in := s3.ListObjectsV2Input{Bucket: &s.name, Prefix: s.object(key), MaxKeys: new(int32(1))}
+		page, err := requestPage(ctx, s, key, s.api.ListObjectsV2, in, func(page *s3.ListObjectsV2Output) bool { return page.IsTruncated != nil })
+		if err == nil && lastKey(page) != *in.Prefix {
+			err = fmt.Errorf("%s: %w", s.URL(key), ErrNotFound)
+		}
+		if err != nil {
+			return from, to, err
+		}
+		from = aws.ToTime(page.Contents[0].LastModified).Truncate(time.Second)
+	default:
+		return from, to, errors.ErrUnsupported
+	}
+	return from, from.Add(time.Second), nil
+}
