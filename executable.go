@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"lockstep/internal/build"
+	"lockstep/internal/location"
 	"lockstep/internal/platform/role"
 	"lockstep/internal/platform/submit"
 	"lockstep/internal/proto/control"
@@ -97,7 +98,7 @@ func (q question) answer(programs []Program) (r reply) {
 	var err error
 	switch p, ctx := programs[i], store.WithPatience(withStore(context.Background(), q.Access), q.Patience); q.Function {
 	case "Inputs":
-		r.Inputs, _, err = p.Inputs(ctx, q.Saved.Args)
+		r.Inputs, _, err = p.Inputs(location.WithOwn(ctx, q.Saved.Out), q.Saved.Args)
 	case "Forecast":
 		r.Forecasts, err = q.forecasts(ctx, p)
 	case "Check":
@@ -175,7 +176,7 @@ func (s submission) standIn(ctx context.Context) (Program, error) {
 	p.Step = func(context.Context, *Round) error { return errors.New("the step is only in the job's executable") }
 	if p.Inputs == nil && theirs.Inputs {
 		p.Inputs = func(ctx context.Context, args []byte) ([]Input, any, error) {
-			r, err := call(ctx, "Inputs", &Saved{Args: args})
+			r, err := call(ctx, "Inputs", &Saved{Args: args, Out: location.Own(ctx)})
 			return r.Inputs, nil, err
 		}
 	}

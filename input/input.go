@@ -79,7 +79,7 @@ func list(ctx context.Context, urls []string) ([]share.Input, error) {
 				return err
 			}
 			tables[i] = share.Input{Name: url, Source: source, Listing: listing}
-			return listing.SkipOthers(ctx)
+			return listing.Settle(ctx)
 		})
 	}
 	return tables, listings.Wait()

@@ -18,6 +18,9 @@ import (
 // that were put there behind its back, and their Version is their size and time, after this mark.
 const withoutETag = "no ETag: "
 
+// HasWeakVersion reports whether other bytes could take o's place and have its Version, as after cp -p behind a server's back.
+func (o Object) HasWeakVersion() bool { return strings.HasPrefix(o.Version, withoutETag) }
+
 func objectVersion(quotedETag *string, size *int64, modified *time.Time) string {
 	// A listing may have fractions of a second, but the header of a read has not.
 	return cmp.Or(etag(quotedETag), fmt.Sprintf("%s%d bytes at %d", withoutETag, aws.ToInt64(size), aws.ToTime(modified).Unix()))

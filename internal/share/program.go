@@ -100,7 +100,7 @@ func (in Input) Versions() (files []lockstep.Input) {
 		files = append(files, lockstep.Input{Name: in.Name, Version: store.Hash(lockstep.Encode(in.List))})
 	}
 	for _, f := range in.Listing.Files {
-		files = append(files, lockstep.Input{Name: f.URL, Version: f.Version})
+		files = append(files, lockstep.Input{Name: f.URL, Version: in.Listing.VersionOf(f)})
 	}
 	return files
 }

@@ -144,14 +144,14 @@ func (c tableTrial) mentions(text string, phrases ...string) {
 func TestEveryParquetFileIsReadWhateverItsName(t *testing.T) {
 	onBothStores(t, func(c tableTrial) {
 		read := []string{"a.parquet", "000000_0", "b.pq", "c.PARQUET", "sub/d.bin"}
-		for _, name := range append([]string{"_temporary/0/e.parquet", "_temporary/1/e.parquet", ".f.parquet"}, read...) {
+		for _, name := range append([]string{"_drafts/0/e.parquet", "_drafts/1/e.parquet", ".f.parquet"}, read...) {
 			c.put(name, "i AS k, '"+name+"' AS origin")
 		}
 		c.putText("README", "These are the variants.")
 		c.putText("_SUCCESS", "")
 		report := filepath.Join(c.TempDir(), "report.json")
 		result, _ := c.joins(c.at(""), c.read("hive_partitioning = false", read...), "--report", report)
-		c.mentions(result.Stdout, "250 rows in 5 files", "README: not Parquet", "_temporary/: the name begins with _")
+		c.mentions(result.Stdout, "250 rows in 5 files", "README: not Parquet", "_drafts/: the name begins with _")
 		text, err := os.ReadFile(report)
 		must(c.T, err)
 		c.mentions(string(text), `"files_read":5,"files_skipped":5`, `"reason":"not Parquet"`, "/.f.parquet")

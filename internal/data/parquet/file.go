@@ -10,6 +10,7 @@ import (
 	"unsafe"
 
 	"github.com/parquet-go/parquet-go/format"
+	"github.com/zeebo/xxh3"
 
 	"lockstep/internal/data/columnar"
 	"lockstep/internal/data/columnar/codec"
@@ -56,6 +57,8 @@ type File struct {
 	Writer string
 	// Footprint is the memory that f would hold unpacked, which leaves room for reading it. While it was opened, its footer's FooterBytes were held too.
 	Footprint, FooterBytes int64
+	// FooterHash is of those bytes.
+	FooterHash uint64
 
 	extents   records
 	blanks    unique.Handle[string] // says which leaves have no values, and how that is known
@@ -206,6 +209,7 @@ func (f *File) readFooter(ctx context.Context, series *Series) error {
 		}
 	}
 	series.largest.Store(max(series.largest.Load(), length)) // Losing a race costs only a request.
+	f.FooterHash = xxh3.Hash(tail[int64(len(tail))-length:])
 	// All row groups together would take several times the footer's length, so they are decoded one by one.
 	var footer meta.Footer
 	rest, groups, err := safethrift.CutList(tail[int64(len(tail))-length:], meta.RowGroupsField)

@@ -12,7 +12,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"lockstep/internal/data/parquet"
-	"lockstep/store"
 )
 
 // deletedMark begins the last field of a line whose file has rows that are no longer the table's.
@@ -30,14 +29,6 @@ func cutDeleted(lines []string) (_ []string, bitmaps map[string]string) {
 		}
 	}
 	return rest, bitmaps
-}
-
-// VersionOf returns what changes whenever the rows of one of the files do.
-func (l *Listing) VersionOf(f File) string {
-	if bitmap, has := l.deleted[f.URL]; has {
-		return f.Version + " less " + store.Hash([]byte(bitmap))
-	}
-	return f.Version
 }
 
 // checkDeleted refuses deletions on a line that names anything but one file.

@@ -29,8 +29,6 @@ type layout struct {
 	log   string
 	entry *regexp.Regexp
 	usual []string
-	// done, if it is next to the log, says that the files are whole all the same.
-	done string
 	// beside matches the directories next to the log that can hold data. It is for a log whose name any directory may have.
 	beside *regexp.Regexp
 	// file matches the URL of one of its files. If the name is not proof enough, wrote must agree.
@@ -39,6 +37,8 @@ type layout struct {
 }
 
 const uuid = `[0-9a-f]{8}(?:-[0-9a-f]{4}){3}-[0-9a-f]{12}`
+
+const hadoopsWork = "_temporary"
 
 var re = regexp.MustCompile
 
@@ -59,9 +59,9 @@ var layouts = []layout{
 		file: re(`_\d+-\d+-\d+_\d{14,17}\.parquet$`), wrote: func(f *parquet.File) bool { return f.Schema.Find("_hoodie_commit_time") >= 0 }},
 	{what: "the output of a Spark stream", advice: listLive("DataFrame.inputFiles() in Spark"),
 		log: "_spark_metadata", entry: re(``), usual: []string{"0"}},
-	// A task's files can appear before its job has finished, which then removes this directory.
-	{what: "the output of a Spark or Hadoop job that has not finished", advice: "by its _temporary/ and no _SUCCESS: run that job again, or remove _temporary/ to read what it has written",
-		log: "_temporary", entry: re(``), done: "_SUCCESS", beside: re(`=|^part-`)},
+	// A task's files can appear before its job has finished, which then removes this directory. A _SUCCESS beside it may be an earlier job's.
+	{what: "the output of a Spark or Hadoop job that has not finished", advice: "by its _temporary/: wait for that job, or undo and repeat it, or remove _temporary/ to read what it has written",
+		log: hadoopsWork, entry: re(``), beside: re(`=|^part-`)},
 	{what: "a Paimon table", advice: export,
 		log: "snapshot", entry: re(`^snapshot-\d+$`), beside: re(`^bucket-`), file: re(`/bucket-\d+/[^/]*` + uuid + `-\d+\.[^/]*$`)},
 	{what: "a transactional Hive table", advice: export,
@@ -133,13 +133,8 @@ func checkBelow(at searchPath, objects []store.Object, files []File) error {
 	for _, f := range layouts {
 		checked := map[string]bool{}
 		for _, o := range objects {
-			if f.done != "" && path.Base(o.Key) == f.done {
-				checked[strings.TrimSuffix(at.root+"/"+o.Key, "/"+f.done)] = true
-			}
-		}
-		for _, o := range objects {
 			dir, name, inLog := cutLast(at.root+"/"+o.Key, "/"+f.log+"/")
-			if inLog && f.done != "" { // _temporary holds another, and a root may lie in one.
+			if inLog && f.log == hadoopsWork { // It holds another, and a root may lie in one.
 				dir, name, inLog = strings.Cut("/"+o.Key, "/"+f.log+"/")
 				dir = at.root + dir
 			}
@@ -221,11 +216,6 @@ func (f *Finder) checkLog(ctx context.Context, dir string, of layout) error {
 	}
 	if !slices.ContainsFunc(objects, func(o store.Object) bool { return of.entry.MatchString(o.Key) }) {
 		return err
-	}
-	if of.done != "" {
-		if done, err := f.stores.stat(ctx, dir+"/"+of.done); done != nil || err != nil {
-			return err
-		}
 	}
 	return of.refuse(dir)
 }

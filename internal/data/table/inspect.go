@@ -56,13 +56,14 @@ func Inspect(ctx context.Context, l *Listing) (*Table, error) { return l.inspect
 
 func (l *Listing) inspect(ctx context.Context, listed []File) (*Table, error) {
 	opener := &Opener{footers: map[string]*footer{}}
-	// The records of commits are read meanwhile, so that they cost no time.
-	var committed *commits
+	committed := l.committed
 	var records errgroup.Group
-	records.Go(func() (err error) {
-		committed, err = l.readCommits(ctx, &opener.stores)
-		return err
-	})
+	if committed == nil {
+		records.Go(func() (err error) {
+			committed, err = l.readCommits(ctx, &opener.stores)
+			return err
+		})
+	}
 	footers, err := readFooters(ctx, &opener.stores, listed)
 	if err := cmp.Or(records.Wait(), err); err != nil {
 		return nil, err
@@ -83,6 +84,9 @@ func (l *Listing) inspect(ctx context.Context, listed []File) (*Table, error) {
 	}
 
 	if err := cmp.Or(checkDistinct(files), checkFiles(files, footers), committed.check(files, footers), l.setDeleted(files, footers)); err != nil {
+		return nil, err
+	}
+	if err := checkCopies(ctx, &opener.stores, files, footers); err != nil {
 		return nil, err
 	}
 	if l.Source.Declared() != "" {

@@ -123,7 +123,7 @@ var logFormats = []logFormat{
 	{unfinished, "_temporary", regexp.MustCompile(`.`)},
 }
 
-// unfinished is the one format whose log does not count beside a _SUCCESS.
+// unfinished counts even beside a _SUCCESS, which an append leaves in place.
 const unfinished = "a Spark or Hadoop job that has not finished"
 
 func tablesWithLogs(sources []inputFile) []loggedTable {
@@ -140,9 +140,7 @@ func tablesWithLogs(sources []inputFile) []loggedTable {
 			}
 		}
 	}
-	return slices.DeleteFunc(slices.Compact(tables), func(t loggedTable) bool {
-		return t.format == unfinished && slices.ContainsFunc(sources, func(f inputFile) bool { return f.url == t.root+"_SUCCESS" })
-	})
+	return slices.Compact(tables)
 }
 
 // checkAncestors refuses a directory that is inside a table with a log, and a partition whose table's log may not be looked for.
@@ -162,10 +160,6 @@ func (s *stores) checkAncestors(ctx context.Context, directory string) error {
 			}
 			log, url := loggedTable{directory + "/", format.name}, directory+"/"+format.directory
 			found, err := s.list(ctx, url)
-			if len(found) > 0 && format.name == unfinished {
-				done, _ := s.list(ctx, directory+"/_SUCCESS") // If it cannot be seen, the table is refused.
-				found = append(found, done...)
-			}
 			switch {
 			case slices.Contains(tablesWithLogs(found), log):
 				return log

@@ -88,6 +88,9 @@ func (s *stores) inspectTable(ctx context.Context, side, url string, list []stri
 	if err := cmp.Or(t.checkEachOnce(), checkOrigins(t.files, counted)); err != nil {
 		return nil, err
 	}
+	if err := s.checkCopies(ctx, t.files, counted); err != nil {
+		return nil, err
+	}
 	if t.Schema != nil {
 		return t, t.follow(counted)
 	}

@@ -87,7 +87,7 @@ func TestHiddenParquetIsReportedAndOtherObjectsArePassedOver(t *testing.T) {
 	job := newJob(t)
 	data := write(t, job.Left+"/a.parquet", []keyRow{{1}})
 	for name, data := range map[string][]byte{
-		".b.parquet": data, "_temporary/0/c.parquet": data, "_temporary/0/unfinished.parquet": data[:20],
+		".b.parquet": data, "_drafts/0/c.parquet": data, "_drafts/0/unfinished.parquet": data[:20],
 		"_SUCCESS": nil, "README": []byte("About this table"), "empty": nil,
 	} {
 		put(t, job.Left+"/"+name, data)

@@ -21,7 +21,7 @@ func List(ctx context.Context, sources []table.Source) ([]lockstep.Input, any, e
 		listings.Go(func() error {
 			listing, err := finder.List(ctx, source)
 			if err == nil {
-				err = listing.SkipOthers(ctx)
+				err = listing.Settle(ctx)
 			}
 			if err != nil {
 				return err

@@ -1,0 +1,86 @@
+package verify
+
+import (
+	"context"
+	"fmt"
+	"regexp"
+	"strings"
+
+	"github.com/zeebo/xxh3"
+)
+
+var (
+	nameWord = regexp.MustCompile(`(?s).[\pL\pN]*`)
+	// ownNumber is what a writer adds to the name of one of a table's files, for the next.
+	ownNumber = regexp.MustCompile(`^((_copy_|[._-])\d+)+$`)
+)
+
+// shorterNames returns what a file or a directory may have been called before it was copied.
+func shorterNames(name string) (names []string) {
+	words := append(nameWord.FindAllString(name, -1), "")
+	for end, word := range words {
+		rest := strings.Join(words[end:], "")
+		if after, spaced := strings.CutPrefix(rest, " "); spaced {
+			names = append(names, after)
+		}
+		for kept := 1; kept < end && (word == "" || word[0] == '.'); kept++ {
+			if !ownNumber.MatchString(strings.Join(words[kept:end], "")) {
+				names = append(names, strings.Join(words[:kept], "")+rest)
+			}
+		}
+	}
+	return names
+}
+
+// checkCopies refuses a file that is named after another and has its bytes, unless the user has named it.
+func (s *stores) checkCopies(ctx context.Context, files []inputFile, found []*description) error {
+	bySize := map[int64]map[string]inputFile{}
+	for _, f := range files {
+		if bySize[f.Object.Size] == nil {
+			bySize[f.Object.Size] = map[string]inputFile{}
+		}
+		bySize[f.Object.Size][f.url] = f
+	}
+	for i, f := range files {
+		alike, steps := bySize[f.Object.Size], strings.Split(f.url, "/")
+		if f.below == "" || found[i].rows == 0 || len(alike) == 1 {
+			continue
+		}
+		for at, step := range steps {
+			if at < len(steps)-1 && strings.Contains(step, "=") {
+				continue
+			}
+			for _, steps[at] = range shorterNames(step) {
+				if original, exists := alike[strings.Join(steps, "/")]; exists {
+					if err := s.checkDiffers(ctx, f, original); err != nil {
+						return err
+					}
+				}
+			}
+			steps[at] = step
+		}
+	}
+	return nil
+}
+
+// checkDiffers compares two files of one size from their ends, since footers nearly always differ.
+func (s *stores) checkDiffers(ctx context.Context, f, original inputFile) error {
+	buffer := make([]byte, min(f.Object.Size, 1<<20))
+	for end := f.Object.Size; end > 0; end -= int64(len(buffer)) {
+		var hashes [2]xxh3.Uint128
+		for i, file := range []inputFile{f, original} {
+			opened, err := s.open(ctx, file.Store)
+			if err == nil {
+				err = opened.ReadAt(ctx, file.Object, buffer, max(end-int64(len(buffer)), 0))
+			}
+			if err != nil {
+				return err
+			}
+			hashes[i] = xxh3.Hash128(buffer)
+		}
+		if hashes[0] != hashes[1] {
+			return nil
+		}
+	}
+	return fmt.Errorf("%s is a copy of %s: remove it, or list the table's files in a file, and pass @FILE", f.url, original.url)
+}
