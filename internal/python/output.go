@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"lockstep"
+	"lockstep/internal/data/parquet"
 	"lockstep/internal/joblog"
 	"lockstep/internal/proto/wire"
 	"lockstep/store"
@@ -67,8 +68,10 @@ func (s *session) stage(ctx context.Context, rows int64, data []byte) error {
 		return err
 	}
 	defer file.Discard()
-	if _, err := file.Write(data); err != nil {
-		return err
+	for _, part := range parquet.Seal(data) {
+		if _, err := file.Write(part); err != nil {
+			return err
+		}
 	}
 	return file.Commit(rows)
 }

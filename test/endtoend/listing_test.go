@@ -2,6 +2,8 @@ package endtoend
 
 import (
 	"os"
+	"strconv"
+	"strings"
 	"testing"
 	"time"
 )
@@ -76,4 +78,65 @@ func TestFilesThatAreAlikeOnlyInBytesOrOnlyInNameAreRead(t *testing.T) {
 		write(t, c.Left+"/c=York/"+name, "SELECT i AS k FROM range(0) t(i)")
 	}
 	c.joins(c.at(""), c.read("hive_partitioning = true", "*/*"))
+}
+
+func TestAStoredPartitionValueMustBeOneThatItsPathCanMean(t *testing.T) {
+	c := newTableTrial(t, false)
+	for i, test := range []struct{ path, same, other string }{
+		{"2024-06-01%2000%3A00%3A00", "TIMESTAMP '2024-06-01'", "TIMESTAMP '2024-06-01 01:00:00'"},
+		{"2024-06-01", "TIMESTAMP_MS '2024-06-01'", "TIMESTAMP_MS '2024-06-02'"},
+		{"1960-06-01T00:00:00.000000001", "TIMESTAMP_NS '1960-06-01 00:00:00.000000001'", "TIMESTAMP_NS '1960-06-01'"},
+		{"2024-06-01 02:00:00.000%2B02", "TIMESTAMPTZ '2024-06-01 00:00:00Z'", "TIMESTAMPTZ '2024-06-01 02:00:00Z'"},
+		{"2024-06-01 05:45:00", "TIMESTAMPTZ '2024-06-01 00:00:00Z'", "TIMESTAMPTZ '2024-06-02 05:45:00Z'"},
+		{"10:00:00", "TIME '10:00:00'", "TIME '11:00:00'"},
+		{"-1.5", "(-1.5)::DECIMAL(9, 2)", "(-0.15)::DECIMAL(9, 2)"},
+		{"1.50", "1.5::DECIMAL(30, 1)", "2.5::DECIMAL(30, 1)"},
+		{"4000000000", "4000000000::UINTEGER", "7::UINTEGER"},
+		{"True", "true", "false"},
+	} {
+		table := strconv.Itoa(i)
+		c.put(table+"/p="+test.path+"/a.parquet", "i AS k, "+test.same+" AS p")
+		c.joins(c.at(table), c.read("hive_partitioning = false", table+"/*/*"))
+		c.put(table+"/p="+test.path+"/a.parquet", "i AS k, "+test.other+" AS p")
+		refuses := c.refuses
+		if strings.HasPrefix(test.same, "TIMESTAMP") {
+			refuses = c.bothRefuse
+		}
+		refuses(c.at(table), `is not what its column "p" holds`)
+	}
+}
+
+func TestTheNextJobReadsPartitionsWithTheTypesThatTheyHad(t *testing.T) {
+	c := newTableTrial(t, false)
+	const columns = `i AS k, (i % 2)::VARCHAR AS s, '2024-01-01' AS text, i % 2 = 0 AS b, nullif(i % 2, 0)::SMALLINT AS n,
+		18446744073709551615::UBIGINT AS u, 7::UTINYINT AS tiny, DATE '2024-01-01' AS d, NULL::DATE AS none`
+	c.put("in.parquet", columns)
+	if result := c.join(c.at("in.parquet"), c.Left+"/t/first", "--how", "semi", "--partition-by", "s,text,b,n,u,tiny,d,none"); result.Status != 0 {
+		t.Fatal(result)
+	}
+	types := func(table string) string {
+		return value[string](t, "SELECT string_agg(column_type) FROM (DESCRIBE FROM '"+table+"') WHERE column_name != 'label'")
+	}
+	for _, way := range []string{c.at("t"), c.at("t/first/s=*"), c.list("t/first/s=0", "t/first/s=1")} {
+		_, out := c.joins(way, "SELECT "+columns+" FROM range(50) t(i)")
+		if got, want := types(out+"/*.parquet"), types(c.Left+"/in.parquet"); got != want {
+			t.Errorf("%s has the types %s, not %s", way, got, want)
+		}
+	}
+}
+
+func TestARecordedTypeYieldsToAValueThatItCannotHold(t *testing.T) {
+	c := newTableTrial(t, false)
+	c.output("ours", "--partition-by", "p")
+	c.put("theirs/p=X/a.parquet", "i AS k")
+	c.joins(c.at(""), "SELECT k, unnest([(k % 2)::VARCHAR, 'X']) AS p FROM range(50) t(k)")
+}
+
+func TestAJobsOutputIsRefusedIfItsFooterIsDamaged(t *testing.T) {
+	c := newTableTrial(t, false)
+	name := c.output("first")[0]
+	data, err := os.ReadFile(c.Left + "/" + name)
+	must(t, err)
+	c.putText(name, strings.Replace(string(data), "lockstep version", "lockstep versioo", 1))
+	c.refuses(c.at("first"), name, "footer does not match its checksum")
 }

@@ -272,6 +272,7 @@ func Flat(columns ...Spec) *Schema {
 		{Bool, 0}: {format.Boolean, none},
 		{Int, 1}:  {format.Int32, deprecated.Int8}, {Int, 2}: {format.Int32, deprecated.Int16},
 		{Int, 4}: {format.Int32, none}, {Int, 8}: {format.Int64, none},
+		{Uint, 1}: {format.Int32, deprecated.Uint8}, {Uint, 2}: {format.Int32, deprecated.Uint16},
 		{Uint, 4}: {format.Int32, deprecated.Uint32}, {Uint, 8}: {format.Int64, deprecated.Uint64},
 		{Float, 4}: {format.Float, none}, {Float, 8}: {format.Double, none},
 		{String, 0}: {format.ByteArray, deprecated.UTF8}, {Binary, 0}: {format.ByteArray, none},

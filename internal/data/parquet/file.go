@@ -202,17 +202,21 @@ func (f *File) readFooter(ctx context.Context, series *Series) error {
 		return errors.New("it does not end as one, so it is cut short or in another format")
 	case length > min(maxFooter, end-int64(len(magic))):
 		return fmt.Errorf("its footer claims %d bytes", length)
-	case length > int64(len(tail)):
-		tail, err = f.fetch(ctx, span{end - length, end})
-		if err != nil {
+	}
+	if from := max(end-length-sealSize, int64(len(magic))); end-from > int64(len(tail)) {
+		if tail, err = f.fetch(ctx, span{from, end}); err != nil {
 			return err
 		}
 	}
+	before, tail := tail[:int64(len(tail))-length], tail[int64(len(tail))-length:]
+	if breaksSeal(before, tail) {
+		return errors.New("its footer does not match its checksum")
+	}
 	series.largest.Store(max(series.largest.Load(), length)) // Losing a race costs only a request.
-	f.FooterHash = xxh3.Hash(tail[int64(len(tail))-length:])
+	f.FooterHash = xxh3.Hash(tail)
 	// All row groups together would take several times the footer's length, so they are decoded one by one.
 	var footer meta.Footer
-	rest, groups, err := safethrift.CutList(tail[int64(len(tail))-length:], meta.RowGroupsField)
+	rest, groups, err := safethrift.CutList(tail, meta.RowGroupsField)
 	if err == nil {
 		_, err = safethrift.Decode(rest, &footer)
 	}

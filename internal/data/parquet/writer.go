@@ -46,6 +46,8 @@ type WriteOptions struct {
 	Unique map[string]bool
 	// Metadata goes into the footer.
 	Metadata map[string]string
+	// Sealed gives the footer a checksum, as a job's output needs: see seal.go.
+	Sealed bool
 }
 
 // Rows that compress very well must not make a row group that other readers cannot hold or split.
@@ -86,6 +88,7 @@ type Writer struct {
 	basic      bool
 	plain      bool
 	bare       bool
+	sealed     bool
 	unique     map[string]bool
 	first      *RowGroupWriter
 
@@ -108,7 +111,7 @@ func newWriter(w io.Writer, s *columnar.Schema, o WriteOptions) (*Writer, error)
 	if len(s.Leaves) == 0 {
 		return nil, errors.New("a Parquet file needs a column")
 	}
-	return &Writer{schema: s, codec: codec, groupBytes: cmp.Or(o.GroupBytes, 16<<20), basic: o.Basic || o.Plain, plain: o.Plain, unique: o.Unique, out: w}, nil
+	return &Writer{schema: s, codec: codec, groupBytes: cmp.Or(o.GroupBytes, 16<<20), basic: o.Basic || o.Plain, plain: o.Plain, sealed: o.Sealed, unique: o.Unique, out: w}, nil
 }
 
 // NewWriter begins a file.
@@ -189,7 +192,11 @@ func (w *Writer) Close() error {
 	}
 	at := len(tail)
 	tail = safethrift.Append(tail, &w.footer)
-	w.put(append(binary.LittleEndian.AppendUint32(tail, uint32(len(tail)-at)), magic...))
+	tail = append(binary.LittleEndian.AppendUint32(tail, uint32(len(tail)-at)), magic...)
+	if w.sealed {
+		tail = slices.Concat(Seal(tail)...)
+	}
+	w.put(tail)
 	err := w.err
 	w.err = cmp.Or(err, errors.New("the Parquet file is closed"))
 	return err

@@ -1,6 +1,7 @@
 package table
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -18,6 +19,8 @@ const columnsMark = "#columns"
 type declaration struct {
 	names []string
 	typed []columnar.Spec // those that were given as name:type
+	// unreadable says, by name, why a job must not read a column that was given as name:type:reason.
+	unreadable map[string]error
 }
 
 // parts returns the columns that a list declares, if it does, and its other lines.
@@ -32,14 +35,19 @@ func (s Source) parts() (columns, lines []string) {
 }
 
 func parseDeclaration(columns []string) (d declaration, err error) {
+	d.unreadable = map[string]error{}
 	for _, column := range columns {
 		name, typeName, hasType := strings.Cut(column, ":")
+		typeName, reason, hasReason := strings.Cut(typeName, ":")
 		name = unescape(name)
 		if slices.ContainsFunc(d.names, func(other string) bool { return columnar.SameName(other, name) }) {
 			return d, fmt.Errorf("%s has the column %q twice", columnsMark, name)
 		}
 		d.names = append(d.names, name)
-		if !hasType {
+		if hasReason {
+			d.unreadable[name] = errors.New(unescape(reason))
+		}
+		if !hasType || hasReason && typeName == "" {
 			continue
 		}
 		spec, known := columnar.NamedTypes[typeName]

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"path"
 	"slices"
 	"strings"
@@ -114,7 +115,8 @@ func (l *Listing) inspect(ctx context.Context, listed []File) (*Table, error) {
 // uniteFiles gives t the columns of its files and their paths.
 func (t *Table) uniteFiles(files []File, footers []*parquet.File, declared declaration) error {
 	contradicted := leaveStoredPartitions(files, footers)
-	partitions, err := partitionColumns(files, declared)
+	maps.Copy(contradicted, declared.unreadable)
+	partitions, guessed, err := partitionColumns(files, footers, declared)
 	if err != nil {
 		return err
 	}
@@ -140,8 +142,8 @@ func (t *Table) uniteFiles(files []File, footers []*parquet.File, declared decla
 	for name, conflict := range contradicted {
 		t.Columns[t.Schema.Find(name)].conflict = conflict
 	}
-	for _, field := range partitions.Fields {
-		t.Columns[t.Schema.Find(field.Name)].guessed = columnar.Flat(declared.typed...).Find(field.Name) < 0
+	for _, name := range guessed {
+		t.Columns[t.Schema.Find(name)].guessed = true
 	}
 	return nil
 }

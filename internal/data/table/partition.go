@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"encoding/binary"
 	"fmt"
-	"math"
 	"net/url"
 	"path"
 	"slices"
@@ -92,6 +91,9 @@ func (p PartitionValue) encodeAs(leaf *columnar.Leaf) (value []byte, ok bool) {
 	case leaf.Kind == columnar.Int:
 		n, err := strconv.ParseInt(text, 10, leaf.Bits)
 		return binary.LittleEndian.AppendUint64(nil, uint64(n))[:leaf.Width], err == nil && strconv.FormatInt(n, 10) == text
+	case leaf.Kind == columnar.Uint:
+		n, err := strconv.ParseUint(text, 10, leaf.Bits)
+		return binary.LittleEndian.AppendUint64(nil, n)[:leaf.Width], err == nil && strconv.FormatUint(n, 10) == text
 	case leaf.Kind == columnar.Date:
 		const secondsInDay = 24 * 60 * 60
 		day, err := time.Parse(time.DateOnly, text)
@@ -146,53 +148,67 @@ func leaveTablesDirectories(files []File, footers []*parquet.File) map[string]er
 	return conflicts
 }
 
-// contradicts reports whether a file's statistics show another value in the column.
-// Where writers do not agree on a spelling, as for timestamps, they must show two values.
-func (p PartitionValue) contradicts(footer *parquet.File) bool {
-	field := footer.Schema.Find(p.Name)
-	leaf := &footer.Schema.Leaves[footer.Schema.Fields[field].First]
-	if isNull := p.Value == nullWord || p.Value == nullPartition; isNull && footer.AllNull(field) || footer.Schema.Fields[field].Nested {
-		return false
-	}
-	if n, err := strconv.ParseInt(p.Value, 10, 64); err == nil && leaf.Kind == columnar.Int {
-		p.Value = strconv.FormatInt(n, 10) // as in month=01
-	}
-	value, ok := p.encode(leaf.Kind)
-	if x, err := strconv.ParseFloat(unescape(p.Value), 8*leaf.Width); err == nil && leaf.Kind == columnar.Float {
-		value, ok = binary.LittleEndian.AppendUint64(nil, math.Float64bits(x)), true
-	}
-	return ok && !footer.MayBeConstant(field, value) || !ok && footer.Varies(field)
-}
-
-// partitionColumns returns the columns that the files' partition values make.
-func partitionColumns(files []File, declared declaration) (*columnar.Schema, error) {
+// partitionColumns returns the columns that the files' partition values make, and the names of those whose types are guesses.
+func partitionColumns(files []File, footers []*parquet.File, declared declaration) (_ *columnar.Schema, guessed []string, _ error) {
 	first := files[0]
 	values := make([][]*PartitionValue, len(first.Partition))
 	for _, f := range files {
 		for i, p := range f.Partition {
 			if slices.IndexFunc(f.Partition, p.sameColumn) != i {
-				return nil, fmt.Errorf("%s has two values for the partition column %q", f.URL, p.Name)
+				return nil, nil, fmt.Errorf("%s has two values for the partition column %q", f.URL, p.Name)
 			}
 			column := slices.IndexFunc(first.Partition, p.sameColumn)
 			if column < 0 {
-				return nil, unevenPartitions(first, f)
+				return nil, nil, unevenPartitions(first, f)
 			}
 			values[column] = append(values[column], &f.Partition[i])
 		}
 		if len(f.Partition) != len(first.Partition) {
-			return nil, unevenPartitions(first, f)
+			return nil, nil, unevenPartitions(first, f)
 		}
 	}
 	specs := make([]columnar.Spec, len(values))
 	for i, column := range values {
-		specs[i] = columnar.Spec{Name: column[0].Name, Kind: partitionKind(column), Width: 8, Nullable: true}
-		if columnar.Flat(declared.typed...).Find(specs[i].Name) < 0 {
-			if err := settleNullWord(column, specs[i].Kind, len(declared.names) > 0); err != nil {
-				return nil, err
-			}
+		name := column[0].Name
+		spec, isRecorded := recordedType(column, footers)
+		if !isRecorded {
+			spec = columnar.Spec{Kind: partitionKind(column), Width: 8}
+		}
+		spec.Name, spec.Nullable = name, true
+		if specs[i] = spec; columnar.Flat(declared.typed...).Find(name) >= 0 {
+			continue
+		}
+		if err := settleNullWord(column, spec.Kind, len(declared.names) > 0); err != nil {
+			return nil, nil, err
+		}
+		if !isRecorded {
+			guessed = append(guessed, name)
 		}
 	}
-	return columnar.Flat(specs...), nil
+	return columnar.Flat(specs...), guessed, nil
+}
+
+// recordedType returns the type that a partition column had in the jobs that wrote the files, given each file's value.
+// Of several it is the widest, if that holds every value. A file with a NULL has a say only if all have.
+func recordedType(column []*PartitionValue, footers []*parquet.File) (widest columnar.Spec, ok bool) {
+	allNull, seen := !slices.ContainsFunc(column, isKnown), map[string]bool{}
+	for i, p := range column {
+		record := hive.RecordOf(footers[i])
+		if seen[record] || !isKnown(p) && !allNull {
+			continue
+		}
+		seen[record] = true
+		if spec, has := hive.RecordedType(record, p.Name); has && spec.Kind == columnar.String {
+			return spec, !allNull // A column with no type is recorded so too.
+		} else if has && spec.Width >= widest.Width {
+			widest, ok = spec, true
+		}
+	}
+	if !ok {
+		return widest, false
+	}
+	leaf := &columnar.Flat(widest).Leaves[0]
+	return widest, !slices.ContainsFunc(column, func(p *PartitionValue) bool { _, fits := p.encodeAs(leaf); return !fits })
 }
 
 // settleNullWord decides what nullWord means in a column that was given no type.

@@ -1,6 +1,7 @@
 package verify
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -44,6 +45,7 @@ func (t *table) declare(columns []string) error {
 	t.Columns, t.FromPath = nil, nil
 	for i, text := range columns {
 		name, typeName, _ := strings.Cut(text, ":")
+		typeName, reason, _ := strings.Cut(typeName, ":")
 		c := node{Name: unescape(name), valueType: valueType{Family: familyNull}}
 		at := findColumn(found, c.Name)
 		if at >= 0 {
@@ -66,6 +68,7 @@ func (t *table) declare(columns []string) error {
 			c = node{Name: c.Name, Conflict: c.Conflict, valueType: declared, annotations: c.annotations, AllNull: c.AllNull}
 			t.guessed = slices.DeleteFunc(t.guessed, func(name string) bool { return name == c.Name })
 		}
+		c.Conflict = cmp.Or(unescape(reason), c.Conflict)
 		t.Columns = append(t.Columns, c)
 	}
 	for _, c := range found {

@@ -125,7 +125,7 @@ func (k keyColumn) hasher(t valueType, salt uint64) hashFunc {
 		for i, word := range v.words {
 			switch {
 			case t.Family == familyTimestamp && (int64(word) == math.MaxInt64 || int64(word) == -math.MaxInt64):
-				hashes[i] = mix(^salt, word) // DuckDB's infinities are the same in every unit, and equal no other time
+				hashes[i] = mix(mix(salt, word), salt) // DuckDB's infinities are the same in every unit, and equal no other time
 			case t.Unsigned && int64(word) < 0:
 				hashes[i] = hashNumber(n.Mul(n.SetUint64(word), factor), salt)
 			case k.scale != t.Scale:

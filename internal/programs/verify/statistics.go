@@ -6,8 +6,10 @@ import (
 	"encoding/binary"
 	"fmt"
 	"math"
+	"regexp"
 	"slices"
 	"strconv"
+	"time"
 
 	"github.com/parquet-go/parquet-go/encoding/thrift"
 	"github.com/parquet-go/parquet-go/format"
@@ -27,7 +29,7 @@ type statistics struct {
 }
 
 // mayHoldOnly reports whether the file's statistics leave it open that a column has its partition's value in
-// every row. Where writers do not agree on a spelling, as for timestamps, any one value will do.
+// every row. If its spelling is not understood, any one value will do.
 func (s *scanner) mayHoldOnly(p partitionValue) bool {
 	field := findColumn(s.fields, p.Name)
 	at := slices.IndexFunc(s.leaves, func(l leaf) bool { return l.field == field })
@@ -67,13 +69,31 @@ func (s *scanner) mayHoldOnly(p partitionValue) bool {
 			claimed.Min, claimed.Max = claimed.OldMin, claimed.OldMax
 		}
 		if want == nil {
-			want = claimed.Min
+			if want = claimed.Min; t.Family == familyTimestamp && isOtherTime(string(p.Text), want, t) {
+				return true
+			}
 		}
 		if isFloat {
 			return claimed.Nulls.V > 0 || isOtherFloat(claimed.Min, x) || isOtherFloat(claimed.Max, x)
 		}
 		return claimed.Nulls.V > 0 && want != nil || claimed.showsOtherThan(want, t.Family == familyBytes)
 	})
+}
+
+var spelledTime = regexp.MustCompile(`^(\d{4}-\d\d-\d\d)(?:[ T](\d\d)(:\d\d)?(:[\d.]+)?)?(Z| UTC|([-+]\d\d):?(\d\d)?)?$`)
+
+// isOtherTime reports whether a bound cannot be the time in a path. One with no zone may be an instant's in any.
+func isOtherTime(text string, bound []byte, t valueType) bool {
+	m := spelledTime.FindStringSubmatch(text)
+	if m == nil || len(bound) != 8 {
+		return false
+	}
+	spelled, err := time.Parse(time.RFC3339, m[1]+"T"+cmp.Or(m[2], "00")+cmp.Or(m[3], ":00")+cmp.Or(m[4], ":00")+cmp.Or(m[6], "+00")+":"+cmp.Or(m[7], "00"))
+	ticks, inSecond := int64(binary.LittleEndian.Uint64(bound)), int64(math.Pow10(t.Scale))
+	tick := time.Second / time.Duration(inSecond)
+	ahead := spelled.Truncate(tick).Sub(time.Unix(ticks/inSecond, ticks%inSecond*int64(tick)))
+	isZone := t.IsUTC && m[5] == "" && ahead%(15*time.Minute) == 0 && -12*time.Hour <= ahead && ahead <= 14*time.Hour
+	return err == nil && ahead != 0 && !isZone
 }
 
 func isOtherFloat(bound []byte, x float64) bool {

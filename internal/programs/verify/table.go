@@ -171,6 +171,7 @@ type description struct {
 	contradicted []partitionValue
 	footerBytes  int64
 	signs        map[string]bool
+	recorded     []node
 }
 
 // describe returns nil for an object that is not Parquet and makes no claim to be.
@@ -181,7 +182,7 @@ func (s *stores) describe(ctx context.Context, sc *scanner, f inputFile) (*descr
 	}
 	var d *description
 	err = sc.withFile(ctx, opened, f.Object, func() error {
-		d = &description{f.url, sc.annotatedFields(), sc.Rows, sc.emptyFields(), slices.DeleteFunc(slices.Clone(f.Partition), sc.mayHoldOnly), sc.footerBytes, sc.signs()}
+		d = &description{f.url, sc.annotatedFields(), sc.Rows, sc.emptyFields(), slices.DeleteFunc(slices.Clone(f.Partition), sc.mayHoldOnly), sc.footerBytes, sc.signs(), sc.recordedPartitions()}
 		first := 0
 		for i, field := range d.fields {
 			d.fields[i], first = sc.markEmpty(field, first), first+field.leafCount()
@@ -278,7 +279,12 @@ func (t *table) addPartitionColumns(files []*description) {
 			at, t.Columns = len(t.Columns), append(t.Columns, c)
 		}
 		t.Columns[at] = node{Name: t.Columns[at].Name, valueType: c.valueType}
-		t.FromPath, t.guessed = append(t.FromPath, at), append(t.guessed, t.Columns[at].Name)
+		t.FromPath = append(t.FromPath, at)
+		if recorded, found := t.recordedType(c, files); found {
+			t.Columns[at].valueType = recorded
+		} else {
+			t.guessed = append(t.guessed, t.Columns[at].Name)
+		}
 	}
 }
 

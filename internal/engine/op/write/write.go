@@ -65,10 +65,14 @@ func New(ctx context.Context, r *lockstep.Round, w *plan.Write, schema *columnar
 	for _, field := range w.Unique {
 		unique[into.name(field)] = true
 	}
+	metadata := w.Metadata
+	if w.Into == "" { // A table's log has the types of its partitions.
+		metadata = layout.Recorded(metadata)
+	}
 	s := &Sink{position: o.Position, files: hive.NewWriter(ctx, r, layout, hive.Options{
 		Position: o.Position, Room: o.Room, Streams: o.Streams, MaySort: w.MaySort,
 		// Some readers of a table know only the encodings that its own writers use.
-		WriteOptions: parquet.WriteOptions{Codec: w.Codec, Basic: w.Into != "", Plain: w.Plain, Unique: unique, GroupBytes: o.GroupBytes, Metadata: w.Metadata},
+		WriteOptions: parquet.WriteOptions{Codec: w.Codec, Basic: w.Into != "", Plain: w.Plain, Unique: unique, GroupBytes: o.GroupBytes, Metadata: metadata, Sealed: true},
 	})}
 	s.want = op.Want{Last: true, Regroup: w.Regroup, GroupBytes: o.GroupBytes, Progress: o.Counting(&s.taken)}
 	if w.Ordered && len(w.PartitionBy) == 0 {

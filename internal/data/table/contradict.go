@@ -1,0 +1,90 @@
+package table
+
+import (
+	"encoding/binary"
+	"math"
+	"math/big"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"lockstep/internal/data/columnar"
+	"lockstep/internal/data/parquet"
+)
+
+// contradicts reports whether a file's statistics show another value in the column.
+// If the path has a spelling that is not understood, they must show two values.
+func (p PartitionValue) contradicts(footer *parquet.File) bool {
+	field := footer.Schema.Find(p.Name)
+	leaf := &footer.Schema.Leaves[footer.Schema.Fields[field].First]
+	if !isKnown(&p) && footer.AllNull(field) || footer.Schema.Fields[field].Nested {
+		return false
+	}
+	values := p.readings(leaf)
+	if len(values) == 0 {
+		return footer.Varies(field)
+	}
+	return !slices.ContainsFunc(values, func(value []byte) bool { return footer.MayBeConstant(field, value) })
+}
+
+// readings returns the values of a leaf that p may stand for, as parquet.File.MayBeConstant takes them.
+func (p PartitionValue) readings(leaf *columnar.Leaf) [][]byte {
+	text := unescape(p.Value)
+	value, ok := p.encode(leaf.Kind)
+	switch kind := leaf.Kind; {
+	case !isKnown(&p):
+	case kind == columnar.Timestamp, kind == columnar.Time:
+		return timeReadings(text, leaf)
+	case kind == columnar.Bool: // Python spells it True.
+		value, ok = PartitionValue{Value: strings.ToLower(text)}.encode(kind)
+	case kind == columnar.Int: // It need not have its usual spelling, as in month=01.
+		n, err := strconv.ParseInt(text, 10, 64)
+		value, ok = binary.LittleEndian.AppendUint64(nil, uint64(n)), err == nil
+	case kind == columnar.Uint:
+		n, err := strconv.ParseUint(text, 10, 8*leaf.Width)
+		value, ok = binary.LittleEndian.AppendUint64(nil, n)[:leaf.Width], err == nil
+	case kind == columnar.Float:
+		x, err := strconv.ParseFloat(text, 8*leaf.Width)
+		value, ok = binary.LittleEndian.AppendUint64(nil, math.Float64bits(x)), err == nil
+	case kind == columnar.Decimal:
+		if x, isNumber := new(big.Rat).SetString(text + "e" + strconv.Itoa(leaf.Scale)); isNumber {
+			value, ok = encodeStored(x.RatString(), leaf)
+		}
+	}
+	if !ok {
+		return nil
+	}
+	return [][]byte{value}
+}
+
+// timeReadings returns one value, unless the leaf has instants and the text has no zone. Then it has one for each zone.
+func timeReadings(text string, leaf *columnar.Leaf) (values [][]byte) {
+	if leaf.Kind == columnar.Time {
+		text = "1970-01-01 " + text
+	}
+	at, hasZone, ok := parseTime(text)
+	var west, east time.Duration
+	if leaf.UTC && !hasZone && leaf.Kind == columnar.Timestamp {
+		west, east = -12*time.Hour, 14*time.Hour
+	} else if hasZone && leaf.Kind == columnar.Time {
+		return nil // Writers differ on what they store for it.
+	}
+	for zone := west; ok && zone <= east; zone += 15 * time.Minute {
+		ticks := at.Add(-zone).Unix()*(int64(time.Second)/leaf.Unit) + int64(at.Nanosecond())/leaf.Unit
+		values = append(values, binary.LittleEndian.AppendUint64(nil, uint64(ticks)))
+	}
+	return values
+}
+
+func parseTime(text string) (at time.Time, hasZone, ok bool) {
+	text = strings.NewReplacer(" UTC", "Z", "T", " ").Replace(text)
+	for _, clock := range []string{" 15:04:05", " 15:04", " 15", ""} {
+		for _, zone := range []string{"", "Z07:00", "Z0700", "Z07"} {
+			if at, err := time.Parse(time.DateOnly+clock+zone, text); err == nil {
+				return at, zone != "", true
+			}
+		}
+	}
+	return at, false, false
+}
