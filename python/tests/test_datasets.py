@@ -259,3 +259,16 @@ def test_the_name_of_the_working_directory_is_no_part_of_a_glob(keys, monkeypatc
     result = lockstep.join(given, keys, on="k", out="out", workers=1, no_namespaces=True)
     lockstep.verify(given, keys, on="k", out="out")
     assert result.dataset().to_table()["k"].to_pylist() == [0]
+
+
+@pytest.mark.parametrize("query", ["SELECT place FROM t AS u(id, place)", "SELECT id FROM t AS u(id, place) WHERE place = 'new'"])
+def test_a_column_that_contradicts_its_path_is_refused_under_any_name(query):
+    os.makedirs("t/site=new")
+    pq.write_table(pa.table({"k": [1], "site": ["old"]}), "t/site=new/a.parquet", write_statistics=False)
+    tables = {"t": ds.dataset("t", partitioning="hive")}
+    with pytest.raises(lockstep.Refused, match="is not what its column 'site' holds"):
+        lockstep.sql(query, tables=tables, out="refused", workers=1)
+    other = lockstep.sql("SELECT k AS site FROM t", tables=tables, out="out", workers=1)
+    assert other.dataset().to_table().to_pylist() == [
+        {"site": 1}
+    ]

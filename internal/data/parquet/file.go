@@ -112,6 +112,9 @@ func Open(ctx context.Context, s store.Store, o store.Object) (*File, error) {
 	return new(Series).Open(ctx, s, o)
 }
 
+// FooterOffset returns where a footer of some length begins in a file of some size.
+func FooterOffset(size, length int64) int64 { return size - trailerSize - length }
+
 // In returns a copy of f that reads from another store, which must have the same object.
 func (f *File) In(s store.Store) *File {
 	moved := *f

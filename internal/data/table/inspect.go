@@ -65,7 +65,7 @@ func (l *Listing) inspect(ctx context.Context, listed []File) (*Table, error) {
 			return err
 		})
 	}
-	footers, err := readFooters(ctx, &opener.stores, listed)
+	footers, err := l.readFooters(ctx, &opener.stores, listed)
 	if err := cmp.Or(records.Wait(), err); err != nil {
 		return nil, err
 	}
@@ -215,7 +215,7 @@ func (t *Table) eachView(ctx context.Context, do func(*DataFile, *parquet.View))
 }
 
 // readFooters returns each file's footer, or nil if it is not Parquet.
-func readFooters(ctx context.Context, s *stores, files []File) ([]*parquet.File, error) {
+func (l *Listing) readFooters(ctx context.Context, s *stores, files []File) ([]*parquet.File, error) {
 	footers := make([]*parquet.File, len(files))
 	var series parquet.Series
 	// All that are under way are refused if the store's limit is reached, so no more are than it takes to be quick.
@@ -223,6 +223,9 @@ func readFooters(ctx context.Context, s *stores, files []File) ([]*parquet.File,
 	reads, readCtx := errgroup.WithContext(ctx)
 	reads.SetLimit(min(max(len(files)/turns, least), requestsAtOnce))
 	for i := 0; i < len(files) && readCtx.Err() == nil; i++ {
+		if footers[i] = l.footers[files[i].URL]; footers[i] != nil {
+			continue
+		}
 		reads.Go(func() (err error) {
 			footers[i], err = readFooter(readCtx, s, &series, files[i])
 			return err
@@ -283,7 +286,7 @@ func (l *Listing) CheckFewOthers(ctx context.Context) error {
 	if len(others) <= many {
 		return nil
 	}
-	footers, err := readFooters(ctx, new(stores), others[:sample])
+	footers, err := l.readFooters(ctx, new(stores), others[:sample])
 	if err != nil || slices.ContainsFunc(footers, func(f *parquet.File) bool { return f != nil }) {
 		return err
 	}

@@ -57,8 +57,8 @@ type File struct {
 	Size      int64            `json:"size"`
 	Version   string           `json:"version"`
 	Partition []PartitionValue `json:"partition,omitempty"`
-	// Sums pin its bytes if its Version cannot: see sums.go.
-	Sums []byte `json:"sums,omitempty"`
+	// Pin is nil unless other bytes could have its Version.
+	Pin *Pin `json:"pin,omitempty"`
 	// Section, if not nil, is where the file is. Its URL is then only its name.
 	Section *Section `json:"section,omitempty"`
 	// Deleted are the rows that its line in a list takes away. Inspect sets it.
@@ -106,8 +106,9 @@ type Listing struct {
 	// searches found the files that were not named. marked are the directories in which they saw what a job leaves.
 	searches []searchPath
 	marked   []string
-	// committed is nil unless Settle has read it.
+	// committed and footers, by URL, are what Settle has read.
 	committed *commits
+	footers   map[string]*parquet.File
 }
 
 // List finds a table's files. It refuses those of a layout that keeps dead files

@@ -2,13 +2,14 @@ package table
 
 import (
 	"context"
+	"fmt"
 
 	"lockstep/internal/location"
 	"lockstep/store"
 )
 
 // Settle makes a listing fit to say which job reads it: equal files and versions then mean equal rows, and a table
-// that is whole. A job that is resumed, or found finished, opens no footer, so nothing else would show an unfinished part.
+// that is whole. A job that is resumed, or found finished, is not planned again, so nothing else would show an unfinished part.
 // If the listing is only for an estimate or a first check, that is left to Inspect.
 func (l *Listing) Settle(ctx context.Context) (err error) {
 	out := location.Own(ctx)
@@ -22,14 +23,14 @@ func (l *Listing) Settle(ctx context.Context) (err error) {
 	if l.committed, err = l.readCommits(ctx, &s); err != nil {
 		return err
 	}
-	return l.sumWeakFiles(ctx, &s)
+	return l.pinWeakFiles(ctx, &s)
 }
 
 // VersionOf returns what changes whenever the rows of one of the files do.
 func (l *Listing) VersionOf(f File) string {
 	version := f.Version
-	if len(f.Sums) > 0 {
-		version += " with " + store.Hash(f.Sums)
+	if f.Pin != nil {
+		version += fmt.Sprintf(" with %016x", f.Pin.Hash)
 	}
 	if bitmap, has := l.deleted[f.URL]; has {
 		version += " less " + store.Hash([]byte(bitmap))

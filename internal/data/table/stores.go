@@ -74,8 +74,8 @@ func (s *stores) stat(ctx context.Context, url string) (*store.Object, error) {
 // object returns what it takes to read f.
 func (s *stores) object(ctx context.Context, f File) (store.Store, store.Object, error) {
 	holder, key, err := s.locate(ctx, f.URL)
-	if len(f.Sums) > 0 {
-		holder = summed{holder, f.Sums}
+	if f.Pin != nil {
+		holder = pinned{holder, *f.Pin}
 	}
 	return holder, store.Object{Key: key, Size: f.Size, Version: f.Version}, err
 }

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"math"
 	"os"
 	"path/filepath"
 	"slices"
@@ -221,5 +222,18 @@ func TestBadInputIsNotBlamedOnTheOutput(t *testing.T) {
 		if _, err := verify.Check(t.Context(), job); err == nil || errors.Is(err, verify.ErrWrong) || !strings.Contains(err.Error(), phrase) {
 			t.Errorf("got %v, want an error with %q", err, phrase)
 		}
+	}
+}
+
+func TestAnInfiniteTimeIsNoOtherKey(t *testing.T) {
+	type row struct {
+		Key int64 `parquet:"key,timestamp(nanosecond)"`
+	}
+	for _, infinity := range []int64{math.MaxInt64, -math.MaxInt64} {
+		dir := t.TempDir()
+		job := verify.Job{Left: dir + "/left", Right: dir + "/right", On: []string{"key"}, Out: dir + "/out"}
+		write(t, job.Left+"/a.parquet", []row{{5}, {infinity}})
+		write(t, job.Right+"/a.parquet", []row{{5}, {^infinity}})
+		wantRight(t, job, []row{{5}})
 	}
 }

@@ -5,7 +5,6 @@ import errno
 import io
 import json
 import os
-import re
 import tempfile
 from collections.abc import Callable, Collection, Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
@@ -307,7 +306,7 @@ def _run(
         stage = Stage(Path(scratch, "staged"), None if is_read_here else _text(flags["out"]))
         inputs: dict[str, str] = {}
         for side, table in ("left", left), ("right", right):
-            inputs[side] = _tables.argument(stage.take(table), Path(scratch, side), _may_be_read(side, keys, flags))
+            inputs[side] = _tables.argument(stage.take(table), Path(scratch, side))
             observe(table, inputs[side])
         outcome = _command.run([verb, *_spell_all({**inputs, "on": keys, **flags}), *stage.arguments()], progress)
     _tables.check_none_was_hidden(inputs.values(), outcome.reason)
@@ -320,34 +319,17 @@ def _run_sql(
     with tempfile.TemporaryDirectory(prefix="lockstep-") as scratch:
         file = Path(scratch, "query.sql")  # A command line has no room for a long one.
         file.write_bytes(query.encode(errors="surrogatepass"))
-        may_be_read = (lambda column: True) if "*" in query.replace("(*)", "") else _named_in(query)
         arguments, inputs = _spell_all(flags | {"file": file}), []
         stage = Stage(Path(scratch, "staged"), _text(flags["out"]))
         for number, (name, table) in enumerate(tables.items()):
             if "=" in name:
                 raise Refused(f"a table's name cannot have an = in it, as {name!r} has")
-            inputs.append(_tables.argument(stage.take(table), Path(scratch, str(number)), may_be_read))
+            inputs.append(_tables.argument(stage.take(table), Path(scratch, str(number))))
             observe(table, inputs[-1])
             arguments.append(f"--table={name}={inputs[-1]}")
         outcome = _command.run(["sql", *arguments, *stage.arguments()], progress)
     _tables.check_none_was_hidden(inputs, outcome.reason)
     return outcome
-
-
-def _may_be_read(side: str, keys: Flag, flags: Mapping[str, Flag]) -> Callable[[str], bool]:
-    """Returns a test that is false only for a column of one table which the job neither names nor writes."""
-    chosen = flags.get(f"{side}_columns")
-    if chosen is None and (side == "left" or flags.get("how") not in ("semi", "anti")):
-        return lambda column: True
-    naming = {"on": keys, f"{side}_columns": chosen, f"{side}_where": flags.get(f"{side}_where")}
-    if any(isinstance(value, Iterator) for value in naming.values()):  # Looking would use it up.
-        return lambda column: True
-    return _named_in(" ".join(_spell_all(naming)))
-
-
-def _named_in(text: str) -> Callable[[str], bool]:
-    words = set(re.findall(r"\w+", text.casefold()))
-    return lambda column: words.issuperset(re.findall(r"\w+", column.casefold()))
 
 
 def _text(value: Flag) -> str:

@@ -4,7 +4,8 @@ The command reads files by the names of their columns. A dataset goes by a schem
 elsewhere. This module declares what the files cannot show, and refuses a table where the two would still differ.
 """
 
-from collections.abc import Callable, Mapping, Sequence
+import os
+from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 from urllib.parse import quote
 
@@ -55,8 +56,7 @@ class Snapshot:
     schema: pa.Schema
     files: Sequence[File]
 
-    def lines(self, partition_overrules: Callable[[str], bool]) -> list[str]:
-        """partition_overrules picks the columns for which the owner goes by the partition, whatever a file stores."""
+    def lines(self) -> list[str]:
         if not self.files:
             raise Refused(f"{self.name} has no files")
         layouts = self.layouts()
@@ -64,9 +64,12 @@ class Snapshot:
             self._check(file)
         partitions = [column.name for column in self.schema if self._is_partition(column)]
         columns = [self._declare(column, column.name in partitions, [file.schema for file in layouts]) for column in self.schema]
-        for column in self.schema:
-            if partition_overrules(column.name):
+        for i, column in enumerate(self.schema):
+            try:
                 self._check_stored_partition(column)
+            except Refused as refusal:  # Only the command knows whether the job reads the column.
+                name, _, declared = columns[i].partition(":")
+                columns[i] = f"{name}:{declared}:{quote(os.fsencode(str(refusal)))}"
         return ["\t".join(["#columns", *columns]), *(self._line(file, partitions) for file in self.files)]
 
     def layouts(self) -> list[File]:

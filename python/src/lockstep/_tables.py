@@ -5,7 +5,7 @@ from __future__ import annotations
 import importlib.util
 import os
 import sys
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Iterable, Iterator
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, TypeAlias, Union
 
@@ -24,7 +24,7 @@ Table: TypeAlias = Union[
 ]
 
 
-def argument(table: Table, list_file: Path, may_be_read: Callable[[str], bool] = lambda column: True) -> str:
+def argument(table: Table, list_file: Path) -> str:
     """Returns a URL or a glob as it is. For any other table it writes list_file, and returns @list_file."""
     if isinstance(table, str | os.PathLike) and _is_known_as_delta(os.fspath(table)):
         from lockstep import _delta
@@ -34,7 +34,7 @@ def argument(table: Table, list_file: Path, may_be_read: Callable[[str], bool] =
         return table
     if isinstance(table, os.PathLike):
         return glob(table)
-    list_file.write_bytes(b"".join(os.fsencode(line) + b"\n" for line in _lines(table, may_be_read)))
+    list_file.write_bytes(b"".join(os.fsencode(line) + b"\n" for line in _lines(table)))
     return f"@{list_file}"
 
 
@@ -67,7 +67,7 @@ def _is_delta(location: str) -> bool:
     return _storage.is_directory(log)
 
 
-def _lines(table: Any, may_be_read: Callable[[str], bool]) -> list[str]:
+def _lines(table: Any) -> list[str]:
     # These imports are slow, and their libraries need not be installed.
     if _is(table, "deltalake", "DeltaTable"):
         from lockstep import _delta
@@ -86,7 +86,7 @@ def _lines(table: Any, may_be_read: Callable[[str], bool]) -> list[str]:
     if _is(table, "pyarrow.dataset", "Dataset"):
         from lockstep import _dataset
 
-        return _dataset.snapshot(table).lines(partition_overrules=may_be_read)
+        return _dataset.snapshot(table).lines()
     return _file_lines(table)
 
 

@@ -1,0 +1,61 @@
+package table
+
+// A file whose store cannot tell its versions apart is also known by its footer, which has the size and the bounds of every
+// chunk. To hash the rest would mean reading columns and rows that the job does not want.
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/zeebo/xxh3"
+
+	"lockstep/internal/data/parquet"
+	"lockstep/store"
+)
+
+// A Pin is the length and the hash of a file's footer.
+type Pin struct {
+	Bytes int64  `json:"bytes"`
+	Hash  uint64 `json:"hash"`
+}
+
+// pinWeakFiles gives a Pin to the files that need one, and keeps their footers for Inspect.
+func (l *Listing) pinWeakFiles(ctx context.Context, s *stores) error {
+	weak := slices.DeleteFunc(slices.Clone(l.Files), func(f File) bool { return !store.Object{Version: f.Version}.HasWeakVersion() })
+	footers, err := l.readFooters(ctx, s, weak)
+	if err != nil {
+		return err
+	}
+	l.footers = map[string]*parquet.File{}
+	for i, f := range weak {
+		l.footers[f.URL] = footers[i]
+	}
+	for i, f := range l.Files {
+		if footer := l.footers[f.URL]; footer != nil {
+			l.Files[i].Pin = &Pin{footer.FooterBytes, footer.FooterHash}
+		}
+	}
+	return nil
+}
+
+// pinned stands before the store for one file, and looks at its footer after every read.
+type pinned struct {
+	store.Store
+	Pin
+}
+
+func (s pinned) ReadAt(ctx context.Context, o store.Object, p []byte, offset int64) error {
+	if err := s.Store.ReadAt(ctx, o, p, offset); err != nil {
+		return err
+	}
+	read := loadedRange{s.Store, offset, offset + int64(len(p)), func() ([]byte, error) { return p, nil }}
+	footer := make([]byte, s.Bytes)
+	if err := read.ReadAt(ctx, o, footer, parquet.FooterOffset(o.Size, s.Bytes)); err != nil {
+		return err
+	}
+	if xxh3.Hash(footer) != s.Hash {
+		return fmt.Errorf("%s: %w", s.URL(o.Key), store.ErrChanged)
+	}
+	return nil
+}
