@@ -230,7 +230,8 @@ func (j *judge) checkReadAhead(l *storeTimeline, requests []Request) {
 		for round <= j.Saved && l.by(j.logKey(j.log.saves[round].Number), r.Start) {
 			round++
 		}
-		if !strings.HasPrefix(r.Key, j.Prefix) {
+		// Once the job has ended, a later command reads the footers of inputs that have no ETag, to compare them.
+		if hasEnded := round > j.Saved && l.by(successKey, r.Start); !hasEnded && !strings.HasPrefix(r.Key, j.Prefix) {
 			j.require(ReadAhead, named[round][r.Key], "%s is read in round %d, whose plan does not name it", r.Key, round)
 		}
 	}

@@ -76,7 +76,9 @@ func TestEveryReadOfAFileWithoutAnETagNoticesAnotherFooter(t *testing.T) {
 
 // This known issue is expected to fail.
 func TestGapAFileWithoutAnETagCanChangeBehindItsFooter(t *testing.T) {
-	first, second := fileOfKeys(t, 1, 2), fileOfKeys(t, 2, 1)
+	first := fileOfKeys(t, 1, 2)
+	second := bytes.Clone(first)
+	second[len("PAR1")]++
 	holder, object, served := pinWithoutETag(t, first)
 	served.Store(second)
 	if err := holder.ReadAt(t.Context(), object, make([]byte, len(first)), 0); err != nil {

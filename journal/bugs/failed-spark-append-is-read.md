@@ -1,0 +1,17 @@
+# Half of a failed Spark append was read
+
+The files of a Spark append that had died between its tasks' commits were read, because the `_SUCCESS` of an earlier write lay beside them.
+
+**How it showed.** It was a known issue, listed as beyond prevention. An independent review laid out what Hadoop's committer leaves, and got 1,500 rows of a table that had 1,000 committed.
+
+**Cause.** Any `_SUCCESS` overruled `_temporary/`, in case that was only a stale attempt's.
+
+**Fix.** Files in `_temporary/` refuse the table whatever lies beside them, in `verify` too. An `@FILE` still reads what it names.
+
+**What else was weighed.** Comparing the times of the two would let some stale attempts pass. But copying a table gives its files any order of times, and the failed append would be read again.
+
+**Cost.** A whole table with a stale attempt's files is refused until they are removed.
+
+**Test.** `TestASparkJobThatHasNotFinishedIsRefused`, which used to demand the wrong reading. Two tests of hidden directories now use another name than `_temporary`.
+
+**Open.** An append that has left no file in `_temporary/` looks like files that were added by hand.
