@@ -269,6 +269,4 @@ def test_a_column_that_contradicts_its_path_is_refused_under_any_name(query):
     with pytest.raises(lockstep.Refused, match="is not what its column 'site' holds"):
         lockstep.sql(query, tables=tables, out="refused", workers=1)
     other = lockstep.sql("SELECT k AS site FROM t", tables=tables, out="out", workers=1)
-    assert other.dataset().to_table().to_pylist() == [
-        {"site": 1}
-    ]
+    assert other.dataset().to_table().to_pylist() == [{"site": 1}]
