@@ -26,6 +26,25 @@ type Marks struct {
 	Times uint64
 	// Ways has the other directories on the way to a file, by inode. They may gain and lose entries, but not move.
 	Ways map[string]Way
+	// Searched has the directories in which a glob was matched, by inode. Files that it does not match may come and go there.
+	Searched map[string]Searched
+}
+
+// Searched is a directory in which a glob was matched.
+type Searched struct {
+	Modified int64
+	// Entries is a hash of the names in it.
+	Entries uint64
+}
+
+// StirredSince reports whether a file has come and gone where a glob could match it. No trace is left of its name.
+func (m Marks) StirredSince(earlier Marks) bool {
+	for inode, now := range m.Searched {
+		if was, known := earlier.Searched[inode]; known && now.Modified != was.Modified && now.Entries == was.Entries {
+			return true
+		}
+	}
+	return false
 }
 
 // A Way is a directory on the way to a file.
@@ -48,8 +67,9 @@ func (m Marks) TouchedSince(earlier Marks) bool {
 // Add takes in the marks of another listing.
 func (m *Marks) Add(other Marks) {
 	if m.Times += other.Times; m.Ways == nil {
-		m.Ways = map[string]Way{}
+		m.Ways, m.Searched = map[string]Way{}, map[string]Searched{}
 	}
+	maps.Copy(m.Searched, other.Searched)
 	maps.Copy(m.Ways, other.Ways)
 }
 
@@ -57,12 +77,26 @@ func (m *Marks) addTime(name string, at int64) { m.Times += xxh3.HashStringSeed(
 
 // ListMarked returns the objects at or below a URL or, if there are none, those that it matches as a glob. Their keys are whole URLs.
 func ListMarked(ctx context.Context, url string) ([]Object, Marks, error) {
+	return ListMarkedFrom(ctx, "", url)
+}
+
+// From returns what a URL means to a process in a directory. The empty directory is this process's.
+func From(directory, url string) string {
+	name := strings.TrimPrefix(url, "file://")
+	if directory == "" || filepath.IsAbs(name) || strings.Contains(name, "://") {
+		return url
+	}
+	return strings.TrimSuffix(directory, "/") + "/" + name
+}
+
+// ListMarkedFrom is ListMarked for a process in a directory.
+func ListMarkedFrom(ctx context.Context, directory, url string) ([]Object, Marks, error) {
 	if url == "" {
 		return nil, Marks{}, nil
 	}
-	objects, marks, err := listMarked(ctx, url, "")
+	objects, marks, err := listMarked(ctx, From(directory, url), "")
 	if root, glob, is := CutGlob(url); is && len(objects) == 0 && err == nil && root != "s3://" {
-		return listMarked(ctx, cmp.Or(root, "."), path.Clean(glob))
+		return listMarked(ctx, From(directory, cmp.Or(root, ".")), path.Clean(glob))
 	}
 	return objects, marks, err
 }
@@ -81,7 +115,7 @@ func listMarked(ctx context.Context, root, glob string) (objects []Object, m Mar
 	objects = slices.DeleteFunc(objects, func(o Object) bool { return !MatchesGlob(glob, o.Key) })
 	if d, ok := s.(directory); ok && err == nil {
 		err = d.client.withFile(ctx, &d.client.lists, func() error {
-			m = Marks{Ways: map[string]Way{}}
+			m = Marks{Ways: map[string]Way{}, Searched: map[string]Searched{}}
 			return marker{&m, map[string]bool{}}.markAll(d, strings.TrimPrefix(root, "file://"), glob, prefix, objects)
 		})
 	}
@@ -104,6 +138,16 @@ func MatchesGlob(glob, key string) bool {
 	return glob == ""
 }
 
+// isSearched reports whether a glob could name something in a directory.
+func isSearched(glob, directory string) bool {
+	for above := path.Dir(glob); above != "." && above != "/"; above = path.Dir(above) {
+		if doublestar.MatchUnvalidated(above, directory) {
+			return true
+		}
+	}
+	return directory == ""
+}
+
 // A marker goes to files as the kernel does. So it never cleans a path, which would lose the link in link/.. .
 type marker struct {
 	*Marks
@@ -112,10 +156,17 @@ type marker struct {
 
 // markAll marks some objects of d, whose root a reader spells so.
 func (m marker) markAll(d directory, root, glob, prefix string, objects []Object) error {
+	if info, err := os.Stat(d.URL("")); err == nil && prefix != "" { // The walk passes over it.
+		m.markSearched(d.URL(""), info)
+	}
 	err := d.walk("", prefix, follow, func(key string, info fs.FileInfo) error {
-		if info.IsDir() && MatchesGlob(glob, strings.TrimSuffix(key, "/")) {
+		switch name := strings.TrimSuffix(key, "/"); {
+		case !info.IsDir():
+		case MatchesGlob(glob, name):
 			m.seen[inodeOf(info)] = true
 			m.addTime(key, ChangeTime(info))
+		case isSearched(glob, name):
+			m.markSearched(d.URL(name), info)
 		}
 		return nil
 	})
@@ -123,6 +174,15 @@ func (m marker) markAll(d directory, root, glob, prefix string, objects []Object
 		m.markWay(strings.TrimSuffix(root+"/"+o.Key, "/"))
 	}
 	return err
+}
+
+func (m marker) markSearched(directory string, info fs.FileInfo) {
+	entries, _ := os.ReadDir(directory) // The walk fails if it cannot be read.
+	searched := Searched{Modified: info.ModTime().UnixNano()}
+	for _, entry := range entries {
+		searched.Entries += xxh3.HashString(entry.Name())
+	}
+	m.Searched[inodeOf(info)] = searched
 }
 
 // markWay marks the links and directories that lead to a name.

@@ -25,10 +25,12 @@ const socketBuffer = 2 << 20
 
 // child is the Python process that forks the steps (_parent.py). It and they end with the worker, and it ends as a step that dies does.
 type child struct {
-	args    Args
-	process *os.Process
-	in      *bufio.Reader
-	out     *bufio.Writer
+	// directory is where it runs, if not in the worker's own. It is set before the start.
+	directory string
+	args      Args
+	process   *os.Process
+	in        *bufio.Reader
+	out       *bufio.Writer
 	// life ends, with the reason, when the process has.
 	life context.Context
 	kill func()
@@ -57,7 +59,7 @@ func (c *child) start(stores *store.Client, args Args, hangTimeout time.Duration
 
 	ctx, kill := context.WithCancel(context.Background())
 	cmd := command(ctx, args.Source)
-	cmd.ExtraFiles = []*os.File{theirs, theirLifeline}
+	cmd.Dir, cmd.ExtraFiles = c.directory, []*os.File{theirs, theirLifeline}
 	if err := cmd.Start(); err != nil {
 		kill()
 		return errors.Join(fmt.Errorf("cannot start Python, which %s may name: %w", library.Variable, err), ours.Close(), lifeline.Close())
@@ -70,7 +72,7 @@ func (c *child) start(stores *store.Client, args Args, hangTimeout time.Duration
 		ended(fmt.Errorf("its Python process ended in the step (%v)", cmd.ProcessState))
 	}()
 	conn := watchedConn{ours, cmd.Process.Pid, hangTimeout}
-	*c = child{args: args, process: cmd.Process, in: bufio.NewReader(conn), out: bufio.NewWriter(conn), life: life, kill: kill}
+	*c = child{directory: c.directory, args: args, process: cmd.Process, in: bufio.NewReader(conn), out: bufio.NewWriter(conn), life: life, kill: kill}
 	return nil
 }
 

@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"maps"
+	"os"
 	"slices"
 	"strings"
 
@@ -58,7 +59,7 @@ func Declares(program, text, file string) bool {
 	source, _ := readSource(program) // A program that cannot be read declares nothing, and will be refused.
 	urls, _, _ := source.declarations()
 	return slices.ContainsFunc(urls, func(url string) bool {
-		listed, _, _ := withListed([]string{wire.Escape(strings.ReplaceAll(url, "{args}", text))})
+		listed, _, _ := withListed("", []string{wire.Escape(strings.ReplaceAll(url, "{args}", text))})
 		return slices.ContainsFunc(listed, func(input string) bool { return wouldHave(input, file) })
 	})
 }
@@ -79,7 +80,11 @@ func inputs(ctx context.Context, encoded []byte) (all []lockstep.Input, _ any, e
 	if err := json.Unmarshal(encoded, &args); err != nil {
 		return nil, nil, err
 	}
-	found, err := listInputs(ctx, args.Inputs)
+	directory, err := directoryOf(args.Inputs)
+	if err != nil {
+		return nil, nil, err
+	}
+	found, err := listInputs(ctx, directory, args.Inputs)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -111,13 +116,30 @@ func inputs(ctx context.Context, encoded []byte) (all []lockstep.Input, _ any, e
 	for _, name := range slices.Sorted(maps.Keys(versions)) {
 		all = append(all, lockstep.Input{Name: name, Version: versions[name]})
 	}
-	first := watch{Listed: store.Hash(lockstep.Encode(found.files)), Marks: found.marks, Code: watchLibraries(libraries)}
+	first := watch{Directory: directory, Local: found.localInputs(), Listed: store.Hash(lockstep.Encode(found.files)), Marks: found.marks, Code: watchLibraries(libraries)}
 	return append(all, found.files...), share.Listing{Own: first, Inputs: tables}, nil
+}
+
+// directoryOf returns this process's working directory, if an input is relative to it.
+func directoryOf(declared []string) (string, error) {
+	urls, _, err := withListed("", declared)
+	if !slices.ContainsFunc(urls, func(url string) bool { return store.From("/", url) != url }) {
+		return "", err
+	}
+	directory, err := os.Getwd()
+	return store.Canonical(directory), err
 }
 
 // A watch is what a plan knows of the files that steps open by themselves. Nothing
 // pins those, so the next plan looks again, and does not save a round that may have read others.
 type watch struct {
+	// Directory is the submitter's, if an input is relative to it. A standby or a worker may have been started in another.
+	Directory string
+	// Local are the inputs that each worker must have, and Copies what is known to be as good.
+	Local  []localInput
+	Copies []inputCopy
+	// Stirred is what the last look found of Marks.StirredSince.
+	Stirred bool
 	// Listed is a hash of the inputs' names and versions when the job began. Marks are from before the round.
 	Listed string
 	Marks  store.Marks
@@ -128,19 +150,18 @@ type watch struct {
 
 // look brings w up to date, and fails unless all is as when the job began. touched says that
 // something may have been otherwise for a while. Unless it is thorough, it may put off a part.
-func (w *watch) look(ctx context.Context, encoded []byte, thorough bool) (touched bool, _ error) {
-	var args Args
-	if err := json.Unmarshal(encoded, &args); err != nil {
-		return false, lockstep.Fatal(err)
-	}
-	found, err := listInputs(ctx, args.Inputs)
+func (w *watch) look(ctx context.Context, args Args, thorough bool) (touched bool, _ error) {
+	found, err := listInputs(ctx, w.Directory, args.Inputs)
 	if err != nil {
 		return false, lockstep.Fatal(err)
 	}
 	if store.Hash(lockstep.Encode(found.files)) != w.Listed {
 		return false, changed("the files of " + strings.Join(args.Inputs, " or "))
 	}
-	touched, w.Marks = found.marks.TouchedSince(w.Marks), found.marks
+	// What comes and goes time after time is taken for a temporary file that no glob matches. Or no round would ever be saved beside one.
+	stirred := found.marks.StirredSince(w.Marks)
+	touched = found.marks.TouchedSince(w.Marks) || stirred && !w.Stirred
+	w.Marks, w.Stirred = found.marks, stirred
 	rewritten, err := w.Code.look(ctx, args.localProgram(), thorough)
 	return touched || rewritten, err
 }
@@ -156,12 +177,12 @@ const listedAtOnce = 64
 type listing struct {
 	files []lockstep.Input
 	marks store.Marks
-	// byInput has the files of each declaration. Those of an @FILE are the ones that it lists.
-	byInput [][]store.Object
+	// byInput has the files of each declaration. Those of an @FILE are the ones that it lists, and lists has the file itself.
+	byInput, lists [][]store.Object
 }
 
-func listInputs(ctx context.Context, declared []string) (l listing, _ error) {
-	urls, inputOf, err := withListed(declared)
+func listInputs(ctx context.Context, directory string, declared []string) (l listing, _ error) {
+	urls, inputOf, err := withListed(directory, declared)
 	if err != nil {
 		return l, err
 	}
@@ -170,7 +191,7 @@ func listInputs(ctx context.Context, declared []string) (l listing, _ error) {
 	listings.SetLimit(listedAtOnce)
 	for i, url := range urls {
 		listings.Go(func() (err error) {
-			if found[i], marked[i], err = store.ListMarked(ctx, url); err == nil && len(found[i]) == 0 {
+			if found[i], marked[i], err = store.ListMarkedFrom(ctx, directory, url); err == nil && len(found[i]) == 0 {
 				err = lockstep.Refuse(fmt.Errorf("the program names %q as an input, which has no files", url))
 			}
 			return err
@@ -179,7 +200,7 @@ func listInputs(ctx context.Context, declared []string) (l listing, _ error) {
 	if err := listings.Wait(); err != nil {
 		return l, err
 	}
-	l.byInput = make([][]store.Object, len(declared))
+	l.byInput, l.lists = make([][]store.Object, len(declared)), make([][]store.Object, len(declared))
 	for i, objects := range found {
 		l.marks.Add(marked[i])
 		for _, o := range objects {
@@ -187,24 +208,26 @@ func listInputs(ctx context.Context, declared []string) (l listing, _ error) {
 		}
 		if input := inputOf[i]; input >= 0 {
 			l.byInput[input] = append(l.byInput[input], objects...)
+		} else {
+			l.lists[^input] = objects
 		}
 	}
 	return l, nil
 }
 
-// withListed replaces each @FILE by that file and the URLs in it. inputOf has each URL's place in declared, or -1 for such a file.
-func withListed(declared []string) (urls []string, inputOf []int, _ error) {
+// withListed replaces each @FILE by that file and the URLs in it. inputOf has each URL's place in declared, with its bits inverted for such a file.
+func withListed(directory string, declared []string) (urls []string, inputOf []int, _ error) {
 	for i, text := range declared {
 		file, isList := strings.CutPrefix(wire.Unescape(text), "@")
 		if urls = append(urls, file); !isList {
 			inputOf = append(inputOf, i)
 			continue
 		}
-		lines, err := table.ListedIn(file)
+		lines, err := table.ListedIn(store.From(directory, file))
 		if err != nil {
 			return nil, nil, lockstep.Refuse(fmt.Errorf("the program names %s as an input: %w", text, err))
 		}
-		urls, inputOf = append(urls, lines...), append(append(inputOf, -1), slices.Repeat([]int{i}, len(lines))...)
+		urls, inputOf = append(urls, lines...), append(append(inputOf, ^i), slices.Repeat([]int{i}, len(lines))...)
 	}
 	return urls, inputOf, nil
 }

@@ -3,7 +3,6 @@ package python
 import (
 	"cmp"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"maps"
@@ -120,10 +119,9 @@ func withJobsLibraries(ctx context.Context, r *lockstep.Round, args Args, step f
 
 // checkFunction fails if the function has been deployed anew since the job was submitted. A worker cannot tell which
 // deployment it has, so this is asked after round 1. From then on checkPackages compares the workers with those of that round.
-func checkFunction(ctx context.Context, encoded []byte) error {
-	var args Args
-	if err := json.Unmarshal(encoded, &args); err != nil || args.Remote == nil || args.Remote.Function == "" || args.Remote.Libraries == "" {
-		return err
+func checkFunction(ctx context.Context, args Args) error {
+	if args.Remote == nil || args.Remote.Function == "" || args.Remote.Libraries == "" {
+		return nil
 	}
 	launcher, err := launch.New(ctx, launch.Config{Function: args.Remote.Function}, nil)
 	if err != nil {

@@ -219,6 +219,9 @@ MEDDLING = {
     "link/.. before a glob": ("link/../in/*", "link/../in/v", "ln -sfn bad/deep link", "ln -sfn good/deep link"),
     "a directory above": ("good/in", "good/in/v", "mv good kept; mv bad good", "mv good bad; mv kept good"),
     "a file that comes and goes": ("good/in", "good/in/*", "cp bad/in/v good/in/w", "rm good/in/w"),
+    "one that a glob matches": ("good/in/v*", "good/in/v*", "cp bad/in/v good/in/v2", "rm good/in/v2"),
+    "one in a directory that a glob searches": ("good/*/v", "good/*/v", "cp bad/in/v good/deep", "rm good/deep/v"),
+    "a directory that a glob searches": ("good/**/v", "good/*/v", "cp -r bad/in good/new", "rm -r good/new"),
     "one in an empty directory": ("good", "good/*/v", "cp bad/in/v good/deep", "rm good/deep/v"),
     "a swap and then a new entry": (
         "good/in",
@@ -273,6 +276,13 @@ def test_files_that_a_glob_does_not_match_may_come_and_go():
     put("in/a.txt")
     lockstep.run("home/program.py", out="in/out", workers=1)
     assert pathlib.Path("in/attempts").read_text() == "x"
+
+
+def test_a_step_may_keep_a_temporary_file_where_a_glob_does_not_match_it():
+    step = "def step(r):\n  os.system('touch in/lock; rm in/lock')\n  return r.number < 4"
+    put("home/program.py", f"# lockstep-input: in/*.txt\nimport os\n{step}")
+    put("in/a.txt")
+    assert run().report["rounds_redone"] <= 1
 
 
 def test_a_library_that_is_in_the_cache_is_read_again_after_an_edit(site, monkeypatch):

@@ -1,0 +1,143 @@
+package python
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"os"
+	"path"
+	"slices"
+
+	"github.com/zeebo/xxh3"
+
+	"lockstep"
+	"lockstep/internal/proto/wire"
+	"lockstep/store"
+)
+
+// A step opens a path on its worker's machine, which may have other files there than the coordinator's: an old
+// copy, or none. So each worker tells the plan what it has. A copy is as good as the files themselves if it has their bytes.
+
+// A localInput describes the files of a declared input that are not in a bucket.
+type localInput struct {
+	// Declared is its place in Args.Inputs.
+	Declared int
+	// Sizes is a hash of their names and sizes, and Versions of their versions, which no copy shares.
+	Sizes, Versions string
+	// OnlyList says that the one such file is an @FILE. A worker may lack that, since r.read does not need it.
+	OnlyList bool
+}
+
+// local returns the files of a declared input that are not in a bucket.
+func (l listing) local(declared int) []store.Object {
+	return slices.DeleteFunc(slices.Concat(l.lists[declared], l.byInput[declared]), func(o store.Object) bool { return !path.IsAbs(o.Key) })
+}
+
+func (l listing) localInputs() (all []localInput) {
+	for i := range l.byInput {
+		if files := l.local(i); len(files) > 0 {
+			sizes, versions := describe(files)
+			all = append(all, localInput{i, sizes, versions, len(files) == len(l.lists[i])})
+		}
+	}
+	return all
+}
+
+func describe(files []store.Object) (sizes, versions string) {
+	var s, v []byte
+	for _, f := range files {
+		s, v = fmt.Appendln(s, f.Key, f.Size), fmt.Appendln(v, f.Key, f.Version)
+	}
+	return store.Hash(s), store.Hash(v)
+}
+
+// contentsOf returns a hash of some local files' bytes.
+func contentsOf(ctx context.Context, files []store.Object) (string, error) {
+	sum := xxh3.New()
+	for _, o := range files {
+		file, err := os.Open(o.Key)
+		if err != nil {
+			return "", err
+		}
+		stop := context.AfterFunc(ctx, func() { file.Close() })
+		_, err = io.Copy(sum, file)
+		stop()
+		file.Close()
+		if err != nil {
+			return "", err
+		}
+	}
+	return fmt.Sprintf("%x", sum.Sum128().Bytes()), nil
+}
+
+// An inputCopy is what a worker has in place of a localInput.
+type inputCopy struct {
+	Declared int
+	// Contents is empty if even the names or the sizes differ.
+	Contents string
+}
+
+// ownInputs is what a worker found when it last looked at the local inputs.
+type ownInputs struct {
+	versions string
+	marks    store.Marks
+	copies   []inputCopy
+}
+
+// look reports whether a step may have seen other files than those of the first look.
+func (own *ownInputs) look(ctx context.Context, directory string, declared []string, wanted []localInput) (touched bool, _ error) {
+	now, isFirst := ownInputs{copies: own.copies}, own.versions == ""
+	for _, in := range wanted {
+		files, marks := listLocal(ctx, directory, declared[in.Declared])
+		sizes, versions := describe(files)
+		now.versions += versions
+		now.marks.Add(marks)
+		if !isFirst || versions == in.Versions || in.OnlyList && len(files) == 0 {
+			continue
+		}
+		other := inputCopy{Declared: in.Declared}
+		if sizes == in.Sizes {
+			var err error
+			if other.Contents, err = contentsOf(ctx, files); err != nil {
+				return false, err
+			}
+		}
+		now.copies = append(now.copies, other)
+	}
+	touched, *own = !isFirst && (now.versions != own.versions || now.marks.TouchedSince(own.marks)), now
+	return touched, ctx.Err()
+}
+
+// listLocal is listing.local for one input, and asks no bucket. What cannot be listed is missing.
+func listLocal(ctx context.Context, directory, declared string) (files []store.Object, marks store.Marks) {
+	urls, _, _ := withListed(directory, []string{declared})
+	for _, url := range urls {
+		if path.IsAbs(store.Absolute(url)) {
+			objects, marked, _ := store.ListMarkedFrom(ctx, directory, url)
+			files = append(files, objects...)
+			marks.Add(marked)
+		}
+	}
+	return files, marks
+}
+
+// checkCopies fails if a rank has other bytes than the job's inputs have.
+func (w *watch) checkCopies(ctx context.Context, args Args, reports []stepReport) error {
+	for rank, report := range reports {
+		for _, other := range report.Copies {
+			if other.Contents != "" && !slices.Contains(w.Copies, other) {
+				files, _ := listLocal(ctx, w.Directory, args.Inputs[other.Declared])
+				contents, err := contentsOf(ctx, files)
+				if err != nil {
+					return err
+				}
+				w.Copies = append(w.Copies, inputCopy{other.Declared, contents})
+			}
+			if !slices.Contains(w.Copies, other) {
+				return lockstep.Fatal(fmt.Errorf("rank %d, on %s, does not have the same files in %s as the machine that submitted the job: "+
+					"give every node those files at the same paths, or put them on S3", rank, report.Host, wire.Unescape(args.Inputs[other.Declared])))
+			}
+		}
+	}
+	return nil
+}

@@ -1,0 +1,42 @@
+"""Workers and standbys whose machines are not like the submitter's."""
+
+import os
+import shutil
+
+import pytest
+from test_identity import put
+
+import lockstep
+
+SUM = """
+# lockstep-input: data
+import glob
+def step(r): r.write({"v": [sum(int(open(name).read()) for name in glob.glob("data/*"))]})
+"""
+
+
+def answer(launcher, workers=1, **flags):
+    flags |= {"launcher": launcher, "advertise": "127.0.0.1", "progress": False}
+    return lockstep.run("home/program.py", out="out", workers=workers, **flags).dataset().to_table()["v"].to_pylist()
+
+
+def test_a_relative_input_is_the_submitter_s_wherever_a_worker_starts():
+    put("home/program.py", SUM)
+    put("data/a", "7")
+    put("elsewhere/data/a", "1")
+    assert answer("cd elsewhere; exec") == [7]
+
+
+@pytest.mark.parametrize("files", [{}, {"a": "1"}, {"a": "77"}, {"a": "7", "b": "1"}])
+def test_a_node_s_copy_of_an_input_must_have_the_same_bytes(files):
+    """A path through /proc stands for one that leads to each node's own disk."""
+    put("home/program.py", SUM.replace("data", "/proc/self/cwd/data"))
+    put("data/a", "7")
+    os.makedirs("node/data")
+    for name, text in files.items():
+        put(f"node/data/{name}", text)
+    with pytest.raises(lockstep.Failed, match=r"rank 0, on \S+, does not have the same files in /proc/self/cwd/data"):
+        answer("cd node; exec")
+    shutil.rmtree("node/data")
+    put("node/data/a", "7")
+    assert answer("cd node; exec") == [7]
