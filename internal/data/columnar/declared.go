@@ -182,6 +182,9 @@ func (d *Declared) rename(t Type) *node {
 // undeclared begins the name of a file's field that its table does not have.
 const undeclared = "\x00"
 
+// IsUndeclared reports whether t is a part of what Rename returned that the table does not have.
+func (t Type) IsUndeclared() bool { return strings.HasPrefix(t.Name, undeclared) }
+
 // owners returns the field of d that each member of a file's struct holds. Each field takes the first that
 // has its id, or else one of its names, or else, unless it has an id, one of its names in another case.
 func (d *Declared) owners(members []Type) []Declared {

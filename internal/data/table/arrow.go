@@ -28,11 +28,12 @@ func (h *arrowHint) equals(f arrow.Field) bool {
 	return h.Type == f.Type && h.Index.ID == f.Index.ID && maps.Equal(h.Metadata, f.Metadata)
 }
 
-func arrowTopic(path string) string {
+// aboutPart returns a topic as it concerns one part of a column.
+func aboutPart(topic, path string) string {
 	if path == "" {
-		return "the Arrow type"
+		return topic
 	}
-	return "the Arrow type of the part " + path
+	return topic + " of the part " + path
 }
 
 // readArrow takes in a file's Arrow type for a part of the column, and for all
@@ -56,13 +57,13 @@ func (c *Column) readArrow(w *parsedFooter, t columnar.Type, stated *arrow.Field
 		members = nil
 	}
 	if stated != nil && stated.Ordered && enumValues(*stated) == "" {
-		c.noteOrderedCategories(w, t)
+		c.noteOrderedCategories(w, t, path)
 	}
 	if w.empty[t.Leaf] {
 		c.arrow[path] = cmp.Or(c.arrow[path], &arrowHint{Field: own, plain: plainArrowType(t), guessed: true})
 		return nil
 	}
-	if err := c.assert(w, arrowTopic(path), arrowMeaning(own)); err != nil {
+	if err := c.assert(w, aboutPart("the Arrow type", path), arrowMeaning(own)); err != nil {
 		return err
 	}
 	if hint := c.arrow[path]; hint == nil || hint.guessed {
@@ -85,10 +86,14 @@ func (c *Column) readArrow(w *parsedFooter, t columnar.Type, stated *arrow.Field
 // childPath names a part of a column the same in every file.
 func childPath(path string, parent columnar.Type, i int) string {
 	if parent.Form == columnar.Struct {
-		return path + "." + columnar.LowerName(parent.Children[i].Name)
+		return path + memberStep(parent.Children[i].Name)
 	}
 	return fmt.Sprintf("%s[%d]", path, i)
 }
+
+var stepEscapes = strings.NewReplacer(".", `\.`, "[", `\[`, `\`, `\\`)
+
+func memberStep(name string) string { return "." + stepEscapes.Replace(columnar.LowerName(name)) }
 
 // arrowMeaning spells what a reader would get wrong without the Arrow type.
 func arrowMeaning(f arrow.Field) string {

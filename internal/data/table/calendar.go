@@ -100,5 +100,29 @@ func calendarMetadata(columns []*Column) (map[string]string, error) {
 
 // HasLegacyCalendar reports whether some of the column's values are right only for a reader that rebases them.
 func (c *Column) HasLegacyCalendar() bool {
-	return c.calendar[datesTopic].value == legacy || c.calendar[int96Topic].value == legacy
+	return c.hasCalendar(legacy)
 }
+
+// HasProlepticCalendar reports whether some of them are right only for one that does not.
+func (c *Column) HasProlepticCalendar() bool { return c.hasCalendar(proleptic) }
+
+func (c *Column) hasCalendar(name string) bool {
+	return c.calendar[datesTopic].value == name || c.calendar[int96Topic].value == name
+}
+
+// Undated returns the meaning of values like the column's, of which none is so old that the calendar matters.
+func (c *Column) Undated() *Column {
+	undated := *c
+	undated.calendar = nil
+	return &undated
+}
+
+// Proleptic returns the meaning of values like the column's that may be old, and are in the calendar of SQL.
+func (c *Column) Proleptic() *Column {
+	dated := *c
+	dated.calendar = assertions{datesTopic: {proleptic, c.name, "the query"}}
+	return &dated
+}
+
+// HasLegacyInt96 reports whether it has the legacy calendar only for as long as it is stored as INT96.
+func (c *Column) HasLegacyInt96() bool { return c.calendar[int96Topic].value == legacy }

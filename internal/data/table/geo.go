@@ -11,7 +11,7 @@ import (
 const geoKey = "geo"
 
 func (c *Column) readGeo(w *parsedFooter, name string) error {
-	var meaning []byte
+	meaning := ""
 	if stated, ok := w.geo.Columns[name]; ok {
 		// The other entries describe one file's rows. No types means any.
 		c.geo = map[string]any{"geometry_types": []string{}}
@@ -20,9 +20,18 @@ func (c *Column) readGeo(w *parsedFooter, name string) error {
 				c.geo[key] = value
 			}
 		}
-		meaning, _ = json.Marshal(c.geo) // it was read from JSON
+		meaning = c.geometry()
 	}
-	return c.assert(w, "the GeoParquet type", string(meaning))
+	return c.assert(w, "the GeoParquet type", meaning)
+}
+
+// geometry spells the column's GeoParquet type, if it has one.
+func (c *Column) geometry() string {
+	if c.geo == nil {
+		return ""
+	}
+	text, _ := json.Marshal(c.geo) // it was read from JSON
+	return string(text)
 }
 
 // geoMetadata returns nil unless a column is a geometry.

@@ -22,8 +22,9 @@ type Column struct {
 	guessed  bool // it is a partition column, whose type follows from its values alone
 	widened  bool // some file has it in another type than the table
 	large    bool // it is nested, and has integers that a float64 may not hold
-	// roundsBounds says that such integers are the bounds of intervals that pandas would have to read as floats.
-	roundsBounds bool
+	padded   bool // it may have NULLs for which its dtype in a file did not allow
+	// intervals is the Arrow type of pandas' intervals of integers, once Padded has taken that from the column.
+	intervals *arrowHint
 	// assertions are what all files must agree on. calendar holds those that also
 	// bind the other columns of an output, since a footer states them only once.
 	assertions, calendar assertions
@@ -31,14 +32,21 @@ type Column struct {
 	arrow        map[string]*arrowHint // by path within the column
 	byArrow      bool                  // some file has an Arrow schema
 	pandas       *pandasColumn
-	spark        *sparkField
+	spark        map[string]sparkMark // by path
 	sparkHint    sparkHint
 	byNewSpark   bool // some file was written by newSpark or a later one
 	geo          map[string]any
 	sparkVersion string
-	orderedIn    string      // a file in which it is an ordered categorical
-	files        int         // whose metadata was read
-	last         *statements // of the last of those
+	ordered      map[string]*orderedPart // by path
+	files        int                     // whose metadata was read
+	last         *statements             // of the last of those
+}
+
+func newColumn(name string) *Column {
+	return &Column{
+		name: name, assertions: assertions{}, calendar: assertions{},
+		arrow: map[string]*arrowHint{}, spark: map[string]sparkMark{}, ordered: map[string]*orderedPart{},
+	}
 }
 
 // assertions are by topic.
@@ -104,7 +112,7 @@ func parseFooter(f *parquet.File, last *parsedFooter) *parsedFooter {
 func describe(schema, partitions *columnar.Schema, files []File, footers []*parquet.File) ([]*Column, error) {
 	columns := make([]*Column, len(schema.Fields))
 	for i, field := range schema.Fields {
-		columns[i] = &Column{name: field.Name, assertions: assertions{}, calendar: assertions{}, arrow: map[string]*arrowHint{}}
+		columns[i] = newColumn(field.Name)
 	}
 	// A file in which a column is all NULL counts only if no other has the column.
 	type statement struct {
@@ -179,7 +187,7 @@ func (c *Column) read(w *parsedFooter, field int) error {
 		stated, c.byArrow = &w.arrow[field], true
 	}
 	t := w.types[field]
-	return cmp.Or(c.readArrow(w, t, stated, ""), c.readPandas(w, t), c.readSpark(w, t), c.readCalendar(w, field), c.readGeo(w, t.Name))
+	return cmp.Or(c.readArrow(w, t, stated, ""), c.readPandas(w, t), c.readSpark(w, t, t), c.readCalendar(w, field), c.readGeo(w, t.Name))
 }
 
 // assert notes what a file says on a topic.
@@ -187,24 +195,9 @@ func (c *Column) assert(w *parsedFooter, topic, value string) error {
 	return c.assertions.add(topic, assertion{value, c.name, w.URL()})
 }
 
-// Comparable refuses two key columns whose values are not equal just where their bytes are.
-func Comparable(left, right *Column) error {
-	both := assertions{}
-	for _, c := range []*Column{left, right} {
-		if err := cmp.Or(c.conflict, both.addAll(c.calendar), c.checkSparkKey(both)); err != nil {
-			return err
-		}
-	}
-	if ours, theirs := left.keyType(), right.keyType(); ours != theirs && ours != "" && theirs != "" {
-		return fmt.Errorf("the keys cannot be compared: %q is %.100s on the left and %q is %.100s on the right: write both with one type",
-			left.name, ours, right.name, theirs)
-	}
-	return nil
-}
-
 // keyType spells what the column's stored values stand for. It is empty for the null type, which goes with any.
 func (c *Column) keyType() string {
-	switch hint := c.arrow[""]; {
+	switch hint := c.hint(""); {
 	case hint != nil:
 		return cmp.Or(strings.Join(storedAs(hint.Field), " and "), "plain")
 	case c.files == 0: // a partition column
@@ -220,8 +213,8 @@ func (c *Column) CheckInPath(leaf *columnar.Leaf) error {
 	switch {
 	case leaf.Kind == columnar.String:
 		return nil
-	case c.spark != nil:
-		meaning = fmt.Sprint("Spark's ", c.spark.Type)
+	case c.spark[""].Type != nil:
+		meaning = fmt.Sprint("Spark's ", c.spark[""].Type)
 	case c.calendar[datesTopic].value == legacy:
 		meaning = "a date in Spark's LEGACY calendar"
 	case meaning == "" || meaning == "plain":
@@ -238,57 +231,6 @@ func (all assertions) addAll(other assertions) error {
 		}
 	}
 	return nil
-}
-
-// Padded returns the column as it is in an output that has NULL for it in some rows.
-func (c *Column) Padded() *Column {
-	padded := *c
-	if c.pandas != nil {
-		padded.pandas = c.pandas.nullable()
-	}
-	// pandas has no NULL among intervals of integers, and would invent bounds. Its own merge makes
-	// them floats. The extension has to go, since pyarrow prefers it to the dtype.
-	if closed, ok := c.integerIntervals(); ok {
-		padded.arrow, padded.roundsBounds = maps.Clone(c.arrow), c.large
-		delete(padded.arrow, "")
-		padded.pandas = &pandasColumn{PandasType: "object", NumpyType: floatIntervals + closed + "]"}
-	}
-	return &padded
-}
-
-// Coalesced returns the column that has the values of two comparable key columns.
-// It has only what is true of both. A column of the null type has no values, and so no say.
-func Coalesced(left, right *Column, sameType bool) *Column {
-	if left.keyType() == "" {
-		return right.Padded()
-	}
-	if right.keyType() == "" {
-		return left.Padded()
-	}
-	both := *left.Padded()
-	both.files, both.orderedIn = left.files+right.files, cmp.Or(left.orderedIn, right.orderedIn)
-	both.calendar, both.sparkVersion = assertions{}, max(left.sparkVersion, right.sparkVersion)
-	maps.Copy(both.calendar, left.calendar)
-	maps.Copy(both.calendar, right.calendar)
-	ours, theirs := left.arrow[""], right.arrow[""]
-	if !sameType || ours == nil || theirs == nil || theirs.disputed || !ours.equals(theirs.Field) || ours.Index != theirs.Index {
-		both.arrow, both.pandas = nil, nil
-		// What the values mean is kept, as among the files of one table. Comparable has seen to storedAs.
-		if ours != nil && theirs != nil && (storedAs(ours.Field) != nil || arrowMeaning(ours.Field) == arrowMeaning(theirs.Field)) {
-			both.arrow = map[string]*arrowHint{"": {Field: ours.Field, plain: ours.plain, disputed: true}}
-		}
-	}
-	// Without a dtype that holds NULLs, pandas would round large integers.
-	for _, c := range []*Column{right.Padded(), left.Padded()} {
-		if c.pandas != nil && c.pandas.isNullableInteger() {
-			both.pandas = c.pandas
-		}
-	}
-	if left.assertions[sparkTopic].value != right.assertions[sparkTopic].value {
-		both.spark = nil
-	}
-	both.sparkHint, both.byNewSpark = left.sparkHint.and(right.sparkHint), left.byNewSpark || right.byNewSpark
-	return &both
 }
 
 // Metadata returns the footer metadata under which the fields of a new file mean

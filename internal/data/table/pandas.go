@@ -47,6 +47,8 @@ func (p *pandasColumn) isOneOf(families ...string) bool {
 	return slices.Contains(families, strings.Join(strings.FieldsFunc(p.NumpyType, unicode.IsDigit), ""))
 }
 
+func (p *pandasColumn) isNumPys() bool { return p.isOneOf("object", "bool", "int", "uint", "float") }
+
 func (p *pandasColumn) isNullableInteger() bool {
 	return p.isOneOf("Int", "UInt", "int[pyarrow]", "uint[pyarrow]")
 }
@@ -77,7 +79,7 @@ func (c *Column) integerIntervals() (closed string, ok bool) {
 
 // checkIntervals refuses a column for which pandas has no dtype: it invents bounds for a NULL among integers, and rounds floats.
 func (c *Column) checkIntervals() error {
-	if !c.roundsBounds {
+	if c.intervals == nil || !c.large {
 		return nil
 	}
 	return fmt.Errorf("column %q has intervals that can be NULL in the output, which pandas reads rightly only if statistics show "+
@@ -126,23 +128,6 @@ func (w *parsedFooter) hasLargeMembers(field int) bool {
 	return false
 }
 
-// noteOrderedCategories marks a column whose values have an order that is written
-// only in its dictionary pages. Readers restore such an order for strings and bytes alone.
-func (c *Column) noteOrderedCategories(w *parsedFooter, t columnar.Type) {
-	if t.Form == columnar.Value && t.Leaf.Width == 0 {
-		c.orderedIn = w.URL()
-	}
-}
-
-// checkCategories refuses a column whose order an output would lose, since a join makes new dictionaries.
-func (c *Column) checkCategories() error {
-	if c.orderedIn == "" {
-		return nil
-	}
-	return fmt.Errorf("column %q of %s is an ordered categorical, and the output would lose the order: "+
-		"leave it out (--left-columns, --right-columns, or the columns that a program reads), or write it after .cat.as_unordered()", c.name, c.orderedIn)
-}
-
 func (c *Column) readPandas(w *parsedFooter, t columnar.Type) error {
 	i := slices.IndexFunc(w.pandas.Columns, func(p pandasColumn) bool { return p.FieldName == t.Name })
 	if i < 0 {
@@ -163,11 +148,11 @@ func (c *Column) readPandas(w *parsedFooter, t columnar.Type) error {
 		stated.NumpyType = cmp.Or(map[columnar.Kind]string{columnar.Int: "int64", columnar.Uint: "uint64"}[t.Leaf.Kind], "object")
 	}
 	// NumPy's dtypes give way to pandas' own, such as Int64, which has NULLs where int64 turns to floats.
-	if c.pandas == nil || c.pandas.isOneOf("object", "bool", "int", "uint", "float") {
+	if c.pandas == nil || c.pandas.isNumPys() {
 		c.pandas = &stated
 	}
 	if stated.Metadata["ordered"] == true {
-		c.noteOrderedCategories(w, t)
+		c.noteOrderedCategories(w, t, "")
 	}
 	if stated.PandasType == "categorical" {
 		return nil // pandas notes no zone for one, whether or not it has any.

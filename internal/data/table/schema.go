@@ -143,16 +143,17 @@ func encodeStored(text string, leaf *columnar.Leaf) (value []byte, ok bool) {
 }
 
 // describeDeclared is describe for a declared table. A writer's metadata is about the column as that writer
-// knew it, so it is dropped, but for the calendar, if any file has the column in another type than the table.
-// So it is if the files disagree, unless on a type of Spark's, such as a collation, that the declared one does not show.
+// knew it, so it is dropped if any file has the column in another type than the table, or if the files disagree.
+// What the declared type does not show is always kept: the calendar, and Spark's variants, intervals and collations.
 func (t *Table) describeDeclared(files []File, footers []*parquet.File) {
 	for _, field := range t.Schema.Fields {
-		t.Columns = append(t.Columns, &Column{name: field.Name, assertions: assertions{}, calendar: assertions{}, arrow: map[string]*arrowHint{}})
+		t.Columns = append(t.Columns, newColumn(field.Name))
 	}
 	withoutRequired := func(f columnar.Field) string { return strings.ReplaceAll(f.Type, "required ", "") }
 	types, columnsOf, changed := t.Schema.Types(), map[*columnar.Schema][]*Column{}, map[*Column]bool{}
+	renamed := map[*columnar.Schema][]columnar.Type{}
 	for stored, own := range t.inspected {
-		columnsOf[stored] = make([]*Column, len(own.Fields))
+		columnsOf[stored], renamed[stored] = make([]*Column, len(own.Fields)), own.Types()
 		for i, was := range stored.Types() {
 			if place := fieldNamed(t.Schema, own.Fields[i].Name); place >= 0 {
 				c, differs := t.Columns[place], withoutRequired(own.Fields[i]) != withoutRequired(t.Schema.Fields[place])
@@ -173,12 +174,16 @@ func (t *Table) describeDeclared(files []File, footers []*parquet.File) {
 				continue
 			}
 			if !changed[c] {
-				if c.conflict = cmp.Or(c.conflict, c.read(w, field)); c.conflict != nil && c.spark == nil {
-					changed[c], *c = true, Column{name: c.name, calendar: c.calendar, sparkVersion: c.sparkVersion}
+				if c.conflict = cmp.Or(c.conflict, c.read(w, field)); c.conflict != nil && len(c.spark) == 0 {
+					bare := newColumn(c.name)
+					bare.assertions, bare.calendar, bare.sparkVersion = c.assertions, c.calendar, c.sparkVersion
+					delete(bare.assertions, pandasZoneTopic)
+					changed[c], *c = true, *bare
 				}
 			}
 			if changed[c] {
-				c.conflict = cmp.Or(c.conflict, c.readCalendar(w, field))
+				c.conflict = cmp.Or(c.conflict, c.readCalendar(w, field), c.readSpark(w, w.types[field], renamed[footer.Schema][field]))
+				c.sparkHint = sparkHint{}
 			}
 			if !w.hasNulls(field) {
 				withoutNulls[c]++

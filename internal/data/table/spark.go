@@ -16,6 +16,7 @@ import (
 const (
 	sparkSchemaKey = "org.apache.spark.sql.parquet.row.metadata"
 	sparkTopic     = "the Spark type"
+	collationsKey  = "__COLLATIONS"
 
 	// newSpark is known to have variants and geometries. A Spark that finds
 	// a type in the schema that it does not know drops all of the schema, intervals included.
@@ -71,53 +72,124 @@ func needsSpark(text string) bool {
 	return slices.ContainsFunc(marks, func(mark string) bool { return strings.Contains(text, mark) })
 }
 
-func (c *Column) readSpark(w *parsedFooter, t columnar.Type) error {
-	meaning, hint := "", sparkHint{}
-	if i := slices.IndexFunc(w.spark.Fields, func(f sparkField) bool { return f.Name == t.Name }); i >= 0 {
+// A sparkMark is what only Spark's schema says of a part of a column.
+type sparkMark struct {
+	Type      any    `json:"type,omitempty"`
+	Collation string `json:"collation,omitempty"`
+}
+
+func (m sparkMark) String() string {
+	if m.Type == nil {
+		return ""
+	}
+	text, _ := json.Marshal(m) // it was read from JSON
+	return string(text)
+}
+
+// Spark's intervals count months or microseconds, whichever of these fields they show.
+const sparkMonths, sparkMicroseconds = "interval year to month", "interval day to second"
+
+// interval returns the widest of Spark's intervals that is stored as the part is, if that is one.
+func (m sparkMark) interval() string {
+	switch name, _ := m.Type.(string); {
+	case !strings.HasPrefix(name, "interval "):
+		return ""
+	case strings.HasSuffix(name, "year"), strings.HasSuffix(name, "month"):
+		return sparkMonths
+	}
+	return sparkMicroseconds
+}
+
+// readSpark is given a field as its file has it, and with the table's names.
+func (c *Column) readSpark(w *parsedFooter, stored, renamed columnar.Type) error {
+	var marked sparkField
+	var hint sparkHint
+	if i := slices.IndexFunc(w.spark.Fields, func(f sparkField) bool { return f.Name == stored.Name }); i >= 0 {
 		stated := w.spark.Fields[i]
-		essence := map[string]any{"type": stated.Type}
-		if collations, ok := stated.Metadata["__COLLATIONS"]; ok {
-			essence["__COLLATIONS"] = collations
-		}
-		text, _ := json.Marshal(essence) // it was read from JSON
-		if needsSpark(string(text)) {
-			c.spark, meaning = &stated, string(text)
+		text, _ := json.Marshal(map[string]any{"type": stated.Type}) // it was read from JSON
+		if needsSpark(string(text)) || stated.Metadata[collationsKey] != nil {
+			marked = stated
 		} else if newSparkType.Match(text) {
-			hint = sparkHint{string(text), storedForm(t)}
+			hint = sparkHint{string(text), storedForm(stored)}
 		}
 	}
 	if c.files > 1 {
 		hint = hint.and(c.sparkHint)
 	}
 	c.sparkHint, c.byNewSpark = hint, c.byNewSpark || w.Metadata[sparkVersionKey] >= newSpark
-	return c.assert(w, sparkTopic, meaning)
+	return c.readMarks(w, partOf(marked), stored, renamed, "")
 }
 
-// checkSparkKey refuses a key that Spark compares by a collation, and adds the
-// kind of an interval to what both keys must agree on.
-func (c *Column) checkSparkKey(both assertions) error {
-	if c.spark == nil {
+// A sparkPart is a part of a column in Spark's schema. Its collation is among those of the nearest field, under a key.
+type sparkPart struct {
+	stated     any
+	collations map[string]any
+	key        string
+}
+
+func partOf(f sparkField) sparkPart {
+	collations, _ := f.Metadata[collationsKey].(map[string]any)
+	return sparkPart{f.Type, collations, f.Name}
+}
+
+// sparkChildren has Spark's words for the children of lists and maps.
+var sparkChildren = map[columnar.Form][]string{columnar.List: {"element"}, columnar.Map: {"key", "value"}}
+
+// child returns the part for a child of p's Parquet type.
+func (p sparkPart) child(t columnar.Type, i int) sparkPart {
+	stated, _ := p.stated.(map[string]any)
+	if words := sparkChildren[t.Form]; i < len(words) {
+		return sparkPart{stated[words[i]+"Type"], p.collations, p.key + "." + words[i]}
+	}
+	fields, _ := stated["fields"].([]any)
+	for _, field := range fields {
+		if f, _ := field.(map[string]any); f["name"] == t.Children[i].Name {
+			metadata, _ := f["metadata"].(map[string]any)
+			return partOf(sparkField{Name: t.Children[i].Name, Type: f["type"], Metadata: metadata})
+		}
+	}
+	return sparkPart{}
+}
+
+func (p sparkPart) mark() sparkMark {
+	name, _ := p.stated.(string)
+	if nested, ok := p.stated.(map[string]any); ok {
+		name, _ = nested["type"].(string)
+	}
+	collation, _ := p.collations[p.key].(string)
+	if text := `"type":"` + name + `"`; name != "" && (collation != "" || needsSpark(text) || newSparkType.MatchString(text)) {
+		return sparkMark{p.stated, collation}
+	}
+	return sparkMark{}
+}
+
+func (c *Column) readMarks(w *parsedFooter, p sparkPart, stored, renamed columnar.Type, path string) error {
+	if renamed.IsUndeclared() {
 		return nil
 	}
-	if collations, ok := c.spark.Metadata["__COLLATIONS"]; ok {
-		return fmt.Errorf("key %q has the collation %v, but keys are compared byte by byte: write it with the collation UTF8_BINARY", c.name, collations)
+	mark := p.mark()
+	if mark.Type != nil {
+		c.spark[path] = mark
 	}
-	return both.add(sparkTopic, c.assertions[sparkTopic])
+	err := c.assert(w, aboutPart(sparkTopic, path), mark.String())
+	for i, child := range stored.Children {
+		err = cmp.Or(err, c.readMarks(w, p.child(stored, i), child, renamed.Children[i], childPath(path, renamed, i)))
+	}
+	return err
 }
 
 // sparkSchema returns nil unless a column needs Spark's schema. Spark then goes by that alone, so it has to
 // describe every column. A column for which no type is sure to be right is refused: see journal/bugs/spark-schema-loses-types.md.
 func sparkSchema(types []columnar.Type, columns []*Column) (map[string]any, error) {
-	needy := slices.IndexFunc(columns, func(c *Column) bool { return c.spark != nil || narrowSparkType.MatchString(c.sparkHint.stated) })
+	needy := slices.IndexFunc(columns, func(c *Column) bool { return len(c.spark) > 0 || narrowSparkType.MatchString(c.sparkHint.stated) })
 	if needy < 0 {
 		return nil, nil
 	}
 	isNew := slices.ContainsFunc(columns, func(c *Column) bool { return c.byNewSpark })
-	fields := sparkFields(types, isNew)
+	fields := make([]sparkField, len(columns))
 	for i, c := range columns {
-		switch {
-		case c.spark != nil:
-			fields[i].Type, fields[i].Metadata = c.spark.Type, sparkMetadata(c.spark, fields[i].Name)
+		switch fields[i] = c.sparkField(types[i], "", isNew); {
+		case len(c.spark) > 0: // Spark wrote it, and each part that Parquet's type does not settle has a mark.
 		case c.sparkHint.stored == storedForm(types[i]):
 			_ = json.Unmarshal([]byte(c.sparkHint.stated), &fields[i]) // it was written as JSON
 		case !hasSparkType(types[i], isNew):
@@ -142,40 +214,56 @@ func hasSparkType(t columnar.Type, isNew bool) bool {
 	return !slices.ContainsFunc(t.Children, func(t columnar.Type) bool { return !hasSparkType(t, isNew) })
 }
 
-// sparkMetadata returns a field's metadata for a new name, by which its collations go.
-func sparkMetadata(f *sparkField, name string) map[string]any {
-	collations, ok := f.Metadata["__COLLATIONS"].(map[string]any)
-	if !ok {
-		return map[string]any{}
+// sparkField returns a column, or a member of a struct in it, as Spark's schema has it.
+func (c *Column) sparkField(t columnar.Type, path string, isNew bool) sparkField {
+	collations := map[string]any{}
+	var typeOf func(t columnar.Type, path, key string) any
+	typeOf = func(t columnar.Type, path, key string) any {
+		if mark := c.spark[path]; mark.suits(t) {
+			if mark.Collation != "" {
+				collations[key] = mark.Collation
+			}
+			return mark.Type
+		}
+		if t.Form == columnar.Value || isNew && typeInNewSpark(t) != "" {
+			return sparkType(t, isNew)
+		}
+		if t.Form == columnar.Struct {
+			fields := make([]sparkField, len(t.Children))
+			for i, member := range t.Children {
+				fields[i] = c.sparkField(member, childPath(path, t, i), isNew)
+			}
+			return map[string]any{"type": "struct", "fields": fields}
+		}
+		nested := map[string]any{"type": "array", "containsNull": true}
+		if t.Form == columnar.Map {
+			nested = map[string]any{"type": "map", "valueContainsNull": true}
+		}
+		for i, word := range sparkChildren[t.Form] {
+			nested[word+"Type"] = typeOf(t.Children[i], childPath(path, t, i), key+"."+word)
+		}
+		return nested
 	}
-	renamed := map[string]any{}
-	for path, collation := range collations {
-		renamed[name+path[min(len(f.Name), len(path)):]] = collation
+	f := sparkField{t.Name, typeOf(t, path, t.Name), true, map[string]any{}}
+	if len(collations) > 0 {
+		f.Metadata[collationsKey] = collations
 	}
-	return map[string]any{"__COLLATIONS": renamed}
+	return f
 }
 
-func sparkFields(types []columnar.Type, isNew bool) (fields []sparkField) {
-	for _, t := range types {
-		fields = append(fields, sparkField{t.Name, sparkType(t, isNew), true, map[string]any{}})
+// suits reports whether Spark can read a Parquet type as the marked one. An average of intervals is a double.
+func (m sparkMark) suits(t columnar.Type) bool {
+	if bits := map[string]int{sparkMonths: 32, sparkMicroseconds: 64}[m.interval()]; bits > 0 {
+		return t.Leaf != nil && t.Leaf.Bits == bits
 	}
-	return fields
+	return m.Type != nil
 }
 
-// sparkType returns the type that Spark gives to a Parquet type, or that of its
+// sparkType returns the type that Spark gives to a flat Parquet type or a variant, or that of its
 // stored form if Spark has none.
-func sparkType(t columnar.Type, isNew bool) any {
+func sparkType(t columnar.Type, isNew bool) string {
 	if name := typeInNewSpark(t); isNew && name != "" {
 		return name
-	}
-	switch t.Form {
-	case columnar.Struct:
-		return map[string]any{"type": "struct", "fields": sparkFields(t.Children, isNew)}
-	case columnar.List:
-		return map[string]any{"type": "array", "elementType": sparkType(t.Children[0], isNew), "containsNull": true}
-	case columnar.Map:
-		return map[string]any{"type": "map", "keyType": sparkType(t.Children[0], isNew),
-			"valueType": sparkType(t.Children[1], isNew), "valueContainsNull": true}
 	}
 	integers := map[int]string{8: "byte", 16: "short", 32: "integer", 64: "long", 128: "decimal(20,0)"}
 	switch leaf := t.Leaf; {

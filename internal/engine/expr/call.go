@@ -270,7 +270,7 @@ func Case(args ...*Expr) (*Expr, error) {
 
 // Member returns a member of a struct.
 func Member(e *Expr, name string) (*Expr, error) {
-	if e.Type.Kind != Struct {
+	if e.Type.Kind != Struct || e.Type.Variant {
 		return nil, fmt.Errorf("a value of type %v has no members", e.Type)
 	}
 	i := slices.IndexFunc(e.Type.Names, func(other string) bool { return columnar.SameName(name, other) })

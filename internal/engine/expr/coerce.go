@@ -29,6 +29,8 @@ func castable(from, to Type) bool {
 	switch f, t := from.Kind, to.Kind; {
 	case f == Null, from.Equal(to):
 		return true
+	case from.Variant || to.Variant:
+		return false
 	case f >= Interval || t >= Interval:
 		return f == t && f.isNested() && slices.EqualFunc(from.Names, to.Names, columnar.SameName) && slices.EqualFunc(from.Children, to.Children, castable)
 	case f == Varchar || t == Varchar:
@@ -122,6 +124,9 @@ func Common(a, b Type) (Type, error) {
 var errInterval = errors.New("an interval can only be added to a date or a timestamp, or subtracted from one")
 
 func mismatch(a, b Type) error {
+	if a.Variant || b.Variant {
+		return errors.New("a VARIANT goes only with another that is shredded alike: write both as one file, or without shredding")
+	}
 	if a.Kind.isNested() || b.Kind.isNested() { // No CAST takes these.
 		return fmt.Errorf("%v and %v have no common type; use their members or elements", a, b)
 	}
@@ -170,7 +175,10 @@ func common(a, b Type) (_ Type, ok bool) {
 			scale = min(scale, mostDigits-whole)
 		}
 		return decimal(min(whole+scale, mostDigits), scale), true
-	case a.Kind == b.Kind && a.Kind.isNested():
+	case a.Kind == b.Kind && a.Kind.isNested() && !a.Variant && !b.Variant:
+		if !slices.Equal(a.Required, b.Required) {
+			a.Required = nil
+		}
 		ok, a.Children = slices.EqualFunc(a.Names, b.Names, columnar.SameName), slices.Clone(a.Children)
 		for i := 0; ok && i < len(a.Children); i++ {
 			a.Children[i], ok = common(a.Children[i], b.Children[i])

@@ -223,6 +223,8 @@ func (c compiler) compile(e *Expr) kernel {
 		return element(e.Type, args[0], args[1])
 	case OpIsNull:
 		return isNull(args[0])
+	case OpProleptic:
+		return toProleptic(e.Type, args[0])
 	}
 	for i := 0; i < len(args) && !c.folding && outcomes[e.Op] == 0; i++ {
 		if v, err := fold(e.Args[i]); err == nil && v.isNull(0) { // The other operands cannot fail then.
@@ -241,6 +243,8 @@ func operationOf(e *Expr) operation {
 		return caster(first, e.Type)
 	case e.Op == OpKey:
 		return keyOperation
+	case e.Op == OpRanked:
+		return ranker(e.Text)
 	case e.Op == OpNot:
 		return not
 	case outcomes[e.Op] != 0:

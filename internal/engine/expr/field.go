@@ -2,6 +2,7 @@ package expr
 
 import (
 	"math/bits"
+	"slices"
 
 	"github.com/parquet-go/parquet-go/deprecated"
 	"github.com/parquet-go/parquet-go/encoding/thrift"
@@ -28,6 +29,9 @@ func typeOf(stored columnar.Type) Type {
 	}
 	switch stored.Form {
 	case columnar.Struct:
+		if _, members.Variant = stored.Annotation.(*format.VariantType); members.Variant || looksLikeVariant(members) {
+			return withRequired(members, stored)
+		}
 		return members
 	case columnar.List:
 		return Type{Kind: List, Children: members.Children}
@@ -48,7 +52,31 @@ func typeOf(stored columnar.Type) Type {
 	if leaf.Physical == format.FixedLenByteArray {
 		e.TypeLength.Set(int32(leaf.Width))
 	}
+	if d, ok := stored.Annotation.(*format.DecimalType); ok { // DuckDB goes by the older form.
+		e.ConvertedType, e.Precision, e.Scale = thrift.New(deprecated.Decimal), thrift.New(d.Precision), thrift.New(d.Scale)
+	}
 	return Type{Kind: Other, Stored: schemaOf(e).Marshal()}
+}
+
+// looksLikeVariant reports whether a struct may be one of Spark 4.0, which says so only in the footer's metadata.
+func looksLikeVariant(t Type) bool {
+	i := slices.Index(t.Names, "metadata")
+	return i >= 0 && t.Children[i].Kind == Blob && slices.Contains(t.Names, "value")
+}
+
+// withRequired sets Required in t and in all its parts, where any is.
+func withRequired(t Type, stored columnar.Type) Type {
+	if t.Kind != Struct && t.Kind != List {
+		return t
+	}
+	required := make([]bool, len(t.Children))
+	for i, child := range stored.Children {
+		t.Children[i], required[i] = withRequired(t.Children[i], child), !child.Nullable
+	}
+	if slices.Contains(required, true) {
+		t.Required = required
+	}
+	return t
 }
 
 func kindOf(l *columnar.Leaf) Kind {
@@ -77,8 +105,8 @@ func kindOf(l *columnar.Leaf) Kind {
 	}[l.Kind]
 }
 
-// Field returns the column in which Eval puts values of the type. It may be NULL, as may all its parts but a map's keys.
-// TypesOf gives the type back, except that a HugeInt becomes DECIMAL(38,0) and a Null becomes INTEGER.
+// Field returns the column in which Eval puts values of the type. It may be NULL, as may all its parts but a map's keys and those that are Required.
+// TypesOf gives the type back, except that a HugeInt becomes DECIMAL(38,0).
 // An Interval has no column: Compile refuses it.
 func (t Type) Field(name string) columnar.Field { return schemaOf(t.elements(name)...).Fields[0] }
 
@@ -116,7 +144,9 @@ func (t Type) elements(name string) []format.SchemaElement {
 	switch k := t.Kind; k {
 	case Boolean:
 		set(format.Boolean, nil, none)
-	case Null, Integer:
+	case Null:
+		set(format.Int32, &format.NullType{}, none)
+	case Integer:
 		set(format.Int32, nil, none)
 	case BigInt, Interval:
 		set(format.Int64, nil, none)
@@ -161,11 +191,18 @@ func (t Type) elements(name string) []format.SchemaElement {
 		set(format.Int64, &format.TimeType{Unit: nanos}, none)
 	case Struct:
 		for i, member := range t.Children {
-			below = append(below, member.elements(t.Names[i])...)
+			elements := member.elements(t.Names[i])
+			if t.Required != nil && t.Required[i] {
+				elements[0].RepetitionType.Set(format.Required)
+			}
+			below = append(below, elements...)
+		}
+		if t.Variant {
+			set(none, &format.VariantType{SpecificationVersion: 1}, none)
 		}
 	case List:
 		set(none, &format.ListType{}, deprecated.List)
-		below = Type{Kind: Struct, Children: t.Children, Names: []string{"element"}}.elements("list")
+		below = Type{Kind: Struct, Children: t.Children, Names: []string{"element"}, Required: t.Required}.elements("list")
 		below[0].RepetitionType.Set(format.Repeated)
 	case Map:
 		set(none, &format.MapType{}, deprecated.Map)

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+
+	"lockstep/internal/data/table"
 )
 
 // A Kind is one of DuckDB's types, without its parameters. Plans store its number, so a new one goes last.
@@ -78,6 +80,21 @@ type Type struct {
 	Names     []string `json:",omitempty"` // of a Struct's members
 	Stored    []byte   `json:",omitempty"` // of Other: a marshalled schema of one such column
 	JSON      bool     `json:",omitempty"` // of a Varchar that a file says is JSON. No other value is cast to it.
+	Variant   bool     `json:",omitempty"` // of a Struct that a file says is one. It can only be passed on, or tested for NULL.
+	// Required says which Children cannot be NULL. It is kept only in a variant, whose readers insist on it.
+	Required []bool `json:",omitempty"`
+
+	meaning *table.Column
+}
+
+// Meaning returns what the footers add to the type and its parts, such as the unit of a duration, or nil. Package meaning
+// keeps it while a query is bound, and spells out in the tree whatever follows from it. So Equal ignores it, and no plan has it.
+func (t Type) Meaning() *table.Column { return t.meaning }
+
+// WithMeaning returns the type with another Meaning.
+func (t Type) WithMeaning(c *table.Column) Type {
+	t.meaning = c
+	return t
 }
 
 // ParseType returns the type that a CAST names, in any case, such as "double precision", or "DECIMAL" with 15 and 2.
@@ -120,19 +137,22 @@ func (t Type) wholeDigits() int {
 
 // Equal reports whether two types are the same.
 func (t Type) Equal(u Type) bool {
-	return t.Kind == u.Kind && t.Precision == u.Precision && t.Scale == u.Scale && t.JSON == u.JSON &&
+	return t.Kind == u.Kind && t.Precision == u.Precision && t.Scale == u.Scale && t.JSON == u.JSON && t.Variant == u.Variant && slices.Equal(t.Required, u.Required) &&
 		slices.EqualFunc(t.Children, u.Children, Type.Equal) && slices.Equal(t.Names, u.Names) && slices.Equal(t.Stored, u.Stored)
 }
 
 // Ordered reports whether values of the type can be compared, and so be keys of a join, a group or a sort.
 func (t Type) Ordered() bool {
-	return t.Kind != Interval && t.Kind != Map && t.Kind != Other && !slices.ContainsFunc(t.Children, func(c Type) bool { return !c.Ordered() })
+	return t.Kind != Interval && t.Kind != Map && t.Kind != Other && !t.Variant && !slices.ContainsFunc(t.Children, func(c Type) bool { return !c.Ordered() })
 }
 
 // String spells the type as DuckDB does, but quotes no names.
 func (t Type) String() string {
 	if t.JSON {
 		return "JSON"
+	}
+	if t.Variant {
+		return "VARIANT"
 	}
 	switch t.Kind {
 	case Decimal:

@@ -15,8 +15,10 @@ import (
 	"fmt"
 
 	"lockstep/internal/data/columnar"
+	"lockstep/internal/data/table"
 	"lockstep/internal/engine/expr"
 	"lockstep/internal/engine/flow"
+	"lockstep/internal/engine/meaning"
 	"lockstep/internal/engine/sql"
 )
 
@@ -25,8 +27,8 @@ type Result struct {
 	Root *flow.Node
 	// Scans are by the number of the table in Root. Each is read in one place at most.
 	Scans []*Scan
-	// Origins has one for each field of the output.
-	Origins []Origin
+	// Meanings has one for each field of the output.
+	Meanings []*table.Column
 }
 
 // A Scan is one use of a table. Fields are numbered as in the whole table.
@@ -52,12 +54,6 @@ type Scan struct {
 
 // A Survey looks at the tables.
 type Survey func([]*Scan) error
-
-// An Origin is the field of a table that the output has unchanged. Its Scan is -1 if there is none.
-type Origin struct {
-	Scan, Field int
-	Padded      bool
-}
 
 const (
 	// Copies of conditions are there only for speed, and may have so many terms in all. They could double at each subquery.
@@ -120,20 +116,13 @@ func Plan(q *sql.Query, schemas map[string]*columnar.Schema, survey Survey) (_ *
 
 	rows := o.lower(root, columnsOf(output...), false)
 	fields := o.fieldsFor(rows, output)
-	for i, c := range output {
+	for i, c := range q.Root.Columns() {
 		fields[i].Name = q.Names[i]
-		result.Origins = append(result.Origins, o.origin(c, fields[i]))
+		output[i] = meaning.StoredIn(fields[i], expr.Column(output[i].Index, c.Type))
+		result.Meanings = append(result.Meanings, meaning.Of(output[i]))
 	}
 	result.Root = o.reshape(rows, output, fields).Node
 	return result, nil
-}
-
-func (o *optimizer) origin(e *expr.Expr, field columnar.Field) Origin {
-	c := o.columns[e.Index]
-	if s := c.maker.scan; s != nil && c.value.Op == expr.OpColumn && field.SameType(s.Schema.Fields[c.value.Index]) {
-		return Origin{s.number, c.value.Index, s.padded}
-	}
-	return Origin{Scan: -1}
 }
 
 // A refusal is the panic that ends Plan with an error.

@@ -16,7 +16,6 @@ type scanned struct {
 	Scan
 	number int
 	parts  map[string]*expr.Expr // the columns that are members and elements
-	padded bool
 	// carried is the bytes of a row that reach a grouping or the output.
 	carried float64
 

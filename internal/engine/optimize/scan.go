@@ -15,7 +15,7 @@ func (o *optimizer) lowerScan(n *node, needed []int, padded bool) relation {
 	s := n.scan
 	values := mapped(needed, func(c int) *expr.Expr { return o.columns[c].value })
 	read := append(slices.Clone(values), s.Filter)
-	if s.Fields, s.padded = columnsOf(read...), padded; len(s.Fields) == 0 {
+	if s.Fields = columnsOf(read...); len(s.Fields) == 0 {
 		s.Fields = []int{s.cheapest()}
 	}
 	if padded {

@@ -5,15 +5,21 @@ import (
 
 	"lockstep/internal/data/columnar"
 	"lockstep/internal/engine/expr"
+	"lockstep/internal/engine/meaning"
 )
 
 // A binder holds what all parts of one statement share.
 type binder struct {
-	tables map[string]*columnar.Schema
+	tables map[string]Table
 	shapes map[string]int // numbers the resolved terms
+	padded map[int]bool   // the columns that the joins so far may leave NULL
 
 	columns        int // how many have been numbered
 	sources, terms int // so far, for the limits
+}
+
+func newBinder(tables map[string]Table) *binder {
+	return &binder{tables: tables, shapes: map[string]int{}, padded: map[int]bool{}}
 }
 
 // A relation is a bound query. Its names may repeat.
@@ -44,7 +50,7 @@ func (b *binder) newColumn(t expr.Type) *expr.Expr {
 func (b *binder) project(input Node, values []*expr.Expr) *Project {
 	p := &Project{Input: input, Values: values}
 	for _, v := range values {
-		p.Out = append(p.Out, b.newColumn(v.Type))
+		p.Out = append(p.Out, b.newColumn(meaning.TypeOf(v)))
 	}
 	return p
 }
@@ -65,33 +71,24 @@ func (b *binder) query(q *query, env environment) relation {
 
 func (b *binder) union(q *query, env environment) relation {
 	var parts []relation
-	var types []expr.Type
 	for _, part := range q.parts {
 		r := b.query(part, env)
-		if parts = append(parts, r); types == nil {
-			types = make([]expr.Type, len(r.names))
+		if parts = append(parts, r); len(r.names) != len(parts[0].names) {
+			refuse(part.at, "the parts of a UNION ALL need the same number of columns: this has %d, and the first has %d", len(r.names), len(parts[0].names))
 		}
-		if len(r.names) != len(types) {
-			refuse(part.at, "the parts of a UNION ALL need the same number of columns: this has %d, and the first has %d", len(r.names), len(types))
-		}
-		for i, c := range r.node.Columns() {
-			var err error
-			if types[i], err = expr.Common(types[i], c.Type); err != nil {
-				refuse(part.at, "in column %d of the UNION ALL, %v", i+1, err)
-			}
-		}
+	}
+	values, united := make([][]*expr.Expr, len(parts)), make([]expr.Type, len(parts[0].names))
+	for n, r := range parts {
+		values[n] = slices.Clone(r.node.Columns())
+	}
+	for i := range united {
+		united[i] = uniteColumn(q, values, i)
 	}
 	union := &UnionAll{}
 	for n, r := range parts {
-		values := slices.Clone(r.node.Columns())
-		for i, c := range values {
-			var err error
-			values[i], err = expr.Cast(c, types[i])
-			check(q.parts[n].at, err)
-		}
-		union.Inputs = append(union.Inputs, b.project(r.node, values))
+		union.Inputs = append(union.Inputs, b.project(r.node, values[n]))
 	}
-	for _, t := range types {
+	for _, t := range united {
 		union.Out = append(union.Out, b.newColumn(t))
 	}
 	names, keys := parts[0].names, make([]*expr.Expr, len(q.order))
@@ -108,13 +105,41 @@ func (b *binder) union(q *query, env environment) relation {
 	return relation{sorted(union, q, keys), names}
 }
 
+// uniteColumn gives the ith value of each part of a UNION ALL one type, and returns that.
+func uniteColumn(q *query, parts [][]*expr.Expr, i int) (t expr.Type) {
+	checkPart := func(n int, err error) {
+		if err != nil {
+			refuse(q.parts[n].at, "in column %d of the UNION ALL, %v", i+1, err)
+		}
+	}
+	var values []*expr.Expr
+	for _, part := range parts {
+		values = append(values, part[i])
+	}
+	values, err := meaning.Aligned(values...)
+	checkPart(len(parts)-1, err)
+	for n, v := range values {
+		t, err = expr.Common(t, v.Type)
+		checkPart(n, err)
+	}
+	united, err := meaning.United(t, values...)
+	checkPart(len(parts)-1, err)
+	for n, v := range values {
+		parts[n][i], err = expr.Cast(v, t)
+		check(q.parts[n].at, err)
+	}
+	return t.WithMeaning(united)
+}
+
 // sorted applies a query's ORDER BY, given its keys, and its LIMIT.
 func sorted(node Node, q *query, keys []*expr.Expr) Node {
 	if q.order != nil {
 		sort := &Sort{Input: node}
 		for i, item := range q.order {
 			checkOrdered(item.value.at, keys[i])
-			sort.Keys = append(sort.Keys, SortKey{keys[i], item.descending, item.nullsFirst})
+			key, err := meaning.SortKey(keys[i])
+			check(item.value.at, err)
+			sort.Keys = append(sort.Keys, SortKey{key, item.descending, item.nullsFirst})
 		}
 		node = sort
 	}
@@ -128,6 +153,14 @@ func checkOrdered(at int, e *expr.Expr) {
 	if !e.Type.Ordered() {
 		refuse(at, "values of type %v cannot be compared, as GROUP BY, DISTINCT and ORDER BY must", e.Type)
 	}
+}
+
+// groupKey returns a value whose stored forms are equal just where e's values are.
+func groupKey(at int, e *expr.Expr) *expr.Expr {
+	checkOrdered(at, e)
+	key, err := meaning.GroupKey(e)
+	check(at, err)
+	return key
 }
 
 // placesOf returns the indexes of each name, by its lower case. An empty name has none.

@@ -61,9 +61,9 @@ func (b *binder) table(s *source, env environment) relation {
 		refuse(s.at, "%q does not name one of the tables, in any case of its letters: they are %s", s.table, cmp.Or(listed(all, "and"), "none"))
 	}
 	scan, names := &Scan{Table: all[found[0]]}, []string{}
-	schema := b.tables[scan.Table]
-	for i, t := range expr.TypesOf(schema) {
-		scan.Out, names = append(scan.Out, b.newColumn(t)), append(names, schema.Fields[i].Name)
+	given := b.tables[scan.Table]
+	for i, t := range given.Types {
+		scan.Out, names = append(scan.Out, b.newColumn(t)), append(names, given.Schema.Fields[i].Name)
 	}
 	return relation{scan, distinctNames(names)}
 }
@@ -91,6 +91,11 @@ func (b *binder) join(s *source, env environment) (Node, *scope) {
 	join := newJoin(s.kind, left, right, conditions)
 	if join.LeftKeys == nil {
 		refuse(s.at, "a join needs an equality between its two sides; other conditions can be added to that with AND")
+	}
+	for side, padded := range map[Node]bool{left: s.kind == Right || s.kind == Full, right: s.kind == Left || s.kind == Full} {
+		for _, c := range side.Columns() {
+			b.padded[c.Index] = b.padded[c.Index] || padded
+		}
 	}
 	n := len(leftScope.columns)
 	if s.kind.filters() {

@@ -1,9 +1,6 @@
 package sql
 
-import (
-	"lockstep/internal/data/columnar"
-	"lockstep/internal/engine/expr"
-)
+import "lockstep/internal/engine/expr"
 
 // A Key is one of a join of two tables: an expression that both can compute, or LEFT = RIGHT.
 type Key struct {
@@ -36,10 +33,10 @@ func (k *Key) Column() (name string, ok bool) {
 }
 
 // Bind returns the operands of the key's equality, each over the fields of its own table. Its error is an *Error.
-func (k *Key) Bind(tables [2]*columnar.Schema) (operands [2]*expr.Expr, err error) {
+func (k *Key) Bind(tables [2]Table) (operands [2]*expr.Expr, err error) {
 	defer catch(k.Text, &err)
-	for i, schema := range tables {
-		b := &binder{tables: map[string]*columnar.Schema{"t": schema}, shapes: map[string]int{}}
+	for i, given := range tables {
+		b := newBinder(map[string]Table{"t": given})
 		resolved := resolver{binder: b, scope: b.scopeOf(b.table(&source{table: "t"}, environment{}))}.resolve(k.sides[i])
 		if operands[i] = b.typed(resolved, nil); !resolved.hasColumn {
 			refuse(resolved.at, "each side of a key must read a column of its table; a comparison with a constant belongs in a filter")

@@ -173,9 +173,7 @@ func (k *block) bindGroups(order []orderItem) {
 	k.grouping = &grouping{columns: map[int]*expr.Expr{}}
 	for _, t := range groups {
 		if k.grouping.columns[t.shape] == nil {
-			value := k.typed(t, nil)
-			checkOrdered(t.at, value)
-			k.grouping.columns[t.shape] = k.addGroup(k.grouping, value)
+			k.grouping.columns[t.shape] = k.groupBy(t.at, k.grouping, k.typed(t, nil))
 		}
 	}
 }
@@ -227,15 +225,29 @@ func (k *block) finish(q *query) relation {
 	}
 	var node Node = all
 	if k.selection.distinct {
-		for i, t := range k.list.values {
-			checkOrdered(t.at, k.values[i])
-		}
-		node = &Distinct{node}
+		node = k.distinct(all)
 	}
 	if node = sorted(node, q, keys); len(all.Out) > len(k.values) {
 		node = k.project(node, all.Out[:len(k.values)])
 	}
 	return relation{node, k.list.names}
+}
+
+// distinct returns one of each set of equal rows, with the same columns.
+func (k *block) distinct(all *Project) Node {
+	asStored := true
+	for i, t := range k.list.values {
+		asStored = groupKey(t.at, all.Out[i]).Equal(all.Out[i]) && asStored
+	}
+	if asStored {
+		return &Distinct{all}
+	}
+	g, chosen := &grouping{}, &Project{Out: all.Out}
+	for i, t := range k.list.values {
+		chosen.Values = append(chosen.Values, k.groupBy(t.at, g, all.Values[i]))
+	}
+	chosen.Input = g.over(all.Input)
+	return chosen
 }
 
 // sortKeys returns expressions of the columns of all. A key that is not selected may be added to those.

@@ -15,6 +15,7 @@ import (
 	"unicode/utf8"
 
 	"lockstep/internal/data/columnar"
+	"lockstep/internal/engine/expr"
 )
 
 // The limits, which bound the time and the stack that a query can take here and in the planner.
@@ -54,10 +55,25 @@ func Parse(text string) (_ *Statement, err error) {
 	return &Statement{text, q}, nil
 }
 
-// Bind resolves a statement's names and types, given the schemas of the tables by name. Its error is an *Error.
-func (s *Statement) Bind(tables map[string]*columnar.Schema) (_ *Query, err error) {
+// A Table is what the binder knows of one: its schema, and a type for each field.
+type Table struct {
+	Schema *columnar.Schema
+	Types  []expr.Type
+}
+
+// Bind is BindTables for tables whose values mean no more than their schemas say.
+func (s *Statement) Bind(schemas map[string]*columnar.Schema) (*Query, error) {
+	tables := map[string]Table{}
+	for name, schema := range schemas {
+		tables[name] = Table{schema, expr.TypesOf(schema)}
+	}
+	return s.BindTables(tables)
+}
+
+// BindTables resolves a statement's names and types, given the tables by name. Its error is an *Error.
+func (s *Statement) BindTables(tables map[string]Table) (_ *Query, err error) {
 	defer catch(s.text, &err)
-	b := binder{tables: tables, shapes: map[string]int{}}
+	b := newBinder(tables)
 	r := b.query(s.query, environment{})
 	return &Query{Root: r.node, Names: distinctNames(r.names)}, nil
 }

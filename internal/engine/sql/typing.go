@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"lockstep/internal/engine/expr"
+	"lockstep/internal/engine/meaning"
 )
 
 // A grouping becomes an Aggregate. It gains calls as the expressions above it get their types.
@@ -20,12 +21,31 @@ func (g *grouping) over(input Node) Node {
 
 // addGroup returns the group's column.
 func (b *binder) addGroup(g *grouping, value *expr.Expr) *expr.Expr {
-	c := b.newColumn(value.Type)
+	c := b.newColumn(meaning.TypeOf(value))
 	g.groups, g.groupsOut = append(g.groups, value), append(g.groupsOut, c)
 	return c
 }
 
-// addCall returns the column of an aggregate.
+// groupBy is addGroup for a value that may have several spellings, as under a collation. The least stands for all.
+func (b *binder) groupBy(at int, g *grouping, value *expr.Expr) *expr.Expr {
+	key := groupKey(at, value)
+	if key.Equal(value) {
+		return b.addGroup(g, value)
+	}
+	b.addGroup(g, key)
+	least, err := expr.NewAggregate("min", value, nil)
+	check(at, err)
+	return b.add(g, Call{Aggregate: least})
+}
+
+// add returns the call's column.
+func (b *binder) add(g *grouping, call Call) *expr.Expr {
+	c := b.newColumn(call.Type)
+	g.calls, g.callsOut = append(g.calls, call), append(g.callsOut, c)
+	return c
+}
+
+// addCall returns the value of an aggregate.
 func (b *binder) addCall(g *grouping, t *term) *expr.Expr {
 	var arg, filter *expr.Expr
 	if t.args[0].kind != starTerm {
@@ -35,13 +55,16 @@ func (b *binder) addCall(g *grouping, t *term) *expr.Expr {
 		filter = b.typed(t.args[1], nil)
 	}
 	if t.distinct {
-		checkOrdered(t.at, arg)
+		arg = groupKey(t.at, arg)
 	}
-	a, err := expr.NewAggregate(expr.Op(t.text), arg, filter)
+	a, result, err := meaning.Aggregate(expr.Op(t.text), arg, filter)
 	check(t.at, err)
-	c := b.newColumn(a.Type)
-	g.calls, g.callsOut, g.columns[t.shape] = append(g.calls, Call{a, t.distinct}), append(g.callsOut, c), c
-	return c
+	value := result(b.add(g, Call{a, t.distinct}))
+	if filter != nil || g.groups == nil { // It may be of no rows.
+		value = meaning.Padded(value)
+	}
+	g.columns[t.shape] = value
+	return value
 }
 
 // typed returns the expression of a resolved term. It reads the columns of a grouping, unless that is nil.
@@ -76,6 +99,9 @@ func (b *binder) typeOf(t *term, g *grouping) *expr.Expr {
 	}
 	e, err := apply(t, args)
 	check(t.at, err)
+	if t.kind == columnTerm && b.padded[e.Index] {
+		return meaning.Padded(e)
+	}
 	return e
 }
 
@@ -97,22 +123,22 @@ func apply(t *term, args []*expr.Expr) (*expr.Expr, error) {
 		}
 		return expr.Bool(t.text == "true"), nil
 	case caseTerm:
-		return expr.Case(args...)
+		return meaning.Case(args...)
 	case castTerm:
-		return expr.Cast(args[0], *t.to)
+		return meaning.Cast(args[0], *t.to)
 	case memberTerm:
-		return expr.Member(args[0], t.text)
+		return meaning.Member(args[0], t.text)
 	case extractTerm:
-		return expr.Extract(t.text, args[0])
+		return meaning.Extract(t.text, args[0])
 	}
 	if op, ok := negations[expr.Op(t.text)]; ok {
 		return expr.Call(expr.OpNot, call(t.at, op, args...))
 	}
-	return expr.Call(expr.Op(t.text), args...)
+	return meaning.Call(expr.Op(t.text), args...)
 }
 
 func call(at int, op expr.Op, args ...*expr.Expr) *expr.Expr {
-	e, err := expr.Call(op, args...)
+	e, err := meaning.Call(op, args...)
 	check(at, err)
 	return e
 }

@@ -36,7 +36,7 @@ func refusal(offset int, format string, args ...any) error {
 }
 
 func (b *binder) node(c sql.Condition) (n node, err error) {
-	if c.Predicate != nil {
+	if n.written = c.Predicate; c.Predicate != nil {
 		n.predicate, err = b.predicate(c.Predicate)
 		b.predicates = append(b.predicates, n.predicate)
 	}

@@ -16,6 +16,8 @@ import (
 	"lockstep/internal/data/columnar/mem"
 	"lockstep/internal/data/parquet"
 	"lockstep/internal/data/table"
+	"lockstep/internal/engine/expr"
+	"lockstep/internal/engine/meaning"
 	"lockstep/internal/engine/sql"
 )
 
@@ -77,6 +79,7 @@ func (f *Filter) On(s *columnar.Schema) *Filter {
 // A node is a predicate, or the AND or the OR of other nodes.
 type node struct {
 	predicate *predicate
+	written   *sql.Predicate
 	operands  []node
 	or        bool
 }
@@ -129,5 +132,30 @@ func Prune(ctx context.Context, t *table.Table, expression string) ([]int, error
 	if filter == nil {
 		return nil, err
 	}
+	if err := filter.root.checkMeanings(filter.fields, meaning.TypesOf(ctx, t)); err != nil {
+		return nil, err
+	}
 	return filter.Fields(), t.Prune(ctx, filter.MayPass)
+}
+
+// checkMeanings refuses a predicate that the stored values cannot answer.
+func (n node) checkMeanings(fields []int, types []expr.Type) error {
+	for _, operand := range n.operands {
+		if err := operand.checkMeanings(fields, types); err != nil {
+			return err
+		}
+	}
+	if n.written == nil || n.written.Literals == nil {
+		return nil
+	}
+	var texts []*expr.Expr
+	for _, l := range n.written.Literals {
+		if l.Type != sql.Exact && l.Type != sql.Null && l.Type != "BLOB" {
+			texts = append(texts, expr.String(l.Text))
+		}
+	}
+	if err := meaning.CheckAsStored(n.written.Op, expr.Column(0, types[fields[n.predicate.input]]), texts...); err != nil {
+		return fmt.Errorf("column %q can be compared in this way only by lockstep sql, if at all: %w", n.written.Column, err)
+	}
+	return nil
 }

@@ -24,7 +24,7 @@ type Query struct {
 	Mirror *flow.Node
 	// Tables has one for each Scan below Root, by its number.
 	Tables []*Table
-	// Columns says what the values of each of Root's fields mean. It is nil for a field that is computed.
+	// Columns says what the values of each of Root's fields mean. One that is nil adds nothing to the type.
 	Columns []*table.Column
 }
 

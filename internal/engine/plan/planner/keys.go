@@ -1,6 +1,7 @@
 package planner
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -10,6 +11,7 @@ import (
 	"lockstep/internal/data/table"
 	"lockstep/internal/engine/expr"
 	"lockstep/internal/engine/key"
+	"lockstep/internal/engine/meaning"
 	"lockstep/internal/engine/sql"
 )
 
@@ -83,7 +85,7 @@ func notAKey(text string, leftSchema, rightSchema *columnar.Schema, asExpression
 }
 
 // bindKeys returns the keys of two tables. It may change the type of a partition column that is one.
-func bindKeys(on []string, tables [2]*table.Table) ([]joinKey, error) {
+func bindKeys(ctx context.Context, on []string, tables [2]*table.Table) ([]joinKey, error) {
 	keys, err := parseKeys(on, tables[left].Schema, tables[right].Schema)
 	if err != nil {
 		return nil, err
@@ -99,7 +101,7 @@ func bindKeys(on []string, tables [2]*table.Table) ([]joinKey, error) {
 		k := &keys[i]
 		if k.isFlat(schemas) {
 			flat, k.values = append(flat, k.text), k.columns(schemas)
-		} else if err := k.bind(schemas); err != nil {
+		} else if err := k.bind(ctx, tables); err != nil {
 			return nil, err
 		}
 	}
@@ -127,9 +129,14 @@ func (k *joinKey) columns(schemas [2]*columnar.Schema) (columns [2]*expr.Expr) {
 }
 
 // operands returns those of the key's equality in SQL.
-func (k *joinKey) operands(schemas [2]*columnar.Schema) ([2]*expr.Expr, error) {
+func (k *joinKey) operands(ctx context.Context, tables [2]*table.Table) ([2]*expr.Expr, error) {
+	schemas := [2]*columnar.Schema{tables[left].Schema, tables[right].Schema}
 	if k.parsed != nil {
-		operands, err := k.parsed.Bind(schemas)
+		var described [2]sql.Table
+		for i, t := range tables {
+			described[i] = sql.Table{Schema: t.Schema, Types: meaning.TypesOf(ctx, t)}
+		}
+		operands, err := k.parsed.Bind(described)
 		if err != nil {
 			err = notAKey(k.text, schemas[left], schemas[right], err)
 		}
@@ -143,13 +150,14 @@ func (k *joinKey) operands(schemas [2]*columnar.Schema) ([2]*expr.Expr, error) {
 	return [2]*expr.Expr(equal.Args), nil
 }
 
-func (k *joinKey) bind(schemas [2]*columnar.Schema) error {
-	operands, err := k.operands(schemas)
+func (k *joinKey) bind(ctx context.Context, tables [2]*table.Table) error {
+	operands, err := k.operands(ctx, tables)
 	if err != nil {
 		return err
 	}
 	k.values, err = expr.JoinKeys(operands, func(which, field int) *columnar.Leaf {
-		return &schemas[which].Leaves[schemas[which].Fields[field].First]
+		schema := tables[which].Schema
+		return &schema.Leaves[schema.Fields[field].First]
 	})
 	if err != nil {
 		return fmt.Errorf("in the key %q, %w", k.text, err)

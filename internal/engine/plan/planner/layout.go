@@ -54,7 +54,7 @@ func (l *layout) given(which int) (fields []int) {
 
 // newLayout checks the keys and the chosen columns, and narrows the tables to what has to be read.
 func newLayout(ctx context.Context, args *Args, tables [2]*table.Table) (l layout, err error) {
-	if l.keys, err = bindKeys(args.On, tables); err != nil {
+	if l.keys, err = bindKeys(ctx, args.On, tables); err != nil {
 		return l, err
 	}
 	parts, err := outputOrigins(args, tables, l.keys)

@@ -10,6 +10,7 @@ import (
 	"lockstep"
 	"lockstep/internal/data/columnar"
 	"lockstep/internal/data/table"
+	"lockstep/internal/engine/meaning"
 	"lockstep/internal/engine/optimize"
 	"lockstep/internal/engine/plan/planner"
 	"lockstep/internal/engine/sql"
@@ -63,10 +64,12 @@ func bind(ctx context.Context, s *lockstep.Saved) (*request, error) {
 		return nil, err
 	}
 	r.tables, r.schemas = map[string]*table.Table{}, map[string]*columnar.Schema{}
+	described := map[string]sql.Table{}
 	for i, name := range r.names {
 		r.tables[name], r.schemas[name] = opened[i], opened[i].Schema
+		described[name] = sql.Table{Schema: opened[i].Schema, Types: meaning.TypesOf(ctx, opened[i])}
 	}
-	r.bound, err = r.statement.Bind(r.schemas)
+	r.bound, err = r.statement.BindTables(described)
 	return r, err
 }
 
@@ -106,18 +109,10 @@ func prepare(ctx context.Context, s *lockstep.Saved) (*planner.Query, error) {
 	if err != nil {
 		return nil, err
 	}
-	q := &planner.Query{Root: planned.Root, Columns: make([]*table.Column, len(planned.Origins)), Options: planner.Options{
+	q := &planner.Query{Root: planned.Root, Columns: planned.Meanings, Options: planner.Options{
 		PartitionBy: r.PartitionBy, Plan: r.Plan, Codec: r.Codec, PlainEncoding: r.PlainEncoding, AnyOrder: r.AnyOrder, MinRounds: r.MinRounds, Compress: r.Compress,
 		Into: r.Into,
 	}}
-	for i, from := range planned.Origins {
-		if from.Scan >= 0 {
-			q.Columns[i] = scanned[from.Scan].Columns[from.Field]
-		}
-		if from.Padded {
-			q.Columns[i] = q.Columns[i].Padded()
-		}
-	}
 	for i, scan := range planned.Scans {
 		scanned[i].Members = scan.Members
 		t, err := planner.NewTable(ctx, scan.Table, scanned[i], scan.Schema, scan.Fields)

@@ -1,0 +1,178 @@
+package table
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"lockstep/internal/data/columnar"
+	"lockstep/internal/data/parquet"
+)
+
+// An orderedPart is an ordered categorical of pandas or pyarrow. Its order is written only in its dictionary pages.
+type orderedPart struct {
+	file       string // in which it is one
+	categories func() ([]string, error)
+	chosen     bool // see Chosen
+}
+
+var errNoOrder = errors.New("no one list of them is known for all of its values")
+
+// and returns the order of the values of two parts, which they have only if their categories are the same.
+func (p *orderedPart) and(other *orderedPart) *orderedPart {
+	return &orderedPart{p.file, sync.OnceValues(func() ([]string, error) {
+		ours, err := p.categories()
+		if err != nil {
+			return nil, err
+		}
+		theirs, err := other.categories()
+		if err == nil && !slices.Equal(ours, theirs) {
+			err = errNoOrder
+		}
+		return ours, err
+	}), p.chosen && other.chosen}
+}
+
+// noteOrderedCategories marks a part as one. Readers restore such an order for strings and bytes alone.
+func (c *Column) noteOrderedCategories(w *parsedFooter, t columnar.Type, path string) {
+	if t.Form == columnar.Value && t.Leaf.Width == 0 {
+		c.ordered[path] = &orderedPart{file: w.URL()}
+	}
+}
+
+// checkCategories refuses a column whose order an output would lose, since that has new dictionaries.
+func (c *Column) checkCategories() error {
+	for _, path := range slices.Sorted(maps.Keys(c.ordered)) {
+		if p := c.ordered[path]; !p.chosen {
+			return fmt.Errorf("column %q of %s is an ordered categorical, and the output would lose the order: leave it out (--left-columns, "+
+				"--right-columns, or the columns that a program reads), cast it to VARCHAR in a query, or write it after .cat.as_unordered()", c.name, p.file)
+		}
+	}
+	return nil
+}
+
+// Chosen returns the meaning of the least or the greatest of some values. The order has done its work, so an output may have just their text.
+func (c *Column) Chosen() *Column {
+	p := c.ordered[""]
+	if p == nil {
+		return c
+	}
+	chosen := *c
+	chosen.ordered = map[string]*orderedPart{"": {p.file, p.categories, true}}
+	return &chosen
+}
+
+// Categories returns, in their order, those of an ordered categorical that came from Meanings, or of an enum. Any other column has none.
+func (c *Column) Categories() ([]string, error) { return c.categories("") }
+
+func (c *Column) categories(path string) (categories []string, err error) {
+	if p := c.ordered[path]; p != nil {
+		categories, err = p.categories()
+	} else if hint := c.arrow[path]; hint != nil {
+		categories, err = parseEnum(enumValues(hint.Field))
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%q has ordered categories, but %w: cast it to VARCHAR for the order of their text", c.name+path, err)
+	}
+	return categories, nil
+}
+
+// parseEnum reads Polars' list, in which each value follows its length in bytes and a semicolon.
+func parseEnum(text string) (values []string, _ error) {
+	for text != "" {
+		digits, rest, _ := strings.Cut(text, ";")
+		n, err := strconv.Atoi(digits)
+		if err != nil || n < 0 || n > len(rest) {
+			return nil, errNoOrder
+		}
+		values, text = append(values, rest[:n]), rest[n:]
+	}
+	return values, nil
+}
+
+// Meanings returns the table's Columns, made able to read their Categories when they are first asked, for as long as ctx lasts.
+func (t *Table) Meanings(ctx context.Context) []*Column {
+	columns := slices.Clone(t.Columns)
+	for field, c := range columns {
+		if len(c.ordered) == 0 {
+			continue
+		}
+		able := *c
+		able.ordered, columns[field] = map[string]*orderedPart{}, &able
+		for leaf, path := range leafPaths(t.Schema.Select(field).Types()[0], "") {
+			if p := c.ordered[path]; p != nil {
+				able.ordered[path] = &orderedPart{file: p.file, categories: sync.OnceValues(func() ([]string, error) { return t.readCategories(ctx, field, leaf) })}
+			}
+		}
+	}
+	return columns
+}
+
+// leafPaths returns the path of each leaf of a part.
+func leafPaths(t columnar.Type, path string) (paths []string) {
+	if t.Form == columnar.Value {
+		return []string{path}
+	}
+	for i, child := range t.Children {
+		paths = append(paths, leafPaths(child, childPath(path, t, i))...)
+	}
+	return paths
+}
+
+// readCategories returns the dictionary that one of a field's leaves has in all row groups.
+func (t *Table) readCategories(ctx context.Context, field, leaf int) (categories []string, _ error) {
+	const readsAtOnce = 64
+	var mu sync.Mutex
+	reads, ctx := errgroup.WithContext(ctx)
+	reads.SetLimit(readsAtOnce)
+	for _, f := range t.Files {
+		for _, g := range f.Groups {
+			reads.Go(func() error {
+				view, err := t.Open(ctx, f.File)
+				if err != nil {
+					return err
+				}
+				entries, err := firstDictionary(ctx, view.Select(field), g, leaf)
+				if err != nil || entries == nil {
+					return err
+				}
+				mu.Lock()
+				defer mu.Unlock()
+				if categories != nil && !slices.Equal(categories, entries) {
+					return errNoOrder
+				}
+				categories = entries
+				return nil
+			})
+		}
+	}
+	err := reads.Wait()
+	if err == nil && categories == nil && t.Rows > 0 {
+		err = errNoOrder
+	}
+	return categories, err
+}
+
+// firstDictionary returns the entries of the one with which a leaf begins in a row group.
+func firstDictionary(ctx context.Context, view *parquet.View, g parquet.Group, leaf int) (entries []string, _ error) {
+	const window = 256 << 10
+	reader := view.Read(ctx, g.First, g.First+g.Rows, parquet.ReadOptions{Encoded: true, Window: window})
+	defer reader.Close()
+	rows := columnar.NewBatch(view.Schema)
+	if err := reader.Next(rows); err != nil {
+		return nil, err
+	}
+	if d := rows.Columns[leaf].Dictionary; d != nil {
+		for i := range d.Len() - min(int(d.Entries.Leaf.MaxDef), 1) { // The reader adds one for NULL.
+			entries = append(entries, string(d.Entries.Bytes(i)))
+		}
+	}
+	return entries, nil
+}

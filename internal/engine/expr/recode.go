@@ -1,0 +1,138 @@
+package expr
+
+import (
+	"fmt"
+	"strconv"
+	"time"
+
+	"lockstep/internal/data/columnar"
+)
+
+// These operations bring a stored value into a form that the other kernels compare and compute with rightly.
+const (
+	OpRanked    Op = "ranked"    // see Ranked. Text has the categories, each in quotes
+	OpProleptic Op = "proleptic" // see Proleptic
+)
+
+// rankDigits is how many hexadecimal digits a category's place has.
+const rankDigits = 8
+
+// Ranked returns a string with its place among some categories before it, so that it sorts as they do. Any other string fails.
+func Ranked(e *Expr, categories []string) *Expr {
+	var text []byte
+	for _, c := range categories {
+		text = strconv.AppendQuote(text, c)
+	}
+	return &Expr{Op: OpRanked, Type: Type{Kind: Varchar}, Args: []*Expr{e}, Text: string(text)}
+}
+
+// Unranked undoes Ranked.
+func Unranked(e *Expr) *Expr {
+	return must(Call("substring", e, must(Number(strconv.Itoa(rankDigits+1)))))
+}
+
+func ranker(text string) operation {
+	ranked := map[string]string{}
+	for place := 0; text != ""; place++ {
+		quoted := must(strconv.QuotedPrefix(text))
+		category := must(strconv.Unquote(quoted))
+		ranked[category], text = fmt.Sprintf("%0*x%s", rankDigits, place, category), text[len(quoted):]
+	}
+	return building(func(dst []byte, args []*vector, i int) []byte {
+		key, ok := ranked[string(args[0].text(i))]
+		if !ok {
+			fail("%.100q is none of the ordered categories; cast those to VARCHAR to compare their text", args[0].text(i))
+		}
+		return append(dst, key...)
+	})
+}
+
+// Proleptic returns a value with the dates and timestamps of Spark's LEGACY calendar as Spark reads them. A timestamp
+// before 1900 fails, since its value depends on the tables of time zones in the Java that wrote it.
+func Proleptic(e *Expr) *Expr { return &Expr{Op: OpProleptic, Type: e.Type, Args: []*Expr{e}} }
+
+// From these days on the calendars agree: 1582-10-15 for a date, and 1900-01-01 for a timestamp.
+const firstAgreedDate, firstAgreedTimestamp = -141427, -25567
+
+func isOld(x int64, k Kind) bool {
+	if k == Date {
+		return x < firstAgreedDate
+	}
+	return x < firstAgreedTimestamp*ticksInDay(k)
+}
+
+//go:noinline
+func toProleptic(t Type, arg kernel) kernel {
+	out := newVector(t)
+	return func(columns []columnar.Column, rows []int32) *vector {
+		out.clear()
+		out.append(arg(columns, rows))
+		rebase(out)
+		return out
+	}
+}
+
+func rebase(v *vector) {
+	for _, child := range v.children {
+		rebase(child)
+	}
+	if !v.kind.hasDate() {
+		return
+	}
+	for i := range v.present {
+		switch x := v.ints[i]; {
+		case !isOld(x, v.kind):
+		case v.kind == Date:
+			v.ints[i] = fromJulian(x)
+		default:
+			fail("a timestamp before 1900 is in Spark's LEGACY calendar, and can only be passed on as it is stored: have Spark write it as CORRECTED")
+		}
+	}
+}
+
+// fromJulian returns the day that has the same year, month and day in the Gregorian calendar as another has in the Julian.
+func fromJulian(day int64) int64 {
+	const marchOfYearZero, daysInFourYears = -719470, 4*365 + 1
+	cycles, rest := floorDivide(day-marchOfYearZero, daysInFourYears)
+	years := min(rest/365, 3) // A leap day ends the fourth.
+	return time.Date(int(4*cycles+years), time.March, int(1+rest-365*years), 0, 0, 0, 0, time.UTC).Unix() / secondsInDay
+}
+
+// A Constant says what the meaning of an expression that reads no column depends on.
+type Constant struct {
+	Null bool
+	Old  bool   // it is a date or a timestamp on which the calendars disagree
+	Text string // of a Varchar
+}
+
+// Constant describes e's one value, if it has only one.
+func (e *Expr) Constant() (c Constant, ok bool) {
+	if e.Literal {
+		return Constant{Text: e.Text}, true
+	}
+	v, err := fold(e)
+	switch k := e.Type.Kind; {
+	case err != nil:
+		return c, false
+	case v.isNull(0):
+		c.Null = true
+	case k.hasDate():
+		c.Old = isOld(v.ints[0], k)
+	case k == Varchar:
+		c.Text = string(v.text(0))
+	}
+	return c, true
+}
+
+// HasDates reports whether the type, or a part of it, is a date or a timestamp.
+func (t Type) HasDates() bool {
+	for _, child := range t.Children {
+		if child.HasDates() {
+			return true
+		}
+	}
+	return t.Kind.hasDate()
+}
+
+// IsInteger reports whether the type is one of whole numbers.
+func (t Type) IsInteger() bool { return t.Kind.isInteger() }

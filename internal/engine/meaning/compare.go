@@ -1,0 +1,160 @@
+package meaning
+
+import (
+	"errors"
+	"slices"
+
+	"lockstep/internal/engine/expr"
+)
+
+// GroupKey returns a value whose stored forms are equal just where e's values are.
+func GroupKey(e *expr.Expr) (*expr.Expr, error) { return only(equatable([]*expr.Expr{e})) }
+
+// SortKey returns a value whose stored forms are in the order of e's values.
+func SortKey(e *expr.Expr) (*expr.Expr, error) { return only(sortable([]*expr.Expr{e})) }
+
+// CheckAsStored refuses the comparison of a column with some constants, unless it can be made on the stored values.
+func CheckAsStored(op expr.Op, column *expr.Expr, constants ...*expr.Expr) error {
+	prepare := sortable
+	if op == expr.OpEqual || op == expr.OpNotEqual || op == expr.OpIn {
+		prepare = equatable
+	}
+	key, err := only(prepare(append([]*expr.Expr{column}, constants...)))
+	if err == nil && !key.Equal(column) {
+		return errors.New("it has a collation, ordered categories or Spark's LEGACY calendar")
+	}
+	return err
+}
+
+func only(values []*expr.Expr, err error) (*expr.Expr, error) {
+	if err != nil {
+		return nil, err
+	}
+	return values[0], nil
+}
+
+// equatable is GroupKey for values that are compared with each other.
+func equatable(values []*expr.Expr) ([]*expr.Expr, error) {
+	values, err := Aligned(values...)
+	if err != nil {
+		return nil, err
+	}
+	return collated(values)
+}
+
+// ignoresCase is the one collation that is honoured. The others need ICU's tables.
+const ignoresCase = "UTF8_LCASE"
+
+// collated returns values whose bytes compare as the given ones do under their collation. A plain string takes that of the others.
+func collated(values []*expr.Expr) ([]*expr.Expr, error) {
+	folds := false
+	for _, v := range values {
+		if c := Of(v); c.Collation() == ignoresCase {
+			folds = true
+		} else if err := c.CheckEqualAsStored(); err != nil {
+			return nil, err
+		}
+	}
+	if !folds {
+		return values, nil
+	}
+	return mapped(values, folded), nil
+}
+
+// folded returns a string as UTF8_LCASE sees it. That differs from lower in the dotted capital I and the final sigma.
+func folded(e *expr.Expr) *expr.Expr {
+	if e.Type.Kind != expr.Varchar {
+		return e
+	}
+	e = must(expr.Call("replace", e, expr.String("İ"), expr.String("i\u0307")))
+	return must(expr.Call("replace", must(expr.Call("lower", e)), expr.String("ς"), expr.String("σ")))
+}
+
+// sortable is SortKey for values that are compared with each other.
+func sortable(values []*expr.Expr) ([]*expr.Expr, error) {
+	values, err := equatable(values)
+	if err != nil {
+		return nil, err
+	}
+	values, _, err = ranked(values)
+	return values, err
+}
+
+var errTwoOrders = errors.New("ordered categories can be compared only with one of them, or with a column that has the same: cast them to VARCHAR to compare their text")
+
+// ranked returns values whose stored forms are in the order of their categories, and a function that gives one of those its own form again.
+func ranked(values []*expr.Expr) (_ []*expr.Expr, restore func(*expr.Expr) *expr.Expr, _ error) {
+	var orders [][]string
+	for _, v := range values {
+		var categories []string
+		var err error
+		switch c := Of(v); {
+		case !hasSay(v):
+			continue
+		case v.Type.Kind == expr.Varchar:
+			categories, err = c.Categories()
+		default:
+			err = c.CheckOrderedAsStored()
+		}
+		if err != nil {
+			return nil, nil, err
+		}
+		orders = append(orders, categories)
+	}
+	if !slices.ContainsFunc(orders, func(order []string) bool { return !slices.IsSorted(order) }) {
+		return values, func(e *expr.Expr) *expr.Expr { return e }, nil
+	}
+	isOther := func(v *expr.Expr) bool { return v.Type.Kind != expr.Varchar && v.Type.Kind != expr.Null }
+	if len(slices.CompactFunc(orders, slices.Equal)) > 1 || slices.ContainsFunc(values, isOther) {
+		return nil, nil, errTwoOrders
+	}
+	return mapped(values, func(v *expr.Expr) *expr.Expr {
+		return expr.Ranked(must(expr.Cast(v, expr.Type{Kind: expr.Varchar})), orders[0])
+	}), expr.Unranked, nil
+}
+
+// extremes is ranked for values of which the least or the greatest is wanted.
+func extremes(values []*expr.Expr) (_ []*expr.Expr, restore func(*expr.Expr) *expr.Expr, _ error) {
+	for _, v := range values {
+		if err := Of(v).CheckEqualAsStored(); err != nil {
+			return nil, nil, err
+		}
+	}
+	return ranked(values)
+}
+
+// extreme is least or greatest.
+func extreme(op expr.Op, args []*expr.Expr) (*expr.Expr, error) {
+	e, err := oneOf(args, func(values []*expr.Expr) (*expr.Expr, error) {
+		values, restore, err := extremes(values)
+		if err != nil {
+			return nil, err
+		}
+		e, err := expr.Call(op, values...)
+		if err != nil {
+			return nil, err
+		}
+		return restore(e), nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	return with(e, Of(e).Chosen()), nil
+}
+
+// test applies an operation whose result is true or false, to its operands as prepare returns them.
+func test(op expr.Op, args []*expr.Expr, prepare func([]*expr.Expr) ([]*expr.Expr, error)) (*expr.Expr, error) {
+	args, err := prepare(args)
+	if err != nil {
+		return nil, err
+	}
+	return expr.Call(op, args...)
+}
+
+// must is for errors that only a bug in this package can cause.
+func must(e *expr.Expr, err error) *expr.Expr {
+	if err != nil {
+		panic("meaning: " + err.Error())
+	}
+	return e
+}

@@ -1,0 +1,150 @@
+package meaning
+
+import (
+	"slices"
+
+	"lockstep/internal/data/table"
+	"lockstep/internal/engine/expr"
+)
+
+// Call is expr.Call.
+func Call(op expr.Op, args ...*expr.Expr) (*expr.Expr, error) {
+	switch op {
+	case expr.OpIsNull, expr.OpAnd, expr.OpOr, expr.OpNot:
+		return expr.Call(op, args...)
+	case expr.OpEqual, expr.OpNotEqual, expr.OpIn:
+		return test(op, args, equatable)
+	case expr.OpLess, expr.OpLessEqual, expr.OpGreater, expr.OpGreaterEqual, expr.OpBetween:
+		return test(op, args, sortable)
+	case expr.OpLike, "starts_with":
+		return test(op, args, collated)
+	case "least", "greatest":
+		return extreme(op, args)
+	case "coalesce":
+		return oneOf(args, func(values []*expr.Expr) (*expr.Expr, error) { return expr.Call(op, values...) })
+	case expr.OpElement:
+		return part(expr.Call(op, args...))
+	}
+	if op == "nullif" && len(args) == 2 {
+		same, err := Call(expr.OpEqual, args...)
+		if err != nil {
+			return nil, err
+		}
+		return Case(same, expr.NullValue(), args[0])
+	}
+	if slices.ContainsFunc(args, isSpan) {
+		return ofSpans(op, args)
+	}
+	for _, arg := range args {
+		if c := Of(arg); c.IsCoded() && arg.Type.Kind != expr.List {
+			return nil, coded(c)
+		} else if c.Collation() != "" && (op == "replace" || op == "split_part") { // These search.
+			return nil, c.CheckEqualAsStored()
+		}
+	}
+	args = mapped(args, proleptic)
+	e, err := expr.Call(op, args...)
+	if err != nil {
+		return nil, err
+	}
+	if i := slices.IndexFunc(args, func(arg *expr.Expr) bool { return Of(arg).Collation() != "" }); i >= 0 && e.Type.Kind == expr.Varchar {
+		return with(e, Of(args[i]).Loosened()), nil
+	}
+	return computed(e, args...), nil
+}
+
+// computed gives its meaning to a value that is made from some others. A time keeps their calendar, and their zone if it has one.
+func computed(e *expr.Expr, from ...*expr.Expr) *expr.Expr {
+	c := table.Computed(mapped(from, Of)...)
+	for _, v := range from {
+		if isZoned(e) && isZoned(v) {
+			return with(e, Of(v).Loosened())
+		}
+		if e.Type.HasDates() && Of(v).HasProlepticCalendar() {
+			c = c.Proleptic()
+		}
+	}
+	return with(e, c)
+}
+
+func isZoned(e *expr.Expr) bool {
+	return e.Type.Kind == expr.TimestampTZ || e.Type.Kind == expr.TimestampTZNS
+}
+
+func isSpan(e *expr.Expr) bool { return Of(e).IsSpan() }
+
+// ofSpans is Call for operands of which some are durations. A constant that is added to one counts its units.
+func ofSpans(op expr.Op, args []*expr.Expr) (_ *expr.Expr, err error) {
+	first, last, isRatio := isSpan(args[0]), isSpan(args[len(args)-1]), false
+	switch divides := op == expr.OpDivide || op == expr.OpQuotient; {
+	case op == expr.OpAdd, op == expr.OpSubtract, op == expr.OpRemainder, divides && first && last:
+		if args, err = Aligned(args...); err != nil {
+			return nil, err
+		}
+		isRatio = divides
+	case divides && last: // a rate for each of its units
+		isRatio = true
+	case divides, op == expr.OpMultiply && first != last, op == "abs", op == "round" && first:
+	default:
+		return nil, coded(Of(args[slices.IndexFunc(args, isSpan)]))
+	}
+	e, err := expr.Call(op, args...)
+	if err != nil {
+		return nil, err
+	}
+	span := args[slices.IndexFunc(args, isSpan)]
+	switch {
+	case e.Type.HasDates(): // It would be taken for days.
+		return nil, coded(Of(span))
+	case isRatio:
+		return with(e, table.Plain), nil
+	}
+	return like(span, e), nil
+}
+
+// like returns a number as a duration in the units of another. A whole number also gets its width, without which no reader would take it for one.
+func like(span, number *expr.Expr) *expr.Expr {
+	if number.Type.IsInteger() && span.Type.IsInteger() {
+		number = must(expr.Cast(number, span.Type))
+	}
+	return with(number, Of(span).Loosened())
+}
+
+// Cast is expr.Cast. A cast to a number, or to the type that stores a value, is the way to ask for the stored value.
+func Cast(e *expr.Expr, to expr.Type) (*expr.Expr, error) {
+	if c := Of(e); to.Kind == expr.Varchar && (c.IsCoded() || c.IsSpan()) {
+		return nil, coded(c)
+	}
+	e = proleptic(e)
+	cast, err := expr.Cast(e, to)
+	if err != nil {
+		return nil, err
+	}
+	return computed(cast, e), nil
+}
+
+// Extract is expr.Extract.
+func Extract(name string, e *expr.Expr) (*expr.Expr, error) { return expr.Extract(name, proleptic(e)) }
+
+// Aggregate is expr.NewAggregate. The aggregate's value is what result makes of its column.
+func Aggregate(op expr.Op, arg, filter *expr.Expr) (a *expr.Aggregate, result func(column *expr.Expr) *expr.Expr, err error) {
+	stored := arg
+	switch {
+	case arg == nil || op == "count":
+		result = func(e *expr.Expr) *expr.Expr { return e }
+	case op == "min" || op == "max":
+		values, restore, err := extremes([]*expr.Expr{arg})
+		if err != nil {
+			return nil, nil, err
+		}
+		stored, result = values[0], func(e *expr.Expr) *expr.Expr { return with(restore(e), Of(arg).Chosen()) }
+	case Of(arg).IsCoded():
+		return nil, nil, coded(Of(arg))
+	case isSpan(arg):
+		result = func(e *expr.Expr) *expr.Expr { return like(arg, e) }
+	default:
+		result = func(e *expr.Expr) *expr.Expr { return computed(e, arg) }
+	}
+	a, err = expr.NewAggregate(op, stored, filter)
+	return a, result, err
+}

@@ -1,0 +1,110 @@
+// Package meaning builds expressions of values that mean more than their stored type says: durations, zoned times,
+// dates in Spark's old calendar, ordered categories, strings with a collation, variants, geometries and the like.
+//
+// It has a function for each of package expr's that takes operands, and one rule. Whatever passes a value on keeps its
+// meaning. Whatever compares, unites or computes first brings its operands into a form in which the kernels, which
+// know nothing of meanings, are right. If there is no such form, it refuses. See journal/meaning-in-the-type.md.
+//
+//	unite.go     values that meet, and those that become one column
+//	compare.go   equality and order
+//	compute.go   functions, casts and aggregates
+package meaning
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/parquet-go/parquet-go/format"
+
+	"lockstep/internal/data/columnar"
+	"lockstep/internal/data/table"
+	"lockstep/internal/engine/expr"
+)
+
+// TypesOf returns the types of a table's columns, with their meanings. Those can be used for as long as ctx lasts.
+func TypesOf(ctx context.Context, t *table.Table) []expr.Type {
+	types := expr.TypesOf(t.Schema)
+	for i, c := range t.Meanings(ctx) {
+		types[i] = types[i].WithMeaning(c)
+	}
+	return types
+}
+
+// Of returns what e's values mean.
+func Of(e *expr.Expr) *table.Column {
+	if e.Op == expr.OpNull {
+		return table.Nulls
+	}
+	if e.Type.HasDates() {
+		if c, _ := e.Constant(); c.Old {
+			return table.Plain.Proleptic()
+		}
+	}
+	return cmp.Or(e.Type.Meaning(), table.Plain)
+}
+
+// TypeOf returns the type of a column that has e's values.
+func TypeOf(e *expr.Expr) expr.Type { return e.Type.WithMeaning(Of(e)) }
+
+func with(e *expr.Expr, c *table.Column) *expr.Expr {
+	meant := *e
+	meant.Type = e.Type.WithMeaning(c)
+	return &meant
+}
+
+func isConstant(e *expr.Expr) bool {
+	_, ok := e.Constant()
+	return ok
+}
+
+// hasSay reports whether e has a meaning that other values must share to meet it. A NULL or a constant takes on theirs.
+func hasSay(e *expr.Expr) bool { return e.Type.Kind != expr.Null && !Of(e).IsNull() && !isConstant(e) }
+
+// Padded returns e as it is where it may also be NULL.
+func Padded(e *expr.Expr) *expr.Expr { return with(e, Of(e).Padded()) }
+
+// Member is expr.Member.
+func Member(e *expr.Expr, name string) (*expr.Expr, error) { return part(expr.Member(e, name)) }
+
+// part gives a member or an element its share of the meaning of the whole.
+func part(e *expr.Expr, err error) (*expr.Expr, error) {
+	if err != nil || e.Op == expr.OpNull {
+		return e, err
+	}
+	whole := e.Args[0]
+	if Of(whole).IsVariant() {
+		return nil, fmt.Errorf("%v, and those can only be passed on: write what is needed of it as a column of its own", Of(whole))
+	}
+	c := Of(whole).Element()
+	if e.Op == expr.OpMember {
+		c = Of(whole).Member(whole.Type.Names[e.Index])
+	}
+	if !e.Type.HasDates() {
+		c = c.Undated()
+	}
+	return with(e, c), nil
+}
+
+// StoredIn returns the value that an output's field gets for e. Spark has a calendar for INT96 alone, so
+// a timestamp that the kernels have made into another type is right only if the calendar does not matter.
+func StoredIn(field columnar.Field, e *expr.Expr) *expr.Expr {
+	isInt96 := func(l columnar.Leaf) bool { return l.Physical == format.Int96 }
+	if !Of(e).HasLegacyInt96() || slices.ContainsFunc(columnar.SchemaOf(field).Leaves, isInt96) {
+		return e
+	}
+	return proleptic(e)
+}
+
+// proleptic returns e in the calendar of SQL.
+func proleptic(e *expr.Expr) *expr.Expr {
+	c := Of(e)
+	switch {
+	case !c.HasLegacyCalendar():
+		return e
+	case e.Type.Kind == expr.Date || e.Type.Children != nil:
+		return with(expr.Proleptic(e), c.Proleptic())
+	}
+	return with(expr.Proleptic(e), c.Undated()) // An old timestamp fails.
+}

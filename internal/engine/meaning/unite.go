@@ -1,0 +1,187 @@
+package meaning
+
+import (
+	"fmt"
+	"slices"
+	"strconv"
+
+	"lockstep/internal/data/table"
+	"lockstep/internal/engine/expr"
+)
+
+// Aligned returns values that are to meet, in a form in which the same stored value stands for the same thing in all.
+func Aligned(values ...*expr.Expr) ([]*expr.Expr, error) {
+	values, err := inOneUnit(inOneCalendar(values))
+	if err != nil {
+		return nil, err
+	}
+	var all *table.Column
+	for _, v := range values {
+		switch c := Of(v); {
+		case !hasSay(v):
+		case all == nil:
+			all = c
+		default:
+			if err := table.Alike(all, c); err != nil {
+				return nil, fmt.Errorf("%w, or cast them to use the stored values", err)
+			}
+			all = table.United(all, c, false)
+		}
+	}
+	if all != nil && all.IsCoded() && slices.ContainsFunc(values, func(v *expr.Expr) bool { return v.Type.Kind == expr.Varchar }) {
+		return nil, coded(all)
+	}
+	return values, nil
+}
+
+func coded(c *table.Column) error {
+	return fmt.Errorf("%v, and this would use the number or the bytes that store it: if that is meant, first cast it to BIGINT or BLOB", c)
+}
+
+// inOneCalendar leaves values in Spark's old calendar if all others are of their type, and suit it.
+func inOneCalendar(values []*expr.Expr) []*expr.Expr {
+	i := slices.IndexFunc(values, func(v *expr.Expr) bool { return Of(v).HasLegacyCalendar() })
+	if i < 0 {
+		return values
+	}
+	t := values[i].Type
+	differs := func(v *expr.Expr) bool {
+		if v.Literal || v.Type.Kind == expr.Null {
+			if cast, err := expr.Cast(v, t); err == nil {
+				v = with(cast, nil)
+			}
+		}
+		return !v.Type.Equal(t) && (t.Kind == expr.Date || !isConstant(v)) || Of(v).HasProlepticCalendar() || table.Alike(Of(values[i]), Of(v)) != nil
+	}
+	if !slices.ContainsFunc(values, differs) {
+		return values
+	}
+	return mapped(values, proleptic)
+}
+
+// inOneUnit gives durations the finest of their units.
+func inOneUnit(values []*expr.Expr) ([]*expr.Expr, error) {
+	finest := table.Plain
+	for _, v := range values {
+		if unit := Of(v).Unit(); unit > 0 && (finest.Unit() == 0 || unit < finest.Unit()) {
+			finest = Of(v)
+		}
+	}
+	values = slices.Clone(values)
+	for i, v := range values {
+		c := Of(v)
+		if c.Unit() == 0 || table.Alike(finest, c) == nil {
+			continue
+		}
+		if factor := int64(c.Unit() / finest.Unit()); factor > 1 {
+			if slices.ContainsFunc(values, func(v *expr.Expr) bool { c, ok := v.Constant(); return ok && !c.Null }) {
+				return nil, fmt.Errorf("%v and %v, so it is not clear what a number beside both counts: use it with one at a time", c, finest)
+			}
+			n, _ := expr.Number(strconv.FormatInt(factor, 10))
+			var err error
+			if v, err = expr.Call(expr.OpMultiply, v, n); err != nil {
+				return nil, err
+			}
+		}
+		values[i] = with(v, finest.Loosened())
+	}
+	return values, nil
+}
+
+// United returns the meaning of a column of some type that has the values that Aligned returned.
+func United(t expr.Type, values ...*expr.Expr) (*table.Column, error) {
+	var all *table.Column
+	var rest []*expr.Expr
+	for _, v := range values {
+		c := Of(v)
+		if !hasSay(v) {
+			rest = append(rest, v)
+			continue
+		}
+		if v.Type.Kind != t.Kind && t.Kind == expr.Varchar {
+			text, err := Cast(v, t)
+			if err != nil {
+				return nil, err
+			}
+			c = Of(text)
+		}
+		if all == nil {
+			all = c
+		}
+		if err := table.CheckUnited(all, c); err != nil {
+			return nil, err
+		}
+		if same := v.Type.Equal(t); all != c || !same {
+			all = table.United(all, c, same)
+		}
+	}
+	if all == nil {
+		if all = table.Plain; !slices.ContainsFunc(rest, func(v *expr.Expr) bool { return !Of(v).IsNull() }) {
+			return table.Nulls, nil
+		}
+	}
+	for _, v := range rest {
+		all = admitting(all, t, v)
+	}
+	return all, nil
+}
+
+// admitting returns the meaning of a column of some type once it also has a NULL or a constant.
+func admitting(c *table.Column, t expr.Type, v *expr.Expr) *table.Column {
+	if cast, err := expr.Cast(v, t); err == nil {
+		v = cast
+	}
+	switch constant, ok := v.Constant(); {
+	case !ok || constant.Null:
+		return c.Padded()
+	case constant.Old:
+		return c.Loosened().Proleptic()
+	case t.HasDates() || c.IsSpan():
+		return c.Loosened()
+	case t.Kind == expr.Varchar: // With a string that is not known to be among its categories, it is plain text.
+		if categories, err := c.Categories(); err != nil || categories != nil && !slices.Contains(categories, constant.Text) {
+			return c.Loosened()
+		}
+	}
+	return c
+}
+
+// oneOf builds an expression that has one of some values in each row.
+func oneOf(values []*expr.Expr, build func([]*expr.Expr) (*expr.Expr, error)) (*expr.Expr, error) {
+	values, err := Aligned(values...)
+	if err != nil {
+		return nil, err
+	}
+	e, err := build(values)
+	if err != nil {
+		return nil, err
+	}
+	c, err := United(e.Type, values...)
+	return with(e, c), err
+}
+
+// Case is expr.Case.
+func Case(args ...*expr.Expr) (*expr.Expr, error) {
+	if args = slices.Clone(args); len(args)%2 == 0 {
+		args = append(args, expr.NullValue())
+	}
+	place := func(result int) int { return min(2*result+1, len(args)-1) }
+	results := make([]*expr.Expr, len(args)/2+1)
+	for i := range results {
+		results[i] = args[place(i)]
+	}
+	return oneOf(results, func(results []*expr.Expr) (*expr.Expr, error) {
+		for i, result := range results {
+			args[place(i)] = result
+		}
+		return expr.Case(args...)
+	})
+}
+
+func mapped[A, B any](all []A, f func(A) B) []B {
+	results := make([]B, len(all))
+	for i, a := range all {
+		results[i] = f(a)
+	}
+	return results
+}
