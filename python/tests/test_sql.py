@@ -110,3 +110,22 @@ def test_a_mistake_on_the_command_line_is_refused(keys, arguments, reason):
     done = command(f"--table=t={keys}", *arguments)
     assert (done.returncode, reason in done.stderr) == (2, True), done.stderr
     assert {path: path.read_text() for path in files} == files
+
+
+@pytest.mark.parametrize("value", ["'chr' || c", "c * 1.5", "l[c]"])
+def test_no_expression_hides_a_column_on_which_the_files_disagree(value):
+    os.mkdir("t")
+    for name, c in ("a", "1"), ("b", "'X'"):
+        duckdb.sql(f"COPY (SELECT {c} AS c, [7] AS l) TO 't/{name}.parquet'")
+    with pytest.raises(lockstep.Refused, match=r"b\.parquet"):
+        lockstep.sql(f"SELECT count(*) FROM t WHERE {value} IS NULL", tables={"t": "t"}, **SMALL)
+
+
+@pytest.mark.parametrize(("inner", "wanted"), [("'text'", [1]), ("{'other': 1}", [1]), ("{'id': 1}", [0, 1])])
+def test_an_inner_column_hides_an_outer_table_only_if_it_has_the_member(inner, wanted):
+    db = duckdb.connect()
+    for name, rows in {"samples": "FROM range(2) t(id)", "calls": f"SELECT 1 AS n, 0 AS zero, {inner} AS s"}.items():
+        db.sql(f"CREATE TABLE {name} AS {rows}; COPY {name} TO '{name}.parquet'")
+    query = "SELECT id FROM samples s WHERE EXISTS (SELECT 1 FROM calls WHERE n = s.id AND zero = id * 0) ORDER BY id"
+    result = lockstep.sql(query, tables={name: f"{name}.parquet" for name in ("samples", "calls")}, **SMALL)
+    assert result.dataset().to_table()["id"].to_pylist() == [n for (n,) in db.sql(query).fetchall()] == wanted

@@ -56,8 +56,8 @@ func Call(op Op, args ...*Expr) (*Expr, error) {
 		}
 		return Case(same, NullValue(), args[0])
 	case op == OpConcat && n == 2:
-		if slices.ContainsFunc(args, isUntyped) {
-			return NullValue(), nil
+		if i := slices.IndexFunc(args, isUntyped); i >= 0 {
+			return args[i], nil
 		}
 		t := Type{Kind: Varchar}
 		if args[0].Type.Kind == Blob && args[1].Type.Kind == Blob {
@@ -68,7 +68,7 @@ func Call(op Op, args ...*Expr) (*Expr, error) {
 	case op == OpElement && n == 2 && args[0].Type.Kind == Struct && args[1].Literal && args[1].Type.Kind == Varchar:
 		return Member(args[0], args[1].Text)
 	case op == OpElement && n == 2 && args[0].Type.Kind == List && isUntyped(args[1]):
-		return NullValue(), nil
+		return args[1], nil
 	case op == OpElement && n == 2 && args[0].Type.Kind == List && castCost(args[1], BigInt) != never:
 		return &Expr{Op: op, Type: args[0].Type.Children[0], Args: []*Expr{args[0], must(Cast(args[1], Type{Kind: BigInt}))}}, nil
 	case op == "length" && n == 1 && args[0].Type.Kind == List:
@@ -81,7 +81,8 @@ func Call(op Op, args ...*Expr) (*Expr, error) {
 	return nil, unsupported(string(op), args...)
 }
 
-// isUntyped reports whether e is a bare NULL. A function that has yet to choose its type then has none.
+// isUntyped reports whether e has the type of a bare NULL. A function that has yet to choose its type then gives e itself.
+// A column on which the files disagree has that type too, and is refused only if it stays in the plan.
 func isUntyped(e *Expr) bool { return e.Type.Kind == Null }
 
 func unsupported(name string, args ...*Expr) error {
@@ -170,8 +171,8 @@ func apply(op Op, kinds []Kind, args []*Expr) (_ *Expr, err error) {
 		types[i].Kind = k
 	}
 	if kinds[0] == Decimal {
-		if slices.ContainsFunc(args, isUntyped) {
-			return NullValue(), nil
+		if i := slices.IndexFunc(args, isUntyped); i >= 0 {
+			return args[i], nil
 		}
 		if err := chooseDigits(op, args, types); err != nil {
 			return nil, err

@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"lockstep/internal/data/columnar"
+	"lockstep/internal/engine/expr"
 )
 
 // A resolver replaces the names in the expressions of one clause.
@@ -69,7 +70,7 @@ func (r resolver) name(t *term) *term {
 	if isAlias = isAlias && !sessionValues[name]; isAlias && r.having != nil && !r.isGroup(name) {
 		return r.list.use(t)
 	}
-	if value := r.column(r.scope, t); value != nil {
+	if value := r.column(r.scope, t); value != nil && !r.meansOuter(t) {
 		return value
 	}
 	if name != "" && r.scope.table(t.at, name) != nil {
@@ -85,6 +86,16 @@ func (r resolver) name(t *term) *term {
 	}
 	r.refuseName(t)
 	return nil
+}
+
+// meansOuter reports whether the query around has a name with dots whose member the column of the nearer scope lacks.
+func (r resolver) meansOuter(t *term) bool {
+	c, members := r.scope.find(t.at, t.path)
+	if r.correlated == nil || len(members) == 0 {
+		return false
+	}
+	_, err := expr.Member(r.typeOf(c.value, nil), members[0])
+	return err != nil && r.column(r.correlated, t) != nil
 }
 
 func (r resolver) isGroup(name string) bool {
