@@ -375,3 +375,16 @@ def test_a_variant_stays_one_when_its_tables_schema_has_changed(stored):
     subprocess.run(query, check=True)
     [stated] = json.loads(pq.read_metadata(next(Path("out").glob("*.parquet"))).metadata[SPARK])["fields"]
     assert stated["type"]["fields"] == [spark_field("added", "integer"), spark_field("v", "variant")]
+
+
+@pytest.mark.parametrize("holder", [lambda t: t, pa.list_])
+def test_verify_knows_which_part_has_which_unit(keys, holder):
+    for name, units in {"t": ("s", "ms"), "right": ("s", "ms"), "wrong": ("ms", "s")}.items():
+        t = holder(pa.struct(zip(("wait", "run"), map(pa.duration, units), strict=True)))
+        Path(name).mkdir()
+        pq.write_table(pa.table({"k": [1], "d": pa.array([[(5, 7)] if pa.types.is_list(t) else (5, 7)], t)}), f"{name}/a.parquet")
+    verify = [EXECUTABLE, "verify", "--rows-only", "--left=t", f"--right={keys}", "--on=k", "--out"]
+    subprocess.run([*verify, "right"], check=True)
+    wrong = subprocess.run([*verify, "wrong"], check=False, capture_output=True, text=True)
+    assert wrong.returncode
+    assert "duration in ms" in wrong.stdout + wrong.stderr

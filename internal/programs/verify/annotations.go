@@ -1,6 +1,7 @@
 package verify
 
 import (
+	"cmp"
 	"encoding/base64"
 	"encoding/json"
 	"fmt"
@@ -16,7 +17,7 @@ type annotations struct {
 	// Meaning names an Arrow type whose values are not those that Parquet's type suggests,
 	// as a month of pandas is stored as an integer.
 	Meaning string `json:"meaning,omitempty"`
-	// Stated has every meaning that the column or a part of it is given: in a table, by any of its files.
+	// Stated has every meaning and time zone that the column is given, or a part of it, which it then names: in a table, by any of its files.
 	Stated []string `json:"stated,omitempty"`
 	// IsMasked says that pandas reads it as integers even if some are NULL.
 	IsMasked bool `json:"masked,omitempty"`
@@ -77,10 +78,12 @@ func (s *scanner) annotatedFields() []node {
 const (
 	messageSchema, schemaFields            = 2, 1
 	fieldTypeTag, fieldType, fieldMetadata = 2, 3, 6
-	fieldChildren                          = 5
+	fieldName, fieldChildren               = 0, 5
+	timestampZone                          = 1
 	intBits, intIsSigned, durationUnit     = 0, 1, 0
 	pairKey, pairValue                     = 0, 1
 	tagInt, tagDuration                    = 2, 18
+	tagTimestamp, tagStruct, tagMap        = 10, 13, 17
 )
 
 // arrowMeanings returns the meanings in each field of an Arrow schema in base64.
@@ -97,21 +100,32 @@ func arrowMeanings(text string) (meanings []annotations) {
 	message := flatbuffers.Table{Bytes: data, Pos: 4 + flatbuffers.GetUOffsetT(data[4:])}
 	unvisited := len(data) / 4
 	for _, field := range members(member(message, messageSchema), schemaFields) {
-		meanings = append(meanings, annotations{Meaning: arrowMeaning(field), Stated: statedIn(field, &unvisited)})
+		meanings = append(meanings, annotations{Meaning: arrowMeaning(field), Stated: statedIn(field, "", false, &unvisited)})
 	}
 	return meanings
 }
 
 // statedIn returns the meanings of a field and of its parts. Damage can make those lead in a circle, so it visits only so many.
-func statedIn(field flatbuffers.Table, unvisited *int) (stated []string) {
+// Only the members of a struct go by name: writers differ on what to call the parts of lists, and of the entries of maps.
+func statedIn(field flatbuffers.Table, part string, isEntries bool, unvisited *int) (stated []string) {
 	if *unvisited--; *unvisited < 0 {
 		return nil
 	}
 	if meaning := arrowMeaning(field); meaning != "" {
-		stated = append(stated, meaning)
+		stated = append(stated, meaning+part)
 	}
-	for _, child := range members(field, fieldChildren) {
-		stated = append(stated, statedIn(child, unvisited)...)
+	tag := field.GetByteSlot(vtableSlot(fieldTypeTag), 0)
+	if tag == tagTimestamp {
+		if zone := textOf(member(field, fieldType), timestampZone); !slices.Contains([]string{"", "UTC", "Etc/UTC", "+00:00"}, zone) {
+			stated = append(stated, "times in "+zone+part)
+		}
+	}
+	for i, child := range members(field, fieldChildren) {
+		step := fmt.Sprintf("[%d]", i)
+		if tag == tagStruct && !isEntries {
+			step = "." + strings.ToLower(textOf(child, fieldName))
+		}
+		stated = append(stated, statedIn(child, cmp.Or(part, " in the part ")+step, tag == tagMap, unvisited)...)
 	}
 	return stated
 }
