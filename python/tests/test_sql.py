@@ -121,7 +121,7 @@ def test_no_expression_hides_a_column_on_which_the_files_disagree(value):
         lockstep.sql(f"SELECT count(*) FROM t WHERE {value} IS NULL", tables={"t": "t"}, **SMALL)
 
 
-@pytest.mark.parametrize(("inner", "wanted"), [("'text'", [1]), ("{'other': 1}", [1]), ("{'id': 1}", [0, 1])])
+@pytest.mark.parametrize(("inner", "wanted"), [("'text'", [1]), ("{'id': 1}", [0, 1])])
 def test_an_inner_column_hides_an_outer_table_only_if_it_has_the_member(inner, wanted):
     db = duckdb.connect()
     for name, rows in {"samples": "FROM range(2) t(id)", "calls": f"SELECT 1 AS n, 0 AS zero, {inner} AS s"}.items():

@@ -70,7 +70,7 @@ func Member(e *expr.Expr, name string) (*expr.Expr, error) { return part(expr.Me
 
 // part gives a member or an element its share of the meaning of the whole.
 func part(e *expr.Expr, err error) (*expr.Expr, error) {
-	if err != nil || e.Op == expr.OpNull {
+	if err != nil || e.Type.Kind == expr.Null {
 		return e, err
 	}
 	whole := e.Args[0]

@@ -88,14 +88,14 @@ func (r resolver) name(t *term) *term {
 	return nil
 }
 
-// meansOuter reports whether the query around has a name with dots whose member the column of the nearer scope lacks.
+// meansOuter reports whether the query around has a name with dots that here begins with a column without members.
 func (r resolver) meansOuter(t *term) bool {
 	c, members := r.scope.find(t.at, t.path)
 	if r.correlated == nil || len(members) == 0 {
 		return false
 	}
-	_, err := expr.Member(r.typeOf(c.value, nil), members[0])
-	return err != nil && r.column(r.correlated, t) != nil
+	held := r.typeOf(c.value, nil).Type // To DuckDB, maps and JSON have members too.
+	return held.Kind != expr.Struct && held.Kind != expr.Map && !held.JSON && r.column(r.correlated, t) != nil
 }
 
 func (r resolver) isGroup(name string) bool {
