@@ -13,6 +13,7 @@ import (
 	awsmiddleware "github.com/aws/aws-sdk-go-v2/aws/middleware"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
+	"github.com/aws/smithy-go/middleware"
 	smithyhttp "github.com/aws/smithy-go/transport/http"
 	"golang.org/x/sync/errgroup"
 )
@@ -29,6 +30,7 @@ type multipart struct {
 	begun         chan struct{} // closed once id or beginErr is set
 	beginErr      error
 	begunAt       time.Time // by the store's clock, if it tells that
+	flaws
 	// hasLatePart is whether the store got a whole part and neither took nor throttled it, so that it may still store that copy.
 	hasLatePart atomic.Bool
 
@@ -43,7 +45,7 @@ func (b *bucket) begin(ctx context.Context, key string) *multipart {
 		defer close(m.begun)
 		var c creation
 		c, m.beginErr = ask(ctx, b, key, call[creation]{kind: b.client.writing, try: m.create, follow: m.abortTwin})
-		m.id, m.begunAt = c.id, c.at
+		m.id, m.begunAt, m.flaws = c.id, c.at, c.flaws
 	})
 	return m
 }
@@ -52,6 +54,25 @@ func (b *bucket) begin(ctx context.Context, key string) *multipart {
 type creation struct {
 	id string
 	at time.Time
+	flaws
+}
+
+// flaws are the ways in which a server loses an object if two completions of its upload overlap.
+// That cannot be ruled out, since a coordinator may follow one whose request is still running.
+type flaws struct {
+	// LocalStack begins each completion by emptying the object.
+	emptiesObjects bool
+	// SeaweedFS keeps every copy of a part, and a completion deletes all but the newest that it sees.
+	// If a copy lands between the two, the second deletes what the first publishes.
+	keepsCopies bool
+}
+
+// errPartUnanswered has the file written anew, as another upload.
+var errPartUnanswered = fmt.Errorf("%w, and SeaweedFS may lose a part that is sent twice, so %w", ErrSilent, errStagedGone)
+
+func flawsOf(answer middleware.Metadata) flaws {
+	reply, ok := awsmiddleware.GetRawResponse(answer).(*smithyhttp.Response)
+	return flaws{ok && reply.Header.Get("X-Localstack") != "", ok && strings.HasPrefix(reply.Header.Get("Server"), "SeaweedFS")}
 }
 
 func (m *multipart) create(ctx context.Context, _ *watch) (creation, error) {
@@ -69,7 +90,7 @@ func (m *multipart) create(ctx context.Context, _ *watch) (creation, error) {
 		return creation{}, errNoAnswer
 	}
 	at, _ := awsmiddleware.GetServerTime(out.ResultMetadata)
-	return creation{*out.UploadId, at}, nil
+	return creation{*out.UploadId, at, flawsOf(out.ResultMetadata)}, nil
 }
 
 // abortTwin removes the second upload that a losing try of create makes.
@@ -99,7 +120,14 @@ func (m *multipart) write(ctx context.Context, p part) error {
 	if m.beginErr != nil {
 		return m.beginErr
 	}
-	out, err := ask(ctx, b, m.key, call[*s3.UploadPartOutput]{kind: b.client.writingOf(p.data), size: totalSize(p.data), try: func(ctx context.Context, w *watch) (*s3.UploadPartOutput, error) {
+	k := b.client.writingOf(p.data)
+	if m.keepsCopies {
+		k = b.client.uploadingAlone
+	}
+	out, err := ask(ctx, b, m.key, call[*s3.UploadPartOutput]{kind: k, size: totalSize(p.data), try: func(ctx context.Context, w *watch) (*s3.UploadPartOutput, error) {
+		if m.keepsCopies && m.hasLatePart.Load() {
+			return nil, final{errPartUnanswered}
+		}
 		out, err := b.api.UploadPart(ctx, &s3.UploadPartInput{
 			Bucket: &b.name, Key: b.object(m.key), UploadId: &m.id, PartNumber: number, Body: body(w, p.data), ChecksumCRC32: sum,
 		}, unsigned)
@@ -111,8 +139,7 @@ func (m *multipart) write(ctx context.Context, p part) error {
 	if err != nil {
 		return err
 	}
-	// On LocalStack the later of two completions empties the object, so there every upload is spared that hedge.
-	if reply, ok := awsmiddleware.GetRawResponse(out.ResultMetadata).(*smithyhttp.Response); ok && reply.Header.Get("X-Localstack") != "" {
+	if m.emptiesObjects { // Every upload is spared the hedge of its completion.
 		m.hasLatePart.Store(true)
 	}
 	m.mu.Lock()

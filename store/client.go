@@ -38,6 +38,7 @@ type Client struct {
 	// The kinds of request to S3.
 	reading, listing, writing *kind
 	uploading                 *kind // a write with a large body
+	uploadingAlone            *kind // the same, if it must not be sent twice
 	settling                  *kind // the store may have much to do before it answers
 	settlingAlone             *kind // the same, with a hedge that costs more tokens than there are
 	copying                   *kind // it has a whole span to read and to write
@@ -104,6 +105,7 @@ func NewClient(l Limits) *Client {
 	c.listing = newKind(reads, &c.lists, 130*time.Millisecond, 4*time.Second, 1)
 	c.writing = newKind(writes, &c.writes, 100*time.Millisecond, 4*time.Second, 1)
 	c.uploading = newKind(writes, &c.writes, 65*time.Millisecond, 10*time.Second, 2)
+	c.uploadingAlone = newKind(writes, &c.writes, c.uploading.usualWait, longestSilence, mostTokens+1)
 	c.settling = newKind(writes, &c.writes, 165*time.Millisecond, 10*time.Second, 1)
 	c.settlingAlone = newKind(writes, &c.writes, c.settling.usualWait, c.settling.leastSilence, mostTokens+1)
 	c.copying = newKind(writes, &c.writes, seconds(spanSize/connectionRate), longestSilence, 1)
@@ -195,5 +197,5 @@ func (c *Client) withFile(ctx context.Context, counter *atomic.Int64, f func() e
 // IsTransferring reports whether a download or an upload is on the wire. One that is
 // waiting for its turn, or after a refusal, is not.
 func (c *Client) IsTransferring() bool {
-	return c.reading.running.Load()+c.uploading.running.Load() > 0
+	return c.reading.running.Load()+c.uploading.running.Load()+c.uploadingAlone.running.Load() > 0
 }

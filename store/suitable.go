@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io/fs"
 	"net/url"
+	"os"
 	"strings"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
@@ -23,10 +24,16 @@ var (
 		"so it can hold no output, and of inputs only whole directories: choose a general purpose bucket")
 	ErrEqualParts = errors.New("the store wants all parts of an upload to be of one size, as Cloudflare R2 does, " +
 		"and a worker's are not: choose another store for the output")
+	ErrLocalStack = errors.New("the store is LocalStack, which can empty a committed file if a request is repeated: " +
+		"choose another store, or for a test whose output may be lost, set " + LocalStackVariable + "=1")
 )
 
+// LocalStackVariable, if it is 1 in the environment, lets LocalStack hold an output. It gains
+// nothing but tests on that server, and is off because of journal/bugs/localstack-empties-a-committed-file.md.
+const LocalStackVariable = "LOCKSTEP_TEST_ON_LOCALSTACK"
+
 // CheckCreateOnce tries to overwrite key with Create and with Publish, and returns ErrNoCreateOnce or ErrNoPublishOnce if the
-// store lets it. The key stays, and any number of callers may use it again. One that dies may leave an upload there.
+// store lets it, or else ErrLocalStack. The key stays, and any number of callers may use it again. One that dies may leave an upload there.
 func CheckCreateOnce(ctx context.Context, s Store, key string) error {
 	// Create succeeds if it finds the same bytes, so the second are ones that no earlier test has left.
 	first, second := []byte("first\n"), []byte(rand.Text()+"\n")
@@ -41,8 +48,18 @@ func CheckCreateOnce(ctx context.Context, s Store, key string) error {
 	}
 	var publishing errgroup.Group
 	publishing.Go(func() error {
-		if upload != nil && upload.replaces(ctx, first) {
+		if upload == nil {
+			return nil
+		}
+		if upload.replaces(ctx, first) {
 			return fmt.Errorf("%s: %w", s.URL(""), ErrNoPublishOnce)
+		}
+		select {
+		case <-upload.begun:
+			if upload.emptiesObjects && os.Getenv(LocalStackVariable) != "1" {
+				return ErrLocalStack
+			}
+		case <-ctx.Done():
 		}
 		return nil
 	})

@@ -161,6 +161,7 @@ func Env(endpoint string) []string {
 		"AWS_SESSION_TOKEN=",
 		"AWS_REGION=us-east-1",
 		"AWS_EC2_METADATA_DISABLED=true",
+		"LOCKSTEP_TEST_ON_LOCALSTACK=1",
 	}
 }
 
