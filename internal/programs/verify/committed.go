@@ -216,10 +216,14 @@ func (s *stores) checkCommitted(ctx context.Context, files []inputFile, found []
 		if directory, name := path.Split(f.url); f.below != "" && isLive[directory] != nil && !isLive[directory](name) {
 			return fmt.Errorf("%s is of a write that Databricks has not committed, or has replaced: list the live files in a file, and pass @FILE", f.url)
 		}
-		if want, listed := rows[f.url]; listed && want == found[i].rows || f.below == "" && locationFor(f.url) == "" {
+		from, to := 0, len(f.url)
+		if want, listed := rows[f.url]; listed && want == found[i].rows {
+			// Its own location may lie in another, through which the search has come.
+			from, to = max(len(f.url)-len(f.below)-1, 0), len(locationFor(f.url))
+		} else if f.below == "" && locationFor(f.url) == "" {
 			continue
 		}
-		for at := range f.url {
+		for at := from; at < to; at++ {
 			if f.url[at] == '/' && isFinished[f.url[:at]] {
 				return fmt.Errorf("%s is not a file that %s/_SUCCESS lists", f.url, f.url[:at])
 			}
