@@ -137,6 +137,25 @@ Resources:
                 Effect: Allow
                 Action: [logs:CreateLogStream, logs:PutLogEvents]
                 Resource: !GetAtt Logs.Arn
+              - Sid: WriteCheckpoints
+                Effect: Allow
+                Action: s3:PutObject
+                Resource:
+                  - !Sub "arn:${AWS::Partition}:s3:::${OutputBucket}/${OutputPrefix}*_lockstep/*/state/*"
+                  - !Sub "arn:${AWS::Partition}:s3:::${OutputBucket}/${OutputPrefix}*_lockstep/scratch"
+              # This allows beginning an upload and sending its parts, and no request that makes or replaces an object.
+              - Sid: StageOutput
+                Effect: Allow
+                Action: s3:PutObject
+                Resource: !Sub "arn:${AWS::Partition}:s3:::${OutputBucket}/${OutputPrefix}*"
+                Condition:
+                  Bool: {s3:ObjectCreationOperation: "false"}
+              - Sid: CreateButNeverReplace
+                Effect: Allow
+                Action: s3:PutObject
+                Resource: !Sub "arn:${AWS::Partition}:s3:::${OutputBucket}/${OutputPrefix}*"
+                Condition:
+                  "Null": {s3:if-none-match: "false"}
               - Sid: LeaveSavingAndCommittingToTheCoordinator
                 Effect: Deny
                 Action: s3:PutObject
@@ -160,9 +179,9 @@ Resources:
             Resource:
               - !Sub "arn:${AWS::Partition}:s3:::${InputBucket}/${InputPrefix}*"
               - !If [HasSecondInput, !Sub "arn:${AWS::Partition}:s3:::${SecondInputBucket}/${SecondInputPrefix}*", !Ref AWS::NoValue]
-          - Sid: WriteCheckpointsAndOutput
+          - Sid: ReadCheckpointsAndOutputAndAbortUploads
             Effect: Allow
-            Action: [s3:GetObject, s3:PutObject, s3:AbortMultipartUpload]
+            Action: [s3:GetObject, s3:AbortMultipartUpload]
             Resource: !Sub "arn:${AWS::Partition}:s3:::${OutputBucket}/${OutputPrefix}*"
           # Without this, S3 answers 403 and not 404 for an object that is missing.
           - Sid: TellWhatIsMissing
@@ -206,9 +225,9 @@ Resources:
             Effect: Allow
             Action: lambda:GetAccountSettings
             Resource: "*"
-          - Sid: RemoveCheckpointsAndOverwrittenOutput
+          - Sid: SaveCommitAndRemove
             Effect: Allow
-            Action: s3:DeleteObject
+            Action: [s3:PutObject, s3:DeleteObject]
             Resource: !Sub "arn:${AWS::Partition}:s3:::${OutputBucket}/${OutputPrefix}*"
           # Under KMS, a part that is sent twice gets a new ETag, which publishing must look up.
           - Sid: FindTheETagsOfParts

@@ -4,7 +4,9 @@ import (
 	"encoding/json"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 	"testing"
@@ -25,6 +27,8 @@ var parameters = strings.NewReplacer(
 type statement struct {
 	Effect           string
 	Action, Resource []string
+	// Condition has values by operator and key. MinIO is not given it, since it rejects the keys of conditional writes.
+	Condition map[string]map[string]string `json:"-"`
 }
 
 // statementsOf returns what resources of the template say about S3, with every condition false.
@@ -46,7 +50,10 @@ func allStatementsOf(t *testing.T, resources ...string) (statements []statement)
 		}
 		var fields map[string]yaml.Node
 		if n.Kind == yaml.MappingNode && n.Decode(&fields) == nil {
-			s := statement{fields["Effect"].Value, values(fields["Action"]), values(fields["Resource"])}
+			s := statement{fields["Effect"].Value, values(fields["Action"]), values(fields["Resource"]), nil}
+			if condition := fields["Condition"]; condition.Kind == yaml.MappingNode {
+				check(t, condition.Decode(&s.Condition))
+			}
 			if len(s.Action) > 0 {
 				statements = append(statements, s)
 			}
@@ -103,6 +110,61 @@ func TestTheTemplateLetsNoWorkerSaveCommitDeleteOrInvoke(t *testing.T) {
 		if !slices.Contains(denied, output+key) {
 			t.Errorf("workers may write %s", key)
 		}
+	}
+}
+
+// allowWrite evaluates statements for a request that needs s3:PutObject, as AWS documents it.
+func allowWrite(t *testing.T, statements []statement, r s3proxy.Record) (allowed bool) {
+	facts := map[string]bool{"Null s3:if-none-match": !r.IfNoneMatch, "Bool s3:ObjectCreationOperation": r.Op == "put" || r.Op == "complete"}
+	for _, s := range statements {
+		applies := slices.Contains(s.Action, "s3:PutObject") && slices.ContainsFunc(s.Resource, func(pattern string) bool {
+			return regexp.MustCompile("^" + strings.ReplaceAll(regexp.QuoteMeta(pattern), `\*`, ".*") + "$").MatchString("arn:aws:s3:::" + s3server.Bucket + "/" + r.Key)
+		})
+		for operator, wanted := range s.Condition {
+			for key, value := range wanted {
+				fact, known := facts[operator+" "+key]
+				if !known {
+					t.Fatalf("this test cannot evaluate %s of %s", operator, key)
+				}
+				applies = applies && strconv.FormatBool(fact) == value
+			}
+		}
+		if applies && s.Effect == "Deny" {
+			return false
+		}
+		allowed = allowed || applies
+	}
+	return allowed
+}
+
+func TestTheTemplateLetsNoWorkerReplaceAnEarlierOutput(t *testing.T) {
+	policy := statementsOf(t, "DataPolicy", "WorkerRole")
+	for _, key := range []string{"part-00000-0001-0-0123456789abcdef.parquet", "a=1/rows.parquet", "_delta_log/1.json", "_lockstep/0123456789abcdef/report.json"} {
+		for _, op := range []string{"put", "complete"} {
+			if allowWrite(t, policy, s3proxy.Record{Op: op, Key: "out/monday/" + key}) {
+				t.Errorf("a worker's %s may replace %s", op, key)
+			}
+		}
+	}
+}
+
+func TestTheTemplateAllowsEveryWriteOfAJoinsWorkers(t *testing.T) {
+	t.Parallel()
+	server := s3server.ForTest(t)
+	env := s3server.Env(server.Endpoint)
+	generate(t, env)
+	proxy, err := s3proxy.Start(server.Endpoint, nil)
+	check(t, err)
+	t.Cleanup(proxy.Close)
+	joinAndVerify(t, append(env, startPlatform(t, s3server.Env(proxy.Endpoint), lockstepSource)), bucket+"/out/joined", "--rounds", "2")
+	policy, writes := statementsOf(t, "DataPolicy", "WorkerRole"), slices.DeleteFunc(proxy.Records(), func(r s3proxy.Record) bool { return !r.Writes() })
+	for _, r := range writes {
+		if !allowWrite(t, policy, r) {
+			t.Errorf("%s of %s would be forbidden", r.Op, r.Key)
+		}
+	}
+	if len(writes) == 0 {
+		t.Error("the workers wrote nothing")
 	}
 }
 
