@@ -44,7 +44,7 @@ still an unfinished `--overwrite`'s to remove. None of this has run on Amazon's 
 ## An independent review
 
 Real commands were stopped at each of the last 120 requests of an overwrite on versitygw and on MinIO, with that request held on its way, and in a directory just before each file's rename. Another command finished, the first output was restored, and the first command woke.
-Once a job had begun, no restored file was lost in 401 runs, some with `--recheck never`. A command that was paused before its log's first entry replaced the restored output with a whole one of its own, in 16 runs. It cannot be told from one that is started late, so [the manual](../docs/location.md#removing-files) now says so.
+Once a job had begun, no restored file was lost in 401 runs, some with `--recheck never`. A command that was paused before its log's first entry replaced the restored output with a whole one of its own, in 16 runs. We thought that it could not be told from one that is started late, but [it can](bugs/paused-overwrite-replaces-a-later-output.md).
 
 Temporary credentials worked on MinIO. So did deletes that take 6 s (an overwrite of 38 s), and credentials that may not abort uploads (7.4 s, where 767092a9 took 3.1). Four things did not:
 
@@ -56,3 +56,9 @@ Temporary credentials worked on MinIO. So did deletes that take 6 s (an overwrit
 | A policy against presigned requests gave only "Access Denied", and in the model a batch that was denied key by key took a minute and blamed an outage | Both fail at once, and name the policy. The earlier output is still whole then |
 
 Whether Amazon's S3 takes these requests is still not tried. Its users report that it takes a backdated presigned URL, and a presigned `DeleteObjects` whose checksum header is signed, as ours is.
+
+## Refusing the location while a delete has no answer
+
+To close the gap of a server that stalls, we tried having `CloseFences` fail if a lease is still announced after it has run out. Four tests of `store` then failed, each with a remover that was held up or had died, and whose delete could no longer be accepted.
+The store looks the same in those cases as in the stall. So any coordinator that is killed while it removes files would stop its job, with the earlier `_SUCCESS` gone, until an operator cleared the mark. Nor could the operator tell whether a delete is still to come. It was not kept.
+LocalStack, where every late delete is accepted, is [now refused](bugs/localstack-empties-a-committed-file.md).

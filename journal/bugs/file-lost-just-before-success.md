@@ -1,13 +1,17 @@
-# A visible file that is lost just before `_SUCCESS` appears goes unnoticed by the job
+# A visible file that was lost just before `_SUCCESS` appeared went unnoticed by the job
 
-**How it showed.** Our own documents admitted it, for any loss after a coordinator had published its files.
+A job ended with status 0 although one of its files had gone between its last listing and `_SUCCESS`.
+
+**How it showed.** Our own documents admitted it.
 
 **Cause.** No store can make `_SUCCESS` depend on other keys. A file can be lost after any look, however late.
 
-**Open.** It is narrower: the job lists its files just before `_SUCCESS`, and makes one that has gone again. What remains cannot be told from a loss just after `_SUCCESS`, and `status`, `verify` and the same command name the file.
+**Fix.** The job lists its files just before `_SUCCESS`, and makes one that has gone again. It lists them once more afterwards. If one is missing then, it takes `_SUCCESS` back and fails, naming the file. The same command makes it again.
 
-**Test.** `TestGapAFileCanGoJustBeforeSuccessAppears` in `internal/location` shows the gap, and `TestSuccessIsPublishedOnlyOverItsOwnList` holds what was closed.
+**Why it stayed open for so long.** A reader that moves files away the moment that it sees `_SUCCESS` looks just the same, and we did not want to fail an exact job. But a failure is allowed and a false success is not. The job does not make the file again by itself, which would give that reader its rows twice.
 
-**Cost.** One listing after the files have been published.
+**What is left.** `_SUCCESS` stands over the gap until that listing, and for good if the coordinator dies or the store does not answer it. `status`, `verify` and the same command then name the file.
 
-**Tries that failed.** We reasoned about one more listing after `_SUCCESS`, and did not build it. A file that is missing then was either lost before `_SUCCESS`, or moved away by a reader who had seen `_SUCCESS`, and the store looks the same in both cases. Making it again would give that reader its rows twice, and failing would fail a job that was exact. And `_SUCCESS` would have stood over the gap meanwhile.
+**Cost.** A listing and a read after `_SUCCESS`, in place of a check of the claim.
+
+**Test.** `TestAFileThatGoesJustBeforeSuccessAppearsFailsTheJobAndIsMadeAgain` and `TestSuccessIsPublishedOnlyOverItsOwnList` in `internal/location`.

@@ -13,3 +13,5 @@ No order of requests avoids it. The bytes that readers will get can be read only
 **Cost.** None.
 
 **Tries that failed.** Neither was built. Files could be completed under hidden names, read back and then copied, but a copy can be damaged as a part can, and [nothing fences a late one](success-alone-in-an-emptied-location.md). Putting the earlier `_SUCCESS` back would need the new files removed first, and those of the rounds that the rollback keeps exist nowhere else.
+
+We then built the remaining order: publish and recheck the new files, and only then remove the earlier `_SUCCESS` with its files. The model failed at its first seed, with that `_SUCCESS` over both jobs' files. Every overwrite would show doubled rows for a while, to spare a rare one a time without `_SUCCESS`. It was not kept.

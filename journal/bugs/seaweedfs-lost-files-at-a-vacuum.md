@@ -36,7 +36,16 @@ That is a bug of the server's, since S3 allows each of these requests. But our d
 
 With the change, two more runs of `gen` on the same machines lost 0 and 0 of 9,092 chunks. Without it, both runs on 64 machines had lost some. The vacuum is on again.
 
-**What is left.** Two completions can still overlap if the first is silent for 10 s and is sent again, or if a second coordinator takes over. A loss then also needs a part that lands
-between their listings, and the older completion to win. Only the server can close that. We have not run the released version on this store at this size, but it hedges both requests too.
+**What that left.** Two completions can still overlap if the first is silent for 10 s and is sent again, or if a second coordinator takes over. A loss then also needs a part that lands
+between their listings, and the older completion to win. We thought that only the server could close that. We have not run the released version on this store at this size, but it hedges both requests too.
 
 An independent review found that any error reply counted as the part's refusal, though a copy can still land after a gateway's 504. Now only throttling does.
+
+## No part is sent twice
+
+A later review pointed out that the loss needs two copies of a part, which is ours to prevent. SeaweedFS names itself in the `Server` header of the reply that begins an upload.
+There a part is now never hedged, and gets 30 s of silence. If the server may have got the whole of it and has neither taken nor throttled it, the upload is given up, and the file is written anew under another name.
+
+**Cost.** On that server a slow part holds up its round, and an unanswered one costs its worker's step. We have not measured this on many machines. Behind a proxy that replaces the header, only the earlier fix applies.
+
+**Test.** `TestSeaweedFSIsNeverSentAPartThatItMayHaveAlready` in `store`. We read the header in the source of 4.53, and ran `gen`, two joins and `verify` on 4.18.

@@ -1,0 +1,17 @@
+# An output in a folder of another added rows to it
+
+A job could write to a plain folder of a finished output, and readers of that output then counted both jobs' rows.
+
+**How it showed.** An independent review wrote a tenth of `joined` to `joined/sample`. A query of `joined` then counted 1,100 rows of 1,000. A backup that `cp -r` put in `joined/joined` doubled them.
+
+**Cause.** A job looked above itself only through `name=value` directories. A reader passed any file that some `_SUCCESS` listed.
+
+**Fix.** A new job is refused below a finished output, unless a hidden name lies between them or it is a commit to a table. Jobs and `verify` refuse an input whose search finds one output inside another. Each can still be read by its own name, and a job that is already there can still be resumed.
+
+**A try that failed.** We first looked above from `Begin`. A test's model of a bucket then had a real bucket opened, and a dry run would not have told of the refusal.
+
+**What is left.** A job may still begin in a folder of an unfinished job, as before. Lockstep then refuses to read the outer directory whole, but other readers do not.
+
+**Cost.** A command makes one request for each directory above its location, side by side.
+
+**Test.** `TestNoJobBeginsInAFolderOfAFinishedOutput` in `internal/location`, and `TestAnOutputInAFolderOfAnotherAddsNoRowsToIt` in `test/endtoend`.
