@@ -124,10 +124,14 @@ func (c *Coordinator) run(ctx context.Context) (*report.Report, error) {
 	}
 	err = d.run(ctx)
 	stopLaunching()
+	interrupted := ctx
 	ctx = context.WithoutCancel(ctx)
 	if err != nil {
 		// The error may be only a symptom of having been superseded.
 		err = cmp.Or(d.superseded(ctx), err)
+	}
+	if errors.Is(err, location.ErrLost) && c.regains(interrupted, d.owner) {
+		err = ErrResigned // Its successor starts new workers.
 	}
 	if errors.Is(err, ErrFenced) {
 		c.announce(log, event.Fenced, d.successor(ctx))
@@ -150,6 +154,12 @@ func (c *Coordinator) run(ctx context.Context) (*report.Report, error) {
 	}
 	stopAnnouncing()
 	return c.announceEnd(log, r, err), nil
+}
+
+// regains reports whether a job that has dismissed its workers gets its location back, as it does if the later job is refused.
+func (c *Coordinator) regains(ctx context.Context, o *location.Owner) bool {
+	defer c.keepAnnouncing(ctx, "waiting for a later job to take the location, or be refused")()
+	return location.ReclaimWithin(ctx, o.Store, o.Job, c.Config.RoundTimeout) != nil
 }
 
 // giveBack returns a job's refusal once its report is stored, by which later commands pass over it. Otherwise the job has failed.
@@ -274,7 +284,7 @@ func (c *Coordinator) prepare(ctx context.Context, launch func(wire.Job)) (*loca
 	for range maxTakeovers {
 		found, err := find()
 		if errors.Is(err, location.ErrLost) && config.Job != 0 {
-			if location.Reclaim(ctx, out, config.Job) != nil {
+			if location.ReclaimWithin(ctx, out, config.Job, config.RoundTimeout) != nil {
 				continue
 			}
 			abandon(ctx, out, config.Job)

@@ -2,13 +2,11 @@ package location_test
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"strings"
 	"testing"
 
 	"lockstep/internal/joblog"
-	"lockstep/internal/location"
 	"lockstep/internal/proto/wire"
 	"lockstep/store"
 )
@@ -69,20 +67,6 @@ func TestGapOnS3TheEarlierSuccessGoesBeforeTheNewFilesAreReadBack(t *testing.T) 
 		p.misses, p.steps, p.slow = 1, forever, "stage part"
 		w.run()
 		expectGap(w, !w.succeeded(earlier), "there is no _SUCCESS while a damaged file is made again")
-	})
-}
-
-func TestGapAnOverwriteThatIsRefusedLateStopsAJobThatIsRunning(t *testing.T) {
-	simulate(t, modelOfS3, 0, func(w *world) {
-		running := w.untilCommit("job", false)
-		refuse := w.untilLog("refused", true)
-		running.steps, running.reclaims = forever, true
-		for range 60 {
-			w.pass()
-		}
-		refuse()
-		expectGap(w, errors.Is(running.err, location.ErrLost), "the job has to be resumed")
-		w.finish("job", false)
 	})
 }
 

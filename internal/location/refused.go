@@ -122,14 +122,19 @@ func (f *Found) Regain(ctx context.Context) error {
 	return store.ErrExists
 }
 
-// A job that has lost its location looks so often, and so far apart, whether the later job is refused. It cannot
-// wait without end: that job may be frozen, or be waiting for this one's place in a quota.
-const verdictLooks, verdictInterval = 30, time.Second
+// A job that has lost its location looks for so long, and so often, whether the later job is refused. It cannot
+// keep its workers any longer: that job may be frozen, or be waiting for their places in a quota.
+const verdictPatience, verdictInterval = 30 * time.Second, time.Second
 
 // Reclaim is for a running job that has met ErrLost. If every later job is refused, it takes the location
 // back, and returns the job's new claim. It returns nil as soon as that cannot happen, or the store fails.
 func Reclaim(ctx context.Context, s store.Store, job wire.Job) *Owner {
-	for range verdictLooks {
+	return ReclaimWithin(ctx, s, job, verdictPatience)
+}
+
+// ReclaimWithin is Reclaim for a job that has no workers, and so can wait longer.
+func ReclaimWithin(ctx context.Context, s store.Store, job wire.Job, patience time.Duration) *Owner {
+	for range max(patience, verdictPatience) / verdictInterval {
 		o, err := tryReclaim(ctx, s, job)
 		if !errors.Is(err, store.ErrExists) {
 			return o
@@ -179,8 +184,12 @@ func tryReclaim(ctx context.Context, s store.Store, job wire.Job) (*Owner, error
 		}
 	}
 	if o.Job != job {
-		if log, err := o.ReadLog(ctx); err != nil || log.EverSaved() {
+		log, err := o.ReadLog(ctx)
+		if err != nil || log.EverSaved() {
 			return nil, cmp.Or(err, ErrLost)
+		}
+		if r, err := o.ReadReport(ctx); err == nil && r.Status == report.Failed && r.Epoch == log.Epoch {
+			return nil, ErrLost // It keeps the location, to be resumed.
 		}
 		return nil, store.ErrExists
 	}

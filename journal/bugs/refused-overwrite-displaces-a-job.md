@@ -12,9 +12,11 @@
 The rounds go on meanwhile, and nothing is published. After a refusal it writes another claim, just as the job's command would, and carries on with the same workers.
 It gives up at once if the later job has saved a round, or the location was emptied.
 
-**Open.** It also gives up after 30 s, so a refusal that takes longer still stops the job: `TestGapAnOverwriteThatIsRefusedLateStopsAJobThatIsRunning`. A refusal for symmetric NAT took under a second in the lab, but a program may
-refuse at the end of its first round. Some limit there must be: the later job may be frozen, or may be waiting for this one's places in a quota. Nor can the refusal come before the claim. It comes from workers that have ranks,
-ranks need a log, and a takeover, a standby and a second command all find the log by the claim.
+**Third fix.** It also gave up after 30 s, and a program may refuse at the end of its first round. The limit seemed needed, since the later job may be frozen, or be waiting for this one's places in a quota. But that is a reason only to dismiss the workers.
+The coordinator now does so, and waits on for `--round-timeout`, unless the later job saves a round or fails. After a refusal its successor starts new workers. With a refusal after 45 s, a real job failed before and finishes now: see also `TestAJobWithoutWorkersWaitsUntilALaterOneIsRefusedOrFails`.
+If the later job is killed before its first save, the earlier command now takes that long to fail. A job on the `InProcess` platform has no successor, and must still be resumed.
+
+The refusal cannot come before the claim. It comes from workers that have ranks, ranks need a log, and a takeover, a standby and a second command all find the log by the claim.
 
 **Test.** `TestAJobKeepsItsSavedRoundsThroughARefusedOverwrite`, `TestAJobThatIsPublishingUnderAnInventoryKeepsItsFilesThroughARefusedOverwrite`, `TestAnOverwriteThatIsResumedBeforeItsLogStillSparesTheEarlierJob`, `TestNoMixtureOfOverwritesRefusalsAndTakeoversSpoilsTheLastJob` and `TestARefusedJobThatGoesOnCannotSpoilTheOneThatItGaveWayTo` in `internal/location`, and `TestAJobThatIsRefusedAfterItsClaimLeavesTheEarlierOneAsItWas` at the root. For the second fix,
 `TestARunningJobOutlastsARefusedOverwriteAtAnyStep`, `TestAJobWaitsOnlyForOneThatMayYetBeRefused` and `TestNorDoJobsThatTakeTheirLocationBack` in `internal/location`,
