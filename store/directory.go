@@ -43,7 +43,12 @@ func (d directory) URL(key string) string {
 
 func (d directory) List(ctx context.Context, prefix string) (objects []Object, err error) {
 	err = d.client.withFile(ctx, &d.client.lists, func() error {
-		return d.walk("", prefix, follow, func(key string, info fs.FileInfo) error {
+		stat := d.followNeeded(ctx, func(key string) {
+			if strings.HasPrefix(key, prefix) {
+				objects = append(objects, Object{Key: key})
+			}
+		})
+		return d.walk("", prefix, stat, func(key string, info fs.FileInfo) error {
 			isFile := info.Mode().IsRegular() || info.Mode()&fs.ModeSymlink != 0
 			if isFile && !strings.HasPrefix(key, stagedDir+"/") && !strings.HasPrefix(path.Base(key), tempPrefix) {
 				objects = append(objects, Object{key, info.Size(), version(info)})
@@ -137,6 +142,9 @@ func (d directory) ReadAt(ctx context.Context, o Object, p []byte, offset int64)
 	return d.client.withFile(ctx, &d.client.reads, func() error {
 		f, err := os.Open(name)
 		if missing(err) {
+			if link, err := os.Lstat(name); err == nil && o.Version == version(link) {
+				return fmt.Errorf("%s is a symbolic link whose target is gone, so restore that or remove the link: %w", name, ErrNotFound)
+			}
 			return fmt.Errorf("%s: %w", name, gone(o))
 		} else if err != nil {
 			return err
@@ -253,7 +261,11 @@ func makeDirs(dir string) error {
 	if err != nil && !errors.Is(err, fs.ErrExist) {
 		return err
 	}
-	return syncDir(filepath.Dir(dir))
+	if err := syncDir(filepath.Dir(dir)); !errors.Is(err, fs.ErrPermission) {
+		return err
+	}
+	syscall.Sync() // A drop box may be written to, but not opened to be synced by itself.
+	return nil
 }
 
 // writeSynced writes to a file that exists, so that a writer that wakes after

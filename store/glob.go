@@ -5,6 +5,8 @@ import (
 	"path/filepath"
 	"regexp"
 	"strings"
+
+	"github.com/bmatcuk/doublestar/v4"
 )
 
 // Wildcards make a table's URL a glob, unless something has that very name.
@@ -45,4 +47,19 @@ func CutGlob(url string) (root, glob string, found bool) {
 // plainDirectories returns the length of the directories before the first wildcard, if there is one. In them, a backslash is itself.
 func plainDirectories(url string) int {
 	return strings.LastIndex(url[:max(strings.IndexAny(url, Wildcards), 0)], "/") + 1
+}
+
+// GlobMayEnter reports whether a glob may match something in a directory. The empty glob matches all.
+func GlobMayEnter(glob, dir string) bool {
+	names := strings.Split(dir, "/")
+	for i, step := range strings.Split(glob, "/") {
+		// A step that is no pattern by itself is a part of a choice that has a slash.
+		if glob == "" || i == len(names) || strings.Contains(step, "**") || !doublestar.ValidatePattern(step) {
+			break
+		}
+		if !doublestar.MatchUnvalidated(step, names[i]) {
+			return false
+		}
+	}
+	return true
 }

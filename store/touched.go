@@ -107,6 +107,7 @@ func listMarked(ctx context.Context, root, glob string) (objects []Object, m Mar
 		return nil, m, err
 	}
 	prefix, written := glob[:max(strings.IndexAny(glob, Wildcards+`\`), 0)], map[string]time.Time{}
+	ctx = WithUnneeded(ctx, func(dir string) bool { return hasDotName(dir) || !GlobMayEnter(glob, dir) })
 	if b, ok := s.(*bucket); ok {
 		objects, err = b.list(ctx, prefix, written)
 	} else {
@@ -116,7 +117,7 @@ func listMarked(ctx context.Context, root, glob string) (objects []Object, m Mar
 	if d, ok := s.(directory); ok && err == nil {
 		err = d.client.withFile(ctx, &d.client.lists, func() error {
 			m = Marks{Ways: map[string]Way{}, Searched: map[string]Searched{}}
-			return marker{&m, map[string]bool{}}.markAll(d, strings.TrimPrefix(root, "file://"), glob, prefix, objects)
+			return marker{&m, map[string]bool{}}.markAll(ctx, d, strings.TrimPrefix(root, "file://"), glob, prefix, objects)
 		})
 	}
 	for i, o := range objects {
@@ -155,11 +156,11 @@ type marker struct {
 }
 
 // markAll marks some objects of d, whose root a reader spells so.
-func (m marker) markAll(d directory, root, glob, prefix string, objects []Object) error {
+func (m marker) markAll(ctx context.Context, d directory, root, glob, prefix string, objects []Object) error {
 	if info, err := os.Stat(d.URL("")); err == nil && prefix != "" { // The walk passes over it.
 		m.markSearched(d.URL(""), info)
 	}
-	err := d.walk("", prefix, follow, func(key string, info fs.FileInfo) error {
+	err := d.walk("", prefix, d.followNeeded(ctx, func(string) {}), func(key string, info fs.FileInfo) error {
 		switch name := strings.TrimSuffix(key, "/"); {
 		case !info.IsDir():
 		case MatchesGlob(glob, name):

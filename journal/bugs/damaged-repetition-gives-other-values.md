@@ -10,7 +10,13 @@
 
 **Cost.** A comparison of a few bytes for each page of a required column.
 
-**Open.** Without a histogram, a page with NULLs, a nested one, one of booleans or one that is read as a stream can still pass: `TestGapADamagedFooterIsNotAlwaysNoticed`. To refuse every page with bytes left over would refuse sound files, since fastparquet pads its pages.
+**Left open at first.** Without a histogram, a page with NULLs, a nested one, one of booleans or one that is read as a stream could still pass. To refuse every page with bytes left over would refuse sound files, since fastparquet pads its pages.
 No reader can notice a flip that makes another sound file, as one in a column's name does.
 
 **Looked at again, and left.** A page with NULLs could be recognised by decoding its first bytes as levels. But sound pages can have those bytes too, such as two strings of which the first is `\x03\x01`, and no such check helps with a name or an annotation. Only a checksum that the store keeps can show this damage.
+
+**Fixed by what a page has left over.** An independent review noted that such a file is not valid, and that fastparquet pads with zeros. A plain or dictionary page of pyarrow, parquet-mr, DuckDB or Lockstep is now refused
+if it has values beyond those that its levels call for. So is a footer of theirs that counts NULLs in a required column. The first test has the new cases, and `TestLevelsThatLeaveAPagesValuesUnusedAreDamage` flips the levels themselves.
+We read 1,161 files of about ten writers before and after. The first try refused five sound ones of parquet-mr, whose padding of indexes with no width looked like values: `TestThePaddingOfIndexesWithNoWidthIsNotLeftOver`. Now none differs.
+
+**Open.** A flip that leaves a valid file, as in a name, a bound, or a value in a page with no checksum. Other writers' pages are not held to this rule, since we do not know what they may leave in them.

@@ -239,3 +239,13 @@ def test_a_scan_is_refused_and_its_filter_can_be_given_apart(table, keys, refuse
 def test_a_table_whose_manifests_are_gone_is_refused(table, refuses):
     os.remove(table.current_snapshot().manifest_list.removeprefix("file://"))
     refuses(table, "cannot be listed")
+
+
+@pytest.mark.parametrize("numbered", [["depth", "lane"], ROWS.column_names], ids=["two columns", "all but the nested fields"])
+def test_a_file_with_only_some_field_ids_is_read_by_the_name_mapping(joins_as, empty, numbered):
+    ids = {field.name: field.field_id for field in empty.schema().fields}
+    ids |= {"depth": ids["lane"], "lane": ids["depth"]}
+    fields = [f.with_metadata({"PARQUET:field_id": str(ids[f.name])}) if f.name in numbered else f for f in ROWS.schema]
+    pq.write_table(ROWS.cast(pa.schema(fields)), "added.parquet", store_decimal_as_integer=True)
+    empty.add_files([os.path.abspath("added.parquet")])
+    joins_as(empty, empty.scan().to_arrow())

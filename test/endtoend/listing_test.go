@@ -140,3 +140,10 @@ func TestAJobsOutputIsRefusedIfItsFooterIsDamaged(t *testing.T) {
 	c.putText(name, strings.Replace(string(data), "lockstep version", "lockstep versioo", 1))
 	c.refuses(c.at("first"), name, "footer does not match its checksum")
 }
+
+func TestALinkWhoseTargetIsGoneRefusesItsTable(t *testing.T) {
+	c := newTableTrial(t, false)
+	c.put("a.parquet", "i AS k")
+	must(t, os.Symlink("gone.parquet", c.Left+"/b.parquet"))
+	c.bothRefuse(c.at(""), "b.parquet is a symbolic link whose target is gone")
+}

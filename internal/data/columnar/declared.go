@@ -153,12 +153,23 @@ func (d *Declared) Rename(file *Schema) (*Schema, error) {
 	if !slices.ContainsFunc(root.Children, hasID) && !slices.ContainsFunc(d.Fields, func(f Declared) bool { return f.ID == nil || f.Stored != nil }) {
 		return nil, errors.New("has no field ids, and its table has no name mapping to find its columns by")
 	}
-	return NewSchema(d.rename(root).flatten(nil))
+	// As in pyiceberg, a name mapping counts unless all fields have ids. Those that a few have may be another table's.
+	byName := d.numbersAll() && slices.ContainsFunc(d.Fields, func(f Declared) bool { return f.Stored != nil }) && lacksAnID(root)
+	return NewSchema(d.rename(root, byName).flatten(nil))
 }
 
 func hasID(t Type) bool { return t.element.FieldID != 0 }
 
-func (d *Declared) rename(t Type) *node {
+// numbersAll reports whether every field below d has an id, as in Iceberg. Delta has none for the parts of lists and maps.
+func (d *Declared) numbersAll() bool {
+	return !slices.ContainsFunc(d.Fields, func(f Declared) bool { return f.ID == nil || !f.numbersAll() })
+}
+
+func lacksAnID(t Type) bool {
+	return slices.ContainsFunc(t.Children, func(part Type) bool { return !hasID(part) || lacksAnID(part) })
+}
+
+func (d *Declared) rename(t Type, ignoreIDs bool) *node {
 	owners := make([]Declared, len(t.Children))
 	switch {
 	case t.Form != d.form(): // It has no declared type, or fit will refuse it.
@@ -166,13 +177,13 @@ func (d *Declared) rename(t Type) *node {
 			owners[i].Name = child.Name
 		}
 	case t.Form == Struct:
-		owners = d.owners(t.Children)
+		owners = d.owners(t.Children, ignoreIDs)
 	default:
 		owners = d.Fields
 	}
 	children := make([]*node, len(owners))
 	for i, child := range t.Children {
-		children[i] = owners[i].rename(child)
+		children[i] = owners[i].rename(child, ignoreIDs)
 	}
 	e := *t.element
 	e.Name = d.Name
@@ -187,9 +198,9 @@ func (t Type) IsUndeclared() bool { return strings.HasPrefix(t.Name, undeclared)
 
 // owners returns the field of d that each member of a file's struct holds. Each field takes the first that
 // has its id, or else one of its names, or else, unless it has an id, one of its names in another case.
-func (d *Declared) owners(members []Type) []Declared {
+func (d *Declared) owners(members []Type, ignoreIDs bool) []Declared {
 	byID, byName, byLowerName := map[int32]int{}, map[string]int{}, map[string]int{}
-	owners, numbered := make([]Declared, len(members)), slices.ContainsFunc(members, hasID)
+	owners, numbered := make([]Declared, len(members)), !ignoreIDs && slices.ContainsFunc(members, hasID)
 	for i, m := range slices.Backward(members) {
 		owners[i].Name = fmt.Sprint(undeclared, i)
 		byID[m.element.FieldID], byName[m.Name], byLowerName[LowerName(m.Name)] = i+1, i+1, i+1

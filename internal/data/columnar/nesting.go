@@ -58,11 +58,17 @@ func elementLevels(steps []pathStep) (element [maxNesting + 2]uint8) {
 
 // DropRepeatedNulls removes each slot that goes on with a list which is NULL, not just empty, and only
 // repeats the definition level of the slot before it. The column was read from the given leaf.
+// It leaves them for CheckNesting to refuse, unless those lists can be arrays of one size.
 func (c *Column) DropRepeatedNulls(leaf *Leaf) {
-	if len(c.Def) == 0 || len(c.Rep) == 0 {
+	if c.listsAreWhole(leaf.steps) {
 		return
 	}
 	element, kept, row := elementLevels(leaf.steps), 0, 0
+	for depth := range leaf.MaxRep {
+		if c.fillsUnevenLists(depth+1, element[depth+1]) {
+			return
+		}
+	}
 	for slot, rep := range c.Rep {
 		def := c.Def[slot]
 		if rep > 0 && kept > 0 && def+1 < element[rep] && def == c.Def[kept-1] {
@@ -87,6 +93,24 @@ func (c *Column) DropRepeatedNulls(leaf *Leaf) {
 	} else {
 		c.Offsets = c.Offsets[:kept+1]
 	}
+}
+
+// fillsUnevenLists reports whether a NULL among the lists of some depth has several slots, though they differ in
+// their number of slots. A NULL with one slot does not count, since it may stand for a parent.
+func (c *Column) fillsUnevenLists(depth, element uint8) bool {
+	size, isFilled, isUneven := 0, false, false
+	for slot := 0; slot < len(c.Rep); {
+		isNull, slots := c.Def[slot]+1 < element, 1
+		for slot++; slot < len(c.Rep) && c.Rep[slot] >= depth; slot++ {
+			if c.Rep[slot] == depth {
+				slots++
+			}
+		}
+		if !isNull || slots > 1 {
+			size, isFilled, isUneven = slots, isFilled || isNull, isUneven || size > 0 && slots != size
+		}
+	}
+	return isFilled && isUneven
 }
 
 // agreesWith reports whether two columns have the same levels, as far as a parent of both.

@@ -189,6 +189,10 @@ func (f *File) fetch(ctx context.Context, s span) ([]byte, error) {
 func (f *File) readFooter(ctx context.Context, series *Series) error {
 	end := f.object.Size - trailerSize
 	if end <= int64(len(magic)) {
+		_, err := Resembles(ctx, f.store, f.object) // It may be a link that leads nowhere.
+		if err != nil {
+			return fetchError{err}
+		}
 		return fmt.Errorf("it has only %d bytes", f.object.Size)
 	}
 	// The magic at the start is left out, so whoever has loaded the row groups of a small file has all of this.
@@ -285,6 +289,9 @@ func (f *File) addGroup(rg *meta.RowGroup, extents []extent, body span, writer s
 	for i := range rg.Columns {
 		leaf := &f.Schema.Leaves[i]
 		c, err := newChunk(&rg.Columns[i], leaf, g.Rows, body)
+		if leaf.MaxDef == 0 && rg.Columns[i].MetaData.Statistics.NullCount.V > 0 && isExact(writer) {
+			err = errors.New("has NULLs, but the schema calls it required")
+		}
 		if err != nil {
 			return fmt.Errorf("column %q %w", leaf.Name(), err)
 		}

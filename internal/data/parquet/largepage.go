@@ -144,8 +144,12 @@ func (v *streamedValues) close() error {
 	defer v.stream.Close()
 	v.column.values = nil
 	rest, err := io.Copy(io.Discard, io.LimitReader(v.stream, max(v.expanded.N, 0)+1))
-	if err == nil && (rest != v.expanded.N || v.compressed.N > 0) {
+	switch {
+	case err != nil:
+	case rest != v.expanded.N || v.compressed.N > 0:
 		err = errShortPage
+	case v.column.exact && v.column.leaf.MaxRep == 0 && (rest > 0 || v.strings != nil && v.strings.Buffered() > 0): // Lists may have been skipped.
+		err = errLeftOver
 	}
 	return v.explain(err)
 }

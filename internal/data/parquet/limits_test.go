@@ -121,17 +121,20 @@ func TestOnlyDuckDBMayRepeatTheSlotOfANullArray(t *testing.T) {
 	}
 }
 
-func TestGapDamageThatLooksLikeDuckDBsNullArrayIsNotNoticed(t *testing.T) {
+func TestNullsWithSeveralSlotsAreDamageUnlessAllListsHaveAsMany(t *testing.T) {
 	type row struct {
 		Array []int64 `parquet:"array,optional,list"`
 	}
-	f := fileOf(t, []row{{[]int64{1, 2}}})
-	damaged := columnar.NewBatch(f.Schema)
-	ct.Check(t, eachBatch(f, 0, f.Rows, ReadOptions{}, func(b *columnar.Batch) { damaged.Append(b, 0, b.Rows()) }))
-	clear(damaged.Columns[0].Def)
-	f = open(t, write(t, f.Schema, WriteOptions{}, damaged))
-	f.Writer = "DuckDB"
-	if err := eachBatch(f, 0, f.Rows, ReadOptions{}, func(*columnar.Batch) {}); err != nil {
-		t.Errorf("got %v: if this gap has closed, take it off the known issues", err)
+	for _, nulls := range []int{2, 5} {
+		f := fileOf(t, []row{{[]int64{1, 2}}, {[]int64{3, 4, 5}}})
+		damaged := columnar.NewBatch(f.Schema)
+		ct.Check(t, eachBatch(f, 0, f.Rows, ReadOptions{}, func(b *columnar.Batch) { damaged.Append(b, 0, b.Rows()) }))
+		damaged.Columns[0].Def = bytes.Repeat([]byte{f.Schema.Leaves[0].MaxDef}, 5)
+		clear(damaged.Columns[0].Def[:nulls])
+		f = open(t, write(t, f.Schema, WriteOptions{}, damaged))
+		f.Writer = "DuckDB"
+		if err := eachBatch(f, 0, f.Rows, ReadOptions{}, func(*columnar.Batch) {}); err == nil {
+			t.Errorf("%d slots of lists of two sizes pass for NULL arrays", nulls)
+		}
 	}
 }

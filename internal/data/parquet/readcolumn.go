@@ -20,6 +20,7 @@ type columnReader struct {
 	lends       bool // see ReadOptions.Lends
 	wholePage   int  // a larger one is expanded as it is read, if it can be
 	room        *int // bytes left for the pages of all the Reader's columns
+	exact       bool // see exactWriters
 	limited     bool // by ReadOptions.PageBytes
 	row         *rowSize
 	holding     int // this one's part of what is taken
@@ -290,6 +291,14 @@ func (c *columnReader) readLevels(n int) (nulls []byte, present int, err error) 
 }
 
 func (c *columnReader) readSlots(dst *columnar.Column, n int) error {
+	err := c.decodeSlots(dst, n)
+	if err == nil && c.left == 0 && c.exact && hasLeftOver(c.values) {
+		return errLeftOver
+	}
+	return err
+}
+
+func (c *columnReader) decodeSlots(dst *columnar.Column, n int) error {
 	nulls, present, err := c.readLevels(n)
 	if err != nil {
 		return err

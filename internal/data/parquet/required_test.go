@@ -42,6 +42,9 @@ func TestAnOptionalColumnThatTheFooterCallsRequiredIsDamaged(t *testing.T) {
 		"dictionary": readAsRequired(t, anInteger, func(c *columnar.Column, i int64) { columnar.AppendValue(c, i%8) }, nil),
 		"strings": readAsRequired(t, columnar.Spec{Kind: columnar.String},
 			func(c *columnar.Column, i int64) { c.AppendBytes(strconv.AppendInt(nil, i, 10)) }, nil),
+		"a NULL": readAsRequired(t, anInteger, oneNull, nil),
+		"booleans": readAsRequired(t, columnar.Spec{Kind: columnar.Bool},
+			func(c *columnar.Column, i int64) { columnar.AppendValue(c, byte(i%2)) }, nil),
 		"histogram": readAsRequired(t, anInteger, oneNull, []int64{1, 199}),
 	} {
 		if err == nil {
@@ -55,13 +58,6 @@ func oneNull(c *columnar.Column, i int64) {
 		c.AppendNull()
 	} else {
 		columnar.AppendValue(c, i<<40*i)
-	}
-}
-
-// This known issue is expected to fail.
-func TestGapADamagedFooterIsNotAlwaysNoticed(t *testing.T) {
-	if err := readAsRequired(t, anInteger, oneNull, nil); err != nil {
-		t.Errorf("this gap has closed, so take it off the known issues: %v", err)
 	}
 }
 

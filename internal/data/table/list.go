@@ -311,6 +311,12 @@ func (at searchPath) prefix() string {
 // matches reports whether the glob names key, or a directory that holds it.
 func (at searchPath) matches(key string) bool { return store.MatchesGlob(at.glob, key) }
 
+// passesOver reports whether a directory can hold neither a file of the table nor a layout's log.
+func (at searchPath) passesOver(dir string) bool {
+	inLog := func(l layout) bool { return l.log != "" && strings.Contains("/"+dir+"/", "/"+l.log+"/") }
+	return (hiddenPart(dir) != "" || !store.GlobMayEnter(at.glob, dir)) && !slices.ContainsFunc(layouts, inLog)
+}
+
 // A Finder lists files. Tables that share one look only once at the directories that are above both. The zero value is ready.
 type Finder struct {
 	stores stores
@@ -418,7 +424,7 @@ func (f *Finder) search(ctx context.Context, at searchPath) (*Listing, error) {
 	// The directories above are searched meanwhile, so that they cost no time.
 	above := make(chan error, 1)
 	go func() { above <- f.checkAbove(ctx, at) }()
-	objects, err := f.stores.list(ctx, at.root, at.prefix())
+	objects, err := f.stores.list(store.WithUnneeded(ctx, at.passesOver), at.root, at.prefix())
 	managed := <-above
 	if err != nil || len(objects) == 0 {
 		return nil, err

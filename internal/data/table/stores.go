@@ -113,7 +113,7 @@ func (at searchPath) linksBelow(dir string, yield func(key string)) (ok bool) {
 	}
 	entries, err := os.ReadDir(at.root + "/" + dir)
 	if stops(err) {
-		return false
+		return errors.Is(err, os.ErrPermission) && at.passesOver(dir)
 	}
 	for _, entry := range entries {
 		key, isDir := path.Join(dir, entry.Name()), entry.IsDir()

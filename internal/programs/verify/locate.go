@@ -19,11 +19,15 @@ import (
 // with the partition values of its path below the root.
 func (s *stores) locate(ctx context.Context, url string) ([]inputFile, error) {
 	var glob string
-	sources, err := s.list(ctx, url)
+	searching := store.WithUnneeded(ctx, func(directory string) bool {
+		isLog := func(f logFormat) bool { return slices.Contains(strings.Split(directory, "/"), f.directory) }
+		return !slices.ContainsFunc(logFormats, isLog) && (isSetAside(directory) || !store.GlobMayEnter(glob, directory))
+	})
+	sources, err := s.list(searching, url)
 	// A name with a glob's characters is a glob only if nothing has that very name.
 	if root, rest, found := store.CutGlob(url); err == nil && len(sources) == 0 && found {
 		glob = strings.TrimRight(rest, "/")
-		sources, err = s.list(ctx, cmp.Or(root, "."))
+		sources, err = s.list(searching, cmp.Or(root, "."))
 	}
 	if err != nil {
 		return nil, err

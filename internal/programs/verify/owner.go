@@ -104,8 +104,17 @@ func (f ownersField) holderAmong(stored []node, same func(a, b string) bool) int
 	return -1
 }
 
-// renamed returns a file's nodes with the names of the fields that they hold. The others get a name that goes with none.
-func renamed(fields []ownersField, stored []node) []node {
+// renamed is renamedMembers for a file's columns. An Iceberg table's name mapping counts unless the file has all of its ids.
+func renamed(schema []ownersField, stored []node) []node {
+	hasMapping := !slices.ContainsFunc(schema, ownersField.lacksAnID) && slices.ContainsFunc(schema, func(f ownersField) bool { return f.Stored != nil })
+	if hasMapping && !allHaveIDs(stored) {
+		stored = withoutIDs(stored)
+	}
+	return renamedMembers(schema, stored)
+}
+
+// renamedMembers returns a file's nodes with the names of the fields that they hold. The others get a name that goes with none.
+func renamedMembers(fields []ownersField, stored []node) []node {
 	const unheld = "\x00"
 	if fields == nil {
 		return stored
@@ -133,7 +142,7 @@ func renamed(fields []ownersField, stored []node) []node {
 func (f ownersField) rename(n node, name string) node {
 	n.Name = name
 	if f.Type == "struct" && n.Logical == "" {
-		n.Children = renamed(f.Fields, n.Children)
+		n.Children = renamedMembers(f.Fields, n.Children)
 	} else if n.Logical == strings.ToUpper(f.Type) && len(n.Children) == 1 && len(n.Children[0].Children) == len(f.Fields) && f.Fields != nil {
 		inner := node{Repeated: n.Children[0].Repeated}
 		for i, part := range n.Children[0].Children {
@@ -142,6 +151,23 @@ func (f ownersField) rename(n node, name string) node {
 		n.Children = []node{inner}
 	}
 	return n
+}
+
+func (f ownersField) lacksAnID() bool {
+	return f.ID == nil || slices.ContainsFunc(f.Fields, ownersField.lacksAnID)
+}
+
+// allHaveIDs passes over the repeated groups of lists and maps, which never have one.
+func allHaveIDs(nodes []node) bool {
+	return !slices.ContainsFunc(nodes, func(n node) bool { return n.id == 0 && (!n.Repeated || !n.isGroup()) || !allHaveIDs(n.Children) })
+}
+
+func withoutIDs(nodes []node) []node {
+	nodes = slices.Clone(nodes)
+	for i := range nodes {
+		nodes[i].id, nodes[i].Children = 0, withoutIDs(nodes[i].Children)
+	}
+	return nodes
 }
 
 // follow gives the table the columns of its Schema, and leaves each file the partition values that count.

@@ -51,6 +51,12 @@ func (d *Decoder) SkipRun(value int32, n int) bool {
 	return true
 }
 
+// HasMore reports whether values are left, other than those that may pad a packed run. With no width, that is kept as repeats.
+func (d *Decoder) HasMore() bool {
+	rest := d.data[min((d.packed*d.width+7)/8, len(d.data)):]
+	return d.repeats > 0 && d.width > 0 || len(rest) > 0 && rest[0] > 1 // The headers 0 and 1 are of empty runs.
+}
+
 // Read fills dst.
 func Read[T byte | int32](d *Decoder, dst []T) error {
 	for len(dst) > 0 {
