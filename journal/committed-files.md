@@ -51,3 +51,8 @@ as integers must have one value in the file. A timestamp's one value is not comp
 
 **What held.** Copied, renamed, linked, nested, empty and mixed outputs. For a minute, on a directory and on versitygw, 363 joins read a partitioned output while it was overwritten again and again,
 by its name, its parent and two globs: 254 were right, and the others were refused or failed.
+
+## Later changes
+
+Four of these choices proved wrong. The records are now [read with the listing](bugs/rerun-passes-over-an-unfinished-night.md), [`_temporary/` always refuses](bugs/failed-spark-append-is-read.md),
+[`a (1).parquet` is compared with `a.parquet`](bugs/copy-of-a-file-doubles-rows.md), and [a timestamp with its path](bugs/stored-timestamp-wins-over-its-path.md).

@@ -44,7 +44,7 @@ there that it does not list. Hashes are not compared: `lockstep verify` does tha
 | Iceberg | `metadata/*.metadata.json`, or a file with field ids and a name as Iceberg's libraries, Trino or Snowflake give it |
 | Hudi | `.hoodie/`, or a file with `_hoodie_commit_time` and Hudi's kind of name |
 | A Spark stream's output | `_spark_metadata/` |
-| A Spark or Hadoop job that has not finished | Files in `_temporary/`, and no `_SUCCESS` beside that |
+| A Spark or Hadoop job that has not finished | Files in `_temporary/` |
 | Paimon | `snapshot/snapshot-N`, or `bucket-N/data-UUID-N.parquet` |
 | Transactional Hive or Impala | Directories such as `base_0000002` and `delta_0000001_0000001`, or `delta_1_1/..._data.0.parq` |
 | DuckLake | `ducklake-UUID.parquet` |
