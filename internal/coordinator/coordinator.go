@@ -301,6 +301,10 @@ func (c *Coordinator) prepare(ctx context.Context, launch func(wire.Job)) (*loca
 		if config.Job != 0 && found.Log.Leader.Ranks != config.Ranks { // Another command has resumed the job.
 			return nil, ErrFenced
 		}
+		if config.Job == 0 && c.Config.Takeover {
+			// Whoever this command started before was never in charge. Launches read Config, so it must not change after the first.
+			c.Config.Takeover = false
+		}
 		if found.Log.Leader == nil {
 			launch(found.Job)
 		}
@@ -312,9 +316,6 @@ func (c *Coordinator) prepare(ctx context.Context, launch func(wire.Job)) (*loca
 }
 
 func (c *Coordinator) takeOver(ctx context.Context, found *location.Found, submission location.Submission) error {
-	if c.Config.Job == 0 {
-		c.Config.Takeover = false // Whoever this command started before was never in charge.
-	}
 	logged := c.Config
 	if !logged.Takeover {
 		logged.Began = time.Now()
