@@ -386,10 +386,11 @@ func (d *driver) append(ctx context.Context, e joblog.Entry, pause time.Duration
 
 func (d *driver) publish(ctx context.Context) {
 	began, owner := time.Now(), d.owner
-	ctx = d.readers.forPublishing(ctx, d.log)
+	publishing, stop := d.readers.withinMaxCost(d.readers.forPublishing(ctx, d.log), d.machine.usage())
 	d.spawn(ctx, func() func() {
+		defer stop(nil)
 		// The log is committed, so the loop does not change it until we answer.
-		_, err := watchdog.Run(ctx, "publishing the output", d.Config.RoundTimeout, func(ctx context.Context) (_ any, err error) {
+		_, err := watchdog.Run(publishing, "publishing the output", d.Config.RoundTimeout, func(ctx context.Context) (_ any, err error) {
 			for owner != nil {
 				owner, err = d.unlessReclaimed(ctx, owner, owner.Publish(ctx, d.log))
 			}

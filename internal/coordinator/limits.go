@@ -7,6 +7,7 @@ import (
 	"github.com/dustin/go-humanize"
 
 	"lockstep/internal/joblog"
+	"lockstep/internal/report"
 )
 
 // enforceLimits fails a job that has made too many rows or cost too much, and reports whether it did.
@@ -18,10 +19,18 @@ func (m *Machine) enforceLimits() (failed bool) {
 	}
 	if most := cmp.Or(m.config.MaxRows, m.log.Plan.MaxRows); most > 0 && m.phase == running && m.rowsOut() > most {
 		m.fail(fmt.Sprintf("the job was stopped, since its output has passed %s rows: if that is meant, raise --max-rows, and it resumes", humanize.Comma(most)))
-	} else if most := m.config.MaxCost; most > 0 && m.usage().Cost(m.config.TransferPrice).Dollars() > most {
-		m.fail(fmt.Sprintf("the job was stopped, since it has cost over $%g: raise --max-cost, and it resumes", most))
+	} else if err := m.config.checkCost(m.usage); err != nil {
+		m.fail(err.Error())
 	}
 	return m.phase == over
+}
+
+// checkCost returns an error if the job has used more than its limit pays for. Without a limit it does not add that up.
+func (c Config) checkCost(used func() report.Usage) error {
+	if c.MaxCost > 0 && used().Cost(c.TransferPrice).Dollars() > c.MaxCost {
+		return fmt.Errorf("the job was stopped, since it has cost over $%g: raise --max-cost, and it resumes", c.MaxCost)
+	}
+	return nil
 }
 
 // rowsOut returns a number of rows that the output is sure to reach.

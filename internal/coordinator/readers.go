@@ -41,6 +41,9 @@ type readers struct {
 
 	mu    sync.Mutex
 	usage report.Usage
+	// others is what the rest of the job has used, and stop ends its publishing.
+	others report.Usage
+	stop   context.CancelCauseFunc
 }
 
 type readTask struct {
@@ -70,6 +73,25 @@ func (r *readers) forPublishing(ctx context.Context, log *joblog.History) contex
 		return ctx
 	}
 	return store.WithReader(ctx, r.read)
+}
+
+// withinMaxCost returns a context that ends once the readers take a job, which has used so much without them, past its limit.
+func (r *readers) withinMaxCost(ctx context.Context, others report.Usage) (context.Context, context.CancelCauseFunc) {
+	ctx, stop := context.WithCancelCause(ctx)
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.others, r.stop = others, stop
+	return ctx, stop
+}
+
+func (r *readers) enforceMaxCost() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	all := r.others
+	all.Add(r.usage)
+	if err := r.Config.checkCost(func() report.Usage { return all }); err != nil {
+		r.stop(err)
+	}
 }
 
 // read hands a file to a reader, which it launches if none is idle.
@@ -160,8 +182,9 @@ func (c *readerConn) read(task readTask) store.Finding {
 			if c.count(more); more.StoreBytesRead > 0 {
 				watchdog.Renew(task.ctx)
 			}
+			c.enforceMaxCost()
 		}
-		if up.Found != nil {
+		if up.Found != nil && task.ctx.Err() == nil {
 			return *up.Found
 		}
 	}
