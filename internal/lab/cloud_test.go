@@ -8,6 +8,7 @@ import (
 
 	"lockstep/internal/lab"
 	"lockstep/internal/lab/fault"
+	"lockstep/internal/proc"
 	"lockstep/internal/proto/identity"
 )
 
@@ -88,13 +89,21 @@ func TestAThrottledWorkerIsSlowAndCanStillBeFrozenFromOutside(t *testing.T) {
 	if cores := w.spin(); cores > 0.25 {
 		t.Errorf("a worker that is held to 0.2 cores had %.2f", cores)
 	}
+	// A busy machine may give it under 0.2 cores, and the lab would then never pause it. With this limit every pause is a long one.
+	check(t, s.Inject(fault.Fault{Do: fault.Throttle, Cores: 0.0001}))
 	spun := make(chan error)
 	go func() {
 		_, _, err := w.order("spin")
 		spun <- err
 	}()
 	w.awaitState("T")
-	check(t, syscall.Kill(w.pid, syscall.SIGSTOP))
+	// The kernel merges our signal with one of the lab's that the worker has yet to take.
+	eventually(t, "a second stop to be pending", func() bool {
+		check(t, syscall.Kill(w.pid, syscall.SIGSTOP))
+		status := proc.StatusOf(w.pid)
+		return status.Stopped() && status.Pending(syscall.SIGSTOP)
+	})
+	check(t, s.Inject(fault.Fault{Do: fault.Throttle, Cores: 0.2}))
 	select {
 	case <-spun:
 		t.Fatal("the lab woke a worker that it had not frozen")
