@@ -12,3 +12,6 @@ In the record of a run that passed, the first two replacements left, and the fiv
 A new scenario, `leftover-all-workers-killed-late-and-one-stays-late-*`, has the same fault and lets no worker of rank 5 finish, so it demands that always.
 
 **A try that failed.** Killing the workers silently was meant to have all deaths noticed at once, and so to force the failure. In 12 runs of 12, rank 5 left as late.
+
+**An independent check** found the excuse too wide: it applied to 9 runs of 12. Five dead workers are not needed, since the coordinator leaves absent ranks out of "most others". Two first workers beside two new ones are enough.
+The excuse now counts in that way. The scenario that always demands a change of rank had been given a semi join, and now has the inner join on the grid that the old test had.

@@ -41,13 +41,11 @@ func leftoverFaults() map[string]scenario {
 		for k, name := range slices.Sorted(maps.Keys(stories)) {
 			if *everyLeftover || k%len(jobs) == i {
 				if j.spared = nil; name == "all-workers-killed-late" {
+					all[j.name(name+"-and-one-stays-late")] = j.scenario(j.allKilledAndOneStaysLate())
 					j.spared = j.replacedTogether
 				}
 				all[j.name(name)] = j.scenario(stories[name])
 			}
-		}
-		if i == 4 || *everyLeftover {
-			all[j.name("all-workers-killed-late-and-one-stays-late")] = j.scenario(j.allKilledAndOneStaysLate())
 		}
 	}
 	for _, j := range []leftoverJob{{how: "right", topology: "full", sorted: true}, {how: "full", topology: "grid"}} {
@@ -115,15 +113,18 @@ func (j leftoverJob) stories() map[string]scenario {
 	}
 }
 
-// replacedTogether reports whether every new worker with rows to do began when over three ranks had lost their first.
-// Such workers are not behind most others, so they rightly keep their rows. It depends on the order in which deaths are noticed.
+// replacedTogether reports whether no new worker with rows to do began while two thirds of the workers were still first ones, dead
+// but not evicted. It is then not behind most others, and rightly keeps its rows. That depends on the order in which deaths are noticed.
 func (j leftoverJob) replacedTogether(s *harness) bool {
-	events, lost := s.events(), map[int]bool{}
+	events, lost, replaced := s.events(), map[int]bool{}, map[int]bool{}
 	slices.SortStableFunc(events, func(a, b promises.Event) int { return a.Time.Compare(b.Time) })
 	for _, e := range events {
-		if e.Kind == "evicted" {
+		switch first := workers - len(lost); {
+		case e.Kind == "evicted":
 			lost[e.Rank] = true
-		} else if e.Kind == "began" && e.Round == j.round() && e.Reason != "replay" && lost[e.Rank] && workers-len(lost) >= 2*workers/3 {
+		case e.Kind == "admitted" && lost[e.Rank]:
+			replaced[e.Rank] = true
+		case e.Kind == "began" && e.Round == j.round() && e.Reason != "replay" && replaced[e.Rank] && first >= max(2*(first+len(replaced))/3, 1):
 			return false
 		}
 	}
@@ -205,6 +206,8 @@ func (j leftoverJob) scenario(sc scenario) scenario {
 		s.requireUnmatchedRows(result)
 		if j.spared == nil || !j.spared(s) {
 			s.requireLeftover()
+		} else if verdict, err := s.Judge(); err == nil {
+			s.Logf("no rank had to leave its rows: rounds %q, left by %v", verdict.Labels, verdict.Left)
 		}
 		s.requireTidy()
 		if result.Redone > s.rollbacks() {
