@@ -10,3 +10,9 @@ an injection took 1 ms as a rule, and up to 114 ms. We take that race for the ca
 **Test.** The same test.
 
 **Cost.** None.
+
+**The cause, shown later.** We built a lab that injects every fault 1.5 s late. Without the wait, the test then failed in the same way, with 11 of 14 faults. With it, all six of its jobs passed.
+A test of a program that fails now also prints the lab's messages, which would name any other reason.
+
+**What is left.** A join cannot be made to wait in this way. With faults 0.5 s late, 6 of the 17 scenarios that we tried ended too soon: those that kill workers in a job's last or only round, and `max-rows-*`.
+Such a run fails by saying how many faults were injected, and never passes wrongly. We have not seen that with the real lab, even with seven jobs on one core.

@@ -44,7 +44,7 @@ func combinedFaults() map[string]scenario {
 			s.requireRollbacks(1)
 			s.requireTidy()
 		}},
-		"combined-a-rollback-over-a-round-that-was-planned-again": {s3: true, slow: true, flags: []string{"--lifetime", "9s"},
+		"combined-a-rollback-over-a-round-that-was-planned-again": {s3: true, slow: true, needsCores: true, flags: []string{"--lifetime", "9s"},
 			faults: []string{on("redone", 0, killSelf)}, script: rollBackOverAReplan},
 		"combined-an-input-changes-before-a-rollback": {s3: true, ownData: true, script: changeInputBeforeARollback},
 	}

@@ -52,6 +52,9 @@ type scenario struct {
 	calm bool
 	// slow ones mostly wait, so they start first and take no slot.
 	slow bool
+	// needsCores says that a lack of CPU would be one more fault, and one that the scenario does not allow for:
+	// its workers live for seconds, or no healthy rank may be late. Such ones run before all others.
+	needsCores bool
 	// ownData is set if it changes its input.
 	ownData bool
 	// repeatedKeys makes the variants the smaller table, so that most build keys have several rows.
@@ -67,7 +70,6 @@ type scenario struct {
 }
 
 func TestFaults(t *testing.T) {
-	t.Parallel()
 	fixture, err := trial.NewFixture(*binary, fmt.Sprintf("../../build/faults/fixed-%d", os.Getpid()))
 	if err != nil {
 		t.Fatal(err)
@@ -82,44 +84,53 @@ func TestFaults(t *testing.T) {
 	})
 	heavy := sync.OnceValues(func() (*trial.Data, error) { return fixture.FromSQL("heavy", lightVariants, heavySamples, largeGroups) })
 
+	play := func(name string, s scenario) {
+		t.Run(name, func(t *testing.T) {
+			var data *trial.Data
+			var err error
+			switch {
+			case s.ownData:
+				data, err = generate(name)
+			case s.tables != nil:
+				data, err = s.tables(fixture, name)
+				defer os.RemoveAll(data.Dir)
+			case s.repeatedKeys:
+				data, err = repeated()
+			case s.heavyKey:
+				data, err = heavy()
+			default:
+				data, err = shared()
+			}
+			if err == nil && s.how != "" {
+				data, err = data.As(s.how)
+			}
+			if err != nil {
+				t.Fatal(err)
+			}
+			s.play(t, name, data)
+		})
+	}
+	playAll(true, max(runtime.NumCPU()/(2*workers), 1), play) // two cores a worker
+	t.Parallel()                                              // The package's other tests have waited until now.
+	// These spend most of their time waiting for a timeout or a link.
+	playAll(false, min(max(2*runtime.NumCPU(), 6), 14), play)
+}
+
+// playAll plays the scenarios that need cores, or the others, so many at a time beside the slow ones.
+func playAll(needsCores bool, atATime int, play func(name string, s scenario)) {
 	all := allScenarios()
-	// They spend most of their time waiting for a timeout or a link.
-	slots := make(chan struct{}, min(max(2*runtime.NumCPU(), 6), 14))
-	places := make(chan struct{}, *atOnce)
+	maps.DeleteFunc(all, func(_ string, s scenario) bool { return s.needsCores != needsCores })
+	slots, places := make(chan struct{}, atATime), make(chan struct{}, *atOnce)
 	var running sync.WaitGroup
 	for _, name := range slices.Sorted(maps.Keys(all)) {
 		running.Go(func() {
-			s := all[name]
-			if !s.slow {
+			if !all[name].slow {
 				slots <- struct{}{}
 				defer func() { <-slots }()
 			}
 			places <- struct{}{}
 			defer func() { <-places }()
-			t.Run(name, func(t *testing.T) {
-				var data *trial.Data
-				var err error
-				switch {
-				case s.ownData:
-					data, err = generate(name)
-				case s.tables != nil:
-					data, err = s.tables(fixture, name)
-					defer os.RemoveAll(data.Dir)
-				case s.repeatedKeys:
-					data, err = repeated()
-				case s.heavyKey:
-					data, err = heavy()
-				default:
-					data, err = shared()
-				}
-				if err == nil && s.how != "" {
-					data, err = data.As(s.how)
-				}
-				if err != nil {
-					t.Fatal(err)
-				}
-				s.play(t, name, data)
-			})
+			play(name, all[name])
 		})
 	}
 	running.Wait()
@@ -284,7 +295,7 @@ func onNth(kind string, round, nth int, what string) string {
 
 func allScenarios() map[string]scenario {
 	all := map[string]scenario{}
-	for _, group := range []map[string]scenario{workerFaults, networkFaults, coordinatorFaults(), wholeJobFaults, storeFaults, stragglerFaults, platformFaults(), planFaults(), combinedFaults(), lastingFaults(), kindFaults(), fetchFaults(), drawnFaults(), spareFaults(), leftoverFaults(), bucketFaults(), copyFaults(), limitFaults(), queryFaults(), spillFaults()} {
+	for _, group := range []map[string]scenario{workerFaults, networkFaults, coordinatorFaults(), wholeJobFaults, storeFaults, stragglerFaults, platformFaults(), planFaults(), combinedFaults(), lastingFaults(), kindFaults(), fetchFaults(), drawnFaults(), spareFaults(), leftoverFaults(), closedFaults(), bucketFaults(), copyFaults(), limitFaults(), queryFaults(), spillFaults()} {
 		maps.Copy(all, group)
 	}
 	return all

@@ -74,7 +74,7 @@ func (j oneRound) scenarios() map[string]scenario {
 		if sc.script == nil {
 			sc.script = j.succeed
 		}
-		sc.repeatedKeys = j.repeatedKeys
+		sc.repeatedKeys, sc.needsCores = j.repeatedKeys, true
 		all[name+"-in-one-round-"+j.name] = sc.with("--rounds", "0").with(j.flags...)
 	}
 	return all

@@ -123,6 +123,12 @@ func runAndJudgeIn(t *testing.T, dir string, env, faults []string, program strin
 	result, err := command.Wait(command.New(ctx, cmp.Or(*binary, command.Binary(t)), env, args...))
 	if err != nil || result.Status != 0 {
 		t.Error(err, result)
+	} else {
+		t.Cleanup(func() {
+			if t.Failed() {
+				t.Log(result) // The lab says there why a fault could not be injected.
+			}
+		})
 	}
 
 	events, err = promises.ReadLines[promises.Event](record)

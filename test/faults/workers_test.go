@@ -103,7 +103,7 @@ var workerFaults = map[string]scenario{
 		}},
 
 	// The real limits, 300 s and 900 s, divided by 100.
-	"a-job-outlives-its-workers": {slow: true, s3: true,
+	"a-job-outlives-its-workers": {slow: true, needsCores: true, s3: true,
 		flags: []string{"--nat-timeout", "3s", "--lifetime", "9s", "--link-rate", "8mbit", "--rounds", "16"},
 		script: func(s *harness) {
 			result := s.succeed(s.start())
@@ -111,8 +111,8 @@ var workerFaults = map[string]scenario{
 				s.Errorf("%d workers handed over in %.0f s", result.Handovers, result.Seconds)
 			}
 		}},
-	"a-round-outlasts-its-workers":    {slow: true, s3: true, flags: []string{"--lifetime", "9s"}, script: outlastARound},
-	"the-sample-outlasts-its-workers": {slow: true, s3: true, flags: []string{"--lifetime", "9s"}, script: outlastTheSample},
+	"a-round-outlasts-its-workers":    {slow: true, needsCores: true, s3: true, flags: []string{"--lifetime", "9s"}, script: outlastARound},
+	"the-sample-outlasts-its-workers": {slow: true, needsCores: true, s3: true, flags: []string{"--lifetime", "9s"}, script: outlastTheSample},
 }
 
 // wakeAfterCleanUp wakes what the faults froze once the job is published and
