@@ -53,11 +53,12 @@ func (d draws) spillingTables(how string, bytes int) hardTables {
 		return fmt.Sprintf(`SELECT repeat(md5(k::VARCHAR), 5) AS sample_id, nullif(i %% 7, 3)::SMALLINT AS day, i AS id, repeat(md5(i::VARCHAR), 6) AS payload, if(i %% 5 = 0, NULL, [i, NULL]) AS list
 			FROM (SELECT i, %[1]d AS n, CASE WHEN %[2]s THEN -5%[3]s ELSE %[4]s END AS k FROM range(%[1]d) t(i))`, bytes/rowBytes*(10+d.IntN(4))/10, both, hot, otherwise)
 	}
-	h := hardTables{
-		left: table(inLeft.String(), "(hash(i) % n)::BIGINT"), right: table(inRight.String(), "n // 3 + i"),
-		options: fmt.Sprint("ROW_GROUP_SIZE ", max([]int{10_000, 2048}[d.IntN(2)], bytes/rowBytes/mostGroups)),
-		shape:   duck.Join{How: how, LeftWhere: d.filter(), RightWhere: d.filter()},
+	h := hardTables{left: table(inLeft.String(), "(hash(i) % n)::BIGINT"), right: table(inRight.String(), "n // 3 + i")}
+	groupRows := []int{10_000, 2048}[d.IntN(2)]
+	if h.options = fmt.Sprint("ROW_GROUP_SIZE ", groupRows); bytes/rowBytes/groupRows > mostGroups {
+		h.options += fmt.Sprint(", FORMAT parquet, ROW_GROUPS_PER_FILE ", mostGroups)
 	}
+	h.shape = duck.Join{How: how, LeftWhere: d.filter(), RightWhere: d.filter()}
 	if d.oneIn(3) {
 		h.shape.PartitionBy = []string{"day"}
 	}

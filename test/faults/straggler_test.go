@@ -54,6 +54,9 @@ func goOnWithoutTheSlowHalf(s *harness) {
 }
 
 // evenFlags leave no spare place in the quota, so a slow worker has to end before its replacement can start.
+// foundByRound is the last round of testdata/even in which a worker that is steadily slow may be replaced.
+const foundByRound = 8
+
 var evenFlags = slices.Concat([]string{"--workers", strconv.Itoa(workers), "--link-rate", "80mbit", "--memory", "1GiB"}, noSpareQuota)
 
 func TestAProgramThatAsksForItHasItsSlowWorkerReplaced(t *testing.T) {
@@ -64,8 +67,19 @@ func TestAProgramThatAsksForItHasItsSlowWorkerReplaced(t *testing.T) {
 			_, events := runProgram(t, []string{fault}, "./testdata/even", evenFlags...)
 			if evicted := evictions(events); len(evicted) != 1 || evicted[0].Rank != 2 || evicted[0].Reason != coordinator.TooSlow {
 				t.Errorf("evicted: %+v", evicted)
+			} else if fault != lossyLink && evicted[0].Round > foundByRound { // How much a round loses to drops is chance.
+				t.Errorf("it was replaced only in round %d", evicted[0].Round)
 			}
 		})
+	}
+}
+
+// Its heartbeats may wait for a call to return, so it may be taken for frozen before it is found to be slow.
+func TestAThrottledWorkerThatMakesLongCallsIsReplacedAndNoOther(t *testing.T) {
+	t.Parallel()
+	_, events := runProgram(t, []string{shortOfCPU}, "./testdata/even", append([]string{"--args", "long-calls"}, evenFlags...)...)
+	if evicted := evictions(events); len(evicted) != 1 || evicted[0].Rank != 2 || evicted[0].Round > foundByRound {
+		t.Errorf("evicted: %+v", evicted)
 	}
 }
 

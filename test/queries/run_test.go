@@ -23,8 +23,16 @@ import (
 // The outcomes of a job that are no difference, besides same. Which rows meet an expression that may fail depends on the plan.
 const (
 	duckFails = "fails on the data in DuckDB only"
-	weFail    = "fails on a value that its text computes"
+	bothFail  = "fails on the data in both"
+	weFail    = "fails on a value that its text computes, and that DuckDB skips"
 )
+
+// requireFewExcuses bounds the failures that only our own binder excuses, since a bug in that would excuse itself.
+func requireFewExcuses(t *testing.T, outcomes map[string]uint64) {
+	if outcomes[weFail] > 3+outcomes[same]/50 {
+		t.Errorf("%d queries failed that DuckDB answers, and %d were answered", outcomes[weFail], outcomes[same])
+	}
+}
 
 func (j judge) start(t *testing.T, text string, options locksteptest.Options) *locksteptest.Job {
 	args := query.Args{SQL: text, Tables: map[string]query.Table{}}
@@ -53,6 +61,10 @@ func (j judge) run(t *testing.T, q queries.Query, options locksteptest.Options, 
 	case errors.Is(err, queries.ErrFails):
 		return duckFails
 	case err != nil && outcome == "" && badConstant.MatchString(err.Error()) && j.failsAsWritten(t, q.Text):
+		if j.fails(q.Text) {
+			return bothFail
+		}
+		t.Logf("%s\n%v", q.Text, err)
 		return weFail
 	}
 	if err != nil {
@@ -100,6 +112,7 @@ func TestDrawnQueriesAreAnsweredAsDuckDBAnswersThem(t *testing.T) {
 		if t.Log(outcomes); outcomes[same] < each/2**seeds {
 			t.Error("under half of the queries were compared in full")
 		}
+		requireFewExcuses(t, outcomes)
 	})
 	for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {

@@ -51,6 +51,7 @@ func TestDrawnQueriesAreAnsweredWithTooLittleMemoryAndDeaths(t *testing.T) {
 		if t.Log(seen); seen[same] < each/3**seeds || min(seen["spilled"], seen["lost a worker"]) < *seeds/4 {
 			t.Error("too few queries were compared in full, spilled, or lost a worker")
 		}
+		requireFewExcuses(t, seen)
 	})
 	for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {

@@ -157,7 +157,10 @@ func TestTPCHIsBoundAndAnswered(t *testing.T) {
 			text, err := os.ReadFile(fmt.Sprintf("testdata/tpch/%02d.sql", n))
 			must(t, err)
 			j.expect(t, same, string(text))
-			j.run(t, queries.Query{Text: string(text), Ordered: strings.Contains(string(text), "ORDER BY")}, locksteptest.Options{Ranks: 3}, nil)
+			q := queries.Query{Text: string(text), Ordered: strings.Contains(string(text), "ORDER BY")}
+			if outcome := j.run(t, q, locksteptest.Options{Ranks: 3}, nil); outcome != same {
+				t.Errorf("query %d is not answered: %s", n, outcome)
+			}
 			var rows int
 			if err := j.db.QueryRow("SELECT count(#1) FROM (" + string(text) + ")").Scan(&rows); rows == 0 {
 				t.Errorf("query %d has no rows to compare (error %v)", n, err)

@@ -109,8 +109,12 @@ func (f *Fixture) FromSQL(name, variants, samples, options string) (*Data, error
 func (f *Fixture) FromSQLAs(shape duck.Join, name, variants, samples, options string) (d *Data, err error) {
 	d = &Data{Dir: f.path(name), fixture: f, name: name, shape: shape}
 	for dir, query := range map[string]string{d.join().Left: variants, d.join().Right: samples} {
+		target := dir + "/part-00000.parquet"
+		if strings.Contains(options, "ROW_GROUPS_PER_FILE") {
+			target = dir
+		}
 		err = errors.Join(err, os.MkdirAll(dir, 0o777), duck.Exec("SET preserve_insertion_order = false",
-			fmt.Sprintf("COPY (%s) TO %s (%s)", query, duck.Quote(dir+"/part-00000.parquet"), options)))
+			fmt.Sprintf("COPY (%s) TO %s (%s)", query, duck.Quote(target), options)))
 	}
 	if err == nil {
 		d.Want, err = d.join().Digest()

@@ -19,7 +19,11 @@ func plan(_ context.Context, saved *lockstep.Saved) (*lockstep.Plan, error) {
 
 func step(ctx context.Context, r *lockstep.Round) error {
 	data := make([]byte, size)
-	for piece := range slices.Chunk(data, 4096) { // One call for all would silence a throttled worker, as if it were frozen.
+	perCall := 4096
+	if string(r.Common()) == "long-calls" { // They can silence a throttled worker, as if it were frozen.
+		perCall = size
+	}
+	for piece := range slices.Chunk(data, perCall) {
 		rand.Read(piece)
 	}
 	for began := time.Now(); string(r.Common()) == "uneven" && r.Number() == 2 && r.Rank() == 2 && time.Since(began) < 20*time.Second; {
