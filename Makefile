@@ -181,7 +181,7 @@ DRAWN := 100
 drawn:
 	$(FAULTS) -run TestFaults/drawn -drawn $(DRAWN) -seed $$(date +%s)000
 
-review: more-faults faults campaign drawn reuse
+review: more-faults faults campaign drawn reuse spilling
 
 more-faults:
 	$(FAULTS) -run TestFaults -plan shuffle
@@ -289,7 +289,7 @@ memory:
 # Every kind of join under faults, on tables of ten times the workers' memory: up to an hour.
 .PHONY: spilling
 spilling:
-	$(FAULTS) -timeout 0 -run TestFaults/^spilled -times-memory 10
+	$(FAULTS) -timeout 2h -run TestFaults/^spilled -times-memory 10
 
 # Drawn tables, joined by Lockstep and by DuckDB, with the worst ratios last: FLAGS=--help says more.
 .PHONY: cliffs
