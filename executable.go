@@ -35,6 +35,7 @@ type question struct {
 type reply struct {
 	Program   *outline
 	Inputs    []Input
+	Outdated  string
 	Spellings [][]byte
 	Forecasts map[int]forecastReply
 	Err       *repliedError
@@ -42,8 +43,8 @@ type reply struct {
 
 // An outline is what a submitter needs of a program's fields.
 type outline struct {
-	Name, Version                               string
-	Elastic, Inputs, Forecast, Check, Spellings bool
+	Name, Version                                         string
+	Elastic, Inputs, Outdated, Forecast, Check, Spellings bool
 }
 
 type forecastReply struct {
@@ -99,6 +100,8 @@ func (q question) answer(programs []Program) (r reply) {
 	switch p, ctx := programs[i], store.WithPatience(withStore(context.Background(), q.Access), q.Patience); q.Function {
 	case "Inputs":
 		r.Inputs, _, err = p.Inputs(location.WithOwn(ctx, q.Saved.Out), q.Saved.Args)
+	case "Outdated":
+		r.Outdated, err = p.Outdated(ctx, &q.Saved)
 	case "Forecast":
 		r.Forecasts, err = q.forecasts(ctx, p)
 	case "Check":
@@ -108,7 +111,7 @@ func (q question) answer(programs []Program) (r reply) {
 			r.Spellings = append(r.Spellings, slices.Clone(spelling))
 		}
 	default:
-		r.Program = &outline{p.Name, p.Version, p.Elastic, p.Inputs != nil, p.Forecast != nil, p.Check != nil, p.Spellings != nil}
+		r.Program = &outline{p.Name, p.Version, p.Elastic, p.Inputs != nil, p.Outdated != nil, p.Forecast != nil, p.Check != nil, p.Spellings != nil}
 	}
 	r.Err = replyWith(err)
 	return r
@@ -178,6 +181,12 @@ func (s submission) standIn(ctx context.Context) (Program, error) {
 		p.Inputs = func(ctx context.Context, args []byte) ([]Input, any, error) {
 			r, err := call(ctx, "Inputs", &Saved{Args: args, Out: location.Own(ctx)})
 			return r.Inputs, nil, err
+		}
+	}
+	if p.Outdated == nil && theirs.Outdated {
+		p.Outdated = func(ctx context.Context, saved *Saved) (string, error) {
+			r, err := call(ctx, "Outdated", saved)
+			return r.Outdated, err
 		}
 	}
 	if p.Forecast == nil && theirs.Forecast {

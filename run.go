@@ -215,6 +215,6 @@ func (j Job) config() coordinator.Config {
 			Recheck: store.Recheck(j.Recheck), Elastic: j.Program.Elastic, Access: j.access(),
 		},
 		Recovery: coordinator.RecoveryMode(j.Recovery), RoundTimeout: j.RoundTimeout, Overwrite: j.Overwrite,
-		Spares: j.spares(), MaxRows: j.MaxRows, MaxCost: j.MaxCost,
+		Spares: j.spares(), MaxRows: j.MaxRows, MaxCost: j.MaxCost, Outdated: j.Program.outdated,
 	}
 }

@@ -68,6 +68,8 @@ type Config struct {
 	// WithholdArgs keeps Args from the workers, whose program does not read them.
 	// Off by default: see lockstep.Program.OnlyPlanReadsArgs.
 	WithholdArgs bool `json:"-"`
+	// Outdated is the program's, and may be nil.
+	Outdated Outdated `json:"-"`
 }
 
 // RecoveryMode says how much work is done again when a worker dies.

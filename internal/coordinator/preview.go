@@ -16,6 +16,9 @@ import (
 // Lister returns what a job would read if it began now.
 type Lister func(ctx context.Context, c Config) ([]joblog.Input, error)
 
+// Outdated says why a job that has come as far as a plan is not the one that would begin now, or returns "".
+type Outdated func(ctx context.Context, c Config, last *joblog.Plan) (string, error)
+
 // Preview returns the job that a coordinator would find in the output location,
 // or the error with which it would stop there. It writes nothing.
 func Preview(ctx context.Context, c Config, inputs Lister) (*location.Found, error) {
@@ -93,6 +96,12 @@ func (c Config) submission(ctx context.Context, inputs Lister) location.Submissi
 			}
 			return inputs(ctx, c)
 		}),
+		Outdated: func(last *joblog.Plan) (string, error) {
+			if c.Outdated == nil {
+				return "", nil
+			}
+			return c.Outdated(ctx, c, last)
+		},
 	}
 }
 

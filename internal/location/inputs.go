@@ -24,6 +24,18 @@ func WhyInputsAreUnknown(log *joblog.History) string {
 	return strings.Join(versions(log.Entries[0].Inputs)[UnknownInputs], "")
 }
 
+// checkNotOutdated refuses a job whose rounds have used something that has changed since.
+func (sub Submission) checkNotOutdated(s store.Store, log *joblog.History) error {
+	if sub.Outdated == nil || log.Plan == nil {
+		return nil
+	}
+	why, err := sub.Outdated(log.Plan)
+	if err != nil || why == "" {
+		return err
+	}
+	return refusal("%s holds this command's job, but %s: choose another output location, or give --overwrite", s.URL(""), why)
+}
+
 // A refusal names so many changed inputs, and quotes so many bytes of an argument.
 const changesNamed, bytesQuoted = 2, 80
 

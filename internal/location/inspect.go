@@ -30,6 +30,8 @@ type Submission struct {
 	// Inputs returns what the job would read if it began now. It is called only
 	// if there is a job to compare with, or an output to replace.
 	Inputs func() ([]joblog.Input, error)
+	// Outdated, if not nil, is asked about a job with the same command and inputs. It says why that is another all the same, or returns "".
+	Outdated func(last *joblog.Plan) (string, error)
 	// Spellings is for EarlierClaim. The submitter then takes on the earlier job's spelling, so nothing else needs it.
 	Spellings Spellings
 }
@@ -272,6 +274,11 @@ func (c *contents) resume(ctx context.Context, o *Owner, sub Submission) (*Found
 	}
 	if other := sub.differsFrom(o.Claim, log); other != "" {
 		return nil, refusal("%s holds %s: choose another output location, or give --overwrite", c.store.URL(""), other)
+	}
+	if !sub.Overwrite || !c.published(log) { // Otherwise it is replaced anyway.
+		if err := sub.checkNotOutdated(c.store, log); err != nil {
+			return nil, err
+		}
 	}
 	if log.Leader == nil && c.succeeded(o.Job) {
 		return nil, refusal("%s holds a job's output without its log: choose another output location, or give --overwrite", c.store.URL(""))

@@ -34,6 +34,9 @@ type child struct {
 	// life ends, with the reason, when the process has.
 	life context.Context
 	kill func()
+	// record is what it has last told of its steps, as the JSON of a recorded.
+	record    []byte
+	libraries library.Reader
 }
 
 func (c *child) start(stores *store.Client, args Args, hangTimeout time.Duration) error {

@@ -17,7 +17,7 @@ import (
 	"lockstep/internal/python/library"
 )
 
-// A job's libraries are settled when it is submitted, and no round is saved that may have run on others. On this
+// The libraries that a job's source names are settled when it is submitted, and no round is saved that may have run on others. On this
 // machine the plan watches them. On lab hosts each worker does. A function's cannot change, but it can be deployed anew.
 
 // Remote is what workers on other machines have.
@@ -42,14 +42,11 @@ func (s Source) localProgram() library.Program {
 type libraryWatch struct {
 	// Hash is the libraries' when the job began.
 	Hash string
-	// Plain are looked at after every round, and Installed, which have thousands of files, if lookAtInstalled has passed since Looked.
+	// Plain are looked at after every round, and Installed, which have thousands of files, if library.LookAtInstalled has passed since Looked.
 	Plain, Installed stamped
 	Looked           time.Time
 	Writes           uint64
 }
-
-// lookAtInstalled keeps a look, of about 20 ms, from doubling the time of short rounds.
-const lookAtInstalled = time.Second
 
 type stamped struct {
 	Places []string
@@ -71,7 +68,7 @@ func watchLibraries(s library.Set) libraryWatch {
 // look is like that of a watch.
 func (w *libraryWatch) look(ctx context.Context, p library.Program, thorough bool) (touched bool, _ error) {
 	due := w.Plain
-	if thorough || time.Since(w.Looked).Abs() > lookAtInstalled {
+	if thorough || time.Since(w.Looked).Abs() > library.LookAtInstalled {
 		due, w.Looked = stamped{slices.Concat(due.Places, w.Installed.Places), due.Stamp + w.Installed.Stamp}, time.Now()
 	}
 	if stamp, err := library.Stamp(ctx, due.Places); err != nil || stamp == due.Stamp {

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
-	"maps"
 	"os"
 	"path"
 	"path/filepath"
@@ -66,11 +65,7 @@ func readSource(file string) (Source, error) {
 	if len(f.Pinned) > mostPinned {
 		f.Pinned = map[string]string{f.home: store.Hash(fmt.Append(nil, f.Pinned))}
 	}
-	if f.Imports = f.wanted; f.computes {
-		f.Imports = slices.AppendSeq(f.Imports, maps.Keys(f.words))
-	}
-	slices.Sort(f.Imports)
-	f.Imports = slices.Compact(f.Imports)
+	f.Imports = slices.Compact(slices.Sorted(slices.Values(f.wanted)))
 	return f.Source, f.err
 }
 

@@ -71,15 +71,31 @@ def test_a_finished_job_is_reported_only_if_its_program_says_what_it_reads():
     assert answer(overwrite=True) == ["new"]
 
 
-@pytest.mark.parametrize(("overwrite", "first"), [(False, "a"), (True, "new")])
-def test_an_unfinished_job_with_unknown_inputs_is_resumed_unless_it_is_overwritten(overwrite, first):
-    put("home/program.py", "def step(r):\n  r.write({'v': [open(str(r.number)).read()]})\n  return r.number < 2")
+@pytest.mark.parametrize(
+    "read",
+    ["open(name).read()", "pyarrow.OSFile(name).read().decode()", "subprocess.check_output(['cat', name], text=True)"],
+)
+def test_an_unfinished_job_that_may_have_read_undeclared_inputs_is_not_resumed(read):
+    step = f"def step(r):\n  name = str(r.number)\n  r.write({{'v': [{read}]}})\n  return r.number < 2"
+    put("home/program.py", f"import {'pyarrow' if 'pyarrow' in read else 'subprocess'}\n{step}")
     put("1", "a")
     with pytest.raises(lockstep.Failed):
         run()
     put("1", "new")
     put("2", "b")
-    assert answer(overwrite=overwrite) == [first, "b"]
+    with pytest.raises(lockstep.Refused, match=r"does not say what it reads.*lockstep-input.*--overwrite"):
+        run()
+    assert answer(overwrite=True) == ["new", "b"]
+
+
+def test_an_unfinished_job_that_declares_nothing_is_resumed_if_it_has_read_nothing():
+    step = "def step(r):\n  r.write({'v': [os.stat(str(r.number)).st_size]})\n  return r.number < 2"
+    put("home/program.py", f"import decimal, os, uuid\n{step}")
+    put("1")
+    with pytest.raises(lockstep.Failed):
+        run()
+    put("2")
+    assert answer() == [0, 0]
 
 
 def test_an_input_that_a_module_beside_the_program_declares_counts():

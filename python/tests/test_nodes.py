@@ -4,7 +4,7 @@ import os
 import shutil
 
 import pytest
-from test_identity import put
+from test_identity import USES_RATES, put
 
 import lockstep
 
@@ -40,3 +40,27 @@ def test_a_node_s_copy_of_an_input_must_have_the_same_bytes(files):
     shutil.rmtree("node/data")
     put("node/data/a", "7")
     assert answer("cd node; exec") == [7]
+
+
+def put_libraries(**versions):
+    put("home/program.py", USES_RATES)
+    for node, version in versions.items():
+        put(f"{node}/rates.py", f"v = {version}")
+
+
+TWO_NODES = "mkdir taken 2>/dev/null && node=a || node=b; PYTHONPATH=$PWD/$node exec"
+
+
+def test_a_job_fails_if_its_nodes_have_different_libraries():
+    put_libraries(a=1, b=2)
+    with pytest.raises(lockstep.Failed, match="another version of the library rates"):
+        answer(TWO_NODES, workers=2)
+
+
+def test_a_launcher_is_asked_whether_its_libraries_have_changed():
+    put_libraries(a=1, b=1)
+    assert answer(TWO_NODES, workers=2) == answer(TWO_NODES, workers=2) == [1, 1]
+    put_libraries(a=22, b=22)
+    with pytest.raises(lockstep.Refused, match="the library rates was changed"):
+        answer(TWO_NODES, workers=2)
+    assert answer(TWO_NODES, workers=2, overwrite=True) == [22, 22]

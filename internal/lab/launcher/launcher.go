@@ -182,13 +182,17 @@ func (h *Host) Invoke(call function.Invocation) error {
 	return nil
 }
 
+func (h *Host) command(ticket string) *exec.Cmd {
+	cmd := exec.Command("/bin/sh", "-c", strings.TrimSpace(h.Command)+` "$@"`, "launcher", h.Executable, string(identity.Worker))
+	cmd.Env = slices.DeleteFunc(os.Environ(), func(v string) bool { return strings.HasPrefix(v, identity.SecretVariable+"=") })
+	cmd.Env, cmd.Stdin = append(cmd.Env, launch.TicketVariable+"="+ticket, submit.ChildVariable+"=1"), strings.NewReader(ticket+"\n")
+	return cmd
+}
+
 func (h *Host) run(ctx context.Context, a *attempt, ticket string) error {
 	if ctx.Err() != nil {
 		return ctx.Err()
 	}
-	cmd := exec.Command("/bin/sh", "-c", strings.TrimSpace(h.Command)+` "$@"`, "launcher", h.Executable, string(identity.Worker))
-	cmd.Env = slices.DeleteFunc(os.Environ(), func(v string) bool { return strings.HasPrefix(v, identity.SecretVariable+"=") })
-	cmd.Env, cmd.Stdin = append(cmd.Env, launch.TicketVariable+"="+ticket, submit.ChildVariable+"=1"), strings.NewReader(ticket+"\n")
 	complain := func(line []byte) {
 		if ctx.Err() != nil {
 			return // It only says that we have cancelled it.
@@ -198,7 +202,7 @@ func (h *Host) run(ctx context.Context, a *attempt, ticket string) error {
 		defer h.mu.Unlock()
 		a.hear(line)
 	}
-	g, err := startGroup(cmd, func(line []byte) { h.takeOutput(a, line) }, complain)
+	g, err := startGroup(h.command(ticket), func(line []byte) { h.takeOutput(a, line) }, complain)
 	if err != nil {
 		return err
 	}

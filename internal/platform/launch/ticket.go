@@ -6,8 +6,11 @@ import (
 	"encoding/base64"
 	"encoding/json"
 	"fmt"
+	"io"
 	"os"
 	"time"
+
+	"lockstep/internal/python/library"
 )
 
 // TicketVariable has the Ticket of a worker that a user's command starts. So has the first line of its standard input,
@@ -19,6 +22,22 @@ type Ticket struct {
 	Payload json.RawMessage `json:"payload"`
 	// Lifetime counts from the worker's start, however long it has been queued.
 	Lifetime time.Duration `json:"lifetime"`
+	// Question, if set, is all that the process is started for. It prints AnswerWords and the answer's JSON.
+	Question *library.Question `json:"question,omitempty"`
+}
+
+// AnswerWords set that answer apart from whatever else the command prints.
+const AnswerWords = "lockstep libraries "
+
+// Answer answers the ticket's Question.
+func (t Ticket) Answer(out io.Writer) error {
+	versions, err := t.Question.Answer(context.Background())
+	if err != nil {
+		return err
+	}
+	text, _ := json.Marshal(versions) // It has only strings and numbers.
+	_, err = fmt.Fprintf(out, "%s%s\n", AnswerWords, text)
+	return err
 }
 
 // Encode returns one word, with no comma or quote for a scheduler to trip over.

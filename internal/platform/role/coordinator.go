@@ -21,6 +21,7 @@ import (
 	"lockstep/internal/location"
 	"lockstep/internal/platform/launch"
 	"lockstep/internal/proto/identity"
+	"lockstep/internal/python/library"
 	"lockstep/internal/report"
 	"lockstep/internal/report/event"
 	"lockstep/store"
@@ -141,6 +142,7 @@ func (f coordinatorFlags) lead(ctx context.Context, config coordinator.Config, a
 		return nil, fmt.Errorf("%w named %q", errNoProgram, config.Program)
 	}
 	config.WithholdArgs, config.Version, config.Elastic = programs[i].OnlyPlanReadsArgs, programs[i].Version, programs[i].Elastic
+	config.Outdated = programs[i].Outdated
 	launcher, err := launch.New(ctx, config.Platform, authority)
 	if err != nil {
 		return nil, err
@@ -155,7 +157,7 @@ func (f coordinatorFlags) lead(ctx context.Context, config coordinator.Config, a
 		Launch: launcher.Launch, AtQuota: launcher.AtQuota, Crash: launcher.Crash, Inputs: programs[i].Inputs, Ahead: programs[i].Ahead, Plan: programs[i].Plan,
 	}
 	spareMemory(&c)
-	return c.Run(ctx)
+	return c.Run(library.WithWorkers(ctx, launcher.Versions))
 }
 
 // spareMemory has garbage collected sooner in a job of many files. What is known of those would otherwise take twice its size.

@@ -38,6 +38,7 @@ type Program struct {
 	Name, Version string
 	Step          worker.Step
 	Inputs        func(context.Context, coordinator.Config) ([]joblog.Input, error)
+	Outdated      coordinator.Outdated
 	Ahead         func(coordinator.Config) []store.Object
 	Plan          coordinator.Planner
 }

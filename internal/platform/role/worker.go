@@ -47,6 +47,9 @@ func work(programs []Program, own build.ID) int {
 				"or by --launcher, whose command must pass on %s or its standard input.\n", launch.RuntimeVariable, launch.TicketVariable)
 			return exitUsage
 		}
+		if ticket.Question != nil {
+			return answer(ticket)
+		}
 		serve = ticket.Serve
 	}
 	// Its connections, and what it has learnt of the store, last from one invocation to the next.
@@ -79,6 +82,14 @@ func work(programs []Program, own build.ID) int {
 		}
 		return nil
 	})
+	return 0
+}
+
+func answer(ticket launch.Ticket) int {
+	if err := ticket.Answer(os.Stdout); err != nil {
+		fmt.Fprintln(os.Stderr, err)
+		return exitUnfit
+	}
 	return 0
 }
 

@@ -97,7 +97,7 @@ func IsInstalled(place string) bool {
 
 // add takes in the libraries at some places, and returns what they may import. A folder with no code is none.
 func (s *Set) add(ctx context.Context, places []string) (map[string]bool, error) {
-	read, err := readAll(ctx, places)
+	read, err := readAll(ctx, places, readAtOnce)
 	wanted := map[string]bool{}
 	for place, l := range read {
 		s.Versions[place], s.Stamps[place] = l.Version, l.Stamp
@@ -112,7 +112,7 @@ func (s *Set) add(ctx context.Context, places []string) (map[string]bool, error)
 // Stamp returns the sum of the libraries' stamps, which changes whenever a file of theirs is written, added or removed. It reads none.
 func Stamp(ctx context.Context, places []string) (uint64, error) {
 	var sum atomic.Uint64
-	err := eachFile(ctx, places, func(_, file string, info fs.FileInfo) error {
+	err := eachFile(ctx, places, readAtOnce, func(_, file string, info fs.FileInfo) error {
 		sum.Add(stampOf(file, info))
 		return nil
 	})
@@ -123,7 +123,7 @@ func Stamp(ctx context.Context, places []string) (uint64, error) {
 func LastWritten(ctx context.Context, places []string) (last string) {
 	var mu sync.Mutex
 	var latest int64
-	_ = eachFile(ctx, places, func(_, file string, info fs.FileInfo) error { // It only helps a message.
+	_ = eachFile(ctx, places, readAtOnce, func(_, file string, info fs.FileInfo) error { // It only helps a message.
 		mu.Lock()
 		defer mu.Unlock()
 		if at := store.ChangeTime(info); at > latest {
@@ -150,10 +150,10 @@ func writesOf(file string, info fs.FileInfo) uint64 {
 }
 
 // eachFile visits the libraries' files, several at once.
-func eachFile(ctx context.Context, places []string, visit func(place, file string, info fs.FileInfo) error) error {
+func eachFile(ctx context.Context, places []string, atOnce int, visit func(place, file string, info fs.FileInfo) error) error {
 	var walks sync.WaitGroup
 	visits, visiting := errgroup.WithContext(ctx)
-	visits.SetLimit(readAtOnce)
+	visits.SetLimit(atOnce)
 	for _, place := range places {
 		walks.Go(func() {
 			root, name := filepath.Split(place)

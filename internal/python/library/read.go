@@ -28,8 +28,8 @@ const (
 	mostHashed = 64 << 20
 	// settled is how old a change must be for the next one to get another time, on any file system.
 	settled = 3 * time.Second
-	// cacheFolder is in the user's cache. It needs a new number whenever the same files would give another reading.
-	cacheFolder = "lockstep/libraries-1"
+	// cacheName is in the user's cache. It needs a new last number whenever the same files would give another reading.
+	cacheName = "lockstep/libraries-1/%x.2"
 )
 
 // A reading is what a library's files said when they had a stamp.
@@ -44,10 +44,10 @@ var testFile = regexp.MustCompile(`/(tests?/|conftest\.py$)`)
 
 // readAll reads the libraries at some places. Pandas and all that it may import take a second of CPU
 // time, so a reading is kept in the user's cache, if there is one, for as long as its stamp holds.
-func readAll(ctx context.Context, places []string) (map[string]*reading, error) {
+func readAll(ctx context.Context, places []string, atOnce int) (map[string]*reading, error) {
 	var mu sync.Mutex
 	read := map[string]*reading{}
-	err := eachFile(ctx, places, func(place, file string, info fs.FileInfo) error {
+	err := eachFile(ctx, places, readAtOnce, func(place, file string, info fs.FileInfo) error {
 		writes := writesOf(file, info)
 		mu.Lock()
 		defer mu.Unlock()
@@ -71,12 +71,12 @@ func readAll(ctx context.Context, places []string) (map[string]*reading, error) 
 			unread = append(unread, place)
 		}
 	}
-	err = eachFile(ctx, unread, func(place, file string, info fs.FileInfo) error {
+	err = eachFile(ctx, unread, atOnce, func(place, file string, info fs.FileInfo) error {
 		// An installed library's own tests import half of what else is installed.
 		hash, names, err := readLibraryFile(file, info, !IsInstalled(place) || !testFile.MatchString(file[len(place):]))
 		mu.Lock()
 		defer mu.Unlock()
-		read[place].Version += xxh3.HashStringSeed(file, hash) // A sum needs no order.
+		read[place].Version += xxh3.HashStringSeed(file[len(place):], hash) // A sum needs no order.
 		for _, name := range names {
 			read[place].Imports[name] = true
 		}
@@ -97,7 +97,7 @@ func cacheFile(place string) string {
 	if err != nil {
 		return ""
 	}
-	return filepath.Join(cache, cacheFolder, fmt.Sprintf("%x", xxh3.HashString(place)))
+	return filepath.Join(cache, fmt.Sprintf(cacheName, xxh3.HashString(place)))
 }
 
 var buffers = sync.Pool{New: func() any { return new([256 << 10]byte) }}

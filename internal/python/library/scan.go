@@ -61,12 +61,9 @@ func linesWith(text, word string) (lines []string) {
 	}
 }
 
-// mayImport returns the top-level names that a library's module may import.
+// mayImport returns the top-level names that a library's module spells out. Those that it computes are recorded as it runs.
 func mayImport(text string) []string {
-	names, computes := Imports(text)
-	if computes {
-		names = append(names, Words(text)...)
-	}
+	names, _ := Imports(text)
 	return names
 }
 

@@ -14,6 +14,7 @@ from typing import NoReturn
 from lockstep import _step
 from lockstep._mark import Mark
 from lockstep._preload import Preload, Settings, leading_imports
+from lockstep._used import Record
 from lockstep._worker import Worker
 
 PR_SET_NAME, PR_GET_NAME, PR_SET_CHILD_SUBREAPER = 15, 16, 36
@@ -23,7 +24,7 @@ LENDER = b"lockstep-lender"
 FAREWELL = 16 << 20  # bytes, several times the largest environment. Only those in use take memory.
 
 
-def serve(descriptor: int, lifeline: int, program: str, source: bytes, own_modules: set[str]) -> NoReturn:
+def serve(descriptor: int, lifeline: int, program: str, source: bytes, own_modules: set[str], record: Record) -> NoReturn:
     """Runs a step whenever the worker says so, until the worker ends this process."""
     worker, preload, prctl = Worker(descriptor), Preload(), ctypes.CDLL(None).prctl
     # A process whose parent ends becomes a child of this one. Lambda forbids that, and not every kernel lists children.
@@ -45,6 +46,7 @@ def serve(descriptor: int, lifeline: int, program: str, source: bytes, own_modul
                         mark.take()
                     preload.begin_step()
                     _step.run(worker, descriptor, worker.receive(), program)
+                    record.note_mapped()
                     farewell.write(pickle.dumps(preload.used()))
                 finally:
                     os._exit(0)
@@ -58,7 +60,7 @@ def serve(descriptor: int, lifeline: int, program: str, source: bytes, own_modul
             if not farewell[0]:
                 _end_likewise(ended[1])
             _tie_group_to(lifeline)
-            worker.send("ended")
+            worker.send("ended", 0, [[record.take()]])
             preload.load(pickle.loads(farewell))
 
 

@@ -86,15 +86,26 @@ class Nothing:
         return None
 
 
+def nameless_file() -> int:
+    with contextlib.suppress(AttributeError, OSError):  # Some of conda's Pythons are built for an old C library.
+        return os.memfd_create("program")
+    import tempfile
+
+    descriptor, name = tempfile.mkstemp()
+    os.unlink(name)
+    return descriptor
+
+
+def begin_record(descriptor: int) -> Any:
+    fcntl.fcntl(descriptor, fcntl.F_SETFL, os.O_APPEND)
+    name, used = "lockstep._used", dict[str, Any]()
+    exec(Loader(name, modules[name]["Path"]).get_code(name), used)
+    return used["Record"](descriptor, job)
+
+
 def share(job: dict[str, Any]) -> None:
     """Lets a new Python import the job's modules, through a zip file on sys.path: multiprocessing passes on nothing else."""
-    if hasattr(os, "memfd_create"):
-        descriptor = os.memfd_create("program")
-    else:  # This Python was built for an old C library, as some of conda's are.
-        import tempfile
-
-        descriptor, name = tempfile.mkstemp()
-        os.unlink(name)
+    descriptor = nameless_file()
     job = job | {"Zip": f"/proc/{os.getpid()}/fd/{descriptor}"}
     with open(descriptor, "wb", closefd=False) as file, zipfile.ZipFile(file, "w") as shared:
         shared.writestr(f"{SHARED}.py", f"JOB = {job!r}\n".encode() + base64.b64decode(modules["lockstep._start"]["Source"]))
@@ -122,10 +133,14 @@ if __name__ in ("__main__", SHARED):
     if pinned:
         sys.addaudithook(check_pinned)
 
+if __name__ == SHARED:
+    begin_record(os.open(job["Record"], os.O_WRONLY))
+
 if __name__ == "__main__":
+    record = begin_record(descriptor := nameless_file())
     with contextlib.suppress(OSError):  # Only a step that starts a new Python needs it.
-        share(job)
+        share(job | {"Record": f"/proc/{os.getpid()}/fd/{descriptor}"})
 
     from lockstep._parent import serve
 
-    serve(WORKER, LIFELINE, job["Main"], base64.b64decode(modules[job["Main"]]["Source"]), set(modules) - {"lockstep"})
+    serve(WORKER, LIFELINE, job["Main"], base64.b64decode(modules[job["Main"]]["Source"]), set(modules) - {"lockstep"}, record)

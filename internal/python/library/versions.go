@@ -1,0 +1,106 @@
+package library
+
+import (
+	"context"
+	"maps"
+	"path/filepath"
+	"slices"
+	"time"
+)
+
+// LookAtInstalled keeps a look at installed libraries, of about 20 ms, from doubling the time of short rounds.
+const LookAtInstalled = time.Second
+
+// Versions has a hash of what steps have loaded, or zero for what is not there. A key is a top-level
+// name, or the path of a file that was loaded otherwise. The hash does not depend on where a name leads.
+type Versions map[string]uint64
+
+// A Reader gives a worker the Versions after each of its steps. The zero value is ready.
+type Reader struct {
+	read   map[string]*reading
+	looked time.Time
+}
+
+// Versions is given the places of each key. It opens one file at a time, since a full mesh leaves few descriptors.
+func (r *Reader) Versions(ctx context.Context, located map[string][]string) (Versions, error) {
+	thorough := time.Since(r.looked) > LookAtInstalled
+	versions, read := Versions{}, map[string]*reading{}
+	for key, places := range located {
+		versions[key] = 0
+		for _, place := range places {
+			now, err := r.reading(ctx, place, thorough)
+			if err != nil {
+				return nil, err
+			}
+			if read[place] = now; now != nil {
+				versions[key] += now.Version
+			}
+		}
+	}
+	if r.read = read; thorough {
+		r.looked = time.Now()
+	}
+	return versions, nil
+}
+
+func (r *Reader) reading(ctx context.Context, place string, thorough bool) (*reading, error) {
+	if last := r.read[place]; last != nil {
+		if !thorough && IsInstalled(place) {
+			return last, nil
+		}
+		if stamp, err := Stamp(ctx, []string{place}); err != nil || stamp == last.Stamp {
+			return last, err
+		}
+	}
+	read, err := readAll(ctx, []string{place}, 1)
+	return read[place], err
+}
+
+// A Question asks a machine for its Versions of some keys.
+type Question struct {
+	// Home is the program's directory.
+	Home string
+	Keys []string
+}
+
+// Answer returns this machine's.
+func (q Question) Answer(ctx context.Context) (Versions, error) {
+	python, err := startLocator(ctx, q.Home)
+	if err != nil {
+		return nil, err
+	}
+	defer python.stop()
+	located := map[string][]string{}
+	for _, key := range q.Keys {
+		located[key] = []string{key}
+	}
+	named, err := python.locate(slices.DeleteFunc(append([]string{}, q.Keys...), filepath.IsAbs))
+	if err != nil {
+		return nil, err
+	}
+	maps.Copy(located, named)
+	return new(Reader).Versions(ctx, located)
+}
+
+// Workers returns the answers of the machines that run a job's workers. There may be none.
+type Workers func(context.Context, Question) []Versions
+
+type workersKey struct{}
+
+// WithWorkers gives a coordinator's program the way to its Workers.
+func WithWorkers(ctx context.Context, w Workers) context.Context {
+	return context.WithValue(ctx, workersKey{}, w)
+}
+
+// AskWorkers asks the context's Workers. A submitter has none, and answers itself if they are near.
+func (q Question) AskWorkers(ctx context.Context, near bool) []Versions {
+	if ask, has := ctx.Value(workersKey{}).(Workers); has {
+		return ask(ctx, q)
+	}
+	if near {
+		if answer, err := q.Answer(ctx); err == nil {
+			return []Versions{answer}
+		}
+	}
+	return nil
+}

@@ -1,0 +1,121 @@
+package python
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"maps"
+	"os"
+	"slices"
+	"syscall"
+
+	"lockstep"
+	"lockstep/internal/python/library"
+	"lockstep/store"
+)
+
+// Only running a step shows all that it loads and reads. Python records that (_used.py), each rank reports it, and every plan
+// carries the sum. A round whose ranks had something else is not saved, and a later command compares it with what there is then.
+
+// used is what a job's steps have used.
+type used struct {
+	Loaded library.Versions
+	// Variables are the names that they have looked up in the environment.
+	Variables []string
+	// Reads says how a program that declares no inputs may have read some, or is empty if it has read none.
+	Reads string
+}
+
+// recorded is what a child's steps have used, as Python tells it.
+type recorded struct {
+	// Places says where each name that was imported leads now.
+	Places map[string][]string
+	// Rewritten says that a file there is no longer what it was when it was loaded. Loose says so of each file that was loaded from elsewhere.
+	Rewritten bool
+	Loose     map[string]bool
+	Variables []string
+	Reads     string
+}
+
+// news returns what the child's steps have used that the orders do not have, and whether they have loaded a file that has been written since.
+func (c *child) news(ctx context.Context, told orders) (news used, touched bool, err error) {
+	var r recorded
+	if err := json.Unmarshal(c.record, &r); err != nil {
+		return news, false, err
+	}
+	if !c.args.Declared {
+		news.Reads = r.Reads
+	}
+	news.Variables = slices.DeleteFunc(r.Variables, func(name string) bool { return !isSetting(name) || slices.Contains(told.Used.Variables, name) })
+	if c.args.Remote != nil && c.args.Remote.Function != "" { // Its code stands for all that it can load.
+		return news, false, nil
+	}
+	for file, rewritten := range r.Loose {
+		// One that is younger than the job, or has gone, is taken for code that a step has generated.
+		if info, err := os.Stat(file); told.Used.Loaded[file] != 0 || err == nil && store.ChangeTime(info) < told.Began {
+			r.Places[file], r.Rewritten = []string{file}, r.Rewritten || rewritten
+		}
+	}
+	news.Loaded, err = c.libraries.Versions(ctx, r.Places)
+	maps.DeleteFunc(news.Loaded, func(key string, version uint64) bool {
+		was, known := told.Used.Loaded[key]
+		return known && was == version
+	})
+	return news, r.Rewritten, err
+}
+
+// add takes in the ranks' news, and fails if one has loaded another version than an earlier step.
+func (u *used) add(reports []stepReport) error {
+	before := u.Loaded
+	u.Loaded = library.Versions{}
+	maps.Copy(u.Loaded, before)
+	first := map[string]int{}
+	for rank, report := range reports {
+		for _, key := range slices.Sorted(maps.Keys(report.News.Loaded)) {
+			_, isOld := before[key]
+			switch was, known := u.Loaded[key]; {
+			case !known:
+				u.Loaded[key], first[key] = report.News.Loaded[key], rank
+			case was == report.News.Loaded[key]:
+			case isOld:
+				return lockstep.Fatal(fmt.Errorf("%w. Rank %d, on %s, has another %s than earlier rounds had", changed("the program's libraries"), rank, report.Host, key))
+			default:
+				return lockstep.Fatal(fmt.Errorf("rank %d, on %s, has another version of the library %s than rank %d, on %s: install the same on every node",
+					rank, report.Host, key, first[key], reports[first[key]].Host))
+			}
+		}
+		u.Variables, u.Reads = append(u.Variables, report.News.Variables...), max(u.Reads, report.News.Reads)
+	}
+	slices.Sort(u.Variables)
+	u.Variables = slices.Compact(u.Variables)
+	return nil
+}
+
+// outdated is the Outdated of Program.
+func outdated(ctx context.Context, saved *lockstep.Saved) (string, error) {
+	args, state, err := decodeSaved(saved)
+	if err != nil {
+		return "", err
+	}
+	if reads := state.Used.Reads; reads != "" && !state.Finished { // A finished one is refused whatever it has read.
+		return "its program " + reads + " and does not say what it reads, so its saved rounds may be of other inputs " +
+			"(to be resumed, a program needs a comment `# lockstep-input: URL` for each input, or one with nothing after the colon)", nil
+	}
+	if name := state.Settings.changed(args); name != "" {
+		return "the environment variable " + name + ", which its program uses, was changed", nil
+	}
+	q := library.Question{Home: args.localProgram().Home, Keys: slices.Sorted(maps.Keys(state.Used.Loaded))}
+	if len(q.Keys) == 0 {
+		return "", nil
+	}
+	answers := q.AskWorkers(ctx, args.Remote == nil)
+	if len(answers) == 0 {
+		return "", fmt.Errorf("no worker's machine has said what libraries it has: %w", syscall.EHOSTUNREACH)
+	}
+	for _, key := range q.Keys {
+		if !slices.ContainsFunc(answers, func(now library.Versions) bool { return now[key] == state.Used.Loaded[key] }) {
+			return "the library " + key + " was changed", nil
+		}
+	}
+	return "", nil
+}
