@@ -28,7 +28,7 @@ var (
 		"choose another store, or for a test whose output may be lost, set " + LocalStackVariable + "=1")
 )
 
-// LocalStackVariable, if it is 1 in the environment, lets LocalStack hold an output. It gains
+// LocalStackVariable lets LocalStack hold an output, if it is 1 in the environment. It gains
 // nothing but tests on that server, and is off because of journal/bugs/localstack-empties-a-committed-file.md.
 const LocalStackVariable = "LOCKSTEP_TEST_ON_LOCALSTACK"
 

@@ -38,13 +38,16 @@ func CheckNotInOutput(ctx context.Context, s store.Store) error {
 	if inTable.MatchString(store.Canonical(url)) {
 		return nil // The table may have been made of an output. Its readers go by its log.
 	}
+	// Submit refuses a location that may not be read.
+	if begun, err := isHeld(ctx, s); begun || errors.Is(err, fs.ErrPermission) {
+		return nil
+	} else if err != nil {
+		return refusal("cannot use %s for the output: %w", url, err)
+	}
 	g, ctx := errgroup.WithContext(ctx)
 	for dir := range above(url) {
 		g.Go(func() error {
 			if finished, err := holdsFinishedOutput(ctx, dir+"/"); !finished {
-				return err
-			}
-			if begun, err := isHeld(ctx, s); begun || err != nil {
 				return err
 			}
 			return refusal("%s would be a folder of the output in %s, and add rows to it: choose another output location", url, dir)

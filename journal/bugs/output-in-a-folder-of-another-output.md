@@ -8,10 +8,10 @@ A job could write to a plain folder of a finished output, and readers of that ou
 
 **Fix.** A new job is refused below a finished output, unless a hidden name lies between them or it is a commit to a table. Jobs and `verify` refuse an input whose search finds one output inside another. Each can still be read by its own name, and a job that is already there can still be resumed.
 
-**A try that failed.** We first looked above from `Begin`. A test's model of a bucket then had a real bucket opened, and a dry run would not have told of the refusal.
+**Tries that failed.** We first looked above from `Begin`. A test's model of a bucket then had a real bucket opened, and a dry run would not have told of the refusal. We then looked above before anything else, which turned the refusal of S3 Express into a failure, and made requests for a job that could not even read its own location.
 
 **What is left.** A job may still begin in a folder of an unfinished job, as before. Lockstep then refuses to read the outer directory whole, but other readers do not.
 
-**Cost.** A command makes one request for each directory above its location, side by side.
+**Cost.** A command reads its claims once more. A new job then makes one request for each directory above its location, side by side.
 
 **Test.** `TestNoJobBeginsInAFolderOfAFinishedOutput` in `internal/location`, and `TestAnOutputInAFolderOfAnotherAddsNoRowsToIt` in `test/endtoend`.
