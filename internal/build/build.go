@@ -2,11 +2,12 @@
 // workers and coordinators that have the code that it names, or a function that was not
 // deployed again would give the answers of the code before an edit.
 //
-// A user's program is known by the bytes of its executable, and Lockstep's own programs by Lockstep's source.
+// A user's program is known by the bytes of its executable and shared libraries, and Lockstep's own programs by Lockstep's source.
 // This is apart from a program's declared version, which says what may resume a job.
 package build
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"io/fs"
@@ -36,7 +37,9 @@ func (id ID) Accepts(process ID) bool {
 		lacks := func(program string) bool { return !slices.Contains(process.Programs, program) }
 		return id.Library == process.Library && !slices.ContainsFunc(id.Programs, lacks)
 	}
-	return id.Executable == "" || id.Executable == process.Executable
+	// A submitter cannot know the shared libraries of an executable for another kind of machine.
+	alone, _, _ := strings.Cut(process.Executable, linkedMark)
+	return id.Executable == "" || id.Executable == process.Executable || id.Executable == alone
 }
 
 // AcceptsCoordinator is Accepts for a coordinator or a standby, which may have either executable.
@@ -56,10 +59,13 @@ func (id ID) Showing(executable bool) ID {
 	return id
 }
 
-// Own returns the hash of this process's executable.
+// Own returns the hash of this process's executable and, on Linux, of its shared libraries.
 var Own = sync.OnceValues(func() (string, error) {
 	if runtime.GOOS == "linux" {
-		return Of("/proc/self/exe") // It still leads there once the file has been replaced.
+		const executable = "/proc/self/exe" // It still leads there once the file has been replaced.
+		hash, err := Of(executable)
+		linked, linkedErr := ownLinked(executable)
+		return hash + linked, errors.Join(err, linkedErr)
 	}
 	path, err := os.Executable()
 	if err != nil {

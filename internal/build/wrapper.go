@@ -28,13 +28,13 @@ func Answer(w io.Writer) {
 }
 
 // Behind returns the hash of the executable that runs when a file is started. That is the file itself,
-// unless it is a wrapper, such as a script. Only starting one can show what it starts.
+// unless it is a wrapper, such as a script. Only starting one can show what it starts, or which shared libraries it gets.
 func Behind(ctx context.Context, name string) (string, error) {
 	file, err := exec.LookPath(name)
 	if err != nil {
 		return "", err
 	}
-	if !hasLockstep(file) {
+	if _, needed := linksOf(file); len(needed) > 0 || !hasLockstep(file) {
 		ctx, cancel := context.WithTimeout(ctx, answerTimeout)
 		defer cancel()
 		cmd := exec.CommandContext(ctx, file, Question...)

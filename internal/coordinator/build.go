@@ -24,7 +24,7 @@ func (c Config) otherCode(hello control.Hello) string {
 		return ""
 	case c.Build.Library == "":
 		return fmt.Sprintf("a worker is another build: the job names %s, and its executable is %s. To mend that, %s. "+
-			"Both sides need the same release of Go, GOFLAGS and --arch, and an executable that you built matches only itself. %s",
+			"Both sides need the same release of Go, GOFLAGS and --arch, and an executable that you built matches only itself. What follows a + stands for its shared libraries. %s",
 			c.Build.Executable, hello.Build.Executable, advice, replaced)
 	}
 	return "a worker is another build than the one that submitted the job: " + advice + ". " + replaced
