@@ -31,10 +31,11 @@ In each, the file that the table's own library writes gave the right output.
 |---|---|
 | One more correction for each | The next type would need another. Not built |
 | One file from the library, as a user would write it | Its bytes can depend on batches and threads, so the same rows might not resume their job. Not built |
-| **Cut at the same rows as before, and let the library write each piece** | Chosen |
+| Cut at the same rows as before, and let Polars and DuckDB write each piece | Built first. An independent test found [seven regressions](bugs/libraries-own-writers-lose-what-pyarrow-kept.md) |
+| **Take each library's own types, and let pyarrow write them** | Chosen |
 
-Polars and DuckDB write their pieces. pandas' own writer is pyarrow, whose metadata now stays. What is left by hand is the unnamed index, dictionaries that pyarrow cannot merge or write,
-and DuckDB's integers of 128 bits. The cost: Polars and DuckDB write no checksums of pages, as in their own files.
+Polars converts its frame as it does for its files. pandas' own writer is pyarrow, whose metadata now stays. DuckDB writes the pieces only of a relation with a type that its stream loses, and those pieces have no checksums.
+What is left by hand is the unnamed index, dtypes that are stale, dictionaries that pyarrow cannot merge or write, and DuckDB's integers of 128 bits.
 
 ## Text
 

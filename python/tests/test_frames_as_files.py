@@ -2,6 +2,8 @@
 
 import datetime as dt
 import decimal
+import subprocess
+import sys
 
 import duckdb
 import pandas as pd
@@ -62,7 +64,7 @@ FRAMES = {
     ),
     "duckdb": lambda: duckdb.sql(
         """SELECT 1::BIGINT AS k, md5('a')::UUID AS "an ""id"".", '{"a": 1}'::JSON AS j,
-        '12:00:00+02'::TIMETZ AS t, INTERVAL 1 DAY i"""
+        '12:00:00+02'::TIMETZ AS t"""
     ),
 }
 
@@ -93,9 +95,46 @@ def rows(files):
     return sorted((row for file in files for row in file.read().to_pylist()), key=lambda row: row["k"])
 
 
-def test_polars_wide_integers_are_joined(keys):
-    frame = pl.DataFrame(K | {"x": pl.Series([2**100, None], dtype=pl.Int128)})
-    assert pl.read_parquet(lockstep.join(frame, keys, on="k", out="out", **SMALL).files()).equals(frame)
+def test_what_a_file_would_change_is_refused(keys):
+    wide = pl.DataFrame(K | {"x": pl.Series([2**100, None], dtype=pl.Int128)})
+    lapse = "SELECT 1 AS k, [INTERVAL 100 MICROSECOND] AS x"
+    for table in wide, duckdb.sql(lapse), duckdb.sql(lapse + ", uuid()"):
+        with pytest.raises(lockstep.Refused, match="cannot be written as Parquet"):
+            lockstep.join(table, keys, on="k", out="out", **SMALL)
+
+
+@pytest.mark.parametrize("kind", ["VARCHAR", "HUGEINT", "JSON"])
+def test_a_joined_relation_keeps_its_columns_in_place(keys, kind):
+    joined = duckdb.sql("SELECT 1 AS k, 2 AS a").join(duckdb.sql(f"SELECT 1 AS k, 3 AS b, 4::{kind} AS c"), "k")
+    (row,) = lockstep.join(joined, keys, on="k", out="out", **SMALL).dataset().to_table().to_pylist()
+    assert {name: int(value) for name, value in row.items()} == {"k": 1, "a": 2, "b": 3, "c": 4}
+
+
+def test_a_relation_needs_no_access_to_files(keys):
+    with duckdb.connect(config={"enable_external_access": False}) as db:
+        assert lockstep.join(db.sql("SELECT 1 AS k"), keys, on="k", out="out", **SMALL).rows == 1
+
+
+@pytest.mark.parametrize("make", [pl.from_arrow, duckdb.from_arrow])
+def test_a_copy_has_checksums(tmp_path, make):
+    (file,) = _stage.Stage(tmp_path / "staged", None).take(make(pa.table({"text": ["abc", "needle", "xyz"]})))
+    with open(file, "rb") as copy, pytest.raises(OSError, match="CRC"):
+        pq.read_table(pa.BufferReader(copy.read().replace(b"needle", b"noodle")), page_checksum_verification=True)
+
+
+def test_pandas_is_told_no_dtype_that_is_stale_or_that_it_cannot_parse(keys):
+    texts = pa.table(pd.DataFrame({"k": [1], "v": ["7"]}))
+    stale = texts.set_column(1, "v", texts["v"].cast(pa.int64()))
+    nested = pa.table({"k": [1], "v": [[7]]}).to_pandas(types_mapper=pd.ArrowDtype)
+    for out, table in ("stale", stale), ("nested", nested):
+        lockstep.join(table, keys, on="k", out=out, **SMALL)
+        assert pd.read_parquet(out)["v"].explode().tolist() == [7]
+
+
+def test_a_script_with_no_standard_streams_can_join(keys):
+    call = "import lockstep, os; os.closerange(0, 3); "
+    call += f"lockstep.join(*[{str(keys)!r}] * 2, on='k', out='out', progress=False, **{SMALL})"
+    subprocess.run([sys.executable, "-c", call], check=True)
 
 
 def test_polars_reads_its_categories_after_they_came_through_pyarrow(keys):

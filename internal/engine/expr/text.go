@@ -252,7 +252,7 @@ func parseTime(s string, k Kind) (_ int64, ok bool) {
 		offset := offsetSeconds(parts[11], parts[12], parts[13], parts[14])
 		if name := parts[15]; name != "" {
 			zone := namedZone(name)
-			if zone == nil {
+			if zone == nil || !isAgreed(zone, t) {
 				return 0, false
 			}
 			offset = offsetAt(zone, t.Add(time.Duration(nanos)))

@@ -20,7 +20,7 @@ var shortZones = map[string]string{
 }
 
 var (
-	offsetZone = regexp.MustCompile(`^(?i:UTC|GMT)([-+])(\d\d?)(?::(\d\d))?$`) // DuckDB drops the minutes of UTC+0530, so that is a bad cast here.
+	offsetZone = regexp.MustCompile(`^(?i:UTC|GMT)([-+])(\d\d?)(?::?(\d\d))?$`)
 	zoneWord   = regexp.MustCompile(`[a-z]+`)
 	zones      sync.Map // those that have been found, by name
 )
@@ -31,6 +31,9 @@ func namedZone(name string) *time.Location {
 		return zone.(*time.Location)
 	}
 	if parts := offsetZone.FindStringSubmatch(name); parts != nil {
+		if strings.EqualFold(name[:3], "UTC") && parts[3] > "00" { // DuckDB drops these minutes. Neither answer would be right.
+			return nil
+		}
 		return time.FixedZone(name, offsetSeconds(parts[1], parts[2], parts[3], ""))
 	}
 	upper := strings.ToUpper(name)
@@ -42,6 +45,13 @@ func namedZone(name string) *time.Location {
 		}
 	}
 	return nil
+}
+
+// isAgreed reports whether all databases have the same rules for a zone at some time. Before 1970 they differ
+// by design, so a worker's own could give another answer than DuckDB, or than another worker.
+func isAgreed(zone *time.Location, t time.Time) bool {
+	from, to := t.In(zone).ZoneBounds()
+	return t.Year() >= 1970 || from.IsZero() && to.IsZero()
 }
 
 // offsetSeconds takes the parts of an offset from UTC, of which any may be empty.

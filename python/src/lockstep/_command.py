@@ -1,5 +1,6 @@
 """Runs the executable, shows its progress, and passes Ctrl-C on to it."""
 
+import fcntl
 import os
 import pty
 import signal
@@ -87,8 +88,7 @@ def run(arguments: Sequence[str], show_progress: bool) -> Outcome:
     progress = Progress(sys.stderr if show_progress else None)
     columns = _columns(sys.stderr) if show_progress else 0
     ours, theirs = _terminal(columns) if columns else os.pipe()
-    # Nothing is written to the lifeline. However this process ends, that closes it, and the command then stops its job.
-    lifeline, held = os.pipe()
+    lifeline, held = _lifeline()
     with open(ours, "rb"), open(held, "wb"), tempfile.TemporaryFile() as stdout:
         # In a session of its own it does not get the terminal's Ctrl-C as well as ours, which would make two.
         with open(theirs, "wb"), open(lifeline, "rb"):
@@ -113,6 +113,13 @@ def run(arguments: Sequence[str], show_progress: bool) -> Outcome:
             _end(process)
         stdout.seek(0)
         return Outcome(process.returncode, stdout.read().decode(errors="replace"), "\n".join(progress.lines))
+
+
+def _lifeline() -> tuple[int, int]:
+    """Returns the ends of a pipe. However this process ends, that closes it, and the command then stops its job."""
+    theirs, ours = os.pipe()
+    with open(theirs, "rb"):
+        return fcntl.fcntl(theirs, fcntl.F_DUPFD_CLOEXEC, 3), ours  # In a daemon, it may have got a standard stream's number.
 
 
 def _end(process: subprocess.Popen[bytes]) -> None:

@@ -1,4 +1,4 @@
-"""Cuts a table in memory into pieces that its own library writes as Parquet, so that it means what its file would.
+"""Cuts a table in memory into pieces of Parquet, with the types that its own library's file would have.
 
 The cuts, and so the bytes, do not depend on the batches that the rows came in. There is at least one piece.
 """
@@ -14,8 +14,9 @@ from typing import TYPE_CHECKING, Any, TypeAlias
 
 import pyarrow as pa
 import pyarrow.parquet as pq
+from pyarrow.pandas_compat import get_logical_type
 
-from lockstep import _frames, _tables
+from lockstep import _arrow, _frames, _tables
 from lockstep._errors import Refused
 
 if TYPE_CHECKING:
@@ -25,29 +26,54 @@ if TYPE_CHECKING:
 #: Writes one piece to a path.
 Piece: TypeAlias = Callable[[Path], None]
 
+# Its second group is a type within the spelling of another. The first passes over names and values in quotes.
+DUCKDB_TYPE = re.compile(r"""("[^"]*"|'[^']*')|\b(TIME WITH TIME ZONE|[A-Z]+)\b(?! )""")
+WIDE = {"HUGEINT", "UHUGEINT"}
+# Only for these does DuckDB write the pieces, since it gives their pages no checksums.
+NOT_STREAMED = {"UUID", "JSON", "GEOMETRY", "TIME WITH TIME ZONE", "VARIANT"}
+DUCKDB_GROUP = 122_880  # rows, as in its own files. It makes one page of each column's.
+
 
 def cut(table: Any, size: int, scratch: Path) -> Iterator[Piece]:
     """Yields pieces of `size` rows. They may need the directory `scratch` until they are written."""
-    if _tables._is(table, "polars", "DataFrame"):
-        return _of_polars(table, size)
     if _tables._is(table, "duckdb", "DuckDBPyRelation"):
-        return _of_duckdb(table, size, scratch / "whole")
-    if _tables._is(table, "pandas", "DataFrame"):  # As in to_parquet, which may keep an index in the metadata alone.
+        kinds = {found[2] for kind in table.types for found in DUCKDB_TYPE.finditer(str(kind))}
+        table = _with_decimals(table) if kinds & WIDE else table
+        # pyarrow refuses an interval, of which DuckDB's file would drop the microseconds.
+        if kinds & NOT_STREAMED and "INTERVAL" not in kinds:
+            return _by_duckdb(table, size, scratch / "whole")
+    elif _tables._is(table, "polars", "DataFrame"):
+        table = _of_polars(table)
+    elif _tables._is(table, "pandas", "DataFrame"):  # As in to_parquet, which may keep an index in the metadata alone.
         table = pa.Table.from_pandas(table, preserve_index=any(name is not None for name in table.index.names))
     elif isinstance(table, pa.Table | pa.RecordBatch):
         table = _frames.as_table(table)
     return (partial(_write_arrow, rows) for rows in _slices(table, size))
 
 
-def _of_polars(frame: polars.DataFrame, size: int) -> Iterator[Piece]:
+def _of_polars(frame: polars.DataFrame) -> pa.Table:
+    import polars
+
     for name, kind in frame.schema.items():
         if kind.is_object():
             raise Refused(f"column {name!r} holds Python objects: convert or drop it")
-    for first in range(0, max(len(frame), 1), size):
-        yield partial(frame.slice(first, size).rechunk().write_parquet, row_group_size=size, compression="snappy")
+    # Its files have these types, where its stream has views. Each chunk would get a dictionary of its own.
+    return frame.rechunk().to_arrow(compat_level=polars.CompatLevel.oldest())
 
 
-def _of_duckdb(relation: duckdb.DuckDBPyRelation, size: int, whole: Path) -> Iterator[Piece]:
+def _with_decimals(relation: duckdb.DuckDBPyRelation) -> duckdb.DuckDBPyRelation:
+    """Casts integers of 128 bits, such as sums. DuckDB's file would round them, and its stream wraps the largest."""
+    import duckdb
+
+    relation = relation.select("*")  # In a join, a position would also count the keys that USING hides.
+    columns = []
+    for number, (name, kind) in enumerate(zip(relation.columns, relation.types, strict=True), 1):
+        exact = DUCKDB_TYPE.sub(lambda found: "DECIMAL(38, 0)" if found[2] in WIDE else found[0], str(kind))
+        columns.append(duckdb.SQLExpression(f"#{number}" if exact == str(kind) else f"#{number}::{exact}").alias(name))
+    return relation.select(*columns)
+
+
+def _by_duckdb(relation: duckdb.DuckDBPyRelation, size: int, whole: Path) -> Iterator[Piece]:
     """Runs the relation once. Its threads decide where that file's row groups end, so the pieces are copied from it."""
     import duckdb
 
@@ -56,12 +82,8 @@ def _of_duckdb(relation: duckdb.DuckDBPyRelation, size: int, whole: Path) -> Ite
             rows = db.read_parquet(str(whole), hive_partitioning=False).limit(size, first)
             rows.write_parquet(str(path), row_group_size=2 * size)
 
-    columns = []
-    for number, (name, kind) in enumerate(zip(relation.columns, relation.types, strict=True), 1):
-        # A sum of integers has 128 bits, and DuckDB would write it as a rounded DOUBLE.
-        exact = re.sub(r"""("[^"]*"|'[^']*')|\bU?HUGEINT\b(?! )""", lambda found: found[1] or "DECIMAL(38, 0)", str(kind))
-        columns.append(duckdb.SQLExpression(f"#{number}" if exact == str(kind) else f"#{number}::{exact}").alias(name))
-    relation.select(*columns).write_parquet(str(whole))
+    size = min(size, DUCKDB_GROUP)
+    relation.write_parquet(str(whole))
     with duckdb.connect() as db:
         count = len(db.read_parquet(str(whole)))
     for first in range(0, max(count, 1), size):
@@ -104,11 +126,20 @@ def _without_row_labels(rows: pa.Table) -> pa.Table:
     index = _frames.index_of(rows.schema)
     labels = [entry for entry in described["columns"] if entry["name"] is None and entry.get("field_name") in index]
     unnamed = [entry["field_name"] for entry in labels]
-    described["columns"] = [entry for entry in described["columns"] if entry not in labels]
+    described["columns"] = [entry for entry in described["columns"] if entry not in labels and _is_usable(entry, rows.schema)]
     described["index_columns"] = [
         level for level in described["index_columns"] if (level not in unnamed if isinstance(level, str) else level["name"])
     ]
     return rows.drop_columns(unnamed).replace_schema_metadata(rows.schema.metadata | {b"pandas": json.dumps(described)})
+
+
+def _is_usable(entry: dict[str, Any], schema: pa.Schema) -> bool:
+    """pandas casts a column to the dtype in its entry, though pyarrow may have replaced it, and cannot parse a nested one."""
+    name = entry.get("field_name", entry["name"])
+    if schema.names.count(name) != 1 or "<" in entry["numpy_type"]:
+        return False
+    kind = schema.field(name).type
+    return bool(entry["pandas_type"] == get_logical_type(kind)) and (_arrow.is_text(kind) or entry["numpy_type"][:3] != "str")
 
 
 def _writable(column: pa.Field) -> pa.Field:

@@ -1,0 +1,13 @@
+# A named zone followed the machine's files
+
+Times before 1970 in Oslo or Amsterdam, and any in `UTC+05:30`, were cast to other times than DuckDB's.
+
+**Found by** an independent test of [the fix that added named zones](text-with-a-named-zone-cannot-be-cast.md).
+
+**Cause.** Go prefers the machine's database of zones to its own. Builds of that database differ before 1970 by design, since some merge the zones that have agreed since. And DuckDB drops the minutes after `UTC` with a colon too, where we had tried only `GMT` with one.
+
+**Fix.** Both are bad casts again, as they were in 08eb69c1. Go has no call that loads its embedded copy alone.
+
+**What is left.** A machine whose database is out of date has old rules for recent years.
+
+**Test.** `TestATimeOnWhichDuckDBAndTheZonesMayDisagreeIsABadCast` in `internal/engine/expr`.
