@@ -9,7 +9,7 @@ After a table was rolled back to before a txn, the repeated call returned as a s
 **Fix.** If none of the txn's files is live, the history decides, and a txn that was rolled back is refused.
 
 - In Iceberg, a second property keeps the place of the txn's snapshot. It was rolled back if the current snapshot's ancestors reach back beyond that place without it. This holds after that snapshot has expired.
-- In Delta, each later `RESTORE` is followed to the latest version with the same files. It was rolled back if there is none since the txn. The `RESTORE`'s own parameters are not used, since they may be a time without a zone.
+- In Delta, each later `RESTORE` is followed to the latest version with the same files. It was rolled back if there is none since the txn. The `RESTORE`'s own parameters were not used, since they may be a time without a zone. That [missed a rollback after a delete](delete-hides-the-rollback-of-a-txn.md).
 
 The night is not committed again, because a paused second caller would then bring back what the user had just taken out.
 

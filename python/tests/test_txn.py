@@ -8,6 +8,7 @@ import subprocess
 import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
+from datetime import UTC, datetime
 from pathlib import Path
 
 import pyarrow as pa
@@ -20,6 +21,7 @@ import lockstep
 from lockstep import _delta_target, _target, _written
 from lockstep._delta_target import DeltaTarget
 from lockstep._iceberg_target import IcebergTarget
+from lockstep._named import Named
 
 ROWS = pa.table({"k": range(100)})
 OTHER = pa.table({"k": [-1]})
@@ -219,12 +221,121 @@ def test_a_directory_of_links_is_a_list_too(keys, name):
         call(lake, left=name, mode="overwrite")
 
 
-def test_a_list_may_leave_out_files_that_are_older_than_its_own(lake):
-    lake.append(OTHER)
-    older = lake.files()
+@pytest.mark.parametrize("how", ["forgotten", "rolled back", "emptied and restored"])
+def test_a_list_is_stale_whatever_the_history_shows(lake, how):
     lake.append(ROWS)
-    call(lake, left=set(lake.files()) - set(older), mode="overwrite")
+    first = lake.version()
+    if how == "rolled back":
+        call(lake, txn=None, mode="overwrite")
+    stale = lake.files()
+    if how == "rolled back":
+        lake.restore(first)
+    lake.append(OTHER)
+    if how == "emptied and restored":
+        full = lake.version()
+        lake.load().delete()
+        lake.restore(full)
+    else:
+        lake.forget_history()
+    with pytest.raises(lockstep.Failed, match="has changed since"):
+        call(lake, left=stale, mode="overwrite")
+    assert held(lake) == [-1, *ONCE]
+
+
+@pytest.mark.parametrize("fresh", ["load", "files"])
+def test_a_list_is_stale_beside_an_input_that_is_not(lake, fresh):
+    lake.append(ROWS)
+    stale = lake.files()
+    lake.append(OTHER)
+    with pytest.raises(lockstep.Failed, match="has changed since"):
+        lockstep.join(stale, getattr(lake, fresh)(), on="k", out=lake.load(), mode="overwrite", workers=1, no_namespaces=True)
+
+
+def test_a_list_of_imported_files_is_stale_once_they_are_replaced(keys):
+    pq.write_table(ROWS, keys)
+    lake = Iceberg()
+    lake.create(ROWS.schema).add_files([os.path.abspath(keys)])
+    stale = lake.files()
+    lake.load().overwrite(OTHER)
+    with pytest.raises(lockstep.Failed, match="has changed since"):
+        call(lake, left=stale, mode="overwrite")
+    call(lake, mode="overwrite")  # A path is no list of the table.
     assert held(lake) == ONCE
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception)
+def test_gap_for_a_list_of_imported_files_that_the_table_has_forgotten(keys):
+    pq.write_table(ROWS, keys)
+    lake = Iceberg()
+    lake.create(ROWS.schema).add_files([os.path.abspath(keys)])
+    stale = lake.files()
+    lake.load().overwrite(OTHER)
+    lake.forget_history()
+    with pytest.raises(lockstep.Failed, match="has changed since"):
+        call(lake, left=stale, mode="overwrite")
+
+
+def test_a_partition_is_replaced_from_its_own_files_and_anothers(keys):
+    lake, rows = Iceberg(), pa.table({"k": [1, 2, 2, 3], "day": ["a", "a", "b", "c"]})
+    lake.create(rows.schema, ["day"]).append(rows)
+    tables = {day: lake.files(f"day = '{day}'") for day in "ab"}
+    query = "SELECT a.k, a.day FROM a JOIN b ON a.k = b.k"
+    lockstep.sql(query, tables=tables, out=lake.load(), mode="replace-partitions", workers=1, no_namespaces=True)
+    assert held(lake) == [2, 2, 3]
+
+
+@pytest.mark.parametrize("pattern", ["*/monday.parquet", "{site,other}/*.parquet", "[r-t]it?"])
+def test_a_glob_beside_a_table_does_not_read_it(lake, at_the_commit, pattern):
+    lake.append(OTHER)
+    os.mkdir("site")
+    pq.write_table(ROWS, "site/monday.parquet")
+    at_the_commit(lambda commit: (lake.append(OTHER), commit()))
+    call(lake, left=pattern, mode="overwrite")
+    assert held(lake) == ONCE
+
+
+@pytest.mark.parametrize(
+    ("pattern", "named"),
+    [
+        ("a", "a/x a/b/x"),
+        ("*/x", "a/x ab/x ,/x"),
+        ("a/**/x", "a/x a/b/x"),
+        ("a**/x", "a/x ab/x"),
+        ("a/**", "a/x a/b/x"),
+        ("{a/{b,c},ab}/?", "a/b/x ab/x"),
+        ("[!a-c]/x", ",/x"),
+        (",/*", ",/x"),
+        (r"\**", "*"),
+    ],
+)
+@pytest.mark.parametrize("root", ["s3://bucket", "/nowhere"])
+def test_a_glob_names_what_it_does_for_the_command(root, pattern, named):
+    files = [f"{root}/{name}" for name in ("a/x", "a/b/x", "ab/x", ",/x", "*")]
+    assert Named(f"{root}/{pattern}").among(sorted(files)) == {f"{root}/{name}" for name in named.split()}
+
+
+def test_a_table_is_overwritten_from_another_in_its_directory(keys):
+    pq.write_table(ROWS, keys)
+    lake = Iceberg()
+    lake.create(ROWS.schema).append(ROWS)
+    old = lake.catalog().rename_table("lab.t", "lab.old")
+    lake.catalog().create_table("lab.t", ROWS.schema).append(OTHER)
+    call(lake, left=old, mode="overwrite")
+    assert held(lake) == ONCE
+
+
+@pytest.mark.parametrize("by", ["version", "time"])
+def test_a_rollback_is_known_though_a_delete_had_left_the_same_files(keys, by):
+    lake = Delta()
+    lake.create(ROWS.schema)
+    lake.append(OTHER)
+    before = lake.version() if by == "version" else datetime.now(UTC)
+    call(lake)
+    lake.load().delete("k >= 0")
+    lake.append(OTHER)
+    lake.restore(before)
+    with pytest.raises(lockstep.Refused, match="rolled back"):
+        call(lake)
 
 
 def test_tables_in_one_directory_share_no_files(keys):

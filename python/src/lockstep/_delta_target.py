@@ -7,7 +7,7 @@ import os
 import re
 import time
 from bisect import bisect_left
-from collections.abc import Iterator, Sequence
+from collections.abc import Sequence
 from dataclasses import replace
 from datetime import UTC, date, datetime, timedelta
 from typing import Any
@@ -23,7 +23,7 @@ from deltalake.transaction import AddAction, RemoveAction
 from lockstep import _delta, _releases, _storage, _urls
 from lockstep._api import Mode
 from lockstep._errors import Error, Refused, raise_if_outage
-from lockstep._reading import canonical
+from lockstep._named import canonical
 from lockstep._target import Conflict, Partition, Shape
 from lockstep._written import Column, Leaf, Written
 
@@ -107,10 +107,21 @@ class DeltaTarget:
         first = bisect_left(range(source), True, key=is_recorded)
         for commit in self._table.history(source - first + 1):
             if commit.get("operation") == "RESTORE" and first <= commit["version"] <= source:
-                # It may name a time in an unknown zone, so its files must show where it led.
-                restored, since = self._files_at(commit["version"]), reversed(range(first, commit["version"]))
-                source = next((version for version in since if self._files_at(version) == restored), -1)
+                source = self._restored_by(commit, first)
         return source < first
+
+    def _restored_by(self, restore: dict[str, Any], first: int) -> int:
+        """Returns the version that a RESTORE led to, or one before `first` if it may have led there."""
+        if (named := str(restore.get("operationParameters", {}).get("version"))).isdigit():
+            return int(named)
+        # It names a time in an unknown zone, so its files must show where it led.
+        restored, alike = self._files_at(restore["version"]), []
+        for version in reversed(range(restore["version"])):
+            if (files := self._files_at(version)) is None or files == restored and version < first:
+                return -1
+            if files == restored:
+                alike.append(version)
+        return max(alike, default=-1)
 
     def _at(self, version: int) -> DeltaTable | None:
         """Returns None for a version that has been cleared from the log."""
@@ -123,11 +134,8 @@ class DeltaTarget:
     def _files_at(self, version: int) -> list[str] | None:
         return None if (table := self._at(version)) is None else sorted(map(self._url, _paths(table)))
 
-    def earlier_files(self) -> Iterator[list[str]]:
-        for version in reversed(range(self.version())):
-            if (files := self._files_at(version)) is None:
-                return
-            yield files
+    def imported_files(self) -> list[str]:
+        return self._files_at(0) or []  # A table takes them in when it is made as a clone.
 
     def undo(self, before: int) -> bool:
         if self.version() != before + 1:

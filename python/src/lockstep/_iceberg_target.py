@@ -86,8 +86,10 @@ class IcebergTarget:
     def _ancestors(self) -> list[Snapshot]:
         return list(ancestors_of(self._table.current_snapshot(), self._table.metadata))
 
-    def earlier_files(self) -> Iterator[list[str]]:
-        return ([_url(file.file_path) for file in self._live(snapshot)] for snapshot in self._ancestors()[1:])
+    def imported_files(self) -> Iterator[str]:
+        manifests = {one.manifest_path: one for snapshot in self._table.snapshots() for one in self._manifests(snapshot)}
+        for manifest in manifests.values():
+            yield from (_url(entry.data_file.file_path) for entry in manifest.fetch_manifest_entry(self._table.io))
 
     def undo(self, before: int) -> bool:
         if (self._ancestors()[0].parent_snapshot_id or 0) != before:
@@ -193,8 +195,8 @@ class IcebergTarget:
             if one.content == ManifestContent.DATA and (one.has_added_files() or one.has_existing_files())
         ]
 
-    def _live(self, snapshot: Snapshot | None = None) -> list[DataFile]:
-        return [entry.data_file for one in self._manifests(snapshot) for entry in one.fetch_manifest_entry(self._table.io)]
+    def _live(self) -> list[DataFile]:
+        return [entry.data_file for one in self._manifests() for entry in one.fetch_manifest_entry(self._table.io)]
 
     def files(self) -> list[str]:
         return [_url(file.file_path) for file in self._live()]

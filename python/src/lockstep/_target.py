@@ -113,8 +113,8 @@ class Target(Protocol):
 
     def files(self) -> list[str]: ...
 
-    def earlier_files(self) -> Iterator[list[str]]:
-        """Yields those of each earlier version that the table remembers, the latest first."""
+    def imported_files(self) -> Iterable[str]:
+        """Returns at least those that it remembers having taken in from elsewhere, live or not."""
 
     def dataset(self, urls: Sequence[str]) -> pyarrow.dataset.Dataset: ...
 

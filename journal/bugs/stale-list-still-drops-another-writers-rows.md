@@ -1,0 +1,17 @@
+# A stale list still drops another writer's rows
+
+An overwrite from an old list of a table's files still removed a later commit's rows whenever the table's history did not show the list's age.
+
+**How it showed.** An independent test of the fixes to commits found four ways on Iceberg: the old snapshots had expired, the table had been rolled back to before the listed file, the listed file had come by `add_files` and been replaced, or the table itself was an input too. Our new tests showed two more: a fresh list beside the stale one, and a Delta table that was emptied and restored.
+
+**Cause.** [The first fix](overwrite-from-own-files-drops-an-append.md) searched the history for proof that the list was stale, and committed if it found none.
+
+**Fix.** The list's age is no longer guessed. Each input that names files which the commit removes must name all of them. If the inputs name only other files of the table, the commit may remove none. And no input may name a dead file: a Parquet file in the table's directory that is not live, or, in a list, one that the table once took in from elsewhere. Another table's files are not taken for dead ones, since two tables may share a directory.
+
+**What was weighed.** The search could have failed wherever the history ends too early. A job would then pass its trial on a new table and fail once snapshots expire, and the Delta table that was emptied and restored has a whole history that still misleads the search.
+
+**Open.** A list that has only dead files from outside the table's directory looks like any other input once Iceberg has expired all snapshots that had them, or in Delta unless version 0 is there and has them. Nothing is left to tell by. A list that comes through a pipe cannot be read twice, so it is guarded only against changes during the job. `test_gap_for_a_list_of_imported_files_that_the_table_has_forgotten` shows the first.
+
+**Test.** `test_a_list_is_stale_whatever_the_history_shows`, `test_a_list_is_stale_beside_an_input_that_is_not` and `test_a_list_of_imported_files_is_stale_once_they_are_replaced`. They replace a test that let a list leave out older files, which the new rule forbids.
+
+**Cost.** An overwrite from a list that leaves out files on purpose fails, and only after its job has run. Give the table and a filter. A list of outside files has all of an Iceberg target's data manifests read once.
