@@ -156,6 +156,11 @@ Resources:
                 Resource: !Sub "arn:${AWS::Partition}:s3:::${OutputBucket}/${OutputPrefix}*"
                 Condition:
                   "Null": {s3:if-none-match: "false"}
+              # Under KMS, a part that is sent twice gets a new ETag. Workers complete their checkpoints and what they spill.
+              - Sid: FindTheETagsOfOwnParts
+                Effect: Allow
+                Action: s3:ListMultipartUploadParts
+                Resource: !Sub "arn:${AWS::Partition}:s3:::${OutputBucket}/${OutputPrefix}*_lockstep/*"
               - Sid: LeaveSavingAndCommittingToTheCoordinator
                 Effect: Deny
                 Action: s3:PutObject

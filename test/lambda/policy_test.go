@@ -93,9 +93,18 @@ func TestTheTemplateLetsTheSubmitterMakeEveryRequestOfTheStore(t *testing.T) {
 	}
 }
 
+// Workers complete uploads too, and under KMS that may take the parts' new ETags.
+func TestTheTemplateLetsWorkersListThePartsOfTheirUploads(t *testing.T) {
+	if !slices.ContainsFunc(statementsOf(t, "DataPolicy", "WorkerRole"), func(s statement) bool {
+		return s.Effect == "Allow" && slices.Contains(s.Action, "s3:ListMultipartUploadParts") && slices.Contains(s.Resource, "arn:aws:s3:::"+s3server.Bucket+"/out/*_lockstep/*")
+	}) {
+		t.Error("they may not")
+	}
+}
+
 func TestTheTemplateLetsNoWorkerSaveCommitDeleteOrInvoke(t *testing.T) {
 	const output = "arn:aws:s3:::" + s3server.Bucket + "/out/"
-	allowed := []string{"s3:GetObject", "s3:PutObject", "s3:AbortMultipartUpload", "s3:ListBucket", "sts:AssumeRole", "logs:CreateLogStream", "logs:PutLogEvents"}
+	allowed := []string{"s3:GetObject", "s3:PutObject", "s3:AbortMultipartUpload", "s3:ListMultipartUploadParts", "s3:ListBucket", "sts:AssumeRole", "logs:CreateLogStream", "logs:PutLogEvents"}
 	var denied []string
 	for _, s := range allStatementsOf(t, "DataPolicy", "WorkerRole") {
 		for _, action := range s.Action {
