@@ -25,6 +25,8 @@ import (
 	"github.com/aws/smithy-go"
 	"github.com/aws/smithy-go/logging"
 	"golang.org/x/sync/semaphore"
+
+	"lockstep/internal/awserror"
 )
 
 // bucket is a Store under one prefix of an S3 bucket.
@@ -33,6 +35,8 @@ type bucket struct {
 	api    *s3.Client
 	name   string
 	root   string // with no slash at either end
+
+	credentials awserror.Credentials
 
 	lateWrites      pending // losing tries that replace or remove objects, by key
 	lateCreates     pending // losing tries that can undo only a removal, by key
@@ -160,10 +164,7 @@ func ask[T any](ctx context.Context, b *bucket, key string, c call[T]) (T, error
 		if b.learnRegion(err, region) && moves.Add(1) <= mostTries {
 			return value, errMoved
 		}
-		if err = classify(err); errors.Is(err, errExpired) && !b.renewCredentials(ctx) {
-			err = final{err}
-		}
-		return value, err
+		return value, classify(b.credentials.After(ctx, b.api.Options().Credentials, err))
 	}
 	value, err := c.run(ctx)
 	if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) && !errors.Is(err, ErrShort) {
@@ -177,18 +178,6 @@ func ask[T any](ctx context.Context, b *bucket, key string, c call[T]) (T, error
 		return value, fmt.Errorf("%s: %w", c.about, err)
 	}
 	return value, nil
-}
-
-// renewCredentials has the next request fetch new credentials, if they are of a kind that can be renewed.
-// The SDK uses them until their last moment by our clock, which may be past by the time that the store looks.
-func (b *bucket) renewCredentials(ctx context.Context) bool {
-	cache, ok := b.api.Options().Credentials.(*aws.CredentialsCache)
-	if !ok {
-		return false
-	}
-	used, err := cache.Retrieve(ctx)
-	cache.Invalidate()
-	return err == nil && used.CanExpire
 }
 
 // request asks for an operation of the SDK that moves no body, and whose losing tries do not matter.
@@ -265,10 +254,17 @@ func classify(err error) error {
 	if !ok {
 		return err
 	}
-	reply, ok := errors.AsType[*awshttp.ResponseError](err)
-	if !ok && strings.Contains(err.Error(), "get identity") { // The SDK has no type for that.
+	mayPass := awserror.MayPass(err)
+	switch {
+	case !awserror.LacksCredentials(err):
+	case mayPass:
+		return fmt.Errorf("the source of the AWS credentials has failed: %w", err)
+	case awserror.IsExpiry(err):
+		return final{fmt.Errorf("%w: %w", errExpired, err)}
+	default:
 		return final{fmt.Errorf("%w: %w", errNoCredentials, err)}
 	}
+	reply, ok := errors.AsType[*awshttp.ResponseError](err)
 	if !ok { // it was never sent
 		return final{err}
 	}
@@ -309,13 +305,15 @@ func classify(err error) error {
 		return final{fmt.Errorf("%w: %w", errors.ErrUnsupported, err)}
 	case status == http.StatusInsufficientStorage:
 		return fmt.Errorf("%w: %w", syscall.ENOSPC, err)
-	case code == "ExpiredToken":
+	case awserror.IsExpiry(operation) && mayPass:
 		return fmt.Errorf("%w: %w", errExpired, err)
+	case awserror.IsExpiry(operation):
+		return final{fmt.Errorf("%w: %w", errExpired, err)}
 	case code == "SlowDownRead": // MinIO's word for an object of which too few of its disks have a sound copy
 		return fmt.Errorf("%w: %w: %w", errThrottled, errNoSoundCopy, err)
-	case status == http.StatusServiceUnavailable, status == http.StatusTooManyRequests:
+	case awserror.IsThrottling(operation):
 		return fmt.Errorf("%w: %w", errThrottled, err)
-	case status < 300, status >= 500, slices.Contains(transientStatuses, status), slices.Contains(transientCodes, code):
+	case mayPass, status < 300, slices.Contains(transientStatuses, status), slices.Contains(transientCodes, code):
 		return err
 	case status == http.StatusForbidden:
 		return final{fmt.Errorf("%w: %w", fs.ErrPermission, err)}
@@ -323,10 +321,11 @@ func classify(err error) error {
 	return final{err}
 }
 
+// These may pass too, though the SDK would not try again.
 var (
 	transientStatuses = []int{http.StatusRequestTimeout, http.StatusConflict}
 	// The SDK corrects its clock by the reply that tells it of a skew.
-	transientCodes = []string{"RequestTimeout", "RequestTimeTooSkewed", "BadDigest", "XAmzContentChecksumMismatch", "IncompleteBody"}
+	transientCodes = []string{"RequestTimeTooSkewed", "BadDigest", "XAmzContentChecksumMismatch", "IncompleteBody"}
 )
 
 func etag(quoted *string) string { return strings.Trim(aws.ToString(quoted), `"`) }

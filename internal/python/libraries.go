@@ -14,6 +14,7 @@ import (
 
 	"lockstep"
 	"lockstep/internal/platform/launch"
+	"lockstep/internal/proto/control"
 	"lockstep/internal/python/library"
 )
 
@@ -125,6 +126,9 @@ func checkFunction(ctx context.Context, args Args) error {
 		return err
 	}
 	now, err := launcher.Libraries(ctx, nil)
+	for control.MayPass(err) && ctx.Err() == nil { // Each call waits for seconds, and the round's timeout ends the job.
+		now, err = launcher.Libraries(ctx, nil)
+	}
 	if err == nil && now != args.Remote.Libraries {
 		return librariesChanged()
 	}

@@ -17,14 +17,14 @@ import (
 // Several functions get equally many, so the one with the least counts for all.
 // Lab hosts that do not answer count for nothing.
 func (l *Launcher) Capacity(ctx context.Context) (int, error) {
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	ctx, cancel := l.waitForHosts(ctx, callTimeout)
 	defer cancel()
 	if l.hosts != nil {
 		return l.hostsCapacity(ctx)
 	}
 	each, unreserved := math.MaxInt32, 0
 	for _, function := range l.functions {
-		answer, err := l.client.GetFunctionConcurrency(ctx, &lambda.GetFunctionConcurrencyInput{FunctionName: &function})
+		answer, err := question(ctx, l, l.client.GetFunctionConcurrency, &lambda.GetFunctionConcurrencyInput{FunctionName: &function})
 		if err != nil {
 			return 0, err
 		}
@@ -37,7 +37,7 @@ func (l *Launcher) Capacity(ctx context.Context) (int, error) {
 	if unreserved == 0 {
 		return each * len(l.functions), nil
 	}
-	account, err := l.client.GetAccountSettings(ctx, nil)
+	account, err := question(ctx, l, l.client.GetAccountSettings, nil)
 	if err != nil {
 		return 0, err
 	}
@@ -52,7 +52,7 @@ func (l *Launcher) hostsCapacity(ctx context.Context) (total int, _ error) {
 	var asking sync.WaitGroup
 	for i, host := range l.hosts.all {
 		asking.Go(func() {
-			answer, err := l.client.GetFunctionConcurrency(ctx, &lambda.GetFunctionConcurrencyInput{FunctionName: &l.functions[0]}, at(host, 0))
+			answer, err := question(ctx, l, l.client.GetFunctionConcurrency, &lambda.GetFunctionConcurrencyInput{FunctionName: &l.functions[0]}, at(host, 0))
 			if err != nil {
 				errs[i] = fmt.Errorf("%s: %w", host, err)
 				return
@@ -72,10 +72,10 @@ func (l *Launcher) hostsCapacity(ctx context.Context) (total int, _ error) {
 
 // Memory returns the bytes that the platform gives a worker, or zero if it does not say. Of several, the smallest counts.
 func (l *Launcher) Memory(ctx context.Context) int64 {
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	ctx, cancel := l.waitForHosts(ctx, callTimeout)
 	defer cancel()
 	ask := func(name string, options ...func(*lambda.Options)) int64 {
-		function, err := l.client.GetFunctionConfiguration(ctx, &lambda.GetFunctionConfigurationInput{FunctionName: &name}, options...)
+		function, err := question(ctx, l, l.client.GetFunctionConfiguration, &lambda.GetFunctionConfigurationInput{FunctionName: &name}, options...)
 		if err != nil {
 			return 0
 		}
@@ -90,10 +90,10 @@ func (l *Launcher) Memory(ctx context.Context) int64 {
 
 // HostsQuota returns the sum of the lab hosts' quotas, or zero unless all have one and say so.
 func (l *Launcher) HostsQuota(ctx context.Context) (total int) {
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	ctx, cancel := l.waitForHosts(ctx, callTimeout)
 	defer cancel()
 	for _, quota := range askAll(l, func(_ string, options ...func(*lambda.Options)) int64 {
-		account, err := l.client.GetAccountSettings(ctx, nil, options...)
+		account, err := question(ctx, l, l.client.GetAccountSettings, nil, options...)
 		if err != nil || account.AccountLimit == nil {
 			return 0
 		}

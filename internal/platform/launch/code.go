@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
-	"github.com/aws/aws-sdk-go-v2/aws/retry"
 	"github.com/aws/aws-sdk-go-v2/service/lambda"
 	smithyhttp "github.com/aws/smithy-go/transport/http"
 )
@@ -23,14 +22,14 @@ const librariesTimeout = 30 * time.Second
 // Libraries returns a text that changes whenever the libraries do that workers have for these
 // Python imports: on Lambda, each function's code. Lab hosts that do not answer count for nothing.
 func (l *Launcher) Libraries(ctx context.Context, imports []string) (string, error) {
-	ctx, cancel := context.WithTimeout(ctx, librariesTimeout)
+	ctx, cancel := l.waitForHosts(ctx, librariesTimeout)
 	defer cancel()
 	type answer struct {
 		code string
 		err  error
 	}
 	ask := func(name string, options ...func(*lambda.Options)) answer {
-		function, err := l.client.GetFunctionConfiguration(ctx, &lambda.GetFunctionConfigurationInput{FunctionName: &name}, options...)
+		function, err := question(ctx, l, l.client.GetFunctionConfiguration, &lambda.GetFunctionConfigurationInput{FunctionName: &name}, options...)
 		if err != nil || function.CodeSha256 == nil {
 			return answer{err: err}
 		}
@@ -47,11 +46,9 @@ func (l *Launcher) Libraries(ctx context.Context, imports []string) (string, err
 	var err error
 	for _, a := range askAll(l, func(name string, options ...func(*lambda.Options)) answer {
 		return ask(name, append(options, func(o *lambda.Options) {
-			if l.hosts == nil {
-				o.Retryer = retry.NewStandard()
-				return
+			if l.hosts != nil {
+				o.APIOptions = append(o.APIOptions, smithyhttp.SetHeaderValue(ImportsHeader, strings.Join(imports, " ")))
 			}
-			o.APIOptions = append(o.APIOptions, smithyhttp.SetHeaderValue(ImportsHeader, strings.Join(imports, " ")))
 		})...)
 	}) {
 		if err = cmp.Or(err, a.err); a.code != "" {

@@ -20,6 +20,7 @@ import (
 	smithyhttp "github.com/aws/smithy-go/transport/http"
 	"golang.org/x/time/rate"
 
+	"lockstep/internal/awserror"
 	"lockstep/internal/limits"
 	"lockstep/internal/proto/identity"
 	"lockstep/internal/proto/wire"
@@ -68,6 +69,8 @@ type Launcher struct {
 	starts    map[string]*rate.Limiter // by function
 	calls     chan struct{}
 	quotas    map[target]*quota
+
+	credentials awserror.Credentials
 }
 
 // New returns a Launcher for a platform. Lab hosts obey only a caller with a
@@ -130,11 +133,18 @@ func (l *Launcher) Launch(ctx context.Context, rank wire.Rank, payload []byte) e
 		if !isTransient(err) || time.Now().After(giveUp) {
 			return fmt.Errorf("cannot start rank %d as function %q: %w", rank, l.function(rank), err)
 		}
-		select {
-		case <-time.After(pause/2 + rand.N(pause/2)):
-		case <-ctx.Done():
-			return ctx.Err()
+		if err := sleepUpTo(ctx, pause); err != nil {
+			return err
 		}
+	}
+}
+
+func sleepUpTo(ctx context.Context, pause time.Duration) error {
+	select {
+	case <-time.After(pause/2 + rand.N(pause/2)):
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
 	}
 }
 
@@ -171,7 +181,7 @@ func (l *Launcher) invoke(ctx context.Context, to target, rank wire.Rank, how ty
 	input := &lambda.InvokeInput{FunctionName: &to.function, InvocationType: how, Payload: payload}
 	if l.hosts == nil {
 		_, err := l.client.Invoke(ctx, input)
-		return err
+		return l.credentials.After(ctx, l.client.Options().Credentials, err)
 	}
 	_, err := l.client.Invoke(ctx, input, at(to.host, rank))
 	if err != nil && status(err) == 0 {
@@ -190,9 +200,5 @@ func status(err error) int {
 
 // isTransient reports whether the same call could succeed later.
 func isTransient(err error) bool {
-	if s := status(err); s != 0 {
-		return s == http.StatusTooManyRequests || s == http.StatusConflict || s >= http.StatusInternalServerError
-	}
-	_, unsent := errors.AsType[*smithyhttp.RequestSendError](err)
-	return unsent && !errors.Is(err, errWrongSecret) || errors.Is(err, context.DeadlineExceeded)
+	return awserror.MayPass(err) && !errors.Is(err, errWrongSecret) || status(err) == http.StatusConflict || errors.Is(err, context.DeadlineExceeded)
 }

@@ -4,10 +4,10 @@ import (
 	"context"
 	"errors"
 	"net"
-	"net/http"
 	"slices"
 	"syscall"
 
+	"lockstep/internal/awserror"
 	"lockstep/internal/watchdog"
 	"lockstep/store"
 )
@@ -27,13 +27,5 @@ func MayPass(err error) bool {
 	if op, ok := errors.AsType[*net.OpError](err); ok && op.Op != "listen" {
 		return true
 	}
-	var reply interface{ HTTPStatusCode() int }
-	if errors.As(err, &reply) {
-		// Zero is the status of a request that got no reply.
-		status := reply.HTTPStatusCode()
-		if status == 0 || status == http.StatusTooManyRequests || status >= 500 && status != http.StatusNotImplemented {
-			return true
-		}
-	}
-	return slices.ContainsFunc(passing, func(target error) bool { return errors.Is(err, target) })
+	return awserror.MayPass(err) || slices.ContainsFunc(passing, func(target error) bool { return errors.Is(err, target) })
 }
