@@ -15,3 +15,5 @@
 **A second review.** Damage that happened to leave just these levels still passed, as when another tester's flipped bit emptied the outer lists of a list of lists. The slots are now dropped only if all lists of that depth
 in the batch have as many, as arrays do: `TestNullsWithSeveralSlotsAreDamageUnlessAllListsHaveAsMany`. Where lists do have one size, [the values that are left over](damaged-repetition-gives-other-values.md) in a plain or dictionary page show the damage,
 unless they are few enough to pass for the padding of its last run.
+
+**Open.** That last case: `TestGapDamageThatLooksLikeDuckDBsNullArrayIsNotNoticed`. It was removed with the fix, and an independent check found that it still shows the gap.

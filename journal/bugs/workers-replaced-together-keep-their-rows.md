@@ -15,3 +15,5 @@ A new scenario, `leftover-all-workers-killed-late-and-one-stays-late-*`, has the
 
 **An independent check** found the excuse too wide: it applied to 9 runs of 12. Five dead workers are not needed, since the coordinator leaves absent ranks out of "most others". Two first workers beside two new ones are enough.
 The excuse now counts in that way. The scenario that always demands a change of rank had been given a semi join, and now has the inner join on the grid that the old test had.
+It then applied to 14 runs of 80, and a rank left its rows in all 80. Cold starts did not force the failure either. Cutting the coordinator off from the store for 0.8 s, so that it could admit nobody
+while it noticed the deaths, did: in 4 runs of 8 no rank left, and the excuse applied to each of those.

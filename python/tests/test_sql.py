@@ -121,11 +121,18 @@ def test_no_expression_hides_a_column_on_which_the_files_disagree(value):
         lockstep.sql(f"SELECT count(*) FROM t WHERE {value} IS NULL", tables={"t": "t"}, **SMALL)
 
 
-@pytest.mark.parametrize(("inner", "wanted"), [("'text'", [1]), ("{'id': 1}", [0, 1])])
-def test_an_inner_column_hides_an_outer_table_only_if_it_has_the_member(inner, wanted):
+@pytest.mark.parametrize(("inner", "wanted"), [("'text'", [1]), ("{'other': 1}", None), ("{'id': 1}", [0, 1])])
+def test_an_inner_column_hides_an_outer_table_only_if_it_has_members(inner, wanted):
     db = duckdb.connect()
     for name, rows in {"samples": "FROM range(2) t(id)", "calls": f"SELECT 1 AS n, 0 AS zero, {inner} AS s"}.items():
         db.sql(f"CREATE TABLE {name} AS {rows}; COPY {name} TO '{name}.parquet'")
     query = "SELECT id FROM samples s WHERE EXISTS (SELECT 1 FROM calls WHERE n = s.id AND zero = id * 0) ORDER BY id"
-    result = lockstep.sql(query, tables={name: f"{name}.parquet" for name in ("samples", "calls")}, **SMALL)
+    tables = {name: f"{name}.parquet" for name in ("samples", "calls")}
+    if wanted is None:
+        with pytest.raises(duckdb.BinderException):
+            db.sql(query)
+        with pytest.raises(lockstep.Refused, match="member"):
+            lockstep.sql(query, tables=tables, **SMALL)
+        return
+    result = lockstep.sql(query, tables=tables, **SMALL)
     assert result.dataset().to_table()["id"].to_pylist() == [n for (n,) in db.sql(query).fetchall()] == wanted

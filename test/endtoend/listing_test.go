@@ -46,6 +46,10 @@ func TestAnInputThatIsRewrittenWithItsSizeAndTimeMakesAnotherJob(t *testing.T) {
 		put("i AS k, i AS x")
 		_, out := c.joins(c.at(""), "SELECT k, k AS x FROM range(50) t(k)")
 		c.mentions(c.join(c.at(""), out).Stdout, "finished already")
+		if c.server == nil { // A directory's files have a change time, so not even the footer need differ.
+			put("i AS k, 49 - i AS x")
+			c.isRefusedAgain(c.at(""), out, "a.parquet was changed")
+		}
 		put("i AS k, -i AS x")
 		c.isRefusedAgain(c.at(""), out, "a.parquet was changed")
 	})
