@@ -1,0 +1,16 @@
+# A changed variable got the old answer
+
+A Python program that takes a setting from the environment was reported as finished, or resumed into a mixture, when its command was repeated with another value.
+
+**Found by.** It was among the limits in [the first design](../what-makes-the-same-job.md#what-remains). A review of the known bugs showed it on the real command.
+
+**Cause.** Steps got the whole environment, and none of it was a part of the job.
+
+**Fix.** Steps [report the names that they look up](../what-steps-really-use.md#variables). The log keeps a salted, stretched digest of each value, and a command with another is refused by the variable's name.
+
+**Cost.** 600,000 rounds of PBKDF2 for each such variable that is set, once in a run.
+
+**Open.** Only the command's own environment is compared, not what a launcher, a lab host or a function adds: `test_gap_a_variable_that_only_workers_have_is_a_part_of_the_job`.
+Workers' values differ in right jobs too, as a task's number does. [Go shows no look-up at all](../what-steps-really-use.md#go).
+
+**Test.** `test_a_variable_that_a_program_uses_is_a_part_of_its_job` and `test_a_job_resumes_from_another_shell_but_not_with_another_setting`.

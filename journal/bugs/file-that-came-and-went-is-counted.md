@@ -1,0 +1,18 @@
+# A file that came and went was counted
+
+A Python step that expands its declared glob itself counted a file that was there for only a part of the round, with status 0.
+
+**Found by.** It was [left by an earlier fix](input-restored-within-a-round.md). A review of the known bugs showed it on the real command.
+
+**Cause.** The times of a glob's directories were passed over, since files that it does not match may be written there.
+
+**Fix.** If such a directory has been modified and has the same names as before, something came and went, and the round is run again.
+No trace says whether it matched. So if the same happens in the very next attempt, it is taken for a temporary file, until a round is quiet.
+
+**Rejected.** Counting it every time would fail a right job that keeps a lock file there. `inotify` gives the name, but sees no other machine's writes, and nothing across a takeover.
+
+**Cost.** One more round whenever such files begin to come and go.
+
+**Open.** A stray file is missed if the directory gains or loses another in that round, or had a temporary one in the attempt before. S3 keeps no trace at all: `test_gap_a_round_is_run_again_if_an_object_came_and_went_in_it`.
+
+**Test.** The cases with globs of `test_a_round_that_may_have_read_other_files_is_run_again`, and `test_a_step_may_keep_a_temporary_file_where_a_glob_does_not_match_it`.
