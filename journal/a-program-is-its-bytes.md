@@ -39,4 +39,4 @@ The gain is the listings and the planned build that are gone, and a link without
 
 **Not run.** A Mac, and a worker on arm64. `TestAJobNamesTheExecutableForItsFunctionsProcessor` shows that a job names the bytes that `deploy` packs for the other processor.
 
-**Left.** A shared library is not in the executable, and is not compared.
+**Left.** A shared library is not in the executable, and was not compared [until later](bugs/changed-shared-library-gets-the-old-answer.md).
