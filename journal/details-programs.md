@@ -125,5 +125,5 @@ Some such changes [leave no trace](../docs/known-issues.md#what-lockstep-cannot-
 **Libraries** are whatever a Python program may import and what that may import in turn, however it is installed, and Python itself. They are compared by their files' bytes, so installing the same again in the same place changes nothing.
 A job fails if they change while it runs, also if one writes into its own folder, other than in `__pycache__` or a hidden file. Their hashes are cached in `~/.cache/lockstep`. Lab hosts answer for their own, and on Lambda the function's code stands for them.
 
-The source is searched for names, and not run. So this misses a name that is in none of its strings, an import that only compiled code makes, a plugin that is found by its entry point, and a C library outside its package.
-Declare such files as inputs. Environment variables are no part of a job: pass settings in `--args`.
+The source is searched for names, and each round adds [what its steps really loaded](what-steps-really-use.md), and the variables that they looked up.
+That misses the operating system's C libraries. Declare such a file as an input.
