@@ -22,6 +22,8 @@ A file outside every library that is younger than the job is taken for generated
 
 The search of `import` statements stays. It covers a Python that a step starts as a plain command, which keeps no record. Its guesses at computed names, from every string of a library, are gone.
 
+A job of 100 empty rounds that imports pandas, on two workers, took 4.8 and 4.1 s before, and 5.1 and 6.6 after. The machine was overloaded, so these are rough.
+
 ## Variables
 
 | Option | Verdict |
@@ -32,6 +34,7 @@ The search of `import` statements stays. It covers a Python that a step starts a
 
 A copy of the whole environment looks up every name, and is made for most subprocesses. So it does not count, and a variable that the program's strings name counts instead.
 Names that describe a machine, a session or a credential never count. Another may still be a secret, so the log has only PBKDF2 of each value, with 600,000 rounds and the job's own salt.
+The first list lacked `SSL_CERT_DIR`, which a library looked up when imported. So a finished job's command was refused from an empty environment.
 
 ## Undeclared inputs
 

@@ -134,17 +134,17 @@ def test_a_variable_that_a_program_uses_is_a_part_of_its_job(monkeypatch, read, 
 def test_a_job_resumes_from_another_shell_but_not_with_another_setting(monkeypatch):
     program = """
 # lockstep-input:
-import os, pandas, subprocess
+import os, pandas, ssl, subprocess
 def step(r):
     subprocess.run(["test", "-e", str(r.number)], env=dict(os.environ), check=True)
-    os.environ["HOME"], os.environ["HUB_TOKEN"]
+    os.environ["HOME"], os.environ["HUB_TOKEN"], ssl.get_default_verify_paths()
     r.write({"v": [os.environ["SORT_KEY"]]})
     return r.number < 2
 """
     put("home/program.py", program)
 
     def shell(name, key):
-        for variable in "HOME", "HUB_TOKEN", "WINDOWID", "TERM":
+        for variable in "HOME", "HUB_TOKEN", "WINDOWID", "TERM", "SSL_CERT_DIR":
             monkeypatch.setenv(variable, str(pathlib.Path(name).absolute()))
         monkeypatch.setenv("SORT_KEY", key)
 

@@ -22,7 +22,6 @@ var layers = [][]string{
 	{"internal/data/columnar"},
 	{"lab"},
 	{"internal/lab"},
-	{"internal/python/library"},
 	{"locksteptest"},
 	{""}, // package lockstep
 	{"internal/platform/submit", "internal/platform/deploy", "internal/platform/estimate", "internal/report/display"},
@@ -30,7 +29,7 @@ var layers = [][]string{
 	{"internal/coordinator", "internal/worker"},
 	{"internal/location", "internal/coordinator/detector"},
 	{"internal/exchange", "internal/platform/launch", "internal/proto/control"},
-	{"internal/net/mesh", "internal/joblog"},
+	{"internal/net/mesh", "internal/joblog", "internal/python/library"},
 	{"internal/net/rendezvous", "internal/net/relay", "internal/net/heal", "internal/report"},
 	{"internal/net/punch", "internal/net/listener", "internal/net/route"},
 	{"internal/proto/identity", "internal/report/event", "internal/net/socket", "internal/exactjson", "store"},
