@@ -121,3 +121,12 @@ func TestNoJobBeginsInAFolderOfAFinishedOutput(t *testing.T) {
 		}
 	}
 }
+
+func TestGapAJobCanBeginInAFolderOfAnUnfinishedJob(t *testing.T) {
+	outer := t.TempDir()
+	noError(t, beginIn(t.Context(), outer, directly, noPlan))
+	if err := location.CheckNotInOutput(t.Context(), openDirectory(t, outer+"/sample")); err != nil {
+		t.Errorf("this gap has closed, so take it off the known issues: %v", err)
+	}
+	t.Log("expected failure: other readers will count both jobs' rows")
+}
