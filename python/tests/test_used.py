@@ -4,6 +4,7 @@ import contextlib
 import os
 import pathlib
 import shutil
+import subprocess
 
 import pytest
 from test_identity import SITE, answer, host, put, run, site  # noqa: F401
@@ -45,6 +46,28 @@ def test_an_edit_of_code_that_no_source_names_makes_another_job(folder, load):
     assert run().report["already_finished"]
     put(f"{folder}/scorer.py", "v = 22")
     with pytest.raises(lockstep.Refused, match=r"the library \S*scorer\S* was changed"):
+        run()
+
+
+def test_a_new_plugin_makes_another_job_only_if_it_is_of_the_program_s_group():
+    put_plugin(SITE, "len(importlib.metadata.entry_points(group='mine'))")
+    assert answer() == [1]
+    put(f"{SITE}/second-1.dist-info/entry_points.txt", "[theirs]\nbetter = second\n")
+    assert run().report["already_finished"]
+    put(f"{SITE}/second-1.dist-info/entry_points.txt", "[mine]\nbetter = second\n")
+    with pytest.raises(lockstep.Refused, match=r"\[mine\] was changed"):
+        run()
+
+
+def test_a_c_library_that_a_step_loads_is_a_part_of_its_job():
+    def build(v):
+        subprocess.run(["cc", "-shared", "-xc", "-", "-o", "libv.so"], input=b"int v(void) { return %d; }" % v, check=True)
+
+    put("home/program.py", "# lockstep-input:\nimport ctypes\ndef step(r): r.write({'v': [ctypes.CDLL('./libv.so').v()]})")
+    build(1)
+    assert answer() == [1]
+    build(2)
+    with pytest.raises(lockstep.Refused, match=r"libv\.so was changed"):
         run()
 
 

@@ -1,15 +1,26 @@
 """Says where this Python would find modules, and runs none. internal/python/library asks, a line of JSON at a time."""
 
+import glob
 import importlib.util
 import json
 import os
+import pathlib
 import sys
 
 ANSWERS = 3  # a descriptor of its own, since whatever Python runs at its start may print
 STANDARD = os.path.dirname(os.__file__)
 
 
+def _registrations(section: str) -> list[str]:
+    """Returns the files in which distributions add plugins to a group."""
+    files = [file for folder in sys.path for file in glob.glob(f"{glob.escape(folder)}/*-info/entry_points.txt")]
+    return [file for file in files if os.access(file, os.R_OK) and section.encode() in pathlib.Path(file).read_bytes()]
+
+
 def places(name: str) -> list[str]:
+    """A name in brackets is a group of entry points."""
+    if name.startswith("["):
+        return _registrations(name)
     try:
         spec = importlib.util.find_spec(name)
     except Exception:  # Importing it would fail too.

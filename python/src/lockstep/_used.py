@@ -60,9 +60,19 @@ class Record:
     def _audit(self, event: str, args: tuple[Any, ...]) -> None:
         if event == "exec":
             self._note_file(getattr(args[0], "co_filename", ""))
+        if event == "open" and str(args[0]).endswith("entry_points.txt"):
+            self._note_group(sys._getframe().f_back)
         reads = not self._job["Declared"] and (event in READING or event == "open" and _opens_to_read(*args))
         if reads and self._is_programs(sys._getframe().f_back, ("/carried/", "<frozen importlib", "<frozen zipimport")):
             self._note(READ, f"calls {event}")
+
+    def _note_group(self, frame: FrameType | None) -> None:
+        """Notes which plugins importlib.metadata is looking for. It reads the entry points of all distributions."""
+        while frame:
+            asks = frame.f_code.co_name == "entry_points" and "importlib" in frame.f_code.co_filename
+            if asks and (group := frame.f_locals.get("params", {}).get("group")):
+                self._note(NAME, f"[{group}]")
+            frame = frame.f_back
 
     def _is_programs(self, frame: FrameType | None, others: tuple[str, ...]) -> bool:
         """Tells whether a call was made for the program, and not for one of some other files."""
