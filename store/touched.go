@@ -37,14 +37,15 @@ type Searched struct {
 	Entries uint64
 }
 
-// StirredSince reports whether a file has come and gone where a glob could match it. No trace is left of its name.
-func (m Marks) StirredSince(earlier Marks) bool {
+// StirredSince reports whether a directory that a glob searches has been modified, and
+// whether one has the same names all the same. A file has then come and gone, and no trace is left of its name.
+func (m Marks) StirredSince(earlier Marks) (modified, unexplained bool) {
 	for inode, now := range m.Searched {
-		if was, known := earlier.Searched[inode]; known && now.Modified != was.Modified && now.Entries == was.Entries {
-			return true
+		if was, known := earlier.Searched[inode]; known && now.Modified != was.Modified {
+			modified, unexplained = true, unexplained || now.Entries == was.Entries
 		}
 	}
-	return false
+	return modified, unexplained
 }
 
 // A Way is a directory on the way to a file.

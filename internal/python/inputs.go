@@ -138,8 +138,8 @@ type watch struct {
 	// Local are the inputs that each worker must have, and Copies what is known to be as good.
 	Local  []localInput
 	Copies []inputCopy
-	// Stirred is what the last look found of Marks.StirredSince.
-	Stirred bool
+	// Busy says that a glob's directories have been modified before every look since a round was last begun again.
+	Busy bool
 	// Listed is a hash of the inputs' names and versions when the job began. Marks are from before the round.
 	Listed string
 	Marks  store.Marks
@@ -159,9 +159,9 @@ func (w *watch) look(ctx context.Context, args Args, thorough bool) (touched boo
 		return false, changed("the files of " + strings.Join(args.Inputs, " or "))
 	}
 	// What comes and goes time after time is taken for a temporary file that no glob matches. Or no round would ever be saved beside one.
-	stirred := found.marks.StirredSince(w.Marks)
-	touched = found.marks.TouchedSince(w.Marks) || stirred && !w.Stirred
-	w.Marks, w.Stirred = found.marks, stirred
+	modified, unexplained := found.marks.StirredSince(w.Marks)
+	touched = found.marks.TouchedSince(w.Marks) || unexplained && !w.Busy
+	w.Marks, w.Busy = found.marks, modified && (w.Busy || thorough) // Only a round that begins again follows a thorough look.
 	rewritten, err := w.Code.look(ctx, args.localProgram(), thorough)
 	return touched || rewritten, err
 }

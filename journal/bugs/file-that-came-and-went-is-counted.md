@@ -7,7 +7,9 @@ A Python step that expands its declared glob itself counted a file that was ther
 **Cause.** The times of a glob's directories were passed over, since files that it does not match may be written there.
 
 **Fix.** If such a directory has been modified and has the same names as before, something came and went, and the round is run again.
-No trace says whether it matched. So if the same happens in the very next attempt, it is taken for a temporary file, until a round is quiet.
+No trace says whether it matched. So from then on such files are taken for temporary ones, until a round passes in which the directory is not modified.
+
+**Tries that failed.** At first that excuse ended whenever the names differed between two looks. An independent test of the fix ran SQLite beside the glob, whose journal was there at some looks and not at others. Many rounds were run again, and the job failed: `test_a_temporary_file_beside_a_glob_may_outlast_some_rounds`.
 
 **Rejected.** Counting it every time would fail a right job that keeps a lock file there. `inotify` gives the name, but sees no other machine's writes, and nothing across a takeover.
 

@@ -301,6 +301,13 @@ def test_a_step_may_keep_a_temporary_file_where_a_glob_does_not_match_it():
     assert run().report["rounds_redone"] <= 1
 
 
+def test_a_temporary_file_beside_a_glob_may_outlast_some_rounds():
+    step = "def step(r):\n  os.system('touch in/lock' + '; rm in/lock' * (r.number % 3 != 2))\n  return r.number < 10"
+    put("home/program.py", f"# lockstep-input: in/*.txt\nimport os\n{step}")
+    put("in/a.txt")
+    assert run().report["rounds_redone"] <= 1
+
+
 def test_a_library_that_is_in_the_cache_is_read_again_after_an_edit(site, monkeypatch):
     monkeypatch.setenv("XDG_CACHE_HOME", os.path.abspath("cache"))
     put(f"{SITE}/rates.py", "from second import v")
