@@ -82,9 +82,9 @@ func FileKey(job wire.Job, partition string, position int64, rank wire.Rank, att
 	}
 	if position >= 0 {
 		name += fmt.Sprintf("at%019d-", position)
-		if digits == 1 && n > 9 {
-			n += 9_000_000 // or the tenth would sort before the second
-		}
+	}
+	if digits == 1 && n > 9 {
+		n += 9_000_000 // or the tenth would sort before the second
 	}
 	name += fmt.Sprintf("%05d-%04d-%0*d-", rank, attempt.Round, digits, n)
 	if attempt.Number > 0 {

@@ -20,10 +20,12 @@ func TestAFileIsItsJobsOnlyAtItsOwnDepth(t *testing.T) {
 
 func TestFilesOfOnePositionSortAsTheyWereBegun(t *testing.T) {
 	for _, partition := range []string{"", "a=1"} {
-		key := func(n int) string { return FileKey(1, partition, 7, 3, wire.Attempt{Round: 1}, n, ".parquet") }
-		for n := range 1000 {
-			if key(n) >= key(n+1) || JobOf(key(n)) != 1 {
-				t.Fatalf("%s comes before %s", key(n), key(n+1))
+		for _, position := range []int64{7, NoPosition} {
+			key := func(n int) string { return FileKey(1, partition, position, 3, wire.Attempt{Round: 1}, n, ".parquet") }
+			for n := range 1000 {
+				if key(n) >= key(n+1) || JobOf(key(n)) != 1 {
+					t.Fatalf("%s comes before %s", key(n), key(n+1))
+				}
 			}
 		}
 	}
