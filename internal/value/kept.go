@@ -111,7 +111,7 @@ func (k *keeper) keepStruct(s *shape, v reflect.Value) any {
 		field := fieldOf(v, f.StructField)
 		list[i] = orItself(list[i], field)
 		// checkDoubtful has shown that no other field hides one that is not empty.
-		if field.IsValid() && (!f.isDoubtful || !isEmpty(field)) && (!isOptional(f.StructField) || !isEmpty(field) || isMissed(f, v, field)) {
+		if field.IsValid() && (!f.isDoubtful || !isEmpty(field)) && (!isOmitted(f, field) || isMissed(f, v, field)) {
 			named[f.key] = list[i]
 		}
 	}
@@ -119,6 +119,11 @@ func (k *keeper) keepStruct(s *shape, v reflect.Value) any {
 		return list
 	}
 	return named
+}
+
+// isOmitted reports whether a field's tag asks to leave its value out. Only omitempty takes an empty slice or map for nil.
+func isOmitted(f field, v reflect.Value) bool {
+	return hasOption(f.StructField, "omitempty") && isEmpty(v) || hasOption(f.StructField, "omitzero") && v.IsZero()
 }
 
 // isMissed reports whether a field of v may be left out for its tag, though v would then not come back.

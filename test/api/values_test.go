@@ -355,6 +355,32 @@ func TestATagLeavesOutOnlyWhatComesBack(t *testing.T) {
 	}
 }
 
+func TestOmitzeroKeepsAnEmptySliceOrMapWhateverIsBesideIt(t *testing.T) {
+	type Base struct {
+		Note string `json:",omitempty"`
+	}
+	type Inner struct {
+		Denied []int `json:",omitzero"`
+	}
+	type settings struct {
+		*Base
+		Inner
+		Float   float64 `json:",omitempty"`
+		When    *time.Time
+		Allowed []int          `json:",omitzero"`
+		Counts  map[string]int `json:",omitzero"`
+	}
+	for _, unset := range []settings{{}, {Base: &Base{}}, {Float: math.Copysign(0, -1)}, {When: &time.Time{}}} {
+		empty := unset
+		empty.Allowed, empty.Denied, empty.Counts = []int{}, []int{}, map[string]int{}
+		for _, want := range []settings{unset, empty} {
+			if got, err := lockstep.Decode[settings](lockstep.Encode(want)); err != nil || !reflect.DeepEqual(got, want) {
+				t.Errorf("%#v has become %#v (%v)", want, got, err)
+			}
+		}
+	}
+}
+
 func TestANaNKeepsItsBits(t *testing.T) {
 	for _, bits := range []uint64{0x7ff80000000007a2, 0x7ff00000000007a2, 0xfff8000000000000} {
 		if got, err := lockstep.Decode[[]float64](lockstep.Encode([]float64{math.Float64frombits(bits)})); err != nil || math.Float64bits(got[0]) != bits {
