@@ -2,7 +2,6 @@ package joblog
 
 import (
 	"errors"
-	"fmt"
 	"slices"
 	"time"
 
@@ -191,9 +190,9 @@ func (h *History) Apply(e Entry) error {
 		e.Next = new(*e.Next)
 		e.Next.Constant = h.Plan.Constant
 	}
-	switch {
-	case e.Number != h.Next() || h.Job != 0 && e.Job != h.Job:
-		return fmt.Errorf("it calls itself entry %d of job %s", e.Number, e.Job)
+	switch misplaced := e.checkPlace(h.Job, h.Next()); {
+	case misplaced != nil:
+		return misplaced
 	case e.Takeover != nil && first == (e.Next != nil) && (first || e.Takeover.Ranks == h.Leader.Ranks || e.Takeover.Resumed && h.Leader.Elastic):
 		h.Leader, h.Epoch = e.Takeover, wire.Epoch(e.Number)
 		h.uncounted += e.Takeover.Uncounted

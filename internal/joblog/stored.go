@@ -41,10 +41,20 @@ func keysOf(job wire.Job, n uint32) Twice { return Twice{Key(job, n), CopyKey(jo
 
 func read(ctx context.Context, s store.Store, job wire.Job, n uint32) (r reply) {
 	r.key, r.err = keysOf(job, n).Read(ctx, s, func(data []byte) (err error) {
-		r.entry, err = openEnvelope(data)
-		return err
+		if r.entry, err = openEnvelope(data); err != nil {
+			return err
+		}
+		return r.entry.checkPlace(job, n)
 	})
 	return r
+}
+
+// checkPlace refuses an entry that belongs under another key, whose hash is sound all the same.
+func (e Entry) checkPlace(job wire.Job, n uint32) error {
+	if e.Number != n || job != 0 && e.Job != job {
+		return fmt.Errorf("it calls itself entry %d of job %s", e.Number, e.Job)
+	}
+	return nil
 }
 
 // readAhead asks for the next n entries together.

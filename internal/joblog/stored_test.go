@@ -23,6 +23,23 @@ func TestTheLossOfAnEntryNeitherFreesItsNumberNorLiftsItsBar(t *testing.T) {
 	})
 }
 
+func TestAnEntryOutlastsAnotherEntrysBytesInEitherOfItsObjects(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		for _, key := range []string{Key(1, 2), CopyKey(1, 2)} {
+			for _, other := range []string{Key(1, 1), Key(7, 2)} {
+				s, h := newDistantStore(t, 3), History{Job: 1}
+				if err := Write(t.Context(), s, Entry{Number: 2, Job: 7, Takeover: &Takeover{}}); err != nil {
+					t.Fatal(err)
+				}
+				s.entries[key] = s.entries[other]
+				if err := h.CatchUp(t.Context(), s); err != nil || len(h.Entries) != 3 {
+					t.Errorf("with %s in %s, the log has %d entries: %v", other, key, len(h.Entries), err)
+				}
+			}
+		}
+	})
+}
+
 func TestALogWithoutCopiesOpensAndIsGivenThem(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		for _, format := range []int{4, 5, 6} {
