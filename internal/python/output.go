@@ -3,10 +3,8 @@ package python
 import (
 	"cmp"
 	"context"
-	"errors"
 	"maps"
 	"slices"
-	"strconv"
 
 	"golang.org/x/sync/errgroup"
 
@@ -19,7 +17,7 @@ import (
 
 // Python infers a file's types from its values, so the files of one output may differ. Ranks report only a hash of
 // their files' types, since a table may have thousands of columns. If the hashes differ, the job discards all files,
-// and has one more round in which Python writes them again in one schema. A staged file cannot be read, so each is also Put.
+// and Python writes them again in one schema: see rewrite.go. A staged file cannot be read, so each is also Put.
 
 // filesName is that of the state in which a rank keeps its ownFiles.
 const filesName = "files"
@@ -105,47 +103,4 @@ func (s *session) saveFiles(ctx context.Context) error {
 		s.Save(filesName, lockstep.Encode(ownFiles{distinct(earlier.Kinds, s.files.Kinds), append(earlier.Copies, s.files.Copies...)}))
 	}
 	return err
-}
-
-// rewriteFiles is the step of the round that is added if the files' types differ.
-func (s *session) rewriteFiles(ctx context.Context) error {
-	own, err := s.earlierFiles(ctx)
-	if err != nil {
-		return err
-	}
-	kinds, err := lockstep.AllReduce(ctx, s.Round, own.Kinds, distinct)
-	if err != nil {
-		return err
-	}
-	start := message{name: "rewrite_files", number: int64(s.Rank())}
-	for _, f := range kinds {
-		start.parts = append(start.parts, []byte(strconv.Itoa(int(f.Rank))), f.Contents)
-	}
-	misfit, err := s.serveRewrite(ctx, start, own.Copies)
-	if err == nil { // The lowest rank's is told, so that every run says the same.
-		misfit, err = lockstep.Reduce(ctx, s.Round, 0, misfit, func(a, b string) string { return cmp.Or(a, b) })
-	}
-	if err == nil && misfit != "" {
-		err = lockstep.Fatal(errors.New(misfit))
-	}
-	return err
-}
-
-// serveRewrite hands Python each copy, and stages what it makes of them. misfit says why that could not be done.
-func (s *session) serveRewrite(ctx context.Context, reply message, copies []lockstep.Object) (misfit string, _ error) {
-	for {
-		call, err := s.ask(reply)
-		switch reply = answer(); {
-		case err != nil, call.name == "stepped":
-			return string(call.first()), err
-		case call.name == "rewritten":
-			err = s.stage(ctx, call.number, call.first())
-		case len(copies) > 0:
-			reply, err = optional(s.Get(ctx, copies[0], 0, copies[0].Size, copies[0].Hash))
-			copies = copies[1:]
-		}
-		if err != nil {
-			return "", err
-		}
-	}
 }

@@ -6,7 +6,7 @@ A Python job committed files of different schemas, on which Polars, DuckDB or th
 
 **Cause.** The job only checked that pyarrow and DuckDB could cast each file to the first one's types. Polars casts nothing between files, and Lockstep does not mix integers and floats.
 
-**Fix.** If the files' types differ, the job discards them, and one more round writes them again with the first file's columns. Each converted column is compared with the original by exact hashes, and a
+**Fix.** If the files' types differ, the job discards them, and further rounds write them again with the first file's columns. Each converted column is compared with the original by exact hashes, and a
 value that would change fails the job. That replaces the rules which foresaw two readers' casts, so [exact mixes that those refused](python-output-of-mixed-numbers-is-refused.md) now run. A staged file cannot be read, so `r.write` also keeps a copy of each among the job's working files.
 
 | Option | Why not |

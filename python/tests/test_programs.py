@@ -353,6 +353,55 @@ def test_files_are_given_one_schema_with_their_labels_though_a_worker_dies_meanw
     assert pq.read_table("out").to_pandas()["v"].to_dict() == {9: 0, 2: 0, 7: 0, 3: 1, 4: 1}
 
 
+@pytest.mark.parametrize("odd", [5, None])
+def test_many_files_keep_their_order_whether_or_not_they_are_rewritten(run, odd):
+    program = f"""
+        def step(r):
+            for n in range(12):
+                r.write({{"key": [24 * r.rank + 12 * (r.number - 1) + n], "note": [None if n == {odd} else "text"]}})
+            return r.number < 2
+        """
+    assert run(program, workers=2).dataset().to_table()["key"].to_pylist() == list(range(48))
+
+
+def test_a_file_is_rewritten_though_its_categories_would_not_fit_in_memory_as_text(run):
+    program = """
+        import numpy as np, pyarrow as pa
+        def step(r):
+            names = pa.DictionaryArray.from_arrays(np.zeros(150_000 if r.rank else 1, "i4"), ["x" * 10_000])
+            r.write({"name": names if r.rank else names.cast(pa.string())})
+        """
+    result = run(program, workers=2, memory="1GiB")
+    assert (result.rows, result.report["replacements"]) == (150_001, 0)
+
+
+def test_a_file_that_is_rewritten_in_pieces_keeps_its_labels_lists_and_order_of_categories(run):
+    program = """
+        import numpy as np, pandas as pd
+        def step(r):
+            n = np.arange(600_000 if r.rank else 1)
+            grades = pd.Categorical.from_codes(2 - n // 250_000, list("cbad"), ordered=True)
+            columns = {"v": n * 1.0 if r.rank else n, "grade": grades, "list": n.reshape(-1, 1).tolist()}
+            r.write(pd.DataFrame(columns, range(0, 2 * len(n), 2) if r.rank else np.array([0])))
+        """
+    assert pq.read_metadata(run(program, workers=2).files()[1]).num_row_groups > 1
+    frame = pq.read_table("out").to_pandas()
+    assert list(frame.v) == list(frame.index // 2) == [n for (n,) in frame.list] == [0, *range(600_000)]
+    assert list(frame.grade.cat.categories) == list("cbad") and (frame.grade.cat.codes == 2 - frame.v // 250_000).all()
+
+
+def test_files_are_rewritten_though_that_takes_longer_than_a_worker_lives(run):
+    program = """
+        from lockstep import _rewrite
+        quick = _rewrite._rewritten
+        _rewrite._rewritten = lambda *args: time.sleep(0.5) or quick(*args)  # as a slow link would
+        def step(r):
+            for n in range(26):
+                r.write({"n": [float(n) if n else n]})
+        """
+    assert run(program, workers=1, lifetime="12s").dataset().to_table()["n"].to_pylist() == list(range(26))
+
+
 def test_maps_of_an_extension_type_can_be_written_if_all_are_null(run):
     program = """
         import pyarrow as pa

@@ -50,12 +50,12 @@ def numbered(table: pa.Table) -> pa.Table:
     return table.replace_schema_metadata(_with(table.schema, described | {"index_columns": [UNNAMED_INDEX]}))
 
 
-def with_labels(table: pa.Table) -> pa.Table:
-    """Makes a column of the evenly spaced labels that a file has only in its metadata."""
+def with_labels(table: pa.Table, first: int, rows: int) -> pa.Table:
+    """Makes a column of the labels that a file of so many rows has only in its metadata, for a piece from row `first` on."""
     described = table.schema.pandas_metadata or {}
     match described.get("index_columns"):
-        case [{"start": start, "stop": stop, "step": step}] if len(range(start, stop, step)) == table.num_rows:
-            table = _with_level(table, described, 0, None, range(start, stop, step))
+        case [{"start": start, "stop": stop, "step": step}] if len(range(start, stop, step)) == rows:
+            table = _with_level(table, described, 0, None, range(start, stop, step)[first : first + table.num_rows])
             return table.replace_schema_metadata(_with(table.schema, described | {"index_columns": [UNNAMED_INDEX]}))
     return table
 

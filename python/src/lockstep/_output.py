@@ -55,7 +55,7 @@ class Contents(NamedTuple):
 
 def file_of(table: pa.Table) -> tuple[int, list[Part]]:
     """Returns a table's rows, and the parts of the call that writes it: the file, its types, and its contents."""
-    table, file = written(table)
+    table, file = _as_file(table)
     orders = [(path, _arrow.deserialize(entries)) for path, entries in _columns.orders_of(table)]
     words = [(path, entries.to_pylist()) for path, entries in orders if _arrow.is_text(entries.type)]
     schema = pq.read_schema(pa.BufferReader(file)).remove_metadata()
@@ -114,7 +114,7 @@ def _all(truths: pa.Array) -> bool:
     return bool(pc.all(truths, min_count=0).as_py())
 
 
-def written(table: pa.Table) -> tuple[pa.Table, pa.Buffer]:
+def _as_file(table: pa.Table) -> tuple[pa.Table, pa.Buffer]:
     """Returns a table in the layouts that its file has, and that file."""
     try:
         return _written(table)

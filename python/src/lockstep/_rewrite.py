@@ -1,13 +1,14 @@
 """Gives all files of an output the first one's schema. Python infers each file's types from its values, and readers
-of files that differ round, drop columns or raise, each in its own way. The worker's side is internal/python/output.go.
+of files that differ round, drop columns or raise, each in its own way. The worker's side is internal/python/rewrite.go.
 """
 
 import base64
 import contextlib
 import pickle
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 
 import pyarrow as pa
+import pyarrow.compute as pc
 import pyarrow.parquet as pq
 from pyarrow import types
 
@@ -17,6 +18,8 @@ from lockstep._keys import Hasher
 from lockstep._worker import Data, Worker
 
 MOST_DIGITS = 76
+# A file is converted in pieces of about so many bytes, since it may take far more memory in other types than its step gave it.
+PIECE = 16 << 20
 
 
 class _Misfit(Exception):
@@ -66,9 +69,42 @@ def _rewritten(data: Data, schema: pa.Schema, hasher: Hasher) -> tuple[int, pa.B
     as_written = pa.ipc.read_schema(pa.py_buffer(base64.b64decode(file.metadata.metadata[b"ARROW:schema"])))
     if as_written.remove_metadata().equals(schema, check_metadata=True):
         return file.metadata.num_rows, pa.py_buffer(data)
-    table = file.read()
-    if _frames.UNNAMED_INDEX in schema.names:
-        table = _frames.with_labels(table)
+    sink = pa.BufferOutputStream()
+    pieces = (_conformed(piece, schema, hasher) for piece in _pieces(file, schema))
+    with pq.ParquetWriter(sink, next(pieces).schema) as writer:
+        for piece in pieces:
+            writer.write_table(piece)
+    return file.metadata.num_rows, sink.getvalue()
+
+
+def _pieces(file: pq.ParquetFile, schema: pa.Schema) -> Iterator[pa.Table]:
+    """Yields a table with no rows, and then the file's rows. They have their labels if the schema has a column for those."""
+    first = 0
+    for batch in _batches(file, max(PIECE // (8 * len(schema)), 1)):  # Even a column that the file lacks will take room.
+        piece = pa.Table.from_batches([batch], file.schema_arrow)
+        yield _frames.with_labels(piece, first, file.metadata.num_rows) if _frames.UNNAMED_INDEX in schema.names else piece
+        first += len(piece)
+
+
+def _batches(file: pq.ParquetFile, most_rows: int) -> Iterator[pa.RecordBatch]:
+    yield pa.RecordBatch.from_arrays([pa.nulls(0, t) for t in file.schema_arrow.types], schema=file.schema_arrow)
+    for i in range(file.num_row_groups):
+        group = file.metadata.row_group(i)
+        for batch in file.iter_batches(min(PIECE * group.num_rows // (group.total_byte_size + 1) + 1, most_rows), [i]):
+            rows = PIECE * len(batch) // (sum(map(_decoded_size, batch.columns)) + 1) + 1
+            yield from (batch.slice(start, rows) for start in range(0, len(batch), rows))
+
+
+def _decoded_size(a: pa.Array) -> int:
+    """Returns about how many bytes an array from a file has without dictionaries. Parquet keeps only those of strings."""
+    if types.is_dictionary(a.type):
+        return int(a.indices.nbytes + pc.sum(pc.binary_length(a.dictionary).take(a.indices), min_count=0).as_py())
+    if types.is_struct(a.type):
+        return sum(map(_decoded_size, a.flatten()))
+    return _decoded_size(_arrow.flatten(a)[1]) if a.type.num_fields == 1 else int(a.get_total_buffer_size())
+
+
+def _conformed(table: pa.Table, schema: pa.Schema, hasher: Hasher) -> pa.Table:
     if table.column_names == schema.names:  # Two may have one name.
         columns = table.columns
     else:
@@ -79,7 +115,7 @@ def _rewritten(data: Data, schema: pa.Schema, hasher: Hasher) -> tuple[int, pa.B
         columns = [own.get(name, pa.nulls(table.num_rows)) for name in schema.names]
     columns = [_converted(column, field, hasher) for column, field in zip(columns, schema, strict=True)]
     described = _frames.described_for_all(schema.with_metadata(table.schema.metadata or {}), [table.schema])
-    return table.num_rows, _output.written(pa.Table.from_arrays(columns, schema=described))[1]
+    return pa.Table.from_arrays(columns, schema=described)
 
 
 def _converted(column: pa.ChunkedArray, field: pa.Field, hasher: Hasher) -> pa.Array | pa.ChunkedArray:
