@@ -341,6 +341,7 @@ def test_sparks_old_calendar_is_kept_or_converted():
     assert b"org.apache.spark.legacyDateTime" in pq.read_metadata(run("SELECT DISTINCT s.m FROM t")[0]).metadata
     assert answer("SELECT u.d FROM t JOIN u USING (d) ORDER BY 1", "tu") == days
     assert answer("SELECT DISTINCT d FROM (SELECT d FROM t UNION ALL SELECT d FROM u) ORDER BY 1", "tu") == days
+    assert answer("SELECT d, d + 1 FROM t ORDER BY k") == days
     assert answer("SELECT extract(day FROM s.m) FROM t ORDER BY k") == [day.day for day in days]
     assert answer("SELECT k FROM t WHERE d = '0001-01-01' AND ts < '1990-01-01'") == [0]
     assert answer("SELECT extract(year FROM max(ts)) FROM t") == [2000]
@@ -388,3 +389,34 @@ def test_verify_knows_which_part_has_which_unit(keys, holder):
     wrong = subprocess.run([*verify, "wrong"], check=False, capture_output=True, text=True)
     assert wrong.returncode
     assert "duration in ms" in wrong.stdout + wrong.stderr
+
+
+@pytest.mark.parametrize(("value", "other", "pick"), [({"m": BIG + 1}, [], "m"), ([BIG + 1], [[5, None]], 0)])
+def test_a_job_fails_at_a_null_that_makes_pandas_round_nested_integers(value, other, pick):
+    Path("r").mkdir()
+    pd.DataFrame({"k": [1, 2]}).to_parquet("l.parquet")
+    pd.DataFrame({"k": [1], "v": [value]}).to_parquet("r/a.parquet")
+    if other:
+        pd.DataFrame({"k": [2], "v": other}).to_parquet("r/b.parquet")
+    join = {"on": "k", "how": "left", **QUIET}
+    with pytest.raises(lockstep.Failed, match="pandas"):
+        lockstep.join("l.parquet", "r", out="rounded", **join)
+    harmless = {"right_where" if other else "left_where": "k = 1"}  # A list that is NULL has no elements.
+    exact = pd.read_parquet(lockstep.join("l.parquet", "r", out="exact", **harmless, **join).files())
+    assert int(exact.set_index("k").v[1][pick]) == BIG + 1
+
+
+def test_polars_integers_of_128_bits_stay_integers():
+    frame = pl.DataFrame({"n": pl.Series([-1, 2**100, None], dtype=pl.Int128)}).with_columns(l=pl.concat_list("n"))
+    frame.write_parquet("t.parquet")
+    assert pl.read_parquet(run("SELECT DISTINCT * FROM t")).sort("n").rows() == frame.sort("n").rows()
+    for value in "max(n)", "coalesce(n, 'x'::BLOB)":
+        with pytest.raises(lockstep.Refused, match="128 bits"):
+            run(f"SELECT {value} FROM t")
+
+
+def test_duckdb_reads_wide_decimals_and_nulls_after_a_union():
+    Arrow().write()
+    files = run("SELECT * FROM t WHERE k = 1 UNION ALL SELECT * FROM t WHERE k > 1")
+    got, wanted = (duckdb.read_parquet(list(map(str, f))).order("k").select("wide, typeof(note)") for f in (files, ["t.parquet"]))
+    assert got.fetchall() == wanted.fetchall()

@@ -74,6 +74,9 @@ func (f *File) HasNulls(field int) (has, known bool) {
 	return f.extent(leaf).nulls, !f.extent(leaf).uncounted
 }
 
+// HasNoNulls reports whether the footer shows that a leaf has none. Writers may count an empty list as one.
+func (f *File) HasNoNulls(leaf int) bool { return !f.extent(leaf).nulls && !f.extent(leaf).uncounted }
+
 // AllNull reports whether the footer shows that a field is NULL in every row.
 func (f *File) AllNull(field int) bool {
 	column := f.Schema.Fields[field]

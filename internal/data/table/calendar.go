@@ -98,6 +98,12 @@ func calendarMetadata(columns []*Column) (map[string]string, error) {
 	return metadata, nil
 }
 
+// HaveOneCalendar reports whether one footer can state that of all the columns.
+func HaveOneCalendar(columns []*Column) bool {
+	_, err := calendarMetadata(columns)
+	return err == nil
+}
+
 // HasLegacyCalendar reports whether some of the column's values are right only for a reader that rebases them.
 func (c *Column) HasLegacyCalendar() bool {
 	return c.hasCalendar(legacy)

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"lockstep/internal/data/arrow"
+	"lockstep/internal/data/columnar"
 )
 
 // This file says what a column's stored values stand for, and when those of two columns stand for the same.
@@ -91,6 +92,20 @@ func (c *Column) isWideInteger(path string) bool {
 	hint := c.arrow[path]
 	return hint != nil && hint.Type.ID == arrow.Int && hint.Type.Params[0] > 64
 }
+
+// LostWidths returns, for each leaf of the type that stores the column, the fixed width in bytes that it needs and lacks, or 0.
+func (c *Column) LostWidths(stored *columnar.Schema) []int {
+	widths := make([]int, len(stored.Leaves))
+	for i, path := range leafPaths(stored.Types()[0], "") {
+		if c.isWideInteger(path) && stored.Leaves[i].Width == 0 {
+			widths[i] = int(c.arrow[path].plain.Params[0])
+		}
+	}
+	return widths
+}
+
+// IsWideInteger reports whether the values are integers of more than 64 bits, which are stored as bytes.
+func (c *Column) IsWideInteger() bool { return c.isWideInteger("") }
 
 // Collation returns the name of the one by which Spark compares the column's strings, if it has one.
 func (c *Column) Collation() string {

@@ -8,8 +8,12 @@ import (
 
 // This file gives the meaning of values that are made from a column's. No Column is changed once its table is open.
 
-// Plain is the meaning of values that mean what their type says, and Nulls that of a column with nothing but NULL.
-var Plain, Nulls = &Column{}, &Column{files: 1, padded: true}
+var (
+	// Plain is the meaning of values that mean what their type says.
+	Plain = &Column{}
+	// Nulls is that of a column with nothing but NULL.
+	Nulls = &Column{files: 1, padded: true}
+)
 
 // Padded returns the column as it is in an output that has NULL for it in some rows.
 func (c *Column) Padded() *Column {
@@ -39,7 +43,7 @@ func (c *Column) Element() *Column { return c.part("[0]") }
 func (c *Column) part(step string) *Column {
 	p := &Column{
 		conflict: c.conflict, large: c.large, padded: true, calendar: c.calendar, files: c.files,
-		arrow: below(c.arrow, step), spark: below(c.spark, step), ordered: below(c.ordered, step),
+		arrow: below(c.arrow, step), spark: below(c.spark, step), ordered: below(c.ordered, step), unrounded: below(c.unrounded, step),
 		byArrow: c.byArrow, byNewSpark: c.byNewSpark, sparkVersion: c.sparkVersion,
 	}
 	if c.name != "" {
@@ -143,8 +147,10 @@ func United(a, b *Column, sameType bool) *Column {
 	both := newColumn(cmp.Or(a.name, b.name))
 	both.widened, both.large, both.byArrow = a.widened || b.widened, a.large || b.large, a.byArrow || b.byArrow
 	both.sparkHint, both.byNewSpark, both.sparkVersion = a.sparkHint.and(b.sparkHint), a.byNewSpark || b.byNewSpark, max(a.sparkVersion, b.sparkVersion)
-	maps.Copy(both.calendar, a.calendar)
-	maps.Copy(both.calendar, b.calendar)
+	for _, c := range []*Column{a, b} {
+		maps.Copy(both.calendar, c.calendar)
+		maps.Copy(both.unrounded, c.unrounded)
+	}
 	if both.geo = a.geo; a.geo == nil {
 		both.geo = b.geo
 	}

@@ -38,6 +38,7 @@ type Column struct {
 	geo          map[string]any
 	sparkVersion string
 	ordered      map[string]*orderedPart // by path
+	unrounded    map[string]bool         // by path: see noteUnrounded
 	files        int                     // whose metadata was read
 	last         *statements             // of the last of those
 }
@@ -45,7 +46,7 @@ type Column struct {
 func newColumn(name string) *Column {
 	return &Column{
 		name: name, assertions: assertions{}, calendar: assertions{},
-		arrow: map[string]*arrowHint{}, spark: map[string]sparkMark{}, ordered: map[string]*orderedPart{},
+		arrow: map[string]*arrowHint{}, spark: map[string]sparkMark{}, ordered: map[string]*orderedPart{}, unrounded: map[string]bool{},
 	}
 }
 
@@ -178,6 +179,7 @@ func (w *parsedFooter) hasNulls(field int) bool {
 // read takes in what a file says of one of its fields.
 func (c *Column) read(w *parsedFooter, field int) error {
 	c.files, c.large = c.files+1, c.large || w.hasLargeMembers(field)
+	defer c.noteUnrounded(w, field)
 	if c.last == w.statements {
 		return c.readCalendar(w, field)
 	}

@@ -117,15 +117,19 @@ func (w *parsedFooter) restoreIntervals() {
 
 // hasLargeMembers reports whether a nested field may have an integer that a float64 does not hold.
 func (w *parsedFooter) hasLargeMembers(field int) bool {
-	const exact = 1 << 53
 	f := w.Schema.Fields[field]
 	for i := f.First; f.Nested && i < f.End; i++ {
-		leaf := &w.Schema.Leaves[i]
-		if leaf.Bits == 64 && (leaf.Kind == columnar.Int && !w.IsWithin(i, -exact, exact) || leaf.Kind == columnar.Uint && !w.IsWithin(i, 0, exact)) {
+		if w.mayBeLarge(i) {
 			return true
 		}
 	}
 	return false
+}
+
+func (w *parsedFooter) mayBeLarge(i int) bool {
+	const exact = 1 << 53
+	leaf := &w.Schema.Leaves[i]
+	return leaf.Bits == 64 && (leaf.Kind == columnar.Int && !w.IsWithin(i, -exact, exact) || leaf.Kind == columnar.Uint && !w.IsWithin(i, 0, exact))
 }
 
 func (c *Column) readPandas(w *parsedFooter, t columnar.Type) error {

@@ -5,6 +5,9 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/parquet-go/parquet-go/encoding/thrift"
+	"github.com/parquet-go/parquet-go/format"
+
 	"lockstep/internal/data/columnar"
 )
 
@@ -39,7 +42,7 @@ func ranker(text string) operation {
 		ranked[category], text = fmt.Sprintf("%0*x%s", rankDigits, place, category), text[len(quoted):]
 	}
 	return building(func(dst []byte, args []*vector, i int) []byte {
-		key, ok := ranked[string(args[0].text(i))]
+		key, ok := ranked[args[0].text(i)]
 		if !ok {
 			fail("%.100q is none of the ordered categories; cast those to VARCHAR to compare their text", args[0].text(i))
 		}
@@ -119,7 +122,7 @@ func (e *Expr) Constant() (c Constant, ok bool) {
 	case k.hasDate():
 		c.Old = isOld(v.ints[0], k)
 	case k == Varchar:
-		c.Text = string(v.text(0))
+		c.Text = v.text(0)
 	}
 	return c, true
 }
@@ -132,6 +135,12 @@ func (t Type) HasDates() bool {
 		}
 	}
 	return t.Kind.hasDate()
+}
+
+// FixedBytes returns a type whose Field has so many bytes for each value. A Blob of that length can be read as it.
+func FixedBytes(width int) Type {
+	e := format.SchemaElement{Type: thrift.New(format.FixedLenByteArray), TypeLength: thrift.New(int32(width)), RepetitionType: thrift.New(format.Optional)}
+	return Type{Kind: Other, Stored: schemaOf(e).Marshal()}
 }
 
 // IsInteger reports whether the type is one of whole numbers.

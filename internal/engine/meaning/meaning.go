@@ -8,17 +8,14 @@
 //	unite.go     values that meet, and those that become one column
 //	compare.go   equality and order
 //	compute.go   functions, casts and aggregates
+//	output.go    the form in which a result is stored
 package meaning
 
 import (
 	"cmp"
 	"context"
 	"fmt"
-	"slices"
 
-	"github.com/parquet-go/parquet-go/format"
-
-	"lockstep/internal/data/columnar"
 	"lockstep/internal/data/table"
 	"lockstep/internal/engine/expr"
 )
@@ -85,16 +82,6 @@ func part(e *expr.Expr, err error) (*expr.Expr, error) {
 		c = c.Undated()
 	}
 	return with(e, c), nil
-}
-
-// StoredIn returns the value that an output's field gets for e. Spark has a calendar for INT96 alone, so
-// a timestamp that the kernels have made into another type is right only if the calendar does not matter.
-func StoredIn(field columnar.Field, e *expr.Expr) *expr.Expr {
-	isInt96 := func(l columnar.Leaf) bool { return l.Physical == format.Int96 }
-	if !Of(e).HasLegacyInt96() || slices.ContainsFunc(columnar.SchemaOf(field).Leaves, isInt96) {
-		return e
-	}
-	return proleptic(e)
 }
 
 // proleptic returns e in the calendar of SQL.

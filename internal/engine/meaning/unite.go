@@ -28,7 +28,11 @@ func Aligned(values ...*expr.Expr) ([]*expr.Expr, error) {
 			all = table.United(all, c, false)
 		}
 	}
-	if all != nil && all.IsCoded() && slices.ContainsFunc(values, func(v *expr.Expr) bool { return v.Type.Kind == expr.Varchar }) {
+	isNoCode := func(v *expr.Expr) bool {
+		c, ok := v.Constant()
+		return v.Type.Kind == expr.Varchar || all.IsWideInteger() && ok && !c.Null
+	}
+	if all != nil && all.IsCoded() && slices.ContainsFunc(values, isNoCode) {
 		return nil, coded(all)
 	}
 	return values, nil

@@ -118,9 +118,10 @@ func Plan(q *sql.Query, schemas map[string]*columnar.Schema, survey Survey) (_ *
 	fields := o.fieldsFor(rows, output)
 	for i, c := range q.Root.Columns() {
 		fields[i].Name = q.Names[i]
-		output[i] = meaning.StoredIn(fields[i], expr.Column(output[i].Index, c.Type))
-		result.Meanings = append(result.Meanings, meaning.Of(output[i]))
+		output[i] = expr.Column(output[i].Index, c.Type)
 	}
+	meaning.Describable(output, fields)
+	result.Meanings = mapped(output, meaning.Of)
 	result.Root = o.reshape(rows, output, fields).Node
 	return result, nil
 }

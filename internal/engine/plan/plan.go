@@ -146,6 +146,14 @@ type Write struct {
 	Plain    bool              `json:",omitempty"`
 	Unique   []int             `json:",omitempty"`
 	Metadata map[string]string `json:",omitempty"`
+	// Unrounded has the leaves in which a NULL fails the job.
+	Unrounded []Unrounded `json:",omitempty"`
+}
+
+// Unrounded is a table.Unrounded.
+type Unrounded struct {
+	Leaf  int
+	Level uint8
 }
 
 // Unpaired says which rows of one table go to the output by themselves: those that have a

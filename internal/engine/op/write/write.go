@@ -75,7 +75,7 @@ func New(ctx context.Context, r *lockstep.Round, w *plan.Write, schema *columnar
 		WriteOptions: parquet.WriteOptions{Codec: w.Codec, Basic: w.Into != "", Plain: w.Plain, Unique: unique, GroupBytes: o.GroupBytes, Metadata: metadata, Sealed: true},
 	})}
 	s.want = op.Want{Last: true, Regroup: w.Regroup, GroupBytes: o.GroupBytes, Progress: o.Counting(&s.taken)}
-	if w.Ordered && len(w.PartitionBy) == 0 {
+	if w.Ordered && len(w.PartitionBy) == 0 && len(w.Unrounded) == 0 {
 		s.want.Copy = &op.Copy{Codec: w.Codec, Thrifty: o.SlowLink}
 	}
 	// A copied chunk may be larger than our own by this part: next to nothing where the upload takes longest.
@@ -85,7 +85,7 @@ func New(ctx context.Context, r *lockstep.Round, w *plan.Write, schema *columnar
 	}
 	for range o.Streams {
 		one := &lane{Stream: s.files.NewStream(), into: into, slack: slack}
-		c := op.Consumer{Take: stream.WithoutRejected(into.fitting(one.Write)), Done: one.Flush, Groups: one.Stream}
+		c := op.Consumer{Take: stream.WithoutRejected(unrounded(w.Unrounded, into.fitting(one.Write))), Done: one.Flush, Groups: one.Stream}
 		if w.Ordered {
 			c.Begin, c.End = one.begin, one.end
 		}

@@ -14,6 +14,7 @@ import (
 	"lockstep/internal/data/hive"
 	"lockstep/internal/data/table"
 	"lockstep/internal/engine/flow"
+	"lockstep/internal/engine/plan"
 	"lockstep/internal/exactjson"
 )
 
@@ -84,15 +85,21 @@ func (j *job) describeOutput(q *Query) error {
 	if err != nil {
 		return err
 	}
-	column := func(field int) *table.Column { return cmp.Or(q.Columns[field], &table.Column{}) }
+	columns := make([]*table.Column, len(schema.Fields))
+	for i := range columns {
+		columns[i] = cmp.Or(q.Columns[i], table.Plain)
+	}
+	for _, leaf := range table.UnroundedLeaves(schema, columns) {
+		j.Setting.Output.Unrounded = append(j.Setting.Output.Unrounded, plan.Unrounded(leaf))
+	}
 	for _, i := range files.InPath {
-		if err := column(i).CheckInPath(&schema.Leaves[schema.Fields[i].First]); err != nil {
+		if err := columns[i].CheckInPath(&schema.Leaves[schema.Fields[i].First]); err != nil {
 			return err
 		}
 	}
 	var stored []*table.Column
 	for _, i := range files.InFiles {
-		stored = append(stored, column(i))
+		stored = append(stored, columns[i])
 	}
 	j.plan.Notes["partition_columns"] = files.Columns()
 	j.Setting.Output.Metadata, err = table.Metadata(files.Stored, stored)

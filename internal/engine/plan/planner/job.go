@@ -92,9 +92,10 @@ type setting struct {
 type output struct {
 	Schema             []byte
 	Codec, CodecReason string
-	// Unique and Metadata are as in a plan.Write.
-	Unique   []int
-	Metadata map[string]string
+	// Unique, Metadata and Unrounded are as in a plan.Write.
+	Unique    []int
+	Metadata  map[string]string
+	Unrounded []plan.Unrounded `json:",omitempty"`
 	// Written is the rows of the steps that are done.
 	Written int64
 }
