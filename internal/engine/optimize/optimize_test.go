@@ -241,3 +241,22 @@ func TestDistinctValuesAreEstimatedWithinAFactorOfThree(t *testing.T) {
 		}
 	}
 }
+
+func TestAConditionDoesNotDoubleAtEachSubquery(t *testing.T) {
+	text := "SELECT k FROM big"
+	for i := range 20 {
+		text = fmt.Sprintf("SELECT CASE WHEN k = %d THEN 100 ELSE k END AS k FROM (%s)", i, text)
+	}
+	n, size := planOf(t, "SELECT k FROM ("+text+") WHERE k > 50").Root, 0
+	for ; n.Scan == nil; n = n.Inputs[0] {
+		if n.Map.Filter != nil {
+			size += terms(n.Map.Filter)
+		}
+	}
+	if n.Scan.Filter != nil {
+		size += terms(n.Scan.Filter)
+	}
+	if size == 0 || size > 2000 {
+		t.Errorf("its filters have %d terms", size)
+	}
+}

@@ -116,14 +116,30 @@ func (o *optimizer) afford(terms int) bool {
 	return o.spare >= 0
 }
 
+// mostRepeated is how many terms a condition may grow to by repeating values. Workers compute each term for each row.
+const mostRepeated = 1 << 10
+
+// affordInline reports whether the values of n's columns may be written into a condition.
 func (o *optimizer) affordInline(n *node, e *expr.Expr) bool {
-	return !contains(e, func(e *expr.Expr) bool {
+	added, repeats, sizes := 0, false, map[int]int{}
+	lacksValue := contains(e, func(e *expr.Expr) bool {
 		if e.Op != expr.OpColumn || o.columns[e.Index].maker != n {
 			return false
 		}
 		value := o.columns[e.Index].value
-		return value == nil || o.spare < 0 || !o.afford(terms(value)-1)
+		if value == nil || o.spare < 0 {
+			return true
+		}
+		if repeats = repeats || sizes[e.Index] > 1; sizes[e.Index] == 0 {
+			sizes[e.Index] = terms(value)
+		}
+		added += sizes[e.Index] - 1
+		return false
 	})
+	if lacksValue || repeats && terms(e)+added > mostRepeated {
+		return false
+	}
+	return added == 0 || o.afford(added)
 }
 
 // keeps reports whether a join gives the rows of an input that have no partner.
