@@ -38,7 +38,7 @@ func (c *cutter) prepared(top *Node) bool {
 			c.lowerAggregate(n)
 		case n.Sort != nil:
 			c.lowerSort(n)
-		case n.Join != nil && n.Join.Condition != nil && n.Join.decides(skew.Build):
+		case n.needsSwap():
 			lowerCondition(n)
 		case n.Join != nil && c.worthSifting(n):
 			c.sift(n)
@@ -52,6 +52,9 @@ func (c *cutter) prepared(top *Node) bool {
 
 // local reports whether any rank can make a node's rows by itself, from a scan. If it cannot, they are spooled.
 func (c *cutter) local(top *Node) bool {
+	if top.placesOnOne() { // Such places stay out of spools, so that divide can still replace them.
+		return c.local(top.streamed())
+	}
 	if !c.prepared(top) {
 		return false
 	}

@@ -16,7 +16,6 @@ import (
 	"slices"
 
 	"lockstep/internal/engine/plan"
-	"lockstep/internal/engine/skew"
 )
 
 // A Query is what remains to be done. It is plain data, which package exactjson carries.
@@ -65,7 +64,8 @@ func New(root *Node, tables int, room Room) (*Query, error) {
 	return q, q.advance(room)
 }
 
-// adopt copies a tree, and spools the nodes that it has twice. So it does with a limit that lowerCondition may copy, since the copy might pick other rows.
+// adopt copies a tree, and spools the nodes that it has twice. So it does with two kinds that lowerCondition may copy:
+// a limit, since the copy might pick other rows, and a join that copies its own inputs, since a chain of those would double at each.
 func (q *Query) adopt(root *Node) *Node {
 	copies := map[*Node]*Node{}
 	var visit func(n *Node, copied bool) *Node
@@ -79,9 +79,9 @@ func (q *Query) adopt(root *Node) *Node {
 		c := new(*n)
 		copies[n], c.Inputs = c, nil
 		for _, in := range n.Inputs {
-			c.Inputs = append(c.Inputs, visit(in, copied || n.Join != nil && n.Join.Condition != nil && n.Join.decides(skew.Build)))
+			c.Inputs = append(c.Inputs, visit(in, copied || n.needsSwap()))
 		}
-		if copied && n.Sort != nil && n.Sort.Limit != nil {
+		if copied && (n.Sort != nil && n.Sort.Limit != nil || n.needsTwoJoins()) {
 			q.spool(c)
 		}
 		return c
@@ -92,7 +92,11 @@ func (q *Query) adopt(root *Node) *Node {
 // Done ends the step and begins the next. made is what the step has added to each part of its spool, or else to its set or the output.
 func (q *Query) Done(made []Size, room Room) error {
 	if s := q.Step; s.Probe == nil && s.Load == nil {
-		q.Kept = append(q.Kept, s.Sets[Own].Name)
+		// A set lasts only while each step has it. On other workers, one that was filled may have been left out as a broadcast.
+		dropped := func(name int) bool {
+			return !slices.ContainsFunc(s.Sets, func(set Set) bool { return set.Name == name })
+		}
+		q.Kept = append(slices.DeleteFunc(q.Kept, dropped), s.Sets[Own].Name)
 		return q.advance(room)
 	}
 	t := q.target(q.For)

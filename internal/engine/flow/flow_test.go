@@ -261,3 +261,55 @@ func TestRowsArePlacedBySamplesBeforeATopReordersThem(t *testing.T) {
 		t.Errorf("the sort's last operators are %+v", last)
 	}
 }
+
+func TestASetThatAStepHasDroppedIsFilledAgain(t *testing.T) {
+	root := inner(scan(3, 1e7), inner(scan(2, 1e5), inner(scan(1, 1e7), scan(0, 1e5))))
+	q, err := New(root, 4, Room{6, 4 * plan.GiB})
+	var last []Set
+	for ranks := 4; err == nil && q.Step != nil; ranks = 6 { // Only on 4 is table 2 broadcast.
+		for _, set := range q.Step.Sets[Passing+1:] {
+			if set.Whole == nil && !slices.ContainsFunc(last, func(s Set) bool { return s.Name == set.Name }) {
+				t.Errorf("a %s needs set %d, which the step before did not have", q.Step.Label, set.Name)
+			}
+		}
+		last = q.Step.Sets
+		err = q.Done(nil, Room{ranks, 4 * plan.GiB})
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestASortOfMoreRowsThanExpectedSpillsAfterItsBroadcastHasOverflowed(t *testing.T) {
+	var rows []row
+	for i := range int64(1000) {
+		rows = append(rows, row{i, i})
+	}
+	root, room := node(10, inner(scan(0, 10), scan(1, 10))), Room{2, 400 * plan.Footprint(1, rowBytes)}
+	root.Sort = &plan.Order{Keys: byBoth}
+	m := model{tables: [][]row{rows, rows}, room: room, spools: map[[2]int][]row{}}
+	q, err := New(root, 2, room)
+	for err == nil && q.Step != nil {
+		if made, short := m.do(q.Step); short == nil {
+			err = q.Done(made, room)
+		} else {
+			err = q.GiveUp(*short, room)
+		}
+	}
+	if err != nil || !slices.EqualFunc(m.output, rows, slices.Equal) {
+		t.Errorf("it gave %d rows: %v", len(m.output), err)
+	}
+}
+
+func TestEachFullJoinWithAConditionAddsAFewSteps(t *testing.T) {
+	const joins = 8
+	root := scan(0, 100)
+	for range joins {
+		root = inner(scan(1, 100), root)
+		j := root.Join
+		j.Condition, j.Alone, j.Fields[skew.Build] = below(1, 2), [2]plan.Unpaired{{Unmatched: true}, {Unmatched: true}}, []int{plan.Null, 0}
+	}
+	if steps := len(strings.Fields(labels(t, root, Room{2, plan.GiB}))); steps > 3*joins {
+		t.Errorf("%d joins take %d steps", joins, steps)
+	}
+}

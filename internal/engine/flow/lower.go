@@ -119,19 +119,31 @@ func (c *cutter) limit(sort, rows *Node) {
 
 // sortsOnOne reports whether a node is a sort without samples.
 func (n *Node) sortsOnOne() bool {
-	return n.Gather != nil && n.Gather.Operator.Sort != nil && n.held().Map != nil && n.held().Map.Place != nil && n.held().held() == nil
+	return n.Gather != nil && n.Gather.Operator.Sort != nil && n.held().placesOnOne()
 }
+
+// placesOnOne reports whether a node gives all rows the place 0.
+func (n *Node) placesOnOne() bool { return n.Map != nil && n.Map.Place != nil && n.held() == nil }
 
 // lowerCondition rewrites a join that has a condition and gives build rows by themselves. Match flags
 // are of keys, and cannot tell which those are. So they become the probe rows of a join of their own.
 func lowerCondition(n *Node) {
-	j := n.Join
-	if !j.Alone[skew.Probe].Any() && (!j.Pairs || sameProjection(n)) {
-		*n = *swapped(n, j.Pairs)
+	if !n.needsTwoJoins() {
+		*n = *swapped(n, n.Join.Pairs)
 		return
 	}
 	rest := n.with(func(j *Join) { j.Alone[skew.Build] = plan.Unpaired{} })
 	n.unite(rest, swapped(n, false))
+}
+
+// needsSwap reports whether a node is a join for lowerCondition.
+func (n *Node) needsSwap() bool {
+	return n.Join != nil && n.Join.Condition != nil && n.Join.decides(skew.Build)
+}
+
+// needsTwoJoins reports whether lowerCondition makes two of a node, each of which reads both inputs.
+func (n *Node) needsTwoJoins() bool {
+	return n.needsSwap() && (n.Join.Alone[skew.Probe].Any() || n.Join.Pairs && !sameProjection(n))
 }
 
 // sameProjection reports whether a build row by itself is projected as a pair is whose probe row is all NULL.
