@@ -6,8 +6,14 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [a-fill-through-the-store-outlasts-its-step](a-fill-through-the-store-outlasts-its-step.md): With `--exchange store`, a worker took a batch of an attempt that was given up, after it had begun the next.
 - [a-leftover-round-resets-the-count-of-rollbacks](a-leftover-round-resets-the-count-of-rollbacks.md): A store that lost every upload made a job go back more than three times, if one of its runs had a leftover round.
 - [a-named-index-is-lost-if-a-column-has-its-name](a-named-index-is-lost-if-a-column-has-its-name.md): The index of `groupby("depth").agg({"depth": "count"})` was missing from the output, with status 0.
+- [a-query-compares-ordered-categories-as-text](a-query-compares-ordered-categories-as-text.md): `ORDER BY`, `<` and `max` went by the text of ordered categories, so the greatest of low, mid and high was mid.
+- [a-query-joins-and-unites-durations-of-different-units](a-query-joins-and-unites-durations-of-different-units.md): A query compared and united durations by their stored integers, so 7,000 s equalled 7 s.
+- [a-query-joins-on-a-key-with-a-collation](a-query-joins-on-a-key-with-a-collation.md): A query compared strings that have one of Spark's collations byte by byte, so brca1 did not meet BRCA1.
+- [a-query-turns-variants-and-geometries-into-their-bytes](a-query-turns-variants-and-geometries-into-their-bytes.md): After `UNION ALL`, `CASE` or `DISTINCT`, a variant was a plain struct and a geometry a `BLOB`.
 - [a-rank-that-has-rested-is-never-late](a-rank-that-has-rested-is-never-late.md): A rank that had waited for the others' keys could no longer find itself late, and held its round up for 65 s.
 - [a-note-changes-another](a-note-changes-another.md): One note of a plan decided whether another was copied, and whether others stayed together.
+- [a-second-of-throttling-ends-a-join-on-lambda](a-second-of-throttling-ends-a-join-on-lambda.md): A join with `--workers auto` failed at once if Lambda answered one question about the function with 429 or 500.
+- [a-starved-worker-is-never-throttled](a-starved-worker-is-never-throttled.md): `TestAThrottledWorkerIsSlowAndCanStillBeFrozenFromOutside` waited for a pause that a starved worker never gets, and its own signal could be merged with the lab's.
 - [abandoners-grow-with-ranks-squared](abandoners-grow-with-ranks-squared.md): An entry of the log grew with the square of the ranks, if many of them left their rows.
 - [abandonment-hides-a-step-that-is-not-deterministic](abandonment-hides-a-step-that-is-not-deterministic.md): A rank that abandoned its sends hid that a step was not deterministic.
 - [about-gives-a-wrapped-share](about-gives-a-wrapped-share.md): In a Go program that declares a table, `r.About` gave other bytes than the plan's share in round 1, which `Decode` turned into a zero value.
@@ -32,26 +38,36 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [categorical-of-times-loses-its-type](categorical-of-times-loses-its-type.md): Durations came out as integers for pyarrow if a table's first file had them as a categorical.
 - [categorical-of-zoned-times-is-refused](categorical-of-zoned-times-is-refused.md): A table was refused if a column of zoned times was a categorical in one file and plain in another.
 - [caught-timeout-shifts-answers](caught-timeout-shifts-answers.md): After a caught alarm, each Python collective gave the answer of the one before.
+- [chain-of-full-joins-never-ends](chain-of-full-joins-never-ends.md): Each FULL JOIN with a condition besides its keys doubled a query's steps, so 16 of them over 100 rows would have run for hours.
+- [changed-shared-library-gets-the-old-answer](changed-shared-library-gets-the-old-answer.md): After a C library that a Go program links to was rebuilt, the same command reported the old answer, or resumed with rounds of both.
+- [changed-variable-gets-the-old-answer](changed-variable-gets-the-old-answer.md): A Python program that takes a setting from the environment was reported as finished, or resumed into a mixture, when its command was repeated with another value.
 - [checkpoint-that-minio-cannot-return](checkpoint-that-minio-cannot-return.md): A checkpoint that was damaged on MinIO's disk failed the job, where other stores cost it a round.
 - [clean-run-replaces-a-healthy-worker](clean-run-replaces-a-healthy-worker.md): A join with no fault replaced healthy workers as "far slower than the other workers".
 - [closed-pipe-ends-the-command](closed-pipe-ends-the-command.md): A command whose reader had gone died of SIGPIPE, with its job and without a report.
 - [collective-after-an-error](collective-after-an-error.md): A collective that followed one which had failed got the other's batches, or made a passing fault fail the job.
 - [collectives-at-once-hang](collectives-at-once-hang.md): A Go step that began a collective during another hung its job.
+- [column-in-conflict-becomes-null-in-an-expression](column-in-conflict-becomes-null-in-an-expression.md): `'chr' || chrom` was NULL in every row if the table's files disagreed on the type of `chrom`.
 - [column-names-that-are-not-utf8](column-names-that-are-not-utf8.md): Two columns whose names differed only in bytes that are not UTF-8 became one.
+- [column-of-nulls-becomes-integers](column-of-nulls-becomes-integers.md): A column of Parquet's NULL type, or `SELECT NULL`, was written as `INTEGER` if a kernel made it.
 - [command-without-its-store-misses-a-standbys-success](command-without-its-store-misses-a-standbys-success.md): The command exits with 1 if only its machine loses the store, while a standby finishes the job.
 - [commits-files-gain-a-column](commits-files-gain-a-column.md): A list of the files that Lockstep had committed to a partitioned table was read with an extra column `p0`, and for Delta without the partition column.
 - [completion-fails-for-good](completion-fails-for-good.md): An upload whose completion the store always answered with 500 failed every resume.
+- [copy-of-a-file-doubles-rows](copy-of-a-file-doubles-rows.md): A copy such as `a (1).parquet` beside `a.parquet` was read as a part of the table, so each of its rows counted twice.
 - [cores-that-are-no-number](cores-that-are-no-number.md): `--cores inf` hung the command.
 - [cost-of-an-outage-is-not-counted](cost-of-an-outage-is-not-counted.md): What workers cost during an outage of the store was neither reported nor held to `--max-cost`.
 - [crawling-download-costs-a-healthy-worker](crawling-download-costs-a-healthy-worker.md): On links of 6 Mbit/s, a healthy worker's download could crawl for so long that the worker was replaced.
+- [credentials-that-cannot-be-renewed-for-a-moment](credentials-that-cannot-be-renewed-for-a-moment.md): A few seconds in which STS throttled failed a running job, or refused a new one with status 2.
 - [cut-replies-withdraw-saved-rounds](cut-replies-withdraw-saved-rounds.md): A reply that broke off was taken for a checkpoint that was cut short, and a saved round was withdrawn.
 - [damaged-decimal-scale](damaged-decimal-scale.md): A decimal with a damaged scale crashed the coordinator or hung the command.
 - [damaged-inventory-blocks-a-location](damaged-inventory-blocks-a-location.md): One damaged copy of an inventory failed a committed job, and every later command in its location.
 - [damaged-map-is-passed-on](damaged-map-is-passed-on.md): A map with more keys than values went through the join into an output that pyarrow could not read.
+- [damaged-output-is-read-by-the-next-job](damaged-output-is-read-by-the-next-job.md): One flipped bit in the statistics of an output's footer made the next job skip a row group, and count none of 50,000 rows.
 - [damaged-repetition-gives-other-values](damaged-repetition-gives-other-values.md): One flipped bit in an input's footer could give other values, with status 0.
 - [damaged-report-fails-status](damaged-report-fails-status.md): `lockstep status` failed for a finished job whose stored report was damaged.
+- [damaged-report-gives-other-counts](damaged-report-gives-other-counts.md): One flipped bit in a job's stored report changed what `status` and the same command said of it.
 - [damaged-success-outlives-its-coordinator](damaged-success-outlives-its-coordinator.md): A damaged `_SUCCESS` stayed if its coordinator died, and the job could not be finished.
 - [damaged-verdict-drops-a-job](damaged-verdict-drops-a-job.md): One flipped bit in a verdict cost a job its location.
+- [dangling-link-is-called-a-changed-input](dangling-link-is-called-a-changed-input.md): A symbolic link whose target had gone made every run fail with "the object has changed" and status 1, so schedulers tried again for nothing.
 - [dataset-partition-loses-to-file](dataset-partition-loses-to-file.md): A dataset was joined with the values that its files stored, where pyarrow takes those of its directories.
 - [dataset-wraps-int96](dataset-wraps-int96.md): `result.dataset()` turned Spark's timestamp 9999-12-31 into one of 1816.
 - [dead-iceberg-files-of-lockstep-are-read](dead-iceberg-files-of-lockstep-are-read.md): A query of an Iceberg table's separate data directory succeeded with overwritten and uncommitted rows, if Lockstep had written the files.
@@ -63,6 +79,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [decoded_time_differs](decoded_time_differs.md): A time in a zone with seconds in its offset was decoded as another instant.
 - [deep-note-comes-apart](deep-note-comes-apart.md): A note with a long linked list stopped sharing memory after a takeover.
 - [default-codec-makes-another-job](default-codec-makes-another-job.md): A join that names a default is another job than one that leaves it out.
+- [delete-hides-the-rollback-of-a-txn](delete-hides-the-rollback-of-a-txn.md): A txn whose rows were deleted from a Delta table, which was then restored to before the txn, was still reported as committed.
 - [deleted-rows-of-a-nan-partition-return](deleted-rows-of-a-nan-partition-return.md): Iceberg's position deletes were not applied in a partition whose value is NaN, if a delete file covered several data files.
 - [deliver-drops-messages](deliver-drops-messages.md): Python's deliver dropped messages whose ranks were Arrow scalars.
 - [deliver_to_other_ranks_hangs](deliver_to_other_ranks_hangs.md): A rank waited until the round timed out for a stream that a replacement would never send.
@@ -85,9 +102,11 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [dry-run-setting-passes-for-a-join](dry-run-setting-passes-for-a-join.md): Python's join returned a result although a setting had made it a dry run.
 - [duckdb-array-with-null-is-damaged](duckdb-array-with-null-is-damaged.md): A DuckDB table with a NULL in an array column of a fixed size was refused as damaged.
 - [duckdb-relation-loses-its-types](duckdb-relation-loses-its-types.md): A relation's UUID, JSON, GEOMETRY and TIMETZ columns got other types than its own file has, and the greatest UHUGEINT became -1.
+- [early-launches-race-with-a-takeover](early-launches-race-with-a-takeover.md): The race detector failed a test of the coordinator, because signing a ticket copied the whole `Config` just as `Takeover` was cleared.
 - [early-resignation-shortens-an-outage](early-resignation-shortens-an-outage.md): A job that had lost all of its workers gave up sooner than it used to if no new one could reach a coordinator.
 - [edited-engine-passes-for-the-old-one](edited-engine-passes-for-the-old-one.md): Joins and queries were known by a version that somebody had to raise, so a build with a fix could pass an earlier build's wrong rows as its own.
 - [edited-module-not-noticed](edited-module-not-noticed.md): After an edit of a Python program's module, the old answer was reported as the new job's.
+- [edited-plugin-gets-the-old-answer](edited-plugin-gets-the-old-answer.md): After an upgrade of a plugin that a Python program loads by its entry point, the same command ended with status 0 over the old answer.
 - [elastic-program-cannot-read-after-a-death](elastic-program-cannot-read-after-a-death.md): An `Elastic` Go program that calls `input.Read` failed for good once a worker died after round 1, or the job was resumed.
 - [empty-200-is-taken-for-a-write](empty-200-is-taken-for-a-write.md): A gateway's empty 200 was taken for the store's word that an object was written or removed.
 - [empty-dictionary-stops-fastparquet](empty-dictionary-stops-fastparquet.md): With `--codec none`, fastparquet could not read an output with a long run of NULLs.
@@ -104,12 +123,18 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [estimate-refuses-a-join-within-its-limit](estimate-refuses-a-join-within-its-limit.md): Daily snapshots with the same keys were refused for an estimate 60 times too high.
 - [executable-rebuilt-in-mid-job](executable-rebuilt-in-mid-job.md): In the lab, a replacement ran an executable that had been built again while the job ran.
 - [expired-credentials-are-not-renewed](expired-credentials-are-not-renewed.md): Credentials that expired on the way to the store failed a call, though they could be renewed.
+- [expired-old-claim-voids-the-new-job](expired-old-claim-voids-the-new-job.md): A rule that removes old files took the first job's claim, and the job that had overwritten it was then no longer found.
+- [expired-token-at-a-launch-fails-the-job](expired-token-at-a-launch-fails-the-job.md): A job failed if Lambda found the submitter's temporary credentials expired just as a worker had to be replaced.
+- [failed-spark-append-is-read](failed-spark-append-is-read.md): The files of a Spark append that had died between its tasks' commits were read, because the `_SUCCESS` of an earlier write lay beside them.
 - [false-count-of-nulls-loses-values](false-count-of-nulls-loses-values.md): A column's values became NULL if its statistics counted only NULLs and its type differed from the table's.
 - [fastparquet-cannot-open-plain-output](fastparquet-cannot-open-plain-output.md): fastparquet could not open an output that had columns from pandas and a date from elsewhere.
 - [fastparquet-misreads-the-default-output](fastparquet-misreads-the-default-output.md): fastparquet silently read wrong values from the default output.
+- [fault-runs-starve-each-other](fault-runs-starve-each-other.md): Nineteen scenarios that allow for no lack of CPU ran beside all the others, and could fail though no output was wrong.
+- [file-that-came-and-went-is-counted](file-that-came-and-went-is-counted.md): A Python step that expands its declared glob itself counted a file that was there for only a part of the round, with status 0.
 - [file_before_milestone](file_before_milestone.md): A file that a step wrote before a milestone was lost if its worker died.
 - [file-lost-just-before-success](file-lost-just-before-success.md): A visible file that is lost just before `_SUCCESS` appears goes unnoticed by the job.
 - [file-that-the-store-cannot-return](file-that-the-store-cannot-return.md): A file that the store failed to return stopped the job until it was removed.
+- [filter-after-chained-withs-kills-workers](filter-after-chained-withs-kills-workers.md): A filter on a column that 20 WITH steps had recoded grew to hundreds of thousands of terms, and workers were killed for their memory.
 - [filter-makes-a-lookup-lose-its-order](filter-makes-a-lookup-lose-its-order.md): A filter could make a lookup shuffle, and lose a sorted table's order.
 - [filter-makes-the-larger-table-the-build](filter-makes-the-larger-table-the-build.md): A join that worked failed for want of memory once a filter dropped 5% of it.
 - [filter-that-is-not-utf8](filter-that-is-not-utf8.md): A filter in Latin-1 was silently changed on its way to the workers.
@@ -128,8 +153,10 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [function-runs-old-code-that-the-hash-misses](function-runs-old-code-that-the-hash-misses.md): A function's old code ran, with status 0, after an edit that the hash of the source left out.
 - [fuzz-fails-at-its-time-limit](fuzz-fails-at-its-time-limit.md): `make fuzz` could fail with nothing wrong, just as a target's time ran out.
 - [gateway-404-keeps-the-earlier-success](gateway-404-keeps-the-earlier-success.md): A gateway's 404 to a `HEAD` left the earlier `_SUCCESS` standing over the files that replaced its own.
+- [glob-beside-a-table-fails-its-commit](glob-beside-a-table-fails-its-commit.md): A job that read `lake/*/monday.parquet` failed with "has changed since the job read it" when another writer committed to `lake/all`, of which it had read nothing.
 - [go-values-change-without-an-error](go-values-change-without-an-error.md): An infinite date was read as one in the year 5881580, a -0.0 with `omitempty` lost its sign, and a NaN lost its payload.
 - [grid_short_row_hop_limit](grid_short_row_hop_limit.md): On a grid with a short last row, some frames were dropped every time although every route was up.
+- [groups-and-unions-drop-what-a-column-means](groups-and-unions-drop-what-a-column-means.md): A column that went through a group, a union or an expression lost its unit, zone, categories or pandas dtype.
 - [half-done-copy-to-s3-is-stuck](half-done-copy-to-s3-is-stuck.md): An unfinished job that was copied from a directory to S3 failed at publishing on every run.
 - [handover-lost-with-its-coordinator](handover-lost-with-its-coordinator.md): A report did not count handovers that began just before their coordinator was lost.
 - [hang-timeout-forbids-resume](hang-timeout-forbids-resume.md): A Python job that failed for its `--hang-timeout` could not be resumed with a longer one.
@@ -138,16 +165,19 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [heavy-key-with-a-condition-fails](heavy-key-with-a-condition-fails.md): An inner join by shuffle with a condition and a heavy build key did all its work and then failed its own count, in every run.
 - [heavy-rows-kill-small-workers](heavy-rows-kill-small-workers.md): Keys that are heavy in bytes killed workers while they built.
 - [hedges-starve-a-slow-link](hedges-starve-a-slow-link.md): Transfers that shared a very slow link failed, because their own hedges took the link from them.
+- [held-table-is-forgotten-between-two-resumes](held-table-is-forgotten-between-two-resumes.md): A chain of joins that ran on 6 workers, then on 4 and then on 6 again panicked in its join step, and no resume got past that.
 - [hellos-grow-with-the-ranks](hellos-grow-with-the-ranks.md): Every worker's hello carried a revocation for every rank that had been replaced in its life.
 - [hot_key_batch_over_limit](hot_key_batch_over_limit.md): A hot key failed every attempt of a shuffle from about 1,008 ranks.
 - [hot-key-first-is-refused](hot-key-first-is-refused.md): A join of 37.6 million rows was refused as one of tens of billions.
 - [iceberg-bounds-of-a-wide-decimal](iceberg-bounds-of-a-wide-decimal.md): A committed file's bounds for a decimal of over 18 digits could leave out its negative or its positive values, so filters skipped the file.
 - [iceberg-column-with-a-dot-breaks-filters](iceberg-column-with-a-dot-breaks-filters.md): After Lockstep's commit, pyiceberg raised for any filter on a column such as `locus.position`.
 - [iceberg-decimal-default-is-misread](iceberg-decimal-default-is-misread.md): A default of "1.5" for an Iceberg decimal with two places was read as 0.15.
+- [iceberg-file-with-some-field-ids-is-misread](iceberg-file-with-some-field-ids-is-misread.md): A file that had been added to an Iceberg table, and had field ids for only some columns, gave NULLs and other columns' values.
 - [iceberg-manifest-raises-a-bare-error](iceberg-manifest-raises-a-bare-error.md): A join from Python raised a bare OSError if an Iceberg manifest or a bucket's region could not be read.
 - [iceberg-overwrite-after-a-dropped-partition-column](iceberg-overwrite-after-a-dropped-partition-column.md): If an Iceberg table had once been partitioned by a column that was since dropped, an overwrite ran its whole job and then always failed.
 - [iceberg-truncate-leaves-the-type](iceberg-truncate-leaves-the-type.md): Under Iceberg's `truncate`, the least `long` was committed to a partition in which pyiceberg's filters did not find it.
 - [impossible-name-fails-the-commit](impossible-name-fails-the-commit.md): An output file with a name that a directory cannot hold failed only when the job was published.
+- [inner-column-hides-an-outer-tables-alias](inner-column-hides-an-outer-tables-alias.md): A subquery that used `s.id` of an outer table `s` was refused if its own table had a string column `s`.
 - [input-restored-within-a-round](input-restored-within-a-round.md): A Python program committed what it read from an input that was replaced and then restored.
 - [input-rewritten-same-time](input-rewritten-same-time.md): An input that was rewritten in place with the same size and time passed for the old one.
 - [input-without-etag](input-without-etag.md): An input that its server lists without an ETag could be replaced unnoticed.
@@ -165,6 +195,8 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [lab-waits-for-the-metadata-service](lab-waits-for-the-metadata-service.md): With `AWS_DEFAULTS_MODE=auto`, the lab waited for an instance's metadata service.
 - [lambda-lets-a-steps-tool-outlive-it](lambda-lets-a-steps-tool-outlive-it.md): Where `prctl(PR_SET_CHILD_SUBREAPER)` is refused, as it is reported to be on Lambda, a process that left a Python step's group ran on into later steps.
 - [lambda-memory-is-not-the-functions](lambda-memory-is-not-the-functions.md): A job on Lambda planned for 8 GiB whatever its function had, and its workers were killed.
+- [lambda-outage-fails-a-python-job](lambda-outage-fails-a-python-job.md): A Python job lost its first round and failed if Lambda would not describe the function for some seconds at that round's end.
+- [lambda-refuses-a-clock-six-minutes-off](lambda-refuses-a-clock-six-minutes-off.md): No job could start on Lambda from a machine whose clock was more than five minutes off.
 - [lambda-runs-old-code](lambda-runs-old-code.md): A function that was not deployed again ran its old code, and the result was logged as the edited program's.
 - [large-checkpoint-on-a-slow-link](large-checkpoint-on-a-slow-link.md): A checkpoint that needed more than 10 s to send was sent again and again, and never arrived.
 - [large-dictionary-kills-small-workers](large-dictionary-kills-small-workers.md): A dictionary page of tens of megabytes killed small workers, and now and then still does.
@@ -177,8 +209,12 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [late-rows-pass-the-filter-kill-workers](late-rows-pass-the-filter-kill-workers.md): Workers were killed for their memory if the smaller table was much larger than estimated.
 - [late-unlink-removes-the-next-success](late-unlink-removes-the-next-success.md): A job that was paused as it removed a directory's `_SUCCESS` removed a later job's instead.
 - [lateness-swallows-a-write-error](lateness-swallows-a-write-error.md): A rank that was found late just after its upload had failed reported neither its rows nor that it had left them.
+- [launcher-node-runs-another-library](launcher-node-runs-another-library.md): Under `--launcher`, a Python job committed rows of two versions of a library, and its command reported the old answer after the nodes were upgraded.
 - [launcher-warning-is-a-kill-for-memory](launcher-warning-is-a-kill-for-memory.md): Under `--launcher`, a warning with the words "memory limit" made any later death of that worker count as a kill for memory, and the third failed the job.
 - [leftover-keeps-the-old-memory](leftover-keeps-the-old-memory.md): A query that was resumed with less memory in a leftover round had its workers killed for their memory, in every rerun.
+- [libraries-own-writers-lose-what-pyarrow-kept](libraries-own-writers-lose-what-pyarrow-kept.md): Letting Polars and DuckDB write a table in memory shifted a joined relation's columns, and brought six more regressions, none of which was released.
+- [library-changes-unseen-in-mid-job](library-changes-unseen-in-mid-job.md): A Python job committed rounds of two versions of a library, if a new copy hid the old one, or if a file with hard links was edited and put back within a round.
+- [lifeline-stops-a-daemons-job](lifeline-stops-a-daemons-job.md): In a script that had closed its standard streams, every call failed as interrupted.
 - [lifetime-ends-in-a-long-outage](lifetime-ends-in-a-long-outage.md): Workers that reached their lifetime in a long outage of the store failed the job.
 - [link-claimed-for-a-dead-worker](link-claimed-for-a-dead-worker.md): A live link from a reused address was closed with the dead worker that had had the address, and stayed in the routes.
 - [link-into-a-delta-table](link-into-a-delta-table.md): A directory with a symbolic link to a partition of a Delta table was joined with that partition's dead files.
@@ -189,6 +225,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [listing-cut-before-its-body](listing-cut-before-its-body.md): A page of a listing that had no body was taken for the last, and files were left out of the join.
 - [listing-repeats-its-first-page](listing-repeats-its-first-page.md): A listing never ended if the store sent the same page again.
 - [loaded_state_shares_memory](loaded_state_shares_memory.md): Changing what one Load returned changed what another would.
+- [localstack-empties-a-committed-file](localstack-empties-a-committed-file.md): On LocalStack a completion that stalled for over 10 s emptied its file after the job had ended with status 0.
 - [log-gone-claim-kept](log-gone-claim-kept.md): A job whose log had been deleted ran again under its old id, and swapped the files under its old `_SUCCESS`.
 - [long-list-kills-workers](long-list-kills-workers.md): Workers were killed for their memory while they decoded one very long list.
 - [long-listing-on-a-slow-link](long-listing-on-a-slow-link.md): A listing was given up as silent while its page was arriving.
@@ -213,28 +250,35 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [many-partitions-kill-workers](many-partitions-kill-workers.md): Thousands of partitions in no order killed small workers, for the files that they had ended.
 - [many-rendezvous-leave-python-no-descriptors](many-rendezvous-leave-python-no-descriptors.md): In the largest full mesh, many rendezvous leave a worker too few descriptors to start Python again.
 - [matrix-uses-up-spare-capacity](matrix-uses-up-spare-capacity.md): A matrix in a note took the capacity of the slices after it.
+- [max-cost-does-not-stop-a-recheck](max-cost-does-not-stop-a-recheck.md): Workers that read the output back after the commit ran on past `--max-cost`, and the job was reported as a success.
 - [max-cost-forgotten-in-a-takeover](max-cost-forgotten-in-a-takeover.md): Each takeover forgot what the job had cost, so `--max-cost` did not stop it.
 - [max-rows-refuses-a-small-join](max-rows-refuses-a-small-join.md): A join of 30,000 rows was refused under a limit of a million.
 - [max-with-nan](max-with-nan.md): A NaN on one rank made a Python maximum lose other ranks' values.
 - [mesh-is-never-noted-after-an-early-death](mesh-is-never-noted-after-an-early-death.md): If a worker died at the start, no worker recorded that the mesh was complete.
 - [milestone_forgets_abandoners](milestone_forgets_abandoners.md): A replacement that began at a milestone forgot which sends had been abandoned before it.
+- [misplaced-log-copy-hides-the-sound-entry](misplaced-log-copy-hides-the-sound-entry.md): If an object in `log-copy/` held another entry's bytes, the job could not resume, though `log/` was whole.
 - [missing-partition-column-is-refused](missing-partition-column-is-refused.md): A result that lacked a table's nullable partition column was refused, though missing columns are promised to be NULL.
 - [most-workers-lossy-are-kept](most-workers-lossy-are-kept.md): When most workers lost half of their packets, they were kept until the round timed out.
+- [mount-away-for-a-moment-leaves-a-gap-in-the-log](mount-away-for-a-moment-leaves-a-gap-in-the-log.md): A job wrote log entries below the bare mount point while its file system was unmounted, and could never be resumed afterwards.
+- [named-zone-follows-the-machines-files](named-zone-follows-the-machines-files.md): Times before 1970 in Oslo or Amsterdam, and any in `UTC+05:30`, were cast to other times than DuckDB's.
 - [names-fold-beyond-ascii](names-fold-beyond-ascii.md): Columns such as `Δ` and `δ` were merged, or one of them was dropped.
 - [names_not_utf8](names_not_utf8.md): Partitions, inputs and versions that were not UTF-8 were silently given other names.
 - [nat-outside-fastparquets-bounds](nat-outside-fastparquets-bounds.md): A filter kept or lost a row with pandas' `NaT` according to its row group, if fastparquet wrote the column as required.
 - [nat-timeout-of-one-second](nat-timeout-of-one-second.md): Behind `--nat-timeout 1s`, healthy workers were replaced as cut off until the job failed.
 - [nested-below-a-partition](nested-below-a-partition.md): A job could write below another output's partition, or into one whose `_lockstep` was gone.
+- [nested-delta-variant-becomes-its-bytes](nested-delta-variant-becomes-its-bytes.md): A variant within a struct lost Spark's mark once the struct had gained or renamed a member.
 - [nested-outputs-at-once](nested-outputs-at-once.md): Two jobs, one in a partition of the other, both succeeded if the inner one was slow to plan.
 - [newest-entry-lost-in-a-takeover](newest-entry-lost-in-a-takeover.md): After the loss of the log's newest entry, a new coordinator and its workers waited for each other.
 - [no-descriptors-to-start-python](no-descriptors-to-start-python.md): In the largest full mesh, a worker had too few descriptors to start Python again, and the job failed.
 - [no-receive-function-through-the-store](no-receive-function-through-the-store.md): Through the store, `ManyToMany` failed if a rank that is no receiver gave no receive function.
+- [node-with-an-old-copy-of-a-declared-input](node-with-an-old-copy-of-a-declared-input.md): A Python program whose steps open their declared files committed a sum of two nights, or of half the files, if one node had an old or empty disk.
 - [notes-change-on-the-way](notes-change-on-the-way.md): A plan's notes had other types after a takeover, and the report rounded large integers.
 - [nothing-judged-the-order-of-syncs](nothing-judged-the-order-of-syncs.md): No test failed if a directory was synced too early, or one of its syncs was left out.
 - [null-maps-of-an-extension-type-cannot-be-written](null-maps-of-an-extension-type-cannot-be-written.md): A Python program's write raised for a column of maps of UUIDs that were all NULL.
 - [null-member-changes-the-unit](null-member-changes-the-unit.md): A nested column that was all NULL in one file could make another file's timestamps unreadable.
 - [null-member-sets-others-at-odds](null-member-sets-others-at-odds.md): A member that was all NULL in one file could refuse a table, or change what an empty file adds to it.
 - [older-table-libraries-raise-bare-errors](older-table-libraries-raise-bare-errors.md): With an older deltalake or pyiceberg, a call raised `KeyError` or `ImportError`, or ran its whole job and then failed to commit.
+- [omitzero-loses-an-empty-slice-or-map](omitzero-loses-an-empty-slice-or-map.md): An empty slice or map that was tagged `omitzero` arrived as nil if another field of its struct needed special care.
 - [one-bad-log-entry-costs-saved-rounds](one-bad-log-entry-costs-saved-rounds.md): If the store lost or damaged one object of a job's log, a saved round was run again without a word, or the job could never resume.
 - [one_sided_route_never_gets_a_relay](one_sided_route_never_gets_a_relay.md): A pair with a route in one direction only never got a tunnel for the other.
 - [opposite_directions](opposite_directions.md): Ranks that disagreed on who sends and who receives waited until the round timed out.
@@ -243,6 +287,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [outer-join-of-pandas-intervals](outer-join-of-pandas-intervals.md): After an outer join, pandas read invented intervals in the rows that had no partner.
 - [output-files-with-different-schemas](output-files-with-different-schemas.md): A Python program committed files that readers then rounded or dropped columns of.
 - [output-footer-kills-workers](output-footer-kills-workers.md): Workers were killed for the memory that their output's footer took.
+- [output-in-a-folder-of-another-output](output-in-a-folder-of-another-output.md): A job could write to a plain folder of a finished output, and readers of that output then counted both jobs' rows.
 - [output-inside-input-glob](output-inside-input-glob.md): An output was accepted although the input's glob would find its files.
 - [over-1000-uploads](over-1000-uploads.md): A location with over 1,000 uploads could not be listed on versitygw, so `--overwrite` failed after its commit.
 - [overlapping-refusals-cost-a-job-its-rounds](overlapping-refusals-cost-a-job-its-rounds.md): Two commands with `--overwrite` that were both refused, and overlapped, cost an unfinished job its saved rounds.
@@ -251,11 +296,15 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [overwrite-drops-saved-rounds](overwrite-drops-saved-rounds.md): `--overwrite` threw its own saved rounds away if the store refused to return one log entry.
 - [overwrite-from-own-files-drops-an-append](overwrite-from-own-files-drops-an-append.md): A job that read a list of a table's files and then overwrote the table removed the rows that another writer had committed meanwhile.
 - [overwrite-needs-permission-to-abort](overwrite-needs-permission-to-abort.md): On versitygw, `--overwrite` failed with credentials that may not abort uploads.
+- [overwrite-of-a-linked-copy-takes-the-original](overwrite-of-a-linked-copy-takes-the-original.md): A job in a directory of symbolic links to another output wrote its claim into that output, which then counted as failed.
 - [overwrite-stuck-without-old-log](overwrite-stuck-without-old-log.md): An overwrite that stopped among its deletions could never be finished if the earlier output had no log.
+- [overwrite-that-never-began-arms-a-plain-command](overwrite-that-never-began-arms-a-plain-command.md): A command without `--overwrite` deleted a finished output, if the same command had once failed with it before its first log entry.
 - [overwrite-withdraws-success-before-damage-shows](overwrite-withdraws-success-before-damage-shows.md): On S3, `--overwrite` has removed the earlier `_SUCCESS` by the time that a flipped bit shows.
+- [own-partitions-change-type-in-the-next-job](own-partitions-change-type-in-the-next-job.md): A job that read another's partitioned output guessed the partition columns' types from the paths, so the strings `'1'` to `'22'` became numbers and booleans became strings.
 - [pandas-cannot-read-the-join-of-a-polars-frame](pandas-cannot-read-the-join-of-a-polars-frame.md): pandas raised on an output that had a Polars frame's list of strings.
 - [pandas-dtype-of-one-file-cuts-the-others](pandas-dtype-of-one-file-cuts-the-others.md): pandas' metadata in the output could cut times to seconds, or leave large integers to be rounded.
 - [pandas-rounds-a-column-that-a-file-lacks](pandas-rounds-a-column-that-a-file-lacks.md): pandas rounded large integers in a column that one of the table's files lacked.
+- [pandas-rounds-nested-integers-of-a-join](pandas-rounds-nested-integers-of-a-join.md): pandas read integers beyond 2^53 in a struct or a list as floats, once a join or another file had put a NULL among them.
 - [pandas-takes-a-replaced-column-for-booleans](pandas-takes-a-replaced-column-for-booleans.md): pandas could not read an outer join's output if an input's metadata still called a replaced column `bool`.
 - [pandas-takes-durations-for-integers](pandas-takes-durations-for-integers.md): pandas could not read a full join's output if one table had its key of durations as a categorical.
 - [panic-is-taken-for-goexit](panic-is-taken-for-goexit.md): A plan that panicked could fail its job for having called runtime.Goexit.
@@ -267,6 +316,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [path-that-statistics-contradict](path-that-statistics-contradict.md): A partition's path could contradict its file's statistics without the refusal that is promised.
 - [pause-at-the-start-fails-the-job](pause-at-the-start-fails-the-job.md): A job whose machine was paused for a minute, before every rank had had a worker, failed as it woke and blamed the network.
 - [paused-overwrite-empties-a-restored-output](paused-overwrite-empties-a-restored-output.md): A paused command with `--overwrite` could remove the files of a restored output.
+- [paused-overwrite-replaces-a-later-output](paused-overwrite-replaces-a-later-output.md): A command with `--overwrite` that was held up before its claim replaced the output of a later command with its own older rows.
 - [plain-lab-gives-tickets-to-other-users](plain-lab-gives-tickets-to-other-users.md): Without namespaces, any user of the machine could take a worker's ticket and be sent a rank's data.
 - [plan-that-hangs-is-taken-over](plan-that-hangs-is-taken-over.md): A plan that hung was run again by up to twenty coordinators.
 - [planning-never-times-out](planning-never-times-out.md): A job whose first plan never returned waited for ever.
@@ -315,6 +365,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [relay-names-resolved-by-the-rendezvous](relay-names-resolved-by-the-rendezvous.md): Workers were given relay addresses that only the rendezvous could reach.
 - [remade-groups-do-not-add-up](remade-groups-do-not-add-up.md): A `GROUP BY` whose morsels were made again in a leftover round, or with more memory, failed for good with "N rows were sent, but M were received".
 - [remade-ties-are-sorted-twice](remade-ties-are-sorted-twice.md): An `ORDER BY` with many ties and a large `LIMIT`, resumed with more memory in a leftover round, committed some rows twice and lost as many, with status 0.
+- [renamed-columns-skip-a-datasets-partition-check](renamed-columns-skip-a-datasets-partition-check.md): A query that reached a dataset's partition column by another name got the value that the file stored, where pyarrow gives the path's.
 - [rendezvous_max_workers](rendezvous_max_workers.md): A rendezvous with `--max-workers 4` served only three workers.
 - [repeated-txn-gives-a-part-of-its-rows](repeated-txn-gives-a-part-of-its-rows.md): After a compaction, the result of a repeated txn silently gave only those of its files that were left.
 - [repetition-written-as-a-boolean](repetition-written-as-a-boolean.md): A file that fastparquet wrote with `has_nulls="infer"` was joined with other values than it holds.
@@ -331,10 +382,16 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [report-of-an-env-file-stays-last-nights](report-of-an-env-file-stays-last-nights.md): After a refusal, a report that only an `--env-file` named still said that the job had succeeded.
 - [report-times-leave-out-the-gap](report-times-leave-out-the-gap.md): The times in a report left out the time without a coordinator.
 - [require-direct-fails-where-it-should-refuse](require-direct-fails-where-it-should-refuse.md): A job that `--require-direct` should refuse could fail instead, and keep its location.
+- [rerun-passes-over-an-unfinished-night](rerun-passes-over-an-unfinished-night.md): A command that was run again reported last night's result as finished, although its table now held the output of a job that had failed.
+- [restore-that-was-cut-short-blocks-its-job](restore-that-was-cut-short-blocks-its-job.md): An unfinished job's own file was taken for a stranger's if it had the wrong size, so that its command was refused.
 - [resume-keeps-an-earlier-versions-wrong-rows](resume-keeps-an-earlier-versions-wrong-rows.md): A join that an earlier build had begun was resumed, and committed that build's wrong values with status 0.
 - [resume-keeps-wrong-pandas-metadata](resume-keeps-wrong-pandas-metadata.md): A join that an earlier build had begun was resumed, and committed with that build's wrong pandas metadata.
 - [resume-refused-after-a-rollback](resume-refused-after-a-rollback.md): A job that was stopped after a rollback could not be resumed, since its own visible files were taken for a stranger's.
 - [resume-with-less-memory](resume-with-less-memory.md): A join that was resumed with less memory ran the round that was planned for more, and its workers were killed.
+- [rewrite-of-an-output-kills-workers](rewrite-of-an-output-kills-workers.md): A file of categories that had to become plain text was converted all at once, which killed three workers for their memory and failed the job.
+- [rewrite-of-an-output-outlasts-a-life](rewrite-of-an-output-outlasts-a-life.md): The files of all of a Python job's rounds were rewritten in a single round, so a long job failed after its last step and could not be resumed.
+- [rewrite-scrambles-the-order-of-files](rewrite-scrambles-the-order-of-files.md): A rank's eleventh file of a round sorted before its third, so a Python job whose files were rewritten in one schema committed its sorted rows out of order.
+- [rewrite-with-the-old-time-and-no-etag](rewrite-with-the-old-time-and-no-etag.md): On a server that has no ETag for it, an input that was replaced by another of the same size and time passed for the old one.
 - [rollback-missing-from-the-events](rollback-missing-from-the-events.md): The events could show saved rounds run again with no rollback to explain it.
 - [rollback_with_a_changed_plan](rollback_with_a_changed_plan.md): A Plan that changed what it was given changed the plan that a rollback ran.
 - [rounds_shrink_for_ever](rounds_shrink_for_ever.md): Rounds shrank to one row a rank, and the job neither finished nor failed.
@@ -370,6 +427,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [slow-completion-in-an-emptied-location](slow-completion-in-an-emptied-location.md): A completion that was still running outlived the emptying of its location, and landed in the next job's output.
 - [slow-completion-lands-after-success](slow-completion-lands-after-success.md): A file that the store was slow to complete was taken for lost, and appeared under the `_SUCCESS` of its replacement.
 - [slow-job-is-restarted-again-and-again](slow-job-is-restarted-again-and-again.md): The rule for starved workers undid the work of a slow job that was moving, where new workers could not help.
+- [small-sort-after-a-broadcast-cannot-spill](small-sort-after-a-broadcast-cannot-spill.md): A sort above a join failed with "no room for the values of one group or one row" if both had far more rows than the planner expected.
 - [small-wrong-verdicts](small-wrong-verdicts.md): Three commands ended with the wrong status.
 - [sorted-by-day-loses-its-order](sorted-by-day-loses-its-order.md): A lookup mixed the rows of a sorted table whose first rows did not show the order.
 - [source-not-found-after-a-plain-build](source-not-found-after-a-plain-build.md): A Go program was refused by a function that had been deployed from its very source.
@@ -379,9 +437,11 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [spawned-processes-cannot-import](spawned-processes-cannot-import.md): A Python step could not give its functions to processes that were not forked.
 - [staged-success-is-lost](staged-success-is-lost.md): A job failed if the store lost the staged upload of `_SUCCESS`.
 - [staggered-lives-are-never-replanned](staggered-lives-are-never-replanned.md): With `--recovery round`, one death could keep a round that was too long from being planned again.
+- [stale-list-still-drops-another-writers-rows](stale-list-still-drops-another-writers-rows.md): An overwrite from an old list of a table's files still removed a later commit's rows whenever the table's history did not show the list's age.
 - [stalled-body-is-read-for-ever](stalled-body-is-read-for-ever.md): A ranged read never ended if every reply had its headers and no body.
 - [stalled-success-outlives-a-rollback](stalled-success-outlives-a-rollback.md): On versitygw, a `_SUCCESS` from before a rollback could appear over the files that replaced its own.
 - [stalled-upload-never-makes-a-rank-late](stalled-upload-never-makes-a-rank-late.md): A rank whose last upload the store never answered did not leave its rows, and held its round up for 93 s.
+- [standby-in-another-directory-fails-a-program](standby-in-another-directory-fails-a-program.md): A standby that took over a Python job with a relative input ended it, saying that the input had no files or had changed.
 - [standby-miscounts-the-gap](standby-miscounts-the-gap.md): A standby's takeover counted the time since the log's last entry as 5.5 s, whatever it was.
 - [standby-refuses-an-s3a-url](standby-refuses-an-s3a-url.md): A standby refused the `s3a://` URL that its job had taken.
 - [standby-restarts-a-job-stopped-in-an-outage](standby-restarts-a-job-stopped-in-an-outage.md): A standby finished a job that Ctrl-C had stopped, if both the coordinator and the store were away.
@@ -402,6 +462,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [store-hangs-up-rows-skipped](store-hangs-up-rows-skipped.md): A connection that the store closed was taken for the end of the rows, and the round was saved without them.
 - [store-model-prints-a-password](store-model-prints-a-password.md): `--cloud aws` printed a password that was in the S3 server's URL.
 - [store-outage-is-a-refusal](store-outage-is-a-refusal.md): An outage of the store at the start of a job had status 2, on which a schedule stops trying.
+- [stored-timestamp-wins-over-its-path](stored-timestamp-wins-over-its-path.md): A file under `ts=2024-06-01` that stored `ts` as 2020 gave 2020, where DuckDB gives the path's value and a date would have been refused.
 - [storm-outlasts-the-round-timeout](storm-outlasts-the-round-timeout.md): Six replacements that died before their hello failed a job, though a rank may lose ten workers.
 - [stray-file-fails-an-overwrite-too-late](stray-file-fails-an-overwrite-too-late.md): `--overwrite` removed the earlier output, and then failed for a file that it could have seen before.
 - [stuck-command-ignores-ctrl-c](stuck-command-ignores-ctrl-c.md): Ctrl-C did not end a command whose lab or terminal was stuck.
@@ -418,9 +479,11 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [takeover_before_roster](takeover_before_roster.md): After a takeover, a first roster that could not fill kept its workers waiting for 20 minutes.
 - [takeover-by-another-version](takeover-by-another-version.md): A coordinator of another version took a job over, and planned for the old version's workers.
 - [test-loses-its-port](test-loses-its-port.md): A test failed now and then because another process took the port that it had chosen.
+- [tests-that-were-loosened](tests-that-were-loosened.md): Several tests had been given easier work or an excuse after they failed, and one promise had gained an exception that no test of a whole job covered.
 - [text-with-a-named-zone-cannot-be-cast](text-with-a-named-zone-cannot-be-cast.md): A query failed on `'2024-01-02 10:00:00 CET'`, which DuckDB casts.
 - [thread-of-an-earlier-step-is-dropped](thread-of-an-earlier-step-is-dropped.md): The work of a Python thread that an earlier step had left to run was lost with its worker, with status 0.
 - [thread-that-ends-with-python-fails-the-job](thread-that-ends-with-python-fails-the-job.md): A Python job that had been exact failed at its end for a thread that had nothing left to do.
+- [throttling-with-status-400-is-final](throttling-with-status-400-is-final.md): One `400 ThrottlingException` from the store, which is KMS's answer at its quota, failed or refused a job.
 - [ticking-thread-hangs-the-last-step](ticking-thread-hangs-the-last-step.md): A Python thread that ticked for ever hung the last step of a job that had been exact.
 - [tidying-forgets-a-job-that-went-on](tidying-forgets-a-job-that-went-on.md): A finished job removed the log that kept it from publishing again, and could then lose its files under `_SUCCESS`.
 - [time-of-day-is-written-as-utc](time-of-day-is-written-as-utc.md): With pyarrow 21, a time of day that a Python step wrote was read back as one in UTC.
@@ -432,7 +495,9 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [two-slow-workers-of-four-are-kept](two-slow-workers-of-four-are-kept.md): Two workers of four on very slow links were never replaced, and the round timed out.
 - [txn-is-called-committed-after-a-rollback](txn-is-called-committed-after-a-rollback.md): After a table was rolled back to before a txn, the repeated call returned as a success though the table had none of its rows.
 - [uncompressed-partitions-fill-short-lives](uncompressed-partitions-fill-short-lives.md): With `--compress off` on a slow link, workers with short lives did little but load their partitions.
+- [undeclared-input-resumes-as-a-mixture](undeclared-input-resumes-as-a-mixture.md): A program that declares no inputs was stopped, its files were replaced, and the same command committed a sum of both nights.
 - [unedited-go-program-is-another-job-elsewhere](unedited-go-program-is-another-job-elsewhere.md): The same source was refused as a changed program when it was run from another directory.
+- [unreadable-folder-that-is-not-read-refuses-a-job](unreadable-folder-that-is-not-read-refuses-a-job.md): A folder that the user could not open, such as `.hive-staging` or `lost+found`, refused a job even if it was hidden or outside the glob.
 - [unsent-bytes-make-a-rank-late](unsent-bytes-make-a-rank-late.md): A rank that was nearly done left its rows, because bytes that waited for their part to fill counted as a slow upload.
 - [usurped-job-goes-back](usurped-job-goes-back.md): A job that had lost its location took its missing checkpoints for damage, and ran its saved rounds again.
 - [vacuum-during-a-commit](vacuum-during-a-commit.md): If a vacuum removed a job's file between the reading of its footer and the commit, the call succeeded and the table could not be read.
@@ -445,16 +510,22 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [verify-keeps-stale-report](verify-keeps-stale-report.md): verify and gen left an earlier --report in place unless they had --workers.
 - [verify-long-list-kills-workers](verify-long-list-kills-workers.md): `verify --workers` lost its workers to a page that none could hold.
 - [verify-memory-grows-with-the-filter](verify-memory-grows-with-the-filter.md): `verify` needed 8 bytes a row for every comparison in a filter.
+- [verify-passes-swapped-units](verify-passes-swapped-units.md): `verify` passed an output in which two durations in a struct had swapped their units.
 - [verify-refuses-a-declared-column-of-nulls](verify-refuses-a-declared-column-of-nulls.md): `verify` refused a list that declares a type for a column of NULLs, which the join had taken.
+- [verify-takes-infinity-for-another-time](verify-takes-infinity-for-another-time.md): `verify` gave the timestamp `infinity` the hash of the least 64-bit integer, so it could fail a right output and pass a wrong one.
 - [very-slow-transfers-are-cut-off](very-slow-transfers-are-cut-off.md): Transfers fail if each gets only about a kilobyte a second.
 - [void-claim-comes-to-count-and-hides-a-job](void-claim-comes-to-count-and-hides-a-job.md): Two late claims could hide a refused job that had gone on, which then removed files under `_SUCCESS`.
 - [waiting-hides-a-hang](waiting-hides-a-hang.md): A Python thread that was stuck in `r.write` was never found to hang.
 - [waiting-thread-loses-its-own-file](waiting-thread-loses-its-own-file.md): A Python thread that was no daemon was ended before it made its file, with status 0.
+- [wide-decimal-becomes-a-blob-in-a-union](wide-decimal-becomes-a-blob-in-a-union.md): DuckDB read a decimal of more than 38 digits as a `BLOB` once it had gone through `UNION ALL` or `CASE`.
 - [wide-keys-overflow-four-times](wide-keys-overflow-four-times.md): A job with many keys that were heavy in bytes failed at its fourth build.
 - [wide-rows-kill-workers-that-fill-by-pull](wide-rows-kill-workers-that-fill-by-pull.md): Workers of 128 MiB were killed in a second build, since a finished round's handler kept its tables.
 - [wide-table-kills-small-workers](wide-table-kills-small-workers.md): A table of hundreds of columns killed small workers, and the job was not refused.
 - [window-waits-for-a-replaced-worker](window-waits-for-a-replaced-worker.md): After a lossy worker was replaced, a sender could wait half a minute before it sent anything to anybody.
+- [worker-in-another-directory-reads-no-input](worker-in-another-directory-reads-no-input.md): A Python program with a relative input committed a total of 0, or that of another folder, if its launcher started workers in another directory.
+- [worker-overwrites-an-earlier-output](worker-overwrites-an-earlier-output.md): A worker of the stack could replace a committed file of any earlier job below the output prefix.
 - [worker-with-more-to-compute-is-replaced](worker-with-more-to-compute-is-replaced.md): A healthy worker was replaced in a clean run because it had more rows to produce than the others.
+- [workers-may-not-list-parts-under-kms](workers-may-not-list-parts-under-kms.md): Under the template's policies and KMS, a late hedge of a spilled part cost a worker, and many of them failed the job with 403.
 - [workers-replaced-together-keep-their-rows](workers-replaced-together-keep-their-rows.md): `leftover-all-workers-killed-late-inner-join-on-the-grid` failed now and then with an exact output, because no rank had left its rows.
 - [workers-that-nobody-can-tell-of](workers-that-nobody-can-tell-of.md): A report can leave out workers that were lost with their coordinator, and what they cost.
 - [working-directory-is-a-glob](working-directory-is-a-glob.md): A relative glob could join another directory's files, with status 0.
