@@ -8,6 +8,6 @@ Under `--launcher`, a warning with the words "memory limit" made any later death
 
 **Fix.** The pattern needs words that tell of a kill or of a limit that was exceeded, and they count only within 10 s of the end. The time alone would not do, since a worker may be killed just after its launcher's warning.
 
-**Cost.** A scheduler whose words are not known has its kills taken for deaths, so the job ends at `--round-timeout`. A step that prints "out of memory" just before an unrelated death is still blamed.
+**Cost.** A scheduler whose words are not known has its kills taken for deaths, so the job ends at `--round-timeout`. A step that printed "out of memory" [was still blamed](steps-log-line-is-a-kill-for-memory.md).
 
 **Test.** `TestOnlyLastWordsThatTellOfAKillForMemoryCountAsOne`.

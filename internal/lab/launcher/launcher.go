@@ -48,9 +48,18 @@ const (
 	exitPanic = 2
 )
 
-// overMemory matches how Slurm, LSF, PBS, Kubernetes and the kernel tell of such a kill. The status is that of any other.
-// It must not match a warning that only speaks of a limit, or of the OOM killer.
-var overMemory = regexp.MustCompile(`(?i)out.of.memory|\boom.?kill(ed\b| event|:)|TERM_MEMLIMIT|exceeded (\S+ )?memory limit|mem \S+ exceeded`)
+// overMemory matches the phrases in which schedulers tell of such a kill, since the status is that of any other. They share
+// standard error with a launcher's warnings and all that a step prints, so common words such as "out of memory" are not enough.
+var overMemory = regexp.MustCompile(strings.Join([]string{
+	`\btasks? [\d,-]+: Out Of Memory|\boom.kill event|\bOUT_OF_MEMORY\b`,                            // Slurm
+	`Exceeded (job|step) memory limit|\b(Job |Step |StepId=)\d\S* exceeded (virtual )?memory limit`, // Slurm without cgroups
+	`TERM_MEMLIMIT`, // LSF
+	`job killed: \w*mem .*exceeded|Cgroup mem(sw)? limit exceeded`, // PBS
+	`gone over (cgroup )?memory limit`,                             // HTCondor
+	`\bOOMKilled\b`,                                                // Kubernetes
+	`\boom-kill:|[Oo]ut of memory: Kill(ed)? process`,              // the kernel
+	`^fatal error: (runtime: )?out of memory`,                      // Go, under a ulimit
+}, "|"))
 
 // Host runs the workers of one job.
 type Host struct {
