@@ -8,7 +8,7 @@ Two shuffled tables whose keys DuckDB equates only by rounding, such as `'7.4'` 
 
 **Fix.** The ranks tell each other which roundings their keys' values and types allow, in the reduction that a shuffle makes anyway. On two ranks or more, the job fails if one step shuffles by keys of one name, and they are:
 
-- text that is all numbers, and a type with fewer digits after the point;
+- text that is all numbers, and a type with fewer digits after the point, [if the step has loaded DuckDB](shuffle-by-a-key-that-was-cast-is-refused.md);
 - a `float32` such as 0.1, and fractions in text or decimals;
 - floats and integers that are both too large for the float to hold every integer.
 

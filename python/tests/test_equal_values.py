@@ -2,6 +2,7 @@
 
 import contextlib
 import pathlib
+import shutil
 import textwrap
 
 import numpy as np
@@ -73,6 +74,15 @@ def test_tables_that_are_shuffled_by_keys_of_two_types_join_as_the_whole_tables_
         ("[i || '.45']", "[i::DECIMAL(9, 1)]", True),
         ("i + 9007199254740993", "(i + 9007199254740993)::DOUBLE", True),
         ("(i + 16777217)::FLOAT", "i + 16777217", True),
+        ("i || '.4e0'", "i", True),
+        ("i || '4E-1'", "i", True),
+        ("(4 * i + 16777217)::VARCHAR", "(4 * i + 16777217)::FLOAT", True),
+        ("(i + 9007199254740993)::VARCHAR", "(i + 9007199254740993)::DOUBLE", True),
+        ("i || '.50000001'", "(i + 0.5)::FLOAT", True),
+        ("(i || '.50000001')::DECIMAL(18, 8)", "(i + 0.5)::FLOAT", True),
+        ("i || '.40e+1'", "i", False),
+        ("i || '00e-2'", "i", False),
+        ("i || '.5'", "(i + 0.5)::FLOAT", False),
         ("(i / 10)::FLOAT", "(i / 10)::DOUBLE", False),
         ("if(i = 9, 'word', i || '.4')", "i", False),
         ("i + 9007199254740993", "i::DOUBLE", False),
@@ -92,6 +102,20 @@ def test_a_step_cannot_shuffle_by_one_key_in_types_that_are_compared_by_rounding
         run(program, workers=2)
 
 
+def test_a_step_can_shuffle_by_text_and_then_by_its_whole_part_unless_it_loads_an_engine_that_joins_those():
+    program = """
+        import importlib
+        def step(r):
+            a = r.shuffle({"code": ["250.01", "250.02", "401.9"][r.rank :: r.ranks]}, "code")
+            b = r.shuffle(a.set_column(0, "code", a[0].cast("float64").cast("int64", safe=False)), "code")
+            r.write(%s)
+        """
+    with pytest.raises(lockstep.Failed, match="cast both keys to one type"):
+        run(program % "importlib.import_module('duckdb').sql('FROM a JOIN b USING (code)')", workers=2)
+    shutil.rmtree("out")
+    assert sorted(run(program % "b", workers=2).dataset().to_table()["code"].to_pylist()) == [250, 250, 401]
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a shuffle cannot know what it will be joined with")
 def test_gap_keys_of_two_names_that_round_alike_are_joined_or_refused():
     program = """
@@ -103,6 +127,17 @@ def test_gap_keys_of_two_names_that_round_alike_are_joined_or_refused():
         """
     with contextlib.suppress(lockstep.Failed):
         assert run(program, workers=3).rows == 100
+
+
+@pytest.mark.xfail(strict=True, raises=lockstep.Failed, reason="a shuffle cannot know whether it will be joined")
+def test_gap_a_step_that_has_loaded_duckdb_can_shuffle_by_text_and_then_by_its_whole_part():
+    program = """
+        import duckdb
+        def step(r):
+            codes = r.shuffle({"code": ["250.01", "401.9"]}, "code")
+            r.write(r.shuffle(duckdb.sql("SELECT code[:3]::INT AS code FROM codes"), "code"))
+        """
+    assert run(program, workers=2).rows == 4
 
 
 def test_strings_that_nearly_spell_values_are_spread_over_the_ranks():

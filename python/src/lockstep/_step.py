@@ -36,6 +36,8 @@ def run(worker: Worker, descriptor: int, start: Message, program: str) -> None:
             ending = Ending(r)
             more = _call(step, r)
             turns.close()
+            if r._keys:
+                r._keys.check()
             del r, step
             ending.finish()
         if old := _old_pyarrow():
