@@ -85,8 +85,21 @@ def _plain(v: Any, depth: int) -> object:
     elif isinstance(v, FunctionType):
         parts = _bound(v)
     elif callable(v) and not isinstance(v, type | BuiltinFunctionType):
-        parts = list(getattr(v.__self__ if isinstance(v, MethodType) else v, "__dict__", {}).values())
+        parts = _attributes(v.__self__, v.__func__) if isinstance(v, MethodType) else _attributes(v, type(v).__call__)
     return [_plain(part, depth - 1) for part in itertools.islice(parts, MOST_PARTS if depth else 0)]
+
+
+def _attributes(owner: object, method: object) -> list[Any]:
+    """Returns those of an object's attributes that a method names, or its other methods and properties that this one does."""
+    names: set[str] = set()
+    unread = [getattr(method, "__code__", None)]
+    while unread:
+        if isinstance(code := unread.pop(), CodeType):
+            members = [inspect.getattr_static(type(owner), name, None) for name in code.co_names if name not in names]
+            unread += [*code.co_consts, *(getattr(m.fget if isinstance(m, property) else m, "__code__", None) for m in members)]
+            names.update(code.co_names)
+    own = getattr(owner, "__dict__", {})
+    return [own[name] for name in sorted(names) if name in own]
 
 
 class Order:
