@@ -379,9 +379,21 @@ func (d *driver) append(ctx context.Context, e joblog.Entry, pause time.Duration
 			default:
 				d.appending = false
 				d.machine.Appended(e)
+				if e.Next != nil && e.Next.DiscardAll && !e.Next.Commit {
+					d.discardWithdrawn(ctx)
+				}
 			}
 		}
 	})
+}
+
+// discardWithdrawn frees the room of files that the job is about to write again. No rollback brings one of them back.
+func (d *driver) discardWithdrawn(ctx context.Context) {
+	s, uploads := d.owner.Store, make([]store.Staged, len(d.log.Withdrawn))
+	for i, f := range d.log.Withdrawn {
+		uploads[i] = f.Staged
+	}
+	d.tasks.Go(func() { _ = s.Discard(ctx, uploads) }) // Publishing discards whatever this leaves.
 }
 
 func (d *driver) publish(ctx context.Context) {

@@ -12,7 +12,7 @@ import (
 
 // A rank takes up files to rewrite for this part of a lifetime, and at most for longestRewrite, which bounds what a death costs.
 // The rest of the lifetime is for the last file, which may have taken the program a whole round.
-const rewritesPerLife, longestRewrite = 8, 10 * time.Second
+const rewritesPerLife, longestRewrite = 3, 10 * time.Second
 
 // rewrite is the plan of a round that gives files one schema. The program may have taken many lifetimes to write them, so this may take many rounds.
 type rewrite struct {

@@ -202,6 +202,28 @@ def test_an_op_may_be_bound_to_values_that_are_its_rank_s_own(run):
     run(program)
 
 
+@pytest.mark.parametrize("op", ["solver", "solver.merge"])
+@pytest.mark.parametrize("result", ["a + b", "self.pick(a, b)"])
+def test_an_op_is_bound_to_only_those_attributes_of_its_object_that_it_uses(run, op, result):
+    program = f"""
+        class Solver:
+            odd = property(lambda self: self.block % 2)
+            def pick(self, a, b): return a if self.odd else b
+            def merge(self, a, b): return {result}
+            __call__ = merge
+        def step(r):
+            solver = Solver()
+            for i in range(r.ranks):
+                solver.block = (r.rank + i) % r.ranks
+                r.write({{"total": [r.all_reduce(solver.block, {op})]}})
+        """
+    if result == "a + b":
+        assert run(program).dataset().to_table()["total"].to_pylist() == [3] * 9
+    else:
+        with pytest.raises(lockstep.Failed, match="different orders"):
+            run(program)
+
+
 @pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a right program makes the very same calls")
 def test_gap_equal_collectives_in_another_order_fail_the_job(run):
     program = """
@@ -390,16 +412,34 @@ def test_a_file_that_is_rewritten_in_pieces_keeps_its_labels_lists_and_order_of_
     assert list(frame.grade.cat.categories) == list("cbad") and (frame.grade.cat.codes == 2 - frame.v // 250_000).all()
 
 
-def test_files_are_rewritten_though_that_takes_longer_than_a_worker_lives(run):
+def test_files_are_rewritten_in_rounds_that_take_a_part_of_a_worker_s_life(run):
     program = """
         from lockstep import _rewrite
         quick = _rewrite._rewritten
-        _rewrite._rewritten = lambda *args: time.sleep(0.5) or quick(*args)  # as a slow link would
+        _rewrite._rewritten = lambda *args: time.sleep(2.5) or quick(*args)  # as a slow link would
         def step(r):
-            for n in range(26):
+            for n in range(1 + 2 * r.rank):
                 r.write({"n": [float(n) if n else n]})
         """
-    assert run(program, workers=1, lifetime="12s").dataset().to_table()["n"].to_pylist() == list(range(26))
+    result = run(program, workers=2, lifetime="40s")
+    assert result.dataset().to_table()["n"].to_pylist() == [0, 0, 1, 2] and result.report["rounds_saved"] > 2
+
+
+def test_files_that_are_being_rewritten_give_up_their_room(run):
+    program = """
+        from lockstep import _rewrite
+        def once_there_is_room(*args, rewritten=_rewrite._rewritten):
+            for _ in range(600):
+                if int(subprocess.run(["du", "-sbk", HERE / "out"], capture_output=True).stdout.split()[0]) < 6 << 10:
+                    return rewritten(*args)
+                time.sleep(0.05)
+            raise TimeoutError("the location still has each file twice")
+        _rewrite._rewritten = once_there_is_room
+        def step(r):
+            r.write({"data": [b"small"], "note": ["text"]})
+            r.write({"data": [os.urandom(4 << 20)], "note": [None]})
+        """
+    assert run(program, workers=1).rows == 2
 
 
 def test_maps_of_an_extension_type_can_be_written_if_all_are_null(run):
