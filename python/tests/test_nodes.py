@@ -64,3 +64,14 @@ def test_a_launcher_is_asked_whether_its_libraries_have_changed():
     with pytest.raises(lockstep.Refused, match="the library rates was changed"):
         answer(TWO_NODES, workers=2)
     assert answer(TWO_NODES, workers=2, overwrite=True) == [22, 22]
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the submitter's libraries are compared instead")
+def test_gap_a_launcher_that_passes_on_no_output_tells_of_its_libraries(monkeypatch):
+    put_libraries(here=1, node=1)
+    monkeypatch.setenv("PYTHONPATH", os.path.abspath("here"))
+    silent = "PYTHONPATH=$PWD/node >/dev/null 2>&1 exec"
+    assert answer(silent) == [1]
+    put_libraries(node=22)
+    with pytest.raises(lockstep.Refused, match="the library rates was changed"):
+        answer(silent)

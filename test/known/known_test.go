@@ -1,10 +1,14 @@
 // Package known shows the issues of docs/known-issues.md that take whole processes. Each script in
 // testdata is expected to fail. Once its bug is fixed, it gives way to a test beside the code.
 //
+// Those in testdata/slow take long, need much memory or root, or depend on chance or timing.
+// So CI leaves them out, and "make known" runs them.
+//
 // The other known issues have tests whose names begin with TestGap.
 package known
 
 import (
+	"flag"
 	"os/exec"
 	"path/filepath"
 	"strings"
@@ -13,6 +17,8 @@ import (
 	"lockstep/test/command"
 )
 
+var slow = flag.Bool("slow", false, "run the scripts in testdata/slow as well")
+
 // A script's exit status.
 const (
 	holds      = 0
@@ -20,8 +26,11 @@ const (
 	cannotTell = 3 // Its faults did not come at the moment that it needs.
 )
 
-// byChance are the scripts that show their bug in some runs only.
+// byChance are the slow scripts that show their bug in some runs only.
 var byChance = map[string]bool{
+	"detached-process-outlives-a-killed-parent.py":   true,
+	"full-disk-is-kept-full-by-its-own-job.py":       true,
+	"hybrid-stalls-on-dropped-shortcuts.py":          true,
 	"large-dictionary-kills-small-workers.py":        true,
 	"large-waves-outlast-the-workers.py":             true,
 	"many-rendezvous-leave-python-no-descriptors.py": true,
@@ -37,6 +46,10 @@ func TestKnownIssuesStillShow(t *testing.T) {
 	here := filepath.Join(root, "test/known/testdata")
 	env := []string{"CASE_BINARY=" + command.Binary(t), "CASE_VERSITYGW=" + server, "PYTHONPATH=" + here + "/harness:" + root + "/python/src"}
 	scripts, _ := filepath.Glob(here + "/*.py")
+	if *slow {
+		more, _ := filepath.Glob(here + "/slow/*.py")
+		scripts = append(scripts, more...)
+	}
 	for _, script := range scripts {
 		t.Run(filepath.Base(script), func(t *testing.T) {
 			t.Parallel()

@@ -5,7 +5,7 @@ from pathlib import Path
 BIN = os.environ["CASE_BINARY"]
 TMP = Path(tempfile.mkdtemp(prefix="case-"))
 atexit.register(shutil.rmtree, TMP, ignore_errors=True)
-os.environ["PATH"] = f"{Path(BIN).parent}:{os.environ['PATH']}"
+os.environ.update(PATH=f"{Path(BIN).parent}:{os.environ['PATH']}", AWS_EC2_METADATA_DISABLED="true", LOCKSTEP_PYTHON=sys.executable, PYTHONDONTWRITEBYTECODE="1")
 
 
 def bug(what):
@@ -32,9 +32,27 @@ def lockstep(*args, timeout=180, **options):
     return done
 
 
+def program(source):
+    """Writes a Python program into a folder of its own, and returns its path."""
+    path = Path(tempfile.mkdtemp(dir=TMP)) / "program.py"
+    path.write_text(source)
+    return path
+
+
+def run(path, *flags, out="out", workers=1):
+    return lockstep("run", path, "--out", TMP / out, "--workers", workers, *flags)
+
+
+def python_package():
+    """Returns the project's Python package, set to run the command under test."""
+    import lockstep as package, lockstep._command
+    package._command.EXECUTABLE = Path(BIN)
+    return package
+
+
 def sql(statement):
     import duckdb
-    with duckdb.connect(config={"temp_directory": str(TMP / "spill"), "threads": 4}) as db:
+    with duckdb.connect(config={"temp_directory": str(TMP / "spill"), "threads": 4, "autoinstall_known_extensions": False}) as db:
         return db.execute(statement).fetchall()
 
 
