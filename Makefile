@@ -245,6 +245,11 @@ fuzz:
 		echo "$$target has only reached its time limit"; \
 	done
 
+# Every script that shows a known issue, with those that are slow or depend on timing. Some need root.
+.PHONY: known
+known: $(VENV)/pytest
+	cd test && $(GO_TEST) ./known -slow -parallel 4
+
 # Breaks each promise on purpose, and says which tests notice.
 .PHONY: mutants
 mutants:

@@ -20,3 +20,5 @@ if it has values beyond those that its levels call for. So is a footer of theirs
 We read 1,161 files of about ten writers before and after. The first try refused five sound ones of parquet-mr, whose padding of indexes with no width looked like values: `TestThePaddingOfIndexesWithNoWidthIsNotLeftOver`. Now none differs.
 
 **Open.** A flip that leaves a valid file, as in a name, a bound, or a value in a page with no checksum. Other writers' pages are not held to this rule, since we do not know what they may leave in them.
+
+**Test of what is left.** [damage-that-leaves-a-valid-file.py](../../test/known/testdata/damage-that-leaves-a-valid-file.py) is expected to fail.

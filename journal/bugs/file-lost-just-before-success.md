@@ -15,3 +15,5 @@ A job ended with status 0 although one of its files had gone between its last li
 **Cost.** A listing and a read after `_SUCCESS`, in place of a check of the claim.
 
 **Test.** `TestAFileThatGoesJustBeforeSuccessAppearsFailsTheJobAndIsMadeAgain` and `TestSuccessIsPublishedOnlyOverItsOwnList` in `internal/location`.
+
+**Test of what is left.** [success-stands-over-a-lost-file.py](../../test/known/testdata/success-stands-over-a-lost-file.py) is expected to fail.

@@ -14,3 +14,5 @@ Refusing those casts would have been shorter, but a column of plain numbers had 
 as `100.0` for `1e2`, and our compacted text differed. The test expects these three forms to differ.
 
 **Test.** `TestEveryCastAndFunctionOnEveryValueIsAsInDuckDB` in `test/expressions`.
+
+**Test of what is left.** [json-beside-text-becomes-text.py](../../test/known/testdata/json-beside-text-becomes-text.py) is expected to fail.

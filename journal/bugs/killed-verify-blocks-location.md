@@ -9,3 +9,5 @@
 **Test.** `TestWhatAKilledCheckLeavesDoesNotBlockTheLocation` in `internal/location`.
 
 **Cost.** It is not removed, since its check may be running.
+
+**Test of what is left.** [killed-verify-leaves-its-log.py](../../test/known/testdata/killed-verify-leaves-its-log.py) is expected to fail.

@@ -11,3 +11,5 @@
 **Open.** A process that has left the group still survives if its parent has ended first: when Python crashes, when the command is killed with SIGKILL, or when it has detached itself with a second fork. Nothing then links it to the job. That would take a process for each worker that adopts orphans and outlives a SIGKILL of the others, or a PID namespace, which a plain lab and Lambda do not have. Neither was tried. `orphan-outlives-its-job.py` in `test/known` shows it.
 
 **Closed.** [A step is now a process](../a-python-step-is-a-process.md), whose parent adopts orphans and kills them after each step, also when the step has crashed or the worker was killed. `test_no_process_outlives_its_step` and `test_no_orphan_outlives_a_command_that_is_killed` hold it. One that has left the group still survives if that parent is itself killed first, from outside.
+
+**Test of what is left.** [detached-process-outlives-a-killed-parent.py](../../test/known/testdata/slow/detached-process-outlives-a-killed-parent.py) is expected to fail.

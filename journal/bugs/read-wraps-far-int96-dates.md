@@ -22,3 +22,5 @@ passes INT96 through, so it now advises a filter, or DuckDB.
 **Cost.** Up to 16 reads of a batch before round 1, only for Python programs on tables with INT96. Batches that have a column in microseconds are decoded twice.
 
 **Tests.** `test_int96_is_read_in_a_unit_that_holds_it_and_the_same_at_every_rank`, `test_int96_that_its_unit_would_change_fails_the_job_and_the_advice_works`.
+
+**Test of what is left.** [read-fails-on-far-int96-beside-nanoseconds.py](../../test/known/testdata/read-fails-on-far-int96-beside-nanoseconds.py) is expected to fail.

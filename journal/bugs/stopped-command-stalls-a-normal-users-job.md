@@ -14,6 +14,8 @@
 
 **Not chosen.** A socket in place of the pipe has no such limit, but a program could then not open `/dev/stdout` before it calls `lockstep.Main`.
 
+**Test of what is left.** [stopped-command-holds-its-job-up.py](../../test/known/testdata/slow/stopped-command-holds-its-job-up.py) is expected to fail.
+
 ## A stopped command that died as it woke
 
 `an-orphan-exits` failed once at 7270dfcf, in a full run of the tests. The job had written its ten log entries while the command was stopped. The command then died of a signal, 30 s later

@@ -13,3 +13,5 @@ A file under `ts=2024-06-01` that stored `ts` as 2020 gave 2020, where DuckDB gi
 **Cost.** None to speak of.
 
 **Test.** `TestAStoredPartitionValueMustBeOneThatItsPathCanMean`.
+
+**Test of what is left.** [instant-some-hours-off-its-path.py](../../test/known/testdata/instant-some-hours-off-its-path.py) is expected to fail.

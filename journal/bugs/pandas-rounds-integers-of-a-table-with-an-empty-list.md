@@ -1,0 +1,13 @@
+# pandas rounds a join's large integers in lists if their file has an empty list
+
+pandas read 2^60 + 1 as 2^60 from a list of a join's output, if that value's file had an empty list and another file a NULL in one.
+
+**Found by.** It was left by [the fix for nested integers](pandas-rounds-nested-integers-of-a-join.md).
+
+**How it showed.** The job ended with status 0. pandas reads the first file exactly, and the output holds the right values.
+
+**Cause.** A footer counts an empty list as a NULL. So that file is taken to be rounded already, and is not guarded.
+
+**Open.** No fix has been tried yet.
+
+**Test.** [Its script](../../test/known/testdata/pandas-rounds-integers-of-a-table-with-an-empty-list.py) is expected to fail.
