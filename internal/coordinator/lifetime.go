@@ -73,6 +73,14 @@ func (m *Machine) outlasted(r wire.Rank) bool {
 	return s.active() && ending && !s.isRefused() && m.checkpoints[r] == nil && (s.hasWholeLife(m.opened) || lastChance)
 }
 
+// neverConnected reports whether a rank's worker has waited all its life for the rendezvous, or for routes that it needs.
+// That says nothing of the round's size, so only the round's timeout ends such a wait.
+func (m *Machine) neverConnected(r wire.Rank) bool {
+	h := &m.ranks[r].heartbeat
+	needsRoutes := m.config.Exchange != control.ViaStore && m.throttled() == 0 // No route leads to a rank that waits for the quota.
+	return !h.Registered || needsRoutes && !h.Meshed && h.Routes.Missing > 0 && h.Routes.Arrived == 0
+}
+
 func (m *Machine) replanIfTooLong() {
 	// A round that waits for the quota would be no shorter if it were smaller.
 	if m.phase != running || m.throttled() > 0 && !m.hasEnough() {
@@ -80,7 +88,7 @@ func (m *Machine) replanIfTooLong() {
 	}
 	for r := range wire.Rank(len(m.ranks)) {
 		switch {
-		case !m.outlasted(r):
+		case !m.outlasted(r), m.neverConnected(r):
 			continue
 		case m.log.Replans() < maxReplans:
 			m.replan(m.log.Plan, tooLong)

@@ -3,6 +3,9 @@ package coordinator
 import (
 	"testing"
 	"time"
+
+	"lockstep/internal/net/route"
+	"lockstep/internal/proto/control"
 )
 
 func TestWorkersOfDifferentAgesComeIntoStepWhenAnEndOfLifeRedoesTheRound(t *testing.T) {
@@ -52,5 +55,27 @@ func TestAnOldSpareDoesNotTakeARankWhenAnEndOfLifeRedoesTheRound(t *testing.T) {
 	s.Closed(1, true)
 	if len(s.spares) > 0 || s.ranks[0].active() {
 		t.Error("a spare that has used a third of its life is to end the next attempt")
+	}
+}
+
+func TestALifeSpentInAnOutageIsNotHeldAgainstTheRound(t *testing.T) {
+	for name, c := range map[string]struct {
+		last    control.Heartbeat
+		replans bool
+	}{
+		"no rendezvous":     {control.Heartbeat{}, false},
+		"no routes":         {control.Heartbeat{Registered: true, Routes: route.Report{Missing: 1}}, false},
+		"some routes":       {control.Heartbeat{Registered: true, Routes: route.Report{Missing: 1, Arrived: 1}}, true},
+		"a route just lost": {control.Heartbeat{Registered: true, Meshed: true, Routes: route.Report{Missing: 1}}, true},
+	} {
+		s := newHarness(t, 2)
+		for range 119 {
+			s.SetClock(s.now + time.Second/2)
+			s.Message(1, control.Up{Heartbeat: &c.last})
+			s.Message(2, control.Up{Heartbeat: &c.last})
+		}
+		if s.replanIfTooLong(); (s.replanning == tooLong) != c.replans {
+			t.Errorf("%s: the reason to plan again is %q", name, s.replanning)
+		}
 	}
 }

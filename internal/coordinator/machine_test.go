@@ -94,10 +94,15 @@ func (s harness) finish(conns ...Conn) {
 
 // pass lets time go by, in which some workers speak and others' kernels answer.
 func (s harness) pass(d time.Duration, speaking, alive []Conn) {
+	s.passAs(control.Heartbeat{Registered: true}, d, speaking, alive)
+}
+
+// passAs is pass with another heartbeat.
+func (s harness) passAs(heartbeat control.Heartbeat, d time.Duration, speaking, alive []Conn) {
 	for end := s.now + d; s.now < end; {
 		s.SetClock(s.now + TickInterval)
 		for _, c := range speaking {
-			s.Message(c, control.Up{Heartbeat: &control.Heartbeat{}})
+			s.Message(c, control.Up{Heartbeat: &heartbeat})
 		}
 		for _, c := range alive {
 			s.Probed(c, time.Hour, 0)
@@ -327,7 +332,7 @@ func TestSurvivorsAreNotSuspectedForReplacementsThatFindNoRendezvous(t *testing.
 		replacement := wire.Peer{Incarnation: s.ranks[0].incarnation}
 		for s.Connected() == 2 {
 			s.Message(2, control.Up{Attempt: s.log.Attempt, Heartbeat: &control.Heartbeat{Registered: true, Routes: route.Report{Missing: 1, Unreachable: []wire.Peer{replacement}}}})
-			s.pass(TickInterval, []Conn{c}, nil)
+			s.passAs(control.Heartbeat{}, TickInterval, []Conn{c}, nil)
 		}
 		s.expect("evicted 0, launched 0")
 	}
