@@ -14,7 +14,7 @@ A round that outlasts its workers is planned again with half the time.
 | One round for each of the program's | Doubles the rounds of a job that has thousands of short ones |
 | So many bytes a round | The plan knows neither how fast the store is nor what a cast costs |
 
-**A try that failed.** With an eighth of a lifetime, Python's start used up the time of workers that live 8 s. Each rewrote one file, and on a loaded machine the case ran out of its 180 s with 20 of 24 done.
+**A try that failed.** With an eighth of a lifetime, Python's start used up the time of workers that live 8 s. Each rewrote one file, and on a loaded machine the case ran out of its 180 s with 20 of 24 done. With a third it took 171 s and 20 rounds, against 110 s for the job with one schema, also under heavy load.
 
 **What is left.** One file is not divided between rounds, so a worker must live long enough to read and write the largest.
 
