@@ -1,0 +1,18 @@
+# What the fixes since 08eb69c1 cost
+
+[A fix once tripled the slice's time unnoticed](cost-of-the-fixes.md), so each batch of fixes is timed against 08eb69c1.
+
+The command is `bench/run --binary bin/lockstep --repeats 1 slice:SIDE`, with the two builds in turn on 32 cores of an AMD EPYC that ran nothing else. Each run has new data, and each answer was checked.
+The figures are the job's seconds: the median, and the range.
+
+| Side | Runs | Build | Its time | 08eb69c1's | Ratio |
+|---|--:|---|---|---|--:|
+| `flat` | 4 | 72358332 | 11.5 (10.8 to 11.9) | 11.4 (11.2 to 12.1) | 1.01 |
+| `burst` | 3 | 2cea29f7 | 9.2 (8.6 to 9.3) | 9.3 (8.6 to 9.8) | 0.99 |
+| `2GiB` | 3 | 2cea29f7 | 11.8 (11.6 to 12.7) | 11.2 (11.0 to 12.6) | 1.06 |
+| `recheck` | 1 | 2cea29f7 | 14.1 | 12.5 | 1.13 |
+
+These builds have [the checks of contents](checks-of-contents.md), [a second copy of each log entry](bugs/one-bad-log-entry-costs-saved-rounds.md) and [a listing after `_SUCCESS`](bugs/file-lost-just-before-success.md).
+Together they cost less than the slice's runs differ by. The one pair with a recheck proves nothing, and should be repeated.
+
+The slice is a join, so it does not show the largest cost: [what it takes to give a Python job's files one schema](bugs/polars-cannot-read-a-programs-output.md).
