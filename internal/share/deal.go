@@ -12,6 +12,8 @@ import (
 
 	"lockstep"
 	"lockstep/internal/data/table"
+	"lockstep/internal/engine/expr"
+	"lockstep/internal/engine/meaning"
 	"lockstep/internal/engine/op/scan"
 	"lockstep/internal/engine/plan"
 	"lockstep/internal/engine/split"
@@ -34,6 +36,8 @@ type description struct {
 	Undescribed map[int]string
 	// InMicros are the fields whose INT96 timestamps are counted in microseconds, and not in nanoseconds.
 	InMicros []int `cbor:",omitempty"`
+	// Incomparable has, by field, the comparisons that a filter cannot make on the stored values.
+	Incomparable map[int]meaning.Refusals `cbor:",omitempty"`
 }
 
 // A run is consecutive rows of a table.
@@ -69,7 +73,11 @@ func deal(ctx context.Context, saved *lockstep.Saved, inputs []Input) (dealt, er
 			for rank, share := range all.divide(saved.Ranks) {
 				runs[rank][i] = share
 			}
-			if tables[i] = describe(in.Name, t); in.CountsInt96 {
+			tables[i] = describe(in.Name, t)
+			if tables[i].Incomparable, err = incomparable(ctx, t); err != nil {
+				return err
+			}
+			if in.CountsInt96 {
 				return tables[i].chooseUnits(ctx, all)
 			}
 			return nil
@@ -174,6 +182,24 @@ func describe(name string, t *table.Table) description {
 		}
 	}
 	return d
+}
+
+// incomparable judges every kind of filter in advance, since only a step knows its own, and only the coordinator all footers.
+func incomparable(ctx context.Context, t *table.Table) (map[int]meaning.Refusals, error) {
+	byField := map[int]meaning.Refusals{}
+	for field, typ := range meaning.TypesOf(ctx, t) {
+		refusals := meaning.Refusals{}
+		for kind, err := range meaning.CheckAllAsStored(expr.Column(0, typ)) {
+			if control.MayPass(err) { // The categories could not be read.
+				return nil, err
+			}
+			refusals[kind] = err.Error()
+		}
+		if len(refusals) > 0 {
+			byField[field] = refusals
+		}
+	}
+	return byField, ctx.Err()
 }
 
 // runOf returns all rows of a table.

@@ -140,6 +140,9 @@ func (d *description) open(q Query, pieces []scan.Piece, memory int) (*Reader, e
 		return nil, Mistake{err}
 	}
 	filter, err := where.Compile(q.Where, whole, nil)
+	if err == nil {
+		err = filter.CheckMeanings(d.Incomparable)
+	}
 	if err != nil {
 		return nil, Mistake{fmt.Errorf("in the filter of %s, %w", q.URL, err)}
 	}

@@ -2,6 +2,7 @@
 
 import datetime
 import decimal
+import json
 import pathlib
 import shutil
 import textwrap
@@ -245,3 +246,35 @@ def test_int96_that_its_unit_would_change_fails_the_job_and_the_advice_works():
     duckdb.sql("COPY (FROM 't/*.parquet') TO 'cast.parquet'")
     copy = run("def step(r): r.write(r.read(r.args))", "cast.parquet", out="copy")
     assert max(copy.dataset().to_table()["at"].to_pylist()) == datetime.datetime(9999, 12, 31)
+
+
+def test_a_filter_refuses_what_the_stored_values_cannot_answer():
+    def categories(order):
+        return pa.array(pd.Categorical(["low", "high"], order, ordered=True))
+
+    write("t/pandas", {"k": [1, 2], "level": categories(["low", "high"]), "word": categories(["high", "low"])})
+    gene = {"name": "gene", "type": "string", "nullable": True, "metadata": {"__COLLATIONS": {"gene": "spark.UTF8_LCASE"}}}
+    spark = {
+        "org.apache.spark.version": "4.0.0",
+        "org.apache.spark.legacyDateTime": "",
+        "org.apache.spark.sql.parquet.row.metadata": json.dumps({"type": "struct", "fields": [gene]}),
+    }
+    times = [datetime.datetime(year, 1, 10, tzinfo=datetime.UTC) for year in (1500, 2020)]
+    columns = {"k": [1, 2], "gene": ["brca1", None], "born": [t.date() for t in times], "seen": times}
+    write("t/spark", pa.table(columns, metadata=spark))
+    program = """
+        # lockstep-input: t/spark
+        def step(r):
+            for name, where in [
+                ("pandas", "level > 'low'"), ("spark", "gene = 'BRCA1'"), ("spark", "k = 3 OR gene IN ('BRCA1', 'x')"),
+                ("spark", "born = DATE '1500-01-01'"), ("spark", "seen < '1850-01-01 00:00:00+00'"),
+            ]:
+                with pytest.raises(ValueError, match="ordered categories"):
+                    r.read(f"t/{name}", ["k"], where=where)
+            for name, where in [
+                ("pandas", "level = 'high'"), ("pandas", "word < 'low'"), ("spark", "gene IS NULL"),
+                ("spark", "born > '1800-01-01'"), ("spark", "seen > '2000-01-01 00:00:00+00'"),
+            ]:
+                assert r.read(f"t/{name}", ["k"], where=where).read_all()["k"].to_pylist() == [2], where
+    """
+    run(program, "t/pandas", workers=1)

@@ -13,19 +13,6 @@ func GroupKey(e *expr.Expr) (*expr.Expr, error) { return only(equatable([]*expr.
 // SortKey returns a value whose stored forms are in the order of e's values.
 func SortKey(e *expr.Expr) (*expr.Expr, error) { return only(sortable([]*expr.Expr{e})) }
 
-// CheckAsStored refuses the comparison of a column with some constants, unless it can be made on the stored values.
-func CheckAsStored(op expr.Op, column *expr.Expr, constants ...*expr.Expr) error {
-	prepare := sortable
-	if op == expr.OpEqual || op == expr.OpNotEqual || op == expr.OpIn {
-		prepare = equatable
-	}
-	key, err := only(prepare(append([]*expr.Expr{column}, constants...)))
-	if err == nil && !key.Equal(column) {
-		return errors.New("it has a collation, ordered categories or Spark's LEGACY calendar")
-	}
-	return err
-}
-
 func only(values []*expr.Expr, err error) (*expr.Expr, error) {
 	if err != nil {
 		return nil, err

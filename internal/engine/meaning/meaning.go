@@ -7,6 +7,7 @@
 //
 //	unite.go     values that meet, and those that become one column
 //	compare.go   equality and order
+//	stored.go    the comparisons that a filter can make on stored values
 //	compute.go   functions, casts and aggregates
 //	output.go    the form in which a result is stored
 package meaning

@@ -132,16 +132,32 @@ func Prune(ctx context.Context, t *table.Table, expression string) ([]int, error
 	if filter == nil {
 		return nil, err
 	}
-	if err := filter.root.checkMeanings(filter.fields, meaning.TypesOf(ctx, t)); err != nil {
+	types := meaning.TypesOf(ctx, t)
+	err = filter.root.checkMeanings(func(input int, op expr.Op, texts []*expr.Expr) error {
+		return meaning.CheckAsStored(op, expr.Column(0, types[filter.fields[input]]), texts...)
+	})
+	if err != nil {
 		return nil, err
 	}
 	return filter.Fields(), t.Prune(ctx, filter.MayPass)
 }
 
+// CheckMeanings refuses what Prune would, for a worker that has only each field's refusals.
+func (f *Filter) CheckMeanings(refusals map[int]meaning.Refusals) error {
+	if f == nil {
+		return nil
+	}
+	types := expr.TypesOf(f.schema)
+	return f.root.checkMeanings(func(input int, op expr.Op, texts []*expr.Expr) error {
+		field := f.fields[input]
+		return refusals[field].Check(op, expr.Column(0, types[field]), texts...)
+	})
+}
+
 // checkMeanings refuses a predicate that the stored values cannot answer.
-func (n node) checkMeanings(fields []int, types []expr.Type) error {
+func (n node) checkMeanings(check func(input int, op expr.Op, texts []*expr.Expr) error) error {
 	for _, operand := range n.operands {
-		if err := operand.checkMeanings(fields, types); err != nil {
+		if err := operand.checkMeanings(check); err != nil {
 			return err
 		}
 	}
@@ -154,7 +170,7 @@ func (n node) checkMeanings(fields []int, types []expr.Type) error {
 			texts = append(texts, expr.String(l.Text))
 		}
 	}
-	if err := meaning.CheckAsStored(n.written.Op, expr.Column(0, types[fields[n.predicate.input]]), texts...); err != nil {
+	if err := check(n.predicate.input, n.written.Op, texts); err != nil {
 		return fmt.Errorf("column %q can be compared in this way only by lockstep sql, if at all: %w", n.written.Column, err)
 	}
 	return nil
