@@ -420,3 +420,12 @@ def test_duckdb_reads_wide_decimals_and_nulls_after_a_union():
     files = run("SELECT * FROM t WHERE k = 1 UNION ALL SELECT * FROM t WHERE k > 1")
     got, wanted = (duckdb.read_parquet(list(map(str, f))).order("k").select("wide, typeof(note)") for f in (files, ["t.parquet"]))
     assert got.fetchall() == wanted.fetchall()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a whole column is checked for a lost meaning")
+def test_gap_verify_finds_that_a_part_has_lost_its_unit(keys):
+    for name, kind in {"plain": pa.int64(), "timed": pa.duration("s")}.items():
+        pq.write_table(pa.table({"k": [1], "d": pa.array([(5,)], pa.struct({"wait": kind}))}), f"{name}.parquet")
+    lockstep.join("plain.parquet", keys, on="k", out="out", **QUIET)
+    verify = [EXECUTABLE, "verify", "--left=timed.parquet", f"--right={keys}", "--on=k", "--out=out"]
+    assert subprocess.run(verify, check=False).returncode

@@ -1,5 +1,6 @@
 """Workers and standbys whose machines are not like the submitter's."""
 
+import contextlib
 import os
 import shutil
 
@@ -75,3 +76,13 @@ def test_gap_a_launcher_that_passes_on_no_output_tells_of_its_libraries(monkeypa
     put_libraries(node=22)
     with pytest.raises(lockstep.Refused, match="the library rates was changed"):
         answer(silent)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="ranks do not compare their versions of Python")
+def test_gap_a_job_fails_if_its_nodes_have_different_pythons():
+    """A Python that gives another version stands for one."""
+    put("home/program.py", "# lockstep-input:\nimport sys\ndef step(r): r.write({'v': [sys.version]})")
+    for node in "ab":
+        put(f"{node}/sitecustomize.py", "import sys\nsys.version += __file__.split('/')[-2]")
+    with contextlib.suppress(lockstep.Failed):
+        assert len(set(answer(TWO_NODES, workers=2))) == 1

@@ -189,3 +189,28 @@ def test_gap_a_variable_that_only_workers_have_is_a_part_of_the_job():
     answer(launcher="env DEPTH=1", advertise="127.0.0.1")
     with contextlib.suppress(lockstep.Refused):
         assert answer(launcher="env DEPTH=2", advertise="127.0.0.1") == ["2"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a group that is given to entry_points() is recorded")
+def test_gap_a_new_plugin_makes_another_job_if_its_group_is_selected_later():
+    put_plugin(SITE, "len(importlib.metadata.entry_points().select(group='mine'))")
+    answer()
+    put(f"{SITE}/second-1.dist-info/METADATA", "Name: second\nVersion: 1\n")
+    put(f"{SITE}/second-1.dist-info/entry_points.txt", "[mine]\nbetter = second\n")
+    with contextlib.suppress(lockstep.Refused):
+        assert answer() == [2]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="libraries in /lib and /usr/lib are left out")
+def test_gap_the_system_s_c_libraries_are_a_part_of_the_job():
+    """A link that is turned from one of the system's libraries to another stands for an upgrade."""
+    mapped = pathlib.Path("/proc/self/maps").read_text().split()
+    libc, libm = (next(file for file in mapped if f"/{name}.so" in file) for name in ("libc", "libm"))
+    step = "def step(r): r.write({'v': [hasattr(ctypes.CDLL('./libv.so'), 'cos')]})"
+    put("home/program.py", f"# lockstep-input:\nimport ctypes\n{step}")
+    os.symlink(libc, "libv.so")
+    answer()
+    os.remove("libv.so")
+    os.symlink(libm, "libv.so")
+    with contextlib.suppress(lockstep.Refused):
+        assert answer() == [True]
