@@ -6,6 +6,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [a-fill-through-the-store-outlasts-its-step](a-fill-through-the-store-outlasts-its-step.md): With `--exchange store`, a worker took a batch of an attempt that was given up, after it had begun the next.
 - [a-leftover-round-resets-the-count-of-rollbacks](a-leftover-round-resets-the-count-of-rollbacks.md): A store that lost every upload made a job go back more than three times, if one of its runs had a leftover round.
 - [a-named-index-is-lost-if-a-column-has-its-name](a-named-index-is-lost-if-a-column-has-its-name.md): The index of `groupby("depth").agg({"depth": "count"})` was missing from the output, with status 0.
+- [a-programs-filter-compares-stored-values](a-programs-filter-compares-stored-values.md): The `where` of `r.read` and `input.Read` ignored collations, the order of categories and Spark's legacy calendar, so it chose the wrong rows with status 0.
 - [a-query-compares-ordered-categories-as-text](a-query-compares-ordered-categories-as-text.md): `ORDER BY`, `<` and `max` went by the text of ordered categories, so the greatest of low, mid and high was mid.
 - [a-query-joins-and-unites-durations-of-different-units](a-query-joins-and-unites-durations-of-different-units.md): A query compared and united durations by their stored integers, so 7,000 s equalled 7 s.
 - [a-query-joins-on-a-key-with-a-collation](a-query-joins-on-a-key-with-a-collation.md): A query compared strings that have one of Spark's collations byte by byte, so brca1 did not meet BRCA1.
@@ -429,6 +430,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [slow-job-is-restarted-again-and-again](slow-job-is-restarted-again-and-again.md): The rule for starved workers undid the work of a slow job that was moving, where new workers could not help.
 - [small-sort-after-a-broadcast-cannot-spill](small-sort-after-a-broadcast-cannot-spill.md): A sort above a join failed with "no room for the values of one group or one row" if both had far more rows than the planner expected.
 - [small-wrong-verdicts](small-wrong-verdicts.md): Three commands ended with the wrong status.
+- [some-of-pythons-surroundings-are-not-compared](some-of-pythons-surroundings-are-not-compared.md): A Python job gives an old or mixed answer with status 0 if its nodes' Pythons differ, a system's C library changes, or a plugin is added that it finds by `entry_points()` with no group.
 - [sorted-by-day-loses-its-order](sorted-by-day-loses-its-order.md): A lookup mixed the rows of a sorted table whose first rows did not show the order.
 - [source-not-found-after-a-plain-build](source-not-found-after-a-plain-build.md): A Go program was refused by a function that had been deployed from its very source.
 - [spark-cannot-read-an-iceberg-commit](spark-cannot-read-an-iceberg-commit.md): Spark with Iceberg 1.9 failed on any query of a column that Lockstep had committed in delta encoding.
@@ -510,6 +512,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [verify-keeps-stale-report](verify-keeps-stale-report.md): verify and gen left an earlier --report in place unless they had --workers.
 - [verify-long-list-kills-workers](verify-long-list-kills-workers.md): `verify --workers` lost its workers to a page that none could hold.
 - [verify-memory-grows-with-the-filter](verify-memory-grows-with-the-filter.md): `verify` needed 8 bytes a row for every comparison in a filter.
+- [verify-misses-some-false-metadata](verify-misses-some-false-metadata.md): `verify` passes an output whose nested part has lost its meaning or whose pages have false statistics, and accepts an input that links into a Delta table.
 - [verify-passes-swapped-units](verify-passes-swapped-units.md): `verify` passed an output in which two durations in a struct had swapped their units.
 - [verify-refuses-a-declared-column-of-nulls](verify-refuses-a-declared-column-of-nulls.md): `verify` refused a list that declares a type for a column of NULLs, which the join had taken.
 - [verify-takes-infinity-for-another-time](verify-takes-infinity-for-another-time.md): `verify` gave the timestamp `infinity` the hash of the least 64-bit integer, so it could fail a right output and pass a wrong one.
