@@ -57,8 +57,8 @@ type File struct {
 	Writer string
 	// Footprint is the memory that f would hold unpacked, which leaves room for reading it. While it was opened, its footer's FooterBytes were held too.
 	Footprint, FooterBytes int64
-	// FooterHash is of those bytes.
-	FooterHash uint64
+	// FooterHash is of those bytes, and EndHash of the last FooterEnd of them.
+	FooterHash, EndHash uint64
 
 	extents   records
 	blanks    unique.Handle[string] // says which leaves have no values, and how that is known
@@ -220,7 +220,7 @@ func (f *File) readFooter(ctx context.Context, series *Series) error {
 		return errors.New("its footer does not match its checksum")
 	}
 	series.largest.Store(max(series.largest.Load(), length)) // Losing a race costs only a request.
-	f.FooterHash = xxh3.Hash(tail)
+	f.FooterHash, f.EndHash = xxh3.Hash(tail), xxh3.Hash(tail[max(len(tail)-FooterEnd, 0):])
 	// All row groups together would take several times the footer's length, so they are decoded one by one.
 	var footer meta.Footer
 	rest, groups, err := safethrift.CutList(tail, meta.RowGroupsField)
@@ -364,3 +364,6 @@ func estimateSize(m *meta.ColumnMetaData, leaf *columnar.Leaf, rows int64) int64
 	}
 	return m.NumValues*(slot+columnar.OffsetSize) + starts + data
 }
+
+// FooterEnd is as much of a footer as is cheap to fetch again beside any read. Most footers are shorter.
+const FooterEnd = 64 << 10

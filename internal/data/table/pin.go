@@ -14,10 +14,11 @@ import (
 	"lockstep/store"
 )
 
-// A Pin is the length and the hash of a file's footer.
+// A Pin is the length and the hashes of a file's footer. A job is known by Hash, and each read checks End.
 type Pin struct {
 	Bytes int64  `json:"bytes"`
 	Hash  uint64 `json:"hash"`
+	End   uint64 `json:"end"`
 }
 
 // pinWeakFiles gives a Pin to the files that need one, and keeps their footers for Inspect.
@@ -33,13 +34,13 @@ func (l *Listing) pinWeakFiles(ctx context.Context, s *stores) error {
 	}
 	for i, f := range l.Files {
 		if footer := l.footers[f.URL]; footer != nil {
-			l.Files[i].Pin = &Pin{footer.FooterBytes, footer.FooterHash}
+			l.Files[i].Pin = &Pin{footer.FooterBytes, footer.FooterHash, footer.EndHash}
 		}
 	}
 	return nil
 }
 
-// pinned stands before the store for one file, and looks at its footer after every read.
+// pinned stands before the store for one file, and looks at the end of its footer after every read.
 type pinned struct {
 	store.Store
 	Pin
@@ -50,11 +51,11 @@ func (s pinned) ReadAt(ctx context.Context, o store.Object, p []byte, offset int
 		return err
 	}
 	read := loadedRange{s.Store, offset, offset + int64(len(p)), func() ([]byte, error) { return p, nil }}
-	footer := make([]byte, s.Bytes)
-	if err := read.ReadAt(ctx, o, footer, parquet.FooterOffset(o.Size, s.Bytes)); err != nil {
+	end := make([]byte, min(s.Bytes, parquet.FooterEnd))
+	if err := read.ReadAt(ctx, o, end, parquet.FooterOffset(o.Size, int64(len(end)))); err != nil {
 		return err
 	}
-	if xxh3.Hash(footer) != s.Hash {
+	if xxh3.Hash(end) != s.End {
 		return fmt.Errorf("%s: %w", s.URL(o.Key), store.ErrChanged)
 	}
 	return nil

@@ -2,6 +2,7 @@ package table
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"net/http"
@@ -19,6 +20,16 @@ import (
 func fileOfKeys(t *testing.T, a, b int64) []byte {
 	var file bytes.Buffer
 	if err := parquet.Write(&file, []struct{ K int64 }{{a}, {b}}); err != nil {
+		t.Fatal(err)
+	}
+	return file.Bytes()
+}
+
+func fileWithLongFooter(t *testing.T, first, last int64) []byte {
+	var file bytes.Buffer
+	rows := make([]struct{ K int64 }, 3000)
+	rows[0].K, rows[len(rows)-1].K = first, last
+	if err := parquet.Write(&file, rows, parquet.MaxRowsPerRowGroup(1)); err != nil {
 		t.Fatal(err)
 	}
 	return file.Bytes()
@@ -74,6 +85,31 @@ func TestEveryReadOfAFileWithoutAnETagNoticesAnotherFooter(t *testing.T) {
 	}
 }
 
+// countedReads adds up the bytes that are asked of a store.
+type countedReads struct {
+	store.Store
+	bytes int
+}
+
+func (s *countedReads) ReadAt(ctx context.Context, o store.Object, p []byte, offset int64) error {
+	s.bytes += len(p)
+	return s.Store.ReadAt(ctx, o, p, offset)
+}
+
+func TestAReadOfAFileWithoutAnETagFetchesLittleOfALongFooter(t *testing.T) {
+	holder, object, served := pinWithoutETag(t, fileWithLongFooter(t, 1, 1))
+	file := holder.(pinned)
+	reads := &countedReads{Store: file.Store}
+	file.Store = reads
+	if err := file.ReadAt(t.Context(), object, make([]byte, 4), 0); err != nil || reads.bytes > 4+64<<10 {
+		t.Errorf("4 bytes have cost %d: %v", reads.bytes, err)
+	}
+	served.Store(fileWithLongFooter(t, 1, 2))
+	if err := file.ReadAt(t.Context(), object, make([]byte, 4), 0); !errors.Is(err, store.ErrChanged) {
+		t.Errorf("another version gives %v", err)
+	}
+}
+
 // This known issue is expected to fail.
 func TestGapAFileWithoutAnETagCanChangeBehindItsFooter(t *testing.T) {
 	first := fileOfKeys(t, 1, 2)
@@ -82,6 +118,15 @@ func TestGapAFileWithoutAnETagCanChangeBehindItsFooter(t *testing.T) {
 	holder, object, served := pinWithoutETag(t, first)
 	served.Store(second)
 	if err := holder.ReadAt(t.Context(), object, make([]byte, len(first)), 0); err != nil {
+		t.Errorf("this gap has closed, so take it off the known issues: %v", err)
+	}
+}
+
+// This known issue is expected to fail.
+func TestGapAFileWithoutAnETagCanChangeEarlyInALongFooterDuringAJob(t *testing.T) {
+	holder, object, served := pinWithoutETag(t, fileWithLongFooter(t, 1, 1))
+	served.Store(fileWithLongFooter(t, 2, 1))
+	if err := holder.ReadAt(t.Context(), object, make([]byte, 4), 0); err != nil {
 		t.Errorf("this gap has closed, so take it off the known issues: %v", err)
 	}
 }
