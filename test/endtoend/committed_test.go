@@ -127,7 +127,7 @@ func TestASparkJobThatHasNotFinishedIsRefused(t *testing.T) {
 		c.joins(c.at("other"), "FROM range(50) t(k)")
 		c.joins(c.at("t/_temporary/0/_temporary/attempt_1/p=1"), "FROM range(50) t(k)")
 		c.putText("t/_SUCCESS", "") // It may be of the write before an append.
-		for _, way := range []string{"", "t", "t/p=1", "t/p=*/*.parquet"} {
+		for _, way := range []string{"", "t", "t/p=1", "t/p=*/*.parquet", "t/p*/*.parquet"} {
 			c.bothRefuse(c.at(way), "Spark or Hadoop job that has not finished")
 		}
 		c.joins(c.list("t/p=1/part-0.parquet"), "SELECT k, 1::BIGINT AS p FROM range(50) t(k)")

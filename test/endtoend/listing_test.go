@@ -70,6 +70,21 @@ func TestACopyOfAFileIsRefusedUnlessItIsNamed(t *testing.T) {
 	c.joins(c.list(original, "d/a (1).snappy.parquet"), "SELECT k FROM range(50) t(k), range(2)")
 }
 
+func TestACopyThatKeepsAUniqueNameIsRefused(t *testing.T) {
+	c := newTableTrial(t, false)
+	const stem = "part-00000-6f1c2b9e-3a47-4d0c-9b55-0e8f7a1d2c34"
+	c.put("p=1/"+stem+".parquet", "i AS k")
+	for _, name := range []string{"table/" + stem, "copy_of_" + stem, "backup-" + stem, stem + "のコピー"} {
+		name = "p=1/" + name + ".parquet"
+		c.put(name, "i AS k")
+		c.bothRefuse(c.at(""), name+" is a copy of")
+		must(t, os.Remove(c.Left+"/"+name))
+	}
+	c.put("p=1/"+stem+"-1.parquet", "i AS k")
+	c.put("p=2/"+stem+".parquet", "i AS k")
+	c.joins(c.at(""), c.read("hive_partitioning = true", "*/*.parquet"))
+}
+
 func TestFilesThatAreAlikeOnlyInBytesOrOnlyInNameAreRead(t *testing.T) {
 	c := newTableTrial(t, false)
 	names := []string{"c=York/a.parquet", "c=York/b.parquet", "c=York/ab.parquet", "c=York/a1.parquet", "c=York/a_1.parquet", "c=York/a-0-1.parquet",
@@ -92,6 +107,9 @@ func TestAStoredPartitionValueMustBeOneThatItsPathCanMean(t *testing.T) {
 		{"1960-06-01T00:00:00.000000001", "TIMESTAMP_NS '1960-06-01 00:00:00.000000001'", "TIMESTAMP_NS '1960-06-01'"},
 		{"2024-06-01 02:00:00.000%2B02", "TIMESTAMPTZ '2024-06-01 00:00:00Z'", "TIMESTAMPTZ '2024-06-01 02:00:00Z'"},
 		{"2024-06-01 05:45:00", "TIMESTAMPTZ '2024-06-01 00:00:00Z'", "TIMESTAMPTZ '2024-06-02 05:45:00Z'"},
+		{"1900-01-01 00:00:00%2B05:21", "TIMESTAMPTZ '1899-12-31 18:38:50Z'", "TIMESTAMPTZ '1899-12-31 18:38:00Z'"},
+		{"1971-01-01 00:00:00-00:45", "TIMESTAMPTZ '1971-01-01 00:44:30Z'", "TIMESTAMPTZ '1971-01-01 00:44:00Z'"},
+		{"2024-06-01 05:30:00%2B05:30", "TIMESTAMPTZ '2024-06-01 00:00:00Z'", "TIMESTAMPTZ '2024-06-01 00:00:01Z'"},
 		{"10:00:00", "TIME '10:00:00'", "TIME '11:00:00'"},
 		{"-1.5", "(-1.5)::DECIMAL(9, 2)", "(-0.15)::DECIMAL(9, 2)"},
 		{"1.50", "1.5::DECIMAL(30, 1)", "2.5::DECIMAL(30, 1)"},

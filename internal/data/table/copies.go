@@ -5,7 +5,9 @@ import (
 	"context"
 	"fmt"
 	"iter"
+	"path"
 	"strings"
+	"unicode"
 
 	"lockstep/internal/data/parquet"
 )
@@ -15,6 +17,8 @@ var (
 	wordBreak = re(`[^\pL\pN]|$`)
 	// numbering matches the additions by which writers tell a table's own files apart. Hive's _copy_1 is a later insert.
 	numbering = re(`^([-_.]\d+|_copy_\d+)+$`)
+	// uniqueName matches a file's name that no writer would make twice.
+	uniqueName = re(uuid + `|[0-9a-f]{16}`)
 )
 
 // checkCopies refuses a file that was found, if it has the bytes of another and a name made from the other's.
@@ -53,7 +57,7 @@ func checkCopies(ctx context.Context, s *stores, files []File, footers []*parque
 // a suffix, or with a space at its start. A partition's name is a value, so its files' rows are no other's.
 func originalsOf(url string) iter.Seq[string] {
 	return func(yield func(string) bool) {
-		start := 0
+		start, isUnique := 0, uniqueName.MatchString(path.Base(url))
 		for name := range strings.SplitSeq(url, "/") {
 			var breaks [][]int
 			if isFile := start+len(name) == len(url); isFile || !strings.Contains(name, "=") {
@@ -71,9 +75,28 @@ func originalsOf(url string) iter.Seq[string] {
 					}
 				}
 			}
+			if isUnique && !cutsOfUnique(name, start+len(name) == len(url), without) {
+				return
+			}
 			start += len(name) + 1
 		}
 	}
+}
+
+// cutsOfUnique yields what else may have been added to the path of a file with a unique name: a whole directory, any
+// prefix, or letters before a suffix. Among plain names, such as a.parquet and ab.parquet, those would prove nothing.
+func cutsOfUnique(name string, isFile bool, yield func(from, to int) bool) bool {
+	if !isFile {
+		return strings.Contains(name, "=") || yield(0, len(name)+1)
+	}
+	for from, r := range name {
+		added, _, _ := strings.Cut(name[from:], ".")
+		// Digits alone are a writer's numbering.
+		if strings.ContainsFunc(name[:from], unicode.IsLetter) && !yield(0, from) || unicode.IsLetter(r) && !yield(from, from+len(added)) {
+			return false
+		}
+	}
+	return true
 }
 
 // sameBytes compares two files of one size.

@@ -191,6 +191,23 @@ func (f *Finder) checkAbove(ctx context.Context, at searchPath) error {
 	return cmp.Or(errs...)
 }
 
+// checkBeside looks for the logs that a glob's prefix kept out of its listing, and that the names which it found may belong to.
+func (f *Finder) checkBeside(ctx context.Context, at searchPath, files []File) error {
+	for _, l := range layouts {
+		isBeside := func(file File) bool {
+			child, _, _ := strings.Cut(file.URL[len(at.root)+1:], "/")
+			return l.beside.MatchString(child)
+		}
+		if at.prefix() == "" || l.beside == nil || !slices.ContainsFunc(files, isBeside) {
+			continue
+		}
+		if err := f.checkLogOnce(ctx, at.root, l); err != nil && !errors.Is(err, errBarred) {
+			return err
+		}
+	}
+	return nil
+}
+
 // checkLinks is checkAbove for each directory that a symbolic link leads to, if some of files, which are sorted, lie there.
 func (f *Finder) checkLinks(ctx context.Context, at searchPath, files []File) (err error) {
 	at.linksBelow("", func(link string) {

@@ -441,7 +441,7 @@ func (f *Finder) search(ctx context.Context, at searchPath) (*Listing, error) {
 			l.Files = append(l.Files, File{URL: url, Size: o.Size, Version: o.Version, Partition: partitionsOf(url[len(at.root)+1:])})
 		}
 	}
-	return l, cmp.Or(managed, checkBelow(at, objects, l.Files), f.checkLinks(ctx, at, l.Files), checkFiles(l.Files, nil))
+	return l, cmp.Or(managed, checkBelow(at, objects, l.Files), f.checkBeside(ctx, at, l.Files), f.checkLinks(ctx, at, l.Files), checkFiles(l.Files, nil))
 }
 
 // hiddenPart returns key up to its first name that marks it as no part of the

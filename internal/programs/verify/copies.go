@@ -4,7 +4,9 @@ import (
 	"context"
 	"fmt"
 	"regexp"
+	"slices"
 	"strings"
+	"unicode"
 
 	"github.com/zeebo/xxh3"
 )
@@ -13,6 +15,8 @@ var (
 	nameWord = regexp.MustCompile(`(?s).[\pL\pN]*`)
 	// ownNumber is what a writer adds to the name of one of a table's files, for the next.
 	ownNumber = regexp.MustCompile(`^((_copy_|[._-])\d+)+$`)
+	// randomID is in the names that a writer gives to one file only.
+	randomID = regexp.MustCompile(`[0-9a-f]{16}|[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}`)
 )
 
 // shorterNames returns what a file or a directory may have been called before it was copied.
@@ -32,6 +36,21 @@ func shorterNames(name string) (names []string) {
 	return names
 }
 
+// namesWithin returns what a file's name becomes without a prefix that has a letter, or an ending that begins with one.
+func namesWithin(name string) (names []string) {
+	hasLetter := false
+	for at, r := range name {
+		if hasLetter {
+			names = append(names, name[at:])
+		}
+		if unicode.IsLetter(r) {
+			hasLetter = true
+			names = append(names, name[:at]+name[at+strings.Index(name[at:]+".", "."):])
+		}
+	}
+	return names
+}
+
 // checkCopies refuses a file that is named after another and has its bytes, unless the user has named it.
 func (s *stores) checkCopies(ctx context.Context, files []inputFile, found []*description) error {
 	bySize := map[int64]map[string]inputFile{}
@@ -46,18 +65,29 @@ func (s *stores) checkCopies(ctx context.Context, files []inputFile, found []*de
 		if f.below == "" || found[i].rows == 0 || len(alike) == 1 {
 			continue
 		}
+		var urls []string
+		hasID := randomID.MatchString(steps[len(steps)-1])
 		for at, step := range steps {
 			if at < len(steps)-1 && strings.Contains(step, "=") {
 				continue
 			}
-			for _, steps[at] = range shorterNames(step) {
-				if original, exists := alike[strings.Join(steps, "/")]; exists {
-					if err := s.checkDiffers(ctx, f, original); err != nil {
-						return err
-					}
-				}
+			names := shorterNames(step)
+			if hasID && at == len(steps)-1 {
+				names = append(names, namesWithin(step)...)
+			} else if hasID {
+				urls = append(urls, strings.Join(slices.Concat(steps[:at], steps[at+1:]), "/"))
+			}
+			for _, steps[at] = range names {
+				urls = append(urls, strings.Join(steps, "/"))
 			}
 			steps[at] = step
+		}
+		for _, url := range urls {
+			if original, exists := alike[url]; exists {
+				if err := s.checkDiffers(ctx, f, original); err != nil {
+					return err
+				}
+			}
 		}
 	}
 	return nil

@@ -93,7 +93,10 @@ func isOtherTime(text string, bound []byte, t valueType) bool {
 	tick := time.Second / time.Duration(inSecond)
 	ahead := spelled.Truncate(tick).Sub(time.Unix(ticks/inSecond, ticks%inSecond*int64(tick)))
 	isZone := t.IsUTC && m[5] == "" && ahead%(15*time.Minute) == 0 && -12*time.Hour <= ahead && ahead <= 14*time.Hour
-	return err == nil && ahead != 0 && !isZone
+	// A path leaves out the seconds that a zone's offset once had.
+	_, offset := spelled.Zone()
+	isRounded := m[5] != "" && (spelled.Year() < 1970 || spelled.Year() <= 1972 && offset%3600 != 0) && ahead%time.Second == 0 && ahead.Abs() < time.Minute
+	return err == nil && ahead != 0 && !isZone && !isRounded
 }
 
 func isOtherFloat(bound []byte, x float64) bool {
