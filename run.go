@@ -53,7 +53,7 @@ func (s *submission) run(ctx context.Context) (*report.Report, error) {
 		return nil, err
 	}
 	config := s.config()
-	config.Access, config.Given = store.ClientOf(ctx).Access(), s.began
+	config.Access, config.Given = store.ClientOf(ctx).Access(), location.Given(ctx, s.began)
 	config.StoreAnswered = store.ClientOf(ctx).Contact().Answers > 0
 	if config.Build, err = s.build(ctx); err != nil {
 		return nil, err

@@ -46,3 +46,15 @@ func WrittenBetween(ctx context.Context, s Store, key string) (from, to time.Tim
 	}
 	return from, from.Add(time.Second), nil
 }
+
+// MovedAt returns when a directory was renamed or given other attributes, if its entries have not changed since. Otherwise, and in a bucket, it is zero.
+func MovedAt(s Store, key string) time.Time {
+	if !IsDirectory(s) {
+		return time.Time{}
+	}
+	info, err := os.Stat(s.URL(key))
+	if err != nil || ChangeTime(info) == info.ModTime().UnixNano() {
+		return time.Time{}
+	}
+	return time.Unix(0, ChangeTime(info))
+}

@@ -41,7 +41,7 @@ func main() {
 }
 
 func execute() int {
-	ctx, stop := signal.NotifyContext(untilCallerEnds(context.Background()), os.Interrupt, syscall.SIGTERM)
+	ctx, stop := signal.NotifyContext(untilCallerEnds(sinceCallerBegan(context.Background())), os.Interrupt, syscall.SIGTERM)
 	defer stop()
 	// The first signal asks for an orderly end. A second one ends the process, and so does the lack of that end.
 	var hasStandbys atomic.Bool

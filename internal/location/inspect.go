@@ -48,6 +48,7 @@ type Found struct {
 	// These are set for a new job that overwrites, if its command's time is known.
 	replaces *contents
 	given    time.Time
+	moved    []time.Time
 }
 
 func refusal(format string, args ...any) error {
@@ -103,7 +104,7 @@ func Submit(ctx context.Context, s store.Store, sub Submission) (*Found, error) 
 	}
 	found = &Found{Owner: o, Log: &joblog.History{Job: o.Job}, unclaimed: true, overwrites: c.overwrittenBy(o)}
 	if sub.Overwrite && len(c.objects) > 0 && !sub.Given.IsZero() {
-		found.replaces, found.given = c, sub.Given
+		found.replaces, found.given, found.moved = c, sub.Given, c.movedAt()
 	}
 	return found, nil
 }

@@ -130,6 +130,32 @@ func TestAnOverwriteReplacesOnlyWhatWasThereWhenItWasGiven(t *testing.T) {
 	}
 }
 
+// isRefusedAfterMove gives an overwrite, and then moves a directory into place that has an output at a path below it.
+func isRefusedAfterMove(t *testing.T, below string) bool {
+	dir := t.TempDir()
+	finishIn(t, openDirectory(t, dir+"/backup"+below), "saved", false)
+	old := submission("old", true)
+	old.Given = time.Now()
+	time.Sleep(2 * time.Second) // The command's start is known only to within the time that its mark takes to write.
+	noError(t, os.Rename(dir+"/backup", dir+"/out"))
+	found, err := location.Submit(t.Context(), openDirectory(t, dir+"/out"+below), old)
+	noError(t, err)
+	return strings.Contains(fmt.Sprint(found.Begin(t.Context(), noPlan)), "after this command began")
+}
+
+func TestAnOverwriteKeepsAnOutputThatWasMovedInAfterItWasGiven(t *testing.T) {
+	if !isRefusedAfterMove(t, "") {
+		t.Error("the command was not refused")
+	}
+}
+
+// This known issue is expected to fail.
+func TestGapAnOverwriteReplacesAnOutputWhoseParentWasMovedIn(t *testing.T) {
+	if isRefusedAfterMove(t, "/night") {
+		t.Error("this gap has closed, so take it off the known issues")
+	}
+}
+
 func TestAJobOutlastsTheExpiryOfTheClaimsBeforeIt(t *testing.T) {
 	for _, stop := range []error{nil, context.Canceled} {
 		s := openDirectory(t, t.TempDir())

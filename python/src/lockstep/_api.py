@@ -6,6 +6,7 @@ import io
 import json
 import os
 import tempfile
+import time
 from collections.abc import Callable, Collection, Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
@@ -300,6 +301,7 @@ def verify(
 def _run(
     verb: str, left: Table, right: Table, on: Keys, progress: bool, flags: dict[str, Flag], observe: Observer = _ignore
 ) -> _command.Outcome:
+    given = time.time_ns()
     keys = [a if a == b else f"{a}={b}" for a, b in on.items()] if isinstance(on, Mapping) else on
     with tempfile.TemporaryDirectory(prefix="lockstep-") as scratch:
         is_read_here = verb == "verify" and not flags.get("workers")  # The output may then be read-only.
@@ -308,7 +310,7 @@ def _run(
         for side, table in ("left", left), ("right", right):
             inputs[side] = _tables.argument(stage.take(table), Path(scratch, side))
             observe(table, inputs[side])
-        outcome = _command.run([verb, *_spell_all({**inputs, "on": keys, **flags}), *stage.arguments()], progress)
+        outcome = _command.run([verb, *_spell_all({**inputs, "on": keys, **flags}), *stage.arguments()], progress, given)
     _tables.check_none_was_hidden(inputs.values(), outcome.reason)
     return outcome
 
@@ -316,6 +318,7 @@ def _run(
 def _run_sql(
     query: str, tables: Mapping[str, Table], progress: bool, flags: dict[str, Flag], observe: Observer = _ignore
 ) -> _command.Outcome:
+    given = time.time_ns()
     with tempfile.TemporaryDirectory(prefix="lockstep-") as scratch:
         file = Path(scratch, "query.sql")  # A command line has no room for a long one.
         file.write_bytes(query.encode(errors="surrogatepass"))
@@ -327,7 +330,7 @@ def _run_sql(
             inputs.append(_tables.argument(stage.take(table), Path(scratch, str(number))))
             observe(table, inputs[-1])
             arguments.append(f"--table={name}={inputs[-1]}")
-        outcome = _command.run(["sql", *arguments, *stage.arguments()], progress)
+        outcome = _command.run(["sql", *arguments, *stage.arguments()], progress, given)
     _tables.check_none_was_hidden(inputs, outcome.reason)
     return outcome
 

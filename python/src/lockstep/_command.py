@@ -8,6 +8,7 @@ import subprocess
 import sys
 import tempfile
 import termios
+import time
 import tty
 from collections.abc import Sequence
 from contextlib import suppress
@@ -83,8 +84,11 @@ class Progress:
         self._bar_width = len(bar)
 
 
-def run(arguments: Sequence[str], show_progress: bool) -> Outcome:
-    """Runs the command to its end. On Ctrl-C it waits for the job to stop, unless there is a second one."""
+def run(arguments: Sequence[str], show_progress: bool, given: int | None = None) -> Outcome:
+    """Runs the command to its end. On Ctrl-C it waits for the job to stop, unless there is a second one.
+
+    It overwrites nothing that came after `given`, a value of time.time_ns().
+    """
     progress = Progress(sys.stderr if show_progress else None)
     columns = _columns(sys.stderr) if show_progress else 0
     ours, theirs = _terminal(columns) if columns else os.pipe()
@@ -95,7 +99,7 @@ def run(arguments: Sequence[str], show_progress: bool) -> Outcome:
             process = subprocess.Popen(
                 ["lockstep", *arguments],
                 executable=EXECUTABLE,
-                env=_environment() | {"LOCKSTEP_LIFELINE": str(lifeline)},
+                env=_environment() | {"LOCKSTEP_GIVEN": str(given or time.time_ns()), "LOCKSTEP_LIFELINE": str(lifeline)},
                 pass_fds=[lifeline],
                 stdin=subprocess.DEVNULL,
                 stdout=stdout,

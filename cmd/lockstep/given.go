@@ -1,0 +1,23 @@
+package main
+
+import (
+	"context"
+	"os"
+	"strconv"
+	"time"
+
+	"lockstep/internal/location"
+)
+
+// givenVariable has the time, in nanoseconds since 1970, at which a caller such as the Python client was itself called.
+const givenVariable = "LOCKSTEP_GIVEN"
+
+// sinceCallerBegan returns a context in which --overwrite counts from that time.
+func sinceCallerBegan(ctx context.Context) context.Context {
+	given, err := strconv.ParseInt(os.Getenv(givenVariable), 10, 64)
+	_ = os.Unsetenv(givenVariable) // It is not for our children.
+	if err != nil {
+		return ctx
+	}
+	return location.WithGiven(ctx, time.Unix(0, given))
+}
