@@ -259,8 +259,58 @@ def test_a_list_of_imported_files_is_stale_once_they_are_replaced(keys):
     lake.load().overwrite(OTHER)
     with pytest.raises(lockstep.Failed, match="has changed since"):
         call(lake, left=stale, mode="overwrite")
-    call(lake, mode="overwrite")  # A path is no list of the table.
+    assert held(lake) == [-1]
+
+
+@pytest.mark.parametrize("source", ["source/a.parquet", "source", "source/*.parquet"])
+def test_a_table_is_remade_from_its_imported_source_until_another_writer_commits(keys, source):
+    pq.write_table(ROWS, keys)
+    os.mkdir("source")
+    pq.write_table(ROWS, "source/a.parquet")
+    lake = Iceberg()
+    lake.create(ROWS.schema).add_files([os.path.abspath("source/a.parquet")])
+    for _ in range(2):
+        call(lake, left=source, txn=None, mode="overwrite")
     assert held(lake) == ONCE
+    lake.load().overwrite(OTHER)
+    with pytest.raises(lockstep.Failed, match="has changed since"):
+        call(lake, left=source, txn=None, mode="overwrite")
+    lake.load().delete()
+    call(lake, left=source, mode="overwrite")
+    assert held(lake) == ONCE
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception)
+def test_gap_for_the_path_of_an_imported_file_that_a_job_has_replaced(keys):
+    pq.write_table(ROWS, keys)
+    lake = Iceberg()
+    lake.create(ROWS.schema).add_files([os.path.abspath(keys)])
+    call(lake, left=ROWS.slice(0, 1), txn=None, mode="overwrite")
+    with pytest.raises(lockstep.Failed, match="has changed since"):
+        call(lake, mode="overwrite")
+
+
+@pytest.mark.parametrize("old", ["table", "list"])
+def test_a_table_is_overwritten_from_its_newest_files_and_the_rest(lake, old):
+    lake.append(ROWS)
+    older = lake.files()
+    lake.append(OTHER)
+    tables = {"t": lake.load() if old == "table" else older, "n": sorted(set(lake.files()) - set(older))}
+    query = "SELECT k FROM t ANTI JOIN n USING (k) UNION ALL SELECT k - 1 FROM n"
+    lockstep.sql(query, tables=tables, out=lake.load(), mode="overwrite", workers=1, no_namespaces=True)
+    assert held(lake) == [-2, *ONCE]
+
+
+def test_a_table_that_was_created_anew_has_changed(keys):
+    lake = Delta()
+    lake.create(ROWS.schema)
+    lake.append(ROWS)
+    old = lake.load()
+    type(old).create(old.table_uri, old.schema(), mode="overwrite")
+    lake.append(OTHER)
+    with pytest.raises(lockstep.Failed, match="has changed since"):
+        call(lake, left=old, mode="overwrite")
+    assert held(lake) == [-1]
 
 
 @pytest.mark.xfail(strict=True, raises=pytest.fail.Exception)

@@ -85,7 +85,10 @@ class DeltaTarget:
 
     def version_read(self, table: object) -> int | None:
         if isinstance(table, DeltaTable):
-            return table.version() if table.metadata().id == self._table.metadata().id else None
+            if table.metadata().id == self._table.metadata().id:
+                return table.version()
+            # A directory has one log, so another table in it has been replaced by this one.
+            return -1 if canonical(table.table_uri).rstrip("/") == canonical(self._table.table_uri).rstrip("/") else None
         is_ours = isinstance(table, str | os.PathLike) and canonical(os.fspath(table)) == canonical(self.root)
         return self.version() if is_ours else None
 
@@ -133,6 +136,10 @@ class DeltaTarget:
 
     def _files_at(self, version: int) -> list[str] | None:
         return None if (table := self._at(version)) is None else sorted(map(self._url, _paths(table)))
+
+    def newest_files(self) -> list[str]:
+        before = self._files_at(self.version() - 1) if self.version() else None
+        return list(set(self.files()).difference(before or []))
 
     def imported_files(self) -> list[str]:
         return self._files_at(0) or []  # A table takes them in when it is made as a clone.

@@ -86,6 +86,12 @@ class IcebergTarget:
     def _ancestors(self) -> list[Snapshot]:
         return list(ancestors_of(self._table.current_snapshot(), self._table.metadata))
 
+    def newest_files(self) -> Iterator[str]:
+        for manifest in self._manifests():
+            if manifest.added_snapshot_id == self.version():
+                entries = manifest.fetch_manifest_entry(self._table.io)
+                yield from (_url(entry.data_file.file_path) for entry in entries if entry.snapshot_id == self.version())
+
     def imported_files(self) -> Iterator[str]:
         manifests = {one.manifest_path: one for snapshot in self._table.snapshots() for one in self._manifests(snapshot)}
         for manifest in manifests.values():

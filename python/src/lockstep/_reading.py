@@ -1,11 +1,13 @@
 """What a job has read of the table whose rows it replaces. It may replace only those of the version that it read.
 
 A list of files names no version, and a table's history may be cleared or rolled back, so nothing tells a list's age.
-It counts as the present version only if all of its files are still the table's, and it has all those that the commit removes.
+It counts as the present version only if all of its files are live, and the inputs have all those that the commit removes.
+If it has only a part of another input's, it may be an older list of the same, unless it has what the last commit added.
 """
 
 from __future__ import annotations
 
+import re
 from collections.abc import Callable, Iterable
 from functools import cached_property, lru_cache
 from typing import TYPE_CHECKING
@@ -17,7 +19,8 @@ from lockstep._named import WILDCARD, Named, canonical
 if TYPE_CHECKING:
     from lockstep._target import Target
 
-ADVICE = "list its files again, or give the table itself, with a filter for the rows that are to go"
+ADVICE = "list its files again, or give the table itself in the list's place, with a filter for the rows that are to go"
+WRITTEN_BY_A_JOB = re.compile(r"/lockstep-[0-9a-f]{32}-\d+/")
 
 
 class Reading:
@@ -28,6 +31,7 @@ class Reading:
         self._versions: set[object] = set()  # of the inputs that are the table itself
         self._others: list[Named] = []
         self._plain: list[Named] = []  # those of the others that are no table, and so may name dead files
+        self._has_table = False
         self._first_version: object = None
         self._canonical = lru_cache(maxsize=None)(canonical)
 
@@ -36,6 +40,7 @@ class Reading:
         self._first_version = self._target.version()
         if (version := self._target.version_read(table)) is not None:
             self._versions.add(version)
+            self._has_table = True
             return
         self._others.append(named := Named(argument))
         if not _tables._is(table, "deltalake", "DeltaTable") and not _tables._is(table, "pyiceberg.table", "Table"):
@@ -52,12 +57,27 @@ class Reading:
         stale = f"If the table has changed since its files were listed, that change would be lost: {ADVICE}"
         if dead := {file for named in self._plain for file in self._own_files(named)}.difference(live):
             raise Failed(f"the job read {min(dead)}, which is no live file of {name}. {stale}")
-        if read:
-            removed = set(map(self._canonical, replaced()))
-            # An input that has none of them is about other partitions, which is sound only if another input has them.
-            for files in [files for files in read if files & removed] or read:
-                if unread := removed - files:
-                    raise Failed(f"an input has files of {name} but not {min(unread)}, which the commit would remove. {stale}")
+        places = [named for named in self._plain if named.paths and not named.is_list]
+        gone = {file for named in places for file in named.among(sorted(self._imported))}.difference(live)
+        if not read and not gone:
+            return
+        removed = set(map(self._canonical, replaced()))
+        unread = set() if self._has_table else removed.difference(*read)
+        # A table may be made from its source again and again, so what jobs wrote may go.
+        if gone and not all(map(WRITTEN_BY_A_JOB.search, unread)):
+            raise Failed(f"the job read {min(gone)}, which has left {name}. {stale}. To start anew, empty the table first")
+        if read and (missed := unread or self._missed(read, removed)):
+            raise Failed(f"an input has files of {name} but not {min(missed)}, which the commit would remove. {stale}")
+
+    def _missed(self, read: list[set[str]], removed: set[str]) -> set[str]:
+        """Returns removed files that one input has, and that another may be too old to have."""
+        shares = [files & removed for files in read] + [removed] * self._has_table
+        for files in read:
+            if missed := set().union(*(share for share in shares if share & files)) - files:
+                newest = set(map(self._canonical, self._target.newest_files()))
+                if not newest or newest - files:
+                    return missed
+        return set()
 
     def _own_files(self, named: Named) -> set[str]:
         """Returns the files that it names one by one, and that are or may have been the table's."""

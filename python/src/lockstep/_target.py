@@ -113,6 +113,9 @@ class Target(Protocol):
 
     def files(self) -> list[str]: ...
 
+    def newest_files(self) -> Iterable[str]:
+        """Returns those that its last commit added, or more."""
+
     def imported_files(self) -> Iterable[str]:
         """Returns at least those that it remembers having taken in from elsewhere, live or not."""
 
