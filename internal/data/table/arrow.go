@@ -156,7 +156,9 @@ func (c *Column) arrowField(t columnar.Type, path string) arrow.Field {
 		if hint.disputed && (f.Type.ID == arrow.Duration || f.Type.ID == arrow.Timestamp) {
 			f.Index = arrow.Type{}
 		}
-		if len(hint.Metadata) > 0 {
+		// An extension holds only for the type that stored it.
+		outgrown := hint.Metadata["ARROW:extension:name"] != "" && t.Form == columnar.Value && plainArrowType(t) != hint.plain
+		if len(hint.Metadata) > 0 && !outgrown {
 			f.Metadata = hint.Metadata
 		}
 		// An index may be just wide enough for the categories of one row group, and

@@ -58,7 +58,7 @@ func (c *Column) checkCategories() error {
 	return nil
 }
 
-// Chosen returns the meaning of the least or the greatest of some values. The order has done its work, so an output may have just their text.
+// Chosen returns the meaning of a value that stands for a group: its key, its least or its greatest. An output may have those without their order.
 func (c *Column) Chosen() *Column {
 	p := c.ordered[""]
 	if p == nil {

@@ -146,6 +146,7 @@ func United(a, b *Column, sameType bool) *Column {
 	}
 	both := newColumn(cmp.Or(a.name, b.name))
 	both.widened, both.large, both.byArrow = a.widened || b.widened, a.large || b.large, a.byArrow || b.byArrow
+	both.scale = commonScale(a, b)
 	both.sparkHint, both.byNewSpark, both.sparkVersion = a.sparkHint.and(b.sparkHint), a.byNewSpark || b.byNewSpark, max(a.sparkVersion, b.sparkVersion)
 	for _, c := range []*Column{a, b} {
 		maps.Copy(both.calendar, c.calendar)

@@ -23,6 +23,8 @@ type Column struct {
 	widened  bool // some file has it in another type than the table
 	large    bool // it is nested, and has integers that a float64 may not hold
 	padded   bool // it may have NULLs for which its dtype in a file did not allow
+	// scale is what a query has multiplied a duration by: 0 if by nothing, and NaN if by no one number.
+	scale float64
 	// intervals is the Arrow type of pandas' intervals of integers, once Padded has taken that from the column.
 	intervals *arrowHint
 	// assertions are what all files must agree on. calendar holds those that also

@@ -155,7 +155,8 @@ func (c *Column) readPandas(w *parsedFooter, t columnar.Type) error {
 	if c.pandas == nil || c.pandas.isNumPys() {
 		c.pandas = &stated
 	}
-	if stated.Metadata["ordered"] == true {
+	// A column that was cast to text keeps this note, so an Arrow schema has the last word.
+	if stated.Metadata["ordered"] == true && w.arrow == nil {
 		c.noteOrderedCategories(w, t, "")
 	}
 	if stated.PandasType == "categorical" {

@@ -1,7 +1,9 @@
 package meaning
 
 import (
+	"math"
 	"slices"
+	"strconv"
 
 	"lockstep/internal/data/table"
 	"lockstep/internal/engine/expr"
@@ -13,9 +15,9 @@ func Call(op expr.Op, args ...*expr.Expr) (*expr.Expr, error) {
 	case expr.OpIsNull, expr.OpAnd, expr.OpOr, expr.OpNot:
 		return expr.Call(op, args...)
 	case expr.OpEqual, expr.OpNotEqual, expr.OpIn:
-		return test(op, args, equatable)
+		return test(op, besideRecentDates(args), equatable)
 	case expr.OpLess, expr.OpLessEqual, expr.OpGreater, expr.OpGreaterEqual, expr.OpBetween:
-		return test(op, args, sortable)
+		return test(op, besideRecentDates(args), sortable)
 	case expr.OpLike, "starts_with":
 		return test(op, args, collated)
 	case "least", "greatest":
@@ -53,6 +55,27 @@ func Call(op expr.Op, args ...*expr.Expr) (*expr.Expr, error) {
 	return computed(e, args...), nil
 }
 
+// besideRecentDates spares a timestamp the change of its calendar, which can fail, if it is only cast and then
+// compared with constants from 1900 on. An old one comes before those in both calendars.
+func besideRecentDates(args []*expr.Expr) []*expr.Expr {
+	others := slices.DeleteFunc(slices.Clone(args), func(arg *expr.Expr) bool {
+		instant, err := expr.Cast(arg, expr.Type{Kind: expr.Timestamp})
+		if err != nil {
+			return false
+		}
+		c, ok := instant.Constant()
+		return ok && !c.Old
+	})
+	if len(others) != 1 || others[0].Op != expr.OpCast || !others[0].Type.HasDates() || others[0].Args[0].Op != expr.OpProleptic {
+		return args
+	}
+	stored := with(others[0], Of(others[0]).Undated())
+	stored.Args = others[0].Args[0].Args
+	args = slices.Clone(args)
+	args[slices.Index(args, others[0])] = stored
+	return args
+}
+
 // computed gives its meaning to a value that is made from some others. A time keeps their calendar, and their zone if it has one.
 func computed(e *expr.Expr, from ...*expr.Expr) *expr.Expr {
 	c := table.Computed(mapped(from, Of)...)
@@ -81,6 +104,9 @@ func ofSpans(op expr.Op, args []*expr.Expr) (_ *expr.Expr, err error) {
 		if args, err = Aligned(args...); err != nil {
 			return nil, err
 		}
+		if !slices.ContainsFunc(args, isSpan) { // They were converted by hand.
+			return Call(op, args...)
+		}
 		isRatio = divides
 	case divides && last: // a rate for each of its units
 		isRatio = true
@@ -99,12 +125,35 @@ func ofSpans(op expr.Op, args []*expr.Expr) (_ *expr.Expr, err error) {
 	case isRatio:
 		return with(e, table.Plain), nil
 	}
-	return like(span, e), nil
+	c := Of(span)
+	for _, arg := range args {
+		switch {
+		case isSpan(arg):
+			c = c.Plus(Of(arg))
+		case op == expr.OpMultiply:
+			c = c.Scaled(factor(arg))
+		case op == expr.OpDivide || op == expr.OpQuotient:
+			c = c.Scaled(1 / factor(arg))
+		}
+	}
+	return like(with(span, c), e), nil
+}
+
+// factor returns a constant's value, and NaN for anything else.
+func factor(e *expr.Expr) float64 {
+	if text, err := expr.Cast(e, expr.Type{Kind: expr.Varchar}); err == nil {
+		c, _ := text.Constant()
+		if x, err := strconv.ParseFloat(c.Text, 64); err == nil {
+			return x
+		}
+	}
+	return math.NaN()
 }
 
 // like returns a number as a duration in the units of another. A whole number also gets its width, without which no reader would take it for one.
+// A sum keeps its 128 bits until it is written: see Describable.
 func like(span, number *expr.Expr) *expr.Expr {
-	if number.Type.IsInteger() && span.Type.IsInteger() {
+	if number.Type.IsInteger() && number.Type.Kind != expr.HugeInt && span.Type.IsInteger() {
 		number = must(expr.Cast(number, span.Type))
 	}
 	return with(number, Of(span).Loosened())
@@ -119,6 +168,9 @@ func Cast(e *expr.Expr, to expr.Type) (*expr.Expr, error) {
 	cast, err := expr.Cast(e, to)
 	if err != nil {
 		return nil, err
+	}
+	if e.Type.Kind == expr.Varchar && to.Kind == expr.Date && hasSay(e) { // Text may name any day.
+		return with(cast, table.Plain.Proleptic()), nil
 	}
 	return computed(cast, e), nil
 }

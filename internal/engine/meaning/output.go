@@ -20,6 +20,13 @@ func Describable(columns []*expr.Expr, fields []columnar.Field) {
 		if widths := Of(e).LostWidths(stored); slices.Max(widths) > 0 {
 			e = expr.Column(e.Index, withWidths(e.Type, &widths).WithMeaning(Of(e)))
 		}
+		if isSpan(e) && e.Type.Kind == expr.HugeInt {
+			width := expr.BigInt
+			if Of(e).Unit() == 0 { // Spark's months
+				width = expr.Integer
+			}
+			e = with(must(expr.Cast(e, expr.Type{Kind: width})), Of(e))
+		}
 		// A footer has one calendar for dates, and one that holds only for what is still an INT96.
 		if !oneCalendar && e.Type.Kind == expr.Date || Of(e).HasLegacyInt96() && !slices.ContainsFunc(stored.Leaves, isInt96) {
 			e = proleptic(e)

@@ -11,8 +11,11 @@ import (
 
 // Aligned returns values that are to meet, in a form in which the same stored value stands for the same thing in all.
 func Aligned(values ...*expr.Expr) ([]*expr.Expr, error) {
-	values, err := inOneUnit(inOneCalendar(values))
+	values, err := convertedByHand(inOneCalendar(values))
 	if err != nil {
+		return nil, err
+	}
+	if values, err = inOneUnit(values); err != nil {
 		return nil, err
 	}
 	var all *table.Column
@@ -61,6 +64,33 @@ func inOneCalendar(values []*expr.Expr) []*expr.Expr {
 		return values
 	}
 	return mapped(values, proleptic)
+}
+
+// convertedByHand takes a scaled duration for a number in the unit of what it meets, as in ms / 1000 = s.
+func convertedByHand(values []*expr.Expr) ([]*expr.Expr, error) {
+	i := slices.IndexFunc(values, func(v *expr.Expr) bool { return Of(v).IsScaled() })
+	if i < 0 {
+		return values, nil
+	}
+	scaled, target := Of(values[i]), table.Plain
+	if !slices.ContainsFunc(values, func(v *expr.Expr) bool { return hasSay(v) && (!isSpan(v) || Of(v).Unit() != scaled.Unit()) }) {
+		return values, nil
+	}
+	for _, v := range values {
+		switch c := Of(v); {
+		case !c.IsSpan(), c.IsScaled() && c.Unit() == scaled.Unit():
+		case !table.ScaledToOneUnit(scaled, c):
+			return nil, fmt.Errorf("%v and %v, and it is not clear whether a factor converts their units: cast both to BIGINT and convert them", scaled, c)
+		case !c.IsScaled():
+			target = c.Loosened()
+		}
+	}
+	return mapped(values, func(v *expr.Expr) *expr.Expr {
+		if Of(v).IsScaled() {
+			return with(v, target)
+		}
+		return v
+	}), nil
 }
 
 // inOneUnit gives durations the finest of their units.
@@ -140,7 +170,7 @@ func admitting(c *table.Column, t expr.Type, v *expr.Expr) *table.Column {
 		return c.Padded()
 	case constant.Old:
 		return c.Loosened().Proleptic()
-	case t.HasDates() || c.IsSpan():
+	case t.HasDates() || t.Kind == expr.Time || c.IsSpan():
 		return c.Loosened()
 	case t.Kind == expr.Varchar: // With a string that is not known to be among its categories, it is plain text.
 		if categories, err := c.Categories(); err != nil || categories != nil && !slices.Contains(categories, constant.Text) {

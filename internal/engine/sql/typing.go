@@ -21,7 +21,7 @@ func (g *grouping) over(input Node) Node {
 
 // addGroup returns the group's column.
 func (b *binder) addGroup(g *grouping, value *expr.Expr) *expr.Expr {
-	c := b.newColumn(meaning.TypeOf(value))
+	c := b.newColumn(value.Type.WithMeaning(meaning.Of(value).Chosen()))
 	g.groups, g.groupsOut = append(g.groups, value), append(g.groupsOut, c)
 	return c
 }

@@ -1,0 +1,13 @@
+# A duration that was converted by hand was scaled again
+
+`ms / 1000 = s` found no rows, because the quotient kept its unit and the other side was multiplied once more.
+
+An independent test of the fixes to [column meanings](../meaning-in-the-type.md) found it.
+
+A duration's meaning now has the factor that the query gave it. If that makes up for the difference of two units, or the other side is a column of plain numbers, the numbers meet as they are.
+
+Making every product a plain number was not tried, since `wait * 2` would stop being a duration.
+
+The cost: any other factor beside another unit, as in `ms < s * 2000`, is refused, since it has two readings. 08eb69c1 answered it by the stored numbers. `ms // 1000` by itself is still written as a duration in ms.
+
+Shown by `test_a_duration_that_was_converted_by_hand_is_not_converted_again` in `python/tests/test_meaning_edges.py`.
