@@ -29,7 +29,7 @@ conversion. The optimizer and the workers see ordinary expressions. `join` uses 
 - DuckDB reads a duration in a file as its integer, so `wait > 5` had DuckDB's answer. It still has: a constant counts the column's units. An average stays a double, since rounding it to a duration would change an exact value.
 - DuckDB sorts the categories in a file as text, and those of a pandas frame by their order. We go by the writer's order in both.
 - No statistics show how old an INT96 is, so refusing to compute in the old calendar would refuse every timestamp of Spark 2. Such a job runs, and fails at a timestamp before 1900.
-- An ordered categorical of pandas still cannot be written, since its order would have to be in every dictionary page. `GROUP BY` of one used to give text, and is now refused as a plain `SELECT` is.
+- An ordered categorical of pandas still cannot be written, since its order would have to be in every dictionary page. `GROUP BY` and `DISTINCT` of one give its values without the order. Refusing them [broke ordinary queries](bugs/exact-queries-on-meanings-are-now-refused.md).
 
 ## The cost
 

@@ -128,6 +128,7 @@ func ofSpans(op expr.Op, args []*expr.Expr) (_ *expr.Expr, err error) {
 	c := Of(span)
 	for _, arg := range args {
 		switch {
+		case arg == span:
 		case isSpan(arg):
 			c = c.Plus(Of(arg))
 		case op == expr.OpMultiply:

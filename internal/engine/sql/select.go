@@ -237,6 +237,7 @@ func (k *block) finish(q *query) relation {
 func (k *block) distinct(all *Project) Node {
 	asStored := true
 	for i, t := range k.list.values {
+		all.Out[i].Type = groupType(all.Out[i])
 		asStored = groupKey(t.at, all.Out[i]).Equal(all.Out[i]) && asStored
 	}
 	if asStored {

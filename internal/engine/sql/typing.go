@@ -19,9 +19,14 @@ func (g *grouping) over(input Node) Node {
 	return &Aggregate{input, g.groups, g.calls, slices.Concat(g.groupsOut, g.callsOut)}
 }
 
+// groupType returns the type of a value that stands for all that equal it.
+func groupType(value *expr.Expr) expr.Type {
+	return value.Type.WithMeaning(meaning.Of(value).Chosen())
+}
+
 // addGroup returns the group's column.
 func (b *binder) addGroup(g *grouping, value *expr.Expr) *expr.Expr {
-	c := b.newColumn(value.Type.WithMeaning(meaning.Of(value).Chosen()))
+	c := b.newColumn(groupType(value))
 	g.groups, g.groupsOut = append(g.groups, value), append(g.groupsOut, c)
 	return c
 }
