@@ -36,6 +36,8 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [bit-flipped-in-a-staged-part](bit-flipped-in-a-staged-part.md): A bit that changed in a staged part on the server's disk was committed with status 0.
 - [blocked-producer-is-lost](blocked-producer-is-lost.md): A Python thread that waited to put into a queue, or for a signal, was dropped with status 0.
 - [bounds-in-the-order-of-categories](bounds-in-the-order-of-categories.md): A filter lost rows of a categorical of numbers that fastparquet wrote.
+- [broadcast-that-outlasts-a-life-is-never-given-up](broadcast-that-outlasts-a-life-is-never-given-up.md): A query failed where `join` finished, because each new worker had to read a whole broadcast table first.
+- [bucketed-table-gets-a-flood-of-files](bucketed-table-gets-a-flood-of-files.md): A commit to an Iceberg table with 1,024 buckets wrote about as many files as rows.
 - [categorical-of-times-loses-its-type](categorical-of-times-loses-its-type.md): Durations came out as integers for pyarrow if a table's first file had them as a categorical.
 - [categorical-of-zoned-times-is-refused](categorical-of-zoned-times-is-refused.md): A table was refused if a column of zoned times was a categorical in one file and plain in another.
 - [caught-timeout-shifts-answers](caught-timeout-shifts-answers.md): After a caught alarm, each Python collective gave the answer of the one before.
@@ -53,7 +55,11 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [command-without-its-store-misses-a-standbys-success](command-without-its-store-misses-a-standbys-success.md): The command exits with 1 if only its machine loses the store, while a standby finishes the job.
 - [commits-files-gain-a-column](commits-files-gain-a-column.md): A list of the files that Lockstep had committed to a partitioned table was read with an extra column `p0`, and for Delta without the partition column.
 - [completion-fails-for-good](completion-fails-for-good.md): An upload whose completion the store always answered with 500 failed every resume.
+- [computed-hot-key-is-not-spread](computed-hot-key-is-not-spread.md): One worker got all rows of a heavy key if that key was an expression.
+- [constant-outgrows-the-kept-dtype](constant-outgrows-the-kept-dtype.md): `coalesce` could put a constant into a column whose noted type could not hold it, and pandas or pyarrow then could not read the output.
+- [control-character-in-an-s3-key](control-character-in-an-s3-key.md): A job failed with "the object has changed" if an S3 key of its input had a control character.
 - [copy-of-a-file-doubles-rows](copy-of-a-file-doubles-rows.md): A copy such as `a (1).parquet` beside `a.parquet` was read as a part of the table, so each of its rows counted twice.
+- [copy-under-its-own-name-doubles-rows](copy-under-its-own-name-doubles-rows.md): A copy of a file was read as a part of the table if it lay in a folder under the same name, or had a prefix or an ending that no space set off.
 - [cores-that-are-no-number](cores-that-are-no-number.md): `--cores inf` hung the command.
 - [cost-of-an-outage-is-not-counted](cost-of-an-outage-is-not-counted.md): What workers cost during an outage of the store was neither reported nor held to `--max-cost`.
 - [crawling-download-costs-a-healthy-worker](crawling-download-costs-a-healthy-worker.md): On links of 6 Mbit/s, a healthy worker's download could crawl for so long that the worker was replaced.
@@ -102,7 +108,9 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [dry-run-refuses-a-finished-job](dry-run-refuses-a-finished-job.md): A dry run refused a finished job for `--max-rows`, though a run reports it as done.
 - [dry-run-setting-passes-for-a-join](dry-run-setting-passes-for-a-join.md): Python's join returned a result although a setting had made it a dry run.
 - [duckdb-array-with-null-is-damaged](duckdb-array-with-null-is-damaged.md): A DuckDB table with a NULL in an array column of a fixed size was refused as damaged.
+- [duckdb-enum-is-still-compared-as-text](duckdb-enum-is-still-compared-as-text.md): A query on a DuckDB relation orders an `ENUM` by its text, where DuckDB goes by the order of its values.
 - [duckdb-relation-loses-its-types](duckdb-relation-loses-its-types.md): A relation's UUID, JSON, GEOMETRY and TIMETZ columns got other types than its own file has, and the greatest UHUGEINT became -1.
+- [duration-converted-by-hand-is-scaled-again](duration-converted-by-hand-is-scaled-again.md): `ms / 1000 = s` found no rows, because the quotient kept its unit and the other side was multiplied once more.
 - [early-launches-race-with-a-takeover](early-launches-race-with-a-takeover.md): The race detector failed a test of the coordinator, because signing a ticket copied the whole `Config` just as `Takeover` was cleared.
 - [early-resignation-shortens-an-outage](early-resignation-shortens-an-outage.md): A job that had lost all of its workers gave up sooner than it used to if no new one could reach a coordinator.
 - [edited-engine-passes-for-the-old-one](edited-engine-passes-for-the-old-one.md): Joins and queries were known by a version that somebody had to raise, so a build with a fix could pass an earlier build's wrong rows as its own.
@@ -122,6 +130,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [env-file-strips-a-values-own-quotes](env-file-strips-a-values-own-quotes.md): A value in --env-file lost the quotes that it began or ended with.
 - [escaped-default-partition](escaped-default-partition.md): An escaped `__HIVE_DEFAULT_PARTITION__` was read as NULL, although the escape marks it as a string.
 - [estimate-refuses-a-join-within-its-limit](estimate-refuses-a-join-within-its-limit.md): Daily snapshots with the same keys were refused for an estimate 60 times too high.
+- [exact-queries-on-meanings-are-now-refused](exact-queries-on-meanings-are-now-refused.md): Four ordinary queries on old dates, ordered categories and durations, which had been exact, were refused or failed.
 - [executable-rebuilt-in-mid-job](executable-rebuilt-in-mid-job.md): In the lab, a replacement ran an executable that had been built again while the job ran.
 - [expired-credentials-are-not-renewed](expired-credentials-are-not-renewed.md): Credentials that expired on the way to the store failed a call, though they could be renewed.
 - [expired-old-claim-voids-the-new-job](expired-old-claim-voids-the-new-job.md): A rule that removes old files took the first job's claim, and the job that had overwritten it was then no longer found.
@@ -144,10 +153,13 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [finished-overwrite-destroys-a-restored-output](finished-overwrite-destroys-a-restored-output.md): A job that had finished with `--overwrite` replaced a restored output, without that flag.
 - [flipped-inventory-goes-unnoticed](flipped-inventory-goes-unnoticed.md): Damage to an inventory that left it JSON went unnoticed.
 - [first-log-entry-lost](first-log-entry-lost.md): A takeover took the loss of the log's first entry for an emptied location, and destroyed the job's staged files.
+- [footer-of-a-file-without-etag-kills-workers](footer-of-a-file-without-etag-kills-workers.md): Each read of a file without an ETag fetched its whole footer again, outside the memory budget.
 - [forgotten-report-name-spoils-the-program](forgotten-report-name-spoils-the-program.md): `lockstep run --report program.py` wrote its refusal over the program.
 - [four-deaths-before-the-first-hello](four-deaths-before-the-first-hello.md): A job fails if a rank's first four workers all die before their hello.
 - [frame-in-memory-loses-its-dtypes](frame-in-memory-loses-its-dtypes.md): pandas read the `Int64` barcodes of a left join's output as floats, which were all one number, if the table was given as a frame.
+- [fresh-lists-of-a-table-fail-its-overwrite](fresh-lists-of-a-table-fail-its-overwrite.md): An overwrite failed unless each list among its inputs had every file that it removed, even if the inputs had them all together.
 - [frozen-worker-with-auto-workers](frozen-worker-with-auto-workers.md): With --workers auto, one frozen worker stalled a small job for its whole lifetime.
+- [full-disk-is-kept-full-by-its-own-job](full-disk-is-kept-full-by-its-own-job.md): A job that had failed on a full disk could not resume, because its own unsaved files kept the disk full.
 - [full-join-key-loses-its-meaning](full-join-key-loses-its-meaning.md): A full join wrote a key of durations or periods as plain integers, and `verify` passed it.
 - [full-partition-kills-small-workers](full-partition-kills-small-workers.md): A join whose partition nearly filled workers of 96 MiB lost them while it probed, and could fail.
 - [function-keeps-an-old-c-library](function-keeps-an-old-c-library.md): A function's old build is accepted after a change to a C library outside the program's modules, or to the build's tools.
@@ -155,9 +167,11 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [fuzz-fails-at-its-time-limit](fuzz-fails-at-its-time-limit.md): `make fuzz` could fail with nothing wrong, just as a target's time ran out.
 - [gateway-404-keeps-the-earlier-success](gateway-404-keeps-the-earlier-success.md): A gateway's 404 to a `HEAD` left the earlier `_SUCCESS` standing over the files that replaced its own.
 - [glob-beside-a-table-fails-its-commit](glob-beside-a-table-fails-its-commit.md): A job that read `lake/*/monday.parquet` failed with "has changed since the job read it" when another writer committed to `lake/all`, of which it had read nothing.
+- [glob-reads-a-failed-spark-append](glob-reads-a-failed-spark-append.md): A glob such as `part*.parquet` or `day*/*.parquet` read the files of a Spark job that had not finished.
 - [go-values-change-without-an-error](go-values-change-without-an-error.md): An infinite date was read as one in the year 5881580, a -0.0 with `omitempty` lost its sign, and a NaN lost its payload.
 - [grid_short_row_hop_limit](grid_short_row_hop_limit.md): On a grid with a short last row, some frames were dropped every time although every route was up.
 - [groups-and-unions-drop-what-a-column-means](groups-and-unions-drop-what-a-column-means.md): A column that went through a group, a union or an expression lost its unit, zone, categories or pandas dtype.
+- [groups-and-unions-turn-int128-into-bytes](groups-and-unions-turn-int128-into-bytes.md): After a group, a union or `CASE`, Polars read its `Int128` as 16 raw bytes.
 - [half-done-copy-to-s3-is-stuck](half-done-copy-to-s3-is-stuck.md): An unfinished job that was copied from a directory to S3 failed at publishing on every run.
 - [handover-lost-with-its-coordinator](handover-lost-with-its-coordinator.md): A report did not count handovers that began just before their coordinator was lost.
 - [hang-timeout-forbids-resume](hang-timeout-forbids-resume.md): A Python job that failed for its `--hang-timeout` could not be resumed with a longer one.
@@ -167,9 +181,11 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [heavy-rows-kill-small-workers](heavy-rows-kill-small-workers.md): Keys that are heavy in bytes killed workers while they built.
 - [hedges-starve-a-slow-link](hedges-starve-a-slow-link.md): Transfers that shared a very slow link failed, because their own hedges took the link from them.
 - [held-table-is-forgotten-between-two-resumes](held-table-is-forgotten-between-two-resumes.md): A chain of joins that ran on 6 workers, then on 4 and then on 6 again panicked in its join step, and no resume got past that.
+- [held-up-overwrite-still-replaces-later-work](held-up-overwrite-still-replaces-later-work.md): An overwrite replaced an output that was moved into place after it was given, or that was finished while Python took in its tables.
 - [hellos-grow-with-the-ranks](hellos-grow-with-the-ranks.md): Every worker's hello carried a revocation for every rank that had been replaced in its life.
 - [hot_key_batch_over_limit](hot_key_batch_over_limit.md): A hot key failed every attempt of a shuffle from about 1,008 ranks.
 - [hot-key-first-is-refused](hot-key-first-is-refused.md): A join of 37.6 million rows was refused as one of tens of billions.
+- [hybrid-stalls-on-dropped-shortcuts](hybrid-stalls-on-dropped-shortcuts.md): `--topology hybrid` stalled for up to 40 s behind gateways that dropped a mapping after 2 s.
 - [iceberg-bounds-of-a-wide-decimal](iceberg-bounds-of-a-wide-decimal.md): A committed file's bounds for a decimal of over 18 digits could leave out its negative or its positive values, so filters skipped the file.
 - [iceberg-column-with-a-dot-breaks-filters](iceberg-column-with-a-dot-breaks-filters.md): After Lockstep's commit, pyiceberg raised for any filter on a column such as `locus.position`.
 - [iceberg-decimal-default-is-misread](iceberg-decimal-default-is-misread.md): A default of "1.5" for an Iceberg decimal with two places was read as 0.15.
@@ -203,6 +219,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [large-dictionary-kills-small-workers](large-dictionary-kills-small-workers.md): A dictionary page of tens of megabytes killed small workers, and now and then still does.
 - [large-footer-kills-workers](large-footer-kills-workers.md): Workers were killed for their memory while they decoded a large footer.
 - [largest-numbers-overflow](largest-numbers-overflow.md): The largest values of `--rounds`, `--lifetime` and `--nat-timeout` crashed or refused a job.
+- [last-round-of-a-sort-is-never-made-smaller](last-round-of-a-sort-is-never-made-smaller.md): The round that writes a sort's rows was never made small enough for its workers' lives.
 - [lasting-loss-replaces-every-worker](lasting-loss-replaces-every-worker.md): When all links lost a fifth of their packets for good, the workers were replaced one after another.
 - [late-delete-removes-the-next-success-on-minio](late-delete-removes-the-next-success-on-minio.md): On MinIO and LocalStack, a delayed removal of an old `_SUCCESS` can remove a later job's.
 - [late-first-claim-refuses-the-next-job](late-first-claim-refuses-the-next-job.md): A delayed copy of a location's first claim could get the next job refused.
@@ -210,13 +227,16 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [late-rows-pass-the-filter-kill-workers](late-rows-pass-the-filter-kill-workers.md): Workers were killed for their memory if the smaller table was much larger than estimated.
 - [late-unlink-removes-the-next-success](late-unlink-removes-the-next-success.md): A job that was paused as it removed a directory's `_SUCCESS` removed a later job's instead.
 - [lateness-swallows-a-write-error](lateness-swallows-a-write-error.md): A rank that was found late just after its upload had failed reported neither its rows nor that it had left them.
+- [launcher-behind-timeout-hangs-the-command](launcher-behind-timeout-hangs-the-command.md): A launcher's command behind `timeout` got no signal when its job ended.
 - [launcher-node-runs-another-library](launcher-node-runs-another-library.md): Under `--launcher`, a Python job committed rows of two versions of a library, and its command reported the old answer after the nodes were upgraded.
 - [launcher-warning-is-a-kill-for-memory](launcher-warning-is-a-kill-for-memory.md): Under `--launcher`, a warning with the words "memory limit" made any later death of that worker count as a kill for memory, and the third failed the job.
 - [leftover-keeps-the-old-memory](leftover-keeps-the-old-memory.md): A query that was resumed with less memory in a leftover round had its workers killed for their memory, in every rerun.
+- [legacy-date-misses-a-date-cast-from-text](legacy-date-misses-a-date-cast-from-text.md): `d = txt::DATE` lost rows before 1582 if Spark had written `d` in its legacy calendar.
 - [libraries-own-writers-lose-what-pyarrow-kept](libraries-own-writers-lose-what-pyarrow-kept.md): Letting Polars and DuckDB write a table in memory shifted a joined relation's columns, and brought six more regressions, none of which was released.
 - [library-changes-unseen-in-mid-job](library-changes-unseen-in-mid-job.md): A Python job committed rounds of two versions of a library, if a new copy hid the old one, or if a file with hard links was edited and put back within a round.
 - [lifeline-stops-a-daemons-job](lifeline-stops-a-daemons-job.md): In a script that had closed its standard streams, every call failed as interrupted.
 - [lifetime-ends-in-a-long-outage](lifetime-ends-in-a-long-outage.md): Workers that reached their lifetime in a long outage of the store failed the job.
+- [limit-makes-every-pair-of-a-join](limit-makes-every-pair-of-a-join.md): A query with `LIMIT 10` did not end, because its join still made every pair.
 - [link-claimed-for-a-dead-worker](link-claimed-for-a-dead-worker.md): A live link from a reused address was closed with the dead worker that had had the address, and stayed in the routes.
 - [link-into-a-delta-table](link-into-a-delta-table.md): A directory with a symbolic link to a partition of a Delta table was joined with that partition's dead files.
 - [link-local-needs-root](link-local-needs-root.md): `+link-local` gateways started no worker without root, so `make test` failed for an ordinary user.
@@ -228,6 +248,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [loaded_state_shares_memory](loaded_state_shares_memory.md): Changing what one Load returned changed what another would.
 - [localstack-empties-a-committed-file](localstack-empties-a-committed-file.md): On LocalStack a completion that stalled for over 10 s emptied its file after the job had ended with status 0.
 - [log-gone-claim-kept](log-gone-claim-kept.md): A job whose log had been deleted ran again under its old id, and swapped the files under its old `_SUCCESS`.
+- [long-in-list-kills-small-workers](long-in-list-kills-small-workers.md): A very long `IN` list killed small workers.
 - [long-list-kills-workers](long-list-kills-workers.md): Workers were killed for their memory while they decoded one very long list.
 - [long-listing-on-a-slow-link](long-listing-on-a-slow-link.md): A listing was given up as silent while its page was arriving.
 - [long-log-outlasts-the-workers](long-log-outlasts-the-workers.md): A takeover could need longer to read the log than the workers wait for a coordinator.
@@ -250,6 +271,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [many-cuts-overflow-a-timeout](many-cuts-overflow-a-timeout.md): After 32 silences in one ranged read, its tries get too little time.
 - [many-partitions-kill-workers](many-partitions-kill-workers.md): Thousands of partitions in no order killed small workers, for the files that they had ended.
 - [many-rendezvous-leave-python-no-descriptors](many-rendezvous-leave-python-no-descriptors.md): In the largest full mesh, many rendezvous leave a worker too few descriptors to start Python again.
+- [many-sums-kill-small-workers](many-sums-kill-small-workers.md): A `GROUP BY` with hundreds of sums killed small workers, where it should have spilled.
 - [matrix-uses-up-spare-capacity](matrix-uses-up-spare-capacity.md): A matrix in a note took the capacity of the slices after it.
 - [max-cost-does-not-stop-a-recheck](max-cost-does-not-stop-a-recheck.md): Workers that read the output back after the commit ran on past `--max-cost`, and the job was reported as a success.
 - [max-cost-forgotten-in-a-takeover](max-cost-forgotten-in-a-takeover.md): Each takeover forgot what the job had cost, so `--max-cost` did not stop it.
@@ -261,6 +283,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [missing-partition-column-is-refused](missing-partition-column-is-refused.md): A result that lacked a table's nullable partition column was refused, though missing columns are promised to be NULL.
 - [most-workers-lossy-are-kept](most-workers-lossy-are-kept.md): When most workers lost half of their packets, they were kept until the round timed out.
 - [mount-away-for-a-moment-leaves-a-gap-in-the-log](mount-away-for-a-moment-leaves-a-gap-in-the-log.md): A job wrote log entries below the bare mount point while its file system was unmounted, and could never be resumed afterwards.
+- [named-s3-file-needs-a-listing](named-s3-file-needs-a-listing.md): A named S3 file was refused if its bucket allowed reads but no listing.
 - [named-zone-follows-the-machines-files](named-zone-follows-the-machines-files.md): Times before 1970 in Oslo or Amsterdam, and any in `UTC+05:30`, were cast to other times than DuckDB's.
 - [names-fold-beyond-ascii](names-fold-beyond-ascii.md): Columns such as `Δ` and `δ` were merged, or one of them was dropped.
 - [names_not_utf8](names_not_utf8.md): Partitions, inputs and versions that were not UTF-8 were silently given other names.
@@ -278,14 +301,18 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [null-maps-of-an-extension-type-cannot-be-written](null-maps-of-an-extension-type-cannot-be-written.md): A Python program's write raised for a column of maps of UUIDs that were all NULL.
 - [null-member-changes-the-unit](null-member-changes-the-unit.md): A nested column that was all NULL in one file could make another file's timestamps unreadable.
 - [null-member-sets-others-at-odds](null-member-sets-others-at-odds.md): A member that was all NULL in one file could refuse a table, or change what an empty file adds to it.
+- [old-zoned-partition-of-polars-is-refused](old-zoned-partition-of-polars-is-refused.md): A table partitioned by a timestamp from when its zone's offset had seconds was refused, because the path has that offset in minutes.
 - [older-table-libraries-raise-bare-errors](older-table-libraries-raise-bare-errors.md): With an older deltalake or pyiceberg, a call raised `KeyError` or `ImportError`, or ran its whole job and then failed to commit.
 - [omitzero-loses-an-empty-slice-or-map](omitzero-loses-an-empty-slice-or-map.md): An empty slice or map that was tagged `omitzero` arrived as nil if another field of its struct needed special care.
 - [one-bad-log-entry-costs-saved-rounds](one-bad-log-entry-costs-saved-rounds.md): If the store lost or damaged one object of a job's log, a saved round was run again without a word, or the job could never resume.
 - [one_sided_route_never_gets_a_relay](one_sided_route_never_gets_a_relay.md): A pair with a route in one direction only never got a tunnel for the other.
+- [op-of-an-object-with-own-state-is-refused](op-of-an-object-with-own-state-is-refused.md): A right Python program failed if it reduced with a method of an object, and an attribute that the method never used went round the ranks.
 - [opposite_directions](opposite_directions.md): Ranks that disagreed on who sends and who receives waited until the round timed out.
 - [out-not-utf8](out-not-utf8.md): A job whose output location was not UTF-8 wrote to another directory, and succeeded.
+- [outage-is-taken-for-a-round-that-is-too-long](outage-is-taken-for-a-round-that-is-too-long.md): If the rendezvous or all routes were out for four of the workers' lives, the job failed and asked for a longer lifetime, long before its round timeout.
 - [outage-says-that-a-delta-table-is-none](outage-says-that-a-delta-table-is-none.md): A short outage of S3 made a call with a Delta table's URL raise `Refused`, so that a scheduler did not try again.
 - [outer-join-of-pandas-intervals](outer-join-of-pandas-intervals.md): After an outer join, pandas read invented intervals in the rows that had no partner.
+- [output-dated-ahead-cannot-be-overwritten](output-dated-ahead-cannot-be-overwritten.md): `--overwrite` took an output with a date in the future for the work of a later command, and was refused until that date.
 - [output-files-with-different-schemas](output-files-with-different-schemas.md): A Python program committed files that readers then rounded or dropped columns of.
 - [output-footer-kills-workers](output-footer-kills-workers.md): Workers were killed for the memory that their output's footer took.
 - [output-in-a-folder-of-another-output](output-in-a-folder-of-another-output.md): A job could write to a plain folder of a finished output, and readers of that output then counted both jobs' rows.
@@ -300,11 +327,13 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [overwrite-of-a-linked-copy-takes-the-original](overwrite-of-a-linked-copy-takes-the-original.md): A job in a directory of symbolic links to another output wrote its claim into that output, which then counted as failed.
 - [overwrite-stuck-without-old-log](overwrite-stuck-without-old-log.md): An overwrite that stopped among its deletions could never be finished if the earlier output had no log.
 - [overwrite-that-never-began-arms-a-plain-command](overwrite-that-never-began-arms-a-plain-command.md): A command without `--overwrite` deleted a finished output, if the same command had once failed with it before its first log entry.
+- [overwrite-undoes-a-create-or-replace](overwrite-undoes-a-create-or-replace.md): An overwrite of a Delta table from an object that was loaded before a `CREATE OR REPLACE` brought the old rows back and dropped the new ones.
 - [overwrite-withdraws-success-before-damage-shows](overwrite-withdraws-success-before-damage-shows.md): On S3, `--overwrite` has removed the earlier `_SUCCESS` by the time that a flipped bit shows.
 - [own-partitions-change-type-in-the-next-job](own-partitions-change-type-in-the-next-job.md): A job that read another's partitioned output guessed the partition columns' types from the paths, so the strings `'1'` to `'22'` became numbers and booleans became strings.
 - [pandas-cannot-read-the-join-of-a-polars-frame](pandas-cannot-read-the-join-of-a-polars-frame.md): pandas raised on an output that had a Polars frame's list of strings.
 - [pandas-dtype-of-one-file-cuts-the-others](pandas-dtype-of-one-file-cuts-the-others.md): pandas' metadata in the output could cut times to seconds, or leave large integers to be rounded.
 - [pandas-rounds-a-column-that-a-file-lacks](pandas-rounds-a-column-that-a-file-lacks.md): pandas rounded large integers in a column that one of the table's files lacked.
+- [pandas-rounds-integers-of-a-table-with-an-empty-list](pandas-rounds-integers-of-a-table-with-an-empty-list.md): pandas read 2^60 + 1 as 2^60 from a list of a join's output, if that value's file had an empty list and another file a NULL in one.
 - [pandas-rounds-nested-integers-of-a-join](pandas-rounds-nested-integers-of-a-join.md): pandas read integers beyond 2^53 in a struct or a list as floats, once a join or another file had put a NULL among them.
 - [pandas-takes-a-replaced-column-for-booleans](pandas-takes-a-replaced-column-for-booleans.md): pandas could not read an outer join's output if an input's metadata still called a replaced column `bool`.
 - [pandas-takes-durations-for-integers](pandas-takes-durations-for-integers.md): pandas could not read a full join's output if one table had its key of durations as a categorical.
@@ -312,6 +341,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [partition-by-a-period](partition-by-a-period.md): `--partition-by` named a month of pandas by the integer that stores it.
 - [partition-by-writes-the-word-null](partition-by-writes-the-word-null.md): `--partition-by` wrote the string NULL as `code=NULL/`, which readers take for NULL.
 - [partition-filter-compares-as-text](partition-filter-compares-as-text.md): A filter compared a partition column's numbers as text when the other table's key was a string.
+- [partition-that-cannot-be-published](partition-that-cannot-be-published.md): A job did all of its work before it found that a partition could not be published.
 - [partition-value-not-utf8](partition-value-not-utf8.md): Partition values that are not UTF-8 all became one string.
 - [partitions-differ-in-case](partitions-differ-in-case.md): On a file system that ignores case, the partitions `A` and `a` became one.
 - [path-that-statistics-contradict](path-that-statistics-contradict.md): A partition's path could contradict its file's statistics without the refusal that is promised.
@@ -319,6 +349,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [paused-overwrite-empties-a-restored-output](paused-overwrite-empties-a-restored-output.md): A paused command with `--overwrite` could remove the files of a restored output.
 - [paused-overwrite-replaces-a-later-output](paused-overwrite-replaces-a-later-output.md): A command with `--overwrite` that was held up before its claim replaced the output of a later command with its own older rows.
 - [plain-lab-gives-tickets-to-other-users](plain-lab-gives-tickets-to-other-users.md): Without namespaces, any user of the machine could take a worker's ticket and be sent a rank's data.
+- [plain-text-is-sorted-by-first-appearance](plain-text-is-sorted-by-first-appearance.md): An ordered categorical that was written as plain strings was compared in the order in which its values first came in the file.
 - [plan-that-hangs-is-taken-over](plan-that-hangs-is-taken-over.md): A plan that hung was run again by up to twenty coordinators.
 - [planning-never-times-out](planning-never-times-out.md): A job whose first plan never returned waited for ever.
 - [pointer-to-the-zero-time-comes-back-nil](pointer-to-the-zero-time-comes-back-nil.md): A pointer to the zero time was decoded as nil.
@@ -328,6 +359,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [polars-objects-become-addresses](polars-objects-become-addresses.md): A Polars column of Python objects was shuffled and written as the objects' addresses.
 - [port-is-taken-before-its-service-listens](port-is-taken-before-its-service-listens.md): A job failed because another process took a port that it had set aside.
 - [print-swallows-events](print-swallows-events.md): What a Go program printed without a newline swallowed the next event.
+- [printing-step-fails-after-head](printing-step-fails-after-head.md): A Python step that printed failed its job with `BrokenPipeError` once the command's output had no reader.
 - [probe-poisons-location](probe-poisons-location.md): A location that was once refused for a store without create-once stayed refused when the store had it.
 - [process-outlives-its-step](process-outlives-its-step.md): A process that a Python step had started in a group of its own outlived the job.
 - [profile-endpoint-is-out-of-the-labs-reach](profile-endpoint-is-out-of-the-labs-reach.md): A job in the lab got nowhere if only an AWS profile named its S3 server.
@@ -347,6 +379,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [queued-data-starves-the-control-connection](queued-data-starves-the-control-connection.md): On links of 350 kbit/s or less, healthy workers were replaced as "stopped answering", and some still are as "cut off".
 - [quota-asked-of-one-host](quota-asked-of-one-host.md): A replacement waited for a place on its own lab host while another host had one.
 - [queue-is-not-found](queue-is-not-found.md): A lost Python thread's tasks were dropped, with status 0, if its queue was in a `defaultdict`.
+- [ranks-that-had-workers-are-said-to-have-had-none](ranks-that-had-workers-are-said-to-have-had-none.md): A job that gave up on its first workers counted ranks that had had one among those that had not.
 - [read-misses-a-partition-that-was-away](read-misses-a-partition-that-was-away.md): If a partition was moved out of a table just after a Python job had listed it, and back during round 1, the job succeeded without its rows.
 - [read-wraps-far-int96-dates](read-wraps-far-int96-dates.md): `r.read` wrapped every INT96 timestamp outside the years 1677 to 2262, and the job ended with status 0.
 - [record-that-minio-cannot-return](record-that-minio-cannot-return.md): A `_SUCCESS`, claim or log entry that MinIO finds damaged is taken for an outage.
@@ -385,10 +418,12 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [require-direct-fails-where-it-should-refuse](require-direct-fails-where-it-should-refuse.md): A job that `--require-direct` should refuse could fail instead, and keep its location.
 - [rerun-passes-over-an-unfinished-night](rerun-passes-over-an-unfinished-night.md): A command that was run again reported last night's result as finished, although its table now held the output of a job that had failed.
 - [restore-that-was-cut-short-blocks-its-job](restore-that-was-cut-short-blocks-its-job.md): An unfinished job's own file was taken for a stranger's if it had the wrong size, so that its command was refused.
+- [resume-ignores-exchange-store](resume-ignores-exchange-store.md): A job that was resumed with `--exchange store` still sent its current round's rows between workers.
 - [resume-keeps-an-earlier-versions-wrong-rows](resume-keeps-an-earlier-versions-wrong-rows.md): A join that an earlier build had begun was resumed, and committed that build's wrong values with status 0.
 - [resume-keeps-wrong-pandas-metadata](resume-keeps-wrong-pandas-metadata.md): A join that an earlier build had begun was resumed, and committed with that build's wrong pandas metadata.
 - [resume-refused-after-a-rollback](resume-refused-after-a-rollback.md): A job that was stopped after a rollback could not be resumed, since its own visible files were taken for a stranger's.
 - [resume-with-less-memory](resume-with-less-memory.md): A join that was resumed with less memory ran the round that was planned for more, and its workers were killed.
+- [rewrite-needs-three-times-the-output](rewrite-needs-three-times-the-output.md): While a Python job's files were rewritten, its location held three times the output, where the documents asked for twice.
 - [rewrite-of-an-output-kills-workers](rewrite-of-an-output-kills-workers.md): A file of categories that had to become plain text was converted all at once, which killed three workers for their memory and failed the job.
 - [rewrite-of-an-output-outlasts-a-life](rewrite-of-an-output-outlasts-a-life.md): The files of all of a Python job's rounds were rewritten in a single round, so a long job failed after its last step and could not be resumed.
 - [rewrite-scrambles-the-order-of-files](rewrite-scrambles-the-order-of-files.md): A rank's eleventh file of a round sorted before its third, so a Python job whose files were rewritten in one schema committed its sorted rows out of order.
@@ -402,6 +437,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [rows-only-calls-another-decimal-storage-wrong](rows-only-calls-another-decimal-storage-wrong.md): `verify --rows-only` called a right output wrong for the way it stored a decimal.
 - [run-skips-the-programs-check](run-skips-the-programs-check.md): `lockstep run` never called a Go program's `Check`, so a job that should have been refused ran, and with `--overwrite` replaced an output.
 - [run-with-the-race-detector-is-refused](run-with-the-race-detector-is-refused.md): With GOFLAGS=-race, lockstep run refused a directory.
+- [same-command-behind-a-linked-directory-is-another-job](same-command-behind-a-linked-directory-is-another-job.md): The same command in the same directory was refused as another job, if that directory was reached through a symbolic link.
 - [save-needs-five-times-the-state](save-needs-five-times-the-state.md): Saving a Python state of half of r.memory killed every worker.
 - [saved-go-value-comes-back-changed](saved-go-value-comes-back-changed.md): An `int` in a `map[string]any` came back a `uint64`, and a pointer to a nil slice came back nil, both without an error.
 - [saves-before-a-milestone](saves-before-a-milestone.md): State that a step saved before a milestone was lost if its worker died.
@@ -415,12 +451,15 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [server-killed-in-four-completions](server-killed-in-four-completions.md): If versitygw is killed during four completions of one upload, the job needs another location.
 - [server-killed-in-two-completions](server-killed-in-two-completions.md): If versitygw was killed during two completions of one upload, every resume failed.
 - [services_share_a_port](services_share_a_port.md): Two of a job's services were now and then given the same port.
+- [settings-that-some-commands-cannot-take](settings-that-some-commands-cannot-take.md): A standby ignored `LOCKSTEP_OUT` and its like, and `verify` refused a file of settings that `join` took.
+- [shuffle-by-a-key-that-was-cast-is-refused](shuffle-by-a-key-that-was-cast-is-refused.md): A step that shuffled by a code such as `'250.01'`, and then by its whole part under the same name, failed although it joined nothing.
 - [shuffle-changes-frame-index](shuffle-changes-frame-index.md): A frame lost its index in a shuffle or a write if its labels were evenly spaced.
 - [shuffle-corrupts-matrix-column](shuffle-corrupts-matrix-column.md): A Python shuffle gave rows other rows' matrices.
 - [shuffle-rounds-decimals](shuffle-rounds-decimals.md): A rank with no rows made a Python shuffle round all ranks' decimals to floats.
 - [shuffle-scrambles-ordered-categories](shuffle-scrambles-ordered-categories.md): A Python shuffle put ordered categories in the order of the ranks.
 - [shuffle-separates-keys-that-round-alike](shuffle-separates-keys-that-round-alike.md): Two shuffled tables whose keys DuckDB equates only by rounding, such as `'7.4'` and 7, joined to fewer rows on four workers than on one.
 - [shuffle-splits-widened-keys](shuffle-splits-widened-keys.md): Keys that came out of a Python shuffle equal lay on two ranks.
+- [shuffle-still-separates-text-that-rounds](shuffle-still-separates-text-that-rounds.md): Text with an exponent, text too large for a float, and text that rounds to a short `float32` passed the check for keys that round alike, and a join of the two shuffles lacked rows.
 - [signal-reaches-a-stranger](signal-reaches-a-stranger.md): The lab, a worker and the fault tests signalled processes by numbers that they had listed earlier, and that could be another process's by then.
 - [silent-platform-is-blamed-on-the-workers](silent-platform-is-blamed-on-the-workers.md): A job whose platform could not be reached said to check the workers' route to the coordinator.
 - [silent-store-outlasts-the-round-timeout](silent-store-outlasts-the-round-timeout.md): A job waited for a silent store for more than twice its `--round-timeout`.
@@ -431,7 +470,10 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [small-sort-after-a-broadcast-cannot-spill](small-sort-after-a-broadcast-cannot-spill.md): A sort above a join failed with "no room for the values of one group or one row" if both had far more rows than the planner expected.
 - [small-wrong-verdicts](small-wrong-verdicts.md): Three commands ended with the wrong status.
 - [some-of-pythons-surroundings-are-not-compared](some-of-pythons-surroundings-are-not-compared.md): A Python job gives an old or mixed answer with status 0 if its nodes' Pythons differ, a system's C library changes, or a plugin is added that it finds by `entry_points()` with no group.
+- [sort-after-a-growing-join-kills-workers](sort-after-a-growing-join-kills-workers.md): A sort drew nearly every row into its sample when the join below it was badly underestimated, and that killed small workers.
+- [sort-cannot-divide-a-rare-key-of-wide-rows](sort-cannot-divide-a-rare-key-of-wide-rows.md): A spilling sort failed on a key that had few rows but many bytes.
 - [sorted-by-day-loses-its-order](sorted-by-day-loses-its-order.md): A lookup mixed the rows of a sorted table whose first rows did not show the order.
+- [sorted-partitioned-query-fails-for-its-files](sorted-partitioned-query-fails-for-its-files.md): A sorted query with thousands of partition values failed for too many small files.
 - [source-not-found-after-a-plain-build](source-not-found-after-a-plain-build.md): A Go program was refused by a function that had been deployed from its very source.
 - [spark-cannot-read-an-iceberg-commit](spark-cannot-read-an-iceberg-commit.md): Spark with Iceberg 1.9 failed on any query of a column that Lockstep had committed in delta encoding.
 - [spark-schema-loses-types](spark-schema-loses-types.md): Beside an interval or a variant, Spark read a geometry as binary and a time as a number.
@@ -440,6 +482,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [staged-success-is-lost](staged-success-is-lost.md): A job failed if the store lost the staged upload of `_SUCCESS`.
 - [staggered-lives-are-never-replanned](staggered-lives-are-never-replanned.md): With `--recovery round`, one death could keep a round that was too long from being planned again.
 - [stale-list-still-drops-another-writers-rows](stale-list-still-drops-another-writers-rows.md): An overwrite from an old list of a table's files still removed a later commit's rows whenever the table's history did not show the list's age.
+- [stale-path-of-an-imported-file-drops-a-commit](stale-path-of-an-imported-file-drops-a-commit.md): An overwrite from a file that had left the table dropped another writer's rows, if the file was given by a path, a directory or a glob.
 - [stalled-body-is-read-for-ever](stalled-body-is-read-for-ever.md): A ranged read never ended if every reply had its headers and no body.
 - [stalled-success-outlives-a-rollback](stalled-success-outlives-a-rollback.md): On versitygw, a `_SUCCESS` from before a rollback could appear over the files that replaced its own.
 - [stalled-upload-never-makes-a-rank-late](stalled-upload-never-makes-a-rank-late.md): A rank whose last upload the store never answered did not leave its rows, and held its round up for 93 s.
@@ -458,6 +501,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [status-misreports-a-finished-job](status-misreports-a-finished-job.md): status gave a job's time wrongly after takeovers, and called a finished job with a gap in its log unfinished.
 - [status-of-deleted-files](status-of-deleted-files.md): `status` said that a job had succeeded although its files were gone.
 - [step-that-calls-goexit-hangs](step-that-calls-goexit-hangs.md): A step or a plan that called t.Fatal hung the job until its round timed out.
+- [steps-log-line-is-a-kill-for-memory](steps-log-line-is-a-kill-for-memory.md): Under `--launcher`, a step that printed "Out of Memory" shortly before an unrelated death made that count as a kill for memory, and the third failed the job.
 - [stopped-command-stalls-a-normal-users-job](stopped-command-stalls-a-normal-users-job.md): For a user with many labs, a job stood still within two rounds of its command being stopped.
 - [store-denies-everything-after-success](store-denies-everything-after-success.md): The command exits with 1 if the store denies every request from the moment that `_SUCCESS` appears.
 - [store-exchange-hides-an-abandonment](store-exchange-hides-an-abandonment.md): Through the store, a round was saved although a receiver lacked sends that their rank said it had made.
@@ -472,14 +516,17 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [success-alone-in-an-emptied-location](success-alone-in-an-emptied-location.md): `_SUCCESS` can appear alone in an S3 location that has just been emptied.
 - [success-is-not-synced-after-a-takeover](success-is-not-synced-after-a-takeover.md): A job was reported committed although nobody had synced its `_SUCCESS`.
 - [successor-uses-up-an-inventory](successor-uses-up-an-inventory.md): On versitygw and MinIO, one emptying just after a takeover could leave a location refused for good.
+- [sum-of-durations-overflows](sum-of-durations-overflows.md): `sum(wait) / 1e9` failed for a total above 292 years in nanoseconds.
 - [sums-in-a-maps-order-are-mixed-up](sums-in-a-maps-order-are-mixed-up.md): A Go step that calls `AllReduce` for each entry of a map adds different counters together, since each rank has its own order, and this cannot be told from a right program.
 - [sums-in-another-order-are-mixed-up](sums-in-another-order-are-mixed-up.md): If ranks make two collectives of the same kind, root and op in different orders, their values are mixed and the job succeeds, which cannot be told from a right program.
 - [table-of-several-categoricals-is-refused](table-of-several-categoricals-is-refused.md): A pyarrow table was refused if its batches had more categories together than their index of 8 bits can number.
 - [table-with-no-columns-spoils-the-output](table-with-no-columns-spoils-the-output.md): One rank's empty data frame made a Python program's whole output unreadable for DuckDB.
 - [table-with-only-nulls-in-a-list-is-refused](table-with-only-nulls-in-a-list-is-refused.md): A pyarrow table was refused if a list's elements, or a member of them, had Arrow's null type.
+- [tables-copied-to-each-node-are-called-changed](tables-copied-to-each-node-are-called-changed.md): A job whose nodes each had a copy of its tables failed, saying falsely that they had changed.
 - [tables-from-a-lazy-mapping-are-mixed-up](tables-from-a-lazy-mapping-are-mixed-up.md): With a mapping that loads each table when it is asked, such as a shelve, a query summed an earlier month's rows under a later month's name.
 - [takeover_before_roster](takeover_before_roster.md): After a takeover, a first roster that could not fill kept its workers waiting for 20 minutes.
 - [takeover-by-another-version](takeover-by-another-version.md): A coordinator of another version took a job over, and planned for the old version's workers.
+- [telling-a-shuffles-keys-kills-workers](telling-a-shuffles-keys-kills-workers.md): A short outage of one worker got all workers of a shuffled right join killed for their memory, and so did each resume.
 - [test-loses-its-port](test-loses-its-port.md): A test failed now and then because another process took the port that it had chosen.
 - [tests-that-were-loosened](tests-that-were-loosened.md): Several tests had been given easier work or an excuse after they failed, and one promise had gained an exception that no test of a whole job covered.
 - [text-with-a-named-zone-cannot-be-cast](text-with-a-named-zone-cannot-be-cast.md): A query failed on `'2024-01-02 10:00:00 CET'`, which DuckDB casts.
@@ -535,5 +582,6 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [wrapper-script-is-refused-as-another-build](wrapper-script-is-refused-as-another-build.md): A script that starts a Go program was refused as another build.
 - [write-from-a-late-thread-is-lost](write-from-a-late-thread-is-lost.md): A file that a Python thread wrote after its step had returned could be lost.
 - [a-reader-began-as-its-round-ended](a-reader-began-as-its-round-ended.md): A new round could miss a reader of the last one when it waited for them.
+- [write-needs-four-times-the-table](write-needs-four-times-the-table.md): A Python step that wrote or sent a table of half of `r.memory` got its worker killed for its memory.
 - [zoned-nanoseconds-cast-to-the-next-day](zoned-nanoseconds-cast-to-the-next-day.md): A time with a zone in the last 500 ns of a day became the next day's DATE.
 - [zoned-time-minus-months-and-hours](zoned-time-minus-months-and-hours.md): `taken - INTERVAL '1 month 12 hours'` was up to two days off DuckDB's answer near a month's end, if the time had a zone.
