@@ -8,6 +8,8 @@ pandas read 2^60 + 1 as 2^60 from a list of a join's output, if that value's fil
 
 **Cause.** A footer counts an empty list as a NULL. So that file is taken to be rounded already, and is not guarded.
 
-**Open.** No fix has been tried yet.
+**Fix.** A footer's histogram of definition levels tells a NULL element from a list that is empty or NULL, and now decides. The cost was not measured.
 
-**Test.** [Its script](../../test/known/testdata/pandas-rounds-integers-of-a-table-with-an-empty-list.py) is expected to fail.
+**Open.** Older writers leave no histogram. Only the pages could tell for their files, and reading those has not been tried.
+
+**Test.** `test_a_list_with_no_elements_does_not_hide_that_pandas_would_round`. [The script for a file with no histogram](../../test/known/testdata/pandas-rounds-integers-of-a-table-with-an-empty-list.py) is expected to fail.

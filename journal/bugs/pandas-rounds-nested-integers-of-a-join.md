@@ -9,7 +9,7 @@ pandas read integers beyond 2^53 in a struct or a list as floats, once a join or
 **Fix.** The plan names the leaves that have such integers and no NULL in a file that pandas wrote. The job fails if it would write a NULL there.
 The first idea was to refuse by the statistics, before the job. That would also refuse every left join in which all rows have a partner, and those are exact.
 
-One case is left. Footers count an empty list as a NULL, so a file that has one is taken to be rounded already, and is not guarded.
+That left [a file with an empty list](pandas-rounds-integers-of-a-table-with-an-empty-list.md), which footers count as a NULL.
 
 **Cost.** Such a job fails even if nobody would read it with pandas. With such a column, row groups are encoded again and not copied. That was not measured.
 

@@ -406,6 +406,19 @@ def test_a_job_fails_at_a_null_that_makes_pandas_round_nested_integers(value, ot
     assert int(exact.set_index("k").v[1][pick]) == BIG + 1
 
 
+@pytest.mark.parametrize("no_elements", [[], None])
+def test_a_list_with_no_elements_does_not_hide_that_pandas_would_round(no_elements):
+    Path("r").mkdir()
+    pd.DataFrame({"k": [1, 2, 3]}).to_parquet("l.parquet")
+    pd.DataFrame({"k": [1, 2], "v": [[BIG + 1], no_elements]}).to_parquet("r/a.parquet")
+    pd.DataFrame({"k": [3], "v": [[BIG, None]]}).to_parquet("r/b.parquet")
+    with pytest.raises(lockstep.Failed, match="pandas"):
+        lockstep.join("l.parquet", "r", on="k", out="rounded", **QUIET)
+    exact = pd.read_parquet(lockstep.join("l.parquet", "r/a.parquet", on="k", how="left", out="exact", **QUIET).files())
+    assert int(exact.set_index("k").v[1][0]) == BIG + 1
+    assert lockstep.join("l.parquet", "r/b.parquet", on="k", out="as_before", **QUIET).rows == 1
+
+
 def test_polars_integers_of_128_bits_stay_integers():
     frame = pl.DataFrame({"n": pl.Series([-1, 2**100, None], dtype=pl.Int128)}).with_columns(l=pl.concat_list("n"))
     frame.write_parquet("t.parquet")

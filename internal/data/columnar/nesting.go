@@ -154,3 +154,6 @@ func (c *levelCursor) next() int {
 	}
 	return noLevels
 }
+
+// ElementLevel returns the least definition level at which the innermost list around a repeated leaf has an element.
+func (l *Leaf) ElementLevel() uint8 { return elementLevels(l.steps)[l.MaxRep] }

@@ -4,9 +4,11 @@ import (
 	"bytes"
 	"encoding/binary"
 	"math"
+	"slices"
 
 	"github.com/parquet-go/parquet-go/format"
 
+	"lockstep/internal/data/columnar"
 	"lockstep/internal/data/parquet/internal/meta"
 )
 
@@ -29,10 +31,10 @@ type bound struct {
 	exact bool
 }
 
-func (e *extent) add(m *meta.ColumnMetaData) {
+func (e *extent) add(m *meta.ColumnMetaData, leaf *columnar.Leaf) {
 	s := &m.Statistics
 	nulls, counted := s.NullCount.Get()
-	e.nulls, e.uncounted = e.nulls || nulls > 0, e.uncounted || !counted
+	e.nulls, e.uncounted = e.nulls || nulls > 0 && !hasNoNullElements(m, leaf), e.uncounted || !counted
 	e.bounded = e.bounded || s.MinValue != nil || s.Min != nil
 	if nulls == m.NumValues {
 		return
@@ -57,6 +59,13 @@ func (e *extent) add(m *meta.ColumnMetaData) {
 	}
 }
 
+// hasNoNullElements reports whether a chunk's histogram shows that all its NULLs stand for lists with no elements.
+func hasNoNullElements(m *meta.ColumnMetaData, leaf *columnar.Leaf) bool {
+	counts := m.SizeStatistics.DefinitionLevelHistogram
+	return leaf.MaxRep > 0 && len(counts) == int(leaf.MaxDef)+1 &&
+		!slices.ContainsFunc(counts[leaf.ElementLevel():leaf.MaxDef], func(n int64) bool { return n != 0 })
+}
+
 func integerBounds(low, high []byte, physical format.Type) (least, most int64) {
 	least, most = integerBound(low, physical, math.MinInt64), integerBound(high, physical, math.MaxInt64)
 	if most < least { // It is unsigned, and too large for a signed integer.
@@ -74,7 +83,7 @@ func (f *File) HasNulls(field int) (has, known bool) {
 	return f.extent(leaf).nulls, !f.extent(leaf).uncounted
 }
 
-// HasNoNulls reports whether the footer shows that a leaf has none. Writers may count an empty list as one.
+// HasNoNulls reports whether the footer shows that a leaf has none. Without a histogram of levels, an empty list may count as one.
 func (f *File) HasNoNulls(leaf int) bool { return !f.extent(leaf).nulls && !f.extent(leaf).uncounted }
 
 // AllNull reports whether the footer shows that a field is NULL in every row.

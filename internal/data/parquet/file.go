@@ -295,7 +295,7 @@ func (f *File) addGroup(rg *meta.RowGroup, extents []extent, body span, writer s
 		if err != nil {
 			return fmt.Errorf("column %q %w", leaf.Name(), err)
 		}
-		extents[i].add(&rg.Columns[i].MetaData)
+		extents[i].add(&rg.Columns[i].MetaData, leaf)
 		c.summary, c.statistics = summarize(&rg.Columns[i].MetaData, leaf, g.Rows), newStatistics(&rg.Columns[i].MetaData, leaf, writer)
 		f.Footprint += int64(unsafe.Sizeof(c)) + int64(len(c.statistics.least)+len(c.statistics.greatest))
 		g.Offset = min(g.Offset, c.from)

@@ -28,7 +28,7 @@ func TestPackingLosesNothingOfAFooter(t *testing.T) {
 				if n := r.Int64N(4); n < 3 {
 					s.NullCount.Set(n)
 				}
-				extents[i].add(m)
+				extents[i].add(m, leaf)
 				chunks[i] = chunk{
 					span: span{7, 7 + m.TotalCompressedSize}, index: span{9, 9 + r.Int64N(999)}, codec: 6, slots: r.Int64(), physical: m.Type,
 					expanded: cmp.Or(m.TotalUncompressedSize, math.MaxInt64), summary: summarize(m, leaf, 2), statistics: newStatistics(m, leaf, ""),
