@@ -78,3 +78,12 @@ def test_casts_to_dates_beside_the_legacy_calendar(query, wanted):
     times = pd.to_datetime(["1899-12-30", "2020-01-01"])
     write_as_spark("t", pa.table({"k": [1, 2], "ts": times, **days}), [], version="2.4.8")
     assert answer(query) == wanted
+
+
+@pytest.mark.xfail(strict=True, raises=lockstep.Error, reason="docs/known-issues.md")
+@pytest.mark.parametrize("value", ["sum(wait) FROM waits", "extract(year FROM ts) FROM t"])
+def test_gap_a_huge_sum_of_durations_and_the_year_of_an_old_legacy_time_are_answered(value):
+    pq.write_table(pa.table({"wait": pa.array([2**62] * 4, pa.duration("ns"))}), "waits.parquet")
+    write_as_spark("t", pa.table({"ts": pd.to_datetime(["1899-06-30"])}), [], version="2.4.8")
+    result = lockstep.sql(f"SELECT {value}", tables={"waits": "waits.parquet", "t": "t.parquet"}, out="out", no_namespaces=True)
+    assert duckdb.read_parquet(result.files()).fetchall() == [(2**64 if "sum" in value else 1899,)]
