@@ -191,6 +191,7 @@ more-faults:
 
 # Files and tables that other engines write and read. Needs Python and Java.
 .PHONY: interop
+export SPARK_LOCAL_IP := 127.0.0.1
 interop: build
 	python3 -m venv build/interop
 	build/interop/bin/pip install -q -r test/interop/requirements.txt
