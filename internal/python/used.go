@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"os"
+	"path"
 	"slices"
 	"syscall"
 
@@ -24,7 +25,14 @@ type used struct {
 	Variables []string
 	// Reads says how a program that declares no inputs may have read some, or is empty if it has read none.
 	Reads string
+	// Generates says that they may have written Python code: they wrote one of the sources, or ran a command.
+	Generates bool
+	// Young is only in a rank's news. It has the loaded sources that were written after the job began, and whether also after they were loaded.
+	Young map[string]bool
 }
+
+// sources are the suffixes of files with Python code.
+var sources = []string{".py", ".zip", ".whl", ".egg"}
 
 // recorded is what a child's steps have used, as Python tells it.
 type recorded struct {
@@ -35,6 +43,7 @@ type recorded struct {
 	Loose     map[string]bool
 	Variables []string
 	Reads     string
+	Generates bool
 }
 
 // news returns what the child's steps have used that the orders do not have, and whether they have loaded a file that has been written since.
@@ -50,10 +59,13 @@ func (c *child) news(ctx context.Context, told orders) (news used, touched bool,
 	if c.args.Remote != nil && c.args.Remote.Function != "" { // Its code stands for all that it can load.
 		return news, false, nil
 	}
+	news.Generates, news.Young = r.Generates, map[string]bool{}
 	for file, rewritten := range r.Loose {
-		// One that is younger than the job, or has gone, is taken for code that a step has generated.
+		// One that has gone, or is compiled and younger than the job, is taken for code that a step has generated.
 		if info, err := os.Stat(file); told.Used.Loaded[file] != 0 || err == nil && store.ChangeTime(info) < told.Began {
 			r.Places[file], r.Rewritten = []string{file}, r.Rewritten || rewritten
+		} else if err == nil && !r.Generates && slices.Contains(sources, path.Ext(file)) {
+			r.Places[file], news.Young[file] = []string{file}, rewritten
 		}
 	}
 	news.Loaded, err = c.libraries.Versions(ctx, r.Places)
@@ -62,6 +74,20 @@ func (c *child) news(ctx context.Context, told orders) (news used, touched bool,
 		return known && was == version
 	})
 	return news, r.Rewritten, err
+}
+
+// judgeYoung takes young files out of the reports if any rank may have generated them. Otherwise somebody has edited them, and they are libraries.
+func (u *used) judgeYoung(reports []stepReport) {
+	u.Generates = u.Generates || slices.ContainsFunc(reports, func(report stepReport) bool { return report.News.Generates })
+	for rank, report := range reports {
+		for file, rewritten := range report.News.Young {
+			if u.Generates {
+				delete(report.News.Loaded, file)
+			} else if rewritten {
+				reports[rank].Touched = true
+			}
+		}
+	}
 }
 
 // add takes in the ranks' news, and fails if one has loaded another version than an earlier step.
@@ -99,7 +125,7 @@ func outdated(ctx context.Context, saved *lockstep.Saved) (string, error) {
 	}
 	if reads := state.Used.Reads; reads != "" && !state.Finished { // A finished one is refused whatever it has read.
 		return "its program " + reads + " and does not say what it reads, so its saved rounds may be of other inputs " +
-			"(to be resumed, a program needs a comment `# lockstep-input: URL` for each input, or one with nothing after the colon)", nil
+			"(to be resumed, a job must begin with a comment `# lockstep-input: URL` for each input, or one with nothing after the colon)", nil
 	}
 	if name := state.Settings.changed(args); name != "" {
 		return "the environment variable " + name + ", which its program uses, was changed", nil

@@ -397,6 +397,18 @@ def test_a_file_is_rewritten_though_its_categories_would_not_fit_in_memory_as_te
     assert (result.rows, result.report["replacements"]) == (150_001, 0)
 
 
+@pytest.mark.parametrize("value", ["'x' * 500", "['x' * 250] * 2"])
+def test_a_file_is_rewritten_though_its_repeated_values_are_far_larger_in_memory(run, value):
+    program = f"""
+        import pyarrow as pa
+        def step(r):
+            rows = pa.table({{"text": [{value}] * 1000, "x": [1 if r.rank else 1.5] * 1000}})
+            r.write(pa.concat_tables([rows] * (1000 if r.rank else 1)))
+        """
+    result = run(program, workers=2, memory="1GiB")
+    assert (result.rows, result.report["replacements"]) == (1_001_000, 0)
+
+
 def test_a_file_that_is_rewritten_in_pieces_keeps_its_labels_lists_and_order_of_categories(run):
     program = """
         import numpy as np, pandas as pd

@@ -5,6 +5,9 @@ import os
 import pathlib
 import shutil
 import subprocess
+import time
+import zipfile
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from test_identity import SITE, answer, host, put, run, site  # noqa: F401
@@ -181,6 +184,136 @@ def step(r):
         run()
     shell("second", "a")
     assert answer() == ["a", "a"]
+
+
+def fail_in_round_two(head, value):
+    """Leaves a job with one saved round, whose command will succeed if it is resumed."""
+    step = f"def step(r):\n  os.stat(str(r.number))\n  r.write({{'v': [{value}]}})\n  return r.number < 2"
+    put("home/program.py", f"{head}\nimport os\n{step}")
+    put("1")
+    with pytest.raises(lockstep.Failed, match="FileNotFoundError"):
+        run()
+    put("2")
+
+
+@pytest.mark.parametrize("name", ["AZURE_CLIENT_SECRET", "AZURE_STORAGE_KEY", "MINIO_SECRET_KEY", "TOKEN", "JOB_ID"])
+def test_a_job_resumes_with_a_new_credential_or_in_a_new_session_of_grid_engine(monkeypatch, name):
+    monkeypatch.setenv("SGE_JOB_SPOOL_DIR", "spool")
+    monkeypatch.setenv(name, "1")
+    fail_in_round_two("# lockstep-input:", f"len(os.environ['{name}'])")
+    monkeypatch.setenv(name, "2")
+    assert answer() == [1, 1]
+
+
+def test_a_string_is_no_variable_if_steps_cannot_have_read_one_unseen(monkeypatch):
+    fail_in_round_two("# lockstep-input:", "'BUILD'")
+    monkeypatch.setenv("BUILD", "2")
+    assert answer() == ["BUILD"] * 2
+
+
+@pytest.mark.parametrize(
+    ("name", "read"),
+    [
+        ("TZ", "time.localtime(0).tm_hour"),
+        ("MYAPP_RATE", "sum(k.startswith('MYAPP') for k in os.environ)"),
+        ("SCALE", "{k.lower(): v for k, v in os.environ.items()}.get('scale', '')"),
+    ],
+)
+def test_a_variable_counts_though_the_program_does_not_spell_its_name(monkeypatch, name, read):
+    fail_in_round_two("# lockstep-input:\nimport time", read)
+    monkeypatch.setenv(name, "XYZ-9")
+    with pytest.raises(lockstep.Refused, match=f"variable {name}"):
+        run()
+
+
+@pytest.mark.parametrize("value", ["pyarrow.table({'v': [1]}).num_rows", "numpy.ones(1).size", "pandas.Series([1]).size"])
+def test_a_program_that_declares_nothing_and_only_makes_tables_is_resumed(value):
+    fail_in_round_two(f"import {value.partition('.')[0]}", value)
+    assert answer() == [1, 1]
+
+
+@pytest.mark.parametrize("read", ["pa.memory_map('1')", "pa.input_stream('1')", "getattr(pa, 'OS' + 'File')('1')"])
+def test_a_program_that_declares_nothing_and_reads_with_pyarrow_is_not_resumed(read):
+    fail_in_round_two("import pyarrow as pa", f"{read}.size()")
+    with pytest.raises(lockstep.Refused, match="does not say what it reads"):
+        run()
+
+
+@pytest.mark.parametrize("read", ["fromfile", "loadtxt"])
+def test_a_program_that_declares_nothing_and_reads_with_numpy_is_not_resumed(read):
+    fail_in_round_two("import numpy", f"numpy.{read}('1').size")
+    with pytest.raises(lockstep.Refused, match="does not say what it reads"):
+        run()
+
+
+def test_an_archive_that_a_step_puts_on_its_path_is_a_part_of_its_job():
+    def build(v):
+        with zipfile.ZipFile("xx.zip", "w") as archive:
+            archive.writestr("helper.py", f"v = {v}")
+
+    build(1)
+    fail_in_round_two("# lockstep-input:\nimport sys\nsys.path.append(2 * 'x' + '.zip')\nimport helper", "helper.v")
+    build(22)
+    with pytest.raises(lockstep.Refused, match=r"xx\.zip was changed"):
+        run()
+
+
+def answer_with_an_edit_in_round_one(also):
+    program = f"""
+# lockstep-input:
+import os, sys, time
+sys.path.append(2 * "x")
+import helper
+def step(r):
+    {also}
+    os.makedirs("waiting", exist_ok=True)
+    for _ in range(6000): os.path.exists("go") or time.sleep(0.01)
+    r.write({{"v": [helper.v]}})
+    return r.number < 2
+"""
+    put("home/program.py", program)
+    put("xx/helper.py", "v = 1")
+    with ThreadPoolExecutor() as pool:
+        job = pool.submit(answer)
+        while not os.path.exists("waiting") and not job.done():
+            time.sleep(0.01)
+        put("xx/helper.py", "v = 22")
+        put("go")
+        return job.result()
+
+
+def test_a_module_that_is_edited_in_the_first_round_is_a_part_of_the_job():
+    assert answer_with_an_edit_in_round_one("open('notes.txt', 'w').close()") == [22, 22]
+    put("xx/helper.py", "v = 333")
+    with pytest.raises(lockstep.Refused, match=r"helper\.py was changed"):
+        run()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the command may have generated the module")
+def test_gap_an_edit_in_the_first_round_is_noticed_though_a_step_runs_a_command():
+    assert answer_with_an_edit_in_round_one("os.system('true')") == [22, 22]
+
+
+@pytest.mark.xfail(strict=True, raises=lockstep.Refused, reason="compiled code reads without telling Python")
+def test_gap_a_program_that_declares_nothing_and_reads_nothing_with_another_library_is_resumed():
+    fail_in_round_two("import duckdb", "len(duckdb.sql('SELECT 1').fetchall())")
+    assert answer() == [1, 1]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a look-up in a copy of the environment is not seen")
+def test_gap_a_variable_that_only_a_library_finds_in_a_copy_is_a_part_of_the_job(monkeypatch):
+    put(f"{SITE}/rates.py", "import os\nv = dict(os.environ).get('DEPTH', '1')")
+    fail_in_round_two("# lockstep-input:\nimport rates", "rates.v")
+    monkeypatch.setenv("DEPTH", "2")
+    with contextlib.suppress(lockstep.Refused):
+        assert answer() == ["2", "2"]
+
+
+@pytest.mark.xfail(strict=True, raises=lockstep.Refused, reason="a credential is known only by its name")
+def test_gap_a_job_resumes_with_a_new_credential_of_an_unusual_name(monkeypatch):
+    fail_in_round_two("# lockstep-input:", "len(os.getenv('LAB_LOGIN', '1'))")
+    monkeypatch.setenv("LAB_LOGIN", "2")
+    assert answer() == [1, 1]
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the command's own environment is compared")

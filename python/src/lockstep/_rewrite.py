@@ -4,6 +4,7 @@ of files that differ round, drop columns or raise, each in its own way. The work
 
 import base64
 import contextlib
+import itertools
 import pickle
 from collections.abc import Iterator, Sequence
 
@@ -89,10 +90,15 @@ def _pieces(file: pq.ParquetFile, schema: pa.Schema) -> Iterator[pa.Table]:
 def _batches(file: pq.ParquetFile, most_rows: int) -> Iterator[pa.RecordBatch]:
     yield pa.RecordBatch.from_arrays([pa.nulls(0, t) for t in file.schema_arrow.types], schema=file.schema_arrow)
     for i in range(file.num_row_groups):
-        group = file.metadata.row_group(i)
-        for batch in file.iter_batches(min(PIECE * group.num_rows // (group.total_byte_size + 1) + 1, most_rows), [i]):
-            rows = PIECE * len(batch) // (sum(map(_decoded_size, batch.columns)) + 1) + 1
-            yield from (batch.slice(start, rows) for start in range(0, len(batch), rows))
+        # The footer tells only how large rows are when encoded. So a few are measured, and then all, in small batches.
+        rows = most_rows
+        for trial, count in (16, 1), (4096, None):
+            rows = min([rows, *map(_rows_in_a_piece, itertools.islice(file.iter_batches(min(rows, trial), [i]), count))])
+        yield from file.iter_batches(rows, [i])
+
+
+def _rows_in_a_piece(sample: pa.RecordBatch) -> int:
+    return PIECE * len(sample) // (sum(map(_decoded_size, sample.columns)) + 1) + 1
 
 
 def _decoded_size(a: pa.Array) -> int:

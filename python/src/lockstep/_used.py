@@ -7,19 +7,30 @@ import contextlib
 import importlib.machinery
 import json
 import os
+import re
 import sys
 from collections.abc import Iterator
-from types import FrameType
+from types import CodeType, FrameType
 from typing import Any
 
 # An entry is one of these letters, some text and a zero byte.
-NAME, OWN_NAME, FILE, VARIABLE, READ = "nofvr"
+NAME, OWN_NAME, FILE, VARIABLE, READ, READER, GENERATES = "nofvrcg"
+# These two are anyVariable and sources in Go.
+ANY_VARIABLE = "="
+SOURCES = (".py", ".zip", ".whl", ".egg")
 STANDARD = tuple(f"{os.path.dirname(file)}/" for file in (os.__file__, os.path.realpath(os.__file__)))
 SYSTEM = ("/lib/", "/lib64/", "/usr/lib/", "/usr/lib64/")
 NO_INPUTS = ("/proc/", "/sys/", "/dev/null", "/dev/urandom")
+COMMANDS = {"os.system", "os.exec", "os.posix_spawn", "subprocess.Popen"}
 # The audit events by which data can come in, other than `open`.
-READING = {"os.listdir", "os.scandir", "os.system", "os.exec", "os.posix_spawn", "subprocess.Popen"}
-READING |= {"socket.connect", "sqlite3.connect", "ctypes.dlopen"}
+READING = COMMANDS | {"os.listdir", "os.scandir", "socket.connect", "sqlite3.connect", "ctypes.dlopen"}
+# A library may read without an audit event. These do so only for a program that has one of the names below, or computes names.
+TABLE_LIBRARIES = {"numpy", "pandas", "pyarrow", "dateutil", "pytz"}
+READERS = re.compile(
+    r"(read|open)_\w+|\w+File|\w*(FileSystem|Reader|[dD]ataset|memory_map)\w*|input_stream|HDFStore|"
+    r"_?(parquet|feather|orc|ipc|fs|flight|substrait|cuda|sql)|"
+    r"getattr|attrgetter|methodcaller|getmembers|eval|exec|vars|globals|__dict__|__getattribute__"
+)
 # Looking for distutils or pip makes setuptools run, and change the path.
 NO_LIBRARIES = {"__main__", "distutils", "pip"}
 
@@ -33,7 +44,7 @@ class Record:
         self._interpreter = _mapped()
         self._noted: set[str] = set()
         # What the parent has taken from the file so far.
-        self._taken: dict[str, set[str]] = {kind: set() for kind in (NAME, OWN_NAME, VARIABLE, READ)}
+        self._taken: dict[str, set[str]] = {kind: set() for kind in (NAME, OWN_NAME, VARIABLE, READ, READER, GENERATES)}
         self._signatures: dict[str, str] = {}
         sys.meta_path.insert(0, self)
         sys.addaudithook(self._audit)
@@ -54,17 +65,45 @@ class Record:
         """Is asked before each import, and finds nothing."""
         if parent is None and name not in self._own_names:
             self._note(NAME, name)
-            if self._is_programs(sys._getframe(1), ("/carried/",)):
+            folders = (
+                f"{folder}/" for library in TABLE_LIBRARIES for folder in getattr(sys.modules.get(library), "__path__", ())
+            )
+            if self._is_programs(sys._getframe(1), ("/carried/", *folders)):
                 self._note(OWN_NAME, name)
 
     def _audit(self, event: str, args: tuple[Any, ...]) -> None:
-        if event == "exec":
-            self._note_file(getattr(args[0], "co_filename", ""))
-        if event == "open" and str(args[0]).endswith("entry_points.txt"):
-            self._note_group(sys._getframe().f_back)
+        if event == "exec" and isinstance(code := args[0], CodeType):
+            self._note_file(code.co_filename)
+            is_programs = code.co_filename in self._own_files and not code.co_filename.startswith("/carried/")
+            if is_programs and not self._job["Declared"] and _names_a_reader(code):
+                self._note(READER, code.co_filename)
+        elif event == "open" and not isinstance(args[0], int):
+            self._note_opened(os.fsdecode(args[0]), args[2], sys._getframe().f_back)
+        elif event in ("os.rename", "os.link", "os.symlink"):
+            self._note_written(os.fsdecode(args[1]))
+        elif event in COMMANDS:
+            self._note(GENERATES, "")
+        if event in COMMANDS or event == "ctypes.dlsym":
+            self._note_any_variable()
         reads = not self._job["Declared"] and (event in READING or event == "open" and _opens_to_read(*args))
         if reads and self._is_programs(sys._getframe().f_back, ("/carried/", "<frozen importlib", "<frozen zipimport")):
             self._note(READ, f"calls {event}")
+
+    def _note_opened(self, name: str, flags: int, frame: FrameType | None) -> None:
+        if flags & os.O_ACCMODE != os.O_RDONLY:
+            self._note_written(name)
+        elif name.endswith("entry_points.txt"):
+            self._note_group(frame)
+        elif frame and (frame.f_code.co_filename, frame.f_code.co_name) == ("<frozen zipimport>", "_get_data"):
+            self._note_file(name)
+
+    def _note_written(self, name: str) -> None:
+        if name.endswith(SOURCES):
+            self._note(GENERATES, "")
+
+    def _note_any_variable(self) -> None:
+        if self._is_programs(sys._getframe(1).f_back, ("/carried/",)):
+            self._note(VARIABLE, ANY_VARIABLE)
 
     def _note_group(self, frame: FrameType | None) -> None:
         """Notes which plugins importlib.metadata is looking for. It reads the entry points of all distributions."""
@@ -88,6 +127,7 @@ class Record:
         get, iterate, listed = environ.__getitem__, environ.__iter__, dict[Any, Any]()
 
         def names(variables: Any) -> Iterator[Any]:
+            self._note_any_variable()
             for name in iterate(variables):
                 listed[name] = name
                 yield name
@@ -126,11 +166,14 @@ class Record:
         # A file that hid a library for a while is in no place by now.
         hiding = tuple(f"{folder}/{name}{end}" for folder in sys.path for name in located if located[name] for end in "./")
         imported = self._taken[OWN_NAME].union(self._job.get("Imports", ()))
+        if not self._taken[READER]:
+            imported -= TABLE_LIBRARIES
         used = {
             "Places": {name: found for name, found in located.items() if self._is_library(name, found)},
             "Loose": {file: file in rewritten for file in self._signatures if not f"{file}/".startswith(inside)},
             "Rewritten": any(f"{file}/".startswith(inside + hiding) for file in rewritten),
             "Variables": sorted(self._taken[VARIABLE]),
+            "Generates": bool(self._taken[GENERATES]),
             "Reads": min(self._taken[READ] | {f"imports {name}" for name in imported if located.get(name)}, default=""),
         }
         return json.dumps(used).encode()
@@ -140,6 +183,11 @@ class Record:
         if not places:
             return name not in sys.stdlib_module_names and not name.startswith("_sysconfigdata")
         return not any(f"{file}/".startswith(f"{place}/") for place in places for file in self._own_files)
+
+
+def _names_a_reader(code: CodeType) -> bool:
+    inner = (constant for constant in code.co_consts if isinstance(constant, CodeType))
+    return any(READERS.fullmatch(part) for name in code.co_names for part in name.split(".")) or any(map(_names_a_reader, inner))
 
 
 def _opens_to_read(name: Any, _: Any, flags: int) -> bool:

@@ -1,0 +1,15 @@
+# A program that only imported pyarrow was not resumed
+
+A failed Python job that declared no inputs and read none lost its saved rounds, because it imported pyarrow to make its output.
+
+**Found by** an independent test of the fixes. `08eb69c1` resumed it.
+
+**Cause.** Every imported library counted as [a possible read](undeclared-input-resumes-as-a-mixture.md), since compiled code opens files without an audit event.
+
+**Fix.** pyarrow, pandas and numpy count only if the program's compiled code has the name of one of their readers, or a way to compute names, such as `getattr`. numpy opens files through Python, which is seen anyway. This rests on a list of names, which must follow new readers of pyarrow.
+
+**Tries that failed.** The first still counted what pandas itself imports. It also searched Lockstep's own modules, which travel with the program and name readers.
+
+**Open.** Any other library still counts, since DuckDB and Polars can read from a string of SQL: `test_gap_a_program_that_declares_nothing_and_reads_nothing_with_another_library_is_resumed`. Adding the comment afterwards makes another job, and the refusal now says that a job must begin with it.
+
+**Tests.** `test_a_program_that_declares_nothing_and_only_makes_tables_is_resumed`. The two after it check that real reads are still refused.
