@@ -107,7 +107,9 @@ func (s Source) namedVariables(unseen bool) []string {
 	}
 	var text []byte
 	for _, m := range s.Modules {
-		text = append(append(text, m.Source...), '\n')
+		if !strings.HasPrefix(m.Path, "/carried/") {
+			text = append(append(text, m.Source...), '\n')
+		}
 	}
 	spell := strings.Clone
 	if ignoresCase.Match(text) {

@@ -14,6 +14,6 @@ func TestTheLogHasNeitherAVariablesValueNorADigestThatAnotherJobShares(t *testin
 	one.add(Args{}, []string{"DATABASE_URL"})
 	other.add(Args{}, []string{"DATABASE_URL"})
 	if bytes.Contains(lockstep.Encode(one), []byte("sesame")) || bytes.Equal(one.Digests["DATABASE_URL"], other.Digests["DATABASE_URL"]) {
-		t.Errorf("two jobs keep %q and %q", one, other)
+		t.Errorf("two jobs keep %v and %v", one, other)
 	}
 }

@@ -397,7 +397,7 @@ def test_a_file_is_rewritten_though_its_categories_would_not_fit_in_memory_as_te
     assert (result.rows, result.report["replacements"]) == (150_001, 0)
 
 
-@pytest.mark.parametrize("value", ["'x' * 500", "['x' * 250] * 2"])
+@pytest.mark.parametrize("value", ["'x' * 1500", "['x' * 250] * 2"])
 def test_a_file_is_rewritten_though_its_repeated_values_are_far_larger_in_memory(run, value):
     program = f"""
         import pyarrow as pa
