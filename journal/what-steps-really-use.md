@@ -18,7 +18,7 @@ A later command gives the last plan to `Program.Outdated`, which asks the worker
 | ptrace or seccomp | Would see C too, but a sandbox may forbid them. Not tried |
 
 Three details follow from right jobs that must still run. A version does not depend on the library's directory, since nodes may install it in different ones.
-A file outside every library that is younger than the job is taken for generated code, so an edit of one is missed until a saved round has loaded it. And a worker hashes one file at a time, since a full mesh leaves it few descriptors.
+A file outside every library that is younger than the job is taken for generated code [if steps may have written it](bugs/module-edited-in-a-run-gets-the-old-answer.md). And a worker hashes one file at a time, since a full mesh leaves it few descriptors.
 
 The search of `import` statements stays. It covers a Python that a step starts as a plain command, which keeps no record. Its guesses at computed names, from every string of a library, are gone.
 
@@ -32,13 +32,13 @@ A job of 100 empty rounds that imports pandas, on two workers, took 4.8 and 4.1 
 | Compare all of it | No job would resume from another shell |
 | Compare what is looked up by name | Chosen |
 
-A copy of the whole environment looks up every name, and is made for most subprocesses. So it does not count, and a variable that the program's strings name counts instead.
+A copy of the whole environment looks up every name, and is made for most subprocesses. So it does not count, and a variable that the program's strings name [counts instead](bugs/changed-variable-still-gets-the-old-answer.md).
 Names that describe a machine, a session or a credential never count. Another may still be a secret, so the log has only PBKDF2 of each value, with 600,000 rounds and the job's own salt.
 The first list lacked `SSL_CERT_DIR`, which a library looked up when imported. So a finished job's command was refused from an empty environment.
 
 ## Undeclared inputs
 
-Compiled code opens files without telling Python, so no list of them can be complete. The record says only whether a step could have read one: whether the program imported a library,
+Compiled code opens files without telling Python, so no list of them can be complete. The record says only whether a step could have read one: whether the program [imported a library](bugs/undeclared-program-that-imports-is-not-resumed.md),
 opened a file, listed a directory, started a command or connected to something. Asking whether a file exists, or for its size, raises no audit event and is missed.
 
 ## Go
