@@ -428,7 +428,7 @@ def test_files_are_rewritten_in_rounds_that_take_a_part_of_a_worker_s_life(run):
     program = """
         from lockstep import _rewrite
         quick = _rewrite._rewritten
-        _rewrite._rewritten = lambda *args: time.sleep(2.5) or quick(*args)  # as a slow link would
+        _rewrite._rewritten = lambda *args: time.sleep(5) or quick(*args)  # as a slow link would
         def step(r):
             for n in range(1 + 2 * r.rank):
                 r.write({"n": [float(n) if n else n]})
