@@ -78,7 +78,7 @@ func (m *Machine) outlasted(r wire.Rank) bool {
 func (m *Machine) neverConnected(r wire.Rank) bool {
 	h := &m.ranks[r].heartbeat
 	needsRoutes := m.config.Exchange != control.ViaStore && m.throttled() == 0 // No route leads to a rank that waits for the quota.
-	return !h.Registered || needsRoutes && !h.Meshed && h.Routes.Missing > 0 && h.Routes.Arrived == 0
+	return !h.Registered || needsRoutes && !m.ranks[r].hadRoutes && h.Routes.Missing > 0 && h.Routes.Arrived == 0
 }
 
 func (m *Machine) replanIfTooLong() {

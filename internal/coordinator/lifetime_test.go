@@ -79,3 +79,16 @@ func TestALifeSpentInAnOutageIsNotHeldAgainstTheRound(t *testing.T) {
 		}
 	}
 }
+
+func TestAWorkerThatHadItsRoutesUntilAPeerExpiredShowsThatTheRoundIsTooLong(t *testing.T) {
+	s := newHarness(t, 2)
+	for beat := range 119 {
+		s.SetClock(s.now + time.Second/2)
+		last := control.Heartbeat{Registered: true, Routes: route.Report{Missing: beat / 117}}
+		s.Message(1, control.Up{Heartbeat: &last})
+		s.Message(2, control.Up{Heartbeat: &last})
+	}
+	if s.replanIfTooLong(); s.replanning != tooLong {
+		t.Errorf("the reason to plan again is %q", s.replanning)
+	}
+}

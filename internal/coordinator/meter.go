@@ -46,6 +46,7 @@ func (m *Machine) onHeartbeat(r wire.Rank, attempt wire.Attempt, heartbeat *cont
 	}
 	m.onContact(s, heartbeat.Store)
 	s.heartbeat, s.heartbeatAttempt = *heartbeat, attempt
+	s.hadRoutes = s.hadRoutes || heartbeat.Meshed || heartbeat.Registered && heartbeat.Routes.Missing == 0
 	if attempt == m.log.Attempt {
 		m.onMilestone(r, heartbeat.Milestone)
 		m.onPost(r, heartbeat.Post)

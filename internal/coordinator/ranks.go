@@ -63,6 +63,8 @@ type holder struct {
 	leaving     bool
 	// uncounted says that it was adopted, and has yet to say what it has used.
 	uncounted bool
+	// hadRoutes says that at some time it has lacked none.
+	hadRoutes bool
 
 	arrivedAt, deadline, sentAt time.Duration
 
