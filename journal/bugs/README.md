@@ -44,6 +44,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [chain-of-full-joins-never-ends](chain-of-full-joins-never-ends.md): Each FULL JOIN with a condition besides its keys doubled a query's steps, so 16 of them over 100 rows would have run for hours.
 - [changed-shared-library-gets-the-old-answer](changed-shared-library-gets-the-old-answer.md): After a C library that a Go program links to was rebuilt, the same command reported the old answer, or resumed with rounds of both.
 - [changed-variable-gets-the-old-answer](changed-variable-gets-the-old-answer.md): A Python program that takes a setting from the environment was reported as finished, or resumed into a mixture, when its command was repeated with another value.
+- [changed-variable-still-gets-the-old-answer](changed-variable-still-gets-the-old-answer.md): A Python job was reported as finished after a change of `TZ`, or of a variable that it found in a copy of the environment by a prefix or in lower case.
 - [checkpoint-that-minio-cannot-return](checkpoint-that-minio-cannot-return.md): A checkpoint that was damaged on MinIO's disk failed the job, where other stores cost it a round.
 - [clean-run-replaces-a-healthy-worker](clean-run-replaces-a-healthy-worker.md): A join with no fault replaced healthy workers as "far slower than the other workers".
 - [closed-pipe-ends-the-command](closed-pipe-ends-the-command.md): A command whose reader had gone died of SIGPIPE, with its job and without a report.
@@ -116,6 +117,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [edited-engine-passes-for-the-old-one](edited-engine-passes-for-the-old-one.md): Joins and queries were known by a version that somebody had to raise, so a build with a fix could pass an earlier build's wrong rows as its own.
 - [edited-module-not-noticed](edited-module-not-noticed.md): After an edit of a Python program's module, the old answer was reported as the new job's.
 - [edited-plugin-gets-the-old-answer](edited-plugin-gets-the-old-answer.md): After an upgrade of a plugin that a Python program loads by its entry point, the same command ended with status 0 over the old answer.
+- [edited-zip-library-gets-the-old-answer](edited-zip-library-gets-the-old-answer.md): A program that put a zip or a wheel on `sys.path` got an old or mixed answer, with status 0, after that archive was rebuilt.
 - [elastic-program-cannot-read-after-a-death](elastic-program-cannot-read-after-a-death.md): An `Elastic` Go program that calls `input.Read` failed for good once a worker died after round 1, or the job was resumed.
 - [empty-200-is-taken-for-a-write](empty-200-is-taken-for-a-write.md): A gateway's empty 200 was taken for the store's word that an object was written or removed.
 - [empty-dictionary-stops-fastparquet](empty-dictionary-stops-fastparquet.md): With `--codec none`, fastparquet could not read an output with a long run of NULLs.
@@ -252,6 +254,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [long-list-kills-workers](long-list-kills-workers.md): Workers were killed for their memory while they decoded one very long list.
 - [long-listing-on-a-slow-link](long-listing-on-a-slow-link.md): A listing was given up as silent while its page was arriving.
 - [long-log-outlasts-the-workers](long-log-outlasts-the-workers.md): A takeover could need longer to read the log than the workers wait for a coordinator.
+- [long-round-of-one-rank-is-not-planned-again](long-round-of-one-rank-is-not-planned-again.md): With cold starts and no fault, a round that exchanged nothing and was too long for one rank ran until its timeout, where 08eb69c1 planned it again.
 - [long-sort-keys-that-begin-alike](long-sort-keys-that-begin-alike.md): A sort cannot divide keys of many kilobytes that differ only at their end.
 - [long-computed-strings-kill-small-workers](long-computed-strings-kill-small-workers.md): The values between an expression's steps are not counted.
 - [keys-fail-that-duckdb-skips](keys-fail-that-duckdb-skips.md): A key is computed although the join's other side has no rows.
@@ -281,6 +284,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [milestone_forgets_abandoners](milestone_forgets_abandoners.md): A replacement that began at a milestone forgot which sends had been abandoned before it.
 - [misplaced-log-copy-hides-the-sound-entry](misplaced-log-copy-hides-the-sound-entry.md): If an object in `log-copy/` held another entry's bytes, the job could not resume, though `log/` was whole.
 - [missing-partition-column-is-refused](missing-partition-column-is-refused.md): A result that lacked a table's nullable partition column was refused, though missing columns are promised to be NULL.
+- [module-edited-in-a-run-gets-the-old-answer](module-edited-in-a-run-gets-the-old-answer.md): An edit during round 1, of a module in a folder that the program computes, gave rounds of both versions with status 0, and hid all later edits too.
 - [most-workers-lossy-are-kept](most-workers-lossy-are-kept.md): When most workers lost half of their packets, they were kept until the round timed out.
 - [mount-away-for-a-moment-leaves-a-gap-in-the-log](mount-away-for-a-moment-leaves-a-gap-in-the-log.md): A job wrote log entries below the bare mount point while its file system was unmounted, and could never be resumed afterwards.
 - [named-s3-file-needs-a-listing](named-s3-file-needs-a-listing.md): A named S3 file was refused if its bucket allowed reads but no listing.
@@ -308,6 +312,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [one_sided_route_never_gets_a_relay](one_sided_route_never_gets_a_relay.md): A pair with a route in one direction only never got a tunnel for the other.
 - [op-of-an-object-with-own-state-is-refused](op-of-an-object-with-own-state-is-refused.md): A right Python program failed if it reduced with a method of an object, and an attribute that the method never used went round the ranks.
 - [opposite_directions](opposite_directions.md): Ranks that disagreed on who sends and who receives waited until the round timed out.
+- [other-outages-are-still-a-round-that-is-too-long](other-outages-are-still-a-round-that-is-too-long.md): A job fails after four lifetimes, long before its timeout, if its workers cannot reach the store or one rank's keep dying.
 - [out-not-utf8](out-not-utf8.md): A job whose output location was not UTF-8 wrote to another directory, and succeeded.
 - [outage-is-taken-for-a-round-that-is-too-long](outage-is-taken-for-a-round-that-is-too-long.md): If the rendezvous or all routes were out for four of the workers' lives, the job failed and asked for a longer lifetime, long before its round timeout.
 - [outage-says-that-a-delta-table-is-none](outage-says-that-a-delta-table-is-none.md): A short outage of S3 made a call with a Delta table's URL raise `Refused`, so that a scheduler did not try again.
@@ -422,10 +427,12 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [resume-keeps-an-earlier-versions-wrong-rows](resume-keeps-an-earlier-versions-wrong-rows.md): A join that an earlier build had begun was resumed, and committed that build's wrong values with status 0.
 - [resume-keeps-wrong-pandas-metadata](resume-keeps-wrong-pandas-metadata.md): A join that an earlier build had begun was resumed, and committed with that build's wrong pandas metadata.
 - [resume-refused-after-a-rollback](resume-refused-after-a-rollback.md): A job that was stopped after a rollback could not be resumed, since its own visible files were taken for a stranger's.
+- [resume-with-less-memory-dies-of-its-saved-build](resume-with-less-memory-dies-of-its-saved-build.md): A join that was begun with 4 GiB and is resumed with 256 MiB has its workers killed, though a new job of 256 MiB succeeds.
 - [resume-with-less-memory](resume-with-less-memory.md): A join that was resumed with less memory ran the round that was planned for more, and its workers were killed.
 - [rewrite-needs-three-times-the-output](rewrite-needs-three-times-the-output.md): While a Python job's files were rewritten, its location held three times the output, where the documents asked for twice.
 - [rewrite-of-an-output-kills-workers](rewrite-of-an-output-kills-workers.md): A file of categories that had to become plain text was converted all at once, which killed three workers for their memory and failed the job.
 - [rewrite-of-an-output-outlasts-a-life](rewrite-of-an-output-outlasts-a-life.md): The files of all of a Python job's rounds were rewritten in a single round, so a long job failed after its last step and could not be resumed.
+- [rewrite-of-repeated-text-kills-workers](rewrite-of-repeated-text-kills-workers.md): Giving one schema to a file with a million copies of a long string killed three workers for their memory, though `08eb69c1` committed that job.
 - [rewrite-scrambles-the-order-of-files](rewrite-scrambles-the-order-of-files.md): A rank's eleventh file of a round sorted before its third, so a Python job whose files were rewritten in one schema committed its sorted rows out of order.
 - [rewrite-with-the-old-time-and-no-etag](rewrite-with-the-old-time-and-no-etag.md): On a server that has no ETag for it, an input that was replaced by another of the same size and time passed for the old one.
 - [rollback-missing-from-the-events](rollback-missing-from-the-events.md): The events could show saved rounds run again with no rollback to explain it.
@@ -543,8 +550,10 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [two-ranks-without-a-way-wait-for-each-other](two-ranks-without-a-way-wait-for-each-other.md): On a small grid with absent ranks, two live ranks had no way to each other, and each waited for the other for ever.
 - [two-slow-workers-of-four-are-kept](two-slow-workers-of-four-are-kept.md): Two workers of four on very slow links were never replaced, and the round timed out.
 - [txn-is-called-committed-after-a-rollback](txn-is-called-committed-after-a-rollback.md): After a table was rolled back to before a txn, the repeated call returned as a success though the table had none of its rows.
+- [unchanged-job-is-not-resumed](unchanged-job-is-not-resumed.md): A failed Python job was refused after a credential was renewed, or when a variable changed that only shared its name with a column.
 - [uncompressed-partitions-fill-short-lives](uncompressed-partitions-fill-short-lives.md): With `--compress off` on a slow link, workers with short lives did little but load their partitions.
 - [undeclared-input-resumes-as-a-mixture](undeclared-input-resumes-as-a-mixture.md): A program that declares no inputs was stopped, its files were replaced, and the same command committed a sum of both nights.
+- [undeclared-program-that-imports-is-not-resumed](undeclared-program-that-imports-is-not-resumed.md): A failed Python job that declared no inputs and read none lost its saved rounds, because it imported pyarrow to make its output.
 - [unedited-go-program-is-another-job-elsewhere](unedited-go-program-is-another-job-elsewhere.md): The same source was refused as a changed program when it was run from another directory.
 - [unreadable-folder-that-is-not-read-refuses-a-job](unreadable-folder-that-is-not-read-refuses-a-job.md): A folder that the user could not open, such as `.hive-staging` or `lost+found`, refused a job even if it was hidden or outside the glob.
 - [unsent-bytes-make-a-rank-late](unsent-bytes-make-a-rank-late.md): A rank that was nearly done left its rows, because bytes that waited for their part to fill counted as a slow upload.
