@@ -224,6 +224,32 @@ def test_an_op_is_bound_to_only_those_attributes_of_its_object_that_it_uses(run,
             run(program)
 
 
+BEST_IN_TWO_ORDERS = """
+        def logged(f): return lambda *args: f(*args)
+        def pick(by, a, b): return max(a, b, key=lambda row: row[by.column])
+        class Base:
+            def __init__(self, column): self.column = column
+            def best(self, a, b): return a if a[self.column] >= b[self.column] else b
+        class Best(Base):
+            %s
+        def step(r):
+            for column in "xy" if r.rank else "yx":
+                r.all_reduce({"x": r.rank, "y": -r.rank}, Best(column).best)
+        """
+
+
+@pytest.mark.parametrize("method", ["best = logged(Base.best)", "def best(self, a, b): return super().best(a, b)"])
+def test_ops_in_other_orders_fail_the_job_behind_a_decorator_or_super(run, method):
+    with pytest.raises(lockstep.Failed, match="different orders"):
+        run(BEST_IN_TWO_ORDERS % method)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="functions outside the class are not followed")
+def test_gap_ops_in_other_orders_fail_the_job_behind_a_function_that_is_given_self(run):
+    with pytest.raises(lockstep.Failed, match="different orders"):
+        run(BEST_IN_TWO_ORDERS % "def best(self, a, b): return pick(self, a, b)")
+
+
 @pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a right program makes the very same calls")
 def test_gap_equal_collectives_in_another_order_fail_the_job(run):
     program = """

@@ -92,12 +92,20 @@ def _plain(v: Any, depth: int) -> object:
 def _attributes(owner: object, method: object) -> list[Any]:
     """Returns those of an object's attributes that a method names, or its other methods and properties that this one does."""
     names: set[str] = set()
-    unread = [getattr(method, "__code__", None)]
+    seen: set[FunctionType] = set()
+    unread = [method]
     while unread:
-        if isinstance(code := unread.pop(), CodeType):
-            members = [inspect.getattr_static(type(owner), name, None) for name in code.co_names if name not in names]
-            unread += [*code.co_consts, *(getattr(m.fget if isinstance(m, property) else m, "__code__", None) for m in members)]
-            names.update(code.co_names)
+        if isinstance(v := unread.pop(), property):
+            unread.append(v.fget)
+        elif isinstance(v, FunctionType) and v not in seen:
+            seen.add(v)
+            unread += [v.__code__, *_bound(v)]  # A decorator's wrapper is bound to the method.
+        elif isinstance(v, CodeType):
+            names.update(v.co_names)
+            unread += v.co_consts
+            for name in v.co_names:
+                members = [vars(c)[name] for c in type(owner).__mro__ if name in vars(c)]
+                unread += members if "super" in v.co_names else members[:1]
     own = getattr(owner, "__dict__", {})
     return [own[name] for name in sorted(names) if name in own]
 
