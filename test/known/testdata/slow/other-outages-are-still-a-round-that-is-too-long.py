@@ -11,6 +11,13 @@ from case import *
 from concurrent.futures import ThreadPoolExecutor
 
 
+def put(name, text):
+    path = TMP / name
+    path.parent.mkdir(parents=True, exist_ok=True)
+    path.write_text(textwrap.dedent(text), encoding="utf-8")
+    return path
+
+
 def go_module(name, source):
     """Writes a Go program that lies outside the tree, and returns its directory."""
     directory = put(f"{name}/main.go", source).parent
