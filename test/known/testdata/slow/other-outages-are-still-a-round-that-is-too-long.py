@@ -8,6 +8,7 @@ Cause: replanIfTooLong in internal/coordinator/lifetime.go excuses only a worker
 One that waits for the store, or for an absent rank after another has sent it a frame, still counts against the round.
 """
 from case import *
+import textwrap
 from concurrent.futures import ThreadPoolExecutor
 
 
