@@ -47,9 +47,7 @@ func (f *Found) Begin(ctx context.Context, plan func(context.Context) error) err
 		cancel()
 	}
 	close(planned)
-	if err := cmp.Or(err, sweeping.Wait()); errors.Is(err, store.ErrOnlyFolders) {
-		return refusal("%w", err)
-	} else if err != nil {
+	if err := cmp.Or(err, sweeping.Wait()); err != nil {
 		return err
 	}
 	if f.Again {

@@ -100,7 +100,7 @@ func holdsFinishedOutput(ctx context.Context, url string) (bool, error) {
 		return false, refusal("%w", err)
 	}
 	if !path.IsAbs(url) {
-		if listed, err := s.List(ctx, SuccessKey); errors.Is(err, fs.ErrPermission) || errors.Is(err, store.ErrOnlyFolders) { // Begin refuses the latter.
+		if listed, err := s.List(ctx, SuccessKey); errors.Is(err, fs.ErrPermission) || errors.Is(err, store.ErrOnlyFolders) { // The latter refuses the job at its next listing.
 			return false, nil
 		} else if len(listed) == 0 {
 			return false, err

@@ -516,6 +516,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [store-exchange-hides-an-abandonment](store-exchange-hides-an-abandonment.md): Through the store, a round was saved although a receiver lacked sends that their rank said it had made.
 - [store-hangs-up-rows-skipped](store-hangs-up-rows-skipped.md): A connection that the store closed was taken for the end of the rows, and the round was saved without them.
 - [store-model-prints-a-password](store-model-prints-a-password.md): `--cloud aws` printed a password that was in the S3 server's URL.
+- [store-of-folders-fails-a-second-job](store-of-folders-fails-a-second-job.md): A job on a store like S3 Express failed with status 1, on which a schedule tries again, unless it was the first job in its location.
 - [store-outage-is-a-refusal](store-outage-is-a-refusal.md): An outage of the store at the start of a job had status 2, on which a schedule stops trying.
 - [stored-timestamp-wins-over-its-path](stored-timestamp-wins-over-its-path.md): A file under `ts=2024-06-01` that stored `ts` as 2020 gave 2020, where DuckDB gives the path's value and a date would have been refused.
 - [storm-outlasts-the-round-timeout](storm-outlasts-the-round-timeout.md): Six replacements that died before their hello failed a job, though a rank may lose ten workers.

@@ -163,4 +163,6 @@ func TestAStoreThatCannotWorkIsNamed(t *testing.T) {
 	expect(t, doctor("equal"), 2, "as Cloudflare R2 does")
 	expect(t, doctor("ours"), 0, "Advice")
 	command.Succeed(t, env, across("join", "express", "ceph", "ours/read", "--workers=2")...)
+	// All the names are one bucket, so this location has had a job.
+	expect(t, command.Run(t, env, across("join", "ours", "ours", "express/read", "--workers=2", "--overwrite")...), 2, "as S3 Express does")
 }
