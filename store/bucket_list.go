@@ -2,6 +2,10 @@ package store
 
 import (
 	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"net/url"
 	"slices"
 	"strings"
 	"sync"
@@ -71,6 +75,29 @@ func (b *bucket) list(ctx context.Context, prefix string, touched map[string]tim
 	return slices.CompactFunc(objects, func(a, b Object) bool { return a.Key == b.Key }), nil
 }
 
+// Stat returns the object at key as List would, or nil if there is none. In a bucket, the right to read the object is enough.
+func Stat(ctx context.Context, s Store, key string) (*Object, error) {
+	objects, err := s.List(ctx, key)
+	if b, ok := s.(*bucket); ok && errors.Is(err, fs.ErrPermission) && b.root+key != "" {
+		head, headErr := b.head(ctx, key)
+		if isUnanswered(headErr) {
+			return nil, headErr
+		} else if headErr != nil {
+			return nil, err // It may be a folder.
+		}
+		var l listing
+		o := l.note(key, head.ETag, head.ContentLength, head.LastModified, head.ResultMetadata)
+		if l.racy {
+			return &o, outwaitRace(ctx)
+		}
+		return &o, nil
+	}
+	if len(objects) == 0 || objects[0].Key != key || err != nil {
+		return nil, err
+	}
+	return &objects[0], nil
+}
+
 func (l *listing) note(key string, quotedETag *string, size *int64, modified *time.Time, answer middleware.Metadata) Object {
 	o := Object{key, aws.ToInt64(size), objectVersion(quotedETag, size, modified)}
 	if l.touched != nil {
@@ -99,10 +126,28 @@ func (l *listing) after(key string) s3.ListObjectsV2Input {
 	return in
 }
 
+// listPage is ListObjectsV2, for keys with any characters. XML cannot carry them all, so it asks that they be encoded.
+func (b *bucket) listPage(ctx context.Context, in *s3.ListObjectsV2Input, options ...func(*s3.Options)) (*s3.ListObjectsV2Output, error) {
+	encoded := *in
+	encoded.EncodingType = types.EncodingTypeUrl
+	page, err := b.api.ListObjectsV2(ctx, &encoded, options...)
+	if err != nil || page.EncodingType != types.EncodingTypeUrl {
+		return page, err
+	}
+	for i, o := range page.Contents {
+		key, err := url.QueryUnescape(aws.ToString(o.Key))
+		if err != nil {
+			return nil, final{fmt.Errorf("the store has listed %q as an encoded key: %w", *o.Key, err)}
+		}
+		page.Contents[i].Key = &key
+	}
+	return page, nil
+}
+
 func (l *listing) follow(ctx context.Context, start, until string) error {
 	var asked, lastKeys markers // A store may make up a new token for a page that it has sent before.
 	for in := l.after(start); ; {
-		page, err := requestPage(ctx, l.bucket, l.prefix, l.bucket.api.ListObjectsV2, in, func(page *s3.ListObjectsV2Output) bool {
+		page, err := requestPage(ctx, l.bucket, l.prefix, l.bucket.listPage, in, func(page *s3.ListObjectsV2Output) bool {
 			return asked.saysWhatFollows(page.IsTruncated, aws.ToString(page.NextContinuationToken)) &&
 				(len(page.Contents) == 0 || lastKeys.saysWhatFollows(page.IsTruncated, lastKey(page)))
 		})
@@ -193,7 +238,7 @@ func (l *listing) keysAfter(ctx context.Context, guesses []string, from, until s
 		looks.Go(func() error {
 			in := l.after(guess)
 			in.MaxKeys = new(int32(1))
-			page, err := request(ctx, l.bucket, l.prefix, l.bucket.client.listing, l.bucket.api.ListObjectsV2, in)
+			page, err := request(ctx, l.bucket, l.prefix, l.bucket.client.listing, l.bucket.listPage, in)
 			if err == nil {
 				keys[i] = lastKey(page)
 			}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net/http"
+	"net/url"
 	"slices"
 	"sort"
 	"strconv"
@@ -25,6 +26,8 @@ type pagedStore struct {
 	// seek returns where a listing that starts after some text begins, or -1 to refuse that.
 	seek  func(keys []string, after string) int
 	pages atomic.Int64
+	// encodes is whether it honours encoding-type.
+	encodes bool
 }
 
 func (s *pagedStore) Do(r *http.Request) (*http.Response, error) {
@@ -42,7 +45,14 @@ func (s *pagedStore) Do(r *http.Request) (*http.Response, error) {
 	}
 	to := min(from+cmp.Or(most, pageKeys), len(s.keys))
 	page := fmt.Appendf(nil, "<Page><IsTruncated>%t</IsTruncated><NextContinuationToken>%d</NextContinuationToken>", to < len(s.keys), to)
+	encodes := s.encodes && query.Get("encoding-type") == "url"
+	if encodes {
+		page = append(page, "<EncodingType>url</EncodingType>"...)
+	}
 	for _, key := range s.keys[from:to] {
+		if encodes {
+			key = url.QueryEscape(key)
+		}
 		page = fmt.Appendf(page, "<Contents><Key>%s</Key><ETag>v</ETag></Contents>", key)
 	}
 	return replyOf(http.StatusOK, string(page)+"</Page>")
@@ -115,4 +125,10 @@ func TestNoKeyIsMissedHoweverAStoreTakesAPlaceToStart(t *testing.T) {
 			s.list(t)
 		}
 	}
+}
+
+func TestAKeyIsListedAsItIsWhetherOrNotAStoreEncodesIt(t *testing.T) {
+	keys := []string{"a b", "a%20b", "a%zz", "a+b"}
+	(&pagedStore{keys: keys}).list(t)
+	(&pagedStore{keys: append(keys, "b\x1b", "b\r\n"), encodes: true}).list(t)
 }

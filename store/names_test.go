@@ -19,7 +19,8 @@ func TestALocationHasOneName(t *testing.T) {
 		"../out":                   top + "/project/out",
 		top + "/link/../out/":      top + "/project/out",
 		"file://../out":            top + "/project/out",
-		"out":                      top + "/link/out",
+		"out":                      top + "/project/run/out", // whatever PWD says
+		top + "/link/out":          top + "/link/out",
 		top + "/project/run/../x/": top + "/project/x",
 		"s3://bucket//out/":        "s3://bucket/out",
 	} {

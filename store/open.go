@@ -10,6 +10,7 @@ import (
 	"path"
 	"path/filepath"
 	"strings"
+	"syscall"
 
 	"github.com/zeebo/xxh3"
 )
@@ -61,7 +62,7 @@ func Absolute(url string) string {
 // symbolic link it is the directory above the link's target.
 func absolutePath(name string) (string, error) {
 	if !filepath.IsAbs(name) {
-		dir, err := os.Getwd()
+		dir, err := syscall.Getwd() // os.Getwd would give PWD, as a shell has spelt it.
 		if err != nil {
 			return "", err
 		}

@@ -33,7 +33,7 @@ func WrittenBetween(ctx context.Context, s Store, key string) (from, to time.Tim
 	case *bucket:
 		// Unlike a HEAD, a listing is answered for an object that is damaged.
 		in := s3.ListObjectsV2Input{Bucket: &s.name, Prefix: s.object(key), MaxKeys: new(int32(1))}
-		page, err := requestPage(ctx, s, key, s.api.ListObjectsV2, in, func(page *s3.ListObjectsV2Output) bool { return page.IsTruncated != nil })
+		page, err := requestPage(ctx, s, key, s.listPage, in, func(page *s3.ListObjectsV2Output) bool { return page.IsTruncated != nil })
 		if err == nil && lastKey(page) != *in.Prefix {
 			err = fmt.Errorf("%s: %w", s.URL(key), ErrNotFound)
 		}

@@ -13,26 +13,22 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
+	"lockstep/internal/platform/role"
 	"lockstep/internal/proto/identity"
 	"lockstep/internal/python/library"
 )
 
 const envFileFlag = "env-file"
 
-// variableFor returns the environment variable that stands in for a flag.
-func variableFor(flag string) string {
-	return "LOCKSTEP_" + strings.ToUpper(strings.ReplaceAll(flag, "-", "_"))
-}
-
 // fillFromEnvironment sets the flags that the command line left out.
 func fillFromEnvironment(cmd *cobra.Command) error {
 	flags := cmd.Flags()
 	var errs []error
-	if path := cmp.Or(flags.Lookup(envFileFlag).Value.String(), os.Getenv(variableFor(envFileFlag))); path != "" {
+	if path := cmp.Or(flags.Lookup(envFileFlag).Value.String(), os.Getenv(role.VariableFor(envFileFlag))); path != "" {
 		errs = append(errs, loadEnvironment(path, variablesOf(cmd.Root())))
 	}
 	flags.VisitAll(func(f *pflag.Flag) {
-		name := variableFor(f.Name)
+		name := role.VariableFor(f.Name)
 		value := os.Getenv(name)
 		if f.Changed || value == "" {
 			return
@@ -81,7 +77,7 @@ func loadSetting(line string, known []string, values map[string]string) error {
 	switch values[name] = value; {
 	case strings.ContainsAny(name, " \t\x00"):
 		return errors.New("it is not NAME=value, in UTF-8 and with no space before the =")
-	case name == variableFor(envFileFlag):
+	case name == role.VariableFor(envFileFlag):
 		return errors.New("it names a file of settings, and only one file is read: copy that one's lines here")
 	case twice && first != value && slices.Contains(known, name):
 		return fmt.Errorf("it gives %s a second value, and only one can count", name)
@@ -118,7 +114,7 @@ func unquote(value string) string {
 // file may serve them all.
 func variablesOf(cmd *cobra.Command) []string {
 	names := []string{identity.SecretVariable, library.Variable}
-	cmd.LocalFlags().VisitAll(func(f *pflag.Flag) { names = append(names, variableFor(f.Name)) })
+	cmd.LocalFlags().VisitAll(func(f *pflag.Flag) { names = append(names, role.VariableFor(f.Name)) })
 	for _, below := range cmd.Commands() {
 		names = append(names, variablesOf(below)...)
 	}
@@ -136,8 +132,8 @@ func checkSpelling(name string, known []string) error {
 		return nil
 	case typos(nearest) <= mostTypos:
 		return fmt.Errorf("%q is not a setting: did you mean %s?", name, nearest)
-	case strings.HasPrefix(strings.ToUpper(name), variableFor("")):
-		return fmt.Errorf("%q is not a setting: each is named after a flag, as %s is after --link-rate", name, variableFor("link-rate"))
+	case strings.HasPrefix(strings.ToUpper(name), role.VariableFor("")):
+		return fmt.Errorf("%q is not a setting: each is named after a flag, as %s is after --link-rate", name, role.VariableFor("link-rate"))
 	}
 	return nil
 }

@@ -17,6 +17,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"lockstep"
+	"lockstep/internal/platform/role"
 	"lockstep/internal/report"
 	"lockstep/internal/report/display"
 	"lockstep/lab"
@@ -211,16 +212,16 @@ func reportRefusal(cmd *cobra.Command, why error) {
 	// The command's own parser may have stopped before it came to this flag, or to the file that sets it.
 	first, lenient := pflag.NewFlagSet("", pflag.ContinueOnError), pflag.NewFlagSet("", pflag.ContinueOnError)
 	first.ParseErrorsAllowlist.UnknownFlags, lenient.ParseErrorsAllowlist.UnknownFlags = true, true
-	settings := first.String(envFileFlag, os.Getenv(variableFor(envFileFlag)), "")
+	settings := first.String(envFileFlag, os.Getenv(role.VariableFor(envFileFlag)), "")
 	if _ = first.Parse(os.Args[1:]); startOf(*settings) != "" {
 		_ = loadEnvironment(*settings, variablesOf(cmd.Root())) // The user has had an error already.
 	}
-	path := lenient.String("report", os.Getenv(variableFor("report")), "")
-	out := lenient.String("out", os.Getenv(variableFor("out")), "")
+	path := lenient.String("report", os.Getenv(role.VariableFor("report")), "")
+	out := lenient.String("out", os.Getenv(role.VariableFor("out")), "")
 	for _, name := range inputFlags {
-		lenient.String(name, os.Getenv(variableFor(name)), "")
+		lenient.String(name, os.Getenv(role.VariableFor(name)), "")
 	}
-	lenient.StringArray("table", []string{os.Getenv(variableFor("table"))}, "")
+	lenient.StringArray("table", []string{os.Getenv(role.VariableFor("table"))}, "")
 	_ = lenient.Parse(os.Args[1:])
 	if cmp.Or(checkOutside(cmd, "--report", *path, *out), checkNoInput(lenient, "--report", *path), checkNoProgramsInput(cmd, lenient, "--report", *path)) != nil {
 		return

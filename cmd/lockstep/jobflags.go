@@ -38,7 +38,7 @@ func (j *jobFlags) add(cmd *cobra.Command) {
 	j.Memory, cmd.RunE = limits.DefaultMemory, j.reporting(cmd.RunE)
 	flags := cmd.Flags()
 	if flags.Lookup("workers") == nil {
-		flags.IntVar(&j.Workers, "workers", j.Workers, "how many workers")
+		flags.Var(fixedCount{&j.Workers, j.Workers}, "workers", "how many workers")
 	}
 	flags.Var((*size)(&j.Memory), "memory", "a worker's memory")
 	// For the choices other than the default, see lockstep.Topology.
@@ -146,6 +146,22 @@ func (w *workerCount) Set(text string) error {
 	}
 	*w = workerCount(n)
 	return nil
+}
+
+// fixedCount is --workers for a command that has no forecast. One file of settings may serve all commands, so auto is its default.
+type fixedCount struct {
+	n    *int
+	auto int
+}
+
+func (c fixedCount) Type() string   { return "int" }
+func (c fixedCount) String() string { return strconv.Itoa(*c.n) }
+
+func (c fixedCount) Set(text string) (err error) {
+	if *c.n = c.auto; text != "auto" {
+		*c.n, err = strconv.Atoi(text)
+	}
+	return err
 }
 
 // spareCount is a flag for a number of spares, or for auto.

@@ -6,8 +6,10 @@ A job failed with "the object has changed" if an S3 key of its input had a contr
 
 **How it showed.** A file's name held ESC. A directory with the same files is read.
 
-**Cause.** The listing does not ask for `encoding-type=url`, and XML cannot carry such a character. versitygw lists U+FFFD in its place. It also ignores that parameter, so the script has a proxy honour it.
+**Cause.** The listing does not ask for `encoding-type=url`, and XML cannot carry such a character. versitygw lists U+FFFD in its place.
 
-**Open.** No fix has been tried yet.
+**Fix.** Every listing of objects asks for that encoding, and decodes the keys if the answer says that they are encoded. Decoding them regardless would spoil `+` and `%` on versitygw, and partitions' folders have `%`. The review's script still failed after this: its proxy added `<EncodingType>url` and left versitygw's empty element behind it, which the SDK took. It holds with that element removed.
 
-**Test.** [Its script](../../test/known/testdata/control-character-in-an-s3-key.py) is expected to fail.
+**Open.** versitygw itself ignores the parameter, and its listing has lost the character. Nothing can name the key then.
+
+**Test.** `TestAKeyIsListedAsItIsWhetherOrNotAStoreEncodesIt` in `store`. On versitygw, [its script](../../test/known/testdata/control-character-in-an-s3-key.py) is expected to fail.

@@ -8,6 +8,8 @@ A named S3 file was refused if its bucket allowed reads but no listing.
 
 **Cause.** `stores.stat` finds one object by a listing, and never tries `HeadObject`.
 
-**Open.** No fix has been tried yet.
+**Fix.** `store.Stat` asks for the object itself when its listing is denied. The listing still comes first, since a server may have an ETag for a read and none for a listing, and a file must have one version however it is named. The first try fixed only a line of an `@FILE`. Its relatives were a file that is named directly, whose search as a folder came first; a list of 256 files or more, whose folder is listed once; and `verify`.
 
-**Test.** [Its script](../../test/known/testdata/named-s3-file-needs-a-listing.py) is expected to fail.
+**Cost.** One more request for each such file.
+
+**Test.** `TestANamedFileNeedsNoRightToList` in test/stores.

@@ -8,6 +8,8 @@ The same command in the same directory was refused as another job, if that direc
 
 **Cause.** `os.Getwd` returns `PWD` as the shell spelt it. That spelling becomes a part of the job's arguments and of its inputs' names.
 
-**Open.** No fix has been tried yet.
+**Fix.** A relative path begins at the directory that the kernel names, as Python's do. Links in a path that the user has written stay as they are. Comparing canonical paths was rejected: a program's arguments are opaque bytes, and a link that is turned to another night's data should not be followed late.
 
-**Test.** [Its script](../../test/known/testdata/same-command-behind-a-linked-directory-is-another-job.py) is expected to fail.
+**Cost.** Nodes that reach a shared directory only by the link's name need absolute paths. The changelog says so.
+
+**Test.** `TestALocationHasOneName` in `store`, which had asserted the old spelling.

@@ -8,6 +8,6 @@ A standby ignored `LOCKSTEP_OUT` and its like, and `verify` refused a file of se
 
 **Cause.** The coordinator parses its own flags, and never reads their variables. For `verify` and `doctor`, `--workers` is a plain integer.
 
-**Open.** No fix has been tried yet.
+**Fix.** A coordinator that is given no `--config` fills its flags from their variables. A job's own coordinator must not: it inherits the command's `LOCKSTEP_ADVERTISE`, which has no port. A standby on a machine that also submits jobs has that variable too, so an address with no port gets that of `--listen`. For a command with no forecast, `--workers auto` is its default.
 
-**Test.** [Its script](../../test/known/testdata/slow/settings-that-some-commands-cannot-take.py) is expected to fail. `make known` runs it.
+**Test.** `TestAStandbyTakesTheVariablesOfItsFlags` and `TestSettingsForAJobOrAStandbyDoNotStopOtherCommands` in test/cli.

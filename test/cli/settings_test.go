@@ -29,3 +29,17 @@ func TestTheDoctorLeavesNothingWhereItHasTested(t *testing.T) {
 		t.Errorf("it has left %v", left)
 	}
 }
+
+func TestAStandbyTakesTheVariablesOfItsFlags(t *testing.T) {
+	t.Parallel()
+	env := []string{secretSetting, "LOCKSTEP_STANDBY=true", "LOCKSTEP_OUT=variable://out"}
+	expect(t, command.Run(t, env, "coordinator"), 2, "variable://out is of an unknown kind")
+	expect(t, command.Run(t, env, "coordinator", "--out", "flag://out"), 2, "flag://out is of an unknown kind")
+}
+
+func TestSettingsForAJobOrAStandbyDoNotStopOtherCommands(t *testing.T) {
+	t.Parallel()
+	env := []string{"LOCKSTEP_WORKERS=auto", "LOCKSTEP_STANDBY=true"}
+	command.Succeed(t, env, "gen", "--out", t.TempDir(), "--variants", "100", "--samples", "10")
+	command.Succeed(t, env, "doctor", "--scratch", t.TempDir())
+}

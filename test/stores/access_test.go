@@ -7,6 +7,7 @@ import (
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
+	"os"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -16,6 +17,7 @@ import (
 	"github.com/aws/aws-sdk-go-v2/aws"
 	v4 "github.com/aws/aws-sdk-go-v2/aws/signer/v4"
 
+	"lockstep/store"
 	"lockstep/test/command"
 	"lockstep/test/s3server"
 )
@@ -165,4 +167,26 @@ func TestAStoreThatCannotWorkIsNamed(t *testing.T) {
 	command.Succeed(t, env, across("join", "express", "ceph", "ours/read", "--workers=2")...)
 	// All the names are one bucket, so this location has had a job.
 	expect(t, command.Run(t, env, across("join", "ours", "ours", "express/read", "--workers=2", "--overwrite")...), 2, "as S3 Express does")
+}
+
+func TestANamedFileNeedsNoRightToList(t *testing.T) {
+	env := behind(t, nights(t), func(w http.ResponseWriter, r *http.Request) bool {
+		return bucketOf(r) == "shared" && r.URL.Query().Has("list-type") && refuse(w, 403, "AccessDenied", "Access Denied")
+	})
+	samples, _ := store.Open(t.Context(), bucket+"/old/samples")
+	files, _ := samples.List(t.Context(), "part")
+	named := "s3://shared/old/samples/" + files[0].Key
+	for _, verb := range []string{"join", "verify"} {
+		command.Succeed(t, env, verb, "--left", "s3://ours/old/variants", "--right", named, "--on", "sample_id", "--out", "s3://ours/out", "--workers=2", "--memory=1GiB")
+	}
+	data, _ := samples.Get(t.Context(), files[0].Key)
+	var list []byte
+	for i := range 256 { // So many would be found by listing their folder.
+		samples.Put(t.Context(), fmt.Sprint("_many/", i), data)
+		list = fmt.Appendf(list, "s3://shared/old/samples/_many/%d\n", i)
+	}
+	file := t.TempDir() + "/list"
+	os.WriteFile(file, list, 0o600)
+	command.Succeed(t, env, "sql", "--table", "t=@"+file, "--out", "s3://ours/count", "--workers=2", "--memory=1GiB", "SELECT max(sample_id) FROM t")
+	expect(t, command.Run(t, env, across("join", "ours", "shared", "ours/not")...), 2, "permission denied")
 }

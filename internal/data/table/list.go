@@ -14,6 +14,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"path"
 	"regexp"
 	"slices"
@@ -345,6 +346,9 @@ func (f *Finder) listSharedDirectories(ctx context.Context, lines []string) erro
 			for _, o := range objects {
 				f.known.Store(dir+"/"+o.Key, &o)
 			}
+			if errors.Is(err, fs.ErrPermission) {
+				return nil // Each file is then asked for by its name.
+			}
 			return err
 		})
 	}
@@ -384,8 +388,10 @@ func (f *Finder) findLine(ctx context.Context, line string, hasColumns, hasSchem
 func (f *Finder) find(ctx context.Context, url string) (*Listing, error) {
 	url = normal(url)
 	l, err := f.search(ctx, searchPath{root: url})
-	if l == nil && err == nil {
-		l, err = f.findFile(ctx, url)
+	if l == nil && (err == nil || errors.Is(err, fs.ErrPermission)) { // One file needs no right to list.
+		if file, fileErr := f.findFile(ctx, url); file != nil || fileErr != nil && (err == nil || !errors.Is(fileErr, fs.ErrPermission)) {
+			l, err = file, fileErr
+		}
 	}
 	if glob, ok := asGlob(url); ok && l == nil && err == nil {
 		if !doublestar.ValidatePattern(glob.glob) {

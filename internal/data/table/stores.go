@@ -64,11 +64,7 @@ func (s *stores) stat(ctx context.Context, url string) (*store.Object, error) {
 	if err != nil {
 		return nil, err
 	}
-	objects, err := holder.List(ctx, key)
-	if len(objects) == 0 || objects[0].Key != key || err != nil {
-		return nil, err
-	}
-	return &objects[0], nil
+	return store.Stat(ctx, holder, key)
 }
 
 // object returns what it takes to read f.

@@ -13,6 +13,7 @@ import (
 	"os/signal"
 	"runtime/debug"
 	"slices"
+	"strings"
 
 	"lockstep/internal/build"
 	"lockstep/internal/collector"
@@ -72,6 +73,12 @@ func coordinate(args []string, programs []Program, own build.ID) int {
 	} else if err != nil {
 		return exitUsage
 	}
+	if f.config == "" { // A job's own coordinator has the variables of the job's command, which mean other things.
+		if err := f.fillFromEnvironment(flags); err != nil {
+			fmt.Fprintln(os.Stderr, "coordinator:", err)
+			return exitUsage
+		}
+	}
 	f.events = claimStdout()
 	// An interrupt ends the job. SIGTERM is aimed at this process, as when its
 	// machine is drained, and is left to kill it so that another takes over.
@@ -94,6 +101,28 @@ func coordinate(args []string, programs []Program, own build.ID) int {
 		return ExitNoProgram
 	}
 	return exitUsage
+}
+
+// VariableFor returns the environment variable that stands in for a flag.
+func VariableFor(flag string) string {
+	return "LOCKSTEP_" + strings.ToUpper(strings.ReplaceAll(flag, "-", "_"))
+}
+
+// fillFromEnvironment sets a standby's flags that the command line left out.
+func (f *coordinatorFlags) fillFromEnvironment(flags *flag.FlagSet) (err error) {
+	given := map[string]bool{"config": true}
+	flags.Visit(func(each *flag.Flag) { given[each.Name] = true })
+	flags.VisitAll(func(each *flag.Flag) {
+		name := VariableFor(each.Name)
+		if value := os.Getenv(name); value != "" && !given[each.Name] && each.Value.Set(value) != nil {
+			err = fmt.Errorf("%s cannot be %q", name, value)
+		}
+	})
+	if _, _, noPort := net.SplitHostPort(f.advertise); noPort != nil && f.advertise != "" { // as a job's --advertise has none
+		_, port, _ := net.SplitHostPort(f.listen)
+		f.advertise = net.JoinHostPort(f.advertise, port)
+	}
+	return err
 }
 
 func (f coordinatorFlags) run(ctx context.Context, programs []Program) (r *report.Report, err error) {

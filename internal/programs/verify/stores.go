@@ -1,8 +1,10 @@
 package verify
 
 import (
+	"cmp"
 	"context"
-	"slices"
+	"errors"
+	"io/fs"
 	"strings"
 	"sync"
 
@@ -56,9 +58,12 @@ func (s *stores) list(ctx context.Context, url string) ([]inputFile, error) {
 		return nil, err
 	}
 	objects, err := opened.List(ctx, strings.TrimPrefix(key+"/", "/"))
-	if err == nil && len(objects) == 0 && key != "" {
-		objects, err = opened.List(ctx, key)
-		objects = slices.DeleteFunc(objects, func(o store.Object) bool { return o.Key != key })
+	if (err == nil || errors.Is(err, fs.ErrPermission)) && len(objects) == 0 && key != "" {
+		if file, fileErr := store.Stat(ctx, opened, key); file != nil {
+			objects, err = []store.Object{*file}, fileErr
+		} else {
+			err = cmp.Or(fileErr, err)
+		}
 	}
 	var sources []inputFile
 	for _, o := range objects {
