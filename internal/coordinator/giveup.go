@@ -85,8 +85,13 @@ func (m *Machine) onError(r wire.Rank, reason string) {
 
 // Crashed handles the answer to an AskCrash, which is empty unless the worker was at fault.
 func (m *Machine) Crashed(r wire.Rank, how string) {
-	if how != "" && m.phase != over && m.crashes.add(r) >= maxStrikes {
+	if how == "" || m.phase == over {
+		return
+	}
+	if before := m.crashes.most; m.crashes.add(r) >= maxStrikes {
 		m.fail(fmt.Sprintf("a step ended %d workers in a row %s: the last, of rank %d, %s", maxStrikes, m.roundsOf(&m.crashes), r, how))
+	} else if m.crashes.most > before { // Ranks that die of the same plan count once.
+		m.replanAfterCrash()
 	}
 }
 

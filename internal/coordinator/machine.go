@@ -69,6 +69,8 @@ type (
 		Save *joblog.Save
 		// Absent are the ranks that it should give nothing.
 		Absent []wire.Rank
+		// Crashed says that Last is to be replaced because a step has ended its worker.
+		Crashed bool
 	}
 	// Append writes the next log entry. The answer is Appended, and no other comes before that.
 	Append struct{ Entry joblog.Entry }
@@ -151,6 +153,8 @@ type Machine struct {
 	replaced bool
 	// replanning is why the current round was last planned again.
 	replanning string
+	// crashed says that the program has yet to be told of a crash.
+	crashed bool
 	// earlyRedo is a survivor's call for a redo, which came before the round was opened again.
 	earlyRedo *control.Failure
 	// lateFailure came after the commit. It ends the job only if a rollback withdraws the commit.

@@ -20,3 +20,11 @@ func (m *Machine) learnMemory(hello control.Hello) {
 		m.replan(m.log.Plan, joblog.LessMemory)
 	}
 }
+
+// replanAfterCrash has a plan that goes by the workers' memory made smaller before it is tried again. Lambda does not tell
+// a kill for memory from any other crash, so all count.
+func (m *Machine) replanAfterCrash() {
+	if m.crashed = m.log.Plan.Memory > 0; m.crashed && m.phase == running {
+		m.replan(m.log.Plan, joblog.Crashed)
+	}
+}

@@ -78,3 +78,38 @@ func TestARollbackToARoundThatWasPlannedForMoreMemoryPlansItAgain(t *testing.T) 
 	s.save()
 	s.expect("redo, start 1.2 on 1")
 }
+
+func TestARoundThatEndsItsWorkersIsPlannedAgainBeforeEachTry(t *testing.T) {
+	s := newHarness(t, 2)
+	s.log.Plan.Memory = s.config.Memory
+	replans := func() (n int) {
+		for _, action := range s.Actions {
+			if asked, ok := action.(Plan); ok && asked.Crashed {
+				n++
+			}
+		}
+		return n
+	}
+	for try := 1; try < maxStrikes; try++ {
+		s.Crashed(0, "was killed")
+		if replans() != try {
+			t.Fatalf("after %d tries it was planned again %d times", try, replans())
+		}
+		s.Planned(s.log.Plan)
+		s.Appended(s.Actions[len(s.Actions)-1].(Append).Entry)
+		s.Crashed(1, "was killed by the same plan")
+	}
+	if s.Crashed(0, "was killed"); s.ending() == "" || replans() != maxStrikes-1 || s.log.Replans() != 0 {
+		t.Errorf("after %d new plans, of which %d count as too long, it ends with %q", replans(), s.log.Replans(), s.ending())
+	}
+}
+
+func TestACrashThatIsLearntOfBetweenRoundsHasTheNextPlannedAgain(t *testing.T) {
+	s := newHarness(t, 1)
+	s.log.Plan.Memory = s.config.Memory
+	s.finish(1)
+	s.Crashed(0, "was killed")
+	s.Planned(s.log.Plan)
+	s.Appended(s.Actions[len(s.Actions)-1].(Append).Entry)
+	s.expect("Plan, save, Plan")
+}

@@ -119,6 +119,9 @@ const OtherSize = "it was planned for another number of workers"
 // InputsTouched is a third. The Redo's plan knows the inputs as they are now.
 const InputsTouched = "an input was written or moved, and may have had other contents for a while"
 
+// Crashed is a fourth.
+const Crashed = "a worker was killed for its memory or crashed, so it is planned smaller"
+
 // Plan is what a program decided for one round. Its Label is escaped, and its Notes are as JSON has them.
 type Plan struct {
 	Label   string        `json:"label,omitempty"`

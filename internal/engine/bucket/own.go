@@ -37,10 +37,14 @@ func (s *Server) getOwn() error {
 	}
 	// Only lookups need the rows of earlier rounds. A new worker, which may not live to see those, goes on from their size.
 	loads := s.Used || s.Share.Footprint+s.fetchedFootprint() > float64(s.Pool.own.limit)
+	if err == nil && lacking && s.Share.Footprint > s.Pool.most { // They were saved by larger or more workers. One object alone might kill this one.
+		s.Pool.denySaved(s.Share.Footprint)
+		err = ErrOverflow
+	}
 	var running errgroup.Group
 	for _, h := range s.own {
 		running.Go(func() error {
-			if err != nil || !loads {
+			if err != nil || !loads || s.Idle.Has(int(h.buckets.From)) {
 				return h.ready.end(err)
 			}
 			if err := h.ready.end(s.prepare(h)); err != nil || !s.Used {

@@ -34,6 +34,8 @@ type Config struct {
 	About func(ctx context.Context, rank int) (*plan.Share, []byte, error)
 	// Used says that the round looks keys up, or decides. Saves says that a later round may need what it fills.
 	Used, Saves bool
+	// Idle are buckets that the round has no use for, so that they are not loaded.
+	Idle plan.Ranges
 }
 
 // A Server holds a rank's tables of one set in one round. It is goroutine-safe.

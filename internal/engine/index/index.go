@@ -63,7 +63,10 @@ func NewSet(expected int) *Set {
 func (s *Set) Len() int { return len(s.Keys.Hashes) }
 
 // Size returns about how many bytes the keys take.
-func (s *Set) Size() int { return s.Len()*KeyBytes + s.Keys.Size() }
+func (s *Set) Size() int { return SizeOf(&s.Keys) }
+
+// SizeOf returns the Size of a set of some distinct keys.
+func SizeOf(keys *key.Keys) int { return len(keys.Hashes)*KeyBytes + keys.Size() }
 
 // keysToABucket leaves a third of the places free, so that few keys overflow.
 const keysToABucket = 4

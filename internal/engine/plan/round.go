@@ -20,6 +20,8 @@ type Task struct {
 	// Epoch changes when the query begins anew. Nothing that a worker keeps from another epoch is of any use.
 	Epoch int
 	Sizes Sizes
+	// Rationed says that a worker has been killed for its memory. Sets then have the room of one with Sizes.PlannedFor, whatever the worker has.
+	Rationed bool `json:",omitempty"`
 	// Position is added to that of each ordered file, so that it comes after those of earlier steps. A step has as many as its probe rows and its buckets, and one more.
 	Position int64 `json:",omitempty"`
 	// ThroughStore says that ranks exchange by collectives, in which all take part. Nobody is then Away, and only a lookup's rows are left for being late.
@@ -108,7 +110,7 @@ type Share struct {
 	// Filling, each bucket has every pass exactly once. Flags has their last match flags, if they have any.
 	// The Buckets of each are only those that are to be taken from it, and its object may have others.
 	Saved, Flags []Stored `json:",omitempty"`
-	// Footprint is about the memory that Saved takes, for a rank that adds to those buckets without loading them.
+	// Footprint is about the memory that Saved takes, so that a rank need not load them to know whether they fit.
 	Footprint float64 `json:",omitempty"`
 }
 

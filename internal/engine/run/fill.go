@@ -77,7 +77,7 @@ func (f *feed) describe(ctx context.Context) shuffle.Fill {
 	stage, fill := f.stages[w.Stage], shuffle.Fill{
 		ID: w.ID, Tags: w.Tags, Name: "rows", Set: f.sets[w.Set].Set, Remaking: w.Remaking, Away: slices.Collect(f.Away.All), Unasked: w.Again == nil && !f.newcomer, Progress: f.advancing(own),
 		Bytes: cmp.Or(w.Expected, float64(w.Rows)) * f.sets[w.Set].RowBytes,
-		Sizes: shuffle.Sizes{Piece: z.BatchBytes, Pending: z.Pending, Combiner: combinerRoom(z), Compress: z.Compress},
+		Sizes: shuffle.Sizes{Piece: z.BatchBytes, Pending: z.Pending, Combiner: combinerRoom(z), Wave: z.LargestWave(), Compress: z.Compress},
 	}
 	var asked map[split.PlaceSpan]*key.Keys
 	if w.Action == plan.Telling {

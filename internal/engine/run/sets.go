@@ -25,10 +25,18 @@ func (s *step) forgetSets() {
 	maps.DeleteFunc(s.lastWholes, func(name int, _ *whole) bool { return useless(name) })
 }
 
+// memory returns that of which the sets have their part.
+func (s *step) memory() int64 {
+	if s.Rationed {
+		return min(s.Sizes.PlannedFor, s.round.Memory())
+	}
+	return s.round.Memory()
+}
+
 // holdSets takes over what the worker has of the round's sets. The rest is got when it is first needed, under ctx.
 func (s *step) holdSets(ctx context.Context) {
 	filling := s.filling(flow.Own)
-	s.pool = bucket.NewPool(&s.Sizes, s.round.Memory(), s.share.Footprint, filling >= 0 && s.Work[filling].Again == nil)
+	s.pool = bucket.NewPool(&s.Sizes, s.memory(), s.share.Footprint, filling >= 0 && s.Work[filling].Again == nil)
 	s.servers = make([]*bucket.Server, len(s.sets))
 	servers, wholes := map[int]*bucket.Server{}, map[int]*whole{}
 	for id, set := range s.Query.Sets {
@@ -52,6 +60,9 @@ func (s *step) serving(id plan.SetID) bucket.Config {
 		ID: id, Set: s.sets[id], Layout: bucket.NewLayout(&s.Task, id, s.round.Ranks()), Round: s.round, Sizes: &s.Sizes, Share: &s.share, Pool: s.pool,
 		Used:  scanning || id == flow.Own && slices.ContainsFunc(s.Work, func(w plan.Work) bool { return w.Action != plan.Filling }),
 		Saves: scanning || s.find(plan.Deciding) < 0, // Any rank may leave its rows, and others then ask for their partners.
+	}
+	if len(s.Work) == 1 && s.Work[0].Action == plan.Deciding {
+		c.Idle = plan.Below(c.Layout.Buckets).Without(s.Work[0].Buckets)
 	}
 	if at := s.filling(id); at >= 0 {
 		c.Filling, c.Fetch = &s.Work[at], s.fills[at].fetch
@@ -125,7 +136,7 @@ func (s *step) overflow() (o plan.Overflow) {
 			size = s.servers[id].Footprint()
 		case w == nil || !w.isBuilt():
 		case w.err != nil && w.size > 0:
-			return plan.Overflow{Set: plan.SetID(id), Footprint: float64(w.size), Memory: s.round.Memory()}
+			return plan.Overflow{Set: plan.SetID(id), Footprint: float64(w.size), Memory: s.memory()}
 		default:
 			size = w.size
 		}
@@ -134,7 +145,7 @@ func (s *step) overflow() (o plan.Overflow) {
 		}
 	}
 	if wanted, exceeded := s.pool.Wanted(); exceeded {
-		o.Footprint, o.Memory = float64(wanted), s.round.Memory()
+		o.Footprint, o.Memory = float64(wanted), s.memory()
 	}
 	if o.Set == flow.Own && (o.Any() || s.Sizes.Weighs && s.buckets.Filling != nil) {
 		o.Lines = s.buckets.Lines()
@@ -228,7 +239,7 @@ func (s *step) roomFor(w *whole) int64 {
 			estimates, sets = estimates+estimate/float64(s.round.Ranks()), sets+1
 		}
 	}
-	own, room := plan.Footprint(w.Rows, w.Rows*w.RowBytes), s.Sizes.BuildRoom(s.round.Memory())
+	own, room := plan.Footprint(w.Rows, w.Rows*w.RowBytes), s.Sizes.BuildRoom(s.memory())
 	if estimates > room {
 		return int64(own * room / estimates)
 	}

@@ -59,8 +59,8 @@ type Pass struct {
 	Count   plan.Count
 	// Recut says that its buckets need not all get their rows in the same pieces: it was resized, or went through the store.
 	Recut bool
-	// Halvings is how often a round has been too long for it. Each time, a rank is given half as many of those buckets at once.
-	Halvings int
+	// Each of its Halvings gives a rank half as many of those buckets at once.
+	Halvings Halvings
 }
 
 // Rows returns those of its morsels.
@@ -72,8 +72,8 @@ type Round struct {
 	// Rows has, by skew.Side and rank, how many it takes off the splits, and Passes the passes that it begins with those.
 	Rows   [2][]int64
 	Passes [2]Pass
-	// Scanned are the morsels of its Scanning.
-	Scanned []Morsel
+	// Scanned are the morsels of its Scanning, and Told those of its Telling.
+	Scanned, Told []Morsel
 }
 
 // HasNewRows reports whether it takes any off the splits.
@@ -125,12 +125,8 @@ func (p *Progress) Deal(o Order) ([]plan.Work, []plan.Share) {
 	}
 	if o.Reads[skew.Probe] && d.allDealt(skew.Build) {
 		d.probe()
-		if len(set.Lacking) > 0 {
-			p.IDs++
-			d.add(plan.Work{Action: plan.Telling, Stage: o.Lookup, Set: o.Held, Buckets: set.Lacking, ID: p.IDs}, set.Untold)
-		}
-		if len(set.Undecided) > 0 && d.allDealt(skew.Probe) {
-			d.add(plan.Work{Action: plan.Deciding, Stage: o.Decide, Set: o.Held, Buckets: set.Undecided}, nil)
+		if d.tell() && d.allDealt(skew.Probe) {
+			d.decide()
 		}
 	}
 	p.Locate(set, o.Held, d.shares)
@@ -158,6 +154,31 @@ func (d *dealer) probe() {
 	}
 }
 
+// tell adds a Telling if any flags have gaps. It reports whether the round leaves none of those out.
+func (d *dealer) tell() (all bool) {
+	untold := d.Set.untold()
+	if len(untold.Morsels) > 0 {
+		d.IDs++
+		d.Dealt.Told = d.halvedMorsels(untold.Morsels, d.Set.TellingHalvings)
+		d.add(plan.Work{Action: plan.Telling, Stage: d.Lookup, Set: d.Held, Buckets: untold.Buckets, ID: d.IDs}, d.Dealt.Told)
+	}
+	return len(d.Dealt.Told) == len(untold.Morsels)
+}
+
+// decide adds a Deciding. A rank that decides saves neither rows nor flags, so one of only some buckets waits for a round of its own.
+func (d *dealer) decide() {
+	work := plan.Work{Action: plan.Deciding, Stage: d.Decide, Set: d.Held, Buckets: d.Set.Undecided}
+	if h := d.Set.DecidingHalvings; h > 0 {
+		if len(d.Dealt.Work) > 0 {
+			return
+		}
+		work.Buckets = d.halved(work.Buckets, h)
+	}
+	if len(work.Buckets) > 0 {
+		d.add(work, nil)
+	}
+}
+
 // fill adds a table's open pass, or else a new one if that has any rows. It returns the buckets that are to take it.
 func (d *dealer) fill(side skew.Side, work plan.Work) plan.Ranges {
 	pass := d.Tables[side].Open
@@ -180,30 +201,10 @@ func (d *dealer) fill(side skew.Side, work plan.Work) plan.Ranges {
 	return work.Buckets
 }
 
-// halved returns what remains of some buckets when each rank's are halved so many times, down to one.
-func (d *dealer) halved(buckets plan.Ranges, times int) (some plan.Ranges) {
-	for _, served := range d.served(&d.Set) {
-		own := slices.Collect(served.Within(buckets).All)
-		for _, bucket := range own[:(len(own)-1)>>times+1] {
-			some = append(some, plan.Range{From: bucket, To: bucket + 1})
-		}
-	}
-	return plan.Ranges(nil).Union(some)
-}
-
 // Resize gives an open pass other sizes. Its morsels then give other pieces, so it gets another ID.
 func (p *Progress) Resize(pass *Pass, z plan.Sizes) {
 	p.IDs++
 	pass.ID, pass.Sizes, pass.Recut = p.IDs, z, true
-}
-
-// Overran notes that the round last dealt was too long.
-func (p *Progress) Overran() {
-	for _, t := range p.Tables {
-		if t.Open != nil {
-			t.Open.Halvings++
-		}
-	}
 }
 
 // cut takes the round's slices of a table, and returns their morsels.

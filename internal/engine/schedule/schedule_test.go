@@ -447,3 +447,38 @@ func TestAPassThatIsTooLongGetsFewerRowsOrElseFewerBuckets(t *testing.T) {
 		}
 	}
 }
+
+// told has the next round's Telling done by some of two ranks, and returns it. With none, the round is too long.
+func told(t *testing.T, p *Progress, by ...int) plan.Work {
+	work, _ := p.Deal(Order{Stages: stages, Reads: [2]bool{skew.Probe: true}, Parts: 1, Morsels: func(skew.Side, split.PlaceSpan) []split.PlaceSpan { return nil }})
+	if by == nil {
+		p.Overran()
+		return work[0]
+	}
+	results := make([]plan.Result, 2)
+	for _, rank := range by {
+		results[rank] = plan.Result{Done: []plan.Done{{OK: true}}, Flags: []plan.Flags{{}}}
+	}
+	_, err := p.Take(results)
+	must(t, err)
+	return work[0]
+}
+
+func TestATellingThatIsTooLongGetsFewerMorselsAndNoneThatAllBucketsHaveHeard(t *testing.T) {
+	p := &Progress{}
+	p.Tables[skew.Probe].Rounds, p.Set = 1, Set{Buckets: 2 * place.Cut, Undecided: plan.Below(2 * place.Cut)}
+	p.Attend(Attendance{Ranks: 2, Least: 2}, [2]Source{groups{}, groups{}})
+	var morsels []Morsel
+	for i := range int64(9) {
+		morsels = append(morsels, Morsel{PlaceSpan: split.PlaceSpan{From: i, To: i + 1}, Maker: int(i % 2)})
+	}
+	served := p.served(&p.Set)
+	p.Set.lack(served[0], morsels[:8])
+	rows := []int64{told(t, p).Rows, told(t, p, 0, 1).Rows}
+	p.Set.TellingHalvings = 0
+	p.Set.lack(served[1], morsels[8:])
+	rows = append(rows, told(t, p, 0).Rows, told(t, p, 1).Rows)
+	if !slices.Equal(rows, []int64{8, 4, 5, 1}) || len(p.Set.Gaps) > 0 {
+		t.Errorf("tellings of %v rows have left %+v", rows, p.Set.Gaps)
+	}
+}

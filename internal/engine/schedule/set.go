@@ -17,27 +17,16 @@ type Set struct {
 	// Undecided are the buckets whose rows have yet to be counted as having a partner or none. Flags has the last match flags of each, if any.
 	Undecided plan.Ranges
 	Flags     []plan.Stored
-	// An undecided bucket's flags have the keys of all rows that were looked up in it and have counted. Only
-	// those of the Lacking buckets may not, and they lack none but the keys of the Untold morsels.
-	// A flag can be set twice, so it does no harm to tell all those buckets of all those morsels.
-	Lacking plan.Ranges
-	Untold  []Morsel
+	// An undecided bucket's flags have the keys of all rows that were looked up in it and have counted, but for its Gaps.
+	Gaps []Gap
+	// Each of these gives a rank half as much at once: of the morsels to tell, and of the buckets to decide.
+	TellingHalvings, DecidingHalvings Halvings
 }
 
 // Saved is one pass of some buckets, which take so much memory.
 type Saved struct {
 	plan.Stored
 	Footprint float64
-}
-
-// lack notes that the flags of some buckets may lack the keys of some morsels.
-func (s *Set) lack(buckets plan.Ranges, morsels []Morsel) {
-	if len(buckets) == 0 || len(morsels) == 0 {
-		return
-	}
-	s.Lacking, s.Untold = s.Lacking.Union(buckets), slices.Concat(s.Untold, morsels)
-	slices.SortFunc(s.Untold, byRows)
-	s.Untold = slices.Compact(s.Untold)
 }
 
 // replaceFlags puts new flags in place of the last ones of their buckets, and forgets those of decided buckets.

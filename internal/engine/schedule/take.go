@@ -96,7 +96,10 @@ func (t *taker) take(at int, work *plan.Work) error {
 		t.told = done
 		return err
 	}
-	waiting := set.Lacking.Without(t.told).Union(build.lacking()).Union(probe.lacking())
+	waiting := build.lacking().Union(probe.lacking())
+	for _, gap := range set.afterTelling(t.told, t.Dealt.Told) {
+		waiting = waiting.Union(gap.Buckets)
+	}
 	if early := done.Within(waiting); len(early) > 0 {
 		return fmt.Errorf("the rows of bucket %d were found to have a partner or none before it had seen all rows and keys", early[0].From)
 	}
@@ -220,9 +223,7 @@ func (t *taker) takeFlags() {
 	}
 	flagged, unheard = plan.Ranges(nil).Union(flagged), plan.Ranges(nil).Union(unheard)
 	set.replaceFlags(flags)
-	if set.Lacking = set.Lacking.Within(set.Undecided).Without(t.told.Within(flagged)); len(set.Lacking) == 0 {
-		set.Untold = nil
-	}
+	set.Gaps = set.afterTelling(t.told.Within(flagged), t.Dealt.Told)
 	lost := set.Undecided.Without(flagged)
 	set.lack(lost, t.scanned)
 	set.lack(lost.Within(t.loaded), t.sent)

@@ -76,6 +76,8 @@ type Sizes struct {
 	Piece    int   // about the most bytes of rows in one, and of keys
 	Pending  int   // bytes that a maker sorts for all partitions before it cuts them into pieces
 	Combiner int64 // bytes for combining rows
+	// Wave is the bytes that the distinct keys of a lookup's morsel may take.
+	Wave     int64
 	Compress bool
 }
 

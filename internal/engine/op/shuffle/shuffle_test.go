@@ -274,3 +274,31 @@ func TestATellingOfOtherKeysThanWereAskedForIsNoticed(t *testing.T) {
 		}
 	}
 }
+
+func TestATellingRemembersNoMoreKeysThanItHasRoomForWhetherItReadsThemOrNot(t *testing.T) {
+	const distinct = toldBytes / 16
+	for wave, isBounded := range map[int64]bool{0: true, 4 * toldBytes: false} {
+		var told [2][]uint64
+		for opened := range int64(2) { // The keys are kept, or are read again.
+			synctest.Test(t, func(t *testing.T) {
+				w := newWorld(t, 1, 1, distinct+100, 4)
+				copy(w.keys[distinct:], w.keys)
+				w.KeysOnly, w.batchTime, w.Sizes = true, 0, Sizes{Piece: mib, Pending: mib, Wave: wave}
+				asked, morsel := w.kept(split.PlaceSpan{To: distinct + 100}), w.Morsel
+				w.Morsel = func(ctx context.Context, maker, n int) (Morsel, error) {
+					m, err := morsel(ctx, maker, n)
+					m.Asked = asked.Sum()
+					return m, err
+				}
+				w.opened.Store(opened)
+				w.begin()
+				if told[opened] = w.finish()[0].bare; len(told[opened]) > len(asked.Hashes) != isBounded {
+					t.Errorf("with %d bytes for a wave, it told %d keys of %d", wave, len(told[opened]), len(asked.Hashes))
+				}
+			})
+		}
+		if !slices.Equal(told[0], told[1]) {
+			t.Errorf("with %d bytes for a wave, two makers told different keys", wave)
+		}
+	}
+}

@@ -36,7 +36,10 @@ type sorter struct {
 	empty <-chan *outbox
 	// told has the bare keys that have been sent, or some of them.
 	told *index.Set
-	// toldSum is the key.Keys.Sum of them all, with KeysOnly.
+	// toldRoom bounds those, and forgot says that it has had to.
+	toldRoom int
+	forgot   bool
+	// toldSum is the key.Keys.Sum of all that have been sent, with KeysOnly.
 	toldSum uint64
 
 	keys             key.Keys
@@ -76,7 +79,11 @@ func (f *Fill) sortMorsels(ctx context.Context, morsels []Morsel, unasked bool, 
 }
 
 func (s *sorter) read(ctx context.Context, m Morsel, unasked bool) error {
-	if s.fill.KeysOnly && m.Keys != nil {
+	if s.toldRoom, s.forgot = toldBytes, false; m.Asked != 0 { // To compare that, it must remember what the lookup did.
+		s.toldRoom = max(toldBytes, int(s.fill.Sizes.Wave))
+	}
+	// Whoever reads the morsel must make the same pieces, which they do only if they forget nothing.
+	if s.fill.KeysOnly && m.Keys != nil && index.SizeOf(m.Keys) <= s.toldRoom {
 		return s.tellKept(ctx, m)
 	}
 	reading, release := context.WithCancel(ctx)
@@ -124,7 +131,7 @@ var errOtherKeys = errors.New("a morsel has told other keys than it had asked fo
 
 // finish hands over a morsel's last load. No fetch of the morsel ends without that.
 func (s *sorter) finish(ctx context.Context, m Morsel) error {
-	if m.Asked != 0 && s.toldSum != m.Asked {
+	if m.Asked != 0 && !s.forgot && s.toldSum != m.Asked {
 		return errOtherKeys
 	}
 	s.count.Read, s.last = m.Rows(), true
@@ -186,13 +193,12 @@ func (s *sorter) routeKeyless(row int32, number int64) {
 }
 
 // toldBytes bounds the bare keys that a sorter remembers. If it forgets them, it only sends some twice.
-// With KeysOnly it remembers all, as the morsel's lookup did, so that it makes the same pieces as from Morsel.Keys.
 const toldBytes = 4 * mib
 
 // remember notes a row's key, and reports whether it is new.
 func (s *sorter) remember(row int32) bool {
-	if s.told == nil || s.told.Size() > toldBytes && !s.fill.KeysOnly {
-		s.told = index.NewSet(0)
+	if s.told == nil || s.told.Size() > s.toldRoom {
+		s.told, s.forgot = index.NewSet(0), s.told != nil
 	}
 	return s.told.AddRow(&s.keys, int(row))
 }

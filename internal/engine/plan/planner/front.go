@@ -80,7 +80,7 @@ func (f Front) Plan(ctx context.Context, s *lockstep.Saved) (*lockstep.Plan, err
 	return j.next(ctx)
 }
 
-// Replan plans a round again that was too long, or planned for other workers. The planner's state moves on only
+// Replan plans a round again that was too much for a worker, or planned for other workers. The planner's state moves on only
 // when a round is saved, so the same rows are still to be read.
 func Replan(ctx context.Context, s *lockstep.Saved) (*lockstep.Plan, error) {
 	j, err := resume(s)

@@ -25,6 +25,7 @@
 //	shares.go    a table's splits, their morsels, and the requests for those
 //	spread.go    deals a table so that each rank writes as much, and density.go finds where its matches are
 //	passes.go    those that larger workers have left unfinished
+//	smaller.go   plans a round again that was too much for a worker
 //	results.go   takes in a round, also one in which something did not fit
 //	order.go     what a lookup tries before it spills
 package planner
@@ -84,6 +85,7 @@ type setting struct {
 	// Footers is the memory that large footers take from a worker's sets.
 	Footers int64
 	Output  output
+	Ration  ration
 
 	saved *lockstep.Saved
 }
@@ -233,6 +235,10 @@ func resume(s *lockstep.Saved) (*job, error) {
 	if err != nil {
 		return nil, fmt.Errorf("reading the last round's plan: %w", err)
 	}
+	if s.Crashed {
+		j.Setting.Ration.halve(s.Memory)
+	}
+	j.Setting.saved = j.Setting.Ration.apply(*s)
 	j.link(j.Step, j.spec())
 	return j, nil
 }

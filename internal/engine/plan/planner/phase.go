@@ -12,7 +12,7 @@ const (
 	building               // fill the set with the build table, and save it
 	probing                // write the matches of some probe rows, and catch up with what was left
 	finishing              // only if nothing matched: write one file with no rows
-	undoing                // at any time: nothing, and then the step begins again. See passes.go
+	undoing                // at any time: nothing, and then the step begins again or is given up. See passes.go
 )
 
 func (p phase) String() string {
@@ -31,7 +31,7 @@ func (p *step) nextPhase() phase {
 	build := &p.Progress.Tables[skew.Build]
 	single := p.spec.Build != nil && p.hasSink() && build.Rounds == 0 && p.rounds(p.rest(joining)) == 1
 	switch {
-	case p.mustBeginAgain():
+	case p.mustBeginAgain(), p.GivesUp != nil:
 		return undoing
 	case p.NeedsSampling && (!single || p.samplesFor(p.Plan)):
 		return sampling

@@ -24,12 +24,13 @@ type taken struct {
 // take takes in the results of the round just saved. Its error says what does not add up.
 func (p *step) take(results []plan.Result) (t taken, err error) {
 	worst := worstOf(results)
+	p.Overruns = 0
 	switch {
 	case p.Phase == sampling:
 		p.takeSample(worst.Sample)
 		return t, nil
 	case p.Phase == undoing:
-		return taken{void: true, anew: true}, nil
+		return taken{void: true, anew: true, shortage: p.GivesUp}, nil
 	case p.Phase == finishing:
 		p.Tries++
 		p.HasEmptyFile = slices.ContainsFunc(results, func(r plan.Result) bool { return len(r.Done) > 0 && r.Done[0].OK })

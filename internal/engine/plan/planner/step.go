@@ -12,7 +12,6 @@ import (
 	"lockstep/internal/engine/cardinality"
 	"lockstep/internal/engine/flow"
 	"lockstep/internal/engine/plan"
-	"lockstep/internal/engine/sample"
 	"lockstep/internal/engine/schedule"
 	"lockstep/internal/engine/skew"
 	"lockstep/internal/engine/split"
@@ -46,6 +45,11 @@ type step struct {
 	Reason   string // for the Plan
 	Progress schedule.Progress
 	Pace     pace
+	// Reads is the stored bytes of a rank's rows in the round last planned. Overruns counts the tries at that round that were too long.
+	Reads    float64
+	Overruns int
+	// GivesUp, if not nil, says why the step is given up after its next round, which is undoing.
+	GivesUp *flow.Shortage
 	// NeedsSampling is set while a sampling round could still change the plan.
 	NeedsSampling bool
 	// SmallSample is set if the full sample took longer than a worker's life.
@@ -215,34 +219,12 @@ func (p *step) restart() {
 
 func (p *step) finished() bool { return !p.mustRead() || p.Progress.Finished() }
 
-// replan has the next round differ from the one last planned, which was too long or for other workers.
-func (p *step) replan() {
-	switch s := p.saved; {
-	case s.Ranks != p.Progress.Ranks:
-		p.resize()
-	case s.Memory < s.Plan.Memory, p.Phase == undoing: // which says nothing of the pace
-	case p.Phase == finishing, p.Phase != sampling && !p.Progress.Dealt.HasNewRows():
-		p.Progress.Overran()
-	case p.Phase != sampling:
-		p.Progress.Overran()
-		p.Pace.overran(p.aim(p.Phase))
-	case !p.SmallSample:
-		p.SmallSample = true
-	default:
-		// Not knowing the heavy keys costs only balance. The next round must be smaller than the sample was.
-		all := p.rest(joining)
-		p.NeedsSampling, p.Pace.Planned = false, p.workSeconds(all)*min(sample.WindowRows/all.rows[skew.Probe], 1)
-		p.Pace.Overruns = 1
-		p.Pace.overran(p.aim(joining))
-	}
-}
-
 // planRound fills in the step's part of the next round's plan.
 func (p *step) planRound(round *lockstep.Plan) (err error) {
 	if p.Phase != finishing {
 		p.Phase = p.nextPhase()
 	}
-	task := plan.Task{ThroughStore: p.viaStore(), Epoch: p.Progress.Epoch, Away: p.Progress.Away, Position: p.Position}
+	task := plan.Task{ThroughStore: p.viaStore(), Epoch: p.Progress.Epoch, Away: p.Progress.Away, Position: p.Position, Rationed: p.job.isRationed()}
 	var shares []plan.Share
 	switch p.Phase {
 	case undoing:
@@ -307,6 +289,7 @@ func (p *step) deal(round *lockstep.Plan, task *plan.Task) (shares []plan.Share,
 		return nil, err
 	}
 	round.Takes, p.Modelled = duration(p.loading(p.Phase)+p.Pace.Planned*p.Pace.Slowdown), p.takes(w).Seconds()
+	p.Reads = p.storedBytes(w)
 	// The pace is that of the slowest rank, which must not be the measure of its own lateness.
 	task.Takes = min(round.Takes, duration(firstSlowdown*(p.loadingPartition()+p.Pace.Planned)))
 	// Through the store nobody can do a slow worker's work. In a longer round, the others would die before its successor had caught up.
@@ -314,6 +297,9 @@ func (p *step) deal(round *lockstep.Plan, task *plan.Task) (shares []plan.Share,
 	// A build round's speed says too little about a probe round's to show a time left.
 	if probe := &p.Progress.Tables[skew.Probe]; p.Phase == probing && probe.Rounds > 0 && probe.Open == nil {
 		round.Left = round.Takes * time.Duration(rounds)
+	}
+	if set := &p.Progress.Set; !p.Progress.Dealt.HasNewRows() && set.TellingHalvings+set.DecidingHalvings > 0 {
+		round.Takes, round.Left = 0, 0 // The cost function has been wrong about such rounds, so the last one is the better guess.
 	}
 	return shares, nil
 }

@@ -1,0 +1,80 @@
+package planner
+
+import (
+	"lockstep"
+	"lockstep/internal/engine/flow"
+	"lockstep/internal/engine/plan"
+	"lockstep/internal/engine/sample"
+	"lockstep/internal/engine/skew"
+)
+
+// A round that was too much for a worker, in time or in memory, is never tried again as it was. See journal/smaller-before-again.md.
+
+// A ration is the Memory that plans may use, since workers that Had so much were killed for theirs. The zero value is no limit.
+type ration struct{ Memory, Had int64 }
+
+// halve is for a worker that was killed. Below a quarter, or the smallest worker's, a job would crawl and gain next to nothing.
+func (r *ration) halve(memory int64) {
+	const leastPart, smallestWorker = 4, 64 * plan.MiB
+	*r = ration{min(max(r.of(memory)/2, memory/leastPart, smallestWorker), memory), memory}
+}
+
+// of returns what plans may use of workers with so much memory. Larger ones than were killed get a new chance.
+func (r *ration) of(memory int64) int64 {
+	if memory > r.Had {
+		return memory
+	}
+	return min(r.Memory, memory)
+}
+
+// apply returns a copy of s whose workers have only the ration.
+func (r *ration) apply(s lockstep.Saved) *lockstep.Saved {
+	if memory := r.of(s.Memory); memory < s.Memory {
+		s.Memory, s.ReplayBuffer = memory, int64(float64(s.ReplayBuffer)*float64(memory)/float64(s.Memory))
+	}
+	return &s
+}
+
+// isRationed reports whether the job is planned for less memory than its workers may have.
+func (s *setting) isRationed() bool { return s.saved.Memory <= s.Ration.Memory }
+
+// replan has the next round differ from the one last planned, which was too much for a worker or for other workers.
+func (p *step) replan() {
+	switch s := p.saved; {
+	case s.Ranks != p.Progress.Ranks:
+		p.resize()
+	case s.Crashed:
+		p.SmallSample = p.SmallSample || p.Phase == sampling
+		p.Progress.Overran()
+	case s.Memory < s.Plan.Memory, p.Phase == undoing: // which says nothing of the pace
+	case p.Phase != sampling && p.giveUpBroadcast():
+	case p.Phase == finishing, p.Phase != sampling && !p.Progress.Dealt.HasNewRows():
+		p.Progress.Overran()
+	case p.Phase != sampling:
+		p.Progress.Overran()
+		p.Pace.overran(p.aim(p.Phase))
+	case !p.SmallSample:
+		p.SmallSample = true
+	default:
+		// Not knowing the heavy keys costs only balance. The next round must be smaller than the sample was.
+		all := p.rest(joining)
+		p.NeedsSampling, p.Pace.Planned = false, p.workSeconds(all)*min(sample.WindowRows/all.rows[skew.Probe], 1)
+		p.Pace.Overruns = 1
+		p.Pace.overran(p.aim(joining))
+	}
+}
+
+// giveUpBroadcast counts a round that was too long, and reports whether the step is given up for that. Each new worker reads all of a
+// broadcast, however few rows it is given. So once fewer rows have not helped, the largest goes if it has more bytes than those.
+func (p *step) giveUpBroadcast() bool {
+	if p.Overruns++; p.Overruns < 2 {
+		return false
+	}
+	largest := max(p.Reads, plan.MiB)
+	for id, set := range p.spec.Sets {
+		if t := p.tables[id]; set.Whole != nil && set.Key != nil && float64(t.Rows)*t.Stored > largest {
+			largest, p.GivesUp = float64(t.Rows)*t.Stored, &flow.Shortage{Set: plan.SetID(id)}
+		}
+	}
+	return p.GivesUp != nil
+}

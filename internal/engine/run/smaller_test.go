@@ -1,0 +1,160 @@
+package run
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"testing"
+
+	"lockstep"
+	"lockstep/internal/engine/ask"
+	"lockstep/internal/engine/plan"
+	"lockstep/internal/engine/plan/planner"
+	"lockstep/internal/engine/plan/prepare"
+	"lockstep/internal/exactjson"
+)
+
+func taskOf(common []byte) (task plan.Task) {
+	must(0, exactjson.Unmarshal(common, &task))
+	return task
+}
+
+// ask makes a query of the tables a, b and so on the job's argument.
+func (w *world) ask(sql string) {
+	args := prepare.Args{SQL: sql, Tables: map[string]prepare.Table{}, Plan: planner.PlanLookup}
+	for i, t := range w.tables {
+		args.Tables[string(rune('a'+i))] = prepare.Table{URL: t.URL}
+	}
+	w.Args = args.Encode()
+}
+
+// runOnlyWhatFits runs the job by the real planner. A round that is too much is planned again, as often as a coordinator would have it.
+func (w *world) runOnlyWhatFits(crashes bool, isTooMuch func(*plan.Task) bool) {
+	mostReplans, replanned := map[bool]int{false: 3, true: 2}[crashes], false
+	w.runAs(lockstep.Program{Elastic: true, Plan: func(ctx context.Context, s *lockstep.Saved) (*lockstep.Plan, error) {
+		first, err := prepare.Plan(ctx, s)
+		next := first
+		for n := 0; err == nil && !next.Commit && isTooMuch(new(taskOf(next.Common))); n++ {
+			if replanned = true; n == mostReplans {
+				return nil, errors.New("a round stays too much for its workers")
+			}
+			again := *s
+			again.Round, again.Reports, again.Plan, again.Crashed = 0, nil, next.Last(), crashes
+			next = must(planner.Replan(ctx, &again))
+			next.Discard, next.DiscardAll, next.SparedRounds = first.Discard, first.DiscardAll, first.SparedRounds
+		}
+		return next, err
+	}})
+	if !replanned {
+		w.Fatal("no round was too much")
+	}
+}
+
+func decidesManyBuckets(task *plan.Task) bool {
+	return slices.ContainsFunc(task.Work, func(w plan.Work) bool { return w.Action == plan.Deciding && w.Buckets.Len() > 4*ranks })
+}
+
+func TestASortThatOutlastsItsWorkersIsWrittenInSeveralRoundsAndInOrder(t *testing.T) {
+	eachExchange(t, func(w *world) {
+		want := w.facts().rows
+		slices.Reverse(want)
+		w.Memory = 34 * plan.MiB // One rank cannot sort them all.
+		w.ask("SELECT * FROM a ORDER BY n0 DESC")
+		w.runOnlyWhatFits(false, decidesManyBuckets)
+		w.expect(want, len(want))
+	})
+}
+
+func TestGroupsThatOutlastTheirWorkersAreWrittenInSeveralRounds(t *testing.T) {
+	eachExchange(t, func(w *world) {
+		last := map[int64]row{}
+		for _, r := range w.facts().rows {
+			last[r[1]] = row{r[1], r[0]}
+		}
+		w.ask("SELECT n1, max(n0) FROM a GROUP BY n1")
+		w.runOnlyWhatFits(false, decidesManyBuckets)
+		w.expect(slices.Collect(maps.Values(last)), 0)
+	})
+}
+
+// factsAndKeys makes two tables, and returns the pairs of their join and the keys that have none.
+func (w *world) factsAndKeys() (pairs, alone []row) {
+	pairs, alone = w.facts().rows, w.scan(5000, func(i int64) row { return row{i} }).rows
+	for i, r := range alone {
+		alone[i] = row{null, r[0]}
+	}
+	for _, r := range pairs {
+		alone[r[1]] = nil
+	}
+	return pairs, slices.DeleteFunc(alone, func(r row) bool { return r == nil })
+}
+
+func TestUnmatchedRowsThatOutlastTheirWorkersAreWrittenInSeveralRoundsAlsoIfFlagsAreLost(t *testing.T) {
+	eachExchange(t, func(w *world) {
+		pairs, alone := w.factsAndKeys()
+		w.calling = func(ctx context.Context, r *lockstep.Round, to lockstep.Rank, request []byte) {
+			if to == victim && r.Rank() != victim && request[0] == ask.Lookup {
+				<-ctx.Done()
+			}
+		}
+		w.ask("SELECT a.n0, b.n0 AS k FROM a RIGHT JOIN b ON a.n1 = b.n0")
+		w.runOnlyWhatFits(false, decidesManyBuckets)
+		w.expect(append(pairs, alone...), 0)
+	})
+}
+
+func TestABroadcastThatOutlastsItsWorkersIsGivenUp(t *testing.T) {
+	t.Parallel()
+	const scattering = 0x1e3779b97f4a7c15
+	w := newWorld(t, lockstep.ExchangeDirect)
+	for range 2 {
+		w.scan(60_000, func(i int64) row { return row{i * i * scattering, i * i * i * scattering, i * i * i * i * scattering} })
+	}
+	w.ask("SELECT count(*) AS n FROM a JOIN b USING (n0, n1, n2)")
+	w.runOnlyWhatFits(false, func(task *plan.Task) bool {
+		return len(task.Work) > 0 && slices.ContainsFunc(task.Query.Sets, func(s plan.Set) bool { return s.Broadcast != nil })
+	})
+	w.expect([]row{{60_000}}, 0)
+}
+
+func TestAJobWhoseWorkersAreKilledGoesOnWithLessOfTheirMemory(t *testing.T) {
+	t.Parallel()
+	w, kills := newWorld(t, lockstep.ExchangeDirect), 0
+	want := w.scan(2_000_000, func(i int64) row { return row{i} }).rows
+	slices.Reverse(want)
+	w.Memory = 256 * plan.MiB
+	w.ask("SELECT * FROM a ORDER BY n0 DESC")
+	spilled := false
+	w.runOnlyWhatFits(true, func(task *plan.Task) bool {
+		spilled = spilled || task.Query.Sets[0].Scale > 1
+		if task.Query.Sets[0].Scale == 0 || task.Sizes.PlannedFor <= w.Memory/4 {
+			return false
+		}
+		kills++
+		return true
+	})
+	if w.expect(want, len(want)); kills != 2 || !spilled {
+		t.Errorf("%d workers were killed. It spilled: %v", kills, spilled)
+	}
+}
+
+func TestAWorkerReadsNothingOfSavedBucketsThatCannotFit(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, lockstep.ExchangeDirect)
+	w.factsAndKeys()
+	w.ask("SELECT a.n0, b.n0 AS k FROM a RIGHT JOIN b ON a.n1 = b.n0")
+	w.runAs(lockstep.Program{Elastic: true, Plan: func(ctx context.Context, s *lockstep.Saved) (*lockstep.Plan, error) {
+		if s.Round > 0 {
+			if o := must(lockstep.Decode[plan.Result](s.Reports[0])).Overflow; o.Footprint < float64(s.Memory) {
+				t.Errorf("it reports %+v", o)
+			}
+			return &lockstep.Plan{Commit: true}, nil
+		}
+		next := must(prepare.Plan(ctx, s))
+		task := taskOf(next.Common)
+		task.Work, task.LostLimit, task.LeftoverCost = task.Work[len(task.Work)-1:], 0, 0
+		share := plan.Share{Footprint: float64(s.Memory), Saved: []plan.Stored{{Buckets: task.Work[0].Buckets, Where: []byte("nowhere")}}}
+		return &lockstep.Plan{Common: must(exactjson.Marshal(task)), Shares: slices.Repeat([][]byte{must(share.Encode())}, ranks)}, nil
+	}})
+}
