@@ -3,6 +3,7 @@
 import datetime
 import itertools
 import json
+import re
 import subprocess
 from decimal import Decimal
 from pathlib import Path
@@ -345,8 +346,7 @@ def test_sparks_old_calendar_is_kept_or_converted():
     assert answer("SELECT extract(day FROM s.m) FROM t ORDER BY k") == [day.day for day in days]
     assert answer("SELECT k FROM t WHERE d = '0001-01-01' AND ts < '1990-01-01'") == [0]
     assert answer("SELECT extract(year FROM max(ts)) FROM t") == [2000]
-    with pytest.raises(lockstep.Failed, match="LEGACY"):
-        run("SELECT min(ts) FROM t")
+    assert answer("SELECT min(ts) FROM t") == [datetime.datetime(1800, 6, 1)]
 
 
 @pytest.mark.parametrize(
@@ -407,11 +407,16 @@ def test_a_job_fails_at_a_null_that_makes_pandas_round_nested_integers(value, ot
 
 
 @pytest.mark.parametrize("no_elements", [[], None])
-def test_a_list_with_no_elements_does_not_hide_that_pandas_would_round(no_elements):
+@pytest.mark.parametrize("histogram", [True, False])
+def test_a_list_with_no_elements_does_not_hide_that_pandas_would_round(no_elements, histogram):
     Path("r").mkdir()
     pd.DataFrame({"k": [1, 2, 3]}).to_parquet("l.parquet")
     pd.DataFrame({"k": [1, 2], "v": [[BIG + 1], no_elements]}).to_parquet("r/a.parquet")
     pd.DataFrame({"k": [3], "v": [[BIG, None]]}).to_parquet("r/b.parquet")
+    for file in [] if histogram else Path("r").iterdir():  # It gets a field number that no reader knows.
+        older, found = re.subn(rb"\x19(\x46[\x00\x02]{3}\x02)", b"\x29\\1", file.read_bytes())
+        assert found
+        file.write_bytes(older)
     with pytest.raises(lockstep.Failed, match="pandas"):
         lockstep.join("l.parquet", "r", on="k", out="rounded", **QUIET)
     exact = pd.read_parquet(lockstep.join("l.parquet", "r/a.parquet", on="k", how="left", out="exact", **QUIET).files())

@@ -7,7 +7,7 @@ import pandas as pd
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
-from test_meaning import answer, run, write_as_spark
+from test_meaning import QUIET, answer, run, write_as_spark
 
 import lockstep
 
@@ -39,6 +39,7 @@ def test_ordered_categories_can_be_grouped(query):
         "SELECT k FROM t WHERE s IN (SELECT max(ms / 10) / 100 FROM t)",
         "SELECT ms / 1000 + s, ms / 1000 + k, ms / 60000 - s / 60 FROM t",
         "SELECT k FROM t WHERE ms / 1000 >= k",
+        "SELECT k, ms < s * 2000, ms + ms > s * 1500, ms / 2000 < s, ms + s * 2000 > ms * 4 FROM t",
     ],
 )
 def test_a_duration_that_was_converted_by_hand_is_not_converted_again(query):
@@ -46,13 +47,21 @@ def test_a_duration_that_was_converted_by_hand_is_not_converted_again(query):
     pq.write_table(pa.table({"k": [1, 500], **units}), "t.parquet")
     as_in_duckdb(query)
     with pytest.raises(lockstep.Refused, match="whether a factor converts"):
-        run("SELECT k FROM t WHERE ms < s * 2000")
+        run("SELECT k FROM t WHERE ms < s * 2")
 
 
-def test_a_sum_of_durations_must_fit_only_if_it_is_written():
+def test_a_sum_of_durations_that_may_not_fit_is_a_number():
     pq.write_table(pa.table({"wait": pa.array([2**62] * 4, pa.duration("ns"))}), "t.parquet")
     as_in_duckdb("SELECT sum(wait) / 1e9 FROM t HAVING sum(wait) > max(wait)")
-    assert answer("SELECT sum(wait) // count(*) FROM t") == [pd.Timedelta(2**62)]
+    as_in_duckdb("SELECT sum(wait), sum(wait) // count(*), sum(wait // 8) * 8, sum(wait // 4) + sum(wait // 4) FROM t")
+    as_in_duckdb("SELECT sum(w) FROM (SELECT wait // 4 AS w FROM t UNION ALL SELECT wait // 4 FROM t)")
+    assert answer("SELECT sum(wait) // 4 FROM t") == [pd.Timedelta(2**62)]
+
+
+@pytest.mark.xfail(strict=True, raises=lockstep.Failed, reason="docs/known-issues.md")
+def test_gap_for_a_sum_of_durations_that_a_join_multiplies():
+    pq.write_table(pa.table({"k": [1] * 16, "wait": pa.array([2**56] * 16, pa.duration("ns"))}), "t.parquet")
+    as_in_duckdb("SELECT sum(a.wait) FROM t a JOIN t b USING (k)")
 
 
 def test_a_constant_may_outgrow_the_type_that_the_writer_noted():
@@ -80,10 +89,52 @@ def test_casts_to_dates_beside_the_legacy_calendar(query, wanted):
     assert answer(query) == wanted
 
 
-@pytest.mark.xfail(strict=True, raises=lockstep.Error, reason="docs/known-issues.md")
-@pytest.mark.parametrize("value", ["sum(wait) FROM waits", "extract(year FROM ts) FROM t"])
-def test_gap_a_huge_sum_of_durations_and_the_year_of_an_old_legacy_time_are_answered(value):
-    pq.write_table(pa.table({"wait": pa.array([2**62] * 4, pa.duration("ns"))}), "waits.parquet")
-    write_as_spark("t", pa.table({"ts": pd.to_datetime(["1899-06-30"])}), [], version="2.4.8")
-    result = lockstep.sql(f"SELECT {value}", tables={"waits": "waits.parquet", "t": "t.parquet"}, out="out", no_namespaces=True)
-    assert duckdb.read_parquet(result.files()).fetchall() == [(2**64 if "sum" in value else 1899,)]
+@pytest.mark.parametrize("footer", [{"version": "2.4.8"}, {"legacyDateTime": "", "legacyINT96": "", "timeZone": "Etc/UTC"}])
+def test_old_legacy_times_in_utc_are_what_spark_reads(footer):
+    times = [datetime.datetime(*day, 12, 30) for day in [(1, 1, 1), (1000, 12, 30), (1582, 10, 4), (1582, 10, 15), (1899, 6, 30)]]
+    epoch, micro = datetime.datetime(1970, 1, 1), datetime.timedelta(microseconds=1)
+    stored = [(t - epoch + datetime.timedelta(days)) // micro for t, days in zip(times, [-2, 6, 10, 0, 0], strict=True)]
+    old = pa.array([-719164] * 5, pa.date32())
+    write_as_spark("t", pa.table({"k": range(5), "ts": pa.array(stored, pa.timestamp("us")), "d": old}), [], **footer)
+    assert answer("SELECT extract(year FROM ts) FROM t ORDER BY k") == [t.year for t in times]
+    assert answer("SELECT ts::DATE, ts, d FROM t ORDER BY k") == [t.date() for t in times]
+    assert sorted(answer("SELECT ts + INTERVAL 1 HOUR, ts, d FROM t")) == [t.replace(hour=13) for t in times]
+    assert answer("SELECT k FROM t WHERE ts = TIMESTAMP '1000-12-30 12:30:00'") == [1]
+
+
+def test_an_old_legacy_time_in_another_zone_gives_what_no_offset_changes():
+    times = pa.table({"k": [1, 2], "ts": pd.to_datetime(["1899-12-30", "1850-01-01"])})
+    write_as_spark("t", times, [], legacyINT96="", timeZone="Asia/Tokyo")
+    assert answer("SELECT extract(year FROM ts) FROM t WHERE k = 1") == [1899]
+    for doubtful in "extract(year FROM ts) FROM t", "extract(hour FROM ts) FROM t WHERE k = 1":
+        with pytest.raises(lockstep.Failed, match="LEGACY"):
+            run(f"SELECT {doubtful}")
+
+
+@pytest.mark.parametrize("beside", ["0", "'{}'::JSON"], ids=["streamed", "written by DuckDB"])
+@pytest.mark.parametrize(
+    "query",
+    [
+        "SELECT min(o), max(o), min(s.m), max(l[1]), min(o::VARCHAR), min(coalesce(o, 'mid')), min(nullif(o, 'mid')) FROM t",
+        "SELECT o, o < 'mid', o < 'zz', o < p, greatest(o, 'mid') FROM t ORDER BY o",
+        "SELECT a.o < b.o, greatest(a.o, b.o) FROM t a JOIN t b USING (k) ORDER BY a.o DESC, b.p",
+        "SELECT min(o), min(p) FROM (SELECT o, p FROM t UNION ALL SELECT o, o FROM t)",
+    ],
+)
+def test_an_enum_of_duckdb_is_ordered_as_duckdb_orders_it(query, beside):
+    t = duckdb.sql(f"""
+        SELECT 1 AS k, x::ENUM('low', 'mid', 'high', 'it''s "ü"') AS o, x::ENUM('mid', 'low', 'high') AS p,
+            {{'n': 1, 'm': o}} AS s, [o] AS l, {beside} AS other FROM unnest(['mid', 'high', 'low']) AS given(x)""")
+    files = lockstep.sql(query, tables={"t": t}, out="out", **QUIET).files()
+    assert duckdb.read_parquet(files).fetchall() == duckdb.sql(query).fetchall()
+
+
+def test_a_joins_filter_compares_an_enum_of_duckdb_with_text():
+    t = duckdb.sql("SELECT unnest(['low', 'mid', 'high'])::ENUM('low', 'mid', 'high') AS o")
+    assert lockstep.join(t, t, on="o", left_where="o < 'mid'", out="out", **QUIET).rows == len(t.filter("o < 'mid'"))
+
+
+def test_a_partition_by_ordered_categories_has_the_order_in_which_pandas_reads_it():
+    levels = ["low", "mid", "high"]
+    pd.DataFrame({"k": 1, "c": pd.Categorical(levels, levels, ordered=True)}).to_parquet("t.parquet", partition_cols=["c"])
+    assert answer("SELECT c FROM t ORDER BY c") == list(pd.read_parquet("t.parquet").c.sort_values())

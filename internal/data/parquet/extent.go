@@ -19,6 +19,7 @@ type extent struct {
 	most   int64 // likewise, none is above this
 	// nulls says that some row group is known to have one, and uncounted that some does not say.
 	nulls, uncounted bool
+	nullValues       bool // some row group is known to have a NULL that stands for no list
 	bounded          bool // some row group has bounds, whatever it counts
 	// low and high are the bounds of the first row group that has some, and varies says that another has others.
 	low, high bound
@@ -35,6 +36,8 @@ func (e *extent) add(m *meta.ColumnMetaData, leaf *columnar.Leaf) {
 	s := &m.Statistics
 	nulls, counted := s.NullCount.Get()
 	e.nulls, e.uncounted = e.nulls || nulls > 0 && !hasNoNullElements(m, leaf), e.uncounted || !counted
+	isTold := leaf.MaxRep == 0 || len(m.SizeStatistics.DefinitionLevelHistogram) > 0
+	e.nullValues = e.nullValues || nulls > 0 && isTold && !hasNoNullElements(m, leaf)
 	e.bounded = e.bounded || s.MinValue != nil || s.Min != nil
 	if nulls == m.NumValues {
 		return
@@ -83,9 +86,6 @@ func (f *File) HasNulls(field int) (has, known bool) {
 	return f.extent(leaf).nulls, !f.extent(leaf).uncounted
 }
 
-// HasNoNulls reports whether the footer shows that a leaf has none. Without a histogram of levels, an empty list may count as one.
-func (f *File) HasNoNulls(leaf int) bool { return !f.extent(leaf).nulls && !f.extent(leaf).uncounted }
-
 // AllNull reports whether the footer shows that a field is NULL in every row.
 func (f *File) AllNull(field int) bool {
 	column := f.Schema.Fields[field]
@@ -100,6 +100,11 @@ func (f *File) NoValues(leaf int) bool { return !f.extent(leaf).valued && !f.ext
 // integers, dates or times has a value below limit.
 func (f *File) MayBeBelow(leaf int, limit int64) bool {
 	return f.extent(leaf).valued && f.extent(leaf).least < limit
+}
+
+// Magnitude returns how far from 0 the footer lets a leaf of signed integers be.
+func (f *File) Magnitude(leaf int) float64 {
+	return max(-float64(f.extent(leaf).least), float64(f.extent(leaf).most))
 }
 
 // IsWithin reports whether the footer shows that a leaf of integers has no value outside of low to high.

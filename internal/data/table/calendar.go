@@ -2,6 +2,7 @@ package table
 
 import (
 	"encoding/binary"
+	"slices"
 
 	"github.com/parquet-go/parquet-go/format"
 
@@ -44,6 +45,7 @@ func (c *Column) readCalendar(w *parsedFooter, field int) error {
 			calendar = legacy
 		}
 		found[topic] = assertion{calendar, c.name, w.URL()}
+		c.mixedTimes = c.mixedTimes || own.Nested && calendar != legacy
 		if calendar == legacy && zoned {
 			found[zoneTopic] = assertion{w.Metadata[legacyZoneKey], c.name, w.URL()}
 		}
@@ -57,6 +59,8 @@ func (c *Column) readCalendar(w *parsedFooter, field int) error {
 			state(datesTopic, legacyDatesKey, firstProlepticDates, false)
 		case leaf.Kind == columnar.Timestamp && leaf.UTC && leaf.Unit > 1 && w.MayBeBelow(i, firstAgreedNanos/leaf.Unit):
 			state(datesTopic, legacyDatesKey, firstProlepticDates, true)
+		case leaf.Kind == columnar.Timestamp && (!leaf.UTC || leaf.Unit == 1): // Spark never rebases these.
+			c.mixedTimes = c.mixedTimes || own.Nested
 		}
 	}
 	return c.calendar.addAll(found)
@@ -128,6 +132,21 @@ func (c *Column) Proleptic() *Column {
 	dated := *c
 	dated.calendar = assertions{datesTopic: {proleptic, c.name, "the query"}}
 	return &dated
+}
+
+// utcZones are the names under which Spark may note UTC. Spark 2 noted no zone, and a reader then takes its own, which for us is UTC.
+var utcZones = []string{"", "UTC", "Etc/UTC", "GMT", "Etc/GMT", "Z", "+00:00"}
+
+// HasLegacyTimesInUTC reports whether the column's timestamps differ from SQL's in their days alone. In another
+// zone they differ in its offset before 1900 too, for which Spark has tables of its own.
+func (c *Column) HasLegacyTimesInUTC() bool {
+	return c.HasLegacyTimes() && slices.Contains(utcZones, c.calendar[zoneTopic].value)
+}
+
+// HasLegacyTimes reports whether the legacy calendar holds for all of the column's timestamps.
+func (c *Column) HasLegacyTimes() bool {
+	_, zoned := c.calendar[zoneTopic]
+	return zoned && !c.mixedTimes
 }
 
 // HasLegacyInt96 reports whether it has the legacy calendar only for as long as it is stored as INT96.

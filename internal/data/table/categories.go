@@ -20,14 +20,18 @@ import (
 type orderedPart struct {
 	file       string // in which it is one
 	categories func() ([]string, error)
-	chosen     bool // see Chosen
+	chosen     bool     // see Chosen
+	enum       []string // its categories, if it is an ENUM of DuckDB's
 }
 
 var errNoOrder = errors.New("no one list of them is known for all of its values")
 
 // and returns the order of the values of two parts, which they have only if their categories are the same.
 func (p *orderedPart) and(other *orderedPart) *orderedPart {
-	return &orderedPart{p.file, sync.OnceValues(func() ([]string, error) {
+	if p.enum != nil && slices.Equal(p.enum, other.enum) {
+		return p
+	}
+	return &orderedPart{file: p.file, categories: sync.OnceValues(func() ([]string, error) {
 		ours, err := p.categories()
 		if err != nil {
 			return nil, err
@@ -37,7 +41,7 @@ func (p *orderedPart) and(other *orderedPart) *orderedPart {
 			err = errNoOrder
 		}
 		return ours, err
-	}), p.chosen && other.chosen}
+	}), chosen: p.chosen && other.chosen}
 }
 
 // noteOrderedCategories marks a part as one. Readers restore such an order for strings and bytes alone.
@@ -45,6 +49,27 @@ func (c *Column) noteOrderedCategories(w *parsedFooter, t columnar.Type, path st
 	if t.Form == columnar.Value && t.Leaf.Width == 0 {
 		c.ordered[path] = &orderedPart{file: w.URL()}
 	}
+}
+
+// enumsKey is where the Python package notes the ENUMs of a DuckDB relation, which DuckDB writes as plain text.
+// For each column that has one, it lists the values of each leaf.
+const enumsKey = "lockstep.enums"
+
+func (c *Column) readEnums(w *parsedFooter, t columnar.Type) {
+	enums, paths := w.enums[t.Name], leafPaths(t, "")
+	for i := 0; len(enums) == len(paths) && i < len(paths); i++ {
+		if values := enums[i]; values != nil {
+			c.ordered[paths[i]] = &orderedPart{w.URL(), func() ([]string, error) { return values, nil }, true, values}
+		}
+	}
+}
+
+// Enum returns the values of an ENUM of DuckDB's in their order, and nil for any other column.
+func (c *Column) Enum() []string {
+	if p := c.ordered[""]; p != nil {
+		return p.enum
+	}
+	return nil
 }
 
 // checkCategories refuses a column whose order an output would lose, since that has new dictionaries.
@@ -65,7 +90,7 @@ func (c *Column) Chosen() *Column {
 		return c
 	}
 	chosen := *c
-	chosen.ordered = map[string]*orderedPart{"": {p.file, p.categories, true}}
+	chosen.ordered = map[string]*orderedPart{"": {p.file, p.categories, true, p.enum}}
 	return &chosen
 }
 
@@ -105,9 +130,9 @@ func (t *Table) Meanings(ctx context.Context) []*Column {
 			continue
 		}
 		able := *c
-		able.ordered, columns[field] = map[string]*orderedPart{}, &able
+		able.ordered, columns[field] = maps.Clone(c.ordered), &able
 		for leaf, path := range leafPaths(t.Schema.Select(field).Types()[0], "") {
-			if p := c.ordered[path]; p != nil {
+			if p := c.ordered[path]; p != nil && p.enum == nil {
 				able.ordered[path] = &orderedPart{file: p.file, categories: sync.OnceValues(func() ([]string, error) { return t.readCategories(ctx, field, leaf) })}
 			}
 		}

@@ -44,7 +44,7 @@ func (c *Column) part(step string) *Column {
 	p := &Column{
 		conflict: c.conflict, large: c.large, padded: true, calendar: c.calendar, files: c.files,
 		arrow: below(c.arrow, step), spark: below(c.spark, step), ordered: below(c.ordered, step), unrounded: below(c.unrounded, step),
-		byArrow: c.byArrow, byNewSpark: c.byNewSpark, sparkVersion: c.sparkVersion,
+		byArrow: c.byArrow, byNewSpark: c.byNewSpark, sparkVersion: c.sparkVersion, longest: c.longest, mixedTimes: c.mixedTimes,
 	}
 	if c.name != "" {
 		p.name = c.name + step
@@ -146,11 +146,18 @@ func United(a, b *Column, sameType bool) *Column {
 	}
 	both := newColumn(cmp.Or(a.name, b.name))
 	both.widened, both.large, both.byArrow = a.widened || b.widened, a.large || b.large, a.byArrow || b.byArrow
-	both.scale = commonScale(a, b)
+	both.scale, both.longest, both.mixedTimes = commonScale(a, b), max(a.longest, b.longest), a.mixedTimes || b.mixedTimes
 	both.sparkHint, both.byNewSpark, both.sparkVersion = a.sparkHint.and(b.sparkHint), a.byNewSpark || b.byNewSpark, max(a.sparkVersion, b.sparkVersion)
+	seen := map[largePart]bool{}
 	for _, c := range []*Column{a, b} {
 		maps.Copy(both.calendar, c.calendar)
-		maps.Copy(both.unrounded, c.unrounded)
+		for path, parts := range c.unrounded {
+			for _, p := range parts {
+				if !seen[p] { // A column may meet itself, again and again.
+					both.unrounded[path], seen[p] = append(both.unrounded[path], p), true
+				}
+			}
+		}
 	}
 	if both.geo = a.geo; a.geo == nil {
 		both.geo = b.geo

@@ -25,6 +25,10 @@ type Column struct {
 	padded   bool // it may have NULLs for which its dtype in a file did not allow
 	// scale is what a query has multiplied a duration by: 0 if by nothing, and NaN if by no one number.
 	scale float64
+	// longest bounds a duration's integers: see Longest.
+	longest float64
+	// mixedTimes says that it is nested, and has timestamps that its calendar does not hold for.
+	mixedTimes bool
 	// intervals is the Arrow type of pandas' intervals of integers, once Padded has taken that from the column.
 	intervals *arrowHint
 	// assertions are what all files must agree on. calendar holds those that also
@@ -40,7 +44,7 @@ type Column struct {
 	geo          map[string]any
 	sparkVersion string
 	ordered      map[string]*orderedPart // by path
-	unrounded    map[string]bool         // by path: see noteUnrounded
+	unrounded    map[string][]largePart  // by path: see noteUnrounded
 	files        int                     // whose metadata was read
 	last         *statements             // of the last of those
 }
@@ -48,7 +52,7 @@ type Column struct {
 func newColumn(name string) *Column {
 	return &Column{
 		name: name, assertions: assertions{}, calendar: assertions{},
-		arrow: map[string]*arrowHint{}, spark: map[string]sparkMark{}, ordered: map[string]*orderedPart{}, unrounded: map[string]bool{},
+		arrow: map[string]*arrowHint{}, spark: map[string]sparkMark{}, ordered: map[string]*orderedPart{}, unrounded: map[string][]largePart{},
 	}
 }
 
@@ -84,6 +88,7 @@ type statements struct {
 	empty  map[*columnar.Leaf]bool // the leaves of nested fields that have no values
 	arrow  []arrow.Field           // by field, or nil
 	pandas pandasFrame
+	enums  map[string][][]string // see enumsKey
 	spark  struct{ Fields []sparkField }
 	geo    struct{ Columns map[string]map[string]any }
 }
@@ -107,6 +112,7 @@ func parseFooter(f *parquet.File, last *parsedFooter) *parsedFooter {
 	_ = json.Unmarshal([]byte(f.Metadata[pandasKey]), &w.pandas)
 	_ = json.Unmarshal([]byte(f.Metadata[sparkSchemaKey]), &w.spark)
 	_ = json.Unmarshal([]byte(f.Metadata[geoKey]), &w.geo)
+	_ = json.Unmarshal([]byte(f.Metadata[enumsKey]), &w.enums)
 	w.restoreIntervals()
 	return w
 }
@@ -181,6 +187,7 @@ func (w *parsedFooter) hasNulls(field int) bool {
 // read takes in what a file says of one of its fields.
 func (c *Column) read(w *parsedFooter, field int) error {
 	c.files, c.large = c.files+1, c.large || w.hasLargeMembers(field)
+	c.longest = max(c.longest, w.longest(field))
 	defer c.noteUnrounded(w, field)
 	if c.last == w.statements {
 		return c.readCalendar(w, field)
@@ -191,6 +198,7 @@ func (c *Column) read(w *parsedFooter, field int) error {
 		stated, c.byArrow = &w.arrow[field], true
 	}
 	t := w.types[field]
+	c.readEnums(w, t)
 	return cmp.Or(c.readArrow(w, t, stated, ""), c.readPandas(w, t), c.readSpark(w, t, t), c.readCalendar(w, field), c.readGeo(w, t.Name))
 }
 

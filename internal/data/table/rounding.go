@@ -1,24 +1,43 @@
 package table
 
 import (
+	"context"
+
 	"lockstep/internal/data/columnar"
 	"lockstep/internal/data/columnar/mem"
+	"lockstep/internal/data/parquet"
 )
 
 // pandas reads the integers in a list or a struct as floats if one of them is NULL, and no dtype in a footer prevents that.
 // Only the rows show whether an output has such a NULL, as a join has only if a row lacks a partner.
 
-// noteUnrounded marks the parts of a field that have large integers, if pandas wrote the file and reads those exactly.
+// A largePart is a leaf with large integers in a file of pandas', which reads them exactly if it has no NULL.
+type largePart struct {
+	file        *parquet.File
+	field, leaf int
+}
+
+// noteUnrounded notes those of a field.
 func (c *Column) noteUnrounded(w *parsedFooter, field int) {
 	f := w.Schema.Fields[field]
 	if !f.Nested || w.pandas.Columns == nil || c.pandas == nil || !c.pandas.isOneOf("object") {
 		return
 	}
 	for i, path := range leafPaths(w.types[field], "") {
-		if w.mayBeLarge(f.First+i) && w.HasNoNulls(f.First+i) {
-			c.unrounded[path] = true
+		if w.mayBeLarge(f.First + i) {
+			c.unrounded[path] = append(c.unrounded[path], largePart{w.File, field, i})
 		}
 	}
+}
+
+// anyIsExact reports whether pandas reads one of some parts exactly.
+func anyIsExact(ctx context.Context, parts []largePart) (bool, error) {
+	for _, p := range parts {
+		if rounded, err := p.file.HasNullValues(ctx, p.field, p.leaf); err != nil || !rounded {
+			return err == nil, err
+		}
+	}
+	return false, nil
 }
 
 // An Unrounded is a leaf of an output that pandas reads exactly only if it has no NULL.
@@ -29,13 +48,17 @@ type Unrounded struct {
 }
 
 // UnroundedLeaves returns those of an output. There is a Column for each field.
-func UnroundedLeaves(schema *columnar.Schema, columns []*Column) (leaves []Unrounded) {
+func UnroundedLeaves(ctx context.Context, schema *columnar.Schema, columns []*Column) (leaves []Unrounded, err error) {
 	leaf := 0
 	var visit func(c *Column, t columnar.Type, path string, def, level uint8)
 	visit = func(c *Column, t columnar.Type, path string, def, level uint8) {
 		switch def += uint8(mem.Bit(t.Nullable)); t.Form {
 		case columnar.Value:
-			if path != "" && c.unrounded[path] && t.Leaf.Bits == 64 && c.standsFor(path) == "" {
+			isExact := false
+			if err == nil && path != "" && t.Leaf.Bits == 64 && c.standsFor(path) == "" {
+				isExact, err = anyIsExact(ctx, c.unrounded[path])
+			}
+			if isExact {
 				leaves = append(leaves, Unrounded{leaf, level})
 			}
 			leaf++
@@ -50,5 +73,5 @@ func UnroundedLeaves(schema *columnar.Schema, columns []*Column) (leaves []Unrou
 	for i, t := range schema.Types() {
 		visit(columns[i], t, "", 0, 0)
 	}
-	return leaves
+	return leaves, err
 }

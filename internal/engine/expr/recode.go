@@ -50,9 +50,23 @@ func ranker(text string) operation {
 	})
 }
 
-// Proleptic returns a value with the dates and timestamps of Spark's LEGACY calendar as Spark reads them. A timestamp
-// before 1900 fails, since its value depends on the tables of time zones in the Java that wrote it.
-func Proleptic(e *Expr) *Expr { return &Expr{Op: OpProleptic, Type: e.Type, Args: []*Expr{e}} }
+// OldTimes says which timestamps before 1900 Proleptic converts. It fails at the others.
+type OldTimes string
+
+// These go by what is known of the offset that the writer's zone had then.
+const (
+	NoOldTimes       OldTimes = ""
+	AllOldTimes      OldTimes = "all"       // It is 0.
+	MidMonthOldTimes OldTimes = "mid-month" // It is not known, but only the month is wanted.
+)
+
+// offsetDoubt is how far Spark's two offsets for a zone can differ. Some zones have crossed the date line.
+const offsetDoubt = 26 * time.Hour
+
+// Proleptic returns a value with the dates and timestamps of Spark's LEGACY calendar as Spark reads them.
+func Proleptic(e *Expr, old OldTimes) *Expr {
+	return &Expr{Op: OpProleptic, Type: e.Type, Args: []*Expr{e}, Text: string(old)}
+}
 
 // From these days on the calendars agree: 1582-10-15 for a date, and 1900-01-01 for a timestamp.
 const firstAgreedDate, firstAgreedTimestamp = -141427, -25567
@@ -65,19 +79,19 @@ func isOld(x int64, k Kind) bool {
 }
 
 //go:noinline
-func toProleptic(t Type, arg kernel) kernel {
+func toProleptic(t Type, old OldTimes, arg kernel) kernel {
 	out := newVector(t)
 	return func(columns []columnar.Column, rows []int32) *vector {
 		out.clear()
 		out.append(arg(columns, rows))
-		rebase(out)
+		rebase(out, old)
 		return out
 	}
 }
 
-func rebase(v *vector) {
+func rebase(v *vector, old OldTimes) {
 	for _, child := range v.children {
-		rebase(child)
+		rebase(child, old)
 	}
 	if !v.kind.hasDate() {
 		return
@@ -88,9 +102,19 @@ func rebase(v *vector) {
 		case v.kind == Date:
 			v.ints[i] = fromJulian(x)
 		default:
-			fail("a timestamp before 1900 is in Spark's LEGACY calendar, and can only be passed on as it is stored: have Spark write it as CORRECTED")
+			v.ints[i] = rebaseTime(x, v.kind, old)
 		}
 	}
+}
+
+func rebaseTime(x int64, k Kind, old OldTimes) int64 {
+	if day, clock := floorDivide(x, ticksInDay(k)); day < firstAgreedDate {
+		x = ticks(fromJulian(day), ticksInDay(k), clock)
+	}
+	if t := civil(x, k); old == NoOldTimes || old == MidMonthOldTimes && t.Add(-offsetDoubt).Month() != t.Add(offsetDoubt).Month() {
+		fail("a timestamp before 1900 is in Spark's LEGACY calendar, and the result depends on Spark's own table of time zones: have Spark write it as CORRECTED")
+	}
+	return x
 }
 
 // fromJulian returns the day that has the same year, month and day in the Gregorian calendar as another has in the Julian.

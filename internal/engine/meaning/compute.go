@@ -4,6 +4,7 @@ import (
 	"math"
 	"slices"
 	"strconv"
+	"strings"
 
 	"lockstep/internal/data/table"
 	"lockstep/internal/engine/expr"
@@ -126,15 +127,18 @@ func ofSpans(op expr.Op, args []*expr.Expr) (_ *expr.Expr, err error) {
 		return with(e, table.Plain), nil
 	}
 	c := Of(span)
-	for _, arg := range args {
+	for i, arg := range args {
 		switch {
-		case arg == span:
+		case i == slices.Index(args, span):
 		case isSpan(arg):
 			c = c.Plus(Of(arg))
 		case op == expr.OpMultiply:
 			c = c.Scaled(factor(arg))
 		case op == expr.OpDivide || op == expr.OpQuotient:
-			c = c.Scaled(1 / factor(arg))
+			longest := c.Longest()
+			if c = c.Scaled(1 / factor(arg)); math.IsNaN(c.Longest()) { // No whole divisor makes it longer.
+				c = c.WithLongest(longest)
+			}
 		}
 	}
 	return like(with(span, c), e), nil
@@ -177,10 +181,16 @@ func Cast(e *expr.Expr, to expr.Type) (*expr.Expr, error) {
 }
 
 // Extract is expr.Extract.
-func Extract(name string, e *expr.Expr) (*expr.Expr, error) { return expr.Extract(name, proleptic(e)) }
+func Extract(name string, e *expr.Expr) (*expr.Expr, error) {
+	if c := Of(e); c.HasLegacyTimes() && !c.HasLegacyTimesInUTC() && slices.Contains([]string{"year", "quarter", "month"}, strings.ToLower(name)) {
+		return expr.Extract(name, expr.Proleptic(e, expr.MidMonthOldTimes))
+	}
+	return expr.Extract(name, proleptic(e))
+}
 
 // Aggregate is expr.NewAggregate. The aggregate's value is what result makes of its column.
-func Aggregate(op expr.Op, arg, filter *expr.Expr) (a *expr.Aggregate, result func(column *expr.Expr) *expr.Expr, err error) {
+// Rows is how many the query's tables have.
+func Aggregate(op expr.Op, arg, filter *expr.Expr, rows int64) (a *expr.Aggregate, result func(column *expr.Expr) *expr.Expr, err error) {
 	stored := arg
 	switch {
 	case arg == nil || op == "count":
@@ -193,6 +203,9 @@ func Aggregate(op expr.Op, arg, filter *expr.Expr) (a *expr.Aggregate, result fu
 		stored, result = values[0], func(e *expr.Expr) *expr.Expr { return with(restore(e), Of(arg).Chosen()) }
 	case Of(arg).IsCoded():
 		return nil, nil, coded(Of(arg))
+	case isSpan(arg) && op == "sum":
+		total := with(arg, Of(arg).WithLongest(Of(arg).Longest()*float64(rows)))
+		result = func(e *expr.Expr) *expr.Expr { return like(total, e) }
 	case isSpan(arg):
 		result = func(e *expr.Expr) *expr.Expr { return like(arg, e) }
 	default:

@@ -91,8 +91,10 @@ func proleptic(e *expr.Expr) *expr.Expr {
 	switch {
 	case !c.HasLegacyCalendar():
 		return e
+	case c.HasLegacyTimesInUTC():
+		return with(expr.Proleptic(e, expr.AllOldTimes), c.Proleptic())
 	case e.Type.Kind == expr.Date || e.Type.Children != nil:
-		return with(expr.Proleptic(e), c.Proleptic())
+		return with(expr.Proleptic(e, expr.NoOldTimes), c.Proleptic())
 	}
-	return with(expr.Proleptic(e), c.Undated()) // An old timestamp fails.
+	return with(expr.Proleptic(e, expr.NoOldTimes), c.Undated())
 }

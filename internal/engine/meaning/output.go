@@ -1,6 +1,7 @@
 package meaning
 
 import (
+	"math"
 	"slices"
 
 	"github.com/parquet-go/parquet-go/format"
@@ -21,20 +22,28 @@ func Describable(columns []*expr.Expr, fields []columnar.Field) {
 			e = expr.Column(e.Index, withWidths(e.Type, &widths).WithMeaning(Of(e)))
 		}
 		if isSpan(e) && e.Type.Kind == expr.HugeInt {
-			width := expr.BigInt
-			if Of(e).Unit() == 0 { // Spark's months
-				width = expr.Integer
-			}
-			e = with(must(expr.Cast(e, expr.Type{Kind: width})), Of(e))
+			e = narrowed(e)
 		}
 		// A footer has one calendar for dates, and one that holds only for what is still an INT96.
-		if !oneCalendar && e.Type.Kind == expr.Date || Of(e).HasLegacyInt96() && !slices.ContainsFunc(stored.Leaves, isInt96) {
+		if !oneCalendar || Of(e).HasLegacyInt96() && !slices.ContainsFunc(stored.Leaves, isInt96) {
 			e = proleptic(e)
 		}
 		if e != column {
 			columns[i], fields[i] = e, e.Type.Field(fields[i].Name)
 		}
 	}
+}
+
+// narrowed returns a sum of durations in the width that readers take for a duration. If it may not fit, it is a number of its units, as in DuckDB.
+func narrowed(sum *expr.Expr) *expr.Expr {
+	width, limit := expr.BigInt, float64(math.MaxInt64)
+	if Of(sum).Unit() == 0 { // Spark's months
+		width, limit = expr.Integer, math.MaxInt32
+	}
+	if Of(sum).Longest() < limit {
+		return with(must(expr.Cast(sum, expr.Type{Kind: width})), Of(sum))
+	}
+	return with(sum, table.Plain)
 }
 
 // withWidths takes a width for each leaf of t, and gives it to that leaf unless it is 0.

@@ -11,7 +11,7 @@ import (
 
 // Aligned returns values that are to meet, in a form in which the same stored value stands for the same thing in all.
 func Aligned(values ...*expr.Expr) ([]*expr.Expr, error) {
-	values, err := convertedByHand(inOneCalendar(values))
+	values, err := convertedByHand(inOneCalendar(inOneEnum(values)))
 	if err != nil {
 		return nil, err
 	}
@@ -43,6 +43,20 @@ func Aligned(values ...*expr.Expr) ([]*expr.Expr, error) {
 
 func coded(c *table.Column) error {
 	return fmt.Errorf("%v, and this would use the number or the bytes that store it: if that is meant, first cast it to BIGINT or BLOB", c)
+}
+
+// inOneEnum makes text of DuckDB's ENUMs, as DuckDB does, unless all values are of the same one.
+func inOneEnum(values []*expr.Expr) []*expr.Expr {
+	return mapped(values, func(v *expr.Expr) *expr.Expr {
+		enum := Of(v).Enum()
+		differs := func(other *expr.Expr) bool {
+			return other.Type.Kind != expr.Null && !slices.Equal(Of(other).Enum(), enum)
+		}
+		if enum != nil && slices.ContainsFunc(values, differs) {
+			return with(v, Of(v).Loosened())
+		}
+		return v
+	})
 }
 
 // inOneCalendar leaves values in Spark's old calendar if all others are of their type, and suit it.
@@ -87,7 +101,7 @@ func convertedByHand(values []*expr.Expr) ([]*expr.Expr, error) {
 	}
 	return mapped(values, func(v *expr.Expr) *expr.Expr {
 		if Of(v).IsScaled() {
-			return with(v, target)
+			return with(v, target.WithLongest(Of(v).Longest()))
 		}
 		return v
 	}), nil
@@ -117,7 +131,7 @@ func inOneUnit(values []*expr.Expr) ([]*expr.Expr, error) {
 				return nil, err
 			}
 		}
-		values[i] = with(v, finest.Loosened())
+		values[i] = with(v, finest.Loosened().WithLongest(c.Longest()*float64(c.Unit()/finest.Unit())))
 	}
 	return values, nil
 }

@@ -59,13 +59,14 @@ func Parse(text string) (_ *Statement, err error) {
 type Table struct {
 	Schema *columnar.Schema
 	Types  []expr.Type
+	Rows   int64
 }
 
 // Bind is BindTables for tables whose values mean no more than their schemas say.
 func (s *Statement) Bind(schemas map[string]*columnar.Schema) (*Query, error) {
 	tables := map[string]Table{}
 	for name, schema := range schemas {
-		tables[name] = Table{schema, expr.TypesOf(schema)}
+		tables[name] = Table{Schema: schema, Types: expr.TypesOf(schema)}
 	}
 	return s.BindTables(tables)
 }

@@ -36,19 +36,21 @@ DUCKDB_GROUP = 122_880  # rows, as in its own files. It makes one page of each c
 
 def cut(table: Any, size: int, scratch: Path) -> Iterator[Piece]:
     """Yields pieces of `size` rows. They may need the directory `scratch` until they are written."""
+    notes: dict[str, str] = {}
     if _tables._is(table, "duckdb", "DuckDBPyRelation"):
+        notes = _enum_notes(table)
         kinds = {found[2] for kind in table.types for found in DUCKDB_TYPE.finditer(str(kind))}
         table = _with_decimals(table) if kinds & WIDE else table
         # pyarrow refuses an interval, of which DuckDB's file would drop the microseconds.
         if kinds & NOT_STREAMED and "INTERVAL" not in kinds:
-            return _by_duckdb(table, size, scratch / "whole")
+            return _by_duckdb(table, size, scratch / "whole", notes)
     elif _tables._is(table, "polars", "DataFrame"):
         table = _of_polars(table)
     elif _tables._is(table, "pandas", "DataFrame"):  # As in to_parquet, which may keep an index in the metadata alone.
         table = pa.Table.from_pandas(table, preserve_index=any(name is not None for name in table.index.names))
     elif isinstance(table, pa.Table | pa.RecordBatch):
         table = _frames.as_table(table)
-    return (partial(_write_arrow, rows) for rows in _slices(table, size))
+    return (partial(_write_arrow, rows, notes) for rows in _slices(table, size))
 
 
 def _of_polars(frame: polars.DataFrame) -> pa.Table:
@@ -73,14 +75,34 @@ def _with_decimals(relation: duckdb.DuckDBPyRelation) -> duckdb.DuckDBPyRelation
     return relation.select(*columns)
 
 
-def _by_duckdb(relation: duckdb.DuckDBPyRelation, size: int, whole: Path) -> Iterator[Piece]:
+def _enum_notes(relation: duckdb.DuckDBPyRelation) -> dict[str, str]:
+    """Returns a footer's entry for internal/data/table. Neither DuckDB's stream nor its file says that an ENUM has an order."""
+    enums = {name: leaves for name, kind in zip(relation.columns, relation.types, strict=True) if any(leaves := _enums(kind))}
+    return {"lockstep.enums": json.dumps(enums)} if enums else {}
+
+
+def _enums(kind: Any) -> list[list[str] | None]:
+    """Returns, for each leaf of a type, its values if it is an ENUM."""
+    if kind.id == "enum":
+        return [kind.children[0][1]]
+    if kind.id in ("struct", "list", "array", "map"):
+        return [leaf for _, child in kind.children if not isinstance(child, int) for leaf in _enums(child)]
+    return [None]
+
+
+def _quoted(text: str) -> str:
+    return "'" + text.replace("'", "''") + "'"
+
+
+def _by_duckdb(relation: duckdb.DuckDBPyRelation, size: int, whole: Path, notes: dict[str, str]) -> Iterator[Piece]:
     """Runs the relation once. Its threads decide where that file's row groups end, so the pieces are copied from it."""
     import duckdb
 
     def write(first: int, path: Path) -> None:
         with duckdb.connect(config={"threads": 1}) as db:
-            rows = db.read_parquet(str(whole), hive_partitioning=False).limit(size, first)
-            rows.write_parquet(str(path), row_group_size=2 * size)
+            db.read_parquet(str(whole), hive_partitioning=False).limit(size, first).create_view("piece")
+            noted = "".join(f", KV_METADATA {{{_quoted(key)}: {_quoted(text)}}}" for key, text in notes.items())
+            db.execute(f"COPY piece TO {_quoted(str(path))} (FORMAT parquet, ROW_GROUP_SIZE {2 * size}{noted})")
 
     size = min(size, DUCKDB_GROUP)
     relation.write_parquet(str(whole))
@@ -107,8 +129,8 @@ def _slices(stream: object, size: int) -> Iterator[pa.Table]:
         yield pa.Table.from_batches(held, reader.schema)
 
 
-def _write_arrow(rows: pa.Table, path: Path) -> None:
-    rows = _without_row_labels(rows)
+def _write_arrow(rows: pa.Table, notes: dict[str, str], path: Path) -> None:
+    rows = rows.replace_schema_metadata(notes) if notes else _without_row_labels(rows)
     for at, column in enumerate(rows.schema):
         t = column.type
         if pa.types.is_dictionary(t) and isinstance(t.value_type, pa.ExtensionType):  # As from pandas.cut. No cast does it.

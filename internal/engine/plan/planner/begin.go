@@ -40,7 +40,7 @@ func (f Front) begin(ctx context.Context, s *lockstep.Saved) (*job, *flow.Node, 
 		}
 	}
 	j.Reaches, err = watchInputs(s, sources, q.PartitionBy)
-	if err := cmp.Or(q.check(s.Ranks), err, j.describeOutput(q), checkWidth(q.Tables, s.Memory)); err != nil {
+	if err := cmp.Or(q.check(s.Ranks), err, j.describeOutput(ctx, q), checkWidth(q.Tables, s.Memory)); err != nil {
 		return nil, nil, err
 	}
 	if j.Setting.Footers, err = fitFooters(q.Tables, s.Memory); err != nil {
@@ -73,7 +73,7 @@ func (f Front) begin(ctx context.Context, s *lockstep.Saved) (*job, *flow.Node, 
 }
 
 // describeOutput checks the output's partition columns, and settles the metadata under which its values mean what they did.
-func (j *job) describeOutput(q *Query) error {
+func (j *job) describeOutput(ctx context.Context, q *Query) error {
 	schema, err := columnar.ParseSchema(q.Root.Schema)
 	if err != nil {
 		return err
@@ -89,7 +89,11 @@ func (j *job) describeOutput(q *Query) error {
 	for i := range columns {
 		columns[i] = cmp.Or(q.Columns[i], table.Plain)
 	}
-	for _, leaf := range table.UnroundedLeaves(schema, columns) {
+	unrounded, err := table.UnroundedLeaves(ctx, schema, columns)
+	if err != nil {
+		return err
+	}
+	for _, leaf := range unrounded {
 		j.Setting.Output.Unrounded = append(j.Setting.Output.Unrounded, plan.Unrounded(leaf))
 	}
 	for _, i := range files.InPath {

@@ -67,7 +67,7 @@ func bind(ctx context.Context, s *lockstep.Saved) (*request, error) {
 	described := map[string]sql.Table{}
 	for i, name := range r.names {
 		r.tables[name], r.schemas[name] = opened[i], opened[i].Schema
-		described[name] = sql.Table{Schema: opened[i].Schema, Types: meaning.TypesOf(ctx, opened[i])}
+		described[name] = sql.Table{Schema: opened[i].Schema, Types: meaning.TypesOf(ctx, opened[i]), Rows: opened[i].Rows}
 	}
 	r.bound, err = r.statement.BindTables(described)
 	return r, err
