@@ -14,6 +14,8 @@ import polars as pl
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
+from deltalake import DeltaTable
+from deltalake.transaction import AddAction
 
 import lockstep
 from lockstep._command import EXECUTABLE
@@ -440,8 +442,22 @@ def test_duckdb_reads_wide_decimals_and_nulls_after_a_union():
     assert got.fetchall() == wanted.fetchall()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a whole column is checked for a lost meaning")
-def test_gap_verify_finds_that_a_part_has_lost_its_unit(keys):
+def test_verify_accepts_the_int96_that_earlier_releases_passed_on_from_a_table():
+    Path("t").mkdir()
+    times = pa.table({"k": [1, 2], "ts": pa.array([5, 2**57], pa.timestamp("us", "UTC"))})
+    for name, rows in {"t/a": times, "other": times.set_column(0, "k", [[2, 1]])}.items():
+        pq.write_table(rows, f"{name}.parquet", store_schema=False, use_deprecated_int96_timestamps=True)
+    table = DeltaTable.create("t", times.schema)
+    added = AddAction("a.parquet", Path("t/a.parquet").stat().st_size, {}, 0, True, '{"numRecords": 2}')
+    table.create_write_transaction([added], "append", table.schema())
+    lockstep.join("t/a.parquet", "t/a.parquet", on="k", out="right", **QUIET)
+    lockstep.join("other.parquet", "t/a.parquet", on="k", out="wrong", **QUIET)
+    lockstep.verify("t", "t", on="k", out="right")
+    with pytest.raises(lockstep.Wrong):
+        lockstep.verify("t", "t", on="k", out="wrong")
+
+
+def test_verify_finds_that_a_part_has_lost_its_unit(keys):
     for name, kind in {"plain": pa.int64(), "timed": pa.duration("s")}.items():
         pq.write_table(pa.table({"k": [1], "d": pa.array([(5,)], pa.struct({"wait": kind}))}), f"{name}.parquet")
     lockstep.join("plain.parquet", keys, on="k", out="out", **QUIET)

@@ -19,6 +19,8 @@ type annotations struct {
 	Meaning string `json:"meaning,omitempty"`
 	// Stated has every meaning and time zone that the column is given, or a part of it, which it then names: in a table, by any of its files.
 	Stated []string `json:"stated,omitempty"`
+	// Binding has those that the output must state too: they change what a part's numbers stand for, in a file with values for all parts.
+	Binding []string `json:"binding,omitempty"`
 	// IsMasked says that pandas reads it as integers even if some are NULL.
 	IsMasked bool `json:"masked,omitempty"`
 }
@@ -105,6 +107,8 @@ func arrowMeanings(text string) (meanings []annotations) {
 	return meanings
 }
 
+const inThePart = " in the part "
+
 // statedIn returns the meanings of a field and of its parts. Damage can make those lead in a circle, so it visits only so many.
 // Only the members of a struct go by name: writers differ on what to call the parts of lists, and of the entries of maps.
 func statedIn(field flatbuffers.Table, part string, isEntries bool, unvisited *int) (stated []string) {
@@ -125,20 +129,33 @@ func statedIn(field flatbuffers.Table, part string, isEntries bool, unvisited *i
 		if tag == tagStruct && !isEntries {
 			step = "." + strings.ToLower(textOf(child, fieldName))
 		}
-		stated = append(stated, statedIn(child, cmp.Or(part, " in the part ")+step, tag == tagMap, unvisited)...)
+		stated = append(stated, statedIn(child, cmp.Or(part, inThePart)+step, tag == tagMap, unvisited)...)
 	}
 	return stated
 }
 
-// noteStated sets Stated in a table's columns.
+// noteStated sets Stated and Binding in a table's columns.
 func noteStated(columns []node, files []*description) {
 	for _, d := range files {
 		for i, at := range counterparts(columns, d.fields) {
-			if at >= 0 && d.fields[i].Stated != nil {
-				columns[at].Stated = slices.Compact(slices.Sorted(slices.Values(slices.Concat(columns[at].Stated, d.fields[i].Stated))))
+			if f := d.fields[i]; at >= 0 && f.Stated != nil {
+				columns[at].Stated = unionOf(columns[at].Stated, f.Stated)
+				if d.rows > 0 && !f.hasEmptyPart() {
+					columns[at].Binding = unionOf(columns[at].Binding, slices.DeleteFunc(slices.Clone(f.Stated), func(meaning string) bool {
+						return !ofNumbers.MatchString(meaning) || !strings.Contains(meaning, inThePart)
+					}))
+				}
 			}
 		}
 	}
+}
+
+func unionOf(a, b []string) []string {
+	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(a, b))))
+}
+
+func (n node) hasEmptyPart() bool {
+	return n.isEmpty || slices.ContainsFunc(n.Children, node.hasEmptyPart)
 }
 
 // ofNumbers matches the meanings that make a stored number stand for another value.
@@ -156,6 +173,11 @@ func (w outputColumn) checkMeaning(got node, isOwn bool) error {
 	for _, source := range []node{w.node, w.other} {
 		if isOwn && source.Meaning != "" && !source.AllNull && got.Meaning == "" {
 			return fmt.Errorf("column %q is no longer said to hold %.100s", got.Name, source.Meaning)
+		}
+	}
+	for _, meaning := range w.Binding {
+		if isOwn && w.key == nil && !slices.Contains(got.Stated, meaning) {
+			return fmt.Errorf("column %q is no longer said to hold %.100s", got.Name, meaning)
 		}
 	}
 	return nil

@@ -22,9 +22,10 @@ type hashFunc func(v *values, hashes []uint64)
 type accumulator struct {
 	sums  []uint64
 	hash  hashFunc
-	salt  uint64 // for what nested columns have beside their values
-	gap   *gap   // if not nil, the leaf that is read only stands in for one that the file lacks
-	audit *audit // if not nil, it is shown every page
+	salt  uint64     // for what nested columns have beside their values
+	gap   *gap       // if not nil, the leaf that is read only stands in for one that the file lacks
+	audit *audit     // if not nil, it is shown every page
+	pages *pageAudit // likewise
 
 	dictionary []uint64 // the terms of its entries
 	rows       int      // how many have begun
@@ -144,6 +145,9 @@ func (group levels) hash(sum uint64, repetition, definition int) uint64 {
 func (a *accumulator) addPage(p *page, l leaf, buffer *[]uint64) {
 	if a.audit != nil {
 		a.audit.addPage(p)
+	}
+	if a.pages != nil {
+		a.pages.addPage(p)
 	}
 	if a.gap != nil {
 		a.addGap(p, l)

@@ -31,6 +31,11 @@ type rowGroup struct {
 	Columns []struct {
 		OtherFile string `thrift:"1,optional"`
 		Chunk     chunk  `thrift:"3,required"`
+		// These place the two parts of its page index.
+		OffsetsAt   int64 `thrift:"4,optional"`
+		OffsetsSize int32 `thrift:"5,optional"`
+		BoundsAt    int64 `thrift:"6,optional"`
+		BoundsSize  int32 `thrift:"7,optional"`
 	} `thrift:"1,required"`
 	Rows int64 `thrift:"3,required"`
 

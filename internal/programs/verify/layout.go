@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+
+	"github.com/parquet-go/parquet-go/format"
 )
 
 // An outputColumn is a column that the output must have.
@@ -91,6 +93,12 @@ func (c *check) moveToPath() error {
 
 // into returns the accumulator for a leaf of the column that is stored as type t.
 func (w outputColumn) into(c *check, sums [3][]uint64, index int, t valueType) accumulator {
+	if declared := w.leafAt(index).valueType; w.key == nil && t.Physical == format.Int96 && declared.hasUnit() { // See withoutInt96.
+		a, convert := w.into(c, sums, index, declared), recast(t, declared)
+		hash := a.hash
+		a.hash = func(v *values, hashes []uint64) { hash(convert(v), hashes) }
+		return a
+	}
 	switch scale := max(t.Scale, w.leafAt(index).widest().Scale); w.from {
 	case c.left:
 		return contentsInto(sums[0], c.left.salt, w.slot, index, t, scale)
@@ -190,6 +198,9 @@ func (c *check) checkColumns(got []node) error {
 		if c.RowsOnly {
 			g, w.node, w.other = g.storedAlike(), w.storedAlike(), w.other.storedAlike()
 		}
+		if w.key == nil && w.from.Schema != nil {
+			g = g.withoutInt96(w.node)
+		}
 		taken := w.onRight && inAnyCase[lowered(w.Name)]
 		switch {
 		case g.Name != w.Name && !(taken && strings.HasPrefix(g.Name, w.Name)):
@@ -209,6 +220,18 @@ func (c *check) checkColumns(got []node) error {
 		earlier[g.Name], inAnyCase[lowered(g.Name)] = true, true
 	}
 	return nil
+}
+
+// withoutInt96 returns an output's node with a declared schema's timestamps where it has INT96, which earlier releases passed on.
+func (n node) withoutInt96(table node) node {
+	if n.Physical == format.Int96 && table.Family == familyTimestamp {
+		n.valueType = table.valueType
+	}
+	n.Children = slices.Clone(n.Children)
+	for i := range min(len(n.Children), len(table.Children)) {
+		n.Children[i] = n.Children[i].withoutInt96(table.Children[i])
+	}
+	return n
 }
 
 // holdsBoth reports whether got can be the type of a key that comes from columns of

@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"os"
 	"path"
+	"path/filepath"
 	"regexp"
 	"slices"
 	"strings"
@@ -51,7 +52,44 @@ func (s *stores) locate(ctx context.Context, url string) ([]inputFile, error) {
 			}
 		}
 	}
-	return sources, s.checkAncestors(ctx, strings.TrimSuffix(sources[0].url, "/"+sources[0].below))
+	if err := s.checkAncestors(ctx, strings.TrimSuffix(sources[0].url, "/"+sources[0].below)); err != nil {
+		return nil, err
+	}
+	return sources, s.checkLinks(ctx, sources)
+}
+
+// checkLinks is checkAncestors for each directory that a symbolic link below the root leads to, on the way to a file.
+func (s *stores) checkLinks(ctx context.Context, sources []inputFile) error {
+	seen := map[string]bool{strings.TrimSuffix(sources[0].url, "/"+sources[0].below): true, "/": true}
+	for _, f := range sources {
+		for directory := path.Dir(f.url); path.IsAbs(directory) && !seen[directory] && !isSetAside(f.below); directory = path.Dir(directory) {
+			seen[directory] = true
+			if _, err := os.Readlink(directory); err != nil {
+				continue
+			}
+			target, err := filepath.EvalSymlinks(directory)
+			if err == nil {
+				err = s.checkAncestors(ctx, target)
+			}
+			if err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// logsAt is asked for one URL by each of the thousands of links that may lead below a directory.
+func (s *stores) logsAt(ctx context.Context, url string) ([]loggedTable, error) {
+	if known, ok := s.logs.Load(url); ok {
+		return known.([]loggedTable), nil
+	}
+	found, err := s.list(ctx, url)
+	logs := tablesWithLogs(found)
+	if err == nil {
+		s.logs.Store(url, logs)
+	}
+	return logs, err
 }
 
 // locateTable is locate for a URL that names a whole table. A glob, unlike a plain
@@ -163,9 +201,9 @@ func (s *stores) checkAncestors(ctx context.Context, directory string) error {
 				continue
 			}
 			log, url := loggedTable{directory + "/", format.name}, directory+"/"+format.directory
-			found, err := s.list(ctx, url)
+			found, err := s.logsAt(ctx, url)
 			switch {
-			case slices.Contains(tablesWithLogs(found), log):
+			case slices.Contains(found, log):
 				return log
 			case err == nil:
 			case !errors.Is(err, fs.ErrPermission):

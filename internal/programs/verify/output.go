@@ -1,6 +1,7 @@
 package verify
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -149,17 +150,23 @@ func (c *check) outputDigest(s *scanner, g rowGroup, inPath []partitionValue, is
 		t := c.inPath[i].pathType()
 		value.addTo([]accumulator{c.inPath[i].into(c, sums, 0, t)}, t)
 	}
+	pages := make([]pageAudit, len(s.leaves))
+	if isOwn {
+		if pages, err = s.pageAudits(g); err != nil {
+			return digest{}, err
+		}
+	}
 	for i, l := range s.leaves {
 		into := c.columns[l.field].into(c, sums, l.index, l.valueType)
 		var claimed statistics
 		if isOwn {
-			claimed = g.Columns[i].Chunk.Statistics
+			claimed, into.pages = g.Columns[i].Chunk.Statistics, &pages[i]
 		}
 		into.audit = newAudit(claimed, l.valueType)
 		if err := s.readChunk(g, i, []accumulator{into}); err != nil {
 			return digest{}, err
 		}
-		if err := into.audit.verdict(); err != nil {
+		if err := cmp.Or(into.audit.verdict(), pages[i].verdict()); err != nil {
 			return digest{}, fmt.Errorf("column %q: %w", s.fields[l.field].Name, err)
 		}
 	}

@@ -20,6 +20,8 @@ import (
 type page struct {
 	isDictionary bool
 	slots        int
+	header       *format.PageHeader  // nil for all pieces of a page but the first
+	place        format.PageLocation // in the file, without its first row
 	// One level for each slot. There are none if the leaf's greatest is zero.
 	repetitions, definitions []byte
 	// The values, as places in the dictionary if isIndexed and else themselves.
@@ -44,6 +46,7 @@ func (p *page) levels(slot int) (repetition, definition int) {
 // nextPage decodes the page at an offset into s.page, and returns the offset after it.
 func (s *scanner) nextPage(offset int64, l leaf, codec format.CompressionCodec) (int64, error) {
 	if s.page.rest.slots > 0 {
+		s.page.header = nil
 		s.page.nextPiece(l)
 		return offset, nil
 	}
@@ -61,6 +64,7 @@ func (s *scanner) nextPage(offset int64, l leaf, codec format.CompressionCodec) 
 		if header.CRC != 0 && crc32.ChecksumIEEE(body) != uint32(header.CRC) {
 			return errors.New("a page fails its checksum")
 		}
+		s.page.header, s.page.place = &header, format.PageLocation{Offset: offset, CompressedPageSize: int32(length + stored)}
 		return s.page.decode(&header, body, l, codec)
 	}
 	need := stored + (slots+int64(header.DictionaryPageHeader.V.NumValues))*slotBytes

@@ -15,6 +15,7 @@ import (
 type stores struct {
 	lock   sync.Mutex
 	opened map[string]store.Store
+	logs   sync.Map // see logsAt
 }
 
 func (s *stores) open(ctx context.Context, url string) (store.Store, error) {

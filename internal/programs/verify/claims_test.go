@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/json"
 	"os"
+	"strings"
 	"testing"
 
 	"github.com/parquet-go/parquet-go"
@@ -13,15 +14,6 @@ import (
 	"lockstep/internal/programs/verify"
 	"lockstep/store"
 )
-
-// These tests show issues of docs/known-issues.md, and fail once those are fixed.
-
-func wantStillPassed(t *testing.T, job verify.Job) {
-	t.Helper()
-	if _, err := verify.Check(t.Context(), job); err != nil {
-		t.Errorf("if this bug no longer shows, take it off the known issues: %v", err)
-	}
-}
 
 // changeInPlace changes the structure with which data begins.
 func changeInPlace[T any](t *testing.T, data []byte, change func(*T)) {
@@ -39,11 +31,14 @@ func changeInPlace[T any](t *testing.T, data []byte, change func(*T)) {
 	copy(data, after)
 }
 
-func TestGapFalseStatisticsOfAPagePass(t *testing.T) {
+func TestFalseClaimsAboutAPageAreFound(t *testing.T) {
 	rows := []measuredRow{{Key: 1, Name: new("bb")}, {Key: 2, Name: new("dd")}, {Key: 3}}
 	for what, falsify := range map[string]func(*testing.T, []byte, format.ColumnChunk){
 		"its count of NULLs": func(t *testing.T, data []byte, c format.ColumnChunk) {
 			changeInPlace(t, data[c.MetaData.DataPageOffset:], func(h *format.PageHeader) { h.DataPageHeaderV2.V.NumNulls = 2 })
+		},
+		"its first row in the page index": func(t *testing.T, data []byte, c format.ColumnChunk) {
+			changeInPlace(t, data[c.OffsetIndexOffset:], func(index *format.OffsetIndex) { index.PageLocations[0].FirstRowIndex = 1 })
 		},
 		"its bound in the page index": func(t *testing.T, data []byte, c format.ColumnChunk) {
 			changeInPlace(t, data[c.ColumnIndexOffset:], func(index *format.ColumnIndex) { index.MaxValues[0] = []byte("cc") })
@@ -62,12 +57,14 @@ func TestGapFalseStatisticsOfAPagePass(t *testing.T) {
 			file := map[string]any{"name": "part.parquet", "rows": len(rows), "bytes": len(data), "hash": store.Hash(data)}
 			manifest, _ := json.Marshal(map[string]any{"rows": len(rows), "files": []any{file}})
 			put(t, job.Out+"/_SUCCESS", manifest)
-			wantStillPassed(t, job)
+			if _, err := verify.Check(t.Context(), job); err == nil || !strings.Contains(err.Error(), `"name": page 1`) && !strings.Contains(err.Error(), "misplaces") {
+				t.Errorf("the verdict is %v", err)
+			}
 		})
 	}
 }
 
-func TestGapALogAboveALinksTargetIsMissed(t *testing.T) {
+func TestALogAboveALinksTargetIsFound(t *testing.T) {
 	dir, rows := t.TempDir(), []measuredRow{{Key: 1}, {Key: 2}, {Key: 3}}
 	job := verify.Job{Left: t.TempDir(), Right: dir + "/rows.parquet", On: []string{"key"}, How: "semi", Out: dir + "/out"}
 	write(t, job.Right, rows)
@@ -77,5 +74,5 @@ func TestGapALogAboveALinksTargetIsMissed(t *testing.T) {
 		t.Fatal(err)
 	}
 	commit(t, job.Out, rows)
-	wantStillPassed(t, job)
+	wantRefusal(t, job, "Delta")
 }
