@@ -6,6 +6,7 @@ import os
 import signal
 import subprocess
 import sys
+import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 from datetime import UTC, datetime
@@ -280,14 +281,55 @@ def test_a_table_is_remade_from_its_imported_source_until_another_writer_commits
     assert held(lake) == ONCE
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception)
-def test_gap_for_the_path_of_an_imported_file_that_a_job_has_replaced(keys):
+@pytest.mark.parametrize("mode", ["overwrite", "append"])
+def test_the_path_of_an_imported_file_replaces_no_rows_of_another_job(keys, mode):
     pq.write_table(ROWS, keys)
     lake = Iceberg()
     lake.create(ROWS.schema).add_files([os.path.abspath(keys)])
-    call(lake, left=ROWS.slice(0, 1), txn=None, mode="overwrite")
+    if mode == "append":  # These only make the table from its source, each in its own way.
+        for left in "keys.parquet", "keys.parquet", ROWS.slice(0, 2):
+            call(lake, left=left, txn=None, mode="overwrite")
+    call(lake, left=ROWS.slice(0, 1), txn=None, mode=mode)
     with pytest.raises(lockstep.Failed, match="has changed since"):
         call(lake, mode="overwrite")
+
+
+def test_a_list_in_a_pipe_is_judged_as_any_other(lake):
+    def overwrite(files, pipe):
+        os.mkfifo(pipe)
+        threading.Thread(target=Path(pipe).write_text, args=["\n".join(files)], daemon=True).start()
+        call(lake, left=f"@{pipe}", txn=None, mode="overwrite")
+
+    lake.append(ROWS)
+    stale = lake.files()
+    lake.append(OTHER)
+    with pytest.raises(lockstep.Failed, match="has changed since"):
+        overwrite(stale, "stale")
+    overwrite(lake.files(), "fresh")
+    assert held(lake) == ONCE
+
+
+@pytest.mark.xfail(strict=True, raises=lockstep.Failed)
+def test_gap_for_a_fresh_list_of_older_files_beside_their_table(lake):
+    lake.append(ROWS)
+    older = lake.files()
+    lake.append(OTHER)
+    chosen = [file for file in lake.files() if file in older]
+    lockstep.join(lake.load(), chosen, on="k", how="anti", out=lake.load(), mode="overwrite", workers=1, no_namespaces=True)
+
+
+def test_the_next_commit_to_iceberg_remembers_a_rollback(keys):
+    lake = Iceberg()
+    lake.create(ROWS.schema)
+    call(lake, txn="kept")
+    before = lake.version()
+    call(lake)
+    lake.restore(before)
+    call(lake, txn="next", mode="overwrite")
+    lake.forget_history()
+    assert call(lake, txn="kept").report["already_committed"]
+    with pytest.raises(lockstep.Refused, match="rolled back"):
+        call(lake)
 
 
 @pytest.mark.parametrize("old", ["table", "list"])

@@ -24,7 +24,7 @@ from lockstep import _delta, _releases, _storage, _urls
 from lockstep._api import Mode
 from lockstep._errors import Error, Refused, raise_if_outage
 from lockstep._named import canonical
-from lockstep._target import Conflict, Partition, Shape
+from lockstep._target import ORIGIN, Conflict, Partition, Shape
 from lockstep._written import Column, Leaf, Written
 
 # Features that ask nothing of a writer of whole files, or whose use is checked here.
@@ -144,6 +144,9 @@ class DeltaTarget:
     def imported_files(self) -> list[str]:
         return self._files_at(0) or []  # A table takes them in when it is made as a clone.
 
+    def origins(self) -> list[str]:
+        return [commit[ORIGIN] for commit in self._table.history() if ORIGIN in commit]
+
     def undo(self, before: int) -> bool:
         if self.version() != before + 1:
             return False
@@ -193,7 +196,7 @@ class DeltaTarget:
             form, parts = "map", [("key", kind["keyType"], False), ("value", kind["valueType"], kind["valueContainsNull"])]
         return Column(name, name, 0, form, not nullable, [self._column(*part, is_mapped) for part in parts])
 
-    def commit(self, files: Sequence[Written], mode: Mode, txn: str | None) -> None:
+    def commit(self, files: Sequence[Written], mode: Mode, txn: str | None, origin: str | None) -> None:
         table, now = self._table, int(time.time() * 1000)
         metadata, version = table.metadata(), table.version()
         by = self._partition_columns(mode)
@@ -213,6 +216,7 @@ class DeltaTarget:
         # A txn is an application of its own, since nights come in any order. That leaves its version free for the rows.
         recorded = [] if txn is None else [Transaction(_application(txn), sum(file.rows for file in files), NEVER_EXPIRES)]
         properties = CommitProperties(max_commit_retries=APPEND_RETRIES if mode == "append" else 0, app_transactions=recorded)
+        properties.custom_metadata = {ORIGIN: origin} if origin else None
         try:
             table.create_write_transaction(
                 [*added, *removed], how, table.schema(), metadata.partition_columns, filters, commit_properties=properties

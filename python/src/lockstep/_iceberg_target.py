@@ -25,7 +25,7 @@ from pyiceberg.types import DecimalType, FixedType, ListType, MapType, NestedFie
 from lockstep import _releases, _storage, _urls
 from lockstep._api import Mode
 from lockstep._errors import Refused
-from lockstep._target import Conflict, Partition, Shape
+from lockstep._target import ORIGIN, Conflict, Partition, Shape
 from lockstep._written import Column, Written
 
 # pyiceberg writes no later one.
@@ -34,6 +34,8 @@ LATEST_FORMAT = 2
 TXN = "lockstep.txn"
 # So is the place of its snapshot among the others.
 PLACE = "lockstep.place"
+# And that it was rolled back, if a later commit saw that in the history.
+UNDONE = "lockstep.undone"
 
 
 class IcebergTarget:
@@ -79,9 +81,16 @@ class IcebergTarget:
         places = [_place(one) for one in self._table.snapshots() if one.summary and one.summary[TXN] == txn]
         if recorded := self._table.properties.get(f"{PLACE}.{txn}"):
             places = [json.loads(recorded)]
-        # If the ancestors that have not expired are all later, nothing shows what came before them.
         ancestors = list(map(_place, self._ancestors()))
-        return any(place not in ancestors and (not ancestors or ancestors[-1] < place) for place in places)
+        if f"{UNDONE}.{txn}" in self._table.properties:
+            return not any(place in ancestors for place in places)  # The table may have been rolled forward again.
+        return any(_is_passed_over(place, ancestors) for place in places)
+
+    def _rollbacks(self) -> dict[str, str]:
+        """Returns the properties that keep what the history shows of rollbacks, for when it has expired."""
+        ancestors, properties = list(map(_place, self._ancestors())), self._table.properties
+        places = {key.removeprefix(PLACE): json.loads(place) for key, place in properties.items() if key.startswith(PLACE + ".")}
+        return {UNDONE + txn: "true" for txn, place in places.items() if _is_passed_over(place, ancestors)}
 
     def _ancestors(self) -> list[Snapshot]:
         return list(ancestors_of(self._table.current_snapshot(), self._table.metadata))
@@ -96,6 +105,9 @@ class IcebergTarget:
         manifests = {one.manifest_path: one for snapshot in self._table.snapshots() for one in self._manifests(snapshot)}
         for manifest in manifests.values():
             yield from (_url(entry.data_file.file_path) for entry in manifest.fetch_manifest_entry(self._table.io))
+
+    def origins(self) -> list[str]:
+        return [origin for one in self._table.snapshots() if one.summary and (origin := one.summary[ORIGIN])]
 
     def undo(self, before: int) -> bool:
         if (self._ancestors()[0].parent_snapshot_id or 0) != before:
@@ -123,13 +135,13 @@ class IcebergTarget:
     def _partition_fields(self) -> list[PartitionField]:
         return [field for field in self._table.spec().fields if not isinstance(field.transform, VoidTransform)]
 
-    def commit(self, files: Sequence[Written], mode: Mode, txn: str | None) -> None:
+    def commit(self, files: Sequence[Written], mode: Mode, txn: str | None, origin: str | None) -> None:
         added = list(self._describe(files))
         if added and not any(self._table.io.new_input(file.file_path).exists() for file in added):
             raise Refused(f"the catalog of {self.name} leads to another store than the workers have written to")
         removed = self._replaced(added, mode)
         with self._table.transaction() as transaction:
-            update = transaction.update_snapshot({} if txn is None else {TXN: txn})
+            update = transaction.update_snapshot({key: value for key, value in {TXN: txn, ORIGIN: origin}.items() if value})
             with update.overwrite() if removed else update.fast_append() as snapshot:
                 snapshot.schema = self._schema_for_partitions  # type: ignore[method-assign]
                 if removed:
@@ -138,6 +150,8 @@ class IcebergTarget:
                     snapshot.delete_data_file(file)
                 for file in added:
                     snapshot.append_data_file(file)
+            if rollbacks := self._rollbacks():
+                transaction.set_properties(rollbacks)
             if txn is not None:
                 rows, place = sum(file.rows for file in files), _place(transaction.table_metadata.snapshots[-1])
                 transaction.set_properties({f"{TXN}.{txn}": str(rows), f"{PLACE}.{txn}": json.dumps(place)})
@@ -246,6 +260,11 @@ class _TriedOnce:
 def _place(snapshot: Snapshot) -> list[int]:
     """Is greater for a later snapshot. Format 1 has no sequence numbers."""
     return [snapshot.sequence_number or 0, snapshot.timestamp_ms]
+
+
+def _is_passed_over(place: list[int], ancestors: list[list[int]]) -> bool:
+    """If the ancestors that have not expired are all later, nothing shows what came before them."""
+    return not ancestors or ancestors[-1] < place and place not in ancestors
 
 
 def _url(location: str) -> str:

@@ -18,18 +18,16 @@ MEANINGS_IN_BRACES = MEANINGS | {",": "|", "}": ")"}
 
 class Named:
     def __init__(self, argument: str) -> None:
+        self.name = canonical(argument)
         self.is_list = argument.startswith("@")
-        self._is_pipe = self.is_list and not os.path.isfile(argument[1:])  # It can be read only once.
-        given = [] if self._is_pipe else _listed(argument[1:]) if self.is_list else [argument]
+        given = _listed(argument[1:]) if self.is_list else [argument]
         given = [name for name in given if "/_lockstep/" not in name]  # That was in memory.
         self._globs = [_split(name, found.start()) for name in given if (found := WILDCARD.search(name))]
         #: Each name as that of a file or a directory, and where the links lead that it takes in.
         self.paths = {canonical(path) for name in given for path in (name, *_links_in(name))}
 
     def among(self, files: Sequence[str]) -> set[str]:
-        """Returns those that it names of some canonical files, which are sorted. A pipe could name any."""
-        if self._is_pipe:
-            return set(files)
+        """Returns those that it names of some canonical files, which are sorted."""
         named = self.paths.intersection(files).union(*(_below(path, files) for path in self.paths))
         for root, pattern in self._globs:
             if (below := _below(root, files)) and (expression := _compile(pattern)):
@@ -44,6 +42,8 @@ def canonical(name: str) -> str:
 
 
 def _listed(list_file: str) -> list[str]:
+    if not os.path.isfile(list_file):  # The command refuses it.
+        return []
     lines = os.fsdecode(Path(list_file).read_bytes()).removeprefix("\ufeff").split("\n")
     return [name for line in lines if (name := line.partition("\t")[0].strip())]
 

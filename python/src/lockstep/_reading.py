@@ -3,12 +3,15 @@
 A list of files names no version, and a table's history may be cleared or rolled back, so nothing tells a list's age.
 It counts as the present version only if all of its files are live, and the inputs have all those that the commit removes.
 If it has only a part of another input's, it may be an older list of the same, unless it has what the last commit added.
+A path with a file that has left the table may be the table's source. It replaces only what jobs have made from that source,
+or from the very same inputs while the file was live. Any other job has changed the table.
 """
 
 from __future__ import annotations
 
+import hashlib
 import re
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Sequence
 from functools import cached_property, lru_cache
 from typing import TYPE_CHECKING
 
@@ -20,7 +23,8 @@ if TYPE_CHECKING:
     from lockstep._target import Target
 
 ADVICE = "list its files again, or give the table itself in the list's place, with a filter for the rows that are to go"
-WRITTEN_BY_A_JOB = re.compile(r"/lockstep-[0-9a-f]{32}-\d+/")
+SOURCE = "its source"
+JOB = re.compile(r"/(lockstep-[0-9a-f]{32}-\d+)/")
 
 
 class Reading:
@@ -33,6 +37,7 @@ class Reading:
         self._plain: list[Named] = []  # those of the others that are no table, and so may name dead files
         self._has_table = False
         self._first_version: object = None
+        self._source = ""  # for `origin`
         self._canonical = lru_cache(maxsize=None)(canonical)
 
     def note(self, table: object, argument: str) -> None:
@@ -58,16 +63,24 @@ class Reading:
         if dead := {file for named in self._plain for file in self._own_files(named)}.difference(live):
             raise Failed(f"the job read {min(dead)}, which is no live file of {name}. {stale}")
         places = [named for named in self._plain if named.paths and not named.is_list]
-        gone = {file for named in places for file in named.among(sorted(self._imported))}.difference(live)
+        imported = {file for named in places for file in named.among(sorted(self._imported))}
+        gone = imported.difference(live)
+        names = sorted({"a list" if named.is_list else named.name for named in self._others})
+        inputs = hashlib.sha256(ascii(names).encode()).hexdigest()
+        self._source = SOURCE if gone else inputs if imported else ""
         if not read and not gone:
             return
         removed = set(map(self._canonical, replaced()))
         unread = set() if self._has_table else removed.difference(*read)
-        # A table may be made from its source again and again, so what jobs wrote may go.
-        if gone and not all(map(WRITTEN_BY_A_JOB.search, unread)):
+        origins = set(self._target.origins()) if gone else set()
+        if gone and not all({_origin(file, SOURCE), _origin(file, inputs)} & origins for file in unread):
             raise Failed(f"the job read {min(gone)}, which has left {name}. {stale}. To start anew, empty the table first")
         if read and (missed := unread or self._missed(read, removed)):
             raise Failed(f"an input has files of {name} but not {min(missed)}, which the commit would remove. {stale}")
+
+    def origin(self, files: Sequence[str]) -> str | None:
+        """Returns what the commit of a job's files must record, once it is checked, so that the same source may replace them."""
+        return _origin(files[0], self._source) if files and self._source else None
 
     def _missed(self, read: list[set[str]], removed: set[str]) -> set[str]:
         """Returns removed files that one input has, and that another may be too old to have."""
@@ -95,6 +108,10 @@ class Reading:
     @cached_property
     def _imported(self) -> set[str]:
         return set(map(self._canonical, self._target.imported_files()))
+
+
+def _origin(file: str, source: str) -> str:
+    return f"{'/'.join(JOB.findall(file))} from {source}"
 
 
 def _is_data_file(below_root: str) -> bool:

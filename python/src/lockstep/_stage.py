@@ -37,9 +37,15 @@ class Stage:
     out: str | None
     # By id, since a reader that is given twice can be read only once. The table is held, or another could get its id.
     _written: dict[int, tuple[InMemory, list[str]]] = field(default_factory=dict)
+    _piped: dict[str, Path] = field(default_factory=dict)
 
     def take(self, table: Table) -> Table:
-        """Returns a table in memory as the URLs that its files will have, and any other as it is."""
+        """Returns a table in memory as the URLs that its files will have, a list in a pipe as a copy, and any other as it is."""
+        if isinstance(table, str) and table.startswith("@") and Path(table[1:]).is_fifo():
+            if table not in self._piped:
+                self._piped[table] = self.directory.with_name(f"piped-{len(self._piped)}")
+                self._piped[table].write_bytes(Path(table[1:]).read_bytes())
+            return f"@{self._piped[table]}"
         if not isinstance(table, InMemory):
             return table
         place = self.directory if self.out is None else _urls.url(self.out) + "/_lockstep/tables"

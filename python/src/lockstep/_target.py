@@ -40,6 +40,8 @@ RESUME_SECONDS = 24 * 3600
 WAITS_FOR_ANOTHER_CALLER = 30, 60, 120, 240, 480, 960
 # Each that fails is taken by a caller with the same txn and another job.
 LOCATION_TRIES = 100
+# The key under which a commit records its origin.
+ORIGIN = "lockstep.origin"
 LOOK_FOR_ROWS = "look for its rows, and give a new txn if they are not there"
 
 
@@ -102,8 +104,11 @@ class Target(Protocol):
     def replaced_by(self, files: Sequence[Written], mode: Mode) -> list[str]:
         """Returns the files that a commit would remove."""
 
-    def commit(self, files: Sequence[Written], mode: Mode, txn: str | None) -> None:
+    def commit(self, files: Sequence[Written], mode: Mode, txn: str | None, origin: str | None) -> None:
         """Raises Conflict if another commit since this version matters."""
+
+    def origins(self) -> Iterable[str]:
+        """Returns those of the commits in its history: see `Reading.origin`."""
 
     def undo(self, before: Any) -> bool:
         """Rolls the table back to a version, unless more than one commit has come since."""
@@ -284,7 +289,7 @@ class Write:
                 raise Failed(f"{min(missing)} is gone, as after a vacuum, so nothing was committed: call again")
             before = target.version()
             try:
-                target.commit(files, self._mode, self._txn)
+                target.commit(files, self._mode, self._txn, self._reading.origin(urls))
                 break
             except Conflict:
                 time.sleep(random.uniform(0, min(0.01 * 2**tries, LONGEST_PAUSE_SECONDS)))
