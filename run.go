@@ -54,7 +54,7 @@ func (s *submission) run(ctx context.Context) (*report.Report, error) {
 	}
 	config := s.config()
 	config.Access, config.Given = store.ClientOf(ctx).Access(), location.Given(ctx, s.began)
-	config.StoreAnswered = store.ClientOf(ctx).Contact().Answers > 0
+	config.StoreAnswered, config.GivenDirectory = store.ClientOf(ctx).Contact().Answers > 0, s.directory
 	if config.Build, err = s.build(ctx); err != nil {
 		return nil, err
 	}
@@ -160,8 +160,9 @@ func (s *submission) watch(ctx context.Context, action func(*submission, context
 // submission is a job on its way, with its defaults filled in.
 type submission struct {
 	Job
-	began    time.Time
-	progress *display.Progress
+	began     time.Time
+	directory string // the one that was at Out then
+	progress  *display.Progress
 
 	quota int // zero unless it is known
 
@@ -182,6 +183,7 @@ func (j Job) do(ctx context.Context, action func(*submission, context.Context) (
 	j.limits = j.Platform.Limits(j)
 	j.limits.TransferPrice = j.TransferPrice
 	s := &submission{Job: j, began: time.Now(), progress: display.NewProgress(cmp.Or(j.Progress, io.Discard))}
+	s.directory = location.GivenDirectory(ctx, j.Out)
 	defer s.progress.Clear()
 
 	if err := cmp.Or(j.check(), j.Platform.Check(j)); err != nil {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"syscall"
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
@@ -57,4 +58,11 @@ func MovedAt(s Store, key string) time.Time {
 		return time.Time{}
 	}
 	return time.Unix(0, ChangeTime(info))
+}
+
+// DirectoryID returns what tells a local directory from another that takes its place. It is "0" if none is there, as for a bucket.
+func DirectoryID(url string) string {
+	var stat syscall.Stat_t
+	_ = syscall.Stat(url, &stat)
+	return fmt.Sprint(stat.Ino)
 }

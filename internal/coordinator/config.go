@@ -65,6 +65,8 @@ type Config struct {
 	Overwrite bool `json:"overwrite,omitempty"`
 	// Given, if it is known, is when the command was given, by its machine's clock. It overwrites nothing later.
 	Given time.Time `json:"given,omitzero"`
+	// GivenDirectory is the output's store.DirectoryID at that time.
+	GivenDirectory string `json:"given_directory,omitempty"`
 	// WithholdArgs keeps Args from the workers, whose program does not read them.
 	// Off by default: see lockstep.Program.OnlyPlanReadsArgs.
 	WithholdArgs bool `json:"-"`

@@ -89,7 +89,7 @@ func (c Config) open(ctx context.Context) (store.Store, error) {
 // submission returns the job as its location sees it. inputs may be nil.
 func (c Config) submission(ctx context.Context, inputs Lister) location.Submission {
 	return location.Submission{
-		Spec: c.spec(), Spares: c.Spares, Overwrite: c.Overwrite, Given: c.Given,
+		Spec: c.spec(), Spares: c.Spares, Overwrite: c.Overwrite, Given: c.Given, GivenDirectory: c.GivenDirectory,
 		Inputs: sync.OnceValues(func() ([]joblog.Input, error) {
 			if inputs == nil {
 				return nil, nil

@@ -62,6 +62,8 @@ type Claim struct {
 	// Overwrite lets the job replace the output of earlier jobs, once.
 	// Off by default: see lockstep.Job.Overwrite.
 	Overwrite bool `json:"overwrite,omitempty"`
+	// Given is when its command was given, in nanoseconds since 1970 by that machine's clock, or 0.
+	Given int64 `json:"given,omitempty"`
 	// Again says that the job had an earlier claim, and that all jobs since were refused.
 	Again bool `json:"again,omitempty"`
 }

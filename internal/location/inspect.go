@@ -27,6 +27,8 @@ type Submission struct {
 	Overwrite bool
 	// Given, if it is known, is when the command was given, by this machine's clock. It overwrites nothing later.
 	Given time.Time
+	// GivenDirectory, if it is known, is the location's store.DirectoryID at that time.
+	GivenDirectory string
 	// Inputs returns what the job would read if it began now. It is called only
 	// if there is a job to compare with, or an output to replace.
 	Inputs func() ([]joblog.Input, error)
@@ -46,9 +48,10 @@ type Found struct {
 	unclaimed  bool              // its claim has yet to be written
 	overwrites map[wire.Job]bool // the earlier jobs whose logs are in the location
 	// These are set for a new job that overwrites, if its command's time is known.
-	replaces *contents
-	given    time.Time
-	moved    []time.Time
+	replaces       *contents
+	given          time.Time
+	givenDirectory string
+	moved          []time.Time
 }
 
 func refusal(format string, args ...any) error {
@@ -88,6 +91,9 @@ func Submit(ctx context.Context, s store.Store, sub Submission) (*Found, error) 
 	}
 	notResumed := err
 	o := &Owner{Store: s, Claim: Claim{Number: lastClaim(c.objects) + 1, Job: newJob(), Command: hashOf(sub.Spec), Ranks: sub.Ranks, Spares: sub.Spares, Overwrite: sub.Overwrite}}
+	if !sub.Given.IsZero() {
+		o.Given = sub.Given.UnixNano()
+	}
 	o.Follows, err = c.lastClaimant(ctx, owner)
 	if err != nil {
 		return nil, err
@@ -104,7 +110,7 @@ func Submit(ctx context.Context, s store.Store, sub Submission) (*Found, error) 
 	}
 	found = &Found{Owner: o, Log: &joblog.History{Job: o.Job}, unclaimed: true, overwrites: c.overwrittenBy(o)}
 	if sub.Overwrite && len(c.objects) > 0 && !sub.Given.IsZero() {
-		found.replaces, found.given, found.moved = c, sub.Given, c.movedAt()
+		found.replaces, found.given, found.givenDirectory, found.moved = c, sub.Given, sub.GivenDirectory, c.movedAt()
 	}
 	return found, nil
 }

@@ -1,32 +1,47 @@
 package location
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"time"
 
 	"lockstep/internal/joblog"
+	"lockstep/internal/proto/wire"
 	"lockstep/store"
 )
 
 // Claims order jobs only from the moment that they are written, and a command can be paused for any time
 // before that. So --overwrite goes by the time at which it was given: it does not replace the work of a
-// later command, or an output that was restored since. No two clocks are compared. The store dates the job's
-// in-use mark, and the command's own clock says only how long before that it began.
+// later command, or an output that was restored since. The store dates the job's in-use mark, and the command's
+// own clock says how long before that it began. Two machines' clocks are compared only where the store's is too coarse.
 
 type givenKey struct{}
 
+type given struct {
+	at        time.Time
+	directory string
+}
+
 // WithGiven says that a command was given before its job began, as when its caller had to prepare the inputs.
-func WithGiven(ctx context.Context, at time.Time) context.Context {
-	return context.WithValue(ctx, givenKey{}, at)
+// Directory is the location's [store.DirectoryID] at that time, if that is known.
+func WithGiven(ctx context.Context, at time.Time, directory string) context.Context {
+	return context.WithValue(ctx, givenKey{}, given{at, directory})
 }
 
 // Given returns the time of [WithGiven], or else began.
 func Given(ctx context.Context, began time.Time) time.Time {
-	if at, ok := ctx.Value(givenKey{}).(time.Time); ok && at.Before(began) {
-		return began.Add(at.Sub(began)) // This keeps the monotonic clock.
+	if g, ok := ctx.Value(givenKey{}).(given); ok && g.at.Before(began) {
+		return began.Add(g.at.Sub(began)) // This keeps the monotonic clock.
 	}
 	return began
+}
+
+// GivenDirectory returns the directory of [WithGiven], or else the one that is at out now.
+func GivenDirectory(ctx context.Context, out string) string {
+	g, _ := ctx.Value(givenKey{}).(given)
+	return cmp.Or(g.directory, store.DirectoryID(out))
 }
 
 // A period runs from a command's start to its mark. What it listed before the mark, and is dated after that, was dated by another clock.
@@ -45,17 +60,52 @@ func (c *contents) movedAt() []time.Time {
 
 // checkReplacesNothingLater is for a job whose mark was written when its command was at least so old.
 func (f *Found) checkReplacesNothingLater(ctx context.Context, age time.Duration) error {
-	_, marked, err := store.WrittenBetween(ctx, f.Store, inUseKey(f.Job))
+	earliest, marked, err := store.WrittenBetween(ctx, f.Store, inUseKey(f.Job))
 	if err != nil {
 		return unlessNotFound(err) // The location has been emptied.
 	}
 	heldUp := period{marked.Add(-age), marked}
+	if f.givenDirectory != "" && f.givenDirectory != store.DirectoryID(f.Store.URL("")) {
+		heldUp.since = time.Time{} // All that is in another directory has come since, whatever its times.
+	}
 	later, err := f.replaces.hasWorkOf(ctx, heldUp)
-	if later || slices.ContainsFunc(f.moved, heldUp.has) {
+	if !later && err == nil {
+		later, err = f.followsALaterCommand(ctx, earliest.Add(-time.Since(f.given)))
+	}
+	if later || slices.ContainsFunc(f.moved, period{marked.Add(-age), marked}.has) {
 		return refusal("another job was run or restored in %s after this command began, %s ago: to replace that too, run the command again",
 			f.Store.URL(""), age.Round(time.Second))
 	}
 	return err
+}
+
+// followsALaterCommand reports whether a job has saved a round whose claim says that its command was given after this one.
+// It believes only the claims that the store has dated since a time at which this command may have been given.
+func (f *Found) followsALaterCommand(ctx context.Context, since time.Time) (bool, error) {
+	for n := lastClaim(f.replaces.objects); n > 0; n-- {
+		if _, to, err := store.WrittenBetween(ctx, f.Store, claimKey(n)); err != nil || to.Before(since) {
+			return false, unlessNotFound(err)
+		}
+		other, err := readClaim(ctx, f.Store, n)
+		if errors.Is(err, errDamaged) || err == nil && !(period{f.given, time.Now()}).has(time.Unix(0, other.Given)) {
+			continue
+		}
+		if err != nil {
+			return false, unlessNotFound(err)
+		}
+		if saved, err := hasSaved(ctx, f.Store, other.Job); saved || err != nil {
+			return saved, err
+		}
+	}
+	return false, nil
+}
+
+func hasSaved(ctx context.Context, s store.Store, job wire.Job) (bool, error) {
+	log := &joblog.History{Job: job}
+	if err := log.CatchUp(ctx, s); err != nil && !isUnusable(err) {
+		return false, err
+	}
+	return log.EverSaved(), nil
 }
 
 // hasWorkOf reports whether a job that began in p has saved a round, or
@@ -71,9 +121,8 @@ func (c *contents) hasWorkOf(ctx context.Context, p period) (bool, error) {
 		case unlessNotFound(err) != nil:
 			return false, err
 		case p.has(from):
-			log := &joblog.History{Job: job}
-			if err := log.CatchUp(ctx, c.store); err != nil && !isUnusable(err) || log.EverSaved() {
-				return log.EverSaved(), err
+			if saved, err := hasSaved(ctx, c.store, job); saved || err != nil {
+				return saved, err
 			}
 		case c.succeeded(job) && to.Before(p.since):
 			mayBeLater = false

@@ -136,6 +136,9 @@ func isRefusedAfterMove(t *testing.T, below string) bool {
 	finishIn(t, openDirectory(t, dir+"/backup"+below), "saved", false)
 	old := submission("old", true)
 	old.Given = time.Now()
+	if below != "" {
+		old.GivenDirectory = location.GivenDirectory(t.Context(), dir+"/out"+below)
+	}
 	time.Sleep(2 * time.Second) // The command's start is known only to within the time that its mark takes to write.
 	noError(t, os.Rename(dir+"/backup", dir+"/out"))
 	found, err := location.Submit(t.Context(), openDirectory(t, dir+"/out"+below), old)
@@ -150,9 +153,9 @@ func TestAnOverwriteKeepsAnOutputThatWasMovedInAfterItWasGiven(t *testing.T) {
 }
 
 // This known issue is expected to fail.
-func TestGapAnOverwriteReplacesAnOutputWhoseParentWasMovedIn(t *testing.T) {
-	if isRefusedAfterMove(t, "/night") {
-		t.Error("this gap has closed, so take it off the known issues")
+func TestAnOverwriteKeepsAnOutputWhoseParentWasMovedIn(t *testing.T) {
+	if !isRefusedAfterMove(t, "/night") {
+		t.Error("the command has not been refused")
 	}
 }
 

@@ -6,7 +6,6 @@ import io
 import json
 import os
 import tempfile
-import time
 from collections.abc import Callable, Collection, Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
@@ -301,7 +300,7 @@ def verify(
 def _run(
     verb: str, left: Table, right: Table, on: Keys, progress: bool, flags: dict[str, Flag], observe: Observer = _ignore
 ) -> _command.Outcome:
-    given = time.time_ns()
+    given = _command.given_now(_text(flags["out"]))
     keys = [a if a == b else f"{a}={b}" for a, b in on.items()] if isinstance(on, Mapping) else on
     with tempfile.TemporaryDirectory(prefix="lockstep-") as scratch:
         is_read_here = verb == "verify" and not flags.get("workers")  # The output may then be read-only.
@@ -318,7 +317,7 @@ def _run(
 def _run_sql(
     query: str, tables: Mapping[str, Table], progress: bool, flags: dict[str, Flag], observe: Observer = _ignore
 ) -> _command.Outcome:
-    given = time.time_ns()
+    given = _command.given_now(_text(flags["out"]))
     with tempfile.TemporaryDirectory(prefix="lockstep-") as scratch:
         file = Path(scratch, "query.sql")  # A command line has no room for a long one.
         file.write_bytes(query.encode(errors="surrogatepass"))

@@ -84,10 +84,18 @@ class Progress:
         self._bar_width = len(bar)
 
 
-def run(arguments: Sequence[str], show_progress: bool, given: int | None = None) -> Outcome:
+def given_now(out: str) -> str:
+    """Returns the time, and the directory that is at `out`, as cmd/lockstep/given.go reads them."""
+    try:
+        return f"{time.time_ns()} {os.stat(out).st_ino}"
+    except (OSError, ValueError):
+        return f"{time.time_ns()} 0"
+
+
+def run(arguments: Sequence[str], show_progress: bool, given: str | None = None) -> Outcome:
     """Runs the command to its end. On Ctrl-C it waits for the job to stop, unless there is a second one.
 
-    It overwrites nothing that came after `given`, a value of time.time_ns().
+    It overwrites nothing that came after `given`, a value of given_now().
     """
     progress = Progress(sys.stderr if show_progress else None)
     columns = _columns(sys.stderr) if show_progress else 0
