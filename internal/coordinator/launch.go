@@ -87,6 +87,18 @@ func (m *Machine) launchBackup(r wire.Rank) {
 	m.issueLaunch(r)
 }
 
+// launchTestWorker finds out why all workers are silent. If a new one can connect, the fault is theirs. They are then
+// replaced without a takeover, which would forget their checkpoints and milestones of this round.
+func (m *Machine) launchTestWorker() {
+	r := slices.IndexFunc(m.ranks, func(s rankState) bool { return s.incarnation != 0 })
+	if m.phase == over || m.now < m.ranks[r].testDue {
+		return
+	}
+	s := &m.ranks[r]
+	s.backupPending, s.backupDue, s.testDue = true, m.now+arrivalGrace, m.now+arrivalGrace
+	m.issueLaunch(wire.Rank(r))
+}
+
 // QuotaChecked handles the answer to a CheckQuota.
 func (m *Machine) QuotaChecked(r wire.Rank, atQuota bool) {
 	switch {

@@ -249,7 +249,26 @@ func TestASlowMachineLengthensTheLease(t *testing.T) {
 func TestACoordinatorThatHearsNobodyResigns(t *testing.T) {
 	s := newHarness(t, 3)
 	s.pass(6*time.Second, nil, nil)
-	s.expect("Resign")
+	s.expect("launched 0, Resign")
+}
+
+func TestACoordinatorThatANewWorkerReachesReplacesAllWhoAreSilent(t *testing.T) {
+	s := newHarness(t, 2)
+	s.Closed(1, false)
+	s.Closed(2, false)
+	s.pass(2*time.Second, nil, nil)
+	s.arrive(3, 0)
+	s.expect("launched 0, rejected 0")
+	s.pass(4*time.Second, nil, nil)
+	s.expect("evicted 0, launched 0, evicted 1, launched 1")
+}
+
+func TestAWorkerThatCameAsAllFellSilentDoesNotClearTheCoordinator(t *testing.T) {
+	s := newHarness(t, 2)
+	s.pass(control.HeartbeatInterval, nil, nil)
+	s.arrive(3, 0)
+	s.pass(5*time.Second, nil, nil)
+	s.expect("rejected 0, launched 0, Resign")
 }
 
 func TestOldWorkersHandOverTogetherAndAreReplacedOnlyOnceGone(t *testing.T) {

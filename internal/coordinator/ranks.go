@@ -37,6 +37,8 @@ type rankState struct {
 	// A pending backup has until backupDue to arrive, and no other is launched before then.
 	backupPending bool
 	backupDue     time.Duration
+	// testDue is the backupDue of the last that was launched to test the coordinator's network.
+	testDue time.Duration
 
 	deaths    int // since the job's last progress
 	lastDeath string
@@ -99,6 +101,7 @@ func (m *Machine) Hello(c Conn, hello control.Hello, caller Caller) {
 		m.do(Hangup{c}) // We are the stale one, and will soon read so in the log.
 		return
 	}
+	m.detector.Reached()
 	m.inheritRevocations(hello.Revocations)
 	worker := holder{key: caller.Key, conn: c, arrivedAt: m.now - hello.Age, deadline: m.now + cmp.Or(hello.Lifetime, m.config.Lifetime)}
 	var refusal string

@@ -178,6 +178,8 @@ func (m *Machine) replaceFailed() {
 	m.probing = m.detector.WantsProbes()
 	if verdict.Isolated {
 		m.Resign()
+	} else if verdict.Unheard {
+		m.launchTestWorker()
 	}
 	if verdict.Hopeless {
 		m.fail("links between the workers come up but deliver nothing, and replacing workers has not helped: " +

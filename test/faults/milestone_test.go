@@ -44,6 +44,11 @@ func milestoneStories(round int, event string, before int) map[string]milestoneS
 		"forgotten-in-a-takeover":       {successors: 1, faults: forgotten, redone: "began at a milestone"},
 		"forgotten-through-the-store":   {successors: 1, faults: forgotten, redone: "began at a milestone", flags: viaStore},
 		"a-finished-rank-replays-later": {successors: 2, faults: []string{at("accepted", 1, kill("1, 5"))}, replay: true},
+		"silent-deaths-of-all":          {successors: workers, faults: []string{at("passed", workers, `"do": "kill-silently", "share": 1`)}},
+		// A kernel resets a connection that has unread data, where it would close any other.
+		"unread-messages-as-all-are-killed": {successors: workers, faults: []string{
+			at("passed", workers, `"do": "freeze", "share": 1`), at("passed", workers, `"at": "700ms", "do": "kill", "share": 1`),
+		}},
 	}
 }
 

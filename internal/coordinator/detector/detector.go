@@ -15,7 +15,7 @@
 //     starvation.go has the rule.
 //
 // The first two waits are shorter for a worker that alone holds up a round which could do without it.
-// If every worker falls silent at once, the coordinator suspects itself instead.
+// If every worker falls silent at once, the coordinator suspects itself instead, until a new worker reaches it.
 //
 // A worker that is only slow has not failed.
 // A wrong verdict replaces a healthy worker, which costs time and nothing else.
@@ -49,7 +49,9 @@ type Verdict struct {
 	// Doubtful has the ranks whose workers will be judged gone if their kernels stay
 	// silent. It is empty if there are many, since the network is then the likelier cause.
 	Doubtful []wire.Rank
-	// Isolated says that it may be the coordinator that is cut off. There are
+	// Unheard says that all workers are silent, and that nobody has reached the coordinator since.
+	Unheard bool
+	// Isolated says that this has lasted too long, and that it may be the coordinator that is cut off. There are
 	// then no Failures.
 	Isolated bool
 	// Hopeless says that links deliver nothing, and that replacing workers has not cured that.
@@ -68,6 +70,8 @@ type Detector struct {
 	// replaced counts, by rank, the workers found cut off since the job last
 	// made progress.
 	replaced []int
+	// reachedAt is when a worker last made a connection to the coordinator.
+	reachedAt time.Duration
 	// outageAt is when no worker last heard the rendezvous.
 	outageAt   time.Duration
 	starvation starvation

@@ -59,6 +59,9 @@ func (d *delays) lease() time.Duration {
 // Heard notes a message from a rank's worker.
 func (d *Detector) Heard(r wire.Rank) { d.Probed(r, 0, 0) }
 
+// Reached notes that some worker has completed a handshake, so that the coordinator's network works both ways.
+func (d *Detector) Reached() { d.reachedAt = d.now }
+
 // Late reports whether the kernel is worth asking about a rank's connection.
 func (d *Detector) Late(r wire.Rank) bool {
 	return d.now-d.workers[r].spokeAt > 2*control.HeartbeatInterval
@@ -116,8 +119,10 @@ func (d *Detector) Probed(r wire.Rank, sinceData, unanswered time.Duration) {
 // judgeHeartbeats finds the workers that are gone or frozen.
 func (d *Detector) judgeHeartbeats(urgent []wire.Rank) Verdict {
 	var watched, unanswering, silent int
+	var spokeAt time.Duration
 	for _, w := range d.watched {
 		watched++
+		spokeAt = max(spokeAt, w.spokeAt)
 		if d.now-w.ackedAt > Overdue {
 			unanswering++
 		}
@@ -135,7 +140,7 @@ func (d *Detector) judgeHeartbeats(urgent []wire.Rank) Verdict {
 		lease = min(2*lease, maxLease)
 	}
 
-	var verdict Verdict
+	verdict := Verdict{Unheard: watched > 1 && silent == watched && d.reachedAt <= spokeAt+Overdue}
 	for r, w := range d.watched {
 		w.lapses.age(d.now, lapsePeriod)
 		excused := min(lapseFactor*max(w.lapses.longest(), d.lapses.longest()), maxLease)
@@ -155,8 +160,8 @@ func (d *Detector) judgeHeartbeats(urgent []wire.Rank) Verdict {
 	if len(verdict.Doubtful) > max(1, watched/4) {
 		verdict.Doubtful = nil
 	}
-	if len(verdict.Failures) > 0 && watched > 1 && silent == watched {
-		return Verdict{Isolated: true}
+	if len(verdict.Failures) > 0 && verdict.Unheard {
+		return Verdict{Unheard: true, Isolated: true}
 	}
 	return verdict
 }
