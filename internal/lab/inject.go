@@ -43,7 +43,7 @@ func (sv *supervisor) inject(f fault.Fault, victims []*process) error {
 	}
 	var all errgroup.Group
 	for _, p := range victims {
-		if p.alive() && (!f.Do.Kills() || p.markKilled()) {
+		if p.Alive() && (!f.Do.Kills() || p.markKilled()) {
 			all.Go(func() error { return sv.injectInto(f, p) })
 		}
 	}
@@ -64,7 +64,7 @@ func (sv *supervisor) injectInto(f fault.Fault, p *process) error {
 		return nil
 	}
 	time.AfterFunc(time.Duration(f.For), func() {
-		if p != nil && !p.alive() {
+		if p != nil && !p.Alive() {
 			return
 		}
 		reason := healed

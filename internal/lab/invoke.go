@@ -142,7 +142,7 @@ func (w *warmPool) take() *sandbox {
 		s := w.sandboxes[last]
 		w.sandboxes = w.sandboxes[:last]
 		s.expiry.Stop()
-		if s.alive() {
+		if s.Alive() {
 			return s
 		}
 	}

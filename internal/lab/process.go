@@ -174,7 +174,8 @@ func (p *process) Rank() wire.Rank {
 	return p.last.Rank
 }
 
-func (p *process) alive() bool {
+// Alive implements fault.Victim.
+func (p *process) Alive() bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	return !p.ended && !p.killed

@@ -20,6 +20,10 @@ type victim wire.Rank
 
 func (v victim) Rank() wire.Rank { return wire.Rank(v) }
 
+const killed victim = -1
+
+func (v victim) Alive() bool { return v != killed }
+
 // fakeLab has some workers, and remembers the victims of each fault.
 type fakeLab struct {
 	mu      sync.Mutex
@@ -98,6 +102,30 @@ func TestAFaultWaitsForItsVictim(t *testing.T) {
 		l.mu.Unlock()
 		if hit := l.after(time.Second); !reflect.DeepEqual(hit, [][]victim{{4}}) {
 			t.Fatalf("hit %v", hit)
+		}
+	})
+}
+
+func TestTheFaultsOfAnEventAreInjectedInOrderBeforeTheNextIsRead(t *testing.T) {
+	l := &fakeLab{workers: 4}
+	r := run(t, l, `{"on": {"event": "began"}, "do": "kill", "ranks": [2]}, {"on": {"event": "began"}, "do": "kill", "self": true},
+		{"on": {"event": "began"}, "do": "kill", "ranks": [1]}`)
+	r.Observe(&event.Event{Kind: event.Began}, 3)
+	if !reflect.DeepEqual(l.hit, [][]victim{{2}, {3}, {1}}) {
+		t.Errorf("hit %v", l.hit)
+	}
+}
+
+func TestTheLastEventsOfAKilledProcessUseUpNoFaultForTheirWriter(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l := &fakeLab{workers: 4}
+		r := run(t, l, `{"on": {"event": "began"}, "do": "kill", "self": true}, {"on": {"event": "began"}, "do": "kill", "ranks": [1]}`)
+		for _, writer := range []victim{killed, 2, 3} {
+			r.Observe(&event.Event{Kind: event.Began}, writer)
+			synctest.Wait()
+		}
+		if hit := l.after(time.Second); !reflect.DeepEqual(hit, [][]victim{{1}, {2}}) {
+			t.Errorf("hit %v", hit)
 		}
 	})
 }

@@ -19,7 +19,11 @@ import (
 const retryInterval = 10 * time.Millisecond
 
 // Victim is a process that a fault can be injected into.
-type Victim interface{ Rank() wire.Rank }
+type Victim interface {
+	Rank() wire.Rank
+	// Alive is false once it has been killed.
+	Alive() bool
+}
 
 // Lab is what a Runner injects faults into.
 type Lab[V Victim] interface {
@@ -39,6 +43,7 @@ type Runner[V Victim] struct {
 
 type armed[V Victim] struct {
 	trigger Trigger
+	self    bool
 	seen    int
 	fire    func(writer V)
 }
@@ -49,10 +54,10 @@ func Run[V Victim](ctx context.Context, s Schedule, lab Lab[V]) *Runner[V] {
 	r := &Runner[V]{lab: lab}
 	for i, f := range s.All() {
 		rng := rand.New(rand.NewPCG(s.Seed, uint64(i)+1))
-		fire := func(writer V) { go r.inject(ctx, f, writer, rng) }
+		fire := func(writer V) { r.fire(ctx, f, writer, rng) }
 		switch {
 		case f.On != nil:
-			r.armed = append(r.armed, &armed[V]{trigger: *f.On, fire: fire})
+			r.armed = append(r.armed, &armed[V]{trigger: *f.On, self: f.Self, fire: fire})
 		case f.At == 0 && f.Every == 0 && f.Everywhere():
 			lab.Inject(f, nil)
 		default:
@@ -62,21 +67,29 @@ func Run[V Victim](ctx context.Context, s Schedule, lab Lab[V]) *Runner[V] {
 	return r
 }
 
-// Observe tells r of an event and of who wrote it.
+// Observe tells r of an event and of who wrote it. The faults that it triggers with no
+// delay are injected before it returns, in the order of the schedule, if they find a victim.
 func (r *Runner[V]) Observe(e *event.Event, writer V) {
+	for _, a := range r.takeTriggered(e, writer) {
+		a.fire(writer)
+	}
+}
+
+func (r *Runner[V]) takeTriggered(e *event.Event, writer V) (triggered []*armed[V]) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.armed = slices.DeleteFunc(r.armed, func(a *armed[V]) bool {
 		if !a.trigger.matches(e) {
 			return false
 		}
-		a.seen++
-		if a.seen < a.trigger.Nth {
+		// A process may write more events before a kill reaches it. Those must not use up a fault that is meant for their writer.
+		if a.seen++; a.seen < a.trigger.Nth || a.self && !writer.Alive() {
 			return false
 		}
-		a.fire(writer)
+		triggered = append(triggered, a)
 		return true
 	})
+	return triggered
 }
 
 func (t Trigger) matches(e *event.Event) bool {
@@ -84,30 +97,34 @@ func (t Trigger) matches(e *event.Event) bool {
 		(t.Round == nil || *t.Round == e.Round) && (t.Rank == nil || *t.Rank == e.Rank)
 }
 
-func (r *Runner[V]) inject(ctx context.Context, f Fault, writer V, rng *rand.Rand) {
-	wait := time.Duration(f.At)
-	for injected := 0; ; {
-		select {
-		case <-time.After(wait):
-		case <-ctx.Done():
-			return
-		}
-		began := time.Now()
-		victims := []V{writer}
+// fire injects f now if it is due, and leaves any waiting to a goroutine.
+func (r *Runner[V]) fire(ctx context.Context, f Fault, writer V, rng *rand.Rand) {
+	injected := 0
+	try := func() (wait time.Duration, again bool) {
+		began, victims := time.Now(), []V{writer}
 		if !f.Self {
 			victims = Choose(f, r.lab, rng)
 		}
 		if len(victims) == 0 && !f.Everywhere() {
-			wait = retryInterval
-			continue
+			return retryInterval, true
 		}
 		r.lab.Inject(f, victims)
 		injected++
-		if f.Every == 0 || injected == f.Times {
-			return
-		}
-		wait = time.Duration(f.Every) - time.Since(began)
+		return time.Duration(f.Every) - time.Since(began), f.Every != 0 && injected != f.Times
 	}
+	wait, again := time.Duration(f.At), true
+	if wait == 0 && ctx.Err() == nil {
+		wait, again = try()
+	}
+	go func() {
+		for ; again; wait, again = try() {
+			select {
+			case <-time.After(wait):
+			case <-ctx.Done():
+				return
+			}
+		}
+	}()
 }
 
 // Everywhere reports whether f affects the lab as a whole.
