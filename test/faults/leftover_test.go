@@ -40,9 +40,8 @@ func leftoverFaults() map[string]scenario {
 		stories := j.stories()
 		for k, name := range slices.Sorted(maps.Keys(stories)) {
 			if *everyLeftover || k%len(jobs) == i {
-				if j.spared = nil; name == "all-workers-killed-late" {
+				if name == "all-workers-killed-late" {
 					all[j.name(name+"-and-one-stays-late")] = j.scenario(j.allKilledAndOneStaysLate())
-					j.spared = j.replacedTogether
 				}
 				all[j.name(name)] = j.scenario(stories[name])
 			}
@@ -91,12 +90,14 @@ func (j leftoverJob) stories() map[string]scenario {
 	killedLate, next := afterAccepting(1, `"do": "kill", "ranks": [5]`), oneRound{round: round + 1}
 	// Rank 5 has no work in that round, and may be accepted by the first coordinator before that is killed.
 	secondAccepted := fmt.Sprintf(`{"on": {"event": "accepted", "round": %d, "nth": 2}, %s}`, round+1, killSelf)
+	// Workers that come together rightly keep their rows. So rank 5's must come while the other deaths are still unnoticed.
+	othersVanish := of5("evicted", `"do": "kill-silently", "ranks": [0, 1, 2, 3, 4, 6, 7]`)
 	late := stalled()
 	late.calm = true
 	return map[string]scenario{
 		"a-worker-vanishes-early":      {faults: []string{of5("shuffled", vanishSelf)}},
 		"a-worker-is-killed-late":      stalled(killedLate),
-		"all-workers-killed-late":      stalled(afterAccepting(1, `"do": "kill", "share": 1`)),
+		"all-workers-killed-late":      stalled(killedLate, othersVanish),
 		"a-worker-is-late":             late,
 		"a-link-is-slow":               {faults: []string{of5("shuffled", `"do": "slow", "self": true, "rate": "800kbit"`)}},
 		"cut-off-from-the-store":       {faults: []string{of5("shuffled", `"do": "cut-off", "self": true, "from": ["store"]`)}},
@@ -113,27 +114,9 @@ func (j leftoverJob) stories() map[string]scenario {
 	}
 }
 
-// replacedTogether reports whether no new worker with rows to do began while two thirds of the workers were still first ones, dead
-// but not evicted. It is then not behind most others, and rightly keeps its rows. That depends on the order in which deaths are noticed.
-func (j leftoverJob) replacedTogether(s *harness) bool {
-	events, lost, replaced := s.events(), map[int]bool{}, map[int]bool{}
-	slices.SortStableFunc(events, func(a, b promises.Event) int { return a.Time.Compare(b.Time) })
-	for _, e := range events {
-		switch first := workers - len(lost); {
-		case e.Kind == "evicted":
-			lost[e.Rank] = true
-		case e.Kind == "admitted" && lost[e.Rank]:
-			replaced[e.Rank] = true
-		case e.Kind == "began" && e.Round == j.round() && e.Reason != "replay" && replaced[e.Rank] && first >= max(2*(first+len(replaced))/3, 1):
-			return false
-		}
-	}
-	return len(lost) == workers
-}
-
 // allKilledAndOneStaysLate lets no worker of rank 5 finish the round, so rows change rank however the deaths are noticed.
 func (j leftoverJob) allKilledAndOneStaysLate() scenario {
-	return scenario{faults: j.stories()["all-workers-killed-late"].faults, script: func(s *harness) {
+	return scenario{faults: []string{on("accepted", j.round(), `"do": "kill", "share": 1`)}, script: func(s *harness) {
 		defer s.holdUploadsOfRank5While(fmt.Sprintf("%04d-0-", j.round()), func() bool { return true })()
 		s.succeed(s.start())
 	}}
