@@ -73,6 +73,15 @@ func (*InProcess) MostWorkers(context.Context, Job) (int, error) {
 }
 
 func (p *InProcess) Run(ctx context.Context, job Job, s submit.Submission) (*report.Report, error) {
+	for {
+		if r, err := p.coordinate(ctx, job, s); !errors.Is(err, coordinator.ErrRegained) {
+			return r, err
+		}
+	}
+}
+
+// coordinate runs one coordinator, with workers of its own.
+func (p *InProcess) coordinate(ctx context.Context, job Job, s submit.Submission) (*report.Report, error) {
 	authority, err := identity.NewAuthority(identity.NewSecret())
 	if err != nil {
 		return nil, err

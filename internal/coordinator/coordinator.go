@@ -131,7 +131,7 @@ func (c *Coordinator) run(ctx context.Context) (*report.Report, error) {
 		err = cmp.Or(d.superseded(ctx), err)
 	}
 	if errors.Is(err, location.ErrLost) && c.regains(interrupted, d.owner) {
-		err = ErrResigned // Its successor starts new workers.
+		err = ErrRegained // Its successor starts new workers.
 	}
 	if errors.Is(err, ErrFenced) {
 		c.announce(log, event.Fenced, d.successor(ctx))

@@ -35,6 +35,8 @@ const (
 var (
 	ErrFenced   = errors.New("a later coordinator has taken the job over")
 	ErrResigned = errors.New("the coordinator has lost touch with its workers or the store, and leaves the job to another")
+	// ErrRegained is the ErrResigned of one that dismissed its workers for a later job, which was then refused.
+	ErrRegained = fmt.Errorf("%w", ErrResigned)
 )
 
 // driver owns a Machine, which only its loop touches.

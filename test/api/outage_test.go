@@ -1,12 +1,14 @@
 package api_test
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
 	"net"
 	"os"
 	"path/filepath"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
@@ -121,6 +123,49 @@ func TestARunningJobGoesOnIfAnOverwriteIsRefused(t *testing.T) {
 	if logs, _ := filepath.Glob(filepath.Join(job.Out, "_lockstep/*/log")); len(logs) != 1 {
 		t.Errorf("it has left the logs %q", logs)
 	}
+}
+
+// A watcher calls seen for each write that has a text.
+type watcher struct {
+	text string
+	seen func()
+}
+
+func (w watcher) Write(p []byte) (int, error) {
+	if bytes.Contains(p, []byte(w.text)) {
+		w.seen()
+	}
+	return len(p), nil
+}
+
+func TestAJobInProcessGoesOnIfAnOverwriteIsRefusedAfterItsWorkersHaveGone(t *testing.T) {
+	t.Parallel()
+	dismissed, ended := make(chan struct{}), make(chan struct{})
+	job := lockstep.Job{Workers: 1, Out: t.TempDir(), Platform: &lockstep.InProcess{}}
+	another := job
+	another.Args, another.Overwrite, another.Platform = []byte("another"), true, &lockstep.InProcess{}
+	job.Events = watcher{"waiting for a later job", sync.OnceFunc(func() { close(dismissed) })}
+	another.Program = lookingProgram(func(where string) error {
+		if where != "plan 1" {
+			return nil
+		}
+		<-dismissed
+		return os.ErrInvalid
+	})
+	overwrite := sync.OnceFunc(func() {
+		defer close(ended)
+		result, err := lockstep.Run(t.Context(), another)
+		expectEnd(t, "the overwrite", lockstep.Refused, result, err)
+	})
+	job.Program = lookingProgram(func(where string) error {
+		if where == "plan 1" {
+			overwrite()
+		}
+		return nil
+	})
+	result, err := lockstep.Run(t.Context(), job)
+	expectEnd(t, "the running job", lockstep.Succeeded, result, err)
+	<-ended
 }
 
 func TestAJobKeepsItsRoundsThroughTwoRefusalsThatOverlap(t *testing.T) {
