@@ -6,8 +6,10 @@ A Delta partition whose timestamp the log spells without a zone is read as UTC, 
 
 **Cause.** The log does not say which zone was meant. Lockstep reads the value as deltalake does, and writes it with a zone.
 
-**Open.** No reader can know the zone. Refusing the spelling would refuse the tables that Spark wrote in UTC, which are right. Keeping it when a partition is replaced would hide the shift for rows from the table itself, and cause one for rows from elsewhere. Neither was built.
+**Fix for the commit.** A job that has read the table keeps the spelling of each such value that it replaces, so Spark reads those rows as before. A job whose rows come from elsewhere still writes the zone: to keep the spelling always would shift those. deltalake's `partitions()` has the log's own text, where its actions have only the parsed value.
 
-**Test.** `test_gap_for_a_partition_that_spark_reads_in_its_own_zone`.
+**Open.** Lockstep's own reading is still in UTC. No reader can know the zone: Spark writes the same log and files in Tokyo and in UTC, for instants that are nine hours apart. Refusing the spelling would refuse the latter, which are right.
 
-**Cost.** None.
+**Test.** `test_a_partition_that_spark_reads_in_its_own_zone_keeps_its_spelling`, and `test_gap_for_a_partition_that_spark_reads_in_its_own_zone` for what is open.
+
+**Cost.** Rows from elsewhere that such a job puts into such a partition share its spelling.

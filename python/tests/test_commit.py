@@ -204,17 +204,32 @@ def test_statistics_rule_out_files_and_never_a_row(lake):
         assert lake.load().to_pyarrow_dataset().to_table(filter=pc.field("x") == 9)["k"].to_pylist() == [39_999]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError)
-def test_gap_for_a_partition_that_spark_reads_in_its_own_zone():
+def write_as_spark_in_tokyo():
+    """Makes a table whose partition is midnight there, on the first of January 1970."""
     rows = pa.table({"k": [1], "t": pa.array([0], pa.timestamp("us", "UTC"))})
     Delta().create(rows.schema, ["t"])
     Delta().append(rows)
     log = Path("delta/_delta_log/00000000000000000001.json")
     log.write_text(log.read_text().replace("T00:00:00.000000Z", " 00:00:00"))
-    lockstep.sql("SELECT * FROM t", tables={"t": "delta"}, out="delta", mode="replace-partitions", workers=1, no_namespaces=True)
-    logs = (Path(f"delta/_delta_log/{version:020}.json").read_text().splitlines() for version in (1, 2))
-    before, after = (line["add"]["partitionValues"] for log in logs for line in map(json.loads, log) if "add" in line)
-    assert before == after
+    return rows
+
+
+@pytest.mark.parametrize("mode", ["replace-partitions", "overwrite"])
+def test_a_partition_that_spark_reads_in_its_own_zone_keeps_its_spelling(mode):
+    rows = write_as_spark_in_tokyo()
+    for table in "delta", rows:
+        lockstep.sql("SELECT * FROM t", tables={"t": table}, out="delta", mode=mode, workers=1, no_namespaces=True)
+        assert by_k(Delta().read()) == by_k(rows)
+    logs = (Path(f"delta/_delta_log/{version:020}.json").read_text().splitlines() for version in (1, 2, 3))
+    spelled = [line["add"]["partitionValues"]["t"] for log in logs for line in map(json.loads, log) if "add" in line]
+    assert spelled == ["1970-01-01 00:00:00", "1970-01-01 00:00:00", "1970-01-01T00:00:00.000000Z"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError)
+def test_gap_for_a_partition_that_spark_reads_in_its_own_zone():
+    write_as_spark_in_tokyo()
+    query = "SELECT k FROM d WHERE t = TIMESTAMPTZ '1970-01-01 00:00:00+09'"
+    assert lockstep.sql(query, tables={"d": "delta"}, out="out", workers=1, no_namespaces=True).rows == 1
 
 
 def test_delta_with_column_mapping():

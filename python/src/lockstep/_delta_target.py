@@ -24,6 +24,7 @@ from lockstep import _delta, _releases, _storage, _urls
 from lockstep._api import Mode
 from lockstep._errors import Error, Refused, raise_if_outage
 from lockstep._named import canonical
+from lockstep._reading import Reading
 from lockstep._target import ORIGIN, Conflict, Partition, Shape
 from lockstep._written import Column, Leaf, Written
 
@@ -57,6 +58,7 @@ INDEXED_COLUMNS = 32
 LONGEST_BOUND = 64
 # Readers take the log's numbers for doubles.
 EXACT_DIGITS = 15
+ZONELESS = re.compile(r"\d{4}-\d\d-\d\d \d\d:\d\d:\d\d(\.\d+)?")
 EPOCH = datetime(1970, 1, 1)
 # A txn's record is dated the year 9999, so that no retention drops it. Spark would drop one without a date at once.
 NEVER_EXPIRES = 253_370_764_800_000
@@ -196,14 +198,15 @@ class DeltaTarget:
             form, parts = "map", [("key", kind["keyType"], False), ("value", kind["valueType"], kind["valueContainsNull"])]
         return Column(name, name, 0, form, not nullable, [self._column(*part, is_mapped) for part in parts])
 
-    def commit(self, files: Sequence[Written], mode: Mode, txn: str | None, origin: str | None) -> None:
+    def commit(self, files: Sequence[Written], mode: Mode, txn: str | None, reading: Reading) -> None:
         table, now = self._table, int(time.time() * 1000)
         metadata, version = table.metadata(), table.version()
         by = self._partition_columns(mode)
         indexed = int(metadata.configuration.get("delta.dataSkippingNumIndexedCols", INDEXED_COLUMNS))
+        kept = self._without_a_zone(by) if reading.has_its_rows else {}
         added = []
         for file in files:
-            values = {column.stored: value for column, value in zip(by, _partition(file, by), strict=True)}
+            values = {c.stored: kept.get((c.name, value), value) for c, value in zip(by, _partition(file, by), strict=True)}
             statistics = _statistics(file.rows, file.leaves if indexed < 0 else file.leaves[:indexed])
             added.append(AddAction(file.url.removeprefix(self.root + "/"), file.size, values, now, True, statistics))
         # Only a text that is too long to be coded leaves such a character in a name. deltalake would give readers another key.
@@ -216,7 +219,7 @@ class DeltaTarget:
         # A txn is an application of its own, since nights come in any order. That leaves its version free for the rows.
         recorded = [] if txn is None else [Transaction(_application(txn), sum(file.rows for file in files), NEVER_EXPIRES)]
         properties = CommitProperties(max_commit_retries=APPEND_RETRIES if mode == "append" else 0, app_transactions=recorded)
-        properties.custom_metadata = {ORIGIN: origin} if origin else None
+        properties.custom_metadata = {ORIGIN: origin} if (origin := reading.origin(files)) else None
         try:
             table.create_write_transaction(
                 [*added, *removed], how, table.schema(), metadata.partition_columns, filters, commit_properties=properties
@@ -226,6 +229,16 @@ class DeltaTarget:
             if self.version() == version:
                 raise
             raise Conflict from error
+
+    def _without_a_zone(self, by: Sequence[Column]) -> dict[tuple[str, str | None], str]:
+        """Returns such instants as the log spells them, by column and our spelling. Spark reads them in its own zone."""
+        instants = [column for column in by if column.type == "timestamptz"]
+        return {
+            (column.name, _spell(column, datetime.fromisoformat(text))): text
+            for partition in (self._table.partitions() if instants else [])
+            for column in instants
+            if ZONELESS.fullmatch(text := partition.get(column.name) or partition.get(column.stored) or "")
+        }
 
     def _partition_columns(self, mode: Mode) -> list[Column]:
         columns = {column.name: column for column in self.shape(mode).columns}

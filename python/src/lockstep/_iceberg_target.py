@@ -25,6 +25,7 @@ from pyiceberg.types import DecimalType, FixedType, ListType, MapType, NestedFie
 from lockstep import _releases, _storage, _urls
 from lockstep._api import Mode
 from lockstep._errors import Refused
+from lockstep._reading import Reading
 from lockstep._target import ORIGIN, Conflict, Partition, Shape
 from lockstep._written import Column, Written
 
@@ -135,13 +136,13 @@ class IcebergTarget:
     def _partition_fields(self) -> list[PartitionField]:
         return [field for field in self._table.spec().fields if not isinstance(field.transform, VoidTransform)]
 
-    def commit(self, files: Sequence[Written], mode: Mode, txn: str | None, origin: str | None) -> None:
+    def commit(self, files: Sequence[Written], mode: Mode, txn: str | None, reading: Reading) -> None:
         added = list(self._describe(files))
         if added and not any(self._table.io.new_input(file.file_path).exists() for file in added):
             raise Refused(f"the catalog of {self.name} leads to another store than the workers have written to")
         removed = self._replaced(added, mode)
         with self._table.transaction() as transaction:
-            update = transaction.update_snapshot({key: value for key, value in {TXN: txn, ORIGIN: origin}.items() if value})
+            update = transaction.update_snapshot({key: value for key, value in {TXN: txn, ORIGIN: reading.origin(files)}.items() if value})
             with update.overwrite() if removed else update.fast_append() as snapshot:
                 snapshot.schema = self._schema_for_partitions  # type: ignore[method-assign]
                 if removed:

@@ -21,6 +21,7 @@ from lockstep._named import WILDCARD, Named, canonical
 
 if TYPE_CHECKING:
     from lockstep._target import Target
+    from lockstep._written import Written
 
 ADVICE = "list its files again, or give the table itself in the list's place, with a filter for the rows that are to go"
 SOURCE = "its source"
@@ -78,9 +79,13 @@ class Reading:
         if read and (missed := unread or self._missed(read, removed)):
             raise Failed(f"an input has files of {name} but not {min(missed)}, which the commit would remove. {stale}")
 
-    def origin(self, files: Sequence[str]) -> str | None:
+    @property
+    def has_its_rows(self) -> bool:
+        return bool(self._versions)
+
+    def origin(self, files: Sequence[Written]) -> str | None:
         """Returns what the commit of a job's files must record, once it is checked, so that the same source may replace them."""
-        return _origin(files[0], self._source) if files and self._source else None
+        return _origin(files[0].url, self._source) if files and self._source else None
 
     def _missed(self, read: list[set[str]], removed: set[str]) -> set[str]:
         """Returns removed files that one input has, and that another may be too old to have."""

@@ -104,7 +104,7 @@ class Target(Protocol):
     def replaced_by(self, files: Sequence[Written], mode: Mode) -> list[str]:
         """Returns the files that a commit would remove."""
 
-    def commit(self, files: Sequence[Written], mode: Mode, txn: str | None, origin: str | None) -> None:
+    def commit(self, files: Sequence[Written], mode: Mode, txn: str | None, reading: Reading) -> None:
         """Raises Conflict if another commit since this version matters."""
 
     def origins(self) -> Iterable[str]:
@@ -289,7 +289,7 @@ class Write:
                 raise Failed(f"{min(missing)} is gone, as after a vacuum, so nothing was committed: call again")
             before = target.version()
             try:
-                target.commit(files, self._mode, self._txn, self._reading.origin(urls))
+                target.commit(files, self._mode, self._txn, self._reading)
                 break
             except Conflict:
                 time.sleep(random.uniform(0, min(0.01 * 2**tries, LONGEST_PAUSE_SECONDS)))
