@@ -8,6 +8,8 @@ A duration's meaning now has the factor that the query gave it. If that makes up
 
 Making every product a plain number was not tried, since `wait * 2` would stop being a duration.
 
-The cost: any other factor beside another unit, as in `ms < s * 2000`, is refused, since it has two readings. 08eb69c1 answered it by the stored numbers. `ms // 1000` by itself is still written as a duration in ms.
+At first any other factor was refused, and with it `ms < s * 2000`, which 08eb69c1 answered as DuckDB does. A factor that goes beyond the conversion now counts as one too: this is twice `s * 1000`. pandas would take it for 2,000 times as long.
+
+The cost: a smaller factor, as in `ms < s * 2`, is refused. Its stored numbers are hardly what is meant, and going by its units would change the answer of `ms < s * 500` without a word. `ms // 1000` by itself is still written as a duration in ms.
 
 Shown by `test_a_duration_that_was_converted_by_hand_is_not_converted_again` in `python/tests/test_meaning_edges.py`.

@@ -5,7 +5,7 @@ Four ordinary queries on old dates, ordered categories and durations, which had 
 An independent test of the fixes to [column meanings](../meaning-in-the-type.md) found it.
 
 - `SELECT d, d + 1` in Spark's legacy calendar already ran again when this was taken up.
-- `ts::DATE >= DATE '2020-01-01'` failed at a timestamp of 1899. A cast that is only compared with constants from 1900 on now skips the conversion. Other functions of such a timestamp, such as `year(ts)`, still fail.
+- `ts::DATE >= DATE '2020-01-01'` failed at a timestamp of 1899. A cast that is only compared with constants from 1900 on now skips the conversion. Other functions [were mended later](old-legacy-timestamp-fails-a-query.md).
 - `GROUP BY` of pandas' ordered categorical was refused. A group's key is now written as its least value is: with its text, and without the order. That is the cost.
 - `wait / 1000 >= k` was refused. See [the conversion by hand](duration-converted-by-hand-is-scaled-again.md).
 

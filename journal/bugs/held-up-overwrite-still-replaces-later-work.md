@@ -8,8 +8,10 @@ An overwrite replaced an output that was moved into place after it was given, or
 
 **Fix.** A rename changes a directory's ctime but not its mtime. If the location or its `_lockstep` has such a ctime from after the command was given, the command is refused. Python tells the command when it began to take in its tables.
 
-**Open.** The directories above the location are not looked at, so a rename of one of them is not seen. Nor is a rename after which the directory gets a new entry.
+**Second fix.** Times missed the rename of a directory above the location, and one after which the location got a new entry. The command now notes the location's inode as it is given. If another directory is there when it claims, all of that one's jobs count as later.
 
-**Cost.** A `chmod` of the location while a command starts refuses that command once.
+We weighed looking at the times of the directories above. An `rsync` that sets a parent's time would have refused the job.
 
-**Test.** `TestAnOverwriteKeepsAnOutputThatWasMovedInAfterItWasGiven` and `test_an_overwrite_that_waits_for_its_table_replaces_no_later_output`. `TestGapAnOverwriteReplacesAnOutputWhoseParentWasMovedIn` shows what is open.
+**Cost.** A `chmod` of the location while a command starts refuses that command once. So does a file system that gives the directory a new inode meanwhile.
+
+**Test.** `TestAnOverwriteKeepsAnOutputThatWasMovedInAfterItWasGiven` and `test_an_overwrite_that_waits_for_its_table_replaces_no_later_output`. For the second fix, `TestAnOverwriteKeepsAnOutputWhoseParentWasMovedIn` and `test_an_overwrite_replaces_no_output_that_is_moved_in_and_then_gets_an_entry`.

@@ -10,6 +10,8 @@ pandas read 2^60 + 1 as 2^60 from a list of a join's output, if that value's fil
 
 **Fix.** A footer's histogram of definition levels tells a NULL element from a list that is empty or NULL, and now decides. The cost was not measured.
 
-**Open.** Older writers leave no histogram. Only the pages could tell for their files, and reading those has not been tried.
+**Second fix.** Older writers leave no histogram, so their pages are read while the job is planned. To guard all such files unread would fail jobs whose input pandas rounds already.
 
-**Test.** `test_a_list_with_no_elements_does_not_hide_that_pandas_would_round`. [The script for a file with no histogram](../../test/known/testdata/pandas-rounds-integers-of-a-table-with-an-empty-list.py) is expected to fail.
+**Cost.** Only for a list of large integers in the output, from such files of pandas: each is read up to its first NULL element, until one has none.
+
+**Test.** `test_a_list_with_no_elements_does_not_hide_that_pandas_would_round`, with and without a histogram.

@@ -15,7 +15,9 @@ A command with `--overwrite` that was held up before its claim replaced the outp
 | The store's `Date` header | It may be cached or a gateway's, and need not be the clock that dates objects |
 | Refuse any newer `_SUCCESS` | That refuses a later command whenever an earlier one finishes while it plans |
 
-**What is left.** S3 tells whole seconds, and doubt favours the command, so that overwrites in quick succession are not refused. Commands that are given within 2 s of each other can therefore go in either order. A process that is stopped before it calls `Run` counts as given when it wakes.
+**Within two seconds.** S3 tells whole seconds, and doubt favours the command, so that overwrites in quick succession are not refused. Commands that were given within 2 s could therefore go in either order. A claim now has its command's start, which we had rejected above. It decides only where the store's dates leave the order open, and only if it is not in this machine's future. So a wrong clock can cost one refusal, and never lets an overwrite through that the store would stop. `test_an_overwrite_on_s3_replaces_no_output_of_a_call_in_the_same_second` shows it, at the cost of one more small listing.
+
+**What is left.** Two machines whose clocks differ by more than the time between their commands can still go in either order within those 2 s. A process that is stopped before it calls `Run` counts as given when it wakes.
 
 **Cost.** Two small listings for an overwrite, and one more for each further log in the location.
 

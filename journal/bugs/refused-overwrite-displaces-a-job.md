@@ -14,7 +14,7 @@ It gives up at once if the later job has saved a round, or the location was empt
 
 **Third fix.** It also gave up after 30 s, and a program may refuse at the end of its first round. The limit seemed needed, since the later job may be frozen, or be waiting for this one's places in a quota. But that is a reason only to dismiss the workers.
 The coordinator now does so, and waits on for `--round-timeout`, unless the later job saves a round or fails. After a refusal its successor starts new workers. With a refusal after 45 s, a real job failed before and finishes now: see also `TestAJobWithoutWorkersWaitsUntilALaterOneIsRefusedOrFails`.
-If the later job is killed before its first save, the earlier command now takes that long to fail. A job on the `InProcess` platform has no successor, and must still be resumed.
+If the later job is killed before its first save, the earlier command now takes that long to fail. The `InProcess` platform started no successor at first, and now does for this one cause: `TestAJobInProcessGoesOnIfAnOverwriteIsRefusedAfterItsWorkersHaveGone`.
 
 The refusal cannot come before the claim. It comes from workers that have ranks, ranks need a log, and a takeover, a standby and a second command all find the log by the claim.
 

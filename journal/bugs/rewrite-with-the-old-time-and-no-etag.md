@@ -14,4 +14,4 @@ On a server that has no ETag for it, an input that was replaced by another of th
 
 **Test.** `TestAnInputThatIsRewrittenWithItsSizeAndTimeMakesAnotherJob`, `TestEveryReadOfAFileWithoutAnETagNoticesAnotherFooter`.
 
-**Open.** A rewrite that also keeps the footer, with every chunk's size and bounds, still passes: `TestGapAFileWithoutAnETagCanChangeBehindItsFooter`. A Python program's inputs need not be Parquet, and are still known by size and time.
+**Open.** A rewrite that also keeps the footer, with every chunk's size and bounds, still passes: `TestGapAFileWithoutAnETagCanChangeBehindItsFooter`. A Python program's inputs need not be Parquet, and are still known by size and time. Any byte that is not read may be the one that changed, so only reading all of them can tell, which is the try above.

@@ -10,7 +10,9 @@ An overwrite from an old list of a table's files still removed a later commit's 
 
 **What was weighed.** The search could have failed wherever the history ends too early. A job would then pass its trial on a new table and fail once snapshots expire, and the Delta table that was emptied and restored has a whole history that still misleads the search.
 
-**Open.** A list that has only dead files from outside the table's directory looks like any other input once Iceberg has expired all snapshots that had them, or in Delta unless version 0 is there and has them. Nothing is left to tell by. A list that comes through a pipe cannot be read twice, so it is guarded only against changes during the job. `test_gap_for_a_list_of_imported_files_that_the_table_has_forgotten` shows the first.
+**Open.** A list that has only dead files from outside the table's directory looks like any other input once Iceberg has expired all snapshots that had them, or in Delta unless version 0 is there and has them. No fix is possible: the table and the call are then just those of an ordinary overwrite from a list of outside files. `test_gap_for_a_list_of_imported_files_that_the_table_has_forgotten` shows it.
+
+**Pipes.** A list in a pipe cannot be read twice, so it was guarded only against changes during the job. The package now reads it, and gives the command a copy: `test_a_list_in_a_pipe_is_judged_as_any_other`.
 
 **Test.** `test_a_list_is_stale_whatever_the_history_shows`, `test_a_list_is_stale_beside_an_input_that_is_not` and `test_a_list_of_imported_files_is_stale_once_they_are_replaced`. They replace a test that let a list leave out older files, which the new rule forbids.
 

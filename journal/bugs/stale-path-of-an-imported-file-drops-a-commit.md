@@ -10,8 +10,10 @@ An overwrite from a file that had left the table dropped another writer's rows, 
 
 **What was weighed.** To fail always, as for a list, would stop a table from being made twice from its own imported source.
 
-**Open.** So the rows of another Lockstep job are still dropped: they look like those of the same job's last run. `test_gap_for_the_path_of_an_imported_file_that_a_job_has_replaced` shows it.
+**Second fix.** The rows of another Lockstep job were still dropped, since they looked like those of the same job's last run. A commit that has read such a path now records its origin. If the file had left the table, it was made from the source, and the source may replace it. If the file was live, the job may have changed the table's rows, so only a job on the very same paths may. No other commit may go.
 
-**Cost.** Every overwrite from a path reads all of an Iceberg target's data manifests once, or version 0 of a Delta target. To go back to the file on purpose, empty the table first.
+We first demanded the same paths in both cases. That would fail a table that is made from its source and another input each night, as our own test showed.
 
-**Test.** `test_a_table_is_remade_from_its_imported_source_until_another_writer_commits`.
+**Cost.** Every overwrite from a path reads all of an Iceberg target's data manifests once, or version 0 of a Delta target. To go back to the file on purpose, empty the table first. That is also needed once if the last commit has no such record, as those of 08eb69c1.
+
+**Test.** `test_a_table_is_remade_from_its_imported_source_until_another_writer_commits` and `test_the_path_of_an_imported_file_replaces_no_rows_of_another_job`.

@@ -14,4 +14,4 @@ A file under `ts=2024-06-01` that stored `ts` as 2020 gave 2020, where DuckDB gi
 
 **Test.** `TestAStoredPartitionValueMustBeOneThatItsPathCanMean`.
 
-**Test of what is left.** [instant-some-hours-off-its-path.py](../../test/known/testdata/instant-some-hours-off-its-path.py) is expected to fail.
+**Test of what is left.** [instant-some-hours-off-its-path.py](../../test/known/testdata/instant-some-hours-off-its-path.py) is expected to fail. No fix is possible for it: its file and its path are those that a right writer makes three hours west of UTC, and the stored instant is then the true one.

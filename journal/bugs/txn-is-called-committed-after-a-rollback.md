@@ -13,7 +13,9 @@ After a table was rolled back to before a txn, the repeated call returned as a s
 
 The night is not committed again, because a paused second caller would then bring back what the user had just taken out.
 
-**Open.** Once the table has had another commit and has cleared the rollback from its history, it looks like one whose rows were deleted or compacted. The txn then counts as committed again. Refusing there would refuse every old txn of a compacted table. Delta restores a table's properties, but deltalake cannot set one in the commit that adds our files. `test_gap_for_a_rollback_that_the_table_has_forgotten` shows it.
+**Second fix.** Each commit to Iceberg records, in a property, the txns that the history shows to be rolled back. So a rollback is kept if Lockstep writes to the table before its snapshots expire: `test_the_next_commit_to_iceberg_remembers_a_rollback`. deltalake cannot list a table's txns, so Delta has no such record.
+
+**Open.** Otherwise, once the table has had another commit and has cleared the rollback from its history, it looks like one whose rows were deleted or compacted. The txn then counts as committed again. Refusing there would refuse every old txn of a compacted table. Delta restores a table's properties, but deltalake cannot set one in the commit that adds our files. `test_gap_for_a_rollback_that_the_table_has_forgotten` shows it.
 
 **Test.** `test_a_txn_that_was_rolled_back_is_not_called_committed`, `test_a_rollback_is_known_after_the_version_of_the_txn_has_expired`, and with Spark `test_a_txn_outlasts_sparks_checkpoint_and_not_its_restore`.
 

@@ -8,6 +8,10 @@
 
 **Cause.** It looks for a lost meaning only in whole columns, compares only the footer's statistics, and looks for a log only around the input's own path.
 
-**Open.** No fix has been tried yet.
+**Fix.** A part's unit must be in the output if an input file with values for all parts has it. Each page is compared with its header's count of NULLs, and with its place, first row, bounds and NULLs in the page index. A log is looked for above each link's target.
 
-**Tests.** `test_gap_verify_finds_that_a_part_has_lost_its_unit`, `TestGapFalseStatisticsOfAPagePass` and `TestGapALogAboveALinksTargetIsMissed`.
+It also called an earlier release's output wrong for the `INT96` of a Delta or Iceberg table. That type is now accepted for a declared timestamp, and compared in the table's unit.
+
+**Cost.** One more request for each row group of an output that has a page index, or two if that has bounds.
+
+**Tests.** `test_verify_finds_that_a_part_has_lost_its_unit`, `TestFalseClaimsAboutAPageAreFound`, `TestALogAboveALinksTargetIsFound` and `test_verify_accepts_the_int96_that_earlier_releases_passed_on_from_a_table`.

@@ -111,6 +111,12 @@ def test_an_old_legacy_time_in_another_zone_gives_what_no_offset_changes():
             run(f"SELECT {doubtful}")
 
 
+@pytest.mark.xfail(strict=True, raises=lockstep.Failed, reason="docs/known-issues.md")
+def test_gap_for_the_day_of_an_old_legacy_time_in_another_zone():
+    write_as_spark("t", pa.table({"ts": pd.to_datetime(["1899-06-15 12:00"])}), [], legacyINT96="", timeZone="Asia/Tokyo")
+    assert answer("SELECT extract(day FROM ts) FROM t") == [15]
+
+
 @pytest.mark.parametrize("beside", ["0", "'{}'::JSON"], ids=["streamed", "written by DuckDB"])
 @pytest.mark.parametrize(
     "query",

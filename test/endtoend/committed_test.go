@@ -137,6 +137,15 @@ func TestASparkJobThatHasNotFinishedIsRefused(t *testing.T) {
 	})
 }
 
+// It shows an issue of docs/known-issues.md: the second file is half of an append, whose abort has removed _temporary.
+func TestGapAFailedSparkAppendThatLeftNoTraceIsRead(t *testing.T) {
+	c := newTableTrial(t, false)
+	c.put("part-00000-6f15e379-0541-4f44-a980-81066051dbe8-c000.snappy.parquet", "i AS k")
+	c.putText("_SUCCESS", "")
+	c.put("part-00000-0b7c1d52-93aa-4c0e-8f61-2d4e5a6b7c8d-c000.snappy.parquet", "i + 1 AS k")
+	c.joins(c.at(""), "FROM range(50) t(k) UNION ALL FROM range(1, 51)")
+}
+
 func TestFilesThatDatabricksHasNotCommittedAreRefused(t *testing.T) {
 	onBothStores(t, func(c tableTrial) {
 		name := func(id string) string {
