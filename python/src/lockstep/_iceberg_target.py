@@ -142,7 +142,9 @@ class IcebergTarget:
             raise Refused(f"the catalog of {self.name} leads to another store than the workers have written to")
         removed = self._replaced(added, mode)
         with self._table.transaction() as transaction:
-            update = transaction.update_snapshot({key: value for key, value in {TXN: txn, ORIGIN: reading.origin(files)}.items() if value})
+            update = transaction.update_snapshot(
+                {key: value for key, value in {TXN: txn, ORIGIN: reading.origin(files)}.items() if value}
+            )
             with update.overwrite() if removed else update.fast_append() as snapshot:
                 snapshot.schema = self._schema_for_partitions  # type: ignore[method-assign]
                 if removed:
