@@ -16,7 +16,7 @@ Every sum was cast back to 64 bits at once, so that readers would take it for a 
 
 Our first version counted `x + x` once when both were one expression, which the test showed.
 
-**Cost.** The type depends on the data. A large table with one long duration gets numbers, even if each group's sum would fit. `sum(wait::BIGINT)` has one type always.
+**Cost.** The type depends on the data. A large table with one long duration gets numbers, even if each group's sum would fit. So does `sum(wait * n)` for a column `n`, whose bound is not kept. `sum(wait::BIGINT)` has one type always.
 
 **Open.** A join that gives more rows than its tables have can still overflow, and then fails: `test_gap_for_a_sum_of_durations_that_a_join_multiplies`.
 

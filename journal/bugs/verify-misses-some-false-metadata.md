@@ -8,7 +8,7 @@
 
 **Cause.** It looks for a lost meaning only in whole columns, compares only the footer's statistics, and looks for a log only around the input's own path.
 
-**Fix.** A part's unit must be in the output if an input file with values for all parts has it. Each page is compared with its header's count of NULLs, and with its place, first row, bounds and NULLs in the page index. A log is looked for above each link's target.
+**Fix.** A part's unit must be in the output if an input file with values for all parts has it, unless the table has a declared schema, which may drop or rename the part. Each page is compared with its header's count of NULLs, and with its place, first row, bounds and NULLs in the page index. A log is looked for above each link's target.
 
 It also called an earlier release's output wrong for the `INT96` of a Delta or Iceberg table. That type is now accepted for a declared timestamp, and compared in the table's unit.
 

@@ -176,7 +176,7 @@ func (w outputColumn) checkMeaning(got node, isOwn bool) error {
 		}
 	}
 	for _, meaning := range w.Binding {
-		if isOwn && w.key == nil && !slices.Contains(got.Stated, meaning) {
+		if isOwn && w.key == nil && w.from.Schema == nil && !slices.Contains(got.Stated, meaning) { // A declared schema may drop or rename the part.
 			return fmt.Errorf("column %q is no longer said to hold %.100s", got.Name, meaning)
 		}
 	}
