@@ -102,7 +102,7 @@ func (c compiler) in(e *Expr) kernel {
 	var values *vector
 	var others, tests []kernel
 	value, constants, picked := c.compile(e.Args[0]), newVector(e.Args[0].Type), new(vector)
-	for _, item := range e.Args[1:] {
+	for item := range e.items {
 		if !item.isConstant() {
 			others = append(others, c.compile(item))
 		} else if k := (compiler{folding: true}).compile(item); try(func() { values = k(nil, All(1)) }) != nil || values.isNull(0) {
@@ -135,7 +135,8 @@ func memberOf(set *vector) operation {
 		place int // in set, plus one
 	}
 	var room []int64
-	shift := 64 - max(bits.Len(uint(4*set.n)), 10)
+	const mostSpare = 1 << 15 // beyond those that keep a third of a large table empty
+	shift := 64 - max(bits.Len(uint(min(4*set.n, set.n*3/2+mostSpare))), 10)
 	table := make([]slot, 1<<(64-shift)+set.n+1) // It does not wrap around.
 	for i, key := range hashKeys(set, &room) {
 		at := uint64(key) * spread >> shift

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 
 	"lockstep/internal/data/columnar"
 	"lockstep/internal/data/columnar/mem"
@@ -40,19 +41,36 @@ func try(f func()) (err error) {
 }
 
 // inChunks is try for each chunk of n rows.
-func inChunks(n int, f func(from, to int)) error {
+func inChunks(n int, f func(from, to int)) error { return inChunksOf(chunkRows, n, f) }
+
+func inChunksOf(rows, n int, f func(from, to int)) error {
 	return try(func() {
-		for from := 0; from < n; from += chunkRows {
-			f(from, min(from+chunkRows, n))
+		for from := 0; from < n; from += rows {
+			f(from, min(from+rows, n))
 		}
 	})
 }
 
+// chunkRowsFor returns fewer than chunkRows for trees of thousands of nodes, since each node keeps a vector of that many values.
+func chunkRowsFor(trees ...*Expr) int {
+	const mostValues = 1 << 20
+	nodes := 1
+	for _, e := range trees {
+		e.Walk(func(*Expr) bool {
+			nodes++
+			return true
+		})
+	}
+	return min(max(mostValues/nodes, 1), chunkRows)
+}
+
 // An Evaluator computes one expression. One goroutine owns it. After an error it can be used again.
 type Evaluator struct {
-	kernel kernel
-	filter filter
+	// Most need only one of these, and each takes about half a kilobyte for a node.
+	kernel func() kernel
+	filter func() filter
 	writer *writer
+	chunk  int // rows
 }
 
 // Compile prepares e for batches of a schema, in which e's columns are fields.
@@ -65,22 +83,21 @@ func Compile(e *Expr, input *columnar.Schema) (*Evaluator, error) {
 	if err != nil {
 		return nil, err
 	}
-	v := &Evaluator{kernel: c.compile(e), writer: newWriter(e.Type)}
-	if e.Type.Kind <= Boolean {
-		v.filter = c.filter(e)
-	}
-	return v, nil
+	return &Evaluator{
+		kernel: sync.OnceValue(func() kernel { return c.compile(e) }), filter: sync.OnceValue(func() filter { return c.filter(e) }),
+		writer: newWriter(e.Type), chunk: chunkRowsFor(e),
+	}, nil
 }
 
 // Eval appends a value for each of the given rows of b to dst, which has the leaves of the Field of the expression's
 // type, and ends up flat. Rows may repeat, in any order. An error is the data's: an overflow, a division by zero or a bad cast.
 func (v *Evaluator) Eval(dst []columnar.Column, b *columnar.Batch, rows []int32) error {
-	return inChunks(len(rows), func(from, to int) { v.writer.write(dst, v.kernel(b.Columns, rows[from:to])) })
+	return inChunksOf(v.chunk, len(rows), func(from, to int) { v.writer.write(dst, v.kernel()(b.Columns, rows[from:to])) })
 }
 
 // Select appends to dst those of the given rows for which a condition is true. Dst may be rows[:0], unless those are All's.
 func (v *Evaluator) Select(dst []int32, b *columnar.Batch, rows []int32) ([]int32, error) {
-	err := inChunks(len(rows), func(from, to int) { dst = append(dst, v.filter(b.Columns, rows[from:to])...) })
+	err := inChunksOf(v.chunk, len(rows), func(from, to int) { dst = append(dst, v.filter()(b.Columns, rows[from:to])...) })
 	return dst, err
 }
 
@@ -201,6 +218,8 @@ func (c compiler) compile(e *Expr) kernel {
 		return c.in(e)
 	case OpTrueIfFails:
 		return trueIfFails(c.condition(e.Args[0]))
+	case OpConcat: // Each link of a chain would keep a copy of all before it.
+		e = &Expr{Op: OpConcat, Type: e.Type, Args: e.operandsOf(OpConcat)}
 	}
 	args := make([]kernel, len(e.Args))
 	for i, arg := range e.Args {

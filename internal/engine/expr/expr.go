@@ -177,12 +177,15 @@ func (e *Expr) MapColumns(to func(field int) int) *Expr {
 }
 
 // Conjuncts returns the conditions whose AND e is. The nil Expr has none.
-func (e *Expr) Conjuncts() (all []*Expr) {
+func (e *Expr) Conjuncts() []*Expr { return e.operandsOf(OpAnd) }
+
+// operandsOf returns those of a chain of one operation, in order.
+func (e *Expr) operandsOf(op Op) (all []*Expr) {
 	e.Walk(func(n *Expr) bool {
-		if n.Op != OpAnd {
+		if n.Op != op {
 			all = append(all, n)
 		}
-		return n.Op == OpAnd
+		return n.Op == op
 	})
 	return all
 }

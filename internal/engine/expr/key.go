@@ -155,6 +155,7 @@ type Order struct {
 	by      []SortKey
 	kernels []kernel
 	values  []*vector
+	chunk   int // rows
 }
 
 // NewOrder prepares an ORDER BY for batches of a schema.
@@ -164,13 +165,13 @@ func NewOrder(by []SortKey, input *columnar.Schema) (*Order, error) {
 		values[i] = key.Value
 	}
 	kernels, err := compileKeys(values, input)
-	return &Order{by, kernels, make([]*vector, len(by))}, err
+	return &Order{by, kernels, make([]*vector, len(by)), chunkRowsFor(values...)}, err
 }
 
 // Append adds to dst the keys of some rows of b. An error is the data's.
 func (o *Order) Append(dst *Keys, b *columnar.Batch, rows []int32) error {
 	const usualBytes = 16
-	return inChunks(len(rows), func(from, to int) {
+	return inChunksOf(o.chunk, len(rows), func(from, to int) {
 		for j, k := range o.kernels {
 			o.values[j] = k(b.Columns, rows[from:to])
 		}

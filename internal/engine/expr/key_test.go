@@ -89,7 +89,7 @@ func TestRowsShareAGroupAndAKeyIfTheyAreEqual(t *testing.T) {
 		for from := 0; from < v.n; from += 50 {
 			groups = must(g.Find(groups, b, All(v.n)[from:][:50]))
 		}
-		keys := must(Compile(must(KeyOf(e)), schema)).kernel(b.Columns, All(v.n))
+		keys := must(Compile(must(KeyOf(e)), schema)).kernel()(b.Columns, All(v.n))
 		for i := range v.n {
 			for j := range v.n {
 				equal := compareValues(v, i, v, j) == 0

@@ -130,7 +130,7 @@ func (c compiler) rangeTest(e *Expr, want int64) func() bool {
 	side, constants, accepted := againstConstant(e)
 	if e.Op == OpIn && want == 1 {
 		side, constants, accepted = e.Args[0], newVector(e.Args[0].Type), equal
-		for _, item := range e.Args[1:] {
+		for item := range e.items {
 			if v, err := fold(item); err == nil {
 				constants.append(v)
 			} else {

@@ -33,7 +33,15 @@ func stringFunction(e *Expr) operation {
 		})
 	case OpConcat:
 		return building(func(dst []byte, args []*vector, i int) []byte {
-			return append(append(dst, args[0].text(i)...), args[1].text(i)...)
+			bytes := 0
+			for _, arg := range args {
+				bytes += len(arg.text(i))
+			}
+			dst = mem.Grow(dst, bytes)
+			for _, arg := range args {
+				dst = append(dst, arg.text(i)...)
+			}
+			return dst
 		})
 	case "replace":
 		return building(replace)
