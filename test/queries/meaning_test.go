@@ -126,14 +126,3 @@ func TestGapAKeyIsComputedThoughTheOtherSideHasNoRows(t *testing.T) {
 		t.Log("expected failure:", err)
 	})
 }
-
-// See journal/bugs/long-sort-keys-that-begin-alike.md.
-func TestGapASortCannotDivideLongKeysThatDifferOnlyAtTheirEnd(t *testing.T) {
-	withTables(t, map[string]string{"t": "SELECT i AS k, repeat(md5((i % 2)::VARCHAR), 2000) AS s FROM range(200) _(i)"}, func(j judge) {
-		_, err := j.start(t, "SELECT k FROM t ORDER BY s, k", locksteptest.Options{Ranks: 1, Memory: scarceMemory}).Wait()
-		if err == nil || !strings.Contains(err.Error(), "no room for the") {
-			t.Errorf("this bug no longer shows as it did, so change the known issues: %v", err)
-		}
-		t.Log("expected failure:", err)
-	})
-}

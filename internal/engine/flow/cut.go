@@ -42,7 +42,7 @@ func (c *cutter) prepared(top *Node) bool {
 			lowerCondition(n)
 		case n.Join != nil && c.worthSifting(n):
 			c.sift(n)
-		case n.held() == nil || c.local(n.held()) && c.readOnce(n):
+		case n.held() == nil || c.local(n.held()) && !c.thinSamples(n) && c.readOnce(n):
 			continue
 		}
 		return false

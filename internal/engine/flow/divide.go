@@ -37,6 +37,8 @@ func (c *cutter) divide(n *Node) error {
 	switch {
 	case n.sortsOnOne():
 		*n = Node{Schema: n.Schema, Size: n.Size, Inputs: n.held().Inputs, Sort: n.Gather.Operator.Sort, Holding: Holding{Verdict: notBroadcast}}
+	case n.Gather != nil && n.Gather.Operator.Sort != nil && n.Gather.Scale > 1 && c.lopsided(n.held()):
+		return c.sortAgain(n)
 	case n.indivisible(), n.Gather != nil && n.Gather.Scale >= mostScale:
 		return errNoRoom("the values of one group or one row")
 	case n.Gather != nil:
@@ -68,7 +70,7 @@ func (c *cutter) inParts(n *Node, sinks ...plan.Spool) {
 		in.Size = in.times(share)
 	}
 	part := *n
-	part.Size, part.Holding = n.times(share), Holding{}
+	part.Size, part.Holding = n.times(share), Holding{Samplings: n.Holding.Samplings}
 	*n = Node{Schema: n.Schema, Size: n.Size, Inputs: []*Node{&part}, Each: &plan.Range{To: sinks[0].Parts}}
 }
 

@@ -30,6 +30,15 @@ func (n *Node) gather(placed *Node, o plan.Operator) {
 	*n = Node{Schema: n.Schema, Size: n.Size, Inputs: []*Node{placed}, Gather: &Gather{Operator: o, Scale: 1}}
 }
 
+// worthSorting reports whether an aggregate's rows should first be put in the order of their groups. A Combine that has no room for the groups
+// gives nearly one for each row. With hundreds of calls, that is hundreds of times the input.
+func (c *cutter) worthSorting(n *Node, groupBytes float64) bool {
+	// A Combine holds groups in about combinerRoom of the room for sets. A sort costs about as much as moving a row sortCost times.
+	const combinerRoom, sortCost = 0.1, 8
+	in, groups := c.size(n.Inputs[0]), c.size(n).Rows
+	return len(n.Aggregate.Groups) > 0 && groups*groupBytes > combinerRoom*c.Bytes && groupBytes > sortCost*plan.Footprint(1, in.RowBytes)
+}
+
 func (c *cutter) lowerAggregate(n *Node) {
 	var types []expr.Type
 	for _, group := range n.Aggregate.Groups {
@@ -39,18 +48,23 @@ func (c *cutter) lowerAggregate(n *Node) {
 		types = append(types, call.Partial())
 	}
 	size := Size{min(n.Inputs[0].Rows, n.Rows*float64(c.Ranks)), n.RowBytes + placeBytes + stateBytes*float64(len(n.Aggregate.Calls))}
+	if in := n.Inputs[0]; c.worthSorting(n, size.RowBytes) {
+		order := &plan.Order{}
+		for _, group := range n.Aggregate.Groups {
+			order.Keys = append(order.Keys, plan.SortKey{Value: group})
+		}
+		n.Inputs[0] = &Node{Schema: in.Schema, Size: in.Size, Inputs: []*Node{in}, Sort: order}
+	}
 	combined := &Node{Schema: schemaOf(append(types, placeType)...).Marshal(), Size: size, Inputs: n.Inputs, Map: &plan.Operator{Combine: n.Aggregate}}
 	n.gather(combined, plan.Operator{Merge: n.Aggregate})
 }
 
-// A sort takes so many samples for each part of a rank's room that its rows fill, and for each rank. They have about sampleBytes each.
-const samplesPerRank, sampleBytes = 256, 24
-
 // lowerSort has a few rows sorted by one rank. Many are sampled first, and placed by that. A limit is a scan of a spool's first rows.
 func (c *cutter) lowerSort(n *Node) {
 	order, in := n.Sort, n.Inputs[0]
-	if limit := order.Limit; limit != nil && in.Rows > float64(*limit)*float64(c.Ranks) && (len(order.Keys) > 0 || !c.sorted(in)) {
-		*in = Node{Schema: in.Schema, Size: Size{float64(*limit) * float64(c.Ranks), in.RowBytes}, Inputs: []*Node{new(*in)}, Map: &plan.Operator{Top: order}}
+	// A Top without keys costs nothing, so it is there whatever the estimate.
+	if limit, keyed := order.Limit, len(order.Keys) > 0; limit != nil && (keyed && in.Rows > float64(*limit)*float64(c.Ranks) || !keyed && !c.sorted(in)) {
+		*in = Node{Schema: in.Schema, Size: Size{min(float64(*limit)*float64(c.Ranks), in.Rows), in.RowBytes}, Inputs: []*Node{new(*in)}, Map: &plan.Operator{Top: order}}
 	}
 	if len(order.Keys) == 0 {
 		c.limit(n, in)
@@ -71,16 +85,11 @@ func (c *cutter) lowerSort(n *Node) {
 		c.spool(in)
 		return
 	default:
-		wanted := min(samplesPerRank*max(float64(c.Ranks), load/divideTo), broadcastRoom/2*c.Bytes/plan.Footprint(1, sampleBytes))
-		every := max(size.Rows/max(wanted, 1), 1)
-		samples := &Node{
-			Schema: schemaOf(expr.Type{Kind: expr.Blob}).Marshal(), Size: Size{in.Rows / every, sampleBytes},
-			Inputs: []*Node{in.clone()}, Map: &plan.Operator{Sample: &plan.Order{Keys: order.Keys, Every: int64(every)}},
-		}
-		c.spool(samples)
-		placed = in.placedBy(samples, order.Keys)
+		placed = in.placedBy(c.sample(in, order.Keys, size, n.Holding.Samplings > 0))
 	}
+	samplings := n.Holding.Samplings
 	n.gather(placed, plan.Operator{Sort: order})
+	n.Holding.Samplings = samplings
 }
 
 // placed returns n's rows with places, which are all 0 until it is given samples.
@@ -93,12 +102,12 @@ func (n *Node) placed(keys []plan.SortKey) *Node {
 
 // placedBy returns n's rows with places that go by some samples. Equal keys are placed by the order in which they come, and
 // a Top's order depends on where its batches end. So rows get their places before a Top, in an order that the table alone decides.
-func (n *Node) placedBy(samples *Node, keys []plan.SortKey) *Node {
-	placed := n.placed(keys)
+func (n *Node) placedBy(samples *Node, drawn *plan.Order) *Node {
+	placed := n.placed(drawn.Keys)
 	if n.Map != nil && n.Map.Top != nil {
-		placed.Inputs, placed.Map = []*Node{n.Inputs[0].placedBy(samples, keys)}, n.Map
+		placed.Inputs, placed.Map = []*Node{n.Inputs[0].placedBy(samples, drawn)}, n.Map
 	} else {
-		placed.Inputs = append(placed.Inputs, samples)
+		placed.Inputs, placed.Map.Place = append(placed.Inputs, samples), drawn
 	}
 	return placed
 }

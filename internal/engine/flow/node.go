@@ -53,6 +53,8 @@ type Holding struct {
 	Verdict   Verdict `json:",omitempty"`
 	// Lopsided says that its rows cannot be divided evenly by hash.
 	Lopsided bool `json:",omitempty"`
+	// Samplings counts how often the rows of a sort have been sampled again.
+	Samplings int `json:",omitempty"`
 }
 
 // A Verdict says where a set has not found room. Each implies those before it.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
@@ -41,6 +42,8 @@ type Want struct {
 	GroupBytes int
 	// Copy, if not nil, asks for parts that are Stored.
 	Copy *Copy
+	// Enough, if not nil, is set once the reader drops all further rows. Those then need not be made. The source is still read to its end, since it is counted.
+	Enough *atomic.Bool
 	// Progress, if not nil, is told of the source's rows when they have been consumed. Goroutines call it at once.
 	Progress func(rows int64)
 }
@@ -152,6 +155,9 @@ func (w *Want) Advance(rows int) {
 		w.Progress(int64(rows))
 	}
 }
+
+// HasEnough reports whether Enough is set.
+func (w *Want) HasEnough() bool { return w.Enough != nil && w.Enough.Load() }
 
 // FieldsOf returns the fields that are wanted of a schema, in a new slice.
 func (w *Want) FieldsOf(s *columnar.Schema) []int {

@@ -66,6 +66,10 @@ type Order struct {
 	Limit   *int64    `json:",omitempty"`
 	Every   int64     `json:",omitempty"`
 	Samples *SetID    `json:",omitempty"`
+	// ByFootprint says that Every counts bytes of Footprint, and not rows.
+	ByFootprint bool `json:",omitempty"`
+	// WholeBytes, if not zero, lets whole long keys add about so many bytes to each sample.
+	WholeBytes int `json:",omitempty"`
 }
 
 // A SortKey is one expression of an ORDER BY.

@@ -158,3 +158,36 @@ func TestAWorkerReadsNothingOfSavedBucketsThatCannotFit(t *testing.T) {
 		return &lockstep.Plan{Common: must(exactjson.Marshal(task)), Shares: slices.Repeat([][]byte{must(share.Encode())}, ranks)}, nil
 	}})
 }
+
+func TestASortDrawsItsSamplesAgainIfAJoinGivesFarMoreRowsThanExpected(t *testing.T) {
+	t.Parallel()
+	const rows, heavy = 1200, 400
+	w := newWorld(t, lockstep.ExchangeDirect)
+	w.scan(rows, func(i int64) row { return row{i, max(i, heavy-1)} })
+	var want []row
+	for y := range int64(rows) {
+		for x := range int64(rows) {
+			if x == y || max(x, y) < heavy {
+				want = append(want, row{x, y})
+			}
+		}
+	}
+	w.Memory = 64 * plan.MiB
+	w.ask("SELECT a.n0 AS x, b.n0 AS y FROM a JOIN a b USING (n1) ORDER BY y, x")
+	var samples float64
+	w.runAs(lockstep.Program{Elastic: true, Plan: func(ctx context.Context, s *lockstep.Saved) (*lockstep.Plan, error) {
+		next, err := prepare.Plan(ctx, s)
+		if err != nil || next.Commit {
+			return next, err
+		}
+		for _, set := range taskOf(next.Common).Query.Sets {
+			if set.Broadcast != nil && set.Key == nil {
+				samples = max(samples, set.Rows)
+			}
+		}
+		return next, nil
+	}})
+	if w.expect(want, len(want)); samples == 0 || samples > heavy*heavy/10 {
+		t.Errorf("every rank has held %v samples", samples)
+	}
+}

@@ -13,6 +13,7 @@ import (
 	"lockstep/internal/engine/expr"
 	"lockstep/internal/engine/op"
 	"lockstep/internal/engine/op/optest"
+	"lockstep/internal/engine/op/stream"
 	"lockstep/internal/engine/place"
 	"lockstep/internal/engine/plan"
 )
@@ -191,5 +192,24 @@ func BenchmarkGroups(b *testing.B) {
 			run("dictionary", text, text)
 			run("none")
 		}
+	}
+}
+
+func TestCombineKeepsToItsRoomIfEachRowOfABatchBeginsAGroupOfManySums(t *testing.T) {
+	const room = plan.MiB
+	a := &plan.Aggregate{Groups: []*expr.Expr{number}}
+	for i := range 300 {
+		more := optest.Must(expr.Call(expr.OpAdd, value, optest.Must(expr.Number(fmt.Sprint(i)))))
+		a.Calls = append(a.Calls, optest.Must(expr.NewAggregate("sum", more, nil)))
+	}
+	combine, _ := halves(a, room)
+	c, most := &combiner{table: optest.Must(combine.newTable(a.Groups, schema)), room: room, first: combine.first, read: schema.LeavesOf(nil), wanted: []int{0}}, 0
+	c.to = &stream.Out{To: op.Consumer{Take: func(op.Batch) error {
+		most = max(most, c.size())
+		return nil
+	}}}
+	b := draw(columnartest.Seeded(t), "unique", 4000).Batches[0]
+	if columnartest.Check(t, c.take(b, expr.All(b.Rows()))); most == 0 || most > room {
+		t.Errorf("it has held %d bytes", most)
 	}
 }

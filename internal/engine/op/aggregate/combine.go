@@ -75,7 +75,21 @@ type combiner struct {
 	wide, chosen   columnar.Batch
 }
 
+// callBytes is about what one call takes for a row: a state if that begins a group, and its places in the kernels' vectors.
+const callBytes = 128
+
+// take adds so few rows at a time that each may begin a group.
 func (c *combiner) take(in op.Batch, rows []int32) error {
+	const leastRows = 16
+	for some := range slices.Chunk(rows, max(c.room/2/(callBytes*len(c.Calls)+1), leastRows)) {
+		if err := c.takeSome(in, some); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (c *combiner) takeSome(in op.Batch, rows []int32) error {
 	b, before := stream.Widen(&c.wide, in.Batch, c.in, c.read), c.groups.Len()
 	err := c.add(b, rows, func(call int, groups []int32) error {
 		if c.first[call] != call {

@@ -2,6 +2,7 @@ package pair
 
 import (
 	"context"
+	"errors"
 	"slices"
 
 	"github.com/parquet-go/parquet-go/format"
@@ -156,10 +157,23 @@ func (j *joiner) use(p *Partners) {
 func (j *joiner) match(ctx context.Context, b op.Batch, p *Partners, keys []int32) error {
 	j.use(p)
 	most := max(len(keys)+len(keys)/2, plan.ChunkRows)
-	return p.Groups.Match(keys, most, &j.pairs, func(pairs index.Pairs) error { return j.giveAll(ctx, b, pairs) })
+	return unlessEnough(p.Groups.Match(keys, most, &j.pairs, func(pairs index.Pairs) error { return j.giveAll(ctx, b, pairs) }))
+}
+
+// errEnough ends the pairs of one batch, since nobody wants the rest.
+var errEnough = errors.New("the reader has enough rows")
+
+func unlessEnough(err error) error {
+	if errors.Is(err, errEnough) {
+		return nil
+	}
+	return err
 }
 
 func (j *joiner) giveAll(ctx context.Context, b op.Batch, all index.Pairs) error {
+	if j.want.HasEnough() {
+		return errEnough
+	}
 	j.count.Given += int64(all.Len())
 	regroups, repeated := j.want.Regroup && j.partners != onlyPadding, all.Len()
 	if regroups {

@@ -126,7 +126,7 @@ func (w *walker) take(b op.Batch, rows []int32) (err error) {
 	w.own.Columns = b.Columns[:w.joiner.own]
 	w.batch, w.left = op.Batch{Batch: &w.own, Blank: b.Rows()}, rows
 	if w.find == nil {
-		return w.give(rows)
+		return unlessEnough(w.give(rows))
 	}
 	b.Batch = op.Choose(&w.keys, &w.wide, w.keyLeaves)
 	if err := w.find(b, rows, hits); err != nil {
@@ -136,15 +136,17 @@ func (w *walker) take(b op.Batch, rows []int32) (err error) {
 		w.tester.begin(&w.wide, hits)
 	}
 	var matched []int32
-	if w.lookup.Pairs {
+	switch {
+	case w.joiner.want.HasEnough(): // The rows count as unmatched. No query with a limit reports that number.
+	case w.lookup.Pairs:
 		matched, err = w.givePairs(hits)
-	} else {
+	default:
 		matched, err = w.giveAlone(hits.Rows)
 	}
 	w.count.Taken += int64(b.Rows())
 	w.count.Rejected += int64(b.Rows() - len(rows))
 	w.outcomes.countAll(rows, matched, hits.copies)
-	return err
+	return unlessEnough(err)
 }
 
 // giveAlone is for a lookup that gives no pairs. It returns the rows that have a partner.

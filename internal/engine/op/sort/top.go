@@ -2,6 +2,8 @@ package sort
 
 import (
 	"bytes"
+	"context"
+	"sync/atomic"
 
 	"lockstep/internal/data/columnar"
 	"lockstep/internal/data/columnar/mem"
@@ -26,13 +28,13 @@ func NewTop(o *plan.Order, in, out *columnar.Schema, z *plan.Sizes, room int) (*
 
 // Of returns some of the rows, among which are the first. Without keys they stay in their order.
 func (t *Top) Of(in op.Rows) op.Rows {
+	if len(t.Keys) == 0 || t.limit() == 0 {
+		return &firstRows{Top: t, input: in}
+	}
 	return stream.Of(in, t.out, func(want op.Want) stream.Reading {
 		wanted := want.FieldsOf(t.out)
 		fields := t.withKeys(wanted)
 		return stream.Reading{Fields: fields, Start: func(out *stream.Out) (stream.Worker, error) {
-			if len(t.Keys) == 0 || t.limit() == 0 {
-				return firstRows(t.limit(), out), nil
-			}
 			all, err := t.keyer(t.Keys, fields)
 			if err != nil {
 				return stream.Worker{}, err
@@ -44,14 +46,33 @@ func (t *Top) Of(in op.Rows) op.Rows {
 	})
 }
 
-// firstRows passes on the first rows that it gets.
-func firstRows(left int, out *stream.Out) stream.Worker {
-	var kept columnar.Batch
-	return stream.Worker{Take: func(in op.Batch, rows []int32) error {
-		rows = rows[:min(len(rows), left)]
-		left -= len(rows)
-		return out.Give(op.Keep(&kept, in.Batch, rows), rows)
-	}}
+// firstRows are those that each consumer gets first. The last reading wants no more once any consumer has had the limit.
+type firstRows struct {
+	*Top
+	input  op.Rows
+	reader stream.Reader
+}
+
+func (r *firstRows) Schema() *columnar.Schema { return r.out }
+
+func (r *firstRows) Read(ctx context.Context, want op.Want, to ...op.Consumer) error {
+	if want.Last {
+		want.Enough = new(atomic.Bool)
+	}
+	start := func(out *stream.Out) (stream.Worker, error) {
+		left, kept := r.limit(), new(columnar.Batch)
+		return stream.Worker{Take: func(in op.Batch, rows []int32) error {
+			if want.HasEnough() { // A join that has left pairs out may take their rows for unmatched.
+				return nil
+			}
+			rows = rows[:min(len(rows), left)]
+			if left -= len(rows); left == 0 && want.Last {
+				want.Enough.Store(true)
+			}
+			return out.Give(op.Keep(kept, in.Batch, rows), rows)
+		}}, nil
+	}
+	return r.reader.Read(ctx, r.input, want, stream.Reading{Fields: want.FieldsOf(r.out), Start: start}, to...)
 }
 
 // A topper serves one consumer. Whenever it has twice the limit, it keeps the better half.

@@ -1,0 +1,83 @@
+package queries_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"lockstep/locksteptest"
+	"lockstep/test/queries"
+)
+
+// spilledRows requires that a query on small workers has DuckDB's answer, and returns how many rows it has spilled.
+func (j judge) spilledRows(t *testing.T, q queries.Query, o locksteptest.Options) (rows float64) {
+	t.Helper()
+	outcome := j.run(t, q, o, func(job *locksteptest.Job) {
+		result, _ := job.Wait()
+		spilled, _ := result.Notes["spilled"].(map[string]any)
+		rows, _ = spilled["rows"].(float64)
+	})
+	if outcome != same {
+		t.Errorf("%.200s: %s", q.Text, outcome)
+	}
+	return rows
+}
+
+func TestASortDividesRowsThatItsFirstSamplesCannotTellApart(t *testing.T) {
+	withTables(t, map[string]string{
+		"alike": "SELECT i AS k, repeat(md5((i % 2)::VARCHAR), 2000) AS s FROM range(200) _(i)",
+		"rare":  "SELECT if(i % 500 = 7, 7, i) AS k, if(i % 500 = 7, repeat(md5('x'), 1000), '') AS s FROM range(40000) _(i)",
+	}, func(j judge) {
+		j.spilledRows(t, queries.Query{Text: "SELECT k FROM alike ORDER BY s, k", Ordered: true}, locksteptest.Options{Ranks: 1, Memory: scarceMemory})
+		j.spilledRows(t, queries.Query{Text: "SELECT * FROM rare ORDER BY k", Ordered: true}, locksteptest.Options{Ranks: 2, Memory: scarceMemory})
+	})
+}
+
+func TestGroupsOfManySumsDoNotSpillOnceForEachRow(t *testing.T) {
+	const rows = 9000
+	withTables(t, map[string]string{"t": fmt.Sprintf("SELECT nullif(hash(i) %% 600, 0)::INT AS k, (i %% 9 / 4)::FLOAT AS x, (i %% 60)::INT AS g FROM range(%d) _(i)", rows)}, func(j judge) {
+		text := "SELECT k" + each(60, ", sum(x) FILTER (WHERE g = %[1]d) c%[1]d", "") + " FROM t GROUP BY k"
+		if spilled := j.spilledRows(t, queries.Query{Text: text}, locksteptest.Options{Ranks: 2, Memory: scarceMemory}); spilled > rows/2 {
+			t.Errorf("it spilled %v rows", spilled)
+		}
+	})
+}
+
+// each formats the numbers below n.
+func each(n int, format, between string) string {
+	texts := make([]string, n)
+	for i := range texts {
+		texts[i] = fmt.Sprintf(format, i)
+	}
+	return strings.Join(texts, between)
+}
+
+func TestLongListsOfEveryFormHaveAllTheirItems(t *testing.T) {
+	withTables(t, map[string]string{"t": `SELECT nullif(i, 5) AS k, i || '"\é' AS s, (i / 4)::DECIMAL(9, 2) AS x, DATE '2000-01-01' + i::INT AS d FROM range(3000) _(i)`}, func(j judge) {
+		for _, condition := range []string{
+			"k IN (" + each(600, "%d1", ",") + ", 99999999999, -1, x)",
+			"k NOT IN (" + each(600, "%d", ",") + ", NULL)",
+			"s IN (" + each(600, `'%d"\é'`, ",") + ", '')",
+			"x IN (" + each(600, "%d.25", ",") + ", 7)",
+			"d IN (" + each(600, "DATE '2%03d-02-01'", ",") + ", '2000-01-09')",
+			each(600, "k + 1 = %d3", " OR "),
+		} {
+			text := fmt.Sprintf("SELECT k, %[1]s AS c FROM t UNION ALL SELECT k, true FROM t WHERE %[1]s", condition)
+			j.answers(t, text, text)
+		}
+	})
+}
+
+// Making all 250 billion pairs would outlast the test.
+func TestALimitStopsAJoinFromMakingMorePairs(t *testing.T) {
+	withTables(t, map[string]string{"t": "SELECT i AS k, 1 AS c FROM range(500000) _(i)"}, func(j judge) {
+		for _, join := range []string{
+			"JOIN t b USING (c)",
+			"FULL JOIN t b USING (c)",
+			"LEFT JOIN t b ON a.c = b.c AND a.k <> b.k",
+			"JOIN t b USING (c) WHERE (a.k + b.k) % 1000 = 1",
+		} {
+			j.answers(t, "SELECT count(*) FROM (SELECT x, y FROM (SELECT a.k x, b.k y FROM t a "+join+" LIMIT 5000) WHERE x + y >= 0 GROUP BY ALL)", "SELECT 5000")
+		}
+	})
+}
