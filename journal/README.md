@@ -88,6 +88,7 @@ Each says what was true when it was written. [docs/](../docs) says what is true 
 - [late-in-any-stage](late-in-any-stage.md): what keeps a healthy rank from leaving its work while it waits for the network or knows its rows only roughly.
 - [engine-types](engine-types.md): plans that name no rank, rows that are read again and not held, and which copies of some work count.
 - [spilling-reviewed](spilling-reviewed.md): spilling was exact under faults, but killed the smallest workers; and what it costs.
+- [smaller-before-again](smaller-before-again.md): work that outlasts a worker, or kills it, is planned smaller before it is tried again.
 - [spools](spools.md): a rank keeps all parts of a spool in one object, with a sum in every block and a small index for each part.
 - [selective-scans](selective-scans.md): filters drop rows and are evaluated once, and a scan's time was in copying and checking indexes.
 - [planning-steps](planning-steps.md): the planner plans one step at a time, and gives up one that does not fit.

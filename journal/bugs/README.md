@@ -83,6 +83,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [death-in-a-long-outage](death-in-a-long-outage.md): A worker's death failed the job if the store was down for over a minute.
 - [death-of-a-server-loses-answered-calls](death-of-a-server-loses-answered-calls.md): A Go program whose handler kept what it was sent ended with status 0 and too little, if a worker died in the round.
 - [deaths-end-a-working-job-after-a-minute](deaths-end-a-working-job-after-a-minute.md): A job failed after a minute if one rank's first five workers died in their cold start, though another rank's had shown that workers can come.
+- [deaths-of-all-workers-cost-a-takeover](deaths-of-all-workers-cost-a-takeover.md): If all workers died at once and no connection was closed in order, a healthy coordinator resigned, and the round's checkpoints and milestones were made again.
 - [declared-files-panic-the-coordinator](declared-files-panic-the-coordinator.md): The coordinator panicked if every column of a declared input had conflicting types or could not be described, even for a program that opens the files itself.
 - [decoded_time_differs](decoded_time_differs.md): A time in a zone with seconds in its offset was decoded as another instant.
 - [deep-note-comes-apart](deep-note-comes-apart.md): A note with a long linked list stopped sharing memory after a takeover.
@@ -538,6 +539,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [takeover_before_roster](takeover_before_roster.md): After a takeover, a first roster that could not fill kept its workers waiting for 20 minutes.
 - [takeover-by-another-version](takeover-by-another-version.md): A coordinator of another version took a job over, and planned for the old version's workers.
 - [telling-a-shuffles-keys-kills-workers](telling-a-shuffles-keys-kills-workers.md): A short outage of one worker got all workers of a shuffled right join killed for their memory, and so did each resume.
+- [telling-is-never-made-smaller](telling-is-never-made-smaller.md): A round that sent keys again for lost match flags had all of them, however long that took, and they grew while any bucket lacked some.
 - [test-loses-its-port](test-loses-its-port.md): A test failed now and then because another process took the port that it had chosen.
 - [tests-that-were-loosened](tests-that-were-loosened.md): Several tests had been given easier work or an excuse after they failed, and one promise had gained an exception that no test of a whole job covered.
 - [text-with-a-named-zone-cannot-be-cast](text-with-a-named-zone-cannot-be-cast.md): A query failed on `'2024-01-02 10:00:00 CET'`, which DuckDB casts.

@@ -8,6 +8,10 @@ A query with `LIMIT 10` did not end, because its join still made every pair.
 
 **Cause.** `firstRows` goes on taking batches once it has its rows, and nothing tells the join to stop.
 
-**Open.** No fix has been tried yet.
+**Fix.** Once a reading has its rows, it sets `Want.Enough`, and the joins before it make and test no more pairs. A `LIMIT` without an order now always drops rows where they are made, whatever the estimate.
 
-**Test.** [Its script](../../test/known/testdata/slow/limit-makes-every-pair-of-a-join.py) is expected to fail. `make known` runs it.
+**Rejected.** Ending the reading would be quicker still. But the engine checks that every row was read and every key was heard, and those checks should hold for every query.
+
+**Cost.** None. The tables are still read to their end. A join whose rows go through the store, or to a second join that is not broadcast, still makes all of its pairs.
+
+**Test.** `TestALimitStopsAJoinFromMakingMorePairs`.

@@ -6,8 +6,15 @@ A very long `IN` list killed small workers.
 
 **How it showed.** 2,000 rows were filtered by 165,000 integers, on workers of 128 MiB.
 
-**Cause.** It is inferred from the code. Each value is a node of the round's plan, which every worker decodes and compiles, and no budget allows for that.
+**Cause.** Each value is a node of about 200 bytes in the round's plan, which every worker decodes and compiles, and no budget allows for that.
 
-**Open.** No fix has been tried yet.
+**Fix.** After optimizing, a list of 256 items or more keeps one node for each form of constant, and the others as text. They are expanded one at a time as the list is compiled. A large list's hash table is also fuller.
+Planning the round with less memory had not helped, since the plan itself was too large.
 
-**Test.** [Its script](../../test/known/testdata/slow/long-in-list-kills-small-workers.py) is expected to fail. `make known` runs it.
+A relative showed while we tried other long queries: a sum of a `CASE` with 8,000 branches killed such workers too, because each node keeps a vector of 1,024 values. A tree of over 1,024 nodes now takes fewer rows at a time, and a condition is no longer compiled twice.
+
+**Rejected.** Packing a list as it is bound would hide its items from the code that gives durations and categories their meaning.
+
+**Cost.** Such a tree is slower for each row. Its nodes and their kernels still take about 700 bytes each, which is not counted, so tens of thousands of terms can still kill a small worker.
+
+**Test.** `TestAPackedListTakesAWorkerAFewBytesForEachItem` and `TestLargeTreesAndChainsOfStringsTakeLittleMemory`. `TestLongListsOfEveryFormHaveAllTheirItems` compares the answers with DuckDB's.

@@ -7,6 +7,8 @@ A key of n times 128 bytes is [sampled whole one time in n](../sorting.md#long-k
 of one text beyond its last whole sample get the same place. A part that does not fit is divided by further bits of its places, which cannot help then.
 
 We tried more samples for wider rows. The rounds stayed at 131, the second job failed as before, and the third had its workers killed for their memory. So that was dropped.
-Sampling a part again when it does not fit is what we would try next.
 
-`TestGapASortCannotDivideLongKeysThatDifferOnlyAtTheirEnd` shows it.
+**Fix.** Such a part is now [sampled again](sort-cannot-divide-a-rare-key-of-wide-rows.md), with as many whole keys as an eighth of a rank's room takes, and about four at least. That repeats until the parts fit, as in a quicksort.
+In one run, 200 keys of 64 KB took 48 rounds on a worker with room for 1 MiB.
+
+`TestASortDividesRowsThatItsFirstSamplesCannotTellApart` shows it.

@@ -4,6 +4,11 @@ A join that was begun with 4 GiB and is resumed with 256 MiB has its workers kil
 
 **Found by** an independent test of the engine. 08eb69c1 has it too.
 
-**Cause.** Probably the saved build outgrows the worker as it is loaded, before it reports an overflow. That is not confirmed. With the saved state deleted, the resume rolls back and is exact.
+**Cause.** A saved pass is read from the store as one object, and its rows were counted only after that. A pass of a worker of 4 GiB was larger than all memory of the new one.
 
-**Open.** No fix has been tried yet. `make known` runs the script of this name.
+**Fix.** A rank's share already said how much memory its saved buckets take. If that is more than its room, it now reports the overflow and reads nothing. The step then spills.
+The same holds for a resume on fewer workers.
+
+**Cost.** None without such a resume. If the number of workers changes too, the share's figure takes a pass to be spread evenly over its buckets.
+
+**Test.** `TestAWorkerReadsNothingOfSavedBucketsThatCannotFit`.

@@ -8,6 +8,11 @@ A sort drew nearly every row into its sample when the join below it was badly un
 
 **Cause.** `lowerSort` sets the rate of the sample by the join's estimated rows. `ReadSamples` holds the whole sample on every rank, with no bound.
 
-**Open.** No fix has been tried yet.
+**Fix.** The samples are in the store before any rank holds them, so the planner knows their size. If they are far too many for a rank, it has them drawn again at the rate that their number calls for.
+That number also corrects the estimate of the sort, which so spills at once.
 
-**Test.** [Its script](../../test/known/testdata/slow/sort-after-a-growing-join-kills-workers.py) is expected to fail. `make known` runs it.
+**Rejected.** Writing every join's rows to the store before a sort would slow down all such queries for the sake of a few. Thinning the samples as they are read would have every rank read nearly all keys.
+
+**Cost.** The join is computed once more in that case.
+
+**Test.** `TestASortDrawsItsSamplesAgainIfAJoinGivesFarMoreRowsThanExpected`.

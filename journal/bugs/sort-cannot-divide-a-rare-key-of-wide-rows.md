@@ -8,6 +8,10 @@ A spilling sort failed on a key that had few rows but many bytes.
 
 **Cause.** The sample is drawn by rows and not by bytes, and only keys that were drawn are spread. Each further division uses the same sample, as with [long keys](long-sort-keys-that-begin-alike.md).
 
-**Open.** No fix has been tried yet.
+**Fix.** A part that does not fit, and has half as much again as its share, becomes a sort of its own. Its samples are drawn by bytes, so the wide rows' key is drawn often and gets a range of places.
 
-**Test.** [Its script](../../test/known/testdata/slow/sort-cannot-divide-a-rare-key-of-wide-rows.py) is expected to fail. `make known` runs it.
+**Rejected.** Drawing by bytes from the start would have every sort read all columns for its sample.
+
+**Cost.** One more reading of such a part.
+
+**Test.** `TestASortDividesRowsThatItsFirstSamplesCannotTellApart`.
