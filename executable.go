@@ -2,6 +2,7 @@ package lockstep
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"iter"
@@ -49,7 +50,7 @@ type outline struct {
 
 type forecastReply struct {
 	Work  Work
-	Notes report.Notes
+	Notes []byte // as JSON
 	Err   *repliedError
 }
 
@@ -130,9 +131,13 @@ func (q question) forecasts(ctx context.Context, p Program) (map[int]forecastRep
 	for ranks := least; ranks <= most; ranks++ {
 		var f forecastReply
 		work, err := forecast(ranks)
+		var notes report.Notes
 		if err == nil {
 			f.Work = *work
-			f.Notes, err = report.NotesOf(work.Notes)
+			notes, err = report.NotesOf(work.Notes)
+		}
+		if err == nil {
+			f.Notes, err = json.Marshal(notes)
 		}
 		f.Work.Notes, f.Err = nil, replyWith(err)
 		all[ranks] = f
@@ -223,9 +228,6 @@ func (r reply) forecast(ranks int) (*Work, error) {
 	case f.Err != nil:
 		return nil, f.Err
 	}
-	f.Work.Notes = map[string]any{}
-	for name, note := range f.Notes {
-		f.Work.Notes[name] = note
-	}
-	return &f.Work, nil
+	err := json.Unmarshal(f.Notes, (*report.Notes)(&f.Work.Notes))
+	return &f.Work, err
 }

@@ -313,6 +313,8 @@ func classify(err error) error {
 		return fmt.Errorf("%w: %w: %w", errThrottled, errNoSoundCopy, err)
 	case awserror.IsThrottling(operation):
 		return fmt.Errorf("%w: %w", errThrottled, err)
+	case http.StatusText(status) == "": // A gateway's own, such as 499 for a request that was cancelled on its way
+		return err
 	case mayPass, status < 300, slices.Contains(transientStatuses, status), slices.Contains(transientCodes, code):
 		return err
 	case status == http.StatusForbidden:
@@ -323,7 +325,7 @@ func classify(err error) error {
 
 // These may pass too, though the SDK would not try again.
 var (
-	transientStatuses = []int{http.StatusRequestTimeout, http.StatusConflict}
+	transientStatuses = []int{http.StatusRequestTimeout, http.StatusConflict, http.StatusMisdirectedRequest, http.StatusTooEarly}
 	// The SDK corrects its clock by the reply that tells it of a skew.
 	transientCodes = []string{"RequestTimeTooSkewed", "BadDigest", "XAmzContentChecksumMismatch", "IncompleteBody"}
 )

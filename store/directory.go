@@ -114,6 +114,15 @@ func version(info fs.FileInfo) string {
 // write, which is never in place, and whose change time moves whenever it gains or loses a name.
 func sameFile(a, b string) bool { return path.Dir(a) == path.Dir(b) }
 
+// ErrCopied is an ErrChanged of a file that has the size and time of the one that was listed, but is another.
+var ErrCopied = fmt.Errorf("%w: this is a copy of the file that was listed", ErrChanged)
+
+func isCopy(a, b string) bool {
+	inodeA, restA, _ := strings.Cut(path.Dir(a), "-")
+	inodeB, restB, _ := strings.Cut(path.Dir(b), "-")
+	return inodeA != inodeB && restA == restB
+}
+
 func missing(err error) bool {
 	return errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.ENOTDIR)
 }
@@ -157,6 +166,8 @@ func (d directory) ReadAt(ctx context.Context, o Object, p []byte, offset int64)
 		switch {
 		case err != nil:
 			return err
+		case isCopy(o.Version, version(info)):
+			return fmt.Errorf("%s: %w", name, ErrCopied)
 		case o.Version != "" && o.Version != version(info):
 			return fmt.Errorf("%s: %w", name, ErrChanged)
 		case errors.Is(readErr, io.EOF):

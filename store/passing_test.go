@@ -70,3 +70,19 @@ func TestTheSourceOfCredentialsIsWaitedForUnlessItRefusesOrHasNeverWorked(t *tes
 		})
 	}
 }
+
+func TestAGatewaysOwnStatusPasses(t *testing.T) {
+	for status, passes := range map[int]bool{421: true, 425: true, 460: true, 499: true, 401: false, 405: false} {
+		asked := 0
+		scripted(t, func(r *http.Request) (*http.Response, error) {
+			if asked++; asked == 1 {
+				return replyOf(status, "")
+			}
+			return anObject(r)
+		}, func(t *testing.T, b *bucket) {
+			if _, err := b.Get(t.Context(), "k"); (err == nil) != passes {
+				t.Errorf("after status %d: %v", status, err)
+			}
+		})
+	}
+}

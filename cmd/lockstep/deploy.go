@@ -37,6 +37,7 @@ function's runtime to Python. The source itself travels with each job.`,
 			if target.Function == "" && target.Zip == "" {
 				return refusal{errors.New("--lambda and --zip name nothing: give a function, a URL or both")}
 			}
+			target.Arch = archFor(cmd, target.Function, target.Arch)
 			var code deploy.Code
 			add := addProgram
 			if isPython(paths[0]) {
@@ -56,7 +57,7 @@ function's runtime to Python. The source itself travels with each job.`,
 	flags.StringVar(&target.Function, "lambda", "", "replace the code of this `function`, or of several with commas, and wait until it is ready")
 	flags.StringVar(&target.Zip, "zip", "", "write the zip to this `URL`; Lambda takes one of over 50 MB only from s3://")
 	// For the choices other than the default, see deploy.Target.Arch.
-	choiceFlag(cmd, &target.Arch, "arch", "the function's processor", deploy.AMD64, deploy.ARM64)
+	choiceFlag(cmd, &target.Arch, "arch", "the processor to change the function to, or that of a zip alone", deploy.AMD64, deploy.ARM64)
 	section(flags, "For Python", func() {
 		flags.StringVar(&py.Requirements, "requirements", "", "the `file` that names its packages (default: requirements.txt beside it, if there is one)")
 		flags.StringVar(&py.Version, "python-version", "3.13", "the `version` of Lambda's Python, from 3.12")
@@ -64,6 +65,14 @@ function's runtime to Python. The source itself travels with each job.`,
 	})
 	cmd.MarkFlagsOneRequired("lambda", "zip")
 	return cmd
+}
+
+// archFor returns a function's own processor, unless --arch was given or there is none to ask.
+func archFor(cmd *cobra.Command, function string, flag deploy.Arch) deploy.Arch {
+	if cmd.Flags().Changed("arch") || function == "" {
+		return flag
+	}
+	return cmp.Or(deploy.ArchOf(cmd.Context(), function), flag)
 }
 
 // addProgram adds the files of the program at path to a function's code.

@@ -3,6 +3,8 @@ package main
 import (
 	"encoding/json"
 	"errors"
+	"net/http"
+	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"strings"
@@ -177,5 +179,25 @@ func TestGapALineThatIsNotUnderstoodHasNoReportIfItsFileHoldsOtherText(t *testin
 	reportRefusal(runCommand(), errors.ErrUnsupported)
 	if after, _ := os.ReadFile(file); json.Valid(after) {
 		t.Error("this gap has closed, so take it off the known issues")
+	}
+}
+
+func TestADeploymentKeepsItsFunctionsProcessor(t *testing.T) {
+	var update struct{ Architectures []string }
+	lambda := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		json.NewDecoder(r.Body).Decode(&update)
+		w.Write([]byte(`{"Architectures": ["arm64"], "Runtime": "provided.al2023", "Configuration": {"LastUpdateStatus": "Successful"}}`))
+	}))
+	for name, value := range map[string]string{"ENDPOINT_URL": lambda.URL, "REGION": "us-east-1", "ACCESS_KEY_ID": "key", "SECRET_ACCESS_KEY": "secret"} {
+		t.Setenv("AWS_"+name, value)
+	}
+	module := t.TempDir()
+	os.WriteFile(module+"/go.mod", []byte("module ours\n"), 0o666)
+	os.WriteFile(module+"/main.go", []byte("package main\nfunc main() {}\n"), 0o666)
+	root := rootCommand()
+	root.SetArgs([]string{"deploy", module, "--lambda", "worker"})
+	err := root.ExecuteContext(t.Context())
+	if lambda.Close(); err != nil || strings.Join(update.Architectures, ",") != "arm64" {
+		t.Errorf("the function now has %v: %v", update.Architectures, err)
 	}
 }

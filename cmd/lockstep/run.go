@@ -62,10 +62,7 @@ was installed for, or LOCKSTEP_PYTHON, or python3. Its --recovery is round by de
 				}
 			} else {
 				var remove func()
-				if !cmd.Flags().Changed("arch") && job.function != "" {
-					arch = cmp.Or(deploy.ArchOf(cmd.Context(), job.function), arch)
-				}
-				if remove, err = job.setExecutables(cmd.Context(), paths[0], arch); err == nil {
+				if remove, err = job.setExecutables(cmd.Context(), paths[0], archFor(cmd, job.function, arch)); err == nil {
 					defer remove()
 				}
 			}

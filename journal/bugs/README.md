@@ -99,6 +99,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [delta-table-by-s3a-url-is-refused](delta-table-by-s3a-url-is-refused.md): From Python, a Delta table was refused if its URL began with `s3a://`.
 - [delta-timestamp-partition-without-a-zone](delta-timestamp-partition-without-a-zone.md): A Delta partition whose timestamp the log spells without a zone is read as UTC, where Spark reads it in its session's zone.
 - [delta-txn-expires](delta-txn-expires.md): On a Delta table with `delta.setTransactionRetentionDuration`, a txn that was repeated after that time was committed twice.
+- [deploy-changes-the-processor](deploy-changes-the-processor.md): Without `--arch`, `deploy` changed a function's processor and said nothing.
 - [deploy-drops-build-tags](deploy-drops-build-tags.md): deploy built a program without the tags that go env -w had set.
 - [deploy_keeps_the_handler](deploy_keeps_the_handler.md): deploy left a Python function with a handler that the zip does not have.
 - [deploy-names-another-key](deploy-names-another-key.md): `deploy` told Lambda of another object than the zip that it had written.
@@ -119,6 +120,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [edited-module-not-noticed](edited-module-not-noticed.md): After an edit of a Python program's module, the old answer was reported as the new job's.
 - [edited-plugin-gets-the-old-answer](edited-plugin-gets-the-old-answer.md): After an upgrade of a plugin that a Python program loads by its entry point, the same command ended with status 0 over the old answer.
 - [edited-zip-library-gets-the-old-answer](edited-zip-library-gets-the-old-answer.md): A program that put a zip or a wheel on `sys.path` got an old or mixed answer, with status 0, after that archive was rebuilt.
+- [elastic-job-with-shares-cannot-resume](elastic-job-with-shares-cannot-resume.md): A resume on fewer workers failed with "the plan has 3 shares for 2 ranks".
 - [elastic-program-cannot-read-after-a-death](elastic-program-cannot-read-after-a-death.md): An `Elastic` Go program that calls `input.Read` failed for good once a worker died after round 1, or the job was resumed.
 - [empty-200-is-taken-for-a-write](empty-200-is-taken-for-a-write.md): A gateway's empty 200 was taken for the store's word that an object was written or removed.
 - [empty-dictionary-stops-fastparquet](empty-dictionary-stops-fastparquet.md): With `--codec none`, fastparquet could not read an output with a long run of NULLs.
@@ -157,6 +159,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [flipped-inventory-goes-unnoticed](flipped-inventory-goes-unnoticed.md): Damage to an inventory that left it JSON went unnoticed.
 - [first-log-entry-lost](first-log-entry-lost.md): A takeover took the loss of the log's first entry for an emptied location, and destroyed the job's staged files.
 - [footer-of-a-file-without-etag-kills-workers](footer-of-a-file-without-etag-kills-workers.md): Each read of a file without an ETag fetched its whole footer again, outside the memory budget.
+- [forecast-with-notes-fails-max-cost](forecast-with-notes-fails-max-cost.md): A map or a struct in a forecast's notes failed `lockstep run`, since the command had begun to ask the program for its forecast.
 - [forgotten-report-name-spoils-the-program](forgotten-report-name-spoils-the-program.md): `lockstep run --report program.py` wrote its refusal over the program.
 - [four-deaths-before-the-first-hello](four-deaths-before-the-first-hello.md): A job fails if a rank's first four workers all die before their hello.
 - [frame-in-memory-loses-its-dtypes](frame-in-memory-loses-its-dtypes.md): pandas read the `Int64` barcodes of a left join's output as floats, which were all one number, if the table was given as a frame.
@@ -169,6 +172,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [function-runs-old-code-that-the-hash-misses](function-runs-old-code-that-the-hash-misses.md): A function's old code ran, with status 0, after an edit that the hash of the source left out.
 - [fuzz-fails-at-its-time-limit](fuzz-fails-at-its-time-limit.md): `make fuzz` could fail with nothing wrong, just as a target's time ran out.
 - [gateway-404-keeps-the-earlier-success](gateway-404-keeps-the-earlier-success.md): A gateway's 404 to a `HEAD` left the earlier `_SUCCESS` standing over the files that replaced its own.
+- [gateways-499-ends-a-job](gateways-499-ends-a-job.md): A gateway's status 425, 460 or 499 failed a job, or refused it if it met the first listing.
 - [glob-beside-a-table-fails-its-commit](glob-beside-a-table-fails-its-commit.md): A job that read `lake/*/monday.parquet` failed with "has changed since the job read it" when another writer committed to `lake/all`, of which it had read nothing.
 - [glob-reads-a-failed-spark-append](glob-reads-a-failed-spark-append.md): A glob such as `part*.parquet` or `day*/*.parquet` read the files of a Spark job that had not finished.
 - [go-values-change-without-an-error](go-values-change-without-an-error.md): An infinite date was read as one in the year 5881580, a -0.0 with `omitempty` lost its sign, and a NaN lost its payload.
@@ -512,6 +516,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [status-misreports-a-finished-job](status-misreports-a-finished-job.md): status gave a job's time wrongly after takeovers, and called a finished job with a gap in its log unfinished.
 - [status-of-deleted-files](status-of-deleted-files.md): `status` said that a job had succeeded although its files were gone.
 - [step-that-calls-goexit-hangs](step-that-calls-goexit-hangs.md): A step or a plan that called t.Fatal hung the job until its round timed out.
+- [step-that-prints-oomkilled-ends-its-job](step-that-prints-oomkilled-ends-its-job.md): Under `--launcher`, three preemptions failed a job whose step had just printed a line of data with that word.
 - [steps-log-line-is-a-kill-for-memory](steps-log-line-is-a-kill-for-memory.md): Under `--launcher`, a step that printed "Out of Memory" shortly before an unrelated death made that count as a kill for memory, and the third failed the job.
 - [stopped-command-stalls-a-normal-users-job](stopped-command-stalls-a-normal-users-job.md): For a user with many labs, a job stood still within two rounds of its command being stopped.
 - [store-denies-everything-after-success](store-denies-everything-after-success.md): The command exits with 1 if the store denies every request from the moment that `_SUCCESS` appears.

@@ -8,6 +8,8 @@ A launcher's command behind `timeout` got no signal when its job ended.
 
 **Cause.** `timeout` makes a process group of its own. The launcher signals only its guard's group, and then waits without a limit.
 
-**Open.** No fix has been tried yet.
+**Fix.** When a group ends, the command and its descendants that have left it get the same signals, by pidfd.
 
-**Test.** [Its script](../../test/known/testdata/slow/launcher-behind-timeout-hangs-the-command.py) is expected to fail. `make known` runs it.
+**Limit.** If the submitter gets SIGKILL, only the guard is left, and it signals its group alone. The queued command then ends at its own `timeout`. The guard is a shell script, which could find descendants only by their numbers, and those may be a stranger's by then.
+
+**Test.** `TestACommandThatHasLeftItsGroupIsEndedToo` in internal/lab/launcher.

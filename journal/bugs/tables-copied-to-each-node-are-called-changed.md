@@ -8,6 +8,6 @@ A job whose nodes each had a copy of its tables failed, saying falsely that they
 
 **Cause.** A file is known by its inode and change time. The coordinator takes them on its machine, and a worker compares them on another.
 
-**Open.** No fix has been tried yet.
+**Fix.** A file with the listed size and time but another inode is called a copy, and the job says that the nodes must share a file system. Reading it was rejected: `cp -p` of other rows of one size looks just the same, and only a hash of every byte on every node could tell.
 
-**Test.** [Its script](../../test/known/testdata/slow/tables-copied-to-each-node-are-called-changed.py) is expected to fail. `make known` runs it.
+**Test.** `TestANodesOwnCopyOfAFileIsNotSaidToHaveChanged` in internal/engine/op/scan.

@@ -56,7 +56,7 @@ var overMemory = regexp.MustCompile(strings.Join([]string{
 	`TERM_MEMLIMIT`, // LSF
 	`job killed: \w*mem .*exceeded|Cgroup mem(sw)? limit exceeded`, // PBS
 	`gone over (cgroup )?memory limit`,                             // HTCondor
-	`\bOOMKilled\b`,                                                // Kubernetes
+	`terminated \(OOMKilled\)|(^|\b[Rr]eason\W+)OOMKilled\b`,       // Kubernetes
 	`\boom-kill:|[Oo]ut of memory: Kill(ed)? process`,              // the kernel
 	`^fatal error: (runtime: )?out of memory`,                      // Go, under a ulimit
 }, "|"))

@@ -23,6 +23,8 @@ func TestOnlyLastWordsThatTellOfAKillForMemoryCountAsOne(t *testing.T) {
 		"slurmstepd: error: StepId=7.0 exceeded memory limit (2 > 1)":     true,
 		"Memory cgroup out of memory: Killed process 7 (lockstep)":        true,
 		"fatal error: runtime: out of memory":                             true,
+		"      Reason:       OOMKilled":                                   true,
+		"pod web-1: OOMKilled":                                            false,
 		"Out of Memory Error, trying a smaller batch":                     false,
 		"RuntimeError: CUDA out of memory. CUDA_ERROR_OUT_OF_MEMORY":      false,
 		"batch 7 exceeded the memory limit, so it is spilled":             false,

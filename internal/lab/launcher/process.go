@@ -6,9 +6,12 @@ import (
 	"io"
 	"os"
 	"os/exec"
+	"slices"
 	"sync"
 	"syscall"
 	"time"
+
+	"lockstep/internal/proc"
 )
 
 // guardScript ends its process group when its input closes, which happens also if the submitter is killed. SIGTERM
@@ -81,13 +84,35 @@ func (g *group) wait(ctx context.Context) error {
 	return err
 }
 
+// strays holds the processes of a command that have left its group, as timeout(1) does.
+func (g *group) strays() proc.Held {
+	if g.cmd.Process == nil {
+		return nil
+	}
+	first, _ := os.FindProcess(g.cmd.Process.Pid) // It never fails on Unix.
+	all := append(proc.TreeOf(first.Pid).Descendants(), first)
+	isReaped := g.cmd.Process.Signal(syscall.Signal(0)) != nil // Its number may then be a stranger's.
+	return slices.DeleteFunc(all, func(p *os.Process) bool {
+		if id, _ := syscall.Getpgid(p.Pid); id != g.guard.Process.Pid && !isReaped {
+			return false
+		}
+		_ = p.Release()
+		return true
+	})
+}
+
 func (g *group) end() {
+	strays := g.strays()
+	defer strays.Release()
 	_ = g.hold.Close()
+	strays.Signal(syscall.SIGTERM)
+	strays.Signal(syscall.SIGCONT)
 	select {
 	case <-g.drained:
 	case <-time.After(endGrace):
 	}
 	_ = syscall.Kill(-g.guard.Process.Pid, syscall.SIGKILL) // The number is ours until the guard has been reaped.
+	strays.Signal(syscall.SIGKILL)
 	_ = g.guard.Wait()
 	for _, pipe := range g.pipes {
 		_ = pipe.Close() // A process that has left the group may hold the other end.

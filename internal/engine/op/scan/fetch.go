@@ -271,6 +271,9 @@ func markFatal(ctx context.Context, err error, url string) error {
 		return lockstep.Fatal(fmt.Errorf("%w: give the workers more memory, or write the file with smaller row groups", err))
 	case errors.Is(err, parquet.ErrLargeRow):
 		return lockstep.Fatal(fmt.Errorf("%w: give the workers more memory", err))
+	case errors.Is(err, store.ErrCopied):
+		return lockstep.Fatal(fmt.Errorf("a worker has a copy of %s, which may differ from the file that the job began with: "+
+			"have all nodes share one file system, or put the table on S3. If the file was replaced, start again", url))
 	case errors.Is(err, store.ErrChanged), errors.Is(err, store.ErrNotFound):
 		return lockstep.Fatal(fmt.Errorf("%s was changed or removed after the job began: start again, into a new output location", url))
 	}

@@ -312,3 +312,17 @@ func TestABurstGetsOnlyAFewLargeRequestsAtOnce(t *testing.T) {
 		t.Errorf("it gets %d", f.requests)
 	}
 }
+
+func TestANodesOwnCopyOfAFileIsNotSaidToHaveChanged(t *testing.T) {
+	listed, copied := t.TempDir()+"/file", t.TempDir()+"/file"
+	for _, name := range []string{listed, copied} {
+		os.WriteFile(name, []byte("rows"), 0o600)
+		os.Chtimes(name, time.Time{}, time.Unix(1, 0))
+	}
+	here, _ := store.Open(t.Context(), listed)
+	there, _ := store.Open(t.Context(), copied)
+	o, _ := store.Stat(t.Context(), here, "")
+	if err := markFatal(t.Context(), there.ReadAt(t.Context(), *o, make([]byte, 4), 0), listed); !strings.Contains(fmt.Sprint(err), "share one file system") {
+		t.Errorf("got %v", err)
+	}
+}

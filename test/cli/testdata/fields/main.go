@@ -27,7 +27,7 @@ func check(_ context.Context, saved *lockstep.Saved) error {
 
 func forecast(ctx context.Context, saved *lockstep.Saved) (lockstep.Forecast, error) {
 	return func(int) (*lockstep.Work, error) {
-		return &lockstep.Work{Rounds: 1, Phases: []lockstep.Phase{{CPU: 1000 * time.Hour}}, Notes: map[string]any{"hours": 1000}}, nil
+		return &lockstep.Work{Rounds: 1, Phases: []lockstep.Phase{{CPU: 1000 * time.Hour}}, Notes: map[string]any{"hours": 1000, "sizes": map[string]int{"left": 1}}}, nil
 	}, check(ctx, saved)
 }
 
