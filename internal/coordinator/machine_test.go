@@ -293,6 +293,8 @@ func TestOldWorkersHandOverTogetherAndAreReplacedOnlyOnceGone(t *testing.T) {
 	s.expect("save, retired 0, retired 1, start 3.0 on 5")
 	s.Closed(1, true)
 	s.expect("evicted 0, launched 0")
+	s.Closed(4, false) // It has ended with a message unread.
+	s.expect("evicted 1, launched 1")
 }
 
 func TestARoundThatOutlastsNewWorkersIsPlannedAgainAndThenFailed(t *testing.T) {

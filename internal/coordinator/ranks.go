@@ -366,7 +366,7 @@ func (m *Machine) hangUp(s *rankState) {
 const hungUp = "it ended"
 
 // Closed handles the end of a connection. An orderly close means that the worker has
-// ended. Any other may be a NAT's doing, so the worker gets time to reconnect.
+// ended. Any other may be a NAT's doing, so the worker gets time to reconnect, unless it has been dismissed.
 func (m *Machine) Closed(c Conn, orderly bool) {
 	r, ok := m.conns[c]
 	if !ok {
@@ -375,7 +375,7 @@ func (m *Machine) Closed(c Conn, orderly bool) {
 		return
 	}
 	m.hangUp(&m.ranks[r])
-	if orderly {
+	if orderly || m.ranks[r].leaving {
 		m.evict(r, hungUp)
 	}
 }
