@@ -43,12 +43,12 @@ func (l *cpuLimit) wake() { tryAcquire(l.changed) }
 
 // enforce returns when p has ended.
 func (l *cpuLimit) enforce(p *process, ended <-chan struct{}) {
-	var credit time.Duration // of CPU time
+	var account cpuAccount
 	for {
 		cores := math.Float64frombits(l.cores.Load())
 		began, used := time.Now(), p.tree().CPU()
-		if credit < 0 {
-			p.pause(min(time.Duration(float64(-credit)/cores), longestPause))
+		if d := account.takePause(cores); d > 0 {
+			p.pause(d)
 		}
 		var poll <-chan time.Time
 		if cores < l.threads && p.serving() {
@@ -59,13 +59,35 @@ func (l *cpuLimit) enforce(p *process, ended <-chan struct{}) {
 		case <-ended:
 			return
 		case <-l.changed:
-			credit = 0
+			account = cpuAccount{}
 		case <-poll:
-			earned := cores * float64(time.Since(began))
-			credit += time.Duration(earned) - (p.tree().CPU() - used)
-			credit = min(credit, time.Duration(cores*float64(cpuPeriod)))
+			account.charge(cores, time.Since(began), p.tree().CPU()-used)
 		}
 	}
+}
+
+// cpuAccount says when a process must pause.
+type cpuAccount struct {
+	credit time.Duration // of CPU time
+	// turn is the CPU time that it gets before its next pause, whatever it owes.
+	// On a busy machine, to be woken for a moment is not yet to run.
+	turn time.Duration
+}
+
+// charge notes the CPU time that was used in a span of time.
+func (a *cpuAccount) charge(cores float64, span, used time.Duration) {
+	a.credit = min(a.credit+time.Duration(cores*float64(span))-used, time.Duration(cores*float64(cpuPeriod)))
+	a.turn -= used
+}
+
+// takePause returns the pause that is due, or zero. Half of what the pause earns is the next turn, so that a debt still shrinks.
+func (a *cpuAccount) takePause(cores float64) time.Duration {
+	if a.credit >= 0 || a.turn > 0 {
+		return 0
+	}
+	pause := min(time.Duration(float64(-a.credit)/cores), longestPause)
+	a.turn = time.Duration(cores * float64(pause) / 2)
+	return pause
 }
 
 // pause stops p for a while, and does not wake it if anyone else has frozen it.
