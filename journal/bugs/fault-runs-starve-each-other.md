@@ -21,3 +21,22 @@ In the sample's run two workers handed over 2.4 s after the rest, and the round 
 **Fix.** These scenarios are marked `needsCores`. They run before anything else in their package, a few at a time. Their faults, tables, limits and demands are as they were.
 
 **Cost.** The fault runs take up to a minute longer. Load from outside the tests can still fail them.
+
+## A second search
+
+We ran the suite at loads of 100 to 350 on 32 cores. To make rare schedules common, a patched lab delayed faults by up to 120 ms, and left a third or two thirds of the killed workers with unread messages, so that they reset their connections.
+No output was wrong. Two failures were bugs: [a late handover](reset-delays-a-handover.md) and [the throttle](throttle-silences-a-worker.md). These are the others.
+
+| Run | By its record | Now |
+|---|---|---|
+| `finished-ranks-replay-in-one-round-*`: a healthy rank left its rows | The script itself had stalled that rank's upload for 3 s, and it was the last, by 0.35 s. The first row above may have been the same | The test was wrong. The stalled ranks may be late in that round, and no other may |
+| `half-are-stragglers` failed in most runs at a load of 300 | A request to a slow half is late after eight times a healthy answer's time. The healthy ranks took about 10 to 18 s for the build, and 4 s at half of that load | It `needsCores` |
+| `copies-for-a-slow-maker-in-the-build` | The patched lab's fault came after 160 ms of a round of 230 | It and its two relatives need cores |
+| A Python program, and `spilled-full`, passed their 180 s | Both were still saving rounds | Go programs are compiled once, outside the limit, and one job of a program runs for every four cores, not for each |
+| `workers-killed-one-after-another-*`: every rank left its rows | Seven of eight deaths took seconds to notice, by our patch | Unchanged |
+| A step that ends its worker ended four, not three | The first was silent for so long that it was replaced before it was killed | Unchanged |
+
+**A try that failed.** We blamed a late fault for `half-are-stragglers`, and held the build back until the links were slow. Two runs of three still failed.
+
+`drawn-leftover-34` had once ended with no rows changing rank, and its record was lost. It passed six times. In one of those a healthy rank was late in the build, and such a rank gets no work in the next round.
+Had it been rank 5, the file that the script stalls would never have been written. We take that for the cause, and the script now stalls rank 5's first file of any probe round.

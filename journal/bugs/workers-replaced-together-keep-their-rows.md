@@ -17,3 +17,5 @@ A new scenario, `leftover-all-workers-killed-late-and-one-stays-late-*`, has the
 The excuse now counts in that way. The scenario that always demands a change of rank had been given a semi join, and now has the inner join on the grid that the old test had.
 It then applied to 14 runs of 80, and a rank left its rows in all 80. Cold starts did not force the failure either. Cutting the coordinator off from the store for 0.8 s, so that it could admit nobody
 while it noticed the deaths, did: in 4 runs of 8 no rank left, and the excuse applied to each of those.
+
+**The excuse is gone.** The scenario now fixes the order: rank 5 is killed, and the others silently as it is evicted. Its successor so begins behind them, and rows must always change rank. The old fault lives on in the scenario beside it.

@@ -40,8 +40,9 @@ func copyFaults() map[string]scenario {
 // overtaken has a fault hit rank 3 as it begins the round that builds. Others must then be first to give something that was asked of it.
 func overtaken(round int, fault, what string) scenario {
 	return scenario{
-		flags:  slices.Concat(noSpareQuota, []string{"--link-rate", "40mbit"}),
-		faults: []string{fmt.Sprintf(`{"on": {"event": "began", "round": %d, "rank": 3}, %s}`, round, fault)},
+		needsCores: round == 2, // That round is over in a quarter of a second, and the fault must come before.
+		flags:      slices.Concat(noSpareQuota, []string{"--link-rate", "40mbit"}),
+		faults:     []string{fmt.Sprintf(`{"on": {"event": "began", "round": %d, "rank": 3}, %s}`, round, fault)},
 		script: func(s *harness) {
 			if result := s.succeedLocally(s.start()); won(result, round, 3, what) == 0 {
 				s.Errorf("no other rank gave the %s of rank 3: %+v", what, result.Notes.SecondCopies)

@@ -111,23 +111,26 @@ func drawLeftover(seed uint64) scenario {
 	j := drawnJob{draws: d, ranks: []int{6, 8, 13}[d.IntN(3)], probeRounds: []int{0, 0, 2, 3}[d.IntN(4)]}
 	faults, losesAFile := j.faults(), d.oneIn(3)
 	// The store never takes rank 5's first file of probe rows, whichever worker writes it.
+	// That is in a later probe round if the rank was late in the build, and so has no work in the first.
 	round := job.round()
 	if j.probeRounds > 0 {
 		round = 3
 	}
-	stalled := fmt.Sprintf("part-00005-%04d-0-", round)
 	var wrote atomic.Bool
 	job.spared = func(s *harness) bool { // Only an earlier fault can make it absent when the round is planned.
 		return !wrote.Load() && slices.ContainsFunc(s.hits(), func(h hit) bool { return h.rank == 5 && h.from < round })
 	}
 	sc := job.scenario(scenario{script: func(s *harness) {
 		var lost atomic.Bool
+		var stalled firstValue
 		released := make(chan struct{})
 		defer close(released)
 		s.Proxy.SetRule(func(r s3proxy.Record) s3proxy.Fault {
-			if r.Op == "part" && strings.Contains(withoutPosition(r.Key), stalled) {
-				wrote.Store(true)
-				<-released
+			for later := range max(j.probeRounds, 1) {
+				if file := fmt.Sprintf("part-00005-%04d-0-", round+later); r.Op == "part" && strings.Contains(withoutPosition(r.Key), file) && stalled.is(file) {
+					wrote.Store(true)
+					<-released
+				}
 			}
 			if losesAFile && r.Op == "complete" && strings.Contains(r.Key, "/part-") && !lost.Swap(true) {
 				s.LoseUpload(r)

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"net"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -49,10 +48,7 @@ func TestAnElasticProgramGoesOnWithoutWorkersThatCannotBeReplaced(t *testing.T) 
 
 func TestFourJobsThatEachAskForHalfOfAQuotaAllFinish(t *testing.T) {
 	t.Parallel()
-	program := filepath.Join(t.TempDir(), "chores")
-	if output, err := exec.CommandContext(t.Context(), "go", "build", "-o", program, "./testdata/chores").CombinedOutput(); err != nil {
-		t.Fatal(err, string(output))
-	}
+	program := built(t, "testdata/chores")
 	for platform, flags := range map[string][]string{"refused": nil, "queued": {"--cloud", "aws"}} {
 		for needs, least := range map[string]int{"one": 1, "most": 5, "all": 0} {
 			t.Run(platform+" and needing "+needs, func(t *testing.T) {

@@ -2,8 +2,6 @@ package faults
 
 import (
 	"context"
-	"os/exec"
-	"path/filepath"
 	"strings"
 	"testing"
 
@@ -12,10 +10,7 @@ import (
 
 func TestWorkThatAlwaysEndsItsWorkerFailsTheJobAtTheThirdAndSaysWhy(t *testing.T) {
 	t.Parallel()
-	program := filepath.Join(t.TempDir(), "doomed")
-	if output, err := exec.CommandContext(t.Context(), "go", "build", "-o", program, "./testdata/doomed").CombinedOutput(); err != nil {
-		t.Fatal(err, string(output))
-	}
+	program := built(t, "testdata/doomed")
 	for args, want := range map[string]string{
 		"memory 0": "more than its 128 MiB of memory",
 		"memory 1": "more than its 128 MiB of memory",

@@ -91,7 +91,8 @@ func (j oneRound) succeed(s *harness) {
 	j.requireLocalCost(s, s.succeed(s.start()))
 }
 
-func (j oneRound) requireLocalCost(s *harness, result trial.Result) {
+// requireLocalCost is also given the ranks whose uploads the script has stalled in the round. That is a fault too, and may make them late.
+func (j oneRound) requireLocalCost(s *harness, result trial.Result, stalled ...int) {
 	verdict, err := s.Judge()
 	s.check(err)
 	if result.Saved < j.round || result.Redone > 0 {
@@ -108,6 +109,9 @@ func (j oneRound) requireLocalCost(s *harness, result trial.Result) {
 		unspent = slices.Delete(unspent, cause, cause+1)
 	}
 	for _, left := range verdict.Left {
+		if left.Round == j.round && left.Reason == "late" && slices.Contains(stalled, left.Rank) {
+			continue
+		}
 		if s.count(func(e promises.Event) bool { return e.Kind == "fault" && e.Rank == left.Rank }) == 0 {
 			s.Errorf("a healthy rank left its work: %+v", left)
 		}
@@ -137,5 +141,5 @@ func (s *harness) hits() (hits []hit) {
 }
 
 func (j oneRound) finishedRanksReplay(s *harness) {
-	j.requireLocalCost(s, s.succeedWithAReplay(j.round))
+	j.requireLocalCost(s, s.succeedWithAReplay(j.round), 4, 5, 6, 7)
 }

@@ -103,6 +103,6 @@ func (s *harness) requireLaunches(most int) {
 
 func TestAProcessWhoseStepWillNotStopIsNotUsedAgain(t *testing.T) {
 	t.Parallel()
-	command.Succeed(t, nil, "run", "testdata/stubborn", "--args", t.TempDir(), "--out", t.TempDir(),
+	command.Succeed(t, nil, "run", built(t, "testdata/stubborn"), "--args", t.TempDir(), "--out", t.TempDir(),
 		"--workers", "2", "--concurrency", "2", "--cloud", "aws", "--recovery", "round")
 }

@@ -5,7 +5,9 @@ import (
 	"context"
 	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"strings"
 	"sync"
@@ -112,15 +114,54 @@ func runAndJudge(t *testing.T, env, faults []string, program string, flags ...st
 
 const eventsFile = "events.jsonl"
 
+// programSlots bounds the jobs that run side by side. Go alone would allow one for each core, and each has about eight workers.
+var programSlots = make(chan struct{}, max(runtime.NumCPU()/4, 2))
+
+// builds has, by executable, a function that compiles it once.
+var builds sync.Map
+
+// built returns the executable of the Go program in dir, so that no job spends its time limit on compiling.
+func built(t *testing.T, dir string) string {
+	t.Helper()
+	executable := filepath.Join(programs, filepath.Base(dir))
+	build, _ := builds.LoadOrStore(executable, sync.OnceValues(func() ([]byte, error) {
+		cmd := exec.Command("go", "build", "-buildvcs=false", "-o", executable, ".")
+		cmd.Dir, cmd.Env = dir, append(os.Environ(), "CGO_ENABLED=0")
+		return cmd.CombinedOutput()
+	}))
+	if output, err := build.(func() ([]byte, error))(); err != nil {
+		t.Fatal(err, string(output))
+	}
+	return executable
+}
+
+// programs is the directory of those executables.
+var programs string
+
+func TestMain(m *testing.M) {
+	var err error
+	if programs, err = os.MkdirTemp("", "programs"); err != nil {
+		panic(err)
+	}
+	defer os.RemoveAll(programs)
+	m.Run()
+}
+
 func runAndJudgeIn(t *testing.T, dir string, env, faults []string, program string, flags ...string) (out string, events []promises.Event) {
 	out, schedule, record := filepath.Join(dir, "out"), filepath.Join(dir, "faults.json"), filepath.Join(dir, eventsFile)
 	if err := os.WriteFile(schedule, []byte(`{"faults": [`+strings.Join(faults, ",\n")+`]}`), 0o666); err != nil {
 		t.Fatal(err)
 	}
+	lockstep := cmp.Or(*binary, command.Binary(t))
+	if filepath.Ext(program) != ".py" {
+		program = built(t, program)
+	}
+	programSlots <- struct{}{}
+	defer func() { <-programSlots }()
 	ctx, cancel := context.WithTimeout(t.Context(), hangTimeout)
 	defer cancel()
 	args := append([]string{"run", program, "--out", out, "--faults", schedule, "--events", record}, flags...)
-	result, err := command.Wait(command.New(ctx, cmp.Or(*binary, command.Binary(t)), env, args...))
+	result, err := command.Wait(command.New(ctx, lockstep, env, args...))
 	if err != nil || result.Status != 0 {
 		t.Error(err, result)
 	} else {

@@ -20,7 +20,9 @@ var stragglerFaults = map[string]scenario{
 	"a-straggler-short-of-cpu":    worksAround(shortOfCPU),
 	"a-straggler-on-a-slow-link":  worksAround(slowLink),
 	"a-straggler-on-a-lossy-link": worksAround(lossyLink),
-	"half-are-stragglers":         {s3: true, calm: true, script: goOnWithoutTheSlowHalf, faults: []string{on("shuffled", 2, `"do": "slow", "rate": "2mbit", "ranks": [1, 2, 5, 6]`)}},
+	// So many are late only once they have taken about eight times as long as the healthy ones.
+	"half-are-stragglers": {s3: true, calm: true, slow: true, needsCores: true, script: goOnWithoutTheSlowHalf,
+		faults: []string{on("shuffled", 2, `"do": "slow", "rate": "2mbit", "ranks": [1, 2, 5, 6]`)}},
 	"all-links-lossy-alike": {s3: true, calm: true, slow: true,
 		faults: []string{on("shuffled", 3, `"do": "lose", "share": 1, "loss": 0.1, "from": ["peers", "store"], "for": "8s"`)}},
 	"all-workers-short-of-cpu-alike": {s3: true, calm: true,
