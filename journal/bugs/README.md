@@ -145,6 +145,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [fastparquet-cannot-open-plain-output](fastparquet-cannot-open-plain-output.md): fastparquet could not open an output that had columns from pandas and a date from elsewhere.
 - [fastparquet-misreads-the-default-output](fastparquet-misreads-the-default-output.md): fastparquet silently read wrong values from the default output.
 - [fault-runs-starve-each-other](fault-runs-starve-each-other.md): Nineteen scenarios that allow for no lack of CPU ran beside all the others, and could fail though no output was wrong.
+- [faults-race-with-each-other](faults-race-with-each-other.md): Faults on one event were injected in any order, and the last events of a killed process could use up a fault, which then hit nobody.
 - [file-that-came-and-went-is-counted](file-that-came-and-went-is-counted.md): A Python step that expands its declared glob itself counted a file that was there for only a part of the round, with status 0.
 - [file_before_milestone](file_before_milestone.md): A file that a step wrote before a milestone was lost if its worker died.
 - [file-lost-just-before-success](file-lost-just-before-success.md): A visible file that is lost just before `_SUCCESS` appears goes unnoticed by the job.
@@ -430,6 +431,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [report-times-leave-out-the-gap](report-times-leave-out-the-gap.md): The times in a report left out the time without a coordinator.
 - [require-direct-fails-where-it-should-refuse](require-direct-fails-where-it-should-refuse.md): A job that `--require-direct` should refuse could fail instead, and keep its location.
 - [rerun-passes-over-an-unfinished-night](rerun-passes-over-an-unfinished-night.md): A command that was run again reported last night's result as finished, although its table now held the output of a job that had failed.
+- [reset-delays-a-handover](reset-delays-a-handover.md): A dismissed worker whose connection was reset, and not closed, was waited for as if it might come back, so its successor came 2.5 s after the others.
 - [restore-that-was-cut-short-blocks-its-job](restore-that-was-cut-short-blocks-its-job.md): An unfinished job's own file was taken for a stranger's if it had the wrong size, so that its command was refused.
 - [resume-ignores-exchange-store](resume-ignores-exchange-store.md): A job that was resumed with `--exchange store` still sent its current round's rows between workers.
 - [resume-keeps-an-earlier-versions-wrong-rows](resume-keeps-an-earlier-versions-wrong-rows.md): A join that an earlier build had begun was resumed, and committed that build's wrong values with status 0.
@@ -550,6 +552,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [text-with-a-named-zone-cannot-be-cast](text-with-a-named-zone-cannot-be-cast.md): A query failed on `'2024-01-02 10:00:00 CET'`, which DuckDB casts.
 - [thread-of-an-earlier-step-is-dropped](thread-of-an-earlier-step-is-dropped.md): The work of a Python thread that an earlier step had left to run was lost with its worker, with status 0.
 - [thread-that-ends-with-python-fails-the-job](thread-that-ends-with-python-fails-the-job.md): A Python job that had been exact failed at its end for a thread that had nothing left to do.
+- [throttle-silences-a-worker](throttle-silences-a-worker.md): On a busy machine the lab could pause a throttled worker again before it had run at all, so that it was replaced as frozen.
 - [throttling-with-status-400-is-final](throttling-with-status-400-is-final.md): One `400 ThrottlingException` from the store, which is KMS's answer at its quota, failed or refused a job.
 - [ticking-thread-hangs-the-last-step](ticking-thread-hangs-the-last-step.md): A Python thread that ticked for ever hung the last step of a job that had been exact.
 - [tidying-forgets-a-job-that-went-on](tidying-forgets-a-job-that-went-on.md): A finished job removed the log that kept it from publishing again, and could then lose its files under `_SUCCESS`.
