@@ -8,6 +8,7 @@ import (
 
 	"lockstep/internal/data/columnar"
 	"lockstep/internal/data/columnar/mem"
+	"lockstep/internal/data/rare"
 )
 
 // Copying saves encoding and compressing, and nothing else. The rows are still decoded and passed to Write,
@@ -112,6 +113,8 @@ func (gw *RowGroupWriter) endChunks() error {
 			return err
 		}
 		g = nil
+	} else if g != nil {
+		rare.Note(g.source.ctx, rare.CopiedChunks)
 	}
 	for i := range gw.columns {
 		if c := g.column(i); c != nil {

@@ -11,6 +11,7 @@ import (
 
 	"lockstep/internal/data/columnar"
 	"lockstep/internal/data/columnar/mem"
+	"lockstep/internal/data/rare"
 )
 
 // ReadOptions shape a Reader. Zero means the default.
@@ -189,6 +190,7 @@ func (r *Reader) next(b *columnar.Batch) error {
 		if err := r.fill(b); !errors.Is(err, ErrLargePages) {
 			return err
 		}
+		rare.Note(r.fetcher.ctx, rare.Slabs)
 		r.release()
 		r.row, r.slab = row, &slab{}
 		b.Reset()

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"lockstep/internal/data/rare"
 	"lockstep/internal/engine/ask"
 	"lockstep/internal/engine/place"
 )
@@ -142,6 +143,9 @@ func (r *reader) run(morsels []Morsel) (err error) {
 	}
 	locked(func() { c.addBuffers(buffers) })
 	defer locked(func() { c.addBuffers(-buffers) })
+	if !r.unasked && !r.KeysOnly {
+		rare.Note(r.ctx, rare.RemadeMorsel)
+	}
 	return r.sortMorsels(r.ctx, morsels, r.unasked, r.unload)
 }
 
