@@ -19,6 +19,8 @@ import (
 
 // A scratch object is a run of blocks, so that any range can be checked without the rest. Each has blockData bytes,
 // or the last one fewer, and then a sum. That also covers the object's key and the block's number, so no block can stand for another.
+//
+// The logged size and hash are those of the blocks. The hash follows them too, so that a reader of any range can tell that this is the object which was logged.
 const (
 	blockSize = 4096
 	sumSize   = 8
@@ -40,8 +42,9 @@ type ScratchWriter struct {
 	ctx     context.Context
 	round   *Round
 	key     string
-	written int64  // without sums
-	held    []byte // ends with the open block
+	written int64        // without sums
+	held    []byte       // ends with the open block
+	hash    *xxh3.Hasher // of the blocks that are ended
 	upload  store.Upload
 	err     error
 }
@@ -49,7 +52,7 @@ type ScratchWriter struct {
 // Scratch begins an object. In a replay too, as Put does.
 func (r *Round) Scratch(ctx context.Context) *ScratchWriter {
 	// Its readers find any damage, so nobody needs to read it back beforehand.
-	return &ScratchWriter{ctx: store.WithRecheck(ctx, store.RecheckNever), round: r, key: r.newBlob(nil).Key + joblog.PutSuffix}
+	return &ScratchWriter{ctx: store.WithRecheck(ctx, store.RecheckNever), round: r, key: r.newBlob(nil).Key + joblog.PutSuffix, hash: xxh3.New()}
 }
 
 func (w *ScratchWriter) Write(p []byte) (done int, _ error) {
@@ -71,6 +74,7 @@ func (w *ScratchWriter) Write(p []byte) (done int, _ error) {
 
 func (w *ScratchWriter) endBlock(size int) {
 	w.held = binary.LittleEndian.AppendUint64(w.held, blockSum(xxh3.HashString(w.key), (w.written-1)/blockData, w.held[len(w.held)-size:]))
+	_, _ = w.hash.Write(w.held[len(w.held)-size-sumSize:]) // never fails
 }
 
 func (w *ScratchWriter) passOn() {
@@ -105,16 +109,17 @@ func (w *ScratchWriter) finish() (joblog.Blob, error) {
 	if open := int(w.written % blockData); open > 0 {
 		w.endBlock(open)
 	}
-	out := w.round.w.out
-	if w.upload == nil {
-		return joblog.Blob{Key: w.key, Size: int64(len(w.held)), Hash: store.Hash(w.held)}, out.Put(w.ctx, w.key, w.held)
+	out, blocks := w.round.w.out, (w.written+blockData-1)/blockData
+	blob := joblog.Blob{Key: w.key, Size: w.written + blocks*sumSize, Hash: fmt.Sprintf("xxh128:%x", w.hash.Sum128().Bytes())} // as store.Hash has it
+	if w.held = append(w.held, blob.Hash...); w.upload == nil {
+		return blob, out.Put(w.ctx, w.key, w.held)
 	}
 	w.passOn() // Finish has its error too.
 	staged, err := w.upload.Finish()
 	if err == nil {
 		err = out.Publish(w.ctx, staged)
 	}
-	return joblog.Blob{Key: w.key, Size: staged.Size, Hash: staged.Hash}, err
+	return blob, err
 }
 
 // Discard gives up an object that is not committed.
@@ -172,8 +177,12 @@ func ReadScratch(ctx context.Context, blob joblog.Blob, p []byte, offset int64) 
 	if r != nil && joblog.PutIn(r.w.job, blob.Key).Round == r.Attempt.Round {
 		recovery = control.Redo
 	}
-	intact, err := readBlocks(ctx, out, blob, p, offset)
-	if err := lossOf(out, blob.Key, intact, err, recovery); err != nil || r == nil || recovery == control.Redo {
+	known := false
+	if r != nil {
+		_, known = r.restored.Load(blob.Key)
+	}
+	intact, err := readBlocks(ctx, out, blob, p, offset, known)
+	if err := lossOf(out, blob.Key, intact, err, recovery); err != nil || r == nil || recovery == control.Redo || len(p) == 0 {
 		return err
 	}
 	if _, again := r.restored.LoadOrStore(blob.Key, true); !again {
@@ -185,31 +194,46 @@ func ReadScratch(ctx context.Context, blob joblog.Blob, p []byte, offset int64) 
 // A read of up to mostCopied bytes goes through a buffer. A larger one takes a second request instead, and next to no memory.
 const mostCopied = 1 << 20
 
+// A read goes on to the hash if at most mostSkipped bytes lie between, which cost less than a request.
+const mostSkipped = 16 * blockSize
+
 var blockBuffers = sync.Pool{New: func() any { return new([]byte) }}
 
-// readBlocks reports whether all blocks that p's bytes lie in have their sums.
-func readBlocks(ctx context.Context, out store.Store, blob joblog.Blob, p []byte, offset int64) (intact bool, err error) {
+// readBlocks reports whether all blocks that p's bytes lie in have their sums. Unless the object is known to have its logged hash, it compares that too.
+func readBlocks(ctx context.Context, out store.Store, blob joblog.Blob, p []byte, offset int64, known bool) (intact bool, err error) {
 	if len(p) == 0 {
 		return true, nil
 	}
 	block, skip := offset/blockData, offset%blockData
 	from, to := block*blockSize, min(((offset+int64(len(p))-1)/blockData+1)*blockSize, blob.Size)
+	var reading errgroup.Group
+	hash, end := []byte(blob.Hash), to
+	if !known && blob.Size-to <= mostSkipped {
+		end = blob.Size + int64(len(hash))
+	} else if !known {
+		reading.Go(func() error { return store.ReadOwn(ctx, out, blob.Key, hash, blob.Size) })
+	}
 	var head []byte
 	if len(p) > mostCopied {
 		head = p[:len(p)/blockSize*blockSize]
 	}
-	buffer, rest := blockBuffers.Get().(*[]byte), int(to-from)-len(head)
+	buffer, rest := blockBuffers.Get().(*[]byte), int(end-from)-len(head)
 	defer blockBuffers.Put(buffer)
 	*buffer = slices.Grow((*buffer)[:0], rest)[:rest]
-	var reading errgroup.Group
 	if head != nil {
 		reading.Go(func() error { return store.ReadOwn(ctx, out, blob.Key, head, from) })
 	}
-	if err := errors.Join(store.ReadOwn(ctx, out, blob.Key, *buffer, to-int64(rest)), reading.Wait()); err != nil {
+	if err := errors.Join(store.ReadOwn(ctx, out, blob.Key, *buffer, end-int64(rest)), reading.Wait()); err != nil {
 		return false, err
 	}
+	if end > to {
+		hash = (*buffer)[rest-len(hash):]
+	}
+	if string(hash) != blob.Hash {
+		return false, nil
+	}
 	key := xxh3.HashString(blob.Key)
-	for _, blocks := range [][]byte{head, *buffer} {
+	for _, blocks := range [][]byte{head, (*buffer)[:rest-int(end-to)]} {
 		for stored := range slices.Chunk(blocks, blockSize) {
 			data := stored[:len(stored)-sumSize]
 			if blockSum(key, block, data) != binary.LittleEndian.Uint64(stored[len(data):]) {

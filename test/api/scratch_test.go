@@ -15,6 +15,7 @@ import (
 
 	"lockstep"
 	"lockstep/locksteptest"
+	"lockstep/store"
 )
 
 func noise(n int) []byte {
@@ -138,5 +139,30 @@ func TestAPlanThatAlwaysFindsALossFailsTheJob(t *testing.T) {
 		if _, err := locksteptest.Run(t, program, locksteptest.Options{Ranks: 1}).Wait(); err == nil || !strings.Contains(err.Error(), "the store lost") {
 			t.Errorf("the job ended with %v", err)
 		}
+	}
+}
+
+func TestAnyRangeOfAScratchObjectIsRefusedUnlessThatHasItsLoggedHash(t *testing.T) {
+	data := noise(3 << 20)
+	plan := func(ctx context.Context, s *lockstep.Saved) (*lockstep.Plan, error) {
+		if s.Round == 0 {
+			return &lockstep.Plan{}, nil
+		}
+		var o lockstep.Scratch
+		_ = json.Unmarshal(s.Reports[0], &o)
+		if stored, _ := os.ReadFile(o.URL(ctx)); store.Hash(stored[:o.Size]) != o.Hash {
+			t.Error("the logged hash is not that of the object")
+		}
+		o.Hash = store.Hash([]byte("another object of that name and size"))
+		for _, offset := range []int64{0, 1 << 20, int64(len(data)) - 10} {
+			if err := o.ReadAt(ctx, make([]byte, 10), offset); !strings.Contains(fmt.Sprint(err), "corrupt") {
+				t.Errorf("a read at %d ended with %v", offset, err)
+			}
+		}
+		return &lockstep.Plan{Commit: true}, nil
+	}
+	step := func(ctx context.Context, r *lockstep.Round) error { return reportScratch(ctx, r, data) }
+	if _, err := locksteptest.Run(t, lockstep.Program{Name: "scratch", Step: step, Plan: plan}, locksteptest.Options{Ranks: 1}).Wait(); err != nil {
+		t.Error(err)
 	}
 }
