@@ -2,6 +2,7 @@ package bucket
 
 import (
 	"encoding/binary"
+	"errors"
 	"fmt"
 
 	"lockstep"
@@ -15,9 +16,10 @@ import (
 // A flag is never cleared, and one that a failed attempt or a losing copy has set is still correct.
 //
 // Keys are numbered in order of arrival, which differs from holder to holder. So a bucket's saved flags have a bit for each
-// row that has a key, in the order of passes and morsels. Before them are 8 bytes that sum up the keys in that order.
+// row that has a key, in the order of passes and morsels. Before them are 8 bytes that sum up the keys in that order,
+// and 8 that add up the hashes of those whose bits are set.
 
-const orderBytes = 8
+const orderBytes, headBytes = 8, 16
 
 // eachFlag calls do with the key of each bit of the saved flags, and returns the sums. Buckets are numbered within the partition.
 func (t *Table) eachFlag(do func(bucket, bit int, number int32)) (sums [place.Cut]uint64) {
@@ -40,16 +42,19 @@ func (t *Table) eachFlag(do func(bucket, bit int, number int32)) (sums [place.Cu
 // flags returns the match flags as they are saved.
 func (t *Table) flags() (sections []section) {
 	var flags [place.Cut][]byte
+	var flagged [place.Cut]uint64
 	sums := t.eachFlag(func(bucket, bit int, number int32) {
 		if bit%8 == 0 {
 			flags[bucket] = append(flags[bucket], 0)
 		}
 		if t.Matched.Has(number) {
 			flags[bucket][bit/8] |= 1 << (bit % 8)
+			flagged[bucket] += t.Keys.Keys.Hashes[number]
 		}
 	})
 	for bucket := int(t.buckets.From); bucket < int(t.buckets.To); bucket++ {
-		sections = append(sections, section{bucket, [][]byte{binary.LittleEndian.AppendUint64(nil, sums[bucket%place.Cut]), flags[bucket%place.Cut]}})
+		head := binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(nil, sums[bucket%place.Cut]), flagged[bucket%place.Cut])
+		sections = append(sections, section{bucket, [][]byte{head, flags[bucket%place.Cut]}})
 	}
 	return sections
 }
@@ -57,8 +62,9 @@ func (t *Table) flags() (sections []section) {
 // addFlags sets the flags that were saved for some of the table's buckets.
 func (t *Table) addFlags(saved map[int][]byte) error {
 	var flags [place.Cut][]byte
+	var balance uint64
 	for bucket, data := range saved {
-		flags[bucket%place.Cut] = data[orderBytes:]
+		flags[bucket%place.Cut], balance = data[headBytes:], balance+binary.LittleEndian.Uint64(data[orderBytes:])
 	}
 	var numbers []int32
 	sums := t.eachFlag(func(bucket, bit int, number int32) {
@@ -72,6 +78,14 @@ func (t *Table) addFlags(saved map[int][]byte) error {
 		}
 	}
 	t.Matched.Set(numbers...)
+	for _, number := range numbers {
+		if t.Matched.Has(number) {
+			balance -= t.Keys.Keys.Hashes[number]
+		}
+	}
+	if balance != 0 {
+		return errors.New("the match flags that were loaded are not those that were saved")
+	}
 	return nil
 }
 

@@ -24,11 +24,15 @@ type header struct {
 	From, To uint32 // buckets
 	// The asker's Wave has Total keys for the buckets. The request has those from Offset to End, and perhaps some earlier ones again.
 	Wave, Total, Offset, End uint32
+	// Sum is the folded sum of the hashes of all Total.
+	Sum uint32
 	// The first Asked keys want an answer, of about Limit bytes at most. The others only set their match flags.
 	Asked, Limit uint32
 	// Insists says that no other server has room.
 	Insists bool
 }
+
+func folded(sum uint64) uint32 { return uint32(sum>>32 ^ sum) }
 
 // A skip says that the asker has the first Rows of the key at some Place in the request.
 type skip struct{ Place, Rows int32 }
@@ -55,7 +59,7 @@ func readFields[T uint16 | int32 | uint32 | status](in *mem.Cursor, fields ...*T
 
 func (q *request) marshal() ([]byte, error) {
 	head := append(make([]byte, 0, 64), ask.Lookup)
-	head = appendFields(head, uint32(q.Link), q.From, q.To, q.Wave, q.Total, q.Offset, q.End, q.Asked, q.Limit, uint32(mem.Bit(q.Insists)), uint32(len(q.skips)))
+	head = appendFields(head, uint32(q.Link), q.From, q.To, q.Wave, q.Total, q.Offset, q.End, q.Sum, q.Asked, q.Limit, uint32(mem.Bit(q.Insists)), uint32(len(q.skips)))
 	for _, s := range q.skips {
 		head = appendFields(head, uint32(s.Place), uint32(s.Rows))
 	}
@@ -68,7 +72,7 @@ func (q *request) unmarshal(data []byte) error {
 	in := &mem.Cursor{Rest: data}
 	var insists, skips uint32
 	readFields(in, &q.Link)
-	readFields(in, &q.From, &q.To, &q.Wave, &q.Total, &q.Offset, &q.End, &q.Asked, &q.Limit, &insists, &skips)
+	readFields(in, &q.From, &q.To, &q.Wave, &q.Total, &q.Offset, &q.End, &q.Sum, &q.Asked, &q.Limit, &insists, &skips)
 	if int(skips) > len(data) {
 		return errMalformed
 	}

@@ -59,13 +59,15 @@ func (l *Lookup) answer(ctx context.Context, from int, q *request, yield func(re
 	if l.Sizes.Compress {
 		unmarshal = l.Buckets.Set.Format.Unpack
 	}
-	if err := unmarshal(q.keys, &a.keys); err != nil || int(q.Asked) > len(a.keys.Hashes) {
+	if err := unmarshal(q.keys, &a.keys); err != nil || int(max(q.Asked, q.End-q.Offset)) > len(a.keys.Hashes) {
 		return fmt.Errorf("reading rank %d's keys: %w", from, errMalformed)
 	}
 	a.numbers = t.Keys.Find(a.numbers[:0], &a.keys)
 	if l.flags {
 		t.Matched.Set(a.numbers...)
-		l.hearing.note(from, &q.header)
+		if !l.hearing.note(from, &q.header, a.keys.Hashes) { // This worker's flags may be wrong now, and are lost with it.
+			return fmt.Errorf("the keys that were heard from rank %d are not those that it has asked for", from)
+		}
 	}
 	if a.numbers = a.numbers[:q.Asked]; l.needsRows() && t.AnyExceeds(a.numbers, int(l.Sizes.LargestWave())) {
 		yield(reply{trailer: trailer{Status: refused}}) // The rank could not hold the answer, however small its wave.
@@ -191,9 +193,8 @@ func (a *answerer) fit(rows []int32) (n, size int) {
 // hearing follows which of the round's keys have set their flags in the rank's undecided buckets.
 // A rank's replacement has the same keys in the same order, so their requests add up.
 type hearing struct {
-	mu sync.Mutex
-	// heard is how many keys have come without a gap, or everything.
-	heard map[heardKeys]uint32
+	mu    sync.Mutex
+	heard map[heardKeys]prefix
 	// lacking counts, by asker, the waves that some buckets have not heard in full, and all is closed when none are left.
 	lacking map[int]int
 	all     chan struct{}
@@ -205,10 +206,16 @@ type heardKeys struct {
 	wave, bucket uint32
 }
 
+// A prefix is the keys that have come without a gap: how many, or everything, and the sum of their hashes.
+type prefix struct {
+	keys uint32
+	sum  uint64
+}
+
 const everything = 1<<32 - 1
 
 func newHearing(work *plan.Work, undecided []split.BucketSpan) *hearing {
-	h := &hearing{heard: map[heardKeys]uint32{}, lacking: map[int]int{}, all: make(chan struct{}), ranges: map[split.BucketSpan]bool{}}
+	h := &hearing{heard: map[heardKeys]prefix{}, lacking: map[int]int{}, all: make(chan struct{}), ranges: map[split.BucketSpan]bool{}}
 	for _, buckets := range undecided {
 		h.ranges[buckets] = true
 		for _, makers := range work.Makers {
@@ -223,22 +230,31 @@ func newHearing(work *plan.Work, undecided []split.BucketSpan) *hearing {
 	return h
 }
 
-func (h *hearing) note(asker int, q *header) {
+// note takes a request, and the hashes of its keys. It reports false if a wave is complete, but has other keys than the asker says.
+func (h *hearing) note(asker int, q *header, hashes []uint64) (sound bool) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	k := heardKeys{asker, q.Wave, q.From}
-	if !h.ranges[q.buckets()] || h.heard[k] == everything || q.Offset > h.heard[k] {
-		return
+	heard := h.heard[k]
+	if !h.ranges[q.buckets()] || heard.keys == everything || q.Offset > heard.keys {
+		return true
 	}
-	if h.heard[k] = max(h.heard[k], q.End); q.End < q.Total {
-		return
+	for ; heard.keys < q.End; heard.keys++ {
+		heard.sum += hashes[len(hashes)-int(q.End-heard.keys)]
 	}
-	h.heard[k] = everything
+	if h.heard[k] = heard; q.End < q.Total {
+		return true
+	}
+	if folded(heard.sum) != q.Sum {
+		return false
+	}
+	h.heard[k] = prefix{keys: everything}
 	if h.lacking[asker]--; h.lacking[asker] == 0 {
 		if delete(h.lacking, asker); len(h.lacking) == 0 {
 			close(h.all)
 		}
 	}
+	return true
 }
 
 // Heard is closed once the rank's undecided buckets have the flags of all of the round's keys.

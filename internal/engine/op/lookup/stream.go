@@ -26,6 +26,7 @@ type stream struct {
 	// numbers are the keys. The first so many are asked for, and the others only set their flags.
 	numbers []int32
 	asked   int
+	sum     uint64 // of their hashes
 
 	// sent counts those that have been in a page, and told those that the owner has heard.
 	sent, told int
@@ -54,7 +55,7 @@ type answer struct {
 }
 
 func (s *stream) header(buckets split.BucketSpan, limit int) header {
-	return header{Link: uint16(s.link), From: uint32(buckets.From), To: uint32(buckets.To), Wave: uint32(s.number), Total: uint32(len(s.numbers)), Limit: uint32(limit)}
+	return header{Link: uint16(s.link), From: uint32(buckets.From), To: uint32(buckets.To), Wave: uint32(s.number), Total: uint32(len(s.numbers)), Sum: folded(s.sum), Limit: uint32(limit)}
 }
 
 // question completes a request for some keys.

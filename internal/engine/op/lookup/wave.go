@@ -15,7 +15,6 @@ import (
 	"lockstep/internal/engine/op"
 	"lockstep/internal/engine/op/pair"
 	"lockstep/internal/engine/place"
-	"lockstep/internal/engine/skew"
 )
 
 // A wave is a morsel whose keys are looked up together.
@@ -69,11 +68,10 @@ func (w *wave) readKeys(ctx context.Context, in op.Rows) error {
 	return err
 }
 
-// route returns a stream for each range of buckets that must be asked. A key with a grid goes
-// where a row would: to one column, which has each of the key's partners once.
+// route returns a stream for each range of buckets that must be asked.
 func (w *wave) route(stay int) (streams []*stream) {
 	set, ranges := w.Buckets.Set, w.Buckets.Layout.Ranges
-	asked, bare := make([][]int32, len(ranges)), make([][]int32, len(ranges))
+	asked, bare, sums := make([][]int32, len(ranges)), make([][]int32, len(ranges)), make([]uint64, len(ranges))
 	for i, r := range ranges {
 		asked[i] = make([]int32, 0, len(w.keys.Hashes)*int(r.Rows())/len(w.rangeOf)*9/8+16)
 	}
@@ -82,21 +80,20 @@ func (w *wave) route(stay int) (streams []*stream) {
 			continue
 		}
 		within := set.BucketOf(hash)
-		targets := set.Routes.Of(skew.Probe, hash, int64(stay), stay)
+		targets, deciders := set.Routes.Hearers(hash, stay)
 		for i := range targets.Count {
 			to := w.rangeOf[set.Routes.Nth(targets, i)*place.Cut+within]
-			asked[to] = append(asked[to], int32(number))
+			asked[to], sums[to] = append(asked[to], int32(number)), sums[to]+hash
 		}
-		deciders := set.Routes.Deciders(skew.Probe, hash)
 		for i := range deciders.Count {
 			if to := w.rangeOf[set.Routes.Nth(deciders, i)*place.Cut+within]; ranges[to].Undecided {
-				bare[to] = append(bare[to], int32(number))
+				bare[to], sums[to] = append(bare[to], int32(number)), sums[to]+hash
 			}
 		}
 	}
 	for i, r := range ranges {
 		if len(asked[i]) > 0 || r.Undecided { // It must hear that there are no keys, too.
-			streams = append(streams, &stream{wave: w, Range: r, numbers: append(asked[i], bare[i]...), asked: len(asked[i])})
+			streams = append(streams, &stream{wave: w, Range: r, numbers: append(asked[i], bare[i]...), asked: len(asked[i]), sum: sums[i]})
 		}
 	}
 	// Each rank begins with the next and ends with itself, so that they do not all turn to the same server.

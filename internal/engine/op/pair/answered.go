@@ -2,8 +2,10 @@ package pair
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"lockstep/internal/data/columnar"
 	"lockstep/internal/engine/index"
@@ -64,8 +66,10 @@ func (a *answered) Read(ctx context.Context, want op.Want, to ...op.Consumer) er
 			return a.passes(offset, rows) && (later == nil || later(a.before(offset), rows))
 		}
 	}
+	var given tally
 	consumers := make([]op.Consumer, len(to))
 	for i, c := range to {
+		c = given.counting(c)
 		j := m.joiner(columns, want, c)
 		defer m.retire(j)
 		consumers[i] = j.consumer(c, func(b op.Batch) error {
@@ -75,7 +79,29 @@ func (a *answered) Read(ctx context.Context, want op.Want, to ...op.Consumer) er
 			return j.match(ctx, b, a.partners, a.keyOf[b.Offset:][:b.Rows()])
 		})
 	}
-	return a.in.Read(ctx, ours, consumers...)
+	if err := a.in.Read(ctx, ours, consumers...); err != nil {
+		return err
+	}
+	return given.expect(a.sum(a.keyOf))
+}
+
+// A tally counts the rows of a reading that follows that of the keys. Behind a filter, nothing else knows how many there must be.
+type tally struct{ rows atomic.Int64 }
+
+func (t *tally) counting(c op.Consumer) op.Consumer {
+	take := c.Take
+	c.Take = func(b op.Batch) error {
+		t.rows.Add(int64(b.Rows() - len(b.Rejected)))
+		return take(b)
+	}
+	return c
+}
+
+func (t *tally) expect(rows int64) error {
+	if got := t.rows.Load(); got != rows {
+		return fmt.Errorf("the keys that were looked up stand for %d rows, but %d have come", rows, got)
+	}
+	return nil
 }
 
 // given returns how many times a row with some key is given.

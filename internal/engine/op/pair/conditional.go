@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"lockstep"
+	"lockstep/internal/data/columnar/mem"
 	"lockstep/internal/engine/key"
 	"lockstep/internal/engine/op"
 )
@@ -28,9 +29,11 @@ type reread struct {
 }
 
 func (r reread) Read(ctx context.Context, want op.Want, to ...op.Consumer) error {
+	var given tally
 	consumers := slices.Clone(to)
 	for i, c := range to {
 		var rejected []int32
+		c = given.counting(c)
 		consumers[i].Take = func(b op.Batch) error {
 			rejected = rejected[:0]
 			for row, number := range r.keyOf[b.Offset:][:b.Rows()] {
@@ -43,7 +46,14 @@ func (r reread) Read(ctx context.Context, want op.Want, to ...op.Consumer) error
 		}
 	}
 	want.Again = true
-	return r.Rows.Read(ctx, want, consumers...)
+	if err := r.Rows.Read(ctx, want, consumers...); err != nil {
+		return err
+	}
+	var passed int64
+	for _, number := range r.keyOf {
+		passed += int64(mem.Bit(number != Rejected))
+	}
+	return given.expect(passed)
 }
 
 var errDivided = errors.New("a key's partners are divided among buckets, so none can tell whether a row has one for which the condition is true")

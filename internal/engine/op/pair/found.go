@@ -16,8 +16,7 @@ type Local struct {
 	Keys *index.Set
 	// Matched gets the flags of the keys that are found.
 	Matched index.Bitset
-	// Decides reports whether it is these buckets that say if a row with a heavy key has
-	// a partner. The others have a copy of the row only to pair it. Nil means always.
+	// Decides is skew.Router.Decides for these buckets. Nil means always.
 	Decides func(hash uint64) bool
 	// Record, if not nil, is told of each batch's keys, and of their numbers among Keys. Goroutines call it at once.
 	Record func(keys *key.Keys, numbers []int32)
