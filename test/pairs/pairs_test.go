@@ -1,0 +1,137 @@
+// Package pairs_test makes the engine's rare paths meet its ways to recover, and counts which have. See journal/rare-paths-meet.md.
+//
+//	table_test.go   the pairs, and which are possible
+//	job_test.go     draws a job that should take some path
+//	faults_test.go  draws what befalls it
+//	probes_test.go  sees what really runs
+//	answer_test.go  compares its output with DuckDB's
+package pairs_test
+
+import (
+	"context"
+	"database/sql"
+	"errors"
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"path/filepath"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"lockstep"
+	"lockstep/internal/data/parquet"
+	"lockstep/internal/engine/plan"
+	"lockstep/test/duck"
+)
+
+var (
+	firstSeed = flag.Int("seed", 0, "the first job")
+	seeds     = flag.Int("seeds", len(routes()), "how many jobs to draw; by default, one for each path in each kind of step")
+	everyPair = flag.Bool("every-pair", false, "draw more jobs for the pairs that have not run, and fail if one never does")
+)
+
+func must[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
+
+// Which recoveries a job needs depends on timing. So only its answer is judged, unless -every-pair is given.
+func TestRarePathsAreExactWhateverBefallsThem(t *testing.T) {
+	var mu sync.Mutex
+	all, ran, jobs := routes(), tally{}, 0
+	draw := func(from, to int, wanted func(route) bool) {
+		t.Run("seeds", func(t *testing.T) {
+			for seed := from; seed < to; seed++ {
+				aim := all[seed%len(all)]
+				if !wanted(aim) {
+					continue
+				}
+				t.Run(fmt.Sprint(seed, " ", aim.kind, " ", aim.path), func(t *testing.T) {
+					t.Parallel()
+					met := try(t, seed, aim)
+					mu.Lock()
+					defer mu.Unlock()
+					jobs++
+					for p := range met {
+						if ran[p]++; !p.isPossible() {
+							t.Errorf("%v ran, but is said to be impossible", p)
+						}
+					}
+				})
+			}
+		})
+	}
+	next := *firstSeed + *seeds
+	if draw(*firstSeed, next, func(route) bool { return true }); !*everyPair {
+		return
+	}
+	const laps, jobsInALap = 20, 16 // for each route that lacks a pair
+	for lap := 0; lap < laps && len(ran.missing()) > 0 && !t.Failed(); lap++ {
+		lacking := map[route]bool{}
+		for _, p := range ran.missing() {
+			lacking[p.route] = true
+		}
+		draw(next, next+jobsInALap*len(all), func(r route) bool { return lacking[r] })
+		next += jobsInALap * len(all)
+	}
+	if fmt.Printf("%d jobs:\n%v\n", jobs, ran); len(ran.missing()) > 0 {
+		t.Errorf("these pairs never ran: %v", ran.missing())
+	}
+}
+
+// try runs a seed's job to its end, and returns the pairs that met in it.
+func try(t *testing.T, seed int, aim route) map[pair]bool {
+	random, dir := rand.New(rand.NewPCG(uint64(seed), 0)), t.TempDir()
+	j := drawJob(random, aim)
+	must(0, duck.Session(func(db *sql.DB) error {
+		return errors.Join(j.large.write(db, filepath.Join(dir, "large")), j.small.write(db, filepath.Join(dir, "small")))
+	}))
+	p := &probes{job: j, steps: map[string]*step{}, rounds: map[int]*step{}}
+	f := &faults{
+		job: j, aim: aim, probes: p, out: filepath.Join(dir, "out"), random: rand.New(rand.NewPCG(uint64(seed), 1)),
+		rounds: 14, stops: 2, losses: 2, newPlans: 1, shortages: 5,
+	}
+	program, args := j.program(dir)
+	run := lockstep.Job{Args: args, Out: f.out, Workers: j.ranks, Memory: j.memory, Events: p}
+	result, err := finish(t.Context(), random, run, p.watch(program), f)
+	if err == nil {
+		err = duck.Session(func(db *sql.DB) error { return j.check(db, dir, p.inOrder, result) })
+	}
+	if mismatches := result.Notes["mismatches"]; err == nil && (mismatches != nil || p.alarms != nil) {
+		err = fmt.Errorf("the answer is right, but only after errors that no fault explains: %v %q", mismatches, p.alarms)
+	}
+	if err != nil {
+		t.Fatalf("%v\n%s\n%+v\n%s", err, args, *j, strings.Join(p.diary, "\n"))
+	}
+	if !p.took(aim) {
+		t.Logf("it has missed its aim\n%s\n%+v\n%s", args, *j, strings.Join(p.diary, "\n"))
+	}
+	return p.pairs()
+}
+
+// finish runs a job, and resumes it on other workers whenever it is stopped.
+func finish(ctx context.Context, r *rand.Rand, run lockstep.Job, program lockstep.Program, f *faults) (lockstep.Result, error) {
+	const hung = 5 * time.Minute // A job takes seconds.
+	ctx, cancel := context.WithTimeout(ctx, hung)
+	defer cancel()
+	for {
+		platform := new(lockstep.InProcess)
+		run.Program, run.Platform = f.afflict(program, platform), platform
+		if run.Exchange, run.Topology = lockstep.ExchangeDirect, oneOf(r, lockstep.TopologyFull, lockstep.TopologyGrid); oneIn(r, 8) {
+			run.Exchange, run.Topology = lockstep.ExchangeStore, ""
+		}
+		f.probes.note("%d workers of %d MiB, %s %s", run.Workers, run.Memory/plan.MiB, run.Exchange, run.Topology)
+		switch result, err := lockstep.Run(ctx, run); {
+		case strings.Contains(fmt.Sprint(err), errStopped.Error()):
+			run.Workers, run.Memory = oneOf(r, run.Workers, 1, 2, 3, 5, 7, 9), oneOf(r, run.Memory, run.Memory, scarce, 64*plan.MiB, 2*plan.GiB)
+		case strings.Contains(fmt.Sprint(err), parquet.ErrLargePages.Error()) && run.Memory == scarce: // The job rightly asks for more.
+			run.Memory = 128 * plan.MiB
+		default:
+			return result, err
+		}
+	}
+}
